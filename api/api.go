@@ -1,0 +1,213 @@
+// Package api defines Kestrel's public JSON-RPC 2.0 interface: the methods,
+// their parameters and results, the events of a subscription, and the errors.
+// Nodes and clients share it. It holds values only.
+//
+// Every method takes one object of named parameters.
+package api
+
+import "kestrel/chain"
+
+// The methods.
+const (
+	MethodNetwork     = "kestrel_network"     // no parameters → Network
+	MethodStatus      = "kestrel_status"      // no parameters → Status
+	MethodSend        = "kestrel_send"        // SendParams → Payment
+	MethodPayment     = "kestrel_payment"     // PaymentParams → Payment
+	MethodBalance     = "kestrel_balance"     // BalanceParams → Balance
+	MethodBlock       = "kestrel_block"       // BlockParams → Block
+	MethodEvidence    = "kestrel_evidence"    // no parameters → EvidenceList
+	MethodSubscribe   = "kestrel_subscribe"   // SubscribeParams → Subscription; WebSocket only
+	MethodUnsubscribe = "kestrel_unsubscribe" // UnsubscribeParams → true
+	// MethodEvent is the notification that carries a subscription's events.
+	MethodEvent = "kestrel_event"
+)
+
+// AsOf is in every answer. It names the partial block that the answer reflects.
+type AsOf struct {
+	chain.Position
+	// Stale is set when the node has reason to think that the chain has moved on without it.
+	Stale bool `json:"stale"`
+}
+
+// Network describes the chain that a node serves.
+type Network struct {
+	ChainID chain.Hash    `json:"chain_id"`
+	Genesis chain.Genesis `json:"genesis"`
+	AsOf    AsOf          `json:"as_of"`
+}
+
+// A Role is what kind of program a node is.
+type Role string
+
+// The roles.
+const (
+	RoleValidator Role = "validator"
+	RoleReader    Role = "reader"
+)
+
+// Status describes a node and its view of the chain.
+type Status struct {
+	Role Role `json:"role"`
+	// Lane is the nearest lane: a validator's own, or the one at the root of a read node's tree.
+	Lane chain.Validator `json:"lane"`
+	// Voting says that a validator has caught up and takes part in the vote.
+	Voting bool `json:"voting"`
+	// Upstream is whom a read node follows.
+	Upstream string `json:"upstream,omitempty"`
+	// Reason says why the node is stale.
+	Reason       string          `json:"reason,omitempty"`
+	Proposer     chain.Validator `json:"proposer"`
+	NextProposer chain.Validator `json:"next_proposer"`
+	// Slot is the head's. A wallet with a doubtful clock can set expiries from it.
+	Slot   chain.Slot     `json:"slot"`
+	Locked chain.Position `json:"locked"`
+	Final  chain.Position `json:"final"`
+	// Oldest is the seq of the oldest partial block in the node's history.
+	Oldest uint64 `json:"oldest"`
+	AsOf   AsOf   `json:"as_of"`
+}
+
+// SendParams hands a signed payment to any node.
+type SendParams struct {
+	Payment chain.Bytes `json:"payment"`
+	// Wait holds the answer until the purchase reaches this level, this send is
+	// dropped, or TimeoutMS has passed. Without it, the answer is the acceptance.
+	Wait      chain.Level `json:"wait,omitzero"`
+	TimeoutMS int         `json:"timeout_ms,omitzero"`
+	Proof     bool        `json:"proof,omitzero"`
+}
+
+// An Acceptance is a validator's promise of a place in one of its sub-blocks.
+type Acceptance struct {
+	Lane chain.Validator `json:"lane"`
+	Mark chain.Mark      `json:"mark"`
+	// LastSlot is the last slot in which this send can take effect.
+	LastSlot chain.Slot `json:"last_slot"`
+}
+
+// PaymentParams asks any node what became of a purchase.
+type PaymentParams struct {
+	ID chain.ID `json:"id"`
+	// LastSlot, from an acceptance, also asks for the verdict on that send.
+	LastSlot  chain.Slot  `json:"last_slot,omitzero"`
+	Wait      chain.Level `json:"wait,omitzero"`
+	TimeoutMS int         `json:"timeout_ms,omitzero"`
+	Proof     bool        `json:"proof,omitzero"`
+	// NotBefore asks for an answer that reflects at least the partial block with this seq.
+	NotBefore uint64 `json:"not_before,omitzero"`
+}
+
+// A State is what a node knows of a purchase.
+type State string
+
+// The states.
+const (
+	// StateAccepted answers a send: a lane has taken it.
+	StateAccepted State = "accepted"
+	// StatePending means that a current node has not seen the purchase execute, and it still may.
+	StatePending State = "pending"
+	// StateProvisional, StateLocked and StateFinal come with a receipt, paid or declined.
+	StateProvisional State = "provisional"
+	StateLocked      State = "locked"
+	StateFinal       State = "final"
+	// StateDropped means that the send with this last slot will never take effect.
+	// Another send of the same purchase still may.
+	StateDropped State = "dropped"
+	// StateExpired means that the purchase never executed and never will.
+	StateExpired State = "expired"
+	// StateUnknown means that the node is not current, and will not guess.
+	StateUnknown State = "unknown"
+)
+
+// A Scope says what a no covers.
+type Scope string
+
+// The scopes.
+const (
+	// ScopeSend covers one send. It is safe to send the same purchase again, but not to pay afresh.
+	ScopeSend Scope = "send"
+	// ScopePurchase covers the whole purchase, for good. It is safe to pay afresh.
+	ScopePurchase Scope = "purchase"
+)
+
+// A Receipt is a chain.Receipt with its place in the chain.
+type Receipt struct {
+	chain.Receipt
+	Seq   uint64 `json:"seq"`
+	Block uint64 `json:"block"`
+	Part  uint8  `json:"part"`
+	Index uint32 `json:"index"`
+}
+
+// Payment tells what became of a purchase.
+type Payment struct {
+	ID    chain.ID `json:"id"`
+	State State    `json:"state"`
+	// Scope is set whenever the answer is a no: dropped, expired, or a final decline.
+	Scope      Scope               `json:"scope,omitempty"`
+	Acceptance *Acceptance         `json:"acceptance,omitempty"`
+	Receipt    *Receipt            `json:"receipt,omitempty"`
+	Proof      *chain.ReceiptProof `json:"proof,omitempty"`
+	AsOf       AsOf                `json:"as_of"`
+}
+
+// BalanceParams asks for a balance. The level is final unless given; only a final one has a proof.
+type BalanceParams struct {
+	Account   chain.Address `json:"account"`
+	Level     chain.Level   `json:"level,omitzero"`
+	Proof     bool          `json:"proof,omitzero"`
+	NotBefore uint64        `json:"not_before,omitzero"`
+}
+
+// Balance is an account's balance. AsOf is the node's latest partial block at that level.
+type Balance struct {
+	Account chain.Address       `json:"account"`
+	Balance chain.Amount        `json:"balance"`
+	Level   chain.Level         `json:"level"`
+	Proof   *chain.BalanceProof `json:"proof,omitempty"`
+	AsOf    AsOf                `json:"as_of"`
+}
+
+// BlockParams asks for a block: the latest final one unless Number is given.
+type BlockParams struct {
+	Number    uint64 `json:"number,omitzero"`
+	Receipts  bool   `json:"receipts,omitzero"`
+	SubBlocks bool   `json:"sub_blocks,omitzero"`
+}
+
+// Block is a block, or as much of it as has been streamed.
+type Block struct {
+	Number uint64     `json:"number"`
+	Slot   chain.Slot `json:"slot"`
+	// Level is that of the last partial block given.
+	Level    chain.Level `json:"level"`
+	Partials []Partial   `json:"partials"`
+	// Anchor leads from the block's closing partial block to a certificate, once it is final.
+	Anchor *chain.Anchor `json:"anchor,omitempty"`
+	AsOf   AsOf          `json:"as_of"`
+}
+
+// Partial is one partial block of a Block.
+type Partial struct {
+	Header      chain.Header       `json:"header"`
+	Certificate *chain.Certificate `json:"certificate,omitempty"`
+	Receipts    []chain.Receipt    `json:"receipts,omitempty"`
+	// Marks and SubBlocks, each encoded as it was signed, together give Header.Contents.
+	Marks     []chain.Mark  `json:"marks,omitempty"`
+	SubBlocks []chain.Bytes `json:"sub_blocks,omitempty"`
+}
+
+// Evidence is two things that one validator signed and no honest one would.
+type Evidence struct {
+	Validator chain.Validator `json:"validator"`
+	// Kind is "header", "sub_block" or "vote". docs/protocol.md gives each one's encoding.
+	Kind   string      `json:"kind"`
+	First  chain.Bytes `json:"first"`
+	Second chain.Bytes `json:"second"`
+}
+
+// EvidenceList is all the evidence that a node holds.
+type EvidenceList struct {
+	Evidence []Evidence `json:"evidence"`
+	AsOf     AsOf       `json:"as_of"`
+}

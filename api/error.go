@@ -1,0 +1,137 @@
+package api
+
+import (
+	"fmt"
+	"time"
+)
+
+// A Code names a kind of error. Codes never change their meaning.
+type Code int
+
+// JSON-RPC's own codes.
+const (
+	CodeParse          Code = -32700
+	CodeInvalidRequest Code = -32600
+	CodeNoMethod       Code = -32601
+	CodeInvalidParams  Code = -32602
+	CodeInternal       Code = -32603
+)
+
+// Something is wrong with the payment.
+const (
+	CodeMalformed Code = iota + 1001
+	CodeOversized
+	CodeBadSignature
+	CodeWrongChain
+	CodeZeroAmount
+	CodeOverflow
+	CodeExpired
+	CodeExpiryTooFar
+	CodeNoSuchLane
+	CodeNonceReused
+)
+
+// The node cannot serve the request now.
+const (
+	CodeOverloaded Code = iota + 2001
+	CodeCutOff
+	CodeOutcomeUnknown
+	CodeBehind
+	CodePruned
+	CodeNotFound
+)
+
+// The client has met a limit.
+const (
+	CodeRateLimited Code = iota + 3001
+	CodeTooManyConnections
+	CodeTooManySubscriptions
+	CodeTooSlow
+)
+
+// A Retry says whether and how to try again.
+type Retry string
+
+// The ways to retry. Sending the same purchase again is always safe.
+const (
+	// RetryNever means that the same request will fail the same way anywhere.
+	RetryNever Retry = "never"
+	// RetryLater means that the same request may work after Detail.RetryAfterMS.
+	RetryLater Retry = "later"
+	// RetryElsewhere means that another node, or for a payment another lane, may work now.
+	RetryElsewhere Retry = "elsewhere"
+)
+
+// Kind describes a code.
+type Kind struct {
+	Reason string
+	Retry  Retry
+}
+
+// Kinds describes every code.
+var Kinds = map[Code]Kind{
+	CodeParse:                {"parse_error", RetryNever},
+	CodeInvalidRequest:       {"invalid_request", RetryNever},
+	CodeNoMethod:             {"no_method", RetryNever},
+	CodeInvalidParams:        {"invalid_params", RetryNever},
+	CodeInternal:             {"internal", RetryElsewhere},
+	CodeMalformed:            {"malformed", RetryNever},
+	CodeOversized:            {"oversized", RetryNever},
+	CodeBadSignature:         {"bad_signature", RetryNever},
+	CodeWrongChain:           {"wrong_chain", RetryNever},
+	CodeZeroAmount:           {"zero_amount", RetryNever},
+	CodeOverflow:             {"overflow", RetryNever},
+	CodeExpired:              {"expired", RetryNever},
+	CodeExpiryTooFar:         {"expiry_too_far", RetryLater},
+	CodeNoSuchLane:           {"no_such_lane", RetryNever},
+	CodeNonceReused:          {"nonce_reused", RetryNever},
+	CodeOverloaded:           {"overloaded", RetryLater},
+	CodeCutOff:               {"cut_off", RetryElsewhere},
+	CodeOutcomeUnknown:       {"outcome_unknown", RetryElsewhere},
+	CodeBehind:               {"behind", RetryElsewhere},
+	CodePruned:               {"pruned", RetryElsewhere},
+	CodeNotFound:             {"not_found", RetryLater},
+	CodeRateLimited:          {"rate_limited", RetryLater},
+	CodeTooManyConnections:   {"too_many_connections", RetryElsewhere},
+	CodeTooManySubscriptions: {"too_many_subscriptions", RetryElsewhere},
+	CodeTooSlow:              {"too_slow", RetryLater},
+}
+
+// An Error is a JSON-RPC error object.
+type Error struct {
+	Code    Code   `json:"code"`
+	Message string `json:"message"`
+	Data    Detail `json:"data"`
+}
+
+// Detail tells a client what to do about an error.
+type Detail struct {
+	Reason       string `json:"reason"`
+	Retry        Retry  `json:"retry"`
+	RetryAfterMS int64  `json:"retry_after_ms,omitzero"`
+	// Scope is set when a send was refused, and so will never take effect.
+	// After an error without it, the send may still take effect.
+	Scope Scope `json:"scope,omitempty"`
+	AsOf  *AsOf `json:"as_of,omitempty"`
+}
+
+// Errorf returns an error with the code's reason and way to retry.
+func Errorf(code Code, format string, args ...any) *Error {
+	kind := Kinds[code]
+	return &Error{Code: code, Message: fmt.Sprintf(format, args...), Data: Detail{Reason: kind.Reason, Retry: kind.Retry}}
+}
+
+// Refusef returns an error which promises that this send will never take effect.
+func Refusef(code Code, format string, args ...any) *Error {
+	err := Errorf(code, format, args...)
+	err.Data.Scope = ScopeSend
+	return err
+}
+
+// After adds a hint of when to retry.
+func (e *Error) After(wait time.Duration) *Error {
+	e.Data.RetryAfterMS = max(wait.Milliseconds(), 1)
+	return e
+}
+
+func (e *Error) Error() string { return e.Data.Reason + ": " + e.Message }

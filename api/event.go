@@ -1,0 +1,93 @@
+package api
+
+import "kestrel/chain"
+
+// A Cursor says what a subscriber has been told. Any node can carry on from it.
+// Clients treat it as opaque.
+type Cursor string
+
+// SubscribeParams opens a subscription. Every subscription gets every partial
+// block's position, so that silence and a gap differ; the filter only chooses receipts.
+type SubscribeParams struct {
+	// Cursor resumes after the last event handled. Without it the subscription starts
+	// after the node's latest final block, or after the final partial block FromSeq-1.
+	Cursor  Cursor `json:"cursor,omitempty"`
+	FromSeq uint64 `json:"from_seq,omitzero"`
+	// Accounts keeps the receipts that any of these pays or is paid by.
+	// Share keeps those of a share of all payees. With neither, all are kept.
+	Accounts []chain.Address `json:"accounts,omitempty"`
+	Share    *Share          `json:"share,omitempty"`
+	// NoReceipts keeps none.
+	NoReceipts bool `json:"no_receipts,omitzero"`
+	// Signed adds the signed headers and the certificates, so that a client can verify the stream.
+	Signed bool `json:"signed,omitzero"`
+}
+
+// A Share is one of Of disjoint parts of all payees, for a processor that splits its shops among workers.
+type Share struct {
+	Index uint32 `json:"index"`
+	Of    uint32 `json:"of"`
+}
+
+// ShareOf returns which of n shares holds the payee.
+func ShareOf(payee chain.Address, n uint32) uint32 {
+	return (uint32(payee[17])<<16 | uint32(payee[18])<<8 | uint32(payee[19])) % n
+}
+
+// Subscription answers SubscribeParams. Cursor is where the subscription starts.
+type Subscription struct {
+	Subscription uint64 `json:"subscription"`
+	Cursor       Cursor `json:"cursor"`
+	AsOf         AsOf   `json:"as_of"`
+}
+
+// UnsubscribeParams closes a subscription.
+type UnsubscribeParams struct {
+	Subscription uint64 `json:"subscription"`
+}
+
+// An EventType says what an Event's position means.
+type EventType string
+
+// The types of event.
+const (
+	// EventPartial shows the next partial block, with the receipts that pass the filter.
+	EventPartial EventType = "partial"
+	// EventLocked says that everything up to the position is locked.
+	EventLocked EventType = "locked"
+	// EventFinal says that everything up to the position, which closes a block, is final.
+	EventFinal EventType = "final"
+	// EventRevoked takes back everything after the position.
+	EventRevoked EventType = "revoked"
+	// EventHeartbeat repeats the position when nothing else happened, or when Stale changes.
+	EventHeartbeat EventType = "heartbeat"
+	// EventReset says that the node no longer has what follows the cursor. Events go on
+	// after the position, which is final. Another node may have what lies between.
+	EventReset EventType = "reset"
+	// EventEnded closes the subscription. Error says why, and Cursor where to resume.
+	EventEnded EventType = "ended"
+)
+
+// An Event is one step of a subscription.
+type Event struct {
+	Type     EventType      `json:"type"`
+	Position chain.Position `json:"position"`
+	// Cursor resumes just after this event.
+	Cursor Cursor `json:"cursor"`
+	// Stale is set while the node is not current.
+	Stale bool `json:"stale,omitzero"`
+	// Receipts are those shown, or in a revocation those taken back.
+	Receipts []Receipt `json:"receipts,omitempty"`
+	// Incomplete is set in a revocation of partial blocks that this node never held. It
+	// cannot list their receipts: all that the client was shown after the position are revoked.
+	Incomplete  bool               `json:"incomplete,omitzero"`
+	Header      *chain.Header      `json:"header,omitempty"`
+	Certificate *chain.Certificate `json:"certificate,omitempty"`
+	Error       *Error             `json:"error,omitempty"`
+}
+
+// Notification holds the parameters of MethodEvent.
+type Notification struct {
+	Subscription uint64 `json:"subscription"`
+	Event        Event  `json:"event"`
+}

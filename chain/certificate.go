@@ -1,0 +1,57 @@
+package chain
+
+// A Ballot is what a validator votes on: in this term, its synced log ends with this partial block.
+type Ballot struct {
+	Term Term   `json:"term"`
+	Seq  uint64 `json:"seq"`
+	Hash Hash   `json:"hash"`
+}
+
+// Digest returns what a voter signs.
+func (b *Ballot) Digest(chain Hash) Hash {
+	var fields [48]byte
+	return TagVote.Sum(chain[:], b.Append(fields[:0]))
+}
+
+// Append appends the ballot.
+func (b *Ballot) Append(to []byte) []byte {
+	return append(be.AppendUint64(be.AppendUint64(to, uint64(b.Term)), b.Seq), b.Hash[:]...)
+}
+
+// Read reads what Append wrote.
+func (b *Ballot) Read(d *Decoder) {
+	b.Term, b.Seq = ReadTerm(d), d.Uint64()
+	d.Fill(b.Hash[:])
+}
+
+// A Vote is one validator's signature on a ballot.
+type Vote struct {
+	Voter     Validator `json:"voter"`
+	Signature Signature `json:"signature"`
+}
+
+// A Certificate is a majority of votes on one identical ballot. It locks that
+// partial block and all before it, and makes final every block that they close.
+type Certificate struct {
+	Ballot
+	Votes []Vote `json:"votes"` // by rising voter
+}
+
+// Append appends the certificate.
+func (c *Certificate) Append(b []byte) []byte {
+	b = AppendCount(c.Ballot.Append(b), len(c.Votes))
+	for _, vote := range c.Votes {
+		b = append(append(b, byte(vote.Voter)), vote.Signature[:]...)
+	}
+	return b
+}
+
+// Read reads what Append wrote. It does not check the votes.
+func (c *Certificate) Read(d *Decoder) {
+	c.Ballot.Read(d)
+	c.Votes = make([]Vote, d.Count(MaxValidators, 1+64))
+	for i := range c.Votes {
+		c.Votes[i].Voter = readValidator(d)
+		d.Fill(c.Votes[i].Signature[:])
+	}
+}

@@ -1,0 +1,126 @@
+package chain
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+// ErrMalformed is wrapped by every error about bytes or text that encode nothing valid.
+var ErrMalformed = errors.New("malformed")
+
+// A Decoder reads big-endian fields from untrusted bytes. After its first
+// failure it returns zeros, so a caller reads a whole value and checks once.
+type Decoder struct {
+	rest []byte
+	err  error
+}
+
+// Decode reads one value that must fill data exactly.
+func Decode[T any, P interface {
+	*T
+	Read(*Decoder)
+}](data []byte) (*T, error) {
+	d, value := NewDecoder(data), new(T)
+	P(value).Read(d)
+	if err := d.Finish(); err != nil {
+		return nil, err
+	}
+	return value, nil
+}
+
+// NewDecoder returns a Decoder at the start of data.
+func NewDecoder(data []byte) *Decoder { return &Decoder{rest: data} }
+
+// Require fails the decoding unless ok holds.
+func (d *Decoder) Require(ok bool, otherwise string) {
+	if !ok && d.err == nil {
+		d.rest, d.err = nil, fmt.Errorf("%w: %s", ErrMalformed, otherwise)
+	}
+}
+
+// Finish reports the first failure, or bytes left over.
+func (d *Decoder) Finish() error {
+	d.Require(len(d.rest) == 0, "trailing bytes")
+	return d.err
+}
+
+// Take returns the next n bytes without copying them, or nil.
+func (d *Decoder) Take(n int) []byte {
+	if n < 0 || n > len(d.rest) {
+		d.Require(false, "truncated")
+		return nil
+	}
+	taken := d.rest[:n:n]
+	d.rest = d.rest[n:]
+	return taken
+}
+
+// Rest returns all that has not been read, without copying it.
+func (d *Decoder) Rest() []byte { return d.Take(len(d.rest)) }
+
+// Fill copies the next len(field) bytes into field.
+func (d *Decoder) Fill(field []byte) { copy(field, d.Take(len(field))) }
+
+// Uint8 reads one byte.
+func (d *Decoder) Uint8() uint8 {
+	var b [1]byte
+	d.Fill(b[:])
+	return b[0]
+}
+
+// Uint32 reads four bytes.
+func (d *Decoder) Uint32() uint32 {
+	var b [4]byte
+	d.Fill(b[:])
+	return binary.BigEndian.Uint32(b[:])
+}
+
+// Uint64 reads eight bytes.
+func (d *Decoder) Uint64() uint64 {
+	var b [8]byte
+	d.Fill(b[:])
+	return binary.BigEndian.Uint64(b[:])
+}
+
+// Uvarint reads an unsigned LEB128 number in its shortest form.
+func (d *Decoder) Uvarint() uint64 {
+	value, n := binary.Uvarint(d.rest)
+	d.Require(n == 1 || n > 1 && d.rest[n-1] != 0, "bad varint")
+	if d.Take(n) == nil {
+		return 0
+	}
+	return value
+}
+
+// Bool reads one byte that must be 0 or 1.
+func (d *Decoder) Bool() bool {
+	b := d.Uint8()
+	d.Require(b <= 1, "bad flag")
+	return b == 1
+}
+
+// Count reads a four-byte length of at most limit items, each of at least
+// itemSize bytes. A length that the remaining bytes cannot hold fails, so a
+// short message cannot cause a large allocation.
+func (d *Decoder) Count(limit, itemSize int) int {
+	n := uint64(d.Uint32())
+	d.Require(n <= uint64(limit) && n*uint64(itemSize) <= uint64(len(d.rest)), "too many items")
+	if d.err != nil {
+		return 0
+	}
+	return int(n)
+}
+
+// AppendBool appends what Decoder.Bool reads.
+func AppendBool(b []byte, flag bool) []byte {
+	if flag {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
+
+// AppendCount appends what Decoder.Count reads.
+func AppendCount(b []byte, n int) []byte { return be.AppendUint32(b, uint32(n)) }
+
+var be = binary.BigEndian

@@ -1,0 +1,144 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+)
+
+// MaxPartialPayments is the most payments in one partial block.
+const MaxPartialPayments = 32768
+
+// A Position names one partial block.
+type Position struct {
+	Seq   uint64 `json:"seq"`
+	Block uint64 `json:"block"`
+	Part  uint8  `json:"part"`
+	Hash  Hash   `json:"hash"`
+}
+
+// A Header is the signed summary of a partial block.
+type Header struct {
+	// Seq counts partial blocks since genesis, which is 0.
+	Seq   uint64 `json:"seq"`
+	Block uint64 `json:"block"`
+	// Part counts from 1 within the block, to at most PartialsPerBlock.
+	Part   uint8 `json:"part"`
+	Closes bool  `json:"closes"`
+	// Slot is the same throughout a block, and rises from each block to the next.
+	Slot Slot `json:"slot"`
+	// Term and Index are the partial block's place in the Raft log.
+	Term  Term   `json:"term"`
+	Index uint64 `json:"index"`
+	// Next is whom the proposer expects to propose the next block.
+	// It binds only in the partial block that closes this one.
+	Next   Validator `json:"next"`
+	Parent Hash      `json:"parent"`
+	// Contents commits to the sub-blocks, and Receipts to what their Count payments did.
+	Contents Hash   `json:"contents"`
+	Count    uint32 `json:"count"`
+	Receipts Hash   `json:"receipts"`
+	// StateRoot commits to the ledger at the end of StateBlock, an earlier, final
+	// block. Each block's root is signed in turn; block 0 has none.
+	StateBlock uint64    `json:"state_block"`
+	StateRoot  Hash      `json:"state_root"`
+	Signature  Signature `json:"signature"`
+
+	// Hash is derived from the fields above, without the
+	// signature. Sign and Read set it. One that came as JSON is only a claim
+	// until Network.VerifyHeader has checked it.
+	Hash Hash `json:"hash"`
+}
+
+// HeaderSize is the size of an encoded Header.
+const HeaderSize = 8 + 8 + 1 + 1 + 8 + 8 + 8 + 1 + 32 + 32 + 4 + 32 + 8 + 32 + 64
+
+// ErrLink is wrapped by every error about a header that cannot follow its parent.
+var ErrLink = errors.New("broken link")
+
+// Proposer returns who signed the header.
+func (h *Header) Proposer() Validator { return h.Term.Proposer() }
+
+// Position returns the partial block's name.
+func (h *Header) Position() Position {
+	return Position{Seq: h.Seq, Block: h.Block, Part: h.Part, Hash: h.Hash}
+}
+
+// Child returns the fields that the next header must have, and copies the rest
+// that it may keep.
+func (h *Header) Child() Header {
+	child := Header{
+		Seq: h.Seq + 1, Block: h.Block, Part: h.Part + 1, Slot: h.Slot, Parent: h.Hash,
+		StateBlock: h.StateBlock, StateRoot: h.StateRoot,
+	}
+	if h.Closes {
+		child.Block, child.Part, child.Slot = h.Block+1, 1, h.Slot+1
+	}
+	return child
+}
+
+// Follows checks every rule that relates a header to its parent.
+func (h *Header) Follows(parent *Header) error {
+	want, broken := parent.Child(), ""
+	switch {
+	case h.Parent != want.Parent:
+		broken = "another parent"
+	case h.Seq != want.Seq || h.Block != want.Block || h.Part != want.Part:
+		broken = "a gap in the numbering"
+	case h.Part == PartialsPerBlock && !h.Closes:
+		broken = "a block left open"
+	case h.Slot < want.Slot || h.Slot > want.Slot && !parent.Closes:
+		broken = "a wrong slot"
+	case h.Term < parent.Term || h.Index <= parent.Index:
+		broken = "an earlier place in the log"
+	case h.StateBlock == want.StateBlock && h.StateRoot == want.StateRoot:
+	case h.StateBlock != want.StateBlock+1 || h.StateBlock >= h.Block:
+		broken = "a state root out of turn"
+	}
+	if broken != "" {
+		return fmt.Errorf("%w: partial block %d has %s", ErrLink, h.Seq, broken)
+	}
+	return nil
+}
+
+// Sign sets the header's Hash and signs it.
+func (h *Header) Sign(chain Hash, key PrivateKey) {
+	h.Hash = h.sum()
+	h.Signature = key.Sign(h.digest(chain))
+}
+
+// sum needs no chain id: the parents lead back to the genesis, whose hash it is.
+func (h *Header) sum() Hash {
+	var fields [HeaderSize]byte
+	return TagHeader.Sum(h.appendUnsigned(fields[:0]))
+}
+
+// digest does name the chain, for a client that checks one header alone.
+func (h *Header) digest(chain Hash) Hash { return TagProposal.Sum(chain[:], h.Hash[:]) }
+
+// Append appends the signed header.
+func (h *Header) Append(b []byte) []byte { return append(h.appendUnsigned(b), h.Signature[:]...) }
+
+func (h *Header) appendUnsigned(b []byte) []byte {
+	b = be.AppendUint64(be.AppendUint64(b, h.Seq), h.Block)
+	b = be.AppendUint64(AppendBool(append(b, h.Part), h.Closes), uint64(h.Slot))
+	b = be.AppendUint64(be.AppendUint64(b, uint64(h.Term)), h.Index)
+	b = append(append(append(b, byte(h.Next)), h.Parent[:]...), h.Contents[:]...)
+	b = append(be.AppendUint32(b, h.Count), h.Receipts[:]...)
+	return append(be.AppendUint64(b, h.StateBlock), h.StateRoot[:]...)
+}
+
+// Read reads what Append wrote. It does not check the signature.
+func (h *Header) Read(d *Decoder) {
+	h.Seq, h.Block, h.Part, h.Closes = d.Uint64(), d.Uint64(), d.Uint8(), d.Bool()
+	h.Slot, h.Term, h.Index, h.Next = Slot(d.Uint64()), ReadTerm(d), d.Uint64(), readValidator(d)
+	d.Fill(h.Parent[:])
+	d.Fill(h.Contents[:])
+	h.Count = d.Uint32()
+	d.Fill(h.Receipts[:])
+	h.StateBlock = d.Uint64()
+	d.Fill(h.StateRoot[:])
+	d.Fill(h.Signature[:])
+	d.Require(h.Part >= 1 && h.Part <= PartialsPerBlock, "no such part")
+	d.Require(h.Count <= MaxPartialPayments, "too many payments")
+	h.Hash = h.sum()
+}

@@ -1,0 +1,42 @@
+package chain
+
+import (
+	"fmt"
+	"slices"
+)
+
+// A Level says how far a partial block, and so a receipt in it, can be trusted.
+// Higher levels include the lower ones.
+type Level uint8
+
+// The levels.
+const (
+	// Provisional means that a proposer signed it. A failure can still revoke it.
+	Provisional Level = iota + 1
+	// Locked means that a majority has it on disk. It can never be revoked.
+	Locked
+	// Final means that its whole block is locked.
+	Final
+)
+
+var levelNames = []string{Provisional: "provisional", Locked: "locked", Final: "final"}
+
+func (l Level) String() string {
+	if l < Provisional || l > Final {
+		return fmt.Sprintf("level %d", l)
+	}
+	return levelNames[l]
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (l Level) MarshalText() ([]byte, error) { return []byte(l.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (l *Level) UnmarshalText(text []byte) error {
+	i := slices.Index(levelNames, string(text))
+	if i < int(Provisional) {
+		return fmt.Errorf("%w: a level is provisional, locked or final, not %q", ErrMalformed, text)
+	}
+	*l = Level(i)
+	return nil
+}

@@ -1,0 +1,145 @@
+package chain
+
+import "fmt"
+
+// MaxReference is the longest reference, in bytes. A UUID fits.
+const MaxReference = 40
+
+// A Purchase is what a payer agrees to. The chain executes it at most once.
+type Purchase struct {
+	Payer  Address `json:"payer"`
+	Payee  Address `json:"payee"`
+	Amount Amount  `json:"amount"`
+	// Reference is the shop's name for the purchase, in printable ASCII.
+	// Two purchases that are equal in every field are the same purchase.
+	Reference string `json:"reference"`
+	Expiry    Expiry `json:"expiry"`
+}
+
+// An ID names a purchase: its expiry, then the last 28 bytes of its hash.
+// With the expiry in front, ids sort by time, and the id alone tells a node
+// whether a purchase that it has not seen can still happen.
+type ID [32]byte
+
+// ID returns the purchase's id on one chain.
+func (p *Purchase) ID(chain Hash) ID {
+	var fields [20 + 8 + 4 + 1 + MaxReference]byte
+	id := ID(TagPurchase.Sum(chain[:], p.Payer[:], p.appendTerms(fields[:0])))
+	be.PutUint32(id[:], uint32(p.Expiry))
+	return id
+}
+
+// appendTerms appends every field but the payer, whom a payment names by key.
+func (p *Purchase) appendTerms(b []byte) []byte {
+	b = append(b, p.Payee[:]...)
+	b = be.AppendUint64(b, uint64(p.Amount))
+	b = be.AppendUint32(b, uint32(p.Expiry))
+	return append(append(b, byte(len(p.Reference))), p.Reference...)
+}
+
+func (p *Purchase) readTerms(d *Decoder) {
+	d.Fill(p.Payee[:])
+	p.Amount = Amount(d.Uint64())
+	p.Expiry = Expiry(d.Uint32())
+	p.Reference = readReference(d)
+}
+
+func readReference(d *Decoder) string {
+	reference := string(d.Take(int(d.Uint8())))
+	d.Require(CheckReference(reference) == nil, "bad reference")
+	return reference
+}
+
+// CheckReference reports whether a purchase may carry this reference.
+func CheckReference(reference string) error {
+	good := len(reference) <= MaxReference
+	for i := range len(reference) {
+		good = good && reference[i] >= ' ' && reference[i] <= '~'
+	}
+	if !good {
+		return fmt.Errorf("%w: a reference is at most %d printable ASCII characters", ErrMalformed, MaxReference)
+	}
+	return nil
+}
+
+// Expiry returns the expiry of the purchase that the id names.
+func (id ID) Expiry() Expiry { return Expiry(be.Uint32(id[:])) }
+
+func (id ID) String() string { return Hash(id).String() }
+
+// MarshalText implements encoding.TextMarshaler.
+func (id ID) MarshalText() ([]byte, error) { return Hash(id).MarshalText() }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (id *ID) UnmarshalText(text []byte) error { return parseHex(id[:], text) }
+
+// A Payment is a purchase signed by its payer for one validator's lane.
+type Payment struct {
+	Chain Hash
+	Lane  Validator
+	// Nonce only has to be unique for this payer and lane until the expiry.
+	Nonce uint64
+	Purchase
+	Key       PublicKey
+	Signature Signature
+
+	// ID is derived from the fields above when the payment is signed or read.
+	ID ID
+}
+
+// kindEd25519 opens the body of a payment signed with an Ed25519 key.
+const kindEd25519 = 1
+
+const minPaymentBody = 1 + 32 + 8 + (20 + 8 + 4 + 1) + 64
+
+// MaxPaymentSize is the most bytes that an encoded payment can have.
+const MaxPaymentSize = 32 + 1 + minPaymentBody + MaxReference
+
+// Sign makes a payment out of a purchase, whose payer becomes the key's owner.
+func (p Purchase) Sign(chain Hash, lane Validator, nonce uint64, key PrivateKey) Payment {
+	p.Payer = key.Public().Address()
+	payment := Payment{Chain: chain, Lane: lane, Nonce: nonce, Purchase: p, Key: key.Public(), ID: p.ID(chain)}
+	payment.Signature = key.Sign(payment.Digest())
+	return payment
+}
+
+// Digest returns what the payer signs.
+func (p *Payment) Digest() Hash {
+	var send [9]byte
+	return TagPayment.Sum(p.ID[:], be.AppendUint64(append(send[:0], byte(p.Lane)), p.Nonce))
+}
+
+// Verify checks the payer's signature.
+func (p *Payment) Verify() bool { return p.Key.Verify(p.Digest(), p.Signature) }
+
+// AddTo puts the payer's signature in a batch.
+func (p *Payment) AddTo(batch *Batch) { batch.Add(p.Key, p.Digest(), p.Signature) }
+
+// Append appends the payment as a wallet sends it.
+func (p *Payment) Append(b []byte) []byte {
+	return p.appendBody(append(append(b, p.Chain[:]...), byte(p.Lane)))
+}
+
+// Read reads what Append wrote. It does not check the signature.
+func (p *Payment) Read(d *Decoder) {
+	d.Fill(p.Chain[:])
+	p.Lane = readValidator(d)
+	p.readBody(d)
+}
+
+// appendBody leaves out the chain and the lane, which a sub-block states once.
+func (p *Payment) appendBody(b []byte) []byte {
+	b = append(append(b, kindEd25519), p.Key[:]...)
+	b = p.appendTerms(be.AppendUint64(b, p.Nonce))
+	return append(b, p.Signature[:]...)
+}
+
+func (p *Payment) readBody(d *Decoder) {
+	d.Require(d.Uint8() == kindEd25519, "unknown kind of payment")
+	d.Fill(p.Key[:])
+	p.Nonce = d.Uint64()
+	p.readTerms(d)
+	d.Fill(p.Signature[:])
+	p.Payer = p.Key.Address()
+	p.ID = p.Purchase.ID(p.Chain)
+}

@@ -1,0 +1,131 @@
+package chain
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// ErrProof is wrapped by every error about a proof that does not prove its claim.
+var ErrProof = errors.New("bad proof")
+
+// An Anchor shows how far a partial block can be trusted. Headers starts with
+// that partial block and leads, child by child, to the one that is certified.
+// Without a certificate the partial block is provisional.
+type Anchor struct {
+	Headers     []Header     `json:"headers"`
+	Certificate *Certificate `json:"certificate,omitempty"`
+}
+
+// Verify returns the level that the anchor proves for its first header.
+func (a *Anchor) Verify(n *Network) (Level, error) {
+	if len(a.Headers) == 0 {
+		return 0, fmt.Errorf("%w: no header", ErrProof)
+	}
+	if err := n.VerifyHeader(&a.Headers[0]); err != nil {
+		return 0, err
+	}
+	if a.Certificate == nil {
+		return Provisional, nil
+	}
+	last := &a.Headers[0]
+	for i := 1; i < len(a.Headers); i++ {
+		child := &a.Headers[i]
+		if child.Hash != child.sum() || child.Parent != last.Hash {
+			return 0, fmt.Errorf("%w: the headers are not linked", ErrProof)
+		}
+		last = child
+	}
+	if a.Certificate.Hash != last.Hash || a.Certificate.Seq != last.Seq {
+		return 0, fmt.Errorf("%w: the certificate is for another partial block", ErrProof)
+	}
+	if err := n.VerifyCertificate(a.Certificate); err != nil {
+		return 0, err
+	}
+	if slices.ContainsFunc(a.Headers, func(h Header) bool { return h.Closes }) {
+		return Final, nil
+	}
+	return Locked, nil
+}
+
+// A ReceiptProof places a receipt in the first partial block of its anchor.
+type ReceiptProof struct {
+	Index uint32 `json:"index"`
+	Path  []Hash `json:"path"`
+	Anchor
+}
+
+// Verify returns the level that the proof establishes for the receipt.
+func (p *ReceiptProof) Verify(n *Network, r *Receipt) (Level, error) {
+	level, err := p.Anchor.Verify(n)
+	if err != nil {
+		return 0, err
+	}
+	header := &p.Headers[0]
+	root, ok := Climb(r.Leaf(), uint64(p.Index), uint64(header.Count), p.Path)
+	if !ok || root != header.Receipts || CheckReference(r.Reference) != nil || r.ID != r.Purchase.ID(n.ID) {
+		return 0, fmt.Errorf("%w: the receipt is not in partial block %d", ErrProof, header.Seq)
+	}
+	return level, nil
+}
+
+// PageSize is the number of accounts under one leaf of the state tree.
+// Accounts are numbered in the order of their opening.
+const PageSize = 16
+
+// An Account is one row of the ledger.
+type Account struct {
+	Address Address `json:"address"`
+	Balance Amount  `json:"balance"`
+	// Nonce counts the account's transfers that are ordered by a sequential nonce.
+	Nonce uint64 `json:"nonce"`
+}
+
+// PageLeaf returns the leaf for a page of at most PageSize accounts.
+func PageLeaf(page []Account) Hash {
+	var rows [1 + PageSize*(20+8+8)]byte
+	b := append(rows[:0], byte(TagPage))
+	for i := range page {
+		b = be.AppendUint64(be.AppendUint64(append(b, page[i].Address[:]...), uint64(page[i].Balance)), page[i].Nonce)
+	}
+	return sha256.Sum256(b)
+}
+
+// State is what a state root commits to, beside the root of the accounts' tree.
+type State struct {
+	// Closing is the hash of the partial block that closed the block.
+	Closing  Hash   `json:"closing"`
+	Accounts uint64 `json:"accounts"`
+	// Replay commits to the settled purchases that have not expired.
+	Replay Hash `json:"replay"`
+}
+
+// Root returns the state root.
+func (s *State) Root(accountsRoot Hash) Hash {
+	return TagState.Sum(s.Closing[:], be.AppendUint64(nil, s.Accounts), accountsRoot[:], s.Replay[:])
+}
+
+// A BalanceProof places a page of accounts under the state root in the first header of its anchor.
+type BalanceProof struct {
+	Page      []Account `json:"page"`
+	PageIndex uint64    `json:"page_index"`
+	Path      []Hash    `json:"path"`
+	State     State     `json:"state"`
+	Anchor
+}
+
+// Verify returns the account's balance, and the final block at whose end it held.
+func (p *BalanceProof) Verify(n *Network, address Address) (balance Amount, block uint64, err error) {
+	level, err := p.Anchor.Verify(n)
+	if err != nil {
+		return 0, 0, err
+	}
+	pages := p.State.Accounts/PageSize + min(p.State.Accounts%PageSize, 1)
+	root, ok := Climb(PageLeaf(p.Page), p.PageIndex, pages, p.Path)
+	row := slices.IndexFunc(p.Page, func(a Account) bool { return a.Address == address })
+	if level < Locked || !ok || row < 0 || p.State.Root(root) != p.Headers[0].StateRoot {
+		return 0, 0, fmt.Errorf("%w: the account is not under a certified state root", ErrProof)
+	}
+	return p.Page[row].Balance, p.Headers[0].StateBlock, nil
+}

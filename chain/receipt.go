@@ -1,0 +1,78 @@
+package chain
+
+import (
+	"fmt"
+	"slices"
+)
+
+// An Outcome is what a payment did when it executed.
+type Outcome uint8
+
+// The outcomes. Paid and Declined settle a purchase; the others change nothing.
+const (
+	Paid Outcome = iota + 1
+	// Declined means that the payer had too little. It uses up the purchase's id.
+	Declined
+	// Duplicate means that an earlier payment had settled the purchase.
+	Duplicate
+	// Void means that the payment broke a rule that its lane should have enforced,
+	// such as its expiry.
+	Void
+)
+
+var outcomeNames = []string{Paid: "paid", Declined: "declined", Duplicate: "duplicate", Void: "void"}
+
+// Settles reports whether the outcome is the purchase's one answer.
+func (o Outcome) Settles() bool { return o == Paid || o == Declined }
+
+func (o Outcome) String() string {
+	if o < Paid || o > Void {
+		return fmt.Sprintf("outcome %d", o)
+	}
+	return outcomeNames[o]
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (o Outcome) MarshalText() ([]byte, error) { return []byte(o.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (o *Outcome) UnmarshalText(text []byte) error {
+	i := slices.Index(outcomeNames, string(text))
+	if i < int(Paid) {
+		return fmt.Errorf("%w: no outcome is called %q", ErrMalformed, text)
+	}
+	*o = Outcome(i)
+	return nil
+}
+
+// A Receipt records one payment's execution. It carries no payer's signature.
+type Receipt struct {
+	ID ID `json:"id"`
+	Purchase
+	Lane    Validator `json:"lane"`
+	Outcome Outcome   `json:"outcome"`
+}
+
+// Leaf returns the receipt's leaf in the receipts tree. The id stands for the purchase.
+func (r *Receipt) Leaf() Hash {
+	return TagReceipt.Sum(r.ID[:], r.Payer[:], []byte{byte(r.Lane), byte(r.Outcome)})
+}
+
+// Leaves returns the leaves of a partial block's receipts tree.
+func Leaves(receipts []Receipt) []Hash {
+	leaves := make([]Hash, len(receipts))
+	for i := range receipts {
+		leaves[i] = receipts[i].Leaf()
+	}
+	return leaves
+}
+
+// ReceiptsRoot returns what Header.Receipts must be.
+func ReceiptsRoot(receipts []Receipt) Hash { return NewTree(Leaves(receipts)).Root() }
+
+// A Frame is a partial block as read nodes and shops see it: the signed header,
+// and the receipts that it commits to.
+type Frame struct {
+	Header   Header
+	Receipts []Receipt
+}

@@ -1,0 +1,125 @@
+package chain
+
+import "cmp"
+
+// MaxSubBlockPayments is the most payments in one sub-block.
+const MaxSubBlockPayments = 1024
+
+// A Mark is a sub-block's place in its lane. A validator takes a new, higher
+// epoch each time it starts, so no restart reuses a mark.
+type Mark struct {
+	Epoch  uint64 `json:"epoch"`
+	Number uint64 `json:"number"` // from 1 in each epoch
+}
+
+const markSize = 16
+
+// Compare orders marks as their lane issued them.
+func (m Mark) Compare(other Mark) int {
+	return cmp.Or(cmp.Compare(m.Epoch, other.Epoch), cmp.Compare(m.Number, other.Number))
+}
+
+// Follows reports whether the lane can have issued nothing between previous and m
+// that is still worth waiting for.
+func (m Mark) Follows(previous Mark) bool {
+	if m.Epoch == previous.Epoch {
+		return m.Number == previous.Number+1
+	}
+	return m.Epoch > previous.Epoch && m.Number == 1
+}
+
+func (m Mark) append(b []byte) []byte { return be.AppendUint64(be.AppendUint64(b, m.Epoch), m.Number) }
+
+func readMark(d *Decoder) Mark { return Mark{Epoch: d.Uint64(), Number: d.Uint64()} }
+
+// A SubBlock is an ordered batch of payments, signed by the owner of their lane.
+// It goes into a block whole and in this order, or not at all.
+type SubBlock struct {
+	Chain Hash
+	Lane  Validator
+	Mark  Mark
+	// Parent is the last partial block that the owner had seen. It is a record,
+	// not a condition: a stale parent does not void the sub-block.
+	Parent Hash
+	// LastSlot is the last slot whose block may include the sub-block.
+	LastSlot  Slot
+	Payments  []Payment
+	Signature Signature
+
+	// ID is derived from the fields above when the sub-block is signed or read.
+	ID Hash
+}
+
+// MinSubBlockSize is the fewest bytes that an encoded sub-block can have.
+const MinSubBlockSize = subBlockPrefixSize + minPaymentBody + 64
+
+const subBlockPrefixSize = 32 + 1 + markSize + 32 + 8 + 4
+
+// Sign sets the sub-block's ID and signs it.
+func (s *SubBlock) Sign(key PrivateKey) {
+	s.ID = TagSubBlock.Sum(s.appendUnsigned(nil))
+	s.Signature = key.Sign(s.ID)
+}
+
+// AddTo puts the owner's signature and every payer's in a batch.
+func (s *SubBlock) AddTo(batch *Batch, owner PublicKey) {
+	batch.Add(owner, s.ID, s.Signature)
+	for i := range s.Payments {
+		s.Payments[i].AddTo(batch)
+	}
+}
+
+// Append appends the signed sub-block.
+func (s *SubBlock) Append(b []byte) []byte { return append(s.appendUnsigned(b), s.Signature[:]...) }
+
+func (s *SubBlock) appendUnsigned(b []byte) []byte {
+	b = s.Mark.append(append(append(b, s.Chain[:]...), byte(s.Lane)))
+	b = be.AppendUint64(append(b, s.Parent[:]...), uint64(s.LastSlot))
+	b = AppendCount(b, len(s.Payments))
+	for i := range s.Payments {
+		b = s.Payments[i].appendBody(b)
+	}
+	return b
+}
+
+// Read reads what Append wrote. It checks no signature.
+func (s *SubBlock) Read(d *Decoder) {
+	start := d.rest
+	d.Fill(s.Chain[:])
+	s.Lane = readValidator(d)
+	s.Mark = readMark(d)
+	d.Fill(s.Parent[:])
+	s.LastSlot = Slot(d.Uint64())
+	s.Payments = make([]Payment, d.Count(MaxSubBlockPayments, minPaymentBody))
+	d.Require(len(s.Payments) > 0, "empty sub-block")
+	for i := range s.Payments {
+		s.Payments[i].Chain, s.Payments[i].Lane = s.Chain, s.Lane
+		s.Payments[i].readBody(d)
+	}
+	s.ID = TagSubBlock.Sum(start[:len(start)-len(d.rest)])
+	d.Fill(s.Signature[:])
+}
+
+// Ref returns the name by which a partial block includes the sub-block.
+func (s *SubBlock) Ref() Ref { return Ref{Lane: s.Lane, Mark: s.Mark, ID: s.ID} }
+
+// A Ref names a sub-block.
+type Ref struct {
+	Lane Validator `json:"lane"`
+	Mark Mark      `json:"mark"`
+	ID   Hash      `json:"id"`
+}
+
+// RefSize is the size of an encoded Ref.
+const RefSize = 1 + markSize + 32
+
+// Append appends the ref.
+func (r *Ref) Append(b []byte) []byte {
+	return append(r.Mark.append(append(b, byte(r.Lane))), r.ID[:]...)
+}
+
+// Read reads what Append wrote.
+func (r *Ref) Read(d *Decoder) {
+	r.Lane, r.Mark = readValidator(d), readMark(d)
+	d.Fill(r.ID[:])
+}
