@@ -1,0 +1,161 @@
+package history
+
+import (
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// A Record is a pointer to one of the types that a Kind names.
+type Record interface{ Kind() Kind }
+
+// A Kind names a type of record. The values are part of the file format.
+type Kind uint8
+
+// The kinds. kindEnd closes a file, and is never shown to callers.
+const (
+	kindEnd Kind = iota
+	KindRun
+	KindSend
+	KindSubscribed
+	KindEvent
+	KindAnswer
+	KindBalance
+	KindTip
+	KindFault
+	KindOpening
+	KindPartial
+)
+
+var kinds = []struct {
+	name  string
+	blank func() Record
+}{
+	KindRun:        {"run", func() Record { return new(Run) }},
+	KindSend:       {"send", func() Record { return new(Send) }},
+	KindSubscribed: {"subscribed", func() Record { return new(Subscribed) }},
+	KindEvent:      {"event", func() Record { return new(Event) }},
+	KindAnswer:     {"answer", func() Record { return new(Answer) }},
+	KindBalance:    {"balance", func() Record { return new(Balance) }},
+	KindTip:        {"tip", func() Record { return new(Tip) }},
+	KindFault:      {"fault", func() Record { return new(Fault) }},
+	KindOpening:    {"opening", func() Record { return new(Opening) }},
+	KindPartial:    {"partial", func() Record { return new(Partial) }},
+}
+
+// A Run describes the network, and the host whose clock gave the history's times.
+type Run struct {
+	Host    string        `json:"host"`
+	Genesis chain.Genesis `json:"genesis"`
+	Start   time.Time     `json:"start"`
+}
+
+// An Exchange is one request and its reply.
+type Exchange struct {
+	Node string `json:"node"`
+	// Asked is no later than the request left, and Answered no earlier than the reply came.
+	Asked    time.Time `json:"asked"`
+	Answered time.Time `json:"answered"`
+}
+
+// A Send is one kestrel_send. With neither Reply nor Error, its reply was lost.
+type Send struct {
+	Exchange
+	ID    chain.ID        `json:"id"`
+	Lane  chain.Validator `json:"lane"`
+	Nonce uint64          `json:"nonce"`
+	// Invalid says that the payment was made bad on purpose, so a refusal is right.
+	// A payment that merely overdraws, repeats another or has expired is not invalid.
+	Invalid bool       `json:"invalid,omitzero"`
+	Reply   *Reply     `json:"reply,omitempty"`
+	Error   *api.Error `json:"error,omitempty"`
+}
+
+// An Answer is one kestrel_payment.
+type Answer struct {
+	Exchange
+	// LastSlot is the question's, or zero.
+	LastSlot chain.Slot `json:"last_slot,omitzero"`
+	Reply    *Reply     `json:"reply"`
+}
+
+// A Balance is one kestrel_balance.
+type Balance struct {
+	Exchange
+	Result api.Balance `json:"result"`
+}
+
+// A Tip is one kestrel_status.
+type Tip struct {
+	Exchange
+	Result api.Status `json:"result"`
+}
+
+// Subscribed is one kestrel_subscribe that succeeded. A subscriber keeps its
+// number and its filter as it moves between nodes with its cursor; without a
+// cursor it starts afresh. Events of its old subscription are not recorded after this.
+type Subscribed struct {
+	Exchange
+	Subscriber uint32              `json:"subscriber"`
+	Params     api.SubscribeParams `json:"params"`
+	Result     api.Subscription    `json:"result"`
+}
+
+// A Fault is something that was done to nodes on purpose.
+type Fault struct {
+	// Do is as in a scenario: kill, wipe, rewind, pause, isolate or delay.
+	Do string `json:"do"`
+	// Nodes are the targets, with "proposer" and the like resolved.
+	Nodes []string `json:"nodes"`
+	// From is no later than it began. Until is when it was undone, or zero if it never was.
+	From  time.Time `json:"from"`
+	Until time.Time `json:"until,omitzero"`
+}
+
+// An Opening is a piece of the genesis's accounts file.
+type Opening struct {
+	Rows chain.Bytes `json:"rows"`
+}
+
+// A Partial is one partial block of the final chain, as a node served it.
+type Partial struct {
+	Header      chain.Header       `json:"header"`
+	Certificate *chain.Certificate `json:"certificate,omitempty"`
+	Marks       []chain.Mark       `json:"marks"`
+	SubBlocks   []chain.Bytes      `json:"sub_blocks,omitempty"`
+	// Outcomes is empty if the block was fetched without receipts.
+	Outcomes []chain.Outcome `json:"outcomes,omitempty"`
+	// Anchor is set in the partial block that closes a block.
+	Anchor *chain.Anchor `json:"anchor,omitempty"`
+}
+
+// Kind implements Record.
+func (*Run) Kind() Kind { return KindRun }
+
+// Kind implements Record.
+func (*Send) Kind() Kind { return KindSend }
+
+// Kind implements Record.
+func (*Subscribed) Kind() Kind { return KindSubscribed }
+
+// Kind implements Record.
+func (*Event) Kind() Kind { return KindEvent }
+
+// Kind implements Record.
+func (*Answer) Kind() Kind { return KindAnswer }
+
+// Kind implements Record.
+func (*Balance) Kind() Kind { return KindBalance }
+
+// Kind implements Record.
+func (*Tip) Kind() Kind { return KindTip }
+
+// Kind implements Record.
+func (*Fault) Kind() Kind { return KindFault }
+
+// Kind implements Record.
+func (*Opening) Kind() Kind { return KindOpening }
+
+// Kind implements Record.
+func (*Partial) Kind() Kind { return KindPartial }
