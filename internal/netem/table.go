@@ -1,0 +1,115 @@
+// Package netem emulates distance and partitions between the nodes of a devnet,
+// on their real sockets and without privileges.
+//
+// The nodes share one small memory-mapped file, which the devnet writes through
+// a Control and each node reads through an Emulator. Nodes are named "v3" or
+// "r17". The package may touch that file, the machine's clock, and the streams
+// that it is given to wrap.
+package netem
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"strconv"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Regions is the number of regions. Validator i and read node i are in region i mod Regions.
+const Regions = 5
+
+var roundTripsMS = [Regions][Regions]time.Duration{
+	{2, 20, 40, 60, 80},
+	{20, 2, 25, 45, 65},
+	{40, 25, 2, 25, 45},
+	{60, 45, 25, 2, 25},
+	{80, 65, 45, 25, 2},
+}
+
+// RoundTrip returns the round trip between two regions.
+func RoundTrip(a, b int) time.Duration { return roundTripsMS[a][b] * time.Millisecond }
+
+// Validator returns the name of validator i.
+func Validator(i int) string { return "v" + strconv.Itoa(i) }
+
+// Reader returns the name of read node i.
+func Reader(i int) string { return "r" + strconv.Itoa(i) }
+
+// The file is a header and then a row for each node, validators first.
+const (
+	magic      = "netem/1\n"
+	headerSize = len(magic) + 8
+	rowSize    = int(unsafe.Sizeof(row{}))
+	noRegion   = -1
+)
+
+type row struct {
+	region int64
+	// side has a bit for each isolation that the node is part of. Nodes reach
+	// each other when their sides are equal, so isolations may overlap.
+	side  atomic.Uint64
+	delay atomic.Int64
+}
+
+// A table is the mapped file. It stays mapped for the life of the process.
+type table struct {
+	validators []row
+	readers    []row
+}
+
+func mapTable(path string, protection int) (*table, error) {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return nil, fmt.Errorf("opening the emulated network: %w", err)
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, fmt.Errorf("opening the emulated network: %w", err)
+	}
+	data, err := unix.Mmap(int(file.Fd()), 0, int(info.Size()), protection, unix.MAP_SHARED)
+	if err != nil {
+		return nil, fmt.Errorf("mapping %s: %w", path, err)
+	}
+	if len(data) < headerSize+rowSize || string(data[:len(magic)]) != magic {
+		return nil, fmt.Errorf("%s describes no emulated network", path)
+	}
+	rows := unsafe.Slice((*row)(unsafe.Pointer(&data[headerSize])), (len(data)-headerSize)/rowSize)
+	validators := binary.NativeEndian.Uint64(data[len(magic):])
+	if validators > uint64(len(rows)) {
+		return nil, fmt.Errorf("%s is cut short", path)
+	}
+	return &table{validators: rows[:validators], readers: rows[validators:]}, nil
+}
+
+func (t *table) row(name string) (*row, error) {
+	var rows []row
+	switch {
+	case len(name) < 2:
+	case name[0] == 'v':
+		rows = t.validators
+	case name[0] == 'r':
+		rows = t.readers
+	}
+	if len(rows) > 0 {
+		if i, err := strconv.ParseUint(name[1:], 10, 31); err == nil && int(i) < len(rows) {
+			return &rows[i], nil
+		}
+	}
+	return nil, fmt.Errorf("the emulated network has no node %q", name)
+}
+
+func (r *row) reaches(other *row) bool { return r.side.Load() == other.side.Load() }
+
+// oneWay returns how long what the node sends now takes to reach the other.
+func (r *row) oneWay(to *row) time.Duration {
+	delay := time.Duration(r.delay.Load())
+	if r.region != noRegion {
+		delay += RoundTrip(int(r.region), int(to.region)) / 2
+	}
+	return delay
+}
