@@ -1,0 +1,253 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"kestrel/api"
+	"kestrel/internal/socket"
+)
+
+// Errors of a Conn. A node's own errors are of type *api.Error.
+var (
+	// ErrClosed means that the connection ended. A call that it cut short may still take effect.
+	ErrClosed = errors.New("connection closed")
+	// ErrBacklog means that the node is not keeping up with this connection. The call was not sent.
+	ErrBacklog = errors.New("too many calls are waiting on this connection")
+)
+
+const mostCalls = 1 << 20
+
+var connLimits = socket.Limits{Message: 256 << 20, Backlog: 32 << 20, Patience: 30 * time.Second}
+
+// A Conn is one WebSocket to one node. It neither retries nor fails over: Client does.
+// It is safe for concurrent use.
+//
+// Callbacks run one at a time, in the order of the node's messages, on the
+// goroutine that reads the connection. They must not wait for another call on it.
+type Conn struct {
+	socket *socket.Socket
+	done   chan struct{}
+
+	mu            sync.Mutex
+	lastID        uint64
+	calls         map[uint64]func(result []byte, err error)
+	subscriptions map[uint64]func(api.Event)
+	err           error
+}
+
+// Dial connects to a node at an http, https, ws or wss URL. The context only bounds the connecting.
+func Dial(ctx context.Context, url string) (*Conn, error) { return DialTLS(ctx, url, nil) }
+
+// DialTLS is Dial with particular TLS settings, such as a private certificate authority.
+func DialTLS(ctx context.Context, url string, config *tls.Config) (*Conn, error) {
+	s, err := socket.Dial(ctx, url, config, connLimits)
+	if refused, ok := errors.AsType[*socket.RefusedError](err); ok {
+		if answer := new(incoming); json.Unmarshal(refused.Body, answer) == nil && answer.Error != nil {
+			err = answer.Error
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("connecting to %s: %w", url, err)
+	}
+	c := &Conn{
+		socket: s, done: make(chan struct{}),
+		calls: map[uint64]func([]byte, error){}, subscriptions: map[uint64]func(api.Event){},
+	}
+	go c.read()
+	return c, nil
+}
+
+// Go starts a call without waiting. It calls reply exactly once, with the result's
+// JSON or an error; if the call cannot be sent, it does so before it returns.
+func (c *Conn) Go(method string, params any, reply func(result []byte, err error)) {
+	body, err := json.Marshal(struct {
+		Method string `json:"method"`
+		Params any    `json:"params,omitzero"`
+	}{method, params})
+	if err != nil {
+		reply(nil, fmt.Errorf("encoding the parameters of %s: %w", method, err))
+		return
+	}
+	id, err := c.register(reply)
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	head := strconv.AppendUint(append(make([]byte, 0, 48), `{"jsonrpc":"2.0","id":`...), id, 10)
+	c.socket.Send(append(head, ','), body[len("{"):])
+}
+
+func (c *Conn) register(reply func([]byte, error)) (uint64, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.err != nil {
+		return 0, c.err
+	}
+	if len(c.calls) >= mostCalls || c.socket.Full() {
+		return 0, ErrBacklog
+	}
+	c.lastID++
+	c.calls[c.lastID] = reply
+	return c.lastID, nil
+}
+
+// Call makes a call and decodes its result into result, unless that is nil.
+func (c *Conn) Call(ctx context.Context, method string, params, result any) error {
+	var answer []byte
+	replied := make(chan error, 1)
+	c.Go(method, params, func(result []byte, err error) {
+		answer = result
+		replied <- err
+	})
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case err := <-replied:
+		if err != nil || result == nil {
+			return err
+		}
+		return Decode(answer, result)
+	}
+}
+
+// Decode decodes a result that Go delivered. It is several times as fast as encoding/json.
+func Decode(result []byte, into any) error {
+	if err := json.Unmarshal(result, into); err != nil {
+		return fmt.Errorf("decoding the node's answer: %w", err)
+	}
+	return nil
+}
+
+// Subscribe opens a subscription, and passes its events to handle until an
+// api.EventEnded, Unsubscribe or the end of the connection. The first events may
+// come before it returns. The context only bounds the opening.
+func (c *Conn) Subscribe(ctx context.Context, params api.SubscribeParams, handle func(api.Event)) (api.Subscription, error) {
+	var opened api.Subscription
+	replied := make(chan error, 1)
+	c.Go(api.MethodSubscribe, params, func(result []byte, err error) {
+		if err == nil {
+			err = Decode(result, &opened)
+		}
+		if err == nil {
+			c.mu.Lock()
+			c.subscriptions[opened.Subscription] = handle
+			c.mu.Unlock()
+		}
+		replied <- err
+	})
+	select {
+	case err := <-replied:
+		return opened, err
+	case <-ctx.Done():
+		go func() {
+			if <-replied == nil {
+				c.Unsubscribe(opened.Subscription)
+			}
+		}()
+		return api.Subscription{}, ctx.Err()
+	}
+}
+
+// Unsubscribe closes a subscription. It does not wait, so one event that is being handled may finish afterwards.
+func (c *Conn) Unsubscribe(subscription uint64) {
+	c.mu.Lock()
+	delete(c.subscriptions, subscription)
+	c.mu.Unlock()
+	c.Go(api.MethodUnsubscribe, api.UnsubscribeParams{Subscription: subscription}, func([]byte, error) {})
+}
+
+// Done is closed when the connection has ended and its last callback has returned.
+func (c *Conn) Done() <-chan struct{} { return c.done }
+
+// Err says why the connection ended, and is nil until then. It wraps ErrClosed.
+func (c *Conn) Err() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.err
+}
+
+// Close ends the connection. Calls in flight fail with ErrClosed.
+func (c *Conn) Close() { c.fail(ErrClosed) }
+
+func (c *Conn) fail(err error) {
+	c.mu.Lock()
+	if c.err == nil {
+		c.err = err
+	}
+	c.mu.Unlock()
+	c.socket.Close()
+}
+
+func (c *Conn) read() {
+	defer close(c.done)
+	var err error
+	for err == nil {
+		if broken := c.socket.Read(func(message []byte) { err = c.dispatch(message) }); broken != nil {
+			err = broken
+		}
+	}
+	// The cause is only quoted: an *api.Error that ended the connection is no answer to any one call.
+	c.fail(fmt.Errorf("%w: %s", ErrClosed, err.Error()))
+	c.mu.Lock()
+	calls, err := c.calls, c.err
+	c.calls = nil
+	c.mu.Unlock()
+	for _, reply := range calls {
+		reply(nil, err)
+	}
+}
+
+// incoming is anything that a node sends.
+type incoming struct {
+	ID     uint64            `json:"id"`
+	Result jsontext.Value    `json:"result"`
+	Error  *api.Error        `json:"error"`
+	Params *api.Notification `json:"params"`
+}
+
+func (c *Conn) dispatch(message []byte) error {
+	var in incoming
+	if err := Decode(message, &in); err != nil {
+		return err
+	}
+	if in.Params != nil {
+		c.notify(in.Params)
+		return nil
+	}
+	c.mu.Lock()
+	reply := c.calls[in.ID]
+	delete(c.calls, in.ID)
+	c.mu.Unlock()
+	switch {
+	case reply == nil && in.Error != nil:
+		return in.Error
+	case reply == nil:
+		return errors.New("the node answered a call that was not made")
+	case in.Error != nil:
+		reply(nil, in.Error)
+	default:
+		reply(in.Result, nil)
+	}
+	return nil
+}
+
+func (c *Conn) notify(n *api.Notification) {
+	c.mu.Lock()
+	handle := c.subscriptions[n.Subscription]
+	if n.Event.Type == api.EventEnded {
+		delete(c.subscriptions, n.Subscription)
+	}
+	c.mu.Unlock()
+	if handle != nil {
+		handle(n.Event)
+	}
+}

@@ -1,0 +1,199 @@
+package socket
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/coder/websocket"
+)
+
+// Allowance is the backlog that any socket may have, whatever the others do.
+const Allowance = 64 << 10
+
+// A Budget bounds the sum of many sockets' backlogs beyond their Allowance.
+type Budget struct {
+	Limit int64
+	used  atomic.Int64
+}
+
+// A message comes in two pieces, so that many sockets can share its body.
+type message struct{ head, body []byte }
+
+type outbox struct {
+	mu      sync.Mutex
+	queue   []message
+	spare   []message     // the previous queue, for reuse
+	backlog int           // bytes queued or being written
+	writing bool          // a goroutine is running flush
+	shrunk  chan struct{} // if not nil, closed when the backlog next shrinks
+}
+
+// Send queues head and body as one message, and does not copy them. It never
+// waits or refuses: the caller keeps the queue bounded by asking Full first,
+// and can still add a last word when it is.
+func (s *Socket) Send(head, body []byte) {
+	o := &s.outbox
+	o.mu.Lock()
+	o.queue = append(o.queue, message{head, body})
+	s.grow(len(head) + len(body))
+	idle := !o.writing
+	o.writing = true
+	o.mu.Unlock()
+	if idle {
+		go s.flush()
+	}
+}
+
+func (s *Socket) grow(size int) {
+	before := max(s.outbox.backlog, Allowance)
+	s.outbox.backlog += size
+	if excess := max(s.outbox.backlog, Allowance) - before; excess != 0 && s.limits.Budget != nil {
+		s.limits.Budget.used.Add(int64(excess))
+	}
+}
+
+// Full reports whether the other end has fallen too far behind to be sent more.
+func (s *Socket) Full() bool {
+	s.outbox.mu.Lock()
+	backlog, budget := s.outbox.backlog, s.limits.Budget
+	s.outbox.mu.Unlock()
+	return backlog > s.limits.Backlog || backlog > Allowance && budget != nil && budget.used.Load() > budget.Limit
+}
+
+// Drain waits until at most so many bytes are unwritten, and reports whether the socket is still open.
+func (s *Socket) Drain(to int) bool {
+	for o := &s.outbox; ; {
+		o.mu.Lock()
+		drained := o.backlog <= to
+		if !drained && o.shrunk == nil {
+			o.shrunk = make(chan struct{})
+		}
+		shrunk := o.shrunk
+		o.mu.Unlock()
+		if drained {
+			break
+		}
+		<-shrunk // A write ends within Limits.Patience, one way or the other.
+	}
+	select {
+	case <-s.done:
+		return false
+	default:
+		return true
+	}
+}
+
+// flush writes until the queue is empty. What arrives meanwhile makes up the next burst.
+func (s *Socket) flush() {
+	var burst []message
+	for size := 0; ; {
+		if burst = s.nextBurst(burst, size); burst == nil {
+			return
+		}
+		if err := s.write(burst); err != nil {
+			s.Close()
+		}
+		size = 0
+		for _, m := range burst {
+			size += len(m.head) + len(m.body)
+		}
+		clear(burst)
+	}
+}
+
+func (s *Socket) nextBurst(written []message, size int) (burst []message) {
+	o := &s.outbox
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	s.grow(-size)
+	if o.shrunk != nil {
+		close(o.shrunk)
+		o.shrunk = nil
+	}
+	if written != nil {
+		o.spare = written[:0]
+	}
+	if o.writing = len(o.queue) > 0; o.writing {
+		burst, o.queue, o.spare = o.queue, o.spare, nil
+	}
+	return burst
+}
+
+func (s *Socket) write(burst []message) (err error) {
+	whole := borrow()
+	defer buffers.Put(whole)
+	s.wire.cork()
+	for i := 0; i < len(burst) && err == nil; i++ {
+		whole.Reset()
+		whole.Write(burst[i].head)
+		whole.Write(burst[i].body)
+		err = s.frames.Write(context.Background(), websocket.MessageText, whole.Bytes())
+	}
+	if failed := s.wire.uncork(); err == nil {
+		err = failed
+	}
+	return err
+}
+
+// A corkable joins the writes made between cork and uncork. The WebSocket
+// library would otherwise make a system call for every message.
+type corkable struct {
+	net.Conn
+	patience time.Duration
+
+	mu   sync.Mutex
+	held *bytes.Buffer // nil unless corked
+}
+
+const mostHeld = 64 << 10
+
+func (c *corkable) cork() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.held = borrow()
+}
+
+func (c *corkable) uncork() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	err := c.release()
+	buffers.Put(c.held)
+	c.held = nil
+	return err
+}
+
+func (c *corkable) Write(p []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.held == nil {
+		return c.send(p)
+	}
+	if c.held.Len()+len(p) > mostHeld {
+		if err := c.release(); err != nil {
+			return 0, err
+		}
+	}
+	if len(p) > mostHeld {
+		return c.send(p)
+	}
+	return c.held.Write(p)
+}
+
+func (c *corkable) release() (err error) {
+	if c.held.Len() > 0 {
+		_, err = c.send(c.held.Bytes())
+		c.held.Reset()
+	}
+	return err
+}
+
+func (c *corkable) send(p []byte) (int, error) {
+	if err := c.SetWriteDeadline(time.Now().Add(c.patience)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(p)
+}
