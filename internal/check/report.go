@@ -1,8 +1,11 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 )
 
 // A Promise is one of the ten that Kestrel makes.
@@ -47,12 +50,48 @@ type Violation struct {
 }
 
 func (v Violation) String() string {
-	return fmt.Sprintf("%v: %s (%d times)\n    %s", v.Promise, v.Rule, v.Count, strings.Join(v.Evidence, "\n    "))
+	return fmt.Sprintf("%v: %s (×%d)\n    %s", v.Promise, v.Rule, v.Count, strings.Join(v.Evidence, "\n    "))
 }
 
 // A Report is what a check found.
 type Report struct {
 	Violations []Violation `json:"violations"`
+	Figures    Figures     `json:"figures"`
+}
+
+// Figures say how much was checked, and measure what depends on the machine's speed.
+type Figures struct {
+	Blocks   uint64 `json:"blocks"`
+	Payments int    `json:"payments"`
+	Sends    int    `json:"sends"`
+	Events   int    `json:"events"`
+	Answers  int    `json:"answers"`
+	Balances int    `json:"balances"`
+	Tips     int    `json:"tips"`
+	Faults   int    `json:"faults"`
+	// Dropped counts acceptances that the chain does not hold, and Revocations the events of that type.
+	Dropped     int `json:"dropped"`
+	Revocations int `json:"revocations"`
+	// Excused counts drops, refusals and revocations that no fault explains, but a stall or overload does.
+	Excused          int   `json:"excused"`
+	SlowestVerdictMS int64 `json:"slowest_verdict_ms"`
+	// LongestHaltMS is the longest run of slots without a block while a majority was up.
+	LongestHaltMS int64 `json:"longest_halt_ms"`
+}
+
+func (f Figures) String() string {
+	return fmt.Sprintf("checked %d blocks, %d payments, %d sends, %d events, %d answers, %d balances and %d tips, under %d faults\n"+
+		"%d dropped, %d revocations, %d upsets excused by a stall or overload; slowest verdict %d ms, longest halt %d ms",
+		f.Blocks, f.Payments, f.Sends, f.Events, f.Answers, f.Balances, f.Tips, f.Faults,
+		f.Dropped, f.Revocations, f.Excused, f.SlowestVerdictMS, f.LongestHaltMS)
+}
+
+func (r *Report) String() string {
+	lines := []string{r.Figures.String()}
+	for _, v := range r.Violations {
+		lines = append(lines, v.String())
+	}
+	return strings.Join(append(lines, fmt.Sprintf("%d violations", r.Count())), "\n")
 }
 
 // Count returns how many times any rule was broken.
@@ -61,4 +100,40 @@ func (r *Report) Count() (n int) {
 		n += v.Count
 	}
 	return n
+}
+
+// maxEvidence is how many cases of each rule a report describes.
+const maxEvidence = 3
+
+// findings gathers violations, from any goroutine.
+type findings struct {
+	mu    sync.Mutex
+	found []Violation
+}
+
+// violate notes one case of a broken rule, and formats its evidence.
+func (f *findings) violate(promise Promise, rule, format string, args ...any) {
+	f.violateTimes(1, promise, rule, format, args...)
+}
+
+func (f *findings) violateTimes(times int, promise Promise, rule, format string, args ...any) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	i := slices.IndexFunc(f.found, func(v Violation) bool { return v.Promise == promise && v.Rule == rule })
+	if i < 0 {
+		i, f.found = len(f.found), append(f.found, Violation{Promise: promise, Rule: rule})
+	}
+	v := &f.found[i]
+	v.Count += times
+	if len(v.Evidence) < maxEvidence {
+		v.Evidence = append(v.Evidence, fmt.Sprintf(format, args...))
+	}
+}
+
+func (f *findings) violations() []Violation {
+	sorted := append([]Violation{}, f.found...)
+	slices.SortFunc(sorted, func(a, b Violation) int {
+		return cmp.Or(cmp.Compare(a.Promise, b.Promise), cmp.Compare(a.Rule, b.Rule))
+	})
+	return sorted
 }

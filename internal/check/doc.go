@@ -1,0 +1,12 @@
+// Package check holds the histories of a run against Kestrel's ten promises.
+// It reads history files and touches nothing else.
+//
+// It shares no code with the ledger. A first pass verifies the recorded chain
+// and executes it on a plain model. A second pass compares all that clients sent
+// and were told with that chain. The second pass streams, and the first keeps
+// about 90 bytes for each payment.
+//
+// Most rules hold however slow the machine is. The few that speak of time are
+// governed by [Limits], and only ever compare clocks to within seconds, or on
+// one host. docs/checking.md lists every rule and what it cannot see.
+package check
