@@ -1,0 +1,104 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+
+	"kestrel/chain"
+)
+
+// ErrFalseReceipt is wrapped by the error about an outcome that execution does not give.
+var ErrFalseReceipt = errors.New("false receipt")
+
+// A Layer is what one partial block changed.
+type Layer struct {
+	parent   *Layer // nil once it is merged
+	seq      uint64
+	slot     chain.Slot
+	accounts int // how many exist after it
+	balances map[account]chain.Amount
+	opened   map[chain.Address]account
+	settled  settlements
+}
+
+// below returns the next layer on the way down to the base.
+func (y *Layer) below() *Layer {
+	if y.parent == nil {
+		panic("ledger: the layer does not descend from the final block")
+	}
+	return y.parent
+}
+
+// Follows reports whether the layer was executed on top of parent.
+func (y *Layer) Follows(parent *Layer) bool { return y.parent == parent }
+
+// Execute runs one partial block's payments in order on top of parent, and sets
+// each receipt's Outcome. It changes neither the ledger nor the parent.
+func (l *Ledger) Execute(parent *Layer, slot chain.Slot, receipts []chain.Receipt) *Layer {
+	layer := parent.child(slot, len(receipts))
+	for i := range receipts {
+		receipts[i].Outcome = l.execute(layer, &receipts[i], uint16(i))
+	}
+	return layer
+}
+
+// Verify is like Execute, but compares the outcomes instead of setting them.
+func (l *Ledger) Verify(parent *Layer, slot chain.Slot, receipts []chain.Receipt) (*Layer, error) {
+	layer := parent.child(slot, len(receipts))
+	for i := range receipts {
+		if outcome := l.execute(layer, &receipts[i], uint16(i)); outcome != receipts[i].Outcome {
+			return nil, fmt.Errorf("%w: payment %d is %s, not %s", ErrFalseReceipt, i, outcome, receipts[i].Outcome)
+		}
+	}
+	return layer, nil
+}
+
+func (y *Layer) child(slot chain.Slot, payments int) *Layer {
+	child := &Layer{
+		parent: y, seq: y.seq + 1, slot: slot, accounts: y.accounts,
+		balances: make(map[account]chain.Amount, payments*3/2),
+	}
+	child.settled.reserve(payments)
+	return child
+}
+
+func (l *Ledger) execute(layer *Layer, r *chain.Receipt, index uint16) chain.Outcome {
+	// Expiry comes first, so that no outcome depends on how much has been forgotten yet.
+	if r.Amount == 0 || !r.Expiry.Allows(layer.slot) {
+		return chain.Void
+	}
+	hash := hashID(&r.ID)
+	if _, settled := l.settlement(layer, &r.ID, hash); settled {
+		return chain.Duplicate
+	}
+	outcome := l.transfer(layer, &r.Purchase)
+	layer.settled.add(&Settlement{ID: r.ID, Seq: layer.seq, Index: index, Outcome: outcome}, hash)
+	return outcome
+}
+
+func (l *Ledger) transfer(layer *Layer, p *chain.Purchase) chain.Outcome {
+	payer, ok := l.find(layer, p.Payer)
+	if !ok {
+		return chain.Declined
+	}
+	funds := l.balance(layer, payer)
+	if funds < p.Amount {
+		return chain.Declined
+	}
+	layer.balances[payer] = funds - p.Amount
+	if payee, ok := l.find(layer, p.Payee); ok {
+		// This cannot overflow, because the whole supply fits in an Amount.
+		layer.balances[payee] = l.balance(layer, payee) + p.Amount
+	} else {
+		layer.open(p.Payee, p.Amount)
+	}
+	return chain.Paid
+}
+
+func (y *Layer) open(address chain.Address, balance chain.Amount) {
+	if y.opened == nil {
+		y.opened = map[chain.Address]account{}
+	}
+	y.opened[address], y.balances[account(y.accounts)] = account(y.accounts), balance
+	y.accounts++
+}

@@ -1,0 +1,143 @@
+// Package ledger owns the balances and the replay memory, and executes payments on them.
+//
+// The state at the end of one final block, the base, lives in dense arrays.
+// Every later partial block is an immutable Layer on top of it, so undoing one
+// is dropping a pointer. Finalize merges layers into the base.
+//
+// The package has no files, clocks, goroutines or locks. Only Finalize changes
+// what Execute, Balance and Settlement read, so they may run beside every other call.
+package ledger
+
+import (
+	"slices"
+
+	"kestrel/chain"
+)
+
+// An account is a row's number. Accounts are numbered in the order of their opening.
+type account uint32
+
+// A Ledger is the state at the end of a final block.
+type Ledger struct {
+	opening  *Opening
+	balances []chain.Amount
+	// added lists the accounts that were opened after the genesis, and numbers finds them.
+	added   []chain.Address
+	numbers map[chain.Address]account
+	replay  replayMemory
+	base    *Layer
+	tree    pageTree
+}
+
+// New returns the ledger of block 0.
+func New(opening *Opening) *Ledger {
+	// The spare room saves copying every balance when the first accounts are added.
+	balances := make([]chain.Amount, opening.Len(), opening.Len()+opening.Len()/16)
+	for i := range balances {
+		balances[i] = opening.Balance(i)
+	}
+	return &Ledger{
+		opening: opening, balances: balances, numbers: map[chain.Address]account{},
+		replay: replayMemory{seconds: map[chain.Expiry]*second{}},
+		base:   &Layer{accounts: len(balances)},
+	}
+}
+
+// Base returns the layer that was finalized last.
+func (l *Ledger) Base() *Layer { return l.base }
+
+// Balance returns an account's balance after a layer, and whether the account exists there.
+func (l *Ledger) Balance(at *Layer, address chain.Address) (chain.Amount, bool) {
+	number, ok := l.find(at, address)
+	if !ok {
+		return 0, false
+	}
+	return l.balance(at, number), true
+}
+
+// Settlement says where a purchase was settled, in a layer or before it.
+// It knows nothing of a purchase whose expiry the ledger has forgotten.
+func (l *Ledger) Settlement(at *Layer, id chain.ID) (Settlement, bool) {
+	return l.settlement(at, &id, hashID(&id))
+}
+
+// Forgot reports whether the ledger has let go of the purchases with this expiry.
+// It does so once no block after the base could execute them.
+func (l *Ledger) Forgot(expiry chain.Expiry) bool { return expiry.LastSlot() <= l.base.slot }
+
+// Remembered returns the base's replay memory, by rising expiry.
+func (l *Ledger) Remembered() []Bucket { return l.replay.buckets() }
+
+// Finalize makes a layer that closes a block the base, and returns the purchases
+// that it forgot. The layers below it, and those on other branches, can no longer be used.
+func (l *Ledger) Finalize(closing *Layer) (forgotten []Bucket) {
+	var layers []*Layer
+	for layer := closing; layer != l.base; layer = layer.below() {
+		layers = append(layers, layer)
+	}
+	for _, layer := range slices.Backward(layers) {
+		l.merge(layer)
+	}
+	l.base = closing
+	return l.replay.forget(closing.slot)
+}
+
+func (l *Ledger) merge(layer *Layer) {
+	opened := layer.accounts - len(l.balances)
+	l.balances = append(l.balances, make([]chain.Amount, opened)...)
+	l.added = append(l.added, make([]chain.Address, opened)...)
+	for address, number := range layer.opened {
+		l.added[int(number)-l.opening.Len()] = address
+		l.numbers[address] = number
+	}
+	l.tree.resize(len(l.balances))
+	for number, balance := range layer.balances {
+		l.balances[number] = balance
+		l.tree.touch(number)
+	}
+	for i := range layer.settled.list {
+		l.replay.remember(&layer.settled.list[i])
+	}
+	layer.parent, layer.balances, layer.opened, layer.settled = nil, nil, nil, settlements{}
+}
+
+func (l *Ledger) find(at *Layer, address chain.Address) (account, bool) {
+	if i, ok := l.opening.Find(address); ok {
+		return account(i), true
+	}
+	for layer := at; layer != l.base; layer = layer.below() {
+		if number, ok := layer.opened[address]; ok {
+			return number, true
+		}
+	}
+	number, ok := l.numbers[address]
+	return number, ok
+}
+
+func (l *Ledger) balance(at *Layer, number account) chain.Amount {
+	for layer := at; layer != l.base; layer = layer.below() {
+		if balance, ok := layer.balances[number]; ok {
+			return balance
+		}
+	}
+	return l.balances[number]
+}
+
+func (l *Ledger) settlement(at *Layer, id *chain.ID, hash uint32) (Settlement, bool) {
+	for layer := at; layer != l.base; layer = layer.below() {
+		if found := layer.settled.find(id, hash); found != nil {
+			return *found, true
+		}
+	}
+	if found := l.replay.find(id, hash); found != nil {
+		return *found, true
+	}
+	return Settlement{}, false
+}
+
+func (l *Ledger) address(number int) chain.Address {
+	if number < l.opening.Len() {
+		return l.opening.Address(number)
+	}
+	return l.added[number-l.opening.Len()]
+}

@@ -1,0 +1,96 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"math/bits"
+
+	"kestrel/chain"
+)
+
+const addressSize = len(chain.Address{})
+
+// RowSize is the size of one opening account: its address, then its balance.
+const RowSize = addressSize + 8
+
+var be = binary.BigEndian
+
+// Opening is the immutable list of opening accounts. It reads its rows in
+// place, so the nodes on one machine can share them through a mapped file.
+type Opening struct {
+	rows   []byte
+	supply chain.Amount
+	// starts[p] is the first row whose address begins with the bits p, or with
+	// higher ones. Addresses are hashes, so a prefix has only a few rows.
+	starts []uint32
+	shift  int
+}
+
+// NewOpening checks rows that are sorted by address, and keeps them.
+func NewOpening(rows []byte) (*Opening, error) {
+	count := len(rows) / RowSize
+	if len(rows)%RowSize != 0 || count > math.MaxInt32 {
+		return nil, fmt.Errorf("%d bytes are not a list of opening accounts", len(rows))
+	}
+	prefixBits := bits.Len(uint(count) / 4)
+	o := &Opening{rows: rows, starts: make([]uint32, 1<<prefixBits+1), shift: 64 - prefixBits}
+	for i := range count {
+		if i > 0 && bytes.Compare(o.address(i-1), o.address(i)) >= 0 {
+			return nil, fmt.Errorf("opening account %s is repeated or out of order", o.Address(i))
+		}
+		if o.supply += o.Balance(i); o.supply < o.Balance(i) {
+			return nil, errors.New("the opening balances add up to more than 64 bits")
+		}
+		o.starts[o.prefix(o.address(i))+1]++
+	}
+	for p := 1; p < len(o.starts); p++ {
+		o.starts[p] += o.starts[p-1]
+	}
+	return o, nil
+}
+
+// AppendRow appends one opening account.
+func AppendRow(rows []byte, address chain.Address, balance chain.Amount) []byte {
+	return be.AppendUint64(append(rows, address[:]...), uint64(balance))
+}
+
+// Rows returns what NewOpening was given. It must not be changed.
+func (o *Opening) Rows() []byte { return o.rows }
+
+// Len returns the number of accounts.
+func (o *Opening) Len() int { return len(o.rows) / RowSize }
+
+// Supply returns the sum of the balances. It is all the money there will ever be.
+func (o *Opening) Supply() chain.Amount { return o.supply }
+
+// Address returns the address of account i.
+func (o *Opening) Address(i int) chain.Address { return chain.Address(o.address(i)) }
+
+// Balance returns the opening balance of account i.
+func (o *Opening) Balance(i int) chain.Amount {
+	return chain.Amount(be.Uint64(o.rows[i*RowSize+addressSize:]))
+}
+
+// Find returns the number of the account with this address.
+func (o *Opening) Find(address chain.Address) (int, bool) {
+	p := o.prefix(address[:])
+	for low, high := int(o.starts[p]), int(o.starts[p+1]); low < high; {
+		middle := (low + high) / 2
+		switch bytes.Compare(o.address(middle), address[:]) {
+		case 0:
+			return middle, true
+		case -1:
+			low = middle + 1
+		default:
+			high = middle
+		}
+	}
+	return 0, false
+}
+
+func (o *Opening) address(i int) []byte { return o.rows[i*RowSize:][:addressSize] }
+
+func (o *Opening) prefix(address []byte) uint64 { return be.Uint64(address) >> o.shift }

@@ -1,0 +1,99 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"hash"
+	"maps"
+	"slices"
+
+	"kestrel/chain"
+)
+
+// A Bucket holds the settled purchases of one expiry, in the order of execution.
+// It shares them with the ledger, which never changes them.
+type Bucket struct {
+	Expiry  chain.Expiry
+	Settled []Settlement
+}
+
+// replayMemory holds every purchase that was settled in the base and has not expired.
+// chain.MaxLifetime bounds the number of seconds.
+type replayMemory struct {
+	seconds map[chain.Expiry]*second
+}
+
+// A second is a bucket that can still grow.
+type second struct {
+	settlements
+	// digest has absorbed the first hashed settlements, so each is hashed only once.
+	digest hash.Hash
+	hashed int
+}
+
+// The byte after chain.TagReplay keeps the digest of one bucket apart from that of all.
+const (
+	digestOfBucket = iota
+	digestOfMemory
+)
+
+func (m *replayMemory) find(id *chain.ID, hash uint32) *Settlement {
+	if s := m.seconds[id.Expiry()]; s != nil {
+		return s.find(id, hash)
+	}
+	return nil
+}
+
+func (m *replayMemory) remember(settlement *Settlement) {
+	expiry := settlement.ID.Expiry()
+	s := m.seconds[expiry]
+	if s == nil {
+		s = &second{digest: sha256.New()}
+		s.digest.Write([]byte{byte(chain.TagReplay), digestOfBucket})
+		m.seconds[expiry] = s
+	}
+	s.add(settlement, hashID(&settlement.ID))
+}
+
+func (m *replayMemory) expiries() []chain.Expiry { return slices.Sorted(maps.Keys(m.seconds)) }
+
+func (m *replayMemory) buckets() []Bucket {
+	var buckets []Bucket
+	for _, expiry := range m.expiries() {
+		buckets = append(buckets, Bucket{expiry, slices.Clip(m.seconds[expiry].list)})
+	}
+	return buckets
+}
+
+// forget drops the purchases that no slot after this one allows.
+func (m *replayMemory) forget(slot chain.Slot) []Bucket {
+	forgotten := slices.DeleteFunc(m.buckets(), func(b Bucket) bool { return b.Expiry.LastSlot() > slot })
+	for _, bucket := range forgotten {
+		delete(m.seconds, bucket.Expiry)
+	}
+	return forgotten
+}
+
+// hash feeds at most limit new settlements to the digests, and reports whether none is left.
+func (m *replayMemory) hash(limit int) (done bool) {
+	var encoded []byte
+	for _, s := range m.seconds {
+		encoded = encoded[:0]
+		for ; s.hashed < len(s.list) && limit > 0; s.hashed, limit = s.hashed+1, limit-1 {
+			encoded = s.list[s.hashed].append(encoded)
+		}
+		s.digest.Write(encoded)
+		if s.hashed < len(s.list) {
+			return false
+		}
+	}
+	return true
+}
+
+// sum returns chain.State.Replay, once hash is done.
+func (m *replayMemory) sum() chain.Hash {
+	b := []byte{digestOfMemory}
+	for _, expiry := range m.expiries() {
+		b = m.seconds[expiry].digest.Sum(be.AppendUint32(b, uint32(expiry)))
+	}
+	return chain.TagReplay.Sum(b)
+}

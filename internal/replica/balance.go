@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+const (
+	maxWaitingProofs = 4096
+	proofsPerStep    = 256
+)
+
+// Balance returns an account's balance at the latest partial block of a level, and that partial block.
+// An account that does not exist has nothing.
+func (r *Replica) Balance(a chain.Address, level chain.Level) (chain.Amount, chain.Position) {
+	r.ledgerMu.RLock()
+	defer r.ledgerMu.RUnlock()
+	tip := r.published.Load().tip(level)
+	balance, _ := r.ledger.Balance(tip.layer, a)
+	return balance, tip.Header.Position()
+}
+
+// A PendingProof is a balance proof in the making. The writer's Work takes the
+// account's path; the anchor exists once that block's root is certified.
+type PendingProof struct {
+	replica *Replica
+	account chain.Address
+	block   uint64 // the oldest that will do
+	path    atomic.Pointer[provenPath]
+}
+
+type provenPath struct {
+	proof   chain.BalanceProof
+	closing chain.Header
+	root    chain.Hash
+}
+
+// proofQueue holds the proofs that have no path yet, by rising block.
+type proofQueue struct {
+	mu      sync.Mutex
+	waiting []*PendingProof
+}
+
+// ProveBalance starts a proof of an account's balance at the latest final block or a later one.
+// It fails with ErrNotFound if the account does not exist there, which cannot be proved, or with ErrBusy.
+func (r *Replica) ProveBalance(a chain.Address) (*PendingProof, error) {
+	r.ledgerMu.RLock()
+	defer r.ledgerMu.RUnlock()
+	r.proofs.mu.Lock()
+	defer r.proofs.mu.Unlock()
+	final := r.published.Load().tip(chain.Final)
+	if _, exists := r.ledger.Balance(final.layer, a); !exists {
+		return nil, fmt.Errorf("account %s: %w", a, ErrNotFound)
+	}
+	if len(r.proofs.waiting) == maxWaitingProofs {
+		return nil, ErrBusy
+	}
+	p := &PendingProof{replica: r, account: a, block: max(final.Header.Block, 1)} // block 0 has no root
+	r.proofs.waiting = append(r.proofs.waiting, p)
+	return p, nil
+}
+
+// Result returns the balance with its proof, once done. Until then, ask again after Replica.Changed.
+func (p *PendingProof) Result() (balance api.Balance, done bool, err error) {
+	r, path := p.replica, p.path.Load()
+	v := r.published.Load()
+	if path == nil || v.tip(chain.Locked).Header.StateBlock < path.closing.Block {
+		return api.Balance{}, false, nil
+	}
+	signing, err := r.signer(v, &path.closing, path.root)
+	if err != nil {
+		return api.Balance{}, false, err
+	}
+	proof := path.proof
+	if proof.Anchor, err = r.anchor(v, signing, signing); err != nil {
+		return api.Balance{}, false, err
+	}
+	row := slices.IndexFunc(proof.Page, func(a chain.Account) bool { return a.Address == p.account })
+	return api.Balance{
+		Account: p.account, Balance: proof.Page[row].Balance, Level: chain.Final,
+		Proof: &proof, AsOf: api.AsOf{Position: path.closing.Position()},
+	}, true, nil
+}
+
+// waitFor reports whether the ledger at this block would do for some proof.
+func (q *proofQueue) waitFor(block uint64) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.waiting) > 0 && q.waiting[0].block <= block
+}
+
+func (q *proofQueue) take(block uint64) []*PendingProof {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	n := 0
+	for n < min(len(q.waiting), proofsPerStep) && q.waiting[n].block <= block {
+		n++
+	}
+	taken := q.waiting[:n]
+	q.waiting = q.waiting[n:]
+	return taken
+}
+
+func (r *Replica) proveBalances() {
+	b := &r.backlog
+	for _, p := range r.proofs.take(b.base.Block) {
+		proof, exists := r.ledger.Prove(p.account)
+		if !exists {
+			panic("replica: a final account has vanished")
+		}
+		proof.State = *b.state
+		p.path.Store(&provenPath{proof: proof, closing: b.base, root: b.roots[b.base.Block]})
+	}
+	r.publish()
+}

@@ -1,0 +1,190 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// A Step is one event of the feed. Nothing that it points to may be changed.
+type Step struct {
+	// Type is partial, locked, final, revoked or reset.
+	Type     api.EventType
+	Position chain.Position
+	// Header is the one at Position.
+	Header *chain.Header
+	// Frame comes with a partial.
+	Frame *chain.Frame
+	// Certificate comes with a lock, unless the replica holds none for maxTail partial blocks.
+	Certificate *chain.Certificate
+	// Revoked lists what a revocation takes back, the oldest first. With Incomplete, some is missing.
+	Revoked    []*chain.Frame
+	Incomplete bool
+	// Cursor resumes just after this step.
+	Cursor Cursor
+}
+
+func newStep(kind api.EventType, header *chain.Header, next Cursor) *Step {
+	return &Step{Type: kind, Position: header.Position(), Header: header, Cursor: next}
+}
+
+// Next returns the event that follows a cursor, or false if there is none yet. The cursor
+// may come from any node. If it is ahead of this one, or on a branch that may be newer, it waits.
+func (r *Replica) Next(c Cursor) (Step, bool) {
+	step, err := r.next(r.published.Load(), c)
+	if errors.Is(err, ErrPruned) {
+		step = r.reset(c)
+	}
+	// Any other error is a failure of the store, which stops the node by way of Store.Err.
+	if step == nil {
+		return Step{}, false
+	}
+	return *step, true
+}
+
+// next tells the oldest news first, so that a cursor's tail stays short in a backlog.
+func (r *Replica) next(v *view, c Cursor) (*Step, error) {
+	if c.hashes == "" {
+		return nil, ErrPruned
+	}
+	if step, err := r.nextFinal(v, c); step != nil || err != nil {
+		return step, err
+	}
+	if c.locked > v.shown {
+		return nil, nil
+	}
+	fork, err := r.fork(v, c)
+	switch {
+	case err != nil:
+		return nil, err
+	case fork == nil && c.locked <= v.locked:
+		// No node of this chain gave out that cursor.
+		final := &v.tip(chain.Final).Header
+		return newStep(api.EventReset, final, cursorAfter(final)), nil
+	case fork == nil:
+		return nil, nil // it is this node that is on a dead branch
+	case fork.Seq < c.Head() && v.supersedes(c, fork.Seq+1):
+		return v.revocation(c, fork), nil
+	}
+	if step, err := r.nextLock(v, c, fork.Seq); step != nil || err != nil || fork.Seq < c.Head() {
+		return step, err
+	}
+	return r.nextPartial(v, c)
+}
+
+func (r *Replica) nextFinal(v *view, c Cursor) (*Step, error) {
+	for seq := c.final + 1; seq <= min(c.locked, v.locked); seq++ {
+		header, err := r.header(v, seq)
+		if err != nil {
+			return nil, err
+		}
+		if header.Closes {
+			c.final = seq
+			return newStep(api.EventFinal, header, c), nil
+		}
+	}
+	return nil, nil
+}
+
+// fork returns the latest header that the cursor shares with the shown chain, or nil.
+func (r *Replica) fork(v *view, c Cursor) (*chain.Header, error) {
+	for seq := min(c.Head(), v.shown); ; seq-- {
+		header, err := r.header(v, seq)
+		if err != nil || string(header.Hash[:shortSize]) == c.hash(seq) {
+			return header, err
+		}
+		if seq == c.locked {
+			return nil, nil
+		}
+	}
+}
+
+// supersedes reports whether the view knows that the cursor's partial block at seq,
+// which it does not show, has been replaced. Merely lacking it proves nothing.
+func (v *view) supersedes(c Cursor, seq uint64) bool {
+	if seq <= v.locked || seq <= v.shown && v.term > c.term {
+		return true
+	}
+	// A term after the one that revoked it may have brought it back.
+	old := v.findRevoked(c, seq)
+	return old != nil && old.by >= c.term
+}
+
+func (v *view) findRevoked(c Cursor, seq uint64) *revocation {
+	i := slices.IndexFunc(v.revoked, func(old revocation) bool {
+		return old.Header.Seq == seq && short(old.Header.Hash) == c.hash(seq)
+	})
+	if i < 0 {
+		return nil
+	}
+	return &v.revoked[i]
+}
+
+func (v *view) revocation(c Cursor, fork *chain.Header) *Step {
+	step := newStep(api.EventRevoked, fork, c.revoke(fork.Seq, v.term))
+	for seq := fork.Seq + 1; seq <= c.Head(); seq++ {
+		if old := v.findRevoked(c, seq); old != nil {
+			step.Revoked = append(step.Revoked, old.Frame)
+		} else {
+			step.Incomplete = true
+		}
+	}
+	return step
+}
+
+// nextLock tells the latest certificate for what the cursor shares with the chain.
+func (r *Replica) nextLock(v *view, c Cursor, shared uint64) (*Step, error) {
+	for seq := min(shared, v.locked); seq > c.locked; seq-- {
+		certificate, err := r.certificate(v, seq)
+		if err != nil {
+			return nil, err
+		}
+		if certificate == nil && seq < c.locked+maxTail {
+			continue
+		}
+		header, err := r.header(v, seq)
+		if err != nil {
+			return nil, err
+		}
+		step := newStep(api.EventLocked, header, c.lock(seq))
+		step.Certificate = certificate
+		return step, nil
+	}
+	return nil, nil
+}
+
+func (r *Replica) nextPartial(v *view, c Cursor) (*Step, error) {
+	seq := c.Head() + 1
+	// What a node of an older term has beyond the lock may be just what the subscriber saw revoked.
+	if seq > v.shown || seq > v.locked && v.term < c.term || seq > c.locked+maxTail {
+		return nil, nil
+	}
+	frame, err := r.frame(v, seq)
+	if err != nil {
+		return nil, err
+	}
+	c.hashes, c.term = c.hashes+short(frame.Header.Hash), max(c.term, frame.Header.Term)
+	if seq > v.locked {
+		c.term = v.term
+	}
+	step := newStep(api.EventPartial, &frame.Header, c)
+	step.Frame = frame
+	return step, nil
+}
+
+// reset moves a cursor over a gap in the history, to the start of the next span.
+func (r *Replica) reset(c Cursor) *Step {
+	v := r.published.Load()
+	header := &v.tip(chain.Final).Header
+	if i := slices.IndexFunc(v.history, func(s span) bool { return s.after > c.final }); i >= 0 {
+		// If even that has just been pruned, the latest final block will do.
+		if start, err := r.header(v, v.history[i].after); err == nil {
+			header = start
+		}
+	}
+	next := cursorAfter(header)
+	next.term = max(next.term, min(c.term, v.term))
+	return newStep(api.EventReset, header, next)
+}

@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"kestrel/chain"
+	"kestrel/internal/genesis"
+	"kestrel/internal/ledger"
+)
+
+var be = binary.BigEndian
+
+// minReceiptSize is the fewest bytes that a receipt takes in a frame.
+const minReceiptSize = 6
+
+// AppendFrame appends a frame in the compact form that disks and relays use.
+// It leaves out what the reader can work out: ids, and the addresses of opening accounts.
+func AppendFrame(b []byte, f *chain.Frame, g *genesis.Genesis) []byte {
+	b = f.Header.Append(b)
+	for i := range f.Receipts {
+		r := &f.Receipts[i]
+		b = append(b, byte(len(r.Reference))<<2|byte(r.Outcome-chain.Paid), byte(r.Lane))
+		b = appendAccount(appendAccount(b, r.Payer, g.Opening), r.Payee, g.Opening)
+		b = binary.AppendUvarint(b, uint64(r.Amount))
+		b = binary.AppendUvarint(b, uint64(r.Expiry-secondOf(f.Header.Slot)))
+	}
+	// The references come last, so that one allocation can hold them all.
+	for i := range f.Receipts {
+		b = append(b, f.Receipts[i].Reference...)
+	}
+	return b
+}
+
+// DecodeFrame reads what AppendFrame wrote, and checks the receipts against the header.
+// It checks neither the signature nor the outcomes, and does not keep data.
+func DecodeFrame(data []byte, g *genesis.Genesis) (*chain.Frame, error) {
+	f, err := readFrame(data, g.Opening)
+	if err != nil {
+		return nil, err
+	}
+	for i := range f.Receipts {
+		f.Receipts[i].ID = f.Receipts[i].Purchase.ID(g.Network.ID)
+	}
+	if chain.ReceiptsRoot(f.Receipts) != f.Header.Receipts {
+		return nil, fmt.Errorf("%w: the receipts of partial block %d differ from its header", chain.ErrMalformed, f.Header.Seq)
+	}
+	return f, nil
+}
+
+// readFrame leaves the ids unset.
+func readFrame(data []byte, opening *ledger.Opening) (*chain.Frame, error) {
+	f, d := new(chain.Frame), chain.NewDecoder(data)
+	f.Header.Read(d)
+	count := int(f.Header.Count)
+	if count > chain.MaxPartialPayments || count*minReceiptSize > len(data) {
+		return nil, fmt.Errorf("%w: too many receipts", chain.ErrMalformed)
+	}
+	f.Receipts = make([]chain.Receipt, count)
+	lengths := make([]uint8, count)
+	for i := range f.Receipts {
+		r, packed := &f.Receipts[i], d.Uint8()
+		lengths[i], r.Outcome, r.Lane = packed>>2, chain.Paid+chain.Outcome(packed&3), chain.Validator(d.Uint8())
+		r.Payer, r.Payee, r.Amount = readAccount(d, opening), readAccount(d, opening), chain.Amount(d.Uvarint())
+		lifetime := d.Uvarint()
+		d.Require(lifetime>>32 == 0 && r.Lane < chain.MaxValidators, "no such expiry or lane")
+		r.Expiry = secondOf(f.Header.Slot) + chain.Expiry(lifetime)
+	}
+	readReferences(d, f.Receipts, lengths)
+	if err := d.Finish(); err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+func readReferences(d *chain.Decoder, receipts []chain.Receipt, lengths []uint8) {
+	total := 0
+	for _, length := range lengths {
+		total += int(length)
+	}
+	text := string(d.Take(total))
+	if len(text) < total {
+		return
+	}
+	for i, length := range lengths {
+		receipts[i].Reference, text = text[:length], text[length:]
+		d.Require(chain.CheckReference(receipts[i].Reference) == nil, "bad reference")
+	}
+}
+
+// secondOf is the origin of a frame's expiries. Their distance from it wraps around at 32 bits.
+func secondOf(slot chain.Slot) chain.Expiry { return chain.Expiry(slot / 2) }
+
+func appendAccount(b []byte, address chain.Address, opening *ledger.Opening) []byte {
+	if i, ok := opening.Find(address); ok {
+		return binary.AppendUvarint(b, uint64(i)+1)
+	}
+	return append(append(b, 0), address[:]...)
+}
+
+func readAccount(d *chain.Decoder, opening *ledger.Opening) (address chain.Address) {
+	switch n := d.Uvarint(); {
+	case n > uint64(opening.Len()):
+		d.Require(false, "no such opening account")
+	case n > 0:
+		address = opening.Address(int(n - 1))
+	default:
+		d.Fill(address[:])
+		_, found := opening.Find(address)
+		d.Require(!found, "an opening account given by its address")
+	}
+	return address
+}

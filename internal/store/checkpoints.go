@@ -1,0 +1,87 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+)
+
+// checkpointFolder keeps each checkpoint in a file that is named after its seq.
+// In the database, tens of megabytes at once would stall the batches that votes wait for.
+type checkpointFolder struct {
+	dir string
+	// draftMu guards the one draft. With a fixed name, crashes cannot pile drafts up.
+	draftMu sync.Mutex
+}
+
+func (f *checkpointFolder) path(seq uint64) string {
+	return filepath.Join(f.dir, fmt.Sprintf("%020d", seq))
+}
+
+func (f *checkpointFolder) WriteCheckpoint(seq uint64, data []byte) error {
+	f.draftMu.Lock()
+	defer f.draftMu.Unlock()
+	draft, err := os.Create(filepath.Join(f.dir, "draft"))
+	if err != nil {
+		return err
+	}
+	_, err = draft.Write(data)
+	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(draft.Name(), f.path(seq)); err != nil {
+		return err
+	}
+	return syncFolder(f.dir)
+}
+
+func (f *checkpointFolder) ReadCheckpoint(seq uint64, offset, limit int) ([]byte, error) {
+	file, err := os.Open(f.path(seq))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil || int64(offset) >= info.Size() {
+		return nil, err
+	}
+	data := make([]byte, min(limit, int(info.Size())-offset))
+	_, err = file.ReadAt(data, int64(offset))
+	return data, err
+}
+
+func (f *checkpointFolder) Checkpoints() ([]Checkpoint, error) {
+	entries, err := os.ReadDir(f.dir)
+	if err != nil {
+		return nil, err
+	}
+	var list []Checkpoint
+	for _, entry := range entries {
+		seq, err := strconv.ParseUint(entry.Name(), 10, 64)
+		if err != nil {
+			continue
+		}
+		info, err := entry.Info()
+		if err != nil {
+			return nil, err
+		}
+		list = append(list, Checkpoint{Seq: seq, Size: int(info.Size())})
+	}
+	return list, nil
+}
+
+func (f *checkpointFolder) RemoveCheckpoint(seq uint64) error { return os.RemoveAll(f.path(seq)) }
+
+func syncFolder(dir string) error {
+	folder, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}

@@ -1,0 +1,66 @@
+package store
+
+// A Table is a set of rows, each named by a number. The values are part of the disk's format.
+type Table byte
+
+// The tables.
+const (
+	// identity has one row: the format's version and the chain id.
+	identity Table = iota + 1
+	// Raft has one row: what a validator must not forget about the vote.
+	Raft
+	// Evidence holds conflicting signatures.
+	Evidence
+	// Progress has one row: how far the chain is locked, and which history is held.
+	Progress
+	// Blocks holds the seq of each block's first partial block, by block number.
+	Blocks
+	// Headers, Certificates, Frames and Wholes hold parts of partial blocks, by seq.
+	Headers
+	Certificates
+	Frames
+	Wholes
+	// Purchases says where expired purchases were settled, by their expiry.
+	Purchases
+)
+
+// A Key names a row.
+type Key struct {
+	Table Table
+	N     uint64
+}
+
+// A Change sets one row, or deletes it if Value is nil.
+// With Below, it deletes all of the table's rows below N instead.
+type Change struct {
+	Key
+	Value []byte
+	Below bool
+}
+
+// A Checkpoint names a saved copy of the ledger at the end of partial block Seq.
+type Checkpoint struct {
+	Seq  uint64
+	Size int
+}
+
+// An Engine is a disk. It is safe for concurrent use, and never changes a slice that it was given or returned.
+type Engine interface {
+	// Get returns a row, or nil if there is none.
+	Get(key Key) ([]byte, error)
+	// Apply makes the changes, in order, as one batch. A crash may lose the
+	// latest batches, but never part of one, and never one without all after it.
+	Apply(batch []Change) error
+	// Sync returns when every batch applied before the call is durable.
+	Sync() error
+
+	// WriteCheckpoint returns when the checkpoint is durable. A crash leaves all of it or nothing.
+	WriteCheckpoint(seq uint64, data []byte) error
+	// ReadCheckpoint returns at most limit bytes from offset on, or nil if there are none.
+	ReadCheckpoint(seq uint64, offset, limit int) ([]byte, error)
+	// Checkpoints lists the checkpoints by rising seq.
+	Checkpoints() ([]Checkpoint, error)
+	RemoveCheckpoint(seq uint64) error
+
+	Close() error
+}

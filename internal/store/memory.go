@@ -1,0 +1,135 @@
+package store
+
+import (
+	"maps"
+	"slices"
+	"sync"
+)
+
+// Memory is an Engine for simulations, which can lose what a real disk can.
+// The zero value is an empty disk. It outlives Close, so that a node can start on it again.
+type Memory struct {
+	mu   sync.Mutex
+	rows map[Key][]byte
+	// unsynced holds, for each batch that is not durable, the changes that would undo it.
+	unsynced    [][]Change
+	checkpoints map[uint64][]byte
+}
+
+// Unsynced returns the number of batches that a crash could lose.
+func (m *Memory) Unsynced() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.unsynced)
+}
+
+// Crash loses the batches that were not synced, except for the oldest survivors.
+func (m *Memory) Crash(survivors int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, undo := range slices.Backward(m.unsynced[min(survivors, len(m.unsynced)):]) {
+		for _, change := range slices.Backward(undo) {
+			m.set(change.Key, change.Value)
+		}
+	}
+	m.unsynced = nil
+}
+
+// Clone returns an independent copy of the disk.
+func (m *Memory) Clone() *Memory {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return &Memory{rows: maps.Clone(m.rows), unsynced: slices.Clone(m.unsynced), checkpoints: maps.Clone(m.checkpoints)}
+}
+
+// Get implements Engine.
+func (m *Memory) Get(key Key) ([]byte, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.rows[key], nil
+}
+
+// Apply implements Engine.
+func (m *Memory) Apply(batch []Change) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var undo []Change
+	for _, change := range batch {
+		if !change.Below {
+			undo = append(undo, m.set(change.Key, change.Value))
+			continue
+		}
+		for key := range m.rows {
+			if key.Table == change.Table && key.N < change.N {
+				undo = append(undo, m.set(key, nil))
+			}
+		}
+	}
+	m.unsynced = append(m.unsynced, undo)
+	return nil
+}
+
+func (m *Memory) set(key Key, value []byte) (undo Change) {
+	if m.rows == nil {
+		m.rows = map[Key][]byte{}
+	}
+	undo = Change{Key: key, Value: m.rows[key]}
+	if value == nil {
+		delete(m.rows, key)
+	} else {
+		m.rows[key] = value
+	}
+	return undo
+}
+
+// Sync implements Engine.
+func (m *Memory) Sync() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.unsynced = nil
+	return nil
+}
+
+// WriteCheckpoint implements Engine.
+func (m *Memory) WriteCheckpoint(seq uint64, data []byte) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.checkpoints == nil {
+		m.checkpoints = map[uint64][]byte{}
+	}
+	m.checkpoints[seq] = slices.Clone(data)
+	return nil
+}
+
+// ReadCheckpoint implements Engine.
+func (m *Memory) ReadCheckpoint(seq uint64, offset, limit int) ([]byte, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	data := m.checkpoints[seq]
+	if offset >= len(data) {
+		return nil, nil
+	}
+	return slices.Clone(data[offset:][:min(limit, len(data)-offset)]), nil
+}
+
+// Checkpoints implements Engine.
+func (m *Memory) Checkpoints() ([]Checkpoint, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var list []Checkpoint
+	for _, seq := range slices.Sorted(maps.Keys(m.checkpoints)) {
+		list = append(list, Checkpoint{Seq: seq, Size: len(m.checkpoints[seq])})
+	}
+	return list, nil
+}
+
+// RemoveCheckpoint implements Engine.
+func (m *Memory) RemoveCheckpoint(seq uint64) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	delete(m.checkpoints, seq)
+	return nil
+}
+
+// Close implements Engine.
+func (m *Memory) Close() error { return nil }

@@ -1,0 +1,166 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Hundreds of nodes may share a machine, and the rows that are read most are in the replica's memory.
+const (
+	memtableSize = 8 << 20
+	cacheSize    = 2*memtableSize + 4<<20 // Pebble counts its memtables as cache
+)
+
+// A database keeps the rows in Pebble.
+//
+// When its disk fails, Pebble exits the process, panics, or retries for ever while
+// writes wait. All three become an error here: the database is then left as it is,
+// and the node stops with a message that its operator can act on.
+type database struct {
+	db     *pebble.DB
+	failed context.Context
+	fail   context.CancelCauseFunc
+}
+
+func openDatabase(dir string, files vfs.FS) (*database, error) {
+	d := new(database)
+	d.failed, d.fail = context.WithCancelCause(context.Background())
+	err := d.guard(func() (err error) {
+		d.db, err = pebble.Open(dir, d.options(files))
+		return err
+	})
+	// Much damage shows only as a missing file or a parser's complaint. Any other
+	// error from the system is the machine's trouble, which new data would not cure.
+	if errno, system := errors.AsType[syscall.Errno](err); err != nil && (!system || errno == syscall.ENOENT) {
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return d, err
+}
+
+func (d *database) options(files vfs.FS) *pebble.Options {
+	options := &pebble.Options{
+		FS:                          files,
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		MemTableSize:                memtableSize,
+		MemTableStopWritesThreshold: 8,
+		L0StopWritesThreshold:       1000,
+		CacheSize:                   cacheSize,
+		MaxOpenFiles:                256,
+		Logger:                      fatalLogger{d.fail},
+		EventListener: &pebble.EventListener{
+			BackgroundError: d.backgroundError,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.fail(fmt.Errorf("%w: %w", ErrCorrupt, info.Details)) },
+		},
+	}
+	// Rows are mostly hashes and signatures, which do not compress.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	// Big rows go to files of their own, which compactions then leave alone.
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled: true, MinimumSize: 1024, MaxBlobReferenceDepth: 1000,
+			RewriteMinimumAge: time.Hour, TargetGarbageRatio: 1,
+		}
+	}
+	return options
+}
+
+func (d *database) backgroundError(err error) {
+	// Pebble also reports work that it merely called off.
+	if _, system := errors.AsType[syscall.Errno](err); system {
+		d.fail(err)
+	}
+}
+
+// guard makes a call into Pebble that may panic or never return.
+func (d *database) guard(call func() error) error {
+	if d.failed.Err() != nil {
+		return context.Cause(d.failed)
+	}
+	done := make(chan error, 1)
+	go func() {
+		defer func() {
+			if value := recover(); value != nil {
+				d.fail(causeOf("%v", value))
+			}
+		}()
+		done <- call()
+	}()
+	select {
+	case err := <-done:
+		return err
+	case <-d.failed.Done():
+		return context.Cause(d.failed)
+	}
+}
+
+func (d *database) Get(key Key) ([]byte, error) {
+	value, closer, err := d.db.Get(key.encode())
+	switch {
+	case errors.Is(err, pebble.ErrNotFound):
+		return nil, nil
+	case pebble.IsCorruptionError(err):
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	case err != nil:
+		return nil, err
+	}
+	return append([]byte{}, value...), closer.Close()
+}
+
+func (d *database) Apply(changes []Change) error {
+	return d.guard(func() error {
+		batch := d.db.NewBatch()
+		for _, change := range changes {
+			if err := change.addTo(batch); err != nil {
+				return err
+			}
+		}
+		return errors.Join(batch.Commit(pebble.NoSync), batch.Close())
+	})
+}
+
+func (d *database) Sync() error {
+	return d.guard(func() error { return d.db.LogData(nil, pebble.Sync) })
+}
+
+func (d *database) Close() error { return d.guard(d.db.Close) }
+
+func (c Change) addTo(batch *pebble.Batch) error {
+	switch {
+	case c.Below:
+		return batch.DeleteRange(Key{Table: c.Table}.encode(), c.encode(), nil)
+	case c.Value == nil:
+		return batch.Delete(c.encode(), nil)
+	}
+	return batch.Set(c.encode(), c.Value, nil)
+}
+
+func (k Key) encode() []byte { return binary.BigEndian.AppendUint64([]byte{byte(k.Table)}, k.N) }
+
+// fatalLogger keeps only what Pebble would exit with.
+type fatalLogger struct{ fail context.CancelCauseFunc }
+
+func (fatalLogger) Infof(string, ...any)  {}
+func (fatalLogger) Errorf(string, ...any) {}
+
+// Fatalf must not return: Pebble would carry on as if the write had worked.
+func (l fatalLogger) Fatalf(format string, args ...any) {
+	l.fail(causeOf(format, args...))
+	select {}
+}
+
+// causeOf prefers an error among the arguments, which can be told from others, to the text.
+func causeOf(format string, args ...any) error {
+	for _, arg := range args {
+		if err, ok := arg.(error); ok {
+			return err
+		}
+	}
+	return fmt.Errorf(format, args...)
+}

@@ -1,0 +1,178 @@
+// Package store owns a node's data folder: numbered rows in a few tables, written
+// in atomic batches, and checkpoints, which are too big for rows. It does not
+// know what the bytes mean.
+//
+// One goroutine, the writer, calls Put, Delete, DeleteBelow and Commit. Any
+// goroutine may call the rest. The first failure is final: after a failed write
+// or sync nobody can say what the disk holds, so the node must stop.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+// The errors that a caller may act on.
+var (
+	ErrCorrupt     = errors.New("the stored data is damaged")
+	ErrInUse       = errors.New("another node is using the data folder")
+	ErrWrongChain  = errors.New("the data folder belongs to another chain")
+	ErrNewerFormat = errors.New("the data folder was written by a newer version")
+	ErrDiskFull    = errors.New("the disk is full")
+	ErrClosed      = errors.New("the store is closed")
+)
+
+// A Store gathers the writer's changes into batches for an Engine.
+type Store struct {
+	engine  Engine
+	failure atomic.Pointer[error]
+	batch   []Change
+
+	// pending lets Get see the batch. Without it, a row that the writer has
+	// just moved out of memory would be nowhere until the next Commit.
+	pendingMu sync.RWMutex
+	pending   map[Key][]byte
+
+	// Close takes openMu to wait for the calls that are inside the engine.
+	openMu sync.RWMutex
+	closed bool
+}
+
+// New returns a store on an engine, which it will close.
+func New(engine Engine) *Store { return &Store{engine: engine, pending: map[Key][]byte{}} }
+
+// Put sets a row to a copy of the value.
+func (s *Store) Put(t Table, n uint64, value []byte) { s.change(Key{t, n}, append([]byte{}, value...)) }
+
+// Delete removes a row.
+func (s *Store) Delete(t Table, n uint64) { s.change(Key{t, n}, nil) }
+
+// DeleteBelow removes a table's rows below n. Get may find them until the next Commit.
+func (s *Store) DeleteBelow(t Table, n uint64) {
+	s.batch = append(s.batch, Change{Key: Key{t, n}, Below: true})
+}
+
+func (s *Store) change(key Key, value []byte) {
+	s.batch = append(s.batch, Change{Key: key, Value: value})
+	s.pendingMu.Lock()
+	defer s.pendingMu.Unlock()
+	s.pending[key] = value
+}
+
+// Get returns a row, committed or not, or nil if there is none. The caller must not change it.
+func (s *Store) Get(t Table, n uint64) ([]byte, error) {
+	s.pendingMu.RLock()
+	value, ok := s.pending[Key{t, n}]
+	s.pendingMu.RUnlock()
+	if ok {
+		return value, nil
+	}
+	return s.GetCommitted(t, n)
+}
+
+// GetCommitted is like Get, but leaves out the changes since the last Commit.
+func (s *Store) GetCommitted(t Table, n uint64) (value []byte, err error) {
+	err = s.use("read", func() error {
+		value, err = s.engine.Get(Key{t, n})
+		return err
+	})
+	return value, err
+}
+
+// Commit makes all changes since the last Commit one atomic batch, which is
+// durable after the next Sync. If it fails, Sync and Err say so.
+func (s *Store) Commit() {
+	if len(s.batch) == 0 {
+		return
+	}
+	_ = s.use("write", func() error { return s.engine.Apply(s.batch) })
+	s.batch = nil
+	s.pendingMu.Lock()
+	defer s.pendingMu.Unlock()
+	clear(s.pending)
+}
+
+// Sync makes every earlier Commit durable.
+func (s *Store) Sync() error { return s.use("sync", s.engine.Sync) }
+
+// WriteCheckpoint saves a checkpoint, atomically and durably.
+func (s *Store) WriteCheckpoint(seq uint64, data []byte) error {
+	return s.use("write a checkpoint", func() error { return s.engine.WriteCheckpoint(seq, data) })
+}
+
+// ReadCheckpoint returns at most limit bytes of a checkpoint from offset on, or nil if there are none.
+func (s *Store) ReadCheckpoint(seq uint64, offset, limit int) (data []byte, err error) {
+	if offset < 0 || limit <= 0 {
+		return nil, nil
+	}
+	err = s.use("read a checkpoint", func() error {
+		data, err = s.engine.ReadCheckpoint(seq, offset, limit)
+		return err
+	})
+	return data, err
+}
+
+// Checkpoints lists the saved checkpoints by rising seq.
+func (s *Store) Checkpoints() (list []Checkpoint, err error) {
+	err = s.use("list the checkpoints", func() error {
+		list, err = s.engine.Checkpoints()
+		return err
+	})
+	return list, err
+}
+
+// RemoveCheckpoint deletes a checkpoint.
+func (s *Store) RemoveCheckpoint(seq uint64) error {
+	return s.use("remove a checkpoint", func() error { return s.engine.RemoveCheckpoint(seq) })
+}
+
+// Fail records a failure that a caller has found, such as a row that does not decode, and returns Err.
+func (s *Store) Fail(err error) error {
+	s.failure.CompareAndSwap(nil, &err)
+	return s.Err()
+}
+
+// Err returns the first failure, if there was one.
+func (s *Store) Err() error {
+	if failure := s.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// Close releases the folder. Changes that were not committed are lost.
+func (s *Store) Close() error {
+	s.openMu.Lock()
+	defer s.openMu.Unlock()
+	if s.closed {
+		return nil
+	}
+	s.closed = true
+	return s.engine.Close()
+}
+
+// use calls the engine unless the store is closed or has failed, and remembers a failure.
+func (s *Store) use(action string, call func() error) error {
+	s.openMu.RLock()
+	defer s.openMu.RUnlock()
+	if s.closed {
+		return ErrClosed
+	}
+	if err := s.Err(); err != nil {
+		return err
+	}
+	if err := call(); err != nil {
+		return s.Fail(fmt.Errorf("storage failed to %s: %w", action, nameFullDisk(err)))
+	}
+	return s.Err()
+}
+
+func nameFullDisk(err error) error {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return fmt.Errorf("%w; free some space and start the node again: %w", ErrDiskFull, err)
+	}
+	return err
+}
