@@ -26,7 +26,7 @@ var (
 
 const mostCalls = 1 << 20
 
-var connLimits = socket.Limits{Message: 256 << 20, Backlog: 32 << 20, Patience: 30 * time.Second}
+var connLimits = socket.Limits{Message: 256 << 20, Backlog: 32 << 20, ReadPatience: time.Minute, WritePatience: time.Minute}
 
 // A Conn is one WebSocket to one node. It neither retries nor fails over: Client does.
 // It is safe for concurrent use.

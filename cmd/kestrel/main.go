@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
 	"syscall"
@@ -15,12 +16,25 @@ import (
 
 // commands is the command line. Each command has a file of its own.
 type commands struct {
+	Pay        payCommand        `cmd:"" group:"Wallets and shops" help:"Pay, and see the payment become paid, locked and final."`
+	Balance    balanceCommand    `cmd:"" group:"Wallets and shops" help:"Show an account's balance."`
+	Watch      watchCommand      `cmd:"" group:"Wallets and shops" help:"Follow payments as they happen."`
+	Statement  statementCommand  `cmd:"" group:"Wallets and shops" help:"Write an account's final payments as CSV."`
+	Key        keyCommand        `cmd:"" group:"Wallets and shops" help:"Make or inspect a key file."`
+	Status     statusCommand     `cmd:"" group:"Wallets and shops" help:"Show whether nodes are current, and where they stand."`
+	Completion completionCommand `cmd:"" group:"Wallets and shops" help:"Print a completion script for a shell."`
+
+	Check checkCommand `cmd:"" help:"Check what clients sent and got back against every promise."`
 }
 
 // Exit codes. Scripts rely on them.
 const (
-	exitFailure = 1
-	exitUsage   = 2
+	exitFailure   = 1
+	exitUsage     = 2
+	exitDeclined  = 3
+	exitExpired   = 4
+	exitUndecided = 5
+	exitStale     = 6
 )
 
 // An exitError ends the program with a particular code.
@@ -29,11 +43,13 @@ type exitError struct {
 	code int
 }
 
+func (e exitError) Unwrap() error { return e.error }
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal asks for a clean stop, and a second one kills.
 	context.AfterFunc(ctx, stop)
-	err := run(ctx, os.Args[1:])
+	err := run(ctx, os.Args[1:], os.Stdout)
 	if err == nil {
 		return
 	}
@@ -44,13 +60,14 @@ func main() {
 	os.Exit(exitFailure)
 }
 
-func run(ctx context.Context, args []string, options ...kong.Option) error {
-	parser := kong.Must(&commands{}, append([]kong.Option{
+func run(ctx context.Context, args []string, stdout io.Writer) error {
+	parser := kong.Must(&commands{},
 		kong.Name("kestrel"),
 		kong.Description("A payments chain: paid within 300 ms, final within a second. Start with 'kestrel devnet'."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
-	}, options...)...)
+		kong.BindTo(stdout, (*io.Writer)(nil)),
+	)
 	if len(args) == 0 {
 		args = []string{"--help"}
 	}

@@ -77,7 +77,7 @@ func (s *Socket) Drain(to int) bool {
 		if drained {
 			break
 		}
-		<-shrunk // A write ends within Limits.Patience, one way or the other.
+		<-shrunk // A write ends within Limits.WritePatience, one way or the other.
 	}
 	select {
 	case <-s.done:

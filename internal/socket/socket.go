@@ -28,8 +28,8 @@ type Limits struct {
 	Backlog int
 	// Budget, if not nil, also bounds the backlogs of all the sockets that share it.
 	Budget *Budget
-	// Patience is how long one write, or the rest of a message once begun, may take.
-	Patience time.Duration
+	// ReadPatience is how long a message may take once it has begun, and WritePatience one write.
+	ReadPatience, WritePatience time.Duration
 }
 
 // ErrOversized means that a message was larger than Limits.Message.
@@ -53,7 +53,7 @@ func newSocket(frames *websocket.Conn, wire *corkable, limits Limits) *Socket {
 
 // Accept upgrades a request from any origin. If it fails, it has answered the request.
 func Accept(w http.ResponseWriter, r *http.Request, limits Limits) (*Socket, error) {
-	upgrade := &hijacker{ResponseWriter: w, wire: &corkable{patience: limits.Patience}}
+	upgrade := &hijacker{ResponseWriter: w, wire: &corkable{patience: limits.WritePatience}}
 	frames, err := websocket.Accept(upgrade, r, &websocket.AcceptOptions{InsecureSkipVerify: true})
 	if err != nil {
 		return nil, err
@@ -87,7 +87,7 @@ func (e *RefusedError) Error() string { return "no WebSocket here: " + e.Status 
 
 // Dial connects to an http, https, ws or wss URL. The context only bounds the handshake.
 func Dial(ctx context.Context, url string, secure *tls.Config, limits Limits) (*Socket, error) {
-	wire := &corkable{patience: limits.Patience}
+	wire := &corkable{patience: limits.WritePatience}
 	transport := &http.Transport{
 		TLSClientConfig: secure,
 		DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
@@ -135,7 +135,7 @@ func (s *Socket) Read(handle func(message []byte)) error {
 	}
 	buffer := borrow()
 	defer buffers.Put(buffer)
-	if err := s.wire.SetReadDeadline(time.Now().Add(s.limits.Patience)); err != nil {
+	if err := s.wire.SetReadDeadline(time.Now().Add(s.limits.ReadPatience)); err != nil {
 		return err
 	}
 	if _, err := buffer.ReadFrom(io.LimitReader(message, int64(s.limits.Message)+1)); err != nil {

@@ -1,0 +1,184 @@
+// Package client is Kestrel's library for wallets and shops.
+//
+// A [Client] knows several nodes and moves between them by itself. A wallet
+// calls [Client.Prepare], saves the purchase if it must survive a crash, and
+// calls [Client.Pay], as often as it likes: the chain executes a purchase at most
+// once. A shop calls [Client.Follow] to see its money arrive, or [Client.Await] if
+// it knows the purchase's id. A [Conn] is the bare connection underneath.
+//
+// Receipts from Pay and Await, and balances from [Client.ProvenBalance], are checked
+// against the validators' keys. Pin [Config.ChainID] and no node can forge them.
+// A node is taken at its word for what has no proof: events, other balances,
+// and that a purchase expired without executing.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// Config says which nodes a Client uses.
+type Config struct {
+	// URLs are those of validators or read nodes, the nearest first.
+	URLs []string
+	// ChainID pins the chain. If it is zero, the first node that answers decides.
+	ChainID chain.Hash
+	// TLS, if not nil, replaces the default settings for https and wss URLs.
+	TLS *tls.Config
+	// Patience is how long a node may keep silent before the client tries another. The default is 1.5 s.
+	Patience time.Duration
+}
+
+// ErrWrongChain means that a node, or a saved purchase, belongs to another chain.
+var ErrWrongChain = errors.New("wrong chain")
+
+var errStale = errors.New("the node is not current")
+
+// A Client talks to a Kestrel network through whichever of its nodes works. It is safe for concurrent use.
+type Client struct {
+	config Config
+	// network and skew are set by Connect.
+	network *chain.Network
+	skew    time.Duration // the chain's clock less ours, if ours is clearly wrong
+
+	mu        sync.Mutex
+	links     []*link // by URL; nil until used
+	preferred int
+	closed    bool
+	// seen holds the latest seq that the client has reported at each level.
+	seen [chain.Final + 1]uint64
+}
+
+// A link is a connection to a node that serves our chain.
+type link struct {
+	*Conn
+	network *chain.Network
+	status  api.Status // as of connecting
+}
+
+// Connect returns a client once one of the nodes has answered.
+func Connect(ctx context.Context, config Config) (*Client, error) {
+	if len(config.URLs) == 0 {
+		return nil, errors.New("a client needs the URL of at least one node")
+	}
+	config.Patience = cmp.Or(config.Patience, 1500*time.Millisecond)
+	c := &Client{config: config, links: make([]*link, len(config.URLs))}
+	var failures []error
+	for node := range config.URLs {
+		l, err := c.dial(ctx, node)
+		if err != nil {
+			failures = append(failures, err)
+			continue
+		}
+		c.links[node], c.preferred, c.network, c.config.ChainID = l, node, l.network, l.network.ID
+		if skew := time.Until(l.status.Slot.Start()); !l.status.AsOf.Stale && skew.Abs() > 2*time.Second {
+			c.skew = skew
+		}
+		return c, nil
+	}
+	return nil, errors.Join(failures...)
+}
+
+// Network returns the chain's id and its validators' keys.
+func (c *Client) Network() *chain.Network { return c.network }
+
+func (c *Client) now() time.Time { return time.Now().Add(c.skew) }
+
+// Close ends the client's connections. Each Follow has one of its own, which ends with its loop.
+func (c *Client) Close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.closed = true
+	for _, l := range c.links {
+		if l != nil {
+			l.Close()
+		}
+	}
+}
+
+func (c *Client) dial(ctx context.Context, node int) (*link, error) {
+	// Setting up takes up to five round trips.
+	ctx, cancel := context.WithTimeout(ctx, 2*c.config.Patience)
+	defer cancel()
+	conn, err := DialTLS(ctx, c.config.URLs[node], c.config.TLS)
+	if err != nil {
+		return nil, err
+	}
+	l := &link{Conn: conn}
+	if err := l.identify(ctx, c.config.ChainID); err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("%s: %w", c.config.URLs[node], err)
+	}
+	return l, nil
+}
+
+// identify derives the chain id from the node's genesis, so the id vouches for the validators' keys.
+func (l *link) identify(ctx context.Context, want chain.Hash) (err error) {
+	var described api.Network
+	if err := l.Call(ctx, api.MethodNetwork, nil, &described); err != nil {
+		return err
+	}
+	if l.network, err = chain.NewNetwork(described.Genesis); err != nil {
+		return err
+	}
+	if want != (chain.Hash{}) && l.network.ID != want {
+		return fmt.Errorf("%w: it serves %s, not %s", ErrWrongChain, l.network.ID, want)
+	}
+	return l.Call(ctx, api.MethodStatus, nil, &l.status)
+}
+
+// link returns the shared connection to a node, and makes it if need be.
+func (c *Client) link(ctx context.Context, node int) (*link, error) {
+	c.mu.Lock()
+	l := c.links[node]
+	c.mu.Unlock()
+	if l != nil && l.Err() == nil {
+		return l, nil
+	}
+	fresh, err := c.dial(ctx, node)
+	if err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.links[node] == l && !c.closed {
+		c.links[node] = fresh
+		return fresh, nil
+	}
+	fresh.Close()
+	if c.closed {
+		return nil, ErrClosed
+	}
+	return c.links[node], nil
+}
+
+// call makes one call, which the node may hold for so long. It drops a
+// connection that stays silent for longer: it may never work again.
+func (c *Client) call(ctx context.Context, l *link, held time.Duration, method string, params, result any) error {
+	bounded, cancel := context.WithTimeout(ctx, held+c.config.Patience)
+	defer cancel()
+	err := l.Call(bounded, method, params, result)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		l.Close()
+		return fmt.Errorf("%w: the node did not answer %s in time", ErrClosed, method)
+	}
+	return err
+}
+
+// saw records that the client has reported a seq at a level, and returns the latest such.
+func (c *Client) saw(level chain.Level, seq uint64) uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for lower := chain.Provisional; lower <= level; lower++ {
+		c.seen[lower] = max(c.seen[lower], seq)
+	}
+	return c.seen[level]
+}

@@ -1,0 +1,207 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// Pay pays a purchase and returns once it is paid at the level or higher. If a node
+// or lane fails, or drops or revokes the payment, Pay sends the same purchase
+// through another. It goes on until there is an answer or the context ends.
+//
+// The error is ErrDeclined, ErrExpired or an *UndecidedError; see SafeToPayAfresh.
+// A decline is only reported once it is final, whatever the level.
+func (c *Client) Pay(ctx context.Context, key chain.PrivateKey, purchase Purchase, level chain.Level) (Receipt, error) {
+	return c.paying(key, purchase).reach(ctx, level)
+}
+
+// Track is Pay for a till that shows progress: it yields a receipt at each higher
+// level that it sees, and ends after a final one or an error.
+func (c *Client) Track(ctx context.Context, key chain.PrivateKey, purchase Purchase) iter.Seq2[Receipt, error] {
+	return func(yield func(Receipt, error) bool) {
+		p := c.paying(key, purchase)
+		for level := chain.Provisional; level <= chain.Final; {
+			receipt, err := p.reach(ctx, level)
+			if !yield(receipt, err) || err != nil {
+				return
+			}
+			level = receipt.Level + 1
+		}
+	}
+}
+
+// Await waits for somebody else's purchase to be paid at the level or higher. Its errors are Pay's.
+func (c *Client) Await(ctx context.Context, id chain.ID, level chain.Level) (Receipt, error) {
+	return (&pursuit{tour: c.tour(), id: id}).reach(ctx, level)
+}
+
+// A pursuit follows one purchase to its end.
+type pursuit struct {
+	tour
+	id chain.ID
+	// These two are only set for a payer.
+	key      *chain.PrivateKey
+	purchase Purchase
+
+	// sent is the acceptance that is still to be judged, if any.
+	sent *api.Acceptance
+	// executed says that the latest answer had a receipt, and tooLate that a lane called the purchase expired.
+	executed, tooLate bool
+	// detours counts the sends that failed through no fault of the purchase.
+	detours int
+	// forgotten counts the nodes in a row whose history does not go back far enough.
+	forgotten int
+}
+
+// holdFor is how long a node is asked to hold a question. A paused one is only noticed afterwards.
+const holdFor = 500 * time.Millisecond
+
+var (
+	errDropped   = errors.New("the payment was dropped")
+	errLaneClock = errors.New("the lane's clock is ahead of ours")
+)
+
+func (c *Client) paying(key chain.PrivateKey, purchase Purchase) *pursuit {
+	return &pursuit{tour: c.tour(), id: purchase.ID(), key: &key, purchase: purchase}
+}
+
+func (p *pursuit) reach(ctx context.Context, level chain.Level) (Receipt, error) {
+	err := p.check(level)
+	for err == nil {
+		receipt, failure := p.step(ctx, level)
+		switch {
+		case errors.Is(failure, ErrExpired):
+			return Receipt{}, failure
+		case failure != nil:
+			err = p.setBack(ctx, failure)
+		case receipt.Outcome == chain.Declined && receipt.Level == chain.Final:
+			return Receipt{}, ErrDeclined
+		case receipt.Outcome == chain.Declined:
+			level = chain.Final // Until then a revocation could turn it into a payment.
+		case receipt.Level >= level:
+			p.client.saw(receipt.Level, receipt.Seq)
+			return receipt, nil
+		}
+	}
+	return Receipt{}, &UndecidedError{ID: p.id, Cause: err}
+}
+
+func (p *pursuit) check(level chain.Level) error {
+	switch {
+	case p.key != nil && p.purchase.ChainID != p.client.network.ID:
+		return fmt.Errorf("%w: the purchase is for %s", ErrWrongChain, p.purchase.ChainID)
+	case p.key != nil && p.key.Public().Address() != p.purchase.Payer:
+		// Signing would make it another purchase, with another id.
+		return fmt.Errorf("the key is not that of the payer, %s", p.purchase.Payer)
+	}
+	return checkLevel(level)
+}
+
+// step sends the payment if one is called for, and asks once. The receipt is empty while there is none.
+func (p *pursuit) step(ctx context.Context, level chain.Level) (Receipt, error) {
+	l, err := p.client.link(ctx, p.node)
+	if err != nil {
+		return Receipt{}, err
+	}
+	if p.key != nil && p.sent == nil && !p.executed && !p.tooLate {
+		if err := p.send(ctx, l); err != nil {
+			return Receipt{}, err
+		}
+	}
+	question := api.PaymentParams{ID: p.id, Wait: level, TimeoutMS: int(holdFor.Milliseconds()), Proof: true}
+	if p.sent != nil {
+		question.LastSlot = p.sent.LastSlot
+	}
+	var answer api.Payment
+	if err := p.client.call(ctx, l, holdFor, api.MethodPayment, question, &answer); err != nil {
+		return Receipt{}, err
+	}
+	return p.judge(&answer, level)
+}
+
+func (p *pursuit) send(ctx context.Context, l *link) error {
+	// Any node forwards to any lane, so even a client with one URL can leave a bad lane.
+	lane := chain.Validator((int(l.status.Lane) + p.detours/len(p.client.links)) % p.client.network.Size())
+	payment := p.purchase.Sign(p.purchase.ChainID, lane, rand.Uint64(), *p.key)
+	var answer api.Payment
+	err := p.client.call(ctx, l, 0, api.MethodSend, api.SendParams{Payment: payment.Append(nil)}, &answer)
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeExpired {
+		if p.purchase.Expiry.Time().Sub(p.client.now()) > time.Second {
+			return errLaneClock
+		}
+		// An earlier send may have got in. Finality will tell.
+		p.tooLate = true
+		return nil
+	}
+	p.sent = answer.Acceptance
+	return err
+}
+
+func (p *pursuit) judge(answer *api.Payment, wanted chain.Level) (receipt Receipt, err error) {
+	switch answer.State {
+	case api.StateExpired:
+		return Receipt{}, ErrExpired
+	case api.StateDropped:
+		p.executed = false
+		return Receipt{}, errDropped
+	case api.StatePending:
+		p.executed = false
+	case api.StateProvisional, api.StateLocked, api.StateFinal:
+		if receipt, err = p.client.checkReceipt(p.id, answer); err != nil {
+			return Receipt{}, err
+		}
+		p.executed = true
+	default:
+		return Receipt{}, errStale
+	}
+	// A stale node answers at once, so asking it again would only spin.
+	if answer.AsOf.Stale && receipt.Level < wanted {
+		return Receipt{}, errStale
+	}
+	p.failures, p.forgotten = 0, 0
+	return receipt, nil
+}
+
+// setBack prepares the next step after a failure. Sending again without waiting
+// for the last send's verdict is safe, and saves a second.
+func (p *pursuit) setBack(ctx context.Context, err error) error {
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodePruned {
+		if p.forgotten++; p.forgotten == len(p.client.links) {
+			return err
+		}
+	}
+	node := p.node
+	if err := p.recover(ctx, err); err != nil {
+		return err
+	}
+	if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Data.Retry != api.RetryLater || p.node != node {
+		p.sent = nil
+		p.detours++
+	}
+	return nil
+}
+
+// checkReceipt returns the answer's receipt at the level that its proof establishes.
+func (c *Client) checkReceipt(id chain.ID, answer *api.Payment) (Receipt, error) {
+	r, proof := answer.Receipt, answer.Proof
+	if r == nil || proof == nil {
+		return Receipt{}, fmt.Errorf("%w: the node gave none", chain.ErrProof)
+	}
+	level, err := proof.Verify(c.network, &r.Receipt)
+	if err != nil {
+		return Receipt{}, err
+	}
+	header := &proof.Headers[0]
+	if r.ID != id || !r.Outcome.Settles() || string(answer.State) != level.String() ||
+		r.Seq != header.Seq || r.Block != header.Block || r.Part != header.Part || r.Index != proof.Index {
+		return Receipt{}, fmt.Errorf("%w: it does not show what the node claims", chain.ErrProof)
+	}
+	return Receipt{Receipt: *r, Level: level, Proof: proof}, nil
+}

@@ -1,0 +1,88 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// briefly is how long a node may hold a query for a position or a proof.
+const briefly = 1500 * time.Millisecond
+
+// ErrNoAccount means that a node knows no such account. Its balance is zero, but absence has no proof.
+var ErrNoAccount = errors.New("the account has never held money")
+
+// Status describes the node that the client is using.
+func (c *Client) Status(ctx context.Context) (status api.Status, err error) {
+	err = c.read(ctx, func(l *link) error { return c.call(ctx, l, 0, api.MethodStatus, nil, &status) })
+	return status, err
+}
+
+// Block returns a block, or as much of it as has been streamed.
+func (c *Client) Block(ctx context.Context, params api.BlockParams) (block api.Block, err error) {
+	err = c.read(ctx, func(l *link) error { return c.call(ctx, l, briefly, api.MethodBlock, params, &block) })
+	return block, err
+}
+
+// Balance returns an account's balance at a level. The answer comes from a current
+// node, and reflects every receipt and balance that this client has returned at that level.
+func (c *Client) Balance(ctx context.Context, account chain.Address, level chain.Level) (api.Balance, error) {
+	if err := checkLevel(level); err != nil {
+		return api.Balance{}, err
+	}
+	return c.balance(ctx, api.BalanceParams{Account: account, Level: level})
+}
+
+// ProvenBalance returns an account's final balance, checked against the validators'
+// keys. It takes about half a second, because a block's state root is signed after it.
+func (c *Client) ProvenBalance(ctx context.Context, account chain.Address) (api.Balance, error) {
+	balance, err := c.balance(ctx, api.BalanceParams{Account: account, Level: chain.Final, Proof: true})
+	if err == nil && balance.Proof == nil {
+		return api.Balance{}, ErrNoAccount
+	}
+	return balance, err
+}
+
+func (c *Client) balance(ctx context.Context, params api.BalanceParams) (balance api.Balance, err error) {
+	params.NotBefore = c.saw(params.Level, 0)
+	err = c.read(ctx, func(l *link) error {
+		balance = api.Balance{}
+		if err := c.call(ctx, l, 2*briefly, api.MethodBalance, params, &balance); err != nil {
+			return err
+		}
+		if balance.AsOf.Stale {
+			return errStale
+		}
+		if params.Proof && (balance.Proof != nil || balance.Balance != 0) {
+			return c.checkBalance(params.Account, &balance)
+		}
+		return nil
+	})
+	if err != nil {
+		return api.Balance{}, err
+	}
+	c.saw(params.Level, balance.AsOf.Seq)
+	return balance, nil
+}
+
+func (c *Client) checkBalance(account chain.Address, claim *api.Balance) error {
+	if claim.Proof == nil {
+		return fmt.Errorf("%w: the node gave none", chain.ErrProof)
+	}
+	amount, block, err := claim.Proof.Verify(c.network, account)
+	if err == nil && (amount != claim.Balance || block != claim.AsOf.Block || claim.Proof.State.Closing != claim.AsOf.Hash) {
+		return fmt.Errorf("%w: it is for another balance or block", chain.ErrProof)
+	}
+	return err
+}
+
+func checkLevel(level chain.Level) error {
+	if level < chain.Provisional || level > chain.Final {
+		return fmt.Errorf("there is no %v", level)
+	}
+	return nil
+}

@@ -1,0 +1,144 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/genesis"
+)
+
+type payCommand struct {
+	Key       string        `required:"" env:"KESTREL_KEY_FILE" placeholder:"FILE" help:"The payer's key file."`
+	To        chain.Address `required:"" placeholder:"ADDRESS" help:"Whom to pay."`
+	Amount    units         `required:"" placeholder:"UNITS" help:"How much, such as 1.50."`
+	Reference string        `placeholder:"TEXT" help:"The shop's name for the purchase, at most 40 characters."`
+	Wait      chain.Level   `default:"final" placeholder:"LEVEL" help:"Return once the payment is provisional, locked or final (default: ${default})."`
+	Purchase  string        `placeholder:"FILE" help:"Save the purchase here before sending it. If the file exists, pay that purchase instead of a new one."`
+	Timeout   time.Duration `default:"30s" help:"How long to keep trying."`
+	JSON      bool          `help:"Print the outcome, with its proof, as JSON."`
+	clientFlags
+}
+
+func (*payCommand) Help() string {
+	return `With --purchase, the same command can be run again after any failure and never pays twice.
+
+Exit codes: 0 paid; 3 declined and 4 expired, after which it is safe to pay afresh; 5 undecided, after which it is not; 1 and 2, this run sent nothing.`
+}
+
+// payReport is the output of --json.
+type payReport struct {
+	ID chain.ID `json:"id"`
+	// Outcome is paid, declined, expired or undecided.
+	Outcome string `json:"outcome"`
+	// Milliseconds says when each level was seen.
+	Milliseconds map[chain.Level]int64 `json:"ms"`
+	Receipt      *client.Receipt       `json:"receipt,omitempty"`
+}
+
+func (p *payCommand) Run(ctx context.Context, out io.Writer) error {
+	key, err := genesis.LoadKey(p.Key)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, p.Timeout)
+	defer cancel()
+	c, err := p.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	purchase, err := p.prepare(c, key.Public().Address())
+	if err != nil {
+		return err
+	}
+	progress := out
+	if p.JSON {
+		progress = io.Discard
+	}
+	// From here on the exit code speaks of the money, so a failure to print must not change it.
+	_, _ = fmt.Fprintf(progress, "Paying %v to %v\nPurchase %v\n", purchase.Amount, purchase.Payee, purchase.ID())
+	report, err := p.track(ctx, c, key, purchase, progress)
+	switch {
+	case errors.Is(err, client.ErrDeclined):
+		report.Outcome, err = "declined", exitError{err, exitDeclined}
+	case errors.Is(err, client.ErrExpired):
+		report.Outcome, err = "expired", exitError{err, exitExpired}
+	case err != nil:
+		report.Outcome, err = "undecided", exitError{fmt.Errorf("%w\nThe money may have moved: do not pay afresh", err), exitUndecided}
+	}
+	_ = show(out, p.JSON, report, "")
+	return err
+}
+
+var levelWords = map[chain.Level]string{chain.Provisional: "paid", chain.Locked: "locked", chain.Final: "final"}
+
+func (p *payCommand) track(ctx context.Context, c *client.Client, key chain.PrivateKey, purchase client.Purchase, progress io.Writer) (payReport, error) {
+	report := payReport{ID: purchase.ID(), Outcome: "paid", Milliseconds: map[chain.Level]int64{}}
+	began, level := time.Now(), chain.Provisional
+	for receipt, err := range c.Track(ctx, key, purchase) {
+		if err != nil {
+			report.Receipt = nil
+			return report, err
+		}
+		report.Receipt = &receipt
+		for ms := time.Since(began).Milliseconds(); level <= receipt.Level; level++ {
+			report.Milliseconds[level] = ms
+			_, _ = fmt.Fprintf(progress, "  %-6s %5d ms   block %d, part %d\n", levelWords[level], ms, receipt.Block, receipt.Part)
+		}
+		if receipt.Level >= p.Wait {
+			break
+		}
+	}
+	return report, nil
+}
+
+func (p *payCommand) prepare(c *client.Client, payer chain.Address) (client.Purchase, error) {
+	purchase, err := c.Prepare(client.Order{Payer: payer, Payee: p.To, Amount: chain.Amount(p.Amount), Reference: p.Reference})
+	if err != nil {
+		return purchase, exitError{err, exitUsage}
+	}
+	if p.Purchase == "" {
+		return purchase, nil
+	}
+	if err := savePurchase(p.Purchase, purchase); !errors.Is(err, fs.ErrExist) {
+		return purchase, err
+	}
+	var saved client.Purchase
+	text, err := os.ReadFile(p.Purchase)
+	if err == nil {
+		err = json.Unmarshal(text, &saved)
+	}
+	if err != nil {
+		return saved, fmt.Errorf("reading the purchase in %s: %w", p.Purchase, err)
+	}
+	if saved.ChainID != purchase.ChainID || saved.Payer != payer || saved.Payee != p.To || saved.Amount != purchase.Amount ||
+		p.Reference != "" && saved.Reference != p.Reference {
+		return saved, exitError{fmt.Errorf("%s holds another purchase: %v to %v", p.Purchase, saved.Amount, saved.Payee), exitUsage}
+	}
+	return saved, nil
+}
+
+// savePurchase never replaces a file, and has the new one on disk before the money can move.
+func savePurchase(path string, purchase client.Purchase) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(json.NewEncoder(file).Encode(purchase), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	folder, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}

@@ -1,0 +1,113 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+type watchCommand struct {
+	Accounts []chain.Address `arg:"" optional:"" help:"Show what these accounts pay and are paid. Without any, show the chain's partial blocks."`
+	Cursor   api.Cursor      `placeholder:"CURSOR" help:"Carry on after the event that had this cursor."`
+	JSON     bool            `help:"Print every event, with its cursor, as a line of JSON."`
+	clientFlags
+}
+
+func (w *watchCommand) Run(ctx context.Context, out io.Writer) error {
+	c, err := w.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	params := api.SubscribeParams{Cursor: w.Cursor, Accounts: w.Accounts}
+	commentary := commentator{blocks: len(w.Accounts) == 0}
+	if commentary.blocks && !w.JSON {
+		params.NoReceipts, params.Signed = true, true
+	}
+	for event, err := range c.Follow(ctx, params) {
+		if err == nil {
+			params.Cursor = event.Cursor
+			err = show(out, w.JSON, event, commentary.describe(&event))
+		}
+		if err != nil && ctx.Err() == nil {
+			return err
+		}
+	}
+	if w.JSON || params.Cursor == "" {
+		return nil
+	}
+	_, err = fmt.Fprintf(out, "\nTo carry on from here, add --cursor %s\n", params.Cursor)
+	return err
+}
+
+// A commentator puts events into words.
+type commentator struct {
+	// blocks says to speak of partial blocks instead of payments.
+	blocks bool
+	stale  bool
+	// open holds the payments that have been shown and are not final yet.
+	open []api.Receipt
+}
+
+func (c *commentator) describe(event *api.Event) string {
+	var text strings.Builder
+	at := event.Position
+	say := func(word, format string, args ...any) {
+		fmt.Fprintf(&text, "%8d.%d  %-9s %s\n", at.Block, at.Part, word, fmt.Sprintf(format, args...))
+	}
+	if event.Stale != c.stale {
+		c.stale = event.Stale
+		if c.stale {
+			say("stale", "no current node is in reach")
+		} else {
+			say("current", "following the chain again")
+		}
+	}
+	switch {
+	case event.Type == api.EventReset:
+		c.open = nil
+		say("reset", "the nodes no longer have the events before this")
+	case !c.blocks:
+		c.describePayments(event, say)
+	case event.Header != nil:
+		say("partial", "%d payments, proposed by validator %d", event.Header.Count, event.Header.Proposer())
+	case event.Type == api.EventFinal:
+		say("final", "%v", at.Hash)
+	case event.Type == api.EventRevoked:
+		say("revoked", "everything after this")
+	}
+	return text.String()
+}
+
+func (c *commentator) describePayments(event *api.Event, say func(word, format string, args ...any)) {
+	mention := func(word string, r *api.Receipt) {
+		say(word, "%12v  %v → %v  %q", r.Amount, r.Payer, r.Payee, r.Reference)
+	}
+	if event.Incomplete {
+		say("revoked", "everything shown after this")
+	}
+	for _, r := range event.Receipts {
+		switch {
+		case !r.Outcome.Settles():
+		case event.Type == api.EventRevoked:
+			mention("revoked", &r)
+		default:
+			mention(r.Outcome.String(), &r)
+			if r.Outcome == chain.Paid {
+				c.open = append(c.open, r)
+			}
+		}
+	}
+	c.open = slices.DeleteFunc(c.open, func(r api.Receipt) bool {
+		final := event.Type == api.EventFinal && r.Seq <= event.Position.Seq
+		if final {
+			mention("final", &r)
+		}
+		return final || event.Type == api.EventRevoked && r.Seq > event.Position.Seq
+	})
+}
