@@ -1,0 +1,122 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/lane"
+)
+
+const (
+	// acceptFor is how long after the locked partial block was due the lane stays open.
+	// It outlasts a failover, whose payments are only late.
+	acceptFor = 900 * time.Millisecond
+	// maxLastSlotLead is how far ahead of chain time a sub-block's last slot may lie.
+	maxLastSlotLead = 8
+	// gapInterval is how often an owner is asked for sub-blocks that it says it has sent.
+	gapInterval = 80 * time.Millisecond
+)
+
+// ownLane is the validator's own lane, which opens when it has rejoined.
+type ownLane struct {
+	lane  *lane.Lane
+	cutAt time.Duration // when the waiting payments are due to be cut
+	sent  chain.Mark
+	// gapsAskedAt is when we last asked the other lanes' owners for what we lack.
+	gapsAskedAt time.Duration
+}
+
+func (c *Core) acceptUntil() time.Duration {
+	if c.own.lane == nil || c.turn.leaving || !c.roster.hasMajority() {
+		return 0
+	}
+	return c.steadyAt(dueAt(&c.locked().Header)) + acceptFor
+}
+
+// ErrCutOff returns the refusal of a validator that cannot get payments into the chain.
+func ErrCutOff() *api.Error {
+	return api.Refusef(api.CodeCutOff, "this validator is not in touch with a working majority; sign for another lane")
+}
+
+// Admit accepts a payment for our lane whose signature has been checked, or refuses it.
+func (c *Core) Admit(p *chain.Payment) (api.Acceptance, *api.Error) {
+	if c.now.Steady >= c.acceptUntil() {
+		return api.Acceptance{}, ErrCutOff()
+	}
+	if c.own.lane.Waiting() == 0 {
+		c.own.cutAt = c.now.Steady + lane.CutInterval
+	}
+	return c.own.lane.Admit(p, chain.SlotAt(c.chainTime()))
+}
+
+// cutLane sends everyone the waiting payments if they are due, and returns when they will be.
+func (c *Core) cutLane() (wake time.Duration) {
+	if c.own.lane == nil || c.own.lane.Waiting() == 0 {
+		return never
+	}
+	if c.now.Steady < c.own.cutAt {
+		return c.own.cutAt
+	}
+	for _, sub := range c.own.lane.Cut(c.head().Hash) {
+		c.pool.Add(sub, c.now.Steady)
+		c.own.sent = sub.SubBlock().Mark
+		c.broadcast(encodeSubBlock(sub.SubBlock()))
+	}
+	return never
+}
+
+// AddSubBlock pools another lane's sub-block.
+func (c *Core) AddSubBlock(v lane.Verified) {
+	sub, slot := v.SubBlock(), chain.SlotAt(c.chainTime())
+	if sub.LastSlot > min(slot, c.head().Slot+maxLastSlotLead)+maxLastSlotLead && !c.awaited(sub.ID) {
+		return // it is misdated, or we are far behind: either way it would sit in the pool for long
+	}
+	if conflict := c.pool.Add(v, c.now.Steady); conflict != nil {
+		c.accuse(sub.Lane, "sub_block", conflict.Append(nil), sub.Append(nil))
+	}
+}
+
+// awaited reports whether a parked append names the sub-block.
+func (c *Core) awaited(id chain.Hash) bool {
+	for _, p := range c.inbox {
+		for _, partial := range p.partials {
+			if partial != nil && slices.ContainsFunc(partial.Refs, func(ref chain.Ref) bool { return ref.ID == id }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// fillGaps asks owners for the sub-blocks that were lost on the way here, while
+// they can still be included. Only the proposer needs them before they are named.
+func (c *Core) fillGaps() {
+	marks := c.head().Marks
+	if marks == nil || c.now.Steady-c.own.gapsAskedAt < gapInterval || !c.mayPropose() && c.head().Next != c.Self {
+		return
+	}
+	c.own.gapsAskedAt = c.now.Steady
+	for owner, p := range c.roster.living() {
+		var want wantBodies
+		for _, mark := range c.pool.Missing(owner, marks[owner], p.mark) {
+			if !c.Host.Verifying(owner, mark) {
+				want.refs = append(want.refs, chain.Ref{Lane: owner, Mark: mark})
+			}
+		}
+		if len(want.refs) > 0 {
+			c.Host.Send(owner, want.encode())
+		}
+	}
+}
+
+func (c *Core) onWantBodies(from chain.Validator, want *wantBodies) {
+	var sent int
+	for _, ref := range want.refs {
+		if sub := c.pool.Get(ref); sub != nil && sent < chain.MaxPartialPayments {
+			sent += len(sub.Payments)
+			c.Host.Send(from, encodeSubBlock(sub))
+		}
+	}
+}

@@ -1,0 +1,144 @@
+package consensus
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"time"
+
+	"kestrel/chain"
+)
+
+const (
+	// A peer is live if its last status is younger than silenceLimit, and echoed one of ours
+	// younger than echoLimit. The echo exposes a one-way cut, and statuses that
+	// lay in a socket while we were paused.
+	silenceLimit = 300 * time.Millisecond
+	echoLimit    = time.Second
+	// slowMargin is how far a validator's reach may exceed the median before it gives up its turn.
+	slowMargin = 40 * time.Millisecond
+	// unreachable is the reach of a validator that hears no majority.
+	unreachable = time.Hour
+)
+
+// A roster is what a validator knows of the others, from their statuses.
+type roster struct {
+	self   chain.Validator
+	boot   uint64
+	quorum int
+	peers  []peer
+	// changed asks for a review ahead of its time.
+	changed bool
+
+	// The results of the last review.
+	alive int // ourselves included
+	// offset leads from our steady clock to chain time, which is the median of
+	// the live validators' wall clocks. So a few wrong clocks do no harm at all.
+	offset  time.Duration
+	reach   time.Duration
+	slow    bool
+	backlog time.Duration
+	// round is the highest that a majority of validators has reached.
+	round chain.Round
+}
+
+type peer struct {
+	status
+	heardAt time.Duration
+	live    bool
+	// Queues only ever add delay, so of the recent samples the quickest is the truest.
+	samples []sample
+}
+
+type sample struct{ roundTrip, offset time.Duration }
+
+func newRoster(network *chain.Network, self chain.Validator, boot uint64) *roster {
+	return &roster{self: self, boot: boot, quorum: network.Quorum(), peers: make([]peer, network.Size())}
+}
+
+// others yields every validator but ourselves.
+func (r *roster) others() iter.Seq2[chain.Validator, *peer] {
+	return func(yield func(chain.Validator, *peer) bool) {
+		for i := range r.peers {
+			if v := chain.Validator(i); v != r.self && !yield(v, &r.peers[i]) {
+				return
+			}
+		}
+	}
+}
+
+// living yields the others that are live.
+func (r *roster) living() iter.Seq2[chain.Validator, *peer] {
+	return func(yield func(chain.Validator, *peer) bool) {
+		for i := range r.peers {
+			if r.peers[i].live && !yield(chain.Validator(i), &r.peers[i]) {
+				return
+			}
+		}
+	}
+}
+
+// hear records a status, and reports whether it is the peer's latest.
+func (r *roster) hear(from chain.Validator, s *status, arrived time.Duration) bool {
+	p := &r.peers[from]
+	if s.boot == p.boot && s.sentAt < p.sentAt {
+		return false
+	}
+	roundTrip := arrived - s.echo.sentAt - s.echo.held
+	live := s.echo.boot == r.boot && roundTrip >= 0 && arrived-s.echo.sentAt < echoLimit
+	if live {
+		p.samples = append(p.samples[max(len(p.samples)-7, 0):], sample{roundTrip, s.wall + roundTrip/2 - arrived})
+	}
+	r.changed = r.changed || live != p.live
+	p.status, p.heardAt, p.live = *s, arrived, live
+	return true
+}
+
+func (r *roster) disconnect(v chain.Validator) { r.peers[v].live, r.changed = false, true }
+
+func (r *roster) hasMajority() bool { return r.alive >= r.quorum }
+
+func (p *peer) echoAt(now time.Duration) echo { return echo{p.boot, p.sentAt, max(now-p.heardAt, 0)} }
+
+func (p *peer) quickest() sample {
+	return slices.MinFunc(p.samples, func(a, b sample) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
+}
+
+// review decides who is live, and sums up what they say.
+func (r *roster) review(now Time, syncTime time.Duration) {
+	var columns [4][chain.MaxValidators]time.Duration
+	offsets, roundTrips := append(columns[0][:0], now.Wall-now.Steady), append(columns[1][:0], 0)
+	reaches, backlogs := columns[2][:0], append(columns[3][:0], 0)
+	rounds := make([]chain.Round, 0, chain.MaxValidators)
+	for _, p := range r.living() {
+		if p.live = now.Steady-p.heardAt < silenceLimit; !p.live {
+			continue
+		}
+		best := p.quickest()
+		offsets, roundTrips = append(offsets, best.offset), append(roundTrips, best.roundTrip)
+		reaches, rounds = append(reaches, p.reach), append(rounds, p.term.Round())
+		if p.standing == trusted {
+			backlogs = append(backlogs, p.backlog)
+		}
+	}
+	r.changed, r.alive, r.reach = false, len(offsets), unreachable
+	if r.hasMajority() || r.offset == 0 { // alone, the last agreed time beats our own clock
+		r.offset = nth(offsets, (len(offsets)-1)/2)
+	}
+	if r.hasMajority() {
+		r.reach = nth(roundTrips, r.quorum-1) + syncTime
+		if len(rounds) > 0 {
+			r.round = max(r.round, nth(rounds, len(rounds)/2))
+		}
+	}
+	reaches = append(reaches, r.reach)
+	r.slow = r.reach > nth(reaches, len(reaches)/2)+slowMargin
+	// The slowest few may lag without holding up the rest, unless the majority needs them.
+	r.backlog = nth(backlogs, min(max(r.quorum, len(backlogs)*3/4), len(backlogs))-1)
+}
+
+// nth sorts the values and returns the one at index n.
+func nth[T cmp.Ordered](values []T, n int) T {
+	slices.Sort(values)
+	return values[n]
+}

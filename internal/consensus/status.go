@@ -1,0 +1,137 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/raftlog"
+)
+
+const (
+	// A vote goes out in a status every partial block, so statusInterval rarely runs out.
+	statusInterval = 120 * time.Millisecond
+	// reviewInterval is how often a core takes stock of its peers.
+	reviewInterval = 25 * time.Millisecond
+)
+
+// A status is all that one validator tells another about itself. It is the
+// heartbeat, the clock, the vote and the pre-vote in one. Each status repeats
+// everything, so a lost one costs only time.
+type status struct {
+	unchecked
+	boot   uint64
+	sentAt time.Duration // on the sender's steady clock
+	wall   time.Duration
+	report
+	locked uint64     // seq
+	mark   chain.Mark // of the sender's latest sub-block
+	// reach is how long the sender takes to sync and hear back from a majority.
+	reach   time.Duration
+	backlog time.Duration
+	votes   []signedBallot
+	echo    echo
+}
+
+// A report is the part of a status whose every change is sent at once.
+type report struct {
+	promises
+	// fence is the first round in which the sender may take part, or 0 if it does not know yet.
+	fence chain.Round
+	// stalled says that the sender has given up on its round's proposer.
+	stalled bool
+	// fit says that the sender would make a good proposer.
+	fit bool
+}
+
+// An echo returns the latest status that the sender had from the addressee.
+// It gives the round trip, and proves that this status is newer than that one.
+type echo struct {
+	boot         uint64
+	sentAt, held time.Duration
+}
+
+// encode leaves out the echo, which differs for each addressee.
+func (s *status) encode() []byte {
+	b := appendNumbers([]byte{kindStatus}, s.boot, uint64(s.sentAt), uint64(s.wall), uint64(s.term), uint64(s.fence),
+		s.locked, s.mark.Epoch, s.mark.Number, uint64(s.reach), uint64(s.backlog))
+	b = chain.AppendBool(chain.AppendBool(append(s.last.Append(b), byte(s.standing)), s.stalled), s.fit)
+	b = chain.AppendCount(b, len(s.votes))
+	for _, vote := range s.votes {
+		b = vote.append(b)
+	}
+	return b
+}
+
+func (e echo) append(b []byte) []byte {
+	return appendNumbers(b, e.boot, uint64(e.sentAt), uint64(e.held))
+}
+
+func (s *status) Read(d *chain.Decoder) {
+	s.boot, s.sentAt, s.wall = d.Uint64(), readDuration(d), readDuration(d)
+	s.term, s.fence, s.locked = chain.ReadTerm(d), chain.Round(d.Uint64()), d.Uint64()
+	s.mark = chain.Mark{Epoch: d.Uint64(), Number: d.Uint64()}
+	s.reach, s.backlog, s.last = readDuration(d), readDuration(d), raftlog.ReadPlace(d)
+	s.standing, s.stalled, s.fit = standing(d.Uint8()), d.Bool(), d.Bool()
+	s.votes = make([]signedBallot, d.Count(votesKept, 0))
+	for i := range s.votes {
+		s.votes[i].Read(d)
+		d.Fill(s.votes[i].signature[:])
+	}
+	s.echo = echo{d.Uint64(), readDuration(d), readDuration(d)}
+	d.Require(s.standing <= trusted, "unknown standing")
+}
+
+func readDuration(d *chain.Decoder) time.Duration {
+	n := d.Uint64()
+	d.Require(n < 1<<62, "duration out of range")
+	return time.Duration(n)
+}
+
+// gossip is what we have told our peers, and the parts of it that the driver supplies.
+type gossip struct {
+	told       report
+	toldAt     time.Duration
+	news       bool // something outside the report is worth telling at once
+	backlog    time.Duration
+	reviewedAt time.Duration
+}
+
+// SetBacklog tells the core how long work now waits for this validator's processors.
+func (c *Core) SetBacklog(backlog time.Duration) { c.gossip.backlog = backlog }
+
+func (c *Core) review() {
+	if c.now.Steady-c.gossip.reviewedAt >= reviewInterval || c.roster.changed {
+		c.gossip.reviewedAt = c.now.Steady
+		c.roster.review(c.now, c.disk.syncTime)
+		c.fillGaps()
+	}
+}
+
+func (c *Core) report() report {
+	return report{promises: c.disk.durable, fence: c.rejoin.fence, stalled: c.stalled(), fit: c.fit()}
+}
+
+func (c *Core) tellPeers() {
+	report := c.report()
+	if report == c.gossip.told && !c.gossip.news && c.now.Steady-c.gossip.toldAt < statusInterval {
+		return
+	}
+	c.gossip.told, c.gossip.toldAt, c.gossip.news = report, c.now.Steady, false
+	body := slices.Clip((&status{
+		boot: c.Boot, sentAt: c.now.Steady, wall: max(c.now.Wall, 0), report: report, locked: c.locked().Seq,
+		mark: c.own.sent, reach: c.roster.reach, backlog: c.gossip.backlog, votes: c.ownVotes(),
+	}).encode())
+	for v, peer := range c.roster.others() {
+		c.Host.Send(v, peer.echoAt(c.now.Steady).append(body))
+	}
+}
+
+func (c *Core) onStatus(from chain.Validator, s *status, arrived time.Duration) {
+	for _, vote := range s.votes {
+		c.onVote(from, vote)
+	}
+	if c.roster.hear(from, s, arrived) {
+		c.joinRound(s.term)
+	}
+}

@@ -1,0 +1,58 @@
+package consensus
+
+import (
+	"time"
+
+	"kestrel/chain"
+)
+
+// freshFor is how long after a partial block was due it still counts as current.
+const freshFor = 450 * time.Millisecond
+
+// A View is what a core's driver may tell the world. Its deadlines are on the
+// steady clock, so an old view stays right even if the process was paused.
+type View struct {
+	// Voting says that the validator has caught up since it started.
+	Voting bool
+	// FreshUntil is when the shown chain becomes stale, unless it grows.
+	FreshUntil time.Duration
+	// AcceptUntil is when the lane starts refusing, unless the chain grows.
+	AcceptUntil time.Duration
+	// Hurry says that the core is waiting for signature checks, or is about to propose.
+	Hurry bool
+	// Backlog is how long work waits at the validators that the chain depends on.
+	Backlog time.Duration
+	Term    chain.Term
+	// Live says which other validators are in touch, and Peers counts them.
+	Live   [chain.MaxValidators]bool
+	Peers  int
+	Counts Counts
+}
+
+// Counts are totals since the core was made.
+type Counts struct {
+	Proposed, Failovers, Revoked, Rejected uint64
+	// Adopted counts partial blocks that we kept as a successor, and some live validator lacked.
+	Adopted uint64
+	// Fetched counts partial blocks taken on a certificate while catching up, and Restored snapshots.
+	Fetched, Restored uint64
+}
+
+// View returns the core's present view.
+func (c *Core) View() View {
+	view := View{
+		Voting: c.rejoin.done, AcceptUntil: c.acceptUntil(), Hurry: len(c.inbox) > 0 || c.mayPropose(),
+		Backlog: max(c.roster.backlog, c.gossip.backlog), Term: c.log.Term(), Peers: c.roster.alive - 1, Counts: c.counts,
+	}
+	for v := range c.roster.living() {
+		view.Live[v] = true
+	}
+	if c.rejoin.done && c.roster.hasMajority() {
+		shown := c.Replica.Tips().Shown
+		view.FreshUntil = c.steadyAt(dueAt(&shown)) + freshFor
+	}
+	return view
+}
+
+// LaneTotals returns how many payments each lane has carried past this validator.
+func (c *Core) LaneTotals() []uint64 { return c.pool.Totals() }

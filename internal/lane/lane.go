@@ -1,0 +1,118 @@
+// Package lane takes payments from a validator's door to the proposer's hands.
+//
+// A Gate decides whether there is room for a payment, a Lane accepts it into a
+// signed sub-block, and a Pool holds every lane's sub-blocks until they are in
+// the chain. The package has no sockets, files, clocks or goroutines.
+package lane
+
+import (
+	"maps"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// earlyInclusion is how many slots before that of its acceptance a payment may execute.
+// That happens when a block is overdue.
+const earlyInclusion = 2
+
+// A Lane is one validator's own lane, for one run of its process.
+type Lane struct {
+	chain  chain.Hash
+	owner  chain.Validator
+	key    chain.PrivateKey
+	mark   chain.Mark        // of the newest sub-block, signed or not
+	unsent []*chain.SubBlock // only the last can take more payments
+	sends  map[chain.Expiry]map[nonce]send
+}
+
+type nonce struct {
+	payer chain.Address
+	value uint64
+}
+
+type send struct {
+	purchase   chain.ID
+	acceptance api.Acceptance
+}
+
+// New opens a lane. The epoch must be above every epoch that the owner has used.
+func New(chainID chain.Hash, owner chain.Validator, key chain.PrivateKey, epoch uint64) *Lane {
+	return &Lane{
+		chain: chainID, owner: owner, key: key, mark: chain.Mark{Epoch: epoch},
+		sends: map[chain.Expiry]map[nonce]send{},
+	}
+}
+
+// Admit gives a place to a payment for this lane whose signature has been checked.
+func (l *Lane) Admit(p *chain.Payment, slot chain.Slot) (api.Acceptance, *api.Error) {
+	switch {
+	case p.Expiry.LastSlot() <= slot:
+		return api.Acceptance{}, api.Refusef(api.CodeExpired, "the purchase has expired, or would before the next block")
+	case !p.Expiry.Allows(slot - earlyInclusion):
+		wait := p.Expiry.Time().Sub((slot - earlyInclusion).Start()) - chain.MaxLifetime
+		return api.Acceptance{}, api.Refusef(api.CodeExpiryTooFar, "the expiry is too far off").After(wait)
+	}
+	key := nonce{p.Payer, p.Nonce}
+	if earlier, ok := l.earlierSend(key); ok && earlier.purchase != p.ID {
+		return api.Acceptance{}, api.Refusef(api.CodeNonceReused, "the payer has used this nonce for another purchase")
+	} else if ok && earlier.acceptance.LastSlot >= slot {
+		return earlier.acceptance, nil // anyone can replay a payment, so a replay must take no room
+	}
+	sub := l.open(slot + 1)
+	sub.Payments = append(sub.Payments, *p)
+	acceptance := api.Acceptance{Lane: l.owner, Mark: sub.Mark, LastSlot: sub.LastSlot}
+	if l.sends[p.Expiry] == nil {
+		maps.DeleteFunc(l.sends, func(e chain.Expiry, _ map[nonce]send) bool { return e.LastSlot() < slot })
+		l.sends[p.Expiry] = map[nonce]send{}
+	}
+	l.sends[p.Expiry][key] = send{p.ID, acceptance}
+	return acceptance, nil
+}
+
+func (l *Lane) earlierSend(key nonce) (send, bool) {
+	for _, sends := range l.sends {
+		if earlier, ok := sends[key]; ok {
+			return earlier, true
+		}
+	}
+	return send{}, false
+}
+
+// open returns a sub-block with room and this last slot.
+func (l *Lane) open(lastSlot chain.Slot) *chain.SubBlock {
+	if n := len(l.unsent); n > 0 {
+		if sub := l.unsent[n-1]; sub.LastSlot == lastSlot && len(sub.Payments) < chain.MaxSubBlockPayments {
+			return sub
+		}
+	}
+	l.mark.Number++
+	sub := &chain.SubBlock{Chain: l.chain, Lane: l.owner, Mark: l.mark, LastSlot: lastSlot}
+	l.unsent = append(l.unsent, sub)
+	return sub
+}
+
+// Waiting returns the number of payments accepted since the last cut.
+func (l *Lane) Waiting() int {
+	count := 0
+	for _, sub := range l.unsent {
+		count += len(sub.Payments)
+	}
+	return count
+}
+
+// Cut signs and returns the sub-blocks that hold the waiting payments.
+func (l *Lane) Cut(parent chain.Hash) []Verified {
+	cut := make([]Verified, len(l.unsent))
+	for i, sub := range l.unsent {
+		sub.Parent = parent
+		sub.Sign(l.key)
+		cut[i] = Verified{sub}
+	}
+	l.unsent = nil
+	return cut
+}
+
+// CutInterval is the longest that an accepted payment waits for its sub-block to be cut.
+const CutInterval = 20 * time.Millisecond

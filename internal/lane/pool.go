@@ -1,0 +1,187 @@
+package lane
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/chain"
+)
+
+const (
+	// maxPooled bounds the payments held for one lane, whatever its owner sends.
+	maxPooled = 1 << 18
+	// gapPatience is how long a sub-block waits for a missing one before it.
+	// Including it sooner would drop the other.
+	gapPatience = 200 * time.Millisecond
+	// maxMissing bounds the marks that one call of Missing returns.
+	maxMissing = 32
+)
+
+// A Pool holds the sub-blocks of every lane, for a little longer than they can be included.
+//
+// It does not track which are in the chain: each partial block's Marks say that.
+// So a revocation needs no undoing here, and what it revokes is selected again.
+type Pool struct {
+	lanes []pooledLane
+	byID  map[chain.Hash]*chain.SubBlock
+}
+
+type pooledLane struct {
+	subs     []pooled // by rising mark
+	payments int
+	total    uint64 // payments ever added
+}
+
+type pooled struct {
+	*chain.SubBlock
+	arrived time.Duration
+}
+
+// NewPool returns an empty pool.
+func NewPool(lanes int) *Pool {
+	return &Pool{lanes: make([]pooledLane, lanes), byID: map[chain.Hash]*chain.SubBlock{}}
+}
+
+// Add keeps a sub-block, if its lane has room. If the owner has signed
+// another with the same mark, Add returns that one as well.
+func (p *Pool) Add(v Verified, now time.Duration) (conflict *chain.SubBlock) {
+	sub, lane := v.sub, &p.lanes[v.sub.Lane]
+	if p.byID[sub.ID] != nil || lane.payments+len(sub.Payments) > maxPooled {
+		return nil
+	}
+	at := lane.after(sub.Mark)
+	if at > 0 && lane.subs[at-1].Mark == sub.Mark {
+		conflict = lane.subs[at-1].SubBlock
+	}
+	lane.subs = slices.Insert(lane.subs, at, pooled{sub, now})
+	lane.payments += len(sub.Payments)
+	lane.total += uint64(len(sub.Payments))
+	p.byID[sub.ID] = sub
+	return conflict
+}
+
+// after returns the index of the first sub-block beyond the mark.
+func (l *pooledLane) after(mark chain.Mark) int {
+	at, _ := slices.BinarySearchFunc(l.subs, mark, func(sub pooled, mark chain.Mark) int {
+		return 2*sub.Mark.Compare(mark) - 1
+	})
+	return at
+}
+
+// Get returns the sub-block that the ref names, or nil. A ref without an id matches by its mark.
+func (p *Pool) Get(ref chain.Ref) *chain.SubBlock {
+	if ref.ID != (chain.Hash{}) {
+		if sub := p.byID[ref.ID]; sub != nil && sub.Ref() == ref {
+			return sub
+		}
+	} else if int(ref.Lane) < len(p.lanes) {
+		lane := &p.lanes[ref.Lane]
+		if at := lane.after(ref.Mark); at > 0 && lane.subs[at-1].Mark == ref.Mark {
+			return lane.subs[at-1].SubBlock
+		}
+	}
+	return nil
+}
+
+// Missing returns the marks, beyond the included one and up to the latest
+// that the owner has issued, for which the pool has no sub-block.
+func (p *Pool) Missing(owner chain.Validator, included, latest chain.Mark) (missing []chain.Mark) {
+	for mark, tried := latest, 0; mark.Number > 0 && mark.Compare(included) > 0 && tried < maxMissing; tried++ {
+		if p.Get(chain.Ref{Lane: owner, Mark: mark}) == nil {
+			missing = append(missing, mark)
+		}
+		mark.Number--
+	}
+	slices.Reverse(missing)
+	return missing
+}
+
+// Forget drops the sub-blocks whose last slot is before this one.
+func (p *Pool) Forget(slot chain.Slot) {
+	for i := range p.lanes {
+		lane := &p.lanes[i]
+		lane.subs = slices.DeleteFunc(lane.subs, func(sub pooled) bool {
+			if sub.LastSlot >= slot {
+				return false
+			}
+			lane.payments -= len(sub.Payments)
+			delete(p.byID, sub.ID)
+			return true
+		})
+	}
+}
+
+// Totals returns how many payments each lane has ever added.
+func (p *Pool) Totals() []uint64 {
+	totals := make([]uint64, len(p.lanes))
+	for i := range p.lanes {
+		totals[i] = p.lanes[i].total
+	}
+	return totals
+}
+
+// Deadline returns the earliest last slot, from first to last, of any
+// sub-block beyond the marks. It returns last if there is none.
+func (p *Pool) Deadline(marks []chain.Mark, first, last chain.Slot) chain.Slot {
+	for i := range p.lanes {
+		lane := &p.lanes[i]
+		for _, sub := range lane.subs[lane.after(marks[i]):] {
+			if sub.LastSlot >= first {
+				last = min(last, sub.LastSlot)
+			}
+		}
+	}
+	return last
+}
+
+// Select chooses the sub-blocks beyond the marks for a partial block of the slot.
+// Lanes take turns, the one that has had least going next. So an equal share is
+// each lane's floor, and a busy lane can use all that the others leave.
+func (p *Pool) Select(marks []chain.Mark, slot chain.Slot, now time.Duration) (chosen []*chain.SubBlock) {
+	type queue struct {
+		subs  []*chain.SubBlock
+		taken int
+	}
+	var queues []queue
+	for i := range p.lanes {
+		lane := (i + int(slot)) % len(p.lanes) // no lane is always first to a contested balance
+		if subs := p.lanes[lane].ready(marks[lane], slot, now); len(subs) > 0 {
+			queues = append(queues, queue{subs: subs})
+		}
+	}
+	for room := chain.MaxPartialPayments; len(queues) > 0 && len(chosen) < chain.MaxPartialSubBlocks; {
+		least := 0
+		for i := range queues {
+			if queues[i].taken < queues[least].taken {
+				least = i
+			}
+		}
+		q := &queues[least]
+		if size := len(q.subs[0].Payments); size <= room {
+			chosen = append(chosen, q.subs[0])
+			q.subs, q.taken, room = q.subs[1:], q.taken+size, room-size
+		} else {
+			q.subs = nil
+		}
+		if len(q.subs) == 0 {
+			queues = slices.Delete(queues, least, least+1)
+		}
+	}
+	return chosen
+}
+
+// ready returns, in order, the lane's sub-blocks that can follow the mark in the slot.
+func (l *pooledLane) ready(mark chain.Mark, slot chain.Slot, now time.Duration) (ready []*chain.SubBlock) {
+	for _, sub := range l.subs[l.after(mark):] {
+		if sub.Mark == mark {
+			continue // the second of two that a dishonest owner signed
+		}
+		if sub.LastSlot > slot+1+earlyInclusion || !sub.Mark.Follows(mark) && now-sub.arrived < gapPatience {
+			break
+		}
+		if mark = sub.Mark; sub.LastSlot >= slot {
+			ready = append(ready, sub.SubBlock)
+		}
+	}
+	return ready
+}

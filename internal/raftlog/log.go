@@ -1,0 +1,240 @@
+// Package raftlog is Kestrel's only contact with etcd's Raft.
+//
+// Raft decides what is safe: who may lead a term, and which entries a log keeps.
+// The caller decides everything else. Raft is never ticked, so it never times
+// out or campaigns by itself, and it learns what is committed only from Lock.
+//
+// The package touches no disk. The caller saves Term and Tail, and syncs them
+// before it sends any message but an append.
+package raftlog
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"math"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"kestrel/chain"
+)
+
+// keptBehind is how many locked entries stay in the log for followers that are a moment late.
+const keptBehind = 12
+
+// A Log is one validator's Raft log and its part in elections.
+type Log struct {
+	self    chain.Validator
+	node    *raft.RawNode
+	storage *raft.MemoryStorage
+	status  raft.BasicStatus
+	last    Place
+	locked  uint64
+	// opening is the index of the empty entry with which we last took the lead.
+	opening uint64
+	outbox  []Outgoing
+}
+
+// Outgoing is a message and its addressee.
+type Outgoing struct {
+	To chain.Validator
+	Message
+}
+
+// noSnapshots keeps Raft from sending snapshots, which nobody could check.
+// A follower that is far behind fetches certified blocks instead.
+type noSnapshots struct{ *raft.MemoryStorage }
+
+func (noSnapshots) Snapshot() (*pb.Snapshot, error) {
+	return nil, raft.ErrSnapshotTemporarilyUnavailable
+}
+
+// New returns a follower in the given term, whose log is a locked entry followed by tail.
+// It supports no candidate in that term, since it may have done so before.
+func New(validators int, self chain.Validator, term chain.Term, locked Place, tail []Entry) *Log {
+	members := &pb.ConfState{}
+	for v := range validators {
+		members.Voters = append(members.Voters, id(chain.Validator(v)))
+	}
+	l := &Log{self: self, storage: raft.NewMemoryStorage(), locked: locked.Index}
+	must(l.storage.ApplySnapshot(&pb.Snapshot{Metadata: &pb.SnapshotMetadata{
+		Index: new(locked.Index), Term: new(uint64(locked.Term)), ConfState: members,
+	}}))
+	must(l.storage.Append(toRaft(locked.Index, tail)))
+	must(l.storage.SetHardState(&pb.HardState{
+		Term: new(uint64(max(term, locked.Term))), Vote: new(id(self)), Commit: new(locked.Index),
+	}))
+	var err error
+	l.node, err = raft.NewRawNode(&raft.Config{
+		ID: id(self), Storage: noSnapshots{l.storage}, Applied: locked.Index,
+		ElectionTick: 2, HeartbeatTick: 1, MaxSizePerMsg: 1 << 20, MaxInflightMsgs: maxEntries,
+		Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+	})
+	must(err)
+	l.settle()
+	return l
+}
+
+// Term returns the current term.
+func (l *Log) Term() chain.Term { return chain.Term(l.status.GetTerm()) }
+
+// Leading reports whether we won the current term.
+func (l *Log) Leading() bool { return l.status.RaftState == raft.StateLeader }
+
+// Last returns the end of the log.
+func (l *Log) Last() Place { return l.last }
+
+// Has reports whether the log holds an entry at the place.
+func (l *Log) Has(p Place) bool {
+	term, err := l.storage.Term(p.Index)
+	return err == nil && chain.Term(term) == p.Term
+}
+
+// Tail returns the entries after the locked one.
+func (l *Log) Tail() []Entry { return l.after(l.locked) }
+
+func (l *Log) after(index uint64) []Entry {
+	if index == l.last.Index {
+		return nil
+	}
+	entries, err := l.storage.Entries(index+1, l.last.Index+1, math.MaxUint64)
+	must(err)
+	return fromRaft(entries)
+}
+
+// Raise moves to a higher term, as a follower of nobody.
+func (l *Log) Raise(term chain.Term) {
+	if term > l.Term() {
+		// Raft has no call for this, but adopts the term of any message.
+		l.step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: new(id(l.self)), Term: new(uint64(term))})
+	}
+}
+
+// Campaign canvasses for our own term of the round, which must be above the current term.
+func (l *Log) Campaign(round chain.Round) {
+	l.Raise(round.Term(l.self) - 1)
+	must(l.node.Campaign())
+	l.settle()
+}
+
+// Propose appends an entry to a leader's log.
+//
+// A new leader waits a round trip for each follower before it streams, which
+// would take most of a turn. So it sends those followers the whole term so far,
+// as an ordinary append: Raft is safe under any duplicates of a leader's log.
+func (l *Log) Propose(data []byte) {
+	must(l.node.Propose(data))
+	l.settle()
+	first, _ := l.storage.FirstIndex()
+	before := max(l.opening, first) - 1
+	term, err := l.storage.Term(before)
+	must(err)
+	whole := Message{Kind: KindAppend, Term: l.Term(), Place: Place{chain.Term(term), before}, Entries: l.after(before)}
+	l.node.WithProgress(func(follower uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if progress.State == tracker.StateProbe && follower != id(l.self) {
+			l.outbox = append(l.outbox, Outgoing{chain.Validator(follower - 1), whole})
+		}
+	})
+}
+
+// Step hands Raft a peer's message. The caller has checked any entries in it.
+func (l *Log) Step(from chain.Validator, m Message) {
+	if m.Kind == KindAppendReply && m.Place.Index > l.last.Index {
+		return // Raft would believe that the follower has what we never sent
+	}
+	// Raft ignores an append that begins below its commit index, new entries and all.
+	for len(m.Entries) > 0 && m.Place.Index < l.status.GetCommit() {
+		m.Place, m.Entries = Place{m.Entries[0].Term, m.Place.Index + 1}, m.Entries[1:]
+	}
+	l.step(&pb.Message{
+		Type: types[m.Kind].Enum(), From: new(id(from)), To: new(id(l.self)), Term: new(uint64(m.Term)),
+		LogTerm: new(uint64(m.Place.Term)), Index: new(m.Place.Index), Entries: toRaft(m.Place.Index, m.Entries),
+		Reject: new(m.Refused), RejectHint: new(m.Hint), Commit: new(l.locked),
+	})
+}
+
+// Lock records that a certificate covers the log's entry at the index.
+func (l *Log) Lock(index uint64) {
+	l.locked = max(l.locked, index)
+	first, _ := l.storage.FirstIndex()
+	if settled := min(l.locked, l.status.Applied); settled >= first+keptBehind {
+		must(l.storage.Compact(settled - keptBehind))
+	}
+}
+
+// Drain returns the messages to send since the last call.
+func (l *Log) Drain() []Outgoing {
+	outbox := l.outbox
+	l.outbox = nil
+	return outbox
+}
+
+func (l *Log) step(m *pb.Message) {
+	must(l.node.Step(m))
+	l.settle()
+}
+
+// settle takes all that Raft has to say.
+func (l *Log) settle() {
+	led := l.Leading()
+	for l.node.HasReady() {
+		ready := l.node.Ready()
+		must(l.storage.Append(ready.Entries))
+		for _, m := range ready.Messages {
+			l.post(m)
+		}
+		l.node.Advance(ready)
+	}
+	l.status = l.node.BasicStatus()
+	index, _ := l.storage.LastIndex()
+	term, err := l.storage.Term(index)
+	must(err)
+	l.last = Place{chain.Term(term), index}
+	if l.Leading() && !led {
+		l.opening = index
+	}
+}
+
+var types = []pb.MessageType{
+	KindAppend: pb.MsgApp, KindAppendReply: pb.MsgAppResp, KindCanvass: pb.MsgVote, KindCanvassReply: pb.MsgVoteResp,
+}
+
+func (l *Log) post(m *pb.Message) {
+	for kind, raftType := range types {
+		// An append without entries would only carry the commit index.
+		if raftType == m.GetType() && (raftType != pb.MsgApp || len(m.GetEntries()) > 0) {
+			l.outbox = append(l.outbox, Outgoing{chain.Validator(m.GetTo() - 1), Message{
+				Kind: Kind(kind), Term: chain.Term(m.GetTerm()), Place: Place{chain.Term(m.GetLogTerm()), m.GetIndex()},
+				Entries: fromRaft(m.GetEntries()), Refused: m.GetReject(), Hint: m.GetRejectHint(),
+			}})
+		}
+	}
+}
+
+func toRaft(before uint64, entries []Entry) []*pb.Entry {
+	converted := make([]*pb.Entry, len(entries))
+	for i, entry := range entries {
+		converted[i] = &pb.Entry{Term: new(uint64(entry.Term)), Index: new(before + 1 + uint64(i)), Data: entry.Data}
+	}
+	return converted
+}
+
+func fromRaft(entries []*pb.Entry) []Entry {
+	converted := make([]Entry, len(entries))
+	for i, entry := range entries {
+		converted[i] = Entry{chain.Term(entry.GetTerm()), entry.GetData()}
+	}
+	return converted
+}
+
+// id returns a validator's Raft id, which cannot be 0.
+func id(v chain.Validator) uint64 { return uint64(v) + 1 }
+
+// must stops the node on an error that only a bug of ours can cause.
+func must(err error) {
+	if err != nil {
+		panic(fmt.Errorf("raftlog: %w", err))
+	}
+}
