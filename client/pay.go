@@ -56,8 +56,6 @@ type pursuit struct {
 	executed, tooLate bool
 	// detours counts the sends that failed through no fault of the purchase.
 	detours int
-	// forgotten counts the nodes in a row whose history does not go back far enough.
-	forgotten int
 }
 
 // holdFor is how long a node is asked to hold a question. A paused one is only noticed afterwards.
@@ -165,18 +163,13 @@ func (p *pursuit) judge(answer *api.Payment, wanted chain.Level) (receipt Receip
 	if answer.AsOf.Stale && receipt.Level < wanted {
 		return Receipt{}, errStale
 	}
-	p.failures, p.forgotten = 0, 0
+	p.failures = 0
 	return receipt, nil
 }
 
 // setBack prepares the next step after a failure. Sending again without waiting
 // for the last send's verdict is safe, and saves a second.
 func (p *pursuit) setBack(ctx context.Context, err error) error {
-	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodePruned {
-		if p.forgotten++; p.forgotten == len(p.client.links) {
-			return err
-		}
-	}
 	node := p.node
 	if err := p.recover(ctx, err); err != nil {
 		return err

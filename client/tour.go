@@ -37,7 +37,8 @@ func (t *tour) recover(ctx context.Context, err error) error {
 	t.failures++
 	var pause time.Duration
 	refusal, answered := errors.AsType[*api.Error](err)
-	if answered && refusal.Data.Retry == api.RetryNever {
+	// Waiting does not bring pruned history back, so one lap is enough.
+	if answered && (refusal.Data.Retry == api.RetryNever || refusal.Code == api.CodePruned && t.laps() > 0) {
 		return err
 	}
 	later := answered && refusal.Data.Retry == api.RetryLater

@@ -1,0 +1,231 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"kestrel/api"
+)
+
+// An origin is where a message came from, and where its response goes.
+type origin struct {
+	caller  *caller
+	session *session // nil over HTTP
+	// deliver is called once for each message, with nil if it needs no response. It does not block.
+	deliver func(response []byte)
+}
+
+// A call is one request on its way to its one answer.
+type call struct {
+	*origin
+	server *server
+	batch  *batch // nil unless it came in one
+	request
+	// health is the node's when the call came, or when it last woke.
+	health Health
+	// answered, if set, runs once the answer has been handed to the connection.
+	answered func()
+}
+
+type request struct {
+	Version string         `json:"jsonrpc"`
+	ID      jsontext.Value `json:"id"` // empty in a notification
+	Method  string         `json:"method"`
+	Params  jsontext.Value `json:"params"`
+}
+
+const (
+	// longestID bounds what a call in flight can make the node hold.
+	longestID = 128
+	// mostDetached bounds the calls that have a goroutine of their own.
+	mostDetached = 4096
+)
+
+var null = jsontext.Value("null")
+
+// handle serves one message, a request or a batch. It does not keep the message.
+func (s *server) handle(message []byte, from *origin) {
+	if jsontext.Value(message).Kind() == '[' {
+		s.handleBatch(message, from)
+		return
+	}
+	(&call{origin: from, server: s}).start(message)
+}
+
+func (c *call) start(message []byte) {
+	inFlight := c.caller.inFlight.Add(1)
+	c.health = c.server.Node.Health()
+	if err := c.request.parse(message); err != nil {
+		c.caller.source.calls.Allow()
+		c.fail(err)
+		return
+	}
+	method, err := c.admit(inFlight)
+	if err != nil && c.Method == api.MethodSend {
+		err = refuse(err)
+	}
+	if err == nil {
+		c.server.metrics.calls[c.Method].Inc()
+		err = method.serve(c)
+	}
+	if err != nil {
+		c.fail(err)
+	}
+}
+
+// parse always leaves an id to answer an error to.
+func (r *request) parse(message []byte) *api.Error {
+	err := json.Unmarshal(message, r)
+	kind := r.ID.Kind()
+	goodID := len(r.ID) == 0 || len(r.ID) <= longestID && (kind == '"' || kind == '0' || kind == 'n')
+	if err == nil && goodID && r.Version == "2.0" && r.Method != "" {
+		return nil
+	}
+	if len(r.ID) == 0 || !goodID || err != nil {
+		r.ID = null
+	}
+	if !jsontext.Value(message).IsValid() {
+		return api.Errorf(api.CodeParse, "the request is not valid JSON")
+	}
+	return api.Errorf(api.CodeInvalidRequest,
+		`a request is an object with "jsonrpc": "2.0", a method, and an id that is a number or a string of at most %d bytes`, longestID)
+}
+
+func (c *call) admit(inFlight int64) (method, *api.Error) {
+	limits := &c.server.Limits
+	m, known := methods[c.Method]
+	switch {
+	case !c.charge(m.cost):
+		return m, c.rateLimited()
+	case !known:
+		return m, api.Errorf(api.CodeNoMethod, "there is no method %.64q", c.Method)
+	case inFlight > int64(limits.ConnectionCalls):
+		return m, api.Errorf(api.CodeRateLimited, "a connection may have %d calls in flight", limits.ConnectionCalls).After(retryHint)
+	case c.batch != nil && c.batch.full():
+		return m, api.Errorf(api.CodeOversized, "the answers to this batch are too large: ask for this one alone")
+	case !c.health.CaughtUp && !m.early:
+		return m, api.Errorf(api.CodeBehind, "this node is catching up: %s", c.health.Reason).After(retryHint)
+	}
+	return m, nil
+}
+
+// charge counts so many calls against the source's rate, and reports whether it allows them.
+func (c *call) charge(cost int) bool {
+	return c.caller.source.calls.AllowN(time.Now(), min(max(cost, 1), c.server.Limits.SourceRate))
+}
+
+func (c *call) rateLimited() *api.Error {
+	return api.Errorf(api.CodeRateLimited, "one address may make %d calls a second", c.server.Limits.SourceRate).After(retryHint)
+}
+
+// named adapts a handler of one object of named parameters. A misspelt name is an
+// error: ignoring "wait" or "not_before" would quietly change what the answer means.
+func named[P any](handler func(*call, *P) *api.Error) func(*call) *api.Error {
+	return func(c *call) *api.Error {
+		params, text := new(P), c.Params
+		c.Params = nil
+		// Many libraries say "no parameters" with an empty list.
+		if len(text) > 0 && !bytes.Equal(text, []byte("[]")) {
+			if err := json.Unmarshal(text, params, strictNames); err != nil {
+				return c.invalidParams(err)
+			}
+		}
+		return handler(c, params)
+	}
+}
+
+var strictNames = json.RejectUnknownMembers(true)
+
+// invalidParams describes a decoding error in the API's terms instead of Go's.
+func (c *call) invalidParams(err error) *api.Error {
+	where, why := jsontext.Pointer(""), "it has the wrong type or is out of range"
+	if semantic, ok := errors.AsType[*json.SemanticError](err); ok {
+		if where = semantic.JSONPointer; semantic.Err != nil {
+			why = semantic.Err.Error()
+		}
+	}
+	problem := api.Errorf(api.CodeInvalidParams, "params%.64s: %.200s", where, why)
+	if where == "" {
+		problem.Message = "params is one object of named parameters"
+	}
+	if c.Method == api.MethodSend {
+		if where == "/payment" {
+			return api.Refusef(api.CodeMalformed, "a payment is 0x and hexadecimal digits")
+		}
+		return refuse(problem)
+	}
+	return problem
+}
+
+// detach finishes the call on a goroutine of its own, so that the connection's
+// other calls need not wait. The work's context ends after the patience.
+func (c *call) detach(patience time.Duration, work func(context.Context) *api.Error) *api.Error {
+	select {
+	case c.server.detached <- struct{}{}:
+	default:
+		return api.Errorf(api.CodeOverloaded, "%d calls are already waiting for this node", mostDetached).After(retryHint)
+	}
+	c.server.running.start(func() {
+		ctx, cancel := context.WithTimeout(c.server.stopping, patience)
+		defer cancel()
+		if err := work(ctx); err != nil {
+			c.fail(err)
+		}
+		<-c.server.detached
+	})
+	return nil
+}
+
+// reply answers the call. Its result is what a handler returns when all went well.
+func (c *call) reply(result any) *api.Error {
+	c.finish(append(appendJSON(c.opening("result"), result), '}'))
+	return nil
+}
+
+func (c *call) fail(err *api.Error) { c.failAt(err, c.server.asOf(&c.health)) }
+
+func (c *call) failAt(err *api.Error, asOf api.AsOf) {
+	c.finish(append(c.server.appendError(c.opening("error"), err, asOf), '}'))
+}
+
+// opening starts a response, up to the member's value.
+func (c *call) opening(member string) []byte {
+	b := append(append(make([]byte, 0, 384), `{"jsonrpc":"2.0","id":`...), c.ID...)
+	return append(append(append(b, `,"`...), member...), `":`...)
+}
+
+func (c *call) finish(response []byte) {
+	c.caller.inFlight.Add(-1)
+	if len(c.ID) == 0 {
+		response = nil
+	}
+	if c.batch != nil {
+		c.batch.collect(response, c.answered)
+		return
+	}
+	c.deliver(response)
+	if c.answered != nil {
+		c.answered()
+	}
+}
+
+// rejection is the response to a message whose id is not known.
+func (s *server) rejection(err *api.Error) []byte {
+	health := s.Node.Health()
+	return append(s.appendError([]byte(`{"jsonrpc":"2.0","id":null,"error":`), err, s.asOf(&health)), '}')
+}
+
+// appendError leaves the error as it is, because it may be shared.
+func (s *server) appendError(b []byte, err *api.Error, asOf api.AsOf) []byte {
+	if counter := s.metrics.errors[err.Code]; counter != nil {
+		counter.Inc()
+	}
+	dated := *err
+	dated.Data.AsOf = &asOf
+	return appendJSON(b, &dated)
+}

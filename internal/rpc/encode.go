@@ -1,0 +1,71 @@
+package rpc
+
+import (
+	"bytes"
+	"encoding/hex"
+	"fmt"
+	"strconv"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// Messages may quote what a client sent, cut short in the middle of a character.
+var mendText = jsontext.AllowInvalidUTF8(true)
+
+// appendJSON appends one of the API's values, all of which can be encoded.
+func appendJSON(b []byte, value any) []byte {
+	buffer := bytes.NewBuffer(b)
+	if err := json.MarshalWrite(buffer, value, mendText); err != nil {
+		panic(fmt.Sprintf("rpc: encoding a %T: %v", value, err))
+	}
+	return buffer.Bytes()
+}
+
+// The two values that are encoded for every payment have encoders of their own.
+// A test holds them to the library's output.
+
+// appendAccepted appends the api.Payment that answers an accepted send.
+func appendAccepted(b []byte, id chain.ID, a api.Acceptance, asOf api.AsOf) []byte {
+	b = appendHex(b, `{"id":`, id[:])
+	b = appendNumber(b, `,"state":"accepted","acceptance":{"lane":`, uint64(a.Lane))
+	b = appendNumber(b, `,"mark":{"epoch":`, a.Mark.Epoch)
+	b = appendNumber(b, `,"number":`, a.Mark.Number)
+	b = appendNumber(b, `},"last_slot":`, uint64(a.LastSlot))
+	b = appendNumber(b, `},"as_of":{"seq":`, asOf.Seq)
+	b = appendNumber(b, `,"block":`, asOf.Block)
+	b = appendNumber(b, `,"part":`, uint64(asOf.Part))
+	b = appendHex(b, `,"hash":`, asOf.Hash[:])
+	return append(strconv.AppendBool(append(b, `,"stale":`...), asOf.Stale), "}}"...)
+}
+
+// receiptSize is about how many bytes appendReceipt appends.
+const receiptSize = 340
+
+// appendReceipt appends one of a frame's receipts as an api.Receipt.
+func appendReceipt(b []byte, frame *chain.Frame, index int) []byte {
+	r := &frame.Receipts[index]
+	b = appendHex(b, `{"id":`, r.ID[:])
+	b = appendHex(b, `,"payer":`, r.Payer[:])
+	b = appendHex(b, `,"payee":`, r.Payee[:])
+	b = appendNumber(b, `,"amount":"`, uint64(r.Amount))
+	b, _ = jsontext.AppendQuote(append(b, `","reference":`...), r.Reference) // A reference is ASCII.
+	b = appendNumber(b, `,"expiry":`, uint64(r.Expiry))
+	b = appendNumber(b, `,"lane":`, uint64(r.Lane))
+	b = append(append(b, `,"outcome":"`...), r.Outcome.String()...)
+	b = appendNumber(b, `","seq":`, frame.Header.Seq)
+	b = appendNumber(b, `,"block":`, frame.Header.Block)
+	b = appendNumber(b, `,"part":`, uint64(frame.Header.Part))
+	return append(appendNumber(b, `,"index":`, uint64(index)), '}')
+}
+
+func appendNumber(b []byte, before string, n uint64) []byte {
+	return strconv.AppendUint(append(b, before...), n, 10)
+}
+
+func appendHex(b []byte, before string, value []byte) []byte {
+	return append(hex.AppendEncode(append(append(b, before...), `"0x`...), value), '"')
+}

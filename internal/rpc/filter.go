@@ -1,0 +1,92 @@
+package rpc
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// A filter chooses what a subscription's events carry.
+type filter struct {
+	accounts map[chain.Address]struct{} // if not nil, the only test
+	share    api.Share                  // otherwise this; Of is 0 for no receipts
+	signed   bool
+	// key is the same for equal filters.
+	key [sha256.Size]byte
+}
+
+const (
+	mostAccounts = 10_000
+	// shareWeight is what a share counts against Limits.Accounts: the hub cannot
+	// look shares up, and has to try each one on every receipt.
+	shareWeight = 500
+)
+
+func newFilter(p *api.SubscribeParams) (*filter, *api.Error) {
+	f := &filter{signed: p.Signed}
+	switch {
+	case len(p.Accounts) > mostAccounts:
+		return nil, api.Errorf(api.CodeOversized, "a subscription follows at most %d accounts: use a share", mostAccounts)
+	case len(p.Accounts) > 0 && p.Share != nil:
+		return nil, api.Errorf(api.CodeInvalidParams, "give accounts or a share, not both")
+	case p.Share != nil && p.Share.Index >= p.Share.Of:
+		return nil, api.Errorf(api.CodeInvalidParams, "a share's index is below its count")
+	case p.NoReceipts:
+		p.Accounts = nil
+	case len(p.Accounts) > 0:
+		f.accounts = make(map[chain.Address]struct{}, len(p.Accounts))
+	case p.Share != nil:
+		f.share = *p.Share
+	default:
+		f.share.Of = 1
+	}
+	description := fmt.Append(nil, f.share, f.signed)
+	slices.SortFunc(p.Accounts, func(a, b chain.Address) int { return bytes.Compare(a[:], b[:]) })
+	for _, account := range p.Accounts {
+		f.accounts[account] = struct{}{}
+		description = append(description, account[:]...)
+	}
+	f.key = sha256.Sum256(description)
+	return f, nil
+}
+
+func (f *filter) weight() int {
+	if f.share.Of > 1 {
+		return shareWeight
+	}
+	return len(f.accounts)
+}
+
+// A match is a receipt that passed a filter.
+type match struct {
+	frame *chain.Frame
+	index int
+}
+
+// scan tries the filter on every receipt.
+func (f *filter) scan(frames []*chain.Frame) (matches []match) {
+	if f.accounts == nil && f.share.Of == 0 {
+		return nil
+	}
+	for _, frame := range frames {
+		for i := range frame.Receipts {
+			if f.keeps(&frame.Receipts[i]) {
+				matches = append(matches, match{frame, i})
+			}
+		}
+	}
+	return matches
+}
+
+func (f *filter) keeps(r *chain.Receipt) bool {
+	if f.accounts == nil {
+		return api.ShareOf(r.Payee, f.share.Of) == f.share.Index
+	}
+	_, pays := f.accounts[r.Payer]
+	_, paid := f.accounts[r.Payee]
+	return pays || paid
+}

@@ -1,0 +1,271 @@
+package rpc
+
+import (
+	"context"
+	"crypto/sha256"
+	"sync"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/replica"
+)
+
+// An audience is the live subscriptions that have the same filter, and so get the same bytes.
+type audience struct {
+	*filter
+	members map[*subscription]struct{}
+	// matches and served belong to the notice being published.
+	matches []match
+	served  *notice
+}
+
+type audiences map[*audience]struct{}
+
+// The hub pulls the feed once for all live subscriptions: those whose cursor is its own.
+type hub struct {
+	server *server
+	// turns has a token for each subscription that is reading a backlog.
+	turns chan struct{}
+
+	mu sync.Mutex
+	// What the live subscriptions were last told, and when.
+	cursor replica.Cursor
+	told   api.Event
+	toldAt time.Time
+	// rested is closed when the hub next has nothing more to pull.
+	rested chan struct{}
+
+	subscriptions, weight int // live or not
+	byFilter              map[[sha256.Size]byte]*audience
+	byAccount             map[chain.Address]audiences
+	scanning              audiences // those that byAccount cannot find
+}
+
+// mostTurns keeps a crowd of returning subscribers from taking every core.
+const mostTurns = 4
+
+func newHub(s *server) *hub {
+	h := &hub{
+		server: s, turns: make(chan struct{}, mostTurns), rested: make(chan struct{}),
+		byFilter: map[[sha256.Size]byte]*audience{}, byAccount: map[chain.Address]audiences{}, scanning: audiences{},
+	}
+	h.cursor = s.Replica.Start()
+	h.told = api.Event{Position: s.positionAt(h.cursor), Cursor: api.Cursor(h.cursor.String())}
+	return h
+}
+
+func (h *hub) run(ctx context.Context) {
+	for tick := time.Tick(healthPoll); ; {
+		changed := h.server.Replica.Changed()
+		for h.advance() && ctx.Err() == nil {
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		case <-tick:
+		}
+	}
+}
+
+// advance publishes the feed's next step if there is one, and else a heartbeat if one is due.
+func (h *hub) advance() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	step, ok := h.server.Replica.Next(h.cursor)
+	health := h.server.Node.Health()
+	stale := !health.current()
+	if ok {
+		h.publish(noticeOf(&step, stale))
+		h.cursor = step.Cursor
+		return true
+	}
+	if stale != h.told.Stale || time.Since(h.toldAt) >= heartbeatAfter {
+		h.publish(heartbeat(h.told, stale))
+	}
+	close(h.rested)
+	h.rested = make(chan struct{})
+	return false
+}
+
+func heartbeat(told api.Event, stale bool) *notice {
+	return &notice{event: api.Event{Type: api.EventHeartbeat, Position: told.Position, Cursor: told.Cursor, Stale: stale}}
+}
+
+// publish serves those with receipts first: a shopper may be standing at their till.
+func (h *hub) publish(n *notice) {
+	began := time.Now()
+	for _, a := range h.match(n.frames) {
+		h.serve(a, n)
+	}
+	for _, a := range h.byFilter {
+		if a.served != n {
+			h.serve(a, n)
+		}
+	}
+	remember(&h.told, &n.event)
+	h.toldAt = began
+	h.server.metrics.publish.Observe(time.Since(began).Seconds())
+}
+
+// remember keeps in told the latest cursor and staleness, and the position of the latest partial block that stands.
+func remember(told, event *api.Event) {
+	told.Cursor, told.Stale = event.Cursor, event.Stale
+	if event.Type != api.EventLocked && event.Type != api.EventFinal {
+		told.Position = event.Position
+	}
+}
+
+// match gives each audience its receipts, and returns those that got any.
+func (h *hub) match(frames []*chain.Frame) (matched []*audience) {
+	offer := func(account chain.Address, m match) {
+		for a := range h.byAccount[account] {
+			if len(a.matches) == 0 {
+				matched = append(matched, a)
+			} else if a.matches[len(a.matches)-1] == m {
+				continue // It follows both payer and payee.
+			}
+			a.matches = append(a.matches, m)
+		}
+	}
+	for _, frame := range frames {
+		for i := 0; i < len(frame.Receipts) && len(h.byAccount) > 0; i++ {
+			offer(frame.Receipts[i].Payee, match{frame, i})
+			offer(frame.Receipts[i].Payer, match{frame, i})
+		}
+	}
+	for a := range h.scanning {
+		if a.matches = a.scan(frames); len(a.matches) > 0 {
+			matched = append(matched, a)
+		}
+	}
+	return matched
+}
+
+func (h *hub) serve(a *audience, n *notice) {
+	var body []byte
+	for member := range a.members {
+		if member.session.socket.Full() {
+			h.evict(member)
+			continue
+		}
+		if body == nil {
+			body = n.body(a.signed, a.matches)
+		}
+		member.session.socket.Send(member.head, body)
+	}
+	a.matches, a.served = nil, n
+}
+
+// evict ends a subscription whose client is not keeping up. The word goes
+// behind all that is queued for it, so its cursor is that of the event before.
+func (h *hub) evict(s *subscription) {
+	h.remove(s)
+	h.server.metrics.errors[api.CodeTooSlow].Inc()
+	err := api.Errorf(api.CodeTooSlow, "this connection fell too far behind: resume from the cursor").After(retryHint)
+	err.Data.AsOf = &api.AsOf{Position: h.told.Position, Stale: h.told.Stale}
+	s.tell(&notice{event: api.Event{Type: api.EventEnded, Position: h.told.Position, Cursor: h.told.Cursor, Error: err}}, nil)
+}
+
+// add counts a new subscription, which is not live yet, and gives it an id.
+func (h *hub) add(s *subscription) *api.Error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	switch limits := &h.server.Limits; {
+	case len(s.session.subscriptions) >= limits.ConnectionSubscriptions:
+		return api.Errorf(api.CodeTooManySubscriptions, "a connection may have %d subscriptions", limits.ConnectionSubscriptions)
+	case h.subscriptions >= limits.Subscriptions:
+		return api.Errorf(api.CodeTooManySubscriptions, "this node serves %d subscriptions", limits.Subscriptions)
+	case h.weight+s.weight() > limits.Accounts:
+		return api.Errorf(api.CodeTooManySubscriptions, "this node follows %d accounts", limits.Accounts)
+	}
+	h.subscriptions++
+	h.weight += s.weight()
+	s.session.lastID++
+	s.id = s.session.lastID
+	s.session.subscriptions[s.id] = s
+	return nil
+}
+
+// join makes a subscription live if it has been told exactly what the hub has
+// told. Otherwise it returns a channel that says when to try again.
+func (h *hub) join(s *subscription) (retry <-chan struct{}) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if s.removed.Load() {
+		return nil
+	}
+	if s.cursor != h.cursor {
+		return h.rested
+	}
+	if s.told.Stale != h.told.Stale {
+		s.tell(heartbeat(h.told, h.told.Stale), nil)
+	}
+	if s.audience = h.byFilter[s.key]; s.audience == nil {
+		s.audience = h.gather(s.filter)
+	}
+	s.audience.members[s] = struct{}{}
+	return nil
+}
+
+func (h *hub) gather(f *filter) *audience {
+	a := &audience{filter: f, members: map[*subscription]struct{}{}}
+	h.byFilter[f.key] = a
+	if f.accounts == nil {
+		h.scanning[a] = struct{}{}
+	}
+	for account := range f.accounts {
+		if h.byAccount[account] == nil {
+			h.byAccount[account] = audiences{}
+		}
+		h.byAccount[account][a] = struct{}{}
+	}
+	return a
+}
+
+// remove needs the lock held.
+func (h *hub) remove(s *subscription) {
+	s.removed.Store(true)
+	h.subscriptions--
+	h.weight -= s.weight()
+	delete(s.session.subscriptions, s.id)
+	a := s.audience
+	if a == nil {
+		return
+	}
+	if delete(a.members, s); len(a.members) > 0 {
+		return
+	}
+	delete(h.byFilter, a.key)
+	delete(h.scanning, a)
+	for account := range a.accounts {
+		if delete(h.byAccount[account], a); len(h.byAccount[account]) == 0 {
+			delete(h.byAccount, account)
+		}
+	}
+}
+
+func (h *hub) removeOne(from *session, id uint64) (found bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	s, found := from.subscriptions[id]
+	if found {
+		h.remove(s)
+	}
+	return found
+}
+
+func (h *hub) removeAll(from *session) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, s := range from.subscriptions {
+		h.remove(s)
+	}
+}
+
+func (h *hub) count() int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.subscriptions
+}
