@@ -24,6 +24,10 @@ type commands struct {
 	Status     statusCommand     `cmd:"" group:"Wallets and shops" help:"Show whether nodes are current, and where they stand."`
 	Completion completionCommand `cmd:"" group:"Wallets and shops" help:"Print a completion script for a shell."`
 
+	Reader readerCommand `cmd:"" group:"Nodes" help:"Run a read node."`
+
+	Validator validatorCommand `cmd:"" group:"Operators" help:"Run a validator."`
+
 	Check checkCommand `cmd:"" help:"Check what clients sent and got back against every promise."`
 }
 

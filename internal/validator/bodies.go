@@ -1,0 +1,85 @@
+package validator
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/lane"
+)
+
+const (
+	// bodyLinger is how long sub-blocks gather while nothing waits for them.
+	bodyLinger = 25 * time.Millisecond
+	// maxUnverified bounds the signatures that wait. A sub-block beyond it is
+	// dropped, and fetched again if a partial block names it.
+	maxUnverified = 1 << 17
+)
+
+// bodies checks the signatures in other lanes' sub-blocks on their way to the core.
+type bodies struct {
+	*batcher[*chain.SubBlock]
+	node *node
+
+	mu     sync.Mutex
+	queued map[laneMark]int
+}
+
+type laneMark struct {
+	lane chain.Validator
+	mark chain.Mark
+}
+
+func newBodies(n *node) *bodies {
+	b := &bodies{node: n, queued: map[laneMark]int{}}
+	b.batcher = newBatcher(maxUnverified, bodyLinger, b.verify)
+	return b
+}
+
+func (b *bodies) add(sub *chain.SubBlock) {
+	b.count(sub, 1)
+	if !b.batcher.add(sub, 1+len(sub.Payments)) {
+		b.count(sub, -1)
+	}
+}
+
+func (b *bodies) count(sub *chain.SubBlock, change int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	key := laneMark{sub.Lane, sub.Mark}
+	if b.queued[key] += change; b.queued[key] == 0 {
+		delete(b.queued, key)
+	}
+}
+
+// holds reports whether a sub-block with this mark has arrived, and not yet reached the core.
+func (b *bodies) holds(lane chain.Validator, mark chain.Mark) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.queued[laneMark{lane, mark}] > 0
+}
+
+// hurry gives up large batches for quick answers, while the core waits for them.
+func (b *bodies) hurry(on bool) {
+	if on {
+		b.setLinger(0)
+	} else {
+		b.setLinger(bodyLinger)
+	}
+}
+
+func (b *bodies) verify(batch *chain.Batch, subs []*chain.SubBlock) {
+	good, bad := lane.VerifySubBlocks(b.node.Genesis.Network, batch, subs)
+	b.node.post(func() {
+		for _, sub := range good {
+			b.node.core.AddSubBlock(sub)
+		}
+		for _, sub := range bad {
+			b.node.core.Reject(sub.Lane, fmt.Errorf("%w in a sub-block that names this lane", chain.ErrSignature))
+		}
+		for _, sub := range subs {
+			b.count(sub, -1)
+		}
+	})
+}

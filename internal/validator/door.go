@@ -1,0 +1,111 @@
+package validator
+
+import (
+	"sync"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/consensus"
+	"kestrel/internal/lane"
+)
+
+const (
+	// doorLinger is how long a payment waits for others to share its signature check.
+	doorLinger = 2 * time.Millisecond
+	// A payment is refused if maxAtDoor others wait for their check, or the oldest has waited maxDoorWait.
+	maxAtDoor   = 1 << 15
+	maxDoorWait = 250 * time.Millisecond
+)
+
+// The door admits payments for our own lane. It refuses all that it can before
+// it spends a signature check, and keeps those checks apart from the peers'
+// sub-blocks, which a flood of bad signatures therefore cannot slow.
+type door struct {
+	*batcher[caller]
+	node *node
+
+	mu   sync.Mutex
+	gate lane.Gate
+}
+
+type caller struct {
+	payment *chain.Payment
+	reply   func(api.Acceptance, *api.Error)
+}
+
+func newDoor(n *node) *door {
+	d := &door{node: n}
+	d.batcher = newBatcher(maxAtDoor, doorLinger, d.verify)
+	return d
+}
+
+func (d *door) enter(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+	now := d.node.steady()
+	if now >= d.node.currentView().AcceptUntil {
+		reply(api.Acceptance{}, consensus.ErrCutOff())
+		return
+	}
+	d.mu.Lock()
+	wait, ok := d.gate.Enter(now, payment.Payer)
+	d.mu.Unlock()
+	if !ok {
+		reply(api.Acceptance{}, overloaded(wait))
+	} else if d.backlog() > maxDoorWait || !d.add(caller{payment, reply}, 1) {
+		d.answer(caller{payment, reply}, api.Acceptance{}, overloaded(chain.SlotDuration))
+	}
+}
+
+func overloaded(wait time.Duration) *api.Error {
+	return api.Refusef(api.CodeOverloaded, "the chain has no room for this payment now").After(wait)
+}
+
+func (d *door) verify(batch *chain.Batch, callers []caller) {
+	payments := make([]*chain.Payment, len(callers))
+	for i := range callers {
+		payments[i] = callers[i].payment
+	}
+	var signed []caller
+	for i, good := range lane.VerifyPayments(batch, payments) {
+		if good {
+			signed = append(signed, callers[i])
+		} else {
+			d.answer(callers[i], api.Acceptance{}, api.Refusef(api.CodeBadSignature, "the payer did not sign this payment"))
+		}
+	}
+	type verdict struct {
+		acceptance api.Acceptance
+		refusal    *api.Error
+	}
+	verdicts := make([]verdict, len(signed))
+	d.node.post(func() {
+		for i, c := range signed {
+			verdicts[i].acceptance, verdicts[i].refusal = d.node.core.Admit(c.payment)
+		}
+		go func() { // encoding the answers is no work for the loop
+			for i, c := range signed {
+				d.answer(c, verdicts[i].acceptance, verdicts[i].refusal)
+			}
+		}()
+	})
+}
+
+// answer replies to a caller who passed the gate.
+func (d *door) answer(c caller, acceptance api.Acceptance, refusal *api.Error) {
+	d.mu.Lock()
+	d.gate.Settle(c.payment.Payer, refusal == nil)
+	d.mu.Unlock()
+	c.reply(acceptance, refusal)
+}
+
+func (d *door) observe(totals []uint64, backlog time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.gate.Observe(d.node.steady(), totals, backlog)
+}
+
+func (d *door) limit() float64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.gate.Limit()
+}
