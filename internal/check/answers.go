@@ -1,9 +1,7 @@
 package check
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"kestrel/api"
@@ -170,22 +168,5 @@ func (h *host) balance(b *history.Balance) {
 		h.violate(SoundLedger, "a balance's proof is false", "%s on %v: %v", b.Node, r.Account, err)
 	} else if block <= h.tip().Block {
 		h.balances = append(h.balances, balanceClaim{b.Node + "'s proof", h.closingSeq(block), r.Account, balance})
-	}
-}
-
-func (c *checker) checkBalances() {
-	slices.SortStableFunc(c.balances, func(a, b balanceClaim) int { return cmp.Compare(a.seq, b.seq) })
-	c.model.rewind()
-	applied := uint64(0)
-	for _, claim := range c.balances {
-		for ; applied < claim.seq; applied++ {
-			for _, p := range c.paymentsIn(applied + 1) {
-				c.model.apply(p)
-			}
-		}
-		if want := c.model.balance(claim.address); claim.balance != want {
-			c.violate(SoundLedger, "a balance differs from the model's",
-				"%s gave %v %v as of partial block %d, and the model %v", claim.node, claim.address, claim.balance, claim.seq, want)
-		}
 	}
 }

@@ -46,7 +46,7 @@ func Files(ctx context.Context, paths []string, limits Limits) (*Report, error) 
 	c := newChecker(limits)
 	for _, path := range paths {
 		if err := c.readChain(ctx, path); err != nil {
-			c.signatures.wait()
+			c.workers.wait()
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
@@ -64,7 +64,7 @@ func Files(ctx context.Context, paths []string, limits Limits) (*Report, error) 
 	}
 	c.checkOrigins()
 	c.checkVerdicts()
-	c.checkBalances()
+	c.checkState()
 	c.checkProgress()
 	c.checkUpsets()
 	return &Report{Violations: c.violations(), Figures: c.figures}, nil
@@ -76,12 +76,13 @@ type checker struct {
 	limits  Limits
 	figures Figures
 
-	network    *chain.Network
-	start      time.Time
-	faults     []*history.Fault
-	opening    []byte
-	model      *model
-	signatures *workers
+	network *chain.Network
+	start   time.Time
+	faults  []*history.Fault
+	opening []byte
+	model   *model
+	settled replayMemory
+	workers *workers
 	finalChain
 
 	lastSend time.Time
@@ -94,7 +95,8 @@ type checker struct {
 func newChecker(limits Limits) *checker {
 	return &checker{
 		limits:     limits.withDefaults(),
-		signatures: newWorkers(),
+		settled:    replayMemory{},
+		workers:    newWorkers(),
 		finalChain: newFinalChain(),
 		shares:     map[shareKey]map[uint32]int{},
 		verdicts:   verdicts{noes: map[chain.ID][]no{}},

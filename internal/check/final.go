@@ -27,6 +27,8 @@ type partial struct {
 	header chain.Header
 	// The partial block's payments are those numbered after before.
 	before, count uint32
+	// replay is the state root's part of that name, if the partial block closes a block.
+	replay chain.Hash
 }
 
 type laneMark struct {

@@ -15,11 +15,13 @@ type account uint32
 
 // A model is the ledger's rules at their plainest: no undo, and no forgetting.
 type model struct {
-	supply    chain.Amount
 	numbers   map[chain.Address]account
 	addresses []chain.Address
 	opening   []chain.Amount
 	balances  []chain.Amount
+	// opened lists the accounts that exist, in the order of their opening.
+	opened []account
+	exists []bool
 }
 
 // A row of the accounts file is an address and a balance.
@@ -29,7 +31,7 @@ func newModel(g *chain.Genesis, file []byte) (*model, error) {
 	if sha256.Sum256(file) != g.AccountsHash || uint64(len(file)) != g.Accounts*rowSize {
 		return nil, fmt.Errorf("%w: the chain is not preceded by the opening accounts that the genesis names", ErrIncomplete)
 	}
-	m := &model{supply: g.Supply, numbers: make(map[chain.Address]account, g.Accounts)}
+	m := &model{numbers: make(map[chain.Address]account, g.Accounts)}
 	var total, overflows uint64
 	for row := range slices.Chunk(file, rowSize) {
 		balance, carry := binary.BigEndian.Uint64(row[20:]), uint64(0)
@@ -42,6 +44,7 @@ func newModel(g *chain.Genesis, file []byte) (*model, error) {
 		return nil, fmt.Errorf("the opening accounts are not %d that add up to %v", g.Accounts, g.Supply)
 	}
 	m.opening = slices.Clone(m.balances)
+	m.rewind()
 	return m, nil
 }
 
@@ -50,7 +53,7 @@ func (m *model) number(address chain.Address) account {
 	if !known {
 		number = account(len(m.addresses))
 		m.numbers[address] = number
-		m.addresses, m.balances = append(m.addresses, address), append(m.balances, 0)
+		m.addresses, m.balances, m.exists = append(m.addresses, address), append(m.balances, 0), append(m.exists, false)
 	}
 	return number
 }
@@ -72,6 +75,13 @@ func (m *model) apply(p *payment) {
 	if p.outcome == chain.Paid {
 		m.balances[p.payer] -= p.amount
 		m.balances[p.payee] += p.amount
+		m.open(p.payee)
+	}
+}
+
+func (m *model) open(number account) {
+	if !m.exists[number] {
+		m.opened, m.exists[number] = append(m.opened, number), true
 	}
 }
 
@@ -79,6 +89,11 @@ func (m *model) apply(p *payment) {
 func (m *model) rewind() {
 	clear(m.balances)
 	copy(m.balances, m.opening)
+	clear(m.exists)
+	m.opened = m.opened[:0]
+	for number := range m.opening {
+		m.open(account(number))
+	}
 }
 
 func (m *model) balance(address chain.Address) chain.Amount {

@@ -35,14 +35,14 @@ func (c *checker) addPartial(p *history.Partial) (err error) {
 		c.anchored = h.Seq
 	}
 	subs := c.decodeSubBlocks(p)
-	c.signatures.start(func() { c.verifyPartial(p) })
+	c.workers.start(func() { c.verifyPartial(p) })
 	c.verifyPayments(h.Seq, subs)
 	c.execute(p, subs)
 	return nil
 }
 
 func (c *checker) finishChain() error {
-	c.signatures.wait()
+	c.workers.wait()
 	if c.model == nil || c.anchored != c.tip().Seq {
 		return fmt.Errorf("%w: it needs the chain up to a final block and its anchor", ErrIncomplete)
 	}
@@ -96,11 +96,16 @@ func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 			entry.outcome = c.model.decide(&entry, h.Slot, c.settlement(signed.ID) != nil)
 			c.model.apply(&entry)
 			c.add(entry)
+			c.settled.add(signed.ID, h.Seq, len(receipts), entry.outcome)
 			receipts = append(receipts, chain.Receipt{ID: signed.ID, Purchase: signed.Purchase, Lane: sub.Lane, Outcome: entry.outcome})
 		}
 	}
-	c.partials = append(c.partials, partial{header: *h, before: before, count: c.payments - before})
-	c.signatures.start(func() { c.compareReceipts(p, receipts) })
+	executed := partial{header: *h, before: before, count: c.payments - before}
+	if h.Closes {
+		executed.replay = c.settled.close(h.Slot)
+	}
+	c.partials = append(c.partials, executed)
+	c.workers.start(func() { c.compareReceipts(p, receipts) })
 }
 
 func (c *checker) compareReceipts(p *history.Partial, want []chain.Receipt) {

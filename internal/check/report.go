@@ -61,14 +61,15 @@ type Report struct {
 
 // Figures say how much was checked, and measure what depends on the machine's speed.
 type Figures struct {
-	Blocks   uint64 `json:"blocks"`
-	Payments int    `json:"payments"`
-	Sends    int    `json:"sends"`
-	Events   int    `json:"events"`
-	Answers  int    `json:"answers"`
-	Balances int    `json:"balances"`
-	Tips     int    `json:"tips"`
-	Faults   int    `json:"faults"`
+	Blocks     uint64 `json:"blocks"`
+	Payments   int    `json:"payments"`
+	Sends      int    `json:"sends"`
+	Events     int    `json:"events"`
+	Answers    int    `json:"answers"`
+	Balances   int    `json:"balances"`
+	Tips       int    `json:"tips"`
+	StateRoots int    `json:"state_roots"`
+	Faults     int    `json:"faults"`
 	// Dropped counts acceptances that the chain does not hold, and Revocations the events of that type.
 	Dropped     int `json:"dropped"`
 	Revocations int `json:"revocations"`
@@ -80,9 +81,9 @@ type Figures struct {
 }
 
 func (f Figures) String() string {
-	return fmt.Sprintf("checked %d blocks, %d payments, %d sends, %d events, %d answers, %d balances and %d tips, under %d faults\n"+
+	return fmt.Sprintf("checked %d blocks, %d state roots, %d payments, %d sends, %d events, %d answers, %d balances and %d tips, under %d faults\n"+
 		"%d dropped, %d revocations, %d upsets excused by a stall or overload; slowest verdict %d ms, longest halt %d ms",
-		f.Blocks, f.Payments, f.Sends, f.Events, f.Answers, f.Balances, f.Tips, f.Faults,
+		f.Blocks, f.StateRoots, f.Payments, f.Sends, f.Events, f.Answers, f.Balances, f.Tips, f.Faults,
 		f.Dropped, f.Revocations, f.Excused, f.SlowestVerdictMS, f.LongestHaltMS)
 }
 

@@ -55,7 +55,7 @@ func (c *checker) verifyPayments(seq uint64, subs []*chain.SubBlock) {
 	for i, sub := range subs {
 		if size += len(sub.Payments); size >= batchSize || i == len(subs)-1 {
 			batch := subs[first : i+1]
-			c.signatures.start(func() { c.verifyBatch(seq, batch) })
+			c.workers.start(func() { c.verifyBatch(seq, batch) })
 			first, size = i+1, 0
 		}
 	}

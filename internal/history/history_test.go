@@ -1,0 +1,139 @@
+package history
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"reflect"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+func samples() []Record {
+	at := time.UnixMicro(1_800_000_000_000_001)
+	exchange, utc := Exchange{"v3", at, at.Add(time.Millisecond)}, Exchange{"r1", at.UTC(), at.UTC()}
+	position := chain.Position{Seq: 7, Block: 2, Part: 2, Hash: chain.Hash{9}}
+	header := chain.Header{Seq: 7, Part: 2, Hash: chain.Hash{9}}
+	certificate := &chain.Certificate{Ballot: chain.Ballot{Seq: 7}, Votes: []chain.Vote{{Voter: 1}}}
+	receipt := api.Receipt{Receipt: chain.Receipt{ID: chain.ID{1}, Lane: 3, Outcome: chain.Paid}, Seq: 7, Index: 300}
+	reply := NewReply(&api.Payment{
+		ID: chain.ID{1}, State: api.StateFinal, Scope: api.ScopeSend, Receipt: &receipt, AsOf: api.AsOf{Position: position, Stale: true},
+		Acceptance: &api.Acceptance{Lane: 3, Mark: chain.Mark{Epoch: 4, Number: 5}, LastSlot: 6},
+	})
+	return []Record{
+		&Send{Exchange: exchange, ID: chain.ID{1}, Lane: 3, Nonce: 1 << 63, Reply: reply},
+		&Send{Exchange: exchange, Invalid: true, Error: api.Refusef(api.CodeOverloaded, "full").After(time.Second)},
+		&Answer{Exchange: exchange, LastSlot: 6, Reply: reply},
+		&Subscribed{Exchange: utc, Subscriber: 4, Params: api.SubscribeParams{Share: &api.Share{Index: 1, Of: 2}}},
+		NewEvent(4, at, &api.Event{
+			Type: api.EventRevoked, Position: position, Stale: true, Incomplete: true,
+			Receipts: []api.Receipt{receipt}, Header: &header, Certificate: certificate,
+		}),
+		&Balance{Exchange: utc, Result: api.Balance{Balance: 5, Level: chain.Final}},
+		&Tip{Exchange: utc, Result: api.Status{Final: position}},
+		&Fault{Do: "kill", Nodes: []string{"v1"}, From: at.UTC()},
+		&Opening{Rows: chain.Bytes{1, 2}},
+		&Partial{
+			Header: header, Certificate: certificate, Marks: []chain.Mark{{Epoch: 1}}, SubBlocks: []chain.Bytes{{1}, {2}},
+			Outcomes: []chain.Outcome{chain.Void}, Anchor: &chain.Anchor{Headers: []chain.Header{header}, Certificate: certificate},
+		},
+	}
+}
+
+func write(t testing.TB, fill func(*Writer)) []byte {
+	var file bytes.Buffer
+	w := NewWriter(&file, Run{Host: "test"})
+	fill(w)
+	if err := w.Close(); err != nil {
+		t.Fatal(err)
+	}
+	return file.Bytes()
+}
+
+func writeSamples(w *Writer) {
+	for _, record := range samples() {
+		w.Write(record)
+	}
+}
+
+func readAll(file []byte, kinds ...Kind) (records []Record, err error) {
+	for record, err := range Read(bytes.NewReader(file), kinds...) {
+		if err != nil {
+			return records, err
+		}
+		records = append(records, record)
+	}
+	return records, nil
+}
+
+func TestEveryKindComesBack(t *testing.T) {
+	got, err := readAll(write(t, writeSamples))
+	want := append([]Record{&Run{Host: "test"}}, samples()...)
+	if err != nil || len(got) != len(want) {
+		t.Fatalf("got %d records and %v", len(got), err)
+	}
+	for i := range want {
+		if !reflect.DeepEqual(got[i], want[i]) {
+			t.Errorf("got  %+v\nwant %+v", got[i], want[i])
+		}
+	}
+}
+
+func TestWritersShareAHistory(t *testing.T) {
+	file := write(t, func(w *Writer) {
+		var group sync.WaitGroup
+		for range 50 {
+			group.Go(func() { writeSamples(w) })
+		}
+		group.Wait()
+	})
+	if sends, err := readAll(file, KindSend); err != nil || len(sends) != 100 {
+		t.Fatalf("got %d sends and %v", len(sends), err)
+	}
+}
+
+func TestAnyDamageIsNoticed(t *testing.T) {
+	file := write(t, func(w *Writer) { w.Write(samples()[0]) })
+	for i := range file {
+		flipped := bytes.Clone(file)
+		flipped[i] ^= 1
+		for _, damaged := range [][]byte{file[:i], flipped, append(bytes.Clone(file), 0)} {
+			if _, err := readAll(damaged); !errors.Is(err, ErrDamaged) {
+				t.Fatalf("damage at byte %d gave %v", i, err)
+			}
+		}
+	}
+}
+
+func TestCloseReportsAFailedWrite(t *testing.T) {
+	in, out := io.Pipe()
+	full := errors.New("the disk is full")
+	in.CloseWithError(full)
+	if err := NewWriter(out, Run{}).Close(); !errors.Is(err, full) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestDumpGivesALineToEachRecord(t *testing.T) {
+	var text strings.Builder
+	if err := Dump(&text, bytes.NewReader(write(t, writeSamples))); err != nil {
+		t.Fatal(err)
+	}
+	if lines := strings.Split(text.String(), "\n"); len(lines) != len(samples())+2 || !strings.HasPrefix(lines[1], `{"send":{"node":"v3"`) {
+		t.Fatal(text.String())
+	}
+}
+
+func FuzzRead(f *testing.F) {
+	f.Add(write(f, writeSamples))
+	f.Fuzz(func(t *testing.T, file []byte) {
+		if _, err := readAll(file); err != nil && !errors.Is(err, ErrDamaged) {
+			t.Fatal(err)
+		}
+	})
+}
