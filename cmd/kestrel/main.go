@@ -16,6 +16,7 @@ import (
 
 // commands is the command line. Each command has a file of its own.
 type commands struct {
+	Devnet     devnetCommand     `cmd:"" help:"Run a whole network on this machine."`
 	Pay        payCommand        `cmd:"" group:"Wallets and shops" help:"Pay, and see the payment become paid, locked and final."`
 	Balance    balanceCommand    `cmd:"" group:"Wallets and shops" help:"Show an account's balance."`
 	Watch      watchCommand      `cmd:"" group:"Wallets and shops" help:"Follow payments as they happen."`
@@ -28,7 +29,10 @@ type commands struct {
 
 	Validator validatorCommand `cmd:"" group:"Operators" help:"Run a validator."`
 
-	Check checkCommand `cmd:"" help:"Check what clients sent and got back against every promise."`
+	Bench  benchCommand  `cmd:"" help:"Run a network under load and faults, measure it, and check every promise."`
+	Load   loadCommand   `cmd:"" help:"Put load on nodes that run elsewhere, from one host or several."`
+	Report reportCommand `cmd:"" help:"Add up what several hosts of one load measured."`
+	Check  checkCommand  `cmd:"" help:"Check what clients sent and got back against every promise."`
 }
 
 // Exit codes. Scripts rely on them.

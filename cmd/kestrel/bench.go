@@ -1,0 +1,72 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"kestrel/internal/bench"
+	"kestrel/internal/check"
+)
+
+type benchCommand struct {
+	Network networkFlags `embed:""`
+
+	Rate         float64       `default:"1000" help:"Purchases a second, in the built-in mix."`
+	Duration     time.Duration `default:"10s" help:"How long the built-in mix runs."`
+	Scenario     string        `type:"existingfile" help:"Take the network, the load and the faults from this file."`
+	Seed         *uint64       `help:"The seed of the mix and of random faults (default: a new one)."`
+	RandomFaults bool          `help:"Add faults drawn from the seed."`
+	Strict       bool          `help:"The machine has room for the load: let no stall or overload excuse a drop, refusal or revocation."`
+	History      string        `type:"path" help:"Keep the history in this file."`
+	JSON         bool          `help:"End with the report as one line of JSON."`
+}
+
+func (c *benchCommand) Run(ctx context.Context) error {
+	shape, err := c.Network.config()
+	if err != nil {
+		return err
+	}
+	config := bench.Config{
+		Scenario: bench.Scenario{
+			Validators: shape.Validators, Readers: shape.Readers, Accounts: shape.Accounts, Balance: uint64(shape.Balance),
+			Rate: c.Rate, Duration: bench.Duration(c.Duration),
+		},
+		Seed: seedOrNew(c.Seed), RandomFaults: c.RandomFaults, Regions: shape.Regions, Dir: shape.Dir,
+		History: c.History, Limits: check.Limits{Strict: c.Strict}, Progress: os.Stderr,
+	}
+	if c.Scenario != "" {
+		if config.Scenario, err = bench.ReadScenario(c.Scenario, config.Scenario); err != nil {
+			return err
+		}
+	}
+	report, err := bench.Run(ctx, config)
+	if err != nil {
+		return err
+	}
+	if err := printReport(report, c.JSON); err != nil {
+		return err
+	}
+	return report.Err()
+}
+
+// seedOrNew keeps a new seed short enough to type, and for JSON's numbers to hold.
+func seedOrNew(seed *uint64) uint64 {
+	if seed != nil {
+		return *seed
+	}
+	return uint64(rand.Uint32())
+}
+
+// printReport prints a report for people, who with asJSON have to leave standard output to scripts.
+func printReport(report fmt.Stringer, asJSON bool) error {
+	if !asJSON {
+		_, err := fmt.Printf("\n%s", report)
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "\n%s", report)
+	return json.NewEncoder(os.Stdout).Encode(report)
+}

@@ -1,0 +1,128 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"kestrel/chain"
+	"kestrel/internal/devnet"
+)
+
+// firstPort is where a devnet's first validator listens if it can, and where the client commands look.
+const firstPort = 7400
+
+// networkFlags give a devnet's shape. They are pointers because a folder that holds a network overrides their defaults.
+type networkFlags struct {
+	Validators *int    `placeholder:"4" help:"How many validators."`
+	Readers    int     `default:"2" help:"How many read nodes."`
+	Accounts   *int    `placeholder:"10000" help:"How many funded accounts."`
+	Balance    *uint64 `placeholder:"1000000000" help:"Each account's opening balance, in millionths."`
+	Regions    bool    `help:"Spread the nodes over five regions, with round trips of 2 to 80 ms."`
+	Dir        string  `type:"path" help:"Keep the genesis, keys, logs and disks here (default: a temporary folder)."`
+}
+
+func (f *networkFlags) config() (devnet.Config, error) {
+	validators, accounts, balance := 4, 10_000, uint64(1000*chain.Unit)
+	existing, err := devnet.Existing(f.Dir)
+	if err != nil {
+		return devnet.Config{}, err
+	}
+	if existing != nil && existing.Opening.Len() > 0 {
+		validators, accounts, balance = existing.Network.Size(), existing.Opening.Len(), uint64(existing.Opening.Balance(0))
+	}
+	return devnet.Config{
+		Validators: *cmp.Or(f.Validators, &validators), Readers: f.Readers, Accounts: *cmp.Or(f.Accounts, &accounts),
+		Balance: chain.Amount(*cmp.Or(f.Balance, &balance)), Regions: f.Regions, Dir: f.Dir,
+	}, nil
+}
+
+type devnetCommand struct {
+	Network networkFlags `embed:""`
+
+	Name     string `help:"The network's name. With one name and shape, every host makes the same genesis (default: a new one)."`
+	InitOnly bool   `help:"Only write the genesis and keys into --dir, for nodes that run elsewhere."`
+	JSON     bool   `help:"Pick free ports, and print one line of JSON when the network is ready."`
+}
+
+func (c *devnetCommand) Run(ctx context.Context) error {
+	config, err := c.Network.config()
+	if err != nil {
+		return err
+	}
+	config.Name = c.Name
+	if c.InitOnly {
+		g, err := devnet.Init(ctx, config)
+		if err == nil {
+			fmt.Printf("%s has the genesis and keys of chain %s\n", config.Dir, g.Network.ID)
+		}
+		return err
+	}
+	if !c.JSON {
+		config.FirstPort = firstPort
+		fmt.Fprintf(os.Stderr, "Starting %d validators and %d read nodes...\n", config.Validators, config.Readers)
+	}
+	network, err := devnet.Start(ctx, config)
+	if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err = c.announce(network); err == nil {
+		err = attend(ctx, network)
+	}
+	return errors.Join(err, network.Stop())
+}
+
+// attend waits for Ctrl-C or a crash. A node that someone has stopped by hand is just a fault to live through.
+func attend(ctx context.Context, network *devnet.Network) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case exit := <-network.Exits():
+			if exit.Crashed() {
+				return exit
+			}
+			fmt.Fprintf(os.Stderr, "%s was stopped (%s); the others carry on\n", exit.Node.Name, exit.State)
+		}
+	}
+}
+
+func (c *devnetCommand) announce(network *devnet.Network) error {
+	if c.JSON {
+		return json.NewEncoder(os.Stdout).Encode(struct {
+			Validators []string `json:"validators"`
+			Readers    []string `json:"readers"`
+			Dir        string   `json:"dir"`
+		}{devnet.URLs(network.Validators), devnet.URLs(network.Readers), network.Path("")})
+	}
+	fmt.Printf("\nChain %s is ready. Logs are in %s\n\n", network.Genesis.Network.ID, network.Path("logs"))
+	for _, node := range network.Nodes() {
+		fmt.Printf("  %-9s %-3d %s\n", node.Role, node.Index, node.URL)
+	}
+	wallets := network.Wallets()
+	fmt.Printf("\nThese accounts opened with %s each:\n\n", network.Genesis.Opening.Balance(0))
+	for _, wallet := range wallets {
+		fmt.Printf("  %s  %s\n", wallet.Address, wallet.KeyFile)
+	}
+	try := fmt.Sprintf("%s pay --key %s --to %s --amount 1.50", invocation(), wallets[0].KeyFile, wallets[1].Address)
+	if url := network.Validators[0].URL; !strings.HasSuffix(url, fmt.Sprint(":", firstPort)) {
+		try += " --node " + url
+	}
+	_, err := fmt.Printf("\nTry this in another terminal. Ctrl-C here stops the network.\n\n  %s\n\n", try)
+	return err
+}
+
+// invocation returns how the user runs this program.
+func invocation() string {
+	if strings.Contains(os.Args[0], string(filepath.Separator)+"go-build") {
+		return "go run ./cmd/kestrel"
+	}
+	return os.Args[0]
+}

@@ -1,0 +1,181 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/bench"
+	"kestrel/internal/genesis"
+	"kestrel/internal/load"
+	"kestrel/internal/netem"
+)
+
+type loadCommand struct {
+	Validators []string `required:"" placeholder:"URL" help:"Every validator, in the genesis's order. URL@2 puts one in region 2."`
+	Readers    []string `placeholder:"URL" help:"The read nodes, likewise."`
+	Regions    bool     `help:"Put validator i and read node i in region i mod 5, unless their URLs say otherwise."`
+
+	Rate     float64       `default:"1000" help:"Purchases a second in the built-in mix, from all hosts together."`
+	Duration time.Duration `default:"10s" help:"How long the built-in mix runs."`
+	Seed     *uint64       `help:"The seed of the mix, the same on every host (default: a new one)."`
+	Trace    string        `type:"existingfile" help:"Send this trace instead of the mix."`
+	Balance  uint64        `help:"Each account's opening balance, in millionths (default: the genesis's mean)."`
+
+	Part     string        `default:"0/1" placeholder:"I/N" help:"Send only part I of N, counted from 0."`
+	Region   *int          `help:"Send only for the wallets of this region. --part then divides those."`
+	Start    int64         `placeholder:"UNIX" help:"When to start, in seconds since 1970, the same on every host."`
+	Patience time.Duration `default:"30s" help:"How long to wait for verdicts after the last send."`
+
+	History string `type:"path" help:"Record the history in this file, for 'kestrel check'."`
+	Genesis string `type:"existingdir" help:"Also record the final chain, which takes this genesis folder. One host must."`
+	Results string `type:"path" help:"Save the measurements in this file, for 'kestrel report'."`
+	JSON    bool   `help:"End with the report as one line of JSON."`
+}
+
+func (c *loadCommand) Run(ctx context.Context) (err error) {
+	config, err := c.config(ctx)
+	if err != nil {
+		return err
+	}
+	opening, err := c.opening(config.Network)
+	if err != nil {
+		return err
+	}
+	file, err := os.Create(cmp.Or(c.History, os.DevNull))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	config.History = file
+	l, err := load.Prepare(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, l.Close()) }()
+
+	l.Offer(ctx)
+	l.Drain(ctx, c.Patience)
+	if err := c.publish(l.Stop(ctx)); err != nil || opening == nil {
+		return errors.Join(err, ctx.Err())
+	}
+	if c.shared() {
+		// The chain has to reach past whatever the other hosts record, up to the end of their patience.
+		fmt.Fprintln(os.Stderr, "waiting until the other hosts must have finished")
+		select {
+		case <-time.After(time.Until(l.Start().Add(config.Schedule.Duration + c.Patience + load.StopPatience))):
+		case <-ctx.Done():
+		}
+	}
+	fmt.Fprintln(os.Stderr, "fetching the final chain")
+	return l.RecordChain(ctx, opening)
+}
+
+// shared reports whether other hosts send the rest of the schedule.
+func (c *loadCommand) shared() bool { return c.Part != "0/1" || c.Region != nil }
+
+func (c *loadCommand) config(ctx context.Context) (config load.Config, err error) {
+	config = load.Config{
+		Validators: c.endpoints(c.Validators, netem.Validator), Readers: c.endpoints(c.Readers, netem.Reader),
+		Balance: chain.Amount(c.Balance), Region: c.Region, Progress: os.Stderr,
+	}
+	if _, err := fmt.Sscanf(c.Part, "%d/%d", &config.Part, &config.Parts); err != nil {
+		return config, exitError{fmt.Errorf("--part is like 0/3, not %q", c.Part), exitUsage}
+	}
+	if c.shared() && (c.Start == 0 || c.Seed == nil && c.Trace == "") {
+		return config, exitError{errors.New("hosts that share a schedule need the same --start, and --seed or --trace"), exitUsage}
+	}
+	if c.Start != 0 {
+		config.Start = time.Unix(c.Start, 0)
+	}
+	if config.Network, err = load.Describe(ctx, config.Validators); err != nil {
+		return config, err
+	}
+	accounts := config.Network.Accounts
+	if accounts < 2 {
+		return config, errors.New("a load needs a devnet's genesis, with at least two accounts")
+	}
+	if config.Balance == 0 {
+		config.Balance = config.Network.Supply / chain.Amount(accounts)
+	}
+	scenario := bench.Scenario{
+		Validators: config.Network.Size(), Accounts: int(accounts), Balance: uint64(config.Balance),
+		Trace: c.Trace, Rate: c.Rate, Duration: bench.Duration(c.Duration),
+	}
+	seed := seedOrNew(c.Seed)
+	fmt.Fprintf(os.Stderr, "seed %d; chain %s\n", seed, config.Network.ID)
+	config.Schedule, err = scenario.Schedule(seed)
+	return config, err
+}
+
+func (c *loadCommand) endpoints(urls []string, name func(int) string) []load.Endpoint {
+	endpoints := make([]load.Endpoint, len(urls))
+	for i, url := range urls {
+		endpoints[i] = load.Endpoint{Name: name(i), URL: url}
+		at := strings.LastIndex(url, "@")
+		if region, err := strconv.Atoi(url[at+1:]); at >= 0 && err == nil {
+			endpoints[i].URL, endpoints[i].Region = url[:at], region
+		} else if c.Regions {
+			endpoints[i].Region = i % netem.Regions
+		}
+	}
+	return endpoints
+}
+
+// opening returns the opening accounts, if this host is to record the chain.
+func (c *loadCommand) opening(network *chain.Network) ([]byte, error) {
+	if c.Genesis == "" {
+		return nil, nil
+	}
+	g, err := genesis.Load(c.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	if g.Network.ID != network.ID {
+		return nil, fmt.Errorf("%s is the genesis of another chain than the validators'", c.Genesis)
+	}
+	return g.Opening.Rows(), nil
+}
+
+func (c *loadCommand) publish(results *load.Results) error {
+	if c.Results != "" {
+		text, err := json.Marshal(results)
+		if err != nil {
+			return err
+		}
+		if err := os.WriteFile(c.Results, text, 0o644); err != nil {
+			return err
+		}
+	}
+	return printReport(results.Summary(nil), c.JSON)
+}
+
+type reportCommand struct {
+	Results []string `arg:"" type:"existingfile" help:"What 'kestrel load --results' saved, one from each host."`
+
+	Excuse []string `placeholder:"r17" help:"Read nodes that faults targeted, whose silence does not count."`
+	JSON   bool     `help:"End with the report as one line of JSON."`
+}
+
+func (c *reportCommand) Run(context.Context) error {
+	all := load.NewResults()
+	for _, path := range c.Results {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		var results load.Results
+		if err := json.Unmarshal(text, &results); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		all.Merge(&results)
+	}
+	return printReport(all.Summary(c.Excuse), c.JSON)
+}

@@ -1,0 +1,134 @@
+package devnet
+
+import (
+	"context"
+	"errors"
+	"os"
+	"syscall"
+	"time"
+)
+
+// Kill ends the nodes with SIGKILL, and returns when they are gone.
+// Faults may overlap: a node starts again once each Kill has had its Restart.
+func (n *Network) Kill(nodes ...*Node) error {
+	return eachLocked(nodes, func(node *Node) error {
+		node.kill()
+		return nil
+	})
+}
+
+// Wipe is Kill, and then empties the nodes' disks.
+func (n *Network) Wipe(nodes ...*Node) error {
+	return eachLocked(nodes, func(node *Node) error {
+		node.kill()
+		return os.RemoveAll(node.data)
+	})
+}
+
+// Rewind is Kill, and then gives the nodes the disks that Remember copied.
+func (n *Network) Rewind(nodes ...*Node) error {
+	return eachLocked(nodes, func(node *Node) error {
+		if _, err := os.Stat(node.oldData()); err != nil {
+			return errors.New("there is no old disk to return to")
+		}
+		node.kill()
+		return replaceFolder(node.data, node.oldData())
+	})
+}
+
+// Restart undoes a Kill, Wipe or Rewind. It does not wait until the nodes are ready.
+func (n *Network) Restart(nodes ...*Node) error {
+	return eachLocked(nodes, func(node *Node) error {
+		if node.kills = max(node.kills-1, 0); node.kills > 0 {
+			return nil
+		}
+		return node.launch()
+	})
+}
+
+// Pause stops the nodes with SIGSTOP, until each Pause has had its Resume.
+func (n *Network) Pause(nodes ...*Node) error {
+	return eachLocked(nodes, func(node *Node) error {
+		node.pauses++
+		return node.signalIfAlive(syscall.SIGSTOP)
+	})
+}
+
+// Resume undoes a Pause.
+func (n *Network) Resume(nodes ...*Node) error {
+	return eachLocked(nodes, func(node *Node) error {
+		if node.pauses = max(node.pauses-1, 0); node.pauses > 0 {
+			return nil
+		}
+		return node.signalIfAlive(syscall.SIGCONT)
+	})
+}
+
+// Isolate lets the nodes reach each other but no other node. Clients still reach them.
+func (n *Network) Isolate(nodes ...*Node) error { return n.control.Isolate(Names(nodes)) }
+
+// Heal undoes an Isolate of the same nodes.
+func (n *Network) Heal(nodes ...*Node) error { return n.control.Heal(Names(nodes)) }
+
+// Delay adds to the time that what the nodes send takes to arrive. The opposite amount undoes it.
+func (n *Network) Delay(by time.Duration, nodes ...*Node) error {
+	return n.control.Delay(Names(nodes), by)
+}
+
+// Remember copies the nodes' disks for a later Rewind, and returns when the network
+// is ready again. Each node is paused meanwhile, so its copy is what a crash would have left.
+func (n *Network) Remember(ctx context.Context, nodes ...*Node) error {
+	for _, node := range nodes {
+		if err := n.Pause(node); err != nil {
+			return err
+		}
+		err := eachLocked([]*Node{node}, func(node *Node) error {
+			for node.process.alive() && !stopped(node.process.command.Process.Pid) && ctx.Err() == nil {
+				time.Sleep(time.Millisecond)
+			}
+			return replaceFolder(node.oldData(), node.data)
+		})
+		if err := errors.Join(err, n.Resume(node)); err != nil {
+			return err
+		}
+	}
+	return n.AwaitReady(ctx, n.Nodes()...)
+}
+
+// Names returns the nodes' names.
+func Names(nodes []*Node) []string {
+	names := make([]string, len(nodes))
+	for i, node := range nodes {
+		names[i] = node.Name
+	}
+	return names
+}
+
+func eachLocked(nodes []*Node, act func(*Node) error) error {
+	return each(nodes, func(node *Node) error {
+		node.mu.Lock()
+		defer node.mu.Unlock()
+		return act(node)
+	})
+}
+
+func (n *Node) kill() {
+	n.kills++
+	n.end(syscall.SIGKILL)
+}
+
+func (n *Node) signalIfAlive(signal syscall.Signal) error {
+	if !n.process.alive() {
+		return nil
+	}
+	return n.process.signal(signal)
+}
+
+func (n *Node) oldData() string { return n.data + ".old" }
+
+func replaceFolder(path, with string) error {
+	if err := os.RemoveAll(path); err != nil {
+		return err
+	}
+	return os.CopyFS(path, os.DirFS(with))
+}

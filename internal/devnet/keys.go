@@ -1,0 +1,40 @@
+package devnet
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"runtime"
+	"sync"
+
+	"kestrel/chain"
+)
+
+// AccountKey returns the key of a devnet's account. Anyone can derive it, which
+// lets a load generator on another host pay from it, and makes it worthless.
+func AccountKey(index int) chain.PrivateKey { return deriveKey("account", index) }
+
+func validatorKey(network string, index int) chain.PrivateKey {
+	return deriveKey("validator of "+network, index)
+}
+
+func deriveKey(owner string, index int) chain.PrivateKey {
+	label := append([]byte("kestrel devnet "), owner...)
+	return chain.NewKey(sha256.Sum256(binary.BigEndian.AppendUint64(label, uint64(index))))
+}
+
+// openingAccounts derives every address on all cores: one core takes a minute for three million.
+func openingAccounts(ctx context.Context, count int, balance chain.Amount) ([]chain.Account, error) {
+	accounts := make([]chain.Account, count)
+	workers := runtime.GOMAXPROCS(0)
+	var all sync.WaitGroup
+	for w := range workers {
+		all.Go(func() {
+			for i := w * count / workers; i < (w+1)*count/workers && ctx.Err() == nil; i++ {
+				accounts[i] = chain.Account{Address: AccountKey(i).Public().Address(), Balance: balance}
+			}
+		})
+	}
+	all.Wait()
+	return accounts, ctx.Err()
+}

@@ -1,0 +1,138 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+)
+
+const (
+	// fetchWindow is how many blocks are fetched at once.
+	fetchWindow   = 16
+	fetchPatience = 30 * time.Second
+	// finalPatience is how long the record waits for the latest partial block to become final.
+	finalPatience = 5 * time.Second
+)
+
+// RecordChain adds the opening accounts and the whole final chain to the history.
+func (l *Load) RecordChain(ctx context.Context, opening []byte) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	archives := reach(ctx, l.config.Validators)
+	if len(archives) == 0 {
+		return errors.New("no validator is left to give the chain")
+	}
+	for _, a := range archives {
+		defer a.conn.Close()
+	}
+	last := lastBlock(ctx, archives)
+	l.history.WriteOpening(opening)
+
+	type fetched struct {
+		block *api.Block
+		err   error
+	}
+	window := make(chan chan fetched, fetchWindow)
+	go func() {
+		defer close(window)
+		for number := uint64(1); number <= last; number++ {
+			result := make(chan fetched, 1)
+			select {
+			case window <- result:
+			case <-ctx.Done():
+				return
+			}
+			go func() {
+				block, err := fetchBlock(ctx, archives, number)
+				result <- fetched{block, err}
+			}()
+		}
+	}()
+	for result := range window {
+		next := <-result
+		if next.err != nil {
+			return next.err
+		}
+		l.history.WriteBlock(next.block)
+	}
+	return ctx.Err()
+}
+
+// An archive is a validator that answers, and the last final block that it is known to have.
+type archive struct {
+	name  string
+	conn  *client.Conn
+	final uint64
+}
+
+func reach(ctx context.Context, validators []Endpoint) []*archive {
+	ctx, cancel := context.WithTimeout(ctx, dialPatience)
+	defer cancel()
+	reached := make(chan *archive)
+	for _, validator := range validators {
+		go func() {
+			conn, err := client.Dial(ctx, validator.URL)
+			if err != nil {
+				reached <- nil
+				return
+			}
+			reached <- &archive{name: validator.Name, conn: conn}
+		}()
+	}
+	archives := make([]*archive, len(validators))
+	for i := range archives {
+		archives[i] = <-reached
+	}
+	return slices.DeleteFunc(archives, func(a *archive) bool { return a == nil })
+}
+
+// lastBlock returns a final block beyond all that the validators have shown so far,
+// or if the chain has stopped, the last that any of them has.
+func lastBlock(ctx context.Context, archives []*archive) (last uint64) {
+	var wanted uint64
+	await(ctx, finalPatience, func() bool {
+		var head uint64
+		for _, a := range archives {
+			asking, cancel := context.WithTimeout(ctx, dialPatience)
+			var status api.Status
+			if a.conn.Call(asking, api.MethodStatus, nil, &status) == nil {
+				a.final = status.Final.Block
+				head, last = max(head, status.AsOf.Block), max(last, status.Final.Block)
+			}
+			cancel()
+		}
+		if wanted == 0 {
+			wanted = head + 1
+		}
+		return last >= wanted
+	})
+	return last
+}
+
+// fetchBlock asks each validator in turn, since one that has loaded a snapshot lacks the blocks before it.
+func fetchBlock(ctx context.Context, archives []*archive, number uint64) (*api.Block, error) {
+	var errs []error
+	for i := range archives {
+		a := archives[(int(number)+i)%len(archives)]
+		if a.final < number {
+			continue
+		}
+		asking, cancel := context.WithTimeout(ctx, fetchPatience)
+		var block api.Block
+		err := a.conn.Call(asking, api.MethodBlock, api.BlockParams{Number: number, SubBlocks: true}, &block)
+		cancel()
+		if err == nil && block.Level == chain.Final {
+			return &block, nil
+		} else if err == nil {
+			err = fmt.Errorf("it is only %s", block.Level)
+		}
+		errs = append(errs, fmt.Errorf("%s: %w", a.name, err))
+	}
+	return nil, fmt.Errorf("no validator gives final block %d: %w", number, errors.Join(errs...))
+}

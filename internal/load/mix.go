@@ -1,0 +1,163 @@
+package load
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"kestrel/chain"
+)
+
+// The built-in mix, as shares of all purchases.
+const (
+	overdraftShare = 0.04 // for more than the payer has
+	raceShare      = 0.01 // pairs, through two validators at once, of which the payer can afford one
+	repeatShare    = 0.02 // sent again, half at once and half within repeatWindow
+	personShare    = 0.10 // to any account, not to a shop
+	newcomerShare  = 0.01 // to an account that does not exist yet
+
+	busyValidators, busyValidatorShare = 3, 0.3
+	busyPayers, busyPayerShare         = 20, 0.1
+	busyShops, busyShopShare           = 10, 0.3
+
+	shopCount    = 50_000
+	largestPrice = 100 * chain.Unit
+	// repeatWindow reaches beyond a purchase's expiry.
+	repeatWindow = 2 * chain.DefaultLifetime
+)
+
+// Mix returns the built-in schedule for a seed: rate × duration purchases at random times.
+func Mix(seed uint64, rate float64, duration time.Duration, shape Shape) Schedule {
+	count := int(math.Round(rate * duration.Seconds()))
+	return Schedule{Duration: duration, Rows: func(yield func(Row) bool) {
+		m := newMixer(seed, count, duration, shape)
+		for m.drawn < count || len(m.queue) > 0 {
+			if m.drawn < count && (len(m.queue) == 0 || m.queue[len(m.queue)-1].At > m.next) {
+				m.draw()
+				continue
+			}
+			row := m.queue[len(m.queue)-1]
+			if m.queue = m.queue[:len(m.queue)-1]; !yield(row) {
+				return
+			}
+		}
+	}}
+}
+
+type mixer struct {
+	random   *rand.Rand
+	shape    Shape
+	count    int
+	duration time.Duration
+
+	// Only the accounts from solvent on overdraw, and nobody pays them, so they
+	// take nobody else's purchases out of the measured waits.
+	solvent, raced            int
+	validators, payers, shops crowd
+
+	drawn int
+	next  time.Duration // the time of the next purchase to draw
+	queue []Row         // latest first
+}
+
+// A crowd is the numbers below size, a few of which get a large share of all picks.
+type crowd struct {
+	size  int
+	busy  []int
+	share float64
+}
+
+func newMixer(seed uint64, count int, duration time.Duration, shape Shape) *mixer {
+	m := &mixer{random: rand.New(rand.NewPCG(seed, 0)), shape: shape, count: count, duration: duration}
+	m.solvent = shape.Accounts - max(shape.Accounts/20, 1)
+	m.validators = m.newCrowd(shape.Validators, busyValidators, busyValidatorShare)
+	m.payers = m.newCrowd(m.solvent, busyPayers, busyPayerShare)
+	m.shops = m.newCrowd(min(m.solvent, shopCount), busyShops, busyShopShare)
+	m.advance()
+	return m
+}
+
+func (m *mixer) newCrowd(size, busy int, share float64) crowd {
+	c := crowd{size: size, busy: make([]int, busy), share: share}
+	for i := range c.busy {
+		c.busy[i] = m.random.IntN(size)
+	}
+	return c
+}
+
+// pick also returns a bound on the share of all picks that the member gets in this way.
+func (m *mixer) pick(c crowd) (member int, share float64) {
+	if m.random.Float64() >= c.share {
+		return m.random.IntN(c.size), 1 / float64(c.size)
+	}
+	skew := m.random.Float64()
+	return c.busy[int(skew*skew*float64(len(c.busy)))], c.share
+}
+
+// advance moves to the earliest of the remaining purchases' times, which are
+// uniform: arrivals are as bursty as Poisson's, and yet their number is exact.
+func (m *mixer) advance() {
+	earliest := 1 - math.Pow(1-m.random.Float64(), 1/float64(max(m.count-m.drawn, 1)))
+	m.next += time.Duration(earliest * float64(m.duration-1-m.next))
+}
+
+func (m *mixer) draw() {
+	lane, _ := m.pick(m.validators)
+	balance, overdrawers := m.shape.Balance, m.shape.Accounts-m.solvent
+	switch kind := m.random.Float64(); {
+	case kind < raceShare && m.drawn+1 < m.count:
+		payer := m.solvent + m.raced%overdrawers
+		m.raced++
+		m.add(payer, balance/2+1, lane)
+		m.add(payer, balance/2+1, (lane+1+m.random.IntN(max(m.shape.Validators-1, 1)))%m.shape.Validators)
+	case kind < raceShare+overdraftShare:
+		m.add(m.solvent+m.random.IntN(overdrawers), balance+m.price(balance), lane)
+	default:
+		// The busier a payer, the smaller its purchases, so that its money lasts.
+		payer, share := m.pick(m.payers)
+		m.add(payer, m.price(balance/chain.Amount(2*share*float64(m.count)+20)), lane)
+	}
+	m.advance()
+}
+
+func (m *mixer) price(limit chain.Amount) chain.Amount {
+	return 1 + chain.Amount(m.random.Uint64N(uint64(max(min(limit, largestPrice), 1))))
+}
+
+func (m *mixer) payee() int {
+	switch kind := m.random.Float64(); {
+	case kind < newcomerShare:
+		return m.shape.Accounts + m.random.IntN(m.shape.Accounts)
+	case kind < newcomerShare+personShare:
+		return m.random.IntN(m.solvent)
+	}
+	shop, _ := m.pick(m.shops)
+	return shop
+}
+
+func (m *mixer) add(payer int, amount chain.Amount, lane int) {
+	row := Row{At: m.next, Validator: chain.Validator(lane), Order: Order{
+		Number: uint64(m.drawn), Payer: uint32(payer), Payee: uint32(m.payee()), Amount: amount,
+		First: m.next, Entry: chain.Validator(lane), Rows: 1,
+	}}
+	m.drawn++
+	if m.random.Float64() < repeatShare {
+		window := min(repeatWindow, m.duration-m.next)
+		if m.random.IntN(2) == 0 {
+			window = min(window, chain.PartialInterval)
+		}
+		row.Rows = 2
+		other, _ := m.pick(m.validators)
+		again := row.At + time.Duration(m.random.Int64N(int64(window)))
+		defer m.enqueue(Row{At: again, Validator: chain.Validator(other), Again: true, Order: row.Order})
+	}
+	m.enqueue(row)
+}
+
+// enqueue puts the row behind those of its own time. Most rows are due at once, and cost one append.
+func (m *mixer) enqueue(row Row) {
+	i, _ := slices.BinarySearchFunc(m.queue, row.At, func(r Row, at time.Duration) int { return cmp.Compare(at, r.At) })
+	m.queue = slices.Insert(m.queue, i, row)
+}

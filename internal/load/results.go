@@ -1,0 +1,163 @@
+package load
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/chain"
+)
+
+// Results is all that a load measured, in a form that adds up across hosts.
+// Its times count from the start of the schedule.
+type Results struct {
+	Counts
+	Duration time.Duration `json:"duration"`
+	// Refusals counts refused sends by reason, including those that another lane then took.
+	Refusals map[string]int `json:"refusals"`
+
+	Locked  Waits `json:"locked"`
+	Verdict Waits `json:"verdict"`
+	// Lag is how late the generator itself sent each row.
+	Lag Waits `json:"lag"`
+	// ByValidator holds the provisional waits by the validator of each purchase's first row.
+	ByValidator []Waits  `json:"by_validator"`
+	Seconds     []Second `json:"seconds"`
+
+	// FirstFinal and LastFinal are when the first and the last purchase became final.
+	FirstFinal time.Duration `json:"first_final"`
+	LastFinal  time.Duration `json:"last_final"`
+	// Silences holds, for each node whose stream was watched, its longest times between partial blocks.
+	Silences map[string][]Gap `json:"silences"`
+	// Finals holds the times at which any watched node was first to show a block as final.
+	Finals []time.Duration `json:"finals"`
+}
+
+// Counts counts purchases. Each one offered ends as refused, paid, declined, dropped or unanswered.
+type Counts struct {
+	Offered int `json:"offered"`
+	// Accepted counts those with at least one acceptance.
+	Accepted   int `json:"accepted"`
+	Refused    int `json:"refused"`
+	Paid       int `json:"paid"`
+	Declined   int `json:"declined"`
+	Dropped    int `json:"dropped"`
+	Unanswered int `json:"unanswered"`
+	// Revoked counts those that had a 'paid' taken back at any shop, and RevokedValue sums them.
+	Revoked      int          `json:"revoked"`
+	RevokedValue chain.Amount `json:"revoked_value"`
+}
+
+// Open returns how many purchases have not yet ended.
+func (c Counts) Open() int {
+	return c.Offered - c.Refused - c.Paid - c.Declined - c.Dropped - c.Unanswered
+}
+
+// A Second holds the purchases that were first scheduled in one second,
+// and the finalizations and revocations that arrived in it.
+type Second struct {
+	Offered     int   `json:"offered"`
+	Refused     int   `json:"refused"`
+	Provisional Waits `json:"provisional"`
+	Final       Waits `json:"final"`
+
+	Finalized    int          `json:"finalized"`
+	Revoked      int          `json:"revoked"`
+	RevokedValue chain.Amount `json:"revoked_value"`
+}
+
+// A Gap is a time in which nothing came.
+type Gap struct {
+	From  time.Duration `json:"from"`
+	Until time.Duration `json:"until"`
+}
+
+func (g Gap) length() time.Duration { return g.Until - g.From }
+
+func (r *Results) second(at time.Duration) *Second {
+	return element(&r.Seconds, int(max(at, 0)/time.Second))
+}
+
+// element returns the i-th element of a slice that grows as needed.
+func element[T any](items *[]T, i int) *T {
+	if missing := i + 1 - len(*items); missing > 0 {
+		*items = append(*items, make([]T, missing)...)
+	}
+	return &(*items)[i]
+}
+
+// Between adds up the seconds that overlap a span of time.
+func (r *Results) Between(from, until time.Duration) *Second {
+	var sum Second
+	for i := max(int(from/time.Second), 0); i <= min(int(until/time.Second), len(r.Seconds)-1); i++ {
+		sum.merge(&r.Seconds[i])
+	}
+	return &sum
+}
+
+// LongestSilence returns the longest time between partial blocks that overlaps
+// a span of time, at any watched node but the excused.
+func (r *Results) LongestSilence(from, until time.Duration, excused []string) Millis {
+	var longest time.Duration
+	for node, gaps := range r.Silences {
+		if slices.Contains(excused, node) {
+			continue
+		}
+		for _, gap := range gaps {
+			if gap.Until >= from && gap.From <= until {
+				longest = max(longest, gap.length())
+			}
+		}
+	}
+	return InMillis(longest)
+}
+
+// Merge adds the results of another host that ran its part of the same schedule.
+func (r *Results) Merge(other *Results) {
+	if r.LastFinal == 0 || other.LastFinal != 0 && other.FirstFinal < r.FirstFinal {
+		r.FirstFinal = other.FirstFinal
+	}
+	r.Duration, r.LastFinal = max(r.Duration, other.Duration), max(r.LastFinal, other.LastFinal)
+	r.Counts.merge(other.Counts)
+	r.Locked.Merge(&other.Locked)
+	r.Verdict.Merge(&other.Verdict)
+	r.Lag.Merge(&other.Lag)
+	for i := range other.ByValidator {
+		element(&r.ByValidator, i).Merge(&other.ByValidator[i])
+	}
+	for i := range other.Seconds {
+		element(&r.Seconds, i).merge(&other.Seconds[i])
+	}
+	for reason, count := range other.Refusals {
+		r.Refusals[reason] += count
+	}
+	for node, gaps := range other.Silences {
+		r.Silences[node] = append(r.Silences[node], gaps...)
+	}
+	r.Finals = append(r.Finals, other.Finals...)
+	slices.Sort(r.Finals)
+}
+
+// NewResults returns empty results.
+func NewResults() *Results { return &Results{Refusals: map[string]int{}, Silences: map[string][]Gap{}} }
+
+func (c *Counts) merge(other Counts) {
+	c.Offered += other.Offered
+	c.Accepted += other.Accepted
+	c.Refused += other.Refused
+	c.Paid += other.Paid
+	c.Declined += other.Declined
+	c.Dropped += other.Dropped
+	c.Unanswered += other.Unanswered
+	c.Revoked += other.Revoked
+	c.RevokedValue += other.RevokedValue
+}
+
+func (s *Second) merge(other *Second) {
+	s.Offered += other.Offered
+	s.Refused += other.Refused
+	s.Provisional.Merge(&other.Provisional)
+	s.Final.Merge(&other.Final)
+	s.Finalized += other.Finalized
+	s.Revoked += other.Revoked
+	s.RevokedValue += other.RevokedValue
+}

@@ -1,0 +1,72 @@
+package load
+
+import (
+	"iter"
+	"math/bits"
+	"time"
+
+	"kestrel/chain"
+)
+
+// A Schedule says what to send, and when.
+type Schedule struct {
+	// Rows yields the sends in order of time, the same ones each time it is run.
+	Rows     iter.Seq[Row]
+	Duration time.Duration
+}
+
+// A Row is one scheduled send.
+type Row struct {
+	At        time.Duration
+	Validator chain.Validator
+	// Again is set in all but a purchase's first row.
+	Again bool
+	Order
+}
+
+// An Order is what all the rows of one purchase share.
+type Order struct {
+	Number uint64
+	// Payer and Payee are indexes of accounts. Beyond the opening ones, they name new accounts.
+	Payer, Payee uint32
+	Amount       chain.Amount
+	// First and Entry are the time and the validator of the first row.
+	First time.Duration
+	Entry chain.Validator
+	Rows  uint32
+}
+
+// A Shape is what a schedule needs to know of a network.
+type Shape struct {
+	Validators, Accounts int
+	// Balance is each account's opening balance.
+	Balance chain.Amount
+}
+
+// A survey is what can only be known from the whole of a schedule.
+type survey struct {
+	rows int
+	// overdrawn marks the opening accounts whose purchases add up to more than their balance.
+	overdrawn []bool
+}
+
+func (s Schedule) survey(shape Shape) survey {
+	result := survey{overdrawn: make([]bool, shape.Accounts)}
+	spent := make([]uint64, shape.Accounts)
+	for row := range s.Rows {
+		result.rows++
+		if row.Again || int(row.Payer) >= shape.Accounts {
+			continue
+		}
+		sum, carry := bits.Add64(spent[row.Payer], uint64(row.Amount), 0)
+		spent[row.Payer] = sum
+		if carry != 0 || sum > uint64(shape.Balance) {
+			result.overdrawn[row.Payer] = true
+		}
+	}
+	return result
+}
+
+func (s survey) funded(payer uint32) bool {
+	return int(payer) < len(s.overdrawn) && !s.overdrawn[payer]
+}

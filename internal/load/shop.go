@@ -1,0 +1,167 @@
+package load
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+const (
+	// A shop leaves a bad node only for one that has been good for a while. Otherwise
+	// every shop would move to whichever node first broke a silence of the whole chain.
+	leaveAfter  = 200 * time.Millisecond
+	returnAfter = time.Second
+)
+
+// A shop waits for the receipts of one share of all payees, at its home node while that is well.
+type shop struct {
+	load       *Load
+	home       *node
+	sources    [][]*node // where else it can go, the nearest first
+	subscriber *subscriber
+
+	// passed is the seq up to which it has handled everything as final.
+	passed atomic.Uint64
+	// tail holds what it has been shown since, in order.
+	tail   []sighting
+	locked int // how many of the tail
+}
+
+// A sighting is a receipt that a shop was shown. Each region has a shop for every
+// payee, so the purchase may be another shop's: then only its revocation counts.
+type sighting struct {
+	purchase *purchase
+	seq      uint64
+	outcome  chain.Outcome
+}
+
+func (l *Load) newShop(home *node, sources [][]*node, share api.Share) *shop {
+	s := &shop{load: l, home: home, sources: sources}
+	s.subscriber = l.newSubscriber(api.SubscribeParams{Share: &share}, s.handle)
+	return s
+}
+
+func (s *shop) run(ctx context.Context) {
+	for source := s.home; ctx.Err() == nil; {
+		following, leave := context.WithCancel(ctx)
+		left := make(chan struct{})
+		go func() {
+			defer close(left)
+			defer leave()
+			s.subscriber.follow(following, source)
+		}()
+		var next *node
+		for next == nil && pause(following, sweepInterval) {
+			next = s.betterThan(source)
+		}
+		leave()
+		<-left
+		if next == nil {
+			next = s.after(ctx, source)
+		}
+		source = next
+	}
+}
+
+// betterThan returns a node that is worth leaving the present one for, or nil.
+func (s *shop) betterThan(source *node) *node {
+	if source != s.home && s.home.streamingFor(returnAfter) {
+		return s.home
+	}
+	if source.streaming() || s.load.now() < 0 {
+		return nil
+	}
+	return choose(s.sources, func(n *node) bool { return n.streamingFor(leaveAfter) })
+}
+
+// after returns where to go when a node has ended the subscription or would not open it.
+func (s *shop) after(ctx context.Context, lost *node) *node {
+	// The pause keeps a shop that every node turns away from spinning.
+	pause(ctx, retryInterval/10)
+	if next := choose(s.sources, func(n *node) bool { return n != lost && n.streaming() }); next != nil && s.load.now() >= 0 {
+		return next
+	}
+	pause(ctx, retryInterval)
+	return s.home
+}
+
+func (s *shop) handle(event *api.Event, arrived time.Time) {
+	now, seq := s.load.since(arrived), event.Position.Seq
+	upTo := len(s.tail)
+	if i := slices.IndexFunc(s.tail, func(seen sighting) bool { return seen.seq > seq }); i >= 0 {
+		upTo = i
+	}
+	switch event.Type {
+	case api.EventPartial:
+		for i := range event.Receipts {
+			s.show(&event.Receipts[i], now)
+		}
+	case api.EventLocked:
+		s.raise(s.tail[min(s.locked, upTo):upTo], chain.Locked, now)
+		s.locked = max(s.locked, upTo)
+	case api.EventFinal:
+		s.raise(s.tail[:upTo], chain.Final, now)
+		s.tail, s.locked = slices.Delete(s.tail, 0, upTo), max(s.locked-upTo, 0)
+		s.passed.Store(seq)
+	case api.EventRevoked:
+		s.revoke(s.tail[upTo:], now)
+		s.tail, s.locked = slices.Delete(s.tail, upTo, len(s.tail)), min(s.locked, upTo)
+	case api.EventReset:
+		// What was not locked may or may not have been kept: the purchases' verdicts will say.
+		s.forget(s.tail[s.locked:])
+		s.tail, s.locked = nil, 0
+		s.passed.Store(seq)
+	}
+}
+
+func (s *shop) show(receipt *api.Receipt, now time.Duration) {
+	if !receipt.Outcome.Settles() {
+		return
+	}
+	shard := s.load.book.lock(receipt.ID)
+	defer shard.Unlock()
+	if p := shard.purchases[receipt.ID]; p != nil {
+		s.tail = append(s.tail, sighting{purchase: p, seq: receipt.Seq, outcome: receipt.Outcome})
+		if p.shop == s {
+			p.reach(chain.Provisional, now)
+		}
+	}
+}
+
+func (s *shop) raise(sightings []sighting, level chain.Level, now time.Duration) {
+	for _, seen := range sightings {
+		if p := seen.purchase; p.shop == s {
+			s.load.change(p, func(time.Duration) {
+				if p.reach(level, now); level == chain.Final {
+					p.settle(seen.outcome, seen.seq, now, &s.load.tally)
+				}
+			})
+		}
+	}
+}
+
+func (s *shop) revoke(sightings []sighting, now time.Duration) {
+	for _, seen := range sightings {
+		p := seen.purchase
+		shard := s.load.book.lock(p.id)
+		if seen.outcome == chain.Paid && !p.revoked {
+			p.revoked = true
+			s.load.tally.revoked(p.Amount, now)
+		}
+		shard.Unlock()
+	}
+	s.forget(sightings)
+}
+
+// forget restarts the shop's wait for purchases whose showing no longer counts.
+func (s *shop) forget(sightings []sighting) {
+	for _, seen := range sightings {
+		if p := seen.purchase; p.shop == s {
+			s.load.change(p, func(time.Duration) { p.reached = 0 })
+		}
+	}
+}

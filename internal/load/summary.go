@@ -1,0 +1,82 @@
+package load
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A Summary is Results as people and scripts read them.
+type Summary struct {
+	Counts
+	FinalizedPerSecond float64     `json:"finalized_per_s"`
+	Provisional        Percentiles `json:"provisional_ms"`
+	Locked             Percentiles `json:"locked_ms"`
+	Final              Percentiles `json:"final_ms"`
+	Verdict            Percentiles `json:"verdict_ms"`
+	WorstValidator     Millis      `json:"worst_validator_p99_ms"`
+	LongestSilence     Millis      `json:"longest_silence_ms"`
+	// Lag is part of every wait above. If it is large, they measure the generator.
+	Lag      Percentiles     `json:"send_lag_ms"`
+	Refusals map[string]int  `json:"refusals"`
+	Seconds  []SecondSummary `json:"seconds"`
+}
+
+// A SecondSummary sums up a Second.
+type SecondSummary struct {
+	At          int    `json:"at"`
+	Offered     int    `json:"offered"`
+	Refused     int    `json:"refused"`
+	Finalized   int    `json:"finalized"`
+	Provisional Millis `json:"provisional_p99_ms"`
+}
+
+// Summary sums up the results. The silence of the excused nodes does not count.
+func (r *Results) Summary(excused []string) Summary {
+	const always = time.Duration(math.MaxInt64)
+	all := r.Between(0, always)
+	s := Summary{
+		Counts: r.Counts, Refusals: r.Refusals, Lag: r.Lag.Percentiles(),
+		Provisional: all.Provisional.Percentiles(), Locked: r.Locked.Percentiles(), Final: all.Final.Percentiles(),
+		Verdict: r.Verdict.Percentiles(), LongestSilence: r.LongestSilence(0, always, excused),
+		Seconds: make([]SecondSummary, len(r.Seconds)),
+	}
+	// A chain that falls behind and catches up afterwards is charged for the extra time.
+	if span := max(r.Duration, r.LastFinal-r.FirstFinal); span > 0 {
+		s.FinalizedPerSecond = math.Round(float64(r.Paid+r.Declined)/span.Seconds()*10) / 10
+	}
+	for i := range r.ByValidator {
+		s.WorstValidator = max(s.WorstValidator, r.ByValidator[i].Quantile(0.99))
+	}
+	for i := range r.Seconds {
+		second := &r.Seconds[i]
+		s.Seconds[i] = SecondSummary{
+			At: i, Offered: second.Offered, Refused: second.Refused, Finalized: second.Finalized,
+			Provisional: second.Provisional.Quantile(0.99),
+		}
+	}
+	return s
+}
+
+func (s Summary) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%d purchases: %d paid, %d declined, %d refused, %d dropped, %d unanswered; %d revoked\n",
+		s.Offered, s.Paid, s.Declined, s.Refused, s.Dropped, s.Unanswered, s.Revoked)
+	for _, reason := range slices.Sorted(maps.Keys(s.Refusals)) {
+		fmt.Fprintf(&text, "%d sends were refused as %s\n", s.Refusals[reason], reason)
+	}
+	fmt.Fprintf(&text, "%.0f finalized a second\n\n%-22s%10s%10s%10s\n", s.FinalizedPerSecond, "", "p50", "p99", "max")
+	row := func(name string, p Percentiles) {
+		fmt.Fprintf(&text, "%-22s%10s%10s%10s\n", name, p.P50, p.P99, p.Max)
+	}
+	row("send to provisional", s.Provisional)
+	row("send to locked", s.Locked)
+	row("send to final", s.Final)
+	row("acceptance to verdict", s.Verdict)
+	row("the generator's lag", s.Lag)
+	fmt.Fprintf(&text, "\nworst validator's provisional p99: %s\nlongest silence at a read node: %s\n", s.WorstValidator, s.LongestSilence)
+	return text.String()
+}

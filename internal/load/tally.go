@@ -1,0 +1,82 @@
+package load
+
+import (
+	"sync"
+	"time"
+
+	"kestrel/chain"
+)
+
+// A tally gathers Results while the load runs.
+type tally struct {
+	mu         sync.Mutex
+	results    *Results
+	finalBlock uint64
+}
+
+func (t *tally) update(change func(*Results)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	change(t.results)
+}
+
+func (t *tally) sent(row *Row, now time.Duration) {
+	t.update(func(r *Results) {
+		r.Lag.Add(InMillis(now - row.At))
+		if !row.Again {
+			r.Offered++
+			r.second(row.First).Offered++
+		}
+	})
+}
+
+func (t *tally) verdict(wait Millis) { t.update(func(r *Results) { r.Verdict.Add(wait) }) }
+
+func (t *tally) revoked(amount chain.Amount, now time.Duration) {
+	t.update(func(r *Results) {
+		second := r.second(now)
+		r.Revoked, r.RevokedValue = r.Revoked+1, r.RevokedValue+amount
+		second.Revoked, second.RevokedValue = second.Revoked+1, second.RevokedValue+amount
+	})
+}
+
+func (t *tally) final(block uint64, now time.Duration) {
+	t.update(func(r *Results) {
+		if block > t.finalBlock {
+			t.finalBlock, r.Finals = block, append(r.Finals, now)
+		}
+	})
+}
+
+// ended counts a purchase's ending, and its waits if it was funded.
+func (t *tally) ended(p *purchase, how ending) {
+	t.update(func(r *Results) {
+		switch how {
+		case endedPaid:
+			r.Paid++
+		case endedDeclined:
+			r.Declined++
+		case endedRefused:
+			r.Refused++
+			r.second(p.First).Refused++
+		case endedDropped:
+			r.Dropped++
+		case endedUnanswered:
+			r.Unanswered++
+		}
+		if p.outcome.Settles() {
+			if r.LastFinal == 0 || p.settledAt < r.FirstFinal {
+				r.FirstFinal = p.settledAt
+			}
+			r.LastFinal = max(r.LastFinal, p.settledAt)
+			r.second(p.settledAt).Finalized++
+		}
+		if p.funded {
+			provisional, second := p.wait(chain.Provisional), r.second(p.First)
+			element(&r.ByValidator, int(p.Entry)).Add(provisional)
+			second.Provisional.Add(provisional)
+			r.Locked.Add(p.wait(chain.Locked))
+			second.Final.Add(p.wait(chain.Final))
+		}
+	})
+}
