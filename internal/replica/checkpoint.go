@@ -146,13 +146,16 @@ func (r *Replica) SnapshotChunk(seq uint64, offset, limit int) []byte {
 // Restore verifies another node's snapshot, saves it, and jumps to its block, which becomes
 // Head. What was provisional is dropped, older history stays, and subscribers get a reset.
 // The jump is durable with the next Commit. It is heavy, and the writer's.
-func (r *Replica) Restore(data []byte) error {
+func (r *Replica) Restore(data []byte) error { return r.RestoreBeyond(r.draft.locked, data) }
+
+// RestoreBeyond is like Restore, but refuses a snapshot that does not lie beyond seq.
+func (r *Replica) RestoreBeyond(seq uint64, data []byte) error {
 	s, err := chain.Decode[snapshot](data)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrFalseSnapshot, err)
 	}
 	closing := s.closing()
-	if closing.Seq <= r.draft.locked {
+	if closing.Seq <= max(seq, r.draft.locked) {
 		return ErrOldSnapshot
 	}
 	restored, backlog, err := s.verify(r.genesis)
