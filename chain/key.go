@@ -19,10 +19,15 @@ type PublicKey [32]byte
 type Signature [64]byte
 
 // A PrivateKey signs for a payer or a validator. Printing it shows only its address.
-type PrivateKey struct{ key ed25519.PrivateKey }
+type PrivateKey struct {
+	// A pointer, because fmt bypasses String in an unexported field and would print a slice's bytes.
+	key *[ed25519.PrivateKeySize]byte
+}
 
 // NewKey derives a key from a secret seed.
-func NewKey(seed [32]byte) PrivateKey { return PrivateKey{ed25519.NewKeyFromSeed(seed[:])} }
+func NewKey(seed [32]byte) PrivateKey {
+	return PrivateKey{(*[ed25519.PrivateKeySize]byte)(ed25519.NewKeyFromSeed(seed[:]))}
+}
 
 // Seed returns the secret that NewKey was given.
 func (k PrivateKey) Seed() [32]byte { return [32]byte(k.key[:32]) }
@@ -31,7 +36,7 @@ func (k PrivateKey) Seed() [32]byte { return [32]byte(k.key[:32]) }
 func (k PrivateKey) Public() PublicKey { return PublicKey(k.key[32:]) }
 
 // Sign signs a digest.
-func (k PrivateKey) Sign(digest Hash) Signature { return Signature(ed25519.Sign(k.key, digest[:])) }
+func (k PrivateKey) Sign(digest Hash) Signature { return Signature(ed25519.Sign(k.key[:], digest[:])) }
 
 func (k PrivateKey) String() string { return "key of " + k.Public().Address().String() }
 

@@ -1,0 +1,70 @@
+package tree
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	maxCandidates = 64
+	// unknownCost puts a stranger after the near neighbours that we know, and before the far ones.
+	unknownCost = 40 * time.Millisecond
+	firstRest   = 50 * time.Millisecond
+	longestRest = 800 * time.Millisecond
+)
+
+// A candidate is the address of a node that we might follow.
+type candidate struct {
+	url      string
+	seed     bool
+	linked   bool
+	failures int           // dials in a row that led nowhere
+	cost     time.Duration // as last measured
+	tried    time.Duration
+	resting  time.Duration // until
+}
+
+// A book holds the seeds for good, and a bounded number of addresses from gossip.
+type book struct {
+	candidates []*candidate
+	random     *rand.Rand
+}
+
+func (b *book) add(url string, seed bool) {
+	if slices.ContainsFunc(b.candidates, func(c *candidate) bool { return c.url == url }) {
+		return
+	}
+	added := &candidate{url: url, seed: seed, cost: unknownCost, tried: never, resting: never}
+	if seed || len(b.candidates) < maxCandidates {
+		b.candidates = append(b.candidates, added)
+		return
+	}
+	// Gossip displaces only what is no better than a stranger, so a liar cannot flush out good addresses.
+	i := b.random.IntN(len(b.candidates))
+	if old := b.candidates[i]; !old.seed && !old.linked && (old.failures > 0 || old.cost >= unknownCost) {
+		b.candidates[i] = added
+	}
+}
+
+// pick returns the most promising candidate, or nil. Those tried within patience go last.
+func (b *book) pick(now, patience time.Duration) (best *candidate) {
+	var lowest time.Duration
+	for _, c := range b.candidates {
+		if c.linked || now < c.resting {
+			continue
+		}
+		// The random part keeps the orphans of one node from all dialling the same other.
+		score := c.cost + time.Duration(b.random.Int64N(int64(unknownCost)))
+		score += time.Duration(min(c.failures, 8))*hopCost + max(c.tried+patience-now, 0)
+		if best == nil || score < lowest {
+			best, lowest = c, score
+		}
+	}
+	return best
+}
+
+func (c *candidate) fail(now time.Duration) {
+	c.resting = max(c.resting, now+min(firstRest<<min(c.failures, 8), longestRest))
+	c.failures++
+}

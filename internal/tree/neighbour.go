@@ -1,0 +1,139 @@
+package tree
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	pingInterval = 500 * time.Millisecond
+	// A neighbour is silent after one missed heartbeat, and unsound once its path
+	// has vouched for nothing over several partial blocks.
+	silentAfter  = Heartbeat + 70*time.Millisecond
+	unsoundAfter = 300 * time.Millisecond
+
+	// hopCost stands for verifying and executing a partial block once more on the way.
+	hopCost = 8 * time.Millisecond
+	// Lateness under lateNoise comes from where the proposer happens to be.
+	lateNoise = 25 * time.Millisecond
+	maxLate   = 200 * time.Millisecond
+
+	maxClaims = 16
+)
+
+// A Link names one connection to a neighbour. No two of a Node's are the same, and none is zero.
+type Link uint64
+
+// A neighbour is a node that we have dialled: the upstream, a standby, or one on trial.
+type neighbour struct {
+	link      Link
+	candidate *candidate
+	connected bool
+	dialled   time.Duration
+	pinged    time.Duration
+	heard     time.Duration
+	refused   time.Duration
+
+	// status is set from the first echo on, when its times can be translated.
+	status  Status
+	vouched time.Duration
+	echoes  [4]echo // the latest first
+	echoed  int
+	// claims are the heads that it announced and we lack, the oldest first.
+	claims []claim
+	// late averages how long after the first news of each partial block this neighbour had it for us.
+	late time.Duration
+}
+
+// An echo bounds the neighbour's clock: when it read c, ours read at least c+offset.
+type echo struct{ roundTrip, offset time.Duration }
+
+type claim struct {
+	tip            Tip
+	heard, vouched time.Duration
+}
+
+func (n *neighbour) measured() bool { return n.echoed > 0 }
+
+// hear takes a status, and reports whether its times could be translated.
+func (n *neighbour) hear(now time.Duration, status Status) bool {
+	if status.Echo > 0 && status.Echo <= now {
+		copy(n.echoes[1:], n.echoes[:])
+		n.echoes[0] = echo{roundTrip: now - status.Echo, offset: status.Echo - status.Clock}
+		n.echoed = min(n.echoed+1, len(n.echoes))
+	}
+	if !n.measured() {
+		return false
+	}
+	// However long the status lay in a queue or a socket, this dates it no later than it was sent.
+	sent := min(status.Clock+n.best().offset, now)
+	n.status, n.heard, n.vouched = status, now, sent-status.Age
+	return true
+}
+
+// best returns the tightest of the recent echoes, which a busy moment at either end cannot spoil.
+func (n *neighbour) best() echo {
+	best := n.echoes[0]
+	for _, e := range n.echoes[:n.echoed] {
+		best = echo{roundTrip: min(best.roundTrip, e.roundTrip), offset: max(best.offset, e.offset)}
+	}
+	return best
+}
+
+func (n *neighbour) remember(c claim) {
+	if len(n.claims) == maxClaims {
+		n.claims = n.claims[:maxClaims-1]
+	}
+	n.claims = append(n.claims, c)
+}
+
+// settle forgets the claims that our chain now meets, and returns the latest of them.
+func (n *neighbour) settle(progress Progress) (met claim, ok bool) {
+	n.claims = slices.DeleteFunc(n.claims, func(c claim) bool {
+		if progress.Lacks(c.tip) {
+			return false
+		}
+		met, ok = c, true
+		return true
+	})
+	return met, ok
+}
+
+func (n *neighbour) ahead() bool { return len(n.claims) > 0 }
+
+func (n *neighbour) silent(now time.Duration) bool { return now-n.heard > silentAfter }
+
+// sound reports whether a current validator has lately been heard through this neighbour.
+func (n *neighbour) sound(now time.Duration) bool {
+	return n.measured() && !n.silent(now) && now-n.vouched <= unsoundAfter
+}
+
+// leadsThrough reports whether following the neighbour would make a loop, or too long a path.
+func (n *neighbour) leadsThrough(self ID) bool {
+	return len(n.status.Path) >= MaxDepth || slices.Contains(n.status.Path, self)
+}
+
+// delay is that of the path through the neighbour. Its own part is only its
+// word; the lateness that we saw for ourselves keeps that honest.
+func (n *neighbour) delay() time.Duration {
+	return n.status.Cost + n.best().roundTrip + hopCost + max(n.late-lateNoise, 0)
+}
+
+// sightings remember when we first heard of each recent seq, from anyone.
+type sightings [32]struct {
+	seq   uint64
+	first time.Duration
+}
+
+// record notes that the neighbour has just offered a seq.
+func (s *sightings) record(now time.Duration, n *neighbour, seq uint64) {
+	slot := &s[seq%uint64(len(s))]
+	late := maxLate
+	if seq > slot.seq {
+		slot.seq, slot.first = seq, now
+	}
+	if seq == slot.seq {
+		late = min(now-slot.first, maxLate)
+	}
+	n.late += (late - n.late) / 4
+}

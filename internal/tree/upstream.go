@@ -1,0 +1,156 @@
+package tree
+
+import "time"
+
+const (
+	// How long another neighbour may be ahead while the upstream delivers nothing. One that
+	// still talks gets longer: it is probably repairing its own path, for its whole subtree.
+	silentPatience  = 30 * time.Millisecond
+	talkingPatience = 220 * time.Millisecond
+	// An upstream that delivers must also gain on the chain from one such period to the next.
+	gainPeriod   = 400 * time.Millisecond
+	loadingGrace = 2 * time.Second
+	// catchingUp is the deficit, in partial blocks, above which lateness is our own doing.
+	catchingUp = 5
+
+	answerTimeout = 250 * time.Millisecond
+	refusalRest   = 500 * time.Millisecond
+	faultRest     = 3 * time.Second
+
+	// A move that is not forced must save moveMargin, a little less than a hop, for all of moveWait.
+	moveMargin = 6 * time.Millisecond
+	moveWait   = 500 * time.Millisecond
+
+	// Added to a delay, to steer the choice.
+	reservePenalty  = 30 * time.Millisecond
+	snapshotPenalty = 300 * time.Millisecond
+	unsoundPenalty  = 500 * time.Millisecond
+)
+
+// A watch is what we hold against the present upstream.
+type watch struct {
+	since time.Duration // from when it is answerable
+
+	checked time.Duration // when the deficit was last compared
+	deficit uint64
+
+	// moveAt is set while another neighbour looks better: if that lasts until then, we move.
+	moveAt time.Duration
+
+	asked time.Duration
+}
+
+func (n *Node) chooseUpstream(now time.Duration) {
+	if n.asked != nil {
+		if now-n.watch.asked <= answerTimeout+2*n.asked.best().roundTrip {
+			return
+		}
+		n.drop(now, n.asked, faultRest, "it did not answer")
+	}
+	if n.upstream == nil {
+		if best := n.bestOffer(now, true, false); best != nil {
+			n.ask(now, best, true, "no upstream")
+		}
+		return
+	}
+	if fault := n.fault(now); fault != "" {
+		if best := n.bestOffer(now, true, true); best != nil {
+			n.drop(now, n.upstream, faultRest, fault)
+			n.ask(now, best, true, "the last one "+fault)
+		}
+		return
+	}
+	n.improve(now)
+}
+
+// fault says how the upstream is failing us. The only evidence is a signed head that we lack.
+func (n *Node) fault(now time.Duration) string {
+	up, w := n.upstream, &n.watch
+	behind := n.View().behind
+	if behind == never || now < w.since {
+		w.checked, w.deficit = now, 0
+		return ""
+	}
+	waited := now - max(behind, n.advanced, w.since)
+	switch {
+	case up.silent(now) && waited > silentPatience && now-n.advanced > silentAfter:
+		return "fell silent"
+	case waited > talkingPatience:
+		return "stopped delivering"
+	case now-w.checked >= gainPeriod:
+		last := w.deficit
+		w.checked, w.deficit = now, n.deficit()
+		if last > 1 && w.deficit >= last {
+			return "was too slow"
+		}
+	}
+	return ""
+}
+
+// deficit returns how many partial blocks the furthest neighbour is ahead.
+func (n *Node) deficit() (deficit uint64) {
+	for _, neighbour := range n.neighbours {
+		if seq := neighbour.status.Head.Seq; neighbour.ahead() && seq > n.progress.Head.Seq {
+			deficit = max(deficit, seq-n.progress.Head.Seq)
+		}
+	}
+	return deficit
+}
+
+// improve moves to a neighbour that has been clearly nearer for a while.
+func (n *Node) improve(now time.Duration) {
+	up, w := n.upstream, &n.watch
+	cost := up.delay()
+	if up.status.Room >= Crowded {
+		cost += reservePenalty
+	}
+	best := n.bestOffer(now, false, false)
+	switch {
+	case best == nil || !best.sound(now) || now < w.since || n.deficit() > catchingUp ||
+		n.offer(now, best)+moveMargin+cost/16 > cost:
+		w.moveAt = 0
+	case w.moveAt == 0:
+		// The random part lets a crowd thin out one by one.
+		w.moveAt = now + moveWait + time.Duration(n.random.Int64N(int64(moveWait)))
+	case now >= w.moveAt:
+		w.moveAt = 0
+		n.ask(now, best, false, "it is nearer")
+	}
+}
+
+// bestOffer returns the best neighbour that would take us and has something to give, or nil.
+func (n *Node) bestOffer(now time.Duration, urgent, mustBeAhead bool) (best *neighbour) {
+	for _, other := range n.neighbours {
+		if other == n.upstream || !other.measured() || other.silent(now) || other.leadsThrough(n.id) ||
+			!other.status.Room.Admits(urgent) || now-other.refused < refusalRest {
+			continue
+		}
+		if !other.ahead() && (mustBeAhead || !other.sound(now)) {
+			continue
+		}
+		if best == nil || n.offer(now, other) < n.offer(now, best) {
+			best = other
+		}
+	}
+	return best
+}
+
+// offer returns what following the neighbour would cost.
+func (n *Node) offer(now time.Duration, other *neighbour) time.Duration {
+	cost := other.delay()
+	if other.status.Room != Open {
+		cost += reservePenalty
+	}
+	if other.status.Oldest > n.progress.Head.Seq+1 {
+		cost += snapshotPenalty // our clients would get a reset
+	}
+	if !other.sound(now) {
+		cost += unsoundPenalty
+	}
+	return cost
+}
+
+func (n *Node) ask(now time.Duration, other *neighbour, urgent bool, reason string) {
+	n.asked, n.watch.asked = other, now
+	n.actions = append(n.actions, Action{Verb: Follow, Link: other.link, URL: other.candidate.url, Urgent: urgent, Reason: reason})
+}
