@@ -1,0 +1,87 @@
+package chain
+
+import (
+	"bytes"
+	"encoding/json"
+	"flag"
+	"os"
+	"testing"
+)
+
+var update = flag.Bool("update", false, "rewrite docs/vectors.json, which changes the protocol")
+
+const vectorsPath = "../docs/vectors.json"
+
+type object = map[string]any
+
+func keyVector(key PrivateKey) object {
+	address := key.Public().Address()
+	return object{"seed": Hash(key.Seed()), "public_key": key.Public(), "address": address, "checksummed": address.String()}
+}
+
+func (s *sample) subBlockVectors() (payments []object, subBlock object) {
+	sub := s.whole.SubBlocks[0]
+	for _, p := range sub.Payments {
+		payments = append(payments, object{
+			"purchase": p.Purchase, "lane": p.Lane, "nonce": p.Nonce,
+			"id": p.ID, "digest": p.Digest(), "signature": p.Signature, "encoded": Bytes(p.Append(nil)),
+		})
+	}
+	return payments, object{
+		"lane": sub.Lane, "mark": sub.Mark, "parent": sub.Parent, "last_slot": sub.LastSlot,
+		"id": sub.ID, "signature": sub.Signature, "encoded": Bytes(sub.Append(nil)),
+	}
+}
+
+func merkleVectors() (trees []object) {
+	leaves := []Hash{}
+	for count := range byte(7) {
+		tree, paths := NewTree(leaves), [][]Hash{}
+		for i := range leaves {
+			paths = append(paths, tree.Path(i))
+		}
+		trees = append(trees, object{"leaves": leaves, "root": tree.Root(), "paths": paths})
+		leaves = append(leaves, seed(count+1))
+	}
+	return trees
+}
+
+func (s *sample) vectors() object {
+	var validators, headers []object
+	for _, key := range s.validators {
+		validators = append(validators, keyVector(key))
+	}
+	for _, h := range s.headers {
+		headers = append(headers, object{"header": h, "digest": h.digest(s.network.ID), "encoded": Bytes(h.Append(nil))})
+	}
+	payments, subBlock := s.subBlockVectors()
+	certificate := s.certificate(s.headers[1])
+	return object{
+		"keys":        object{"validators": validators, "payer": keyVector(s.payer)},
+		"genesis":     object{"genesis": s.network.Genesis, "accounts_file": Bytes(s.opening), "chain_id": s.network.ID},
+		"payments":    payments,
+		"sub_block":   subBlock,
+		"partial":     object{"refs": s.whole.Refs, "marks": s.whole.Marks, "encoded": Bytes(s.whole.Partial.Append(nil))},
+		"receipts":    object{"receipts": s.receipts, "leaves": Leaves(s.receipts), "root": ReceiptsRoot(s.receipts)},
+		"headers":     headers,
+		"certificate": object{"certificate": certificate, "digest": certificate.Digest(s.network.ID), "encoded": Bytes(certificate.Append(nil))},
+		"merkle":      merkleVectors(),
+		"state":       object{"accounts": s.accounts, "page_leaves": s.pages()[0], "state": s.state, "root": s.headers[2].StateRoot},
+		"receipt_proofs": object{
+			"provisional": s.receiptProof(Provisional), "locked": s.receiptProof(Locked), "final": s.receiptProof(Final),
+		},
+		"balance_proof": s.balanceProof(),
+	}
+}
+
+func TestThePublishedVectorsHold(t *testing.T) {
+	got := append(must(json.MarshalIndent(newSample().vectors(), "", " ")), '\n')
+	if *update {
+		if err := os.WriteFile(vectorsPath, got, 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if want, err := os.ReadFile(vectorsPath); !bytes.Equal(got, want) {
+		t.Fatalf("%s differs (%v); if the protocol is meant to change, run this test with -update", vectorsPath, err)
+	}
+}
