@@ -9,9 +9,10 @@ import (
 const (
 	maxCandidates = 64
 	// unknownCost puts a stranger after the near neighbours that we know, and before the far ones.
-	unknownCost = 40 * time.Millisecond
-	firstRest   = 50 * time.Millisecond
-	longestRest = 800 * time.Millisecond
+	unknownCost  = 40 * time.Millisecond
+	triedPenalty = 100 * time.Millisecond
+	firstRest    = 50 * time.Millisecond
+	longestRest  = 800 * time.Millisecond
 )
 
 // A candidate is the address of a node that we might follow.
@@ -47,7 +48,7 @@ func (b *book) add(url string, seed bool) {
 	}
 }
 
-// pick returns the most promising candidate, or nil. Those tried within patience go last.
+// pick returns the most promising candidate, or nil. One that was tried is held back, less and less until patience has passed.
 func (b *book) pick(now, patience time.Duration) (best *candidate) {
 	var lowest time.Duration
 	for _, c := range b.candidates {
@@ -56,7 +57,9 @@ func (b *book) pick(now, patience time.Duration) (best *candidate) {
 		}
 		// The random part keeps the orphans of one node from all dialling the same other.
 		score := c.cost + time.Duration(b.random.Int64N(int64(unknownCost)))
-		score += time.Duration(min(c.failures, 8))*hopCost + max(c.tried+patience-now, 0)
+		if left := c.tried + patience - now; left > 0 {
+			score += time.Duration(float64(triedPenalty) * float64(left) / float64(patience))
+		}
 		if best == nil || score < lowest {
 			best, lowest = c, score
 		}

@@ -14,7 +14,10 @@ const (
 	// If nothing has come for this long, neighbours that all claim to be sound are not believed.
 	distrustAfter = time.Second
 
+	// Added to a standby's cost: for each node that its path shares with ours, and for having
+	// only its reserve left. Everyone would like a validator, but its few links must stay free for repairs.
 	sharedPenalty = 20 * time.Millisecond
+	filledPenalty = 150 * time.Millisecond
 )
 
 // A need is how badly the node wants more neighbours.
@@ -34,7 +37,7 @@ var paces = [...]struct {
 	dials          int           // in each of the first rounds; then one
 	patience       time.Duration // before a candidate is worth another try
 }{
-	content:   {time.Second, 30 * time.Second, 1, time.Minute},
+	content:   {time.Second, 30 * time.Second, 1, 10 * time.Second},
 	exposed:   {200 * time.Millisecond, 4 * time.Second, 1, 10 * time.Second},
 	starved:   {60 * time.Millisecond, 2 * time.Second, 3, 2 * time.Second},
 	abandoned: {60 * time.Millisecond, 400 * time.Millisecond, 3, time.Second},
@@ -135,6 +138,8 @@ func (n *Node) standbyCost(now time.Duration, other *neighbour) time.Duration {
 	cost := n.offer(now, other)
 	if other.leadsThrough(n.id) || other.status.Room == Full {
 		cost += unsoundPenalty
+	} else if other.status.Room != Open {
+		cost += filledPenalty
 	}
 	for _, id := range other.status.Path {
 		if slices.Contains(n.path, id) {
