@@ -111,12 +111,15 @@ func (n *Node) Fork(to uint64) {
 }
 
 // Follow takes over all that another node shows and has locked, revoking what differs.
-func (n *Node) Follow(source *Node) {
+func (n *Node) Follow(source *Node) { n.FollowUpTo(source, source.Tips().Shown.Seq) }
+
+// FollowUpTo is like Follow, but stops after seq last.
+func (n *Node) FollowUpTo(source *Node, last uint64) {
 	shown := source.Tips().Shown
-	for seq := n.Locked().Header.Seq + 1; seq <= shown.Seq; seq++ {
+	for seq := n.Locked().Header.Seq + 1; seq <= last; seq++ {
 		frame := must(source.Frame(seq))
 		if held := n.At(seq); held == nil || held.Header.Hash != frame.Header.Hash {
-			n.Revoke(seq-1, max(shown.Term, source.Term))
+			n.Revoke(seq-1, shown.Term)
 			n.Adopt(must(n.Verify(n.Head(), frame)))
 		}
 		n.Show(seq)
@@ -125,7 +128,7 @@ func (n *Node) Follow(source *Node) {
 		}
 		n.Settle()
 	}
-	n.Term = max(n.Term, source.Term)
+	n.Term = max(n.Term, shown.Term)
 }
 
 // LatestSnapshot returns the whole of the node's latest snapshot, or nil.

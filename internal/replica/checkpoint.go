@@ -108,7 +108,7 @@ func (r *Replica) saveSnapshot(seq uint64, data []byte) error {
 		return err
 	}
 	keep := r.checkpoints.list()
-	for len(keep) > 1 && keep[1].Seq <= durable.locked {
+	for len(keep) > 1 && keep[1].Seq <= durable.indexed {
 		keep = keep[1:]
 	}
 	keep = append(slices.Clone(keep), store.Checkpoint{Seq: seq, Size: len(data)})
@@ -170,6 +170,7 @@ func (r *Replica) RestoreBeyond(seq uint64, data []byte) error {
 	r.closeHistory(closing)
 	r.store.Put(store.Headers, closing.Seq, closing.Append(nil))
 	r.startAt(restored, backlog)
+	r.indexed = closing.Seq
 	r.saveProgress()
 	return nil
 }

@@ -56,12 +56,16 @@ func (h history) cut(opening *chain.Header) history {
 
 // progress is the row that says what the other rows amount to.
 type progress struct {
-	locked  uint64
+	locked uint64
+	// indexed closes the latest block whose forgotten purchases are in the index.
+	// Starting from a checkpoint beyond it would leave a hole there.
+	indexed uint64
 	history history
 }
 
 func (r *Replica) saveProgress() {
-	b := chain.AppendCount(be.AppendUint64(nil, r.draft.locked), len(r.draft.history))
+	b := be.AppendUint64(be.AppendUint64(nil, r.draft.locked), r.indexed)
+	b = chain.AppendCount(b, len(r.draft.history))
 	for _, s := range r.draft.history {
 		b = be.AppendUint64(be.AppendUint64(be.AppendUint64(b, s.after), uint64(s.from)), uint64(s.until))
 	}
@@ -70,7 +74,7 @@ func (r *Replica) saveProgress() {
 
 // Read reads what saveProgress wrote.
 func (p *progress) Read(d *chain.Decoder) {
-	p.locked = d.Uint64()
+	p.locked, p.indexed = d.Uint64(), d.Uint64()
 	p.history = make(history, d.Count(maxSpans, spanSize))
 	d.Require(len(p.history) > 0, "no history")
 	for i := range p.history {

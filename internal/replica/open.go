@@ -21,24 +21,25 @@ func Open(g *genesis.Genesis, s *store.Store, o Options) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.draft.history = stored.history
-	if err := r.loadCheckpoint(stored.locked); err != nil {
+	r.draft.history, r.indexed = stored.history, stored.indexed
+	if err := r.loadCheckpoint(); err != nil {
 		return nil, err
 	}
 	if err := r.replay(stored.locked); err != nil {
 		return nil, err
 	}
+	r.saveProgress() // the replay may have put one from halfway
 	return r, nil
 }
 
 // loadCheckpoint starts from the latest checkpoint that the rows have reached, or from the genesis.
 // A later one was saved just before a crash that lost the rows which go with it.
-func (r *Replica) loadCheckpoint(locked uint64) error {
+func (r *Replica) loadCheckpoint() error {
 	saved, err := r.store.Checkpoints()
 	if err != nil {
 		return err
 	}
-	saved = slices.DeleteFunc(saved, func(c store.Checkpoint) bool { return c.Seq > locked })
+	saved = slices.DeleteFunc(saved, func(c store.Checkpoint) bool { return c.Seq > r.indexed })
 	r.checkpoints.saved.Store(&saved)
 	if err := r.removeUnused(); err != nil {
 		return err

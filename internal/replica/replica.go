@@ -69,6 +69,7 @@ type Replica struct {
 	ledger   *ledger.Ledger
 
 	backlog     backlog
+	indexed     uint64 // see progress
 	proofs      proofQueue
 	checkpoints checkpoints
 	encoded     []byte // the writer's scratch space

@@ -12,7 +12,7 @@ import (
 // The errors of Restore that leave the replica as it was.
 var (
 	ErrFalseSnapshot = errors.New("false snapshot")
-	ErrOldSnapshot   = errors.New("the snapshot is not ahead of the locked chain")
+	ErrOldSnapshot   = errors.New("the snapshot is not ahead of this node")
 )
 
 const (

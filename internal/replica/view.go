@@ -161,6 +161,10 @@ func (r *Replica) damaged(err error) error {
 func (r *Replica) anchor(v *view, from, through uint64) (chain.Anchor, error) {
 	var anchor chain.Anchor
 	for seq := from; anchor.Certificate == nil; seq++ {
+		if seq > max(v.locked, through) {
+			// The chain in this view ends with a snapshot, which brings no certificate of its own.
+			return chain.Anchor{}, fmt.Errorf("a certificate for partial block %d is %w", through, ErrPruned)
+		}
 		header, err := r.header(v, seq)
 		if err != nil {
 			return chain.Anchor{}, err

@@ -70,6 +70,10 @@ func (r *Replica) mergeBlock() {
 	if r.checkpointDue(b.base.Block) {
 		b.image = new(ledger.Image)
 	}
+	if b.base.Seq > r.indexed {
+		r.indexed = b.base.Seq
+		r.saveProgress()
+	}
 	// A reader must find each purchase in the ledger or in the index, so both change under the lock.
 	r.ledgerMu.Lock()
 	defer r.ledgerMu.Unlock()
