@@ -1,0 +1,169 @@
+package store
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"kestrel/chain"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func mustOpen(t *testing.T, dir string, files vfs.FS) *Store {
+	t.Helper()
+	s, err := open(dir, chain.Hash{1}, files)
+	check(t, err)
+	t.Cleanup(func() { _ = s.Close() })
+	return s
+}
+
+// expectFrames compares the rows from 0 on. "-" stands for none.
+func expectFrames(t *testing.T, s *Store, want ...string) {
+	t.Helper()
+	for n, text := range want {
+		row, err := s.Get(Frames, uint64(n))
+		if err != nil || (row == nil) != (text == "-") || row != nil && string(row) != text {
+			t.Errorf("row %d is %q, %v; want %q", n, row, err, text)
+		}
+	}
+}
+
+func TestBothEnginesKeepRowsAndCheckpoints(t *testing.T) {
+	for name, s := range map[string]*Store{"memory": New(new(Memory)), "pebble": mustOpen(t, t.TempDir(), vfs.Default)} {
+		t.Run(name, func(t *testing.T) {
+			s.Put(Certificates, 0, []byte("another table"))
+			for n, text := range []string{"a", "b", "", "d"} {
+				s.Put(Frames, uint64(n), []byte(text))
+			}
+			s.Delete(Frames, 3)
+			expectFrames(t, s, "a", "b", "", "-")
+			s.DeleteBelow(Frames, 1)
+			s.Commit()
+			expectFrames(t, s, "-", "b", "", "-")
+			if row, _ := s.Get(Certificates, 0); row == nil {
+				t.Error("a deletion reached another table")
+			}
+
+			check(t, errors.Join(s.WriteCheckpoint(10, []byte("hello")), s.WriteCheckpoint(9, nil), s.WriteCheckpoint(8, nil), s.RemoveCheckpoint(8)))
+			if list, _ := s.Checkpoints(); !slices.Equal(list, []Checkpoint{{9, 0}, {10, 5}}) {
+				t.Errorf("the checkpoints are %v", list)
+			}
+			for read, want := range map[[3]int]string{{10, 1, 2}: "el", {10, 3, 1 << 40}: "lo", {10, 5, 1}: "", {10, -1, 1}: "", {8, 0, 1}: ""} {
+				if got, err := s.ReadCheckpoint(uint64(read[0]), read[1], read[2]); string(got) != want || err != nil {
+					t.Errorf("reading %v gave %q, %v", read, got, err)
+				}
+			}
+			check(t, s.Close())
+			if _, err := s.Get(Frames, 1); !errors.Is(err, ErrClosed) {
+				t.Errorf("after Close: %v", err)
+			}
+		})
+	}
+}
+
+func TestMemoryLosesOnlyTheLatestUnsyncedBatches(t *testing.T) {
+	disk := new(Memory)
+	s := New(disk)
+	for n, text := range []string{"a", "b", "c"} {
+		s.Put(Frames, uint64(n), []byte(text))
+		s.DeleteBelow(Frames, uint64(n))
+		if s.Commit(); n == 0 {
+			check(t, s.Sync())
+		}
+	}
+	for survivors, want := range [][]string{{"a", "-", "-"}, {"-", "b", "-"}, {"-", "-", "c"}, {"-", "-", "c"}} {
+		clone := disk.Clone()
+		clone.Crash(survivors)
+		expectFrames(t, New(clone), want...)
+	}
+}
+
+func TestSyncedRowsSurviveAPowerLoss(t *testing.T) {
+	files, dir := vfs.NewCrashableMem(), t.TempDir()
+	s := mustOpen(t, dir, files)
+	s.Put(Frames, 0, []byte("synced"))
+	s.Commit()
+	check(t, s.Sync())
+	s.Put(Frames, 1, []byte("not synced"))
+	s.Commit()
+	crashed := files.CrashClone(vfs.CrashCloneCfg{})
+	check(t, s.Close())
+	expectFrames(t, mustOpen(t, dir, crashed), "synced", "-")
+}
+
+func TestOpenRefusesFoldersThatAreNotOurs(t *testing.T) {
+	dir := t.TempDir()
+	s := mustOpen(t, dir, vfs.Default)
+	expect := func(chainID chain.Hash, want error) {
+		t.Helper()
+		if _, err := OpenOrRenew(dir, chainID, slog.New(slog.DiscardHandler)); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+	expect(chain.Hash{1}, ErrInUse)
+	check(t, s.Close())
+	expect(chain.Hash{2}, ErrWrongChain)
+	s = mustOpen(t, dir, vfs.Default)
+	s.Put(identity, 0, []byte{formatVersion + 1})
+	s.Commit()
+	check(t, s.Close())
+	expect(chain.Hash{1}, ErrNewerFormat)
+}
+
+func TestDamagedDataIsSetAsideAndKept(t *testing.T) {
+	for _, pattern := range []string{"MANIFEST-*", "*.sst"} {
+		dir := t.TempDir()
+		s := mustOpen(t, dir, vfs.Default)
+		s.Put(Frames, 0, []byte("old"))
+		s.Commit()
+		check(t, errors.Join(s.Close(), mustOpen(t, dir, vfs.Default).Close())) // opening again writes a table
+		victims, _ := filepath.Glob(filepath.Join(dir, rowsName, pattern))
+		for _, victim := range victims {
+			check(t, os.WriteFile(victim, slices.Repeat([]byte("garbage "), 100), 0o644))
+		}
+		s, err := OpenOrRenew(dir, chain.Hash{1}, slog.New(slog.DiscardHandler))
+		check(t, err)
+		expectFrames(t, s, "-")
+		check(t, s.Close())
+		if kept, _ := filepath.Glob(filepath.Join(dir, "damaged-*", rowsName, pattern)); len(kept) == 0 {
+			t.Errorf("no damaged %s was kept", pattern)
+		}
+	}
+}
+
+func TestAFullDiskIsALastingErrorNotAnExit(t *testing.T) {
+	// The disk fills up for every file, or only for those that Pebble writes in the background.
+	for _, pattern := range []string{"*", "*.log", "*.sst", "MANIFEST-*"} {
+		var full atomic.Bool
+		files := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if match, _ := filepath.Match(pattern, filepath.Base(op.Path)); match && full.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		s := mustOpen(t, t.TempDir(), files)
+		full.Store(true)
+		for n := uint64(0); n < 200 && s.Sync() == nil; n++ {
+			s.Put(Frames, n, make([]byte, 1<<20))
+			s.Commit()
+		}
+		full.Store(false)
+		if err := s.Sync(); !errors.Is(err, ErrDiskFull) {
+			t.Errorf("with %s full: %v", pattern, err)
+		}
+	}
+}
