@@ -20,7 +20,7 @@ const traceHeader = "at_us,payer,payee,amount,validator,purchase"
 func ReadTrace(in io.Reader, validators int) (Schedule, error) {
 	table := csv.NewReader(in)
 	table.ReuseRecord, table.TrimLeadingSpace = true, true
-	if header, err := table.Read(); err != nil || strings.Join(header, ",") != traceHeader {
+	if header, err := table.Read(); err != nil || !slices.Equal(header, strings.Split(traceHeader, ",")) {
 		return Schedule{}, fmt.Errorf("a trace starts with the line %s", traceHeader)
 	}
 	var rows []Row

@@ -1,0 +1,172 @@
+package endtoend
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+// A report is the last line of --json as a script sees it. A nil figure is infinite.
+type report struct {
+	Offered, Accepted, Refused, Paid, Declined, Dropped, Unanswered, Revoked, Violations int
+
+	Provisional struct{ P50 *float64 } `json:"provisional_ms"`
+	Verdict     struct{ Max *float64 } `json:"verdict_ms"`
+	Seconds     []struct{ Offered, Finalized int }
+	Faults      []struct {
+		Nodes    []string
+		Cue      *struct{ Part int }
+		Recovery *float64 `json:"recovery_ms"`
+	}
+}
+
+// soundReport reads a report, and requires what must hold in any run whose faults are survivable.
+func soundReport(t *testing.T, output string) report {
+	t.Helper()
+	r := lastLine[report](t, output)
+	var offered, finalized int
+	for _, second := range r.Seconds {
+		offered, finalized = offered+second.Offered, finalized+second.Finalized
+	}
+	if r.Offered != r.Refused+r.Paid+r.Declined+r.Dropped+r.Unanswered || offered != r.Offered || finalized != r.Paid+r.Declined {
+		t.Errorf("the counts do not add up: %s", output)
+	}
+	if r.Violations != 0 || r.Unanswered != 0 || r.Verdict.Max == nil || r.Paid == 0 {
+		t.Errorf("the run is not sound: %s", output)
+	}
+	return r
+}
+
+func TestAPlainRun(t *testing.T) {
+	for name, network := range map[string]string{
+		"regions":       "--validators 5 --readers 2 --regions",
+		"no read nodes": "--validators 1 --readers 0",
+	} {
+		t.Run(name, func(t *testing.T) {
+			takeTurn(t)
+			history := filepath.Join(t.TempDir(), "history")
+			output := run(t, append(strings.Fields("bench --rate 100 --duration 3s --seed 1 --json "+network), "--history", history)...)
+			if r := soundReport(t, output); r.Offered != 300 || r.Declined == 0 || r.Provisional.P50 == nil {
+				t.Errorf("got %s", output)
+			}
+			fields := lastLine[map[string]any](t, output)
+			for _, field := range strings.Fields(`offered accepted refused paid declined dropped unanswered revoked violations
+				finalized_per_s provisional_ms locked_ms final_ms verdict_ms worst_validator_p99_ms longest_silence_ms
+				cpu_us_per_payment peak_rss_mib seconds`) {
+				if _, ok := fields[field]; !ok {
+					t.Errorf("the report lacks %s", field)
+				}
+			}
+			run(t, "check", history)
+		})
+	}
+}
+
+func TestATrace(t *testing.T) {
+	takeTurn(t)
+	dir := t.TempDir()
+	// Each purchase is sent three times, so that one stall of a slow machine cannot change how it ends.
+	trace := "at_us,payer,payee,amount,validator,purchase\n"
+	for _, at := range []int{0, 3e6, 6e6} {
+		for _, row := range []string{
+			"0,1,40,0,one", "0,1,40,1,one", "0,1,40,2,its twin",
+			"2,1,60,0,racer", "2,1,60,1,other racer",
+			"3,1,101,0,overdraft", "4,99,100,2,to a new account", "5,1,0,0,zero",
+		} {
+			trace += fmt.Sprintf("%d,%s\n", at, row)
+		}
+	}
+	write(t, dir, "trace.csv", trace+"13000000,0,1,40,2,one\n")
+	scenario := write(t, dir, "scenario.json", `{"validators": 3, "readers": 1, "accounts": 10, "balance": 100, "trace": "trace.csv"}`)
+	output := run(t, "bench", "--json", "--scenario", scenario)
+	if r := soundReport(t, output); r.Offered != 7 || r.Paid != 4 || r.Declined != 2 || r.Refused != 1 {
+		t.Errorf("got %s", output)
+	}
+}
+
+func scenarioWith(t *testing.T, faults string) string {
+	return write(t, t.TempDir(), "scenario.json",
+		`{"validators": 5, "readers": 2, "accounts": 1000, "rate": 100, "duration": "6s", "faults": [`+faults+`]}`)
+}
+
+func TestEachKindOfFault(t *testing.T) {
+	for _, c := range []struct {
+		do, target, more string
+		nodes            int
+	}{
+		{"kill", "proposer", `, "after_partial": 3`, 1},
+		{"kill", "validators:0-4", "", 5},
+		{"wipe", "validators:1", "", 1},
+		{"wipe", "readers:0", "", 1},
+		{"rewind", "next-proposer", "", 1},
+		{"pause", "proposer", "", 1},
+		{"pause", "readers:1", "", 1},
+		{"isolate", "proposer+1", `, "after_partial": 1`, 2},
+		{"delay", "validators:0-1", `, "by": "80ms"`, 2},
+	} {
+		t.Run(c.do+" "+c.target, func(t *testing.T) {
+			takeTurn(t)
+			fault := fmt.Sprintf(`{"at": "1s", "do": %q, "target": %q, "for": "2s"%s}`, c.do, c.target, c.more)
+			output := run(t, "bench", "--json", "--regions", "--seed", "2", "--scenario", scenarioWith(t, fault))
+			r := soundReport(t, output)
+			if len(r.Faults) != 1 || len(r.Faults[0].Nodes) != c.nodes || r.Faults[0].Recovery == nil {
+				t.Fatalf("the fault missed its targets, or they did not come back: %s", output)
+			}
+			if cue := r.Faults[0].Cue; strings.Contains(c.more, "after_partial") && !strings.HasSuffix(c.more, fmt.Sprint(cue.Part)) {
+				t.Errorf("the fault came after partial block %d", cue.Part)
+			}
+		})
+	}
+}
+
+func TestAMinorityThatStaysDead(t *testing.T) {
+	takeTurn(t)
+	faults := `{"at": "1s", "do": "kill", "target": "validators:0-1"}, {"at": "1s", "do": "pause", "target": "readers:0"}`
+	output := run(t, "bench", "--json", "--seed", "3", "--scenario", scenarioWith(t, faults))
+	if r := soundReport(t, output); r.Provisional.P50 == nil {
+		t.Errorf("wallets and shops did not move to the survivors: %s", output)
+	}
+}
+
+func TestRandomFaults(t *testing.T) {
+	takeTurn(t)
+	output := run(t, strings.Fields("bench --json --validators 5 --rate 100 --duration 12s --random-faults --seed 4")...)
+	if r := soundReport(t, output); len(r.Faults) == 0 {
+		t.Errorf("no fault was drawn: %s", output)
+	}
+}
+
+func TestAFaultThatCouldNotBeAppliedFailsTheRun(t *testing.T) {
+	takeTurn(t)
+	faults := `{"at": "0s", "do": "kill", "target": "validators:0"}, {"at": "3s", "do": "pause", "target": "validators:0"}`
+	bench := command(t, "bench", "--json", "--scenario", scenarioWith(t, faults))
+	bench.Stderr = nil
+	if output, err := bench.CombinedOutput(); err == nil || !strings.Contains(string(output), "could not pause validators:0") {
+		t.Errorf("the bench ended with %v:\n%s", err, output)
+	}
+}
+
+func TestSeveralHostsShareOneLoad(t *testing.T) {
+	takeTurn(t)
+	d, dir := startDevnet(t, "--validators", "3", "--readers", "2", "--accounts", "1000"), t.TempDir()
+	shared := []string{
+		"load", "--validators", strings.Join(d.Validators, ","), "--readers", strings.Join(d.Readers, ","),
+		"--rate", "100", "--duration", "2s", "--seed", "5", "--patience", "12s", "--start", fmt.Sprint(time.Now().Unix() + 13),
+	}
+	file := func(name string) string { return filepath.Join(dir, name) }
+	other := command(t, append(shared, "--part", "1/2", "--history", file("h1"), "--results", file("r1"))...)
+	if err := other.Start(); err != nil {
+		t.Fatal(err)
+	}
+	own := run(t, append(shared, "--part", "0/2", "--history", file("h0"), "--results", file("r0"), "--json", "--genesis", d.Dir+"/genesis")...)
+	if err := other.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	run(t, "check", file("h0"), file("h1"))
+	part, whole := soundReport(t, own), soundReport(t, run(t, "report", "--json", file("r0"), file("r1")))
+	if whole.Offered != 200 || part.Offered == 200 {
+		t.Errorf("one host offered %d, and both %d", part.Offered, whole.Offered)
+	}
+}

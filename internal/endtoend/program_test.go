@@ -1,0 +1,138 @@
+package endtoend
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+// program is the path of the kestrel that the tests built.
+var program string
+
+func TestMain(m *testing.M) {
+	dir, err := os.MkdirTemp("", "kestrel-test-*")
+	if err == nil {
+		program = filepath.Join(dir, "kestrel")
+		err = build()
+	}
+	code := 1
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+	} else {
+		code = m.Run()
+	}
+	os.RemoveAll(dir)
+	os.Exit(code)
+}
+
+// build passes the race detector on to the nodes, which then end at their first race.
+func build() error {
+	arguments := []string{"build", "-o", program}
+	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		arguments = append(arguments, "-race")
+	}
+	if output, err := exec.Command("go", append(arguments, "kestrel/cmd/kestrel")...).CombinedOutput(); err != nil {
+		return fmt.Errorf("building kestrel: %w\n%s", err, output)
+	}
+	return nil
+}
+
+// turns gives each network four cores, or else the whole machine.
+var turns = make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1))
+
+func takeTurn(t *testing.T) {
+	t.Parallel()
+	turns <- struct{}{}
+	t.Cleanup(func() { <-turns })
+}
+
+// command returns a run of the program whose temporary files are the test's.
+func command(t *testing.T, arguments ...string) *exec.Cmd {
+	c := exec.CommandContext(t.Context(), program, arguments...)
+	c.Env = append(os.Environ(), "TMPDIR="+t.TempDir(), "GORACE=halt_on_error=1 atexit_sleep_ms=0")
+	c.Stderr = t.Output()
+	return c
+}
+
+// run returns what the program printed, and fails the test if it fails.
+func run(t *testing.T, arguments ...string) string {
+	t.Helper()
+	output, err := command(t, arguments...).Output()
+	if err != nil {
+		t.Fatalf("kestrel %s: %v\n%s", strings.Join(arguments, " "), err, output)
+	}
+	return string(output)
+}
+
+func lastLine[T any](t *testing.T, output string) (value T) {
+	t.Helper()
+	lines := strings.Split(strings.TrimSpace(output), "\n")
+	if err := json.Unmarshal([]byte(lines[len(lines)-1]), &value); err != nil {
+		t.Fatalf("%v in\n%s", err, output)
+	}
+	return value
+}
+
+func write(t *testing.T, dir, name, text string) string {
+	t.Helper()
+	path := filepath.Join(dir, name)
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// A devnet is a running 'kestrel devnet --json'.
+type devnet struct {
+	Validators, Readers []string
+	Dir                 string
+	command             *exec.Cmd
+}
+
+func startDevnet(t *testing.T, arguments ...string) *devnet {
+	t.Helper()
+	d := &devnet{command: command(t, append([]string{"devnet", "--json"}, arguments...)...)}
+	if err := json.Unmarshal([]byte(start(t, d.command, "{")), d); err != nil {
+		t.Fatal(err)
+	}
+	return d
+}
+
+// start starts a command that runs until the test ends, and returns its first line with the given text.
+func start(t *testing.T, c *exec.Cmd, text string) string {
+	t.Helper()
+	output, err := c.StdoutPipe()
+	if err == nil {
+		c.Cancel = func() error { return c.Process.Signal(syscall.SIGINT) }
+		err = c.Start()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = c.Wait() })
+	for lines := bufio.NewScanner(output); lines.Scan(); {
+		if bytes.Contains(lines.Bytes(), []byte(text)) {
+			return lines.Text()
+		}
+	}
+	t.Fatalf("%v ended without printing %q", c.Args, text)
+	return ""
+}
+
+func (d *devnet) stop(t *testing.T, signal syscall.Signal) error {
+	t.Helper()
+	if err := d.command.Process.Signal(signal); err != nil {
+		t.Fatal(err)
+	}
+	return d.command.Wait()
+}

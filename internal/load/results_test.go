@@ -1,0 +1,89 @@
+package load
+
+import (
+	"encoding/json"
+	"math"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"kestrel/chain"
+)
+
+func TestQuantilesMatchASortedList(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		all := rapid.SliceOfN(rapid.OneOf(rapid.Float64Range(1, 60_000), rapid.Just(math.Inf(1))), 1, 300).Draw(t, "waits")
+		var waits Waits
+		for _, wait := range all {
+			waits.Add(Millis(wait))
+		}
+		slices.Sort(all)
+		for _, share := range []float64{0.5, 0.99, 1} {
+			want, got := all[int(math.Ceil(share*float64(len(all))))-1], float64(waits.Quantile(share))
+			if got != want && !(math.Abs(got/want-1) <= 1.01*accuracy) {
+				t.Fatalf("quantile %v is %v, want %v", share, got, want)
+			}
+		}
+	})
+}
+
+func TestAPercentileThatLandsOnInfinityIsNull(t *testing.T) {
+	var waits Waits
+	for range 99 {
+		waits.Add(100)
+	}
+	for _, want := range []string{`"p99":100,"max":null}`, `"p99":null,"max":null}`} {
+		waits.Add(Forever)
+		if text, err := json.Marshal(waits.Percentiles()); err != nil || !strings.HasSuffix(string(text), want) {
+			t.Errorf("got %s, %v; want %s", text, err, want)
+		}
+	}
+}
+
+func TestResultsOfSeveralHostsAddUpToThoseOfOne(t *testing.T) {
+	whole, hosts := tally{results: NewResults()}, []tally{{results: NewResults()}, {results: NewResults()}}
+	for i := range 1000 {
+		at := time.Duration(i) * 3 * time.Millisecond
+		row := Row{At: at, Order: Order{First: at, Entry: chain.Validator(i % 3)}}
+		p, how := &purchase{Order: row.Order, funded: true}, endedRefused
+		if i%200 != 0 {
+			p.reach(chain.Final, at*2+time.Millisecond)
+			p.outcome, p.settledAt, how = chain.Paid, at*2, endedPaid
+		}
+		for _, tally := range []*tally{&whole, &hosts[i%2]} {
+			tally.sent(&row, at)
+			tally.ended(p, how)
+		}
+	}
+	merged := NewResults()
+	for i := range hosts {
+		var read Results
+		text, err := json.Marshal(hosts[i].results)
+		if err != nil || json.Unmarshal(text, &read) != nil {
+			t.Fatal(err)
+		}
+		merged.Merge(&read)
+	}
+	if got, want := merged.Summary(nil), whole.results.Summary(nil); !reflect.DeepEqual(got, want) || got.Refused != 5 {
+		t.Errorf("got\n%v\nwant\n%v", got, want)
+	}
+}
+
+func FuzzResults(f *testing.F) {
+	results := NewResults()
+	results.Verdict.Add(12)
+	text, _ := json.Marshal(results)
+	f.Add(text)
+	f.Fuzz(func(t *testing.T, text []byte) {
+		var read Results
+		if json.Unmarshal(text, &read) == nil {
+			merged := NewResults()
+			merged.Merge(&read)
+			_ = merged.Summary(nil).String()
+		}
+	})
+}
