@@ -194,7 +194,11 @@ func (f *Follower) publish(now time.Duration) {
 }
 
 func (f *Follower) progress() tree.Progress {
-	return tree.Progress{Head: tipOf(&f.config.Replica.Head().Header), Locked: f.config.Replica.Locked().Header.Seq}
+	head := &f.config.Replica.Head().Header
+	return tree.Progress{
+		Head: tipOf(head), Locked: f.config.Replica.Locked().Header.Seq,
+		Made: time.Duration(head.Slot)*chain.SlotDuration + time.Duration(head.Part)*chain.PartialInterval,
+	}
 }
 
 // maintain does the replica's deferred work while no event waits, and always a

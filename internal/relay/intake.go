@@ -22,7 +22,7 @@ func (f *Follower) handle(e event) {
 	case closed:
 		f.closed(from, message.err)
 	case referrals:
-		f.node.Referred(message)
+		f.node.Referred(f.server.now(), message)
 	case grant:
 		f.node.Answered(f.server.now(), from.id, bool(message))
 	case *status:

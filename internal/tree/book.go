@@ -11,8 +11,10 @@ const (
 	// unknownCost puts a stranger after the near neighbours that we know, and before the far ones.
 	unknownCost  = 40 * time.Millisecond
 	triedPenalty = 100 * time.Millisecond
-	firstRest    = 50 * time.Millisecond
-	longestRest  = 800 * time.Millisecond
+	// A node that was referred this lately has outlived whatever has just happened.
+	recentReferral = 300 * time.Millisecond
+	firstRest      = 50 * time.Millisecond
+	longestRest    = 800 * time.Millisecond
 )
 
 // A candidate is the address of a node that we might follow.
@@ -22,6 +24,7 @@ type candidate struct {
 	linked   bool
 	failures int           // dials in a row that led nowhere
 	cost     time.Duration // as last measured
+	referred time.Duration
 	tried    time.Duration
 	resting  time.Duration // until
 }
@@ -32,31 +35,42 @@ type book struct {
 	random     *rand.Rand
 }
 
-func (b *book) add(url string, seed bool) {
-	if slices.ContainsFunc(b.candidates, func(c *candidate) bool { return c.url == url }) {
-		return
-	}
-	added := &candidate{url: url, seed: seed, cost: unknownCost, tried: never, resting: never}
-	if seed || len(b.candidates) < maxCandidates {
-		b.candidates = append(b.candidates, added)
-		return
-	}
-	// Gossip displaces only what is no better than a stranger, so a liar cannot flush out good addresses.
-	i := b.random.IntN(len(b.candidates))
-	if old := b.candidates[i]; !old.seed && !old.linked && (old.failures > 0 || old.cost >= unknownCost) {
-		b.candidates[i] = added
-	}
+func newCandidate(url string, seed bool) *candidate {
+	return &candidate{url: url, seed: seed, cost: unknownCost, tried: never, resting: never, referred: never}
 }
 
-// pick returns the most promising candidate, or nil. One that was tried is held back, less and less until patience has passed.
-func (b *book) pick(now, patience time.Duration) (best *candidate) {
+func (b *book) learn(now time.Duration, url string) {
+	i := slices.IndexFunc(b.candidates, func(c *candidate) bool { return c.url == url })
+	switch {
+	case i >= 0:
+	case len(b.candidates) < maxCandidates:
+		i, b.candidates = len(b.candidates), append(b.candidates, newCandidate(url, false))
+	default:
+		// Gossip displaces only what is no better than a stranger, so a liar cannot flush out good addresses.
+		i = b.random.IntN(len(b.candidates))
+		if old := b.candidates[i]; old.seed || old.linked || old.failures == 0 && old.cost < unknownCost {
+			return
+		}
+		b.candidates[i] = newCandidate(url, false)
+	}
+	b.candidates[i].referred = now
+}
+
+// pick returns a candidate, by its cost or else by recent referral, or nil. One that was
+// tried is held back, less and less until patience has passed.
+func (b *book) pick(now, patience time.Duration, nearest bool) (best *candidate) {
 	var lowest time.Duration
 	for _, c := range b.candidates {
 		if c.linked || now < c.resting {
 			continue
 		}
 		// The random part keeps the orphans of one node from all dialling the same other.
-		score := c.cost + time.Duration(b.random.Int64N(int64(unknownCost)))
+		score := time.Duration(b.random.Int64N(int64(unknownCost)))
+		if nearest {
+			score += c.cost
+		} else if now-c.referred < recentReferral {
+			score -= unknownCost
+		}
 		if left := c.tried + patience - now; left > 0 {
 			score += time.Duration(float64(triedPenalty) * float64(left) / float64(patience))
 		}

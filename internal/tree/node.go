@@ -63,6 +63,8 @@ type Node struct {
 
 	vouched   time.Duration // when a current validator last had nothing that we lack
 	advanced  time.Duration // when our head last moved
+	due       time.Duration // when it should have
+	pace      pace
 	sightings sightings
 	watch     watch
 	search    search
@@ -76,18 +78,18 @@ func NewNode(id ID, seeds []string, progress Progress) *Node {
 	random := rand.New(rand.NewPCG(uint64(id), 0))
 	n := &Node{
 		id: id, random: random, book: book{random: random}, progress: progress,
-		path: []ID{id}, vouched: never, advanced: never, stepped: never,
+		path: []ID{id}, vouched: never, advanced: never, due: never, stepped: never,
 	}
-	for _, url := range seeds {
-		n.book.add(url, true)
+	for _, url := range slices.Compact(slices.Sorted(slices.Values(seeds))) {
+		n.book.candidates = append(n.book.candidates, newCandidate(url, true))
 	}
 	return n
 }
 
 // Referred reports the addresses of other nodes.
-func (n *Node) Referred(urls []string) {
+func (n *Node) Referred(now time.Duration, urls []string) {
 	for _, url := range urls {
-		n.book.add(url, false)
+		n.book.learn(now, url)
 	}
 }
 
@@ -145,7 +147,7 @@ func (n *Node) Answered(now time.Duration, link Link, granted bool) {
 	if !from.ahead() {
 		n.vouched = max(n.vouched, from.vouched)
 	}
-	n.search.renew(now, from.delay())
+	n.search.renew(now)
 }
 
 // Advanced reports that our own chain has changed.
@@ -156,7 +158,7 @@ func (n *Node) Advanced(now time.Duration, progress Progress) {
 		n.settle(neighbour)
 	}
 	if moved {
-		n.advanced = now
+		n.advanced, n.due = now, n.pace.date(now, progress.Made)
 		if n.upstream != nil && n.deficit() <= catchingUp {
 			n.sightings.record(now, n.upstream, progress.Head.Seq)
 		}
@@ -211,7 +213,7 @@ func (n *Node) Step(now time.Duration) (actions []Action, again time.Duration) {
 
 // View returns the node's standing.
 func (n *Node) View() View {
-	view := View{Path: n.path, vouched: n.vouched, advanced: n.advanced, behind: never}
+	view := View{Path: n.path, vouched: n.vouched, due: n.due, behind: never}
 	if up := n.upstream; up != nil {
 		view.Upstream, view.Lane, view.Cost = up.candidate.url, up.status.Lane, up.delay()
 	}

@@ -7,12 +7,15 @@ import (
 
 const (
 	standbys      = 2
-	maxNeighbours = 12
+	maxNeighbours = 16
 	dialTimeout   = 1500 * time.Millisecond
+	// dialHurry replaces dialTimeout while hanging dials leave no room for new ones.
+	dialHurry = 300 * time.Millisecond
 	// A new neighbour is kept this long, so that its lateness is known before it is judged.
 	trial = time.Second
-	// If nothing has come for this long, neighbours that all claim to be sound are not believed.
-	distrustAfter = time.Second
+	// A path that has become slower by displacedBy is accepted as the usual one after displacedFor.
+	displacedBy  = 30 * time.Millisecond
+	displacedFor = 10 * time.Second
 
 	// Added to a standby's cost: for each node that its path shares with ours, and for having
 	// only its reserve left. Everyone would like a validator, but its few links must stay free for repairs.
@@ -26,36 +29,45 @@ type need uint8
 const (
 	content   need = iota // it only looks for a nearer place
 	exposed               // a standby is missing
+	displaced             // its path is much slower than it was
 	starved               // nobody that it could follow is sound
-	abandoned             // and it has no upstream, so its subtree depends on it
+	abandoned             // and its upstream is gone or silent, so its subtree depends on it
 )
 
-// Each need has its pace. The pause between rounds of dials doubles from first
+// Each need has its tempo. The pause between rounds of dials doubles from first
 // to longest, so a stalled chain or a settled tree costs the validators little.
-var paces = [...]struct {
+var tempos = [...]struct {
 	first, longest time.Duration
-	dials          int           // in each of the first rounds; then one
+	eager          int           // rounds of several dials; later ones have one
 	patience       time.Duration // before a candidate is worth another try
 }{
-	content:   {time.Second, 30 * time.Second, 1, 10 * time.Second},
-	exposed:   {200 * time.Millisecond, 4 * time.Second, 1, 10 * time.Second},
+	content:   {time.Second, 30 * time.Second, 0, 10 * time.Second},
+	exposed:   {200 * time.Millisecond, 4 * time.Second, 0, 10 * time.Second},
+	displaced: {100 * time.Millisecond, time.Second, 3, 5 * time.Second},
 	starved:   {60 * time.Millisecond, 2 * time.Second, 3, 2 * time.Second},
-	abandoned: {60 * time.Millisecond, 400 * time.Millisecond, 3, time.Second},
+	abandoned: {60 * time.Millisecond, 200 * time.Millisecond, 10, time.Second},
 }
 
-const eagerRounds = 3
+const eagerDials = 3
 
 type search struct {
 	need   need
 	rounds int
 	next   time.Duration
-	// delay is the upstream's when the search was last renewed.
-	delay time.Duration
+	// usual is the delay that the node is used to, and usualAt when it last had that.
+	usual, usualAt time.Duration
 }
 
 // renew makes a settled node curious again, because its place has changed.
-func (s *search) renew(now, delay time.Duration) {
-	s.rounds, s.next, s.delay = 0, min(s.next, now+paces[s.need].first), delay
+func (s *search) renew(now time.Duration) {
+	s.rounds, s.next = 0, min(s.next, now+tempos[s.need].first)
+}
+
+func (s *search) displaced(now, delay time.Duration) bool {
+	if s.usual == 0 || delay < s.usual+displacedBy/2 || now-s.usualAt > displacedFor {
+		s.usual, s.usualAt = delay, now
+	}
+	return delay > s.usual+displacedBy
 }
 
 func (n *Node) need(now time.Duration) need {
@@ -67,39 +79,41 @@ func (n *Node) need(now time.Duration) need {
 	}
 	served := n.upstream != nil && n.upstream.sound(now)
 	switch {
-	case usable == 0 && n.upstream == nil && n.asked == nil:
+	case usable == 0 && n.asked == nil && (n.upstream == nil || n.upstream.silent(now)):
 		return abandoned
-	case usable == 0 && !served, n.advanced != never && now-max(n.advanced, n.watch.since) > distrustAfter:
+	case usable == 0 && !served:
 		return starved
+	case n.due != never && now-n.due > staleIdle && now > n.watch.since:
+		return starved // whatever the neighbours claim
+	case served && n.search.displaced(now, n.upstream.delay()):
+		return displaced
 	case usable < standbys:
 		return exposed
 	}
 	return content
 }
 
-// explore dials more candidates, at the pace that the need allows.
+// explore dials more candidates, at the tempo that the need allows.
 func (n *Node) explore(now time.Duration) {
 	s, need := &n.search, n.need(now)
 	if need > s.need {
 		s.rounds, s.next = 0, now
 	}
 	s.need = need
-	if up := n.upstream; up != nil && (up.delay() > s.delay+reservePenalty || up.status.Room >= Crowded && s.rounds > eagerRounds) {
-		s.renew(now, up.delay())
-	}
 	if now < s.next {
 		return
 	}
-	pace, dials := paces[need], 1
-	if s.rounds < eagerRounds {
-		dials = pace.dials
+	tempo, dials := tempos[need], 1
+	if s.rounds < tempo.eager {
+		dials = eagerDials
 	}
-	for range min(dials, maxNeighbours-len(n.neighbours)) {
-		if c := n.book.pick(now, pace.patience); c != nil {
+	for i := range min(dials, maxNeighbours-len(n.neighbours)) {
+		// The nearest candidates sit at the top of the tree, and may have failed together.
+		if c := n.book.pick(now, tempo.patience, i == 0); c != nil {
 			n.dial(now, c)
 		}
 	}
-	pause := min(pace.first<<min(s.rounds, 8), pace.longest)
+	pause := min(tempo.first<<min(s.rounds, 8), tempo.longest)
 	s.rounds, s.next = s.rounds+1, now+pause/2+time.Duration(n.random.Int64N(int64(pause)))
 }
 
@@ -113,11 +127,14 @@ func (n *Node) dial(now time.Duration, c *candidate) {
 // prune gives up one dial that hangs, or the worst standby that has had its trial if there are too many.
 func (n *Node) prune(now time.Duration) {
 	var worst *neighbour
-	spare := 0
+	spare, timeout := 0, dialTimeout
+	if len(n.neighbours) > maxNeighbours-eagerDials {
+		timeout = dialHurry
+	}
 	for _, other := range n.neighbours {
 		switch {
 		case other == n.upstream || other == n.asked:
-		case !other.measured() && now-other.dialled > dialTimeout:
+		case !other.measured() && now-other.dialled > timeout:
 			other.candidate.fail(now)
 			n.drop(now, other, 0, "it did not answer")
 			return

@@ -219,6 +219,8 @@ func TestAllValidatorsRestart(t *testing.T) {
 		each(w.validators, (*host).start)
 		w.run(2 * time.Second)
 		w.requireConverged()
+		w.run(15 * time.Second)
+		w.requireConverged()
 	})
 }
 

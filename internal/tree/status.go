@@ -29,7 +29,7 @@ const (
 const (
 	staleUnvouched = 420 * time.Millisecond // since a current validator last had no more than we have
 	staleBehind    = 350 * time.Millisecond // since we heard of a partial block that we still lack
-	staleIdle      = 500 * time.Millisecond // since the last partial block
+	staleIdle      = 500 * time.Millisecond // since the last partial block was due
 )
 
 // An ID names a running node. It is drawn at random at each start.
@@ -45,6 +45,8 @@ type Tip struct {
 type Progress struct {
 	Head   Tip
 	Locked uint64
+	// Made is the head's place in the chain's own time: its slot, and its part of that.
+	Made time.Duration
 }
 
 // Lacks reports whether the tip would extend or supersede the chain.
@@ -121,7 +123,7 @@ type View struct {
 	Lane     chain.Validator
 	Cost     time.Duration
 
-	vouched, behind, advanced time.Duration
+	vouched, behind, due time.Duration
 }
 
 // Stale says why the node cannot be taken for current, or nothing if it can.
@@ -133,7 +135,7 @@ func (v *View) Stale(now time.Duration) (reason string) {
 		return "behind the chain"
 	case now-v.vouched > staleUnvouched:
 		return "no recent word from a current validator"
-	case now-v.advanced > staleIdle:
+	case now-v.due > staleIdle:
 		return "no new partial block"
 	}
 	return ""

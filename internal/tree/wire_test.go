@@ -58,7 +58,7 @@ func (h *host) dial(link tree.Link, server *host) {
 	c.send(h, func() {
 		if len(server.sessions) >= server.capacity.Links {
 			urls := server.referrals()
-			c.send(server, func() { h.node.Referred(urls); c.closedByServer() })
+			c.send(server, func() { h.node.Referred(h.clock(), urls); c.closedByServer() })
 			return
 		}
 		server.sessions = append(server.sessions, c)
@@ -149,7 +149,7 @@ func (c *wire) answerPing(echo time.Duration) {
 	c.tell(echo)
 	if c.pings%10 == 0 {
 		urls := c.server.referrals()
-		c.send(c.server, func() { c.client.node.Referred(urls) })
+		c.send(c.server, func() { c.client.node.Referred(c.client.clock(), urls) })
 	}
 	c.pings++
 }
@@ -216,7 +216,7 @@ func (c *wire) pump() {
 func (c *wire) tell(echo time.Duration) {
 	w, server := c.server.world, c.server
 	status := tree.Status{
-		Clock: server.clock(), Echo: echo, Head: progress(c.shown()).Head, Room: server.capacity.Room(server.seated),
+		Clock: server.clock(), Echo: echo, Head: w.progress(c.shown()).Head, Room: server.capacity.Room(server.seated),
 		Age: server.view.Age(server.clock()), Path: server.view.Path, Cost: server.view.Cost,
 	}
 	if server.validator {

@@ -144,15 +144,15 @@ func (h *host) clock() time.Duration { return h.world.now + h.epoch }
 func (h *host) running() bool        { return h.process != nil && h.pausedAt == 0 }
 func (h *host) current() bool        { return h.view.Stale(h.clock()) == "" }
 
-func progress(seq uint64) tree.Progress {
-	return tree.Progress{Head: tree.Tip{Term: 1, Seq: seq}, Locked: max(seq, 2) - 2}
+func (w *world) progress(seq uint64) tree.Progress {
+	return tree.Progress{Head: tree.Tip{Term: 1, Seq: seq}, Locked: max(seq, 2) - 2, Made: w.made[seq]}
 }
 
 func (h *host) start() {
 	random := h.world.random
 	h.process = &process{id: tree.ID(random.Uint64()), epoch: time.Duration(1 + random.Int64N(int64(time.Hour))), uplinks: map[tree.Link]*wire{}}
 	if !h.validator {
-		h.node = tree.NewNode(h.id, h.seeds, progress(h.head))
+		h.node = tree.NewNode(h.id, h.seeds, h.world.progress(h.head))
 		h.view = h.node.View()
 		h.step()
 	}
@@ -237,7 +237,7 @@ func (h *host) advance(seq uint64) {
 	if h.validator {
 		h.tellAll()
 	} else {
-		h.node.Advanced(h.clock(), progress(seq))
+		h.node.Advanced(h.clock(), w.progress(seq))
 	}
 }
 
