@@ -57,7 +57,8 @@ func (c *Core) stalled() bool {
 	if v, ok := c.proposer(); ok && v != c.Self && !c.roster.peers[v].live && c.turn.newest.Term <= c.log.Term() {
 		return true
 	}
-	failed := c.log.Term().Round() - min(c.log.Term(), max(c.log.Last().Term, c.turn.newest.Term)).Round()
+	round := c.log.Term().Round()
+	failed := round - min(round, max(c.log.Last().Term.Round(), c.turn.newest.Term.Round(), c.rejoin.fence))
 	return c.now.Steady-c.turn.progressAt > patience+backoff*time.Duration(min(failed, maxBackoffs))
 }
 
@@ -113,12 +114,12 @@ func (c *Core) openRound(round chain.Round) {
 }
 
 // roundHasFailed reports whether a majority has reached the round and has no hope of it:
-// they have stalled, or have restarted and may not take part in it.
+// they have stalled, or need validators that have restarted and may not take part in it.
 func (c *Core) roundHasFailed(round chain.Round) bool {
 	if c.disk.durable.term.Round() < round {
 		return false
 	}
-	stalled, present, able, fenced := 0, 0, 0, 0
+	stalled, present, voters, fenced := 0, 0, 0, 0
 	c.eachReport(func(_ chain.Validator, r *report) {
 		if r.term.Round() < round {
 			return
@@ -128,18 +129,18 @@ func (c *Core) roundHasFailed(round chain.Round) bool {
 		}
 		if r.fence > round {
 			fenced++
-		} else {
-			able++
+		} else if r.standing == trusted {
+			voters++
 		}
 	})
 	quorum := c.Network.Quorum()
-	return stalled >= quorum || present >= quorum && fenced > 0 && able < quorum && present == c.roster.alive
+	return stalled >= quorum || present >= quorum && fenced > 0 && voters < quorum && present == c.roster.alive
 }
 
-// eachReport visits our own report, and that of every live peer.
+// eachReport visits our own report, and that of every credible peer.
 func (c *Core) eachReport(visit func(chain.Validator, *report)) {
 	visit(c.Self, new(c.report()))
-	for v, p := range c.roster.living() {
+	for v, p := range c.credible() {
 		visit(v, &p.report)
 	}
 }
@@ -160,7 +161,7 @@ func (c *Core) chosen(round chain.Round) bool {
 	}
 	best, able, late := c.Self, 1, 0
 	bestReport, shortest := new(c.report()), c.log.Last()
-	for v, p := range c.roster.living() {
+	for v, p := range c.credible() {
 		switch {
 		case p.term > round.Start():
 			return false // someone is campaigning already

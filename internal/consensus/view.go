@@ -21,12 +21,15 @@ type View struct {
 	// Hurry says that the core is waiting for signature checks, or is about to propose.
 	Hurry bool
 	// Backlog is how long work waits at the validators that the chain depends on.
+	// Our own counts in part: it is the earliest news, but may be ours alone.
 	Backlog time.Duration
 	Term    chain.Term
 	// Live says which other validators are in touch, and Peers counts them.
-	Live   [chain.MaxValidators]bool
-	Peers  int
-	Counts Counts
+	Live  [chain.MaxValidators]bool
+	Peers int
+	// Shunned says whose messages are not worth decoding now.
+	Shunned [chain.MaxValidators]bool
+	Counts  Counts
 }
 
 // Counts are totals since the core was made.
@@ -42,10 +45,10 @@ type Counts struct {
 func (c *Core) View() View {
 	view := View{
 		Voting: c.rejoin.done, AcceptUntil: c.acceptUntil(), Hurry: len(c.inbox) > 0 || c.mayPropose(),
-		Backlog: max(c.roster.backlog, c.gossip.backlog), Term: c.log.Term(), Peers: c.roster.alive - 1, Counts: c.counts,
+		Backlog: max(c.roster.backlog, c.gossip.backlog/2), Term: c.log.Term(), Peers: c.roster.alive - 1, Counts: c.counts,
 	}
-	for v := range c.roster.living() {
-		view.Live[v] = true
+	for v, p := range c.roster.others() {
+		view.Live[v], view.Shunned[v] = p.live, c.shuns(v)
 	}
 	if c.rejoin.done && c.roster.hasMajority() {
 		shown := c.Replica.Tips().Shown

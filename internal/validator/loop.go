@@ -3,9 +3,11 @@ package validator
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"kestrel/chain"
 	"kestrel/internal/consensus"
 	"kestrel/internal/replica"
 )
@@ -40,12 +42,16 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var leaveBy <-chan time.Time
-	var observedAt, lag time.Duration
+	var observedAt time.Duration
+	var lag standingLag
 	for !n.core.Left() {
 		select {
 		case first := <-n.events:
-			lag = max(lag, n.handle(first))
+			lag.note(n.handle(first))
 		case <-timer.C:
+			if len(n.events) == 0 {
+				lag.note(0)
+			}
 			n.core.SetTime(n.now())
 		case <-stop:
 			n.Log.Info("stopping: handing over the proposer's turn")
@@ -63,9 +69,9 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 		disk.request(n.core)
 		view := n.publish()
 		if now := n.steady(); now-observedAt >= observeInterval {
-			n.core.SetBacklog(max(n.bodies.backlog(), lag))
+			n.core.SetBacklog(max(n.bodies.backlog(), lag.turn()))
 			n.door.observe(n.core.LaneTotals(), view.Backlog)
-			observedAt, lag = now, 0
+			observedAt = now
 		}
 		if n.replica.Work() {
 			wake = 0
@@ -74,6 +80,20 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 		timer.Reset(wake - n.steady())
 	}
 	return nil
+}
+
+// standingLag holds the shortest wait for the loop in each of the last few observations.
+// Only a queue that never empties is a sign of overload.
+type standingLag [5]time.Duration
+
+func (l *standingLag) note(wait time.Duration) { l[0] = min(l[0], wait) }
+
+// turn ends an observation, and returns the shortest wait in any of them.
+func (l *standingLag) turn() time.Duration {
+	shortest := slices.Min(l[:])
+	copy(l[1:], l[:])
+	l[0] = chain.SlotDuration
+	return shortest
 }
 
 // handle makes the first call and those that wait behind it, and returns how long it had waited.
