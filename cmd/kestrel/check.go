@@ -16,8 +16,9 @@ import (
 type checkCommand struct {
 	Histories []string `arg:"" name:"history" help:"The histories of one run, one from each host."`
 
-	JSON bool `help:"Print the report as one line of JSON."`
-	Dump bool `help:"Check nothing: print the histories as JSON lines."`
+	JSON   bool   `help:"Print the report as one line of JSON."`
+	Faults string `type:"existingfile" help:"What was done to the nodes during 'kestrel load': a JSON list of {do, nodes, from, until}, with nodes like v3 and times in RFC 3339."`
+	Dump   bool   `help:"Check nothing: print the histories as JSON lines."`
 
 	Strict   bool          `help:"The machines had room for the load: let no stall or overload excuse a drop, refusal or revocation."`
 	Verdict  time.Duration `help:"The longest wait for a verdict (default: no limit)."`
@@ -31,6 +32,11 @@ func (c *checkCommand) Run(ctx context.Context) error {
 		return c.dump()
 	}
 	limits := check.Limits{Strict: c.Strict, Verdict: c.Verdict, Stale: c.Stale, Halt: c.Halt, Recovery: c.Recovery}
+	if c.Faults != "" {
+		if err := readJSON(c.Faults, &limits.Faults); err != nil {
+			return err
+		}
+	}
 	report, err := check.Files(ctx, c.Histories, limits)
 	if err != nil {
 		return err

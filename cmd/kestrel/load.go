@@ -167,15 +167,22 @@ type reportCommand struct {
 func (c *reportCommand) Run(context.Context) error {
 	all := load.NewResults()
 	for _, path := range c.Results {
-		text, err := os.ReadFile(path)
-		if err != nil {
-			return err
-		}
 		var results load.Results
-		if err := json.Unmarshal(text, &results); err != nil {
-			return fmt.Errorf("%s: %w", path, err)
+		if err := readJSON(path, &results); err != nil {
+			return err
 		}
 		all.Merge(&results)
 	}
 	return printReport(all.Summary(c.Excuse), c.JSON)
+}
+
+func readJSON(path string, into any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(text, into); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
 }

@@ -28,6 +28,8 @@ type Limits struct {
 	// Strict says that the machines had room for the load. Then only a fault excuses
 	// anything. Otherwise a stall that shows in the history does too, and so does overload.
 	Strict bool
+	// Faults are those that the histories could not record, because others caused them.
+	Faults []history.Fault
 }
 
 func (l Limits) withDefaults() Limits {
@@ -44,6 +46,9 @@ var ErrIncomplete = errors.New("incomplete history")
 // could not be checked, which is a failure too.
 func Files(ctx context.Context, paths []string, limits Limits) (*Report, error) {
 	c := newChecker(limits)
+	for _, fault := range limits.Faults {
+		c.faults = append(c.faults, &fault)
+	}
 	for _, path := range paths {
 		if err := c.readChain(ctx, path); err != nil {
 			c.workers.wait()

@@ -117,7 +117,7 @@ func (r *Results) Merge(other *Results) {
 		r.FirstFinal = other.FirstFinal
 	}
 	r.Duration, r.LastFinal = max(r.Duration, other.Duration), max(r.LastFinal, other.LastFinal)
-	r.Counts.merge(other.Counts)
+	r.add(other.Counts)
 	r.Locked.Merge(&other.Locked)
 	r.Verdict.Merge(&other.Verdict)
 	r.Lag.Merge(&other.Lag)
@@ -140,7 +140,7 @@ func (r *Results) Merge(other *Results) {
 // NewResults returns empty results.
 func NewResults() *Results { return &Results{Refusals: map[string]int{}, Silences: map[string][]Gap{}} }
 
-func (c *Counts) merge(other Counts) {
+func (c *Counts) add(other Counts) {
 	c.Offered += other.Offered
 	c.Accepted += other.Accepted
 	c.Refused += other.Refused
