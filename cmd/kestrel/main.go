@@ -33,6 +33,7 @@ type commands struct {
 	Load   loadCommand   `cmd:"" help:"Put load on nodes that run elsewhere, from one host or several."`
 	Report reportCommand `cmd:"" help:"Add up what several hosts of one load measured."`
 	Check  checkCommand  `cmd:"" help:"Check what clients sent and got back against every promise."`
+	Sim    simCommand    `cmd:"" help:"Run the deterministic simulator: whole networks under faults, one for each seed."`
 }
 
 // Exit codes. Scripts rely on them.

@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"slices"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+func (r *record) checkNumbering(p *partial) {
+	parent := p.parent
+	opens := p.Block == parent.Block+1 && p.Part == 1 && p.Slot > parent.Slot
+	continues := p.Block == parent.Block && p.Part == parent.Part+1 && p.Slot == parent.Slot
+	if p.Seq != parent.Seq+1 || parent.Closes && !opens || !parent.Closes && !continues {
+		r.w.fail("%v cannot follow %v", p, parent)
+	}
+}
+
+// execute runs a partial block on the model, from what the wallets sent, and
+// checks that its header commits to the same receipts.
+func (r *record) execute(p *partial, subs []*chain.SubBlock) {
+	var receipts []chain.Receipt
+	for _, sub := range subs {
+		for _, s := range r.include(p, sub).sends {
+			receipt := chain.Receipt{ID: s.ID, Purchase: s.Purchase, Lane: sub.Lane, Outcome: r.pay(p, s)}
+			if receipt.Outcome.Settles() {
+				placed := api.Receipt{Receipt: receipt, Seq: p.Seq, Block: p.Block, Part: p.Part, Index: uint32(len(receipts))}
+				r.settlements[s.ID] = append(r.settlements[s.ID], settlement{p, placed})
+			}
+			receipts = append(receipts, receipt)
+		}
+	}
+	if chain.ReceiptsRoot(receipts) != p.Receipts {
+		r.w.fail("the receipts of %v are not the model's: %+v", p, receipts)
+	}
+}
+
+// include checks that a sub-block is in its place, and holds just what its lane accepted into it, in that order.
+func (r *record) include(p *partial, sub *chain.SubBlock) *batch {
+	b := r.w.wallets.batches[batchKey{sub.Lane, sub.Mark}]
+	same := func(s *send, payment chain.Payment) bool { return s.Payment == payment }
+	switch {
+	case b == nil || !slices.EqualFunc(b.sends, sub.Payments, same):
+		r.w.fail("%v holds a sub-block %v of v%d that is not what was accepted", p, sub.Mark, sub.Lane)
+	case sub.Mark.Compare(p.marks[sub.Lane]) <= 0:
+		r.w.fail("%v repeats or reorders sub-block %v of v%d", p, sub.Mark, sub.Lane)
+	case p.Slot > b.lastSlot:
+		r.w.fail("%v holds sub-block %v of v%d after its last slot", p, sub.Mark, sub.Lane)
+	}
+	p.marks[sub.Lane], p.batches = sub.Mark, append(p.batches, b)
+	return b
+}
+
+func (r *record) pay(p *partial, s *send) chain.Outcome {
+	payer, payee := slices.Index(r.w.addresses, s.Payer), slices.Index(r.w.addresses, s.Payee)
+	switch left := s.Expiry.Time().Sub(p.Slot.Start()); {
+	case left <= 0 || left > chain.MaxLifetime+chain.SlotDuration:
+		return chain.Void
+	case r.settlement(s.ID, p) != nil:
+		r.w.reached[Duplicate]++
+		return chain.Duplicate
+	case p.balances[payer] < s.Amount:
+		return chain.Declined
+	}
+	p.balances[payer] -= s.Amount
+	p.balances[payee] += s.Amount
+	return chain.Paid
+}
+
+// settlement returns the receipt that settles a purchase in the chain that ends at tip, or nil.
+func (r *record) settlement(id chain.ID, tip *partial) *api.Receipt {
+	for _, s := range r.settlements[id] {
+		if tip.extends(s.in) {
+			return &s.receipt
+		}
+	}
+	return nil
+}

@@ -1,0 +1,176 @@
+package sim
+
+import (
+	"fmt"
+	"math/big"
+	"slices"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// futureLimit is how far ahead of the true time a locked block's slot may begin.
+const futureLimit = 2 * time.Second
+
+// The record knows every partial block that was ever signed and every vote
+// that was ever sent, whether or not it arrived. So it knows every certificate
+// that anyone could assemble, and checks that they all lock one chain.
+type record struct {
+	w        *world
+	partials map[chain.Hash]*partial
+	locked   []*partial // by seq
+	proposed map[place]*partial
+	voters   map[chain.Ballot]*big.Int
+	// settlements lists where each purchase was settled, on any branch.
+	settlements map[chain.ID][]settlement
+	// outage says that no validator has been left to vouch for the others since the last lock.
+	outage bool
+}
+
+type place struct {
+	term chain.Term
+	seq  uint64
+}
+
+type settlement struct {
+	in      *partial
+	receipt api.Receipt
+}
+
+// A partial is a partial block, with what the model makes of it.
+type partial struct {
+	chain.Header
+	parent   *partial
+	batches  []*batch
+	marks    []chain.Mark
+	balances [accountCount]chain.Amount
+	lockedAt time.Duration
+}
+
+func (p *partial) String() string {
+	return fmt.Sprintf("#%d (%d.%d, term %v, %x)", p.Seq, p.Block, p.Part, term(p.Term), p.Hash[:2])
+}
+
+// extends reports whether the chain that ends at p includes other.
+func (p *partial) extends(other *partial) bool {
+	for p.Seq > other.Seq {
+		p = p.parent
+	}
+	return p == other
+}
+
+// final returns the end of the last block that is closed at p.
+func (p *partial) final() *partial {
+	for !p.Closes {
+		p = p.parent
+	}
+	return p
+}
+
+func newRecord(w *world) record {
+	origin := &partial{Header: w.genesis.Network.Origin().Header, marks: make([]chain.Mark, w.size)}
+	for i := range openingAccounts {
+		origin.balances[i] = openingBalance
+	}
+	return record{
+		w: w, partials: map[chain.Hash]*partial{origin.Hash: origin}, locked: []*partial{origin},
+		proposed: map[place]*partial{}, voters: map[chain.Ballot]*big.Int{}, settlements: map[chain.ID][]settlement{},
+	}
+}
+
+func (r *record) origin() *partial { return r.locked[0] }
+func (r *record) tip() *partial    { return r.locked[len(r.locked)-1] }
+
+func (r *record) isLocked(p *partial) bool { return p.Seq <= r.tip().Seq && r.locked[p.Seq] == p }
+
+// lockedFor returns how long ago a seq was locked, or 0 if it is not.
+func (r *record) lockedFor(seq uint64) time.Duration {
+	if seq > r.tip().Seq {
+		return 0
+	}
+	return r.w.now - r.locked[seq].lockedAt
+}
+
+func (r *record) find(hash chain.Hash) *partial {
+	p := r.partials[hash]
+	if p == nil {
+		r.w.fail("nobody stored partial block %v", hash)
+	}
+	return p
+}
+
+// learn takes an encoded chain.Whole.
+func (r *record) learn(row []byte) *partial {
+	var header chain.Header
+	header.Read(chain.NewDecoder(row))
+	if known := r.partials[header.Hash]; known != nil {
+		return known
+	}
+	whole, err := chain.Decode[chain.Whole](row)
+	if err != nil {
+		r.w.fail("a stored partial block does not decode: %v", err)
+	}
+	parent := r.find(header.Parent)
+	p := &partial{Header: header, parent: parent, marks: slices.Clone(parent.marks), balances: parent.balances}
+	r.w.say("v%d proposes %v on %x with %d payments", p.Proposer(), p, p.Parent[:2], p.Count)
+	if other := r.proposed[place{p.Term, p.Seq}]; other != nil {
+		r.w.fail("v%d signed both %v and %v", p.Proposer(), other, p)
+	}
+	r.partials[p.Hash], r.proposed[place{p.Term, p.Seq}] = p, p
+	r.checkNumbering(p)
+	r.execute(p, whole.SubBlocks)
+	return p
+}
+
+func (r *record) vote(voter *process, ballot chain.Ballot) {
+	w, voters := r.w, r.voters[ballot]
+	if voters == nil {
+		voters = new(big.Int)
+		r.voters[ballot] = voters
+	}
+	if voters.Bit(int(voter.index)) == 1 {
+		return
+	}
+	p := r.find(ballot.Hash)
+	switch {
+	case w.size == 1:
+	case voter.disk.stored[p.Hash] > voter.disk.durable:
+		w.fail("%s votes for %v before it is synced", voter.name, p)
+	case !p.extends(voter.owed) && ballot.Term >= voter.owed.Term:
+		w.fail("%s votes for %v without %v, which was locked before it started", voter.name, p, voter.owed)
+	}
+	voters.SetBit(voters, int(voter.index), 1)
+	count := 0
+	for i := range w.size {
+		count += int(voters.Bit(i))
+	}
+	if count >= w.majority() && !r.isLocked(p) {
+		w.say("a majority has signed %v in term %v", p, term(ballot.Term))
+		r.lock(p)
+	}
+}
+
+func (r *record) lock(p *partial) {
+	w := r.w
+	if !p.extends(r.tip()) {
+		w.fail("both %v and %v are locked", r.tip(), p)
+	}
+	if p.parent != r.tip() {
+		r.lock(p.parent)
+	}
+	if ahead := p.Slot.Start().Sub(w.trueTime()); ahead > futureLimit {
+		w.fail("%v is locked with a slot %v in the future, which expires everyone's purchases", p, ahead)
+	}
+	p.lockedAt, r.locked = w.now, append(r.locked, p)
+	w.wallets.locked(p)
+	if r.outage {
+		r.outage = false
+		w.reached[ColdRestart]++
+	}
+}
+
+func (r *record) noteOutage() {
+	serves := func(v *validator) bool { return v.serving }
+	r.outage = r.outage || r.w.size > 1 && r.tip().Seq > 0 && !slices.ContainsFunc(r.w.validators, serves)
+}

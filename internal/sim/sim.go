@@ -1,0 +1,133 @@
+// Package sim runs a whole network in one goroutine, on simulated links, disks
+// and clocks, and checks the promises at every step. One seed gives one run.
+//
+// Consensus, lanes, ledger, replica, feed and the read node's choice of branch
+// are the code that ships. The drivers around them are the simulator's own, and
+// so is the record that judges them, which shares no logic with what it judges.
+//
+// A run is a storm of faults, then a calm in which a majority must converge.
+package sim
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A Moment is something that a run can reach. Faults are aimed at moments, and
+// counting them shows that the runs go where the bugs would be.
+type Moment string
+
+// The moments.
+const (
+	Boot        Moment = "boot"
+	Rejoin      Moment = "rejoin"
+	Proposal    Moment = "proposal"
+	NewTerm     Moment = "new term"
+	Lock        Moment = "lock"
+	Failover    Moment = "failover"
+	Adoption    Moment = "adoption"
+	Revocation  Moment = "revocation"
+	Backfill    Moment = "backfill"
+	Restore     Moment = "snapshot restore"
+	Checkpoint  Moment = "checkpoint"
+	Amnesia     Moment = "old or empty disk"
+	ColdRestart Moment = "cold restart"
+	Drop        Moment = "dropped send"
+	Duplicate   Moment = "duplicate payment"
+	Rollback    Moment = "rollback told to a subscriber"
+	Reset       Moment = "reset told to a subscriber"
+)
+
+// A Result is the outcome of one run.
+type Result struct {
+	Seed uint64
+	// Violation is the first broken promise, or nil.
+	Violation error
+	Reached   map[Moment]int
+	// Simulated is the run's length, and Recovery the part from the last fault until a new block was final.
+	Simulated, Recovery time.Duration
+	// Trace is a checksum of every message and its time.
+	Trace uint32
+}
+
+// Run runs one seed. It writes the story to transcript, unless that is nil.
+func Run(seed uint64, transcript io.Writer) (result Result) {
+	w := newWorld(seed, transcript)
+	defer func() {
+		result = Result{Seed: seed, Reached: w.reached, Simulated: w.now, Recovery: w.calm.recovery, Trace: w.trace}
+		switch cause := recover().(type) {
+		case nil:
+			return
+		case violation:
+			result.Violation = fmt.Errorf("seed %d at %v: %s", seed, w.now.Round(time.Millisecond), cause)
+		default:
+			result.Violation = fmt.Errorf("seed %d at %v: a node panicked: %v", seed, w.now.Round(time.Millisecond), cause)
+			w.say("%s", debug.Stack())
+		}
+	}()
+	w.run()
+	return result
+}
+
+// A Summary adds up many runs.
+type Summary struct {
+	Runs int
+	// Failures are by rising seed.
+	Failures []Result
+	// Reached counts the runs that reached each moment.
+	Reached   map[Moment]int
+	Simulated time.Duration
+	Slowest   Result // to recover
+}
+
+// Sweep runs consecutive seeds on all processors. It starts no more of them
+// once the context has ended or maxFailures have failed.
+func Sweep(ctx context.Context, first, count uint64, maxFailures int) Summary {
+	summary := Summary{Reached: map[Moment]int{}}
+	var mu sync.Mutex
+	var taken atomic.Uint64
+	var workers sync.WaitGroup
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for ctx.Err() == nil {
+				n := taken.Add(1)
+				if n > count {
+					return
+				}
+				result := Run(first+n-1, nil)
+				mu.Lock()
+				if summary.add(result); len(summary.Failures) >= maxFailures {
+					stop()
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	slices.SortFunc(summary.Failures, func(a, b Result) int { return cmp.Compare(a.Seed, b.Seed) })
+	return summary
+}
+
+func (s *Summary) add(result Result) {
+	s.Runs++
+	s.Simulated += result.Simulated
+	for moment := range result.Reached {
+		s.Reached[moment]++
+	}
+	if result.Recovery > s.Slowest.Recovery {
+		s.Slowest = result
+	}
+	if result.Violation != nil {
+		s.Failures = append(s.Failures, result)
+	}
+}

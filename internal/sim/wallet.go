@@ -1,0 +1,163 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+const (
+	// verdictLimit is the promised wait from an acceptance until its verdict exists.
+	verdictLimit = 3 * chain.SlotDuration
+	// warmUp is how long a new network has to open all its lanes.
+	warmUp = 2 * time.Second
+)
+
+// wallets are all the payers. They remember every acceptance.
+type wallets struct {
+	w       *world
+	nonce   uint64
+	sends   []*send
+	batches map[batchKey]*batch
+	// undecided holds the batches that are not final yet, nor past their last slot.
+	undecided []*batch
+}
+
+// A send is an accepted payment.
+type send struct {
+	chain.Payment
+	batch *batch
+}
+
+type batchKey struct {
+	lane chain.Validator
+	mark chain.Mark
+}
+
+// A batch is what acceptances say that one sub-block holds.
+type batch struct {
+	batchKey
+	owner      *process
+	acceptedAt time.Duration
+	lastSlot   chain.Slot
+	sends      []*send
+	// Once in the locked chain or reported dropped, a batch may never be the other.
+	locked, dropped bool
+}
+
+// act sends a new purchase, races one through two lanes, or sends an old one again.
+func (ws *wallets) act() {
+	w := ws.w
+	if w.now >= w.healAt {
+		return
+	}
+	purchase := ws.newPurchase()
+	if len(ws.sends) > 0 && w.chance(0.25) {
+		earlier := ws.recent()
+		if w.chance(0.3) {
+			ws.submit(earlier.Payment)
+			return
+		}
+		purchase = earlier.Purchase
+	}
+	for range pick(w.dice, 1, 1, 1, 2) {
+		ws.submit(ws.sign(purchase, chain.Validator(w.IntN(w.size))))
+	}
+}
+
+// recent returns any send, but mostly one of the latest.
+func (ws *wallets) recent() *send {
+	return ws.sends[len(ws.sends)-1-ws.w.IntN(min(len(ws.sends), pick(ws.w.dice, 4, 20, 1000)))]
+}
+
+func (ws *wallets) newPurchase() chain.Purchase {
+	w := ws.w
+	ws.nonce++
+	return chain.Purchase{
+		Payer: pick(w.dice, w.addresses...), Payee: pick(w.dice, w.addresses...), Amount: 1 + chain.Amount(w.IntN(openingBalance)),
+		Reference: fmt.Sprint(ws.nonce), Expiry: chain.ExpiryAt(w.trueTime().Add(pick(w.dice, time.Second, 3*time.Second, chain.DefaultLifetime))),
+	}
+}
+
+func (ws *wallets) sign(purchase chain.Purchase, lane chain.Validator) chain.Payment {
+	w := ws.w
+	ws.nonce++
+	return purchase.Sign(w.genesis.Network.ID, lane, ws.nonce, w.accountKeys[slices.Index(w.addresses, purchase.Payer)])
+}
+
+func (ws *wallets) submit(payment chain.Payment) {
+	w, owner := ws.w, ws.w.validators[payment.Lane].process
+	if owner == nil {
+		return
+	}
+	owner.post(func() {
+		acceptance, refusal := owner.core.Admit(&payment)
+		switch {
+		case refusal == nil:
+			ws.accepted(owner, payment, acceptance)
+		case refusal.Code == api.CodeExpired && payment.Expiry.Time().Sub(w.trueTime()) < time.Second:
+		case w.weather == fair && w.now > warmUp:
+			w.fail("%s refused a valid payment without a fault: %v", owner.name, refusal)
+		}
+	})
+}
+
+func (ws *wallets) accepted(owner *process, payment chain.Payment, acceptance api.Acceptance) {
+	w, key := ws.w, batchKey{acceptance.Lane, acceptance.Mark}
+	b := ws.batches[key]
+	if b == nil {
+		b = &batch{batchKey: key, owner: owner, acceptedAt: w.now, lastSlot: acceptance.LastSlot}
+		ws.batches[key], ws.undecided = b, append(ws.undecided, b)
+	}
+	if b.owner != owner || b.lastSlot != acceptance.LastSlot {
+		w.fail("%s has used mark %v twice", owner.name, acceptance.Mark)
+	}
+	if !slices.ContainsFunc(b.sends, func(s *send) bool { return s.Payment == payment }) {
+		s := &send{payment, b}
+		b.sends, ws.sends = append(b.sends, s), append(ws.sends, s)
+	}
+}
+
+// enquire asks any node about a send and a balance.
+func (ws *wallets) enquire() {
+	w := ws.w
+	if n := w.anyServer(); n != nil && len(ws.sends) > 0 {
+		n.checkVerdict(ws.recent())
+		n.checkBalance(w.IntN(accountCount), pick(w.dice, chain.Provisional, chain.Locked, chain.Final))
+	}
+}
+
+// dropped notes that a node has said that a send will never take effect.
+func (ws *wallets) dropped(s *send) {
+	// An expired purchase may still be included, as void.
+	if s.batch.lastSlot < s.Expiry.LastSlot() && ws.w.record.settlement(s.ID, ws.w.record.tip()) == nil {
+		s.batch.dropped = true
+		ws.w.reached[Drop]++
+	}
+}
+
+// locked checks the promises about acceptances against the next locked partial block.
+func (ws *wallets) locked(p *partial) {
+	w := ws.w
+	for _, b := range p.batches {
+		if b.locked = true; b.dropped {
+			w.fail("%v holds sub-block %v of v%d, which was reported dropped", p, b.mark, b.lane)
+		}
+	}
+	if !p.Closes {
+		return
+	}
+	ws.undecided = slices.DeleteFunc(ws.undecided, func(b *batch) bool {
+		switch {
+		case w.weather == stormy:
+		case w.now-b.acceptedAt > verdictLimit:
+			w.fail("sub-block %v of v%d had no verdict for %v", b.mark, b.lane, w.now-b.acceptedAt)
+		case !b.locked && p.Slot >= b.lastSlot && !b.owner.dead:
+			w.fail("sub-block %v of v%d, which never failed, was dropped", b.mark, b.lane)
+		}
+		return b.locked || p.Slot >= b.lastSlot
+	})
+}
