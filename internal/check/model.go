@@ -1,6 +1,7 @@
 package check
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -15,44 +16,60 @@ type account uint32
 
 // A model is the ledger's rules at their plainest: no undo, and no forgetting.
 type model struct {
-	numbers   map[chain.Address]account
 	addresses []chain.Address
-	opening   []chain.Amount
 	balances  []chain.Amount
 	// opened lists the accounts that exist, in the order of their opening.
 	opened []account
 	exists []bool
+
+	// The genesis's accounts come first, sorted. A map of millions would take seconds to fill,
+	// so starts says where those with each two-byte prefix begin, and others finds the rest.
+	opening []chain.Amount
+	starts  [1<<16 + 1]account
+	others  map[chain.Address]account
 }
 
 // A row of the accounts file is an address and a balance.
 const rowSize = 20 + 8
 
 func newModel(g *chain.Genesis, file []byte) (*model, error) {
-	if sha256.Sum256(file) != g.AccountsHash || uint64(len(file)) != g.Accounts*rowSize {
+	if sha256.Sum256(file) != g.AccountsHash || len(file)%rowSize != 0 || uint64(len(file)/rowSize) != g.Accounts {
 		return nil, fmt.Errorf("%w: the chain is not preceded by the opening accounts that the genesis names", ErrIncomplete)
 	}
-	m := &model{numbers: make(map[chain.Address]account, g.Accounts)}
-	var total, overflows uint64
+	m := &model{addresses: make([]chain.Address, 0, g.Accounts), others: map[chain.Address]account{}}
+	var total, overflows, carry uint64
 	for row := range slices.Chunk(file, rowSize) {
-		balance, carry := binary.BigEndian.Uint64(row[20:]), uint64(0)
+		address, balance := chain.Address(row), binary.BigEndian.Uint64(row[20:])
 		total, carry = bits.Add64(total, balance, 0)
 		overflows += carry
-		number := m.number(chain.Address(row))
-		m.balances[number] = chain.Amount(balance)
+		m.addresses, m.opening = append(m.addresses, address), append(m.opening, chain.Amount(balance))
+		m.starts[prefix(address)+1]++
 	}
-	if chain.Amount(total) != g.Supply || overflows > 0 || uint64(len(m.addresses)) != g.Accounts {
-		return nil, fmt.Errorf("the opening accounts are not %d that add up to %v", g.Accounts, g.Supply)
+	if chain.Amount(total) != g.Supply || overflows > 0 || !slices.IsSortedFunc(m.addresses, compareAddresses) {
+		return nil, fmt.Errorf("the opening accounts are not sorted, or do not add up to %v", g.Supply)
 	}
-	m.opening = slices.Clone(m.balances)
+	for i := range m.starts[1:] {
+		m.starts[i+1] += m.starts[i]
+	}
+	m.balances, m.exists = make([]chain.Amount, g.Accounts), make([]bool, g.Accounts)
 	m.rewind()
 	return m, nil
 }
 
+func prefix(address chain.Address) int { return int(binary.BigEndian.Uint16(address[:])) }
+
+func compareAddresses(a, b chain.Address) int { return bytes.Compare(a[:], b[:]) }
+
+// number returns an address's number, and gives it one if it has none.
 func (m *model) number(address chain.Address) account {
-	number, known := m.numbers[address]
+	start, end := m.starts[prefix(address)], m.starts[prefix(address)+1]
+	if i, found := slices.BinarySearchFunc(m.addresses[start:end], address, compareAddresses); found {
+		return start + account(i)
+	}
+	number, known := m.others[address]
 	if !known {
 		number = account(len(m.addresses))
-		m.numbers[address] = number
+		m.others[address] = number
 		m.addresses, m.balances, m.exists = append(m.addresses, address), append(m.balances, 0), append(m.exists, false)
 	}
 	return number
@@ -94,11 +111,4 @@ func (m *model) rewind() {
 	for number := range m.opening {
 		m.open(account(number))
 	}
-}
-
-func (m *model) balance(address chain.Address) chain.Amount {
-	if number, known := m.numbers[address]; known {
-		return m.balances[number]
-	}
-	return 0
 }

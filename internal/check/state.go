@@ -70,7 +70,8 @@ func (c *checker) checkState() {
 }
 
 func (c *checker) compareBalance(claim *balanceClaim) {
-	if want := c.model.balance(claim.address); claim.balance != want {
+	number := c.model.number(claim.address)
+	if want := c.model.balances[number]; claim.balance != want {
 		c.violate(SoundLedger, "a balance differs from the model's",
 			"%s gave %v %v as of partial block %d, and the model %v", claim.node, claim.address, claim.balance, claim.seq, want)
 	}
