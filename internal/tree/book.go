@@ -56,6 +56,16 @@ func (b *book) learn(now time.Duration, url string) {
 	b.candidates[i].referred = now
 }
 
+// sample returns up to so many addresses that are not known to fail.
+func (b *book) sample(count int) (urls []string) {
+	for range min(count, len(b.candidates)) {
+		if c := b.candidates[b.random.IntN(len(b.candidates))]; c.failures == 0 {
+			urls = append(urls, c.url)
+		}
+	}
+	return urls
+}
+
 // pick returns a candidate, by its cost or else by recent referral, or nil. One that was
 // tried is held back, less and less until patience has passed.
 func (b *book) pick(now, patience time.Duration, nearest bool) (best *candidate) {

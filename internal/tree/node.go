@@ -16,6 +16,7 @@ const (
 	alertStep = 20 * time.Millisecond
 
 	liarRest = time.Minute
+	hearsay  = 4
 )
 
 // A Verb is something that the driver must do to a link.
@@ -233,14 +234,16 @@ func (n *Node) Upstream() Link {
 	return n.upstream.link
 }
 
-// Referrals returns the addresses of the neighbours that are worth telling others about.
-func (n *Node) Referrals(now time.Duration) (urls []string) {
+// Referrals returns the sound neighbours' addresses, and a few others from the book. Without
+// those, nodes near the top would know only each other, and could all fail together.
+func (n *Node) Referrals(now time.Duration) []string {
+	urls := n.book.sample(hearsay)
 	for _, neighbour := range n.neighbours {
 		if neighbour.sound(now) {
 			urls = append(urls, neighbour.candidate.url)
 		}
 	}
-	return urls
+	return urls[max(len(urls)-2*hearsay, 0):]
 }
 
 // settle counts the upstream's word only for heads that we hold.

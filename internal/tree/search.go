@@ -7,7 +7,7 @@ import (
 
 const (
 	standbys      = 2
-	maxNeighbours = 16
+	maxNeighbours = 24
 	dialTimeout   = 1500 * time.Millisecond
 	// dialHurry replaces dialTimeout while hanging dials leave no room for new ones.
 	dialHurry = 300 * time.Millisecond
@@ -45,10 +45,10 @@ var tempos = [...]struct {
 	exposed:   {200 * time.Millisecond, 4 * time.Second, 0, 10 * time.Second},
 	displaced: {100 * time.Millisecond, time.Second, 3, 5 * time.Second},
 	starved:   {60 * time.Millisecond, 2 * time.Second, 3, 2 * time.Second},
-	abandoned: {60 * time.Millisecond, 200 * time.Millisecond, 10, time.Second},
+	abandoned: {40 * time.Millisecond, 200 * time.Millisecond, 10, time.Second},
 }
 
-const eagerDials = 3
+const eagerDials = 4
 
 type search struct {
 	need   need

@@ -112,6 +112,9 @@ func (n *Node) improve(now time.Duration) {
 	case w.moveAt == 0:
 		// The random part lets a crowd thin out one by one.
 		w.moveAt = now + moveWait + time.Duration(n.random.Int64N(int64(moveWait)))
+		if n.offer(now, best)+displacedBy < up.delay() {
+			w.moveAt = now + moveWait/2
+		}
 	case now >= w.moveAt:
 		w.moveAt = 0
 		n.ask(now, best, false, "it is nearer")
