@@ -118,6 +118,7 @@ func benchFollow(b *testing.B, g *genesis.Genesis, frames [][]byte, certificates
 	b.ReportMetric(float64(bytesWritten()-written)/payments, "written-B/payment")
 	b.ReportMetric(float64(liveHeap()-heap)/(1<<20), "heap-MiB")
 	b.ReportMetric(float64(snapshot)/(1<<20), "snapshot-MiB")
+	runtime.KeepAlive(r)
 	timed("open", func() { _, err = replica.Open(g, s, options) })
 	check(cmp.Or(err, s.Err()))
 	logCalls(b, calls, payments)

@@ -296,3 +296,22 @@ func TestAPaidPurchaseNeverLooksUnpaidWhileTheWriterMovesIt(t *testing.T) {
 		t.Fatalf("beyond the retention: %v", err)
 	}
 }
+
+// This is figure 8 of the Raft paper: a third proposer brings back what the second had replaced.
+func TestANodeOnTheSecondBranchCannotRevokeWhatTheThirdBroughtBack(t *testing.T) {
+	network, first := newNode(replica.Options{})
+	second, witness := network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
+	first.Propose()
+	witness.Follow(first)
+	second.Fork(0)
+	second.Propose()
+	witness.Follow(second)
+	first.Term = second.Term
+	first.Fork(1)
+	first.Propose()
+	witness.FollowUpTo(first, 1)
+	_, cursor := drain(witness, witness.Start())
+	if steps, _ := drain(second, cursor); cursor.Head() != 1 || len(steps) > 0 {
+		t.Fatalf("at %d, a node that is behind said %+v", cursor.Head(), steps)
+	}
+}
