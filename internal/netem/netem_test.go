@@ -1,0 +1,73 @@
+package netem
+
+import (
+	"io"
+	"net"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// crossing returns how long a byte takes from v0 to r4, while meanwhile runs.
+func crossing(path string, meanwhile func()) time.Duration {
+	near, far := net.Pipe()
+	sender, receiver := must(must(Open(path, "v0")).Wrap(near, "r4")), must(must(Open(path, "r4")).Wrap(far, "v0"))
+	start := time.Now()
+	go func() {
+		must(sender.Write([]byte{1}))
+		check(sender.Close()) // what was sent outlives its sender
+		meanwhile()
+	}()
+	must(io.ReadFull(receiver, make([]byte, 1)))
+	return time.Since(start)
+}
+
+func TestDistanceAndOverlappingFaults(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "network")
+	control := must(Create(path, 2, 5, true))
+	synctest.Test(t, func(t *testing.T) {
+		expect := func(what string, want time.Duration, meanwhile func()) {
+			if got := crossing(path, meanwhile); got < want || got > want+healPoll {
+				t.Errorf("%s: took %s, want %s", what, got, want)
+			}
+		}
+		expect("four regions apart", 40*time.Millisecond, func() {})
+
+		check(control.Delay([]string{"v0", "r4"}, 80*time.Millisecond))
+		expect("only the sender's delay counts", 120*time.Millisecond, func() {})
+		check(control.Delay([]string{"v0", "r4"}, -80*time.Millisecond))
+
+		check(control.Isolate([]string{"v0", "r4"}))
+		expect("isolated together", 40*time.Millisecond, func() {})
+
+		check(control.Isolate([]string{"v0"}))
+		expect("cut until the second isolation heals", 2*time.Second, func() {
+			time.Sleep(time.Second)
+			check(control.Heal([]string{"v0", "r4"}))
+			time.Sleep(time.Second)
+			check(control.Heal([]string{"v0"}))
+		})
+	})
+}
+
+func TestUnknownNodesAreErrors(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "network")
+	must(Create(path, 2, 1, false))
+	for _, name := range []string{"", "v", "v2", "r1", "r-1", "x0"} {
+		if _, err := Open(path, name); err == nil {
+			t.Errorf("%q joined", name)
+		}
+	}
+}
