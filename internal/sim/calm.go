@@ -21,6 +21,11 @@ type calm struct {
 }
 
 func (w *world) heal() {
+	for _, v := range w.validators {
+		if v.process != nil && v.store.Err() != nil {
+			v.stop(0, true) // its disk failed in the storm, and it has yet to notice
+		}
+	}
 	w.calm.survivors = w.validators
 	if w.weather == stormy {
 		if chosen := w.group(pick(w.dice, w.validators...), pick(w.dice, w.majority(), w.size-1, w.size)); w.canRecover(chosen) {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"time"
 )
@@ -12,7 +11,7 @@ type fault func(w *world, victim *validator, lasts time.Duration)
 var faults = []fault{
 	(*world).crash, (*world).forget, (*world).blackOut, (*world).leave, (*world).pause, (*world).crashReader,
 	(*world).cutOff, (*world).cutOffMinority, (*world).cutOneWay, (*world).cutAtRandom, (*world).degradeLinks,
-	(*world).slowDisk, (*world).failDisk, (*world).setClock,
+	(*world).slowDisk, (*world).failDisk, (*world).setClock, (*world).cutOffMinority, (*world).ambush,
 }
 
 // A trap is a fault that waits for the next validator to reach a moment.
@@ -22,7 +21,7 @@ type trap struct {
 }
 
 var targets = []Moment{
-	Proposal, Proposal, Proposal, NewTerm, NewTerm, Lock, Failover, Failover, Adoption, Revocation, Boot, Rejoin, Rejoin, Backfill, Restore, Checkpoint,
+	Proposal, NewTerm, NewTerm, Lock, Failover, Failover, Adoption, Revocation, Boot, Rejoin, Rejoin, Backfill, Restore, Checkpoint,
 }
 
 func (w *world) brewStorm() {
@@ -40,7 +39,7 @@ func (w *world) brewStorm() {
 
 func (w *world) drawFault() {
 	if fault := pick(w.dice, w.faults...); w.chance(0.7) {
-		w.traps = append(w.traps, trap{pick(w.dice, targets...), fault})
+		w.traps = append(w.traps, trap{pick(w.dice, w.targets...), fault})
 	} else {
 		w.strike(fault, pick(w.dice, w.validators...))
 	}
@@ -64,7 +63,7 @@ func (w *world) strike(fault fault, victim *validator) {
 }
 
 func (w *world) crash(v *validator, lasts time.Duration) {
-	w.say("FAULT: %s crashes for %v", v.name, lasts)
+	w.say("FAULT: %s crashes for %v", v.name, lasts.Round(ms))
 	v.stop(lasts, w.chance(0.5))
 }
 
@@ -103,6 +102,30 @@ func (w *world) blackOut(first *validator, lasts time.Duration) {
 			w.crash(v, down)
 		}
 	}
+}
+
+// ambush is the worst case for rejoining. A bare majority runs ahead. Then some
+// of it forget, and the rest vanish, just as those who were left behind return.
+func (w *world) ambush(first *validator, lasts time.Duration) {
+	ahead := w.group(first, w.majority())
+	w.partition(ahead, lasts)
+	restartAll := w.chance(0.5)
+	w.after(lasts-ms, func() {
+		if w.now >= w.healAt {
+			return
+		}
+		forgetters, away := 1+w.IntN(max(len(ahead)-1, 1)), min(w.between(0, 4*time.Second), w.healAt-w.now)
+		for _, v := range w.validators {
+			switch i := slices.Index(ahead, v); {
+			case i >= len(ahead)-forgetters:
+				w.forget(v, w.between(0, 50*ms))
+			case i >= 0:
+				pick(w.dice, (*world).crash, (*world).cutOff, (*world).pause)(w, v, away)
+			case restartAll:
+				w.crash(v, w.between(0, 50*ms))
+			}
+		}
+	})
 }
 
 func (w *world) leave(v *validator, lasts time.Duration) {
@@ -145,15 +168,20 @@ func (w *world) failDisk(v *validator, lasts time.Duration) {
 	v.disk.writesLeft, v.downtime = 1+w.IntN(6), lasts
 }
 
-// setClock makes a clock jump, or puts it right. The wrong ones stay a minority.
-func (w *world) setClock(v *validator, _ time.Duration) {
-	if v.clockError != 0 {
-		v.clockError = 0
-	} else if wrong := w.count(func(v *validator) bool { return v.clockError != 0 }); wrong < w.size-w.majority() {
-		limit := pick(w.dice, 500*ms, 5*time.Second, time.Hour)
-		v.clockError = w.between(-limit, limit).Truncate(ms)
+// setClock puts a wrong clock right, or makes some jump together. The wrong ones stay a minority.
+func (w *world) setClock(first *validator, _ time.Duration) {
+	limit := pick(w.dice, 500*ms, 5*time.Second, time.Hour)
+	jump := w.between(-limit, limit).Truncate(ms)
+	for _, v := range w.group(first, pick(w.dice, 1, w.size)) {
+		if v == first && v.clockError != 0 {
+			v.clockError = 0
+		} else if wrong := w.count(func(v *validator) bool { return v.clockError != 0 }); wrong < w.size-w.majority() {
+			v.clockError = jump
+		} else {
+			continue
+		}
+		w.say("FAULT: the clock of %s is off by %v", v.name, v.clockError)
 	}
-	w.say("FAULT: the clock of %s is off by %v", v.name, v.clockError)
 }
 
 func (w *world) count(matches func(*validator) bool) (n int) {
@@ -177,63 +205,3 @@ func (w *world) group(first *validator, size int) []*validator {
 }
 
 func (v *validator) String() string { return v.name }
-
-func (w *world) cutOff(v *validator, lasts time.Duration) { w.partition([]*validator{v}, lasts) }
-
-// cutOffMinority leaves a proposer someone to show its partial blocks to, which is what it takes to revoke one.
-func (w *world) cutOffMinority(v *validator, lasts time.Duration) {
-	w.partition(w.group(v, w.size/2), lasts)
-}
-
-func (w *world) partition(side []*validator, lasts time.Duration) {
-	w.sever(fmt.Sprint("around ", side), lasts, func(from, to *validator) bool {
-		return slices.Contains(side, from) != slices.Contains(side, to)
-	})
-}
-
-func (w *world) cutOneWay(v *validator, lasts time.Duration) {
-	side := w.group(v, 1+w.IntN(w.majority()))
-	out := w.chance(0.5)
-	w.sever(fmt.Sprint(map[bool]string{true: "out of ", false: "into "}[out], side), lasts, func(from, to *validator) bool {
-		return slices.Contains(side, from) == out && slices.Contains(side, to) != out
-	})
-}
-
-func (w *world) cutAtRandom(_ *validator, lasts time.Duration) {
-	share := pick(w.dice, 0.15, 0.4)
-	w.sever("chosen at random", lasts, func(_, _ *validator) bool { return w.chance(share) })
-}
-
-func (w *world) sever(which string, lasts time.Duration, matches func(from, to *validator) bool) {
-	held := w.chance(0.4)
-	w.say("FAULT: links %s are %s for %v", which, map[bool]string{true: "held", false: "cut"}[held], lasts)
-	w.eachLink(matches, func(l *link) {
-		if held {
-			l.heldUntil = max(l.heldUntil, w.now+lasts)
-		} else {
-			l.cutUntil = max(l.cutUntil, w.now+lasts)
-		}
-	})
-}
-
-func (w *world) degradeLinks(v *validator, lasts time.Duration) {
-	side, slow := w.group(v, pick(w.dice, 1, w.size)), w.chance(0.5)
-	w.say("FAULT: links out of %v are %s for %v", side, map[bool]string{true: "slow", false: "lossy"}[slow], lasts)
-	w.eachLink(func(from, _ *validator) bool { return slices.Contains(side, from) }, func(l *link) {
-		if slow {
-			l.slowUntil = w.now + lasts
-		} else {
-			l.lossyUntil = w.now + lasts
-		}
-	})
-}
-
-func (w *world) eachLink(matches func(from, to *validator) bool, change func(*link)) {
-	for _, from := range w.validators {
-		for _, to := range w.validators {
-			if matches(from, to) {
-				change(&w.network.links[from.index][to.index])
-			}
-		}
-	}
-}

@@ -113,7 +113,11 @@ func (n *network) open(from *process, data []byte) parcel {
 	}
 	ballots, raft := consensus.Inspect(message)
 	for _, ballot := range ballots {
+		from.speakIn(ballot.Term)
 		w.record.vote(from, ballot)
+	}
+	if raft != nil {
+		from.speakIn(raft.Term)
 	}
 	if sub != nil || raft != nil && len(raft.Entries) > 0 {
 		n.checked[string(data)] = p

@@ -34,6 +34,7 @@ type plan struct {
 	unruly float64
 
 	faults            []fault
+	targets           []Moment
 	faultGap, sendGap time.Duration
 	// checkpointEvery and retain are in blocks, and short, so that snapshots are needed.
 	checkpointEvery, retain uint64
@@ -56,7 +57,7 @@ func drawPlan(d dice) plan {
 	if p.weather == stormy {
 		p.healAt, p.faultGap = d.between(4*time.Second, 12*time.Second), pick(d, 150*ms, 400*ms, 800*ms, 1500*ms)
 		p.forgetful = pick(d, p.forgetful, p.forgetful, d.IntN(p.majority()))
-		p.faults, p.unruly = some(d, faults), pick(d, 0, 0, 0.01, 0.05)
+		p.faults, p.targets, p.unruly = some(d, faults), append(some(d, targets), Proposal), pick(d, 0, 0, 0.01, 0.05)
 		p.syncTime = pick(d, p.syncTime, p.syncTime, 40*ms)
 	}
 	return p

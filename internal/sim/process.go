@@ -14,7 +14,9 @@ type process struct {
 	core *consensus.Core
 	view consensus.View
 	// owed is what was locked when the process started, and so what it must catch up with.
-	owed             *partial
+	owed *partial
+	// barred is the last round in which earlier processes spoke.
+	barred           chain.Round
 	bootedAt, diedAt time.Duration
 	dead             bool
 

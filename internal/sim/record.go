@@ -17,20 +17,15 @@ const futureLimit = 2 * time.Second
 // that was ever sent, whether or not it arrived. So it knows every certificate
 // that anyone could assemble, and checks that they all lock one chain.
 type record struct {
-	w        *world
-	partials map[chain.Hash]*partial
-	locked   []*partial // by seq
-	proposed map[place]*partial
-	voters   map[chain.Ballot]*big.Int
+	w         *world
+	partials  map[chain.Hash]*partial
+	locked    []*partial // by seq
+	proposals []*partial
+	voters    map[chain.Ballot]*big.Int
 	// settlements lists where each purchase was settled, on any branch.
 	settlements map[chain.ID][]settlement
 	// outage says that no validator has been left to vouch for the others since the last lock.
 	outage bool
-}
-
-type place struct {
-	term chain.Term
-	seq  uint64
 }
 
 type settlement struct {
@@ -45,7 +40,9 @@ type partial struct {
 	batches  []*batch
 	marks    []chain.Mark
 	balances [accountCount]chain.Amount
+	// lockedAt and lockedIn are when, and in which term, a majority first signed it or a descendant.
 	lockedAt time.Duration
+	lockedIn chain.Term
 }
 
 func (p *partial) String() string {
@@ -75,7 +72,7 @@ func newRecord(w *world) record {
 	}
 	return record{
 		w: w, partials: map[chain.Hash]*partial{origin.Hash: origin}, locked: []*partial{origin},
-		proposed: map[place]*partial{}, voters: map[chain.Ballot]*big.Int{}, settlements: map[chain.ID][]settlement{},
+		voters: map[chain.Ballot]*big.Int{}, settlements: map[chain.ID][]settlement{},
 	}
 }
 
@@ -114,10 +111,17 @@ func (r *record) learn(row []byte) *partial {
 	parent := r.find(header.Parent)
 	p := &partial{Header: header, parent: parent, marks: slices.Clone(parent.marks), balances: parent.balances}
 	r.w.say("v%d proposes %v on %x with %d payments", p.Proposer(), p, p.Parent[:2], p.Count)
-	if other := r.proposed[place{p.Term, p.Seq}]; other != nil {
-		r.w.fail("v%d signed both %v and %v", p.Proposer(), other, p)
+	for _, other := range r.proposals {
+		if other.Term == p.Term && other.Seq == p.Seq {
+			r.w.fail("v%d signed both %v and %v", p.Proposer(), other, p)
+		}
 	}
-	r.partials[p.Hash], r.proposed[place{p.Term, p.Seq}] = p, p
+	for _, locked := range slices.Backward(r.locked) {
+		if r.checkKept(locked, p); locked.lockedIn < p.Term {
+			break // and so it has all before
+		}
+	}
+	r.partials[p.Hash], r.proposals = p, append(r.proposals, p)
 	r.checkNumbering(p)
 	r.execute(p, whole.SubBlocks)
 	return p
@@ -134,10 +138,9 @@ func (r *record) vote(voter *process, ballot chain.Ballot) {
 	}
 	p := r.find(ballot.Hash)
 	switch {
-	case w.size == 1:
 	case voter.disk.stored[p.Hash] > voter.disk.durable:
 		w.fail("%s votes for %v before it is synced", voter.name, p)
-	case !p.extends(voter.owed) && ballot.Term >= voter.owed.Term:
+	case !p.extends(voter.owed):
 		w.fail("%s votes for %v without %v, which was locked before it started", voter.name, p, voter.owed)
 	}
 	voters.SetBit(voters, int(voter.index), 1)
@@ -147,26 +150,36 @@ func (r *record) vote(voter *process, ballot chain.Ballot) {
 	}
 	if count >= w.majority() && !r.isLocked(p) {
 		w.say("a majority has signed %v in term %v", p, term(ballot.Term))
-		r.lock(p)
+		r.lock(p, ballot.Term)
 	}
 }
 
-func (r *record) lock(p *partial) {
+func (r *record) lock(p *partial, in chain.Term) {
 	w := r.w
 	if !p.extends(r.tip()) {
 		w.fail("both %v and %v are locked", r.tip(), p)
 	}
 	if p.parent != r.tip() {
-		r.lock(p.parent)
+		r.lock(p.parent, in)
 	}
 	if ahead := p.Slot.Start().Sub(w.trueTime()); ahead > futureLimit {
 		w.fail("%v is locked with a slot %v in the future, which expires everyone's purchases", p, ahead)
 	}
-	p.lockedAt, r.locked = w.now, append(r.locked, p)
+	p.lockedAt, p.lockedIn, r.locked = w.now, in, append(r.locked, p)
+	for _, proposal := range r.proposals {
+		r.checkKept(p, proposal)
+	}
 	w.wallets.locked(p)
 	if r.outage {
 		r.outage = false
 		w.reached[ColdRestart]++
+	}
+}
+
+// checkKept finds a lost lock as soon as a later proposer signs anything without it, whether or not anyone follows.
+func (r *record) checkKept(locked, proposal *partial) {
+	if proposal.Term > locked.lockedIn && !proposal.extends(locked) {
+		r.w.fail("%v leaves out %v, which was locked in term %v", proposal, locked, term(locked.lockedIn))
 	}
 }
 

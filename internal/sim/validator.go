@@ -27,6 +27,8 @@ type validator struct {
 	process *process // nil while it is down
 	backups []*disk
 	memory  memory
+	// spoke is the latest round in which any of its processes has sent a vote or a Raft message.
+	spoke chain.Round
 	// Every clock has a little skew. clockError is a fault.
 	skew, clockError time.Duration
 	slowDiskUntil    time.Duration
@@ -44,7 +46,7 @@ func (v *validator) start() {
 	}
 	w := v.w
 	w.say("%s starts", v.name)
-	p := &process{validator: v, bootedAt: w.now, owed: w.record.tip(), verifying: map[batchKey]int{}}
+	p := &process{validator: v, bootedAt: w.now, owed: w.record.tip(), barred: v.spoke, verifying: map[batchKey]int{}}
 	if v.process = p; !v.open(false) {
 		v.stop(v.downtime, true)
 		return
@@ -78,6 +80,14 @@ func (v *validator) stop(downtime time.Duration, closesLinks bool) {
 	if w.now+downtime < w.healAt {
 		w.after(downtime, v.start)
 	}
+}
+
+// speakIn checks the fence: a process cannot know what earlier ones promised, so it must keep out of their rounds.
+func (p *process) speakIn(t chain.Term) {
+	if t.Round() <= p.barred {
+		p.w.fail("%s takes part in term %v, though it had reached round %d before it restarted", p.name, term(t), p.barred)
+	}
+	p.spoke = max(p.spoke, t.Round())
 }
 
 // audit checks what a step has changed.

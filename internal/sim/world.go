@@ -165,11 +165,11 @@ func (d dice) between(least, most time.Duration) time.Duration {
 
 func pick[T any](d dice, choices ...T) T { return choices[d.IntN(len(choices))] }
 
-// some keeps about half of the choices, and at least one.
+// some keeps a few of the choices or many, and at least one.
 func some[T any](d dice, choices []T) []T {
-	kept := []T{pick(d, choices...)}
+	kept, share := []T{pick(d, choices...)}, pick(d, 0.1, 0.2, 0.5)
 	for _, choice := range choices {
-		if d.chance(0.4) {
+		if d.chance(share) {
 			kept = append(kept, choice)
 		}
 	}
