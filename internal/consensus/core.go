@@ -32,6 +32,7 @@ type Config struct {
 	Store     *store.Store
 	Replica   *replica.Replica
 	Host      Host
+	Trial     Trial
 	Log       *slog.Logger
 }
 
@@ -98,6 +99,9 @@ func (c *Core) SetTime(now Time) { c.now = now }
 
 // Receive handles a peer's message, which arrived at the given steady time.
 func (c *Core) Receive(from chain.Validator, message Message, arrived time.Duration) {
+	if c.shuns(from) {
+		return
+	}
 	switch m := message.(type) {
 	case *status:
 		c.onStatus(from, m, arrived)
@@ -106,7 +110,7 @@ func (c *Core) Receive(from chain.Validator, message Message, arrived time.Durat
 	case *wantBodies:
 		c.onWantBodies(from, m)
 	case *wantHistory:
-		c.onWantHistory(from, m)
+		c.roster.peers[from].wants = m
 	case *history:
 		c.onHistory(from, m)
 	case *snapshotChunk:
@@ -126,6 +130,7 @@ func (c *Core) Advance() (wake time.Duration) {
 	c.rotate()
 	wake = min(c.now.Steady+pollInterval, c.cutLane(), c.propose())
 	c.fetchHistory()
+	c.serveHistory()
 	c.commit()
 	c.tellPeers()
 	return wake
@@ -145,14 +150,6 @@ func (c *Core) steadyAt(t time.Time) time.Duration {
 // dueAt returns when a partial block is meant to be cut.
 func dueAt(h *chain.Header) time.Time {
 	return h.Slot.Start().Add(time.Duration(h.Part) * chain.PartialInterval)
-}
-
-// Reject notes input that no honest validator sends.
-func (c *Core) Reject(from chain.Validator, err error) {
-	c.counts.Rejected++
-	if c.counts.Rejected&(c.counts.Rejected-1) == 0 { // a flood must not fill the log
-		c.Log.Warn("rejected a peer's message", "peer", from, "error", err, "total", c.counts.Rejected)
-	}
 }
 
 func (c *Core) broadcast(message []byte) {

@@ -22,13 +22,14 @@ const (
 	maxParked = 16
 	// maxSlotLead is how far a block's slot may be ahead of our chain time.
 	maxSlotLead = 2
-	// maxRoundLead is how far a peer's round may be ahead of the majority's. No honest
-	// one leads by more than a round, but our news of the majority may be late.
-	maxRoundLead = 8
 )
 
 // errNotYet means that an append may be good, but cannot be checked yet.
 var errNotYet = errors.New("not yet")
+
+// errOtherPast means that an append matches our log by its place, but not by its hash.
+// The liar may be an earlier proposer, and not the sender.
+var errOtherPast = errors.New("another past")
 
 // A parked message is an append or a canvass that waits its turn. Raft sees an
 // entry only once we hold its bodies and have checked and executed all of it.
@@ -48,7 +49,8 @@ func (c *Core) onRaft(from chain.Validator, m *raftMessage) {
 		}
 		return
 	}
-	if m.Kind == raftlog.KindAppend {
+	// A proposer streams only so far beyond a majority's logs. If we lag more, it makes no progress with us.
+	if m.Kind == raftlog.KindAppend && m.Last().Index <= c.log.Last().Index+2*maxUnlocked {
 		c.noteProgress(m.Last())
 	}
 	waiting := 0
@@ -65,18 +67,13 @@ func (c *Core) onRaft(from chain.Validator, m *raftMessage) {
 	}
 }
 
-// plausible keeps one dishonest validator from using up the terms.
-func (c *Core) plausible(term chain.Term) bool {
-	return term.Round() <= max(c.log.Term().Round(), c.roster.round)+maxRoundLead
-}
-
 // drainInbox handles, in the order of the log, the parked messages that need wait no longer.
 func (c *Core) drainInbox() {
 	waiting := c.inbox[:0]
 	for _, p := range c.inbox {
 		var err error
 		switch {
-		case p.Term < c.log.Term() || c.now.Steady-p.since > parkLimit:
+		case p.Term < c.log.Term() || c.now.Steady-p.since > parkLimit || c.shuns(p.from):
 		case len(c.disk.waiting) >= maxUnsynced:
 		case p.Kind == raftlog.KindCanvass:
 			err = c.answerCanvass(&p, len(waiting) > 0)
@@ -100,22 +97,31 @@ func (c *Core) follow(p *parked, behind bool) error {
 	if known < 0 && (behind || c.now.Steady-p.since < orderPatience) {
 		return errNotYet
 	}
+	// Raft sees only the entries that we check. A liar could differ from us before one that we hold.
+	fresh := p.Skip(max(known, 0))
 	if known < 0 || known == len(p.Entries) {
-		c.log.Step(p.from, p.Message) // Raft only has to say how much we hold
+		c.log.Step(p.from, fresh) // Raft only has to say how much we hold
 		return nil
 	}
 	firstNew, parent := p.Place.Index+1+uint64(known), c.head().Seq
 	if firstNew <= c.locked().Index {
 		return nil // from a leader whom a later certificate has overtaken
 	}
+	if last := c.log.Last(); last.Term == p.Term && firstNew <= last.Index {
+		c.compareHeaders(p.partials)
+		return errors.New("a leader rewrites its own log")
+	}
 	for c.partials[parent-c.locked().Seq].Index >= firstNew {
 		parent--
 	}
 	branch, err := c.checkBranch(p, c.tip(parent), p.partials[known:])
-	if err != nil {
+	if errors.Is(err, errOtherPast) {
+		c.abandonTail(c.tip(parent).whole.Term, p.Term)
+		return nil
+	} else if err != nil {
 		return err
 	}
-	if c.log.Step(p.from, p.Message); c.log.Last() != p.Last() {
+	if c.log.Step(p.from, fresh); c.log.Last() != p.Last() {
 		return nil
 	}
 	c.revoke(parent, p.Term)
@@ -124,9 +130,21 @@ func (c *Core) follow(p *parked, behind bool) error {
 		c.earnBallot(b.whole.Term)
 	}
 	c.earnBallot(p.Last().Term)
-	c.Replica.Show(c.head().Seq)
+	if !c.Trial.ShowLocked {
+		c.Replica.Show(c.head().Seq)
+	}
 	c.countVotes()
 	return nil
+}
+
+// abandonTail gives up all that is not locked, when a later leader builds on
+// another partial block than we hold at the same place. Only a liar can bring that
+// about, and Raft, which compares places, would never repair it.
+func (c *Core) abandonTail(disputed, leader chain.Term) {
+	if disputed < leader && c.log.Last() != raftlog.PlaceOf(&c.locked().Header) {
+		c.revoke(c.locked().Seq, leader)
+		c.restartLog()
+	}
 }
 
 // knownPrefix returns how many of an append's entries we hold, or -1 if it does not reach our log.
@@ -146,14 +164,21 @@ func (c *Core) knownPrefix(m *raftMessage) int {
 // checkBranch checks and executes the partial blocks on a parent, changing nothing.
 func (c *Core) checkBranch(p *parked, parent built, partials []*chain.Partial) (branch []built, err error) {
 	partials = slices.DeleteFunc(slices.Clone(partials), func(p *chain.Partial) bool { return p == nil })
+	if len(partials) > 0 && partials[0].Parent != parent.whole.Hash {
+		return nil, errOtherPast
+	}
 	bodies, ok := c.gatherBodies(p, partials)
 	if !ok || parent.whole.Marks == nil {
 		return nil, errNotYet
 	}
-	for i, partial := range partials {
-		if err := c.checkTimeAndRoot(&partial.Header, &parent.whole.Header); err != nil {
+	previous := &parent.whole.Header
+	for _, partial := range partials { // first, or an append that waits would be executed again and again
+		if err := c.checkTimeAndRoot(&partial.Header, previous); err != nil {
 			return nil, err
 		}
+		previous = &partial.Header
+	}
+	for i, partial := range partials {
 		if parent, err = c.rebuild(parent, partial, bodies[i]); err != nil {
 			return nil, err
 		}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,6 +11,14 @@ import (
 )
 
 const (
+	// Lanes cut twice for each partial block, so that the payments of a sub-block that
+	// misses its partial block have not already waited a whole interval.
+	cutInterval = chain.PartialInterval / 2
+	// cutMargin is how long before the proposer's beat a sub-block should reach it.
+	cutMargin = 15 * time.Millisecond
+	// fullSubBlock is the size at which a busy lane cuts at once. Larger ones save
+	// little, and would leave the proposer more to check than fits in the margin.
+	fullSubBlock = 64
 	// acceptFor is how long after the locked partial block was due the lane stays open.
 	// It outlasts a failover, whose payments are only late.
 	acceptFor = 900 * time.Millisecond
@@ -46,9 +55,40 @@ func (c *Core) Admit(p *chain.Payment) (api.Acceptance, *api.Error) {
 		return api.Acceptance{}, ErrCutOff()
 	}
 	if c.own.lane.Waiting() == 0 {
-		c.own.cutAt = c.now.Steady + lane.CutInterval
+		c.own.cutAt = c.nextCut()
 	}
 	return c.own.lane.Admit(p, chain.SlotAt(c.chainTime()))
+}
+
+// nextCut returns when to cut a sub-block that opens now.
+//
+// Arriving early gains a payment nothing, since the proposer cuts on a known beat.
+// So lanes keep that beat too, ahead by their distance from the proposer, and send
+// fewer, larger sub-blocks than a short timer would.
+func (c *Core) nextCut() time.Duration {
+	if c.Trial.TimerMS > 0 {
+		return c.now.Steady + c.Trial.TimerMS*time.Millisecond
+	}
+	cutInterval := cmp.Or(c.Trial.IntervalMS*time.Millisecond, cutInterval)
+	cutMargin := cmp.Or(c.Trial.MarginMS*time.Millisecond, cutMargin)
+	now := c.chainTime()
+	for beat := now.Truncate(cutInterval); ; beat = beat.Add(cutInterval) {
+		if cut := beat.Add(-c.distanceToProposer(beat) - cutMargin); cut.After(now) {
+			return c.steadyAt(cut)
+		}
+	}
+}
+
+// distanceToProposer returns the delay to whoever we expect to be proposing at the beat.
+func (c *Core) distanceToProposer(beat time.Time) time.Duration {
+	proposer := c.log.Term().Proposer()
+	if head := c.head(); head.Term == c.log.Term() && beat.After((head.Slot + 1).Start()) {
+		proposer = head.Next
+	}
+	if !c.Network.Has(proposer) || !c.roster.peers[proposer].live {
+		return 0
+	}
+	return c.roster.peers[proposer].quickest().roundTrip / 2
 }
 
 // cutLane sends everyone the waiting payments if they are due, and returns when they will be.
@@ -56,12 +96,16 @@ func (c *Core) cutLane() (wake time.Duration) {
 	if c.own.lane == nil || c.own.lane.Waiting() == 0 {
 		return never
 	}
-	if c.now.Steady < c.own.cutAt {
+	if c.now.Steady < c.own.cutAt && c.own.lane.Waiting() < cmp.Or(c.Trial.Full, fullSubBlock) {
 		return c.own.cutAt
 	}
 	for _, sub := range c.own.lane.Cut(c.head().Hash) {
 		c.pool.Add(sub, c.now.Steady)
 		c.own.sent = sub.SubBlock().Mark
+		if c.Trial.ViaProposer {
+			c.sendToProposers(encodeSubBlock(sub.SubBlock()))
+			continue
+		}
 		c.broadcast(encodeSubBlock(sub.SubBlock()))
 	}
 	return never
@@ -70,7 +114,7 @@ func (c *Core) cutLane() (wake time.Duration) {
 // AddSubBlock pools another lane's sub-block.
 func (c *Core) AddSubBlock(v lane.Verified) {
 	sub, slot := v.SubBlock(), chain.SlotAt(c.chainTime())
-	if sub.LastSlot > min(slot, c.head().Slot+maxLastSlotLead)+maxLastSlotLead && !c.awaited(sub.ID) {
+	if sub.LastSlot > slot+maxLastSlotLead || sub.LastSlot > c.head().Slot+2*maxLastSlotLead && !c.awaited(sub.ID) {
 		return // it is misdated, or we are far behind: either way it would sit in the pool for long
 	}
 	if conflict := c.pool.Add(v, c.now.Steady); conflict != nil {
@@ -112,11 +156,10 @@ func (c *Core) fillGaps() {
 }
 
 func (c *Core) onWantBodies(from chain.Validator, want *wantBodies) {
-	var sent int
+	p := &c.roster.peers[from]
 	for _, ref := range want.refs {
-		if sub := c.pool.Get(ref); sub != nil && sent < chain.MaxPartialPayments {
-			sent += len(sub.Payments)
-			c.Host.Send(from, encodeSubBlock(sub))
+		if sub := c.pool.Get(ref); sub != nil && p.paidUpAt < c.now.Steady+servedBurst {
+			c.Host.Send(from, p.charge(c.now.Steady, encodeSubBlock(sub)))
 		}
 	}
 }

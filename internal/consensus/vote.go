@@ -47,8 +47,9 @@ func (t tally) count(ballot chain.Ballot, into []chain.Vote) []chain.Vote {
 // of an older term cannot be committed by counting: a later leader could still replace it.
 func (c *Core) earnBallot(term chain.Term) {
 	ballot := chain.Ballot{Term: term, Seq: c.head().Seq, Hash: c.head().Hash}
-	if term == c.log.Term() && ballot.Seq > 0 && !slices.Contains(c.disk.ballots, ballot) {
-		c.disk.ballots = append(c.disk.ballots, ballot)
+	// Ballots only ever rise, so that no leader can trick us into evidence against ourselves.
+	if last := c.disk.earned; term == c.log.Term() && ballot.Seq > 0 && (term > last.Term || ballot.Seq > last.Seq) {
+		c.disk.ballots, c.disk.earned = append(c.disk.ballots, ballot), ballot
 	}
 }
 
@@ -68,14 +69,14 @@ func (c *Core) ownVotes() []signedBallot {
 }
 
 func (c *Core) onVote(voter chain.Validator, vote signedBallot) {
-	if !c.tally.add(voter, vote) {
+	if c.shuns(voter) || !c.tally.add(voter, vote) {
 		return
 	}
 	c.compareVotes(voter, vote)
 	if vote.Seq <= c.locked().Seq || !c.holds(vote.Seq, vote.Hash) {
 		return
 	}
-	if voter != c.Self && c.rejoin.done {
+	if !c.Trial.ShowLocked && voter != c.Self && c.rejoin.done {
 		// A proposer shows its own partial block only now that another validator has it.
 		// That costs a nearby round trip, and one that is cut off alone has nothing to revoke.
 		c.Replica.Show(vote.Seq)

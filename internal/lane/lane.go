@@ -7,7 +7,6 @@ package lane
 
 import (
 	"maps"
-	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -25,6 +24,7 @@ type Lane struct {
 	mark   chain.Mark        // of the newest sub-block, signed or not
 	unsent []*chain.SubBlock // only the last can take more payments
 	sends  map[chain.Expiry]map[nonce]send
+	slot   chain.Slot // in which expired sends were last forgotten
 }
 
 type nonce struct {
@@ -54,6 +54,10 @@ func (l *Lane) Admit(p *chain.Payment, slot chain.Slot) (api.Acceptance, *api.Er
 		wait := p.Expiry.Time().Sub((slot - earlyInclusion).Start()) - chain.MaxLifetime
 		return api.Acceptance{}, api.Refusef(api.CodeExpiryTooFar, "the expiry is too far off").After(wait)
 	}
+	if slot != l.slot {
+		l.slot = slot
+		maps.DeleteFunc(l.sends, func(e chain.Expiry, _ map[nonce]send) bool { return e.LastSlot() < slot })
+	}
 	key := nonce{p.Payer, p.Nonce}
 	if earlier, ok := l.earlierSend(key); ok && earlier.purchase != p.ID {
 		return api.Acceptance{}, api.Refusef(api.CodeNonceReused, "the payer has used this nonce for another purchase")
@@ -64,7 +68,6 @@ func (l *Lane) Admit(p *chain.Payment, slot chain.Slot) (api.Acceptance, *api.Er
 	sub.Payments = append(sub.Payments, *p)
 	acceptance := api.Acceptance{Lane: l.owner, Mark: sub.Mark, LastSlot: sub.LastSlot}
 	if l.sends[p.Expiry] == nil {
-		maps.DeleteFunc(l.sends, func(e chain.Expiry, _ map[nonce]send) bool { return e.LastSlot() < slot })
 		l.sends[p.Expiry] = map[nonce]send{}
 	}
 	l.sends[p.Expiry][key] = send{p.ID, acceptance}
@@ -113,6 +116,3 @@ func (l *Lane) Cut(parent chain.Hash) []Verified {
 	l.unsent = nil
 	return cut
 }
-
-// CutInterval is the longest that an accepted payment waits for its sub-block to be cut.
-const CutInterval = 20 * time.Millisecond

@@ -7,11 +7,13 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -123,11 +125,17 @@ func (n *node) load() (err error) {
 	if err != nil {
 		return err
 	}
+	var trial consensus.Trial
+	if text := os.Getenv("KESTREL_TRIAL"); text != "" {
+		if err := json.Unmarshal([]byte(text), &trial); err != nil {
+			return err
+		}
+	}
 	var boot [8]byte
 	rand.Read(boot[:])
 	n.core, err = consensus.New(consensus.Config{
 		Network: n.Genesis.Network, Self: n.self, Key: n.Key, Boot: binary.BigEndian.Uint64(boot[:]),
-		Forgetful: n.Forgetful, Store: n.store, Replica: n.replica, Host: n, Log: n.Log,
+		Forgetful: n.Forgetful, Store: n.store, Replica: n.replica, Host: n, Trial: trial, Log: n.Log,
 	}, n.now())
 	return err
 }
@@ -194,6 +202,9 @@ func (n *node) Verifying(lane chain.Validator, mark chain.Mark) bool {
 
 // receive runs on a peer's own goroutine, so decoding is spread over the processors.
 func (n *node) receive(from chain.Validator, data []byte) {
+	if n.currentView().Shunned[from] {
+		return
+	}
 	arrived := n.steady()
 	if len(data) > 0 && data[0] >= consensus.FirstFreeKind {
 		if err := n.forward.receive(from, data); err != nil {
@@ -206,7 +217,7 @@ func (n *node) receive(from chain.Validator, data []byte) {
 	case err != nil:
 		n.post(func() { n.core.Reject(from, err) })
 	case sub != nil:
-		n.bodies.add(sub)
+		n.bodies.add(from, sub)
 	default:
 		n.post(func() { n.core.Receive(from, message, arrived) })
 	}
