@@ -7,6 +7,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/raftlog"
+	"kestrel/internal/replica"
 	"kestrel/internal/store"
 )
 
@@ -33,6 +34,7 @@ type catchUp struct {
 	goalAt time.Duration
 
 	asking   bool
+	asked    wantHistory
 	source   chain.Validator
 	askedAt  time.Duration
 	failedAt map[chain.Validator]time.Duration
@@ -82,7 +84,7 @@ func (c *Core) nearestSource() (source chain.Validator, ok bool) {
 }
 
 func (c *Core) ask(want wantHistory) {
-	c.catchUp.asking, c.catchUp.askedAt = true, c.now.Steady
+	c.catchUp.asking, c.catchUp.asked, c.catchUp.askedAt = true, want, c.now.Steady
 	c.Host.Send(c.catchUp.source, want.encode())
 }
 
@@ -98,13 +100,22 @@ func (c *Core) endRequest() {
 	c.catchUp.asking, c.catchUp.uncertified, c.catchUp.snapshot = false, nil, nil
 }
 
-// onWantHistory answers with history, or with a snapshot if that is much nearer or all we have.
-func (c *Core) onWantHistory(from chain.Validator, want *wantHistory) {
+// serveHistory answers each peer's latest request, once it has paid for the answers before.
+func (c *Core) serveHistory() {
+	for v, p := range c.roster.others() {
+		if p.wants != nil && p.paidUpAt <= c.now.Steady {
+			c.Host.SendBulk(v, p.charge(c.now.Steady, c.answerHistory(p.wants)))
+			p.wants = nil
+		}
+	}
+}
+
+// answerHistory returns history, or a snapshot if that is much nearer or all we have.
+func (c *Core) answerHistory(want *wantHistory) []byte {
 	seq, size, ok := c.Replica.Snapshot()
 	if want.offset == 0 && (!ok || seq < want.seq || seq-want.seq < snapshotGap) {
 		if wholes, certificate := c.readHistory(want.seq); len(wholes) > 0 {
-			c.Host.SendBulk(from, encodeHistory(wholes, certificate))
-			return
+			return encodeHistory(wholes, certificate)
 		}
 	}
 	chunk := snapshotChunk{seq: seq, size: uint64(size), offset: want.offset}
@@ -114,11 +125,10 @@ func (c *Core) onWantHistory(from chain.Validator, want *wantHistory) {
 		}
 		chunk.data = c.Replica.SnapshotChunk(chunk.seq, int(want.offset), chunkSize)
 	}
-	if len(chunk.data) > 0 {
-		c.Host.SendBulk(from, chunk.encode())
-	} else {
-		c.Host.SendBulk(from, encodeHistory(nil, nil))
+	if len(chunk.data) == 0 {
+		return encodeHistory(nil, nil)
 	}
+	return chunk.encode()
 }
 
 // readHistory returns a run of locked partial blocks, ending at a certificate if it can.
@@ -142,8 +152,8 @@ func (c *Core) readHistory(from uint64) (wholes [][]byte, certificate *chain.Cer
 
 func (c *Core) onHistory(from chain.Validator, h *history) {
 	u := &c.catchUp
-	if !u.asking || from != u.source {
-		return
+	if !u.asking || from != u.source || len(h.wholes) > 0 && h.wholes[0].Seq != u.asked.seq {
+		return // an answer to another question would let its sender stay our source for ever
 	}
 	for i := range h.wholes {
 		u.uncertified = append(u.uncertified, &h.wholes[i])
@@ -208,20 +218,27 @@ func (c *Core) restartLog() {
 
 func (c *Core) onSnapshotChunk(from chain.Validator, chunk *snapshotChunk) {
 	u := &c.catchUp
-	if !u.asking || from != u.source || chunk.offset != uint64(len(u.snapshot)) {
+	if !u.asking || from != u.source || chunk.offset != uint64(len(u.snapshot)) || chunk.offset > 0 && chunk.seq != u.snapshotSeq {
 		return
 	}
 	if chunk.offset == 0 {
 		u.snapshotSeq, u.snapshotSize = chunk.seq, chunk.size
 	}
-	if u.snapshot = append(u.snapshot, chunk.data...); uint64(len(u.snapshot)) < u.snapshotSize {
+	var err error
+	switch u.snapshot = append(u.snapshot, chunk.data...); {
+	case uint64(len(u.snapshot)) >= u.snapshotSize:
+		err = c.restore(u.snapshot)
+	case len(chunk.data) < chunkSize:
+		err = fmt.Errorf("%w: it comes in crumbs", replica.ErrFalseSnapshot)
+	default:
 		c.ask(wantHistory{seq: u.snapshotSeq, offset: uint64(len(u.snapshot))})
 		return
 	}
-	if err := c.restore(u.snapshot); err != nil {
+	if errors.Is(err, replica.ErrFalseSnapshot) { // an old one is no lie: we may have moved on
 		c.Reject(from, err)
+	}
+	if err != nil {
 		c.giveUpSource()
-		return
 	}
 	c.endRequest()
 }

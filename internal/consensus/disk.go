@@ -21,8 +21,9 @@ type promises struct {
 type disk struct {
 	// written is what the store has been given, and durable what it has synced.
 	written, durable promises
-	// ballots are those that the log has earned since the last commit.
+	// ballots are those that the log has earned since the last commit, and earned is the latest of this run.
 	ballots []chain.Ballot
+	earned  chain.Ballot
 	// dirty says that the store has writes to commit.
 	dirty bool
 

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -63,8 +64,13 @@ func (c *Core) compareVotes(voter chain.Validator, vote signedBallot) {
 		return c.Network.Validators[voter].Verify(v.Digest(c.Network.ID), v.signature)
 	}
 	for _, other := range c.tally[voter] {
-		if other.Term == vote.Term && other.Seq == vote.Seq && other.Hash != vote.Hash && signed(other) && signed(vote) {
+		if other.Term != vote.Term || other.Seq != vote.Seq || other.Hash == vote.Hash {
+			continue
+		}
+		if signed(other) && signed(vote) {
 			c.accuse(voter, "vote", other.append(nil), vote.append(nil))
 		}
+		c.Reject(voter, errors.New("two votes at one place"))
+		return
 	}
 }

@@ -38,7 +38,7 @@ type roster struct {
 	reach   time.Duration
 	slow    bool
 	backlog time.Duration
-	// round is the highest that a majority of validators has reached.
+	// round is the median of the live peers' rounds, which no one of several can move.
 	round chain.Round
 }
 
@@ -48,6 +48,7 @@ type peer struct {
 	live    bool
 	// Queues only ever add delay, so of the recent samples the quickest is the truest.
 	samples []sample
+	credit
 }
 
 type sample struct{ roundTrip, offset time.Duration }
@@ -128,7 +129,7 @@ func (r *roster) review(now Time, syncTime time.Duration) {
 	if r.hasMajority() {
 		r.reach = nth(roundTrips, r.quorum-1) + syncTime
 		if len(rounds) > 0 {
-			r.round = max(r.round, nth(rounds, len(rounds)/2))
+			r.round = nth(rounds, (len(rounds)-1)/2)
 		}
 	}
 	reaches = append(reaches, r.reach)

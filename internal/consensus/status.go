@@ -80,6 +80,7 @@ func (s *status) Read(d *chain.Decoder) {
 	}
 	s.echo = echo{d.Uint64(), readDuration(d), readDuration(d)}
 	d.Require(s.standing <= trusted, "unknown standing")
+	d.Require(s.last.Term <= s.term, "an entry from a later term")
 }
 
 func readDuration(d *chain.Decoder) time.Duration {
@@ -131,7 +132,7 @@ func (c *Core) onStatus(from chain.Validator, s *status, arrived time.Duration) 
 	for _, vote := range s.votes {
 		c.onVote(from, vote)
 	}
-	if c.roster.hear(from, s, arrived) {
+	if !c.shuns(from) && c.roster.hear(from, s, arrived) {
 		c.joinRound(s.term)
 	}
 }

@@ -134,7 +134,7 @@ func (l *Log) Propose(data []byte) {
 	whole := Message{Kind: KindAppend, Term: l.Term(), Place: Place{chain.Term(term), before}, Entries: l.after(before)}
 	l.node.WithProgress(func(follower uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if progress.State == tracker.StateProbe && follower != id(l.self) {
-			l.outbox = append(l.outbox, Outgoing{chain.Validator(follower - 1), whole})
+			l.send(chain.Validator(follower-1), whole)
 		}
 	})
 }
@@ -146,7 +146,7 @@ func (l *Log) Step(from chain.Validator, m Message) {
 	}
 	// Raft ignores an append that begins below its commit index, new entries and all.
 	for len(m.Entries) > 0 && m.Place.Index < l.status.GetCommit() {
-		m.Place, m.Entries = Place{m.Entries[0].Term, m.Place.Index + 1}, m.Entries[1:]
+		m = m.Skip(1)
 	}
 	l.step(&pb.Message{
 		Type: types[m.Kind].Enum(), From: new(id(from)), To: new(id(l.self)), Term: new(uint64(m.Term)),
@@ -205,12 +205,22 @@ func (l *Log) post(m *pb.Message) {
 	for kind, raftType := range types {
 		// An append without entries would only carry the commit index.
 		if raftType == m.GetType() && (raftType != pb.MsgApp || len(m.GetEntries()) > 0) {
-			l.outbox = append(l.outbox, Outgoing{chain.Validator(m.GetTo() - 1), Message{
+			l.send(chain.Validator(m.GetTo()-1), Message{
 				Kind: Kind(kind), Term: chain.Term(m.GetTerm()), Place: Place{chain.Term(m.GetLogTerm()), m.GetIndex()},
 				Entries: fromRaft(m.GetEntries()), Refused: m.GetReject(), Hint: m.GetRejectHint(),
-			}})
+			})
 		}
 	}
+}
+
+// send queues a message, in several parts if it has more entries than a peer will read.
+func (l *Log) send(to chain.Validator, m Message) {
+	for ; len(m.Entries) > maxEntries; m = m.Skip(maxEntries) {
+		part := m
+		part.Entries = m.Entries[:maxEntries]
+		l.outbox = append(l.outbox, Outgoing{to, part})
+	}
+	l.outbox = append(l.outbox, Outgoing{to, m})
 }
 
 func toRaft(before uint64, entries []Entry) []*pb.Entry {

@@ -95,6 +95,15 @@ func (m *Message) Read(d *chain.Decoder) {
 	d.Require(m.Kind == KindAppend == (len(m.Entries) > 0), "entries out of place")
 }
 
+// Skip returns an append without its first n entries.
+func (m *Message) Skip(n int) Message {
+	rest := *m
+	if n > 0 {
+		rest.Place, rest.Entries = Place{m.Entries[n-1].Term, m.Place.Index + uint64(n)}, m.Entries[n:]
+	}
+	return rest
+}
+
 // Last returns the place at which an append ends.
 func (m *Message) Last() Place {
 	return Place{m.Entries[len(m.Entries)-1].Term, m.Place.Index + uint64(len(m.Entries))}

@@ -2,6 +2,7 @@ package validator
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,11 +20,17 @@ const (
 
 // bodies checks the signatures in other lanes' sub-blocks on their way to the core.
 type bodies struct {
-	*batcher[*chain.SubBlock]
+	*batcher[body]
 	node *node
 
 	mu     sync.Mutex
 	queued map[laneMark]int
+}
+
+// A body is a sub-block and its sender, who may not be its owner.
+type body struct {
+	*chain.SubBlock
+	from chain.Validator
 }
 
 type laneMark struct {
@@ -37,9 +44,9 @@ func newBodies(n *node) *bodies {
 	return b
 }
 
-func (b *bodies) add(sub *chain.SubBlock) {
+func (b *bodies) add(from chain.Validator, sub *chain.SubBlock) {
 	b.count(sub, 1)
-	if !b.batcher.add(sub, 1+len(sub.Payments)) {
+	if !b.batcher.add(body{sub, from}, 1+len(sub.Payments)) {
 		b.count(sub, -1)
 	}
 }
@@ -69,14 +76,18 @@ func (b *bodies) hurry(on bool) {
 	}
 }
 
-func (b *bodies) verify(batch *chain.Batch, subs []*chain.SubBlock) {
+func (b *bodies) verify(batch *chain.Batch, arrived []body) {
+	subs := make([]*chain.SubBlock, len(arrived))
+	for i := range arrived {
+		subs[i] = arrived[i].SubBlock
+	}
 	good, bad := lane.VerifySubBlocks(b.node.Genesis.Network, batch, subs)
 	b.node.post(func() {
 		for _, sub := range good {
 			b.node.core.AddSubBlock(sub)
 		}
 		for _, sub := range bad {
-			b.node.core.Reject(sub.Lane, fmt.Errorf("%w in a sub-block that names this lane", chain.ErrSignature))
+			b.node.core.Reject(arrived[slices.Index(subs, sub)].from, fmt.Errorf("%w in a sub-block of lane %d", chain.ErrSignature, sub.Lane))
 		}
 		for _, sub := range subs {
 			b.count(sub, -1)

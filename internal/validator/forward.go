@@ -20,6 +20,8 @@ const (
 
 	maxForwarded   = 1 << 16
 	forwardTimeout = time.Second
+	// maxAnswer bounds what a lane's owner can make us pass on to a client.
+	maxAnswer = 1024
 )
 
 // A forwarder carries payments for other lanes to their owners, and the answers back.
@@ -95,7 +97,8 @@ func decodeForward(data []byte) (id uint64, payment *chain.Payment, answer forwa
 		payment = new(chain.Payment)
 		payment.Read(d)
 	} else {
-		d.Require(kind == kindForwardReply && json.Unmarshal(d.Rest(), &answer) == nil, "bad answer to a forwarded payment")
+		d.Require(kind == kindForwardReply && len(data) <= maxAnswer, "no answer to a forwarded payment")
+		d.Require(json.Unmarshal(d.Rest(), &answer) == nil, "bad answer to a forwarded payment")
 	}
 	return id, payment, answer, d.Finish()
 }
