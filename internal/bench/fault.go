@@ -19,6 +19,9 @@ type Fault struct {
 	// By is how long a delay is.
 	By     Duration `json:"by,omitempty"`
 	Target Target   `json:"target"`
+	// Followers adds the read nodes whose stream comes from the targeted validators.
+	// Isolated validators show their partial blocks to no shop without them.
+	Followers bool `json:"followers,omitempty"`
 	// AfterPartial waits until the proposer has streamed that many partial blocks of a block.
 	AfterPartial int `json:"after_partial,omitempty"`
 	// For is how long it lasts. Without it, it is never undone.
@@ -46,6 +49,8 @@ func (f *Fault) check(s *Scenario) error {
 		return fmt.Errorf("%q is none of %v", f.Do, actions)
 	case f.Do == Delay && f.By == 0:
 		return errors.New(`a delay needs a "by"`)
+	case f.Do == Rewind && f.Followers:
+		return errors.New("followers cannot be rewound, since nobody knows at the start who they will be")
 	case f.AfterPartial < 0 || f.AfterPartial > chain.PartialsPerBlock:
 		return fmt.Errorf("a block has no partial block %d", f.AfterPartial)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -46,15 +47,21 @@ func (r *run) inject(ctx context.Context, in *injection) error {
 		return err
 	}
 	at := r.load.Start().Add(time.Duration(in.At))
+	sleepUntil(ctx, at.Add(-cueLead))
+	var followers map[*devnet.Node][]*devnet.Node
+	if in.Followers {
+		followers = r.followers(ctx)
+	}
 	if target.moving() || in.AfterPartial > 0 {
-		sleepUntil(ctx, at.Add(-cueLead))
 		if in.cue, err = awaitCue(ctx, r.network.Validators, at, in.AfterPartial); err != nil {
 			return err
 		}
 	} else if !sleepUntil(ctx, at) {
 		return context.Cause(ctx)
 	}
-	in.nodes = target.nodes(r.network, in.cue)
+	for _, node := range target.nodes(r.network, in.cue) {
+		in.nodes = append(append(in.nodes, node), followers[node]...)
+	}
 	if (in.Do == Kill || in.Do == Pause) && !in.anyUp() {
 		return errors.New("its targets are already dead")
 	}
@@ -76,6 +83,27 @@ func (r *run) inject(ctx context.Context, in *injection) error {
 	in.until = time.Now()
 	r.say(in.until, "end of %s %s", in.Do, describe(in.nodes))
 	return nil
+}
+
+// followers returns the read nodes in each validator's tree, of those that say so in time.
+func (r *run) followers(ctx context.Context) map[*devnet.Node][]*devnet.Node {
+	ctx, cancel := context.WithTimeout(ctx, cueLead/2)
+	defer cancel()
+	roots := make([]*devnet.Node, len(r.network.Readers))
+	var all sync.WaitGroup
+	for i, reader := range r.network.Readers {
+		all.Go(func() {
+			if status, err := reader.Status(ctx); err == nil && r.network.Genesis.Network.Has(status.Lane) {
+				roots[i] = r.network.Validators[status.Lane]
+			}
+		})
+	}
+	all.Wait()
+	followers := make(map[*devnet.Node][]*devnet.Node)
+	for i, root := range roots {
+		followers[root] = append(followers[root], r.network.Readers[i])
+	}
+	return followers
 }
 
 // anyUp reports whether any target has a process, or is just being given one by a fault that ends now.
@@ -105,8 +133,10 @@ func (in *injection) record() *history.Fault {
 }
 
 func describe(nodes []*devnet.Node) string {
-	if len(nodes) == 1 {
-		return nodes[0].Name
+	const most = 10
+	names := strings.Join(devnet.Names(nodes[:min(len(nodes), most)]), " ")
+	if len(nodes) > most {
+		return fmt.Sprintf("%s and %d more", names, len(nodes)-most)
 	}
-	return fmt.Sprintf("%s to %s", nodes[0].Name, nodes[len(nodes)-1].Name)
+	return names
 }

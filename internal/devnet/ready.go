@@ -69,18 +69,24 @@ func (n *Node) probe(ctx context.Context) error {
 	if _, err := n.ask(ctx, http.MethodGet, "/readyz", ""); err != nil || n.Role != api.RoleValidator {
 		return err
 	}
-	body, err := n.ask(ctx, http.MethodPost, "/", `{"jsonrpc":"2.0","id":1,"method":"`+api.MethodStatus+`"}`)
-	if err != nil {
-		return err
-	}
-	var answer struct{ Result api.Status }
-	if err := json.Unmarshal(body, &answer); err != nil {
-		return err
-	}
-	if !answer.Result.Voting {
+	status, err := n.Status(ctx)
+	if err == nil && !status.Voting {
 		return errors.New("it does not vote")
 	}
-	return nil
+	return err
+}
+
+// Status asks the node how it is.
+func (n *Node) Status(ctx context.Context) (*api.Status, error) {
+	body, err := n.ask(ctx, http.MethodPost, "/", `{"jsonrpc":"2.0","id":1,"method":"`+api.MethodStatus+`"}`)
+	if err != nil {
+		return nil, err
+	}
+	var answer struct{ Result *api.Status }
+	if json.Unmarshal(body, &answer) != nil || answer.Result == nil {
+		return nil, fmt.Errorf("it answers %s", body)
+	}
+	return answer.Result, nil
 }
 
 func (n *Node) ask(ctx context.Context, method, path, body string) ([]byte, error) {

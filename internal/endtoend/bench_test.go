@@ -121,6 +121,21 @@ func TestEachKindOfFault(t *testing.T) {
 	}
 }
 
+func TestShopsOnTheWrongSideOfAPartitionAreToldOfTheRevocation(t *testing.T) {
+	takeTurn(t)
+	// A stalled machine can make one cut come too late, so there are three.
+	var faults []string
+	for _, at := range []string{"1s", "6s", "11s"} {
+		faults = append(faults, `{"at": "`+at+`", "do": "isolate", "target": "proposer+1", "followers": true, "after_partial": 1, "for": "2s"}`)
+	}
+	scenario := write(t, t.TempDir(), "scenario.json", `{"validators": 5, "readers": 5, "accounts": 1000, "rate": 100, "duration": "13s",
+		"expect": {"revoked": true}, "faults": [`+strings.Join(faults, ",")+`]}`)
+	output := run(t, "bench", "--json", "--regions", "--seed", "6", "--scenario", scenario)
+	if r := soundReport(t, output); r.Revoked == 0 {
+		t.Errorf("nothing was revoked: %s", output)
+	}
+}
+
 func TestAMinorityThatStaysDead(t *testing.T) {
 	takeTurn(t)
 	faults := `{"at": "1s", "do": "kill", "target": "validators:0-1"}, {"at": "1s", "do": "pause", "target": "readers:0"}`
