@@ -25,6 +25,7 @@ Frames take 20.7 bytes a payment, of which 8 are the benchmark's reference. Tabl
 flush, so Pebble's compactions would copy old frames again. Rows of 1 KiB and more therefore go to Pebble's
 value files, and nothing is compressed. `BenchmarkFollow` writes 88 bytes a payment: frame and index twice
 each (log and flush) make 73, and two checkpoints of up to 18 MiB most of the rest.
+The same run without value files has not been measured.
 
 On a full disk Pebble exits, panics, or retries for ever, depending on the file that it was writing.
 Each write now goes through a guard that turns all three into one error. A test fills the disk for each kind of file.
