@@ -21,6 +21,9 @@ type SubscribeParams struct {
 	NoReceipts bool `json:"no_receipts,omitzero"`
 	// Signed adds the signed headers and the certificates, so that a client can verify the stream.
 	Signed bool `json:"signed,omitzero"`
+	// Quiet leaves out the partial blocks without receipts for this subscription, and most
+	// locks and finals that cover none. A heartbeat comes after a second's silence.
+	Quiet bool `json:"quiet,omitzero"`
 }
 
 // A Share is one of Of disjoint parts of all payees, for a processor that splits its shops among workers.
@@ -76,6 +79,8 @@ type Event struct {
 	Cursor Cursor `json:"cursor"`
 	// Stale is set while the node is not current.
 	Stale bool `json:"stale,omitzero"`
+	// Skipped counts the partial blocks that a quiet subscription passed over since its last event.
+	Skipped uint64 `json:"skipped,omitzero"`
 	// Receipts are those shown, or in a revocation those taken back.
 	Receipts []Receipt `json:"receipts,omitempty"`
 	// Incomplete is set in a revocation of partial blocks that this node never held. It

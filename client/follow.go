@@ -65,11 +65,15 @@ func (f *follower) visit(ctx context.Context) error {
 	if err := f.subscribe(ctx, l, events); err != nil {
 		return err
 	}
+	patience := f.client.config.Patience
+	if f.params.Quiet {
+		patience += time.Second // the time between its heartbeats
+	}
 	for err == nil {
 		select {
 		case event := <-events:
 			err = f.take(event)
-		case <-time.After(f.client.config.Patience):
+		case <-time.After(patience):
 			err = errSilent
 		case <-l.Done():
 			err = l.Err()

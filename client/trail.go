@@ -22,13 +22,16 @@ type trail struct {
 
 func (t *trail) extend(event *api.Event) error {
 	seq := event.Position.Seq
-	if !t.allows(event.Type, seq) {
+	if !t.allows(event.Type, seq, t.head.Seq+event.Skipped) {
 		return fmt.Errorf("the node broke the sequence: %s %d after partial block %d", event.Type, seq, t.head.Seq)
+	}
+	if event.Skipped > 0 && t.known {
+		t.head = chain.Position{Seq: t.head.Seq + event.Skipped}
 	}
 	switch event.Type {
 	case api.EventPartial:
 		if !t.known {
-			t.since = seq - 1
+			t.since = seq - 1 - event.Skipped
 		}
 		t.head, t.known, t.unlocked = event.Position, true, append(t.unlocked, event.Receipts...)
 	case api.EventLocked, api.EventFinal:
@@ -43,14 +46,14 @@ func (t *trail) extend(event *api.Event) error {
 	return nil
 }
 
-func (t *trail) allows(event api.EventType, seq uint64) bool {
+func (t *trail) allows(event api.EventType, seq, head uint64) bool {
 	switch event {
 	case api.EventPartial:
-		return !t.known || seq == t.head.Seq+1
+		return !t.known || seq == head+1
 	case api.EventHeartbeat:
-		return !t.known || seq == t.head.Seq
+		return !t.known || seq == head
 	case api.EventLocked, api.EventFinal:
-		return !t.known || seq <= t.head.Seq
+		return !t.known || seq <= head
 	case api.EventRevoked, api.EventReset:
 		return seq >= t.locked
 	default:

@@ -15,9 +15,9 @@ import (
 type audience struct {
 	*filter
 	members map[*subscription]struct{}
-	// matches and served belong to the notice being published.
+	// matches belong to the notice being published. served is hub.published once they have been sent.
 	matches []match
-	served  *notice
+	served  uint64
 }
 
 type audiences map[*audience]struct{}
@@ -29,10 +29,10 @@ type hub struct {
 	turns chan struct{}
 
 	mu sync.Mutex
-	// What the live subscriptions were last told, and when.
-	cursor replica.Cursor
-	told   api.Event
-	toldAt time.Time
+	// told is what the live subscriptions were last told.
+	told      *notice
+	cursor    replica.Cursor
+	published uint64
 	// rested is closed when the hub next has nothing more to pull.
 	rested chan struct{}
 
@@ -51,7 +51,7 @@ func newHub(s *server) *hub {
 		byFilter: map[[sha256.Size]byte]*audience{}, byAccount: map[chain.Address]audiences{}, scanning: audiences{},
 	}
 	h.cursor = s.Replica.Start()
-	h.told = api.Event{Position: s.positionAt(h.cursor), Cursor: api.Cursor(h.cursor.String())}
+	h.told = startingAt(h.cursor, s.positionAt(h.cursor), false)
 	return h
 }
 
@@ -77,44 +77,31 @@ func (h *hub) advance() bool {
 	health := h.server.Node.Health()
 	stale := !health.current()
 	if ok {
-		h.publish(noticeOf(&step, stale))
+		h.publish(h.told.then(&step, stale))
 		h.cursor = step.Cursor
 		return true
 	}
-	if stale != h.told.Stale || time.Since(h.toldAt) >= heartbeatAfter {
-		h.publish(heartbeat(h.told, stale))
+	if stale != h.told.event.Stale || time.Since(h.told.at) >= heartbeatAfter {
+		h.publish(h.told.repeat(api.EventHeartbeat, stale))
 	}
 	close(h.rested)
 	h.rested = make(chan struct{})
 	return false
 }
 
-func heartbeat(told api.Event, stale bool) *notice {
-	return &notice{event: api.Event{Type: api.EventHeartbeat, Position: told.Position, Cursor: told.Cursor, Stale: stale}}
-}
-
 // publish serves those with receipts first: a shopper may be standing at their till.
 func (h *hub) publish(n *notice) {
-	began := time.Now()
+	h.published++
 	for _, a := range h.match(n.frames) {
 		h.serve(a, n)
 	}
 	for _, a := range h.byFilter {
-		if a.served != n {
+		if a.served != h.published {
 			h.serve(a, n)
 		}
 	}
-	remember(&h.told, &n.event)
-	h.toldAt = began
-	h.server.metrics.publish.Observe(time.Since(began).Seconds())
-}
-
-// remember keeps in told the latest cursor and staleness, and the position of the latest partial block that stands.
-func remember(told, event *api.Event) {
-	told.Cursor, told.Stale = event.Cursor, event.Stale
-	if event.Type != api.EventLocked && event.Type != api.EventFinal {
-		told.Position = event.Position
-	}
+	h.told = n
+	h.server.metrics.publish.Observe(time.Since(n.at).Seconds())
 }
 
 // match gives each audience its receipts, and returns those that got any.
@@ -153,9 +140,9 @@ func (h *hub) serve(a *audience, n *notice) {
 		if body == nil {
 			body = n.body(a.signed, a.matches)
 		}
-		member.session.socket.Send(member.head, body)
+		member.send(n, body, len(a.matches) > 0)
 	}
-	a.matches, a.served = nil, n
+	a.matches, a.served = nil, h.published
 }
 
 // evict ends a subscription whose client is not keeping up. The word goes
@@ -163,9 +150,10 @@ func (h *hub) serve(a *audience, n *notice) {
 func (h *hub) evict(s *subscription) {
 	h.remove(s)
 	h.server.metrics.errors[api.CodeTooSlow].Inc()
-	err := api.Errorf(api.CodeTooSlow, "this connection fell too far behind: resume from the cursor").After(retryHint)
-	err.Data.AsOf = &api.AsOf{Position: h.told.Position, Stale: h.told.Stale}
-	s.tell(&notice{event: api.Event{Type: api.EventEnded, Position: h.told.Position, Cursor: h.told.Cursor, Error: err}}, nil)
+	n := h.told.repeat(api.EventEnded, h.told.event.Stale)
+	n.event.Error = api.Errorf(api.CodeTooSlow, "this connection fell too far behind: resume from the cursor").After(retryHint)
+	n.event.Error.Data.AsOf = &api.AsOf{Position: n.head, Stale: n.event.Stale}
+	s.tell(n, nil)
 }
 
 // add counts a new subscription, which is not live yet, and gives it an id.
@@ -199,9 +187,10 @@ func (h *hub) join(s *subscription) (retry <-chan struct{}) {
 	if s.cursor != h.cursor {
 		return h.rested
 	}
-	if s.told.Stale != h.told.Stale {
-		s.tell(heartbeat(h.told, h.told.Stale), nil)
+	if stale := h.told.event.Stale; s.told.event.Stale != stale {
+		s.tell(h.told.repeat(api.EventHeartbeat, stale), nil)
 	}
+	s.told = nil
 	if s.audience = h.byFilter[s.key]; s.audience == nil {
 		s.audience = h.gather(s.filter)
 	}

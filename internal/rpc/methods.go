@@ -55,7 +55,10 @@ func (c *call) status(*struct{}) *api.Error {
 }
 
 func (c *call) evidence(*struct{}) *api.Error {
-	return c.reply(api.EvidenceList{Evidence: c.server.Node.Evidence(), AsOf: c.server.asOf(&c.health)})
+	// A read node may have to ask its upstream.
+	return c.detach(defaultWait, func(context.Context) *api.Error {
+		return c.reply(api.EvidenceList{Evidence: c.server.Node.Evidence(), AsOf: c.server.asOf(&c.health)})
+	})
 }
 
 func (c *call) balance(p *api.BalanceParams) *api.Error {

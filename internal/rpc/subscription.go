@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -23,29 +24,35 @@ type subscription struct {
 	// audience is nil until it is live. The hub's lock guards it.
 	audience *audience
 
-	// Until it is live: what it was last told, and when.
+	// hush is nil unless it is quiet.
+	hush *hush
+
+	// Until it is live: what it was last told.
+	told   *notice
 	cursor replica.Cursor
-	told   api.Event
-	toldAt time.Time
 }
 
 func (c *call) subscribe(p *api.SubscribeParams) *api.Error {
 	if c.session == nil || len(c.ID) == 0 {
 		return api.Errorf(api.CodeInvalidRequest, "a subscription needs a WebSocket, and a request with an id")
 	}
-	s := &subscription{session: c.session, toldAt: time.Now()}
-	var err *api.Error
-	if s.filter, err = newFilter(p); err != nil {
+	filter, err := newFilter(p)
+	if err != nil {
 		return err
 	}
-	if s.cursor, s.told.Position, err = c.startOf(p); err != nil {
+	cursor, head, err := c.startOf(p)
+	if err != nil {
 		return err
+	}
+	start := startingAt(cursor, head, !c.health.current())
+	s := &subscription{filter: filter, session: c.session, told: start, cursor: cursor}
+	if p.Quiet {
+		s.hush = &hush{owed: cursor.Head(), stale: start.event.Stale, spokeAt: start.at}
 	}
 	if err := c.server.hub.add(s); err != nil {
 		return err
 	}
 	s.head = fmt.Appendf(nil, `{"jsonrpc":"2.0","method":%q,"params":{"subscription":%d,"event":`, api.MethodEvent, s.id)
-	s.told.Cursor, s.told.Stale = api.Cursor(s.cursor.String()), !c.health.current()
 	// No event may overtake the answer, which in a batch waits for the other calls.
 	c.answered = func() {
 		if c.server.running.join() {
@@ -55,7 +62,7 @@ func (c *call) subscribe(p *api.SubscribeParams) *api.Error {
 			}()
 		}
 	}
-	return c.reply(api.Subscription{Subscription: s.id, Cursor: s.told.Cursor, AsOf: c.server.asOf(&c.health)})
+	return c.reply(api.Subscription{Subscription: s.id, Cursor: start.event.Cursor, AsOf: c.server.asOf(&c.health)})
 }
 
 func (c *call) startOf(p *api.SubscribeParams) (replica.Cursor, chain.Position, *api.Error) {
@@ -108,8 +115,8 @@ func (s *subscription) catchUp(from *server) {
 		case <-from.stopping.Done():
 		}
 		// If nothing has come for so long, the client has seen more than this node has.
-		if health := from.Node.Health(); time.Since(s.toldAt) >= heartbeatAfter || !health.current() && !s.told.Stale {
-			s.tell(heartbeat(s.told, true), nil)
+		if health := from.Node.Health(); time.Since(s.told.at) >= heartbeatAfter || !health.current() && !s.told.event.Stale {
+			s.tell(s.told.repeat(api.EventHeartbeat, true), nil)
 		}
 	}
 }
@@ -121,15 +128,31 @@ func (s *subscription) pull(from *server) bool {
 	step, ok := from.Replica.Next(s.cursor)
 	if ok {
 		health := from.Node.Health()
-		n := noticeOf(&step, !health.current())
+		n := s.told.then(&step, !health.current())
 		s.tell(n, s.scan(n.frames))
 		s.cursor = step.Cursor
 	}
 	return ok
 }
 
+// tell sends a notice that is for this subscription alone.
 func (s *subscription) tell(n *notice, matches []match) {
-	s.session.socket.Send(s.head, n.body(s.signed, matches))
-	remember(&s.told, &n.event)
-	s.toldAt = time.Now()
+	s.send(n, n.body(s.signed, matches), len(matches) > 0)
+	s.told = n
+}
+
+func (s *subscription) send(n *notice, body []byte, matched bool) {
+	head := s.head
+	if s.hush != nil {
+		instead, skipped := s.hush.sift(n, matched)
+		if instead == nil {
+			return
+		} else if instead != n {
+			body = instead.bare(false)
+		}
+		if skipped > 0 {
+			head, body = append(appendNumber(slices.Clip(head), `{"skipped":`, skipped), ','), body[len("{"):]
+		}
+	}
+	s.session.socket.Send(head, body)
 }

@@ -87,25 +87,40 @@ func (s *Socket) Drain(to int) bool {
 	}
 }
 
-// flush writes until the queue is empty. What arrives meanwhile makes up the next burst.
+// linger is how long a busy socket lets messages gather between writes. Waking
+// a thread and making a system call cost more than all else that a small message needs.
+const linger = 500 * time.Microsecond
+
+// flush writes until the queue is empty.
 func (s *Socket) flush() {
-	var burst []message
-	for size := 0; ; {
-		if burst = s.nextBurst(burst, size); burst == nil {
-			return
-		}
+	for burst := s.take(); burst != nil; burst = s.take() {
 		if err := s.write(burst); err != nil {
 			s.Close()
 		}
-		size = 0
-		for _, m := range burst {
-			size += len(m.head) + len(m.body)
+		if busy := s.retire(burst); busy {
+			time.Sleep(linger)
 		}
-		clear(burst)
 	}
 }
 
-func (s *Socket) nextBurst(written []message, size int) (burst []message) {
+// take returns all that is queued. If that is nothing, the writing is over.
+func (s *Socket) take() (burst []message) {
+	o := &s.outbox
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.writing = len(o.queue) > 0; o.writing {
+		burst, o.queue, o.spare = o.queue, o.spare, nil
+	}
+	return burst
+}
+
+// retire accounts for a written burst, and reports whether small messages are coming thick and fast.
+func (s *Socket) retire(burst []message) (busy bool) {
+	size := 0
+	for _, m := range burst {
+		size += len(m.head) + len(m.body)
+	}
+	clear(burst)
 	o := &s.outbox
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -114,13 +129,8 @@ func (s *Socket) nextBurst(written []message, size int) (burst []message) {
 		close(o.shrunk)
 		o.shrunk = nil
 	}
-	if written != nil {
-		o.spare = written[:0]
-	}
-	if o.writing = len(o.queue) > 0; o.writing {
-		burst, o.queue, o.spare = o.queue, o.spare, nil
-	}
-	return burst
+	o.spare = burst[:0]
+	return len(burst)+len(o.queue) > 1 && size+o.backlog < mostHeld
 }
 
 func (s *Socket) write(burst []message) (err error) {
