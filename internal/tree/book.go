@@ -25,6 +25,7 @@ type candidate struct {
 	failures int           // dials in a row that led nowhere
 	cost     time.Duration // as last measured
 	referred time.Duration
+	faulted  time.Duration // when it last failed us as the upstream
 	tried    time.Duration
 	resting  time.Duration // until
 }
@@ -36,7 +37,7 @@ type book struct {
 }
 
 func newCandidate(url string, seed bool) *candidate {
-	return &candidate{url: url, seed: seed, cost: unknownCost, tried: never, resting: never, referred: never}
+	return &candidate{url: url, seed: seed, cost: unknownCost, tried: never, resting: never, referred: never, faulted: never}
 }
 
 func (b *book) learn(now time.Duration, url string) {

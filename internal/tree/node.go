@@ -62,13 +62,14 @@ type Node struct {
 	upstream, asked *neighbour
 	path            []ID
 
-	vouched   time.Duration // when a current validator last had nothing that we lack
-	advanced  time.Duration // when our head last moved
-	due       time.Duration // when it should have
-	pace      pace
-	sightings sightings
-	watch     watch
-	search    search
+	vouched       time.Duration // when a current validator last had nothing that we lack
+	advanced      time.Duration // when our head last moved
+	due           time.Duration // when it should have
+	pace          pace
+	sightings     sightings
+	watch         watch
+	search        search
+	forced, dials debt
 
 	stepped, calmUntil time.Duration
 	actions            []Action

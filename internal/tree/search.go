@@ -11,6 +11,10 @@ const (
 	dialTimeout   = 1500 * time.Millisecond
 	// dialHurry replaces dialTimeout while hanging dials leave no room for new ones.
 	dialHurry = 300 * time.Millisecond
+	// However often its need flares up, a node whose upstream still talks dials
+	// only once a dialCost, after the first freeDials.
+	dialCost  = time.Second
+	freeDials = 24
 	// A new neighbour is kept this long, so that its lateness is known before it is judged.
 	trial = time.Second
 	// A path that has become slower by displacedBy is accepted as the usual one after displacedFor.
@@ -100,7 +104,7 @@ func (n *Node) explore(now time.Duration) {
 		s.rounds, s.next = 0, now
 	}
 	s.need = need
-	if now < s.next {
+	if now < s.next || need < abandoned && n.dials.excess(now, freeDials*dialCost) > 0 {
 		return
 	}
 	tempo, dials := tempos[need], 1
@@ -119,6 +123,9 @@ func (n *Node) explore(now time.Duration) {
 
 func (n *Node) dial(now time.Duration, c *candidate) {
 	n.lastLink++
+	if n.dials.excess(now, freeDials*dialCost) == 0 {
+		n.dials.spend(now, dialCost)
+	}
 	c.linked, c.tried = true, now
 	n.neighbours = append(n.neighbours, &neighbour{link: n.lastLink, candidate: c, dialled: now, pinged: never, refused: never})
 	n.actions = append(n.actions, Action{Verb: Dial, Link: n.lastLink, URL: c.url})

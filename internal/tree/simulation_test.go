@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	seeds = flag.Uint64("seeds", 2, "how many seeds each scenario of the tree runs with")
+	seeds = flag.Uint64("seeds", 2, "how many seeds each scenario runs with; also the one seed of the large tree")
 	large = flag.Int("readers", 4000, "read nodes in the large tree")
 )
 

@@ -13,9 +13,18 @@ const (
 	// catchingUp is the deficit, in partial blocks, above which lateness is our own doing.
 	catchingUp = 5
 
+	// When moving again and again does not help, the machine or the network is overloaded,
+	// and moves only add to that. So each forced move is remembered for moveCost,
+	// and each beyond freeMoves adds moveCost/moveDamping to the patience.
+	moveCost    = 5 * time.Second
+	freeMoves   = 2
+	moveDamping = 20
+
 	answerTimeout = 250 * time.Millisecond
 	refusalRest   = 500 * time.Millisecond
 	faultRest     = 3 * time.Second
+	// For this long, an upstream that failed us is taken again only in need, however near it says it is.
+	grudge = 15 * time.Second
 
 	// A move that is not forced must save moveMargin, a little less than a hop, for all of moveWait.
 	moveMargin = 6 * time.Millisecond
@@ -26,6 +35,15 @@ const (
 	snapshotPenalty = 300 * time.Millisecond
 	unsoundPenalty  = 500 * time.Millisecond
 )
+
+// A debt is effort that has lately been spent, as the time at which it will be forgotten.
+type debt time.Duration
+
+func (d *debt) spend(now, cost time.Duration) { *d = debt(max(time.Duration(*d), now) + cost) }
+
+func (d *debt) excess(now, allowed time.Duration) time.Duration {
+	return max(time.Duration(*d)-now-allowed, 0)
+}
 
 // A watch is what we hold against the present upstream.
 type watch struct {
@@ -55,6 +73,8 @@ func (n *Node) chooseUpstream(now time.Duration) {
 	}
 	if fault := n.fault(now); fault != "" {
 		if best := n.bestOffer(now, true, true); best != nil {
+			n.forced.spend(now, moveCost)
+			n.upstream.candidate.faulted = now
 			n.drop(now, n.upstream, faultRest, fault)
 			n.ask(now, best, true, "the last one "+fault)
 		}
@@ -71,7 +91,7 @@ func (n *Node) fault(now time.Duration) string {
 		w.checked, w.deficit = now, 0
 		return ""
 	}
-	waited := now - max(behind, n.advanced, w.since)
+	waited := now - max(behind, n.advanced, w.since) - n.forced.excess(now, freeMoves*moveCost)/moveDamping
 	switch {
 	case up.silent(now) && waited > silentPatience && now-n.advanced > silentAfter:
 		return "fell silent"
@@ -80,7 +100,7 @@ func (n *Node) fault(now time.Duration) string {
 	case now-w.checked >= gainPeriod:
 		last := w.deficit
 		w.checked, w.deficit = now, n.deficit()
-		if last > 1 && w.deficit >= last {
+		if last > 1 && n.forced.excess(now, freeMoves*moveCost) == 0 && w.deficit >= last {
 			return "was too slow"
 		}
 	}
@@ -107,6 +127,7 @@ func (n *Node) improve(now time.Duration) {
 	best := n.bestOffer(now, false, false)
 	switch {
 	case best == nil || !best.sound(now) || now < w.since || n.deficit() > catchingUp ||
+		n.forced.excess(now, freeMoves*moveCost) > 0 ||
 		n.offer(now, best)+moveMargin+cost/16 > cost:
 		w.moveAt = 0
 	case w.moveAt == 0:
@@ -128,7 +149,7 @@ func (n *Node) bestOffer(now time.Duration, urgent, mustBeAhead bool) (best *nei
 			!other.status.Room.Admits(urgent) || now-other.refused < refusalRest {
 			continue
 		}
-		if !other.ahead() && (mustBeAhead || !other.sound(now)) {
+		if !other.ahead() && (mustBeAhead || !other.sound(now)) || !urgent && now-other.candidate.faulted < grudge {
 			continue
 		}
 		if best == nil || n.offer(now, other) < n.offer(now, best) {
