@@ -22,7 +22,7 @@ import (
 // Regions is the number of regions. Validator i and read node i are in region i mod Regions.
 const Regions = 5
 
-var roundTripsMS = [Regions][Regions]time.Duration{
+var roundTripsMS = [Regions][Regions]int{
 	{2, 20, 40, 60, 80},
 	{20, 2, 25, 45, 65},
 	{40, 25, 2, 25, 45},
@@ -31,7 +31,7 @@ var roundTripsMS = [Regions][Regions]time.Duration{
 }
 
 // RoundTrip returns the round trip between two regions.
-func RoundTrip(a, b int) time.Duration { return roundTripsMS[a][b] * time.Millisecond }
+func RoundTrip(a, b int) time.Duration { return time.Duration(roundTripsMS[a][b]) * time.Millisecond }
 
 // Validator returns the name of validator i.
 func Validator(i int) string { return "v" + strconv.Itoa(i) }

@@ -71,6 +71,7 @@ type mismatch struct{ error }
 // dial returns a link, or else whom a node without room referred us to.
 func (d *dialler) dial(ctx context.Context, address string) (*link.Link, referrals, error) {
 	header := http.Header{headerChain: {d.chain.String()}, headerAdvertise: {d.advertise}, headerEmulated: {d.emulator.Name()}}
+	//nolint:bodyclose // The library closes it.
 	socket, response, err := websocket.Dial(ctx, address+Path, &websocket.DialOptions{
 		HTTPClient: dialClient, HTTPHeader: header, Subprotocols: []string{protocol},
 	})

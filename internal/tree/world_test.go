@@ -115,10 +115,13 @@ func (w *world) run(duration time.Duration) {
 	w.after(duration, func() {})
 	for end := w.now + duration; w.now < end; w.now += ms {
 		at := w.now / ms
-		for i := 0; i < len(w.agenda[at]); i++ {
-			w.agenda[at][i]()
+		for len(w.agenda[at]) > 0 {
+			due := w.agenda[at]
+			w.agenda[at] = nil
+			for _, do := range due {
+				do()
+			}
 		}
-		w.agenda[at] = nil
 	}
 }
 
