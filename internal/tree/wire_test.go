@@ -163,6 +163,9 @@ func (c *wire) answerFollow(head uint64, urgent bool) {
 		c.seated = true
 		server.seated++
 	}
+	if server.seated > server.capacity.Followers+server.capacity.Reserve {
+		server.world.t.Fatalf("%s has %d followers", server, server.seated)
+	}
 	granted := c.seated
 	c.send(server, func() {
 		if client.node.Answered(client.clock(), c.link, granted); granted {

@@ -42,3 +42,20 @@ func TestWhatWaitedInTheSocketDoesNotLookFresh(t *testing.T) {
 	deliver(16, now-transit, 0)
 	expect(false, "after the backlog")
 }
+
+// Two nodes can each take the other before either hears of it.
+func TestALoopIsBrokenAtItsFirstStatus(t *testing.T) {
+	const self, other, link = tree.ID(1), tree.ID(2), tree.Link(1)
+	node, now := tree.NewNode(self, []string{"other"}, tree.Progress{}), time.Second
+	node.Step(now)
+	node.Connected(link)
+	node.Heard(now, link, tree.Status{Clock: now, Echo: now, Path: []tree.ID{9, other}})
+	node.Step(now)
+	if node.Answered(now, link, true); node.Upstream() != link {
+		t.Fatal("a sound neighbour was not followed")
+	}
+	node.Heard(now, link, tree.Status{Clock: now, Path: []tree.ID{9, self, other}})
+	if view := node.View(); node.Upstream() != 0 || len(view.Path) != 1 {
+		t.Fatalf("the node follows itself, along %v", view.Path)
+	}
+}
