@@ -79,7 +79,8 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 			continue
 		}
 		c.links[node], c.preferred, c.network, c.config.ChainID = l, node, l.network, l.network.ID
-		if skew := time.Until(l.status.Slot.Start()); !l.status.AsOf.Stale && skew.Abs() > 2*time.Second {
+		// The genesis has no time, and a stale node's is old.
+		if skew := time.Until(l.status.Slot.Start()); l.status.AsOf.Seq > 0 && !l.status.AsOf.Stale && skew.Abs() > 2*time.Second {
 			c.skew = skew
 		}
 		return c, nil

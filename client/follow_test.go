@@ -1,0 +1,106 @@
+package client_test
+
+import (
+	"fmt"
+	"iter"
+	"strings"
+	"testing"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/replica"
+	"kestrel/internal/rpc"
+)
+
+// follow returns a function that takes events such as "partial 3 [1 2]": the type, the seq and the receipts' amounts.
+// It passes over heartbeats, except that "stale" asks for a stale one.
+func (f *fixture) follow(params api.SubscribeParams) (expect func(transcript string) api.Event) {
+	next, stop := iter.Pull2(f.Follow(f.ctx, params))
+	f.t.Cleanup(stop)
+	return func(transcript string) (event api.Event) {
+		f.t.Helper()
+		for want := range strings.SplitSeq(transcript, ", ") {
+			var got string
+			for got == "" || got == "stale" && want != "stale" {
+				var err error
+				event, err, _ = next()
+				must(f.t, err)
+				got = describe(event)
+			}
+			equal(f.t, got, want)
+		}
+		return event
+	}
+}
+
+func describe(event api.Event) string {
+	if event.Type == api.EventHeartbeat {
+		return map[bool]string{true: "stale"}[event.Stale]
+	}
+	var amounts []uint64
+	for _, r := range event.Receipts {
+		amounts = append(amounts, uint64(r.Amount))
+	}
+	return strings.TrimSuffix(fmt.Sprint(event.Type, " ", event.Position.Seq, " ", amounts), " []")
+}
+
+func TestFollowCarriesOnAcrossDeadAndStaleNodesAndRestarts(t *testing.T) {
+	f := start(t, 3)
+	shop := api.SubscribeParams{Accounts: []chain.Address{f.Address(1)}}
+	expect := f.follow(shop)
+	f.Nodes[0].Propose(f.Purchase(0, 1, 1), f.Purchase(0, 2, 9))
+	expect("partial 1 [1]")
+
+	f.Nodes[1].Follow(f.Nodes[0].Node)
+	f.Nodes[1].Propose(f.Purchase(0, 1, 2))
+	f.Nodes[0].Stop()
+	shop.Cursor = expect("partial 2 [2]").Cursor
+
+	f.Nodes[2].Follow(f.Nodes[1].Node)
+	f.Nodes[2].Finalize(f.Purchase(0, 1, 3))
+	f.Nodes[1].SetHealth(true, true)
+	expect("partial 3 [3], locked 3, final 3")
+	f.follow(shop)("partial 3 [3], locked 3, final 3")
+
+	f.Nodes[2].Stop()
+	expect("stale")
+}
+
+func TestFollowFillsInARevocationThatTheNodeCannotList(t *testing.T) {
+	f := start(t, 2)
+	shop := api.SubscribeParams{Accounts: []chain.Address{f.Address(1)}}
+	expect := f.follow(shop)
+	f.Nodes[0].Propose(f.Purchase(0, 1, 1))
+	f.Nodes[1].Follow(f.Nodes[0].Node)
+	f.Nodes[0].Propose(f.Purchase(0, 1, 2))
+	f.Nodes[0].Propose(f.Purchase(0, 1, 3))
+	shop.Cursor = expect("partial 1 [1], partial 2 [2], partial 3 [3]").Cursor
+
+	f.Nodes[1].Fork(1)
+	f.Nodes[1].Propose(f.Purchase(0, 1, 3))
+	f.Nodes[0].Stop()
+	equal(t, expect("revoked 1 [2 3]").Incomplete, false)
+	expect("partial 2 [3]")
+	// A loop that did not deliver them cannot know them either.
+	equal(t, f.follow(shop)("revoked 1").Incomplete, true)
+}
+
+func TestFollowOnlyAcceptsAResetIfNoNodeHasTheEvents(t *testing.T) {
+	f := start(t, 1)
+	full := f.Nodes[0]
+	full.Finalize()
+	cursor := f.follow(api.SubscribeParams{FromSeq: 1})("partial 1, locked 1, final 1").Cursor
+	pruned := f.NewNode(replica.Options{Retain: 2, CheckpointEvery: 2})
+	for range 20 {
+		full.Finalize()
+		pruned.Follow(full.Node)
+	}
+	var err error
+	f.Client, err = client.Connect(f.ctx, client.Config{URLs: []string{f.Serve(pruned, rpc.Limits{}).URL, full.URL}})
+	must(t, err)
+	defer f.Client.Close()
+	f.follow(api.SubscribeParams{Cursor: cursor})("partial 2")
+	full.Stop()
+	f.follow(api.SubscribeParams{Cursor: cursor})(fmt.Sprint("reset ", pruned.Tips().Oldest-1))
+}

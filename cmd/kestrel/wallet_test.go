@@ -1,0 +1,137 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel/internal/genesis"
+	"kestrel/internal/rpc"
+	"kestrel/internal/rpc/rpctest"
+)
+
+// A wallet runs commands against a make-believe network, with account 0's key.
+type wallet struct {
+	*rpctest.Cluster
+	t   *testing.T
+	key string
+}
+
+func newWallet(t *testing.T) *wallet {
+	t.Parallel()
+	w := &wallet{Cluster: rpctest.Start(1, rpc.Limits{}), t: t, key: filepath.Join(t.TempDir(), "key")}
+	t.Cleanup(w.Close)
+	if err := genesis.SaveKey(w.key, w.AccountKeys[0]); err != nil {
+		t.Fatal(err)
+	}
+	return w
+}
+
+func (w *wallet) args(line string) []string {
+	return strings.Fields(strings.NewReplacer("KEY", w.key, "SHOP", w.Address(1).String(), "ME", w.Address(0).String()).Replace(line) +
+		" --node " + w.Nodes[0].URL)
+}
+
+// expect runs a command line, and checks its exit code and its output against a pattern.
+func (w *wallet) expect(line string, code int, pattern string) {
+	w.t.Helper()
+	var out strings.Builder
+	got, err := 0, run(w.t.Context(), w.args(line), &out)
+	if exit, ok := errors.AsType[exitError](err); ok {
+		got = exit.code
+	} else if err != nil {
+		got = exitFailure
+	}
+	if got != code || !regexp.MustCompile("(?s)"+pattern).MatchString(out.String()) {
+		w.t.Fatalf("%s: exit %d (%v), want %d and %s in:\n%s", line, got, err, code, pattern, out.String())
+	}
+}
+
+func TestPayingAndReconciling(t *testing.T) {
+	w := newWallet(t)
+	w.Run()
+	const pay = "pay --key KEY --to SHOP --purchase KEY.purchase --reference =1+1 --amount "
+	w.expect(pay+"1.50", 0, `Paying 1.50 .*paid +\d+ ms.*locked +\d+ ms.*final +\d+ ms`)
+	w.expect(pay+"1.50 --json", 0, `^\{.*"outcome":"paid".*"proof".*\}\n$`)
+	w.expect(pay+"2.50", exitUsage, `^$`)
+	w.expect("pay --key KEY --to SHOP --amount 100 --json", exitDeclined, `"outcome":"declined"`)
+	w.expect("pay --key KEY --to SHOP --amount 0.0000001", exitUsage, `^$`)
+	w.expect("pay --key KEY --to 0xABcdef0000000000000000000000000000000000 --amount 1", exitUsage, `^$`)
+
+	w.expect("balance SHOP --prove", 0, `^101.50 \(final and proven`)
+	w.expect("balance ME --level locked --json", 0, `"balance":"98500000"`)
+	w.expect("statement SHOP", 0, `^time,block,id,payer,payee,amount,reference\n[^\n]*,1.50,'=1\+1\n$`)
+	w.expect("statement ME", 0, `reference\n[^\n]*,-1.50,[^\n]*\n$`)
+	w.expect("statement ME --from-block 999999", exitUsage, `^$`)
+}
+
+func TestAStaleNodeLeavesThingsUndecided(t *testing.T) {
+	w := newWallet(t)
+	w.expect("status", 0, `read node .* current`)
+	w.Nodes[0].SetHealth(true, true)
+	w.expect("status --json", exitStale, `"stale":true`)
+	w.expect("pay --key KEY --to SHOP --amount 1 --timeout 3s --json", exitUndecided, `"outcome":"undecided"`)
+	w.expect("balance SHOP", exitFailure, `^$`)
+}
+
+func TestWatchTellsAPaymentsStory(t *testing.T) {
+	w := newWallet(t)
+	node, kept, lost := w.Nodes[0], w.Purchase(0, 1, 1_000_000), w.Purchase(0, 1, 2_000_000)
+	node.Propose(kept)
+	node.Propose(lost)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	output, out := io.Pipe()
+	go func() { out.CloseWithError(run(ctx, w.args("watch SHOP"), out)) }()
+	lines := bufio.NewScanner(output)
+	hear := func(patterns ...string) {
+		t.Helper()
+		for _, pattern := range patterns {
+			if !lines.Scan() || !regexp.MustCompile(pattern).MatchString(lines.Text()) {
+				t.Fatalf("got %q (%v), want %s", lines.Text(), lines.Err(), pattern)
+			}
+		}
+	}
+	hear(`1.1 +paid +1.00`, `1.2 +paid +2.00`)
+	node.Fork(1)
+	node.Finalize()
+	hear(`revoked +2.00`, `final +1.00`)
+	cancel()
+	hear(`^$`, `--cursor \S+`)
+}
+
+func TestANewKeyIsShownAgainAndNeverReplaced(t *testing.T) {
+	var made, shown strings.Builder
+	file := filepath.Join(t.TempDir(), "key")
+	err := errors.Join(run(t.Context(), []string{"key", "new", file}, &made), run(t.Context(), []string{"key", "show", file}, &shown))
+	if err != nil || made.String() != shown.String() || !strings.HasPrefix(made.String(), "address") {
+		t.Fatal(err, made.String(), shown.String())
+	}
+	if run(t.Context(), []string{"key", "new", file}, io.Discard) == nil {
+		t.Fatal("the key was replaced")
+	}
+}
+
+func TestBashCompletesCommandsAndFlags(t *testing.T) {
+	var script strings.Builder
+	if err := run(t.Context(), []string{"completion", "bash"}, &script); err != nil {
+		t.Fatal(err)
+	}
+	for typed, want := range map[string]string{"bal": "balance", "key n": "new", "pay --to x --am": "--amount", "key show --j": "--json"} {
+		probe := "COMP_WORDS=(kestrel " + typed + `); COMP_CWORD=$((${#COMP_WORDS[@]}-1)); _kestrel; echo -n "${COMPREPLY[@]}"`
+		got, err := exec.CommandContext(t.Context(), "bash", "-c", script.String()+probe).CombinedOutput()
+		if errors.Is(err, exec.ErrNotFound) {
+			t.Skip("bash is not installed")
+		}
+		if string(got) != want {
+			t.Errorf("%q completes to %q (%v), want %q", typed, got, err, want)
+		}
+	}
+}
