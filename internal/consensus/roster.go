@@ -17,6 +17,8 @@ const (
 	echoLimit    = time.Second
 	// slowMargin is how far a validator's reach may exceed the median before it gives up its turn.
 	slowMargin = 40 * time.Millisecond
+	// clockTolerance is how far apart clocks may be and still agree.
+	clockTolerance = 200 * time.Millisecond
 	// unreachable is the reach of a validator that hears no majority.
 	unreachable = time.Hour
 )
@@ -32,9 +34,9 @@ type roster struct {
 
 	// The results of the last review.
 	alive int // ourselves included
-	// offset leads from our steady clock to chain time, which is the median of
-	// the live validators' wall clocks. So a few wrong clocks do no harm at all.
+	// offset leads from our steady clock to chain time, and agreed is the last that a majority bore out.
 	offset  time.Duration
+	agreed  time.Duration
 	reach   time.Duration
 	slow    bool
 	backlog time.Duration
@@ -88,6 +90,9 @@ func (r *roster) hear(from chain.Validator, s *status, arrived time.Duration) bo
 	roundTrip := arrived - s.echo.sentAt - s.echo.held
 	live := s.echo.boot == r.boot && roundTrip >= 0 && arrived-s.echo.sentAt < echoLimit
 	if live {
+		if !p.live {
+			p.samples = nil // its clock may have been set meanwhile
+		}
 		p.samples = append(p.samples[max(len(p.samples)-7, 0):], sample{roundTrip, s.wall + roundTrip/2 - arrived})
 	}
 	r.changed = r.changed || live != p.live
@@ -123,9 +128,7 @@ func (r *roster) review(now Time, syncTime time.Duration) {
 		}
 	}
 	r.changed, r.alive, r.reach = false, len(offsets), unreachable
-	if r.hasMajority() || r.offset == 0 { // alone, the last agreed time beats our own clock
-		r.offset = nth(offsets, (len(offsets)-1)/2)
-	}
+	r.setClock(offsets)
 	if r.hasMajority() {
 		r.reach = nth(roundTrips, r.quorum-1) + syncTime
 		if len(rounds) > 0 {
@@ -136,6 +139,26 @@ func (r *roster) review(now Time, syncTime time.Duration) {
 	r.slow = r.reach > nth(reaches, len(reaches)/2)+slowMargin
 	// The slowest few may lag without holding up the rest, unless the majority needs them.
 	r.backlog = nth(backlogs, min(max(r.quorum, len(backlogs)*3/4), len(backlogs))-1)
+}
+
+// setClock derives chain time from the live validators' wall clocks, ours first.
+//
+// Their median would not do: wrong clocks can be few among all and most among the
+// live. But if the wrong ones are a minority, the true time lies between the latest
+// that a majority has reached and the earliest that a majority has not passed.
+// While those two are far apart, we go by the time that was last agreed.
+func (r *roster) setClock(offsets []time.Duration) {
+	r.offset = cmp.Or(r.agreed, offsets[0])
+	if !r.hasMajority() {
+		return
+	}
+	slices.Sort(offsets)
+	reached, notPassed := offsets[len(offsets)-r.quorum], offsets[r.quorum-1]
+	if notPassed-reached < clockTolerance {
+		r.agreed = offsets[(len(offsets)-1)/2]
+		r.offset = r.agreed
+	}
+	r.offset = min(max(r.offset, reached), notPassed)
 }
 
 // nth sorts the values and returns the one at index n.

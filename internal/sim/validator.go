@@ -30,8 +30,8 @@ type validator struct {
 	// spoke is the latest round in which any of its processes has sent a vote or a Raft message.
 	spoke chain.Round
 	// Every clock has a little skew. clockError is a fault.
-	skew, clockError time.Duration
-	slowDiskUntil    time.Duration
+	skew, clockError             time.Duration
+	misleadsUntil, slowDiskUntil time.Duration
 	// downtime is how long the machine stays down if its process ends by itself.
 	downtime time.Duration
 }
