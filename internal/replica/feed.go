@@ -161,7 +161,11 @@ func (r *Replica) nextPartial(v *view, c Cursor) (*Step, error) {
 	if seq > v.shown || seq > v.locked && v.term < c.term || seq > c.locked+maxTail {
 		return nil, nil
 	}
-	frame, err := r.frame(v, seq)
+	header, err := r.header(v, seq)
+	if err != nil {
+		return nil, err
+	}
+	frame, err := r.frames.get(header, func() (*chain.Frame, error) { return r.frame(v, seq) })
 	if err != nil {
 		return nil, err
 	}
@@ -183,6 +187,11 @@ func (r *Replica) reset(c Cursor) *Step {
 		if start, err := r.header(v, v.history[i].after); err == nil {
 			header = start
 		}
+	}
+	if c.final < header.Seq && header.Seq <= c.locked {
+		// The subscriber has had all that is missing, and must not be told it twice.
+		c.final = header.Seq
+		return newStep(api.EventFinal, header, c)
 	}
 	next := cursorAfter(header)
 	next.term = max(next.term, min(c.term, v.term))

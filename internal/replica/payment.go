@@ -138,6 +138,6 @@ func (r *Replica) proveReceipt(v *view, receipt *api.Receipt) (*chain.ReceiptPro
 	if err != nil {
 		return nil, err
 	}
-	path := chain.NewTree(chain.Leaves(frame.Receipts)).Path(int(receipt.Index))
-	return &chain.ReceiptProof{Index: receipt.Index, Path: path, Anchor: anchor}, nil
+	tree, err := r.trees.get(&frame.Header, func() (*chain.Tree, error) { return new(chain.NewTree(chain.Leaves(frame.Receipts))), nil })
+	return &chain.ReceiptProof{Index: receipt.Index, Path: tree.Path(int(receipt.Index)), Anchor: anchor}, err
 }

@@ -72,6 +72,8 @@ type Replica struct {
 	indexed     uint64 // see progress
 	proofs      proofQueue
 	checkpoints checkpoints
+	frames      recall[chain.Frame]
+	trees       recall[chain.Tree]
 	encoded     []byte // the writer's scratch space
 }
 

@@ -34,6 +34,7 @@ type errand struct {
 	URL         string
 	Shops       int // if not zero, so many subscribe; otherwise Payment is sent
 	Quiet       bool
+	Returning   bool
 	Payment     []byte
 	Rate, Sends int
 }
@@ -43,9 +44,12 @@ func TestMain(m *testing.M) {
 	if json.Unmarshal([]byte(os.Getenv(clientsVariable)), &e) != nil {
 		os.Exit(m.Run())
 	}
-	if e.Shops > 0 {
+	switch {
+	case e.Returning:
+		e.catchUp()
+	case e.Shops > 0:
 		e.follow()
-	} else {
+	default:
 		e.send()
 	}
 }
@@ -110,7 +114,7 @@ func (e errand) send() {
 }
 
 func shop(i int) (address chain.Address) {
-	binary.BigEndian.PutUint32(address[:], uint32(i))
+	binary.BigEndian.PutUint32(address[16:], uint32(i))
 	return address
 }
 
@@ -139,7 +143,7 @@ func BenchmarkShops(b *testing.B) {
 // stream grows the chain in real time, and returns when each partial block was shown.
 func (f *fixture) stream(partials, shops int) map[uint64]time.Time {
 	shown, purchase := map[uint64]time.Time{}, f.Purchase(0, 0, 1)
-	purchase.Expiry += 30
+	purchase.Expiry += 45
 	tick := time.Tick(chain.PartialInterval)
 	for range partials {
 		purchases := make([]chain.Purchase, 2500)
@@ -184,4 +188,53 @@ func (e errand) follow() {
 	}
 	slices.Sort(ms)
 	sure(json.NewEncoder(os.Stdout).Encode([]float64{ms[len(ms)/2], ms[len(ms)*99/100], ms[len(ms)-1]}))
+}
+
+// BenchmarkReturningShops measures how many of 10,000 shops, all 3 s behind at once,
+// are current within 15 s while the chain moves on, and how long the last of those took.
+func BenchmarkReturningShops(b *testing.B) {
+	const shops = 10_000
+	f := newFixture(b, rpc.Limits{})
+	in, out := errand{URL: f.node.URL, Shops: shops, Returning: true}.start(b)
+	var report [2]float64
+	must(b, out.Decode(&report))
+	f.stream(30, shops)
+	must(b, json.NewEncoder(in).Encode(nil))
+	f.stream(150, shops)
+	must(b, in.Close())
+	must(b, out.Decode(&report))
+	b.ReportMetric(report[0], "current")
+	b.ReportMetric(report[1], "seconds")
+}
+
+func (e errand) catchUp() {
+	conns := make([]*client.Conn, e.Shops+1)
+	for i := range conns {
+		var err error
+		conns[i], err = client.Dial(context.Background(), e.URL)
+		sure(err)
+	}
+	var head, current, took atomic.Int64
+	_, err := conns[e.Shops].Subscribe(context.Background(), api.SubscribeParams{NoReceipts: true}, func(event api.Event) {
+		head.Store(max(head.Load(), int64(event.Position.Seq)))
+	})
+	sure(err)
+	fmt.Println("null")
+	sure(json.NewDecoder(os.Stdin).Decode(new(any)))
+	began, behind := time.Now(), head.Load()
+	for i, conn := range conns[:e.Shops] {
+		go func() {
+			arrive := sync.OnceFunc(func() { current.Add(1); took.Store(int64(time.Since(began))) })
+			params := api.SubscribeParams{Accounts: []chain.Address{shop(i)}, FromSeq: 1, Quiet: true}
+			_, err := conn.Subscribe(context.Background(), params, func(event api.Event) {
+				if int64(event.Position.Seq) >= max(head.Load(), behind) {
+					arrive()
+				}
+			})
+			sure(err)
+		}()
+	}
+	_, err = io.ReadAll(os.Stdin)
+	sure(err)
+	fmt.Printf("[%d, %f]\n", current.Load(), time.Duration(took.Load()).Seconds())
 }

@@ -15,6 +15,8 @@ type filter struct {
 	accounts map[chain.Address]struct{} // if not nil, the only test
 	share    api.Share                  // otherwise this; Of is 0 for no receipts
 	signed   bool
+	// endings marks the accounts' last bytes. It spares a scan nearly all its look-ups.
+	endings [256]bool
 	// key is the same for equal filters.
 	key [sha256.Size]byte
 }
@@ -47,7 +49,7 @@ func newFilter(p *api.SubscribeParams) (*filter, *api.Error) {
 	description := fmt.Append(nil, f.share, f.signed)
 	slices.SortFunc(p.Accounts, func(a, b chain.Address) int { return bytes.Compare(a[:], b[:]) })
 	for _, account := range p.Accounts {
-		f.accounts[account] = struct{}{}
+		f.accounts[account], f.endings[account[len(account)-1]] = struct{}{}, true
 		description = append(description, account[:]...)
 	}
 	f.key = sha256.Sum256(description)
@@ -86,7 +88,12 @@ func (f *filter) keeps(r *chain.Receipt) bool {
 	if f.accounts == nil {
 		return api.ShareOf(r.Payee, f.share.Of) == f.share.Index
 	}
-	_, pays := f.accounts[r.Payer]
-	_, paid := f.accounts[r.Payee]
-	return pays || paid
+	return f.follows(&r.Payer) || f.follows(&r.Payee)
+}
+
+func (f *filter) follows(account *chain.Address) (found bool) {
+	if f.endings[account[len(account)-1]] {
+		_, found = f.accounts[*account]
+	}
+	return found
 }

@@ -25,8 +25,8 @@ type audiences map[*audience]struct{}
 // The hub pulls the feed once for all live subscriptions: those whose cursor is its own.
 type hub struct {
 	server *server
-	// turns has a token for each subscription that is reading a backlog.
-	turns chan struct{}
+	// These are for subscriptions that are not live yet, by the length of their backlog.
+	shortTurns, longTurns turns
 
 	mu sync.Mutex
 	// told is what the live subscriptions were last told.
@@ -42,12 +42,9 @@ type hub struct {
 	scanning              audiences // those that byAccount cannot find
 }
 
-// mostTurns keeps a crowd of returning subscribers from taking every core.
-const mostTurns = 4
-
 func newHub(s *server) *hub {
 	h := &hub{
-		server: s, turns: make(chan struct{}, mostTurns), rested: make(chan struct{}),
+		server: s, shortTurns: newTurns(), longTurns: newTurns(), rested: make(chan struct{}),
 		byFilter: map[[sha256.Size]byte]*audience{}, byAccount: map[chain.Address]audiences{}, scanning: audiences{},
 	}
 	h.cursor = s.Replica.Start()

@@ -61,7 +61,16 @@ func (c *call) evidence(*struct{}) *api.Error {
 	})
 }
 
-func (c *call) balance(p *api.BalanceParams) *api.Error {
+// balanceParams tells a missing account from the zero address, which can hold money.
+type balanceParams struct {
+	api.BalanceParams
+	Account *chain.Address `json:"account"`
+}
+
+func (c *call) balance(p *balanceParams) *api.Error {
+	if p.Account == nil {
+		return api.Errorf(api.CodeInvalidParams, "params/account: missing")
+	}
 	level := cmp.Or(p.Level, chain.Final)
 	if p.Proof && level != chain.Final {
 		return api.Errorf(api.CodeInvalidParams, "only a final balance has a proof")
@@ -70,8 +79,8 @@ func (c *call) balance(p *api.BalanceParams) *api.Error {
 		return c.rateLimited()
 	}
 	return c.notBefore(p.NotBefore, level, func() *api.Error {
-		amount, position := c.server.Replica.Balance(p.Account, level)
-		balance := api.Balance{Account: p.Account, Balance: amount, Level: level, AsOf: api.AsOf{Position: position, Stale: !c.health.current()}}
+		amount, position := c.server.Replica.Balance(*p.Account, level)
+		balance := api.Balance{Account: *p.Account, Balance: amount, Level: level, AsOf: api.AsOf{Position: position, Stale: !c.health.current()}}
 		if p.Proof {
 			return c.prove(balance)
 		}

@@ -50,6 +50,10 @@ func levelOf(state api.State) chain.Level {
 }
 
 func (c *call) payment(p *api.PaymentParams) *api.Error {
+	if p.ID == (chain.ID{}) {
+		// It would otherwise be taken for a purchase that expired in 1970, and is safe to pay afresh.
+		return api.Errorf(api.CodeInvalidParams, "params/id: missing")
+	}
 	q := question{id: p.ID, lastSlot: p.LastSlot, level: p.Wait, proof: p.Proof, timeoutMS: p.TimeoutMS}
 	if !c.afford(&q) {
 		return c.rateLimited()

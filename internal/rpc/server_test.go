@@ -59,6 +59,8 @@ func TestJSONRPCFraming(t *testing.T) {
 		{`{"jsonrpc":"2.0","id":1,"method":"nothing"}`, "1=no_method"},
 		{`{"jsonrpc":"2.0","id":1,"method":"kestrel_balance","params":{"level":"soon"}}`, "1=invalid_params"},
 		{`{"jsonrpc":"2.0","id":1,"method":"kestrel_balance","params":[1]}`, "1=invalid_params"},
+		{`{"jsonrpc":"2.0","id":1,"method":"kestrel_balance"}`, "1=invalid_params"},
+		{`{"jsonrpc":"2.0","id":1,"method":"kestrel_payment"}`, "1=invalid_params"},
 		{`{"jsonrpc":"1.0","id":1,"method":"kestrel_status"}`, "1=invalid_request"},
 		{`{"jsonrpc":"2.0","id":{},"method":"kestrel_status"}`, "null=invalid_request"},
 		{`{"jsonrpc":"2.0","id":1,"method":"kestrel_status","method":"kestrel_send"}`, "null=parse_error"},

@@ -103,7 +103,7 @@ func (c *call) unsubscribe(p *api.UnsubscribeParams) *api.Error {
 
 func (s *subscription) catchUp(from *server) {
 	for s.session.socket.Drain(socket.Allowance) && !s.removed.Load() && from.stopping.Err() == nil {
-		if s.pull(from) {
+		if more := s.pull(from); more {
 			continue
 		}
 		retry := from.hub.join(s)
@@ -112,27 +112,47 @@ func (s *subscription) catchUp(from *server) {
 		}
 		select {
 		case <-retry:
+			s.reassure(from)
 		case <-from.stopping.Done():
-		}
-		// If nothing has come for so long, the client has seen more than this node has.
-		if health := from.Node.Health(); time.Since(s.told.at) >= heartbeatAfter || !health.current() && !s.told.event.Stale {
-			s.tell(s.told.repeat(api.EventHeartbeat, true), nil)
 		}
 	}
 }
 
-// pull tells the subscription its next step, if there is one.
-func (s *subscription) pull(from *server) bool {
-	from.hub.turns <- struct{}{}
-	defer func() { <-from.hub.turns }()
-	step, ok := from.Replica.Next(s.cursor)
-	if ok {
+// pull waits for a turn, and uses it to go as far as the client will read. Short turns for
+// all would be fairer, but a crowd would then move more slowly than the chain, for ever.
+func (s *subscription) pull(from *server) (more bool) {
+	turns := from.hub.shortTurns
+	if s.cursor.Head()+shortBacklog < from.Replica.Tips().Shown.Seq {
+		turns = from.hub.longTurns
+	}
+	if !turns.take(func() bool { return s.reassure(from) }) {
+		return true
+	}
+	defer turns.give()
+	for range stepsPerTurn {
+		step, ok := from.Replica.Next(s.cursor)
+		if !ok {
+			return false
+		}
 		health := from.Node.Health()
 		n := s.told.then(&step, !health.current())
 		s.tell(n, s.scan(n.frames))
-		s.cursor = step.Cursor
+		if s.cursor = step.Cursor; s.session.socket.Backlog() > socket.Allowance {
+			break
+		}
 	}
-	return ok
+	return true
+}
+
+// reassure sends a heartbeat, if one is due, to a subscription that is getting nowhere: it is waiting
+// for a turn, or has seen more than this node has. Either way this node is not current for it.
+func (s *subscription) reassure(from *server) (stillWanted bool) {
+	health := from.Node.Health()
+	due := time.Since(s.told.at) >= heartbeatAfter || !health.current() && !s.told.event.Stale
+	if due && !s.session.socket.Full() {
+		s.tell(s.told.repeat(api.EventHeartbeat, true), nil)
+	}
+	return !s.removed.Load() && from.stopping.Err() == nil
 }
 
 // tell sends a notice that is for this subscription alone.

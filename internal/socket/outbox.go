@@ -56,11 +56,16 @@ func (s *Socket) grow(size int) {
 	}
 }
 
+// Backlog returns how many bytes are still to be written.
+func (s *Socket) Backlog() int {
+	s.outbox.mu.Lock()
+	defer s.outbox.mu.Unlock()
+	return s.outbox.backlog
+}
+
 // Full reports whether the other end has fallen too far behind to be sent more.
 func (s *Socket) Full() bool {
-	s.outbox.mu.Lock()
-	backlog, budget := s.outbox.backlog, s.limits.Budget
-	s.outbox.mu.Unlock()
+	backlog, budget := s.Backlog(), s.limits.Budget
 	return backlog > s.limits.Backlog || backlog > Allowance && budget != nil && budget.used.Load() > budget.Limit
 }
 
