@@ -72,10 +72,10 @@ type Load struct {
 	witnesses   []*witness
 	subscribers []*subscriber
 
-	book            *book
-	tally           tally
-	samples         samples
-	sending, asking atomic.Int64
+	book    *book
+	tally   tally
+	samples samples
+	sending atomic.Int64
 
 	// Those who talk to the nodes stop before the connections that they use.
 	talkers, connections *crew

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrel/api"
 	"kestrel/client"
 	"kestrel/internal/history"
 	"kestrel/internal/netem"
@@ -39,6 +40,9 @@ type node struct {
 
 	// troubled is set when a validator fails a wallet, until it reports that it is well.
 	troubled atomic.Bool
+	// heardAt is when it last answered about a payment or showed an event.
+	heardAt   atomic.Pointer[time.Time]
+	questions atomic.Int32
 	// The node's stream has been current from currentSince, and was last so at currentAt. Nil means that it is not.
 	currentSince, currentAt atomic.Pointer[time.Time]
 }
@@ -89,6 +93,31 @@ func (n *node) call(ctx context.Context, method string, params, result any) (his
 	exchange.Answered = time.Now()
 	return exchange, err
 }
+
+// request starts a call whose result is a payment's state. It may reply before it returns.
+func (n *node) request(conn *client.Conn, method string, params any, reply func(history.Exchange, *api.Payment, error)) {
+	asked := time.Now()
+	if conn == nil {
+		reply(history.Exchange{}, nil, errDown)
+		return
+	}
+	conn.Go(method, params, func(result []byte, err error) {
+		answered, answer := time.Now(), new(api.Payment)
+		n.heardAt.Store(&answered)
+		if err == nil {
+			err = client.Decode(result, answer)
+		}
+		reply(history.Exchange{Node: n.Name, Asked: asked, Answered: answered}, answer, err)
+	})
+}
+
+// silentFor reports whether nothing has been heard from the node for some time.
+func (n *node) silentFor(span time.Duration) bool {
+	heard := n.heardAt.Load()
+	return heard == nil || time.Since(*heard) > span
+}
+
+func (n *node) hasRoom() bool { return n.questions.Load() < mostQuestions }
 
 func (n *node) connected() bool {
 	for i := range n.conns {

@@ -72,7 +72,7 @@ func (l *Load) probe(ctx context.Context, n *node) {
 	var status api.Status
 	exchange, err := n.call(ctx, api.MethodStatus, nil, &status)
 	if err != nil {
-		if conn := n.conn(0); conn != nil && errors.Is(err, context.DeadlineExceeded) {
+		if conn := n.conn(0); conn != nil && errors.Is(err, context.DeadlineExceeded) && n.silentFor(probePatience) {
 			conn.Close()
 		}
 		return
@@ -84,7 +84,7 @@ func (l *Load) probe(ctx context.Context, n *node) {
 	if !ok {
 		return
 	}
-	_, _ = l.askPayment(ctx, n, api.PaymentParams{ID: about.id}) // An error is no answer, and so no wrong one.
+	l.askPayment(n, api.PaymentParams{ID: about.id}, func(*api.Payment, error) {}) // An error is no answer, and so no wrong one.
 	question := api.BalanceParams{
 		Account: l.keys.key([]uint32{about.payer, about.payee}[rand.IntN(2)]).Public().Address(),
 		Level:   chain.Provisional + rand.N(chain.Final),

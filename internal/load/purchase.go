@@ -22,7 +22,6 @@ type purchase struct {
 	// moving is set while the wallet looks for another lane, which it next does at moveAt.
 	moving bool
 	moveAt time.Duration
-	hedges int
 	// askAt is the earliest time for the next question about it.
 	askAt time.Duration
 	asks  int

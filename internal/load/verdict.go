@@ -1,7 +1,7 @@
 package load
 
 import (
-	"context"
+	"cmp"
 	"time"
 
 	"kestrel/api"
@@ -14,43 +14,45 @@ const (
 	// comes and not at the next poll. It waits briefly, in case that node is the wrong one.
 	questionWait     = 250 * time.Millisecond
 	questionPatience = 2 * questionWait
-	mostQuestions    = 4096
+	// mostQuestions is how many may be unanswered at one node, however old they are.
+	// A look-up in history is costly, and a flood of them keeps a node from ever catching up.
+	mostQuestions = 128
+	// darkPatience is how much longer a shop waits for its stream while no node has a current
+	// one. Either the chain has stopped and nobody knows, or the receipts are on their way.
+	darkPatience = 5 * time.Second
 )
 
 // inquire asks for the verdict on a purchase that should have been final at its shop by now.
 func (l *Load) inquire(p *purchase, now, expiry time.Duration) func() {
-	if now < p.askAt {
-		return nil
-	}
 	lastSlot, due := l.nextVerdict(p, expiry)
-	if now < due || l.asking.Load() >= mostQuestions {
+	if p.shop.dark.Load() {
+		due += darkPatience
+	}
+	if now < max(due, p.askAt) {
 		return nil
 	}
 	// Read nodes and validators take turns, in case either kind cannot say.
-	source, validator := choose(p.shop.sources, (*node).streaming), choose(l.lanesFrom[p.Entry], (*node).usable)
-	if source == nil || validator != nil && p.asks%2 == 1 {
-		source = validator
+	source := choose(p.shop.sources, func(n *node) bool { return n.hasRoom() && n.streaming() })
+	if source == nil || p.asks%2 == 1 {
+		source = cmp.Or(choose(l.lanesFrom[p.Entry], func(n *node) bool { return n.hasRoom() && n.usable() }), source)
 	}
 	if source == nil {
 		return nil
 	}
 	p.asks++
-	p.askAt = now + 2*questionPatience
-	l.asking.Add(1)
+	p.askAt = now + questionPatience
+	source.questions.Add(1)
 	question := api.PaymentParams{ID: p.id, LastSlot: lastSlot, Wait: chain.Final, TimeoutMS: int(questionWait.Milliseconds())}
 	return func() {
-		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), questionPatience)
-			defer cancel()
-			answer, err := l.askPayment(ctx, source, question)
-			l.asking.Add(-1)
+		l.askPayment(source, question, func(answer *api.Payment, err error) {
+			source.questions.Add(-1)
 			l.change(p, func(answered time.Duration) {
-				p.askAt = now + questionWait/2
+				p.askAt = max(answered, now+questionWait/2) + sweepInterval
 				if err == nil {
 					p.learn(answer, lastSlot, answered, &l.tally)
 				}
 			})
-		}()
+		})
 	}
 }
 
@@ -75,11 +77,11 @@ func (l *Load) nextVerdict(p *purchase, expiry time.Duration) (lastSlot chain.Sl
 	return lastSlot, due
 }
 
-func (l *Load) askPayment(ctx context.Context, n *node, question api.PaymentParams) (*api.Payment, error) {
-	var answer api.Payment
-	exchange, err := n.call(ctx, api.MethodPayment, question, &answer)
-	if err == nil {
-		l.history.Write(&history.Answer{Exchange: exchange, LastSlot: question.LastSlot, Reply: history.NewReply(&answer)})
-	}
-	return &answer, err
+func (l *Load) askPayment(n *node, question api.PaymentParams, reply func(*api.Payment, error)) {
+	n.request(n.conn(0), api.MethodPayment, question, func(exchange history.Exchange, answer *api.Payment, err error) {
+		if err == nil {
+			l.history.Write(&history.Answer{Exchange: exchange, LastSlot: question.LastSlot, Reply: history.NewReply(answer)})
+		}
+		reply(answer, err)
+	})
 }

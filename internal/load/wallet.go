@@ -14,10 +14,9 @@ import (
 )
 
 const (
-	// answerPatience is how long a wallet waits for an acceptance before it also tries another lane.
+	// answerPatience is how long a validator may answer nobody before its wallets also try another
+	// lane. One that is merely slow keeps them: if they all sent again, they would multiply an overload.
 	answerPatience = 300 * time.Millisecond
-	// mostHedges keeps wallets from multiplying the load on a chain that is merely slow.
-	mostHedges = 3
 	// abandonAfter bounds memory while a chain stays down. A purchase this far past its expiry is unanswered.
 	abandonAfter  = 5 * time.Minute
 	sweepInterval = 25 * time.Millisecond
@@ -65,20 +64,14 @@ func (l *Load) transmit(p *purchase, s *send, nonce uint64, payment []byte) {
 
 func (l *Load) sendAndRecord(n *node, conn *client.Conn, record *history.Send, payment []byte, reply func(*api.Payment, error)) {
 	l.sending.Add(1)
-	record.Node, record.Asked = n.Name, time.Now()
-	conn.Go(api.MethodSend, api.SendParams{Payment: payment}, func(result []byte, err error) {
+	n.request(conn, api.MethodSend, api.SendParams{Payment: payment}, func(exchange history.Exchange, answer *api.Payment, err error) {
 		defer l.sending.Add(-1)
-		record.Answered = time.Now()
-		var answer api.Payment
-		if err == nil {
-			err = client.Decode(result, &answer)
-		}
-		if err == nil {
-			record.Reply = history.NewReply(&answer)
+		if record.Exchange = exchange; err == nil {
+			record.Reply = history.NewReply(answer)
 		}
 		record.Error, _ = errors.AsType[*api.Error](err)
 		l.history.Write(record)
-		reply(&answer, err)
+		reply(answer, err)
 	})
 }
 
@@ -123,14 +116,16 @@ func (l *Load) change(p *purchase, news func(now time.Duration)) {
 // sweep does, until the context ends, what becomes due with time alone. That is
 // far cheaper than a timer for each purchase, nearly all of which would be cancelled.
 func (l *Load) sweep(ctx context.Context) {
-	for pause(ctx, sweepInterval) {
+	// With a great backlog it rests as long as it works, or it would slow the clearing of that backlog.
+	for rest := sweepInterval; pause(ctx, rest); {
 		var due []func()
-		now := l.now()
+		began, now := time.Now(), l.now()
 		l.book.visit(func(shard *shard, p *purchase) {
 			if act := l.advance(shard, p, now); act != nil {
 				due = append(due, act)
 			}
 		})
+		rest = max(time.Since(began), sweepInterval)
 		inParallel(due)
 	}
 }
@@ -176,10 +171,12 @@ func (l *Load) end(shard *shard, p *purchase, giveUp bool) bool {
 // failOver signs the purchase for another lane, if the last one is down, cut off or silent.
 func (l *Load) failOver(p *purchase, now time.Duration) func() {
 	for _, s := range p.sends {
-		if s.state == sendWaiting && !s.replaced && now-s.since > answerPatience && p.reached == 0 && p.hedges < mostHedges {
+		if s.state != sendWaiting || s.replaced || p.reached > 0 {
+			continue
+		}
+		if validator := l.validators[s.lane]; now-s.since > answerPatience && validator.silentFor(answerPatience) {
 			s.replaced, p.moving = true, true
-			p.hedges++
-			l.validators[s.lane].troubled.Store(true)
+			validator.troubled.Store(true)
 		}
 	}
 	if !p.moving || now < p.moveAt {

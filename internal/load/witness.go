@@ -41,6 +41,7 @@ func (w *witness) run(ctx context.Context) {
 
 func (w *witness) handle(event *api.Event, arrived time.Time) {
 	now := w.load.since(arrived)
+	w.node.heardAt.Store(&arrived)
 	switch event.Type {
 	case api.EventPartial:
 		w.noteGap(now)
