@@ -16,6 +16,8 @@ const (
 	lagPatience = 350 * time.Millisecond
 	// answerPatience is how long a request waits before another peer is asked.
 	answerPatience = time.Second
+	// retryInterval is the least time before a peer that has failed us is asked again.
+	retryInterval = 100 * time.Millisecond
 	// A peer that is more than snapshotGap partial blocks behind our snapshot is sent that instead.
 	snapshotGap = 600
 	// One answer holds at most maxHistoryRun partial blocks, and stops soon after chunkSize bytes.
@@ -68,15 +70,17 @@ func (c *Core) fetchHistory() {
 	}
 }
 
-// nearestSource returns the nearest peer that is ahead of us and has not failed us lately.
+// nearestSource returns the nearest peer that is ahead of us. One that has failed us lately
+// comes last, but it may be the only one, and the chain may be waiting for us.
 func (c *Core) nearestSource() (source chain.Validator, ok bool) {
 	nearest := never
 	for v, p := range c.roster.living() {
 		failedAt, failed := c.catchUp.failedAt[v]
-		if p.locked <= c.locked().Seq || failed && c.now.Steady-failedAt < 2*answerPatience {
-			continue
+		since, distance := c.now.Steady-failedAt, p.quickest().roundTrip+p.backlog
+		if failed && since < 2*answerPatience {
+			distance = unreachable - since
 		}
-		if distance := p.quickest().roundTrip + p.backlog; distance < nearest {
+		if p.locked > c.locked().Seq && distance < nearest && (!failed || since > retryInterval) {
 			source, nearest, ok = v, distance, true
 		}
 	}

@@ -146,19 +146,19 @@ func (r *roster) review(now Time, syncTime time.Duration) {
 // Their median would not do: wrong clocks can be few among all and most among the
 // live. But if the wrong ones are a minority, the true time lies between the latest
 // that a majority has reached and the earliest that a majority has not passed.
-// While those two are far apart, we go by the time that was last agreed.
+// While those two are far apart, we go by the time that was last agreed, or else by the
+// earlier one: a partial block dated in the future would hold up the chain until then.
 func (r *roster) setClock(offsets []time.Duration) {
-	r.offset = cmp.Or(r.agreed, offsets[0])
 	if !r.hasMajority() {
+		r.offset = cmp.Or(r.offset, offsets[0])
 		return
 	}
 	slices.Sort(offsets)
 	reached, notPassed := offsets[len(offsets)-r.quorum], offsets[r.quorum-1]
 	if notPassed-reached < clockTolerance {
 		r.agreed = offsets[(len(offsets)-1)/2]
-		r.offset = r.agreed
 	}
-	r.offset = min(max(r.offset, reached), notPassed)
+	r.offset = min(max(r.agreed, reached), notPassed)
 }
 
 // nth sorts the values and returns the one at index n.

@@ -57,7 +57,7 @@ func (w *world) reach(moment Moment, v *validator) {
 
 func (w *world) strike(fault fault, victim *validator) {
 	if w.now < w.healAt {
-		lasts := w.between(ms, pick(w.dice, 30*ms, 300*ms, time.Second, time.Second, 4*time.Second))
+		lasts := w.between(ms, pick(w.dice, 30*ms, 300*ms, time.Second, time.Second, 4*time.Second, w.healAt/2))
 		fault(w, victim, min(lasts, w.healAt-w.now).Truncate(ms))
 	}
 }

@@ -58,7 +58,10 @@ func drawPlan(d dice) plan {
 		p.healAt, p.faultGap = d.between(4*time.Second, 12*time.Second), pick(d, 150*ms, 400*ms, 800*ms, 1500*ms)
 		p.forgetful = pick(d, p.forgetful, p.forgetful, d.IntN(p.majority()))
 		p.faults, p.targets, p.unruly = some(d, faults), append(some(d, targets), Proposal), pick(d, 0, 0, 0.01, 0.05)
-		p.syncTime = pick(d, p.syncTime, p.syncTime, 40*ms)
+		p.syncTime, p.latency = pick(d, p.syncTime, p.syncTime, 40*ms), pick(d, p.latency, p.latency, p.latency, 100*ms)
+		if d.chance(0.05) {
+			p.healAt *= 3
+		}
 	}
 	return p
 }

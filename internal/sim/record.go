@@ -10,7 +10,7 @@ import (
 	"kestrel/chain"
 )
 
-// futureLimit is how far ahead of the true time a locked block's slot may begin.
+// futureLimit is how far ahead of the true time a block's slot may begin.
 const futureLimit = 2 * time.Second
 
 // The record knows every partial block that was ever signed and every vote
@@ -122,6 +122,9 @@ func (r *record) learn(row []byte) *partial {
 		}
 	}
 	r.partials[p.Hash], r.proposals = p, append(r.proposals, p)
+	if ahead := p.Slot.Start().Sub(r.w.trueTime()); ahead > futureLimit {
+		r.w.fail("%v is dated %v ahead, which would expire purchases or hold up the chain", p, ahead)
+	}
 	r.checkNumbering(p)
 	r.execute(p, whole.SubBlocks)
 	return p
@@ -161,9 +164,6 @@ func (r *record) lock(p *partial, in chain.Term) {
 	}
 	if p.parent != r.tip() {
 		r.lock(p.parent, in)
-	}
-	if ahead := p.Slot.Start().Sub(w.trueTime()); ahead > futureLimit {
-		w.fail("%v is locked with a slot %v in the future, which expires everyone's purchases", p, ahead)
 	}
 	p.lockedAt, p.lockedIn, r.locked = w.now, in, append(r.locked, p)
 	for _, proposal := range r.proposals {

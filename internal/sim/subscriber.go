@@ -66,7 +66,7 @@ func (s *subscriber) take(step *replica.Step) {
 		expect(w.record.isLocked(p) && s.head.extends(p) && p.Seq > s.locked.Seq)
 		s.locked = p
 	case api.EventFinal:
-		expect(p.Closes && s.locked.extends(p) && p.Block == s.final.Block+1)
+		expect(p.Closes && s.locked.extends(p) && (p.Block == s.final.Block+1 || p.Block > s.final.Block && s.facesGap()))
 		s.final = p
 	case api.EventRevoked:
 		w.say("%s tells %s that all after %v is revoked", s.source.name, s.name, p)
@@ -75,13 +75,16 @@ func (s *subscriber) take(step *replica.Step) {
 		s.head = p
 		w.reached[Rollback]++
 	case api.EventReset:
-		expect(p.Closes && w.record.isLocked(p) && p.Seq >= s.locked.Seq && s.source.replica.Tips().Oldest > s.final.Seq+1)
+		expect(p.Closes && w.record.isLocked(p) && p.Seq > s.locked.Seq && s.facesGap())
 		s.jumpTo(p)
 		w.reached[Reset]++
 	default:
 		expect(false)
 	}
 }
+
+// facesGap reports whether the source lacks history that the subscriber has not seen become final.
+func (s *subscriber) facesGap() bool { return s.source.replica.Tips().Oldest > s.final.Seq+1 }
 
 // lists reports whether the frames are just those that the subscriber was shown after the fork.
 func (s *subscriber) lists(frames []*chain.Frame, fork *partial) bool {
