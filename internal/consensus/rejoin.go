@@ -98,7 +98,19 @@ func (c *Core) maySupport(candidate raftlog.Place) bool {
 		return true
 	}
 	_, last, enough := c.testimony(c.rejoin.fence)
-	return enough && candidate.Compare(last) >= 0
+	return enough && candidate.Compare(last) >= 0 || c.coversTrusted(candidate)
+}
+
+// coversTrusted reports whether a log covers those of enough trusted witnesses to meet every
+// majority. Then the others' do not matter, and one with a long log cannot keep us out.
+func (c *Core) coversTrusted(candidate raftlog.Place) bool {
+	covered := 0
+	c.eachReport(func(_ chain.Validator, r *report) {
+		if r.standing == trusted && r.term.Round() >= c.rejoin.fence && candidate.Compare(r.last) >= 0 {
+			covered++
+		}
+	})
+	return covered > c.Network.Size()-c.Network.Quorum()
 }
 
 func (c *Core) finishRejoining() {

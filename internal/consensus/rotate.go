@@ -18,6 +18,8 @@ const (
 	rollCall = 200 * time.Millisecond
 	// maxSuccessorLag is how many entries a successor's synced log may be behind when it is named.
 	maxSuccessorLag = 4
+	// triesForTheBest is how many rounds may pass without a lock before the best candidate is doubted.
+	triesForTheBest = 3
 )
 
 // turn tracks the current proposer's progress.
@@ -159,8 +161,8 @@ func (c *Core) chosen(round chain.Round) bool {
 	if c.disk.durable.term < round.Start() || !c.mayJoin(round) || !c.maySupport(c.log.Last()) || c.head().Marks == nil {
 		return false
 	}
-	best, able, late := c.Self, 1, 0
-	bestReport, shortest := new(c.report()), c.log.Last()
+	able, late, shortest := 1, 0, c.log.Last()
+	own, ahead := new(c.report()), 0
 	for v, p := range c.credible() {
 		switch {
 		case p.term > round.Start():
@@ -171,13 +173,22 @@ func (c *Core) chosen(round chain.Round) bool {
 			if able++; p.last.Compare(shortest) < 0 {
 				shortest = p.last
 			}
-			if p.reach < unreachable && c.outranks(v, &p.report, best, bestReport) {
-				best, bestReport = v, &p.report
+			if p.reach < unreachable && c.outranks(v, &p.report, c.Self, own) {
+				ahead++
 			}
 		}
 	}
 	c.turn.holding = c.log.Last().Index - min(shortest.Index, c.log.Last().Index)
-	return best == c.Self && able >= c.Network.Quorum() && (late == 0 || c.now.Steady-c.turn.progressAt > rollCall)
+	return ahead == c.passedOver(round) && able >= c.Network.Quorum() && (late == 0 || c.now.Steady-c.turn.progressAt > rollCall)
+}
+
+// passedOver returns how many of the best candidates sit the round out. One that wins and then
+// reaches nobody has the longest log again, so after some tries every other round goes to the runner-up.
+func (c *Core) passedOver(round chain.Round) int {
+	if round < max(c.locked().Term.Round(), c.rejoin.fence)+triesForTheBest {
+		return 0
+	}
+	return int(round % 2)
 }
 
 // outranks orders the candidates of a failover: the longest log, then the fit, then the rotation.

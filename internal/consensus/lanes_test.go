@@ -1,0 +1,89 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+func TestEveryLaneReachesTheVeryNextBlock(t *testing.T) {
+	c := newCluster(t, 4)
+	sent := map[chain.ID]api.Acceptance{}
+	for range 12 {
+		for _, n := range c.nodes {
+			id, acceptance := c.pay(n)
+			c.expect(acceptance.LastSlot == c.slot()+1, "last slot %d in slot %d", acceptance.LastSlot, c.slot())
+			sent[id] = acceptance
+		}
+		c.run(62 * time.Millisecond)
+	}
+	for id, acceptance := range sent {
+		c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
+	}
+}
+
+func TestALateSubBlockGoesInUntilItsLastSlot(t *testing.T) {
+	for late, want := range map[time.Duration]api.State{
+		450 * time.Millisecond:  api.StateFinal, // though its parent is stale by then
+		1100 * time.Millisecond: api.StateDropped,
+	} {
+		c := newCluster(t, 5)
+		owner := c.nodes[(c.proposerAfter(1).Self+4)%5]
+		arrival := c.now + late
+		c.lose = func(p packet) bool {
+			if p.data[0] == kindSubBlock && p.due < arrival {
+				p.due = arrival
+				c.wire = append(c.wire, p)
+				return true
+			}
+			return false
+		}
+		id, acceptance := c.pay(owner)
+		c.run(late - tick)
+		c.expect(!slices.Contains(c.nodes[owner.head().Proposer()].LaneTotals(), 1), "the sub-block was not late")
+		c.run(time.Second)
+		c.expectVerdict(c.nodes, id, acceptance, want)
+	}
+}
+
+func TestBodiesAreFetchedFromWhoeverNamedThem(t *testing.T) {
+	c := newCluster(t, 5)
+	proposer, before := c.proposerAfter(1), c.total(failovers)
+	owner := c.nodes[(proposer.Self+4)%5]
+	c.lose = func(p packet) bool { return p.from == owner.Self && p.to != proposer.Self }
+	id, acceptance := c.pay(owner)
+	c.until("the proposer has the sub-block", func() bool { return proposer.LaneTotals()[owner.Self] == 1 })
+	owner.dead = true
+
+	c.expectVerdict(c.running(), id, acceptance, api.StateFinal)
+	c.expect(c.total(failovers) == before, "it took a failover")
+}
+
+func TestAProposerAsksForALostSubBlock(t *testing.T) {
+	c := newCluster(t, 5)
+	owner := c.nodes[(c.proposerAfter(1).Self+4)%5]
+	c.lose = func(p packet) bool { return p.data[0] == kindSubBlock }
+	lost, acceptance := c.pay(owner)
+	c.until("it is cut", func() bool { return owner.own.sent == acceptance.Mark })
+	c.lose = nil
+	next, nextAcceptance := c.pay(owner)
+
+	c.expectVerdict(c.nodes, lost, acceptance, api.StateFinal)
+	c.expectVerdict(c.nodes, next, nextAcceptance, api.StateFinal)
+}
+
+func TestOnePurchaseThroughTwoLanesIsPaidOnce(t *testing.T) {
+	c := newCluster(t, 4)
+	purchase := c.payment(0).Purchase
+	for _, n := range c.nodes[:2] {
+		_, refusal := n.Admit(new(purchase.Sign(n.Network.ID, n.Self, 1, c.AccountKeys[0])))
+		c.expect(refusal == nil, "refused: %v", refusal)
+	}
+	before, _ := c.nodes[3].Replica.Balance(purchase.Payee, chain.Final)
+	c.run(2 * time.Second)
+	after, _ := c.nodes[3].Replica.Balance(purchase.Payee, chain.Final)
+	c.expect(after == before+purchase.Amount, "the payee got %v", after-before)
+}
