@@ -1,0 +1,150 @@
+package lane
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/chain"
+)
+
+const (
+	capacity = 10_000 // payments per second
+	lanes    = 8
+)
+
+// A flow offers payments to one lane at a steady rate.
+type flow struct {
+	lane   int
+	rate   float64
+	bulk   bool // all from one payer
+	forged bool
+
+	owed              float64
+	offered, accepted int
+}
+
+func (f *flow) share() float64 { return float64(f.accepted) / float64(f.offered) }
+
+// A model is gates in front of a chain that works off one queue at its capacity.
+// The gates hear of the backlog late, as they do from their peers' statuses.
+type model struct {
+	gates    [lanes]Gate
+	queue    []int // each payment's lane
+	totals   [lanes]uint64
+	backlogs [100]time.Duration // one for each millisecond of that delay
+	now      time.Duration
+	payers   uint16
+
+	// The results of the last run.
+	carried float64 // as a part of the capacity
+	longest time.Duration
+}
+
+func (m *model) run(d time.Duration, flows ...*flow) {
+	for _, f := range flows {
+		f.offered, f.accepted = 0, 0
+	}
+	m.carried, m.longest = 0, 0
+	for end := m.now + d; m.now < end; m.now += time.Millisecond {
+		for _, f := range flows {
+			for f.owed += f.rate / 1000; f.owed >= 1; f.owed-- {
+				m.offer(f)
+			}
+		}
+		done := min(len(m.queue), capacity/1000)
+		for _, lane := range m.queue[:done] {
+			m.totals[lane]++
+		}
+		m.queue, m.carried = m.queue[done:], m.carried+float64(done)/capacity/d.Seconds()
+
+		heard := &m.backlogs[int(m.now/time.Millisecond)%len(m.backlogs)]
+		for i := 0; i < lanes && m.now%(20*time.Millisecond) == 0; i++ {
+			m.gates[i].Observe(m.now, slices.Clone(m.totals[:]), *heard)
+		}
+		*heard = time.Duration(len(m.queue)) * time.Second / capacity
+		m.longest = max(m.longest, *heard)
+	}
+}
+
+func (m *model) offer(f *flow) {
+	var payer chain.Address
+	if !f.bulk {
+		m.payers++
+		payer = chain.Address{byte(m.payers >> 8), byte(m.payers), 1}
+	}
+	f.offered++
+	wait, ok := m.gates[f.lane].Enter(m.now, payer)
+	if !ok && wait <= 0 {
+		panic("a refusal without a hint")
+	}
+	if ok {
+		m.gates[f.lane].Settle(payer, !f.forged)
+	}
+	if ok && !f.forged {
+		f.accepted++
+		m.queue = append(m.queue, f.lane)
+	}
+}
+
+// even returns a flow for each lane, which together offer a multiple of the capacity.
+func even(load float64) (flows []*flow) {
+	for lane := range lanes {
+		flows = append(flows, &flow{lane: lane, rate: load * capacity / lanes})
+	}
+	return flows
+}
+
+func expectServed(t *testing.T, least float64, flows ...*flow) {
+	t.Helper()
+	for _, f := range flows {
+		if f.share() < least {
+			t.Errorf("lane %d accepted %d of %d", f.lane, f.accepted, f.offered)
+		}
+	}
+}
+
+// settle lets the gates find the capacity, and then checks that the chain is kept busy and its queue short.
+func (m *model) settle(t *testing.T, flows ...*flow) {
+	t.Helper()
+	m.run(3*time.Second, flows...)
+	m.run(10*time.Second, flows...)
+	if m.carried < 0.85 || m.longest > chain.SlotDuration {
+		t.Errorf("the chain carries %.2f of its capacity, with a backlog of up to %v", m.carried, m.longest)
+	}
+}
+
+func TestNothingIsRefusedWithinCapacity(t *testing.T) {
+	for _, flows := range [][]*flow{even(0.95), {{rate: 0.95 * capacity, bulk: true}}} {
+		new(model).run(5*time.Second, flows...)
+		expectServed(t, 1, flows...)
+	}
+}
+
+func TestOverloadSettlesNearCapacityAndRefusalsEndWithIt(t *testing.T) {
+	for _, load := range []float64{1.2, 4} {
+		m, calm := new(model), even(0.7)
+		m.settle(t, even(load)...)
+		m.run(2*time.Second, calm...)
+		m.run(5*time.Second, calm...)
+		expectServed(t, 1, calm...)
+	}
+}
+
+func TestAHotLaneDoesNotStarveQuietOnes(t *testing.T) {
+	quiet := even(0.2)[1:]
+	new(model).settle(t, append(quiet, &flow{rate: 4 * capacity})...)
+	expectServed(t, 0.99, quiet...)
+}
+
+func TestABulkPayerDoesNotStarveShoppersInItsLane(t *testing.T) {
+	shoppers := even(0.2)
+	new(model).settle(t, append([]*flow{{rate: 4 * capacity, bulk: true}}, shoppers...)...)
+	expectServed(t, 0.95, shoppers...)
+}
+
+func TestForgedPaymentsTakeNoRoom(t *testing.T) {
+	flows := even(2)
+	new(model).settle(t, append([]*flow{{rate: 4 * capacity, forged: true}}, flows...)...)
+	expectServed(t, 0.9*flows[1].share(), flows[0])
+}

@@ -1,0 +1,129 @@
+package lane
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/chain"
+)
+
+var filler = make([]chain.Payment, chain.MaxSubBlockPayments)
+
+func mark(epoch, number uint64) chain.Mark { return chain.Mark{Epoch: epoch, Number: number} }
+
+func subBlock(lane chain.Validator, m chain.Mark, lastSlot chain.Slot, payments int) Verified {
+	id := sha256.Sum256(fmt.Append(nil, lane, m, lastSlot, payments))
+	return Verified{&chain.SubBlock{Lane: lane, Mark: m, LastSlot: lastSlot, Payments: filler[:payments], ID: id}}
+}
+
+func TestSelectionWithinALane(t *testing.T) {
+	sub := func(epoch, number uint64, lastSlot chain.Slot) Verified {
+		return subBlock(0, mark(epoch, number), lastSlot, 1)
+	}
+	type subs = []Verified
+	for name, test := range map[string]struct {
+		pooled subs
+		waited time.Duration
+		want   string
+	}{
+		"in the lane's order":         {subs{sub(1, 4, now), sub(1, 3, now)}, 0, "[{1 3} {1 4}]"},
+		"not what is in the chain":    {subs{sub(1, 1, now), sub(1, 2, now), sub(1, 3, now)}, 0, "[{1 3}]"},
+		"a gap is waited for":         {subs{sub(1, 3, now), sub(1, 5, now)}, gapPatience - 1, "[{1 3}]"},
+		"but not for ever":            {subs{sub(1, 3, now), sub(1, 5, now)}, gapPatience, "[{1 3} {1 5}]"},
+		"a restart is no gap":         {subs{sub(1, 3, now), sub(4, 1, now)}, 0, "[{1 3} {4 1}]"},
+		"a gap after a restart":       {subs{sub(4, 2, now)}, 0, "[]"},
+		"one too late is no gap":      {subs{sub(1, 3, now-1), sub(1, 4, now)}, 0, "[{1 4}]"},
+		"one too early holds up more": {subs{sub(1, 3, now+9), sub(1, 4, now)}, gapPatience, "[]"},
+		"one of two with a mark":      {subs{sub(1, 3, now), sub(1, 3, now+1), sub(1, 4, now)}, 0, "[{1 3} {1 4}]"},
+	} {
+		pool := NewPool(1)
+		for _, v := range test.pooled {
+			pool.Add(v, time.Second)
+		}
+		var got []chain.Mark
+		for _, chosen := range pool.Select([]chain.Mark{mark(1, 2)}, now, time.Second+test.waited) {
+			got = append(got, chosen.Mark)
+		}
+		if fmt.Sprint(got) != test.want {
+			t.Errorf("%s: got %v, want %s", name, got, test.want)
+		}
+	}
+}
+
+func TestAnEqualShareIsAFloorAndNoCap(t *testing.T) {
+	const all, size = chain.MaxPartialPayments, 256
+	for _, test := range []struct{ offered, want [4]int }{
+		{[4]int{2 * all}, [4]int{all}},
+		{[4]int{2 * all, size, size, size}, [4]int{all - 3*size, size, size, size}},
+		{[4]int{2 * all, all, all / 4, 0}, [4]int{all * 3 / 8, all * 3 / 8, all / 4, 0}},
+		{[4]int{2 * all, all, all, all}, [4]int{all / 4, all / 4, all / 4, all / 4}},
+	} {
+		pool := NewPool(4)
+		for lane, offered := range test.offered {
+			for number := range uint64(offered / size) {
+				pool.Add(subBlock(chain.Validator(lane), mark(1, number+1), now, size), 0)
+			}
+		}
+		var got [4]int
+		for _, sub := range pool.Select(make([]chain.Mark, 4), now, 0) {
+			got[sub.Lane] += len(sub.Payments)
+		}
+		if got != test.want {
+			t.Errorf("offered %v: got %v, want %v", test.offered, got, test.want)
+		}
+	}
+}
+
+func TestManySmallSubBlocksFitAPartialBlockAndCrowdOutNobody(t *testing.T) {
+	pool := NewPool(2)
+	for number := range uint64(chain.MaxPartialSubBlocks + 10) {
+		pool.Add(subBlock(0, mark(1, number+1), now, 1), 0)
+	}
+	other := subBlock(1, mark(1, 1), now, 100)
+	pool.Add(other, 0)
+	if chosen := pool.Select(make([]chain.Mark, 2), now, 0); len(chosen) != chain.MaxPartialSubBlocks || !slices.Contains(chosen, other.sub) {
+		t.Errorf("chose %d sub-blocks, or not the other lane's", len(chosen))
+	}
+}
+
+func TestAFullLaneTakesNoMoreUntilItForgets(t *testing.T) {
+	pool := NewPool(2)
+	for number := range uint64(maxPooled / chain.MaxSubBlockPayments) {
+		pool.Add(subBlock(0, mark(1, number+1), now, chain.MaxSubBlockPayments), 0)
+	}
+	more, other := subBlock(0, mark(2, 1), now+1, 1), subBlock(1, mark(2, 1), now+1, 1)
+	pool.Add(more, 0)
+	pool.Add(other, 0)
+	if pool.Get(more.sub.Ref()) != nil || pool.Get(other.sub.Ref()) == nil {
+		t.Fatal("the limit does not hold, or not for that lane alone")
+	}
+	pool.Forget(now + 1)
+	pool.Add(more, 0)
+	if pool.Get(more.sub.Ref()) == nil || len(pool.byID) != 2 {
+		t.Errorf("after forgetting, the pool holds %d sub-blocks", len(pool.byID))
+	}
+}
+
+func TestOnlyAnotherSubBlockWithTheSameMarkConflicts(t *testing.T) {
+	pool, first, second := NewPool(1), subBlock(0, mark(1, 1), now, 1), subBlock(0, mark(1, 1), now, 2)
+	if pool.Add(first, 0) != nil || pool.Add(first, 0) != nil || pool.Add(second, 0) != first.sub {
+		t.Error("wrong conflicts")
+	}
+	if pool.Get(second.sub.Ref()) != second.sub || pool.Get(chain.Ref{Mark: mark(1, 2), ID: first.sub.ID}) != nil {
+		t.Error("a ref gets another sub-block than it names")
+	}
+}
+
+func TestMissingListsTheGapsAndNoMoreThanItsLimit(t *testing.T) {
+	pool := NewPool(1)
+	pool.Add(subBlock(0, mark(1, 4), now, 1), 0)
+	if got := pool.Missing(0, mark(1, 2), mark(1, 5)); !slices.Equal(got, []chain.Mark{mark(1, 3), mark(1, 5)}) {
+		t.Errorf("got %v", got)
+	}
+	if got := pool.Missing(0, mark(1, 2), mark(1, 1<<60)); len(got) != maxMissing {
+		t.Errorf("got %d marks", len(got))
+	}
+}
