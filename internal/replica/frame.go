@@ -17,17 +17,20 @@ const minReceiptSize = 6
 // AppendFrame appends a frame in the compact form that disks and relays use.
 // It leaves out what the reader can work out: ids, and the addresses of opening accounts.
 func AppendFrame(b []byte, f *chain.Frame, g *genesis.Genesis) []byte {
-	b = f.Header.Append(b)
-	for i := range f.Receipts {
-		r := &f.Receipts[i]
+	return appendReceipts(f.Header.Append(b), f.Receipts, f.Header.Slot, g.Opening)
+}
+
+func appendReceipts(b []byte, receipts []chain.Receipt, slot chain.Slot, opening *ledger.Opening) []byte {
+	for i := range receipts {
+		r := &receipts[i]
 		b = append(b, byte(len(r.Reference))<<2|byte(r.Outcome-chain.Paid), byte(r.Lane))
-		b = appendAccount(appendAccount(b, r.Payer, g.Opening), r.Payee, g.Opening)
+		b = appendAccount(appendAccount(b, r.Payer, opening), r.Payee, opening)
 		b = binary.AppendUvarint(b, uint64(r.Amount))
-		b = binary.AppendUvarint(b, uint64(r.Expiry-secondOf(f.Header.Slot)))
+		b = binary.AppendUvarint(b, uint64(r.Expiry-secondOf(slot)))
 	}
 	// The references come last, so that one allocation can hold them all.
-	for i := range f.Receipts {
-		b = append(b, f.Receipts[i].Reference...)
+	for i := range receipts {
+		b = append(b, receipts[i].Reference...)
 	}
 	return b
 }
@@ -35,21 +38,6 @@ func AppendFrame(b []byte, f *chain.Frame, g *genesis.Genesis) []byte {
 // DecodeFrame reads what AppendFrame wrote, and checks the receipts against the header.
 // It checks neither the signature nor the outcomes, and does not keep data.
 func DecodeFrame(data []byte, g *genesis.Genesis) (*chain.Frame, error) {
-	f, err := readFrame(data, g.Opening)
-	if err != nil {
-		return nil, err
-	}
-	for i := range f.Receipts {
-		f.Receipts[i].ID = f.Receipts[i].Purchase.ID(g.Network.ID)
-	}
-	if chain.ReceiptsRoot(f.Receipts) != f.Header.Receipts {
-		return nil, fmt.Errorf("%w: the receipts of partial block %d differ from its header", chain.ErrMalformed, f.Header.Seq)
-	}
-	return f, nil
-}
-
-// readFrame leaves the ids unset.
-func readFrame(data []byte, opening *ledger.Opening) (*chain.Frame, error) {
 	f, d := new(chain.Frame), chain.NewDecoder(data)
 	f.Header.Read(d)
 	count := int(f.Header.Count)
@@ -57,20 +45,39 @@ func readFrame(data []byte, opening *ledger.Opening) (*chain.Frame, error) {
 		return nil, fmt.Errorf("%w: too many receipts", chain.ErrMalformed)
 	}
 	f.Receipts = make([]chain.Receipt, count)
-	lengths := make([]uint8, count)
+	readReceipts(d, f.Receipts, f.Header.Slot, g.Opening)
+	if err := d.Finish(); err != nil {
+		return nil, err
+	}
+	if err := identify(f, g.Network); err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+// identify sets the receipts' ids, and checks the receipts against the header.
+func identify(f *chain.Frame, network *chain.Network) error {
 	for i := range f.Receipts {
-		r, packed := &f.Receipts[i], d.Uint8()
+		f.Receipts[i].ID = f.Receipts[i].Purchase.ID(network.ID)
+	}
+	if chain.ReceiptsRoot(f.Receipts) != f.Header.Receipts {
+		return fmt.Errorf("%w: the receipts of partial block %d differ from its header", chain.ErrMalformed, f.Header.Seq)
+	}
+	return nil
+}
+
+// readReceipts fills the receipts from what appendReceipts wrote, but leaves the ids unset.
+func readReceipts(d *chain.Decoder, receipts []chain.Receipt, slot chain.Slot, opening *ledger.Opening) {
+	lengths := make([]uint8, len(receipts))
+	for i := range receipts {
+		r, packed := &receipts[i], d.Uint8()
 		lengths[i], r.Outcome, r.Lane = packed>>2, chain.Paid+chain.Outcome(packed&3), chain.Validator(d.Uint8())
 		r.Payer, r.Payee, r.Amount = readAccount(d, opening), readAccount(d, opening), chain.Amount(d.Uvarint())
 		lifetime := d.Uvarint()
 		d.Require(lifetime>>32 == 0 && r.Lane < chain.MaxValidators, "no such expiry or lane")
-		r.Expiry = secondOf(f.Header.Slot) + chain.Expiry(lifetime)
+		r.Expiry = secondOf(slot) + chain.Expiry(lifetime)
 	}
-	readReferences(d, f.Receipts, lengths)
-	if err := d.Finish(); err != nil {
-		return nil, err
-	}
-	return f, nil
+	readReferences(d, receipts, lengths)
 }
 
 func readReferences(d *chain.Decoder, receipts []chain.Receipt, lengths []uint8) {

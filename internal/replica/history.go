@@ -122,8 +122,9 @@ func (r *Replica) deleteBefore(opening *chain.Header) {
 	r.saveProgress()
 	r.store.DeleteBelow(store.Blocks, opening.Block)
 	r.store.DeleteBelow(store.Headers, opening.Seq-1)
+	r.store.DeleteBelow(store.Receipts, runKey(opening.Seq, 0))
 	r.store.DeleteBelow(store.Purchases, uint64(secondOf(opening.Slot))+1)
-	for _, table := range []store.Table{store.Certificates, store.Frames, store.Wholes} {
+	for _, table := range []store.Table{store.Certificates, store.Wholes} {
 		r.store.DeleteBelow(table, opening.Seq)
 	}
 }

@@ -85,7 +85,7 @@ func (r *Replica) replay(locked uint64) error {
 		r.backlog.signed = header.StateBlock
 	}
 	for {
-		row, err := r.store.Get(store.Frames, r.Head().Header.Seq+1)
+		row, err := r.store.Get(store.Headers, r.Head().Header.Seq+1)
 		if err != nil {
 			return err
 		}
@@ -103,7 +103,11 @@ func (r *Replica) replay(locked uint64) error {
 }
 
 func (r *Replica) replayFrame(row []byte) error {
-	frame, err := DecodeFrame(row, r.genesis)
+	header, err := chain.Decode[chain.Header](row)
+	if err != nil {
+		return r.damaged(err)
+	}
+	frame, err := r.loadFrame(header)
 	if err != nil {
 		return r.damaged(err)
 	}

@@ -62,20 +62,25 @@ func (r *Replica) findReceipt(id chain.ID) (*view, *api.Receipt, error) {
 }
 
 func (r *Replica) receiptAt(v *view, seq uint64, index int) (*api.Receipt, error) {
-	var frame *chain.Frame
-	if seq > v.first() && seq <= v.shown {
-		frame = &v.entry(seq).Frame
-	} else if row, err := r.row(v, store.Frames, seq); err != nil {
+	header, err := r.storedHeader(v, seq)
+	if err != nil {
 		return nil, err
-	} else if frame, err = readFrame(row, r.genesis.Opening); err != nil {
-		return nil, r.damaged(err)
 	}
-	if index >= len(frame.Receipts) {
+	if index >= int(header.Count) {
 		return nil, r.damaged(fmt.Errorf("partial block %d has no receipt %d", seq, index))
 	}
-	receipt := frame.Receipts[index]
+	receipt := &api.Receipt{Seq: seq, Block: header.Block, Part: header.Part, Index: uint32(index)}
+	if seq > v.first() {
+		receipt.Receipt = v.entry(seq).Receipts[index]
+		return receipt, nil
+	}
+	run, err := r.loadRun(nil, header, index/runLength)
+	if err != nil {
+		return nil, err
+	}
+	receipt.Receipt = run[index%runLength]
 	receipt.ID = receipt.Purchase.ID(r.genesis.Network.ID)
-	return &api.Receipt{Receipt: receipt, Seq: seq, Block: frame.Header.Block, Part: frame.Header.Part, Index: uint32(index)}, nil
+	return receipt, nil
 }
 
 // An entry of the index is eight bytes of an id, then its receipt's seq above its 16-bit index.

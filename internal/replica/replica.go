@@ -123,9 +123,7 @@ func (r *Replica) Verify(parent *Link, frame *chain.Frame) (*Link, error) {
 func (r *Replica) Adopt(link *Link) {
 	r.extend(link)
 	header := &link.Header
-	r.encoded = AppendFrame(r.encoded[:0], &link.Frame, r.genesis)
-	r.store.Put(store.Frames, header.Seq, r.encoded)
-	r.store.Put(store.Headers, header.Seq, r.encoded[:chain.HeaderSize])
+	r.putFrame(&link.Frame)
 	if header.Part == 1 {
 		r.store.Put(store.Blocks, header.Block, be.AppendUint64(nil, header.Seq))
 	}
@@ -165,8 +163,7 @@ func (r *Replica) dropAbove(to uint64) (dropped []*Link) {
 	for seq := to + 1; seq <= r.Head().Header.Seq; seq++ {
 		link := r.At(seq)
 		dropped = append(dropped, link)
-		r.store.Delete(store.Frames, seq)
-		r.store.Delete(store.Headers, seq)
+		r.deleteFrame(&link.Header)
 		if link.Header.Part == 1 {
 			r.store.Delete(store.Blocks, link.Header.Block)
 		}

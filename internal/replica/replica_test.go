@@ -252,8 +252,8 @@ func TestACheckpointThatOutrunsTheIndexIsNotUsed(t *testing.T) {
 
 func TestOpenReportsDamage(t *testing.T) {
 	for name, damage := range map[string]func(*store.Store){
-		"a missing frame":   func(s *store.Store) { s.Delete(store.Frames, 9) },
-		"a garbled frame":   func(s *store.Store) { s.Put(store.Frames, 9, []byte("x")) },
+		"a missing frame":   func(s *store.Store) { s.Delete(store.Headers, 9) },
+		"a garbled frame":   func(s *store.Store) { s.Put(store.Headers, 9, []byte("x")) },
 		"a bad certificate": func(s *store.Store) { s.Put(store.Certificates, 10, nil) },
 		"bad progress":      func(s *store.Store) { s.Put(store.Progress, 0, nil) },
 		"a bad checkpoint":  func(s *store.Store) { _ = s.WriteCheckpoint(6, []byte("x")) },
@@ -313,5 +313,22 @@ func TestANodeOnTheSecondBranchCannotRevokeWhatTheThirdBroughtBack(t *testing.T)
 	_, cursor := drain(witness, witness.Start())
 	if steps, _ := drain(second, cursor); cursor.Head() != 1 || len(steps) > 0 {
 		t.Fatalf("at %d, a node that is behind said %+v", cursor.Head(), steps)
+	}
+}
+
+func TestEveryReceiptOfAFullPartialBlockIsFoundOnTheDisk(t *testing.T) {
+	network, node := newNode(replica.Options{})
+	purchases := make([]chain.Purchase, 600)
+	for i := range purchases {
+		purchases[i] = network.Purchase(i%40, (i+1)%40, 1)
+	}
+	node.Finalize(purchases...)
+	grow(network, node, 20)
+	node.Store.Commit()
+	for i, purchase := range purchases {
+		answer, err := node.Payment(network.ID(purchase), 0, false)
+		if err != nil || answer.Receipt == nil || answer.Receipt.Purchase != purchase || answer.Receipt.Index != uint32(i) {
+			t.Fatalf("purchase %d: got %+v, %v", i, answer.Receipt, err)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"kestrel/chain"
 	"kestrel/internal/store"
@@ -98,12 +99,20 @@ func (r *Replica) frame(v *view, seq uint64) (*chain.Frame, error) {
 	if seq > v.first() && seq <= v.shown {
 		return &v.entry(seq).Frame, nil
 	}
-	row, err := r.row(v, store.Frames, seq)
+	header, err := r.storedHeader(v, seq)
 	if err != nil {
 		return nil, err
 	}
-	frame, err := DecodeFrame(row, r.genesis)
-	return frame, r.damaged(err)
+	return r.loadFrame(header)
+}
+
+// storedHeader returns the header of a frame that the history holds. The
+// header before each span is stored too, but its receipts are not.
+func (r *Replica) storedHeader(v *view, seq uint64) (*chain.Header, error) {
+	if seq <= v.history[0].after || slices.ContainsFunc(v.history, func(s span) bool { return s.after == seq }) {
+		return nil, fmt.Errorf("partial block %d is %w", seq, ErrPruned)
+	}
+	return r.header(v, seq)
 }
 
 func (r *Replica) header(v *view, seq uint64) (*chain.Header, error) {

@@ -15,10 +15,10 @@ const (
 	Progress
 	// Blocks holds the seq of each block's first partial block, by block number.
 	Blocks
-	// Headers, Certificates, Frames and Wholes hold parts of partial blocks, by seq.
+	// Headers, Certificates and Wholes hold parts of partial blocks by seq, and Receipts by seq and run.
 	Headers
 	Certificates
-	Frames
+	Receipts
 	Wholes
 	// Purchases says where expired purchases were settled, by their expiry.
 	Purchases

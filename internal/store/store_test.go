@@ -31,11 +31,11 @@ func mustOpen(t *testing.T, dir string, files vfs.FS) *Store {
 	return s
 }
 
-// expectFrames compares the rows from 0 on. "-" stands for none.
-func expectFrames(t *testing.T, s *Store, want ...string) {
+// expectRows compares the rows from 0 on. "-" stands for none.
+func expectRows(t *testing.T, s *Store, want ...string) {
 	t.Helper()
 	for n, text := range want {
-		row, err := s.Get(Frames, uint64(n))
+		row, err := s.Get(Receipts, uint64(n))
 		if err != nil || (row == nil) != (text == "-") || row != nil && string(row) != text {
 			t.Errorf("row %d is %q, %v; want %q", n, row, err, text)
 		}
@@ -47,13 +47,13 @@ func TestBothEnginesKeepRowsAndCheckpoints(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s.Put(Certificates, 0, []byte("another table"))
 			for n, text := range []string{"a", "b", "", "d"} {
-				s.Put(Frames, uint64(n), []byte(text))
+				s.Put(Receipts, uint64(n), []byte(text))
 			}
-			s.Delete(Frames, 3)
-			expectFrames(t, s, "a", "b", "", "-")
-			s.DeleteBelow(Frames, 1)
+			s.Delete(Receipts, 3)
+			expectRows(t, s, "a", "b", "", "-")
+			s.DeleteBelow(Receipts, 1)
 			s.Commit()
-			expectFrames(t, s, "-", "b", "", "-")
+			expectRows(t, s, "-", "b", "", "-")
 			if row, _ := s.Get(Certificates, 0); row == nil {
 				t.Error("a deletion reached another table")
 			}
@@ -68,7 +68,7 @@ func TestBothEnginesKeepRowsAndCheckpoints(t *testing.T) {
 				}
 			}
 			check(t, s.Close())
-			if _, err := s.Get(Frames, 1); !errors.Is(err, ErrClosed) {
+			if _, err := s.Get(Receipts, 1); !errors.Is(err, ErrClosed) {
 				t.Errorf("after Close: %v", err)
 			}
 		})
@@ -79,8 +79,8 @@ func TestMemoryLosesOnlyTheLatestUnsyncedBatches(t *testing.T) {
 	disk := new(Memory)
 	s := New(disk)
 	for n, text := range []string{"a", "b", "c"} {
-		s.Put(Frames, uint64(n), []byte(text))
-		s.DeleteBelow(Frames, uint64(n))
+		s.Put(Receipts, uint64(n), []byte(text))
+		s.DeleteBelow(Receipts, uint64(n))
 		if s.Commit(); n == 0 {
 			check(t, s.Sync())
 		}
@@ -88,21 +88,21 @@ func TestMemoryLosesOnlyTheLatestUnsyncedBatches(t *testing.T) {
 	for survivors, want := range [][]string{{"a", "-", "-"}, {"-", "b", "-"}, {"-", "-", "c"}, {"-", "-", "c"}} {
 		clone := disk.Clone()
 		clone.Crash(survivors)
-		expectFrames(t, New(clone), want...)
+		expectRows(t, New(clone), want...)
 	}
 }
 
 func TestSyncedRowsSurviveAPowerLoss(t *testing.T) {
 	files, dir := vfs.NewCrashableMem(), t.TempDir()
 	s := mustOpen(t, dir, files)
-	s.Put(Frames, 0, []byte("synced"))
+	s.Put(Receipts, 0, []byte("synced"))
 	s.Commit()
 	check(t, s.Sync())
-	s.Put(Frames, 1, []byte("not synced"))
+	s.Put(Receipts, 1, []byte("not synced"))
 	s.Commit()
 	crashed := files.CrashClone(vfs.CrashCloneCfg{})
 	check(t, s.Close())
-	expectFrames(t, mustOpen(t, dir, crashed), "synced", "-")
+	expectRows(t, mustOpen(t, dir, crashed), "synced", "-")
 }
 
 func TestOpenRefusesFoldersThatAreNotOurs(t *testing.T) {
@@ -128,7 +128,7 @@ func TestDamagedDataIsSetAsideAndKept(t *testing.T) {
 	for _, pattern := range []string{"MANIFEST-*", "*.sst"} {
 		dir := t.TempDir()
 		s := mustOpen(t, dir, vfs.Default)
-		s.Put(Frames, 0, []byte("old"))
+		s.Put(Receipts, 0, []byte("old"))
 		s.Commit()
 		check(t, errors.Join(s.Close(), mustOpen(t, dir, vfs.Default).Close())) // opening again writes a table
 		victims, _ := filepath.Glob(filepath.Join(dir, rowsName, pattern))
@@ -137,7 +137,7 @@ func TestDamagedDataIsSetAsideAndKept(t *testing.T) {
 		}
 		s, err := OpenOrRenew(dir, chain.Hash{1}, slog.New(slog.DiscardHandler))
 		check(t, err)
-		expectFrames(t, s, "-")
+		expectRows(t, s, "-")
 		check(t, s.Close())
 		if kept, _ := filepath.Glob(filepath.Join(dir, "damaged-*", rowsName, pattern)); len(kept) == 0 {
 			t.Errorf("no damaged %s was kept", pattern)
@@ -158,7 +158,7 @@ func TestAFullDiskIsALastingErrorNotAnExit(t *testing.T) {
 		s := mustOpen(t, t.TempDir(), files)
 		full.Store(true)
 		for n := uint64(0); n < 200 && s.Sync() == nil; n++ {
-			s.Put(Frames, n, make([]byte, 1<<20))
+			s.Put(Receipts, n, make([]byte, 1<<20))
 			s.Commit()
 		}
 		full.Store(false)
