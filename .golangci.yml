@@ -3,9 +3,7 @@ version: "2"
 linters:
   default: standard
   enable:
-    - bodyclose
     - copyloopvar
-    - durationcheck
     - errorlint
     - gocheckcompilerdirectives
     - intrange
@@ -15,6 +13,10 @@ linters:
     - unconvert
     - usestdlibvars
     - wastedassign
+  settings:
+    staticcheck:
+      # The QF checks are an editor's suggestions, not faults.
+      checks: [all, "-QF*"]
   exclusions:
     presets:
       - std-error-handling

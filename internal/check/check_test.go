@@ -126,6 +126,7 @@ func TestAHistoryThatLacksSomethingFails(t *testing.T) {
 		"sends":           func(r *run) { remove(r, func(*history.Send) bool { return true }) },
 		"events":          func(r *run) { remove(r, func(*history.Event) bool { return true }) },
 		"subscriptions":   func(r *run) { remove(r, func(*history.Subscribed) bool { return true }) },
+		"every position":  func(r *run) { find(r, func(*history.Subscribed) bool { return true }).Params.Quiet = true },
 		"tips":            func(r *run) { remove(r, func(*history.Tip) bool { return true }) },
 	} {
 		t.Run(name, func(t *testing.T) {

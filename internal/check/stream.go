@@ -42,6 +42,9 @@ func (h *host) subscribed(r *history.Subscribed) error {
 	if r.Params.Share != nil && r.Params.Share.Of == 0 {
 		return fmt.Errorf("subscriber %d has a share of no parts", r.Subscriber)
 	}
+	if r.Params.Quiet {
+		return fmt.Errorf("%w: subscriber %d is quiet, so its gaps cannot be seen", ErrIncomplete, r.Subscriber)
+	}
 	s := h.streams[r.Subscriber]
 	if s == nil || r.Params.Cursor == "" {
 		s = &stream{subscriber: r.Subscriber, fromSeq: r.Params.FromSeq}
