@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"net"
+	"os"
+	"runtime/debug"
 	"time"
 
 	"kestrel/internal/reader"
@@ -16,6 +18,10 @@ type readerCommand struct {
 }
 
 func (c *readerCommand) Run(ctx context.Context) error {
+	if os.Getenv("GOGC") == "" {
+		// Most of the heap holds no pointers, so collecting often is cheap, and saves much memory.
+		debug.SetGCPercent(30)
+	}
 	return c.run(ctx, func(ctx context.Context, s surroundings) error {
 		if address, ok := s.listener.Addr().(*net.TCPAddr); ok && c.Advertise == "" && !address.IP.IsUnspecified() {
 			c.Advertise = "http://" + address.String()
