@@ -24,8 +24,6 @@ type shop struct {
 	sources    [][]*node // where else it can go, the nearest first
 	subscriber *subscriber
 
-	// dark is set while it has no current stream to follow.
-	dark atomic.Bool
 	// passed is the seq up to which it has handled everything as final.
 	passed atomic.Uint64
 	// tail holds what it has been shown since, in order.
@@ -59,12 +57,10 @@ func (s *shop) run(ctx context.Context) {
 		var next *node
 		for next == nil && pause(following, sweepInterval) {
 			next = s.betterThan(source)
-			s.dark.Store(!source.streaming())
 		}
 		leave()
 		<-left
 		if next == nil {
-			s.dark.Store(true)
 			next = s.after(ctx, source)
 		}
 		source = next

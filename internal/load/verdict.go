@@ -17,17 +17,11 @@ const (
 	// mostQuestions is how many may be unanswered at one node, however old they are.
 	// A look-up in history is costly, and a flood of them keeps a node from ever catching up.
 	mostQuestions = 128
-	// darkPatience is how much longer a shop waits for its stream while no node has a current
-	// one. Either the chain has stopped and nobody knows, or the receipts are on their way.
-	darkPatience = 5 * time.Second
 )
 
 // inquire asks for the verdict on a purchase that should have been final at its shop by now.
 func (l *Load) inquire(p *purchase, now, expiry time.Duration) func() {
 	lastSlot, due := l.nextVerdict(p, expiry)
-	if p.shop.dark.Load() {
-		due += darkPatience
-	}
 	if now < max(due, p.askAt) {
 		return nil
 	}
