@@ -59,8 +59,10 @@ func (c *Core) stalled() bool {
 	if v, ok := c.proposer(); ok && v != c.Self && !c.roster.peers[v].live && c.turn.newest.Term <= c.log.Term() {
 		return true
 	}
-	round := c.log.Term().Round()
-	failed := round - min(round, max(c.log.Last().Term.Round(), c.turn.newest.Term.Round(), c.rejoin.fence))
+	// A round has failed if nobody led in it, or if it is over and locked nothing. Without the latter,
+	// a majority that needs longer than the patience to catch up would depose one leader after another.
+	round, led := c.log.Term().Round(), max(c.log.Last().Term, c.turn.newest.Term).Round()
+	failed := round - min(round, max(min(led, c.locked().Term.Round()+1), c.rejoin.fence))
 	return c.now.Steady-c.turn.progressAt > patience+backoff*time.Duration(min(failed, maxBackoffs))
 }
 

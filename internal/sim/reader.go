@@ -9,15 +9,18 @@ import (
 	"kestrel/internal/replica"
 )
 
+// readerPatience is how long a read node stays with an upstream that sends nothing.
+const readerPatience = 200 * ms
+
 // A reader is a read node. It follows any other node for a while, as a relay would feed it.
 type reader struct {
 	*node
 	chooser  *branch.Chooser
 	upstream *node
 	// feed is the upstream's replica. If that has changed, the connection is gone.
-	feed      *replica.Replica
-	cursor    replica.Cursor
-	downUntil time.Duration
+	feed             *replica.Replica
+	cursor           replica.Cursor
+	fedAt, downUntil time.Duration
 }
 
 func (r *reader) act() {
@@ -25,12 +28,12 @@ func (r *reader) act() {
 	if r.replica == nil && (w.now < r.downUntil || !r.start()) {
 		return
 	}
-	if r.feed == nil || r.feed != r.upstream.replica || w.chance(0.05) {
+	if r.feed == nil || r.feed != r.upstream.replica || w.chance(0.05) || w.now-r.fedAt > readerPatience {
 		r.upstream = w.anyServer()
-		r.feed, r.cursor = r.upstream.replica, r.chooser.Cursor()
+		r.feed, r.cursor, r.fedAt = r.upstream.replica, r.chooser.Cursor(), w.now
 	}
 	for range pick(w.dice, 1, 4, 100) {
-		if r.feed == nil || r.upstream == r.node || !r.pull() {
+		if r.feed == nil || !r.pull() {
 			break
 		}
 	}
@@ -56,7 +59,7 @@ func (r *reader) pull() bool {
 	if !ok {
 		return false
 	}
-	r.cursor = step.Cursor
+	r.cursor, r.fedAt = step.Cursor, r.w.now
 	switch err := r.apply(&step); {
 	case errors.Is(err, branch.ErrDetached) || errors.Is(err, replica.ErrOldSnapshot):
 		r.feed = nil
