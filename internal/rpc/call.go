@@ -37,6 +37,8 @@ type request struct {
 	ID      jsontext.Value `json:"id"` // empty in a notification
 	Method  string         `json:"method"`
 	Params  jsontext.Value `json:"params"`
+
+	parsed any // in place of Params, if they have been decoded already
 }
 
 const (
@@ -80,6 +82,9 @@ func (c *call) start(message []byte) {
 
 // parse always leaves an id to answer an error to.
 func (r *request) parse(message []byte) *api.Error {
+	if r.parsePlainSend(message) {
+		return nil
+	}
 	err := json.Unmarshal(message, r)
 	kind := r.ID.Kind()
 	goodID := len(r.ID) == 0 || len(r.ID) <= longestID && (kind == '"' || kind == '0' || kind == 'n')
@@ -127,8 +132,12 @@ func (c *call) rateLimited() *api.Error {
 // error: ignoring "wait" or "not_before" would quietly change what the answer means.
 func named[P any](handler func(*call, *P) *api.Error) func(*call) *api.Error {
 	return func(c *call) *api.Error {
-		params, text := new(P), c.Params
-		c.Params = nil
+		text, parsed := c.Params, c.parsed
+		c.Params, c.parsed = nil, nil // The call may be held for long.
+		if params, ok := parsed.(*P); ok {
+			return handler(c, params)
+		}
+		params := new(P)
 		// Many libraries say "no parameters" with an empty list.
 		if len(text) > 0 && !bytes.Equal(text, []byte("[]")) {
 			if err := json.Unmarshal(text, params, strictNames); err != nil {
@@ -190,7 +199,7 @@ func (c *call) reply(result any) *api.Error {
 func (c *call) fail(err *api.Error) { c.failAt(err, c.server.asOf(&c.health)) }
 
 func (c *call) failAt(err *api.Error, asOf api.AsOf) {
-	c.finish(append(c.server.appendError(c.opening("error"), err, asOf), '}'))
+	c.finish(append(c.server.appendFailure(c.opening("error"), err, asOf), '}'))
 }
 
 // opening starts a response, up to the member's value.
@@ -217,15 +226,13 @@ func (c *call) finish(response []byte) {
 // rejection is the response to a message whose id is not known.
 func (s *server) rejection(err *api.Error) []byte {
 	health := s.Node.Health()
-	return append(s.appendError([]byte(`{"jsonrpc":"2.0","id":null,"error":`), err, s.asOf(&health)), '}')
+	return append(s.appendFailure([]byte(`{"jsonrpc":"2.0","id":null,"error":`), err, s.asOf(&health)), '}')
 }
 
-// appendError leaves the error as it is, because it may be shared.
-func (s *server) appendError(b []byte, err *api.Error, asOf api.AsOf) []byte {
+// appendFailure counts an error that is on its way out.
+func (s *server) appendFailure(b []byte, err *api.Error, asOf api.AsOf) []byte {
 	if counter := s.metrics.errors[err.Code]; counter != nil {
 		counter.Inc()
 	}
-	dated := *err
-	dated.Data.AsOf = &asOf
-	return appendJSON(b, &dated)
+	return appendError(b, err, asOf)
 }

@@ -25,7 +25,7 @@ func appendJSON(b []byte, value any) []byte {
 	return buffer.Bytes()
 }
 
-// The two values that are encoded for every payment have encoders of their own.
+// The values that are encoded for every payment have encoders of their own.
 // A test holds them to the library's output.
 
 // appendAccepted appends the api.Payment that answers an accepted send.
@@ -35,11 +35,30 @@ func appendAccepted(b []byte, id chain.ID, a api.Acceptance, asOf api.AsOf) []by
 	b = appendNumber(b, `,"mark":{"epoch":`, a.Mark.Epoch)
 	b = appendNumber(b, `,"number":`, a.Mark.Number)
 	b = appendNumber(b, `},"last_slot":`, uint64(a.LastSlot))
-	b = appendNumber(b, `},"as_of":{"seq":`, asOf.Seq)
+	return append(appendAsOf(append(b, '}'), asOf), '}')
+}
+
+// appendError appends an error, dated. Under overload it is the commonest answer.
+func appendError(b []byte, err *api.Error, asOf api.AsOf) []byte {
+	b = strconv.AppendInt(append(b, `{"code":`...), int64(err.Code), 10)
+	b = appendText(b, `,"message":`, err.Message)
+	b = appendText(b, `,"data":{"reason":`, err.Data.Reason)
+	b = appendText(b, `,"retry":`, string(err.Data.Retry))
+	if err.Data.RetryAfterMS != 0 {
+		b = strconv.AppendInt(append(b, `,"retry_after_ms":`...), err.Data.RetryAfterMS, 10)
+	}
+	if err.Data.Scope != "" {
+		b = appendText(b, `,"scope":`, string(err.Data.Scope))
+	}
+	return append(appendAsOf(b, asOf), "}}"...)
+}
+
+func appendAsOf(b []byte, asOf api.AsOf) []byte {
+	b = appendNumber(b, `,"as_of":{"seq":`, asOf.Seq)
 	b = appendNumber(b, `,"block":`, asOf.Block)
 	b = appendNumber(b, `,"part":`, uint64(asOf.Part))
 	b = appendHex(b, `,"hash":`, asOf.Hash[:])
-	return append(strconv.AppendBool(append(b, `,"stale":`...), asOf.Stale), "}}"...)
+	return append(strconv.AppendBool(append(b, `,"stale":`...), asOf.Stale), '}')
 }
 
 // receiptSize is about how many bytes appendReceipt appends.
@@ -52,7 +71,7 @@ func appendReceipt(b []byte, frame *chain.Frame, index int) []byte {
 	b = appendHex(b, `,"payer":`, r.Payer[:])
 	b = appendHex(b, `,"payee":`, r.Payee[:])
 	b = appendNumber(b, `,"amount":"`, uint64(r.Amount))
-	b, _ = jsontext.AppendQuote(append(b, `","reference":`...), r.Reference) // A reference is ASCII.
+	b = appendText(b, `","reference":`, r.Reference)
 	b = appendNumber(b, `,"expiry":`, uint64(r.Expiry))
 	b = appendNumber(b, `,"lane":`, uint64(r.Lane))
 	b = append(append(b, `,"outcome":"`...), r.Outcome.String()...)
@@ -64,6 +83,11 @@ func appendReceipt(b []byte, frame *chain.Frame, index int) []byte {
 
 func appendNumber(b []byte, before string, n uint64) []byte {
 	return strconv.AppendUint(append(b, before...), n, 10)
+}
+
+func appendText(b []byte, before, text string) []byte {
+	b, _ = jsontext.AppendQuote(append(b, before...), text) // It mends the invalid UTF-8 that it reports.
+	return b
 }
 
 func appendHex(b []byte, before string, value []byte) []byte {

@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -28,8 +29,34 @@ func TestTheFastEncodersAgreeWithTheLibrary(t *testing.T) {
 		frame := &chain.Frame{Header: chain.Header{Seq: receipt.Seq, Block: receipt.Block, Part: receipt.Part}, Receipts: []chain.Receipt{receipt.Receipt}}
 		got := []string{string(appendAccepted(nil, id, acceptance, asOf)), string(appendReceipt(nil, frame, 0))}
 		want := []string{string(appendJSON(nil, api.Payment{ID: id, State: api.StateAccepted, Acceptance: &acceptance, AsOf: asOf})), string(appendJSON(nil, receipt))}
+		failure := api.Errorf(rapid.Make[api.Code]().Draw(t, "code"), "%s", rapid.SliceOf(rapid.Byte()).Draw(t, "message"))
+		failure.Data = rapid.Make[api.Detail]().Draw(t, "detail")
+		got = append(got, string(appendError(nil, failure, asOf)))
+		failure.Data.AsOf = &asOf
+		want = append(want, string(appendJSON(nil, failure)))
 		if !reflect.DeepEqual(got, want) {
 			t.Fatalf("got %s\nwant %s", got, want)
+		}
+	})
+}
+
+func FuzzAPlainSendMeansWhatTheParserSays(f *testing.F) {
+	const plain = `{"jsonrpc":"2.0","id":17,"method":"kestrel_send","params":{"payment":"0x01aB"}}`
+	if !new(request).parsePlainSend([]byte(plain)) {
+		f.Fatal("a plain send was not recognized")
+	}
+	for _, seed := range []string{plain, strings.Replace(plain, "17", "017", 1), strings.Replace(plain, "aB", `","wait":"final`, 1)} {
+		f.Add([]byte(seed))
+	}
+	f.Fuzz(func(t *testing.T, message []byte) {
+		var fast, slow request
+		if !fast.parsePlainSend(message) {
+			return
+		}
+		params := new(api.SendParams)
+		err := errors.Join(json.Unmarshal(message, &slow), json.Unmarshal(slow.Params, params))
+		if slow.Params, slow.parsed = nil, params; err != nil || !reflect.DeepEqual(fast, slow) {
+			t.Fatalf("got %+v, want %+v (%v)", fast, slow, err)
 		}
 	})
 }

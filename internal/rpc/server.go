@@ -87,7 +87,9 @@ func serveUntil(ctx context.Context, listener net.Listener, web *http.Server) er
 	if web.Shutdown(grace) != nil {
 		_ = web.Close() // Shutdown has closed the listener, so this only cuts off the stragglers.
 	}
-	<-failed
+	if err := <-failed; !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
 	return nil
 }
 
