@@ -34,10 +34,10 @@ that answers at once. The 32 cores were busy with other work throughout, which i
 |---|---|---|---|
 | one write for whatever is queued | 107 | 41 | 19 |
 | a busy socket also lingers 0.5 ms between writes, at both ends | 82 | 27 | 14 |
-| the commonest spelling of a send also skips the parser (two runs) | 76, 60 | 22, 22 | 10.6, 10.8 |
+| the commonest spelling of a send also skips the parser (median of three) | 67 | 22 | 10.6 |
 
 So the aim is about met where it matters, on a busy node, and missed on an idle one: the totals fit about 8 µs
-a send plus a third of a core for waking up every millisecond. A refusal costs the same as an acceptance,
+a send plus a third of a core for waking up every millisecond. A refusal costs about the same as an acceptance,
 not less, because the payment is decoded and looked up before the lane can refuse it.
 
 The WebSocket library flushes after every message. Rather than replace it, `internal/socket` puts a cork under
