@@ -106,6 +106,21 @@ func TestALiarCannotWalkValidatorsApart(t *testing.T) {
 	c.expectProgress()
 }
 
+func TestAMajorityReachesAValidatorThatALiarLedFarAhead(t *testing.T) {
+	c := newCluster(t, 4)
+	l := c.corruptProposer(1)
+	l.dead = true
+	victim := l.honest[0]
+	// The furthest that it believes, and the handover takes it one round further.
+	whole := l.draft()
+	whole.Term, whole.Index = (whole.Term.Round() + maxRoundLead).Term(l.Self), whole.Index+1
+	whole.Closes, whole.Next = true, victim.Self
+	l.tellAppend(l.honest[:1], victim.log.Last(), raftlog.Entry{Term: whole.Term}, l.entry(whole))
+	c.step()
+	c.expect(!l.honest[1].plausible(victim.log.Term()), "the victim is within reach")
+	c.expectProgress()
+}
+
 func TestSmallRequestsBuyLimitedWork(t *testing.T) {
 	c := newCluster(t, 4)
 	l := c.corruptFollower()

@@ -163,10 +163,11 @@ func (h hostile) body(victim *node) {
 
 func (h hostile) request(victim *node) {
 	seq, offset := h.near(victim.locked().Seq, "seq"), h.near(0, "offset")
-	h.tell([]*node{victim}, rapid.SampledFrom([][]byte{
+	messages := [][]byte{
 		(&wantHistory{seq: seq, offset: offset}).encode(),
 		(&wantBodies{refs: []chain.Ref{{Lane: chain.Validator(seq % 128), Mark: chain.Mark{Epoch: 1, Number: offset}}}}).encode(),
 		(&snapshotChunk{seq: seq, size: offset + 1, offset: offset, data: []byte{1}}).encode(),
 		encodeHistory(victim.readHistory(seq)),
-	}).Draw(h.t, "request"))
+	}
+	h.tell([]*node{victim}, messages[rapid.IntRange(0, len(messages)-1).Draw(h.t, "request")])
 }

@@ -60,7 +60,7 @@ func (c *Core) standing() standing {
 // enough says that every majority there ever was includes one of them who remembers.
 func (c *Core) testimony(since chain.Round) (round chain.Round, last raftlog.Place, enough bool) {
 	var witnesses [trusted + 1]int
-	c.eachReport(func(_ chain.Validator, r *report) {
+	c.eachReport(c.credible(), func(_ chain.Validator, r *report) {
 		if r.term.Round() >= since {
 			witnesses[r.standing]++
 			if round = max(round, r.term.Round()); r.last.Compare(last) > 0 {
@@ -105,7 +105,7 @@ func (c *Core) maySupport(candidate raftlog.Place) bool {
 // majority. Then the others' do not matter, and one with a long log cannot keep us out.
 func (c *Core) coversTrusted(candidate raftlog.Place) bool {
 	covered := 0
-	c.eachReport(func(_ chain.Validator, r *report) {
+	c.eachReport(c.credible(), func(_ chain.Validator, r *report) {
 		if r.standing == trusted && r.term.Round() >= c.rejoin.fence && candidate.Compare(r.last) >= 0 {
 			covered++
 		}

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"iter"
 	"time"
 
 	"kestrel/chain"
@@ -124,7 +125,8 @@ func (c *Core) roundHasFailed(round chain.Round) bool {
 		return false
 	}
 	stalled, present, voters, fenced := 0, 0, 0, 0
-	c.eachReport(func(_ chain.Validator, r *report) {
+	// Even a peer whose term is implausible counts. A liar may have led it there, and we may need it.
+	c.eachReport(c.roster.living(), func(_ chain.Validator, r *report) {
 		if r.term.Round() < round {
 			return
 		}
@@ -138,13 +140,15 @@ func (c *Core) roundHasFailed(round chain.Round) bool {
 		}
 	})
 	quorum := c.Network.Quorum()
-	return stalled >= quorum || present >= quorum && fenced > 0 && voters < quorum && present == c.roster.alive
+	// Just after a start, the voters that seem to be missing may only not have been heard yet.
+	heardAll := present == c.Network.Size() || present == c.roster.alive && c.now.Steady-c.rejoin.bootedAt > 2*silenceLimit
+	return stalled >= quorum || present >= quorum && fenced > 0 && voters < quorum && heardAll
 }
 
-// eachReport visits our own report, and that of every credible peer.
-func (c *Core) eachReport(visit func(chain.Validator, *report)) {
+// eachReport visits our own report, and those of the peers.
+func (c *Core) eachReport(peers iter.Seq2[chain.Validator, *peer], visit func(chain.Validator, *report)) {
 	visit(c.Self, new(c.report()))
-	for v, p := range c.credible() {
+	for v, p := range peers {
 		visit(v, &p.report)
 	}
 }
@@ -153,7 +157,8 @@ func (c *Core) eachReport(visit func(chain.Validator, *report)) {
 // canvass, which waits for the closing partial block.
 func (c *Core) joinRound(term chain.Term) {
 	round := term.Round()
-	if round > c.log.Term().Round() && c.plausible(term) && (term == round.Start() || !c.rejoin.done || c.stalled() && len(c.inbox) == 0) {
+	missed := (c.stalled() || round > c.log.Term().Round()+1) && len(c.inbox) == 0
+	if round > c.log.Term().Round() && c.plausible(term) && (term == round.Start() || !c.rejoin.done || missed) {
 		c.openRound(round)
 	}
 }

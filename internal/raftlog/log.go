@@ -63,18 +63,21 @@ func New(validators int, self chain.Validator, term chain.Term, locked Place, ta
 		Index: new(locked.Index), Term: new(uint64(locked.Term)), ConfState: members,
 	}}))
 	must(l.storage.Append(toRaft(locked.Index, tail)))
-	must(l.storage.SetHardState(&pb.HardState{
-		Term: new(uint64(max(term, locked.Term))), Vote: new(id(self)), Commit: new(locked.Index),
-	}))
+	l.start(max(term, locked.Term))
+	return l
+}
+
+// start makes a new Raft node on the storage, a follower that takes only the locked entries for committed.
+func (l *Log) start(term chain.Term) {
+	must(l.storage.SetHardState(&pb.HardState{Term: new(uint64(term)), Vote: new(id(l.self)), Commit: new(l.locked)}))
 	var err error
 	l.node, err = raft.NewRawNode(&raft.Config{
-		ID: id(self), Storage: noSnapshots{l.storage}, Applied: locked.Index,
+		ID: id(l.self), Storage: noSnapshots{l.storage}, Applied: l.locked,
 		ElectionTick: 2, HeartbeatTick: 1, MaxSizePerMsg: 1 << 20, MaxInflightMsgs: maxEntries,
 		Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})
 	must(err)
 	l.settle()
-	return l
 }
 
 // Term returns the current term.
@@ -143,6 +146,10 @@ func (l *Log) Propose(data []byte) {
 func (l *Log) Step(from chain.Validator, m Message) {
 	if m.Kind == KindAppendReply && m.Place.Index > l.last.Index {
 		return // Raft would believe that the follower has what we never sent
+	}
+	// As leader, Raft counts acknowledgements, which a liar can falsify or undo. Only Lock binds us.
+	if commit := l.status.GetCommit(); len(m.Entries) > 0 && m.Term >= l.Term() && max(m.Place.Index, l.locked) < commit {
+		l.start(l.Term())
 	}
 	// Raft ignores an append that begins below its commit index, new entries and all.
 	for len(m.Entries) > 0 && m.Place.Index < l.status.GetCommit() {

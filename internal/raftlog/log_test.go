@@ -123,6 +123,20 @@ func TestLockedEntriesAreLetGo(t *testing.T) {
 	}
 }
 
+func TestAFalseAcknowledgementDoesNotBindTheLog(t *testing.T) {
+	g := newGroup(3)
+	g[0].Campaign(1)
+	g[0].Step(2, Message{Kind: KindCanvassReply, Term: g[0].Term()})
+	g[0].Step(2, Message{Kind: KindAppendReply, Term: g[0].Term(), Place: g[0].Last()})
+	g[0].Drain()
+
+	g[1].Campaign(2)
+	g.deliver(t)
+	if !g[1].Leading() || g[0].Last() != g[1].Last() {
+		t.Errorf("the old leader ends at %v, and the new one at %v", g[0].Last(), g[1].Last())
+	}
+}
+
 // Raft panics on much that an honest peer never sends. None of it must get through.
 func TestNoMessageMakesRaftPanicOrUndoesALock(t *testing.T) { rapid.Check(t, hostileSteps) }
 
