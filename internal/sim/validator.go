@@ -112,6 +112,11 @@ func (p *process) audit(view consensus.View) {
 	case p.steady() < view.FreshUntil && p.clockError == 0 && w.record.lockedFor(p.shown.Seq+1) > staleLimit:
 		w.fail("%s passes %v off as current", p.name, p.shown)
 	}
+	if view.Counts.Failovers > before.Counts.Failovers && w.weather != stormy && w.now > warmUp {
+		if w.failovers++; w.weather == fair || w.failovers > 1 {
+			w.fail("%s takes over from a healthy proposer", p.name)
+		}
+	}
 	if view.Term != before.Term {
 		w.say("%s is in term %v", p.name, term(view.Term))
 	}

@@ -34,6 +34,8 @@ type world struct {
 	traps       []trap
 	calm        calm
 
+	// failovers counts those after the warm-up, if there is no storm to excuse them.
+	failovers  int
 	reached    map[Moment]int
 	trace      uint32
 	transcript io.Writer
