@@ -78,15 +78,15 @@ func TestAbsurdStatusesStopNeitherFailoverNorRejoining(t *testing.T) {
 			c := newCluster(t, 5)
 			l := c.corruptFollower()
 			l.muteStatuses()
-			restarted := c.restart(c.nodes[l.head().Proposer()])
-			goal, honest := l.head().Block+3, c.others(l.node)
+			lie := func() { l.tellStatus(l.honest, func(s *status) { s.fit = false; edit(s) }) }
+			lie()
+			c.step()
+			restarted, goal := c.restart(c.nodes[l.head().Proposer()]), l.head().Block+3
 			c.until("all is well again", func() bool {
-				if c.now%(50*time.Millisecond) == 0 {
-					l.tellStatus(honest, func(s *status) { s.fit = false; edit(s) })
-				}
+				lie()
 				return restarted.View().Voting && restarted.finalBlock() >= goal
 			})
-			for _, n := range honest {
+			for _, n := range c.others(l.node) {
 				c.expect(n.head().Slot+1 >= c.slot() && n.head().Slot <= c.slot(), "the head's slot is %d in slot %d", n.head().Slot, c.slot())
 				c.expect(n.View().Backlog == 0, "the liar closes validator %d's gate", n.Self)
 			}
@@ -100,8 +100,13 @@ func TestALiarCannotWalkValidatorsApart(t *testing.T) {
 	l.dead = true
 	for i, victim := range l.honest {
 		for step := range 100 * i {
-			l.tellStatus([]*node{victim}, func(s *status) { s.term = (s.term.Round() + chain.Round(step)).Start() })
+			l.tellStatus([]*node{victim}, func(s *status) { s.term = (s.term.Round() + chain.Round(1+step)).Start() })
 		}
+	}
+	c.step()
+	for _, n := range l.honest {
+		lead := n.log.Term().Round() - l.log.Term().Round()
+		c.expect(lead <= maxRoundLead, "validator %d went %d rounds ahead", n.Self, lead)
 	}
 	c.expectProgress()
 }

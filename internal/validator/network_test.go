@@ -81,12 +81,13 @@ func (n *network) config(v int) Config {
 func (n *network) start(v int) {
 	m, config := n.members[v], n.config(v)
 	ctx, cancel := context.WithCancel(context.Background())
-	m.cancel, m.ended = cancel, make(chan error, 1)
+	ended := make(chan error, 1)
 	go func() {
 		defer config.Listener.Close()
-		m.ended <- Run(ctx, config)
-		close(m.ended)
+		ended <- Run(ctx, config)
+		close(ended)
 	}()
+	m.cancel, m.ended = cancel, ended
 	m.Conn = must(client.Dial(n.t.Context(), "ws://"+config.Listener.Addr().String()))
 }
 
