@@ -68,7 +68,7 @@ func hostileMessages(t *rapid.T) {
 	h := hostile{t, &liar{node: n, c: c, honest: c.others(n)}}
 	actions := map[string]func(*node){
 		"append": h.append, "reply": h.reply, "status": h.status, "sub-block": h.body, "request": h.request,
-		"pay":  func(n *node) { n.Admit(new(c.payment(n.Self))) },
+		"pay":  func(n *node) { _, _ = n.Admit(new(c.payment(n.Self))) },
 		"wait": func(*node) { c.run(time.Duration(rapid.IntRange(1, 150).Draw(t, "ms")) * time.Millisecond) },
 	}
 	names := append(slices.Sorted(maps.Keys(actions)), "append", "append", "append")

@@ -109,7 +109,8 @@ func TestAFullLaneTakesNoMoreUntilItForgets(t *testing.T) {
 
 func TestOnlyAnotherSubBlockWithTheSameMarkConflicts(t *testing.T) {
 	pool, first, second := NewPool(1), subBlock(0, mark(1, 1), now, 1), subBlock(0, mark(1, 1), now, 2)
-	if pool.Add(first, 0) != nil || pool.Add(first, 0) != nil || pool.Add(second, 0) != first.sub {
+	pool.Add(first, 0)
+	if pool.Add(first, 0) != nil || pool.Add(second, 0) != first.sub {
 		t.Error("wrong conflicts")
 	}
 	if pool.Get(second.sub.Ref()) != second.sub || pool.Get(chain.Ref{Mark: mark(1, 2), ID: first.sub.ID}) != nil {

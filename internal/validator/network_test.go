@@ -163,7 +163,7 @@ func (n *network) expectRefusal(via, lane int, code api.Code, edit func(*chain.P
 		edit(payment)
 		_, err := n.send(via, payment)
 		if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code != code || refusal.Data.Scope != api.ScopeSend {
-			return fmt.Errorf("got %v, want a refusal with code %d", err, code)
+			return errors.Join(fmt.Errorf("no refusal with code %d", code), err)
 		}
 		return nil
 	})
