@@ -94,7 +94,7 @@ func open(dir string, chainID chain.Hash, files vfs.FS) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(nameFullDisk(err), lock.Close())
 	}
-	s := New(&folder{rows, &checkpointFolder{dir: filepath.Join(dir, checkpointsName)}, lock})
+	s := New(newWriteBehind(&folder{rows, &checkpointFolder{dir: filepath.Join(dir, checkpointsName)}, lock}))
 	if err := errors.Join(s.claim(chainID), syncFolder(dir)); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
