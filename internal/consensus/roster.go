@@ -35,8 +35,10 @@ type roster struct {
 	// The results of the last review.
 	alive int // ourselves included
 	// offset leads from our steady clock to chain time, and agreed is the last that a majority bore out.
-	offset  time.Duration
-	agreed  time.Duration
+	offset time.Duration
+	agreed time.Duration
+	// doubt is how much later than chain time it may really be, until the clocks have once agreed.
+	doubt   time.Duration
 	reach   time.Duration
 	slow    bool
 	backlog time.Duration
@@ -158,7 +160,9 @@ func (r *roster) setClock(offsets []time.Duration) {
 	if notPassed-reached < clockTolerance {
 		r.agreed = offsets[(len(offsets)-1)/2]
 	}
-	r.offset = min(max(r.agreed, reached), notPassed)
+	if r.offset, r.doubt = min(max(r.agreed, reached), notPassed), 0; r.agreed == 0 {
+		r.doubt = notPassed - reached
+	}
 }
 
 // nth sorts the values and returns the one at index n.

@@ -52,7 +52,7 @@ func (c *Core) View() View {
 	}
 	if c.rejoin.done && c.roster.hasMajority() {
 		shown := c.Replica.Tips().Shown
-		view.FreshUntil = c.steadyAt(dueAt(&shown)) + freshFor
+		view.FreshUntil = c.steadyAt(dueAt(&shown)) + freshFor - c.roster.doubt
 	}
 	return view
 }

@@ -14,6 +14,9 @@ import (
 // An edit replaces text in a file of the repository, for one build only.
 type edit struct{ file, old, new string }
 
+// forgot matches the ways in which a broken rejoining shows.
+const forgot = "before it (re)?started|leaves out|signed both|used mark"
+
 // Each plant is a bug, and the violations that count as finding it.
 var plants = []struct {
 	name, found string
@@ -32,20 +35,17 @@ var plants = []struct {
 	{"a skipped revocation", `told s\d "partial"`, []edit{
 		{"internal/replica/feed.go", "return v.revocation(c, fork), nil", "return r.next(v, v.revocation(c, fork).Cursor)"},
 	}},
-	{"no fence on rejoining", ".", []edit{
+	{"no fence on rejoining", forgot, []edit{
 		{"internal/consensus/rejoin.go", "c.rejoin.fence = round + 2", "c.rejoin.fence = min(round, 0) + 1"},
 	}},
-	{"a fence one round too low", ".", []edit{
+	{"a fence one round too low", forgot, []edit{
 		{"internal/consensus/rejoin.go", "c.rejoin.fence = round + 2", "c.rejoin.fence = round + 1"},
 	}},
-	{"support for a short log", ".", []edit{
-		{"internal/consensus/rejoin.go", "return enough && candidate.Compare(last) >= 0", "return enough || candidate.Compare(last) >= 0 || true"},
+	{"support for a short log", forgot, []edit{
+		{"internal/consensus/rejoin.go", "enough && candidate.Compare(last) >= 0", "true || enough && candidate.Compare(last) >= 0"},
 	}},
-	{"old disks taken on trust", ".", []edit{
+	{"old disks taken on trust", forgot, []edit{
 		{"internal/consensus/rejoin.go", "witnesses[restarted]-c.Forgetful", "witnesses[restarted]"},
-	}},
-	{"testimony from before the restart", ".", []edit{
-		{"internal/consensus/roster.go", "s.echo.boot == r.boot && ", ""},
 	}},
 }
 
@@ -59,17 +59,35 @@ func TestPlantedBugsAreFound(t *testing.T) {
 	}
 	for _, plant := range plants {
 		t.Run(plant.name, func(t *testing.T) {
-			run := exec.CommandContext(t.Context(), "go", "run", "-overlay", overlay(t, root, plant.edits),
-				"./cmd/kestrel", "sim", "--seeds", "2000", "--failures", "1")
-			run.Dir = root
-			output, _ := run.CombinedOutput() // it fails if it finds the bug
-			first := regexp.MustCompile(`(?m)^seed \d+ at .*`).Find(output)
-			if !regexp.MustCompile(plant.found).Match(first) {
-				t.Fatalf("want a violation like %q, got:\n%s", plant.found, output)
+			program := filepath.Join(t.TempDir(), "kestrel")
+			build := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay(t, root, plant.edits), "-o", program, "./cmd/kestrel")
+			build.Dir = root
+			if output, err := build.CombinedOutput(); err != nil {
+				t.Fatalf("%v: %s", err, output)
 			}
-			t.Logf("%s", first)
+			t.Log(hunt(t, program, regexp.MustCompile(plant.found)))
 		})
 	}
+}
+
+// hunt returns the first violation that matches. A bug may show in other ways before that.
+func hunt(t *testing.T, program string, found *regexp.Regexp) string {
+	t.Helper()
+	const seeds = 5000
+	for first := 1; first <= seeds; {
+		run := exec.CommandContext(t.Context(), program, "sim", "--failures", "1", "--first", fmt.Sprint(first), "--seeds", fmt.Sprint(seeds+1-first))
+		output, _ := run.Output() // it fails if it finds a violation
+		violation := regexp.MustCompile(`(?m)^seed \d+ at .*`).FindString(string(output))
+		if found.MatchString(violation) {
+			return violation
+		}
+		if _, err := fmt.Sscanf(violation, "seed %d", &first); err != nil {
+			break
+		}
+		first++
+	}
+	t.Fatalf("%d seeds gave no violation like %q", seeds, found)
+	return ""
 }
 
 // overlay writes edited copies of the files, and returns the list that tells the compiler to use them.

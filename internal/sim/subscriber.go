@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"time"
+
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/replica"
@@ -14,12 +16,20 @@ type subscriber struct {
 	name   string
 	source *node
 	cursor replica.Cursor
+	// It is sometimes away for long enough to miss a revocation, or to fall out of the history.
+	awayUntil time.Duration
 	// What it has been told.
 	head, locked, final *partial
 }
 
 func (s *subscriber) act() {
 	w := s.w
+	if w.now < min(s.awayUntil, w.healAt) {
+		return
+	}
+	if w.chance(0.01) {
+		s.awayUntil = w.now + w.between(0, 6*time.Second)
+	}
 	if s.source == nil || !s.source.serving || w.chance(0.1) {
 		if s.source = w.anyServer(); s.source == nil {
 			return
