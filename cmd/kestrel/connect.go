@@ -2,10 +2,13 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"syscall"
 
 	"kestrel/chain"
@@ -16,10 +19,40 @@ import (
 type clientFlags struct {
 	Node    []string   `env:"KESTREL_NODE" default:"http://127.0.0.1:7400" placeholder:"URL" help:"Nodes to use, the nearest first (default: ${default})."`
 	ChainID chain.Hash `name:"chain-id" env:"KESTREL_CHAIN_ID" placeholder:"ID" help:"Refuse nodes that serve any other chain."`
+	trustFlags
+}
+
+// trustFlags say whose TLS certificates to accept.
+type trustFlags struct {
+	CA string `name:"ca" env:"KESTREL_CA" placeholder:"FILE" help:"Trust these PEM certificates for https URLs, in place of the system's."`
+}
+
+// trust returns nil for the system's settings.
+func (f *trustFlags) trust() (*tls.Config, error) {
+	if f.CA == "" {
+		return nil, nil
+	}
+	text, err := os.ReadFile(f.CA)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(text) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", f.CA)
+	}
+	return &tls.Config{RootCAs: roots}, nil
+}
+
+func (f *clientFlags) dial(ctx context.Context, urls ...string) (*client.Client, error) {
+	trust, err := f.trust()
+	if err != nil {
+		return nil, err
+	}
+	return client.Connect(ctx, client.Config{URLs: urls, ChainID: f.ChainID, TLS: trust})
 }
 
 func (f *clientFlags) connect(ctx context.Context) (*client.Client, error) {
-	c, err := client.Connect(ctx, client.Config{URLs: f.Node, ChainID: f.ChainID})
+	c, err := f.dial(ctx, f.Node...)
 	if errors.Is(err, syscall.ECONNREFUSED) {
 		err = fmt.Errorf("%w\nStart a network with 'kestrel devnet', or name a node with --node", err)
 	}

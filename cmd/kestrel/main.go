@@ -25,9 +25,9 @@ type commands struct {
 	Status     statusCommand     `cmd:"" group:"Wallets and shops" help:"Show whether nodes are current, and where they stand."`
 	Completion completionCommand `cmd:"" group:"Wallets and shops" help:"Print a completion script for a shell."`
 
-	Reader readerCommand `cmd:"" group:"Nodes" help:"Run a read node."`
-
+	Genesis   genesisCommand   `cmd:"" group:"Operators" help:"Assemble a network's genesis from public keys and opening accounts."`
 	Validator validatorCommand `cmd:"" group:"Operators" help:"Run a validator."`
+	Reader    readerCommand    `cmd:"" group:"Operators" help:"Run a read node."`
 
 	Bench  benchCommand  `cmd:"" help:"Run a network under load and faults, measure it, and check every promise."`
 	Load   loadCommand   `cmd:"" help:"Put load on nodes that run elsewhere, from one host or several."`
@@ -74,6 +74,7 @@ func run(ctx context.Context, args []string, stdout io.Writer) error {
 		kong.Name("kestrel"),
 		kong.Description("A payments chain: paid within 300 ms, final within a second. Start with 'kestrel devnet'."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.PostBuild(nameVariables),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.BindTo(stdout, (*io.Writer)(nil)),
 	)

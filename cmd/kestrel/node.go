@@ -2,12 +2,16 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrel/internal/daemon"
 	"kestrel/internal/genesis"
 	"kestrel/internal/netem"
 	"kestrel/internal/rpc"
@@ -15,35 +19,69 @@ import (
 
 // nodeFlags are those that validators and read nodes share.
 type nodeFlags struct {
-	Genesis     string `required:"" placeholder:"DIR" help:"The network's genesis folder."`
-	Data        string `required:"" placeholder:"DIR" help:"Where to keep the chain."`
-	Listen      string `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Where to serve the API and read nodes."`
-	DebugListen string `placeholder:"HOST:PORT" help:"Serve Go's profiles on this private address."`
-	Emulate     string `placeholder:"FILE" and:"emulate" help:"Join a devnet's emulated network."`
-	EmulateAs   string `placeholder:"NAME" and:"emulate" help:"This node's name there, such as v3 or r17."`
+	Config      configFile `placeholder:"FILE" help:"Read settings from this TOML file."`
+	Genesis     string     `required:"" placeholder:"DIR" help:"The network's genesis folder."`
+	Data        string     `required:"" placeholder:"DIR" help:"Where to keep the chain."`
+	Listen      string     `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Where to serve the API and read nodes (default: ${default})."`
+	TLSCert     string     `name:"tls-cert" placeholder:"FILE" help:"Serve over TLS, with this PEM certificate chain."`
+	TLSKey      string     `name:"tls-key" placeholder:"FILE" help:"The certificate's private key."`
+	LogFormat   string     `default:"text" enum:"text,json" help:"text or json."`
+	LogLevel    slog.Level `default:"info" help:"debug, info, warn or error."`
+	DebugListen string     `placeholder:"HOST:PORT" help:"Serve Go's profiles on this private address."`
+	Emulate     string     `placeholder:"FILE" and:"emulate" help:"Join a devnet's emulated network."`
+	EmulateAs   string     `placeholder:"NAME" and:"emulate" help:"This node's name there, such as v3 or r17."`
+	Limits      rpc.Limits `embed:"" prefix:"limit-" group:"Limits on clients (0 is the default)"`
 }
 
-// surroundings are what nodeFlags give a node.
-type surroundings struct {
-	genesis  *genesis.Genesis
-	emulator *netem.Emulator
-	listener net.Listener
-	log      *slog.Logger
-}
-
-func (f *nodeFlags) run(ctx context.Context, node func(context.Context, surroundings) error) (err error) {
-	s := surroundings{log: slog.New(slog.NewTextHandler(os.Stderr, nil))}
-	if s.genesis, err = genesis.Load(f.Genesis); err != nil {
+func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(context.Context, daemon.Settings) error) (err error) {
+	s := daemon.Settings{Data: f.Data, Retain: retain, Limits: f.Limits, Log: f.logger()}
+	if err := f.Limits.Check(); err != nil {
 		return err
 	}
-	if s.emulator, err = netem.Open(f.Emulate, f.EmulateAs); err != nil {
+	if s.Genesis, err = genesis.Load(f.Genesis); err != nil {
 		return err
 	}
-	if s.listener, err = new(net.ListenConfig).Listen(ctx, "tcp", f.Listen); err != nil {
+	if s.Emulator, err = netem.Open(f.Emulate, f.EmulateAs); err != nil {
+		return err
+	}
+	if s.Listener, err = f.listen(ctx); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return rpc.ServeDebug(ctx, f.DebugListen) })
 	group.Go(func() error { return node(ctx, s) })
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		s.Log.Error("stopped", "error", err)
+		return err
+	}
+	s.Log.Info("stopped")
+	return nil
+}
+
+func (f *nodeFlags) logger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: f.LogLevel}
+	if f.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}
+
+func (f *nodeFlags) secure() bool { return f.TLSCert != "" || f.TLSKey != "" }
+
+func (f *nodeFlags) listen(ctx context.Context) (net.Listener, error) {
+	if !f.secure() {
+		return new(net.ListenConfig).Listen(ctx, "tcp", f.Listen)
+	}
+	certificate, err := loadCertificate(f.TLSCert, f.TLSKey)
+	if err != nil {
+		return nil, fmt.Errorf("--tls-cert and --tls-key: %w", err)
+	}
+	return tls.Listen("tcp", f.Listen, &tls.Config{Certificates: []tls.Certificate{certificate}})
+}
+
+func loadCertificate(chainFile, keyFile string) (tls.Certificate, error) {
+	if err := genesis.CheckPrivate(keyFile); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.LoadX509KeyPair(chainFile, keyFile)
 }

@@ -10,7 +10,6 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/client"
 )
 
 type statusCommand struct {
@@ -56,7 +55,7 @@ func (s *statusCommand) Run(ctx context.Context, out io.Writer) error {
 }
 
 func (s *statusCommand) ask(ctx context.Context, url string) nodeReport {
-	c, err := client.Connect(ctx, client.Config{URLs: []string{url}, ChainID: s.ChainID})
+	c, err := s.dial(ctx, url)
 	if err != nil {
 		return nodeReport{URL: url, Error: err.Error()}
 	}

@@ -5,32 +5,32 @@ import (
 	"time"
 
 	"kestrel/internal/consensus"
+	"kestrel/internal/daemon"
 	"kestrel/internal/genesis"
 	"kestrel/internal/validator"
 )
 
 type validatorCommand struct {
-	nodeFlags
 	Key            string        `required:"" placeholder:"FILE" help:"The validator's key file."`
 	PeerListen     string        `required:"" placeholder:"HOST:PORT" help:"Where the other validators connect."`
 	Peers          []string      `required:"" placeholder:"HOST:PORT" help:"Every validator's peer address, this one's too, in the order of the genesis."`
 	Retain         time.Duration `default:"0" help:"How much history to keep; 0 keeps all."`
 	ForgetfulDisks *uint         `placeholder:"N" help:"How many validators that restart together may have old disks (default: an eighth of all). A lower number restarts a network with fewer validators, and loses final payments if it is wrong."`
+	nodeFlags
 }
+
+func (*validatorCommand) Help() string { return settingsHelp }
 
 func (c *validatorCommand) Run(ctx context.Context) error {
 	key, err := genesis.LoadKey(c.Key)
 	if err != nil {
 		return err
 	}
-	return c.run(ctx, func(ctx context.Context, s surroundings) error {
-		forgetful := consensus.DefaultForgetful(s.genesis.Network.Size())
+	return c.run(ctx, c.Retain, func(ctx context.Context, s daemon.Settings) error {
+		forgetful := consensus.DefaultForgetful(s.Genesis.Network.Size())
 		if c.ForgetfulDisks != nil {
 			forgetful = int(*c.ForgetfulDisks)
 		}
-		return validator.Run(ctx, validator.Config{
-			Genesis: s.genesis, Key: key, DataDir: c.Data, Listener: s.listener, PeerListen: c.PeerListen, Peers: c.Peers,
-			Forgetful: forgetful, Retain: c.Retain, Emulator: s.emulator, Log: s.log,
-		})
+		return validator.Run(ctx, validator.Config{Settings: s, Key: key, PeerListen: c.PeerListen, Peers: c.Peers, Forgetful: forgetful})
 	})
 }

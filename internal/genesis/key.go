@@ -2,8 +2,10 @@ package genesis
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
+	"regexp"
 
 	"kestrel/chain"
 )
@@ -14,14 +16,27 @@ func SaveKey(path string, key chain.PrivateKey) error {
 	return writeFile(path, []byte(chain.Hash(key.Seed()).String()+"\n"), os.O_EXCL, 0o600)
 }
 
-// LoadKey reads what SaveKey wrote. It refuses a file that is open to other users.
-func LoadKey(path string) (chain.PrivateKey, error) {
+// CheckPrivate refuses a key file that is open to other users.
+func CheckPrivate(path string) error {
 	info, err := os.Stat(path)
-	if err != nil {
-		return chain.PrivateKey{}, err
+	switch {
+	case err != nil && looksSecret.MatchString(path):
+		return errors.New("a key is given as the name of its file, never as itself")
+	case err != nil:
+		return err
+	case info.Mode().Perm()&0o077 != 0:
+		return fmt.Errorf("the key file is open to other users: run chmod 600 %s", path)
 	}
-	if info.Mode().Perm()&0o077 != 0 {
-		return chain.PrivateKey{}, fmt.Errorf("the key file is open to other users: run chmod 600 %s", path)
+	return nil
+}
+
+// looksSecret matches what no error message should repeat.
+var looksSecret = regexp.MustCompile(`^(0x)?[[:xdigit:]]{64}$|PRIVATE KEY`)
+
+// LoadKey reads what SaveKey wrote, if the file is private.
+func LoadKey(path string) (chain.PrivateKey, error) {
+	if err := CheckPrivate(path); err != nil {
+		return chain.PrivateKey{}, err
 	}
 	text, err := os.ReadFile(path)
 	if err != nil {

@@ -15,6 +15,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/chaintest"
+	"kestrel/internal/daemon"
 	"kestrel/internal/relay"
 	"kestrel/internal/replica"
 	"kestrel/internal/rpc"
@@ -43,7 +44,8 @@ func TestAReadNodeRecoversFromAnyDisk(t *testing.T) {
 		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 		stopped := make(chan error, 1)
 		go func() {
-			stopped <- Run(ctx, Config{Genesis: network.Genesis, Data: data, Listener: listener, Seeds: []string{validator.URL}, Log: log})
+			settings := daemon.Settings{Genesis: network.Genesis, Data: data, Listener: listener, Log: log}
+			stopped <- Run(ctx, Config{Settings: settings, Seeds: []string{validator.URL}})
 		}()
 		defer func() { stop(); check(t, <-stopped) }()
 		conn, err := client.Dial(ctx, "http://"+listener.Addr().String())

@@ -2,6 +2,7 @@ package reader
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"sync"
 	"time"
@@ -25,6 +26,7 @@ const (
 type node struct {
 	*relay.Follower
 	replica   *replica.Replica
+	tls       *tls.Config
 	questions chan struct{}
 
 	evidenceMutex sync.Mutex
@@ -32,8 +34,8 @@ type node struct {
 	evidenceAt    time.Time
 }
 
-func newNode(follower *relay.Follower, r *replica.Replica) *node {
-	return &node{Follower: follower, replica: r, questions: make(chan struct{}, maxQuestions)}
+func newNode(follower *relay.Follower, r *replica.Replica, secure *tls.Config) *node {
+	return &node{Follower: follower, replica: r, tls: secure, questions: make(chan struct{}, maxQuestions)}
 }
 
 // Evidence returns what the validator at the root holds, or failing that what it last held.
@@ -96,7 +98,7 @@ func (n *node) ask(ctx context.Context, method string, params, result any) *api.
 	}
 	ctx, cancel := context.WithTimeout(ctx, questionTimeout)
 	defer cancel()
-	conn, err := client.Dial(ctx, upstream)
+	conn, err := client.DialTLS(ctx, upstream, n.tls)
 	if err == nil {
 		defer conn.Close()
 		err = conn.Call(ctx, method, params, result)

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -26,7 +27,7 @@ const (
 	expirySweep = 250 * time.Millisecond
 )
 
-// FollowerConfig is what a Follower needs. Advertise, Emulator and Metrics are optional.
+// FollowerConfig is what a Follower needs. Advertise, TLS, Emulator and Metrics are optional.
 type FollowerConfig struct {
 	Genesis *genesis.Genesis
 	Store   *store.Store
@@ -34,9 +35,11 @@ type FollowerConfig struct {
 	Seeds   []string
 	// Advertise is the URL at which other read nodes can reach this one's Server.
 	Advertise string
-	Emulator  *netem.Emulator
-	Log       *slog.Logger
-	Metrics   *prometheus.Registry
+	// TLS replaces the default settings for https URLs.
+	TLS      *tls.Config
+	Emulator *netem.Emulator
+	Log      *slog.Logger
+	Metrics  *prometheus.Registry
 }
 
 // A Follower keeps a read node's replica current from the tree.
@@ -67,7 +70,7 @@ type Follower struct {
 func NewFollower(config FollowerConfig) *Follower {
 	f := &Follower{
 		config:  config,
-		dialler: dialler{chain: config.Genesis.Network.ID, advertise: config.Advertise, emulator: config.Emulator},
+		dialler: dialler{chain: config.Genesis.Network.ID, advertise: config.Advertise, emulator: config.Emulator, tls: config.TLS},
 		events:  make(chan event, eventQueue),
 		chooser: branch.NewChooser(config.Genesis.Network, config.Replica),
 		uplinks: map[tree.Link]*uplink{},

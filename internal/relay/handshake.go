@@ -2,6 +2,8 @@ package relay
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -58,11 +60,14 @@ type dialler struct {
 	chain     chain.Hash
 	advertise string
 	emulator  *netem.Emulator
+	tls       *tls.Config
 }
 
-var dialClient = &http.Client{
-	Transport:     &http.Transport{DisableKeepAlives: true, MaxResponseHeaderBytes: 16 << 10},
-	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+func (d *dialler) client() *http.Client {
+	return &http.Client{
+		Transport:     &http.Transport{TLSClientConfig: d.tls, DisableKeepAlives: true, MaxResponseHeaderBytes: 16 << 10},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
 }
 
 // A mismatch is a refusal that no retry will cure, which the operator should hear of.
@@ -73,9 +78,11 @@ func (d *dialler) dial(ctx context.Context, address string) (*link.Link, referra
 	header := http.Header{headerChain: {d.chain.String()}, headerAdvertise: {d.advertise}, headerEmulated: {d.emulator.Name()}}
 	//nolint:bodyclose // The library closes it.
 	socket, response, err := websocket.Dial(ctx, address+Path, &websocket.DialOptions{
-		HTTPClient: dialClient, HTTPHeader: header, Subprotocols: []string{protocol},
+		HTTPClient: d.client(), HTTPHeader: header, Subprotocols: []string{protocol},
 	})
-	if response == nil {
+	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted || errors.Is(err, http.ErrSchemeMismatch) {
+		return nil, nil, mismatch{err}
+	} else if response == nil {
 		return nil, nil, err
 	}
 	remote := response.Header.Get(headerEmulated)

@@ -10,8 +10,10 @@ package rpc
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"net/http"
+	"reflect"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -69,29 +71,34 @@ type Config struct {
 // Limits bound what clients can cost the node. A zero field takes its default.
 // The defaults allow for a processor's gateway that carries 100,000 sends a
 // second on one connection. A source is an IPv4 address or an IPv6 /64.
+//
+// The tags describe the nodes' flags.
 type Limits struct {
-	Connections       int // 16,000
-	SourceConnections int // as many as Connections
-	// Subscriptions and the Accounts that they filter by are counted over the whole node.
-	Subscriptions           int // 50,000
-	Accounts                int // 1,000,000
-	ConnectionSubscriptions int // 256
-	// Waits counts the calls that wait for a payment, over the whole node.
-	Waits int // 400,000
-	// ConnectionCalls counts the calls that one connection has in flight.
-	ConnectionCalls int // 200,000
-	RequestBytes    int // 1 MiB
-	BatchCalls      int // 1,000
-	// SourceRate is in calls a second. Costly calls count as several.
-	SourceRate int // 500,000
-	// BadSignatureRate is how many bad signatures a source may send in a second.
-	BadSignatureRate int // 500
-	// BacklogBytes is how far a WebSocket client may fall behind, and TotalBacklogBytes all together.
-	BacklogBytes      int // 16 MiB
-	TotalBacklogBytes int // 512 MiB
-	// ReadPatience is how long a client may take to send a request, and WritePatience to take in one write.
-	ReadPatience  time.Duration // 10 s
-	WritePatience time.Duration // 1 min
+	Connections             int           `help:"Open connections (16,000)."`
+	SourceConnections       int           `help:"Open connections from one source (as many as in all)."`
+	Subscriptions           int           `help:"Subscriptions over the whole node (50,000)."`
+	Accounts                int           `help:"Accounts that all subscriptions filter by (1,000,000)."`
+	ConnectionSubscriptions int           `help:"Subscriptions on one connection (256)."`
+	Waits                   int           `help:"Calls that wait for a payment, over the whole node (400,000)."`
+	ConnectionCalls         int           `help:"Calls in flight on one connection (200,000)."`
+	RequestBytes            int           `help:"The size of a request (1 MiB)."`
+	BatchCalls              int           `help:"Calls in a batch (1,000)."`
+	SourceRate              int           `help:"Calls a second from one source; costly ones count as several (500,000)."`
+	BadSignatureRate        int           `help:"Bad signatures a second from one source (500)."`
+	BacklogBytes            int           `help:"How far one WebSocket client may fall behind (16 MiB)."`
+	TotalBacklogBytes       int           `help:"How far all of them together may (512 MiB)."`
+	ReadPatience            time.Duration `help:"How long a client may take to send a request (10s)."`
+	WritePatience           time.Duration `help:"How long a client may take to take in one write (1m)."`
+}
+
+// Check refuses a negative limit.
+func (l Limits) Check() error {
+	for field, value := range reflect.ValueOf(l).Fields() {
+		if value.Int() < 0 {
+			return fmt.Errorf("the limit on %s is negative", field.Name)
+		}
+	}
+	return nil
 }
 
 func (l Limits) withDefaults() Limits {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -33,27 +32,9 @@ func Open(dir string, chainID chain.Hash) (*Store, error) {
 	return s, nil
 }
 
-// OpenOrRenew is like Open, but sets damaged data aside and starts with none.
-func OpenOrRenew(dir string, chainID chain.Hash, log *slog.Logger) (*Store, error) {
-	s, err := Open(dir, chainID)
-	if !errors.Is(err, ErrCorrupt) {
-		return s, err
-	}
-	return Renew(dir, chainID, err, log)
-}
-
-// Renew moves the data of a closed store into a subfolder, where it stays until
-// an operator removes it, and opens an empty store. The cause goes in the log.
-func Renew(dir string, chainID chain.Hash, cause error, log *slog.Logger) (*Store, error) {
-	aside, err := setAside(dir)
-	if err != nil {
-		return nil, fmt.Errorf("%w; setting it aside failed: %w", cause, err)
-	}
-	log.Warn("starting again with an empty store", "cause", cause, "old_data", aside)
-	return Open(dir, chainID)
-}
-
-func setAside(dir string) (string, error) {
+// SetAside moves the data of a closed store into a subfolder, where it stays
+// until an operator removes it, and returns that subfolder.
+func SetAside(dir string) (string, error) {
 	lock, err := lockFolder(dir)
 	if err != nil {
 		return "", err

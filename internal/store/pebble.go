@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"strings"
 	"syscall"
 	"time"
 
@@ -36,6 +37,10 @@ func openDatabase(dir string, files vfs.FS) (*database, error) {
 		d.db, err = pebble.Open(dir, d.options(files))
 		return err
 	})
+	// Pebble has no error value for this, and it must not pass for damage.
+	if err != nil && strings.Contains(err.Error(), "unknown format major version") {
+		return nil, fmt.Errorf("%w: %w", ErrNewerFormat, err)
+	}
 	// Much damage shows only as a missing file or a parser's complaint. Any other
 	// error from the system is the machine's trouble, which new data would not cure.
 	if errno, system := errors.AsType[syscall.Errno](err); err != nil && (!system || errno == syscall.ENOENT) {

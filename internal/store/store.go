@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 // The errors that a caller may act on.
@@ -30,6 +31,8 @@ type Store struct {
 	engine  Engine
 	failure atomic.Pointer[error]
 	batch   []Change
+
+	timeSync func(time.Duration)
 
 	// pending lets Get see the batch. Without it, a row that the writer has
 	// just moved out of memory would be nowhere until the next Commit.
@@ -96,7 +99,15 @@ func (s *Store) Commit() {
 }
 
 // Sync makes every earlier Commit durable.
-func (s *Store) Sync() error { return s.use("sync", s.engine.Sync) }
+func (s *Store) Sync() error {
+	if s.timeSync != nil {
+		defer func(start time.Time) { s.timeSync(time.Since(start)) }(time.Now())
+	}
+	return s.use("sync", s.engine.Sync)
+}
+
+// TimeSyncs reports how long each later Sync takes. It must be called before the store is shared.
+func (s *Store) TimeSyncs(report func(time.Duration)) { s.timeSync = report }
 
 // WriteCheckpoint saves a checkpoint, atomically and durably.
 func (s *Store) WriteCheckpoint(seq uint64, data []byte) error {

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -110,7 +109,7 @@ func TestOpenRefusesFoldersThatAreNotOurs(t *testing.T) {
 	s := mustOpen(t, dir, vfs.Default)
 	expect := func(chainID chain.Hash, want error) {
 		t.Helper()
-		if _, err := OpenOrRenew(dir, chainID, slog.New(slog.DiscardHandler)); !errors.Is(err, want) {
+		if _, err := Open(dir, chainID); !errors.Is(err, want) {
 			t.Errorf("got %v, want %v", err, want)
 		}
 	}
@@ -121,6 +120,8 @@ func TestOpenRefusesFoldersThatAreNotOurs(t *testing.T) {
 	s.Put(identity, 0, []byte{formatVersion + 1})
 	s.Commit()
 	check(t, s.Close())
+	expect(chain.Hash{1}, ErrNewerFormat)
+	check(t, os.WriteFile(filepath.Join(dir, rowsName, "marker.format-version.999999.999"), nil, 0o644))
 	expect(chain.Hash{1}, ErrNewerFormat)
 }
 
@@ -135,8 +136,12 @@ func TestDamagedDataIsSetAsideAndKept(t *testing.T) {
 		for _, victim := range victims {
 			check(t, os.WriteFile(victim, slices.Repeat([]byte("garbage "), 100), 0o644))
 		}
-		s, err := OpenOrRenew(dir, chain.Hash{1}, slog.New(slog.DiscardHandler))
+		if _, err := Open(dir, chain.Hash{1}); !errors.Is(err, ErrCorrupt) {
+			t.Fatalf("with a damaged %s, got %v", pattern, err)
+		}
+		_, err := SetAside(dir)
 		check(t, err)
+		s = mustOpen(t, dir, vfs.Default)
 		expectRows(t, s, "-")
 		check(t, s.Close())
 		if kept, _ := filepath.Glob(filepath.Join(dir, "damaged-*", rowsName, pattern)); len(kept) == 0 {

@@ -15,6 +15,7 @@ import (
 	"kestrel/client"
 	"kestrel/internal/chaintest"
 	"kestrel/internal/consensus"
+	"kestrel/internal/daemon"
 )
 
 // patience is long, because these tests are about what happens and not how soon.
@@ -72,9 +73,11 @@ func newNetworkIn(t *testing.T, dir string, size int) *network {
 
 func (n *network) config(v int) Config {
 	return Config{
-		Genesis: n.Genesis, Key: n.ValidatorKeys[v], DataDir: n.members[v].dir, Listener: listen(),
-		PeerListen: n.peers[v], Peers: n.peers, Forgetful: consensus.DefaultForgetful(len(n.peers)),
-		Log: slog.New(slog.NewTextHandler(n.t.Output(), nil)).With("validator", v),
+		Settings: daemon.Settings{
+			Genesis: n.Genesis, Data: n.members[v].dir, Listener: listen(),
+			Log: slog.New(slog.NewTextHandler(n.t.Output(), nil)).With("validator", v),
+		},
+		Key: n.ValidatorKeys[v], PeerListen: n.peers[v], Peers: n.peers, Forgetful: consensus.DefaultForgetful(len(n.peers)),
 	}
 }
 
@@ -83,7 +86,6 @@ func (n *network) start(v int) {
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error, 1)
 	go func() {
-		defer config.Listener.Close()
 		ended <- Run(ctx, config)
 		close(ended)
 	}()

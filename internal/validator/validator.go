@@ -10,22 +10,17 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
-	"net"
-	"net/http"
 	"os"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/consensus"
-	"kestrel/internal/genesis"
-	"kestrel/internal/netem"
+	"kestrel/internal/daemon"
 	"kestrel/internal/peer"
 	"kestrel/internal/relay"
 	"kestrel/internal/replica"
@@ -35,21 +30,14 @@ import (
 
 // Config describes one validator.
 type Config struct {
-	Genesis *genesis.Genesis
-	Key     chain.PrivateKey
-	DataDir string
-	// Listener serves the public API and the relay stream.
-	Listener net.Listener
+	daemon.Settings
+	Key chain.PrivateKey
 	// PeerListen is where the other validators connect, and Peers is where each
 	// validator listens, in the order of the genesis.
 	PeerListen string
 	Peers      []string
 	// Forgetful is how many validators that restart together may have old disks.
 	Forgetful int
-	// Retain is how much history to keep, or 0 for all of it.
-	Retain   time.Duration
-	Emulator *netem.Emulator
-	Log      *slog.Logger
 }
 
 // checkpointEvery is the number of blocks between checkpoints, and so bounds the replay after a restart.
@@ -60,6 +48,7 @@ type node struct {
 	Config
 	self    chain.Validator
 	started time.Time
+	daemon  *daemon.Daemon
 	store   *store.Store
 	replica *replica.Replica
 	mesh    *peer.Mesh
@@ -81,6 +70,7 @@ type node struct {
 // Run runs a validator until the context ends, when it hands over its turn and
 // returns nil, or until its disk fails.
 func Run(ctx context.Context, config Config) error {
+	defer config.Listener.Close()
 	network := config.Genesis.Network
 	index := slices.Index(network.Validators, config.Key.Public())
 	if index < 0 {
@@ -90,41 +80,17 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("the genesis has %d validators, but %d peer addresses are given", network.Size(), len(config.Peers))
 	}
 	n := &node{Config: config, self: chain.Validator(index), started: time.Now(), events: make(chan event, maxEvents)}
-	if err := n.open(); err != nil {
+	// The phase has the validators save their checkpoints one at a time.
+	options := replica.Options{CheckpointEvery: checkpointEvery, CheckpointPhase: uint64(index * checkpointEvery / network.Size())}
+	if _, err := daemon.Open(config.Settings, options, n.load); err != nil {
 		return err
 	}
 	n.Log.Info("validator started", "index", index, "chain", network.ID, "block", n.replica.Tips().Final.Block)
-	return errors.Join(n.serve(ctx), n.store.Close())
+	return errors.Join(n.serve(ctx), n.daemon.Close())
 }
 
-// open loads the disk. Damaged data is set aside, and the validator catches up as if it had none.
-func (n *node) open() (err error) {
-	chainID := n.Genesis.Network.ID
-	if n.store, err = store.OpenOrRenew(n.DataDir, chainID, n.Log); err != nil {
-		return err
-	}
-	if err = n.load(); errors.Is(err, store.ErrCorrupt) {
-		_ = n.store.Close() // it can only repeat the error
-		if n.store, err = store.Renew(n.DataDir, chainID, err, n.Log); err != nil {
-			return err
-		}
-		err = n.load()
-	}
-	if err != nil {
-		_ = n.store.Close()
-	}
-	return err
-}
-
-func (n *node) load() (err error) {
-	n.replica, err = replica.Open(n.Genesis, n.store, replica.Options{
-		CheckpointEvery: checkpointEvery,
-		CheckpointPhase: uint64(n.self) * checkpointEvery / uint64(n.Genesis.Network.Size()), // one at a time
-		Retain:          uint64(n.Retain / chain.SlotDuration),
-	})
-	if err != nil {
-		return err
-	}
+func (n *node) load(d *daemon.Daemon) (err error) {
+	n.daemon, n.store, n.replica = d, d.Store, d.Replica
 	var trial consensus.Trial
 	if text := os.Getenv("KESTREL_TRIAL"); text != "" {
 		if err := json.Unmarshal([]byte(text), &trial); err != nil {
@@ -160,17 +126,13 @@ func (n *node) serve(stop context.Context) (err error) {
 	close(linked)
 	defer n.mesh.Close()
 
-	metrics := prometheus.NewRegistry()
-	n.register(metrics)
+	n.register(n.daemon.Metrics)
 	relays := relay.NewServer(relay.ServerConfig{
 		Genesis: n.Genesis, Replica: n.replica, Health: n.Health, Submit: n.Submit,
-		Emulator: n.Emulator, Log: n.Log, Metrics: metrics,
+		Emulator: n.Emulator, Log: n.Log, Metrics: n.daemon.Metrics,
 	})
 	group.Go(func() error {
-		return rpc.Serve(ctx, n.Listener, rpc.Config{
-			Role: api.RoleValidator, Genesis: n.Genesis, Replica: n.replica, Node: n, Log: n.Log, Metrics: metrics,
-			Mount: map[string]http.Handler{relay.Path: relays},
-		})
+		return n.daemon.Serve(ctx, daemon.Role{Name: api.RoleValidator, Node: n, Relay: relays})
 	})
 	for _, run := range []func(context.Context){n.bodies.run, n.door.run, n.forward.run} {
 		group.Go(func() error { run(ctx); return nil })

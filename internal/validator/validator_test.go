@@ -97,6 +97,5 @@ func TestAWrongSetUpIsExplained(t *testing.T) {
 		if err := Run(t.Context(), config); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
-		config.Listener.Close()
 	}
 }

@@ -1,0 +1,40 @@
+package daemon
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sys/unix"
+)
+
+// newMetrics returns a registry with the metrics of the process, the disk and the chain.
+func newMetrics(d *Daemon) *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	register := promauto.With(registry)
+	gauge := func(name, help string, read func() uint64) {
+		register.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
+	}
+	gauge("kestrel_final_block", "The number of the latest final block.",
+		func() uint64 { return d.Replica.Tips().Final.Block })
+	gauge("kestrel_unlocked_partials", "Partial blocks that are shown and not yet locked.",
+		func() uint64 { tips := d.Replica.Tips(); return tips.Shown.Seq - tips.Locked.Seq })
+	gauge("kestrel_disk_free_bytes", "Room left on the data folder's disk, or 0 if it cannot be read.",
+		func() uint64 { return freeBytes(d.settings.Data) })
+	syncs := register.NewHistogram(prometheus.HistogramOpts{
+		Name: "kestrel_disk_sync_seconds", Help: "Time to sync the store. A validator's vote waits for it.",
+		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 13),
+	})
+	d.Store.TimeSyncs(func(took time.Duration) { syncs.Observe(took.Seconds()) })
+	return registry
+}
+
+func freeBytes(dir string) uint64 {
+	var disk unix.Statfs_t
+	if unix.Statfs(dir, &disk) != nil {
+		return 0
+	}
+	return disk.Bavail * uint64(disk.Bsize)
+}
