@@ -38,6 +38,8 @@ type turn struct {
 	holding   uint64
 	leaving   bool
 	leavingAt time.Duration
+	// slow holds still while nobody leads. All must rank the candidates alike, or two would split the vote.
+	slow bool
 }
 
 // noteProgress is called with the end of each append, even one that we cannot take yet.
@@ -69,7 +71,7 @@ func (c *Core) stalled() bool {
 
 // fit reports whether we should be given a turn.
 func (c *Core) fit() bool {
-	return c.rejoin.done && !c.turn.leaving && c.roster.hasMajority() && !c.roster.slow
+	return c.rejoin.done && !c.turn.leaving && c.roster.hasMajority() && !c.turn.slow
 }
 
 // successor returns the next validator in the rotation that is live, fit and current.
@@ -90,6 +92,9 @@ func (c *Core) successor() chain.Validator {
 func (c *Core) rotate() {
 	term, head := c.log.Term(), c.head()
 	round := term.Round()
+	if term != round.Start() {
+		c.turn.slow = c.roster.slow
+	}
 	switch {
 	case head.Closes && head.Term == term && head.Next == c.Self && c.rejoin.done && head.Marks != nil:
 		c.campaign(round + 1)
