@@ -12,6 +12,8 @@ import (
 	"kestrel/internal/check"
 )
 
+const benchValidators = 4
+
 type benchCommand struct {
 	Network networkFlags `embed:""`
 
@@ -26,7 +28,7 @@ type benchCommand struct {
 }
 
 func (c *benchCommand) Run(ctx context.Context) error {
-	shape, err := c.Network.config()
+	shape, err := c.Network.config(benchValidators)
 	if err != nil {
 		return err
 	}

@@ -11,15 +11,19 @@ import (
 	"strings"
 
 	"kestrel/chain"
+	"kestrel/internal/dashboard"
 	"kestrel/internal/devnet"
 )
 
 // firstPort is where a devnet's first validator listens if it can, and where the client commands look.
 const firstPort = 7400
 
+// dashboardPort is where its web page is, if the port is free.
+const dashboardPort = 7300
+
 // networkFlags give a devnet's shape. They are pointers because a folder that holds a network overrides their defaults.
 type networkFlags struct {
-	Validators *int    `placeholder:"4" help:"How many validators."`
+	Validators *int    `placeholder:"N" help:"How many validators (default: 5 in a devnet, 4 in a bench run)."`
 	Readers    int     `default:"2" help:"How many read nodes."`
 	Accounts   *int    `placeholder:"10000" help:"How many funded accounts."`
 	Balance    *uint64 `placeholder:"1000000000" help:"Each account's opening balance, in millionths."`
@@ -27,8 +31,8 @@ type networkFlags struct {
 	Dir        string  `type:"path" help:"Keep the genesis, keys, logs and disks here (default: a temporary folder)."`
 }
 
-func (f *networkFlags) config() (devnet.Config, error) {
-	validators, accounts, balance := 4, 10_000, uint64(1000*chain.Unit)
+func (f *networkFlags) config(validators int) (devnet.Config, error) {
+	accounts, balance := 10_000, uint64(1000*chain.Unit)
 	existing, err := devnet.Existing(f.Dir)
 	if err != nil {
 		return devnet.Config{}, err
@@ -51,7 +55,7 @@ type devnetCommand struct {
 }
 
 func (c *devnetCommand) Run(ctx context.Context) error {
-	config, err := c.Network.config()
+	config, err := c.Network.config(dashboard.FewestToRevoke)
 	if err != nil {
 		return err
 	}
@@ -73,10 +77,23 @@ func (c *devnetCommand) Run(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	if err = c.announce(network); err == nil {
+	return errors.Join(c.serve(ctx, network), network.Stop())
+}
+
+// serve keeps the web page up for as long as the network runs.
+func (c *devnetCommand) serve(ctx context.Context, network *devnet.Network) error {
+	port := dashboardPort
+	if c.JSON {
+		port = 0
+	}
+	page, err := dashboard.Start(network, port)
+	if err != nil {
+		return err
+	}
+	if err = c.announce(network, page.URL); err == nil {
 		err = attend(ctx, network)
 	}
-	return errors.Join(err, network.Stop())
+	return errors.Join(err, page.Close())
 }
 
 // attend waits for Ctrl-C or a crash. A node that someone has stopped by hand is just a fault to live through.
@@ -94,13 +111,14 @@ func attend(ctx context.Context, network *devnet.Network) error {
 	}
 }
 
-func (c *devnetCommand) announce(network *devnet.Network) error {
+func (c *devnetCommand) announce(network *devnet.Network, page string) error {
 	if c.JSON {
 		return json.NewEncoder(os.Stdout).Encode(struct {
 			Validators []string `json:"validators"`
 			Readers    []string `json:"readers"`
+			Dashboard  string   `json:"dashboard"`
 			Dir        string   `json:"dir"`
-		}{devnet.URLs(network.Validators), devnet.URLs(network.Readers), network.Path("")})
+		}{devnet.URLs(network.Validators), devnet.URLs(network.Readers), page, network.Path("")})
 	}
 	fmt.Printf("\nChain %s is ready. Logs are in %s\n\n", network.Genesis.Network.ID, network.Path("logs"))
 	for _, node := range network.Nodes() {
@@ -115,7 +133,7 @@ func (c *devnetCommand) announce(network *devnet.Network) error {
 	if url := network.Validators[0].URL; !strings.HasSuffix(url, fmt.Sprint(":", firstPort)) {
 		try += " --node " + url
 	}
-	_, err := fmt.Printf("\nTry this in another terminal. Ctrl-C here stops the network.\n\n  %s\n\n", try)
+	_, err := fmt.Printf("\nWatch it in a browser at %s\nor try this in another terminal. Ctrl-C here stops the network.\n\n  %s\n\n", page, try)
 	return err
 }
 

@@ -47,13 +47,15 @@ func (r *run) inject(ctx context.Context, in *injection) error {
 		return err
 	}
 	at := r.load.Start().Add(time.Duration(in.At))
-	sleepUntil(ctx, at.Add(-cueLead))
+	sleepUntil(ctx, at.Add(-devnet.CueLead))
 	var followers map[*devnet.Node][]*devnet.Node
 	if in.Followers {
-		followers = r.followers(ctx)
+		asking, cancel := context.WithTimeout(ctx, devnet.CueLead/2)
+		followers = r.network.Followers(asking)
+		cancel()
 	}
 	if target.moving() || in.AfterPartial > 0 {
-		if in.cue, err = awaitCue(ctx, r.network.Validators, at, in.AfterPartial); err != nil {
+		if in.cue, err = r.network.AwaitCue(ctx, at, in.AfterPartial); err != nil {
 			return err
 		}
 	} else if !sleepUntil(ctx, at) {
@@ -85,30 +87,10 @@ func (r *run) inject(ctx context.Context, in *injection) error {
 	return nil
 }
 
-// followers returns the read nodes in each validator's tree, of those that say so in time.
-func (r *run) followers(ctx context.Context) map[*devnet.Node][]*devnet.Node {
-	ctx, cancel := context.WithTimeout(ctx, cueLead/2)
-	defer cancel()
-	roots := make([]*devnet.Node, len(r.network.Readers))
-	var all sync.WaitGroup
-	for i, reader := range r.network.Readers {
-		all.Go(func() {
-			if status, err := reader.Status(ctx); err == nil && r.network.Genesis.Network.Has(status.Lane) {
-				roots[i] = r.network.Validators[status.Lane]
-			}
-		})
-	}
-	all.Wait()
-	followers := make(map[*devnet.Node][]*devnet.Node)
-	for i, root := range roots {
-		followers[root] = append(followers[root], r.network.Readers[i])
-	}
-	return followers
-}
-
 // anyUp reports whether any target has a process, or is just being given one by a fault that ends now.
 func (in *injection) anyUp() bool {
-	for deadline := time.Now().Add(cueRetry); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+	const patience = 100 * time.Millisecond
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 		if slices.ContainsFunc(in.nodes, (*devnet.Node).Running) {
 			return true
 		}
@@ -139,4 +121,13 @@ func describe(nodes []*devnet.Node) string {
 		return fmt.Sprintf("%s and %d more", names, len(nodes)-most)
 	}
 	return names
+}
+
+// sleepUntil reports whether the time came before the context ended.
+func sleepUntil(ctx context.Context, t time.Time) bool {
+	select {
+	case <-time.After(time.Until(t)):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
 }

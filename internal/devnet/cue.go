@@ -1,4 +1,4 @@
-package bench
+package devnet
 
 import (
 	"context"
@@ -9,12 +9,11 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
-	"kestrel/internal/devnet"
 )
 
 const (
-	// cueLead is how long before a fault its cue starts to listen, so that the backlog has passed.
-	cueLead     = 500 * time.Millisecond
+	// CueLead is how long before a fault its cue should start to listen, so that the backlog has passed.
+	CueLead     = 500 * time.Millisecond
 	cuePatience = 15 * time.Second
 	cueRetry    = 100 * time.Millisecond
 )
@@ -30,15 +29,17 @@ type cue struct {
 	newest chain.Header
 }
 
-// awaitCue returns the first header at or after a time that is the given part of its block, as soon as it is shown.
-func awaitCue(ctx context.Context, validators []*devnet.Node, notBefore time.Time, part int) (*chain.Header, error) {
+// AwaitCue returns the first header at or after a time that is the given part of its block, as soon
+// as it is shown. Part 0 stands for any that leaves its block open.
+func (n *Network) AwaitCue(ctx context.Context, notBefore time.Time, part int) (*chain.Header, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c := &cue{notBefore: notBefore, part: uint8(part), strike: make(chan *chain.Header, 1)}
-	for _, validator := range validators {
+	for _, validator := range n.Validators {
 		go func() {
-			for again := true; again; again = sleepUntil(ctx, time.Now().Add(cueRetry)) {
+			for ctx.Err() == nil {
 				c.listen(ctx, validator.URL)
+				time.Sleep(cueRetry)
 			}
 		}()
 	}
@@ -88,11 +89,21 @@ func (c *cue) hear(event api.Event) {
 	}
 }
 
-// sleepUntil reports whether the time came before the context ended.
-func sleepUntil(ctx context.Context, t time.Time) bool {
-	select {
-	case <-time.After(time.Until(t)):
-	case <-ctx.Done():
+// Followers returns the read nodes in each validator's tree, of those that say so before the context ends.
+func (n *Network) Followers(ctx context.Context) map[*Node][]*Node {
+	roots := make([]*Node, len(n.Readers))
+	var all sync.WaitGroup
+	for i, reader := range n.Readers {
+		all.Go(func() {
+			if status, err := reader.Status(ctx); err == nil && n.Genesis.Network.Has(status.Lane) {
+				roots[i] = n.Validators[status.Lane]
+			}
+		})
 	}
-	return ctx.Err() == nil
+	all.Wait()
+	followers := make(map[*Node][]*Node)
+	for i, root := range roots {
+		followers[root] = append(followers[root], n.Readers[i])
+	}
+	return followers
 }

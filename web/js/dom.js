@@ -1,0 +1,37 @@
+// Building elements, and showing the chain's values. Nothing here parses HTML,
+// so a reference that a stranger put in a payment is only ever text.
+
+export const byId = (id) => document.getElementById(id);
+
+export function element(tag, properties = {}, ...children) {
+  const made = Object.assign(document.createElement(tag), properties);
+  made.append(...children);
+  return made;
+}
+
+// Rewriting equal text would make a screen reader repeat it.
+export function setText(target, text) {
+  if (target.textContent !== text) target.textContent = text;
+}
+
+// Unlike a disabled button, one that is marked so keeps the keyboard's focus.
+export const setBusy = (button, busy) => button.setAttribute("aria-disabled", busy);
+export const isBusy = (button) => button.getAttribute("aria-disabled") === "true";
+
+export const count = (n) => Math.round(n).toLocaleString("en");
+export const plural = (n, noun) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
+export const millis = (ms) => (ms === null ? "never" : `${count(ms)} ms`);
+export const short = (hex) => `${hex.slice(0, 6)}…${hex.slice(-6)}`;
+
+export const link = (kind, key, text = String(key)) => element("a", { href: `#/${kind}/${key}` }, text);
+
+const palette = ["#3f7fd9", "#ee8b3a", "#2fa889", "#a873d8", "#dfb92e", "#e0709c", "#45b8d4", "#86a93f"];
+
+// Beyond the palette, the golden angle keeps neighbours apart.
+export const laneColour = (lane) => palette[lane] ?? `hsl(${(lane * 137.5) % 360} 55% ${lane % 2 ? 48 : 64}%)`;
+
+export function laneChip(lane) {
+  const chip = element("span", { className: "lane" }, `v${lane}`);
+  chip.style.setProperty("--lane", laneColour(lane));
+  return chip;
+}

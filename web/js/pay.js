@@ -1,0 +1,63 @@
+// One purchase, from its first send to its end, as a wallet and a shop see it together.
+import { isCurrent } from "./devnet.js";
+import { settles } from "./protocol.js";
+import { connectionTo, sleep } from "./rpc.js";
+
+const resendMillis = 800;
+
+// pay calls progress with "provisional", "locked" or "revoked" and the receipt, and returns the
+// final receipt. It throws if the purchase is refused for good or expires.
+export async function pay(devnet, feed, purchase, progress) {
+  const done = new AbortController();
+  let receipt = null;
+  let locked = false;
+
+  const final = new Promise((resolve) => {
+    feed.addEventListener("event", ({ detail: { type, position, receipts = [] } }) => {
+      if (type === "partial" && !receipt) {
+        receipt = receipts.find((one) => one.id === purchase.id && settles(one));
+        if (receipt) progress("provisional", receipt);
+      } else if (type === "revoked" && receipt?.seq > position.seq) {
+        progress("revoked", receipt);
+        receipt = null;
+      } else if ((type === "locked" || type === "final") && receipt?.seq <= position.seq) {
+        if (!locked) progress("locked", receipt);
+        locked = true;
+        if (type === "final") resolve(receipt);
+      }
+    }, { signal: done.signal });
+  });
+
+  // Sending the same purchase again is always safe, so it needs no verdict on the last send.
+  async function insist() {
+    for (let turn = Math.floor(Math.random() * 128); !done.signal.aborted && Date.now() < purchase.expires; turn++) {
+      await (receipt ? sleep(50) : send(devnet, purchase, turn));
+    }
+    return verdict(feed, purchase.id, done.signal);
+  }
+  return Promise.race([final, insist()]).finally(() => done.abort());
+}
+
+async function send(devnet, purchase, turn) {
+  const { validators } = devnet;
+  const choices = validators.some(isCurrent) ? validators.filter(isCurrent) : validators;
+  const validator = choices[turn % choices.length];
+  const payment = await purchase.sign(validators.indexOf(validator));
+  try {
+    await connectionTo(validator).call("send", { payment }, resendMillis);
+    await sleep(resendMillis);
+  } catch (error) {
+    // After "expired", an earlier send may still have got in.
+    if (error.data?.retry === "never" && error.data.reason !== "expired") throw error;
+    await sleep(error.data?.retry_after_ms ?? 20);
+  }
+}
+
+// Only a node can say that a purchase never happened.
+async function verdict(feed, id, signal) {
+  for (; !signal.aborted; await sleep(500)) {
+    const answer = await feed.call("payment", { id }).catch(() => null);
+    if (answer?.state === "final") return answer.receipt;
+    if (answer?.state === "expired") throw new Error("it expired, and will never be paid");
+  }
+}

@@ -1,0 +1,37 @@
+// Search. What is shown follows from the URL's fragment alone, so every result is a link.
+import { byId, element, setText } from "./dom.js";
+import { views } from "./views.js";
+
+const shapes = { payment: /^0x[0-9a-f]{64}$/i, account: /^0x[0-9a-f]{40}$/i, block: /^[1-9]\d{0,14}$/ };
+
+export function showSearch(feed) {
+  const [form, dialog] = [byId("search"), byId("found")];
+  form.query.oninput = () => form.query.setCustomValidity("");
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    const key = form.query.value.replace(/[\s,#]/g, "");
+    const kind = Object.keys(shapes).find((one) => shapes[one].test(key));
+    if (kind) return void (location.hash = `/${kind}/${key}`);
+    form.query.setCustomValidity("Give a block's number, an account (0x and 40 digits) or a payment's id (0x and 64).");
+    form.reportValidity();
+  };
+  dialog.onclose = () => !dialog.open && location.hash && history.pushState(null, "", location.pathname);
+  byId("copy").onclick = () => navigator.clipboard.writeText(location.href).then(() => setText(byId("copy"), "Copied"));
+  addEventListener("hashchange", () => route(feed, dialog));
+  route(feed, dialog);
+}
+
+async function route(feed, dialog) {
+  const { hash } = location;
+  const [, kind, key] = hash.split("/");
+  if (!Object.hasOwn(shapes, kind) || !shapes[kind].test(key)) return dialog.close();
+  setText(byId("found-title"), { payment: "Payment", account: "Account", block: `Block ${key}` }[kind]);
+  setText(byId("copy"), "Copy link");
+  byId("found-body").replaceChildren("Looking…");
+  if (!dialog.open) dialog.showModal();
+  const found = await views[kind](feed, key).catch((error) => [element("p", { className: "bad" }, `No answer: ${error.message}.`)]);
+  if (location.hash !== hash) return;
+  byId("found-body").replaceChildren(...found);
+  // The link that led here may have gone with the last result.
+  if (!dialog.contains(document.activeElement)) dialog.querySelector("[autofocus]").focus();
+}

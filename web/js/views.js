@@ -1,0 +1,75 @@
+// What a search shows of a payment, an account or a block.
+import { count, element, laneChip, link, plural, short } from "./dom.js";
+import { formatAmount, proposerOf, slotMillis } from "./protocol.js";
+
+export const views = { payment, account, block };
+
+const receiptsShown = 200;
+const states = {
+  provisional: "provisional: a failure could still revoke it",
+  locked: "locked: it can never be revoked",
+  final: "final",
+  pending: "pending: it has not executed, and still may",
+  expired: "expired: it never executed, and never will",
+  unknown: "unknown: this node is stale, and will not guess",
+};
+
+async function payment(feed, id) {
+  const { state, receipt, as_of } = await feed.call("payment", { id: id.toLowerCase() });
+  const details = receipt && {
+    Outcome: outcome(receipt),
+    Amount: formatAmount(receipt.amount),
+    From: mono(link("account", receipt.payer)),
+    To: mono(link("account", receipt.payee)),
+    Reference: receipt.reference || "none",
+    Lane: laneChip(receipt.lane),
+    In: link("block", receipt.block, `block ${receipt.block}, part ${receipt.part}`),
+  };
+  return [facts({ Id: mono(id), State: states[state], ...details, Source: source(feed, as_of) })];
+}
+
+async function account(feed, address) {
+  const read = (level) => feed.call("balance", { account: address, level });
+  const [final, locked, provisional] = await Promise.all(["final", "locked", "provisional"].map(read));
+  return [facts({
+    Address: mono(address),
+    "Final balance": element("b", {}, formatAmount(final.balance)),
+    Locked: formatAmount(locked.balance),
+    Provisional: formatAmount(provisional.balance),
+    Source: source(feed, provisional.as_of),
+  })];
+}
+
+async function block(feed, key) {
+  const { number, slot, level, partials, as_of } = await feed.call("block", { number: Number(key), receipts: true });
+  const receipts = partials.flatMap((partial) => partial.receipts ?? []);
+  const neighbours = [number - 1, number + 1].filter((other) => other > 0).flatMap((other) => [link("block", other, `block ${other}`), " \u2003"]);
+  const parts = partials.map(({ header, certificate }) =>
+    [header.part, laneChip(proposerOf(header)), mono(short(header.hash)), certificate?.votes.length ?? "–", count(header.count)]);
+  const payments = receipts.slice(0, receiptsShown).map((receipt) =>
+    [mono(link("payment", receipt.id, short(receipt.id))), laneChip(receipt.lane), outcome(receipt), formatAmount(receipt.amount)]);
+  return [
+    facts({
+      State: states[level],
+      Time: new Date(slot * slotMillis).toISOString().replace("T", " ").replace("Z", " UTC"),
+      Beside: element("span", {}, ...neighbours),
+      Source: source(feed, as_of),
+    }),
+    ...table(plural(partials.length, "partial block"), ["Part", "Proposer", "Hash", "Votes", "Payments"], parts),
+    ...table(plural(receipts.length, "payment") + (receipts.length > receiptsShown ? `, the first ${receiptsShown} shown` : ""),
+      ["Id", "Lane", "Outcome", "Amount"], payments),
+  ];
+}
+
+const mono = (child) => element("span", { className: "mono" }, child);
+const outcome = (receipt) => element("b", { className: { paid: "good", declined: "bad" }[receipt.outcome] ?? "" }, receipt.outcome);
+const source = (feed, asOf) => `${feed.node.name}, as of block ${asOf.block}${asOf.stale ? " (stale)" : ""}`;
+
+const facts = (pairs) =>
+  element("dl", {}, ...Object.entries(pairs).flatMap(([name, value]) => [element("dt", {}, name), element("dd", {}, value)]));
+
+function table(title, headings, rows) {
+  const row = (tag, cells) => element("tr", {}, ...cells.map((cell) => element(tag, {}, cell)));
+  const whole = element("table", {}, row("th", headings), ...rows.map((cells) => row("td", cells)));
+  return [element("h3", {}, title), rows.length ? element("div", { className: "scroll" }, whole) : ""];
+}

@@ -1,0 +1,15 @@
+// A real devnet and a real browser. KESTREL and CHROMIUM name the two programs.
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { createInterface } from "node:readline";
+import { chromium } from "playwright-core";
+
+export async function startDevnet(...flags) {
+  const child = spawn(process.env.KESTREL, ["devnet", "--json", ...flags], { stdio: ["ignore", "pipe", "inherit"] });
+  const exited = once(child, "exit");
+  const stop = () => (child.kill("SIGINT"), exited);
+  for await (const line of createInterface(child.stdout)) return { ...JSON.parse(line), stop };
+  throw new Error("the devnet ended before it was ready");
+}
+
+export const startBrowser = () => chromium.launch({ executablePath: process.env.CHROMIUM });
