@@ -44,18 +44,22 @@ type Counts struct {
 // View returns the core's present view.
 func (c *Core) View() View {
 	view := View{
-		Voting: c.rejoin.done, AcceptUntil: c.acceptUntil(), Hurry: len(c.inbox) > 0 || c.mayPropose(),
+		Voting: c.caughtUp(), AcceptUntil: c.acceptUntil(), Hurry: len(c.inbox) > 0 || c.mayPropose(),
 		Backlog: max(c.roster.backlog, c.gossip.backlog/2), Term: c.log.Term(), Peers: c.roster.alive - 1, Counts: c.counts,
 	}
 	for v, p := range c.roster.others() {
 		view.Live[v], view.Shunned[v] = p.live, c.shuns(v)
 	}
-	if c.rejoin.done && c.roster.hasMajority() {
+	if view.Voting && c.roster.hasMajority() {
 		shown := c.Replica.Tips().Shown
 		view.FreshUntil = c.steadyAt(dueAt(&shown)) + freshFor - c.roster.doubt
 	}
 	return view
 }
+
+// caughtUp reports whether we hold a lock from after our start. Until then, our final
+// block may be older than one that an earlier run has shown: locks are not synced.
+func (c *Core) caughtUp() bool { return c.rejoin.done && c.mayJoin(c.locked().Term.Round()) }
 
 // LaneTotals returns how many payments each lane has carried past this validator.
 func (c *Core) LaneTotals() []uint64 { return c.pool.Totals() }

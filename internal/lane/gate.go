@@ -13,7 +13,7 @@ const (
 	// At hardBacklog the chain is offered only minOffer of what it carries.
 	easyBacklog = 70 * time.Millisecond
 	hardBacklog = 220 * time.Millisecond
-	minOffer    = 0.3
+	minOffer    = 0.1
 	// opening is how fast the limit grows without a backlog, as a factor per second.
 	opening = 3.0
 	// leastLimit keeps a trickle flowing, in payments per second, from which the limit can grow.

@@ -16,8 +16,8 @@ const (
 	// costs more to split among processors than that saves.
 	fullBatch  = 512
 	leastShare = 96
-	// paceSignatures is about how many signatures the pace is averaged over.
-	paceSignatures = 8192
+	// paceWindow is the time over which busy workers' pace is averaged.
+	paceWindow = 150 * time.Millisecond
 )
 
 // A batcher gathers work until it is worth a batch of signature checks, and
@@ -40,6 +40,12 @@ type waiting[T any] struct {
 	item       T
 	signatures int
 	since      time.Time
+}
+
+type job[T any] struct {
+	items      []T
+	signatures int
+	takenAt    time.Time
 }
 
 func newBatcher[T any](limit int, linger time.Duration, check func(*chain.Batch, []T)) *batcher[T] {
@@ -76,59 +82,73 @@ func (b *batcher[T]) backlog() time.Duration {
 	return time.Duration(b.spent / max(b.checked, fullBatch) * float64(b.signatures) / float64(b.workers))
 }
 
-func (b *batcher[T]) work(batch *chain.Batch, items []T, signatures int) {
-	start := time.Now()
-	b.check(batch, items)
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	kept := math.Exp(-float64(signatures) / paceSignatures)
-	b.spent, b.checked = b.spent*kept+float64(time.Since(start)), b.checked*kept+float64(signatures)
-}
-
-func (b *batcher[T]) run(ctx context.Context) {
-	idle := make(chan *chain.Batch, b.workers)
-	for range cap(idle) {
-		idle <- new(chain.Batch)
-	}
+// run hands batches to the workers. Each worker calls begin first, if there is one.
+func (b *batcher[T]) run(ctx context.Context, begin func()) {
+	// A worker that has finished is used before one that has slept, whose caches are cold.
+	idle, finished := make([]chan job[T], b.workers), make(chan chan job[T], b.workers)
 	var workers sync.WaitGroup
 	defer workers.Wait()
+	for i := range idle {
+		jobs := make(chan job[T], 1)
+		idle[i] = jobs
+		defer close(jobs)
+		workers.Go(func() { b.work(begin, jobs, finished) })
+	}
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
-	for ctx.Err() == nil {
-		batch := <-idle
-		items, signatures, wait := b.take(len(idle) + 1)
-		if items != nil {
-			workers.Go(func() { b.work(batch, items, signatures); idle <- batch })
+	for {
+		next, wait := b.take(len(idle))
+		if next.items != nil {
+			idle[len(idle)-1] <- next
+			idle = idle[:len(idle)-1]
 			continue
 		}
-		idle <- batch
 		timer.Reset(wait)
 		select {
+		case jobs := <-finished:
+			idle = append(idle, jobs)
 		case <-b.wake:
 		case <-timer.C:
 		case <-ctx.Done():
+			return
 		}
+	}
+}
+
+func (b *batcher[T]) work(begin func(), jobs chan job[T], finished chan<- chan job[T]) {
+	if begin != nil {
+		begin()
+	}
+	var batch chain.Batch
+	for job := range jobs {
+		b.check(&batch, job.items)
+		b.mu.Lock()
+		spent := time.Since(job.takenAt)
+		kept := math.Exp(-float64(spent) / float64(paceWindow*time.Duration(b.workers)))
+		b.spent, b.checked = b.spent*kept+float64(spent), b.checked*kept+float64(job.signatures)
+		b.mu.Unlock()
+		finished <- jobs
 	}
 }
 
 // take returns one of the idle workers' share of the queue, or how long to wait for one.
-func (b *batcher[T]) take(idle int) (items []T, taken int, wait time.Duration) {
+func (b *batcher[T]) take(idle int) (next job[T], wait time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.queue) == 0 {
-		return nil, 0, time.Hour
+	if len(b.queue) == 0 || idle == 0 {
+		return next, time.Hour
 	}
 	linger, share := time.Duration(b.linger.Load()), fullBatch
 	if wait = linger - time.Since(b.queue[0].since); wait > 0 && b.signatures < fullBatch {
-		return nil, 0, wait
+		return next, wait
 	}
 	if linger == 0 { // someone waits for the answer
 		share = min(max(b.signatures/idle, leastShare), fullBatch)
 	}
-	for ; len(b.queue) > 0 && taken < share; b.queue = b.queue[1:] {
-		items, taken = append(items, b.queue[0].item), taken+b.queue[0].signatures
-		b.signatures -= b.queue[0].signatures
+	for next.takenAt = time.Now(); len(b.queue) > 0 && next.signatures < share; b.queue = b.queue[1:] {
+		next.items, next.signatures = append(next.items, b.queue[0].item), next.signatures+b.queue[0].signatures
 		b.queue[0] = waiting[T]{}
 	}
-	return items, taken, 0
+	b.signatures -= next.signatures
+	return next, 0
 }

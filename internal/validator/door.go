@@ -42,17 +42,21 @@ func newDoor(n *node) *door {
 
 func (d *door) enter(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
 	now := d.node.steady()
-	if now >= d.node.currentView().AcceptUntil {
-		reply(api.Acceptance{}, consensus.ErrCutOff())
-		return
-	}
 	d.mu.Lock()
 	wait, ok := d.gate.Enter(now, payment.Payer)
+	limited := d.gate.Limit() > 0
 	d.mu.Unlock()
-	if !ok {
+	c, acceptUntil := caller{payment, reply}, d.node.currentView().AcceptUntil
+	switch {
+	case acceptUntil == 0 && !ok:
+		reply(api.Acceptance{}, consensus.ErrCutOff())
+	case !ok:
 		reply(api.Acceptance{}, overloaded(wait))
-	} else if d.backlog() > maxDoorWait || !d.add(caller{payment, reply}, 1) {
-		d.answer(caller{payment, reply}, api.Acceptance{}, overloaded(chain.SlotDuration))
+	case acceptUntil == 0 || now >= acceptUntil && !limited:
+		d.answer(c, api.Acceptance{}, consensus.ErrCutOff())
+	case now >= acceptUntil || d.backlog() > maxDoorWait || !d.add(c, 1):
+		// A chain that is late from overload is late for every lane: wallets must wait, not move.
+		d.answer(c, api.Acceptance{}, overloaded(chain.SlotDuration))
 	}
 }
 

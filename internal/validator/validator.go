@@ -134,9 +134,9 @@ func (n *node) serve(stop context.Context) (err error) {
 	group.Go(func() error {
 		return n.daemon.Serve(ctx, daemon.Role{Name: api.RoleValidator, Node: n, Relay: relays})
 	})
-	for _, run := range []func(context.Context){n.bodies.run, n.door.run, n.forward.run} {
-		group.Go(func() error { run(ctx); return nil })
-	}
+	group.Go(func() error { n.bodies.run(ctx, giveWay); return nil })
+	group.Go(func() error { n.door.run(ctx, nil); return nil })
+	group.Go(func() error { n.forward.run(ctx); return nil })
 	disk := newDisk(n)
 	group.Go(func() error { return disk.syncLoop(ctx) })
 	group.Go(func() error { return disk.checkpointLoop(ctx) })
