@@ -74,11 +74,12 @@ func (c *Core) fit() bool {
 	return c.rejoin.done && !c.turn.leaving && c.roster.hasMajority() && !c.turn.slow
 }
 
-// successor returns the next validator in the rotation that is live, fit and current.
+// successor returns the next validator in the rotation that is live, fit, current, and no busier than most.
 func (c *Core) successor() chain.Validator {
 	for step := 1; step < c.Network.Size(); step++ {
 		v := chain.Validator((int(c.Self) + step) % c.Network.Size())
-		if p := &c.roster.peers[v]; p.live && p.fit && p.last.Index+maxSuccessorLag >= c.log.Last().Index {
+		if p := &c.roster.peers[v]; p.live && p.fit && p.last.Index+maxSuccessorLag >= c.log.Last().Index &&
+			p.backlog <= c.roster.backlog+slowMargin {
 			return v
 		}
 	}

@@ -9,13 +9,22 @@ import (
 )
 
 const (
-	// With a backlog below easyBacklog the gate opens further, and above it the gate narrows.
-	// At hardBacklog the chain is offered only minOffer of what it carries.
-	easyBacklog = 70 * time.Millisecond
-	hardBacklog = 220 * time.Millisecond
+	// At easyBacklog the gates offer the chain just what it carries. They offer
+	// maxOffer of that without a backlog, and minOffer from hardBacklog on.
+	easyBacklog = 80 * time.Millisecond
+	hardBacklog = 320 * time.Millisecond
+	maxOffer    = 1.15
 	minOffer    = 0.1
-	// opening is how fast the limit grows without a backlog, as a factor per second.
-	opening = 3.0
+	// The estimate of the capacity follows what the chain carries within memory,
+	// so that it outlasts the lull after a backlog has drained.
+	memory = 1500 * time.Millisecond
+	// After calmAfter without a backlog, the offer doubles every doubling until the gate is open.
+	calmAfter = time.Second
+	doubling  = time.Second
+	// A lane that uses more than hungry of the limit is taken to want more.
+	hungry = 0.75
+	// maxRise is how much the limit may rise above an equal share with each observation.
+	maxRise = 1.04
 	// leastLimit keeps a trickle flowing, in payments per second, from which the limit can grow.
 	leastLimit = 20
 	// burst is how much of its limit a lane may spend at once.
@@ -39,6 +48,9 @@ type Gate struct {
 	limit    float64 // payments per second; 0 while the gate is open
 	tokens   float64
 	filledAt time.Duration
+
+	capacity float64 // of the chain, in payments per second
+	busyAt   time.Duration
 
 	rates      []float64
 	totals     []uint64
@@ -69,22 +81,44 @@ func (g *Gate) Observe(now time.Duration, totals []uint64, backlog time.Duration
 	}
 	g.recent *= float32(kept)
 
-	switch {
-	case backlog > easyBacklog:
-		excess := min(float64(backlog-easyBacklog)/float64(hardBacklog-easyBacklog), 1)
-		g.limit = max(level(g.rates, carried*(1-excess*(1-minOffer))), leastLimit)
-	case g.limit > 4*slices.Max(g.rates)+leastLimit:
+	if backlog > easyBacklog/2 {
+		g.busyAt = now
+	}
+	if g.limit == 0 && backlog <= easyBacklog {
+		g.capacity = carried
+		return
+	}
+	g.capacity += (carried - g.capacity) * min(elapsed/memory.Seconds(), 1)
+	if backlog > easyBacklog {
+		g.capacity = max(g.capacity, carried)
+	}
+	offer := offer(backlog, now-g.busyAt)
+	if g.limit = max(g.level(g.capacity*offer), leastLimit); offer > 4 {
 		g.limit = 0
-	default:
-		g.limit *= math.Pow(opening, min(elapsed, 1))
 	}
 }
 
-// level returns the limit under which the rates add up to total.
-func level(rates []float64, total float64) float64 {
-	sorted := slices.Sorted(slices.Values(rates))
+// offer returns what part of its capacity the chain should be offered.
+func offer(backlog, calm time.Duration) float64 {
+	if backlog > easyBacklog {
+		return 1 - (1-minOffer)*min(float64(backlog-easyBacklog)/float64(hardBacklog-easyBacklog), 1)
+	}
+	offer := maxOffer - (maxOffer-1)*float64(backlog)/float64(easyBacklog)
+	return offer * math.Exp2(max(calm-calmAfter, 0).Seconds()/doubling.Seconds())
+}
+
+// level returns the limit under which the lanes together send the total.
+// Quiet lanes get all that they send, and the others share the rest.
+func (g *Gate) level(total float64) float64 {
+	sorted := slices.Sorted(slices.Values(g.rates))
 	for i, rate := range sorted {
-		if share := total / float64(len(sorted)-i); rate >= share || i == len(sorted)-1 {
+		share := total / float64(len(sorted)-i)
+		if rate >= share || g.limit > 0 && rate > hungry*g.limit || i == len(sorted)-1 {
+			// Lanes that were held back look quiet for a moment. Giving their room
+			// to one of them would give it to each, as each does this same sum.
+			if g.limit > 0 {
+				return min(share, max(g.limit*maxRise, g.capacity*maxOffer/float64(len(sorted))))
+			}
 			return share
 		}
 		total -= rate

@@ -30,7 +30,7 @@ func (c *checkpoints) list() []store.Checkpoint { return *c.saved.Load() }
 type Checkpoint struct {
 	replica *Replica
 	closing chain.Header
-	root    chain.Hash
+	root    chain.Hash // zero if lazy roots have saved computing it
 	image   *ledger.Image
 }
 
@@ -89,7 +89,7 @@ func (r *Replica) signer(v *view, closing *chain.Header, root chain.Hash) (uint6
 		signed = h.StateRoot
 		return h.StateBlock >= closing.Block
 	})
-	if err == nil && signed != root {
+	if err == nil && root != (chain.Hash{}) && signed != root {
 		err = r.damaged(fmt.Errorf("this node's ledger at block %d is not the one that the validators certified", closing.Block))
 	}
 	return seq, err

@@ -37,7 +37,7 @@ func (r *Replica) advance() bool {
 	b := &r.backlog
 	proving := r.proofs.waitFor(b.base.Block)
 	switch {
-	case b.state == nil && (proving || b.image != nil || r.owesRoot()):
+	case b.state == nil && (proving || r.owesRoot()):
 		r.hashBase()
 	case proving:
 		r.proveBalances()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,7 @@ const (
 	// costs more to split among processors than that saves.
 	fullBatch  = 512
 	leastShare = 96
+	hiccup     = 40 * time.Millisecond
 	// paceWindow is the time over which busy workers' pace is averaged.
 	paceWindow = 150 * time.Millisecond
 )
@@ -34,6 +36,8 @@ type batcher[T any] struct {
 	signatures int
 	// The time that recent batches took, and their signatures. Both fade together.
 	spent, checked float64
+	// running holds the arrival of each running batch's first item, the oldest first.
+	running []time.Time
 }
 
 type waiting[T any] struct {
@@ -43,9 +47,9 @@ type waiting[T any] struct {
 }
 
 type job[T any] struct {
-	items      []T
-	signatures int
-	takenAt    time.Time
+	items          []T
+	signatures     int
+	since, takenAt time.Time
 }
 
 func newBatcher[T any](limit int, linger time.Duration, check func(*chain.Batch, []T)) *batcher[T] {
@@ -74,12 +78,17 @@ func (b *batcher[T]) setLinger(linger time.Duration) {
 	}
 }
 
-// backlog returns how long the waiting work will take at the recent pace. Unlike the
-// age of the oldest item, that rises at once under overload, and hardly in a hiccup.
+// backlog returns how long the waiting work will take at the recent pace. That rises at
+// once under overload, and hardly in a hiccup. Workers that get no processor set no
+// pace, so the age of their work counts too, beyond what a hiccup explains.
 func (b *batcher[T]) backlog() time.Duration {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return time.Duration(b.spent / max(b.checked, fullBatch) * float64(b.signatures) / float64(b.workers))
+	backlog := time.Duration(b.spent / max(b.checked, fullBatch) * float64(b.signatures) / float64(b.workers))
+	if len(b.running) > 0 {
+		backlog = max(backlog, time.Since(b.running[0])-hiccup)
+	}
+	return backlog
 }
 
 // run hands batches to the workers. Each worker calls begin first, if there is one.
@@ -126,6 +135,8 @@ func (b *batcher[T]) work(begin func(), jobs chan job[T], finished chan<- chan j
 		spent := time.Since(job.takenAt)
 		kept := math.Exp(-float64(spent) / float64(paceWindow*time.Duration(b.workers)))
 		b.spent, b.checked = b.spent*kept+float64(spent), b.checked*kept+float64(job.signatures)
+		i := slices.Index(b.running, job.since)
+		b.running = slices.Delete(b.running, i, i+1)
 		b.mu.Unlock()
 		finished <- jobs
 	}
@@ -145,7 +156,9 @@ func (b *batcher[T]) take(idle int) (next job[T], wait time.Duration) {
 	if linger == 0 { // someone waits for the answer
 		share = min(max(b.signatures/idle, leastShare), fullBatch)
 	}
-	for next.takenAt = time.Now(); len(b.queue) > 0 && next.signatures < share; b.queue = b.queue[1:] {
+	next.since, next.takenAt = b.queue[0].since, time.Now()
+	b.running = append(b.running, next.since)
+	for ; len(b.queue) > 0 && next.signatures < share; b.queue = b.queue[1:] {
 		next.items, next.signatures = append(next.items, b.queue[0].item), next.signatures+b.queue[0].signatures
 		b.queue[0] = waiting[T]{}
 	}
