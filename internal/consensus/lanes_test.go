@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -43,7 +42,7 @@ func TestALateSubBlockGoesInUntilItsLastSlot(t *testing.T) {
 		}
 		id, acceptance := c.pay(owner)
 		c.run(late - tick)
-		c.expect(!slices.Contains(c.nodes[owner.head().Proposer()].LaneTotals(), 1), "the sub-block was not late")
+		c.expect(c.nodes[owner.head().Proposer()].pool.Carried() == 0, "the sub-block was not late")
 		c.run(time.Second)
 		c.expectVerdict(c.nodes, id, acceptance, want)
 	}
@@ -55,7 +54,7 @@ func TestBodiesAreFetchedFromWhoeverNamedThem(t *testing.T) {
 	owner := c.nodes[(proposer.Self+4)%5]
 	c.lose = func(p packet) bool { return p.from == owner.Self && p.to != proposer.Self }
 	id, acceptance := c.pay(owner)
-	c.until("the proposer has the sub-block", func() bool { return proposer.LaneTotals()[owner.Self] == 1 })
+	c.until("the proposer has the sub-block", func() bool { return proposer.pool.Carried() == 1 })
 	owner.dead = true
 
 	c.expectVerdict(c.running(), id, acceptance, api.StateFinal)

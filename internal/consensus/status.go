@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/lane"
 	"kestrel/internal/raftlog"
 )
 
@@ -29,6 +30,7 @@ type status struct {
 	// reach is how long the sender takes to sync and hear back from a majority.
 	reach   time.Duration
 	backlog time.Duration
+	demand  uint64 // payments a second at the sender's door
 	votes   []signedBallot
 	echo    echo
 }
@@ -54,7 +56,7 @@ type echo struct {
 // encode leaves out the echo, which differs for each addressee.
 func (s *status) encode() []byte {
 	b := appendNumbers([]byte{kindStatus}, s.boot, uint64(s.sentAt), uint64(s.wall), uint64(s.term), uint64(s.fence),
-		s.locked, s.mark.Epoch, s.mark.Number, uint64(s.reach), uint64(s.backlog))
+		s.locked, s.mark.Epoch, s.mark.Number, uint64(s.reach), uint64(s.backlog), s.demand)
 	b = chain.AppendBool(chain.AppendBool(append(s.last.Append(b), byte(s.standing)), s.stalled), s.fit)
 	b = chain.AppendCount(b, len(s.votes))
 	for _, vote := range s.votes {
@@ -71,7 +73,7 @@ func (s *status) Read(d *chain.Decoder) {
 	s.boot, s.sentAt, s.wall = d.Uint64(), readDuration(d), readDuration(d)
 	s.term, s.fence, s.locked = chain.ReadTerm(d), chain.Round(d.Uint64()), d.Uint64()
 	s.mark = chain.Mark{Epoch: d.Uint64(), Number: d.Uint64()}
-	s.reach, s.backlog, s.last = readDuration(d), readDuration(d), raftlog.ReadPlace(d)
+	s.reach, s.backlog, s.demand, s.last = readDuration(d), readDuration(d), d.Uint64(), raftlog.ReadPlace(d)
 	s.standing, s.stalled, s.fit = standing(d.Uint8()), d.Bool(), d.Bool()
 	s.votes = make([]signedBallot, d.Count(votesKept, 0))
 	for i := range s.votes {
@@ -95,11 +97,21 @@ type gossip struct {
 	toldAt     time.Duration
 	news       bool // something outside the report is worth telling at once
 	backlog    time.Duration
+	demand     uint64
 	reviewedAt time.Duration
 }
 
-// SetBacklog tells the core how long work now waits for this validator's processors.
-func (c *Core) SetBacklog(backlog time.Duration) { c.gossip.backlog = backlog }
+// ShareLoad takes this validator's own backlog and its lane's demand, to pass
+// on to its peers, and returns what they all know of the chain's load.
+func (c *Core) ShareLoad(backlog time.Duration, demand float64) lane.Load {
+	c.gossip.backlog, c.gossip.demand = backlog, uint64(demand)
+	// Our own backlog counts in part: it is the earliest news, but may be ours alone.
+	load := lane.Load{Carried: c.pool.Carried(), Demands: []float64{demand}, Backlog: max(c.roster.backlog, backlog/3)}
+	for _, p := range c.roster.living() {
+		load.Demands = append(load.Demands, float64(p.demand))
+	}
+	return load
+}
 
 func (c *Core) review() {
 	if c.now.Steady-c.gossip.reviewedAt >= reviewInterval || c.roster.changed {
@@ -121,7 +133,7 @@ func (c *Core) tellPeers() {
 	c.gossip.told, c.gossip.toldAt, c.gossip.news = report, c.now.Steady, false
 	body := slices.Clip((&status{
 		boot: c.Boot, sentAt: c.now.Steady, wall: max(c.now.Wall, 0), report: report, locked: c.locked().Seq,
-		mark: c.own.sent, reach: c.roster.reach, backlog: c.gossip.backlog, votes: c.ownVotes(),
+		mark: c.own.sent, reach: c.roster.reach, backlog: c.gossip.backlog, demand: c.gossip.demand, votes: c.ownVotes(),
 	}).encode())
 	for v, peer := range c.roster.others() {
 		c.Host.Send(v, peer.echoAt(c.now.Steady).append(body))

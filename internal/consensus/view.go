@@ -21,7 +21,6 @@ type View struct {
 	// Hurry says that the core is waiting for signature checks, or is about to propose.
 	Hurry bool
 	// Backlog is how long work waits at the validators that the chain depends on.
-	// Our own counts in part: it is the earliest news, but may be ours alone.
 	Backlog time.Duration
 	Term    chain.Term
 	// Live says which other validators are in touch, and Peers counts them.
@@ -45,7 +44,7 @@ type Counts struct {
 func (c *Core) View() View {
 	view := View{
 		Voting: c.caughtUp(), AcceptUntil: c.acceptUntil(), Hurry: len(c.inbox) > 0 || c.mayPropose(),
-		Backlog: max(c.roster.backlog, c.gossip.backlog/2), Term: c.log.Term(), Peers: c.roster.alive - 1, Counts: c.counts,
+		Backlog: c.roster.backlog, Term: c.log.Term(), Peers: c.roster.alive - 1, Counts: c.counts,
 	}
 	for v, p := range c.roster.others() {
 		view.Live[v], view.Shunned[v] = p.live, c.shuns(v)
@@ -60,6 +59,3 @@ func (c *Core) View() View {
 // caughtUp reports whether we hold a lock from after our start. Until then, our final
 // block may be older than one that an earlier run has shown: locks are not synced.
 func (c *Core) caughtUp() bool { return c.rejoin.done && c.mayJoin(c.locked().Term.Round()) }
-
-// LaneTotals returns how many payments each lane has carried past this validator.
-func (c *Core) LaneTotals() []uint64 { return c.pool.Totals() }

@@ -9,51 +9,60 @@ import (
 )
 
 const (
-	// At easyBacklog the gates offer the chain just what it carries. They offer
+	// At easyBacklog the gates offer the chain just what it can carry. They offer
 	// maxOffer of that without a backlog, and minOffer from hardBacklog on.
 	easyBacklog = 80 * time.Millisecond
-	hardBacklog = 320 * time.Millisecond
-	maxOffer    = 1.15
+	hardBacklog = 380 * time.Millisecond
+	maxOffer    = 1.1
 	minOffer    = 0.1
-	// The estimate of the capacity follows what the chain carries within memory,
-	// so that it outlasts the lull after a backlog has drained.
-	memory = 1500 * time.Millisecond
-	// After calmAfter without a backlog, the offer doubles every doubling until the gate is open.
-	calmAfter = time.Second
-	doubling  = time.Second
-	// A lane that uses more than hungry of the limit is taken to want more.
-	hungry = 0.75
-	// maxRise is how much the limit may rise above an equal share with each observation.
-	maxRise = 1.04
-	// leastLimit keeps a trickle flowing, in payments per second, from which the limit can grow.
+	// The capacity is averaged over memory, and rates over smoothing.
+	memory    = 1500 * time.Millisecond
+	smoothing = 200 * time.Millisecond
+	// Without a backlog the capacity may be higher than it seemed. The estimate grows
+	// by probing each second, and faster the longer the calm lasts, until it is forgotten.
+	probing     = 0.15
+	forgetAfter = 5 * time.Second
+	// A backlog that lasts no longer than hiccup limits nothing.
+	hiccup = 50 * time.Millisecond
+	// leastLimit keeps a trickle flowing, in payments per second.
 	leastLimit = 20
 	// burst is how much of its limit a lane may spend at once.
 	burst = 100 * time.Millisecond
-	// smoothing is the time over which rates are averaged.
-	smoothing = 200 * time.Millisecond
 	// A payer with more than bulkShare of the lane's recent payments, and more than
 	// a shopper's few, is a bulk payer.
 	bulkShare = 0.05
 	bulkLeast = 4
 )
 
+// Load is what a validator knows of the whole chain's traffic.
+type Load struct {
+	// Carried counts the payments of all lanes that it has checked so far.
+	Carried uint64
+	// Demands holds each live lane's Gate.Demand.
+	Demands []float64
+	// Backlog is how long work waits at the validators that the chain depends on.
+	Backlog time.Duration
+}
+
 // A Gate refuses payments at the door when the chain has no room for them.
 //
 // Nobody configures a capacity. The sign of overload is a backlog of work at
-// the validators, and what the chain carries meanwhile is its capacity. Every
-// validator sees all lanes' traffic, so each derives the same limit for a lane:
-// the level at which the lanes together fill that capacity. Lanes below the
-// level never notice. The zero value is an open gate.
+// the validators, and what the chain carries meanwhile is its capacity. Lanes
+// tell each other their demand, so each derives the same limit: the level at
+// which they together fill that capacity. Lanes below the level never notice.
+// The zero value is an open gate.
 type Gate struct {
 	limit    float64 // payments per second; 0 while the gate is open
 	tokens   float64
 	filledAt time.Duration
 
-	capacity float64 // of the chain, in payments per second
+	capacity float64 // payments per second; 0 unless there has been an overload lately
+	measured float64 // the seconds of backlog that the capacity rests on
 	busyAt   time.Duration
 
-	rates      []float64
-	totals     []uint64
+	demand     float64
+	asked      int // since the last observation
+	carried    uint64
 	observedAt time.Duration
 
 	// Recent payments by payer, hashed. A collision only costs priority, and only under overload.
@@ -61,75 +70,72 @@ type Gate struct {
 	recent float32
 }
 
-// Observe adjusts the limit. Totals counts each lane's payments so far, and
-// backlog is how long work waits at the validators that the chain depends on.
-func (g *Gate) Observe(now time.Duration, totals []uint64, backlog time.Duration) {
+// Observe adjusts the limit.
+func (g *Gate) Observe(now time.Duration, load Load) {
 	elapsed := (now - g.observedAt).Seconds()
-	if g.totals == nil || elapsed <= 0 {
-		g.rates, g.totals, g.observedAt = make([]float64, len(totals)), totals, now
+	if elapsed <= 0 {
 		return
 	}
 	kept := math.Exp(-elapsed / smoothing.Seconds())
-	carried := 0.0
-	for i := range totals {
-		g.rates[i] = kept*g.rates[i] + (1-kept)*float64(totals[i]-g.totals[i])/elapsed
-		carried += g.rates[i]
-	}
-	g.totals, g.observedAt = totals, now
+	g.demand = max(kept*g.demand+(1-kept)*float64(g.asked)/elapsed, 0)
 	for i := range g.payers {
 		g.payers[i] *= float32(kept)
 	}
 	g.recent *= float32(kept)
+	g.estimate(now, elapsed, float64(load.Carried-g.carried)/elapsed, load.Backlog)
+	g.asked, g.carried, g.observedAt = 0, load.Carried, now
+	if g.limit = 0; g.measured > hiccup.Seconds() {
+		g.limit = max(level(load.Demands, g.capacity*offer(load.Backlog)), leastLimit)
+	}
+}
 
-	if backlog > easyBacklog/2 {
-		g.busyAt = now
-	}
-	if g.limit == 0 && backlog <= easyBacklog {
-		g.capacity = carried
-		return
-	}
-	g.capacity += (carried - g.capacity) * min(elapsed/memory.Seconds(), 1)
-	if backlog > easyBacklog {
-		g.capacity = max(g.capacity, carried)
-	}
-	offer := offer(backlog, now-g.busyAt)
-	if g.limit = max(g.level(g.capacity*offer), leastLimit); offer > 4 {
-		g.limit = 0
+// estimate updates the capacity, given the rate carried in the seconds elapsed.
+func (g *Gate) estimate(now time.Duration, elapsed, rate float64, backlog time.Duration) {
+	switch calm := now - g.busyAt; {
+	case backlog > easyBacklog || backlog > easyBacklog/2 && g.capacity > 0:
+		g.busyAt, g.measured = now, min(g.measured+elapsed, max(memory.Seconds(), elapsed))
+		g.capacity = max(g.capacity+(rate-g.capacity)*elapsed/g.measured, leastLimit)
+	case calm > forgetAfter:
+		g.capacity, g.measured = 0, 0
+	default:
+		// An estimate that rests on little, as after a hiccup, is doubted the most.
+		doubt := memory.Seconds() / max(g.measured, smoothing.Seconds()/2)
+		g.capacity *= math.Exp(probing * doubt * (1 + calm.Seconds()) * elapsed)
 	}
 }
 
 // offer returns what part of its capacity the chain should be offered.
-func offer(backlog, calm time.Duration) float64 {
-	if backlog > easyBacklog {
-		return 1 - (1-minOffer)*min(float64(backlog-easyBacklog)/float64(hardBacklog-easyBacklog), 1)
+func offer(backlog time.Duration) float64 {
+	if backlog < easyBacklog {
+		return maxOffer - (maxOffer-1)*float64(backlog)/float64(easyBacklog)
 	}
-	offer := maxOffer - (maxOffer-1)*float64(backlog)/float64(easyBacklog)
-	return offer * math.Exp2(max(calm-calmAfter, 0).Seconds()/doubling.Seconds())
+	return 1 - (1-minOffer)*min(float64(backlog-easyBacklog)/float64(hardBacklog-easyBacklog), 1)
 }
 
-// level returns the limit under which the lanes together send the total.
-// Quiet lanes get all that they send, and the others share the rest.
-func (g *Gate) level(total float64) float64 {
-	sorted := slices.Sorted(slices.Values(g.rates))
-	for i, rate := range sorted {
-		share := total / float64(len(sorted)-i)
-		if rate >= share || g.limit > 0 && rate > hungry*g.limit || i == len(sorted)-1 {
-			// Lanes that were held back look quiet for a moment. Giving their room
-			// to one of them would give it to each, as each does this same sum.
-			if g.limit > 0 {
-				return min(share, max(g.limit*maxRise, g.capacity*maxOffer/float64(len(sorted))))
-			}
+// level returns the limit under which the lanes together send the total. Quiet lanes
+// get all that they ask, and the others share the rest. The busiest may have all that is left.
+func level(demands []float64, total float64) float64 {
+	for i, demand := range slices.Sorted(slices.Values(demands)) {
+		if share := total / float64(len(demands)-i); demand >= share || i == len(demands)-1 {
 			return share
 		}
-		total -= rate
+		total -= demand
 	}
-	return 0
+	return total
 }
+
+// Strained reports whether the chain has had a backlog within the last two slots.
+func (g *Gate) Strained(now time.Duration) bool {
+	return g.capacity > 0 && now-g.busyAt < 2*chain.SlotDuration
+}
+
+// Demand returns how many payments a second have been asking for room, refused or not.
+func (g *Gate) Demand() float64 { return g.demand }
 
 // Enter takes room for one payment, or says how long to wait. A bulk payer
 // cannot take the last half of the room, which is kept for everyone else.
 func (g *Gate) Enter(now time.Duration, payer chain.Address) (wait time.Duration, ok bool) {
-	if g.limit == 0 {
+	if g.asked++; g.limit == 0 {
 		return 0, true
 	}
 	depth := max(g.limit*burst.Seconds(), 4)
@@ -150,6 +156,7 @@ func (g *Gate) Enter(now time.Duration, payer chain.Address) (wait time.Duration
 func (g *Gate) Settle(payer chain.Address, accepted bool) {
 	if !accepted {
 		g.tokens++
+		g.asked--
 		return
 	}
 	g.payers[bucket(payer)]++

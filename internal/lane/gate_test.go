@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -27,11 +26,12 @@ type flow struct {
 func (f *flow) share() float64 { return float64(f.accepted) / float64(f.offered) }
 
 // A model is gates in front of a chain that works off one queue at its capacity.
-// The gates hear of the backlog late, as they do from their peers' statuses.
+// The gates hear of the backlog and the demands late, as they do from their peers' statuses.
 type model struct {
 	gates    [lanes]Gate
 	queue    []int // each payment's lane
-	totals   [lanes]uint64
+	total    uint64
+	demands  [100][lanes]float64
 	backlogs [100]time.Duration // one for each millisecond of that delay
 	now      time.Duration
 	payers   uint16
@@ -53,14 +53,16 @@ func (m *model) run(d time.Duration, flows ...*flow) {
 			}
 		}
 		done := min(len(m.queue), capacity/1000)
-		for _, lane := range m.queue[:done] {
-			m.totals[lane]++
-		}
+		m.total += uint64(done)
 		m.queue, m.carried = m.queue[done:], m.carried+float64(done)/capacity/d.Seconds()
 
 		heard := &m.backlogs[int(m.now/time.Millisecond)%len(m.backlogs)]
+		demands := &m.demands[int(m.now/time.Millisecond)%len(m.demands)]
 		for i := 0; i < lanes && m.now%(20*time.Millisecond) == 0; i++ {
-			m.gates[i].Observe(m.now, slices.Clone(m.totals[:]), *heard)
+			m.gates[i].Observe(m.now, Load{Carried: m.total, Demands: demands[:], Backlog: *heard})
+		}
+		for i := range demands {
+			demands[i] = m.gates[i].Demand()
 		}
 		*heard = time.Duration(len(m.queue)) * time.Second / capacity
 		m.longest = max(m.longest, *heard)

@@ -22,14 +22,14 @@ const (
 // It does not track which are in the chain: each partial block's Marks say that.
 // So a revocation needs no undoing here, and what it revokes is selected again.
 type Pool struct {
-	lanes []pooledLane
-	byID  map[chain.Hash]*chain.SubBlock
+	lanes   []pooledLane
+	byID    map[chain.Hash]*chain.SubBlock
+	carried uint64
 }
 
 type pooledLane struct {
 	subs     []pooled // by rising mark
 	payments int
-	total    uint64 // payments ever added
 }
 
 type pooled struct {
@@ -55,7 +55,7 @@ func (p *Pool) Add(v Verified, now time.Duration) (conflict *chain.SubBlock) {
 	}
 	lane.subs = slices.Insert(lane.subs, at, pooled{sub, now})
 	lane.payments += len(sub.Payments)
-	lane.total += uint64(len(sub.Payments))
+	p.carried += uint64(len(sub.Payments))
 	p.byID[sub.ID] = sub
 	return conflict
 }
@@ -111,14 +111,8 @@ func (p *Pool) Forget(slot chain.Slot) {
 	}
 }
 
-// Totals returns how many payments each lane has ever added.
-func (p *Pool) Totals() []uint64 {
-	totals := make([]uint64, len(p.lanes))
-	for i := range p.lanes {
-		totals[i] = p.lanes[i].total
-	}
-	return totals
-}
+// Carried returns how many payments have ever been added.
+func (p *Pool) Carried() uint64 { return p.carried }
 
 // Deadline returns the earliest last slot, from first to last, of any
 // sub-block beyond the marks. It returns last if there is none.

@@ -44,17 +44,16 @@ func (d *door) enter(payment *chain.Payment, reply func(api.Acceptance, *api.Err
 	now := d.node.steady()
 	d.mu.Lock()
 	wait, ok := d.gate.Enter(now, payment.Payer)
-	limited := d.gate.Limit() > 0
+	strained := d.gate.Strained(now)
 	d.mu.Unlock()
-	c, acceptUntil := caller{payment, reply}, d.node.currentView().AcceptUntil
-	switch {
-	case acceptUntil == 0 && !ok:
+	switch c, late := (caller{payment, reply}), now >= d.node.currentView().AcceptUntil; {
+	case late && !strained && ok:
+		d.answer(c, api.Acceptance{}, consensus.ErrCutOff())
+	case late && !strained:
 		reply(api.Acceptance{}, consensus.ErrCutOff())
 	case !ok:
 		reply(api.Acceptance{}, overloaded(wait))
-	case acceptUntil == 0 || now >= acceptUntil && !limited:
-		d.answer(c, api.Acceptance{}, consensus.ErrCutOff())
-	case now >= acceptUntil || d.backlog() > maxDoorWait || !d.add(c, 1):
+	case late || d.backlog() > maxDoorWait || !d.add(c, 1):
 		// A chain that is late from overload is late for every lane: wallets must wait, not move.
 		d.answer(c, api.Acceptance{}, overloaded(chain.SlotDuration))
 	}
@@ -102,10 +101,11 @@ func (d *door) answer(c caller, acceptance api.Acceptance, refusal *api.Error) {
 	c.reply(acceptance, refusal)
 }
 
-func (d *door) observe(totals []uint64, backlog time.Duration) {
+// observe trades news of the load between the gate and the core. It runs on the loop.
+func (d *door) observe(core *consensus.Core, backlog time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.gate.Observe(d.node.steady(), totals, backlog)
+	d.gate.Observe(d.node.steady(), core.ShareLoad(backlog, d.gate.Demand()))
 }
 
 func (d *door) limit() float64 {

@@ -68,10 +68,9 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 			return fmt.Errorf("stopping, because the disk failed: %w", err)
 		}
 		disk.request(n.core)
-		view := n.publish()
+		n.publish()
 		if now := n.steady(); now-observedAt >= observeInterval {
-			n.core.SetBacklog(max(n.bodies.backlog(), lag.turn()))
-			n.door.observe(n.core.LaneTotals(), view.Backlog)
+			n.door.observe(n.core, max(n.bodies.backlog(), lag.turn()))
 			observedAt = now
 		}
 		wake = min(wake, chores.work(n))
@@ -139,13 +138,12 @@ func (n *node) handle(first event) (lag time.Duration) {
 	return now.Steady - first.postedAt
 }
 
-func (n *node) publish() consensus.View {
+func (n *node) publish() {
 	view := n.core.View()
 	n.mu.Lock()
 	n.view, n.evidence = view, n.core.Evidence()
 	n.mu.Unlock()
 	n.bodies.hurry(view.Hurry)
-	return view
 }
 
 // disk does the store's slow work beside the loop.
