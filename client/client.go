@@ -8,8 +8,10 @@
 //
 // Receipts from Pay and Await, and balances from [Client.ProvenBalance], are checked
 // against the validators' keys. Pin [Config.ChainID] and no node can forge them.
-// A node is taken at its word for what has no proof: events, other balances,
-// and that a purchase expired without executing.
+// Events and other balances are a node's word, so a shop confirms with Await
+// before it hands over goods. That a purchase never executed has no proof either:
+// [ErrExpired] needs a certified block past the expiry, and the word of two nodes
+// unless only one answers.
 package client
 
 import (

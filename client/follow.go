@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"time"
 
@@ -14,10 +15,13 @@ import (
 // it carries on from the same place at another. To carry on after a restart, save an
 // event's Cursor together with what the event caused, and pass it in params.
 //
-// While no current node is in reach it yields heartbeats with Stale set. It only
-// yields an api.EventReset if no node in reach has the missing events. A revocation lists
+// Events have no proofs: confirm a payment with Await before handing over goods.
+// While no current node is in reach it yields heartbeats with Stale set. A revocation lists
 // every receipt that this loop yielded and that it takes back; it is only Incomplete
 // if it reaches back to before the loop began.
+//
+// If no node in reach has what follows the cursor, it yields an api.EventReset
+// together with [ErrReset]. A loop that has dealt with the gap may go on.
 //
 // It ends with an error when the context does, or if the parameters are wrong.
 func (c *Client) Follow(ctx context.Context, params api.SubscribeParams) iter.Seq2[api.Event, error] {
@@ -36,10 +40,15 @@ func (c *Client) Follow(ctx context.Context, params api.SubscribeParams) iter.Se
 	}
 }
 
+// ErrReset means that a subscription has a gap. Payments up to the event's position may have been
+// missed, and a receipt that was not locked may or may not have survived: no later event speaks for it.
+// The event lists those that this loop yielded, and is Incomplete if an earlier loop may have yielded others.
+var ErrReset = errors.New("the nodes' history does not go back to the cursor")
+
 var (
 	errLoopEnded = errors.New("the loop ended")
 	errSilent    = errors.New("the node fell silent")
-	errReset     = errors.New("the node's history does not go back to the cursor")
+	errPruned    = errors.New("the node's history does not go back to the cursor")
 )
 
 type follower struct {
@@ -104,7 +113,7 @@ func (f *follower) take(event api.Event) error {
 	case event.Type == api.EventEnded && event.Error != nil:
 		return event.Error
 	case event.Type == api.EventReset && f.failures < len(f.client.links)-1:
-		return errReset
+		return errPruned
 	case event.Stale && !alone && (event.Type == api.EventHeartbeat || f.laps() == 0):
 		// Once all nodes have been tried, a stale one's events are better than none.
 		return errStale
@@ -116,7 +125,11 @@ func (f *follower) take(event api.Event) error {
 		f.failures = 0
 	}
 	f.params.Cursor, f.stale = event.Cursor, event.Stale
-	if !f.yield(event, nil) {
+	var gap error
+	if event.Type == api.EventReset {
+		gap = fmt.Errorf("%w: it starts after block %d", ErrReset, event.Position.Block)
+	}
+	if !f.yield(event, gap) {
 		return errLoopEnded
 	}
 	return nil

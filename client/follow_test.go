@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"fmt"
 	"iter"
 	"strings"
@@ -25,7 +26,11 @@ func (f *fixture) follow(params api.SubscribeParams) (expect func(transcript str
 			for got == "" || got == "stale" && want != "stale" {
 				var err error
 				event, err, _ = next()
-				must(f.t, err)
+				if event.Type == api.EventReset {
+					equal(f.t, errors.Is(err, client.ErrReset), true)
+				} else {
+					must(f.t, err)
+				}
 				got = describe(event)
 			}
 			equal(f.t, got, want)
@@ -103,4 +108,25 @@ func TestFollowOnlyAcceptsAResetIfNoNodeHasTheEvents(t *testing.T) {
 	f.follow(api.SubscribeParams{Cursor: cursor})("partial 2")
 	full.Stop()
 	f.follow(api.SubscribeParams{Cursor: cursor})(fmt.Sprint("reset ", pruned.Tips().Oldest-1))
+}
+
+func TestAResetListsTheReceiptsThatItLeavesInDoubt(t *testing.T) {
+	f := start(t, 1)
+	full, pruned := f.Nodes[0], f.NewNode(replica.Options{Retain: 2, CheckpointEvery: 2})
+	full.Finalize(f.Purchase(0, 1, 1))
+	pruned.Follow(full.Node)
+	full.Propose(f.Purchase(0, 1, 2))
+	pruned.Fork(1)
+	for range 20 {
+		pruned.Finalize()
+	}
+	var err error
+	f.Client, err = client.Connect(f.ctx, client.Config{URLs: []string{full.URL, f.Serve(pruned, rpc.Limits{}).URL}})
+	must(t, err)
+	defer f.Client.Close()
+	expect := f.follow(api.SubscribeParams{FromSeq: 1})
+	expect("partial 1 [1], locked 1, final 1, partial 2 [2]")
+	full.Stop()
+	equal(t, expect(fmt.Sprint("reset ", pruned.Tips().Oldest-1, " [2]")).Incomplete, false)
+	expect(fmt.Sprint("partial ", pruned.Tips().Oldest))
 }

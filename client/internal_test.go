@@ -79,6 +79,25 @@ func TestALyingNodeIsCaught(t *testing.T) {
 	}
 }
 
+func TestOnlyAFinalBlockPastTheExpiryShowsThatTimeIsUp(t *testing.T) {
+	network := chaintest.NewNetwork(4, 2, 1001)
+	node, c := network.NewNode(replica.Options{}), &Client{network: network.Network}
+	node.Finalize()
+	block, err := node.Block(api.BlockParams{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	expiry := chain.ExpiryAt(block.Slot.Start())
+	past, open := network.ID(chain.Purchase{Expiry: expiry - 1}), network.ID(chain.Purchase{Expiry: expiry + 1})
+	if err := c.checkTimeIsUp(past, block.Anchor); err != nil {
+		t.Error(err)
+	}
+	uncertified := &chain.Anchor{Headers: block.Anchor.Headers}
+	if c.checkTimeIsUp(open, block.Anchor) == nil || c.checkTimeIsUp(past, uncertified) == nil || c.checkTimeIsUp(past, nil) == nil {
+		t.Error("a purchase that may still execute passed as expired")
+	}
+}
+
 // FuzzAnswer feeds a node's message through all that a client does with one.
 func FuzzAnswer(f *testing.F) {
 	c, payment, balance := honest(f)

@@ -52,8 +52,11 @@ type pursuit struct {
 
 	// sent is the acceptance that is still to be judged, if any.
 	sent *api.Acceptance
-	// executed says that the latest answer had a receipt, and tooLate that a lane called the purchase expired.
-	executed, tooLate bool
+	// executed is the level of the receipt that stands, if any.
+	executed chain.Level
+	// tooLate says that the purchase's time is up, and suspected that a
+	// node has called it expired and none has contradicted that yet.
+	tooLate, suspected bool
 	// detours counts the sends that failed through no fault of the purchase.
 	detours int
 }
@@ -64,6 +67,7 @@ const holdFor = 500 * time.Millisecond
 var (
 	errDropped   = errors.New("the payment was dropped")
 	errLaneClock = errors.New("the lane's clock is ahead of ours")
+	errSuspected = errors.New("one node says that the purchase expired")
 )
 
 func (c *Client) paying(key chain.PrivateKey, purchase Purchase) *pursuit {
@@ -108,7 +112,7 @@ func (p *pursuit) step(ctx context.Context, level chain.Level) (Receipt, error) 
 	if err != nil {
 		return Receipt{}, err
 	}
-	if p.key != nil && p.sent == nil && !p.executed && !p.tooLate {
+	if p.key != nil && p.sent == nil && p.executed == 0 && !p.tooLate {
 		if err := p.send(ctx, l); err != nil {
 			return Receipt{}, err
 		}
@@ -120,6 +124,12 @@ func (p *pursuit) step(ctx context.Context, level chain.Level) (Receipt, error) 
 	var answer api.Payment
 	if err := p.client.call(ctx, l, holdFor, api.MethodPayment, question, &answer); err != nil {
 		return Receipt{}, err
+	}
+	switch {
+	case p.executed >= chain.Locked && answer.State != api.StateLocked && answer.State != api.StateFinal:
+		return Receipt{}, errStale // It lacks what we know to be there for good.
+	case answer.State == api.StateExpired:
+		return Receipt{}, p.doubtExpiry(ctx, l)
 	}
 	return p.judge(&answer, level)
 }
@@ -144,18 +154,16 @@ func (p *pursuit) send(ctx context.Context, l *link) error {
 
 func (p *pursuit) judge(answer *api.Payment, wanted chain.Level) (receipt Receipt, err error) {
 	switch answer.State {
-	case api.StateExpired:
-		return Receipt{}, ErrExpired
 	case api.StateDropped:
-		p.executed = false
+		p.executed = 0
 		return Receipt{}, errDropped
 	case api.StatePending:
-		p.executed = false
+		p.executed = 0
 	case api.StateProvisional, api.StateLocked, api.StateFinal:
 		if receipt, err = p.client.checkReceipt(p.id, answer); err != nil {
 			return Receipt{}, err
 		}
-		p.executed = true
+		p.executed, p.suspected = max(p.executed, receipt.Level), false
 	default:
 		return Receipt{}, errStale
 	}
@@ -165,6 +173,35 @@ func (p *pursuit) judge(answer *api.Payment, wanted chain.Level) (receipt Receip
 	}
 	p.failures = 0
 	return receipt, nil
+}
+
+// doubtExpiry guards against a false "expired", which would make the payer pay twice.
+// A certificate can show that the time is up, but nothing can show that the purchase
+// is absent. So the first such answer only sends us to the next node.
+func (p *pursuit) doubtExpiry(ctx context.Context, l *link) error {
+	var latest api.Block
+	if err := p.client.call(ctx, l, 0, api.MethodBlock, api.BlockParams{}, &latest); err != nil {
+		return err
+	}
+	if err := p.client.checkTimeIsUp(p.id, latest.Anchor); err != nil {
+		return err
+	}
+	if p.suspected {
+		return ErrExpired
+	}
+	p.suspected, p.tooLate = true, true
+	return errSuspected
+}
+
+func (c *Client) checkTimeIsUp(id chain.ID, anchor *chain.Anchor) error {
+	if anchor == nil {
+		return fmt.Errorf("%w: the node gave none", chain.ErrProof)
+	}
+	level, err := anchor.Verify(c.network)
+	if err == nil && (level != chain.Final || anchor.Headers[0].Slot < id.Expiry().LastSlot()) {
+		return fmt.Errorf("%w: no final block is past the purchase's expiry", chain.ErrProof)
+	}
+	return err
 }
 
 // setBack prepares the next step after a failure. Sending again without waiting

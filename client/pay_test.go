@@ -156,6 +156,21 @@ func TestAPurchaseThatNeverGetsInExpires(t *testing.T) {
 	equal(t, errors.Is(err, client.ErrExpired) && client.SafeToPayAfresh(err), true)
 }
 
+func TestOneNodeCannotPassAPaidPurchaseOffAsExpired(t *testing.T) {
+	f := start(t, 2)
+	purchase := f.prepare(1, time.Second)
+	f.Nodes[1].Finalize(purchase.Purchase)
+	// Node 0 hides it: to a client, that looks like a certified chain without the purchase.
+	f.Slot = purchase.Expiry.LastSlot() + 1
+	f.Nodes[0].Finalize()
+	_, err := f.Await(f.ctx, purchase.ID(), chain.Final)
+	must(t, err)
+
+	f.Nodes[1].Stop()
+	_, err = f.Await(f.ctx, purchase.ID(), chain.Final)
+	equal(t, errors.Is(err, client.ErrExpired), true)
+}
+
 func TestTrackSendsAgainAfterARevocation(t *testing.T) {
 	f := start(t, 1)
 	node, purchase := f.Nodes[0], f.prepare(1, 30*time.Second)

@@ -40,6 +40,7 @@ func (t *trail) extend(event *api.Event) error {
 	case api.EventRevoked:
 		t.revoke(event)
 	case api.EventReset:
+		event.Receipts, event.Incomplete = t.unlocked, !t.known || t.locked < t.since
 		*t = trail{head: event.Position, known: true, since: seq, locked: seq}
 	default:
 	}

@@ -43,8 +43,6 @@ func (s *statementCommand) Run(ctx context.Context, out io.Writer) error {
 		switch {
 		case err != nil:
 			return err
-		case event.Type == api.EventReset:
-			return fmt.Errorf("the nodes' history only starts after block %d", event.Position.Block)
 		case event.Type == api.EventRevoked || event.Type == api.EventHeartbeat && event.Stale:
 			return exitError{errors.New("the statement is incomplete: no current node is in reach"), exitStale}
 		case event.Header != nil && event.Position.Block <= last:

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/client"
 )
 
 type watchCommand struct {
@@ -30,7 +32,7 @@ func (w *watchCommand) Run(ctx context.Context, out io.Writer) error {
 		params.NoReceipts, params.Signed = true, true
 	}
 	for event, err := range c.Follow(ctx, params) {
-		if err == nil {
+		if err == nil || errors.Is(err, client.ErrReset) {
 			params.Cursor = event.Cursor
 			err = show(out, w.JSON, event, commentary.describe(&event))
 		}
@@ -71,7 +73,7 @@ func (c *commentator) describe(event *api.Event) string {
 	switch {
 	case event.Type == api.EventReset:
 		c.open = nil
-		say("reset", "the nodes no longer have the events before this")
+		say("reset", "the nodes no longer have the events before this; what was not final is in doubt")
 	case !c.blocks:
 		c.describePayments(event, say)
 	case event.Header != nil:
