@@ -18,6 +18,8 @@ const (
 	MethodEvidence    = "kestrel_evidence"    // no parameters → EvidenceList
 	MethodSubscribe   = "kestrel_subscribe"   // SubscribeParams → Subscription; WebSocket only
 	MethodUnsubscribe = "kestrel_unsubscribe" // UnsubscribeParams → true
+	// MethodDiscover describes all of these, as OpenRPC specifies.
+	MethodDiscover = "rpc.discover"
 	// MethodEvent is the notification that carries a subscription's events.
 	MethodEvent = "kestrel_event"
 )

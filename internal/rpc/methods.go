@@ -5,8 +5,11 @@ import (
 	"context"
 	"errors"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/openrpc"
 	"kestrel/internal/replica"
 )
 
@@ -31,6 +34,7 @@ var methods = map[string]method{
 	api.MethodEvidence:    {serve: named((*call).evidence), cost: 20},
 	api.MethodSubscribe:   {serve: named((*call).subscribe), cost: 20},
 	api.MethodUnsubscribe: {serve: named((*call).unsubscribe)},
+	api.MethodDiscover:    {serve: named((*call).discover), cost: 50, early: true},
 }
 
 // What the costly options add to a call's cost.
@@ -39,6 +43,8 @@ const (
 	proofCost   = 50
 	bodiesCost  = 2000
 )
+
+func (c *call) discover(*struct{}) *api.Error { return c.reply(jsontext.Value(openrpc.Document())) }
 
 func (c *call) network(*struct{}) *api.Error {
 	return c.reply(api.Network{ChainID: c.server.network.ID, Genesis: c.server.network.Genesis, AsOf: c.server.asOf(&c.health)})

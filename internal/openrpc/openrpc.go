@@ -1,0 +1,99 @@
+// Package openrpc describes the kestrel_ methods as an OpenRPC document. The schemas
+// come from the types of package api, so they cannot drift from what a node sends.
+package openrpc
+
+import (
+	"encoding/json"
+	"reflect"
+	"strings"
+	"sync"
+
+	"kestrel/api"
+)
+
+// An object is any part of the document.
+type object = map[string]any
+
+// A method gives a value of each of its types.
+type method struct {
+	name, summary  string
+	params, result any
+}
+
+type none struct{}
+
+var methods = []method{
+	{api.MethodNetwork, "Returns the genesis, whose hash is the chain id.", none{}, api.Network{}},
+	{api.MethodStatus, "Describes the node and its view of the chain.", none{}, api.Status{}},
+	{api.MethodSend, "Hands a signed payment to its lane. Sending the same purchase again is always safe.", api.SendParams{}, api.Payment{}},
+	{api.MethodPayment, "Tells what became of a purchase.", api.PaymentParams{}, api.Payment{}},
+	{api.MethodBalance, "Returns an account's balance at a level.", api.BalanceParams{}, api.Balance{}},
+	{api.MethodBlock, "Returns a block, or as much of it as has been streamed.", api.BlockParams{}, api.Block{}},
+	{api.MethodEvidence, "Returns the pairs of conflicting things that validators have signed.", none{}, api.EvidenceList{}},
+	{api.MethodSubscribe, "Follows the chain, over a WebSocket. Each " + api.MethodEvent + " that follows has a Notification as its params.", api.SubscribeParams{}, api.Subscription{}},
+	{api.MethodUnsubscribe, "Ends a subscription.", api.UnsubscribeParams{}, true},
+}
+
+// parameters describes each parameter by its name, which means the same in every method.
+var parameters = map[string]string{
+	"account":      "The account's address.",
+	"accounts":     "Keep the receipts that any of these pays or is paid by.",
+	"cursor":       "Carry on after the event that had this cursor, at any node.",
+	"from_seq":     "Without a cursor, start at this partial block. With neither: after the latest final block.",
+	"id":           "The purchase's id.",
+	"last_slot":    "From an acceptance. It also asks for the verdict on that send.",
+	"level":        "Count the payments that have reached this level: final unless given.",
+	"no_receipts":  "Keep no receipts.",
+	"not_before":   "A seq that you have seen. The answer reflects at least that partial block.",
+	"number":       "The block's number: the latest final one unless given.",
+	"payment":      "The signed payment, encoded as docs/protocol.md says.",
+	"proof":        "Add a proof that can be checked against the validators' keys.",
+	"quiet":        "Leave out the events that do not concern the receipts kept.",
+	"receipts":     "Add each partial block's receipts.",
+	"share":        "Keep the receipts of one share of all payees.",
+	"signed":       "Add each partial block's header, and each lock's certificate.",
+	"sub_blocks":   "Add each partial block's signed sub-blocks.",
+	"subscription": "The number that " + api.MethodSubscribe + " returned.",
+	"timeout_ms":   "How long to wait: 5,000 unless given, and at most 30,000.",
+	"wait":         "Hold the answer until the purchase reaches this level, or cannot.",
+}
+
+// Document returns the description as JSON. Callers must not change it.
+var Document = sync.OnceValue(func() []byte {
+	types, kinds := schemas{}, object{}
+	var described []object
+	for _, m := range methods {
+		described = append(described, m.describe(types))
+	}
+	// These two are in no result.
+	types.of(reflect.TypeFor[api.Notification]())
+	types.of(reflect.TypeFor[api.Error]())
+	for code, kind := range api.Kinds {
+		kinds[kind.Reason] = object{"code": code, "message": strings.ReplaceAll(kind.Reason, "_", " "), "data": object{"reason": kind.Reason, "retry": kind.Retry}}
+	}
+	text, err := json.Marshal(object{
+		"openrpc": "1.3.2",
+		"info": object{
+			"title": "Kestrel", "version": "1", "license": object{"name": "Apache-2.0"},
+			"description": "The API of every validator and read node. Errors have the schema Error; docs/api.md says what to do about each.",
+		},
+		"methods":    described,
+		"components": object{"schemas": types, "errors": kinds},
+	})
+	if err != nil {
+		panic(err)
+	}
+	return text
+})
+
+func (m method) describe(types schemas) object {
+	params := []object{}
+	// OpenRPC wants the required ones first, which is how package api orders them.
+	for _, f := range fields(reflect.TypeOf(m.params)) {
+		params = append(params, object{"name": f.name, "description": parameters[f.name], "required": f.required, "schema": types.of(f.Type)})
+	}
+	return object{
+		"name": m.name, "summary": m.summary, "paramStructure": "by-name", "params": params,
+		"result": object{"name": "result", "schema": types.of(reflect.TypeOf(m.result))},
+	}
+}

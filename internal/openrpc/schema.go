@@ -1,0 +1,118 @@
+package openrpc
+
+import (
+	"encoding"
+	"fmt"
+	"reflect"
+	"strings"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// texts are the types that JSON carries as strings of a particular form.
+var texts = map[reflect.Type]object{
+	reflect.TypeFor[chain.Hash]():      hex(32, "A SHA-256 hash."),
+	reflect.TypeFor[chain.ID]():        hex(32, "A purchase's id, which starts with its expiry."),
+	reflect.TypeFor[chain.PublicKey](): hex(32, "An Ed25519 public key."),
+	reflect.TypeFor[chain.Signature](): hex(64, "An Ed25519 signature."),
+	reflect.TypeFor[chain.Address]():   hex(20, "An account. With capitals, it must have a correct EIP-55 checksum."),
+	reflect.TypeFor[chain.Bytes]():     pattern("^0x([0-9a-fA-F]{2})*$", "Any number of bytes."),
+	reflect.TypeFor[chain.Amount]():    pattern("^[0-9]{1,20}$", `A count of millionths: "1500000" is 1.50.`),
+	reflect.TypeFor[chain.Level]():     oneOf("Only what is provisional can be taken back.", chain.Provisional, chain.Locked, chain.Final),
+	reflect.TypeFor[chain.Outcome]():   oneOf("Only paid means that money moved.", chain.Paid, chain.Declined, chain.Duplicate, chain.Void),
+	reflect.TypeFor[api.Role]():        oneOf("What kind of program a node is.", api.RoleValidator, api.RoleReader),
+	reflect.TypeFor[api.Retry]():       oneOf("Whether and how to try again.", api.RetryNever, api.RetryLater, api.RetryElsewhere),
+	reflect.TypeFor[api.Scope]():       oneOf("What a no covers. Only purchase makes it safe to pay afresh.", api.ScopeSend, api.ScopePurchase),
+	reflect.TypeFor[api.State](): oneOf("What a node knows of a purchase.", api.StateAccepted, api.StatePending,
+		api.StateProvisional, api.StateLocked, api.StateFinal, api.StateDropped, api.StateExpired, api.StateUnknown),
+	reflect.TypeFor[api.EventType](): oneOf("What an event's position means.", api.EventPartial, api.EventLocked,
+		api.EventFinal, api.EventRevoked, api.EventHeartbeat, api.EventReset, api.EventEnded),
+}
+
+// renamed holds the types whose names in Go would clash, or say too little.
+var renamed = map[reflect.Type]string{
+	reflect.TypeFor[chain.Receipt](): "Execution",
+	reflect.TypeFor[chain.State]():   "LedgerState",
+	reflect.TypeFor[api.Detail]():    "ErrorDetail",
+}
+
+func pattern(expression, description string) object {
+	return object{"type": "string", "pattern": expression, "description": description}
+}
+
+func hex(size int, description string) object {
+	return pattern(fmt.Sprintf("^0x[0-9a-fA-F]{%d}$", 2*size), description)
+}
+
+func oneOf[T any](description string, values ...T) object {
+	return object{"type": "string", "enum": values, "description": description}
+}
+
+// schemas collects the named JSON Schemas.
+type schemas map[string]object
+
+// of returns a type's schema, which for a named one is a reference. It panics on a type that it would get wrong.
+func (s schemas) of(t reflect.Type) object {
+	switch zero := reflect.Zero(t); {
+	case t.Kind() == reflect.Pointer:
+		return s.of(t.Elem())
+	case texts[t] != nil:
+		return s.name(t, texts[t])
+	case t.Implements(reflect.TypeFor[encoding.TextMarshaler]()):
+	case t.Kind() == reflect.Struct:
+		return s.name(t, s.ofStruct(t))
+	case t.Kind() == reflect.Slice:
+		return object{"type": "array", "items": s.of(t.Elem())}
+	case t.Kind() == reflect.String:
+		return object{"type": "string"}
+	case t.Kind() == reflect.Bool:
+		return object{"type": "boolean"}
+	case zero.CanUint():
+		return object{"type": "integer", "minimum": 0}
+	case zero.CanInt():
+		return object{"type": "integer"}
+	}
+	panic(fmt.Sprintf("openrpc: %v has no schema", t))
+}
+
+func (s schemas) name(t reflect.Type, schema object) object {
+	name, ok := renamed[t]
+	if !ok {
+		name = t.Name()
+	}
+	if other, taken := s[name]; taken && !reflect.DeepEqual(other, schema) {
+		panic(fmt.Sprintf("openrpc: two types are called %s", name))
+	}
+	s[name] = schema
+	return object{"$ref": "#/components/schemas/" + name}
+}
+
+// ofStruct allows other members, so that a later version may add some.
+func (s schemas) ofStruct(t reflect.Type) object {
+	properties, required := object{}, []string{}
+	for _, f := range fields(t) {
+		properties[f.name] = s.of(f.Type)
+		if f.required {
+			required = append(required, f.name)
+		}
+	}
+	return object{"type": "object", "properties": properties, "required": required}
+}
+
+type field struct {
+	reflect.Type
+	name     string
+	required bool
+}
+
+// fields returns a struct's members in JSON, with those of embedded structs in their place.
+func fields(t reflect.Type) (all []field) {
+	for _, f := range reflect.VisibleFields(t) {
+		if !f.Anonymous {
+			name, options, _ := strings.Cut(f.Tag.Get("json"), ",")
+			all = append(all, field{f.Type, name, !strings.Contains(options, "omit")})
+		}
+	}
+	return all
+}

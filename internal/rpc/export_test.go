@@ -1,0 +1,12 @@
+package rpc
+
+import (
+	"maps"
+	"slices"
+	"strings"
+)
+
+// KestrelMethods returns the sorted names of the kestrel_ methods that are served.
+func KestrelMethods() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(methods)), func(name string) bool { return !strings.HasPrefix(name, "kestrel_") })
+}
