@@ -1,0 +1,237 @@
+// The values of the JSON-RPC interface, as docs/api.md describes them.
+
+/** `0x` and lower-case hexadecimal digits. */
+export type Hex = `0x${string}`;
+
+/** An account, in lower case. See `parseAddress` and `formatAddress`. */
+export type Address = Hex;
+
+/** A count of millionths of a unit: "1500000" is 1.50. See `parseAmount` and `formatAmount`. */
+export type Amount = `${bigint}`;
+
+/** How far a receipt can be trusted. Only a provisional one can be taken back. */
+export type Level = "provisional" | "locked" | "final";
+
+/** What a payment did when it executed. Only `paid` moved money. */
+export type Outcome = "paid" | "declined" | "duplicate" | "void";
+
+/** What a no covers: one send, or the whole purchase. */
+export type Scope = "send" | "purchase";
+
+/** Names a partial block. */
+export interface Position {
+  seq: number;
+  block: number;
+  part: number;
+  hash: Hex;
+}
+
+/** The partial block that an answer reflects, and whether the chain may have moved on without the node. */
+export interface AsOf extends Position {
+  stale: boolean;
+}
+
+export interface Genesis {
+  name: string;
+  validators: Hex[];
+  accounts: number;
+  supply: Amount;
+  accounts_hash: Hex;
+}
+
+export interface Status {
+  role: "validator" | "reader";
+  lane: number;
+  voting: boolean;
+  upstream?: string;
+  reason?: string;
+  proposer: number;
+  next_proposer: number;
+  slot: number;
+  locked: Position;
+  final: Position;
+  oldest: number;
+  as_of: AsOf;
+}
+
+/** What a payer agrees to. */
+export interface Terms {
+  payer: Address;
+  payee: Address;
+  amount: Amount;
+  reference: string;
+  /** In seconds since 1970. */
+  expiry: number;
+}
+
+/** An order with its identity fixed. However often it is paid, the money moves at most once. It holds no secret. */
+export interface Purchase extends Terms {
+  chain_id: Hex;
+}
+
+/** A signed Ethereum transaction that moves value. */
+export interface Transfer {
+  hash: Hex;
+  nonce: number;
+  raw: Hex;
+}
+
+/** What one payment did. */
+export interface Execution extends Terms {
+  id: Hex;
+  lane: number;
+  outcome: Outcome;
+  /** Set if an Ethereum wallet paid. Such a payment has no reference. */
+  transfer?: Transfer;
+}
+
+/** What one payment did, and where in the chain. */
+export interface Receipt extends Execution {
+  seq: number;
+  block: number;
+  part: number;
+  index: number;
+}
+
+/** A receipt that has been checked against the validators' keys. Anyone can check its proof again. */
+export interface ProvenReceipt extends Receipt {
+  level: Level;
+  proof: ReceiptProof;
+}
+
+export interface Header extends Position {
+  closes: boolean;
+  slot: number;
+  term: number;
+  index: number;
+  next: number;
+  parent: Hex;
+  contents: Hex;
+  count: number;
+  receipts: Hex;
+  state_block: number;
+  state_root: Hex;
+  signature: Hex;
+}
+
+export interface Ballot {
+  term: number;
+  seq: number;
+  hash: Hex;
+}
+
+export interface Certificate extends Ballot {
+  votes: { voter: number; signature: Hex }[];
+}
+
+/** Leads from a partial block, child by child, to the one that is certified. */
+export interface Anchor {
+  headers: Header[];
+  certificate?: Certificate;
+}
+
+export interface ReceiptProof extends Anchor {
+  index: number;
+  path: Hex[];
+}
+
+export interface Account {
+  address: Address;
+  balance: Amount;
+  nonce: number;
+}
+
+export interface BalanceProof extends Anchor {
+  page: Account[];
+  page_index: number;
+  path: Hex[];
+  state: { closing: Hex; accounts: number; replay: Hex };
+}
+
+export interface Acceptance {
+  lane: number;
+  mark: { epoch: number; number: number };
+  last_slot: number;
+}
+
+/** What a node knows of a purchase. */
+export interface Payment {
+  id: Hex;
+  state: Level | "accepted" | "pending" | "dropped" | "expired" | "unknown";
+  scope?: Scope;
+  acceptance?: Acceptance;
+  receipt?: Receipt;
+  proof?: ReceiptProof;
+  as_of: AsOf;
+}
+
+export interface Balance {
+  account: Address;
+  balance: Amount;
+  level: Level;
+  proof?: BalanceProof;
+  as_of: AsOf;
+}
+
+export interface BlockParams {
+  /** The latest final block unless given. */
+  number?: number;
+  receipts?: boolean;
+  sub_blocks?: boolean;
+}
+
+export interface Block {
+  number: number;
+  slot: number;
+  level: Level;
+  partials: { header: Header; certificate?: Certificate; receipts?: Execution[]; sub_blocks?: Hex[] }[];
+  anchor?: Anchor;
+  as_of: AsOf;
+}
+
+export interface SubscribeParams {
+  /** Carry on after the event that had this cursor. */
+  cursor?: string;
+  /** Or start at this partial block. With neither: after the latest final block. */
+  from_seq?: number;
+  /** Keep the receipts that any of these pays or is paid by. */
+  accounts?: string[];
+  /** Or keep those of one share of all payees. */
+  share?: { index: number; of: number };
+  no_receipts?: boolean;
+  /** Add the headers and certificates. */
+  signed?: boolean;
+  /** Leave out the events that do not concern these accounts. */
+  quiet?: boolean;
+}
+
+/** One step of the chain, as `Client.follow` yields it. */
+export interface ChainEvent {
+  type: "partial" | "locked" | "final" | "revoked" | "heartbeat";
+  position: Position;
+  /** Resumes just after this event, at any node. */
+  cursor: string;
+  /** Set while no current node is in reach. */
+  stale?: boolean;
+  skipped?: number;
+  /** Those shown, or in a revocation those taken back. */
+  receipts?: Receipt[];
+  /** A revocation's list lacks some: everything that you were shown after the position is revoked. */
+  incomplete?: boolean;
+  header?: Header;
+  certificate?: Certificate;
+}
+
+/** An event as a node sends it. */
+export interface NodeEvent extends Omit<ChainEvent, "type"> {
+  type: ChainEvent["type"] | "reset" | "ended";
+  error?: ErrorObject;
+}
+
+export type Retry = "never" | "later" | "elsewhere";
+
+export interface ErrorObject {
+  code: number;
+  message: string;
+  data?: { reason: string; retry: Retry; retry_after_ms?: number; scope?: Scope };
+}

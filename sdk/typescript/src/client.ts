@@ -1,0 +1,230 @@
+import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
+import type {
+  Amount,
+  Balance,
+  Block,
+  BlockParams,
+  ChainEvent,
+  Hex,
+  Level,
+  ProvenReceipt,
+  Purchase,
+  Status,
+  SubscribeParams,
+} from "./api.js";
+import { bytes32, toHex } from "./bytes.js";
+import { MalformedError, NoAccountError, ProofError, StaleError, WrongChainError } from "./errors.js";
+import { Follower } from "./follower.js";
+import type { Key } from "./key.js";
+import { LEVELS, checkLevel, rank } from "./level.js";
+import { parseAddress } from "./money.js";
+import type { Network } from "./network.js";
+import { type Link, Nodes } from "./nodes.js";
+import { verifyBalance } from "./proof.js";
+import { SLOT_MS, checkPayer, purchaseId } from "./purchase.js";
+import { Pursuit } from "./pursuit.js";
+import { Tour } from "./tour.js";
+
+/** How long a node may hold a query for a position or a proof. */
+const BRIEFLY_MS = 1500;
+const LONGEST_LIFETIME_MS = 60_000;
+/** Below this, a difference between our clock and the chain's may be just the delay. */
+const TOLERATED_SKEW_MS = 2000;
+
+export interface Config {
+  /** Validators or read nodes, the nearest first. */
+  urls: readonly string[];
+  /** Pins the chain, so that no node can forge a receipt. Without it, the first node that answers decides. */
+  chainId?: string;
+  /** How long a node may keep silent before the client tries another. The default is 1,500. */
+  patienceMs?: number;
+}
+
+/** What a wallet is asked to pay. */
+export interface Order {
+  payer: string;
+  payee: string;
+  amount: Amount | bigint;
+  /** The shop's name for the order: at most 40 printable ASCII characters. By default a random one. */
+  reference?: string;
+  /** How long the purchase may take to execute: 10,000 unless given, and under 60,000. */
+  lifetimeMs?: number;
+}
+
+export interface Options {
+  /** Gives up, as in `AbortSignal.timeout(30_000)`. That cannot call back a payment that has been sent. */
+  signal?: AbortSignal;
+}
+
+export interface LevelOptions extends Options {
+  /** The default is final. */
+  level?: Level;
+}
+
+/**
+ * Talks to a Kestrel network through whichever of its nodes works.
+ *
+ * What `pay`, `track`, `wait` and `provenBalance` return has been checked against the validators' keys.
+ * Events and other balances are a node's word.
+ */
+export class Client {
+  readonly network: Network;
+  readonly #nodes: Nodes;
+  /** The chain's clock less ours, if ours is clearly wrong. */
+  readonly #skewMs: number;
+  /** The latest seq that the client has reported at each level. */
+  readonly #seen: Record<Level, number> = { provisional: 0, locked: 0, final: 0 };
+
+  private constructor(nodes: Nodes, { network, status }: Link) {
+    this.#nodes = nodes;
+    this.network = network;
+    const skew = status.slot * SLOT_MS - Date.now();
+    // The genesis has no time, and a stale node's is old.
+    this.#skewMs = status.as_of.seq > 0 && !status.as_of.stale && Math.abs(skew) > TOLERATED_SKEW_MS ? skew : 0;
+  }
+
+  /** Returns a client once one of the nodes has answered. */
+  static async connect({ urls, chainId, patienceMs = 1500 }: Config): Promise<Client> {
+    if (urls.length === 0) throw new MalformedError("a client needs the URL of at least one node");
+    const nodes = new Nodes([...urls], patienceMs, chainId === undefined ? undefined : toHex(bytes32(chainId)));
+    return new Client(nodes, await nodes.first());
+  }
+
+  /** Ends every connection and operation. */
+  close(): void {
+    this.#nodes.close();
+  }
+
+  /**
+   * Starts a purchase's lifetime. It sends nothing. A wallet that may crash saves
+   * the result as JSON before it pays, and pays that again when it comes back.
+   */
+  prepare({ payer, payee, amount, reference, lifetimeMs = 10_000 }: Order): Purchase {
+    if (!(lifetimeMs > 0 && lifetimeMs < LONGEST_LIFETIME_MS)) {
+      throw new MalformedError(`a purchase's lifetime is under ${LONGEST_LIFETIME_MS} ms`);
+    }
+    const purchase: Purchase = {
+      chain_id: this.network.chainId,
+      payer: parseAddress(payer),
+      payee: parseAddress(payee),
+      amount: typeof amount === "bigint" ? `${amount}` : amount,
+      reference: reference || bytesToHex(randomBytes(10)),
+      expiry: Math.ceil((this.#now() + lifetimeMs) / 1000),
+    };
+    purchaseId(purchase); // It checks every field.
+    if (purchase.amount === "0" || BigInt(purchase.amount) > BigInt(this.network.genesis.supply)) {
+      throw new MalformedError("an amount is above zero and at most the chain's supply");
+    }
+    return purchase;
+  }
+
+  /**
+   * Pays a purchase, and returns once it is paid at the level or higher. If a node or lane fails, or drops or
+   * revokes the payment, it sends the same purchase through another, until there is an answer or the signal aborts.
+   *
+   * It throws a DeclinedError, an ExpiredError or an UndecidedError; see `safeToPayAfresh`.
+   * Any other error is about the arguments, and means that this call sent nothing.
+   */
+  async pay(key: Key, purchase: Purchase, { level = "final", signal }: LevelOptions = {}): Promise<ProvenReceipt> {
+    return this.#reach(this.#paying(key, purchase, signal), level);
+  }
+
+  /** Is `pay` for a till that shows progress: it yields a receipt at each higher level that it sees. */
+  async *track(key: Key, purchase: Purchase, { signal }: Options = {}): AsyncGenerator<ProvenReceipt, void> {
+    const pursuit = this.#paying(key, purchase, signal);
+    for (let level = LEVELS[0]; level;) {
+      const receipt = await this.#reach(pursuit, level);
+      level = LEVELS[rank(receipt.level) + 1];
+      yield receipt;
+    }
+  }
+
+  /** Waits for somebody else's purchase to be paid at the level or higher. It throws as `pay` does. */
+  async wait(id: Hex, { level = "final", signal }: LevelOptions = {}): Promise<ProvenReceipt> {
+    return this.#reach(new Pursuit(new Tour(this.#nodes, signal), toHex(bytes32(id))), level);
+  }
+
+  /**
+   * Yields a subscription's events, each once and in order, for as long as the loop runs. When a node fails, falls
+   * silent, goes stale or skips a partial block, it carries on from the same place at another. To carry on after a
+   * restart, save an event's cursor together with what the event caused, and pass it in `params`.
+   *
+   * Events have no proofs: confirm a payment with `wait` before handing over goods. While no current node is in
+   * reach it yields a stale heartbeat. If none has what follows the cursor, it throws a ResetError.
+   */
+  follow(params: SubscribeParams = {}, { signal }: Options = {}): AsyncGenerator<ChainEvent, void> {
+    const accounts = params.accounts?.map(parseAddress);
+    return new Follower(new Tour(this.#nodes, signal), { ...params, accounts }).events();
+  }
+
+  /** Returns a balance from a current node. It reflects all that this client has returned at that level. */
+  async balance(account: string, { level = "final", signal }: LevelOptions = {}): Promise<Balance> {
+    checkLevel(level);
+    return this.#balance(account, level, false, signal);
+  }
+
+  /** Returns a final balance, checked against the validators' keys. That takes about half a second. */
+  async provenBalance(account: string, { signal }: Options = {}): Promise<Balance> {
+    const balance = await this.#balance(account, "final", true, signal);
+    if (!balance.proof) throw new NoAccountError();
+    return balance;
+  }
+
+  /** Describes the node that the client is using. */
+  status({ signal }: Options = {}): Promise<Status> {
+    const tour = new Tour(this.#nodes, signal);
+    return tour.read((link) => tour.call(link, "kestrel_status", {}));
+  }
+
+  /** Returns a block, or as much of it as has been streamed. */
+  block(params: BlockParams = {}, { signal }: Options = {}): Promise<Block> {
+    const tour = new Tour(this.#nodes, signal);
+    return tour.read((link) => tour.call(link, "kestrel_block", params, BRIEFLY_MS));
+  }
+
+  #now(): number {
+    return Date.now() + this.#skewMs;
+  }
+
+  #paying(key: Key, purchase: Purchase, signal: AbortSignal | undefined): Pursuit {
+    if (purchase.chain_id !== this.network.chainId) {
+      throw new WrongChainError(`the purchase is for chain ${purchase.chain_id}`);
+    }
+    checkPayer(purchase, key);
+    // A copy, because a change between two sends would make a second purchase.
+    const wallet = { key, purchase: { ...purchase }, now: () => this.#now() };
+    return new Pursuit(new Tour(this.#nodes, signal), purchaseId(purchase), wallet);
+  }
+
+  async #reach(pursuit: Pursuit, level: Level): Promise<ProvenReceipt> {
+    checkLevel(level);
+    const receipt = await pursuit.reach(level);
+    this.#saw(receipt.level, receipt.seq);
+    return receipt;
+  }
+
+  async #balance(account: string, level: Level, proof: boolean, signal: AbortSignal | undefined): Promise<Balance> {
+    const params = { account: parseAddress(account), level, proof, not_before: this.#seen[level] };
+    const tour = new Tour(this.#nodes, signal);
+    const balance = await tour.read(async (link) => {
+      const answer = await tour.call<Balance>(link, "kestrel_balance", params, 2 * BRIEFLY_MS);
+      if (answer.as_of.stale || answer.as_of.seq < params.not_before) throw new StaleError();
+      if (proof && (answer.proof || answer.balance !== "0")) checkBalance(this.network, account, answer);
+      return answer;
+    });
+    this.#saw(level, balance.as_of.seq);
+    return balance;
+  }
+
+  #saw(level: Level, seq: number): void {
+    for (const lower of LEVELS.slice(0, rank(level) + 1)) this.#seen[lower] = Math.max(this.#seen[lower], seq);
+  }
+}
+
+function checkBalance(network: Network, account: string, { balance, proof, as_of }: Balance): void {
+  if (!proof) throw new ProofError("the node gave no proof");
+  const proven = verifyBalance(network, account, proof);
+  if (proven.balance !== balance || proven.block !== as_of.block || proof.state.closing !== as_of.hash) {
+    throw new ProofError("the proof is for another balance or block");
+  }
+}

@@ -1,0 +1,124 @@
+import type { ErrorObject, Hex, NodeEvent, Position, ProvenReceipt, Receipt, Retry, Scope } from "./api.js";
+
+/** The base of every error that this library makes. */
+export class KestrelError extends Error {
+  override name = "KestrelError";
+}
+
+/** A value has the wrong form, or is out of range. */
+export class MalformedError extends KestrelError {
+  override name = "MalformedError";
+}
+
+/** A proof does not prove its claim. */
+export class ProofError extends KestrelError {
+  override name = "ProofError";
+}
+
+/** A node, or a saved purchase, belongs to another chain. */
+export class WrongChainError extends KestrelError {
+  override name = "WrongChainError";
+}
+
+/** A node could not be reached, fell silent or broke the protocol. */
+export class ConnectionError extends KestrelError {
+  override name = "ConnectionError";
+}
+
+/** The client was closed. */
+export class ClosedError extends KestrelError {
+  override name = "ClosedError";
+  override message = "the client is closed";
+}
+
+/** A node has reason to think that the chain has moved on without it. */
+export class StaleError extends KestrelError {
+  override name = "StaleError";
+  override message = "the node is not current";
+}
+
+/** A node knows no such account. Its balance is zero, but absence has no proof. */
+export class NoAccountError extends KestrelError {
+  override name = "NoAccountError";
+  override message = "the account has never held money";
+}
+
+/** A node's own answer. docs/api.md lists the reasons, and what to do about each. */
+export class RpcError extends KestrelError {
+  override name = "RpcError";
+  readonly code: number;
+  readonly reason: string;
+  readonly retry: Retry;
+  readonly retryAfterMs: number;
+  readonly scope: Scope | undefined;
+
+  constructor({ code, message, data }: ErrorObject) {
+    super(data ? `${data.reason}: ${message}` : message);
+    this.code = code;
+    this.reason = data?.reason ?? "unknown";
+    this.retry = data?.retry ?? "elsewhere";
+    this.retryAfterMs = Number(data?.retry_after_ms) || 0;
+    this.scope = data?.scope;
+  }
+}
+
+/** The payer had too little. This is final, and proven. */
+export class DeclinedError extends KestrelError {
+  override name = "DeclinedError";
+
+  constructor(readonly receipt: ProvenReceipt) {
+    super(`purchase ${receipt.id} was declined: the payer has too little`);
+  }
+}
+
+/** The purchase's time ran out before it executed. This is final. */
+export class ExpiredError extends KestrelError {
+  override name = "ExpiredError";
+
+  constructor(readonly id: Hex) {
+    super(`purchase ${id} expired without executing`);
+  }
+}
+
+/**
+ * The client stopped before the purchase had an answer; `cause` says why. The money may have moved, or may yet.
+ * Pay the same purchase again or wait for it, but do not prepare another in its place.
+ */
+export class UndecidedError extends KestrelError {
+  override name = "UndecidedError";
+
+  constructor(
+    readonly id: Hex,
+    cause: unknown,
+  ) {
+    super(`purchase ${id} is undecided: ${cause}`, { cause });
+  }
+}
+
+/**
+ * No node in reach has what follows a subscription's cursor. Payments up to `position` may have been missed,
+ * and a receipt that was not locked may or may not have survived: no later event speaks for it.
+ */
+export class ResetError extends KestrelError {
+  override name = "ResetError";
+  /** Follow from here to go on after the gap. */
+  readonly cursor: string;
+  readonly position: Position;
+  /** The unlocked receipts that this loop yielded. */
+  readonly inDoubt: Receipt[];
+  /** Set if an earlier loop may have yielded others. */
+  readonly incomplete: boolean;
+
+  constructor(event: NodeEvent) {
+    super(`the nodes' history only starts after block ${event.position.block}`);
+    this.cursor = event.cursor;
+    this.position = event.position;
+    this.inDoubt = event.receipts ?? [];
+    this.incomplete = event.incomplete ?? false;
+  }
+}
+
+/** Whether an error means that the purchase was not paid and never will be, so that another may take its place. */
+export function safeToPayAfresh(error: unknown): error is DeclinedError | ExpiredError {
+  return error instanceof DeclinedError || error instanceof ExpiredError;
+}

@@ -1,0 +1,16 @@
+/**
+ * Kestrel's library for wallets and shops, for Node and browsers.
+ *
+ * Every value is plain JSON, with the names that docs/api.md gives, so any of them can be stored as it is.
+ *
+ * @packageDocumentation
+ */
+export type * from "./api.js";
+export { Client, type Config, type Options, type Order, type LevelOptions } from "./client.js";
+export * from "./errors.js";
+export { Key } from "./key.js";
+export { formatAddress, formatAmount, parseAddress, parseAmount } from "./money.js";
+export { Network } from "./network.js";
+export { verifyBalance, verifyReceipt } from "./proof.js";
+export { purchaseId, signPayment } from "./purchase.js";
+export { transferId } from "./transfer.js";

@@ -1,0 +1,13 @@
+import type { Level } from "./api.js";
+import { MalformedError } from "./errors.js";
+
+/** From the lowest. Each includes those before it. */
+export const LEVELS: readonly Level[] = ["provisional", "locked", "final"];
+
+export function rank(level: Level): number {
+  return LEVELS.indexOf(level);
+}
+
+export function checkLevel(level: Level): void {
+  if (rank(level) < 0) throw new MalformedError(`a level is provisional, locked or final, not ${level}`);
+}

@@ -1,0 +1,81 @@
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { utf8ToBytes } from "@noble/hashes/utils.js";
+import type { Anchor, Ballot, Certificate, Genesis, Header, Hex, Level } from "./api.js";
+import { Tag, bytes32, bytes64, flag, hash, join, millionths, toHex, u32, u64, u8 } from "./bytes.js";
+import { MalformedError, ProofError } from "./errors.js";
+
+const MOST_VALIDATORS = 128;
+
+/** A checked genesis. It is all that anyone needs to verify what the validators sign. */
+export class Network {
+  /** The genesis's hash, so whoever trusts the id can trust the validators' keys. */
+  readonly chainId: Hex;
+
+  constructor(readonly genesis: Genesis) {
+    const { validators, accounts, supply, accounts_hash } = genesis;
+    if (validators.length < 1 || validators.length > MOST_VALIDATORS || new Set(validators).size < validators.length) {
+      throw new MalformedError(`a genesis needs 1 to ${MOST_VALIDATORS} validators with distinct keys`);
+    }
+    const name = utf8ToBytes(genesis.name);
+    const keys = join(u32(validators.length), ...validators.map(bytes32));
+    const opening = join(u64(accounts), millionths(supply), bytes32(accounts_hash));
+    this.chainId = toHex(hash(Tag.genesis, u32(name.length), name, keys, opening));
+  }
+
+  get size(): number {
+    return this.genesis.validators.length;
+  }
+}
+
+export function headerHash(h: Header): Hex {
+  const place = join(u64(h.seq), u64(h.block), u8(h.part), flag(h.closes), u64(h.slot), u64(h.term), u64(h.index));
+  const links = join(u8(h.next), bytes32(h.parent), bytes32(h.contents));
+  const roots = join(u32(h.count), bytes32(h.receipts), u64(h.state_block), bytes32(h.state_root));
+  return toHex(hash(Tag.header, place, links, roots));
+}
+
+export function proposalDigest(network: Network, header: Header): Uint8Array {
+  return hash(Tag.proposal, bytes32(network.chainId), bytes32(header.hash));
+}
+
+export function voteDigest(network: Network, ballot: Ballot): Uint8Array {
+  return hash(Tag.vote, bytes32(network.chainId), u64(ballot.term), u64(ballot.seq), bytes32(ballot.hash));
+}
+
+function signedBy(network: Network, validator: number, digest: Uint8Array, signature: Hex): boolean {
+  const key = Number.isInteger(validator) && network.genesis.validators[validator];
+  // These are the validators' own rules. Stricter ones could refuse a certificate that locked the chain.
+  return !!key && ed25519.verify(bytes64(signature), digest, bytes32(key), { zip215: true });
+}
+
+function verifyCertificate(network: Network, certificate: Certificate): void {
+  if (!(certificate.votes.length > network.size / 2)) throw new ProofError("the votes are no majority");
+  const digest = voteDigest(network, certificate);
+  let previous = -1;
+  for (const { voter, signature } of certificate.votes) {
+    if (voter <= previous || !signedBy(network, voter, digest, signature)) {
+      throw new ProofError(`the vote of validator ${voter} is repeated or forged`);
+    }
+    previous = voter;
+  }
+}
+
+/** Returns an anchor's first header, and the level that the anchor proves for it. */
+export function verifyAnchor(network: Network, { headers, certificate }: Anchor): { header: Header; level: Level } {
+  const [header, ...descendants] = headers;
+  if (!header || headers.some((h) => h.hash !== headerHash(h))) throw new ProofError("a header is missing or altered");
+  if (!signedBy(network, (header.term % 256) - 1, proposalDigest(network, header), header.signature)) {
+    throw new ProofError(`its proposer did not sign partial block ${header.seq}`);
+  }
+  if (!certificate) return { header, level: "provisional" };
+  let last = header;
+  for (const child of descendants) {
+    if (child.parent !== last.hash) throw new ProofError("the headers are not linked");
+    last = child;
+  }
+  if (certificate.hash !== last.hash || certificate.seq !== last.seq) {
+    throw new ProofError("the certificate is for another partial block");
+  }
+  verifyCertificate(network, certificate);
+  return { header, level: headers.some((h) => h.closes) ? "final" : "locked" };
+}

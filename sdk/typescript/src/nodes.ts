@@ -1,0 +1,94 @@
+import type { Genesis, Hex, Status } from "./api.js";
+import { Connection } from "./connection.js";
+import { ClosedError, ConnectionError, WrongChainError } from "./errors.js";
+import { Network } from "./network.js";
+
+/** A connection to a node that serves our chain. */
+export interface Link {
+  connection: Connection;
+  network: Network;
+  /** As of connecting. */
+  status: Status;
+}
+
+/** The nodes that a client knows, and its connections to them. */
+export class Nodes {
+  /** The index of the node that new operations start at. */
+  preferred = 0;
+  closed = false;
+
+  readonly #shared = new Map<number, Promise<Link>>();
+  readonly #connections = new Set<Connection>();
+
+  constructor(
+    readonly urls: readonly string[],
+    readonly patienceMs: number,
+    private chainId: Hex | undefined,
+  ) {}
+
+  get count(): number {
+    return this.urls.length;
+  }
+
+  /** Returns a link to the first node that answers, which settles the chain if it was not pinned. */
+  async first(): Promise<Link> {
+    const failures: unknown[] = [];
+    for (this.preferred = 0; this.preferred < this.count; this.preferred++) {
+      try {
+        const link = await this.link(this.preferred);
+        this.chainId = link.network.chainId;
+        return link;
+      } catch (failure) {
+        failures.push(failure);
+      }
+    }
+    throw (
+      failures.find((failure) => failure instanceof WrongChainError) ??
+      new ConnectionError(`no node is in reach:\n${failures.join("\n")}`, { cause: new AggregateError(failures) })
+    );
+  }
+
+  /** Returns the shared link to a node, and makes it if need be. */
+  async link(node: number): Promise<Link> {
+    const existing = this.#shared.get(node);
+    const link = await (existing ?? this.#share(node));
+    if (!existing || !link.connection.failure) return link;
+    // Another operation may have replaced it while this one waited.
+    return this.#shared.get(node) === existing ? this.#share(node) : this.link(node);
+  }
+
+  #share(node: number): Promise<Link> {
+    const dialing = this.dial(node);
+    this.#shared.set(node, dialing);
+    dialing.catch(() => this.#shared.delete(node));
+    return dialing;
+  }
+
+  /** Makes a link for the caller alone. */
+  async dial(node: number): Promise<Link> {
+    if (this.closed) throw new ClosedError();
+    for (const old of this.#connections) if (old.failure) this.#connections.delete(old);
+    const connection = new Connection(this.urls[node]!);
+    this.#connections.add(connection);
+    try {
+      await connection.opened(this.patienceMs);
+      const [{ genesis }, status] = await Promise.all([
+        connection.call<{ genesis: Genesis }>("kestrel_network", {}, this.patienceMs),
+        connection.call<Status>("kestrel_status", {}, this.patienceMs),
+      ]);
+      const network = new Network(genesis);
+      if (this.chainId && network.chainId !== this.chainId) {
+        throw new WrongChainError(`${connection.url} serves chain ${network.chainId}, not ${this.chainId}`);
+      }
+      return { connection, network, status };
+    } catch (failure) {
+      connection.close();
+      throw failure;
+    }
+  }
+
+  close(): void {
+    this.closed = true;
+    for (const connection of this.#connections) connection.close(new ClosedError());
+  }
+}

@@ -1,0 +1,150 @@
+import type { Acceptance, Block, Hex, Level, Payment, ProvenReceipt, Purchase } from "./api.js";
+import {
+  DeclinedError,
+  ExpiredError,
+  KestrelError,
+  ProofError,
+  RpcError,
+  StaleError,
+  UndecidedError,
+} from "./errors.js";
+import type { Key } from "./key.js";
+import { rank } from "./level.js";
+import { type Network, verifyAnchor } from "./network.js";
+import type { Link } from "./nodes.js";
+import { verifyReceipt } from "./proof.js";
+import { lastSlot, signPayment } from "./purchase.js";
+import type { Tour } from "./tour.js";
+
+/** How long a node is asked to hold a question. A paused one is only noticed afterwards. */
+const HOLD_MS = 500;
+
+/** What a payer has, and a shop that only waits has not. */
+export interface Wallet {
+  key: Key;
+  purchase: Purchase;
+  now(): number;
+}
+
+/** Follows one purchase to its end. */
+export class Pursuit {
+  /** The acceptance that is still to be judged, if any. */
+  #sent: Acceptance | undefined;
+  /** The level of the receipt that stands, if any. */
+  #executed: Level | undefined;
+  /** The purchase's time is up, so there is no use in sending it. */
+  #tooLate = false;
+  /** A node has called the purchase expired, and none has contradicted it yet. */
+  #suspected = false;
+  /** The sends that failed through no fault of the purchase. */
+  #detours = 0;
+
+  constructor(
+    private readonly tour: Tour,
+    private readonly id: Hex,
+    private readonly wallet?: Wallet,
+  ) {}
+
+  /** Returns a paid receipt of the level or higher. */
+  async reach(level: Level): Promise<ProvenReceipt> {
+    for (;;) {
+      const receipt = await this.#step(level).catch((failure) => this.#setBack(failure));
+      if (receipt?.outcome === "declined") {
+        if (receipt.level === "final") throw new DeclinedError(receipt);
+        level = "final"; // Until then a revocation could turn it into a payment.
+      } else if (receipt && rank(receipt.level) >= rank(level)) {
+        return receipt;
+      }
+    }
+  }
+
+  /** Sends the payment if one is called for, and asks once. */
+  async #step(level: Level): Promise<ProvenReceipt | undefined> {
+    const link = await this.tour.link();
+    if (this.wallet && !this.#sent && !this.#executed && !this.#tooLate) await this.#send(link, this.wallet);
+    const question = { id: this.id, last_slot: this.#sent?.last_slot, wait: level, timeout_ms: HOLD_MS, proof: true };
+    const answer = await this.tour.call<Payment>(link, "kestrel_payment", question, HOLD_MS);
+    const receipt = await this.#judge(link, answer);
+    // A stale node answers at once, so asking it again would only spin.
+    if (answer.as_of.stale && (!receipt || rank(receipt.level) < rank(level))) throw new StaleError();
+    this.tour.failures = 0;
+    return receipt;
+  }
+
+  async #send(link: Link, { key, purchase, now }: Wallet): Promise<void> {
+    // Any node forwards to any lane, so even a client with one URL can leave a bad lane.
+    const lane = (link.status.lane + Math.floor(this.#detours / this.tour.nodes.count)) % link.network.size;
+    const payment = signPayment(purchase, key, lane);
+    try {
+      this.#sent = (await this.tour.call<Payment>(link, "kestrel_send", { payment })).acceptance;
+    } catch (failure) {
+      const expired = failure instanceof RpcError && failure.reason === "expired";
+      if (!expired) throw failure;
+      if (purchase.expiry * 1000 - now() > 1000) throw new KestrelError("the lane's clock is ahead of ours");
+      this.#tooLate = true; // An earlier send may have got in. Finality will tell.
+    }
+  }
+
+  async #judge(link: Link, answer: Payment): Promise<ProvenReceipt | undefined> {
+    // It lacks what we know to be there for good.
+    if (this.#locked && answer.state !== "locked" && answer.state !== "final") throw new StaleError();
+    if (answer.receipt) {
+      const receipt = checkReceipt(link.network, this.id, answer);
+      this.#executed = receipt.level;
+      this.#suspected = false;
+      return receipt;
+    }
+    if (answer.state === "expired") throw await this.#doubtExpiry(link);
+    if (answer.state !== "pending" && answer.state !== "dropped") throw new StaleError();
+    this.#executed = undefined;
+    if (answer.state === "dropped") throw new KestrelError("the payment was dropped");
+    return undefined;
+  }
+
+  get #locked(): boolean {
+    return this.#executed === "locked" || this.#executed === "final";
+  }
+
+  /**
+   * A false "expired" would make the payer pay twice. A certificate can show that the time is up, but nothing
+   * can show that the purchase is absent. So the first such answer only sends us to the next node.
+   */
+  async #doubtExpiry(link: Link): Promise<Error> {
+    const { anchor } = await this.tour.call<Block>(link, "kestrel_block", {});
+    const { header, level } = verifyAnchor(link.network, anchor ?? { headers: [] });
+    if (level !== "final" || header.slot < lastSlot(this.id)) {
+      return new ProofError("no final block is past the purchase's expiry");
+    }
+    if (this.#suspected) return new ExpiredError(this.id);
+    this.#suspected = this.#tooLate = true;
+    return new KestrelError("one node says that the purchase expired");
+  }
+
+  /** Prepares the next step. Sending again without waiting for the last send's verdict is safe, and saves a second. */
+  async #setBack(failure: unknown): Promise<undefined> {
+    if (failure instanceof ExpiredError) throw failure;
+    const node = this.tour.node;
+    try {
+      await this.tour.recover(failure);
+    } catch (cause) {
+      throw new UndecidedError(this.id, cause);
+    }
+    if (!(failure instanceof RpcError && failure.retry === "later" && this.tour.node === node)) {
+      this.#sent = undefined;
+      this.#detours++;
+    }
+  }
+}
+
+/** Returns the answer's receipt at the level that its proof establishes. */
+function checkReceipt(network: Network, id: Hex, { state, receipt, proof }: Payment): ProvenReceipt {
+  if (!receipt || !proof) throw new ProofError("the node gave no proof");
+  const level = verifyReceipt(network, receipt, proof);
+  const { seq, block, part } = proof.headers[0]!;
+  const placed = receipt.seq === seq && receipt.block === block && receipt.part === part;
+  const settles = receipt.outcome === "paid" || receipt.outcome === "declined";
+  if (receipt.id !== id || state !== level || !settles || !placed || receipt.index !== proof.index) {
+    throw new ProofError("the proof does not show what the node claims");
+  }
+  return { ...receipt, level, proof };
+}

@@ -1,0 +1,71 @@
+import { ClosedError, RpcError } from "./errors.js";
+import type { Link, Nodes } from "./nodes.js";
+import { abortable, sleep } from "./wait.js";
+
+const LONGEST_HINT_MS = 10_000;
+
+/** Takes one operation from node to node until one of them serves it. */
+export class Tour {
+  node: number;
+  /** Those since the last success. */
+  failures = 0;
+
+  constructor(
+    readonly nodes: Nodes,
+    readonly signal: AbortSignal | undefined,
+  ) {
+    this.node = nodes.preferred;
+  }
+
+  /** How many times every node has failed since the last success. */
+  get laps(): number {
+    return Math.floor(this.failures / this.nodes.count);
+  }
+
+  async link(): Promise<Link> {
+    this.signal?.throwIfAborted();
+    return abortable(this.nodes.link(this.node), this.signal);
+  }
+
+  /** Makes one call, which the node may hold for so long. */
+  async call<T>({ connection }: Link, method: string, params: object, heldMs = 0): Promise<T> {
+    this.signal?.throwIfAborted();
+    return abortable(connection.call<T>(method, params, heldMs + this.nodes.patienceMs), this.signal);
+  }
+
+  /** Does what a failure asks for: waits, or moves to the next node. It throws if there is no point in going on. */
+  async recover(failure: unknown): Promise<void> {
+    this.signal?.throwIfAborted();
+    if (this.nodes.closed) throw new ClosedError();
+    this.failures++;
+    const refusal = failure instanceof RpcError ? failure : undefined;
+    // Waiting does not bring pruned history back, so one lap is enough.
+    if (refusal?.retry === "never" || (refusal?.reason === "pruned" && this.laps > 0)) throw failure;
+    const later = refusal?.retry === "later";
+    // A node that keeps saying "later" may be the only one with a problem.
+    if (!later || this.failures % 3 === 0) this.#moveOn();
+    let pause = later ? Math.min(refusal.retryAfterMs, LONGEST_HINT_MS) : 0;
+    if (pause <= 0 && (later || this.failures % this.nodes.count === 0)) pause = 25 << Math.min(this.laps, 4);
+    // The jitter keeps a crowd that was turned away together from returning together.
+    if (pause > 0) await sleep(pause * (1 + Math.random() / 2), this.signal);
+  }
+
+  /** Runs a query until a node answers it, or all have failed three times. */
+  async read<T>(query: (link: Link) => Promise<T>): Promise<T> {
+    for (;;) {
+      try {
+        return await query(await this.link());
+      } catch (failure) {
+        if (this.laps === 3) throw failure;
+        await this.recover(failure);
+      }
+    }
+  }
+
+  /** It also spares later operations the failed node. */
+  #moveOn(): void {
+    const next = (this.node + 1) % this.nodes.count;
+    if (this.nodes.preferred === this.node) this.nodes.preferred = next;
+    this.node = next;
+  }
+}

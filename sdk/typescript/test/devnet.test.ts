@@ -1,0 +1,133 @@
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { type TestContext, after, before, test } from "node:test";
+import * as sdk from "../src/index.js";
+import { Devnet, Program } from "./devnet.js";
+import { repository } from "./vectors.js";
+
+const devnet = new Devnet();
+const patient = { timeout: 180_000 };
+
+before(() => devnet.start());
+after(() => devnet.stop());
+
+async function connect(t: TestContext, urls = devnet.validators): Promise<sdk.Client> {
+  const client = await sdk.Client.connect({ urls });
+  t.after(() => client.close());
+  return client;
+}
+
+/** Each test has a shop of its own, which starts with nothing. */
+function order(payee: string, amount: sdk.Amount | bigint, reference?: string): sdk.Order {
+  return { payer: devnet.key(0).address, payee, amount, reference, lifetimeMs: 45_000 };
+}
+
+test("a wallet pays, and proves it", patient, async (t) => {
+  const [client, shop] = [await connect(t), sdk.Key.generate().address];
+  await assert.rejects(client.provenBalance(shop), sdk.NoAccountError);
+  const receipt = await client.pay(devnet.key(0), client.prepare(order(shop, sdk.parseAmount("1.50"), "tea")));
+  assert.deepEqual([receipt.outcome, receipt.amount, receipt.reference], ["paid", "1500000", "tea"]);
+  const stored = JSON.parse(JSON.stringify(receipt));
+  assert.equal(sdk.verifyReceipt(client.network, stored, stored.proof), "final");
+  assert.equal((await client.provenBalance(shop)).balance, "1500000");
+  const block = await client.block({ number: receipt.block, receipts: true });
+  assert.equal(block.partials[receipt.part - 1]?.receipts?.[receipt.index]?.id, receipt.id);
+  assert.equal((await (await connect(t, devnet.readers)).wait(receipt.id)).seq, receipt.seq);
+});
+
+test("the two ends of a purchase that is not paid", patient, async (t) => {
+  const [client, shop] = [await connect(t), sdk.Key.generate().address];
+  await assert.rejects(
+    client.pay(devnet.key(0), client.prepare(order(shop, sdk.parseAmount("2000")))),
+    sdk.DeclinedError,
+  );
+  const forgotten = client.prepare({ ...order(shop, 1n), lifetimeMs: 1000 });
+  await assert.rejects(client.wait(sdk.purchaseId(forgotten)), sdk.ExpiredError);
+  await assert.rejects(client.pay(devnet.key(0), forgotten), sdk.ExpiredError);
+  assert.equal((await client.balance(shop)).balance, "0");
+});
+
+test("a wallet that crashed pays its saved purchase once", patient, async (t) => {
+  const [first, shop] = [await connect(t), sdk.Key.generate().address];
+  const saved = JSON.stringify(first.prepare(order(shop, 5n)));
+  await first.pay(devnet.key(0), JSON.parse(saved), { level: "provisional" });
+  first.close();
+  const second = await connect(t, devnet.validators.toReversed());
+  await second.pay(devnet.key(0), JSON.parse(saved));
+  await second.pay(devnet.key(0), second.prepare(order(shop, 100n)));
+  assert.equal((await second.provenBalance(shop)).balance, "105");
+});
+
+const shops = {
+  Go: () => [devnet.build("examples/go")],
+  TypeScript: () => [process.execPath, join(repository, "examples/typescript/dist/shop.js")],
+};
+for (const [language, command] of Object.entries(shops)) {
+  test(`the example shop in ${language} serves each order once, across a crash`, patient, async (t) => {
+    const [[program, ...args], address] = [command(), sdk.Key.generate().address];
+    const open = () => new Program(program!, ...args, join(devnet.folder, language), address, ...devnet.readers);
+    let shop = open();
+    t.after(() => shop.stop("SIGKILL"));
+    const nextServed = async () => {
+      for (;;) {
+        const served = /^handing over (.*)/.exec(await shop.line());
+        if (served) return served[1];
+      }
+    };
+    const client = await connect(t);
+    const buy = (price: string, reference: string) =>
+      client.pay(devnet.key(0), client.prepare(order(address, sdk.parseAmount(price), reference)));
+
+    assert.equal(await shop.line(), "open");
+    await buy("0.01", "too little");
+    await buy("3.50", "first");
+    assert.equal(await nextServed(), "first");
+    await shop.stop("SIGKILL");
+    await buy("3.50", "while it was down");
+    shop = open();
+    assert.equal(await nextServed(), "while it was down");
+  });
+}
+
+/** Pays many purchases through validator 0 while it fails, and has a shop follow through it too. */
+async function payThrough(t: TestContext, signal: NodeJS.Signals): Promise<void> {
+  const victim = devnet.pid(devnet.validators[0]!);
+  const [client, shop] = [await connect(t), sdk.Key.generate().address];
+  assert.equal((await client.status()).lane, 0);
+  const events = client.follow({ accounts: [shop] });
+  await events.next();
+
+  const purchases = Array.from({ length: 40 }, () => client.prepare(order(shop, 1n)));
+  const pay = (purchase: sdk.Purchase) => client.pay(devnet.key(0), purchase);
+  const early = purchases.slice(1, 20).map(pay);
+  await client.pay(devnet.key(0), purchases[0]!, { level: "provisional" });
+  const late = purchases.slice(20).map(pay);
+  await new Promise(setImmediate); // They are on their way now.
+  process.kill(victim, signal);
+  try {
+    await Promise.all([...early, ...late, pay(purchases[0]!)]);
+    assert.notEqual((await client.status()).lane, 0);
+  } finally {
+    if (signal === "SIGSTOP") process.kill(victim, "SIGCONT");
+  }
+
+  // Once a later purchase is final, so is any second send of the others.
+  const last = await pay(client.prepare(order(shop, 1000n)));
+  assert.equal((await client.provenBalance(shop)).balance, "1040");
+  let told: sdk.Receipt[] = [];
+  for await (const { type, position, receipts = [] } of events) {
+    if (type === "partial") told.push(...receipts.filter((r) => r.outcome === "paid"));
+    if (type === "revoked") told = told.filter((r) => r.seq <= position.seq);
+    if (type === "final" && position.seq >= last.seq) break;
+  }
+  assert.deepEqual(told.map((r) => r.id).sort(), [...purchases.map(sdk.purchaseId), last.id].sort());
+}
+
+test("a validator is paused in mid-payment, and each purchase is paid once", patient, async (t) => {
+  await payThrough(t, "SIGSTOP");
+  const resumed = await connect(t, devnet.validators.slice(0, 1));
+  await resumed.pay(devnet.key(0), resumed.prepare(order(devnet.key(1).address, 1n)));
+});
+
+// It comes last, because the validator stays dead.
+test("a validator is killed in mid-payment, and each purchase is paid once", patient, (t) => payThrough(t, "SIGKILL"));

@@ -1,0 +1,73 @@
+// A real network, from the Go program in this repository.
+
+import { type ChildProcess, execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { Key } from "../src/index.js";
+import { repository } from "./vectors.js";
+
+/** A child process, and what it prints. */
+export class Program {
+  readonly process: ChildProcess;
+  readonly #lines: AsyncIterator<string>;
+  readonly #ended: Promise<unknown>;
+
+  constructor(command: string, ...args: string[]) {
+    this.process = spawn(command, args, { stdio: ["ignore", "pipe", "inherit"] });
+    this.#lines = createInterface(this.process.stdout!)[Symbol.asyncIterator]();
+    this.#ended = once(this.process, "exit");
+  }
+
+  async line(): Promise<string> {
+    const { done, value } = await this.#lines.next();
+    if (done) throw new Error(`${this.process.spawnfile} has ended`);
+    return value;
+  }
+
+  async stop(signal: NodeJS.Signals): Promise<void> {
+    this.process.kill(signal);
+    await this.#ended;
+  }
+}
+
+export class Devnet {
+  readonly folder = mkdtempSync(join(tmpdir(), "kestrel-sdk-"));
+  validators: string[] = [];
+  readers: string[] = [];
+  #program: Program | undefined;
+
+  /** Builds a Go package, and returns the program's path. */
+  build(name: string): string {
+    const program = join(this.folder, name.replaceAll("/", "-"));
+    execFileSync("go", ["build", "-o", program, `./${name}`], { cwd: repository, stdio: "inherit" });
+    return program;
+  }
+
+  async start(): Promise<void> {
+    const shape = ["--validators", "4", "--readers", "1", "--accounts", "100", "--dir", join(this.folder, "network")];
+    this.#program = new Program(this.build("cmd/kestrel"), "devnet", "--json", ...shape);
+    ({ validators: this.validators, readers: this.readers } = JSON.parse(await this.#program.line()));
+  }
+
+  async stop(): Promise<void> {
+    await this.#program?.stop("SIGTERM");
+    rmSync(this.folder, { recursive: true });
+  }
+
+  /** Returns the key of a funded account. */
+  key(index: number): Key {
+    return Key.fromSeed(readFileSync(join(this.folder, "network", "keys", `account-${index}.key`), "utf8"));
+  }
+
+  /** Returns the process id of the node with this URL. */
+  pid(url: string): number {
+    const processes = execFileSync("ps", ["-A", "-ww", "-o", "pid=,ppid=,args="], { encoding: "utf8", maxBuffer: 1e8 });
+    const own = new RegExp(`^ *(\\d+) +${this.#program?.process.pid} .*--listen[ =]${new URL(url).host}\\b`, "m");
+    const pid = own.exec(processes)?.[1];
+    if (!pid) throw new Error(`no node of ours listens at ${url}`);
+    return Number(pid);
+  }
+}

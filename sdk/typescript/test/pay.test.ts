@@ -1,0 +1,151 @@
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+import * as sdk from "../src/index.js";
+import { type Script, accepted, as_of, connect, finalBlock, inTurn, refusal, serve, settled } from "./scripted.js";
+import { network, payer, purchase, vectors } from "./vectors.js";
+
+const id = sdk.purchaseId(purchase(0));
+const lastSlot = 2 * purchase(0).expiry - 1;
+const says = (state: string) => ({ state, as_of });
+
+/** An honest node, which notes the lane of each send and fails unless that is of the vectors' first purchase. */
+function honest(lanes: number[], ...answers: unknown[]): Script {
+  return {
+    kestrel_send: ({ payment }) => {
+      const [lane, nonce] = [Number(`0x${payment.slice(66, 68)}`), BigInt(`0x${payment.slice(134, 150)}`)];
+      lanes.push(payment === sdk.signPayment(purchase(0), payer, lane, nonce) ? lane : NaN);
+      return accepted;
+    },
+    kestrel_payment: inTurn(...answers),
+  };
+}
+
+function undecided(error: unknown): boolean {
+  return error instanceof sdk.UndecidedError && !sdk.safeToPayAfresh(error);
+}
+
+describe("pay sends the same purchase through another lane", { concurrency: true }, () => {
+  const lie = (change: object) => ({ kestrel_payment: () => ({ ...settled("final"), ...change }) });
+  const failures: Record<string, Script> = {
+    "is cut off": { kestrel_send: refusal("cut_off", "elsewhere") },
+    "stays overloaded": { kestrel_send: refusal("overloaded", "later", 1) },
+    "has a wrong clock": { kestrel_send: refusal("expired", "never") },
+    "keeps silent": { kestrel_send: () => undefined },
+    "hangs up": { kestrel_payment: (_, node) => void node.hangUp() },
+    "drops it": { kestrel_payment: () => says("dropped") },
+    "is stale": { kestrel_payment: () => ({ state: "unknown", as_of: { ...as_of, stale: true } }) },
+    "talks nonsense": { kestrel_payment: () => null },
+    "gives no proof": lie({ proof: undefined }),
+    "claims a higher level": lie({ proof: vectors.receipt_proofs.provisional }),
+    "shows another purchase": lie(settled("final", 1)),
+    "misplaces the receipt": lie({ receipt: { ...settled("final").receipt, seq: 2 } }),
+    "calls it expired too soon": {
+      kestrel_payment: () => says("expired"),
+      kestrel_block: () => finalBlock(lastSlot - 1),
+    },
+  };
+  for (const [name, script] of Object.entries(failures)) {
+    test(`if the first node ${name}`, async (t) => {
+      const lanes: number[] = [];
+      const client = await connect(t, { kestrel_send: () => accepted, ...script }, honest(lanes, settled("final")));
+      const receipt = await client.pay(payer, purchase(0));
+      assert.deepEqual([receipt.id, receipt.level, receipt.seq, lanes.length], [id, "final", 1, 1]);
+      assert.ok(lanes[0]! > 0);
+    });
+  }
+});
+
+test("one node is enough to leave a bad lane", async (t) => {
+  const lanes: number[] = [];
+  const client = await connect(t, honest(lanes, says("dropped"), settled("locked")));
+  await client.pay(payer, purchase(0), { level: "locked" });
+  assert.deepEqual(lanes, [0, 1]);
+});
+
+test("pay obeys the retry hint", async (t) => {
+  const sends: number[] = [];
+  const client = await connect(t, {
+    kestrel_send: (...call) => (sends.push(Date.now()) > 1 ? accepted : refusal("overloaded", "later", 400)(...call)),
+    kestrel_payment: () => settled("final"),
+  });
+  await client.pay(payer, purchase(0));
+  assert.ok(sends[1]! - sends[0]! >= 399);
+});
+
+test("track sends again after a revocation", async (t) => {
+  const lanes: number[] = [];
+  const answers = [settled("provisional"), says("pending"), says("dropped"), settled("locked"), settled("final")];
+  const client = await connect(t, honest(lanes, ...answers));
+  const levels = [];
+  for await (const receipt of client.track(payer, purchase(0))) levels.push(receipt.level);
+  assert.deepEqual({ levels, lanes }, { levels: ["provisional", "locked", "final"], lanes: [0, 1] });
+});
+
+test("only a final decline makes it safe to pay afresh", async (t) => {
+  let level: sdk.Level = "provisional";
+  const client = await connect(t, { kestrel_send: () => accepted, kestrel_payment: () => settled(level, 1) });
+  const pay = (signal?: AbortSignal) => client.pay(payer, purchase(1), { level: "provisional", signal });
+  await assert.rejects(pay(AbortSignal.timeout(500)), undecided);
+  level = "final";
+  await assert.rejects(pay(), (error) => error instanceof sdk.DeclinedError && sdk.safeToPayAfresh(error));
+});
+
+describe("a node that calls a purchase expired", { concurrency: true }, () => {
+  const expired = (slot: number): Script => ({
+    kestrel_payment: () => says("expired"),
+    kestrel_block: () => finalBlock(slot),
+  });
+  test("is believed if another agrees, or none answers", async (t) => {
+    for (const other of [expired(lastSlot), { kestrel_payment: refusal("behind", "elsewhere") }]) {
+      const client = await connect(t, expired(lastSlot), other);
+      await assert.rejects(client.wait(id), (error) => error instanceof sdk.ExpiredError && sdk.safeToPayAfresh(error));
+    }
+  });
+  test("is not believed if another has the receipt", async (t) => {
+    const client = await connect(t, expired(lastSlot), honest([], settled("final")));
+    assert.equal((await client.wait(id)).outcome, "paid");
+  });
+  test("is not believed while there is time", async (t) => {
+    const client = await connect(t, expired(lastSlot - 1));
+    await assert.rejects(client.wait(id, { signal: AbortSignal.timeout(2000) }), undecided);
+  });
+  test("is not believed after a lock", async (t) => {
+    const client = await connect(t, { ...expired(lastSlot), ...honest([], settled("locked"), says("expired")) });
+    await assert.rejects(client.wait(id, { signal: AbortSignal.timeout(2000) }), undecided);
+  });
+});
+
+test("pruned history is not a no, and nor is closing the client", async (t) => {
+  const pruned = await connect(t, { kestrel_payment: refusal("pruned", "elsewhere") });
+  await assert.rejects(pruned.wait(id), undecided);
+  const closed: sdk.Client = await connect(t, { kestrel_send: () => closed.close() });
+  await assert.rejects(closed.pay(payer, purchase(0)), undecided);
+});
+
+test("another chain, another key or a wrong amount sends nothing", async (t) => {
+  const lanes: number[] = [];
+  const client = await connect(t, honest(lanes));
+  const otherChain = vectors.state.root;
+  await assert.rejects(client.pay(payer, { ...purchase(0), chain_id: otherChain }), sdk.WrongChainError);
+  await assert.rejects(client.pay(sdk.Key.generate(), purchase(0)), sdk.MalformedError);
+  await assert.rejects(sdk.Client.connect({ urls: [await serve(t, 0, {})], chainId: otherChain }), sdk.WrongChainError);
+  for (const amount of [0n, -1n, BigInt(network.genesis.supply) + 1n, "1.50", 1.5]) {
+    assert.throws(() => client.prepare({ ...purchase(0), amount: amount as bigint }), sdk.MalformedError);
+  }
+  assert.deepEqual(lanes, []);
+});
+
+test("a wallet with a wrong clock uses the chain's", async (t) => {
+  const slot = Math.floor(Date.now() / 500) + 7200;
+  const client = await connect(t, { kestrel_status: () => ({ lane: 0, slot, as_of }) });
+  const ahead = 2 * client.prepare(purchase(0)).expiry - slot;
+  assert.ok(ahead >= 20 && ahead <= 120, `${ahead}`);
+});
+
+test("a balance comes from a current node with a true proof", async (t) => {
+  const proof = vectors.balance_proof;
+  const truth = { balance: "7500000", proof, as_of: { ...as_of, hash: proof.state.closing } };
+  const nodes = [{ balance: "7500001" }, { proof: undefined }, { as_of: { ...truth.as_of, stale: true } }, {}];
+  const client = await connect(t, ...nodes.map((change) => ({ kestrel_balance: () => ({ ...truth, ...change }) })));
+  assert.deepEqual(await client.provenBalance(payer.address), truth);
+});

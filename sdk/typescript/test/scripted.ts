@@ -1,0 +1,85 @@
+// Nodes of the vectors' chain that say what a test tells them to, true or not.
+
+import { once } from "node:events";
+import type { AddressInfo } from "node:net";
+import type { TestContext } from "node:test";
+import { WebSocketServer } from "ws";
+import { toHex } from "../src/bytes.js";
+import { type Anchor, Client, type ErrorObject, type Header, Key, type Level, type Retry } from "../src/index.js";
+import { headerHash, proposalDigest, voteDigest } from "../src/network.js";
+import { network, vectors } from "./vectors.js";
+
+/** What a method does: it returns a result, throws an ErrorObject, or returns undefined and so keeps silent. */
+type Method = (params: any, node: { notify(event: object): void; hangUp(): void }) => unknown;
+export type Script = Record<string, Method>;
+
+export const as_of = { seq: 2, block: 1, part: 2, hash: network.chainId, stale: false };
+export const accepted = { state: "accepted", acceptance: { last_slot: 7 }, as_of };
+
+export function refusal(reason: string, retry: Retry, retry_after_ms?: number): Method {
+  return () => {
+    throw { code: 1, message: "scripted", data: { reason, retry, retry_after_ms } } satisfies ErrorObject;
+  };
+}
+
+/** A true answer about the vectors' paid (0) or declined (1) purchase. */
+export function settled(level: Level, index = 0) {
+  const receipt = { ...vectors.receipts.receipts[index], seq: 1, block: 1, part: 1, index };
+  const { leaves } = vectors.receipts;
+  const proof = { ...vectors.receipt_proofs[level], index, path: [leaves[1 - index], leaves[2]] };
+  return { state: level, receipt, proof, as_of };
+}
+
+/** A final block of this slot, truly certified. */
+export function finalBlock(slot: number): { anchor: Anchor } {
+  const keys: Key[] = vectors.keys.validators.map((v: { seed: string }) => Key.fromSeed(v.seed));
+  const header: Header = { ...vectors.headers[1].header, slot };
+  header.hash = headerHash(header);
+  header.signature = toHex(keys[(header.term % 256) - 1]!.sign(proposalDigest(network, header)));
+  const votes = keys.map((key, voter) => ({ voter, signature: toHex(key.sign(voteDigest(network, header))) }));
+  return {
+    anchor: { headers: [header], certificate: { term: header.term, seq: header.seq, hash: header.hash, votes } },
+  };
+}
+
+/** Starts a node with this nearest lane, and returns its URL. */
+export async function serve(t: TestContext, lane: number, script: Script): Promise<string> {
+  const methods: Script = {
+    kestrel_network: () => vectors.genesis,
+    kestrel_status: () => ({ lane, slot: vectors.headers[0].header.slot, as_of }),
+    ...script,
+  };
+  const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
+  server.on("connection", (socket) => {
+    const send = (message: object) => socket.send(JSON.stringify(message));
+    const node = {
+      notify: (event: object) => setImmediate(send, { params: { event } }),
+      hangUp: () => setImmediate(() => socket.close()),
+    };
+    socket.on("message", (text) => {
+      const { id, method, params } = JSON.parse(`${text}`);
+      try {
+        const result = methods[method]?.(params, node);
+        if (result !== undefined) send({ id, result });
+      } catch (error) {
+        send({ id, error });
+      }
+    });
+  });
+  t.after(() => server.close());
+  await once(server, "listening");
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+/** Returns a client of one node for each script. */
+export async function connect(t: TestContext, ...scripts: Script[]): Promise<Client> {
+  const urls = await Promise.all(scripts.map((script, lane) => serve(t, lane, script)));
+  const client = await Client.connect({ urls, chainId: network.chainId });
+  t.after(() => client.close());
+  return client;
+}
+
+/** A method that gives these answers in turn, and then keeps to the last. */
+export function inTurn(...answers: unknown[]): Method {
+  return () => (answers.length > 1 ? answers.shift() : answers[0]);
+}

@@ -1,0 +1,102 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { inspect } from "node:util";
+import { bytes32, toHex } from "../src/bytes.js";
+import * as sdk from "../src/index.js";
+import { headerHash, proposalDigest, voteDigest } from "../src/network.js";
+import { climb, pageLeaf, receiptLeaf } from "../src/proof.js";
+import { network, payer, purchase, vectors } from "./vectors.js";
+
+const paid = vectors.receipts.receipts[0];
+
+test("keys, addresses and the chain id", () => {
+  for (const { seed, public_key, address, checksummed } of [vectors.keys.payer, ...vectors.keys.validators]) {
+    const key = sdk.Key.fromSeed(`${seed}\n`);
+    assert.deepEqual([key.publicKey, key.address, key.exportSeed()], [public_key, address, seed]);
+    assert.equal(sdk.formatAddress(address), checksummed);
+    assert.equal(sdk.parseAddress(checksummed), address);
+  }
+  assert.equal(network.chainId, vectors.genesis.chain_id);
+  assert.throws(() => sdk.parseAddress(vectors.keys.payer.checksummed.replace("E", "e")), sdk.MalformedError);
+  assert.doesNotMatch(inspect(payer, { showHidden: true }) + JSON.stringify(payer), /a1a1|161/);
+});
+
+test("payments, byte for byte", () => {
+  for (const [i, { id, lane, nonce, encoded }] of vectors.payments.entries()) {
+    assert.equal(sdk.purchaseId(purchase(i)), id);
+    assert.equal(sdk.signPayment(purchase(i), payer, lane, BigInt(nonce)), encoded);
+  }
+});
+
+test("headers, ballots and leaves", () => {
+  for (const { header, digest } of vectors.headers) {
+    assert.deepEqual([headerHash(header), toHex(proposalDigest(network, header))], [header.hash, digest]);
+  }
+  assert.equal(toHex(voteDigest(network, vectors.certificate.certificate)), vectors.certificate.digest);
+  assert.deepEqual(vectors.receipts.receipts.map(receiptLeaf).map(toHex), vectors.receipts.leaves);
+  const { accounts, page_leaves } = vectors.state;
+  assert.deepEqual([accounts.slice(0, 16), accounts.slice(16)].map(pageLeaf).map(toHex), page_leaves);
+});
+
+test("every path of every tree", () => {
+  for (const { leaves, paths, root } of vectors.merkle) {
+    for (const [i, leaf] of leaves.entries()) {
+      assert.equal(climb(bytes32(leaf), i, leaves.length, paths[i]), root);
+      assert.throws(() => climb(bytes32(leaf), i, leaves.length, [...paths[i], root]), sdk.ProofError);
+    }
+  }
+});
+
+test("proofs", () => {
+  for (const level of ["provisional", "locked", "final"]) {
+    assert.equal(sdk.verifyReceipt(network, paid, vectors.receipt_proofs[level]), level);
+  }
+  assert.deepEqual(sdk.verifyBalance(network, payer.address, vectors.balance_proof), { balance: "7500000", block: 1 });
+});
+
+/** Yields a copy of some JSON for each way to spoil one place in it. */
+function* spoiled(value: unknown, path = ""): Generator<[path: string, copy: any]> {
+  yield [path, null];
+  if (typeof value === "number") yield* [value + 1, value + 0.5, `${value}`].map((v): [string, unknown] => [path, v]);
+  if (typeof value === "boolean") yield [path, !value];
+  if (typeof value === "string") yield [path, value.slice(0, -1) + (value.endsWith("0") ? "1" : "0")];
+  if (Array.isArray(value)) yield* [value.slice(1), [value[0], ...value]].map((v): [string, unknown] => [path, v]);
+  if (typeof value !== "object" || value === null) return;
+  for (const [name, member] of Object.entries(value)) {
+    for (const [where, copy] of spoiled(member, `${path}/${name}`)) {
+      yield [where, Object.assign(structuredClone(value), { [name]: copy })];
+    }
+  }
+}
+
+test("no part of a receipt or its proof can be changed", () => {
+  // The certificate vouches for the second header, so nothing rests on its signature. Without one, the level falls.
+  const idle = ["", "/proof/headers/1/signature", "/proof/certificate"];
+  for (const [path, copy] of spoiled({ receipt: paid, proof: vectors.receipt_proofs.final })) {
+    if (!idle.includes(path))
+      assert.throws(() => sdk.verifyReceipt(network, copy.receipt, copy.proof), sdk.ProofError, path);
+  }
+});
+
+test("no part of a balance's proof can be changed", () => {
+  for (const [path, copy] of spoiled(vectors.balance_proof)) {
+    assert.throws(() => sdk.verifyBalance(network, payer.address, copy), sdk.ProofError, path);
+  }
+});
+
+test("one validator's vote does not count thrice", () => {
+  const proof = structuredClone(vectors.receipt_proofs.locked);
+  proof.certificate.votes.fill(proof.certificate.votes[0]);
+  assert.throws(() => sdk.verifyReceipt(network, paid, proof), sdk.ProofError);
+});
+
+test("amounts never round", () => {
+  const amounts = { "0.00": "0", "1.50": "1500000", "0.000001": "1", "18446744073709.551615": "18446744073709551615" };
+  for (const [units, count] of Object.entries(amounts)) {
+    assert.equal(sdk.parseAmount(units), count);
+    assert.equal(sdk.formatAmount(BigInt(count)), units);
+  }
+  for (const wrong of ["", ".5", "-1", "1e3", "1,50", "0.0000001", "18446744073709.551616"]) {
+    assert.throws(() => sdk.parseAmount(wrong), sdk.MalformedError, wrong);
+  }
+});
