@@ -160,8 +160,9 @@ func (c *loadCommand) publish(results *load.Results) error {
 type reportCommand struct {
 	Results []string `arg:"" type:"existingfile" help:"What 'kestrel load --results' saved, one from each host."`
 
-	Excuse []string `placeholder:"r17" help:"Read nodes that faults targeted, whose silence does not count."`
-	JSON   bool     `help:"End with the report as one line of JSON."`
+	Excuse []string    `placeholder:"r17" help:"Read nodes that faults targeted, whose silence does not count."`
+	Spans  []load.Span `placeholder:"10s-12s" help:"Also sum up these parts of the run, such as the seconds around a fault."`
+	JSON   bool        `help:"End with the report as one line of JSON."`
 }
 
 func (c *reportCommand) Run(context.Context) error {
@@ -173,7 +174,11 @@ func (c *reportCommand) Run(context.Context) error {
 		}
 		all.Merge(&results)
 	}
-	return printReport(all.Summary(c.Excuse), c.JSON)
+	summary := all.Summary(c.Excuse)
+	for _, span := range c.Spans {
+		summary.Spans = append(summary.Spans, all.Within(span, c.Excuse))
+	}
+	return printReport(summary, c.JSON)
 }
 
 func readJSON(path string, into any) error {

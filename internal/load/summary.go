@@ -23,6 +23,7 @@ type Summary struct {
 	Lag      Percentiles     `json:"send_lag_ms"`
 	Refusals map[string]int  `json:"refusals"`
 	Seconds  []SecondSummary `json:"seconds"`
+	Spans    []SpanSummary   `json:"spans,omitempty"`
 }
 
 // A SecondSummary sums up a Second.
@@ -78,5 +79,8 @@ func (s Summary) String() string {
 	row("acceptance to verdict", s.Verdict)
 	row("the generator's lag", s.Lag)
 	fmt.Fprintf(&text, "\nworst validator's provisional p99: %s\nlongest silence at a read node: %s\n", s.WorstValidator, s.LongestSilence)
+	for _, span := range s.Spans {
+		fmt.Fprintln(&text, span)
+	}
 	return text.String()
 }
