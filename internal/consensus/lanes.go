@@ -11,11 +11,10 @@ import (
 )
 
 const (
-	// Lanes cut twice for each partial block, so that the payments of a sub-block that
-	// misses its partial block have not already waited a whole interval.
-	cutInterval = chain.PartialInterval / 2
-	// cutMargin is how long before the proposer's beat a sub-block should reach it.
-	cutMargin = 15 * time.Millisecond
+	// Lanes cut twice for each partial block, so that the sub-blocks reach the proposer this long
+	// before its beat. The second is small and quick to check, and if it misses
+	// its partial block, its payments have not already waited a whole interval.
+	earlyCut, lastCut = 35 * time.Millisecond, 10 * time.Millisecond
 	// fullSubBlock is the size at which a busy lane cuts at once. Larger ones save
 	// little, and would leave the proposer more to check than fits in the margin.
 	fullSubBlock = 64
@@ -69,12 +68,16 @@ func (c *Core) nextCut() time.Duration {
 	if c.Trial.TimerMS > 0 {
 		return c.now.Steady + c.Trial.TimerMS*time.Millisecond
 	}
-	cutInterval := cmp.Or(c.Trial.IntervalMS*time.Millisecond, cutInterval)
-	cutMargin := cmp.Or(c.Trial.MarginMS*time.Millisecond, cutMargin)
-	now := c.chainTime()
-	for beat := now.Truncate(cutInterval); ; beat = beat.Add(cutInterval) {
-		if cut := beat.Add(-c.distanceToProposer(beat) - cutMargin); cut.After(now) {
-			return c.steadyAt(cut)
+	now, leads := c.chainTime(), []time.Duration{earlyCut, lastCut}
+	interval := cmp.Or(c.Trial.IntervalMS*time.Millisecond, chain.PartialInterval)
+	if c.Trial.MarginMS > 0 {
+		leads = []time.Duration{c.Trial.MarginMS * time.Millisecond}
+	}
+	for beat := now.Truncate(interval); ; beat = beat.Add(interval) {
+		for _, lead := range leads {
+			if cut := beat.Add(-c.distanceToProposer(beat) - lead); cut.After(now) {
+				return c.steadyAt(cut)
+			}
 		}
 	}
 }

@@ -10,7 +10,7 @@ type Trial struct {
 	ViaProposer bool
 	// TimerMS cuts a sub-block that long after its first payment, off the proposer's beat.
 	TimerMS time.Duration
-	// IntervalMS, MarginMS and Full replace cutInterval, cutMargin and fullSubBlock.
+	// IntervalMS and MarginMS cut at even intervals, that long ahead of each. Full replaces fullSubBlock.
 	IntervalMS, MarginMS time.Duration
 	Full                 int
 }
