@@ -56,7 +56,7 @@ func ParseAmount(text string) (Amount, error) {
 			return Amount(n), nil
 		}
 	}
-	return 0, fmt.Errorf("%w: %q is not an amount with at most 6 decimals", ErrMalformed, text)
+	return 0, fmt.Errorf("%w: %q is not an amount such as 0.50, with at most 6 decimals", ErrMalformed, text)
 }
 
 // String returns the amount in units, with two to six decimals.

@@ -42,7 +42,8 @@ type Config struct {
 // ErrWrongChain means that a node, or a saved purchase, belongs to another chain.
 var ErrWrongChain = errors.New("wrong chain")
 
-var errStale = errors.New("the node is not current")
+// ErrStale means that the nodes in reach have reason to think that the chain has moved on without them.
+var ErrStale = errors.New("the node is not current")
 
 // A Client talks to a Kestrel network through whichever of its nodes works. It is safe for concurrent use.
 type Client struct {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -49,6 +50,9 @@ func Dial(ctx context.Context, url string) (*Conn, error) { return DialTLS(ctx, 
 
 // DialTLS is Dial with particular TLS settings, such as a private certificate authority.
 func DialTLS(ctx context.Context, url string, config *tls.Config) (*Conn, error) {
+	if !strings.Contains(url, "://") {
+		return nil, fmt.Errorf("a node's URL starts with http:// or https://, as in http://%s", url)
+	}
 	s, err := socket.Dial(ctx, url, config, connLimits)
 	if refused, ok := errors.AsType[*socket.RefusedError](err); ok {
 		if answer := new(incoming); json.Unmarshal(refused.Body, answer) == nil && answer.Error != nil {

@@ -116,7 +116,7 @@ func (f *follower) take(event api.Event) error {
 		return errPruned
 	case event.Stale && !alone && (event.Type == api.EventHeartbeat || f.laps() == 0):
 		// Once all nodes have been tried, a stale one's events are better than none.
-		return errStale
+		return ErrStale
 	}
 	if err := f.trail.extend(&event); err != nil {
 		return err

@@ -127,7 +127,7 @@ func (p *pursuit) step(ctx context.Context, level chain.Level) (Receipt, error) 
 	}
 	switch {
 	case p.executed >= chain.Locked && answer.State != api.StateLocked && answer.State != api.StateFinal:
-		return Receipt{}, errStale // It lacks what we know to be there for good.
+		return Receipt{}, ErrStale // It lacks what we know to be there for good.
 	case answer.State == api.StateExpired:
 		return Receipt{}, p.doubtExpiry(ctx, l)
 	}
@@ -165,11 +165,11 @@ func (p *pursuit) judge(answer *api.Payment, wanted chain.Level) (receipt Receip
 		}
 		p.executed, p.suspected = max(p.executed, receipt.Level), false
 	default:
-		return Receipt{}, errStale
+		return Receipt{}, ErrStale
 	}
 	// A stale node answers at once, so asking it again would only spin.
 	if answer.AsOf.Stale && receipt.Level < wanted {
-		return Receipt{}, errStale
+		return Receipt{}, ErrStale
 	}
 	p.failures = 0
 	return receipt, nil

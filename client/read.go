@@ -55,7 +55,7 @@ func (c *Client) balance(ctx context.Context, params api.BalanceParams) (balance
 			return err
 		}
 		if balance.AsOf.Stale {
-			return errStale
+			return ErrStale
 		}
 		if params.Proof && (balance.Proof != nil || balance.Balance != 0) {
 			return c.checkBalance(params.Account, &balance)

@@ -8,18 +8,19 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/client"
 )
 
 type balanceCommand struct {
-	Account chain.Address `arg:"" help:"The account's address."`
-	Level   chain.Level   `default:"final" placeholder:"LEVEL" help:"Count payments that are provisional, locked or final (default: ${default})."`
-	Prove   bool          `help:"Check the final balance against the validators' keys."`
-	JSON    bool          `help:"Print JSON, with the amount in millionths."`
+	Account account `arg:"" help:"An address, or a key file."`
+	Level   level   `default:"final" placeholder:"LEVEL" help:"Count payments that are paid (provisional), locked or final (default: ${default})."`
+	Prove   bool    `help:"Check the final balance against the validators' keys."`
+	JSON    bool    `help:"Print JSON, with the amount in millionths."`
 	clientFlags
 }
 
 func (b *balanceCommand) Validate() error {
-	if b.Prove && b.Level != chain.Final {
+	if b.Prove && b.Level != level(chain.Final) {
 		return errors.New("only a final balance has a proof")
 	}
 	return nil
@@ -32,14 +33,16 @@ func (b *balanceCommand) Run(ctx context.Context, out io.Writer) error {
 	}
 	defer c.Close()
 	var balance api.Balance
-	trust := b.Level.String()
+	trust := chain.Level(b.Level).String()
 	if b.Prove {
-		balance, err = c.ProvenBalance(ctx, b.Account)
+		balance, err = c.ProvenBalance(ctx, chain.Address(b.Account))
 		trust += " and proven"
 	} else {
-		balance, err = c.Balance(ctx, b.Account, b.Level)
+		balance, err = c.Balance(ctx, chain.Address(b.Account), chain.Level(b.Level))
 	}
-	if err != nil {
+	if errors.Is(err, client.ErrStale) {
+		return exitError{err, exitStale}
+	} else if err != nil {
 		return err
 	}
 	return show(out, b.JSON, balance, fmt.Sprintf("%v (%s, as of block %d, part %d)\n", balance.Balance, trust, balance.AsOf.Block, balance.AsOf.Part))

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -8,11 +9,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"syscall"
 
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/genesis"
 )
 
 // clientFlags say which nodes a client command talks to.
@@ -66,6 +69,36 @@ func (u *units) UnmarshalText(text []byte) error {
 	amount, err := chain.ParseAmount(string(text))
 	*u = units(amount)
 	return err
+}
+
+// An account is named by its address, or by its key file.
+type account chain.Address
+
+func (a *account) UnmarshalText(text []byte) error {
+	if bytes.HasPrefix(text, []byte("0x")) {
+		return (*chain.Address)(a).UnmarshalText(text)
+	}
+	key, err := genesis.LoadKey(string(text))
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%q is neither an address (0x and 40 hexadecimal digits) nor a key file", text)
+	} else if err != nil {
+		return err
+	}
+	*a = account(key.Public().Address())
+	return nil
+}
+
+// A level may also be called by the word that the commands print for it.
+type level chain.Level
+
+var levelWords = map[chain.Level]string{chain.Provisional: "paid", chain.Locked: "locked", chain.Final: "final"}
+
+func (l *level) UnmarshalText(text []byte) error {
+	if string(text) == levelWords[chain.Provisional] {
+		*l = level(chain.Provisional)
+		return nil
+	}
+	return (*chain.Level)(l).UnmarshalText(text)
 }
 
 // show prints one result: as a line of JSON if so asked, and else as the text.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -18,6 +19,7 @@ import (
 type commands struct {
 	Devnet     devnetCommand     `cmd:"" help:"Run a whole network on this machine."`
 	Pay        payCommand        `cmd:"" group:"Wallets and shops" help:"Pay, and see the payment become paid, locked and final."`
+	Receipt    receiptCommand    `cmd:"" group:"Wallets and shops" help:"Find out what became of a purchase, with proof."`
 	Balance    balanceCommand    `cmd:"" group:"Wallets and shops" help:"Show an account's balance."`
 	Watch      watchCommand      `cmd:"" group:"Wallets and shops" help:"Follow payments as they happen."`
 	Statement  statementCommand  `cmd:"" group:"Wallets and shops" help:"Write an account's final payments as CSV."`
@@ -80,6 +82,8 @@ func run(ctx context.Context, args []string, stdout io.Writer) error {
 	)
 	if len(args) == 0 {
 		args = []string{"--help"}
+	} else if args[0] == "help" {
+		args = slices.Concat(args[1:], []string{"--help"})
 	}
 	command, err := parser.Parse(args)
 	if err != nil {

@@ -18,10 +18,10 @@ import (
 
 type payCommand struct {
 	Key       string        `required:"" env:"KESTREL_KEY_FILE" placeholder:"FILE" help:"The payer's key file."`
-	To        chain.Address `required:"" placeholder:"ADDRESS" help:"Whom to pay."`
+	To        account       `required:"" placeholder:"ADDRESS" help:"Whom to pay: an address, or a key file."`
 	Amount    units         `required:"" placeholder:"UNITS" help:"How much, such as 1.50."`
 	Reference string        `placeholder:"TEXT" help:"The shop's name for the purchase, at most 40 characters."`
-	Wait      chain.Level   `default:"final" placeholder:"LEVEL" help:"Return once the payment is provisional, locked or final (default: ${default})."`
+	Wait      level         `default:"final" placeholder:"LEVEL" help:"Return once the payment is paid (provisional), locked or final (default: ${default})."`
 	Purchase  string        `placeholder:"FILE" help:"Save the purchase here before sending it. If the file exists, pay that purchase instead of a new one."`
 	Timeout   time.Duration `default:"30s" help:"How long to keep trying."`
 	JSON      bool          `help:"Print the outcome, with its proof, as JSON."`
@@ -40,7 +40,7 @@ type payReport struct {
 	// Outcome is paid, declined, expired or undecided.
 	Outcome string `json:"outcome"`
 	// Milliseconds says when each level was seen.
-	Milliseconds map[chain.Level]int64 `json:"ms"`
+	Milliseconds map[chain.Level]int64 `json:"ms,omitempty"`
 	Receipt      *client.Receipt       `json:"receipt,omitempty"`
 }
 
@@ -67,34 +67,38 @@ func (p *payCommand) Run(ctx context.Context, out io.Writer) error {
 	// From here on the exit code speaks of the money, so a failure to print must not change it.
 	_, _ = fmt.Fprintf(progress, "Paying %v to %v\nPurchase %v\n", purchase.Amount, purchase.Payee, purchase.ID())
 	report, err := p.track(ctx, c, key, purchase, progress)
-	switch {
-	case errors.Is(err, client.ErrDeclined):
-		report.Outcome, err = "declined", exitError{err, exitDeclined}
-	case errors.Is(err, client.ErrExpired):
-		report.Outcome, err = "expired", exitError{err, exitExpired}
-	case err != nil:
-		report.Outcome, err = "undecided", exitError{fmt.Errorf("%w\nThe money may have moved: do not pay afresh", err), exitUndecided}
-	}
+	report.Outcome, err = verdict(err)
 	_ = show(out, p.JSON, report, "")
 	return err
 }
 
-var levelWords = map[chain.Level]string{chain.Provisional: "paid", chain.Locked: "locked", chain.Final: "final"}
+// verdict names how a purchase ended, and gives the error its exit code.
+func verdict(err error) (outcome string, exit error) {
+	switch {
+	case err == nil:
+		return "paid", nil
+	case errors.Is(err, client.ErrDeclined):
+		return "declined", exitError{err, exitDeclined}
+	case errors.Is(err, client.ErrExpired):
+		return "expired", exitError{err, exitExpired}
+	}
+	return "undecided", exitError{fmt.Errorf("%w\nThe money may have moved: do not pay afresh until 'kestrel receipt' with this id has said no", err), exitUndecided}
+}
 
 func (p *payCommand) track(ctx context.Context, c *client.Client, key chain.PrivateKey, purchase client.Purchase, progress io.Writer) (payReport, error) {
-	report := payReport{ID: purchase.ID(), Outcome: "paid", Milliseconds: map[chain.Level]int64{}}
-	began, level := time.Now(), chain.Provisional
+	report := payReport{ID: purchase.ID(), Milliseconds: map[chain.Level]int64{}}
+	began, next := time.Now(), chain.Provisional
 	for receipt, err := range c.Track(ctx, key, purchase) {
 		if err != nil {
 			report.Receipt = nil
 			return report, err
 		}
 		report.Receipt = &receipt
-		for ms := time.Since(began).Milliseconds(); level <= receipt.Level; level++ {
-			report.Milliseconds[level] = ms
-			_, _ = fmt.Fprintf(progress, "  %-6s %5d ms   block %d, part %d\n", levelWords[level], ms, receipt.Block, receipt.Part)
+		for ms := time.Since(began).Milliseconds(); next <= receipt.Level; next++ {
+			report.Milliseconds[next] = ms
+			_, _ = fmt.Fprintf(progress, "  %-6s %5d ms   block %d, part %d\n", levelWords[next], ms, receipt.Block, receipt.Part)
 		}
-		if receipt.Level >= p.Wait {
+		if receipt.Level >= chain.Level(p.Wait) {
 			break
 		}
 	}
@@ -102,7 +106,7 @@ func (p *payCommand) track(ctx context.Context, c *client.Client, key chain.Priv
 }
 
 func (p *payCommand) prepare(c *client.Client, payer chain.Address) (client.Purchase, error) {
-	purchase, err := c.Prepare(client.Order{Payer: payer, Payee: p.To, Amount: chain.Amount(p.Amount), Reference: p.Reference})
+	purchase, err := c.Prepare(client.Order{Payer: payer, Payee: chain.Address(p.To), Amount: chain.Amount(p.Amount), Reference: p.Reference})
 	if err != nil {
 		return purchase, exitError{err, exitUsage}
 	}
@@ -120,7 +124,7 @@ func (p *payCommand) prepare(c *client.Client, payer chain.Address) (client.Purc
 	if err != nil {
 		return saved, fmt.Errorf("reading the purchase in %s: %w", p.Purchase, err)
 	}
-	if saved.ChainID != purchase.ChainID || saved.Payer != payer || saved.Payee != p.To || saved.Amount != purchase.Amount ||
+	if saved.ChainID != purchase.ChainID || saved.Payer != payer || saved.Payee != purchase.Payee || saved.Amount != purchase.Amount ||
 		p.Reference != "" && saved.Reference != p.Reference {
 		return saved, exitError{fmt.Errorf("%s holds another purchase: %v to %v", p.Purchase, saved.Amount, saved.Payee), exitUsage}
 	}

@@ -15,9 +15,9 @@ import (
 )
 
 type statementCommand struct {
-	Account   chain.Address `arg:"" help:"The account's address."`
-	FromBlock uint64        `default:"1" placeholder:"N" help:"The first block to cover (default: ${default})."`
-	ToBlock   uint64        `placeholder:"N" help:"The last block to cover (default: the latest final one)."`
+	Account   account `arg:"" help:"An address, or a key file."`
+	FromBlock uint64  `default:"1" placeholder:"N" help:"The first block to cover (default: ${default})."`
+	ToBlock   uint64  `placeholder:"N" help:"The last block to cover (default: the latest final one)."`
 	clientFlags
 }
 
@@ -37,7 +37,7 @@ func (s *statementCommand) Run(ctx context.Context, out io.Writer) error {
 	}
 	table := csv.NewWriter(out)
 	_ = table.Write([]string{"time", "block", "id", "payer", "payee", "amount", "reference"}) // Error reports it.
-	params := api.SubscribeParams{FromSeq: first, Accounts: []chain.Address{s.Account}, Signed: true}
+	params := api.SubscribeParams{FromSeq: first, Accounts: []chain.Address{chain.Address(s.Account)}, Signed: true}
 	var unfinished [][]string // rows of the block being read
 	for event, err := range c.Follow(ctx, params) {
 		switch {
@@ -89,7 +89,7 @@ func (s *statementCommand) rows(event *api.Event) (rows [][]string) {
 		amount := r.Amount.String()
 		if r.Payer == r.Payee {
 			amount = chain.Amount(0).String()
-		} else if r.Payer == s.Account {
+		} else if r.Payer == chain.Address(s.Account) {
 			amount = "-" + amount
 		}
 		rows = append(rows, []string{

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/chaintest"
 	"kestrel/internal/genesis"
 	"kestrel/internal/rpc"
 	"kestrel/internal/rpc/rpctest"
@@ -66,10 +67,22 @@ func TestPayingAndReconciling(t *testing.T) {
 	w.expect("pay --key KEY --to 0xABcdef0000000000000000000000000000000000 --amount 1", exitUsage, `^$`)
 
 	w.expect("balance SHOP --prove", 0, `^101.50 \(final and proven`)
-	w.expect("balance ME --level locked --json", 0, `"balance":"98500000"`)
+	w.expect("balance KEY --level paid --json", 0, `"balance":"98500000"`)
 	w.expect("statement SHOP", 0, `^time,block,id,payer,payee,amount,reference\n[^\n]*,1.50,'=1\+1\n$`)
 	w.expect("statement ME", 0, `reference\n[^\n]*,-1.50,[^\n]*\n$`)
 	w.expect("statement ME --from-block 999999", exitUsage, `^$`)
+}
+
+func TestReceiptTellsHowAPurchaseEnded(t *testing.T) {
+	w := newWallet(t)
+	paid, declined, unsent := w.Purchase(0, 1, 1_500_000), w.Purchase(2, 1, chaintest.Funds+1), w.Purchase(0, 1, 1)
+	w.Nodes[0].Finalize(paid, declined)
+	w.expect("receipt "+w.ID(paid).String(), 0, `^final: 1.50 from 0x\w+ to `+w.Address(1).String())
+	w.expect("receipt --json "+w.ID(declined).String(), exitDeclined, `"outcome":"declined"`)
+	w.expect("receipt --timeout 3s "+w.ID(unsent).String(), exitUndecided, `^$`)
+	w.Slot = unsent.Expiry.LastSlot()
+	w.Nodes[0].Finalize()
+	w.expect("receipt "+w.ID(unsent).String(), exitExpired, `^$`)
 }
 
 func TestAStaleNodeLeavesThingsUndecided(t *testing.T) {
@@ -78,7 +91,7 @@ func TestAStaleNodeLeavesThingsUndecided(t *testing.T) {
 	w.Nodes[0].SetHealth(true, true)
 	w.expect("status --json", exitStale, `"stale":true`)
 	w.expect("pay --key KEY --to SHOP --amount 1 --timeout 3s --json", exitUndecided, `"outcome":"undecided"`)
-	w.expect("balance SHOP", exitFailure, `^$`)
+	w.expect("balance SHOP", exitStale, `^$`)
 }
 
 func TestWatchTellsAPaymentsStory(t *testing.T) {
@@ -99,10 +112,10 @@ func TestWatchTellsAPaymentsStory(t *testing.T) {
 			}
 		}
 	}
-	hear(`1.1 +paid +1.00`, `1.2 +paid +2.00`)
+	hear(`^Watching`, `1.1 +paid +1.00`, `1.2 +paid +2.00`)
 	node.Fork(1)
 	node.Finalize()
-	hear(`revoked +2.00`, `final +1.00`)
+	hear(`revoked +2.00`, `locked +1.00`, `final +1.00`)
 	cancel()
 	hear(`^$`, `--cursor \S+`)
 }

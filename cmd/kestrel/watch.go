@@ -14,9 +14,9 @@ import (
 )
 
 type watchCommand struct {
-	Accounts []chain.Address `arg:"" optional:"" help:"Show what these accounts pay and are paid. Without any, show the chain's partial blocks."`
-	Cursor   api.Cursor      `placeholder:"CURSOR" help:"Carry on after the event that had this cursor."`
-	JSON     bool            `help:"Print every event, with its cursor, as a line of JSON."`
+	Accounts []account  `arg:"" optional:"" help:"Show what these accounts (addresses or key files) pay and are paid. Without any, show the chain's partial blocks."`
+	Cursor   api.Cursor `placeholder:"CURSOR" help:"Carry on after the event that had this cursor."`
+	JSON     bool       `help:"Print every event, with its cursor, as a line of JSON."`
 	clientFlags
 }
 
@@ -26,10 +26,16 @@ func (w *watchCommand) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	defer c.Close()
-	params := api.SubscribeParams{Cursor: w.Cursor, Accounts: w.Accounts}
+	params := api.SubscribeParams{Cursor: w.Cursor}
+	for _, a := range w.Accounts {
+		params.Accounts = append(params.Accounts, chain.Address(a))
+	}
 	commentary := commentator{blocks: len(w.Accounts) == 0}
 	if commentary.blocks && !w.JSON {
 		params.NoReceipts, params.Signed = true, true
+	}
+	if !w.JSON {
+		_, _ = fmt.Fprintf(out, "Watching chain %q. Ctrl-C stops.\n", c.Network().Name) // The next line would fail too.
 	}
 	for event, err := range c.Follow(ctx, params) {
 		if err == nil || errors.Is(err, client.ErrReset) {
@@ -54,6 +60,8 @@ type commentator struct {
 	stale  bool
 	// open holds the payments that have been shown and are not final yet.
 	open []api.Receipt
+	// locked is the seq up to which they have been called locked.
+	locked uint64
 }
 
 func (c *commentator) describe(event *api.Event) string {
@@ -106,10 +114,16 @@ func (c *commentator) describePayments(event *api.Event, say func(word, format s
 		}
 	}
 	c.open = slices.DeleteFunc(c.open, func(r api.Receipt) bool {
+		if event.Type == api.EventLocked && c.locked < r.Seq && r.Seq <= event.Position.Seq {
+			mention("locked", &r)
+		}
 		final := event.Type == api.EventFinal && r.Seq <= event.Position.Seq
 		if final {
 			mention("final", &r)
 		}
 		return final || event.Type == api.EventRevoked && r.Seq > event.Position.Seq
 	})
+	if event.Type == api.EventLocked {
+		c.locked = event.Position.Seq
+	}
 }
