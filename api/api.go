@@ -89,7 +89,9 @@ type Acceptance struct {
 
 // PaymentParams asks any node what became of a purchase.
 type PaymentParams struct {
-	ID chain.ID `json:"id"`
+	ID chain.ID `json:"id,omitzero"`
+	// Transaction, in place of ID, is the hash of an Ethereum transfer.
+	Transaction chain.Hash `json:"transaction,omitzero"`
 	// LastSlot, from an acceptance, also asks for the verdict on that send.
 	LastSlot  chain.Slot  `json:"last_slot,omitzero"`
 	Wait      chain.Level `json:"wait,omitzero"`

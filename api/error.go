@@ -29,6 +29,10 @@ const (
 	CodeExpiryTooFar
 	CodeNoSuchLane
 	CodeNonceReused
+	// Only a transfer gets these.
+	CodeNonceTooLow
+	CodeNonceTooHigh
+	CodeInsufficientFunds
 )
 
 // The node cannot serve the request now.
@@ -85,6 +89,9 @@ var Kinds = map[Code]Kind{
 	CodeExpiryTooFar:         {"expiry_too_far", RetryLater},
 	CodeNoSuchLane:           {"no_such_lane", RetryNever},
 	CodeNonceReused:          {"nonce_reused", RetryNever},
+	CodeNonceTooLow:          {"nonce_too_low", RetryNever},
+	CodeNonceTooHigh:         {"nonce_too_high", RetryLater},
+	CodeInsufficientFunds:    {"insufficient_funds", RetryLater},
 	CodeOverloaded:           {"overloaded", RetryLater},
 	CodeCutOff:               {"cut_off", RetryElsewhere},
 	CodeOutcomeUnknown:       {"outcome_unknown", RetryElsewhere},

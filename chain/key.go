@@ -70,6 +70,7 @@ func (s *Signature) UnmarshalText(text []byte) error { return parseHex(s[:], tex
 type Batch struct {
 	verifier ed25519.BatchVerifier
 	size     int
+	spoiled  bool // by a bad signature that was checked alone
 }
 
 // Add puts one signature in the batch.
@@ -86,8 +87,8 @@ func (b *Batch) Len() int { return b.size }
 // Verify reports whether all the signatures are good, and empties the batch.
 // It does not say which one is bad: the caller knows better where to look.
 func (b *Batch) Verify() bool {
-	good := b.size == 0 || b.verifier.VerifyBatchOnly(nil)
+	good := !b.spoiled && (b.size == 0 || b.verifier.VerifyBatchOnly(nil))
 	b.verifier.Reset()
-	b.size = 0
+	b.size, b.spoiled = 0, false
 	return good
 }

@@ -82,8 +82,7 @@ func (w *Whole) Unexecuted() []Receipt {
 	receipts := make([]Receipt, 0, count)
 	for _, sub := range w.SubBlocks {
 		for i := range sub.Payments {
-			payment := &sub.Payments[i]
-			receipts = append(receipts, Receipt{ID: payment.ID, Purchase: payment.Purchase, Lane: sub.Lane})
+			receipts = append(receipts, sub.Payments[i].Unexecuted())
 		}
 	}
 	return receipts

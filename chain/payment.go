@@ -82,18 +82,24 @@ type Payment struct {
 	Purchase
 	Key       PublicKey
 	Signature Signature
+	// Transfer, if set, takes the place of the key and the signature, and gives the nonce and the terms.
+	Transfer *Transfer
 
 	// ID is derived from the fields above when the payment is signed or read.
 	ID ID
 }
 
-// kindEd25519 opens the body of a payment signed with an Ed25519 key.
-const kindEd25519 = 1
+// A payment's body opens with its kind.
+const (
+	kindEd25519 = iota + 1
+	kindTransfer
+)
 
-const minPaymentBody = 1 + 32 + 8 + (20 + 8 + 4 + 1) + 64
+// minPaymentBody is that of a transfer, which has at least a payee and the chain's number.
+const minPaymentBody = transferPrefixSize + 20 + 7
 
 // MaxPaymentSize is the most bytes that an encoded payment can have.
-const MaxPaymentSize = 32 + 1 + minPaymentBody + MaxReference
+const MaxPaymentSize = 32 + 1 + (1 + 32 + 8 + (20 + 8 + 4 + 1 + MaxReference) + 64)
 
 // Sign makes a payment out of a purchase, whose payer becomes the key's owner.
 func (p Purchase) Sign(chain Hash, lane Validator, nonce uint64, key PrivateKey) Payment {
@@ -110,10 +116,27 @@ func (p *Payment) Digest() Hash {
 }
 
 // Verify checks the payer's signature.
-func (p *Payment) Verify() bool { return p.Key.Verify(p.Digest(), p.Signature) }
+func (p *Payment) Verify() bool {
+	if p.Transfer != nil {
+		signer, err := p.Transfer.signer(p.Chain)
+		return err == nil && signer == p.Payer
+	}
+	return p.Key.Verify(p.Digest(), p.Signature)
+}
 
-// AddTo puts the payer's signature in a batch.
-func (p *Payment) AddTo(batch *Batch) { batch.Add(p.Key, p.Digest(), p.Signature) }
+// AddTo puts the payer's signature in a batch. A transfer's gains nothing from one, and is checked at once.
+func (p *Payment) AddTo(batch *Batch) {
+	if p.Transfer != nil {
+		batch.spoiled = batch.spoiled || !p.Verify()
+		return
+	}
+	batch.Add(p.Key, p.Digest(), p.Signature)
+}
+
+// Unexecuted returns the payment's receipt, without an outcome.
+func (p *Payment) Unexecuted() Receipt {
+	return Receipt{ID: p.ID, Purchase: p.Purchase, Lane: p.Lane, Transfer: p.Transfer}
+}
 
 // Append appends the payment as a wallet sends it.
 func (p *Payment) Append(b []byte) []byte {
@@ -129,13 +152,24 @@ func (p *Payment) Read(d *Decoder) {
 
 // appendBody leaves out the chain and the lane, which a sub-block states once.
 func (p *Payment) appendBody(b []byte) []byte {
+	if p.Transfer != nil {
+		return p.Transfer.Append(append(append(b, kindTransfer), p.Payer[:]...))
+	}
 	b = append(append(b, kindEd25519), p.Key[:]...)
 	b = p.appendTerms(be.AppendUint64(b, p.Nonce))
 	return append(b, p.Signature[:]...)
 }
 
 func (p *Payment) readBody(d *Decoder) {
-	d.Require(d.Uint8() == kindEd25519, "unknown kind of payment")
+	kind := d.Uint8()
+	if kind == kindTransfer {
+		d.Fill(p.Payer[:])
+		if p.Transfer, p.Purchase, p.ID = ReadTransfer(d, p.Chain, p.Payer); p.Transfer != nil {
+			p.Nonce = p.Transfer.Nonce
+		}
+		return
+	}
+	d.Require(kind == kindEd25519, "unknown kind of payment")
 	d.Fill(p.Key[:])
 	p.Nonce = d.Uint64()
 	p.readTerms(d)

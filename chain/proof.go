@@ -64,7 +64,7 @@ func (p *ReceiptProof) Verify(n *Network, r *Receipt) (Level, error) {
 	}
 	header := &p.Headers[0]
 	root, ok := Climb(r.Leaf(), uint64(p.Index), uint64(header.Count), p.Path)
-	if !ok || root != header.Receipts || CheckReference(r.Reference) != nil || r.ID != r.Purchase.ID(n.ID) {
+	if !ok || root != header.Receipts || !r.Consistent(n.ID) {
 		return 0, fmt.Errorf("%w: the receipt is not in partial block %d", ErrProof, header.Seq)
 	}
 	return level, nil
@@ -78,7 +78,7 @@ const PageSize = 16
 type Account struct {
 	Address Address `json:"address"`
 	Balance Amount  `json:"balance"`
-	// Nonce counts the account's transfers that are ordered by a sequential nonce.
+	// Nonce counts the account's settled transfers.
 	Nonce uint64 `json:"nonce"`
 }
 

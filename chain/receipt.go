@@ -16,7 +16,7 @@ const (
 	// Duplicate means that an earlier payment had settled the purchase.
 	Duplicate
 	// Void means that the payment broke a rule that its lane should have enforced,
-	// such as its expiry.
+	// such as its expiry, or that a transfer did not have its payer's next nonce.
 	Void
 )
 
@@ -45,12 +45,22 @@ func (o *Outcome) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// A Receipt records one payment's execution. It carries no payer's signature.
+// A Receipt records one payment's execution. Only a transfer's carries the payer's signature.
 type Receipt struct {
 	ID ID `json:"id"`
 	Purchase
 	Lane    Validator `json:"lane"`
 	Outcome Outcome   `json:"outcome"`
+	// Transfer is set if the payment was an Ethereum transaction.
+	Transfer *Transfer `json:"transfer,omitempty"`
+}
+
+// Consistent reports whether the id stands for the receipt's other fields, as its leaf assumes.
+func (r *Receipt) Consistent(chain Hash) bool {
+	if r.Transfer != nil {
+		return r.Transfer.describes(chain, r)
+	}
+	return CheckReference(r.Reference) == nil && r.ID == r.Purchase.ID(chain)
 }
 
 // Leaf returns the receipt's leaf in the receipts tree. The id stands for the purchase.

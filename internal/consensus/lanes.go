@@ -56,7 +56,21 @@ func (c *Core) Admit(p *chain.Payment) (api.Acceptance, *api.Error) {
 	if c.own.lane.Waiting() == 0 {
 		c.own.cutAt = c.nextCut()
 	}
-	return c.own.lane.Admit(p, chain.SlotAt(c.chainTime()))
+	slot := chain.SlotAt(c.chainTime())
+	if p.Transfer == nil {
+		return c.own.lane.Admit(p, slot)
+	}
+	account, exists, _ := c.Replica.Account(p.Payer, chain.Provisional)
+	return c.own.lane.AdmitTransfer(p, slot, lane.Payer{Account: account, Exists: exists, Settled: c.Replica.JustSettled(p.ID)})
+}
+
+// NextNonce returns the nonce that follows an account's transfers in the chain and in our lane.
+func (c *Core) NextNonce(address chain.Address) uint64 {
+	account, _, _ := c.Replica.Account(address, chain.Provisional)
+	if c.own.lane == nil {
+		return account.Nonce
+	}
+	return c.own.lane.NextNonce(account, chain.SlotAt(c.chainTime()))
 }
 
 // nextCut returns when to cut a sub-block that opens now.

@@ -95,6 +95,7 @@ type Role struct {
 	Relay *relay.Server
 	// SubBlocks is optional, as in rpc.Config.
 	SubBlocks func(context.Context, api.BlockParams) (api.Block, error)
+	NextNonce func(context.Context, chain.Address) uint64
 }
 
 // Serve serves the API until the context ends.
@@ -105,7 +106,7 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 	group.Go(func() error {
 		return rpc.Serve(ctx, s.Listener, rpc.Config{
 			Role: role.Name, Genesis: s.Genesis, Replica: d.Replica, Node: timed, Log: s.Log, Metrics: d.Metrics,
-			Limits: s.Limits, SubBlocks: role.SubBlocks, Mount: map[string]http.Handler{relay.Path: role.Relay},
+			Limits: s.Limits, SubBlocks: role.SubBlocks, NextNonce: role.NextNonce, Mount: map[string]http.Handler{relay.Path: role.Relay},
 		})
 	})
 	return group.Wait()

@@ -25,6 +25,9 @@ type Lane struct {
 	unsent []*chain.SubBlock // only the last can take more payments
 	sends  map[chain.Expiry]map[nonce]send
 	slot   chain.Slot // in which expired sends were last forgotten
+
+	transfers     map[nonce]transferSend
+	transfersSlot chain.Slot // like slot
 }
 
 type nonce struct {
@@ -41,7 +44,7 @@ type send struct {
 func New(chainID chain.Hash, owner chain.Validator, key chain.PrivateKey, epoch uint64) *Lane {
 	return &Lane{
 		chain: chainID, owner: owner, key: key, mark: chain.Mark{Epoch: epoch},
-		sends: map[chain.Expiry]map[nonce]send{},
+		sends: map[chain.Expiry]map[nonce]send{}, transfers: map[nonce]transferSend{},
 	}
 }
 
@@ -64,14 +67,18 @@ func (l *Lane) Admit(p *chain.Payment, slot chain.Slot) (api.Acceptance, *api.Er
 	} else if ok && earlier.acceptance.LastSlot >= slot {
 		return earlier.acceptance, nil // anyone can replay a payment, so a replay must take no room
 	}
-	sub := l.open(slot + 1)
-	sub.Payments = append(sub.Payments, *p)
-	acceptance := api.Acceptance{Lane: l.owner, Mark: sub.Mark, LastSlot: sub.LastSlot}
+	acceptance := l.place(p, slot)
 	if l.sends[p.Expiry] == nil {
 		l.sends[p.Expiry] = map[nonce]send{}
 	}
 	l.sends[p.Expiry][key] = send{p.ID, acceptance}
 	return acceptance, nil
+}
+
+func (l *Lane) place(p *chain.Payment, slot chain.Slot) api.Acceptance {
+	sub := l.open(slot + 1)
+	sub.Payments = append(sub.Payments, *p)
+	return api.Acceptance{Lane: l.owner, Mark: sub.Mark, LastSlot: sub.LastSlot}
 }
 
 func (l *Lane) earlierSend(key nonce) (send, bool) {

@@ -17,6 +17,7 @@ type Layer struct {
 	slot     chain.Slot
 	accounts int // how many exist after it
 	balances map[account]chain.Amount
+	nonces   map[account]uint64
 	opened   map[chain.Address]account
 	settled  settlements
 }
@@ -63,6 +64,9 @@ func (y *Layer) child(slot chain.Slot, payments int) *Layer {
 }
 
 func (l *Ledger) execute(layer *Layer, r *chain.Receipt, index uint16) chain.Outcome {
+	if r.Transfer != nil {
+		return l.executeTransfer(layer, r, index)
+	}
 	// Expiry comes first, so that no outcome depends on how much has been forgotten yet.
 	if r.Amount == 0 || !r.Expiry.Allows(layer.slot) {
 		return chain.Void
@@ -71,12 +75,12 @@ func (l *Ledger) execute(layer *Layer, r *chain.Receipt, index uint16) chain.Out
 	if _, settled := l.settlement(layer, &r.ID, hash); settled {
 		return chain.Duplicate
 	}
-	outcome := l.transfer(layer, &r.Purchase)
+	outcome := l.pay(layer, &r.Purchase)
 	layer.settled.add(&Settlement{ID: r.ID, Seq: layer.seq, Index: index, Outcome: outcome}, hash)
 	return outcome
 }
 
-func (l *Ledger) transfer(layer *Layer, p *chain.Purchase) chain.Outcome {
+func (l *Ledger) pay(layer *Layer, p *chain.Purchase) chain.Outcome {
 	payer, ok := l.find(layer, p.Payer)
 	if !ok {
 		return chain.Declined

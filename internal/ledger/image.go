@@ -18,6 +18,7 @@ type Image struct {
 	changes [][]byte
 	count   int // of changes
 	next    int // the account after the last change
+	nonces  nonceList
 	scanned int
 	added   []chain.Address
 	buckets []Bucket
@@ -34,6 +35,7 @@ func (l *Ledger) Capture(image *Image) (done bool) {
 			image.count, image.next = image.count+1, number+1
 		}
 	}
+	image.nonces.capture(l.nonces, image.scanned, end)
 	image.changes, image.scanned = append(image.changes, piece), end
 	if end < len(l.balances) {
 		return false
@@ -51,7 +53,7 @@ func (l *Ledger) openingBalance(number int) chain.Amount {
 
 // Size returns the number of bytes that Append adds.
 func (m *Image) Size() int {
-	size := 4 + len(m.added)*addressSize + 4 + 4
+	size := 4 + len(m.added)*addressSize + 4 + 4 + len(m.nonces.encoded) + 4
 	for _, piece := range m.changes {
 		size += len(piece)
 	}
@@ -71,6 +73,7 @@ func (m *Image) Append(b []byte) []byte {
 	for _, piece := range m.changes {
 		b = append(b, piece...)
 	}
+	b = append(chain.AppendCount(b, m.nonces.count), m.nonces.encoded...)
 	b = chain.AppendCount(b, len(m.buckets))
 	for _, bucket := range m.buckets {
 		b = chain.AppendCount(be.AppendUint32(b, uint32(bucket.Expiry)), len(bucket.Settled))
@@ -87,6 +90,7 @@ func Restore(opening *Opening, closing *chain.Header, image []byte) (*Ledger, er
 	l, d := New(opening), chain.NewDecoder(image)
 	l.readAdded(d)
 	l.readChanges(d)
+	l.readNonces(d)
 	l.readBuckets(d)
 	if err := d.Finish(); err != nil {
 		return nil, err

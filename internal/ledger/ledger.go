@@ -1,4 +1,4 @@
-// Package ledger owns the balances and the replay memory, and executes payments on them.
+// Package ledger owns the balances, the nonces and the replay memory, and executes payments on them.
 //
 // The state at the end of one final block, the base, lives in dense arrays.
 // Every later partial block is an immutable Layer on top of it, so undoing one
@@ -21,6 +21,7 @@ type account uint32
 type Ledger struct {
 	opening  *Opening
 	balances []chain.Amount
+	nonces   nonces
 	// added lists the accounts that were opened after the genesis, and numbers finds them.
 	added   []chain.Address
 	numbers map[chain.Address]account
@@ -37,7 +38,7 @@ func New(opening *Opening) *Ledger {
 		balances[i] = opening.Balance(i)
 	}
 	return &Ledger{
-		opening: opening, balances: balances, numbers: map[chain.Address]account{},
+		opening: opening, balances: balances, nonces: nonces{}, numbers: map[chain.Address]account{},
 		replay: replayMemory{seconds: map[chain.Expiry]*second{}},
 		base:   &Layer{accounts: len(balances)},
 	}
@@ -56,7 +57,7 @@ func (l *Ledger) Balance(at *Layer, address chain.Address) (chain.Amount, bool) 
 }
 
 // Settlement says where a purchase was settled, in a layer or before it.
-// It knows nothing of a purchase whose expiry the ledger has forgotten.
+// It knows nothing of a purchase whose expiry the ledger has forgotten, or of a transfer in the base.
 func (l *Ledger) Settlement(at *Layer, id chain.ID) (Settlement, bool) {
 	return l.settlement(at, &id, hashID(&id))
 }
@@ -70,19 +71,26 @@ func (l *Ledger) Remembered() []Bucket { return l.replay.buckets() }
 
 // Finalize makes a layer that closes a block the base, and returns the purchases
 // that it forgot. The layers below it, and those on other branches, can no longer be used.
+// Transfers are forgotten at once, in a bucket that expires chain.Never: their nonces guard them.
 func (l *Ledger) Finalize(closing *Layer) (forgotten []Bucket) {
 	var layers []*Layer
 	for layer := closing; layer != l.base; layer = layer.below() {
 		layers = append(layers, layer)
 	}
+	var transfers []Settlement
 	for _, layer := range slices.Backward(layers) {
-		l.merge(layer)
+		transfers = l.merge(layer, transfers)
 	}
 	l.base = closing
-	return l.replay.forget(closing.slot)
+	forgotten = l.replay.forget(closing.slot)
+	if len(transfers) > 0 {
+		forgotten = append(forgotten, Bucket{chain.Never, transfers})
+	}
+	return forgotten
 }
 
-func (l *Ledger) merge(layer *Layer) {
+// merge makes a layer part of the base, and appends its settled transfers.
+func (l *Ledger) merge(layer *Layer, transfers []Settlement) []Settlement {
 	opened := layer.accounts - len(l.balances)
 	l.balances = append(l.balances, make([]chain.Amount, opened)...)
 	l.added = append(l.added, make([]chain.Address, opened)...)
@@ -95,10 +103,19 @@ func (l *Ledger) merge(layer *Layer) {
 		l.balances[number] = balance
 		l.tree.touch(number)
 	}
-	for i := range layer.settled.list {
-		l.replay.remember(&layer.settled.list[i])
+	for number, nonce := range layer.nonces {
+		l.nonces.set(number, nonce)
+		l.tree.touch(number)
 	}
-	layer.parent, layer.balances, layer.opened, layer.settled = nil, nil, nil, settlements{}
+	for i := range layer.settled.list {
+		if s := &layer.settled.list[i]; s.ID.Expiry() == chain.Never {
+			transfers = append(transfers, *s)
+		} else {
+			l.replay.remember(s)
+		}
+	}
+	layer.parent, layer.balances, layer.nonces, layer.opened, layer.settled = nil, nil, nil, nil, settlements{}
+	return transfers
 }
 
 func (l *Ledger) find(at *Layer, address chain.Address) (account, bool) {

@@ -51,8 +51,9 @@ func (l *Ledger) finishHashing() {
 }
 
 func (l *Ledger) appendPage(page []chain.Account, i int) []chain.Account {
+	nonces := l.nonces.page(i)
 	for number := i * chain.PageSize; number < min((i+1)*chain.PageSize, len(l.balances)); number++ {
-		page = append(page, chain.Account{Address: l.address(number), Balance: l.balances[number]})
+		page = append(page, chain.Account{Address: l.address(number), Balance: l.balances[number], Nonce: nonces[number%chain.PageSize]})
 	}
 	return page
 }

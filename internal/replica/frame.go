@@ -14,6 +14,9 @@ var be = binary.BigEndian
 // minReceiptSize is the fewest bytes that a receipt takes in a frame.
 const minReceiptSize = 6
 
+// transferMark stands for the length of a reference in a transfer's receipt, where the transaction follows the payer.
+const transferMark = 63
+
 // AppendFrame appends a frame in the compact form that disks and relays use.
 // It leaves out what the reader can work out: ids, and the addresses of opening accounts.
 func AppendFrame(b []byte, f *chain.Frame, g *genesis.Genesis) []byte {
@@ -23,6 +26,11 @@ func AppendFrame(b []byte, f *chain.Frame, g *genesis.Genesis) []byte {
 func appendReceipts(b []byte, receipts []chain.Receipt, slot chain.Slot, opening *ledger.Opening) []byte {
 	for i := range receipts {
 		r := &receipts[i]
+		if r.Transfer != nil {
+			b = append(b, transferMark<<2|byte(r.Outcome-chain.Paid), byte(r.Lane))
+			b = r.Transfer.Append(appendAccount(b, r.Payer, opening))
+			continue
+		}
 		b = append(b, byte(len(r.Reference))<<2|byte(r.Outcome-chain.Paid), byte(r.Lane))
 		b = appendAccount(appendAccount(b, r.Payer, opening), r.Payee, opening)
 		b = binary.AppendUvarint(b, uint64(r.Amount))
@@ -45,7 +53,7 @@ func DecodeFrame(data []byte, g *genesis.Genesis) (*chain.Frame, error) {
 		return nil, fmt.Errorf("%w: too many receipts", chain.ErrMalformed)
 	}
 	f.Receipts = make([]chain.Receipt, count)
-	readReceipts(d, f.Receipts, f.Header.Slot, g.Opening)
+	readReceipts(d, f.Receipts, f.Header.Slot, g)
 	if err := d.Finish(); err != nil {
 		return nil, err
 	}
@@ -58,7 +66,7 @@ func DecodeFrame(data []byte, g *genesis.Genesis) (*chain.Frame, error) {
 // identify sets the receipts' ids, and checks the receipts against the header.
 func identify(f *chain.Frame, network *chain.Network) error {
 	for i := range f.Receipts {
-		f.Receipts[i].ID = f.Receipts[i].Purchase.ID(network.ID)
+		setID(&f.Receipts[i], network)
 	}
 	if chain.ReceiptsRoot(f.Receipts) != f.Header.Receipts {
 		return fmt.Errorf("%w: the receipts of partial block %d differ from its header", chain.ErrMalformed, f.Header.Seq)
@@ -66,15 +74,26 @@ func identify(f *chain.Frame, network *chain.Network) error {
 	return nil
 }
 
-// readReceipts fills the receipts from what appendReceipts wrote, but leaves the ids unset.
-func readReceipts(d *chain.Decoder, receipts []chain.Receipt, slot chain.Slot, opening *ledger.Opening) {
+func setID(r *chain.Receipt, network *chain.Network) {
+	if r.Transfer == nil {
+		r.ID = r.Purchase.ID(network.ID)
+	}
+}
+
+// readReceipts fills the receipts from what appendReceipts wrote, but leaves the ids of purchases unset.
+func readReceipts(d *chain.Decoder, receipts []chain.Receipt, slot chain.Slot, g *genesis.Genesis) {
 	lengths := make([]uint8, len(receipts))
 	for i := range receipts {
 		r, packed := &receipts[i], d.Uint8()
-		lengths[i], r.Outcome, r.Lane = packed>>2, chain.Paid+chain.Outcome(packed&3), chain.Validator(d.Uint8())
-		r.Payer, r.Payee, r.Amount = readAccount(d, opening), readAccount(d, opening), chain.Amount(d.Uvarint())
+		r.Outcome, r.Lane, r.Payer = chain.Paid+chain.Outcome(packed&3), chain.Validator(d.Uint8()), readAccount(d, g.Opening)
+		d.Require(r.Lane < chain.MaxValidators, "no such lane")
+		if packed>>2 == transferMark {
+			r.Transfer, r.Purchase, r.ID = chain.ReadTransfer(d, g.Network.ID, r.Payer)
+			continue
+		}
+		lengths[i], r.Payee, r.Amount = packed>>2, readAccount(d, g.Opening), chain.Amount(d.Uvarint())
 		lifetime := d.Uvarint()
-		d.Require(lifetime>>32 == 0 && r.Lane < chain.MaxValidators, "no such expiry or lane")
+		d.Require(lifetime>>32 == 0, "no such expiry")
 		r.Expiry = secondOf(slot) + chain.Expiry(lifetime)
 	}
 	readReferences(d, receipts, lengths)

@@ -22,7 +22,7 @@ func Open(g *genesis.Genesis, s *store.Store, o Options) (*Replica, error) {
 		return nil, err
 	}
 	r.draft.history, r.indexed = stored.history, stored.indexed
-	if err := r.loadCheckpoint(); err != nil {
+	if err := cmp.Or(r.loadTransferLists(), r.loadCheckpoint()); err != nil {
 		return nil, err
 	}
 	if err := r.replay(stored.locked); err != nil {

@@ -18,7 +18,7 @@ var states = map[chain.Level]api.State{
 // from an acceptance, it also gives the verdict on that send. It fails with ErrPruned
 // where the history cannot say. Whether the node is current is for the caller to add.
 func (r *Replica) Payment(id chain.ID, lastSlot chain.Slot, proof bool) (api.Payment, error) {
-	v, receipt, err := r.findReceipt(id)
+	v, receipt, err := r.findReceipt(id, lastSlot)
 	if err != nil {
 		return api.Payment{}, err
 	}
@@ -43,7 +43,7 @@ func (r *Replica) Payment(id chain.ID, lastSlot chain.Slot, proof bool) (api.Pay
 }
 
 // findReceipt returns the receipt that settles a purchase, or nil if it is certain that the view has none.
-func (r *Replica) findReceipt(id chain.ID) (*view, *api.Receipt, error) {
+func (r *Replica) findReceipt(id chain.ID, lastSlot chain.Slot) (*view, *api.Receipt, error) {
 	r.ledgerMu.RLock()
 	v := r.published.Load()
 	settlement, remembered := r.ledger.Settlement(v.tip(chain.Provisional).layer, id)
@@ -55,6 +55,8 @@ func (r *Replica) findReceipt(id chain.ID) (*view, *api.Receipt, error) {
 	switch {
 	case remembered:
 		receipt, err = r.receiptAt(v, settlement.Seq, int(settlement.Index))
+	case id.Expiry() == chain.Never:
+		receipt, err = r.searchTransfers(v, id, lastSlot)
 	case forgot:
 		receipt, err = r.searchIndex(v, id)
 	}
@@ -79,7 +81,7 @@ func (r *Replica) receiptAt(v *view, seq uint64, index int) (*api.Receipt, error
 		return nil, err
 	}
 	receipt.Receipt = run[index%runLength]
-	receipt.ID = receipt.Purchase.ID(r.genesis.Network.ID)
+	setID(&receipt.Receipt, r.genesis.Network)
 	return receipt, nil
 }
 

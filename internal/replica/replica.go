@@ -70,6 +70,7 @@ type Replica struct {
 
 	backlog     backlog
 	indexed     uint64 // see progress
+	lists       transferLists
 	proofs      proofQueue
 	checkpoints checkpoints
 	frames      recall[chain.Frame]

@@ -45,7 +45,7 @@ func (r *Replica) loadRun(receipts []chain.Receipt, h *chain.Header, run int) ([
 	}
 	d, start := chain.NewDecoder(row), len(receipts)
 	receipts = append(receipts, make([]chain.Receipt, min(int(h.Count)-run*runLength, runLength))...)
-	readReceipts(d, receipts[start:], h.Slot, r.genesis.Opening)
+	readReceipts(d, receipts[start:], h.Slot, r.genesis)
 	return receipts, r.damaged(d.Finish())
 }
 

@@ -70,15 +70,21 @@ func (r *Replica) mergeBlock() {
 	if r.checkpointDue(b.base.Block) {
 		b.image = new(ledger.Image)
 	}
-	if b.base.Seq > r.indexed {
+	replayed := b.base.Seq <= r.indexed
+	if !replayed {
 		r.indexed = b.base.Seq
 		r.saveProgress()
+		r.sweepTransfers()
 	}
 	// A reader must find each purchase in the ledger or in the index, so both change under the lock.
 	r.ledgerMu.Lock()
 	defer r.ledgerMu.Unlock()
 	for _, bucket := range r.ledger.Finalize(closing.layer) {
-		r.index(bucket)
+		if bucket.Expiry != chain.Never {
+			r.index(bucket)
+		} else if !replayed {
+			r.indexTransfers(bucket.Settled)
+		}
 	}
 }
 

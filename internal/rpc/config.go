@@ -52,7 +52,7 @@ type Node interface {
 	Evidence() []api.Evidence
 }
 
-// Config is what Serve needs. Log, Metrics, Limits, Mount and SubBlocks are optional.
+// Config is what Serve needs. Log, Metrics, Limits, Mount, SubBlocks and NextNonce are optional.
 type Config struct {
 	Role    api.Role
 	Genesis *genesis.Genesis
@@ -66,6 +66,8 @@ type Config struct {
 	Mount map[string]http.Handler
 	// SubBlocks fetches a block whose sub-blocks the replica does not hold.
 	SubBlocks func(context.Context, api.BlockParams) (api.Block, error)
+	// NextNonce returns the nonce that follows an account's transfers in the node's own lane.
+	NextNonce func(context.Context, chain.Address) uint64
 }
 
 // Limits bound what clients can cost the node. A zero field takes its default.

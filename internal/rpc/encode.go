@@ -75,7 +75,13 @@ func appendReceipt(b []byte, frame *chain.Frame, index int) []byte {
 	b = appendNumber(b, `,"expiry":`, uint64(r.Expiry))
 	b = appendNumber(b, `,"lane":`, uint64(r.Lane))
 	b = append(append(b, `,"outcome":"`...), r.Outcome.String()...)
-	b = appendNumber(b, `","seq":`, frame.Header.Seq)
+	b = append(b, '"')
+	if r.Transfer != nil {
+		b = appendHex(b, `,"transfer":{"hash":`, r.Transfer.Hash[:])
+		b = appendNumber(b, `,"nonce":`, r.Transfer.Nonce)
+		b = append(appendHex(b, `,"raw":`, r.Transfer.Raw), '}')
+	}
+	b = appendNumber(b, `,"seq":`, frame.Header.Seq)
 	b = appendNumber(b, `,"block":`, frame.Header.Block)
 	b = appendNumber(b, `,"part":`, uint64(frame.Header.Part))
 	return append(appendNumber(b, `,"index":`, uint64(index)), '}')

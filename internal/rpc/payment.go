@@ -50,15 +50,34 @@ func levelOf(state api.State) chain.Level {
 }
 
 func (c *call) payment(p *api.PaymentParams) *api.Error {
-	if p.ID == (chain.ID{}) {
+	if (p.ID == chain.ID{}) == (p.Transaction == chain.Hash{}) {
 		// It would otherwise be taken for a purchase that expired in 1970, and is safe to pay afresh.
-		return api.Errorf(api.CodeInvalidParams, "params/id: missing")
+		return api.Errorf(api.CodeInvalidParams, "params: give either an id or a transaction")
 	}
-	q := question{id: p.ID, lastSlot: p.LastSlot, level: p.Wait, proof: p.Proof, timeoutMS: p.TimeoutMS}
+	q := question{id: c.server.subject(p), lastSlot: p.LastSlot, level: p.Wait, proof: p.Proof, timeoutMS: p.TimeoutMS}
 	if !c.afford(&q) {
 		return c.rateLimited()
 	}
 	return c.notBefore(p.NotBefore, chain.Provisional, func() *api.Error { return c.ask(q) })
+}
+
+// firstExpiry is earlier than any chain's first purchase, and farthestExpiry later than any purchase that a wallet signs.
+const (
+	firstExpiry    chain.Expiry = 1_750_000_000
+	farthestExpiry              = 24 * time.Hour
+)
+
+// subject returns the id that a question is about. People paste a transaction's hash where an id belongs,
+// and its first bytes must not be read as an expiry: "expired" would tell them to pay again.
+func (s *server) subject(p *api.PaymentParams) chain.ID {
+	if p.Transaction != (chain.Hash{}) {
+		return chain.TransferID(p.Transaction)
+	}
+	transfer, expiry := chain.TransferID(chain.Hash(p.ID)), p.ID.Expiry()
+	if expiry < firstExpiry || time.Until(expiry.Time()) > farthestExpiry || s.ethereum.Knows(transfer) {
+		return transfer
+	}
+	return p.ID
 }
 
 // ask answers the question now, or leaves the call in the waiting room.
@@ -77,9 +96,9 @@ func (c *call) ask(q question) *api.Error {
 	return nil
 }
 
-// afford charges for a proof, and for a purchase so old that it has to be looked up on the disk.
+// afford charges for a proof, and for a transfer or a purchase so old that it has to be looked up on the disk.
 func (c *call) afford(q *question) bool {
-	old := q.id.Expiry().LastSlot() <= c.server.Replica.Tips().Final.Slot
+	old := q.id.Expiry().LastSlot() <= c.server.Replica.Tips().Final.Slot || q.id.Expiry() == chain.Never
 	return (!q.proof || c.charge(proofCost)) && (!old || c.charge(historyCost))
 }
 

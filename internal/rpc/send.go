@@ -57,6 +57,7 @@ func CheckPayment(network *chain.Network, payment *chain.Payment) *api.Error {
 		return api.Refusef(api.CodeWrongChain, "this node serves chain %s", network.ID)
 	case !network.Has(payment.Lane):
 		return api.Refusef(api.CodeNoSuchLane, "the lanes are 0 to %d", network.Size()-1)
+	case payment.Transfer != nil: // It may be for nothing, and the lane refuses what its payer cannot afford.
 	case payment.Amount == 0:
 		return api.Refusef(api.CodeZeroAmount, "the amount is zero")
 	case payment.Amount > network.Supply:

@@ -31,6 +31,7 @@ type server struct {
 	door     *door
 	hub      *hub
 	room     *waitingRoom
+	ethereum *ethereum
 	backlogs socket.Budget
 	// detached has a token for each call that has a goroutine of its own.
 	detached chan struct{}
@@ -46,6 +47,8 @@ func Serve(ctx context.Context, listener net.Listener, c Config) error {
 	defer stop()
 	s.running.start(func() { s.hub.run(ctx) })
 	s.running.start(func() { s.room.run(ctx) })
+	s.running.start(func() { s.ethereum.Run(ctx) })
+	s.running.start(func() { s.ethereum.announceHeads(ctx) })
 	s.running.start(func() { s.door.forgetSources(ctx) })
 	return serveUntil(ctx, listener, &http.Server{
 		Handler:           s.routes(),
@@ -69,7 +72,7 @@ func newServer(ctx context.Context, c Config) *server {
 	}
 	s := &server{Config: c, stopping: ctx, network: c.Genesis.Network, detached: make(chan struct{}, mostDetached)}
 	s.backlogs.Limit = int64(c.Limits.TotalBacklogBytes)
-	s.door, s.hub, s.room = newDoor(c.Limits), newHub(s), newWaitingRoom(s)
+	s.door, s.hub, s.room, s.ethereum = newDoor(c.Limits), newHub(s), newWaitingRoom(s), newEthereum(s)
 	s.metrics = newMetrics(s)
 	return s
 }

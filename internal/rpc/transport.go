@@ -99,6 +99,7 @@ func (s *server) serveSocket(w http.ResponseWriter, r *http.Request, from *calle
 func (s *server) converse(from *caller, with *session) {
 	defer with.socket.Close()
 	defer s.hub.removeAll(with)
+	defer s.ethereum.removeAll(with)
 	defer context.AfterFunc(s.stopping, func() {
 		time.AfterFunc(farewell, with.socket.Close)
 		with.socket.Finish()

@@ -22,12 +22,16 @@ const (
 	Wholes
 	// Purchases says where expired purchases were settled, by their expiry.
 	Purchases
+	// Transfers says where each final transfer was settled, by name. TransferLists lists those names block by block.
+	Transfers
+	TransferLists
 )
 
-// A Key names a row.
+// A Key names a row: by its number, or in a few tables by a name alone.
 type Key struct {
 	Table Table
 	N     uint64
+	Name  string
 }
 
 // A Change sets one row, or deletes it if Value is nil.

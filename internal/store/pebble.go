@@ -146,7 +146,9 @@ func (c Change) addTo(batch *pebble.Batch) error {
 	return batch.Set(c.encode(), c.Value, nil)
 }
 
-func (k Key) encode() []byte { return binary.BigEndian.AppendUint64([]byte{byte(k.Table)}, k.N) }
+func (k Key) encode() []byte {
+	return append(binary.BigEndian.AppendUint64([]byte{byte(k.Table)}, k.N), k.Name...)
+}
 
 // fatalLogger keeps only what Pebble would exit with.
 type fatalLogger struct{ fail context.CancelCauseFunc }

@@ -48,14 +48,24 @@ type Store struct {
 func New(engine Engine) *Store { return &Store{engine: engine, pending: map[Key][]byte{}} }
 
 // Put sets a row to a copy of the value.
-func (s *Store) Put(t Table, n uint64, value []byte) { s.change(Key{t, n}, append([]byte{}, value...)) }
+func (s *Store) Put(t Table, n uint64, value []byte) {
+	s.change(Key{Table: t, N: n}, append([]byte{}, value...))
+}
 
 // Delete removes a row.
-func (s *Store) Delete(t Table, n uint64) { s.change(Key{t, n}, nil) }
+func (s *Store) Delete(t Table, n uint64) { s.change(Key{Table: t, N: n}, nil) }
+
+// PutNamed is Put for a table of named rows.
+func (s *Store) PutNamed(t Table, name, value []byte) {
+	s.change(Key{Table: t, Name: string(name)}, append([]byte{}, value...))
+}
+
+// DeleteNamed is Delete for a table of named rows.
+func (s *Store) DeleteNamed(t Table, name []byte) { s.change(Key{Table: t, Name: string(name)}, nil) }
 
 // DeleteBelow removes a table's rows below n. Get may find them until the next Commit.
 func (s *Store) DeleteBelow(t Table, n uint64) {
-	s.batch = append(s.batch, Change{Key: Key{t, n}, Below: true})
+	s.batch = append(s.batch, Change{Key: Key{Table: t, N: n}, Below: true})
 }
 
 func (s *Store) change(key Key, value []byte) {
@@ -66,20 +76,31 @@ func (s *Store) change(key Key, value []byte) {
 }
 
 // Get returns a row, committed or not, or nil if there is none. The caller must not change it.
-func (s *Store) Get(t Table, n uint64) ([]byte, error) {
+func (s *Store) Get(t Table, n uint64) ([]byte, error) { return s.get(Key{Table: t, N: n}) }
+
+// GetNamed is Get for a table of named rows.
+func (s *Store) GetNamed(t Table, name []byte) ([]byte, error) {
+	return s.get(Key{Table: t, Name: string(name)})
+}
+
+func (s *Store) get(key Key) ([]byte, error) {
 	s.pendingMu.RLock()
-	value, ok := s.pending[Key{t, n}]
+	value, ok := s.pending[key]
 	s.pendingMu.RUnlock()
 	if ok {
 		return value, nil
 	}
-	return s.GetCommitted(t, n)
+	return s.committed(key)
 }
 
 // GetCommitted is like Get, but leaves out the changes since the last Commit.
-func (s *Store) GetCommitted(t Table, n uint64) (value []byte, err error) {
+func (s *Store) GetCommitted(t Table, n uint64) ([]byte, error) {
+	return s.committed(Key{Table: t, N: n})
+}
+
+func (s *Store) committed(key Key) (value []byte, err error) {
 	err = s.use("read", func() error {
-		value, err = s.engine.Get(Key{t, n})
+		value, err = s.engine.Get(key)
 		return err
 	})
 	return value, err

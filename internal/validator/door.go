@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -112,4 +113,16 @@ func (d *door) limit() float64 {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.gate.Limit()
+}
+
+// nextNonce asks the core for the nonce that follows an account's transfers in our lane.
+func (n *node) nextNonce(ctx context.Context, account chain.Address) uint64 {
+	answer := make(chan uint64, 1)
+	n.post(func() { answer <- n.core.NextNonce(account) })
+	select {
+	case nonce := <-answer:
+		return nonce
+	case <-ctx.Done():
+		return 0
+	}
 }

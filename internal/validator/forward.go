@@ -12,6 +12,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/consensus"
+	"kestrel/internal/rpc"
 )
 
 const (
@@ -77,8 +78,7 @@ func (f *forwarder) receive(from chain.Validator, data []byte) error {
 		f.finish(from, id, answer)
 		return nil
 	}
-	network := f.node.Genesis.Network
-	if payment.Chain != network.ID || payment.Lane != f.node.self || payment.Amount == 0 || payment.Amount > network.Supply {
+	if payment.Lane != f.node.self || rpc.CheckPayment(f.node.Genesis.Network, payment) != nil {
 		return errors.New("a forwarded payment that its sender should have refused")
 	}
 	f.node.door.enter(payment, func(acceptance api.Acceptance, refusal *api.Error) {

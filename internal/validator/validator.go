@@ -132,7 +132,7 @@ func (n *node) serve(stop context.Context) (err error) {
 		Emulator: n.Emulator, Log: n.Log, Metrics: n.daemon.Metrics,
 	})
 	group.Go(func() error {
-		return n.daemon.Serve(ctx, daemon.Role{Name: api.RoleValidator, Node: n, Relay: relays})
+		return n.daemon.Serve(ctx, daemon.Role{Name: api.RoleValidator, Node: n, Relay: relays, NextNonce: n.nextNonce})
 	})
 	group.Go(func() error { n.bodies.run(ctx, giveWay); return nil })
 	group.Go(func() error { n.door.run(ctx, nil); return nil })

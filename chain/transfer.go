@@ -1,0 +1,180 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/big"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+)
+
+const (
+	// Never is the expiry of every transfer. No purchase can execute with it.
+	Never Expiry = math.MaxUint32
+	// TransferGas is the gas of a value transfer. It costs nothing.
+	TransferGas = 21_000
+	// MaxTransferSize is the most bytes that a transaction can have. It leaves room for any fee below 2^88.
+	MaxTransferSize = MaxPaymentSize - (32 + 1 + transferPrefixSize)
+
+	// transferPrefixSize counts a body's kind, payer and length.
+	transferPrefixSize = 1 + 20 + 1
+	// maxNonce is the largest whole number that JavaScript's clients can count to.
+	maxNonce = 1<<53 - 1
+)
+
+// weiPerAmount turns Ethereum's 18 decimals into the ledger's 6.
+var weiPerAmount = big.NewInt(1e12)
+
+// ErrTooMuch is the error about a value beyond 64 bits of millionths.
+var ErrTooMuch = errors.New("insufficient funds for gas * price + value: the value is more than all the money there is")
+
+// A Transfer is an Ethereum transaction that moves value and does nothing else.
+// It is not bound to a lane and never expires: its payer's nonce lets it execute at most once.
+type Transfer struct {
+	// Hash and Nonce are derived from Raw, the signed transaction.
+	Hash  Hash   `json:"hash"`
+	Nonce uint64 `json:"nonce"`
+	Raw   Bytes  `json:"raw"`
+}
+
+// EthereumID returns the number by which transactions name the chain (EIP-155).
+// It lies above the ids that people pick, and below the 2^52 that wallets accept.
+func EthereumID(chain Hash) uint64 { return 1<<50 | be.Uint64(chain[:])>>14 }
+
+// EthereumSigner returns what signs and checks the chain's transactions.
+func EthereumSigner(chain Hash) types.Signer {
+	return types.NewLondonSigner(new(big.Int).SetUint64(EthereumID(chain)))
+}
+
+// TransferID returns the id of the transfer with this transaction hash.
+// Like every id it starts with its expiry, so no node can take it for a purchase that has expired.
+func TransferID(transaction Hash) ID {
+	be.PutUint32(transaction[:], uint32(Never))
+	return ID(transaction)
+}
+
+// Wei returns the amount with Ethereum's 18 decimals.
+func (a Amount) Wei() *big.Int {
+	wei := new(big.Int).SetUint64(uint64(a))
+	return wei.Mul(wei, weiPerAmount)
+}
+
+// AmountOfWei is the inverse of Amount.Wei. It never rounds.
+func AmountOfWei(wei *big.Int) (Amount, error) {
+	amount, rest := new(big.Int).QuoRem(wei, weiPerAmount, new(big.Int))
+	switch {
+	case rest.Sign() != 0:
+		return 0, errors.New("value too precise: this chain counts millionths, so a value is a multiple of 10^12 wei")
+	case !amount.IsUint64():
+		return 0, ErrTooMuch
+	}
+	return Amount(amount.Uint64()), nil
+}
+
+// NewTransfer makes a payment for a lane out of a signed transaction, whose signer becomes the payer.
+// Its errors use go-ethereum's words where there are any, because clients match on them.
+func NewTransfer(chain Hash, lane Validator, raw []byte) (*Payment, error) {
+	transfer, purchase, err := parseTransfer(chain, raw)
+	if err != nil {
+		return nil, err
+	}
+	if purchase.Payer, err = transfer.signer(chain); err != nil {
+		return nil, fmt.Errorf("invalid sender: %w", err)
+	}
+	return &Payment{Chain: chain, Lane: lane, Nonce: transfer.Nonce, Purchase: purchase, Transfer: transfer, ID: TransferID(transfer.Hash)}, nil
+}
+
+// parseTransfer checks all but the signature, and leaves the payer unset. It does not keep raw.
+func parseTransfer(chain Hash, raw []byte) (*Transfer, Purchase, error) {
+	tx := new(types.Transaction)
+	if len(raw) > 0 && raw[0] < 0x80 && raw[0] != types.DynamicFeeTxType {
+		return nil, Purchase{}, types.ErrTxTypeNotSupported
+	}
+	if err := tx.UnmarshalBinary(raw); err != nil {
+		return nil, Purchase{}, err
+	}
+	if err := checkTransaction(chain, tx, len(raw)); err != nil {
+		return nil, Purchase{}, err
+	}
+	amount, err := AmountOfWei(tx.Value())
+	if err != nil {
+		return nil, Purchase{}, err
+	}
+	transfer := &Transfer{Hash: Hash(crypto.Keccak256Hash(raw)), Nonce: tx.Nonce(), Raw: slices.Clone(raw)}
+	return transfer, Purchase{Payee: Address(*tx.To()), Amount: amount, Expiry: Never}, nil
+}
+
+// CheckCall refuses what only an EVM could do.
+func CheckCall(hasPayee bool, data []byte) error {
+	switch {
+	case !hasPayee:
+		return errors.New("contract creation is not supported: this chain has no EVM")
+	case len(data) > 0:
+		return errors.New("call data is not supported: this chain has no EVM")
+	}
+	return nil
+}
+
+func checkTransaction(chain Hash, tx *types.Transaction, size int) error {
+	if err := CheckCall(tx.To() != nil, tx.Data()); err != nil {
+		return err
+	}
+	switch id := tx.ChainId(); {
+	case len(tx.AccessList()) > 0:
+		return errors.New("access lists are not supported: this chain has no EVM")
+	case size > MaxTransferSize:
+		return fmt.Errorf("oversized data: transaction size %d, limit %d", size, MaxTransferSize)
+	case !tx.Protected():
+		return errors.New("only replay-protected (EIP-155) transactions allowed over RPC")
+	case !id.IsUint64() || id.Uint64() != EthereumID(chain):
+		return fmt.Errorf("invalid sender: %w: have %d want %d", types.ErrInvalidChainId, id, EthereumID(chain))
+	case tx.Nonce() >= maxNonce:
+		return errors.New("nonce has max value")
+	case tx.Gas() < TransferGas:
+		return fmt.Errorf("intrinsic gas too low: gas %d, minimum needed %d", tx.Gas(), TransferGas)
+	case tx.GasFeeCapIntCmp(tx.GasTipCap()) < 0:
+		return errors.New("max priority fee per gas higher than max fee per gas")
+	}
+	return nil
+}
+
+// Transaction decodes Raw.
+func (t *Transfer) Transaction() (*types.Transaction, error) {
+	tx := new(types.Transaction)
+	return tx, tx.UnmarshalBinary(t.Raw)
+}
+
+// signer rejects a high S, so nobody but the payer can give a transfer a second hash.
+func (t *Transfer) signer(chain Hash) (Address, error) {
+	tx, err := t.Transaction()
+	if err != nil {
+		return Address{}, err
+	}
+	signer, err := EthereumSigner(chain).Sender(tx)
+	return Address(signer), err
+}
+
+// Append appends the transaction after its length.
+func (t *Transfer) Append(b []byte) []byte { return append(append(b, byte(len(t.Raw))), t.Raw...) }
+
+// ReadTransfer reads what Transfer.Append wrote. It takes the payer on trust, so that
+// only those who must check the signature pay for recovering a key.
+func ReadTransfer(d *Decoder, chain Hash, payer Address) (*Transfer, Purchase, ID) {
+	transfer, purchase, err := parseTransfer(chain, d.Take(int(d.Uint8())))
+	if err != nil {
+		d.Require(false, "a bad transaction: "+err.Error())
+		return nil, Purchase{}, ID{}
+	}
+	purchase.Payer = payer
+	return transfer, purchase, TransferID(transfer.Hash)
+}
+
+// describes reports whether a receipt's fields are those of its transaction.
+func (t *Transfer) describes(chain Hash, r *Receipt) bool {
+	parsed, purchase, err := parseTransfer(chain, t.Raw)
+	purchase.Payer = r.Payer
+	return err == nil && parsed.Hash == t.Hash && parsed.Nonce == t.Nonce && purchase == r.Purchase && r.ID == TransferID(t.Hash)
+}

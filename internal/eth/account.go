@@ -1,0 +1,107 @@
+package eth
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"kestrel/chain"
+)
+
+func (s *Service) balance(ctx context.Context, args arguments) (any, error) {
+	address, t := common.Address{}, latest
+	if err := args.into(1, &address, &t); err != nil {
+		return nil, err
+	}
+	account, err := s.account(ctx, chain.Address(address), t)
+	return (*hexutil.Big)(account.Balance.Wei()), err
+}
+
+func (s *Service) transactionCount(ctx context.Context, args arguments) (any, error) {
+	address, t := common.Address{}, latest
+	if err := args.into(1, &address, &t); err != nil {
+		return nil, err
+	}
+	account, err := s.account(ctx, chain.Address(address), t)
+	if err == nil && t.level == chain.Provisional {
+		if s.NextNonce != nil {
+			account.Nonce = max(account.Nonce, s.NextNonce(ctx, account.Address))
+		}
+		for s.outbox.holding(turn{account.Address, account.Nonce}) != nil {
+			account.Nonce++
+		}
+	}
+	return hexutil.Uint64(account.Nonce), err
+}
+
+// mostUndone is how many blocks back an account can be read. Wallets ask at a number that they polled seconds ago.
+const mostUndone = 300
+
+// account returns an account as of a block.
+func (s *Service) account(ctx context.Context, address chain.Address, t tag) (chain.Account, error) {
+	header, err := s.resolve(ctx, t)
+	switch {
+	case err != nil:
+		return chain.Account{}, err
+	case header == nil:
+		return chain.Account{}, errors.New("header not found")
+	case t.level == 0:
+		return s.earlierAccount(ctx, address, header.Seq)
+	case t.level == chain.Locked:
+		s.awaitLock(ctx, address)
+	}
+	account, _, _ := s.Replica.Account(address, t.level)
+	return account, nil
+}
+
+// awaitLock lets a provisional change to an account become locked. The client
+// may already have its receipt, from a node that had the votes a moment sooner.
+func (s *Service) awaitLock(ctx context.Context, address chain.Address) {
+	provisional, _, shown := s.Replica.Account(address, chain.Provisional)
+	s.await(ctx, briefWait, func() bool {
+		locked, _, at := s.Replica.Account(address, chain.Locked)
+		return locked == provisional || at.Seq >= shown.Seq
+	})
+}
+
+// earlierAccount undoes receipts, from the latest locked block back to seq.
+func (s *Service) earlierAccount(ctx context.Context, address chain.Address, seq uint64) (chain.Account, error) {
+	account, _, at := s.Replica.Account(address, chain.Locked)
+	if at.Seq-seq > mostUndone {
+		return account, fmt.Errorf("historical state is not available: this node reads accounts up to %d blocks back", mostUndone)
+	}
+	if at.Seq > seq+chain.PartialsPerBlock {
+		select {
+		case s.undoing <- struct{}{}:
+			defer func() { <-s.undoing }()
+		case <-ctx.Done():
+			return account, ErrBusy
+		}
+	}
+	for undone := at.Seq; undone > seq; undone-- {
+		frame, err := s.Replica.Frame(undone)
+		if err != nil {
+			return account, err
+		}
+		for i := range frame.Receipts {
+			undo(&account, &frame.Receipts[i])
+		}
+	}
+	return account, nil
+}
+
+// undo may be applied in any order, because amounts wrap around.
+func undo(account *chain.Account, r *chain.Receipt) {
+	if r.Payer == account.Address && isTransaction(r) {
+		account.Nonce--
+	}
+	if r.Payer == account.Address && r.Outcome == chain.Paid {
+		account.Balance += r.Amount
+	}
+	if r.Payee == account.Address && r.Outcome == chain.Paid {
+		account.Balance -= r.Amount
+	}
+}

@@ -1,0 +1,70 @@
+package eth
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/common/math"
+
+	"kestrel/chain"
+)
+
+// These are go-ethereum's limits on a history of fees.
+const (
+	mostFeeBlocks   = 1024
+	mostPercentiles = 100
+)
+
+func (s *Service) feeHistory(ctx context.Context, args arguments) (any, error) {
+	var asked math.HexOrDecimal64
+	var newest tag
+	var percentiles []float64
+	if err := args.into(2, &asked, &newest, &percentiles); err != nil {
+		return nil, err
+	}
+	header, err := s.resolve(ctx, newest)
+	switch {
+	case err != nil:
+		return nil, err
+	case header == nil:
+		return nil, errors.New("request beyond head block")
+	case len(percentiles) > mostPercentiles:
+		return nil, fmt.Errorf("invalid reward percentile: over the query limit %d", mostPercentiles)
+	}
+	count := min(uint64(asked), mostFeeBlocks, header.Seq+1)
+	return map[string]any{
+		"oldestBlock":   hexutil.Uint64(header.Seq + 1 - count),
+		"baseFeePerGas": make([]hexutil.Uint64, count+1),
+		"gasUsedRatio":  make([]float64, count),
+		"reward":        slices.Repeat([][]hexutil.Uint64{make([]hexutil.Uint64, len(percentiles))}, int(count)),
+	}, nil
+}
+
+// estimateGas is where most clients learn, before they sign, that a transaction would be refused.
+func (s *Service) estimateGas(ctx context.Context, args arguments) (any, error) {
+	var call struct {
+		From, To    *common.Address
+		Value       hexutil.Big
+		Data, Input hexutil.Bytes
+	}
+	if err := args.into(1, &call); err != nil {
+		return nil, err
+	}
+	if err := chain.CheckCall(call.To != nil, append(call.Data, call.Input...)); err != nil {
+		return nil, err
+	}
+	amount, err := chain.AmountOfWei((*big.Int)(&call.Value))
+	if err != nil || call.From == nil {
+		return hexutil.Uint64(chain.TransferGas), err
+	}
+	payer, err := s.account(ctx, chain.Address(*call.From), tag{level: chain.Provisional})
+	if err == nil && amount > payer.Balance {
+		err = fmt.Errorf("insufficient funds for gas * price + value: address %v have %d want %d", call.From, payer.Balance.Wei(), amount.Wei())
+	}
+	return hexutil.Uint64(chain.TransferGas), err
+}

@@ -1,0 +1,103 @@
+package eth
+
+import (
+	"context"
+	"strconv"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"kestrel/chain"
+)
+
+// A Method is one of Ethereum's calls.
+type Method struct {
+	serve func(*Service, context.Context, arguments) (any, error)
+	// Cost is how many calls it counts as against a client's rate, if more than one.
+	Cost int
+	// Early says that it needs no chain, and so is answered before the node has caught up.
+	Early bool
+}
+
+// What a call costs if it reads the index of transfers, or a whole partial block.
+const (
+	lookUpCost = 20
+	frameCost  = 500
+)
+
+// Methods lists what Service.Call serves. Subscriptions belong to the connection, which uses Service.Head.
+var Methods = map[string]Method{
+	"web3_clientVersion": constant("Kestrel"),
+	"web3_sha3":          {serve: (*Service).keccak, Cost: lookUpCost, Early: true},
+	"net_version":        {serve: (*Service).netVersion, Early: true},
+	"net_listening":      constant(true),
+	"net_peerCount":      {serve: (*Service).peerCount, Early: true},
+	"eth_chainId":        {serve: (*Service).chainID, Early: true},
+	"eth_syncing":        {serve: (*Service).syncing, Early: true},
+
+	"eth_gasPrice":             constant(zero),
+	"eth_maxPriorityFeePerGas": constant(zero),
+	"eth_blobBaseFee":          constant(zero),
+	"eth_feeHistory":           {serve: (*Service).feeHistory, Cost: lookUpCost},
+	"eth_estimateGas":          {serve: (*Service).estimateGas},
+
+	// The node holds no keys, no account has code or storage, and nothing logs.
+	"eth_accounts":     constant([]any{}),
+	"eth_getCode":      constant(hexutil.Bytes{}),
+	"eth_call":         constant(hexutil.Bytes{}),
+	"eth_getStorageAt": constant(common.Hash{}),
+	"eth_getLogs":      constant([]any{}),
+
+	"eth_getBalance":          {serve: (*Service).balance, Cost: lookUpCost},
+	"eth_getTransactionCount": {serve: (*Service).transactionCount, Cost: lookUpCost},
+
+	"eth_sendRawTransaction":     {serve: (*Service).sendRaw, Cost: lookUpCost},
+	"eth_sendRawTransactionSync": {serve: (*Service).sendRawSync, Cost: lookUpCost},
+	"eth_getTransactionByHash":   {serve: (*Service).transactionByHash, Cost: frameCost},
+	"eth_getTransactionReceipt":  {serve: (*Service).receiptByHash, Cost: frameCost},
+
+	"eth_blockNumber":                         {serve: (*Service).blockNumber},
+	"eth_getBlockByNumber":                    ofBlock((*Service).describeBlock),
+	"eth_getBlockByHash":                      ofBlock((*Service).describeBlock),
+	"eth_getBlockReceipts":                    ofBlock((*Service).blockReceipts),
+	"eth_getBlockTransactionCountByNumber":    ofBlock((*Service).countTransactions),
+	"eth_getBlockTransactionCountByHash":      ofBlock((*Service).countTransactions),
+	"eth_getTransactionByBlockNumberAndIndex": ofBlock((*Service).transactionAt),
+	"eth_getTransactionByBlockHashAndIndex":   ofBlock((*Service).transactionAt),
+	"eth_getUncleCountByBlockNumber":          constant(zero),
+	"eth_getUncleCountByBlockHash":            constant(zero),
+}
+
+const zero = hexutil.Uint64(0)
+
+func constant(result any) Method {
+	return Method{serve: func(*Service, context.Context, arguments) (any, error) { return result, nil }, Early: true}
+}
+
+func (s *Service) keccak(_ context.Context, args arguments) (any, error) {
+	var data hexutil.Bytes
+	err := args.into(1, &data)
+	return crypto.Keccak256Hash(data), err
+}
+
+func (s *Service) chainID(context.Context, arguments) (any, error) {
+	return hexutil.Uint64(chain.EthereumID(s.Network.ID)), nil
+}
+
+func (s *Service) netVersion(context.Context, arguments) (any, error) {
+	return strconv.FormatUint(chain.EthereumID(s.Network.ID), 10), nil
+}
+
+func (s *Service) peerCount(context.Context, arguments) (any, error) {
+	return hexutil.Uint64(s.Network.Size()), nil
+}
+
+func (s *Service) syncing(context.Context, arguments) (any, error) {
+	if _, current := s.Health(); current {
+		return false, nil
+	}
+	// How far the chain has got is just what a stale node does not know.
+	locked := hexutil.Uint64(s.Replica.Tips().Locked.Seq)
+	return map[string]hexutil.Uint64{"startingBlock": locked, "currentBlock": locked, "highestBlock": locked + 1}, nil
+}

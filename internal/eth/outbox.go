@@ -1,0 +1,133 @@
+package eth
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+const (
+	// mostSent is the size of the outbox beyond which no new call may add to it.
+	mostSent = 1 << 16
+	// resendFor is how long a transfer is sent again while its sends are dropped.
+	resendFor = time.Minute
+)
+
+// A turn is a payer's nonce.
+type turn struct {
+	payer chain.Address
+	nonce uint64
+}
+
+func turnOf(p *chain.Payment) turn { return turn{p.Payer, p.Nonce} }
+
+// The outbox holds the transfers that a lane has accepted from this node, until their turn is locked.
+type outbox struct {
+	mu     sync.Mutex
+	byTurn map[turn]*sent
+	byID   map[chain.ID]*sent
+	// awaited has a channel for each turn that a call waits to see taken.
+	awaited map[turn]chan struct{}
+}
+
+type sent struct {
+	*chain.Payment
+	since time.Time
+	// lastSlot is that of the latest send. The outbox's lock guards it.
+	lastSlot chain.Slot
+}
+
+func newOutbox() *outbox {
+	return &outbox{byTurn: map[turn]*sent{}, byID: map[chain.ID]*sent{}, awaited: map[turn]chan struct{}{}}
+}
+
+func (o *outbox) add(payment *chain.Payment, lastSlot chain.Slot, now time.Time) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	t, s := turnOf(payment), &sent{payment, now, lastSlot}
+	if replaced := o.byTurn[t]; replaced != nil {
+		delete(o.byID, replaced.ID)
+	}
+	o.byTurn[t], o.byID[payment.ID] = s, s
+	if waiting := o.awaited[t]; waiting != nil {
+		close(waiting)
+		delete(o.awaited, t)
+	}
+}
+
+func (o *outbox) full() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.byID) >= mostSent
+}
+
+func (o *outbox) find(id chain.ID) *sent {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.byID[id]
+}
+
+func (o *outbox) holding(t turn) *sent {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.byTurn[t]
+}
+
+// arrival returns nil if a turn is taken, and otherwise a channel that is closed when it is worth looking again.
+func (o *outbox) arrival(t turn) <-chan struct{} {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.byTurn[t] != nil {
+		return nil
+	}
+	if o.awaited[t] == nil {
+		o.awaited[t] = make(chan struct{})
+	}
+	return o.awaited[t]
+}
+
+// review removes the finished transfers, and returns those whose latest send cannot execute after the final slot.
+// Each of those counts as sent again in that slot.
+func (o *outbox) review(final chain.Slot, finished func(*sent) bool) (dropped []*sent) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, waiting := range o.awaited {
+		close(waiting)
+	}
+	clear(o.awaited)
+	for t, s := range o.byTurn {
+		if finished(s) {
+			delete(o.byTurn, t)
+			delete(o.byID, s.ID)
+		} else if s.lastSlot <= final {
+			s.lastSlot, dropped = final+1, append(dropped, s)
+		}
+	}
+	return dropped
+}
+
+// Run sends again the transfers that a failure has dropped, until the context ends.
+// A stock client never does: it trusts the node that gave it the hash.
+func (s *Service) Run(ctx context.Context) {
+	for tick := time.Tick(chain.SlotDuration / 2); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+		dropped := s.outbox.review(s.Replica.Tips().Final.Slot, func(transfer *sent) bool {
+			payer, _, _ := s.Replica.Account(transfer.Payer, chain.Locked)
+			return payer.Nonce > transfer.Nonce || time.Since(transfer.since) > resendFor
+		})
+		slices.SortFunc(dropped, func(a, b *sent) int { return cmp.Compare(a.Nonce, b.Nonce) })
+		for _, transfer := range dropped {
+			// Whatever the answer, the next review sees what came of it.
+			s.submit(transfer.Payment, func(api.Acceptance, *api.Error) {})
+		}
+	}
+}
