@@ -32,17 +32,18 @@ type networkFlags struct {
 }
 
 func (f *networkFlags) config(validators int) (devnet.Config, error) {
-	accounts, balance := 10_000, uint64(1000*chain.Unit)
+	accounts, ethereum, balance := 10_000, 1, uint64(1000*chain.Unit)
 	existing, err := devnet.Existing(f.Dir)
 	if err != nil {
 		return devnet.Config{}, err
 	}
 	if existing != nil && existing.Opening.Len() > 0 {
-		validators, accounts, balance = existing.Network.Size(), existing.Opening.Len(), uint64(existing.Opening.Balance(0))
+		ethereum = devnet.EthereumAccounts(existing)
+		validators, accounts, balance = existing.Network.Size(), existing.Opening.Len()-ethereum, uint64(existing.Opening.Balance(0))
 	}
 	return devnet.Config{
 		Validators: *cmp.Or(f.Validators, &validators), Readers: f.Readers, Accounts: *cmp.Or(f.Accounts, &accounts),
-		Balance: chain.Amount(*cmp.Or(f.Balance, &balance)), Regions: f.Regions, Dir: f.Dir,
+		Balance: chain.Amount(*cmp.Or(f.Balance, &balance)), EthereumAccounts: ethereum, Regions: f.Regions, Dir: f.Dir,
 	}, nil
 }
 
@@ -118,7 +119,12 @@ func (c *devnetCommand) announce(network *devnet.Network, page string) error {
 			Readers    []string `json:"readers"`
 			Dashboard  string   `json:"dashboard"`
 			Dir        string   `json:"dir"`
-		}{devnet.URLs(network.Validators), devnet.URLs(network.Readers), page, network.Path("")})
+			EthChainID uint64   `json:"eth_chain_id"`
+			EthKey     string   `json:"eth_key"`
+		}{
+			devnet.URLs(network.Validators), devnet.URLs(network.Readers), page, network.Path(""),
+			chain.EthereumID(network.Genesis.Network.ID), devnet.EthereumSecret(0),
+		})
 	}
 	fmt.Printf("\nChain %s is ready. Logs are in %s\n\n", network.Genesis.Network.ID, network.Path("logs"))
 	for _, node := range network.Nodes() {
@@ -129,6 +135,8 @@ func (c *devnetCommand) announce(network *devnet.Network, page string) error {
 	for _, wallet := range wallets {
 		fmt.Printf("  %s  %s\n", wallet.Address, wallet.KeyFile)
 	}
+	fmt.Printf("  %s  for Ethereum wallets: chain id %d, eth_key %s\n",
+		devnet.EthereumAddress(0), chain.EthereumID(network.Genesis.Network.ID), devnet.EthereumSecret(0))
 	try := fmt.Sprintf("%s pay --key %s --to %s --amount 1.50", invocation(), wallets[0].KeyFile, wallets[1].Address)
 	if url := network.Validators[0].URL; !strings.HasSuffix(url, fmt.Sprint(":", firstPort)) {
 		try += " --node " + url

@@ -27,6 +27,8 @@ const drainPatience = 30 * time.Second
 type Config struct {
 	Scenario Scenario
 	Seed     uint64
+	// EthShare is the share of purchases that are sent as Ethereum transfers.
+	EthShare float64
 	// RandomFaults adds faults drawn from the seed.
 	RandomFaults bool
 	Regions      bool
@@ -44,6 +46,8 @@ type run struct {
 	network    *devnet.Network
 	load       *load.Load
 	injections []injection
+	// ethereumAccounts is how many accounts pay the transfers.
+	ethereumAccounts int
 }
 
 // Run runs a scenario. An error means that the run itself failed; Report.Err says whether the chain did.
@@ -73,7 +77,7 @@ func (r *run) shape() devnet.Config {
 	s := r.Scenario
 	return devnet.Config{
 		Validators: s.Validators, Readers: s.Readers, Accounts: s.Accounts, Balance: chain.Amount(s.Balance),
-		Regions: r.Regions, Dir: r.Dir, Program: r.Program,
+		EthereumAccounts: r.ethereumAccounts, Regions: r.Regions, Dir: r.Dir, Program: r.Program,
 	}
 }
 
@@ -86,6 +90,10 @@ func (r *run) plan() (err error) {
 	if r.schedule, err = r.Scenario.Schedule(r.Seed); err != nil {
 		return err
 	}
+	if !(r.EthShare >= 0 && r.EthShare <= 1) {
+		return fmt.Errorf("the share of Ethereum transfers is from 0 to 1, not %v", r.EthShare)
+	}
+	r.schedule, r.ethereumAccounts = r.schedule.WithTransfers(r.EthShare, shape.Balance)
 	if r.RandomFaults {
 		r.Scenario.Faults = append(RandomFaults(r.Seed, &r.Scenario, r.schedule.Duration), r.Scenario.Faults...)
 	}

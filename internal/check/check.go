@@ -68,6 +68,7 @@ func Files(ctx context.Context, paths []string, limits Limits) (*Report, error) 
 			ErrIncomplete, c.figures.Sends, c.figures.Events, c.figures.Tips)
 	}
 	c.checkOrigins()
+	c.checkOrder()
 	c.checkVerdicts()
 	c.checkState()
 	c.checkProgress()
@@ -94,6 +95,7 @@ type checker struct {
 	balances []balanceClaim
 	shares   map[shareKey]map[uint32]int
 	verdicts verdicts
+	early    []early
 	upsets   upsets
 }
 

@@ -57,6 +57,7 @@ type payment struct {
 	accepted, told moment
 	outcome        chain.Outcome
 	sends          sendFlags
+	transfer       bool
 }
 
 const pageSize = 1 << 14
@@ -66,7 +67,8 @@ func newFinalChain() finalChain {
 }
 
 // keyOf shortens an id. Keys only have to differ within one second of expiry,
-// where 200,000 purchases collide with a chance of one in a billion.
+// where 200,000 purchases collide with a chance of one in a billion. All transfers
+// share one expiry, and ten million of them collide with a chance of three in a million.
 func keyOf(id chain.ID) uint64 { return binary.BigEndian.Uint64(id[4:]) }
 
 func (p *payment) is(id chain.ID) bool { return p.key == keyOf(id) && p.expiry == id.Expiry() }

@@ -18,6 +18,8 @@ type account uint32
 type model struct {
 	addresses []chain.Address
 	balances  []chain.Amount
+	// nonces counts the settled transfers of the accounts that have any.
+	nonces map[account]uint64
 	// opened lists the accounts that exist, in the order of their opening.
 	opened []account
 	exists []bool
@@ -78,7 +80,9 @@ func (m *model) number(address chain.Address) account {
 // decide returns what a payment must do in a slot.
 func (m *model) decide(p *payment, slot chain.Slot, settled bool) chain.Outcome {
 	switch {
-	case p.amount == 0 || !p.expiry.Allows(slot):
+	case p.transfer && (!m.exists[p.payer] || p.nonce != m.nonces[p.payer]):
+		return chain.Void
+	case !p.transfer && (p.amount == 0 || !p.expiry.Allows(slot)):
 		return chain.Void
 	case settled:
 		return chain.Duplicate
@@ -89,7 +93,10 @@ func (m *model) decide(p *payment, slot chain.Slot, settled bool) chain.Outcome 
 }
 
 func (m *model) apply(p *payment) {
-	if p.outcome == chain.Paid {
+	if p.transfer && p.outcome.Settles() {
+		m.nonces[p.payer]++
+	}
+	if p.outcome == chain.Paid && p.amount > 0 {
 		m.balances[p.payer] -= p.amount
 		m.balances[p.payee] += p.amount
 		m.open(p.payee)
@@ -107,6 +114,7 @@ func (m *model) rewind() {
 	clear(m.balances)
 	copy(m.balances, m.opening)
 	clear(m.exists)
+	m.nonces = map[account]uint64{}
 	m.opened = m.opened[:0]
 	for number := range m.opening {
 		m.open(account(number))

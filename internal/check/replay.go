@@ -89,11 +89,14 @@ func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 		for i := range sub.Payments {
 			signed := &sub.Payments[i]
 			entry := payment{
-				key: keyOf(signed.ID), expiry: signed.Expiry, nonce: signed.Nonce, amount: signed.Amount,
+				key: keyOf(signed.ID), expiry: signed.Expiry, nonce: signed.Nonce, amount: signed.Amount, transfer: signed.Transfer != nil,
 				payer: c.model.number(signed.Payer), payee: c.model.number(signed.Payee),
 				checksum: history.Checksum(&signed.Purchase, h.Block, h.Part), subBlock: uint32(len(c.subBlocks) - 1),
 			}
 			entry.outcome = c.model.decide(&entry, h.Slot, c.settlement(signed.ID) != nil)
+			if entry.transfer && entry.nonce > c.model.nonces[entry.payer] {
+				c.early = append(c.early, early{signed.ID, h.Slot})
+			}
 			c.model.apply(&entry)
 			c.add(entry)
 			c.settled.add(signed.ID, h.Seq, len(receipts), entry.outcome)
@@ -127,6 +130,8 @@ func (c *checker) compareOutcome(source string, id chain.ID, seq uint64, got, wa
 	const evidence = "%s has %v as %v in partial block %d, and the model as %v"
 	switch {
 	case got == want:
+	case got.Settles() && want == chain.Void && id.Expiry() == chain.Never:
+		c.violate(AtMostOnce, "a transfer was settled out of its turn", evidence, source, id, got, seq, want)
 	case got.Settles() && want == chain.Duplicate:
 		c.violate(AtMostOnce, "a purchase was settled twice", evidence, source, id, got, seq, want)
 	default:

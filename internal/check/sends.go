@@ -101,6 +101,7 @@ func (c *checker) refusal(s *history.Send, e *api.Error) {
 	expiry := s.ID.Expiry().Time()
 	switch {
 	case s.Invalid:
+	case e.Code == api.CodeNonceTooLow && c.settlement(s.ID) != nil:
 	case busy && !c.limits.Strict:
 		c.figures.Excused++
 	case e.Code == api.CodeExpiryTooFar && expiry.Sub(s.Asked) > chain.MaxLifetime-clockSlack:
@@ -130,5 +131,18 @@ func (c *checker) checkOrigins() {
 				c.violate(Verdicts, "a refused send took effect", evidence, i, seq, p.nonce, lane)
 			}
 		}
+	}
+}
+
+// An early transfer came into the chain, in this slot, before its payer's earlier ones.
+type early struct {
+	id   chain.ID
+	slot chain.Slot
+}
+
+// checkOrder finds the transfers that a lane let overtake. Only the loss of an earlier one excuses that.
+func (c *checker) checkOrder() {
+	for _, e := range c.early {
+		c.upset(e.slot.Start(), "", Included, "a transfer came before its turn, without a fault", "%v in slot %d", e.id, e.slot)
 	}
 }

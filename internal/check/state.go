@@ -15,7 +15,7 @@ import (
 type replayMemory map[chain.Expiry]hash.Hash
 
 func (m replayMemory) add(id chain.ID, seq uint64, index int, outcome chain.Outcome) {
-	if !outcome.Settles() {
+	if !outcome.Settles() || id.Expiry() == chain.Never {
 		return
 	}
 	digest := m[id.Expiry()]
@@ -100,7 +100,7 @@ func (c *checker) compareRoot(closing *partial, root chain.Hash) {
 func (m *model) pageLeaf(i int) chain.Hash {
 	page := make([]chain.Account, 0, chain.PageSize)
 	for _, number := range m.opened[i*chain.PageSize : min((i+1)*chain.PageSize, len(m.opened))] {
-		page = append(page, chain.Account{Address: m.addresses[number], Balance: m.balances[number]})
+		page = append(page, chain.Account{Address: m.addresses[number], Balance: m.balances[number], Nonce: m.nonces[number]})
 	}
 	return chain.PageLeaf(page)
 }

@@ -28,6 +28,8 @@ type Config struct {
 	Validators int
 	Readers    int
 	Accounts   int
+	// EthereumAccounts are funded as well, and have secp256k1 keys.
+	EthereumAccounts int
 	// Balance is each account's opening balance.
 	Balance chain.Amount
 	// Regions spreads the nodes over five regions and delays the traffic between them.

@@ -140,9 +140,9 @@ func (f *folder) prepare(ctx context.Context, config Config) (*genesis.Genesis, 
 	if g == nil {
 		return f.create(ctx, config)
 	}
-	has := g.Network
-	if has.Size() != config.Validators || has.Accounts != uint64(config.Accounts) ||
-		has.Supply != config.Balance*chain.Amount(config.Accounts) || config.Name != "" && has.Name != config.Name {
+	has, accounts := g.Network, config.Accounts+config.EthereumAccounts
+	if has.Size() != config.Validators || has.Accounts != uint64(accounts) ||
+		has.Supply != config.Balance*chain.Amount(accounts) || config.Name != "" && has.Name != config.Name {
 		return nil, fmt.Errorf("%s holds another network: %q, with %d validators, and %s in %d accounts",
 			f.path, has.Name, has.Size(), has.Supply, has.Accounts)
 	}
@@ -154,7 +154,7 @@ func (f *folder) create(ctx context.Context, config Config) (*genesis.Genesis, e
 	if config.Name == "" {
 		config.Name = "devnet-" + rand.Text()[:8]
 	}
-	accounts, err := openingAccounts(ctx, config.Accounts, config.Balance)
+	accounts, err := openingAccounts(ctx, config)
 	if err != nil {
 		return nil, err
 	}

@@ -19,19 +19,28 @@ func validatorKey(network string, index int) chain.PrivateKey {
 }
 
 func deriveKey(owner string, index int) chain.PrivateKey {
+	return chain.NewKey(deriveSecret(owner, index))
+}
+
+func deriveSecret(owner string, index int) [32]byte {
 	label := append([]byte("kestrel devnet "), owner...)
-	return chain.NewKey(sha256.Sum256(binary.BigEndian.AppendUint64(label, uint64(index))))
+	return sha256.Sum256(binary.BigEndian.AppendUint64(label, uint64(index)))
 }
 
 // openingAccounts derives every address on all cores: one core takes a minute for three million.
-func openingAccounts(ctx context.Context, count int, balance chain.Amount) ([]chain.Account, error) {
+func openingAccounts(ctx context.Context, config Config) ([]chain.Account, error) {
+	count := config.Accounts + config.EthereumAccounts
 	accounts := make([]chain.Account, count)
 	workers := runtime.GOMAXPROCS(0)
 	var all sync.WaitGroup
 	for w := range workers {
 		all.Go(func() {
 			for i := w * count / workers; i < (w+1)*count/workers && ctx.Err() == nil; i++ {
-				accounts[i] = chain.Account{Address: AccountKey(i).Public().Address(), Balance: balance}
+				if accounts[i].Balance = config.Balance; i < config.Accounts {
+					accounts[i].Address = AccountKey(i).Public().Address()
+				} else {
+					accounts[i].Address = EthereumAddress(i - config.Accounts)
+				}
 			}
 		})
 	}

@@ -96,6 +96,8 @@ func write(t *testing.T, dir, name, text string) string {
 type devnet struct {
 	Validators, Readers []string
 	Dir                 string
+	EthChainID          uint64 `json:"eth_chain_id"`
+	EthKey              string `json:"eth_key"`
 	command             *exec.Cmd
 }
 

@@ -30,6 +30,9 @@ type Order struct {
 	// Payer and Payee are indexes of accounts. Beyond the opening ones, they name new accounts.
 	Payer, Payee uint32
 	Amount       chain.Amount
+	// Transfer says that it is an Ethereum transfer with this Nonce, and that Payer is an Ethereum account.
+	Transfer bool
+	Nonce    uint64
 	// First and Entry are the time and the validator of the first row.
 	First time.Duration
 	Entry chain.Validator
@@ -55,7 +58,7 @@ func (s Schedule) survey(shape Shape) survey {
 	spent := make([]uint64, shape.Accounts)
 	for row := range s.Rows {
 		result.rows++
-		if row.Again || int(row.Payer) >= shape.Accounts {
+		if row.Again || row.Transfer || int(row.Payer) >= shape.Accounts {
 			continue
 		}
 		sum, carry := bits.Add64(spent[row.Payer], uint64(row.Amount), 0)

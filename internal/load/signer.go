@@ -67,6 +67,9 @@ func (l *Load) terms(order *Order) chain.Purchase {
 }
 
 func (l *Load) sign(order *Order, lane chain.Validator) chain.Payment {
+	if order.Transfer {
+		return l.signTransfer(order, lane)
+	}
 	return l.terms(order).Sign(l.network.ID, lane, rand.Uint64(), l.keys.key(order.Payer))
 }
 

@@ -29,7 +29,7 @@ func (l *Load) offer(row *signedRow) {
 	shard := l.book.lock(row.id)
 	p := shard.purchases[row.id]
 	if p == nil {
-		p = &purchase{Order: row.Order, id: row.id, shop: l.shops[row.shop], funded: l.survey.funded(row.Payer)}
+		p = &purchase{Order: row.Order, id: row.id, shop: l.shops[row.shop], funded: row.Transfer || l.survey.funded(row.Payer)}
 		shard.purchases[row.id] = p
 	}
 	p.rowsSent++
@@ -139,7 +139,10 @@ func (l *Load) advance(shard *shard, p *purchase, now time.Duration) func() {
 		// If a reset took the shop past the receipt, this is when it could have looked it up.
 		p.reach(chain.Final, now)
 	}
-	expiry := l.since(p.id.Expiry().Time())
+	expiry := l.expiry(p)
+	if !p.moving && p.stranded() {
+		p.moving, p.moveAt = true, now+chain.PartialInterval
+	}
 	p.moving = p.moving && now < expiry && !p.closed()
 	if l.end(shard, p, p.rowsSent == p.Rows && now > expiry+abandonAfter) || p.closed() {
 		return nil

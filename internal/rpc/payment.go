@@ -74,7 +74,7 @@ func (s *server) subject(p *api.PaymentParams) chain.ID {
 		return chain.TransferID(p.Transaction)
 	}
 	transfer, expiry := chain.TransferID(chain.Hash(p.ID)), p.ID.Expiry()
-	if expiry < firstExpiry || time.Until(expiry.Time()) > farthestExpiry || s.ethereum.Knows(transfer) {
+	if left := time.Until(expiry.Time()); expiry < firstExpiry || left > farthestExpiry || left < 0 && s.ethereum.Knows(transfer) {
 		return transfer
 	}
 	return p.ID

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"reflect"
 	"slices"
 
 	"kestrel/api"
@@ -22,7 +23,7 @@ func (r *record) execute(p *partial, subs []*chain.SubBlock) {
 	var receipts []chain.Receipt
 	for _, sub := range subs {
 		for _, s := range r.include(p, sub).sends {
-			receipt := chain.Receipt{ID: s.ID, Purchase: s.Purchase, Lane: sub.Lane, Outcome: r.pay(p, s)}
+			receipt := chain.Receipt{ID: s.ID, Purchase: s.Purchase, Lane: sub.Lane, Outcome: r.pay(p, s), Transfer: s.Transfer}
 			if receipt.Outcome.Settles() {
 				placed := api.Receipt{Receipt: receipt, Seq: p.Seq, Block: p.Block, Part: p.Part, Index: uint32(len(receipts))}
 				r.settlements[s.ID] = append(r.settlements[s.ID], settlement{p, placed})
@@ -38,7 +39,7 @@ func (r *record) execute(p *partial, subs []*chain.SubBlock) {
 // include checks that a sub-block is in its place, and holds just what its lane accepted into it, in that order.
 func (r *record) include(p *partial, sub *chain.SubBlock) *batch {
 	b := r.w.wallets.batches[batchKey{sub.Lane, sub.Mark}]
-	same := func(s *send, payment chain.Payment) bool { return s.Payment == payment }
+	same := func(s *send, payment chain.Payment) bool { return reflect.DeepEqual(s.Payment, payment) }
 	switch {
 	case b == nil || !slices.EqualFunc(b.sends, sub.Payments, same):
 		r.w.fail("%v holds a sub-block %v of v%d that is not what was accepted", p, sub.Mark, sub.Lane)
@@ -54,16 +55,22 @@ func (r *record) include(p *partial, sub *chain.SubBlock) *batch {
 func (r *record) pay(p *partial, s *send) chain.Outcome {
 	payer, payee := slices.Index(r.w.addresses, s.Payer), slices.Index(r.w.addresses, s.Payee)
 	switch left := s.Expiry.Time().Sub(p.Slot.Start()); {
+	case s.Transfer != nil:
+		if !r.takeTurn(p, payer, s.Nonce) {
+			return chain.Void
+		}
 	case left <= 0 || left > chain.MaxLifetime+chain.SlotDuration:
 		return chain.Void
 	case r.settlement(s.ID, p) != nil:
 		r.w.reached[Duplicate]++
 		return chain.Duplicate
-	case p.balances[payer] < s.Amount:
+	}
+	if p.balances[payer] < s.Amount {
 		return chain.Declined
 	}
 	p.balances[payer] -= s.Amount
 	p.balances[payee] += s.Amount
+	p.opened[payee] = p.opened[payee] || s.Amount > 0
 	return chain.Paid
 }
 

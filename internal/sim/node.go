@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"reflect"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -78,6 +79,9 @@ func (n *node) checkBalance(account int, level chain.Level) {
 	if balance, position := n.replica.Balance(n.w.addresses[account], level); balance != at.balances[account] || position.Hash != at.Hash {
 		n.w.fail("%s gives account %d a %v balance of %d at %d, not %d at %v", n.name, account, level, balance, position.Seq, at.balances[account], at)
 	}
+	if row, _, _ := n.replica.Account(n.w.addresses[account], level); row.Nonce != at.nonces[account] {
+		n.w.fail("%s gives account %d a %v nonce of %d, not %d at %v", n.name, account, level, row.Nonce, at.nonces[account], at)
+	}
 }
 
 // checkVerdict asks what became of a send, compares that with the model, and
@@ -92,7 +96,7 @@ func (n *node) checkVerdict(s *send) (decided bool) {
 		return false
 	}
 	state, receipt := n.trueVerdict(s)
-	if answer.State != state || receipt != nil && *answer.Receipt != *receipt {
+	if answer.State != state || receipt != nil && !reflect.DeepEqual(answer.Receipt, receipt) {
 		w.fail("%s calls purchase %q %s %+v, not %s %+v", n.name, s.Reference, answer.State, answer.Receipt, state, receipt)
 	}
 	if state == api.StateDropped || state == api.StateExpired {

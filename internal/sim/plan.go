@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"crypto/ecdsa"
 	"crypto/sha256"
 	"fmt"
 	"time"
@@ -86,10 +87,11 @@ const (
 type cast struct {
 	genesis                    *genesis.Genesis
 	validatorKeys, accountKeys []chain.PrivateKey
+	ethereumKeys               []*ecdsa.PrivateKey
 	addresses                  []chain.Address
 }
 
-func newCast(size int) *cast {
+func newCast(size int, transfers bool) *cast {
 	c := new(cast)
 	var validators []chain.PublicKey
 	var accounts []chain.Account
@@ -102,8 +104,11 @@ func newCast(size int) *cast {
 		c.addresses = append(c.addresses, c.accountKeys[i].Public().Address())
 		accounts = append(accounts, chain.Account{Address: c.addresses[i], Balance: openingBalance})
 	}
+	if accounts = accounts[:openingAccounts]; transfers {
+		accounts = append(accounts, c.addEthereum()...)
+	}
 	var err error
-	if c.genesis, err = genesis.Build("simulated", validators, accounts[:openingAccounts]); err != nil {
+	if c.genesis, err = genesis.Build("simulated", validators, accounts); err != nil {
 		panic(err)
 	}
 	return c

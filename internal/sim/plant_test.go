@@ -32,6 +32,12 @@ var plants = []struct {
 		{"internal/consensus/vote.go", "votes[i].Ballot == ballot", "votes[i].Hash == ballot.Hash"},
 		{"chain/certificate.go", "b.Append(fields[:0]))", "b.Append(fields[:0])[8:])"},
 	}},
+	{"a transfer that ignores its nonce", "are not the model's", []edit{
+		{"internal/ledger/nonce.go", "l.nonce(layer, payer) != r.Transfer.Nonce", "l.nonce(layer, payer) > r.Transfer.Nonce+1"},
+	}},
+	{"a lane that lets transfers overtake", "before its turn", []edit{
+		{"internal/lane/transfer.go", "p.Nonce > next || ", ""},
+	}},
 	{"a skipped revocation", `told s\d "partial"`, []edit{
 		{"internal/replica/feed.go", "return v.revocation(c, fork), nil", "return r.next(v, v.revocation(c, fork).Cursor)"},
 	}},

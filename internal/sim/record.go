@@ -36,13 +36,20 @@ type settlement struct {
 // A partial is a partial block, with what the model makes of it.
 type partial struct {
 	chain.Header
-	parent   *partial
-	batches  []*batch
-	marks    []chain.Mark
-	balances [accountCount]chain.Amount
+	parent  *partial
+	batches []*batch
+	marks   []chain.Mark
+	accounts
 	// lockedAt and lockedIn are when, and in which term, a majority first signed it or a descendant.
 	lockedAt time.Duration
 	lockedIn chain.Term
+}
+
+// accounts is the model's ledger.
+type accounts struct {
+	balances [allAccounts]chain.Amount
+	nonces   [allAccounts]uint64
+	opened   [allAccounts]bool
 }
 
 func (p *partial) String() string {
@@ -67,8 +74,10 @@ func (p *partial) final() *partial {
 
 func newRecord(w *world) record {
 	origin := &partial{Header: w.genesis.Network.Origin().Header, marks: make([]chain.Mark, w.size)}
-	for i := range openingAccounts {
-		origin.balances[i] = openingBalance
+	for i, address := range w.addresses {
+		if _, origin.opened[i] = w.genesis.Opening.Find(address); origin.opened[i] {
+			origin.balances[i] = openingBalance
+		}
 	}
 	return record{
 		w: w, partials: map[chain.Hash]*partial{origin.Hash: origin}, locked: []*partial{origin},
@@ -109,7 +118,7 @@ func (r *record) learn(row []byte) *partial {
 		r.w.fail("a stored partial block does not decode: %v", err)
 	}
 	parent := r.find(header.Parent)
-	p := &partial{Header: header, parent: parent, marks: slices.Clone(parent.marks), balances: parent.balances}
+	p := &partial{Header: header, parent: parent, marks: slices.Clone(parent.marks), accounts: parent.accounts}
 	r.w.say("v%d proposes %v on %x with %d payments", p.Proposer(), p, p.Parent[:2], p.Count)
 	for _, other := range r.proposals {
 		if other.Term == p.Term && other.Seq == p.Seq {

@@ -18,10 +18,12 @@ const (
 
 // wallets are all the payers. They remember every acceptance.
 type wallets struct {
-	w       *world
-	nonce   uint64
-	sends   []*send
-	batches map[batchKey]*batch
+	w     *world
+	nonce uint64
+	sends []*send
+	// transfers are all that were signed, accepted or not.
+	transfers []chain.Payment
+	batches   map[batchKey]*batch
 	// undecided holds the batches that are not final yet, nor past their last slot.
 	undecided []*batch
 }
@@ -57,7 +59,7 @@ func (ws *wallets) act() {
 	purchase := ws.newPurchase()
 	if len(ws.sends) > 0 && w.chance(0.25) {
 		earlier := ws.recent()
-		if w.chance(0.3) {
+		if earlier.Transfer != nil || w.chance(0.3) {
 			ws.submit(earlier.Payment)
 			return
 		}
@@ -77,7 +79,7 @@ func (ws *wallets) newPurchase() chain.Purchase {
 	w := ws.w
 	ws.nonce++
 	return chain.Purchase{
-		Payer: pick(w.dice, w.addresses...), Payee: pick(w.dice, w.addresses...), Amount: 1 + chain.Amount(w.IntN(openingBalance)),
+		Payer: pick(w.dice, w.addresses[:accountCount]...), Payee: pick(w.dice, w.addresses...), Amount: 1 + chain.Amount(w.IntN(openingBalance)),
 		Reference: fmt.Sprint(ws.nonce), Expiry: chain.ExpiryAt(w.trueTime().Add(pick(w.dice, time.Second, 3*time.Second, chain.DefaultLifetime))),
 	}
 }
@@ -99,6 +101,7 @@ func (ws *wallets) submit(payment chain.Payment) {
 		case refusal == nil:
 			ws.accepted(owner, payment, acceptance)
 		case refusal.Code == api.CodeExpired && payment.Expiry.Time().Sub(w.trueTime()) < time.Second:
+		case outOfTurn(&payment, refusal):
 		case w.weather == fair && w.now > warmUp:
 			w.fail("%s refused a valid payment without a fault: %v", owner.name, refusal)
 		}
@@ -126,7 +129,7 @@ func (ws *wallets) enquire() {
 	w := ws.w
 	if n := w.anyServer(); n != nil && len(ws.sends) > 0 {
 		n.checkVerdict(ws.recent())
-		n.checkBalance(w.IntN(accountCount), pick(w.dice, chain.Provisional, chain.Locked, chain.Final))
+		n.checkBalance(w.IntN(len(w.addresses)), pick(w.dice, chain.Provisional, chain.Locked, chain.Final))
 	}
 }
 

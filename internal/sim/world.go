@@ -44,7 +44,7 @@ type world struct {
 func newWorld(seed uint64, transcript io.Writer) *world {
 	w := &world{dice: dice{rand.New(rand.NewPCG(seed, 0))}, reached: map[Moment]int{}, transcript: transcript}
 	w.plan = drawPlan(w.dice)
-	w.cast = newCast(w.size)
+	w.cast = newCast(w.size, seed%transferEvery == 0)
 	w.record, w.network = newRecord(w), newNetwork(w)
 	w.wallets = wallets{w: w, batches: map[batchKey]*batch{}}
 	for i := range w.size {
@@ -72,6 +72,9 @@ func (w *world) run() {
 	}
 	w.every(0, 2*w.sendGap, w.wallets.act)
 	w.every(0, 60*ms, w.wallets.enquire)
+	if len(w.ethereumKeys) > 0 {
+		w.every(0, 4*w.sendGap, w.wallets.transfer)
+	}
 	w.brewStorm()
 	w.after(w.healAt, w.heal)
 	for !w.calm.converged {

@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"crypto/ecdsa"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+const (
+	// One seed in transferEvery has Ethereum accounts, which follow the others.
+	// The last of them is opened by its first receipt.
+	transferEvery    = 4
+	ethereumAccounts = 3
+	allAccounts      = accountCount + ethereumAccounts
+)
+
+// addEthereum gives the cast its Ethereum keys, and returns the opening accounts among them.
+func (c *cast) addEthereum() (opening []chain.Account) {
+	for i := range ethereumAccounts {
+		secret := sha256.Sum256(fmt.Append(nil, "Ethereum account ", i))
+		key := crypto.ToECDSAUnsafe(secret[:])
+		c.ethereumKeys, c.addresses = append(c.ethereumKeys, key), append(c.addresses, chain.Address(crypto.PubkeyToAddress(key.PublicKey)))
+		opening = append(opening, chain.Account{Address: c.addresses[accountCount+i], Balance: openingBalance})
+	}
+	return opening[:ethereumAccounts-1]
+}
+
+// transfer sends a few transfers in a row, through one lane or several, or an old one again. It takes
+// the nonce from any lane, and now and then is off by one, so nonces collide and leave gaps.
+func (ws *wallets) transfer() {
+	w, lane := ws.w, chain.Validator(ws.w.IntN(ws.w.size))
+	adviser := w.validators[lane].process
+	if w.now >= w.healAt || adviser == nil {
+		return
+	}
+	if len(ws.transfers) > 0 && w.chance(0.3) {
+		again := ws.transfers[len(ws.transfers)-1-w.IntN(min(len(ws.transfers), pick(w.dice, 2, 6, 1000)))]
+		again.Lane = lane
+		ws.submit(again)
+		return
+	}
+	payer := w.IntN(ethereumAccounts)
+	nonce := adviser.core.NextNonce(w.addresses[accountCount+payer]) + pick[uint64](w.dice, 0, 0, 0, 0, 1)
+	for i := range pick[uint64](w.dice, 1, 1, 3) {
+		if w.chance(0.2) {
+			lane = chain.Validator(w.IntN(w.size))
+		}
+		payment := ws.signTransfer(w.ethereumKeys[payer], nonce+i, lane)
+		ws.transfers = append(ws.transfers, payment)
+		ws.submit(payment)
+	}
+}
+
+func (ws *wallets) signTransfer(key *ecdsa.PrivateKey, nonce uint64, lane chain.Validator) chain.Payment {
+	w := ws.w
+	to, amount := common.Address(pick(w.dice, w.addresses...)), chain.Amount(w.IntN(pick(w.dice, 2, 10, openingBalance)))
+	terms := &types.DynamicFeeTx{Nonce: nonce, To: &to, Value: amount.Wei(), Gas: chain.TransferGas}
+	raw, _ := types.MustSignNewTx(key, chain.EthereumSigner(w.genesis.Network.ID), terms).MarshalBinary() // NewTransfer would tell.
+	payment, err := chain.NewTransfer(w.genesis.Network.ID, lane, raw)
+	if err != nil {
+		w.fail("a transfer does not decode: %v", err)
+	}
+	return *payment
+}
+
+// outOfTurn reports whether a refusal is about a transfer's nonce or its payer's balance, which these wallets only guess.
+func outOfTurn(payment *chain.Payment, refusal *api.Error) bool {
+	return payment.Transfer != nil &&
+		slices.Contains([]api.Code{api.CodeNonceTooLow, api.CodeNonceTooHigh, api.CodeNonceReused, api.CodeInsufficientFunds}, refusal.Code)
+}
+
+// takeTurn uses up a transfer's nonce in the model, if it is the payer's next.
+func (r *record) takeTurn(p *partial, payer int, nonce uint64) bool {
+	switch {
+	case nonce > p.nonces[payer] && r.w.weather == fair:
+		r.w.fail("%v holds account %d's transfer %d before its turn, without a fault", p, payer, nonce)
+	case nonce != p.nonces[payer] || !p.opened[payer]:
+		r.w.reached[VoidTransfer]++
+		return false
+	}
+	r.w.reached[Transfer]++
+	p.nonces[payer]++
+	return true
+}
