@@ -47,6 +47,14 @@ func (n *Node) Settle() {
 
 // Build signs a child of the head without adopting it. It closes its block if asked to, or if it is the fifth.
 func (n *Node) Build(closes bool, purchases ...chain.Purchase) *replica.Link {
+	receipts := make([]chain.Receipt, len(purchases))
+	for i, purchase := range purchases {
+		receipts[i] = chain.Receipt{ID: n.network.ID(purchase), Purchase: purchase}
+	}
+	return n.build(closes, receipts)
+}
+
+func (n *Node) build(closes bool, receipts []chain.Receipt) *replica.Link {
 	network, parent := n.network, n.Head()
 	header := parent.Header.Child()
 	if header.Part == 1 {
@@ -55,10 +63,6 @@ func (n *Node) Build(closes bool, purchases ...chain.Purchase) *replica.Link {
 	}
 	if root, ok := n.StateRoot(header.StateBlock + 1); ok {
 		header.StateBlock, header.StateRoot = header.StateBlock+1, root
-	}
-	receipts := make([]chain.Receipt, len(purchases))
-	for i, purchase := range purchases {
-		receipts[i] = chain.Receipt{ID: network.ID(purchase), Purchase: purchase}
 	}
 	link := n.Execute(parent, header.Slot, receipts)
 	header.Count, header.Receipts = link.Header.Count, link.Header.Receipts

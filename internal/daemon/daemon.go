@@ -93,7 +93,7 @@ type Role struct {
 	Name  api.Role
 	Node  rpc.Node
 	Relay *relay.Server
-	// SubBlocks is optional, as in rpc.Config.
+	// SubBlocks and NextNonce are optional, as in rpc.Config.
 	SubBlocks func(context.Context, api.BlockParams) (api.Block, error)
 	NextNonce func(context.Context, chain.Address) uint64
 }

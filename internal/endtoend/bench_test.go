@@ -91,6 +91,16 @@ func scenarioWith(t *testing.T, faults string) string {
 		`{"validators": 5, "readers": 2, "accounts": 1000, "rate": 100, "duration": "6s", "faults": [`+faults+`]}`)
 }
 
+func TestTransfersSurviveAProposersDeath(t *testing.T) {
+	takeTurn(t)
+	scenario := write(t, t.TempDir(), "scenario.json", `{"validators": 5, "readers": 2, "accounts": 1000, "rate": 100, "duration": "8s",
+		"faults": [{"at": "2s", "do": "kill", "target": "proposer", "after_partial": 3, "for": "2s"}]}`)
+	output := run(t, "bench", "--json", "--seed", "1", "--eth-share", "0.5", "--scenario", scenario)
+	if r := soundReport(t, output); r.Offered != 800 || r.Paid < 400 {
+		t.Errorf("got %s", output)
+	}
+}
+
 func TestEachKindOfFault(t *testing.T) {
 	for _, c := range []struct {
 		do, target, more string

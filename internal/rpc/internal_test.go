@@ -66,8 +66,16 @@ func TestEveryMethodIsDocumented(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	ethereum, err := os.ReadFile("../../docs/ethereum.md")
+	if err != nil {
+		t.Fatal(err)
+	}
 	for name := range methods {
-		if !strings.Contains(string(text), "### `"+name+"`") {
+		if !strings.HasPrefix(name, "kestrel_") {
+			if !strings.Contains(string(ethereum), "`"+name+"`") {
+				t.Errorf("docs/ethereum.md does not list %s", name)
+			}
+		} else if !strings.Contains(string(text), "### `"+name+"`") {
 			t.Errorf("docs/api.md has no section on %s", name)
 		}
 	}

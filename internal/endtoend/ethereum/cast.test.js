@@ -1,12 +1,21 @@
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { spawnSync } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { chainId, key, readers, unit, validators } from "./network.js";
 
 const program = fileURLToPath(new URL("node_modules/.bin/cast", import.meta.url));
-const cast = (url, ...args) => execFileSync(program, args, { env: { ...process.env, ETH_RPC_URL: url }, stdio: "pipe" }).toString().trim();
+
+// The npm wrapper exits with 0 whatever cast does, so a failure shows only in what it prints.
+function cast(url, ...args) {
+  const { stdout, stderr } = spawnSync(program, args, { env: { ...process.env, ETH_RPC_URL: url }, encoding: "utf8" });
+  if (stdout === "") {
+    throw new Error(stderr);
+  }
+  return stdout.trim();
+}
+
 const [here, there] = [readers[1], validators[0]];
 const stranger = () => `0x${randomBytes(20).toString("hex")}`;
 

@@ -50,6 +50,8 @@ test("waits over a WebSocket", async () => {
   const socket = new WebSocketProvider(socketOf(readers[0]));
   const sent = await wallet.connect(socket).sendTransaction({ to: wallet.address });
   assert.equal((await sent.wait(3)).status, 1);
-  await socket.getBlockNumber(); // Its unsubscribing is answered first, and so is not cut short.
+  // It unsubscribes in the background, and closing must not cut that short. Two round trips outlast it.
+  await socket.send("eth_blockNumber", []);
+  await socket.send("eth_blockNumber", []);
   await socket.destroy();
 });
