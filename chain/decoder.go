@@ -45,6 +45,9 @@ func (d *Decoder) Finish() error {
 	return d.err
 }
 
+// More reports whether there are bytes left, and no failure.
+func (d *Decoder) More() bool { return len(d.rest) > 0 }
+
 // Take returns the next n bytes without copying them, or nil.
 func (d *Decoder) Take(n int) []byte {
 	if n < 0 || n > len(d.rest) {

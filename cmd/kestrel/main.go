@@ -30,6 +30,7 @@ type commands struct {
 	Genesis   genesisCommand   `cmd:"" group:"Operators" help:"Assemble a network's genesis from public keys and opening accounts."`
 	Validator validatorCommand `cmd:"" group:"Operators" help:"Run a validator."`
 	Reader    readerCommand    `cmd:"" group:"Operators" help:"Run a read node."`
+	Verify    verifyCommand    `cmd:"" group:"Operators" help:"Replay the chain from its genesis, and check all of it."`
 
 	Bench  benchCommand  `cmd:"" help:"Run a network under load and faults, measure it, and check every promise."`
 	Load   loadCommand   `cmd:"" help:"Put load on nodes that run elsewhere, from one host or several."`
@@ -40,12 +41,13 @@ type commands struct {
 
 // Exit codes. Scripts rely on them.
 const (
-	exitFailure   = 1
-	exitUsage     = 2
-	exitDeclined  = 3
-	exitExpired   = 4
-	exitUndecided = 5
-	exitStale     = 6
+	exitFailure    = 1
+	exitUsage      = 2
+	exitDeclined   = 3
+	exitExpired    = 4
+	exitUndecided  = 5
+	exitStale      = 6
+	exitFalseChain = 7
 )
 
 // An exitError ends the program with a particular code.

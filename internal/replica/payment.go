@@ -94,10 +94,14 @@ func (r *Replica) index(bucket ledger.Bucket) {
 	row := r.encoded[:0]
 	for i := range bucket.Settled {
 		s := &bucket.Settled[i]
-		row = be.AppendUint64(be.AppendUint64(row, fingerprint(&s.ID)), s.Seq<<16|uint64(s.Index))
+		row = appendIndexEntry(row, &s.ID, s.Seq, s.Index)
 	}
 	r.store.Put(store.Purchases, uint64(bucket.Expiry), row)
 	r.encoded = row
+}
+
+func appendIndexEntry(row []byte, id *chain.ID, seq uint64, index uint16) []byte {
+	return be.AppendUint64(be.AppendUint64(row, fingerprint(id)), seq<<16|uint64(index))
 }
 
 func fingerprint(id *chain.ID) uint64 { return be.Uint64(id[4:]) }

@@ -18,13 +18,17 @@ func runKey(seq uint64, run int) uint64 { return seq*runsPerFrame + uint64(run) 
 
 func runCount(h *chain.Header) int { return (int(h.Count) + runLength - 1) / runLength }
 
-func (r *Replica) putFrame(f *chain.Frame) {
-	r.store.Put(store.Headers, f.Header.Seq, f.Header.Append(r.encoded[:0]))
+func (r *Replica) putFrame(f *chain.Frame) { r.encoded = r.frameRows(f, r.encoded, r.store.Put) }
+
+// frameRows encodes each of a frame's rows in turn into the scratch space, which it returns.
+func (r *Replica) frameRows(f *chain.Frame, scratch []byte, put func(store.Table, uint64, []byte)) []byte {
+	put(store.Headers, f.Header.Seq, f.Header.Append(scratch[:0]))
 	for run := range runCount(&f.Header) {
 		receipts := f.Receipts[run*runLength : min((run+1)*runLength, len(f.Receipts))]
-		r.encoded = appendReceipts(r.encoded[:0], receipts, f.Header.Slot, r.genesis.Opening)
-		r.store.Put(store.Receipts, runKey(f.Header.Seq, run), r.encoded)
+		scratch = appendReceipts(scratch[:0], receipts, f.Header.Slot, r.genesis.Opening)
+		put(store.Receipts, runKey(f.Header.Seq, run), scratch)
 	}
+	return scratch
 }
 
 func (r *Replica) deleteFrame(h *chain.Header) {

@@ -32,6 +32,14 @@ func Open(dir string, chainID chain.Hash) (*Store, error) {
 	return s, nil
 }
 
+// OpenExisting is like Open, but refuses to make a new data folder.
+func OpenExisting(dir string, chainID chain.Hash) (*Store, error) {
+	if _, err := os.Stat(filepath.Join(dir, rowsName)); err != nil {
+		return nil, fmt.Errorf("%s is not a data folder: %w", dir, err)
+	}
+	return Open(dir, chainID)
+}
+
 // SetAside moves the data of a closed store into a subfolder, where it stays
 // until an operator removes it, and returns that subfolder.
 func SetAside(dir string) (string, error) {

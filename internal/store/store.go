@@ -119,6 +119,12 @@ func (s *Store) Commit() {
 	clear(s.pending)
 }
 
+// Write applies one batch at once, beside the writer's. Any goroutine may call it, for rows that
+// the writer leaves alone. A crash that keeps a later Commit keeps this batch too.
+func (s *Store) Write(batch []Change) error {
+	return s.use("write", func() error { return s.engine.Apply(batch) })
+}
+
 // Sync makes every earlier Commit durable.
 func (s *Store) Sync() error {
 	if s.timeSync != nil {

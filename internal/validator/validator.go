@@ -19,6 +19,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/backfill"
 	"kestrel/internal/consensus"
 	"kestrel/internal/daemon"
 	"kestrel/internal/peer"
@@ -58,9 +59,10 @@ type node struct {
 	events chan event
 	done   <-chan struct{}
 
-	bodies  *bodies
-	door    *door
-	forward *forwarder
+	bodies   *bodies
+	door     *door
+	forward  *forwarder
+	backfill *backfill.Backfill
 
 	mu       sync.RWMutex
 	view     consensus.View
@@ -112,6 +114,7 @@ func (n *node) serve(stop context.Context) (err error) {
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	n.done, n.bodies, n.door, n.forward = ctx.Done(), newBodies(n), newDoor(n), newForwarder(n)
+	n.backfill = n.newBackfill()
 
 	linked := make(chan struct{})
 	n.mesh, err = peer.Start(peer.Config{
@@ -137,6 +140,7 @@ func (n *node) serve(stop context.Context) (err error) {
 	group.Go(func() error { n.bodies.run(ctx, giveWay); return nil })
 	group.Go(func() error { n.door.run(ctx, nil); return nil })
 	group.Go(func() error { n.forward.run(ctx); return nil })
+	group.Go(func() error { n.backfill.Run(ctx); return nil })
 	disk := newDisk(n)
 	group.Go(func() error { return disk.syncLoop(ctx) })
 	group.Go(func() error { return disk.checkpointLoop(ctx) })
@@ -169,7 +173,11 @@ func (n *node) receive(from chain.Validator, data []byte) {
 	}
 	arrived := n.steady()
 	if len(data) > 0 && data[0] >= consensus.FirstFreeKind {
-		if err := n.forward.receive(from, data); err != nil {
+		take := n.forward.receive
+		if backfill.Owns(data) {
+			take = n.backfill.Receive
+		}
+		if err := take(from, data); err != nil {
 			n.post(func() { n.core.Reject(from, err) })
 		}
 		return

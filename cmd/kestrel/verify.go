@@ -1,0 +1,63 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"kestrel/internal/audit"
+	"kestrel/internal/genesis"
+	"kestrel/internal/store"
+)
+
+type verifyCommand struct {
+	Genesis string `required:"" env:"KESTREL_GENESIS" placeholder:"DIR" help:"The network's genesis folder, which is all that is trusted."`
+	Data    string `placeholder:"DIR" help:"Read a stopped validator's data folder, instead of asking nodes."`
+	JSON    bool   `help:"Print JSON."`
+	clientFlags
+}
+
+func (*verifyCommand) Help() string {
+	return `It checks every signature, certificate, outcome and state root, up to the block that is final when it starts. Of several nodes, it takes each block from one that has it; name one node to learn whether that node has them all.
+
+Exit codes: 0 the chain verifies; 7 it is false or damaged; 1 it could not be read to the end.`
+}
+
+func (v *verifyCommand) Run(ctx context.Context, out io.Writer) error {
+	g, err := genesis.Load(v.Genesis)
+	if err != nil {
+		return err
+	}
+	s, err := v.audit(ctx, g)
+	if errors.Is(err, audit.ErrFalse) || errors.Is(err, store.ErrCorrupt) {
+		return exitError{err, exitFalseChain}
+	} else if err != nil {
+		return err
+	}
+	return show(out, v.JSON, s, fmt.Sprintf(
+		"verified %d blocks: %d payments in %d sub-blocks, %d certificates, %d state roots\nthe last block's hash is %v\n",
+		s.Last.Block, s.Payments, s.SubBlocks, s.Certificates, s.StateRoots, s.Last.Hash))
+}
+
+func (v *verifyCommand) audit(ctx context.Context, g *genesis.Genesis) (audit.Summary, error) {
+	if v.Data != "" {
+		return audit.Folder(ctx, g, v.Data)
+	}
+	c, err := v.connect(ctx)
+	if err != nil {
+		return audit.Summary{}, err
+	}
+	defer c.Close()
+	if served := c.Network().ID; served != g.Network.ID {
+		return audit.Summary{}, fmt.Errorf("the node serves chain %s, and the genesis is that of %s", served, g.Network.ID)
+	}
+	status, err := c.Status(ctx)
+	if err != nil {
+		return audit.Summary{}, err
+	}
+	if status.AsOf.Stale {
+		return audit.Summary{}, fmt.Errorf("the node is not current: %s", status.Reason)
+	}
+	return audit.Run(ctx, g, c.Block, status.Final.Block)
+}

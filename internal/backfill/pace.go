@@ -1,0 +1,54 @@
+package backfill
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// bytesPerSecond is about four times what a chain writes at 25,000 payments a second.
+	bytesPerSecond = 16 << 20
+	// Each moment of work earns restFactor of rest, so a goroutine uses a fifth of a core at most.
+	restFactor = 4
+	// Rest is saved up to shortestRest, since timers are too coarse for less.
+	shortestRest = 5 * time.Millisecond
+	// longestRest keeps one stall, such as a paused process, from halting the work for four times as long.
+	longestRest = 2 * time.Second
+	busyPause   = 100 * time.Millisecond
+)
+
+// A pacer keeps one goroutine slow.
+type pacer struct {
+	ctx   context.Context
+	host  Host
+	since time.Time
+	owed  time.Duration
+}
+
+func newPacer(ctx context.Context, host Host) *pacer {
+	return &pacer{ctx: ctx, host: host, since: time.Now()}
+}
+
+// start says that the time until now was spent waiting, not working.
+func (p *pacer) start() { p.since = time.Now() }
+
+// rest pays for the work since the last start or rest, and then waits until the validator is idle.
+func (p *pacer) rest(bytes int) {
+	p.owed += max(restFactor*time.Since(p.since), time.Duration(bytes)*time.Second/bytesPerSecond)
+	if p.owed >= shortestRest {
+		sleep(p.ctx, min(p.owed, longestRest))
+		p.owed = 0
+	}
+	for !p.host.Idle() && sleep(p.ctx, busyPause) {
+	}
+	p.start()
+}
+
+// sleep reports whether the context outlived the wait.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

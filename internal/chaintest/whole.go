@@ -1,0 +1,64 @@
+package chaintest
+
+import (
+	"slices"
+
+	"kestrel/chain"
+	"kestrel/internal/replica"
+	"kestrel/internal/store"
+)
+
+// Seal is like Propose or CloseBlock for a validator, which keeps the signed payments: it puts the
+// purchases in a sub-block of lane 0, and stores that too. All of a node's chain must be made this way.
+// If edit is not nil, it may change the partial block before the lane and the proposer sign it.
+func (n *Node) Seal(closes bool, edit func(*chain.Whole), purchases ...chain.Purchase) *chain.Whole {
+	network, link := n.network, n.Build(closes, purchases...)
+	whole := &chain.Whole{Partial: chain.Partial{Header: link.Header, Marks: n.marks()}}
+	if len(purchases) > 0 {
+		whole.Marks[0] = chain.Mark{Epoch: 1, Number: whole.Marks[0].Number + 1}
+		sub := &chain.SubBlock{Chain: network.Network.ID, Mark: whole.Marks[0], LastSlot: whole.Slot}
+		for i, p := range purchases {
+			payer := slices.IndexFunc(network.AccountKeys, func(k chain.PrivateKey) bool { return k.Public().Address() == p.Payer })
+			sub.Payments = append(sub.Payments, p.Sign(network.Network.ID, 0, uint64(i), network.AccountKeys[payer]))
+		}
+		whole.SubBlocks = append(whole.SubBlocks, sub)
+	}
+	if edit != nil {
+		edit(whole)
+	}
+	for _, sub := range whole.SubBlocks {
+		sub.Sign(network.ValidatorKeys[0])
+		whole.Refs = append(whole.Refs, sub.Ref())
+	}
+	whole.Contents = whole.ContentsHash()
+	whole.Sign(network.Network.ID, network.ValidatorKeys[whole.Proposer()])
+	link.Header = whole.Header
+	n.Store.Put(store.Wholes, whole.Seq, whole.Append(nil))
+	n.stream(link)
+	return whole
+}
+
+// marks returns those of the head.
+func (n *Node) marks() []chain.Mark {
+	seq := n.Head().Header.Seq
+	if seq == 0 {
+		return n.network.Network.Origin().Marks
+	}
+	return must(chain.Decode[chain.Whole](must(n.Store.Get(store.Wholes, seq)))).Marks
+}
+
+// CopyWholes stores the source's sub-blocks above this node's head.
+func (n *Node) CopyWholes(source *Node) {
+	for seq := n.Head().Header.Seq + 1; seq <= source.Head().Header.Seq; seq++ {
+		n.Store.Put(store.Wholes, seq, must(source.Store.Get(store.Wholes, seq)))
+	}
+	n.Store.Commit()
+}
+
+// NewNodeIn returns a node in a real data folder. It cannot Restart, and the caller closes its Store.
+func (n *Network) NewNodeIn(dir string, options replica.Options) *Node {
+	node := n.NewNode(options)
+	node.Disk, node.Store = nil, must(store.Open(dir, n.Network.ID))
+	node.Replica = must(replica.Open(n.Genesis, node.Store, options))
+	return node
+}
