@@ -127,7 +127,7 @@ func (p *process) sync() {
 			return
 		}
 		if err := p.disk.syncFirst(batches); err != nil {
-			p.store.Fail(err)
+			_ = p.store.Fail(err) // the next step finds it, and stops
 			return
 		}
 		if rejoined {

@@ -1,0 +1,82 @@
+# The simulator
+
+Real processes give a few dozen faults a minute, and never the same one twice. The bugs that matter here need
+three or four faults in one order. So `internal/sim` runs the shipping consensus, lanes, ledger, feed and choice of
+branch in one goroutine, on simulated links, disks and clocks. `go test ./internal/sim` runs 1,000 seeds,
+`kestrel sim --seeds N` any number, and `kestrel sim --verbose --first SEED` tells one run's story. A seed names a run
+only for one version of the code, so the seeds below no longer show their bugs.
+
+## Choices
+
+**Judge from outside, and early.** The record sees each partial block when it is first stored and each vote when it
+is sent, so it knows every certificate that anyone could assemble. It executes what the wallets were promised on a
+model of its own, and every receipt, balance and verdict must equal the model's. Waiting for two conflicting
+certificates wastes most runs, so it also fails at the first sign: a proposal that leaves out a lock of an earlier
+term, a vote that is not on disk, a word in a round in which an earlier process spoke.
+
+**Few kinds of fault in each run, aimed at moments.** Most faults wait for the next validator to propose, change term,
+boot or rejoin. One is scripted: a bare majority runs ahead, then part of it forgets and the rest vanishes as the
+laggards return. Before that one, 1,116 seeds did not notice old disks taken on trust; with it about one in 85 does.
+One run in nine has no faults or a single crash, and there nothing may be revoked, late or needlessly failed over.
+
+**Real signatures, checked once.** Stubbing them would need a hook in the shipping code. A broadcast is verified once
+instead of at each validator. A seed costs 0.08 s of one core, and simulates 9 s on average.
+
+## Planted bugs
+
+`plant_test.go` swaps in edited source with `go build -overlay`. The first seed that showed each:
+
+| bug | seed |
+|---|---|
+| a vote before sync | 1 |
+| a quorum of half | 2 |
+| votes summed across terms | 72 |
+| a skipped revocation | 24 |
+| no fence on rejoining | 3 |
+| a fence one round too low | 340 |
+| a rejoining validator supports a short log | 226 |
+| old disks taken on trust | 20 |
+
+The rarer four show in one seed of 85 to 400. A ninth plant, testimony from before the witness heard of the restart,
+broke no lock in 2,000 seeds. That rule rests on argument, not on this test.
+
+## Bugs found
+
+1. **Seed 1145: a block dated 22 minutes ahead was locked.** Chain time was the median of the live clocks, and two wrong
+   ones of five were two of the three that were connected. Now a validator keeps the last time that a majority agreed on,
+   within the bounds that a majority vouches for.
+2. **Seed 3078: one wrong clock halted the chain.** The first fix let a validator that had never seen agreement go by
+   its own clock. It signed a block of the future, which nobody took, so its log was the longest and it won every
+   election. Now it goes by the latest time that a majority has reached.
+3. **Seed 24649: a stale chain was called current.** That time can be far behind. Until the clocks have once agreed,
+   freshness and acceptance go by the later bound.
+4. **Seeds 1790 and 4039: a reset went back behind a subscriber's lock,** so it was told locked payments twice. The
+   node lacked only history that the subscriber already had. It now sends the next final event that it can.
+5. **Seeds 1552, 3963 and 3996: leaders were deposed for ever.** With round trips near 200 ms, a voter that the majority
+   needed took longer than the patience to catch up, and each new leader's first entry reset the backoff. The patience
+   now grows with every round that locks nothing.
+6. **Seed 9342: a restart deposed a healthy proposer,** and here revoked what a survivor held. The newcomer had heard
+   just enough peers to find its fence, concluded that the majority needed it, and opened a round. It now waits to hear
+   everyone. A new check, at most one failover for one crash, failed in 10 of 1,500 seeds before the fix and none after.
+7. **Seeds 35792 and 48677: two candidates split a failover,** because one's fitness changed between two validators'
+   readings of it. Fitness now holds still while nobody leads.
+8. **Seed 3062: recovery took 4 s** (no check failed). One lost answer barred the only source of history for 2 s. A
+   source that has failed now merely comes last.
+
+Two failures were the simulator's own: a disk that failed in the storm stopped its validator in the calm, and a
+read node could follow itself for 12 s.
+
+## The fence
+
+I expected to break it, and did not: 10,000 extra seeds weighted towards forgetting, 9,231 of them with an old or empty
+disk and 5,336 with a cold restart, lost nothing. The runs go up to these limits, and the promise ends there:
+
+- A disk counts as forgetful until its validator has rejoined *and synced*. Fewer than a majority are forgetful at
+  once, and at most `Forgetful` of those are old rather than empty.
+- Testimony may be 1.3 s old, so strictly "at once" means within that long. The runs do not allow for this, and none has hit it.
+- Wrong clocks are a minority within any 2.5 s, and a healed network has a majority of good ones.
+
+The slowest return to finalizing after a storm was 5.1 s. After a long outage a round lasts up to 2.2 s, and one can
+be lost to a split vote or to the runner-up's turn.
+
+Not simulated: liars, overload, the relay tree, RPC, and snapshots of more than one chunk. Other tests cover those.
