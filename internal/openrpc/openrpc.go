@@ -55,6 +55,7 @@ var parameters = map[string]string{
 	"sub_blocks":   "Add each partial block's signed sub-blocks.",
 	"subscription": "The number that " + api.MethodSubscribe + " returned.",
 	"timeout_ms":   "How long to wait: 5,000 unless given, and at most 30,000.",
+	"transaction":  "In place of the id, the hash of an Ethereum transfer.",
 	"wait":         "Hold the answer until the purchase reaches this level, or cannot.",
 }
 

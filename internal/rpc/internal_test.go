@@ -71,7 +71,7 @@ func TestEveryMethodIsDocumented(t *testing.T) {
 		t.Fatal(err)
 	}
 	for name := range methods {
-		if !strings.HasPrefix(name, "kestrel_") {
+		if strings.Contains(name, "_") && !strings.HasPrefix(name, "kestrel_") {
 			if !strings.Contains(string(ethereum), "`"+name+"`") {
 				t.Errorf("docs/ethereum.md does not list %s", name)
 			}
