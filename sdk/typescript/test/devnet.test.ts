@@ -58,6 +58,32 @@ test("a wallet that crashed pays its saved purchase once", patient, async (t) =>
   assert.equal((await second.provenBalance(shop)).balance, "105");
 });
 
+test("a shop sees and proves what Ethereum wallets pay", patient, async (t) => {
+  const [client, shop] = [await connect(t), sdk.Key.generate().address];
+  const events = client.follow({ accounts: [shop] });
+  await events.next();
+  for (const nonce of [0, 1]) {
+    const hash = await devnet.transfer(nonce, shop, 7n);
+    let told: sdk.Receipt | undefined;
+    while (told?.transfer?.hash !== hash) told = (await events.next()).value?.receipts?.[0];
+    const { proof, ...receipt } = await client.wait(sdk.transferId(hash));
+    assert.deepEqual([receipt.id, receipt.payee, receipt.amount, receipt.outcome], [told.id, shop, "7", "paid"]);
+    const lies: Partial<sdk.Receipt>[] = [
+      { amount: "8" },
+      { payee: receipt.payer },
+      { payer: shop },
+      { reference: "order 1" },
+      { transfer: undefined },
+      { transfer: { ...told.transfer, nonce: 9 } },
+      { transfer: { ...told.transfer, raw: `${told.transfer.raw}00` } },
+    ];
+    for (const lie of lies) {
+      assert.throws(() => sdk.verifyReceipt(client.network, { ...receipt, ...lie }, proof), sdk.ProofError);
+    }
+  }
+  assert.equal((await client.provenBalance(shop)).balance, "14");
+});
+
 const shops = {
   Go: () => [devnet.build("examples/go")],
   TypeScript: () => [process.execPath, join(repository, "examples/typescript/dist/shop.js")],

@@ -6,7 +6,11 @@ import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
-import { Key } from "../src/index.js";
+import { RLP } from "@ethereumjs/rlp";
+import { secp256k1 } from "@noble/curves/secp256k1.js";
+import { keccak_256 } from "@noble/hashes/sha3.js";
+import { fromHex, toBigInt, toHex } from "../src/bytes.js";
+import { type Hex, Key } from "../src/index.js";
 import { repository } from "./vectors.js";
 
 /** A child process, and what it prints. */
@@ -37,6 +41,7 @@ export class Devnet {
   readonly folder = mkdtempSync(join(tmpdir(), "kestrel-sdk-"));
   validators: string[] = [];
   readers: string[] = [];
+  ethereum = { eth_key: "", eth_chain_id: 0 };
   #program: Program | undefined;
 
   /** Builds a Go package, and returns the program's path. */
@@ -49,7 +54,8 @@ export class Devnet {
   async start(): Promise<void> {
     const shape = ["--validators", "4", "--readers", "1", "--accounts", "100", "--dir", join(this.folder, "network")];
     this.#program = new Program(this.build("cmd/kestrel"), "devnet", "--json", ...shape);
-    ({ validators: this.validators, readers: this.readers } = JSON.parse(await this.#program.line()));
+    const { validators, readers, eth_key, eth_chain_id } = JSON.parse(await this.#program.line());
+    Object.assign(this, { validators, readers, ethereum: { eth_key, eth_chain_id } });
   }
 
   async stop(): Promise<void> {
@@ -60,6 +66,25 @@ export class Devnet {
   /** Returns the key of a funded account. */
   key(index: number): Key {
     return Key.fromSeed(readFileSync(join(this.folder, "network", "keys", `account-${index}.key`), "utf8"));
+  }
+
+  /** Pays as an Ethereum wallet does, and returns the transaction's hash. Odd nonces make legacy transactions. */
+  async transfer(nonce: number, payee: Hex, amount: bigint): Promise<Hex> {
+    const chain = BigInt(this.ethereum.eth_chain_id);
+    const terms = [21_000, payee, amount * 10n ** 12n, ""];
+    const legacy = nonce % 2 === 1;
+    const encode = (...tail: bigint[]) =>
+      legacy
+        ? RLP.encode([nonce, 1, ...terms, ...tail])
+        : Uint8Array.of(2, ...RLP.encode([chain, nonce, 1, 1, ...terms, [], ...tail]));
+    const digest = keccak_256(legacy ? encode(chain, 0n, 0n) : encode());
+    const signature = secp256k1.sign(digest, fromHex(this.ethereum.eth_key), { prehash: false, format: "recovered" });
+    const v = BigInt(signature[0]!) + (legacy ? 35n + 2n * chain : 0n);
+    const params = [toHex(encode(v, toBigInt(signature.slice(1, 33)), toBigInt(signature.slice(33))))];
+    const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method: "eth_sendRawTransaction", params });
+    const { result, error } = await (await fetch(this.validators[0]!, { method: "POST", body })).json();
+    if (error) throw new Error(error.message);
+    return result;
   }
 
   /** Returns the process id of the node with this URL. */
