@@ -1,15 +1,19 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"strings"
 	"time"
 
 	"kestrel/internal/bench"
 	"kestrel/internal/check"
+	"kestrel/internal/report"
 )
 
 const benchValidators = 4
@@ -25,6 +29,7 @@ type benchCommand struct {
 	RandomFaults bool          `help:"Add faults drawn from the seed."`
 	Strict       bool          `help:"The machine has room for the load: let no stall or overload excuse a drop, refusal or revocation."`
 	History      string        `type:"path" help:"Keep the history in this file."`
+	HTML         string        `type:"path" placeholder:"FILE" help:"Also write the report as one web page, with a plot."`
 	JSON         bool          `help:"End with the report as one line of JSON."`
 }
 
@@ -40,20 +45,24 @@ func (c *benchCommand) Run(ctx context.Context) error {
 		},
 		Seed: seedOrNew(c.Seed), EthShare: c.EthShare, RandomFaults: c.RandomFaults, Regions: shape.Regions, Dir: shape.Dir,
 		History: c.History, Limits: check.Limits{Strict: c.Strict}, Progress: os.Stderr,
+		Command: "kestrel " + strings.Join(os.Args[1:], " "),
 	}
 	if c.Scenario != "" {
 		if config.Scenario, err = bench.ReadScenario(c.Scenario, config.Scenario); err != nil {
 			return err
 		}
 	}
-	report, err := bench.Run(ctx, config)
+	result, err := bench.Run(ctx, config)
 	if err != nil {
 		return err
 	}
-	if err := printReport(report, c.JSON); err != nil {
+	if err := printReport(result, c.JSON); err != nil {
 		return err
 	}
-	return report.Err()
+	if c.HTML != "" {
+		err = report.WriteHTML(c.HTML, []report.Run{{Name: stem(cmp.Or(c.Scenario, "bench")), Report: *result}})
+	}
+	return errors.Join(result.Err(), err)
 }
 
 // seedOrNew keeps a new seed short enough to type, and for JSON's numbers to hold.
@@ -65,11 +74,11 @@ func seedOrNew(seed *uint64) uint64 {
 }
 
 // printReport prints a report for people, who with asJSON have to leave standard output to scripts.
-func printReport(report fmt.Stringer, asJSON bool) error {
+func printReport(result fmt.Stringer, asJSON bool) error {
 	if !asJSON {
-		_, err := fmt.Printf("\n%s", report)
+		_, err := fmt.Printf("\n%s", result)
 		return err
 	}
-	fmt.Fprintf(os.Stderr, "\n%s", report)
-	return json.NewEncoder(os.Stdout).Encode(report)
+	fmt.Fprintf(os.Stderr, "\n%s", result)
+	return json.NewEncoder(os.Stdout).Encode(result)
 }

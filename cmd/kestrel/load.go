@@ -157,30 +157,6 @@ func (c *loadCommand) publish(results *load.Results) error {
 	return printReport(results.Summary(nil), c.JSON)
 }
 
-type reportCommand struct {
-	Results []string `arg:"" type:"existingfile" help:"What 'kestrel load --results' saved, one from each host."`
-
-	Excuse []string    `placeholder:"r17" help:"Read nodes that faults targeted, whose silence does not count."`
-	Spans  []load.Span `placeholder:"10s-12s" help:"Also sum up these parts of the run, such as the seconds around a fault."`
-	JSON   bool        `help:"End with the report as one line of JSON."`
-}
-
-func (c *reportCommand) Run(context.Context) error {
-	all := load.NewResults()
-	for _, path := range c.Results {
-		var results load.Results
-		if err := readJSON(path, &results); err != nil {
-			return err
-		}
-		all.Merge(&results)
-	}
-	summary := all.Summary(c.Excuse)
-	for _, span := range c.Spans {
-		summary.Spans = append(summary.Spans, all.Within(span, c.Excuse))
-	}
-	return printReport(summary, c.JSON)
-}
-
 func readJSON(path string, into any) error {
 	text, err := os.ReadFile(path)
 	if err != nil {

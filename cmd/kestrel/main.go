@@ -34,7 +34,7 @@ type commands struct {
 
 	Bench  benchCommand  `cmd:"" help:"Run a network under load and faults, measure it, and check every promise."`
 	Load   loadCommand   `cmd:"" help:"Put load on nodes that run elsewhere, from one host or several."`
-	Report reportCommand `cmd:"" help:"Add up what several hosts of one load measured."`
+	Report reportCommand `cmd:"" help:"Add up what several hosts of one load measured, or plot the reports of runs."`
 	Check  checkCommand  `cmd:"" help:"Check what clients sent and got back against every promise."`
 	Sim    simCommand    `cmd:"" help:"Run the deterministic simulator: whole networks under faults, one for each seed."`
 }

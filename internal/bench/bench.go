@@ -35,7 +35,9 @@ type Config struct {
 	// Dir keeps the network's logs and disks, and History the history. Otherwise both are temporary.
 	Dir, History string
 	// Program is the kestrel executable; by default, this one.
-	Program  string
+	Program string
+	// Command is how the run was asked for. It only goes into the report.
+	Command  string
 	Limits   check.Limits
 	Progress io.Writer
 }

@@ -22,7 +22,8 @@ type Report struct {
 	CPU    ByRole `json:"cpu_us_per_payment"`
 	Memory ByRole `json:"peak_rss_mib"`
 
-	Seed uint64 `json:"seed"`
+	Setting Setting `json:"setting"`
+	Seed    uint64  `json:"seed"`
 	// Startup runs from the command to the load.
 	Startup load.Millis   `json:"startup_ms"`
 	Faults  []FaultReport `json:"faults"`
@@ -75,7 +76,7 @@ func (r *run) report(results *load.Results, usage map[*devnet.Node]devnet.Usage)
 	for i := range r.injections {
 		targeted = append(targeted, devnet.Names(r.injections[i].nodes)...)
 	}
-	report := &Report{Summary: results.Summary(targeted), Seed: r.Seed, Faults: make([]FaultReport, len(r.injections))}
+	report := &Report{Summary: results.Summary(targeted), Setting: r.setting(), Seed: r.Seed, Faults: make([]FaultReport, len(r.injections))}
 	payments := report.Paid + report.Declined
 	report.CPU.Validator, report.Memory.Validator = cost(r.network.Validators, usage, payments)
 	report.CPU.Reader, report.Memory.Reader = cost(r.network.Readers, usage, payments)

@@ -18,8 +18,7 @@ type state struct {
 	Name    string      `json:"name"`
 	ChainID chain.Hash  `json:"chain_id"`
 	Nodes   []nodeState `json:"nodes"`
-	Rate    int         `json:"rate"`
-	Waits   []second    `json:"waits"`
+	trafficState
 	// Fault is the one in force, if any.
 	Fault     *fault `json:"fault"`
 	CanRevoke bool   `json:"can_revoke"`
@@ -40,9 +39,8 @@ func (s *Server) state(ctx context.Context) state {
 	network, nodes := s.network.Genesis.Network, s.network.Nodes()
 	now := state{
 		Name: network.Name, ChainID: network.ID, Nodes: make([]nodeState, len(nodes)),
-		Fault: s.faults.current.Load(), CanRevoke: network.Size() >= FewestToRevoke,
+		trafficState: s.traffic.state(), Fault: s.faults.current.Load(), CanRevoke: network.Size() >= FewestToRevoke,
 	}
-	now.Rate, now.Waits = s.traffic.state()
 	var all sync.WaitGroup
 	for i, node := range nodes {
 		now.Nodes[i] = nodeState{Name: node.Name, Role: node.Role, URL: node.URL, Running: node.Running()}

@@ -2,11 +2,11 @@ package dashboard
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"kestrel/api"
@@ -19,7 +19,6 @@ const (
 	// highestRate is what a page can follow receipt by receipt. For more there is 'kestrel load'.
 	highestRate  = 5000
 	sendInterval = 5 * time.Millisecond
-	redialPause  = 100 * time.Millisecond
 )
 
 // traffic is the crowd paying each other through every lane, timed at a read node.
@@ -32,6 +31,8 @@ type traffic struct {
 	rate  int
 	stop  context.CancelFunc // nil while there is no traffic
 	watch stopwatch
+	// refused is when a lane last said that it was overloaded.
+	refused time.Time
 }
 
 type trafficRequest struct {
@@ -62,10 +63,17 @@ func (t *traffic) set(ctx context.Context, request trafficRequest) (trafficReque
 	return request, nil
 }
 
-func (t *traffic) state() (rate int, waits []second) {
+type trafficState struct {
+	Rate  int      `json:"rate"`
+	Waits []second `json:"waits"`
+	// Overloaded says that lanes have lately refused payments for want of room.
+	Overloaded bool `json:"overloaded"`
+}
+
+func (t *traffic) state() trafficState {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.rate, t.watch.seconds(time.Now())
+	return trafficState{Rate: t.rate, Waits: t.watch.seconds(time.Now()), Overloaded: time.Since(t.refused) < 3*time.Second}
 }
 
 func (t *traffic) run(ctx context.Context, shop *client.Client) {
@@ -123,46 +131,21 @@ func (t *traffic) draw(now time.Time) *purchase {
 	return p
 }
 
-// send tries the first open lane from a random one on. The reply does not matter:
-// a purchase that does not show at the shop is sent again.
+// send tries a random open lane. A purchase that does not show at the shop is sent again, whatever the reply.
 func (t *traffic) send(p *purchase, lanes []lane) {
-	first := rand.IntN(len(lanes))
-	for i := range lanes {
-		index := (first + i) % len(lanes)
-		if conn := lanes[index].conn.Load(); conn != nil {
-			payment := p.Sign(t.network.Genesis.Network.ID, chain.Validator(index), rand.Uint64(), p.key)
-			conn.Go(api.MethodSend, api.SendParams{Payment: payment.Append(nil)}, func([]byte, error) {})
-			return
-		}
-	}
-}
-
-// A lane is a connection to one validator.
-type lane struct {
-	// conn is nil while the validator does not answer, or says that it is stale.
-	conn atomic.Pointer[client.Conn]
-}
-
-func (l *lane) keepOpen(ctx context.Context, url string) {
-	for ; ctx.Err() == nil; time.Sleep(redialPause) {
-		conn, err := client.Dial(ctx, url)
-		if err != nil {
+	for _, index := range rand.Perm(len(lanes)) {
+		conn := lanes[index].conn.Load()
+		if conn == nil {
 			continue
 		}
-		for ; conn.Err() == nil && ctx.Err() == nil; time.Sleep(redialPause) {
-			if current(ctx, conn) {
-				l.conn.Store(conn)
-			} else {
-				l.conn.Store(nil)
+		payment := p.Sign(t.network.Genesis.Network.ID, chain.Validator(index), rand.Uint64(), p.key)
+		conn.Go(api.MethodSend, api.SendParams{Payment: payment.Append(nil)}, func(_ []byte, err error) {
+			if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeOverloaded {
+				t.mu.Lock()
+				defer t.mu.Unlock()
+				t.refused = time.Now()
 			}
-		}
-		conn.Close()
+		})
+		return
 	}
-}
-
-func current(ctx context.Context, conn *client.Conn) bool {
-	ctx, cancel := context.WithTimeout(ctx, chain.SlotDuration/2)
-	defer cancel()
-	var status api.Status
-	return conn.Call(ctx, api.MethodStatus, nil, &status) == nil && !status.AsOf.Stale
 }

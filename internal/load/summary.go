@@ -33,6 +33,8 @@ type SecondSummary struct {
 	Refused     int    `json:"refused"`
 	Finalized   int    `json:"finalized"`
 	Provisional Millis `json:"provisional_p99_ms"`
+	Median      Millis `json:"provisional_p50_ms"`
+	Final       Millis `json:"final_p99_ms"`
 }
 
 // Summary sums up the results. The silence of the excused nodes does not count.
@@ -56,7 +58,8 @@ func (r *Results) Summary(excused []string) Summary {
 		second := &r.Seconds[i]
 		s.Seconds[i] = SecondSummary{
 			At: i, Offered: second.Offered, Refused: second.Refused, Finalized: second.Finalized,
-			Provisional: second.Provisional.Quantile(0.99),
+			Provisional: second.Provisional.Quantile(0.99), Median: second.Provisional.Quantile(0.5),
+			Final: second.Final.Quantile(0.99),
 		}
 	}
 	return s

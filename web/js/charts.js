@@ -12,7 +12,7 @@ export function showCharts(devnet, chain) {
     { label: "final", stroke: colour("good"), fill: () => `${colour("good")()}22` },
   ]);
   const waits = newChart(byId("waits-chart"), faults, [
-    { label: "paid p50", stroke: colour("accent"), dash: [3, 3] },
+    { label: "paid p50", stroke: colour("faint") },
     { label: "paid p99", stroke: colour("accent") },
     { label: "final p99", stroke: colour("blue") },
   ]);
@@ -42,7 +42,7 @@ function newChart(holder, faults, series) {
   const chart = new uPlot({
     width: holder.clientWidth, height, padding: [8, 14, 0, 0],
     cursor: { y: false, drag: { x: false } },
-    scales: { x: { time: false }, y: { range: (_, low, high) => uPlot.rangeNum(0, Math.max(high ?? 0, 10), 0.1, true) } },
+    scales: { x: { time: false }, y: { range: (_, low, high) => [0, Math.max(1.1 * high || 0, 20)] } },
     axes: [
       { ...axis, size: 26, splits: (u) => ages.map((age) => u.scales.x.max - age), values: () => ages.map((age) => (age ? `${age} s ago` : "now")) },
       { ...axis, size: 44, values: (_, splits) => splits.map(count) },

@@ -19,6 +19,7 @@ export function showControls(devnet, feed, chain) {
   const complain = (error) => tell(element("p", { className: "bad" }, `That did not work: ${error.message}.`));
   const refresh = () => {
     if (devnet.state.fault && devnet.state.fault.from !== fault?.from && !aiming) fault = devnet.state.fault;
+    byId("overloaded").hidden = !devnet.state.overloaded;
     for (const button of rates) button.ariaPressed = Number(button.value) === devnet.state.rate;
     for (const button of faults) setBusy(button, aiming || devnet.state.fault !== null || !devnet.reachable);
     const block = chain.blocks.get(fault?.after.block);

@@ -1,0 +1,143 @@
+// One visit to the default devnet's page, in order. Run it with scripts/test browser.
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { startBrowser, startDevnet } from "./harness.js";
+
+let devnet, browser, page;
+const problems = [];
+const hosts = new Set();
+
+before(async () => {
+  [devnet, browser] = [await startDevnet(), await startBrowser()];
+  page = await browser.newPage();
+  page.setDefaultTimeout(60_000);
+  page.on("pageerror", (error) => problems.push(error.message));
+  page.on("console", (message) => /Content Security Policy/.test(message.text()) && problems.push(message.text()));
+  page.on("request", (request) => hosts.add(new URL(request.url()).origin));
+  await page.goto(devnet.dashboard);
+});
+after(() => Promise.all([browser?.close(), devnet?.stop()]));
+
+const shows = (selector, hasText, where = page) => where.locator(selector, { hasText }).first().waitFor();
+const state = async () => (await fetch(`${devnet.dashboard}/devnet/state`)).json();
+
+async function ask(method, params) {
+  const response = await fetch(devnet.readers[0], { method: "POST", body: JSON.stringify({ jsonrpc: "2.0", id: 1, method, params }) });
+  return (await response.json()).result;
+}
+
+async function tabTo(selector) {
+  for (let presses = 0; presses < 60; presses++) {
+    if (await page.locator(`${selector}:focus`).count()) return;
+    await page.keyboard.press("Tab");
+  }
+  assert.fail(`the keyboard does not reach ${selector}`);
+}
+
+async function ring(amount) {
+  await tabTo("#tap input");
+  await page.keyboard.press("ControlOrMeta+a");
+  await page.keyboard.type(`${amount}\n`);
+}
+
+async function strike(name) {
+  await shows("#health", "7 of 7 current");
+  await page.getByRole("button", { name, exact: true }).click();
+}
+
+test("it shows a live chain and every node", async () => {
+  await shows("#connection", /Live from r\d/);
+  await shows("#blocks .number.final", /\d/);
+  await shows("#proposer", /v[0-4]/);
+  await shows("#health", "7 of 7 current");
+});
+
+test("the till pays by keyboard, and the chain agrees", async () => {
+  await ring("12.345678");
+  await shows("#till-note", /^Payment 0x/);
+  const waits = (await page.locator("#steps span").allInnerTexts()).map((text) => parseInt(text.replace(",", "")));
+  assert.ok(waits[0] > 0 && waits[0] <= waits[1] && waits[1] <= waits[2], `the waits are ${waits}`);
+  const id = (await page.getAttribute("#till-note a", "href")).split("/")[2];
+  const { state, receipt } = await ask("kestrel_payment", { id, wait: "final" });
+  assert.deepEqual([state, receipt.outcome, receipt.amount], ["final", "paid", "12345678"]);
+  await shows("#shop", "12.345678");
+});
+
+test("search finds the payment, and its links work in another window", async () => {
+  const id = (await page.getAttribute("#till-note a", "href")).split("/")[2];
+  await tabTo("#search input");
+  await page.keyboard.type(`${id}\n`);
+  await shows("#found", /paid.*12\.345678.*till 1/);
+
+  const other = await browser.newPage();
+  await other.goto(page.url());
+  await other.click("#found dd a[href^='#/block']");
+  await other.click(`#found td a[href='#/payment/${id}']`);
+  await other.locator("#found dd a[href^='#/account']").last().click();
+  await shows("#found", "Final balance12.345678", other);
+  await other.goto(`${devnet.dashboard}/#/block/99999999`);
+  await shows("#found", "No answer", other);
+  await other.close();
+
+  await page.keyboard.press("Escape");
+  await page.waitForURL(`${devnet.dashboard}/`);
+});
+
+test("the till shows a decline as one", async () => {
+  await ring("5000");
+  await shows("#till-note", "too little");
+  await shows("#step-provisional", "Declined");
+});
+
+test("no other origin can work the controls, and no node has any", async () => {
+  const stranger = await browser.newPage();
+  await stranger.goto(`${devnet.readers[0]}/livez`);
+  const outcomes = await stranger.evaluate(async (url) => {
+    const send = (mode) => fetch(url, { method: "POST", mode, headers: { "Content-Type": "application/json" }, body: '{"rate": 200}' });
+    return (await Promise.allSettled([send("cors"), send("no-cors")])).map((outcome) => outcome.status);
+  }, `${devnet.dashboard}/devnet/traffic`);
+  await stranger.close();
+  assert.deepEqual([outcomes[0], (await state()).rate], ["rejected", 0]);
+  assert.equal((await fetch(`${devnet.validators[0]}/devnet/faucet`, { method: "POST" })).status, 404);
+});
+
+test("traffic fills the blocks and the figures", async () => {
+  await page.click("#rates [value='200']");
+  await shows("#throughput", /^[1-9]\d\d$/);
+  await shows("#paid-wait", /\d ms/);
+  await page.locator("#blocks .part i[style*='linear-gradient']").first().waitFor({ state: "attached" });
+});
+
+for (const [button, verb] of [["Kill", "killed"], ["Pause", "paused"]]) {
+  test(`a ${verb} proposer's block is kept`, async () => {
+    await strike(button);
+    await shows("#nodes", verb);
+    await shows("#incident", new RegExp(`^(Kept|Revoked).*was ${verb}`));
+    assert.match(await page.textContent("#incident"), /^Kept/);
+  });
+}
+
+test("a cut-off minority's partial blocks are revoked", async () => {
+  await strike("Cut off");
+  await shows("#incident", /^(Kept|Revoked).*was cut off/);
+  assert.match(await page.textContent("#incident"), /^Revoked/);
+  await page.locator("#incident .part.revoked").first().waitFor();
+  await shows("#health", "7 of 7 current");
+  await shows("#connection", /Live from r\d/);
+});
+
+test("it fits a phone", async () => {
+  await page.setViewportSize({ width: 320, height: 640 });
+  await page.locator("#blocks li:nth-child(5):last-child").waitFor();
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 320);
+});
+
+test("it says when it is disconnected", async () => {
+  await devnet.stop();
+  await shows("[role=alert]", "Disconnected");
+});
+
+test("it loaded nothing from elsewhere, and nothing went wrong", () => {
+  assert.deepEqual([...hosts], [devnet.dashboard]);
+  assert.deepEqual(problems, []);
+});
