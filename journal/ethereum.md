@@ -13,6 +13,10 @@ then needed no second case. People will still paste a hash where an id belongs, 
 and for a list of each block's rows, which is the only way to prune them. Eight-byte keys would have fitted the store as it was, but a
 payer can grind a collision with somebody's old transfer, so the store learned longer keys.
 
+That had a price at once. The first run with 40 validators broke promise 8 113 times: nodes called settled transfers dropped or pending.
+The store's queue of unwritten batches matched rows by table and number alone, so while a block's rows waited for the disk, each name found
+the last of them. The simulator's disk has no such queue; the checker caught it.
+
 **The payer travels with the transaction.** Recovering it is the signature check, and costs more than all else. With the claimed
 payer in the body, decoding is cheap, validators compare, and read nodes recover nothing.
 

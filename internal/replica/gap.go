@@ -42,6 +42,8 @@ type Gap struct {
 	want    chain.Position
 	// unindexed holds index entries by expiry, until no earlier block can add to them.
 	unindexed map[chain.Expiry][]byte
+	// transfers holds the names of those in the block that is being added.
+	transfers []byte
 }
 
 // A Piece is all that a validator keeps of a final partial block.
@@ -60,7 +62,8 @@ type Mend struct {
 	old, grown span
 	spans      int
 	// joins says that the span before is reached, and the two become one.
-	joins bool
+	joins     bool
+	transfers []byte
 }
 
 // Gap returns the newest gap in the history, or nil. The gap calls rest after
@@ -118,7 +121,7 @@ func (g *Gap) Add(p *Piece) (*Mend, error) {
 	if p.Part == 1 && p.Seq > 1 {
 		put(store.Headers, p.Seq-1, p.Before.Append(nil))
 	}
-	if err := g.write(rows...); err != nil {
+	if err := g.write(g.indexTransfers(rows, frame)...); err != nil {
 		return nil, err
 	}
 	g.note(frame)
@@ -150,7 +153,8 @@ func (g *Gap) note(f *chain.Frame) {
 
 func (g *Gap) finishBlock(before *chain.Header) (*Mend, error) {
 	h, old := g.history, g.history.latest()
-	m := &Mend{block: before.Block + 1, opening: before.Seq + 1, old: old, spans: len(h)}
+	m := &Mend{block: before.Block + 1, opening: before.Seq + 1, old: old, spans: len(h), transfers: g.transfers}
+	g.transfers = nil
 	m.grown = span{after: before.Seq, from: min(old.from, before.Slot+lifetimeSlots+1), until: endless}
 	// The span before has indexed all that it settled, also of the expiries that it did not see out.
 	if m.joins = len(h) > 1 && before.Slot < h[len(h)-2].until; m.joins || before.Seq == 0 {
@@ -198,6 +202,7 @@ func (r *Replica) Mend(m *Mend) bool {
 	r.draft.history = h
 	// Pruning finds blocks by this row, so it must not appear any sooner.
 	r.store.Put(store.Blocks, m.block, be.AppendUint64(nil, m.opening))
+	r.listTransfers(m.opening, m.transfers)
 	r.saveProgress()
 	r.publish()
 	return true

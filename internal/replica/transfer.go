@@ -87,16 +87,36 @@ func (r *Replica) saveTransferLists() {
 
 // indexTransfers writes where each of a final block's transfers was settled.
 func (r *Replica) indexTransfers(settled []ledger.Settlement) {
-	list := be.AppendUint64(r.encoded[:0], settled[len(settled)-1].Seq)
+	r.encoded = r.encoded[:0]
 	for i := range settled {
 		s := &settled[i]
-		r.store.PutNamed(store.Transfers, nameOf(&s.ID), be.AppendUint64(nil, s.Seq<<16|uint64(s.Index)))
-		list = append(list, nameOf(&s.ID)...)
+		r.store.PutNamed(store.Transfers, nameOf(&s.ID), transferRow(s.Seq, s.Index))
+		r.encoded = append(r.encoded, nameOf(&s.ID)...)
 	}
-	r.lists.written++
-	r.store.Put(store.TransferLists, r.lists.written, list)
-	r.saveTransferLists()
-	r.encoded = list
+	r.listTransfers(settled[0].Seq, r.encoded)
+}
+
+func transferRow(seq uint64, index uint16) []byte { return be.AppendUint64(nil, seq<<16|uint64(index)) }
+
+// listTransfers queues the names of the transfers in the block that has this seq, to be swept when it is pruned.
+func (r *Replica) listTransfers(seq uint64, names []byte) {
+	if len(names) > 0 {
+		r.lists.written++
+		r.store.Put(store.TransferLists, r.lists.written, append(be.AppendUint64(nil, seq), names...))
+		r.saveTransferLists()
+	}
+}
+
+// indexTransfers appends the index's rows for a frame that fills the gap.
+func (g *Gap) indexTransfers(rows []store.Change, f *chain.Frame) []store.Change {
+	for i := range f.Receipts {
+		if r := &f.Receipts[i]; r.Transfer != nil && r.Outcome.Settles() {
+			key := store.Key{Table: store.Transfers, Name: string(nameOf(&r.ID))}
+			rows = append(rows, store.Change{Key: key, Value: transferRow(f.Header.Seq, uint16(i))})
+			g.transfers = append(g.transfers, key.Name...)
+		}
+	}
+	return rows
 }
 
 // sweepTransfers takes out of the index a few blocks whose frames have been pruned.

@@ -89,6 +89,27 @@ func TestNoncesAndReceiptsOutliveRestartsAndSnapshots(t *testing.T) {
 	if answer, err := newcomer.Payment(transfer.ID, network.Slot-29, false); !errors.Is(err, replica.ErrPruned) {
 		t.Errorf("a node without the history says %q, %v", answer.State, err)
 	}
+	newcomer.Follow(node)
+	fillGap(t, newcomer, node)
+	if got, err := newcomer.Payment(transfer.ID, 0, false); !reflect.DeepEqual(got.Receipt, answer.Receipt) {
+		t.Errorf("with the history fetched, it says %+v, %v", got, err)
+	}
+}
+
+func fillGap(t *testing.T, node, source *chaintest.Node) {
+	gap, err := node.Gap(func(int) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for seq, _, wanted := gap.Want(); wanted; seq, _, wanted = gap.Want() {
+		frame, _ := source.Frame(seq)
+		piece := &replica.Piece{Receipts: frame.Receipts}
+		piece.Header = frame.Header
+		piece.Before, _ = source.Header(seq - 1)
+		if mend, err := gap.Add(piece); err != nil || mend != nil && !node.Mend(mend) {
+			t.Fatalf("partial block %d did not fill the gap: %v", seq, err)
+		}
+	}
 }
 
 func TestTheIndexOfTransfersIsPruned(t *testing.T) {

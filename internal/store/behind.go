@@ -77,7 +77,7 @@ func (w *writeBehind) queued(key Key) (value []byte, ok bool) {
 	defer w.mu.Unlock()
 	for _, batch := range slices.Backward(w.queue) {
 		for _, change := range slices.Backward(batch) {
-			if change.Table == key.Table && (change.Below && key.N < change.N || !change.Below && key.N == change.N) {
+			if change.Below && change.Table == key.Table && key.N < change.N || !change.Below && change.Key == key {
 				return change.Value, true
 			}
 		}

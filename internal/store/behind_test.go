@@ -76,3 +76,17 @@ func TestAWriterThatIsFarAheadWaitsAndNothingFollowsAFailedBatch(t *testing.T) {
 		expectRows(t, New(&disk.Memory), "-", "-", "-")
 	})
 }
+
+func TestNamedRowsAreToldApartWhileTheyWait(t *testing.T) {
+	disk := &heldDisk{outcomes: make(chan error)}
+	defer close(disk.outcomes)
+	s := New(newWriteBehind(disk))
+	s.PutNamed(Transfers, []byte("a"), []byte("A"))
+	s.PutNamed(Transfers, []byte("b"), []byte("B"))
+	s.Commit()
+	for name, want := range map[string]string{"a": "A", "b": "B", "c": ""} {
+		if row, err := s.GetNamed(Transfers, []byte(name)); string(row) != want || err != nil {
+			t.Errorf("row %s is %q, %v", name, row, err)
+		}
+	}
+}
