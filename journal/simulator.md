@@ -20,7 +20,7 @@ laggards return. Before that one, 1,116 seeds did not notice old disks taken on 
 One run in nine has no faults or a single crash, and there nothing may be revoked, late or needlessly failed over.
 
 **Real signatures, checked once.** Stubbing them would need a hook in the shipping code. A broadcast is verified once
-instead of at each validator. A seed costs 0.08 s of one core, and simulates 9 s on average.
+instead of at each validator. A seed costs about 0.1 s of one core, and simulates 9 s on average.
 
 ## Planted bugs
 
@@ -63,8 +63,8 @@ broke no lock in 2,000 seeds. That rule rests on argument, not on this test.
 8. **Seed 3062: recovery took 4 s** (no check failed). One lost answer barred the only source of history for 2 s. A
    source that has failed now merely comes last.
 
-Two failures were the simulator's own: a disk that failed in the storm stopped its validator in the calm, and a
-read node could follow itself for 12 s.
+Three failures were the simulator's own: a disk that failed in the storm stopped its validator in the calm, a read
+node could follow itself for 12 s, and two equal Ethereum transfers were compared by pointer and counted as two sends.
 
 ## The fence
 

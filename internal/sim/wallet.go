@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -118,7 +119,7 @@ func (ws *wallets) accepted(owner *process, payment chain.Payment, acceptance ap
 	if b.owner != owner || b.lastSlot != acceptance.LastSlot {
 		w.fail("%s has used mark %v twice", owner.name, acceptance.Mark)
 	}
-	if !slices.ContainsFunc(b.sends, func(s *send) bool { return s.Payment == payment }) {
+	if !slices.ContainsFunc(b.sends, func(s *send) bool { return reflect.DeepEqual(s.Payment, payment) }) {
 		s := &send{payment, b}
 		b.sends, ws.sends = append(b.sends, s), append(ws.sends, s)
 	}
