@@ -37,7 +37,7 @@ func (y *Layer) Follows(parent *Layer) bool { return y.parent == parent }
 // each receipt's Outcome. It changes neither the ledger nor the parent.
 func (l *Ledger) Execute(parent *Layer, slot chain.Slot, receipts []chain.Receipt) *Layer {
 	layer := parent.child(slot, len(receipts))
-	for i := range receipts {
+	for i := range l.opening.warmed(receipts, l.balances) {
 		receipts[i].Outcome = l.execute(layer, &receipts[i], uint16(i))
 	}
 	return layer
@@ -46,7 +46,7 @@ func (l *Ledger) Execute(parent *Layer, slot chain.Slot, receipts []chain.Receip
 // Verify is like Execute, but compares the outcomes instead of setting them.
 func (l *Ledger) Verify(parent *Layer, slot chain.Slot, receipts []chain.Receipt) (*Layer, error) {
 	layer := parent.child(slot, len(receipts))
-	for i := range receipts {
+	for i := range l.opening.warmed(receipts, l.balances) {
 		if outcome := l.execute(layer, &receipts[i], uint16(i)); outcome != receipts[i].Outcome {
 			return nil, fmt.Errorf("%w: payment %d is %s, not %s", ErrFalseReceipt, i, outcome, receipts[i].Outcome)
 		}

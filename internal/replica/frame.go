@@ -24,7 +24,7 @@ func AppendFrame(b []byte, f *chain.Frame, g *genesis.Genesis) []byte {
 }
 
 func appendReceipts(b []byte, receipts []chain.Receipt, slot chain.Slot, opening *ledger.Opening) []byte {
-	for i := range receipts {
+	for i := range opening.Warmed(receipts) {
 		r := &receipts[i]
 		if r.Transfer != nil {
 			b = append(b, transferMark<<2|byte(r.Outcome-chain.Paid), byte(r.Lane))
