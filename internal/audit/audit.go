@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"runtime"
 	"slices"
 	"sync"
@@ -124,7 +125,9 @@ func (r *replay) apply(b *block) error {
 }
 
 func sameReceipt(a, b chain.Receipt) bool {
-	return a.ID == b.ID && a.Purchase == b.Purchase && a.Lane == b.Lane && a.Outcome == b.Outcome
+	transfers := reflect.DeepEqual(a.Transfer, b.Transfer)
+	a.Transfer, b.Transfer = nil, nil
+	return transfers && a == b
 }
 
 // checkPlace checks all that relates a partial block to those before it.

@@ -29,7 +29,7 @@ func grow(network *chaintest.Network, node *chaintest.Node, edit func(*chain.Who
 		if block == 3 {
 			now = edit
 		}
-		node.LockAt(node.Seal(false, now, network.Purchase(0, 1, 1), network.Purchase(1, 0, 2*chaintest.Funds)).Seq)
+		node.LockAt(node.Seal(false, now, network.Signed(network.Purchase(0, 1, 1), network.Purchase(1, 0, 2*chaintest.Funds))...).Seq)
 		node.LockAt(node.Seal(true, nil).Seq)
 	}
 	return node

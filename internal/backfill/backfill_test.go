@@ -43,8 +43,8 @@ func (w *world) grow(blocks int) {
 		paid, declined, unsent := w.Purchase(0, 1, 1), w.Purchase(2, 1, 2*chaintest.Funds), w.Purchase(1, 0, 1)
 		paid.Expiry = chain.Expiry(w.Slot+1)/2 + 59
 		w.ids = append(w.ids, w.ID(paid), w.ID(declined), w.ID(unsent))
-		w.source.Seal(false, nil, paid)
-		w.source.LockAt(w.source.Seal(true, nil, declined, paid).Seq)
+		w.source.Seal(false, nil, w.Signed(paid)...)
+		w.source.LockAt(w.source.Seal(true, nil, w.Signed(declined, paid)...).Seq)
 	}
 }
 
@@ -165,6 +165,33 @@ func TestHistoryBeyondTheRetentionIsNotFetched(t *testing.T) {
 	w.add(t, w.gap(t), 1000)
 	if tips := w.skipper.Tips(); tips.Final.Seq-tips.Oldest+1 != 2*8 {
 		t.Errorf("it holds partial blocks %d to %d, want 8 blocks", tips.Oldest, tips.Final.Seq)
+	}
+}
+
+func TestPrunedHistoryComesBackWhenTheRetentionIsRaised(t *testing.T) {
+	w := newWorld(4)
+	w.grow(20)
+	w.follow()
+	w.skipper.Options.Retain = 0
+	w.skipper.Restart()
+	if w.skipper.Missing() == 0 {
+		t.Fatal("nothing was pruned")
+	}
+	w.add(t, w.gap(t), 1000)
+	w.compare(t, 0)
+}
+
+func TestTransfersAreFoundAgain(t *testing.T) {
+	w := newWorld(0)
+	transfer := w.Transfer(0, 0, 1, 1)
+	w.source.LockAt(w.source.Seal(true, nil, append(w.Signed(w.Fund(0, 5)), *transfer, *transfer)...).Seq)
+	w.skip(t, 0)
+	w.add(t, w.gap(t), 1000)
+	if answer, err := w.skipper.Payment(transfer.ID, 0, false); answer.State != api.StateFinal || answer.Receipt.Outcome != chain.Paid {
+		t.Errorf("got %+v and %v", answer, err)
+	}
+	if _, err := audit.Replica(t.Context(), w.Genesis, w.skipper.Replica); err != nil {
+		t.Error(err)
 	}
 }
 

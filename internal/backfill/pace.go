@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// bytesPerSecond is about four times what a chain writes at 25,000 payments a second.
+	// bytesPerSecond is about three times what a chain writes at 25,000 payments a second.
 	bytesPerSecond = 16 << 20
 	// Each moment of work earns restFactor of rest, so a goroutine uses a fifth of a core at most.
 	restFactor = 4

@@ -16,14 +16,15 @@ type Node struct {
 	Disk  *store.Memory
 	// Term is the one in which the node proposes.
 	Term chain.Term
+	// Options take effect at the next Restart.
+	Options replica.Options
 
 	network *Network
-	options replica.Options
 }
 
 // NewNode returns a node with an empty disk.
 func (n *Network) NewNode(options replica.Options) *Node {
-	node := &Node{Disk: new(store.Memory), Term: chain.Round(1).Term(0), network: n, options: options}
+	node := &Node{Disk: new(store.Memory), Term: chain.Round(1).Term(0), network: n, Options: options}
 	node.Restart()
 	return node
 }
@@ -31,7 +32,7 @@ func (n *Network) NewNode(options replica.Options) *Node {
 // Restart opens a new replica on the node's disk.
 func (n *Node) Restart() {
 	n.Store = store.New(n.Disk)
-	n.Replica = must(replica.Open(n.network.Genesis, n.Store, n.options))
+	n.Replica = must(replica.Open(n.network.Genesis, n.Store, n.Options))
 }
 
 // Settle does all deferred work, commits, and saves a checkpoint if one is ready.

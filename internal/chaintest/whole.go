@@ -8,20 +8,28 @@ import (
 	"kestrel/internal/store"
 )
 
-// Seal is like Propose or CloseBlock for a validator, which keeps the signed payments: it puts the
-// purchases in a sub-block of lane 0, and stores that too. All of a node's chain must be made this way.
+// Signed returns the purchases as their payers sign them for lane 0.
+func (n *Network) Signed(purchases ...chain.Purchase) (payments []chain.Payment) {
+	for i, p := range purchases {
+		payer := slices.IndexFunc(n.AccountKeys, func(k chain.PrivateKey) bool { return k.Public().Address() == p.Payer })
+		payments = append(payments, p.Sign(n.Network.ID, 0, uint64(i), n.AccountKeys[payer]))
+	}
+	return payments
+}
+
+// Seal is like Propose or CloseBlock for a validator, which keeps the signed payments: it puts
+// them in a sub-block of lane 0, and stores that too. All of a node's chain must be made this way.
 // If edit is not nil, it may change the partial block before the lane and the proposer sign it.
-func (n *Node) Seal(closes bool, edit func(*chain.Whole), purchases ...chain.Purchase) *chain.Whole {
-	network, link := n.network, n.Build(closes, purchases...)
-	whole := &chain.Whole{Partial: chain.Partial{Header: link.Header, Marks: n.marks()}}
-	if len(purchases) > 0 {
+func (n *Node) Seal(closes bool, edit func(*chain.Whole), payments ...chain.Payment) *chain.Whole {
+	network, whole := n.network, &chain.Whole{Partial: chain.Partial{Marks: n.marks()}}
+	if len(payments) > 0 {
 		whole.Marks[0] = chain.Mark{Epoch: 1, Number: whole.Marks[0].Number + 1}
-		sub := &chain.SubBlock{Chain: network.Network.ID, Mark: whole.Marks[0], LastSlot: whole.Slot}
-		for i, p := range purchases {
-			payer := slices.IndexFunc(network.AccountKeys, func(k chain.PrivateKey) bool { return k.Public().Address() == p.Payer })
-			sub.Payments = append(sub.Payments, p.Sign(network.Network.ID, 0, uint64(i), network.AccountKeys[payer]))
-		}
-		whole.SubBlocks = append(whole.SubBlocks, sub)
+		whole.SubBlocks = []*chain.SubBlock{{Chain: network.Network.ID, Mark: whole.Marks[0], Payments: payments}}
+	}
+	link := n.build(closes, whole.Unexecuted())
+	whole.Header = link.Header
+	for _, sub := range whole.SubBlocks {
+		sub.LastSlot = whole.Slot
 	}
 	if edit != nil {
 		edit(whole)

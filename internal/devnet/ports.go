@@ -67,3 +67,10 @@ func (p *ports) release() {
 		_ = claim.Close()
 	}
 }
+
+// ClaimPorts returns free addresses on loopback, which no devnet takes until they are released.
+func ClaimPorts(count int) (addresses []string, release func(), err error) {
+	p := newPorts(0)
+	addresses, err = p.claim(count)
+	return addresses, p.release, err
+}

@@ -3,6 +3,7 @@ package genesis_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"kestrel/chain"
@@ -63,4 +64,13 @@ func TestKeyFiles(t *testing.T) {
 	if _, err := genesis.LoadKey(path); err == nil {
 		t.Error("a key that others can read was loaded")
 	}
+}
+
+func FuzzReadAccounts(f *testing.F) {
+	f.Add("address,balance\n" + chain.Address{1}.String() + ",12.50\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		if accounts, err := genesis.ReadAccounts(strings.NewReader(text)); err == nil && (len(accounts) == 0 || len(accounts) > strings.Count(text, "0x")) {
+			t.Fatalf("read %d accounts", len(accounts))
+		}
+	})
 }

@@ -120,17 +120,20 @@ func (id *identity) greet(ctx context.Context, conn *tls.Conn, c class) (io.Read
 	if _, err := io.ReadFull(conn, data); err != nil {
 		return nil, 0, 0, err
 	}
-	theirs, err := ours.check(data)
-	if err != nil {
-		return nil, 0, 0, err
-	}
 	other, err := id.validatorOf(conn.ConnectionState())
 	if err != nil {
 		return nil, 0, 0, err
 	}
+	theirs, err := ours.check(data)
+	if err != nil {
+		return nil, other, 0, mismatch{err}
+	}
 	stream, err := id.emulator.Wrap(abrupt{conn}, netem.Validator(int(other)))
 	return stream, other, theirs.class, err
 }
+
+// A mismatch is an error about a genuine validator that is set up wrongly, or of another build.
+type mismatch struct{ error }
 
 // abrupt closes without TLS's farewell, which would block on a dead link.
 type abrupt struct{ *tls.Conn }

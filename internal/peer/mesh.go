@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"kestrel/chain"
 	"kestrel/internal/link"
 	"kestrel/internal/netem"
@@ -148,7 +150,7 @@ func (m *Mesh) keepDialling(ctx context.Context, c *channel) {
 }
 
 func (m *Mesh) accept(ctx context.Context, listener net.Listener) {
-	handshakes := make(chan struct{}, maxHandshakes)
+	handshakes, warnings := make(chan struct{}, maxHandshakes), &rate.Sometimes{Interval: 10 * time.Second}
 	for ctx.Err() == nil {
 		conn, err := listener.Accept()
 		if err != nil {
@@ -159,11 +161,13 @@ func (m *Mesh) accept(ctx context.Context, listener net.Listener) {
 		m.group.Go(func() {
 			stream, from, class, err := m.identity.accept(ctx, conn)
 			<-handshakes
-			if err != nil {
+			if _, genuine := errors.AsType[mismatch](err); genuine {
+				warnings.Do(func() { m.config.Log.Warn("cannot link to a validator", "peer", from, "error", err) })
+			} else if err != nil {
 				m.config.Log.Debug("refused a connection", "from", conn.RemoteAddr(), "error", err)
-				return
+			} else {
+				m.serve(ctx, &m.channels[from][class], stream)
 			}
-			m.serve(ctx, &m.channels[from][class], stream)
 		})
 	}
 }

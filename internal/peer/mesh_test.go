@@ -3,6 +3,7 @@ package peer
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"net"
 	"path/filepath"
@@ -34,6 +35,18 @@ type node struct {
 	*Mesh
 	inbox chan []byte
 	downs chan chain.Validator
+	log   lines
+}
+
+// lines passes on what is written to it, as far as it has room.
+type lines chan string
+
+func (l lines) Write(line []byte) (int, error) {
+	select {
+	case l <- string(line):
+	default:
+	}
+	return len(line), nil
 }
 
 func addresses(t *testing.T) (free []string) {
@@ -49,11 +62,11 @@ func addresses(t *testing.T) (free []string) {
 }
 
 func start(t *testing.T, self int, addresses []string, emulator *netem.Emulator) *node {
-	n := &node{inbox: make(chan []byte, 2000), downs: make(chan chain.Validator, 100)}
+	n := &node{inbox: make(chan []byte, 2000), downs: make(chan chain.Validator, 100), log: make(lines, 1)}
 	var err error
 	n.Mesh, err = Start(Config{
 		Network: network(t, "test", 0, 1), Self: chain.Validator(self), Key: key(self), Listen: addresses[self],
-		Addresses: addresses, Emulator: emulator, Log: slog.New(slog.DiscardHandler),
+		Addresses: addresses, Emulator: emulator, Log: slog.New(slog.NewTextHandler(n.log, nil)),
 		Receive: func(_ chain.Validator, message []byte) { n.inbox <- message },
 		Down:    func(from chain.Validator) { n.downs <- from },
 	})
@@ -168,6 +181,36 @@ func TestOnlyThisChainsValidatorsLink(t *testing.T) {
 	}
 	if honest.Connected(0) {
 		t.Error("a stranger has a validator's link")
+	}
+}
+
+func TestAnotherVersionIsReportedAtEitherEnd(t *testing.T) {
+	for self := range 2 {
+		addresses, other := addresses(t), 1-self
+		newer, err := newIdentity(Config{Network: network(t, "test", 0, 1), Self: chain.Validator(other), Key: key(other)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		listener, err := tls.Listen("tcp", addresses[other], newer.tls)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer listener.Close()
+		ours, connect := start(t, self, addresses, nil), listener.Accept
+		if other < self {
+			connect = func() (net.Conn, error) { return tls.Dial("tcp", addresses[self], newer.tls) }
+		}
+		conn, err := connect()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		if _, err := conn.Write((&hello{version: version + 1, chain: newer.network.ID}).append(nil)); err != nil {
+			t.Fatal(err)
+		}
+		if line := next(t, ours.log); !strings.Contains(line, "it speaks protocol version") || ours.Connected(chain.Validator(other)) {
+			t.Errorf("validator %d logged %s", self, line)
+		}
 	}
 }
 

@@ -21,7 +21,7 @@ func TestHistoryOutlivesEveryDiskThatHeldIt(t *testing.T) {
 	past, dir := chaintest.NewNetwork(3, 2, chain.SlotAt(time.Now().Add(-time.Hour))), t.TempDir()
 	first := past.Purchase(0, 1, chain.Unit)
 	node := past.NewNodeIn(filepath.Join(dir, "0"), replica.Options{})
-	node.Seal(false, nil, first)
+	node.Seal(false, nil, past.Signed(first)...)
 	for range 200 * chain.PartialsPerBlock {
 		if whole := node.Seal(false, nil); whole.Closes {
 			node.LockAt(whole.Seq)

@@ -1,0 +1,78 @@
+# Prometheus alert rules. They expect each node's /metrics to be scraped every 15 s or less,
+# under the jobs kestrel-validator and kestrel-reader. docs/runbook.md says what to do.
+groups:
+  - name: kestrel-chain
+    rules:
+      - alert: KestrelChainHalted
+        expr: max(changes(kestrel_final_block{job="kestrel-validator"}[1m])) == 0
+        labels: {severity: page}
+        annotations: {summary: "No validator has finalized a block for a minute."}
+      - alert: KestrelMajorityAtRisk
+        expr: max(kestrel_live_peers) + 1 < count(up{job="kestrel-validator"}) * 0.7
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Fewer than 70% of the validators are in touch. The chain halts at half."}
+      - alert: KestrelValidatorLied
+        expr: max(kestrel_evidence) > 0
+        labels: {severity: page}
+        annotations: {summary: "A validator signed two conflicting things. Its key may be stolen, or in use twice."}
+      - alert: KestrelPaymentsSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(kestrel_payment_wait_seconds_bucket{level="provisional"}[5m]))) > 0.3
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: "Over 1% of payments take more than 300 ms to show as paid."}
+      - alert: KestrelFinalitySlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(kestrel_payment_wait_seconds_bucket{level="final"}[5m]))) > 1
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: "Over 1% of payments take more than a second to become final."}
+      - alert: KestrelRefusingPayments
+        expr: sum(rate(kestrel_rpc_errors_total{reason="overloaded"}[1m])) > 1
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Payments are being refused for lack of capacity."}
+      - alert: KestrelFrequentFailovers
+        expr: sum(increase(kestrel_failovers_total[10m])) > 10
+        labels: {severity: ticket}
+        annotations: {summary: "Proposers keep failing to finish their blocks."}
+      - alert: KestrelRevocations
+        expr: max(increase(kestrel_revoked_partials_total[10m])) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Provisional payments were revoked, so some validators were cut off."}
+
+  - name: kestrel-node
+    rules:
+      - alert: KestrelNodeDown
+        expr: up{job=~"kestrel-.*"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} does not answer."}
+      - alert: KestrelNodeStale
+        expr: avg_over_time(kestrel_rpc_ready[5m]) < 0.9
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is often not current. Its /readyz says why."}
+      - alert: KestrelHistoryMissing
+        expr: kestrel_missing_blocks > 0 and delta(kestrel_missing_blocks[15m]) >= 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} lacks old blocks and is not getting them. Replace no other disk."}
+      - alert: KestrelDiskSlow
+        expr: histogram_quantile(0.99, rate(kestrel_disk_sync_seconds_bucket{job="kestrel-validator"}[5m])) > 0.05
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Syncs on {{ $labels.instance }} take over 50 ms, which makes its votes late."}
+      - alert: KestrelDiskFilling
+        expr: predict_linear(kestrel_disk_free_bytes[1h], 24 * 3600) < 0
+        for: 30m
+        labels: {severity: page}
+        annotations: {summary: "The disk of {{ $labels.instance }} will be full within a day."}
+      - alert: KestrelFalseData
+        expr: increase(kestrel_rejected_messages_total[10m]) > 0 or increase(kestrel_relay_lies_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Another node sent {{ $labels.instance }} false data. The log names it."}
+      - alert: KestrelOutOfFiles
+        expr: process_open_fds{job=~"kestrel-.*"} / process_max_fds > 0.8
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is running out of file descriptors."}

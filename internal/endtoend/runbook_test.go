@@ -1,0 +1,199 @@
+package endtoend
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"kestrel/chain"
+	"kestrel/client"
+)
+
+// A runbook holds the shell commands of docs/runbook.md, by heading.
+type runbook struct {
+	steps    map[string]string
+	followed map[string]bool
+}
+
+// variables is the step whose commands come before every other's.
+const variables = "Prepare each host"
+
+func readRunbook() *runbook {
+	r := &runbook{steps: map[string]string{}, followed: map[string]bool{variables: true}}
+	heading := ""
+	for _, match := range regexp.MustCompile("(?m)^#+ (.*)$|^```sh\n([^`]*)^```").FindAllStringSubmatch(repositoryFile("docs/runbook.md"), -1) {
+		if match[1] != "" {
+			heading = match[1]
+		} else {
+			r.steps[heading] += match[2]
+		}
+	}
+	return r
+}
+
+// follow takes a step on each host in turn, and returns what each printed.
+func (r *runbook) follow(step string, hosts ...*host) (outputs []string) {
+	r.followed[step] = true
+	for _, h := range hosts {
+		h.t.Helper()
+		if r.steps[step] == "" {
+			h.t.Fatalf("the runbook has no commands under %q", step)
+		}
+		outputs = append(outputs, h.run(r.steps[variables]+r.steps[step]))
+	}
+	return outputs
+}
+
+func TestRunbook(t *testing.T) {
+	for _, tool := range []string{"bash", "curl", "jq"} {
+		if _, err := exec.LookPath(tool); err != nil {
+			t.Skip(err)
+		}
+	}
+	takeTurn(t)
+	clone, book, payer, shop := t.TempDir(), readRunbook(), chain.NewKey([32]byte{1}), chain.Address{2}
+	write(t, clone, "accounts.csv", fmt.Sprintf("address,balance\n%v,1000.50\n", payer.Public().Address()))
+	hosts, roots := newHosts(t, clone, "v0.example.com", "v1.example.com", "v2.example.com", "v3.example.com", "r0.example.com")
+	validators, reader, trust := hosts[:4], hosts[4], &tls.Config{RootCAs: roots}
+
+	book.follow("Make a key", validators...)
+	if printed := slices.Compact(book.follow("Assemble the genesis", hosts...)); len(printed) != 1 {
+		t.Fatalf("the hosts disagree on the genesis: %q", printed)
+	}
+	book.follow("Start the validators", validators...)
+	book.follow("Start a read node", reader)
+	book.follow("Wait for the network", reader)
+
+	stopPaying := keepPaying(t, hosts, trust, payer, shop)
+	book.follow("Restart a validator", validators...)
+	book.follow("Restart a read node", reader)
+	book.follow("Replace a disk", validators[1])
+	book.follow("Archive a validator", validators[2])
+	book.follow("Wait for the network", reader)
+	paid := stopPaying()
+
+	balance := reader.run(fmt.Sprintf("%skestrel balance %v --prove --node $SELF,$VALIDATORS", book.steps[variables], shop))
+	if t.Logf("%d payments", paid); !strings.HasPrefix(balance, paid.String()+" ") {
+		t.Errorf("the shop has %s, after %d payments of a millionth", balance, paid)
+	}
+	for step := range book.steps {
+		if !book.followed[step] {
+			t.Errorf("nothing tests the commands under %q", step)
+		}
+	}
+	web := &http.Client{Transport: &http.Transport{TLSClientConfig: trust, DisableKeepAlives: true}}
+	checkAlerts(t, get(t, web, validators[0].url+"/metrics"), get(t, web, reader.url+"/metrics"))
+	for _, h := range hosts {
+		get(t, web, h.url+"/livez")
+		get(t, web, "http://"+h.debug+"/debug/pprof/heap")
+		h.stop()
+		checkLog(t, h)
+	}
+}
+
+// keepPaying runs wallets that each prefer another node. The function that it returns
+// stops them, and says how much they paid. Any payment that does not become final fails the test.
+func keepPaying(t *testing.T, hosts []*host, trust *tls.Config, payer chain.PrivateKey, shop chain.Address) func() chain.Amount {
+	const tillsPerHost = 20
+	going, stop := context.WithCancel(t.Context())
+	var tills sync.WaitGroup
+	var paid atomic.Uint64
+	for first := range hosts {
+		var urls []string
+		for _, h := range slices.Concat(hosts[first:], hosts[:first]) {
+			urls = append(urls, h.url)
+		}
+		wallet := must(client.Connect(t.Context(), client.Config{URLs: urls, TLS: trust}))
+		t.Cleanup(wallet.Close)
+		order := client.Order{Payer: payer.Public().Address(), Payee: shop, Amount: 1}
+		for range tillsPerHost {
+			tills.Go(func() {
+				for going.Err() == nil {
+					ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+					_, err := wallet.Pay(ctx, payer, must(wallet.Prepare(order)), chain.Final)
+					if cancel(); err != nil {
+						t.Errorf("a payment failed: %v", err)
+						return
+					}
+					paid.Add(1)
+				}
+			})
+		}
+	}
+	t.Cleanup(tills.Wait)
+	return func() chain.Amount {
+		stop()
+		tills.Wait()
+		return chain.Amount(paid.Load())
+	}
+}
+
+func get(t *testing.T, web *http.Client, url string) string {
+	t.Helper()
+	response, err := web.Get(url)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		t.Errorf("%s: %s", url, response.Status)
+	}
+	return string(must(io.ReadAll(response.Body)))
+}
+
+// checkAlerts checks that some node has each series that the rules name, with its label if they give one.
+func checkAlerts(t *testing.T, validator, reader string) {
+	var file struct {
+		Groups []struct {
+			Rules []struct{ Alert, Expr string }
+		}
+	}
+	if err := yaml.Unmarshal([]byte(repositoryFile("deploy/alerts.yml")), &file); err != nil || len(file.Groups) == 0 {
+		t.Fatalf("no rules: %v", err)
+	}
+	series := regexp.MustCompile(`\b(?:(?:kestrel|process|go)_\w+|up)\b(?:\{(?:level|reason)="\w+")?`)
+	for _, group := range file.Groups {
+		for _, rule := range group.Rules {
+			names := series.FindAllString(rule.Expr, -1)
+			if len(names) == 0 {
+				t.Errorf("%s names no metric", rule.Alert)
+			}
+			for _, name := range names {
+				if name != "up" && !regexp.MustCompile(`(?m)^`+regexp.QuoteMeta(name)+`[ {,}]`).MatchString(validator+reader) {
+					t.Errorf("%s names %s, which no node has", rule.Alert, name)
+				}
+			}
+		}
+	}
+	for _, name := range []string{"go_goroutines", "process_cpu_seconds_total"} {
+		if !strings.Contains(validator, name) || !strings.Contains(reader, name) {
+			t.Errorf("a role lacks %s", name)
+		}
+	}
+}
+
+func checkLog(t *testing.T, h *host) {
+	log := h.log()
+	for line := range strings.Lines(log) {
+		if !json.Valid([]byte(line)) {
+			t.Errorf("%s logged something other than JSON: %s", h.name, line)
+		}
+	}
+	if key, err := os.ReadFile(h.dir + "/etc/validator.key"); err == nil && strings.Contains(log, string(key[2:66])) {
+		t.Errorf("%s logged its key", h.name)
+	}
+}
