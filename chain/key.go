@@ -81,6 +81,19 @@ func (b *Batch) Add(key PublicKey, digest Hash, signature Signature) {
 	b.size++
 }
 
+// A preparedKey has the tables that make a key cheaper to check again and again. It is nil for a key that is no point.
+type preparedKey = *ed25519.ExpandedPublicKey
+
+func (k PublicKey) prepare() preparedKey {
+	prepared, _ := ed25519.NewExpandedPublicKey(k[:]) // no signature verifies under nil
+	return prepared
+}
+
+func (b *Batch) addPrepared(key preparedKey, digest Hash, signature Signature) {
+	b.verifier.AddExpandedWithOptions(key, digest[:], signature[:], zip215)
+	b.size++
+}
+
 // Len returns the number of signatures added.
 func (b *Batch) Len() int { return b.size }
 

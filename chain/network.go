@@ -21,6 +21,8 @@ type Genesis struct {
 type Network struct {
 	Genesis
 	ID Hash
+
+	voters []preparedKey
 }
 
 // NewNetwork checks a genesis and derives its chain id.
@@ -28,15 +30,16 @@ func NewNetwork(g Genesis) (*Network, error) {
 	if len(g.Validators) == 0 || len(g.Validators) > MaxValidators {
 		return nil, fmt.Errorf("a genesis needs 1 to %d validators, not %d", MaxValidators, len(g.Validators))
 	}
+	voters := make([]preparedKey, len(g.Validators))
 	b := AppendCount(append(AppendCount(nil, len(g.Name)), g.Name...), len(g.Validators))
 	for i, key := range g.Validators {
 		if slices.Index(g.Validators, key) != i {
 			return nil, errors.New("the genesis lists one validator's key twice")
 		}
-		b = append(b, key[:]...)
+		b, voters[i] = append(b, key[:]...), key.prepare()
 	}
 	b = be.AppendUint64(be.AppendUint64(b, g.Accounts), uint64(g.Supply))
-	return &Network{Genesis: g, ID: TagGenesis.Sum(b, g.AccountsHash[:])}, nil
+	return &Network{Genesis: g, ID: TagGenesis.Sum(b, g.AccountsHash[:]), voters: voters}, nil
 }
 
 // Size returns the number of validators.
@@ -76,7 +79,7 @@ func (n *Network) VerifyCertificate(c *Certificate) error {
 		if !n.Has(vote.Voter) || i > 0 && vote.Voter <= c.Votes[i-1].Voter {
 			return fmt.Errorf("%w: unknown or repeated voter %d", ErrSignature, vote.Voter)
 		}
-		batch.Add(n.Validators[vote.Voter], digest, vote.Signature)
+		batch.addPrepared(n.voters[vote.Voter], digest, vote.Signature)
 	}
 	if !batch.Verify() {
 		return fmt.Errorf("%w in the certificate for partial block %d", ErrSignature, c.Seq)

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrel/internal/daemon"
+	"kestrel/internal/direct"
 	"kestrel/internal/genesis"
 	"kestrel/internal/netem"
 	"kestrel/internal/rpc"
@@ -69,14 +70,21 @@ func (f *nodeFlags) logger() *slog.Logger {
 func (f *nodeFlags) secure() bool { return f.TLSCert != "" || f.TLSKey != "" }
 
 func (f *nodeFlags) listen(ctx context.Context) (net.Listener, error) {
-	if !f.secure() {
-		return new(net.ListenConfig).Listen(ctx, "tcp", f.Listen)
+	secure := func(plain net.Listener) net.Listener { return plain }
+	if f.secure() {
+		certificate, err := loadCertificate(f.TLSCert, f.TLSKey)
+		if err != nil {
+			return nil, fmt.Errorf("--tls-cert and --tls-key: %w", err)
+		}
+		secure = func(plain net.Listener) net.Listener {
+			return tls.NewListener(plain, &tls.Config{Certificates: []tls.Certificate{certificate}})
+		}
 	}
-	certificate, err := loadCertificate(f.TLSCert, f.TLSKey)
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", f.Listen)
 	if err != nil {
-		return nil, fmt.Errorf("--tls-cert and --tls-key: %w", err)
+		return nil, err
 	}
-	return tls.Listen("tcp", f.Listen, &tls.Config{Certificates: []tls.Certificate{certificate}})
+	return secure(direct.Listener(listener)), nil
 }
 
 func loadCertificate(chainFile, keyFile string) (tls.Certificate, error) {

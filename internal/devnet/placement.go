@@ -56,7 +56,8 @@ func environment(role api.Role, config Config) []string {
 	cores := runtime.GOMAXPROCS(0)
 	share := max(2*cores/config.Validators, 4)
 	if role == api.RoleReader {
-		share = max(cores/(config.Readers+1), 2)
+		// With one thread, a read node's goroutines hand work to each other without waking anything.
+		share = max(cores/(config.Readers+1), 1)
 	}
 	return append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", min(share, cores)))
 }

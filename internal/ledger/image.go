@@ -29,7 +29,7 @@ type Image struct {
 func (l *Ledger) Capture(image *Image) (done bool) {
 	var piece []byte
 	end := min(image.scanned+accountsPerStep, len(l.balances))
-	for number := image.scanned; number < end; number++ {
+	for number := range l.written.between(image.scanned, end) {
 		if balance := l.balances[number]; balance != l.openingBalance(number) {
 			piece = binary.AppendUvarint(binary.AppendUvarint(piece, uint64(number-image.next)), uint64(balance))
 			image.count, image.next = image.count+1, number+1
@@ -119,6 +119,7 @@ func (l *Ledger) readChanges(d *chain.Decoder) {
 		number := next + int(skipped)
 		d.Require(balance != l.balances[number], "an unchanged balance")
 		l.balances[number], next = balance, number+1
+		l.written.add(account(number))
 	}
 }
 

@@ -21,7 +21,9 @@ type account uint32
 type Ledger struct {
 	opening  *Opening
 	balances []chain.Amount
-	nonces   nonces
+	// written marks the balances that may differ from their opening ones, so that Capture need not read them all.
+	written accountSet
+	nonces  nonces
 	// added lists the accounts that were opened after the genesis, and numbers finds them.
 	added   []chain.Address
 	numbers map[chain.Address]account
@@ -101,6 +103,7 @@ func (l *Ledger) merge(layer *Layer, transfers []Settlement) []Settlement {
 	l.tree.resize(len(l.balances))
 	for number, balance := range layer.balances {
 		l.balances[number] = balance
+		l.written.add(number)
 		l.tree.touch(number)
 	}
 	for number, nonce := range layer.nonces {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,8 @@ const (
 	// eventQueue is short, so that a backlog waits in the sockets as bytes and not here as decoded receipts.
 	eventQueue  = 16
 	expirySweep = 250 * time.Millisecond
+	// commitEvery spares the disk's threads a waking for each message. Until then the store answers from memory.
+	commitEvery = time.Second
 )
 
 // FollowerConfig is what a Follower needs. Advertise, TLS, Emulator and Metrics are optional.
@@ -63,6 +66,7 @@ type Follower struct {
 	download  download
 	verified  chain.Header // the last one from a status, which several neighbours will send
 	swept     time.Duration
+	committed time.Duration
 	complaint string
 }
 
@@ -96,9 +100,12 @@ func (f *Follower) Server() *Server { return f.server }
 
 // Health is as in rpc.Node.
 func (f *Follower) Health() rpc.Health {
-	standing := f.server.standing.Load()
-	reason := standing.Stale(f.server.now())
-	return rpc.Health{CaughtUp: f.caughtUp.Load(), Stale: reason != "", Reason: reason, Lane: standing.Lane, Upstream: standing.Upstream}
+	standing, now := f.server.standing.Load(), f.server.now()
+	reason := standing.Stale(now)
+	return rpc.Health{
+		CaughtUp: f.caughtUp.Load(), Stale: reason != "", Reason: reason, CurrentFor: standing.CurrentFor(now),
+		Lane: standing.Lane, Upstream: standing.Upstream,
+	}
 }
 
 // Submit is as in rpc.Node. It passes the payment up the tree.
@@ -117,6 +124,7 @@ func (f *Follower) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer f.group.Wait()
 	defer cancel()
+	defer f.config.Store.Commit()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for f.config.Store.Err() == nil {
@@ -196,6 +204,8 @@ func (f *Follower) publish(now time.Duration) {
 	}
 }
 
+func (f *Follower) current(now time.Duration) bool { return f.server.standing.Load().Stale(now) == "" }
+
 func (f *Follower) progress() tree.Progress {
 	head := &f.config.Replica.Head().Header
 	return tree.Progress{
@@ -207,13 +217,19 @@ func (f *Follower) progress() tree.Progress {
 // maintain does the replica's deferred work while no event waits, and always a
 // little of it, so that a long backfill cannot pile it up.
 func (f *Follower) maintain() {
-	for f.config.Replica.Work() && len(f.events) == 0 {
+	for more := true; more; more = f.config.Replica.Work() && len(f.events) == 0 {
+		runtime.Gosched() // on one thread, followers and clients must hear first
 	}
-	f.config.Store.Commit()
+	// A backlog is committed as it comes, which bounds the batch.
+	if now := f.server.now(); now-f.committed >= commitEvery || !f.current(now) {
+		f.committed = now
+		f.config.Store.Commit()
+	}
 	if f.saving.Load() {
 		return
 	}
 	if checkpoint := f.config.Replica.Checkpoint(); checkpoint != nil {
+		f.config.Store.Commit()
 		f.saving.Store(true)
 		f.group.Go(func() {
 			defer f.saving.Store(false)

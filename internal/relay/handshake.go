@@ -16,6 +16,7 @@ import (
 	"github.com/coder/websocket"
 
 	"kestrel/chain"
+	"kestrel/internal/direct"
 	"kestrel/internal/link"
 	"kestrel/internal/netem"
 )
@@ -65,7 +66,7 @@ type dialler struct {
 
 func (d *dialler) client() *http.Client {
 	return &http.Client{
-		Transport:     &http.Transport{TLSClientConfig: d.tls, DisableKeepAlives: true, MaxResponseHeaderBytes: 16 << 10},
+		Transport:     &http.Transport{DialContext: direct.Dial, TLSClientConfig: d.tls, DisableKeepAlives: true, MaxResponseHeaderBytes: 16 << 10},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 }

@@ -32,6 +32,8 @@ type Health struct {
 	// Stale says that the chain may have moved on without the node, and Reason why.
 	Stale  bool
 	Reason string
+	// CurrentFor is how long the node expects to stay current without news, or zero if it cannot say.
+	CurrentFor time.Duration
 	// Lane, Voting and Upstream are as in api.Status.
 	Lane     chain.Validator
 	Voting   bool
@@ -126,6 +128,8 @@ func (l Limits) withDefaults() Limits {
 const (
 	// healthPoll is how often waiting calls and subscriptions look at the node's health and the clock.
 	healthPoll = 50 * time.Millisecond
+	// longestRest replaces healthPoll once after each change of the chain, if Health.CurrentFor allows.
+	longestRest = 150 * time.Millisecond
 	// heartbeatAfter is the longest silence on a subscription.
 	heartbeatAfter = 400 * time.Millisecond
 	defaultWait    = 5 * time.Second

@@ -53,15 +53,21 @@ func newHub(s *server) *hub {
 }
 
 func (h *hub) run(ctx context.Context) {
-	for tick := time.Tick(healthPoll); ; {
+	look := time.NewTimer(healthPoll)
+	defer look.Stop()
+	for rest := healthPoll; ; {
 		changed := h.server.Replica.Changed()
 		for h.advance() && ctx.Err() == nil {
 		}
+		look.Reset(rest)
 		select {
 		case <-ctx.Done():
 			return
 		case <-changed:
-		case <-tick:
+			// While the chain flows and the node is far from stale, the next change comes before the next look.
+			rest = min(max(h.server.Node.Health().CurrentFor, healthPoll), longestRest)
+		case <-look.C:
+			rest = healthPoll
 		}
 	}
 }

@@ -96,11 +96,17 @@ func (r *waitingRoom) ticks(later time.Duration) uint64 {
 }
 
 func (r *waitingRoom) run(ctx context.Context) {
-	for tick := time.Tick(healthPoll); ; {
+	clock := time.NewTicker(healthPoll)
+	defer clock.Stop()
+	for {
 		changed := r.server.Replica.Changed()
 		r.wakeAffected()
 		r.answerWoken()
 		for waiting := true; waiting; {
+			tick := clock.C
+			if len(r.byID) == 0 {
+				tick = nil // a ticker that nobody waits for wakes nothing
+			}
 			select {
 			case <-ctx.Done():
 				return

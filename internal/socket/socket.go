@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
+
+	"kestrel/internal/direct"
 )
 
 // Limits bound what the other end can cost us.
@@ -91,7 +93,7 @@ func Dial(ctx context.Context, url string, secure *tls.Config, limits Limits) (*
 	transport := &http.Transport{
 		TLSClientConfig: secure,
 		DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
-			conn, err := new(net.Dialer).DialContext(ctx, network, address)
+			conn, err := direct.Dial(ctx, network, address)
 			if err != nil {
 				return nil, err
 			}

@@ -141,6 +141,15 @@ func (v *View) Stale(now time.Duration) (reason string) {
 	return ""
 }
 
+// CurrentFor returns how long it is until the node is stale, if it hears nothing more.
+func (v *View) CurrentFor(now time.Duration) time.Duration {
+	until := min(v.vouched+staleUnvouched, v.due+staleIdle)
+	if v.behind != never {
+		until = min(until, v.behind+staleBehind)
+	}
+	return max(until-now, 0)
+}
+
 // Age returns the Status.Age that the node may pass on.
 func (v *View) Age(now time.Duration) time.Duration { return min(now-v.vouched, MaxAge) }
 
