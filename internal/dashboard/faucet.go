@@ -24,7 +24,7 @@ type crowd []chain.PrivateKey
 // accounts, and if it can, none of those whose key files a person is given.
 func gather(network *devnet.Network) func() crowd {
 	return sync.OnceValue(func() (keys crowd) {
-		accounts := network.Genesis.Opening.Len()
+		accounts := network.Genesis.Opening.Len() - devnet.EthereumAccounts(network.Genesis)
 		size := min(max(accounts-len(network.Wallets()), 2), crowdSize)
 		for i := accounts - size; i < accounts; i++ {
 			keys = append(keys, devnet.AccountKey(i))

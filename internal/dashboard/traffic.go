@@ -11,7 +11,6 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/client"
 	"kestrel/internal/devnet"
 )
 
@@ -40,22 +39,17 @@ type trafficRequest struct {
 	Rate int `json:"rate"`
 }
 
-func (t *traffic) set(ctx context.Context, request trafficRequest) (trafficRequest, error) {
+func (t *traffic) set(_ context.Context, request trafficRequest) (trafficRequest, error) {
 	if request.Rate < 0 || request.Rate > highestRate {
 		return request, refusef(http.StatusBadRequest, "the rate is 0 to %d a second", highestRate)
 	}
-	shop, err := connect(ctx, t.network)
-	if err != nil {
-		return request, err
-	}
-	// Each Follow has a connection of its own.
-	defer shop.Close()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	switch t.rate = request.Rate; {
 	case t.rate > 0 && t.stop == nil:
-		ctx, t.stop = context.WithCancel(t.running)
-		go t.run(ctx, shop)
+		ctx, stop := context.WithCancel(t.running)
+		t.stop = stop
+		go t.run(ctx)
 	case t.rate == 0 && t.stop != nil:
 		t.stop()
 		t.stop, t.watch.open = nil, nil
@@ -76,7 +70,14 @@ func (t *traffic) state() trafficState {
 	return trafficState{Rate: t.rate, Waits: t.watch.seconds(time.Now()), Overloaded: time.Since(t.refused) < 3*time.Second}
 }
 
-func (t *traffic) run(ctx context.Context, shop *client.Client) {
+func (t *traffic) run(ctx context.Context) {
+	shop, err := connect(ctx, t.network)
+	for ; err != nil; shop, err = connect(ctx, t.network) {
+		if time.Sleep(probeInterval); ctx.Err() != nil {
+			return
+		}
+	}
+	defer shop.Close()
 	lanes := make([]lane, len(t.network.Validators))
 	for i := range lanes {
 		go lanes[i].keepOpen(ctx, t.network.Validators[i].URL)

@@ -15,7 +15,9 @@ const states = {
 };
 
 async function payment(feed, id) {
-  const { state, receipt, as_of } = await feed.call("payment", { id: id.toLowerCase() });
+  // An Ethereum transaction's hash looks just like an id.
+  const transfer = await feed.call("payment", { transaction: id }).catch(() => null);
+  const { state, receipt, as_of } = transfer?.receipt ? transfer : await feed.call("payment", { id });
   const details = receipt && {
     Outcome: outcome(receipt),
     Amount: formatAmount(receipt.amount),
@@ -25,7 +27,7 @@ async function payment(feed, id) {
     Lane: laneChip(receipt.lane),
     In: link("block", receipt.block, `block ${receipt.block}, part ${receipt.part}`),
   };
-  return [facts({ Id: mono(id), State: states[state], ...details, Source: source(feed, as_of) })];
+  return [facts({ Id: mono(receipt?.id ?? id), State: states[state], ...details, Source: source(feed, as_of) })];
 }
 
 async function account(feed, address) {

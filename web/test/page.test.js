@@ -126,6 +126,14 @@ test("a cut-off minority's partial blocks are revoked", async () => {
   await shows("#connection", /Live from r\d/);
 });
 
+test("the traffic is still timed after its shop's node was cut off", async () => {
+  const since = Date.now() / 1000;
+  for (let polls = 0; !(await state()).waits.some(({ at, paid_ms }) => at > since && paid_ms.p50 !== null); polls++) {
+    assert.ok(polls < 120, "no wait was measured for a minute");
+    await page.waitForTimeout(500);
+  }
+});
+
 test("it fits a phone", async () => {
   await page.setViewportSize({ width: 320, height: 640 });
   await page.locator("#blocks li:nth-child(5):last-child").waitFor();
