@@ -106,7 +106,7 @@ func (c *Core) Receive(from chain.Validator, message Message, arrived time.Durat
 	case *status:
 		c.onStatus(from, m, arrived)
 	case *raftMessage:
-		c.onRaft(from, m)
+		c.onRaft(from, m, arrived)
 	case *wantBodies:
 		c.onWantBodies(from, m)
 	case *wantHistory:

@@ -12,6 +12,7 @@ import (
 const (
 	// A vote goes out in a status every partial block, so statusInterval rarely runs out.
 	statusInterval = 120 * time.Millisecond
+	usualFollowing = 30 * time.Millisecond
 	// reviewInterval is how often a core takes stock of its peers.
 	reviewInterval = 25 * time.Millisecond
 )
@@ -35,7 +36,7 @@ type status struct {
 	echo    echo
 }
 
-// A report is the part of a status whose every change is sent at once.
+// A report is the part of a status that others act on.
 type report struct {
 	promises
 	// fence is the first round in which the sender may take part, or 0 if it does not know yet.
@@ -44,6 +45,15 @@ type report struct {
 	stalled bool
 	// fit says that the sender would make a good proposer.
 	fit bool
+}
+
+// newsSince reports whether anyone may be waiting for a change. In a handover nobody
+// is: the next vote carries the new term and log soon enough.
+func (r report) newsSince(told report) bool {
+	if r.standing == trusted && !r.stalled && r.term != r.term.Round().Start() {
+		told.term, told.last = r.term, r.last
+	}
+	return r != told
 }
 
 // An echo returns the latest status that the sender had from the addressee.
@@ -99,14 +109,26 @@ type gossip struct {
 	backlog    time.Duration
 	demand     uint64
 	reviewedAt time.Duration
+	// followed holds how long the last two appends took from the socket into the log.
+	followed   [2]time.Duration
+	followedAt time.Duration
+}
+
+// following returns the backlog that the latest appends met, whatever its cause. One
+// slow append is a body that had to be fetched, and a healthy one takes up to usualFollowing.
+func (g *gossip) following(now time.Duration) time.Duration {
+	if now-g.followedAt > chain.SlotDuration {
+		return 0
+	}
+	return min(g.followed[0], g.followed[1]) - usualFollowing
 }
 
 // ShareLoad takes this validator's own backlog and its lane's demand, to pass
 // on to its peers, and returns what they all know of the chain's load.
 func (c *Core) ShareLoad(backlog time.Duration, demand float64) lane.Load {
-	c.gossip.backlog, c.gossip.demand = backlog, uint64(demand)
+	c.gossip.backlog, c.gossip.demand = max(backlog, c.gossip.following(c.now.Steady)), uint64(demand)
 	// Our own backlog counts in part: it is the earliest news, but may be ours alone.
-	load := lane.Load{Carried: c.pool.Carried(), Demands: []float64{demand}, Backlog: max(c.roster.backlog, backlog/3)}
+	load := lane.Load{Carried: c.pool.Carried(), Demands: []float64{demand}, Backlog: max(c.roster.backlog, c.gossip.backlog/3)}
 	for _, p := range c.roster.living() {
 		load.Demands = append(load.Demands, float64(p.demand))
 	}
@@ -127,7 +149,7 @@ func (c *Core) report() report {
 
 func (c *Core) tellPeers() {
 	report := c.report()
-	if report == c.gossip.told && !c.gossip.news && c.now.Steady-c.gossip.toldAt < statusInterval {
+	if !c.gossip.news && !report.newsSince(c.gossip.told) && c.now.Steady-c.gossip.toldAt < statusInterval {
 		return
 	}
 	c.gossip.told, c.gossip.toldAt, c.gossip.news = report, c.now.Steady, false

@@ -55,8 +55,10 @@ func (c *Core) earnBallot(term chain.Term) {
 
 // vote signs a ballot whose entry is durable.
 func (c *Core) vote(ballot chain.Ballot) {
+	// A new term's vote for what we know to be locked can wait for the next status.
+	locked := c.locked().Seq
 	c.onVote(c.Self, signedBallot{ballot, c.Key.Sign(ballot.Digest(c.Network.ID))})
-	c.gossip.news = true
+	c.gossip.news = c.gossip.news || ballot.Seq > locked || ballot.Term == c.head().Term
 }
 
 // ownVotes returns our latest vote, and those before it that could still lock something.
