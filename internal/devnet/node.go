@@ -131,8 +131,8 @@ func (n *Node) launch() error {
 // supervise starts the process and waits for it. Linux sends the parent-death signal
 // when the thread that started a child ends, so that thread has to outlive the child.
 func (n *Node) supervise(p *process, started chan<- error) {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
+	runtime.LockOSThread() // never unlocked: no other goroutine may inherit its slack
+	slackenTimers()
 	err := p.command.Start()
 	started <- err
 	if err != nil {

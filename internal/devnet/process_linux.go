@@ -5,12 +5,20 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 // childAttributes has the kernel kill a node, even a paused one, when the devnet dies.
 // A group of its own keeps the terminal's Ctrl-C for the devnet, which stops the nodes itself.
 func childAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+}
+
+// slackenTimers lets the kernel end the sleeps of this thread, and of the children that
+// it starts, a millisecond late. Go's monitor thread naps for 20 µs at a time while a
+// process is busy, and in a virtual machine those naps cost a tenth of a node's CPU.
+func slackenTimers() {
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(time.Millisecond), 0, 0, 0) // failing costs only speed
 }
 
 // usageOf returns what a live process has cost, or nothing if it has just gone.

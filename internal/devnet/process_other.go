@@ -11,3 +11,5 @@ func childAttributes() *syscall.SysProcAttr { return nil }
 // Nor have they a /proc to read usage and the state of threads from.
 func usageOf(int) Usage { return Usage{} }
 func stopped(int) bool  { return true }
+
+func slackenTimers() {}
