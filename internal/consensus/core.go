@@ -32,7 +32,6 @@ type Config struct {
 	Store     *store.Store
 	Replica   *replica.Replica
 	Host      Host
-	Trial     Trial
 	Log       *slog.Logger
 }
 

@@ -133,9 +133,7 @@ func (c *Core) follow(p *parked, behind bool) error {
 		c.gossip.followed, c.gossip.followedAt = [2]time.Duration{c.gossip.followed[1], c.now.Steady - p.arrived}, c.now.Steady
 	}
 	c.earnBallot(p.Last().Term)
-	if !c.Trial.ShowLocked {
-		c.Replica.Show(c.head().Seq)
-	}
+	c.Replica.Show(c.head().Seq)
 	c.countVotes()
 	return nil
 }

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -79,16 +78,9 @@ func (c *Core) NextNonce(address chain.Address) uint64 {
 // So lanes keep that beat too, ahead by their distance from the proposer, and send
 // fewer, larger sub-blocks than a short timer would.
 func (c *Core) nextCut() time.Duration {
-	if c.Trial.TimerMS > 0 {
-		return c.now.Steady + c.Trial.TimerMS*time.Millisecond
-	}
-	now, leads := c.chainTime(), []time.Duration{earlyCut, lastCut}
-	interval := cmp.Or(c.Trial.IntervalMS*time.Millisecond, chain.PartialInterval)
-	if c.Trial.MarginMS > 0 {
-		leads = []time.Duration{c.Trial.MarginMS * time.Millisecond}
-	}
-	for beat := now.Truncate(interval); ; beat = beat.Add(interval) {
-		for _, lead := range leads {
+	now := c.chainTime()
+	for beat := now.Truncate(chain.PartialInterval); ; beat = beat.Add(chain.PartialInterval) {
+		for _, lead := range []time.Duration{earlyCut, lastCut} {
 			if cut := beat.Add(-c.distanceToProposer(beat) - lead); cut.After(now) {
 				return c.steadyAt(cut)
 			}
@@ -113,16 +105,12 @@ func (c *Core) cutLane() (wake time.Duration) {
 	if c.own.lane == nil || c.own.lane.Waiting() == 0 {
 		return never
 	}
-	if c.now.Steady < c.own.cutAt && c.own.lane.Waiting() < cmp.Or(c.Trial.Full, fullSubBlock) {
+	if c.now.Steady < c.own.cutAt && c.own.lane.Waiting() < fullSubBlock {
 		return c.own.cutAt
 	}
 	for _, sub := range c.own.lane.Cut(c.head().Hash) {
 		c.pool.Add(sub, c.now.Steady)
 		c.own.sent = sub.SubBlock().Mark
-		if c.Trial.ViaProposer {
-			c.sendToProposers(encodeSubBlock(sub.SubBlock()))
-			continue
-		}
 		c.broadcast(encodeSubBlock(sub.SubBlock()))
 	}
 	return never

@@ -65,11 +65,6 @@ func (c *Core) cutPartial(header chain.Header) {
 	}
 	b.whole.Sign(c.Network.ID, c.Key)
 	b.link.Header = b.whole.Header
-	if c.Trial.ViaProposer {
-		for _, sub := range b.whole.SubBlocks {
-			c.broadcast(encodeSubBlock(sub))
-		}
-	}
 	c.log.Propose(b.whole.Partial.Append(nil))
 	c.extend(b) // but not shown: see onVote
 	c.earnBallot(header.Term)

@@ -78,7 +78,7 @@ func (c *Core) onVote(voter chain.Validator, vote signedBallot) {
 	if vote.Seq <= c.locked().Seq || !c.holds(vote.Seq, vote.Hash) {
 		return
 	}
-	if !c.Trial.ShowLocked && voter != c.Self && c.rejoin.done {
+	if voter != c.Self && c.rejoin.done {
 		// A proposer shows its own partial block only now that another validator has it.
 		// That costs a nearby round trip, and one that is cut off alone has nothing to revoke.
 		c.Replica.Show(vote.Seq)

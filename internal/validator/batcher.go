@@ -15,7 +15,7 @@ import (
 const (
 	// A batch gains little beyond fullBatch signatures, and below leastShare it
 	// costs more to split among processors than that saves.
-	fullBatch  = 512
+	fullBatch  = 1024
 	leastShare = 96
 	hiccup     = 40 * time.Millisecond
 	// paceWindow is the time over which busy workers' pace is averaged.

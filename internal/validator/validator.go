@@ -7,10 +7,8 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -93,17 +91,11 @@ func Run(ctx context.Context, config Config) error {
 
 func (n *node) load(d *daemon.Daemon) (err error) {
 	n.daemon, n.store, n.replica = d, d.Store, d.Replica
-	var trial consensus.Trial
-	if text := os.Getenv("KESTREL_TRIAL"); text != "" {
-		if err := json.Unmarshal([]byte(text), &trial); err != nil {
-			return err
-		}
-	}
 	var boot [8]byte
 	rand.Read(boot[:])
 	n.core, err = consensus.New(consensus.Config{
 		Network: n.Genesis.Network, Self: n.self, Key: n.Key, Boot: binary.BigEndian.Uint64(boot[:]),
-		Forgetful: n.Forgetful, Store: n.store, Replica: n.replica, Host: n, Trial: trial, Log: n.Log,
+		Forgetful: n.Forgetful, Store: n.store, Replica: n.replica, Host: n, Log: n.Log,
 	}, n.now())
 	return err
 }
