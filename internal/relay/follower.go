@@ -218,7 +218,9 @@ func (f *Follower) progress() tree.Progress {
 // little of it, so that a long backfill cannot pile it up.
 func (f *Follower) maintain() {
 	for more := true; more; more = f.config.Replica.Work() && len(f.events) == 0 {
-		runtime.Gosched() // on one thread, followers and clients must hear first
+		if len(f.events) == 0 {
+			runtime.Gosched() // on one thread, followers and clients must hear first
+		}
 	}
 	// A backlog is committed as it comes, which bounds the batch.
 	if now := f.server.now(); now-f.committed >= commitEvery || !f.current(now) {

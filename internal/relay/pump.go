@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"runtime"
 	"time"
 
 	"kestrel/api"
@@ -34,6 +35,8 @@ type pump struct {
 	serving *follow
 	// cursor is the follower's, or nil while there is nothing to stream.
 	cursor *replica.Cursor
+	// certified is the seq of the last certificate sent.
+	certified uint64
 
 	told   chain.Hash // a validator's head in the last status
 	toldAt time.Time
@@ -97,7 +100,7 @@ func (p *pump) takeOrder(ctx context.Context) error {
 	if order == p.serving {
 		return nil
 	}
-	p.serving, p.cursor = order, nil
+	p.serving, p.cursor, p.certified = order, nil, 0
 	if order == nil {
 		return nil
 	}
@@ -119,12 +122,19 @@ func (p *pump) step(ctx context.Context, step *replica.Step) error {
 			return p.sendLive("partial", server.frames.message(&step.Frame.Header, encode))
 		}
 		return p.sendPaced(ctx, "backfill", encode(), backfillWeight)
-	case step.Type == api.EventLocked && step.Certificate != nil:
+	case step.Type == api.EventLocked && step.Certificate != nil && !p.spares(step.Position.Seq):
+		p.certified = step.Position.Seq
 		return p.sendLive("certificate", encodeCertificate(step.Certificate))
 	case step.Type == api.EventReset:
 		return p.sendSnapshot(ctx)
 	}
 	return nil
+}
+
+// spares reports whether the follower can do without a certificate. Each locks all before it
+// and is dear to check, so far behind the latest lock, one for each block is enough.
+func (p *pump) spares(seq uint64) bool {
+	return seq < p.certified+chain.PartialsPerBlock && seq+liveWindow < p.server.config.Replica.Tips().Locked.Seq
 }
 
 // sendSnapshot ends the stream. The follower asks again once it has loaded the snapshot.
@@ -154,6 +164,7 @@ func (p *pump) sendPaced(ctx context.Context, kind string, message []byte, weigh
 			return err
 		}
 	}
+	runtime.Gosched() // on one thread, the live stream would otherwise wait for a whole time slice
 	p.tell()
 	return p.sendLive(kind, message)
 }
