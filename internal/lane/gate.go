@@ -24,6 +24,9 @@ const (
 	forgetAfter = 5 * time.Second
 	// A backlog that lasts no longer than hiccup limits nothing.
 	hiccup = 50 * time.Millisecond
+	// ceiling is the most payments a second that are admitted, however fast the validators:
+	// half of what partial blocks can hold, so that the one after a missed beat has room for both.
+	ceiling = chain.MaxPartialPayments / 2 * float64(time.Second/chain.PartialInterval)
 	// leastLimit keeps a trickle flowing, in payments per second.
 	leastLimit = 20
 	// burst is how much of its limit a lane may spend at once.
@@ -84,8 +87,13 @@ func (g *Gate) Observe(now time.Duration, load Load) {
 	g.recent *= float32(kept)
 	g.estimate(now, elapsed, float64(load.Carried-g.carried)/elapsed, load.Backlog)
 	g.asked, g.carried, g.observedAt = 0, load.Carried, now
-	if g.limit = 0; g.measured > hiccup.Seconds() {
-		g.limit = max(level(load.Demands, g.capacity*offer(load.Backlog)), leastLimit)
+	switch {
+	case g.measured > hiccup.Seconds():
+		g.limit = max(level(load.Demands, min(g.capacity*offer(load.Backlog), ceiling)), leastLimit)
+	case sum(load.Demands) > ceiling:
+		g.limit = level(load.Demands, ceiling)
+	default:
+		g.limit = 0
 	}
 }
 
@@ -120,6 +128,13 @@ func level(demands []float64, total float64) float64 {
 			return share
 		}
 		total -= demand
+	}
+	return total
+}
+
+func sum(rates []float64) (total float64) {
+	for _, rate := range rates {
+		total += rate
 	}
 	return total
 }

@@ -150,3 +150,15 @@ func TestForgedPaymentsTakeNoRoom(t *testing.T) {
 	new(model).settle(t, append([]*flow{{rate: 4 * capacity, forged: true}}, flows...)...)
 	expectServed(t, 0.9*flows[1].share(), flows[0])
 }
+
+func TestEvenWithoutABacklogTheGatesAdmitOnlyWhatPartialBlocksHaveRoomFor(t *testing.T) {
+	var gate Gate
+	gate.Observe(time.Second, Load{Demands: []float64{1000, ceiling - 1000}})
+	if gate.Limit() != 0 {
+		t.Errorf("at the ceiling there is a limit of %v", gate.Limit())
+	}
+	gate.Observe(2*time.Second, Load{Demands: []float64{1000, ceiling, ceiling}})
+	if want := (ceiling - 1000) / 2; gate.Limit() != want {
+		t.Errorf("beyond the ceiling the limit is %v, want %v", gate.Limit(), want)
+	}
+}
