@@ -293,3 +293,24 @@ func TestASendIsRefusedOnlyIfItCannotTakeEffect(t *testing.T) {
 	send()
 	expect(api.CodeCutOff, api.ScopeSend)
 }
+
+func TestABackfillBringsACertificateForEachBlockAndTheLatestLock(t *testing.T) {
+	const length = snapshotGain / 2
+	r := newRig(t, replica.Options{})
+	for range length {
+		r.grow()
+	}
+	reader := r.reader(r.validator().url)
+	r.await("the latest lock", false, func() bool { return reader.node.Tips().Locked.Seq == length })
+	var held, last uint64
+	for seq := uint64(1); seq <= length; seq++ {
+		if reader.node.Certificate(seq) != nil {
+			held, last = held+1, seq
+		} else if seq-last >= chain.PartialsPerBlock {
+			t.Fatalf("no certificate from %d to %d", last+1, seq)
+		}
+	}
+	if held > length/2 {
+		t.Errorf("%d certificates for %d partial blocks", held, length)
+	}
+}

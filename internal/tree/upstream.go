@@ -7,6 +7,9 @@ const (
 	// still talks gets longer: it is probably repairing its own path, for its whole subtree.
 	silentPatience  = 30 * time.Millisecond
 	talkingPatience = 220 * time.Millisecond
+	// One whose own path has long been dead has had that time already. It gets only what
+	// distance can explain, or every level of a cut-off subtree would wait in turn.
+	unsoundPatience = 100 * time.Millisecond
 	// An upstream that delivers must also gain on the chain from one such period to the next.
 	gainPeriod   = 400 * time.Millisecond
 	loadingGrace = 2 * time.Second
@@ -92,10 +95,11 @@ func (n *Node) fault(now time.Duration) string {
 		return ""
 	}
 	waited := now - max(behind, n.advanced, w.since) - n.forced.excess(now, freeMoves*moveCost)/moveDamping
+	mute := now - max(up.heard, n.advanced)
 	switch {
-	case up.silent(now) && waited > silentPatience && now-n.advanced > silentAfter:
+	case mute > silentAfter && waited > silentPatience, mute > 2*silentAfter && waited >= 0:
 		return "fell silent"
-	case waited > talkingPatience:
+	case waited > talkingPatience, waited > unsoundPatience && !up.sound(now) && !up.ahead():
 		return "stopped delivering"
 	case now-w.checked >= gainPeriod:
 		last := w.deficit
