@@ -24,6 +24,11 @@ const (
 	maxLastSlotLead = 8
 	// gapInterval is how often an owner is asked for sub-blocks that it says it has sent.
 	gapInterval = 80 * time.Millisecond
+	// From quietLane after an owner's last status until lostLane, when what it accepted
+	// has lapsed, other validators are asked in turn for the lane's next guessedSubBlocks.
+	quietLane        = statusInterval + 60*time.Millisecond
+	lostLane         = acceptFor + 2*chain.SlotDuration
+	guessedSubBlocks = 16
 )
 
 // ownLane is the validator's own lane, which opens when it has rejoined.
@@ -139,7 +144,7 @@ func (c *Core) awaited(id chain.Hash) bool {
 	return false
 }
 
-// fillGaps asks owners for the sub-blocks that were lost on the way here, while
+// fillGaps asks for the sub-blocks that were lost on the way here, while
 // they can still be included. Only the proposer needs them before they are named.
 func (c *Core) fillGaps() {
 	marks := c.head().Marks
@@ -147,16 +152,38 @@ func (c *Core) fillGaps() {
 		return
 	}
 	c.own.gapsAskedAt = c.now.Steady
-	for owner, p := range c.roster.living() {
-		var want wantBodies
-		for _, mark := range c.pool.Missing(owner, marks[owner], p.mark) {
-			if !c.Host.Verifying(owner, mark) {
-				want.refs = append(want.refs, chain.Ref{Lane: owner, Mark: mark})
-			}
+	var hearsay []chain.Ref
+	var helpers []chain.Validator
+	for owner, p := range c.roster.others() {
+		switch quiet := c.now.Steady - p.heardAt; {
+		case p.live && quiet < quietLane:
+			c.askFor(owner, c.missing(owner, marks[owner], p.mark))
+			helpers = append(helpers, owner)
+		case quiet < lostLane:
+			// It may be only its link to us that has stalled. Then others have its next sub-blocks.
+			guess := slices.MaxFunc([]chain.Mark{marks[owner], p.mark}, chain.Mark.Compare)
+			guess.Number += guessedSubBlocks
+			hearsay = append(hearsay, c.missing(owner, marks[owner], guess)...)
 		}
-		if len(want.refs) > 0 {
-			c.Host.Send(owner, want.encode())
+	}
+	if len(helpers) > 0 {
+		c.askFor(helpers[int(c.now.Steady/gapInterval)%len(helpers)], hearsay)
+	}
+}
+
+// missing returns a lane's sub-blocks between two marks that have not arrived.
+func (c *Core) missing(owner chain.Validator, included, latest chain.Mark) (refs []chain.Ref) {
+	for _, mark := range c.pool.Missing(owner, included, latest) {
+		if !c.Host.Verifying(owner, mark) {
+			refs = append(refs, chain.Ref{Lane: owner, Mark: mark})
 		}
+	}
+	return refs
+}
+
+func (c *Core) askFor(holder chain.Validator, refs []chain.Ref) {
+	if len(refs) > 0 {
+		c.Host.Send(holder, (&wantBodies{refs: refs}).encode())
 	}
 }
 

@@ -86,3 +86,19 @@ func TestOnePurchaseThroughTwoLanesIsPaidOnce(t *testing.T) {
 	after, _ := c.nodes[3].Replica.Balance(purchase.Payee, chain.Final)
 	c.expect(after == before+purchase.Amount, "the payee got %v", after-before)
 }
+
+func TestAProposerGetsFromOthersWhatAStalledLinkHolds(t *testing.T) {
+	c := newCluster(t, 5)
+	for _, n := range c.nodes {
+		c.pay(n) // only a lane that has sent something can be guessed at
+	}
+	c.run(time.Second)
+	proposer := c.proposerAfter(4)
+	owner, next := c.nodes[(proposer.Self+3)%5], proposer.head().Next
+	c.lose = func(p packet) bool { return p.from == owner.Self && (p.to == proposer.Self || p.to == next) }
+	id, acceptance := c.pay(owner)
+	c.until("its last slot is over", func() bool { return c.slot() > acceptance.LastSlot })
+	c.lose = nil
+
+	c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
+}
