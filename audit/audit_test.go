@@ -1,0 +1,132 @@
+package main
+
+import (
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/audit/check"
+	"kestrel/audit/record"
+	"kestrel/audit/wire"
+)
+
+// TestAudit records a small real network under faults. The record must hold no wrong answer; how long
+// anything took is not asserted. Then each planted lie, alone in a copy of that record, must be caught.
+func TestAudit(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs real processes")
+	}
+	e := experiment{
+		dir: t.TempDir(), validators: 3, readers: 2, load: record.Config{Rate: 50, Seed: 1},
+		calm: 4 * time.Second, plan: []string{"partition", "wipe"},
+	}
+	e.binary = filepath.Join(e.dir, "kestrel")
+	if output, err := exec.Command("go", "build", "-o", e.binary, "../cmd/kestrel").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	if err := e.run(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	load := func() []record.Entry {
+		entries, err := record.Read(e.record())
+		if err != nil {
+			t.Fatal(err)
+		}
+		return entries
+	}
+	if report := check.Check(load(), e.calm); len(report.Wrong) > 0 {
+		t.Fatal(report)
+	}
+	for _, lie := range lies {
+		t.Run(lie.rule, func(t *testing.T) {
+			entries, planted := load(), false
+			for i := range entries {
+				if lie.where(entries[i]) {
+					lie.tell(&entries[i])
+					planted = true
+				}
+			}
+			if !planted {
+				t.Fatal("the record has no place for this lie")
+			}
+			if report := check.Check(entries, e.calm); report.Wrong[lie.rule] == nil && report.Late[lie.rule] == nil {
+				t.Errorf("not caught:\n%s", report)
+			}
+		})
+	}
+}
+
+type entry = record.Entry
+
+func answered(kind string) func(entry) bool {
+	return func(e entry) bool { return e.Kind == kind && e.Result != nil }
+}
+
+func state(s string) func(entry) bool {
+	return func(e entry) bool { return e.Result != nil && e.Result.State == s }
+}
+
+func event(kind string) func(entry) bool {
+	return func(e entry) bool { return e.Event != nil && e.Event.Type == kind }
+}
+
+func eachPartial(change func(*wire.Partial)) func(*entry) {
+	return func(e *entry) {
+		for i := range e.Result.Partials {
+			change(&e.Result.Partials[i])
+		}
+	}
+}
+
+func refuse(reason, scope string) func(*entry) {
+	return func(e *entry) {
+		e.Result, e.Error = nil, &wire.Error{}
+		e.Error.Data.Reason, e.Error.Data.Scope = reason, scope
+	}
+}
+
+var lies = []struct {
+	rule  string
+	where func(entry) bool
+	tell  func(*entry)
+}{
+	{"1 what was locked or final stays", state("final"), func(e *entry) { e.Result.Receipt.Seq++ }},
+	{"1 final blocks form one signed chain", answered("block"), eachPartial(func(p *wire.Partial) { p.Header.Next++ })},
+	{"1 a final block has a majority's certificate", answered("block"), func(e *entry) {
+		if a := e.Result.Anchor; a != nil {
+			a.Certificate.Votes = a.Certificate.Votes[:1]
+		}
+	}},
+	{"1 a connected majority keeps finalizing", func(e entry) bool { return e.Majority }, func(e *entry) { e.End += 3_600_000 }},
+	{"2 sub-blocks are as signed", answered("block"), eachPartial(func(p *wire.Partial) {
+		if len(p.SubBlocks) > 1 {
+			p.SubBlocks[0] = p.SubBlocks[0][:len(p.SubBlocks[0])-1]
+		}
+	})},
+	{"2 headers commit to their sub-blocks", answered("block"), eachPartial(func(p *wire.Partial) { slices.Reverse(p.SubBlocks) })},
+	{"3 outcomes are the model's", answered("block"), eachPartial(func(p *wire.Partial) {
+		p.SubBlocks = append(p.SubBlocks, p.SubBlocks...)
+	})},
+	{"4 balances are the model's", answered("balance"), func(e *entry) { e.Result.Balance++ }},
+	{"4 invalid payments are refused", state("accepted"), func(e *entry) { e.Invalid = true }},
+	{"5 a payment is in the very next block", state("accepted"), func(e *entry) { e.End -= 2000 }},
+	{"6 partial blocks come in sequence", event("partial"), func(e *entry) {
+		if e.Event.Position.Seq%5 == 0 {
+			*e = entry{}
+		}
+	}},
+	{"6 a subscriber gets exactly its receipts", event("partial"), func(e *entry) { e.Event.Receipts = nil }},
+	{"6 stale state is not passed off as current", answered("status"), func(e *entry) { e.Result.AsOf = wire.Position{Seq: 1} }},
+	{"7 a rollback is announced first", event("partial"), func(e *entry) { e.Event.Position.Hash = "another branch" }},
+	{"7 without faults nothing is revoked", event("partial"), func(e *entry) { e.Event.Type = "revoked" }},
+	{"8 what is refused or dropped never takes effect", state("accepted"), refuse("overloaded", "send")},
+	{"8 a no for a purchase is for ever", state("final"), func(e *entry) { e.Result.State = "expired" }},
+	{"8 a node does not guess", state("final"), func(e *entry) { e.Result.State = "dropped" }},
+	{"8 every acceptance gets a verdict", state("final"), func(e *entry) { e.Result.State = "unknown" }},
+	{"9 within capacity nothing valid is refused", state("accepted"), refuse("overloaded", "send")},
+	{"10 a node with an old or empty disk catches up before it answers", answered("balance"), func(e *entry) {
+		e.Result.AsOf = wire.Position{Stale: true}
+	}},
+}

@@ -1,0 +1,91 @@
+// Package check replays a record against the promises, with its own model of the chain.
+// Each rule's name begins with the number of its promise in PROMISES.md.
+package check
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrel/audit/record"
+)
+
+// Report lists findings by rule.
+type Report struct {
+	Wrong  map[string][]string // wrong answers, which no fault or slow machine excuses
+	Late   map[string][]string // broken promises of time, which a starved machine also breaks
+	Counts map[string]int      // what the record held, to show that the rules had something to judge
+}
+
+func (r Report) String() string {
+	var text strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(r.Counts)) {
+		fmt.Fprintf(&text, "%9d %s\n", r.Counts[name], name)
+	}
+	section := func(title string, findings map[string][]string) {
+		fmt.Fprintf(&text, "%s: %d rules broken\n", title, len(findings))
+		for _, rule := range slices.Sorted(maps.Keys(findings)) {
+			cases := findings[rule]
+			fmt.Fprintf(&text, "  %s: %d times\n", rule, len(cases))
+			for _, i := range slices.Compact([]int{0, len(cases) / 2, len(cases) - 1}) {
+				fmt.Fprintf(&text, "    %s\n", cases[i])
+			}
+		}
+	}
+	section("wrong", r.Wrong)
+	section("late", r.Late)
+	return text.String()
+}
+
+type checker struct {
+	Report
+	model
+	entries []record.Entry
+	faults  []record.Entry
+	load    record.Entry
+	calmEnd int64
+}
+
+// Check judges a record whose load ran without faults for the first calm of its time.
+func Check(entries []record.Entry, calm time.Duration) Report {
+	c := &checker{entries: entries, Report: Report{map[string][]string{}, map[string][]string{}, map[string]int{}}}
+	for _, e := range entries {
+		switch e.Kind {
+		case record.Load:
+			c.load, c.calmEnd = e, e.Start+calm.Milliseconds()
+		case record.Fault:
+			c.faults = append(c.faults, e)
+			c.Counts["faults"]++
+		}
+	}
+	if c.replay() {
+		c.answers()
+		c.sends()
+		c.streams()
+		c.currency()
+	}
+	return c.Report
+}
+
+// calm says whether the time is so long before the first fault that a payment of then has had its 1.5 s.
+func (c *checker) calm(at int64) bool { return at+verdictMS < c.calmEnd }
+
+func (c *checker) describe(line int, format string, args []any) string {
+	e, context := c.entries[line], "no fault"
+	for _, f := range c.faults {
+		if f.Start <= e.End {
+			context = fmt.Sprintf("%d ms into %q of %d ms", e.End-f.Start, f.Note, f.End-f.Start)
+		}
+	}
+	return fmt.Sprintf("line %d, %s %s (%s): %s", line+1, e.Node, e.Client, context, fmt.Sprintf(format, args...))
+}
+
+func (c *checker) wrong(rule string, line int, format string, args ...any) {
+	c.Wrong[rule] = append(c.Wrong[rule], c.describe(line, format, args))
+}
+
+func (c *checker) late(rule string, line int, format string, args ...any) {
+	c.Late[rule] = append(c.Late[rule], c.describe(line, format, args))
+}

@@ -1,0 +1,92 @@
+package check
+
+import (
+	"math"
+	"sort"
+
+	"kestrel/audit/record"
+)
+
+const (
+	// staleMS is twice the longest that docs/read-nodes.md lets a node go without a new head.
+	staleMS = 1000
+	// haltMS is how long a connected majority may go without a final block. No page gives a figure.
+	haltMS = 2500
+)
+
+// sightings holds, by seq, when any client first heard of that partial block or a later one.
+type sightings []int64
+
+func (s sightings) add(seq uint64, at int64) {
+	for seq = min(seq, uint64(len(s)-1)); seq > 0 && at < s[seq]; seq-- {
+		s[seq] = at
+	}
+}
+
+// by returns the latest seq that had been heard of at that time.
+func (s sightings) by(at int64) uint64 {
+	return uint64(sort.Search(len(s)-1, func(i int) bool { return s[i+1] > at }))
+}
+
+func (c *checker) sightings(level string) sightings {
+	s := make(sightings, len(c.headers))
+	for i := range s {
+		s[i] = math.MaxInt64
+	}
+	for _, e := range c.entries {
+		switch {
+		case e.Event != nil && rank(e.Event.Type) >= rank(level):
+			s.add(e.Event.Position.Seq, e.End)
+		case e.Kind == "status" && e.Result != nil && level == "locked":
+			s.add(e.Result.Locked.Seq, e.End)
+		case e.Kind == "status" && e.Result != nil:
+			s.add(e.Result.Final.Seq, e.End)
+		}
+	}
+	return s
+}
+
+// currency compares each answer with what other clients knew before it was asked for. So a slow recorder only makes it lenient.
+func (c *checker) currency() {
+	locked, final := c.sightings("locked"), c.sightings("final")
+	disks := map[string]record.Entry{}
+	for line, e := range c.entries {
+		if e.Kind == record.Reset {
+			disks[e.Node] = e
+		}
+		if e.Kind == record.Fault && e.Majority {
+			c.progress(line, final)
+		}
+		if e.Result == nil || e.Kind == "network" {
+			continue
+		}
+		asOf, known := e.Result.AsOf, locked
+		if e.Params.Level == "final" {
+			known = final
+		}
+		if asOf.Stale {
+			c.Counts["answers marked stale"]++
+		} else if seq := known.by(e.Start - staleMS); asOf.Seq < seq {
+			c.wrong("6 stale state is not passed off as current", line, "%s as of %d, though %d was known %d ms before the question",
+				e.Kind, asOf.Seq, asOf.Seq+1, e.Start-known[asOf.Seq+1])
+		}
+		if disk, ok := disks[e.Node]; ok && e.Start >= disk.End && e.Kind != "status" {
+			c.Counts["answers after an old or empty disk"]++
+			// A read node may lag by staleMS and still be current, so it may also have caught up with one that does.
+			if seq := known.by(disk.Start - staleMS); asOf.Seq < seq {
+				c.wrong("10 a node with an old or empty disk catches up before it answers", line,
+					"%s as of %+v, though %d was known before it stopped", e.Kind, asOf, seq)
+			}
+		}
+	}
+}
+
+func (c *checker) progress(line int, final sightings) {
+	fault := c.entries[line]
+	for at := fault.Start; at+haltMS <= fault.End; at += 100 {
+		if seq := final.by(at); final.by(at+haltMS) == seq {
+			c.late("1 a connected majority keeps finalizing", line, "nothing final after %d for %d ms", seq, haltMS)
+			return
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package check
+
+import (
+	"slices"
+
+	"kestrel/audit/record"
+	"kestrel/audit/wire"
+)
+
+const (
+	slotMS    = 500
+	verdictMS = 3 * slotMS
+)
+
+// sends follows each send from the door to its verdict.
+func (c *checker) sends() {
+	questions := map[string][]int{}
+	for line, e := range c.entries {
+		if e.Kind == "payment" && e.Result != nil {
+			questions[e.Client] = append(questions[e.Client], line)
+		}
+	}
+	chances := map[wire.Bytes]int{} // how many sends of these bytes were neither refused nor dropped
+	for line, e := range c.entries {
+		if e.Kind == "send" && c.mayExecute(line, e, questions[e.Client]) {
+			chances[e.Params.Payment]++
+		}
+	}
+	for line, e := range c.entries {
+		if n := len(c.inclusions[e.Params.Payment]); e.Kind == "send" && n > chances[e.Params.Payment] {
+			c.wrong("8 what is refused or dropped never takes effect", line, "it is in the chain %d times", n)
+		}
+	}
+}
+
+func (c *checker) mayExecute(line int, e record.Entry, questions []int) bool {
+	switch {
+	case e.Invalid:
+		if e.Result != nil {
+			c.wrong("4 invalid payments are refused", line, "%s", e.Result.State)
+		}
+		return false
+	case e.Error != nil:
+		c.refusal(line, e)
+		return e.Error.Data.Scope == ""
+	case e.Result != nil && e.Result.Acceptance != nil:
+		return c.acceptance(line, e, questions)
+	}
+	return true
+}
+
+func (c *checker) refusal(line int, e record.Entry) {
+	p := wire.Decode(e.Params.Payment)
+	truth, settled := c.settled[p.IDOn(c.network.ChainID)]
+	if settled && e.Error.Data.Scope == "purchase" {
+		c.wrong("8 a no for a purchase is for ever", line, "%s, but the chain has %+v", e.Error.Data.Reason, truth)
+	}
+	switch reason := e.Error.Data.Reason; {
+	case reason == "nonce_reused": // The audit sends some payments twice.
+	case reason == "expired" && e.End+verdictMS >= int64(p.Expiry)*1000:
+	case !slices.Contains([]string{"overloaded", "cut_off", "outcome_unknown", "behind", "pruned"}, reason):
+		c.wrong("9 a valid payment is not called invalid", line, "%s: %s", reason, e.Error.Message)
+	case c.calm(e.End):
+		c.late("9 within capacity nothing valid is refused", line, "%s: %s", reason, e.Error.Message)
+	}
+}
+
+// acceptance reports whether the send was never called dropped.
+func (c *checker) acceptance(line int, e record.Entry, questions []int) bool {
+	accepted := *e.Result.Acceptance
+	slot, included := c.slots[accepted]
+	if included && !slices.Contains(c.inclusions[e.Params.Payment], accepted) {
+		c.wrong("2 a sub-block holds all that it accepted", line, "%+v lacks the payment", accepted)
+	}
+	if c.calm(e.End) {
+		c.Counts["accepted without faults"]++
+		if now := uint64(e.End / slotMS); !included || slot > now+1 {
+			c.late("5 a payment is in the very next block", line, "accepted in slot %d, included in %d", now, slot)
+		}
+	}
+	decided, dropped := false, false
+	for _, at := range questions {
+		q := c.entries[at]
+		switch q.Result.State {
+		case "final", "expired", "dropped":
+			decided, dropped = true, dropped || q.Result.State != "final"
+			if q.End-e.End > verdictMS && c.calm(e.End) {
+				c.late("8 the verdict takes at most 1.5 s without faults", at, "%d ms", q.End-e.End)
+			}
+		default:
+			if q.Params.Wait == "final" && !q.Result.AsOf.Stale && (q.End-q.Start >= q.Params.TimeoutMS || q.Start-e.End > verdictMS) {
+				c.late("8 after 1.5 s a current node has the verdict", at, "%s after %d ms", q.Result.State, q.End-e.End)
+			}
+		}
+	}
+	if !decided {
+		c.wrong("8 every acceptance gets a verdict", line, "none in %d answers", len(questions))
+	}
+	return !dropped
+}

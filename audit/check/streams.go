@@ -1,0 +1,145 @@
+package check
+
+import (
+	"slices"
+
+	"kestrel/audit/record"
+	"kestrel/audit/wire"
+)
+
+const (
+	noGaps    = "6 partial blocks come in sequence"
+	announced = "7 a rollback is announced first"
+)
+
+// stream is what one subscriber believes, across all its connections.
+type stream struct {
+	filter  wire.Params
+	started bool
+	head    uint64
+	locked  uint64                 // everything up to here has been compared with the model
+	shown   map[uint64]*wire.Event // the partial blocks that stand
+	node    string                 // where the latest of them came from
+}
+
+func (s *stream) keeps(r wire.Receipt) bool {
+	if share := s.filter.Share; share != nil {
+		return (int(r.Payee[17])<<16|int(r.Payee[18])<<8|int(r.Payee[19]))%share.Of == share.Index
+	}
+	return s.filter.Accounts == nil || slices.Contains(s.filter.Accounts, r.Payer) || slices.Contains(s.filter.Accounts, r.Payee)
+}
+
+// contradicts says whether the subscriber was shown another partial block at that seq.
+func (s *stream) contradicts(seq uint64, hash wire.Bytes) bool {
+	return s.shown[seq] != nil && s.shown[seq].Position.Hash != hash
+}
+
+func (c *checker) streams() {
+	streams := map[string]*stream{}
+	for line, e := range c.entries {
+		switch {
+		case e.Kind == "subscribe" && streams[e.Client] == nil:
+			streams[e.Client] = &stream{filter: e.Params, shown: map[uint64]*wire.Event{}}
+		case e.Kind == record.Event:
+			c.Counts["event: "+e.Event.Type]++
+			c.event(line, streams[e.Client], e.Event)
+		}
+	}
+}
+
+func (c *checker) event(line int, s *stream, e *wire.Event) {
+	at := e.Position
+	if e.Type == "ended" || e.Type == "heartbeat" && e.Stale && at.Hash == wire.Bytes(make([]byte, 32)) {
+		return
+	}
+	if !s.started {
+		s.started, s.head = true, at.Seq
+		if e.Type == "partial" {
+			s.head--
+		}
+		s.locked = s.head
+	} else {
+		s.head += e.Skipped
+	}
+	switch e.Type {
+	case "partial":
+		if at.Seq != s.head+1 {
+			c.wrong(noGaps, line, "%d after %d", at.Seq, s.head)
+		}
+		if h := e.Header; h == nil || h.Hash != at.Hash || h.Seq != at.Seq || !c.has(at) && !c.network.Signed(*h) {
+			c.wrong("6 partial blocks are signed", line, "seq %d", at.Seq)
+		} else if s.contradicts(at.Seq-1, h.Parent) {
+			c.wrong(announced, line, "seq %d has another parent", at.Seq)
+		}
+		s.head, s.shown[at.Seq], s.node = at.Seq, e, c.entries[line].Node
+	case "heartbeat":
+		if at.Seq != s.head || at.Hash != "" && s.contradicts(at.Seq, at.Hash) {
+			c.wrong(noGaps, line, "a heartbeat at %+v, while %d stands", at, s.head)
+		}
+	case "locked", "final":
+		c.lock(line, s, e)
+	case "revoked":
+		c.revoke(line, s, e)
+	case "reset":
+		s.head, s.locked = at.Seq, at.Seq
+		clear(s.shown)
+	}
+}
+
+func (c *checker) lock(line int, s *stream, e *wire.Event) {
+	at := e.Position
+	if !c.has(at) || e.Type == "final" && !c.headers[at.Seq].Closes {
+		c.wrong(neverLost, line, "%s %+v", e.Type, at)
+		return
+	}
+	if at.Seq > s.head {
+		c.wrong(noGaps, line, "%s %d, while %d stands", e.Type, at.Seq, s.head)
+	}
+	for ; s.locked < at.Seq; s.locked++ {
+		seq := s.locked + 1
+		var got, want []wire.Receipt
+		if s.shown[seq] != nil {
+			got = s.shown[seq].Receipts
+		}
+		for _, r := range c.receipts[seq] {
+			if s.keeps(r) {
+				want = append(want, r)
+			}
+		}
+		c.Counts["streamed receipts compared"] += len(want)
+		if s.contradicts(seq, c.headers[seq].Hash) {
+			c.wrong(announced, line, "seq %d was replaced in silence", seq)
+		} else if !slices.Equal(got, want) {
+			c.wrong("6 a subscriber gets exactly its receipts", line, "seq %d: %d receipts, and the model has %d", seq, len(got), len(want))
+		}
+	}
+}
+
+func (c *checker) revoke(line int, s *stream, e *wire.Event) {
+	at, entry := e.Position, c.entries[line]
+	if at.Seq < s.locked {
+		c.wrong(neverLost, line, "revoked to %d after %d was locked", at.Seq, s.locked)
+	}
+	if at.Seq > s.head || s.contradicts(at.Seq, at.Hash) {
+		c.wrong(announced, line, "revoked to %+v, which does not stand", at)
+	}
+	if entry.End < c.calmEnd {
+		c.late("7 without faults nothing is revoked", line, "from %d to %d", s.head, at.Seq)
+	}
+	if entry.Node != s.node {
+		c.Counts["event: revoked, by another node than showed it"]++
+	}
+	taken := map[wire.Receipt]bool{}
+	for seq := at.Seq + 1; seq <= s.head; seq++ {
+		if s.shown[seq] != nil {
+			for _, r := range s.shown[seq].Receipts {
+				taken[r] = true
+			}
+		}
+		delete(s.shown, seq)
+	}
+	if !e.Incomplete && (len(taken) != len(e.Receipts) || slices.ContainsFunc(e.Receipts, func(r wire.Receipt) bool { return !taken[r] })) {
+		c.wrong("7 a revocation lists what it takes back", line, "%d listed, %d shown", len(e.Receipts), len(taken))
+	}
+	s.head = at.Seq
+}

@@ -1,0 +1,134 @@
+// Command audit checks a Kestrel network against its promises, from outside. See PROMISES.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"kestrel/audit/check"
+	"kestrel/audit/lab"
+	"kestrel/audit/record"
+)
+
+const usage = `usage:
+  audit run -kestrel BINARY -dir DIR [flags]       start a network, break it under load, record and check
+  audit accounts                                   print the accounts.csv that an audited network needs
+  audit record -validators URLS -out FILE [flags]  record against nodes that run elsewhere
+  audit check [-calm DURATION] FILE                check a record`
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := dispatch(ctx, os.Args[1:])
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func list(text string) []string {
+	return strings.FieldsFunc(text, func(r rune) bool { return r == ',' })
+}
+
+func dispatch(ctx context.Context, args []string) error {
+	if len(args) == 0 {
+		return errors.New(usage)
+	}
+	flags := flag.NewFlagSet(args[0], flag.ExitOnError)
+	var load record.Config
+	flags.Uint64Var(&load.Seed, "seed", 1, "chooses the traffic and the faults")
+	flags.IntVar(&load.Rate, "rate", 1000, "shoppers a second; each sends about 1.4 payments")
+	calm := flags.Duration("calm", 10*time.Second, "how long the load runs before the first fault")
+	switch args[0] {
+	case "accounts":
+		_, err := os.Stdout.Write(record.AccountsCSV())
+		return err
+	case "run":
+		var e experiment
+		flags.StringVar(&e.binary, "kestrel", "kestrel", "the program to audit")
+		flags.StringVar(&e.dir, "dir", "audit-run", "a new folder for the disks, the logs and the record")
+		flags.IntVar(&e.validators, "validators", 7, "how many validators, at least 3")
+		flags.IntVar(&e.readers, "readers", 4, "how many read nodes")
+		faults := flags.String("faults", "", "which of "+strings.Join(lab.Faults, ",")+" (default: all, shuffled)")
+		_ = flags.Parse(args[1:])
+		if e.load, e.calm, e.plan = load, *calm, list(*faults); len(e.plan) == 0 {
+			e.plan = lab.Plan(load.Seed)
+		}
+		if err := os.Mkdir(e.dir, 0o700); err != nil {
+			return err
+		}
+		err := e.run(ctx)
+		return errors.Join(err, judge(e.record(), e.calm))
+	case "record":
+		validators := flags.String("validators", "", "the validators' API URLs, in the order of the genesis")
+		readers := flags.String("readers", "", "the read nodes' URLs")
+		out := flags.String("out", "record.jsonl", "the file to write")
+		duration := flags.Duration("duration", time.Minute, "how long to send")
+		_ = flags.Parse(args[1:])
+		if load.Validators, load.Readers = list(*validators), list(*readers); len(load.Validators) == 0 {
+			return errors.New(usage)
+		}
+		log, err := record.Create(*out)
+		if err != nil {
+			return err
+		}
+		err = record.Run(ctx, load, log, func() error { lab.Sleep(ctx, *duration); return nil })
+		return errors.Join(err, log.Close())
+	case "check":
+		_ = flags.Parse(args[1:])
+		return judge(flags.Arg(0), *calm)
+	}
+	return errors.New(usage)
+}
+
+func judge(path string, calm time.Duration) error {
+	entries, err := record.Read(path)
+	if err != nil {
+		return err
+	}
+	report := check.Check(entries, calm)
+	fmt.Print(report)
+	if len(report.Wrong)+len(report.Late) > 0 {
+		return errors.New("promises were broken")
+	}
+	return nil
+}
+
+// experiment is one recorded run of a local network.
+type experiment struct {
+	binary, dir         string
+	validators, readers int
+	load                record.Config
+	calm                time.Duration
+	plan                []string
+}
+
+func (e experiment) record() string { return filepath.Join(e.dir, "record.jsonl") }
+
+func (e experiment) run(ctx context.Context) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	network, err := lab.Start(ctx, e.binary, e.dir, e.validators, e.readers)
+	defer func() { err = errors.Join(err, network.Stop()) }()
+	if err != nil {
+		return err
+	}
+	log, err := record.Create(e.record())
+	if err != nil {
+		return err
+	}
+	e.load.Validators, e.load.Readers = network.URLs[:e.validators], network.URLs[e.validators:]
+	err = record.Run(ctx, e.load, log, func() error {
+		lab.Sleep(ctx, e.calm)
+		return network.Inflict(ctx, log, e.load.Seed, e.plan)
+	})
+	return errors.Join(err, log.Close())
+}

@@ -1,0 +1,127 @@
+package record
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrel/audit/wire"
+)
+
+// Config says what to record.
+type Config struct {
+	Validators []string // API URLs, in the order of the genesis
+	Readers    []string
+	Rate       int // shoppers a second, of whom some send several payments
+	Seed       uint64
+}
+
+type recorder struct {
+	Config
+	log     *Log
+	nodes   []*node
+	chain   wire.Bytes
+	payers  []wire.Key
+	wallets []wire.Bytes // the payers' addresses
+	latest  atomic.Pointer[wire.Position]
+}
+
+// Run sends traffic for as long as during runs. Then it waits for the verdicts, and fetches the whole chain.
+func Run(ctx context.Context, config Config, log *Log, during func() error) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	r := &recorder{Config: config, log: log}
+	r.latest.Store(&wire.Position{})
+	for _, url := range slices.Concat(config.Validators, config.Readers) {
+		n := &node{url: url}
+		r.nodes = append(r.nodes, n)
+		go n.maintain(ctx)
+	}
+	for i := range accounts {
+		r.payers = append(r.payers, payer(i))
+		r.wallets = append(r.wallets, r.payers[i].Address())
+	}
+	for _, n := range r.nodes {
+		network := r.insist(ctx, []*node{n}, Entry{Kind: "network"})
+		if network == nil {
+			return fmt.Errorf("%s does not answer", n.url)
+		}
+		r.chain = network.ChainID
+	}
+
+	var watchers, shoppers sync.WaitGroup
+	watching, stopWatching := context.WithCancel(ctx)
+	r.watch(watching, &watchers)
+	shopping, stopShopping := context.WithCancel(ctx)
+	shoppers.Go(func() { r.traffic(ctx, shopping, &shoppers) })
+	start := Now()
+	err := during()
+	stopShopping()
+	log.Add(Entry{Kind: Load, Start: start, End: Now()})
+	shoppers.Wait()
+	stopWatching()
+	watchers.Wait()
+	return errors.Join(err, r.fetchChain(ctx))
+}
+
+func (r *recorder) random(stream uint64) *rand.Rand { return rand.New(rand.NewPCG(r.Seed, stream)) }
+
+func pick[T any](random *rand.Rand, from []T) T { return from[random.IntN(len(from))] }
+
+// call makes the call that the entry describes, and records it with its answer.
+func (r *recorder) call(n *node, e Entry) Entry {
+	e.Node, e.Start = n.url, Now()
+	answer, left := n.exchange(e.Kind, e.Params)
+	e.End, e.Result, e.Error = Now(), answer.Result, answer.Error
+	if left {
+		r.log.Add(e)
+	}
+	if e.Result != nil && e.Result.AsOf.Seq > r.latest.Load().Seq {
+		r.latest.Store(&e.Result.AsOf)
+	}
+	return e
+}
+
+// insist tries the nodes in turn, for up to a minute, until one gives a result. A block must be final.
+func (r *recorder) insist(ctx context.Context, nodes []*node, e Entry) *wire.Result {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	for i := int(e.Params.Number); ; i++ {
+		if result := r.call(nodes[i%len(nodes)], e).Result; result != nil && (e.Kind != "block" || result.Level == "final") {
+			return result
+		}
+		if !sleep(ctx, 100*time.Millisecond) {
+			return nil
+		}
+	}
+}
+
+// fetchChain gets every block's bodies once, its headers from each validator, and every opening account's balance.
+func (r *recorder) fetchChain(ctx context.Context) error {
+	validators := r.nodes[:len(r.Validators)]
+	for _, n := range r.nodes {
+		r.call(n, Entry{Kind: "evidence"})
+	}
+	for i, account := range r.wallets {
+		r.call(r.nodes[i%len(r.nodes)], Entry{Kind: "balance", Params: wire.Params{Account: account, Level: "final"}})
+	}
+	last := r.latest.Load().Block + 2
+	for number := uint64(1); number <= last; number++ {
+		if r.insist(ctx, validators, Entry{Kind: "block", Params: wire.Params{Number: number, SubBlocks: true}}) == nil {
+			return fmt.Errorf("no validator has block %d as final", number)
+		}
+	}
+	for _, n := range validators {
+		for number := uint64(1); number <= last; number++ {
+			if r.insist(ctx, []*node{n}, Entry{Kind: "block", Params: wire.Params{Number: number}}) == nil {
+				return fmt.Errorf("%s lacks block %d", n.url, number)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,197 @@
+// Package wire is a second implementation of docs/protocol.md and docs/api.md,
+// written from those pages alone.
+package wire
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"slices"
+	"strings"
+)
+
+const (
+	tagGenesis byte = iota + 1
+	tagAddress
+	tagPurchase
+	tagPayment
+	tagSubBlock
+	tagContents
+	tagHeader
+	tagProposal
+	tagVote
+	tagReceipt
+	tagBranch
+)
+
+// Bytes holds raw bytes, and is hexadecimal in JSON. It is a string so that it can be a map's key.
+type Bytes string
+
+func (b Bytes) String() string { return "0x" + hex.EncodeToString([]byte(b)) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (b Bytes) MarshalText() ([]byte, error) { return []byte(b.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (b *Bytes) UnmarshalText(text []byte) error {
+	raw, err := hex.DecodeString(strings.TrimPrefix(string(text), "0x"))
+	*b = Bytes(raw)
+	return err
+}
+
+func u8(n int) Bytes     { return Bytes([]byte{byte(n)}) }
+func u32(n uint64) Bytes { return u64(n)[4:] }
+func u64(n uint64) Bytes { return Bytes(binary.BigEndian.AppendUint64(nil, n)) }
+
+func hash(tag byte, x Bytes) Bytes {
+	sum := sha256.Sum256(append([]byte{tag}, x...))
+	return Bytes(sum[:])
+}
+
+func signedBy(key, digest, signature Bytes) bool {
+	return len(key) == ed25519.PublicKeySize && ed25519.Verify([]byte(key), []byte(digest), []byte(signature))
+}
+
+// Key signs for a payer or a validator.
+type Key struct{ private ed25519.PrivateKey }
+
+// TestKey derives a key that anyone can derive again from the name.
+func TestKey(name string) Key {
+	seed := sha256.Sum256([]byte(name))
+	return Key{ed25519.NewKeyFromSeed(seed[:])}
+}
+
+// Seed is what a key file holds.
+func (k Key) Seed() Bytes { return Bytes(k.private.Seed()) }
+
+// Public is the key's public half.
+func (k Key) Public() Bytes { return Bytes(k.private[32:]) }
+
+// Address is the key's account.
+func (k Key) Address() Bytes { return address(k.Public()) }
+
+func address(public Bytes) Bytes { return hash(tagAddress, public)[12:] }
+
+// Purchase is what a payer agrees to.
+type Purchase struct {
+	Payer     Bytes  `json:"payer"`
+	Payee     Bytes  `json:"payee"`
+	Amount    uint64 `json:"amount,string"`
+	Expiry    uint64 `json:"expiry"`
+	Reference string `json:"reference"`
+}
+
+func (p Purchase) terms() Bytes {
+	return p.Payee + u64(p.Amount) + u32(p.Expiry) + u8(len(p.Reference)) + Bytes(p.Reference)
+}
+
+// IDOn is the purchase's id on a chain.
+func (p Purchase) IDOn(chain Bytes) Bytes {
+	return u32(p.Expiry) + hash(tagPurchase, chain+p.Payer+p.terms())[4:]
+}
+
+func (p Purchase) digest(chain Bytes, lane int, nonce uint64) Bytes {
+	return hash(tagPayment, p.IDOn(chain)+u8(lane)+u64(nonce))
+}
+
+// Sign encodes the purchase as a payment for one lane.
+func (k Key) Sign(chain Bytes, p Purchase, lane int, nonce uint64) Bytes {
+	signature := ed25519.Sign(k.private, []byte(p.digest(chain, lane, nonce)))
+	return chain + u8(lane) + u8(1) + k.Public() + u64(nonce) + p.terms() + Bytes(signature)
+}
+
+// Payment is a decoded payment.
+type Payment struct {
+	Purchase
+	Encoded   Bytes
+	Lane      int
+	key       Bytes
+	nonce     uint64
+	signature Bytes
+}
+
+// Authentic says whether the payer signed the payment for this chain and its lane.
+func (p Payment) Authentic(chain Bytes) bool {
+	return signedBy(p.key, p.digest(chain, p.Lane, p.nonce), p.signature)
+}
+
+// SubBlock is a decoded sub-block whose owner's signature is good.
+type SubBlock struct {
+	Acceptance
+	ID       Bytes
+	Payments []Payment
+}
+
+type decoder struct {
+	rest   Bytes
+	failed bool
+}
+
+func (d *decoder) take(n int) Bytes {
+	if n > len(d.rest) {
+		d.failed = true
+		return Bytes(make([]byte, n))
+	}
+	taken := d.rest[:n]
+	d.rest = d.rest[n:]
+	return taken
+}
+
+func (d *decoder) number(size int) (n uint64) {
+	for _, b := range []byte(d.take(size)) {
+		n = n<<8 | uint64(b)
+	}
+	return n
+}
+
+func (d *decoder) body(chain Bytes, lane int) Payment {
+	start := d.rest
+	if d.number(1) != 1 { // The audit sends no Ethereum transfers.
+		d.failed = true
+	}
+	p := Payment{Lane: lane, key: d.take(32), nonce: d.number(8)}
+	p.Purchase = Purchase{Payer: address(p.key), Payee: d.take(20), Amount: d.number(8), Expiry: d.number(4)}
+	p.Reference = string(d.take(int(d.number(1))))
+	p.signature = d.take(64)
+	p.Encoded = chain + u8(lane) + start[:len(start)-len(d.rest)]
+	return p
+}
+
+// SubBlock decodes a sub-block, and checks that its lane's owner signed it.
+func (n Network) SubBlock(encoded Bytes) (SubBlock, error) {
+	d := decoder{rest: encoded}
+	var s SubBlock
+	chain := d.take(32)
+	s.Lane = int(d.number(1))
+	s.Mark = Mark{Epoch: d.number(8), Number: d.number(8)}
+	d.take(32)
+	s.LastSlot = d.number(8)
+	for count := d.number(4); count > 0 && !d.failed; count-- {
+		s.Payments = append(s.Payments, d.body(chain, s.Lane))
+	}
+	s.ID = hash(tagSubBlock, encoded[:len(encoded)-len(d.rest)])
+	if d.failed || chain != n.ChainID || !signedBy(n.validator(s.Lane), s.ID, d.rest) {
+		return s, errors.New("the sub-block is malformed, or not signed by its lane's owner")
+	}
+	return s, nil
+}
+
+// AccountsHash hashes opening balances as the genesis does.
+func AccountsHash(balances map[Bytes]uint64) Bytes {
+	rows := make([][]byte, 0, len(balances))
+	for account, balance := range balances {
+		rows = append(rows, []byte(account+u64(balance)))
+	}
+	slices.SortFunc(rows, bytes.Compare)
+	sum := sha256.Sum256(bytes.Join(rows, nil))
+	return Bytes(sum[:])
+}
+
+// Decode reads a payment that is known to be well formed.
+func Decode(payment Bytes) Payment {
+	d := decoder{rest: payment}
+	return d.body(d.take(32), int(d.number(1)))
+}

@@ -1,0 +1,118 @@
+package wire
+
+import "slices"
+
+func (n Network) validator(i int) Bytes {
+	if i < 0 || i >= len(n.Genesis.Validators) {
+		return ""
+	}
+	return n.Genesis.Validators[i]
+}
+
+// Signed says whether the header has the hash that it states, and its proposer's signature.
+func (n Network) Signed(h Header) bool {
+	closes := 0
+	if h.Closes {
+		closes = 1
+	}
+	sum := hash(tagHeader, u64(h.Seq)+u64(h.Block)+u8(h.Part)+u8(closes)+u64(h.Slot)+u64(h.Term)+u64(h.Index)+
+		u8(h.Next)+h.Parent+h.Contents+u32(h.Count)+h.Receipts+u64(h.StateBlock)+h.StateRoot)
+	return sum == h.Hash && signedBy(n.validator(int(h.Term%256)-1), hash(tagProposal, n.ChainID+sum), h.Signature)
+}
+
+// Certified says whether a majority signed the certificate.
+func (n Network) Certified(c Certificate) bool {
+	digest := hash(tagVote, n.ChainID+u64(c.Term)+u64(c.Seq)+c.Hash)
+	last := -1
+	for _, vote := range c.Votes {
+		if vote.Voter <= last || !signedBy(n.validator(vote.Voter), digest, vote.Signature) {
+			return false
+		}
+		last = vote.Voter
+	}
+	return len(c.Votes) > len(n.Genesis.Validators)/2
+}
+
+// Level is what the anchor proves of its first header, or "" if it is false.
+func (n Network) Level(a Anchor) string {
+	if len(a.Headers) == 0 {
+		return ""
+	}
+	for i, h := range a.Headers {
+		if !n.Signed(h) || i > 0 && h.Parent != a.Headers[i-1].Hash {
+			return ""
+		}
+	}
+	switch last, c := a.Headers[len(a.Headers)-1], a.Certificate; {
+	case c == nil:
+		return "provisional"
+	case c.Seq != last.Seq || c.Hash != last.Hash || !n.Certified(*c):
+		return ""
+	case slices.ContainsFunc(a.Headers, func(h Header) bool { return h.Closes }):
+		return "final"
+	}
+	return "locked"
+}
+
+// Contents is the hash by which a header commits to its sub-blocks and marks.
+func Contents(subBlocks []SubBlock, marks []Mark) Bytes {
+	lists := u32(uint64(len(subBlocks)))
+	for _, s := range subBlocks {
+		lists += u8(s.Lane) + u64(s.Mark.Epoch) + u64(s.Mark.Number) + s.ID
+	}
+	lists += u32(uint64(len(marks)))
+	for _, m := range marks {
+		lists += u64(m.Epoch) + u64(m.Number)
+	}
+	return hash(tagContents, lists)
+}
+
+func (r Receipt) leaf() Bytes {
+	outcome := slices.Index([]string{"", "paid", "declined", "duplicate", "void"}, r.Outcome)
+	return hash(tagReceipt, r.ID+r.Payer+u8(r.Lane)+u8(outcome))
+}
+
+// ReceiptsRoot is the root of the receipts' Merkle tree.
+func ReceiptsRoot(receipts []Receipt) Bytes {
+	if len(receipts) == 0 {
+		return Bytes(make([]byte, 32))
+	}
+	var level []Bytes
+	for _, r := range receipts {
+		level = append(level, r.leaf())
+	}
+	for len(level) > 1 {
+		var above []Bytes
+		for pair := range slices.Chunk(level, 2) {
+			node := pair[0]
+			if len(pair) == 2 {
+				node = hash(tagBranch, node+pair[1])
+			}
+			above = append(above, node)
+		}
+		level = above
+	}
+	return level[0]
+}
+
+// Holds says whether the proof's path leads from the receipt to its first header.
+func (p Proof) Holds(r Receipt) bool {
+	if len(p.Headers) == 0 || p.Index >= p.Headers[0].Count {
+		return false
+	}
+	node, path := r.leaf(), p.Path
+	for index, count := p.Index, p.Headers[0].Count; count > 1; index, count = index/2, (count+1)/2 {
+		switch {
+		case index%2 == 0 && index+1 == count:
+			continue
+		case len(path) == 0:
+			return false
+		case index%2 == 1:
+			node = hash(tagBranch, path[0]+node)
+		default:
+			node = hash(tagBranch, node+path[0])
+		}
+		path = path[1:]
+	}
+	return len(path) == 0 && node == p.Headers[0].Receipts
+}
