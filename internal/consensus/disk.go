@@ -24,6 +24,8 @@ type disk struct {
 	// ballots are those that the log has earned since the last commit, and earned is the latest of this run.
 	ballots []chain.Ballot
 	earned  chain.Ballot
+	// messages are the log's since the last commit, other than appends.
+	messages []raftlog.Outgoing
 	// dirty says that the store has writes to commit.
 	dirty bool
 
@@ -68,7 +70,8 @@ func (c *Core) Synced(ticket Ticket) {
 // nothing until it votes. All else waits until the step's writes are durable.
 func (c *Core) commit() {
 	c.finishRejoining()
-	held := c.sendAppends(c.log.Drain())
+	c.sendAppends()
+	held := c.disk.messages
 	now := promises{term: c.log.Term(), last: c.log.Last(), standing: c.standing()}
 	changed := now != c.disk.written || len(c.disk.ballots) > 0
 	if changed || c.disk.dirty {
@@ -88,7 +91,7 @@ func (c *Core) commit() {
 			c.Host.Send(held[i].To, encodeRaft(&held[i].Message))
 		}
 	}
-	c.disk.written, c.disk.ballots, c.disk.dirty = now, nil, false
+	c.disk.written, c.disk.ballots, c.disk.messages, c.disk.dirty = now, nil, nil, false
 }
 
 // maxHeld bounds the replies that wait for one sync, and maxUnsynced the commits
@@ -98,14 +101,15 @@ const (
 	maxUnsynced = 64
 )
 
-// sendAppends sends the appends among the messages, and returns the rest.
-func (c *Core) sendAppends(messages []raftlog.Outgoing) (rest []raftlog.Outgoing) {
+// sendAppends sends the log's appends, and keeps its other messages for the commit.
+func (c *Core) sendAppends() {
+	messages := c.log.Drain()
 	var previous *raftlog.Message
 	var encoded []byte
 	for i := range messages {
 		m := &messages[i].Message
 		if m.Kind != raftlog.KindAppend {
-			rest = append(rest, messages[i])
+			c.disk.messages = append(c.disk.messages, messages[i])
 			continue
 		}
 		if previous == nil || previous.Term != m.Term || previous.Place != m.Place || previous.Last() != m.Last() {
@@ -113,7 +117,6 @@ func (c *Core) sendAppends(messages []raftlog.Outgoing) (rest []raftlog.Outgoing
 		}
 		c.Host.Send(messages[i].To, encoded)
 	}
-	return rest
 }
 
 // encodeLog returns the store's Raft row: the term, and the terms of the tail.

@@ -27,16 +27,18 @@ func (c *Core) mayPropose() bool {
 	return c.log.Leading() && (!head.Closes || head.Term < c.log.Term()) && head.Marks != nil
 }
 
-// propose cuts the partial blocks that are due, and returns when the next one is.
+// propose cuts a partial block if one is due, and returns when to look again. It cuts only
+// one, so that a proposer who has fallen behind hears the votes and its peers in between.
 func (c *Core) propose() (wake time.Duration) {
-	for c.mayPropose() && c.roster.hasMajority() && len(c.partials) <= maxUnlocked {
-		header := c.nextHeader()
-		if due := c.steadyAt(dueAt(&header)); due > c.now.Steady {
-			return due
-		}
-		c.cutPartial(header)
+	if !c.mayPropose() || !c.roster.hasMajority() || len(c.partials) > maxUnlocked {
+		return never
 	}
-	return never
+	header := c.nextHeader()
+	if due := c.steadyAt(dueAt(&header)); due > c.now.Steady {
+		return due
+	}
+	c.cutPartial(header)
+	return c.now.Steady
 }
 
 // nextHeader returns the numbering and slot of the next partial block.
@@ -66,7 +68,8 @@ func (c *Core) cutPartial(header chain.Header) {
 	b.whole.Sign(c.Network.ID, c.Key)
 	b.link.Header = b.whole.Header
 	c.log.Propose(b.whole.Partial.Append(nil))
-	c.extend(b) // but not shown: see onVote
+	c.sendAppends() // before the work of storing it
+	c.extend(b)     // but not shown: see onVote
 	c.earnBallot(header.Term)
 	c.noteProgress(c.log.Last())
 	c.counts.Proposed++

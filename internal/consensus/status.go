@@ -129,6 +129,7 @@ func (c *Core) ShareLoad(backlog time.Duration, demand float64) lane.Load {
 	c.gossip.backlog, c.gossip.demand = max(backlog, c.gossip.following(c.now.Steady)), uint64(demand)
 	// Our own backlog counts in part: it is the earliest news, but may be ours alone.
 	load := lane.Load{Carried: c.pool.Carried(), Demands: []float64{demand}, Backlog: max(c.roster.backlog, c.gossip.backlog/3)}
+	load.Backlog = max(load.Backlog, c.pool.Backlog(c.head().Marks, c.head().Slot))
 	for _, p := range c.roster.living() {
 		load.Demands = append(load.Demands, float64(p.demand))
 	}

@@ -43,7 +43,7 @@ type Counts struct {
 // View returns the core's present view.
 func (c *Core) View() View {
 	view := View{
-		Voting: c.caughtUp(), AcceptUntil: c.acceptUntil(), Hurry: len(c.inbox) > 0 || c.mayPropose(),
+		Voting: c.caughtUp(), AcceptUntil: c.acceptUntil(), Hurry: len(c.inbox) > 0 || c.aboutToPropose(),
 		Backlog: c.roster.backlog, Term: c.log.Term(), Peers: c.roster.alive - 1, Counts: c.counts,
 	}
 	for v, p := range c.roster.others() {
@@ -54,6 +54,13 @@ func (c *Core) View() View {
 		view.FreshUntil = c.steadyAt(dueAt(&shown)) + freshFor - c.roster.doubt
 	}
 	return view
+}
+
+// aboutToPropose includes a candidate. One that is elected late cuts at once,
+// and whatever it has left unchecked misses that partial block.
+func (c *Core) aboutToPropose() bool {
+	proposer, ok := c.proposer()
+	return ok && proposer == c.Self
 }
 
 // caughtUp reports whether we hold a lock from after our start. Until then, our final

@@ -54,7 +54,7 @@ func environment(role api.Role, config Config) []string {
 		return os.Environ()
 	}
 	cores := runtime.GOMAXPROCS(0)
-	share := max(2*cores/config.Validators, 2)
+	share := max(2*cores/config.Validators, 4)
 	if role == api.RoleReader {
 		// With one thread, a read node's goroutines hand work to each other without waking anything.
 		share = max(cores/(config.Readers+1), 1)

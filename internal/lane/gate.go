@@ -27,7 +27,9 @@ const (
 	// ceiling is the most payments a second that are admitted, however fast the validators:
 	// half of what partial blocks can hold, so that the one after a missed beat has room for both.
 	ceiling = chain.MaxPartialPayments / 2 * float64(time.Second/chain.PartialInterval)
-	// leastLimit keeps a trickle flowing, in payments per second.
+	// The chain is always offered leastOffer payments a second, and each lane leastLimit.
+	// So few are not what causes a backlog, and refusing them would not cure it.
+	leastOffer = 2500
 	leastLimit = 20
 	// burst is how much of its limit a lane may spend at once.
 	burst = 100 * time.Millisecond
@@ -89,7 +91,7 @@ func (g *Gate) Observe(now time.Duration, load Load) {
 	g.asked, g.carried, g.observedAt = 0, load.Carried, now
 	switch {
 	case g.measured > hiccup.Seconds():
-		g.limit = max(level(load.Demands, min(g.capacity*offer(load.Backlog), ceiling)), leastLimit)
+		g.limit = max(level(load.Demands, min(max(g.capacity*offer(load.Backlog), leastOffer), ceiling)), leastLimit)
 	case sum(load.Demands) > ceiling:
 		g.limit = level(load.Demands, ceiling)
 	default:

@@ -114,6 +114,21 @@ func (p *Pool) Forget(slot chain.Slot) {
 // Carried returns how many payments have ever been added.
 func (p *Pool) Carried() uint64 { return p.carried }
 
+// Backlog returns how long the payments beyond the marks would take to include at
+// the highest rate that lanes admit, not counting those of one usual partial block.
+func (p *Pool) Backlog(marks []chain.Mark, slot chain.Slot) time.Duration {
+	waiting := 0
+	for i, mark := range marks {
+		lane := &p.lanes[i]
+		for _, sub := range lane.subs[lane.after(mark):] {
+			if sub.LastSlot >= slot {
+				waiting += len(sub.Payments)
+			}
+		}
+	}
+	return time.Duration(float64(waiting)/ceiling*float64(time.Second)) - chain.PartialInterval
+}
+
 // Deadline returns the earliest last slot, from first to last, of any
 // sub-block beyond the marks. It returns last if there is none.
 func (p *Pool) Deadline(marks []chain.Mark, first, last chain.Slot) chain.Slot {

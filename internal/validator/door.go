@@ -82,9 +82,15 @@ func (d *door) verify(batch *chain.Batch, callers []caller) {
 		refusal    *api.Error
 	}
 	verdicts := make([]verdict, len(signed))
+	checkedAt := time.Now()
 	d.node.post(func() {
+		swamped := time.Since(checkedAt) > maxDoorWait // the gate cannot know: it is told by this same loop
 		for i, c := range signed {
-			verdicts[i].acceptance, verdicts[i].refusal = d.node.core.Admit(c.payment)
+			if swamped {
+				verdicts[i].refusal = overloaded(chain.SlotDuration)
+			} else {
+				verdicts[i].acceptance, verdicts[i].refusal = d.node.core.Admit(c.payment)
+			}
 		}
 		go func() { // encoding the answers is no work for the loop
 			for i, c := range signed {

@@ -3,7 +3,6 @@ package validator
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -43,16 +42,14 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 	defer timer.Stop()
 	var leaveBy <-chan time.Time
 	var observedAt time.Duration
-	var lag standingLag
+	var lag stall
 	var chores chores
 	for !n.core.Left() {
 		select {
 		case first := <-n.events:
-			lag.note(n.handle(first))
+			lag.note(n.steady(), n.handle(first))
 		case <-timer.C:
-			if len(n.events) == 0 {
-				lag.note(0)
-			}
+			lag.note(n.steady(), 0)
 			n.core.SetTime(n.now())
 		case <-stop:
 			n.Log.Info("stopping: handing over the proposer's turn")
@@ -70,7 +67,7 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 		disk.request(n.core)
 		n.publish()
 		if now := n.steady(); now-observedAt >= observeInterval {
-			n.door.observe(n.core, max(n.bodies.backlog(), lag.turn()))
+			n.door.observe(n.core, max(n.bodies.backlog(), lag.backlog()))
 			observedAt = now
 		}
 		wake = min(wake, chores.work(n))
@@ -112,19 +109,18 @@ func (c *chores) work(n *node) (wake time.Duration) {
 	return c.restUntil
 }
 
-// standingLag holds the shortest wait for the loop in each of the last few observations.
-// Only a queue that never empties is a sign of overload.
-type standingLag [5]time.Duration
+// A stall is the longest that the loop has lately kept its events waiting.
+// It fades as time passes, much as a queue of that length would drain.
+type stall struct{ longest, at time.Duration }
 
-func (l *standingLag) note(wait time.Duration) { l[0] = min(l[0], wait) }
+// usualStep is the longest step of a healthy loop, which executes a whole partial block in one.
+const usualStep = 50 * time.Millisecond
 
-// turn ends an observation, and returns the shortest wait in any of them.
-func (l *standingLag) turn() time.Duration {
-	shortest := slices.Min(l[:])
-	copy(l[1:], l[:])
-	l[0] = chain.SlotDuration
-	return shortest
+func (s *stall) note(now, wait time.Duration) {
+	s.longest, s.at = max(s.longest-(now-s.at)/2, wait), now
 }
+
+func (s *stall) backlog() time.Duration { return s.longest - usualStep }
 
 // handle makes the first call and those that wait behind it, and returns how long it had waited.
 func (n *node) handle(first event) (lag time.Duration) {
