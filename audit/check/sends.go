@@ -62,6 +62,8 @@ func (c *checker) refusal(line int, e record.Entry) {
 		c.wrong("9 a valid payment is not called invalid", line, "%s: %s", reason, e.Error.Message)
 	case c.calm(e.End):
 		c.late("9 within capacity nothing valid is refused", line, "%s: %s", reason, e.Error.Message)
+	case reason == "overloaded":
+		c.late("9 a fault does not make a light load an overload", line, "lane %d", p.Lane)
 	}
 }
 
