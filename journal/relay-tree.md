@@ -50,4 +50,4 @@ One 32-core machine with other work on it, five regions, 3 million accounts, one
 - `scenarios/reader-burst.json` ran three times while other jobs took much of the machine. All three collapsed, with silences of 8 to 16 s,
   though with no violation. In a profile of a like run, the 300 read nodes took 13 cores, and 18% of that was hashing for state roots.
   The first run made over 6,000 forced moves, which can only add to an overload, so moves and dials are now damped; the second made 3,500.
-  **The scenario's targets have not been shown on real processes.**
+  [A later entry](read-node-cost.md) says how that was cured.
