@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -160,5 +161,21 @@ func TestEvenWithoutABacklogTheGatesAdmitOnlyWhatPartialBlocksHaveRoomFor(t *tes
 	gate.Observe(2*time.Second, Load{Demands: []float64{1000, ceiling, ceiling}})
 	if want := (ceiling - 1000) / 2; gate.Limit() != want {
 		t.Errorf("beyond the ceiling the limit is %v, want %v", gate.Limit(), want)
+	}
+}
+
+// A validator that wakes from a pause meets a backlog that its lane's traffic did not cause.
+func TestABacklogThatLightTrafficDidNotCauseRefusesNothing(t *testing.T) {
+	var gate Gate
+	demands := slices.Repeat([]float64{200}, 7)
+	for now := time.Millisecond; now < 6*time.Second; now += 5 * time.Millisecond {
+		if now%(20*time.Millisecond) == time.Millisecond {
+			gate.Observe(now, Load{Demands: demands, Backlog: max(time.Second-now, 0)})
+		}
+		payer := chain.Address{byte(now >> 28), byte(now >> 20)}
+		if _, ok := gate.Enter(now, payer); !ok {
+			t.Fatalf("refused at %v, with a limit of %.0f a second", now, gate.Limit())
+		}
+		gate.Settle(payer, true)
 	}
 }

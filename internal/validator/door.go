@@ -28,6 +28,8 @@ type door struct {
 
 	mu   sync.Mutex
 	gate lane.Gate
+	// loopLags says that the loop has been too busy to hear its peers, who may seem to be gone.
+	loopLags bool
 }
 
 type caller struct {
@@ -45,7 +47,7 @@ func (d *door) enter(payment *chain.Payment, reply func(api.Acceptance, *api.Err
 	now := d.node.steady()
 	d.mu.Lock()
 	wait, ok := d.gate.Enter(now, payment.Payer)
-	strained := d.gate.Strained(now)
+	strained := d.gate.Strained(now) || d.loopLags
 	d.mu.Unlock()
 	switch c, late := (caller{payment, reply}), now >= d.node.currentView().AcceptUntil; {
 	case late && !strained && ok:
@@ -109,10 +111,11 @@ func (d *door) answer(c caller, acceptance api.Acceptance, refusal *api.Error) {
 }
 
 // observe trades news of the load between the gate and the core. It runs on the loop.
-func (d *door) observe(core *consensus.Core, backlog time.Duration) {
+func (d *door) observe(core *consensus.Core, checks, loop time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.gate.Observe(d.node.steady(), core.ShareLoad(backlog, d.gate.Demand()))
+	d.gate.Observe(d.node.steady(), core.ShareLoad(max(checks, loop), d.gate.Demand()))
+	d.loopLags = loop > usualStep
 }
 
 func (d *door) limit() float64 {

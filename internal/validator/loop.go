@@ -65,11 +65,11 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 			return fmt.Errorf("stopping, because the disk failed: %w", err)
 		}
 		disk.request(n.core)
-		n.publish()
 		if now := n.steady(); now-observedAt >= observeInterval {
-			n.door.observe(n.core, max(n.bodies.backlog(), lag.backlog()))
+			n.door.observe(n.core, n.bodies.backlog(), lag.backlog())
 			observedAt = now
 		}
+		n.publish()
 		wake = min(wake, chores.work(n))
 		disk.save(n.replica.Checkpoint())
 		timer.Reset(wake - n.steady())
@@ -113,11 +113,17 @@ func (c *chores) work(n *node) (wake time.Duration) {
 // It fades as time passes, much as a queue of that length would drain.
 type stall struct{ longest, at time.Duration }
 
-// usualStep is the longest step of a healthy loop, which executes a whole partial block in one.
-const usualStep = 50 * time.Millisecond
+const (
+	// usualStep is the longest step of a healthy loop, which executes a whole partial block in one.
+	usualStep = 50 * time.Millisecond
+	// A wait beyond longestStep means that the process was paused, which says nothing of the load.
+	longestStep = time.Second
+)
 
 func (s *stall) note(now, wait time.Duration) {
-	s.longest, s.at = max(s.longest-(now-s.at)/2, wait), now
+	if s.longest, s.at = max(s.longest-(now-s.at)/2, 0), now; wait < longestStep {
+		s.longest = max(s.longest, wait)
+	}
 }
 
 func (s *stall) backlog() time.Duration { return s.longest - usualStep }
