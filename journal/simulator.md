@@ -74,7 +74,8 @@ disk and 5,336 with a cold restart, lost nothing. The runs go up to these limits
 - A disk counts as forgetful until its validator has rejoined *and synced*. Fewer than a majority are forgetful at
   once, and at most `Forgetful` of those are old rather than empty.
 - Testimony may be 1.3 s old, so strictly "at once" means within that long. The runs do not allow for this, and none has hit it.
-- Wrong clocks are a minority within any 2.5 s, and a healed network has a majority of good ones.
+- Wrong clocks are a minority at every instant, and a healed network has a majority of good ones. If they are no minority
+  within some 2.5 s, that run is excused a block dated ahead, the halt that follows one, and a validator's wrong word on freshness.
 
 The slowest return to finalizing after a storm was 5.1 s. After a long outage a round lasts up to 2.2 s, and one can
 be lost to a split vote or to the runner-up's turn.

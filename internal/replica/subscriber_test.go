@@ -1,6 +1,8 @@
 package replica_test
 
 import (
+	"errors"
+
 	"pgregory.net/rapid"
 
 	"kestrel/api"
@@ -36,7 +38,7 @@ func (s *subscriber) read(t *rapid.T, w *world, m *member, events int) {
 		case api.EventLocked:
 			s.lock(t, w, &step)
 		case api.EventFinal:
-			s.finalize(t, w, &step)
+			s.finalize(t, w, m, &step)
 		default:
 			s.reset(t, w, m, &step)
 		}
@@ -89,10 +91,18 @@ func (s *subscriber) lock(t *rapid.T, w *world, step *replica.Step) {
 	s.locked = h.Seq
 }
 
-func (s *subscriber) finalize(t *rapid.T, w *world, step *replica.Step) {
+func (s *subscriber) finalize(t *rapid.T, w *world, m *member, step *replica.Step) {
 	h := step.Header
-	if !h.Closes || h.Seq > s.locked || !w.contains(s.head.Hash, h) || h.Block != w.ancestor(h.Hash, s.final).Header.Block+1 {
+	if !h.Closes || h.Seq > s.locked || !w.contains(s.head.Hash, h) || h.Seq <= s.final {
 		t.Fatalf("final at %d, after final at %d and a lock at %d", h.Seq, s.final, s.locked)
+	}
+	// Every block gets its own event, unless the node has met a gap, and the block ends before its history starts.
+	for seq, gap := s.final+1, false; seq < h.Seq; seq++ {
+		_, err := m.Header(seq)
+		gap = gap || errors.Is(err, replica.ErrPruned)
+		if w.ancestor(h.Hash, seq).Header.Closes && (!gap || seq+1 >= m.Tips().Oldest) {
+			t.Fatalf("final at %d skips the block that %d closes", h.Seq, seq)
+		}
 	}
 	s.final = h.Seq
 }
@@ -102,8 +112,8 @@ func (s *subscriber) reset(t *rapid.T, w *world, m *member, step *replica.Step) 
 	if step.Type != api.EventReset || m.Tips().Oldest <= s.final+1 {
 		t.Fatalf("%s from a node that holds all after %d", step.Type, s.final)
 	}
-	if !h.Closes || h.Seq <= s.final || !w.contains(w.archive.Final().Header.Hash, h) {
-		t.Fatalf("a reset to %d, which is not a later final block", h.Seq)
+	if !h.Closes || h.Seq <= s.locked || !w.contains(w.archive.Final().Header.Hash, h) {
+		t.Fatalf("a reset to %d, which is not a final block after the lock at %d", h.Seq, s.locked)
 	}
 	s.head, s.locked, s.final = h, h.Seq, h.Seq
 	clear(s.revokedBy)

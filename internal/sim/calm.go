@@ -69,7 +69,10 @@ func (w *world) checkConvergence() {
 	}
 	lacking := w.lacking()
 	if c.converged = lacking == ""; !c.converged && w.now-w.healAt > convergeLimit {
-		w.fail("%v after the last fault, %s", convergeLimit, lacking)
+		if !w.postdated {
+			w.fail("%v after the last fault, %s", convergeLimit, lacking)
+		}
+		c.converged = true
 	}
 }
 

@@ -109,7 +109,7 @@ func (p *process) audit(view consensus.View) {
 		w.fail("%s, which never failed, revoked a partial block", p.name)
 	case view.Voting && !before.Voting && !w.record.find(p.replica.Head().Header.Hash).extends(p.owed):
 		w.fail("%s answers without %v, which was locked before it started", p.name, p.owed)
-	case p.steady() < view.FreshUntil && w.record.lockedFor(p.shown.Seq+1) > staleLimit:
+	case p.steady() < view.FreshUntil && !w.misled && w.record.lockedFor(p.shown.Seq+1) > staleLimit:
 		w.fail("%s passes %v off as current", p.name, p.shown)
 	}
 	if view.Counts.Failovers > before.Counts.Failovers && w.weather != stormy && w.now > warmUp {
