@@ -150,17 +150,17 @@ func (m *Mesh) keepDialling(ctx context.Context, c *channel) {
 }
 
 func (m *Mesh) accept(ctx context.Context, listener net.Listener) {
-	handshakes, warnings := make(chan struct{}, maxHandshakes), &rate.Sometimes{Interval: 10 * time.Second}
+	handshakes, warnings := new(lobby), &rate.Sometimes{Interval: 10 * time.Second}
 	for ctx.Err() == nil {
 		conn, err := listener.Accept()
 		if err != nil {
 			pause(ctx, redialPause) // out of descriptors, or closing
 			continue
 		}
-		handshakes <- struct{}{}
+		handshakes.enter(conn)
 		m.group.Go(func() {
 			stream, from, class, err := m.identity.accept(ctx, conn)
-			<-handshakes
+			handshakes.leave(conn)
 			if _, genuine := errors.AsType[mismatch](err); genuine {
 				warnings.Do(func() { m.config.Log.Warn("cannot link to a validator", "peer", from, "error", err) })
 			} else if err != nil {
