@@ -142,3 +142,11 @@ func (e *Error) After(wait time.Duration) *Error {
 }
 
 func (e *Error) Error() string { return e.Data.Reason + ": " + e.Message }
+
+// Hearsay limits another node's answer to a send, if it is an error, to that send.
+// A no for the whole purchase invites paying afresh, and only a node's own chain may say that.
+func (e *Error) Hearsay() {
+	if e != nil && e.Data.Scope != "" {
+		e.Data.Scope = ScopeSend
+	}
+}

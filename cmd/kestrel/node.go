@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
 	"time"
 
@@ -20,22 +21,23 @@ import (
 
 // nodeFlags are those that validators and read nodes share.
 type nodeFlags struct {
-	Config      configFile `placeholder:"FILE" help:"Read settings from this TOML file."`
-	Genesis     string     `required:"" placeholder:"DIR" help:"The network's genesis folder."`
-	Data        string     `required:"" placeholder:"DIR" help:"Where to keep the chain."`
-	Listen      string     `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Where to serve the API and read nodes (default: ${default})."`
-	TLSCert     string     `name:"tls-cert" placeholder:"FILE" help:"Serve over TLS, with this PEM certificate chain."`
-	TLSKey      string     `name:"tls-key" placeholder:"FILE" help:"The certificate's private key."`
-	LogFormat   string     `default:"text" enum:"text,json" help:"text or json."`
-	LogLevel    slog.Level `default:"info" help:"debug, info, warn or error."`
-	DebugListen string     `placeholder:"HOST:PORT" help:"Serve Go's profiles on this private address."`
-	Emulate     string     `placeholder:"FILE" and:"emulate" help:"Join a devnet's emulated network."`
-	EmulateAs   string     `placeholder:"NAME" and:"emulate" help:"This node's name there, such as v3 or r17."`
-	Limits      rpc.Limits `embed:"" prefix:"limit-" group:"Limits on clients (0 is the default)"`
+	Config      configFile     `placeholder:"FILE" help:"Read settings from this TOML file."`
+	Genesis     string         `required:"" placeholder:"DIR" help:"The network's genesis folder."`
+	Data        string         `required:"" placeholder:"DIR" help:"Where to keep the chain."`
+	Listen      string         `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Where to serve the API and read nodes (default: ${default})."`
+	RelayTo     []netip.Prefix `placeholder:"CIDR" help:"Let only read nodes in these networks follow this node (default: any)."`
+	TLSCert     string         `name:"tls-cert" placeholder:"FILE" help:"Serve over TLS, with this PEM certificate chain."`
+	TLSKey      string         `name:"tls-key" placeholder:"FILE" help:"The certificate's private key."`
+	LogFormat   string         `default:"text" enum:"text,json" help:"text or json."`
+	LogLevel    slog.Level     `default:"info" help:"debug, info, warn or error."`
+	DebugListen string         `placeholder:"HOST:PORT" help:"Serve Go's profiles on this private address."`
+	Emulate     string         `placeholder:"FILE" and:"emulate" help:"Join a devnet's emulated network."`
+	EmulateAs   string         `placeholder:"NAME" and:"emulate" help:"This node's name there, such as v3 or r17."`
+	Limits      rpc.Limits     `embed:"" prefix:"limit-" group:"Limits on clients (0 is the default)"`
 }
 
 func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(context.Context, daemon.Settings) error) (err error) {
-	s := daemon.Settings{Data: f.Data, Retain: retain, Limits: f.Limits, Log: f.logger()}
+	s := daemon.Settings{Data: f.Data, Retain: retain, RelayTo: f.RelayTo, Limits: f.Limits, Log: f.logger()}
 	if err := f.Limits.Check(); err != nil {
 		return err
 	}

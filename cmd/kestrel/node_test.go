@@ -40,6 +40,7 @@ func newOperator(t *testing.T) *operator {
 		listen = "127.0.0.1:0"
 		peer-listen = "127.0.0.1:0"
 		peers = ["127.0.0.1:1"]
+		relay-to = ["127.0.0.0/8", "::1/128"]
 		log-level = "error"`)
 	return o
 }

@@ -39,6 +39,7 @@ func (l *liar) expectOnlyTheLiarAccused() {
 			second, secondSigned := signs(l.Network, l.Self, proof.Kind, proof.Second)
 			l.c.expect(proof.Validator == l.Self, "validator %d accuses honest validator %d over a %s", n.Self, proof.Validator, proof.Kind)
 			l.c.expect(firstSigned && secondSigned && first == second && !bytes.Equal(proof.First, proof.Second), "no proof: %+v", proof)
+			l.c.expect(proof.Holds(l.Network), "a read node would not pass on %+v", proof)
 		}
 	}
 }

@@ -68,6 +68,14 @@ func (c *Core) Admit(p *chain.Payment) (api.Acceptance, *api.Error) {
 	return c.own.lane.AdmitTransfer(p, slot, lane.Payer{Account: account, Exists: exists, Settled: c.Replica.JustSettled(p.ID)})
 }
 
+// Waiting returns how many admitted payments are in no signed sub-block yet.
+func (c *Core) Waiting() int {
+	if c.own.lane == nil {
+		return 0 // it opens when the validator has rejoined
+	}
+	return c.own.lane.Waiting()
+}
+
 // NextNonce returns the nonce that follows an account's transfers in the chain and in our lane.
 func (c *Core) NextNonce(address chain.Address) uint64 {
 	account, _, _ := c.Replica.Account(address, chain.Provisional)

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,7 +27,7 @@ import (
 	"kestrel/internal/store"
 )
 
-// Settings are those that every node has. Retain, Limits and Emulator are optional.
+// Settings are those that every node has. Retain, RelayTo, Limits and Emulator are optional.
 type Settings struct {
 	Genesis *genesis.Genesis
 	// Data is the folder that the node keeps the chain in.
@@ -34,7 +35,9 @@ type Settings struct {
 	// Listener serves the API and the relay stream. The node closes it.
 	Listener net.Listener
 	// Retain is how much history to keep. Zero keeps all.
-	Retain   time.Duration
+	Retain time.Duration
+	// RelayTo holds the only addresses whose read nodes may follow this node. Empty allows all.
+	RelayTo  []netip.Prefix
 	Limits   rpc.Limits
 	Emulator *netem.Emulator
 	Log      *slog.Logger

@@ -168,10 +168,10 @@ func (g *Gate) Enter(now time.Duration, payer chain.Address) (wait time.Duration
 	return 0, true
 }
 
-// Settle follows a successful Enter. Only an accepted payment counts against its
-// payer, so forged payments can neither use up the room nor frame a shopper.
-func (g *Gate) Settle(payer chain.Address, accepted bool) {
-	if !accepted {
+// Settle follows a successful Enter. Only a payment that took a place counts against its
+// payer, so forged and replayed ones can neither use up the room nor frame a shopper.
+func (g *Gate) Settle(payer chain.Address, placed bool) {
+	if !placed {
 		g.tokens++
 		g.asked--
 		return

@@ -40,9 +40,9 @@ func Run(ctx context.Context, config Config) error {
 	}
 	follower := relay.NewFollower(relay.FollowerConfig{
 		Genesis: config.Genesis, Store: d.Store, Replica: d.Replica, Seeds: config.Seeds, Advertise: config.Advertise,
-		TLS: config.TLS, Emulator: config.Emulator, Log: config.Log, Metrics: d.Metrics,
+		Allowed: config.RelayTo, TLS: config.TLS, Emulator: config.Emulator, Log: config.Log, Metrics: d.Metrics,
 	})
-	node := newNode(follower, d.Replica, config.TLS)
+	node := newNode(follower, config.Genesis.Network, d.Replica, config.TLS)
 	config.Log.Info("read node started", "listen", config.Listener.Addr().String(), "seq", d.Replica.Head().Header.Seq)
 
 	group, ctx := errgroup.WithContext(ctx)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"net/netip"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -30,7 +31,7 @@ const (
 	commitEvery = time.Second
 )
 
-// FollowerConfig is what a Follower needs. Advertise, TLS, Emulator and Metrics are optional.
+// FollowerConfig is what a Follower needs. Advertise, Allowed, TLS, Emulator and Metrics are optional.
 type FollowerConfig struct {
 	Genesis *genesis.Genesis
 	Store   *store.Store
@@ -38,6 +39,8 @@ type FollowerConfig struct {
 	Seeds   []string
 	// Advertise is the URL at which other read nodes can reach this one's Server.
 	Advertise string
+	// Allowed is as in ServerConfig.
+	Allowed []netip.Prefix
 	// TLS replaces the default settings for https URLs.
 	TLS      *tls.Config
 	Emulator *netem.Emulator
@@ -82,7 +85,7 @@ func NewFollower(config FollowerConfig) *Follower {
 		lies:    prometheus.NewCounter(prometheus.CounterOpts{Name: "kestrel_relay_lies_total", Help: "Neighbours dropped for false data."}),
 	}
 	f.server = newServer(ServerConfig{
-		Genesis: config.Genesis, Replica: config.Replica, Submit: f.Submit,
+		Genesis: config.Genesis, Replica: config.Replica, Submit: f.Submit, Allowed: config.Allowed,
 		Emulator: config.Emulator, Log: config.Log, Metrics: config.Metrics,
 	}, tree.ReaderCapacity, readerCatchUp)
 	f.node = tree.NewNode(f.server.id, config.Seeds, f.progress())

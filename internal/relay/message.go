@@ -40,6 +40,8 @@ const (
 	maxReferrals = 12
 	maxURL       = 256
 	maxSnapshot  = 2 << 30
+	// maxError bounds what an upstream can make us pass on to a client. JSON may spell a byte with six.
+	maxError = 8 << 10
 	// maxMicroseconds keeps sums of a few times from overflowing.
 	maxMicroseconds = 1 << 49
 )
@@ -201,11 +203,9 @@ func readVerdict(d *chain.Decoder) *verdict {
 		return v
 	}
 	v.err = new(api.Error)
-	d.Require(json.Unmarshal(d.Rest(), v.err) == nil, "a bad error")
-	// A no for the whole purchase invites paying afresh. Only our own chain may say that.
-	if v.err.Data.Scope != "" {
-		v.err.Data.Scope = api.ScopeSend
-	}
+	text := d.Rest()
+	d.Require(len(text) <= maxError && json.Unmarshal(text, v.err) == nil, "a bad error")
+	v.err.Hearsay()
 	return v
 }
 

@@ -4,6 +4,8 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,13 +29,15 @@ const (
 	readerCatchUp    = 64 << 20
 )
 
-// ServerConfig is what a Server needs. Emulator and Metrics are optional.
+// ServerConfig is what a Server needs. Allowed, Emulator and Metrics are optional.
 type ServerConfig struct {
 	Genesis *genesis.Genesis
 	Replica *replica.Replica
 	// Health and Submit are those of the validator's rpc.Node.
-	Health   func() rpc.Health
-	Submit   func(payment *chain.Payment, reply func(api.Acceptance, *api.Error))
+	Health func() rpc.Health
+	Submit func(payment *chain.Payment, reply func(api.Acceptance, *api.Error))
+	// Allowed, unless it is empty, holds the only addresses that may link. Others are referred onwards.
+	Allowed  []netip.Prefix
 	Emulator *netem.Emulator
 	Log      *slog.Logger
 	Metrics  *prometheus.Registry
@@ -42,13 +46,14 @@ type ServerConfig struct {
 // A Server feeds a bounded number of read nodes. It is the handler of Path, and
 // each of its links ends with its request's context.
 type Server struct {
-	config   ServerConfig
-	id       tree.ID
-	capacity tree.Capacity
-	started  time.Time
-	catchUp  *rate.Limiter
-	frames   frameCache
-	sent     *prometheus.CounterVec
+	config    ServerConfig
+	id        tree.ID
+	capacity  tree.Capacity
+	started   time.Time
+	catchUp   *rate.Limiter
+	forgeries *forgeries
+	frames    frameCache
+	sent      *prometheus.CounterVec
 	// standing is what a read node's Follower last published. A validator has none.
 	standing atomic.Pointer[standing]
 
@@ -72,7 +77,7 @@ func NewServer(config ServerConfig) *Server {
 func newServer(config ServerConfig, capacity tree.Capacity, catchUp rate.Limit) *Server {
 	s := &Server{
 		config: config, id: tree.ID(rand.Uint64()), capacity: capacity, started: time.Now(),
-		catchUp: rate.NewLimiter(catchUp, catchUpBurst), sessions: map[*session]struct{}{},
+		catchUp: rate.NewLimiter(catchUp, catchUpBurst), forgeries: newForgeries(), sessions: map[*session]struct{}{},
 		sent: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "kestrel_relay_sent_bytes_total", Help: "Bytes of the chain sent to followers.",
 		}, []string{"kind"}),
@@ -93,7 +98,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	}
 	w.Header().Set(headerEmulated, s.config.Emulator.Name())
 	session := newSession(s, request.Header.Get(headerAdvertise))
-	if !s.enter(session) {
+	if !s.allows(request.RemoteAddr) || !s.enter(session) {
 		w.Header()[headerReferral] = s.referrals()
 		http.Error(w, "this node has no room for another link", http.StatusServiceUnavailable)
 		return
@@ -158,6 +163,12 @@ func (s *Server) referrals() (urls referrals) {
 		urls = append(urls, standing.neighbours...)
 	}
 	return urls[max(len(urls)-maxReferrals, 0):]
+}
+
+func (s *Server) allows(remote string) bool {
+	from, _ := netip.ParseAddrPort(remote) // no prefix contains what does not parse
+	return len(s.config.Allowed) == 0 ||
+		slices.ContainsFunc(s.config.Allowed, func(p netip.Prefix) bool { return p.Contains(from.Addr().Unmap()) })
 }
 
 func (s *Server) enter(session *session) bool {

@@ -99,11 +99,17 @@ func (s *session) submit(request *submit) {
 	id := request.id
 	reply := func(acceptance api.Acceptance, err *api.Error) {
 		s.submits.Add(-1)
+		if err != nil && err.Code == api.CodeBadSignature {
+			s.server.forgeries.note()
+		}
 		s.send((&verdict{id: id, acceptance: acceptance, err: err}).encode())
 	}
 	refusal := rpc.CheckPayment(s.server.config.Genesis.Network, &request.payment)
 	if s.submits.Add(1) > maxSubmits {
 		refusal = api.Refusef(api.CodeOverloaded, "too many payments are on their way through this read node").After(retryHint)
+	}
+	if refusal == nil && s.server.forgeries.rife() && !request.payment.Verify() {
+		refusal = api.Refusef(api.CodeBadSignature, "the payer's key did not sign this payment")
 	}
 	if refusal != nil {
 		reply(api.Acceptance{}, refusal)

@@ -37,6 +37,13 @@ type caller struct {
 	reply   func(api.Acceptance, *api.Error)
 }
 
+type verdict struct {
+	acceptance api.Acceptance
+	refusal    *api.Error
+	// placed says that the payment took room in the lane. A replay gets its acceptance without.
+	placed bool
+}
+
 func newDoor(n *node) *door {
 	d := &door{node: n}
 	d.batcher = newBatcher(maxAtDoor, doorLinger, d.verify)
@@ -51,14 +58,14 @@ func (d *door) enter(payment *chain.Payment, reply func(api.Acceptance, *api.Err
 	d.mu.Unlock()
 	switch c, late := (caller{payment, reply}), now >= d.node.currentView().AcceptUntil; {
 	case late && !strained && ok:
-		d.answer(c, api.Acceptance{}, consensus.ErrCutOff())
+		d.answer(c, verdict{refusal: consensus.ErrCutOff()})
 	case late && !strained:
 		reply(api.Acceptance{}, consensus.ErrCutOff())
 	case !ok:
 		reply(api.Acceptance{}, overloaded(wait))
 	case late || d.backlog() > maxDoorWait || !d.add(c, 1):
 		// A chain that is late from overload is late for every lane: wallets must wait, not move.
-		d.answer(c, api.Acceptance{}, overloaded(chain.SlotDuration))
+		d.answer(c, verdict{refusal: overloaded(chain.SlotDuration)})
 	}
 }
 
@@ -76,12 +83,8 @@ func (d *door) verify(batch *chain.Batch, callers []caller) {
 		if good {
 			signed = append(signed, callers[i])
 		} else {
-			d.answer(callers[i], api.Acceptance{}, api.Refusef(api.CodeBadSignature, "the payer did not sign this payment"))
+			d.answer(callers[i], verdict{refusal: api.Refusef(api.CodeBadSignature, "the payer did not sign this payment")})
 		}
-	}
-	type verdict struct {
-		acceptance api.Acceptance
-		refusal    *api.Error
 	}
 	verdicts := make([]verdict, len(signed))
 	checkedAt := time.Now()
@@ -91,23 +94,30 @@ func (d *door) verify(batch *chain.Batch, callers []caller) {
 			if swamped {
 				verdicts[i].refusal = overloaded(chain.SlotDuration)
 			} else {
-				verdicts[i].acceptance, verdicts[i].refusal = d.node.core.Admit(c.payment)
+				verdicts[i] = admit(d.node.core, c.payment)
 			}
 		}
 		go func() { // encoding the answers is no work for the loop
 			for i, c := range signed {
-				d.answer(c, verdicts[i].acceptance, verdicts[i].refusal)
+				d.answer(c, verdicts[i])
 			}
 		}()
 	})
 }
 
+// admit runs on the loop.
+func admit(core *consensus.Core, payment *chain.Payment) verdict {
+	before := core.Waiting()
+	acceptance, refusal := core.Admit(payment)
+	return verdict{acceptance, refusal, core.Waiting() > before}
+}
+
 // answer replies to a caller who passed the gate.
-func (d *door) answer(c caller, acceptance api.Acceptance, refusal *api.Error) {
+func (d *door) answer(c caller, v verdict) {
 	d.mu.Lock()
-	d.gate.Settle(c.payment.Payer, refusal == nil)
+	d.gate.Settle(c.payment.Payer, v.placed)
 	d.mu.Unlock()
-	c.reply(acceptance, refusal)
+	c.reply(v.acceptance, v.refusal)
 }
 
 // observe trades news of the load between the gate and the core. It runs on the loop.

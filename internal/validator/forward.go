@@ -99,6 +99,7 @@ func decodeForward(data []byte) (id uint64, payment *chain.Payment, answer forwa
 	} else {
 		d.Require(kind == kindForwardReply && len(data) <= maxAnswer, "no answer to a forwarded payment")
 		d.Require(json.Unmarshal(d.Rest(), &answer) == nil, "bad answer to a forwarded payment")
+		answer.Error.Hearsay()
 	}
 	return id, payment, answer, d.Finish()
 }

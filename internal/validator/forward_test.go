@@ -54,3 +54,10 @@ func TestASilentOwnerIsNoRefusal(t *testing.T) {
 		t.Errorf("the answer is %+v", answer)
 	}
 }
+
+func TestALanesOwnerCannotEndAPurchase(t *testing.T) {
+	_, _, answer, err := decodeForward(forwardMessage(kindForwardReply, 7, []byte(`{"error":{"code":1007,"data":{"scope":"purchase"}}}`)))
+	if err != nil || answer.Error.Data.Scope != api.ScopeSend {
+		t.Errorf("the answer is %+v, %v", answer.Error, err)
+	}
+}

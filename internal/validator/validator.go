@@ -123,7 +123,7 @@ func (n *node) serve(stop context.Context) (err error) {
 
 	n.register(n.daemon.Metrics)
 	relays := relay.NewServer(relay.ServerConfig{
-		Genesis: n.Genesis, Replica: n.replica, Health: n.Health, Submit: n.Submit,
+		Genesis: n.Genesis, Replica: n.replica, Health: n.Health, Submit: n.Submit, Allowed: n.RelayTo,
 		Emulator: n.Emulator, Log: n.Log, Metrics: n.daemon.Metrics,
 	})
 	group.Go(func() error {

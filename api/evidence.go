@@ -1,0 +1,44 @@
+package api
+
+import "kestrel/chain"
+
+// Holds reports whether the evidence proves that its validator signed two conflicting things on this network.
+func (e *Evidence) Holds(network *chain.Network) bool {
+	if !network.Has(e.Validator) {
+		return false
+	}
+	first, firstSigned := e.read(network, e.First)
+	second, secondSigned := e.read(network, e.Second)
+	return firstSigned && secondSigned && first.place == second.place && first.hash != second.hash
+}
+
+// A statement puts a hash at a place: a term and a seq, or a mark.
+type statement struct {
+	place [2]uint64
+	hash  chain.Hash
+}
+
+func (e *Evidence) read(network *chain.Network, half []byte) (s statement, signed bool) {
+	d, key := chain.NewDecoder(half), network.Validators[e.Validator]
+	switch e.Kind {
+	case "header":
+		var header chain.Header
+		header.Read(d)
+		s = statement{[2]uint64{uint64(header.Term), header.Seq}, header.Hash}
+		signed = header.Proposer() == e.Validator && network.VerifyHeader(&header) == nil
+	case "sub_block":
+		var sub chain.SubBlock
+		sub.Read(d)
+		s = statement{[2]uint64{sub.Mark.Epoch, sub.Mark.Number}, sub.ID}
+		// One key may serve on two chains, where its marks rightly repeat.
+		signed = sub.Chain == network.ID && sub.Lane == e.Validator && key.Verify(sub.ID, sub.Signature)
+	case "vote":
+		var ballot chain.Ballot
+		var signature chain.Signature
+		ballot.Read(d)
+		d.Fill(signature[:])
+		s = statement{[2]uint64{uint64(ballot.Term), ballot.Seq}, ballot.Hash}
+		signed = key.Verify(ballot.Digest(network.ID), signature)
+	}
+	return s, signed && d.Finish() == nil
+}
