@@ -20,6 +20,9 @@ const (
 	mostPercentiles = 100
 )
 
+// mostRewards keeps a short request from buying a huge answer. Clients must accept fewer blocks than they asked for.
+const mostRewards = 3 * mostFeeBlocks
+
 func (s *Service) feeHistory(ctx context.Context, args arguments) (any, error) {
 	var asked math.HexOrDecimal64
 	var newest tag
@@ -36,7 +39,7 @@ func (s *Service) feeHistory(ctx context.Context, args arguments) (any, error) {
 	case len(percentiles) > mostPercentiles:
 		return nil, fmt.Errorf("invalid reward percentile: over the query limit %d", mostPercentiles)
 	}
-	count := min(uint64(asked), mostFeeBlocks, header.Seq+1)
+	count := min(uint64(asked), mostFeeBlocks, uint64(mostRewards/max(len(percentiles), 1)), header.Seq+1)
 	return map[string]any{
 		"oldestBlock":   hexutil.Uint64(header.Seq + 1 - count),
 		"baseFeePerGas": make([]hexutil.Uint64, count+1),

@@ -39,7 +39,7 @@ var Methods = map[string]Method{
 	"eth_gasPrice":             constant(zero),
 	"eth_maxPriorityFeePerGas": constant(zero),
 	"eth_blobBaseFee":          constant(zero),
-	"eth_feeHistory":           {serve: (*Service).feeHistory, Cost: lookUpCost},
+	"eth_feeHistory":           {serve: (*Service).feeHistory, Cost: frameCost},
 	"eth_estimateGas":          {serve: (*Service).estimateGas},
 
 	// The node holds no keys, no account has code or storage, and nothing logs.

@@ -7,6 +7,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"kestrel/api"
+	"kestrel/internal/socket"
 )
 
 // mostBatchBytes is the size of a batch's response beyond which its remaining calls are turned down.
@@ -15,6 +16,8 @@ const mostBatchBytes = 8 << 20
 // A batch gathers its calls' responses, in the order in which they finish.
 type batch struct {
 	deliver func([]byte)
+	// budget counts the response until it is delivered.
+	budget *socket.Budget
 
 	mu         sync.Mutex
 	unfinished int
@@ -37,23 +40,30 @@ func (s *server) handleBatch(message []byte, from *origin) {
 		from.deliver(s.rejection(problem))
 		return
 	}
-	b := &batch{deliver: from.deliver, unfinished: len(requests)}
+	b := &batch{deliver: from.deliver, budget: &s.backlogs, unfinished: len(requests)}
 	for _, request := range requests {
 		(&call{origin: from, server: s, batch: b}).start(request)
 	}
 }
 
-func (b *batch) full() bool {
+func errLargeBatch() *api.Error {
+	return api.Errorf(api.CodeOversized, "the answers to this batch are too large: ask for this one alone")
+}
+
+func (b *batch) size() int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return len(b.response) > mostBatchBytes
+	return len(b.response)
 }
+
+func (b *batch) full() bool { return b.size() > mostBatchBytes }
 
 func (b *batch) collect(response []byte, answered func()) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if response != nil {
 		b.response = append(append(b.response, ','), response...)
+		b.budget.Spend(1 + len(response))
 	}
 	if answered != nil {
 		b.answered = append(b.answered, answered)
@@ -61,6 +71,7 @@ func (b *batch) collect(response []byte, answered func()) {
 	if b.unfinished--; b.unfinished > 0 {
 		return
 	}
+	defer b.budget.Spend(-len(b.response))
 	if b.response != nil {
 		b.response[0] = '['
 		b.response = append(b.response, ']')

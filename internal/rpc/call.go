@@ -112,7 +112,7 @@ func (c *call) admit(inFlight int64) (method, *api.Error) {
 	case inFlight > int64(limits.ConnectionCalls):
 		return m, api.Errorf(api.CodeRateLimited, "a connection may have %d calls in flight", limits.ConnectionCalls).After(retryHint)
 	case c.batch != nil && c.batch.full():
-		return m, api.Errorf(api.CodeOversized, "the answers to this batch are too large: ask for this one alone")
+		return m, errLargeBatch()
 	case !c.health.CaughtUp && !m.early:
 		return m, api.Errorf(api.CodeBehind, "this node is catching up: %s", c.health.Reason).After(retryHint)
 	}
@@ -174,10 +174,8 @@ func (c *call) invalidParams(err error) *api.Error {
 // detach finishes the call on a goroutine of its own, so that the connection's
 // other calls need not wait. The work's context ends after the patience.
 func (c *call) detach(patience time.Duration, work func(context.Context) *api.Error) *api.Error {
-	select {
-	case c.server.detached <- struct{}{}:
-	default:
-		return api.Errorf(api.CodeOverloaded, "%d calls are already waiting for this node", mostDetached).After(retryHint)
+	if !c.takePlace(c.server.detached) {
+		return api.Errorf(api.CodeOverloaded, "too many calls are already waiting for this node").After(retryHint)
 	}
 	c.server.running.start(func() {
 		ctx, cancel := context.WithTimeout(c.server.stopping, patience)
@@ -212,6 +210,13 @@ func (c *call) finish(response []byte) {
 	c.caller.inFlight.Add(-1)
 	if len(c.ID) == 0 {
 		response = nil
+	}
+	if len(response) > smallAnswer {
+		c.caller.answering.Lock()
+		defer c.caller.answering.Unlock()
+		if err := c.hold(len(response)); err != nil {
+			response = append(c.server.appendFailure(c.opening("error"), err, c.server.asOf(&c.health)), '}')
+		}
 	}
 	if c.batch != nil {
 		c.batch.collect(response, c.answered)

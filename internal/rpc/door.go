@@ -20,6 +20,8 @@ type source struct {
 	badSignatures *rate.Limiter
 	// offended is when it last sent a bad signature, in Unix nanoseconds.
 	offended atomic.Int64
+	// flooded is when it was last over its rate of them, or zero.
+	flooded atomic.Int64
 
 	// The door's lock guards these.
 	connections int
@@ -34,6 +36,8 @@ type caller struct {
 	refusal   *api.Error
 	inFlight  atomic.Int64
 	probation probation
+	// answering makes large answers ask for room one at a time.
+	answering sync.Mutex
 	// adopted says that the connection became one of our WebSockets, whose session will see it out.
 	adopted atomic.Bool
 }

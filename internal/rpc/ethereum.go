@@ -14,7 +14,9 @@ import (
 const (
 	// mostEthereumCalls bounds the calls in flight, each of which has a goroutine.
 	mostEthereumCalls = 8192
-	mostHeadWatchers  = 10_000
+	// longestEthereumParams bounds what each of them holds while it waits.
+	longestEthereumParams = 32 << 10
+	mostHeadWatchers      = 10_000
 )
 
 // ethereum carries Ethereum's calls and subscriptions between the connections and package eth.
@@ -52,9 +54,10 @@ func newEthereum(s *server) *ethereum {
 
 func (c *call) ethereum() *api.Error {
 	e := c.server.ethereum
-	select {
-	case e.calls <- struct{}{}:
-	default:
+	if len(c.Params) > longestEthereumParams {
+		return api.Errorf(api.CodeOversized, "this method's parameters are at most %d bytes", longestEthereumParams)
+	}
+	if !c.takePlace(e.calls) {
 		c.finishEthereum("error", eth.ErrBusy)
 		return nil
 	}

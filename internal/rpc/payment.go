@@ -74,10 +74,20 @@ func (s *server) subject(p *api.PaymentParams) chain.ID {
 		return chain.TransferID(p.Transaction)
 	}
 	transfer, expiry := chain.TransferID(chain.Hash(p.ID)), p.ID.Expiry()
-	if left := time.Until(expiry.Time()); expiry < firstExpiry || left > farthestExpiry || left < 0 && s.ethereum.Knows(transfer) {
+	if left := time.Until(expiry.Time()); left > farthestExpiry || left < 0 && (s.predates(expiry) || s.ethereum.Knows(transfer)) {
 		return transfer
 	}
 	return p.ID
+}
+
+// predates reports whether an expiry lies well before the chain began. A node that
+// has lost the first header cannot tell, but neither does it call such a purchase expired.
+func (s *server) predates(expiry chain.Expiry) bool {
+	if time.Since(expiry.Time()) < farthestExpiry {
+		return false
+	}
+	first, err := s.Replica.Header(1)
+	return expiry < firstExpiry || err == nil && first.Slot.Start().Sub(expiry.Time()) > farthestExpiry
 }
 
 // ask answers the question now, or leaves the call in the waiting room.
@@ -89,7 +99,7 @@ func (c *call) ask(q question) *api.Error {
 	if settled {
 		return c.reply(&answer)
 	}
-	if err := c.server.room.reserve(); err != nil {
+	if err := c.server.room.reserve(c); err != nil {
 		return err
 	}
 	c.server.room.enter(c, q)

@@ -34,23 +34,30 @@ func (p *probation) inherit(s *source) {
 func (c *caller) offend() {
 	now := time.Now()
 	c.source.offended.Store(now.UnixNano())
-	c.source.badSignatures.AllowN(now, 1)
+	if !c.source.badSignatures.AllowN(now, 1) {
+		c.source.flooded.Store(now.UnixNano())
+	}
 	c.probation.guilty.Store(true)
 	c.probation.checks.Store(min(c.probation.checks.Load()+checksPerOffence, mostChecks))
 }
 
-func (c *caller) onProbation() bool { return c.probation.checks.Load() > 0 }
+// onProbation holds for all of a flooding source's connections, or each that it opened beforehand would get a burst through.
+func (c *caller) onProbation() bool {
+	flooded := c.source.flooded.Load()
+	return c.probation.checks.Load() > 0 || flooded != 0 && time.Since(time.Unix(0, flooded)) < sourceMemory
+}
 
 // verify checks one signature, unless the connection's source has wasted too many checks of late.
 func (c *caller) verify(payment *chain.Payment) *api.Error {
 	if c.probation.guilty.Load() && c.source.badSignatures.Tokens() < 1 {
+		c.source.flooded.Store(time.Now().UnixNano())
 		return api.Refusef(api.CodeRateLimited, "too many bad signatures").After(retryHint)
 	}
 	if !payment.Verify() {
 		c.offend()
 		return api.Refusef(api.CodeBadSignature, "the payer's key did not sign this payment")
 	}
-	if c.onProbation() && c.probation.checks.Add(-1) == 0 {
+	if c.probation.checks.Load() > 0 && c.probation.checks.Add(-1) == 0 {
 		c.probation.guilty.Store(false)
 	}
 	return nil

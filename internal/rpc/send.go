@@ -69,7 +69,7 @@ func CheckPayment(network *chain.Network, payment *chain.Payment) *api.Error {
 func (c *call) submit(payment *chain.Payment, q question) *api.Error {
 	room, waits := c.server.room, q.level != 0
 	if waits {
-		if err := room.reserve(); err != nil {
+		if err := room.reserve(c); err != nil {
 			return refuse(err)
 		}
 	}

@@ -1,9 +1,11 @@
 package rpc_test
 
 import (
+	"encoding/binary"
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -108,4 +110,26 @@ func TestAFloodOfBadSignaturesIsRateLimitedAndItsNeighboursAreNot(t *testing.T) 
 	})
 	f.conn = f.dial(f.node)
 	wantState(t, f.send(f.sign(f.Purchase(0, 1, 1))), api.StateAccepted)
+}
+
+func TestAFloodPutsItsSourcesOlderConnectionsOnProbation(t *testing.T) {
+	f := start(t, rpc.Limits{BadSignatureRate: 2})
+	submitted, sleeper, bad := f.countSubmissions(), f.dial(f.node), forge(f.sign(f.Purchase(0, 1, 1)))
+	until(t, "the flood is limited", func() bool {
+		refusal, _ := errors.AsType[*api.Error](f.send(bad).err)
+		return refusal.Code == api.CodeRateLimited
+	})
+	f.conn = sleeper
+	wantError(t, f.send(bad).err, api.CodeBadSignature, api.ScopeSend)
+	equal(t, submitted.Load(), 1)
+}
+
+func TestAnUnknownTransactionsHashIsNotTakenForAnExpiredPurchase(t *testing.T) {
+	f := start(t, rpc.Limits{})
+	f.node.Finalize()
+	for _, age := range []time.Duration{48 * time.Hour, 10 * 365 * 24 * time.Hour} {
+		hash := chain.ID{31: 1}
+		binary.BigEndian.PutUint32(hash[:], uint32(chain.ExpiryAt(time.Now().Add(-age))))
+		wantState(t, f.ask(api.PaymentParams{ID: hash}), api.StatePending)
+	}
 }

@@ -60,6 +60,8 @@ func (s *server) servePost(w http.ResponseWriter, r *http.Request, from *caller)
 }
 
 func (s *server) respond(w http.ResponseWriter, status int, response []byte) {
+	s.backlogs.Spend(len(response))
+	defer s.backlogs.Spend(-len(response))
 	control := http.NewResponseController(w)
 	_ = control.SetWriteDeadline(time.Now().Add(s.Limits.WritePatience))
 	w.Header().Set("Content-Type", "application/json")

@@ -20,6 +20,12 @@ type Budget struct {
 	used  atomic.Int64
 }
 
+// Spend counts bytes that wait outside any socket. A negative size gives them back.
+func (b *Budget) Spend(size int) { b.used.Add(int64(size)) }
+
+// Exhausted reports whether more is held than the limit allows.
+func (b *Budget) Exhausted() bool { return b.used.Load() > b.Limit }
+
 // A message comes in two pieces, so that many sockets can share its body.
 type message struct{ head, body []byte }
 
@@ -66,7 +72,7 @@ func (s *Socket) Backlog() int {
 // Full reports whether the other end has fallen too far behind to be sent more.
 func (s *Socket) Full() bool {
 	backlog, budget := s.Backlog(), s.limits.Budget
-	return backlog > s.limits.Backlog || backlog > Allowance && budget != nil && budget.used.Load() > budget.Limit
+	return backlog > s.limits.Backlog || backlog > Allowance && budget != nil && budget.Exhausted()
 }
 
 // Drain waits until at most so many bytes are unwritten, and reports whether the socket is still open.
