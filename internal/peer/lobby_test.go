@@ -31,14 +31,14 @@ func TestAFloodPushesOutOnlyItsOwnConnections(t *testing.T) {
 func TestIdleStrangersDoNotKeepValidatorsApart(t *testing.T) {
 	free := addresses(t)
 	listening := start(t, 1, free, nil)
-	for range maxHandshakes + 100 {
+	for range 3 * maxHandshakes {
 		go func() {
 			for t.Context().Err() == nil {
 				if conn, err := net.Dial("tcp", free[1]); err == nil {
 					_, _ = conn.Read(make([]byte, 1))
 					conn.Close()
 				}
-				pause(t.Context(), handshakeTimeout/10)
+				pause(t.Context(), handshakeTimeout/3)
 			}
 		}()
 	}

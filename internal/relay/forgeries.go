@@ -1,15 +1,19 @@
 package relay
 
 import (
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"kestrel/chain"
 )
 
 const (
 	// forgeryRate, a second, is more than slips past honest read nodes' own checks.
-	forgeryRate = 50
+	forgeryRate = 100
+	sampleEvery = 32
 	floodMemory = 10 * time.Second
 )
 
@@ -25,13 +29,21 @@ func newForgeries() *forgeries {
 	return &forgeries{allowance: rate.NewLimiter(forgeryRate, forgeryRate)}
 }
 
-func (f *forgeries) note() {
-	if !f.allowance.Allow() {
-		f.floodedAt.Store(new(time.Now()))
+// catches reports whether the payment was checked and found forged. Outside a flood it checks a
+// sample, because the door's verdicts come only after thousands more have joined its queue.
+func (f *forgeries) catches(payment *chain.Payment) bool {
+	if at := f.floodedAt.Load(); at != nil && time.Since(*at) < floodMemory {
+		return !payment.Verify()
 	}
+	if rand.IntN(sampleEvery) != 0 || payment.Verify() {
+		return false
+	}
+	f.note(sampleEvery)
+	return true
 }
 
-func (f *forgeries) rife() bool {
-	at := f.floodedAt.Load()
-	return at != nil && time.Since(*at) < floodMemory
+func (f *forgeries) note(count int) {
+	if now := time.Now(); !f.allowance.AllowN(now, count) {
+		f.floodedAt.Store(&now)
+	}
 }

@@ -100,7 +100,7 @@ func (s *session) submit(request *submit) {
 	reply := func(acceptance api.Acceptance, err *api.Error) {
 		s.submits.Add(-1)
 		if err != nil && err.Code == api.CodeBadSignature {
-			s.server.forgeries.note()
+			s.server.forgeries.note(1)
 		}
 		s.send((&verdict{id: id, acceptance: acceptance, err: err}).encode())
 	}
@@ -108,7 +108,7 @@ func (s *session) submit(request *submit) {
 	if s.submits.Add(1) > maxSubmits {
 		refusal = api.Refusef(api.CodeOverloaded, "too many payments are on their way through this read node").After(retryHint)
 	}
-	if refusal == nil && s.server.forgeries.rife() && !request.payment.Verify() {
+	if refusal == nil && s.server.forgeries.catches(&request.payment) {
 		refusal = api.Refusef(api.CodeBadSignature, "the payer's key did not sign this payment")
 	}
 	if refusal != nil {

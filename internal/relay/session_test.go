@@ -20,17 +20,20 @@ func TestAFloodOfForgeriesStopsShortOfTheLane(t *testing.T) {
 	forged.Nonce++
 	reply := func(_ api.Acceptance, err *api.Error) { answers <- err }
 
-	for deadline, stopped := time.Now().Add(patience), false; !stopped; {
+	for deadline, stopped := time.Now().Add(patience), 0; stopped < 100; {
 		if time.Now().After(deadline) {
-			t.Fatal("every forgery reached the lane")
+			t.Fatal("forgeries keep reaching the lane")
 		}
 		reader.Submit(&forged, reply)
 		select {
 		case refuse := <-v.submitted:
 			refuse(api.Acceptance{}, api.Refusef(api.CodeBadSignature, "no"))
 			<-answers
+			stopped = 0
 		case err := <-answers:
-			stopped = err.Code == api.CodeBadSignature
+			if stopped++; err.Code != api.CodeBadSignature {
+				t.Fatal(err)
+			}
 		}
 	}
 	reader.Submit(&good, reply)
