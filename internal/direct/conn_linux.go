@@ -1,3 +1,6 @@
+// The race detector learns the order of a write and its read only from the net package's own calls.
+//go:build !race
+
 package direct
 
 import (
