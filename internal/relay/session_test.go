@@ -28,7 +28,7 @@ func TestAFloodOfForgeriesStopsShortOfTheLane(t *testing.T) {
 		select {
 		case refuse := <-v.submitted:
 			refuse(api.Acceptance{}, api.Refusef(api.CodeBadSignature, "no"))
-			<-answers
+			_ = <-answers
 			stopped = 0
 		case err := <-answers:
 			if stopped++; err.Code != api.CodeBadSignature {
