@@ -14,6 +14,7 @@ import (
 	"slices"
 
 	"kestrel/chain"
+	"kestrel/internal/direct"
 	"kestrel/internal/netem"
 )
 
@@ -77,7 +78,7 @@ func (id *identity) dial(ctx context.Context, address string, to chain.Validator
 	if err := id.emulator.Handshake(ctx, netem.Validator(int(to)), 1); err != nil {
 		return nil, err
 	}
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	conn, err := direct.Dial(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"kestrel/chain"
+	"kestrel/internal/direct"
 	"kestrel/internal/link"
 	"kestrel/internal/netem"
 )
@@ -103,7 +104,7 @@ func Start(config Config) (*Mesh, error) {
 			m.group.Go(func() { m.keepDialling(ctx, &m.channels[i][class]) })
 		}
 	}
-	m.group.Go(func() { m.accept(ctx, listener) })
+	m.group.Go(func() { m.accept(ctx, direct.Listener(listener)) })
 	return m, nil
 }
 
