@@ -60,7 +60,7 @@ func (c *devnetCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	config.Name = c.Name
+	config.Name, ctx = c.Name, devnet.WhileGoRuns(ctx)
 	if c.InitOnly {
 		g, err := devnet.Init(ctx, config)
 		if err == nil {

@@ -127,9 +127,13 @@ func (g *gossip) following(now time.Duration) time.Duration {
 // on to its peers, and returns what they all know of the chain's load.
 func (c *Core) ShareLoad(backlog time.Duration, demand float64) lane.Load {
 	c.gossip.backlog, c.gossip.demand = max(backlog, c.gossip.following(c.now.Steady)), uint64(demand)
-	// Our own backlog counts in part: it is the earliest news, but may be ours alone.
-	load := lane.Load{Carried: c.pool.Carried(), Demands: []float64{demand}, Backlog: max(c.roster.backlog, c.gossip.backlog/3)}
-	load.Backlog = max(load.Backlog, c.pool.Backlog(c.head().Marks, c.head().Slot))
+	load := lane.Load{
+		Carried: c.pool.Carried(), Demands: []float64{demand},
+		Backlog: max(c.roster.backlog, c.pool.Backlog(c.head().Marks, c.head().Slot)),
+	}
+	// Our own backlog is the earliest news, but may be ours alone, as after a pause.
+	// So it counts only in part, and only as far as the others begin to have one too.
+	load.Backlog = max(load.Backlog, min(c.gossip.backlog/3, 8*c.roster.backlog))
 	for _, p := range c.roster.living() {
 		load.Demands = append(load.Demands, float64(p.demand))
 	}

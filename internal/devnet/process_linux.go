@@ -1,6 +1,10 @@
 package devnet
 
 import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -19,6 +23,24 @@ func childAttributes() *syscall.SysProcAttr {
 // process is busy, and in a virtual machine those naps cost a tenth of a node's CPU.
 func slackenTimers() {
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(time.Millisecond), 0, 0, 0) // failing costs only speed
+}
+
+// WhileGoRuns returns a context that also ends when the go command that started this
+// program does. Killing 'go run' kills only that command, and would leave the network running.
+// Any other parent may go: a script can start a devnet and exit.
+func WhileGoRuns(ctx context.Context) context.Context {
+	parent := os.Getppid()
+	if program, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", parent)); filepath.Base(program) != "go" {
+		return ctx
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for ctx.Err() == nil && os.Getppid() == parent {
+			time.Sleep(100 * time.Millisecond)
+		}
+	}()
+	return ctx
 }
 
 // usageOf returns what a live process has cost, or nothing if it has just gone.

@@ -2,7 +2,10 @@
 
 package devnet
 
-import "syscall"
+import (
+	"context"
+	"syscall"
+)
 
 // Other systems have no parent-death signal. Nodes stay in the devnet's process
 // group, so that a signal to the group reaches them all.
@@ -13,3 +16,6 @@ func usageOf(int) Usage { return Usage{} }
 func stopped(int) bool  { return true }
 
 func slackenTimers() {}
+
+// WhileGoRuns returns ctx: only Linux says which program started this one.
+func WhileGoRuns(ctx context.Context) context.Context { return ctx }

@@ -2,6 +2,7 @@ package endtoend
 
 import (
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"syscall"
@@ -70,5 +71,24 @@ func TestANodeThatEndsByItselfFailsTheBench(t *testing.T) {
 	}
 	if err := bench.Wait(); err == nil || !strings.Contains(complaint.String(), "v0 ended by itself") {
 		t.Errorf("the bench ended with %v:\n%s", err, &complaint)
+	}
+}
+
+// The README starts a devnet with 'go run', which is then the process that a user kills.
+func TestKillingGoRunEndsItsDevnet(t *testing.T) {
+	takeTurn(t)
+	dir := t.TempDir()
+	goRun := exec.CommandContext(t.Context(), "go", "run", "kestrel/cmd/kestrel", "devnet", "--json", "--dir", dir, "--validators", "1")
+	start(t, goRun, "{")
+	if len(nodesIn(t, dir)) == 0 {
+		t.Fatal("the devnet has no processes")
+	}
+	if err := goRun.Process.Kill(); err != nil {
+		t.Fatal(err)
+	}
+	for deadline := time.Now().Add(30 * time.Second); len(nodesIn(t, dir)) > 0; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("%v outlived the go command", nodesIn(t, dir))
+		}
 	}
 }

@@ -89,7 +89,8 @@ func (d *door) verify(batch *chain.Batch, callers []caller) {
 	verdicts := make([]verdict, len(signed))
 	checkedAt := time.Now()
 	d.node.post(func() {
-		swamped := time.Since(checkedAt) > maxDoorWait // the gate cannot know: it is told by this same loop
+		waited := time.Since(checkedAt)
+		swamped := waited > maxDoorWait && waited < longestStep // the gate cannot know: it is told by this same loop
 		for i, c := range signed {
 			if swamped {
 				verdicts[i].refusal = overloaded(chain.SlotDuration)
