@@ -13,6 +13,9 @@ const (
 	// A vote goes out in a status every partial block, so statusInterval rarely runs out.
 	statusInterval = 120 * time.Millisecond
 	usualFollowing = 30 * time.Millisecond
+	// What piles up in a pause is no sign of overload. So for pauseAftermath after
+	// being away for leastPause, a validator reports no backlog.
+	leastPause, pauseAftermath = time.Second, 2 * time.Second
 	// reviewInterval is how often a core takes stock of its peers.
 	reviewInterval = 25 * time.Millisecond
 )
@@ -112,6 +115,8 @@ type gossip struct {
 	// followed holds how long the last two appends took from the socket into the log.
 	followed   [2]time.Duration
 	followedAt time.Duration
+	// sharedAt is the last call of ShareLoad, and wokeAt the last after a pause.
+	sharedAt, wokeAt time.Duration
 }
 
 // following returns the backlog that the latest appends met, whatever its cause. One
@@ -127,6 +132,12 @@ func (g *gossip) following(now time.Duration) time.Duration {
 // on to its peers, and returns what they all know of the chain's load.
 func (c *Core) ShareLoad(backlog time.Duration, demand float64) lane.Load {
 	c.gossip.backlog, c.gossip.demand = max(backlog, c.gossip.following(c.now.Steady)), uint64(demand)
+	if c.now.Steady-c.gossip.sharedAt > leastPause {
+		c.gossip.wokeAt = c.now.Steady
+	}
+	if c.gossip.sharedAt = c.now.Steady; c.gossip.wokeAt > 0 && c.now.Steady-c.gossip.wokeAt < pauseAftermath {
+		c.gossip.backlog = 0
+	}
 	load := lane.Load{
 		Carried: c.pool.Carried(), Demands: []float64{demand},
 		Backlog: max(c.roster.backlog, c.pool.Backlog(c.head().Marks, c.head().Slot)),
