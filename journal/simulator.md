@@ -74,8 +74,12 @@ disk and 5,336 with a cold restart, lost nothing. The runs go up to these limits
 - A disk counts as forgetful until its validator has rejoined *and synced*. Fewer than a majority are forgetful at
   once, and at most `Forgetful` of those are old rather than empty.
 - Testimony may be 1.3 s old, so strictly "at once" means within that long. The runs do not allow for this, and none has hit it.
-- Wrong clocks are a minority at every instant, and a healed network has a majority of good ones. If they are no minority
-  within some 2.5 s, that run is excused a block dated ahead, the halt that follows one, and a validator's wrong word on freshness.
+- Wrong clocks are a minority at every instant, and a healed network has a majority of good ones.
+
+For a while the runs also kept wrong clocks a minority within any 2.5 s, and later excused runs in which they were not. A review found that
+this hid a real fault: without it, 5 of 12,000 seeds dated a block ahead, because old readings of a clock that had been put right made a
+majority with new ones. The system was fixed instead. Readings are dropped when a clock jumps, and chain time holds its course
+for 3 s against any majority. The same 12,000 seeds pass with no excuse.
 
 The slowest return to finalizing after a storm was 5.1 s. After a long outage a round lasts up to 2.2 s, and one can
 be lost to a split vote or to the runner-up's turn.

@@ -17,8 +17,6 @@ const (
 	echoLimit    = time.Second
 	// slowMargin is how far a validator's reach may exceed the median before it gives up its turn.
 	slowMargin = 40 * time.Millisecond
-	// clockTolerance is how far apart clocks may be and still agree.
-	clockTolerance = 200 * time.Millisecond
 	// unreachable is the reach of a validator that hears no majority.
 	unreachable = time.Hour
 )
@@ -34,11 +32,7 @@ type roster struct {
 
 	// The results of the last review.
 	alive int // ourselves included
-	// offset leads from our steady clock to chain time, and agreed is the last that a majority bore out.
-	offset time.Duration
-	agreed time.Duration
-	// doubt is how much later than chain time it may really be, until the clocks have once agreed.
-	doubt   time.Duration
+	clock
 	reach   time.Duration
 	slow    bool
 	backlog time.Duration
@@ -92,8 +86,8 @@ func (r *roster) hear(from chain.Validator, s *status, arrived time.Duration) bo
 	roundTrip := arrived - s.echo.sentAt - s.echo.held
 	live := s.echo.boot == r.boot && roundTrip >= 0 && arrived-s.echo.sentAt < echoLimit
 	if live {
-		if !p.live {
-			p.samples = nil // its clock may have been set meanwhile
+		if !p.live || (s.wall-s.sentAt-(p.wall-p.sentAt)).Abs() > clockTolerance {
+			p.samples = nil // its clock has been set, or may have been
 		}
 		p.samples = append(p.samples[max(len(p.samples)-7, 0):], sample{roundTrip, s.wall + roundTrip/2 - arrived})
 	}
@@ -130,7 +124,7 @@ func (r *roster) review(now Time, syncTime time.Duration) {
 		}
 	}
 	r.changed, r.alive, r.reach = false, len(offsets), unreachable
-	r.setClock(offsets)
+	r.clock.set(now.Steady, offsets, r.quorum)
 	if r.hasMajority() {
 		r.reach = nth(roundTrips, r.quorum-1) + syncTime
 		if len(rounds) > 0 {
@@ -141,28 +135,6 @@ func (r *roster) review(now Time, syncTime time.Duration) {
 	r.slow = r.reach > nth(reaches, len(reaches)/2)+slowMargin
 	// The slowest few may lag without holding up the rest, unless the majority needs them.
 	r.backlog = nth(backlogs, min(max(r.quorum, len(backlogs)*3/4), len(backlogs))-1)
-}
-
-// setClock derives chain time from the live validators' wall clocks, ours first.
-//
-// Their median would not do: wrong clocks can be few among all and most among the
-// live. But if the wrong ones are a minority, the true time lies between the latest
-// that a majority has reached and the earliest that a majority has not passed.
-// While those two are far apart, we go by the time that was last agreed, or else by the
-// earlier one: a partial block dated in the future would hold up the chain until then.
-func (r *roster) setClock(offsets []time.Duration) {
-	if !r.hasMajority() {
-		r.offset = cmp.Or(r.offset, offsets[0])
-		return
-	}
-	slices.Sort(offsets)
-	reached, notPassed := offsets[len(offsets)-r.quorum], offsets[r.quorum-1]
-	if notPassed-reached < clockTolerance {
-		r.agreed = offsets[(len(offsets)-1)/2]
-	}
-	if r.offset, r.doubt = min(max(r.agreed, reached), notPassed), 0; r.agreed == 0 {
-		r.doubt = notPassed - reached
-	}
 }
 
 // nth sorts the values and returns the one at index n.

@@ -22,6 +22,8 @@ const (
 	// by probing each second, and faster the longer the calm lasts, until it is forgotten.
 	probing     = 0.15
 	forgetAfter = 5 * time.Second
+	// A backlog below alarmBacklog delays payments a little and loses none, so an open gate stays open.
+	alarmBacklog = 160 * time.Millisecond
 	// A backlog that lasts no longer than hiccup limits nothing.
 	hiccup = 50 * time.Millisecond
 	// ceiling is the most payments a second that are admitted, however fast the validators:
@@ -102,7 +104,7 @@ func (g *Gate) Observe(now time.Duration, load Load) {
 // estimate updates the capacity, given the rate carried in the seconds elapsed.
 func (g *Gate) estimate(now time.Duration, elapsed, rate float64, backlog time.Duration) {
 	switch calm := now - g.busyAt; {
-	case backlog > easyBacklog || backlog > easyBacklog/2 && g.capacity > 0:
+	case backlog > alarmBacklog || backlog > easyBacklog/2 && g.capacity > 0:
 		g.busyAt, g.measured = now, min(g.measured+elapsed, max(memory.Seconds(), elapsed))
 		g.capacity = max(g.capacity+(rate-g.capacity)*elapsed/g.measured, leastLimit)
 	case calm > forgetAfter:

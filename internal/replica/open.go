@@ -28,6 +28,10 @@ func Open(g *genesis.Genesis, s *store.Store, o Options) (*Replica, error) {
 	if err := r.replay(stored.locked); err != nil {
 		return nil, err
 	}
+	// The first root hashes every account. Left to Work, that would compete with the first payments.
+	for hashed := o.LazyRoots; !hashed; {
+		hashed = r.ledger.Hash()
+	}
 	r.saveProgress() // the replay may have put one from halfway
 	return r, nil
 }

@@ -69,10 +69,7 @@ func (w *world) checkConvergence() {
 	}
 	lacking := w.lacking()
 	if c.converged = lacking == ""; !c.converged && w.now-w.healAt > convergeLimit {
-		if !w.postdated {
-			w.fail("%v after the last fault, %s", convergeLimit, lacking)
-		}
-		c.converged = true
+		w.fail("%v after the last fault, %s", convergeLimit, lacking)
 	}
 }
 

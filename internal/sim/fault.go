@@ -168,26 +168,19 @@ func (w *world) failDisk(v *validator, lasts time.Duration) {
 	v.disk.writesLeft, v.downtime = 1+w.IntN(6), lasts
 }
 
-// clockMemory is how long a clock still counts as wrong once it is put right, as its peers hold readings of it.
-const clockMemory = 2500 * ms
-
 // setClock puts a wrong clock right, or makes some jump together. The wrong ones stay a minority.
 func (w *world) setClock(first *validator, _ time.Duration) {
 	limit := pick(w.dice, 500*ms, 5*time.Second, time.Hour)
 	jump := w.between(-limit, limit).Truncate(ms)
 	for _, v := range w.group(first, pick(w.dice, 1, w.size)) {
 		if v == first && v.clockError != 0 {
-			v.clockError, v.misleadsUntil = 0, w.now+clockMemory
+			v.clockError = 0
 		} else if w.count(func(v *validator) bool { return v.clockError != 0 }) < w.size-w.majority() {
 			v.clockError = jump
 		} else {
 			continue
 		}
 		w.say("FAULT: the clock of %s is off by %v", v.name, v.clockError)
-	}
-	// Without a majority of true readings, nobody can know the time better than the wrong clocks tell it.
-	if w.count(func(v *validator) bool { return v.clockError != 0 || w.now < v.misleadsUntil }) > w.size-w.majority() {
-		w.misled = true
 	}
 }
 

@@ -131,9 +131,7 @@ func (r *record) learn(row []byte) *partial {
 		}
 	}
 	r.partials[p.Hash], r.proposals = p, append(r.proposals, p)
-	if ahead := p.Slot.Start().Sub(r.w.trueTime()); ahead > futureLimit && r.w.misled {
-		r.w.postdated = true
-	} else if ahead > futureLimit {
+	if ahead := p.Slot.Start().Sub(r.w.trueTime()); ahead > futureLimit {
 		r.w.fail("%v is dated %v ahead, which would expire purchases or hold up the chain", p, ahead)
 	}
 	r.checkNumbering(p)

@@ -30,8 +30,8 @@ type validator struct {
 	// spoke is the latest round in which any of its processes has sent a vote or a Raft message.
 	spoke chain.Round
 	// Every clock has a little skew. clockError is a fault.
-	skew, clockError             time.Duration
-	misleadsUntil, slowDiskUntil time.Duration
+	skew, clockError time.Duration
+	slowDiskUntil    time.Duration
 	// downtime is how long the machine stays down if its process ends by itself.
 	downtime time.Duration
 }
@@ -109,7 +109,7 @@ func (p *process) audit(view consensus.View) {
 		w.fail("%s, which never failed, revoked a partial block", p.name)
 	case view.Voting && !before.Voting && !w.record.find(p.replica.Head().Header.Hash).extends(p.owed):
 		w.fail("%s answers without %v, which was locked before it started", p.name, p.owed)
-	case p.steady() < view.FreshUntil && !w.misled && w.record.lockedFor(p.shown.Seq+1) > staleLimit:
+	case p.steady() < view.FreshUntil && w.record.lockedFor(p.shown.Seq+1) > staleLimit:
 		w.fail("%s passes %v off as current", p.name, p.shown)
 	}
 	if view.Counts.Failovers > before.Counts.Failovers && w.weather != stormy && w.now > warmUp {

@@ -34,9 +34,6 @@ type world struct {
 	traps       []trap
 	calm        calm
 
-	// misled says that true clocks have been no majority within clockMemory. That excuses a wrong date
-	// and a wrong word on freshness. Only a block that was then postdated excuses a halt. Nothing else is excused.
-	misled, postdated bool
 	// failovers counts those after the warm-up, if there is no storm to excuse them.
 	failovers  int
 	reached    map[Moment]int
