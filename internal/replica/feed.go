@@ -190,10 +190,33 @@ func (r *Replica) reset(c Cursor) *Step {
 	}
 	if c.final < header.Seq && header.Seq <= c.locked {
 		// The subscriber has had all that is missing, and must not be told it twice.
-		c.final = header.Seq
-		return newStep(api.EventFinal, header, c)
+		if c.final+uint64(header.Part) >= header.Seq {
+			c.final = header.Seq
+			return newStep(api.EventFinal, header, c)
+		}
+		// An earlier block's final event is lost. That takes a reset, which only ever moves forward.
+		if header = r.finalAfter(v, c.locked); header == nil {
+			return nil
+		}
 	}
 	next := cursorAfter(header)
 	next.term = max(next.term, min(c.term, v.term))
 	return newStep(api.EventReset, header, next)
+}
+
+// finalAfter returns the first header beyond a seq that closes a final block, or nil if there is none yet.
+func (r *Replica) finalAfter(v *view, seq uint64) *chain.Header {
+	for seq++; seq < v.final; seq++ {
+		header, err := r.header(v, seq)
+		if err != nil {
+			break
+		}
+		if header.Closes {
+			return header
+		}
+	}
+	if seq > v.final {
+		return nil
+	}
+	return &v.tip(chain.Final).Header
 }

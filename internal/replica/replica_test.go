@@ -251,9 +251,16 @@ func TestACheckpointThatOutrunsTheIndexIsNotUsed(t *testing.T) {
 }
 
 func TestOpenReportsDamage(t *testing.T) {
+	const receipts = 9 * chain.MaxPartialPayments / 256 // the row of partial block 9's first run
 	for name, damage := range map[string]func(*store.Store){
-		"a missing frame":   func(s *store.Store) { s.Delete(store.Headers, 9) },
-		"a garbled frame":   func(s *store.Store) { s.Put(store.Headers, 9, []byte("x")) },
+		"missing receipts": func(s *store.Store) { s.Delete(store.Receipts, receipts) },
+		"garbled receipts": func(s *store.Store) { s.Put(store.Receipts, receipts, []byte("x")) },
+		"another frame's receipts": func(s *store.Store) {
+			row, _ := s.Get(store.Receipts, receipts/9*7)
+			s.Put(store.Receipts, receipts, row)
+		},
+		"a missing header":  func(s *store.Store) { s.Delete(store.Headers, 9) },
+		"a garbled header":  func(s *store.Store) { s.Put(store.Headers, 9, []byte("x")) },
 		"a bad certificate": func(s *store.Store) { s.Put(store.Certificates, 10, nil) },
 		"bad progress":      func(s *store.Store) { s.Put(store.Progress, 0, nil) },
 		"a bad checkpoint":  func(s *store.Store) { _ = s.WriteCheckpoint(6, []byte("x")) },
@@ -330,5 +337,25 @@ func TestEveryReceiptOfAFullPartialBlockIsFoundOnTheDisk(t *testing.T) {
 		if err != nil || answer.Receipt == nil || answer.Receipt.Purchase != purchase || answer.Receipt.Index != uint32(i) {
 			t.Fatalf("purchase %d: got %+v, %v", i, answer.Receipt, err)
 		}
+	}
+}
+
+func TestALostFinalEventIsAGap(t *testing.T) {
+	network, source := newNode(replica.Options{CheckpointEvery: 2})
+	cursor := source.Start()
+	source.CloseBlock()
+	source.Finalize()
+	steps, _ := drain(source, cursor)
+	cursor = steps[slices.IndexFunc(steps, func(s replica.Step) bool { return s.Type == api.EventLocked })].Cursor
+	for len(source.LatestSnapshot()) == 0 && source.Final().Header.Block < 10 {
+		source.Finalize()
+	}
+	restored := network.NewNode(replica.Options{})
+	if err := restored.Restore(source.LatestSnapshot()); err != nil {
+		t.Fatal(err)
+	}
+	restored.Follow(source)
+	if step, _ := restored.Next(cursor); step.Type != api.EventReset || step.Position.Block != 3 {
+		t.Errorf("a subscriber that is owed the final events of blocks 1 and 2 got %q at block %d", step.Type, step.Position.Block)
 	}
 }
