@@ -49,10 +49,7 @@ func (w *world) grow(blocks int) {
 }
 
 // follow gives the skipper all that follows its head. As on a validator, no crash leaves a frame without its bodies.
-func (w *world) follow() {
-	w.skipper.CopyWholes(w.source)
-	w.skipper.Follow(w.source)
-}
+func (w *world) follow() { w.skipper.FollowSealed(w.source) }
 
 func (w *world) skip(t rapid.TB, blocks int) {
 	w.grow(blocks + 4) // so that a newer snapshot is certified

@@ -119,13 +119,16 @@ func (n *Node) Fork(to uint64) {
 func (n *Node) Follow(source *Node) { n.FollowUpTo(source, source.Tips().Shown.Seq) }
 
 // FollowUpTo is like Follow, but stops after seq last.
-func (n *Node) FollowUpTo(source *Node, last uint64) {
+func (n *Node) FollowUpTo(source *Node, last uint64) { n.follow(source, last, func(uint64) {}) }
+
+func (n *Node) follow(source *Node, last uint64, adopted func(seq uint64)) {
 	shown := source.Tips().Shown
 	for seq := n.Locked().Header.Seq + 1; seq <= last; seq++ {
 		frame := must(source.Frame(seq))
 		if held := n.At(seq); held == nil || held.Header.Hash != frame.Header.Hash {
 			n.Revoke(seq-1, shown.Term)
 			n.Adopt(must(n.Verify(n.Head(), frame)))
+			adopted(seq)
 		}
 		n.Show(seq)
 		if certificate := source.Certificate(seq); certificate != nil {

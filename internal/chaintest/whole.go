@@ -55,12 +55,11 @@ func (n *Node) marks() []chain.Mark {
 	return must(chain.Decode[chain.Whole](must(n.Store.Get(store.Wholes, seq)))).Marks
 }
 
-// CopyWholes stores the source's sub-blocks above this node's head.
-func (n *Node) CopyWholes(source *Node) {
-	for seq := n.Head().Header.Seq + 1; seq <= source.Head().Header.Seq; seq++ {
+// FollowSealed is like Follow for a validator: each partial block's sub-blocks go in the same batch as its frame.
+func (n *Node) FollowSealed(source *Node) {
+	n.follow(source, source.Tips().Shown.Seq, func(seq uint64) {
 		n.Store.Put(store.Wholes, seq, must(source.Store.Get(store.Wholes, seq)))
-	}
-	n.Store.Commit()
+	})
 }
 
 // NewNodeIn returns a node in a real data folder. It cannot Restart, and the caller closes its Store.
