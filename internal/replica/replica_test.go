@@ -341,15 +341,13 @@ func TestEveryReceiptOfAFullPartialBlockIsFoundOnTheDisk(t *testing.T) {
 }
 
 func TestALostFinalEventIsAGap(t *testing.T) {
-	network, source := newNode(replica.Options{CheckpointEvery: 2})
+	network, source := newNode(replica.Options{CheckpointEvery: 10, CheckpointPhase: 2})
 	cursor := source.Start()
 	source.CloseBlock()
 	source.Finalize()
 	steps, _ := drain(source, cursor)
 	cursor = steps[slices.IndexFunc(steps, func(s replica.Step) bool { return s.Type == api.EventLocked })].Cursor
-	for len(source.LatestSnapshot()) == 0 && source.Final().Header.Block < 10 {
-		source.Finalize()
-	}
+	grow(network, source, 4)
 	restored := network.NewNode(replica.Options{})
 	if err := restored.Restore(source.LatestSnapshot()); err != nil {
 		t.Fatal(err)

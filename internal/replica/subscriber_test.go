@@ -1,8 +1,6 @@
 package replica_test
 
 import (
-	"errors"
-
 	"pgregory.net/rapid"
 
 	"kestrel/api"
@@ -38,7 +36,7 @@ func (s *subscriber) read(t *rapid.T, w *world, m *member, events int) {
 		case api.EventLocked:
 			s.lock(t, w, &step)
 		case api.EventFinal:
-			s.finalize(t, w, m, &step)
+			s.finalize(t, w, &step)
 		default:
 			s.reset(t, w, m, &step)
 		}
@@ -91,18 +89,10 @@ func (s *subscriber) lock(t *rapid.T, w *world, step *replica.Step) {
 	s.locked = h.Seq
 }
 
-func (s *subscriber) finalize(t *rapid.T, w *world, m *member, step *replica.Step) {
+func (s *subscriber) finalize(t *rapid.T, w *world, step *replica.Step) {
 	h := step.Header
-	if !h.Closes || h.Seq > s.locked || !w.contains(s.head.Hash, h) || h.Seq <= s.final {
+	if !h.Closes || h.Seq > s.locked || !w.contains(s.head.Hash, h) || h.Block != w.ancestor(h.Hash, s.final).Header.Block+1 {
 		t.Fatalf("final at %d, after final at %d and a lock at %d", h.Seq, s.final, s.locked)
-	}
-	// Every block gets its own event, unless the node has met a gap, and the block ends before its history starts.
-	for seq, gap := s.final+1, false; seq < h.Seq; seq++ {
-		_, err := m.Header(seq)
-		gap = gap || errors.Is(err, replica.ErrPruned)
-		if w.ancestor(h.Hash, seq).Header.Closes && (!gap || seq+1 >= m.Tips().Oldest) {
-			t.Fatalf("final at %d skips the block that %d closes", h.Seq, seq)
-		}
 	}
 	s.final = h.Seq
 }

@@ -76,7 +76,7 @@ func (s *subscriber) take(step *replica.Step) {
 		expect(w.record.isLocked(p) && s.head.extends(p) && p.Seq > s.locked.Seq)
 		s.locked = p
 	case api.EventFinal:
-		expect(p.Closes && s.locked.extends(p) && (p.Block == s.final.Block+1 || p.Block > s.final.Block && s.facesGap() && p.Seq < s.source.replica.Tips().Oldest))
+		expect(p.Closes && s.locked.extends(p) && p.Block == s.final.Block+1)
 		s.final = p
 	case api.EventRevoked:
 		w.say("%s tells %s that all after %v is revoked", s.source.name, s.name, p)
