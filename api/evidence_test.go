@@ -6,7 +6,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/chaintest"
+	"kestrel/internal/lab/chaintest"
 )
 
 func FuzzEvidence(f *testing.F) {

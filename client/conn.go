@@ -14,7 +14,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"kestrel/api"
-	"kestrel/internal/socket"
+	"kestrel/internal/transport/socket"
 )
 
 // Errors of a Conn. A node's own errors are of type *api.Error.

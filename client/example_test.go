@@ -9,8 +9,8 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
-	"kestrel/internal/rpc"
-	"kestrel/internal/rpc/rpctest"
+	"kestrel/internal/lab/rpctest"
+	"kestrel/internal/node/rpc"
 )
 
 // exampleNetwork stands in for 'kestrel devnet', and a wallet with 100.00 in it.

@@ -10,8 +10,8 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
-	"kestrel/internal/replica"
-	"kestrel/internal/rpc"
+	"kestrel/internal/node/rpc"
+	"kestrel/internal/state/replica"
 )
 
 // follow returns a function that takes events such as "partial 3 [1 2]": the type, the seq and the receipts' amounts.

@@ -8,8 +8,8 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/chaintest"
-	"kestrel/internal/replica"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/state/replica"
 )
 
 func TestATrailNoticesWhatANodeMustNotSay(t *testing.T) {

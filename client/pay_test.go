@@ -10,9 +10,9 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
-	"kestrel/internal/chaintest"
-	"kestrel/internal/rpc"
-	"kestrel/internal/rpc/rpctest"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/rpctest"
+	"kestrel/internal/node/rpc"
 )
 
 type fixture struct {

@@ -40,6 +40,6 @@ So the aim is about met where it matters, on a busy node, and missed on an idle 
 a send plus a third of a core for waking up every millisecond. A refusal costs about the same as an acceptance,
 not less, because the payment is decoded and looked up before the lane can refuse it.
 
-The WebSocket library flushes after every message. Rather than replace it, `internal/socket` puts a cork under
+The WebSocket library flushes after every message. Rather than replace it, `internal/transport/socket` puts a cork under
 it. The three hand-written encoders and the one hand-written parser are each held to the library by a
 property or fuzz test.

@@ -14,7 +14,7 @@ period per hop, which uses up 500 ms at depth four.
 
 ## What the simulation found
 
-`internal/tree` runs its shipping `Node` in virtual time, over a model of the server and the chain. The burst pauses
+`internal/protocol/tree` runs its shipping `Node` in virtual time, over a model of the server and the chain. The burst pauses
 the first quarter of the read nodes, kills a validator while the chain stops for 300 ms, and wipes a sixth. With 300
 nodes the first version passed: 403 to 427 ms of silence, which is the chain's own. With 4,000, where the paused quarter is the
 whole top of the tree, it did not. The longest silence at an untouched node:

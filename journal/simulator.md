@@ -1,8 +1,8 @@
 # The simulator
 
 Real processes give a few dozen faults a minute, and never the same one twice. The bugs that matter here need
-three or four faults in one order. So `internal/sim` runs the shipping consensus, lanes, ledger, feed and choice of
-branch in one goroutine, on simulated links, disks and clocks. `go test ./internal/sim` runs 1,000 seeds,
+three or four faults in one order. So `internal/lab/sim` runs the shipping consensus, lanes, ledger, feed and choice of
+branch in one goroutine, on simulated links, disks and clocks. `go test ./internal/lab/sim` runs 1,000 seeds,
 `kestrel sim --seeds N` any number, and `kestrel sim --verbose --first SEED` tells one run's story. A seed names a run
 only for one version of the code, so the seeds below no longer show their bugs.
 

@@ -11,9 +11,9 @@ import (
 	"strings"
 	"time"
 
-	"kestrel/internal/bench"
-	"kestrel/internal/check"
-	"kestrel/internal/report"
+	"kestrel/internal/lab/bench"
+	"kestrel/internal/lab/check"
+	"kestrel/internal/lab/report"
 )
 
 const benchValidators = 4

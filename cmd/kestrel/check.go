@@ -9,8 +9,8 @@ import (
 	"os"
 	"time"
 
-	"kestrel/internal/check"
-	"kestrel/internal/history"
+	"kestrel/internal/lab/check"
+	"kestrel/internal/lab/history"
 )
 
 type checkCommand struct {

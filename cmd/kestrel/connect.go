@@ -15,7 +15,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/client"
-	"kestrel/internal/genesis"
+	"kestrel/internal/state/genesis"
 )
 
 // clientFlags say which nodes a client command talks to.

@@ -11,8 +11,8 @@ import (
 	"strings"
 
 	"kestrel/chain"
-	"kestrel/internal/dashboard"
-	"kestrel/internal/devnet"
+	"kestrel/internal/lab/dashboard"
+	"kestrel/internal/lab/devnet"
 )
 
 // firstPort is where a devnet's first validator listens if it can, and where the client commands look.

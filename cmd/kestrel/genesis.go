@@ -6,7 +6,7 @@ import (
 	"os"
 
 	"kestrel/chain"
-	"kestrel/internal/genesis"
+	"kestrel/internal/state/genesis"
 )
 
 type genesisCommand struct {

@@ -6,7 +6,7 @@ import (
 	"io"
 
 	"kestrel/chain"
-	"kestrel/internal/genesis"
+	"kestrel/internal/state/genesis"
 )
 
 type keyCommand struct {

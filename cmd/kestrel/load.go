@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"kestrel/chain"
-	"kestrel/internal/bench"
-	"kestrel/internal/genesis"
-	"kestrel/internal/load"
-	"kestrel/internal/netem"
+	"kestrel/internal/lab/bench"
+	"kestrel/internal/lab/load"
+	"kestrel/internal/state/genesis"
+	"kestrel/internal/transport/netem"
 )
 
 type loadCommand struct {

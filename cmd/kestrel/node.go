@@ -12,11 +12,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kestrel/internal/daemon"
-	"kestrel/internal/direct"
-	"kestrel/internal/genesis"
-	"kestrel/internal/netem"
-	"kestrel/internal/rpc"
+	"kestrel/internal/node/daemon"
+	"kestrel/internal/node/rpc"
+	"kestrel/internal/state/genesis"
+	"kestrel/internal/transport/direct"
+	"kestrel/internal/transport/netem"
 )
 
 // nodeFlags are those that validators and read nodes share.

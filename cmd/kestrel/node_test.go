@@ -14,10 +14,10 @@ import (
 	"github.com/alecthomas/kong"
 
 	"kestrel/chain"
-	"kestrel/internal/chaintest"
-	"kestrel/internal/genesis"
-	"kestrel/internal/replica"
-	"kestrel/internal/store"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/state/genesis"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
 )
 
 // An operator runs commands in a folder with a genesis, a validator's key and settings, and a chain of one block.

@@ -13,7 +13,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/client"
-	"kestrel/internal/genesis"
+	"kestrel/internal/state/genesis"
 )
 
 type payCommand struct {

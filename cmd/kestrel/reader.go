@@ -7,8 +7,8 @@ import (
 	"runtime/debug"
 	"time"
 
-	"kestrel/internal/daemon"
-	"kestrel/internal/reader"
+	"kestrel/internal/node/daemon"
+	"kestrel/internal/node/reader"
 )
 
 type readerCommand struct {

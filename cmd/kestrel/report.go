@@ -6,9 +6,9 @@ import (
 	"path/filepath"
 	"strings"
 
-	"kestrel/internal/bench"
-	"kestrel/internal/load"
-	"kestrel/internal/report"
+	"kestrel/internal/lab/bench"
+	"kestrel/internal/lab/load"
+	"kestrel/internal/lab/report"
 )
 
 type reportCommand struct {

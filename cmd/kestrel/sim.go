@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"kestrel/internal/sim"
+	"kestrel/internal/lab/sim"
 )
 
 type simCommand struct {

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"kestrel/internal/consensus"
-	"kestrel/internal/daemon"
-	"kestrel/internal/genesis"
-	"kestrel/internal/validator"
+	"kestrel/internal/node/daemon"
+	"kestrel/internal/node/validator"
+	"kestrel/internal/protocol/consensus"
+	"kestrel/internal/state/genesis"
 )
 
 type validatorCommand struct {

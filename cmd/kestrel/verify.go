@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"io"
 
-	"kestrel/internal/audit"
-	"kestrel/internal/genesis"
-	"kestrel/internal/store"
+	"kestrel/internal/node/verify"
+	"kestrel/internal/state/genesis"
+	"kestrel/internal/state/store"
 )
 
 type verifyCommand struct {
@@ -29,8 +29,8 @@ func (v *verifyCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	s, err := v.audit(ctx, g)
-	if errors.Is(err, audit.ErrFalse) || errors.Is(err, store.ErrCorrupt) {
+	s, err := v.replay(ctx, g)
+	if errors.Is(err, verify.ErrFalse) || errors.Is(err, store.ErrCorrupt) {
 		return exitError{err, exitFalseChain}
 	} else if err != nil {
 		return err
@@ -40,24 +40,24 @@ func (v *verifyCommand) Run(ctx context.Context, out io.Writer) error {
 		s.Last.Block, s.Payments, s.SubBlocks, s.Certificates, s.StateRoots, s.Last.Hash))
 }
 
-func (v *verifyCommand) audit(ctx context.Context, g *genesis.Genesis) (audit.Summary, error) {
+func (v *verifyCommand) replay(ctx context.Context, g *genesis.Genesis) (verify.Summary, error) {
 	if v.Data != "" {
-		return audit.Folder(ctx, g, v.Data)
+		return verify.Folder(ctx, g, v.Data)
 	}
 	c, err := v.connect(ctx)
 	if err != nil {
-		return audit.Summary{}, err
+		return verify.Summary{}, err
 	}
 	defer c.Close()
 	if served := c.Network().ID; served != g.Network.ID {
-		return audit.Summary{}, fmt.Errorf("the node serves chain %s, and the genesis is that of %s", served, g.Network.ID)
+		return verify.Summary{}, fmt.Errorf("the node serves chain %s, and the genesis is that of %s", served, g.Network.ID)
 	}
 	status, err := c.Status(ctx)
 	if err != nil {
-		return audit.Summary{}, err
+		return verify.Summary{}, err
 	}
 	if status.AsOf.Stale {
-		return audit.Summary{}, fmt.Errorf("the node is not current: %s", status.Reason)
+		return verify.Summary{}, fmt.Errorf("the node is not current: %s", status.Reason)
 	}
-	return audit.Run(ctx, g, c.Block, status.Final.Block)
+	return verify.Run(ctx, g, c.Block, status.Final.Block)
 }

@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
-	"kestrel/internal/chaintest"
-	"kestrel/internal/genesis"
-	"kestrel/internal/rpc"
-	"kestrel/internal/rpc/rpctest"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/rpctest"
+	"kestrel/internal/node/rpc"
+	"kestrel/internal/state/genesis"
 )
 
 // A wallet runs commands against a make-believe network, with account 0's key.

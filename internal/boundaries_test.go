@@ -1,0 +1,184 @@
+// These tests hold the structure that docs/architecture.md describes. They read
+// the source, for every platform, and leave out test files.
+package internal_test
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+const module = "kestrel/"
+
+// layers lists, for each layer, the others that it may import.
+var layers = map[string][]string{
+	"chain":              {},
+	"api":                {"chain"},
+	"internal/state":     {"chain", "api"},
+	"internal/protocol":  {"chain", "api", "internal/state"},
+	"internal/transport": {"chain"},
+	"client":             {"chain", "api", "internal/transport"},
+	"internal/node":      {"chain", "api", "internal/state", "internal/protocol", "internal/transport", "client"},
+	"internal/lab":       {"chain", "api", "internal/state", "internal/protocol", "internal/transport", "client", "internal/node", "web"},
+	"cmd":                {"chain", "api", "internal", "client"},
+	"examples":           {"chain", "api", "client"},
+	"web":                {},
+	"audit":              {},
+}
+
+// pure code gets the time, its messages and its disk from its caller, so a simulation can run it.
+var pure = []string{"chain", "api", "internal/state/ledger", "internal/state/replica", "internal/protocol"}
+
+var (
+	impureImports = []string{"net", "os", "syscall", "io/fs", "io/ioutil", "context", "crypto/rand", "crypto/tls", "golang.org/x/sys", "golang.org/x/sync"}
+	clockReadings = []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTimer", "NewTicker"}
+	seededRandom  = []string{"Rand", "New", "NewPCG", "NewChaCha8"}
+)
+
+func TestLayersPointOneWay(t *testing.T) {
+	for _, f := range sources(t) {
+		own := ""
+		for layer := range layers {
+			if within(f.path, layer) {
+				own = layer
+			}
+		}
+		if own == "" {
+			t.Errorf("%s is in no layer", f.path)
+		}
+		for _, target := range f.ours() {
+			if !within(target, own) && !within(target, layers[own]...) {
+				t.Errorf("%s imports %s, which %s may not", f.path, target, own)
+			}
+		}
+	}
+}
+
+func TestPureCodeHasNoSocketsFilesClocksGoroutinesOrGlobalRandomness(t *testing.T) {
+	for _, f := range sources(t, pure...) {
+		for _, target := range f.imports {
+			if within(target, impureImports...) {
+				t.Errorf("%s imports %s", f.path, target)
+			}
+		}
+		ast.Inspect(f.syntax, func(node ast.Node) bool {
+			if _, ok := node.(*ast.GoStmt); ok {
+				t.Errorf("%s starts a goroutine", f.path)
+			}
+			switch from, name := f.reference(node); {
+			case from == "time" && slices.Contains(clockReadings, name),
+				from == "sync" && name == "WaitGroup",
+				within(from, "math/rand") && !slices.Contains(seededRandom, name):
+				t.Errorf("%s uses %s.%s", f.path, from, name)
+			}
+			return true
+		})
+	}
+}
+
+// A checker that ran the ledger would agree with the ledger's mistakes.
+func TestTheCheckerSharesNoCodeWithTheNodes(t *testing.T) {
+	judges := []string{"internal/lab/check", "internal/lab/history"}
+	for _, f := range sources(t, judges...) {
+		for _, target := range f.ours() {
+			if !within(target, "chain", "api") && !within(target, judges...) {
+				t.Errorf("%s imports %s", f.path, target)
+			}
+		}
+	}
+}
+
+// Another module cannot name an internal type.
+func TestTheClientExposesNothingInternal(t *testing.T) {
+	for _, f := range sources(t, "client") {
+		ast.FileExports(f.syntax)
+		ast.Inspect(f.syntax, func(node ast.Node) bool {
+			if from, name := f.reference(node); within(from, module+"internal") {
+				t.Errorf("%s exposes %s.%s", f.path, from, name)
+			}
+			_, isBody := node.(*ast.BlockStmt)
+			return !isBody
+		})
+	}
+}
+
+type source struct {
+	path    string // from the repository's root
+	syntax  *ast.File
+	imports map[string]string // by the name that the file uses
+}
+
+// sources parses the Go files below some folders, or all of them.
+func sources(t *testing.T, folders ...string) (files []source) {
+	t.Helper()
+	if len(folders) == 0 {
+		folders = []string{"."}
+	}
+	for _, folder := range folders {
+		err := fs.WalkDir(os.DirFS(".."), folder, func(name string, entry fs.DirEntry, err error) error {
+			switch {
+			case err != nil:
+				return err
+			case entry.IsDir() && name != "." && (entry.Name() == "node_modules" || entry.Name()[0] == '.'):
+				return fs.SkipDir
+			case !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go"):
+				return nil
+			}
+			f, err := parse(name)
+			files = append(files, f)
+			return err
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	return files
+}
+
+func parse(name string) (source, error) {
+	syntax, err := parser.ParseFile(token.NewFileSet(), path.Join("..", name), nil, parser.SkipObjectResolution)
+	if err != nil {
+		return source{}, err
+	}
+	f := source{path: name, syntax: syntax, imports: map[string]string{}}
+	for _, spec := range syntax.Imports {
+		target, _ := strconv.Unquote(spec.Path.Value)
+		local := path.Base(strings.TrimSuffix(target, "/v2"))
+		if spec.Name != nil && spec.Name.Name != "_" {
+			local = spec.Name.Name
+		}
+		f.imports[local] = target
+	}
+	return f, nil
+}
+
+// ours returns the file's imports from this repository, as folders.
+func (f source) ours() (folders []string) {
+	for _, target := range f.imports {
+		if folder, ok := strings.CutPrefix(target, module); ok {
+			folders = append(folders, folder)
+		}
+	}
+	return folders
+}
+
+// reference returns the package and name in an expression such as time.Now, or nothing.
+func (f source) reference(node ast.Node) (from, name string) {
+	if selector, ok := node.(*ast.SelectorExpr); ok {
+		if local, ok := selector.X.(*ast.Ident); ok {
+			return f.imports[local.Name], selector.Sel.Name
+		}
+	}
+	return "", ""
+}
+
+func within(name string, folders ...string) bool {
+	return slices.ContainsFunc(folders, func(folder string) bool { return strings.HasPrefix(name+"/", folder+"/") })
+}

@@ -1,0 +1,247 @@
+// Package bench runs a scenario: it starts a devnet, puts it under load while
+// faults strike, stops it, and has the history checked against every promise.
+//
+// It owns the order of those steps, the faults' timing and the report. Packages
+// devnet, load and check do the work.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/check"
+	"kestrel/internal/lab/devnet"
+	"kestrel/internal/lab/load"
+)
+
+// drainPatience is how long purchases and nodes get, after the last send and the last fault, to come to rest.
+const drainPatience = 30 * time.Second
+
+// Config describes a run.
+type Config struct {
+	Scenario Scenario
+	Seed     uint64
+	// EthShare is the share of purchases that are sent as Ethereum transfers.
+	EthShare float64
+	// RandomFaults adds faults drawn from the seed.
+	RandomFaults bool
+	Regions      bool
+	// Dir keeps the network's logs and disks, and History the history. Otherwise both are temporary.
+	Dir, History string
+	// Program is the kestrel executable; by default, this one.
+	Program string
+	// Command is how the run was asked for. It only goes into the report.
+	Command  string
+	Limits   check.Limits
+	Progress io.Writer
+}
+
+type run struct {
+	Config
+	schedule   load.Schedule
+	network    *devnet.Network
+	load       *load.Load
+	injections []injection
+	// ethereumAccounts is how many accounts pay the transfers.
+	ethereumAccounts int
+}
+
+// Run runs a scenario. An error means that the run itself failed; Report.Err says whether the chain did.
+func Run(ctx context.Context, config Config) (*Report, error) {
+	r := &run{Config: config}
+	r.Progress = &lockedWriter{out: config.Progress}
+	if err := r.plan(); err != nil {
+		return nil, err
+	}
+	began := time.Now()
+	fmt.Fprintf(r.Progress, "seed %d; starting %d validators and %d read nodes with %d accounts\n",
+		r.Seed, r.Scenario.Validators, r.Scenario.Readers, r.Scenario.Accounts)
+	network, err := devnet.Start(ctx, r.shape())
+	if err != nil {
+		return nil, err
+	}
+	r.network = network
+	report, err := r.measureAndCheck(ctx)
+	if err = errors.Join(err, network.Stop()); err != nil {
+		return nil, err
+	}
+	report.Startup = load.InMillis(r.load.Start().Sub(began))
+	return report, nil
+}
+
+func (r *run) shape() devnet.Config {
+	s := r.Scenario
+	return devnet.Config{
+		Validators: s.Validators, Readers: s.Readers, Accounts: s.Accounts, Balance: chain.Amount(s.Balance),
+		EthereumAccounts: r.ethereumAccounts, Regions: r.Regions, Dir: r.Dir, Program: r.Program,
+	}
+}
+
+// plan fixes the load and the faults.
+func (r *run) plan() (err error) {
+	shape := r.shape()
+	if err := errors.Join(shape.Check(), r.Scenario.Check()); err != nil {
+		return err
+	}
+	if r.schedule, err = r.Scenario.Schedule(r.Seed); err != nil {
+		return err
+	}
+	if !(r.EthShare >= 0 && r.EthShare <= 1) {
+		return fmt.Errorf("the share of Ethereum transfers is from 0 to 1, not %v", r.EthShare)
+	}
+	r.schedule, r.ethereumAccounts = r.schedule.WithTransfers(r.EthShare, shape.Balance)
+	if r.RandomFaults {
+		r.Scenario.Faults = append(RandomFaults(r.Seed, &r.Scenario, r.schedule.Duration), r.Scenario.Faults...)
+	}
+	for _, fault := range r.Scenario.Faults {
+		r.injections = append(r.injections, injection{Fault: fault})
+	}
+	return nil
+}
+
+func (r *run) measureAndCheck(ctx context.Context) (*Report, error) {
+	if !r.network.Fresh() {
+		return nil, fmt.Errorf("%s holds a chain that has already run, whose payments this history would lack", r.Dir)
+	}
+	if r.History == "" {
+		r.History = r.network.Path("history")
+	}
+	file, err := os.Create(r.History)
+	if err != nil {
+		return nil, err
+	}
+	report, err := r.supervised(ctx, func(ctx context.Context) (*Report, error) { return r.measure(ctx, file) })
+	if err = errors.Join(err, file.Close()); err != nil {
+		return nil, err
+	}
+	r.network.Halt()
+
+	fmt.Fprintln(r.Progress, "checking the history")
+	checked, err := check.Files(ctx, []string{r.History}, r.Limits)
+	if err != nil {
+		return nil, fmt.Errorf("checking the history: %w", err)
+	}
+	report.Check, report.Violations = checked, checked.Count()
+	return report, nil
+}
+
+// supervised does some work, unless a node ends by itself meanwhile.
+func (r *run) supervised(ctx context.Context, work func(context.Context) (*Report, error)) (*Report, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		select {
+		case exit := <-r.network.Exits():
+			cancel(exit)
+		case <-ctx.Done():
+		}
+	}()
+	report, err := work(ctx)
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	return report, err
+}
+
+func (r *run) measure(ctx context.Context, history io.Writer) (_ *Report, err error) {
+	if err := r.network.Remember(ctx, r.rewound()...); err != nil {
+		return nil, fmt.Errorf("copying disks to rewind to: %w", err)
+	}
+	r.load, err = load.Prepare(ctx, load.Config{
+		Network: r.network.Genesis.Network, Validators: endpoints(r.network.Validators), Readers: endpoints(r.network.Readers),
+		Schedule: r.schedule, Balance: chain.Amount(r.Scenario.Balance), History: history, Progress: r.Progress,
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, r.load.Close()) }()
+
+	usage, err := r.offer(ctx)
+	if err != nil {
+		return nil, err
+	}
+	results := r.load.Stop(ctx)
+	for i := range r.injections {
+		r.load.Record(r.injections[i].record())
+	}
+	fmt.Fprintln(r.Progress, "fetching the final chain")
+	if err := r.load.RecordChain(ctx, r.network.Genesis.Opening.Rows()); err != nil {
+		return nil, err
+	}
+	return r.report(results, usage), nil
+}
+
+// offer runs the load and the faults until all has come to rest, and returns what each node spent on the load.
+func (r *run) offer(ctx context.Context) (usage map[*devnet.Node]devnet.Usage, err error) {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	recovery, endRecovery := context.WithCancel(ctx)
+	defer endRecovery()
+
+	var active, recovering sync.WaitGroup
+	for i := range r.injections {
+		in := &r.injections[i]
+		active.Go(func() {
+			if err := r.inject(ctx, in); err != nil {
+				fail(fmt.Errorf("could not %s %s at %s: %w", in.Do, in.Target, in.At, err))
+			} else if in.For != nil {
+				recovering.Go(func() { in.awaitRecovery(recovery) })
+			}
+		})
+	}
+	active.Go(func() { usage = r.meter(ctx) })
+	r.load.Offer(ctx)
+	active.Wait()
+
+	impatient := time.AfterFunc(drainPatience, endRecovery)
+	defer impatient.Stop()
+	r.load.Drain(ctx, drainPatience)
+	recovering.Wait()
+	return usage, context.Cause(ctx)
+}
+
+// meter returns the CPU time that each node used while the schedule ran, and its peak memory until the end of it.
+func (r *run) meter(ctx context.Context) map[*devnet.Node]devnet.Usage {
+	usage := make(map[*devnet.Node]devnet.Usage)
+	sleepUntil(ctx, r.load.Start())
+	for _, node := range r.network.Nodes() {
+		usage[node] = node.Usage()
+	}
+	sleepUntil(ctx, r.load.Start().Add(r.schedule.Duration))
+	for node, before := range usage {
+		after := node.Usage()
+		after.CPU -= before.CPU
+		usage[node] = after
+	}
+	return usage
+}
+
+func (r *run) say(at time.Time, format string, args ...any) {
+	fmt.Fprintf(r.Progress, "%5.1fs  %s\n", at.Sub(r.load.Start()).Seconds(), fmt.Sprintf(format, args...))
+}
+
+func endpoints(nodes []*devnet.Node) []load.Endpoint {
+	list := make([]load.Endpoint, len(nodes))
+	for i, node := range nodes {
+		list[i] = load.Endpoint{Name: node.Name, URL: node.URL, Region: node.Region}
+	}
+	return list
+}
+
+// A lockedWriter lets the load and the faults share one writer.
+type lockedWriter struct {
+	mu  sync.Mutex
+	out io.Writer
+}
+
+func (w *lockedWriter) Write(text []byte) (int, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.out.Write(text)
+}

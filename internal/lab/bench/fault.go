@@ -1,0 +1,151 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/devnet"
+)
+
+// A Fault is something done to some nodes during a run.
+type Fault struct {
+	At Duration `json:"at"`
+	Do Action   `json:"do"`
+	// By is how long a delay is.
+	By     Duration `json:"by,omitempty"`
+	Target Target   `json:"target"`
+	// Followers adds the read nodes whose stream comes from the targeted validators.
+	// Isolated validators show their partial blocks to no shop without them.
+	Followers bool `json:"followers,omitempty"`
+	// AfterPartial waits until the proposer has streamed that many partial blocks of a block.
+	AfterPartial int `json:"after_partial,omitempty"`
+	// For is how long it lasts. Without it, it is never undone.
+	For *Duration `json:"for,omitempty"`
+}
+
+// An Action is a kind of fault.
+type Action string
+
+// The actions.
+const (
+	Kill    Action = "kill"
+	Wipe    Action = "wipe"
+	Rewind  Action = "rewind"
+	Pause   Action = "pause"
+	Isolate Action = "isolate"
+	Delay   Action = "delay"
+)
+
+var actions = []Action{Kill, Wipe, Rewind, Pause, Isolate, Delay}
+
+func (f *Fault) check(s *Scenario) error {
+	switch {
+	case !slices.Contains(actions, f.Do):
+		return fmt.Errorf("%q is none of %v", f.Do, actions)
+	case f.Do == Delay && f.By == 0:
+		return errors.New(`a delay needs a "by"`)
+	case f.Do == Rewind && f.Followers:
+		return errors.New("followers cannot be rewound, since nobody knows at the start who they will be")
+	case f.AfterPartial < 0 || f.AfterPartial > chain.PartialsPerBlock:
+		return fmt.Errorf("a block has no partial block %d", f.AfterPartial)
+	}
+	t, err := f.Target.parse()
+	if err != nil {
+		return err
+	}
+	size := s.Validators
+	if t.group == groupReaders {
+		size = s.Readers
+	}
+	if t.last >= size {
+		return fmt.Errorf("%s names more nodes than the network has", f.Target)
+	}
+	return nil
+}
+
+// steps returns how to apply the fault, and how to undo it.
+func (f *Fault) steps(n *devnet.Network) (apply, undo func(...*devnet.Node) error) {
+	delay := func(by Duration) func(...*devnet.Node) error {
+		return func(nodes ...*devnet.Node) error { return n.Delay(time.Duration(by), nodes...) }
+	}
+	switch f.Do {
+	case Kill:
+		return n.Kill, n.Restart
+	case Wipe:
+		return n.Wipe, n.Restart
+	case Rewind:
+		return n.Rewind, n.Restart
+	case Pause:
+		return n.Pause, n.Resume
+	case Isolate:
+		return n.Isolate, n.Heal
+	default:
+		return delay(f.By), delay(-f.By)
+	}
+}
+
+// A Target names nodes: "validators:3", "validators:0-18", "readers:0-99", "proposer",
+// "next-proposer", or "proposer+2" for the proposer and the two validators after it.
+type Target string
+
+const (
+	groupValidators   = "validators"
+	groupReaders      = "readers"
+	groupProposer     = "proposer"
+	groupNextProposer = "next-proposer"
+)
+
+// A span is a parsed Target. For the proposers, first and last count from that validator.
+type span struct {
+	group       string
+	first, last int
+}
+
+var (
+	fixedTarget  = regexp.MustCompile(`^(validators|readers):(\d{1,6})(?:-(\d{1,6}))?$`)
+	movingTarget = regexp.MustCompile(`^(proposer|next-proposer)(?:\+(\d{1,6}))?$`)
+)
+
+func (t Target) parse() (span, error) {
+	number := func(digits string, otherwise int) int {
+		if n, err := strconv.Atoi(digits); err == nil {
+			return n
+		}
+		return otherwise
+	}
+	if match := movingTarget.FindStringSubmatch(string(t)); match != nil {
+		return span{group: match[1], last: number(match[2], 0)}, nil
+	}
+	if match := fixedTarget.FindStringSubmatch(string(t)); match != nil {
+		first := number(match[2], 0)
+		if last := number(match[3], first); first <= last {
+			return span{group: match[1], first: first, last: last}, nil
+		}
+	}
+	return span{}, fmt.Errorf("%q is no target: try proposer, next-proposer, proposer+2, validators:3 or readers:0-9", t)
+}
+
+func (s span) moving() bool { return s.group == groupProposer || s.group == groupNextProposer }
+
+// nodes returns the nodes of the span. A moving one needs the latest header.
+func (s span) nodes(n *devnet.Network, header *chain.Header) []*devnet.Node {
+	var from chain.Validator
+	switch s.group {
+	case groupReaders:
+		return n.Readers[s.first : s.last+1]
+	case groupProposer:
+		from = header.Proposer()
+	case groupNextProposer:
+		from = header.Next
+	}
+	var nodes []*devnet.Node
+	for i := s.first; i <= s.last; i++ {
+		nodes = append(nodes, n.Validators[(int(from)+i)%len(n.Validators)])
+	}
+	return nodes
+}

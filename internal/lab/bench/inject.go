@@ -1,0 +1,133 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/devnet"
+	"kestrel/internal/lab/history"
+)
+
+// An injection is a fault as it happened.
+type injection struct {
+	Fault
+	nodes []*devnet.Node
+	// cue is the partial block that set it off, if one did.
+	cue *chain.Header
+	// until is zero if it was never undone, and recovered if its nodes were not all seen ready again.
+	from, until, recovered time.Time
+}
+
+// rewound returns every node that a fault may have to rewind.
+func (r *run) rewound() (nodes []*devnet.Node) {
+	wanted := make(map[*devnet.Node]bool)
+	for _, fault := range r.Scenario.Faults {
+		if target, _ := fault.Target.parse(); fault.Do == Rewind {
+			if target.moving() {
+				target = span{group: groupValidators, last: len(r.network.Validators) - 1}
+			}
+			for _, node := range target.nodes(r.network, nil) {
+				wanted[node] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(r.network.Nodes(), func(node *devnet.Node) bool { return !wanted[node] })
+}
+
+// inject applies the fault at its time, and undoes it.
+func (r *run) inject(ctx context.Context, in *injection) error {
+	target, err := in.Target.parse()
+	if err != nil {
+		return err
+	}
+	at := r.load.Start().Add(time.Duration(in.At))
+	sleepUntil(ctx, at.Add(-devnet.CueLead))
+	var followers map[*devnet.Node][]*devnet.Node
+	if in.Followers {
+		asking, cancel := context.WithTimeout(ctx, devnet.CueLead/2)
+		followers = r.network.Followers(asking)
+		cancel()
+	}
+	if target.moving() || in.AfterPartial > 0 {
+		if in.cue, err = r.network.AwaitCue(ctx, at, in.AfterPartial); err != nil {
+			return err
+		}
+	} else if !sleepUntil(ctx, at) {
+		return context.Cause(ctx)
+	}
+	for _, node := range target.nodes(r.network, in.cue) {
+		in.nodes = append(append(in.nodes, node), followers[node]...)
+	}
+	if (in.Do == Kill || in.Do == Pause) && !in.anyUp() {
+		return errors.New("its targets are already dead")
+	}
+	apply, undo := in.steps(r.network)
+	in.from = time.Now()
+	if err := apply(in.nodes...); err != nil {
+		return err
+	}
+	r.say(in.from, "%s %s", in.Do, describe(in.nodes))
+	if in.For == nil {
+		return nil
+	}
+	if !sleepUntil(ctx, in.from.Add(time.Duration(*in.For))) {
+		return context.Cause(ctx)
+	}
+	if err := undo(in.nodes...); err != nil {
+		return err
+	}
+	in.until = time.Now()
+	r.say(in.until, "end of %s %s", in.Do, describe(in.nodes))
+	return nil
+}
+
+// anyUp reports whether any target has a process, or is just being given one by a fault that ends now.
+func (in *injection) anyUp() bool {
+	const patience = 100 * time.Millisecond
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		if slices.ContainsFunc(in.nodes, (*devnet.Node).Running) {
+			return true
+		}
+	}
+	return false
+}
+
+// awaitRecovery notes when the last of the fault's nodes is current again, and votes.
+func (in *injection) awaitRecovery(ctx context.Context) {
+	errs := make([]error, len(in.nodes))
+	var all sync.WaitGroup
+	for i, node := range in.nodes {
+		all.Go(func() { errs[i] = node.AwaitReady(ctx) })
+	}
+	if all.Wait(); errors.Join(errs...) == nil {
+		in.recovered = time.Now()
+	}
+}
+
+func (in *injection) record() *history.Fault {
+	return &history.Fault{Do: string(in.Do), Nodes: devnet.Names(in.nodes), From: in.from, Until: in.until}
+}
+
+func describe(nodes []*devnet.Node) string {
+	const most = 10
+	names := strings.Join(devnet.Names(nodes[:min(len(nodes), most)]), " ")
+	if len(nodes) > most {
+		return fmt.Sprintf("%s and %d more", names, len(nodes)-most)
+	}
+	return names
+}
+
+// sleepUntil reports whether the time came before the context ended.
+func sleepUntil(ctx context.Context, t time.Time) bool {
+	select {
+	case <-time.After(time.Until(t)):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

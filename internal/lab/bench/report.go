@@ -1,0 +1,140 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/check"
+	"kestrel/internal/lab/devnet"
+	"kestrel/internal/lab/load"
+)
+
+// A Report is what a run measured and what its check found.
+type Report struct {
+	Violations int `json:"violations"`
+	load.Summary
+	// CPU is the mean for one node, and Memory the largest.
+	CPU    ByRole `json:"cpu_us_per_payment"`
+	Memory ByRole `json:"peak_rss_mib"`
+
+	Setting Setting `json:"setting"`
+	Seed    uint64  `json:"seed"`
+	// Startup runs from the command to the load.
+	Startup load.Millis   `json:"startup_ms"`
+	Faults  []FaultReport `json:"faults"`
+	Check   *check.Report `json:"check"`
+	// Unmet lists the scenario's expectations that the run did not meet.
+	Unmet []string `json:"unmet,omitempty"`
+}
+
+// ByRole is one figure for each kind of node.
+type ByRole struct {
+	Validator float64 `json:"validator"`
+	Reader    float64 `json:"reader"`
+}
+
+// A FaultReport is what one fault cost. Its silence, waits and revocations are
+// those from its start until a second after its end, or for a lasting one until the end of the run.
+type FaultReport struct {
+	Fault
+	Nodes []string `json:"nodes"`
+	// Began counts from the start of the load, and Cue is the partial block that it waited for.
+	Began load.Millis     `json:"began_ms"`
+	Cue   *chain.Position `json:"cue,omitempty"`
+
+	// These count from when it was undone: until the last of its validators votes or of its
+	// read nodes is current, and until the next block is final.
+	Recovery   *load.Millis `json:"recovery_ms,omitempty"`
+	Finalizing *load.Millis `json:"finalizing_resumes_ms,omitempty"`
+
+	Silence load.Millis `json:"longest_silence_ms"`
+	// The waits of the purchases that were scheduled in the whole seconds around its start.
+	CaughtProvisional load.Percentiles `json:"caught_provisional_ms"`
+	CaughtFinal       load.Percentiles `json:"caught_final_ms"`
+	Revoked           int              `json:"revoked"`
+	RevokedValue      chain.Amount     `json:"revoked_value"`
+}
+
+// Err says why the run is a failure, if it is.
+func (r *Report) Err() error {
+	if r.Violations > 0 {
+		return errors.New("promises were broken")
+	}
+	if len(r.Unmet) > 0 {
+		return errors.New(strings.Join(r.Unmet, "; "))
+	}
+	return nil
+}
+
+func (r *run) report(results *load.Results, usage map[*devnet.Node]devnet.Usage) *Report {
+	var targeted []string
+	for i := range r.injections {
+		targeted = append(targeted, devnet.Names(r.injections[i].nodes)...)
+	}
+	report := &Report{Summary: results.Summary(targeted), Setting: r.setting(), Seed: r.Seed, Faults: make([]FaultReport, len(r.injections))}
+	payments := report.Paid + report.Declined
+	report.CPU.Validator, report.Memory.Validator = cost(r.network.Validators, usage, payments)
+	report.CPU.Reader, report.Memory.Reader = cost(r.network.Readers, usage, payments)
+	for i := range r.injections {
+		report.Faults[i] = r.injections[i].report(r.load.Start(), results, targeted)
+	}
+	if want := r.Scenario.Expect.Revoked; want != nil && *want != (report.Revoked > 0) {
+		report.Unmet = append(report.Unmet, fmt.Sprintf("the scenario expects revoked to be %t, but %d purchases were", *want, report.Revoked))
+	}
+	return report
+}
+
+// cost returns the nodes' mean CPU time for a payment in microseconds, and their largest memory in MiB.
+func cost(nodes []*devnet.Node, usage map[*devnet.Node]devnet.Usage, payments int) (cpu, memory float64) {
+	for _, node := range nodes {
+		cpu += float64(usage[node].CPU.Microseconds()) / float64(len(nodes)*max(payments, 1))
+		memory = max(memory, float64(usage[node].PeakMemory)/(1<<20))
+	}
+	return math.Round(cpu*10) / 10, math.Round(memory)
+}
+
+func (in *injection) report(start time.Time, results *load.Results, targeted []string) FaultReport {
+	from, until := in.from.Sub(start), time.Duration(math.MaxInt64)
+	report := FaultReport{Fault: in.Fault, Nodes: devnet.Names(in.nodes), Began: load.InMillis(from)}
+	if in.cue != nil {
+		report.Cue = new(in.cue.Position())
+	}
+	if !in.until.IsZero() {
+		undone := in.until.Sub(start)
+		until = undone + time.Second
+		report.Recovery, report.Finalizing = new(load.Forever), new(load.Forever)
+		if !in.recovered.IsZero() {
+			*report.Recovery = load.InMillis(in.recovered.Sub(in.until))
+		}
+		if i, _ := slices.BinarySearch(results.Finals, undone); i < len(results.Finals) {
+			*report.Finalizing = load.InMillis(results.Finals[i] - undone)
+		}
+	}
+	caught, during := results.Between(from-chain.SlotDuration, from+chain.SlotDuration), results.Between(from, until)
+	report.CaughtProvisional, report.CaughtFinal = caught.Provisional.Percentiles(), caught.Final.Percentiles()
+	report.Revoked, report.RevokedValue = during.Revoked, during.RevokedValue
+	report.Silence = results.LongestSilence(from, until, targeted)
+	return report
+}
+
+func (r *Report) String() string {
+	var text strings.Builder
+	fmt.Fprint(&text, r.Summary)
+	fmt.Fprintf(&text, "a validator: %.1f µs of CPU a payment, at most %.0f MiB\n", r.CPU.Validator, r.Memory.Validator)
+	fmt.Fprintf(&text, "a read node: %.1f µs of CPU a payment, at most %.0f MiB\n", r.CPU.Reader, r.Memory.Reader)
+	fmt.Fprintf(&text, "seed %d; %.1f s from the command to the load\n", r.Seed, float64(r.Startup)/1000)
+	for _, f := range r.Faults {
+		fmt.Fprintf(&text, "\n%s %s at %.1f s\n    silence %s; caught in it, p99: provisional %s, final %s; %d revoked, worth %s\n",
+			f.Do, f.Target, float64(f.Began)/1000, f.Silence, f.CaughtProvisional.P99, f.CaughtFinal.P99, f.Revoked, f.RevokedValue)
+		if f.For != nil {
+			fmt.Fprintf(&text, "    undone after %s; then all ready again: %s; next final block: %s\n", f.For, f.Recovery, f.Finalizing)
+		}
+	}
+	fmt.Fprintf(&text, "\n%s\n", r.Check)
+	return text.String()
+}

@@ -1,0 +1,113 @@
+package bench
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/load"
+)
+
+// A Scenario is a network, its load, and what goes wrong meanwhile.
+type Scenario struct {
+	Validators int `json:"validators"`
+	Readers    int `json:"readers"`
+	Accounts   int `json:"accounts"`
+	// Balance is each account's opening balance, in millionths.
+	Balance uint64 `json:"balance"`
+
+	// The load is the trace in this file, or else the built-in mix.
+	Trace    string   `json:"trace,omitempty"`
+	Rate     float64  `json:"rate,omitempty"`
+	Duration Duration `json:"duration,omitempty"`
+
+	Faults []Fault `json:"faults,omitempty"`
+	Expect Expect  `json:"expect,omitzero"`
+}
+
+// Expect is what must happen for a run to have shown anything.
+type Expect struct {
+	// Revoked, if given, says whether some shop must have a 'paid' taken back, or none may.
+	Revoked *bool `json:"revoked,omitempty"`
+}
+
+// A Duration is written as in Go: "80ms", "1m30s".
+type Duration time.Duration
+
+func (d Duration) String() string { return time.Duration(d).String() }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) error {
+	parsed, err := time.ParseDuration(string(text))
+	if err == nil && parsed < 0 {
+		err = fmt.Errorf("%s is negative", text)
+	}
+	*d = Duration(parsed)
+	return err
+}
+
+// ReadScenario reads a scenario's file. The network has the default's shape where the file is silent.
+func ReadScenario(path string, defaults Scenario) (Scenario, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return Scenario{}, err
+	}
+	s, err := parseScenario(text, defaults)
+	if err != nil {
+		return Scenario{}, fmt.Errorf("%s: %w", path, err)
+	}
+	if s.Trace != "" && !filepath.IsAbs(s.Trace) {
+		s.Trace = filepath.Join(filepath.Dir(path), s.Trace)
+	}
+	return s, nil
+}
+
+func parseScenario(text []byte, defaults Scenario) (Scenario, error) {
+	s := Scenario{Validators: defaults.Validators, Readers: defaults.Readers, Accounts: defaults.Accounts, Balance: defaults.Balance}
+	if err := json.Unmarshal(text, &s); err != nil {
+		return s, err
+	}
+	return s, s.Check()
+}
+
+// Check finds what would stop the scenario from running, before anything is started.
+func (s *Scenario) Check() error {
+	switch {
+	case s.Trace != "" && s.Rate != 0:
+		return errors.New("a scenario has a trace or a rate, not both")
+	case s.Trace == "" && (s.Rate <= 0 || s.Duration <= 0):
+		return errors.New("a scenario needs a trace, or a rate and a duration")
+	}
+	for i := range s.Faults {
+		if err := s.Faults[i].check(s); err != nil {
+			return fmt.Errorf("the fault at %s: %w", s.Faults[i].At, err)
+		}
+	}
+	return nil
+}
+
+// Schedule returns the scenario's load.
+func (s *Scenario) Schedule(seed uint64) (load.Schedule, error) {
+	if s.Trace == "" {
+		shape := load.Shape{Validators: s.Validators, Accounts: s.Accounts, Balance: chain.Amount(s.Balance)}
+		return load.Mix(seed, s.Rate, time.Duration(s.Duration), shape), nil
+	}
+	file, err := os.Open(s.Trace)
+	if err != nil {
+		return load.Schedule{}, err
+	}
+	defer file.Close()
+	schedule, err := load.ReadTrace(bufio.NewReader(file), s.Validators)
+	if err != nil {
+		return load.Schedule{}, fmt.Errorf("%s: %w", s.Trace, err)
+	}
+	return schedule, nil
+}

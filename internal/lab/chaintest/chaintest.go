@@ -1,0 +1,78 @@
+// Package chaintest stands in for a network of validators in tests. It holds all
+// their keys, so it can sign any chain at once, and it grows that chain in replicas.
+// It panics where a test has asked for the impossible.
+package chaintest
+
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"kestrel/chain"
+	"kestrel/internal/state/genesis"
+)
+
+// Funds is each account's opening balance.
+const Funds = 100 * chain.Unit
+
+// A Network is a genesis with every key, and a clock for new blocks.
+type Network struct {
+	*genesis.Genesis
+	ValidatorKeys []chain.PrivateKey
+	AccountKeys   []chain.PrivateKey
+	// Slot is the least slot of the next block. A test may move it forward.
+	Slot chain.Slot
+
+	purchases, signed uint64
+}
+
+// NewNetwork returns a network, the same for the same numbers, whose first block has this slot.
+func NewNetwork(validators, accounts int, slot chain.Slot) *Network {
+	n := &Network{Slot: slot}
+	var keys []chain.PublicKey
+	for i := range validators {
+		n.ValidatorKeys = append(n.ValidatorKeys, chain.NewKey(sha256.Sum256(fmt.Append(nil, "validator ", i))))
+		keys = append(keys, n.ValidatorKeys[i].Public())
+	}
+	var rows []chain.Account
+	for i := range accounts {
+		n.AccountKeys = append(n.AccountKeys, chain.NewKey(sha256.Sum256(fmt.Append(nil, "account ", i))))
+		rows = append(rows, chain.Account{Address: n.Address(i), Balance: Funds})
+	}
+	n.Genesis = must(genesis.Build("test", keys, rows))
+	return n
+}
+
+// Address returns account i's address.
+func (n *Network) Address(i int) chain.Address { return n.AccountKeys[i].Public().Address() }
+
+// Purchase returns a new purchase between two accounts, with the default lifetime from Slot.
+func (n *Network) Purchase(payer, payee int, amount chain.Amount) chain.Purchase {
+	n.purchases++
+	return chain.Purchase{
+		Payer: n.Address(payer), Payee: n.Address(payee), Amount: amount,
+		Reference: fmt.Sprint("order ", n.purchases), Expiry: chain.ExpiryAt(n.Slot.Start().Add(chain.DefaultLifetime)),
+	}
+}
+
+// ID returns a purchase's id.
+func (n *Network) ID(p chain.Purchase) chain.ID { return p.ID(n.Network.ID) }
+
+// Certify returns a bare majority's certificate for a header.
+func (n *Network) Certify(h *chain.Header) *chain.Certificate {
+	c := &chain.Certificate{Ballot: chain.Ballot{Term: h.Term, Seq: h.Seq, Hash: h.Hash}}
+	for voter, key := range n.ValidatorKeys[:n.Network.Quorum()] {
+		c.Votes = append(c.Votes, chain.Vote{Voter: chain.Validator(voter), Signature: key.Sign(c.Digest(n.Network.ID))})
+	}
+	return c
+}
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func check(err error) {
+	if err != nil {
+		panic(fmt.Errorf("chaintest: %w", err))
+	}
+}

@@ -1,0 +1,204 @@
+package check
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/history"
+)
+
+// Limits govern the rules that speak of time. The zero value is generous
+// enough for a slow, shared machine.
+type Limits struct {
+	// Halt is how long a majority may be up without finalizing. The default is 30 s.
+	Halt time.Duration
+	// Stale is how long after a block was final a node may still pass off an
+	// earlier state as current. The default is 5 s.
+	Stale time.Duration
+	// Recovery is how long after its end a fault still excuses drops, refusals
+	// and revocations. The default is 30 s.
+	Recovery time.Duration
+	// Verdict, if set, is how long an acceptance may wait for its verdict.
+	Verdict time.Duration
+	// Strict says that the machines had room for the load. Then only a fault excuses
+	// anything. Otherwise a stall that shows in the history does too, and so does overload.
+	Strict bool
+	// Faults are those that the histories could not record, because others caused them.
+	Faults []history.Fault
+}
+
+func (l Limits) withDefaults() Limits {
+	l.Halt = cmp.Or(l.Halt, 30*time.Second)
+	l.Stale = cmp.Or(l.Stale, 5*time.Second)
+	l.Recovery = cmp.Or(l.Recovery, 30*time.Second)
+	return l
+}
+
+// ErrIncomplete is wrapped by every error about histories that lack what a check needs.
+var ErrIncomplete = errors.New("incomplete history")
+
+// Files checks the histories of one run together. An error means that they
+// could not be checked, which is a failure too.
+func Files(ctx context.Context, paths []string, limits Limits) (*Report, error) {
+	c := newChecker(limits)
+	for _, fault := range limits.Faults {
+		c.faults = append(c.faults, &fault)
+	}
+	for _, path := range paths {
+		if err := c.readChain(ctx, path); err != nil {
+			c.workers.wait()
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	if err := c.finishChain(); err != nil {
+		return nil, err
+	}
+	for _, path := range paths {
+		if err := c.readClients(ctx, path); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	if c.figures.Sends == 0 || c.figures.Events == 0 || c.figures.Tips == 0 {
+		return nil, fmt.Errorf("%w: it needs sends, events and tips, and has %d, %d and %d",
+			ErrIncomplete, c.figures.Sends, c.figures.Events, c.figures.Tips)
+	}
+	c.checkOrigins()
+	c.checkOrder()
+	c.checkVerdicts()
+	c.checkState()
+	c.checkProgress()
+	c.checkUpsets()
+	return &Report{Violations: c.violations(), Figures: c.figures}, nil
+}
+
+// A checker holds what the histories of one run have shown so far.
+type checker struct {
+	findings
+	limits  Limits
+	figures Figures
+
+	network *chain.Network
+	start   time.Time
+	faults  []*history.Fault
+	opening []byte
+	model   *model
+	settled replayMemory
+	workers *workers
+	finalChain
+
+	lastSend time.Time
+	balances []balanceClaim
+	shares   map[shareKey]map[uint32]int
+	verdicts verdicts
+	early    []early
+	upsets   upsets
+}
+
+func newChecker(limits Limits) *checker {
+	return &checker{
+		limits:     limits.withDefaults(),
+		settled:    replayMemory{},
+		workers:    newWorkers(),
+		finalChain: newFinalChain(),
+		shares:     map[shareKey]map[uint32]int{},
+		verdicts:   verdicts{noes: map[chain.ID][]no{}},
+		upsets:     upsets{bySecond: map[upsetKey]*upset{}, stalls: map[int64]bool{}},
+	}
+}
+
+// readChain is the first pass.
+func (c *checker) readChain(ctx context.Context, path string) error {
+	described, opened := false, len(c.opening) > 0
+	kinds := []history.Kind{history.KindRun, history.KindFault, history.KindOpening, history.KindPartial}
+	return read(ctx, path, kinds, func(record history.Record) error {
+		if run, ok := record.(*history.Run); ok {
+			described = true
+			return c.describe(run)
+		}
+		if !described {
+			return fmt.Errorf("%w: it does not start by describing its run", ErrIncomplete)
+		}
+		switch r := record.(type) {
+		case *history.Fault:
+			c.faults = append(c.faults, r)
+		case *history.Opening:
+			if !opened {
+				c.opening = append(c.opening, r.Rows...)
+			}
+		case *history.Partial:
+			return c.addPartial(r)
+		}
+		return nil
+	})
+}
+
+func (c *checker) describe(run *history.Run) error {
+	network, err := chain.NewNetwork(run.Genesis)
+	switch {
+	case err != nil:
+		return err
+	case c.network == nil:
+		c.network, c.start = network, run.Start
+		c.partials = []partial{{header: network.Origin().Header}}
+		c.marks = make([]chain.Mark, network.Size())
+	case c.network.ID != network.ID:
+		return errors.New("it is of another chain than the first history")
+	}
+	return nil
+}
+
+// readClients is the second pass.
+func (c *checker) readClients(ctx context.Context, path string) error {
+	h := &host{checker: c, streams: map[uint32]*stream{}, finalsByNode: map[string]*timeline{}}
+	kinds := []history.Kind{
+		history.KindSend, history.KindSubscribed, history.KindEvent, history.KindAnswer, history.KindBalance, history.KindTip,
+	}
+	return read(ctx, path, kinds, func(record history.Record) error {
+		switch r := record.(type) {
+		case *history.Send:
+			h.send(r)
+		case *history.Subscribed:
+			return h.subscribed(r)
+		case *history.Event:
+			return h.event(r)
+		case *history.Answer:
+			return h.answer(r)
+		case *history.Balance:
+			h.balance(r)
+		case *history.Tip:
+			h.status(r)
+		}
+		return nil
+	})
+}
+
+// A host checks one history, whose times all come from one clock.
+type host struct {
+	*checker
+	streams map[uint32]*stream
+	// When any node, and when each node, was first heard to call a block final.
+	finals       timeline
+	finalsByNode map[string]*timeline
+}
+
+func read(ctx context.Context, path string, kinds []history.Kind, visit func(history.Record) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for record, err := range history.Read(file, kinds...) {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		if err := visit(record); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,74 @@
+package check
+
+import (
+	"kestrel/api"
+	"kestrel/internal/lab/history"
+)
+
+// A filter chooses a subscription's receipts.
+type filter struct {
+	all      bool
+	accounts map[account]bool
+	share    *api.Share
+}
+
+func (c *checker) newFilter(p *api.SubscribeParams) filter {
+	if p.NoReceipts {
+		return filter{}
+	}
+	f := filter{all: len(p.Accounts) == 0 && p.Share == nil, accounts: map[account]bool{}, share: p.Share}
+	for _, address := range p.Accounts {
+		f.accounts[c.model.number(address)] = true
+	}
+	return f
+}
+
+func (c *checker) keeps(f *filter, p *payment) bool {
+	return f.all || f.accounts[p.payer] || f.accounts[p.payee] || f.share != nil && c.shareOf(p, f.share.Of) == f.share.Index
+}
+
+func (c *checker) shareOf(p *payment, of uint32) uint32 {
+	return api.ShareOf(c.model.addresses[p.payee], of)
+}
+
+type shareKey struct {
+	seq uint64
+	of  uint32
+}
+
+// countKept returns how many of a partial block's payments pass the filter.
+// Hundreds of subscribers split the same payments into shares, so those are counted once.
+func (c *checker) countKept(f *filter, seq uint64) (count int) {
+	if f.share == nil || len(f.accounts) > 0 {
+		for _, p := range c.paymentsIn(seq) {
+			if c.keeps(f, p) {
+				count++
+			}
+		}
+		return count
+	}
+	key := shareKey{seq, f.share.Of}
+	if c.shares[key] == nil {
+		counts := map[uint32]int{}
+		for _, p := range c.paymentsIn(seq) {
+			counts[c.shareOf(p, key.of)]++
+		}
+		c.shares[key] = counts
+	}
+	return c.shares[key][f.share.Index]
+}
+
+// checkReceipts checks that an event shows exactly the chain's receipts that pass its filter, in order.
+func (c *checker) checkReceipts(s *stream, e *history.Event) {
+	seq := e.Position.Seq
+	for i := range e.Receipts {
+		r := &e.Receipts[i]
+		p := c.compareReceipt(s.node, r, SoundLedger)
+		if r.Seq != seq || i > 0 && r.Index <= e.Receipts[i-1].Index || p != nil && !c.keeps(&s.filter, p) {
+			c.violate(HonestStream, "a receipt is out of order or outside the filter", "%v got %v in partial block %d", s, r.ID, seq)
+		}
+	}
+	if want := c.countKept(&s.filter, seq); len(e.Receipts) < want {
+		c.violate(HonestStream, "a stream left out receipts", "%v got %d of %d in partial block %d", s, len(e.Receipts), want, seq)
+	}
+}

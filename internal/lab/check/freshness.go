@@ -1,0 +1,77 @@
+package check
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"kestrel/internal/lab/history"
+)
+
+// A timeline holds when each higher seq was first heard of.
+type timeline []milestone
+
+type milestone struct {
+	seq uint64
+	at  time.Time
+}
+
+func (t *timeline) add(seq uint64, at time.Time) {
+	if n := len(*t); n == 0 || seq > (*t)[n-1].seq {
+		*t = append(*t, milestone{seq, at})
+	}
+}
+
+// passed reports whether something after seq had been heard of before the deadline.
+func (t *timeline) passed(seq uint64, deadline time.Time) (milestone, bool) {
+	if t == nil {
+		return milestone{}, false
+	}
+	i := sort.Search(len(*t), func(i int) bool { return (*t)[i].seq > seq })
+	if i == len(*t) {
+		return milestone{}, false
+	}
+	return (*t)[i], (*t)[i].at.Before(deadline)
+}
+
+func (h *host) heardFinal(node string, seq uint64, at time.Time) {
+	if h.finalsByNode[node] == nil {
+		h.finalsByNode[node] = new(timeline)
+	}
+	h.finalsByNode[node].add(seq, at)
+	h.finals.add(seq, at)
+}
+
+// checkCurrent checks an answer that was not marked stale. It counts from when
+// the question was asked, so a slow client cannot make a node look behind.
+func (h *host) checkCurrent(e history.Exchange, seq uint64) {
+	if m, passed := h.finalsByNode[e.Node].passed(seq, e.Asked); passed {
+		h.violate(h.freshnessPromise(e.Node, e.Asked), "a node went back on what it had called final",
+			"%s answered as of partial block %d, %v after it had shown %d", e.Node, seq, e.Asked.Sub(m.at), m.seq)
+	} else if m, passed := h.finals.passed(seq, e.Asked.Add(-h.limits.Stale)); passed {
+		h.violate(h.freshnessPromise(e.Node, e.Asked), "an old answer was not marked stale",
+			"%s answered as of partial block %d, %v after %d was final", e.Node, seq, e.Asked.Sub(m.at), m.seq)
+	}
+}
+
+// lateHeartbeats is how many old heartbeats in a row show a node at fault. One or
+// two may have been true when they were written, and then lain in a buffer.
+const lateHeartbeats = 3
+
+func (h *host) checkHeartbeat(s *stream, e *history.Event) {
+	m, passed := h.finals.passed(e.Position.Seq, e.At.Add(-h.limits.Stale))
+	if !passed || e.Stale {
+		s.lateHeartbeats = 0
+	} else if s.lateHeartbeats++; s.lateHeartbeats >= lateHeartbeats {
+		h.violate(h.freshnessPromise(s.node, e.At), "a stalled stream was not marked stale",
+			"%v stood at partial block %d, %v after %d was final", s, e.Position.Seq, e.At.Sub(m.at), m.seq)
+	}
+}
+
+// freshnessPromise returns which promise a node breaks by passing off old state.
+func (c *checker) freshnessPromise(node string, at time.Time) Promise {
+	if slices.ContainsFunc(c.faults, func(f *history.Fault) bool { return f.From.Before(at) && slices.Contains(f.Nodes, node) }) {
+		return SafeReturn
+	}
+	return HonestStream
+}

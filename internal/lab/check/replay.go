@@ -1,0 +1,140 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/history"
+)
+
+// addPartial verifies and executes the chain's next partial block.
+func (c *checker) addPartial(p *history.Partial) (err error) {
+	h := &p.Header
+	switch tip := c.tip(); {
+	case h.Seq <= tip.Seq:
+		if !c.has(h.Position()) {
+			c.violate(Durable, "two final chains differ", "partial block %d is %v in one history and %v in another",
+				h.Seq, c.partials[h.Seq].header.Hash, h.Hash)
+		}
+		return nil
+	case h.Seq > tip.Seq+1:
+		return fmt.Errorf("%w: the chain skips from partial block %d to %d", ErrIncomplete, tip.Seq, h.Seq)
+	case h.Count > 0 && len(p.SubBlocks) == 0:
+		return fmt.Errorf("%w: partial block %d lacks its sub-blocks", ErrIncomplete, h.Seq)
+	}
+	if c.model == nil {
+		if c.model, err = newModel(&c.network.Genesis, c.opening); err != nil {
+			return err
+		}
+	}
+	if err := h.Follows(c.tip()); err != nil {
+		c.violate(Durable, "the final chain is not linked", "%v", err)
+	}
+	if p.Anchor != nil {
+		c.anchored = h.Seq
+	}
+	subs := c.decodeSubBlocks(p)
+	c.workers.start(func() { c.verifyPartial(p) })
+	c.verifyPayments(h.Seq, subs)
+	c.execute(p, subs)
+	return nil
+}
+
+func (c *checker) finishChain() error {
+	c.workers.wait()
+	if c.model == nil || c.anchored != c.tip().Seq {
+		return fmt.Errorf("%w: it needs the chain up to a final block and its anchor", ErrIncomplete)
+	}
+	c.opening = nil
+	c.figures.Blocks, c.figures.Payments, c.figures.Faults = c.tip().Block, int(c.payments), len(c.faults)
+	return nil
+}
+
+// decodeSubBlocks also checks that they are what the header commits to, and in their lanes' order.
+func (c *checker) decodeSubBlocks(p *history.Partial) []*chain.SubBlock {
+	h, contents := &p.Header, chain.Partial{Marks: p.Marks}
+	var subs []*chain.SubBlock
+	for i, encoded := range p.SubBlocks {
+		sub, err := chain.Decode[chain.SubBlock](encoded)
+		if err != nil || sub.Chain != c.network.ID || !c.network.Has(sub.Lane) {
+			c.violate(WholeSubBlocks, "a sub-block is not one of this chain", "number %d of partial block %d (%v)", i, h.Seq, err)
+			continue
+		}
+		if sub.Mark.Compare(c.marks[sub.Lane]) <= 0 {
+			c.violate(WholeSubBlocks, "a lane's sub-blocks are repeated or out of order",
+				"lane %d has %v after %v in partial block %d", sub.Lane, sub.Mark, c.marks[sub.Lane], h.Seq)
+		}
+		if h.Slot > sub.LastSlot {
+			c.violate(Included, "a sub-block was included after its last slot",
+				"lane %d's %v has last slot %d, and partial block %d slot %d", sub.Lane, sub.Mark, sub.LastSlot, h.Seq, h.Slot)
+		}
+		c.marks[sub.Lane] = sub.Mark
+		subs, contents.Refs = append(subs, sub), append(contents.Refs, sub.Ref())
+	}
+	if contents.ContentsHash() != h.Contents || !slices.Equal(p.Marks, c.marks) {
+		c.violate(WholeSubBlocks, "sub-blocks or marks differ from what the header commits to", "partial block %d", h.Seq)
+	}
+	return subs
+}
+
+// execute runs the payments on the model, and compares its receipts with the chain's.
+func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
+	h, before := &p.Header, c.payments
+	var receipts []chain.Receipt
+	for _, sub := range subs {
+		name := laneMark{sub.Lane, sub.Mark}
+		c.included[name] = true
+		c.subBlocks = append(c.subBlocks, subBlock{laneMark: name, lastSlot: sub.LastSlot, seq: h.Seq})
+		for i := range sub.Payments {
+			signed := &sub.Payments[i]
+			entry := payment{
+				key: keyOf(signed.ID), expiry: signed.Expiry, nonce: signed.Nonce, amount: signed.Amount, transfer: signed.Transfer != nil,
+				payer: c.model.number(signed.Payer), payee: c.model.number(signed.Payee),
+				checksum: history.Checksum(&signed.Purchase, h.Block, h.Part), subBlock: uint32(len(c.subBlocks) - 1),
+			}
+			entry.outcome = c.model.decide(&entry, h.Slot, c.settlement(signed.ID) != nil)
+			if entry.transfer && entry.nonce > c.model.nonces[entry.payer] {
+				c.early = append(c.early, early{signed.ID, h.Slot})
+			}
+			c.model.apply(&entry)
+			c.add(entry)
+			c.settled.add(signed.ID, h.Seq, len(receipts), entry.outcome)
+			receipts = append(receipts, chain.Receipt{ID: signed.ID, Purchase: signed.Purchase, Lane: sub.Lane, Outcome: entry.outcome})
+		}
+	}
+	executed := partial{header: *h, before: before, count: c.payments - before}
+	if h.Closes {
+		executed.replay = c.settled.close(h.Slot)
+	}
+	c.partials = append(c.partials, executed)
+	c.workers.start(func() { c.compareReceipts(p, receipts) })
+}
+
+func (c *checker) compareReceipts(p *history.Partial, want []chain.Receipt) {
+	h := &p.Header
+	if int(h.Count) != len(want) || len(p.Outcomes) > 0 && len(p.Outcomes) != len(want) {
+		c.violate(WholeSubBlocks, "receipts and payments differ in number",
+			"partial block %d counts %d, lists %d and holds %d", h.Seq, h.Count, len(p.Outcomes), len(want))
+		return
+	}
+	for i, outcome := range p.Outcomes {
+		c.compareOutcome("the chain", want[i].ID, h.Seq, outcome, want[i].Outcome)
+	}
+	if chain.ReceiptsRoot(want) != h.Receipts {
+		c.violate(SoundLedger, "a receipts root differs from the model's", "partial block %d", h.Seq)
+	}
+}
+
+func (c *checker) compareOutcome(source string, id chain.ID, seq uint64, got, want chain.Outcome) {
+	const evidence = "%s has %v as %v in partial block %d, and the model as %v"
+	switch {
+	case got == want:
+	case got.Settles() && want == chain.Void && id.Expiry() == chain.Never:
+		c.violate(AtMostOnce, "a transfer was settled out of its turn", evidence, source, id, got, seq, want)
+	case got.Settles() && want == chain.Duplicate:
+		c.violate(AtMostOnce, "a purchase was settled twice", evidence, source, id, got, seq, want)
+	default:
+		c.violate(SoundLedger, "an outcome differs from the model's", evidence, source, id, got, seq, want)
+	}
+}

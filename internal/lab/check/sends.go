@@ -1,0 +1,148 @@
+package check
+
+import (
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/lab/history"
+)
+
+// sendFlags say how the sends of one payment ended. There can be several,
+// because a wallet may send the very same bytes again.
+type sendFlags uint8
+
+const (
+	sent sendFlags = 1 << iota
+	// allowed means that a send was accepted into this sub-block, or that its fate was left open.
+	allowed
+	refused
+	acceptedElsewhere
+)
+
+// clockSlack is how far a node's idea of the time may be from a client's.
+const clockSlack = 2 * time.Second
+
+func (h *host) send(s *history.Send) {
+	h.figures.Sends++
+	if s.Asked.After(h.lastSend) {
+		h.lastSend = s.Asked
+	}
+	var lastSlot chain.Slot
+	switch {
+	case s.Error != nil && s.Error.Data.Scope != "":
+		h.flag(s, refused)
+	case s.Reply == nil:
+		h.flag(s, allowed)
+	case s.Reply.Acceptance != nil:
+		h.acceptance(s, s.Reply.Acceptance)
+		lastSlot = s.Reply.Acceptance.LastSlot
+	default:
+		h.flag(s, sent)
+	}
+	if s.Error != nil || s.Reply != nil && s.Reply.State == api.StateAccepted {
+		h.upsets.timeReply(s.Exchange)
+	}
+	switch {
+	case s.Error != nil:
+		h.refusal(s, s.Error)
+	case s.Reply != nil:
+		h.reply(s.Exchange, s.ID, lastSlot, s.Reply)
+	default:
+		h.upset(s.Asked, s.Node, HonestRefusals, "a send got no reply, without a fault", "%v at %s", s.ID, s.Node)
+	}
+}
+
+// carries reports whether the chain's payment is this send's.
+func (c *checker) carries(p *payment, s *history.Send) bool {
+	return p.nonce == s.Nonce && c.subBlocks[p.subBlock].lane == s.Lane
+}
+
+func (c *checker) flag(s *history.Send, flags sendFlags) {
+	for p := range c.paymentsOf(s.ID) {
+		if c.carries(p, s) {
+			p.sends |= sent | flags
+		}
+	}
+}
+
+func (c *checker) acceptance(s *history.Send, a *api.Acceptance) {
+	name, kept := laneMark{a.Lane, a.Mark}, false
+	c.flag(s, acceptedElsewhere)
+	for p := range c.paymentsOf(s.ID) {
+		if sub := &c.subBlocks[p.subBlock]; c.carries(p, s) && sub.laneMark == name && sub.lastSlot == a.LastSlot {
+			p.sends, kept = p.sends|allowed, true
+		}
+	}
+	switch {
+	case kept:
+	case c.included[name] || a.Lane != s.Lane:
+		c.violate(WholeSubBlocks, "a sub-block is not what its acceptance named",
+			"%s accepted %v into lane %d's %v with last slot %d", s.Node, s.ID, a.Lane, a.Mark, a.LastSlot)
+	default:
+		c.figures.Dropped++
+		c.upset(s.Answered, "", Included, "an accepted payment was dropped, without a fault",
+			"%v in lane %d's %v with last slot %d", s.ID, a.Lane, a.Mark, a.LastSlot)
+	}
+	c.awaitVerdict(s, kept)
+}
+
+// refusal checks that an error was called for, and says truly what to do.
+func (c *checker) refusal(s *history.Send, e *api.Error) {
+	const evidence = "%s answered %v with %q"
+	kind, known := api.Kinds[e.Code]
+	busy := e.Code == api.CodeOverloaded || e.Code == api.CodeRateLimited
+	if !known || e.Data.Retry != kind.Retry || busy && e.Data.RetryAfterMS <= 0 {
+		c.violate(HonestRefusals, "an error does not say how to retry", evidence, s.Node, s.ID, e)
+	}
+	if e.Data.Scope == api.ScopePurchase {
+		c.checkExpired(s.Node, s.ID, c.tip())
+	}
+	expiry := s.ID.Expiry().Time()
+	switch {
+	case s.Invalid:
+	case e.Code == api.CodeNonceTooLow && c.settlement(s.ID) != nil:
+	case busy && !c.limits.Strict:
+		c.figures.Excused++
+	case e.Code == api.CodeExpiryTooFar && expiry.Sub(s.Asked) > chain.MaxLifetime-clockSlack:
+	case e.Code == api.CodeExpired && expiry.Sub(s.Answered) < clockSlack:
+		if s.Asked.Sub(expiry) > c.limits.Stale && c.settlement(s.ID) != nil {
+			c.upset(s.Asked, s.Node, Verdicts, "a settled purchase, sent again, did not get its receipt", evidence, s.Node, s.ID, e)
+		}
+	case kind.Retry == api.RetryNever || e.Code == api.CodeExpiryTooFar:
+		c.violate(HonestRefusals, "a valid payment was refused as invalid", evidence, s.Node, s.ID, e)
+	default:
+		c.upset(s.Answered, s.Node, HonestRefusals, "a valid payment was turned away, without a fault", evidence, s.Node, s.ID, e)
+	}
+}
+
+// checkOrigins finds the chain's payments that no send accounts for.
+func (c *checker) checkOrigins() {
+	const evidence = "payment %d of partial block %d, with nonce %d in lane %d"
+	for seq := range uint64(len(c.partials)) {
+		for i, p := range c.paymentsIn(seq) {
+			switch lane := c.subBlocks[p.subBlock].lane; {
+			case p.sends&allowed != 0:
+			case p.sends == 0:
+				c.violate(SoundLedger, "the chain holds a payment that nobody sent", evidence, i, seq, p.nonce, lane)
+			case p.sends&acceptedElsewhere != 0:
+				c.violate(WholeSubBlocks, "a payment is not in the sub-block that accepted it", evidence, i, seq, p.nonce, lane)
+			case p.sends&refused != 0:
+				c.violate(Verdicts, "a refused send took effect", evidence, i, seq, p.nonce, lane)
+			}
+		}
+	}
+}
+
+// An early transfer came into the chain, in this slot, before its payer's earlier ones.
+type early struct {
+	id   chain.ID
+	slot chain.Slot
+}
+
+// checkOrder finds the transfers that a lane let overtake. Only the loss of an earlier one excuses that.
+func (c *checker) checkOrder() {
+	for _, e := range c.early {
+		c.upset(e.slot.Start(), "", Included, "a transfer came before its turn, without a fault", "%v in slot %d", e.id, e.slot)
+	}
+}

@@ -1,0 +1,152 @@
+package dashboard
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/lab/devnet"
+)
+
+const (
+	// highestRate is what a page can follow receipt by receipt. For more there is 'kestrel load'.
+	highestRate  = 5000
+	sendInterval = 5 * time.Millisecond
+)
+
+// traffic is the crowd paying each other through every lane, timed at a read node.
+type traffic struct {
+	network *devnet.Network
+	crowd   func() crowd
+	running context.Context
+
+	mu    sync.Mutex
+	rate  int
+	stop  context.CancelFunc // nil while there is no traffic
+	watch stopwatch
+	// refused is when a lane last said that it was overloaded.
+	refused time.Time
+}
+
+type trafficRequest struct {
+	// Rate is in purchases a second, and 0 stops the traffic.
+	Rate int `json:"rate"`
+}
+
+func (t *traffic) set(_ context.Context, request trafficRequest) (trafficRequest, error) {
+	if request.Rate < 0 || request.Rate > highestRate {
+		return request, refusef(http.StatusBadRequest, "the rate is 0 to %d a second", highestRate)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch t.rate = request.Rate; {
+	case t.rate > 0 && t.stop == nil:
+		ctx, stop := context.WithCancel(t.running)
+		t.stop = stop
+		go t.run(ctx)
+	case t.rate == 0 && t.stop != nil:
+		t.stop()
+		t.stop, t.watch.open = nil, nil
+	}
+	return request, nil
+}
+
+type trafficState struct {
+	Rate  int      `json:"rate"`
+	Waits []second `json:"waits"`
+	// Overloaded says that lanes have lately refused payments for want of room.
+	Overloaded bool `json:"overloaded"`
+}
+
+func (t *traffic) state() trafficState {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return trafficState{Rate: t.rate, Waits: t.watch.seconds(time.Now()), Overloaded: time.Since(t.refused) < 3*time.Second}
+}
+
+func (t *traffic) run(ctx context.Context) {
+	shop, err := connect(ctx, t.network)
+	for ; err != nil; shop, err = connect(ctx, t.network) {
+		if time.Sleep(probeInterval); ctx.Err() != nil {
+			return
+		}
+	}
+	defer shop.Close()
+	lanes := make([]lane, len(t.network.Validators))
+	for i := range lanes {
+		go lanes[i].keepOpen(ctx, t.network.Validators[i].URL)
+	}
+	// Sending starts with the first event, so that the shop misses nothing.
+	var start sync.Once
+	for event, err := range shop.Follow(ctx, api.SubscribeParams{}) {
+		if err != nil {
+			return
+		}
+		start.Do(func() { go t.pace(ctx, lanes) })
+		t.mu.Lock()
+		t.watch.hear(&event, time.Now())
+		t.mu.Unlock()
+	}
+}
+
+func (t *traffic) pace(ctx context.Context, lanes []lane) {
+	ticker := time.NewTicker(sendInterval)
+	defer ticker.Stop()
+	for last, owed := time.Now(), 0.0; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		now := time.Now()
+		t.mu.Lock()
+		// After a stall, such as a laptop's sleep, it does not make up for all that it missed.
+		owed += float64(t.rate) * min(now.Sub(last), time.Second).Seconds()
+		due := t.watch.overdue(now)
+		for last = now; owed >= 1; owed-- {
+			due = append(due, t.watch.start(t.draw(now), now))
+		}
+		t.mu.Unlock()
+		for _, p := range due {
+			t.send(p, lanes)
+		}
+	}
+}
+
+// draw makes a purchase so small that the crowd's money lasts.
+func (t *traffic) draw(now time.Time) *purchase {
+	genesis, crowd := t.network.Genesis, t.crowd()
+	cent := max(genesis.Opening.Balance(0)/100_000, 1)
+	p := &purchase{key: crowd.anyone()}
+	p.Purchase = chain.Purchase{
+		Payer: p.key.Public().Address(), Payee: crowd.anyone().Public().Address(), Amount: cent * (1 + rand.N[chain.Amount](200)),
+		Reference: "order " + strconv.FormatUint(uint64(rand.Uint32()), 10), Expiry: chain.ExpiryAt(now.Add(chain.DefaultLifetime)),
+	}
+	p.id = p.ID(genesis.Network.ID)
+	return p
+}
+
+// send tries a random open lane. A purchase that does not show at the shop is sent again, whatever the reply.
+func (t *traffic) send(p *purchase, lanes []lane) {
+	for _, index := range rand.Perm(len(lanes)) {
+		conn := lanes[index].conn.Load()
+		if conn == nil {
+			continue
+		}
+		payment := p.Sign(t.network.Genesis.Network.ID, chain.Validator(index), rand.Uint64(), p.key)
+		conn.Go(api.MethodSend, api.SendParams{Payment: payment.Append(nil)}, func(_ []byte, err error) {
+			if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeOverloaded {
+				t.mu.Lock()
+				defer t.mu.Unlock()
+				t.refused = time.Now()
+			}
+		})
+		return
+	}
+}

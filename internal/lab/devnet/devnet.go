@@ -1,0 +1,214 @@
+// Package devnet runs a whole network on one machine, each node its own process,
+// and does to those processes what failures do to real hosts.
+//
+// It owns the network's folder, its ports and its processes. It knows the nodes
+// only by their command lines and their public API.
+package devnet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/state/genesis"
+	"kestrel/internal/transport/netem"
+)
+
+// Config describes a network.
+type Config struct {
+	// Name goes into the genesis. Networks with one name and size have one genesis,
+	// wherever they are made. Without a name, the network gets one of its own.
+	Name       string
+	Validators int
+	Readers    int
+	Accounts   int
+	// EthereumAccounts are funded as well, and have secp256k1 keys.
+	EthereumAccounts int
+	// Balance is each account's opening balance.
+	Balance chain.Amount
+	// Regions spreads the nodes over five regions and delays the traffic between them.
+	Regions bool
+	// Dir is kept, and a network started in it again carries on from its disks.
+	// Without it, the network lives in a temporary folder.
+	Dir string
+	// FirstPort is where the search for free ports starts. Without it, anywhere will do.
+	FirstPort int
+	// Program is the kestrel executable; by default, this one.
+	Program string
+}
+
+// Check reports whether a network can have this shape.
+func (c *Config) Check() error {
+	switch {
+	case c.Validators < 1 || c.Validators > chain.MaxValidators:
+		return fmt.Errorf("a network has 1 to %d validators, not %d", chain.MaxValidators, c.Validators)
+	case c.Readers < 0:
+		return fmt.Errorf("a network cannot have %d read nodes", c.Readers)
+	case c.Accounts < 2:
+		return fmt.Errorf("a network needs at least 2 accounts, not %d", c.Accounts)
+	}
+	return nil
+}
+
+// A Network is a running devnet. Its methods may be called from any goroutine.
+type Network struct {
+	Genesis    *genesis.Genesis
+	Validators []*Node
+	Readers    []*Node
+
+	config  Config
+	folder  *folder
+	ports   *ports
+	control *netem.Control
+	exits   chan *Exit
+	stop    func() error
+}
+
+// Start starts every node and returns when all are ready.
+func Start(ctx context.Context, config Config) (*Network, error) {
+	if err := config.Check(); err != nil {
+		return nil, err
+	}
+	folder, err := openFolder(config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	n := &Network{config: config, folder: folder, ports: newPorts(config.FirstPort)}
+	n.exits = make(chan *Exit, config.Validators+config.Readers)
+	n.stop = sync.OnceValue(n.shutDown)
+	if err := n.start(ctx); err != nil {
+		return nil, errors.Join(err, n.Stop())
+	}
+	return n, nil
+}
+
+func (n *Network) start(ctx context.Context) (err error) {
+	if n.config.Program == "" {
+		if n.config.Program, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	if n.Genesis, err = n.folder.prepare(ctx, n.config); err != nil {
+		return err
+	}
+	if n.control, err = netem.Create(n.folder.emulation(), n.config.Validators, n.config.Readers, n.config.Regions); err != nil {
+		return err
+	}
+	if err := n.layOut(); err != nil {
+		return err
+	}
+	// Read nodes start second, so that they can choose among seeds that are all up.
+	for _, nodes := range [][]*Node{n.Validators, n.Readers} {
+		if err := each(nodes, (*Node).start); err != nil {
+			return err
+		}
+		if err := n.AwaitReady(ctx, nodes...); err != nil {
+			return err
+		}
+	}
+	return n.AwaitReady(ctx, n.Nodes()...)
+}
+
+// Nodes returns the validators and then the read nodes.
+func (n *Network) Nodes() []*Node { return slices.Concat(n.Validators, n.Readers) }
+
+// Path returns the path of a file in the network's folder.
+func (n *Network) Path(name string) string { return filepath.Join(n.folder.path, name) }
+
+// Fresh reports whether the chain began with this start.
+func (n *Network) Fresh() bool { return n.folder.fresh }
+
+// Exits reports each node that ends without having been told to.
+func (n *Network) Exits() <-chan *Exit { return n.exits }
+
+// Stop is Halt, and then gives up the ports and the folder, which it removes if it was temporary.
+func (n *Network) Stop() error { return n.stop() }
+
+// Halt ends every node for good.
+func (n *Network) Halt() {
+	var all sync.WaitGroup
+	for _, node := range n.Nodes() {
+		// Disks that are about to be removed are not worth a clean shutdown.
+		all.Go(func() { node.retire(!n.folder.temporary) })
+	}
+	all.Wait()
+}
+
+func (n *Network) shutDown() error {
+	n.Halt()
+	n.ports.release()
+	return n.folder.close()
+}
+
+// layOut gives every node its ports and its command line.
+func (n *Network) layOut() error {
+	validators, readers := n.config.Validators, n.config.Readers
+	addresses, err := n.ports.claim(2*validators + readers)
+	if err != nil {
+		return err
+	}
+	public, peers := addresses[:validators+readers], addresses[validators+readers:]
+	for i := range validators {
+		node := n.newNode(api.RoleValidator, i, public[i])
+		node.arguments = append(node.arguments,
+			"--key", n.folder.validatorKey(i), "--peer-listen", peers[i], "--peers", commas(peers))
+		n.Validators = append(n.Validators, node)
+	}
+	for i := range readers {
+		node := n.newNode(api.RoleReader, i, public[validators+i])
+		node.arguments = append(node.arguments, "--advertise", node.URL, "--seeds", commas(URLs(n.seeds(node))))
+		n.Readers = append(n.Readers, node)
+	}
+	return nil
+}
+
+func (n *Network) newNode(role api.Role, index int, address string) *Node {
+	name := netem.Validator(index)
+	if role == api.RoleReader {
+		name = netem.Reader(index)
+	}
+	node := &Node{
+		Name: name, Role: role, Index: index, URL: "http://" + address,
+		program: n.config.Program, environment: environment(role, n.config), exits: n.exits,
+		data: n.Path("data/" + name),
+		log:  n.Path("logs/" + name + ".log"),
+	}
+	if n.config.Regions {
+		node.Region = index % netem.Regions
+	}
+	node.arguments = []string{
+		string(role), "--genesis", n.folder.genesis(), "--data", node.data, "--listen", address,
+		"--emulate", n.folder.emulation(), "--emulate-as", name,
+	}
+	return node
+}
+
+// URLs returns the nodes' addresses.
+func URLs(nodes []*Node) []string {
+	urls := make([]string, len(nodes))
+	for i, node := range nodes {
+		urls[i] = node.URL
+	}
+	return urls
+}
+
+// each acts on all the nodes at once.
+func each(nodes []*Node, act func(*Node) error) error {
+	errs := make([]error, len(nodes))
+	var all sync.WaitGroup
+	for i, node := range nodes {
+		all.Go(func() {
+			if err := act(node); err != nil {
+				errs[i] = fmt.Errorf("%s: %w", node.Name, err)
+			}
+		})
+	}
+	all.Wait()
+	return errors.Join(errs...)
+}

@@ -1,0 +1,267 @@
+// Package load plays the wallets and shops of a network: it sends a schedule of
+// purchases whatever the replies, times each one at its shop, and records all
+// that it sent and got back as a history.
+//
+// It touches the nodes only through their public API, so they may run anywhere.
+// Several hosts can each take a part of one schedule. A purchase's wallet and
+// shop are always on the same host, so no wait depends on two clocks.
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/lab/history"
+	"kestrel/internal/transport/netem"
+)
+
+const (
+	// attachPatience is how long the start waits for nodes that cannot be reached.
+	attachPatience = 10 * time.Second
+	// replyPatience is how long the end waits for replies that no purchase needs any more.
+	replyPatience = 2 * time.Second
+	// StopPatience bounds how long after Drain's patience a load still records anything.
+	StopPatience = 2*replyPatience + time.Second
+)
+
+// Config describes a load.
+type Config struct {
+	Network *chain.Network
+	// Validators are in the genesis's order. Without Readers, shops follow the validators.
+	Validators, Readers []Endpoint
+	Schedule            Schedule
+	// Balance is each account's opening balance.
+	Balance chain.Amount
+
+	// This host sends part Part of Parts, and with Region only of that region's wallets.
+	Part, Parts int
+	Region      *int
+	// Start is when the schedule begins, the same on every host. Without it, it begins as soon as it can.
+	Start time.Time
+
+	History  io.Writer
+	Progress io.Writer
+}
+
+// A Load is one host's wallets and shops. Its life is Prepare, Offer, Drain, Stop,
+// on one host RecordChain, and Close.
+type Load struct {
+	config  Config
+	network *chain.Network
+	survey  survey
+	keys    keyring
+	history *history.Writer
+	// start is far off until the shops are open.
+	start atomic.Pointer[time.Time]
+
+	validators  []*node
+	nodes       []*node
+	lanesFrom   [][][]*node // for each validator, the others by distance
+	markets     [netem.Regions]market
+	shops       []*shop
+	witnesses   []*witness
+	subscribers []*subscriber
+
+	book    *book
+	tally   tally
+	samples samples
+	sending atomic.Int64
+
+	// Those who talk to the nodes stop before the connections that they use.
+	talkers, connections *crew
+}
+
+// Describe asks the validators which network they serve.
+func Describe(ctx context.Context, validators []Endpoint) (*chain.Network, error) {
+	var errs []error
+	for _, validator := range validators {
+		network, err := describe(ctx, validator.URL)
+		if err == nil {
+			return network, nil
+		}
+		errs = append(errs, err)
+	}
+	return nil, fmt.Errorf("no validator answers: %w", errors.Join(errs...))
+}
+
+func describe(ctx context.Context, url string) (*chain.Network, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialPatience)
+	defer cancel()
+	conn, err := client.Dial(ctx, url)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	var answer api.Network
+	if err := conn.Call(ctx, api.MethodNetwork, nil, &answer); err != nil {
+		return nil, err
+	}
+	return chain.NewNetwork(answer.Genesis)
+}
+
+func (c *Config) check() error {
+	outside := func(e Endpoint) bool { return e.Region < 0 || e.Region >= netem.Regions }
+	switch {
+	case len(c.Validators) != c.Network.Size():
+		return fmt.Errorf("the network has %d validators, but %d are listed", c.Network.Size(), len(c.Validators))
+	case c.Part < 0 || c.Part >= c.Parts:
+		return fmt.Errorf("there is no part %d of %d: they count from 0", c.Part, c.Parts)
+	case slices.ContainsFunc(slices.Concat(c.Validators, c.Readers), outside), c.Region != nil && outside(Endpoint{Region: *c.Region}):
+		return fmt.Errorf("regions are 0 to %d", netem.Regions-1)
+	case c.Schedule.Duration <= 0:
+		return errors.New("the load has no duration")
+	}
+	return nil
+}
+
+// Prepare connects to the nodes and opens the shops. The caller must Close the load.
+func Prepare(ctx context.Context, config Config) (*Load, error) {
+	config.Parts = max(config.Parts, 1)
+	if err := config.check(); err != nil {
+		return nil, err
+	}
+	host, _ := os.Hostname() // It only labels the history.
+	l := &Load{
+		config: config, network: config.Network, book: newBook(), keys: make(keyring, keptKeys),
+		survey:  config.Schedule.survey(Shape{Accounts: int(config.Network.Accounts), Balance: config.Balance}),
+		history: history.NewWriter(config.History, history.Run{Host: host, Genesis: config.Network.Genesis, Start: time.Now()}),
+		tally:   tally{results: NewResults()}, talkers: newCrew(ctx), connections: newCrew(ctx),
+	}
+	l.start.Store(new(time.Now().Add(24 * time.Hour)))
+	l.layOut()
+	for _, n := range l.nodes {
+		for i := range n.conns {
+			l.connections.run(func(ctx context.Context) { n.connect(ctx, &n.conns[i]) })
+		}
+		l.talkers.run(func(ctx context.Context) { l.examine(ctx, n) })
+	}
+	for _, w := range l.witnesses {
+		l.talkers.run(w.run)
+	}
+	for _, s := range l.shops {
+		l.talkers.run(s.run)
+	}
+	l.talkers.run(l.sweep)
+	await(ctx, attachPatience, l.attached)
+
+	start := time.Now().Add(l.lead())
+	if !config.Start.IsZero() {
+		// This keeps the monotonic clock.
+		start = time.Now().Add(time.Until(config.Start))
+	}
+	if late := time.Since(start); late > 0 {
+		return nil, errors.Join(fmt.Errorf("the start passed %s ago", late.Round(time.Millisecond)), l.Close())
+	}
+	l.start.Store(&start)
+	return l, nil
+}
+
+func (l *Load) attached() bool {
+	return !slices.ContainsFunc(l.nodes, func(n *node) bool { return !n.connected() || !n.usable() }) &&
+		!slices.ContainsFunc(l.subscribers, func(s *subscriber) bool { return !s.began.Load() })
+}
+
+// Start returns when the schedule begins.
+func (l *Load) Start() time.Time { return *l.start.Load() }
+
+func (l *Load) since(t time.Time) time.Duration { return t.Sub(l.Start()) }
+func (l *Load) now() time.Duration              { return time.Since(l.Start()) }
+
+// Record adds to the history what only the caller knows, such as a fault.
+func (l *Load) Record(record history.Record) { l.history.Write(record) }
+
+// Offer sends the schedule, and returns at its end. It must follow Prepare at once, to sign ahead.
+func (l *Load) Offer(ctx context.Context) {
+	l.talkers.run(l.showProgress)
+	attackers := newCrew(ctx)
+	attackers.run(l.attack)
+	l.pace(ctx)
+	pause(ctx, l.config.Schedule.Duration-l.now())
+	attackers.stop()
+}
+
+// Drain waits until every purchase has ended, but no longer than the patience.
+func (l *Load) Drain(ctx context.Context, patience time.Duration) {
+	await(ctx, patience, func() bool { return l.counts().Open() == 0 })
+	await(ctx, replyPatience, func() bool { return l.sending.Load() == 0 })
+}
+
+// Stop closes the shops, asks every node one last time, and returns what was measured.
+// Purchases that have not ended are unanswered.
+func (l *Load) Stop(ctx context.Context) *Results {
+	end := l.now()
+	l.talkers.stop()
+	asking, cancel := context.WithTimeout(ctx, replyPatience)
+	defer cancel()
+	var all sync.WaitGroup
+	for _, n := range l.nodes {
+		all.Go(func() { l.probe(asking, n) })
+	}
+	all.Wait()
+	l.book.visit(func(shard *shard, p *purchase) { l.end(shard, p, true) })
+	l.connections.stop()
+
+	results := NewResults()
+	l.tally.update(results.Merge)
+	results.Duration = l.config.Schedule.Duration
+	for _, w := range l.witnesses {
+		w.noteGap(max(end, w.lastPartial))
+		results.Silences[w.node.Name] = w.gaps
+	}
+	return results
+}
+
+// Close ends the history.
+func (l *Load) Close() error {
+	l.talkers.stop()
+	l.connections.stop()
+	return l.history.Close()
+}
+
+func (l *Load) counts() (counts Counts) {
+	l.tally.update(func(r *Results) { counts = r.Counts })
+	return counts
+}
+
+func (l *Load) showProgress(ctx context.Context) {
+	interval := max(l.config.Schedule.Duration/30, time.Second).Round(time.Second)
+	for at := interval; pause(ctx, at-l.now()); at += interval {
+		c := l.counts()
+		fmt.Fprintf(l.config.Progress, "%6s  offered %d  paid %d  declined %d  refused %d  dropped %d  revoked %d  open %d\n",
+			at, c.Offered, c.Paid, c.Declined, c.Refused, c.Dropped, c.Revoked, c.Open())
+	}
+}
+
+func await(ctx context.Context, patience time.Duration, done func() bool) {
+	for deadline := time.Now().Add(patience); !done() && time.Now().Before(deadline) && pause(ctx, sweepInterval); {
+	}
+}
+
+// A crew is goroutines that stop together.
+type crew struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+	all    sync.WaitGroup
+}
+
+func newCrew(ctx context.Context) *crew {
+	ctx, cancel := context.WithCancel(ctx)
+	return &crew{ctx: ctx, cancel: cancel}
+}
+
+func (c *crew) run(work func(context.Context)) { c.all.Go(func() { work(c.ctx) }) }
+
+func (c *crew) stop() {
+	c.cancel()
+	c.all.Wait()
+}

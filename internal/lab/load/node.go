@@ -1,0 +1,181 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"kestrel/api"
+	"kestrel/client"
+	"kestrel/internal/lab/history"
+	"kestrel/internal/transport/netem"
+)
+
+const (
+	dialPatience  = 3 * time.Second
+	retryInterval = 50 * time.Millisecond
+	// A stream that has shown no partial block for this long is silent.
+	streamPatience = 350 * time.Millisecond
+)
+
+var errDown = errors.New("not connected")
+
+// An Endpoint is a node's place.
+type Endpoint struct {
+	// Name is "v3" or "r17".
+	Name   string
+	URL    string
+	Region int
+}
+
+// A node is the load's connections to one node, and its opinion of that node's health.
+type node struct {
+	Endpoint
+	index int
+	conns []atomic.Pointer[client.Conn]
+
+	// troubled is set when a validator fails a wallet, until it reports that it is well.
+	troubled atomic.Bool
+	// heardAt is when it last answered about a payment or showed an event.
+	heardAt   atomic.Pointer[time.Time]
+	questions atomic.Int32
+	// The node's stream has been current from currentSince, and was last so at currentAt. Nil means that it is not.
+	currentSince, currentAt atomic.Pointer[time.Time]
+}
+
+func newNodes(endpoints []Endpoint, conns int) []*node {
+	nodes := make([]*node, len(endpoints))
+	for i, endpoint := range endpoints {
+		nodes[i] = &node{Endpoint: endpoint, index: i, conns: make([]atomic.Pointer[client.Conn], conns)}
+	}
+	return nodes
+}
+
+// connect keeps one of the node's connections open until the context ends.
+func (n *node) connect(ctx context.Context, slot *atomic.Pointer[client.Conn]) {
+	for again := true; again; again = pause(ctx, retryInterval) {
+		dialing, cancel := context.WithTimeout(ctx, dialPatience)
+		conn, err := client.Dial(dialing, n.URL)
+		cancel()
+		if err != nil {
+			continue
+		}
+		slot.Store(conn)
+		select {
+		case <-conn.Done():
+		case <-ctx.Done():
+		}
+		slot.Store(nil)
+		n.troubled.Store(true)
+		conn.Close()
+		<-conn.Done()
+	}
+}
+
+// conn returns one of the node's connections, or nil if that one is down.
+func (n *node) conn(choice uint64) *client.Conn {
+	conn := n.conns[choice%uint64(len(n.conns))].Load()
+	if conn == nil {
+		n.troubled.Store(true)
+	}
+	return conn
+}
+
+func (n *node) call(ctx context.Context, method string, params, result any) (history.Exchange, error) {
+	exchange, err := history.Exchange{Node: n.Name, Asked: time.Now()}, errDown
+	if conn := n.conn(0); conn != nil {
+		err = conn.Call(ctx, method, params, result)
+	}
+	exchange.Answered = time.Now()
+	return exchange, err
+}
+
+// request starts a call whose result is a payment's state. It may reply before it returns.
+func (n *node) request(conn *client.Conn, method string, params any, reply func(history.Exchange, *api.Payment, error)) {
+	asked := time.Now()
+	if conn == nil {
+		reply(history.Exchange{}, nil, errDown)
+		return
+	}
+	conn.Go(method, params, func(result []byte, err error) {
+		answered, answer := time.Now(), new(api.Payment)
+		n.heardAt.Store(&answered)
+		if err == nil {
+			err = client.Decode(result, answer)
+		}
+		reply(history.Exchange{Node: n.Name, Asked: asked, Answered: answered}, answer, err)
+	})
+}
+
+// silentFor reports whether nothing has been heard from the node for some time.
+func (n *node) silentFor(span time.Duration) bool {
+	heard := n.heardAt.Load()
+	return heard == nil || time.Since(*heard) > span
+}
+
+func (n *node) hasRoom() bool { return n.questions.Load() < mostQuestions }
+
+func (n *node) connected() bool {
+	for i := range n.conns {
+		if n.conns[i].Load() == nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (n *node) usable() bool { return !n.troubled.Load() }
+
+func (n *node) streaming() bool { return n.streamingFor(0) }
+
+// streamingFor reports whether the node's stream is current, and has been for some time.
+func (n *node) streamingFor(span time.Duration) bool {
+	since, last := n.currentSince.Load(), n.currentAt.Load()
+	return since != nil && last != nil && time.Since(*last) < streamPatience && time.Since(*since) >= span
+}
+
+func (n *node) noteCurrent(now time.Time) {
+	if !n.streaming() {
+		n.currentSince.Store(&now)
+	}
+	n.currentAt.Store(&now)
+}
+
+// byDistance groups nodes into rings of equal distance from a region, the nearest first.
+func byDistance(region int, nodes []*node) (rings [][]*node) {
+	distance := func(n *node) time.Duration { return netem.RoundTrip(region, n.Region) }
+	sorted := slices.SortedStableFunc(slices.Values(nodes), func(a, b *node) int { return cmp.Compare(distance(a), distance(b)) })
+	for i, n := range sorted {
+		if i == 0 || distance(n) != distance(sorted[i-1]) {
+			rings = append(rings, nil)
+		}
+		rings[len(rings)-1] = append(rings[len(rings)-1], n)
+	}
+	return rings
+}
+
+// choose returns any good node of the nearest ring that has one, or nil.
+func choose(rings [][]*node, good func(*node) bool) *node {
+	for _, ring := range rings {
+		first := rand.IntN(len(ring))
+		for i := range ring {
+			if n := ring[(first+i)%len(ring)]; good(n) {
+				return n
+			}
+		}
+	}
+	return nil
+}
+
+// pause waits, and reports whether the context is still live.
+func pause(ctx context.Context, span time.Duration) bool {
+	select {
+	case <-time.After(span):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

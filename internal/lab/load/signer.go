@@ -1,0 +1,166 @@
+package load
+
+import (
+	"context"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/devnet"
+)
+
+const (
+	batchSize = 128
+	// signedAhead is the most rows that wait, signed, for their time. A shorter run is signed
+	// before it starts, which keeps that work off the cores that the nodes are measured on.
+	signedAhead = 1 << 20
+	longestLead = 10 * time.Second
+	// pacers is how many goroutines send. One manages well under 200,000 rows a second.
+	pacers = 8
+	// keptKeys is few enough that the garbage collector does not notice them.
+	keptKeys = 1 << 17
+)
+
+// A signedRow holds no pointer, so a million of them cost the garbage collector nothing.
+type signedRow struct {
+	Row
+	id      chain.ID
+	nonce   uint64
+	shop    int
+	size    int
+	payment [chain.MaxPaymentSize]byte
+}
+
+// A batch is consecutive rows. When signed is closed, it holds those that are this host's to send.
+type batch struct {
+	rows   []signedRow
+	signed chan struct{}
+}
+
+// A keyring keeps the keys of the first accounts, which include the mix's shops.
+// Deriving a key costs as much as a signature.
+type keyring []atomic.Pointer[chain.PrivateKey]
+
+func (k keyring) key(account uint32) chain.PrivateKey {
+	if int(account) >= len(k) {
+		return devnet.AccountKey(int(account))
+	}
+	key := k[account].Load()
+	if key == nil {
+		key = new(devnet.AccountKey(int(account)))
+		k[account].Store(key)
+	}
+	return *key
+}
+
+func (l *Load) terms(order *Order) chain.Purchase {
+	return chain.Purchase{
+		Payee: l.keys.key(order.Payee).Public().Address(), Amount: order.Amount,
+		Reference: "order-" + strconv.FormatUint(order.Number, 10),
+		Expiry:    chain.ExpiryAt(l.Start().Add(order.First + chain.DefaultLifetime)),
+	}
+}
+
+func (l *Load) sign(order *Order, lane chain.Validator) chain.Payment {
+	if order.Transfer {
+		return l.signTransfer(order, lane)
+	}
+	return l.terms(order).Sign(l.network.ID, lane, rand.Uint64(), l.keys.key(order.Payer))
+}
+
+// lead estimates how long it takes to sign ahead.
+func (l *Load) lead() time.Duration {
+	const trials = 100
+	began := time.Now()
+	for i := range trials {
+		devnet.AccountKey(i).Sign(chain.Hash{})
+	}
+	rows := min(l.survey.rows/l.config.Parts, signedAhead)
+	work := 2 * time.Since(began) / trials * time.Duration(rows)
+	return min(work/time.Duration(runtime.GOMAXPROCS(0)), longestLead) + chain.SlotDuration
+}
+
+// pace sends every row at its time, whatever has become of the earlier ones.
+func (l *Load) pace(ctx context.Context) {
+	unsigned, ordered := make(chan *batch), make(chan *batch, signedAhead/batchSize)
+	var all sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		all.Go(func() {
+			for b := range unsigned {
+				l.signBatch(b)
+			}
+		})
+	}
+	for range pacers {
+		all.Go(func() {
+			for b := range ordered {
+				<-b.signed
+				l.sendBatch(ctx, b)
+			}
+		})
+	}
+	b := newBatch()
+	for row := range l.config.Schedule.Rows {
+		if b.rows = append(b.rows, signedRow{Row: row}); len(b.rows) == batchSize {
+			unsigned <- b
+			ordered <- b
+			if b = newBatch(); ctx.Err() != nil {
+				break
+			}
+		}
+	}
+	unsigned <- b
+	ordered <- b
+	close(unsigned)
+	close(ordered)
+	all.Wait()
+}
+
+func newBatch() *batch {
+	return &batch{rows: make([]signedRow, 0, batchSize), signed: make(chan struct{})}
+}
+
+func (l *Load) signBatch(b *batch) {
+	defer close(b.signed)
+	for i := range b.rows {
+		row := &b.rows[i]
+		var ours bool
+		if row.shop, ours = l.shopOf(&row.Order); ours {
+			payment := l.sign(&row.Order, row.Validator)
+			row.id, row.nonce, row.size = payment.ID, payment.Nonce, len(payment.Append(row.payment[:0]))
+		}
+	}
+	b.rows = slices.DeleteFunc(b.rows, func(row signedRow) bool { return row.size == 0 })
+}
+
+func (l *Load) sendBatch(ctx context.Context, b *batch) {
+	for i := range b.rows {
+		row := &b.rows[i]
+		if early := row.At - l.now(); early > 0 && !pause(ctx, early) {
+			return
+		}
+		l.offer(row)
+	}
+	if len(b.rows) > 0 {
+		last := &b.rows[len(b.rows)-1]
+		l.samples.add(sample{id: last.id, payer: last.Payer, payee: last.Payee})
+	}
+}
+
+// inParallel spreads work that may involve signing over the cores.
+func inParallel(work []func()) {
+	var all sync.WaitGroup
+	for share := range slices.Chunk(work, max(len(work)/runtime.GOMAXPROCS(0), batchSize)) {
+		all.Go(func() {
+			for _, act := range share {
+				act()
+			}
+		})
+	}
+	all.Wait()
+}

@@ -1,0 +1,76 @@
+package load
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrel/api"
+	"kestrel/internal/lab/history"
+)
+
+// A subscriber is one recorded sequence of events, which it carries from node to node with its cursor.
+type subscriber struct {
+	number  uint32
+	history *history.Writer
+	handle  func(event *api.Event, arrived time.Time)
+	// began is set once it has had an event.
+	began atomic.Bool
+
+	mu     sync.Mutex
+	params api.SubscribeParams
+}
+
+func (l *Load) newSubscriber(params api.SubscribeParams, handle func(*api.Event, time.Time)) *subscriber {
+	s := &subscriber{number: uint32(len(l.subscribers)), history: l.history, params: params, handle: handle}
+	l.subscribers = append(l.subscribers, s)
+	return s
+}
+
+// follow subscribes at a node, and handles its events until the subscription or the context ends.
+func (s *subscriber) follow(ctx context.Context, n *node) {
+	conn := n.conn(0)
+	if conn == nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// The lock holds back the first events until the subscription is on record.
+	s.mu.Lock()
+	record := history.Subscribed{Exchange: history.Exchange{Node: n.Name, Asked: time.Now()}, Subscriber: s.number, Params: s.params}
+	result, err := conn.Subscribe(ctx, s.params, func(event api.Event) {
+		arrived := time.Now()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if ctx.Err() != nil {
+			return
+		}
+		s.history.Write(history.NewEvent(s.number, arrived, &event))
+		if event.Type == api.EventEnded {
+			cancel()
+			return
+		}
+		s.params.Cursor = event.Cursor
+		s.began.Store(true)
+		s.handle(&event, arrived)
+	})
+	if err != nil {
+		cancel()
+		s.mu.Unlock()
+		return
+	}
+	record.Answered, record.Result, s.params.Cursor = time.Now(), result, result.Cursor
+	s.history.Write(&record)
+	s.mu.Unlock()
+
+	select {
+	case <-ctx.Done():
+	case <-conn.Done():
+	}
+	// Once this has the lock, no event is being handled, and no more will be.
+	s.mu.Lock()
+	cancel()
+	s.mu.Unlock()
+	conn.Unsubscribe(result.Subscription)
+}

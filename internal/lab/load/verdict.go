@@ -1,0 +1,81 @@
+package load
+
+import (
+	"cmp"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/lab/history"
+)
+
+const (
+	// A question waits at the node for its verdict, so that the verdict is timed when it
+	// comes and not at the next poll. It waits briefly, in case that node is the wrong one.
+	questionWait     = 250 * time.Millisecond
+	questionPatience = 2 * questionWait
+	// mostQuestions is how many may be unanswered at one node, however old they are.
+	// A look-up in history is costly, and a flood of them keeps a node from ever catching up.
+	mostQuestions = 128
+)
+
+// inquire asks for the verdict on a purchase that should have been final at its shop by now.
+func (l *Load) inquire(p *purchase, now, expiry time.Duration) func() {
+	lastSlot, due := l.nextVerdict(p, expiry)
+	if now < max(due, p.askAt) {
+		return nil
+	}
+	// Read nodes and validators take turns, in case either kind cannot say.
+	source := choose(p.shop.sources, func(n *node) bool { return n.hasRoom() && n.streaming() })
+	if source == nil || p.asks%2 == 1 {
+		source = cmp.Or(choose(l.lanesFrom[p.Entry], func(n *node) bool { return n.hasRoom() && n.usable() }), source)
+	}
+	if source == nil {
+		return nil
+	}
+	p.asks++
+	p.askAt = now + questionPatience
+	source.questions.Add(1)
+	question := api.PaymentParams{ID: p.id, LastSlot: lastSlot, Wait: chain.Final, TimeoutMS: int(questionWait.Milliseconds())}
+	return func() {
+		l.askPayment(source, question, func(answer *api.Payment, err error) {
+			source.questions.Add(-1)
+			l.change(p, func(answered time.Duration) {
+				p.askAt = max(answered, now+questionWait/2) + sweepInterval
+				if err == nil {
+					p.learn(answer, lastSlot, answered, &l.tally)
+				}
+			})
+		})
+	}
+}
+
+// nextVerdict returns when the next verdict on a purchase is due, and the last slot to ask about.
+// A send without an acceptance has none, and only the expiry rules it out.
+func (l *Load) nextVerdict(p *purchase, expiry time.Duration) (lastSlot chain.Slot, due time.Duration) {
+	due = expiry + abandonAfter
+	for _, s := range p.sends {
+		if s.state == sendAccepted && (lastSlot == 0 || s.lastSlot < lastSlot) {
+			lastSlot = s.lastSlot
+		} else if s.open() {
+			due = expiry
+		}
+	}
+	if lastSlot != 0 {
+		due = l.since((lastSlot + 1).Start()) - chain.PartialInterval
+	}
+	if p.reached > 0 {
+		// The shop has it, and will very likely see it become final.
+		due += chain.SlotDuration
+	}
+	return lastSlot, due
+}
+
+func (l *Load) askPayment(n *node, question api.PaymentParams, reply func(*api.Payment, error)) {
+	n.request(n.conn(0), api.MethodPayment, question, func(exchange history.Exchange, answer *api.Payment, err error) {
+		if err == nil {
+			l.history.Write(&history.Answer{Exchange: exchange, LastSlot: question.LastSlot, Reply: history.NewReply(answer)})
+		}
+		reply(answer, err)
+	})
+}

@@ -1,0 +1,200 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/lab/history"
+)
+
+const (
+	// answerPatience is how long a validator may answer nobody before its wallets also try another
+	// lane. One that is merely slow keeps them: if they all sent again, they would multiply an overload.
+	answerPatience = 300 * time.Millisecond
+	// abandonAfter bounds memory while a chain stays down. A purchase this far past its expiry is unanswered.
+	abandonAfter  = 5 * time.Minute
+	sweepInterval = 25 * time.Millisecond
+)
+
+// offer sends a row to its validator.
+func (l *Load) offer(row *signedRow) {
+	now := l.now()
+	l.tally.sent(&row.Row, now)
+	shard := l.book.lock(row.id)
+	p := shard.purchases[row.id]
+	if p == nil {
+		p = &purchase{Order: row.Order, id: row.id, shop: l.shops[row.shop], funded: row.Transfer || l.survey.funded(row.Payer)}
+		shard.purchases[row.id] = p
+	}
+	p.rowsSent++
+	s := &send{lane: row.Validator, since: now}
+	p.sends = append(p.sends, s)
+	shard.Unlock()
+	l.transmit(p, s, row.nonce, row.payment[:row.size])
+}
+
+// transmit sends a payment. The caller holds no lock, because the reply can come at once.
+func (l *Load) transmit(p *purchase, s *send, nonce uint64, payment []byte) {
+	validator := l.validators[s.lane]
+	conn := validator.conn(nonce)
+	if conn == nil {
+		l.change(p, func(time.Duration) {
+			p.sends = slices.DeleteFunc(p.sends, func(other *send) bool { return other == s })
+			p.moving = true
+		})
+		return
+	}
+	record := &history.Send{ID: p.id, Lane: s.lane, Nonce: nonce, Invalid: p.Amount == 0 || p.Amount > l.network.Supply}
+	l.sendAndRecord(validator, conn, record, payment, func(answer *api.Payment, err error) {
+		l.change(p, func(now time.Duration) {
+			if err != nil {
+				l.failed(p, s, err)
+			} else {
+				l.answered(p, s, answer, now)
+			}
+		})
+	})
+}
+
+func (l *Load) sendAndRecord(n *node, conn *client.Conn, record *history.Send, payment []byte, reply func(*api.Payment, error)) {
+	l.sending.Add(1)
+	n.request(conn, api.MethodSend, api.SendParams{Payment: payment}, func(exchange history.Exchange, answer *api.Payment, err error) {
+		defer l.sending.Add(-1)
+		if record.Exchange = exchange; err == nil {
+			record.Reply = history.NewReply(answer)
+		}
+		record.Error, _ = errors.AsType[*api.Error](err)
+		l.history.Write(record)
+		reply(answer, err)
+	})
+}
+
+func (l *Load) answered(p *purchase, s *send, answer *api.Payment, now time.Duration) {
+	s.state = sendDoubtful
+	if answer.Acceptance != nil {
+		s.state, s.since, s.lastSlot = sendAccepted, now, answer.Acceptance.LastSlot
+		if !p.accepted {
+			p.accepted = true
+			l.tally.update(func(r *Results) { r.Accepted++ })
+		}
+	}
+	p.moving = false
+	p.learn(answer, s.lastSlot, now, &l.tally)
+}
+
+func (l *Load) failed(p *purchase, s *send, err error) {
+	s.state = sendDoubtful
+	refusal, fromNode := errors.AsType[*api.Error](err)
+	if fromNode && refusal.Data.Scope != "" {
+		s.state = sendRefused
+		l.tally.update(func(r *Results) { r.Refusals[refusal.Data.Reason]++ })
+	}
+	if !fromNode || refusal.Data.Retry == api.RetryElsewhere {
+		l.validators[s.lane].troubled.Store(true)
+		p.moving = p.moving || !s.replaced
+	}
+}
+
+// change applies some news to a purchase, and then does whatever has become due.
+func (l *Load) change(p *purchase, news func(now time.Duration)) {
+	shard := l.book.lock(p.id)
+	now := l.now()
+	news(now)
+	act := l.advance(shard, p, now)
+	shard.Unlock()
+	if act != nil {
+		act()
+	}
+}
+
+// sweep does, until the context ends, what becomes due with time alone. That is
+// far cheaper than a timer for each purchase, nearly all of which would be cancelled.
+func (l *Load) sweep(ctx context.Context) {
+	// With a great backlog it rests as long as it works, or it would slow the clearing of that backlog.
+	for rest := sweepInterval; pause(ctx, rest); {
+		var due []func()
+		began, now := time.Now(), l.now()
+		l.book.visit(func(shard *shard, p *purchase) {
+			if act := l.advance(shard, p, now); act != nil {
+				due = append(due, act)
+			}
+		})
+		rest = max(time.Since(began), sweepInterval)
+		inParallel(due)
+	}
+}
+
+// advance ends the purchase, or returns what to do for it once its shard is unlocked.
+func (l *Load) advance(shard *shard, p *purchase, now time.Duration) func() {
+	if p.ended {
+		return nil
+	}
+	if p.outcome.Settles() && p.shop.passed.Load() >= p.seq {
+		// If a reset took the shop past the receipt, this is when it could have looked it up.
+		p.reach(chain.Final, now)
+	}
+	expiry := l.expiry(p)
+	if !p.moving && p.stranded() {
+		p.moving, p.moveAt = true, now+chain.PartialInterval
+	}
+	p.moving = p.moving && now < expiry && !p.closed()
+	if l.end(shard, p, p.rowsSent == p.Rows && now > expiry+abandonAfter) || p.closed() {
+		return nil
+	}
+	if now < expiry {
+		if act := l.failOver(p, now); act != nil {
+			return act
+		}
+	}
+	return l.inquire(p, now, expiry)
+}
+
+func (l *Load) end(shard *shard, p *purchase, giveUp bool) bool {
+	how := p.ending(giveUp)
+	if how == notEnded {
+		return false
+	}
+	p.ended = true
+	delete(shard.purchases, p.id)
+	l.tally.ended(p, how)
+	for _, s := range p.sends {
+		if s.state == sendAccepted {
+			l.tally.verdict(Forever)
+		}
+	}
+	return true
+}
+
+// failOver signs the purchase for another lane, if the last one is down, cut off or silent.
+func (l *Load) failOver(p *purchase, now time.Duration) func() {
+	for _, s := range p.sends {
+		if s.state != sendWaiting || s.replaced || p.reached > 0 {
+			continue
+		}
+		if validator := l.validators[s.lane]; now-s.since > answerPatience && validator.silentFor(answerPatience) {
+			s.replaced, p.moving = true, true
+			validator.troubled.Store(true)
+		}
+	}
+	if !p.moving || now < p.moveAt {
+		return nil
+	}
+	validator := choose(l.lanesFrom[p.Entry], (*node).usable)
+	if validator == nil {
+		// Wallets that all waited for one outage must not all return in one instant.
+		p.moveAt = now + rand.N(chain.SlotDuration)
+		return nil
+	}
+	s := &send{lane: chain.Validator(validator.index), since: now}
+	p.moving, p.sends = false, append(p.sends, s)
+	return func() {
+		payment := l.sign(&p.Order, s.lane)
+		l.transmit(p, s, payment.Nonce, payment.Append(nil))
+	}
+}

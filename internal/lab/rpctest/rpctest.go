@@ -1,0 +1,196 @@
+// Package rpctest serves the real API over real replicas, on loopback, with a
+// make-believe network behind them that a test can stall, fork and break.
+// It panics if it cannot start.
+package rpctest
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/node/rpc"
+	"kestrel/internal/state/replica"
+)
+
+// Lanes is the number of validators in a Cluster's genesis, and Accounts that of its funded accounts.
+const (
+	Lanes    = 4
+	Accounts = 8
+)
+
+// A Cluster is a chain and the nodes that serve it. The chain stands still, for
+// the test to write, until Run.
+type Cluster struct {
+	*chaintest.Network
+	Nodes []*Node
+
+	stopping context.Context
+	stop     context.CancelFunc
+	running  sync.WaitGroup
+
+	mu       sync.Mutex // guards the replicas' writers after Run, and what follows
+	accepted []chain.Purchase
+}
+
+// A Node serves one replica. Node i gives lane i as its nearest.
+type Node struct {
+	*chaintest.Node
+	URL string
+	// Stop ends its server, and returns once it has ended.
+	Stop func()
+
+	cluster *Cluster
+
+	mu        sync.Mutex
+	health    rpc.Health
+	intercept Interceptor
+}
+
+// An Interceptor takes the place of a node's Submit.
+type Interceptor func(payment *chain.Payment, reply func(api.Acceptance, *api.Error))
+
+// Start starts so many nodes, at most Lanes.
+func Start(nodes int, limits rpc.Limits) *Cluster {
+	c := &Cluster{Network: chaintest.NewNetwork(Lanes, Accounts, chain.SlotAt(time.Now()))}
+	c.stopping, c.stop = context.WithCancel(context.Background())
+	for range nodes {
+		c.Serve(c.NewNode(replica.Options{}), limits)
+	}
+	return c
+}
+
+// Serve adds a node for a replica that the test has prepared.
+func (c *Cluster) Serve(prepared *chaintest.Node, limits rpc.Limits) *Node {
+	listener, err := new(net.ListenConfig).Listen(c.stopping, "tcp", "127.0.0.1:0")
+	if err != nil {
+		panic(err)
+	}
+	ctx, cancel := context.WithCancel(c.stopping)
+	stopped := make(chan struct{})
+	n := &Node{
+		Node: prepared, URL: "http://" + listener.Addr().String(), cluster: c,
+		Stop:   func() { cancel(); <-stopped },
+		health: rpc.Health{CaughtUp: true, Lane: chain.Validator(len(c.Nodes) % Lanes)},
+	}
+	config := rpc.Config{Role: api.RoleReader, Genesis: c.Genesis, Replica: n.Replica, Node: n, Limits: limits}
+	c.running.Go(func() {
+		defer close(stopped)
+		if err := rpc.Serve(ctx, listener, config); err != nil {
+			panic(err)
+		}
+	})
+	c.Nodes = append(c.Nodes, n)
+	return n
+}
+
+// URLs returns the nodes' URLs.
+func (c *Cluster) URLs() (urls []string) {
+	for _, n := range c.Nodes {
+		urls = append(urls, n.URL)
+	}
+	return urls
+}
+
+// Close stops everything.
+func (c *Cluster) Close() {
+	c.stop()
+	c.running.Wait()
+}
+
+// Run grows the chain in real time from the accepted sends. Every node that is not stale follows it.
+func (c *Cluster) Run() {
+	proposer := c.NewNode(replica.Options{})
+	c.Slot = chain.SlotAt(time.Now())
+	c.step(proposer)
+	c.running.Go(func() {
+		for tick := time.Tick(chain.PartialInterval); ; {
+			select {
+			case <-c.stopping.Done():
+				return
+			case <-tick:
+				c.step(proposer)
+			}
+		}
+	})
+}
+
+// step locks the latest partial block and streams the next.
+func (c *Cluster) step(proposer *chaintest.Node) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if head := proposer.Head().Header.Seq; head > 0 {
+		proposer.LockAt(head)
+	}
+	c.Slot = chain.SlotAt(time.Now())
+	proposer.Propose(c.accepted...)
+	c.accepted = nil
+	for _, n := range c.Nodes {
+		if !n.Health().Stale {
+			n.Follow(proposer)
+		}
+	}
+}
+
+// Accept is an Interceptor that does as an honest lane does.
+func (c *Cluster) Accept(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+	if !payment.Verify() {
+		reply(api.Acceptance{}, api.Refusef(api.CodeBadSignature, "bad signature"))
+		return
+	}
+	c.mu.Lock()
+	slot := c.Slot
+	expired := slot > payment.Expiry.LastSlot()
+	if !expired {
+		c.accepted = append(c.accepted, payment.Purchase)
+	}
+	c.mu.Unlock()
+	if expired {
+		reply(api.Acceptance{}, api.Refusef(api.CodeExpired, "expired"))
+		return
+	}
+	reply(api.Acceptance{Lane: payment.Lane, LastSlot: slot + 1}, nil)
+}
+
+// Lose is an Interceptor for a lane that accepts a payment and then dies.
+func Lose(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+	reply(api.Acceptance{Lane: payment.Lane, LastSlot: chain.SlotAt(time.Now()) + 1}, nil)
+}
+
+// Intercept replaces what the node does with payments, which is at first Cluster.Accept.
+func (n *Node) Intercept(with Interceptor) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.intercept = with
+}
+
+// SetHealth changes what the node thinks of itself.
+func (n *Node) SetHealth(caughtUp, stale bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.health.CaughtUp, n.health.Stale = caughtUp, stale
+}
+
+// Health implements rpc.Node.
+func (n *Node) Health() rpc.Health {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.health
+}
+
+// Submit implements rpc.Node.
+func (n *Node) Submit(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+	n.mu.Lock()
+	submit := n.intercept
+	n.mu.Unlock()
+	if submit == nil {
+		submit = n.cluster.Accept
+	}
+	submit(payment, reply)
+}
+
+// Evidence implements rpc.Node.
+func (n *Node) Evidence() []api.Evidence { return nil }

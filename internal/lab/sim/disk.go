@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"errors"
+
+	"kestrel/chain"
+	"kestrel/internal/state/store"
+)
+
+var errDiskFailed = errors.New("the simulated disk failed")
+
+// A disk is a store.Memory whose syncs can take time, and whose writes can fail.
+// The memory itself is never synced, so a sync covers just what came before it began.
+type disk struct {
+	*store.Memory
+	w *world
+	// durable counts the batches that no crash can lose.
+	durable int
+	// stored says by which batch each partial block was written since the last crash.
+	stored map[chain.Hash]int
+	// writesLeft counts down to a failure, if it is not 0.
+	writesLeft int
+	// virgin says that no validator is known to have rejoined on this disk.
+	virgin bool
+}
+
+func newDisk(w *world) *disk {
+	return &disk{Memory: new(store.Memory), w: w, stored: map[chain.Hash]int{}, virgin: true}
+}
+
+// Apply also shows the record every partial block, which its proposer stores before anyone can vote.
+func (d *disk) Apply(batch []store.Change) error {
+	for _, change := range batch {
+		if change.Table == store.Wholes && change.Value != nil {
+			d.stored[d.w.record.learn(change.Value).Hash] = d.Unsynced() + 1
+		}
+	}
+	if d.fails() {
+		return errDiskFailed
+	}
+	return d.Memory.Apply(batch)
+}
+
+// Sync is for the callers that wait for it.
+func (d *disk) Sync() error { return d.syncFirst(d.Unsynced()) }
+
+func (d *disk) syncFirst(batches int) error {
+	if d.fails() {
+		return errDiskFailed
+	}
+	d.durable = max(d.durable, batches)
+	return nil
+}
+
+func (d *disk) WriteCheckpoint(seq uint64, data []byte) error {
+	if d.fails() {
+		return errDiskFailed
+	}
+	return d.Memory.WriteCheckpoint(seq, data)
+}
+
+func (d *disk) fails() bool {
+	fails := d.writesLeft == 1 && d.w.now < d.w.healAt
+	d.writesLeft = max(d.writesLeft-1, 0)
+	return fails
+}
+
+// crash loses the writes that were not synced: all, some or none.
+func (d *disk) crash() {
+	unsynced := d.Unsynced() - d.durable
+	d.Crash(d.durable + pick(d.w.dice, 0, 0, d.w.IntN(unsynced+1), unsynced))
+	d.durable = 0
+	clear(d.stored)
+}
+
+// backUp returns a copy, such as a snapshot of a running machine gives.
+func (d *disk) backUp() *disk {
+	backup := newDisk(d.w)
+	backup.Memory, backup.durable, backup.virgin = d.Clone(), d.durable, d.virgin
+	backup.crash()
+	return backup
+}

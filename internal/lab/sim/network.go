@@ -1,0 +1,137 @@
+package sim
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/consensus"
+	"kestrel/internal/protocol/lane"
+)
+
+// sendBuffer is how long a message can still be lost with its sender.
+const sendBuffer = 2 * ms
+
+// The network carries messages between validators.
+type network struct {
+	w     *world
+	links [][]link // by sender, then addressee
+	// checked keeps the signed messages, so that each is verified once and not at every validator.
+	checked map[string]parcel
+	batch   chain.Batch
+}
+
+// A link is one direction between two validators. Each of its faults lasts until a time.
+type link struct {
+	latency, lastArrival time.Duration
+	// A cut link loses all that arrives, and a held one delivers it when the fault ends, as TCP would.
+	cutUntil, heldUntil, lossyUntil, slowUntil time.Duration
+}
+
+// A parcel is a checked message, or a checked sub-block.
+type parcel struct {
+	message consensus.Message
+	sub     lane.Verified
+}
+
+func newNetwork(w *world) network {
+	n := network{w: w, links: make([][]link, w.size), checked: map[string]parcel{}}
+	for from := range n.links {
+		n.links[from] = make([]link, w.size)
+		for to := range from {
+			latency := w.between(w.latency/10, w.latency)
+			n.links[from][to].latency, n.links[to][from].latency = latency, latency
+		}
+	}
+	return n
+}
+
+func (n *network) send(from *process, to chain.Validator, data []byte, queued time.Duration) {
+	w, l := n.w, &n.links[from.index][to]
+	w.trace = crc32.Update(w.trace, crc32.IEEETable, binary.BigEndian.AppendUint64([]byte{byte(to)}, uint64(w.now)))
+	w.trace = crc32.Update(w.trace, crc32.IEEETable, data)
+	parcel := n.open(from, data)
+	unruly := w.unruly
+	if w.now >= w.healAt {
+		unruly = 0
+	} else if w.now < l.lossyUntil {
+		unruly = 0.3
+	}
+	if w.chance(unruly) {
+		return
+	}
+	arrival := w.now + queued + l.latency + w.between(0, l.latency/8)
+	if w.now < l.slowUntil {
+		arrival += w.between(50*ms, 300*ms)
+	}
+	if queued == 0 {
+		arrival = max(arrival, l.lastArrival)
+		l.lastArrival = arrival
+	}
+	if w.chance(unruly) {
+		arrival += w.between(0, 150*ms)
+	}
+	n.carry(from, to, parcel, arrival)
+	if w.chance(unruly) {
+		n.carry(from, to, parcel, arrival+w.between(0, pick(w.dice, 20*ms, 2*time.Second)))
+	}
+}
+
+// carry delivers to whichever process the addressee is running by then.
+func (n *network) carry(from *process, to chain.Validator, p parcel, arrival time.Duration) {
+	w, l, sentAt := n.w, &n.links[from.index][to], n.w.now
+	w.after(arrival-w.now, func() {
+		switch addressee := w.validators[to].process; {
+		case w.now < l.heldUntil:
+			n.carry(from, to, p, l.heldUntil)
+		case w.now < l.cutUntil || addressee == nil:
+		case from.dead && from.diedAt-sentAt < sendBuffer && w.chance(0.5):
+		default:
+			addressee.receive(from.index, p)
+		}
+	})
+}
+
+// open decodes and checks a message as its addressee would, and shows it to the record.
+func (n *network) open(from *process, data []byte) parcel {
+	if p, ok := n.checked[string(data)]; ok {
+		return p
+	}
+	w := n.w
+	message, sub, err := consensus.Decode(w.genesis.Network, from.index, data)
+	if err != nil {
+		w.fail("%s sent a message that its peers reject: %v", from.name, err)
+	}
+	p := parcel{message: message}
+	if sub != nil {
+		good, _ := lane.VerifySubBlocks(w.genesis.Network, &n.batch, []*chain.SubBlock{sub})
+		if len(good) == 0 {
+			w.fail("%s sent a sub-block with a bad signature", from.name)
+		}
+		p.sub = good[0]
+	}
+	ballots, raft := consensus.Inspect(message)
+	for _, ballot := range ballots {
+		from.speakIn(ballot.Term)
+		w.record.vote(from, ballot)
+	}
+	if raft != nil {
+		from.speakIn(raft.Term)
+	}
+	if sub != nil || raft != nil && len(raft.Entries) > 0 {
+		n.checked[string(data)] = p
+	}
+	return p
+}
+
+// hangUp tells the peers of a dead process that its links have closed, after all that it had sent.
+func (n *network) hangUp(from *process) {
+	for to, v := range n.w.validators {
+		if peer, l := v.process, &n.links[from.index][to]; peer != nil {
+			n.w.after(max(l.latency, l.lastArrival-n.w.now), func() {
+				peer.post(func() { peer.core.Disconnected(from.index) })
+			})
+		}
+	}
+}

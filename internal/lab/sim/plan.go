@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"crypto/ecdsa"
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/consensus"
+	"kestrel/internal/state/genesis"
+)
+
+// Weather says how hard a run is, and so which promises bind in it.
+type weather string
+
+const (
+	// In fair weather nothing may be revoked, dropped, refused or late.
+	fair weather = "no faults"
+	// With one crash, nothing that a survivor holds may be revoked, and no verdict may be late.
+	oneCrash weather = "one proposer dies"
+	stormy   weather = "storm"
+)
+
+// A plan is what a seed fixes before its run. Each storm has only some kinds of
+// fault: with all of them at once, the crude ones would mask the subtle ones.
+type plan struct {
+	weather                      weather
+	size, forgetful, readerCount int
+	healAt                       time.Duration
+
+	// The worst that a link's latency, a sync and a good clock's error are between faults.
+	latency, syncTime, skew time.Duration
+	// unruly is the chance that a message is lost, and also that it is repeated or overtaken.
+	unruly float64
+
+	faults            []fault
+	targets           []Moment
+	faultGap, sendGap time.Duration
+	// checkpointEvery and retain are in blocks, and short, so that snapshots are needed.
+	checkpointEvery, retain uint64
+}
+
+func drawPlan(d dice) plan {
+	p := plan{
+		weather: pick(d, fair, oneCrash, oneCrash, stormy), size: pick(d, 1, 2, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 5, 5, 6, 7),
+		readerCount: pick(d, 0, 0, 1, 1, 2), healAt: d.between(3*time.Second, 5*time.Second),
+		latency: pick(d, ms, 10*ms, 40*ms), syncTime: pick(d, ms, 4*ms, 10*ms), skew: pick(d, 0, 5*ms, 20*ms),
+		sendGap: pick(d, 40*ms, 100*ms, 250*ms), checkpointEvery: pick[uint64](d, 2, 3, 5, 60), retain: pick[uint64](d, 0, 0, 1, 2, 6),
+	}
+	if d.chance(0.02) {
+		p.size = 8 + d.IntN(6)
+	}
+	p.forgetful = consensus.DefaultForgetful(p.size)
+	if d.chance(0.85) || p.weather == oneCrash && p.size < 3 {
+		p.weather = stormy
+	}
+	if p.weather == stormy {
+		p.healAt, p.faultGap = d.between(4*time.Second, 12*time.Second), pick(d, 150*ms, 400*ms, 800*ms, 1500*ms)
+		p.forgetful = pick(d, p.forgetful, p.forgetful, d.IntN(p.majority()))
+		p.faults, p.targets, p.unruly = some(d, faults), append(some(d, targets), Proposal), pick(d, 0, 0, 0.01, 0.05)
+		p.syncTime, p.latency = pick(d, p.syncTime, p.syncTime, 40*ms), pick(d, p.latency, p.latency, p.latency, 100*ms)
+		if d.chance(0.05) {
+			p.healAt *= 3
+		}
+	}
+	return p
+}
+
+// majority does not ask the network, whose arithmetic is under test.
+func (p plan) majority() int { return p.size/2 + 1 }
+
+func (p plan) String() string {
+	return fmt.Sprintf("%s until %v: %d validators (%d may forget), %d read nodes, latency %v, sync %v, loss %v, checkpoint every %d, retain %d",
+		p.weather, p.healAt.Round(ms), p.size, p.forgetful, p.readerCount, p.latency, p.syncTime, p.unruly, p.checkpointEvery, p.retain)
+}
+
+const (
+	// There are few accounts with little money, so that order decides outcomes.
+	// Those beyond openingAccounts are opened by their first receipt.
+	accountCount    = 6
+	openingAccounts = 4
+	openingBalance  = 100
+)
+
+// A cast is a genesis with all its keys.
+type cast struct {
+	genesis                    *genesis.Genesis
+	validatorKeys, accountKeys []chain.PrivateKey
+	ethereumKeys               []*ecdsa.PrivateKey
+	addresses                  []chain.Address
+}
+
+func newCast(size int, transfers bool) *cast {
+	c := new(cast)
+	var validators []chain.PublicKey
+	var accounts []chain.Account
+	for i := range size {
+		c.validatorKeys = append(c.validatorKeys, chain.NewKey(sha256.Sum256(fmt.Append(nil, "validator ", i))))
+		validators = append(validators, c.validatorKeys[i].Public())
+	}
+	for i := range accountCount {
+		c.accountKeys = append(c.accountKeys, chain.NewKey(sha256.Sum256(fmt.Append(nil, "account ", i))))
+		c.addresses = append(c.addresses, c.accountKeys[i].Public().Address())
+		accounts = append(accounts, chain.Account{Address: c.addresses[i], Balance: openingBalance})
+	}
+	if accounts = accounts[:openingAccounts]; transfers {
+		accounts = append(accounts, c.addEthereum()...)
+	}
+	var err error
+	if c.genesis, err = genesis.Build("simulated", validators, accounts); err != nil {
+		panic(err)
+	}
+	return c
+}

@@ -1,0 +1,126 @@
+package sim
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// An edit replaces text in a file of the repository, for one build only.
+type edit struct{ file, old, new string }
+
+// forgot matches the ways in which a broken rejoining shows.
+const forgot = "before it (re)?started|leaves out|signed both|used mark"
+
+// Each plant is a bug, and the violations that count as finding it.
+var plants = []struct {
+	name, found string
+	edits       []edit
+}{
+	{"a vote before sync", "before it is synced", []edit{
+		{"internal/protocol/consensus/disk.go", "switch waiting := c.disk.waiting; {", "for _, ballot := range c.disk.ballots { c.vote(ballot) }; switch waiting := c.disk.waiting; {"},
+	}},
+	{"a quorum of half", "no majority has signed|both .* are locked", []edit{
+		{"chain/network.go", "return n.Size()/2 + 1", "return (n.Size() + 1) / 2"},
+	}},
+	{"votes summed across terms", "no majority has signed|both .* are locked", []edit{
+		{"internal/protocol/consensus/vote.go", "votes[i].Ballot == ballot", "votes[i].Hash == ballot.Hash"},
+		{"chain/certificate.go", "b.Append(fields[:0]))", "b.Append(fields[:0])[8:])"},
+	}},
+	{"a transfer that ignores its nonce", "are not the model's", []edit{
+		{"internal/state/ledger/nonce.go", "l.nonce(layer, payer) != r.Transfer.Nonce", "l.nonce(layer, payer) > r.Transfer.Nonce+1"},
+	}},
+	{"a lane that lets transfers overtake", "before its turn", []edit{
+		{"internal/protocol/lane/transfer.go", "p.Nonce > next || ", ""},
+	}},
+	{"a skipped revocation", `told s\d "partial"`, []edit{
+		{"internal/state/replica/feed.go", "return v.revocation(c, fork), nil", "return r.next(v, v.revocation(c, fork).Cursor)"},
+	}},
+	{"no fence on rejoining", forgot, []edit{
+		{"internal/protocol/consensus/rejoin.go", "c.rejoin.fence = round + 2", "c.rejoin.fence = min(round, 0) + 1"},
+	}},
+	{"a fence one round too low", forgot, []edit{
+		{"internal/protocol/consensus/rejoin.go", "c.rejoin.fence = round + 2", "c.rejoin.fence = round + 1"},
+	}},
+	{"support for a short log", forgot, []edit{
+		{"internal/protocol/consensus/rejoin.go", "enough && candidate.Compare(last) >= 0", "true || enough && candidate.Compare(last) >= 0"},
+	}},
+	{"old disks taken on trust", forgot, []edit{
+		{"internal/protocol/consensus/rejoin.go", "witnesses[restarted]-c.Forgetful", "witnesses[restarted]"},
+	}},
+}
+
+func TestPlantedBugsAreFound(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it builds the program once for each bug")
+	}
+	root, err := filepath.Abs("../../..")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, plant := range plants {
+		t.Run(plant.name, func(t *testing.T) {
+			program := filepath.Join(t.TempDir(), "kestrel")
+			build := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay(t, root, plant.edits), "-o", program, "./cmd/kestrel")
+			build.Dir = root
+			if output, err := build.CombinedOutput(); err != nil {
+				t.Fatalf("%v: %s", err, output)
+			}
+			t.Log(hunt(t, program, regexp.MustCompile(plant.found)))
+		})
+	}
+}
+
+// hunt returns the first violation that matches. A bug may show in other ways before that.
+func hunt(t *testing.T, program string, found *regexp.Regexp) string {
+	t.Helper()
+	const seeds = 5000
+	for first := 1; first <= seeds; {
+		run := exec.CommandContext(t.Context(), program, "sim", "--failures", "1", "--first", fmt.Sprint(first), "--seeds", fmt.Sprint(seeds+1-first))
+		output, _ := run.Output() // it fails if it finds a violation
+		violation := regexp.MustCompile(`(?m)^seed \d+ at .*`).FindString(string(output))
+		if found.MatchString(violation) {
+			return violation
+		}
+		if _, err := fmt.Sscanf(violation, "seed %d", &first); err != nil {
+			break
+		}
+		first++
+	}
+	t.Fatalf("%d seeds gave no violation like %q", seeds, found)
+	return ""
+}
+
+// overlay writes edited copies of the files, and returns the list that tells the compiler to use them.
+func overlay(t *testing.T, root string, edits []edit) string {
+	t.Helper()
+	write := func(name string, data []byte) string {
+		path := filepath.Join(t.TempDir(), name)
+		if err := os.WriteFile(path, data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return path
+	}
+	replace := map[string]string{}
+	for i, e := range edits {
+		path := filepath.Join(root, e.file)
+		source, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if n := strings.Count(string(source), e.old); n != 1 {
+			t.Fatalf("%s has %q %d times, not once: bring this plant up to date", e.file, e.old, n)
+		}
+		replace[path] = write(fmt.Sprint(i, ".go"), []byte(strings.Replace(string(source), e.old, e.new, 1)))
+	}
+	list, err := json.Marshal(map[string]any{"Replace": replace})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return write("overlay.json", list)
+}

@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"errors"
+	"time"
+
+	"kestrel/api"
+	"kestrel/internal/protocol/branch"
+	"kestrel/internal/state/replica"
+)
+
+// readerPatience is how long a read node stays with an upstream that sends nothing.
+const readerPatience = 200 * ms
+
+// A reader is a read node. It follows any other node for a while, as a relay would feed it.
+type reader struct {
+	*node
+	chooser  *branch.Chooser
+	upstream *node
+	// feed is the upstream's replica. If that has changed, the connection is gone.
+	feed             *replica.Replica
+	cursor           replica.Cursor
+	fedAt, downUntil time.Duration
+}
+
+func (r *reader) act() {
+	w := r.w
+	if r.replica == nil && (w.now < r.downUntil || !r.start()) {
+		return
+	}
+	if r.feed == nil || r.feed != r.upstream.replica || w.chance(0.05) || w.now-r.fedAt > readerPatience {
+		r.upstream = w.anyServer()
+		r.feed, r.cursor, r.fedAt = r.upstream.replica, r.chooser.Cursor(), w.now
+	}
+	for range pick(w.dice, 1, 4, 100) {
+		if r.feed == nil || !r.pull() {
+			break
+		}
+	}
+	for r.replica.Work() {
+	}
+	r.store.Commit()
+	if checkpoint := r.replica.Checkpoint(); checkpoint != nil {
+		r.survives(checkpoint.Save())
+	}
+	r.audit()
+}
+
+func (r *reader) start() bool {
+	if r.serving = r.open(true); r.serving {
+		r.chooser, r.feed = branch.NewChooser(r.w.genesis.Network, r.replica), nil
+	}
+	return r.serving
+}
+
+// pull takes one step of the upstream's feed, and reports whether there was one.
+func (r *reader) pull() bool {
+	step, ok := r.feed.Next(r.cursor)
+	if !ok {
+		return false
+	}
+	r.cursor, r.fedAt = step.Cursor, r.w.now
+	switch err := r.apply(&step); {
+	case errors.Is(err, branch.ErrDetached) || errors.Is(err, replica.ErrOldSnapshot):
+		r.feed = nil
+	case err != nil:
+		r.w.fail("%s takes honest %s for a liar: %v", r.name, r.upstream.name, err)
+	}
+	return true
+}
+
+func (r *reader) apply(step *replica.Step) error {
+	switch {
+	case step.Type == api.EventPartial:
+		frame, err := replica.DecodeFrame(replica.AppendFrame(nil, step.Frame, r.w.genesis), r.w.genesis)
+		if err != nil {
+			return err
+		}
+		return r.chooser.Frame(frame)
+	case step.Type == api.EventLocked && step.Certificate != nil:
+		return r.chooser.Certificate(step.Certificate)
+	case step.Type == api.EventReset:
+		seq, size, _ := r.feed.Snapshot()
+		snapshot := r.feed.SnapshotChunk(seq, 0, size)
+		if r.feed = nil; snapshot != nil {
+			r.w.say("%s loads the snapshot at #%d from %s", r.name, seq, r.upstream.name)
+			return r.replica.Restore(snapshot)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,278 @@
+package backfill
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/node/verify"
+	"kestrel/internal/state/replica"
+)
+
+// A world is validator 0 with the whole chain, and validator 1, which skips parts of it.
+type world struct {
+	*chaintest.Network
+	source, skipper *chaintest.Node
+	ids             []chain.ID
+}
+
+func newWorld(retain uint64) *world {
+	w := &world{Network: chaintest.NewNetwork(3, 3, 1000)}
+	w.source = w.NewNode(replica.Options{CheckpointEvery: 2})
+	w.skipper = w.NewNode(replica.Options{CheckpointEvery: 2, Retain: retain})
+	return w
+}
+
+// grow adds blocks of two partial blocks, with purchases that are paid, declined,
+// short-lived, long-lived and never sent. Time passes quickly, so that they expire.
+func (w *world) grow(blocks int) {
+	for range blocks {
+		w.Slot += 23
+		paid, declined, unsent := w.Purchase(0, 1, 1), w.Purchase(2, 1, 2*chaintest.Funds), w.Purchase(1, 0, 1)
+		paid.Expiry = chain.Expiry(w.Slot+1)/2 + 59
+		w.ids = append(w.ids, w.ID(paid), w.ID(declined), w.ID(unsent))
+		w.source.Seal(false, nil, w.Signed(paid)...)
+		w.source.LockAt(w.source.Seal(true, nil, w.Signed(declined, paid)...).Seq)
+	}
+}
+
+// follow gives the skipper all that follows its head. As on a validator, no crash leaves a frame without its bodies.
+func (w *world) follow() { w.skipper.FollowSealed(w.source) }
+
+func (w *world) skip(t rapid.TB, blocks int) {
+	w.grow(blocks + 4) // so that a newer snapshot is certified
+	if err := w.skipper.Restore(w.source.LatestSnapshot()); err != nil {
+		t.Fatal(err)
+	}
+	w.follow()
+}
+
+func (w *world) answer(seq uint64) []byte {
+	return New(Config{Network: w.Network.Network, Store: w.source.Store, Replica: w.source.Replica}).answer(seq)
+}
+
+func (w *world) gap(t rapid.TB) *replica.Gap {
+	gap, err := w.skipper.Gap(func(int) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return gap
+}
+
+// add gives a gap at most so many partial blocks, and reports whether it can take more.
+func (w *world) add(t rapid.TB, gap *replica.Gap, partials int) bool {
+	defer w.skipper.Store.Commit()
+	for range partials {
+		seq, hash, ok := gap.Want()
+		if !ok {
+			return false
+		}
+		pieces, err := decodeAnswer(w.Network.Network, w.answer(seq), seq, hash)
+		if err != nil {
+			t.Fatal(err)
+		}
+		mend, err := gap.Add(pieces[0])
+		if err != nil {
+			t.Fatal(err)
+		}
+		if mend != nil && !w.skipper.Mend(mend) {
+			return false
+		}
+	}
+	return true
+}
+
+// compare checks that the skipper answers as the source does, or says that it cannot.
+// About purchases from sure on, and blocks after sure/3, it must answer.
+func (w *world) compare(t rapid.TB, sure int) {
+	for i, id := range w.ids {
+		want, _ := w.source.Payment(id, 0, true)
+		got, err := w.skipper.Payment(id, 0, true)
+		if excused := errors.Is(err, replica.ErrPruned) && i < sure; !excused && !reflect.DeepEqual(got, want) {
+			t.Fatalf("purchase %d: got %+v and %v, want %+v", i, got, err, want)
+		}
+	}
+	for block := sure/3 + 1; block <= len(w.ids)/3; block++ {
+		params := api.BlockParams{Number: uint64(block), Receipts: true, SubBlocks: true}
+		want, _ := w.source.Block(params)
+		if got, err := w.skipper.Block(params); !reflect.DeepEqual(got, want) {
+			t.Fatalf("block %d: got %+v and %v, want %+v", block, got, err, want)
+		}
+	}
+}
+
+func TestGapsCloseThroughCrashesJumpsAndPruning(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		retain := rapid.SampledFrom([]int{0, 0, 5, 14}).Draw(t, "retain")
+		w := newWorld(uint64(retain))
+		var gap *replica.Gap
+		for _, step := range rapid.SliceOfN(rapid.SampledFrom([]string{"grow", "skip", "fill", "fill", "crash"}), 1, 9).Draw(t, "steps") {
+			switch size := rapid.IntRange(1, 9).Draw(t, "size"); step {
+			case "grow":
+				w.grow(size)
+				w.follow()
+			case "skip":
+				w.skip(t, size)
+			case "fill":
+				if gap == nil {
+					gap = w.gap(t)
+				}
+				if gap != nil && !w.add(t, gap, size) {
+					gap = nil
+				}
+			case "crash":
+				w.skipper.Disk.Crash(max(w.skipper.Disk.Unsynced()-size, 0))
+				w.skipper.Restart()
+				w.skipper.Settle()
+				gap = nil
+				w.skip(t, 0)
+			}
+			w.compare(t, len(w.ids))
+		}
+		for gap := w.gap(t); gap != nil; gap = w.gap(t) {
+			w.add(t, gap, 1000)
+		}
+		if missing := w.skipper.Missing(); missing != 0 {
+			t.Fatalf("%d blocks are missing", missing)
+		}
+		w.skipper.Restart()
+		if retain == 0 {
+			w.compare(t, 0)
+		} else { // The purchases of the oldest minute could have been settled before the history.
+			w.compare(t, min(max(len(w.ids)-3*(retain-6), 0), len(w.ids)))
+		}
+	})
+}
+
+func TestHistoryBeyondTheRetentionIsNotFetched(t *testing.T) {
+	w := newWorld(8)
+	w.skip(t, 20)
+	w.add(t, w.gap(t), 1000)
+	if tips := w.skipper.Tips(); tips.Final.Seq-tips.Oldest+1 != 2*8 {
+		t.Errorf("it holds partial blocks %d to %d, want 8 blocks", tips.Oldest, tips.Final.Seq)
+	}
+}
+
+func TestPrunedHistoryComesBackWhenTheRetentionIsRaised(t *testing.T) {
+	w := newWorld(4)
+	w.grow(20)
+	w.follow()
+	w.skipper.Options.Retain = 0
+	w.skipper.Restart()
+	if w.skipper.Missing() == 0 {
+		t.Fatal("nothing was pruned")
+	}
+	w.add(t, w.gap(t), 1000)
+	w.compare(t, 0)
+}
+
+func TestTransfersAreFoundAgain(t *testing.T) {
+	w := newWorld(0)
+	transfer := w.Transfer(0, 0, 1, 1)
+	w.source.LockAt(w.source.Seal(true, nil, append(w.Signed(w.Fund(0, 5)), *transfer, *transfer)...).Seq)
+	w.skip(t, 0)
+	w.add(t, w.gap(t), 1000)
+	if answer, err := w.skipper.Payment(transfer.ID, 0, false); answer.State != api.StateFinal || answer.Receipt.Outcome != chain.Paid {
+		t.Errorf("got %+v and %v", answer, err)
+	}
+	if _, err := verify.Replica(t.Context(), w.Genesis, w.skipper.Replica); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestEveryAlteredAnswerIsRejected(t *testing.T) {
+	w := newWorld(0)
+	w.grow(2)
+	top, _ := w.source.Header(3)
+	honest := w.answer(3)
+	if pieces, err := decodeAnswer(w.Network.Network, honest, 3, top.Hash); len(pieces) != 3 {
+		t.Fatalf("the honest answer gave %d pieces and %v", len(pieces), err)
+	}
+	for i := range honest {
+		altered := slices.Clone(honest)
+		altered[i] ^= 1
+		if pieces, _ := decodeAnswer(w.Network.Network, altered, 3, top.Hash); pieces != nil {
+			t.Errorf("byte %d of %d can be changed", i, len(honest))
+		}
+	}
+}
+
+func FuzzMessages(f *testing.F) {
+	w := newWorld(0)
+	w.grow(2)
+	top, _ := w.source.Header(4)
+	f.Add(w.answer(4))
+	f.Add(encodeWant(4))
+	f.Fuzz(func(t *testing.T, message []byte) {
+		if seq, err := decodeWant(message); err == nil {
+			w.answer(seq)
+		}
+		pieces, _ := decodeAnswer(w.Network.Network, message, 4, top.Hash)
+		for _, piece := range pieces {
+			if frame, _ := w.source.Frame(piece.Seq); !reflect.DeepEqual(frame, &chain.Frame{Header: piece.Header, Receipts: piece.Receipts}) {
+				t.Fatalf("accepted %+v", piece)
+			}
+		}
+	})
+}
+
+// A host links its Backfill to others in the same process. Validator 2 spoils what it sends.
+type host struct {
+	*chaintest.Node
+	self  chain.Validator
+	peers *[3]*Backfill
+	busy  atomic.Bool
+}
+
+func (h *host) SendBulk(to chain.Validator, message []byte) {
+	if h.self == 2 {
+		message[len(message)-1]++
+	}
+	_ = h.peers[to].Receive(h.self, message)
+}
+
+func (h *host) Live(peer chain.Validator) bool { return peer != h.self }
+func (h *host) Idle() bool                     { return !h.busy.Load() }
+
+func TestItWaitsWhileBusyAndGetsPastALiar(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(0)
+		w.skip(t, 3*maxPieces/2)
+		ctx, stop := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		var peers [3]*Backfill
+		hosts := []*host{{Node: w.source}, {Node: w.skipper}, {Node: w.source}}
+		hosts[1].busy.Store(true)
+		for v, h := range hosts {
+			h.self, h.peers = chain.Validator(v), &peers
+			peers[v] = New(Config{Network: w.Network.Network, Store: h.Store, Replica: h.Replica, Host: h, Log: slog.New(slog.DiscardHandler)})
+		}
+		for _, peer := range peers {
+			running.Go(func() { peer.Run(ctx) })
+		}
+		missing := w.skipper.Missing()
+		time.Sleep(time.Minute)
+		if now := w.skipper.Missing(); now != missing || missing == 0 {
+			t.Errorf("a busy validator went from %d missing blocks to %d", missing, now)
+		}
+		hosts[1].busy.Store(false)
+		time.Sleep(time.Minute)
+		stop()
+		running.Wait()
+		if _, err := verify.Replica(t.Context(), w.Genesis, w.skipper.Replica); err != nil {
+			t.Error(err)
+		}
+	})
+}

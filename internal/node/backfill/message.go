@@ -1,0 +1,120 @@
+package backfill
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"kestrel/chain"
+	"kestrel/internal/state/replica"
+)
+
+// The first byte of a message, in the range that consensus leaves to its driver.
+//
+//	want   = kind ‖ seq
+//	answer = kind ‖ seq ‖ a piece for each partial block from seq down
+//	piece  = whole ‖ an outcome for each payment ‖ flag ‖ certificate, if the flag is set
+//	         ‖ the parent's header, if this opens any block but the first
+const (
+	kindWant = 0xc0 + iota
+	kindAnswer
+)
+
+// Owns reports whether a peer's message is for Receive.
+func Owns(message []byte) bool {
+	return len(message) > 0 && (message[0] == kindWant || message[0] == kindAnswer)
+}
+
+func encodeWant(seq uint64) []byte { return binary.BigEndian.AppendUint64([]byte{kindWant}, seq) }
+
+func decodeWant(message []byte) (seq uint64, err error) {
+	d := chain.NewDecoder(message)
+	d.Require(d.Uint8() == kindWant, "no request for history")
+	seq = d.Uint64()
+	return seq, d.Finish()
+}
+
+func beginAnswer(seq uint64) []byte { return binary.BigEndian.AppendUint64([]byte{kindAnswer}, seq) }
+
+func appendPiece(b, whole []byte, frame *chain.Frame, certificate *chain.Certificate, parent *chain.Header) []byte {
+	b = append(b, whole...)
+	for i := range frame.Receipts {
+		b = append(b, byte(frame.Receipts[i].Outcome))
+	}
+	if b = chain.AppendBool(b, certificate != nil); certificate != nil {
+		b = certificate.Append(b)
+	}
+	if frame.Header.Part == 1 && parent.Seq > 0 {
+		b = parent.Append(b)
+	}
+	return b
+}
+
+// decodeAnswer returns an answer's pieces, if they lead down from the partial
+// block with this seq and hash. An answer to an earlier question has none.
+func decodeAnswer(network *chain.Network, message []byte, seq uint64, hash chain.Hash) (pieces []*replica.Piece, err error) {
+	d := chain.NewDecoder(message)
+	if d.Uint8() != kindAnswer || d.Uint64() != seq {
+		return nil, nil
+	}
+	for d.More() && len(pieces) < maxPieces {
+		pieces = append(pieces, readPiece(d, network))
+	}
+	if err := d.Finish(); err != nil {
+		return nil, err
+	}
+	for i, piece := range pieces {
+		if err := check(network, piece, hash); err != nil {
+			return nil, fmt.Errorf("partial block %d: %w", seq-uint64(i), err)
+		}
+		hash = piece.Parent
+	}
+	return pieces, nil
+}
+
+func readPiece(d *chain.Decoder, network *chain.Network) *replica.Piece {
+	p := new(replica.Piece)
+	p.Read(d)
+	p.Receipts = p.Unexecuted()
+	for i := range p.Receipts {
+		p.Receipts[i].Outcome = chain.Outcome(d.Uint8())
+	}
+	if d.Bool() {
+		p.Certificate = new(chain.Certificate)
+		p.Certificate.Read(d)
+	}
+	if p.Seq == 1 {
+		p.Before = &network.Origin().Header
+	} else if p.Part == 1 {
+		p.Before = new(chain.Header)
+		p.Before.Read(d)
+	}
+	return p
+}
+
+// check makes sure of all that the hash does not vouch for by itself. It covers the payers'
+// signatures, which a majority has checked, but not those of the proposer and the lanes.
+func check(network *chain.Network, p *replica.Piece, hash chain.Hash) error {
+	switch c := p.Certificate; {
+	case p.Hash != hash || p.Before != nil && p.Before.Hash != p.Parent:
+		return fmt.Errorf("%w: it is not on this chain", chain.ErrLink)
+	case chain.ReceiptsRoot(p.Receipts) != p.Header.Receipts:
+		return fmt.Errorf("%w: its outcomes are not those of its header", chain.ErrProof)
+	case c != nil && (c.Seq != p.Seq || c.Hash != p.Hash):
+		return fmt.Errorf("%w: its certificate is for another", chain.ErrProof)
+	}
+	var batch chain.Batch
+	for _, sub := range p.SubBlocks {
+		batch.Add(network.Validators[sub.Lane], sub.ID, sub.Signature)
+	}
+	if !batch.Verify() {
+		return fmt.Errorf("%w on a sub-block", chain.ErrSignature)
+	}
+	err := network.VerifyHeader(&p.Header)
+	if err == nil && p.Certificate != nil {
+		err = network.VerifyCertificate(p.Certificate)
+	}
+	if err == nil && p.Part == 1 && p.Seq > 1 {
+		err = network.VerifyHeader(p.Before)
+	}
+	return err
+}

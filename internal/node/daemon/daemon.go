@@ -1,0 +1,125 @@
+// Package daemon is what a validator and a read node have in common as programs:
+// a data folder with a replica in it, metrics, and the public API.
+//
+// It opens and closes the folder, but never writes to the replica: each role brings its own writer.
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/node/relay"
+	"kestrel/internal/node/rpc"
+	"kestrel/internal/state/genesis"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
+	"kestrel/internal/transport/netem"
+)
+
+// Settings are those that every node has. Retain, RelayTo, Limits and Emulator are optional.
+type Settings struct {
+	Genesis *genesis.Genesis
+	// Data is the folder that the node keeps the chain in.
+	Data string
+	// Listener serves the API and the relay stream. The node closes it.
+	Listener net.Listener
+	// Retain is how much history to keep. Zero keeps all.
+	Retain time.Duration
+	// RelayTo holds the only addresses whose read nodes may follow this node. Empty allows all.
+	RelayTo  []netip.Prefix
+	Limits   rpc.Limits
+	Emulator *netem.Emulator
+	Log      *slog.Logger
+}
+
+// A Daemon is a node with its data folder open.
+type Daemon struct {
+	Store   *store.Store
+	Replica *replica.Replica
+	Metrics *prometheus.Registry
+
+	settings Settings
+}
+
+// Open opens the data folder, and calls load, if there is one, for the role's own rows. Data
+// that any of them finds damaged is set aside, and the node catches up as if it had none.
+// The settings decide the options' Retain.
+func Open(s Settings, options replica.Options, load func(*Daemon) error) (*Daemon, error) {
+	if s.Retain < 0 {
+		return nil, fmt.Errorf("cannot retain %s of history", s.Retain)
+	}
+	options.Retain = uint64((s.Retain + chain.SlotDuration - 1) / chain.SlotDuration)
+	d, err := open(s, options, load)
+	if errors.Is(err, store.ErrCorrupt) {
+		aside, failure := store.SetAside(s.Data)
+		if failure != nil {
+			return nil, fmt.Errorf("%w; setting it aside failed: %w", err, failure)
+		}
+		s.Log.Warn("starting again with an empty store", "cause", err, "old_data", aside)
+		d, err = open(s, options, load)
+	}
+	if err != nil {
+		return nil, err
+	}
+	d.Metrics = newMetrics(d)
+	return d, nil
+}
+
+func open(s Settings, options replica.Options, load func(*Daemon) error) (d *Daemon, err error) {
+	d = &Daemon{settings: s}
+	if d.Store, err = store.Open(s.Data, s.Genesis.Network.ID); err != nil {
+		return nil, err
+	}
+	if d.Replica, err = replica.Open(s.Genesis, d.Store, options); err == nil && load != nil {
+		err = load(d)
+	}
+	if err != nil {
+		_ = d.Store.Close() // it can only repeat the error
+		return nil, err
+	}
+	return d, nil
+}
+
+// A Role is the part of the API that differs between validators and read nodes.
+type Role struct {
+	Name  api.Role
+	Node  rpc.Node
+	Relay *relay.Server
+	// SubBlocks and NextNonce are optional, as in rpc.Config.
+	SubBlocks func(context.Context, api.BlockParams) (api.Block, error)
+	NextNonce func(context.Context, chain.Address) uint64
+}
+
+// Serve serves the API until the context ends.
+func (d *Daemon) Serve(ctx context.Context, role Role) error {
+	s, timed := &d.settings, newStopwatch(role.Node, d.Replica, d.Metrics)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { timed.run(ctx); return nil })
+	group.Go(func() error {
+		return rpc.Serve(ctx, s.Listener, rpc.Config{
+			Role: role.Name, Genesis: s.Genesis, Replica: d.Replica, Node: timed, Log: s.Log, Metrics: d.Metrics,
+			Limits: s.Limits, SubBlocks: role.SubBlocks, NextNonce: role.NextNonce, Mount: map[string]http.Handler{relay.Path: role.Relay},
+		})
+	})
+	return group.Wait()
+}
+
+// Close makes all that was committed durable, and releases the data folder.
+func (d *Daemon) Close() error {
+	var err error
+	if d.Store.Err() == nil { // otherwise the writer has reported it
+		err = d.Store.Sync()
+	}
+	return errors.Join(err, d.Store.Close())
+}

@@ -1,0 +1,145 @@
+// Package eth answers the part of Ethereum's JSON-RPC that a chain without an EVM can.
+// Each partial block is one Ethereum block, and its settled transfers are the transactions.
+//
+// It owns the transfers that were sent through this node and are not locked yet. It only
+// reads the replica, changes nothing but through Config.Submit, and has no sockets.
+// docs/ethereum.md says what differs from Ethereum.
+package eth
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/state/replica"
+)
+
+const (
+	// briefWait is for what a healthy node has within a failover: a lock, or being current again.
+	briefWait = 1500 * time.Millisecond
+	// LongestCall bounds every call.
+	LongestCall = 30 * time.Second
+	// mostAliases is about an hour of blocks.
+	mostAliases = 1 << 15
+)
+
+// Config describes the node behind a Service.
+type Config struct {
+	Network *chain.Network
+	Replica *replica.Replica
+	// Health returns the nearest lane, and whether the node is current.
+	Health func() (lane chain.Validator, current bool)
+	// Submit never blocks, and calls reply once.
+	Submit func(payment *chain.Payment, reply func(api.Acceptance, *api.Error))
+	// NextNonce, if set, returns the nonce that follows an account's transfers in the node's own lane.
+	NextNonce func(context.Context, chain.Address) uint64
+}
+
+// A Service answers calls, from any goroutine. Some of them wait.
+type Service struct {
+	Config
+	outbox *outbox
+	// aliases leads from the hash that go-ethereum's client computes for a header to its block.
+	aliases *lru.Cache[common.Hash, chain.Position]
+	// undoing has a token while a call reads far back, which is too costly to do on every processor at once.
+	undoing chan struct{}
+}
+
+// New returns a service, which needs Run.
+func New(config Config) *Service {
+	return &Service{
+		Config: config, outbox: newOutbox(),
+		aliases: lru.NewCache[common.Hash, chain.Position](mostAliases), undoing: make(chan struct{}, 1),
+	}
+}
+
+// An Error is a JSON-RPC error object as go-ethereum sends it.
+type Error struct {
+	Code    int    `json:"code"`
+	Message string `json:"message"`
+	Data    any    `json:"data,omitempty"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// The codes, from go-ethereum, EIP-1474, EIP-4444 and EIP-7966.
+const (
+	codeDefault       = -32000
+	codeUnavailable   = -32002
+	codeLimit         = -32005
+	codeInvalidParams = -32602
+	codePruned        = 4444
+	codeSyncTimeout   = 4
+)
+
+// ErrBusy answers a call for which the node has no room.
+var ErrBusy = &Error{Code: codeLimit, Message: "this node is serving too many calls; try again"}
+
+var errStale = &Error{Code: codeUnavailable, Message: "this node is not current; ask another"}
+
+// Call serves one of Methods.
+func (s *Service) Call(ctx context.Context, method string, params []byte) (any, *Error) {
+	var args arguments
+	if len(params) > 0 && json.Unmarshal(params, &args) != nil {
+		return nil, &Error{Code: codeInvalidParams, Message: "non-array args"}
+	}
+	result, err := Methods[method].serve(s, ctx, args)
+	if known, ok := errors.AsType[*Error](err); ok || err == nil {
+		return result, known
+	}
+	if errors.Is(err, replica.ErrPruned) {
+		return nil, &Error{Code: codePruned, Message: "pruned history unavailable"}
+	}
+	return nil, &Error{Code: codeDefault, Message: err.Error()}
+}
+
+// arguments are a call's positional parameters.
+type arguments []json.RawMessage
+
+// into decodes them. A target beyond the required ones keeps its value if it is left out or null.
+func (a arguments) into(required int, targets ...any) error {
+	for i, target := range targets {
+		var err error
+		if i < len(a) && string(a[i]) != "null" {
+			err = json.Unmarshal(a[i], target)
+		} else if i < required {
+			return &Error{Code: codeInvalidParams, Message: fmt.Sprintf("missing value for required argument %d", i)}
+		}
+		if err != nil {
+			return &Error{Code: codeInvalidParams, Message: fmt.Sprintf("invalid argument %d: %.200s", i, err)}
+		}
+	}
+	return nil
+}
+
+// await tries the condition after each change to the replica, and reports whether it came to hold in time.
+func (s *Service) await(ctx context.Context, patience time.Duration, condition func() bool) bool {
+	for deadline := time.After(patience); ; {
+		changed := s.Replica.Changed()
+		if condition() {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-deadline:
+			return condition()
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// fresh fails unless the node is current, or soon becomes so: Ethereum's answers have no way to say "stale".
+func (s *Service) fresh(ctx context.Context) error {
+	if !s.await(ctx, briefWait, func() bool { _, current := s.Health(); return current }) {
+		return errStale
+	}
+	return nil
+}

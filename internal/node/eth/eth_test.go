@@ -1,0 +1,144 @@
+package eth
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/state/replica"
+)
+
+// A fixture is a service whose lane accepts everything, over a chain that the test writes.
+type fixture struct {
+	*Service
+	network   *chaintest.Network
+	node      *chaintest.Node
+	stale     atomic.Bool
+	submitted chan *chain.Payment
+}
+
+func newFixture() *fixture {
+	f := &fixture{network: chaintest.NewNetwork(3, 2, 3_600_000_000), submitted: make(chan *chain.Payment, 100)}
+	f.node = f.network.NewNode(replica.Options{})
+	f.node.Finalize(f.network.Fund(0, 10))
+	lastSlot := f.network.Slot + 1
+	f.Service = New(Config{
+		Network: f.network.Network, Replica: f.node.Replica,
+		Health: func() (chain.Validator, bool) { return 0, !f.stale.Load() },
+		Submit: func(p *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+			f.submitted <- p
+			reply(api.Acceptance{LastSlot: lastSlot}, nil)
+		},
+	})
+	return f
+}
+
+// ask returns a call's result or error as JSON.
+func (f *fixture) ask(method string, params ...any) string {
+	encoded, _ := json.Marshal(params)
+	result, err := f.Call(context.Background(), method, encoded)
+	if err != nil {
+		result = err
+	}
+	encoded, _ = json.Marshal(result)
+	return string(encoded)
+}
+
+func expect(t *testing.T, got, part string) {
+	t.Helper()
+	if !strings.Contains(got, part) {
+		t.Errorf("got %s, want %s", got, part)
+	}
+}
+
+func TestOnlyPendingShowsWhatCanBeRevoked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, payee := newFixture(), chaintest.EthereumAddress(1)
+		transfer := f.network.Transfer(0, 0, 1, 1)
+		f.node.ProposeTransfers(false, transfer)
+		expect(t, f.ask("eth_getBalance", payee, "pending"), `"0xe8d4a51000"`)
+		expect(t, f.ask("eth_getBalance", payee, "latest"), `"0x0"`)
+		expect(t, f.ask("eth_getTransactionByHash", transfer.Transfer.Hash), `"blockHash":null`)
+		if got := f.ask("eth_getTransactionReceipt", transfer.Transfer.Hash) + f.ask("eth_getBlockByNumber", "0x2", false); got != "nullnull" {
+			t.Errorf("a provisional receipt and block are %s", got)
+		}
+
+		// After the fork the transfer loses the race for the money, behind a void one and its payer's other.
+		f.node.Fork(1)
+		loser := f.network.Transfer(0, 1, 1, 1)
+		f.node.ProposeTransfers(false, loser, f.network.Transfer(0, 0, 2, 10), transfer, loser)
+		f.node.LockAt(2)
+		receipt := f.ask("eth_getTransactionReceipt", loser.Transfer.Hash)
+		expect(t, receipt, `"status":"0x0"`)
+		expect(t, receipt, `"transactionIndex":"0x1"`)
+		expect(t, f.ask("eth_getBlockTransactionCountByNumber", "latest"), `"0x2"`)
+		expect(t, f.ask("eth_getTransactionCount", loser.Payer, "latest"), `"0x2"`)
+		expect(t, f.ask("eth_getTransactionCount", loser.Payer, "0x1"), `"0x0"`)
+		expect(t, f.ask("eth_getTransactionCount", loser.Payer, "finalized"), `"0x0"`)
+
+		f.stale.Store(true)
+		expect(t, f.ask("eth_getTransactionReceipt", loser.Transfer.Hash), `"status":"0x0"`)
+		expect(t, f.ask("eth_getTransactionReceipt", transfer.Transfer.Hash), "not current")
+		expect(t, f.ask("eth_getBalance", payee, "latest"), "not current")
+	})
+}
+
+func TestTransfersReachTheLaneInOrderAndAgainIfDropped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture()
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		go f.Run(ctx)
+		for _, nonce := range []uint64{2, 1, 0} {
+			transfer := f.network.Transfer(0, nonce, 1, 1).Transfer
+			go func() { expect(t, f.ask("eth_sendRawTransaction", transfer.Raw), transfer.Hash.String()) }()
+			synctest.Wait()
+		}
+		expect(t, f.ask("eth_getTransactionCount", chaintest.EthereumAddress(0), "pending"), `"0x3"`)
+		expect(t, f.ask("eth_sendRawTransaction", f.network.Transfer(0, 1, 1, 1).Transfer.Raw), "already known")
+
+		// The block of their last slot has only the first.
+		f.node.LockAt(f.node.ProposeTransfers(true, <-f.submitted).Header.Seq)
+		time.Sleep(10 * time.Second)
+		var nonces []uint64
+		for len(f.submitted) > 0 {
+			nonces = append(nonces, (<-f.submitted).Nonce)
+		}
+		if !slices.Equal(nonces, []uint64{1, 2, 1, 2}) {
+			t.Errorf("after the first, the lane got %v", nonces)
+		}
+		expect(t, f.ask("eth_sendRawTransactionSync", f.network.Transfer(0, 3, 1, 1).Transfer.Raw, 100), `"code":4`)
+	})
+}
+
+func FuzzCall(f *testing.F) {
+	names, seed := slices.Sorted(maps.Keys(Methods)), newFixture()
+	transfer := seed.network.Transfer(0, 0, 1, 1).Transfer
+	raw, _ := transfer.Raw.MarshalText()
+	for i := range names {
+		for _, params := range []string{
+			`[]`, `["latest",true]`, `["earliest","0x0"]`, `[4,"pending",[50]]`, `[{"value":"0x1"}]`, fmt.Sprintf(`["%s"]`, raw),
+			fmt.Sprintf(`["%v"]`, transfer.Hash), fmt.Sprintf(`["%v",{"blockNumber":"0x0"}]`, chaintest.EthereumAddress(0)),
+		} {
+			f.Add(uint8(i), []byte(params))
+		}
+	}
+	f.Fuzz(func(t *testing.T, method uint8, params []byte) {
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel() // Nothing waits.
+		result, failure := newFixture().Call(ctx, names[int(method)%len(names)], params)
+		if _, err := json.Marshal([]any{result, failure}); err != nil {
+			t.Fatal(err)
+		}
+	})
+}

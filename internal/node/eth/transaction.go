@@ -1,0 +1,140 @@
+package eth
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/state/replica"
+)
+
+// lookUp returns a transfer's receipt, if it has one. As on Ethereum, a transfer
+// outside the node's history looks like one that has not executed.
+func (s *Service) lookUp(id chain.ID) (receipt *api.Receipt, locked bool, err error) {
+	answer, err := s.Replica.Payment(id, 0, false)
+	if errors.Is(err, replica.ErrPruned) {
+		return nil, false, nil
+	}
+	return answer.Receipt, answer.State == api.StateLocked || answer.State == api.StateFinal, err
+}
+
+// Knows reports whether a transfer is on its way from this node, or has executed.
+func (s *Service) Knows(id chain.ID) bool {
+	sent := s.outbox.find(id)
+	receipt, _, _ := s.lookUp(id)
+	return sent != nil || receipt != nil
+}
+
+// awaitReceipt waits for the locked receipt of a transfer, as long as that is known to be on its way.
+func (s *Service) awaitReceipt(ctx context.Context, id chain.ID, patience time.Duration) (any, error) {
+	var receipt *api.Receipt
+	var locked bool
+	var err error
+	s.await(ctx, patience, func() bool {
+		coming := s.outbox.find(id) != nil // first, because a transfer leaves the outbox after it is locked
+		receipt, locked, err = s.lookUp(id)
+		return locked || err != nil || receipt == nil && !coming
+	})
+	if !locked {
+		return nil, err
+	}
+	return s.describe(receipt, (*block).describeReceipt)
+}
+
+// receiptByHash waits a little instead of answering null, because clients poll only every few seconds.
+func (s *Service) receiptByHash(ctx context.Context, args arguments) (any, error) {
+	var hash common.Hash
+	if err := args.into(1, &hash); err != nil {
+		return nil, err
+	}
+	receipt, err := s.awaitReceipt(ctx, chain.TransferID(chain.Hash(hash)), briefWait)
+	if _, current := s.Health(); receipt == nil && err == nil && !current {
+		return nil, s.fresh(ctx)
+	}
+	return receipt, err
+}
+
+func (s *Service) transactionByHash(ctx context.Context, args arguments) (any, error) {
+	var hash common.Hash
+	if err := args.into(1, &hash); err != nil {
+		return nil, err
+	}
+	id := chain.TransferID(chain.Hash(hash))
+	sent := s.outbox.find(id)
+	switch receipt, locked, err := s.lookUp(id); {
+	case err != nil:
+		return nil, err
+	case locked:
+		return s.describe(receipt, (*block).describeTransaction)
+	case receipt != nil:
+		return describePending(receipt.Transfer, receipt.Payer)
+	case sent != nil:
+		return describePending(sent.Transfer, sent.Payer)
+	}
+	return nil, s.fresh(ctx)
+}
+
+// describe finds a locked receipt's place among its block's transactions.
+func (s *Service) describe(receipt *api.Receipt, as func(*block, int) (any, error)) (any, error) {
+	frame, err := s.Replica.Frame(receipt.Seq)
+	if err != nil {
+		return nil, err
+	}
+	b := blockOf(frame)
+	return as(b, slices.Index(b.transactions, &frame.Receipts[receipt.Index]))
+}
+
+func describePending(transfer *chain.Transfer, payer chain.Address) (object, error) {
+	tx, err := transfer.Transaction()
+	if err != nil {
+		return nil, err
+	}
+	o, err := objectOf(tx)
+	if err != nil {
+		return nil, err
+	}
+	if tx.Type() == types.LegacyTxType {
+		delete(o, "maxFeePerGas")
+		delete(o, "maxPriorityFeePerGas")
+	} else {
+		o["gasPrice"] = zero
+	}
+	o["from"], o["blockHash"], o["blockNumber"], o["transactionIndex"] = payer, nil, nil, nil
+	return o, nil
+}
+
+func (b *block) describeTransaction(i int) (any, error) {
+	o, err := describePending(b.transactions[i].Transfer, b.transactions[i].Payer)
+	if err != nil {
+		return nil, err
+	}
+	return b.place(o, i), nil
+}
+
+func (b *block) describeReceipt(i int) (any, error) {
+	r, status := b.transactions[i], types.ReceiptStatusFailed
+	if r.Outcome == chain.Paid {
+		status = types.ReceiptStatusSuccessful
+	}
+	tx, err := r.Transfer.Transaction()
+	if err != nil {
+		return nil, err
+	}
+	return b.place(object{
+		"transactionHash": r.Transfer.Hash, "type": hexutil.Uint(tx.Type()), "from": r.Payer, "to": r.Payee,
+		"status": hexutil.Uint64(status), "contractAddress": nil, "logs": []any{}, "logsBloom": types.Bloom{},
+		"gasUsed": hexutil.Uint64(chain.TransferGas), "cumulativeGasUsed": hexutil.Uint64((i + 1) * chain.TransferGas), "effectiveGasPrice": zero,
+	}, i), nil
+}
+
+func (b *block) place(o object, i int) object {
+	o["blockHash"], o["blockNumber"], o["transactionIndex"] = b.hash(), hexutil.Uint64(b.Seq), hexutil.Uint(i)
+	return o
+}

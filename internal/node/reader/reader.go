@@ -1,0 +1,68 @@
+// Package reader is the read node: a store, a replica, a relay follower and
+// the public API, wired together. It owns their lifetimes.
+package reader
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"math/rand/v2"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrel/api"
+	"kestrel/internal/node/daemon"
+	"kestrel/internal/node/relay"
+	"kestrel/internal/state/replica"
+)
+
+// Config describes a read node. Nothing in its data folder is irreplaceable.
+type Config struct {
+	daemon.Settings
+	// Seeds are URLs of validators or read nodes. One that answers is enough to find the rest.
+	Seeds []string
+	// Advertise is this node's URL. Without it, no other read node is referred here.
+	Advertise string
+	// TLS, if not nil, replaces the default settings for upstreams with https URLs.
+	TLS *tls.Config
+}
+
+// Run runs a read node until the context ends or its disk fails.
+func Run(ctx context.Context, config Config) error {
+	defer config.Listener.Close()
+	if err := config.check(); err != nil {
+		return err
+	}
+	// A random phase keeps the read nodes from all saving at the same moment.
+	d, err := daemon.Open(config.Settings, replica.Options{CheckpointPhase: uint64(rand.Uint32()), LazyRoots: true}, nil)
+	if err != nil {
+		return err
+	}
+	follower := relay.NewFollower(relay.FollowerConfig{
+		Genesis: config.Genesis, Store: d.Store, Replica: d.Replica, Seeds: config.Seeds, Advertise: config.Advertise,
+		Allowed: config.RelayTo, TLS: config.TLS, Emulator: config.Emulator, Log: config.Log, Metrics: d.Metrics,
+	})
+	node := newNode(follower, config.Genesis.Network, d.Replica, config.TLS)
+	config.Log.Info("read node started", "listen", config.Listener.Addr().String(), "seq", d.Replica.Head().Header.Seq)
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return follower.Run(ctx) })
+	group.Go(func() error {
+		return d.Serve(ctx, daemon.Role{Name: api.RoleReader, Node: node, Relay: follower.Server(), SubBlocks: node.subBlocks})
+	})
+	return errors.Join(group.Wait(), d.Close())
+}
+
+func (c *Config) check() error {
+	if len(c.Seeds) == 0 {
+		return errors.New("a read node needs at least one seed")
+	}
+	var problems []error
+	for _, url := range c.Seeds {
+		problems = append(problems, relay.CheckURL(url))
+	}
+	if c.Advertise != "" {
+		problems = append(problems, relay.CheckURL(c.Advertise))
+	}
+	return errors.Join(problems...)
+}

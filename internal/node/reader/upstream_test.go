@@ -1,0 +1,128 @@
+package reader
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/node/daemon"
+	"kestrel/internal/node/relay"
+	"kestrel/internal/node/rpc"
+	"kestrel/internal/state/replica"
+)
+
+// A root stands in for a validator that holds some evidence.
+type root struct {
+	rpc.Node
+	evidence []api.Evidence
+}
+
+func (root) Health() rpc.Health         { return rpc.Health{CaughtUp: true} }
+func (r root) Evidence() []api.Evidence { return r.evidence }
+
+// serve runs a node until the test ends, and returns its URL.
+func serve(t *testing.T, run func(context.Context, net.Listener) error) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := run(t.Context(), listener); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Cleanup(running.Wait)
+	return "http://" + listener.Addr().String()
+}
+
+// twoSubBlocks is evidence against validator 0, if the chain is the network's own.
+func twoSubBlocks(network *chaintest.Network, chainID chain.Hash) api.Evidence {
+	signed := func(amount chain.Amount) []byte {
+		sub := chain.SubBlock{Chain: chainID, Mark: chain.Mark{Epoch: 1, Number: 1}, Payments: network.Signed(network.Purchase(0, 1, amount))}
+		sub.Sign(network.ValidatorKeys[0])
+		return sub.Append(nil)
+	}
+	return api.Evidence{Kind: "sub_block", First: signed(1), Second: signed(2)}
+}
+
+func TestSubBlocksAndEvidenceComeThroughAReadNode(t *testing.T) {
+	network, log := chaintest.NewNetwork(3, 2, 1000), slog.New(slog.DiscardHandler)
+	source, genuine := network.NewNode(replica.Options{}), twoSubBlocks(network, network.Network.ID)
+	whole := source.Seal(true, nil, network.Signed(network.Purchase(0, 1, 5))...)
+	invented := genuine
+	invented.Validator = 1
+	upstream := serve(t, func(ctx context.Context, listener net.Listener) error {
+		node := root{evidence: []api.Evidence{genuine, invented}}
+		relays := relay.NewServer(relay.ServerConfig{Genesis: network.Genesis, Replica: source.Replica, Health: node.Health, Log: log})
+		return rpc.Serve(ctx, listener, rpc.Config{Genesis: network.Genesis, Replica: source.Replica, Node: node, Mount: map[string]http.Handler{relay.Path: relays}})
+	})
+	settings := daemon.Settings{Genesis: network.Genesis, Data: t.TempDir(), Log: log}
+	conn, err := client.Dial(t.Context(), serve(t, func(ctx context.Context, listener net.Listener) error {
+		settings.Listener = listener
+		return Run(ctx, Config{Settings: settings, Seeds: []string{upstream}})
+	}))
+	check(t, err)
+	defer conn.Close()
+
+	var block api.Block
+	var list api.EvidenceList
+	for deadline := time.Now().Add(time.Minute); block.Partials == nil || len(list.Evidence) == 0; time.Sleep(chain.PartialInterval) {
+		if time.Now().After(deadline) {
+			t.Fatalf("got %+v and %+v: %v", block, list, err)
+		}
+		source.LockAt(source.Seal(false, nil).Seq)
+		err = errors.Join(
+			conn.Call(t.Context(), api.MethodBlock, api.BlockParams{Number: whole.Block, SubBlocks: true}, &block),
+			conn.Call(t.Context(), api.MethodEvidence, nil, &list))
+	}
+	if got, want := block.Partials[0].SubBlocks, []chain.Bytes{whole.SubBlocks[0].Append(nil)}; !reflect.DeepEqual(got, want) {
+		t.Errorf("the sub-blocks are %x, want %x", got, want)
+	}
+	if !reflect.DeepEqual(list.Evidence, []api.Evidence{genuine}) {
+		t.Errorf("the evidence is %+v", list.Evidence)
+	}
+}
+
+func TestAnUpstreamCanNeitherInventNorWithdrawEvidence(t *testing.T) {
+	network := chaintest.NewNetwork(3, 2, 1000)
+	genuine := twoSubBlocks(network, network.Network.ID)
+	for name, edit := range map[string]func(*api.Evidence){
+		"another validator": func(e *api.Evidence) { e.Validator = 1 },
+		"no validator":      func(e *api.Evidence) { e.Validator = 200 },
+		"no kind":           func(e *api.Evidence) { e.Kind = "rumour" },
+		"a header":          func(e *api.Evidence) { e.Kind = "header" },
+		"a vote":            func(e *api.Evidence) { e.Kind = "vote" },
+		"one thing twice":   func(e *api.Evidence) { e.Second = e.First },
+		"unsigned":          func(e *api.Evidence) { e.Second = slices.Concat(e.Second[:len(e.Second)-64], make([]byte, 64)) },
+		"another chain":     func(e *api.Evidence) { e.Second = twoSubBlocks(network, chain.Hash{1}).Second },
+	} {
+		lie := genuine
+		if edit(&lie); gather(network.Network, nil, []api.Evidence{lie}) != nil {
+			t.Errorf("%s passed for evidence", name)
+		}
+	}
+	if held := gather(network.Network, gather(network.Network, nil, []api.Evidence{genuine, genuine}), nil); len(held) != 1 {
+		t.Errorf("%d proofs are held", len(held))
+	}
+}
+
+func TestAShortAnswerCannotDecodeIntoAHugeOne(t *testing.T) {
+	for count, fits := range map[int]bool{5: true, maxTokens: false} {
+		var block api.Block
+		err := client.Decode([]byte(`{"partials":[{}`+strings.Repeat(",{}", count-1)+`]}`), &bounded{&block})
+		if (err == nil) != fits || (len(block.Partials) > 0) != fits {
+			t.Errorf("%d partial blocks: %d decoded, %v", count, len(block.Partials), err)
+		}
+	}
+}

@@ -1,0 +1,246 @@
+package relay
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net/netip"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/node/rpc"
+	"kestrel/internal/protocol/branch"
+	"kestrel/internal/protocol/tree"
+	"kestrel/internal/state/genesis"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
+	"kestrel/internal/transport/netem"
+)
+
+const (
+	// eventQueue is short, so that a backlog waits in the sockets as bytes and not here as decoded receipts.
+	eventQueue  = 16
+	expirySweep = 250 * time.Millisecond
+	// commitEvery spares the disk's threads a waking for each message. Until then the store answers from memory.
+	commitEvery = time.Second
+)
+
+// FollowerConfig is what a Follower needs. Advertise, Allowed, TLS, Emulator and Metrics are optional.
+type FollowerConfig struct {
+	Genesis *genesis.Genesis
+	Store   *store.Store
+	Replica *replica.Replica
+	Seeds   []string
+	// Advertise is the URL at which other read nodes can reach this one's Server.
+	Advertise string
+	// Allowed is as in ServerConfig.
+	Allowed []netip.Prefix
+	// TLS replaces the default settings for https URLs.
+	TLS      *tls.Config
+	Emulator *netem.Emulator
+	Log      *slog.Logger
+	Metrics  *prometheus.Registry
+}
+
+// A Follower keeps a read node's replica current from the tree.
+type Follower struct {
+	config  FollowerConfig
+	server  *Server
+	dialler dialler
+	events  chan event
+	group   sync.WaitGroup
+	moves   prometheus.Counter
+	lies    prometheus.Counter
+
+	upstream atomic.Pointer[uplink]
+	caughtUp atomic.Bool
+	saving   atomic.Bool
+
+	// The rest belongs to the goroutine of Run.
+	node      *tree.Node
+	chooser   *branch.Chooser
+	uplinks   map[tree.Link]*uplink
+	download  download
+	verified  chain.Header // the last one from a status, which several neighbours will send
+	swept     time.Duration
+	committed time.Duration
+	complaint string
+}
+
+// NewFollower returns a Follower that has yet to Run.
+func NewFollower(config FollowerConfig) *Follower {
+	f := &Follower{
+		config:  config,
+		dialler: dialler{chain: config.Genesis.Network.ID, advertise: config.Advertise, emulator: config.Emulator, tls: config.TLS},
+		events:  make(chan event, eventQueue),
+		chooser: branch.NewChooser(config.Genesis.Network, config.Replica),
+		uplinks: map[tree.Link]*uplink{},
+		moves:   prometheus.NewCounter(prometheus.CounterOpts{Name: "kestrel_relay_moves_total", Help: "Upstreams taken."}),
+		lies:    prometheus.NewCounter(prometheus.CounterOpts{Name: "kestrel_relay_lies_total", Help: "Neighbours dropped for false data."}),
+	}
+	f.server = newServer(ServerConfig{
+		Genesis: config.Genesis, Replica: config.Replica, Submit: f.Submit, Allowed: config.Allowed,
+		Emulator: config.Emulator, Log: config.Log, Metrics: config.Metrics,
+	}, tree.ReaderCapacity, readerCatchUp)
+	f.node = tree.NewNode(f.server.id, config.Seeds, f.progress())
+	f.publish(f.server.now())
+	if config.Metrics != nil {
+		config.Metrics.MustRegister(f.moves, f.lies, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "kestrel_relay_depth", Help: "Hops from the root of this node's tree.",
+		}, func() float64 { return float64(len(f.server.outlook.Load().Path) - 1) }))
+	}
+	return f
+}
+
+// Server returns the Server for those who follow this read node.
+func (f *Follower) Server() *Server { return f.server }
+
+// Health is as in rpc.Node.
+func (f *Follower) Health() rpc.Health {
+	outlook, now := f.server.outlook.Load(), f.server.now()
+	reason := outlook.Stale(now)
+	return rpc.Health{
+		CaughtUp: f.caughtUp.Load(), Stale: reason != "", Reason: reason, CurrentFor: outlook.CurrentFor(now),
+		Lane: outlook.Lane, Upstream: outlook.Upstream,
+	}
+}
+
+// Submit is as in rpc.Node. It passes the payment up the tree.
+func (f *Follower) Submit(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+	upstream := f.upstream.Load()
+	if upstream == nil {
+		reply(api.Acceptance{}, errNoUpstream())
+	} else if refusal := upstream.submit(payment, reply); refusal != nil {
+		reply(api.Acceptance{}, refusal)
+	}
+}
+
+// Run follows the chain until the context ends or the store fails. It never syncs
+// the store: whatever a crash loses is fetched again.
+func (f *Follower) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer f.group.Wait()
+	defer cancel()
+	defer f.config.Store.Commit()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for f.config.Store.Err() == nil {
+		select {
+		case event := <-f.events:
+			f.handle(event)
+		case <-timer.C:
+		case <-ctx.Done():
+			return nil
+		}
+		timer.Reset(f.step(ctx))
+		f.maintain()
+	}
+	return f.config.Store.Err()
+}
+
+// step lets the tree decide, and publishes the result.
+func (f *Follower) step(ctx context.Context) (again time.Duration) {
+	now := f.server.now()
+	actions, again := f.node.Step(now)
+	for _, action := range actions {
+		f.perform(ctx, now, action)
+	}
+	upstream := f.uplinks[f.node.Upstream()]
+	if f.upstream.Swap(upstream) != upstream {
+		f.download = download{}
+		if upstream != nil {
+			f.moves.Inc()
+		}
+	}
+	f.publish(now)
+	if now-f.swept > expirySweep {
+		f.swept = now
+		for _, uplink := range f.uplinks {
+			uplink.expire()
+		}
+	}
+	return again
+}
+
+func (f *Follower) perform(ctx context.Context, now time.Duration, action tree.Action) {
+	to := f.uplinks[action.Link]
+	switch action.Verb {
+	case tree.Dial:
+		ctx, cancel := context.WithCancel(ctx)
+		to = &uplink{id: action.Link, url: action.URL, cancel: cancel, pending: map[uint64]pendingSubmit{}}
+		f.uplinks[to.id] = to
+		f.group.Go(func() { to.run(ctx, &f.dialler, f.config.Genesis, f.events) })
+	case tree.Ping:
+		to.send(ping(now).encode())
+	case tree.Follow:
+		f.config.Log.Info("asking to follow", "url", action.URL, "reason", action.Reason)
+		f.follow(to, action.Urgent)
+	case tree.Unfollow:
+		to.send(unfollow{}.encode())
+	case tree.Close:
+		f.config.Log.Debug("closing a link", "url", action.URL, "reason", action.Reason)
+		f.release(to)
+	}
+}
+
+func (f *Follower) follow(to *uplink, urgent bool) {
+	to.send((&follow{urgent: urgent, locked: f.progress().Locked, cursor: f.chooser.Cursor()}).encode())
+}
+
+func (f *Follower) release(u *uplink) {
+	u.cancel()
+	delete(f.uplinks, u.id)
+}
+
+func (f *Follower) publish(now time.Duration) {
+	next := &outlook{View: f.node.View(), head: f.config.Replica.Head().Header, neighbours: f.node.Referrals(now)}
+	f.server.publish(next)
+	if !f.caughtUp.Load() && next.Stale(now) == "" {
+		f.caughtUp.Store(true)
+		f.config.Log.Info("caught up", "seq", next.head.Seq, "upstream", next.Upstream)
+	}
+}
+
+func (f *Follower) current(now time.Duration) bool { return f.server.outlook.Load().Stale(now) == "" }
+
+func (f *Follower) progress() tree.Progress {
+	head := &f.config.Replica.Head().Header
+	return tree.Progress{
+		Head: tipOf(head), Locked: f.config.Replica.Locked().Header.Seq,
+		Made: time.Duration(head.Slot)*chain.SlotDuration + time.Duration(head.Part)*chain.PartialInterval,
+	}
+}
+
+// maintain does the replica's deferred work while no event waits, and always a
+// little of it, so that a long backfill cannot pile it up.
+func (f *Follower) maintain() {
+	for more := true; more; more = f.config.Replica.Work() && len(f.events) == 0 {
+		if len(f.events) == 0 {
+			runtime.Gosched() // on one thread, followers and clients must hear first
+		}
+	}
+	// A backlog is committed as it comes, which bounds the batch.
+	if now := f.server.now(); now-f.committed >= commitEvery || !f.current(now) {
+		f.committed = now
+		f.config.Store.Commit()
+	}
+	if f.saving.Load() {
+		return
+	}
+	if checkpoint := f.config.Replica.Checkpoint(); checkpoint != nil {
+		f.config.Store.Commit()
+		f.saving.Store(true)
+		f.group.Go(func() {
+			defer f.saving.Store(false)
+			if err := checkpoint.Save(); err != nil {
+				f.config.Log.Error("saving a checkpoint failed", "error", err)
+			}
+		})
+	}
+}

@@ -1,0 +1,137 @@
+package relay
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"kestrel/chain"
+	"kestrel/internal/transport/direct"
+	"kestrel/internal/transport/link"
+	"kestrel/internal/transport/netem"
+)
+
+// Path is where a node's API port serves its Server.
+const Path = "/relay"
+
+const (
+	// protocol changes whenever nodes of two builds could misread each other.
+	protocol = "kestrel.relay.1"
+
+	headerChain     = "Kestrel-Chain"
+	headerAdvertise = "Kestrel-Advertise"
+	headerReferral  = "Kestrel-Referral"
+	headerEmulated  = "Kestrel-Emulated"
+
+	// dialRoundTrips counts those of TCP and the upgrade.
+	dialRoundTrips = 2
+	silence        = 3 * time.Second
+	// maxDownward holds the largest partial block.
+	maxDownward = 8 << 20
+)
+
+var (
+	serverLimits   = link.Limits{Message: 8 << 10, Queue: 2 * maxDownward, Silence: silence}
+	followerLimits = link.Limits{Message: maxDownward, Queue: 4 << 20, Silence: silence}
+)
+
+// CheckURL reports whether a URL can name a node: a scheme and a host, and
+// nothing that would let gossip aim our requests at other services' paths.
+func CheckURL(address string) error {
+	parsed, err := url.Parse(address)
+	if err != nil || len(address) > maxURL || parsed.Host == "" || address != parsed.Scheme+"://"+parsed.Host ||
+		parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return fmt.Errorf("a node's URL is http://HOST:PORT or https://HOST:PORT, not %q", address)
+	}
+	return nil
+}
+
+// A dialler opens links to other nodes' Servers.
+type dialler struct {
+	chain     chain.Hash
+	advertise string
+	emulator  *netem.Emulator
+	tls       *tls.Config
+}
+
+func (d *dialler) client() *http.Client {
+	return &http.Client{
+		Transport:     &http.Transport{DialContext: direct.Dial, TLSClientConfig: d.tls, DisableKeepAlives: true, MaxResponseHeaderBytes: 16 << 10},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}
+
+// A mismatch is a refusal that no retry will cure, which the operator should hear of.
+type mismatch struct{ error }
+
+// dial returns a link, or else whom a node without room referred us to.
+func (d *dialler) dial(ctx context.Context, address string) (*link.Link, referrals, error) {
+	header := http.Header{headerChain: {d.chain.String()}, headerAdvertise: {d.advertise}, headerEmulated: {d.emulator.Name()}}
+	//nolint:bodyclose // The library closes it.
+	socket, response, err := websocket.Dial(ctx, address+Path, &websocket.DialOptions{
+		HTTPClient: d.client(), HTTPHeader: header, Subprotocols: []string{protocol},
+	})
+	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted || errors.Is(err, http.ErrSchemeMismatch) {
+		return nil, nil, mismatch{err}
+	} else if response == nil {
+		return nil, nil, err
+	}
+	remote := response.Header.Get(headerEmulated)
+	delayed := d.emulator.Handshake(ctx, remote, dialRoundTrips)
+	switch {
+	case err == nil:
+	case delayed != nil:
+		return nil, nil, delayed
+	case response.StatusCode == http.StatusServiceUnavailable:
+		urls := slices.DeleteFunc(response.Header.Values(headerReferral), func(url string) bool { return CheckURL(url) != nil })
+		return nil, urls[:min(len(urls), maxReferrals)], err
+	default:
+		text, _ := io.ReadAll(io.LimitReader(response.Body, 200)) // only for the log
+		return nil, nil, mismatch{fmt.Errorf("%s: %q", response.Status, strings.TrimSpace(string(text)))}
+	}
+	if delayed != nil {
+		_ = socket.CloseNow()
+		return nil, nil, delayed
+	}
+	opened, err := open(socket, d.emulator, remote, followerLimits)
+	return opened, nil, err
+}
+
+// checkRequest says why the dialling node could never follow this one.
+func checkRequest(request *http.Request, chainID chain.Hash) error {
+	if request.Header.Get("Sec-WebSocket-Protocol") != protocol {
+		return fmt.Errorf("this node speaks %s over WebSocket", protocol)
+	}
+	if request.Header.Get(headerChain) != chainID.String() {
+		return fmt.Errorf("this node is on chain %s", chainID)
+	}
+	return nil
+}
+
+// open uses a WebSocket as a plain stream, so that one write can carry several messages.
+func open(socket *websocket.Conn, emulator *netem.Emulator, remote string, limits link.Limits) (*link.Link, error) {
+	stream, err := emulator.Wrap(abrupt{websocket.NetConn(context.Background(), socket, websocket.MessageBinary), socket}, remote)
+	if err != nil {
+		_ = socket.CloseNow()
+		return nil, err
+	}
+	return link.New(stream, limits), nil
+}
+
+// abrupt closes without WebSocket's farewell, which would block on a dead link.
+type abrupt struct {
+	net.Conn
+	socket *websocket.Conn
+}
+
+func (a abrupt) Close() error { return a.socket.CloseNow() }

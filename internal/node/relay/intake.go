@@ -1,0 +1,114 @@
+package relay
+
+import (
+	"errors"
+	"fmt"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/branch"
+	"kestrel/internal/state/replica"
+)
+
+// handle takes one event from a link, and drops the link if the event is false.
+func (f *Follower) handle(e event) {
+	from := e.from
+	if f.uplinks[from.id] == nil {
+		return
+	}
+	var err error
+	switch message := e.message.(type) {
+	case connected:
+		f.node.Connected(from.id)
+	case closed:
+		f.closed(from, message.err)
+	case referrals:
+		f.node.Referred(f.server.now(), message)
+	case grant:
+		f.node.Answered(f.server.now(), from.id, bool(message))
+	case *status:
+		err = f.hear(from, message)
+	default:
+		// What a former upstream still had on its way is of no use.
+		if from.id == f.node.Upstream() {
+			err = f.apply(from, message)
+			f.node.Advanced(f.server.now(), f.progress())
+		}
+	}
+	switch {
+	case err == nil || f.config.Store.Err() != nil:
+	case errors.Is(err, branch.ErrDetached) || errors.Is(err, replica.ErrOldSnapshot):
+		f.closed(from, err)
+	default:
+		f.lied(from, err)
+	}
+}
+
+// hear checks a head's signature only if it matters, which is when we lack it.
+func (f *Follower) hear(from *uplink, s *status) error {
+	if f.progress().Lacks(s.Head) && s.header != f.verified {
+		if err := f.config.Genesis.Network.VerifyHeader(&s.header); err != nil {
+			return err
+		}
+		f.verified = s.header
+	}
+	f.node.Heard(f.server.now(), from.id, s.Status)
+	return nil
+}
+
+func (f *Follower) apply(from *uplink, message any) error {
+	switch message := message.(type) {
+	case frame:
+		// The cache is only consulted for a header that the replica shows, so this passes on nothing unverified.
+		f.server.frames.message(&message.Header, func() []byte { return message.encoded })
+		return f.chooser.Frame(message.Frame)
+	case *chain.Certificate:
+		return f.chooser.Certificate(message)
+	case *chunk:
+		return f.load(from, message)
+	}
+	panic(fmt.Sprintf("relay: no handler for %T", message))
+}
+
+func (f *Follower) load(from *uplink, piece *chunk) error {
+	now := f.server.now()
+	if err := f.download.add(now, from.id, piece); err != nil {
+		return err
+	}
+	if f.download.brisk(now) {
+		f.node.Loading(now)
+	}
+	if !f.download.complete() {
+		return nil
+	}
+	snapshot := f.download.data
+	f.download = download{}
+	if err := f.config.Replica.Restore(snapshot); err != nil {
+		return err
+	}
+	f.config.Log.Info("loaded a snapshot", "seq", f.progress().Locked, "bytes", len(snapshot), "from", from.url)
+	f.node.Loading(f.server.now())
+	f.follow(from, true)
+	return nil
+}
+
+func (f *Follower) closed(from *uplink, err error) {
+	if _, ok := errors.AsType[garbled](err); ok {
+		f.lied(from, err)
+		return
+	}
+	if from.id == f.node.Upstream() {
+		f.config.Log.Info("lost the upstream", "url", from.url, "error", err)
+	}
+	if _, ok := errors.AsType[mismatch](err); ok && err.Error() != f.complaint {
+		f.complaint = err.Error()
+		f.config.Log.Warn("cannot follow a node", "url", from.url, "error", err)
+	}
+	f.node.Closed(f.server.now(), from.id)
+	f.release(from)
+}
+
+func (f *Follower) lied(from *uplink, err error) {
+	f.config.Log.Warn("a neighbour sent false data", "url", from.url, "error", err)
+	f.lies.Inc()
+	f.node.Lied(f.server.now(), from.id)
+}

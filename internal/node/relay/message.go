@@ -1,0 +1,254 @@
+// Package relay carries the chain from validators down a tree of read nodes, and
+// payments back up. docs/read-nodes.md describes the protocol.
+//
+// Every node has a Server, which only reads the replica. A read node also has a
+// Follower, which is its replica's one writer. This package owns their sockets, clocks
+// and goroutines; package tree decides whom to follow, and package branch what to believe.
+package relay
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/protocol/tree"
+	"kestrel/internal/state/genesis"
+	"kestrel/internal/state/replica"
+)
+
+// A message starts with its kind. The values are part of the protocol.
+const (
+	// Upwards.
+	kindPing byte = iota + 1
+	kindFollow
+	kindUnfollow
+	kindSubmit
+	// Downwards.
+	kindStatus
+	kindGrant
+	kindFrame
+	kindCertificate
+	kindChunk
+	kindReferrals
+	kindVerdict
+)
+
+const (
+	maxReferrals = 12
+	maxURL       = 256
+	maxSnapshot  = 2 << 30
+	// maxError bounds what an upstream can make us pass on to a client. JSON may spell a byte with six.
+	maxError = 8 << 10
+	// maxMicroseconds keeps sums of a few times from overflowing.
+	maxMicroseconds = 1 << 49
+)
+
+// A ping carries the sender's clock, for a status to echo.
+type ping time.Duration
+
+// A follow asks for the stream. Locked lets the server judge whether a snapshot is quicker.
+type follow struct {
+	urgent bool
+	locked uint64
+	cursor replica.Cursor
+}
+
+type unfollow struct{}
+
+type submit struct {
+	id      uint64
+	payment chain.Payment
+}
+
+// A status comes with the signed header that proves its Head.
+type status struct {
+	tree.Status
+	header chain.Header
+}
+
+// A grant answers a follow.
+type grant bool
+
+// A frame keeps its encoding, to be passed on as it came.
+type frame struct {
+	*chain.Frame
+	encoded []byte
+}
+
+// A chunk is a piece of a snapshot of size bytes.
+type chunk struct {
+	size, offset uint64
+	data         []byte
+}
+
+type referrals []string
+
+// A verdict answers a submit with either an acceptance or an error.
+type verdict struct {
+	id         uint64
+	acceptance api.Acceptance
+	err        *api.Error
+}
+
+func (p ping) encode() []byte { return appendTime([]byte{kindPing}, time.Duration(p)) }
+
+func (f *follow) encode() []byte {
+	return append(binary.AppendUvarint(chain.AppendBool([]byte{kindFollow}, f.urgent), f.locked), f.cursor.String()...)
+}
+
+func (unfollow) encode() []byte { return []byte{kindUnfollow} }
+
+func (s *submit) encode() []byte {
+	b := append(make([]byte, 0, 16+chain.MaxPaymentSize), kindSubmit)
+	return s.payment.Append(binary.AppendUvarint(b, s.id))
+}
+
+// decodeUpward returns a ping, *follow, unfollow or *submit.
+func decodeUpward(data []byte) (message any, err error) {
+	d := chain.NewDecoder(data)
+	switch d.Uint8() {
+	case kindPing:
+		message = ping(readTime(d))
+	case kindFollow:
+		f := &follow{urgent: d.Bool(), locked: d.Uvarint()}
+		if f.cursor, err = replica.ParseCursor(string(d.Rest())); err != nil {
+			return nil, err
+		}
+		message = f
+	case kindUnfollow:
+		message = unfollow{}
+	case kindSubmit:
+		s := &submit{id: d.Uvarint()}
+		s.payment.Read(d)
+		message = s
+	default:
+		d.Require(false, "unknown kind of message")
+	}
+	return message, d.Finish()
+}
+
+func (s *status) encode() []byte {
+	b := s.header.Append(append(make([]byte, 0, chain.HeaderSize+96), kindStatus))
+	b = appendTime(appendTime(appendTime(appendTime(b, s.Clock), s.Echo), s.Age), s.Cost)
+	b = append(binary.AppendUvarint(b, s.Oldest), byte(s.Lane), byte(s.Room), byte(len(s.Path)))
+	for _, id := range s.Path {
+		b = binary.BigEndian.AppendUint64(b, uint64(id))
+	}
+	return b
+}
+
+func readStatus(d *chain.Decoder, network *chain.Network) *status {
+	s := new(status)
+	s.header.Read(d)
+	s.Head = tipOf(&s.header)
+	s.Clock, s.Echo, s.Age, s.Cost = readTime(d), readTime(d), readTime(d), min(readTime(d), tree.MaxAge)
+	s.Oldest, s.Lane, s.Room = d.Uvarint(), chain.Validator(d.Uint8()), tree.Room(d.Uint8())
+	s.Path = make([]tree.ID, d.Uint8())
+	for i := range s.Path {
+		s.Path[i] = tree.ID(d.Uint64())
+	}
+	d.Require(network.Has(s.Lane) && s.Room <= tree.Full, "no such lane or room")
+	d.Require(len(s.Path) > 0 && len(s.Path) <= tree.MaxDepth, "a path of impossible length")
+	return s
+}
+
+func (g grant) encode() []byte { return chain.AppendBool([]byte{kindGrant}, bool(g)) }
+
+func encodeFrame(f *chain.Frame, g *genesis.Genesis) []byte {
+	return replica.AppendFrame([]byte{kindFrame}, f, g)
+}
+
+func encodeCertificate(c *chain.Certificate) []byte { return c.Append([]byte{kindCertificate}) }
+
+func (c *chunk) encode() []byte {
+	return append(binary.AppendUvarint(binary.AppendUvarint([]byte{kindChunk}, c.size), c.offset), c.data...)
+}
+
+func (r referrals) encode() []byte {
+	b := chain.AppendCount([]byte{kindReferrals}, len(r))
+	for _, url := range r {
+		b = append(chain.AppendCount(b, len(url)), url...)
+	}
+	return b
+}
+
+func readReferrals(d *chain.Decoder) referrals {
+	urls := make(referrals, d.Count(maxReferrals, 4))
+	for i := range urls {
+		urls[i] = string(d.Take(d.Count(maxURL, 1)))
+		d.Require(CheckURL(urls[i]) == nil, "a bad address")
+	}
+	return urls
+}
+
+// The rare error travels as JSON, so that it reaches the wallet exactly as the lane's owner wrote it.
+func (v *verdict) encode() []byte {
+	b := chain.AppendBool(binary.AppendUvarint([]byte{kindVerdict}, v.id), v.err == nil)
+	if v.err != nil {
+		text, _ := json.Marshal(v.err) // plain values cannot fail
+		return append(b, text...)
+	}
+	b = binary.AppendUvarint(append(b, byte(v.acceptance.Lane)), uint64(v.acceptance.LastSlot))
+	return binary.AppendUvarint(binary.AppendUvarint(b, v.acceptance.Mark.Epoch), v.acceptance.Mark.Number)
+}
+
+func readVerdict(d *chain.Decoder) *verdict {
+	v := &verdict{id: d.Uvarint()}
+	if d.Bool() {
+		v.acceptance.Lane, v.acceptance.LastSlot = chain.Validator(d.Uint8()), chain.Slot(d.Uvarint())
+		v.acceptance.Mark = chain.Mark{Epoch: d.Uvarint(), Number: d.Uvarint()}
+		return v
+	}
+	v.err = new(api.Error)
+	text := d.Rest()
+	d.Require(len(text) <= maxError && json.Unmarshal(text, v.err) == nil, "a bad error")
+	v.err.Hearsay()
+	return v
+}
+
+// decodeDownward returns a *status, grant, frame, *chain.Certificate, *chunk, referrals or *verdict.
+func decodeDownward(data []byte, g *genesis.Genesis) (message any, err error) {
+	d := chain.NewDecoder(data)
+	switch d.Uint8() {
+	case kindStatus:
+		message = readStatus(d, g.Network)
+	case kindGrant:
+		message = grant(d.Bool())
+	case kindFrame:
+		decoded, err := replica.DecodeFrame(d.Rest(), g)
+		if err != nil {
+			return nil, fmt.Errorf("a partial block: %w", err)
+		}
+		message = frame{Frame: decoded, encoded: data}
+	case kindCertificate:
+		certificate := new(chain.Certificate)
+		certificate.Read(d)
+		message = certificate
+	case kindChunk:
+		c := &chunk{size: d.Uvarint(), offset: d.Uvarint(), data: d.Rest()}
+		d.Require(c.size <= maxSnapshot && c.offset < c.size && uint64(len(c.data)) <= c.size-c.offset, "a chunk outside its snapshot")
+		message = c
+	case kindReferrals:
+		message = readReferrals(d)
+	case kindVerdict:
+		message = readVerdict(d)
+	default:
+		d.Require(false, "unknown kind of message")
+	}
+	return message, d.Finish()
+}
+
+func tipOf(header *chain.Header) tree.Tip { return tree.Tip{Term: header.Term, Seq: header.Seq} }
+
+func appendTime(b []byte, t time.Duration) []byte {
+	return binary.AppendUvarint(b, uint64(max(t.Microseconds(), 0)))
+}
+
+func readTime(d *chain.Decoder) time.Duration {
+	microseconds := d.Uvarint()
+	d.Require(microseconds < maxMicroseconds, "a time out of range")
+	return time.Duration(microseconds) * time.Microsecond
+}

@@ -1,0 +1,81 @@
+package relay
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/protocol/tree"
+	"kestrel/internal/state/replica"
+)
+
+type encoder interface{ encode() []byte }
+
+// samples returns one message of each kind, with the network that they belong to.
+func samples() (network *chaintest.Network, upward, downward []encoder, signed [][]byte) {
+	network = chaintest.NewNetwork(3, 2, 1000)
+	node, purchase := network.NewNode(replica.Options{}), network.Purchase(0, 1, 5)
+	link := node.Finalize(purchase)
+	upward = []encoder{
+		ping(time.Second), unfollow{}, &follow{urgent: true, locked: 1, cursor: node.End()},
+		&submit{id: 7, payment: purchase.Sign(network.Network.ID, 2, 9, network.AccountKeys[0])},
+	}
+	downward = []encoder{
+		grant(true), referrals{"http://a:1", "https://b"}, &chunk{size: 9, offset: 3, data: []byte("abc")},
+		&verdict{id: 1, acceptance: api.Acceptance{Lane: 2, Mark: chain.Mark{Epoch: 3, Number: 4}, LastSlot: 5}},
+		&verdict{id: 2, err: api.Refusef(api.CodeOverloaded, "busy").After(time.Second)},
+		&status{header: link.Header, Status: tree.Status{
+			Clock: time.Hour, Echo: time.Minute, Age: time.Second, Cost: time.Millisecond, Head: tipOf(&link.Header),
+			Oldest: 1, Path: []tree.ID{8, 9}, Lane: 2, Room: tree.Crowded,
+		}},
+	}
+	return network, upward, downward, [][]byte{encodeFrame(&link.Frame, network.Genesis), encodeCertificate(node.Certificate(1))}
+}
+
+func TestMessagesSurviveTheWire(t *testing.T) {
+	network, upward, downward, _ := samples()
+	for _, message := range upward {
+		if got, err := decodeUpward(message.encode()); err != nil || !reflect.DeepEqual(got, message) {
+			t.Errorf("%+v came back as %+v, %v", message, got, err)
+		}
+	}
+	for _, message := range downward {
+		if got, err := decodeDownward(message.encode(), network.Genesis); err != nil || !reflect.DeepEqual(got, message) {
+			t.Errorf("%+v came back as %+v, %v", message, got, err)
+		}
+	}
+}
+
+func TestGossipNamesOnlyHosts(t *testing.T) {
+	for _, url := range []string{"", "a:1", "ftp://a", "http://", "http://a/admin?", "http://a/#", "http://user@a"} {
+		if CheckURL(url) == nil {
+			t.Errorf("accepted %q", url)
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	network, upward, downward, signed := samples()
+	for _, message := range append(upward, downward...) {
+		f.Add(message.encode())
+	}
+	for _, data := range signed {
+		f.Add(data)
+	}
+	decoders := []func([]byte) (any, error){
+		decodeUpward, func(data []byte) (any, error) { return decodeDownward(data, network.Genesis) },
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for _, decode := range decoders {
+			message, err := decode(data)
+			if plain, ok := message.(encoder); ok && err == nil {
+				if again, err := decode(plain.encode()); err != nil || !reflect.DeepEqual(again, message) {
+					t.Fatalf("%+v came back as %+v, %v", message, again, err)
+				}
+			}
+		}
+	})
+}

@@ -1,0 +1,234 @@
+package relay
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/node/rpc"
+	"kestrel/internal/protocol/tree"
+	"kestrel/internal/state/genesis"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/transport/netem"
+)
+
+// All the followers that are catching up share one allowance, in bytes a second.
+const (
+	validatorCatchUp = 32 << 20
+	readerCatchUp    = 64 << 20
+)
+
+// ServerConfig is what a Server needs. Allowed, Emulator and Metrics are optional.
+type ServerConfig struct {
+	Genesis *genesis.Genesis
+	Replica *replica.Replica
+	// Health and Submit are those of the validator's rpc.Node.
+	Health func() rpc.Health
+	Submit func(payment *chain.Payment, reply func(api.Acceptance, *api.Error))
+	// Allowed, unless it is empty, holds the only addresses that may link. Others are referred onwards.
+	Allowed  []netip.Prefix
+	Emulator *netem.Emulator
+	Log      *slog.Logger
+	Metrics  *prometheus.Registry
+}
+
+// A Server feeds a bounded number of read nodes. It is the handler of Path, and
+// each of its links ends with its request's context.
+type Server struct {
+	config    ServerConfig
+	id        tree.ID
+	capacity  tree.Capacity
+	started   time.Time
+	catchUp   *rate.Limiter
+	forgeries *forgeries
+	frames    frameCache
+	sent      *prometheus.CounterVec
+	// outlook is what a read node's Follower last published. A validator has none.
+	outlook atomic.Pointer[outlook]
+
+	mutex     sync.Mutex
+	sessions  map[*session]struct{}
+	followers int
+}
+
+// An outlook is a read node's view with the head that it vouches for.
+type outlook struct {
+	tree.View
+	head       chain.Header
+	neighbours []string
+}
+
+// NewServer returns a validator's Server. A read node gets its own from its Follower.
+func NewServer(config ServerConfig) *Server {
+	return newServer(config, tree.ValidatorCapacity, validatorCatchUp)
+}
+
+func newServer(config ServerConfig, capacity tree.Capacity, catchUp rate.Limit) *Server {
+	s := &Server{
+		config: config, id: tree.ID(rand.Uint64()), capacity: capacity, started: time.Now(),
+		catchUp: rate.NewLimiter(catchUp, catchUpBurst), forgeries: newForgeries(), sessions: map[*session]struct{}{},
+		sent: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "kestrel_relay_sent_bytes_total", Help: "Bytes of the chain sent to followers.",
+		}, []string{"kind"}),
+	}
+	if config.Metrics != nil {
+		config.Metrics.MustRegister(s.sent, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "kestrel_relay_followers", Help: "Read nodes that follow this node.",
+		}, func() float64 { return float64(s.followerCount()) }))
+	}
+	return s
+}
+
+// ServeHTTP serves one read node until its link ends.
+func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+	if err := checkRequest(request, s.config.Genesis.Network.ID); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	w.Header().Set(headerEmulated, s.config.Emulator.Name())
+	session := newSession(s, request.Header.Get(headerAdvertise))
+	if !s.allows(request.RemoteAddr) || !s.enter(session) {
+		w.Header()[headerReferral] = s.referrals()
+		http.Error(w, "this node has no room for another link", http.StatusServiceUnavailable)
+		return
+	}
+	defer s.leave(session)
+	socket, err := websocket.Accept(w, request, &websocket.AcceptOptions{Subprotocols: []string{protocol}})
+	if err == nil {
+		session.link, err = open(socket, s.config.Emulator, request.Header.Get(headerEmulated), serverLimits)
+	}
+	if err == nil {
+		err = session.run(request.Context())
+	}
+	s.config.Log.Debug("a read node's link ended", "from", request.RemoteAddr, "error", err)
+}
+
+// now reads the node's monotonic clock. It is never zero, which would mean no echo.
+func (s *Server) now() time.Duration { return time.Since(s.started) + time.Second }
+
+// status reads the clock first, so that a pause in the middle makes it look older, not newer.
+func (s *Server) status() *status {
+	result := &status{Status: tree.Status{Clock: s.now(), Age: tree.MaxAge, Room: s.capacity.Room(s.followerCount())}}
+	if outlook := s.outlook.Load(); outlook != nil {
+		result.header, result.Age = outlook.head, outlook.Age(result.Clock)
+		result.Path, result.Lane, result.Cost = outlook.Path, outlook.Lane, outlook.Cost
+		result.Oldest = s.config.Replica.Tips().Oldest
+		return result
+	}
+	health := s.config.Health()
+	if health.CaughtUp && !health.Stale {
+		result.Age = 0
+	}
+	tips := s.config.Replica.Tips()
+	result.header, result.Oldest, result.Path, result.Lane = tips.Shown, tips.Oldest, []tree.ID{s.id}, health.Lane
+	return result
+}
+
+// publish replaces a read node's outlook. If it is fresher, the followers hear at
+// once; otherwise each hop would add a heartbeat to the age of the news.
+func (s *Server) publish(next *outlook) {
+	if last := s.outlook.Swap(next); last == nil || !next.Fresher(&last.View) {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for session := range s.sessions {
+		session.news.Store(true)
+		session.nudge()
+	}
+}
+
+// referrals returns our own neighbours, and some of those who have linked to us.
+func (s *Server) referrals() (urls referrals) {
+	s.mutex.Lock()
+	for session := range s.sessions {
+		if session.advertised != "" {
+			urls = append(urls, session.advertised)
+		}
+	}
+	s.mutex.Unlock()
+	rand.Shuffle(len(urls), func(i, j int) { urls[i], urls[j] = urls[j], urls[i] })
+	if outlook := s.outlook.Load(); outlook != nil {
+		urls = append(urls, outlook.neighbours...)
+	}
+	return urls[max(len(urls)-maxReferrals, 0):]
+}
+
+func (s *Server) allows(remote string) bool {
+	from, _ := netip.ParseAddrPort(remote) // no prefix contains what does not parse
+	return len(s.config.Allowed) == 0 ||
+		slices.ContainsFunc(s.config.Allowed, func(p netip.Prefix) bool { return p.Contains(from.Addr().Unmap()) })
+}
+
+func (s *Server) enter(session *session) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.sessions) >= s.capacity.Links {
+		return false
+	}
+	s.sessions[session] = struct{}{}
+	return true
+}
+
+func (s *Server) leave(session *session) {
+	s.unseat(session)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.sessions, session)
+}
+
+// seat makes the session a follower, if it is not one yet and there is room.
+func (s *Server) seat(session *session, urgent bool) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !session.seated && s.capacity.Room(s.followers).Admits(urgent) {
+		session.seated = true
+		s.followers++
+	}
+	return session.seated
+}
+
+func (s *Server) unseat(session *session) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if session.seated {
+		session.seated = false
+		s.followers--
+	}
+}
+
+func (s *Server) followerCount() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.followers
+}
+
+// A frameCache holds the latest partial blocks' messages, so that all followers share one encoding.
+type frameCache [liveWindow]struct {
+	sync.Mutex
+	// The whole header is the key: the hash does not cover the signature, which a relay could spoil.
+	header  chain.Header
+	message []byte
+}
+
+// message returns the frame's message. It calls encode only if that is not yet known.
+func (c *frameCache) message(header *chain.Header, encode func() []byte) []byte {
+	slot := &c[header.Seq%liveWindow]
+	slot.Lock()
+	defer slot.Unlock()
+	if slot.header != *header {
+		slot.header, slot.message = *header, encode()
+	}
+	return slot.message
+}

@@ -1,0 +1,133 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"kestrel/api"
+	"kestrel/internal/node/rpc"
+	"kestrel/internal/transport/link"
+)
+
+const (
+	// An honest node sends a few requests a second besides its payments.
+	requestRate = 20
+	// referralPings is how many pings pass between two lists of referrals.
+	referralPings = 10
+	// maxSubmits bounds the payments in flight on one link.
+	maxSubmits = 16384
+)
+
+// A session is the Server's end of one link. One goroutine reads requests, and
+// another, the pump, sends the stream.
+type session struct {
+	server     *Server
+	link       *link.Link
+	advertised string
+	seated     bool // guarded by the server's mutex
+
+	requests *rate.Limiter
+	pings    int
+	submits  atomic.Int32
+
+	// What the pump is told. order is the latest follow, or nil for no stream.
+	order atomic.Pointer[follow]
+	news  atomic.Bool
+	wake  chan struct{}
+}
+
+func newSession(server *Server, advertised string) *session {
+	if CheckURL(advertised) != nil {
+		advertised = ""
+	}
+	return &session{
+		server: server, advertised: advertised,
+		requests: rate.NewLimiter(requestRate, 2*requestRate), wake: make(chan struct{}, 1),
+	}
+}
+
+func (s *session) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var group sync.WaitGroup
+	group.Go(func() { cancel((&pump{session: s}).run(ctx)) })
+	cancel(s.link.Run(ctx, s.receive))
+	group.Wait()
+	return context.Cause(ctx)
+}
+
+func (s *session) receive(data []byte) error {
+	message, err := decodeUpward(data)
+	if err != nil {
+		return err
+	}
+	if request, ok := message.(*submit); ok {
+		s.submit(request)
+		return nil
+	}
+	if !s.requests.Allow() {
+		return errors.New("too many requests")
+	}
+	switch request := message.(type) {
+	case ping:
+		status := s.server.status()
+		status.Echo = time.Duration(request)
+		s.send(status.encode())
+		if s.pings%referralPings == 0 {
+			s.send(s.server.referrals().encode())
+		}
+		s.pings++
+	case *follow:
+		granted := s.server.seat(s, request.urgent)
+		s.send(grant(granted).encode())
+		if granted {
+			s.order.Store(request)
+			s.nudge()
+		}
+	case unfollow:
+		s.order.Store(nil)
+		s.server.unseat(s)
+	}
+	return nil
+}
+
+func (s *session) submit(request *submit) {
+	id := request.id
+	reply := func(acceptance api.Acceptance, err *api.Error) {
+		s.submits.Add(-1)
+		if err != nil && err.Code == api.CodeBadSignature {
+			s.server.forgeries.note(1)
+		}
+		s.send((&verdict{id: id, acceptance: acceptance, err: err}).encode())
+	}
+	refusal := rpc.CheckPayment(s.server.config.Genesis.Network, &request.payment)
+	if s.submits.Add(1) > maxSubmits {
+		refusal = api.Refusef(api.CodeOverloaded, "too many payments are on their way through this read node").After(retryHint)
+	}
+	if refusal == nil && s.server.forgeries.catches(&request.payment) {
+		refusal = api.Refusef(api.CodeBadSignature, "the payer's key did not sign this payment")
+	}
+	if refusal != nil {
+		reply(api.Acceptance{}, refusal)
+		return
+	}
+	s.server.config.Submit(&request.payment, reply)
+}
+
+// send ends the link rather than lose a message from the middle of it.
+func (s *session) send(message []byte) {
+	if !s.link.Send(message) {
+		s.link.Close()
+	}
+}
+
+func (s *session) nudge() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}

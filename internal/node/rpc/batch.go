@@ -1,0 +1,83 @@
+package rpc
+
+import (
+	"sync"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"kestrel/api"
+	"kestrel/internal/transport/socket"
+)
+
+// mostBatchBytes is the size of a batch's response beyond which its remaining calls are turned down.
+const mostBatchBytes = 8 << 20
+
+// A batch gathers its calls' responses, in the order in which they finish.
+type batch struct {
+	deliver func([]byte)
+	// budget counts the response until it is delivered.
+	budget *socket.Budget
+
+	mu         sync.Mutex
+	unfinished int
+	response   []byte
+	answered   []func()
+}
+
+func (s *server) handleBatch(message []byte, from *origin) {
+	var requests []jsontext.Value
+	var problem *api.Error
+	switch err := json.Unmarshal(message, &requests); {
+	case err != nil:
+		problem = api.Errorf(api.CodeParse, "the batch is not valid JSON")
+	case len(requests) == 0:
+		problem = api.Errorf(api.CodeInvalidRequest, "the batch is empty")
+	case len(requests) > s.Limits.BatchCalls:
+		problem = api.Refusef(api.CodeOversized, "a batch is at most %d calls", s.Limits.BatchCalls)
+	}
+	if problem != nil {
+		from.deliver(s.rejection(problem))
+		return
+	}
+	b := &batch{deliver: from.deliver, budget: &s.backlogs, unfinished: len(requests)}
+	for _, request := range requests {
+		(&call{origin: from, server: s, batch: b}).start(request)
+	}
+}
+
+func errLargeBatch() *api.Error {
+	return api.Errorf(api.CodeOversized, "the answers to this batch are too large: ask for this one alone")
+}
+
+func (b *batch) size() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(b.response)
+}
+
+func (b *batch) full() bool { return b.size() > mostBatchBytes }
+
+func (b *batch) collect(response []byte, answered func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if response != nil {
+		b.response = append(append(b.response, ','), response...)
+		b.budget.Spend(1 + len(response))
+	}
+	if answered != nil {
+		b.answered = append(b.answered, answered)
+	}
+	if b.unfinished--; b.unfinished > 0 {
+		return
+	}
+	defer b.budget.Spend(-len(b.response))
+	if b.response != nil {
+		b.response[0] = '['
+		b.response = append(b.response, ']')
+	}
+	b.deliver(b.response)
+	for _, answered := range b.answered {
+		answered()
+	}
+}

@@ -1,0 +1,179 @@
+package rpc_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/coder/websocket"
+	"github.com/santhosh-tekuri/jsonschema/v6"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/node/rpc"
+)
+
+// A description is the node's OpenRPC document, and a connection whose every message is checked against it.
+type description struct {
+	*fixture
+	Methods []describedMethod
+
+	compiler *jsonschema.Compiler
+	socket   *websocket.Conn
+	called   map[string]bool
+	events   []api.EventType
+}
+
+type describedMethod struct {
+	Name   string
+	Params []struct {
+		Name, Description string
+		Required          bool
+	}
+}
+
+type wireMessage struct {
+	Result, Error, Params json.RawMessage
+}
+
+func discover(f *fixture) *description {
+	_, body := f.http("POST", "/", `{"jsonrpc":"2.0","id":1,"method":"rpc.discover"}`)
+	var answer wireMessage
+	must(f.t, json.Unmarshal([]byte(body), &answer))
+	d := &description{fixture: f, compiler: jsonschema.NewCompiler(), called: map[string]bool{}}
+	must(f.t, json.Unmarshal(answer.Result, d))
+	// Closing the objects makes a member that the document lacks an error.
+	closed := strings.ReplaceAll(string(answer.Result), `"type":"object"`, `"type":"object","additionalProperties":false`)
+	document, err := jsonschema.UnmarshalJSON(strings.NewReader(closed))
+	must(f.t, err)
+	must(f.t, d.compiler.AddResource("openrpc.json", document))
+	d.socket, _, err = websocket.Dial(f.t.Context(), f.node.URL, nil)
+	must(f.t, err)
+	d.socket.SetReadLimit(-1)
+	f.t.Cleanup(func() { _ = d.socket.CloseNow() })
+	return d
+}
+
+func (d *description) validate(pointer string, text []byte) error {
+	schema, err := d.compiler.Compile("openrpc.json#" + pointer)
+	must(d.t, err)
+	value, err := jsonschema.UnmarshalJSON(bytes.NewReader(text))
+	must(d.t, err)
+	return schema.Validate(value)
+}
+
+// call checks the parameters and the answer, and returns the result, or nil after an error.
+func (d *description) call(name string, params any) json.RawMessage {
+	d.t.Helper()
+	index := slices.IndexFunc(d.Methods, func(m describedMethod) bool { return m.Name == name })
+	text, err := json.Marshal(params)
+	must(d.t, err)
+	d.checkParams(index, text)
+	request := fmt.Appendf(nil, `{"jsonrpc":"2.0","id":1,"method":%q,"params":%s}`, name, text)
+	must(d.t, d.socket.Write(d.t.Context(), websocket.MessageText, request))
+	for {
+		switch message := d.read(); {
+		case message.Error != nil:
+			must(d.t, d.validate("/components/schemas/Error", message.Error))
+			return nil
+		case message.Result != nil:
+			must(d.t, d.validate(fmt.Sprintf("/methods/%d/result/schema", index), message.Result))
+			d.called[name] = true
+			return message.Result
+		}
+	}
+}
+
+func (d *description) checkParams(index int, text []byte) {
+	var given map[string]json.RawMessage
+	must(d.t, json.Unmarshal(text, &given))
+	for i, param := range d.Methods[index].Params {
+		if value, ok := given[param.Name]; ok {
+			must(d.t, d.validate(fmt.Sprintf("/methods/%d/params/%d/schema", index, i), value))
+		} else if param.Required {
+			d.t.Errorf("%s needs %s", d.Methods[index].Name, param.Name)
+		}
+		delete(given, param.Name)
+	}
+	equal(d.t, len(given), 0)
+}
+
+func (d *description) read() (message wireMessage) {
+	_, text, err := d.socket.Read(d.t.Context())
+	must(d.t, err)
+	must(d.t, json.Unmarshal(text, &message))
+	if message.Params != nil {
+		must(d.t, d.validate("/components/schemas/Notification", message.Params))
+		var notification api.Notification
+		must(d.t, json.Unmarshal(message.Params, &notification))
+		d.events = append(d.events, notification.Event.Type)
+	}
+	return message
+}
+
+func (d *description) hear(event api.EventType) {
+	for !slices.Contains(d.events, event) {
+		d.read()
+	}
+}
+
+func TestTheDescriptionListsEveryMethod(t *testing.T) {
+	var listed []string
+	for _, method := range discover(start(t, rpc.Limits{})).Methods {
+		listed = append(listed, method.Name)
+		for _, param := range method.Params {
+			if param.Description == "" {
+				t.Errorf("%s does not describe %s", method.Name, param.Name)
+			}
+		}
+	}
+	slices.Sort(listed)
+	equal(t, strings.Join(listed, " "), strings.Join(rpc.KestrelMethods(), " "))
+}
+
+func TestANodesAnswersMatchItsDescription(t *testing.T) {
+	d := discover(start(t, rpc.Limits{}))
+	answered := func(method string, params any) []byte {
+		t.Helper()
+		result := d.call(method, params)
+		equal(t, result != nil, true)
+		return result
+	}
+	var opened api.Subscription
+	must(t, json.Unmarshal(answered(api.MethodSubscribe, api.SubscribeParams{Accounts: []chain.Address{d.Address(1)}, Signed: true}), &opened))
+	d.node.Propose(d.Purchase(0, 1, 1))
+	d.hear(api.EventPartial)
+	d.node.Fork(0)
+	d.hear(api.EventRevoked)
+	paid := d.Purchase(0, 1, 2)
+	answered(api.MethodSend, api.SendParams{Payment: d.sign(paid).Append(nil)})
+	d.node.Finalize(paid)
+	d.hear(api.EventFinal)
+	d.hear(api.EventHeartbeat)
+	answered(api.MethodUnsubscribe, api.UnsubscribeParams{Subscription: opened.Subscription})
+
+	answered(api.MethodPayment, api.PaymentParams{ID: d.ID(paid), Wait: chain.Final, Proof: true})
+	answered(api.MethodBlock, api.BlockParams{Receipts: true})
+	for _, method := range []string{api.MethodNetwork, api.MethodStatus, api.MethodEvidence} {
+		answered(method, struct{}{})
+	}
+	equal(t, d.call(api.MethodSend, api.SendParams{Payment: forge(d.sign(d.Purchase(0, 1, 3))).Append(nil)}) == nil, true)
+
+	// A balance's proof needs a chain that grows by itself.
+	running := discover(newFixture(t, rpc.Limits{}))
+	running.called = d.called
+	running.Run()
+	balance := running.call(api.MethodBalance, api.BalanceParams{Account: d.Address(1), Proof: true})
+	equal(t, bytes.Contains(balance, []byte(`"proof"`)), true)
+	equal(t, strings.Join(slices.Sorted(maps.Keys(d.called)), " "), strings.Join(rpc.KestrelMethods(), " "))
+
+	must(t, d.validate("/components/schemas/Balance", balance))
+	for _, wrong := range []string{`"surplus":1,"level":"final"`, `"level":"sure"`, `"level":3`} {
+		altered := bytes.Replace(balance, []byte(`"level":"final"`), []byte(wrong), 1)
+		equal(t, d.validate("/components/schemas/Balance", altered) != nil, true)
+	}
+}

@@ -1,0 +1,202 @@
+package rpc
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"sync"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/node/eth"
+)
+
+const (
+	// mostEthereumCalls bounds the calls in flight, each of which has a goroutine.
+	mostEthereumCalls = 8192
+	// longestEthereumParams bounds what each of them holds while it waits.
+	longestEthereumParams = 32 << 10
+	mostHeadWatchers      = 10_000
+)
+
+// ethereum carries Ethereum's calls and subscriptions between the connections and package eth.
+type ethereum struct {
+	*eth.Service
+	calls chan struct{}
+
+	mu       sync.Mutex
+	watchers map[*session]map[string]*watcher
+	count    int
+	lastID   uint64
+}
+
+// A watcher is one subscription to newHeads. It hears nothing until its client has the id.
+type watcher struct{ live bool }
+
+func init() {
+	for name, m := range eth.Methods {
+		methods[name] = method{serve: (*call).ethereum, cost: m.Cost, early: m.Early}
+	}
+	methods["eth_subscribe"] = method{serve: (*call).watchHeads, cost: 20}
+	methods["eth_unsubscribe"] = method{serve: (*call).unwatchHeads}
+}
+
+func newEthereum(s *server) *ethereum {
+	health := func() (chain.Validator, bool) {
+		h := s.Node.Health()
+		return h.Lane, h.current()
+	}
+	return &ethereum{
+		Service: eth.New(eth.Config{Network: s.network, Replica: s.Replica, Health: health, Submit: s.Node.Submit, NextNonce: s.NextNonce}),
+		calls:   make(chan struct{}, mostEthereumCalls), watchers: map[*session]map[string]*watcher{},
+	}
+}
+
+func (c *call) ethereum() *api.Error {
+	e := c.server.ethereum
+	if len(c.Params) > longestEthereumParams {
+		return api.Errorf(api.CodeOversized, "this method's parameters are at most %d bytes", longestEthereumParams)
+	}
+	if !c.takePlace(e.calls) {
+		c.finishEthereum("error", eth.ErrBusy)
+		return nil
+	}
+	c.server.running.start(func() {
+		defer func() { <-e.calls }()
+		ctx, cancel := context.WithTimeout(c.server.stopping, eth.LongestCall)
+		defer cancel()
+		if result, err := e.Call(ctx, c.Method, c.Params); err != nil {
+			c.finishEthereum("error", err)
+		} else {
+			c.finishEthereum("result", result)
+		}
+	})
+	return nil
+}
+
+func (c *call) finishEthereum(member string, value any) {
+	c.finish(append(append(c.opening(member), encodeEthereum(value)...), '}'))
+}
+
+// encodeEthereum uses the library that go-ethereum's types are written for.
+func encodeEthereum(value any) []byte {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("rpc: encoding a %T: %v", value, err))
+	}
+	return encoded
+}
+
+// onlyText returns the one string that a subscription's calls take, if they came over a WebSocket.
+func (c *call) onlyText() (string, *api.Error) {
+	var params []any
+	if c.session == nil || len(c.ID) == 0 {
+		return "", api.Errorf(api.CodeNoMethod, "notifications not supported")
+	}
+	if json.Unmarshal(c.Params, &params) != nil || len(params) == 0 {
+		return "", api.Errorf(api.CodeInvalidParams, "missing value for required argument 0")
+	}
+	text, _ := params[0].(string)
+	return text, nil
+}
+
+func (c *call) watchHeads() *api.Error {
+	kind, err := c.onlyText()
+	if err != nil {
+		return err
+	}
+	if kind != "newHeads" {
+		return api.Errorf(api.CodeNoMethod, "no %.32q subscription in eth namespace", kind)
+	}
+	e := c.server.ethereum
+	id, w := e.add(c.session, c.server.Limits.ConnectionSubscriptions)
+	if w == nil {
+		return api.Errorf(api.CodeTooManySubscriptions, "this node or this connection has too many subscriptions")
+	}
+	c.answered = func() {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		w.live = true
+	}
+	return c.reply(id)
+}
+
+func (c *call) unwatchHeads() *api.Error {
+	id, err := c.onlyText()
+	if err != nil {
+		return err
+	}
+	return c.reply(c.server.ethereum.remove(c.session, id))
+}
+
+func (e *ethereum) add(with *session, limit int) (id string, w *watcher) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.count >= mostHeadWatchers || len(e.watchers[with]) >= limit {
+		return "", nil
+	}
+	if e.watchers[with] == nil {
+		e.watchers[with] = map[string]*watcher{}
+	}
+	e.lastID++
+	id, w = fmt.Sprintf("%#x", e.lastID), new(watcher)
+	e.watchers[with][id], e.count = w, e.count+1
+	return id, w
+}
+
+func (e *ethereum) remove(with *session, id string) (found bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if found = e.watchers[with][id] != nil; found {
+		delete(e.watchers[with], id)
+		e.count--
+	}
+	return found
+}
+
+func (e *ethereum) removeAll(with *session) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.count -= len(e.watchers[with])
+	delete(e.watchers, with)
+}
+
+// announceHeads tells the watchers of each partial block once it is locked, until the context ends.
+func (e *ethereum) announceHeads(ctx context.Context) {
+	for told := e.Replica.Tips().Locked.Seq; ; {
+		changed, tips := e.Replica.Changed(), e.Replica.Tips()
+		for seq := max(told+1, tips.Oldest); seq <= tips.Locked.Seq && e.watched(); seq++ {
+			if head, err := e.Head(seq); err == nil { // A block that is pruned already is old news.
+				e.announce(append(encodeEthereum(head), "}}"...))
+			}
+		}
+		told = tips.Locked.Seq
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (e *ethereum) watched() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.count > 0
+}
+
+func (e *ethereum) announce(body []byte) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for with, watchers := range e.watchers {
+		if with.socket.Full() {
+			with.socket.Close() // There is no cursor to resume from, and a silent gap would be worse.
+			continue
+		}
+		for id, w := range watchers {
+			if w.live {
+				with.socket.Send(fmt.Appendf(nil, `{"jsonrpc":"2.0","method":"eth_subscription","params":{"subscription":%q,"result":`, id), body)
+			}
+		}
+	}
+}

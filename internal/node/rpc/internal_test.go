@@ -1,0 +1,136 @@
+package rpc
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/transport/socket"
+)
+
+func TestTheFastEncodersAgreeWithTheLibrary(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		id, acceptance, asOf := rapid.Make[chain.ID]().Draw(t, "id"), rapid.Make[api.Acceptance]().Draw(t, "acceptance"), rapid.Make[api.AsOf]().Draw(t, "as of")
+		receipt := rapid.Make[api.Receipt]().Draw(t, "receipt")
+		receipt.Index, receipt.Reference = 0, rapid.StringMatching(`[ -~]{0,40}`).Draw(t, "reference")
+		frame := &chain.Frame{Header: chain.Header{Seq: receipt.Seq, Block: receipt.Block, Part: receipt.Part}, Receipts: []chain.Receipt{receipt.Receipt}}
+		got := []string{string(appendAccepted(nil, id, acceptance, asOf)), string(appendReceipt(nil, frame, 0))}
+		want := []string{string(appendJSON(nil, api.Payment{ID: id, State: api.StateAccepted, Acceptance: &acceptance, AsOf: asOf})), string(appendJSON(nil, receipt))}
+		failure := api.Errorf(rapid.Make[api.Code]().Draw(t, "code"), "%s", rapid.SliceOf(rapid.Byte()).Draw(t, "message"))
+		failure.Data = rapid.Make[api.Detail]().Draw(t, "detail")
+		got = append(got, string(appendError(nil, failure, asOf)))
+		failure.Data.AsOf = &asOf
+		want = append(want, string(appendJSON(nil, failure)))
+		if !reflect.DeepEqual(got, want) {
+			t.Fatalf("got %s\nwant %s", got, want)
+		}
+	})
+}
+
+func FuzzAPlainSendMeansWhatTheParserSays(f *testing.F) {
+	const plain = `{"jsonrpc":"2.0","id":17,"method":"kestrel_send","params":{"payment":"0x01aB"}}`
+	if !new(request).parsePlainSend([]byte(plain)) {
+		f.Fatal("a plain send was not recognized")
+	}
+	for _, seed := range []string{plain, strings.Replace(plain, "17", "017", 1), strings.Replace(plain, "aB", `","wait":"final`, 1)} {
+		f.Add([]byte(seed))
+	}
+	f.Fuzz(func(t *testing.T, message []byte) {
+		var fast, slow request
+		if !fast.parsePlainSend(message) {
+			return
+		}
+		params := new(api.SendParams)
+		err := errors.Join(json.Unmarshal(message, &slow), json.Unmarshal(slow.Params, params))
+		if slow.Params, slow.parsed = nil, params; err != nil || !reflect.DeepEqual(fast, slow) {
+			t.Fatalf("got %+v, want %+v (%v)", fast, slow, err)
+		}
+	})
+}
+
+func TestEveryMethodIsDocumented(t *testing.T) {
+	text, err := os.ReadFile("../../../docs/api.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	ethereum, err := os.ReadFile("../../../docs/ethereum.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name := range methods {
+		if strings.Contains(name, "_") && !strings.HasPrefix(name, "kestrel_") {
+			if !strings.Contains(string(ethereum), "`"+name+"`") {
+				t.Errorf("docs/ethereum.md does not list %s", name)
+			}
+		} else if !strings.Contains(string(text), "### `"+name+"`") {
+			t.Errorf("docs/api.md has no section on %s", name)
+		}
+	}
+}
+
+// A staleNode accepts everything. Being stale, it holds no call that waits for a payment.
+type staleNode struct{}
+
+func (staleNode) Health() Health           { return Health{CaughtUp: true, Stale: true} }
+func (staleNode) Evidence() []api.Evidence { return nil }
+func (staleNode) Submit(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+	reply(api.Acceptance{}, nil)
+}
+
+// FuzzMessage holds the server to one well-formed response for any bytes, and to forgetting them afterwards.
+func FuzzMessage(f *testing.F) {
+	network := chaintest.NewNetwork(4, 2, 1000)
+	node, purchase := network.NewNode(replica.Options{}), network.Purchase(0, 1, 1)
+	node.Finalize(purchase)
+	payment := network.Purchase(0, 1, 1).Sign(network.Network.ID, 0, 0, network.AccountKeys[0])
+	for method, params := range map[string]any{
+		api.MethodSend:        api.SendParams{Payment: payment.Append(nil), Wait: chain.Final},
+		api.MethodPayment:     api.PaymentParams{ID: network.ID(purchase), Proof: true, NotBefore: 1},
+		api.MethodBalance:     api.BalanceParams{Account: purchase.Payee, Level: chain.Final, Proof: true},
+		api.MethodBlock:       api.BlockParams{Number: 1, Receipts: true, SubBlocks: true},
+		api.MethodSubscribe:   api.SubscribeParams{Cursor: api.Cursor(node.Start().String()), Share: &api.Share{Of: 2}},
+		api.MethodUnsubscribe: api.UnsubscribeParams{Subscription: 1},
+		api.MethodStatus:      nil,
+	} {
+		request := fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":%s}`, method, appendJSON(nil, params))
+		f.Add([]byte(request))
+		f.Add([]byte("[" + request + ",{}]"))
+	}
+	// A server that is stopping starts no stream, and gives up brief waits at once.
+	stopped, stop := context.WithCancel(f.Context())
+	stop()
+	s := newServer(stopped, Config{Genesis: network.Genesis, Replica: node.Replica, Node: staleNode{}})
+	s.running.closed = true
+	go s.room.run(f.Context())
+	from := &caller{source: s.lobby.sourceOf(&net.TCPAddr{})}
+	f.Fuzz(func(t *testing.T, message []byte) {
+		with := &session{socket: new(socket.Socket), subscriptions: map[uint64]*subscription{}}
+		responses := make(chan []byte, 2)
+		s.handle(message, &origin{caller: from, session: with, deliver: func(response []byte) { responses <- response }})
+		select {
+		case response := <-responses:
+			if response != nil && !json.Valid(response) {
+				t.Fatalf("the response is not JSON: %s", response)
+			}
+		case <-time.After(20 * time.Second):
+			t.Fatal("no response")
+		}
+		s.hub.removeAll(with)
+		if left := len(responses) + int(from.inFlight.Load()+s.room.seated.Load()) + s.hub.count() + s.hub.weight; left != 0 {
+			t.Fatal("the message left something behind")
+		}
+	})
+}

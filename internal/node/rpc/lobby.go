@@ -1,0 +1,151 @@
+package rpc
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"kestrel/api"
+)
+
+// A source is everybody behind one address.
+type source struct {
+	calls         *rate.Limiter
+	badSignatures *rate.Limiter
+	// offended is when it last sent a bad signature, in Unix nanoseconds.
+	offended atomic.Int64
+	// flooded is when it was last over its rate of them, or zero.
+	flooded atomic.Int64
+
+	// The lobby's lock guards these.
+	connections int
+	left        time.Time
+}
+
+// A caller is one connection, HTTP or WebSocket.
+type caller struct {
+	conn   net.Conn
+	source *source
+	// refusal is set if the connection is over a limit, and is only open to be told so.
+	refusal   *api.Error
+	inFlight  atomic.Int64
+	probation probation
+	// answering makes large answers ask for room one at a time.
+	answering sync.Mutex
+	// adopted says that the connection became one of our WebSockets, whose session will see it out.
+	adopted atomic.Bool
+}
+
+type callerKey struct{}
+
+func callerOf(r *http.Request) *caller { return r.Context().Value(callerKey{}).(*caller) }
+
+// The lobby counts connections, in all and by source.
+type lobby struct {
+	limits Limits
+
+	mu       sync.Mutex
+	callers  map[net.Conn]*caller
+	admitted int
+	sources  map[netip.Prefix]*source
+}
+
+const (
+	// mostRefused bounds the connections kept open to be told that there are too many.
+	mostRefused = 512
+	// sourceMemory is how long a source's record outlives its connections.
+	sourceMemory = 10 * time.Second
+)
+
+func newLobby(limits Limits) *lobby {
+	return &lobby{limits: limits, callers: map[net.Conn]*caller{}, sources: map[netip.Prefix]*source{}}
+}
+
+// enter is an http.Server's ConnContext.
+func (l *lobby) enter(ctx context.Context, conn net.Conn) context.Context {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	c := &caller{conn: conn, source: l.sourceOf(conn.RemoteAddr())}
+	c.probation.inherit(c.source)
+	switch {
+	case l.admitted >= l.limits.Connections:
+		c.refusal = api.Errorf(api.CodeTooManyConnections, "this node takes %d connections", l.limits.Connections)
+	case c.source.connections >= l.limits.SourceConnections:
+		c.refusal = api.Errorf(api.CodeTooManyConnections, "this node takes %d connections from one address", l.limits.SourceConnections)
+	default:
+		l.admitted++
+		c.source.connections++
+	}
+	if l.callers[conn] = c; len(l.callers)-l.admitted > mostRefused {
+		_ = conn.Close()
+	}
+	return context.WithValue(ctx, callerKey{}, c)
+}
+
+func (l *lobby) sourceOf(remote net.Addr) *source {
+	var prefix netip.Prefix
+	if tcp, ok := remote.(*net.TCPAddr); ok {
+		address := tcp.AddrPort().Addr().Unmap()
+		prefix, _ = address.Prefix(min(address.BitLen(), 64))
+	}
+	if l.sources[prefix] == nil {
+		l.sources[prefix] = &source{
+			calls:         rate.NewLimiter(rate.Limit(l.limits.SourceRate), l.limits.SourceRate),
+			badSignatures: rate.NewLimiter(rate.Limit(l.limits.BadSignatureRate), l.limits.BadSignatureRate),
+		}
+	}
+	return l.sources[prefix]
+}
+
+// observe is an http.Server's ConnState.
+func (l *lobby) observe(conn net.Conn, state http.ConnState) {
+	if state != http.StateClosed && state != http.StateHijacked {
+		return
+	}
+	l.mu.Lock()
+	c := l.callers[conn]
+	l.mu.Unlock()
+	if c != nil && (state == http.StateClosed || !c.adopted.Load()) {
+		l.leave(c)
+	}
+}
+
+func (l *lobby) leave(c *caller) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.callers[c.conn] == c && c.refusal == nil {
+		l.admitted--
+		c.source.connections--
+	}
+	c.source.left = time.Now()
+	delete(l.callers, c.conn)
+}
+
+func (l *lobby) count() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.admitted
+}
+
+func (l *lobby) forgetSources(ctx context.Context) {
+	for tick := time.Tick(sourceMemory); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+		l.mu.Lock()
+		for prefix, s := range l.sources {
+			if s.connections == 0 && time.Since(s.left) > sourceMemory {
+				delete(l.sources, prefix)
+			}
+		}
+		l.mu.Unlock()
+	}
+}

@@ -1,0 +1,91 @@
+package rpc
+
+import (
+	"bytes"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/state/replica"
+)
+
+// A notice is one event on its way to subscribers. All of it but the receipts is
+// encoded once, and those who get no receipts share the very same bytes.
+type notice struct {
+	event api.Event // as for a subscriber who wants signatures, without receipts
+	// frames hold the receipts that the event shows or takes back.
+	frames []*chain.Frame
+	// head is the latest partial block that stands after the event.
+	head chain.Position
+	at   time.Time
+
+	// These are made when first needed.
+	signed, simple []byte
+	beat           *notice
+}
+
+// noticeEnd closes the event, the notification's parameters, and the notification.
+const noticeEnd = "}}}"
+
+// startingAt returns a notice that stands for all that came before a cursor.
+func startingAt(cursor replica.Cursor, head chain.Position, stale bool) *notice {
+	return &notice{event: api.Event{Cursor: api.Cursor(cursor.String()), Stale: stale}, head: head, at: time.Now()}
+}
+
+// then returns the notice of the step that follows this one.
+func (n *notice) then(step *replica.Step, stale bool) *notice {
+	next := &notice{frames: step.Revoked, head: step.Position, at: time.Now(), event: api.Event{
+		Type: step.Type, Position: step.Position, Cursor: api.Cursor(step.Cursor.String()),
+		Stale: stale, Incomplete: step.Incomplete, Certificate: step.Certificate,
+	}}
+	switch step.Type {
+	case api.EventPartial:
+		next.frames, next.event.Header = []*chain.Frame{step.Frame}, &step.Frame.Header
+	case api.EventLocked, api.EventFinal:
+		next.head = n.head
+	default:
+	}
+	return next
+}
+
+// repeat returns a notice that tells nothing new of the chain.
+func (n *notice) repeat(kind api.EventType, stale bool) *notice {
+	return &notice{event: api.Event{Type: kind, Position: n.head, Cursor: n.event.Cursor, Stale: stale}, head: n.head, at: time.Now()}
+}
+
+// heartbeat returns the one that all quiet subscribers share in this notice's place.
+func (n *notice) heartbeat() *notice {
+	if n.beat == nil {
+		n.beat = n.repeat(api.EventHeartbeat, n.event.Stale)
+	}
+	return n.beat
+}
+
+// body returns what follows a subscription's head in its notification.
+func (n *notice) body(signed bool, matches []match) []byte {
+	bare := n.bare(signed)
+	if len(matches) == 0 {
+		return bare
+	}
+	b := make([]byte, 0, len(bare)+len(matches)*receiptSize+16)
+	b = append(append(b, bytes.TrimSuffix(bare, []byte(noticeEnd))...), `,"receipts":[`...)
+	for _, m := range matches {
+		b = append(appendReceipt(b, m.frame, m.index), ',')
+	}
+	return append(b[:len(b)-1], "]"+noticeEnd...)
+}
+
+func (n *notice) bare(signed bool) []byte {
+	cache := &n.simple
+	if signed {
+		cache = &n.signed
+	}
+	if *cache == nil {
+		event := n.event
+		if !signed {
+			event.Header, event.Certificate = nil, nil
+		}
+		*cache = append(appendJSON(nil, &event), noticeEnd[len("}"):]...)
+	}
+	return *cache
+}

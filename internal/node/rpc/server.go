@@ -1,0 +1,184 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/transport/socket"
+)
+
+// farewell is how long a stopping server lets its last answers drain.
+const farewell = 500 * time.Millisecond
+
+type server struct {
+	Config
+	// stopping ends with the server. Work that outlives one request hangs from it.
+	stopping context.Context
+	network  *chain.Network
+	metrics  *metrics
+	lobby    *lobby
+	hub      *hub
+	room     *waitingRoom
+	ethereum *ethereum
+	backlogs socket.Budget
+	// detached has a token for each call that has a goroutine of its own.
+	detached chan struct{}
+	running  tasks
+}
+
+// Serve serves the API until the context ends. It closes the listener, and no
+// longer reads the replica once it has returned. For TLS, pass a TLS listener.
+func Serve(ctx context.Context, listener net.Listener, c Config) error {
+	ctx, stop := context.WithCancel(ctx)
+	s := newServer(ctx, c)
+	defer s.running.wait()
+	defer stop()
+	s.running.start(func() { s.hub.run(ctx) })
+	s.running.start(func() { s.room.run(ctx) })
+	s.running.start(func() { s.ethereum.Run(ctx) })
+	s.running.start(func() { s.ethereum.announceHeads(ctx) })
+	s.running.start(func() { s.lobby.forgetSources(ctx) })
+	return serveUntil(ctx, listener, &http.Server{
+		Handler:           s.routes(),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       s.lobby.enter,
+		ConnState:         s.lobby.observe,
+		ReadHeaderTimeout: s.Limits.ReadPatience,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    16 << 10,
+		ErrorLog:          slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
+	})
+}
+
+func newServer(ctx context.Context, c Config) *server {
+	c.Limits = c.Limits.withDefaults()
+	if c.Log == nil {
+		c.Log = slog.New(slog.DiscardHandler)
+	}
+	if c.Metrics == nil {
+		c.Metrics = prometheus.NewRegistry()
+	}
+	s := &server{Config: c, stopping: ctx, network: c.Genesis.Network, detached: make(chan struct{}, mostDetached)}
+	s.backlogs.Limit = int64(c.Limits.TotalBacklogBytes)
+	s.lobby, s.hub, s.room, s.ethereum = newLobby(c.Limits), newHub(s), newWaitingRoom(s), newEthereum(s)
+	s.metrics = newMetrics(s)
+	return s
+}
+
+func serveUntil(ctx context.Context, listener net.Listener, web *http.Server) error {
+	failed := make(chan error, 1)
+	go func() { failed <- web.Serve(listener) }()
+	select {
+	case err := <-failed:
+		return errors.Join(fmt.Errorf("serving on %s: %w", listener.Addr(), err), web.Close())
+	case <-ctx.Done():
+	}
+	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), farewell)
+	defer cancel()
+	if web.Shutdown(grace) != nil {
+		_ = web.Close() // Shutdown has closed the listener, so this only cuts off the stragglers.
+	}
+	if err := <-failed; !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+func (s *server) routes() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/{$}", s.serveAPI)
+	mux.Handle("/metrics", promhttp.HandlerFor(s.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
+	mux.HandleFunc("/livez", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(w, "alive") })
+	mux.HandleFunc("/readyz", s.serveReadiness)
+	for path, handler := range s.Mount {
+		mux.Handle(path, handler)
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// The API holds no secrets and trusts no cookies, so any page may call it.
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		if r.ContentLength != 0 {
+			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(s.Limits.ReadPatience))
+		}
+		if !s.running.join() {
+			http.Error(w, "the node is stopping", http.StatusServiceUnavailable)
+			return
+		}
+		defer s.running.leave()
+		mux.ServeHTTP(w, r)
+	})
+}
+
+func (s *server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
+	switch health := s.Node.Health(); {
+	case !health.CaughtUp:
+		http.Error(w, "catching up: "+health.Reason, http.StatusServiceUnavailable)
+	case health.Stale:
+		http.Error(w, "stale: "+health.Reason, http.StatusServiceUnavailable)
+	default:
+		_, _ = fmt.Fprintln(w, "ready")
+	}
+}
+
+// asOf names the latest partial block that clients may see.
+func (s *server) asOf(health *Health) api.AsOf {
+	tips := s.Replica.Tips()
+	return api.AsOf{Position: tips.Shown.Position(), Stale: !health.current()}
+}
+
+// ServeDebug serves Go's profiles under /debug/pprof/ until the context ends.
+// The address should be a private one. If it is empty, ServeDebug returns at once.
+func ServeDebug(ctx context.Context, address string) error {
+	if address == "" {
+		return nil
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return serveUntil(ctx, listener, &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second})
+}
+
+// tasks counts the goroutines that may read the replica. Unlike a bare
+// WaitGroup, it turns newcomers away once somebody waits.
+type tasks struct {
+	mu      sync.Mutex
+	closed  bool
+	running sync.WaitGroup
+}
+
+func (t *tasks) join() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.closed {
+		t.running.Add(1)
+	}
+	return !t.closed
+}
+
+func (t *tasks) leave() { t.running.Done() }
+
+// start may only be called before wait, or by a goroutine that is itself counted.
+func (t *tasks) start(task func()) { t.running.Go(task) }
+
+func (t *tasks) wait() {
+	t.mu.Lock()
+	t.closed = true
+	t.mu.Unlock()
+	t.running.Wait()
+}

@@ -1,0 +1,50 @@
+package rpc
+
+import (
+	"kestrel/api"
+	"kestrel/internal/transport/socket"
+)
+
+const (
+	// fewCalls is as many as a wallet or a till has in flight.
+	fewCalls = 8
+	// smallAnswer holds any error, and any receipt without its proof.
+	smallAnswer = 2 << 10
+)
+
+// share returns how many of some places, which all clients use, may be taken if the call is to
+// have one. The last quarter is kept from busy connections, so that no one of them can shut the rest out.
+func (c *call) share(places int) int {
+	if c.caller.inFlight.Load() > fewCalls {
+		return places - places/4
+	}
+	return places
+}
+
+// takePlace puts a token in the channel, if the call's share allows.
+func (c *call) takePlace(places chan<- struct{}) bool {
+	if len(places) >= c.share(cap(places)) {
+		return false
+	}
+	select {
+	case places <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+// hold says why the node cannot keep a large answer until its client has read it. Refusing to read
+// requests is not enough: calls that finish later were all let in while nothing was waiting.
+func (c *call) hold(size int) *api.Error {
+	if c.batch != nil {
+		if c.batch.full() {
+			return errLargeBatch()
+		}
+		size += c.batch.size()
+	}
+	if c.session != nil && c.session.socket.Full() || size > socket.Allowance && c.server.backlogs.Exhausted() {
+		return api.Errorf(api.CodeOverloaded, "too many answers are waiting to be read").After(retryHint)
+	}
+	return nil
+}

@@ -1,0 +1,77 @@
+package rpc_test
+
+import (
+	"fmt"
+	"net"
+	"strings"
+	"testing"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/node/rpc"
+)
+
+func batchOf(call string, count int) string {
+	return "[" + strings.Repeat(call+",", count-1) + call + "]"
+}
+
+// feeHistory is a short request with a long answer, which comes from a goroutine of its own.
+const feeHistory = `{"jsonrpc":"2.0","id":1,"method":"eth_feeHistory","params":["0x400","latest",[1,2,3]]}`
+
+func TestOneConnectionCannotTakeEverySeat(t *testing.T) {
+	f := start(t, rpc.Limits{Waits: 100})
+	unsent := f.Purchase(0, 1, 2)
+	var last <-chan outcome
+	for range 100 {
+		last = f.begin(api.MethodPayment, api.PaymentParams{ID: unsent.ID(f.Genesis.Network.ID), Wait: chain.Final, TimeoutMS: 30_000})
+	}
+	wantError(t, receive(t, last).err, api.CodeRateLimited, "")
+	f.conn = f.dial(f.node)
+	tap := f.Purchase(0, 1, 1)
+	wait := f.sendAndWait(tap, chain.Provisional)
+	f.node.Propose(tap)
+	wantState(t, receive(t, wait), api.StateProvisional)
+}
+
+func TestLateAnswersCountAgainstABatchsSize(t *testing.T) {
+	f := start(t, rpc.Limits{})
+	for range 210 {
+		f.node.Finalize(f.Purchase(0, 1, 1))
+		for range 4 {
+			f.node.Propose()
+		}
+	}
+	if _, body := f.http("POST", "/", batchOf(feeHistory, 1000)); len(body) > 12<<20 || !strings.Contains(body, "oversized") {
+		t.Errorf("a batch got %d bytes", len(body))
+	}
+	if _, body := f.http("POST", "/", strings.Replace(feeHistory, "1,2,3", strings.Repeat("1,", 99)+"1", 1)); len(body) > 32<<10 {
+		t.Errorf("one call got %d bytes", len(body))
+	}
+	_, body := f.http("POST", "/", strings.Replace(feeHistory, "1,2,3", strings.Repeat(" ", 100<<10), 1))
+	equal(t, summarize(t, body), "1=oversized")
+}
+
+func TestUnreadAnswersOverHTTPShareTheBudget(t *testing.T) {
+	f := start(t, rpc.Limits{TotalBacklogBytes: 10 << 20})
+	request := batchOf(`{"jsonrpc":"2.0","id":1,"method":"rpc.discover"}`, 1000)
+	refused := func() bool {
+		_, body := f.http("POST", "/", batchOf(`{"jsonrpc":"2.0","id":1,"method":"rpc.discover"}`, 20))
+		return strings.Contains(body, "waiting to be read")
+	}
+	var deaf []net.Conn
+	until(t, "large answers are refused", func() bool {
+		conn, err := net.Dial("tcp", strings.TrimPrefix(f.node.URL, "http://"))
+		must(t, err)
+		deaf = append(deaf, conn)
+		_, err = fmt.Fprintf(conn, "POST / HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n%s", len(request), request)
+		must(t, err)
+		_, err = conn.Read(make([]byte, 1))
+		must(t, err)
+		return refused()
+	})
+	wantState(t, f.send(f.sign(f.Purchase(0, 1, 1))), api.StateAccepted)
+	for _, conn := range deaf {
+		conn.Close()
+	}
+	until(t, "the budget is given back", func() bool { return !refused() })
+}

@@ -1,0 +1,126 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"kestrel/api"
+	"kestrel/internal/transport/socket"
+)
+
+func (s *server) serveAPI(w http.ResponseWriter, r *http.Request) {
+	switch from := callerOf(r); {
+	case r.Method == http.MethodOptions:
+		w.Header().Set("Access-Control-Allow-Methods", "POST")
+		w.Header().Set("Access-Control-Allow-Headers", "Content-Type")
+		w.Header().Set("Access-Control-Max-Age", "86400")
+		w.WriteHeader(http.StatusNoContent)
+	case from.refusal != nil:
+		w.Header().Set("Connection", "close")
+		s.respond(w, http.StatusServiceUnavailable, s.rejection(from.refusal))
+	case r.Method == http.MethodPost:
+		s.servePost(w, r, from)
+	case strings.EqualFold(r.Header.Get("Upgrade"), "websocket"):
+		s.serveSocket(w, r, from)
+	default:
+		w.Header().Set("Allow", "POST, OPTIONS")
+		s.respond(w, http.StatusMethodNotAllowed, s.rejection(api.Errorf(api.CodeInvalidRequest,
+			"this is a Kestrel %s: POST JSON-RPC 2.0 here, or open a WebSocket", s.Role)))
+	}
+}
+
+func (s *server) servePost(w http.ResponseWriter, r *http.Request, from *caller) {
+	request, err := io.ReadAll(http.MaxBytesReader(w, r.Body, int64(s.Limits.RequestBytes)))
+	if _, oversized := errors.AsType[*http.MaxBytesError](err); oversized {
+		s.respond(w, http.StatusRequestEntityTooLarge, s.rejection(s.oversized()))
+		return
+	} else if err != nil {
+		s.respond(w, http.StatusRequestTimeout, s.rejection(api.Errorf(api.CodeInvalidRequest, "the request did not arrive in time")))
+		return
+	}
+	// The request is in, and its answer may rightly take longer than it could.
+	_ = http.NewResponseController(w).SetReadDeadline(time.Time{})
+	answered := make(chan []byte, 1)
+	s.handle(request, &origin{caller: from, deliver: func(response []byte) { answered <- response }})
+	select {
+	case <-r.Context().Done():
+		// There is no answer to give. An empty one would pass for a notification's.
+		panic(http.ErrAbortHandler)
+	case response := <-answered:
+		if response == nil {
+			w.WriteHeader(http.StatusNoContent)
+			return
+		}
+		s.respond(w, http.StatusOK, response)
+	}
+}
+
+func (s *server) respond(w http.ResponseWriter, status int, response []byte) {
+	s.backlogs.Spend(len(response))
+	defer s.backlogs.Spend(-len(response))
+	control := http.NewResponseController(w)
+	_ = control.SetWriteDeadline(time.Now().Add(s.Limits.WritePatience))
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_, _ = w.Write(response) // If the client has gone, nobody is left to tell.
+}
+
+func (s *server) oversized() *api.Error {
+	return api.Refusef(api.CodeOversized, "a request is at most %d bytes", s.Limits.RequestBytes)
+}
+
+// A session is one WebSocket connection.
+type session struct {
+	socket *socket.Socket
+	// The hub's lock guards these.
+	subscriptions map[uint64]*subscription
+	lastID        uint64
+}
+
+func (s *server) serveSocket(w http.ResponseWriter, r *http.Request, from *caller) {
+	from.adopted.Store(true)
+	opened, err := socket.Accept(w, r, socket.Limits{
+		Message: s.Limits.RequestBytes, Backlog: s.Limits.BacklogBytes, Budget: &s.backlogs,
+		ReadPatience: s.Limits.ReadPatience, WritePatience: s.Limits.WritePatience,
+	})
+	if err != nil {
+		from.adopted.Store(false)
+		return
+	}
+	// Returning frees the request, and the deep stack that parsed it.
+	s.running.start(func() {
+		defer s.lobby.leave(from)
+		s.converse(from, &session{socket: opened, subscriptions: map[uint64]*subscription{}})
+	})
+}
+
+func (s *server) converse(from *caller, with *session) {
+	defer with.socket.Close()
+	defer s.hub.removeAll(with)
+	defer s.ethereum.removeAll(with)
+	defer context.AfterFunc(s.stopping, func() {
+		time.AfterFunc(farewell, with.socket.Close)
+		with.socket.Finish()
+	})()
+	o := &origin{caller: from, session: with, deliver: func(response []byte) {
+		if response != nil {
+			with.socket.Send(nil, response)
+		}
+	}}
+	handle := func(request []byte) { s.handle(request, o) }
+	// A client that does not read its answers is not read from either.
+	for !with.socket.Full() || with.socket.Drain(socket.Allowance) {
+		err := with.socket.Read(handle)
+		if errors.Is(err, socket.ErrOversized) {
+			with.socket.Send(nil, s.rejection(s.oversized()))
+			with.socket.Finish()
+		}
+		if err != nil {
+			return
+		}
+	}
+}

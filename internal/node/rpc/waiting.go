@@ -1,0 +1,217 @@
+package rpc
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/state/replica"
+)
+
+// A waiter is a call that waits for a payment.
+type waiter struct {
+	*call
+	question
+	deadline uint64 // in ticks
+	// agenda and milestone say what, besides its id in the feed, could next change the answer.
+	agenda    agenda
+	milestone uint64
+}
+
+type waiters map[*waiter]struct{}
+
+// An index files waiters under keys.
+type index[K comparable] map[K]waiters
+
+func (x index[K]) add(key K, w *waiter) {
+	if x[key] == nil {
+		x[key] = waiters{}
+	}
+	x[key][w] = struct{}{}
+}
+
+func (x index[K]) remove(key K, w *waiter) {
+	if delete(x[key], w); len(x[key]) == 0 {
+		delete(x, key)
+	}
+}
+
+// An agenda files waiters under a rising number that they wait to see reached.
+type agenda = index[uint64]
+
+// The waitingRoom holds the calls that wait for a payment. It never works out an
+// answer itself: the feed only tells it whom to wake, and it asks the replica
+// again for those. So its work follows the payments that are waited for.
+type waitingRoom struct {
+	server *server
+	seated atomic.Int64
+
+	mu       sync.Mutex
+	arrivals []*waiter
+	arrived  chan struct{}
+
+	// Only run touches these.
+	opened                    time.Time
+	cursor                    replica.Cursor
+	byID                      index[chain.ID]
+	locked, final, slot, time agenda
+	woken                     waiters
+}
+
+func newWaitingRoom(s *server) *waitingRoom {
+	return &waitingRoom{
+		server: s, arrived: make(chan struct{}, 1), opened: time.Now(), cursor: s.Replica.Start(),
+		byID: index[chain.ID]{}, locked: agenda{}, final: agenda{}, slot: agenda{}, time: agenda{}, woken: waiters{},
+	}
+}
+
+// reserve takes a seat. The caller then either enters or releases it.
+func (r *waitingRoom) reserve(c *call) *api.Error {
+	if limit := c.share(r.server.Limits.Waits); r.seated.Add(1) > int64(limit) {
+		r.release()
+		return api.Errorf(api.CodeRateLimited, "%d calls are already waiting for payments at this node", limit).After(retryHint)
+	}
+	return nil
+}
+
+func (r *waitingRoom) release() { r.seated.Add(-1) }
+
+func (r *waitingRoom) enter(c *call, q question) {
+	w := &waiter{call: c, question: q, deadline: r.ticks(q.timeout() + healthPoll)}
+	r.mu.Lock()
+	r.arrivals = append(r.arrivals, w)
+	r.mu.Unlock()
+	select {
+	case r.arrived <- struct{}{}:
+	default:
+	}
+}
+
+// ticks returns the time so long from now, coarsely, so that deadlines share keys.
+func (r *waitingRoom) ticks(later time.Duration) uint64 {
+	return uint64((time.Since(r.opened) + later) / healthPoll)
+}
+
+func (r *waitingRoom) run(ctx context.Context) {
+	clock := time.NewTicker(healthPoll)
+	defer clock.Stop()
+	for {
+		changed := r.server.Replica.Changed()
+		r.wakeAffected()
+		r.answerWoken()
+		for waiting := true; waiting; {
+			tick := clock.C
+			if len(r.byID) == 0 {
+				tick = nil // a ticker that nobody waits for wakes nothing
+			}
+			select {
+			case <-ctx.Done():
+				return
+			case <-r.arrived:
+				r.seatArrivals()
+				r.answerWoken()
+			case <-changed:
+				waiting = false
+			case <-tick:
+				waiting = false
+			}
+		}
+	}
+}
+
+func (r *waitingRoom) seatArrivals() {
+	r.mu.Lock()
+	arrivals := r.arrivals
+	r.arrivals = nil
+	r.mu.Unlock()
+	for _, w := range arrivals {
+		r.byID.add(w.id, w)
+		r.time.add(w.deadline, w)
+		r.woken[w] = struct{}{}
+	}
+}
+
+func (r *waitingRoom) wakeAffected() {
+	everyone := false
+	for step, ok := r.server.Replica.Next(r.cursor); ok; step, ok = r.server.Replica.Next(r.cursor) {
+		r.cursor = step.Cursor
+		everyone = everyone || step.Type == api.EventReset || step.Incomplete
+		if step.Type == api.EventPartial {
+			r.wakeMatches(step.Frame)
+		}
+		for _, frame := range step.Revoked {
+			r.wakeMatches(frame)
+		}
+	}
+	tips, now := r.server.Replica.Tips(), r.ticks(0)
+	if health := r.server.Node.Health(); everyone || !health.current() {
+		now = ^uint64(0)
+	}
+	r.wakeUpTo(r.time, now)
+	r.wakeUpTo(r.locked, tips.Locked.Seq)
+	r.wakeUpTo(r.final, tips.Final.Seq)
+	r.wakeUpTo(r.slot, uint64(tips.Final.Slot))
+}
+
+func (r *waitingRoom) wakeMatches(frame *chain.Frame) {
+	for i := 0; i < len(frame.Receipts) && len(r.byID) > 0; i++ {
+		r.wake(r.byID[frame.Receipts[i].ID])
+	}
+}
+
+func (r *waitingRoom) wakeUpTo(a agenda, reached uint64) {
+	for milestone, due := range a {
+		if milestone <= reached {
+			r.wake(due)
+		}
+	}
+}
+
+func (r *waitingRoom) wake(some waiters) {
+	for w := range some {
+		r.woken[w] = struct{}{}
+	}
+}
+
+func (r *waitingRoom) answerWoken() {
+	woken := r.woken
+	r.woken = waiters{}
+	for w := range woken {
+		w.agenda.remove(w.milestone, w)
+		w.health = r.server.Node.Health()
+		answer, settled, err := w.answer(&w.question, r.ticks(0) >= w.deadline)
+		if err == nil && !settled {
+			r.schedule(w, answer.Receipt)
+			continue
+		}
+		r.byID.remove(w.id, w)
+		r.time.remove(w.deadline, w)
+		r.release()
+		if err != nil {
+			w.fail(err)
+		} else {
+			_ = w.reply(&answer)
+		}
+	}
+}
+
+func (r *waitingRoom) schedule(w *waiter, receipt *api.Receipt) {
+	switch {
+	case receipt == nil:
+		last := w.id.Expiry().LastSlot()
+		if w.lastSlot != 0 {
+			last = min(last, w.lastSlot)
+		}
+		// Nobody waits beyond the horizon, and made-up slots must not swell the agenda.
+		horizon := r.server.Replica.Tips().Shown.Slot + chain.Slot(2*longestWait/chain.SlotDuration)
+		w.agenda, w.milestone = r.slot, uint64(min(last, horizon))
+	case w.level == chain.Locked:
+		w.agenda, w.milestone = r.locked, receipt.Seq
+	default:
+		w.agenda, w.milestone = r.final, receipt.Seq
+	}
+	w.agenda.add(w.milestone, w)
+}

@@ -1,0 +1,39 @@
+package validator
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kestrel/internal/protocol/consensus"
+)
+
+// register exposes what only a validator knows. The API server adds what every node does.
+func (n *node) register(registry *prometheus.Registry) {
+	gauge := func(name, help string, value func(consensus.View) float64) {
+		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "kestrel", Name: name, Help: help},
+			func() float64 { return value(n.currentView()) }))
+	}
+	counter := func(name, help string, value func(consensus.Counts) uint64) {
+		registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Namespace: "kestrel", Name: name, Help: help},
+			func() float64 { return float64(value(n.currentView().Counts)) }))
+	}
+	gauge("live_peers", "Other validators that are in touch, both ways.",
+		func(v consensus.View) float64 { return float64(v.Peers) })
+	gauge("round", "The current round.",
+		func(v consensus.View) float64 { return float64(v.Term.Round()) })
+	gauge("backlog_seconds", "How long work waits at the validators that the chain depends on.",
+		func(v consensus.View) float64 { return v.Backlog.Seconds() })
+	gauge("lane_limit", "Payments a second that this lane admits under overload, or 0 without a limit.",
+		func(consensus.View) float64 { return n.door.limit() })
+	gauge("evidence", "Proofs held that a validator signed two conflicting things.",
+		func(consensus.View) float64 { return float64(len(n.Evidence())) })
+	counter("proposed_partials_total", "Partial blocks that this validator proposed.",
+		func(c consensus.Counts) uint64 { return c.Proposed })
+	counter("failovers_total", "Times that this validator campaigned to replace a lost proposer.",
+		func(c consensus.Counts) uint64 { return c.Failovers })
+	counter("revoked_partials_total", "Partial blocks removed from this validator's log.",
+		func(c consensus.Counts) uint64 { return c.Revoked })
+	counter("fetched_partials_total", "Partial blocks taken on a certificate while catching up.",
+		func(c consensus.Counts) uint64 { return c.Fetched })
+	counter("rejected_messages_total", "Messages from peers that no honest validator sends.",
+		func(c consensus.Counts) uint64 { return c.Rejected })
+}

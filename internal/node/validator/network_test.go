@@ -1,0 +1,172 @@
+package validator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/node/daemon"
+	"kestrel/internal/protocol/consensus"
+)
+
+// patience is long, because these tests are about what happens and not how soon.
+const patience = time.Minute
+
+// A network is validators in this process, with real sockets and disks.
+type network struct {
+	*chaintest.Network
+	t       *testing.T
+	members []*member
+	peers   []string
+	nonce   uint64
+}
+
+type member struct {
+	*client.Conn
+	dir    string
+	cancel context.CancelFunc
+	ended  chan error
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func listen() net.Listener { return must(net.Listen("tcp", "127.0.0.1:0")) }
+
+func newNetwork(t *testing.T, size int) *network { return newNetworkIn(t, t.TempDir(), size) }
+
+func newNetworkIn(t *testing.T, dir string, size int) *network {
+	n := &network{Network: chaintest.NewNetwork(size, 2, 0), t: t}
+	var reserved []net.Listener
+	for v := range size {
+		reserved = append(reserved, listen())
+		n.peers = append(n.peers, reserved[v].Addr().String())
+		n.members = append(n.members, &member{dir: filepath.Join(dir, fmt.Sprint(v))})
+	}
+	t.Cleanup(func() {
+		for _, m := range n.members {
+			m.cancel()
+		}
+		for v := range size {
+			n.stop(v)
+		}
+	})
+	for v := range size {
+		reserved[v].Close()
+		n.start(v)
+	}
+	return n
+}
+
+func (n *network) config(v int) Config {
+	return Config{
+		Settings: daemon.Settings{
+			Genesis: n.Genesis, Data: n.members[v].dir, Listener: listen(),
+			Log: slog.New(slog.NewTextHandler(n.t.Output(), nil)).With("validator", v),
+		},
+		Key: n.ValidatorKeys[v], PeerListen: n.peers[v], Peers: n.peers, Forgetful: consensus.DefaultForgetful(len(n.peers)),
+	}
+}
+
+func (n *network) start(v int) {
+	m, config := n.members[v], n.config(v)
+	ctx, cancel := context.WithCancel(context.Background())
+	ended := make(chan error, 1)
+	go func() {
+		ended <- Run(ctx, config)
+		close(ended)
+	}()
+	m.cancel, m.ended = cancel, ended
+	m.Conn = must(client.Dial(n.t.Context(), "ws://"+config.Listener.Addr().String()))
+}
+
+func (n *network) stop(v int) {
+	m := n.members[v]
+	m.cancel()
+	if err := <-m.ended; err != nil {
+		n.t.Errorf("validator %d stopped with: %v", v, err)
+	}
+	m.Close()
+}
+
+// eventually calls attempt until it succeeds.
+func (n *network) eventually(attempt func() error) {
+	n.t.Helper()
+	deadline := time.Now().Add(patience)
+	for err := attempt(); err != nil; err = attempt() {
+		if time.Now().After(deadline) {
+			n.t.Fatal(err)
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+// purchase returns a new purchase of one unit, from account 0 to account 1.
+func (n *network) purchase() chain.Purchase {
+	p := n.Purchase(0, 1, chain.Unit)
+	p.Expiry = chain.ExpiryAt(time.Now().Add(chain.MaxLifetime - 5*time.Second))
+	return p
+}
+
+func (n *network) sign(p chain.Purchase, lane int) *chain.Payment {
+	n.nonce++
+	return new(p.Sign(n.Genesis.Network.ID, chain.Validator(lane), n.nonce, n.AccountKeys[0]))
+}
+
+func (n *network) send(via int, payment *chain.Payment) (answer api.Payment, err error) {
+	params := api.SendParams{Payment: payment.Append(nil), Wait: chain.Final}
+	return answer, n.members[via].Call(n.t.Context(), api.MethodSend, params, &answer)
+}
+
+// pay makes a purchase final, through one validator and in another's lane, retrying as a wallet does.
+func (n *network) pay(via, lane int) {
+	n.t.Helper()
+	p := n.purchase()
+	n.eventually(func() error {
+		answer, err := n.send(via, n.sign(p, lane))
+		if err == nil && (answer.State != api.StateFinal || answer.Receipt.Lane != chain.Validator(lane)) {
+			err = fmt.Errorf("the answer is %+v", answer)
+		}
+		return err
+	})
+}
+
+// expectPaid waits until a validator says that so many purchases are final.
+func (n *network) expectPaid(v int, purchases chain.Amount) {
+	n.t.Helper()
+	n.eventually(func() error {
+		var answer api.Balance
+		err := n.members[v].Call(n.t.Context(), api.MethodBalance, api.BalanceParams{Account: n.Address(1), Level: chain.Final}, &answer)
+		if want := chaintest.Funds + purchases*chain.Unit; err == nil && answer.Balance != want {
+			err = fmt.Errorf("validator %d says %v, want %v", v, answer.Balance, want)
+		}
+		return err
+	})
+}
+
+// expectRefusal waits until a validator refuses a new payment with this code, once edited.
+func (n *network) expectRefusal(via, lane int, code api.Code, edit func(*chain.Payment)) {
+	n.t.Helper()
+	n.eventually(func() error {
+		payment := n.sign(n.purchase(), lane)
+		edit(payment)
+		_, err := n.send(via, payment)
+		if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code != code || refusal.Data.Scope != api.ScopeSend {
+			return errors.Join(fmt.Errorf("no refusal with code %d", code), err)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,224 @@
+// Package validator is the validator program. It gives a consensus.Core what
+// the core may not have itself: a clock, a disk, links to its peers, threads to
+// check signatures on, and a public API.
+package validator
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/node/backfill"
+	"kestrel/internal/node/daemon"
+	"kestrel/internal/node/relay"
+	"kestrel/internal/node/rpc"
+	"kestrel/internal/protocol/consensus"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
+	"kestrel/internal/transport/peer"
+)
+
+// Config describes one validator.
+type Config struct {
+	daemon.Settings
+	Key chain.PrivateKey
+	// PeerListen is where the other validators connect, and Peers is where each
+	// validator listens, in the order of the genesis.
+	PeerListen string
+	Peers      []string
+	// Forgetful is how many validators that restart together may have old disks.
+	Forgetful int
+}
+
+// checkpointEvery is the number of blocks between checkpoints, and so bounds the replay after a restart.
+const checkpointEvery = 60
+
+// A node is a running validator.
+type node struct {
+	Config
+	self    chain.Validator
+	started time.Time
+	daemon  *daemon.Daemon
+	store   *store.Store
+	replica *replica.Replica
+	mesh    *peer.Mesh
+
+	// Only the loop's goroutine touches the core. Everything else sends it events.
+	core   *consensus.Core
+	events chan event
+	done   <-chan struct{}
+
+	bodies   *bodies
+	door     *door
+	forward  *forwarder
+	backfill *backfill.Backfill
+
+	mu       sync.RWMutex
+	view     consensus.View
+	evidence []api.Evidence
+}
+
+// Run runs a validator until the context ends, when it hands over its turn and
+// returns nil, or until its disk fails.
+func Run(ctx context.Context, config Config) error {
+	defer config.Listener.Close()
+	network := config.Genesis.Network
+	index := slices.Index(network.Validators, config.Key.Public())
+	if index < 0 {
+		return fmt.Errorf("this key is not among the validators of the genesis %q", network.Name)
+	}
+	if len(config.Peers) != network.Size() {
+		return fmt.Errorf("the genesis has %d validators, but %d peer addresses are given", network.Size(), len(config.Peers))
+	}
+	n := &node{Config: config, self: chain.Validator(index), started: time.Now(), events: make(chan event, maxEvents)}
+	// The phase has the validators save their checkpoints one at a time.
+	options := replica.Options{CheckpointEvery: checkpointEvery, CheckpointPhase: uint64(index * checkpointEvery / network.Size())}
+	if _, err := daemon.Open(config.Settings, options, n.load); err != nil {
+		return err
+	}
+	n.Log.Info("validator started", "index", index, "chain", network.ID, "block", n.replica.Tips().Final.Block)
+	return errors.Join(n.serve(ctx), n.daemon.Close())
+}
+
+func (n *node) load(d *daemon.Daemon) (err error) {
+	n.daemon, n.store, n.replica = d, d.Store, d.Replica
+	var boot [8]byte
+	rand.Read(boot[:])
+	n.core, err = consensus.New(consensus.Config{
+		Network: n.Genesis.Network, Self: n.self, Key: n.Key, Boot: binary.BigEndian.Uint64(boot[:]),
+		Forgetful: n.Forgetful, Store: n.store, Replica: n.replica, Host: n, Log: n.Log,
+	}, n.now())
+	return err
+}
+
+// serve runs every goroutine. They outlive stop, so that the turn can be handed over.
+func (n *node) serve(stop context.Context) (err error) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	n.done, n.bodies, n.door, n.forward = ctx.Done(), newBodies(n), newDoor(n), newForwarder(n)
+	n.backfill = n.newBackfill()
+
+	linked := make(chan struct{})
+	n.mesh, err = peer.Start(peer.Config{
+		Network: n.Genesis.Network, Self: n.self, Key: n.Key, Listen: n.PeerListen, Addresses: n.Peers,
+		Emulator: n.Emulator, Log: n.Log,
+		Receive: func(from chain.Validator, message []byte) { <-linked; n.receive(from, message) },
+		Down:    func(from chain.Validator) { n.post(func() { n.core.Disconnected(from) }) },
+	})
+	if err != nil {
+		return err
+	}
+	close(linked)
+	defer n.mesh.Close()
+
+	n.register(n.daemon.Metrics)
+	relays := relay.NewServer(relay.ServerConfig{
+		Genesis: n.Genesis, Replica: n.replica, Health: n.Health, Submit: n.Submit, Allowed: n.RelayTo,
+		Emulator: n.Emulator, Log: n.Log, Metrics: n.daemon.Metrics,
+	})
+	group.Go(func() error {
+		return n.daemon.Serve(ctx, daemon.Role{Name: api.RoleValidator, Node: n, Relay: relays, NextNonce: n.nextNonce})
+	})
+	group.Go(func() error { n.bodies.run(ctx, giveWay); return nil })
+	group.Go(func() error { n.door.run(ctx, nil); return nil })
+	group.Go(func() error { n.forward.run(ctx); return nil })
+	group.Go(func() error { n.backfill.Run(ctx); return nil })
+	disk := newDisk(n)
+	group.Go(func() error { return disk.syncLoop(ctx) })
+	group.Go(func() error { return disk.checkpointLoop(ctx) })
+	group.Go(func() error { defer cancel(); return n.loop(stop.Done(), disk) })
+	return group.Wait()
+}
+
+func (n *node) now() consensus.Time {
+	now := time.Now()
+	return consensus.Time{Steady: now.Sub(n.started), Wall: time.Duration(now.UnixNano())}
+}
+
+func (n *node) steady() time.Duration { return time.Since(n.started) }
+
+// Send implements consensus.Host.
+func (n *node) Send(to chain.Validator, message []byte) { n.mesh.Send(to, message) }
+
+// SendBulk implements consensus.Host.
+func (n *node) SendBulk(to chain.Validator, message []byte) { n.mesh.SendBulk(to, message) }
+
+// Verifying implements consensus.Host.
+func (n *node) Verifying(lane chain.Validator, mark chain.Mark) bool {
+	return n.bodies.holds(lane, mark)
+}
+
+// receive runs on a peer's own goroutine, so decoding is spread over the processors.
+func (n *node) receive(from chain.Validator, data []byte) {
+	if n.currentView().Shunned[from] {
+		return
+	}
+	arrived := n.steady()
+	if len(data) > 0 && data[0] >= consensus.FirstFreeKind {
+		take := n.forward.receive
+		if backfill.Owns(data) {
+			take = n.backfill.Receive
+		}
+		if err := take(from, data); err != nil {
+			n.post(func() { n.core.Reject(from, err) })
+		}
+		return
+	}
+	message, sub, err := consensus.Decode(n.Genesis.Network, from, data)
+	switch {
+	case err != nil:
+		n.post(func() { n.core.Reject(from, err) })
+	case sub != nil:
+		n.bodies.add(from, sub)
+	default:
+		n.post(func() { n.core.Receive(from, message, arrived) })
+	}
+}
+
+func (n *node) currentView() consensus.View {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return n.view
+}
+
+// Health implements rpc.Node.
+func (n *node) Health() rpc.Health {
+	view := n.currentView()
+	health := rpc.Health{CaughtUp: view.Voting, Voting: view.Voting, Lane: n.self, Stale: n.steady() >= view.FreshUntil}
+	switch {
+	case !health.Stale:
+	case view.Peers+1 < n.Genesis.Network.Quorum():
+		health.Reason = fmt.Sprintf("in touch with only %d of %d validators", view.Peers+1, n.Genesis.Network.Size())
+	case !view.Voting:
+		health.Reason = "catching up, or waiting for enough validators to vouch for the chain"
+	default:
+		health.Reason = "the next partial block is overdue"
+	}
+	return health
+}
+
+// Submit implements rpc.Node.
+func (n *node) Submit(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+	if payment.Lane == n.self {
+		n.door.enter(payment, reply)
+	} else {
+		n.forward.send(payment, reply)
+	}
+}
+
+// Evidence implements rpc.Node.
+func (n *node) Evidence() []api.Evidence {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return n.evidence
+}

@@ -1,0 +1,140 @@
+package verify
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// grow makes five blocks of two partial blocks. The validators sign the first of block 3 as edit leaves it.
+func grow(network *chaintest.Network, node *chaintest.Node, edit func(*chain.Whole)) *chaintest.Node {
+	for block := 1; block <= 5; block++ {
+		var now func(*chain.Whole)
+		if block == 3 {
+			now = edit
+		}
+		node.LockAt(node.Seal(false, now, network.Signed(network.Purchase(0, 1, 1), network.Purchase(1, 0, 2*chaintest.Funds))...).Seq)
+		node.LockAt(node.Seal(true, nil).Seq)
+	}
+	return node
+}
+
+func expectFalse(t *testing.T, summary Summary, err error, want string) {
+	t.Helper()
+	if !errors.Is(err, ErrFalse) || !strings.Contains(err.Error(), want) || summary.Last.Block != 2 {
+		t.Errorf("after block %d, got %v; want %q in block 3", summary.Last.Block, err, want)
+	}
+}
+
+func TestItCatchesWhatEveryValidatorSigned(t *testing.T) {
+	for want, edit := range map[string]func(*chain.Whole){
+		"bad signature in a sub-block": func(w *chain.Whole) { w.SubBlocks[0].Payments[1].Signature[0]++ },
+		"another chain":                func(w *chain.Whole) { w.SubBlocks[0].Chain[0]++ },
+		"false state root":             func(w *chain.Whole) { w.StateRoot[0]++ },
+		"its receipts root":            func(w *chain.Whole) { w.SubBlocks[0].Payments = w.SubBlocks[0].Payments[:1] },
+		"or late":                      func(w *chain.Whole) { w.SubBlocks[0].LastSlot-- },
+		"repeated":                     func(w *chain.Whole) { w.SubBlocks[0].Mark.Number-- },
+		"the marks":                    func(w *chain.Whole) { w.Marks[1].Number++ },
+		"an earlier place":             func(w *chain.Whole) { w.Index-- },
+	} {
+		network := chaintest.NewNetwork(3, 2, 1000)
+		node := grow(network, network.NewNode(replica.Options{}), edit)
+		summary, err := Replica(t.Context(), network.Genesis, node.Replica)
+		expectFalse(t, summary, err, want)
+	}
+}
+
+func TestItCatchesWhatASourceChanges(t *testing.T) {
+	network := chaintest.NewNetwork(3, 2, 1000)
+	node := grow(network, network.NewNode(replica.Options{}), nil)
+	block := func(number uint64) (b api.Block) {
+		shared, err := node.Block(api.BlockParams{Number: number, Receipts: true, SubBlocks: true})
+		text, failure := json.Marshal(shared)
+		check(t, errors.Join(err, failure, json.Unmarshal(text, &b)))
+		return b
+	}
+	for _, c := range []struct {
+		want string
+		edit func(*api.Block, *api.Partial)
+	}{
+		{"bad signature on partial block", func(_ *api.Block, p *api.Partial) { p.Header.Signature[0]++ }},
+		{"bad signature on partial block", func(_ *api.Block, p *api.Partial) { p.Header.Count++ }},
+		{"in the certificate", func(_ *api.Block, p *api.Partial) { p.Certificate.Votes[1].Signature[0]++ }},
+		{"no majority", func(_ *api.Block, p *api.Partial) { p.Certificate.Votes = p.Certificate.Votes[:1] }},
+		{"for another partial block", func(b *api.Block, p *api.Partial) { p.Certificate = b.Anchor.Certificate }},
+		{"in a sub-block", func(_ *api.Block, p *api.Partial) { p.SubBlocks[0][len(p.SubBlocks[0])-1] ^= 1 }},
+		{"not those of its header", func(_ *api.Block, p *api.Partial) { p.SubBlocks = nil }},
+		{"not those of its payments", func(_ *api.Block, p *api.Partial) { p.Receipts[1].Outcome = chain.Paid }},
+		{"not those of its payments", func(_ *api.Block, p *api.Partial) { p.Receipts[0].Amount++ }},
+		{"nothing shows", func(b *api.Block, _ *api.Partial) { b.Anchor = nil }},
+		{"does not make it final", func(b *api.Block, _ *api.Partial) { b.Anchor.Certificate = nil }},
+		{"does not make it final", func(b *api.Block, _ *api.Partial) { b.Anchor = block(2).Anchor }},
+		{"another parent", func(b *api.Block, _ *api.Partial) { b.Partials = b.Partials[1:] }},
+		{"another parent", func(b *api.Block, _ *api.Partial) { *b = block(4) }},
+		{"not one whole block", func(b *api.Block, _ *api.Partial) {
+			*b = block(4)
+			b.Partials = append(block(3).Partials, b.Partials...)
+		}},
+	} {
+		summary, err := Run(t.Context(), network.Genesis, func(_ context.Context, params api.BlockParams) (api.Block, error) {
+			b := block(params.Number)
+			if params.Number == 3 {
+				c.edit(&b, &b.Partials[0])
+			}
+			return b, nil
+		}, 5)
+		expectFalse(t, summary, err, c.want)
+	}
+}
+
+func TestAFolderVerifiesUntilARowIsChangedOrLost(t *testing.T) {
+	for _, table := range []store.Table{store.Headers, store.Certificates, store.Wholes} {
+		network, dir := chaintest.NewNetwork(3, 2, 1000), t.TempDir()
+		// With checkpoints, a node that starts on this folder would never read the row.
+		node := grow(network, network.NewNodeIn(dir, replica.Options{CheckpointEvery: 2}), nil)
+		check(t, node.Store.Close())
+		summary, err := Folder(t.Context(), network.Genesis, dir)
+		if want := (Summary{Last: node.Final().Header.Position(), SubBlocks: 5, Payments: 10, Certificates: 10, StateRoots: 4}); summary != want {
+			t.Fatalf("got %+v and %v, want %+v", summary, err, want)
+		}
+		edit := func(change func(*store.Store, []byte)) {
+			s, err := store.Open(dir, network.Network.ID)
+			check(t, err)
+			row, err := s.Get(table, 5)
+			change(s, row)
+			s.Commit()
+			check(t, errors.Join(err, s.Close()))
+		}
+		edit(func(s *store.Store, row []byte) { row[len(row)-9] ^= 1; s.Put(table, 5, row) })
+		summary, err = Folder(t.Context(), network.Genesis, dir)
+		expectFalse(t, summary, err, "bad signature")
+		if table == store.Wholes {
+			edit(func(s *store.Store, _ []byte) { s.Delete(table, 5) })
+			if _, err := Folder(t.Context(), network.Genesis, dir); !errors.Is(err, replica.ErrNoBodies) {
+				t.Errorf("without a body, got %v", err)
+			}
+		}
+	}
+}
+
+func TestAMissingFolderIsNotAnEmptyChain(t *testing.T) {
+	if _, err := Folder(t.Context(), chaintest.NewNetwork(1, 1, 0).Genesis, filepath.Join(t.TempDir(), "typo")); err == nil {
+		t.Error("it verified")
+	}
+}

@@ -1,0 +1,135 @@
+// Package branch takes partial blocks and certificates from untrusted relays into a
+// read node's replica. It verifies them, and chooses between competing branches.
+//
+// No message says "revoke". The chain leaves its branch only for a signed one whose
+// head has a higher term, or that a certificate locks, so no relay can fake a rollback.
+// The package is pure: it touches the replica, whose writer it is, and nothing else.
+package branch
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"kestrel/chain"
+	"kestrel/internal/state/replica"
+)
+
+// ErrDetached means that a partial block or certificate does not connect to the
+// chain. An honest relay can cause it; the cure is to follow again from Cursor.
+// Every other error of this package means that the sender lied.
+var ErrDetached = errors.New("it does not connect to this chain")
+
+// maxRival bounds a rival branch. Real ones are a few partial blocks long, since
+// proposers stop when nothing locks.
+const maxRival = 64
+
+// A Chooser keeps a replica on the best branch that it has been shown. The caller commits the store.
+type Chooser struct {
+	network *chain.Network
+	replica *replica.Replica
+	// rival forks from the chain, and is signed and linked but not yet better.
+	rival []*chain.Frame
+}
+
+// NewChooser returns the writer of a replica.
+func NewChooser(network *chain.Network, r *replica.Replica) *Chooser {
+	return &Chooser{network: network, replica: r}
+}
+
+// Cursor says what the chain holds, so that an upstream can send just what follows or replaces it.
+func (c *Chooser) Cursor() replica.Cursor {
+	c.replica.Show(c.replica.Head().Header.Seq) // after a restart, the stored tail is not yet shown
+	return c.replica.End()
+}
+
+// Frame takes a partial block from replica.DecodeFrame, and keeps it. One that the
+// chain already has, or that lies at or below the lock, is ignored.
+func (c *Chooser) Frame(frame *chain.Frame) error {
+	header := &frame.Header
+	if header.Seq <= c.replica.Locked().Header.Seq || c.onChain(header.Seq, header.Hash) != nil {
+		return nil
+	}
+	if err := c.network.VerifyHeader(header); err != nil {
+		return err
+	}
+	head := c.replica.Head()
+	if header.Parent == head.Header.Hash {
+		return c.adopt(head, []*chain.Frame{frame}, header.Term)
+	}
+	kept := c.inRival(header.Parent) + 1
+	if kept == 0 && c.onChain(header.Seq-1, header.Parent) == nil || kept == maxRival {
+		return fmt.Errorf("partial block %d: %w", header.Seq, ErrDetached)
+	}
+	c.rival = append(c.rival[:kept], frame)
+	if header.Term > head.Header.Term {
+		return c.takeRival(header.Term)
+	}
+	return nil
+}
+
+// Certificate takes a certificate for a partial block that Frame was given.
+func (c *Chooser) Certificate(certificate *chain.Certificate) error {
+	if certificate.Seq <= c.replica.Locked().Header.Seq {
+		return nil
+	}
+	if err := c.network.VerifyCertificate(certificate); err != nil {
+		return err
+	}
+	if c.onChain(certificate.Seq, certificate.Hash) == nil && c.inRival(certificate.Hash) >= 0 {
+		if err := c.takeRival(certificate.Term); err != nil {
+			return err
+		}
+	}
+	if c.onChain(certificate.Seq, certificate.Hash) == nil {
+		return fmt.Errorf("the certificate for %d: %w", certificate.Seq, ErrDetached)
+	}
+	c.replica.Lock(certificate)
+	return nil
+}
+
+func (c *Chooser) takeRival(term chain.Term) error {
+	rival := c.rival
+	c.rival = nil
+	// The chain may have moved since the rival began.
+	for len(rival) > 1 && c.onChain(rival[0].Header.Seq, rival[0].Header.Hash) != nil {
+		rival = rival[1:]
+	}
+	first := &rival[0].Header
+	fork := c.onChain(first.Seq-1, first.Parent)
+	if fork == nil || fork.Header.Seq < c.replica.Locked().Header.Seq {
+		return fmt.Errorf("the branch from %d: %w", first.Seq, ErrDetached)
+	}
+	return c.adopt(fork, rival, term)
+}
+
+// adopt executes all the frames before it changes anything, so a false branch revokes nothing.
+func (c *Chooser) adopt(fork *replica.Executed, frames []*chain.Frame, term chain.Term) error {
+	branch, parent := make([]*replica.Executed, len(frames)), fork
+	for i, frame := range frames {
+		executed, err := c.replica.Verify(parent, frame)
+		if err != nil {
+			return err
+		}
+		branch[i], parent = executed, executed
+	}
+	if fork.Header.Seq < c.replica.Head().Header.Seq {
+		c.replica.Revoke(fork.Header.Seq, term)
+	}
+	for _, executed := range branch {
+		c.replica.Adopt(executed)
+	}
+	c.replica.Show(parent.Header.Seq)
+	return nil
+}
+
+func (c *Chooser) onChain(seq uint64, hash chain.Hash) *replica.Executed {
+	if executed := c.replica.At(seq); executed != nil && executed.Header.Hash == hash {
+		return executed
+	}
+	return nil
+}
+
+func (c *Chooser) inRival(hash chain.Hash) int {
+	return slices.IndexFunc(c.rival, func(frame *chain.Frame) bool { return frame.Header.Hash == hash })
+}

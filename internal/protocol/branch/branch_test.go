@@ -1,0 +1,165 @@
+package branch_test
+
+import (
+	"errors"
+	"testing"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/protocol/branch"
+	"kestrel/internal/state/replica"
+)
+
+// A scene has a read node, and two proposers whose chains share one final block.
+type scene struct {
+	*testing.T
+	network      *chaintest.Network
+	old, new     *chaintest.Node
+	reader       *chaintest.Node
+	chooser      *branch.Chooser
+	lastInCommon uint64
+}
+
+func newScene(t *testing.T) *scene {
+	network := chaintest.NewNetwork(5, 4, 1000)
+	s := &scene{T: t, network: network, old: network.NewNode(replica.Options{}), new: network.NewNode(replica.Options{})}
+	s.reader = network.NewNode(replica.Options{LazyRoots: true})
+	s.chooser = branch.NewChooser(network.Network, s.reader.Replica)
+	first := s.old.Finalize(s.purchase())
+	s.new.Follow(s.old)
+	s.lastInCommon = first.Header.Seq
+	s.give(first)
+	s.must(s.chooser.Certificate(network.Certify(&first.Header)))
+	return s
+}
+
+func (s *scene) purchase() chain.Purchase { return s.network.Purchase(0, 1, chain.Unit) }
+
+// frame returns a copy, as it would come off the wire.
+func (s *scene) frame(executed *replica.Executed) *chain.Frame {
+	frame, err := replica.DecodeFrame(replica.AppendFrame(nil, &executed.Frame, s.network.Genesis), s.network.Genesis)
+	s.must(err)
+	return frame
+}
+
+func (s *scene) give(branch ...*replica.Executed) {
+	s.Helper()
+	for _, executed := range branch {
+		s.must(s.chooser.Frame(s.frame(executed)))
+	}
+}
+
+func (s *scene) must(err error) {
+	s.Helper()
+	if err != nil {
+		s.Fatal(err)
+	}
+}
+
+func (s *scene) requireShown(want *replica.Executed) {
+	s.Helper()
+	if got := s.reader.Tips().Shown; got != want.Header {
+		s.Fatalf("the reader shows %v, want %v", got.Position(), want.Header.Position())
+	}
+}
+
+func TestAHigherTermReplacesTheTailAndTheOldOneCannotReturn(t *testing.T) {
+	s := newScene(t)
+	a1, a2 := s.old.Propose(s.purchase()), s.old.Propose(s.purchase())
+	s.give(a1, a2, a1)
+	s.requireShown(a2)
+
+	s.new.Fork(s.lastInCommon)
+	b1 := s.new.Propose(s.purchase())
+	s.give(b1)
+	s.requireShown(b1)
+
+	s.give(a1, a2, s.old.Propose())
+	s.requireShown(b1)
+}
+
+// Raft's figure 8: what was revoked comes back under a later proposer.
+func TestARevokedBranchReturnsOnceItsHeadIsNewer(t *testing.T) {
+	s := newScene(t)
+	a1 := s.old.Propose(s.purchase())
+	s.new.Fork(s.lastInCommon)
+	b1 := s.new.Propose(s.purchase())
+	s.give(a1, b1, a1)
+	s.requireShown(b1)
+
+	s.old.Term = (s.new.Term.Round() + 1).Term(2)
+	a2 := s.old.Propose()
+	s.give(a2)
+	s.requireShown(a2)
+}
+
+func TestACertificateOutranksAnyTerm(t *testing.T) {
+	s := newScene(t)
+	a1, a2 := s.old.Propose(s.purchase()), s.old.Propose()
+	s.new.Fork(s.lastInCommon)
+	b1 := s.new.Propose(s.purchase())
+	s.give(b1, a1, a2)
+	s.requireShown(b1)
+
+	s.must(s.chooser.Certificate(s.network.Certify(&a1.Header)))
+	s.requireShown(a2)
+	s.give(b1)
+	if err := s.chooser.Frame(s.frame(s.new.Propose())); !errors.Is(err, branch.ErrDetached) {
+		t.Fatalf("a branch from below the lock gave %v", err)
+	}
+	s.requireShown(a2)
+}
+
+func TestAGapIsNeverSkipped(t *testing.T) {
+	s := newScene(t)
+	a1, _, a3 := s.old.Propose(), s.old.Propose(), s.old.Propose()
+	s.give(a1)
+	for _, err := range []error{s.chooser.Frame(s.frame(a3)), s.chooser.Certificate(s.network.Certify(&a3.Header))} {
+		if !errors.Is(err, branch.ErrDetached) {
+			t.Errorf("got %v", err)
+		}
+	}
+	s.requireShown(a1)
+}
+
+func TestLiesChangeNothing(t *testing.T) {
+	resign := func(s *scene, f *chain.Frame) {
+		f.Header.Sign(s.network.Network.ID, s.network.ValidatorKeys[f.Header.Proposer()])
+	}
+	for name, spoil := range map[string]func(*scene, *chain.Frame){
+		"a spoilt signature": func(_ *scene, f *chain.Frame) { f.Header.Signature[0]++ },
+		"another validator's signature": func(s *scene, f *chain.Frame) {
+			f.Header.Sign(s.network.Network.ID, s.network.ValidatorKeys[f.Header.Proposer()+1])
+		},
+		"a signed gap in the numbering": func(s *scene, f *chain.Frame) { f.Header.Block++; resign(s, f) },
+		"a signed overdraft": func(s *scene, f *chain.Frame) {
+			f.Receipts[0].Outcome = chain.Paid
+			f.Header.Receipts = chain.ReceiptsRoot(f.Receipts)
+			resign(s, f)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			held := s.old.Propose(s.purchase())
+			s.give(held)
+			s.new.Fork(s.lastInCommon)
+			frame := s.frame(s.new.Propose(s.network.Purchase(2, 3, 2*chaintest.Funds)))
+			spoil(s, frame)
+			if err := s.chooser.Frame(frame); err == nil || errors.Is(err, branch.ErrDetached) {
+				t.Fatalf("got %v", err)
+			}
+			s.requireShown(held)
+		})
+	}
+}
+
+func TestAMinorityLocksNothing(t *testing.T) {
+	s := newScene(t)
+	a1 := s.old.Propose()
+	s.give(a1)
+	certificate := s.network.Certify(&a1.Header)
+	certificate.Votes = certificate.Votes[1:]
+	if err := s.chooser.Certificate(certificate); !errors.Is(err, chain.ErrSignature) || s.reader.Tips().Locked.Seq != s.lastInCommon {
+		t.Fatalf("got %v, and locked %d", err, s.reader.Tips().Locked.Seq)
+	}
+}

@@ -1,0 +1,101 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"kestrel/chain"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
+)
+
+// keptSlots is how long after their last slot sub-blocks stay pooled, for peers that ask.
+const keptSlots = 2
+
+// A built partial block has been executed, but is not yet part of the chain.
+type built struct {
+	whole    *chain.Whole
+	executed *replica.Executed
+}
+
+// tip returns the partial block at a seq from the locked one to the head, to build on.
+func (c *Core) tip(seq uint64) built {
+	return built{&chain.Whole{Partial: *c.partials[seq-c.locked().Seq]}, c.Replica.At(seq)}
+}
+
+// build executes sub-blocks on a parent, and fills in all of the header that follows from them.
+// The proposer signs the result, and everyone else compares it with what was
+// signed. Being one function, building and checking cannot disagree.
+func (c *Core) build(parent built, header chain.Header, subs []*chain.SubBlock) (built, error) {
+	whole := &chain.Whole{Partial: chain.Partial{Header: header, Marks: slices.Clone(parent.whole.Marks)}, SubBlocks: subs}
+	count := 0
+	for _, sub := range subs {
+		if sub.Mark.Compare(whole.Marks[sub.Lane]) <= 0 {
+			return built{}, fmt.Errorf("a sub-block of lane %d is repeated or out of order", sub.Lane)
+		}
+		if sub.LastSlot < header.Slot {
+			return built{}, fmt.Errorf("a sub-block of lane %d is past its last slot", sub.Lane)
+		}
+		whole.Marks[sub.Lane] = sub.Mark
+		whole.Refs = append(whole.Refs, sub.Ref())
+		count += len(sub.Payments)
+	}
+	if count > chain.MaxPartialPayments {
+		return built{}, errors.New("too many payments")
+	}
+	executed := c.Replica.Execute(parent.executed, header.Slot, whole.Unexecuted())
+	whole.Contents, whole.Count, whole.Receipts = whole.ContentsHash(), executed.Header.Count, executed.Header.Receipts
+	executed.Header = whole.Header
+	return built{whole, executed}, nil
+}
+
+// rebuild checks another proposer's partial block by building it again.
+func (c *Core) rebuild(parent built, signed *chain.Partial, subs []*chain.SubBlock) (built, error) {
+	if err := signed.Follows(&parent.whole.Header); err != nil {
+		return built{}, err
+	}
+	b, err := c.build(parent, signed.Header, subs)
+	if err == nil && (b.whole.Header != signed.Header || !c.Network.Has(signed.Next)) {
+		err = fmt.Errorf("partial block %d is not what its sub-blocks give", signed.Seq)
+	}
+	return b, err
+}
+
+// extend makes a built partial block the head.
+func (c *Core) extend(b built) {
+	c.partials = append(c.partials, new(b.whole.Partial))
+	c.Replica.Adopt(b.executed)
+	c.Store.Put(store.Wholes, b.whole.Seq, b.whole.Append(make([]byte, 0, 1024+200*len(b.whole.Refs)+160*int(b.whole.Count))))
+	c.disk.dirty = true
+}
+
+// revoke drops the partial blocks after a seq, which a proposer of the term has overruled.
+func (c *Core) revoke(to uint64, term chain.Term) {
+	head := c.head().Seq
+	if to == head {
+		return
+	}
+	c.Log.Warn("revoking provisional partial blocks", "from", to+1, "to", head)
+	c.counts.Revoked += head - to
+	for seq := to + 1; seq <= head; seq++ {
+		c.Store.Delete(store.Wholes, seq)
+	}
+	c.partials = c.partials[:to-c.locked().Seq+1]
+	c.Replica.Revoke(to, term)
+	c.disk.dirty = true
+}
+
+// holds reports whether the partial block with this seq and hash is locked or in the tail.
+func (c *Core) holds(seq uint64, hash chain.Hash) bool {
+	return seq >= c.locked().Seq && seq <= c.head().Seq && c.partials[seq-c.locked().Seq].Hash == hash
+}
+
+// lock applies a verified certificate for a partial block in the tail.
+func (c *Core) lock(certificate *chain.Certificate) {
+	c.partials = c.partials[certificate.Seq-c.locked().Seq:]
+	c.Replica.Lock(certificate)
+	c.log.Lock(c.locked().Index)
+	c.pool.Forget(max(c.locked().Slot, keptSlots) - keptSlots)
+	c.disk.dirty = true
+}

@@ -1,0 +1,301 @@
+package consensus
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/protocol/lane"
+	"kestrel/internal/protocol/raftlog"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
+)
+
+const (
+	// tick is the cluster's step of time, and the least delay of a message.
+	tick      = 2 * time.Millisecond
+	firstSlot = chain.Slot(3_600_000_000)
+)
+
+// failer is what testing.T and rapid.T have in common.
+type failer interface {
+	Helper()
+	Fatalf(format string, args ...any)
+}
+
+// A cluster is a few real cores on memory disks, in virtual time. It is made for
+// tests that tell one story; random faults are the simulator's business.
+// At every tick it checks that no two validators have locked different partial blocks.
+type cluster struct {
+	*chaintest.Network
+	t      failer
+	now    time.Duration
+	nodes  []*node
+	wire   []packet
+	locked map[uint64]chain.Hash
+	held   map[chain.Hash]bool // every partial block that any log has had
+	// lose sees every message as it is sent, and says whether it is lost.
+	lose func(packet) bool
+}
+
+type packet struct {
+	from, to chain.Validator
+	data     []byte
+	due      time.Duration
+}
+
+type node struct {
+	*Core
+	cluster *cluster
+	memory  *store.Memory
+	// A paused node keeps its messages for later, and a dead one loses them.
+	dead, paused, diskHangs bool
+	delay                   time.Duration
+}
+
+// newCluster returns validators that all vote, and have finalized a block.
+func newCluster(t failer, size int) *cluster {
+	t.Helper()
+	c := &cluster{Network: chaintest.NewNetwork(size, 8, firstSlot), t: t, nodes: make([]*node, size)}
+	c.locked, c.held = map[uint64]chain.Hash{}, map[chain.Hash]bool{}
+	for v := range size {
+		c.start(chain.Validator(v), new(store.Memory))
+	}
+	c.expectProgress()
+	return c
+}
+
+func (c *cluster) check(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatalf("at %v: %v", c.now, err)
+	}
+}
+
+func (c *cluster) expect(ok bool, format string, args ...any) {
+	c.t.Helper()
+	if !ok {
+		c.t.Fatalf("at %v: "+format, append([]any{c.now}, args...)...)
+	}
+}
+
+func (c *cluster) time() Time {
+	return Time{Steady: c.now, Wall: time.Duration(firstSlot.Start().UnixNano()) + c.now}
+}
+
+func (c *cluster) slot() chain.Slot { return firstSlot + chain.Slot(c.now/chain.SlotDuration) }
+
+func (c *cluster) start(v chain.Validator, memory *store.Memory) *node {
+	n, s := &node{cluster: c, memory: memory}, store.New(memory)
+	r, err := replica.Open(c.Genesis, s, replica.Options{CheckpointEvery: 4})
+	c.check(err)
+	n.Core, err = New(Config{
+		Network: c.Genesis.Network, Self: v, Key: c.ValidatorKeys[v], Boot: uint64(c.now) + uint64(v) + 1,
+		Forgetful: DefaultForgetful(len(c.nodes)), Store: s, Replica: r, Host: n, Log: slog.New(slog.DiscardHandler),
+	}, c.time())
+	c.check(err)
+	c.nodes[v] = n
+	return n
+}
+
+// restart cuts a validator's power, and starts it on what it had synced.
+func (c *cluster) restart(n *node) *node {
+	n.memory.Crash(0)
+	return c.start(n.Self, n.memory)
+}
+
+func (n *node) Send(to chain.Validator, data []byte) {
+	c := n.cluster
+	if p := (packet{n.Self, to, data, c.now + tick + n.delay}); c.lose == nil || !c.lose(p) {
+		c.wire = append(c.wire, p)
+	}
+}
+
+func (n *node) SendBulk(to chain.Validator, data []byte) { n.Send(to, data) }
+
+func (n *node) Verifying(chain.Validator, chain.Mark) bool { return false }
+
+// receive does what the driver does with a peer's bytes.
+func (n *node) receive(from chain.Validator, data []byte) {
+	message, sub, err := Decode(n.Network, from, data)
+	switch {
+	case err != nil:
+		n.Reject(from, err)
+	case sub == nil:
+		n.Receive(from, message, n.now.Steady)
+	default:
+		if good, _ := lane.VerifySubBlocks(n.Network, new(chain.Batch), []*chain.SubBlock{sub}); len(good) > 0 {
+			n.AddSubBlock(good[0])
+		} else {
+			n.Reject(from, chain.ErrSignature)
+		}
+	}
+}
+
+func (n *node) String() string {
+	return fmt.Sprintf("validator %d: round %d, locked %d, head %d, %+v\n", n.Self, n.log.Term().Round(), n.locked().Seq, n.head().Seq, n.stance())
+}
+
+func (n *node) shown() uint64 { return n.Replica.Tips().Shown.Seq }
+
+func (n *node) finalBlock() uint64 { return n.Replica.Tips().Final.Block }
+
+func (c *cluster) step() {
+	c.now += tick
+	running, wire := c.running(), c.wire
+	for _, n := range running {
+		n.SetTime(c.time())
+	}
+	c.wire = nil
+	for _, p := range wire {
+		if to := c.nodes[p.to]; p.due > c.now || to.paused {
+			c.wire = append(c.wire, p)
+		} else if !to.dead {
+			to.receive(p.from, p.data)
+		}
+	}
+	for _, n := range running {
+		c.advance(n)
+	}
+}
+
+func (c *cluster) advance(n *node) {
+	if ticket, wanted := n.Unsynced(); wanted && !n.diskHangs {
+		c.check(n.Store.Sync())
+		n.Synced(ticket)
+	}
+	n.Advance()
+	n.Replica.Work()
+	if checkpoint := n.Replica.Checkpoint(); checkpoint != nil && !n.diskHangs {
+		c.check(checkpoint.Save())
+	}
+	for _, partial := range n.partials {
+		c.held[partial.Hash] = true
+	}
+	locked := n.locked()
+	if hash, ok := c.locked[locked.Seq]; ok && hash != locked.Hash {
+		c.t.Fatalf("at %v: two partial blocks are locked at seq %d", c.now, locked.Seq)
+	}
+	c.locked[locked.Seq] = locked.Hash
+}
+
+func (c *cluster) running() []*node {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.dead || n.paused })
+}
+
+// others returns the running validators apart from one.
+func (c *cluster) others(one *node) []*node {
+	return slices.DeleteFunc(c.running(), func(n *node) bool { return n.Self == one.Self })
+}
+
+func (c *cluster) run(d time.Duration) {
+	for end := c.now + d; c.now < end; {
+		c.step()
+	}
+}
+
+// until runs until something has happened, which must be within ten seconds.
+func (c *cluster) until(what string, happened func() bool) {
+	c.t.Helper()
+	for end := c.now + 10*time.Second; !happened(); c.step() {
+		if c.now > end {
+			c.t.Fatalf("at %v: still waiting until %s\n%v", c.now, what, c.nodes)
+		}
+	}
+}
+
+// expectProgress runs until the given validators, or all that run, vote and have finalized a new block.
+func (c *cluster) expectProgress(nodes ...*node) {
+	c.t.Helper()
+	if nodes == nil {
+		nodes = c.running()
+	}
+	var goal uint64
+	for _, n := range c.nodes {
+		goal = max(goal, n.head().Block+1)
+	}
+	c.until("a new block is final", func() bool {
+		return !slices.ContainsFunc(nodes, func(n *node) bool { return n.finalBlock() < goal || !n.View().Voting })
+	})
+}
+
+// proposerAfter runs until a proposer has cut this part of a block, and everyone has locked it.
+func (c *cluster) proposerAfter(part uint8) *node {
+	c.t.Helper()
+	c.until("the part is locked", func() bool {
+		return !slices.ContainsFunc(c.running(), func(n *node) bool { return n.locked().Part != part || len(n.partials) > 1 })
+	})
+	return c.nodes[c.running()[0].head().Proposer()]
+}
+
+// isolate loses all messages between the given validators and the rest.
+func (c *cluster) isolate(nodes ...*node) {
+	inside := func(v chain.Validator) bool { return slices.Contains(nodes, c.nodes[v]) }
+	c.lose = func(p packet) bool { return inside(p.from) != inside(p.to) }
+}
+
+// payment returns a new payment of one unit from account 0 to account 1.
+func (c *cluster) payment(owner chain.Validator) chain.Payment {
+	c.Slot = c.slot()
+	purchase := c.Purchase(0, 1, chain.Unit)
+	id := c.ID(purchase)
+	return purchase.Sign(c.Genesis.Network.ID, owner, chain.NewDecoder(id[8:]).Uint64(), c.AccountKeys[0])
+}
+
+func (c *cluster) pay(n *node) (chain.ID, api.Acceptance) {
+	c.t.Helper()
+	payment := c.payment(n.Self)
+	acceptance, refusal := n.Admit(&payment)
+	c.expect(refusal == nil, "validator %d refused a payment: %v", n.Self, refusal)
+	return payment.ID, acceptance
+}
+
+// expectVerdict runs until the validators have a final answer about a send, which must be this one.
+func (c *cluster) expectVerdict(nodes []*node, id chain.ID, acceptance api.Acceptance, want api.State) {
+	c.t.Helper()
+	for _, n := range nodes {
+		c.until("the last slot is final", func() bool { return n.Replica.Tips().Final.Slot >= acceptance.LastSlot })
+		payment, err := n.Replica.Payment(id, acceptance.LastSlot, false)
+		c.check(err)
+		c.expect(payment.State == want, "validator %d says %s, want %s", n.Self, payment.State, want)
+	}
+}
+
+func (c *cluster) header(n *node, seq uint64) *chain.Header {
+	c.t.Helper()
+	header, err := n.Replica.Header(seq)
+	c.check(err)
+	return header
+}
+
+// proposersOf runs for a number of blocks, and returns who closed each.
+func (c *cluster) proposersOf(blocks int) (proposers []chain.Validator) {
+	c.t.Helper()
+	witness := c.running()[0]
+	for range blocks {
+		block := witness.finalBlock()
+		c.until("the next block is final", func() bool { return witness.finalBlock() > block })
+		proposers = append(proposers, new(witness.Replica.Tips().Final).Proposer())
+	}
+	return proposers
+}
+
+// total adds up one of the counts of all validators.
+func (c *cluster) total(count func(Counts) uint64) (sum uint64) {
+	for _, n := range c.nodes {
+		sum += count(n.counts)
+	}
+	return sum
+}
+
+func failovers(c Counts) uint64  { return c.Failovers }
+func rejections(c Counts) uint64 { return c.Rejected }
+func revoked(c Counts) uint64    { return c.Revoked }
+
+func (p packet) isRaft(kind raftlog.Kind) bool {
+	return p.data[0] == kindRaft && p.data[1] == byte(kind)
+}

@@ -1,0 +1,158 @@
+// Package consensus is a validator's mind: it assembles partial blocks, rotates
+// the proposer, votes, and finds its way back after a restart.
+//
+// A Core is one serial state machine. It has no sockets, files, clocks,
+// goroutines or randomness, so the simulator runs the very code that ships.
+// Its driver tells it the time, hands it checked messages, and syncs the store
+// when asked. The core holds back every promise until that sync is done.
+//
+// docs/consensus.md explains the rules and why they are safe.
+package consensus
+
+import (
+	"log/slog"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/lane"
+	"kestrel/internal/protocol/raftlog"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
+)
+
+// Config is what a Core is made from.
+type Config struct {
+	Network *chain.Network
+	Self    chain.Validator
+	Key     chain.PrivateKey
+	// Boot is a random number that tells this run of the validator from all others.
+	Boot uint64
+	// Forgetful is how many validators that restart together may have old disks.
+	Forgetful int
+	Store     *store.Store
+	Replica   *replica.Replica
+	Host      Host
+	Log       *slog.Logger
+}
+
+// A Host carries a Core's messages. It may lose, repeat and reorder them. No method may block.
+type Host interface {
+	Send(to chain.Validator, message []byte)
+	// SendBulk sends a message that must not hold up the others.
+	SendBulk(to chain.Validator, message []byte)
+	// Verifying reports whether the sub-block has arrived and waits for its signature check.
+	Verifying(lane chain.Validator, mark chain.Mark) bool
+}
+
+// Time is one reading of a validator's two clocks.
+type Time struct {
+	// Steady never jumps, and runs on while the process is paused.
+	Steady time.Duration
+	// Wall counts from 1970, and may be wrong.
+	Wall time.Duration
+}
+
+// pollInterval is the longest that a core goes without looking at its timeouts.
+const pollInterval = 10 * time.Millisecond
+
+// A Core is one validator's part in consensus.
+type Core struct {
+	Config
+	now Time
+
+	// The log, the partials and the replica are three views of one chain, and
+	// change together. partials[0] is locked; the rest are the provisional tail.
+	log      *raftlog.Log
+	partials []*chain.Partial
+
+	pool     *lane.Pool
+	own      ownLane
+	roster   *roster
+	inbox    []parked
+	tally    tally
+	disk     disk
+	turn     turn
+	rejoin   rejoin
+	catchUp  catchUp
+	gossip   gossip
+	evidence evidence
+	counts   Counts
+}
+
+// New returns a core that carries on from what the store and the replica hold.
+func New(config Config, now Time) (*Core, error) {
+	c := &Core{
+		Config: config, now: now,
+		pool:   lane.NewPool(config.Network.Size()),
+		roster: newRoster(config.Network, config.Self, config.Boot),
+		tally:  make(tally, config.Network.Size()),
+		rejoin: rejoin{bootedAt: now.Steady},
+		turn:   turn{progressAt: now.Steady},
+	}
+	c.roster.review(now, 0)
+	return c, c.load()
+}
+
+// SetTime tells the core the time. The driver calls it before each batch of other calls.
+func (c *Core) SetTime(now Time) { c.now = now }
+
+// Receive handles a peer's message, which arrived at the given steady time.
+func (c *Core) Receive(from chain.Validator, message Message, arrived time.Duration) {
+	if c.shuns(from) {
+		return
+	}
+	switch m := message.(type) {
+	case *status:
+		c.onStatus(from, m, arrived)
+	case *raftMessage:
+		c.onRaft(from, m, arrived)
+	case *wantBodies:
+		c.onWantBodies(from, m)
+	case *wantHistory:
+		c.roster.peers[from].wants = m
+	case *history:
+		c.onHistory(from, m)
+	case *snapshotChunk:
+		c.onSnapshotChunk(from, m)
+	}
+}
+
+// Disconnected says that a peer's link has closed. It only makes a failover faster.
+func (c *Core) Disconnected(peer chain.Validator) { c.roster.disconnect(peer) }
+
+// Advance does all that is due, and commits its writes to the store as one batch.
+// The driver calls it after each batch of other calls, and by the steady time that it returns.
+func (c *Core) Advance() (wake time.Duration) {
+	c.review()
+	c.findFence()
+	c.drainInbox()
+	c.rotate()
+	wake = min(c.now.Steady+pollInterval, c.cutLane(), c.propose())
+	c.fetchHistory()
+	c.serveHistory()
+	c.commit()
+	c.tellPeers()
+	return wake
+}
+
+func (c *Core) head() *chain.Partial   { return c.partials[len(c.partials)-1] }
+func (c *Core) locked() *chain.Partial { return c.partials[0] }
+
+// chainTime returns the time that the validators agree on.
+func (c *Core) chainTime() time.Time { return time.Unix(0, int64(c.now.Steady+c.roster.offset)) }
+
+// steadyAt converts chain time to our steady clock.
+func (c *Core) steadyAt(t time.Time) time.Duration {
+	return time.Duration(t.UnixNano()) - c.roster.offset
+}
+
+// dueAt returns when a partial block is meant to be cut.
+func dueAt(h *chain.Header) time.Time {
+	return h.Slot.Start().Add(time.Duration(h.Part) * chain.PartialInterval)
+}
+
+func (c *Core) broadcast(message []byte) {
+	for peer := range c.roster.others() {
+		c.Host.Send(peer, message)
+	}
+}

@@ -1,0 +1,209 @@
+package consensus
+
+import (
+	"fmt"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/lane"
+	"kestrel/internal/protocol/raftlog"
+	"kestrel/internal/state/store"
+)
+
+// promises are the facts about a validator that others rely on, and so must survive a crash.
+type promises struct {
+	term     chain.Term
+	last     raftlog.Place
+	standing standing
+}
+
+// disk enforces "sync, then send".
+type disk struct {
+	// written is what the store has been given, and durable what it has synced.
+	written, durable promises
+	// ballots are those that the log has earned since the last commit, and earned is the latest of this run.
+	ballots []chain.Ballot
+	earned  chain.Ballot
+	// messages are the log's since the last commit, other than appends.
+	messages []raftlog.Outgoing
+	// dirty says that the store has writes to commit.
+	dirty bool
+
+	ticket   Ticket
+	waiting  []unsynced
+	syncTime time.Duration // a running average
+}
+
+// A Ticket numbers the commits that need a sync.
+type Ticket uint64
+
+// unsynced is one commit, with all that may be said once it is durable.
+type unsynced struct {
+	ticket      Ticket
+	committedAt time.Duration
+	promises    promises
+	ballots     []chain.Ballot
+	messages    []raftlog.Outgoing
+}
+
+// Unsynced returns the latest ticket, and whether anything waits for it. If so,
+// the driver syncs the store and then calls Synced with that ticket.
+func (c *Core) Unsynced() (Ticket, bool) { return c.disk.ticket, len(c.disk.waiting) > 0 }
+
+// Synced releases what waited for the ticket and those before it.
+func (c *Core) Synced(ticket Ticket) {
+	for len(c.disk.waiting) > 0 && c.disk.waiting[0].ticket <= ticket {
+		done := c.disk.waiting[0]
+		c.disk.waiting = c.disk.waiting[1:]
+		c.disk.durable = done.promises
+		c.disk.syncTime += (c.now.Steady - done.committedAt - c.disk.syncTime) / 8
+		for i := range done.messages {
+			c.Host.Send(done.messages[i].To, encodeRaft(&done.messages[i].Message))
+		}
+		for _, ballot := range done.ballots {
+			c.vote(ballot)
+		}
+	}
+}
+
+// commit ends a step. Appends leave at once, since a leader's log promises
+// nothing until it votes. All else waits until the step's writes are durable.
+func (c *Core) commit() {
+	c.finishRejoining()
+	c.sendAppends()
+	held := c.disk.messages
+	now := promises{term: c.log.Term(), last: c.log.Last(), standing: c.standing()}
+	changed := now != c.disk.written || len(c.disk.ballots) > 0
+	if changed || c.disk.dirty {
+		c.Store.Put(store.Raft, 0, c.encodeLog())
+		c.Store.Commit()
+	}
+	switch waiting := c.disk.waiting; {
+	case changed:
+		c.disk.ticket++
+		c.disk.waiting = append(waiting, unsynced{c.disk.ticket, c.now.Steady, now, c.disk.ballots, held})
+	case len(waiting) > 0:
+		if last := &waiting[len(waiting)-1]; len(last.messages) < maxHeld {
+			last.messages = append(last.messages, held...)
+		}
+	default:
+		for i := range held {
+			c.Host.Send(held[i].To, encodeRaft(&held[i].Message))
+		}
+	}
+	c.disk.written, c.disk.ballots, c.disk.messages, c.disk.dirty = now, nil, nil, false
+}
+
+// maxHeld bounds the replies that wait for one sync, and maxUnsynced the commits
+// that may wait before we stop taking entries. Both matter only if the disk hangs.
+const (
+	maxHeld     = 1024
+	maxUnsynced = 64
+)
+
+// sendAppends sends the log's appends, and keeps its other messages for the commit.
+func (c *Core) sendAppends() {
+	messages := c.log.Drain()
+	var previous *raftlog.Message
+	var encoded []byte
+	for i := range messages {
+		m := &messages[i].Message
+		if m.Kind != raftlog.KindAppend {
+			c.disk.messages = append(c.disk.messages, messages[i])
+			continue
+		}
+		if previous == nil || previous.Term != m.Term || previous.Place != m.Place || previous.Last() != m.Last() {
+			previous, encoded = m, encodeRaft(m)
+		}
+		c.Host.Send(messages[i].To, encoded)
+	}
+}
+
+// encodeLog returns the store's Raft row: the term, and the terms of the tail.
+// The tail's partial blocks have rows of their own.
+func (c *Core) encodeLog() []byte {
+	tail := c.log.Tail()
+	b := chain.AppendBool(appendNumbers(nil, uint64(c.log.Term()), c.locked().Index), c.standing() == blank)
+	b = chain.AppendCount(b, len(tail))
+	for _, entry := range tail {
+		b = appendNumbers(b, uint64(entry.Term))
+	}
+	return b
+}
+
+type savedLog struct {
+	term   chain.Term
+	locked uint64 // index
+	blank  bool
+	tail   []raftlog.Entry
+}
+
+func (s *savedLog) Read(d *chain.Decoder) {
+	s.term, s.locked, s.blank = chain.ReadTerm(d), d.Uint64(), d.Bool()
+	s.tail = make([]raftlog.Entry, d.Count(1<<20, 8))
+	for i := range s.tail {
+		s.tail[i].Term = chain.ReadTerm(d)
+	}
+}
+
+// load rebuilds the log from the store, to match the replica.
+func (c *Core) load() error {
+	saved := &savedLog{blank: true}
+	row, err := c.Store.Get(store.Raft, 0)
+	if row != nil {
+		saved, err = chain.Decode[savedLog](row)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: the Raft log: %w", store.ErrCorrupt, err)
+	}
+	locked := &c.Replica.Locked().Header
+	if saved.locked != locked.Index {
+		saved.tail = nil // a snapshot was saved, and the crash came before this row was
+	}
+	for seq := locked.Seq; seq <= c.Replica.Head().Header.Seq; seq++ {
+		partial, err := c.loadPartial(seq)
+		if err != nil {
+			return fmt.Errorf("%w: partial block %d: %w", store.ErrCorrupt, seq, err)
+		}
+		if c.partials = append(c.partials, partial); seq == locked.Seq {
+			continue
+		}
+		at := partial.Index - locked.Index - 1
+		if at >= uint64(len(saved.tail)) || saved.tail[at].Term != partial.Term || partial.Marks == nil {
+			return fmt.Errorf("%w: partial block %d is not in the Raft log", store.ErrCorrupt, seq)
+		}
+		saved.tail[at].Data = partial.Append(nil)
+	}
+	c.log = raftlog.New(c.Network.Size(), c.Self, saved.term, raftlog.PlaceOf(locked), saved.tail)
+	c.rejoin.blank = saved.blank
+	c.disk.written = promises{term: c.log.Term(), last: c.log.Last(), standing: c.standing()}
+	c.disk.durable = c.disk.written
+	if err := c.loadEvidence(); err != nil {
+		return err
+	}
+	return c.Store.Sync() // after a kill, what we have just read may be only in the kernel's cache
+}
+
+// loadPartial returns one of the replica's partial blocks. The one at which a
+// snapshot ends comes without Marks, and nothing but certified history can follow it.
+func (c *Core) loadPartial(seq uint64) (*chain.Partial, error) {
+	if seq == 0 {
+		return c.Network.Origin(), nil
+	}
+	header := c.Replica.At(seq).Header
+	row, err := c.Store.Get(store.Wholes, seq)
+	if row == nil || err != nil {
+		return &chain.Partial{Header: header}, err
+	}
+	whole, err := chain.Decode[chain.Whole](row)
+	if err == nil && whole.Hash != header.Hash {
+		err = fmt.Errorf("its body has the hash %v", whole.Hash)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, sub := range whole.SubBlocks {
+		c.pool.Add(lane.Recalled(sub), c.now.Steady) // if we lead, followers may need the tail's bodies
+	}
+	return new(whole.Partial), nil
+}

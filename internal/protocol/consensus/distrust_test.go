@@ -1,0 +1,253 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/raftlog"
+	"kestrel/internal/state/store"
+)
+
+// The wire has no commit index to falsify. Acknowledgements are all that is left to lie about.
+func TestFalseAcknowledgementsLockNothing(t *testing.T) {
+	c := newCluster(t, 3)
+	l := c.corruptFollower()
+	proposer := c.nodes[l.head().Proposer()]
+	c.isolate(proposer)
+	locked := proposer.locked().Seq
+	c.until("the proposer has cut more", func() bool { return proposer.head().Seq > locked })
+	last := proposer.log.Last()
+	for _, index := range []uint64{last.Index, last.Index + 1, 1<<62 - 1, 0} {
+		for _, refused := range []bool{false, true} {
+			l.tell([]*node{proposer}, encodeRaft(&raftlog.Message{
+				Kind: raftlog.KindAppendReply, Term: last.Term, Place: raftlog.Place{Term: last.Term, Index: index}, Refused: refused, Hint: index,
+			}))
+		}
+	}
+	c.run(time.Second)
+	c.expect(proposer.locked().Seq == locked && proposer.shown() == locked, "an acknowledgement counted as a vote")
+
+	c.lose = nil // and the others overwrite what the proposer's Raft takes for committed
+	c.expectProgress()
+}
+
+func TestForgedVotesLockNothing(t *testing.T) {
+	for name, forge := range map[string]func(*liar, chain.Ballot) signedBallot{
+		"unsigned":       func(_ *liar, b chain.Ballot) signedBallot { return signedBallot{Ballot: b} },
+		"another's vote": func(l *liar, _ chain.Ballot) signedBallot { return l.c.nodes[l.head().Proposer()].ownVotes()[1] },
+		"another term":   func(l *liar, b chain.Ballot) signedBallot { b.Term++; return l.signed(b) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3)
+			l := c.corruptFollower()
+			proposer := c.nodes[l.head().Proposer()]
+			c.isolate(proposer)
+			locked := proposer.locked().Seq
+			c.until("the proposer has voted alone", func() bool { return len(proposer.ownVotes()) == 2 })
+			vote := forge(l, proposer.ownVotes()[1].Ballot)
+			l.tellStatus([]*node{proposer}, func(s *status) { s.votes = []signedBallot{vote} })
+			c.run(5 * tick)
+			c.expect(proposer.locked().Seq == locked, "the vote counted")
+			c.lose = nil
+			c.expectProgress()
+		})
+	}
+}
+
+var absurdStatuses = map[string]func(*status){
+	"the last term":     func(s *status) { s.term = chain.MaxTerm },
+	"a far round":       func(s *status) { s.term = (s.term.Round() + 1000).Term(0); s.last.Term = s.term },
+	"a log after terms": func(s *status) { s.last.Term = chain.MaxTerm },
+	"all is locked":     func(s *status) { s.locked = 1<<64 - 1 },
+	"a far mark":        func(s *status) { s.mark = chain.Mark{Epoch: 1<<64 - 1, Number: 1<<64 - 1} },
+	"the longest log":   func(s *status) { s.last = raftlog.Place{Term: s.term, Index: 1<<62 - 1} },
+	"a far fence":       func(s *status) { s.fence = 1<<64 - 1 },
+	"a fast clock":      func(s *status) { s.wall = 1<<62 - 1 },
+	"a stopped clock":   func(s *status) { s.wall = 0 },
+	"always stalled":    func(s *status) { s.stalled = true },
+	"a long backlog":    func(s *status) { s.backlog, s.reach = 1<<62-1, 1<<62-1 },
+}
+
+// A restart needs witnesses, and that of a proposer needs a failover too. Both go by statuses.
+func TestAbsurdStatusesStopNeitherFailoverNorRejoining(t *testing.T) {
+	for name, edit := range absurdStatuses {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 5)
+			l := c.corruptFollower()
+			l.muteStatuses()
+			lie := func() { l.tellStatus(l.honest, func(s *status) { s.fit = false; edit(s) }) }
+			lie()
+			c.step()
+			restarted, goal := c.restart(c.nodes[l.head().Proposer()]), l.head().Block+3
+			c.until("all is well again", func() bool {
+				lie()
+				return restarted.View().Voting && restarted.finalBlock() >= goal
+			})
+			for _, n := range c.others(l.node) {
+				c.expect(n.head().Slot+1 >= c.slot() && n.head().Slot <= c.slot(), "the head's slot is %d in slot %d", n.head().Slot, c.slot())
+				c.expect(n.View().Backlog == 0, "the liar closes validator %d's gate", n.Self)
+			}
+		})
+	}
+}
+
+func TestALiarCannotWalkValidatorsApart(t *testing.T) {
+	c := newCluster(t, 4)
+	l := c.corruptFollower()
+	l.dead = true
+	for i, victim := range l.honest {
+		for step := range 100 * i {
+			l.tellStatus([]*node{victim}, func(s *status) { s.term = (s.term.Round() + chain.Round(1+step)).Start() })
+		}
+	}
+	c.step()
+	for _, n := range l.honest {
+		lead := n.log.Term().Round() - l.log.Term().Round()
+		c.expect(lead <= maxRoundLead, "validator %d went %d rounds ahead", n.Self, lead)
+	}
+	c.expectProgress()
+}
+
+func TestAMajorityReachesAValidatorThatALiarLedFarAhead(t *testing.T) {
+	c := newCluster(t, 4)
+	l := c.corruptProposer(1)
+	l.dead = true
+	victim := l.honest[0]
+	// The furthest that it believes, and the handover takes it one round further.
+	whole := l.draft()
+	whole.Term, whole.Index = (whole.Term.Round() + maxRoundLead).Term(l.Self), whole.Index+1
+	whole.Closes, whole.Next = true, victim.Self
+	l.tellAppend(l.honest[:1], victim.log.Last(), raftlog.Entry{Term: whole.Term}, l.entry(whole))
+	c.step()
+	c.expect(!l.honest[1].plausible(victim.log.Term()), "the victim is within reach")
+	c.expectProgress()
+}
+
+func TestSmallRequestsBuyLimitedWork(t *testing.T) {
+	c := newCluster(t, 4)
+	l := c.corruptFollower()
+	sub := l.subBlock(func(s *chain.SubBlock) { s.Payments = slices.Repeat(s.Payments, 128) })
+	l.tell(l.honest, encodeSubBlock(sub))
+	c.until("it is locked", func() bool { return l.honest[0].locked().Marks[l.Self] == sub.Mark })
+	served := 0
+	c.lose = func(p packet) bool {
+		if p.to == l.Self && (p.data[0] == kindSubBlock || p.data[0] == kindHistory) {
+			served += len(p.data)
+			return true
+		}
+		return false
+	}
+	const flood = 10 * tick
+	for range flood / tick {
+		for range 20 {
+			l.tell(l.honest[:1], (&wantBodies{refs: slices.Repeat([]chain.Ref{sub.Ref()}, 10)}).encode())
+			l.tell(l.honest[:1], (&wantHistory{seq: 1}).encode())
+		}
+		c.step()
+	}
+	limit := int((flood+servedBurst)*servedPerSecond/time.Second) + chunkSize
+	c.expect(served > 0 && served < limit, "served %d bytes, with a limit of %d", served, limit)
+}
+
+// catchUpThrough wipes a validator, whose first source is a liar with these answers.
+// The validator must end up on the true chain all the same.
+func (l *liar) catchUpThrough(answer func(*wantHistory) []byte) *node {
+	c, asked := l.c, 0
+	for _, n := range l.honest {
+		n.delay = 5 * tick // so that the liar is nearest
+	}
+	victim := c.start(l.honest[0].Self, new(store.Memory))
+	c.lose = func(p packet) bool {
+		if p.to != l.Self || p.data[0] != kindWantHistory {
+			return asked == 0 && p.to == victim.Self && p.from != l.Self
+		}
+		want, _, _ := Decode(l.Network, p.from, p.data)
+		l.tell([]*node{victim}, answer(want.(*wantHistory)))
+		asked++
+		return true
+	}
+	c.expectProgress()
+	c.expect(asked > 0, "the liar was never asked")
+	for account := range 2 {
+		got, _ := victim.Replica.Balance(c.Address(account), chain.Final)
+		want, _ := l.Replica.Balance(c.Address(account), chain.Final)
+		c.expect(got == want, "account %d has %v, want %v", account, got, want)
+	}
+	return victim
+}
+
+var falseHistories = map[string]func(*liar, *history){
+	"no certificate": func(_ *liar, h *history) { h.certificate = nil },
+	"only its own vote": func(l *liar, h *history) {
+		h.certificate.Votes = slices.Repeat([]chain.Vote{{Voter: l.Self, Signature: l.signed(h.certificate.Ballot).signature}}, 3)
+	},
+	"a partial block left out": func(_ *liar, h *history) { h.wholes = slices.Delete(h.wholes, 1, 2) },
+	"a partial block of its own": func(l *liar, h *history) {
+		h.wholes[0].Term, h.wholes[0].Receipts = h.wholes[0].Term.Round().Term(l.Self), chain.Hash{1}
+		l.entry(&h.wholes[0])
+	},
+	"another's certificate": func(_ *liar, h *history) { h.wholes = h.wholes[:2] },
+	"a changed payment": func(_ *liar, h *history) {
+		for _, whole := range h.wholes {
+			for _, sub := range whole.SubBlocks {
+				sub.Payments[0].Amount++
+			}
+		}
+	},
+	"always the beginning": func(l *liar, h *history) { h.wholes, h.certificate = h.wholes[:1], l.c.Certify(&h.wholes[0].Header) },
+}
+
+func TestFalseHistoryIsPassedOver(t *testing.T) {
+	for name, edit := range falseHistories {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 4)
+			c.pay(c.nodes[0])
+			c.run(2 * time.Second)
+			l := c.corruptFollower()
+			l.catchUpThrough(func(*wantHistory) []byte {
+				m, _, err := Decode(l.Network, l.Self, encodeHistory(l.readHistory(1)))
+				c.check(err)
+				h := m.(*history)
+				edit(l, h)
+				var wholes [][]byte
+				for i := range h.wholes {
+					wholes = append(wholes, h.wholes[i].Append(nil))
+				}
+				return encodeHistory(wholes, h.certificate)
+			})
+		})
+	}
+}
+
+func TestOnlyATrueSnapshotIsLoaded(t *testing.T) {
+	for name, edit := range map[string]func(*snapshotChunk){
+		"true":            func(*snapshotChunk) {},
+		"changed ledger":  func(s *snapshotChunk) { s.data[len(s.data)-1]++ },
+		"changed header":  func(s *snapshotChunk) { s.data[100]++ },
+		"cut short":       func(s *snapshotChunk) { s.size--; s.data = s.data[:s.size] },
+		"endless trickle": func(s *snapshotChunk) { s.size, s.data = maxSnapshotSize, s.data[:1] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 4)
+			c.pay(c.nodes[0])
+			c.run(3 * time.Second)
+			l := c.corruptFollower()
+			victim := l.catchUpThrough(func(want *wantHistory) []byte {
+				seq, size, _ := l.Replica.Snapshot()
+				if want.seq > seq {
+					return encodeHistory(l.readHistory(want.seq))
+				}
+				chunk := &snapshotChunk{seq: seq, size: uint64(size), offset: want.offset, data: l.Replica.SnapshotChunk(seq, 0, size)}
+				edit(chunk)
+				return chunk.encode()
+			})
+			loaded, rejected := victim.counts.Restored > 0, victim.counts.Rejected > 0
+			c.expect(loaded == (name == "true") && rejected != loaded, "loaded: %v, rejected: %v", loaded, rejected)
+		})
+	}
+}

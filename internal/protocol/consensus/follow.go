@@ -1,0 +1,237 @@
+package consensus
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/raftlog"
+)
+
+const (
+	// orderPatience is how long a message waits for an earlier entry that is probably on its way.
+	orderPatience = 50 * time.Millisecond
+	// fetchInterval is how long an append waits for a body before we ask its sender, and again.
+	fetchInterval = 30 * time.Millisecond
+	// parkLimit is when an append that still cannot be checked is given up.
+	parkLimit = time.Second
+	// maxParked bounds the messages that wait from one sender.
+	maxParked = 16
+	// maxSlotLead is how far a block's slot may be ahead of our chain time.
+	maxSlotLead = 2
+)
+
+// errNotYet means that an append may be good, but cannot be checked yet.
+var errNotYet = errors.New("not yet")
+
+// errOtherPast means that an append matches our log by its place, but not by its hash.
+// The liar may be an earlier proposer, and not the sender.
+var errOtherPast = errors.New("another past")
+
+// A parked message is an append or a canvass that waits its turn. Raft sees an
+// entry only once we hold its bodies and have checked and executed all of it.
+type parked struct {
+	*raftMessage
+	from                    chain.Validator
+	arrived, since, askedAt time.Duration
+}
+
+func (c *Core) onRaft(from chain.Validator, m *raftMessage, arrived time.Duration) {
+	if m.Term < c.log.Term() || !c.plausible(m.Term) {
+		return
+	}
+	if m.Kind == raftlog.KindAppendReply || m.Kind == raftlog.KindCanvassReply {
+		if m.Term == c.log.Term() {
+			c.log.Step(from, m.Message)
+		}
+		return
+	}
+	// A proposer streams only so far beyond a majority's logs. If we lag more, it makes no progress with us.
+	if m.Kind == raftlog.KindAppend && m.Last().Index <= c.log.Last().Index+2*maxUnlocked {
+		c.noteProgress(m.Last())
+	}
+	waiting := 0
+	for _, p := range c.inbox {
+		if p.from == from {
+			waiting++
+		}
+	}
+	if waiting < maxParked && c.mayJoin(m.Term.Round()) {
+		c.inbox = append(c.inbox, parked{m, from, arrived, c.now.Steady, c.now.Steady})
+		slices.SortStableFunc(c.inbox, func(a, b parked) int {
+			return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Place.Index, b.Place.Index))
+		})
+	}
+}
+
+// drainInbox handles, in the order of the log, the parked messages that need wait no longer.
+func (c *Core) drainInbox() {
+	waiting := c.inbox[:0]
+	for _, p := range c.inbox {
+		var err error
+		switch {
+		case p.Term < c.log.Term() || c.now.Steady-p.since > parkLimit || c.shuns(p.from):
+		case len(c.disk.waiting) >= maxUnsynced:
+		case p.Kind == raftlog.KindCanvass:
+			err = c.answerCanvass(&p, len(waiting) > 0)
+		default:
+			err = c.follow(&p, len(waiting) > 0)
+		}
+		if errors.Is(err, errNotYet) {
+			waiting = append(waiting, p)
+		} else if err != nil {
+			c.Reject(p.from, err)
+		}
+	}
+	clear(c.inbox[len(waiting):])
+	c.inbox = waiting
+}
+
+// follow checks an append, hands it to Raft, and shows what Raft keeps.
+// behind says that an earlier message is still parked.
+func (c *Core) follow(p *parked, behind bool) error {
+	known := c.knownPrefix(p.raftMessage)
+	if known < 0 && (behind || c.now.Steady-p.since < orderPatience) {
+		return errNotYet
+	}
+	// Raft sees only the entries that we check. A liar could differ from us before one that we hold.
+	fresh := p.Skip(max(known, 0))
+	if known < 0 || known == len(p.Entries) {
+		c.log.Step(p.from, fresh) // Raft only has to say how much we hold
+		return nil
+	}
+	firstNew, parent := p.Place.Index+1+uint64(known), c.head().Seq
+	if firstNew <= c.locked().Index {
+		return nil // from a leader whom a later certificate has overtaken
+	}
+	if last := c.log.Last(); last.Term == p.Term && firstNew <= last.Index {
+		c.compareHeaders(p.partials)
+		return errors.New("a leader rewrites its own log")
+	}
+	for c.partials[parent-c.locked().Seq].Index >= firstNew {
+		parent--
+	}
+	branch, err := c.checkBranch(p, c.tip(parent), p.partials[known:])
+	if errors.Is(err, errOtherPast) {
+		c.abandonTail(c.tip(parent).whole.Term, p.Term)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if c.log.Step(p.from, fresh); c.log.Last() != p.Last() {
+		return nil
+	}
+	c.revoke(parent, p.Term)
+	for _, b := range branch {
+		c.extend(b)
+		c.earnBallot(b.whole.Term)
+	}
+	if len(branch) > 0 {
+		c.gossip.followed, c.gossip.followedAt = [2]time.Duration{c.gossip.followed[1], c.now.Steady - p.arrived}, c.now.Steady
+	}
+	c.earnBallot(p.Last().Term)
+	c.Replica.Show(c.head().Seq)
+	c.countVotes()
+	return nil
+}
+
+// abandonTail gives up all that is not locked, when a later leader builds on
+// another partial block than we hold at the same place. Only a liar can bring that
+// about, and Raft, which compares places, would never repair it.
+func (c *Core) abandonTail(disputed, leader chain.Term) {
+	if disputed < leader && c.log.Last() != raftlog.PlaceOf(&c.locked().Header) {
+		c.revoke(c.locked().Seq, leader)
+		c.restartLog()
+	}
+}
+
+// knownPrefix returns how many of an append's entries we hold, or -1 if it does not reach our log.
+func (c *Core) knownPrefix(m *raftMessage) int {
+	for known := len(m.Entries); known > 0; known-- {
+		if c.log.Has(raftlog.Place{Term: m.Entries[known-1].Term, Index: m.Place.Index + uint64(known)}) {
+			c.compareHeaders(m.partials[:known])
+			return known
+		}
+	}
+	if c.log.Has(m.Place) {
+		return 0
+	}
+	return -1
+}
+
+// checkBranch checks and executes the partial blocks on a parent, changing nothing.
+func (c *Core) checkBranch(p *parked, parent built, partials []*chain.Partial) (branch []built, err error) {
+	partials = slices.DeleteFunc(slices.Clone(partials), func(p *chain.Partial) bool { return p == nil })
+	if len(partials) > 0 && partials[0].Parent != parent.whole.Hash {
+		return nil, errOtherPast
+	}
+	bodies, ok := c.gatherBodies(p, partials)
+	if !ok || parent.whole.Marks == nil {
+		return nil, errNotYet
+	}
+	previous := &parent.whole.Header
+	for _, partial := range partials { // first, or an append that waits would be executed again and again
+		if err := c.checkTimeAndRoot(&partial.Header, previous); err != nil {
+			return nil, err
+		}
+		previous = &partial.Header
+	}
+	for i, partial := range partials {
+		if parent, err = c.rebuild(parent, partial, bodies[i]); err != nil {
+			return nil, err
+		}
+		branch = append(branch, parent)
+	}
+	return branch, nil
+}
+
+// gatherBodies returns each partial block's sub-blocks. An owner can die in
+// mid-broadcast, so any that stay missing are fetched from whoever named them.
+func (c *Core) gatherBodies(p *parked, partials []*chain.Partial) (bodies [][]*chain.SubBlock, ok bool) {
+	var want wantBodies
+	ok, ask := true, c.now.Steady-p.askedAt >= fetchInterval
+	for _, partial := range partials {
+		subs := make([]*chain.SubBlock, len(partial.Refs))
+		for i, ref := range partial.Refs {
+			if subs[i] = c.pool.Get(ref); subs[i] != nil {
+				continue
+			}
+			if !ask {
+				return nil, false
+			}
+			if ok = false; !c.Host.Verifying(ref.Lane, ref.Mark) && len(want.refs) < chain.MaxPartialSubBlocks {
+				want.refs = append(want.refs, ref)
+			}
+		}
+		bodies = append(bodies, subs)
+	}
+	if ask {
+		p.askedAt = c.now.Steady
+	}
+	if len(want.refs) > 0 {
+		c.Host.Send(p.from, want.encode())
+		p.askedAt += 2 * fetchInterval // the answer takes a round trip
+	}
+	return bodies, ok
+}
+
+// checkTimeAndRoot checks the two claims of a header that its sub-blocks do not decide.
+func (c *Core) checkTimeAndRoot(h, parent *chain.Header) error {
+	if h.Slot > chain.SlotAt(c.chainTime())+maxSlotLead {
+		return errNotYet // a slot from the future would expire everyone's purchases
+	}
+	if h.StateBlock != parent.StateBlock+1 {
+		return nil
+	}
+	root, ok := c.Replica.StateRoot(h.StateBlock)
+	if !ok {
+		return errNotYet
+	}
+	if root != h.StateRoot {
+		return fmt.Errorf("partial block %d has a false state root for block %d", h.Seq, h.StateBlock)
+	}
+	return nil
+}

@@ -1,0 +1,173 @@
+package consensus
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/raftlog"
+	"kestrel/internal/state/store"
+)
+
+// FuzzDecode starts from one real message of each kind, and hands whatever decodes to a live core.
+func FuzzDecode(f *testing.F) {
+	c, seeds := newCluster(f, 3), map[[2]byte]packet{}
+	c.lose = func(p packet) bool {
+		kind := [2]byte{p.data[0]}
+		if p.data[0] == kindRaft {
+			kind[1] = p.data[1]
+		}
+		seeds[kind] = p
+		return false
+	}
+	c.pay(c.nodes[0])
+	c.run(2 * time.Second)
+	c.start(0, new(store.Memory))
+	c.expectProgress()
+	for _, p := range seeds {
+		f.Add(uint8(p.from), p.data)
+	}
+	f.Add(uint8(0), (&wantBodies{refs: []chain.Ref{{Lane: 100}}}).encode())
+	f.Add(uint8(0), (&snapshotChunk{seq: 1, size: 2, data: []byte{1}}).encode())
+
+	f.Fuzz(func(t *testing.T, sender uint8, data []byte) {
+		from := chain.Validator(sender % 3)
+		message, sub, err := Decode(c.Genesis.Network, from, data)
+		if (err == nil) != (message != nil || sub != nil) {
+			t.Fatalf("decoded %v and %v, with the error %v", message, sub, err)
+		}
+		if sub != nil && !bytes.Equal(encodeSubBlock(sub), data) {
+			t.Fatal("a sub-block has two encodings")
+		}
+		c.t, c.wire = t, nil
+		to := (from + 1) % 3
+		n := c.start(to, c.nodes[to].memory.Clone())
+		c.nodes[to] = &node{memory: n.memory.Clone()}
+		n.rejoin.fence = 1 // or it would ignore most of what it gets
+		n.receive(from, data)
+		n.Advance()
+	})
+}
+
+// TestHostileMessages has one validator send well-formed nonsense, close enough to the
+// truth to get past the first checks. A liar can delay the chain, but must not crash a
+// validator, grow its memory, frame it, or leave damage that outlasts the lies.
+func TestHostileMessages(t *testing.T) { rapid.Check(t, hostileMessages) }
+
+func FuzzHostileMessages(f *testing.F) { f.Fuzz(rapid.MakeFuzz(hostileMessages)) }
+
+func hostileMessages(t *rapid.T) {
+	c := newCluster(t, 4)
+	n := c.proposerAfter(rapid.Uint8Range(1, 4).Draw(t, "part"))
+	n.dead = true
+	h := hostile{t, &liar{node: n, c: c, honest: c.others(n)}}
+	actions := map[string]func(*node){
+		"append": h.append, "reply": h.reply, "status": h.status, "sub-block": h.body, "request": h.request,
+		"pay":  func(n *node) { _, _ = n.Admit(new(c.payment(n.Self))) },
+		"wait": func(*node) { c.run(time.Duration(rapid.IntRange(1, 150).Draw(t, "ms")) * time.Millisecond) },
+	}
+	names := append(slices.Sorted(maps.Keys(actions)), "append", "append", "append")
+	for range rapid.IntRange(1, 30).Draw(t, "actions") {
+		victim := h.honest[rapid.IntRange(0, 2).Draw(t, "victim")]
+		victim.roster.peers[h.Self].shunnedUntil = 0 // or the first lie would hide all the others
+		actions[rapid.SampledFrom(names).Draw(t, "action")](victim)
+		c.step()
+		c.expect(len(victim.inbox) <= 3*maxParked && len(victim.tally[h.Self]) <= votesKept, "a queue has outgrown its limit")
+		for _, partial := range victim.partials {
+			c.expect(victim.log.Has(raftlog.PlaceOf(&partial.Header)), "partial block %d is not in the log", partial.Seq)
+		}
+	}
+	c.expectProgress()
+	h.expectOnlyTheLiarAccused()
+	for _, n := range h.honest {
+		c.restart(n)
+	}
+}
+
+type hostile struct {
+	t *rapid.T
+	*liar
+}
+
+// near returns the truth, or something close to it, or something absurd.
+func (h hostile) near(truth uint64, label string) uint64 {
+	return rapid.SampledFrom([]uint64{truth, truth, truth, truth + 1, max(truth, 1) - 1, truth + 7, 0, 1 << 51}).Draw(h.t, label)
+}
+
+func (h hostile) term(victim *node) chain.Term {
+	return chain.Round(h.near(uint64(victim.log.Term().Round()), "round")).Term(h.Self)
+}
+
+func (h hostile) place(truth raftlog.Place) raftlog.Place {
+	return raftlog.Place{Term: chain.Term(h.near(uint64(truth.Term), "term")), Index: h.near(truth.Index, "index")}
+}
+
+// append continues the victim's chain from any of its partial blocks.
+func (h hostile) append(victim *node) {
+	parent := *victim.partials[rapid.IntRange(0, len(victim.partials)-1).Draw(h.t, "parent")]
+	m := raftlog.Message{Term: h.term(victim), Place: raftlog.PlaceOf(&parent.Header)}
+	if rapid.Bool().Draw(h.t, "elsewhere") {
+		m.Place = h.place(victim.log.Last())
+	}
+	previous := m.Place.Term
+	for i := range rapid.IntRange(1, 4).Draw(h.t, "entries") {
+		if previous < m.Term {
+			previous = rapid.SampledFrom([]chain.Term{m.Term, m.Term, previous + 1}).Draw(h.t, "opens")
+			m.Entries = append(m.Entries, raftlog.Entry{Term: previous})
+			continue
+		}
+		whole := &chain.Whole{Partial: chain.Partial{Header: parent.Child(), Marks: parent.Marks}}
+		whole.Term, whole.Index, whole.Slot = m.Term, m.Place.Index+1+uint64(i), chain.Slot(h.near(uint64(whole.Slot), "slot"))
+		whole.Closes = whole.Part == chain.PartialsPerBlock || rapid.Bool().Draw(h.t, "closes")
+		whole.Next = chain.Validator(rapid.IntRange(0, 3).Draw(h.t, "next"))
+		h.commitTo(whole, nil)
+		m.Entries = append(m.Entries, h.entry(whole))
+		parent = whole.Partial
+	}
+	h.tell([]*node{victim}, encodeRaft(&m))
+}
+
+func (h hostile) reply(victim *node) {
+	m := raftlog.Message{
+		Kind: raftlog.Kind(rapid.IntRange(1, 3).Draw(h.t, "kind")), Term: victim.log.Term(), Place: h.place(victim.log.Last()),
+		Refused: rapid.Bool().Draw(h.t, "refused"), Hint: h.near(victim.locked().Index, "hint"),
+	}
+	if m.Kind == raftlog.KindCanvass {
+		m.Term = h.term(victim)
+	}
+	h.tell([]*node{victim}, encodeRaft(&m))
+}
+
+// status votes only for what is locked or does not exist. A liar that both
+// usurps a term and votes in it can fork the chain: see docs/threat-model.md.
+func (h hostile) status(victim *node) {
+	h.tellStatus([]*node{victim}, func(s *status) {
+		s.term, s.last = h.term(victim).Round().Start(), h.place(victim.log.Last())
+		s.locked, s.fence = h.near(victim.locked().Seq, "locked"), chain.Round(h.near(2, "fence"))
+		s.stalled, s.fit = rapid.Bool().Draw(h.t, "stalled"), rapid.Bool().Draw(h.t, "fit")
+		s.mark = chain.Mark{Epoch: 1, Number: h.near(h.number, "mark")}
+		s.votes = []signedBallot{h.signed(chain.Ballot{Term: s.last.Term, Seq: s.locked, Hash: victim.locked().Hash})}
+	})
+}
+
+func (h hostile) body(victim *node) {
+	h.tell([]*node{victim}, encodeSubBlock(h.subBlock(func(s *chain.SubBlock) {
+		s.Mark.Number, s.LastSlot = h.near(s.Mark.Number, "number"), chain.Slot(h.near(uint64(s.LastSlot), "last slot"))
+	})))
+}
+
+func (h hostile) request(victim *node) {
+	seq, offset := h.near(victim.locked().Seq, "seq"), h.near(0, "offset")
+	messages := [][]byte{
+		(&wantHistory{seq: seq, offset: offset}).encode(),
+		(&wantBodies{refs: []chain.Ref{{Lane: chain.Validator(seq % 128), Mark: chain.Mark{Epoch: 1, Number: offset}}}}).encode(),
+		(&snapshotChunk{seq: seq, size: offset + 1, offset: offset, data: []byte{1}}).encode(),
+		encodeHistory(victim.readHistory(seq)),
+	}
+	h.tell([]*node{victim}, messages[rapid.IntRange(0, len(messages)-1).Draw(h.t, "request")])
+}

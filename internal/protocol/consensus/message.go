@@ -1,0 +1,225 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/raftlog"
+)
+
+// The first byte of a message. Values from FirstFreeKind on belong to the driver.
+const (
+	kindStatus = iota + 1
+	kindRaft
+	kindSubBlock
+	kindWantBodies
+	kindWantHistory
+	kindHistory
+	kindSnapshotChunk
+
+	FirstFreeKind = 0x80
+)
+
+// A Message is a peer's message that has passed every check that needs no state.
+type Message interface {
+	Read(*chain.Decoder)
+	check(network *chain.Network, from chain.Validator) error
+}
+
+// Decode reads and checks a peer's message. It is safe to call from any goroutine.
+// A sub-block is returned apart, as its signatures are cheaper to check in a batch.
+func Decode(network *chain.Network, from chain.Validator, data []byte) (Message, *chain.SubBlock, error) {
+	d := chain.NewDecoder(data)
+	var m Message
+	switch d.Uint8() {
+	case kindSubBlock:
+		sub, err := decodeSubBlock(network, d.Rest())
+		return nil, sub, err
+	case kindStatus:
+		m = new(status)
+	case kindRaft:
+		m = new(raftMessage)
+	case kindWantBodies:
+		m = new(wantBodies)
+	case kindWantHistory:
+		m = new(wantHistory)
+	case kindHistory:
+		m = new(history)
+	case kindSnapshotChunk:
+		m = new(snapshotChunk)
+	default:
+		return nil, nil, fmt.Errorf("%w: unknown kind of message", chain.ErrMalformed)
+	}
+	m.Read(d)
+	if err := d.Finish(); err != nil {
+		return nil, nil, err
+	}
+	if err := m.check(network, from); err != nil {
+		return nil, nil, err
+	}
+	return m, nil, nil
+}
+
+func encodeSubBlock(sub *chain.SubBlock) []byte {
+	return sub.Append(append(make([]byte, 0, chain.MinSubBlockSize+len(sub.Payments)*160), kindSubBlock))
+}
+
+func decodeSubBlock(network *chain.Network, data []byte) (*chain.SubBlock, error) {
+	sub, err := chain.Decode[chain.SubBlock](data)
+	if err == nil && (sub.Chain != network.ID || !network.Has(sub.Lane)) {
+		return nil, errors.New("a sub-block of another chain")
+	}
+	return sub, err
+}
+
+// unchecked is embedded in messages that decoding alone has checked.
+type unchecked struct{}
+
+func (unchecked) check(*chain.Network, chain.Validator) error { return nil }
+
+// A raftMessage comes with the partial block of each entry, or nil for an empty one.
+type raftMessage struct {
+	raftlog.Message
+	partials []*chain.Partial
+}
+
+func encodeRaft(m *raftlog.Message) []byte { return m.Append([]byte{kindRaft}) }
+
+func (m *raftMessage) check(network *chain.Network, from chain.Validator) error {
+	if (m.Kind == raftlog.KindAppend || m.Kind == raftlog.KindCanvass) && m.Term.Proposer() != from {
+		return fmt.Errorf("term %d is not validator %d's to lead", m.Term, from)
+	}
+	m.partials = make([]*chain.Partial, len(m.Entries))
+	previous := m.Place.Term
+	for i, entry := range m.Entries {
+		opens := entry.Term > previous
+		if previous = entry.Term; opens != (len(entry.Data) == 0) {
+			return errors.New("a term must open with an empty entry, and have no other")
+		} else if opens {
+			continue
+		}
+		partial, err := chain.Decode[chain.Partial](entry.Data)
+		if err != nil {
+			return err
+		}
+		if partial.Term != entry.Term || partial.Index != m.Place.Index+1+uint64(i) {
+			return errors.New("a partial block is not at the place that it names")
+		}
+		if err := network.VerifyHeader(&partial.Header); err != nil {
+			return err
+		}
+		m.partials[i] = partial
+	}
+	return nil
+}
+
+// wantBodies asks for sub-blocks.
+type wantBodies struct {
+	unchecked
+	refs []chain.Ref
+}
+
+func (m *wantBodies) encode() []byte {
+	b := chain.AppendCount([]byte{kindWantBodies}, len(m.refs))
+	for i := range m.refs {
+		b = m.refs[i].Append(b)
+	}
+	return b
+}
+
+func (m *wantBodies) Read(d *chain.Decoder) {
+	m.refs = make([]chain.Ref, d.Count(chain.MaxPartialSubBlocks, chain.RefSize))
+	for i := range m.refs {
+		m.refs[i].Read(d)
+	}
+}
+
+// wantHistory asks for locked partial blocks from a seq on, or with an offset
+// for more of the snapshot at that seq.
+type wantHistory struct {
+	unchecked
+	seq, offset uint64
+}
+
+func (m *wantHistory) encode() []byte { return appendNumbers([]byte{kindWantHistory}, m.seq, m.offset) }
+
+func (m *wantHistory) Read(d *chain.Decoder) { m.seq, m.offset = d.Uint64(), d.Uint64() }
+
+// history is a run of locked partial blocks, with a certificate for the last if the sender has one.
+type history struct {
+	wholes      []chain.Whole
+	certificate *chain.Certificate
+}
+
+func encodeHistory(wholes [][]byte, certificate *chain.Certificate) []byte {
+	b := chain.AppendCount([]byte{kindHistory}, len(wholes))
+	for _, whole := range wholes {
+		b = append(b, whole...)
+	}
+	if b = chain.AppendBool(b, certificate != nil); certificate != nil {
+		b = certificate.Append(b)
+	}
+	return b
+}
+
+func (m *history) Read(d *chain.Decoder) {
+	m.wholes = make([]chain.Whole, d.Count(maxHistoryRun, chain.HeaderSize))
+	for i := range m.wholes {
+		m.wholes[i].Read(d)
+	}
+	if d.Bool() {
+		m.certificate = new(chain.Certificate)
+		m.certificate.Read(d)
+	}
+}
+
+// check verifies the proposers' and the lane owners' signatures, which no hash
+// covers. The payers' are covered, and the certificate vouches for them.
+func (m *history) check(network *chain.Network, _ chain.Validator) error {
+	var owners chain.Batch
+	for i := range m.wholes {
+		if err := network.VerifyHeader(&m.wholes[i].Header); err != nil {
+			return err
+		}
+		for _, sub := range m.wholes[i].SubBlocks {
+			if !network.Has(sub.Lane) {
+				return errors.New("a sub-block of no lane")
+			}
+			owners.Add(network.Validators[sub.Lane], sub.ID, sub.Signature)
+		}
+	}
+	switch {
+	case !owners.Verify():
+		return fmt.Errorf("%w on a sub-block", chain.ErrSignature)
+	case m.certificate == nil:
+		return nil
+	case len(m.wholes) == 0 || m.certificate.Hash != m.wholes[len(m.wholes)-1].Hash:
+		return errors.New("a certificate for another partial block")
+	}
+	return network.VerifyCertificate(m.certificate)
+}
+
+// snapshotChunk is part of a snapshot. Only the whole can be checked.
+type snapshotChunk struct {
+	unchecked
+	seq, size, offset uint64
+	data              []byte
+}
+
+func (m *snapshotChunk) encode() []byte {
+	return append(appendNumbers([]byte{kindSnapshotChunk}, m.seq, m.size, m.offset), m.data...)
+}
+
+func (m *snapshotChunk) Read(d *chain.Decoder) {
+	m.seq, m.size, m.offset, m.data = d.Uint64(), d.Uint64(), d.Uint64(), d.Rest()
+	d.Require(m.size <= maxSnapshotSize && m.offset < m.size && len(m.data) > 0, "a chunk outside its snapshot")
+}
+
+func appendNumbers(b []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		b = binary.BigEndian.AppendUint64(b, n)
+	}
+	return b
+}

@@ -1,0 +1,76 @@
+package consensus
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"kestrel/chain"
+)
+
+const (
+	// maxUnlocked is how far a proposer streams beyond the last certificate.
+	maxUnlocked = 8
+	// rescueSlots is how far back a block may be dated after an outage, so that
+	// sub-blocks accepted meanwhile are included instead of dropped.
+	rescueSlots = 2
+	// rootPart is the part that signs the last block's state root. By then every
+	// voter has had time to finalize that block and compute its root.
+	rootPart = 4
+
+	never = time.Duration(math.MaxInt64)
+)
+
+// mayPropose reports whether the next partial block is ours to cut.
+func (c *Core) mayPropose() bool {
+	head := c.head()
+	return c.log.Leading() && (!head.Closes || head.Term < c.log.Term()) && head.Marks != nil
+}
+
+// propose cuts a partial block if one is due, and returns when to look again. It cuts only
+// one, so that a proposer who has fallen behind hears the votes and its peers in between.
+func (c *Core) propose() (wake time.Duration) {
+	if !c.mayPropose() || !c.roster.hasMajority() || len(c.partials) > maxUnlocked {
+		return never
+	}
+	header := c.nextHeader()
+	if due := c.steadyAt(dueAt(&header)); due > c.now.Steady {
+		return due
+	}
+	c.cutPartial(header)
+	return c.now.Steady
+}
+
+// nextHeader returns the numbering and slot of the next partial block.
+func (c *Core) nextHeader() chain.Header {
+	head, slot := c.head(), chain.SlotAt(c.chainTime())
+	header := head.Child()
+	if head.Closes && header.Slot < slot {
+		header.Slot = c.pool.Deadline(head.Marks, max(header.Slot, slot-rescueSlots), slot)
+	}
+	header.Closes = header.Part == chain.PartialsPerBlock || header.Slot < slot
+	return header
+}
+
+func (c *Core) cutPartial(header chain.Header) {
+	head := c.head()
+	header.Term, header.Index, header.Next = c.log.Term(), c.log.Last().Index+1, c.successor()
+	// After a failure several roots may be owed, and all but the newest are old enough.
+	if block := header.StateBlock + 1; (header.Part >= rootPart || block+1 < header.Block) && c.Replica.RootReady(block) {
+		if root, ok := c.Replica.StateRoot(block); ok {
+			header.StateBlock, header.StateRoot = block, root
+		}
+	}
+	b, err := c.build(c.tip(head.Seq), header, c.pool.Select(head.Marks, header.Slot, c.now.Steady))
+	if err != nil {
+		panic(fmt.Errorf("consensus: the pool selected what no block may hold: %w", err))
+	}
+	b.whole.Sign(c.Network.ID, c.Key)
+	b.executed.Header = b.whole.Header
+	c.log.Propose(b.whole.Partial.Append(nil))
+	c.sendAppends() // before the work of storing it
+	c.extend(b)     // but not shown: see onVote
+	c.earnBallot(header.Term)
+	c.noteProgress(c.log.Last())
+	c.counts.Proposed++
+}

@@ -1,0 +1,248 @@
+package consensus
+
+import (
+	"cmp"
+	"iter"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/raftlog"
+)
+
+const (
+	// patience is how long after the last sign of progress a proposer counts as lost.
+	patience = chain.PartialInterval + 130*time.Millisecond
+	// Each round that has failed adds backoff to the patience, up to maxBackoffs times.
+	backoff     = 200 * time.Millisecond
+	maxBackoffs = 10
+	// rollCall is how long a successor waits for live validators to say what they hold.
+	rollCall = 200 * time.Millisecond
+	// maxSuccessorLag is how many entries a successor's synced log may be behind when it is named.
+	maxSuccessorLag = 4
+	// triesForTheBest is how many rounds may pass without a lock before the best candidate is doubted.
+	triesForTheBest = 3
+)
+
+// turn tracks the current proposer's progress.
+//
+// The proposer changes in one of two ways. In a handover, the partial block
+// that closes a block names a successor, who campaigns on seeing it. In a
+// failover, a majority that has stalled opens a new round in which nobody leads.
+// That freezes their logs; they report them, and whoever holds the most campaigns.
+// So Raft itself keeps all that any live validator was shown.
+type turn struct {
+	progressAt time.Duration
+	newest     raftlog.Place // the furthest that any proposer has announced
+	supported  chain.Round   // the last round in which we backed a candidate
+	// holding is what we held as a failover's candidate, beyond some live validator's log.
+	holding   uint64
+	leaving   bool
+	leavingAt time.Duration
+	// slow holds still while nobody leads. All must rank the candidates alike, or two would split the vote.
+	slow bool
+}
+
+// noteProgress is called with the end of each append, even one that we cannot take yet.
+func (c *Core) noteProgress(p raftlog.Place) {
+	if p.Compare(c.turn.newest) > 0 {
+		c.turn.newest, c.turn.progressAt = p, c.now.Steady
+	}
+}
+
+// proposer returns whom we expect the next partial block from, if anyone.
+func (c *Core) proposer() (chain.Validator, bool) {
+	v := c.log.Term().Proposer()
+	if head := c.head(); head.Closes && head.Term == c.log.Term() {
+		v = head.Next
+	}
+	return v, c.Network.Has(v)
+}
+
+func (c *Core) stalled() bool {
+	if v, ok := c.proposer(); ok && v != c.Self && !c.roster.peers[v].live && c.turn.newest.Term <= c.log.Term() {
+		return true
+	}
+	// A round has failed if nobody led in it, or if it is over and locked nothing. Without the latter,
+	// a majority that needs longer than the patience to catch up would depose one leader after another.
+	round, led := c.log.Term().Round(), max(c.log.Last().Term, c.turn.newest.Term).Round()
+	failed := round - min(round, max(min(led, c.locked().Term.Round()+1), c.rejoin.fence))
+	return c.now.Steady-c.turn.progressAt > patience+backoff*time.Duration(min(failed, maxBackoffs))
+}
+
+// fit reports whether we should be given a turn.
+func (c *Core) fit() bool {
+	return c.rejoin.done && !c.turn.leaving && c.roster.hasMajority() && !c.turn.slow
+}
+
+// successor returns the next validator in the rotation that is live, fit, current, and no busier than most.
+func (c *Core) successor() chain.Validator {
+	for step := 1; step < c.Network.Size(); step++ {
+		v := chain.Validator((int(c.Self) + step) % c.Network.Size())
+		if p := &c.roster.peers[v]; p.live && p.fit && p.last.Index+maxSuccessorLag >= c.log.Last().Index &&
+			p.backlog <= c.roster.backlog+slowMargin {
+			return v
+		}
+	}
+	return c.Self
+}
+
+// rotate starts whatever change of proposer is due.
+//
+// It opens round r+1 only once a majority has synced round r. That keeps a
+// cut-off validator from deposing anyone, and is what makes a fence safe.
+func (c *Core) rotate() {
+	term, head := c.log.Term(), c.head()
+	round := term.Round()
+	if term != round.Start() {
+		c.turn.slow = c.roster.slow
+	}
+	switch {
+	case head.Closes && head.Term == term && head.Next == c.Self && c.rejoin.done && head.Marks != nil:
+		c.campaign(round + 1)
+	case c.roundHasFailed(round):
+		c.openRound(round + 1)
+	case term == round.Start() && c.chosen(round):
+		c.counts.Failovers++
+		c.Log.Info("taking over as proposer", "round", round, "after", head.Seq)
+		c.campaign(round)
+	}
+	if c.log.Leading() && c.disk.written.last.Term < c.log.Term() { // just elected
+		c.counts.Adopted += c.turn.holding
+		c.turn.holding = 0
+		c.noteProgress(c.log.Last())
+		c.earnBallot(c.log.Term())
+	}
+}
+
+func (c *Core) campaign(round chain.Round) {
+	c.turn.supported, c.turn.progressAt = round, c.now.Steady
+	c.log.Campaign(round)
+}
+
+func (c *Core) openRound(round chain.Round) {
+	c.turn.progressAt, c.turn.holding = c.now.Steady, 0
+	c.log.Raise(round.Start())
+}
+
+// roundHasFailed reports whether a majority has reached the round and has no hope of it:
+// they have stalled, or need validators that have restarted and may not take part in it.
+func (c *Core) roundHasFailed(round chain.Round) bool {
+	if c.disk.durable.term.Round() < round {
+		return false
+	}
+	stalled, present, voters, fenced := 0, 0, 0, 0
+	// Even a peer whose term is implausible counts. A liar may have led it there, and we may need it.
+	c.eachStance(c.roster.living(), func(_ chain.Validator, r *stance) {
+		if r.term.Round() < round {
+			return
+		}
+		if present++; r.stalled {
+			stalled++
+		}
+		if r.fence > round {
+			fenced++
+		} else if r.standing == trusted {
+			voters++
+		}
+	})
+	quorum := c.Network.Quorum()
+	// Just after a start, the voters that seem to be missing may only not have been heard yet.
+	heardAll := present == c.Network.Size() || present == c.roster.alive && c.now.Steady-c.rejoin.bootedAt > 2*silenceLimit
+	return stalled >= quorum || present >= quorum && fenced > 0 && voters < quorum && heardAll
+}
+
+// eachStance visits our own stance, and those of the peers.
+func (c *Core) eachStance(peers iter.Seq2[chain.Validator, *peer], visit func(chain.Validator, *stance)) {
+	visit(c.Self, new(c.stance()))
+	for v, p := range peers {
+		visit(v, &p.stance)
+	}
+}
+
+// joinRound follows a peer into a later round. A handover's round is left to its
+// canvass, which waits for the closing partial block.
+func (c *Core) joinRound(term chain.Term) {
+	round := term.Round()
+	missed := (c.stalled() || round > c.log.Term().Round()+1) && len(c.inbox) == 0
+	if round > c.log.Term().Round() && c.plausible(term) && (term == round.Start() || !c.rejoin.done || missed) {
+		c.openRound(round)
+	}
+}
+
+// chosen reports whether we are the one to campaign in a failover's round.
+func (c *Core) chosen(round chain.Round) bool {
+	if c.disk.durable.term < round.Start() || !c.mayJoin(round) || !c.maySupport(c.log.Last()) || c.head().Marks == nil {
+		return false
+	}
+	able, late, shortest := 1, 0, c.log.Last()
+	own, ahead := new(c.stance()), 0
+	for v, p := range c.credible() {
+		switch {
+		case p.term > round.Start():
+			return false // someone is campaigning already
+		case p.term < round.Start():
+			late++
+		case p.fence != 0 && p.fence <= round:
+			if able++; p.last.Compare(shortest) < 0 {
+				shortest = p.last
+			}
+			if p.reach < unreachable && c.outranks(v, &p.stance, c.Self, own) {
+				ahead++
+			}
+		}
+	}
+	c.turn.holding = c.log.Last().Index - min(shortest.Index, c.log.Last().Index)
+	return ahead == c.passedOver(round) && able >= c.Network.Quorum() && (late == 0 || c.now.Steady-c.turn.progressAt > rollCall)
+}
+
+// passedOver returns how many of the best candidates sit the round out. One that wins and then
+// reaches nobody has the longest log again, so after some tries every other round goes to the runner-up.
+func (c *Core) passedOver(round chain.Round) int {
+	if round < max(c.locked().Term.Round(), c.rejoin.fence)+triesForTheBest {
+		return 0
+	}
+	return int(round % 2)
+}
+
+// outranks orders the candidates of a failover: the longest log, then the fit, then the rotation.
+// The round turns the rotation too, so that one bad candidate cannot fail for ever.
+func (c *Core) outranks(v chain.Validator, r *stance, other chain.Validator, otherStance *stance) bool {
+	size := c.Network.Size()
+	first := int(r.last.Term.Proposer()) + int((c.log.Term().Round()-r.last.Term.Round())%chain.Round(size))
+	rank := func(v chain.Validator, r *stance) int {
+		if r.fit {
+			return (int(v) + size - first%size) % size
+		}
+		return (int(v)+size-first%size)%size + size
+	}
+	return cmp.Or(r.last.Compare(otherStance.last), rank(other, otherStance)-rank(v, r)) > 0
+}
+
+// answerCanvass lets Raft answer a candidate that could win. Others never reach
+// Raft, which would give up a healthy proposer for their higher term.
+func (c *Core) answerCanvass(p *parked, behind bool) error {
+	round, waited := p.Term.Round(), c.now.Steady-p.since
+	handover := round > c.log.Term().Round() && p.Place.Compare(c.log.Last()) > 0
+	switch {
+	case round <= c.turn.supported || p.Place.Compare(c.log.Last()) < 0:
+		return nil
+	case handover && (waited < orderPatience/2 || behind && waited < patience):
+		return errNotYet // once we answer, we can no longer take the closing partial block from its proposer
+	case !c.maySupport(p.Place):
+		return errNotYet
+	}
+	c.turn.supported, c.turn.progressAt = round, c.now.Steady
+	c.log.Step(p.from, p.Message)
+	return nil
+}
+
+// Leave starts a graceful stop: the lane closes, and we ask for no more turns.
+func (c *Core) Leave() { c.turn.leaving, c.turn.leavingAt = true, c.now.Steady }
+
+// Left reports whether the validator can now stop without anyone waiting for it.
+func (c *Core) Left() bool {
+	proposer, _ := c.proposer()
+	marks := c.locked().Marks
+	return c.turn.leaving && c.now.Steady-c.turn.leavingAt > 2*chain.PartialInterval &&
+		proposer != c.Self && c.log.Term().Proposer() != c.Self && (marks == nil || marks[c.Self].Compare(c.own.sent) >= 0)
+}

@@ -1,0 +1,102 @@
+package lane
+
+import (
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
+)
+
+const now = chain.Slot(3_600_000_000) // the first half of a second
+
+// payment returns a payment that is not signed: a lane takes only checked ones, and does not look.
+func payment(payer byte, nonce uint64, purchase byte, lifetime time.Duration) *chain.Payment {
+	expiry := chain.ExpiryAt(now.Start().Add(lifetime))
+	return &chain.Payment{Nonce: nonce, Purchase: chain.Purchase{Payer: chain.Address{payer}, Expiry: expiry}, ID: chain.ID{payer, purchase}}
+}
+
+func newLane() (*Lane, *chaintest.Network) {
+	n := chaintest.NewNetwork(2, 2, now)
+	return New(n.Network.ID, 1, n.ValidatorKeys[1], 7), n
+}
+
+func TestAdmission(t *testing.T) {
+	const life = chain.DefaultLifetime
+	first := payment(1, 5, 1, life)
+	for name, test := range map[string]struct {
+		payment *chain.Payment
+		slot    chain.Slot
+		refusal api.Code
+		noRoom  bool // it is accepted as the first payment was
+	}{
+		"a lower nonce":                 {payment: payment(1, 4, 2, life), slot: now},
+		"another payer's same nonce":    {payment: payment(2, 5, 2, life), slot: now},
+		"nonce reused":                  {payment: payment(1, 5, 2, life), slot: now, refusal: api.CodeNonceReused},
+		"nonce reused, another expiry":  {payment: payment(1, 5, 2, 2*life), slot: now + 19, refusal: api.CodeNonceReused},
+		"nonce reused after the expiry": {payment: payment(1, 5, 2, 2*life), slot: now + 20},
+		"replayed at once":              {payment: first, slot: now, noRoom: true},
+		"replayed in its last slot":     {payment: first, slot: now + 1, noRoom: true},
+		"sent again after that":         {payment: first, slot: now + 2},
+		"expired":                       {payment: payment(2, 1, 2, -time.Second), slot: now, refusal: api.CodeExpired},
+		"expires before the next block": {payment: payment(2, 1, 2, time.Second), slot: now + 1, refusal: api.CodeExpired},
+		"lasts just long enough":        {payment: payment(2, 1, 2, time.Second), slot: now},
+		"nearly the longest life":       {payment: payment(2, 1, 2, chain.MaxLifetime-2*time.Second), slot: now},
+		"too long a life":               {payment: payment(2, 1, 2, chain.MaxLifetime+time.Second), slot: now, refusal: api.CodeExpiryTooFar},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l, _ := newLane()
+			want, _ := l.Admit(first, now)
+			l.Cut(chain.Hash{})
+			got, refusal := l.Admit(test.payment, test.slot)
+			if test.refusal != 0 {
+				if refusal == nil || refusal.Code != test.refusal || refusal.Data.Scope != api.ScopeSend || l.Waiting() != 0 {
+					t.Fatalf("got %v, with %d waiting", refusal, l.Waiting())
+				}
+				return
+			}
+			if !test.noRoom {
+				want.Mark.Number, want.LastSlot = 2, test.slot+1
+			}
+			if refusal != nil || got != want || test.noRoom != (l.Waiting() == 0) {
+				t.Fatalf("got %+v, %v, with %d waiting; want %+v", got, refusal, l.Waiting(), want)
+			}
+		})
+	}
+}
+
+func TestTheHintAfterTooLongALifeIsEnough(t *testing.T) {
+	l, _ := newLane()
+	p := payment(1, 1, 1, 2*chain.MaxLifetime)
+	_, refusal := l.Admit(p, now)
+	later := chain.SlotAt(now.Start().Add(time.Duration(refusal.Data.RetryAfterMS) * time.Millisecond))
+	if _, refusal := l.Admit(p, later); refusal != nil {
+		t.Fatal(refusal)
+	}
+}
+
+func TestSubBlocksKeepWhatAcceptancesPromised(t *testing.T) {
+	l, n := newLane()
+	var promised []api.Acceptance
+	for i := range uint64(chain.MaxSubBlockPayments + 10) {
+		acceptance, _ := l.Admit(payment(1, i, 1, chain.DefaultLifetime), now+chain.Slot(i/(chain.MaxSubBlockPayments+5)))
+		promised = append(promised, acceptance)
+	}
+	cut, next := l.Cut(chain.Hash{9}), uint64(0)
+	for i, v := range cut {
+		sub := v.SubBlock()
+		if sub.Mark != (chain.Mark{Epoch: 7, Number: uint64(i + 1)}) || !n.Network.Validators[1].Verify(sub.ID, sub.Signature) {
+			t.Errorf("sub-block %d has the mark %v, or a bad signature", i, sub.Mark)
+		}
+		for _, p := range sub.Payments {
+			if p.Nonce != next || promised[next] != (api.Acceptance{Lane: 1, Mark: sub.Mark, LastSlot: sub.LastSlot}) {
+				t.Fatalf("payment %d is not where it was promised", next)
+			}
+			next++
+		}
+	}
+	if len(cut) != 3 || int(next) != len(promised) || l.Waiting() != 0 {
+		t.Errorf("%d sub-blocks hold %d payments, and %d wait", len(cut), next, l.Waiting())
+	}
+}

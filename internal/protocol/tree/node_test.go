@@ -1,0 +1,61 @@
+package tree_test
+
+import (
+	"testing"
+	"time"
+
+	"kestrel/internal/protocol/tree"
+)
+
+// The upstream's clock is a day ahead, and everything that it sends takes 5 ms.
+func TestWhatWaitedInTheSocketDoesNotLookFresh(t *testing.T) {
+	const skew, transit, link = 24 * time.Hour, 5 * ms, tree.Link(1)
+	node, now := tree.NewNode(1, []string{"seed"}, tree.Progress{}), time.Second
+	deliver := func(seq uint64, sent, echo time.Duration) {
+		tip := tree.Tip{Term: 1, Seq: seq}
+		node.Advanced(now, tree.Progress{Head: tip, Made: now}) // so that only the echoes can tell
+		node.Heard(now, link, tree.Status{Clock: sent + skew, Echo: echo, Head: tip, Path: []tree.ID{2}})
+		node.Step(now)
+	}
+	expect := func(stale bool, when string) {
+		t.Helper()
+		view := node.View()
+		if reason := view.Stale(now); (reason != "") != stale {
+			t.Fatalf("%s, the reason for being stale is %q", when, reason)
+		}
+	}
+	node.Step(now)
+	node.Connected(link)
+	node.Step(now)
+	now += 2 * transit
+	deliver(1, now-transit, now-2*transit)
+	node.Answered(now, link, true)
+	expect(false, "once following")
+
+	paused := now
+	now += 2 * time.Second
+	expect(true, "on waking")
+	for seq := uint64(2); seq <= 15; seq++ {
+		deliver(seq, paused+time.Duration(seq-1)*100*ms, 0)
+		expect(true, "in the backlog")
+	}
+	deliver(16, now-transit, 0)
+	expect(false, "after the backlog")
+}
+
+// Two nodes can each take the other before either hears of it.
+func TestALoopIsBrokenAtItsFirstStatus(t *testing.T) {
+	const self, other, link = tree.ID(1), tree.ID(2), tree.Link(1)
+	node, now := tree.NewNode(self, []string{"other"}, tree.Progress{}), time.Second
+	node.Step(now)
+	node.Connected(link)
+	node.Heard(now, link, tree.Status{Clock: now, Echo: now, Path: []tree.ID{9, other}})
+	node.Step(now)
+	if node.Answered(now, link, true); node.Upstream() != link {
+		t.Fatal("a sound neighbour was not followed")
+	}
+	node.Heard(now, link, tree.Status{Clock: now, Path: []tree.ID{9, self, other}})
+	if view := node.View(); node.Upstream() != 0 || len(view.Path) != 1 {
+		t.Fatalf("the node follows itself, along %v", view.Path)
+	}
+}

@@ -1,0 +1,157 @@
+// Package tree decides a read node's place in the relay tree: whom it dials, whom it
+// follows, when it moves, and when it is stale.
+//
+// It is pure. It has no sockets, clocks or goroutines: the driver reports what it
+// hears and when, and carries out the actions that Step returns. Every time is a
+// reading of one node's own monotonic clock, and no two clocks need to agree.
+package tree
+
+import (
+	"time"
+
+	"kestrel/chain"
+)
+
+const (
+	// MaxDepth is the most nodes on a path, the validator included.
+	MaxDepth = 24
+	// MaxAge is the age of a node that vouches for nothing.
+	MaxAge = time.Hour
+	// Heartbeat is the longest that a node goes without sending its Status. It is a little
+	// over the chain's rhythm, so that normally each one rides with a partial block.
+	Heartbeat = 130 * time.Millisecond
+
+	never = -2 * MaxAge
+)
+
+// A read node is stale as soon as one of these has passed. Each leaves time to
+// tell clients within 500 ms of losing the upstream or missing a partial block.
+const (
+	staleUnvouched = 420 * time.Millisecond // since a current validator last had no more than we have
+	staleBehind    = 350 * time.Millisecond // since we heard of a partial block that we still lack
+	staleIdle      = 500 * time.Millisecond // since the last partial block was due
+)
+
+// An ID names a running node. It is drawn at random at each start.
+type ID uint64
+
+// A Tip is the head of a branch.
+type Tip struct {
+	Term chain.Term
+	Seq  uint64
+}
+
+// Progress is how far a node's own chain goes.
+type Progress struct {
+	Head   Tip
+	Locked uint64
+	// Made is the head's place in the chain's own time: its slot, and its part of that.
+	Made time.Duration
+}
+
+// Lacks reports whether the tip would extend or supersede the chain.
+func (p Progress) Lacks(tip Tip) bool {
+	return tip.Seq > p.Locked && (tip.Term > p.Head.Term || tip.Term == p.Head.Term && tip.Seq > p.Head.Seq)
+}
+
+// A Status is what a node tells everyone who is linked to it. Only Head can be verified.
+type Status struct {
+	// Clock is the sender's when it sent this. Echo is the receiver's, from the ping that this answers, or zero.
+	Clock, Echo time.Duration
+	// Age says that so long before Clock, a current validator had nothing beyond Head.
+	Age  time.Duration
+	Head Tip
+	// Oldest is the first seq that the sender can serve.
+	Oldest uint64
+	// Path leads from the root, which has the Lane, to the sender. Cost is the delay along it.
+	Path []ID
+	Lane chain.Validator
+	Cost time.Duration
+	Room Room
+}
+
+// Room says whether a node would take another follower.
+type Room uint8
+
+// The amounts of room, from most to least.
+const (
+	Open Room = iota
+	// Filled and Crowded nodes take only followers in need. A Crowded one
+	// already has some, and would like as many to leave.
+	Filled
+	Crowded
+	Full
+)
+
+// A Capacity bounds what a node spends on those below it.
+type Capacity struct {
+	// Followers get the stream. Reserve more are taken if they have no working
+	// upstream, so that a repair never waits for the dead to give up their places.
+	Followers, Reserve int
+	// Links counts the followers and those who only listen to the Status.
+	Links int
+}
+
+// The capacities of the two kinds of node.
+var (
+	ValidatorCapacity = Capacity{Followers: 4, Reserve: 4, Links: 32}
+	ReaderCapacity    = Capacity{Followers: 12, Reserve: 4, Links: 96}
+)
+
+// Room returns the room of a node with so many followers.
+func (c Capacity) Room(followers int) Room {
+	switch {
+	case followers < c.Followers:
+		return Open
+	case followers >= c.Followers+c.Reserve:
+		return Full
+	case followers == c.Followers:
+		return Filled
+	}
+	return Crowded
+}
+
+// Admits reports whether there is room for one more follower.
+func (r Room) Admits(urgent bool) bool { return r == Open || urgent && r != Full }
+
+// A View is a read node's place in the tree at one moment. It never changes, and judges
+// staleness by the time of asking, so it is right even after the node was paused.
+type View struct {
+	// Upstream is the URL followed, if any.
+	Upstream string
+	Path     []ID
+	Lane     chain.Validator
+	Cost     time.Duration
+
+	vouched, behind, due time.Duration
+}
+
+// Stale says why the node cannot be taken for current, or nothing if it can.
+func (v *View) Stale(now time.Duration) (reason string) {
+	switch {
+	case now-v.vouched > staleUnvouched && v.Upstream == "":
+		return "no upstream"
+	case v.behind != never && now-v.behind > staleBehind:
+		return "behind the chain"
+	case now-v.vouched > staleUnvouched:
+		return "no recent word from a current validator"
+	case now-v.due > staleIdle:
+		return "no new partial block"
+	}
+	return ""
+}
+
+// CurrentFor returns how long it is until the node is stale, if it hears nothing more.
+func (v *View) CurrentFor(now time.Duration) time.Duration {
+	until := min(v.vouched+staleUnvouched, v.due+staleIdle)
+	if v.behind != never {
+		until = min(until, v.behind+staleBehind)
+	}
+	return max(until-now, 0)
+}
+
+// Age returns the Status.Age that the node may pass on.
+func (v *View) Age(now time.Duration) time.Duration { return min(now-v.vouched, MaxAge) }
+
+// Fresher reports whether followers would gain by hearing of this view after the last.
+func (v *View) Fresher(last *View) bool { return v.vouched != last.vouched }

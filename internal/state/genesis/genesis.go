@@ -1,0 +1,139 @@
+// Package genesis owns the files that a node is given: the genesis folder,
+// which every node of a network shares, and a key file, which is secret.
+package genesis
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel/chain"
+	"kestrel/internal/state/ledger"
+)
+
+// The files in a genesis folder.
+const (
+	networkFile  = "genesis.json"
+	accountsFile = "accounts.bin"
+)
+
+// A Genesis is a network with its opening accounts. It is immutable.
+type Genesis struct {
+	Network *chain.Network
+	Opening *ledger.Opening
+}
+
+// Build makes a genesis in memory. The accounts may come in any order.
+func Build(name string, validators []chain.PublicKey, accounts []chain.Account) (*Genesis, error) {
+	accounts = slices.Clone(accounts)
+	slices.SortFunc(accounts, func(a, b chain.Account) int { return bytes.Compare(a.Address[:], b.Address[:]) })
+	rows := make([]byte, 0, len(accounts)*ledger.RowSize)
+	for _, account := range accounts {
+		if account.Nonce != 0 {
+			return nil, fmt.Errorf("opening account %s has a nonce", account.Address)
+		}
+		rows = ledger.AppendRow(rows, account.Address, account.Balance)
+	}
+	return assemble(name, validators, rows)
+}
+
+func assemble(name string, validators []chain.PublicKey, rows []byte) (*Genesis, error) {
+	opening, err := ledger.NewOpening(rows)
+	if err != nil {
+		return nil, err
+	}
+	network, err := chain.NewNetwork(chain.Genesis{
+		Name: name, Validators: slices.Clone(validators),
+		Accounts: uint64(opening.Len()), Supply: opening.Supply(), AccountsHash: sha256.Sum256(rows),
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &Genesis{Network: network, Opening: opening}, nil
+}
+
+// Save writes the genesis into a folder, which it creates if need be.
+func (g *Genesis) Save(dir string) error {
+	text, err := json.MarshalIndent(g.Network.Genesis, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	if err := replaceFile(filepath.Join(dir, accountsFile), g.Opening.Rows()); err != nil {
+		return err
+	}
+	return replaceFile(filepath.Join(dir, networkFile), append(text, '\n'))
+}
+
+// replaceFile never writes in place, because a running node may have the old file mapped.
+func replaceFile(path string, data []byte) error {
+	draft := path + ".new"
+	if err := writeFile(draft, data, os.O_TRUNC, 0o644); err != nil {
+		return err
+	}
+	return os.Rename(draft, path)
+}
+
+func writeFile(path string, data []byte, flag int, mode os.FileMode) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|flag, mode)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// Load reads a genesis folder, and checks the accounts against genesis.json.
+// The accounts stay mapped into memory until the process ends.
+func Load(dir string) (*Genesis, error) {
+	g, err := load(dir)
+	if err != nil {
+		return nil, fmt.Errorf("genesis in %s: %w", dir, err)
+	}
+	return g, nil
+}
+
+func load(dir string) (*Genesis, error) {
+	text, err := os.ReadFile(filepath.Join(dir, networkFile))
+	if err != nil {
+		return nil, err
+	}
+	var stated chain.Genesis
+	if err := json.Unmarshal(text, &stated); err != nil {
+		return nil, fmt.Errorf("%s: %w", networkFile, err)
+	}
+	rows, err := mapFile(filepath.Join(dir, accountsFile))
+	if err != nil {
+		return nil, err
+	}
+	g, err := assemble(stated.Name, stated.Validators, rows)
+	if err != nil {
+		return nil, err
+	}
+	if n := g.Network; n.AccountsHash != stated.AccountsHash || n.Accounts != stated.Accounts || n.Supply != stated.Supply {
+		return nil, fmt.Errorf("%s is not the file that %s describes", accountsFile, networkFile)
+	}
+	return g, nil
+}
+
+func mapFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil || info.Size() == 0 {
+		return nil, err
+	}
+	return unix.Mmap(int(file.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED)
+}

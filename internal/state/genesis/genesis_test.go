@@ -1,0 +1,76 @@
+package genesis_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"kestrel/chain"
+	"kestrel/internal/state/genesis"
+)
+
+var validators = []chain.PublicKey{{1}, {2}}
+
+func TestGenesisSurvivesTheDiskAndNoticesAChange(t *testing.T) {
+	built, err := genesis.Build("test", validators, []chain.Account{{Address: chain.Address{9}, Balance: 5}, {Address: chain.Address{3}, Balance: 7}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	dir := t.TempDir()
+	if err := built.Save(dir); err != nil {
+		t.Fatal(err)
+	}
+	loaded, err := genesis.Load(dir)
+	if err != nil || loaded.Network.ID != built.Network.ID || loaded.Network.Supply != 12 || loaded.Opening.Balance(0) != 7 {
+		t.Fatalf("got %+v, %v", loaded, err)
+	}
+	rows := built.Opening.Rows()
+	rows[1]++
+	if err := os.WriteFile(filepath.Join(dir, "accounts.bin"), rows, 0o644); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := genesis.Load(dir); err == nil {
+		t.Fatal("a changed address went unnoticed")
+	}
+}
+
+func TestBuildRejects(t *testing.T) {
+	for name, accounts := range map[string][]chain.Account{
+		"a repeat":    {{Balance: 1}, {Balance: 2}},
+		"an overflow": {{Balance: 1 << 63}, {Address: chain.Address{1}, Balance: 1 << 63}},
+		"a nonce":     {{Nonce: 1}},
+	} {
+		if _, err := genesis.Build("test", validators, accounts); err == nil {
+			t.Errorf("%s was accepted", name)
+		}
+	}
+}
+
+func TestKeyFiles(t *testing.T) {
+	path, key := filepath.Join(t.TempDir(), "key"), chain.NewKey([32]byte{1})
+	if err := genesis.SaveKey(path, key); err != nil {
+		t.Fatal(err)
+	}
+	if genesis.SaveKey(path, chain.NewKey([32]byte{2})) == nil {
+		t.Error("a key was overwritten")
+	}
+	if loaded, err := genesis.LoadKey(path); err != nil || loaded.Public() != key.Public() {
+		t.Errorf("got %v", err)
+	}
+	if err := os.Chmod(path, 0o640); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := genesis.LoadKey(path); err == nil {
+		t.Error("a key that others can read was loaded")
+	}
+}
+
+func FuzzReadAccounts(f *testing.F) {
+	f.Add("address,balance\n" + chain.Address{1}.String() + ",12.50\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		if accounts, err := genesis.ReadAccounts(strings.NewReader(text)); err == nil && (len(accounts) == 0 || len(accounts) > strings.Count(text, "0x")) {
+			t.Fatalf("read %d accounts", len(accounts))
+		}
+	})
+}

@@ -1,0 +1,137 @@
+package ledger_test
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"testing"
+
+	"kestrel/chain"
+	"kestrel/internal/state/ledger"
+)
+
+// Slot now is the first of second 1000.
+const now chain.Slot = 2000
+
+// opening gives 100 to each of the accounts numbered from 1.
+func opening(accounts int) *ledger.Opening {
+	var rows []byte
+	for i := range accounts {
+		rows = ledger.AppendRow(rows, address(i+1), 100)
+	}
+	o, err := ledger.NewOpening(rows)
+	if err != nil {
+		panic(err)
+	}
+	return o
+}
+
+func address(i int) chain.Address { return chain.Address{byte(i >> 8), byte(i)} }
+
+func payment(payer, payee int, amount chain.Amount, expiry chain.Expiry) chain.Receipt {
+	p := chain.Purchase{Payer: address(payer), Payee: address(payee), Amount: amount, Expiry: expiry}
+	return chain.Receipt{ID: p.ID(chain.Hash{}), Purchase: p}
+}
+
+func TestExecute(t *testing.T) {
+	pay := func(payer, payee int, amount chain.Amount, want chain.Outcome) chain.Receipt {
+		r := payment(payer, payee, amount, 1010)
+		r.Outcome = want
+		return r
+	}
+	expiring := func(expiry chain.Expiry, want chain.Outcome) chain.Receipt {
+		r := payment(1, 2, 1, expiry)
+		r.Outcome = want
+		return r
+	}
+	const paid, declined, duplicate, void = chain.Paid, chain.Declined, chain.Duplicate, chain.Void
+	for _, c := range []struct {
+		name     string
+		receipts []chain.Receipt
+		balances []chain.Amount // of the accounts that exist afterwards, from 1
+	}{
+		{"a payment", []chain.Receipt{pay(1, 2, 30, paid)}, []chain.Amount{70, 130}},
+		{"all the payer has", []chain.Receipt{pay(1, 2, 100, paid)}, []chain.Amount{0, 200}},
+		{"a decline harms no neighbour", []chain.Receipt{pay(1, 2, 60, paid), pay(1, 2, 41, declined), pay(1, 2, 40, paid)}, []chain.Amount{0, 200}},
+		{"the largest amount", []chain.Receipt{pay(1, 2, math.MaxUint64, declined)}, []chain.Amount{100, 100}},
+		{"a payer without an account", []chain.Receipt{pay(3, 1, 1, declined)}, []chain.Amount{100, 100}},
+		{"a new account can spend at once", []chain.Receipt{pay(1, 3, 30, paid), pay(3, 2, 10, paid)}, []chain.Amount{70, 110, 20}},
+		{"a decline opens no account", []chain.Receipt{pay(1, 3, 101, declined)}, []chain.Amount{100, 100}},
+		{"paying oneself", []chain.Receipt{pay(1, 1, 100, paid), pay(1, 1, 101, declined)}, []chain.Amount{100, 100}},
+		{"a repeat", []chain.Receipt{pay(1, 2, 30, paid), pay(1, 2, 30, duplicate)}, []chain.Amount{70, 130}},
+		{"a decline uses up the id", []chain.Receipt{pay(1, 2, 150, declined), pay(2, 1, 99, paid), pay(1, 2, 150, duplicate)}, []chain.Amount{199, 1}},
+		{"a zero amount", []chain.Receipt{pay(1, 3, 0, void), pay(1, 3, 0, void)}, []chain.Amount{100, 100}},
+		{"the edges of a lifetime", []chain.Receipt{expiring(1000, void), expiring(1001, paid), expiring(1060, paid), expiring(1061, void)}, []chain.Amount{98, 102}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			l, got := ledger.New(opening(2)), slices.Clone(c.receipts)
+			layer := l.Execute(l.Base(), now, got)
+			if !slices.Equal(got, c.receipts) {
+				t.Errorf("got %v, want %v", got, c.receipts)
+			}
+			var balances []chain.Amount
+			for i := 1; i <= 3; i++ {
+				if balance, exists := l.Balance(layer, address(i)); exists {
+					balances = append(balances, balance)
+				}
+			}
+			if !slices.Equal(balances, c.balances) {
+				t.Errorf("the balances are %d, want %d", balances, c.balances)
+			}
+		})
+	}
+}
+
+func TestOpeningRejects(t *testing.T) {
+	one := slices.Clip(ledger.AppendRow(nil, address(1), 1<<63))
+	for name, rows := range map[string][]byte{
+		"half a row":        one[:20],
+		"a repeat":          ledger.AppendRow(one, address(1), 0),
+		"a wrong order":     ledger.AppendRow(one, address(0), 0),
+		"too much in total": ledger.AppendRow(one, address(2), 1<<63),
+	} {
+		if _, err := ledger.NewOpening(rows); err == nil {
+			t.Errorf("%s was accepted", name)
+		}
+	}
+}
+
+func imageOf(l *ledger.Ledger) []byte {
+	var image ledger.Image
+	for done := false; !done; {
+		done = l.Capture(&image)
+	}
+	data := image.Append(nil)
+	if len(data) != image.Size() {
+		panic("the image is not of the size that it states")
+	}
+	return data
+}
+
+func FuzzRestore(f *testing.F) {
+	l := ledger.New(opening(20))
+	l.Finalize(l.Execute(l.Base(), now, []chain.Receipt{payment(1, 30, 5, 1010), payment(2, 3, 500, 1011)}))
+	f.Add(imageOf(l))
+	f.Fuzz(func(t *testing.T, image []byte) {
+		restored, err := ledger.Restore(opening(20), &chain.Header{Seq: 1, Slot: now}, image)
+		if err != nil {
+			return
+		}
+		restored.Root(chain.Hash{})
+		if !bytes.Equal(imageOf(restored), image) {
+			t.Fatal("an image has two encodings")
+		}
+	})
+}
+
+func FuzzOpening(f *testing.F) {
+	f.Add(opening(9).Rows())
+	f.Fuzz(func(t *testing.T, rows []byte) {
+		o, err := ledger.NewOpening(rows)
+		for i := 0; err == nil && i < o.Len(); i++ {
+			if found, ok := o.Find(o.Address(i)); !ok || found != i {
+				t.Fatalf("account %d is found at %d, %v", i, found, ok)
+			}
+		}
+	})
+}

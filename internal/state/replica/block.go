@@ -1,0 +1,103 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/state/store"
+)
+
+// Block returns as much of a block as is shown. It fails with ErrNotFound for one that has not
+// begun, with ErrPruned, or with ErrNoBodies if sub-blocks are wanted and store.Wholes lacks them.
+func (r *Replica) Block(params api.BlockParams) (api.Block, error) {
+	v := r.published.Load()
+	opening, err := r.opening(v, cmp.Or(params.Number, v.tip(chain.Final).Header.Block))
+	if err != nil {
+		return api.Block{}, err
+	}
+	block := api.Block{Number: opening.Block, Slot: opening.Slot, AsOf: api.AsOf{Position: v.tip(chain.Provisional).Header.Position()}}
+	for seq := opening.Seq; seq <= v.shown && block.Anchor == nil; seq++ {
+		partial, err := r.partial(v, seq, params)
+		if err != nil {
+			return api.Block{}, err
+		}
+		block.Partials, block.Level = append(block.Partials, partial), v.level(seq)
+		if !partial.Header.Closes {
+			continue
+		}
+		if block.Level != chain.Final {
+			break
+		}
+		anchor, err := r.anchor(v, seq, seq)
+		if err != nil {
+			return api.Block{}, err
+		}
+		block.Anchor = &anchor
+	}
+	return block, nil
+}
+
+// opening returns the header of a block's first partial block.
+func (r *Replica) opening(v *view, block uint64) (*chain.Header, error) {
+	if block == 0 || block > v.tip(chain.Provisional).Header.Block {
+		return nil, fmt.Errorf("block %d: %w", block, ErrNotFound)
+	}
+	for _, e := range v.entries {
+		if e.Header.Block == block && e.Header.Part == 1 {
+			return &e.Header, nil
+		}
+	}
+	row, err := r.store.Get(store.Blocks, block)
+	switch {
+	case err != nil:
+		return nil, err
+	case row == nil:
+		return nil, fmt.Errorf("block %d is %w", block, ErrPruned)
+	case len(row) != 8:
+		return nil, r.damaged(fmt.Errorf("block %d has no first partial block", block))
+	}
+	return r.header(v, be.Uint64(row))
+}
+
+func (r *Replica) partial(v *view, seq uint64, params api.BlockParams) (api.Partial, error) {
+	header, err := r.header(v, seq)
+	if err != nil {
+		return api.Partial{}, err
+	}
+	partial := api.Partial{Header: *header}
+	if partial.Certificate, err = r.certificate(v, seq); err != nil {
+		return api.Partial{}, err
+	}
+	if params.Receipts {
+		frame, err := r.frame(v, seq)
+		if err != nil {
+			return api.Partial{}, err
+		}
+		partial.Receipts = frame.Receipts
+	}
+	if params.SubBlocks {
+		err = r.addBodies(&partial)
+	}
+	return partial, err
+}
+
+func (r *Replica) addBodies(partial *api.Partial) error {
+	row, err := r.store.Get(store.Wholes, partial.Header.Seq)
+	if row == nil {
+		return cmp.Or(err, ErrNoBodies)
+	}
+	whole, err := chain.Decode[chain.Whole](row)
+	if err != nil {
+		return r.damaged(err)
+	}
+	if whole.Hash != partial.Header.Hash {
+		return ErrNoBodies // they belong to another branch
+	}
+	partial.Marks = whole.Marks
+	for _, sub := range whole.SubBlocks {
+		partial.SubBlocks = append(partial.SubBlocks, sub.Append(nil))
+	}
+	return nil
+}

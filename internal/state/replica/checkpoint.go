@@ -1,0 +1,188 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"kestrel/chain"
+	"kestrel/internal/state/ledger"
+	"kestrel/internal/state/store"
+)
+
+// checkpoints tracks the snapshots on the disk, and the one on its way there.
+type checkpoints struct {
+	// captured waits for its root to be certified. It and nextPrune are the writer's.
+	captured  *Checkpoint
+	nextPrune uint64
+
+	// saveMu is held to change the files. saved lists those in use, by rising seq.
+	saveMu sync.Mutex
+	saved  atomic.Pointer[[]store.Checkpoint]
+}
+
+func (c *checkpoints) list() []store.Checkpoint { return *c.saved.Load() }
+
+// A Checkpoint is the ledger at the end of a final block, ready to be saved.
+// Saved, it is where Open starts from, and the snapshot that other nodes load.
+type Checkpoint struct {
+	replica *Replica
+	closing chain.Header
+	root    chain.Hash // zero if lazy roots have saved computing it
+	image   *ledger.Image
+}
+
+func (r *Replica) checkpointDue(block uint64) bool {
+	every, waiting := r.options.CheckpointEvery, r.checkpoints.captured
+	// One that still waits for its root is not replaced, or with late roots none would ever be saved.
+	return block%every == r.options.CheckpointPhase%every && (waiting == nil || r.certified(waiting))
+}
+
+func (r *Replica) certified(c *Checkpoint) bool {
+	return r.Locked().Header.StateBlock >= c.closing.Block
+}
+
+func (r *Replica) captureBase() {
+	if b := &r.backlog; r.ledger.Capture(b.image) {
+		r.checkpoints.captured = &Checkpoint{replica: r, closing: b.base, root: b.roots[b.base.Block], image: b.image}
+		b.image = nil
+	}
+}
+
+// Checkpoint returns a checkpoint that is ready, once, or nil. It is cheap. It is the writer's.
+func (r *Replica) Checkpoint() *Checkpoint {
+	c := r.checkpoints.captured
+	if c == nil || !r.certified(c) {
+		return nil
+	}
+	r.checkpoints.captured = nil
+	return c
+}
+
+// Save writes the checkpoint, and syncs the store. It is heavy, and may run on any goroutine.
+// After an error the node must stop.
+func (c *Checkpoint) Save() error {
+	r := c.replica
+	r.checkpoints.saveMu.Lock()
+	defer r.checkpoints.saveMu.Unlock()
+	if seq, _, _ := r.Snapshot(); seq >= c.closing.Seq {
+		return nil // a later one got there first
+	}
+	v := r.published.Load()
+	signing, err := r.signer(v, &c.closing, c.root)
+	if err != nil {
+		return err
+	}
+	anchor, err := r.anchor(v, c.closing.Seq, signing)
+	if err != nil {
+		return err
+	}
+	return r.saveSnapshot(c.closing.Seq, encodeSnapshot(&anchor, c.image))
+}
+
+// signer returns the seq of the first header that signs a block's root, which must be certified.
+func (r *Replica) signer(v *view, closing *chain.Header, root chain.Hash) (uint64, error) {
+	var signed chain.Hash
+	seq, err := r.seek(v, closing.Seq+1, func(h *chain.Header) bool {
+		signed = h.StateRoot
+		return h.StateBlock >= closing.Block
+	})
+	if err == nil && root != (chain.Hash{}) && signed != root {
+		err = r.damaged(fmt.Errorf("this node's ledger at block %d is not the one that the validators certified", closing.Block))
+	}
+	return seq, err
+}
+
+// saveSnapshot writes a snapshot that is later than all in use, and removes those that are
+// no longer needed. The caller holds saveMu.
+func (r *Replica) saveSnapshot(seq uint64, data []byte) error {
+	// Open uses only a checkpoint that the rows have reached. The latest
+	// that is sure to be such a one stays, also for peers that are loading it.
+	durable, err := r.committedProgress()
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(r.store.Sync(), r.store.WriteCheckpoint(seq, data)); err != nil {
+		return err
+	}
+	keep := r.checkpoints.list()
+	for len(keep) > 1 && keep[1].Seq <= durable.indexed {
+		keep = keep[1:]
+	}
+	keep = append(slices.Clone(keep), store.Checkpoint{Seq: seq, Size: len(data)})
+	r.checkpoints.saved.Store(&keep)
+	return r.removeUnused()
+}
+
+func (r *Replica) removeUnused() error {
+	files, err := r.store.Checkpoints()
+	for _, file := range files {
+		if !slices.Contains(r.checkpoints.list(), file) {
+			err = cmp.Or(err, r.store.RemoveCheckpoint(file.Seq))
+		}
+	}
+	return err
+}
+
+// Snapshot returns the seq and size of the latest saved checkpoint.
+func (r *Replica) Snapshot() (seq uint64, size int, ok bool) {
+	saved := r.checkpoints.list()
+	if len(saved) == 0 {
+		return 0, 0, false
+	}
+	return saved[len(saved)-1].Seq, saved[len(saved)-1].Size, true
+}
+
+// SnapshotChunk reads at most limit bytes of the latest snapshot or the one before.
+// It returns nil past the end, or if that snapshot is gone.
+func (r *Replica) SnapshotChunk(seq uint64, offset, limit int) []byte {
+	// A failure of the store stops the node by way of Store.Err.
+	chunk, _ := r.store.ReadCheckpoint(seq, offset, limit)
+	return chunk
+}
+
+// Restore verifies another node's snapshot, saves it, and jumps to its block, which becomes
+// Head. What was provisional is dropped, older history stays, and subscribers get a reset.
+// The jump is durable with the next Commit. It is heavy, and the writer's.
+func (r *Replica) Restore(data []byte) error { return r.RestoreBeyond(r.draft.locked, data) }
+
+// RestoreBeyond is like Restore, but refuses a snapshot that does not lie beyond seq.
+func (r *Replica) RestoreBeyond(seq uint64, data []byte) error {
+	s, err := chain.Decode[snapshot](data)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrFalseSnapshot, err)
+	}
+	closing := s.closing()
+	if closing.Seq <= max(seq, r.draft.locked) {
+		return ErrOldSnapshot
+	}
+	restored, backlog, err := s.verify(r.genesis)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrFalseSnapshot, err)
+	}
+	r.checkpoints.saveMu.Lock()
+	defer r.checkpoints.saveMu.Unlock()
+	if err := r.saveSnapshot(closing.Seq, data); err != nil {
+		return err
+	}
+	r.closeHistory(closing)
+	r.store.Put(store.Headers, closing.Seq, closing.Append(nil))
+	r.startAt(restored, backlog)
+	r.indexed = closing.Seq
+	r.saveProgress()
+	return nil
+}
+
+// closeHistory puts all that is final in the index, before a jump to a later block.
+func (r *Replica) closeHistory(next *chain.Header) {
+	for len(r.backlog.unmerged) > 0 {
+		r.advance()
+	}
+	for _, bucket := range r.ledger.Remembered() {
+		r.index(bucket)
+	}
+	r.draft.history = r.draft.history.jump(&r.Final().Header, next)
+	r.dropAbove(r.draft.locked)
+}

@@ -1,0 +1,139 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"kestrel/chain"
+	"kestrel/internal/state/genesis"
+	"kestrel/internal/state/ledger"
+)
+
+var be = binary.BigEndian
+
+// minReceiptSize is the fewest bytes that a receipt takes in a frame.
+const minReceiptSize = 6
+
+// transferMark stands for the length of a reference in a transfer's receipt, where the transaction follows the payer.
+const transferMark = 63
+
+// AppendFrame appends a frame in the compact form that disks and relays use.
+// It leaves out what the reader can work out: ids, and the addresses of opening accounts.
+func AppendFrame(b []byte, f *chain.Frame, g *genesis.Genesis) []byte {
+	return appendReceipts(f.Header.Append(b), f.Receipts, f.Header.Slot, g.Opening)
+}
+
+func appendReceipts(b []byte, receipts []chain.Receipt, slot chain.Slot, opening *ledger.Opening) []byte {
+	for i := range opening.Warmed(receipts) {
+		r := &receipts[i]
+		if r.Transfer != nil {
+			b = append(b, transferMark<<2|byte(r.Outcome-chain.Paid), byte(r.Lane))
+			b = r.Transfer.Append(appendAccount(b, r.Payer, opening))
+			continue
+		}
+		b = append(b, byte(len(r.Reference))<<2|byte(r.Outcome-chain.Paid), byte(r.Lane))
+		b = appendAccount(appendAccount(b, r.Payer, opening), r.Payee, opening)
+		b = binary.AppendUvarint(b, uint64(r.Amount))
+		b = binary.AppendUvarint(b, uint64(r.Expiry-secondOf(slot)))
+	}
+	// The references come last, so that one allocation can hold them all.
+	for i := range receipts {
+		b = append(b, receipts[i].Reference...)
+	}
+	return b
+}
+
+// DecodeFrame reads what AppendFrame wrote, and checks the receipts against the header.
+// It checks neither the signature nor the outcomes, and does not keep data.
+func DecodeFrame(data []byte, g *genesis.Genesis) (*chain.Frame, error) {
+	f, d := new(chain.Frame), chain.NewDecoder(data)
+	f.Header.Read(d)
+	count := int(f.Header.Count)
+	if count > chain.MaxPartialPayments || count*minReceiptSize > len(data) {
+		return nil, fmt.Errorf("%w: too many receipts", chain.ErrMalformed)
+	}
+	f.Receipts = make([]chain.Receipt, count)
+	readReceipts(d, f.Receipts, f.Header.Slot, g)
+	if err := d.Finish(); err != nil {
+		return nil, err
+	}
+	if err := identify(f, g.Network); err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+// identify sets the receipts' ids, and checks the receipts against the header.
+func identify(f *chain.Frame, network *chain.Network) error {
+	for i := range f.Receipts {
+		setID(&f.Receipts[i], network)
+	}
+	if chain.ReceiptsRoot(f.Receipts) != f.Header.Receipts {
+		return fmt.Errorf("%w: the receipts of partial block %d differ from its header", chain.ErrMalformed, f.Header.Seq)
+	}
+	return nil
+}
+
+func setID(r *chain.Receipt, network *chain.Network) {
+	if r.Transfer == nil {
+		r.ID = r.Purchase.ID(network.ID)
+	}
+}
+
+// readReceipts fills the receipts from what appendReceipts wrote, but leaves the ids of purchases unset.
+func readReceipts(d *chain.Decoder, receipts []chain.Receipt, slot chain.Slot, g *genesis.Genesis) {
+	lengths := make([]uint8, len(receipts))
+	for i := range receipts {
+		r, packed := &receipts[i], d.Uint8()
+		r.Outcome, r.Lane, r.Payer = chain.Paid+chain.Outcome(packed&3), chain.Validator(d.Uint8()), readAccount(d, g.Opening)
+		d.Require(r.Lane < chain.MaxValidators, "no such lane")
+		if packed>>2 == transferMark {
+			r.Transfer, r.Purchase, r.ID = chain.ReadTransfer(d, g.Network.ID, r.Payer)
+			continue
+		}
+		lengths[i], r.Payee, r.Amount = packed>>2, readAccount(d, g.Opening), chain.Amount(d.Uvarint())
+		lifetime := d.Uvarint()
+		d.Require(lifetime>>32 == 0, "no such expiry")
+		r.Expiry = secondOf(slot) + chain.Expiry(lifetime)
+	}
+	readReferences(d, receipts, lengths)
+}
+
+func readReferences(d *chain.Decoder, receipts []chain.Receipt, lengths []uint8) {
+	total := 0
+	for _, length := range lengths {
+		total += int(length)
+	}
+	text := string(d.Take(total))
+	if len(text) < total {
+		return
+	}
+	for i, length := range lengths {
+		receipts[i].Reference, text = text[:length], text[length:]
+		d.Require(chain.CheckReference(receipts[i].Reference) == nil, "bad reference")
+	}
+}
+
+// secondOf is the origin of a frame's expiries. Their distance from it wraps around at 32 bits.
+func secondOf(slot chain.Slot) chain.Expiry { return chain.Expiry(slot / 2) }
+
+func appendAccount(b []byte, address chain.Address, opening *ledger.Opening) []byte {
+	if i, ok := opening.Find(address); ok {
+		return binary.AppendUvarint(b, uint64(i)+1)
+	}
+	return append(append(b, 0), address[:]...)
+}
+
+func readAccount(d *chain.Decoder, opening *ledger.Opening) (address chain.Address) {
+	switch n := d.Uvarint(); {
+	case n > uint64(opening.Len()):
+		d.Require(false, "no such opening account")
+	case n > 0:
+		address = opening.Address(int(n - 1))
+	default:
+		d.Fill(address[:])
+		_, found := opening.Find(address)
+		d.Require(!found, "an opening account given by its address")
+	}
+	return address
+}

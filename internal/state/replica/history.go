@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"math"
+	"slices"
+
+	"kestrel/chain"
+	"kestrel/internal/state/store"
+)
+
+// A span is an unbroken stretch of history. Each jump to a snapshot starts a new one.
+type span struct {
+	// The frames after this seq are held, and so is its header, which closes a block.
+	after uint64
+	// The replica knows every settled purchase whose last slot is at least from and below until.
+	// That reaches back before the span's frames, because a snapshot brings its replay memory.
+	from, until chain.Slot
+}
+
+const (
+	spanSize = 3 * 8
+	endless  = chain.Slot(math.MaxUint64)
+	// maxSpans bounds the list. The rows of older spans stay, but their silence proves nothing.
+	maxSpans = 64
+)
+
+// A history lists spans, the oldest first. The last one is endless and leads to the head.
+type history []span
+
+func (h history) latest() span { return h[len(h)-1] }
+
+// covers reports whether a purchase with this expiry, if the replica does not know it, was never settled.
+func (h history) covers(expiry chain.Expiry) bool {
+	last := expiry.LastSlot()
+	return slices.ContainsFunc(h, func(s span) bool { return s.from <= last && last < s.until })
+}
+
+// jump ends the latest span at one final block, and starts another at a later one.
+func (h history) jump(from, to *chain.Header) history {
+	h[len(h)-1].until = from.Slot + 1
+	h = append(h, span{after: to.Seq, from: to.Slot + 1, until: endless})
+	return h[max(len(h)-maxSpans, 0):]
+}
+
+// cut gives up everything before the header that opens a block.
+func (h history) cut(opening *chain.Header) history {
+	for len(h) > 1 && h[1].after < opening.Seq {
+		h = h[1:]
+	}
+	h[0].after = max(h[0].after, opening.Seq-1)
+	for i := range h {
+		h[i].from = max(h[i].from, opening.Slot)
+	}
+	return h
+}
+
+// progress is the row that says what the other rows amount to.
+type progress struct {
+	locked uint64
+	// indexed closes the latest block whose forgotten purchases are in the index.
+	// Starting from a checkpoint beyond it would leave a hole there.
+	indexed uint64
+	history history
+}
+
+func (r *Replica) saveProgress() {
+	b := be.AppendUint64(be.AppendUint64(nil, r.draft.locked), r.indexed)
+	b = chain.AppendCount(b, len(r.draft.history))
+	for _, s := range r.draft.history {
+		b = be.AppendUint64(be.AppendUint64(be.AppendUint64(b, s.after), uint64(s.from)), uint64(s.until))
+	}
+	r.store.Put(store.Progress, 0, b)
+}
+
+// Read reads what saveProgress wrote.
+func (p *progress) Read(d *chain.Decoder) {
+	p.locked, p.indexed = d.Uint64(), d.Uint64()
+	p.history = make(history, d.Count(maxSpans, spanSize))
+	d.Require(len(p.history) > 0, "no history")
+	for i := range p.history {
+		p.history[i] = span{after: d.Uint64(), from: chain.Slot(d.Uint64()), until: chain.Slot(d.Uint64())}
+	}
+}
+
+func (r *Replica) committedProgress() (*progress, error) {
+	row, err := r.store.GetCommitted(store.Progress, 0)
+	if row == nil {
+		return &progress{history: history{{until: endless}}}, err
+	}
+	p, err := chain.Decode[progress](row)
+	return p, r.damaged(err)
+}
+
+// prune deletes the blocks beyond the retention, and reports whether it did. It keeps all
+// that follows a saved checkpoint: Open replays that, and so does a peer that loads it.
+func (r *Replica) prune() bool {
+	c, final, retain := &r.checkpoints, r.Final().Header.Block, r.options.Retain
+	// Each deletion of a range costs the engine a little for a long time, so they are spaced out.
+	stride := min(max(retain/8, 1), r.options.CheckpointEvery)
+	saved := c.list()
+	if retain == 0 || final <= retain || final < c.nextPrune || len(saved) == 0 {
+		return false
+	}
+	c.nextPrune = final + stride
+	v := r.published.Load()
+	oldest, err := r.header(v, saved[0].Seq)
+	if err != nil {
+		return false
+	}
+	opening, err := r.opening(v, min(final-retain+1, oldest.Block))
+	if err != nil || opening.Seq <= r.draft.history[0].after+1 {
+		return false // the block lies in a gap or is already the oldest, or the store has failed
+	}
+	r.deleteBefore(opening)
+	return true
+}
+
+func (r *Replica) deleteBefore(opening *chain.Header) {
+	// Readers check the history after they miss a row, so it must shrink first.
+	r.draft.history = r.draft.history.cut(opening)
+	r.publish()
+	r.saveProgress()
+	r.store.DeleteBelow(store.Blocks, opening.Block)
+	r.store.DeleteBelow(store.Headers, opening.Seq-1)
+	r.store.DeleteBelow(store.Receipts, runKey(opening.Seq, 0))
+	r.store.DeleteBelow(store.Purchases, uint64(secondOf(opening.Slot))+1)
+	for _, table := range []store.Table{store.Certificates, store.Wholes} {
+		r.store.DeleteBelow(table, opening.Seq)
+	}
+}

@@ -1,0 +1,132 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"kestrel/chain"
+	"kestrel/internal/state/genesis"
+	"kestrel/internal/state/ledger"
+	"kestrel/internal/state/store"
+)
+
+// Open loads the latest checkpoint and executes the stored partial blocks after it, locked
+// or not. Only the locked ones are shown. If the data is bad, the error wraps store.ErrCorrupt.
+// The caller becomes the writer.
+func Open(g *genesis.Genesis, s *store.Store, o Options) (*Replica, error) {
+	o.CheckpointEvery = cmp.Or(o.CheckpointEvery, 60)
+	r := &Replica{genesis: g, store: s, options: o}
+	stored, err := r.committedProgress()
+	if err != nil {
+		return nil, err
+	}
+	r.draft.history, r.indexed = stored.history, stored.indexed
+	if err := cmp.Or(r.loadTransferLists(), r.loadCheckpoint()); err != nil {
+		return nil, err
+	}
+	if err := r.replay(stored.locked); err != nil {
+		return nil, err
+	}
+	// The first root hashes every account. Left to Work, that would compete with the first payments.
+	for hashed := o.LazyRoots; !hashed; {
+		hashed = r.ledger.Hash()
+	}
+	r.saveProgress() // the replay may have put one from halfway
+	return r, nil
+}
+
+// loadCheckpoint starts from the latest checkpoint that the rows have reached, or from the genesis.
+// A later one was saved just before a crash that lost the rows which go with it.
+func (r *Replica) loadCheckpoint() error {
+	saved, err := r.store.Checkpoints()
+	if err != nil {
+		return err
+	}
+	saved = slices.DeleteFunc(saved, func(c store.Checkpoint) bool { return c.Seq > r.indexed })
+	r.checkpoints.saved.Store(&saved)
+	if err := r.removeUnused(); err != nil {
+		return err
+	}
+	seq, size, ok := r.Snapshot()
+	if !ok {
+		r.startAt(ledger.New(r.genesis.Opening), backlog{base: r.genesis.Network.Origin().Header, roots: map[uint64]chain.Hash{}})
+		return nil
+	}
+	data, err := r.store.ReadCheckpoint(seq, 0, size)
+	if err != nil {
+		return err
+	}
+	s, err := chain.Decode[snapshot](data)
+	if err != nil {
+		return r.damaged(err)
+	}
+	restored, backlog, err := s.verify(r.genesis)
+	if err != nil {
+		return r.damaged(err)
+	}
+	r.startAt(restored, backlog)
+	return nil
+}
+
+// startAt makes a ledger's block the whole chain in memory.
+func (r *Replica) startAt(l *ledger.Ledger, b backlog) {
+	v := &r.draft
+	v.entries = []entry{{Executed: &Executed{Frame: chain.Frame{Header: b.base}, layer: l.Base()}}}
+	v.final, v.locked, v.shown, v.term = b.base.Seq, b.base.Seq, b.base.Seq, b.base.Term
+	r.backlog, r.checkpoints.captured = b, nil
+	r.ledgerMu.Lock()
+	defer r.ledgerMu.Unlock()
+	r.ledger = l
+	r.publish()
+}
+
+func (r *Replica) replay(locked uint64) error {
+	// Roots that are already certified need not be computed again.
+	if row, err := r.store.Get(store.Headers, locked); err != nil {
+		return err
+	} else if header, err := chain.Decode[chain.Header](row); err == nil {
+		r.backlog.signed = header.StateBlock
+	}
+	for {
+		row, err := r.store.Get(store.Headers, r.Head().Header.Seq+1)
+		if err != nil {
+			return err
+		}
+		if row == nil {
+			break
+		}
+		if err := r.replayFrame(row); err != nil {
+			return err
+		}
+	}
+	if r.draft.locked != locked {
+		return r.damaged(fmt.Errorf("partial block %d was locked, but the stored chain is locked up to %d", locked, r.draft.locked))
+	}
+	return nil
+}
+
+func (r *Replica) replayFrame(row []byte) error {
+	header, err := chain.Decode[chain.Header](row)
+	if err != nil {
+		return r.damaged(err)
+	}
+	frame, err := r.loadFrame(header)
+	if err != nil {
+		return r.damaged(err)
+	}
+	executed, err := r.Verify(r.Head(), frame)
+	if err != nil {
+		return r.damaged(err)
+	}
+	r.extend(executed)
+	if row, err = r.store.Get(store.Certificates, executed.Header.Seq); row == nil {
+		return err
+	}
+	certificate, err := chain.Decode[chain.Certificate](row)
+	if err != nil || certificate.Seq != executed.Header.Seq || certificate.Hash != executed.Header.Hash {
+		return r.damaged(fmt.Errorf("partial block %d has a bad certificate", executed.Header.Seq))
+	}
+	r.lock(certificate)
+	return nil
+}

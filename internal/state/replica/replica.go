@@ -1,0 +1,231 @@
+// Package replica owns a node's verified copy of the chain: the ledger, the
+// frames and certificates, their history on disk, and the feed of events.
+// Validators and read nodes run the same replica.
+//
+// It has no sockets, clocks or goroutines. One goroutine, the writer, makes the
+// calls that change it; they Put into the store, and the writer Commits, so that
+// its own rows go in the same batch. The writer has already checked signatures
+// and certificates. Methods that are not marked as the writer's may be called
+// from any goroutine, and never make the writer wait for a disk.
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"kestrel/chain"
+	"kestrel/internal/state/genesis"
+	"kestrel/internal/state/ledger"
+	"kestrel/internal/state/store"
+)
+
+// The reasons why a question has no answer here.
+var (
+	ErrPruned   = errors.New("outside the history that this node holds")
+	ErrNotFound = errors.New("not found")
+	ErrNoBodies = errors.New("this node does not hold the sub-blocks")
+	ErrBusy     = errors.New("too many proofs are waiting")
+)
+
+// Options say how much a replica keeps, and when it does its heavy work.
+type Options struct {
+	// A checkpoint is due at each block whose number is CheckpointPhase modulo
+	// CheckpointEvery (default 60). Nodes with different phases never all do that work at once.
+	CheckpointEvery, CheckpointPhase uint64
+	// Retain is the least number of final blocks kept as history. 0 keeps all.
+	Retain uint64
+	// LazyRoots computes a state root only when a proof or a checkpoint needs it.
+	LazyRoots bool
+}
+
+const (
+	// recentFrames is how many final partial blocks stay in memory, for readers that are a little late.
+	recentFrames = 15
+	// revokedFrames is how many revoked partial blocks are kept, to list their receipts.
+	revokedFrames = 32
+)
+
+// An Executed is a partial block with the ledger that it leads to. Once adopted, it must not change.
+type Executed struct {
+	chain.Frame
+	layer *ledger.Layer
+}
+
+// A Replica is a node's copy of the chain.
+type Replica struct {
+	genesis *genesis.Genesis
+	store   *store.Store
+	options Options
+
+	// draft is the writer's state, and published its latest copy, for everyone else.
+	draft     view
+	published atomic.Pointer[view]
+
+	// ledgerMu is held to change the ledger's base, and by readers to look an entry up.
+	ledgerMu sync.RWMutex
+	ledger   *ledger.Ledger
+
+	backlog     backlog
+	indexed     uint64 // see progress
+	lists       transferLists
+	proofs      proofQueue
+	checkpoints checkpoints
+	frames      recall[chain.Frame]
+	trees       recall[chain.Tree]
+	encoded     []byte // the writer's scratch space
+}
+
+// Head returns the latest adopted partial block, shown or not. It is the writer's.
+func (r *Replica) Head() *Executed { return r.draft.entries[len(r.draft.entries)-1].Executed }
+
+// Locked returns the latest locked partial block. It is the writer's.
+func (r *Replica) Locked() *Executed { return r.At(r.draft.locked) }
+
+// Final returns the partial block that closes the latest final block. It is the writer's.
+func (r *Replica) Final() *Executed { return r.At(r.draft.final) }
+
+// At returns a partial block from Final to Head, or nil. It is the writer's.
+func (r *Replica) At(seq uint64) *Executed {
+	if seq < r.draft.final || seq > r.Head().Header.Seq {
+		return nil
+	}
+	return r.draft.entry(seq).Executed
+}
+
+// Execute runs payments on top of parent, which is Final or descends from it, adopted or
+// not. It keeps the receipts and overwrites their outcomes, and changes nothing else.
+// Of the header it sets only Count and Receipts: the caller stores the whole one
+// in the result before adopting it. It is the writer's.
+func (r *Replica) Execute(parent *Executed, slot chain.Slot, receipts []chain.Receipt) *Executed {
+	executed := &Executed{layer: r.ledger.Execute(parent.layer, slot, receipts)}
+	executed.Receipts = receipts
+	executed.Header.Count, executed.Header.Receipts = uint32(len(receipts)), chain.ReceiptsRoot(receipts)
+	return executed
+}
+
+// Verify is Execute for a frame that came from DecodeFrame, and saves hashing the receipts again.
+// It fails, leaving the frame as it was, unless the frame follows parent and every outcome is true.
+// It does not check the proposer's signature. It is the writer's.
+func (r *Replica) Verify(parent *Executed, frame *chain.Frame) (*Executed, error) {
+	if err := frame.Header.Follows(&parent.Header); err != nil {
+		return nil, err
+	}
+	layer, err := r.ledger.Verify(parent.layer, frame.Header.Slot, frame.Receipts)
+	if err != nil {
+		return nil, fmt.Errorf("partial block %d: %w", frame.Header.Seq, err)
+	}
+	return &Executed{Frame: *frame, layer: layer}, nil
+}
+
+// Adopt makes a child of Head the head. Readers see it after Show. It is the writer's.
+func (r *Replica) Adopt(executed *Executed) {
+	r.extend(executed)
+	header := &executed.Header
+	r.putFrame(&executed.Frame)
+	if header.Part == 1 {
+		r.store.Put(store.Blocks, header.Block, be.AppendUint64(nil, header.Seq))
+	}
+}
+
+func (r *Replica) extend(executed *Executed) {
+	head := r.Head()
+	if executed.Header.Parent != head.Header.Hash || executed.Header.Seq != head.Header.Seq+1 || !executed.layer.Follows(head.layer) {
+		panic(fmt.Sprintf("replica: partial block %d does not follow the head, %d", executed.Header.Seq, head.Header.Seq))
+	}
+	v := &r.draft
+	v.entries = append(v.entries, entry{Executed: executed})
+	v.revoked = slices.DeleteFunc(v.revoked, func(old revocation) bool { return old.Header.Hash == executed.Header.Hash })
+}
+
+// Revoke drops the partial blocks above seq to, which a proposer of this term has replaced.
+// It is the writer's.
+func (r *Replica) Revoke(to uint64, term chain.Term) {
+	v := &r.draft
+	if to < v.locked {
+		panic(fmt.Sprintf("replica: revoking to partial block %d, but %d is locked", to, v.locked))
+	}
+	if to >= r.Head().Header.Seq {
+		return
+	}
+	for _, executed := range r.dropAbove(to) {
+		// A copy of the frame lets go of the ledger's layer.
+		v.revoked = append(v.revoked, revocation{Frame: new(executed.Frame), by: term})
+	}
+	v.revoked = slices.Delete(v.revoked, 0, max(len(v.revoked)-revokedFrames, 0))
+	v.term = max(v.term, term)
+	r.publish()
+}
+
+func (r *Replica) dropAbove(to uint64) (dropped []*Executed) {
+	v := &r.draft
+	for seq := to + 1; seq <= r.Head().Header.Seq; seq++ {
+		executed := r.At(seq)
+		dropped = append(dropped, executed)
+		r.deleteFrame(&executed.Header)
+		if executed.Header.Part == 1 {
+			r.store.Delete(store.Blocks, executed.Header.Block)
+		}
+	}
+	v.entries = slices.Delete(v.entries, len(v.entries)-len(dropped), len(v.entries))
+	v.shown = min(v.shown, to)
+	return dropped
+}
+
+// Show lets readers see the chain up to seq. It is the writer's.
+func (r *Replica) Show(seq uint64) {
+	if seq > r.Head().Header.Seq {
+		panic(fmt.Sprintf("replica: showing partial block %d, which is not adopted", seq))
+	}
+	if seq > r.draft.shown {
+		r.draft.show(seq)
+		r.publish()
+	}
+}
+
+// Lock locks and shows the chain up to a verified certificate's partial block, and finalizes
+// every block that this closes. It ignores one that locks nothing new. It is the writer's.
+func (r *Replica) Lock(c *chain.Certificate) {
+	if c.Seq <= r.draft.locked {
+		return
+	}
+	if executed := r.At(c.Seq); executed == nil || executed.Header.Hash != c.Hash {
+		panic(fmt.Sprintf("replica: the certificate for partial block %d is not for this chain", c.Seq))
+	}
+	r.store.Put(store.Certificates, c.Seq, c.Append(nil))
+	r.lock(c)
+	r.saveProgress()
+}
+
+func (r *Replica) lock(c *chain.Certificate) {
+	v := &r.draft
+	for seq := v.locked + 1; seq <= c.Seq; seq++ {
+		if executed := r.At(seq); executed.Header.Closes {
+			v.final = seq
+			r.backlog.unmerged = append(r.backlog.unmerged, executed)
+		}
+	}
+	v.locked, v.entry(c.Seq).certificate = c.Seq, c
+	v.show(c.Seq)
+	v.entries = slices.Delete(v.entries, 0, max(int(v.final-v.first())-recentFrames, 0))
+	r.publish()
+	for len(r.backlog.unmerged) > maxUnmerged {
+		r.advance()
+	}
+}
+
+// publish lets readers see the draft, and wakes those that wait.
+func (r *Replica) publish() {
+	v := r.draft
+	v.entries, v.revoked, v.history = slices.Clone(v.entries), slices.Clone(v.revoked), slices.Clone(v.history)
+	v.changed = make(chan struct{})
+	if old := r.published.Swap(&v); old != nil {
+		close(old.changed)
+	}
+}
+
+// Changed returns a channel that is closed at the next change that readers can see.
+// Take it before looking, so that no change slips in between.
+func (r *Replica) Changed() <-chan struct{} { return r.published.Load().changed }

@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"kestrel/chain"
+	"kestrel/internal/state/genesis"
+	"kestrel/internal/state/ledger"
+)
+
+// The errors of Restore that leave the replica as it was.
+var (
+	ErrFalseSnapshot = errors.New("false snapshot")
+	ErrOldSnapshot   = errors.New("the snapshot is not ahead of this node")
+)
+
+const (
+	snapshotVersion = 1
+	// maxSnapshotHeaders bounds how long after its block a snapshot's root was certified.
+	maxSnapshotHeaders = 1 << 16
+)
+
+// A snapshot is the ledger at the end of a final block, with the proof that it is.
+type snapshot struct {
+	// The anchor starts with the block's closing header, and passes the one that signs its root.
+	anchor chain.Anchor
+	image  []byte
+}
+
+func encodeSnapshot(anchor *chain.Anchor, image *ledger.Image) []byte {
+	b := chain.AppendCount([]byte{snapshotVersion}, len(anchor.Headers))
+	for i := range anchor.Headers {
+		b = anchor.Headers[i].Append(b)
+	}
+	b = anchor.Certificate.Append(b)
+	return image.Append(append(make([]byte, 0, len(b)+image.Size()), b...))
+}
+
+// Read reads what encodeSnapshot wrote, except for the inside of the image.
+func (s *snapshot) Read(d *chain.Decoder) {
+	d.Require(d.Uint8() == snapshotVersion, "unknown version of snapshot")
+	s.anchor.Headers = make([]chain.Header, d.Count(maxSnapshotHeaders, chain.HeaderSize))
+	for i := range s.anchor.Headers {
+		s.anchor.Headers[i].Read(d)
+	}
+	d.Require(len(s.anchor.Headers) > 0 && s.closing().Closes, "a snapshot of no whole block")
+	s.anchor.Certificate = new(chain.Certificate)
+	s.anchor.Certificate.Read(d)
+	s.image = d.Rest()
+}
+
+func (s *snapshot) closing() *chain.Header { return &s.anchor.Headers[0] }
+
+// verify returns the snapshot's ledger, if a majority has certified it, and a backlog to go with it.
+func (s *snapshot) verify(g *genesis.Genesis) (*ledger.Ledger, backlog, error) {
+	if _, err := s.anchor.Verify(g.Network); err != nil {
+		return nil, backlog{}, err
+	}
+	// These headers also bring the roots of the blocks just before, which a validator
+	// needs to check the next headers, and can no longer compute.
+	closing, roots := s.closing(), map[uint64]chain.Hash{}
+	for i := range s.anchor.Headers {
+		if h := &s.anchor.Headers[i]; h.StateBlock <= closing.Block {
+			roots[h.StateBlock] = h.StateRoot
+		}
+	}
+	l, err := ledger.Restore(g.Opening, closing, s.image)
+	if err != nil {
+		return nil, backlog{}, err
+	}
+	root, state := l.Root(closing.Hash)
+	if root != roots[closing.Block] {
+		return nil, backlog{}, fmt.Errorf("%w: the ledger is not the certified one of block %d", chain.ErrProof, closing.Block)
+	}
+	return l, backlog{base: *closing, state: &state, roots: roots}, nil
+}

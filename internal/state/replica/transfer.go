@@ -1,0 +1,137 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/state/ledger"
+	"kestrel/internal/state/store"
+)
+
+const (
+	// sendWindow is how many slots before a send's last one its transfer can have been
+	// settled. Had that happened earlier, the lane would have refused the nonce.
+	sendWindow = 10
+	// sweepsPerBlock is more than the one list that a block adds, so that sweeping catches up.
+	sweepsPerBlock = 2
+	nameSize       = len(chain.ID{}) - 4
+)
+
+// Account returns an account at the latest partial block of a level, and that partial block.
+func (r *Replica) Account(a chain.Address, level chain.Level) (account chain.Account, exists bool, at chain.Position) {
+	r.ledgerMu.RLock()
+	defer r.ledgerMu.RUnlock()
+	tip := r.published.Load().tip(level)
+	account, exists = r.ledger.Account(tip.layer, a)
+	return account, exists, tip.Header.Position()
+}
+
+// JustSettled reports whether the shown chain has settled a transfer so lately that it is still in memory.
+func (r *Replica) JustSettled(id chain.ID) bool {
+	r.ledgerMu.RLock()
+	defer r.ledgerMu.RUnlock()
+	_, settled := r.ledger.Settlement(r.published.Load().tip(chain.Provisional).layer, id)
+	return settled
+}
+
+func nameOf(id *chain.ID) []byte { return id[len(id)-nameSize:] }
+
+// searchTransfers looks for a transfer that the ledger has let go of. The id says nothing
+// about when it ran, so silence counts only from a whole history, or about a recent send.
+func (r *Replica) searchTransfers(v *view, id chain.ID, lastSlot chain.Slot) (*api.Receipt, error) {
+	row, err := r.store.GetNamed(store.Transfers, nameOf(&id))
+	if err != nil {
+		return nil, err
+	}
+	if len(row) == 8 {
+		place := be.Uint64(row)
+		receipt, err := r.receiptAt(v, place>>16, int(uint16(place)))
+		switch {
+		case errors.Is(err, ErrNotFound): // It was settled after the view was taken.
+		case err != nil || receipt.ID == id:
+			return receipt, err
+		}
+	}
+	// The latest view counts here: the row may have been swept since v was taken.
+	if latest := r.published.Load().history.latest(); latest.from > 0 && lastSlot < latest.from+sendWindow {
+		return nil, fmt.Errorf("the transfer may lie %w", ErrPruned)
+	}
+	return nil, nil
+}
+
+// transferLists numbers the rows of store.TransferLists, a queue whose ends are in its row 0.
+// The index's keys are random, so only such a list can say which of them to prune.
+type transferLists struct{ swept, written uint64 }
+
+// Read reads row 0.
+func (q *transferLists) Read(d *chain.Decoder) { q.swept, q.written = d.Uint64(), d.Uint64() }
+
+func (r *Replica) loadTransferLists() error {
+	row, err := r.store.Get(store.TransferLists, 0)
+	if row == nil {
+		return err
+	}
+	lists, err := chain.Decode[transferLists](row)
+	if err == nil {
+		r.lists = *lists
+	}
+	return r.damaged(err)
+}
+
+func (r *Replica) saveTransferLists() {
+	r.store.Put(store.TransferLists, 0, be.AppendUint64(be.AppendUint64(nil, r.lists.swept), r.lists.written))
+}
+
+// indexTransfers writes where each of a final block's transfers was settled.
+func (r *Replica) indexTransfers(settled []ledger.Settlement) {
+	r.encoded = r.encoded[:0]
+	for i := range settled {
+		s := &settled[i]
+		r.store.PutNamed(store.Transfers, nameOf(&s.ID), transferRow(s.Seq, s.Index))
+		r.encoded = append(r.encoded, nameOf(&s.ID)...)
+	}
+	r.listTransfers(settled[0].Seq, r.encoded)
+}
+
+func transferRow(seq uint64, index uint16) []byte { return be.AppendUint64(nil, seq<<16|uint64(index)) }
+
+// listTransfers queues the names of the transfers in the block that has this seq, to be swept when it is pruned.
+func (r *Replica) listTransfers(seq uint64, names []byte) {
+	if len(names) > 0 {
+		r.lists.written++
+		r.store.Put(store.TransferLists, r.lists.written, append(be.AppendUint64(nil, seq), names...))
+		r.saveTransferLists()
+	}
+}
+
+// indexTransfers appends the index's rows for a frame that fills the gap.
+func (g *Gap) indexTransfers(rows []store.Change, f *chain.Frame) []store.Change {
+	for i := range f.Receipts {
+		if r := &f.Receipts[i]; r.Transfer != nil && r.Outcome.Settles() {
+			key := store.Key{Table: store.Transfers, Name: string(nameOf(&r.ID))}
+			rows = append(rows, store.Change{Key: key, Value: transferRow(f.Header.Seq, uint16(i))})
+			g.transfers = append(g.transfers, key.Name...)
+		}
+	}
+	return rows
+}
+
+// sweepTransfers takes out of the index a few blocks whose frames have been pruned.
+func (r *Replica) sweepTransfers() {
+	for i := 0; i < sweepsPerBlock && r.options.Retain > 0 && r.lists.swept < r.lists.written; i++ {
+		// A failure of the store stops the node by way of Store.Err.
+		list, _ := r.store.Get(store.TransferLists, r.lists.swept+1)
+		if len(list) < 8 || be.Uint64(list) > r.draft.history[0].after {
+			return
+		}
+		for name := range slices.Chunk(list[8:], nameSize) {
+			r.store.DeleteNamed(store.Transfers, name)
+		}
+		r.lists.swept++
+		r.store.Delete(store.TransferLists, r.lists.swept)
+		r.saveTransferLists()
+	}
+}

@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"maps"
+
+	"kestrel/chain"
+	"kestrel/internal/state/ledger"
+)
+
+// maxUnmerged is how many final blocks may wait for Work before Lock does that work itself.
+// Every one of them makes executing a payment a little slower.
+const maxUnmerged = 3
+
+// The backlog is the work that finality leaves behind. A final block stays a stack of
+// layers until all that needs the ledger as of the block before is done: its root, its
+// proofs, its checkpoint. So that work can go in small steps without a copy of the ledger.
+type backlog struct {
+	// base closes the block that the ledger holds, and unmerged the later final blocks.
+	base     chain.Header
+	unmerged []*Executed
+	// state is what the base's root commits to, once that is computed.
+	state *chain.State
+	// roots holds the roots that the chain has yet to sign, by block.
+	roots map[uint64]chain.Hash
+	// signed is a block whose root is known to be certified, during a replay that has not got that far.
+	signed uint64
+	// image is the base's checkpoint while it is being captured.
+	image *ledger.Image
+}
+
+// Work does about a millisecond of deferred work, and reports whether there may be more.
+// The writer calls it when it is idle, and Commits afterwards.
+func (r *Replica) Work() (more bool) { return r.advance() || r.prune() }
+
+// advance takes the next step through the backlog, if there is one.
+func (r *Replica) advance() bool {
+	b := &r.backlog
+	proving := r.proofs.waitFor(b.base.Block)
+	switch {
+	case b.state == nil && (proving || r.owesRoot()):
+		r.hashBase()
+	case proving:
+		r.proveBalances()
+	case b.image != nil:
+		r.captureBase()
+	case len(b.unmerged) > 0:
+		r.mergeBlock()
+	default:
+		return false
+	}
+	return true
+}
+
+func (r *Replica) owesRoot() bool {
+	return !r.options.LazyRoots && r.backlog.base.Block > max(r.Locked().Header.StateBlock, r.backlog.signed)
+}
+
+func (r *Replica) hashBase() {
+	if b := &r.backlog; r.ledger.Hash() {
+		root, state := r.ledger.Root(b.base.Hash)
+		b.roots[b.base.Block], b.state = root, &state
+	}
+}
+
+func (r *Replica) mergeBlock() {
+	b := &r.backlog
+	closing := b.unmerged[0]
+	b.base, b.unmerged, b.state = closing.Header, b.unmerged[1:], nil
+	maps.DeleteFunc(b.roots, func(block uint64, _ chain.Hash) bool { return block < r.Locked().Header.StateBlock })
+	if r.checkpointDue(b.base.Block) {
+		b.image = new(ledger.Image)
+	}
+	replayed := b.base.Seq <= r.indexed
+	if !replayed {
+		r.indexed = b.base.Seq
+		r.saveProgress()
+		r.sweepTransfers()
+	}
+	// A reader must find each purchase in the ledger or in the index, so both change under the lock.
+	r.ledgerMu.Lock()
+	defer r.ledgerMu.Unlock()
+	for _, bucket := range r.ledger.Finalize(closing.layer) {
+		if bucket.Expiry != chain.Never {
+			r.index(bucket)
+		} else if !replayed {
+			r.indexTransfers(bucket.Settled)
+		}
+	}
+}
+
+// StateRoot returns the root of a final block whose root no locked partial block has signed yet.
+// It does at once whatever work that takes. With LazyRoots, only the latest final block's
+// root is sure to be there. It is the writer's.
+func (r *Replica) StateRoot(block uint64) (root chain.Hash, ok bool) {
+	b := &r.backlog
+	if block == 0 || block > r.Final().Header.Block {
+		return chain.Hash{}, false
+	}
+	for b.base.Block < block {
+		r.advance()
+	}
+	for b.base.Block == block && b.state == nil {
+		r.hashBase()
+	}
+	root, ok = b.roots[block]
+	return root, ok
+}
+
+// RootReady reports whether StateRoot has the block's root without further work. It is the writer's.
+func (r *Replica) RootReady(block uint64) bool {
+	_, ok := r.backlog.roots[block]
+	return ok && block > 0
+}

@@ -1,0 +1,175 @@
+package peer
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"math/big"
+	"net"
+	"slices"
+
+	"kestrel/chain"
+	"kestrel/internal/transport/direct"
+	"kestrel/internal/transport/netem"
+)
+
+// version changes whenever validators of two builds could misread each other.
+const version = 1
+
+// dialRoundTrips counts those of TCP, TLS and the hello.
+const dialRoundTrips = 3
+
+// An identity proves to other validators who this one is, and checks who they are.
+type identity struct {
+	network  *chain.Network
+	self     chain.Validator
+	emulator *netem.Emulator
+	tls      *tls.Config
+}
+
+func newIdentity(config Config) (*identity, error) {
+	if !config.Network.Has(config.Self) || config.Network.Validators[config.Self] != config.Key.Public() {
+		return nil, fmt.Errorf("the key is not that of validator %d in the genesis", config.Self)
+	}
+	// What TLS and X.509 sign is longer than 32 bytes, so it can never pass for a chain digest.
+	seed := config.Key.Seed()
+	key := ed25519.NewKeyFromSeed(seed[:])
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		return nil, fmt.Errorf("making a TLS certificate: %w", err)
+	}
+	id := &identity{network: config.Network, self: config.Self, emulator: config.Emulator}
+	id.tls = &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
+		ClientAuth:   tls.RequireAnyClientCert,
+		// The genesis is the only authority. TLS still proves that the peer holds the key.
+		InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			_, err := id.validatorOf(state)
+			return err
+		},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+	return id, nil
+}
+
+func (id *identity) validatorOf(state tls.ConnectionState) (chain.Validator, error) {
+	if len(state.PeerCertificates) > 0 {
+		if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
+			if i := slices.Index(id.network.Validators, chain.PublicKey(key)); i >= 0 {
+				return chain.Validator(i), nil
+			}
+		}
+	}
+	return 0, errors.New("its key is not a validator's in this genesis")
+}
+
+func (id *identity) dial(ctx context.Context, address string, to chain.Validator, c class) (io.ReadWriteCloser, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	if err := id.emulator.Handshake(ctx, netem.Validator(int(to)), 1); err != nil {
+		return nil, err
+	}
+	conn, err := direct.Dial(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	var stream io.ReadWriteCloser
+	var reached chain.Validator
+	if err = id.emulator.Handshake(ctx, netem.Validator(int(to)), dialRoundTrips-1); err == nil {
+		stream, reached, _, err = id.greet(ctx, tls.Client(conn, id.tls), c)
+	}
+	if err == nil && reached != to {
+		err = fmt.Errorf("%s is validator %d: the peer addresses are out of order", address, reached)
+	}
+	if err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	return stream, nil
+}
+
+func (id *identity) accept(ctx context.Context, conn net.Conn) (io.ReadWriteCloser, chain.Validator, class, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	stream, from, c, err := id.greet(ctx, tls.Server(conn, id.tls), live)
+	if err == nil && from >= id.self {
+		err = fmt.Errorf("validator %d should wait to be dialled", from)
+	}
+	if err != nil {
+		_ = conn.Close()
+	}
+	return stream, from, c, err
+}
+
+// greet completes TLS and swaps hellos. It returns the other end's index and the class that it named.
+func (id *identity) greet(ctx context.Context, conn *tls.Conn, c class) (io.ReadWriteCloser, chain.Validator, class, error) {
+	defer context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })()
+	ours := hello{version: version, chain: id.network.ID, class: c, emulated: id.emulator != nil}
+	data := ours.append(nil)
+	if _, err := conn.Write(data); err != nil {
+		return nil, 0, 0, err
+	}
+	if _, err := io.ReadFull(conn, data); err != nil {
+		return nil, 0, 0, err
+	}
+	other, err := id.validatorOf(conn.ConnectionState())
+	if err != nil {
+		return nil, 0, 0, err
+	}
+	theirs, err := ours.check(data)
+	if err != nil {
+		return nil, other, 0, mismatch{err}
+	}
+	stream, err := id.emulator.Wrap(abrupt{conn}, netem.Validator(int(other)))
+	return stream, other, theirs.class, err
+}
+
+// A mismatch is an error about a genuine validator that is set up wrongly, or of another build.
+type mismatch struct{ error }
+
+// abrupt closes without TLS's farewell, which would block on a dead link.
+type abrupt struct{ *tls.Conn }
+
+func (a abrupt) Close() error { return a.NetConn().Close() }
+
+// A hello is what each end sends first. Its size is the same in every version.
+type hello struct {
+	version  uint32
+	chain    chain.Hash
+	class    class
+	emulated bool
+}
+
+func (h *hello) append(b []byte) []byte {
+	b = append(chain.AppendCount(b, int(h.version)), h.chain[:]...)
+	return chain.AppendBool(append(b, byte(h.class)), h.emulated)
+}
+
+// check reads the other end's hello, and compares it with this one.
+func (h *hello) check(data []byte) (hello, error) {
+	d := chain.NewDecoder(data)
+	theirs := hello{version: d.Uint32()}
+	d.Fill(theirs.chain[:])
+	theirs.class, theirs.emulated = class(d.Uint8()), d.Bool()
+	d.Require(theirs.class < classes, "no such class of link")
+	switch err := d.Finish(); {
+	case theirs.version != h.version:
+		return theirs, fmt.Errorf("it speaks protocol version %d, and this validator %d", theirs.version, h.version)
+	case err != nil:
+		return theirs, err
+	case theirs.chain != h.chain:
+		return theirs, fmt.Errorf("it is on chain %s, and this validator on %s", theirs.chain, h.chain)
+	case theirs.emulated != h.emulated:
+		return theirs, errors.New("only one of the two is on an emulated network")
+	}
+	return theirs, nil
+}

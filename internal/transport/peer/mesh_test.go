@@ -1,0 +1,226 @@
+package peer
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/transport/netem"
+)
+
+const patience = 30 * time.Second
+
+func key(i int) chain.PrivateKey { return chain.NewKey([32]byte{byte(i + 1)}) }
+
+func network(t testing.TB, name string, keys ...int) *chain.Network {
+	genesis := chain.Genesis{Name: name}
+	for _, i := range keys {
+		genesis.Validators = append(genesis.Validators, key(i).Public())
+	}
+	network, err := chain.NewNetwork(genesis)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return network
+}
+
+type node struct {
+	*Mesh
+	inbox chan []byte
+	downs chan chain.Validator
+	log   lines
+}
+
+// lines passes on what is written to it, as far as it has room.
+type lines chan string
+
+func (l lines) Write(line []byte) (int, error) {
+	select {
+	case l <- string(line):
+	default:
+	}
+	return len(line), nil
+}
+
+func addresses(t *testing.T) (free []string) {
+	for range 2 {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer listener.Close()
+		free = append(free, listener.Addr().String())
+	}
+	return free
+}
+
+func start(t *testing.T, self int, addresses []string, emulator *netem.Emulator) *node {
+	n := &node{inbox: make(chan []byte, 2000), downs: make(chan chain.Validator, 100), log: make(lines, 1)}
+	var err error
+	n.Mesh, err = Start(Config{
+		Network: network(t, "test", 0, 1), Self: chain.Validator(self), Key: key(self), Listen: addresses[self],
+		Addresses: addresses, Emulator: emulator, Log: slog.New(slog.NewTextHandler(n.log, nil)),
+		Receive: func(_ chain.Validator, message []byte) { n.inbox <- message },
+		Down:    func(from chain.Validator) { n.downs <- from },
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(n.Close)
+	return n
+}
+
+func awaitLinks(t *testing.T, a, b *node) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		if a.Connected(1) && b.Connected(0) && a.channels[1][bulk].current.Load() != nil {
+			return
+		}
+	}
+	t.Fatal("the validators never linked")
+}
+
+func next[T any](t *testing.T, from chan T) T {
+	t.Helper()
+	select {
+	case value := <-from:
+		return value
+	case <-time.After(patience):
+		t.Fatal("nothing arrived")
+		panic("unreachable")
+	}
+}
+
+func TestMessagesArriveWholeAndInOrder(t *testing.T) {
+	addresses := addresses(t)
+	a, b := start(t, 0, addresses, nil), start(t, 1, addresses, nil)
+	awaitLinks(t, a, b)
+	for i := range 1000 {
+		b.Send(0, bytes.Repeat([]byte{byte(i)}, i+1))
+	}
+	for i := range 1000 {
+		if got := next(t, a.inbox); !bytes.Equal(got, bytes.Repeat([]byte{byte(i)}, i+1)) {
+			t.Fatalf("message %d is %x", i, got)
+		}
+	}
+	a.SendBulk(1, make([]byte, MaxMessage))
+	if got := next(t, b.inbox); len(got) != MaxMessage {
+		t.Fatalf("the largest message arrived with %d bytes", len(got))
+	}
+}
+
+func TestARestartedValidatorIsReportedAndRedialled(t *testing.T) {
+	addresses := addresses(t)
+	a, b := start(t, 0, addresses, nil), start(t, 1, addresses, nil)
+	awaitLinks(t, a, b)
+	b.Close()
+	if down := next(t, a.downs); down != 1 {
+		t.Fatalf("validator %d was reported down", down)
+	}
+	b = start(t, 1, addresses, nil)
+	awaitLinks(t, a, b)
+	a.Send(1, []byte("again"))
+	next(t, b.inbox)
+}
+
+func TestACutIsNoticedAndHeals(t *testing.T) {
+	path, addresses := filepath.Join(t.TempDir(), "network"), addresses(t)
+	control, err := netem.Create(path, 2, 0, true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var nodes [2]*node
+	for i := range nodes {
+		emulator, err := netem.Open(path, netem.Validator(i))
+		if err != nil {
+			t.Fatal(err)
+		}
+		nodes[i] = start(t, i, addresses, emulator)
+	}
+	awaitLinks(t, nodes[0], nodes[1])
+	if err := control.Isolate([]string{"v1"}); err != nil {
+		t.Fatal(err)
+	}
+	nodes[0].Send(1, []byte("lost"))
+	next(t, nodes[0].downs)
+	next(t, nodes[1].downs)
+	if err := control.Heal([]string{"v1"}); err != nil {
+		t.Fatal(err)
+	}
+	awaitLinks(t, nodes[0], nodes[1])
+	nodes[0].Send(1, []byte("healed"))
+	if got := next(t, nodes[1].inbox); string(got) != "healed" {
+		t.Fatalf("%q crossed the cut", got)
+	}
+}
+
+func TestOnlyThisChainsValidatorsLink(t *testing.T) {
+	addresses := addresses(t)
+	honest := start(t, 1, addresses, nil)
+	for want, config := range map[string]Config{
+		"bad certificate":   {Network: network(t, "test", 7, 1), Key: key(7)},
+		"not a validator's": {Network: network(t, "test", 0, 7), Key: key(0)},
+		"is on chain":       {Network: network(t, "another", 0, 1), Key: key(0)},
+	} {
+		stranger, err := newIdentity(config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := stranger.dial(context.Background(), addresses[1], 1, live); err == nil {
+			t.Errorf("linked, instead of failing with %q", want)
+		} else if !strings.Contains(err.Error(), want) && !unreachable(err) {
+			t.Errorf("got %q, want %q", err, want)
+		}
+	}
+	if honest.Connected(0) {
+		t.Error("a stranger has a validator's link")
+	}
+}
+
+func TestAnotherVersionIsReportedAtEitherEnd(t *testing.T) {
+	for self := range 2 {
+		addresses, other := addresses(t), 1-self
+		newer, err := newIdentity(Config{Network: network(t, "test", 0, 1), Self: chain.Validator(other), Key: key(other)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		listener, err := tls.Listen("tcp", addresses[other], newer.tls)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer listener.Close()
+		ours, connect := start(t, self, addresses, nil), listener.Accept
+		if other < self {
+			connect = func() (net.Conn, error) { return tls.Dial("tcp", addresses[self], newer.tls) }
+		}
+		conn, err := connect()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		if _, err := conn.Write((&hello{version: version + 1, chain: newer.network.ID}).append(nil)); err != nil {
+			t.Fatal(err)
+		}
+		if line := next(t, ours.log); !strings.Contains(line, "it speaks protocol version") || ours.Connected(chain.Validator(other)) {
+			t.Errorf("validator %d logged %s", self, line)
+		}
+	}
+}
+
+func FuzzHello(f *testing.F) {
+	ours := hello{version: version, chain: chain.Hash{1}}
+	f.Add(ours.append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		theirs, err := ours.check(data)
+		if err == nil && (theirs.chain != ours.chain || theirs.class >= classes || !bytes.Equal(theirs.append(nil), data)) {
+			t.Fatalf("accepted %x", data)
+		}
+	})
+}

@@ -1,0 +1,173 @@
+// Package socket carries the public API's messages over one WebSocket, for
+// nodes and clients alike. It owns the connection and a bounded queue in front
+// of it, so that a sender never waits and a burst costs one system call.
+// It does not look inside messages.
+package socket
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"kestrel/internal/transport/direct"
+)
+
+// Limits bound what the other end can cost us.
+type Limits struct {
+	// Message is the largest message that Read accepts.
+	Message int
+	// Backlog is how many bytes may wait to be written before the socket is Full.
+	Backlog int
+	// Budget, if not nil, also bounds the backlogs of all the sockets that share it.
+	Budget *Budget
+	// ReadPatience is how long a message may take once it has begun, and WritePatience one write.
+	ReadPatience, WritePatience time.Duration
+}
+
+// ErrOversized means that a message was larger than Limits.Message.
+var ErrOversized = errors.New("message too large")
+
+// A Socket is one WebSocket connection. One goroutine may Read; any may do the rest.
+type Socket struct {
+	frames *websocket.Conn
+	wire   *corkable
+	limits Limits
+	outbox outbox
+
+	closing sync.Once
+	done    chan struct{}
+}
+
+func newSocket(frames *websocket.Conn, wire *corkable, limits Limits) *Socket {
+	frames.SetReadLimit(-1) // Read enforces it, and leaves the chance to say why.
+	return &Socket{frames: frames, wire: wire, limits: limits, done: make(chan struct{})}
+}
+
+// Accept upgrades a request from any origin. If it fails, it has answered the request.
+func Accept(w http.ResponseWriter, r *http.Request, limits Limits) (*Socket, error) {
+	upgrade := &hijacker{ResponseWriter: w, wire: &corkable{patience: limits.WritePatience}}
+	frames, err := websocket.Accept(upgrade, r, &websocket.AcceptOptions{InsecureSkipVerify: true})
+	if err != nil {
+		return nil, err
+	}
+	return newSocket(frames, upgrade.wire, limits), nil
+}
+
+// A hijacker slips a corkable under the WebSocket library.
+type hijacker struct {
+	http.ResponseWriter
+	wire *corkable
+}
+
+func (h *hijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	conn, buffers, err := http.NewResponseController(h.ResponseWriter).Hijack()
+	if err != nil {
+		return nil, nil, err
+	}
+	h.wire.Conn = conn
+	// The corkable does the buffering; this only has to hold a frame's header.
+	return h.wire, bufio.NewReadWriter(buffers.Reader, bufio.NewWriterSize(h.wire, 16)), nil
+}
+
+// A RefusedError means that the server answered over HTTP instead of upgrading.
+type RefusedError struct {
+	Status string
+	Body   []byte
+}
+
+func (e *RefusedError) Error() string { return "no WebSocket here: " + e.Status }
+
+// Dial connects to an http, https, ws or wss URL. The context only bounds the handshake.
+func Dial(ctx context.Context, url string, secure *tls.Config, limits Limits) (*Socket, error) {
+	wire := &corkable{patience: limits.WritePatience}
+	transport := &http.Transport{
+		TLSClientConfig: secure,
+		DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
+			conn, err := direct.Dial(ctx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			wire.Conn = conn
+			return wire, nil
+		},
+	}
+	defer transport.CloseIdleConnections()
+	direct := &http.Client{
+		Transport:     transport,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+	frames, response, err := websocket.Dial(ctx, url, &websocket.DialOptions{HTTPClient: direct}) //nolint:bodyclose // The library closes it.
+	if err == nil {
+		return newSocket(frames, wire, limits), nil
+	}
+	if response != nil && response.Body != nil {
+		body, _ := io.ReadAll(response.Body) // The library has already copied its start to memory.
+		return nil, &RefusedError{Status: response.Status, Body: body}
+	}
+	if cause, ok := errors.AsType[*net.OpError](err); ok {
+		return nil, cause
+	}
+	return nil, err
+}
+
+// Idle connections hold no buffers: they borrow one for each message or burst.
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func borrow() *bytes.Buffer {
+	buffer := buffers.Get().(*bytes.Buffer)
+	buffer.Reset()
+	return buffer
+}
+
+// Read waits for the next message and passes it to handle, which must not keep it.
+func (s *Socket) Read(handle func(message []byte)) error {
+	_, message, err := s.frames.Reader(context.Background())
+	if err != nil {
+		return err
+	}
+	buffer := borrow()
+	defer buffers.Put(buffer)
+	if err := s.wire.SetReadDeadline(time.Now().Add(s.limits.ReadPatience)); err != nil {
+		return err
+	}
+	if _, err := buffer.ReadFrom(io.LimitReader(message, int64(s.limits.Message)+1)); err != nil {
+		return err
+	}
+	if buffer.Len() > s.limits.Message {
+		return fmt.Errorf("%w: the limit is %d bytes", ErrOversized, s.limits.Message)
+	}
+	if err := s.wire.SetReadDeadline(time.Time{}); err != nil {
+		return err
+	}
+	handle(buffer.Bytes())
+	return nil
+}
+
+// Done is closed once the socket is, by Close or by a failed write.
+func (s *Socket) Done() <-chan struct{} { return s.done }
+
+// Close drops the connection, and whatever has not been written.
+func (s *Socket) Close() {
+	s.closing.Do(func() {
+		close(s.done)
+		_ = s.wire.Close()
+		_ = s.frames.CloseNow()
+	})
+}
+
+// Finish writes what is queued, says goodbye, and closes.
+func (s *Socket) Finish() {
+	s.Drain(0)
+	_ = s.frames.Close(websocket.StatusGoingAway, "") // The other end may be gone already.
+	s.Close()
+}
