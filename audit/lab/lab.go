@@ -99,7 +99,10 @@ func privateHost() string {
 func (l *Lab) connect(ctx context.Context) error {
 	host, relays := privateHost(), make([]string, len(l.processes))
 	peer := func(i int) string { return fmt.Sprintf("%s:%d", host, 9500+i) }
+	listed := make(chan struct{}) // the proxies already listen while the list is being made
+	defer close(listed)
 	advertiser := func(request []byte) int {
+		<-listed
 		return slices.IndexFunc(relays, func(url string) bool { return bytes.Contains(request, []byte("Advertise: "+url)) })
 	}
 	for i := range relays {

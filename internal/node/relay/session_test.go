@@ -28,7 +28,9 @@ func TestAFloodOfForgeriesStopsShortOfTheLane(t *testing.T) {
 		select {
 		case refuse := <-v.submitted:
 			refuse(api.Acceptance{}, api.Refusef(api.CodeBadSignature, "no"))
-			<-answers
+			if <-answers == nil {
+				t.Fatal("a forgery was accepted")
+			}
 			stopped = 0
 		case err := <-answers:
 			if stopped++; err.Code != api.CodeBadSignature {
