@@ -85,3 +85,14 @@ The slowest return to finalizing after a storm was 5.1 s. After a long outage a 
 be lost to a split vote or to the runner-up's turn.
 
 Not simulated: liars, overload, the relay tree, RPC, and snapshots of more than one chunk. Other tests cover those.
+
+## 100,000 seeds
+
+The first sweep of 100,000 (commit 1893400, 261 simulated hours, 163 minutes of CPU) failed on two seeds that 20,000 had not reached.
+
+- **Seed 91139: a lone validator used a term twice.** It wins its elections without waiting for a sync, so on a slow disk it ran three rounds ahead
+  of what it had saved, and after a crash its fence was too low. A proposer now waits until its term is durable. With two or more validators it always was.
+- **Seed 51901: a deposed proposer was believed.** As a partition healed, it heard a live majority a moment before it followed them into their round. It
+  cut a partial block dated now, and its companion called that current. Proposing and freshness now need a majority that has not gone on.
+
+Both seeds pass on that commit with the fix.

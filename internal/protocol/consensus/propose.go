@@ -24,13 +24,14 @@ const (
 // mayPropose reports whether the next partial block is ours to cut.
 func (c *Core) mayPropose() bool {
 	head := c.head()
-	return c.log.Leading() && (!head.Closes || head.Term < c.log.Term()) && head.Marks != nil
+	// A lone validator wins without a sync, but it too must not pass a round that it could forget.
+	return c.log.Leading() && c.disk.durable.term == c.log.Term() && (!head.Closes || head.Term < c.log.Term()) && head.Marks != nil
 }
 
 // propose cuts a partial block if one is due, and returns when to look again. It cuts only
 // one, so that a proposer who has fallen behind hears the votes and its peers in between.
 func (c *Core) propose() (wake time.Duration) {
-	if !c.mayPropose() || !c.roster.hasMajority() || len(c.partials) > maxUnlocked {
+	if !c.mayPropose() || !c.roster.hasMajorityUpTo(c.log.Term().Round()) || len(c.partials) > maxUnlocked {
 		return never
 	}
 	header := c.nextHeader()

@@ -100,6 +100,18 @@ func (r *roster) disconnect(v chain.Validator) { r.peers[v].live, r.changed = fa
 
 func (r *roster) hasMajority() bool { return r.alive >= r.quorum }
 
+// hasMajorityUpTo reports whether we and the live peers that have not passed the round are a
+// majority. When a partition heals, those who have gone on without us are live before we follow them.
+func (r *roster) hasMajorityUpTo(round chain.Round) bool {
+	count := 1
+	for _, p := range r.living() {
+		if p.term.Round() <= round {
+			count++
+		}
+	}
+	return count >= r.quorum
+}
+
 func (p *peer) echoAt(now time.Duration) echo { return echo{p.boot, p.sentAt, max(now-p.heardAt, 0)} }
 
 func (p *peer) quickest() sample {

@@ -49,7 +49,7 @@ func (c *Core) View() View {
 	for v, p := range c.roster.others() {
 		view.Live[v], view.Shunned[v] = p.live, c.shuns(v)
 	}
-	if view.Voting && c.roster.hasMajority() {
+	if view.Voting && c.roster.hasMajorityUpTo(c.log.Term().Round()+1) {
 		shown := c.Replica.Tips().Shown
 		view.FreshUntil = c.steadyAt(dueAt(&shown)) + freshFor - c.roster.doubt
 	}
