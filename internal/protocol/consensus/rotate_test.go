@@ -225,3 +225,33 @@ func TestAPowerCutEverywhereLosesNothingFinal(t *testing.T) {
 	c.expectProgress()
 	c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
 }
+
+func TestALoneValidatorPassesNoRoundThatItHasNotSynced(t *testing.T) {
+	c := newCluster(t, 1)
+	lone := c.nodes[0]
+	lone.diskHangs = true
+	c.run(3 * time.Second)
+	round, synced := lone.log.Term().Round(), lone.disk.durable.term.Round()
+	c.expect(round <= synced+1, "it is in round %d, and has synced round %d", round, synced)
+
+	lone.diskHangs = false
+	c.expectProgress()
+}
+
+func TestADeposedProposerCutsNothingWhenThePartitionHeals(t *testing.T) {
+	c := newCluster(t, 5)
+	proposer := c.proposerAfter(1)
+	c.isolate(proposer, c.others(proposer)[0])
+	c.run(8 * time.Second) // so long that the others' round is not plausible at first hearing
+	proposed, term := proposer.counts.Proposed, proposer.log.Term()
+
+	// Only statuses get through, so the majority is live before anything deposes the proposer.
+	c.lose = func(p packet) bool { return p.to == proposer.Self && p.data[0] != kindStatus }
+	for range 1000 {
+		if c.step(); proposer.log.Term() == term {
+			c.expect(proposer.counts.Proposed == proposed, "it proposed in a term that the majority has left")
+		}
+	}
+	c.lose = nil
+	c.expectProgress()
+}
