@@ -32,3 +32,8 @@ The proposer asked for missing sub-blocks, but only from their owner, over that 
 180 ms, it asks the other validators in turn for the lane's next sixteen (39a5888). A test cuts one owner off from
 two successive proposers. It dropped the payment before the change, and finalizes it now. A lane that has sent nothing since
 its validator started is not covered, because nobody can guess its next mark.
+
+The half-hour run, made before the change, lost sends in the same way three times. After it I cut one validator off from eight others
+for 20 s, at full size and c52d295, and did not tell the checker. It reported 81 sends dropped, all in one second.
+The asking stops 1.9 s after an owner was last heard, when a dead one's sub-blocks have all lapsed, so it bridges a stall and not
+a lasting cut. That run therefore does not show whether the cure works on real links. Another half hour would.

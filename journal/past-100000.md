@@ -43,8 +43,9 @@ larger, that one takes longer than the followers' patience, and a failover begin
 that edge. So the gates now never admit more than half of what partial blocks can hold, 163,840 a second, and a missed
 beat always has room in the next. That gives up a peak that could not be held.
 
-One flaw remains. At 240,000/s offered nothing was dropped, but in the first second one validator stalled for about 300 ms,
+One flaw remained. At 240,000/s offered nothing was dropped, but in the first second one validator stalled for about 300 ms,
 took its peers for silent, and refused 1,301 sends as `cut_off`. The wallets went elsewhere. The check counts it as a violation.
+Commit f8e0461 no longer takes a busy loop for a lost majority, but this run has not been repeated.
 
 ## A read node that waited for its disk
 
