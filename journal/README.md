@@ -1,0 +1,41 @@
+# Journal
+
+One file for each key decision: the problem, the options and their numbers, the choice, and what failed.
+Figures here are from the day of the decision, often on a busy machine, and paths may have moved since. Current figures are in
+[docs/performance.md](../docs/performance.md). [The first working version](first-working.md) is what later ones are measured against.
+
+| | decision |
+|---|---|
+| **Consensus** | |
+| [rotation](rotation.md) | A term has one owner, an announcement is an ordinary append, and whoever holds the most succeeds a dead proposer. |
+| [forgetful-disks](forgetful-disks.md) | No start trusts its disk: it sits out every round that an earlier run can have touched. |
+| [paid-when-streamed](paid-when-streamed.md) | 'Paid' shows when it is streamed, not only once it is locked. Both were built. |
+| [bodies-by-owner](bodies-by-owner.md) | Sub-blocks go from their owner to everyone, not through the proposer. Both were built. |
+| [when-a-lane-cuts](when-a-lane-cuts.md) | Lanes cut on the proposer's beat, not on a timer. Both were built. |
+| [overload](overload.md) | Capacity is measured, never configured, and signature checks do all the waiting. |
+| [lying-validators](lying-validators.md) | What one liar could do to the first core, and what it still can. |
+| **State** | |
+| [ledger-layers](ledger-layers.md) | Undo is dropping a layer, and heavy work lags behind finality. |
+| [history-index](history-index.md) | An id starts with its expiry, so history is indexed without random writes. |
+| [feed-cursors](feed-cursors.md) | The feed keeps nothing for a subscriber; the cursor says it all. |
+| [backfill](backfill.md) | A validator gets its history back after a snapshot. |
+| **Read nodes and clients** | |
+| [relay-tree](relay-tree.md) | How the tree forms, repairs itself, and knows that it is stale. |
+| [read-node-cost](read-node-cost.md) | A read node's cost was its wake-ups. |
+| [ten-thousand-shops](ten-thousand-shops.md) | Ten thousand subscriptions on one node. |
+| [api-cost](api-cost.md) | What a send costs, and which libraries parse it. |
+| [client-trust](client-trust.md) | What a client proves, and what it takes on trust. |
+| [ethereum](ethereum.md) | Ethereum transfers as a thin edge. |
+| [devnet-page](devnet-page.md) | Letting a person see a revocation. |
+| **Speed** | |
+| [one-machine](one-machine.md) | Forty validators on 32 cores. |
+| [past-100000](past-100000.md) | Following the bottleneck on separate hosts. |
+| **Knowing that it works** | |
+| [simulator](simulator.md) | The seeded simulator, and the bugs that it found. |
+| [checking](checking.md) | A checker that neither flakes nor flatters. |
+| [attack-review](attack-review.md) | An independent attack on the API, the relay, the peer port and the page. |
+| [measuring-waits](measuring-waits.md) | What a wait is, and on whose clock. |
+| [load-under-overload](load-under-overload.md) | A load generator that does not feed the overload. |
+| [emulated-distance](emulated-distance.md) | Regions on one machine. |
+| [devnet-processes](devnet-processes.md) | Ports and processes that leave nothing behind. |
+| [structure](structure.md) | Layers, words, and the test that holds them. |
