@@ -54,7 +54,7 @@ func (d *door) enter(payment *chain.Payment, reply func(api.Acceptance, *api.Err
 	now := d.node.steady()
 	d.mu.Lock()
 	wait, ok := d.gate.Enter(now, payment.Payer)
-	strained := d.gate.Strained(now) || d.loopLags
+	strained := d.gate.Strained(now, d.loopLags)
 	d.mu.Unlock()
 	switch c, late := (caller{payment, reply}), now >= d.node.currentView().AcceptUntil; {
 	case late && !strained && ok:

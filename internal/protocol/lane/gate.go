@@ -68,7 +68,8 @@ type Gate struct {
 	busyAt   time.Duration
 
 	demand     float64
-	asked      int // since the last observation
+	offered    float64 // the demand of all lanes, lately
+	asked      int     // since the last observation
 	carried    uint64
 	observedAt time.Duration
 
@@ -91,6 +92,8 @@ func (g *Gate) Observe(now time.Duration, load Load) {
 	g.recent *= float32(kept)
 	g.estimate(now, elapsed, float64(load.Carried-g.carried)/elapsed, load.Backlog)
 	g.asked, g.carried, g.observedAt = 0, load.Carried, now
+	// Peers that seem to be gone take their demand with them, so the total falls only slowly.
+	g.offered = max(sum(load.Demands), g.offered*math.Exp(-elapsed/memory.Seconds()))
 	switch {
 	case g.measured > hiccup.Seconds():
 		g.limit = max(level(load.Demands, min(max(g.capacity*offer(load.Backlog), leastOffer), ceiling)), leastLimit)
@@ -143,9 +146,10 @@ func sum(rates []float64) (total float64) {
 	return total
 }
 
-// Strained reports whether the chain has had a backlog within the last two slots.
-func (g *Gate) Strained(now time.Duration) bool {
-	return g.capacity > 0 && now-g.busyAt < 2*chain.SlotDuration
+// Strained reports whether the load can be what makes the chain late: it is more than
+// the least offer, and the chain has had a backlog within the last two slots, or we have one.
+func (g *Gate) Strained(now time.Duration, ownBacklog bool) bool {
+	return g.offered > leastOffer && (ownBacklog || g.capacity > 0 && now-g.busyAt < 2*chain.SlotDuration)
 }
 
 // Demand returns how many payments a second have been asking for room, refused or not.

@@ -179,3 +179,18 @@ func TestABacklogThatLightTrafficDidNotCauseRefusesNothing(t *testing.T) {
 		gate.Settle(payer, true)
 	}
 }
+
+// When bad links make the chain late, a wallet must hear "cut off" and move, not "overloaded" and wait.
+func TestOnlyAHeavyLoadIsAStrain(t *testing.T) {
+	for demand, want := range map[float64]bool{140: false, 4000: true} {
+		var gate Gate
+		now := time.Duration(0)
+		for now < time.Second {
+			now += 20 * time.Millisecond
+			gate.Observe(now, Load{Demands: []float64{demand, demand, demand}, Backlog: chain.SlotDuration})
+		}
+		if got := gate.Strained(now, true); got != want {
+			t.Errorf("with %v a second in each lane, strained is %v", demand, got)
+		}
+	}
+}
