@@ -78,6 +78,13 @@ func (b *batcher[T]) setLinger(linger time.Duration) {
 	}
 }
 
+// depth returns the number of signatures in the queue.
+func (b *batcher[T]) depth() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.signatures
+}
+
 // backlog returns how long the waiting work will take at the recent pace. That rises at
 // once under overload, and hardly in a hiccup. Workers that get no processor set no
 // pace, so the age of their work counts too, beyond what a hiccup explains.

@@ -17,6 +17,8 @@ const (
 	// A payment is refused if maxAtDoor others wait for their check, or the oldest has waited maxDoorWait.
 	maxAtDoor   = 1 << 15
 	maxDoorWait = 250 * time.Millisecond
+	// deepQueue is more waiting signatures than a hiccup explains.
+	deepQueue = 4096
 )
 
 // The door admits payments for our own lane. It refuses all that it can before
@@ -117,6 +119,9 @@ func admit(core *consensus.Core, payment *chain.Payment) verdict {
 func (d *door) answer(c caller, v verdict) {
 	d.mu.Lock()
 	d.gate.Settle(c.payment.Payer, v.placed)
+	if v.refusal != nil && v.refusal.Code == api.CodeCutOff && d.gate.Strained(d.node.steady(), d.loopLags) {
+		v.refusal = overloaded(chain.SlotDuration) // the chain fell behind while this payment waited
+	}
 	d.mu.Unlock()
 	c.reply(v.acceptance, v.refusal)
 }
@@ -125,7 +130,7 @@ func (d *door) answer(c caller, v verdict) {
 func (d *door) observe(core *consensus.Core, checks, loop time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.gate.Observe(d.node.steady(), core.ShareLoad(max(checks, loop), d.gate.Demand()))
+	d.gate.Observe(d.node.steady(), core.ShareLoad(max(checks, loop), d.node.bodies.depth() >= deepQueue, d.gate.Demand()))
 	d.loopLags = loop > usualStep
 }
 

@@ -102,3 +102,18 @@ func TestAProposerGetsFromOthersWhatAStalledLinkHolds(t *testing.T) {
 
 	c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
 }
+
+func TestAValidatorThatReturnsFromAPartitionSeesNoOverload(t *testing.T) {
+	c := newCluster(t, 5)
+	away := c.others(c.proposerAfter(1))[0]
+	c.expect(away.ShareLoad(time.Second, true, 0).Backlog == time.Second, "a deep backlog does not count")
+
+	c.isolate(away)
+	for end := c.now + 4500*time.Millisecond; c.now < end; c.step() {
+		if end-c.now < 1500*time.Millisecond {
+			c.lose = nil
+		}
+		backlog := away.ShareLoad(time.Second, true, 0).Backlog
+		c.expect(end-c.now > 4*time.Second || backlog == 0, "what piled up meanwhile counts as a backlog of %v", backlog)
+	}
+}

@@ -13,9 +13,9 @@ const (
 	// A vote goes out in a status every partial block, so statusInterval rarely runs out.
 	statusInterval = 120 * time.Millisecond
 	usualFollowing = 30 * time.Millisecond
-	// What piles up in a pause is no sign of overload. So for pauseAftermath after
-	// being away for leastPause, a validator reports no backlog.
-	leastPause, pauseAftermath = time.Second, 2 * time.Second
+	// What piles up while a validator is paused or cut off is no sign of overload. So it counts no
+	// backlog of its own after being away for leastPause, or far behind, until recovery has passed.
+	leastPause, recovery = time.Second, 2 * time.Second
 	// reviewInterval is how often a core takes stock of its peers.
 	reviewInterval = 25 * time.Millisecond
 )
@@ -115,8 +115,8 @@ type gossip struct {
 	// followed holds how long the last two appends took from the socket into the log.
 	followed   [2]time.Duration
 	followedAt time.Duration
-	// sharedAt is the last call of ShareLoad, and wokeAt the last after a pause.
-	sharedAt, wokeAt time.Duration
+	// sharedAt is the last call of ShareLoad.
+	sharedAt, recoverUntil time.Duration
 }
 
 // following returns the backlog that the latest appends met, whatever its cause. One
@@ -128,26 +128,32 @@ func (g *gossip) following(now time.Duration) time.Duration {
 	return min(g.followed[0], g.followed[1]) - usualFollowing
 }
 
-// ShareLoad takes this validator's own backlog and its lane's demand, to pass
-// on to its peers, and returns what they all know of the chain's load.
-func (c *Core) ShareLoad(backlog time.Duration, demand float64) lane.Load {
-	c.gossip.backlog, c.gossip.demand = max(backlog, c.gossip.following(c.now.Steady)), uint64(demand)
-	if c.now.Steady-c.gossip.sharedAt > leastPause {
-		c.gossip.wokeAt = c.now.Steady
-	}
-	if c.gossip.sharedAt = c.now.Steady; c.gossip.wokeAt > 0 && c.now.Steady-c.gossip.wokeAt < pauseAftermath {
-		c.gossip.backlog = 0
-	}
-	load := lane.Load{
-		Carried: c.pool.Carried(), Demands: []float64{demand},
-		Backlog: max(c.roster.backlog, c.pool.Backlog(c.head().Marks, c.head().Slot)),
-	}
-	// Our own backlog is the earliest news, but may be ours alone, as after a pause.
-	// So it counts only in part, and only as far as the others begin to have one too.
-	load.Backlog = max(load.Backlog, min(c.gossip.backlog/3, 8*c.roster.backlog))
+// ShareLoad takes this validator's own backlog and its lane's demand, to pass on to its peers,
+// and returns what they all know of the chain's load. deep says that the backlog is too much work
+// to be a hiccup. In a sudden flood that is known long before any status can get through to say so.
+func (c *Core) ShareLoad(backlog time.Duration, deep bool, demand float64) lane.Load {
+	g, now := &c.gossip, c.now.Steady
+	load := lane.Load{Carried: c.pool.Carried(), Demands: []float64{demand}, Backlog: c.roster.backlog}
+	ahead := 0
 	for _, p := range c.roster.living() {
-		load.Demands = append(load.Demands, float64(p.demand))
+		if load.Demands = append(load.Demands, float64(p.demand)); p.locked > c.head().Seq+maxUnlocked {
+			ahead++
+		}
 	}
+	// A gap in these calls is a pause. A peer alone could lie about being ahead.
+	if g.sharedAt > 0 && now-g.sharedAt > leastPause || ahead > min(c.Network.Size()/4, 1) {
+		g.recoverUntil = now + recovery
+	}
+	if g.sharedAt, g.backlog, g.demand = now, 0, uint64(demand); now < g.recoverUntil || !c.roster.hasMajority() {
+		return load
+	}
+	g.backlog = max(backlog, g.following(now))
+	// Otherwise our own backlog may be ours alone. It counts in part, and only as the others begin to have one too.
+	own := min(g.backlog/3, 8*c.roster.backlog)
+	if deep {
+		own = max(own, backlog)
+	}
+	load.Backlog = max(load.Backlog, own, c.pool.Backlog(c.head().Marks, c.head().Slot))
 	return load
 }
 
