@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel/audit/check"
+	"kestrel/audit/lab"
 	"kestrel/audit/record"
 	"kestrel/audit/wire"
 )
@@ -36,7 +37,7 @@ func TestAudit(t *testing.T) {
 		}
 		return entries
 	}
-	if report := check.Check(load(), e.calm); len(report.Wrong) > 0 {
+	if report := check.Check(load(), record.Opening(), e.calm); len(report.Wrong) > 0 {
 		t.Fatal(report)
 	}
 	for _, lie := range lies {
@@ -51,7 +52,7 @@ func TestAudit(t *testing.T) {
 			if !planted {
 				t.Fatal("the record has no place for this lie")
 			}
-			if report := check.Check(entries, e.calm); report.Wrong[lie.rule] == nil && report.Late[lie.rule] == nil {
+			if report := check.Check(entries, record.Opening(), e.calm); report.Wrong[lie.rule] == nil && report.Late[lie.rule] == nil {
 				t.Errorf("not caught:\n%s", report)
 			}
 		})
@@ -110,6 +111,14 @@ var lies = []struct {
 		p.SubBlocks = append(p.SubBlocks, p.SubBlocks...)
 	})},
 	{"4 balances are the model's", answered("balance"), func(e *entry) { e.Result.Balance++ }},
+	{"4 state roots are the model's", answered("block"), eachPartial(func(p *wire.Partial) { p.Header.StateRoot = p.Header.Parent })},
+	{"4 payers signed what executes", answered("block"), eachPartial(func(p *wire.Partial) {
+		for i, s := range p.SubBlocks { // The owner signs a sub-block whose last payment has another signature.
+			unsigned := []byte(s[:len(s)-64])
+			unsigned[len(unsigned)-40] ^= 1
+			p.SubBlocks[i] = lab.ValidatorKey(int(s[32])).SignSubBlock(wire.Bytes(unsigned))
+		}
+	})},
 	{"4 invalid payments are refused", state("accepted"), func(e *entry) { e.Invalid = true }},
 	{"5 a payment is in the very next block", state("accepted"), func(e *entry) { e.End -= 2000 }},
 	{"6 partial blocks come in sequence", event("partial"), func(e *entry) {
@@ -117,6 +126,12 @@ var lies = []struct {
 			*e = entry{}
 		}
 	}},
+	{"6 each block gets one final event", event("final"), func(e *entry) {
+		if e.Event.Position.Block%2 == 0 {
+			*e = entry{}
+		}
+	}},
+	{"6 a stream reaches the end", func(e entry) bool { return e.Event != nil && e.Event.Position.Seq > 20 }, func(e *entry) { *e = entry{} }},
 	{"6 a subscriber gets exactly its receipts", event("partial"), func(e *entry) { e.Event.Receipts = nil }},
 	{"6 stale state is not passed off as current", answered("status"), func(e *entry) { e.Result.AsOf = wire.Position{Seq: 1} }},
 	{"7 a rollback is announced first", event("partial"), func(e *entry) { e.Event.Position.Hash = "another branch" }},

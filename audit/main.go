@@ -16,13 +16,14 @@ import (
 	"kestrel/audit/check"
 	"kestrel/audit/lab"
 	"kestrel/audit/record"
+	"kestrel/audit/wire"
 )
 
 const usage = `usage:
   audit run -kestrel BINARY -dir DIR [flags]       start a network, break it under load, record and check
   audit accounts                                   print the accounts.csv that an audited network needs
   audit record -validators URLS -out FILE [flags]  record against nodes that run elsewhere
-  audit check [-calm DURATION] FILE                check a record`
+  audit check [flags] FILE                         check a record`
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -66,12 +67,13 @@ func dispatch(ctx context.Context, args []string) error {
 			return err
 		}
 		err := e.run(ctx)
-		return errors.Join(err, judge(e.record(), e.calm))
+		return errors.Join(err, judge(e.record(), record.Opening(), e.calm))
 	case "record":
 		validators := flags.String("validators", "", "the validators' API URLs, in the order of the genesis")
 		readers := flags.String("readers", "", "the read nodes' URLs")
 		out := flags.String("out", "record.jsonl", "the file to write")
 		duration := flags.Duration("duration", time.Minute, "how long to send")
+		flags.IntVar(&load.Thin, "thin", 1, "divides the receipts that subscribers take, beside a heavy load from elsewhere")
 		_ = flags.Parse(args[1:])
 		if load.Validators, load.Readers = list(*validators), list(*readers); len(load.Validators) == 0 {
 			return errors.New(usage)
@@ -83,18 +85,34 @@ func dispatch(ctx context.Context, args []string) error {
 		err = record.Run(ctx, load, log, func() error { lab.Sleep(ctx, *duration); return nil })
 		return errors.Join(err, log.Close())
 	case "check":
+		accounts := flags.String("accounts", "", "the genesis's accounts.bin, if it has others besides the audit's")
 		_ = flags.Parse(args[1:])
-		return judge(flags.Arg(0), *calm)
+		opening, err := readOpening(*accounts)
+		if err != nil {
+			return err
+		}
+		return judge(flags.Arg(0), opening, *calm)
 	}
 	return errors.New(usage)
 }
 
-func judge(path string, calm time.Duration) error {
+func readOpening(path string) (map[wire.Bytes]uint64, error) {
+	if path == "" {
+		return record.Opening(), nil
+	}
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return wire.Accounts(file)
+}
+
+func judge(path string, opening map[wire.Bytes]uint64, calm time.Duration) error {
 	entries, err := record.Read(path)
 	if err != nil {
 		return err
 	}
-	report := check.Check(entries, calm)
+	report := check.Check(entries, opening, calm)
 	fmt.Print(report)
 	if len(report.Wrong)+len(report.Late) > 0 {
 		return errors.New("promises were broken")

@@ -1,9 +1,13 @@
 package check
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"sort"
+	"sync"
+	"sync/atomic"
 
-	"kestrel/audit/record"
 	"kestrel/audit/wire"
 )
 
@@ -14,6 +18,9 @@ type model struct {
 	receipts   [][]wire.Receipt // by seq
 	settled    map[wire.Bytes]wire.Receipt
 	balances   map[wire.Bytes][]balance
+	accounts   []wire.Bytes // in the order of their opening
+	used       wire.Replay
+	roots      map[uint64]wire.Bytes // by block; with many accounts, only some
 	marks      []wire.Mark
 	slots      map[wire.Acceptance]uint64       // where each sub-block landed
 	inclusions map[wire.Bytes][]wire.Acceptance // the sub-blocks that hold each payment
@@ -35,12 +42,13 @@ func (m *model) has(p wire.Position) bool {
 }
 
 // replay builds the model, and reports whether there is one to judge by.
-func (c *checker) replay() bool {
+func (c *checker) replay(opening map[wire.Bytes]uint64) bool {
 	c.model = model{
 		settled: map[wire.Bytes]wire.Receipt{}, balances: map[wire.Bytes][]balance{},
 		slots: map[wire.Acceptance]uint64{}, inclusions: map[wire.Bytes][]wire.Acceptance{},
+		accounts: slices.Sorted(maps.Keys(opening)), used: wire.Replay{}, roots: map[uint64]wire.Bytes{},
 	}
-	opening := record.Opening()
+	var blocks []int
 	for account, amount := range opening {
 		c.balances[account] = []balance{{0, amount}}
 	}
@@ -55,9 +63,18 @@ func (c *checker) replay() bool {
 				c.wrong("0 the genesis has the audit's accounts", line, "it has others")
 			}
 		case e.Kind == "block" && e.Params.SubBlocks && e.Result.Level == "final" && c.headers != nil:
-			for _, partial := range e.Result.Partials {
-				c.extend(line, partial)
-			}
+			blocks = append(blocks, line)
+		}
+	}
+	slices.SortFunc(blocks, func(a, b int) int { return cmp.Compare(c.entries[a].Params.Number, c.entries[b].Params.Number) })
+	stride := 1 + len(opening)/100_000
+	for i, line := range blocks {
+		for _, partial := range c.entries[line].Result.Partials {
+			c.extend(line, partial)
+		}
+		// A root is signed a block or two later, so the last that can be compared is a little before the end.
+		if h := c.headers[len(c.headers)-1]; (len(blocks)-4-i)%stride == 0 {
+			c.roots[h.Block] = wire.StateRoot(h, c.accounts, func(account wire.Bytes) uint64 { return c.balanceAt(account, h.Seq) }, c.used)
 		}
 	}
 	var total uint64
@@ -88,6 +105,12 @@ func (c *checker) extend(line int, partial wire.Partial) {
 	if !c.network.Signed(h) || !follows(h, c.headers[len(c.headers)-1]) {
 		c.wrong("1 final blocks form one signed chain", line, "seq %d", h.Seq)
 	}
+	if root, ok := c.roots[h.StateBlock]; ok && h.StateBlock != c.headers[len(c.headers)-1].StateBlock {
+		c.Counts["state roots compared"]++
+		if root != h.StateRoot {
+			c.wrong("4 state roots are the model's", line, "block %d", h.StateBlock)
+		}
+	}
 	var subBlocks []wire.SubBlock
 	var receipts []wire.Receipt
 	for _, encoded := range partial.SubBlocks {
@@ -102,13 +125,13 @@ func (c *checker) extend(line int, partial wire.Partial) {
 		subBlocks, c.marks[s.Lane], c.slots[s.Acceptance] = append(subBlocks, s), s.Mark, h.Slot
 		for _, p := range s.Payments {
 			r := wire.Receipt{Purchase: p.Purchase, ID: p.IDOn(c.network.ChainID), Lane: s.Lane, Seq: h.Seq, Index: len(receipts)}
-			if !p.Authentic(c.network.ChainID) {
-				c.wrong("4 payers signed what executes", line, "%s", r.ID)
-			}
 			c.inclusions[p.Encoded] = append(c.inclusions[p.Encoded], s.Acceptance)
 			receipts = append(receipts, c.execute(r, h.Slot))
 			c.Counts["executed: "+receipts[r.Index].Outcome]++
 		}
+	}
+	if !c.authentic(subBlocks) {
+		c.wrong("4 payers signed what executes", line, "seq %d", h.Seq)
 	}
 	if wire.Contents(subBlocks, c.marks) != h.Contents {
 		c.wrong("2 headers commit to their sub-blocks", line, "seq %d", h.Seq)
@@ -118,6 +141,21 @@ func (c *checker) extend(line int, partial wire.Partial) {
 	}
 	c.headers, c.receipts = append(c.headers, h), append(c.receipts, receipts)
 	c.Counts["final partial blocks"]++
+}
+
+// authentic verifies every payer's signature, on all processors.
+func (m *model) authentic(subBlocks []wire.SubBlock) bool {
+	var group sync.WaitGroup
+	var forged atomic.Bool
+	for _, s := range subBlocks {
+		group.Go(func() {
+			if slices.ContainsFunc(s.Payments, func(p wire.Payment) bool { return !p.Authentic(m.network.ChainID) }) {
+				forged.Store(true)
+			}
+		})
+	}
+	group.Wait()
+	return !forged.Load()
 }
 
 func (m *model) execute(r wire.Receipt, slot uint64) wire.Receipt {
@@ -130,9 +168,14 @@ func (m *model) execute(r wire.Receipt, slot uint64) wire.Receipt {
 	case funds < r.Amount:
 		r.Outcome = "declined"
 		m.settled[r.ID] = r
+		m.used.Add(r)
 	default:
 		r.Outcome = "paid"
 		m.settled[r.ID] = r
+		m.used.Add(r)
+		if m.balances[r.Payee] == nil {
+			m.accounts = append(m.accounts, r.Payee)
+		}
 		m.balances[r.Payer] = append(m.balances[r.Payer], balance{r.Seq, funds - r.Amount})
 		m.balances[r.Payee] = append(m.balances[r.Payee], balance{r.Seq, m.balanceAt(r.Payee, r.Seq) + r.Amount})
 	}

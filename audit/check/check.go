@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrel/audit/record"
+	"kestrel/audit/wire"
 )
 
 // Report lists findings by rule.
@@ -44,12 +45,13 @@ type checker struct {
 	model
 	entries []record.Entry
 	faults  []record.Entry
+	disks   []record.Entry
 	load    record.Entry
 	calmEnd int64
 }
 
 // Check judges a record whose load ran without faults for the first calm of its time.
-func Check(entries []record.Entry, calm time.Duration) Report {
+func Check(entries []record.Entry, opening map[wire.Bytes]uint64, calm time.Duration) Report {
 	c := &checker{entries: entries, Report: Report{map[string][]string{}, map[string][]string{}, map[string]int{}}}
 	for _, e := range entries {
 		switch e.Kind {
@@ -58,9 +60,11 @@ func Check(entries []record.Entry, calm time.Duration) Report {
 		case record.Fault:
 			c.faults = append(c.faults, e)
 			c.Counts["faults"]++
+		case record.Reset:
+			c.disks = append(c.disks, e)
 		}
 	}
-	if c.replay() {
+	if c.replay(opening) {
 		c.answers()
 		c.sends()
 		c.streams()

@@ -2,6 +2,7 @@ package check
 
 import (
 	"math"
+	"slices"
 	"sort"
 
 	"kestrel/audit/record"
@@ -49,11 +50,7 @@ func (c *checker) sightings(level string) sightings {
 // currency compares each answer with what other clients knew before it was asked for. So a slow recorder only makes it lenient.
 func (c *checker) currency() {
 	locked, final := c.sightings("locked"), c.sightings("final")
-	disks := map[string]record.Entry{}
 	for line, e := range c.entries {
-		if e.Kind == record.Reset {
-			disks[e.Node] = e
-		}
 		if e.Kind == record.Fault && e.Majority {
 			c.progress(line, final)
 		}
@@ -70,7 +67,7 @@ func (c *checker) currency() {
 			c.wrong("6 stale state is not passed off as current", line, "%s as of %d, though %d was known %d ms before the question",
 				e.Kind, asOf.Seq, asOf.Seq+1, e.Start-known[asOf.Seq+1])
 		}
-		if disk, ok := disks[e.Node]; ok && e.Start >= disk.End && e.Kind != "status" {
+		if disk, ok := c.diskOf(e); ok && e.Kind != "status" {
 			c.Counts["answers after an old or empty disk"]++
 			// A read node may lag by staleMS and still be current, so it may also have caught up with one that does.
 			if seq := known.by(disk.Start - staleMS); asOf.Seq < seq {
@@ -79,6 +76,16 @@ func (c *checker) currency() {
 			}
 		}
 	}
+}
+
+// diskOf returns the latest change of disk at a call's node before that call.
+func (c *checker) diskOf(call record.Entry) (record.Entry, bool) {
+	for _, disk := range slices.Backward(c.disks) {
+		if disk.Node == call.Node && disk.End <= call.Start {
+			return disk, true
+		}
+	}
+	return record.Entry{}, false
 }
 
 func (c *checker) progress(line int, final sightings) {

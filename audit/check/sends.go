@@ -26,6 +26,9 @@ func (c *checker) sends() {
 			chances[e.Params.Payment]++
 		}
 	}
+	for payment := range chances {
+		c.Counts["executed, of this record's sends"] += len(c.inclusions[payment])
+	}
 	for line, e := range c.entries {
 		if n := len(c.inclusions[e.Params.Payment]); e.Kind == "send" && n > chances[e.Params.Payment] {
 			c.wrong("8 what is refused or dropped never takes effect", line, "it is in the chain %d times", n)

@@ -1,7 +1,9 @@
 package check
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 
 	"kestrel/audit/record"
 	"kestrel/audit/wire"
@@ -18,6 +20,7 @@ type stream struct {
 	started bool
 	head    uint64
 	locked  uint64                 // everything up to here has been compared with the model
+	final   uint64                 // the block of the latest final event, or 0 if the next may be any
 	shown   map[uint64]*wire.Event // the partial blocks that stand
 	node    string                 // where the latest of them came from
 }
@@ -45,6 +48,14 @@ func (c *checker) streams() {
 			c.event(line, streams[e.Client], e.Event)
 		}
 	}
+	// A stream that just stopped would break none of the rules above. Only a subscriber that never goes offline is held to this one.
+	due := c.sightings("locked").by(c.load.End - haltMS)
+	for line, e := range c.entries {
+		if s := streams[e.Client]; e.Kind == "subscribe" && s != nil && strings.HasPrefix(e.Client, record.Loyal) && s.locked < due {
+			c.late("6 a stream reaches the end", line, "it stopped at %d, before %d", s.locked, due)
+			delete(streams, e.Client)
+		}
+	}
 }
 
 func (c *checker) event(line int, s *stream, e *wire.Event) {
@@ -66,7 +77,7 @@ func (c *checker) event(line int, s *stream, e *wire.Event) {
 		if at.Seq != s.head+1 {
 			c.wrong(noGaps, line, "%d after %d", at.Seq, s.head)
 		}
-		if h := e.Header; h == nil || h.Hash != at.Hash || h.Seq != at.Seq || !c.has(at) && !c.network.Signed(*h) {
+		if h := e.Header; h == nil || h.Hash != at.Hash || h.Seq != at.Seq || (!c.has(at) || *h != c.headers[at.Seq]) && !c.network.Signed(*h) {
 			c.wrong("6 partial blocks are signed", line, "seq %d", at.Seq)
 		} else if s.contradicts(at.Seq-1, h.Parent) {
 			c.wrong(announced, line, "seq %d has another parent", at.Seq)
@@ -81,7 +92,7 @@ func (c *checker) event(line int, s *stream, e *wire.Event) {
 	case "revoked":
 		c.revoke(line, s, e)
 	case "reset":
-		s.head, s.locked = at.Seq, at.Seq
+		s.head, s.locked, s.final = at.Seq, at.Seq, 0
 		clear(s.shown)
 	}
 }
@@ -94,6 +105,12 @@ func (c *checker) lock(line int, s *stream, e *wire.Event) {
 	}
 	if at.Seq > s.head {
 		c.wrong(noGaps, line, "%s %d, while %d stands", e.Type, at.Seq, s.head)
+	}
+	if block := c.headers[at.Seq].Block; e.Type == "final" && !s.filter.Quiet {
+		if s.final > 0 && block != s.final+1 {
+			c.wrong("6 each block gets one final event", line, "block %d after %d", block, s.final)
+		}
+		s.final = block
 	}
 	for ; s.locked < at.Seq; s.locked++ {
 		seq := s.locked + 1
@@ -128,6 +145,9 @@ func (c *checker) revoke(line int, s *stream, e *wire.Event) {
 	}
 	if entry.Node != s.node {
 		c.Counts["event: revoked, by another node than showed it"]++
+	}
+	if first := s.shown[at.Seq+1]; first != nil && first.Header != nil {
+		c.Counts[fmt.Sprintf("event: revoked, from seq %d by proposer %d", at.Seq+1, first.Header.Term%256-1)]++
 	}
 	taken := map[wire.Receipt]bool{}
 	for seq := at.Seq + 1; seq <= s.head; seq++ {

@@ -16,7 +16,7 @@ import (
 // Faults names every fault.
 var Faults = []string{
 	"kill", "pause", "partition", "mute", "deafen", "bridge", "flap", "wipe", "rewind",
-	"amnesia", "readers", "no-majority", "restart-all",
+	"amnesia", "readers", "no-majority", "restart-all", "damage", "crash-loop", "pause-all", "churn",
 }
 
 // Plan returns every fault once, in an order drawn from the seed.
@@ -127,6 +127,35 @@ func (f fault) apply(ctx context.Context) {
 		for _, i := range slices.Concat(readers, f.order[1:]) {
 			Sleep(ctx, time.Duration(f.dice.IntN(600))*time.Millisecond)
 			f.start(i)
+		}
+	case "damage":
+		f.kill(slices.Concat(some, someReaders)...)
+		for _, i := range slices.Concat(some, someReaders) {
+			f.damage(i, f.dice)
+			f.log.Add(record.Entry{Kind: record.Reset, Start: entry.Start, End: record.Now(), Node: f.URLs[i], Note: "damaged"})
+			f.start(i)
+		}
+		Sleep(ctx, f.length)
+	case "crash-loop": // nodes on empty disks are killed again and again while they catch up
+		f.restart(ctx, "", 0, slices.Concat(some, someReaders)...)
+		for range 6 {
+			Sleep(ctx, time.Duration(100+f.dice.IntN(1500))*time.Millisecond)
+			f.restart(ctx, "data", 0, slices.Concat(some, someReaders)...)
+		}
+	case "pause-all": // the validators wake one by one, the proposer first
+		entry.Majority = false
+		f.signal(syscall.SIGSTOP, f.order...)
+		Sleep(ctx, f.length)
+		for _, i := range f.order {
+			f.signal(syscall.SIGCONT, i)
+			Sleep(ctx, time.Duration(f.dice.IntN(400))*time.Millisecond)
+		}
+	case "churn": // random links fail one way, anew each moment, while validators restart
+		entry.Majority = false
+		for range 12 {
+			cut := f.dice.Perm(len(f.URLs) * len(f.URLs))
+			f.wires.set(func(from, to int) bool { return cut[from*len(f.URLs)+to]%3 == 0 })
+			f.restart(ctx, "data", time.Duration(100+f.dice.IntN(900))*time.Millisecond, f.order[:f.dice.IntN(2)]...)
 		}
 	default:
 		f.note(fmt.Errorf("no fault is called %q", f.name))

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -66,10 +67,13 @@ func (l *Lab) path(node int, suffix string) string {
 
 func (l *Lab) note(err error) { l.trouble = errors.Join(l.trouble, err) }
 
+// ValidatorKey is the key of a lab's validator.
+func ValidatorKey(i int) wire.Key { return wire.TestKey(fmt.Sprint("audit validator ", i)) }
+
 func (l *Lab) genesis() error {
 	var keys []string
 	for i := range l.validators {
-		key := wire.TestKey(fmt.Sprint("audit validator ", i))
+		key := ValidatorKey(i)
 		keys = append(keys, key.Public().String())
 		l.note(os.WriteFile(l.path(i, "key"), []byte(key.Seed().String()), 0o600))
 	}
@@ -175,6 +179,25 @@ func (l *Lab) replace(node int, folder, from string) {
 	if from != "" {
 		l.note(os.CopyFS(l.path(node, folder), os.DirFS(l.path(node, from))))
 	}
+}
+
+// damage spoils a stopped node's files: it cuts some short, and changes a byte in each of the others.
+func (l *Lab) damage(node int, dice *rand.Rand) {
+	l.note(filepath.WalkDir(l.path(node, "data"), func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		if err != nil || len(content) == 0 {
+			return err
+		}
+		if at := dice.IntN(len(content)); dice.IntN(2) == 0 {
+			content = content[:at]
+		} else {
+			content[at] ^= 0xff
+		}
+		return os.WriteFile(path, content, 0o600)
+	}))
 }
 
 // fetch returns the body of a successful answer, or nil.

@@ -91,7 +91,7 @@ func Read(path string) ([]Entry, error) {
 	return entries, nil
 }
 
-// The opening accounts that the audited network must have, and no others.
+// The opening accounts that the audited network must have.
 const (
 	accounts       = 2000
 	openingBalance = 1_000_000_000

@@ -19,6 +19,7 @@ type Config struct {
 	Readers    []string
 	Rate       int // shoppers a second, of whom some send several payments
 	Seed       uint64
+	Thin       int // divides the subscribers' shares, for a chain that carries much other load
 }
 
 type recorder struct {
@@ -47,7 +48,7 @@ func Run(ctx context.Context, config Config, log *Log, during func() error) erro
 		r.wallets = append(r.wallets, r.payers[i].Address())
 	}
 	for _, n := range r.nodes {
-		network := r.insist(ctx, []*node{n}, Entry{Kind: "network"})
+		network := r.insist(ctx, n, Entry{Kind: "network"})
 		if network == nil {
 			return fmt.Errorf("%s does not answer", n.url)
 		}
@@ -87,12 +88,12 @@ func (r *recorder) call(n *node, e Entry) Entry {
 	return e
 }
 
-// insist tries the nodes in turn, for up to a minute, until one gives a result. A block must be final.
-func (r *recorder) insist(ctx context.Context, nodes []*node, e Entry) *wire.Result {
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+// insist asks until the node gives a result, for up to three minutes, in which it may be backfilling. A block must be final.
+func (r *recorder) insist(ctx context.Context, n *node, e Entry) *wire.Result {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Minute)
 	defer cancel()
-	for i := int(e.Params.Number); ; i++ {
-		if result := r.call(nodes[i%len(nodes)], e).Result; result != nil && (e.Kind != "block" || result.Level == "final") {
+	for {
+		if result := r.call(n, e).Result; result != nil && (e.Kind != "block" || result.Level == "final") {
 			return result
 		}
 		if !sleep(ctx, 100*time.Millisecond) {
@@ -111,17 +112,18 @@ func (r *recorder) fetchChain(ctx context.Context) error {
 		r.call(r.nodes[i%len(r.nodes)], Entry{Kind: "balance", Params: wire.Params{Account: account, Level: "final"}})
 	}
 	last := r.latest.Load().Block + 2
-	for number := uint64(1); number <= last; number++ {
-		if r.insist(ctx, validators, Entry{Kind: "block", Params: wire.Params{Number: number, SubBlocks: true}}) == nil {
-			return fmt.Errorf("no validator has block %d as final", number)
-		}
-	}
-	for _, n := range validators {
-		for number := uint64(1); number <= last; number++ {
-			if r.insist(ctx, []*node{n}, Entry{Kind: "block", Params: wire.Params{Number: number}}) == nil {
-				return fmt.Errorf("%s lacks block %d", n.url, number)
+	var group sync.WaitGroup
+	missing := make([]error, len(validators))
+	for i, n := range validators {
+		group.Go(func() {
+			for number := uint64(1); number <= last && missing[i] == nil; number++ {
+				params := wire.Params{Number: number, SubBlocks: int(number)%len(validators) == i}
+				if r.insist(ctx, n, Entry{Kind: "block", Params: params}) == nil {
+					missing[i] = fmt.Errorf("%s lacks block %d", n.url, number)
+				}
 			}
-		}
+		})
 	}
-	return nil
+	group.Wait()
+	return errors.Join(missing...)
 }

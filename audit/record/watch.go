@@ -10,14 +10,18 @@ import (
 	"kestrel/audit/wire"
 )
 
+// Loyal begins the name of each subscriber that never leaves its node.
+const Loyal = "loyal "
+
 // watch gives each node a stream of questions, a subscriber that never leaves it, and one that roams.
 func (r *recorder) watch(ctx context.Context, group *sync.WaitGroup) {
+	shares := 16 * max(1, r.Thin)
 	for i, home := range r.nodes {
 		stream := 1<<40 + 3*uint64(i)
 		group.Go(func() { r.probe(ctx, home, r.random(stream), group) })
 
-		loyal := subscriber{recorder: r, name: fmt.Sprint("loyal ", i), dice: r.random(stream + 1)}
-		loyal.params = wire.Params{Signed: true, Share: &wire.Share{Index: i % 16, Of: 16}}
+		loyal := subscriber{recorder: r, name: fmt.Sprint(Loyal, i), dice: r.random(stream + 1)}
+		loyal.params = wire.Params{Signed: true, Share: &wire.Share{Index: i % shares, Of: shares}}
 		roaming := subscriber{recorder: r, name: fmt.Sprint("roaming ", i), dice: r.random(stream + 2), roams: true}
 		roaming.params = wire.Params{Signed: true}
 		switch {
@@ -25,6 +29,8 @@ func (r *recorder) watch(ctx context.Context, group *sync.WaitGroup) {
 			roaming.params.Accounts, roaming.params.Quiet = r.wallets[shops+i:shops+i+8], true
 		case i > 0:
 			roaming.params.Accounts = r.wallets[i%shops:][:2]
+		case r.Thin > 1:
+			roaming.params.Share = &wire.Share{Of: r.Thin}
 		}
 		group.Go(func() { loyal.run(ctx, home) })
 		group.Go(func() { roaming.run(ctx, home) })

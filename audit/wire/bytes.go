@@ -25,6 +25,9 @@ const (
 	tagVote
 	tagReceipt
 	tagBranch
+	tagPage
+	tagReplay
+	tagState
 )
 
 // Bytes holds raw bytes, and is hexadecimal in JSON. It is a string so that it can be a map's key.
@@ -101,6 +104,11 @@ func (p Purchase) digest(chain Bytes, lane int, nonce uint64) Bytes {
 func (k Key) Sign(chain Bytes, p Purchase, lane int, nonce uint64) Bytes {
 	signature := ed25519.Sign(k.private, []byte(p.digest(chain, lane, nonce)))
 	return chain + u8(lane) + u8(1) + k.Public() + u64(nonce) + p.terms() + Bytes(signature)
+}
+
+// SignSubBlock completes a sub-block with its owner's signature.
+func (k Key) SignSubBlock(unsigned Bytes) Bytes {
+	return unsigned + Bytes(ed25519.Sign(k.private, []byte(hash(tagSubBlock, unsigned))))
 }
 
 // Payment is a decoded payment.

@@ -67,19 +67,24 @@ func Contents(subBlocks []SubBlock, marks []Mark) Bytes {
 	return hash(tagContents, lists)
 }
 
-func (r Receipt) leaf() Bytes {
-	outcome := slices.Index([]string{"", "paid", "declined", "duplicate", "void"}, r.Outcome)
-	return hash(tagReceipt, r.ID+r.Payer+u8(r.Lane)+u8(outcome))
+func (r Receipt) outcome() Bytes {
+	return u8(slices.Index([]string{"", "paid", "declined", "duplicate", "void"}, r.Outcome))
 }
+
+func (r Receipt) leaf() Bytes { return hash(tagReceipt, r.ID+r.Payer+u8(r.Lane)+r.outcome()) }
 
 // ReceiptsRoot is the root of the receipts' Merkle tree.
 func ReceiptsRoot(receipts []Receipt) Bytes {
-	if len(receipts) == 0 {
-		return Bytes(make([]byte, 32))
-	}
-	var level []Bytes
+	var leaves []Bytes
 	for _, r := range receipts {
-		level = append(level, r.leaf())
+		leaves = append(leaves, r.leaf())
+	}
+	return root(leaves)
+}
+
+func root(level []Bytes) Bytes {
+	if len(level) == 0 {
+		return Bytes(make([]byte, 32))
 	}
 	for len(level) > 1 {
 		var above []Bytes

@@ -1,0 +1,48 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+)
+
+// Replay is the replay memory of docs/state.md: for each expiry, the entries of its settled purchases.
+type Replay map[uint64][]byte
+
+// Add remembers a receipt that settled its purchase.
+func (m Replay) Add(r Receipt) {
+	m[r.Expiry] = append(m[r.Expiry], r.ID[4:]+u64(r.Seq)+u64(uint64(r.Index))[6:]+r.outcome()...)
+}
+
+// StateRoot is the root after a closing header, of accounts in the order of their opening. None has a nonce.
+func StateRoot(closing Header, accounts []Bytes, balance func(Bytes) uint64, replay Replay) Bytes {
+	var leaves []Bytes
+	for page := range slices.Chunk(accounts, 16) {
+		var rows []byte
+		for _, account := range page {
+			rows = append(rows, account+u64(balance(account))+u64(0)...)
+		}
+		leaves = append(leaves, hash(tagPage, Bytes(rows)))
+	}
+	buckets := u8(1)
+	for _, expiry := range slices.Sorted(maps.Keys(replay)) {
+		if 2*expiry-1 > closing.Slot {
+			buckets += u32(expiry) + hash(tagReplay, u8(0)+Bytes(replay[expiry]))
+		}
+	}
+	return hash(tagState, closing.Hash+u64(uint64(len(accounts)))+root(leaves)+hash(tagReplay, buckets))
+}
+
+// Accounts decodes a genesis folder's accounts.bin.
+func Accounts(file []byte) (map[Bytes]uint64, error) {
+	const rowSize = 28
+	if len(file)%rowSize != 0 {
+		return nil, errors.New("the accounts are not whole rows")
+	}
+	balances := make(map[Bytes]uint64, len(file)/rowSize)
+	for row := range slices.Chunk(file, rowSize) {
+		balances[Bytes(row[:20])] = binary.BigEndian.Uint64(row[20:])
+	}
+	return balances, nil
+}
