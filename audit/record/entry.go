@@ -4,10 +4,14 @@ package record
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -73,22 +77,27 @@ func (l *Log) Add(e Entry) {
 // Close ends the record.
 func (l *Log) Close() error { return errors.Join(l.buffer.Flush(), l.file.Close()) }
 
-// Read loads a record.
+// Read loads a record, on all processors.
 func Read(path string) ([]Entry, error) {
-	file, err := os.Open(path)
+	file, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	var entries []Entry
-	for decoder := json.NewDecoder(file); decoder.More(); {
-		var e Entry
-		if err := decoder.Decode(&e); err != nil {
-			return nil, fmt.Errorf("%s:%d: %w", path, len(entries)+1, err)
-		}
-		entries = append(entries, e)
+	lines := slices.Collect(bytes.Lines(file))
+	entries, failures := make([]Entry, len(lines)), make([]error, runtime.NumCPU())
+	var group sync.WaitGroup
+	for worker := range failures {
+		group.Go(func() {
+			for i := worker; i < len(lines); i += len(failures) {
+				if err := json.Unmarshal(lines[i], &entries[i]); err != nil {
+					failures[worker] = fmt.Errorf("%s:%d: %w", path, i+1, err)
+					return
+				}
+			}
+		})
 	}
-	return entries, nil
+	group.Wait()
+	return entries, cmp.Or(failures...)
 }
 
 // The opening accounts that the audited network must have.
