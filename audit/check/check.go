@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"kestrel/audit/record"
@@ -52,7 +53,7 @@ type checker struct {
 
 // Check judges a record whose load ran without faults for the first calm of its time.
 func Check(entries []record.Entry, opening map[wire.Bytes]uint64, calm time.Duration) Report {
-	c := &checker{entries: entries, Report: Report{map[string][]string{}, map[string][]string{}, map[string]int{}}}
+	c := &checker{entries: entries, Report: newReport()}
 	for _, e := range entries {
 		switch e.Kind {
 		case record.Load:
@@ -65,12 +66,36 @@ func Check(entries []record.Entry, opening map[wire.Bytes]uint64, calm time.Dura
 		}
 	}
 	if c.replay(opening) {
-		c.answers()
-		c.sends()
-		c.streams()
-		c.currency()
+		c.together((*checker).answers, (*checker).sends, (*checker).streams, (*checker).currency)
 	}
 	return c.Report
+}
+
+func newReport() Report {
+	return Report{map[string][]string{}, map[string][]string{}, map[string]int{}}
+}
+
+// together runs passes that only read the model, each into a report of its own, and adds those up.
+func (c *checker) together(passes ...func(*checker)) {
+	var group sync.WaitGroup
+	parts := make([]checker, len(passes))
+	for i, pass := range passes {
+		parts[i] = *c
+		parts[i].Report = newReport()
+		group.Go(func() { pass(&parts[i]) })
+	}
+	group.Wait()
+	for _, part := range parts {
+		for rule, cases := range part.Wrong {
+			c.Wrong[rule] = append(c.Wrong[rule], cases...)
+		}
+		for rule, cases := range part.Late {
+			c.Late[rule] = append(c.Late[rule], cases...)
+		}
+		for name, count := range part.Counts {
+			c.Counts[name] += count
+		}
+	}
 }
 
 // calm says whether the time is so long before the first fault that a payment of then has had its 1.5 s.
