@@ -33,4 +33,9 @@ gate gave its own lane all the room that the others seemed to leave. With the de
 - *That a backlog means too many payments.* An independent review paused a validator, which then admitted 20 a second for 5 s. A pause is
   no longer counted, and the chain is always offered 2,500/s.
 
+- *That making the gate calm was free.* After the cure for pauses, and a higher alarm for slow starts, a fourfold step dropped 301 to 1,916 payments again: the
+  gate waited for peers' statuses that the flood was delaying. A validator's own backlog now counts in full once 4,096 signatures wait. Three runs then dropped nothing.
+- *That a full pool means overload.* A validator back from a partition holds seconds of sub-blocks that are long since in the chain. On 40 hosts a second review saw
+  93,000 purchases refused after such faults; not counting a validator's own backlog while it is behind left 762. After a lost majority it still happens.
+
 **Left as it is.** The first second of a fourfold step admits most of a second's work before any gate can know, and that second has the slowest verdicts.

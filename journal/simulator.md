@@ -96,3 +96,4 @@ The first sweep of 100,000 (commit 1893400, 261 simulated hours, 163 minutes of 
   cut a partial block dated now, and its companion called that current. Proposing and freshness now need a majority that has not gone on.
 
 Both seeds pass on that commit with the fix.
+The sweep was then repeated on 5ccb078: all 100,000 seeds pass, 58,413 of them reaching adoption and 10,201 revocation.
