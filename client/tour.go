@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel/api"
+	"kestrel/internal/wait"
 )
 
 // A tour takes one operation from node to node until one of them serves it.
@@ -53,12 +54,10 @@ func (t *tour) recover(ctx context.Context, err error) error {
 		pause = 25 * time.Millisecond << min(t.laps(), 4)
 	}
 	// The jitter keeps a crowd that was turned away together from returning together.
-	select {
-	case <-time.After(pause + rand.N(pause/2+1)):
-		return nil
-	case <-ctx.Done():
+	if !wait.For(ctx, pause+rand.N(pause/2+1)) {
 		return errors.Join(ctx.Err(), err)
 	}
+	return nil
 }
 
 // moveOn also spares later operations the failed node. It reports whether the client is still open.

@@ -16,6 +16,7 @@ import (
 	"kestrel/internal/lab/load"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/transport/netem"
+	"kestrel/internal/wait"
 )
 
 type loadCommand struct {
@@ -69,10 +70,7 @@ func (c *loadCommand) Run(ctx context.Context) (err error) {
 	if c.shared() {
 		// The chain has to reach past whatever the other hosts record, up to the end of their patience.
 		fmt.Fprintln(os.Stderr, "waiting until the other hosts must have finished")
-		select {
-		case <-time.After(time.Until(l.Start().Add(config.Schedule.Duration + c.Patience + load.StopPatience))):
-		case <-ctx.Done():
-		}
+		wait.Until(ctx, l.Start().Add(config.Schedule.Duration+c.Patience+load.StopPatience))
 	}
 	fmt.Fprintln(os.Stderr, "fetching the final chain")
 	return l.RecordChain(ctx, opening)

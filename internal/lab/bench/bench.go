@@ -18,6 +18,7 @@ import (
 	"kestrel/internal/lab/check"
 	"kestrel/internal/lab/devnet"
 	"kestrel/internal/lab/load"
+	"kestrel/internal/wait"
 )
 
 // drainPatience is how long purchases and nodes get, after the last send and the last fault, to come to rest.
@@ -209,11 +210,11 @@ func (r *run) offer(ctx context.Context) (usage map[*devnet.Node]devnet.Usage, e
 // meter returns the CPU time that each node used while the schedule ran, and its peak memory until the end of it.
 func (r *run) meter(ctx context.Context) map[*devnet.Node]devnet.Usage {
 	usage := make(map[*devnet.Node]devnet.Usage)
-	sleepUntil(ctx, r.load.Start())
+	wait.Until(ctx, r.load.Start())
 	for _, node := range r.network.Nodes() {
 		usage[node] = node.Usage()
 	}
-	sleepUntil(ctx, r.load.Start().Add(r.schedule.Duration))
+	wait.Until(ctx, r.load.Start().Add(r.schedule.Duration))
 	for node, before := range usage {
 		after := node.Usage()
 		after.CPU -= before.CPU

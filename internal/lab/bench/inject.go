@@ -12,6 +12,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/lab/devnet"
 	"kestrel/internal/lab/history"
+	"kestrel/internal/wait"
 )
 
 // An injection is a fault as it happened.
@@ -47,7 +48,7 @@ func (r *run) inject(ctx context.Context, in *injection) error {
 		return err
 	}
 	at := r.load.Start().Add(time.Duration(in.At))
-	sleepUntil(ctx, at.Add(-devnet.CueLead))
+	wait.Until(ctx, at.Add(-devnet.CueLead))
 	var followers map[*devnet.Node][]*devnet.Node
 	if in.Followers {
 		asking, cancel := context.WithTimeout(ctx, devnet.CueLead/2)
@@ -58,7 +59,7 @@ func (r *run) inject(ctx context.Context, in *injection) error {
 		if in.cue, err = r.network.AwaitCue(ctx, at, in.AfterPartial); err != nil {
 			return err
 		}
-	} else if !sleepUntil(ctx, at) {
+	} else if !wait.Until(ctx, at) {
 		return context.Cause(ctx)
 	}
 	for _, node := range target.nodes(r.network, in.cue) {
@@ -76,7 +77,7 @@ func (r *run) inject(ctx context.Context, in *injection) error {
 	if in.For == nil {
 		return nil
 	}
-	if !sleepUntil(ctx, in.from.Add(time.Duration(*in.For))) {
+	if !wait.Until(ctx, in.from.Add(time.Duration(*in.For))) {
 		return context.Cause(ctx)
 	}
 	if err := undo(in.nodes...); err != nil {
@@ -121,13 +122,4 @@ func describe(nodes []*devnet.Node) string {
 		return fmt.Sprintf("%s and %d more", names, len(nodes)-most)
 	}
 	return names
-}
-
-// sleepUntil reports whether the time came before the context ended.
-func sleepUntil(ctx context.Context, t time.Time) bool {
-	select {
-	case <-time.After(time.Until(t)):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

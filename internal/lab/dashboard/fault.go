@@ -11,6 +11,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/lab/devnet"
+	"kestrel/internal/wait"
 )
 
 // FewestToRevoke is the smallest network in which a person can watch a revocation. A proposer
@@ -115,9 +116,7 @@ func (f *faults) aim(ctx context.Context, request faultRequest, part int) ([]*de
 func (f *faults) recover(struck fault, nodes []*devnet.Node, undo func(...*devnet.Node) error) {
 	defer f.busy.Unlock()
 	defer f.current.Store(nil)
-	select {
-	case <-time.After(faultLength):
-	case <-f.running.Done():
+	if !wait.For(f.running, faultLength) {
 		return
 	}
 	if err := undo(nodes...); err != nil {

@@ -12,6 +12,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/devnet"
+	"kestrel/internal/wait"
 )
 
 const (
@@ -73,7 +74,7 @@ func (t *traffic) state() trafficState {
 func (t *traffic) run(ctx context.Context) {
 	shop, err := connect(ctx, t.network)
 	for ; err != nil; shop, err = connect(ctx, t.network) {
-		if time.Sleep(probeInterval); ctx.Err() != nil {
+		if !wait.For(ctx, probeInterval) {
 			return
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/wait"
 )
 
 const (
@@ -39,7 +40,7 @@ func (n *Network) AwaitCue(ctx context.Context, notBefore time.Time, part int) (
 		go func() {
 			for ctx.Err() == nil {
 				c.listen(ctx, validator.URL)
-				time.Sleep(cueRetry)
+				wait.For(ctx, cueRetry)
 			}
 		}()
 	}

@@ -23,6 +23,7 @@ import (
 	"kestrel/client"
 	"kestrel/internal/lab/history"
 	"kestrel/internal/transport/netem"
+	"kestrel/internal/wait"
 )
 
 const (
@@ -186,7 +187,7 @@ func (l *Load) Offer(ctx context.Context) {
 	attackers := newCrew(ctx)
 	attackers.run(l.attack)
 	l.pace(ctx)
-	pause(ctx, l.config.Schedule.Duration-l.now())
+	wait.For(ctx, l.config.Schedule.Duration-l.now())
 	attackers.stop()
 }
 
@@ -235,7 +236,7 @@ func (l *Load) counts() (counts Counts) {
 
 func (l *Load) showProgress(ctx context.Context) {
 	interval := max(l.config.Schedule.Duration/30, time.Second).Round(time.Second)
-	for at := interval; pause(ctx, at-l.now()); at += interval {
+	for at := interval; wait.For(ctx, at-l.now()); at += interval {
 		c := l.counts()
 		fmt.Fprintf(l.config.Progress, "%6s  offered %d  paid %d  declined %d  refused %d  dropped %d  revoked %d  open %d\n",
 			at, c.Offered, c.Paid, c.Declined, c.Refused, c.Dropped, c.Revoked, c.Open())
@@ -243,7 +244,7 @@ func (l *Load) showProgress(ctx context.Context) {
 }
 
 func await(ctx context.Context, patience time.Duration, done func() bool) {
-	for deadline := time.Now().Add(patience); !done() && time.Now().Before(deadline) && pause(ctx, sweepInterval); {
+	for deadline := time.Now().Add(patience); !done() && time.Now().Before(deadline) && wait.For(ctx, sweepInterval); {
 	}
 }
 

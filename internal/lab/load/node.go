@@ -13,6 +13,7 @@ import (
 	"kestrel/client"
 	"kestrel/internal/lab/history"
 	"kestrel/internal/transport/netem"
+	"kestrel/internal/wait"
 )
 
 const (
@@ -57,7 +58,7 @@ func newNodes(endpoints []Endpoint, conns int) []*node {
 
 // connect keeps one of the node's connections open until the context ends.
 func (n *node) connect(ctx context.Context, slot *atomic.Pointer[client.Conn]) {
-	for again := true; again; again = pause(ctx, retryInterval) {
+	for again := true; again; again = wait.For(ctx, retryInterval) {
 		dialing, cancel := context.WithTimeout(ctx, dialPatience)
 		conn, err := client.Dial(dialing, n.URL)
 		cancel()
@@ -169,13 +170,4 @@ func choose(rings [][]*node, good func(*node) bool) *node {
 		}
 	}
 	return nil
-}
-
-// pause waits, and reports whether the context is still live.
-func pause(ctx context.Context, span time.Duration) bool {
-	select {
-	case <-time.After(span):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

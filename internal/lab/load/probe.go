@@ -10,6 +10,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/history"
+	"kestrel/internal/wait"
 )
 
 const (
@@ -58,7 +59,7 @@ func (s *samples) pick() (sample, bool) {
 // often while the node is in trouble, which is when a wrong answer is likeliest.
 func (l *Load) examine(ctx context.Context, n *node) {
 	next := time.Now().Add(rand.N(probeInterval))
-	for pause(ctx, 2*retryInterval) {
+	for wait.For(ctx, 2*retryInterval) {
 		if n.troubled.Load() || time.Now().After(next) {
 			l.probe(ctx, n)
 			next = time.Now().Add(probeInterval)
@@ -97,10 +98,10 @@ func (l *Load) probe(ctx context.Context, n *node) {
 
 // attack sends a trickle of payments that must be refused. They are not among those offered.
 func (l *Load) attack(ctx context.Context) {
-	if !pause(ctx, -l.now()) {
+	if !wait.For(ctx, -l.now()) {
 		return
 	}
-	for turn := 0; pause(ctx, hostileInterval); turn++ {
+	for turn := 0; wait.For(ctx, hostileInterval); turn++ {
 		validator := l.validators[rand.IntN(len(l.validators))]
 		if conn := validator.conn(0); conn != nil {
 			payment, encoded := l.hostile(turn, chain.Validator(validator.index))

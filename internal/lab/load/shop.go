@@ -8,6 +8,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/wait"
 )
 
 const (
@@ -55,7 +56,7 @@ func (s *shop) run(ctx context.Context) {
 			s.subscriber.follow(following, source)
 		}()
 		var next *node
-		for next == nil && pause(following, sweepInterval) {
+		for next == nil && wait.For(following, sweepInterval) {
 			next = s.betterThan(source)
 		}
 		leave()
@@ -81,11 +82,11 @@ func (s *shop) betterThan(source *node) *node {
 // after returns where to go when a node has ended the subscription or would not open it.
 func (s *shop) after(ctx context.Context, lost *node) *node {
 	// The pause keeps a shop that every node turns away from spinning.
-	pause(ctx, retryInterval/10)
+	wait.For(ctx, retryInterval/10)
 	if next := choose(s.sources, func(n *node) bool { return n != lost && n.streaming() }); next != nil && s.load.now() >= 0 {
 		return next
 	}
-	pause(ctx, retryInterval)
+	wait.For(ctx, retryInterval)
 	return s.home
 }
 

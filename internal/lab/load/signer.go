@@ -12,6 +12,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/lab/devnet"
+	"kestrel/internal/wait"
 )
 
 const (
@@ -141,7 +142,7 @@ func (l *Load) signBatch(b *batch) {
 func (l *Load) sendBatch(ctx context.Context, b *batch) {
 	for i := range b.rows {
 		row := &b.rows[i]
-		if early := row.At - l.now(); early > 0 && !pause(ctx, early) {
+		if early := row.At - l.now(); early > 0 && !wait.For(ctx, early) {
 			return
 		}
 		l.offer(row)

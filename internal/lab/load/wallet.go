@@ -11,6 +11,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/history"
+	"kestrel/internal/wait"
 )
 
 const (
@@ -117,7 +118,7 @@ func (l *Load) change(p *purchase, news func(now time.Duration)) {
 // far cheaper than a timer for each purchase, nearly all of which would be cancelled.
 func (l *Load) sweep(ctx context.Context) {
 	// With a great backlog it rests as long as it works, or it would slow the clearing of that backlog.
-	for rest := sweepInterval; pause(ctx, rest); {
+	for rest := sweepInterval; wait.For(ctx, rest); {
 		var due []func()
 		began, now := time.Now(), l.now()
 		l.book.visit(func(shard *shard, p *purchase) {

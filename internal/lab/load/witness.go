@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel/api"
+	"kestrel/internal/wait"
 )
 
 const (
@@ -33,7 +34,7 @@ func (l *Load) newWitness(n *node) *witness {
 }
 
 func (w *witness) run(ctx context.Context) {
-	for again := true; again; again = pause(ctx, retryInterval) {
+	for again := true; again; again = wait.For(ctx, retryInterval) {
 		w.subscriber.follow(ctx, w.node)
 		w.node.currentSince.Store(nil)
 	}

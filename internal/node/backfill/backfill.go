@@ -18,6 +18,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
+	"kestrel/internal/wait"
 )
 
 const (
@@ -97,7 +98,7 @@ func (b *Backfill) Run(ctx context.Context) {
 }
 
 func (b *Backfill) fetch(ctx context.Context) {
-	for sleep(ctx, lookInterval) {
+	for wait.For(ctx, lookInterval) {
 		pace := newPacer(ctx, b.Host)
 		if gap, _ := b.Replica.Gap(pace.rest); gap != nil {
 			b.Log.Info("fetching missing history", "blocks", b.Replica.Missing())
@@ -124,7 +125,7 @@ func (b *Backfill) fill(ctx context.Context, gap *replica.Gap, pace *pacer) erro
 			b.Log.Warn("a validator sent false history", "peer", peer, "error", err)
 		}
 		if len(pieces) == 0 {
-			sleep(ctx, retryPause)
+			wait.For(ctx, retryPause)
 			pace.start()
 		} else if err := b.add(gap, pieces); err != nil {
 			return err

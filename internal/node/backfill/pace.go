@@ -3,6 +3,8 @@ package backfill
 import (
 	"context"
 	"time"
+
+	"kestrel/internal/wait"
 )
 
 const (
@@ -36,19 +38,10 @@ func (p *pacer) start() { p.since = time.Now() }
 func (p *pacer) rest(bytes int) {
 	p.owed += max(restFactor*time.Since(p.since), time.Duration(bytes)*time.Second/bytesPerSecond)
 	if p.owed >= shortestRest {
-		sleep(p.ctx, min(p.owed, longestRest))
+		wait.For(p.ctx, min(p.owed, longestRest))
 		p.owed = 0
 	}
-	for !p.host.Idle() && sleep(p.ctx, busyPause) {
+	for !p.host.Idle() && wait.For(p.ctx, busyPause) {
 	}
 	p.start()
-}
-
-// sleep reports whether the context outlived the wait.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

@@ -9,6 +9,8 @@ import (
 	"net"
 	"time"
 
+	"kestrel/internal/wait"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -56,11 +58,9 @@ func (e *Emulator) Handshake(ctx context.Context, remote string, roundTrips int)
 	if err != nil {
 		return err
 	}
-	wait := time.Duration(roundTrips) * (e.self.oneWay(other) + other.oneWay(e.self))
-	for ; wait > 0 || !e.self.reaches(other); wait = 0 {
-		select {
-		case <-time.After(cmp.Or(wait, healPoll)):
-		case <-ctx.Done():
+	delay := time.Duration(roundTrips) * (e.self.oneWay(other) + other.oneWay(e.self))
+	for ; delay > 0 || !e.self.reaches(other); delay = 0 {
+		if !wait.For(ctx, cmp.Or(delay, healPoll)) {
 			return ctx.Err()
 		}
 	}
@@ -139,9 +139,9 @@ func (d *distant) Read(data []byte) (int, error) {
 }
 
 // await waits, and then for as long as the link is cut. It reports false if the stream was closed.
-func (d *distant) await(wait time.Duration) bool {
-	for ; wait > 0 || !d.self.reaches(d.other); wait = 0 {
-		d.timer.Reset(cmp.Or(max(wait, 0), healPoll))
+func (d *distant) await(delay time.Duration) bool {
+	for ; delay > 0 || !d.self.reaches(d.other); delay = 0 {
+		d.timer.Reset(cmp.Or(max(delay, 0), healPoll))
 		select {
 		case <-d.timer.C:
 		case <-d.closed.Done():

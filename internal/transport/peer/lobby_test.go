@@ -3,6 +3,8 @@ package peer
 import (
 	"net"
 	"testing"
+
+	"kestrel/internal/wait"
 )
 
 // A visitor is a connection that only has an address.
@@ -38,7 +40,7 @@ func TestIdleStrangersDoNotKeepValidatorsApart(t *testing.T) {
 					_, _ = conn.Read(make([]byte, 1))
 					conn.Close()
 				}
-				pause(t.Context(), handshakeTimeout/3)
+				wait.For(t.Context(), handshakeTimeout/3)
 			}
 		}()
 	}

@@ -22,6 +22,7 @@ import (
 	"kestrel/internal/transport/direct"
 	"kestrel/internal/transport/link"
 	"kestrel/internal/transport/netem"
+	"kestrel/internal/wait"
 )
 
 // MaxMessage is the largest message, in bytes.
@@ -146,7 +147,7 @@ func (m *Mesh) keepDialling(ctx context.Context, c *channel) {
 				m.config.Log.Warn("cannot link to a validator", "peer", c.peer, "error", err)
 			}
 		}
-		pause(ctx, redialPause)
+		wait.For(ctx, redialPause)
 	}
 }
 
@@ -155,7 +156,7 @@ func (m *Mesh) accept(ctx context.Context, listener net.Listener) {
 	for ctx.Err() == nil {
 		conn, err := listener.Accept()
 		if err != nil {
-			pause(ctx, redialPause) // out of descriptors, or closing
+			wait.For(ctx, redialPause) // out of descriptors, or closing
 			continue
 		}
 		handshakes.enter(conn)
@@ -197,11 +198,4 @@ func unreachable(err error) bool {
 	var failure *net.OpError
 	return errors.As(err, &failure) && failure.Op != "remote error" || errors.Is(err, io.EOF) ||
 		errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled)
-}
-
-func pause(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
 }
