@@ -113,11 +113,10 @@ func (f *Follower) Health() rpc.Health {
 
 // Submit is as in rpc.Node. It passes the payment up the tree.
 func (f *Follower) Submit(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
-	upstream := f.upstream.Load()
-	if upstream == nil {
+	if upstream := f.upstream.Load(); upstream != nil {
+		upstream.submit(payment, reply)
+	} else {
 		reply(api.Acceptance{}, errNoUpstream())
-	} else if refusal := upstream.submit(payment, reply); refusal != nil {
-		reply(api.Acceptance{}, refusal)
 	}
 }
 
@@ -162,7 +161,7 @@ func (f *Follower) step(ctx context.Context) (again time.Duration) {
 	if now-f.swept > expirySweep {
 		f.swept = now
 		for _, uplink := range f.uplinks {
-			uplink.expire()
+			uplink.pending.Expire()
 		}
 	}
 	return again
@@ -173,7 +172,7 @@ func (f *Follower) perform(ctx context.Context, now time.Duration, action tree.A
 	switch action.Verb {
 	case tree.Dial:
 		ctx, cancel := context.WithCancel(ctx)
-		to = &uplink{id: action.Link, url: action.URL, cancel: cancel, pending: map[uint64]pendingSubmit{}}
+		to = newUplink(action.Link, action.URL, cancel)
 		f.uplinks[to.id] = to
 		f.group.Go(func() { to.run(ctx, &f.dialler, f.config.Genesis, f.events) })
 	case tree.Ping:

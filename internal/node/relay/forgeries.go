@@ -30,7 +30,7 @@ func newForgeries() *forgeries {
 }
 
 // catches reports whether the payment was checked and found forged. Outside a flood it checks a
-// sample, because the door's verdicts come only after thousands more have joined its queue.
+// sample, because the door's answers come only after thousands more have joined its queue.
 func (f *forgeries) catches(payment *chain.Payment) bool {
 	if at := f.floodedAt.Load(); at != nil && time.Since(*at) < floodMemory {
 		return !payment.Verify()

@@ -1,9 +1,3 @@
-// Package relay carries the chain from validators down a tree of read nodes, and
-// payments back up. docs/read-nodes.md describes the protocol.
-//
-// Every node has a Server, which only reads the replica. A read node also has a
-// Follower, which is its replica's one writer. This package owns their sockets, clocks
-// and goroutines; package tree decides whom to follow, and package branch what to believe.
 package relay
 
 import (
@@ -33,7 +27,7 @@ const (
 	kindCertificate
 	kindChunk
 	kindReferrals
-	kindVerdict
+	kindAnswer
 )
 
 const (
@@ -86,8 +80,8 @@ type chunk struct {
 
 type referrals []string
 
-// A verdict answers a submit with either an acceptance or an error.
-type verdict struct {
+// An answer is the lane's to a submit: an acceptance, or an error.
+type answer struct {
 	id         uint64
 	acceptance api.Acceptance
 	err        *api.Error
@@ -185,31 +179,31 @@ func readReferrals(d *chain.Decoder) referrals {
 }
 
 // The rare error travels as JSON, so that it reaches the wallet exactly as the lane's owner wrote it.
-func (v *verdict) encode() []byte {
-	b := chain.AppendBool(binary.AppendUvarint([]byte{kindVerdict}, v.id), v.err == nil)
-	if v.err != nil {
-		text, _ := json.Marshal(v.err) // plain values cannot fail
+func (a *answer) encode() []byte {
+	b := chain.AppendBool(binary.AppendUvarint([]byte{kindAnswer}, a.id), a.err == nil)
+	if a.err != nil {
+		text, _ := json.Marshal(a.err) // plain values cannot fail
 		return append(b, text...)
 	}
-	b = binary.AppendUvarint(append(b, byte(v.acceptance.Lane)), uint64(v.acceptance.LastSlot))
-	return binary.AppendUvarint(binary.AppendUvarint(b, v.acceptance.Mark.Epoch), v.acceptance.Mark.Number)
+	b = binary.AppendUvarint(append(b, byte(a.acceptance.Lane)), uint64(a.acceptance.LastSlot))
+	return binary.AppendUvarint(binary.AppendUvarint(b, a.acceptance.Mark.Epoch), a.acceptance.Mark.Number)
 }
 
-func readVerdict(d *chain.Decoder) *verdict {
-	v := &verdict{id: d.Uvarint()}
+func readAnswer(d *chain.Decoder) *answer {
+	a := &answer{id: d.Uvarint()}
 	if d.Bool() {
-		v.acceptance.Lane, v.acceptance.LastSlot = chain.Validator(d.Uint8()), chain.Slot(d.Uvarint())
-		v.acceptance.Mark = chain.Mark{Epoch: d.Uvarint(), Number: d.Uvarint()}
-		return v
+		a.acceptance.Lane, a.acceptance.LastSlot = chain.Validator(d.Uint8()), chain.Slot(d.Uvarint())
+		a.acceptance.Mark = chain.Mark{Epoch: d.Uvarint(), Number: d.Uvarint()}
+		return a
 	}
-	v.err = new(api.Error)
+	a.err = new(api.Error)
 	text := d.Rest()
-	d.Require(len(text) <= maxError && json.Unmarshal(text, v.err) == nil, "a bad error")
-	v.err.Hearsay()
-	return v
+	d.Require(len(text) <= maxError && json.Unmarshal(text, a.err) == nil, "a bad error")
+	a.err.Hearsay()
+	return a
 }
 
-// decodeDownward returns a *status, grant, frame, *chain.Certificate, *chunk, referrals or *verdict.
+// decodeDownward returns a *status, grant, frame, *chain.Certificate, *chunk, referrals or *answer.
 func decodeDownward(data []byte, g *genesis.Genesis) (message any, err error) {
 	d := chain.NewDecoder(data)
 	switch d.Uint8() {
@@ -233,8 +227,8 @@ func decodeDownward(data []byte, g *genesis.Genesis) (message any, err error) {
 		message = c
 	case kindReferrals:
 		message = readReferrals(d)
-	case kindVerdict:
-		message = readVerdict(d)
+	case kindAnswer:
+		message = readAnswer(d)
 	default:
 		d.Require(false, "unknown kind of message")
 	}

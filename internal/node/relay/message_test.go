@@ -25,8 +25,8 @@ func samples() (network *chaintest.Network, upward, downward []encoder, signed [
 	}
 	downward = []encoder{
 		grant(true), referrals{"http://a:1", "https://b"}, &chunk{size: 9, offset: 3, data: []byte("abc")},
-		&verdict{id: 1, acceptance: api.Acceptance{Lane: 2, Mark: chain.Mark{Epoch: 3, Number: 4}, LastSlot: 5}},
-		&verdict{id: 2, err: api.Refusef(api.CodeOverloaded, "busy").After(time.Second)},
+		&answer{id: 1, acceptance: api.Acceptance{Lane: 2, Mark: chain.Mark{Epoch: 3, Number: 4}, LastSlot: 5}},
+		&answer{id: 2, err: api.Refusef(api.CodeOverloaded, "busy").After(time.Second)},
 		&status{header: link.Header, Status: tree.Status{
 			Clock: time.Hour, Echo: time.Minute, Age: time.Second, Cost: time.Millisecond, Head: tipOf(&link.Header),
 			Oldest: 1, Path: []tree.ID{8, 9}, Lane: 2, Room: tree.Crowded,

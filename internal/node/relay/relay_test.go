@@ -263,9 +263,9 @@ func TestASendIsRefusedOnlyIfItCannotTakeEffect(t *testing.T) {
 	reader := r.reader(v.url)
 	r.awaitCurrent(reader)
 	payment := r.network.Purchase(0, 1, 1).Sign(r.network.Network.ID, 0, 1, r.network.AccountKeys[0])
-	answers := make(chan verdict, 1)
+	answers := make(chan answer, 1)
 	send := func() {
-		reader.Submit(&payment, func(acceptance api.Acceptance, err *api.Error) { answers <- verdict{acceptance: acceptance, err: err} })
+		reader.Submit(&payment, func(acceptance api.Acceptance, err *api.Error) { answers <- answer{acceptance: acceptance, err: err} })
 	}
 	expect := func(code api.Code, scope api.Scope) {
 		t.Helper()

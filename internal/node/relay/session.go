@@ -102,11 +102,11 @@ func (s *session) submit(request *submit) {
 		if err != nil && err.Code == api.CodeBadSignature {
 			s.server.forgeries.note(1)
 		}
-		s.send((&verdict{id: id, acceptance: acceptance, err: err}).encode())
+		s.send((&answer{id: id, acceptance: acceptance, err: err}).encode())
 	}
 	refusal := rpc.CheckPayment(s.server.config.Genesis.Network, &request.payment)
 	if s.submits.Add(1) > maxSubmits {
-		refusal = api.Refusef(api.CodeOverloaded, "too many payments are on their way through this read node").After(retryHint)
+		refusal = errCrowded()
 	}
 	if refusal == nil && s.server.forgeries.catches(&request.payment) {
 		refusal = api.Refusef(api.CodeBadSignature, "the payer's key did not sign this payment")

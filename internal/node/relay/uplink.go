@@ -2,12 +2,12 @@ package relay
 
 import (
 	"context"
-	"errors"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/node/transit"
 	"kestrel/internal/protocol/tree"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/transport/link"
@@ -27,14 +27,12 @@ type uplink struct {
 	// link is set before the connected event.
 	link *link.Link
 
-	mutex   sync.Mutex
-	lastID  uint64
-	pending map[uint64]pendingSubmit // nil once the link has ended
+	lastID  atomic.Uint64
+	pending *transit.Table[uint64]
 }
 
-type pendingSubmit struct {
-	reply func(api.Acceptance, *api.Error)
-	sent  time.Time
+func newUplink(id tree.Link, url string, cancel context.CancelFunc) *uplink {
+	return &uplink{id: id, url: url, cancel: cancel, pending: transit.NewTable[uint64](maxSubmits, submitTimeout)}
 }
 
 // An event is a downward message, or one of the following, for the Follower's goroutine.
@@ -71,14 +69,14 @@ func (u *uplink) run(ctx context.Context, d *dialler, g *genesis.Genesis, events
 		if err != nil {
 			return garbled{err}
 		}
-		if verdict, ok := message.(*verdict); ok {
-			u.answer(verdict)
+		if a, ok := message.(*answer); ok {
+			u.pending.Answer(a.id, a.acceptance, a.err)
 		} else {
 			post(message)
 		}
 		return nil
 	})
-	u.abandon()
+	u.pending.Abandon()
 	post(closed{err})
 }
 
@@ -88,98 +86,21 @@ func (u *uplink) send(message []byte) {
 	}
 }
 
-// submit returns a refusal only if the payment was not sent.
-func (u *uplink) submit(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) *api.Error {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	if u.pending == nil {
-		return errNoUpstream()
-	}
-	u.lastID++
+// submit refuses a payment only if it was not sent. Once the link has ended, none is.
+func (u *uplink) submit(payment *chain.Payment, reply transit.Reply) {
+	id := u.lastID.Add(1)
 	// Half of the queue stays free for pings.
-	if len(u.pending) >= maxSubmits || u.link.Queued() > followerLimits.Queue/2 {
-		return api.Refusef(api.CodeOverloaded, "too many payments are on their way through this read node").After(retryHint)
+	if u.link.Queued() > followerLimits.Queue/2 || !u.pending.Add(id, reply) {
+		reply(api.Acceptance{}, errCrowded())
+	} else if !u.link.Send((&submit{id: id, payment: *payment}).encode()) {
+		u.pending.Answer(id, api.Acceptance{}, errNoUpstream())
 	}
-	if !u.link.Send((&submit{id: u.lastID, payment: *payment}).encode()) {
-		return errNoUpstream()
-	}
-	u.pending[u.lastID] = pendingSubmit{reply: reply, sent: time.Now()}
-	return nil
+}
+
+func errCrowded() *api.Error {
+	return api.Refusef(api.CodeOverloaded, "too many payments are on their way through this read node").After(retryHint)
 }
 
 func errNoUpstream() *api.Error {
 	return api.Refusef(api.CodeCutOff, "this read node has no upstream")
-}
-
-func (u *uplink) answer(v *verdict) {
-	u.mutex.Lock()
-	waiting, ok := u.pending[v.id]
-	delete(u.pending, v.id)
-	u.mutex.Unlock()
-	if ok {
-		waiting.reply(v.acceptance, v.err)
-	}
-}
-
-// expire gives up on the payments that have waited too long.
-func (u *uplink) expire() {
-	var lost []pendingSubmit
-	u.mutex.Lock()
-	for id, waiting := range u.pending {
-		if time.Since(waiting.sent) > submitTimeout {
-			lost = append(lost, waiting)
-			delete(u.pending, id)
-		}
-	}
-	u.mutex.Unlock()
-	for _, waiting := range lost {
-		waiting.lose()
-	}
-}
-
-func (u *uplink) abandon() {
-	u.mutex.Lock()
-	lost := u.pending
-	u.pending = nil
-	u.mutex.Unlock()
-	for _, waiting := range lost {
-		waiting.lose()
-	}
-}
-
-// lose is never a refusal: the lane may have the payment.
-func (p pendingSubmit) lose() {
-	p.reply(api.Acceptance{}, api.Errorf(api.CodeOutcomeUnknown, "the payment was passed on, but no answer came back"))
-}
-
-// A download gathers a snapshot from one upstream.
-type download struct {
-	from    tree.Link
-	size    uint64
-	data    []byte
-	started time.Duration
-}
-
-// A snapshot gets downloadGrace, and then must come at downloadRate bytes a second or more.
-const (
-	downloadGrace = 2 * time.Second
-	downloadRate  = 256 << 10
-)
-
-// add appends a chunk. Memory follows what has arrived, not the size that is claimed.
-func (d *download) add(now time.Duration, from tree.Link, c *chunk) error {
-	if c.offset == 0 && d.from != from {
-		*d = download{from: from, size: c.size, started: now}
-	}
-	if from != d.from || c.size != d.size || c.offset != uint64(len(d.data)) {
-		return errors.New("a snapshot's chunk came out of turn")
-	}
-	d.data = append(d.data, c.data...)
-	return nil
-}
-
-func (d *download) complete() bool { return uint64(len(d.data)) == d.size }
-
-func (d *download) brisk(now time.Duration) bool {
-	return (now-d.started-downloadGrace).Seconds()*downloadRate <= float64(len(d.data))
 }

@@ -6,13 +6,15 @@ import (
 	"encoding/json"
 	"errors"
 	"math/rand/v2"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/node/rpc"
+	"kestrel/internal/node/transit"
 	"kestrel/internal/protocol/consensus"
+	"kestrel/internal/wait"
 )
 
 const (
@@ -27,17 +29,15 @@ const (
 
 // A forwarder carries payments for other lanes to their owners, and the answers back.
 type forwarder struct {
-	node *node
-
-	mu      sync.Mutex
-	next    uint64
-	pending map[uint64]forwarded
+	node    *node
+	lastID  atomic.Uint64
+	pending *transit.Table[forwarded]
 }
 
+// A forwarded payment is known by its lane too, so that only the lane's owner can answer for it.
 type forwarded struct {
-	owner  chain.Validator
-	sentAt time.Time
-	reply  func(api.Acceptance, *api.Error)
+	owner chain.Validator
+	id    uint64
 }
 
 type forwardReply struct {
@@ -46,8 +46,9 @@ type forwardReply struct {
 }
 
 func newForwarder(n *node) *forwarder {
-	// A late answer to our previous run must not match a request of this one.
-	return &forwarder{node: n, next: rand.Uint64(), pending: map[uint64]forwarded{}}
+	f := &forwarder{node: n, pending: transit.NewTable[forwarded](maxForwarded, forwardTimeout)}
+	f.lastID.Store(rand.Uint64()) // A late answer to our previous run must not match a request of this one.
+	return f
 }
 
 func (f *forwarder) send(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
@@ -55,14 +56,8 @@ func (f *forwarder) send(payment *chain.Payment, reply func(api.Acceptance, *api
 		reply(api.Acceptance{}, api.Refusef(api.CodeCutOff, "lane %d's validator is out of reach; sign for another lane", payment.Lane))
 		return
 	}
-	f.mu.Lock()
-	f.next++
-	id, room := f.next, len(f.pending) < maxForwarded
-	if room {
-		f.pending[id] = forwarded{payment.Lane, time.Now(), reply}
-	}
-	f.mu.Unlock()
-	if !room {
+	id := f.lastID.Add(1)
+	if !f.pending.Add(forwarded{payment.Lane, id}, reply) {
 		reply(api.Acceptance{}, overloaded(chain.SlotDuration))
 		return
 	}
@@ -75,7 +70,7 @@ func (f *forwarder) receive(from chain.Validator, data []byte) error {
 	case err != nil:
 		return err
 	case payment == nil:
-		f.finish(from, id, answer)
+		f.pending.Answer(forwarded{from, id}, answer.Acceptance, answer.Error)
 		return nil
 	}
 	if payment.Lane != f.node.self || rpc.CheckPayment(f.node.Genesis.Network, payment) != nil {
@@ -104,39 +99,9 @@ func decodeForward(data []byte) (id uint64, payment *chain.Payment, answer forwa
 	return id, payment, answer, d.Finish()
 }
 
-func (f *forwarder) finish(from chain.Validator, id uint64, answer forwardReply) {
-	f.mu.Lock()
-	request, ok := f.pending[id]
-	if ok = ok && request.owner == from; ok {
-		delete(f.pending, id)
-	}
-	f.mu.Unlock()
-	if ok {
-		request.reply(answer.Acceptance, answer.Error)
-	}
-}
-
-// run answers the requests whose owners stay silent. The payment may have arrived, so that is no refusal.
+// run gives up on the payments whose owners stay silent.
 func (f *forwarder) run(ctx context.Context) {
-	ticker := time.NewTicker(forwardTimeout / 4)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		var late []forwarded
-		f.mu.Lock()
-		for id, request := range f.pending {
-			if time.Since(request.sentAt) > forwardTimeout {
-				late = append(late, request)
-				delete(f.pending, id)
-			}
-		}
-		f.mu.Unlock()
-		for _, request := range late {
-			request.reply(api.Acceptance{}, api.Errorf(api.CodeOutcomeUnknown, "lane %d's validator did not answer", request.owner))
-		}
+	for wait.For(ctx, forwardTimeout/4) {
+		f.pending.Expire()
 	}
 }

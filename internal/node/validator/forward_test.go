@@ -36,7 +36,7 @@ func FuzzDecodeForward(f *testing.F) {
 
 func TestOnlyALanesOwnerAnswersForItAndOnlyOnce(t *testing.T) {
 	f, answers := newForwarder(nil), 0
-	f.pending[7] = forwarded{owner: 1, reply: func(api.Acceptance, *api.Error) { answers++ }}
+	f.pending.Add(forwarded{owner: 1, id: 7}, func(api.Acceptance, *api.Error) { answers++ })
 	for i, from := range []chain.Validator{2, 1, 1} {
 		if err := f.receive(from, forwardMessage(kindForwardReply, 7, []byte("{}"))); err != nil || answers != min(i, 1) {
 			t.Fatalf("after message %d: %d answers, %v", i, answers, err)
@@ -48,9 +48,10 @@ func TestASilentOwnerIsNoRefusal(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	f := newForwarder(nil)
 	var answer *api.Error
-	f.pending[7] = forwarded{owner: 1, reply: func(_ api.Acceptance, err *api.Error) { answer = err; cancel() }}
+	f.pending.Add(forwarded{owner: 1, id: 7}, func(_ api.Acceptance, err *api.Error) { answer = err; cancel() })
 	f.run(ctx)
-	if answer.Code != api.CodeOutcomeUnknown || answer.Data.Scope != "" || len(f.pending) > 0 {
+	f.pending.Answer(forwarded{owner: 1, id: 7}, api.Acceptance{}, nil) // It is forgotten, so this comes too late.
+	if answer == nil || answer.Code != api.CodeOutcomeUnknown || answer.Data.Scope != "" {
 		t.Errorf("the answer is %+v", answer)
 	}
 }

@@ -1,0 +1,81 @@
+// Package transit keeps the payments that a node has passed on towards their lane's owner,
+// until the answer comes back. Each gets exactly one reply, whatever becomes of the link.
+//
+// It touches only the clock. Sending is its caller's.
+package transit
+
+import (
+	"sync"
+	"time"
+
+	"kestrel/api"
+)
+
+// A Reply takes a lane's acceptance, or an error. It does not block.
+type Reply func(api.Acceptance, *api.Error)
+
+// A Table holds replies under the keys that their answers will name. It is safe for concurrent use.
+type Table[Key comparable] struct {
+	limit    int
+	patience time.Duration
+
+	mu      sync.Mutex
+	waiting map[Key]entry
+}
+
+type entry struct {
+	reply Reply
+	since time.Time
+}
+
+// NewTable returns a table in which at most limit payments wait, each for the patience and until the next Expire.
+func NewTable[Key comparable](limit int, patience time.Duration) *Table[Key] {
+	return &Table[Key]{limit: limit, patience: patience, waiting: map[Key]entry{}}
+}
+
+// Add takes on the reply to a payment that is about to be sent, under a new key. It reports false if the table is full.
+func (t *Table[Key]) Add(key Key, reply Reply) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.waiting) >= t.limit {
+		return false
+	}
+	t.waiting[key] = entry{reply, time.Now()}
+	return true
+}
+
+// Answer replies for a payment. It ignores a key that is unknown, or has had its reply.
+func (t *Table[Key]) Answer(key Key, acceptance api.Acceptance, err *api.Error) {
+	t.mu.Lock()
+	e, ok := t.waiting[key]
+	delete(t.waiting, key)
+	t.mu.Unlock()
+	if ok {
+		e.reply(acceptance, err)
+	}
+}
+
+// Expire gives up on the payments that have waited too long.
+func (t *Table[Key]) Expire() {
+	now := time.Now()
+	t.giveUp(func(e entry) bool { return now.Sub(e.since) > t.patience })
+}
+
+// Abandon gives up on all of them, because no answer can come any more.
+func (t *Table[Key]) Abandon() { t.giveUp(func(entry) bool { return true }) }
+
+// giveUp never refuses: the lane may have the payment.
+func (t *Table[Key]) giveUp(lost func(entry) bool) {
+	var replies []Reply
+	t.mu.Lock()
+	for key, e := range t.waiting {
+		if lost(e) {
+			replies = append(replies, e.reply)
+			delete(t.waiting, key)
+		}
+	}
+	t.mu.Unlock()
+	for _, reply := range replies {
+		reply(api.Acceptance{}, api.Errorf(api.CodeOutcomeUnknown, "the payment was passed on, but no answer came back"))
+	}
+}
