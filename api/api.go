@@ -5,7 +5,11 @@
 // Every method takes one object of named parameters.
 package api
 
-import "kestrel/chain"
+import (
+	"slices"
+
+	"kestrel/chain"
+)
 
 // The methods.
 const (
@@ -122,6 +126,14 @@ const (
 	// StateUnknown means that the node is not current, and will not guess.
 	StateUnknown State = "unknown"
 )
+
+var levelStates = [...]State{chain.Provisional: StateProvisional, chain.Locked: StateLocked, chain.Final: StateFinal}
+
+// StateAt returns the state of a purchase whose receipt is at the level.
+func StateAt(level chain.Level) State { return levelStates[level] }
+
+// Level returns that of the state's receipt, or zero for a state without one.
+func (s State) Level() chain.Level { return chain.Level(max(slices.Index(levelStates[:], s), 0)) }
 
 // A Scope says what a no covers.
 type Scope string

@@ -126,7 +126,7 @@ func (p *pursuit) step(ctx context.Context, level chain.Level) (Receipt, error) 
 		return Receipt{}, err
 	}
 	switch {
-	case p.executed >= chain.Locked && answer.State != api.StateLocked && answer.State != api.StateFinal:
+	case p.executed >= chain.Locked && answer.State.Level() < chain.Locked:
 		return Receipt{}, ErrStale // It lacks what we know to be there for good.
 	case answer.State == api.StateExpired:
 		return Receipt{}, p.doubtExpiry(ctx, l)
@@ -229,7 +229,7 @@ func (c *Client) checkReceipt(id chain.ID, answer *api.Payment) (Receipt, error)
 		return Receipt{}, err
 	}
 	header := &proof.Headers[0]
-	if r.ID != id || !r.Outcome.Settles() || string(answer.State) != level.String() ||
+	if r.ID != id || !r.Outcome.Settles() || answer.State.Level() != level ||
 		r.Seq != header.Seq || r.Block != header.Block || r.Part != header.Part || r.Index != proof.Index {
 		return Receipt{}, fmt.Errorf("%w: it does not show what the node claims", chain.ErrProof)
 	}

@@ -37,10 +37,6 @@ type sample struct {
 	reached  chain.Level
 }
 
-var levels = map[api.State]chain.Level{
-	api.StateProvisional: chain.Provisional, api.StateLocked: chain.Locked, api.StateFinal: chain.Final,
-}
-
 func newStopwatch(node rpc.Node, r *replica.Replica, registry *prometheus.Registry) *stopwatch {
 	waits := promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{
 		Name: "kestrel_payment_wait_seconds", Help: "Time from a payment's arrival here until it reaches a level here, for a sample.",
@@ -48,8 +44,8 @@ func newStopwatch(node rpc.Node, r *replica.Replica, registry *prometheus.Regist
 	}, []string{"level"})
 	s := &stopwatch{Node: node, replica: r, accepted: make(chan sample, maxSamples)}
 	s.waits[0] = waits.WithLabelValues(string(api.StateAccepted))
-	for state, level := range levels {
-		s.waits[level] = waits.WithLabelValues(string(state))
+	for level := chain.Provisional; level <= chain.Final; level++ {
+		s.waits[level] = waits.WithLabelValues(level.String())
 	}
 	return s
 }
@@ -92,7 +88,7 @@ func (s *stopwatch) run(ctx context.Context) {
 // look records the levels that a payment has reached since the last look, and reports whether it has ended.
 func (s *stopwatch) look(p *sample) (ended bool) {
 	answer, err := s.replica.Payment(p.id, p.lastSlot, false)
-	for ; p.reached < levels[answer.State]; p.reached++ {
+	for ; p.reached < answer.State.Level(); p.reached++ {
 		s.waits[p.reached+1].Observe(time.Since(p.arrived).Seconds())
 	}
 	return err != nil || p.reached == chain.Final || answer.Scope != ""

@@ -60,7 +60,7 @@ func (s *Service) resolve(ctx context.Context, t tag) (*chain.Header, error) {
 	if t.level != 0 {
 		err := s.fresh(ctx)
 		tips := s.Replica.Tips()
-		return [...]*chain.Header{chain.Provisional: &tips.Shown, chain.Locked: &tips.Locked, chain.Final: &tips.Final}[t.level], err
+		return tips.At(t.level), err
 	}
 	if t.hash != nil {
 		if known, ok := s.aliases.Get(*t.hash); ok {

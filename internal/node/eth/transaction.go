@@ -22,7 +22,7 @@ func (s *Service) lookUp(id chain.ID) (receipt *api.Receipt, locked bool, err er
 	if errors.Is(err, replica.ErrPruned) {
 		return nil, false, nil
 	}
-	return answer.Receipt, answer.State == api.StateLocked || answer.State == api.StateFinal, err
+	return answer.Receipt, answer.State.Level() >= chain.Locked, err
 }
 
 // Knows reports whether a transfer is on its way from this node, or has executed.

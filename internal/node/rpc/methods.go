@@ -146,7 +146,7 @@ func (c *call) blockFromUpstream(ctx context.Context, p api.BlockParams) *api.Er
 func (c *call) notBefore(seq uint64, level chain.Level, then func() *api.Error) *api.Error {
 	reached := func() bool {
 		tips := c.server.Replica.Tips()
-		return seq <= [...]uint64{chain.Provisional: tips.Shown.Seq, chain.Locked: tips.Locked.Seq, chain.Final: tips.Final.Seq}[level]
+		return seq <= tips.At(level).Seq
 	}
 	if seq == 0 || reached() {
 		return then()

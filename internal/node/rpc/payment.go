@@ -32,21 +32,7 @@ func (q *question) timeout() time.Duration {
 // settledBy reports whether waiting could give no better answer. On a stale
 // node it could, but another node will give it sooner.
 func (q *question) settledBy(answer *api.Payment) bool {
-	return answer.AsOf.Stale || answer.State != api.StatePending && (answer.Receipt == nil || levelOf(answer.State) >= q.level)
-}
-
-// levelOf returns zero for a state without a receipt.
-func levelOf(state api.State) chain.Level {
-	switch state {
-	case api.StateProvisional:
-		return chain.Provisional
-	case api.StateLocked:
-		return chain.Locked
-	case api.StateFinal:
-		return chain.Final
-	default:
-		return 0
-	}
+	return answer.AsOf.Stale || answer.State != api.StatePending && (answer.Receipt == nil || answer.State.Level() >= q.level)
 }
 
 func (c *call) payment(p *api.PaymentParams) *api.Error {

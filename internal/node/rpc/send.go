@@ -16,7 +16,7 @@ func (c *call) send(p *api.SendParams) *api.Error {
 	}
 	// If history cannot say, the lane still can: the ledger never lets a purchase execute twice.
 	known, err := c.server.Replica.Payment(payment.ID, 0, false)
-	settled := err == nil && levelOf(known.State) >= chain.Locked
+	settled := err == nil && known.State.Level() >= chain.Locked
 	if settled || c.caller.onProbation() {
 		if refusal := c.caller.verify(payment); refusal != nil {
 			return refusal

@@ -10,10 +10,6 @@ import (
 	"kestrel/internal/state/store"
 )
 
-var states = map[chain.Level]api.State{
-	chain.Provisional: api.StateProvisional, chain.Locked: api.StateLocked, chain.Final: api.StateFinal,
-}
-
 // Payment tells what became of a purchase, as of the shown chain. With a last slot
 // from an acceptance, it also gives the verdict on that send. It fails with ErrPruned
 // where the history cannot say. Whether the node is current is for the caller to add.
@@ -25,7 +21,7 @@ func (r *Replica) Payment(id chain.ID, lastSlot chain.Slot, proof bool) (api.Pay
 	answer := api.Payment{ID: id, Receipt: receipt, AsOf: api.AsOf{Position: v.tip(chain.Provisional).Header.Position()}}
 	switch finalSlot := v.tip(chain.Final).Header.Slot; {
 	case receipt != nil:
-		answer.State = states[v.level(receipt.Seq)]
+		answer.State = api.StateAt(v.level(receipt.Seq))
 		if answer.State == api.StateFinal && receipt.Outcome == chain.Declined {
 			answer.Scope = api.ScopePurchase
 		}

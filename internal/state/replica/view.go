@@ -72,6 +72,11 @@ type Tips struct {
 	Oldest uint64
 }
 
+// At returns the end of the chain at a level.
+func (t *Tips) At(level chain.Level) *chain.Header {
+	return [...]*chain.Header{chain.Provisional: &t.Shown, chain.Locked: &t.Locked, chain.Final: &t.Final}[level]
+}
+
 // Tips returns the ends of the chain.
 func (r *Replica) Tips() Tips {
 	v := r.published.Load()
