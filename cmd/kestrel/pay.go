@@ -67,13 +67,13 @@ func (p *payCommand) Run(ctx context.Context, out io.Writer) error {
 	// From here on the exit code speaks of the money, so a failure to print must not change it.
 	_, _ = fmt.Fprintf(progress, "Paying %v to %v\nPurchase %v\n", purchase.Amount, purchase.Payee, purchase.ID())
 	report, err := p.track(ctx, c, key, purchase, progress)
-	report.Outcome, err = verdict(err)
+	report.Outcome, err = conclude(err)
 	_ = show(out, p.JSON, report, "")
 	return err
 }
 
-// verdict names how a purchase ended, and gives the error its exit code.
-func verdict(err error) (outcome string, exit error) {
+// conclude names how a purchase ended, and gives the error its exit code.
+func conclude(err error) (outcome string, exit error) {
 	switch {
 	case err == nil:
 		return "paid", nil

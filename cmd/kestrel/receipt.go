@@ -33,7 +33,7 @@ func (r *receiptCommand) Run(ctx context.Context, out io.Writer) error {
 	defer c.Close()
 	receipt, err := c.Await(ctx, r.ID, chain.Level(r.Wait))
 	report, text := payReport{ID: r.ID}, ""
-	if report.Outcome, err = verdict(err); err == nil {
+	if report.Outcome, err = conclude(err); err == nil {
 		report.Receipt = &receipt
 		text = fmt.Sprintf("%s: %v from %v to %v for %q, in block %d, part %d\n",
 			levelWords[receipt.Level], receipt.Amount, receipt.Payer, receipt.Payee, receipt.Reference, receipt.Block, receipt.Part)

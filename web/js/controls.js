@@ -43,12 +43,12 @@ export function showControls(devnet, feed, chain) {
 function story(fault, block, chain, canRevoke) {
   const [proposer, ...others] = fault.nodes;
   const company = others.length ? ` with ${list(others.length > 4 ? [others[0], `${others.length - 1} read nodes`] : others)}` : "";
-  const [tone, verdict, detail] = outcome(fault, block, chain, canRevoke);
+  const [tone, headline, detail] = outcome(fault, block, chain, canRevoke);
   const scale = Math.max(...[...block.parts, ...block.revoked].map((part) => part.settled), 1);
   return [
     element("span", { className: "parts" }, ...drawParts(block, chain.locked, scale)),
     element("p", {},
-      element("b", { className: tone }, verdict),
+      element("b", { className: tone }, headline),
       `${proposer} was ${verbs[fault.do]}${company} after part ${fault.after.part} of `,
       link("block", block.number, `block ${block.number}`), `. ${detail}`),
   ];

@@ -15,7 +15,7 @@ const (
 	questionWait     = 250 * time.Millisecond
 	questionPatience = 2 * questionWait
 	// mostQuestions is how many may be unanswered at one node, however old they are.
-	// A look-up in history is costly, and a flood of them keeps a node from ever catching up.
+	// A look-up on a node's disk is costly, and a flood of them keeps a node from ever catching up.
 	mostQuestions = 128
 )
 

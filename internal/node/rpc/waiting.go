@@ -70,7 +70,7 @@ func newWaitingRoom(s *server) *waitingRoom {
 
 // reserve takes a seat. The caller then either enters or releases it.
 func (r *waitingRoom) reserve(c *call) *api.Error {
-	if limit := c.share(r.server.Limits.Waits); r.seated.Add(1) > int64(limit) {
+	if limit := c.quota(r.server.Limits.Waits); r.seated.Add(1) > int64(limit) {
 		r.release()
 		return api.Errorf(api.CodeRateLimited, "%d calls are already waiting for payments at this node", limit).After(retryHint)
 	}

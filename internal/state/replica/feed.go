@@ -112,8 +112,8 @@ func (v *view) supersedes(c Cursor, seq uint64) bool {
 	return old != nil && old.by >= c.term
 }
 
-func (v *view) findRevoked(c Cursor, seq uint64) *revocation {
-	i := slices.IndexFunc(v.revoked, func(old revocation) bool {
+func (v *view) findRevoked(c Cursor, seq uint64) *revokedFrame {
+	i := slices.IndexFunc(v.revoked, func(old revokedFrame) bool {
 		return old.Header.Seq == seq && short(old.Header.Hash) == c.hash(seq)
 	})
 	if i < 0 {

@@ -44,8 +44,8 @@ type Options struct {
 const (
 	// recentFrames is how many final partial blocks stay in memory, for readers that are a little late.
 	recentFrames = 15
-	// revokedFrames is how many revoked partial blocks are kept, to list their receipts.
-	revokedFrames = 32
+	// keptRevoked is how many revoked partial blocks are kept, to list their receipts.
+	keptRevoked = 32
 )
 
 // An Executed is a partial block with the ledger that it leads to. Once adopted, it must not change.
@@ -137,7 +137,7 @@ func (r *Replica) extend(executed *Executed) {
 	}
 	v := &r.draft
 	v.entries = append(v.entries, entry{Executed: executed})
-	v.revoked = slices.DeleteFunc(v.revoked, func(old revocation) bool { return old.Header.Hash == executed.Header.Hash })
+	v.revoked = slices.DeleteFunc(v.revoked, func(old revokedFrame) bool { return old.Header.Hash == executed.Header.Hash })
 }
 
 // Revoke drops the partial blocks above seq to, which a proposer of this term has replaced.
@@ -152,9 +152,9 @@ func (r *Replica) Revoke(to uint64, term chain.Term) {
 	}
 	for _, executed := range r.dropAbove(to) {
 		// A copy of the frame lets go of the ledger's layer.
-		v.revoked = append(v.revoked, revocation{Frame: new(executed.Frame), by: term})
+		v.revoked = append(v.revoked, revokedFrame{Frame: new(executed.Frame), by: term})
 	}
-	v.revoked = slices.Delete(v.revoked, 0, max(len(v.revoked)-revokedFrames, 0))
+	v.revoked = slices.Delete(v.revoked, 0, max(len(v.revoked)-keptRevoked, 0))
 	v.term = max(v.term, term)
 	r.publish()
 }

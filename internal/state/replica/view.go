@@ -19,7 +19,7 @@ type view struct {
 	final, locked, shown uint64
 	// term is the latest whose proposer is known to build on the shown chain.
 	term    chain.Term
-	revoked []revocation // the oldest first
+	revoked []revokedFrame // the oldest first
 	history history
 	changed chan struct{}
 }
@@ -29,8 +29,8 @@ type entry struct {
 	certificate *chain.Certificate // if one names this very partial block
 }
 
-// A revocation is a partial block that a proposer of a later term replaced.
-type revocation struct {
+// A revokedFrame is one that a proposer of a later term replaced.
+type revokedFrame struct {
 	*chain.Frame
 	by chain.Term
 }

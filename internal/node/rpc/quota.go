@@ -12,18 +12,18 @@ const (
 	smallAnswer = 2 << 10
 )
 
-// share returns how many of some places, which all clients use, may be taken if the call is to
+// quota returns how many of some places, which all clients use, may be taken if the call is to
 // have one. The last quarter is kept from busy connections, so that no one of them can shut the rest out.
-func (c *call) share(places int) int {
+func (c *call) quota(places int) int {
 	if c.caller.inFlight.Load() > fewCalls {
 		return places - places/4
 	}
 	return places
 }
 
-// takePlace puts a token in the channel, if the call's share allows.
+// takePlace puts a token in the channel, if the call's quota allows.
 func (c *call) takePlace(places chan<- struct{}) bool {
-	if len(places) >= c.share(cap(places)) {
+	if len(places) >= c.quota(cap(places)) {
 		return false
 	}
 	select {
