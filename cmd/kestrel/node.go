@@ -51,7 +51,7 @@ func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(con
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return rpc.ServeDebug(ctx, f.DebugListen) })
+	group.Go(func() error { return daemon.ServeDebug(ctx, f.DebugListen) })
 	group.Go(func() error { return node(ctx, s) })
 	if err := group.Wait(); err != nil {
 		s.Log.Error("stopped", "error", err)

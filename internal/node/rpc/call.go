@@ -10,6 +10,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"kestrel/api"
+	"kestrel/internal/node/encode"
 )
 
 // An origin is where a message came from, and where its response goes.
@@ -190,7 +191,7 @@ func (c *call) detach(patience time.Duration, work func(context.Context) *api.Er
 
 // reply answers the call. Its result is what a handler returns when all went well.
 func (c *call) reply(result any) *api.Error {
-	c.finish(append(appendJSON(c.opening("result"), result), '}'))
+	c.finish(append(encode.Value(c.opening("result"), result), '}'))
 	return nil
 }
 
@@ -239,5 +240,5 @@ func (s *server) appendFailure(b []byte, err *api.Error, asOf api.AsOf) []byte {
 	if counter := s.metrics.errors[err.Code]; counter != nil {
 		counter.Inc()
 	}
-	return appendError(b, err, asOf)
+	return encode.Error(b, err, asOf)
 }

@@ -1,19 +1,15 @@
 // Package rpc serves the public API of validators and read nodes: JSON-RPC 2.0
 // over HTTP and WebSocket, subscriptions, metrics and health checks.
 //
-// It owns the clients' connections and the limits on them. It only reads the
-// replica, and changes nothing but through Node.Submit. Two goroutines pull the
-// replica's feed on behalf of all clients: the hub for subscriptions, and the
-// waiting room for calls that wait for a payment.
+// It owns the clients' connections, the limits on them, and the calls that wait. It only
+// reads the replica, and changes nothing but through Node.Submit. Package stream serves
+// the subscriptions, and package eth Ethereum's calls.
 package rpc
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
 	"net/http"
-	"reflect"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -72,68 +68,12 @@ type Config struct {
 	NextNonce func(context.Context, chain.Address) uint64
 }
 
-// Limits bound what clients can cost the node. A zero field takes its default.
-// The defaults allow for a processor's gateway that carries 100,000 sends a
-// second on one connection. A source is an IPv4 address or an IPv6 /64.
-//
-// The tags describe the nodes' flags.
-type Limits struct {
-	Connections             int           `help:"Open connections (16,000)."`
-	SourceConnections       int           `help:"Open connections from one source (as many as in all)."`
-	Subscriptions           int           `help:"Subscriptions over the whole node (50,000)."`
-	Accounts                int           `help:"Accounts that all subscriptions filter by (1,000,000)."`
-	ConnectionSubscriptions int           `help:"Subscriptions on one connection (256)."`
-	Waits                   int           `help:"Calls that wait for a payment, over the whole node (400,000)."`
-	ConnectionCalls         int           `help:"Calls in flight on one connection (200,000)."`
-	RequestBytes            int           `help:"The size of a request (1 MiB)."`
-	BatchCalls              int           `help:"Calls in a batch (1,000)."`
-	SourceRate              int           `help:"Calls a second from one source; costly ones count as several (500,000)."`
-	BadSignatureRate        int           `help:"Bad signatures a second from one source (500)."`
-	BacklogBytes            int           `help:"How far one WebSocket client may fall behind (16 MiB)."`
-	TotalBacklogBytes       int           `help:"How far all of them together may (512 MiB)."`
-	ReadPatience            time.Duration `help:"How long a client may take to send a request (10s)."`
-	WritePatience           time.Duration `help:"How long a client may take to take in one write (1m)."`
-}
-
-// Check refuses a negative limit.
-func (l Limits) Check() error {
-	for field, value := range reflect.ValueOf(l).Fields() {
-		if value.Int() < 0 {
-			return fmt.Errorf("the limit on %s is negative", field.Name)
-		}
-	}
-	return nil
-}
-
-func (l Limits) withDefaults() Limits {
-	l.Connections = cmp.Or(l.Connections, 16_000)
-	l.SourceConnections = cmp.Or(l.SourceConnections, l.Connections)
-	l.Subscriptions = cmp.Or(l.Subscriptions, 50_000)
-	l.Accounts = cmp.Or(l.Accounts, 1_000_000)
-	l.ConnectionSubscriptions = cmp.Or(l.ConnectionSubscriptions, 256)
-	l.Waits = cmp.Or(l.Waits, 400_000)
-	l.ConnectionCalls = cmp.Or(l.ConnectionCalls, 200_000)
-	l.RequestBytes = cmp.Or(l.RequestBytes, 1<<20)
-	l.BatchCalls = cmp.Or(l.BatchCalls, 1_000)
-	l.SourceRate = cmp.Or(l.SourceRate, 500_000)
-	l.BadSignatureRate = cmp.Or(l.BadSignatureRate, 500)
-	l.BacklogBytes = cmp.Or(l.BacklogBytes, 16<<20)
-	l.TotalBacklogBytes = cmp.Or(l.TotalBacklogBytes, 512<<20)
-	l.ReadPatience = cmp.Or(l.ReadPatience, 10*time.Second)
-	l.WritePatience = cmp.Or(l.WritePatience, time.Minute)
-	return l
-}
-
 // The API's timing.
 const (
-	// healthPoll is how often waiting calls and subscriptions look at the node's health and the clock.
-	healthPoll = 50 * time.Millisecond
-	// longestRest replaces healthPoll once after each change of the chain, if Health.CurrentFor allows.
-	longestRest = 150 * time.Millisecond
-	// heartbeatAfter is the longest silence on a subscription.
-	heartbeatAfter = 400 * time.Millisecond
-	defaultWait    = 5 * time.Second
-	longestWait    = 30 * time.Second
+	// healthPoll is how often waiting calls look at the node's health and the clock.
+	healthPoll  = 50 * time.Millisecond
+	defaultWait = 5 * time.Second
+	longestWait = 30 * time.Second
 	// briefWait is for what a healthy node has within a block or two: a position, or a certified root.
 	briefWait = 1500 * time.Millisecond
 	// retryHint goes with errors that have no better idea of when they will pass.

@@ -12,33 +12,13 @@ import (
 	"testing"
 	"time"
 
-	"pgregory.net/rapid"
-
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/node/encode"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/transport/socket"
 )
-
-func TestTheFastEncodersAgreeWithTheLibrary(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		id, acceptance, asOf := rapid.Make[chain.ID]().Draw(t, "id"), rapid.Make[api.Acceptance]().Draw(t, "acceptance"), rapid.Make[api.AsOf]().Draw(t, "as of")
-		receipt := rapid.Make[api.Receipt]().Draw(t, "receipt")
-		receipt.Index, receipt.Reference = 0, rapid.StringMatching(`[ -~]{0,40}`).Draw(t, "reference")
-		frame := &chain.Frame{Header: chain.Header{Seq: receipt.Seq, Block: receipt.Block, Part: receipt.Part}, Receipts: []chain.Receipt{receipt.Receipt}}
-		got := []string{string(appendAccepted(nil, id, acceptance, asOf)), string(appendReceipt(nil, frame, 0))}
-		want := []string{string(appendJSON(nil, api.Payment{ID: id, State: api.StateAccepted, Acceptance: &acceptance, AsOf: asOf})), string(appendJSON(nil, receipt))}
-		failure := api.Errorf(rapid.Make[api.Code]().Draw(t, "code"), "%s", rapid.SliceOf(rapid.Byte()).Draw(t, "message"))
-		failure.Data = rapid.Make[api.Detail]().Draw(t, "detail")
-		got = append(got, string(appendError(nil, failure, asOf)))
-		failure.Data.AsOf = &asOf
-		want = append(want, string(appendJSON(nil, failure)))
-		if !reflect.DeepEqual(got, want) {
-			t.Fatalf("got %s\nwant %s", got, want)
-		}
-	})
-}
 
 func FuzzAPlainSendMeansWhatTheParserSays(f *testing.F) {
 	const plain = `{"jsonrpc":"2.0","id":17,"method":"kestrel_send","params":{"payment":"0x01aB"}}`
@@ -105,7 +85,7 @@ func FuzzMessage(f *testing.F) {
 		api.MethodUnsubscribe: api.UnsubscribeParams{Subscription: 1},
 		api.MethodStatus:      nil,
 	} {
-		request := fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":%s}`, method, appendJSON(nil, params))
+		request := fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":%s}`, method, encode.Value(nil, params))
 		f.Add([]byte(request))
 		f.Add([]byte("[" + request + ",{}]"))
 	}
@@ -117,7 +97,7 @@ func FuzzMessage(f *testing.F) {
 	go s.room.run(f.Context())
 	from := &caller{source: s.lobby.sourceOf(&net.TCPAddr{})}
 	f.Fuzz(func(t *testing.T, message []byte) {
-		with := &session{socket: new(socket.Socket), subscriptions: map[uint64]*subscription{}}
+		with := s.newSession(new(socket.Socket))
 		responses := make(chan []byte, 2)
 		s.handle(message, &origin{caller: from, session: with, deliver: func(response []byte) { responses <- response }})
 		select {
@@ -128,8 +108,9 @@ func FuzzMessage(f *testing.F) {
 		case <-time.After(20 * time.Second):
 			t.Fatal("no response")
 		}
-		s.hub.removeAll(with)
-		if left := len(responses) + int(from.inFlight.Load()+s.room.seated.Load()) + s.hub.count() + s.hub.weight; left != 0 {
+		with.subscriber.Close()
+		subscriptions, accounts := s.hub.Held()
+		if left := len(responses) + int(from.inFlight.Load()+s.room.seated.Load()) + subscriptions + accounts; left != 0 {
 			t.Fatal("the message left something behind")
 		}
 	})

@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"cmp"
 	"context"
 	"errors"
 
@@ -65,81 +64,6 @@ func (c *call) evidence(*struct{}) *api.Error {
 	return c.detach(defaultWait, func(context.Context) *api.Error {
 		return c.reply(api.EvidenceList{Evidence: c.server.Node.Evidence(), AsOf: c.server.asOf(&c.health)})
 	})
-}
-
-// balanceParams tells a missing account from the zero address, which can hold money.
-type balanceParams struct {
-	api.BalanceParams
-	Account *chain.Address `json:"account"`
-}
-
-func (c *call) balance(p *balanceParams) *api.Error {
-	if p.Account == nil {
-		return api.Errorf(api.CodeInvalidParams, "params/account: missing")
-	}
-	level := cmp.Or(p.Level, chain.Final)
-	if p.Proof && level != chain.Final {
-		return api.Errorf(api.CodeInvalidParams, "only a final balance has a proof")
-	}
-	if p.Proof && !c.charge(proofCost) {
-		return c.rateLimited()
-	}
-	return c.notBefore(p.NotBefore, level, func() *api.Error {
-		amount, position := c.server.Replica.Balance(*p.Account, level)
-		balance := api.Balance{Account: *p.Account, Balance: amount, Level: level, AsOf: api.AsOf{Position: position, Stale: !c.health.current()}}
-		if p.Proof {
-			return c.prove(balance)
-		}
-		return c.reply(balance)
-	})
-}
-
-func (c *call) prove(unproven api.Balance) *api.Error {
-	pending, err := c.server.Replica.ProveBalance(unproven.Account)
-	if errors.Is(err, replica.ErrNotFound) {
-		return c.reply(unproven) // The state tree cannot show that an account is absent.
-	} else if err != nil {
-		return c.unreadable(err)
-	}
-	return c.detach(briefWait, func(ctx context.Context) *api.Error {
-		var proven api.Balance
-		if !c.await(ctx, func() (done bool) {
-			proven, done, err = pending.Result()
-			return done || err != nil
-		}) {
-			return api.Errorf(api.CodeBehind, "no certified state root reached this node in time")
-		} else if err != nil {
-			return c.unreadable(err)
-		}
-		proven.AsOf.Stale = !c.health.current()
-		return c.reply(proven)
-	})
-}
-
-func (c *call) block(p *api.BlockParams) *api.Error {
-	if (p.Receipts || p.SubBlocks) && !c.charge(bodiesCost) {
-		return c.rateLimited()
-	}
-	block, err := c.server.Replica.Block(*p)
-	if errors.Is(err, replica.ErrNoBodies) && c.server.SubBlocks != nil {
-		return c.detach(defaultWait, func(ctx context.Context) *api.Error { return c.blockFromUpstream(ctx, *p) })
-	} else if err != nil {
-		return c.unreadable(err)
-	}
-	block.AsOf.Stale = !c.health.current()
-	return c.reply(block)
-}
-
-func (c *call) blockFromUpstream(ctx context.Context, p api.BlockParams) *api.Error {
-	block, err := c.server.SubBlocks(ctx, p)
-	c.health = c.server.Node.Health()
-	if refusal, ok := errors.AsType[*api.Error](err); ok {
-		return refusal
-	} else if err != nil {
-		return api.Errorf(api.CodeCutOff, "this node holds no sub-blocks, and could not fetch them: %v", err)
-	}
-	block.AsOf.Stale = block.AsOf.Stale || !c.health.current()
-	return c.reply(block)
 }
 
 // notBefore carries on once the node has the partial block at the level.

@@ -3,6 +3,7 @@ package rpc
 import (
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/node/encode"
 )
 
 func (c *call) send(p *api.SendParams) *api.Error {
@@ -88,7 +89,7 @@ func (c *call) submit(payment *chain.Payment, q question) *api.Error {
 		case waits:
 			room.enter(c, q.accepted(acceptance))
 		default:
-			c.finish(append(appendAccepted(c.opening("result"), q.id, acceptance, asOf), '}'))
+			c.finish(append(encode.Accepted(c.opening("result"), q.id, acceptance, asOf), '}'))
 		}
 	})
 	return nil

@@ -7,8 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/http/pprof"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,6 +14,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/node/stream"
 	"kestrel/internal/transport/socket"
 )
 
@@ -29,7 +28,7 @@ type server struct {
 	network  *chain.Network
 	metrics  *metrics
 	lobby    *lobby
-	hub      *hub
+	hub      *stream.Hub
 	room     *waitingRoom
 	ethereum *ethereum
 	backlogs socket.Budget
@@ -45,7 +44,7 @@ func Serve(ctx context.Context, listener net.Listener, c Config) error {
 	s := newServer(ctx, c)
 	defer s.running.wait()
 	defer stop()
-	s.running.start(func() { s.hub.run(ctx) })
+	s.running.start(func() { s.hub.Run(ctx) })
 	s.running.start(func() { s.room.run(ctx) })
 	s.running.start(func() { s.ethereum.Run(ctx) })
 	s.running.start(func() { s.ethereum.announceHeads(ctx) })
@@ -72,8 +71,9 @@ func newServer(ctx context.Context, c Config) *server {
 	}
 	s := &server{Config: c, stopping: ctx, network: c.Genesis.Network, detached: make(chan struct{}, mostDetached)}
 	s.backlogs.Limit = int64(c.Limits.TotalBacklogBytes)
-	s.lobby, s.hub, s.room, s.ethereum = newLobby(c.Limits), newHub(s), newWaitingRoom(s), newEthereum(s)
+	s.lobby, s.room, s.ethereum = newLobby(c.Limits), newWaitingRoom(s), newEthereum(s)
 	s.metrics = newMetrics(s)
+	s.hub = newHub(s)
 	return s
 }
 
@@ -135,50 +135,4 @@ func (s *server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
 func (s *server) asOf(health *Health) api.AsOf {
 	tips := s.Replica.Tips()
 	return api.AsOf{Position: tips.Shown.Position(), Stale: !health.current()}
-}
-
-// ServeDebug serves Go's profiles under /debug/pprof/ until the context ends.
-// The address should be a private one. If it is empty, ServeDebug returns at once.
-func ServeDebug(ctx context.Context, address string) error {
-	if address == "" {
-		return nil
-	}
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
-	if err != nil {
-		return err
-	}
-	mux := http.NewServeMux()
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	return serveUntil(ctx, listener, &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second})
-}
-
-// tasks counts the goroutines that may read the replica. Unlike a bare
-// WaitGroup, it turns newcomers away once somebody waits.
-type tasks struct {
-	mu      sync.Mutex
-	closed  bool
-	running sync.WaitGroup
-}
-
-func (t *tasks) join() bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if !t.closed {
-		t.running.Add(1)
-	}
-	return !t.closed
-}
-
-func (t *tasks) leave() { t.running.Done() }
-
-// start may only be called before wait, or by a goroutine that is itself counted.
-func (t *tasks) start(task func()) { t.running.Go(task) }
-
-func (t *tasks) wait() {
-	t.mu.Lock()
-	t.closed = true
-	t.mu.Unlock()
-	t.running.Wait()
 }

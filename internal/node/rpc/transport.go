@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrel/api"
+	"kestrel/internal/node/stream"
 	"kestrel/internal/transport/socket"
 )
 
@@ -75,10 +76,12 @@ func (s *server) oversized() *api.Error {
 
 // A session is one WebSocket connection.
 type session struct {
-	socket *socket.Socket
-	// The hub's lock guards these.
-	subscriptions map[uint64]*subscription
-	lastID        uint64
+	socket     *socket.Socket
+	subscriber *stream.Subscriber
+}
+
+func (s *server) newSession(opened *socket.Socket) *session {
+	return &session{socket: opened, subscriber: s.hub.NewSubscriber(opened)}
 }
 
 func (s *server) serveSocket(w http.ResponseWriter, r *http.Request, from *caller) {
@@ -94,13 +97,13 @@ func (s *server) serveSocket(w http.ResponseWriter, r *http.Request, from *calle
 	// Returning frees the request, and the deep stack that parsed it.
 	s.running.start(func() {
 		defer s.lobby.leave(from)
-		s.converse(from, &session{socket: opened, subscriptions: map[uint64]*subscription{}})
+		s.converse(from, s.newSession(opened))
 	})
 }
 
 func (s *server) converse(from *caller, with *session) {
 	defer with.socket.Close()
-	defer s.hub.removeAll(with)
+	defer with.subscriber.Close()
 	defer s.ethereum.removeAll(with)
 	defer context.AfterFunc(s.stopping, func() {
 		time.AfterFunc(farewell, with.socket.Close)

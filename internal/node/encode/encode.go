@@ -1,4 +1,6 @@
-package rpc
+// Package encode appends the API's values to a buffer as JSON. Those that are encoded for
+// every payment have encoders of their own, which a test holds to the library's output.
+package encode
 
 import (
 	"bytes"
@@ -16,20 +18,17 @@ import (
 // Messages may quote what a client sent, cut short in the middle of a character.
 var mendText = jsontext.AllowInvalidUTF8(true)
 
-// appendJSON appends one of the API's values, all of which can be encoded.
-func appendJSON(b []byte, value any) []byte {
+// Value appends one of the API's values, all of which can be encoded.
+func Value(b []byte, value any) []byte {
 	buffer := bytes.NewBuffer(b)
 	if err := json.MarshalWrite(buffer, value, mendText); err != nil {
-		panic(fmt.Sprintf("rpc: encoding a %T: %v", value, err))
+		panic(fmt.Sprintf("encode: a %T: %v", value, err))
 	}
 	return buffer.Bytes()
 }
 
-// The values that are encoded for every payment have encoders of their own.
-// A test holds them to the library's output.
-
-// appendAccepted appends the api.Payment that answers an accepted send.
-func appendAccepted(b []byte, id chain.ID, a api.Acceptance, asOf api.AsOf) []byte {
+// Accepted appends the api.Payment that answers an accepted send.
+func Accepted(b []byte, id chain.ID, a api.Acceptance, asOf api.AsOf) []byte {
 	b = appendHex(b, `{"id":`, id[:])
 	b = appendNumber(b, `,"state":"accepted","acceptance":{"lane":`, uint64(a.Lane))
 	b = appendNumber(b, `,"mark":{"epoch":`, a.Mark.Epoch)
@@ -38,8 +37,8 @@ func appendAccepted(b []byte, id chain.ID, a api.Acceptance, asOf api.AsOf) []by
 	return append(appendAsOf(append(b, '}'), asOf), '}')
 }
 
-// appendError appends an error, dated. Under overload it is the commonest answer.
-func appendError(b []byte, err *api.Error, asOf api.AsOf) []byte {
+// Error appends an error, dated. Under overload it is the commonest answer.
+func Error(b []byte, err *api.Error, asOf api.AsOf) []byte {
 	b = strconv.AppendInt(append(b, `{"code":`...), int64(err.Code), 10)
 	b = appendText(b, `,"message":`, err.Message)
 	b = appendText(b, `,"data":{"reason":`, err.Data.Reason)
@@ -61,11 +60,11 @@ func appendAsOf(b []byte, asOf api.AsOf) []byte {
 	return append(strconv.AppendBool(append(b, `,"stale":`...), asOf.Stale), '}')
 }
 
-// receiptSize is about how many bytes appendReceipt appends.
-const receiptSize = 340
+// ReceiptSize is about how many bytes Receipt appends.
+const ReceiptSize = 340
 
-// appendReceipt appends one of a frame's receipts as an api.Receipt.
-func appendReceipt(b []byte, frame *chain.Frame, index int) []byte {
+// Receipt appends one of a frame's receipts as an api.Receipt.
+func Receipt(b []byte, frame *chain.Frame, index int) []byte {
 	r := &frame.Receipts[index]
 	b = appendHex(b, `{"id":`, r.ID[:])
 	b = appendHex(b, `,"payer":`, r.Payer[:])

@@ -1,4 +1,4 @@
-package rpc
+package stream
 
 import (
 	"bytes"
@@ -6,6 +6,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/node/encode"
 	"kestrel/internal/state/replica"
 )
 
@@ -67,10 +68,10 @@ func (n *notice) body(signed bool, matches []match) []byte {
 	if len(matches) == 0 {
 		return bare
 	}
-	b := make([]byte, 0, len(bare)+len(matches)*receiptSize+16)
+	b := make([]byte, 0, len(bare)+len(matches)*encode.ReceiptSize+16)
 	b = append(append(b, bytes.TrimSuffix(bare, []byte(noticeEnd))...), `,"receipts":[`...)
 	for _, m := range matches {
-		b = append(appendReceipt(b, m.frame, m.index), ',')
+		b = append(encode.Receipt(b, m.frame, m.index), ',')
 	}
 	return append(b[:len(b)-1], "]"+noticeEnd...)
 }
@@ -85,7 +86,7 @@ func (n *notice) bare(signed bool) []byte {
 		if !signed {
 			event.Header, event.Certificate = nil, nil
 		}
-		*cache = append(appendJSON(nil, &event), noticeEnd[len("}"):]...)
+		*cache = append(encode.Value(nil, &event), noticeEnd[len("}"):]...)
 	}
 	return *cache
 }

@@ -1,0 +1,30 @@
+package encode
+
+import (
+	"reflect"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+func TestTheFastEncodersAgreeWithTheLibrary(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		id, acceptance, asOf := rapid.Make[chain.ID]().Draw(t, "id"), rapid.Make[api.Acceptance]().Draw(t, "acceptance"), rapid.Make[api.AsOf]().Draw(t, "as of")
+		receipt := rapid.Make[api.Receipt]().Draw(t, "receipt")
+		receipt.Index, receipt.Reference = 0, rapid.StringMatching(`[ -~]{0,40}`).Draw(t, "reference")
+		frame := &chain.Frame{Header: chain.Header{Seq: receipt.Seq, Block: receipt.Block, Part: receipt.Part}, Receipts: []chain.Receipt{receipt.Receipt}}
+		got := []string{string(Accepted(nil, id, acceptance, asOf)), string(Receipt(nil, frame, 0))}
+		want := []string{string(Value(nil, api.Payment{ID: id, State: api.StateAccepted, Acceptance: &acceptance, AsOf: asOf})), string(Value(nil, receipt))}
+		failure := api.Errorf(rapid.Make[api.Code]().Draw(t, "code"), "%s", rapid.SliceOf(rapid.Byte()).Draw(t, "message"))
+		failure.Data = rapid.Make[api.Detail]().Draw(t, "detail")
+		got = append(got, string(Error(nil, failure, asOf)))
+		failure.Data.AsOf = &asOf
+		want = append(want, string(Value(nil, failure)))
+		if !reflect.DeepEqual(got, want) {
+			t.Fatalf("got %s\nwant %s", got, want)
+		}
+	})
+}

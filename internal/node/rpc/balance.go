@@ -1,0 +1,60 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/state/replica"
+)
+
+// balanceParams tells a missing account from the zero address, which can hold money.
+type balanceParams struct {
+	api.BalanceParams
+	Account *chain.Address `json:"account"`
+}
+
+func (c *call) balance(p *balanceParams) *api.Error {
+	if p.Account == nil {
+		return api.Errorf(api.CodeInvalidParams, "params/account: missing")
+	}
+	level := cmp.Or(p.Level, chain.Final)
+	if p.Proof && level != chain.Final {
+		return api.Errorf(api.CodeInvalidParams, "only a final balance has a proof")
+	}
+	if p.Proof && !c.charge(proofCost) {
+		return c.rateLimited()
+	}
+	return c.notBefore(p.NotBefore, level, func() *api.Error {
+		amount, position := c.server.Replica.Balance(*p.Account, level)
+		balance := api.Balance{Account: *p.Account, Balance: amount, Level: level, AsOf: api.AsOf{Position: position, Stale: !c.health.current()}}
+		if p.Proof {
+			return c.prove(balance)
+		}
+		return c.reply(balance)
+	})
+}
+
+func (c *call) prove(unproven api.Balance) *api.Error {
+	pending, err := c.server.Replica.ProveBalance(unproven.Account)
+	if errors.Is(err, replica.ErrNotFound) {
+		return c.reply(unproven) // The state tree cannot show that an account is absent.
+	} else if err != nil {
+		return c.unreadable(err)
+	}
+	return c.detach(briefWait, func(ctx context.Context) *api.Error {
+		var proven api.Balance
+		if !c.await(ctx, func() (done bool) {
+			proven, done, err = pending.Result()
+			return done || err != nil
+		}) {
+			return api.Errorf(api.CodeBehind, "no certified state root reached this node in time")
+		} else if err != nil {
+			return c.unreadable(err)
+		}
+		proven.AsOf.Stale = !c.health.current()
+		return c.reply(proven)
+	})
+}

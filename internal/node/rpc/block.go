@@ -1,0 +1,35 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+
+	"kestrel/api"
+	"kestrel/internal/state/replica"
+)
+
+func (c *call) block(p *api.BlockParams) *api.Error {
+	if (p.Receipts || p.SubBlocks) && !c.charge(bodiesCost) {
+		return c.rateLimited()
+	}
+	block, err := c.server.Replica.Block(*p)
+	if errors.Is(err, replica.ErrNoBodies) && c.server.SubBlocks != nil {
+		return c.detach(defaultWait, func(ctx context.Context) *api.Error { return c.blockFromUpstream(ctx, *p) })
+	} else if err != nil {
+		return c.unreadable(err)
+	}
+	block.AsOf.Stale = !c.health.current()
+	return c.reply(block)
+}
+
+func (c *call) blockFromUpstream(ctx context.Context, p api.BlockParams) *api.Error {
+	block, err := c.server.SubBlocks(ctx, p)
+	c.health = c.server.Node.Health()
+	if refusal, ok := errors.AsType[*api.Error](err); ok {
+		return refusal
+	} else if err != nil {
+		return api.Errorf(api.CodeCutOff, "this node holds no sub-blocks, and could not fetch them: %v", err)
+	}
+	block.AsOf.Stale = block.AsOf.Stale || !c.health.current()
+	return c.reply(block)
+}

@@ -1,0 +1,39 @@
+// Package stream carries the replica's feed to the API's subscribers: partial blocks with
+// the receipts that pass a filter, locks, finality and revocations, in order and without gaps.
+//
+// It owns the subscriptions and the limits on them. It only reads the replica, and only
+// writes to the sockets that it is given. Package rpc tests it as clients see it.
+package stream
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kestrel/internal/state/replica"
+)
+
+// Config is what a Hub needs.
+type Config struct {
+	Replica *replica.Replica
+	// Health says whether the node is current, and how long it expects to stay so without news, if it can say.
+	Health func() (current bool, currentFor time.Duration)
+	Limits Limits
+	// Publishing takes the seconds spent on each event, and Evictions counts the subscriptions that were too slow.
+	Publishing prometheus.Observer
+	Evictions  prometheus.Counter
+}
+
+// Limits bound the subscriptions and the accounts that they follow over the whole node, and the subscriptions of one Subscriber.
+type Limits struct{ Subscriptions, Accounts, ConnectionSubscriptions int }
+
+const (
+	// healthPoll is how often the hub looks at the node's health and the clock.
+	healthPoll = 50 * time.Millisecond
+	// longestRest replaces healthPoll once after each change of the chain, if the node will stay current for so long.
+	longestRest = 150 * time.Millisecond
+	// heartbeatAfter is the longest silence on a subscription.
+	heartbeatAfter = 400 * time.Millisecond
+	// resumeHint is how long an evicted subscriber is asked to stay away.
+	resumeHint = 100 * time.Millisecond
+)

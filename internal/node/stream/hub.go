@@ -1,0 +1,182 @@
+package stream
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"kestrel/api"
+	"kestrel/internal/state/replica"
+)
+
+// A Hub pulls the feed once for all live subscriptions: those whose cursor is its own.
+type Hub struct {
+	config Config
+	// These are for subscriptions that are not live yet, by the length of their backlog.
+	shortTurns, longTurns turns
+
+	mu sync.Mutex
+	// told is what the live subscriptions were last told.
+	told      *notice
+	cursor    replica.Cursor
+	published uint64
+	// rested is closed when the hub next has nothing more to pull.
+	rested chan struct{}
+
+	subscriptions, weight int // live or not
+	directory             directory
+}
+
+// NewHub returns a Hub that has yet to Run.
+func NewHub(config Config) *Hub {
+	h := &Hub{
+		config: config, shortTurns: newTurns(), longTurns: newTurns(), rested: make(chan struct{}), directory: newDirectory(),
+	}
+	h.cursor = config.Replica.Start()
+	h.told = startingAt(h.cursor, h.positionAt(h.cursor), false)
+	return h
+}
+
+// Run serves the live subscriptions until the context ends.
+func (h *Hub) Run(ctx context.Context) {
+	look := time.NewTimer(healthPoll)
+	defer look.Stop()
+	for rest := healthPoll; ; {
+		changed := h.config.Replica.Changed()
+		for h.advance() && ctx.Err() == nil {
+		}
+		look.Reset(rest)
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+			// While the chain flows and the node is far from stale, the next change comes before the next look.
+			_, currentFor := h.config.Health()
+			rest = min(max(currentFor, healthPoll), longestRest)
+		case <-look.C:
+			rest = healthPoll
+		}
+	}
+}
+
+// advance publishes the feed's next step if there is one, and else a heartbeat if one is due.
+func (h *Hub) advance() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	step, ok := h.config.Replica.Next(h.cursor)
+	stale := h.stale()
+	if ok {
+		h.publish(h.told.then(&step, stale))
+		h.cursor = step.Cursor
+		return true
+	}
+	if stale != h.told.event.Stale || time.Since(h.told.at) >= heartbeatAfter {
+		h.publish(h.told.repeat(api.EventHeartbeat, stale))
+	}
+	close(h.rested)
+	h.rested = make(chan struct{})
+	return false
+}
+
+// publish serves those with receipts first: a shopper may be standing at their till.
+func (h *Hub) publish(n *notice) {
+	h.published++
+	for _, a := range h.directory.match(n.frames) {
+		h.serve(a, n)
+	}
+	for _, a := range h.directory.byFilter {
+		if a.served != h.published {
+			h.serve(a, n)
+		}
+	}
+	h.told = n
+	h.config.Publishing.Observe(time.Since(n.at).Seconds())
+}
+
+func (h *Hub) serve(a *audience, n *notice) {
+	var body []byte
+	for member := range a.members {
+		if member.subscriber.socket.Full() {
+			h.evict(member)
+			continue
+		}
+		if body == nil {
+			body = n.body(a.signed, a.matches)
+		}
+		member.send(n, body, len(a.matches) > 0)
+	}
+	a.matches, a.served = nil, h.published
+}
+
+// evict ends a subscription whose client is not keeping up. The word goes
+// behind all that is queued for it, so its cursor is that of the event before.
+func (h *Hub) evict(s *Subscription) {
+	h.remove(s)
+	h.config.Evictions.Inc()
+	n := h.told.repeat(api.EventEnded, h.told.event.Stale)
+	n.event.Error = api.Errorf(api.CodeTooSlow, "this connection fell too far behind: resume from the cursor").After(resumeHint)
+	n.event.Error.Data.AsOf = &api.AsOf{Position: n.head, Stale: n.event.Stale}
+	s.tell(n, nil)
+}
+
+// add counts a new subscription, which is not live yet, and gives it an id.
+func (h *Hub) add(s *Subscription) *api.Error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	switch limits := &h.config.Limits; {
+	case len(s.subscriber.subscriptions) >= limits.ConnectionSubscriptions:
+		return api.Errorf(api.CodeTooManySubscriptions, "a connection may have %d subscriptions", limits.ConnectionSubscriptions)
+	case h.subscriptions >= limits.Subscriptions:
+		return api.Errorf(api.CodeTooManySubscriptions, "this node serves %d subscriptions", limits.Subscriptions)
+	case h.weight+s.weight() > limits.Accounts:
+		return api.Errorf(api.CodeTooManySubscriptions, "this node follows %d accounts", limits.Accounts)
+	}
+	h.subscriptions++
+	h.weight += s.weight()
+	s.subscriber.lastID++
+	s.id = s.subscriber.lastID
+	s.subscriber.subscriptions[s.id] = s
+	return nil
+}
+
+// join makes a subscription live if it has been told exactly what the hub has
+// told. Otherwise it returns a channel that says when to try again.
+func (h *Hub) join(s *Subscription) (retry <-chan struct{}) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if s.removed.Load() {
+		return nil
+	}
+	if s.cursor != h.cursor {
+		return h.rested
+	}
+	if stale := h.told.event.Stale; s.told.event.Stale != stale {
+		s.tell(h.told.repeat(api.EventHeartbeat, stale), nil)
+	}
+	s.told = nil
+	h.directory.enter(s)
+	return nil
+}
+
+// remove needs the lock held.
+func (h *Hub) remove(s *Subscription) {
+	s.removed.Store(true)
+	h.subscriptions--
+	h.weight -= s.weight()
+	delete(s.subscriber.subscriptions, s.id)
+	if s.audience != nil {
+		h.directory.leave(s)
+	}
+}
+
+// Held counts the subscriptions, and the accounts that they follow as Limits.Accounts does.
+func (h *Hub) Held() (subscriptions, accounts int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.subscriptions, h.weight
+}
+
+func (h *Hub) stale() bool {
+	current, _ := h.config.Health()
+	return !current
+}

@@ -1,0 +1,114 @@
+package stream
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"kestrel/api"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/transport/socket"
+)
+
+// A Subscription first catches up by pulling the feed itself, as fast as its
+// client reads. Once it has been told what the hub has told, the hub takes over.
+type Subscription struct {
+	*filter
+	subscriber *Subscriber
+	id         uint64
+	// head opens each of its notifications.
+	head    []byte
+	removed atomic.Bool
+	// audience is nil until it is live. The hub's lock guards it.
+	audience *audience
+
+	// hush is nil unless it is quiet.
+	hush *hush
+
+	// Until it is live: what it was last told.
+	told   *notice
+	cursor replica.Cursor
+}
+
+// Opened returns the subscription's id, and the cursor that it starts from. Call it before CatchUp.
+func (s *Subscription) Opened() (id uint64, start api.Cursor) { return s.id, s.told.event.Cursor }
+
+// CatchUp starts the events. It returns once the hub has taken over, or the subscription or the context has ended.
+func (s *Subscription) CatchUp(ctx context.Context) {
+	hub := s.subscriber.hub
+	for s.subscriber.socket.Drain(socket.Allowance) && s.wanted(ctx) {
+		if more := s.pull(ctx); more {
+			continue
+		}
+		retry := hub.join(s)
+		if retry == nil {
+			return
+		}
+		select {
+		case <-retry:
+			s.reassure()
+		case <-ctx.Done():
+		}
+	}
+}
+
+// pull waits for a turn, and uses it to go as far as the client will read. Short turns for
+// all would be fairer, but a crowd would then move more slowly than the chain, for ever.
+func (s *Subscription) pull(ctx context.Context) (more bool) {
+	hub := s.subscriber.hub
+	turns := hub.shortTurns
+	if s.cursor.Head()+shortBacklog < hub.config.Replica.Tips().Shown.Seq {
+		turns = hub.longTurns
+	}
+	if !turns.take(func() bool { s.reassure(); return s.wanted(ctx) }) {
+		return true
+	}
+	defer turns.give()
+	for range stepsPerTurn {
+		step, ok := hub.config.Replica.Next(s.cursor)
+		if !ok {
+			return false
+		}
+		n := s.told.then(&step, hub.stale())
+		s.tell(n, s.scan(n.frames))
+		if s.cursor = step.Cursor; s.subscriber.socket.Backlog() > socket.Allowance {
+			break
+		}
+	}
+	return true
+}
+
+// reassure sends a heartbeat, if one is due, to a subscription that is getting nowhere: it is waiting
+// for a turn, or has seen more than this node has. Either way this node is not current for it.
+func (s *Subscription) reassure() {
+	due := time.Since(s.told.at) >= heartbeatAfter || s.subscriber.hub.stale() && !s.told.event.Stale
+	if due && !s.subscriber.socket.Full() {
+		s.tell(s.told.repeat(api.EventHeartbeat, true), nil)
+	}
+}
+
+func (s *Subscription) wanted(ctx context.Context) bool { return !s.removed.Load() && ctx.Err() == nil }
+
+// tell sends a notice that is for this subscription alone.
+func (s *Subscription) tell(n *notice, matches []match) {
+	s.send(n, n.body(s.signed, matches), len(matches) > 0)
+	s.told = n
+}
+
+func (s *Subscription) send(n *notice, body []byte, matched bool) {
+	head := s.head
+	if s.hush != nil {
+		instead, skipped := s.hush.sift(n, matched)
+		if instead == nil {
+			return
+		} else if instead != n {
+			body = instead.bare(false)
+		}
+		if skipped > 0 {
+			head, body = append(strconv.AppendUint(append(slices.Clip(head), `{"skipped":`...), skipped, 10), ','), body[len("{"):]
+		}
+	}
+	s.subscriber.socket.Send(head, body)
+}

@@ -1,0 +1,67 @@
+package socket
+
+import (
+	"bytes"
+	"net"
+	"sync"
+	"time"
+)
+
+// A corkable joins the writes made between cork and uncork. The WebSocket
+// library would otherwise make a system call for every message.
+type corkable struct {
+	net.Conn
+	patience time.Duration
+
+	mu   sync.Mutex
+	held *bytes.Buffer // nil unless corked
+}
+
+const mostHeld = 64 << 10
+
+func (c *corkable) cork() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.held = borrow()
+}
+
+func (c *corkable) uncork() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	err := c.release()
+	buffers.Put(c.held)
+	c.held = nil
+	return err
+}
+
+func (c *corkable) Write(p []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.held == nil {
+		return c.send(p)
+	}
+	if c.held.Len()+len(p) > mostHeld {
+		if err := c.release(); err != nil {
+			return 0, err
+		}
+	}
+	if len(p) > mostHeld {
+		return c.send(p)
+	}
+	return c.held.Write(p)
+}
+
+func (c *corkable) release() (err error) {
+	if c.held.Len() > 0 {
+		_, err = c.send(c.held.Bytes())
+		c.held.Reset()
+	}
+	return err
+}
+
+func (c *corkable) send(p []byte) (int, error) {
+	if err := c.SetWriteDeadline(time.Now().Add(c.patience)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(p)
+}
