@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -107,6 +108,18 @@ func TestTheClientExposesNothingInternal(t *testing.T) {
 			_, isBody := node.(*ast.BlockStmt)
 			return !isBody
 		})
+	}
+}
+
+func TestTheArchitectureNamesEveryInternalPackage(t *testing.T) {
+	page, err := os.ReadFile("../docs/architecture.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, f := range sources(t, "internal") {
+		if name := f.syntax.Name.Name; !regexp.MustCompile(`(?m)^\| [^|]*[/\x60]` + name + `\x60`).Match(page) {
+			t.Errorf("no table in docs/architecture.md has the package of %s", f.path)
+		}
 	}
 }
 

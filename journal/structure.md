@@ -25,11 +25,30 @@ The feed's property test failed now and then, and was right. A subscriber that w
 that held only a snapshot of the second, got one of them. It now gets a reset, to the first final block beyond its lock, so that it is
 told no receipt twice. The tests and the API's description had been loosened to allow the skip, and are strict again.
 
+## A second reading
+
+One path did double back: a payment entered through `rpc` and left through it, and that package of 2,800 lines held both the calls and
+the subscriptions. Those are now `stream`, which knows a replica and a socket, and nothing of calls. Both use `encode`. Go's profiles,
+which `rpc` also served, went to `daemon`.
+
+| was written | times | is now |
+|---|---|---|
+| a table of payments that wait for their lane's answer, with its expiry | 2 | `transit.Table` |
+| a sleep that ends with its context, as a function | 4 | `wait.For` |
+| the table between a payment's states and the levels | 3 | `api.StateAt` and `State.Level` |
+
+The first reading left the sleeps alone, for fear of a package with no subject. But they had three names by then, and more copies lay inline.
+The relay's table had a closed state, so that nothing joined it after its link ended. The shared one needs none: a send on a dead link
+fails, and takes its entry back.
+
+A verdict is now only final or dropped; what a lane says at once is an `answer`. A share is only a share of payees, and a connection's
+part of the node's room is its `quota`. A revocation is the event, and what it takes back a `revokedFrame`.
+[The architecture](../docs/architecture.md#words) lists the words.
+
 ## Left as it is
 
-- `validator/forward.go` and `relay/uplink.go` each keep a table of payments that wait for an answer. One table could serve both.
-- A sleep that ends with its context is written out in `backfill`, `load` and `peer`. Sharing it would take a package with no subject.
-- "History" is both a node's old blocks and the record of a run, and "verdict" both a lane's answer and a send's fate.
-- The documents say "read node". The command and its package say `reader`.
+- A node has a history, and so has a run. The second is in a flag and a command that scripts use, and is the usual word among checkers.
+- The documents say "read node", and the command says `reader`. Its package and identifiers follow the command.
+- `rpc` and `peer` each have a lobby that groups connections by address. One refuses newcomers and the other evicts, so they share six lines.
 - `audit/` repeats the protocol and the checker on purpose.
 - The module is named `kestrel`, so another module needs a `replace` line to import `client`.
