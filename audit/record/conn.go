@@ -13,7 +13,11 @@ import (
 	"kestrel/audit/wire"
 )
 
-const callPatience = 10 * time.Second
+const (
+	// callPatience, which is also a ping's, outlasts every pause that the audit inflicts.
+	callPatience = 10 * time.Second
+	pingInterval = time.Second
+)
 
 type message struct {
 	ID     uint64       `json:"id"`
@@ -53,6 +57,13 @@ func read(ctx context.Context, socket *websocket.Conn) (m message, err error) {
 	return m, nil
 }
 
+// answersPing needs another goroutine to be reading the socket.
+func answersPing(ctx context.Context, socket *websocket.Conn) bool {
+	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	defer cancel()
+	return socket.Ping(ctx) == nil
+}
+
 // node carries all calls to one address over a WebSocket, which it redials.
 type node struct {
 	url     string
@@ -66,6 +77,13 @@ type link struct {
 	broken chan struct{}
 }
 
+// closeOnceDead ends a link that a ping shows to be dead, since a host that loses power closes nothing.
+func (l *link) closeOnceDead(ctx context.Context) {
+	for sleep(ctx, pingInterval) && answersPing(ctx, l.socket) {
+	}
+	_ = l.socket.CloseNow()
+}
+
 func (n *node) maintain(ctx context.Context) {
 	for sleep(ctx, 50*time.Millisecond) {
 		socket, err := dial(ctx, n.url)
@@ -74,6 +92,7 @@ func (n *node) maintain(ctx context.Context) {
 		}
 		l := &link{socket, make(chan struct{})}
 		n.link.Store(l)
+		go l.closeOnceDead(ctx)
 		for {
 			m, err := read(ctx, socket)
 			if err != nil {

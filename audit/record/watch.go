@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/coder/websocket"
+
 	"kestrel/audit/wire"
 )
 
@@ -79,6 +81,7 @@ func (s *subscriber) follow(ctx context.Context, n *node, stay time.Duration) {
 		return
 	}
 	defer func() { _ = socket.CloseNow() }()
+	go closeOnceLost(ctx, socket, n)
 	if write(ctx, socket, 1, "subscribe", s.params) != nil {
 		return
 	}
@@ -103,6 +106,20 @@ func (s *subscriber) follow(ctx context.Context, n *node, stay time.Duration) {
 		s.log.Add(entry)
 		s.params.Cursor = entry.Event.Cursor
 		if entry.Event.Type == "ended" || s.roams && entry.Event.Stale && entry.Event.Type == "heartbeat" {
+			return
+		}
+	}
+}
+
+// closeOnceLost ends a subscriber's connection if it answers no ping, and the link for calls to the same node has died too.
+// An ordinary client leaves on silence alone, but that would hide a node that is in reach and lets a stream stop.
+func closeOnceLost(ctx context.Context, socket *websocket.Conn, n *node) {
+	for calls := n.link.Load(); sleep(ctx, pingInterval); {
+		before := n.link.Load()
+		if answersPing(ctx, socket) {
+			calls = before
+		} else if calls == nil || calls != n.link.Load() {
+			_ = socket.CloseNow()
 			return
 		}
 	}
