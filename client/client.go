@@ -164,17 +164,13 @@ func (c *Client) link(ctx context.Context, node int) (*link, error) {
 	return c.links[node], nil
 }
 
-// call makes one call, which the node may hold for so long. It drops a
-// connection that stays silent for longer: it may never work again.
+// call makes one call, which the node may hold for so long. It drops a connection
+// that stays silent for longer, even if the caller has given up: it may never work again.
 func (c *Client) call(ctx context.Context, l *link, held time.Duration, method string, params, result any) error {
-	bounded, cancel := context.WithTimeout(ctx, held+c.config.Patience)
-	defer cancel()
-	err := l.Call(bounded, method, params, result)
-	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-		l.Close()
-		return fmt.Errorf("%w: the node did not answer %s in time", ErrClosed, method)
-	}
-	return err
+	silence := time.AfterFunc(held+c.config.Patience, func() {
+		l.fail(fmt.Errorf("%w: the node did not answer %s in time", ErrClosed, method))
+	})
+	return l.call(ctx, method, params, result, func() { silence.Stop() })
 }
 
 // saw records that the client has reported a seq at a level, and returns the latest such.

@@ -106,9 +106,15 @@ func (c *Conn) register(reply func([]byte, error)) (uint64, error) {
 
 // Call makes a call and decodes its result into result, unless that is nil.
 func (c *Conn) Call(ctx context.Context, method string, params, result any) error {
+	return c.call(ctx, method, params, result, func() {})
+}
+
+// call is Call, and runs ended on the reply or the end of the connection, even if the context ended first.
+func (c *Conn) call(ctx context.Context, method string, params, result any, ended func()) error {
 	var answer []byte
 	replied := make(chan error, 1)
 	c.Go(method, params, func(result []byte, err error) {
+		ended()
 		answer = result
 		replied <- err
 	})

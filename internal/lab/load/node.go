@@ -77,6 +77,15 @@ func (n *node) connect(ctx context.Context, slot *atomic.Pointer[client.Conn]) {
 	}
 }
 
+// hangUp closes all of the node's connections, which connect then replaces.
+func (n *node) hangUp() {
+	for i := range n.conns {
+		if conn := n.conns[i].Load(); conn != nil {
+			conn.Close()
+		}
+	}
+}
+
 // conn returns one of the node's connections, or nil if that one is down.
 func (n *node) conn(choice uint64) *client.Conn {
 	conn := n.conns[choice%uint64(len(n.conns))].Load()

@@ -15,7 +15,7 @@ import (
 
 const (
 	probeInterval = time.Second
-	// A connection that answers nothing for this long is replaced: a host that lost power closes none.
+	// A node that answers nothing for this long gets new connections: a host that lost power closes none.
 	probePatience   = 5 * time.Second
 	hostileInterval = 500 * time.Millisecond
 	mostSamples     = 1024
@@ -73,8 +73,8 @@ func (l *Load) probe(ctx context.Context, n *node) {
 	var status api.Status
 	exchange, err := n.call(ctx, api.MethodStatus, nil, &status)
 	if err != nil {
-		if conn := n.conn(0); conn != nil && errors.Is(err, context.DeadlineExceeded) && n.silentFor(probePatience) {
-			conn.Close()
+		if errors.Is(err, context.DeadlineExceeded) && n.silentFor(probePatience) {
+			n.hangUp()
 		}
 		return
 	}

@@ -18,6 +18,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/protocol/tree"
 	"kestrel/internal/state/replica"
@@ -148,6 +149,20 @@ func TestManyReadersFormABoundedTreeFromOneSeedAndOutliveIt(t *testing.T) {
 		if oldest := reader.node.Tips().Oldest; oldest > 1 || count(reader.lies) > 0 || reader.Health().Lane != 2 {
 			t.Errorf("history from %d, %v lies, health %+v", oldest, count(reader.lies), reader.Health())
 		}
+	}
+}
+
+func TestASilentLinkIsLeftAndTheChainResumesWithoutAGap(t *testing.T) {
+	r := newRig(t, replica.Options{})
+	cord := rpctest.NewCord(t.Context(), r.validator().url)
+	reader := r.reader(cord.URL)
+	r.awaitCurrent(reader)
+	cord.Silence()
+	r.await("the read node go stale", true, func() bool { return reader.Health().Stale })
+	r.awaitCurrent(reader)
+	balance, at := reader.node.Balance(r.network.Address(1), chain.Locked)
+	if oldest := reader.node.Tips().Oldest; oldest > 1 || balance != chaintest.Funds+chain.Amount(at.Seq) || reader.Health().Upstream != cord.URL {
+		t.Errorf("history from %d, a balance of %v at %d, health %+v", oldest, balance, at.Seq, reader.Health())
 	}
 }
 

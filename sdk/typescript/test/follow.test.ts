@@ -57,6 +57,11 @@ describe("follow carries on at another node", { concurrency: true }, () => {
   }
 });
 
+test("follow leaves a silent connection to its only node, and resumes at its cursor", async (t) => {
+  const client = await connect(t, feed({ start: "partial 1 a", "partial 1 a": "partial 2 b" }));
+  await expect(client.follow(), "partial 1 a, heartbeat 1 stale, partial 2 b");
+});
+
 test("follow says when no node is in reach", async (t) => {
   const client = await connect(t, feed({ start: "partial 1, hang up" }), feed({}));
   await expect(client.follow(), "partial 1, heartbeat 1 stale");

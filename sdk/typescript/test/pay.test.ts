@@ -55,6 +55,15 @@ describe("pay sends the same purchase through another lane", { concurrency: true
   }
 });
 
+test("pay leaves a silent connection to its only node", async (t) => {
+  let first: unknown;
+  const client = await connect(t, {
+    ...honest([], settled("final")),
+    kestrel_send: (_, connection) => (connection === (first ??= connection) ? undefined : accepted),
+  });
+  assert.equal((await client.pay(payer, purchase(0))).level, "final");
+});
+
 test("one node is enough to leave a bad lane", async (t) => {
   const lanes: number[] = [];
   const client = await connect(t, honest(lanes, says("dropped"), settled("locked")));

@@ -1,0 +1,54 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/lab/rpctest"
+)
+
+// startOnACord gives the client a single node, so only a new connection to that node gets it past a silence.
+func startOnACord(t *testing.T) (*fixture, *rpctest.Cord) {
+	f := start(t, 1)
+	cord := rpctest.NewCord(f.ctx, f.Nodes[0].URL)
+	var err error
+	f.Client, err = client.Connect(f.ctx, client.Config{URLs: []string{cord.URL}})
+	must(t, err)
+	t.Cleanup(f.Client.Close)
+	return f, cord
+}
+
+func TestFollowLeavesASilentConnectionAndResumesAtItsCursor(t *testing.T) {
+	f, cord := startOnACord(t)
+	expect := f.follow(api.SubscribeParams{FromSeq: 1})
+	f.Nodes[0].Propose(f.Purchase(0, 1, 1))
+	expect("partial 1 [1]")
+	cord.Silence()
+	f.Nodes[0].Propose(f.Purchase(0, 1, 2))
+	f.Nodes[0].Finalize(f.Purchase(0, 1, 3))
+	expect("partial 2 [2], partial 3 [3], locked 3, final 3")
+}
+
+func TestPayLeavesASilentConnection(t *testing.T) {
+	f, cord := startOnACord(t)
+	f.Run()
+	cord.Silence()
+	_, err := f.pay(f.prepare(7, 30*time.Second), chain.Final)
+	must(t, err)
+}
+
+func TestASilentConnectionIsLeftEvenIfEveryCallerGivesUpFirst(t *testing.T) {
+	f, cord := startOnACord(t)
+	cord.Silence()
+	for answered := false; !answered; {
+		must(t, f.ctx.Err())
+		hurried, cancel := context.WithTimeout(f.ctx, time.Second)
+		_, err := f.Status(hurried)
+		cancel()
+		answered = err == nil
+	}
+}
