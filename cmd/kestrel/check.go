@@ -17,7 +17,7 @@ type checkCommand struct {
 	Histories []string `arg:"" name:"history" help:"The histories of one run, one from each host."`
 
 	JSON   bool   `help:"Print the report as one line of JSON."`
-	Faults string `type:"existingfile" help:"What was done to the nodes during 'kestrel load': a JSON list of {do, nodes, from, until}, with nodes like v3 and times in RFC 3339."`
+	Faults string `type:"existingfile" help:"What was done to the nodes during 'kestrel load': a JSON list of {do, nodes, from, until}, with nodes like v3 and times in RFC 3339. A wrong clock is do=clock, with an offset like 4s."`
 	Dump   bool   `help:"Check nothing: print the histories as JSON lines."`
 
 	Strict   bool          `help:"The machines had room for the load: let no stall or overload excuse a drop, refusal or revocation."`

@@ -58,6 +58,9 @@ func Files(ctx context.Context, paths []string, limits Limits) (*Report, error) 
 	if err := c.finishChain(); err != nil {
 		return nil, err
 	}
+	if err := c.readClocks(); err != nil {
+		return nil, err
+	}
 	for _, path := range paths {
 		if err := c.readClients(ctx, path); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
@@ -85,6 +88,7 @@ type checker struct {
 	network *chain.Network
 	start   time.Time
 	faults  []*history.Fault
+	clocks  clocks
 	opening []byte
 	model   *model
 	settled replayMemory

@@ -45,6 +45,9 @@ func isReader(node string) bool { return strings.HasPrefix(node, "r") }
 // upset notes an upset unless a fault excuses it. A fault on read nodes alone
 // excuses only what happened at a read node, which may have followed one of them.
 func (c *checker) upset(at time.Time, node string, promise Promise, rule, format string, args ...any) {
+	if c.clocks.unsettled(at, c.limits.Recovery) {
+		return
+	}
 	for _, f := range c.faults {
 		during := at.After(f.From.Add(-foresight)) && (f.Until.IsZero() || at.Before(f.Until.Add(c.limits.Recovery)))
 		if during && (isReader(node) || slices.ContainsFunc(f.Nodes, func(n string) bool { return !isReader(n) })) {
@@ -100,12 +103,14 @@ func (c *checker) checkProgress() {
 // checkHalt judges the slots strictly between two others, which have no block.
 func (c *checker) checkHalt(after, before chain.Slot) {
 	var halt, longest time.Duration
-	for slot := after + 1; slot < min(before, chain.SlotAt(c.lastSend)); slot++ {
+	end := min(before, chain.SlotAt(c.clocks.earliest(history.Exchange{Asked: c.lastSend, Answered: c.lastSend})))
+	for slot := after + 1; slot < end; slot++ {
 		if halt += chain.SlotDuration; !c.majorityUp(slot.Start()) {
 			halt = 0
 		}
 		longest = max(longest, halt)
 	}
+	longest -= c.clocks.skipped(after.Start(), before.Start())
 	c.figures.LongestHaltMS = max(c.figures.LongestHaltMS, longest.Milliseconds())
 	if longest > c.limits.Halt {
 		c.violate(Durable, "a running majority stopped finalizing", "for %v between slots %d and %d", longest, after, before)

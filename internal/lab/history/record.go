@@ -104,13 +104,31 @@ type Subscribed struct {
 
 // A Fault is something that was done to nodes on purpose.
 type Fault struct {
-	// Do is as in a scenario: kill, wipe, rewind, pause, isolate or delay.
+	// Do is as in a scenario: kill, wipe, rewind, pause, isolate or delay. Or it is DoClock.
 	Do string `json:"do"`
 	// Nodes are the targets, with "proposer" and the like resolved.
 	Nodes []string `json:"nodes"`
 	// From is no later than it began. Until is when it was undone, or zero if it never was.
 	From  time.Time `json:"from"`
 	Until time.Time `json:"until,omitzero"`
+	// Offset goes with DoClock, and with nothing else.
+	Offset Offset `json:"offset,omitzero"`
+}
+
+// DoClock is the fault of wrong clocks.
+const DoClock = "clock"
+
+// An Offset is how far a clock is ahead. As text it is "4s" or "-1h".
+type Offset time.Duration
+
+// MarshalText implements encoding.TextMarshaler.
+func (o Offset) MarshalText() ([]byte, error) { return []byte(time.Duration(o).String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (o *Offset) UnmarshalText(text []byte) error {
+	parsed, err := time.ParseDuration(string(text))
+	*o = Offset(parsed)
+	return err
 }
 
 // An Opening is a piece of the genesis's accounts file.
