@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -54,12 +55,13 @@ type Daemon struct {
 
 // Open opens the data folder, and calls load, if there is one, for the role's own rows. Data
 // that any of them finds damaged is set aside, and the node catches up as if it had none.
-// The settings decide the options' Retain.
+// The settings decide the options' Retain and SideBySide.
 func Open(s Settings, options replica.Options, load func(*Daemon) error) (*Daemon, error) {
 	if s.Retain < 0 {
 		return nil, fmt.Errorf("cannot retain %s of history", s.Retain)
 	}
 	options.Retain = uint64((s.Retain + chain.SlotDuration - 1) / chain.SlotDuration)
+	options.SideBySide = sideBySide
 	d, err := open(s, options, load)
 	if errors.Is(err, store.ErrCorrupt) {
 		aside, failure := store.SetAside(s.Data)
@@ -74,6 +76,14 @@ func Open(s Settings, options replica.Options, load func(*Daemon) error) (*Daemo
 	}
 	d.Metrics = newMetrics(d)
 	return d, nil
+}
+
+func sideBySide(n int, call func(i int)) {
+	var calls sync.WaitGroup
+	for i := range n {
+		calls.Go(func() { call(i) })
+	}
+	calls.Wait()
 }
 
 func open(s Settings, options replica.Options, load func(*Daemon) error) (d *Daemon, err error) {

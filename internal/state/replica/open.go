@@ -11,6 +11,9 @@ import (
 	"kestrel/internal/state/store"
 )
 
+// framesAhead is how many frames a replay reads at once.
+const framesAhead = 16
+
 // Open loads the latest checkpoint and executes the stored partial blocks after it, locked
 // or not. Only the locked ones are shown. If the data is bad, the error wraps store.ErrCorrupt.
 // The caller becomes the writer.
@@ -88,17 +91,15 @@ func (r *Replica) replay(locked uint64) error {
 	} else if header, err := chain.Decode[chain.Header](row); err == nil {
 		r.backlog.signed = header.StateBlock
 	}
-	for {
-		row, err := r.store.Get(store.Headers, r.Head().Header.Seq+1)
+	for more := true; more; {
+		frames, err := r.readAhead(r.Head().Header.Seq + 1)
+		for i := 0; i < len(frames) && err == nil; i++ {
+			err = r.replayFrame(frames[i])
+		}
 		if err != nil {
 			return err
 		}
-		if row == nil {
-			break
-		}
-		if err := r.replayFrame(row); err != nil {
-			return err
-		}
+		more = len(frames) > 0
 	}
 	if r.draft.locked != locked {
 		return r.damaged(fmt.Errorf("partial block %d was locked, but the stored chain is locked up to %d", locked, r.draft.locked))
@@ -106,21 +107,44 @@ func (r *Replica) replay(locked uint64) error {
 	return nil
 }
 
-func (r *Replica) replayFrame(row []byte) error {
-	header, err := chain.Decode[chain.Header](row)
-	if err != nil {
-		return r.damaged(err)
+// readAhead returns the next few stored frames. Reading and hashing them is most of a replay,
+// above all from a cold disk, and unlike executing them it can be done side by side.
+func (r *Replica) readAhead(from uint64) ([]*chain.Frame, error) {
+	var headers []*chain.Header
+	for seq := from; len(headers) < framesAhead; seq++ {
+		row, err := r.store.Get(store.Headers, seq)
+		if err != nil {
+			return nil, err
+		}
+		if row == nil {
+			break
+		}
+		header, err := chain.Decode[chain.Header](row)
+		if err != nil {
+			return nil, r.damaged(err)
+		}
+		headers = append(headers, header)
 	}
-	frame, err := r.loadFrame(header)
-	if err != nil {
-		return r.damaged(err)
+	frames, failures := make([]*chain.Frame, len(headers)), make([]error, len(headers))
+	load := func(i int) { frames[i], failures[i] = r.loadFrame(headers[i]) }
+	if r.options.SideBySide != nil {
+		r.options.SideBySide(len(headers), load)
+	} else {
+		for i := range headers {
+			load(i)
+		}
 	}
+	return frames, r.damaged(cmp.Or(failures...))
+}
+
+func (r *Replica) replayFrame(frame *chain.Frame) error {
 	executed, err := r.Verify(r.Head(), frame)
 	if err != nil {
 		return r.damaged(err)
 	}
 	r.extend(executed)
-	if row, err = r.store.Get(store.Certificates, executed.Header.Seq); row == nil {
+	row, err := r.store.Get(store.Certificates, executed.Header.Seq)
+	if row == nil {
 		return err
 	}
 	certificate, err := chain.Decode[chain.Certificate](row)
