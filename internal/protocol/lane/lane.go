@@ -6,8 +6,6 @@
 package lane
 
 import (
-	"maps"
-
 	"kestrel/api"
 	"kestrel/chain"
 )
@@ -23,8 +21,10 @@ type Lane struct {
 	key    chain.PrivateKey
 	mark   chain.Mark        // of the newest sub-block, signed or not
 	unsent []*chain.SubBlock // only the last can take more payments
-	sends  map[chain.Expiry]map[nonce]send
-	slot   chain.Slot // in which expired sends were last forgotten
+	sends  map[nonce]send
+	// expiring lists the keys of the sends by their expiry.
+	expiring map[chain.Expiry][]nonce
+	slot     chain.Slot // in which expired sends were last forgotten
 
 	transfers     map[nonce]transferSend
 	transfersSlot chain.Slot // like slot
@@ -44,7 +44,7 @@ type send struct {
 func New(chainID chain.Hash, owner chain.Validator, key chain.PrivateKey, epoch uint64) *Lane {
 	return &Lane{
 		chain: chainID, owner: owner, key: key, mark: chain.Mark{Epoch: epoch},
-		sends: map[chain.Expiry]map[nonce]send{}, transfers: map[nonce]transferSend{},
+		sends: map[nonce]send{}, expiring: map[chain.Expiry][]nonce{}, transfers: map[nonce]transferSend{},
 	}
 }
 
@@ -58,20 +58,19 @@ func (l *Lane) Admit(p *chain.Payment, slot chain.Slot) (api.Acceptance, *api.Er
 		return api.Acceptance{}, api.Refusef(api.CodeExpiryTooFar, "the expiry is too far off").After(wait)
 	}
 	if slot != l.slot {
-		l.slot = slot
-		maps.DeleteFunc(l.sends, func(e chain.Expiry, _ map[nonce]send) bool { return e.LastSlot() < slot })
+		l.forgetExpired(slot)
 	}
 	key := nonce{p.Payer, p.Nonce}
-	if earlier, ok := l.earlierSend(key); ok && earlier.purchase != p.ID {
+	earlier, ok := l.sends[key]
+	if ok && earlier.purchase != p.ID {
 		return api.Acceptance{}, api.Refusef(api.CodeNonceReused, "the payer has used this nonce for another purchase")
 	} else if ok && earlier.acceptance.LastSlot >= slot {
 		return earlier.acceptance, nil // anyone can replay a payment, so a replay must take no room
 	}
 	acceptance := l.place(p, slot)
-	if l.sends[p.Expiry] == nil {
-		l.sends[p.Expiry] = map[nonce]send{}
+	if l.sends[key] = (send{p.ID, acceptance}); !ok {
+		l.expiring[p.Expiry] = append(l.expiring[p.Expiry], key)
 	}
-	l.sends[p.Expiry][key] = send{p.ID, acceptance}
 	return acceptance, nil
 }
 
@@ -81,13 +80,16 @@ func (l *Lane) place(p *chain.Payment, slot chain.Slot) api.Acceptance {
 	return api.Acceptance{Lane: l.owner, Mark: sub.Mark, LastSlot: sub.LastSlot}
 }
 
-func (l *Lane) earlierSend(key nonce) (send, bool) {
-	for _, sends := range l.sends {
-		if earlier, ok := sends[key]; ok {
-			return earlier, true
+func (l *Lane) forgetExpired(slot chain.Slot) {
+	l.slot = slot
+	for expiry, keys := range l.expiring {
+		if expiry.LastSlot() < slot {
+			for _, key := range keys {
+				delete(l.sends, key)
+			}
+			delete(l.expiring, expiry)
 		}
 	}
-	return send{}, false
 }
 
 // open returns a sub-block with room and this last slot.
