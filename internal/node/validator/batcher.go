@@ -2,7 +2,6 @@ package validator
 
 import (
 	"context"
-	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -10,6 +9,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/lane"
 )
 
 const (
@@ -18,8 +18,7 @@ const (
 	fullBatch  = 1024
 	leastShare = 96
 	hiccup     = 40 * time.Millisecond
-	// paceWindow is the time over which busy workers' pace is averaged.
-	paceWindow = 150 * time.Millisecond
+	paceMemory = 150 * time.Millisecond
 )
 
 // A batcher gathers work until it is worth a batch of signature checks, and
@@ -29,14 +28,16 @@ type batcher[T any] struct {
 	limit   int          // signatures that may wait
 	linger  atomic.Int64 // how long the first of a batch waits for company
 	check   func(*chain.Batch, []T)
+	// urgent, if set, picks the items that may pass the others.
+	urgent  func(T) bool
 	wake    chan struct{}
+	started time.Time
 
 	mu         sync.Mutex
 	queue      []waiting[T]
 	signatures int
-	// The time that recent batches took, and their signatures. Both fade together.
-	spent, checked float64
-	// running holds the arrival of each running batch's first item, the oldest first.
+	pace       lane.Meter
+	// running holds, for each running batch, the oldest arrival when it was taken.
 	running []time.Time
 }
 
@@ -53,7 +54,8 @@ type job[T any] struct {
 }
 
 func newBatcher[T any](limit int, linger time.Duration, check func(*chain.Batch, []T)) *batcher[T] {
-	b := &batcher[T]{workers: max(runtime.GOMAXPROCS(0)-1, 1), limit: limit, check: check, wake: make(chan struct{}, 1)}
+	b := &batcher[T]{workers: max(runtime.GOMAXPROCS(0)-1, 1), limit: limit, check: check, wake: make(chan struct{}, 1), started: time.Now()}
+	b.pace = lane.Meter{Memory: paceMemory, Sample: fullBatch}
 	b.linger.Store(int64(linger))
 	return b
 }
@@ -78,24 +80,27 @@ func (b *batcher[T]) setLinger(linger time.Duration) {
 	}
 }
 
-// depth returns the number of signatures in the queue.
-func (b *batcher[T]) depth() int {
+// wait returns how long the waiting work will take at the workers' pace.
+func (b *batcher[T]) wait() time.Duration {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.signatures
+	return b.pace.Time(b.signatures)
 }
 
-// backlog returns how long the waiting work will take at the recent pace. That rises at
-// once under overload, and hardly in a hiccup. Workers that get no processor set no
-// pace, so the age of their work counts too, beyond what a hiccup explains.
-func (b *batcher[T]) backlog() time.Duration {
+// workload returns the workers' pace, and how long the waiting work will take at it. That
+// rises at once under overload, and hardly in a hiccup. Workers that get no processor
+// set no pace, so the age of the work counts too, beyond what a hiccup explains.
+func (b *batcher[T]) workload() lane.Workload {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	backlog := time.Duration(b.spent / max(b.checked, fullBatch) * float64(b.signatures) / float64(b.workers))
-	if len(b.running) > 0 {
-		backlog = max(backlog, time.Since(b.running[0])-hiccup)
+	backlog, now := b.pace.Time(b.signatures), time.Now()
+	for _, since := range b.running {
+		backlog = max(backlog, now.Sub(since)-hiccup)
 	}
-	return backlog
+	if len(b.queue) > 0 {
+		backlog = max(backlog, now.Sub(b.queue[0].since)-hiccup)
+	}
+	return lane.Workload{Capacity: b.pace.Rate(), Backlog: backlog}
 }
 
 // run hands batches to the workers. Each worker calls begin first, if there is one.
@@ -139,9 +144,7 @@ func (b *batcher[T]) work(begin func(), jobs chan job[T], finished chan<- chan j
 	for job := range jobs {
 		b.check(&batch, job.items)
 		b.mu.Lock()
-		spent := time.Since(job.takenAt)
-		kept := math.Exp(-float64(spent) / float64(paceWindow*time.Duration(b.workers)))
-		b.spent, b.checked = b.spent*kept+float64(spent), b.checked*kept+float64(job.signatures)
+		b.pace.Add(time.Since(b.started), time.Since(job.takenAt)/time.Duration(b.workers), job.signatures)
 		i := slices.Index(b.running, job.since)
 		b.running = slices.Delete(b.running, i, i+1)
 		b.mu.Unlock()
@@ -165,10 +168,23 @@ func (b *batcher[T]) take(idle int) (next job[T], wait time.Duration) {
 	}
 	next.since, next.takenAt = b.queue[0].since, time.Now()
 	b.running = append(b.running, next.since)
-	for ; len(b.queue) > 0 && next.signatures < share; b.queue = b.queue[1:] {
-		next.items, next.signatures = append(next.items, b.queue[0].item), next.signatures+b.queue[0].signatures
-		b.queue[0] = waiting[T]{}
+	if b.urgent != nil && b.signatures > share {
+		b.move(&next, share, b.urgent)
 	}
-	b.signatures -= next.signatures
+	if next.items == nil {
+		b.move(&next, share, func(T) bool { return true })
+	}
 	return next, 0
+}
+
+// move fills a job with the oldest of the chosen items.
+func (b *batcher[T]) move(next *job[T], share int, chosen func(T) bool) {
+	b.queue = slices.DeleteFunc(b.queue, func(w waiting[T]) bool {
+		if next.signatures >= share || !chosen(w.item) {
+			return false
+		}
+		next.items, next.signatures = append(next.items, w.item), next.signatures+w.signatures
+		return true
+	})
+	b.signatures -= next.signatures
 }

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/consensus"
 	"kestrel/internal/protocol/lane"
 )
 
@@ -21,7 +23,8 @@ const (
 // bodies checks the signatures in other lanes' sub-blocks on their way to the core.
 type bodies struct {
 	*batcher[body]
-	node *node
+	node    *node
+	awaited atomic.Pointer[chain.Partial]
 
 	mu     sync.Mutex
 	queued map[laneMark]int
@@ -41,7 +44,15 @@ type laneMark struct {
 func newBodies(n *node) *bodies {
 	b := &bodies{node: n, queued: map[laneMark]int{}}
 	b.batcher = newBatcher(maxUnverified, bodyLinger, b.verify)
+	b.urgent = b.isAwaited
 	return b
+}
+
+// isAwaited lets a sub-block pass the queue if the next partial block needs it. A proposer's own
+// sub-blocks wait in no queue of its own, so otherwise each partial block would wait for our whole backlog.
+func (b *bodies) isAwaited(sub body) bool {
+	partial := b.awaited.Load()
+	return partial != nil && sub.Mark.Compare(partial.Marks[sub.Lane]) <= 0
 }
 
 func (b *bodies) add(from chain.Validator, sub *chain.SubBlock) {
@@ -67,9 +78,10 @@ func (b *bodies) holds(lane chain.Validator, mark chain.Mark) bool {
 	return b.queued[laneMark{lane, mark}] > 0
 }
 
-// hurry gives up large batches for quick answers, while the core waits for them.
-func (b *bodies) hurry(on bool) {
-	if on {
+// follow learns what the core waits for. Meanwhile it gives up large batches for quick answers.
+func (b *bodies) follow(view *consensus.View) {
+	b.awaited.Store(view.Awaited)
+	if view.Hurry {
 		b.setLinger(0)
 	} else {
 		b.setLinger(bodyLinger)
@@ -77,6 +89,14 @@ func (b *bodies) hurry(on bool) {
 }
 
 func (b *bodies) verify(batch *chain.Batch, arrived []body) {
+	// A healed link delivers seconds of sub-blocks that the chain has long since passed.
+	lapsed := b.node.currentView().Lapsed
+	arrived = slices.DeleteFunc(arrived, func(sub body) bool {
+		if sub.LastSlot < lapsed {
+			b.count(sub.SubBlock, -1)
+		}
+		return sub.LastSlot < lapsed
+	})
 	subs := make([]*chain.SubBlock, len(arrived))
 	for i := range arrived {
 		subs[i] = arrived[i].SubBlock

@@ -17,8 +17,6 @@ const (
 	// A payment is refused if maxAtDoor others wait for their check, or the oldest has waited maxDoorWait.
 	maxAtDoor   = 1 << 15
 	maxDoorWait = 250 * time.Millisecond
-	// deepQueue is more waiting signatures than a hiccup explains.
-	deepQueue = 4096
 )
 
 // The door admits payments for our own lane. It refuses all that it can before
@@ -30,8 +28,6 @@ type door struct {
 
 	mu   sync.Mutex
 	gate lane.Gate
-	// loopLags says that the loop has been too busy to hear its peers, who may seem to be gone.
-	loopLags bool
 }
 
 type caller struct {
@@ -39,7 +35,7 @@ type caller struct {
 	reply   func(api.Acceptance, *api.Error)
 }
 
-type verdict struct {
+type admission struct {
 	acceptance api.Acceptance
 	refusal    *api.Error
 	// placed says that the payment took room in the lane. A replay gets its acceptance without.
@@ -56,18 +52,14 @@ func (d *door) enter(payment *chain.Payment, reply func(api.Acceptance, *api.Err
 	now := d.node.steady()
 	d.mu.Lock()
 	wait, ok := d.gate.Enter(now, payment.Payer)
-	strained := d.gate.Strained(now, d.loopLags)
 	d.mu.Unlock()
-	switch c, late := (caller{payment, reply}), now >= d.node.currentView().AcceptUntil; {
-	case late && !strained && ok:
-		d.answer(c, verdict{refusal: consensus.ErrCutOff()})
-	case late && !strained:
-		reply(api.Acceptance{}, consensus.ErrCutOff())
+	switch c := (caller{payment, reply}); {
 	case !ok:
 		reply(api.Acceptance{}, overloaded(wait))
-	case late || d.backlog() > maxDoorWait || !d.add(c, 1):
-		// A chain that is late from overload is late for every lane: wallets must wait, not move.
-		d.answer(c, verdict{refusal: overloaded(chain.SlotDuration)})
+	case now >= d.node.currentView().AcceptUntil:
+		reply(api.Acceptance{}, d.blame(consensus.ErrCutOff()))
+	case d.wait() > maxDoorWait || !d.add(c, 1):
+		d.answer(c, admission{refusal: overloaded(chain.SlotDuration)})
 	}
 }
 
@@ -85,53 +77,57 @@ func (d *door) verify(batch *chain.Batch, callers []caller) {
 		if good {
 			signed = append(signed, callers[i])
 		} else {
-			d.answer(callers[i], verdict{refusal: api.Refusef(api.CodeBadSignature, "the payer did not sign this payment")})
+			d.answer(callers[i], admission{refusal: api.Refusef(api.CodeBadSignature, "the payer did not sign this payment")})
 		}
 	}
-	verdicts := make([]verdict, len(signed))
-	checkedAt := time.Now()
+	admissions := make([]admission, len(signed))
 	d.node.post(func() {
-		waited := time.Since(checkedAt)
-		swamped := waited > maxDoorWait && waited < longestStep // the gate cannot know: it is told by this same loop
 		for i, c := range signed {
-			if swamped {
-				verdicts[i].refusal = overloaded(chain.SlotDuration)
-			} else {
-				verdicts[i] = admit(d.node.core, c.payment)
-			}
+			admissions[i] = admit(d.node.core, c.payment)
 		}
 		go func() { // encoding the answers is no work for the loop
 			for i, c := range signed {
-				d.answer(c, verdicts[i])
+				d.answer(c, admissions[i])
 			}
 		}()
 	})
 }
 
 // admit runs on the loop.
-func admit(core *consensus.Core, payment *chain.Payment) verdict {
+func admit(core *consensus.Core, payment *chain.Payment) admission {
 	before := core.Waiting()
 	acceptance, refusal := core.Admit(payment)
-	return verdict{acceptance, refusal, core.Waiting() > before}
+	return admission{acceptance, refusal, core.Waiting() > before}
 }
 
 // answer replies to a caller who passed the gate.
-func (d *door) answer(c caller, v verdict) {
+func (d *door) answer(c caller, a admission) {
 	d.mu.Lock()
-	d.gate.Settle(c.payment.Payer, v.placed)
-	if v.refusal != nil && v.refusal.Code == api.CodeCutOff && d.gate.Strained(d.node.steady(), d.loopLags) {
-		v.refusal = overloaded(chain.SlotDuration) // the chain fell behind while this payment waited
-	}
+	d.gate.Settle(c.payment.Payer, a.placed)
 	d.mu.Unlock()
-	c.reply(v.acceptance, v.refusal)
+	c.reply(a.acceptance, d.blame(a.refusal))
+}
+
+// blame rewords "cut off" under overload. The chain is then late for every lane, so wallets must wait and not move.
+func (d *door) blame(refusal *api.Error) *api.Error {
+	if refusal == nil || refusal.Code != api.CodeCutOff {
+		return refusal
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.gate.Strained(d.node.steady()) {
+		return overloaded(chain.SlotDuration)
+	}
+	return refusal
 }
 
 // observe trades news of the load between the gate and the core. It runs on the loop.
-func (d *door) observe(core *consensus.Core, checks, loop time.Duration) {
+func (d *door) observe(core *consensus.Core, checks lane.Workload, loop *lane.Meter) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.gate.Observe(d.node.steady(), core.ShareLoad(max(checks, loop), d.node.bodies.depth() >= deepQueue, d.gate.Demand()))
-	d.loopLags = loop > usualStep
+	checks.Capacity += d.gate.Admitted() // our own lane's payments are checked here instead
+	shared, demands := core.ShareLoad(checks, loop, d.gate.Demand())
+	d.gate.Observe(d.node.steady(), shared, demands)
 }
 
 func (d *door) limit() float64 {

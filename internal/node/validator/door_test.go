@@ -14,17 +14,17 @@ import (
 
 func TestAReplayDoesNotCountAgainstItsPayer(t *testing.T) {
 	alone := &network{Network: chaintest.NewNetwork(1, 2, 0), t: t, peers: []string{"127.0.0.1:0"}, members: []*member{{dir: t.TempDir()}}}
-	n := &node{Config: alone.config(0), started: time.Now(), events: make(chan event, maxEvents)}
+	n := &node{Config: alone.config(0), started: time.Now(), events: make(chan func(), maxEvents)}
 	must(daemon.Open(n.Settings, replica.Options{}, n.load))
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan error)
 	go func() { ended <- errors.Join(n.serve(ctx), n.daemon.Close()) }()
 	defer func() { cancel(); must(0, <-ended) }()
 
-	var first, replay verdict
+	var first, replay admission
 	alone.eventually(func() error {
 		payment, done := alone.sign(alone.purchase(), 0), make(chan struct{})
-		n.events <- event{n.steady(), func() { first, replay = admit(n.core, payment), admit(n.core, payment); close(done) }}
+		n.events <- func() { first, replay = admit(n.core, payment), admit(n.core, payment); close(done) }
 		if <-done; first.refusal != nil {
 			return fmt.Errorf("refused: %w", first.refusal)
 		}

@@ -22,6 +22,8 @@ func (n *node) register(registry *prometheus.Registry) {
 		func(v consensus.View) float64 { return float64(v.Term.Round()) })
 	gauge("backlog_seconds", "How long work waits at the validators that the chain depends on.",
 		func(v consensus.View) float64 { return v.Backlog.Seconds() })
+	gauge("capacity", "Payments a second that those validators get through while they are busy.",
+		func(v consensus.View) float64 { return v.Capacity })
 	gauge("lane_limit", "Payments a second that this lane admits under overload, or 0 without a limit.",
 		func(consensus.View) float64 { return n.door.limit() })
 	gauge("evidence", "Proofs held that a validator signed two conflicting things.",

@@ -13,7 +13,7 @@ import (
 // backlog gathers in the one queue that the gate watches.
 func giveWay() {
 	runtime.LockOSThread() // never unlocked, so the thread ends with the goroutine
-	const lowerBy = 5
+	const lowerBy = 10
 	if raw, err := unix.Getpriority(unix.PRIO_PROCESS, unix.Gettid()); err == nil {
 		// The system call gives 20 minus the nice value. Failing costs only speed.
 		_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), 20-raw+lowerBy)

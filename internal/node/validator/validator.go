@@ -54,7 +54,7 @@ type node struct {
 
 	// Only the loop's goroutine touches the core. Everything else sends it events.
 	core   *consensus.Core
-	events chan event
+	events chan func()
 	done   <-chan struct{}
 
 	bodies   *bodies
@@ -79,7 +79,7 @@ func Run(ctx context.Context, config Config) error {
 	if len(config.Peers) != network.Size() {
 		return fmt.Errorf("the genesis has %d validators, but %d peer addresses are given", network.Size(), len(config.Peers))
 	}
-	n := &node{Config: config, self: chain.Validator(index), started: time.Now(), events: make(chan event, maxEvents)}
+	n := &node{Config: config, self: chain.Validator(index), started: time.Now(), events: make(chan func(), maxEvents)}
 	// The phase has the validators save their checkpoints one at a time.
 	options := replica.Options{CheckpointEvery: checkpointEvery, CheckpointPhase: uint64(index * checkpointEvery / network.Size())}
 	if _, err := daemon.Open(config.Settings, options, n.load); err != nil {

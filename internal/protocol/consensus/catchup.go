@@ -76,7 +76,7 @@ func (c *Core) nearestSource() (source chain.Validator, ok bool) {
 	nearest := never
 	for v, p := range c.roster.living() {
 		failedAt, failed := c.catchUp.failedAt[v]
-		since, distance := c.now.Steady-failedAt, p.quickest().roundTrip+p.backlog
+		since, distance := c.now.Steady-failedAt, p.quickest().roundTrip+p.Backlog
 		if failed && since < 2*answerPatience {
 			distance = unreachable - since
 		}

@@ -66,6 +66,7 @@ func (c *Core) rebuild(parent built, signed *chain.Partial, subs []*chain.SubBlo
 func (c *Core) extend(b built) {
 	c.partials = append(c.partials, new(b.whole.Partial))
 	c.Replica.Adopt(b.executed)
+	c.counts.Executed += uint64(b.whole.Count)
 	c.Store.Put(store.Wholes, b.whole.Seq, b.whole.Append(make([]byte, 0, 1024+200*len(b.whole.Refs)+160*int(b.whole.Count))))
 	c.disk.dirty = true
 }
@@ -96,6 +97,8 @@ func (c *Core) lock(certificate *chain.Certificate) {
 	c.partials = c.partials[certificate.Seq-c.locked().Seq:]
 	c.Replica.Lock(certificate)
 	c.log.Lock(c.locked().Index)
-	c.pool.Forget(max(c.locked().Slot, keptSlots) - keptSlots)
+	c.pool.Forget(c.lapsed())
 	c.disk.dirty = true
 }
+
+func (c *Core) lapsed() chain.Slot { return max(c.locked().Slot, keptSlots) - keptSlots }

@@ -140,6 +140,10 @@ func (n *node) String() string {
 	return fmt.Sprintf("validator %d: round %d, locked %d, head %d, %+v\n", n.Self, n.log.Term().Round(), n.locked().Seq, n.head().Seq, n.stance())
 }
 
+func (n *node) has(a api.Acceptance) bool {
+	return n.pool.Get(chain.Ref{Lane: a.Lane, Mark: a.Mark}) != nil
+}
+
 func (n *node) shown() uint64 { return n.Replica.Tips().Shown.Seq }
 
 func (n *node) finalBlock() uint64 { return n.Replica.Tips().Final.Block }

@@ -75,6 +75,7 @@ type Core struct {
 	rejoin   rejoin
 	catchUp  catchUp
 	gossip   gossip
+	loads    loads
 	evidence evidence
 	counts   Counts
 }
@@ -105,7 +106,7 @@ func (c *Core) Receive(from chain.Validator, message Message, arrived time.Durat
 	case *status:
 		c.onStatus(from, m, arrived)
 	case *raftMessage:
-		c.onRaft(from, m, arrived)
+		c.onRaft(from, m)
 	case *wantBodies:
 		c.onWantBodies(from, m)
 	case *wantHistory:

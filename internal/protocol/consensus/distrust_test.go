@@ -67,7 +67,8 @@ var absurdStatuses = map[string]func(*status){
 	"a fast clock":      func(s *status) { s.wall = 1<<62 - 1 },
 	"a stopped clock":   func(s *status) { s.wall = 0 },
 	"always stalled":    func(s *status) { s.stalled = true },
-	"a long backlog":    func(s *status) { s.backlog, s.reach = 1<<62-1, 1<<62-1 },
+	"no capacity":       func(s *status) { s.Capacity = 0 },
+	"a long backlog":    func(s *status) { s.Backlog, s.reach = 1<<62-1, 1<<62-1 },
 }
 
 // A restart needs witnesses, and that of a proposer needs a failover too. Both go by statuses.
@@ -84,11 +85,13 @@ func TestAbsurdStatusesStopNeitherFailoverNorRejoining(t *testing.T) {
 			restarted, goal := c.restart(c.nodes[l.head().Proposer()]), l.head().Block+3
 			c.until("all is well again", func() bool {
 				lie()
+				report(0, c.others(l.node)...)
 				return restarted.View().Voting && restarted.finalBlock() >= goal
 			})
 			for _, n := range c.others(l.node) {
 				c.expect(n.head().Slot+1 >= c.slot() && n.head().Slot <= c.slot(), "the head's slot is %d in slot %d", n.head().Slot, c.slot())
-				c.expect(n.View().Backlog == 0, "the liar closes validator %d's gate", n.Self)
+				shared := n.report(0)
+				c.expect(shared.Backlog == 0 && shared.Capacity == testCapacity, "the liar closes validator %d's gate: %+v", n.Self, shared)
 			}
 		})
 	}

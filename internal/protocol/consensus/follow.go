@@ -35,11 +35,11 @@ var errOtherPast = errors.New("another past")
 // entry only once we hold its bodies and have checked and executed all of it.
 type parked struct {
 	*raftMessage
-	from                    chain.Validator
-	arrived, since, askedAt time.Duration
+	from           chain.Validator
+	since, askedAt time.Duration
 }
 
-func (c *Core) onRaft(from chain.Validator, m *raftMessage, arrived time.Duration) {
+func (c *Core) onRaft(from chain.Validator, m *raftMessage) {
 	if m.Term < c.log.Term() || !c.plausible(m.Term) {
 		return
 	}
@@ -60,7 +60,7 @@ func (c *Core) onRaft(from chain.Validator, m *raftMessage, arrived time.Duratio
 		}
 	}
 	if waiting < maxParked && c.mayJoin(m.Term.Round()) {
-		c.inbox = append(c.inbox, parked{m, from, arrived, c.now.Steady, c.now.Steady})
+		c.inbox = append(c.inbox, parked{m, from, c.now.Steady, c.now.Steady})
 		slices.SortStableFunc(c.inbox, func(a, b parked) int {
 			return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Place.Index, b.Place.Index))
 		})
@@ -128,9 +128,6 @@ func (c *Core) follow(p *parked, behind bool) error {
 	for _, b := range branch {
 		c.extend(b)
 		c.earnBallot(b.whole.Term)
-	}
-	if len(branch) > 0 {
-		c.gossip.followed, c.gossip.followedAt = [2]time.Duration{c.gossip.followed[1], c.now.Steady - p.arrived}, c.now.Steady
 	}
 	c.earnBallot(p.Last().Term)
 	c.Replica.Show(c.head().Seq)

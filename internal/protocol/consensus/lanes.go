@@ -24,10 +24,8 @@ const (
 	maxLastSlotLead = 8
 	// gapInterval is how often an owner is asked for sub-blocks that it says it has sent.
 	gapInterval = 80 * time.Millisecond
-	// From quietLane after an owner's last status until lostLane, when what it accepted
-	// has lapsed, other validators are asked in turn for the lane's next guessedSubBlocks.
+	// From quietLane after an owner's last status, other validators are asked in turn for the lane's next guessedSubBlocks.
 	quietLane        = statusInterval + 60*time.Millisecond
-	lostLane         = acceptFor + 2*chain.SlotDuration
 	guessedSubBlocks = 16
 )
 
@@ -163,16 +161,15 @@ func (c *Core) fillGaps() {
 	var hearsay []chain.Ref
 	var helpers []chain.Validator
 	for owner, p := range c.roster.others() {
-		switch quiet := c.now.Steady - p.heardAt; {
-		case p.live && quiet < quietLane:
+		if p.live && c.now.Steady-p.heardAt < quietLane {
 			c.askFor(owner, c.missing(owner, marks[owner], p.mark))
 			helpers = append(helpers, owner)
-		case quiet < lostLane:
-			// It may be only its link to us that has stalled. Then others have its next sub-blocks.
-			guess := slices.MaxFunc([]chain.Mark{marks[owner], p.mark}, chain.Mark.Compare)
-			guess.Number += guessedSubBlocks
-			hearsay = append(hearsay, c.missing(owner, marks[owner], guess)...)
+			continue
 		}
+		// It may be only its link to us that has failed. Then others have its next sub-blocks.
+		guess := slices.MaxFunc([]chain.Mark{marks[owner], p.mark}, chain.Mark.Compare)
+		guess.Number += guessedSubBlocks
+		hearsay = append(hearsay, c.missing(owner, marks[owner], guess)...)
 	}
 	if len(helpers) > 0 {
 		c.askFor(helpers[int(c.now.Steady/gapInterval)%len(helpers)], hearsay)

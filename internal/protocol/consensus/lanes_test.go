@@ -42,7 +42,7 @@ func TestALateSubBlockGoesInUntilItsLastSlot(t *testing.T) {
 		}
 		id, acceptance := c.pay(owner)
 		c.run(late - tick)
-		c.expect(c.nodes[owner.head().Proposer()].pool.Carried() == 0, "the sub-block was not late")
+		c.expect(!c.nodes[owner.head().Proposer()].has(acceptance), "the sub-block was not late")
 		c.run(time.Second)
 		c.expectVerdict(c.nodes, id, acceptance, want)
 	}
@@ -54,7 +54,7 @@ func TestBodiesAreFetchedFromWhoeverNamedThem(t *testing.T) {
 	owner := c.nodes[(proposer.Self+4)%5]
 	c.lose = func(p packet) bool { return p.from == owner.Self && p.to != proposer.Self }
 	id, acceptance := c.pay(owner)
-	c.until("the proposer has the sub-block", func() bool { return proposer.pool.Carried() == 1 })
+	c.until("the proposer has the sub-block", func() bool { return proposer.has(acceptance) })
 	owner.dead = true
 
 	c.expectVerdict(c.running(), id, acceptance, api.StateFinal)
@@ -103,17 +103,15 @@ func TestAProposerGetsFromOthersWhatAStalledLinkHolds(t *testing.T) {
 	c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
 }
 
-func TestAValidatorThatReturnsFromAPartitionSeesNoOverload(t *testing.T) {
-	c := newCluster(t, 5)
-	away := c.others(c.proposerAfter(1))[0]
-	c.expect(away.ShareLoad(time.Second, true, 0).Backlog == time.Second, "a deep backlog does not count")
-
-	c.isolate(away)
-	for end := c.now + 4500*time.Millisecond; c.now < end; c.step() {
-		if end-c.now < 1500*time.Millisecond {
-			c.lose = nil
-		}
-		backlog := away.ShareLoad(time.Second, true, 0).Backlog
-		c.expect(end-c.now > 4*time.Second || backlog == 0, "what piled up meanwhile counts as a backlog of %v", backlog)
+func TestALastingCutBetweenAnOwnerAndSomeProposersDropsNothing(t *testing.T) {
+	c := newCluster(t, 7)
+	owner := c.nodes[0]
+	c.pay(owner)
+	c.run(time.Second)
+	c.lose = func(p packet) bool { return min(p.from, p.to) == owner.Self && max(p.from, p.to) >= 4 }
+	for range 12 {
+		c.run(300 * time.Millisecond)
+		id, acceptance := c.pay(owner)
+		c.expectVerdict(c.nodes[1:], id, acceptance, api.StateFinal)
 	}
 }

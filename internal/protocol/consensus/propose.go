@@ -35,7 +35,7 @@ func (c *Core) propose() (wake time.Duration) {
 		return never
 	}
 	header := c.nextHeader()
-	if due := c.steadyAt(dueAt(&header)); due > c.now.Steady {
+	if due := c.steadyAt(dueAt(&header)) + c.delay(); due > c.now.Steady {
 		return due
 	}
 	c.cutPartial(header)
@@ -44,7 +44,7 @@ func (c *Core) propose() (wake time.Duration) {
 
 // nextHeader returns the numbering and slot of the next partial block.
 func (c *Core) nextHeader() chain.Header {
-	head, slot := c.head(), chain.SlotAt(c.chainTime())
+	head, slot := c.head(), chain.SlotAt(c.chainTime().Add(-c.delay()))
 	header := head.Child()
 	if head.Closes && header.Slot < slot {
 		header.Slot = c.pool.Deadline(head.Marks, max(header.Slot, slot-rescueSlots), slot)

@@ -33,9 +33,8 @@ type roster struct {
 	// The results of the last review.
 	alive int // ourselves included
 	clock
-	reach   time.Duration
-	slow    bool
-	backlog time.Duration
+	reach time.Duration
+	slow  bool
 	// round is the median of the live peers' rounds, which no one of several can move.
 	round chain.Round
 }
@@ -120,9 +119,9 @@ func (p *peer) quickest() sample {
 
 // review decides who is live, and sums up what they say.
 func (r *roster) review(now Time, syncTime time.Duration) {
-	var columns [4][chain.MaxValidators]time.Duration
+	var columns [3][chain.MaxValidators]time.Duration
 	offsets, roundTrips := append(columns[0][:0], now.Wall-now.Steady), append(columns[1][:0], 0)
-	reaches, backlogs := columns[2][:0], append(columns[3][:0], 0)
+	reaches := columns[2][:0]
 	rounds := make([]chain.Round, 0, chain.MaxValidators)
 	for _, p := range r.living() {
 		if p.live = now.Steady-p.heardAt < silenceLimit; !p.live {
@@ -131,9 +130,6 @@ func (r *roster) review(now Time, syncTime time.Duration) {
 		best := p.quickest()
 		offsets, roundTrips = append(offsets, best.offset), append(roundTrips, best.roundTrip)
 		reaches, rounds = append(reaches, p.reach), append(rounds, p.term.Round())
-		if p.standing == trusted {
-			backlogs = append(backlogs, p.backlog)
-		}
 	}
 	r.changed, r.alive, r.reach = false, len(offsets), unreachable
 	r.clock.set(now.Steady, offsets, r.quorum)
@@ -145,8 +141,6 @@ func (r *roster) review(now Time, syncTime time.Duration) {
 	}
 	reaches = append(reaches, r.reach)
 	r.slow = r.reach > nth(reaches, len(reaches)/2)+slowMargin
-	// The slowest few may lag without holding up the rest, unless the majority needs them.
-	r.backlog = nth(backlogs, min(max(r.quorum, len(backlogs)*3/4), len(backlogs))-1)
 }
 
 // nth sorts the values and returns the one at index n.

@@ -66,7 +66,7 @@ func (c *Core) stalled() bool {
 	// a majority that needs longer than the patience to catch up would depose one leader after another.
 	round, led := c.log.Term().Round(), max(c.log.Last().Term, c.turn.newest.Term).Round()
 	failed := round - min(round, max(min(led, c.locked().Term.Round()+1), c.rejoin.fence))
-	return c.now.Steady-c.turn.progressAt > patience+backoff*time.Duration(min(failed, maxBackoffs))
+	return c.now.Steady-c.turn.progressAt > patience+c.leeway()+backoff*time.Duration(min(failed, maxBackoffs))
 }
 
 // fit reports whether we should be given a turn.
@@ -79,7 +79,7 @@ func (c *Core) successor() chain.Validator {
 	for step := 1; step < c.Network.Size(); step++ {
 		v := chain.Validator((int(c.Self) + step) % c.Network.Size())
 		if p := &c.roster.peers[v]; p.live && p.fit && p.last.Index+maxSuccessorLag >= c.log.Last().Index &&
-			p.backlog <= c.roster.backlog+slowMargin {
+			p.Backlog <= c.loads.shared.Backlog+slowMargin {
 			return v
 		}
 	}

@@ -5,17 +5,12 @@ import (
 	"time"
 
 	"kestrel/chain"
-	"kestrel/internal/protocol/lane"
 	"kestrel/internal/protocol/raftlog"
 )
 
 const (
 	// A vote goes out in a status every partial block, so statusInterval rarely runs out.
 	statusInterval = 120 * time.Millisecond
-	usualFollowing = 30 * time.Millisecond
-	// What piles up while a validator is paused or cut off is no sign of overload. So it counts no
-	// backlog of its own after being away for leastPause, or far behind, until recovery has passed.
-	leastPause, recovery = time.Second, 2 * time.Second
 	// reviewInterval is how often a core takes stock of its peers.
 	reviewInterval = 25 * time.Millisecond
 )
@@ -32,11 +27,10 @@ type status struct {
 	locked uint64     // seq
 	mark   chain.Mark // of the sender's latest sub-block
 	// reach is how long the sender takes to sync and hear back from a majority.
-	reach   time.Duration
-	backlog time.Duration
-	demand  uint64 // payments a second at the sender's door
-	votes   []signedBallot
-	echo    echo
+	reach time.Duration
+	load
+	votes []signedBallot
+	echo  echo
 }
 
 // A stance is the part of a status that others act on.
@@ -69,7 +63,7 @@ type echo struct {
 // encode leaves out the echo, which differs for each addressee.
 func (s *status) encode() []byte {
 	b := appendNumbers([]byte{kindStatus}, s.boot, uint64(s.sentAt), uint64(s.wall), uint64(s.term), uint64(s.fence),
-		s.locked, s.mark.Epoch, s.mark.Number, uint64(s.reach), uint64(s.backlog), s.demand)
+		s.locked, s.mark.Epoch, s.mark.Number, uint64(s.reach), uint64(s.Backlog), uint64(s.Capacity), uint64(s.demand))
 	b = chain.AppendBool(chain.AppendBool(append(s.last.Append(b), byte(s.standing)), s.stalled), s.fit)
 	b = chain.AppendCount(b, len(s.votes))
 	for _, vote := range s.votes {
@@ -86,7 +80,8 @@ func (s *status) Read(d *chain.Decoder) {
 	s.boot, s.sentAt, s.wall = d.Uint64(), readDuration(d), readDuration(d)
 	s.term, s.fence, s.locked = chain.ReadTerm(d), chain.Round(d.Uint64()), d.Uint64()
 	s.mark = chain.Mark{Epoch: d.Uint64(), Number: d.Uint64()}
-	s.reach, s.backlog, s.demand, s.last = readDuration(d), readDuration(d), d.Uint64(), raftlog.ReadPlace(d)
+	s.reach, s.Backlog, s.Capacity, s.demand = readDuration(d), readDuration(d), float64(d.Uint64()), float64(d.Uint64())
+	s.last = raftlog.ReadPlace(d)
 	s.standing, s.stalled, s.fit = standing(d.Uint8()), d.Bool(), d.Bool()
 	s.votes = make([]signedBallot, d.Count(votesKept, 0))
 	for i := range s.votes {
@@ -104,57 +99,13 @@ func readDuration(d *chain.Decoder) time.Duration {
 	return time.Duration(n)
 }
 
-// gossip is what we have told our peers, and the parts of it that the driver supplies.
+// gossip is what we have told our peers.
 type gossip struct {
-	told       stance
-	toldAt     time.Duration
-	news       bool // something outside the stance is worth telling at once
-	backlog    time.Duration
-	demand     uint64
-	reviewedAt time.Duration
-	// followed holds how long the last two appends took from the socket into the log.
-	followed   [2]time.Duration
-	followedAt time.Duration
-	// sharedAt is the last call of ShareLoad.
-	sharedAt, recoverUntil time.Duration
-}
-
-// following returns the backlog that the latest appends met, whatever its cause. One
-// slow append is a body that had to be fetched, and a healthy one takes up to usualFollowing.
-func (g *gossip) following(now time.Duration) time.Duration {
-	if now-g.followedAt > chain.SlotDuration {
-		return 0
-	}
-	return min(g.followed[0], g.followed[1]) - usualFollowing
-}
-
-// ShareLoad takes this validator's own backlog and its lane's demand, to pass on to its peers,
-// and returns what they all know of the chain's load. deep says that the backlog is too much work
-// to be a hiccup. In a sudden flood that is known long before any status can get through to say so.
-func (c *Core) ShareLoad(backlog time.Duration, deep bool, demand float64) lane.Load {
-	g, now := &c.gossip, c.now.Steady
-	load := lane.Load{Carried: c.pool.Carried(), Demands: []float64{demand}, Backlog: c.roster.backlog}
-	ahead := 0
-	for _, p := range c.roster.living() {
-		if load.Demands = append(load.Demands, float64(p.demand)); p.locked > c.head().Seq+maxUnlocked {
-			ahead++
-		}
-	}
-	// A gap in these calls is a pause. A peer alone could lie about being ahead.
-	if g.sharedAt > 0 && now-g.sharedAt > leastPause || ahead > min(c.Network.Size()/4, 1) {
-		g.recoverUntil = now + recovery
-	}
-	if g.sharedAt, g.backlog, g.demand = now, 0, uint64(demand); now < g.recoverUntil || !c.roster.hasMajority() {
-		return load
-	}
-	g.backlog = max(backlog, g.following(now))
-	// Otherwise our own backlog may be ours alone. It counts in part, and only as the others begin to have one too.
-	own := min(g.backlog/3, 8*c.roster.backlog)
-	if deep {
-		own = max(own, backlog)
-	}
-	load.Backlog = max(load.Backlog, own, c.pool.Backlog(c.head().Marks, c.head().Slot))
-	return load
+	told        stance
+	toldAt      time.Duration
+	news        bool // something outside the stance is worth telling at once
+	toldBacklog time.Duration
+	reviewedAt  time.Duration
 }
 
 func (c *Core) review() {
@@ -175,9 +126,10 @@ func (c *Core) tellPeers() {
 		return
 	}
 	c.gossip.told, c.gossip.toldAt, c.gossip.news = stance, c.now.Steady, false
+	c.gossip.toldBacklog = c.loads.own.Backlog
 	body := slices.Clip((&status{
 		boot: c.Boot, sentAt: c.now.Steady, wall: max(c.now.Wall, 0), stance: stance, locked: c.locked().Seq,
-		mark: c.own.sent, reach: c.roster.reach, backlog: c.gossip.backlog, demand: c.gossip.demand, votes: c.ownVotes(),
+		mark: c.own.sent, reach: c.roster.reach, load: c.loads.own, votes: c.ownVotes(),
 	}).encode())
 	for v, peer := range c.roster.others() {
 		c.Host.Send(v, peer.echoAt(c.now.Steady).append(body))
@@ -187,6 +139,9 @@ func (c *Core) tellPeers() {
 func (c *Core) onStatus(from chain.Validator, s *status, arrived time.Duration) {
 	for _, vote := range s.votes {
 		c.onVote(from, vote)
+	}
+	if last := c.roster.peers[from].heardAt; last > 0 && arrived-last > silenceLimit {
+		c.Log.Info("heard from a validator again", "peer", from, "after", (arrived - last).Round(time.Millisecond))
 	}
 	if !c.shuns(from) && c.roster.hear(from, s, arrived) {
 		c.joinRound(s.term)

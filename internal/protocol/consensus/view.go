@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/lane"
 )
 
 // freshFor is how long after a partial block was due it still counts as current.
@@ -20,9 +21,13 @@ type View struct {
 	AcceptUntil time.Duration
 	// Hurry says that the core is waiting for signature checks, or is about to propose.
 	Hurry bool
-	// Backlog is how long work waits at the validators that the chain depends on.
-	Backlog time.Duration
-	Term    chain.Term
+	// Awaited is the next partial block, if it waits for sub-blocks.
+	Awaited *chain.Partial
+	// Workload is that of the validators that the chain depends on.
+	lane.Workload
+	// Lapsed is a slot before which sub-blocks are of no more use.
+	Lapsed chain.Slot
+	Term   chain.Term
 	// Live says which other validators are in touch, and Peers counts them.
 	Live  [chain.MaxValidators]bool
 	Peers int
@@ -38,13 +43,15 @@ type Counts struct {
 	Adopted uint64
 	// Fetched counts partial blocks taken on a certificate while catching up, and Restored snapshots.
 	Fetched, Restored uint64
+	// Executed counts the payments of all partial blocks that have joined our chain.
+	Executed uint64
 }
 
 // View returns the core's present view.
 func (c *Core) View() View {
 	view := View{
 		Voting: c.caughtUp(), AcceptUntil: c.acceptUntil(), Hurry: len(c.inbox) > 0 || c.aboutToPropose(),
-		Backlog: c.roster.backlog, Term: c.log.Term(), Peers: c.roster.alive - 1, Counts: c.counts,
+		Awaited: c.nextParked(), Workload: c.loads.shared, Lapsed: c.lapsed(), Term: c.log.Term(), Peers: c.roster.alive - 1, Counts: c.counts,
 	}
 	for v, p := range c.roster.others() {
 		view.Live[v], view.Shunned[v] = p.live, c.shuns(v)
@@ -54,6 +61,17 @@ func (c *Core) View() View {
 		view.FreshUntil = c.steadyAt(dueAt(&shown)) + freshFor - c.roster.doubt
 	}
 	return view
+}
+
+func (c *Core) nextParked() *chain.Partial {
+	for _, p := range c.inbox {
+		for _, partial := range p.partials {
+			if partial != nil && len(partial.Marks) == c.Network.Size() && !c.holds(partial.Seq, partial.Hash) {
+				return partial
+			}
+		}
+	}
+	return nil
 }
 
 // aboutToPropose includes a candidate. One that is elected late cuts at once,

@@ -15,17 +15,11 @@ const (
 	hardBacklog = 380 * time.Millisecond
 	maxOffer    = 1.1
 	minOffer    = 0.1
-	// The capacity is averaged over memory, and rates over smoothing.
-	memory    = 1500 * time.Millisecond
-	smoothing = 200 * time.Millisecond
-	// Without a backlog the capacity may be higher than it seemed. The estimate grows
-	// by probing each second, and faster the longer the calm lasts, until it is forgotten.
-	probing     = 0.15
-	forgetAfter = 5 * time.Second
-	// A backlog below alarmBacklog delays payments a little and loses none, so an open gate stays open.
-	alarmBacklog = 160 * time.Millisecond
-	// A backlog that lasts no longer than hiccup limits nothing.
-	hiccup = 50 * time.Millisecond
+	// Those are lenient, to let a hiccup pass. Once payments are being refused anyway, a backlog
+	// counts strictness times, which keeps the waits of the accepted ones short.
+	strictness = 3
+	// Rates are averaged over smoothing.
+	smoothing = 100 * time.Millisecond
 	// ceiling is the most payments a second that are admitted, however fast the validators:
 	// half of what partial blocks can hold, so that the one after a missed beat has room for both.
 	ceiling = chain.MaxPartialPayments / 2 * float64(time.Second/chain.PartialInterval)
@@ -41,36 +35,32 @@ const (
 	bulkLeast = 4
 )
 
-// Load is what a validator knows of the whole chain's traffic.
-type Load struct {
-	// Carried counts the payments of all lanes that it has checked so far.
-	Carried uint64
-	// Demands holds each live lane's Gate.Demand.
-	Demands []float64
-	// Backlog is how long work waits at the validators that the chain depends on.
+// A Workload is how hard pressed one validator is, or the validators that the chain depends on.
+type Workload struct {
+	// Capacity is how many payments a second they get through while they are busy.
+	Capacity float64
+	// Backlog is how long the payments that wait for them will take.
 	Backlog time.Duration
 }
 
+// Idle is the workload of validators that nothing holds back.
+var Idle = Workload{Capacity: idleRate}
+
 // A Gate refuses payments at the door when the chain has no room for them.
 //
-// Nobody configures a capacity. The sign of overload is a backlog of work at
-// the validators, and what the chain carries meanwhile is its capacity. Lanes
-// tell each other their demand, so each derives the same limit: the level at
-// which they together fill that capacity. Lanes below the level never notice.
-// The zero value is an open gate.
+// Nobody configures a capacity: validators measure theirs. They tell each other that and
+// their lanes' demand, so each gate derives the same limit: the level at which the lanes
+// together fill the room. Lanes below the level never notice. The limit follows from the
+// latest news alone, so refusals end when their cause does. The zero value is an open gate.
 type Gate struct {
 	limit    float64 // payments per second; 0 while the gate is open
 	tokens   float64
 	filledAt time.Duration
-
-	capacity float64 // payments per second; 0 unless there has been an overload lately
-	measured float64 // the seconds of backlog that the capacity rests on
-	busyAt   time.Duration
+	// strainedUntil is a little after the demand last exceeded the room.
+	strainedUntil time.Duration
 
 	demand     float64
-	offered    float64 // the demand of all lanes, lately
-	asked      int     // since the last observation
-	carried    uint64
+	asked      int // since the last observation
 	observedAt time.Duration
 
 	// Recent payments by payer, hashed. A collision only costs priority, and only under overload.
@@ -78,8 +68,8 @@ type Gate struct {
 	recent float32
 }
 
-// Observe adjusts the limit.
-func (g *Gate) Observe(now time.Duration, load Load) {
+// Observe adjusts the limit to the chain's workload, and the Demand of the other live lanes.
+func (g *Gate) Observe(now time.Duration, w Workload, others []float64) {
 	elapsed := (now - g.observedAt).Seconds()
 	if elapsed <= 0 {
 		return
@@ -90,32 +80,13 @@ func (g *Gate) Observe(now time.Duration, load Load) {
 		g.payers[i] *= float32(kept)
 	}
 	g.recent *= float32(kept)
-	g.estimate(now, elapsed, float64(load.Carried-g.carried)/elapsed, load.Backlog)
-	g.asked, g.carried, g.observedAt = 0, load.Carried, now
-	// Peers that seem to be gone take their demand with them, so the total falls only slowly.
-	g.offered = max(sum(load.Demands), g.offered*math.Exp(-elapsed/memory.Seconds()))
-	switch {
-	case g.measured > hiccup.Seconds():
-		g.limit = max(level(load.Demands, min(max(g.capacity*offer(load.Backlog), leastOffer), ceiling)), leastLimit)
-	case sum(load.Demands) > ceiling:
-		g.limit = level(load.Demands, ceiling)
-	default:
-		g.limit = 0
+	g.asked, g.observedAt, g.limit = 0, now, 0
+	if g.Strained(now) {
+		w.Backlog *= strictness
 	}
-}
-
-// estimate updates the capacity, given the rate carried in the seconds elapsed.
-func (g *Gate) estimate(now time.Duration, elapsed, rate float64, backlog time.Duration) {
-	switch calm := now - g.busyAt; {
-	case backlog > alarmBacklog || backlog > easyBacklog/2 && g.capacity > 0:
-		g.busyAt, g.measured = now, min(g.measured+elapsed, max(memory.Seconds(), elapsed))
-		g.capacity = max(g.capacity+(rate-g.capacity)*elapsed/g.measured, leastLimit)
-	case calm > forgetAfter:
-		g.capacity, g.measured = 0, 0
-	default:
-		// An estimate that rests on little, as after a hiccup, is doubted the most.
-		doubt := memory.Seconds() / max(g.measured, smoothing.Seconds()/2)
-		g.capacity *= math.Exp(probing * doubt * (1 + calm.Seconds()) * elapsed)
+	room := min(max(w.Capacity*offer(w.Backlog), leastOffer), ceiling)
+	if demands := append([]float64{g.demand}, others...); sum(demands) > room {
+		g.limit, g.strainedUntil = max(level(demands, room), leastLimit), now+2*chain.SlotDuration
 	}
 }
 
@@ -146,11 +117,11 @@ func sum(rates []float64) (total float64) {
 	return total
 }
 
-// Strained reports whether the load can be what makes the chain late: it is more than
-// the least offer, and the chain has had a backlog within the last two slots, or we have one.
-func (g *Gate) Strained(now time.Duration, ownBacklog bool) bool {
-	return g.offered > leastOffer && (ownBacklog || g.capacity > 0 && now-g.busyAt < 2*chain.SlotDuration)
-}
+// Strained reports whether the load can be what makes the chain late.
+func (g *Gate) Strained(now time.Duration) bool { return now < g.strainedUntil }
+
+// Admitted returns how many payments a second have been taking a place in the lane.
+func (g *Gate) Admitted() float64 { return float64(g.recent) / smoothing.Seconds() }
 
 // Demand returns how many payments a second have been asking for room, refused or not.
 func (g *Gate) Demand() float64 { return g.demand }

@@ -31,11 +31,12 @@ func (f *flow) share() float64 { return float64(f.accepted) / float64(f.offered)
 type model struct {
 	gates    [lanes]Gate
 	queue    []int // each payment's lane
-	total    uint64
 	demands  [100][lanes]float64
 	backlogs [100]time.Duration // one for each millisecond of that delay
 	now      time.Duration
 	payers   uint16
+	// optimism is how far the validators overrate their capacity, as they do when they share processors.
+	optimism float64
 
 	// The results of the last run.
 	carried float64 // as a part of the capacity
@@ -54,13 +55,12 @@ func (m *model) run(d time.Duration, flows ...*flow) {
 			}
 		}
 		done := min(len(m.queue), capacity/1000)
-		m.total += uint64(done)
 		m.queue, m.carried = m.queue[done:], m.carried+float64(done)/capacity/d.Seconds()
 
 		heard := &m.backlogs[int(m.now/time.Millisecond)%len(m.backlogs)]
 		demands := &m.demands[int(m.now/time.Millisecond)%len(m.demands)]
 		for i := 0; i < lanes && m.now%(20*time.Millisecond) == 0; i++ {
-			m.gates[i].Observe(m.now, Load{Carried: m.total, Demands: demands[:], Backlog: *heard})
+			m.gates[i].Observe(m.now, Workload{capacity * (1 + m.optimism), *heard}, slices.Delete(slices.Clone(demands[:]), i, i+1))
 		}
 		for i := range demands {
 			demands[i] = m.gates[i].Demand()
@@ -125,9 +125,9 @@ func TestNothingIsRefusedWithinCapacity(t *testing.T) {
 }
 
 func TestOverloadSettlesNearCapacityAndRefusalsEndWithIt(t *testing.T) {
-	for _, load := range []float64{1.2, 4} {
-		m, calm := new(model), even(0.7)
-		m.settle(t, even(load)...)
+	for _, c := range []struct{ load, optimism float64 }{{1.2, 0}, {4, 0}, {1.2, 0.5}, {4, 0.5}} {
+		m, calm := &model{optimism: c.optimism}, even(0.7)
+		m.settle(t, even(c.load)...)
 		m.run(2*time.Second, calm...)
 		m.run(5*time.Second, calm...)
 		expectServed(t, 1, calm...)
@@ -154,11 +154,11 @@ func TestForgedPaymentsTakeNoRoom(t *testing.T) {
 
 func TestEvenWithoutABacklogTheGatesAdmitOnlyWhatPartialBlocksHaveRoomFor(t *testing.T) {
 	var gate Gate
-	gate.Observe(time.Second, Load{Demands: []float64{1000, ceiling - 1000}})
+	gate.Observe(time.Second, Idle, []float64{1000, ceiling - 1000})
 	if gate.Limit() != 0 {
 		t.Errorf("at the ceiling there is a limit of %v", gate.Limit())
 	}
-	gate.Observe(2*time.Second, Load{Demands: []float64{1000, ceiling, ceiling}})
+	gate.Observe(2*time.Second, Idle, []float64{1000, ceiling, ceiling})
 	if want := (ceiling - 1000) / 2; gate.Limit() != want {
 		t.Errorf("beyond the ceiling the limit is %v, want %v", gate.Limit(), want)
 	}
@@ -167,10 +167,10 @@ func TestEvenWithoutABacklogTheGatesAdmitOnlyWhatPartialBlocksHaveRoomFor(t *tes
 // A validator that wakes from a pause meets a backlog that its lane's traffic did not cause.
 func TestABacklogThatLightTrafficDidNotCauseRefusesNothing(t *testing.T) {
 	var gate Gate
-	demands := slices.Repeat([]float64{200}, 7)
+	demands := slices.Repeat([]float64{200}, 6)
 	for now := time.Millisecond; now < 6*time.Second; now += 5 * time.Millisecond {
 		if now%(20*time.Millisecond) == time.Millisecond {
-			gate.Observe(now, Load{Demands: demands, Backlog: max(time.Second-now, 0)})
+			gate.Observe(now, Workload{Backlog: max(time.Second-now, 0)}, demands)
 		}
 		payer := chain.Address{byte(now >> 28), byte(now >> 20)}
 		if _, ok := gate.Enter(now, payer); !ok {
@@ -187,10 +187,22 @@ func TestOnlyAHeavyLoadIsAStrain(t *testing.T) {
 		now := time.Duration(0)
 		for now < time.Second {
 			now += 20 * time.Millisecond
-			gate.Observe(now, Load{Demands: []float64{demand, demand, demand}, Backlog: chain.SlotDuration})
+			gate.Observe(now, Workload{capacity, chain.SlotDuration}, []float64{demand, demand, demand})
 		}
-		if got := gate.Strained(now, true); got != want {
+		if got := gate.Strained(now); got != want {
 			t.Errorf("with %v a second in each lane, strained is %v", demand, got)
 		}
+	}
+}
+
+// A chain that has stood still has carried nothing, but its capacity is what it was.
+func TestRefusalsEndWithTheBacklogThatAFaultLeft(t *testing.T) {
+	var gate Gate
+	demands := []float64{capacity / 4, capacity / 4}
+	gate.Observe(time.Second, Workload{capacity, 3 * time.Second}, demands)
+	during := gate.Limit()
+	gate.Observe(time.Second+20*time.Millisecond, Workload{Capacity: capacity}, demands)
+	if during == 0 || gate.Limit() != 0 {
+		t.Errorf("the limit is %v with the backlog, and %v just after it", during, gate.Limit())
 	}
 }

@@ -22,9 +22,8 @@ const (
 // It does not track which are in the chain: each partial block's Marks say that.
 // So a revocation needs no undoing here, and what it revokes is selected again.
 type Pool struct {
-	lanes   []pooledLane
-	byID    map[chain.Hash]*chain.SubBlock
-	carried uint64
+	lanes []pooledLane
+	byID  map[chain.Hash]*chain.SubBlock
 }
 
 type pooledLane struct {
@@ -55,7 +54,6 @@ func (p *Pool) Add(v Verified, now time.Duration) (conflict *chain.SubBlock) {
 	}
 	lane.subs = slices.Insert(lane.subs, at, pooled{sub, now})
 	lane.payments += len(sub.Payments)
-	p.carried += uint64(len(sub.Payments))
 	p.byID[sub.ID] = sub
 	return conflict
 }
@@ -111,22 +109,17 @@ func (p *Pool) Forget(slot chain.Slot) {
 	}
 }
 
-// Carried returns how many payments have ever been added.
-func (p *Pool) Carried() uint64 { return p.carried }
-
-// Backlog returns how long the payments beyond the marks would take to include at
-// the highest rate that lanes admit, not counting those of one usual partial block.
-func (p *Pool) Backlog(marks []chain.Mark, slot chain.Slot) time.Duration {
-	waiting := 0
+// Waiting returns the number of payments beyond the marks that a block of the slot could include.
+func (p *Pool) Waiting(marks []chain.Mark, slot chain.Slot) (payments int) {
 	for i, mark := range marks {
 		lane := &p.lanes[i]
 		for _, sub := range lane.subs[lane.after(mark):] {
 			if sub.LastSlot >= slot {
-				waiting += len(sub.Payments)
+				payments += len(sub.Payments)
 			}
 		}
 	}
-	return time.Duration(float64(waiting)/ceiling*float64(time.Second)) - chain.PartialInterval
+	return payments
 }
 
 // Deadline returns the earliest last slot, from first to last, of any

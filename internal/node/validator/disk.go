@@ -1,0 +1,67 @@
+package validator
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"kestrel/internal/protocol/consensus"
+	"kestrel/internal/state/replica"
+)
+
+// disk does the store's slow work beside the loop.
+type disk struct {
+	node        *node
+	ticket      atomic.Uint64 // the latest that the core wants synced
+	wanted      chan struct{}
+	checkpoints chan *replica.Checkpoint
+}
+
+func newDisk(n *node) *disk {
+	return &disk{node: n, wanted: make(chan struct{}, 1), checkpoints: make(chan *replica.Checkpoint, 1)}
+}
+
+func (d *disk) request(core *consensus.Core) {
+	if ticket, wanted := core.Unsynced(); wanted && d.ticket.Swap(uint64(ticket)) != uint64(ticket) {
+		nudge(d.wanted)
+	}
+}
+
+// syncLoop syncs for all the tickets that have gathered during the last sync.
+func (d *disk) syncLoop(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-d.wanted:
+		}
+		ticket := consensus.Ticket(d.ticket.Load())
+		if err := d.node.store.Sync(); err != nil {
+			return fmt.Errorf("stopping, because a sync failed: %w", err)
+		}
+		d.node.post(func() { d.node.core.Synced(ticket) })
+	}
+}
+
+// save queues a checkpoint, if there is one. It skips one if the disk is that far behind.
+func (d *disk) save(checkpoint *replica.Checkpoint) {
+	if checkpoint != nil {
+		select {
+		case d.checkpoints <- checkpoint:
+		default:
+		}
+	}
+}
+
+func (d *disk) checkpointLoop(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case checkpoint := <-d.checkpoints:
+			if err := checkpoint.Save(); err != nil {
+				return fmt.Errorf("stopping, because a checkpoint could not be saved: %w", err)
+			}
+		}
+	}
+}
