@@ -51,8 +51,23 @@ The same scenario then gave 544 to 660 ms. In the simulated stall still nobody m
 ## At 25,000 a second
 
 With 3 validators, no regions and one read node, over three minutes and six checkpoints: 4.8 µs a payment (0.12 of a core), and at most 278 MiB, of which 113 are mapped
-files. The peak was still creeping up, by 5 MiB in the last minute and a quarter. A checkpoint is built in memory and grows with the accounts ever touched, which is
-the likely cause; streaming it to its file is the next step if 300 MiB is ever passed.
+files. The peak was still creeping up, by 5 MiB in the last minute and a quarter. Over 30 minutes on separate hosts it [reached 319 MiB](../docs/separate-hosts.md): see the next section.
 
 `BenchmarkShops`, with 10,000 connections, gave a p99 of 24 and 35 ms in two runs on the busy machine (21 and 17 ms with `quiet`), against
 [13 ms earlier](ten-thousand-shops.md). The medians, about 8 ms, are unchanged.
+
+## The checkpoint's spike
+
+A checkpoint was encoded whole in memory, and grows with the accounts ever touched. To see whether that made the peak, I ran
+`kestrel bench --validators 1 --readers 1 --accounts 3000000 --rate 25000 --duration 130s --seed 1` on four cores of a busy machine, with a heap profile near the end.
+Between checkpoints the live heap was 71 MiB: 24 of balances, and 21 of the tables of settled purchases. Encoding took one block of up to 20 MiB on top, and the peak
+rose in steps, by 10 and then 17 MiB, from which the resident size fell back at once. Now the image goes to its file through a buffer of 64 KiB.
+The bytes, the draft, the sync and the rename are the same, and so is the work on the writer's loop.
+
+| one run each | a read node's peak | its CPU a payment | the validator's peak |
+|---|---|---|---|
+| encoded in memory | 269 MiB | 3.7 µs | 498 MiB |
+| streamed | 250 MiB | 3.8 µs | 467 MiB |
+
+The changed balances are still copied before they are written, a few bytes each: writing them straight from the ledger would hold up finality for the disk.
+**The 30 minutes were not repeated,** so it is not known whether the peak now stays under 300 MiB.

@@ -52,11 +52,11 @@ func (d *disk) syncFirst(batches int) error {
 	return nil
 }
 
-func (d *disk) WriteCheckpoint(seq uint64, data []byte) error {
+func (d *disk) WriteCheckpoint(seq uint64, content store.Content) error {
 	if d.fails() {
 		return errDiskFailed
 	}
-	return d.Memory.WriteCheckpoint(seq, data)
+	return d.Memory.WriteCheckpoint(seq, content)
 }
 
 func (d *disk) fails() bool {

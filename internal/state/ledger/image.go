@@ -1,14 +1,19 @@
 package ledger
 
 import (
+	"bufio"
 	"encoding/binary"
+	"io"
 	"math"
 
 	"kestrel/chain"
 )
 
-// accountsPerStep keeps one call of Capture near a millisecond.
-const accountsPerStep = 1 << 16
+const (
+	// accountsPerStep keeps one call of Capture near a millisecond.
+	accountsPerStep = 1 << 16
+	encodingBuffer  = 64 << 10
+)
 
 // An Image is a copy of how a base differs from the opening accounts.
 // The zero value is ready for Capture.
@@ -51,7 +56,7 @@ func (l *Ledger) openingBalance(number int) chain.Amount {
 	return 0
 }
 
-// Size returns the number of bytes that Append adds.
+// Size returns the number of bytes that Encode writes.
 func (m *Image) Size() int {
 	size := 4 + len(m.added)*addressSize + 4 + 4 + len(m.nonces.encoded) + 4
 	for _, piece := range m.changes {
@@ -63,25 +68,28 @@ func (m *Image) Size() int {
 	return size
 }
 
-// Append appends the image.
-func (m *Image) Append(b []byte) []byte {
-	b = chain.AppendCount(b, len(m.added))
+// Encode writes the image. Its tens of megabytes pass through one small buffer.
+func (m *Image) Encode(w io.Writer) error {
+	out := bufio.NewWriterSize(w, encodingBuffer)
+	put := func(b []byte) { _, _ = out.Write(b) } // Flush returns the first error.
+	put(chain.AppendCount(nil, len(m.added)))
 	for i := range m.added {
-		b = append(b, m.added[i][:]...)
+		put(m.added[i][:])
 	}
-	b = chain.AppendCount(b, m.count)
+	put(chain.AppendCount(nil, m.count))
 	for _, piece := range m.changes {
-		b = append(b, piece...)
+		put(piece)
 	}
-	b = append(chain.AppendCount(b, m.nonces.count), m.nonces.encoded...)
-	b = chain.AppendCount(b, len(m.buckets))
+	put(chain.AppendCount(nil, m.nonces.count))
+	put(m.nonces.encoded)
+	put(chain.AppendCount(nil, len(m.buckets)))
 	for _, bucket := range m.buckets {
-		b = chain.AppendCount(be.AppendUint32(b, uint32(bucket.Expiry)), len(bucket.Settled))
+		put(chain.AppendCount(be.AppendUint32(nil, uint32(bucket.Expiry)), len(bucket.Settled)))
 		for i := range bucket.Settled {
-			b = bucket.Settled[i].append(b)
+			put(bucket.Settled[i].append(out.AvailableBuffer()))
 		}
 	}
-	return b
+	return out.Flush()
 }
 
 // Restore returns the ledger of an encoded image whose base has this closing header.

@@ -101,11 +101,11 @@ func imageOf(l *ledger.Ledger) []byte {
 	for done := false; !done; {
 		done = l.Capture(&image)
 	}
-	data := image.Append(nil)
-	if len(data) != image.Size() {
+	var data bytes.Buffer
+	if image.Encode(&data) != nil || data.Len() != image.Size() {
 		panic("the image is not of the size that it states")
 	}
-	return data
+	return data.Bytes()
 }
 
 func FuzzRestore(f *testing.F) {

@@ -79,7 +79,8 @@ func (c *Checkpoint) Save() error {
 	if err != nil {
 		return err
 	}
-	return r.saveSnapshot(c.closing.Seq, encodeSnapshot(&anchor, c.image))
+	content, size := encodeSnapshot(&anchor, c.image)
+	return r.saveSnapshot(c.closing.Seq, content, size)
 }
 
 // signer returns the seq of the first header that signs a block's root, which must be certified.
@@ -97,21 +98,21 @@ func (r *Replica) signer(v *view, closing *chain.Header, root chain.Hash) (uint6
 
 // saveSnapshot writes a snapshot that is later than all in use, and removes those that are
 // no longer needed. The caller holds saveMu.
-func (r *Replica) saveSnapshot(seq uint64, data []byte) error {
+func (r *Replica) saveSnapshot(seq uint64, content store.Content, size int) error {
 	// Open uses only a checkpoint that the rows have reached. The latest
 	// that is sure to be such a one stays, also for peers that are loading it.
 	durable, err := r.committedProgress()
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(r.store.Sync(), r.store.WriteCheckpoint(seq, data)); err != nil {
+	if err := cmp.Or(r.store.Sync(), r.store.WriteCheckpoint(seq, content)); err != nil {
 		return err
 	}
 	keep := r.checkpoints.list()
 	for len(keep) > 1 && keep[1].Seq <= durable.indexed {
 		keep = keep[1:]
 	}
-	keep = append(slices.Clone(keep), store.Checkpoint{Seq: seq, Size: len(data)})
+	keep = append(slices.Clone(keep), store.Checkpoint{Seq: seq, Size: size})
 	r.checkpoints.saved.Store(&keep)
 	return r.removeUnused()
 }
@@ -164,7 +165,7 @@ func (r *Replica) RestoreBeyond(seq uint64, data []byte) error {
 	}
 	r.checkpoints.saveMu.Lock()
 	defer r.checkpoints.saveMu.Unlock()
-	if err := r.saveSnapshot(closing.Seq, data); err != nil {
+	if err := r.saveSnapshot(closing.Seq, store.Bytes(data), len(data)); err != nil {
 		return err
 	}
 	r.closeHistory(closing)

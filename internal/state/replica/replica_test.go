@@ -263,7 +263,7 @@ func TestOpenReportsDamage(t *testing.T) {
 		"a garbled header":  func(s *store.Store) { s.Put(store.Headers, 9, []byte("x")) },
 		"a bad certificate": func(s *store.Store) { s.Put(store.Certificates, 10, nil) },
 		"bad progress":      func(s *store.Store) { s.Put(store.Progress, 0, nil) },
-		"a bad checkpoint":  func(s *store.Store) { _ = s.WriteCheckpoint(6, []byte("x")) },
+		"a bad checkpoint":  func(s *store.Store) { _ = s.WriteCheckpoint(6, store.Bytes([]byte("x"))) },
 	} {
 		network, node := newNode(replica.Options{CheckpointEvery: 3})
 		grow(network, node, 5)

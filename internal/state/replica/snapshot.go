@@ -3,10 +3,12 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"io"
 
 	"kestrel/chain"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/ledger"
+	"kestrel/internal/state/store"
 )
 
 // The errors of Restore that leave the replica as it was.
@@ -28,13 +30,18 @@ type snapshot struct {
 	image  []byte
 }
 
-func encodeSnapshot(anchor *chain.Anchor, image *ledger.Image) []byte {
+func encodeSnapshot(anchor *chain.Anchor, image *ledger.Image) (content store.Content, size int) {
 	b := chain.AppendCount([]byte{snapshotVersion}, len(anchor.Headers))
 	for i := range anchor.Headers {
 		b = anchor.Headers[i].Append(b)
 	}
 	b = anchor.Certificate.Append(b)
-	return image.Append(append(make([]byte, 0, len(b)+image.Size()), b...))
+	return func(w io.Writer) error {
+		if _, err := w.Write(b); err != nil {
+			return err
+		}
+		return image.Encode(w)
+	}, len(b) + image.Size()
 }
 
 // Read reads what encodeSnapshot wrote, except for the inside of the image.

@@ -3,12 +3,24 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
 	"sync"
 )
+
+// Content writes a checkpoint's bytes, so that they need never be in memory all at once.
+type Content func(io.Writer) error
+
+// Bytes is the content of a checkpoint that is in memory already.
+func Bytes(data []byte) Content {
+	return func(w io.Writer) error {
+		_, err := w.Write(data)
+		return err
+	}
+}
 
 // checkpointFolder keeps each checkpoint in a file that is named after its seq.
 // In the database, tens of megabytes at once would stall the batches that votes wait for.
@@ -22,15 +34,14 @@ func (f *checkpointFolder) path(seq uint64) string {
 	return filepath.Join(f.dir, fmt.Sprintf("%020d", seq))
 }
 
-func (f *checkpointFolder) WriteCheckpoint(seq uint64, data []byte) error {
+func (f *checkpointFolder) WriteCheckpoint(seq uint64, content Content) error {
 	f.draftMu.Lock()
 	defer f.draftMu.Unlock()
 	draft, err := os.Create(filepath.Join(f.dir, "draft"))
 	if err != nil {
 		return err
 	}
-	_, err = draft.Write(data)
-	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
+	if err := errors.Join(content(draft), draft.Sync(), draft.Close()); err != nil {
 		return err
 	}
 	if err := os.Rename(draft.Name(), f.path(seq)); err != nil {

@@ -59,7 +59,7 @@ type Engine interface {
 	Sync() error
 
 	// WriteCheckpoint returns when the checkpoint is durable. A crash leaves all of it or nothing.
-	WriteCheckpoint(seq uint64, data []byte) error
+	WriteCheckpoint(seq uint64, content Content) error
 	// ReadCheckpoint returns at most limit bytes from offset on, or nil if there are none.
 	ReadCheckpoint(seq uint64, offset, limit int) ([]byte, error)
 	// Checkpoints lists the checkpoints by rising seq.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"sync"
@@ -91,13 +92,17 @@ func (m *Memory) Sync() error {
 }
 
 // WriteCheckpoint implements Engine.
-func (m *Memory) WriteCheckpoint(seq uint64, data []byte) error {
+func (m *Memory) WriteCheckpoint(seq uint64, content Content) error {
+	var data bytes.Buffer
+	if err := content(&data); err != nil {
+		return err
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.checkpoints == nil {
 		m.checkpoints = map[uint64][]byte{}
 	}
-	m.checkpoints[seq] = slices.Clone(data)
+	m.checkpoints[seq] = data.Bytes()
 	return nil
 }
 

@@ -137,8 +137,8 @@ func (s *Store) Sync() error {
 func (s *Store) TimeSyncs(report func(time.Duration)) { s.timeSync = report }
 
 // WriteCheckpoint saves a checkpoint, atomically and durably.
-func (s *Store) WriteCheckpoint(seq uint64, data []byte) error {
-	return s.use("write a checkpoint", func() error { return s.engine.WriteCheckpoint(seq, data) })
+func (s *Store) WriteCheckpoint(seq uint64, content Content) error {
+	return s.use("write a checkpoint", func() error { return s.engine.WriteCheckpoint(seq, content) })
 }
 
 // ReadCheckpoint returns at most limit bytes of a checkpoint from offset on, or nil if there are none.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -57,7 +58,8 @@ func TestBothEnginesKeepRowsAndCheckpoints(t *testing.T) {
 				t.Error("a deletion reached another table")
 			}
 
-			check(t, errors.Join(s.WriteCheckpoint(10, []byte("hello")), s.WriteCheckpoint(9, nil), s.WriteCheckpoint(8, nil), s.RemoveCheckpoint(8)))
+			check(t, errors.Join(s.WriteCheckpoint(10, Bytes([]byte("hello"))), s.WriteCheckpoint(9, Bytes(nil))))
+			check(t, errors.Join(s.WriteCheckpoint(8, Bytes(nil)), s.RemoveCheckpoint(8)))
 			if list, _ := s.Checkpoints(); !slices.Equal(list, []Checkpoint{{9, 0}, {10, 5}}) {
 				t.Errorf("the checkpoints are %v", list)
 			}
@@ -169,6 +171,16 @@ func TestAFullDiskIsALastingErrorNotAnExit(t *testing.T) {
 		full.Store(false)
 		if err := s.Sync(); !errors.Is(err, ErrDiskFull) {
 			t.Errorf("with %s full: %v", pattern, err)
+		}
+	}
+}
+
+func TestACheckpointThatFailsHalfwayLeavesNothing(t *testing.T) {
+	for name, s := range map[string]*Store{"memory": New(new(Memory)), "pebble": mustOpen(t, t.TempDir(), vfs.Default)} {
+		check(t, s.WriteCheckpoint(1, Bytes([]byte("whole"))))
+		err := s.WriteCheckpoint(2, func(w io.Writer) error { return errors.Join(Bytes([]byte("half"))(w), syscall.ENOSPC) })
+		if list, _ := s.engine.Checkpoints(); !errors.Is(err, ErrDiskFull) || !slices.Equal(list, []Checkpoint{{1, 5}}) {
+			t.Errorf("%s: got %v, and the checkpoints are %v", name, err, list)
 		}
 	}
 }
