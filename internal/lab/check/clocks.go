@@ -79,6 +79,17 @@ func (c clocks) earliest(e history.Exchange) time.Time {
 	return e.Asked.Add(least)
 }
 
+// reached returns how far chain time must have come by a moment. A jump back excuses no halt before it.
+func (c clocks) reached(at time.Time) time.Time {
+	reached := c.earliest(history.Exchange{Asked: at, Answered: at})
+	for _, j := range c {
+		if left := j.at.Add(min(j.before, 0)); j.at.Before(at) && left.After(reached) {
+			reached = left
+		}
+	}
+	return reached
+}
+
 // latest returns the latest chain time that a refusal can have gone by.
 // A no for a whole purchase goes by the final blocks, whose time is not set back with the clocks.
 func (c clocks) latest(e history.Exchange, scope api.Scope) time.Time {

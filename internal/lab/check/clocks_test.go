@@ -91,6 +91,7 @@ func TestWrongClocksExcuseOnlyWhatAMajorityOfThemExplains(t *testing.T) {
 		{"more slots than that", []string{"v0,v1,v2 2s 12s 1h"}, halt, halted},
 		{"slots that have not yet come", []string{"v0,v1,v2 -4s 12s 1h"}, halt, ""},
 		{"a halt with clocks that are merely wrong", []string{"v0,v1,v2 4s 0s 1h"}, halt, halted},
+		{"a halt before the clocks were set back", []string{"v0,v1,v2 -1h 44.5s 2h"}, halt, halted},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()

@@ -103,7 +103,7 @@ func (c *checker) checkProgress() {
 // checkHalt judges the slots strictly between two others, which have no block.
 func (c *checker) checkHalt(after, before chain.Slot) {
 	var halt, longest time.Duration
-	end := min(before, chain.SlotAt(c.clocks.earliest(history.Exchange{Asked: c.lastSend, Answered: c.lastSend})))
+	end := min(before, chain.SlotAt(c.clocks.reached(c.lastSend)))
 	for slot := after + 1; slot < end; slot++ {
 		if halt += chain.SlotDuration; !c.majorityUp(slot.Start()) {
 			halt = 0
