@@ -7,8 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/api"
+	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/node/daemon"
+	"kestrel/internal/protocol/lane"
 	"kestrel/internal/state/replica"
 )
 
@@ -32,5 +35,17 @@ func TestAReplayDoesNotCountAgainstItsPayer(t *testing.T) {
 	})
 	if !first.placed || replay.placed || replay.refusal != nil || replay.acceptance != first.acceptance {
 		t.Errorf("the payment got %+v, and its replay %+v", first, replay)
+	}
+}
+
+func TestAClosedLaneSendsWalletsElsewhereUnlessAllLanesAreOverloaded(t *testing.T) {
+	for demand, want := range map[float64]api.Code{5000: api.CodeCutOff, 20_000: api.CodeOverloaded} {
+		d := newDoor(&node{started: time.Now().Add(-time.Second)})
+		d.gate.Observe(time.Hour, lane.Workload{Capacity: 10_000}, []float64{demand})
+		var refusal *api.Error
+		d.enter(new(chain.Payment), func(_ api.Acceptance, err *api.Error) { refusal = err })
+		if refusal == nil || refusal.Code != want || refusal.Data.Scope != api.ScopeSend {
+			t.Errorf("with a demand of %v, the answer is %+v", demand, refusal)
+		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/protocol/lane"
+	"kestrel/internal/protocol/raftlog"
 )
 
 const testCapacity = 10_000
@@ -32,6 +33,20 @@ func TestTheChainHasABacklogOnlyIfItNeedsThoseWhoHaveOne(t *testing.T) {
 		c.run(statusInterval / 4) // news of a backlog does not wait for the next status
 		shared := c.nodes[7].report(0)
 		c.expect(shared == lane.Workload{Capacity: testCapacity, Backlog: want}, "with %d of 8 busy, the workload is %+v", busy, shared)
+	}
+}
+
+func TestAValidatorThatReturnsFromAPartitionSeesNoOverload(t *testing.T) {
+	c := newCluster(t, 5)
+	away := c.others(c.proposerAfter(1))[0]
+	report(0, c.nodes...)
+	c.isolate(away)
+	for end := c.now + 4500*time.Millisecond; c.now < end; c.step() {
+		if end-c.now < 1500*time.Millisecond {
+			c.lose = nil
+		}
+		backlog := away.report(time.Second).Backlog
+		c.expect(backlog == 0, "what piled up meanwhile counts as a backlog of %v", backlog)
 	}
 }
 
@@ -78,4 +93,37 @@ func TestABacklogOfSignatureChecksDelaysPaymentsAndLosesNone(t *testing.T) {
 
 	c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
 	c.expect(c.total(failovers) == before, "a busy proposer was replaced")
+}
+
+func TestPaymentsThatWaitForASlowLoopAreABacklog(t *testing.T) {
+	c := newCluster(t, 5)
+	slow := &lane.Meter{Memory: time.Second, Sample: 1}
+	slow.Add(0, 900*time.Millisecond, 1)
+	owner := c.others(c.proposerAfter(1))[0]
+	c.lose = func(p packet) bool { return p.isRaft(raftlog.KindAppend) }
+	c.pay(owner)
+	backlog := func() (longest time.Duration) {
+		for _, n := range c.nodes {
+			shared, _ := n.ShareLoad(lane.Idle, slow, 0)
+			longest = max(longest, shared.Backlog)
+		}
+		return longest
+	}
+	c.until("the payment counts", func() bool { return backlog() > chain.SlotDuration })
+	c.lose = nil
+	c.until("it has been executed", func() bool { return backlog() == 0 })
+}
+
+func TestTheViewSaysWhichSubBlocksTheCoreWaitsFor(t *testing.T) {
+	c := newCluster(t, 5)
+	others := c.others(c.proposerAfter(1))
+	owner, waiting := others[0], others[1]
+	c.lose = func(p packet) bool { return p.to == waiting.Self && p.data[0] == kindSubBlock }
+	_, acceptance := c.pay(owner)
+	c.until("the sub-block is awaited", func() bool {
+		partial := waiting.View().Awaited
+		return partial != nil && partial.Marks[owner.Self] == acceptance.Mark
+	})
+	c.lose = nil
+	c.until("nothing is awaited", func() bool { return waiting.View().Awaited == nil })
 }

@@ -1,0 +1,37 @@
+package validator
+
+import (
+	"testing"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/protocol/consensus"
+)
+
+func TestTheSubBlocksThatTheCoreWaitsForPassABacklog(t *testing.T) {
+	b := newBodies(new(node))
+	awaited := chain.Mark{Epoch: 1, Number: 2}
+	full := make([]chain.Payment, fullBatch)
+	b.add(0, &chain.SubBlock{Lane: 0, Mark: awaited, Payments: full})
+	b.add(1, &chain.SubBlock{Lane: 1, Mark: chain.Mark{Epoch: 1, Number: 3}, Payments: full})
+	b.add(1, &chain.SubBlock{Lane: 1, Mark: awaited})
+	b.follow(&consensus.View{Hurry: true, Awaited: &chain.Partial{Marks: []chain.Mark{{}, awaited}}})
+
+	next, _ := b.take(1)
+	if first := next.items[0]; len(next.items) != 1 || first.Lane != 1 || first.Mark != awaited {
+		t.Errorf("the first batch has %d sub-blocks, from lane %d's %v on", len(next.items), first.Lane, first.Mark)
+	}
+}
+
+// The node has no core, so a sub-block that got as far as a check would end the test, whether good or bad.
+func TestALapsedSubBlockIsForgottenUnchecked(t *testing.T) {
+	n := &node{events: make(chan func(), 1), view: consensus.View{Lapsed: 10}}
+	n.Genesis = chaintest.NewNetwork(2, 2, 0).Genesis
+	b, sub := newBodies(n), &chain.SubBlock{Lane: 1, LastSlot: 9}
+	b.add(1, sub)
+	b.verify(new(chain.Batch), []body{{sub, 1}})
+	(<-n.events)()
+	if b.holds(sub.Lane, sub.Mark) {
+		t.Error("it still counts as being checked, so nobody would ask for its mark again")
+	}
+}
