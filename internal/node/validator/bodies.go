@@ -56,6 +56,9 @@ func (b *bodies) isAwaited(sub body) bool {
 }
 
 func (b *bodies) add(from chain.Validator, sub *chain.SubBlock) {
+	if sub.LastSlot < b.node.currentView().Lapsed {
+		return // it would count towards the pace without being checked
+	}
 	b.count(sub, 1)
 	if !b.batcher.add(body{sub, from}, 1+len(sub.Payments)) {
 		b.count(sub, -1)

@@ -49,15 +49,15 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 		}
 		began, executed := n.steady(), n.currentView().Counts.Executed
 		n.handle(first)
+		if now := n.steady(); now-observedAt >= observeInterval {
+			n.door.observe(n.core, n.bodies.workload(), &pace)
+			observedAt = now
+		}
 		wake := n.core.Advance()
 		if err := n.store.Err(); err != nil {
 			return fmt.Errorf("stopping, because the disk failed: %w", err)
 		}
 		disk.request(n.core)
-		if now := n.steady(); now-observedAt >= observeInterval {
-			n.door.observe(n.core, n.bodies.workload(), &pace)
-			observedAt = now
-		}
 		n.publish()
 		wake = min(wake, chores.work(n))
 		disk.save(n.replica.Checkpoint())

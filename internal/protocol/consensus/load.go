@@ -13,9 +13,9 @@ const (
 	loopShare = 0.9
 	// urgentBacklog is a rise in our backlog that peers must hear of before the next status is due.
 	urgentBacklog = 50 * time.Millisecond
-	// A sub-block has a slot to get in. That leaves harmlessBacklog, after its way here and a margin.
-	harmlessBacklog = 300 * time.Millisecond
-	// maxDelay is what the three slots for a verdict have to spare.
+	// A sub-block has a slot to get in. That leaves harmlessBacklog, after its wait to be cut, its way here, and a margin.
+	harmlessBacklog = 200 * time.Millisecond
+	// Beyond maxDelay even a payment that gets in would have its verdict too late.
 	maxDelay = chain.SlotDuration
 )
 
@@ -37,7 +37,8 @@ type loads struct {
 // loop that drives this core, and our lane's demand, to pass on to our peers. It returns the workload
 // of the validators that the chain depends on, and the other lanes' demands.
 func (c *Core) ShareLoad(checks lane.Workload, loop *lane.Meter, demand float64) (shared lane.Workload, others []float64) {
-	unexecuted := c.pool.Waiting(c.head().Marks, max(c.head().Slot, chain.SlotAt(c.chainTime())-rescueSlots))
+	slot := chain.SlotAt(c.chainTime())
+	unexecuted := c.pool.Waiting(c.head().Marks, max(c.head().Slot, slot-rescueSlots), slot)
 	own := lane.Workload{
 		Capacity: min(checks.Capacity, loop.Rate()*loopShare),
 		Backlog:  max(checks.Backlog, loop.Time(unexecuted)-chain.PartialInterval, 0),

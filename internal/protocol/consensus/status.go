@@ -140,10 +140,12 @@ func (c *Core) onStatus(from chain.Validator, s *status, arrived time.Duration) 
 	for _, vote := range s.votes {
 		c.onVote(from, vote)
 	}
-	if last := c.roster.peers[from].heardAt; last > 0 && arrived-last > silenceLimit {
-		c.Log.Info("heard from a validator again", "peer", from, "after", (arrived - last).Round(time.Millisecond))
+	silence := arrived - c.roster.peers[from].heardAt
+	if c.shuns(from) || !c.roster.hear(from, s, arrived) {
+		return
 	}
-	if !c.shuns(from) && c.roster.hear(from, s, arrived) {
-		c.joinRound(s.term)
+	if silence > silenceLimit && silence < arrived {
+		c.Log.Info("heard from a validator again", "peer", from, "after", silence.Round(time.Millisecond))
 	}
+	c.joinRound(s.term)
 }

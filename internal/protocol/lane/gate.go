@@ -15,9 +15,9 @@ const (
 	hardBacklog = 380 * time.Millisecond
 	maxOffer    = 1.1
 	minOffer    = 0.1
-	// Those are lenient, to let a hiccup pass. Once payments are being refused anyway, a backlog
-	// counts strictness times, which keeps the waits of the accepted ones short.
-	strictness = 3
+	// Those are lenient, to let a hiccup pass. When the demand is several times the capacity, a backlog
+	// counts as many times, up to maxStrictness. That keeps the waits of the accepted payments short.
+	maxStrictness = 3
 	// Rates are averaged over smoothing.
 	smoothing = 100 * time.Millisecond
 	// ceiling is the most payments a second that are admitted, however fast the validators:
@@ -81,13 +81,23 @@ func (g *Gate) Observe(now time.Duration, w Workload, others []float64) {
 	}
 	g.recent *= float32(kept)
 	g.asked, g.observedAt, g.limit = 0, now, 0
-	if g.Strained(now) {
-		w.Backlog *= strictness
+	asked := g.demand + credible(others)
+	strictness := min(max(asked/max(w.Capacity, leastOffer), 1), maxStrictness)
+	room := min(max(w.Capacity*offer(time.Duration(float64(min(w.Backlog, hardBacklog))*strictness)), leastOffer), ceiling)
+	if asked > room {
+		g.limit, g.strainedUntil = max(level(append([]float64{g.demand}, others...), room), leastLimit), now+2*chain.SlotDuration
 	}
-	room := min(max(w.Capacity*offer(w.Backlog), leastOffer), ceiling)
-	if demands := append([]float64{g.demand}, others...); sum(demands) > room {
-		g.limit, g.strainedUntil = max(level(demands, room), leastLimit), now+2*chain.SlotDuration
+}
+
+// credible adds up the other lanes' demands, but counts the highest only as the second highest.
+// Then no one validator can strain the chain by its word. A lane that really is so hot limits itself.
+func credible(demands []float64) float64 {
+	sorted := slices.Sorted(slices.Values(demands))
+	if len(sorted) < 2 {
+		return 0
 	}
+	sorted[len(sorted)-1] = sorted[len(sorted)-2]
+	return sum(sorted)
 }
 
 // offer returns what part of its capacity the chain should be offered.

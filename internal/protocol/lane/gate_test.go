@@ -206,3 +206,33 @@ func TestRefusalsEndWithTheBacklogThatAFaultLeft(t *testing.T) {
 		t.Errorf("the limit is %v with the backlog, and %v just after it", during, gate.Limit())
 	}
 }
+
+func TestAHiccupNearCapacityLeavesNoLimitBehind(t *testing.T) {
+	var gate Gate
+	demands := slices.Repeat([]float64{0.85 * capacity / lanes}, lanes)
+	gate.Observe(time.Second, Workload{capacity, 200 * time.Millisecond}, demands)
+	during := gate.Limit()
+	gate.Observe(time.Second+20*time.Millisecond, Workload{capacity, easyBacklog}, demands)
+	if during == 0 || gate.Limit() != 0 {
+		t.Errorf("the limit is %v in the hiccup, and %v with a usual backlog", during, gate.Limit())
+	}
+}
+
+func TestAFloodIsHeldToAShorterBacklogThanASlightExcess(t *testing.T) {
+	slight, flood := new(model), new(model)
+	for m, load := range map[*model]float64{slight: 1.6, flood: 6} {
+		m.optimism = 0.5
+		m.settle(t, even(load)...)
+	}
+	if flood.longest > slight.longest*3/4 {
+		t.Errorf("the backlog reaches %v in a flood, and %v at a slight excess", flood.longest, slight.longest)
+	}
+}
+
+func TestOneValidatorCannotStrainTheChainByItsWord(t *testing.T) {
+	var gate Gate
+	gate.Observe(time.Second, Workload{Capacity: capacity}, []float64{1000, 1000, 1e9})
+	if gate.Limit() != 0 || gate.Strained(time.Second) {
+		t.Errorf("the limit is %v", gate.Limit())
+	}
+}

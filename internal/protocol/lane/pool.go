@@ -109,18 +109,23 @@ func (p *Pool) Forget(slot chain.Slot) {
 	}
 }
 
-// Waiting returns the number of payments beyond the marks that a block of the slot could include.
-func (p *Pool) Waiting(marks []chain.Mark, slot chain.Slot) (payments int) {
+// Waiting returns the number of payments beyond the marks that blocks from the first slot to the last could include.
+func (p *Pool) Waiting(marks []chain.Mark, first, last chain.Slot) (payments int) {
 	for i, mark := range marks {
 		lane := &p.lanes[i]
 		for _, sub := range lane.subs[lane.after(mark):] {
-			if sub.LastSlot >= slot {
+			if tooEarly(sub.SubBlock, last) {
+				break
+			}
+			if sub.LastSlot >= first {
 				payments += len(sub.Payments)
 			}
 		}
 	}
 	return payments
 }
+
+func tooEarly(sub *chain.SubBlock, slot chain.Slot) bool { return sub.LastSlot > slot+1+earlyInclusion }
 
 // Deadline returns the earliest last slot, from first to last, of any
 // sub-block beyond the marks. It returns last if there is none.
@@ -178,7 +183,7 @@ func (l *pooledLane) ready(mark chain.Mark, slot chain.Slot, now time.Duration) 
 		if sub.Mark == mark {
 			continue // the second of two that a dishonest owner signed
 		}
-		if sub.LastSlot > slot+1+earlyInclusion || !sub.Mark.Follows(mark) && now-sub.arrived < gapPatience {
+		if tooEarly(sub.SubBlock, slot) || !sub.Mark.Follows(mark) && now-sub.arrived < gapPatience {
 			break
 		}
 		if mark = sub.Mark; sub.LastSlot >= slot {
