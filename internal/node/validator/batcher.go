@@ -15,10 +15,12 @@ import (
 const (
 	// A batch gains little beyond fullBatch signatures, and below leastShare it
 	// costs more to split among processors than that saves.
-	fullBatch  = 1024
+	fullBatch  = 512
 	leastShare = 96
-	hiccup     = 40 * time.Millisecond
-	paceMemory = 150 * time.Millisecond
+	// shallowQueue is so few signatures that they are no backlog.
+	shallowQueue = 256
+	hiccup       = 40 * time.Millisecond
+	paceMemory   = 150 * time.Millisecond
 )
 
 // A batcher gathers work until it is worth a batch of signature checks, and
@@ -28,7 +30,7 @@ type batcher[T any] struct {
 	limit   int          // signatures that may wait
 	linger  atomic.Int64 // how long the first of a batch waits for company
 	check   func(*chain.Batch, []T)
-	// urgent, if set, picks the items that may pass the others.
+	// urgent, if set, picks the items that may pass the others while there is no linger.
 	urgent  func(T) bool
 	wake    chan struct{}
 	started time.Time
@@ -55,7 +57,7 @@ type job[T any] struct {
 
 func newBatcher[T any](limit int, linger time.Duration, check func(*chain.Batch, []T)) *batcher[T] {
 	b := &batcher[T]{workers: max(runtime.GOMAXPROCS(0)-1, 1), limit: limit, check: check, wake: make(chan struct{}, 1), started: time.Now()}
-	b.pace = lane.Meter{Memory: paceMemory, Sample: fullBatch}
+	b.pace = lane.Meter{Memory: paceMemory, Sample: 2 * fullBatch}
 	b.linger.Store(int64(linger))
 	return b
 }
@@ -68,7 +70,7 @@ func (b *batcher[T]) add(item T, signatures int) bool {
 		return false
 	}
 	b.queue = append(b.queue, waiting[T]{item, signatures, time.Now()})
-	if b.signatures += signatures; len(b.queue) == 1 || b.signatures >= fullBatch {
+	if b.signatures += signatures; len(b.queue) == 1 || b.linger.Load() == 0 || b.signatures >= fullBatch {
 		nudge(b.wake)
 	}
 	return true
@@ -103,23 +105,39 @@ func (b *batcher[T]) workload() lane.Workload {
 	return lane.Workload{Capacity: b.pace.Rate(), Backlog: backlog}
 }
 
-// run hands batches to the workers. Each worker calls begin first, if there is one.
-func (b *batcher[T]) run(ctx context.Context, begin func()) {
-	// A worker that has finished is used before one that has slept, whose caches are cold.
-	idle, finished := make([]chan job[T], b.workers), make(chan chan job[T], b.workers)
+// run hands batches to the workers.
+//
+// If some items can be urgent, the workers give way to all other threads, but for one. That
+// express worker takes what is urgent, or all while there is little. So a backlog waits
+// for spare processors, and yet a busy neighbour cannot hold up the chain.
+func (b *batcher[T]) run(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	for i := range idle {
+	finished := make(chan chan job[T], b.workers)
+	start := func(lowly bool) chan job[T] {
 		jobs := make(chan job[T], 1)
-		idle[i] = jobs
-		defer close(jobs)
-		workers.Go(func() { b.work(begin, jobs, finished) })
+		workers.Go(func() { b.work(ctx, lowly, jobs, finished) })
+		return jobs
+	}
+	// A worker that has finished is used before one that has slept, whose caches are cold.
+	var idle []chan job[T]
+	var express chan job[T]
+	if b.urgent != nil && b.workers > 1 {
+		express = start(false)
+	}
+	for len(idle)+cap(express) < b.workers {
+		idle = append(idle, start(b.urgent != nil))
 	}
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
-	for {
-		next, wait := b.take(len(idle))
-		if next.items != nil {
+	for expressIdle := express != nil; ; {
+		next, forExpress, wait := b.take(len(idle), expressIdle)
+		switch {
+		case forExpress:
+			express <- next
+			expressIdle = false
+			continue
+		case next.items != nil:
 			idle[len(idle)-1] <- next
 			idle = idle[:len(idle)-1]
 			continue
@@ -127,7 +145,11 @@ func (b *batcher[T]) run(ctx context.Context, begin func()) {
 		timer.Reset(wait)
 		select {
 		case jobs := <-finished:
-			idle = append(idle, jobs)
+			if jobs == express {
+				expressIdle = true
+			} else {
+				idle = append(idle, jobs)
+			}
 		case <-b.wake:
 		case <-timer.C:
 		case <-ctx.Done():
@@ -136,45 +158,57 @@ func (b *batcher[T]) run(ctx context.Context, begin func()) {
 	}
 }
 
-func (b *batcher[T]) work(begin func(), jobs chan job[T], finished chan<- chan job[T]) {
-	if begin != nil {
-		begin()
+func (b *batcher[T]) work(ctx context.Context, lowly bool, jobs chan job[T], finished chan<- chan job[T]) {
+	if lowly {
+		giveWay()
 	}
 	var batch chain.Batch
-	for job := range jobs {
-		b.check(&batch, job.items)
-		b.mu.Lock()
-		b.pace.Add(time.Since(b.started), time.Since(job.takenAt)/time.Duration(b.workers), job.signatures)
-		i := slices.Index(b.running, job.since)
-		b.running = slices.Delete(b.running, i, i+1)
-		b.mu.Unlock()
-		finished <- jobs
+	for {
+		select {
+		case job := <-jobs:
+			b.check(&batch, job.items)
+			b.finish(job)
+			finished <- jobs
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 
-// take returns one of the idle workers' share of the queue, or how long to wait for one.
-func (b *batcher[T]) take(idle int) (next job[T], wait time.Duration) {
+func (b *batcher[T]) finish(done job[T]) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.queue) == 0 || idle == 0 {
-		return next, time.Hour
+	b.pace.Add(time.Since(b.started), time.Since(done.takenAt)/time.Duration(b.workers), done.signatures)
+	i := slices.Index(b.running, done.since)
+	b.running = slices.Delete(b.running, i, i+1)
+}
+
+// take returns a share of the queue for the express worker or another idle one, or how long to wait for one.
+func (b *batcher[T]) take(idle int, express bool) (next job[T], forExpress bool, wait time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.queue) == 0 || idle == 0 && !express {
+		return next, false, time.Hour
 	}
-	linger, share := time.Duration(b.linger.Load()), fullBatch
+	linger, share, shallow := time.Duration(b.linger.Load()), fullBatch, b.signatures < shallowQueue
 	if wait = linger - time.Since(b.queue[0].since); wait > 0 && b.signatures < fullBatch {
-		return next, wait
+		return next, false, wait
 	}
 	if linger == 0 { // someone waits for the answer
-		share = min(max(b.signatures/idle, leastShare), fullBatch)
+		share = min(max(b.signatures/(idle+1), leastShare), fullBatch)
 	}
 	next.since, next.takenAt = b.queue[0].since, time.Now()
-	b.running = append(b.running, next.since)
-	if b.urgent != nil && b.signatures > share {
+	if b.urgent != nil && linger == 0 {
 		b.move(&next, share, b.urgent)
+	}
+	if forExpress = express && (shallow || next.items != nil); !forExpress && idle == 0 {
+		return next, false, time.Hour
 	}
 	if next.items == nil {
 		b.move(&next, share, func(T) bool { return true })
 	}
-	return next, 0
+	b.running = append(b.running, next.since)
+	return next, forExpress, 0
 }
 
 // move fills a job with the oldest of the chosen items.

@@ -12,10 +12,24 @@ func TestUrgentWorkPassesTheQueueAndTheRestKeepsItsOrder(t *testing.T) {
 		b.add(item, fullBatch)
 	}
 	var order []int
-	for next, _ := b.take(1); next.items != nil; next, _ = b.take(1) {
+	for next, _, _ := b.take(1, false); next.items != nil; next, _, _ = b.take(1, false) {
 		order = append(order, next.items...)
 	}
 	if !slices.Equal(order, []int{3, 4, 0, 1, 2}) || b.signatures != 0 {
 		t.Errorf("the order is %v, and %d signatures are left", order, b.signatures)
+	}
+}
+
+func TestTheExpressWorkerTakesWhatIsUrgentOrLittleAndLeavesABacklog(t *testing.T) {
+	for _, c := range []struct {
+		signatures     int
+		urgent, wanted bool
+	}{{1, false, true}, {fullBatch, true, true}, {fullBatch, false, false}} {
+		b := newBatcher[bool](1<<20, 0, nil)
+		b.urgent = func(item bool) bool { return item }
+		b.add(c.urgent, c.signatures)
+		if next, forExpress, _ := b.take(0, true); forExpress != c.wanted || (next.items != nil) != c.wanted {
+			t.Errorf("%+v: it takes %v", c, next.items)
+		}
 	}
 }

@@ -50,9 +50,10 @@ func newBodies(n *node) *bodies {
 
 // isAwaited lets a sub-block pass the queue if the next partial block needs it. A proposer's own
 // sub-blocks wait in no queue of its own, so otherwise each partial block would wait for our whole backlog.
+// A core in a hurry that awaits no partial block is about to propose one, and needs them all.
 func (b *bodies) isAwaited(sub body) bool {
 	partial := b.awaited.Load()
-	return partial != nil && sub.Mark.Compare(partial.Marks[sub.Lane]) <= 0
+	return partial == nil || sub.Mark.Compare(partial.Marks[sub.Lane]) <= 0
 }
 
 func (b *bodies) add(from chain.Validator, sub *chain.SubBlock) {
@@ -83,7 +84,9 @@ func (b *bodies) holds(lane chain.Validator, mark chain.Mark) bool {
 
 // follow learns what the core waits for. Meanwhile it gives up large batches for quick answers.
 func (b *bodies) follow(view *consensus.View) {
-	b.awaited.Store(view.Awaited)
+	if b.awaited.Swap(view.Awaited) != view.Awaited {
+		nudge(b.wake)
+	}
 	if view.Hurry {
 		b.setLinger(0)
 	} else {

@@ -17,7 +17,7 @@ func TestTheSubBlocksThatTheCoreWaitsForPassABacklog(t *testing.T) {
 	b.add(1, &chain.SubBlock{Lane: 1, Mark: awaited})
 	b.follow(&consensus.View{Hurry: true, Awaited: &chain.Partial{Marks: []chain.Mark{{}, awaited}}})
 
-	next, _ := b.take(1)
+	next, _, _ := b.take(1, false)
 	if first := next.items[0]; len(next.items) != 1 || first.Lane != 1 || first.Mark != awaited {
 		t.Errorf("the first batch has %d sub-blocks, from lane %d's %v on", len(next.items), first.Lane, first.Mark)
 	}

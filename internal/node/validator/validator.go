@@ -129,8 +129,8 @@ func (n *node) serve(stop context.Context) (err error) {
 	group.Go(func() error {
 		return n.daemon.Serve(ctx, daemon.Role{Name: api.RoleValidator, Node: n, Relay: relays, NextNonce: n.nextNonce})
 	})
-	group.Go(func() error { n.bodies.run(ctx, giveWay); return nil })
-	group.Go(func() error { n.door.run(ctx, nil); return nil })
+	group.Go(func() error { n.bodies.run(ctx); return nil })
+	group.Go(func() error { n.door.run(ctx); return nil })
 	group.Go(func() error { n.forward.run(ctx); return nil })
 	group.Go(func() error { n.backfill.Run(ctx); return nil })
 	disk := newDisk(n)

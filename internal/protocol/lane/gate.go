@@ -15,9 +15,11 @@ const (
 	hardBacklog = 380 * time.Millisecond
 	maxOffer    = 1.1
 	minOffer    = 0.1
-	// Those are lenient, to let a hiccup pass. When the demand is several times the capacity, a backlog
-	// counts as many times, up to maxStrictness. That keeps the waits of the accepted payments short.
-	maxStrictness = 3
+	// In a flood they aim for floodBacklog. They believe at least leastTrust of the capacity,
+	// and each second change that by learning for each second by which they miss the aim.
+	floodBacklog = 60 * time.Millisecond
+	leastTrust   = 0.55
+	learning     = 3
 	// Rates are averaged over smoothing.
 	smoothing = 100 * time.Millisecond
 	// ceiling is the most payments a second that are admitted, however fast the validators:
@@ -50,12 +52,14 @@ var Idle = Workload{Capacity: idleRate}
 //
 // Nobody configures a capacity: validators measure theirs. They tell each other that and
 // their lanes' demand, so each gate derives the same limit: the level at which the lanes
-// together fill the room. Lanes below the level never notice. The limit follows from the
-// latest news alone, so refusals end when their cause does. The zero value is an open gate.
+// together fill the room. Lanes below the level never notice. Within capacity the limit follows from
+// the latest news alone, so refusals end when their cause does. The zero value is an open gate.
 type Gate struct {
 	limit    float64 // payments per second; 0 while the gate is open
 	tokens   float64
 	filledAt time.Duration
+	// trust is how far beyond leastTrust the capacity is believed in a flood.
+	trust float64
 	// strainedUntil is a little after the demand last exceeded the room.
 	strainedUntil time.Duration
 
@@ -82,11 +86,25 @@ func (g *Gate) Observe(now time.Duration, w Workload, others []float64) {
 	g.recent *= float32(kept)
 	g.asked, g.observedAt, g.limit = 0, now, 0
 	asked := g.demand + credible(others)
-	strictness := min(max(asked/max(w.Capacity, leastOffer), 1), maxStrictness)
-	room := min(max(w.Capacity*offer(time.Duration(float64(min(w.Backlog, hardBacklog))*strictness)), leastOffer), ceiling)
+	room := g.room(w, asked, elapsed)
 	if asked > room {
 		g.limit, g.strainedUntil = max(level(append([]float64{g.demand}, others...), room), leastLimit), now+2*chain.SlotDuration
 	}
+}
+
+// room returns how many payments a second all lanes together may admit.
+//
+// Validators that share processors overrate their capacity, and would settle at a long
+// backlog. So in a flood the gate learns how far to trust the figure, and minds a backlog more.
+// Both fade out as the demand falls to the capacity, so neither can outlast the flood.
+func (g *Gate) room(w Workload, asked, elapsed float64) float64 {
+	flood, backlog := min(max(asked/max(w.Capacity, leastOffer)-1, 0), 1), min(w.Backlog, hardBacklog)
+	if flood > 0 {
+		spare := (floodBacklog - min(backlog, 2*easyBacklog)).Seconds()
+		g.trust = min(max(g.trust+learning*spare*min(elapsed, smoothing.Seconds()), 0), 1-leastTrust)
+	}
+	capacity := w.Capacity * (1 - flood*(1-leastTrust-g.trust))
+	return min(max(capacity*offer(backlog+time.Duration(flood*float64(backlog)/2)), leastOffer), ceiling)
 }
 
 // credible adds up the other lanes' demands, but counts the highest only as the second highest.
