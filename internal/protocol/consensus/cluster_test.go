@@ -55,6 +55,7 @@ type node struct {
 	// A paused node keeps its messages for later, and a dead one loses them.
 	dead, paused, diskHangs bool
 	delay                   time.Duration
+	verifying               []chain.Ref
 }
 
 // newCluster returns validators that all vote, and have finalized a block.
@@ -117,7 +118,9 @@ func (n *node) Send(to chain.Validator, data []byte) {
 
 func (n *node) SendBulk(to chain.Validator, data []byte) { n.Send(to, data) }
 
-func (n *node) Verifying(chain.Validator, chain.Mark) bool { return false }
+func (n *node) Verifying(lane chain.Validator, mark chain.Mark) bool {
+	return slices.Contains(n.verifying, chain.Ref{Lane: lane, Mark: mark})
+}
 
 // receive does what the driver does with a peer's bytes.
 func (n *node) receive(from chain.Validator, data []byte) {

@@ -90,6 +90,7 @@ func New(config Config, now Time) (*Core, error) {
 		rejoin: rejoin{bootedAt: now.Steady},
 		turn:   turn{progressAt: now.Steady},
 	}
+	c.pool.Coming = config.Host.Verifying
 	c.roster.review(now, 0)
 	return c, c.load()
 }

@@ -127,3 +127,27 @@ func TestTheViewSaysWhichSubBlocksTheCoreWaitsFor(t *testing.T) {
 	c.lose = nil
 	c.until("nothing is awaited", func() bool { return waiting.View().Awaited == nil })
 }
+
+func TestASubBlockWhoseCheckIsOvertakenIsNotSkipped(t *testing.T) {
+	c := newCluster(t, 5)
+	owner := c.nodes[(c.proposerAfter(1).Self+4)%5]
+	slow, acceptance := c.pay(owner)
+	for _, n := range c.others(owner) {
+		n.verifying = []chain.Ref{{Lane: owner.Self, Mark: acceptance.Mark}}
+	}
+	var held []packet
+	c.lose = func(p packet) bool {
+		if p.data[0] == kindSubBlock && owner.own.sent == acceptance.Mark {
+			held = append(held, p)
+			return true
+		}
+		return false
+	}
+	c.until("it is cut", func() bool { return len(held) > 0 })
+	next, nextAcceptance := c.pay(owner)
+	c.run(550 * time.Millisecond)
+	c.wire = append(c.wire, held...)
+
+	c.expectVerdict(c.nodes, slow, acceptance, api.StateFinal)
+	c.expectVerdict(c.nodes, next, nextAcceptance, api.StateFinal)
+}

@@ -22,6 +22,9 @@ const (
 // It does not track which are in the chain: each partial block's Marks say that.
 // So a revocation needs no undoing here, and what it revokes is selected again.
 type Pool struct {
+	// Coming, if set, reports whether a sub-block has arrived and waits for its signature check.
+	Coming func(chain.Validator, chain.Mark) bool
+
 	lanes []pooledLane
 	byID  map[chain.Hash]*chain.SubBlock
 }
@@ -152,7 +155,7 @@ func (p *Pool) Select(marks []chain.Mark, slot chain.Slot, now time.Duration) (c
 	var queues []queue
 	for i := range p.lanes {
 		lane := (i + int(slot)) % len(p.lanes) // no lane is always first to a contested balance
-		if subs := p.lanes[lane].ready(marks[lane], slot, now); len(subs) > 0 {
+		if subs := p.ready(chain.Validator(lane), marks[lane], slot, now); len(subs) > 0 {
 			queues = append(queues, queue{subs: subs})
 		}
 	}
@@ -178,12 +181,13 @@ func (p *Pool) Select(marks []chain.Mark, slot chain.Slot, now time.Duration) (c
 }
 
 // ready returns, in order, the lane's sub-blocks that can follow the mark in the slot.
-func (l *pooledLane) ready(mark chain.Mark, slot chain.Slot, now time.Duration) (ready []*chain.SubBlock) {
+func (p *Pool) ready(owner chain.Validator, mark chain.Mark, slot chain.Slot, now time.Duration) (ready []*chain.SubBlock) {
+	l := &p.lanes[owner]
 	for _, sub := range l.subs[l.after(mark):] {
 		if sub.Mark == mark {
 			continue // the second of two that a dishonest owner signed
 		}
-		if tooEarly(sub.SubBlock, slot) || !sub.Mark.Follows(mark) && now-sub.arrived < gapPatience {
+		if tooEarly(sub.SubBlock, slot) || !sub.Mark.Follows(mark) && p.mayFill(mark, sub, now) {
 			break
 		}
 		if mark = sub.Mark; sub.LastSlot >= slot {
@@ -191,4 +195,11 @@ func (l *pooledLane) ready(mark chain.Mark, slot chain.Slot, now time.Duration) 
 		}
 	}
 	return ready
+}
+
+// mayFill reports whether the gap between a mark and a sub-block is worth waiting for. Checks run side
+// by side, so a busy validator can finish a sub-block long before an earlier one that it also holds.
+func (p *Pool) mayFill(mark chain.Mark, sub pooled, now time.Duration) bool {
+	return now-sub.arrived < gapPatience || p.Coming != nil &&
+		slices.ContainsFunc(p.Missing(sub.Lane, mark, sub.Mark), func(m chain.Mark) bool { return p.Coming(sub.Lane, m) })
 }
