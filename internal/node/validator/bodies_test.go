@@ -25,13 +25,23 @@ func TestTheSubBlocksThatTheCoreWaitsForPassABacklog(t *testing.T) {
 
 // The node has no core, so a sub-block that got as far as a check would end the test, whether good or bad.
 func TestALapsedSubBlockIsForgottenUnchecked(t *testing.T) {
-	n := &node{events: make(chan func(), 1), view: consensus.View{Lapsed: 10}}
+	n := &node{events: make(chan func(), 1)}
 	n.Genesis = chaintest.NewNetwork(2, 2, 0).Genesis
 	b, sub := newBodies(n), &chain.SubBlock{Lane: 1, LastSlot: 9}
-	b.add(1, sub)
+	if b.add(1, sub); !b.holds(sub.Lane, sub.Mark) {
+		t.Fatal("it was not queued, although it had not lapsed")
+	}
+	n.view.Lapsed = 10
 	b.verify(new(chain.Batch), []body{{sub, 1}})
 	(<-n.events)()
 	if b.holds(sub.Lane, sub.Mark) {
 		t.Error("it still counts as being checked, so nobody would ask for its mark again")
+	}
+}
+
+func TestASubBlockThatArrivesLapsedIsNotQueued(t *testing.T) {
+	b, sub := newBodies(&node{view: consensus.View{Lapsed: 10}}), &chain.SubBlock{Lane: 1, LastSlot: 9}
+	if b.add(1, sub); b.holds(sub.Lane, sub.Mark) || len(b.queue) > 0 {
+		t.Error("it waits for a check")
 	}
 }

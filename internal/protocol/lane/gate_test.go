@@ -154,7 +154,7 @@ func TestForgedPaymentsTakeNoRoom(t *testing.T) {
 
 func TestEvenWithoutABacklogTheGatesAdmitOnlyWhatPartialBlocksHaveRoomFor(t *testing.T) {
 	var gate Gate
-	gate.Observe(time.Second, Idle, []float64{1000, ceiling - 1000})
+	gate.Observe(time.Second, Idle, []float64{1000, (ceiling - 1000) / 2, (ceiling - 1000) / 2})
 	if gate.Limit() != 0 {
 		t.Errorf("at the ceiling there is a limit of %v", gate.Limit())
 	}
