@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -41,7 +42,7 @@ func TestAReplayDoesNotCountAgainstItsPayer(t *testing.T) {
 func TestAClosedLaneSendsWalletsElsewhereUnlessAllLanesAreOverloaded(t *testing.T) {
 	for demand, want := range map[float64]api.Code{5000: api.CodeCutOff, 20_000: api.CodeOverloaded} {
 		d := newDoor(&node{started: time.Now().Add(-time.Second)})
-		d.gate.Observe(time.Hour, lane.Workload{Capacity: 10_000}, []float64{demand / 2, demand / 2})
+		d.gate.Observe(time.Hour, lane.Workload{Capacity: 10_000}, slices.Repeat([]float64{demand / 4}, 4))
 		var refusal *api.Error
 		d.enter(new(chain.Payment), func(_ api.Acceptance, err *api.Error) { refusal = err })
 		if refusal == nil || refusal.Code != want || refusal.Data.Scope != api.ScopeSend {

@@ -85,7 +85,7 @@ func (g *Gate) Observe(now time.Duration, w Workload, others []float64) {
 	}
 	g.recent *= float32(kept)
 	g.asked, g.observedAt, g.limit = 0, now, 0
-	asked := g.demand + credible(others)
+	asked := credible(g.demand, others, w.Backlog)
 	room := g.room(w, asked, elapsed)
 	if asked > room {
 		g.limit, g.strainedUntil = max(level(append([]float64{g.demand}, others...), room), leastLimit), now+2*chain.SlotDuration
@@ -107,15 +107,18 @@ func (g *Gate) room(w Workload, asked, elapsed float64) float64 {
 	return min(max(capacity*offer(backlog+time.Duration(flood*float64(backlog)/2)), leastOffer), ceiling)
 }
 
-// credible adds up the other lanes' demands, but counts the highest only as the second highest.
-// Then no one validator can strain the chain by its word. A lane that really is so hot limits itself.
-func credible(demands []float64) float64 {
-	sorted := slices.Sorted(slices.Values(demands))
-	if len(sorted) < 2 {
-		return 0
+// credible adds up our demand and the other lanes'. So that no one validator can strain the chain by its word, the
+// highest of theirs counts only once a backlog bears it out, and then as the next highest. A lane that is so hot limits itself.
+func credible(own float64, others []float64, backlog time.Duration) float64 {
+	if len(others) == 0 {
+		return own
 	}
-	sorted[len(sorted)-1] = sorted[len(sorted)-2]
-	return sum(sorted)
+	sorted := slices.Sorted(slices.Values(others))
+	highest, rest := sorted[len(sorted)-1], append([]float64{own}, sorted[:len(sorted)-1]...)
+	if backlog < easyBacklog/2 {
+		return sum(rest)
+	}
+	return sum(rest) + min(highest, slices.Max(rest))
 }
 
 // offer returns what part of its capacity the chain should be offered.

@@ -154,7 +154,7 @@ func TestForgedPaymentsTakeNoRoom(t *testing.T) {
 
 func TestEvenWithoutABacklogTheGatesAdmitOnlyWhatPartialBlocksHaveRoomFor(t *testing.T) {
 	var gate Gate
-	gate.Observe(time.Second, Idle, []float64{1000, (ceiling - 1000) / 2, (ceiling - 1000) / 2})
+	gate.Observe(time.Second, Idle, []float64{1000, ceiling - 1000, ceiling - 1000}) // the highest does not count
 	if gate.Limit() != 0 {
 		t.Errorf("at the ceiling there is a limit of %v", gate.Limit())
 	}
@@ -231,8 +231,16 @@ func TestAFloodIsHeldToAShorterBacklogThanASlightExcess(t *testing.T) {
 
 func TestOneValidatorCannotStrainTheChainByItsWord(t *testing.T) {
 	var gate Gate
-	gate.Observe(time.Second, Workload{Capacity: capacity}, []float64{1000, 1000, 1e9})
+	gate.Observe(time.Second, Workload{Capacity: capacity}, []float64{4500, 4500, 1e9})
 	if gate.Limit() != 0 || gate.Strained(time.Second) {
 		t.Errorf("the limit is %v", gate.Limit())
+	}
+}
+
+func TestTwoHotLanesDoNotHideEachOther(t *testing.T) {
+	m := new(model)
+	m.settle(t, &flow{lane: 0, rate: 0.9 * capacity}, &flow{lane: 1, rate: 0.9 * capacity})
+	if m.longest > 200*time.Millisecond {
+		t.Errorf("the backlog reaches %v", m.longest)
 	}
 }

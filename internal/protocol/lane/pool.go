@@ -144,10 +144,10 @@ func (p *Pool) Deadline(marks []chain.Mark, first, last chain.Slot) chain.Slot {
 	return last
 }
 
-// Select chooses the sub-blocks beyond the marks for a partial block of the slot.
+// Select chooses the sub-blocks beyond the marks for a partial block of the slot, which may close its block.
 // Lanes take turns, the one that has had least going next. So an equal share is
 // each lane's floor, and a busy lane can use all that the others leave.
-func (p *Pool) Select(marks []chain.Mark, slot chain.Slot, now time.Duration) (chosen []*chain.SubBlock) {
+func (p *Pool) Select(marks []chain.Mark, slot chain.Slot, closes bool, now time.Duration) (chosen []*chain.SubBlock) {
 	type queue struct {
 		subs  []*chain.SubBlock
 		taken int
@@ -155,7 +155,7 @@ func (p *Pool) Select(marks []chain.Mark, slot chain.Slot, now time.Duration) (c
 	var queues []queue
 	for i := range p.lanes {
 		lane := (i + int(slot)) % len(p.lanes) // no lane is always first to a contested balance
-		if subs := p.ready(chain.Validator(lane), marks[lane], slot, now); len(subs) > 0 {
+		if subs := p.ready(chain.Validator(lane), marks[lane], slot, closes, now); len(subs) > 0 {
 			queues = append(queues, queue{subs: subs})
 		}
 	}
@@ -181,13 +181,14 @@ func (p *Pool) Select(marks []chain.Mark, slot chain.Slot, now time.Duration) (c
 }
 
 // ready returns, in order, the lane's sub-blocks that can follow the mark in the slot.
-func (p *Pool) ready(owner chain.Validator, mark chain.Mark, slot chain.Slot, now time.Duration) (ready []*chain.SubBlock) {
+func (p *Pool) ready(owner chain.Validator, mark chain.Mark, slot chain.Slot, closes bool, now time.Duration) (ready []*chain.SubBlock) {
 	l := &p.lanes[owner]
 	for _, sub := range l.subs[l.after(mark):] {
 		if sub.Mark == mark {
 			continue // the second of two that a dishonest owner signed
 		}
-		if tooEarly(sub.SubBlock, slot) || !sub.Mark.Follows(mark) && p.mayFill(mark, sub, now) {
+		lastChance := closes && sub.LastSlot <= slot // also for what is missing before it
+		if tooEarly(sub.SubBlock, slot) || !sub.Mark.Follows(mark) && !lastChance && p.mayFill(mark, sub, now) {
 			break
 		}
 		if mark = sub.Mark; sub.LastSlot >= slot {
@@ -200,6 +201,6 @@ func (p *Pool) ready(owner chain.Validator, mark chain.Mark, slot chain.Slot, no
 // mayFill reports whether the gap between a mark and a sub-block is worth waiting for. Checks run side
 // by side, so a busy validator can finish a sub-block long before an earlier one that it also holds.
 func (p *Pool) mayFill(mark chain.Mark, sub pooled, now time.Duration) bool {
-	return now-sub.arrived < gapPatience || p.Coming != nil &&
-		slices.ContainsFunc(p.Missing(sub.Lane, mark, sub.Mark), func(m chain.Mark) bool { return p.Coming(sub.Lane, m) })
+	first, last := chain.Mark{Epoch: mark.Epoch, Number: mark.Number + 1}, chain.Mark{Epoch: sub.Mark.Epoch, Number: sub.Mark.Number - 1}
+	return now-sub.arrived < gapPatience || p.Coming != nil && (p.Coming(sub.Lane, first) || p.Coming(sub.Lane, last))
 }

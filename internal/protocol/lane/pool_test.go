@@ -44,7 +44,7 @@ func TestSelectionWithinALane(t *testing.T) {
 			pool.Add(v, time.Second)
 		}
 		var got []chain.Mark
-		for _, chosen := range pool.Select([]chain.Mark{mark(1, 2)}, now, time.Second+test.waited) {
+		for _, chosen := range pool.Select([]chain.Mark{mark(1, 2)}, now, false, time.Second+test.waited) {
 			got = append(got, chosen.Mark)
 		}
 		if fmt.Sprint(got) != test.want {
@@ -68,7 +68,7 @@ func TestAnEqualShareIsAFloorAndNoCap(t *testing.T) {
 			}
 		}
 		var got [4]int
-		for _, sub := range pool.Select(make([]chain.Mark, 4), now, 0) {
+		for _, sub := range pool.Select(make([]chain.Mark, 4), now, false, 0) {
 			got[sub.Lane] += len(sub.Payments)
 		}
 		if got != test.want {
@@ -84,7 +84,7 @@ func TestManySmallSubBlocksFitAPartialBlockAndCrowdOutNobody(t *testing.T) {
 	}
 	other := subBlock(1, mark(1, 1), now, 100)
 	pool.Add(other, 0)
-	if chosen := pool.Select(make([]chain.Mark, 2), now, 0); len(chosen) != chain.MaxPartialSubBlocks || !slices.Contains(chosen, other.sub) {
+	if chosen := pool.Select(make([]chain.Mark, 2), now, false, 0); len(chosen) != chain.MaxPartialSubBlocks || !slices.Contains(chosen, other.sub) {
 		t.Errorf("chose %d sub-blocks, or not the other lane's", len(chosen))
 	}
 }
@@ -126,5 +126,20 @@ func TestMissingListsTheGapsAndNoMoreThanItsLimit(t *testing.T) {
 	}
 	if got := pool.Missing(0, mark(1, 2), mark(1, 1<<60)); len(got) != maxMissing {
 		t.Errorf("got %d marks", len(got))
+	}
+}
+
+func TestAGapIsWaitedForWhileItIsBeingCheckedButNotAtTheCostOfWhatFollows(t *testing.T) {
+	for _, test := range []struct {
+		lastSlot chain.Slot
+		closes   bool
+		want     int
+	}{{now, false, 0}, {now + 1, true, 0}, {now, true, 1}} {
+		pool := NewPool(1)
+		pool.Coming = func(_ chain.Validator, m chain.Mark) bool { return m == mark(1, 3) }
+		pool.Add(subBlock(0, mark(1, 9), test.lastSlot, 1), 0)
+		if chosen := pool.Select([]chain.Mark{mark(1, 2)}, now, test.closes, 2*gapPatience); len(chosen) != test.want {
+			t.Errorf("%+v: %d are chosen", test, len(chosen))
+		}
 	}
 }
