@@ -111,6 +111,8 @@ func (p *process) audit(view consensus.View) {
 		w.fail("%s answers without %v, which was locked before it started", p.name, p.owed)
 	case p.steady() < view.FreshUntil && w.record.lockedFor(p.shown.Seq+1) > staleLimit:
 		w.fail("%s passes %v off as current", p.name, p.shown)
+	case p.steady() < view.FreshUntil && w.record.lockedFor(locked.Seq+1) > staleLimit:
+		w.fail("%s passes its lock on %v off as current", p.name, p.locked)
 	}
 	if view.Counts.Failovers > before.Counts.Failovers && w.weather != stormy && w.now > warmUp {
 		if w.failovers++; w.weather == fair || w.failovers > 1 {

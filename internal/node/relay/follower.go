@@ -209,11 +209,12 @@ func (f *Follower) publish(now time.Duration) {
 func (f *Follower) current(now time.Duration) bool { return f.server.outlook.Load().Stale(now) == "" }
 
 func (f *Follower) progress() tree.Progress {
-	head := &f.config.Replica.Head().Header
-	return tree.Progress{
-		Head: tipOf(head), Locked: f.config.Replica.Locked().Header.Seq,
-		Made: time.Duration(head.Slot)*chain.SlotDuration + time.Duration(head.Part)*chain.PartialInterval,
-	}
+	head, locked := &f.config.Replica.Head().Header, &f.config.Replica.Locked().Header
+	return tree.Progress{Head: tipOf(head), Locked: locked.Seq, Made: made(head), Unlocked: made(head) - made(locked)}
+}
+
+func made(h *chain.Header) time.Duration {
+	return time.Duration(h.Slot)*chain.SlotDuration + time.Duration(h.Part)*chain.PartialInterval
 }
 
 // maintain does the replica's deferred work while no event waits, and always a

@@ -202,7 +202,7 @@ func (n *node) Health() rpc.Health {
 	case !view.Voting:
 		health.Reason = "catching up, or waiting for enough validators to vouch for the chain"
 	default:
-		health.Reason = "the next partial block is overdue"
+		health.Reason = "the next partial block, or its lock, is overdue"
 	}
 	return health
 }

@@ -20,8 +20,9 @@ const (
 	retryInterval = 100 * time.Millisecond
 	// A peer that is more than snapshotGap partial blocks behind our snapshot is sent that instead.
 	snapshotGap = 600
-	// One answer holds at most maxHistoryRun partial blocks, and stops soon after chunkSize bytes.
+	// One answer holds at most maxHistoryRun partial blocks, and stops soon after runSize bytes. Snapshots come in chunks.
 	maxHistoryRun = 64
+	runSize       = 4 << 20
 	chunkSize     = 1 << 20
 	// maxUncertified bounds the partial blocks held while waiting for their certificate.
 	maxUncertified  = 2 * maxHistoryRun
@@ -34,6 +35,9 @@ type catchUp struct {
 	// goal is a seq that a peer had locked at goalAt.
 	goal   uint64
 	goalAt time.Duration
+	// hurryUntil is a little after we were last far behind. Raft can take over only from
+	// close behind the head, and waiting for it each time would keep us from getting there.
+	hurryUntil time.Duration
 
 	asking   bool
 	asked    wantHistory
@@ -61,7 +65,7 @@ func (c *Core) fetchHistory() {
 			u.goal = max(u.goal, p.locked)
 		}
 	}
-	if u.goal <= c.locked().Seq || c.rejoin.done && c.now.Steady-u.goalAt < lagPatience {
+	if u.goal <= c.locked().Seq || c.rejoin.done && c.now.Steady-u.goalAt < lagPatience && c.now.Steady >= u.hurryUntil {
 		return
 	}
 	if source, ok := c.nearestSource(); ok {
@@ -138,7 +142,7 @@ func (c *Core) answerHistory(want *wantHistory) []byte {
 // readHistory returns a run of locked partial blocks, ending at a certificate if it can.
 func (c *Core) readHistory(from uint64) (wholes [][]byte, certificate *chain.Certificate) {
 	certified := 0
-	for seq, size := from, 0; seq <= c.locked().Seq && len(wholes) < maxHistoryRun && size < chunkSize; seq++ {
+	for seq, size := from, 0; seq <= c.locked().Seq && len(wholes) < maxHistoryRun && size < runSize; seq++ {
 		whole, err := c.Store.Get(store.Wholes, seq)
 		if whole == nil || err != nil {
 			break
@@ -167,10 +171,23 @@ func (c *Core) onHistory(from chain.Validator, h *history) {
 		c.giveUpSource()
 	case h.certificate == nil:
 		c.ask(wantHistory{seq: h.wholes[len(h.wholes)-1].Seq + 1})
-	case c.applyHistory(u.uncertified, h.certificate) != nil:
-		c.giveUpSource()
 	default:
-		c.endRequest()
+		c.takeHistory(h.certificate)
+	}
+}
+
+// takeHistory applies the run that a certificate has completed. If there is much more, it asks for that first.
+func (c *Core) takeHistory(certificate *chain.Certificate) {
+	u, run, head := &c.catchUp, c.catchUp.uncertified, c.head().Seq
+	c.endRequest()
+	more := certificate.Seq > head && c.roster.peers[u.source].locked > certificate.Seq+maxUnlocked/2
+	if more {
+		c.ask(wantHistory{seq: certificate.Seq + 1})
+	}
+	if c.applyHistory(run, certificate) != nil {
+		c.giveUpSource()
+	} else if more || certificate.Seq > head+maxUnlocked/2 {
+		u.hurryUntil = c.now.Steady + answerPatience
 	}
 }
 

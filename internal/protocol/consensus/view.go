@@ -7,8 +7,9 @@ import (
 	"kestrel/internal/protocol/lane"
 )
 
-// freshFor is how long after a partial block was due it still counts as current.
-const freshFor = 450 * time.Millisecond
+// freshFor is how long after a partial block was due it still counts as current. A lock does for lockFreshFor:
+// after an outage new partial blocks come before any lock, and we may have missed the last one before it.
+const freshFor, lockFreshFor = 450 * time.Millisecond, 3 * chain.SlotDuration
 
 // A View is what a core's driver may tell the world. Its deadlines are on the
 // steady clock, so an old view stays right even if the process was paused.
@@ -58,7 +59,7 @@ func (c *Core) View() View {
 	}
 	if view.Voting && c.roster.hasMajorityUpTo(c.log.Term().Round()+1) {
 		shown := c.Replica.Tips().Shown
-		view.FreshUntil = c.steadyAt(dueAt(&shown)) + freshFor - c.roster.doubt
+		view.FreshUntil = min(c.steadyAt(dueAt(&shown))+freshFor, c.steadyAt(dueAt(&c.locked().Header))+lockFreshFor) - c.roster.doubt
 	}
 	return view
 }

@@ -215,7 +215,7 @@ func (n *Node) Step(now time.Duration) (actions []Action, again time.Duration) {
 
 // View returns the node's place in the tree.
 func (n *Node) View() View {
-	view := View{Path: n.path, vouched: n.vouched, due: n.due, behind: never}
+	view := View{Path: n.path, vouched: n.vouched, due: n.due, unlocked: n.progress.Unlocked, behind: never}
 	if up := n.upstream; up != nil {
 		view.Upstream, view.Lane, view.Cost = up.candidate.url, up.status.Lane, up.delay()
 	}

@@ -59,3 +59,24 @@ func TestALoopIsBrokenAtItsFirstStatus(t *testing.T) {
 		t.Fatalf("the node follows itself, along %v", view.Path)
 	}
 }
+
+func TestNewPartialBlocksDoNotMakeAnOldLockCurrent(t *testing.T) {
+	const link = tree.Link(1)
+	node, now := tree.NewNode(1, []string{"seed"}, tree.Progress{}), time.Second
+	node.Step(now)
+	node.Connected(link)
+	node.Step(now)
+	for seq, unlocked := range []time.Duration{100 * ms, 10 * time.Second, 100 * ms} {
+		now += 10 * ms
+		tip := tree.Tip{Term: 1, Seq: uint64(seq + 1)}
+		node.Advanced(now, tree.Progress{Head: tip, Made: now, Unlocked: unlocked})
+		node.Heard(now, link, tree.Status{Clock: now, Echo: now - 10*ms, Head: tip, Path: []tree.ID{2}})
+		if node.Step(now); seq == 0 {
+			node.Answered(now, link, true)
+		}
+		view := node.View()
+		if stale := unlocked > time.Second; (view.Stale(now) != "") != stale || (view.CurrentFor(now) == 0) != stale {
+			t.Errorf("with a lock %v older than the head, it says %q", unlocked, view.Stale(now))
+		}
+	}
+}

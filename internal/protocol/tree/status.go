@@ -26,6 +26,10 @@ const (
 	staleIdle      = 500 * time.Millisecond // since the last partial block was due
 )
 
+// It is also stale while its lock is staleUnlocked older than its head. After an outage new
+// partial blocks come before any lock, and it may have missed the last one before the outage.
+const staleUnlocked = 2 * chain.SlotDuration
+
 // An ID names a running node. It is drawn at random at each start.
 type ID uint64
 
@@ -41,6 +45,8 @@ type Progress struct {
 	Locked uint64
 	// Made is the head's place in the chain's own time: its slot, and its part of that.
 	Made time.Duration
+	// Unlocked is how long before that the locked partial block was made.
+	Unlocked time.Duration
 }
 
 // Lacks reports whether the tip would extend or supersede the chain.
@@ -117,7 +123,7 @@ type View struct {
 	Lane     chain.Validator
 	Cost     time.Duration
 
-	vouched, behind, due time.Duration
+	vouched, behind, due, unlocked time.Duration
 }
 
 // Stale says why the node cannot be taken for current, or nothing if it can.
@@ -131,12 +137,17 @@ func (v *View) Stale(now time.Duration) (reason string) {
 		return "no recent word from a current validator"
 	case now-v.due > staleIdle:
 		return "no new partial block"
+	case v.unlocked > staleUnlocked:
+		return "no recent lock"
 	}
 	return ""
 }
 
 // CurrentFor returns how long it is until the node is stale, if it hears nothing more.
 func (v *View) CurrentFor(now time.Duration) time.Duration {
+	if v.unlocked > staleUnlocked {
+		return 0
+	}
 	until := min(v.vouched+staleUnvouched, v.due+staleIdle)
 	if v.behind != never {
 		until = min(until, v.behind+staleBehind)
