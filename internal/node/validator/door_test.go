@@ -40,13 +40,16 @@ func TestAReplayDoesNotCountAgainstItsPayer(t *testing.T) {
 }
 
 func TestAClosedLaneSendsWalletsElsewhereUnlessAllLanesAreOverloaded(t *testing.T) {
-	for demand, want := range map[float64]api.Code{5000: api.CodeCutOff, 20_000: api.CodeOverloaded} {
-		d := newDoor(&node{started: time.Now().Add(-time.Second)})
-		d.gate.Observe(time.Hour, lane.Workload{Capacity: 10_000}, slices.Repeat([]float64{demand / 4}, 4))
-		var refusal *api.Error
-		d.enter(new(chain.Payment), func(_ api.Acceptance, err *api.Error) { refusal = err })
-		if refusal == nil || refusal.Code != want || refusal.Data.Scope != api.ScopeSend {
-			t.Errorf("with a demand of %v, the answer is %+v", demand, refusal)
+	// Of two lanes the hotter counts only once there is a backlog.
+	for lanes, backlog := range map[int]time.Duration{4: 0, 2: 40 * time.Millisecond} {
+		for demand, want := range map[float64]api.Code{5000: api.CodeCutOff, 20_000: api.CodeOverloaded} {
+			d := newDoor(&node{started: time.Now().Add(-time.Second)})
+			d.gate.Observe(time.Hour, lane.Workload{Capacity: 10_000, Backlog: backlog}, slices.Repeat([]float64{demand / float64(lanes)}, lanes))
+			var refusal *api.Error
+			d.enter(new(chain.Payment), func(_ api.Acceptance, err *api.Error) { refusal = err })
+			if refusal == nil || refusal.Code != want || refusal.Data.Scope != api.ScopeSend {
+				t.Errorf("with a demand of %v in %d lanes, the answer is %+v", demand, lanes, refusal)
+			}
 		}
 	}
 }
