@@ -20,10 +20,11 @@ const (
 	retryInterval = 100 * time.Millisecond
 	// A peer that is more than snapshotGap partial blocks behind our snapshot is sent that instead.
 	snapshotGap = 600
-	// One answer holds at most maxHistoryRun partial blocks, and stops soon after runSize bytes. Snapshots come in chunks.
+	// One answer holds at most maxHistoryRun partial blocks, and stops soon after chunkSize bytes.
+	// It may be boost times that for a peer whose link is so quick that it will not lose patience.
 	maxHistoryRun = 64
-	runSize       = 4 << 20
 	chunkSize     = 1 << 20
+	boost         = 4
 	// maxUncertified bounds the partial blocks held while waiting for their certificate.
 	maxUncertified  = 2 * maxHistoryRun
 	maxSnapshotSize = 1 << 31
@@ -112,17 +113,21 @@ func (c *Core) endRequest() {
 func (c *Core) serveHistory() {
 	for v, p := range c.roster.others() {
 		if p.wants != nil && p.paidUpAt <= c.now.Steady {
-			c.Host.SendBulk(v, p.charge(c.now.Steady, c.answerHistory(p.wants)))
-			p.wants = nil
+			size := chunkSize
+			if p.answeredAt > 0 && c.now.Steady-p.answeredAt < answerPatience/(boost+1) {
+				size *= boost
+			}
+			c.Host.SendBulk(v, p.charge(c.now.Steady, c.answerHistory(p.wants, size)))
+			p.wants, p.answeredAt = nil, c.now.Steady
 		}
 	}
 }
 
 // answerHistory returns history, or a snapshot if that is much nearer or all we have.
-func (c *Core) answerHistory(want *wantHistory) []byte {
+func (c *Core) answerHistory(want *wantHistory, limit int) []byte {
 	seq, size, ok := c.Replica.Snapshot()
 	if want.offset == 0 && (!ok || seq < want.seq || seq-want.seq < snapshotGap) {
-		if wholes, certificate := c.readHistory(want.seq); len(wholes) > 0 {
+		if wholes, certificate := c.readHistory(want.seq, limit); len(wholes) > 0 {
 			return encodeHistory(wholes, certificate)
 		}
 	}
@@ -140,9 +145,9 @@ func (c *Core) answerHistory(want *wantHistory) []byte {
 }
 
 // readHistory returns a run of locked partial blocks, ending at a certificate if it can.
-func (c *Core) readHistory(from uint64) (wholes [][]byte, certificate *chain.Certificate) {
+func (c *Core) readHistory(from uint64, limit int) (wholes [][]byte, certificate *chain.Certificate) {
 	certified := 0
-	for seq, size := from, 0; seq <= c.locked().Seq && len(wholes) < maxHistoryRun && size < runSize; seq++ {
+	for seq, size := from, 0; seq <= c.locked().Seq && len(wholes) < maxHistoryRun && size < limit; seq++ {
 		whole, err := c.Store.Get(store.Wholes, seq)
 		if whole == nil || err != nil {
 			break
@@ -181,7 +186,7 @@ func (c *Core) takeHistory(certificate *chain.Certificate) {
 	u, run, head := &c.catchUp, c.catchUp.uncertified, c.head().Seq
 	c.endRequest()
 	more := certificate.Seq > head && c.roster.peers[u.source].locked > certificate.Seq+maxUnlocked/2
-	if more {
+	if nearest, ok := c.nearestSource(); more && ok && nearest == u.source {
 		c.ask(wantHistory{seq: certificate.Seq + 1})
 	}
 	if c.applyHistory(run, certificate) != nil {

@@ -25,8 +25,9 @@ const (
 type credit struct {
 	shunnedUntil time.Duration
 	// paidUpAt is when time will have paid for all that we have served it.
-	paidUpAt time.Duration
-	wants    *wantHistory
+	paidUpAt   time.Duration
+	wants      *wantHistory
+	answeredAt time.Duration
 }
 
 // charge counts an answer against the peer that asked for it, and returns it.

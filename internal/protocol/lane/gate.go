@@ -87,8 +87,14 @@ func (g *Gate) Observe(now time.Duration, w Workload, others []float64) {
 	g.asked, g.observedAt, g.limit = 0, now, 0
 	asked := credible(g.demand, others, w.Backlog)
 	room := g.room(w, asked, elapsed)
+	demands, claimed := append([]float64{g.demand}, others...), g.demand
+	for _, demand := range others {
+		claimed += min(demand, ceiling/2)
+	}
 	if asked > room {
-		g.limit, g.strainedUntil = max(level(append([]float64{g.demand}, others...), room), leastLimit), now+2*chain.SlotDuration
+		g.limit, g.strainedUntil = max(level(demands, room), leastLimit), now+2*chain.SlotDuration
+	} else if claimed > ceiling { // which is too late to mind once it shows as a backlog
+		g.limit = level(demands, ceiling)
 	}
 }
 
@@ -107,7 +113,7 @@ func (g *Gate) room(w Workload, asked, elapsed float64) float64 {
 	return min(max(capacity*offer(backlog+time.Duration(flood*float64(backlog)/2)), leastOffer), ceiling)
 }
 
-// credible adds up our demand and the other lanes'. So that no one validator can strain the chain by its word, the
+// credible adds up our demand and the other lanes'. So that no one validator can strain an easy chain by its word, the
 // highest of theirs counts only once a backlog bears it out, and then as the next highest. A lane that is so hot limits itself.
 func credible(own float64, others []float64, backlog time.Duration) float64 {
 	if len(others) == 0 {

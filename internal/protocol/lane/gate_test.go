@@ -154,9 +154,13 @@ func TestForgedPaymentsTakeNoRoom(t *testing.T) {
 
 func TestEvenWithoutABacklogTheGatesAdmitOnlyWhatPartialBlocksHaveRoomFor(t *testing.T) {
 	var gate Gate
-	gate.Observe(time.Second, Idle, []float64{1000, ceiling - 1000, ceiling - 1000}) // the highest does not count
+	gate.Observe(time.Second, Idle, []float64{1000, (ceiling - 1000) / 2, (ceiling - 1000) / 2})
 	if gate.Limit() != 0 {
 		t.Errorf("at the ceiling there is a limit of %v", gate.Limit())
+	}
+	gate.Observe(1500*time.Millisecond, Idle, []float64{ceiling / 2, ceiling / 2, 1000})
+	if gate.Limit() == 0 {
+		t.Error("just beyond the ceiling there is no limit")
 	}
 	gate.Observe(2*time.Second, Idle, []float64{1000, ceiling, ceiling})
 	if want := (ceiling - 1000) / 2; gate.Limit() != want {

@@ -65,6 +65,7 @@ type Node struct {
 	vouched       time.Duration // when a current validator last had nothing that we lack
 	advanced      time.Duration // when our head last moved
 	due           time.Duration // when it should have
+	locked        time.Duration // until when our lock was recent
 	pace          pace
 	sightings     sightings
 	watch         watch
@@ -155,6 +156,9 @@ func (n *Node) Answered(now time.Duration, link Link, granted bool) {
 // Advanced reports that our own chain has changed.
 func (n *Node) Advanced(now time.Duration, progress Progress) {
 	moved := progress.Head != n.progress.Head
+	if progress.Unlocked <= staleUnlocked || n.progress.Unlocked <= staleUnlocked {
+		n.locked = now
+	}
 	n.progress = progress
 	for _, neighbour := range n.neighbours {
 		n.settle(neighbour)

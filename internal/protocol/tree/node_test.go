@@ -80,3 +80,35 @@ func TestNewPartialBlocksDoNotMakeAnOldLockCurrent(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUpstreamThatWithholdsCertificatesIsLeft(t *testing.T) {
+	for _, withholds := range []bool{false, true} {
+		node, upstreams := tree.NewNode(1, []string{"a", "b"}, tree.Progress{}), 0
+		var links []tree.Link
+		for seq := uint64(1); seq <= 28; seq++ {
+			now, tip := time.Second+time.Duration(seq)*100*ms, tree.Tip{Term: 1, Seq: seq}
+			progress := tree.Progress{Head: tip, Made: now}
+			if withholds {
+				progress.Unlocked = time.Duration(seq) * 100 * ms
+			}
+			node.Advanced(now, progress)
+			for _, link := range links {
+				node.Heard(now, link, tree.Status{Clock: now, Echo: now - ms, Head: tip, Path: []tree.ID{tree.ID(link + 1)}})
+			}
+			actions, _ := node.Step(now)
+			for _, action := range actions {
+				switch action.Verb {
+				case tree.Dial:
+					links = append(links, action.Link)
+					node.Connected(action.Link)
+				case tree.Follow:
+					upstreams++
+					node.Answered(now, action.Link, true)
+				}
+			}
+		}
+		if (upstreams == 2) != withholds || upstreams == 0 {
+			t.Errorf("withholding %v: it has had %d upstreams", withholds, upstreams)
+		}
+	}
+}

@@ -13,6 +13,8 @@ const (
 	// An upstream that delivers must also gain on the chain from one such period to the next.
 	gainPeriod   = 400 * time.Millisecond
 	loadingGrace = 2 * time.Second
+	// lockPatience is how long an upstream may leave us stale for want of a lock, while another neighbour is sound.
+	lockPatience = time.Second
 	// catchingUp is the deficit, in partial blocks, above which lateness is our own doing.
 	catchingUp = 5
 
@@ -74,8 +76,12 @@ func (n *Node) chooseUpstream(now time.Duration) {
 		}
 		return
 	}
-	if fault := n.fault(now); fault != "" {
-		if best := n.bestOffer(now, true, true); best != nil {
+	fault, mustBeAhead := n.fault(now), true
+	if fault == "" && n.progress.Unlocked > staleUnlocked && now-max(n.locked, n.watch.since) > lockPatience {
+		fault, mustBeAhead = "brought no certificates", false
+	}
+	if fault != "" {
+		if best := n.bestOffer(now, true, mustBeAhead); best != nil {
 			n.forced.spend(now, moveCost)
 			n.upstream.candidate.faulted = now
 			n.drop(now, n.upstream, faultRest, fault)
