@@ -12,7 +12,9 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [paid-when-streamed](paid-when-streamed.md) | 'Paid' shows when it is streamed, not only once it is locked. Both were built. |
 | [bodies-by-owner](bodies-by-owner.md) | Sub-blocks go from their owner to everyone, not through the proposer. Both were built. |
 | [when-a-lane-cuts](when-a-lane-cuts.md) | Lanes cut on the proposer's beat, not on a timer. Both were built. |
-| [overload](overload.md) | Capacity is measured, never configured, and signature checks do all the waiting. |
+| [overload](overload.md) | The first gate: no configured capacity, and signature checks do all the waiting. |
+| [capacity](capacity.md) | Capacity is speed while busy, not throughput; and a backlog delays payments instead of losing them. Both gates were built. |
+| [coming-back](coming-back.md) | When a node that was away may call itself current, and how fast it gets there. |
 | [lying-validators](lying-validators.md) | What one liar could do to the first core, and what it still can. |
 | **State** | |
 | [ledger-layers](ledger-layers.md) | Undo is dropping a layer, and heavy work lags behind finality. |

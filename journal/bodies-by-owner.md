@@ -37,3 +37,6 @@ The half-hour run, made before the change, lost sends in the same way three time
 for 20 s, at full size and c52d295, and did not tell the checker. It reported 81 sends dropped, all in one second.
 The asking stops 1.9 s after an owner was last heard, when a dead one's sub-blocks have all lapsed, so it bridges a stall and not
 a lasting cut. That run therefore does not show whether the cure works on real links. Another half hour would.
+
+The limit had no reason but thrift, and is gone (c725a3c). The same 20 s cut then dropped nothing, and neither did a second half hour.
+Validators now log when a peer has been silent for over 300 ms, and that run logged 214 such silences of up to 1.1 s. So the links do stall.

@@ -38,4 +38,4 @@ gate gave its own lane all the room that the others seemed to leave. With the de
 - *That a full pool means overload.* A validator back from a partition holds seconds of sub-blocks that are long since in the chain. On 40 hosts a second review saw
   93,000 purchases refused after such faults; not counting a validator's own backlog while it is behind left 762. After a lost majority it still happens.
 
-**Left as it is.** The first second of a fourfold step admits most of a second's work before any gate can know, and that second has the slowest verdicts.
+Each cure had added a special case, and the slowest verdicts still took over 2 s. This gate, last in 7ce3351, was [replaced](capacity.md).

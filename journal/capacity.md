@@ -1,0 +1,46 @@
+# Capacity is speed while busy
+
+**The problem.** [The first gate](overload.md) took the rate that the chain carried during a backlog for its capacity. After a fault that rate is near zero for
+other reasons, the gate's own limit then keeps it low, and it took seconds to probe back up. Six special cases tried to tell a fault from an overload.
+And under a fourfold flood the slowest verdict still took 1.7 to 2.4 s.
+
+**The change** (c725a3c; the old gate is in 7ce3351). Each stage divides the payments that it handled by the time that it was busy. A fault starves a stage of work but
+does not slow it, so the figure survives, and the gate needs no memory. The special cases went.
+
+**That alone was much worse.** A trace of every validator, each 20 ms, showed why, and also why the old one had been late. These are single runs of 4 to 8 s on a
+32-core Xeon, with 40 validators in five regions offered 56,000/s.
+
+| step | final a second | dropped | slowest verdict, ms |
+|---|---|---|---|
+| the old gate | 14,391 | 159 | 2,274 |
+| measured capacity | 13,544 | 1,753 | 8,420 |
+| awaited sub-blocks pass the queue; a busy proposer closes late and is waited for; a quicker gate | 16,824 | 0 | 2,215 |
+| a backlog counts three times under strain | 15,948 | 0 | 1,335 |
+| instead: trust in the capacity is learnt in a flood, and one thread keeps its priority (70,000/s offered) | 17,112 | 0 | 994 |
+
+The chain had been standing still for over a second at a time with every processor busy. A proposer's own sub-blocks wait in no queue, so each partial block named
+something at the very end of every follower's queue. Followers took the delay for a dead proposer and replaced it. No gate could have cured that.
+
+**Timed alternately** on a 32-core EPYC, offered 52,000/s for 20 s:
+
+| | final a second | dropped | slowest verdict, ms |
+|---|---|---|---|
+| old, 7ce3351 | 15,127 / 15,009 / 17,839 | 0 / 113 / 0 | 2,470 / 1,854 / 2,018 |
+| new, 515362a | 12,330 / 14,543 / 14,393 | 0 / 0 / 407 | 1,297 / 1,025 / 1,128 |
+
+So short queues cost about a seventh of the throughput in a flood. We pay that: an accepted payment is a promise, and a refused one is not.
+The 407 were about one batch of checks. A starved thread can hold a batch while later ones finish, and after 200 ms the proposer skipped the gap in the lane. A test showed that
+this loses the batch. Now it waits (bc8c1bf), and the six floods that followed on such machines dropped nothing. But their slowest verdicts took 1.8 to 2.2 s, at 56,000/s on
+machines that finalized only 10,900 to 12,600. Whether the waiting or the slower machines cost that was not separated.
+
+**Wrong guesses.**
+
+- *That strictness could follow from refusing.* It kept itself going: near capacity, one hiccup limited the chain for good. At 14,000/s it refused 28,000 to 37,000 purchases
+  where the old gate refused 0 to 18,000. An independent review found the loop. It was also steep enough to oscillate.
+- *That a lower priority is free.* It cut the slowest verdict by a third, but when 50 read nodes started on the same machine they starved the checks, and the silence went
+  from 650 ms to as much as 1,561. Hence the one thread at full priority: 530 to 645.
+- *That a validator must act on its own backlog before its peers can report theirs.* Sending a status at once when the backlog rises did as well, without letting one slow validator close its lane.
+- *That the refusals after an outage were the gate's mistake.* Most are not. Wallets that waited 4 s return within half a second, at up to 270,000 sends a second.
+
+**Left as it is.** That returning crowd is refused like any flood, for up to 4 s, and some refusals come when its demand has already fallen. Holding it at the door for a
+second instead might serve it better. On one shared machine, refusing 40,000 requests a second takes processors from the chain.
