@@ -159,12 +159,24 @@ func TestEvenWithoutABacklogTheGatesAdmitOnlyWhatPartialBlocksHaveRoomFor(t *tes
 		t.Errorf("at the ceiling there is a limit of %v", gate.Limit())
 	}
 	gate.Observe(1500*time.Millisecond, Idle, []float64{ceiling / 2, ceiling / 2, 1000})
-	if gate.Limit() == 0 {
-		t.Error("just beyond the ceiling there is no limit")
+	if want := (ceiling - 1000) / 2; gate.Limit() != want {
+		t.Errorf("just beyond the ceiling the limit is %v, want %v", gate.Limit(), want)
 	}
 	gate.Observe(2*time.Second, Idle, []float64{1000, ceiling, ceiling})
 	if want := (ceiling - 1000) / 2; gate.Limit() != want {
 		t.Errorf("beyond the ceiling the limit is %v, want %v", gate.Limit(), want)
+	}
+}
+
+func TestWithoutABacklogTheHighestDemandNeitherStrainsTheChainNorFillsItAlone(t *testing.T) {
+	var gate Gate
+	gate.Observe(time.Second, Idle, []float64{1000, ceiling - 1000, ceiling - 1000})
+	if gate.Strained(time.Second) {
+		t.Error("the chain is strained, though all but the highest demand just fit")
+	}
+	gate.Observe(2*time.Second, Idle, []float64{ceiling / 4, ceiling / 4, 100 * ceiling})
+	if gate.Limit() != 0 {
+		t.Errorf("one lane's word sets a limit of %v, though the rest ask for only half the ceiling", gate.Limit())
 	}
 }
 
