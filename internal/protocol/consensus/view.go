@@ -9,7 +9,7 @@ import (
 
 // freshFor is how long after a partial block was due it still counts as current. A lock does for lockFreshFor:
 // after an outage new partial blocks come before any lock, and we may have missed the last one before it.
-const freshFor, lockFreshFor = 450 * time.Millisecond, 3 * chain.SlotDuration
+const freshFor, lockFreshFor = 450 * time.Millisecond, 900 * time.Millisecond
 
 // A View is what a core's driver may tell the world. Its deadlines are on the
 // steady clock, so an old view stays right even if the process was paused.

@@ -26,9 +26,9 @@ const (
 	staleIdle      = 500 * time.Millisecond // since the last partial block was due
 )
 
-// It is also stale while its lock is staleUnlocked older than its head. After an outage new
+// It is also stale from staleUnlocked after its locked partial block was due. After an outage new
 // partial blocks come before any lock, and it may have missed the last one before the outage.
-const staleUnlocked = 2 * chain.SlotDuration
+const staleUnlocked = 800 * time.Millisecond
 
 // An ID names a running node. It is drawn at random at each start.
 type ID uint64
@@ -137,7 +137,7 @@ func (v *View) Stale(now time.Duration) (reason string) {
 		return "no recent word from a current validator"
 	case now-v.due > staleIdle:
 		return "no new partial block"
-	case v.unlocked > staleUnlocked:
+	case now-v.due+v.unlocked > staleUnlocked:
 		return "no recent lock"
 	}
 	return ""
@@ -145,10 +145,7 @@ func (v *View) Stale(now time.Duration) (reason string) {
 
 // CurrentFor returns how long it is until the node is stale, if it hears nothing more.
 func (v *View) CurrentFor(now time.Duration) time.Duration {
-	if v.unlocked > staleUnlocked {
-		return 0
-	}
-	until := min(v.vouched+staleUnvouched, v.due+staleIdle)
+	until := min(v.vouched+staleUnvouched, v.due+staleIdle, v.due-v.unlocked+staleUnlocked)
 	if v.behind != never {
 		until = min(until, v.behind+staleBehind)
 	}
