@@ -97,5 +97,5 @@ The first sweep of 100,000 (commit 1893400, 261 simulated hours, 163 minutes of 
 
 Both seeds pass on that commit with the fix.
 The sweep was then repeated on 5ccb078: all 100,000 seeds pass, 58,413 of them reaching adoption and 10,201 revocation.
-They pass on 8575027 too, with one more rule: a validator that calls itself current must not lack an old lock either.
+They pass on 280feee too, with one more rule: a validator that calls itself current must not lack an old lock either.
 [The bug behind that rule](coming-back.md) was within the simulator's reach all along, at seed 54. Nobody had asked.
