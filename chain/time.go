@@ -41,3 +41,8 @@ func (e Expiry) LastSlot() Slot { return max(Slot(e)*Slot(time.Second/SlotDurati
 func (e Expiry) Allows(slot Slot) bool {
 	return slot <= e.LastSlot() && e.LastSlot()-slot <= Slot(MaxLifetime/SlotDuration)
 }
+
+// Due returns when a partial block is meant to be cut.
+func (h *Header) Due() time.Time {
+	return h.Slot.Start().Add(time.Duration(h.Part) * PartialInterval)
+}

@@ -210,11 +210,8 @@ func (f *Follower) current(now time.Duration) bool { return f.server.outlook.Loa
 
 func (f *Follower) progress() tree.Progress {
 	head, locked := &f.config.Replica.Head().Header, &f.config.Replica.Locked().Header
-	return tree.Progress{Head: tipOf(head), Locked: locked.Seq, Made: made(head), Unlocked: made(head) - made(locked)}
-}
-
-func made(h *chain.Header) time.Duration {
-	return time.Duration(h.Slot)*chain.SlotDuration + time.Duration(h.Part)*chain.PartialInterval
+	made := time.Duration(head.Due().UnixNano())
+	return tree.Progress{Head: tipOf(head), Locked: locked.Seq, Made: made, Unlocked: made - time.Duration(locked.Due().UnixNano())}
 }
 
 // maintain does the replica's deferred work while no event waits, and always a

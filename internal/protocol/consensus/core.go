@@ -148,11 +148,6 @@ func (c *Core) steadyAt(t time.Time) time.Duration {
 	return time.Duration(t.UnixNano()) - c.roster.offset
 }
 
-// dueAt returns when a partial block is meant to be cut.
-func dueAt(h *chain.Header) time.Time {
-	return h.Slot.Start().Add(time.Duration(h.Part) * chain.PartialInterval)
-}
-
 func (c *Core) broadcast(message []byte) {
 	for peer := range c.roster.others() {
 		c.Host.Send(peer, message)

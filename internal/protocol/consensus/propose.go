@@ -35,7 +35,7 @@ func (c *Core) propose() (wake time.Duration) {
 		return never
 	}
 	header := c.nextHeader()
-	if due := c.steadyAt(dueAt(&header)) + c.delay(); due > c.now.Steady {
+	if due := c.steadyAt(header.Due()) + c.delay(); due > c.now.Steady {
 		return due
 	}
 	c.cutPartial(header)

@@ -59,7 +59,7 @@ func (c *Core) View() View {
 	}
 	if view.Voting && c.roster.hasMajorityUpTo(c.log.Term().Round()+1) {
 		shown := c.Replica.Tips().Shown
-		view.FreshUntil = min(c.steadyAt(dueAt(&shown))+freshFor, c.steadyAt(dueAt(&c.locked().Header))+lockFreshFor) - c.roster.doubt
+		view.FreshUntil = min(c.steadyAt(shown.Due())+freshFor, c.steadyAt(c.locked().Due())+lockFreshFor) - c.roster.doubt
 	}
 	return view
 }
