@@ -42,5 +42,9 @@ machines that finalized only 10,900 to 12,600. Whether the waiting or the slower
 - *That a validator must act on its own backlog before its peers can report theirs.* Sending a status at once when the backlog rises did as well, without letting one slow validator close its lane.
 - *That the refusals after an outage were the gate's mistake.* Most are not. Wallets that waited 4 s return within half a second, at up to 270,000 sends a second.
 
+**Whose demand to believe.** Believing every lane let one liar hold an honest lane at 7,000/s to 5,500, of a capacity of 10,000. Counting the highest claim as the second highest
+let two hot lanes hide each other: a backlog of 251 to 281 ms where it had been 27. So the highest counts only once there is a backlog, and towards the ceiling each claim counts up to half of it.
+While there is a backlog a liar can still cut a lane at 6,000/s to 4,546. Independent reviews measured these on the gate alone.
+
 **Left as it is.** That returning crowd is refused like any flood, for up to 4 s, and some refusals come when its demand has already fallen. Holding it at the door for a
 second instead might serve it better. On one shared machine, refusing 40,000 requests a second takes processors from the chain.
