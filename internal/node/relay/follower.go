@@ -163,6 +163,10 @@ func (f *Follower) step(ctx context.Context) (again time.Duration) {
 		for _, uplink := range f.uplinks {
 			uplink.pending.Expire()
 		}
+		if upstream == nil {
+			// The first node to reach a seed is referred to nobody, but later ones are referred to it.
+			f.node.Referred(now, f.server.guests())
+		}
 	}
 	return again
 }

@@ -152,6 +152,14 @@ func TestManyReadersFormABoundedTreeFromOneSeedAndOutliveIt(t *testing.T) {
 	}
 }
 
+func TestAReaderThatKnowsNobodyFollowsOneWhoLinksToIt(t *testing.T) {
+	r := newRig(t, replica.Options{})
+	dead := r.validator()
+	dead.kill()
+	orphan := r.reader(dead.url)
+	r.awaitCurrent(r.reader(r.validator().url, orphan.url), orphan)
+}
+
 func TestASilentLinkIsLeftAndTheChainResumesWithoutAGap(t *testing.T) {
 	r := newRig(t, replica.Options{})
 	cord := rpctest.NewCord(t.Context(), r.validator().url)

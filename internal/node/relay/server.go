@@ -150,7 +150,16 @@ func (s *Server) publish(next *outlook) {
 }
 
 // referrals returns our own neighbours, and some of those who have linked to us.
-func (s *Server) referrals() (urls referrals) {
+func (s *Server) referrals() referrals {
+	urls := s.guests()
+	if outlook := s.outlook.Load(); outlook != nil {
+		urls = append(urls, outlook.neighbours...)
+	}
+	return urls[max(len(urls)-maxReferrals, 0):]
+}
+
+// guests returns the addresses of some of those who have linked to us.
+func (s *Server) guests() (urls []string) {
 	s.mutex.Lock()
 	for session := range s.sessions {
 		if session.advertised != "" {
@@ -159,10 +168,7 @@ func (s *Server) referrals() (urls referrals) {
 	}
 	s.mutex.Unlock()
 	rand.Shuffle(len(urls), func(i, j int) { urls[i], urls[j] = urls[j], urls[i] })
-	if outlook := s.outlook.Load(); outlook != nil {
-		urls = append(urls, outlook.neighbours...)
-	}
-	return urls[max(len(urls)-maxReferrals, 0):]
+	return urls[:min(len(urls), maxReferrals)]
 }
 
 func (s *Server) allows(remote string) bool {
