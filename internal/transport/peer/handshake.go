@@ -19,7 +19,7 @@ import (
 )
 
 // version changes whenever validators of two builds could misread each other.
-const version = 2
+const version = 3
 
 // dialRoundTrips counts those of TCP, TLS and the hello.
 const dialRoundTrips = 3
@@ -78,7 +78,7 @@ func (id *identity) dial(ctx context.Context, address string, to chain.Validator
 	if err := id.emulator.Handshake(ctx, netem.Validator(int(to)), 1); err != nil {
 		return nil, err
 	}
-	conn, err := direct.Dial(ctx, "tcp", address)
+	conn, err := knock(ctx, address, direct.Dial)
 	if err != nil {
 		return nil, err
 	}

@@ -32,9 +32,13 @@ const (
 	redialPause      = 80 * time.Millisecond
 	handshakeTimeout = 3 * time.Second
 	maxHandshakes    = 4 * chain.MaxValidators
+	// holdFor is how long a bulk message waits for its link, which comes up just after the live one.
+	holdFor = time.Second
 )
 
-var limits = link.Limits{Message: MaxMessage, Queue: 2 * MaxMessage, Silence: 3 * time.Second}
+// TCP waits about as long to try a stalled connection again as it has been stalled. So
+// a link is given up early: a new one is there as soon as the way is open.
+var limits = link.Limits{Message: MaxMessage, Queue: 2 * MaxMessage, Silence: 1500 * time.Millisecond}
 
 // Config describes one validator's place in the mesh.
 type Config struct {
@@ -68,6 +72,13 @@ type channel struct {
 	class   class
 	current atomic.Pointer[link.Link]
 	serving sync.Mutex
+	// held is the latest bulk message that found no link.
+	held atomic.Pointer[heldMessage]
+}
+
+type heldMessage struct {
+	data  []byte
+	until time.Time
 }
 
 // A Mesh is one validator's links to the others.
@@ -130,6 +141,8 @@ func (c *channel) send(message []byte) {
 	}
 	if current := c.current.Load(); current != nil {
 		current.Send(message)
+	} else if c.class == bulk {
+		c.held.Store(&heldMessage{message, time.Now().Add(holdFor)})
 	}
 }
 
@@ -179,6 +192,9 @@ func (m *Mesh) serve(ctx context.Context, c *channel, stream io.ReadWriteCloser)
 	current := link.New(stream, limits)
 	if last := c.current.Swap(current); last != nil {
 		last.Close()
+	}
+	if held := c.held.Swap(nil); held != nil && time.Now().Before(held.until) {
+		current.Send(held.data)
 	}
 	c.serving.Lock()
 	defer c.serving.Unlock()

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/transport/link"
 	"kestrel/internal/transport/netem"
 )
 
@@ -113,6 +114,19 @@ func TestMessagesArriveWholeAndInOrder(t *testing.T) {
 	a.SendBulk(1, make([]byte, MaxMessage))
 	if got := next(t, b.inbox); len(got) != MaxMessage {
 		t.Fatalf("the largest message arrived with %d bytes", len(got))
+	}
+}
+
+func TestABulkMessageWaitsForItsLink(t *testing.T) {
+	near, far := net.Pipe()
+	m, c := &Mesh{}, &channel{class: bulk}
+	c.send([]byte("early"))
+	c.held.Load().until = time.Now().Add(patience)
+	go m.serve(t.Context(), c, near)
+	arrived := make(chan []byte, 1)
+	go link.New(far, limits).Run(t.Context(), func(message []byte) error { arrived <- message; return nil })
+	if got := next(t, arrived); string(got) != "early" {
+		t.Errorf("got %q", got)
 	}
 }
 
