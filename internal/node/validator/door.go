@@ -17,6 +17,8 @@ const (
 	// A payment is refused if maxAtDoor others wait for their check, or the oldest has waited maxDoorWait.
 	maxAtDoor   = 1 << 15
 	maxDoorWait = 250 * time.Millisecond
+	// Load does not keep a lane closed for longer than awayAfter.
+	awayAfter = time.Second
 )
 
 // The door admits payments for our own lane. It refuses all that it can before
@@ -28,6 +30,8 @@ type door struct {
 
 	mu   sync.Mutex
 	gate lane.Gate
+	// awayFrom is awayAfter the time up to which the lane has been open, or 0 if it never was.
+	awayFrom time.Duration
 }
 
 type caller struct {
@@ -50,6 +54,10 @@ func newDoor(n *node) *door {
 
 func (d *door) enter(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
 	now := d.node.steady()
+	if d.away(now) {
+		reply(api.Acceptance{}, consensus.ErrCutOff())
+		return
+	}
 	d.mu.Lock()
 	wait, ok := d.gate.Enter(now, payment.Payer)
 	d.mu.Unlock()
@@ -61,6 +69,18 @@ func (d *door) enter(payment *chain.Payment, reply func(api.Acceptance, *api.Err
 	case d.wait() > maxDoorWait || !d.add(c, 1):
 		d.answer(c, admission{refusal: overloaded(chain.SlotDuration)})
 	}
+}
+
+// away reports whether the lane has long been closed. What is sent to it then is no demand on the chain:
+// a validator that wakes to seconds of requests must not take them for a flood, nor tell the others of one.
+func (d *door) away(now time.Duration) bool {
+	until := d.node.currentView().AcceptUntil
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if until > 0 {
+		d.awayFrom = until + awayAfter
+	}
+	return d.awayFrom != 0 && now >= d.awayFrom
 }
 
 func overloaded(wait time.Duration) *api.Error {

@@ -53,3 +53,25 @@ func TestAClosedLaneSendsWalletsElsewhereUnlessAllLanesAreOverloaded(t *testing.
 		}
 	}
 }
+
+func TestWhatPiledUpAtAPausedValidatorIsNoFlood(t *testing.T) {
+	n := &node{started: time.Now().Add(-time.Minute)}
+	n.view.AcceptUntil = 56 * time.Second
+	d := newDoor(n)
+	for i := range 50_000 {
+		if i%1000 == 0 {
+			d.gate.Observe(n.steady(), lane.Workload{Capacity: 10_000}, nil)
+		}
+		if i == 100 {
+			n.view.AcceptUntil = 0 // it finds that it has heard from nobody
+		}
+		d.enter(new(chain.Payment), func(_ api.Acceptance, refusal *api.Error) {
+			if refusal.Code != api.CodeCutOff {
+				t.Fatalf("request %d got %+v", i, refusal)
+			}
+		})
+	}
+	if demand := d.gate.Demand(); demand != 0 {
+		t.Errorf("it tells its peers of %v payments a second", demand)
+	}
+}
