@@ -16,6 +16,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/lab/ports"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/transport/netem"
 )
@@ -64,7 +65,7 @@ type Network struct {
 
 	config  Config
 	folder  *folder
-	ports   *ports
+	ports   *ports.Claims
 	control *netem.Control
 	exits   chan *Exit
 	stop    func() error
@@ -79,7 +80,7 @@ func Start(ctx context.Context, config Config) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Network{config: config, folder: folder, ports: newPorts(config.FirstPort)}
+	n := &Network{config: config, folder: folder, ports: ports.From(config.FirstPort)}
 	n.exits = make(chan *Exit, config.Validators+config.Readers)
 	n.stop = sync.OnceValue(n.shutDown)
 	if err := n.start(ctx); err != nil {
@@ -142,14 +143,14 @@ func (n *Network) Halt() {
 
 func (n *Network) shutDown() error {
 	n.Halt()
-	n.ports.release()
+	n.ports.Release()
 	return n.folder.close()
 }
 
 // layOut gives every node its ports and its command line.
 func (n *Network) layOut() error {
 	validators, readers := n.config.Validators, n.config.Readers
-	addresses, err := n.ports.claim(2*validators + readers)
+	addresses, err := n.ports.Addresses(2*validators + readers)
 	if err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package devnet
 
 import (
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,31 +10,6 @@ import (
 
 	"kestrel/api"
 )
-
-func TestTwoNetworksNeverClaimOnePort(t *testing.T) {
-	first := newPorts(0)
-	defer first.release()
-	second := newPorts(first.next)
-	defer second.release()
-	taken, err := first.claim(10)
-	if err != nil {
-		t.Fatal(err)
-	}
-	others, err := second.claim(10)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, address := range others {
-		if slices.Contains(taken, address) {
-			t.Errorf("both have %s", address)
-		}
-		listener, err := net.Listen("tcp", address)
-		if err != nil {
-			t.Fatalf("a node cannot use its own port: %v", err)
-		}
-		listener.Close()
-	}
-}
 
 func TestSeedsAreNearAndSpreadEvenly(t *testing.T) {
 	for _, config := range []Config{{Validators: 40, Readers: 200, Regions: true}, {Validators: 4, Readers: 20}} {

@@ -21,7 +21,7 @@ import (
 	"testing"
 	"time"
 
-	ports "kestrel/internal/lab/devnet"
+	"kestrel/internal/lab/ports"
 )
 
 func repositoryFile(path string) string {
@@ -41,11 +41,12 @@ type host struct {
 
 // newHosts prepares hosts that share one clone of the repository, as far as the runbook leaves that to root.
 func newHosts(t *testing.T, clone string, names ...string) (hosts []*host, roots *x509.CertPool) {
-	addresses, release, err := ports.ClaimPorts(3 * len(names))
+	claims := ports.From(0)
+	t.Cleanup(claims.Release)
+	addresses, err := claims.Addresses(3 * len(names))
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(release)
 	var known []string
 	for i, name := range names {
 		known = append(known, name+":7400", addresses[3*i], name+":7500", addresses[3*i+1])

@@ -5,13 +5,13 @@ package rpctest
 
 import (
 	"context"
-	"net"
 	"sync"
 	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/ports"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/replica"
 )
@@ -28,6 +28,7 @@ type Cluster struct {
 	*chaintest.Network
 	Nodes []*Node
 
+	ports    *ports.Claims
 	stopping context.Context
 	stop     context.CancelFunc
 	running  sync.WaitGroup
@@ -55,7 +56,7 @@ type Interceptor func(payment *chain.Payment, reply func(api.Acceptance, *api.Er
 
 // Start starts so many nodes, at most Lanes.
 func Start(nodes int, limits rpc.Limits) *Cluster {
-	c := &Cluster{Network: chaintest.NewNetwork(Lanes, Accounts, chain.SlotAt(time.Now()))}
+	c := &Cluster{Network: chaintest.NewNetwork(Lanes, Accounts, chain.SlotAt(time.Now())), ports: ports.From(0)}
 	c.stopping, c.stop = context.WithCancel(context.Background())
 	for range nodes {
 		c.Serve(c.NewNode(replica.Options{}), limits)
@@ -65,7 +66,7 @@ func Start(nodes int, limits rpc.Limits) *Cluster {
 
 // Serve adds a node for a replica that the test has prepared.
 func (c *Cluster) Serve(prepared *chaintest.Node, limits rpc.Limits) *Node {
-	listener, err := new(net.ListenConfig).Listen(c.stopping, "tcp", "127.0.0.1:0")
+	listener, err := c.ports.Listen()
 	if err != nil {
 		panic(err)
 	}
@@ -99,6 +100,7 @@ func (c *Cluster) URLs() (urls []string) {
 func (c *Cluster) Close() {
 	c.stop()
 	c.running.Wait()
+	c.ports.Release()
 }
 
 // Run grows the chain in real time from the accepted sends. Every node that is not stale follows it.

@@ -18,6 +18,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/ports"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/protocol/tree"
@@ -39,6 +40,17 @@ func newRig(t *testing.T, options replica.Options) *rig {
 	t.Parallel()
 	network := chaintest.NewNetwork(3, 4, 1000)
 	return &rig{T: t, network: network, source: network.NewNode(options)}
+}
+
+// server returns one whose port no other test can take once it is killed.
+func (r *rig) server() *httptest.Server {
+	claims := ports.From(0)
+	r.Cleanup(claims.Release)
+	listener, err := claims.Listen()
+	if err != nil {
+		r.Fatal(err)
+	}
+	return &httptest.Server{Listener: listener, Config: new(http.Server)}
 }
 
 // serve returns the URL of a handler, and how to kill it.
@@ -66,7 +78,7 @@ func (r *rig) validator() *validator {
 		Health: func() rpc.Health { return rpc.Health{CaughtUp: true, Stale: v.stale.Load(), Lane: 2} },
 		Submit: func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) { v.submitted <- reply },
 	})
-	v.url, v.kill = r.serve(httptest.NewUnstartedServer(nil), v.Server)
+	v.url, v.kill = r.serve(r.server(), v.Server)
 	return v
 }
 
@@ -77,7 +89,7 @@ type reader struct {
 }
 
 func (r *rig) reader(seeds ...string) *reader {
-	node, server := r.network.NewNode(replica.Options{LazyRoots: true}), httptest.NewUnstartedServer(nil)
+	node, server := r.network.NewNode(replica.Options{LazyRoots: true}), r.server()
 	follower := NewFollower(FollowerConfig{
 		Genesis: r.network.Genesis, Store: node.Store, Replica: node.Replica, Seeds: seeds,
 		Advertise: "http://" + server.Listener.Addr().String(), Log: quiet,
@@ -226,7 +238,7 @@ func TestStalenessComesFromAboveAndFromSilence(t *testing.T) {
 // liar passes for the best upstream there is, and then sends the given message.
 func (r *rig) liar(lie []byte) string {
 	honest := r.validator()
-	url, _ := r.serve(httptest.NewUnstartedServer(nil), http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+	url, _ := r.serve(r.server(), http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		socket, err := websocket.Accept(w, request, &websocket.AcceptOptions{Subprotocols: []string{protocol}})
 		if err != nil {
 			return

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"net/http/httptest"
 	"net/netip"
 	"testing"
 	"time"
@@ -50,7 +49,7 @@ func TestOnlyAllowedAddressesMayLink(t *testing.T) {
 	for allowed, links := range map[string]bool{"127.0.0.0/8": true, "192.0.2.0/24": false} {
 		config := r.validator().config
 		config.Allowed = []netip.Prefix{netip.MustParsePrefix(allowed)}
-		url, _ := r.serve(httptest.NewUnstartedServer(nil), NewServer(config))
+		url, _ := r.serve(r.server(), NewServer(config))
 		link, _, err := (&dialler{chain: r.network.Network.ID}).dial(t.Context(), url)
 		if (link != nil) != links {
 			t.Errorf("with %s allowed: linked is %v, %v", allowed, link != nil, err)

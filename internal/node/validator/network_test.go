@@ -14,6 +14,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/ports"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/protocol/consensus"
 )
@@ -49,11 +50,10 @@ func listen() net.Listener { return must(net.Listen("tcp", "127.0.0.1:0")) }
 func newNetwork(t *testing.T, size int) *network { return newNetworkIn(t, t.TempDir(), size) }
 
 func newNetworkIn(t *testing.T, dir string, size int) *network {
-	n := &network{Network: chaintest.NewNetwork(size, 2, 0), t: t}
-	var reserved []net.Listener
+	claims := ports.From(0)
+	t.Cleanup(claims.Release)
+	n := &network{Network: chaintest.NewNetwork(size, 2, 0), t: t, peers: must(claims.Addresses(size))}
 	for v := range size {
-		reserved = append(reserved, listen())
-		n.peers = append(n.peers, reserved[v].Addr().String())
 		n.members = append(n.members, &member{dir: filepath.Join(dir, fmt.Sprint(v))})
 	}
 	t.Cleanup(func() {
@@ -65,7 +65,6 @@ func newNetworkIn(t *testing.T, dir string, size int) *network {
 		}
 	})
 	for v := range size {
-		reserved[v].Close()
 		n.start(v)
 	}
 	return n

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/ports"
 	"kestrel/internal/transport/link"
 	"kestrel/internal/transport/netem"
 )
@@ -50,14 +51,12 @@ func (l lines) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-func addresses(t *testing.T) (free []string) {
-	for range 2 {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer listener.Close()
-		free = append(free, listener.Addr().String())
+func addresses(t *testing.T) []string {
+	claims := ports.From(0)
+	t.Cleanup(claims.Release)
+	free, err := claims.Addresses(2)
+	if err != nil {
+		t.Fatal(err)
 	}
 	return free
 }

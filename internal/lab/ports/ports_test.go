@@ -1,0 +1,32 @@
+package ports
+
+import (
+	"net"
+	"slices"
+	"testing"
+)
+
+func TestTwoNetworksNeverClaimOnePort(t *testing.T) {
+	first := From(0)
+	defer first.Release()
+	second := From(first.next)
+	defer second.Release()
+	taken, err := first.Addresses(10)
+	if err != nil {
+		t.Fatal(err)
+	}
+	others, err := second.Addresses(10)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, address := range others {
+		if slices.Contains(taken, address) {
+			t.Errorf("both have %s", address)
+		}
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			t.Fatalf("a node cannot use its own port: %v", err)
+		}
+		listener.Close()
+	}
+}
