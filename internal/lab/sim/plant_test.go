@@ -33,7 +33,7 @@ var plants = []struct {
 		{"chain/certificate.go", "b.Append(fields[:0]))", "b.Append(fields[:0])[8:])"},
 	}},
 	{"a transfer that ignores its nonce", "are not the model's", []edit{
-		{"internal/state/ledger/nonce.go", "l.nonce(layer, payer) != r.Transfer.Nonce", "l.nonce(layer, payer) > r.Transfer.Nonce+1"},
+		{"internal/state/ledger/execute.go", "l.nonce(layer, payer) != r.Transfer.Nonce", "l.nonce(layer, payer) > r.Transfer.Nonce+1"},
 	}},
 	{"a lane that lets transfers overtake", "before its turn", []edit{
 		{"internal/protocol/lane/transfer.go", "p.Nonce > next || ", ""},

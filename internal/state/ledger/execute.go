@@ -80,6 +80,25 @@ func (l *Ledger) execute(layer *Layer, r *chain.Receipt, index uint16) chain.Out
 	return outcome
 }
 
+// executeTransfer settles a transfer only if it has its payer's next nonce. One from an
+// account that does not exist is void: there is no row to count it in, and none is free.
+func (l *Ledger) executeTransfer(layer *Layer, r *chain.Receipt, index uint16) chain.Outcome {
+	payer, ok := l.find(layer, r.Payer)
+	if !ok || l.nonce(layer, payer) != r.Transfer.Nonce {
+		return chain.Void
+	}
+	if layer.nonces == nil {
+		layer.nonces = map[account]uint64{}
+	}
+	layer.nonces[payer] = r.Transfer.Nonce + 1
+	outcome := chain.Paid // Wallets send nothing to use up a nonce. That opens no account.
+	if r.Amount > 0 {
+		outcome = l.pay(layer, &r.Purchase)
+	}
+	layer.settled.add(&Settlement{ID: r.ID, Seq: layer.seq, Index: index, Outcome: outcome}, hashID(&r.ID))
+	return outcome
+}
+
 func (l *Ledger) pay(layer *Layer, p *chain.Purchase) chain.Outcome {
 	payer, ok := l.find(layer, p.Payer)
 	if !ok {

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bufio"
-	"encoding/binary"
 	"io"
 	"math"
 
@@ -18,35 +17,46 @@ const (
 // An Image is a copy of how a base differs from the opening accounts.
 // The zero value is ready for Capture.
 type Image struct {
-	// changes holds, for each account whose balance is not its opening one, the number
-	// of accounts skipped and the balance. It is in pieces so that it is never moved.
-	changes [][]byte
-	count   int // of changes
-	next    int // the account after the last change
-	nonces  nonceList
-	scanned int
-	added   []chain.Address
-	buckets []Bucket
+	// balances lists those that are not their opening ones, and nonces those above zero.
+	balances, nonces sparseList
+	scanned          int
+	added            []chain.Address
+	buckets          []Bucket
 }
 
 // Capture copies a little more of the base, and reports whether the image is complete.
 // Nothing may be finalized until it is. From then on any goroutine may use the image.
 func (l *Ledger) Capture(image *Image) (done bool) {
-	var piece []byte
 	end := min(image.scanned+accountsPerStep, len(l.balances))
-	for number := range l.written.between(image.scanned, end) {
-		if balance := l.balances[number]; balance != l.openingBalance(number) {
-			piece = binary.AppendUvarint(binary.AppendUvarint(piece, uint64(number-image.next)), uint64(balance))
-			image.count, image.next = image.count+1, number+1
-		}
-	}
-	image.nonces.capture(l.nonces, image.scanned, end)
-	image.changes, image.scanned = append(image.changes, piece), end
+	l.captureBalances(&image.balances, image.scanned, end)
+	l.captureNonces(&image.nonces, image.scanned, end)
+	image.scanned = end
 	if end < len(l.balances) {
 		return false
 	}
 	image.added, image.buckets = l.added, l.Remembered()
 	return true
+}
+
+func (l *Ledger) captureBalances(list *sparseList, first, end int) {
+	for number := range l.written.between(first, end) {
+		if balance := l.balances[number]; balance != l.openingBalance(number) {
+			list.add(number, uint64(balance))
+		}
+	}
+	list.endPiece()
+}
+
+// captureNonces goes by pages, and first starts one.
+func (l *Ledger) captureNonces(list *sparseList, first, end int) {
+	for start := first; start < end && len(l.nonces) > 0; start += chain.PageSize {
+		for i, nonce := range l.nonces.page(start / chain.PageSize) {
+			if nonce != 0 {
+				list.add(start+i, nonce)
+			}
+		}
+	}
+	list.endPiece()
 }
 
 func (l *Ledger) openingBalance(number int) chain.Amount {
@@ -58,10 +68,7 @@ func (l *Ledger) openingBalance(number int) chain.Amount {
 
 // Size returns the number of bytes that Encode writes.
 func (m *Image) Size() int {
-	size := 4 + len(m.added)*addressSize + 4 + 4 + len(m.nonces.encoded) + 4
-	for _, piece := range m.changes {
-		size += len(piece)
-	}
+	size := 4 + len(m.added)*addressSize + m.balances.size() + m.nonces.size() + 4
 	for _, bucket := range m.buckets {
 		size += 4 + 4 + len(bucket.Settled)*settlementSize
 	}
@@ -76,12 +83,8 @@ func (m *Image) Encode(w io.Writer) error {
 	for i := range m.added {
 		put(m.added[i][:])
 	}
-	put(chain.AppendCount(nil, m.count))
-	for _, piece := range m.changes {
-		put(piece)
-	}
-	put(chain.AppendCount(nil, m.nonces.count))
-	put(m.nonces.encoded)
+	m.balances.encode(put)
+	m.nonces.encode(put)
 	put(chain.AppendCount(nil, len(m.buckets)))
 	for _, bucket := range m.buckets {
 		put(chain.AppendCount(be.AppendUint32(nil, uint32(bucket.Expiry)), len(bucket.Settled)))
@@ -97,7 +100,7 @@ func (m *Image) Encode(w io.Writer) error {
 func Restore(opening *Opening, closing *chain.Header, image []byte) (*Ledger, error) {
 	l, d := New(opening), chain.NewDecoder(image)
 	l.readAdded(d)
-	l.readChanges(d)
+	l.readBalances(d)
 	l.readNonces(d)
 	l.readBuckets(d)
 	if err := d.Finish(); err != nil {
@@ -116,18 +119,21 @@ func (l *Ledger) readAdded(d *chain.Decoder) {
 	}
 }
 
-func (l *Ledger) readChanges(d *chain.Decoder) {
-	next := 0
-	for range d.Count(len(l.balances), 2) {
-		skipped, balance := d.Uvarint(), chain.Amount(d.Uvarint())
-		if skipped >= uint64(len(l.balances)-next) {
-			d.Require(false, "a balance without an account")
+func (l *Ledger) readBalances(d *chain.Decoder) {
+	for number, balance := range readSparseList(d, len(l.balances)) {
+		d.Require(chain.Amount(balance) != l.balances[number], "an unchanged balance")
+		l.balances[number] = chain.Amount(balance)
+		l.written.add(number)
+	}
+}
+
+func (l *Ledger) readNonces(d *chain.Decoder) {
+	for number, nonce := range readSparseList(d, len(l.balances)) {
+		if nonce == 0 {
+			d.Require(false, "a nonce of zero")
 			return
 		}
-		number := next + int(skipped)
-		d.Require(balance != l.balances[number], "an unchanged balance")
-		l.balances[number], next = balance, number+1
-		l.written.add(account(number))
+		l.nonces.set(number, nonce)
 	}
 }
 

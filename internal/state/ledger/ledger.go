@@ -58,6 +58,15 @@ func (l *Ledger) Balance(at *Layer, address chain.Address) (chain.Amount, bool) 
 	return l.balance(at, number), true
 }
 
+// Account returns an account's row after a layer, and whether the account exists there.
+func (l *Ledger) Account(at *Layer, address chain.Address) (chain.Account, bool) {
+	number, ok := l.find(at, address)
+	if !ok {
+		return chain.Account{Address: address}, false
+	}
+	return chain.Account{Address: address, Balance: l.balance(at, number), Nonce: l.nonce(at, number)}, true
+}
+
 // Settlement says where a purchase was settled, in a layer or before it.
 // It knows nothing of a purchase whose expiry the ledger has forgotten, or of a transfer in the base.
 func (l *Ledger) Settlement(at *Layer, id chain.ID) (Settlement, bool) {
@@ -141,6 +150,15 @@ func (l *Ledger) balance(at *Layer, number account) chain.Amount {
 		}
 	}
 	return l.balances[number]
+}
+
+func (l *Ledger) nonce(at *Layer, number account) uint64 {
+	for layer := at; layer != l.base; layer = layer.below() {
+		if nonce, ok := layer.nonces[number]; ok {
+			return nonce
+		}
+	}
+	return l.nonces.get(number)
 }
 
 func (l *Ledger) settlement(at *Layer, id *chain.ID, hash uint32) (Settlement, bool) {
