@@ -84,13 +84,9 @@ func (r *Replica) partial(v *view, seq uint64, params api.BlockParams) (api.Part
 }
 
 func (r *Replica) addBodies(partial *api.Partial) error {
-	row, err := r.store.Get(store.Wholes, partial.Header.Seq)
-	if row == nil {
+	whole, err := load[chain.Whole](r, store.Wholes, partial.Header.Seq)
+	if whole == nil {
 		return cmp.Or(err, ErrNoBodies)
-	}
-	whole, err := chain.Decode[chain.Whole](row)
-	if err != nil {
-		return r.damaged(err)
 	}
 	if whole.Hash != partial.Header.Hash {
 		return ErrNoBodies // they belong to another branch

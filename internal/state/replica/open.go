@@ -112,26 +112,22 @@ func (r *Replica) replay(locked uint64) error {
 func (r *Replica) readAhead(from uint64) ([]*chain.Frame, error) {
 	var headers []*chain.Header
 	for seq := from; len(headers) < framesAhead; seq++ {
-		row, err := r.store.Get(store.Headers, seq)
+		header, err := load[chain.Header](r, store.Headers, seq)
 		if err != nil {
 			return nil, err
 		}
-		if row == nil {
+		if header == nil {
 			break
-		}
-		header, err := chain.Decode[chain.Header](row)
-		if err != nil {
-			return nil, r.damaged(err)
 		}
 		headers = append(headers, header)
 	}
 	frames, failures := make([]*chain.Frame, len(headers)), make([]error, len(headers))
-	load := func(i int) { frames[i], failures[i] = r.loadFrame(headers[i]) }
+	read := func(i int) { frames[i], failures[i] = r.loadFrame(headers[i]) }
 	if r.options.SideBySide != nil {
-		r.options.SideBySide(len(headers), load)
+		r.options.SideBySide(len(headers), read)
 	} else {
 		for i := range headers {
-			load(i)
+			read(i)
 		}
 	}
 	return frames, r.damaged(cmp.Or(failures...))

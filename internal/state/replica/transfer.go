@@ -70,15 +70,11 @@ type transferLists struct{ swept, written uint64 }
 func (q *transferLists) Read(d *chain.Decoder) { q.swept, q.written = d.Uint64(), d.Uint64() }
 
 func (r *Replica) loadTransferLists() error {
-	row, err := r.store.Get(store.TransferLists, 0)
-	if row == nil {
-		return err
-	}
-	lists, err := chain.Decode[transferLists](row)
-	if err == nil {
+	lists, err := load[transferLists](r, store.TransferLists, 0)
+	if lists != nil {
 		r.lists = *lists
 	}
-	return r.damaged(err)
+	return err
 }
 
 func (r *Replica) saveTransferLists() {
