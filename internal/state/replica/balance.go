@@ -25,6 +25,15 @@ func (r *Replica) Balance(a chain.Address, level chain.Level) (chain.Amount, cha
 	return balance, tip.Header.Position()
 }
 
+// Account returns an account at the latest partial block of a level, and that partial block.
+func (r *Replica) Account(a chain.Address, level chain.Level) (account chain.Account, exists bool, at chain.Position) {
+	r.ledgerMu.RLock()
+	defer r.ledgerMu.RUnlock()
+	tip := r.published.Load().tip(level)
+	account, exists = r.ledger.Account(tip.layer, a)
+	return account, exists, tip.Header.Position()
+}
+
 // A PendingProof is a balance proof in the making. The writer's Work takes the
 // account's path; the anchor exists once that block's root is certified.
 type PendingProof struct {

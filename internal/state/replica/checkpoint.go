@@ -182,7 +182,7 @@ func (r *Replica) closeHistory(next *chain.Header) {
 		r.advance()
 	}
 	for _, bucket := range r.ledger.Remembered() {
-		r.index(bucket)
+		r.indexPurchases(bucket)
 	}
 	r.draft.history = r.draft.history.jump(&r.Final().Header, next)
 	r.dropAbove(r.draft.locked)

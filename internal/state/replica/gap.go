@@ -146,7 +146,7 @@ func (g *Gap) note(f *chain.Frame) {
 	from := g.history.latest().from
 	for i := range f.Receipts {
 		if r := &f.Receipts[i]; r.Outcome.Settles() && r.Expiry.LastSlot() < from {
-			g.unindexed[r.Expiry] = appendIndexEntry(g.unindexed[r.Expiry], &r.ID, f.Header.Seq, uint16(i))
+			g.unindexed[r.Expiry] = appendIndexEntry(g.unindexed[r.Expiry], &r.ID, placeOf(f.Header.Seq, uint16(i)))
 		}
 	}
 }
@@ -163,11 +163,11 @@ func (g *Gap) finishBlock(before *chain.Header) (*Mend, error) {
 		g.want.Block--
 	}
 	h[len(h)-1] = m.grown
-	return m, g.index(m.grown.from)
+	return m, g.indexPurchases(m.grown.from)
 }
 
-// index writes the entries of every expiry whose last slot is at least from.
-func (g *Gap) index(from chain.Slot) error {
+// indexPurchases writes the entries of every expiry whose last slot is at least from.
+func (g *Gap) indexPurchases(from chain.Slot) error {
 	for _, expiry := range slices.Sorted(maps.Keys(g.unindexed)) {
 		if expiry.LastSlot() < from {
 			continue

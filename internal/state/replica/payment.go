@@ -1,13 +1,10 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/state/ledger"
-	"kestrel/internal/state/store"
 )
 
 // Payment tells what became of a purchase, as of the shown chain. With a last slot
@@ -38,6 +35,14 @@ func (r *Replica) Payment(id chain.ID, lastSlot chain.Slot, proof bool) (api.Pay
 	return answer, err
 }
 
+// JustSettled reports whether the shown chain has settled a transfer so lately that it is still in memory.
+func (r *Replica) JustSettled(id chain.ID) bool {
+	r.ledgerMu.RLock()
+	defer r.ledgerMu.RUnlock()
+	_, settled := r.ledger.Settlement(r.published.Load().tip(chain.Provisional).layer, id)
+	return settled
+}
+
 // findReceipt returns the receipt that settles a purchase, or nil if it is certain that the view has none.
 func (r *Replica) findReceipt(id chain.ID, lastSlot chain.Slot) (*view, *api.Receipt, error) {
 	r.ledgerMu.RLock()
@@ -50,16 +55,17 @@ func (r *Replica) findReceipt(id chain.ID, lastSlot chain.Slot) (*view, *api.Rec
 	var err error
 	switch {
 	case remembered:
-		receipt, err = r.receiptAt(v, settlement.Seq, int(settlement.Index))
+		receipt, err = r.receiptAt(v, placeOf(settlement.Seq, settlement.Index))
 	case id.Expiry() == chain.Never:
 		receipt, err = r.searchTransfers(v, id, lastSlot)
 	case forgot:
-		receipt, err = r.searchIndex(v, id)
+		receipt, err = r.searchPurchases(v, id)
 	}
 	return v, receipt, err
 }
 
-func (r *Replica) receiptAt(v *view, seq uint64, index int) (*api.Receipt, error) {
+func (r *Replica) receiptAt(v *view, at place) (*api.Receipt, error) {
+	seq, index := at.seq(), at.index()
 	header, err := r.storedHeader(v, seq)
 	if err != nil {
 		return nil, err
@@ -79,54 +85,6 @@ func (r *Replica) receiptAt(v *view, seq uint64, index int) (*api.Receipt, error
 	receipt.Receipt = run[index%runLength]
 	setID(&receipt.Receipt, r.genesis.Network)
 	return receipt, nil
-}
-
-// An entry of the index is eight bytes of an id, then its receipt's seq above its 16-bit index.
-const indexEntrySize = 8 + 8
-
-// index writes where one second's purchases were settled, as one row. It is not
-// sorted, because scanning the row costs less than reading it from the disk.
-func (r *Replica) index(bucket ledger.Bucket) {
-	row := r.encoded[:0]
-	for i := range bucket.Settled {
-		s := &bucket.Settled[i]
-		row = appendIndexEntry(row, &s.ID, s.Seq, s.Index)
-	}
-	r.store.Put(store.Purchases, uint64(bucket.Expiry), row)
-	r.encoded = row
-}
-
-func appendIndexEntry(row []byte, id *chain.ID, seq uint64, index uint16) []byte {
-	return be.AppendUint64(be.AppendUint64(row, fingerprint(id)), seq<<16|uint64(index))
-}
-
-func fingerprint(id *chain.ID) uint64 { return be.Uint64(id[4:]) }
-
-// searchIndex looks for a purchase that the ledger has forgotten.
-func (r *Replica) searchIndex(v *view, id chain.ID) (*api.Receipt, error) {
-	row, err := r.store.Get(store.Purchases, uint64(id.Expiry()))
-	if err != nil {
-		return nil, err
-	}
-	// The latest view counts here: the row may have been pruned since v was taken.
-	certain := r.published.Load().history.covers(id.Expiry())
-	for want := fingerprint(&id); len(row) >= indexEntrySize; row = row[indexEntrySize:] {
-		if be.Uint64(row) != want {
-			continue
-		}
-		place := be.Uint64(row[8:])
-		receipt, err := r.receiptAt(v, place>>16, int(uint16(place)))
-		switch {
-		case errors.Is(err, ErrPruned):
-			certain = false
-		case err != nil || receipt.ID == id:
-			return receipt, err
-		}
-	}
-	if !certain {
-		return nil, fmt.Errorf("the purchase's lifetime is %w", ErrPruned)
-	}
-	return nil, nil
 }
 
 // proveReceipt proves a receipt at the level that it has in the view.

@@ -20,23 +20,6 @@ const (
 	nameSize       = len(chain.ID{}) - 4
 )
 
-// Account returns an account at the latest partial block of a level, and that partial block.
-func (r *Replica) Account(a chain.Address, level chain.Level) (account chain.Account, exists bool, at chain.Position) {
-	r.ledgerMu.RLock()
-	defer r.ledgerMu.RUnlock()
-	tip := r.published.Load().tip(level)
-	account, exists = r.ledger.Account(tip.layer, a)
-	return account, exists, tip.Header.Position()
-}
-
-// JustSettled reports whether the shown chain has settled a transfer so lately that it is still in memory.
-func (r *Replica) JustSettled(id chain.ID) bool {
-	r.ledgerMu.RLock()
-	defer r.ledgerMu.RUnlock()
-	_, settled := r.ledger.Settlement(r.published.Load().tip(chain.Provisional).layer, id)
-	return settled
-}
-
 func nameOf(id *chain.ID) []byte { return id[len(id)-nameSize:] }
 
 // searchTransfers looks for a transfer that the ledger has let go of. The id says nothing
@@ -46,9 +29,8 @@ func (r *Replica) searchTransfers(v *view, id chain.ID, lastSlot chain.Slot) (*a
 	if err != nil {
 		return nil, err
 	}
-	if len(row) == 8 {
-		place := be.Uint64(row)
-		receipt, err := r.receiptAt(v, place>>16, int(uint16(place)))
+	if len(row) == placeSize {
+		receipt, err := r.receiptAt(v, readPlace(row))
 		switch {
 		case errors.Is(err, ErrNotFound): // It was settled after the view was taken.
 		case err != nil || receipt.ID == id:
@@ -86,13 +68,11 @@ func (r *Replica) indexTransfers(settled []ledger.Settlement) {
 	r.encoded = r.encoded[:0]
 	for i := range settled {
 		s := &settled[i]
-		r.store.PutNamed(store.Transfers, nameOf(&s.ID), transferRow(s.Seq, s.Index))
+		r.store.PutNamed(store.Transfers, nameOf(&s.ID), placeOf(s.Seq, s.Index).append(nil))
 		r.encoded = append(r.encoded, nameOf(&s.ID)...)
 	}
 	r.listTransfers(settled[0].Seq, r.encoded)
 }
-
-func transferRow(seq uint64, index uint16) []byte { return be.AppendUint64(nil, seq<<16|uint64(index)) }
 
 // listTransfers queues the names of the transfers in the block that has this seq, to be swept when it is pruned.
 func (r *Replica) listTransfers(seq uint64, names []byte) {
@@ -108,7 +88,7 @@ func (g *Gap) indexTransfers(rows []store.Change, f *chain.Frame) []store.Change
 	for i := range f.Receipts {
 		if r := &f.Receipts[i]; r.Transfer != nil && r.Outcome.Settles() {
 			key := store.Key{Table: store.Transfers, Name: string(nameOf(&r.ID))}
-			rows = append(rows, store.Change{Key: key, Value: transferRow(f.Header.Seq, uint16(i))})
+			rows = append(rows, store.Change{Key: key, Value: placeOf(f.Header.Seq, uint16(i)).append(nil)})
 			g.transfers = append(g.transfers, key.Name...)
 		}
 	}

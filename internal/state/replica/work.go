@@ -81,7 +81,7 @@ func (r *Replica) mergeBlock() {
 	defer r.ledgerMu.Unlock()
 	for _, bucket := range r.ledger.Finalize(closing.layer) {
 		if bucket.Expiry != chain.Never {
-			r.index(bucket)
+			r.indexPurchases(bucket)
 		} else if !replayed {
 			r.indexTransfers(bucket.Settled)
 		}
