@@ -13,12 +13,12 @@ import (
 // begun, with ErrPruned, or with ErrNoBodies if sub-blocks are wanted and store.Wholes lacks them.
 func (r *Replica) Block(params api.BlockParams) (api.Block, error) {
 	v := r.published.Load()
-	opening, err := r.opening(v, cmp.Or(params.Number, v.tip(chain.Final).Header.Block))
+	first, err := r.firstPart(v, cmp.Or(params.Number, v.tip(chain.Final).Header.Block))
 	if err != nil {
 		return api.Block{}, err
 	}
-	block := api.Block{Number: opening.Block, Slot: opening.Slot, AsOf: api.AsOf{Position: v.tip(chain.Provisional).Header.Position()}}
-	for seq := opening.Seq; seq <= v.shown && block.Anchor == nil; seq++ {
+	block := api.Block{Number: first.Block, Slot: first.Slot, AsOf: api.AsOf{Position: v.tip(chain.Provisional).Header.Position()}}
+	for seq := first.Seq; seq <= v.shown && block.Anchor == nil; seq++ {
 		partial, err := r.partial(v, seq, params)
 		if err != nil {
 			return api.Block{}, err
@@ -39,8 +39,8 @@ func (r *Replica) Block(params api.BlockParams) (api.Block, error) {
 	return block, nil
 }
 
-// opening returns the header of a block's first partial block.
-func (r *Replica) opening(v *view, block uint64) (*chain.Header, error) {
+// firstPart returns the header of a block's first partial block.
+func (r *Replica) firstPart(v *view, block uint64) (*chain.Header, error) {
 	if block == 0 || block > v.tip(chain.Provisional).Header.Block {
 		return nil, fmt.Errorf("block %d: %w", block, ErrNotFound)
 	}

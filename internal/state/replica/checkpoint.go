@@ -71,7 +71,7 @@ func (c *Checkpoint) Save() error {
 		return nil // a later one got there first
 	}
 	v := r.published.Load()
-	signing, err := r.signer(v, &c.closing, c.root)
+	signing, err := r.signingSeq(v, &c.closing, c.root)
 	if err != nil {
 		return err
 	}
@@ -83,8 +83,8 @@ func (c *Checkpoint) Save() error {
 	return r.saveSnapshot(c.closing.Seq, content, size)
 }
 
-// signer returns the seq of the first header that signs a block's root, which must be certified.
-func (r *Replica) signer(v *view, closing *chain.Header, root chain.Hash) (uint64, error) {
+// signingSeq returns the seq of the first header that signs a block's root, which must be certified.
+func (r *Replica) signingSeq(v *view, closing *chain.Header, root chain.Hash) (uint64, error) {
 	var signed chain.Hash
 	seq, err := r.seek(v, closing.Seq+1, func(h *chain.Header) bool {
 		signed = h.StateRoot
@@ -125,65 +125,4 @@ func (r *Replica) removeUnused() error {
 		}
 	}
 	return err
-}
-
-// Snapshot returns the seq and size of the latest saved checkpoint.
-func (r *Replica) Snapshot() (seq uint64, size int, ok bool) {
-	saved := r.checkpoints.list()
-	if len(saved) == 0 {
-		return 0, 0, false
-	}
-	return saved[len(saved)-1].Seq, saved[len(saved)-1].Size, true
-}
-
-// SnapshotChunk reads at most limit bytes of the latest snapshot or the one before.
-// It returns nil past the end, or if that snapshot is gone.
-func (r *Replica) SnapshotChunk(seq uint64, offset, limit int) []byte {
-	// A failure of the store stops the node by way of Store.Err.
-	chunk, _ := r.store.ReadCheckpoint(seq, offset, limit)
-	return chunk
-}
-
-// Restore verifies another node's snapshot, saves it, and jumps to its block, which becomes
-// Head. What was provisional is dropped, older history stays, and subscribers get a reset.
-// The jump is durable with the next Commit. It is heavy, and the writer's.
-func (r *Replica) Restore(data []byte) error { return r.RestoreBeyond(r.draft.locked, data) }
-
-// RestoreBeyond is like Restore, but refuses a snapshot that does not lie beyond seq.
-func (r *Replica) RestoreBeyond(seq uint64, data []byte) error {
-	s, err := chain.Decode[snapshot](data)
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrFalseSnapshot, err)
-	}
-	closing := s.closing()
-	if closing.Seq <= max(seq, r.draft.locked) {
-		return ErrOldSnapshot
-	}
-	restored, backlog, err := s.verify(r.genesis)
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrFalseSnapshot, err)
-	}
-	r.checkpoints.saveMu.Lock()
-	defer r.checkpoints.saveMu.Unlock()
-	if err := r.saveSnapshot(closing.Seq, store.Bytes(data), len(data)); err != nil {
-		return err
-	}
-	r.closeHistory(closing)
-	r.store.Put(store.Headers, closing.Seq, closing.Append(nil))
-	r.startAt(restored, backlog)
-	r.indexed = closing.Seq
-	r.saveProgress()
-	return nil
-}
-
-// closeHistory puts all that is final in the index, before a jump to a later block.
-func (r *Replica) closeHistory(next *chain.Header) {
-	for len(r.backlog.unmerged) > 0 {
-		r.advance()
-	}
-	for _, bucket := range r.ledger.Remembered() {
-		r.indexPurchases(bucket)
-	}
-	r.draft.history = r.draft.history.jump(&r.Final().Header, next)
-	r.dropAbove(r.draft.locked)
 }

@@ -57,7 +57,7 @@ type Piece struct {
 
 // A Mend adds one block to the history, whose rows are already stored.
 type Mend struct {
-	block, opening uint64
+	block, first uint64
 	// The block goes under the span old, which becomes grown, in a history of so many spans.
 	old, grown span
 	spans      int
@@ -153,7 +153,7 @@ func (g *Gap) note(f *chain.Frame) {
 
 func (g *Gap) finishBlock(before *chain.Header) (*Mend, error) {
 	h, old := g.history, g.history.latest()
-	m := &Mend{block: before.Block + 1, opening: before.Seq + 1, old: old, spans: len(h), transfers: g.transfers}
+	m := &Mend{block: before.Block + 1, first: before.Seq + 1, old: old, spans: len(h), transfers: g.transfers}
 	g.transfers = nil
 	m.grown = span{after: before.Seq, from: min(old.from, before.Slot+lifetimeSlots+1), until: endless}
 	// The span before has indexed all that it settled, also of the expiries that it did not see out.
@@ -201,8 +201,8 @@ func (r *Replica) Mend(m *Mend) bool {
 	}
 	r.draft.history = h
 	// Pruning finds blocks by this row, so it must not appear any sooner.
-	r.store.Put(store.Blocks, m.block, be.AppendUint64(nil, m.opening))
-	r.listTransfers(m.opening, m.transfers)
+	r.store.Put(store.Blocks, m.block, be.AppendUint64(nil, m.first))
+	r.listTransfers(m.first, m.transfers)
 	r.saveProgress()
 	r.publish()
 	return true

@@ -43,13 +43,13 @@ func (h history) jump(from, to *chain.Header) history {
 }
 
 // cut gives up everything before the header that opens a block.
-func (h history) cut(opening *chain.Header) history {
-	for len(h) > 1 && h[1].after < opening.Seq {
+func (h history) cut(first *chain.Header) history {
+	for len(h) > 1 && h[1].after < first.Seq {
 		h = h[1:]
 	}
-	h[0].after = max(h[0].after, opening.Seq-1)
+	h[0].after = max(h[0].after, first.Seq-1)
 	for i := range h {
-		h[i].from = max(h[i].from, opening.Slot)
+		h[i].from = max(h[i].from, first.Slot)
 	}
 	return h
 }
@@ -89,42 +89,4 @@ func (r *Replica) committedProgress() (*progress, error) {
 	}
 	p, err := chain.Decode[progress](row)
 	return p, r.damaged(err)
-}
-
-// prune deletes the blocks beyond the retention, and reports whether it did. It keeps all
-// that follows a saved checkpoint: Open replays that, and so does a peer that loads it.
-func (r *Replica) prune() bool {
-	c, final, retain := &r.checkpoints, r.Final().Header.Block, r.options.Retain
-	// Each deletion of a range costs the engine a little for a long time, so they are spaced out.
-	stride := min(max(retain/8, 1), r.options.CheckpointEvery)
-	saved := c.list()
-	if retain == 0 || final <= retain || final < c.nextPrune || len(saved) == 0 {
-		return false
-	}
-	c.nextPrune = final + stride
-	v := r.published.Load()
-	oldest, err := r.header(v, saved[0].Seq)
-	if err != nil {
-		return false
-	}
-	opening, err := r.opening(v, min(final-retain+1, oldest.Block))
-	if err != nil || opening.Seq <= r.draft.history[0].after+1 {
-		return false // the block lies in a gap or is already the oldest, or the store has failed
-	}
-	r.deleteBefore(opening)
-	return true
-}
-
-func (r *Replica) deleteBefore(opening *chain.Header) {
-	// Readers check the history after they miss a row, so it must shrink first.
-	r.draft.history = r.draft.history.cut(opening)
-	r.publish()
-	r.saveProgress()
-	r.store.DeleteBelow(store.Blocks, opening.Block)
-	r.store.DeleteBelow(store.Headers, opening.Seq-1)
-	r.store.DeleteBelow(store.Receipts, runKey(opening.Seq, 0))
-	r.store.DeleteBelow(store.Purchases, uint64(secondOf(opening.Slot))+1)
-	for _, table := range []store.Table{store.Certificates, store.Wholes} {
-		r.store.DeleteBelow(table, opening.Seq)
-	}
 }

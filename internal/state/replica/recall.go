@@ -11,7 +11,7 @@ import (
 // returning subscribers all want the same frames, and proofs the same trees. It holds
 // them only until the next garbage collection, and so costs a quiet node nothing.
 type recall[T any] struct {
-	slots [256]struct {
+	cells [256]struct {
 		sync.Mutex
 		hash  chain.Hash
 		value weak.Pointer[T]
@@ -20,13 +20,13 @@ type recall[T any] struct {
 
 // get returns the partial block's value. Readers that want the same one wait for the first to make it.
 func (r *recall[T]) get(header *chain.Header, work func() (*T, error)) (*T, error) {
-	slot := &r.slots[header.Seq%uint64(len(r.slots))]
-	slot.Lock()
-	defer slot.Unlock()
-	if value := slot.value.Value(); value != nil && slot.hash == header.Hash {
+	cell := &r.cells[header.Seq%uint64(len(r.cells))]
+	cell.Lock()
+	defer cell.Unlock()
+	if value := cell.value.Value(); value != nil && cell.hash == header.Hash {
 		return value, nil
 	}
 	value, err := work()
-	slot.hash, slot.value = header.Hash, weak.Make(value)
+	cell.hash, cell.value = header.Hash, weak.Make(value)
 	return value, err
 }

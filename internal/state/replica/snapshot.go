@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"io"
 
@@ -9,12 +8,6 @@ import (
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/ledger"
 	"kestrel/internal/state/store"
-)
-
-// The errors of Restore that leave the replica as it was.
-var (
-	ErrFalseSnapshot = errors.New("false snapshot")
-	ErrOldSnapshot   = errors.New("the snapshot is not ahead of this node")
 )
 
 const (
@@ -81,4 +74,21 @@ func (s *snapshot) verify(g *genesis.Genesis) (*ledger.Ledger, backlog, error) {
 		return nil, backlog{}, fmt.Errorf("%w: the ledger is not the certified one of block %d", chain.ErrProof, closing.Block)
 	}
 	return l, backlog{base: *closing, state: &state, roots: roots}, nil
+}
+
+// Snapshot returns the seq and size of the latest saved checkpoint.
+func (r *Replica) Snapshot() (seq uint64, size int, ok bool) {
+	saved := r.checkpoints.list()
+	if len(saved) == 0 {
+		return 0, 0, false
+	}
+	return saved[len(saved)-1].Seq, saved[len(saved)-1].Size, true
+}
+
+// SnapshotChunk reads at most limit bytes of the latest snapshot or the one before.
+// It returns nil past the end, or if that snapshot is gone.
+func (r *Replica) SnapshotChunk(seq uint64, offset, limit int) []byte {
+	// A failure of the store stops the node by way of Store.Err.
+	chunk, _ := r.store.ReadCheckpoint(seq, offset, limit)
+	return chunk
 }

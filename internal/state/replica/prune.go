@@ -1,0 +1,44 @@
+package replica
+
+import (
+	"kestrel/chain"
+	"kestrel/internal/state/store"
+)
+
+// prune deletes the blocks beyond the retention, and reports whether it did. It keeps all
+// that follows a saved checkpoint: Open replays that, and so does a peer that loads it.
+func (r *Replica) prune() bool {
+	c, final, retain := &r.checkpoints, r.Final().Header.Block, r.options.Retain
+	// Each deletion of a range costs the engine a little for a long time, so they are spaced out.
+	stride := min(max(retain/8, 1), r.options.CheckpointEvery)
+	saved := c.list()
+	if retain == 0 || final <= retain || final < c.nextPrune || len(saved) == 0 {
+		return false
+	}
+	c.nextPrune = final + stride
+	v := r.published.Load()
+	oldest, err := r.header(v, saved[0].Seq)
+	if err != nil {
+		return false
+	}
+	first, err := r.firstPart(v, min(final-retain+1, oldest.Block))
+	if err != nil || first.Seq <= r.draft.history[0].after+1 {
+		return false // the block lies in a gap or is already the oldest, or the store has failed
+	}
+	r.deleteBefore(first)
+	return true
+}
+
+func (r *Replica) deleteBefore(first *chain.Header) {
+	// Readers check the history after they miss a row, so it must shrink first.
+	r.draft.history = r.draft.history.cut(first)
+	r.publish()
+	r.saveProgress()
+	r.store.DeleteBelow(store.Blocks, first.Block)
+	r.store.DeleteBelow(store.Headers, first.Seq-1)
+	r.store.DeleteBelow(store.Receipts, runKey(first.Seq, 0))
+	r.store.DeleteBelow(store.Purchases, uint64(secondOf(first.Slot))+1)
+	for _, table := range []store.Table{store.Certificates, store.Wholes} {
+		r.store.DeleteBelow(table, first.Seq)
+	}
+}
