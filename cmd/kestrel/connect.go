@@ -15,7 +15,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/client"
-	"kestrel/internal/state/genesis"
+	"kestrel/internal/state/keyfile"
 )
 
 // clientFlags say which nodes a client command talks to.
@@ -78,7 +78,7 @@ func (a *account) UnmarshalText(text []byte) error {
 	if bytes.HasPrefix(text, []byte("0x")) {
 		return (*chain.Address)(a).UnmarshalText(text)
 	}
-	key, err := genesis.LoadKey(string(text))
+	key, err := keyfile.Load(string(text))
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%q is neither an address (0x and 40 hexadecimal digits) nor a key file", text)
 	} else if err != nil {

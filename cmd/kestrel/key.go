@@ -6,7 +6,7 @@ import (
 	"io"
 
 	"kestrel/chain"
-	"kestrel/internal/state/genesis"
+	"kestrel/internal/state/keyfile"
 )
 
 type keyCommand struct {
@@ -24,14 +24,14 @@ type keyNewCommand keyShowCommand
 func (k *keyNewCommand) Run(out io.Writer) error {
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // It never fails.
-	if err := genesis.SaveKey(k.File, chain.NewKey(seed)); err != nil {
+	if err := keyfile.Save(k.File, chain.NewKey(seed)); err != nil {
 		return err
 	}
 	return (*keyShowCommand)(k).Run(out)
 }
 
 func (k *keyShowCommand) Run(out io.Writer) error {
-	key, err := genesis.LoadKey(k.File)
+	key, err := keyfile.Load(k.File)
 	if err != nil {
 		return err
 	}

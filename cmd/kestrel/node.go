@@ -15,6 +15,7 @@ import (
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/genesis"
+	"kestrel/internal/state/keyfile"
 	"kestrel/internal/transport/direct"
 	"kestrel/internal/transport/netem"
 )
@@ -90,7 +91,7 @@ func (f *nodeFlags) listen(ctx context.Context) (net.Listener, error) {
 }
 
 func loadCertificate(chainFile, keyFile string) (tls.Certificate, error) {
-	if err := genesis.CheckPrivate(keyFile); err != nil {
+	if err := keyfile.CheckPrivate(keyFile); err != nil {
 		return tls.Certificate{}, err
 	}
 	return tls.LoadX509KeyPair(chainFile, keyFile)

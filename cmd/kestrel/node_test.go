@@ -15,7 +15,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
-	"kestrel/internal/state/genesis"
+	"kestrel/internal/state/keyfile"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 )
@@ -31,7 +31,7 @@ func newOperator(t *testing.T) *operator {
 	o := &operator{Network: chaintest.NewNetwork(1, 2, 1000), t: t}
 	node := o.NewNodeIn("data", replica.Options{})
 	node.LockAt(node.Seal(true, nil, o.Signed(o.Purchase(0, 1, 1))...).Seq)
-	if err := errors.Join(node.Store.Close(), o.Save("genesis"), genesis.SaveKey("key", o.ValidatorKeys[0])); err != nil {
+	if err := errors.Join(node.Store.Close(), o.Save("genesis"), keyfile.Save("key", o.ValidatorKeys[0])); err != nil {
 		t.Fatal(err)
 	}
 	o.write("node.toml", `genesis = "genesis"

@@ -13,7 +13,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/client"
-	"kestrel/internal/state/genesis"
+	"kestrel/internal/state/keyfile"
 )
 
 type payCommand struct {
@@ -45,7 +45,7 @@ type payReport struct {
 }
 
 func (p *payCommand) Run(ctx context.Context, out io.Writer) error {
-	key, err := genesis.LoadKey(p.Key)
+	key, err := keyfile.Load(p.Key)
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,7 @@ import (
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/validator"
 	"kestrel/internal/protocol/consensus"
-	"kestrel/internal/state/genesis"
+	"kestrel/internal/state/keyfile"
 )
 
 type validatorCommand struct {
@@ -22,7 +22,7 @@ type validatorCommand struct {
 func (*validatorCommand) Help() string { return settingsHelp }
 
 func (c *validatorCommand) Run(ctx context.Context) error {
-	key, err := genesis.LoadKey(c.Key)
+	key, err := keyfile.Load(c.Key)
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ import (
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
-	"kestrel/internal/state/genesis"
+	"kestrel/internal/state/keyfile"
 )
 
 // A wallet runs commands against a make-believe network, with account 0's key.
@@ -29,7 +29,7 @@ func newWallet(t *testing.T) *wallet {
 	t.Parallel()
 	w := &wallet{Cluster: rpctest.Start(1, rpc.Limits{}), t: t, key: filepath.Join(t.TempDir(), "key")}
 	t.Cleanup(w.Close)
-	if err := genesis.SaveKey(w.key, w.AccountKeys[0]); err != nil {
+	if err := keyfile.Save(w.key, w.AccountKeys[0]); err != nil {
 		t.Fatal(err)
 	}
 	return w

@@ -14,6 +14,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/state/genesis"
+	"kestrel/internal/state/keyfile"
 )
 
 const (
@@ -172,7 +173,7 @@ func (f *folder) create(ctx context.Context, config Config) (*genesis.Genesis, e
 		return nil, err
 	}
 	for path, key := range keys {
-		if err := genesis.SaveKey(path, key); err != nil {
+		if err := keyfile.Save(path, key); err != nil {
 			return nil, err
 		}
 	}

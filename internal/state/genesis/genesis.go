@@ -1,5 +1,5 @@
-// Package genesis owns the files that a node is given: the genesis folder,
-// which every node of a network shares, and a key file, which is secret.
+// Package genesis owns the folder that every node of a network is given:
+// its validators and its opening accounts.
 package genesis
 
 import (
@@ -76,20 +76,15 @@ func (g *Genesis) Save(dir string) error {
 
 // replaceFile never writes in place, because a running node may have the old file mapped.
 func replaceFile(path string, data []byte) error {
-	draft := path + ".new"
-	if err := writeFile(draft, data, os.O_TRUNC, 0o644); err != nil {
-		return err
-	}
-	return os.Rename(draft, path)
-}
-
-func writeFile(path string, data []byte, flag int, mode os.FileMode) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|flag, mode)
+	draft, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o644)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
-	return errors.Join(err, file.Sync(), file.Close())
+	_, err = draft.Write(data)
+	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
+		return err
+	}
+	return os.Rename(draft.Name(), path)
 }
 
 // Load reads a genesis folder, and checks the accounts against genesis.json.

@@ -47,25 +47,6 @@ func TestBuildRejects(t *testing.T) {
 	}
 }
 
-func TestKeyFiles(t *testing.T) {
-	path, key := filepath.Join(t.TempDir(), "key"), chain.NewKey([32]byte{1})
-	if err := genesis.SaveKey(path, key); err != nil {
-		t.Fatal(err)
-	}
-	if genesis.SaveKey(path, chain.NewKey([32]byte{2})) == nil {
-		t.Error("a key was overwritten")
-	}
-	if loaded, err := genesis.LoadKey(path); err != nil || loaded.Public() != key.Public() {
-		t.Errorf("got %v", err)
-	}
-	if err := os.Chmod(path, 0o640); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := genesis.LoadKey(path); err == nil {
-		t.Error("a key that others can read was loaded")
-	}
-}
-
 func FuzzReadAccounts(f *testing.F) {
 	f.Add("address,balance\n" + chain.Address{1}.String() + ",12.50\n")
 	f.Fuzz(func(t *testing.T, text string) {

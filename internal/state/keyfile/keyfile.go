@@ -1,4 +1,6 @@
-package genesis
+// Package keyfile owns the files that hold secret keys: a validator's or a wallet's.
+// It keeps them private, and keeps their contents out of error messages.
+package keyfile
 
 import (
 	"bytes"
@@ -10,10 +12,15 @@ import (
 	"kestrel/chain"
 )
 
-// SaveKey writes a key's seed, as 0x and 64 hexadecimal digits, to a new file
+// Save writes a key's seed, as 0x and 64 hexadecimal digits, to a new file
 // that only its owner can read. It never replaces a file.
-func SaveKey(path string, key chain.PrivateKey) error {
-	return writeFile(path, []byte(chain.Hash(key.Seed()).String()+"\n"), os.O_EXCL, 0o600)
+func Save(path string, key chain.PrivateKey) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString(chain.Hash(key.Seed()).String() + "\n")
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // CheckPrivate refuses a key file that is open to other users.
@@ -33,8 +40,8 @@ func CheckPrivate(path string) error {
 // looksSecret matches what no error message should repeat.
 var looksSecret = regexp.MustCompile(`^(0x)?[[:xdigit:]]{64}$|PRIVATE KEY`)
 
-// LoadKey reads what SaveKey wrote, if the file is private.
-func LoadKey(path string) (chain.PrivateKey, error) {
+// Load reads what Save wrote, if the file is private.
+func Load(path string) (chain.PrivateKey, error) {
 	if err := CheckPrivate(path); err != nil {
 		return chain.PrivateKey{}, err
 	}
