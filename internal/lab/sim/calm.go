@@ -111,8 +111,8 @@ func (w *world) lacking() string {
 func (w *world) probeLanes() (idle []*validator) {
 	ws := &w.wallets
 	for _, v := range w.calm.survivors {
-		recent := func(b *batch) bool { return b.lane == v.index && b.acceptedAt >= w.healAt }
-		if slices.ContainsFunc(ws.sends, func(s *send) bool { return recent(s.batch) && s.batch.locked }) {
+		recent := func(b *subBlock) bool { return b.lane == v.index && b.acceptedAt >= w.healAt }
+		if slices.ContainsFunc(ws.sends, func(s *send) bool { return recent(s.subBlock) && s.subBlock.locked }) {
 			continue
 		}
 		if idle = append(idle, v); v.serving && !slices.ContainsFunc(ws.undecided, recent) {

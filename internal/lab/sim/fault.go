@@ -21,7 +21,7 @@ type trap struct {
 }
 
 var targets = []Moment{
-	Proposal, NewTerm, NewTerm, Lock, Failover, Failover, Adoption, Revocation, Boot, Rejoin, Rejoin, Backfill, Restore, Checkpoint,
+	Proposal, NewTerm, NewTerm, Lock, Failover, Failover, Adoption, Revocation, Boot, Rejoin, Rejoin, CatchUp, Restore, Checkpoint,
 }
 
 func (w *world) brewStorm() {
@@ -94,9 +94,9 @@ func (w *world) forget(v *validator, lasts time.Duration) {
 
 // blackOut crashes all validators at once, or all but one. Some come back late, and some forgetful.
 func (w *world) blackOut(first *validator, lasts time.Duration) {
-	forgetful := pick(w.dice, 0, 0.5)
+	amnesia := pick(w.dice, 0, 0.5)
 	for _, v := range w.group(first, max(w.size-pick(w.dice, 0, 0, 1), 1)) {
-		if down := pick(w.dice, lasts, lasts, lasts+w.between(0, 3*time.Second)); w.chance(forgetful) {
+		if down := pick(w.dice, lasts, lasts, lasts+w.between(0, 3*time.Second)); w.chance(amnesia) {
 			w.forget(v, down)
 		} else {
 			w.crash(v, down)

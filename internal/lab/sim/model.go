@@ -37,8 +37,8 @@ func (r *record) execute(p *partial, subs []*chain.SubBlock) {
 }
 
 // include checks that a sub-block is in its place, and holds just what its lane accepted into it, in that order.
-func (r *record) include(p *partial, sub *chain.SubBlock) *batch {
-	b := r.w.wallets.batches[batchKey{sub.Lane, sub.Mark}]
+func (r *record) include(p *partial, sub *chain.SubBlock) *subBlock {
+	b := r.w.wallets.subBlocks[laneMark{sub.Lane, sub.Mark}]
 	same := func(s *send, payment chain.Payment) bool { return reflect.DeepEqual(s.Payment, payment) }
 	switch {
 	case b == nil || !slices.EqualFunc(b.sends, sub.Payments, same):
@@ -48,7 +48,7 @@ func (r *record) include(p *partial, sub *chain.SubBlock) *batch {
 	case p.Slot > b.lastSlot:
 		r.w.fail("%v holds sub-block %v of v%d after its last slot", p, sub.Mark, sub.Lane)
 	}
-	p.marks[sub.Lane], p.batches = sub.Mark, append(p.batches, b)
+	p.marks[sub.Lane], p.subBlocks = sub.Mark, append(p.subBlocks, b)
 	return b
 }
 

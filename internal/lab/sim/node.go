@@ -50,8 +50,8 @@ func (n *node) survives(err error) bool {
 	return err == nil
 }
 
-// audit holds the node's chain against the record, if it has changed.
-func (n *node) audit() {
+// checkChain holds the node's chain against the record, if it has changed.
+func (n *node) checkChain() {
 	if n.changed != nil {
 		select {
 		case <-n.changed:
@@ -88,7 +88,7 @@ func (n *node) checkBalance(account int, level chain.Level) {
 // reports whether the node has said its last word.
 func (n *node) checkVerdict(s *send) (decided bool) {
 	w := n.w
-	answer, err := n.replica.Payment(s.ID, s.batch.lastSlot, false)
+	answer, err := n.replica.Payment(s.ID, s.subBlock.lastSlot, false)
 	if errors.Is(err, replica.ErrPruned) && n.replica.Tips().Oldest > 1 {
 		return true
 	}
@@ -116,7 +116,7 @@ func (n *node) trueVerdict(s *send) (api.State, *api.Receipt) {
 		return api.StateProvisional, receipt
 	case !(final.Slot + 1).Start().Before(s.Expiry.Time()):
 		return api.StateExpired, nil
-	case final.Slot >= s.batch.lastSlot:
+	case final.Slot >= s.subBlock.lastSlot:
 		return api.StateDropped, nil
 	}
 	return api.StatePending, nil

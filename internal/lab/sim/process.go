@@ -25,7 +25,7 @@ type process struct {
 	waking      bool
 	pausedUntil time.Duration
 	syncing     bool
-	verifying   map[batchKey]int
+	verifying   map[laneMark]int
 }
 
 func (p *process) steady() time.Duration { return p.w.now - p.bootedAt + ms }
@@ -44,7 +44,7 @@ func (p *process) SendBulk(to chain.Validator, message []byte) {
 
 // Verifying implements consensus.Host.
 func (p *process) Verifying(lane chain.Validator, mark chain.Mark) bool {
-	return p.verifying[batchKey{lane, mark}] > 0
+	return p.verifying[laneMark{lane, mark}] > 0
 }
 
 func (p *process) receive(from chain.Validator, parcel parcel) {
@@ -54,7 +54,7 @@ func (p *process) receive(from chain.Validator, parcel parcel) {
 		p.post(func() { p.core.Receive(from, parcel.message, arrived) })
 		return
 	}
-	key := batchKey{parcel.sub.SubBlock().Lane, parcel.sub.SubBlock().Mark}
+	key := laneMark{parcel.sub.SubBlock().Lane, parcel.sub.SubBlock().Mark}
 	p.verifying[key]++
 	p.w.after(p.w.between(0, 5*ms), func() {
 		p.post(func() { p.verifying[key]--; p.core.AddSubBlock(parcel.sub) })
@@ -102,7 +102,7 @@ func (p *process) step() {
 		wait = 0
 	}
 	p.saveCheckpoint()
-	p.audit(p.core.View())
+	p.checkStep(p.core.View())
 	p.wakeIn(max(wait, 0) + w.between(ms/10, ms))
 }
 

@@ -43,7 +43,7 @@ func (r *reader) act() {
 	if checkpoint := r.replica.Checkpoint(); checkpoint != nil {
 		r.survives(checkpoint.Save())
 	}
-	r.audit()
+	r.checkChain()
 }
 
 func (r *reader) start() bool {

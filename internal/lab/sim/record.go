@@ -36,9 +36,9 @@ type settlement struct {
 // A partial is a partial block, with what the model makes of it.
 type partial struct {
 	chain.Header
-	parent  *partial
-	batches []*batch
-	marks   []chain.Mark
+	parent    *partial
+	subBlocks []*subBlock
+	marks     []chain.Mark
 	accounts
 	// lockedAt and lockedIn are when, and in which term, a majority first signed it or a descendant.
 	lockedAt time.Duration

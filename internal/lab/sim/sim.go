@@ -35,7 +35,7 @@ const (
 	Failover     Moment = "failover"
 	Adoption     Moment = "adoption"
 	Revocation   Moment = "revocation"
-	Backfill     Moment = "backfill"
+	CatchUp      Moment = "catch-up"
 	Restore      Moment = "snapshot restore"
 	Checkpoint   Moment = "checkpoint"
 	Amnesia      Moment = "old or empty disk"

@@ -46,7 +46,7 @@ func (v *validator) start() {
 	}
 	w := v.w
 	w.say("%s starts", v.name)
-	p := &process{validator: v, bootedAt: w.now, owed: w.record.tip(), barred: v.spoke, verifying: map[batchKey]int{}}
+	p := &process{validator: v, bootedAt: w.now, owed: w.record.tip(), barred: v.spoke, verifying: map[laneMark]int{}}
 	if v.process = p; !v.open(false) {
 		v.stop(v.downtime, true)
 		return
@@ -90,8 +90,8 @@ func (p *process) speakIn(t chain.Term) {
 	p.spoke = max(p.spoke, t.Round())
 }
 
-// audit checks what a step has changed.
-func (p *process) audit(view consensus.View) {
+// checkStep checks what a step has changed.
+func (p *process) checkStep(view consensus.View) {
 	w, before := p.w, p.view
 	p.view, p.serving = view, view.Voting
 	locked := p.replica.Locked().Header
@@ -99,7 +99,7 @@ func (p *process) audit(view consensus.View) {
 		w.record.vote(p, c.Ballot) // alone, it sends its votes to nobody
 	}
 	wasLocked := p.locked
-	p.node.audit()
+	p.checkChain()
 	switch {
 	case len(p.core.Evidence()) > 0:
 		w.fail("%s holds evidence against honest v%d: %s", p.name, p.core.Evidence()[0].Validator, p.core.Evidence()[0].Kind)
@@ -129,7 +129,7 @@ func (p *process) audit(view consensus.View) {
 	p.reachIf(Failover, view.Counts.Failovers > before.Counts.Failovers)
 	p.reachIf(Adoption, view.Counts.Adopted > before.Counts.Adopted)
 	p.reachIf(Revocation, view.Counts.Revoked > before.Counts.Revoked)
-	p.reachIf(Backfill, view.Counts.Fetched > before.Counts.Fetched)
+	p.reachIf(CatchUp, view.Counts.Fetched > before.Counts.Fetched)
 	p.reachIf(Restore, view.Counts.Restored > before.Counts.Restored)
 }
 

@@ -24,30 +24,30 @@ type wallets struct {
 	sends []*send
 	// transfers are all that were signed, accepted or not.
 	transfers []chain.Payment
-	batches   map[batchKey]*batch
-	// undecided holds the batches that are not final yet, nor past their last slot.
-	undecided []*batch
+	subBlocks map[laneMark]*subBlock
+	// undecided holds the sub-blocks that are not final yet, nor past their last slot.
+	undecided []*subBlock
 }
 
 // A send is an accepted payment.
 type send struct {
 	chain.Payment
-	batch *batch
+	subBlock *subBlock
 }
 
-type batchKey struct {
+type laneMark struct {
 	lane chain.Validator
 	mark chain.Mark
 }
 
-// A batch is what acceptances say that one sub-block holds.
-type batch struct {
-	batchKey
+// A subBlock is one as its acceptances describe it.
+type subBlock struct {
+	laneMark
 	owner      *process
 	acceptedAt time.Duration
 	lastSlot   chain.Slot
 	sends      []*send
-	// Once in the locked chain or reported dropped, a batch may never be the other.
+	// Once in the locked chain or reported dropped, it may never be the other.
 	locked, dropped bool
 }
 
@@ -110,11 +110,11 @@ func (ws *wallets) submit(payment chain.Payment) {
 }
 
 func (ws *wallets) accepted(owner *process, payment chain.Payment, acceptance api.Acceptance) {
-	w, key := ws.w, batchKey{acceptance.Lane, acceptance.Mark}
-	b := ws.batches[key]
+	w, key := ws.w, laneMark{acceptance.Lane, acceptance.Mark}
+	b := ws.subBlocks[key]
 	if b == nil {
-		b = &batch{batchKey: key, owner: owner, acceptedAt: w.now, lastSlot: acceptance.LastSlot}
-		ws.batches[key], ws.undecided = b, append(ws.undecided, b)
+		b = &subBlock{laneMark: key, owner: owner, acceptedAt: w.now, lastSlot: acceptance.LastSlot}
+		ws.subBlocks[key], ws.undecided = b, append(ws.undecided, b)
 	}
 	if b.owner != owner || b.lastSlot != acceptance.LastSlot {
 		w.fail("%s has used mark %v twice", owner.name, acceptance.Mark)
@@ -137,8 +137,8 @@ func (ws *wallets) enquire() {
 // dropped notes that a node has said that a send will never take effect.
 func (ws *wallets) dropped(s *send) {
 	// An expired purchase may still be included, as void.
-	if s.batch.lastSlot < s.Expiry.LastSlot() && ws.w.record.settlement(s.ID, ws.w.record.tip()) == nil {
-		s.batch.dropped = true
+	if s.subBlock.lastSlot < s.Expiry.LastSlot() && ws.w.record.settlement(s.ID, ws.w.record.tip()) == nil {
+		s.subBlock.dropped = true
 		ws.w.reached[Drop]++
 	}
 }
@@ -146,7 +146,7 @@ func (ws *wallets) dropped(s *send) {
 // locked checks the promises about acceptances against the next locked partial block.
 func (ws *wallets) locked(p *partial) {
 	w := ws.w
-	for _, b := range p.batches {
+	for _, b := range p.subBlocks {
 		if b.locked = true; b.dropped {
 			w.fail("%v holds sub-block %v of v%d, which was reported dropped", p, b.mark, b.lane)
 		}
@@ -154,7 +154,7 @@ func (ws *wallets) locked(p *partial) {
 	if !p.Closes {
 		return
 	}
-	ws.undecided = slices.DeleteFunc(ws.undecided, func(b *batch) bool {
+	ws.undecided = slices.DeleteFunc(ws.undecided, func(b *subBlock) bool {
 		switch {
 		case w.weather == stormy:
 		case w.now-b.acceptedAt > verdictLimit:

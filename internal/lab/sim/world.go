@@ -46,7 +46,7 @@ func newWorld(seed uint64, transcript io.Writer) *world {
 	w.plan = drawPlan(w.dice)
 	w.cast = newCast(w.size, seed%transferEvery == 0)
 	w.record, w.network = newRecord(w), newNetwork(w)
-	w.wallets = wallets{w: w, batches: map[batchKey]*batch{}}
+	w.wallets = wallets{w: w, subBlocks: map[laneMark]*subBlock{}}
 	for i := range w.size {
 		w.validators = append(w.validators, newValidator(w, chain.Validator(i)))
 	}
