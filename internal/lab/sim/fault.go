@@ -203,5 +203,3 @@ func (w *world) group(first *validator, size int) []*validator {
 	}
 	return group
 }
-
-func (v *validator) String() string { return v.name }

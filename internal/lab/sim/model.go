@@ -74,6 +74,20 @@ func (r *record) pay(p *partial, s *send) chain.Outcome {
 	return chain.Paid
 }
 
+// takeTurn uses up a transfer's nonce in the model, if it is the payer's next.
+func (r *record) takeTurn(p *partial, payer int, nonce uint64) bool {
+	switch {
+	case nonce > p.nonces[payer] && r.w.weather == fair:
+		r.w.fail("%v holds account %d's transfer %d before its turn, without a fault", p, payer, nonce)
+	case nonce != p.nonces[payer] || !p.opened[payer]:
+		r.w.reached[VoidTransfer]++
+		return false
+	}
+	r.w.reached[Transfer]++
+	p.nonces[payer]++
+	return true
+}
+
 // settlement returns the receipt that settles a purchase in the chain that ends at tip, or nil.
 func (r *record) settlement(id chain.ID, tip *partial) *api.Receipt {
 	for _, s := range r.settlements[id] {

@@ -1,14 +1,10 @@
 package sim
 
 import (
-	"crypto/ecdsa"
-	"crypto/sha256"
 	"fmt"
 	"time"
 
-	"kestrel/chain"
 	"kestrel/internal/protocol/consensus"
-	"kestrel/internal/state/genesis"
 )
 
 // Weather says how hard a run is, and so which promises bind in it.
@@ -73,43 +69,4 @@ func (p plan) majority() int { return p.size/2 + 1 }
 func (p plan) String() string {
 	return fmt.Sprintf("%s until %v: %d validators (%d may forget), %d read nodes, latency %v, sync %v, loss %v, checkpoint every %d, retain %d",
 		p.weather, p.healAt.Round(ms), p.size, p.forgetful, p.readerCount, p.latency, p.syncTime, p.unruly, p.checkpointEvery, p.retain)
-}
-
-const (
-	// There are few accounts with little money, so that order decides outcomes.
-	// Those beyond openingAccounts are opened by their first receipt.
-	accountCount    = 6
-	openingAccounts = 4
-	openingBalance  = 100
-)
-
-// A cast is a genesis with all its keys.
-type cast struct {
-	genesis                    *genesis.Genesis
-	validatorKeys, accountKeys []chain.PrivateKey
-	ethereumKeys               []*ecdsa.PrivateKey
-	addresses                  []chain.Address
-}
-
-func newCast(size int, transfers bool) *cast {
-	c := new(cast)
-	var validators []chain.PublicKey
-	var accounts []chain.Account
-	for i := range size {
-		c.validatorKeys = append(c.validatorKeys, chain.NewKey(sha256.Sum256(fmt.Append(nil, "validator ", i))))
-		validators = append(validators, c.validatorKeys[i].Public())
-	}
-	for i := range accountCount {
-		c.accountKeys = append(c.accountKeys, chain.NewKey(sha256.Sum256(fmt.Append(nil, "account ", i))))
-		c.addresses = append(c.addresses, c.accountKeys[i].Public().Address())
-		accounts = append(accounts, chain.Account{Address: c.addresses[i], Balance: openingBalance})
-	}
-	if accounts = accounts[:openingAccounts]; transfers {
-		accounts = append(accounts, c.addEthereum()...)
-	}
-	var err error
-	if c.genesis, err = genesis.Build("simulated", validators, accounts); err != nil {
-		panic(err)
-	}
-	return c
 }

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"math/big"
 	"slices"
 	"time"
 
@@ -21,7 +20,7 @@ type record struct {
 	partials  map[chain.Hash]*partial
 	locked    []*partial // by seq
 	proposals []*partial
-	voters    map[chain.Ballot]*big.Int
+	voters    map[chain.Ballot]map[chain.Validator]bool
 	// settlements lists where each purchase was settled, on any branch.
 	settlements map[chain.ID][]settlement
 	// outage says that no validator has been left to vouch for the others since the last lock.
@@ -81,7 +80,7 @@ func newRecord(w *world) record {
 	}
 	return record{
 		w: w, partials: map[chain.Hash]*partial{origin.Hash: origin}, locked: []*partial{origin},
-		voters: map[chain.Ballot]*big.Int{}, settlements: map[chain.ID][]settlement{},
+		voters: map[chain.Ballot]map[chain.Validator]bool{}, settlements: map[chain.ID][]settlement{},
 	}
 }
 
@@ -142,10 +141,10 @@ func (r *record) learn(row []byte) *partial {
 func (r *record) vote(voter *process, ballot chain.Ballot) {
 	w, voters := r.w, r.voters[ballot]
 	if voters == nil {
-		voters = new(big.Int)
+		voters = map[chain.Validator]bool{}
 		r.voters[ballot] = voters
 	}
-	if voters.Bit(int(voter.index)) == 1 {
+	if voters[voter.index] {
 		return
 	}
 	p := r.find(ballot.Hash)
@@ -155,12 +154,8 @@ func (r *record) vote(voter *process, ballot chain.Ballot) {
 	case !p.extends(voter.owed):
 		w.fail("%s votes for %v without %v, which was locked before it started", voter.name, p, voter.owed)
 	}
-	voters.SetBit(voters, int(voter.index), 1)
-	count := 0
-	for i := range w.size {
-		count += int(voters.Bit(i))
-	}
-	if count >= w.majority() && !r.isLocked(p) {
+	voters[voter.index] = true
+	if len(voters) >= w.majority() && !r.isLocked(p) {
 		w.say("a majority has signed %v in term %v", p, term(ballot.Term))
 		r.lock(p, ballot.Term)
 	}

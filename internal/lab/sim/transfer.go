@@ -2,36 +2,14 @@ package sim
 
 import (
 	"crypto/ecdsa"
-	"crypto/sha256"
-	"fmt"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/crypto"
 
 	"kestrel/api"
 	"kestrel/chain"
 )
-
-const (
-	// One seed in transferEvery has Ethereum accounts, which follow the others.
-	// The last of them is opened by its first receipt.
-	transferEvery    = 4
-	ethereumAccounts = 3
-	allAccounts      = accountCount + ethereumAccounts
-)
-
-// addEthereum gives the cast its Ethereum keys, and returns the opening accounts among them.
-func (c *cast) addEthereum() (opening []chain.Account) {
-	for i := range ethereumAccounts {
-		secret := sha256.Sum256(fmt.Append(nil, "Ethereum account ", i))
-		key := crypto.ToECDSAUnsafe(secret[:])
-		c.ethereumKeys, c.addresses = append(c.ethereumKeys, key), append(c.addresses, chain.Address(crypto.PubkeyToAddress(key.PublicKey)))
-		opening = append(opening, chain.Account{Address: c.addresses[accountCount+i], Balance: openingBalance})
-	}
-	return opening[:ethereumAccounts-1]
-}
 
 // transfer sends a few transfers in a row, through one lane or several, or an old one again. It takes
 // the nonce from any lane, and now and then is off by one, so nonces collide and leave gaps.
@@ -75,18 +53,4 @@ func (ws *wallets) signTransfer(key *ecdsa.PrivateKey, nonce uint64, lane chain.
 func outOfTurn(payment *chain.Payment, refusal *api.Error) bool {
 	return payment.Transfer != nil &&
 		slices.Contains([]api.Code{api.CodeNonceTooLow, api.CodeNonceTooHigh, api.CodeNonceReused, api.CodeInsufficientFunds}, refusal.Code)
-}
-
-// takeTurn uses up a transfer's nonce in the model, if it is the payer's next.
-func (r *record) takeTurn(p *partial, payer int, nonce uint64) bool {
-	switch {
-	case nonce > p.nonces[payer] && r.w.weather == fair:
-		r.w.fail("%v holds account %d's transfer %d before its turn, without a fault", p, payer, nonce)
-	case nonce != p.nonces[payer] || !p.opened[payer]:
-		r.w.reached[VoidTransfer]++
-		return false
-	}
-	r.w.reached[Transfer]++
-	p.nonces[payer]++
-	return true
 }

@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"crypto/ecdsa"
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"kestrel/chain"
+	"kestrel/internal/state/genesis"
+)
+
+const (
+	// There are few accounts with little money, so that order decides outcomes.
+	// Those beyond openingAccounts are opened by their first receipt.
+	accountCount    = 6
+	openingAccounts = 4
+	openingBalance  = 100
+
+	// One seed in transferEvery has Ethereum accounts, which follow the others.
+	// The last of them is opened by its first receipt.
+	transferEvery    = 4
+	ethereumAccounts = 3
+	allAccounts      = accountCount + ethereumAccounts
+)
+
+// A cast is a genesis with all its keys.
+type cast struct {
+	genesis                    *genesis.Genesis
+	validatorKeys, accountKeys []chain.PrivateKey
+	ethereumKeys               []*ecdsa.PrivateKey
+	addresses                  []chain.Address
+}
+
+func newCast(size int, transfers bool) *cast {
+	c := new(cast)
+	var validators []chain.PublicKey
+	var accounts []chain.Account
+	for i := range size {
+		c.validatorKeys = append(c.validatorKeys, chain.NewKey(sha256.Sum256(fmt.Append(nil, "validator ", i))))
+		validators = append(validators, c.validatorKeys[i].Public())
+	}
+	for i := range accountCount {
+		c.accountKeys = append(c.accountKeys, chain.NewKey(sha256.Sum256(fmt.Append(nil, "account ", i))))
+		c.addresses = append(c.addresses, c.accountKeys[i].Public().Address())
+		accounts = append(accounts, chain.Account{Address: c.addresses[i], Balance: openingBalance})
+	}
+	if accounts = accounts[:openingAccounts]; transfers {
+		accounts = append(accounts, c.addEthereum()...)
+	}
+	var err error
+	if c.genesis, err = genesis.Build("simulated", validators, accounts); err != nil {
+		panic(err)
+	}
+	return c
+}
+
+// addEthereum gives the cast its Ethereum keys, and returns the opening accounts among them.
+func (c *cast) addEthereum() (opening []chain.Account) {
+	for i := range ethereumAccounts {
+		secret := sha256.Sum256(fmt.Append(nil, "Ethereum account ", i))
+		key := crypto.ToECDSAUnsafe(secret[:])
+		c.ethereumKeys, c.addresses = append(c.ethereumKeys, key), append(c.addresses, chain.Address(crypto.PubkeyToAddress(key.PublicKey)))
+		opening = append(opening, chain.Account{Address: c.addresses[accountCount+i], Balance: openingBalance})
+	}
+	return opening[:ethereumAccounts-1]
+}

@@ -1,0 +1,150 @@
+package sim
+
+import (
+	"errors"
+	"reflect"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/protocol/consensus"
+	"kestrel/internal/state/replica"
+)
+
+// staleLimit is how long a validator that lacks a locked partial block may still call itself current.
+const staleLimit = 2 * time.Second
+
+// checkChain holds the node's chain against the record, if it has changed.
+func (n *node) checkChain() {
+	if n.changed != nil {
+		select {
+		case <-n.changed:
+		default:
+			return
+		}
+	}
+	n.changed = n.replica.Changed()
+	w, tips := n.w, n.replica.Tips()
+	shown, locked, final := w.record.find(tips.Shown.Hash), w.record.find(tips.Locked.Hash), w.record.find(tips.Final.Hash)
+	switch {
+	case !w.record.isLocked(locked):
+		w.fail("%s calls %v locked, but no majority has signed one ballot that locks it", n.name, locked)
+	case !locked.extends(n.locked) || !shown.extends(locked):
+		w.fail("%s has left %v, which it had locked", n.name, n.locked)
+	case final != locked.final():
+		w.fail("%s calls %v final, with %v locked", n.name, final, locked)
+	}
+	n.shown, n.locked = shown, locked
+}
+
+// checkBalance compares one of the node's answers with the model.
+func (n *node) checkBalance(account int, level chain.Level) {
+	at := map[chain.Level]*partial{chain.Provisional: n.shown, chain.Locked: n.locked, chain.Final: n.locked.final()}[level]
+	if balance, position := n.replica.Balance(n.w.addresses[account], level); balance != at.balances[account] || position.Hash != at.Hash {
+		n.w.fail("%s gives account %d a %v balance of %d at %d, not %d at %v", n.name, account, level, balance, position.Seq, at.balances[account], at)
+	}
+	if row, _, _ := n.replica.Account(n.w.addresses[account], level); row.Nonce != at.nonces[account] {
+		n.w.fail("%s gives account %d a %v nonce of %d, not %d at %v", n.name, account, level, row.Nonce, at.nonces[account], at)
+	}
+}
+
+// checkVerdict asks what became of a send, compares that with the model, and
+// reports whether the node has said its last word.
+func (n *node) checkVerdict(s *send) (decided bool) {
+	w := n.w
+	answer, err := n.replica.Payment(s.ID, s.subBlock.lastSlot, false)
+	if errors.Is(err, replica.ErrPruned) && n.replica.Tips().Oldest > 1 {
+		return true
+	}
+	if !n.survives(err) {
+		return false
+	}
+	state, receipt := n.trueVerdict(s)
+	if answer.State != state || receipt != nil && !reflect.DeepEqual(answer.Receipt, receipt) {
+		w.fail("%s calls purchase %q %s %+v, not %s %+v", n.name, s.Reference, answer.State, answer.Receipt, state, receipt)
+	}
+	if state == api.StateDropped || state == api.StateExpired {
+		w.wallets.dropped(s)
+	}
+	return state == api.StateFinal || state == api.StateDropped || state == api.StateExpired
+}
+
+func (n *node) trueVerdict(s *send) (api.State, *api.Receipt) {
+	receipt, final := n.w.record.settlement(s.ID, n.shown), n.locked.final()
+	switch {
+	case receipt != nil && receipt.Seq <= final.Seq:
+		return api.StateFinal, receipt
+	case receipt != nil && receipt.Seq <= n.locked.Seq:
+		return api.StateLocked, receipt
+	case receipt != nil:
+		return api.StateProvisional, receipt
+	case !(final.Slot + 1).Start().Before(s.Expiry.Time()):
+		return api.StateExpired, nil
+	case final.Slot >= s.subBlock.lastSlot:
+		return api.StateDropped, nil
+	}
+	return api.StatePending, nil
+}
+
+// speakIn checks the fence: a process cannot know what earlier ones promised, so it must keep out of their rounds.
+func (p *process) speakIn(t chain.Term) {
+	if t.Round() <= p.barred {
+		p.w.fail("%s takes part in term %v, though it had reached round %d before it restarted", p.name, term(t), p.barred)
+	}
+	p.spoke = max(p.spoke, t.Round())
+}
+
+// checkStep checks what a step has changed.
+func (p *process) checkStep(view consensus.View) {
+	w, before := p.w, p.view
+	p.view, p.serving = view, view.Voting
+	locked := p.replica.Locked().Header
+	if c := p.replica.Certificate(locked.Seq); c != nil && w.size == 1 {
+		w.record.vote(p, c.Ballot) // alone, it sends its votes to nobody
+	}
+	wasLocked := p.locked
+	p.checkChain()
+	switch {
+	case len(p.core.Evidence()) > 0:
+		w.fail("%s holds evidence against honest v%d: %s", p.name, p.core.Evidence()[0].Validator, p.core.Evidence()[0].Kind)
+	case view.Counts.Rejected > 0:
+		w.fail("%s rejected an honest peer's message", p.name)
+	case view.Counts.Revoked > 0 && w.weather != stormy && p.owed.Seq == 0:
+		w.fail("%s, which never failed, revoked a partial block", p.name)
+	case view.Voting && !before.Voting && !w.record.find(p.replica.Head().Header.Hash).extends(p.owed):
+		w.fail("%s answers without %v, which was locked before it started", p.name, p.owed)
+	case p.steady() < view.FreshUntil && w.record.lockedFor(p.shown.Seq+1) > staleLimit:
+		w.fail("%s passes %v off as current", p.name, p.shown)
+	case p.steady() < view.FreshUntil && w.record.lockedFor(locked.Seq+1) > staleLimit:
+		w.fail("%s passes its lock on %v off as current", p.name, p.locked)
+	}
+	if view.Counts.Failovers > before.Counts.Failovers && w.weather != stormy && w.now > warmUp {
+		if w.failovers++; w.weather == fair || w.failovers > 1 {
+			w.fail("%s takes over from a healthy proposer", p.name)
+		}
+	}
+	p.noteMoments(before, wasLocked)
+}
+
+// noteMoments tells the world which moments a step has reached.
+func (p *process) noteMoments(before consensus.View, wasLocked *partial) {
+	view := p.view
+	if view.Term != before.Term {
+		p.w.say("%s is in term %v", p.name, term(view.Term))
+	}
+	p.reachIf(Rejoin, view.Voting != before.Voting)
+	p.reachIf(NewTerm, view.Term != before.Term)
+	p.reachIf(Lock, p.locked != wasLocked)
+	p.reachIf(Proposal, view.Counts.Proposed > before.Counts.Proposed)
+	p.reachIf(Failover, view.Counts.Failovers > before.Counts.Failovers)
+	p.reachIf(Adoption, view.Counts.Adopted > before.Counts.Adopted)
+	p.reachIf(Revocation, view.Counts.Revoked > before.Counts.Revoked)
+	p.reachIf(CatchUp, view.Counts.Fetched > before.Counts.Fetched)
+	p.reachIf(Restore, view.Counts.Restored > before.Counts.Restored)
+}
+
+func (v *validator) reachIf(moment Moment, reached bool) {
+	if reached {
+		v.w.reach(moment, v)
+	}
+}
