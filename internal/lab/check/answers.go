@@ -9,9 +9,9 @@ import (
 	"kestrel/internal/lab/history"
 )
 
-// place checks a position that a node named at some level, and reports whether
+// checkPosition checks a position that a node named at some level, and reports whether
 // the chain has it. Of a state that the chain does not have, the model knows nothing.
-func (h *host) place(node string, at time.Time, p chain.Position, level chain.Level) bool {
+func (h *host) checkPosition(node string, at time.Time, p chain.Position, level chain.Level) bool {
 	const evidence = "%s showed partial block %d, %v, as %v; the recorded chain ends at %d"
 	switch {
 	case h.has(p) && level == chain.Final && !h.partials[p.Seq].header.Closes:
@@ -29,12 +29,12 @@ func (h *host) place(node string, at time.Time, p chain.Position, level chain.Le
 	return false
 }
 
-// asOf checks the position that an answer reflects, and reports whether the chain has it.
-func (h *host) asOf(e history.Exchange, asOf api.AsOf, level chain.Level) bool {
+// checkAsOf checks the position that an answer reflects, and reports whether the chain has it.
+func (h *host) checkAsOf(e history.Exchange, asOf api.AsOf, level chain.Level) bool {
 	if !asOf.Stale {
 		h.checkCurrent(e, asOf.Seq)
 	}
-	return h.place(e.Node, e.Answered, asOf.Position, level)
+	return h.checkPosition(e.Node, e.Answered, asOf.Position, level)
 }
 
 // compareReceipt returns the chain's payment if the receipt names its place.
@@ -70,7 +70,7 @@ func (h *host) reply(e history.Exchange, id chain.ID, lastSlot chain.Slot, r *hi
 		return
 	}
 	// What the node can have known to be final. Off the chain, only the chain's end bounds that.
-	onChain, known := h.asOf(e, r.AsOf, chain.Provisional), h.tip()
+	onChain, known := h.checkAsOf(e, r.AsOf, chain.Provisional), h.tip()
 	if onChain {
 		known = h.lastClosed(r.AsOf.Seq)
 	}
@@ -142,9 +142,9 @@ func (c *checker) checkExpired(node string, id chain.ID, known *chain.Header) {
 
 func (h *host) status(t *history.Tip) {
 	h.figures.Tips++
-	h.asOf(t.Exchange, t.Result.AsOf, chain.Provisional)
-	h.place(t.Node, t.Answered, t.Result.Locked, chain.Locked)
-	h.place(t.Node, t.Answered, t.Result.Final, chain.Final)
+	h.checkAsOf(t.Exchange, t.Result.AsOf, chain.Provisional)
+	h.checkPosition(t.Node, t.Answered, t.Result.Locked, chain.Locked)
+	h.checkPosition(t.Node, t.Answered, t.Result.Final, chain.Final)
 }
 
 // A balanceClaim waits until the model is run again and reaches its seq.
@@ -158,7 +158,7 @@ type balanceClaim struct {
 func (h *host) balance(b *history.Balance) {
 	h.figures.Balances++
 	r := &b.Result
-	if h.asOf(b.Exchange, r.AsOf, r.Level) {
+	if h.checkAsOf(b.Exchange, r.AsOf, r.Level) {
 		h.balances = append(h.balances, balanceClaim{b.Node, r.AsOf.Seq, r.Account, r.Balance})
 	}
 	if r.Proof == nil {

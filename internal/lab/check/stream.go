@@ -51,7 +51,7 @@ func (h *host) subscribed(r *history.Subscribed) error {
 		h.streams[r.Subscriber] = s
 	}
 	s.node, s.filter, s.lateHeartbeats = r.Node, h.newFilter(&r.Params), 0
-	h.asOf(r.Exchange, r.Result.AsOf, chain.Provisional)
+	h.checkAsOf(r.Exchange, r.Result.AsOf, chain.Provisional)
 	return nil
 }
 
@@ -88,7 +88,7 @@ func (h *host) event(e *history.Event) error {
 
 func (h *host) partial(s *stream, e *history.Event) {
 	const evidence = "%v got partial block %d, %v, after %d, %v"
-	p, onChain := e.Position, h.place(s.node, e.At, e.Position, chain.Provisional)
+	p, onChain := e.Position, h.checkPosition(s.node, e.At, e.Position, chain.Provisional)
 	if p.Seq == 0 || p.Seq > h.tip().Seq+1 && len(s.shown) == 0 {
 		h.violate(Durable, "something locked or final is not in the chain", "%v began at partial block %d", s, p.Seq)
 		return
@@ -126,8 +126,7 @@ func (h *host) checkSigned(s *stream, e *history.Event) {
 		}
 	}
 	if c := e.Certificate; c != nil {
-		certified := chain.Position{Seq: c.Seq, Hash: c.Hash}
-		if c.Seq < e.Position.Seq || c.Seq <= h.tip().Seq && h.partials[c.Seq].header.Hash != c.Hash || !h.certifies(c, certified) {
+		if c.Seq < e.Position.Seq || c.Seq <= h.tip().Seq && h.partials[c.Seq].header.Hash != c.Hash || h.network.VerifyCertificate(c) != nil {
 			h.violate(Durable, "a certificate is false", "%v, partial block %d", s, e.Position.Seq)
 		}
 	}
@@ -136,7 +135,7 @@ func (h *host) checkSigned(s *stream, e *history.Event) {
 // confirm checks a position that the event raises to a level. It returns where in shown it is, or -1.
 func (h *host) confirm(s *stream, e *history.Event, level chain.Level) int {
 	const evidence = "%v was told that partial block %d is %v, with its head at %d"
-	h.place(s.node, e.At, e.Position, level)
+	h.checkPosition(s.node, e.At, e.Position, level)
 	h.checkSigned(s, e)
 	i := s.find(e.Position)
 	switch seq, head := e.Position.Seq, s.head().Seq; {
@@ -206,7 +205,7 @@ func (h *host) revoked(s *stream, e *history.Event) {
 // reset is a gap too, but an announced one. It leaves all that was not final in doubt.
 func (h *host) reset(s *stream, e *history.Event) {
 	h.upset(e.At, s.node, HonestStream, "a stream was reset, without a fault", "%v to partial block %d", s, e.Position.Seq)
-	h.place(s.node, e.At, e.Position, chain.Final)
+	h.checkPosition(s.node, e.At, e.Position, chain.Final)
 	if len(s.shown) > 0 && e.Position.Seq < s.locked {
 		h.violate(AnnouncedRollback, "something locked was revoked", "%v was reset to partial block %d with %d locked", s, e.Position.Seq, s.locked)
 	}
