@@ -14,6 +14,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [when-a-lane-cuts](when-a-lane-cuts.md) | Lanes cut on the proposer's beat, not on a timer. Both were built. |
 | [overload](overload.md) | The first gate: no configured capacity, and signature checks do all the waiting. |
 | [capacity](capacity.md) | Capacity is speed while busy, not throughput; and a backlog delays payments instead of losing them. Both gates were built. |
+| [nonce-table](nonce-table.md) | A lane looks a nonce up in one table, not in one for each expiry. The gain was not measured alone. |
 | [coming-back](coming-back.md) | When a node that was away may call itself current, and how fast it gets there. |
 | [lying-validators](lying-validators.md) | What one liar could do to the first core, and what it still can. |
 | **State** | |
@@ -27,6 +28,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [ten-thousand-shops](ten-thousand-shops.md) | Ten thousand subscriptions on one node. |
 | [api-cost](api-cost.md) | What a send costs, and which libraries parse it. |
 | [client-trust](client-trust.md) | What a client proves, and what it takes on trust. |
+| [silent-connections](silent-connections.md) | A power loss closes no connection, and two Go clients kept theirs. |
 | [ethereum](ethereum.md) | Ethereum transfers as a thin edge. |
 | [devnet-page](devnet-page.md) | Letting a person see a revocation. |
 | **Speed** | |

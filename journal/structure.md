@@ -45,10 +45,17 @@ A verdict is now only final or dropped; what a lane says at once is an `answer`.
 part of the node's room is its `quota`. A revocation is the event, and what it takes back a `revokedFrame`.
 [The architecture](../docs/architecture.md#words) lists the words.
 
+## A third reading: state, the simulator and the checker
+
+`genesis` also held key files, so a wallet loaded its key through it. Those are now `keyfile`. An image's balances and nonces had the same
+encoding written twice, and share `sparseList`. The replica decodes most rows through `load`, and packs a receipt's seq and index in `place`.
+The simulator had its own meanings for batch (a sub-block), backfill (catching up) and audit (its checks), and has them no longer.
+
 ## Left as it is
 
 - A node has a history, and so has a run. The second is in a flag and a command that scripts use, and is the usual word among checkers.
 - The documents say "read node", and the command says `reader`. Its package and identifiers follow the command.
 - `rpc` and `peer` each have a lobby that groups connections by address. One refuses newcomers and the other evicts, so they share six lines.
+- Replay is both what the ledger's memory guards against and what a start does with stored frames. Each is the usual word.
 - `audit/` repeats the protocol and the checker on purpose.
 - The module is named `kestrel`, so another module needs a `replace` line to import `client`.
