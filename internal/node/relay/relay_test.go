@@ -111,14 +111,16 @@ func (r *rig) grow() {
 }
 
 // await polls, and if the chain is to grow, adds a partial block every tenth of a second.
+// It goes by the clock, because read nodes rightly call a chain stale that lags its own slots.
 func (r *rig) await(what string, grow bool, done func() bool) {
 	r.Helper()
-	for i, deadline := 0, time.Now().Add(patience); !done(); i++ {
+	for due, deadline := time.Now(), time.Now().Add(patience); !done(); {
 		if time.Now().After(deadline) {
 			r.Fatalf("never saw %s", what)
 		}
-		if grow && i%10 == 0 {
+		if grow && !time.Now().Before(due) {
 			r.grow()
+			due = due.Add(chain.PartialInterval)
 		}
 		time.Sleep(chain.PartialInterval / 10)
 	}
