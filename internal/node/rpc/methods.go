@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/go-json-experiment/json/jsontext"
-
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/node/openrpc"
@@ -43,7 +41,11 @@ const (
 	bodiesCost  = 2000
 )
 
-func (c *call) discover(*struct{}) *api.Error { return c.reply(jsontext.Value(openrpc.Document())) }
+// discover bypasses the encoder, which would parse the whole document again for each call.
+func (c *call) discover(*struct{}) *api.Error {
+	c.finish(append(append(c.opening("result"), openrpc.Document()...), '}'))
+	return nil
+}
 
 func (c *call) network(*struct{}) *api.Error {
 	return c.reply(api.Network{ChainID: c.server.network.ID, Genesis: c.server.network.Genesis, AsOf: c.server.asOf(&c.health)})
