@@ -2,12 +2,15 @@ package rpc_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/coder/websocket"
 	"github.com/santhosh-tekuri/jsonschema/v6"
@@ -121,6 +124,20 @@ func (d *description) hear(event api.EventType) {
 	}
 }
 
+// provenBalance asks while the chain grows, because a proof waits for a later block's state root.
+func (d *description) provenBalance() json.RawMessage {
+	var growing sync.WaitGroup
+	defer growing.Wait()
+	ctx, stop := context.WithCancel(d.t.Context())
+	defer stop()
+	growing.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+			d.node.Finalize()
+		}
+	})
+	return d.call(api.MethodBalance, api.BalanceParams{Account: d.Address(1), Proof: true})
+}
+
 func TestTheDescriptionListsEveryMethod(t *testing.T) {
 	var listed []string
 	for _, method := range discover(start(t, rpc.Limits{})).Methods {
@@ -163,11 +180,7 @@ func TestANodesAnswersMatchItsDescription(t *testing.T) {
 	}
 	equal(t, d.call(api.MethodSend, api.SendParams{Payment: forge(d.sign(d.Purchase(0, 1, 3))).Append(nil)}) == nil, true)
 
-	// A balance's proof needs a chain that grows by itself.
-	running := discover(newFixture(t, rpc.Limits{}))
-	running.called = d.called
-	running.Run()
-	balance := running.call(api.MethodBalance, api.BalanceParams{Account: d.Address(1), Proof: true})
+	balance := d.provenBalance()
 	equal(t, bytes.Contains(balance, []byte(`"proof"`)), true)
 	equal(t, strings.Join(slices.Sorted(maps.Keys(d.called)), " "), strings.Join(rpc.KestrelMethods(), " "))
 

@@ -52,14 +52,16 @@ func TestLateAnswersCountAgainstABatchsSize(t *testing.T) {
 }
 
 func TestUnreadAnswersOverHTTPShareTheBudget(t *testing.T) {
-	f := start(t, rpc.Limits{TotalBacklogBytes: 10 << 20})
+	// An answer has up to 8 MiB. The rest of the budget is more than the system's buffers can take off the node.
+	f := start(t, rpc.Limits{TotalBacklogBytes: 15 << 20})
 	request := batchOf(`{"jsonrpc":"2.0","id":1,"method":"rpc.discover"}`, 1000)
 	refused := func() bool {
 		_, body := f.http("POST", "/", batchOf(`{"jsonrpc":"2.0","id":1,"method":"rpc.discover"}`, 20))
 		return strings.Contains(body, "waiting to be read")
 	}
 	var deaf []net.Conn
-	until(t, "large answers are refused", func() bool {
+	for range 2 {
+		until(t, "there is room for large answers", func() bool { return !refused() })
 		conn, err := net.Dial("tcp", strings.TrimPrefix(f.node.URL, "http://"))
 		must(t, err)
 		deaf = append(deaf, conn)
@@ -67,8 +69,8 @@ func TestUnreadAnswersOverHTTPShareTheBudget(t *testing.T) {
 		must(t, err)
 		_, err = conn.Read(make([]byte, 1))
 		must(t, err)
-		return refused()
-	})
+	}
+	equal(t, refused(), true)
 	wantState(t, f.send(f.sign(f.Purchase(0, 1, 1))), api.StateAccepted)
 	for _, conn := range deaf {
 		conn.Close()
