@@ -3,6 +3,7 @@ package validator
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel/api"
@@ -27,6 +28,9 @@ const (
 type door struct {
 	*batcher[caller]
 	node *node
+	// closed is set when the validator begins to stop. It then stays until no caller is inside.
+	closed atomic.Bool
+	inside atomic.Int64
 
 	mu   sync.Mutex
 	gate lane.Gate
@@ -54,19 +58,26 @@ func newDoor(n *node) *door {
 
 func (d *door) enter(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
 	now := d.node.steady()
-	if d.away(now) {
+	if d.closed.Load() || d.away(now) {
 		reply(api.Acceptance{}, consensus.ErrCutOff())
 		return
 	}
 	d.mu.Lock()
 	wait, ok := d.gate.Enter(now, payment.Payer)
 	d.mu.Unlock()
-	switch c := (caller{payment, reply}); {
+	switch {
 	case !ok:
 		reply(api.Acceptance{}, overloaded(wait))
 	case now >= d.node.currentView().AcceptUntil:
 		reply(api.Acceptance{}, d.blame(consensus.ErrCutOff()))
-	case d.wait() > maxDoorWait || !d.add(c, 1):
+	default:
+		d.letIn(caller{payment, reply})
+	}
+}
+
+func (d *door) letIn(c caller) {
+	d.inside.Add(1)
+	if d.wait() > maxDoorWait || !d.add(c, 1) {
 		d.answer(c, admission{refusal: overloaded(chain.SlotDuration)})
 	}
 }
@@ -126,11 +137,12 @@ func (d *door) answer(c caller, a admission) {
 	d.gate.Settle(c.payment.Payer, a.placed)
 	d.mu.Unlock()
 	c.reply(a.acceptance, d.blame(a.refusal))
+	d.inside.Add(-1)
 }
 
 // blame rewords "cut off" under overload. The chain is then late for every lane, so wallets must wait and not move.
 func (d *door) blame(refusal *api.Error) *api.Error {
-	if refusal == nil || refusal.Code != api.CodeCutOff {
+	if refusal == nil || refusal.Code != api.CodeCutOff || d.closed.Load() {
 		return refusal
 	}
 	d.mu.Lock()

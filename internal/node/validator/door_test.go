@@ -16,10 +16,16 @@ import (
 	"kestrel/internal/state/replica"
 )
 
+// open returns a validator that has yet to serve, for a test to reach into.
+func (n *network) open(v int) *node {
+	opened := &node{Config: n.config(v), self: chain.Validator(v), started: time.Now(), events: make(chan func(), maxEvents)}
+	must(daemon.Open(opened.Settings, replica.Options{}, opened.load))
+	return opened
+}
+
 func TestAReplayDoesNotCountAgainstItsPayer(t *testing.T) {
 	alone := &network{Network: chaintest.NewNetwork(1, 2, 0), t: t, peers: []string{"127.0.0.1:0"}, members: []*member{{dir: t.TempDir()}}}
-	n := &node{Config: alone.config(0), started: time.Now(), events: make(chan func(), maxEvents)}
-	must(daemon.Open(n.Settings, replica.Options{}, n.load))
+	n := alone.open(0)
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan error)
 	go func() { ended <- errors.Join(n.serve(ctx), n.daemon.Close()) }()
@@ -36,6 +42,28 @@ func TestAReplayDoesNotCountAgainstItsPayer(t *testing.T) {
 	})
 	if !first.placed || replay.placed || replay.refusal != nil || replay.acceptance != first.acceptance {
 		t.Errorf("the payment got %+v, and its replay %+v", first, replay)
+	}
+}
+
+func TestAValidatorStaysUntilItHasAnsweredThoseInsideItsDoor(t *testing.T) {
+	others := newNetwork(t, 3)
+	others.stop(0)
+	n := others.open(0)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	ended, serving := make(chan error, 1), make(chan struct{})
+	go func() { ended <- errors.Join(n.serve(ctx), n.daemon.Close()) }()
+	others.pay(1, 0)
+	n.events <- func() { close(serving) }
+	<-serving
+
+	answered := make(chan struct{}, 1)
+	n.door.setLinger(leaveLimit / 2) // as if the checks lagged
+	n.door.letIn(caller{others.sign(others.purchase(), 0), func(api.Acceptance, *api.Error) { answered <- struct{}{} }})
+	stop()
+	must(0, <-ended)
+	if len(answered) == 0 {
+		t.Error("the caller got no answer")
 	}
 }
 

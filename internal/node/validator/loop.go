@@ -33,13 +33,14 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 	var observedAt time.Duration
 	pace := lane.Meter{Memory: chain.SlotDuration, Sample: chain.MaxPartialPayments / 2}
 	var chores chores
-	for !n.core.Left() {
+	for !n.core.Left() || n.door.inside.Load() > 0 {
 		first := func() {}
 		select {
 		case first = <-n.events:
 		case <-timer.C:
 		case <-stop:
 			n.Log.Info("stopping: handing over the proposer's turn")
+			n.door.closed.Store(true)
 			n.core.Leave()
 			stop, leaveBy = nil, time.After(leaveLimit)
 		case <-leaveBy:
