@@ -20,6 +20,8 @@ const (
 	maxDoorWait = 250 * time.Millisecond
 	// Load does not keep a lane closed for longer than awayAfter.
 	awayAfter = time.Second
+	// newsDelay is how long a rise in the other lanes' demand takes to be known here.
+	newsDelay = 400 * time.Millisecond
 )
 
 // The door admits payments for our own lane. It refuses all that it can before
@@ -36,6 +38,8 @@ type door struct {
 	gate lane.Gate
 	// awayFrom is awayAfter the time up to which the lane has been open, or 0 if it never was.
 	awayFrom time.Duration
+	// blindUntil is newsDelay after this lane was last closed while most others had no demand.
+	blindUntil time.Duration
 }
 
 type caller struct {
@@ -159,7 +163,27 @@ func (d *door) observe(core *consensus.Core, checks lane.Workload, loop *lane.Me
 	defer d.mu.Unlock()
 	checks.Capacity += d.gate.Admitted() // our own lane's payments are checked here instead
 	shared, demands := core.ShareLoad(checks, loop, d.gate.Demand())
+	d.foresee(demands)
 	d.gate.Observe(d.node.steady(), shared, demands)
+}
+
+// foresee raises the other lanes' demands to ours when a halt has just ended. The wallets that waited
+// come to all lanes at once, and by the time that we heard of it the chain would be choked again.
+func (d *door) foresee(others []float64) {
+	now, idle := d.node.steady(), 0
+	for _, demand := range others {
+		if demand == 0 {
+			idle++
+		}
+	}
+	if now >= d.node.currentView().AcceptUntil && 2*idle > len(others) {
+		d.blindUntil = now + newsDelay
+	}
+	if now < d.blindUntil {
+		for i := range others {
+			others[i] = max(others[i], d.gate.Demand())
+		}
+	}
 }
 
 func (d *door) limit() float64 {

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -28,6 +29,10 @@ const (
 	// maxUncertified bounds the partial blocks held while waiting for their certificate.
 	maxUncertified  = 2 * maxHistoryRun
 	maxSnapshotSize = 1 << 31
+	// A source feeds at most fanOut peers at once, each for as long as it asks again within seatFor.
+	// It turns others away, to those whom it has fed, but none for longer than answerPatience.
+	fanOut  = 2
+	seatFor = 500 * time.Millisecond
 )
 
 // catchUp fetches what is already locked. It trusts no peer: history counts
@@ -112,15 +117,37 @@ func (c *Core) endRequest() {
 // serveHistory answers each peer's latest request, once it has paid for the answers before.
 func (c *Core) serveHistory() {
 	for v, p := range c.roster.others() {
-		if p.wants != nil && p.paidUpAt <= c.now.Steady {
+		if p.wants == nil || p.paidUpAt > c.now.Steady {
+			continue
+		}
+		if c.turnsAway(p) {
+			c.Host.Send(v, p.charge(c.now.Steady, encodeHistory(nil, nil)))
+		} else {
 			size := chunkSize
-			if p.answeredAt > 0 && c.now.Steady-p.answeredAt < answerPatience/(boost+1) {
+			if p.answeredWithin(c.now.Steady, answerPatience/(boost+1)) {
 				size *= boost
 			}
 			c.Host.SendBulk(v, p.charge(c.now.Steady, c.answerHistory(p.wants, size)))
-			p.wants, p.answeredAt = nil, c.now.Steady
+			p.answeredAt, p.turnedAwayAt = c.now.Steady, 0
+		}
+		p.wants = nil
+	}
+}
+
+// turnsAway reports whether a peer had better ask someone else. Many who share one
+// source all advance in step, so that none ever has anything to give another.
+func (c *Core) turnsAway(asker *peer) bool {
+	seated := 0
+	for _, p := range c.roster.living() {
+		if p.answeredWithin(c.now.Steady, seatFor) && p.locked+maxUnlocked < c.locked().Seq {
+			seated++
 		}
 	}
+	if seated < fanOut || asker.wants.offset > 0 || asker.answeredWithin(c.now.Steady, seatFor) {
+		return false
+	}
+	asker.turnedAwayAt = cmp.Or(asker.turnedAwayAt, c.now.Steady)
+	return c.now.Steady-asker.turnedAwayAt < answerPatience
 }
 
 // answerHistory returns history, or a snapshot if that is much nearer or all we have.
@@ -229,6 +256,7 @@ func (c *Core) applyHistory(run []*chain.Whole, certificate *chain.Certificate) 
 		c.extend(b)
 	}
 	c.counts.Fetched += uint64(len(run))
+	c.gossip.news = true // others may be waiting to fetch the same from us
 	c.restartLog()
 	c.lock(certificate)
 	return nil

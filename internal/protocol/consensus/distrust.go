@@ -28,6 +28,12 @@ type credit struct {
 	paidUpAt   time.Duration
 	wants      *wantHistory
 	answeredAt time.Duration
+	// turnedAwayAt is when we first had no room for it, since our last answer.
+	turnedAwayAt time.Duration
+}
+
+func (c *credit) answeredWithin(now, span time.Duration) bool {
+	return c.answeredAt > 0 && now-c.answeredAt < span
 }
 
 // charge counts an answer against the peer that asked for it, and returns it.
