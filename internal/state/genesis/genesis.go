@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel/chain"
+	"kestrel/internal/state/fsync"
 	"kestrel/internal/state/ledger"
 )
 
@@ -84,7 +85,7 @@ func replaceFile(path string, data []byte) error {
 	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
 		return err
 	}
-	return os.Rename(draft.Name(), path)
+	return errors.Join(os.Rename(draft.Name(), path), fsync.Folder(filepath.Dir(path)))
 }
 
 // Load reads a genesis folder, and checks the accounts against genesis.json.

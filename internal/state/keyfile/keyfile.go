@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 
 	"kestrel/chain"
+	"kestrel/internal/state/fsync"
 )
 
 // Save writes a key's seed, as 0x and 64 hexadecimal digits, to a new file
@@ -20,7 +22,7 @@ func Save(path string, key chain.PrivateKey) error {
 		return err
 	}
 	_, err = file.WriteString(chain.Hash(key.Seed()).String() + "\n")
-	return errors.Join(err, file.Sync(), file.Close())
+	return errors.Join(err, file.Sync(), file.Close(), fsync.Folder(filepath.Dir(path)))
 }
 
 // CheckPrivate refuses a key file that is open to other users.

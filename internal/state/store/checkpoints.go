@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+
+	"kestrel/internal/state/fsync"
 )
 
 // Content writes a checkpoint's bytes, so that they need never be in memory all at once.
@@ -47,7 +49,7 @@ func (f *checkpointFolder) WriteCheckpoint(seq uint64, content Content) error {
 	if err := os.Rename(draft.Name(), f.path(seq)); err != nil {
 		return err
 	}
-	return syncFolder(f.dir)
+	return fsync.Folder(f.dir)
 }
 
 func (f *checkpointFolder) ReadCheckpoint(seq uint64, offset, limit int) ([]byte, error) {
@@ -88,11 +90,3 @@ func (f *checkpointFolder) Checkpoints() ([]Checkpoint, error) {
 }
 
 func (f *checkpointFolder) RemoveCheckpoint(seq uint64) error { return os.RemoveAll(f.path(seq)) }
-
-func syncFolder(dir string) error {
-	folder, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
-}

@@ -11,6 +11,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"kestrel/chain"
+	"kestrel/internal/state/fsync"
 )
 
 // formatVersion rises with every change that an older version could misread.
@@ -58,7 +59,7 @@ func SetAside(dir string) (string, error) {
 			return "", err
 		}
 	}
-	return aside, syncFolder(dir)
+	return aside, fsync.Folder(dir)
 }
 
 func lockFolder(dir string) (*flock.Flock, error) {
@@ -84,7 +85,7 @@ func open(dir string, chainID chain.Hash, files vfs.FS) (*Store, error) {
 		return nil, errors.Join(nameFullDisk(err), lock.Close())
 	}
 	s := New(newWriteBehind(&folder{rows, &checkpointFolder{dir: filepath.Join(dir, checkpointsName)}, lock}))
-	if err := errors.Join(s.claim(chainID), syncFolder(dir)); err != nil {
+	if err := errors.Join(s.claim(chainID), fsync.Folder(dir)); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
