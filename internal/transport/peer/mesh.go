@@ -32,8 +32,6 @@ const (
 	redialPause      = 80 * time.Millisecond
 	handshakeTimeout = 3 * time.Second
 	maxHandshakes    = 4 * chain.MaxValidators
-	// holdFor is how long a bulk message waits for its link, which comes up just after the live one.
-	holdFor = time.Second
 )
 
 // TCP waits about as long to try a stalled connection again as it has been stalled. So
@@ -72,13 +70,7 @@ type channel struct {
 	class   class
 	current atomic.Pointer[link.Link]
 	serving sync.Mutex
-	// held is the latest bulk message that found no link.
-	held atomic.Pointer[heldMessage]
-}
-
-type heldMessage struct {
-	data  []byte
-	until time.Time
+	porch   porch
 }
 
 // A Mesh is one validator's links to the others.
@@ -139,10 +131,10 @@ func (c *channel) send(message []byte) {
 	if len(message) > MaxMessage {
 		panic(fmt.Sprintf("peer: a message of %d bytes can never be sent", len(message)))
 	}
-	if current := c.current.Load(); current != nil {
+	if c.class == bulk {
+		c.porch.pass(message, &c.current)
+	} else if current := c.current.Load(); current != nil {
 		current.Send(message)
-	} else if c.class == bulk {
-		c.held.Store(&heldMessage{message, time.Now().Add(holdFor)})
 	}
 }
 
@@ -193,9 +185,7 @@ func (m *Mesh) serve(ctx context.Context, c *channel, stream io.ReadWriteCloser)
 	if last := c.current.Swap(current); last != nil {
 		last.Close()
 	}
-	if held := c.held.Swap(nil); held != nil && time.Now().Before(held.until) {
-		current.Send(held.data)
-	}
+	c.porch.pass(nil, &c.current)
 	c.serving.Lock()
 	defer c.serving.Unlock()
 	err := current.Run(ctx, func(message []byte) error {

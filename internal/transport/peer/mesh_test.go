@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"kestrel/chain"
@@ -116,17 +117,21 @@ func TestMessagesArriveWholeAndInOrder(t *testing.T) {
 	}
 }
 
-func TestABulkMessageWaitsForItsLink(t *testing.T) {
-	near, far := net.Pipe()
-	m, c := &Mesh{}, &channel{class: bulk}
-	c.send([]byte("early"))
-	c.held.Load().until = time.Now().Add(patience)
-	go m.serve(t.Context(), c, near)
-	arrived := make(chan []byte, 1)
-	go link.New(far, limits).Run(t.Context(), func(message []byte) error { arrived <- message; return nil })
-	if got := next(t, arrived); string(got) != "early" {
-		t.Errorf("got %q", got)
-	}
+func TestBulkMessagesWaitBrieflyForTheirLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		m, c := &Mesh{}, &channel{class: bulk}
+		c.send([]byte("old"))
+		time.Sleep(2 * holdFor)
+		c.send([]byte("first"))
+		c.send([]byte("second"))
+		go m.serve(t.Context(), c, near)
+		arrived := make(chan []byte, 3)
+		go link.New(far, limits).Run(t.Context(), func(message []byte) error { arrived <- message; return nil })
+		if a, b := next(t, arrived), next(t, arrived); string(a) != "first" || string(b) != "second" {
+			t.Errorf("got %q and %q", a, b)
+		}
+	})
 }
 
 func TestARestartedValidatorIsReportedAndRedialled(t *testing.T) {
