@@ -2,6 +2,7 @@ package validator
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,8 @@ const (
 	awayAfter = time.Second
 	// newsDelay is how long a rise in the other lanes' demand takes to be known here.
 	newsDelay = 400 * time.Millisecond
+	// A crowd that we have yet to hear of is taken for at most so many times the capacity.
+	crowdGuess = 1.25
 )
 
 // The door admits payments for our own lane. It refuses all that it can before
@@ -38,7 +41,7 @@ type door struct {
 	gate lane.Gate
 	// awayFrom is awayAfter the time up to which the lane has been open, or 0 if it never was.
 	awayFrom time.Duration
-	// blindUntil is newsDelay after this lane was last closed while most others had no demand.
+	// blindUntil is newsDelay after this lane was last closed, with no demand at any lane.
 	blindUntil time.Duration
 }
 
@@ -163,25 +166,20 @@ func (d *door) observe(core *consensus.Core, checks lane.Workload, loop *lane.Me
 	defer d.mu.Unlock()
 	checks.Capacity += d.gate.Admitted() // our own lane's payments are checked here instead
 	shared, demands := core.ShareLoad(checks, loop, d.gate.Demand())
-	d.foresee(demands)
+	d.foresee(demands, shared.Capacity)
 	d.gate.Observe(d.node.steady(), shared, demands)
 }
 
 // foresee raises the other lanes' demands to ours when a halt has just ended. The wallets that waited
 // come to all lanes at once, and by the time that we heard of it the chain would be choked again.
-func (d *door) foresee(others []float64) {
-	now, idle := d.node.steady(), 0
-	for _, demand := range others {
-		if demand == 0 {
-			idle++
-		}
-	}
-	if now >= d.node.currentView().AcceptUntil && 2*idle > len(others) {
+func (d *door) foresee(others []float64, capacity float64) {
+	now, own := d.node.steady(), d.gate.Demand()
+	if now >= d.node.currentView().AcceptUntil && slices.Max(append(others, own)) < 1 {
 		d.blindUntil = now + newsDelay
 	}
 	if now < d.blindUntil {
 		for i := range others {
-			others[i] = max(others[i], d.gate.Demand())
+			others[i] = max(others[i], min(own, crowdGuess*capacity/float64(len(others)+1)))
 		}
 	}
 }

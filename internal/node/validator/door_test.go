@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"kestrel/api"
@@ -101,5 +102,33 @@ func TestWhatPiledUpAtAPausedValidatorIsNoFlood(t *testing.T) {
 	}
 	if demand := d.gate.Demand(); demand != 0 {
 		t.Errorf("it tells its peers of %v payments a second", demand)
+	}
+}
+
+func TestOnlyALaneThatReopensWithAllTheOthersExpectsACrowd(t *testing.T) {
+	for before, limited := range map[float64]bool{0: true, 600: false} {
+		synctest.Test(t, func(t *testing.T) {
+			n := &node{started: time.Now()}
+			d, workload := newDoor(n), lane.Workload{Capacity: 100_000}
+			observe := func() {
+				time.Sleep(observeInterval)
+				others := slices.Repeat([]float64{before}, 39)
+				d.foresee(others, workload.Capacity)
+				d.gate.Observe(n.steady(), workload, others)
+			}
+			observe()
+			n.view.AcceptUntil = time.Hour
+			for step := range 2 * newsDelay / observeInterval {
+				for range 200 { // 10,000 a second
+					d.gate.Enter(n.steady(), chain.Address{})
+				}
+				if observe(); step == 5 && (d.limit() > 0) != limited {
+					t.Errorf("with %v a second at each other lane, the limit is %v", before, d.limit())
+				}
+			}
+			if d.limit() > 0 {
+				t.Errorf("no crowd came, and the limit is still %v", d.limit())
+			}
+		})
 	}
 }
