@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -19,20 +18,13 @@ const (
 	answerPatience = time.Second
 	// retryInterval is the least time before a peer that has failed us is asked again.
 	retryInterval = 100 * time.Millisecond
-	// A peer that is more than snapshotGap partial blocks behind our snapshot is sent that instead.
-	snapshotGap = 600
-	// One answer holds at most maxHistoryRun partial blocks, and stops soon after chunkSize bytes.
-	// It may be boost times that for a peer whose link is so quick that it will not lose patience.
-	maxHistoryRun = 64
-	chunkSize     = 1 << 20
-	boost         = 4
+	// drySpell is how long we wait for a source that has no more than we have. It may be catching up itself.
+	drySpell = 300 * time.Millisecond
+	// leastPace is how many times faster than the chain a source must bring us on.
+	leastPace = 2
 	// maxUncertified bounds the partial blocks held while waiting for their certificate.
 	maxUncertified  = 2 * maxHistoryRun
 	maxSnapshotSize = 1 << 31
-	// A source feeds at most fanOut peers at once, each for as long as it asks again within seatFor.
-	// It turns others away, to those whom it has fed, but none for longer than answerPatience.
-	fanOut  = 2
-	seatFor = 500 * time.Millisecond
 )
 
 // catchUp fetches what is already locked. It trusts no peer: history counts
@@ -45,11 +37,15 @@ type catchUp struct {
 	// close behind the head, and waiting for it each time would keep us from getting there.
 	hurryUntil time.Duration
 
+	// While asking, we expect the source to send the partial blocks from next on.
 	asking   bool
-	asked    wantHistory
+	next     uint64
 	source   chain.Validator
 	askedAt  time.Duration
 	failedAt map[chain.Validator]time.Duration
+	// We have had this source since a time at which we had locked the seq from.
+	since time.Duration
+	from  uint64
 
 	uncertified               []*chain.Whole
 	snapshotSeq, snapshotSize uint64
@@ -60,23 +56,39 @@ type catchUp struct {
 func (c *Core) fetchHistory() {
 	u := &c.catchUp
 	if u.asking {
-		if c.now.Steady-u.askedAt > answerPatience || !c.roster.peers[u.source].live {
-			c.giveUpSource()
-		}
+		c.watchSource()
 		return
 	}
-	if u.goal <= c.locked().Seq || c.now.Steady-u.goalAt > answerPatience {
-		u.goal, u.goalAt = 0, c.now.Steady
-		for _, p := range c.roster.living() {
-			u.goal = max(u.goal, p.locked)
-		}
+	var furthest uint64
+	for _, p := range c.roster.living() {
+		furthest = max(furthest, p.locked)
 	}
-	if u.goal <= c.locked().Seq || c.rejoin.done && c.now.Steady-u.goalAt < lagPatience && c.now.Steady >= u.hurryUntil {
+	farBehind := furthest > c.head().Seq+2*maxUnlocked
+	if farBehind || u.goal <= c.locked().Seq || c.now.Steady-u.goalAt > answerPatience {
+		u.goal, u.goalAt = furthest, c.now.Steady
+	}
+	raftMay := c.rejoin.done && !farBehind && c.now.Steady >= u.hurryUntil
+	if u.goal <= c.locked().Seq || raftMay && c.now.Steady-u.goalAt < lagPatience {
 		return
 	}
 	if source, ok := c.nearestSource(); ok {
-		u.source = source
-		c.ask(wantHistory{seq: c.locked().Seq + 1})
+		u.source, u.since, u.from = source, c.now.Steady, c.locked().Seq
+		c.ask(wantHistory{seq: u.from + 1})
+	}
+}
+
+// watchSource stays with a source while it serves us well: each new one begins with a cold connection.
+func (c *Core) watchSource() {
+	u := &c.catchUp
+	source, waited, spell := &c.roster.peers[u.source], c.now.Steady-u.askedAt, c.now.Steady-u.since
+	gained := time.Duration(c.locked().Seq-u.from) * chain.PartialInterval
+	switch {
+	case waited > answerPatience || !source.live:
+		c.giveUpSource()
+	case u.snapshot == nil && spell > 2*answerPatience && gained < leastPace*spell:
+		c.giveUpSource()
+	case waited > drySpell && source.locked <= c.locked().Seq:
+		c.endRequest()
 	}
 }
 
@@ -98,7 +110,7 @@ func (c *Core) nearestSource() (source chain.Validator, ok bool) {
 }
 
 func (c *Core) ask(want wantHistory) {
-	c.catchUp.asking, c.catchUp.asked, c.catchUp.askedAt = true, want, c.now.Steady
+	c.catchUp.asking, c.catchUp.next, c.catchUp.askedAt = true, want.seq, c.now.Steady
 	c.Host.Send(c.catchUp.source, want.encode())
 }
 
@@ -111,88 +123,15 @@ func (c *Core) giveUpSource() {
 }
 
 func (c *Core) endRequest() {
+	if c.catchUp.asking {
+		c.Host.Send(c.catchUp.source, new(wantHistory).encode())
+	}
 	c.catchUp.asking, c.catchUp.uncertified, c.catchUp.snapshot = false, nil, nil
-}
-
-// serveHistory answers each peer's latest request, once it has paid for the answers before.
-func (c *Core) serveHistory() {
-	for v, p := range c.roster.others() {
-		if p.wants == nil || p.paidUpAt > c.now.Steady {
-			continue
-		}
-		if c.turnsAway(p) {
-			c.Host.Send(v, p.charge(c.now.Steady, encodeHistory(nil, nil)))
-		} else {
-			size := chunkSize
-			if p.answeredWithin(c.now.Steady, answerPatience/(boost+1)) {
-				size *= boost
-			}
-			c.Host.SendBulk(v, p.charge(c.now.Steady, c.answerHistory(p.wants, size)))
-			p.answeredAt, p.turnedAwayAt = c.now.Steady, 0
-		}
-		p.wants = nil
-	}
-}
-
-// turnsAway reports whether a peer had better ask someone else. Many who share one
-// source all advance in step, so that none ever has anything to give another.
-func (c *Core) turnsAway(asker *peer) bool {
-	seated := 0
-	for _, p := range c.roster.living() {
-		if p.answeredWithin(c.now.Steady, seatFor) && p.locked+maxUnlocked < c.locked().Seq {
-			seated++
-		}
-	}
-	if seated < fanOut || asker.wants.offset > 0 || asker.answeredWithin(c.now.Steady, seatFor) {
-		return false
-	}
-	asker.turnedAwayAt = cmp.Or(asker.turnedAwayAt, c.now.Steady)
-	return c.now.Steady-asker.turnedAwayAt < answerPatience
-}
-
-// answerHistory returns history, or a snapshot if that is much nearer or all we have.
-func (c *Core) answerHistory(want *wantHistory, limit int) []byte {
-	seq, size, ok := c.Replica.Snapshot()
-	if want.offset == 0 && (!ok || seq < want.seq || seq-want.seq < snapshotGap) {
-		if wholes, certificate := c.readHistory(want.seq, limit); len(wholes) > 0 {
-			return encodeHistory(wholes, certificate)
-		}
-	}
-	chunk := snapshotChunk{seq: seq, size: uint64(size), offset: want.offset}
-	if ok && seq >= want.seq && want.offset < maxSnapshotSize {
-		if want.offset > 0 && want.seq != seq {
-			chunk.seq, chunk.size = want.seq, maxSnapshotSize // the one before; the asker knows its size
-		}
-		chunk.data = c.Replica.SnapshotChunk(chunk.seq, int(want.offset), chunkSize)
-	}
-	if len(chunk.data) == 0 {
-		return encodeHistory(nil, nil)
-	}
-	return chunk.encode()
-}
-
-// readHistory returns a run of locked partial blocks, ending at a certificate if it can.
-func (c *Core) readHistory(from uint64, limit int) (wholes [][]byte, certificate *chain.Certificate) {
-	certified := 0
-	for seq, size := from, 0; seq <= c.locked().Seq && len(wholes) < maxHistoryRun && size < limit; seq++ {
-		whole, err := c.Store.Get(store.Wholes, seq)
-		if whole == nil || err != nil {
-			break
-		}
-		wholes, size = append(wholes, whole), size+len(whole)
-		if found := c.Replica.Certificate(seq); found != nil && found.Seq == seq {
-			certificate, certified = found, len(wholes)
-		}
-	}
-	if certificate != nil {
-		wholes = wholes[:certified]
-	}
-	return wholes, certificate
 }
 
 func (c *Core) onHistory(from chain.Validator, h *history) {
 	u := &c.catchUp
-	if !u.asking || from != u.source || len(h.wholes) > 0 && h.wholes[0].Seq != u.asked.seq {
+	if !u.asking || from != u.source || len(h.wholes) > 0 && h.wholes[0].Seq != u.next {
 		return // an answer to another question would let its sender stay our source for ever
 	}
 	for i := range h.wholes {
@@ -202,19 +141,20 @@ func (c *Core) onHistory(from chain.Validator, h *history) {
 	case len(h.wholes) == 0 || len(u.uncertified) > maxUncertified:
 		c.giveUpSource()
 	case h.certificate == nil:
-		c.ask(wantHistory{seq: h.wholes[len(h.wholes)-1].Seq + 1})
+		c.ask(wantHistory{seq: h.wholes[len(h.wholes)-1].Seq + 1, onward: true})
 	default:
 		c.takeHistory(h.certificate)
 	}
 }
 
-// takeHistory applies the run that a certificate has completed. If there is much more, it asks for that first.
+// takeHistory applies the run that a certificate has completed. If there is more, it keeps the feed going.
 func (c *Core) takeHistory(certificate *chain.Certificate) {
 	u, run, head := &c.catchUp, c.catchUp.uncertified, c.head().Seq
-	c.endRequest()
-	more := certificate.Seq > head && c.roster.peers[u.source].locked > certificate.Seq+maxUnlocked/2
-	if nearest, ok := c.nearestSource(); more && ok && nearest == u.source {
-		c.ask(wantHistory{seq: certificate.Seq + 1})
+	more := certificate.Seq > head && max(c.roster.peers[u.source].locked, u.goal) > certificate.Seq
+	if u.uncertified = nil; more {
+		c.ask(wantHistory{seq: certificate.Seq + 1, onward: true})
+	} else {
+		c.endRequest()
 	}
 	if c.applyHistory(run, certificate) != nil {
 		c.giveUpSource()

@@ -111,7 +111,7 @@ func (c *Core) Receive(from chain.Validator, message Message, arrived time.Durat
 	case *wantBodies:
 		c.onWantBodies(from, m)
 	case *wantHistory:
-		c.roster.peers[from].wants = m
+		c.roster.peers[from].feed.hear(c.now.Steady, m)
 	case *history:
 		c.onHistory(from, m)
 	case *snapshotChunk:
@@ -131,7 +131,7 @@ func (c *Core) Advance() (wake time.Duration) {
 	c.rotate()
 	wake = min(c.now.Steady+pollInterval, c.cutLane(), c.propose())
 	c.fetchHistory()
-	c.serveHistory()
+	wake = min(wake, c.serveHistory())
 	c.commit()
 	c.tellPeers()
 	return wake

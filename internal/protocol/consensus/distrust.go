@@ -25,15 +25,7 @@ const (
 type credit struct {
 	shunnedUntil time.Duration
 	// paidUpAt is when time will have paid for all that we have served it.
-	paidUpAt   time.Duration
-	wants      *wantHistory
-	answeredAt time.Duration
-	// turnedAwayAt is when we first had no room for it, since our last answer.
-	turnedAwayAt time.Duration
-}
-
-func (c *credit) answeredWithin(now, span time.Duration) bool {
-	return c.answeredAt > 0 && now-c.answeredAt < span
+	paidUpAt time.Duration
 }
 
 // charge counts an answer against the peer that asked for it, and returns it.

@@ -167,7 +167,7 @@ func (h hostile) request(victim *node) {
 		(&wantHistory{seq: seq, offset: offset}).encode(),
 		(&wantBodies{refs: []chain.Ref{{Lane: chain.Validator(seq % 128), Mark: chain.Mark{Epoch: 1, Number: offset}}}}).encode(),
 		(&snapshotChunk{seq: seq, size: offset + 1, offset: offset, data: []byte{1}}).encode(),
-		encodeHistory(victim.readHistory(seq, chunkSize)),
+		encodeHistory(victim.readHistory(seq)),
 	}
 	h.tell([]*node{victim}, messages[rapid.IntRange(0, len(messages)-1).Draw(h.t, "request")])
 }

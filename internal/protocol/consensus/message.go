@@ -137,15 +137,21 @@ func (m *wantBodies) Read(d *chain.Decoder) {
 }
 
 // wantHistory asks for locked partial blocks from a seq on, or with an offset
-// for more of the snapshot at that seq.
+// for more of the snapshot at that seq. A seq of 0 ends the feed.
 type wantHistory struct {
 	unchecked
 	seq, offset uint64
+	// onward says that the feed has arrived up to seq, and need not go back to it.
+	onward bool
 }
 
-func (m *wantHistory) encode() []byte { return appendNumbers([]byte{kindWantHistory}, m.seq, m.offset) }
+func (m *wantHistory) encode() []byte {
+	return chain.AppendBool(appendNumbers([]byte{kindWantHistory}, m.seq, m.offset), m.onward)
+}
 
-func (m *wantHistory) Read(d *chain.Decoder) { m.seq, m.offset = d.Uint64(), d.Uint64() }
+func (m *wantHistory) Read(d *chain.Decoder) {
+	m.seq, m.offset, m.onward = d.Uint64(), d.Uint64(), d.Bool()
+}
 
 // history is a run of locked partial blocks, with a certificate for the last if the sender has one.
 type history struct {
@@ -154,7 +160,11 @@ type history struct {
 }
 
 func encodeHistory(wholes [][]byte, certificate *chain.Certificate) []byte {
-	b := chain.AppendCount([]byte{kindHistory}, len(wholes))
+	size := 0
+	for _, whole := range wholes {
+		size += len(whole)
+	}
+	b := chain.AppendCount(append(make([]byte, 0, size+size/16+16), kindHistory), len(wholes))
 	for _, whole := range wholes {
 		b = append(b, whole...)
 	}

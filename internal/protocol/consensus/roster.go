@@ -46,6 +46,7 @@ type peer struct {
 	// Queues only ever add delay, so of the recent samples the quickest is the truest.
 	samples []sample
 	credit
+	feed feed
 }
 
 type sample struct{ roundTrip, offset time.Duration }

@@ -146,6 +146,7 @@ func (c *Core) onStatus(from chain.Validator, s *status, arrived time.Duration) 
 	}
 	if silence > silenceLimit && silence < arrived {
 		c.Log.Info("heard from a validator again", "peer", from, "after", silence.Round(time.Millisecond))
+		c.gossip.news = true // it cannot count on us before it has our echo
 	}
 	c.joinRound(s.term)
 }

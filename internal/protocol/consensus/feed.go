@@ -1,0 +1,164 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/state/store"
+)
+
+const (
+	// A peer that is more than snapshotGap partial blocks behind our snapshot is sent that instead.
+	snapshotGap = 600
+	// One answer holds at most maxHistoryRun partial blocks, and stops soon after chunkSize bytes.
+	maxHistoryRun = 64
+	chunkSize     = 1 << 20
+	// A feed runs at most so many bytes, and so many answers, ahead of its receiver's word.
+	windowBytes, windowAnswers = 8 << 20, 16
+	// A validator feeds fanOut peers at once. It turns others away, but none for longer than answerPatience.
+	fanOut = 3
+)
+
+// A feed is the history that we are sending to one peer.
+//
+// It does not wait to be asked for each answer, and passes on what we lock the moment that we do.
+// So when many validators need the same history from few, it flows down a tree.
+type feed struct {
+	// wants is a request that has had no answer yet.
+	wants *wantHistory
+	// next is the first seq that has not been sent, or 0 if no feed is open.
+	next    uint64
+	unheard []sentAnswer
+	askedAt time.Duration
+	// turnedAwayAt is when we first had no room for the peer, since it was last fed.
+	turnedAwayAt time.Duration
+}
+
+type sentAnswer struct {
+	last uint64
+	size int
+}
+
+func (f *feed) hear(now time.Duration, want *wantHistory) {
+	switch f.askedAt = now; {
+	case want.seq == 0:
+		f.wants, f.next = nil, 0
+	case want.onward && f.next != 0:
+		f.unheard = slices.DeleteFunc(f.unheard, func(a sentAnswer) bool { return a.last < want.seq })
+	default:
+		f.wants, f.next, f.unheard = want, 0, nil
+	}
+}
+
+func (f *feed) open(now time.Duration) bool { return f.next != 0 && now-f.askedAt < answerPatience }
+
+func (f *feed) hasRoom() bool {
+	bytes := 0
+	for _, answer := range f.unheard {
+		bytes += answer.size
+	}
+	return bytes < windowBytes && len(f.unheard) < windowAnswers
+}
+
+// serveHistory sends each peer its next answer, once it has paid for those before. It returns when to call again.
+func (c *Core) serveHistory() (wake time.Duration) {
+	wake = never
+	for v, p := range c.roster.others() {
+		due := p.feed.open(c.now.Steady) && p.feed.hasRoom() && p.feed.next <= c.locked().Seq
+		if p.feed.wants == nil && !due {
+			continue
+		}
+		if p.paidUpAt <= c.now.Steady {
+			c.serve(v, p)
+		}
+		wake = min(wake, max(p.paidUpAt, c.now.Steady))
+	}
+	return wake
+}
+
+func (c *Core) serve(v chain.Validator, p *peer) {
+	want := p.feed.wants
+	p.feed.wants = nil
+	switch {
+	case want == nil:
+		if answer := c.nextAnswer(&p.feed, p.feed.next); answer != nil {
+			c.Host.SendBulk(v, p.charge(c.now.Steady, answer))
+		}
+	case want.offset == 0 && c.turnsAway(&p.feed):
+		c.Host.Send(v, p.charge(c.now.Steady, encodeHistory(nil, nil)))
+	default:
+		p.feed.turnedAwayAt = 0
+		c.Host.SendBulk(v, p.charge(c.now.Steady, c.firstAnswer(&p.feed, want)))
+	}
+}
+
+// turnsAway reports whether a peer had better ask someone else. Many who share one
+// source all advance in step, so that none ever has anything to give another.
+func (c *Core) turnsAway(asker *feed) bool {
+	open := 0
+	for _, p := range c.roster.living() {
+		if p.feed.open(c.now.Steady) {
+			open++
+		}
+	}
+	if open < fanOut {
+		return false
+	}
+	if c.now.Steady-asker.turnedAwayAt > 2*answerPatience {
+		asker.turnedAwayAt = c.now.Steady
+	}
+	return c.now.Steady-asker.turnedAwayAt < answerPatience
+}
+
+// firstAnswer opens a feed, or returns part of a snapshot if that is much nearer or all we have.
+func (c *Core) firstAnswer(f *feed, want *wantHistory) []byte {
+	seq, size, ok := c.Replica.Snapshot()
+	if want.offset == 0 && (!ok || seq < want.seq || seq-want.seq < snapshotGap) {
+		if answer := c.nextAnswer(f, want.seq); answer != nil {
+			return answer
+		}
+	}
+	chunk := snapshotChunk{seq: seq, size: uint64(size), offset: want.offset}
+	if ok && seq >= want.seq && want.offset < maxSnapshotSize {
+		if want.offset > 0 && want.seq != seq {
+			chunk.seq, chunk.size = want.seq, maxSnapshotSize // the one before; the asker knows its size
+		}
+		chunk.data = c.Replica.SnapshotChunk(chunk.seq, int(want.offset), chunkSize)
+	}
+	if len(chunk.data) == 0 {
+		return encodeHistory(nil, nil)
+	}
+	return chunk.encode()
+}
+
+// nextAnswer moves a feed on from a seq. If we lack that, it closes the feed and returns nil.
+func (c *Core) nextAnswer(f *feed, from uint64) []byte {
+	wholes, certificate := c.readHistory(from)
+	if f.next = 0; len(wholes) == 0 {
+		return nil
+	}
+	answer := encodeHistory(wholes, certificate)
+	f.next = from + uint64(len(wholes))
+	f.unheard = append(f.unheard, sentAnswer{f.next - 1, len(answer)})
+	return answer
+}
+
+// readHistory returns a run of locked partial blocks, ending at a certificate if it can.
+func (c *Core) readHistory(from uint64) (wholes [][]byte, certificate *chain.Certificate) {
+	certified := 0
+	for seq, size := from, 0; seq <= c.locked().Seq && len(wholes) < maxHistoryRun && size < chunkSize; seq++ {
+		whole, err := c.Store.Get(store.Wholes, seq)
+		if whole == nil || err != nil {
+			break
+		}
+		wholes, size = append(wholes, whole), size+len(whole)
+		if found := c.Replica.Certificate(seq); found != nil && found.Seq == seq {
+			certificate, certified = found, len(wholes)
+		}
+	}
+	if certificate != nil {
+		wholes = wholes[:certified]
+	}
+	return wholes, certificate
+}
