@@ -26,7 +26,54 @@ Now the next request leaves before the last answer is executed, answers grow to 
 | 19 of 40 cut off for 20 s, on separate hosts, in the review's runs | 10 to 16 s | 4 to 7 s |
 
 In a run of our own two slow hosts still took 9 and 11 s. And when 17 validators needed 12 s of history from just two, the chain, which needed them all, stood still for 7.1 s, no
-less than before. The two sources are the likely limit. Since 280feee a validator keeps looking for a nearer one, which has not been measured.
+less than before. The two sources are the likely limit. The next section takes that up.
 
 A restart also replays up to 60 blocks. Reading and hashing them now goes on side by side. After a power loss seven validators opened their disks in 0.6 to 1.7 s;
 40 had earlier taken 1 to 7 s, and one 11 s. Those are different machines, so it is no strict comparison.
+
+## Many from few
+
+This time I logged every request, answer and gate on 40 four-core virtual machines at 25,000 payments a second, beside a plain UDP pinger that showed when the network
+itself was back. The test: cut off 19 for 12 s, then at once the other 19, so that 17 to 19 validators need 48 MB each from two. Each figure is one such cut, on one set of machines.
+
+| design | time without a lock | a return after 15 s away, median and slowest |
+|---|---|---|
+| ask the nearest, one answer at a time (8575027; other machines, between final blocks) | 7.1 s | |
+| ask again who is nearest each time (280feee), and relink sooner | 3.6 s | 4.6 and 6.2 s |
+| also turn away all but two askers (83015f5) | 3.8 s | 4.7 and 5.8 s |
+| a feed, as first written | 3.2 and 3.4 s | 2.5 and 3.6 s |
+| with two slips mended | 2.9 and 3.1 s | 2.5 and 3.5 s |
+| and no waiting for Raft when far behind (1dad879) | 2.4 and 3.0 s | |
+
+**I had guessed that executing was the limit. It took 0.5 s of the 3.6.** The rest was waiting. A validator moved to whichever peer was a megabyte ahead, and each
+move cost a small answer over a cold connection. Turning askers away made a tree, but they hopped about in it just the same, so by itself it gained nothing.
+What worked was to stay with one source, and to have it send without being asked.
+
+The two slips: the first answers were sent before the bulk link was up, and only the last was kept for it; and the feed stopped four partial blocks short, which were then fetched from afar.
+
+What is left is about 0.3 s to relink, 1.5 to 2 s for the history to pass down three levels of four-core machines that each execute it and serve three more, and 0.2 to 0.6 s to elect and lock.
+It grows with the absence. Only voting before catching up would avoid it, and the tenth promise forbids that.
+
+## Relinking
+
+TCP waits about as long to retry a stalled connection as it has been stalled, and a lost attempt to connect is repeated after 1 s and 3 s. So links came back 1.3 to 1.5 s after
+the network. Now a silent link is given up after 1.5 s instead of 3, and a new attempt starts every 150 ms. Over 18 heals, validators heard each other within about half a second of the pinger.
+
+The review had seen single validators stay cut off for 10 to 21 s after a heal. That did not happen once here, with the old cause unknown, so I cannot say that this cured it.
+
+## The crowd after a halt
+
+When a 7 s halt ended, the wallets that had waited sent 300,000 to 450,000 payments a second. Each gate heard of the others' demand about 200 ms late, by when 400 ms of work
+had been let in. The chain stood still for another 0.8 s, and about 15,000 sends were refused after the demand had fallen back to 25,000.
+
+- **Hold the crowd at the door.** Not built. 175,000 purchases at the spare 100,000 a second wait longer than a client does, and the ninth promise says to refuse at once.
+- **Assume that the other lanes are as busy as ours,** for 400 ms after all reopen. Kept. In three such halts there was no second standstill, and the refusals were over
+  in about a second. It refused more while the rush lasted (99,000 to 130,000, against 88,000), because the first lanes to open get a whole region's wallets, and multiplied that by 40.
+  So the guess is now capped at 1.25 times the capacity. My first version also fired on a lane that was merely the last one open, and called a cut-off chain overloaded.
+
+Validators that woke from a pause had also reported the requests in their sockets as demand, and 11,739 sends were refused. Now a long-closed lane counts nothing; the same pause refused none.
+
+## The first read node
+
+A test of twelve read nodes failed about once in thirty runs, and only on a fast machine. The first to reach a seed is referred to nobody, and hears again only after 5 s.
+If the seed died before that, it knew no other address, although the others knew it and kept dialling it. A read node without an upstream now dials those who link to it: 480 runs, no failure.
