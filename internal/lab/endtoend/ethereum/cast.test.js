@@ -3,7 +3,7 @@ import { spawnSync } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
-import { chainId, key, readers, unit, validators } from "./network.js";
+import { chainId, everywhere, key, readers, unit, validators } from "./network.js";
 
 const program = fileURLToPath(new URL("node_modules/.bin/cast", import.meta.url));
 
@@ -19,12 +19,13 @@ function cast(url, ...args) {
 const [here, there] = [readers[1], validators[0]];
 const stranger = () => `0x${randomBytes(20).toString("hex")}`;
 
-test("pays, and reads it all back at another node", () => {
+test("pays, and reads it all back at another node", async () => {
   assert.equal(cast(here, "chain-id"), String(chainId));
   const to = stranger();
   for (const type of [[], ["--legacy"]]) {
     const receipt = JSON.parse(cast(here, "send", to, "--value", "1ether", "--private-key", key, "--json", ...type));
     assert.equal(receipt.status, "0x1");
+    await everywhere(receipt.transactionHash);
     assert.equal(cast(there, "receipt", receipt.transactionHash, "blockHash"), receipt.blockHash);
     assert.equal(cast(there, "tx", receipt.transactionHash, "value"), String(unit));
     assert.match(cast(there, "block", receipt.blockHash, "--full"), new RegExp(receipt.transactionHash));
@@ -32,11 +33,13 @@ test("pays, and reads it all back at another node", () => {
   assert.equal(cast(there, "balance", to), String(2n * unit));
 });
 
-test("is told why a replay and an overdraft are refused", () => {
+test("is told why a replay and an overdraft are refused", async () => {
   const to = stranger();
   const signed = cast(here, "mktx", to, "--value", "1ether", "--private-key", key);
-  assert.equal(JSON.parse(cast(here, "publish", signed)).status, "0x1");
+  const receipt = JSON.parse(cast(here, "publish", signed));
+  assert.equal(receipt.status, "0x1");
   assert.throws(() => cast(here, "publish", signed), /nonce too low/);
   assert.throws(() => cast(here, "send", to, "--value", "1000ether", "--private-key", key), /insufficient funds/);
+  await everywhere(receipt.transactionHash);
   assert.equal(cast(there, "balance", to), String(unit));
 });

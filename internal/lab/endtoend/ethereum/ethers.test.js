@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { JsonRpcProvider, NonceManager, Wallet, WebSocketProvider } from "ethers";
-import { chainId, key, millionth, readers, socketOf, unit, validators } from "./network.js";
+import { chainId, everywhere, key, millionth, readers, socketOf, unit, validators } from "./network.js";
 
 // Without its cache, which would answer for a quarter of a second with the nonce before the last payment.
 const connect = (url) => new JsonRpcProvider(url, undefined, { cacheTimeout: -1, pollingInterval: 100 });
@@ -33,16 +33,18 @@ test("sends several in a row without waiting", async () => {
   const counting = new NonceManager(wallet.connect(there));
   sent.push(...(await Promise.all(Array.from({ length: 20 }, () => counting.sendTransaction({ to, value: millionth })))));
   await Promise.all(sent.map((tx) => tx.wait()));
+  await everywhere(...sent.map((tx) => tx.hash));
   assert.equal(await here.getBalance(to), 25n * millionth);
 });
 
 test("is told why a replay and an overdraft are refused", async () => {
   const to = Wallet.createRandom().address;
   const signed = await wallet.signTransaction(await wallet.populateTransaction({ to, value: unit }));
-  await (await here.broadcastTransaction(signed)).wait();
+  const { hash } = await (await here.broadcastTransaction(signed)).wait();
   await assert.rejects(here.broadcastTransaction(signed), { code: "NONCE_EXPIRED" });
   await assert.rejects(wallet.sendTransaction({ to, value: 1000n * unit }), { code: "INSUFFICIENT_FUNDS" });
   await assert.rejects(wallet.sendTransaction({ to, value: 1000n * unit, gasLimit: 21000 }), { code: "INSUFFICIENT_FUNDS" });
+  await everywhere(hash);
   assert.equal(await there.getBalance(to), unit);
 });
 

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { createWalletClient, defineChain, http, publicActions, webSocket } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
-import { chainId, key, millionth, readers, socketOf, unit, validators } from "./network.js";
+import { chainId, everywhere, key, millionth, readers, socketOf, unit, validators } from "./network.js";
 
 const chain = defineChain({
   id: chainId,
@@ -23,6 +23,7 @@ test("pays, and the payee pays on through another node", async () => {
   const receipt = await here.waitForTransactionReceipt({ hash, confirmations: 2 });
   assert.equal(receipt.status, "success");
   assert.equal(receipt.effectiveGasPrice, 0n);
+  await everywhere(hash);
   assert.equal(await there.getBalance(payee), unit);
   assert.equal(await there.getBalance({ ...payee, blockNumber: receipt.blockNumber - 1n }), 0n);
 
@@ -32,6 +33,7 @@ test("pays, and the payee pays on through another node", async () => {
 
   const onward = await connect(http(validators[1]), payee).sendTransactionSync({ to: account.address, value: unit, type: "legacy" });
   assert.equal(onward.status, "success");
+  await everywhere(onward.transactionHash);
   assert.equal(await here.getBalance({ ...payee, blockTag: "pending" }), 0n);
 });
 
@@ -44,6 +46,7 @@ test("sends many at once, in reverse and through every node", async () => {
   );
   const places = receipts.map((r) => Number(r.blockNumber) * 1000 + r.transactionIndex);
   assert.deepEqual(places, places.toSorted((a, b) => b - a));
+  await everywhere(receipts[0].transactionHash);
   assert.equal(await there.getBalance({ address: to }), 12n * millionth);
 });
 
@@ -51,6 +54,7 @@ test("is told why a replay, an overdraft and a call are refused", async () => {
   const to = stranger().address;
   const serializedTransaction = await here.signTransaction(await here.prepareTransactionRequest({ to, value: unit }));
   const { transactionHash } = await here.sendRawTransactionSync({ serializedTransaction });
+  await everywhere(transactionHash);
   const { nonce } = await there.getTransaction({ hash: transactionHash });
   await assert.rejects(here.sendRawTransaction({ serializedTransaction }), /nonce too low/);
 
