@@ -57,7 +57,7 @@ It grows with the absence. Only voting before catching up would avoid it, and th
 ## Relinking
 
 TCP waits about as long to retry a stalled connection as it has been stalled, and a lost attempt to connect is repeated after 1 s and 3 s. So links came back 1.3 to 1.5 s after
-the network. Now a silent link is given up after 1.5 s instead of 3, and a new attempt starts every 150 ms. Over 18 heals, validators heard each other within about half a second of the pinger.
+the network. Now a silent link is given up after 1.5 s instead of 3, and a new attempt starts every 150 ms. Over 23 heals, validators heard each other within about half a second of the pinger.
 
 The review had seen single validators stay cut off for 10 to 21 s after a heal. That did not happen once here, with the old cause unknown, so I cannot say that this cured it.
 
