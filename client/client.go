@@ -149,6 +149,7 @@ func (c *Client) link(ctx context.Context, node int) (*link, error) {
 	}
 	fresh, err := c.dial(ctx, node)
 	if err != nil {
+		c.passOver(node) // here, because the caller may have run out of time, and so might every later one
 		return nil, err
 	}
 	c.mu.Lock()

@@ -52,3 +52,23 @@ func TestASilentConnectionIsLeftEvenIfEveryCallerGivesUpFirst(t *testing.T) {
 		answered = err == nil
 	}
 }
+
+func TestASilentHostIsLeftEvenIfEveryCallerGivesUpFirst(t *testing.T) {
+	f := start(t, 1)
+	cord := rpctest.NewCord(f.ctx, f.Nodes[0].URL)
+	kestrel, err := client.Connect(f.ctx, client.Config{URLs: []string{cord.URL, f.Nodes[0].URL}})
+	must(t, err)
+	defer kestrel.Close()
+	cord.Cut()
+	early, cancel := context.WithTimeout(f.ctx, 100*time.Millisecond)
+	defer cancel()
+	_, _ = kestrel.Status(early)
+	time.Sleep(2 * time.Second) // The connection is given up while nobody waits on it.
+	for answered := false; !answered; {
+		must(t, f.ctx.Err())
+		hurried, cancel := context.WithTimeout(f.ctx, time.Second)
+		_, err := kestrel.Status(hurried)
+		cancel()
+		answered = err == nil
+	}
+}

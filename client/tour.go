@@ -60,17 +60,23 @@ func (t *tour) recover(ctx context.Context, err error) error {
 	return nil
 }
 
-// moveOn also spares later operations the failed node. It reports whether the client is still open.
+// moveOn reports whether the client is still open.
 func (t *tour) moveOn() bool {
 	c := t.client
+	t.node = c.passOver(t.node)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	next := (t.node + 1) % len(c.links)
-	if c.preferred == t.node {
+	return !c.closed
+}
+
+// passOver spares later operations a node that has failed, and returns the next.
+func (c *Client) passOver(node int) (next int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if next = (node + 1) % len(c.links); c.preferred == node {
 		c.preferred = next
 	}
-	t.node = next
-	return !c.closed
+	return next
 }
 
 // read runs a query until a node answers it, or all have failed three times.

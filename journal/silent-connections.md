@@ -18,3 +18,6 @@ Two of the four needed a fix, both in Go.
 | the load generator | After 5 s without an answer it replaced only its first connection to that validator, the one that it probes. The others stayed dead. | It replaces them all. |
 
 **What is not known.** The silence in these tests is made on one machine. The run on separate hosts was not repeated for these fixes.
+
+**A host that stays silent.** Both libraries moved to the next node only when a waiting caller saw the failure. If every caller's deadline was shorter than the
+patience for a dial, each one dialled the same dead host again. Now a failed dial itself changes the preferred node. Each library has a test that fails without that.

@@ -12,6 +12,7 @@ import (
 type Cord struct {
 	URL      string
 	silences atomic.Int64
+	cut      atomic.Bool
 }
 
 // NewCord opens a way to an http URL, until the context ends.
@@ -37,6 +38,9 @@ func NewCord(ctx context.Context, url string) *Cord {
 // Silence makes the present connections carry nothing ever again, not even their end. Later ones work.
 func (c *Cord) Silence() { c.silences.Add(1) }
 
+// Cut is Silence for later connections too.
+func (c *Cord) Cut() { c.cut.Store(true) }
+
 func (c *Cord) carry(ctx context.Context, near net.Conn, address string, silences int64) {
 	defer near.Close()
 	far, err := new(net.Dialer).DialContext(ctx, "tcp", address)
@@ -44,7 +48,7 @@ func (c *Cord) carry(ctx context.Context, near net.Conn, address string, silence
 		return
 	}
 	defer far.Close()
-	silent := func() bool { return c.silences.Load() > silences }
+	silent := func() bool { return c.silences.Load() > silences || c.cut.Load() }
 	open, end := context.WithCancel(ctx)
 	pump := func(to, from net.Conn) {
 		defer end()

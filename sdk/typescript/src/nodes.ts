@@ -33,9 +33,10 @@ export class Nodes {
   /** Returns a link to the first node that answers, which settles the chain if it was not pinned. */
   async first(): Promise<Link> {
     const failures: unknown[] = [];
-    for (this.preferred = 0; this.preferred < this.count; this.preferred++) {
+    for (let node = 0; node < this.count; node++) {
       try {
-        const link = await this.link(this.preferred);
+        const link = await this.link(node);
+        this.preferred = node;
         this.chainId = link.network.chainId;
         return link;
       } catch (failure) {
@@ -60,8 +61,18 @@ export class Nodes {
   #share(node: number): Promise<Link> {
     const dialing = this.dial(node);
     this.#shared.set(node, dialing);
-    dialing.catch(() => this.#shared.delete(node));
+    dialing.catch(() => {
+      this.#shared.delete(node);
+      this.passOver(node); // Here, because every caller may have given up before the dial did.
+    });
     return dialing;
+  }
+
+  /** Spares later operations a node that has failed, and returns the next. */
+  passOver(node: number): number {
+    const next = (node + 1) % this.count;
+    if (this.preferred === node) this.preferred = next;
+    return next;
   }
 
   /** Makes a link for the caller alone. */

@@ -43,7 +43,7 @@ export class Tour {
     if (refusal?.retry === "never" || (refusal?.reason === "pruned" && this.laps > 0)) throw failure;
     const later = refusal?.retry === "later";
     // A node that keeps saying "later" may be the only one with a problem.
-    if (!later || this.failures % 3 === 0) this.#moveOn();
+    if (!later || this.failures % 3 === 0) this.node = this.nodes.passOver(this.node);
     let pause = later ? Math.min(refusal.retryAfterMs, LONGEST_HINT_MS) : 0;
     if (pause <= 0 && (later || this.failures % this.nodes.count === 0)) pause = 25 << Math.min(this.laps, 4);
     // The jitter keeps a crowd that was turned away together from returning together.
@@ -60,12 +60,5 @@ export class Tour {
         await this.recover(failure);
       }
     }
-  }
-
-  /** It also spares later operations the failed node. */
-  #moveOn(): void {
-    const next = (this.node + 1) % this.nodes.count;
-    if (this.nodes.preferred === this.node) this.nodes.preferred = next;
-    this.node = next;
   }
 }

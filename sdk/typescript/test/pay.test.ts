@@ -64,6 +64,17 @@ test("pay leaves a silent connection to its only node", async (t) => {
   assert.equal((await client.pay(payer, purchase(0))).level, "final");
 });
 
+test("a silent host is left even if every caller gives up first", async (t) => {
+  let connections = 0;
+  const silentAfterConnecting = { kestrel_network: () => (connections++ ? undefined : vectors.genesis) };
+  const client = await connect(t, silentAfterConnecting, honest([], settled("final")));
+  const pay = () => client.pay(payer, purchase(0), { signal: AbortSignal.timeout(300) }).catch(() => undefined);
+  for (let tries = 0; !(await pay()); tries++) {
+    assert.ok(tries < 5, "it keeps to the silent host");
+    await new Promise((resolve) => setTimeout(resolve, 2000)); // Its patience ends while nobody waits.
+  }
+});
+
 test("one node is enough to leave a bad lane", async (t) => {
   const lanes: number[] = [];
   const client = await connect(t, honest(lanes, says("dropped"), settled("locked")));
