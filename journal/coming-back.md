@@ -54,6 +54,21 @@ The two slips: the first answers were sent before the bulk link was up, and only
 What is left is about 0.3 s to relink, 1.5 to 2 s for the history to pass down three levels of four-core machines that each execute it and serve three more, and 0.2 to 0.6 s to elect and lock.
 It grows with the absence. Only voting before catching up would avoid it, and the tenth promise forbids that.
 
+### Slow links and hogs
+
+A review found five ways in which a validator never caught up. Each is now a test in `feed_test.go`.
+
+| what happened | the cure |
+|---|---|
+| On a link of 3 Mbit/s no answer came within the second, and each source that was left had sent a window that delayed the next. | Patience grows with the time spent behind. A source opens its window only to prompt acknowledgements. |
+| Large partial blocks took over 2 s to reach a certificate, so the source was left as too slow, and they were thrown away. | The same patience. |
+| Three liars held every source's three feeds, and each source had forgotten the asker before it came round again. | A source remembers until the asker has what it was denied. |
+| Three near sources that never answered took turns, because a failure was forgotten after 2 s. | It is remembered until the asker is level. |
+| One chunk of a snapshot exempted a source from the least pace, also for history. | History is ignored during a snapshot. |
+
+Patience alone was not enough: with three sources on the slow link, catching up still took over three times the link's own time. With both it takes 1.0 to 1.7 times, in virtual time.
+Waiting for the first acknowledgement costs each feed one round trip, which the figures above do not include.
+
 ## Relinking
 
 TCP waits about as long to retry a stalled connection as it has been stalled, and a lost attempt to connect is repeated after 1 s and 3 s. So links came back 1.3 to 1.5 s after

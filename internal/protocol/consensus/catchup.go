@@ -14,8 +14,9 @@ import (
 const (
 	// lagPatience is how long a voter waits for Raft to bring what a peer has locked.
 	lagPatience = 350 * time.Millisecond
-	// answerPatience is how long a request waits before another peer is asked.
-	answerPatience = time.Second
+	// answerPatience is how long a request waits before another peer is asked. It grows to
+	// longestPatience while we stay behind, because the slow link may be our own.
+	answerPatience, longestPatience = time.Second, 30 * time.Second
 	// retryInterval is the least time before a peer that has failed us is asked again.
 	retryInterval = 100 * time.Millisecond
 	// drySpell is how long we wait for a source that has no more than we have. It may be catching up itself.
@@ -36,6 +37,8 @@ type catchUp struct {
 	// hurryUntil is a little after we were last far behind. Raft can take over only from
 	// close behind the head, and waiting for it each time would keep us from getting there.
 	hurryUntil time.Duration
+	// levelAt is when we last locked by votes, or heard of nobody ahead.
+	levelAt time.Duration
 
 	// While asking, we expect the source to send the partial blocks from next on.
 	asking   bool
@@ -55,13 +58,16 @@ type catchUp struct {
 // fetchHistory asks a peer for history if we have been behind for too long.
 func (c *Core) fetchHistory() {
 	u := &c.catchUp
-	if u.asking {
-		c.watchSource()
-		return
-	}
 	var furthest uint64
 	for _, p := range c.roster.living() {
 		furthest = max(furthest, p.locked)
+	}
+	if furthest <= c.locked().Seq {
+		u.levelAt = c.now.Steady
+	}
+	if u.asking {
+		c.watchSource()
+		return
 	}
 	farBehind := furthest > c.head().Seq+2*maxUnlocked
 	if farBehind || u.goal <= c.locked().Seq || c.now.Steady-u.goalAt > answerPatience {
@@ -82,24 +88,25 @@ func (c *Core) watchSource() {
 	u := &c.catchUp
 	source, waited, spell := &c.roster.peers[u.source], c.now.Steady-u.askedAt, c.now.Steady-u.since
 	gained := time.Duration(c.locked().Seq-u.from) * chain.PartialInterval
+	patience := min(max(u.since-u.levelAt, answerPatience), longestPatience)
 	switch {
-	case waited > answerPatience || !source.live:
+	case waited > patience || !source.live:
 		c.giveUpSource()
-	case u.snapshot == nil && spell > 2*answerPatience && gained < leastPace*spell:
+	case u.snapshot == nil && spell > 2*patience && gained < leastPace*spell:
 		c.giveUpSource()
 	case waited > drySpell && source.locked <= c.locked().Seq:
 		c.endRequest()
 	}
 }
 
-// nearestSource returns the nearest peer that is ahead of us. One that has failed us lately
-// comes last, but it may be the only one, and the chain may be waiting for us.
+// nearestSource returns the nearest peer that is ahead of us. One that has failed us lately, or since we
+// fell behind, comes last. But it may be the only one, and the chain may be waiting for us.
 func (c *Core) nearestSource() (source chain.Validator, ok bool) {
 	nearest := never
 	for v, p := range c.roster.living() {
 		failedAt, failed := c.catchUp.failedAt[v]
 		since, distance := c.now.Steady-failedAt, p.quickest().roundTrip+p.Backlog
-		if failed && since < 2*answerPatience {
+		if failed && (since < 2*answerPatience || failedAt > c.catchUp.levelAt) {
 			distance = unreachable - since
 		}
 		if p.locked > c.locked().Seq && distance < nearest && (!failed || since > retryInterval) {
@@ -131,7 +138,7 @@ func (c *Core) endRequest() {
 
 func (c *Core) onHistory(from chain.Validator, h *history) {
 	u := &c.catchUp
-	if !u.asking || from != u.source || len(h.wholes) > 0 && h.wholes[0].Seq != u.next {
+	if !u.asking || from != u.source || len(h.wholes) > 0 && (h.wholes[0].Seq != u.next || u.snapshot != nil) {
 		return // an answer to another question would let its sender stay our source for ever
 	}
 	for i := range h.wholes {

@@ -40,6 +40,8 @@ type cluster struct {
 	held   map[chain.Hash]bool // every partial block that any log has had
 	// lose sees every message as it is sent, and says whether it is lost.
 	lose func(packet) bool
+	// noSnapshots stops the checkpoints, so that any absence is made up by history.
+	noSnapshots bool
 }
 
 type packet struct {
@@ -177,7 +179,7 @@ func (c *cluster) advance(n *node) {
 	}
 	n.Advance()
 	n.Replica.Work()
-	if checkpoint := n.Replica.Checkpoint(); checkpoint != nil && !n.diskHangs {
+	if checkpoint := n.Replica.Checkpoint(); checkpoint != nil && !n.diskHangs && !c.noSnapshots {
 		c.check(checkpoint.Save())
 	}
 	for _, partial := range n.partials {
@@ -208,7 +210,12 @@ func (c *cluster) run(d time.Duration) {
 // until runs until something has happened, which must be within ten seconds.
 func (c *cluster) until(what string, happened func() bool) {
 	c.t.Helper()
-	for end := c.now + 10*time.Second; !happened(); c.step() {
+	c.within(10*time.Second, what, happened)
+}
+
+func (c *cluster) within(limit time.Duration, what string, happened func() bool) {
+	c.t.Helper()
+	for end := c.now + limit; !happened(); c.step() {
 		if c.now > end {
 			c.t.Fatalf("at %v: still waiting until %s\n%v", c.now, what, c.nodes)
 		}

@@ -31,8 +31,12 @@ type feed struct {
 	next    uint64
 	unheard []sentAnswer
 	askedAt time.Duration
-	// turnedAwayAt is when we first had no room for the peer, since it was last fed.
+	// brisk says that the last answer arrived promptly. Otherwise we send one at a time:
+	// a window that its receiver has given up would clog a slow link for the next source.
+	brisk bool
+	// turnedAwayAt is when we first had no room to send the peer the history up to denied.
 	turnedAwayAt time.Duration
+	denied       uint64
 }
 
 type sentAnswer struct {
@@ -41,6 +45,7 @@ type sentAnswer struct {
 }
 
 func (f *feed) hear(now time.Duration, want *wantHistory) {
+	f.brisk = want.onward && f.open(now)
 	switch f.askedAt = now; {
 	case want.seq == 0:
 		f.wants, f.next = nil, 0
@@ -58,7 +63,7 @@ func (f *feed) hasRoom() bool {
 	for _, answer := range f.unheard {
 		bytes += answer.size
 	}
-	return bytes < windowBytes && len(f.unheard) < windowAnswers
+	return bytes == 0 || f.brisk && bytes < windowBytes && len(f.unheard) < windowAnswers
 }
 
 // serveHistory sends each peer its next answer, once it has paid for those before. It returns when to call again.
@@ -85,17 +90,16 @@ func (c *Core) serve(v chain.Validator, p *peer) {
 		if answer := c.nextAnswer(&p.feed, p.feed.next); answer != nil {
 			c.Host.SendBulk(v, p.charge(c.now.Steady, answer))
 		}
-	case want.offset == 0 && c.turnsAway(&p.feed):
+	case want.offset == 0 && c.turnsAway(&p.feed, want.seq):
 		c.Host.Send(v, p.charge(c.now.Steady, encodeHistory(nil, nil)))
 	default:
-		p.feed.turnedAwayAt = 0
 		c.Host.SendBulk(v, p.charge(c.now.Steady, c.firstAnswer(&p.feed, want)))
 	}
 }
 
 // turnsAway reports whether a peer had better ask someone else. Many who share one
 // source all advance in step, so that none ever has anything to give another.
-func (c *Core) turnsAway(asker *feed) bool {
+func (c *Core) turnsAway(asker *feed, from uint64) bool {
 	open := 0
 	for _, p := range c.roster.living() {
 		if p.feed.open(c.now.Steady) {
@@ -105,8 +109,8 @@ func (c *Core) turnsAway(asker *feed) bool {
 	if open < fanOut {
 		return false
 	}
-	if c.now.Steady-asker.turnedAwayAt > 2*answerPatience {
-		asker.turnedAwayAt = c.now.Steady
+	if from > asker.denied {
+		asker.turnedAwayAt, asker.denied = c.now.Steady, c.locked().Seq
 	}
 	return c.now.Steady-asker.turnedAwayAt < answerPatience
 }

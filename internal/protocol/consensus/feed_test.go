@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -69,4 +70,140 @@ func TestASourceThatKeepsUsBehindIsLeft(t *testing.T) {
 	goal := slow.locked().Seq
 	c.until("it has the history", func() bool { return away.locked().Seq >= goal })
 	c.expect(asked > 1, "the slow source was asked %d times", asked)
+}
+
+func (p packet) want() *wantHistory {
+	if p.data[0] != kindWantHistory {
+		return nil
+	}
+	want := new(wantHistory)
+	want.Read(chain.NewDecoder(p.data[1:]))
+	return want
+}
+
+// A narrowLink brings one validator its history. The senders share it evenly, and all that they send must pass.
+type narrowLink struct {
+	bytesPerTick float64
+	queues       [chain.MaxValidators][]packet
+	passed       [chain.MaxValidators]float64
+}
+
+func (l *narrowLink) take(p packet) bool {
+	if p.data[0] == kindHistory {
+		l.queues[p.from] = append(l.queues[p.from], p)
+	}
+	return p.data[0] == kindHistory
+}
+
+func (l *narrowLink) tick() (arrived []packet) {
+	var senders []int
+	for v, queue := range l.queues {
+		if len(queue) > 0 {
+			senders = append(senders, v)
+		}
+	}
+	for _, v := range senders {
+		if l.passed[v] += l.bytesPerTick / float64(len(senders)); l.passed[v] >= float64(len(l.queues[v][0].data)) {
+			arrived, l.queues[v], l.passed[v] = append(arrived, l.queues[v][0]), l.queues[v][1:], 0
+		}
+	}
+	return arrived
+}
+
+// These are the times that an answer of 1 MiB takes at 10, 3 and 1 Mbit/s.
+func TestAChainResumesThatWaitsForAValidatorOnASlowLink(t *testing.T) {
+	for _, perAnswer := range []time.Duration{840 * time.Millisecond, 2800 * time.Millisecond, 8400 * time.Millisecond} {
+		for _, size := range []int{3, 7} {
+			t.Run(fmt.Sprint(perAnswer, " ", size), func(t *testing.T) {
+				t.Parallel()
+				const answers = 2 * windowAnswers
+				c := newCluster(t, size)
+				away, source := c.nodes[0], c.nodes[1]
+				c.isolate(away)
+				c.noSnapshots = true
+				c.run(answers * maxHistoryRun * chain.PartialInterval)
+				for _, n := range c.nodes[size/2+1:] {
+					n.dead = true
+				}
+				link := narrowLink{bytesPerTick: float64(len(encodeHistory(source.readHistory(1)))) * float64(tick) / float64(perAnswer)}
+				c.lose = link.take
+				goal := source.locked().Seq
+				c.within(3*answers*perAnswer, "it has the history", func() bool {
+					c.wire = append(c.wire, link.tick()...)
+					return away.locked().Seq >= goal
+				})
+				c.expectProgress()
+			})
+		}
+	}
+}
+
+func TestARunThatTakesLongToReachItsCertificateArrives(t *testing.T) {
+	c := newCluster(t, 3)
+	away, source := c.nodes[0], c.nodes[1]
+	c.isolate(away)
+	c.run(5 * time.Second)
+	c.nodes[2].dead = true
+	goal := source.locked().Seq
+	c.lose = func(p packet) bool {
+		want := p.want()
+		if want != nil && want.seq > 0 { // as if each partial block filled an answer
+			wholes, _ := source.readHistory(want.seq)
+			var certificate *chain.Certificate
+			if want.seq%maxUnlocked == 0 || want.seq == goal {
+				certificate = c.Certify(c.header(source, want.seq))
+			}
+			c.wire = append(c.wire, packet{source.Self, away.Self, encodeHistory(wholes[:1], certificate), c.now + answerPatience/2})
+		}
+		return want != nil || p.to == away.Self && p.data[0] == kindRaft
+	}
+	c.within(time.Minute, "it has the history", func() bool { return away.locked().Seq >= goal })
+}
+
+func TestLiarsWhoHoldEveryFeedKeepNobodyOut(t *testing.T) {
+	c := newCluster(t, 12)
+	away, liars := c.nodes[0], c.nodes[1:1+fanOut]
+	c.isolate(away)
+	c.run(5 * time.Second)
+	away.delay = 300 * time.Millisecond
+	c.lose = func(p packet) bool {
+		return p.to == away.Self && (p.data[0] == kindRaft || slices.Contains(liars, c.nodes[p.from]))
+	}
+	goal := liars[0].locked().Seq
+	c.until("it has the history", func() bool {
+		for _, liar := range liars {
+			if c.now%(answerPatience/4) == 0 {
+				liar.broadcast((&wantHistory{seq: liar.locked().Seq, onward: true}).encode())
+			}
+		}
+		return away.locked().Seq >= goal
+	})
+}
+
+func TestNearSourcesThatNeverAnswerCannotTakeTurns(t *testing.T) {
+	c := newCluster(t, 5)
+	away, honest := c.nodes[0], c.nodes[4]
+	c.isolate(away)
+	c.run(5 * time.Second)
+	honest.delay = 5 * tick
+	c.lose = func(p packet) bool {
+		return p.to == away.Self && (p.data[0] == kindRaft || p.data[0] == kindHistory && p.from != honest.Self)
+	}
+	goal := honest.locked().Seq
+	c.until("it has the history", func() bool { return away.locked().Seq >= goal })
+}
+
+func TestABegunSnapshotDoesNotExcuseSlowHistory(t *testing.T) {
+	c := newCluster(t, 4)
+	c.run(5 * time.Second)
+	l := c.corruptFollower()
+	l.catchUpThrough(func(want *wantHistory) []byte {
+		if !want.onward && want.offset == 0 {
+			return (&snapshotChunk{seq: want.seq, size: maxSnapshotSize, data: make([]byte, chunkSize)}).encode()
+		}
+		wholes, _ := l.readHistory(want.seq)
+		answer := encodeHistory(wholes[:1], c.Certify(c.header(l.node, want.seq)))
+		c.wire = append(c.wire, packet{l.Self, l.honest[0].Self, answer, c.now + answerPatience/2})
+		return (&wantBodies{}).encode()
+	})
 }

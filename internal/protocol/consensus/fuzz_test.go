@@ -165,6 +165,7 @@ func (h hostile) request(victim *node) {
 	seq, offset := h.near(victim.locked().Seq, "seq"), h.near(0, "offset")
 	messages := [][]byte{
 		(&wantHistory{seq: seq, offset: offset}).encode(),
+		(&wantHistory{seq: seq, offset: offset, onward: true}).encode(),
 		(&wantBodies{refs: []chain.Ref{{Lane: chain.Validator(seq % 128), Mark: chain.Mark{Epoch: 1, Number: offset}}}}).encode(),
 		(&snapshotChunk{seq: seq, size: offset + 1, offset: offset, data: []byte{1}}).encode(),
 		encodeHistory(victim.readHistory(seq)),
