@@ -127,7 +127,9 @@ func TestBulkMessagesWaitBrieflyForTheirLink(t *testing.T) {
 		c.send([]byte("second"))
 		go m.serve(t.Context(), c, near)
 		arrived := make(chan []byte, 3)
-		go link.New(far, limits).Run(t.Context(), func(message []byte) error { arrived <- message; return nil })
+		go func() {
+			_ = link.New(far, limits).Run(t.Context(), func(message []byte) error { arrived <- message; return nil })
+		}()
 		if a, b := next(t, arrived), next(t, arrived); string(a) != "first" || string(b) != "second" {
 			t.Errorf("got %q and %q", a, b)
 		}
