@@ -200,6 +200,13 @@ var falseHistories = map[string]func(*liar, *history){
 			}
 		}
 	},
+	"a forged sub-block": func(_ *liar, h *history) {
+		for _, whole := range h.wholes {
+			for _, sub := range whole.SubBlocks {
+				sub.Signature[0]++
+			}
+		}
+	},
 	"always the beginning": func(l *liar, h *history) { h.wholes, h.certificate = h.wholes[:1], l.c.Certify(&h.wholes[0].Header) },
 }
 
@@ -211,7 +218,7 @@ func TestFalseHistoryIsPassedOver(t *testing.T) {
 			c.pay(c.nodes[0])
 			c.run(2 * time.Second)
 			l := c.corruptFollower()
-			l.catchUpThrough(func(*wantHistory) []byte {
+			victim := l.catchUpThrough(func(*wantHistory) []byte {
 				m, _, err := Decode(l.Network, l.Self, encodeHistory(l.readHistory(1)))
 				c.check(err)
 				h := m.(*history)
@@ -222,6 +229,10 @@ func TestFalseHistoryIsPassedOver(t *testing.T) {
 				}
 				return encodeHistory(wholes, h.certificate)
 			})
+			// These lead to the true chain, so only the rejection shows that they were checked.
+			if name == "only its own vote" || name == "a forged sub-block" {
+				c.expect(victim.counts.Rejected > 0, "the forgery was taken")
+			}
 		})
 	}
 }
