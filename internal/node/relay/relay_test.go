@@ -160,14 +160,9 @@ func TestManyReadersFormABoundedTreeFromOneSeedAndOutliveIt(t *testing.T) {
 	seed.kill()
 	r.awaitCurrent(readers...)
 	for _, reader := range readers {
-		if oldest := reader.node.Tips().Oldest; oldest > 1 || count(reader.lies) > 0 {
-			t.Errorf("history from %d, and %v lies", oldest, count(reader.lies))
+		if oldest := reader.node.Tips().Oldest; oldest > 1 || count(reader.lies) > 0 || reader.Health().Lane != 2 {
+			t.Errorf("history from %d, %v lies, health %+v", oldest, count(reader.lies), reader.Health())
 		}
-		// Between two upstreams a read node has no lane.
-		r.await("a current read node with the validators' lane", true, func() bool {
-			health := reader.Health()
-			return !health.Stale && health.Lane == 2
-		})
 	}
 }
 

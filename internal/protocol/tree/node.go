@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"kestrel/chain"
 )
 
 const (
@@ -61,6 +63,8 @@ type Node struct {
 	// upstream streams to us. While a Follow is unanswered, asked is who will replace it.
 	upstream, asked *neighbour
 	path            []ID
+	// formerLane is that of the last upstream. Between two upstreams it is still the best that we know.
+	formerLane chain.Validator
 
 	vouched       time.Duration // when a current validator last had nothing that we lack
 	advanced      time.Duration // when our head last moved
@@ -219,7 +223,7 @@ func (n *Node) Step(now time.Duration) (actions []Action, again time.Duration) {
 
 // View returns the node's place in the tree.
 func (n *Node) View() View {
-	view := View{Path: n.path, vouched: n.vouched, due: n.due, unlocked: n.progress.Unlocked, behind: never}
+	view := View{Path: n.path, Lane: n.formerLane, vouched: n.vouched, due: n.due, unlocked: n.progress.Unlocked, behind: never}
 	if up := n.upstream; up != nil {
 		view.Upstream, view.Lane, view.Cost = up.candidate.url, up.status.Lane, up.delay()
 	}
@@ -295,7 +299,7 @@ func (n *Node) forget(gone *neighbour) {
 		n.asked = nil
 	}
 	if gone == n.upstream {
-		n.upstream = nil
+		n.upstream, n.formerLane = nil, gone.status.Lane
 		n.takePath()
 	}
 }

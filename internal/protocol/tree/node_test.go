@@ -112,3 +112,18 @@ func TestAnUpstreamThatWithholdsCertificatesIsLeft(t *testing.T) {
 		}
 	}
 }
+
+// A client keeps the lane that it hears on connecting, so lane 0 must not stand in for none.
+func TestTheLaneOutlastsItsUpstream(t *testing.T) {
+	const link, lane = tree.Link(1), 7
+	node, now := tree.NewNode(1, []string{"seed"}, tree.Progress{}), time.Second
+	node.Step(now)
+	node.Connected(link)
+	node.Heard(now, link, tree.Status{Clock: now, Echo: now, Path: []tree.ID{2}, Lane: lane})
+	node.Step(now)
+	node.Answered(now, link, true)
+	node.Closed(now, link)
+	if view := node.View(); view.Upstream != "" || view.Lane != lane {
+		t.Errorf("it follows %q, and names lane %d", view.Upstream, view.Lane)
+	}
+}
