@@ -34,6 +34,11 @@ var chainPlants = []plant{
 		certificate := r.partial(35).Anchor.Certificate
 		certificate.Votes = certificate.Votes[1:]
 	}},
+	{name: "minority in a stream", promise: Durable, rule: "a certificate is false", inRecords: func(r *run) {
+		e := r.event(0, api.EventFinal, 35)
+		e.Certificate = r.certificate(&r.wholes[35].Header)
+		e.Certificate.Votes = e.Certificate.Votes[1:]
+	}},
 	{name: "borrowed certificate", promise: Durable, rule: "a certificate is false", inRecords: func(r *run) {
 		r.partial(33).Certificate = r.partial(35).Anchor.Certificate
 	}},
