@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -68,9 +69,14 @@ func TestAStoppingValidatorAnswersThoseAtItsDoor(t *testing.T) {
 	}
 	const inFlight = 64
 	outcomes := make(chan outcome, inFlight)
+	var stopping, closed atomic.Bool
 	send := func() {
 		payment := n.sign(n.Purchase(0, 1, 1), 1)
 		n.members[1].Go(api.MethodSend, api.SendParams{Payment: payment.Append(nil)}, func(result []byte, err error) {
+			// Noted on arrival: signing is slow, and the loop below may get here after the validator has gone.
+			if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeCutOff && stopping.Load() {
+				closed.Store(true)
+			}
 			outcomes <- outcome{payment.ID, result, err}
 		})
 	}
@@ -80,16 +86,18 @@ func TestAStoppingValidatorAnswersThoseAtItsDoor(t *testing.T) {
 	}
 	// The door stays crowded from before the stop until it has closed.
 	var accepted []chain.ID
-	for waiting, closed := inFlight, false; waiting > 0; waiting-- {
+	for waiting := inFlight; waiting > 0; waiting-- {
 		o := <-outcomes
-		if refusal, ok := errors.AsType[*api.Error](o.err); ok && refusal.Data.Scope == api.ScopeSend {
-			closed = closed || refusal.Code == api.CodeCutOff && len(accepted) >= 4*inFlight
-		} else if err := client.Decode(o.result, new(api.Payment)); err != nil {
-			t.Fatalf("a payment was neither accepted nor refused: %v", errors.Join(o.err, err))
-		} else if accepted = append(accepted, o.id); len(accepted) == 4*inFlight {
-			n.members[1].cancel()
+		if refusal, ok := errors.AsType[*api.Error](o.err); !ok || refusal.Data.Scope != api.ScopeSend {
+			if err := client.Decode(o.result, new(api.Payment)); err != nil {
+				t.Fatalf("a payment was neither accepted nor refused: %v", errors.Join(o.err, err))
+			}
+			if accepted = append(accepted, o.id); len(accepted) == 4*inFlight {
+				stopping.Store(true)
+				n.members[1].cancel()
+			}
 		}
-		if !closed {
+		if !closed.Load() {
 			send()
 			waiting++
 		}
