@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"kestrel/chain"
@@ -50,6 +51,8 @@ type catchUp struct {
 	since time.Duration
 	from  uint64
 
+	// answers wait their turn. A whole window in one step would keep us silent until our peers took us for dead.
+	answers                   []*history
 	uncertified               []*chain.Whole
 	snapshotSeq, snapshotSize uint64
 	snapshot                  []byte
@@ -133,12 +136,30 @@ func (c *Core) endRequest() {
 	if c.catchUp.asking {
 		c.Host.Send(c.catchUp.source, new(wantHistory).encode())
 	}
-	c.catchUp.asking, c.catchUp.uncertified, c.catchUp.snapshot = false, nil, nil
+	c.catchUp.asking, c.catchUp.answers, c.catchUp.uncertified, c.catchUp.snapshot = false, nil, nil, nil
 }
 
 func (c *Core) onHistory(from chain.Validator, h *history) {
+	if u := &c.catchUp; u.asking && from == u.source && len(u.answers) <= windowAnswers {
+		u.answers = append(u.answers, h)
+	}
+}
+
+// takeAnswer handles the oldest answer that waits, and returns when to call again.
+func (c *Core) takeAnswer() (wake time.Duration) {
 	u := &c.catchUp
-	if !u.asking || from != u.source || len(h.wholes) > 0 && (h.wholes[0].Seq != u.next || u.snapshot != nil) {
+	if len(u.answers) == 0 {
+		return never
+	}
+	h := u.answers[0]
+	u.answers = slices.Delete(u.answers, 0, 1)
+	c.readAnswer(h)
+	return c.now.Steady
+}
+
+func (c *Core) readAnswer(h *history) {
+	u := &c.catchUp
+	if len(h.wholes) > 0 && (h.wholes[0].Seq != u.next || u.snapshot != nil) {
 		return // an answer to another question would let its sender stay our source for ever
 	}
 	for i := range h.wholes {

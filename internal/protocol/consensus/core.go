@@ -126,10 +126,11 @@ func (c *Core) Disconnected(peer chain.Validator) { c.roster.disconnect(peer) }
 // The driver calls it after each batch of other calls, and by the steady time that it returns.
 func (c *Core) Advance() (wake time.Duration) {
 	c.review()
+	wake = c.takeAnswer()
 	c.findFence()
 	c.drainInbox()
 	c.rotate()
-	wake = min(c.now.Steady+pollInterval, c.cutLane(), c.propose())
+	wake = min(wake, c.now.Steady+pollInterval, c.cutLane(), c.propose())
 	c.fetchHistory()
 	wake = min(wake, c.serveHistory())
 	c.commit()

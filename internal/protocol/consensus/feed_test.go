@@ -207,3 +207,20 @@ func TestABegunSnapshotDoesNotExcuseSlowHistory(t *testing.T) {
 		return (&wantBodies{}).encode()
 	})
 }
+
+func TestAWindowOfHistoryIsTakenOneAnswerAtAStep(t *testing.T) {
+	c := newCluster(t, 3)
+	away := c.nodes[0]
+	c.isolate(away)
+	c.run(40 * time.Second)
+	c.lose = nil
+	c.until("the feed has begun", func() bool { return away.counts.Fetched > 0 })
+	away.paused = true
+	c.run(20 * tick)
+	away.paused = false
+	for goal := c.nodes[1].locked().Seq; away.locked().Seq < goal; {
+		before := away.counts.Fetched
+		c.step()
+		c.expect(away.counts.Fetched-before <= maxHistoryRun, "%d partial blocks in one step", away.counts.Fetched-before)
+	}
+}
