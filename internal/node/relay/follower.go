@@ -214,8 +214,11 @@ func (f *Follower) current(now time.Duration) bool { return f.server.outlook.Loa
 
 func (f *Follower) progress() tree.Progress {
 	head, locked := &f.config.Replica.Head().Header, &f.config.Replica.Locked().Header
-	made := time.Duration(head.Due().UnixNano())
-	return tree.Progress{Head: tipOf(head), Locked: locked.Seq, Made: made, Unlocked: made - time.Duration(locked.Due().UnixNano())}
+	made, final := head.Due(), &f.config.Replica.Final().Header
+	return tree.Progress{
+		Head: tipOf(head), Locked: locked.Seq, Made: time.Duration(made.UnixNano()),
+		Unlocked: made.Sub(locked.Due()), Unfinal: made.Sub((final.Slot + 1).Start()),
+	}
 }
 
 // maintain does the replica's deferred work while no event waits, and always a

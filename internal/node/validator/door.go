@@ -71,11 +71,12 @@ func (d *door) enter(payment *chain.Payment, reply func(api.Acceptance, *api.Err
 	}
 	d.mu.Lock()
 	wait, ok := d.gate.Enter(now, payment.Payer)
+	strained := d.gate.Strained(now)
 	d.mu.Unlock()
-	switch {
-	case !ok:
+	switch view := d.node.currentView(); {
+	case !ok && (strained || now < view.FreshUntil):
 		reply(api.Acceptance{}, overloaded(wait))
-	case now >= d.node.currentView().AcceptUntil:
+	case !ok || now >= view.AcceptUntil: // work also piles up where a fault keeps the chain from taking it
 		reply(api.Acceptance{}, d.blame(consensus.ErrCutOff()))
 	default:
 		d.letIn(caller{payment, reply})

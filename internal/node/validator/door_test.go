@@ -132,3 +132,21 @@ func TestOnlyALaneThatReopensWithAllTheOthersExpectsACrowd(t *testing.T) {
 		})
 	}
 }
+
+func TestWorkThatAFaultHasPiledUpIsNoOverload(t *testing.T) {
+	n := &node{started: time.Now().Add(-time.Second)}
+	n.view.AcceptUntil = time.Hour // still open, but stale
+	d := newDoor(n)
+	d.gate.Observe(time.Hour, lane.Workload{Capacity: 100_000, Backlog: time.Second}, slices.Repeat([]float64{625}, 39))
+	refused := 0
+	for range 1000 {
+		d.enter(new(chain.Payment), func(_ api.Acceptance, refusal *api.Error) {
+			if refused++; refusal.Code != api.CodeCutOff {
+				t.Fatalf("got %+v", refusal)
+			}
+		})
+	}
+	if refused == 0 {
+		t.Error("the gate let all through")
+	}
+}

@@ -34,6 +34,7 @@ type cluster struct {
 	*chaintest.Network
 	t      failer
 	now    time.Duration
+	skew   time.Duration // of every wall clock
 	nodes  []*node
 	wire   []packet
 	locked map[uint64]chain.Hash
@@ -87,7 +88,7 @@ func (c *cluster) expect(ok bool, format string, args ...any) {
 }
 
 func (c *cluster) time() Time {
-	return Time{Steady: c.now, Wall: time.Duration(firstSlot.Start().UnixNano()) + c.now}
+	return Time{Steady: c.now, Wall: time.Duration(firstSlot.Start().UnixNano()) + c.now + c.skew}
 }
 
 func (c *cluster) slot() chain.Slot { return firstSlot + chain.Slot(c.now/chain.SlotDuration) }

@@ -64,6 +64,7 @@ type Core struct {
 	// change together. partials[0] is locked; the rest are the provisional tail.
 	log      *raftlog.Log
 	partials []*chain.Partial
+	lockedAt time.Duration
 
 	pool     *lane.Pool
 	own      ownLane

@@ -42,7 +42,7 @@ func (c *Core) acceptUntil() time.Duration {
 	if c.own.lane == nil || c.turn.leaving || !c.roster.hasMajority() {
 		return 0
 	}
-	return c.steadyAt(c.locked().Due()) + acceptFor - c.roster.doubt
+	return c.lockDate() + acceptFor - c.roster.doubt
 }
 
 // ErrCutOff returns the refusal of a validator that cannot get payments into the chain.

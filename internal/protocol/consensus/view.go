@@ -11,6 +11,10 @@ import (
 // after an outage new partial blocks come before any lock, and we may have missed the last one before it.
 const freshFor, lockFreshFor = 450 * time.Millisecond, 900 * time.Millisecond
 
+// finalFreshFor is how long after its slot a final block counts as current. A payment
+// accepted as that slot began is owed its verdict, by the next block, just afterwards.
+const finalFreshFor = 950 * time.Millisecond
+
 // A View is what a core's driver may tell the world. Its deadlines are on the
 // steady clock, so an old view stays right even if the process was paused.
 type View struct {
@@ -58,11 +62,16 @@ func (c *Core) View() View {
 		view.Live[v], view.Shunned[v] = p.live, c.shuns(v)
 	}
 	if view.Voting && c.roster.hasMajorityUpTo(c.log.Term().Round()+1) {
-		shown := c.Replica.Tips().Shown
-		view.FreshUntil = min(c.steadyAt(shown.Due())+freshFor, c.steadyAt(c.locked().Due())+lockFreshFor) - c.roster.doubt
+		tips := c.Replica.Tips()
+		shown, final := c.steadyAt(tips.Shown.Due()), c.steadyAt((tips.Final.Slot + 1).Start())
+		view.FreshUntil = min(shown+freshFor, c.lockDate()+lockFreshFor, final+finalFreshFor) - c.roster.doubt
 	}
 	return view
 }
+
+// lockDate returns when the locked partial block was due. If the clocks have
+// been set back, that seems to lie ahead, so it is never later than when we locked it.
+func (c *Core) lockDate() time.Duration { return min(c.steadyAt(c.locked().Due()), c.lockedAt) }
 
 func (c *Core) nextParked() *chain.Partial {
 	for _, p := range c.inbox {

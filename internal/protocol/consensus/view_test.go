@@ -3,6 +3,8 @@ package consensus
 import (
 	"testing"
 	"time"
+
+	"kestrel/chain"
 )
 
 // The validator cannot know whether the votes that it missed before the outage made a block final.
@@ -25,4 +27,39 @@ func TestAfterAnOutageAValidatorIsStaleUntilItHasANewLock(t *testing.T) {
 		}
 		return all
 	})
+}
+
+func TestAChainThatWaitsForItsClocksIsStaleAndAcceptsNothing(t *testing.T) {
+	c := newCluster(t, 4)
+	c.run(2 * jumpPatience)
+	c.skew = -4 * time.Second
+	c.run(jumpPatience + 1500*time.Millisecond)
+	for _, n := range c.nodes {
+		view := n.View()
+		c.expect(c.now >= view.FreshUntil && c.now >= view.AcceptUntil, "validator %d takes the chain for current", n.Self)
+	}
+	c.expectProgress()
+	c.pay(c.nodes[0])
+}
+
+func TestAValidatorThatOwesAVerdictIsStale(t *testing.T) {
+	c := newCluster(t, 4)
+	n := c.nodes[(c.proposerAfter(4).Self+3)%4]
+	// It goes on getting partial blocks, and statuses without their votes.
+	c.lose = func(p packet) bool {
+		if p.to != n.Self || p.data[0] != kindStatus {
+			return p.data[0] == kindHistory
+		}
+		m, _, _ := Decode(n.Network, p.from, p.data)
+		s := m.(*status)
+		s.votes = nil
+		c.wire = append(c.wire, packet{p.from, p.to, s.echo.append(s.encode()), p.due})
+		return true
+	}
+	accepted := n.Replica.Tips().Final.Slot
+	c.until("a payment of the last final slot is owed its verdict", func() bool {
+		return c.now >= time.Duration(accepted+3-firstSlot)*chain.SlotDuration
+	})
+	c.expect(n.Replica.Tips().Final.Slot == accepted, "it has finalized a block without votes")
+	c.expect(c.now >= n.View().FreshUntil, "it is current for another %v", n.View().FreshUntil-c.now)
 }

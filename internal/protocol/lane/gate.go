@@ -20,6 +20,8 @@ const (
 	floodBacklog = 60 * time.Millisecond
 	leastTrust   = 0.55
 	learning     = 3
+	// A demand below lightLoad of the capacity is not the cause of a backlog, however overrated that is.
+	lightLoad = 0.4
 	// Rates are averaged over smoothing.
 	smoothing = 100 * time.Millisecond
 	// ceiling is the most payments a second that are admitted, however fast the validators:
@@ -60,7 +62,7 @@ type Gate struct {
 	filledAt time.Duration
 	// trust is how far beyond leastTrust the capacity is believed in a flood.
 	trust float64
-	// strainedUntil is a little after the demand last exceeded the room.
+	// strainedUntil is a little after a heavy demand last exceeded the room.
 	strainedUntil time.Duration
 
 	demand     float64
@@ -92,7 +94,9 @@ func (g *Gate) Observe(now time.Duration, w Workload, others []float64) {
 		claimed += min(demand, ceiling/2)
 	}
 	if asked > room {
-		g.limit, g.strainedUntil = max(level(demands, room), leastLimit), now+2*chain.SlotDuration
+		if g.limit = max(level(demands, room), leastLimit); asked > lightLoad*w.Capacity {
+			g.strainedUntil = now + 2*chain.SlotDuration
+		}
 	} else if claimed > ceiling { // which is too late to mind once it shows as a backlog
 		g.limit = level(demands, ceiling)
 	}

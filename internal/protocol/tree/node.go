@@ -223,7 +223,10 @@ func (n *Node) Step(now time.Duration) (actions []Action, again time.Duration) {
 
 // View returns the node's place in the tree.
 func (n *Node) View() View {
-	view := View{Path: n.path, Lane: n.formerLane, vouched: n.vouched, due: n.due, unlocked: n.progress.Unlocked, behind: never}
+	view := View{
+		Path: n.path, Lane: n.formerLane, vouched: n.vouched, behind: never,
+		due: n.due, unlocked: n.progress.Unlocked, unfinal: n.progress.Unfinal,
+	}
 	if up := n.upstream; up != nil {
 		view.Upstream, view.Lane, view.Cost = up.candidate.url, up.status.Lane, up.delay()
 	}

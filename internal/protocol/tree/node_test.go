@@ -127,3 +127,17 @@ func TestTheLaneOutlastsItsUpstream(t *testing.T) {
 		t.Errorf("it follows %q, and names lane %d", view.Upstream, view.Lane)
 	}
 }
+
+func TestANodeIsStaleBeforeAVerdictIsOverdue(t *testing.T) {
+	const link = tree.Link(1)
+	node, now, tip := tree.NewNode(1, []string{"seed"}, tree.Progress{}), time.Second, tree.Tip{Term: 1, Seq: 1}
+	node.Step(now)
+	node.Connected(link)
+	node.Advanced(now, tree.Progress{Head: tip, Made: now, Unlocked: 300 * ms, Unfinal: 700 * ms})
+	node.Heard(now, link, tree.Status{Clock: now, Echo: now, Head: tip, Path: []tree.ID{2}})
+	node.Step(now)
+	node.Answered(now, link, true)
+	if view := node.View(); view.Stale(now) != "" || view.Stale(now+200*ms) == "" || view.CurrentFor(now) >= 200*ms {
+		t.Errorf("it says %q, and then %q", view.Stale(now), view.Stale(now+200*ms))
+	}
+}

@@ -30,6 +30,9 @@ const (
 // partial blocks come before any lock, and it may have missed the last one before the outage.
 const staleUnlocked = 800 * time.Millisecond
 
+// And from staleUnfinal after the slot of its final block, when a verdict is about to be overdue.
+const staleUnfinal = 850 * time.Millisecond
+
 // An ID names a running node. It is drawn at random at each start.
 type ID uint64
 
@@ -45,8 +48,8 @@ type Progress struct {
 	Locked uint64
 	// Made is the head's place in the chain's own time: its slot, and its part of that.
 	Made time.Duration
-	// Unlocked is how long before that the locked partial block was made.
-	Unlocked time.Duration
+	// Unlocked is how long before that the locked partial block was made, and Unfinal the final block's slot ended.
+	Unlocked, Unfinal time.Duration
 }
 
 // Lacks reports whether the tip would extend or supersede the chain.
@@ -123,7 +126,7 @@ type View struct {
 	Lane     chain.Validator
 	Cost     time.Duration
 
-	vouched, behind, due, unlocked time.Duration
+	vouched, behind, due, unlocked, unfinal time.Duration
 }
 
 // Stale says why the node cannot be taken for current, or nothing if it can.
@@ -139,13 +142,15 @@ func (v *View) Stale(now time.Duration) (reason string) {
 		return "no new partial block"
 	case now-v.due+v.unlocked > staleUnlocked:
 		return "no recent lock"
+	case now-v.due+v.unfinal > staleUnfinal:
+		return "no recent final block"
 	}
 	return ""
 }
 
 // CurrentFor returns how long it is until the node is stale, if it hears nothing more.
 func (v *View) CurrentFor(now time.Duration) time.Duration {
-	until := min(v.vouched+staleUnvouched, v.due+staleIdle, v.due-v.unlocked+staleUnlocked)
+	until := min(v.vouched+staleUnvouched, v.due+staleIdle, v.due-v.unlocked+staleUnlocked, v.due-v.unfinal+staleUnfinal)
 	if v.behind != never {
 		until = min(until, v.behind+staleBehind)
 	}
