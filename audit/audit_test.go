@@ -37,7 +37,7 @@ func TestAudit(t *testing.T) {
 		}
 		return entries
 	}
-	if report := check.Check(load(), record.Opening(), e.calm); len(report.Wrong) > 0 {
+	if report := check.Check(load(), record.Opening(), e.calm, check.Crowd{}); len(report.Wrong) > 0 {
 		t.Fatal(report)
 	}
 	for _, lie := range lies {
@@ -52,7 +52,7 @@ func TestAudit(t *testing.T) {
 			if !planted {
 				t.Fatal("the record has no place for this lie")
 			}
-			if report := check.Check(entries, record.Opening(), e.calm); report.Wrong[lie.rule] == nil && report.Late[lie.rule] == nil {
+			if report := check.Check(entries, record.Opening(), e.calm, check.Crowd{}); report.Wrong[lie.rule] == nil && report.Late[lie.rule] == nil {
 				t.Errorf("not caught:\n%s", report)
 			}
 		})
@@ -141,6 +141,8 @@ var lies = []struct {
 	{"8 a node does not guess", state("final"), func(e *entry) { e.Result.State = "dropped" }},
 	{"8 every acceptance gets a verdict", state("final"), func(e *entry) { e.Result.State = "unknown" }},
 	{"9 within capacity nothing valid is refused", state("accepted"), refuse("overloaded", "send")},
+	{"9 a fault does not make a light load an overload", state("accepted"), refuse("overloaded", "send")},
+	{"9 a valid payment is not called invalid", state("accepted"), refuse("expired", "send")},
 	{"10 a node with an old or empty disk catches up before it answers", answered("balance"), func(e *entry) {
 		e.Result.AsOf = wire.Position{Stale: true}
 	}},

@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -23,6 +24,7 @@ const usage = `usage:
   audit run -kestrel BINARY -dir DIR [flags]       start a network, break it under load, record and check
   audit accounts                                   print the accounts.csv that an audited network needs
   audit record -validators URLS -out FILE [flags]  record against nodes that run elsewhere
+  audit count                                      count the sends in a dump of a load's history, on standard input
   audit check [flags] FILE                         check a record`
 
 func main() {
@@ -67,7 +69,7 @@ func dispatch(ctx context.Context, args []string) error {
 			return err
 		}
 		err := e.run(ctx)
-		return errors.Join(err, judge(e.record(), record.Opening(), e.calm))
+		return errors.Join(err, judge(e.record(), record.Opening(), e.calm, check.Crowd{}))
 	case "record":
 		validators := flags.String("validators", "", "the validators' API URLs, in the order of the genesis")
 		readers := flags.String("readers", "", "the read nodes' URLs")
@@ -84,14 +86,26 @@ func dispatch(ctx context.Context, args []string) error {
 		}
 		err = record.Run(ctx, load, log, func() error { lab.Sleep(ctx, *duration); return nil })
 		return errors.Join(err, log.Close())
+	case "count":
+		demand, err := record.CountDump(os.Stdin)
+		if err != nil {
+			return err
+		}
+		return json.NewEncoder(os.Stdout).Encode(demand)
 	case "check":
 		accounts := flags.String("accounts", "", "the genesis's accounts.bin, if it has others besides the audit's")
+		sends := flags.String("sends", "", "the files from audit count, one for each other client's history")
+		capacity := flags.Int("capacity", 0, "payments a second that the same machines finalized in a separate run")
 		_ = flags.Parse(args[1:])
 		opening, err := readOpening(*accounts)
 		if err != nil {
 			return err
 		}
-		return judge(flags.Arg(0), opening, *calm)
+		crowd, err := readCrowd(list(*sends), *capacity)
+		if err != nil {
+			return err
+		}
+		return judge(flags.Arg(0), opening, *calm, crowd)
 	}
 	return errors.New(usage)
 }
@@ -107,12 +121,20 @@ func readOpening(path string) (map[wire.Bytes]uint64, error) {
 	return wire.Accounts(file)
 }
 
-func judge(path string, opening map[wire.Bytes]uint64, calm time.Duration) error {
+func readCrowd(paths []string, capacity int) (check.Crowd, error) {
+	if (len(paths) > 0) != (capacity > 0) {
+		return check.Crowd{}, errors.New("-sends and -capacity go together")
+	}
+	others, err := record.ReadDemand(paths)
+	return check.Crowd{Others: others, Capacity: capacity}, err
+}
+
+func judge(path string, opening map[wire.Bytes]uint64, calm time.Duration, crowd check.Crowd) error {
 	entries, err := record.Read(path)
 	if err != nil {
 		return err
 	}
-	report := check.Check(entries, opening, calm)
+	report := check.Check(entries, opening, calm, crowd)
 	fmt.Print(report)
 	if len(report.Wrong)+len(report.Late) > 0 {
 		return errors.New("promises were broken")

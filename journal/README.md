@@ -37,6 +37,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | **Knowing that it works** | |
 | [simulator](simulator.md) | The seeded simulator, and the bugs that it found. |
 | [checking](checking.md) | A checker that neither flakes nor flatters. |
+| [audit-excuses](audit-excuses.md) | When the audit accepts `overloaded` and an early `expired`. |
 | [attack-review](attack-review.md) | An independent attack on the API, the relay, the peer port and the page. |
 | [measuring-waits](measuring-waits.md) | What a wait is, and on whose clock. |
 | [load-under-overload](load-under-overload.md) | A load generator that does not feed the overload. |

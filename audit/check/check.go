@@ -49,11 +49,16 @@ type checker struct {
 	disks   []record.Entry
 	load    record.Entry
 	calmEnd int64
+	crowd   Crowd
+
+	// Only the pass over the sends has these.
+	offered record.Demand
+	locked  sightings
 }
 
 // Check judges a record whose load ran without faults for the first calm of its time.
-func Check(entries []record.Entry, opening map[wire.Bytes]uint64, calm time.Duration) Report {
-	c := &checker{entries: entries, Report: newReport()}
+func Check(entries []record.Entry, opening map[wire.Bytes]uint64, calm time.Duration, crowd Crowd) Report {
+	c := &checker{entries: entries, crowd: crowd, Report: newReport()}
 	for _, e := range entries {
 		switch e.Kind {
 		case record.Load:

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"slices"
 
 	"kestrel/audit/record"
@@ -14,6 +15,7 @@ const (
 
 // sends follows each send from the door to its verdict.
 func (c *checker) sends() {
+	c.offered, c.locked = c.demand(), c.sightings("locked")
 	questions := map[string][]int{}
 	for line, e := range c.entries {
 		if e.Kind == "payment" && e.Result != nil {
@@ -61,10 +63,14 @@ func (c *checker) refusal(line int, e record.Entry) {
 	switch reason := e.Error.Data.Reason; {
 	case reason == "nonce_reused": // The audit sends some payments twice.
 	case reason == "expired" && e.End+verdictMS >= int64(p.Expiry)*1000:
+	case reason == "expired" && c.latestChainTime(e.End)+verdictMS >= int64(p.Expiry)*1000:
+		c.Counts["excused: expired by a majority's wrong clocks"]++
 	case !slices.Contains([]string{"overloaded", "cut_off", "outcome_unknown", "behind", "pruned"}, reason):
 		c.wrong("9 a valid payment is not called invalid", line, "%s: %s", reason, e.Error.Message)
 	case c.calm(e.End):
 		c.late("9 within capacity nothing valid is refused", line, "%s: %s", reason, e.Error.Message)
+	case reason == "overloaded" && c.beyondCapacity(e):
+		c.Counts[fmt.Sprintf("excused: overloaded while over %d a second were offered", c.crowd.Capacity)]++
 	case reason == "overloaded":
 		c.late("9 a fault does not make a light load an overload", line, "lane %d", p.Lane)
 	}

@@ -59,7 +59,7 @@ func recordAround(t *testing.T, binary string, fault func(*Lab, *doorway)) check
 	must(t, log.Close())
 	entries, err := record.Read(path)
 	must(t, err)
-	return check.Check(entries, record.Opening(), 0)
+	return check.Check(entries, record.Opening(), 0, check.Crowd{})
 }
 
 func must(t *testing.T, err error) {
