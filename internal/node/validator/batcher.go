@@ -39,8 +39,7 @@ type batcher[T any] struct {
 	queue      []waiting[T]
 	signatures int
 	pace       lane.Meter
-	// running holds, for each running batch, the oldest arrival when it was taken.
-	running []time.Time
+	running    []stint
 }
 
 type waiting[T any] struct {
@@ -50,10 +49,13 @@ type waiting[T any] struct {
 }
 
 type job[T any] struct {
-	items          []T
-	signatures     int
-	since, takenAt time.Time
+	items      []T
+	signatures int
+	stint
 }
+
+// A stint is when a batch was taken, and when the oldest work then waiting had arrived.
+type stint struct{ takenAt, since time.Time }
 
 func newBatcher[T any](limit int, linger time.Duration, check func(*chain.Batch, []T)) *batcher[T] {
 	b := &batcher[T]{workers: max(runtime.GOMAXPROCS(0)-1, 1), limit: limit, check: check, wake: make(chan struct{}, 1), started: time.Now()}
@@ -90,19 +92,28 @@ func (b *batcher[T]) wait() time.Duration {
 }
 
 // workload returns the workers' pace, and how long the waiting work will take at it. That
-// rises at once under overload, and hardly in a hiccup. Workers that get no processor
-// set no pace, so the age of the work counts too, beyond what a hiccup explains.
+// rises at once under overload, and hardly in a hiccup.
+//
+// When a flood begins, the batches that finish first are the lucky ones, so the time spent on
+// unfinished ones counts too. So does the age of the work, beyond what a hiccup explains.
 func (b *batcher[T]) workload() lane.Workload {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	backlog, now := b.pace.Time(b.signatures), time.Now()
-	for _, since := range b.running {
-		backlog = max(backlog, now.Sub(since)-hiccup)
-	}
+	var age time.Duration
 	if len(b.queue) > 0 {
-		backlog = max(backlog, now.Sub(b.queue[0].since)-hiccup)
+		age = time.Since(b.queue[0].since)
 	}
-	return lane.Workload{Capacity: b.pace.Rate(), Backlog: backlog}
+	pace := b.pace
+	for _, running := range b.running {
+		b.charge(&pace, running, 0)
+		age = max(age, time.Since(running.since))
+	}
+	return lane.Workload{Capacity: pace.Rate(), Backlog: max(pace.Time(b.signatures), age-hiccup)}
+}
+
+// charge tells a meter of one worker's stint so far.
+func (b *batcher[T]) charge(pace *lane.Meter, s stint, signatures int) {
+	pace.Add(time.Since(b.started), time.Since(s.takenAt)/time.Duration(b.workers), signatures)
 }
 
 // run hands batches to the workers.
@@ -178,8 +189,8 @@ func (b *batcher[T]) work(ctx context.Context, lowly bool, jobs chan job[T], fin
 func (b *batcher[T]) finish(done job[T]) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.pace.Add(time.Since(b.started), time.Since(done.takenAt)/time.Duration(b.workers), done.signatures)
-	i := slices.Index(b.running, done.since)
+	b.charge(&b.pace, done.stint, done.signatures)
+	i := slices.Index(b.running, done.stint)
 	b.running = slices.Delete(b.running, i, i+1)
 }
 
@@ -207,7 +218,7 @@ func (b *batcher[T]) take(idle int, express bool) (next job[T], forExpress bool,
 	if next.items == nil {
 		b.move(&next, share, func(T) bool { return true })
 	}
-	b.running = append(b.running, next.since)
+	b.running = append(b.running, next.stint)
 	return next, forExpress, 0
 }
 

@@ -3,6 +3,8 @@ package validator
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestUrgentWorkPassesTheQueueAndTheRestKeepsItsOrder(t *testing.T) {
@@ -32,4 +34,27 @@ func TestTheExpressWorkerTakesWhatIsUrgentOrLittleAndLeavesABacklog(t *testing.T
 			t.Errorf("%+v: it takes %v", c, next.items)
 		}
 	}
+}
+
+func TestStarvedWorkersLowerThePaceBeforeTheyFinish(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const workers, step = 3, 20 * time.Millisecond
+		b := newBatcher[int](1<<20, 0, nil)
+		b.workers = workers
+		for item := range 20 {
+			b.add(item, fullBatch)
+		}
+		for range workers - 1 {
+			b.take(1, false)
+		}
+		for range 4 {
+			lucky, _, _ := b.take(1, false)
+			time.Sleep(step)
+			b.finish(lucky)
+		}
+		done, got := fullBatch/step.Seconds(), b.workload()
+		if got.Capacity > done || got.Backlog < step*time.Duration(len(b.queue)) {
+			t.Errorf("with %d batches waiting and %.0f signatures checked a second, it reports %+v", len(b.queue), done, got)
+		}
+	})
 }
