@@ -17,7 +17,7 @@ const (
 	minOffer    = 0.1
 	// In a flood they aim for floodBacklog. They believe at least leastTrust of the capacity,
 	// and each second change that by learning for each second by which they miss the aim.
-	floodBacklog = 60 * time.Millisecond
+	floodBacklog = 100 * time.Millisecond
 	leastTrust   = 0.55
 	learning     = 3
 	// Rates are averaged over smoothing.
