@@ -92,23 +92,32 @@ func (b *batcher[T]) wait() time.Duration {
 }
 
 // workload returns the workers' pace, and how long the waiting work will take at it. That
-// rises at once under overload, and hardly in a hiccup.
-//
-// When a flood begins, the batches that finish first are the lucky ones, so the time spent on
-// unfinished ones counts too. So does the age of the work, beyond what a hiccup explains.
+// rises at once under overload, and hardly in a hiccup. Workers that get no processor
+// set no pace, so the age of the work counts too, beyond what a hiccup explains.
 func (b *batcher[T]) workload() lane.Workload {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	var age time.Duration
-	if len(b.queue) > 0 {
-		age = time.Since(b.queue[0].since)
-	}
-	pace := b.pace
+	pace := b.soberPace()
+	backlog, now := pace.Time(b.signatures), time.Now()
 	for _, running := range b.running {
-		b.charge(&pace, running, 0)
-		age = max(age, time.Since(running.since))
+		backlog = max(backlog, now.Sub(running.since)-hiccup)
 	}
-	return lane.Workload{Capacity: pace.Rate(), Backlog: max(pace.Time(b.signatures), age-hiccup)}
+	if len(b.queue) > 0 {
+		backlog = max(backlog, now.Sub(b.queue[0].since)-hiccup)
+	}
+	return lane.Workload{Capacity: pace.Rate(), Backlog: backlog}
+}
+
+// soberPace also counts the time spent on unfinished batches, while more work waits than the
+// pace was measured on. When a flood begins, the few batches that have finished are the lucky ones.
+func (b *batcher[T]) soberPace() lane.Meter {
+	pace := b.pace
+	if float64(b.signatures) > pace.Basis() {
+		for _, running := range b.running {
+			b.charge(&pace, running, 0)
+		}
+	}
+	return pace
 }
 
 // charge tells a meter of one worker's stint so far.

@@ -58,3 +58,16 @@ func TestStarvedWorkersLowerThePaceBeforeTheyFinish(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUnfinishedBatchLeavesThePaceAloneWhileLittleWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBatcher[int](1<<20, 0, nil)
+		b.add(0, fullBatch)
+		b.add(1, fullBatch)
+		before := b.workload().Capacity
+		b.take(1, false)
+		if time.Sleep(hiccup); b.workload().Capacity != before {
+			t.Errorf("the capacity went from %.0f to %.0f", before, b.workload().Capacity)
+		}
+	})
+}

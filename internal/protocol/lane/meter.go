@@ -39,6 +39,9 @@ func (m *Meter) Rate() float64 {
 	return (m.payments + unseen) / (m.busy + unseen/idleRate)
 }
 
+// Basis returns how many payments, seen or assumed, the rate rests on.
+func (m *Meter) Basis() float64 { return max(m.payments, m.Sample) }
+
 // Time returns how long so many payments will take.
 func (m *Meter) Time(payments int) time.Duration {
 	return time.Duration(float64(payments) / m.Rate() * float64(time.Second))
