@@ -48,3 +48,35 @@ While there is a backlog a liar can still cut a lane at 6,000/s to 4,546. Indepe
 
 **Left as it is.** That returning crowd is refused like any flood, for up to 4 s, and some refusals come when its demand has already fallen. Holding it at the door for a
 second instead might serve it better. On one shared machine, refusing 40,000 requests a second takes processors from the chain.
+
+## The first 200 ms of a flood
+
+**The problem.** On the 32-core EPYC, 56,000/s still gave verdicts of up to 2.4 s. A trace of 105c537 showed that all those over 1.5 s had been accepted in the flood's first second, the worst in its first 100 ms.
+The gates closed after about 200 ms, with 13,500 payments admitted, which is over a second's work. Until then the pace came only from batches that had finished, and those were
+the ones that had had a processor: it said 30,000 to 50,000 a second where the truth was 12,000.
+
+**The change** (27006b5). The time spent on unfinished batches counts too, while more work waits than the pace was measured on. And a flood may keep a backlog of 100 ms instead of 60,
+which had left two to three processors idle. Timed alternately on the EPYC, for 20 s, in three sittings:
+
+| | final a second | slowest verdict, ms | refused at 14,000/s |
+|---|---|---|---|
+| before, 126af9b | 10,685 / 11,916 / 11,382 / 7,241 | 1,603 / 1,693 / 1,610 / 3,136 | 1,089 / 0 / 0 / 64,173 |
+| always counting them, a08f4b4 | 12,165 / 12,128 / 13,689 / 9,665 | 1,224 / 1,127 / 1,045 / 2,069 | 2,990 / 2,360 / 20,373 / 28,311 |
+| before | 9,355 / 12,321 / 14,666 | 1,992 / 1,374 / 1,185 | 8,555 / 848 / 0 / 0 / 0 / 0 |
+| 27006b5 | 12,464 / 13,676 / 13,195 | 1,221 / 1,299 / 1,275 | 925 / 574 / 0 / 0 / 32 / 0 |
+| before | 11,124 / 12,783 / 12,062 / 12,488 | 1,975 / 1,171 / 1,536 / 1,645 | |
+| 27006b5 | 11,233 / 13,472 / 12,106 / 13,788 | 1,759 / 1,098 / 1,174 / 1,042 | |
+
+None dropped anything or had a violation. Always counting them refused more at the margin, hence the condition. The second sitting settled nothing, so the third was added. Over both, 27006b5 was quicker in six pairs
+of seven, and the median went from 1,536 to 1,221, but the ranges overlap: the host withheld from 1 to over 250 processor-seconds in a round, and the worst runs go with that.
+At 5,000/s the paid p99 was 190 / 188 / 193 against 192 / 197 / 195. Separate hosts were not measured again.
+
+**Wrong guesses**, in floods of 6 s, where 105c537 took 1,332 to 1,634.
+
+- *That the thread at full priority should redo a starved batch after 50 ms.* It checked a fifth of the signatures twice, and took 1,462 to 1,963.
+- *That the checks should give way less*, by 4 steps of priority instead of 10. A tenth more became final, but verdicts took 1,934 to 2,156, and stayed late for seconds.
+- Smaller batches, telling peers at once of a rise in demand, and closing the gate with no burst in hand added nothing that could be told from noise. One such run, starved by the host, dropped 29.
+
+**Left as it is.** At the margin one validator can be starved while the chain has room. If its lock gets 900 ms old, or it hears no majority for 300 ms, it refuses as cut off, and the checker
+counts that against promise 9 because no fault explains it. The trace showed such a lag in floods; which of the two caused the 114 refusals at 15,000/s was not caught. Calling it overload would
+satisfy the checker, but would keep wallets waiting at the one lane that they should leave.
