@@ -113,8 +113,11 @@ func (g *Gate) room(w Workload, asked, elapsed float64) float64 {
 		spare := (floodBacklog - min(backlog, 2*easyBacklog)).Seconds()
 		g.trust = min(max(g.trust+learning*spare*min(elapsed, smoothing.Seconds()), 0), 1-leastTrust)
 	}
-	capacity := w.Capacity * (1 - flood*(1-leastTrust-g.trust))
-	return min(max(capacity*offer(backlog+time.Duration(flood*float64(backlog)/2)), leastOffer), ceiling)
+	share := (1 - flood*(1-leastTrust-g.trust)) * offer(backlog+time.Duration(flood*float64(backlog)/2))
+	if asked <= lightLoad*w.Capacity && w.Backlog < chain.SlotDuration {
+		share = max(share, lightLoad) // what a rush has left behind clears nearly as soon, and loses nothing
+	}
+	return min(max(w.Capacity*share, leastOffer), ceiling)
 }
 
 // credible adds up our demand and the other lanes'. So that no one validator can strain an easy chain by its word, the

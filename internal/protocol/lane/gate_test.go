@@ -260,3 +260,13 @@ func TestTwoHotLanesDoNotHideEachOther(t *testing.T) {
 		t.Errorf("the backlog reaches %v", m.longest)
 	}
 }
+
+func TestALightLoadIsNotRefusedForTheBacklogOfARush(t *testing.T) {
+	for backlog, limited := range map[time.Duration]bool{hardBacklog: false, chain.SlotDuration: true} {
+		var gate Gate
+		gate.Observe(time.Second, Workload{100_000, backlog}, slices.Repeat([]float64{625}, 39))
+		if (gate.Limit() > 0) != limited {
+			t.Errorf("with a backlog of %v the limit is %v", backlog, gate.Limit())
+		}
+	}
+}
