@@ -13,6 +13,8 @@ const (
 	// outlasts our oldest reading of them, since readings from different moments
 	// can make a majority of clocks seem wrong that never were at once.
 	jumpPatience = 3 * time.Second
+	// For the same reason, an agreement that ends within fleeting may never have been.
+	fleeting = 2 * silenceLimit
 )
 
 // A clock keeps chain time: our steady clock, set by the live validators' wall clocks.
@@ -21,8 +23,8 @@ type clock struct {
 	offset, agreed time.Duration
 	// doubt is how much later than chain time it may really be, until the clocks have once agreed.
 	doubt time.Duration
-	// agreedSince is when the present agreement began, and disputedSince when the clocks began to deny it.
-	agreedSince, disputedSince time.Duration
+	// The present agreement was borne out from agreedSince to agreedUntil, and the clocks began to deny it at disputedSince.
+	agreedSince, agreedUntil, disputedSince time.Duration
 }
 
 // set takes the offsets of the live validators' wall clocks, ours first.
@@ -46,7 +48,9 @@ func (c *clock) set(now time.Duration, offsets []time.Duration, quorum int) {
 		if (median - c.agreed).Abs() > 2*clockTolerance {
 			c.agreedSince = now
 		}
-		c.agreed = median
+		c.agreed, c.agreedUntil = median, now
+	} else if c.agreedUntil-c.agreedSince < fleeting {
+		c.agreed = 0
 	}
 	if c.offset, c.doubt = min(max(c.agreed, reached), notPassed), 0; c.agreed == 0 {
 		c.doubt = notPassed - reached

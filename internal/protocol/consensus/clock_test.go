@@ -29,3 +29,14 @@ func TestChainTimeFollowsOnlyAMajorityThatPersists(t *testing.T) {
 		}
 	}
 }
+
+// Simulated seed 34276: one clock is put right just as another goes wrong, and the news of the second comes first.
+func TestAnAgreementAmongReadingsOfDifferentMomentsIsForgotten(t *testing.T) {
+	const right, ahead, farAhead = time.Hour, time.Hour + 3*time.Second, 2 * time.Hour
+	var c clock
+	c.set(time.Second, []time.Duration{ahead, right, ahead, farAhead}, 3)
+	c.set(time.Second+reviewInterval, []time.Duration{ahead, right, right, farAhead}, 3)
+	if c.offset != right || c.doubt == 0 {
+		t.Errorf("chain time is %v ahead, with a doubt of %v", c.offset-right, c.doubt)
+	}
+}
