@@ -69,6 +69,11 @@ A review found five ways in which a validator never caught up. Each is now a tes
 Patience alone was not enough: with three sources on the slow link, catching up still took over three times the link's own time. With both it takes 1.0 to 1.7 times, in virtual time.
 Waiting for the first acknowledgement costs each feed one round trip, which the figures above do not include.
 
+### A window at once
+
+The next review, on slower machines, saw 4.5 s. Its logs showed the catching-up validators falling silent for 300 to 420 ms at a time: each executed a whole window in one step, so
+those whom it fed took it for dead and left. Now a step takes one answer (4f9f398).
+
 ## Relinking
 
 TCP waits about as long to retry a stalled connection as it has been stalled, and a lost attempt to connect is repeated after 1 s and 3 s. So links came back 1.3 to 1.5 s after
@@ -87,6 +92,18 @@ had been let in. The chain stood still for another 0.8 s, and about 15,000 sends
   So the guess is now capped at 1.25 times the capacity. My first version also fired on a lane that was merely the last one open, and called a cut-off chain overloaded.
 
 Validators that woke from a pause had also reported the requests in their sockets as demand, and 11,739 sends were refused. Now a long-closed lane counts nothing; the same pause refused none.
+
+The review then found stale validators saying `overloaded` at a plain 25,000 a second. Work had piled up because a fault kept the chain from taking it, and the gate took that for a strain.
+A demand under 40% of the capacity is now never blamed, and is let in while a rush's backlog clears (96128e9, f90f54a).
+
+## Current, and owing a verdict
+
+Three reviews in a row caught a current node saying `locked`, truly, just after the 1.5 s. Its head and lock were fresh enough; only its final block was late. I had twice put that down to
+the exception for failovers. But a node can know: a payment accepted as slot *s* began is owed its verdict 1 s after *s* ends. So a node whose final block is that old is now stale.
+It costs little, since a late closing partial block made it stale at about the same time already.
+
+When most clocks were set back, validators waited for them and called themselves current meanwhile, because their lock seemed to lie ahead. A lock is now dated no later than its arrival.
+I considered letting chain time only drift towards the clocks, which would avoid the wait. A restarted validator would then need its peers' chain time as well as their clocks, and the feedback needs its own proof. It is not built.
 
 ## The first read node
 

@@ -99,3 +99,7 @@ Both seeds pass on that commit with the fix.
 The sweep was then repeated on 5ccb078: all 100,000 seeds pass, 58,413 of them reaching adoption and 10,201 revocation.
 They pass on 280feee too, with one more rule: a validator that calls itself current must not lack an old lock either.
 [The bug behind that rule](coming-back.md) was within the simulator's reach all along, at seed 54. Nobody had asked.
+
+A third sweep, at f90f54a, failed on one seed. **Seed 34276: a partial block was dated 3 s ahead,** though at most two of five clocks were wrong at once. A validator that had just started
+combined an old reading of one wrong clock with a new reading of another, took the three for a majority, and then defended that time. No voter would have taken the block.
+An agreement that lasts under 600 ms is now forgotten (ee34c84). The flaw was old; other changes had only shifted the timing of the seeds.
