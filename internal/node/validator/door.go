@@ -90,16 +90,17 @@ func (d *door) letIn(c caller) {
 	}
 }
 
-// away reports whether the lane has long been closed. What is sent to it then is no demand on the chain:
-// a validator that wakes to seconds of requests must not take them for a flood, nor tell the others of one.
+// away reports whether the lane has long been closed, and the validator not current since. What is sent to it then is
+// no demand on the chain: one that wakes to seconds of requests must not take them for a flood, nor tell the others of one.
 func (d *door) away(now time.Duration) bool {
-	until := d.node.currentView().AcceptUntil
+	view := d.node.currentView()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if until > 0 {
-		d.awayFrom = until + awayAfter
+	gone := func() bool { return d.awayFrom != 0 && now >= d.awayFrom }
+	if view.AcceptUntil > 0 && (!gone() || now < view.FreshUntil) {
+		d.awayFrom = view.AcceptUntil + awayAfter
 	}
-	return d.awayFrom != 0 && now >= d.awayFrom
+	return gone()
 }
 
 func overloaded(wait time.Duration) *api.Error {
@@ -163,6 +164,7 @@ func (d *door) blame(refusal *api.Error) *api.Error {
 
 // observe trades news of the load between the gate and the core. It runs on the loop.
 func (d *door) observe(core *consensus.Core, checks lane.Workload, loop *lane.Meter) {
+	d.away(d.node.steady()) // so that a lane without callers is not taken for closed
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	checks.Capacity += d.gate.Admitted() // our own lane's payments are checked here instead

@@ -150,3 +150,17 @@ func TestWorkThatAFaultHasPiledUpIsNoOverload(t *testing.T) {
 		t.Error("the gate let all through")
 	}
 }
+
+func TestALaneIsAwayUntilItsValidatorIsCurrentAgain(t *testing.T) {
+	const now = time.Minute
+	n := new(node)
+	d := newDoor(n)
+	for _, step := range []struct {
+		accept, fresh time.Duration
+		away          bool
+	}{{now - 2*awayAfter, 0, true}, {now - awayAfter/2, 0, true}, {now + 1, now + 1, false}, {now - awayAfter/2, 0, false}} {
+		if n.view.AcceptUntil, n.view.FreshUntil = step.accept, step.fresh; d.away(now) != step.away {
+			t.Errorf("at %+v it is the opposite", step)
+		}
+	}
+}

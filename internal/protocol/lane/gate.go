@@ -64,6 +64,8 @@ type Gate struct {
 	trust float64
 	// strainedUntil is a little after a heavy demand last exceeded the room.
 	strainedUntil time.Duration
+	// eased is the demand that was light then. A validator that has since fallen behind knows no capacity.
+	eased float64
 
 	demand     float64
 	asked      int // since the last observation
@@ -95,10 +97,13 @@ func (g *Gate) Observe(now time.Duration, w Workload, others []float64) {
 	}
 	if asked > room {
 		if g.limit = max(level(demands, room), leastLimit); asked > lightLoad*w.Capacity {
-			g.strainedUntil = now + 2*chain.SlotDuration
+			g.strainedUntil, g.eased = now+2*chain.SlotDuration, lightLoad*w.Capacity
 		}
 	} else if claimed > ceiling { // which is too late to mind once it shows as a backlog
 		g.limit = level(demands, ceiling)
+	}
+	if asked <= g.eased && w.Backlog < easyBacklog {
+		g.strainedUntil = 0
 	}
 }
 

@@ -270,3 +270,14 @@ func TestALightLoadIsNotRefusedForTheBacklogOfARush(t *testing.T) {
 		}
 	}
 }
+
+func TestAStrainEndsWithTheRushAlsoAtAValidatorThatHasFallenBehind(t *testing.T) {
+	for after, want := range map[float64]bool{625: false, 3000: true} {
+		var gate Gate
+		gate.Observe(time.Second, Workload{Capacity: 100_000}, slices.Repeat([]float64{5000}, 39))
+		gate.Observe(time.Second+smoothing, Idle, slices.Repeat([]float64{after}, 39))
+		if got := gate.Strained(time.Second + smoothing); got != want {
+			t.Errorf("with %v a second in each lane, strained is %v", after, got)
+		}
+	}
+}
