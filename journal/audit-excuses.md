@@ -19,3 +19,6 @@ Most of what is left came as a rush ebbed. Run C's includes all 1,806 refusals o
 **Clocks.** An excuse that ended when the clocks were set back would demand that an expired purchase execute, since a slot never falls.
 So a time that a majority showed, and the chain reached, still counts. The 3 s for which chain time then runs on do not: no majority's clocks
 showed that time, and the promises do not ask for it. In run B early refusals went on for those 3 s, so the last of them would probably still fail.
+
+**Reviewed.** The review of f90f54a agreed with both rules, and narrowed one. The old rule had also failed a slow `overloaded`, and the new one let it pass
+if it had touched a rush at either end. Promise 9 says "at once", so a refusal that takes over a slot is a finding again.

@@ -69,6 +69,8 @@ func (c *checker) refusal(line int, e record.Entry) {
 		c.wrong("9 a valid payment is not called invalid", line, "%s: %s", reason, e.Error.Message)
 	case c.calm(e.End):
 		c.late("9 within capacity nothing valid is refused", line, "%s: %s", reason, e.Error.Message)
+	case reason == "overloaded" && e.End-e.Start > slotMS:
+		c.late("9 an overloaded validator refuses at once", line, "after %d ms", e.End-e.Start)
 	case reason == "overloaded" && c.beyondCapacity(e):
 		c.Counts[fmt.Sprintf("excused: overloaded while over %d a second were offered", c.crowd.Capacity)]++
 	case reason == "overloaded":

@@ -34,6 +34,7 @@ func expectBroken(t *testing.T, c checker, send record.Entry, rule string) {
 
 func TestOverloadedNeedsAMeasuredOverload(t *testing.T) {
 	const light = "9 a fault does not make a light load an overload"
+	const slow = "9 an overloaded validator refuses at once"
 	const tenth = origin / record.TenthMS
 	others := record.Demand{tenth: 2500, tenth + 1: 27_000, tenth + 2: 2500, tenth + 3: 7499, tenth + 4: 7500}
 	measured := Crowd{Others: others, Capacity: 75_000}
@@ -45,6 +46,9 @@ func TestOverloadedNeedsAMeasuredOverload(t *testing.T) {
 		"in a rush":                          {checker{crowd: measured}, 110, 120, ""},
 		"answered in a rush":                 {checker{crowd: measured}, 90, 110, ""},
 		"sent in a rush":                     {checker{crowd: measured}, 190, 210, ""},
+		"sent in a rush, and held a slot":    {checker{crowd: measured}, 110, 610, ""},
+		"sent in a rush, and held longer":    {checker{crowd: measured}, 110, 611, slow},
+		"held until a rush came":             {checker{crowd: measured}, -2000, 110, slow},
 		"just before a rush":                 {checker{crowd: measured}, 90, 99, light},
 		"just after a rush":                  {checker{crowd: measured}, 200, 210, light},
 		"held back across a rush":            {checker{crowd: measured}, 90, 210, light},
