@@ -64,14 +64,10 @@ func (c *checker) event(line int, s *stream, e *wire.Event) {
 		return
 	}
 	if !s.started {
-		s.started, s.head = true, at.Seq
-		if e.Type == "partial" {
-			s.head--
-		}
+		s.started, s.head = true, c.startOfStream(e)
 		s.locked = s.head
-	} else {
-		s.head += e.Skipped
 	}
+	s.head += e.Skipped
 	switch e.Type {
 	case "partial":
 		if at.Seq != s.head+1 {
@@ -95,6 +91,21 @@ func (c *checker) event(line int, s *stream, e *wire.Event) {
 		s.head, s.locked, s.final = at.Seq, at.Seq, 0
 		clear(s.shown)
 	}
+}
+
+// startOfStream is the seq after which a subscription began, going by its first event.
+// A lock may trail the partial blocks that were skipped, so there it helps that a subscription begins after a whole block.
+func (c *checker) startOfStream(first *wire.Event) uint64 {
+	seq := first.Position.Seq - min(first.Position.Seq, first.Skipped)
+	switch {
+	case first.Type == "partial":
+		return seq - 1
+	case first.Skipped > 0 && (first.Type == "locked" || first.Type == "final") && c.has(first.Position):
+		for seq > 0 && seq < first.Position.Seq && !c.headers[seq].Closes {
+			seq++
+		}
+	}
+	return seq
 }
 
 func (c *checker) lock(line int, s *stream, e *wire.Event) {
