@@ -102,4 +102,4 @@ They pass on 280feee too, with one more rule: a validator that calls itself curr
 
 A third sweep, at f90f54a, failed on one seed. **Seed 34276: a partial block was dated 3 s ahead,** though at most two of five clocks were wrong at once. A validator that had just started
 combined an old reading of one wrong clock with a new reading of another, took the three for a majority, and then defended that time. No voter would have taken the block.
-An agreement that lasts under 600 ms is now forgotten (ee34c84). The flaw was old; other changes had only shifted the timing of the seeds.
+An agreement that lasts under 600 ms is now forgotten (ee34c84). That code had not changed since the sweep before; other changes had shifted the seeds' timing. With the fix all 100,000 pass.
