@@ -72,9 +72,9 @@ Waiting for the first acknowledgement costs each feed one round trip, which the 
 ### A window at once
 
 The next review, on slower machines, saw 4.5 s. Its logs showed the catching-up validators falling silent for 300 to 420 ms at a time: each executed a whole window in one step, so
-those whom it fed took it for dead and left. Now a step takes one answer (4f9f398), and the review after that saw 3.5 s.
+those whom it fed took it for dead and left. Now a step takes one answer (4f9f398), and the next two reviews saw 3.5 and 3.0 s.
 
-It also saw 5.2 s without a final block under one-way cuts that changed every 2 s, where the one before had seen 1.6. Four rounds passed in 3 s, which is what the patience
+The first of them also saw 5.2 s without a final block under one-way cuts that changed every 2 s, and the last review 4.1 s, where the one before had seen 1.6. So a change since e559b21 may have made it worse. Four rounds passed in 3 s, which is what the patience
 comes to when it grows by 200 ms with each failed round. That growth is what lets a slow majority catch up, and I did not find why three of those rounds had no candidate. It is not mended.
 
 ## Relinking
@@ -98,7 +98,7 @@ Validators that woke from a pause had also reported the requests in their socket
 
 The review then found stale validators saying `overloaded` at a plain 25,000 a second. Work had piled up because a fault kept the chain from taking it, and the gate took that for a strain.
 A demand under 40% of the capacity is now never blamed, and is let in while a rush's backlog clears (96128e9, f90f54a).
-A few hundred such refusals remained. So a lane that was away says `cut_off` until it is current, and a strain ends with its rush (467052d).
+A few hundred such refusals remained. So a lane that was away says `cut_off` until it is current, and a strain ends with its rush (467052d). The last review found none later than half a second after a rush.
 
 ## Current, and owing a verdict
 

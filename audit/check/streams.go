@@ -99,7 +99,7 @@ func (c *checker) startOfStream(first *wire.Event) uint64 {
 	seq := first.Position.Seq - min(first.Position.Seq, first.Skipped)
 	switch {
 	case first.Type == "partial":
-		return seq - 1
+		return max(seq, 1) - 1
 	case first.Skipped > 0 && (first.Type == "locked" || first.Type == "final") && c.has(first.Position):
 		for seq > 0 && seq < first.Position.Seq && !c.headers[seq].Closes {
 			seq++

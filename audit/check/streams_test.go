@@ -32,3 +32,13 @@ func TestAQuietStreamMayBeginWithALockThatTrailsItsHead(t *testing.T) {
 		})
 	}
 }
+
+func TestAStreamCannotHaveSkippedMoreThanTheChainHas(t *testing.T) {
+	c := checker{Report: newReport(), entries: make([]record.Entry, 1)}
+	c.headers, c.receipts = make([]wire.Header, 10), make([][]wire.Receipt, 10)
+	s := &stream{filter: wire.Params{Quiet: true}}
+	c.event(0, s, &wire.Event{Type: "partial", Position: wire.Position{Seq: 3}, Skipped: 3})
+	if len(c.Wrong) == 0 || s.locked != 0 {
+		t.Errorf("it is locked at %d, with the report %v", s.locked, c.Report)
+	}
+}
