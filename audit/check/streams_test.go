@@ -36,9 +36,9 @@ func TestAQuietStreamMayBeginWithALockThatTrailsItsHead(t *testing.T) {
 func TestAStreamCannotHaveSkippedMoreThanTheChainHas(t *testing.T) {
 	c := checker{Report: newReport(), entries: make([]record.Entry, 1)}
 	c.headers, c.receipts = make([]wire.Header, 10), make([][]wire.Receipt, 10)
-	s := &stream{filter: wire.Params{Quiet: true}}
+	s := &stream{filter: wire.Params{Quiet: true}, shown: map[uint64]*wire.Event{}}
 	c.event(0, s, &wire.Event{Type: "partial", Position: wire.Position{Seq: 3}, Skipped: 3})
-	if len(c.Wrong) == 0 || s.locked != 0 {
+	if c.Wrong[noGaps] == nil || s.locked != 0 {
 		t.Errorf("it is locked at %d, with the report %v", s.locked, c.Report)
 	}
 }
