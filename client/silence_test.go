@@ -41,16 +41,21 @@ func TestPayLeavesASilentConnection(t *testing.T) {
 	must(t, err)
 }
 
-func TestASilentConnectionIsLeftEvenIfEveryCallerGivesUpFirst(t *testing.T) {
-	f, cord := startOnACord(t)
-	cord.Silence()
+// askInAHurry asks until it has an answer, and gives up each time before the client would.
+func askInAHurry(t *testing.T, f *fixture, kestrel *client.Client) {
 	for answered := false; !answered; {
 		must(t, f.ctx.Err())
 		hurried, cancel := context.WithTimeout(f.ctx, time.Second)
-		_, err := f.Status(hurried)
+		_, err := kestrel.Status(hurried)
 		cancel()
 		answered = err == nil
 	}
+}
+
+func TestASilentConnectionIsLeftEvenIfEveryCallerGivesUpFirst(t *testing.T) {
+	f, cord := startOnACord(t)
+	cord.Silence()
+	askInAHurry(t, f, f.Client)
 }
 
 func TestASilentHostIsLeftEvenIfEveryCallerGivesUpFirst(t *testing.T) {
@@ -64,11 +69,5 @@ func TestASilentHostIsLeftEvenIfEveryCallerGivesUpFirst(t *testing.T) {
 	defer cancel()
 	_, _ = kestrel.Status(early)
 	time.Sleep(2 * time.Second) // The connection is given up while nobody waits on it.
-	for answered := false; !answered; {
-		must(t, f.ctx.Err())
-		hurried, cancel := context.WithTimeout(f.ctx, time.Second)
-		_, err := kestrel.Status(hurried)
-		cancel()
-		answered = err == nil
-	}
+	askInAHurry(t, f, kestrel)
 }
