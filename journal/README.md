@@ -38,6 +38,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [simulator](simulator.md) | The seeded simulator, and the bugs that it found. |
 | [checking](checking.md) | A checker that neither flakes nor flatters. |
 | [audit-excuses](audit-excuses.md) | When the audit accepts `overloaded` and an early `expired`. |
+| [intermittent-tests](intermittent-tests.md) | Sixty thousand runs of the tests, and the bugs behind their rare failures. |
 | [attack-review](attack-review.md) | An independent attack on the API, the relay, the peer port and the page. |
 | [measuring-waits](measuring-waits.md) | What a wait is, and on whose clock. |
 | [load-under-overload](load-under-overload.md) | A load generator that does not feed the overload. |

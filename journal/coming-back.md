@@ -111,5 +111,5 @@ I considered letting chain time only drift towards the clocks, which would avoid
 
 ## The first read node
 
-A test of twelve read nodes failed about once in thirty runs, and only on a fast machine. The first to reach a seed is referred to nobody, and hears again only after 5 s.
+A test of twelve read nodes failed about once in thirty runs, when 24 copies ran at once. The first to reach a seed is referred to nobody, and hears again only after 5 s.
 If the seed died before that, it knew no other address, although the others knew it and kept dialling it. A read node without an upstream now dials those who link to it: 480 runs, no failure.

@@ -1,0 +1,19 @@
+# Tests that fail now and then
+
+**The problem.** One run of the whole suite failed on a test that had always passed, and the cause was [a real bug](coming-back.md#the-first-read-node).
+So the other tests were run about 60,000 times in all, with and without the race detector, on idle and on starved processors. No retry was added: each failure had to have a cause.
+
+| test | failed | cause | cure |
+|---|---|---|---|
+| validator, peer and client tests | 20 of 146, 4 of 256, 2 of 228 | a stranger took a stopped node's port | `lab/ports` |
+| a stopping validator's callers | 2 of 16 | **the validator left with callers unanswered**; the test also sent too late | the door closes and drains first (9016bc2) |
+| a read node's lane | 1 of 87 | **between upstreams it named lane 0** | it keeps the last one (4ac6b9c) |
+| viem | 4 of 28 | it read at a node that lagged | it awaits the receipt there |
+| unread answers over HTTP | 13 of 36 | the kernel's buffers took the answer | exactly two clients, and a budget of 15 MiB instead of 10 |
+| answers against their description | 2 of 36 | probably a chain that lagged | the test drives the chain |
+| relay tests, starved | 10 of 16 | the test's chain lagged its own slots | it grows by the clock |
+
+**A wrong cure.** The lane's test was first changed to wait for the right lane, which hid the bug. An independent review of the changed tests found that, and restored the assertion.
+
+**Not cured.** `TestEachKindOfFault/pause_readers` failed once in 34 suites on starved processors, with 18 `cut_off` refusals while the chain lagged. It passed 224 repeats, and the cause is unconfirmed.
+The stopping validator's test still fails 15 times in 684 with 48 copies on ten cores, and several relay tests fail at three copies a core.
