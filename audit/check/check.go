@@ -51,9 +51,8 @@ type checker struct {
 	calmEnd int64
 	crowd   Crowd
 
-	// Only the pass over the sends has these.
+	// Only the pass over the sends has this.
 	offered record.Demand
-	locked  sightings
 }
 
 // Check judges a record whose load ran without faults for the first calm of its time.

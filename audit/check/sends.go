@@ -15,7 +15,7 @@ const (
 
 // sends follows each send from the door to its verdict.
 func (c *checker) sends() {
-	c.offered, c.locked = c.demand(), c.sightings("locked")
+	c.offered = c.demand()
 	questions := map[string][]int{}
 	for line, e := range c.entries {
 		if e.Kind == "payment" && e.Result != nil {
@@ -63,8 +63,6 @@ func (c *checker) refusal(line int, e record.Entry) {
 	switch reason := e.Error.Data.Reason; {
 	case reason == "nonce_reused": // The audit sends some payments twice.
 	case reason == "expired" && e.End+verdictMS >= int64(p.Expiry)*1000:
-	case reason == "expired" && c.latestChainTime(e.End)+verdictMS >= int64(p.Expiry)*1000:
-		c.Counts["excused: expired by a majority's wrong clocks"]++
 	case !slices.Contains([]string{"overloaded", "cut_off", "outcome_unknown", "behind", "pruned"}, reason):
 		c.wrong("9 a valid payment is not called invalid", line, "%s: %s", reason, e.Error.Message)
 	case c.calm(e.End):

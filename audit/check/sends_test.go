@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -67,52 +68,29 @@ func TestOverloadedNeedsAMeasuredOverload(t *testing.T) {
 	}
 }
 
-// clocks is a fault that puts the validators from first to last ahead by the offset.
-func clocks(first, last int, offset, start, end int64) record.Entry {
-	e := record.Entry{Kind: record.Fault, Start: origin + start, End: origin + end, OffsetMS: offset}
-	for validator := first; validator <= last; validator++ {
-		e.Clocks = append(e.Clocks, validator)
-	}
-	return e
-}
-
-func TestEarlyExpiryNeedsAMajoritysClocks(t *testing.T) {
+func TestWrongClocksDoNotExcuseAnEarlyExpiry(t *testing.T) {
 	const early = "9 a valid payment is not called invalid"
-	type faults = []record.Entry
-	ahead := func(first, last int, offset int64) record.Entry { return clocks(first, last, offset, 10_000, 20_000) }
-	majority := faults{ahead(0, 20, 4000)}
-	for name, test := range map[string]struct {
-		faults             faults
-		at, locked, expiry int64 // locked is the time of the last locked slot that was seen
-		broken             string
-	}{
-		"right clocks, within the slack": {nil, 14_500, 14_000, 16_000, ""},
-		"right clocks, beyond it":        {nil, 14_499, 14_000, 16_000, early},
-		"right clocks, a chain ahead":    {nil, 14_500, 18_000, 18_000, early},
-		"21 ahead, by their offset":      {majority, 14_500, 18_000, 20_000, ""},
-		"21 ahead, by more":              {majority, 14_499, 18_000, 20_000, early},
-		"before they are ahead":          {majority, 9999, 9500, 12_000, early},
-		"20 ahead":                       {faults{ahead(0, 19, 3_600_000)}, 14_500, 18_000, 17_000, early},
-		"the same 20 twice":              {faults{ahead(0, 19, 4000), ahead(0, 19, 4000)}, 14_500, 18_000, 17_000, early},
-		"20 and one that does not exist": {faults{ahead(20, 40, 4000)}, 14_500, 18_000, 17_000, early},
-		"20, and then the other 20": {
-			faults{clocks(0, 19, 4000, 0, 14_000), clocks(20, 39, 4000, 14_000, 20_000)}, 14_500, 18_000, 17_000, early,
-		},
-		"the 21st's offset holds":            {faults{ahead(0, 19, 9000), ahead(20, 20, 2000)}, 14_500, 16_000, 18_000, ""},
-		"the other 20's does not":            {faults{ahead(0, 19, 9000), ahead(20, 20, 2000)}, 14_500, 23_000, 19_000, early},
-		"one of 21 is also said to be right": {faults{ahead(3, 3, 0), ahead(0, 20, 4000)}, 14_500, 18_000, 17_000, early},
-		"21 behind keep the slack":           {faults{ahead(0, 20, -4000)}, 14_500, 10_000, 16_000, ""},
-		"21 behind add none":                 {faults{ahead(0, 20, -4000)}, 14_500, 10_000, 17_000, early},
-		"set back, a time that they showed":  {majority, 21_000, 23_500, 25_000, ""},
-		"set back, a time that they did not": {majority, 22_500, 26_000, 26_000, early},
-		"set back, and never followed":       {majority, 21_000, 20_500, 24_000, early},
-		"long after":                         {majority, 30_000, 29_500, 32_000, early},
-	} {
-		t.Run(name, func(t *testing.T) {
-			lock := &wire.Event{Type: "locked", Position: wire.Position{Seq: 1}}
-			c := checker{faults: test.faults, entries: []record.Entry{{Kind: record.Event, End: origin + test.at, Event: lock}}}
-			c.headers = []wire.Header{{}, {Slot: uint64(origin+test.locked) / slotMS}}
-			expectBroken(t, c, refused("expired", test.at, test.at, test.expiry), test.broken)
-		})
+	majorityAhead := record.Entry{Kind: record.Fault, Start: origin + 10_000, End: origin + 20_000, OffsetMS: 4000}
+	for validator := range 21 {
+		majorityAhead.Clocks = append(majorityAhead.Clocks, validator)
+	}
+	for name, faults := range map[string][]record.Entry{"right clocks": nil, "21 clocks ahead": {majorityAhead}} {
+		for _, test := range []struct {
+			at, expiry int64
+			broken     string
+		}{
+			{14_500, 16_000, ""}, // within the slack
+			{14_499, 16_000, early},
+			{14_500, 20_000, early},
+			{21_000, 25_000, early}, // after the clocks were set back
+		} {
+			t.Run(fmt.Sprint(name, test.at, test.expiry), func(t *testing.T) {
+				// The chain has followed the wrong clocks.
+				lock := &wire.Event{Type: "locked", Position: wire.Position{Seq: 1}}
+				c := checker{faults: faults, entries: []record.Entry{{Kind: record.Event, End: origin + test.at, Event: lock}}}
+				c.headers = []wire.Header{{}, {Slot: uint64(origin+test.at+3500) / slotMS}}
+				expectBroken(t, c, refused("expired", test.at, test.at, test.expiry), test.broken)
+			})
+		}
 	}
 }

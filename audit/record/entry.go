@@ -43,6 +43,7 @@ type Entry struct {
 	Invalid  bool `json:"invalid,omitzero"`  // a send that must not be accepted
 	Majority bool `json:"majority,omitzero"` // a fault that leaves a running, connected majority
 
+	// These describe a fault of wrong clocks for whoever reads the record. They excuse nothing.
 	Clocks   []int `json:"clocks,omitzero"`    // the validators, by place in the genesis, whose clocks were wrong for the whole of a fault
 	OffsetMS int64 `json:"offset_ms,omitzero"` // how far those clocks were ahead
 }

@@ -58,7 +58,7 @@ func Files(ctx context.Context, paths []string, limits Limits) (*Report, error) 
 	if err := c.finishChain(); err != nil {
 		return nil, err
 	}
-	if err := c.readClocks(); err != nil {
+	if err := c.discardClockFaults(); err != nil {
 		return nil, err
 	}
 	for _, path := range paths {
@@ -88,7 +88,6 @@ type checker struct {
 	network *chain.Network
 	start   time.Time
 	faults  []*history.Fault
-	clocks  clocks
 	opening []byte
 	model   *model
 	settled replayMemory

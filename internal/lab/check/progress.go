@@ -25,14 +25,13 @@ func (c *checker) checkProgress() {
 // checkHalt judges the slots strictly between two others, which have no block.
 func (c *checker) checkHalt(after, before chain.Slot) {
 	var halt, longest time.Duration
-	end := min(before, chain.SlotAt(c.clocks.reached(c.lastSend)))
+	end := min(before, chain.SlotAt(c.lastSend))
 	for slot := after + 1; slot < end; slot++ {
 		if halt += chain.SlotDuration; !c.majorityUp(slot.Start()) {
 			halt = 0
 		}
 		longest = max(longest, halt)
 	}
-	longest -= c.clocks.skipped(after.Start(), before.Start())
 	c.figures.LongestHaltMS = max(c.figures.LongestHaltMS, longest.Milliseconds())
 	if longest > c.limits.Halt {
 		c.violate(Durable, "a running majority stopped finalizing", "for %v between slots %d and %d", longest, after, before)

@@ -104,8 +104,8 @@ func (c *checker) refusal(s *history.Send, e *api.Error) {
 	case e.Code == api.CodeNonceTooLow && c.settlement(s.ID) != nil:
 	case busy && !c.limits.Strict:
 		c.figures.Excused++
-	case e.Code == api.CodeExpiryTooFar && expiry.Sub(c.clocks.earliest(s.Exchange)) > chain.MaxLifetime-clockSlack:
-	case e.Code == api.CodeExpired && expiry.Sub(c.clocks.latest(s.Exchange, e.Data.Scope)) < clockSlack:
+	case e.Code == api.CodeExpiryTooFar && expiry.Sub(s.Asked) > chain.MaxLifetime-clockSlack:
+	case e.Code == api.CodeExpired && expiry.Sub(s.Answered) < clockSlack:
 		if s.Asked.Sub(expiry) > c.limits.Stale && c.settlement(s.ID) != nil {
 			c.upset(s.Asked, s.Node, Verdicts, "a settled purchase, sent again, did not get its receipt", evidence, s.Node, s.ID, e)
 		}

@@ -44,9 +44,6 @@ func isReader(node string) bool { return strings.HasPrefix(node, "r") }
 // upset notes an upset unless a fault excuses it. A fault on read nodes alone
 // excuses only what happened at a read node, which may have followed one of them.
 func (c *checker) upset(at time.Time, node string, promise Promise, rule, format string, args ...any) {
-	if c.clocks.unsettled(at, c.limits.Recovery) {
-		return
-	}
 	for _, f := range c.faults {
 		during := at.After(f.From.Add(-foresight)) && (f.Until.IsZero() || at.Before(f.Until.Add(c.limits.Recovery)))
 		if during && (isReader(node) || slices.ContainsFunc(f.Nodes, func(n string) bool { return !isReader(n) })) {
