@@ -85,6 +85,42 @@ func TestPureCodeHasNoSocketsFilesClocksGoroutinesOrGlobalRandomness(t *testing.
 	}
 }
 
+// A node reads the wall clock only through daemon.Settings.Now, so that a devnet can set it wrong. Everywhere
+// else, time.Now is for measuring intervals on the monotonic clock. This finds the usual ways to mix them up.
+func TestNodesReadTheWallClockInOnePlace(t *testing.T) {
+	for _, f := range sources(t, "internal/node", "internal/state") {
+		callsTime := func(node ast.Node, names ...string) bool {
+			call, ok := node.(*ast.CallExpr)
+			if !ok {
+				return false
+			}
+			from, name := f.reference(call.Fun)
+			return from == "time" && slices.Contains(names, name)
+		}
+		ast.Inspect(f.syntax, func(node ast.Node) bool {
+			call, ok := node.(*ast.CallExpr)
+			if !ok || len(call.Args) > 1 {
+				return true
+			}
+			from, name := f.reference(call.Fun)
+			method, _ := call.Fun.(*ast.SelectorExpr)
+			switch {
+			case method != nil && strings.HasPrefix(method.Sel.Name, "Unix") && callsTime(method.X, "Now"):
+				t.Errorf("%s calls time.Now().%s", f.path, method.Sel.Name)
+			case len(call.Args) == 0:
+			case from == module+"chain" && callsTime(call.Args[0], "Now"):
+				t.Errorf("%s calls chain.%s(time.Now())", f.path, name)
+			case callsTime(call, "Since", "Until"):
+				// A time that was computed, from a slot or a number, has no monotonic reading.
+				if _, computed := call.Args[0].(*ast.CallExpr); computed {
+					t.Errorf("%s calls time.%s on a computed time, and not on a saved time.Now()", f.path, name)
+				}
+			}
+			return true
+		})
+	}
+}
+
 // A checker that ran the ledger would agree with the ledger's mistakes.
 func TestTheCheckerSharesNoCodeWithTheNodes(t *testing.T) {
 	judges := []string{"internal/lab/check", "internal/lab/history"}

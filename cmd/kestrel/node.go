@@ -48,6 +48,7 @@ func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(con
 	if s.Emulator, err = netem.Open(f.Emulate, f.EmulateAs); err != nil {
 		return err
 	}
+	s.WallClock = s.Emulator.WallClock
 	if s.Listener, err = f.listen(ctx); err != nil {
 		return err
 	}

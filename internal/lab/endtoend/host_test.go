@@ -56,7 +56,7 @@ func newHosts(t *testing.T, clone string, names ...string) (hosts []*host, roots
 		h := &host{t: t, name: name, dir: t.TempDir(), clone: clone, url: "https://" + addresses[3*i], debug: addresses[3*i+2]}
 		h.move = strings.NewReplacer(append([]string{
 			"0.0.0.0:7400", addresses[3*i], "0.0.0.0:7500", addresses[3*i+1], "127.0.0.1:7600", h.debug, "192.0.2.0/24", "127.0.0.0/8",
-			"/etc/kestrel", h.dir + "/etc", "/var/lib/kestrel", h.dir, "/usr/local/bin/kestrel", program,
+			"/etc/kestrel", h.dir + "/etc", "/var/lib/kestrel", h.dir, "/run/kestrel", h.dir + "/run", "/usr/local/bin/kestrel", program,
 			"deploy/", h.dir + "/", "$(hostname):7400", addresses[3*i], "$(hostname)", name,
 		}, known...)...)
 		if err := os.Mkdir(h.dir+"/etc", 0o700); err != nil {
@@ -134,8 +134,14 @@ func (h *host) systemctl(request string) {
 }
 
 func (h *host) start(role string) {
-	line := regexp.MustCompile(`(?m)^ExecStart=(.*)$`).FindStringSubmatch(repositoryFile("deploy/kestrel@.service"))[1]
-	words := strings.Fields(h.move.Replace(strings.ReplaceAll(line, "%i", role)))
+	unit := strings.ReplaceAll(repositoryFile("deploy/kestrel@.service"), "%i", role)
+	setting := func(name string) string {
+		return regexp.MustCompile(`(?m)^` + name + `=(.*)$`).FindStringSubmatch(unit)[1]
+	}
+	if err := os.MkdirAll(h.move.Replace("/run/"+setting("RuntimeDirectory")), 0o700); err != nil {
+		h.t.Fatal(err)
+	}
+	words := strings.Fields(h.move.Replace(setting("ExecStart")))
 	log := must(os.OpenFile(h.dir+"/log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
 	defer log.Close()
 	h.service = exec.Command(words[0], words[1:]...)

@@ -28,7 +28,7 @@ import (
 	"kestrel/internal/transport/netem"
 )
 
-// Settings are those that every node has. Retain, RelayTo, Limits and Emulator are optional.
+// Settings are those that every node has. Retain, RelayTo, Limits, Emulator and WallClock are optional.
 type Settings struct {
 	Genesis *genesis.Genesis
 	// Data is the folder that the node keeps the chain in.
@@ -41,7 +41,18 @@ type Settings struct {
 	RelayTo  []netip.Prefix
 	Limits   rpc.Limits
 	Emulator *netem.Emulator
-	Log      *slog.Logger
+	// WallClock replaces the host's wall clock, so that a devnet can set it wrong. Read it through Now.
+	WallClock func() time.Time
+	Log       *slog.Logger
+}
+
+// Now returns the time on the node's wall clock, and is the only way that a node reads it.
+// The wall clock can jump, so intervals are measured with time.Now and time.Since instead.
+func (s *Settings) Now() time.Time {
+	if s.WallClock == nil {
+		return time.Now().Round(0)
+	}
+	return s.WallClock()
 }
 
 // A Daemon is a node with its data folder open.
@@ -119,7 +130,8 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 	group.Go(func() error {
 		return rpc.Serve(ctx, s.Listener, rpc.Config{
 			Role: role.Name, Genesis: s.Genesis, Replica: d.Replica, Node: timed, Log: s.Log, Metrics: d.Metrics,
-			Limits: s.Limits, SubBlocks: role.SubBlocks, NextNonce: role.NextNonce, Mount: map[string]http.Handler{relay.Path: role.Relay},
+			WallClock: s.Now, Limits: s.Limits,
+			SubBlocks: role.SubBlocks, NextNonce: role.NextNonce, Mount: map[string]http.Handler{relay.Path: role.Relay},
 		})
 	})
 	return group.Wait()

@@ -50,13 +50,15 @@ type Node interface {
 	Evidence() []api.Evidence
 }
 
-// Config is what Serve needs. Log, Metrics, Limits, Mount, SubBlocks and NextNonce are optional.
+// Config is what Serve needs. Log, WallClock, Metrics, Limits, Mount, SubBlocks and NextNonce are optional.
 type Config struct {
 	Role    api.Role
 	Genesis *genesis.Genesis
 	Replica *replica.Replica
 	Node    Node
 	Log     *slog.Logger
+	// WallClock tells the time of day. The default is the host's.
+	WallClock func() time.Time
 	// Metrics gains the API's own metrics, and is served at /metrics.
 	Metrics *prometheus.Registry
 	Limits  Limits

@@ -18,10 +18,8 @@ import (
 type source struct {
 	calls         *rate.Limiter
 	badSignatures *rate.Limiter
-	// offended is when it last sent a bad signature, in Unix nanoseconds.
-	offended atomic.Int64
-	// flooded is when it was last over its rate of them, or zero.
-	flooded atomic.Int64
+	// offended is when it last sent a bad signature, and flooded when it was last over its rate of them.
+	offended, flooded lastSeen
 
 	// The lobby's lock guards these.
 	connections int

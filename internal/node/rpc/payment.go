@@ -60,7 +60,7 @@ func (s *server) subject(p *api.PaymentParams) chain.ID {
 		return chain.TransferID(p.Transaction)
 	}
 	transfer, expiry := chain.TransferID(chain.Hash(p.ID)), p.ID.Expiry()
-	if left := time.Until(expiry.Time()); left > farthestExpiry || left < 0 && (s.predates(expiry) || s.ethereum.Knows(transfer)) {
+	if left := expiry.Time().Sub(s.WallClock()); left > farthestExpiry || left < 0 && (s.predates(expiry) || s.ethereum.Knows(transfer)) {
 		return transfer
 	}
 	return p.ID
@@ -69,7 +69,7 @@ func (s *server) subject(p *api.PaymentParams) chain.ID {
 // predates reports whether an expiry lies well before the chain began. A node that
 // has lost the first header cannot tell, but neither does it call such a purchase expired.
 func (s *server) predates(expiry chain.Expiry) bool {
-	if time.Since(expiry.Time()) < farthestExpiry {
+	if s.WallClock().Sub(expiry.Time()) < farthestExpiry {
 		return false
 	}
 	first, err := s.Replica.Header(1)

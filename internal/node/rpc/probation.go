@@ -23,9 +23,19 @@ const (
 	mostChecks       = 1 << 16
 )
 
+// lastSeen is when something last happened, by the monotonic clock. It is safe for concurrent use.
+type lastSeen struct{ at atomic.Pointer[time.Time] }
+
+func (l *lastSeen) set(now time.Time) { l.at.Store(&now) }
+
+func (l *lastSeen) within(period time.Duration) bool {
+	at := l.at.Load()
+	return at != nil && time.Since(*at) < period
+}
+
 // inherit keeps an offender from clearing its name by connecting again.
 func (p *probation) inherit(s *source) {
-	if time.Since(time.Unix(0, s.offended.Load())) < sourceMemory {
+	if s.offended.within(sourceMemory) {
 		p.checks.Store(checksPerOffence)
 	}
 }
@@ -33,9 +43,9 @@ func (p *probation) inherit(s *source) {
 // offend records a bad signature.
 func (c *caller) offend() {
 	now := time.Now()
-	c.source.offended.Store(now.UnixNano())
+	c.source.offended.set(now)
 	if !c.source.badSignatures.AllowN(now, 1) {
-		c.source.flooded.Store(now.UnixNano())
+		c.source.flooded.set(now)
 	}
 	c.probation.guilty.Store(true)
 	c.probation.checks.Store(min(c.probation.checks.Load()+checksPerOffence, mostChecks))
@@ -43,14 +53,13 @@ func (c *caller) offend() {
 
 // onProbation holds for all of a flooding source's connections, or each that it opened beforehand would get a burst through.
 func (c *caller) onProbation() bool {
-	flooded := c.source.flooded.Load()
-	return c.probation.checks.Load() > 0 || flooded != 0 && time.Since(time.Unix(0, flooded)) < sourceMemory
+	return c.probation.checks.Load() > 0 || c.source.flooded.within(sourceMemory)
 }
 
 // verify checks one signature, unless the connection's source has wasted too many checks of late.
 func (c *caller) verify(payment *chain.Payment) *api.Error {
 	if c.probation.guilty.Load() && c.source.badSignatures.Tokens() < 1 {
-		c.source.flooded.Store(time.Now().UnixNano())
+		c.source.flooded.set(time.Now())
 		return api.Refusef(api.CodeRateLimited, "too many bad signatures").After(retryHint)
 	}
 	if !payment.Verify() {

@@ -37,6 +37,9 @@ type Config struct {
 	Peers      []string
 	// Forgetful is how many validators that restart together may have old disks.
 	Forgetful int
+	// RuntimeDir is a folder in the host's memory: it outlives the process, but not a reboot,
+	// and is in no backup. It is empty if the validator has none.
+	RuntimeDir string
 }
 
 // checkpointEvery is the number of blocks between checkpoints, and so bounds the replay after a restart.
@@ -141,8 +144,7 @@ func (n *node) serve(stop context.Context) (err error) {
 }
 
 func (n *node) now() consensus.Time {
-	now := time.Now()
-	return consensus.Time{Steady: now.Sub(n.started), Wall: time.Duration(now.UnixNano())}
+	return consensus.Time{Steady: n.steady(), Wall: time.Duration(n.Now().UnixNano())}
 }
 
 func (n *node) steady() time.Duration { return time.Since(n.started) }

@@ -83,6 +83,17 @@ func (c *Control) Delay(names []string, by time.Duration) error {
 	})
 }
 
+// ShiftClock moves the named nodes' wall clocks forward, or back if by is negative. Shifts
+// add up as delays do. The offset is kept in the file, so it outlives a node's process.
+func (c *Control) ShiftClock(names []string, by time.Duration) error {
+	return c.change(names, func(rows []*row) error {
+		for _, row := range rows {
+			row.clockOffset.Add(int64(by))
+		}
+		return nil
+	})
+}
+
 func (c *Control) change(names []string, apply func([]*row) error) error {
 	if len(names) == 0 {
 		return errors.New("a fault needs at least one node")

@@ -48,6 +48,15 @@ func (e *Emulator) Name() string {
 	return e.name
 }
 
+// WallClock returns the time on this node's wall clock. The result has no monotonic reading.
+func (e *Emulator) WallClock() time.Time {
+	now := time.Now().Round(0)
+	if e == nil {
+		return now
+	}
+	return now.Add(time.Duration(e.self.clockOffset.Load()))
+}
+
 // Handshake waits as long as a dial of so many round trips to the named node
 // would have taken, which across a cut is until it heals.
 func (e *Emulator) Handshake(ctx context.Context, remote string, roundTrips int) error {

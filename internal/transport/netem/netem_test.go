@@ -62,6 +62,26 @@ func TestDistanceAndOverlappingFaults(t *testing.T) {
 	})
 }
 
+func TestClockShiftsAddUpAndHoldForNodesThatJoinLater(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "network")
+	control := must(Create(path, 2, 5, true))
+	synctest.Test(t, func(t *testing.T) {
+		running := must(Open(path, "v0"))
+		check(control.ShiftClock([]string{"v0", "r4"}, 2*time.Minute))
+		check(control.ShiftClock([]string{"v0"}, -3*time.Minute))
+		for node, want := range map[*Emulator]time.Duration{
+			running: -time.Minute, must(Open(path, "r4")): 2 * time.Minute, must(Open(path, "v1")): 0, nil: 0,
+		} {
+			if got := time.Until(node.WallClock()); got != want {
+				t.Errorf("the clock of %q is off by %s, want %s", node.Name(), got, want)
+			}
+		}
+		if got := crossing(path, func() {}); got != 40*time.Millisecond {
+			t.Errorf("wrong clocks changed the delay to %s", got)
+		}
+	})
+}
+
 func TestUnknownNodesAreErrors(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "network")
 	must(Create(path, 2, 1, false))

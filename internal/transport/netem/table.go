@@ -1,5 +1,5 @@
 // Package netem emulates distance and partitions between the nodes of a devnet,
-// on their real sockets and without privileges.
+// on their real sockets and without privileges. It also emulates wrong wall clocks.
 //
 // The nodes share one small memory-mapped file, which the devnet writes through
 // a Control and each node reads through an Emulator. Nodes are named "v3" or
@@ -41,7 +41,7 @@ func Reader(i int) string { return "r" + strconv.Itoa(i) }
 
 // The file is a header and then a row for each node, validators first.
 const (
-	magic      = "netem/1\n"
+	magic      = "netem/2\n"
 	headerSize = len(magic) + 8
 	rowSize    = int(unsafe.Sizeof(row{}))
 	noRegion   = -1
@@ -53,6 +53,8 @@ type row struct {
 	// each other when their sides are equal, so isolations may overlap.
 	side  atomic.Uint64
 	delay atomic.Int64
+	// clockOffset is how far the node's wall clock is ahead of the machine's, in nanoseconds.
+	clockOffset atomic.Int64
 }
 
 // A table is the mapped file. It stays mapped for the life of the process.
