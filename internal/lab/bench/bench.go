@@ -100,8 +100,8 @@ func (r *run) plan() (err error) {
 	if r.RandomFaults {
 		r.Scenario.Faults = append(RandomFaults(r.Seed, &r.Scenario, r.schedule.Duration), r.Scenario.Faults...)
 	}
-	for _, fault := range r.Scenario.Faults {
-		r.injections = append(r.injections, injection{Fault: fault})
+	for i, turn := range takeTurns(r.Scenario.Faults) {
+		r.injections = append(r.injections, injection{Fault: r.Scenario.Faults[i], turn: turn})
 	}
 	return nil
 }

@@ -10,15 +10,17 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/lab/devnet"
+	"kestrel/internal/lab/history"
+	"kestrel/internal/transport/netem"
 )
 
 // A Fault is something done to some nodes during a run.
 type Fault struct {
 	At Duration `json:"at"`
 	Do Action   `json:"do"`
-	// By is how long a delay is.
-	By     Duration `json:"by,omitempty"`
-	Target Target   `json:"target"`
+	// By is how long a delay is, or how far clocks are set ahead.
+	By     history.Offset `json:"by,omitempty"`
+	Target Target         `json:"target"`
 	// Followers adds the read nodes whose stream comes from the targeted validators.
 	// Isolated validators show their partial blocks to no shop without them.
 	Followers bool `json:"followers,omitempty"`
@@ -34,21 +36,25 @@ type Action string
 // The actions.
 const (
 	Kill    Action = "kill"
+	Reboot  Action = "reboot"
 	Wipe    Action = "wipe"
 	Rewind  Action = "rewind"
 	Pause   Action = "pause"
 	Isolate Action = "isolate"
 	Delay   Action = "delay"
+	Clock   Action = history.DoClock
 )
 
-var actions = []Action{Kill, Wipe, Rewind, Pause, Isolate, Delay}
+var actions = []Action{Kill, Reboot, Wipe, Rewind, Pause, Isolate, Delay, Clock}
 
 func (f *Fault) check(s *Scenario) error {
 	switch {
 	case !slices.Contains(actions, f.Do):
 		return fmt.Errorf("%q is none of %v", f.Do, actions)
-	case f.Do == Delay && f.By == 0:
-		return errors.New(`a delay needs a "by"`)
+	case (f.Do == Delay || f.Do == Clock) && f.By == 0:
+		return fmt.Errorf(`a %s fault needs a "by"`, f.Do)
+	case f.Do == Delay && f.By < 0:
+		return errors.New("a delay cannot be negative")
 	case f.Do == Rewind && f.Followers:
 		return errors.New("followers cannot be rewound, since nobody knows at the start who they will be")
 	case f.AfterPartial < 0 || f.AfterPartial > chain.PartialsPerBlock:
@@ -68,14 +74,22 @@ func (f *Fault) check(s *Scenario) error {
 	return nil
 }
 
+// cued reports whether the fault waits for a partial block, and so may begin well after its time.
+func (f *Fault) cued() bool {
+	target, _ := f.Target.parse()
+	return target.moving() || f.AfterPartial > 0
+}
+
 // steps returns how to apply the fault, and how to undo it.
 func (f *Fault) steps(n *devnet.Network) (apply, undo func(...*devnet.Node) error) {
-	delay := func(by Duration) func(...*devnet.Node) error {
-		return func(nodes ...*devnet.Node) error { return n.Delay(time.Duration(by), nodes...) }
+	by := func(change func(time.Duration, ...*devnet.Node) error, amount history.Offset) func(...*devnet.Node) error {
+		return func(nodes ...*devnet.Node) error { return change(time.Duration(amount), nodes...) }
 	}
 	switch f.Do {
 	case Kill:
 		return n.Kill, n.Restart
+	case Reboot:
+		return n.Reboot, n.Restart
 	case Wipe:
 		return n.Wipe, n.Restart
 	case Rewind:
@@ -84,23 +98,27 @@ func (f *Fault) steps(n *devnet.Network) (apply, undo func(...*devnet.Node) erro
 		return n.Pause, n.Resume
 	case Isolate:
 		return n.Isolate, n.Heal
+	case Clock:
+		return by(n.ShiftClock, f.By), by(n.ShiftClock, -f.By)
 	default:
-		return delay(f.By), delay(-f.By)
+		return by(n.Delay, f.By), by(n.Delay, -f.By)
 	}
 }
 
-// A Target names nodes: "validators:3", "validators:0-18", "readers:0-99", "proposer",
-// "next-proposer", or "proposer+2" for the proposer and the two validators after it.
+// A Target names nodes: "validators:3", "validators:0-18", "readers:0-99", "region:2" for that region's
+// validators, "proposer", "next-proposer", or "proposer+2" for the proposer and the two after it.
 type Target string
 
 const (
 	groupValidators   = "validators"
 	groupReaders      = "readers"
+	groupRegion       = "region"
 	groupProposer     = "proposer"
 	groupNextProposer = "next-proposer"
 )
 
 // A span is a parsed Target. For the proposers, first and last count from that validator.
+// For a region, both are its number.
 type span struct {
 	group       string
 	first, last int
@@ -108,6 +126,7 @@ type span struct {
 
 var (
 	fixedTarget  = regexp.MustCompile(`^(validators|readers):(\d{1,6})(?:-(\d{1,6}))?$`)
+	regionTarget = regexp.MustCompile(`^region:(\d)$`)
 	movingTarget = regexp.MustCompile(`^(proposer|next-proposer)(?:\+(\d{1,6}))?$`)
 )
 
@@ -121,13 +140,18 @@ func (t Target) parse() (span, error) {
 	if match := movingTarget.FindStringSubmatch(string(t)); match != nil {
 		return span{group: match[1], last: number(match[2], 0)}, nil
 	}
+	if match := regionTarget.FindStringSubmatch(string(t)); match != nil {
+		if region := number(match[1], 0); region < netem.Regions {
+			return span{group: groupRegion, first: region, last: region}, nil
+		}
+	}
 	if match := fixedTarget.FindStringSubmatch(string(t)); match != nil {
 		first := number(match[2], 0)
 		if last := number(match[3], first); first <= last {
 			return span{group: match[1], first: first, last: last}, nil
 		}
 	}
-	return span{}, fmt.Errorf("%q is no target: try proposer, next-proposer, proposer+2, validators:3 or readers:0-9", t)
+	return span{}, fmt.Errorf("%q is no target: try proposer, next-proposer, proposer+2, validators:3, readers:0-9 or region:2", t)
 }
 
 func (s span) moving() bool { return s.group == groupProposer || s.group == groupNextProposer }
@@ -138,6 +162,9 @@ func (s span) nodes(n *devnet.Network, header *chain.Header) []*devnet.Node {
 	switch s.group {
 	case groupReaders:
 		return n.Readers[s.first : s.last+1]
+	case groupRegion:
+		// These are the same validators whether or not the run delays the traffic between regions.
+		return slices.DeleteFunc(slices.Clone(n.Validators), func(v *devnet.Node) bool { return v.Index%netem.Regions != s.first })
 	case groupProposer:
 		from = header.Proposer()
 	case groupNextProposer:

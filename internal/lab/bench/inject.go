@@ -18,6 +18,7 @@ import (
 // An injection is a fault as it happened.
 type injection struct {
 	Fault
+	turn  *turn
 	nodes []*devnet.Node
 	// cue is the partial block that set it off, if one did.
 	cue *chain.Header
@@ -43,10 +44,6 @@ func (r *run) rewound() (nodes []*devnet.Node) {
 
 // inject applies the fault at its time, and undoes it.
 func (r *run) inject(ctx context.Context, in *injection) error {
-	target, err := in.Target.parse()
-	if err != nil {
-		return err
-	}
 	at := r.load.Start().Add(time.Duration(in.At))
 	wait.Until(ctx, at.Add(-devnet.CueLead))
 	var followers map[*devnet.Node][]*devnet.Node
@@ -55,22 +52,15 @@ func (r *run) inject(ctx context.Context, in *injection) error {
 		followers = r.network.Followers(asking)
 		cancel()
 	}
-	if target.moving() || in.AfterPartial > 0 {
-		if in.cue, err = r.network.AwaitCue(ctx, at, in.AfterPartial); err != nil {
+	apply, undo := in.steps(r.network)
+	err := in.turn.begin(ctx, func() error {
+		if err := r.aim(ctx, in, at, followers); err != nil {
 			return err
 		}
-	} else if !wait.Until(ctx, at) {
-		return context.Cause(ctx)
-	}
-	for _, node := range target.nodes(r.network, in.cue) {
-		in.nodes = append(append(in.nodes, node), followers[node]...)
-	}
-	if (in.Do == Kill || in.Do == Pause) && !in.anyUp() {
-		return errors.New("its targets are already dead")
-	}
-	apply, undo := in.steps(r.network)
-	in.from = time.Now()
-	if err := apply(in.nodes...); err != nil {
+		in.from = time.Now()
+		return apply(in.nodes...)
+	})
+	if err != nil {
 		return err
 	}
 	r.say(in.from, "%s %s", in.Do, describe(in.nodes))
@@ -80,23 +70,40 @@ func (r *run) inject(ctx context.Context, in *injection) error {
 	if !wait.Until(ctx, in.from.Add(time.Duration(*in.For))) {
 		return context.Cause(ctx)
 	}
-	if err := undo(in.nodes...); err != nil {
-		return err
-	}
-	in.until = time.Now()
-	r.say(in.until, "end of %s %s", in.Do, describe(in.nodes))
-	return nil
+	return in.turn.end(ctx, func() error {
+		if err := undo(in.nodes...); err != nil {
+			return err
+		}
+		in.until = time.Now()
+		r.say(in.until, "end of %s %s", in.Do, describe(in.nodes))
+		return nil
+	})
 }
 
-// anyUp reports whether any target has a process, or is just being given one by a fault that ends now.
-func (in *injection) anyUp() bool {
-	const patience = 100 * time.Millisecond
-	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		if slices.ContainsFunc(in.nodes, (*devnet.Node).Running) {
-			return true
-		}
+// aim waits for the fault's time, and its cue if it has one, and then finds its nodes.
+func (r *run) aim(ctx context.Context, in *injection, at time.Time, followers map[*devnet.Node][]*devnet.Node) error {
+	target, err := in.Target.parse()
+	if err != nil {
+		return err
 	}
-	return false
+	if in.cued() {
+		if len(in.turn.beginAfter) > 0 {
+			// The time for listening ahead was spent waiting for other faults to end.
+			at = time.Now().Add(devnet.CueLead)
+		}
+		if in.cue, err = r.network.AwaitCue(ctx, at, in.AfterPartial); err != nil {
+			return err
+		}
+	} else if !wait.Until(ctx, at) {
+		return context.Cause(ctx)
+	}
+	for _, node := range target.nodes(r.network, in.cue) {
+		in.nodes = append(append(in.nodes, node), followers[node]...)
+	}
+	if (in.Do == Kill || in.Do == Pause) && !slices.ContainsFunc(in.nodes, (*devnet.Node).Running) {
+		return errors.New("its targets are already dead")
+	}
+	return nil
 }
 
 // awaitRecovery notes when the last of the fault's nodes is current again, and votes.
@@ -112,7 +119,11 @@ func (in *injection) awaitRecovery(ctx context.Context) {
 }
 
 func (in *injection) record() *history.Fault {
-	return &history.Fault{Do: string(in.Do), Nodes: devnet.Names(in.nodes), From: in.from, Until: in.until}
+	fault := &history.Fault{Do: string(in.Do), Nodes: devnet.Names(in.nodes), From: in.from, Until: in.until}
+	if in.Do == Clock {
+		fault.Offset = in.By
+	}
+	return fault
 }
 
 func describe(nodes []*devnet.Node) string {

@@ -6,10 +6,14 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/history"
 )
 
 // recoveryAllowance is the least time between a drawn fault's end and the next one's start.
 const recoveryAllowance = 2 * time.Second
+
+// randomActions are the kinds of fault that are drawn. Changing the list changes what every seed stands for.
+var randomActions = []Action{Kill, Wipe, Rewind, Pause, Isolate, Delay}
 
 // RandomFaults draws faults for a run of some length. They come one at a time and are all
 // undone. Only faults that keep their disks strike a majority, which is as far as the promises go.
@@ -24,10 +28,10 @@ func RandomFaults(seed uint64, s *Scenario, length time.Duration) []Fault {
 		if time.Duration(at+lasts) > length {
 			return faults
 		}
-		fault := Fault{At: at, Do: actions[random.IntN(len(actions))], For: &lasts}
+		fault := Fault{At: at, Do: randomActions[random.IntN(len(randomActions))], For: &lasts}
 		fault.Target = randomTarget(random, s, fault.Do)
 		if fault.Do == Delay {
-			fault.By = between(20*time.Millisecond, 300*time.Millisecond)
+			fault.By = history.Offset(between(20*time.Millisecond, 300*time.Millisecond))
 		}
 		if random.IntN(2) == 0 {
 			fault.AfterPartial = 1 + random.IntN(chain.PartialsPerBlock)

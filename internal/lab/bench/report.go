@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 	"time"
 
@@ -74,7 +73,9 @@ func (r *Report) Err() error {
 func (r *run) report(results *load.Results, usage map[*devnet.Node]devnet.Usage) *Report {
 	var targeted []string
 	for i := range r.injections {
-		targeted = append(targeted, devnet.Names(r.injections[i].nodes)...)
+		if in := &r.injections[i]; in.Do != Clock { // A wrong clock excuses no silence.
+			targeted = append(targeted, devnet.Names(in.nodes)...)
+		}
 	}
 	report := &Report{Summary: results.Summary(targeted), Setting: r.setting(), Seed: r.Seed, Faults: make([]FaultReport, len(r.injections))}
 	payments := report.Paid + report.Declined
@@ -111,8 +112,8 @@ func (in *injection) report(start time.Time, results *load.Results, targeted []s
 		if !in.recovered.IsZero() {
 			*report.Recovery = load.InMillis(in.recovered.Sub(in.until))
 		}
-		if i, _ := slices.BinarySearch(results.Finals, undone); i < len(results.Finals) {
-			*report.Finalizing = load.InMillis(results.Finals[i] - undone)
+		if at, ok := results.Finals.FirstAfter(undone); ok {
+			*report.Finalizing = load.InMillis(at - undone)
 		}
 	}
 	caught, during := results.Between(from-chain.SlotDuration, from+chain.SlotDuration), results.Between(from, until)

@@ -1,11 +1,14 @@
 package bench
 
 import (
+	"fmt"
 	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
 	"time"
+
+	"kestrel/internal/lab/devnet"
 )
 
 func TestEveryScenarioInTheRepositoryIsSound(t *testing.T) {
@@ -30,6 +33,10 @@ func TestAFaultThatCannotBeAppliedIsFoundBeforeTheRun(t *testing.T) {
 		`{"at": "1s", "do": "kill", "target": "readers:0-2"}`:                  "more nodes",
 		`{"at": "1s", "do": "kill", "target": "proposer+4"}`:                   "more nodes",
 		`{"at": "1s", "do": "kill", "target": "validators:2-1"}`:               "no target",
+		`{"at": "1s", "do": "clock", "target": "proposer"}`:                    `needs a "by"`,
+		`{"at": "1s", "do": "delay", "target": "proposer", "by": "-1s"}`:       "negative",
+		`{"at": "1s", "do": "kill", "target": "region:4"}`:                     "more nodes",
+		`{"at": "1s", "do": "kill", "target": "region:5"}`:                     "no target",
 		`{"at": "1s", "do": "kill"}`:                                           "no target",
 		`{"at": "1s", "do": "kill", "target": "proposer", "after_partial": 6}`: "no partial block 6",
 		`{"at": "-1s", "do": "kill", "target": "proposer"}`:                    "negative",
@@ -37,6 +44,17 @@ func TestAFaultThatCannotBeAppliedIsFoundBeforeTheRun(t *testing.T) {
 		if _, err := parseScenario([]byte(scenarioStart+fault+"]}"), Scenario{}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", fault, err, want)
 		}
+	}
+}
+
+func TestARegionIsEveryFifthValidator(t *testing.T) {
+	network := new(devnet.Network)
+	for i := range 13 {
+		network.Validators = append(network.Validators, &devnet.Node{Name: fmt.Sprint("v", i), Index: i})
+	}
+	target, err := Target("region:2").parse()
+	if got := describe(target.nodes(network, nil)); err != nil || got != "v2 v7 v12" {
+		t.Errorf("got %q, %v", got, err)
 	}
 }
 
@@ -57,7 +75,7 @@ func TestRandomFaultsFollowTheirSeedAndAreAllUndone(t *testing.T) {
 			}
 		}
 	}
-	if len(drawn) != len(actions) {
+	if len(drawn) != len(randomActions) {
 		t.Errorf("only %v were drawn", drawn)
 	}
 }

@@ -157,8 +157,9 @@ func (n *Network) layOut() error {
 	public, peers := addresses[:validators+readers], addresses[validators+readers:]
 	for i := range validators {
 		node := n.newNode(api.RoleValidator, i, public[i])
+		node.runtimeDir = n.Path("run/" + node.Name)
 		node.arguments = append(node.arguments,
-			"--key", n.folder.validatorKey(i), "--peer-listen", peers[i], "--peers", commas(peers))
+			"--key", n.folder.validatorKey(i), "--runtime-dir", node.runtimeDir, "--peer-listen", peers[i], "--peers", commas(peers))
 		n.Validators = append(n.Validators, node)
 	}
 	for i := range readers {

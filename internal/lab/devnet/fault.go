@@ -17,6 +17,17 @@ func (n *Network) Kill(nodes ...*Node) error {
 	})
 }
 
+// Reboot is Kill, and then empties the nodes' runtime folders, which a real host keeps in memory.
+// Writes that were not yet synced survive it, since they are in this machine's cache.
+func (n *Network) Reboot(nodes ...*Node) error {
+	return eachLocked(nodes, func(node *Node) error {
+		if node.kill(); node.runtimeDir == "" {
+			return nil
+		}
+		return os.RemoveAll(node.runtimeDir)
+	})
+}
+
 // Wipe is Kill, and then empties the nodes' disks.
 func (n *Network) Wipe(nodes ...*Node) error {
 	return eachLocked(nodes, func(node *Node) error {
@@ -36,7 +47,7 @@ func (n *Network) Rewind(nodes ...*Node) error {
 	})
 }
 
-// Restart undoes a Kill, Wipe or Rewind. It does not wait until the nodes are ready.
+// Restart undoes a Kill, Reboot, Wipe or Rewind. It does not wait until the nodes are ready.
 func (n *Network) Restart(nodes ...*Node) error {
 	return eachLocked(nodes, func(node *Node) error {
 		if node.kills = max(node.kills-1, 0); node.kills > 0 {
@@ -73,6 +84,11 @@ func (n *Network) Heal(nodes ...*Node) error { return n.control.Heal(Names(nodes
 // Delay adds to the time that what the nodes send takes to arrive. The opposite amount undoes it.
 func (n *Network) Delay(by time.Duration, nodes ...*Node) error {
 	return n.control.Delay(Names(nodes), by)
+}
+
+// ShiftClock moves the nodes' wall clocks, also for processes that start later. The opposite amount undoes it.
+func (n *Network) ShiftClock(by time.Duration, nodes ...*Node) error {
+	return n.control.ShiftClock(Names(nodes), by)
 }
 
 // Remember copies the nodes' disks for a later Rewind, and returns when the network

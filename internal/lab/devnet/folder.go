@@ -26,7 +26,8 @@ const (
 	walletCount = 5
 )
 
-// A folder holds a network's genesis/, keys/, logs/ and each node's disk under data/.
+// A folder holds a network's genesis/, keys/, logs/, each node's disk under data/,
+// and each validator's runtime folder under run/.
 type folder struct {
 	path      string
 	temporary bool

@@ -34,6 +34,7 @@ type Node struct {
 	arguments   []string
 	environment []string
 	data, log   string
+	runtimeDir  string // stands for the host's memory; only a validator has one
 	exits       chan<- *Exit
 
 	mu      sync.Mutex
@@ -107,6 +108,11 @@ func (n *Node) launch() error {
 	}
 	if n.process.alive() {
 		return nil
+	}
+	if n.runtimeDir != "" {
+		if err := os.MkdirAll(n.runtimeDir, 0o700); err != nil {
+			return err
+		}
 	}
 	log, err := os.OpenFile(n.log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {

@@ -53,7 +53,7 @@ func TestAPlainRun(t *testing.T) {
 			}
 			fields := lastLine[map[string]any](t, output)
 			for _, field := range strings.Fields(`offered accepted refused paid declined dropped unanswered revoked violations
-				finalized_per_s provisional_ms locked_ms final_ms verdict_ms worst_validator_p99_ms longest_silence_ms
+				finalized_per_s provisional_ms locked_ms final_ms verdict_ms worst_validator_p99_ms longest_silence_ms longest_final_gap_ms
 				cpu_us_per_payment peak_rss_mib seconds`) {
 				if _, ok := fields[field]; !ok {
 					t.Errorf("the report lacks %s", field)
@@ -115,6 +115,10 @@ func TestEachKindOfFault(t *testing.T) {
 		{"pause", "readers:1", "", 1},
 		{"isolate", "proposer+1", `, "after_partial": 1`, 2},
 		{"delay", "validators:0-1", `, "by": "80ms"`, 2},
+		{"reboot", "region:3", "", 1},
+		{"reboot", "readers:0", "", 1},
+		{"clock", "validators:0-1", `, "by": "-90s"`, 2},
+		{"clock", "readers:0-1", `, "by": "2m"`, 2},
 	} {
 		t.Run(c.do+" "+c.target, func(t *testing.T) {
 			takeTurn(t)
@@ -128,6 +132,18 @@ func TestEachKindOfFault(t *testing.T) {
 				t.Errorf("the fault came after partial block %d", cue.Part)
 			}
 		})
+	}
+}
+
+func TestFaultsAtTheSameInstant(t *testing.T) {
+	takeTurn(t)
+	// The kill can be applied only if it waits for both of the faults before it to end.
+	faults := `{"at": "1s", "do": "rewind", "target": "validators:0", "for": "1s"},
+		{"at": "1s", "do": "reboot", "target": "validators:0", "for": "1s"},
+		{"at": "2s", "do": "kill", "target": "validators:0", "for": "1s"}`
+	output := run(t, "bench", "--json", "--seed", "2", "--scenario", scenarioWith(t, faults))
+	if r := soundReport(t, output); len(r.Faults) != 3 || r.Faults[2].Recovery == nil {
+		t.Errorf("the validator did not come back: %s", output)
 	}
 }
 

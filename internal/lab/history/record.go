@@ -104,7 +104,7 @@ type Subscribed struct {
 
 // A Fault is something that was done to nodes on purpose.
 type Fault struct {
-	// Do is as in a scenario: kill, wipe, rewind, pause, isolate or delay. Or it is DoClock.
+	// Do is as in a scenario: kill, reboot, wipe, rewind, pause, isolate, delay or clock.
 	Do string `json:"do"`
 	// Nodes are the targets, with "proposer" and the like resolved.
 	Nodes []string `json:"nodes"`

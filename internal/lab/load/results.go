@@ -28,8 +28,7 @@ type Results struct {
 	LastFinal  time.Duration `json:"last_final"`
 	// Silences holds, for each node whose stream was watched, its longest times between partial blocks.
 	Silences map[string][]Gap `json:"silences"`
-	// Finals holds the times at which any watched node was first to show a block as final.
-	Finals []time.Duration `json:"finals"`
+	Finals   Finals           `json:"finals"`
 }
 
 // Counts counts purchases. Each one offered ends as refused, paid, declined, dropped or unanswered.
@@ -57,6 +56,7 @@ func (c Counts) Open() int {
 type Second struct {
 	Offered     int   `json:"offered"`
 	Refused     int   `json:"refused"`
+	Dropped     int   `json:"dropped"`
 	Provisional Waits `json:"provisional"`
 	Final       Waits `json:"final"`
 
@@ -133,8 +133,7 @@ func (r *Results) Merge(other *Results) {
 	for node, gaps := range other.Silences {
 		r.Silences[node] = append(r.Silences[node], gaps...)
 	}
-	r.Finals = append(r.Finals, other.Finals...)
-	slices.Sort(r.Finals)
+	r.Finals.merge(other.Finals)
 }
 
 // NewResults returns empty results.
@@ -155,6 +154,7 @@ func (c *Counts) add(other Counts) {
 func (s *Second) merge(other *Second) {
 	s.Offered += other.Offered
 	s.Refused += other.Refused
+	s.Dropped += other.Dropped
 	s.Provisional.Merge(&other.Provisional)
 	s.Final.Merge(&other.Final)
 	s.Finalized += other.Finalized

@@ -73,6 +73,37 @@ func TestResultsOfSeveralHostsAddUpToThoseOfOne(t *testing.T) {
 	}
 }
 
+func TestTheLongestFinalGapGoesByTheFirstHostToHear(t *testing.T) {
+	const ms = time.Millisecond
+	near := Finals{{7, -24 * time.Hour}, {8, 400 * ms}, {9, 900 * ms}, {10, 2900 * ms}}
+	for name, c := range map[string]struct {
+		other Finals
+		end   time.Duration
+		want  Millis
+	}{
+		"one host":                         {nil, 3000 * ms, 2000},
+		"late news does not shorten a gap": {Finals{{9, 1900 * ms}, {10, 3000 * ms}}, 3000 * ms, 2000},
+		"earlier news does":                {Finals{{10, 1400 * ms}, {11, 2000 * ms}}, 3000 * ms, 1000},
+		"a chain that stops for good":      {nil, 9900 * ms, 7000},
+	} {
+		merged := NewResults()
+		merged.Merge(&Results{Finals: near, Duration: c.end})
+		merged.Merge(&Results{Finals: c.other})
+		if got := merged.Summary(nil).LongestFinalGap; got != c.want {
+			t.Errorf("%s: got %s, want %s", name, got, c.want)
+		}
+	}
+}
+
+func TestADropCountsInTheSecondOfItsFirstSend(t *testing.T) {
+	host, merged := tally{results: NewResults()}, NewResults()
+	host.ended(&purchase{Order: Order{First: 2500 * time.Millisecond}}, endedDropped)
+	merged.Merge(host.results)
+	if seconds := merged.Summary(nil).Seconds; len(seconds) != 3 || seconds[2].Dropped != 1 {
+		t.Errorf("got %+v", seconds)
+	}
+}
+
 func FuzzResults(f *testing.F) {
 	results := NewResults()
 	results.Verdict.Add(12)

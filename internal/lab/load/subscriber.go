@@ -23,7 +23,13 @@ type subscriber struct {
 }
 
 func (l *Load) newSubscriber(params api.SubscribeParams, handle func(*api.Event, time.Time)) *subscriber {
-	s := &subscriber{number: uint32(len(l.subscribers)), history: l.history, params: params, handle: handle}
+	s := &subscriber{number: uint32(len(l.subscribers)), history: l.history, params: params}
+	s.handle = func(event *api.Event, arrived time.Time) {
+		if event.Type == api.EventFinal {
+			l.tally.final(event.Position.Block, l.since(arrived))
+		}
+		handle(event, arrived)
+	}
 	l.subscribers = append(l.subscribers, s)
 	return s
 }

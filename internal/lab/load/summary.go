@@ -19,6 +19,7 @@ type Summary struct {
 	Verdict            Percentiles `json:"verdict_ms"`
 	WorstValidator     Millis      `json:"worst_validator_p99_ms"`
 	LongestSilence     Millis      `json:"longest_silence_ms"`
+	LongestFinalGap    Millis      `json:"longest_final_gap_ms"`
 	// Lag is part of every wait above. If it is large, they measure the generator.
 	Lag      Percentiles     `json:"send_lag_ms"`
 	Refusals map[string]int  `json:"refusals"`
@@ -31,6 +32,7 @@ type SecondSummary struct {
 	At          int    `json:"at"`
 	Offered     int    `json:"offered"`
 	Refused     int    `json:"refused"`
+	Dropped     int    `json:"dropped"`
 	Finalized   int    `json:"finalized"`
 	Provisional Millis `json:"provisional_p99_ms"`
 	Median      Millis `json:"provisional_p50_ms"`
@@ -45,7 +47,7 @@ func (r *Results) Summary(excused []string) Summary {
 		Counts: r.Counts, Refusals: r.Refusals, Lag: r.Lag.Percentiles(),
 		Provisional: all.Provisional.Percentiles(), Locked: r.Locked.Percentiles(), Final: all.Final.Percentiles(),
 		Verdict: r.Verdict.Percentiles(), LongestSilence: r.LongestSilence(0, always, excused),
-		Seconds: make([]SecondSummary, len(r.Seconds)),
+		LongestFinalGap: InMillis(r.Finals.longestGap(r.Duration)), Seconds: make([]SecondSummary, len(r.Seconds)),
 	}
 	// A chain that falls behind and catches up afterwards is charged for the extra time.
 	if span := max(r.Duration, r.LastFinal-r.FirstFinal); span > 0 {
@@ -57,7 +59,7 @@ func (r *Results) Summary(excused []string) Summary {
 	for i := range r.Seconds {
 		second := &r.Seconds[i]
 		s.Seconds[i] = SecondSummary{
-			At: i, Offered: second.Offered, Refused: second.Refused, Finalized: second.Finalized,
+			At: i, Offered: second.Offered, Refused: second.Refused, Dropped: second.Dropped, Finalized: second.Finalized,
 			Provisional: second.Provisional.Quantile(0.99), Median: second.Provisional.Quantile(0.5),
 			Final: second.Final.Quantile(0.99),
 		}
@@ -82,6 +84,7 @@ func (s Summary) String() string {
 	row("acceptance to verdict", s.Verdict)
 	row("the generator's lag", s.Lag)
 	fmt.Fprintf(&text, "\nworst validator's provisional p99: %s\nlongest silence at a read node: %s\n", s.WorstValidator, s.LongestSilence)
+	fmt.Fprintf(&text, "longest time between final blocks: %s\n", s.LongestFinalGap)
 	for _, span := range s.Spans {
 		fmt.Fprintln(&text, span)
 	}

@@ -9,9 +9,8 @@ import (
 
 // A tally gathers Results while the load runs.
 type tally struct {
-	mu         sync.Mutex
-	results    *Results
-	finalBlock uint64
+	mu      sync.Mutex
+	results *Results
 }
 
 func (t *tally) update(change func(*Results)) {
@@ -41,11 +40,7 @@ func (t *tally) revoked(amount chain.Amount, now time.Duration) {
 }
 
 func (t *tally) final(block uint64, now time.Duration) {
-	t.update(func(r *Results) {
-		if block > t.finalBlock {
-			t.finalBlock, r.Finals = block, append(r.Finals, now)
-		}
-	})
+	t.update(func(r *Results) { r.Finals.add(Final{Block: block, At: now}) })
 }
 
 // ended counts a purchase's ending, and its waits if it was funded.
@@ -61,6 +56,7 @@ func (t *tally) ended(p *purchase, how ending) {
 			r.second(p.First).Refused++
 		case endedDropped:
 			r.Dropped++
+			r.second(p.First).Dropped++
 		case endedUnanswered:
 			r.Unanswered++
 		}

@@ -75,6 +75,9 @@ func (l *Load) askPayment(n *node, question api.PaymentParams, reply func(*api.P
 	n.request(n.conn(0), api.MethodPayment, question, func(exchange history.Exchange, answer *api.Payment, err error) {
 		if err == nil {
 			l.history.Write(&history.Answer{Exchange: exchange, LastSlot: question.LastSlot, Reply: history.NewReply(answer)})
+			if answer.State == api.StateFinal && answer.Receipt != nil {
+				l.tally.final(answer.Receipt.Block, l.since(exchange.Answered))
+			}
 		}
 		reply(answer, err)
 	})

@@ -43,12 +43,9 @@ func (w *witness) run(ctx context.Context) {
 func (w *witness) handle(event *api.Event, arrived time.Time) {
 	now := w.load.since(arrived)
 	w.node.heardAt.Store(&arrived)
-	switch event.Type {
-	case api.EventPartial:
+	if event.Type == api.EventPartial {
 		w.noteGap(now)
 		w.node.noteCurrent(arrived)
-	case api.EventFinal:
-		w.load.tally.final(event.Position.Block, now)
 	}
 	if event.Stale {
 		w.node.currentSince.Store(nil)
