@@ -128,7 +128,7 @@ func TestAShortMessageCannotAskForMuchMemory(t *testing.T) {
 func TestAnyPaymentSurvivesTheWire(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		purchase := rapid.Make[Purchase]().Draw(t, "purchase")
-		purchase.Reference = rapid.StringMatching(`[ -~]{0,40}`).Draw(t, "reference")
+		purchase.Reference = rapid.StringMatching(`[ -~]{0,64}|[ -~é注🍰]{0,16}`).Draw(t, "reference")
 		lane, key := Validator(rapid.IntRange(0, MaxValidators-1).Draw(t, "lane")), NewKey(rapid.Make[[32]byte]().Draw(t, "seed"))
 		payment := purchase.Sign(rapid.Make[Hash]().Draw(t, "chain"), lane, rapid.Uint64().Draw(t, "nonce"), key)
 		data := payment.Append(nil)

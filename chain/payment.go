@@ -1,20 +1,31 @@
 package chain
 
-import "fmt"
-
-// MaxReference is the longest reference, in bytes. A UUID fits.
-const MaxReference = 40
-
 // A Purchase is what a payer agrees to. The chain executes it at most once.
+// Two purchases that are equal in every field are the same purchase.
 type Purchase struct {
 	Payer  Address `json:"payer"`
 	Payee  Address `json:"payee"`
 	Amount Amount  `json:"amount"`
-	// Reference is the shop's name for the purchase, in printable ASCII.
-	// Two purchases that are equal in every field are the same purchase.
+	// Reference is the shop's name for the order. [CheckReference] says what it may hold.
 	Reference string `json:"reference"`
 	Expiry    Expiry `json:"expiry"`
+	Salt      Salt   `json:"salt"`
 }
+
+// A Salt is drawn at random for each order. It keeps two orders apart
+// that agree in everything else, such as two coffees bought in the same second.
+type Salt [8]byte
+
+func (s Salt) String() string { return string(appendHex(nil, s[:])) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (s Salt) MarshalText() ([]byte, error) { return appendHex(nil, s[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Salt) UnmarshalText(text []byte) error { return parseHex(s[:], text) }
+
+// maxTermsSize is the most bytes that appendTerms appends.
+const maxTermsSize = 20 + 8 + 4 + 8 + 1 + MaxReference
 
 // An ID names a purchase: its expiry, then the last 28 bytes of its hash.
 // With the expiry in front, ids sort by time, and the id alone tells a node
@@ -23,7 +34,7 @@ type ID [32]byte
 
 // ID returns the purchase's id on one chain.
 func (p *Purchase) ID(chain Hash) ID {
-	var fields [20 + 8 + 4 + 1 + MaxReference]byte
+	var fields [maxTermsSize]byte
 	id := ID(TagPurchase.Sum(chain[:], p.Payer[:], p.appendTerms(fields[:0])))
 	be.PutUint32(id[:], uint32(p.Expiry))
 	return id
@@ -34,6 +45,7 @@ func (p *Purchase) appendTerms(b []byte) []byte {
 	b = append(b, p.Payee[:]...)
 	b = be.AppendUint64(b, uint64(p.Amount))
 	b = be.AppendUint32(b, uint32(p.Expiry))
+	b = append(b, p.Salt[:]...)
 	return append(append(b, byte(len(p.Reference))), p.Reference...)
 }
 
@@ -41,25 +53,8 @@ func (p *Purchase) readTerms(d *Decoder) {
 	d.Fill(p.Payee[:])
 	p.Amount = Amount(d.Uint64())
 	p.Expiry = Expiry(d.Uint32())
+	d.Fill(p.Salt[:])
 	p.Reference = readReference(d)
-}
-
-func readReference(d *Decoder) string {
-	reference := string(d.Take(int(d.Uint8())))
-	d.Require(CheckReference(reference) == nil, "bad reference")
-	return reference
-}
-
-// CheckReference reports whether a purchase may carry this reference.
-func CheckReference(reference string) error {
-	good := len(reference) <= MaxReference
-	for i := range len(reference) {
-		good = good && reference[i] >= ' ' && reference[i] <= '~'
-	}
-	if !good {
-		return fmt.Errorf("%w: a reference is at most %d printable ASCII characters", ErrMalformed, MaxReference)
-	}
-	return nil
 }
 
 // Expiry returns the expiry of the purchase that the id names.
@@ -99,7 +94,7 @@ const (
 const minPaymentBody = transferPrefixSize + 20 + 7
 
 // MaxPaymentSize is the most bytes that an encoded payment can have.
-const MaxPaymentSize = 32 + 1 + (1 + 32 + 8 + (20 + 8 + 4 + 1 + MaxReference) + 64)
+const MaxPaymentSize = 32 + 1 + (1 + 32 + 8 + maxTermsSize + 64)
 
 // Sign makes a payment out of a purchase, whose payer becomes the key's owner.
 func (p Purchase) Sign(chain Hash, lane Validator, nonce uint64, key PrivateKey) Payment {

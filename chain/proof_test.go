@@ -63,6 +63,7 @@ func TestAFalseReceiptProofFails(t *testing.T) {
 		"amount":    func(_ *ReceiptProof, r *Receipt) { r.Amount++ },
 		"payee":     func(_ *ReceiptProof, r *Receipt) { r.Payee[0]++ },
 		"payer":     func(_ *ReceiptProof, r *Receipt) { r.Payer[0]++ },
+		"salt":      func(_ *ReceiptProof, r *Receipt) { r.Salt[7]++ },
 		"reference": func(_ *ReceiptProof, r *Receipt) { r.Reference += "0" },
 		"expiry":    func(_ *ReceiptProof, r *Receipt) { r.Expiry++ },
 		"lane":      func(_ *ReceiptProof, r *Receipt) { r.Lane++ },

@@ -54,9 +54,9 @@ func must[T any](value T, err error) T {
 }
 
 func (s *sample) addFirst() {
-	purchase := Purchase{Payee: s.accounts[0].Address, Amount: 12*Unit + Unit/2, Reference: "order 1", Expiry: 1_800_000_010}
+	purchase := Purchase{Payee: s.accounts[0].Address, Amount: 12*Unit + Unit/2, Reference: "order 1", Expiry: 1_800_000_010, Salt: Salt{1, 2, 3, 4, 5, 6, 7, 8}}
 	second := purchase
-	second.Reference = "order 2"
+	second.Reference, second.Salt = "café & crème", Salt{0xf0, 7: 0x0f}
 	sub := &SubBlock{Chain: s.network.ID, Lane: 2, Mark: Mark{Epoch: 1, Number: 1}, Parent: s.network.ID, LastSlot: sampleSlot + 1}
 	for i, p := range []Purchase{purchase, second, purchase} {
 		sub.Payments = append(sub.Payments, p.Sign(s.network.ID, sub.Lane, uint64(7+i), s.payer))

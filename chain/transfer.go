@@ -17,7 +17,7 @@ const (
 	// TransferGas is the gas of a value transfer. It costs nothing.
 	TransferGas = 21_000
 	// MaxTransferSize is the most bytes that a transaction can have. It leaves room for any fee below 2^88.
-	MaxTransferSize = MaxPaymentSize - (32 + 1 + transferPrefixSize)
+	MaxTransferSize = 156
 
 	// transferPrefixSize counts a body's kind, payer and length.
 	transferPrefixSize = 1 + 20 + 1

@@ -15,8 +15,8 @@ import (
 type Order struct {
 	Payer, Payee chain.Address
 	Amount       chain.Amount
-	// Reference is the shop's name for the order, at most 40 printable ASCII characters.
-	// If it is empty, a random one keeps two equal orders apart.
+	// Reference is the shop's name for the order, at most 64 bytes of UTF-8 without
+	// control characters. By default it is a random one.
 	Reference string
 	// Lifetime is how long the purchase may take to execute: 10 s unless given, and under 60 s.
 	Lifetime time.Duration
@@ -48,8 +48,14 @@ func (c *Client) Prepare(order Order) (Purchase, error) {
 	return Purchase{ChainID: c.network.ID, Purchase: chain.Purchase{
 		Payer: order.Payer, Payee: order.Payee, Amount: order.Amount,
 		Reference: cmp.Or(order.Reference, rand.Text()[:16]),
+		Salt:      newSalt(),
 		Expiry:    chain.ExpiryAt(c.now().Add(cmp.Or(order.Lifetime, chain.DefaultLifetime))),
 	}}, nil
+}
+
+func newSalt() (salt chain.Salt) {
+	_, _ = rand.Read(salt[:]) // It never fails.
+	return salt
 }
 
 // A Receipt says that a purchase was paid, and how far that can be trusted.

@@ -14,7 +14,7 @@ const origin = 1_800_000_000_000 // the tests' times are milliseconds after this
 
 func refused(reason string, start, end, expiry int64) record.Entry {
 	key := wire.TestKey("payer")
-	purchase := wire.Purchase{Payer: key.Address(), Payee: key.Address(), Amount: 1, Expiry: uint64(origin+expiry) / 1000}
+	purchase := wire.Purchase{Payer: key.Address(), Payee: key.Address(), Amount: 1, Salt: "8 bytes.", Expiry: uint64(origin+expiry) / 1000}
 	e := record.Entry{Kind: "send", Start: origin + start, End: origin + end, Error: &wire.Error{}}
 	e.Params.Payment = key.Sign(wire.Bytes(make([]byte, 32)), purchase, 0, 1)
 	e.Error.Data.Reason, e.Error.Data.Scope = reason, "send"

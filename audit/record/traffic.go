@@ -2,6 +2,7 @@ package record
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -47,6 +48,7 @@ func (s shopper) shop(ctx, shopping context.Context) {
 	p := wire.Purchase{
 		Payer: key.Address(), Payee: pick(s.dice, payees), Amount: 1 + s.dice.Uint64N(1_000_000),
 		Expiry: uint64(time.Now().Unix()) + 4 + s.dice.Uint64N(8), Reference: s.name,
+		Salt: wire.Bytes(binary.BigEndian.AppendUint64(nil, s.dice.Uint64())),
 	}
 	pay := func(s shopper) { s.pay(ctx, key, p) }
 	switch roll := s.dice.IntN(100); {

@@ -84,11 +84,12 @@ type Purchase struct {
 	Payee     Bytes  `json:"payee"`
 	Amount    uint64 `json:"amount,string"`
 	Expiry    uint64 `json:"expiry"`
+	Salt      Bytes  `json:"salt"`
 	Reference string `json:"reference"`
 }
 
 func (p Purchase) terms() Bytes {
-	return p.Payee + u64(p.Amount) + u32(p.Expiry) + u8(len(p.Reference)) + Bytes(p.Reference)
+	return p.Payee + u64(p.Amount) + u32(p.Expiry) + p.Salt + u8(len(p.Reference)) + Bytes(p.Reference)
 }
 
 // IDOn is the purchase's id on a chain.
@@ -161,7 +162,7 @@ func (d *decoder) body(chain Bytes, lane int) Payment {
 		d.failed = true
 	}
 	p := Payment{Lane: lane, key: d.take(32), nonce: d.number(8)}
-	p.Purchase = Purchase{Payer: address(p.key), Payee: d.take(20), Amount: d.number(8), Expiry: d.number(4)}
+	p.Purchase = Purchase{Payer: address(p.key), Payee: d.take(20), Amount: d.number(8), Expiry: d.number(4), Salt: d.take(8)}
 	p.Reference = string(d.take(int(d.number(1))))
 	p.signature = d.take(64)
 	p.Encoded = chain + u8(lane) + start[:len(start)-len(d.rest)]

@@ -20,7 +20,7 @@ type payCommand struct {
 	Key       string        `required:"" env:"KESTREL_KEY_FILE" placeholder:"FILE" help:"The payer's key file."`
 	To        account       `required:"" placeholder:"ADDRESS" help:"Whom to pay: an address, or a key file."`
 	Amount    units         `required:"" placeholder:"UNITS" help:"How much, such as 1.50."`
-	Reference string        `placeholder:"TEXT" help:"The shop's name for the purchase, at most 40 characters."`
+	Reference string        `placeholder:"TEXT" help:"The shop's name for the purchase, at most 64 bytes of UTF-8."`
 	Wait      level         `default:"final" placeholder:"LEVEL" help:"Return once the payment is paid (provisional), locked or final (default: ${default})."`
 	Purchase  string        `placeholder:"FILE" help:"Save the purchase here before sending it. If the file exists, pay that purchase instead of a new one."`
 	Timeout   time.Duration `default:"30s" help:"How long to keep trying."`

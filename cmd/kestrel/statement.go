@@ -8,6 +8,7 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -101,8 +102,10 @@ func (s *statementCommand) rows(event *api.Event) (rows [][]string) {
 }
 
 // defuse keeps a spreadsheet from running a reference, which any payer can choose, as a formula.
+// A spreadsheet may skip what is invisible, and may take the full-width signs for the plain ones.
 func defuse(reference string) string {
-	if strings.IndexAny(strings.TrimSpace(reference), "=+-@'") == 0 {
+	visible := strings.TrimLeftFunc(reference, func(r rune) bool { return unicode.IsSpace(r) || !unicode.IsGraphic(r) })
+	if strings.IndexAny(visible, "=+-@'＝＋－＠") == 0 {
 		return "'" + reference
 	}
 	return reference

@@ -37,7 +37,7 @@ export async function newWallet() {
 export async function newPurchase(chainId, wallet, { payee, amount, reference }) {
   const expiry = Math.ceil(Date.now() / 1000) + lifetimeSeconds;
   const text = new TextEncoder().encode(reference);
-  const terms = [...fromHex(payee), ...bigEndian(amount, 8), ...bigEndian(expiry, 4), text.length, ...text];
+  const terms = [...fromHex(payee), ...bigEndian(amount, 8), ...bigEndian(expiry, 4), ...fromHex(randomHex(8)), text.length, ...text];
   const sum = await hash(tags.purchase, [...fromHex(chainId), ...fromHex(wallet.address), ...terms]);
   const id = [...bigEndian(expiry, 4), ...sum.slice(4)];
 

@@ -23,7 +23,8 @@ async function payment(feed, id) {
     Amount: formatAmount(receipt.amount),
     From: mono(link("account", receipt.payer)),
     To: mono(link("account", receipt.payee)),
-    Reference: receipt.reference || "none",
+    // A reference in a right-to-left script must not reorder the text around it.
+    Reference: receipt.reference ? element("bdi", {}, receipt.reference) : "none",
     Lane: laneChip(receipt.lane),
     In: link("block", receipt.block, `block ${receipt.block}, part ${receipt.part}`),
   };

@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"net/http"
@@ -129,6 +130,7 @@ func (t *traffic) draw(now time.Time) *purchase {
 		Payer: p.key.Public().Address(), Payee: crowd.anyone().Public().Address(), Amount: cent * (1 + rand.N[chain.Amount](200)),
 		Reference: "order " + strconv.FormatUint(uint64(rand.Uint32()), 10), Expiry: chain.ExpiryAt(now.Add(chain.DefaultLifetime)),
 	}
+	binary.BigEndian.PutUint64(p.Salt[:], rand.Uint64())
 	p.id = p.ID(genesis.Network.ID)
 	return p
 }

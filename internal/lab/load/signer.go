@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"crypto/sha256"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -60,10 +61,13 @@ func (k keyring) key(account uint32) chain.PrivateKey {
 }
 
 func (l *Load) terms(order *Order) chain.Purchase {
+	// Every send of an order needs the same salt, and like a wallet's it should not compress.
+	number := strconv.FormatUint(order.Number, 10)
+	salt := sha256.Sum256([]byte(number))
 	return chain.Purchase{
 		Payee: l.keys.key(order.Payee).Public().Address(), Amount: order.Amount,
-		Reference: "order-" + strconv.FormatUint(order.Number, 10),
-		Expiry:    chain.ExpiryAt(l.Start().Add(order.First + chain.DefaultLifetime)),
+		Reference: "order-" + number, Salt: chain.Salt(salt[:]),
+		Expiry: chain.ExpiryAt(l.Start().Add(order.First + chain.DefaultLifetime)),
 	}
 }
 

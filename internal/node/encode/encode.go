@@ -61,7 +61,7 @@ func appendAsOf(b []byte, asOf api.AsOf) []byte {
 }
 
 // ReceiptSize is about how many bytes Receipt appends.
-const ReceiptSize = 340
+const ReceiptSize = 370
 
 // Receipt appends one of a frame's receipts as an api.Receipt.
 func Receipt(b []byte, frame *chain.Frame, index int) []byte {
@@ -72,6 +72,7 @@ func Receipt(b []byte, frame *chain.Frame, index int) []byte {
 	b = appendNumber(b, `,"amount":"`, uint64(r.Amount))
 	b = appendText(b, `","reference":`, r.Reference)
 	b = appendNumber(b, `,"expiry":`, uint64(r.Expiry))
+	b = appendHex(b, `,"salt":`, r.Salt[:])
 	b = appendNumber(b, `,"lane":`, uint64(r.Lane))
 	b = append(append(b, `,"outcome":"`...), r.Outcome.String()...)
 	b = append(b, '"')

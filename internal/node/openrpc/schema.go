@@ -14,6 +14,7 @@ import (
 var texts = map[reflect.Type]object{
 	reflect.TypeFor[chain.Hash]():      hex(32, "A SHA-256 hash."),
 	reflect.TypeFor[chain.ID]():        hex(32, "A purchase's id, which starts with its expiry."),
+	reflect.TypeFor[chain.Salt]():      hex(8, "Random bytes that keep equal orders apart."),
 	reflect.TypeFor[chain.PublicKey](): hex(32, "An Ed25519 public key."),
 	reflect.TypeFor[chain.Signature](): hex(64, "An Ed25519 signature."),
 	reflect.TypeFor[chain.Address]():   hex(20, "An account. With capitals, it must have a correct EIP-55 checksum."),

@@ -53,6 +53,7 @@ func benchChain(b *testing.B) (*genesis.Genesis, [][]byte, []*chain.Certificate)
 				Amount: chain.Amount(random.IntN(1e6) + 1), Reference: fmt.Sprintf("%08x", random.Uint32()),
 				Expiry: chain.ExpiryAt(network.Slot.Start().Add(chain.DefaultLifetime)),
 			}
+			_, _ = source.Read(purchases[i].Salt[:])
 		}
 		executed := leader.Propose(purchases...)
 		leader.LockAt(executed.Header.Seq)

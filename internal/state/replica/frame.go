@@ -12,10 +12,14 @@ import (
 var be = binary.BigEndian
 
 // minReceiptSize is the fewest bytes that a receipt takes in a frame.
-const minReceiptSize = 6
+const minReceiptSize = 14
 
-// transferMark stands for the length of a reference in a transfer's receipt, where the transaction follows the payer.
-const transferMark = 63
+// A receipt opens with a varint: its form times four, plus its outcome. The form is
+// formTransfer, or formPurchase plus the length of the reference.
+const (
+	formTransfer = 0
+	formPurchase = 1
+)
 
 // AppendFrame appends a frame in the compact form that disks and relays use.
 // It leaves out what the reader can work out: ids, and the addresses of opening accounts.
@@ -27,20 +31,25 @@ func appendReceipts(b []byte, receipts []chain.Receipt, slot chain.Slot, opening
 	for i := range opening.Warmed(receipts) {
 		r := &receipts[i]
 		if r.Transfer != nil {
-			b = append(b, transferMark<<2|byte(r.Outcome-chain.Paid), byte(r.Lane))
+			b = appendForm(b, formTransfer, r)
 			b = r.Transfer.Append(appendAccount(b, r.Payer, opening))
 			continue
 		}
-		b = append(b, byte(len(r.Reference))<<2|byte(r.Outcome-chain.Paid), byte(r.Lane))
+		b = appendForm(b, formPurchase+len(r.Reference), r)
 		b = appendAccount(appendAccount(b, r.Payer, opening), r.Payee, opening)
 		b = binary.AppendUvarint(b, uint64(r.Amount))
 		b = binary.AppendUvarint(b, uint64(r.Expiry-secondOf(slot)))
+		b = append(b, r.Salt[:]...)
 	}
 	// The references come last, so that one allocation can hold them all.
 	for i := range receipts {
 		b = append(b, receipts[i].Reference...)
 	}
 	return b
+}
+
+func appendForm(b []byte, form int, r *chain.Receipt) []byte {
+	return append(binary.AppendUvarint(b, uint64(form)<<2|uint64(r.Outcome-chain.Paid)), byte(r.Lane))
 }
 
 // DecodeFrame reads what AppendFrame wrote, and checks the receipts against the header.
@@ -84,17 +93,20 @@ func setID(r *chain.Receipt, network *chain.Network) {
 func readReceipts(d *chain.Decoder, receipts []chain.Receipt, slot chain.Slot, g *genesis.Genesis) {
 	lengths := make([]uint8, len(receipts))
 	for i := range receipts {
-		r, packed := &receipts[i], d.Uint8()
+		r, packed := &receipts[i], d.Uvarint()
 		r.Outcome, r.Lane, r.Payer = chain.Paid+chain.Outcome(packed&3), chain.Validator(d.Uint8()), readAccount(d, g.Opening)
 		d.Require(r.Lane < chain.MaxValidators, "no such lane")
-		if packed>>2 == transferMark {
+		form := packed >> 2
+		d.Require(form <= formPurchase+chain.MaxReference, "bad reference")
+		if form == formTransfer {
 			r.Transfer, r.Purchase, r.ID = chain.ReadTransfer(d, g.Network.ID, r.Payer)
 			continue
 		}
-		lengths[i], r.Payee, r.Amount = packed>>2, readAccount(d, g.Opening), chain.Amount(d.Uvarint())
+		lengths[i], r.Payee, r.Amount = uint8(form-formPurchase), readAccount(d, g.Opening), chain.Amount(d.Uvarint())
 		lifetime := d.Uvarint()
 		d.Require(lifetime>>32 == 0, "no such expiry")
 		r.Expiry = secondOf(slot) + chain.Expiry(lifetime)
+		d.Fill(r.Salt[:])
 	}
 	readReferences(d, receipts, lengths)
 }

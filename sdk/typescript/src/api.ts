@@ -62,6 +62,8 @@ export interface Terms {
   reference: string;
   /** In seconds since 1970. */
   expiry: number;
+  /** Eight random bytes, which keep two orders apart that agree in everything else. */
+  salt: Hex;
 }
 
 /** An order with its identity fixed. However often it is paid, the money moves at most once. It holds no secret. */

@@ -38,6 +38,7 @@ export function fromHex(text: string, size?: number): Uint8Array {
   return hexToBytes(text.slice(2));
 }
 
+export const bytes8 = (text: string) => fromHex(text, 8);
 export const bytes20 = (text: string) => fromHex(text, 20);
 export const bytes32 = (text: string) => fromHex(text, 32);
 export const bytes64 = (text: string) => fromHex(text, 64);

@@ -45,7 +45,7 @@ export interface Order {
   payer: string;
   payee: string;
   amount: Amount | bigint;
-  /** The shop's name for the order: at most 40 printable ASCII characters. By default a random one. */
+  /** The shop's name for the order: at most 64 bytes of UTF-8 without control characters. By default a random one. */
   reference?: string;
   /** How long the purchase may take to execute: 10,000 unless given, and under 60,000. */
   lifetimeMs?: number;
@@ -110,6 +110,7 @@ export class Client {
       amount: typeof amount === "bigint" ? `${amount}` : amount,
       reference: reference || bytesToHex(randomBytes(10)),
       expiry: Math.ceil((this.#now() + lifetimeMs) / 1000),
+      salt: toHex(randomBytes(8)),
     };
     purchaseId(purchase); // It checks every field.
     if (purchase.amount === "0" || BigInt(purchase.amount) > BigInt(this.network.genesis.supply)) {

@@ -2,18 +2,31 @@
 
 import { randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { Hex, Purchase, Terms } from "./api.js";
-import { Tag, bytes20, bytes32, hash, join, millionths, toBigInt, toHex, u32, u64, u8 } from "./bytes.js";
+import { Tag, bytes8, bytes20, bytes32, hash, join, millionths, toBigInt, toHex, u32, u64, u8 } from "./bytes.js";
 import { MalformedError } from "./errors.js";
 import type { Key } from "./key.js";
 
 export const SLOT_MS = 500;
 const KIND_ED25519 = 1;
 
-function encodeTerms({ payee, amount, expiry, reference }: Terms): Uint8Array {
-  if (typeof reference !== "string" || !/^[\x20-\x7e]{0,40}$/.test(reference)) {
-    throw new MalformedError("a reference is at most 40 printable ASCII characters");
+const MAX_REFERENCE_BYTES = 64;
+/** What could command a terminal, break a line or reverse text. Also half a surrogate pair, which UTF-8 cannot hold. */
+const NOT_IN_A_REFERENCE = /[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069\p{Surrogate}]/u;
+
+function encodeReference(reference: string): Uint8Array {
+  if (typeof reference !== "string" || NOT_IN_A_REFERENCE.test(reference)) {
+    throw new MalformedError("a reference is text without control characters or line breaks");
   }
-  return join(bytes20(payee), millionths(amount), u32(expiry), u8(reference.length), utf8ToBytes(reference));
+  const bytes = utf8ToBytes(reference);
+  if (bytes.length > MAX_REFERENCE_BYTES) {
+    throw new MalformedError(`a reference is at most ${MAX_REFERENCE_BYTES} bytes of UTF-8`);
+  }
+  return join(u8(bytes.length), bytes);
+}
+
+/** Encodes every field but the payer, and so checks each. */
+export function encodeTerms({ payee, amount, expiry, salt, reference }: Omit<Terms, "payer">): Uint8Array {
+  return join(bytes20(payee), millionths(amount), u32(expiry), bytes8(salt), encodeReference(reference));
 }
 
 /** Returns the name under which any node reports on a purchase. */

@@ -6,6 +6,7 @@ import type { Execution, Hex, Transfer } from "./api.js";
 import { bytes32, fromHex, join, toBigInt, toHex, u32 } from "./bytes.js";
 
 const NEVER = 0xffffffff;
+const NO_SALT = "0x0000000000000000";
 const WEI_PER_MILLIONTH = 10n ** 12n;
 const TYPE_DYNAMIC_FEE = 2;
 
@@ -25,6 +26,7 @@ export function describes(transfer: Transfer, receipt: Execution): boolean {
     receipt.payee === toHex(to) &&
     receipt.amount === `${toBigInt(value) / WEI_PER_MILLIONTH}` &&
     receipt.expiry === NEVER &&
+    receipt.salt === NO_SALT &&
     receipt.reference === ""
   );
 }

@@ -35,6 +35,22 @@ test("a wallet pays, and proves it", patient, async (t) => {
   assert.equal((await (await connect(t, devnet.readers)).wait(receipt.id)).seq, receipt.seq);
 });
 
+test("equal orders at one instant are separate purchases", patient, async (t) => {
+  const [client, shop] = [await connect(t), sdk.Key.generate().address];
+  // Of three made in a row, at least two share their second of expiry.
+  const purchases = [1, 2, 3].map(() => client.prepare(order(shop, 1n, "flat white")));
+  await Promise.all(purchases.map((purchase) => client.pay(devnet.key(0), purchase)));
+  assert.equal((await client.provenBalance(shop)).balance, "3");
+});
+
+test("a reference comes back from a read node as it was written", patient, async (t) => {
+  const [client, shop] = [await connect(t, devnet.readers), sdk.Key.generate().address];
+  for (const reference of ["café", `order_${crypto.randomUUID()}`, "🍰".repeat(16), '\ufeff"<b>\\']) {
+    const receipt = await client.pay(devnet.key(0), client.prepare(order(shop, 1n, reference)), { level: "locked" });
+    assert.equal(receipt.reference, reference);
+  }
+});
+
 test("the two ends of a purchase that is not paid", patient, async (t) => {
   const [client, shop] = [await connect(t), sdk.Key.generate().address];
   await assert.rejects(
@@ -73,6 +89,7 @@ test("a shop sees and proves what Ethereum wallets pay", patient, async (t) => {
       { payee: receipt.payer },
       { payer: shop },
       { reference: "order 1" },
+      { salt: "0x0102030405060708" },
       { transfer: undefined },
       { transfer: { ...told.transfer, nonce: 9 } },
       { transfer: { ...told.transfer, raw: `${told.transfer.raw}00` } },

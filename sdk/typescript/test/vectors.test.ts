@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
+import { isUtf8 } from "node:buffer";
 import { test } from "node:test";
 import { inspect } from "node:util";
-import { bytes32, toHex } from "../src/bytes.js";
+import { bytes32, fromHex, toHex } from "../src/bytes.js";
 import * as sdk from "../src/index.js";
 import { headerHash, proposalDigest, voteDigest } from "../src/network.js";
 import { climb, pageLeaf, receiptLeaf } from "../src/proof.js";
@@ -25,6 +26,17 @@ test("payments, byte for byte", () => {
   for (const [i, { id, lane, nonce, encoded }] of vectors.payments.entries()) {
     assert.equal(sdk.purchaseId(purchase(i)), id);
     assert.equal(sdk.signPayment(purchase(i), payer, lane, BigInt(nonce)), encoded);
+  }
+});
+
+test("which references a purchase may carry", () => {
+  const idWith = (reference: string) => () => sdk.purchaseId({ ...purchase(0), reference });
+  const text = (hex: string) => Buffer.from(fromHex(hex)).toString();
+  for (const hex of vectors.references.valid) assert.doesNotThrow(idWith(text(hex)), hex);
+  // A string cannot hold broken UTF-8, but it can hold half a surrogate pair.
+  const invalid: string[] = vectors.references.invalid.filter((hex: string) => isUtf8(fromHex(hex))).map(text);
+  for (const reference of [...invalid, "\ud83c", "a\udf70"]) {
+    assert.throws(idWith(reference), sdk.MalformedError, JSON.stringify(reference));
   }
 });
 
