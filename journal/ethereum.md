@@ -7,7 +7,9 @@ The options below were weighed on paper, not measured.
 **The id.** The plan was to use the transaction hash. But every part of the node reads an id's first four bytes as an expiry, and
 two hashes in five would look long expired. 'Expired' tells a wallet to pay afresh, which is the worst wrong answer there is. So the
 id is the hash with those bytes set to an expiry that never comes. The waiting room, the verdicts, the receipts tree and the proofs
-then needed no second case. People will still paste a hash where an id belongs, so the API takes an implausible expiry for a hash.
+then needed no second case. People will still paste a hash where an id belongs, so at first the API took an implausible expiry for a hash.
+That guess was wrong for a real purchase made with a clock set years back: the node answered about another id, and said `pending` for ever.
+Now an id is always an id. The node refuses one only if it knows a transaction with that hash, which covers every transfer that has executed in its history.
 
 **The index.** Purchases are indexed by expiry, with no random writes. A hash says nothing about time, so transfers pay for a row each,
 and for a list of each block's rows, which is the only way to prune them. Eight-byte keys would have fitted the store as it was, but a

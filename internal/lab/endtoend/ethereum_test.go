@@ -169,9 +169,13 @@ func TestTheTwoKindsOfAccountPayEachOther(t *testing.T) {
 	conn := must(client.Dial(n.ctx, n.Validators[1]))
 	defer conn.Close()
 	var answer api.Payment
-	must(0, conn.Call(n.ctx, api.MethodPayment, api.PaymentParams{ID: chain.ID(tx.Hash()), Wait: chain.Locked}, &answer))
+	must(0, conn.Call(n.ctx, api.MethodPayment, api.PaymentParams{Transaction: chain.Hash(tx.Hash()), Wait: chain.Locked}, &answer))
 	if answer.ID != receipt.ID || answer.Receipt == nil {
 		t.Errorf("asked by its hash, the transfer is %+v", answer)
+	}
+	err := conn.Call(n.ctx, api.MethodPayment, api.PaymentParams{ID: chain.ID(tx.Hash())}, nil)
+	if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code != api.CodeInvalidParams {
+		t.Errorf("given its hash as an id, the node answered with the error %v", err)
 	}
 }
 

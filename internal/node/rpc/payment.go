@@ -40,40 +40,24 @@ func (c *call) payment(p *api.PaymentParams) *api.Error {
 		// It would otherwise be taken for a purchase that expired in 1970, and is safe to pay afresh.
 		return api.Errorf(api.CodeInvalidParams, "params: give either an id or a transaction")
 	}
-	q := question{id: c.server.subject(p), lastSlot: p.LastSlot, level: p.Wait, proof: p.Proof, timeoutMS: p.TimeoutMS}
+	q := question{id: p.ID, lastSlot: p.LastSlot, level: p.Wait, proof: p.Proof, timeoutMS: p.TimeoutMS}
+	if p.Transaction != (chain.Hash{}) {
+		q.id = chain.TransferID(p.Transaction)
+	}
 	if !c.afford(&q) {
 		return c.rateLimited()
+	}
+	if c.server.isTransactionHash(q.id) {
+		return api.Errorf(api.CodeInvalidParams, "params/id: this is the hash of an Ethereum transaction: give it as transaction")
 	}
 	return c.notBefore(p.NotBefore, chain.Provisional, func() *api.Error { return c.ask(q) })
 }
 
-// firstExpiry is earlier than any chain's first purchase, and farthestExpiry later than any purchase that a wallet signs.
-const (
-	firstExpiry    chain.Expiry = 1_750_000_000
-	farthestExpiry              = 24 * time.Hour
-)
-
-// subject returns the id that a question is about. People paste a transaction's hash where an id belongs,
-// and its first bytes must not be read as an expiry: "expired" would tell them to pay again.
-func (s *server) subject(p *api.PaymentParams) chain.ID {
-	if p.Transaction != (chain.Hash{}) {
-		return chain.TransferID(p.Transaction)
-	}
-	transfer, expiry := chain.TransferID(chain.Hash(p.ID)), p.ID.Expiry()
-	if left := expiry.Time().Sub(s.WallClock()); left > farthestExpiry || left < 0 && (s.predates(expiry) || s.ethereum.Knows(transfer)) {
-		return transfer
-	}
-	return p.ID
-}
-
-// predates reports whether an expiry lies well before the chain began. A node that
-// has lost the first header cannot tell, but neither does it call such a purchase expired.
-func (s *server) predates(expiry chain.Expiry) bool {
-	if s.WallClock().Sub(expiry.Time()) < farthestExpiry {
-		return false
-	}
-	first, err := s.Replica.Header(1)
-	return expiry < firstExpiry || err == nil && first.Slot.Start().Sub(expiry.Time()) > farthestExpiry
+// isTransactionHash reports whether an id is really the hash of a transfer that this node knows. People paste
+// one for the other. Read as an id, the hash may seem long expired, which would tell them to pay again.
+// Purchases that are alive, which is most of what is asked about, are spared the look-up on the disk.
+func (s *server) isTransactionHash(id chain.ID) bool {
+	return id.Expiry() != chain.Never && !s.alive(id) && s.ethereum.Knows(chain.TransferID(chain.Hash(id)))
 }
 
 // ask answers the question now, or leaves the call in the waiting room.
@@ -92,11 +76,13 @@ func (c *call) ask(q question) *api.Error {
 	return nil
 }
 
-// afford charges for a proof, and for a transfer or a purchase so old that it has to be looked up on the disk.
+// afford charges for a proof, and for an id that is no live purchase's and so has to be looked up on the disk.
 func (c *call) afford(q *question) bool {
-	old := q.id.Expiry().LastSlot() <= c.server.Replica.Tips().Final.Slot || q.id.Expiry() == chain.Never
-	return (!q.proof || c.charge(proofCost)) && (!old || c.charge(historyCost))
+	return (!q.proof || c.charge(proofCost)) && (c.server.alive(q.id) || c.charge(historyCost))
 }
+
+// alive reports whether a purchase with this id could execute in the first block that is not final.
+func (s *server) alive(id chain.ID) bool { return id.Expiry().Allows(s.Replica.Tips().Final.Slot + 1) }
 
 // answer returns what is known, and whether that is the answer to give. Only then does it pay for a proof.
 func (c *call) answer(q *question, urgent bool) (answer api.Payment, settled bool, err *api.Error) {

@@ -1,7 +1,6 @@
 package rpc_test
 
 import (
-	"encoding/binary"
 	"errors"
 	"sync/atomic"
 	"testing"
@@ -124,12 +123,17 @@ func TestAFloodPutsItsSourcesOlderConnectionsOnProbation(t *testing.T) {
 	equal(t, submitted.Load(), 1)
 }
 
-func TestAnUnknownTransactionsHashIsNotTakenForAnExpiredPurchase(t *testing.T) {
+func TestAnAnswerIsAboutTheIDThatWasAsked(t *testing.T) {
 	f := start(t, rpc.Limits{})
 	f.node.Finalize()
-	for _, age := range []time.Duration{48 * time.Hour, 10 * 365 * 24 * time.Hour} {
-		hash := chain.ID{31: 1}
-		binary.BigEndian.PutUint32(hash[:], uint32(chain.ExpiryAt(time.Now().Add(-age))))
-		wantState(t, f.ask(api.PaymentParams{ID: hash}), api.StatePending)
+	const day = 24 * time.Hour
+	for expiresIn, want := range map[time.Duration]api.State{
+		-10 * 365 * day: api.StateExpired, -2 * day: api.StateExpired, -time.Hour: api.StateExpired,
+		time.Hour: api.StatePending, 2 * day: api.StatePending,
+	} {
+		id := f.ID(chain.Purchase{Amount: 1, Expiry: chain.ExpiryAt(f.Slot.Start().Add(expiresIn))})
+		answer := f.ask(api.PaymentParams{ID: id})
+		equal(t, answer.ID, id)
+		wantState(t, answer, want)
 	}
 }
