@@ -13,9 +13,10 @@ type SubscribeParams struct {
 	// after the node's latest final block, or after the final partial block FromSeq-1.
 	Cursor  Cursor `json:"cursor,omitempty"`
 	FromSeq uint64 `json:"from_seq,omitzero"`
-	// Accounts keeps the receipts that any of these pays or is paid by.
-	// Share keeps those of a share of all payees. With neither, all are kept.
-	Accounts []chain.Address `json:"accounts,omitempty"`
+	// Accounts keeps the receipts that any of these pays or is paid by, so an empty list keeps none.
+	// Share keeps those of a share of all payees. If both are nil, all receipts are kept.
+	// A list that may stay empty must therefore start as []chain.Address{}, not as nil.
+	Accounts []chain.Address `json:"accounts,omitzero"`
 	Share    *Share          `json:"share,omitempty"`
 	// NoReceipts keeps none.
 	NoReceipts bool `json:"no_receipts,omitzero"`

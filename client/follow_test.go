@@ -130,3 +130,9 @@ func TestAResetListsTheReceiptsThatItLeavesInDoubt(t *testing.T) {
 	equal(t, expect(fmt.Sprint("reset ", pruned.Tips().Oldest-1, " [2]")).Incomplete, false)
 	expect(fmt.Sprint("partial ", pruned.Tips().Oldest))
 }
+
+func TestFollowingNoAccountsShowsNobodysReceipts(t *testing.T) {
+	f := start(t, 1)
+	f.Nodes[0].Finalize(f.Purchase(0, 1, 1))
+	f.follow(api.SubscribeParams{Accounts: []chain.Address{}, FromSeq: 1})("partial 1, locked 1, final 1")
+}

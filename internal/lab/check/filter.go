@@ -16,7 +16,7 @@ func (c *checker) newFilter(p *api.SubscribeParams) filter {
 	if p.NoReceipts {
 		return filter{}
 	}
-	f := filter{all: len(p.Accounts) == 0 && p.Share == nil, accounts: map[account]bool{}, share: p.Share}
+	f := filter{all: p.Accounts == nil && p.Share == nil, accounts: map[account]bool{}, share: p.Share}
 	for _, address := range p.Accounts {
 		f.accounts[c.model.number(address)] = true
 	}

@@ -37,7 +37,7 @@ var methods = []method{
 // parameters describes each parameter by its name, which means the same in every method.
 var parameters = map[string]string{
 	"account":      "The account's address.",
-	"accounts":     "Keep the receipts that any of these pays or is paid by.",
+	"accounts":     "Keep the receipts that any of these pays or is paid by. An empty list keeps none.",
 	"cursor":       "Carry on after the event that had this cursor, at any node.",
 	"from_seq":     "Without a cursor, start at this partial block. With neither: after the latest final block.",
 	"id":           "The purchase's id.",

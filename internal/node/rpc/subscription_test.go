@@ -252,3 +252,17 @@ func TestBadSubscriptionsAreTurnedDown(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptyListOfAccountsKeepsNoReceipts(t *testing.T) {
+	f := start(t, rpc.Limits{})
+	none := api.SubscribeParams{Accounts: []chain.Address{}, FromSeq: 1}
+	live := f.subscribe(f.conn, none)
+	equal(t, receive(t, live.events).Type, api.EventHeartbeat)
+	f.node.Finalize(f.Purchase(0, 1, 1))
+	live.expect("partial 1, locked 1, final 1")
+	f.subscribe(f.conn, none).expect("partial 1, locked 1, final 1")
+
+	none.Share = &api.Share{Of: 1}
+	_, err := f.conn.Subscribe(t.Context(), none, func(api.Event) {})
+	wantError(t, err, api.CodeInvalidParams, "")
+}

@@ -33,11 +33,11 @@ func newFilter(p *api.SubscribeParams) (*filter, *api.Error) {
 	switch {
 	case len(p.Accounts) > mostAccounts:
 		return nil, api.Errorf(api.CodeOversized, "a subscription follows at most %d accounts: use a share", mostAccounts)
-	case len(p.Accounts) > 0 && p.Share != nil:
+	case p.Accounts != nil && p.Share != nil:
 		return nil, api.Errorf(api.CodeInvalidParams, "give accounts or a share, not both")
 	case p.Share != nil && p.Share.Index >= p.Share.Of:
 		return nil, api.Errorf(api.CodeInvalidParams, "a share's index is below its count")
-	case p.NoReceipts:
+	case p.NoReceipts, p.Accounts != nil && len(p.Accounts) == 0:
 		p.Accounts = nil
 	case len(p.Accounts) > 0:
 		f.accounts = make(map[chain.Address]struct{}, len(p.Accounts))
