@@ -103,6 +103,10 @@ type PaymentParams struct {
 	Proof     bool        `json:"proof,omitzero"`
 	// NotBefore asks for an answer that reflects at least the partial block with this seq.
 	NotBefore uint64 `json:"not_before,omitzero"`
+	// Cursor, from an answer with a provisional receipt, also asks whether that receipt has been revoked.
+	Cursor Cursor `json:"cursor,omitempty"`
+	// WhileStale lets the wait go on although the node is stale. It is for a client that has no current node to ask.
+	WhileStale bool `json:"while_stale,omitzero"`
 }
 
 // A State is what a node knows of a purchase.
@@ -164,7 +168,12 @@ type Payment struct {
 	Acceptance *Acceptance         `json:"acceptance,omitempty"`
 	Receipt    *Receipt            `json:"receipt,omitempty"`
 	Proof      *chain.ReceiptProof `json:"proof,omitempty"`
-	AsOf       AsOf                `json:"as_of"`
+	// Cursor comes with a provisional receipt. Pass it in the next question, at any node, to hear of a revocation.
+	Cursor Cursor `json:"cursor,omitempty"`
+	// Revoked says that the receipt which came with the question's cursor has been taken back.
+	// The other members describe what holds now, which may be a new receipt.
+	Revoked bool `json:"revoked,omitzero"`
+	AsOf    AsOf `json:"as_of"`
 }
 
 // BalanceParams asks for a balance. The level is final unless given; only a final one has a proof.

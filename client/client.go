@@ -48,9 +48,11 @@ var ErrStale = errors.New("the node is not current")
 // A Client talks to a Kestrel network through whichever of its nodes works. It is safe for concurrent use.
 type Client struct {
 	config Config
-	// network and skew are set by Connect.
+	// network is set by Connect.
 	network *chain.Network
-	skew    time.Duration // the chain's clock less ours, if ours is clearly wrong
+	clock   *chainClock
+	// askingTime is held by the one caller that is asking the nodes for the time.
+	askingTime chan struct{}
 
 	mu        sync.Mutex
 	links     []*link // by URL; nil until used
@@ -69,11 +71,15 @@ type link struct {
 
 // Connect returns a client once one of the nodes has answered.
 func Connect(ctx context.Context, config Config) (*Client, error) {
+	return connect(ctx, config, newChainClock(readDeviceClocks))
+}
+
+func connect(ctx context.Context, config Config, clock *chainClock) (*Client, error) {
 	if len(config.URLs) == 0 {
 		return nil, errors.New("a client needs the URL of at least one node")
 	}
 	config.Patience = cmp.Or(config.Patience, 1500*time.Millisecond)
-	c := &Client{config: config, links: make([]*link, len(config.URLs))}
+	c := &Client{config: config, clock: clock, askingTime: make(chan struct{}, 1), links: make([]*link, len(config.URLs))}
 	var failures []error
 	for node := range config.URLs {
 		l, err := c.dial(ctx, node)
@@ -82,10 +88,6 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 			continue
 		}
 		c.links[node], c.preferred, c.network, c.config.ChainID = l, node, l.network, l.network.ID
-		// The genesis has no time, and a stale node's is old.
-		if skew := time.Until(l.status.Slot.Start()); l.status.AsOf.Seq > 0 && !l.status.AsOf.Stale && skew.Abs() > 2*time.Second {
-			c.skew = skew
-		}
 		return c, nil
 	}
 	return nil, errors.Join(failures...)
@@ -94,7 +96,11 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 // Network returns the chain's id and its validators' keys.
 func (c *Client) Network() *chain.Network { return c.network }
 
-func (c *Client) now() time.Time { return time.Now().Add(c.skew) }
+func (c *Client) isClosed() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.closed
+}
 
 // Close ends the client's connections. Each Follow has one of its own, which ends with its loop.
 func (c *Client) Close() {
@@ -117,7 +123,7 @@ func (c *Client) dial(ctx context.Context, node int) (*link, error) {
 		return nil, err
 	}
 	l := &link{Conn: conn}
-	if err := l.identify(ctx, c.config.ChainID); err != nil {
+	if err := l.identify(ctx, c.config.ChainID, c.clock); err != nil {
 		conn.Close()
 		return nil, fmt.Errorf("%s: %w", c.config.URLs[node], err)
 	}
@@ -125,7 +131,8 @@ func (c *Client) dial(ctx context.Context, node int) (*link, error) {
 }
 
 // identify derives the chain id from the node's genesis, so the id vouches for the validators' keys.
-func (l *link) identify(ctx context.Context, want chain.Hash) (err error) {
+// If the node serves the right chain, its status sets the clock.
+func (l *link) identify(ctx context.Context, want chain.Hash, clock *chainClock) (err error) {
 	var described api.Network
 	if err := l.Call(ctx, api.MethodNetwork, nil, &described); err != nil {
 		return err
@@ -136,7 +143,11 @@ func (l *link) identify(ctx context.Context, want chain.Hash) (err error) {
 	if want != (chain.Hash{}) && l.network.ID != want {
 		return fmt.Errorf("%w: it serves %s, not %s", ErrWrongChain, l.network.ID, want)
 	}
-	return l.Call(ctx, api.MethodStatus, nil, &l.status)
+	asked := clock.read()
+	if err = l.Call(ctx, api.MethodStatus, nil, &l.status); err == nil {
+		clock.set(&l.status, asked)
+	}
+	return err
 }
 
 // link returns the shared connection to a node, and makes it if need be.

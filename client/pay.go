@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"math/rand/v2"
 	"time"
 
@@ -20,21 +19,6 @@ import (
 // A decline is only reported once it is final, whatever the level.
 func (c *Client) Pay(ctx context.Context, key chain.PrivateKey, purchase Purchase, level chain.Level) (Receipt, error) {
 	return c.paying(key, purchase).reach(ctx, level)
-}
-
-// Track is Pay for a till that shows progress: it yields a receipt at each higher
-// level that it sees, and ends after a final one or an error.
-func (c *Client) Track(ctx context.Context, key chain.PrivateKey, purchase Purchase) iter.Seq2[Receipt, error] {
-	return func(yield func(Receipt, error) bool) {
-		p := c.paying(key, purchase)
-		for level := chain.Provisional; level <= chain.Final; {
-			receipt, err := p.reach(ctx, level)
-			if !yield(receipt, err) || err != nil {
-				return
-			}
-			level = receipt.Level + 1
-		}
-	}
 }
 
 // Await waits for somebody else's purchase to be paid at the level or higher. Its errors are Pay's.
@@ -54,6 +38,9 @@ type pursuit struct {
 	sent *api.Acceptance
 	// executed is the level of the receipt that stands, if any.
 	executed chain.Level
+	// cursor came with the latest answer, and shown is the provisional receipt that Track has yielded, if any.
+	cursor api.Cursor
+	shown  *shownReceipt
 	// tooLate says that the purchase's time is up, and suspected that a
 	// node has called it expired and none has contradicted that yet.
 	tooLate, suspected bool
@@ -66,7 +53,8 @@ const holdFor = 500 * time.Millisecond
 
 var (
 	errDropped   = errors.New("the payment was dropped")
-	errLaneClock = errors.New("the lane's clock is ahead of ours")
+	errLaneClock = errors.New("the lane's clock is ahead of the chain's")
+	errOtherID   = errors.New("the node answered about another purchase")
 	errSuspected = errors.New("one node says that the purchase expired")
 )
 
@@ -79,7 +67,7 @@ func (p *pursuit) reach(ctx context.Context, level chain.Level) (Receipt, error)
 	for err == nil {
 		receipt, failure := p.step(ctx, level)
 		switch {
-		case errors.Is(failure, ErrExpired):
+		case errors.Is(failure, ErrExpired), errors.Is(failure, errRevoked):
 			return Receipt{}, failure
 		case failure != nil:
 			err = p.setBack(ctx, failure)
@@ -117,21 +105,40 @@ func (p *pursuit) step(ctx context.Context, level chain.Level) (Receipt, error) 
 			return Receipt{}, err
 		}
 	}
-	question := api.PaymentParams{ID: p.id, Wait: level, TimeoutMS: int(holdFor.Milliseconds()), Proof: true}
-	if p.sent != nil {
-		question.LastSlot = p.sent.LastSlot
-	}
-	var answer api.Payment
-	if err := p.client.call(ctx, l, holdFor, api.MethodPayment, question, &answer); err != nil {
-		return Receipt{}, err
-	}
+	answer, err := p.ask(ctx, l, level)
 	switch {
+	case err != nil:
+		return Receipt{}, err
+	case answer.ID != p.id:
+		return Receipt{}, errOtherID
+	case p.shown != nil && p.shown.revokedBy(answer):
+		p.executed = 0
+		return Receipt{}, errRevoked
 	case p.executed >= chain.Locked && answer.State.Level() < chain.Locked:
 		return Receipt{}, ErrStale // It lacks what we know to be there for good.
 	case answer.State == api.StateExpired:
 		return Receipt{}, p.doubtExpiry(ctx, l)
 	}
-	return p.judge(&answer, level)
+	p.cursor = answer.Cursor
+	return p.judge(answer, level)
+}
+
+func (p *pursuit) ask(ctx context.Context, l *link, level chain.Level) (*api.Payment, error) {
+	question, hold := api.PaymentParams{ID: p.id, Wait: level, Proof: true}, holdFor
+	if p.sent != nil {
+		question.LastSlot = p.sent.LastSlot
+	}
+	if p.shown != nil {
+		question.Cursor = p.shown.cursor
+	}
+	if p.shown != nil && p.laps() > 0 {
+		// No node is current. Waiting at them, in place of pausing between laps, brings a revocation sooner.
+		question.WhileStale, hold = true, holdFor/time.Duration(len(p.client.links))
+		defer func(since time.Time) { p.waited += time.Since(since) }(time.Now())
+	}
+	question.TimeoutMS = max(int(hold.Milliseconds()), 1)
+	answer := new(api.Payment)
+	return answer, p.client.call(ctx, l, hold, api.MethodPayment, question, answer)
 }
 
 func (p *pursuit) send(ctx context.Context, l *link) error {
@@ -141,15 +148,24 @@ func (p *pursuit) send(ctx context.Context, l *link) error {
 	var answer api.Payment
 	err := p.client.call(ctx, l, 0, api.MethodSend, api.SendParams{Payment: payment.Append(nil)}, &answer)
 	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeExpired {
-		if p.purchase.Expiry.Time().Sub(p.client.now()) > time.Second {
-			return errLaneClock
-		}
-		// An earlier send may have got in. Finality will tell.
-		p.tooLate = true
-		return nil
+		return p.doubtLateness(ctx, l)
 	}
 	p.sent = answer.Acceptance
 	return err
+}
+
+// doubtLateness checks a lane's refusal of the purchase as expired against the chain's time.
+// It asks for that time afresh, because ours is behind if the device has slept unnoticed.
+func (p *pursuit) doubtLateness(ctx context.Context, l *link) error {
+	if err := p.client.askTime(ctx, l); err != nil && !errors.Is(err, ErrStale) {
+		return err
+	}
+	if now, known := p.client.clock.now(); known && p.purchase.Expiry.Time().Sub(now) > time.Second {
+		return errLaneClock
+	}
+	// An earlier send may have got in. Finality will tell.
+	p.tooLate = true
+	return nil
 }
 
 func (p *pursuit) judge(answer *api.Payment, wanted chain.Level) (receipt Receipt, err error) {

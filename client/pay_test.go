@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"sync/atomic"
 	"testing"
@@ -50,10 +52,13 @@ func equal[T comparable](t *testing.T, got, want T) {
 	}
 }
 
+// prepare asks no node for the time, so it works before the first block, and leaves every fault for Pay to meet.
+// The test chain's time is the wall clock's.
 func (f *fixture) prepare(amount chain.Amount, lifetime time.Duration) client.Purchase {
-	purchase, err := f.Prepare(client.Order{Payer: f.Address(0), Payee: f.Address(1), Amount: amount, Lifetime: lifetime})
-	must(f.t, err)
-	return purchase
+	return client.Purchase{ChainID: f.Genesis.Network.ID, Purchase: chain.Purchase{
+		Payer: f.Address(0), Payee: f.Address(1), Amount: amount, Reference: rand.Text(),
+		Expiry: chain.ExpiryAt(time.Now().Add(cmp.Or(lifetime, chain.DefaultLifetime))),
+	}}
 }
 
 func (f *fixture) pay(p client.Purchase, level chain.Level) (client.Receipt, error) {
@@ -190,6 +195,9 @@ func TestTrackSendsAgainAfterARevocation(t *testing.T) {
 	var blocks []uint64
 	for receipt, err := range f.Track(f.ctx, f.AccountKeys[0], purchase) {
 		must(t, err)
+		if receipt.Revoked != nil {
+			continue
+		}
 		if blocks = append(blocks, receipt.Block); receipt.Level == chain.Provisional {
 			writing <- struct{}{}
 			node.Fork(0)

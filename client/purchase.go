@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -33,8 +34,11 @@ type Purchase struct {
 // ID returns the name under which any node reports on the purchase.
 func (p Purchase) ID() chain.ID { return p.Purchase.ID(p.ChainID) }
 
-// Prepare starts a purchase's lifetime. It sends nothing. A wallet that may crash
+// Prepare starts a purchase's lifetime. It sends no payment. A wallet that may crash
 // saves the result before it pays, and pays that again when it comes back.
+//
+// The expiry follows [Client.Time], so Prepare may wait for a node, for at most four times
+// [Config.Patience]. It fails with [ErrNoTime] if no current node has ever answered this client.
 func (c *Client) Prepare(order Order) (Purchase, error) {
 	if err := chain.CheckReference(order.Reference); err != nil {
 		return Purchase{}, err
@@ -45,11 +49,17 @@ func (c *Client) Prepare(order Order) (Purchase, error) {
 	if order.Lifetime < 0 || order.Lifetime >= chain.MaxLifetime {
 		return Purchase{}, fmt.Errorf("a purchase's lifetime is under %v", chain.MaxLifetime)
 	}
+	ctx, cancel := context.WithTimeout(context.Background(), 4*c.config.Patience)
+	defer cancel()
+	now, err := c.Time(ctx)
+	if err != nil {
+		return Purchase{}, err
+	}
 	return Purchase{ChainID: c.network.ID, Purchase: chain.Purchase{
 		Payer: order.Payer, Payee: order.Payee, Amount: order.Amount,
 		Reference: cmp.Or(order.Reference, rand.Text()[:16]),
 		Salt:      newSalt(),
-		Expiry:    chain.ExpiryAt(c.now().Add(cmp.Or(order.Lifetime, chain.DefaultLifetime))),
+		Expiry:    chain.ExpiryAt(now.Add(cmp.Or(order.Lifetime, chain.DefaultLifetime))),
 	}}, nil
 }
 

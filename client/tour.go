@@ -17,6 +17,8 @@ type tour struct {
 	// failures counts those since the last success, and last is the latest.
 	failures int
 	last     error
+	// waited is the time spent waiting at stale nodes since the last pause. It counts towards the next.
+	waited time.Duration
 }
 
 func (c *Client) tour() tour {
@@ -51,7 +53,7 @@ func (t *tour) recover(ctx context.Context, err error) error {
 		return ErrClosed
 	}
 	if pause == 0 && (later || t.failures%len(t.client.links) == 0) {
-		pause = 25 * time.Millisecond << min(t.laps(), 4)
+		pause, t.waited = max(25*time.Millisecond<<min(t.laps(), 4)-t.waited, 0), 0
 	}
 	// The jitter keeps a crowd that was turned away together from returning together.
 	if !wait.For(ctx, pause+rand.N(pause/2+1)) {
@@ -62,11 +64,8 @@ func (t *tour) recover(ctx context.Context, err error) error {
 
 // moveOn reports whether the client is still open.
 func (t *tour) moveOn() bool {
-	c := t.client
-	t.node = c.passOver(t.node)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return !c.closed
+	t.node = t.client.passOver(t.node)
+	return !t.client.isClosed()
 }
 
 // passOver spares later operations a node that has failed, and returns the next.

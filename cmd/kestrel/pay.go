@@ -41,7 +41,9 @@ type payReport struct {
 	Outcome string `json:"outcome"`
 	// Milliseconds says when each level was seen.
 	Milliseconds map[chain.Level]int64 `json:"ms,omitempty"`
-	Receipt      *client.Receipt       `json:"receipt,omitempty"`
+	// Revocations counts the times that 'paid' was taken back on the way.
+	Revocations int             `json:"revocations,omitzero"`
+	Receipt     *client.Receipt `json:"receipt,omitempty"`
 }
 
 func (p *payCommand) Run(ctx context.Context, out io.Writer) error {
@@ -56,7 +58,7 @@ func (p *payCommand) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	defer c.Close()
-	purchase, err := p.prepare(c, key.Public().Address())
+	purchase, err := p.prepare(ctx, c, key.Public().Address())
 	if err != nil {
 		return err
 	}
@@ -88,11 +90,19 @@ func conclude(err error) (outcome string, exit error) {
 func (p *payCommand) track(ctx context.Context, c *client.Client, key chain.PrivateKey, purchase client.Purchase, progress io.Writer) (payReport, error) {
 	report := payReport{ID: purchase.ID(), Milliseconds: map[chain.Level]int64{}}
 	began, next := time.Now(), chain.Provisional
-	for receipt, err := range c.Track(ctx, key, purchase) {
+	for step, err := range c.Track(ctx, key, purchase) {
 		if err != nil {
 			report.Receipt = nil
 			return report, err
 		}
+		if step.Revoked != nil {
+			report.Revocations++
+			clear(report.Milliseconds)
+			next = chain.Provisional
+			_, _ = fmt.Fprintf(progress, "  revoked %4d ms   not paid after all; still trying\n", time.Since(began).Milliseconds())
+			continue
+		}
+		receipt := step.Receipt
 		report.Receipt = &receipt
 		for ms := time.Since(began).Milliseconds(); next <= receipt.Level; next++ {
 			report.Milliseconds[next] = ms
@@ -105,7 +115,14 @@ func (p *payCommand) track(ctx context.Context, c *client.Client, key chain.Priv
 	return report, nil
 }
 
-func (p *payCommand) prepare(c *client.Client, payer chain.Address) (client.Purchase, error) {
+func (p *payCommand) prepare(ctx context.Context, c *client.Client, payer chain.Address) (client.Purchase, error) {
+	// A saved purchase has its expiry, so it can be paid before any node has told the time.
+	if saved, err := p.loadPurchase(c, payer); !errors.Is(err, fs.ErrNotExist) {
+		return saved, err
+	}
+	if _, err := c.Time(ctx); err != nil {
+		return client.Purchase{}, err
+	}
 	purchase, err := c.Prepare(client.Order{Payer: payer, Payee: chain.Address(p.To), Amount: chain.Amount(p.Amount), Reference: p.Reference})
 	if err != nil {
 		return purchase, exitError{err, exitUsage}
@@ -116,6 +133,14 @@ func (p *payCommand) prepare(c *client.Client, payer chain.Address) (client.Purc
 	if err := savePurchase(p.Purchase, purchase); !errors.Is(err, fs.ErrExist) {
 		return purchase, err
 	}
+	return p.loadPurchase(c, payer) // Another run has just saved one.
+}
+
+// loadPurchase fails with fs.ErrNotExist if no purchase has been saved.
+func (p *payCommand) loadPurchase(c *client.Client, payer chain.Address) (client.Purchase, error) {
+	if p.Purchase == "" {
+		return client.Purchase{}, fs.ErrNotExist
+	}
 	var saved client.Purchase
 	text, err := os.ReadFile(p.Purchase)
 	if err == nil {
@@ -124,7 +149,7 @@ func (p *payCommand) prepare(c *client.Client, payer chain.Address) (client.Purc
 	if err != nil {
 		return saved, fmt.Errorf("reading the purchase in %s: %w", p.Purchase, err)
 	}
-	if saved.ChainID != purchase.ChainID || saved.Payer != payer || saved.Payee != purchase.Payee || saved.Amount != purchase.Amount ||
+	if saved.ChainID != c.Network().ID || saved.Payer != payer || saved.Payee != chain.Address(p.To) || saved.Amount != chain.Amount(p.Amount) ||
 		p.Reference != "" && saved.Reference != p.Reference {
 		return saved, exitError{fmt.Errorf("%s holds another purchase: %v to %v", p.Purchase, saved.Amount, saved.Payee), exitUsage}
 	}

@@ -12,6 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
@@ -90,8 +93,50 @@ func TestAStaleNodeLeavesThingsUndecided(t *testing.T) {
 	w.expect("status", 0, `read node .* current`)
 	w.Nodes[0].SetHealth(true, true)
 	w.expect("status --json", exitStale, `"stale":true`)
-	w.expect("pay --key KEY --to SHOP --amount 1 --timeout 3s --json", exitUndecided, `"outcome":"undecided"`)
+	saved := client.Purchase{ChainID: w.Genesis.Network.ID, Purchase: w.Purchase(0, 1, chain.Unit)}
+	if err := savePurchase(w.key+".purchase", saved); err != nil {
+		t.Fatal(err)
+	}
+	w.expect("pay --key KEY --to SHOP --amount 1 --purchase KEY.purchase --timeout 3s --json", exitUndecided, `"outcome":"undecided"`)
+	// A new purchase needs the chain's time, which a stale node cannot tell.
+	w.expect("pay --key KEY --to SHOP --amount 1 --timeout 3s --json", exitFailure, `^$`)
 	w.expect("balance SHOP", exitStale, `^$`)
+}
+
+func TestPaySaysWhenPaidIsTakenBack(t *testing.T) {
+	w := newWallet(t)
+	node := w.Nodes[0]
+	w.Slot += chain.Slot(7 * time.Minute / chain.SlotDuration) // The chain's time is far from the wall clock.
+	node.Finalize()
+	sent := make(chan chain.Purchase, 1)
+	node.Intercept(func(p *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+		select {
+		case sent <- p.Purchase:
+		default:
+		}
+		reply(api.Acceptance{LastSlot: p.Expiry.LastSlot()}, nil)
+	})
+	printed, out := io.Pipe()
+	go func() { out.CloseWithError(run(t.Context(), w.args("pay --key KEY --to SHOP --amount 1"), out)) }()
+	var purchase chain.Purchase
+	var words []string
+	lines := bufio.NewScanner(printed)
+	for lines.Scan() {
+		switch words = append(words, strings.Fields(lines.Text())[0]); words[len(words)-1] {
+		case "Purchase":
+			purchase = <-sent
+			node.Propose(purchase)
+		case "paid":
+			if len(words) == 3 {
+				node.Fork(1)
+			}
+		case "revoked":
+			node.Finalize(purchase)
+		}
+	}
+	if got := strings.Join(words, " "); got != "Paying Purchase paid revoked paid locked final" || lines.Err() != nil {
+		t.Fatalf("pay printed the steps %q, and ended with %v", got, lines.Err())
+	}
 }
 
 func TestWatchTellsAPaymentsStory(t *testing.T) {

@@ -95,7 +95,7 @@ func write(t *testing.T, dir, name, text string) string {
 // A devnet is a running 'kestrel devnet --json'.
 type devnet struct {
 	Validators, Readers []string
-	Dir                 string
+	Dir, Dashboard      string
 	EthChainID          uint64 `json:"eth_chain_id"`
 	EthKey              string `json:"eth_key"`
 	command             *exec.Cmd

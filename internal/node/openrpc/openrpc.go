@@ -38,7 +38,7 @@ var methods = []method{
 var parameters = map[string]string{
 	"account":      "The account's address.",
 	"accounts":     "Keep the receipts that any of these pays or is paid by. An empty list keeps none.",
-	"cursor":       "Carry on after the event that had this cursor, at any node.",
+	"cursor":       "From an event or an answer of any node. A subscription carries on after it, and a question about a payment also reports whether the receipt that came with it was revoked.",
 	"from_seq":     "Without a cursor, start at this partial block. With neither: after the latest final block.",
 	"id":           "The purchase's id.",
 	"last_slot":    "From an acceptance. It also asks for the verdict on that send.",
@@ -57,6 +57,7 @@ var parameters = map[string]string{
 	"timeout_ms":   "How long to wait: 5,000 unless given, and at most 30,000.",
 	"transaction":  "In place of the id, the hash of an Ethereum transfer.",
 	"wait":         "Hold the answer until the purchase reaches this level, or cannot.",
+	"while_stale":  "Go on waiting although the node is stale.",
 }
 
 // Document returns the description as JSON. Callers must not change it.

@@ -6,6 +6,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/state/replica"
 )
 
 // A question is what a client wants to know of a purchase.
@@ -14,9 +15,12 @@ type question struct {
 	lastSlot   chain.Slot
 	acceptance *api.Acceptance // if the question comes with a send
 	proof      bool
+	// shown is the cursor of a provisional receipt that the client holds, or else zero.
+	shown replica.Cursor
 	// level is the one to wait for, if any.
-	level     chain.Level
-	timeoutMS int
+	level      chain.Level
+	timeoutMS  int
+	whileStale bool
 }
 
 func (q question) accepted(a api.Acceptance) question {
@@ -29,10 +33,16 @@ func (q *question) timeout() time.Duration {
 	return cmp.Or(time.Duration(ms)*time.Millisecond, defaultWait)
 }
 
-// settledBy reports whether waiting could give no better answer. On a stale
-// node it could, but another node will give it sooner.
+// settledBy reports whether the answer ends the wait. On a stale node a better one
+// may still come, but another node will give it sooner, if the client has one.
 func (q *question) settledBy(answer *api.Payment) bool {
-	return answer.AsOf.Stale || answer.State != api.StatePending && (answer.Receipt == nil || answer.State.Level() >= q.level)
+	switch {
+	case answer.Revoked, answer.AsOf.Stale && !q.whileStale:
+		return true
+	case answer.Receipt != nil:
+		return answer.State.Level() >= q.level
+	}
+	return answer.State != api.StatePending && answer.State != api.StateUnknown
 }
 
 func (c *call) payment(p *api.PaymentParams) *api.Error {
@@ -40,7 +50,13 @@ func (c *call) payment(p *api.PaymentParams) *api.Error {
 		// It would otherwise be taken for a purchase that expired in 1970, and is safe to pay afresh.
 		return api.Errorf(api.CodeInvalidParams, "params: give either an id or a transaction")
 	}
-	q := question{id: p.ID, lastSlot: p.LastSlot, level: p.Wait, proof: p.Proof, timeoutMS: p.TimeoutMS}
+	q := question{id: p.ID, lastSlot: p.LastSlot, level: p.Wait, proof: p.Proof, timeoutMS: p.TimeoutMS, whileStale: p.WhileStale}
+	if p.Cursor != "" {
+		var err error
+		if q.shown, err = replica.ParseCursor(string(p.Cursor)); err != nil {
+			return api.Errorf(api.CodeInvalidParams, "params/cursor: that is not a cursor")
+		}
+	}
 	if p.Transaction != (chain.Hash{}) {
 		q.id = chain.TransferID(p.Transaction)
 	}
@@ -76,9 +92,10 @@ func (c *call) ask(q question) *api.Error {
 	return nil
 }
 
-// afford charges for a proof, and for an id that is no live purchase's and so has to be looked up on the disk.
+// afford charges for a proof, and for an id or a cursor so old that it has to be looked up on the disk.
 func (c *call) afford(q *question) bool {
-	return (!q.proof || c.charge(proofCost)) && (c.server.alive(q.id) || c.charge(historyCost))
+	inMemory := c.server.alive(q.id) && (q.shown == replica.Cursor{} || q.shown.Head() > c.server.Replica.Tips().Final.Seq)
+	return (!q.proof || c.charge(proofCost)) && (inMemory || c.charge(historyCost))
 }
 
 // alive reports whether a purchase with this id could execute in the first block that is not final.
@@ -95,14 +112,14 @@ func (c *call) answer(q *question, urgent bool) (answer api.Payment, settled boo
 
 // lookUp gives the replica's answer, less what a stale node cannot vouch for.
 func (c *call) lookUp(q *question, proof bool) (api.Payment, *api.Error) {
-	answer, err := c.server.Replica.Payment(q.id, q.lastSlot, proof)
+	answer, err := c.server.Replica.PaymentSince(q.shown, q.id, q.lastSlot, proof)
 	if err != nil {
 		return answer, c.unreadable(err)
 	}
 	answer.Acceptance, answer.AsOf.Stale = q.acceptance, !c.health.current()
 	// What is provisional here may have been revoked elsewhere.
 	if answer.AsOf.Stale && (answer.State == api.StatePending || answer.State == api.StateProvisional) {
-		answer.State, answer.Receipt, answer.Proof = api.StateUnknown, nil, nil
+		answer.State, answer.Receipt, answer.Proof, answer.Cursor = api.StateUnknown, nil, nil, ""
 	}
 	return answer, nil
 }

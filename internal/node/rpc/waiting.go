@@ -19,6 +19,8 @@ type waiter struct {
 	// agenda and milestone say what, besides its id in the feed, could next change the answer.
 	agenda    agenda
 	milestone uint64
+	// watchFrom is its key among the room's watchers.
+	watchFrom uint64
 }
 
 type waiters map[*waiter]struct{}
@@ -54,17 +56,22 @@ type waitingRoom struct {
 	arrived  chan struct{}
 
 	// Only run touches these.
-	opened                    time.Time
-	cursor                    replica.Cursor
-	byID                      index[chain.ID]
-	locked, final, slot, time agenda
-	woken                     waiters
+	opened              time.Time
+	cursor              replica.Cursor
+	byID                index[chain.ID]
+	locked, final, slot agenda
+	// These two are by deadline. The waiters in patient stay when the node goes stale.
+	time, patient agenda
+	// watchers hold a receipt that may yet be revoked, perhaps on a branch that the feed never shows. They are woken
+	// at every change once the node has reached the lock that their cursor starts from, which is their key.
+	watchers agenda
+	woken    waiters
 }
 
 func newWaitingRoom(s *server) *waitingRoom {
 	return &waitingRoom{
-		server: s, arrived: make(chan struct{}, 1), opened: time.Now(), cursor: s.Replica.Start(),
-		byID: index[chain.ID]{}, locked: agenda{}, final: agenda{}, slot: agenda{}, time: agenda{}, woken: waiters{},
+		server: s, arrived: make(chan struct{}, 1), opened: time.Now(), cursor: s.Replica.Start(), byID: index[chain.ID]{},
+		locked: agenda{}, final: agenda{}, slot: agenda{}, time: agenda{}, patient: agenda{}, watchers: agenda{}, woken: waiters{},
 	}
 }
 
@@ -98,8 +105,12 @@ func (r *waitingRoom) ticks(later time.Duration) uint64 {
 func (r *waitingRoom) run(ctx context.Context) {
 	clock := time.NewTicker(healthPoll)
 	defer clock.Stop()
+	var changed <-chan struct{}
 	for {
-		changed := r.server.Replica.Changed()
+		if next := r.server.Replica.Changed(); next != changed {
+			changed = next
+			r.wakeUpTo(r.watchers, r.server.Replica.Tips().Shown.Seq)
+		}
 		r.wakeAffected()
 		r.answerWoken()
 		for waiting := true; waiting; {
@@ -129,9 +140,16 @@ func (r *waitingRoom) seatArrivals() {
 	r.mu.Unlock()
 	for _, w := range arrivals {
 		r.byID.add(w.id, w)
-		r.time.add(w.deadline, w)
+		r.deadlines(w).add(w.deadline, w)
 		r.woken[w] = struct{}{}
 	}
+}
+
+func (r *waitingRoom) deadlines(w *waiter) agenda {
+	if w.whileStale {
+		return r.patient
+	}
+	return r.time
 }
 
 func (r *waitingRoom) wakeAffected() {
@@ -147,7 +165,11 @@ func (r *waitingRoom) wakeAffected() {
 		}
 	}
 	tips, now := r.server.Replica.Tips(), r.ticks(0)
-	if health := r.server.Node.Health(); everyone || !health.current() {
+	if everyone {
+		now = ^uint64(0)
+	}
+	r.wakeUpTo(r.patient, now)
+	if health := r.server.Node.Health(); !health.current() {
 		now = ^uint64(0)
 	}
 	r.wakeUpTo(r.time, now)
@@ -177,18 +199,21 @@ func (r *waitingRoom) wake(some waiters) {
 }
 
 func (r *waitingRoom) answerWoken() {
-	woken := r.woken
+	// The tips are read before the answers, so that no lock can slip in between unnoticed.
+	woken, tips := r.woken, r.server.Replica.Tips()
 	r.woken = waiters{}
 	for w := range woken {
 		w.agenda.remove(w.milestone, w)
+		r.watchers.remove(w.watchFrom, w)
 		w.health = r.server.Node.Health()
 		answer, settled, err := w.answer(&w.question, r.ticks(0) >= w.deadline)
 		if err == nil && !settled {
 			r.schedule(w, answer.Receipt)
+			r.watch(w, &tips)
 			continue
 		}
 		r.byID.remove(w.id, w)
-		r.time.remove(w.deadline, w)
+		r.deadlines(w).remove(w.deadline, w)
 		r.release()
 		if err != nil {
 			w.fail(err)
@@ -214,4 +239,13 @@ func (r *waitingRoom) schedule(w *waiter, receipt *api.Receipt) {
 		w.agenda, w.milestone = r.final, receipt.Seq
 	}
 	w.agenda.add(w.milestone, w)
+}
+
+// watch files a waiter among the watchers, unless the node has locked its receipt's place: then that receipt stands for good.
+func (r *waitingRoom) watch(w *waiter, tips *replica.Tips) {
+	if w.shown.Head() > tips.Locked.Seq {
+		// As with slots, made-up cursors must not swell the agenda.
+		w.watchFrom = min(w.shown.Locked(), tips.Shown.Seq+uint64(2*longestWait/chain.PartialInterval))
+		r.watchers.add(w.watchFrom, w)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/node/rpc"
+	"kestrel/internal/state/replica"
 )
 
 // long outlasts eventually, so that no test passes by timing out.
@@ -109,4 +110,74 @@ func TestNotBeforeWaitsBrieflyForThePosition(t *testing.T) {
 	// The final balance does not reflect it yet.
 	err := f.conn.Call(t.Context(), api.MethodBalance, api.BalanceParams{Account: purchase.Payee, NotBefore: 1}, nil)
 	wantError(t, err, api.CodeBehind, "")
+}
+
+// showProvisional puts a purchase into the second partial block, and returns a long wait that asks about its revocation.
+func (f *fixture) showProvisional(p chain.Purchase) api.PaymentParams {
+	f.node.Propose()
+	f.node.Propose(p)
+	shown := f.ask(api.PaymentParams{ID: f.ID(p)})
+	wantState(f.t, shown, api.StateProvisional)
+	return api.PaymentParams{ID: f.ID(p), Cursor: shown.Cursor, Wait: chain.Locked, TimeoutMS: long}
+}
+
+func TestAWaitWithACursorEndsAtARevocation(t *testing.T) {
+	f := start(t, rpc.Limits{})
+	purchase := f.Purchase(0, 1, 1)
+	question := f.showProvisional(purchase)
+	wait := f.begin(api.MethodPayment, question)
+	f.node.Fork(1)
+	answer := receive(t, wait)
+	wantState(t, answer, api.StatePending)
+	equal(t, answer.Revoked, true)
+
+	// A client that asks late hears of it too, although the purchase has executed again.
+	f.node.Propose(purchase)
+	answer = f.ask(question)
+	wantState(t, answer, api.StateProvisional)
+	equal(t, answer.Revoked, true)
+
+	question.Cursor = answer.Cursor
+	wait = f.begin(api.MethodPayment, question)
+	f.node.LockAt(2)
+	answer = receive(t, wait)
+	wantState(t, answer, api.StateLocked)
+	equal(t, answer.Revoked, false)
+}
+
+func TestANodeThatNeverHeldAReceiptReportsItsRevocationOnceItKnows(t *testing.T) {
+	f := start(t, rpc.Limits{})
+	question := f.showProvisional(f.Purchase(0, 1, 1))
+	other := f.Serve(f.NewNode(replica.Options{}), rpc.Limits{})
+	other.FollowUpTo(f.node.Node, 1)
+	f.conn = f.dial(other)
+	wait := f.begin(api.MethodPayment, question)
+
+	// So far the other node is merely behind.
+	equal(t, f.ask(api.PaymentParams{ID: question.ID, Cursor: question.Cursor}).Revoked, false)
+	other.Fork(1)
+	other.Propose()
+	equal(t, receive(t, wait).Revoked, true)
+}
+
+func TestAWaitThatOutlastsStalenessHearsOfTheRevocation(t *testing.T) {
+	f := start(t, rpc.Limits{})
+	question := f.showProvisional(f.Purchase(0, 1, 1))
+	ordinary := f.begin(api.MethodPayment, question)
+	question.WhileStale = true
+	patient := f.begin(api.MethodPayment, question)
+	f.node.SetHealth(true, true)
+	equal(t, receive(t, ordinary).Revoked, false)
+
+	question.TimeoutMS = 1
+	wantState(t, f.ask(question), api.StateUnknown)
+	f.node.Fork(0)
+	answer := receive(t, patient)
+	wantState(t, answer, api.StateUnknown)
+	equal(t, answer.Revoked, true)
+}
+
+func TestAQuestionWithAMalformedCursorIsRefused(t *testing.T) {
+	f := start(t, rpc.Limits{})
+	wantError(t, f.ask(api.PaymentParams{ID: f.ID(f.Purchase(0, 1, 1)), Cursor: "nonsense"}).err, api.CodeInvalidParams, "")
 }

@@ -55,8 +55,13 @@ func (r *Replica) CursorAt(seq uint64) (Cursor, error) {
 // With it a read node asks its upstream for the rest.
 func (r *Replica) End() Cursor {
 	v := r.published.Load()
+	return v.cursorThrough(v.shown)
+}
+
+// cursorThrough returns the cursor of a subscriber who has been told all up to a partial block that is shown.
+func (v *view) cursorThrough(last uint64) Cursor {
 	c := Cursor{final: v.final, locked: v.locked, term: v.term}
-	for seq := v.locked; seq <= min(v.shown, v.locked+maxTail); seq++ {
+	for seq := v.locked; seq <= min(last, v.locked+maxTail); seq++ {
 		c.hashes += short(v.entry(seq).Header.Hash)
 	}
 	return c
@@ -64,6 +69,9 @@ func (r *Replica) End() Cursor {
 
 // Head returns the seq of the latest partial block told.
 func (c Cursor) Head() uint64 { return c.locked + uint64(max(len(c.hashes)/shortSize-1, 0)) }
+
+// Locked returns the seq of the latest partial block told to be locked.
+func (c Cursor) Locked() uint64 { return c.locked }
 
 // hash returns the short hash of a partial block from locked to Head.
 func (c Cursor) hash(seq uint64) string { return c.hashes[(seq-c.locked)*shortSize:][:shortSize] }

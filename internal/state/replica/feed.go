@@ -101,6 +101,24 @@ func (r *Replica) fork(v *view, c Cursor) (*chain.Header, error) {
 	}
 }
 
+// revoked reports whether the view knows that the cursor's latest partial block has been replaced.
+// It judges as the feed does, so a question about a payment and a subscription agree.
+func (r *Replica) revoked(v *view, c Cursor) (bool, error) {
+	if c.hashes == "" || c.locked > v.shown {
+		return false, nil
+	}
+	fork, err := r.fork(v, c)
+	switch {
+	case errors.Is(err, ErrPruned):
+		return false, nil
+	case err != nil:
+		return false, err
+	case fork == nil:
+		return c.locked <= v.locked, nil
+	}
+	return fork.Seq < c.Head() && v.supersedes(c, fork.Seq+1), nil
+}
+
 // supersedes reports whether the view knows that the cursor's partial block at seq,
 // which it does not show, has been replaced. Merely lacking it proves nothing.
 func (v *view) supersedes(c Cursor, seq uint64) bool {

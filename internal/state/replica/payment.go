@@ -11,14 +11,26 @@ import (
 // from an acceptance, it also gives the verdict on that send. It fails with ErrPruned
 // where the history cannot say. Whether the node is current is for the caller to add.
 func (r *Replica) Payment(id chain.ID, lastSlot chain.Slot, proof bool) (api.Payment, error) {
+	return r.PaymentSince(Cursor{}, id, lastSlot, proof)
+}
+
+// PaymentSince is Payment for a client that was given a provisional receipt with a cursor. The answer
+// also says whether that receipt has been revoked. The zero cursor stands for no receipt.
+func (r *Replica) PaymentSince(shown Cursor, id chain.ID, lastSlot chain.Slot, proof bool) (api.Payment, error) {
 	v, receipt, err := r.findReceipt(id, lastSlot)
 	if err != nil {
 		return api.Payment{}, err
 	}
 	answer := api.Payment{ID: id, Receipt: receipt, AsOf: api.AsOf{Position: v.tip(chain.Provisional).Header.Position()}}
+	if answer.Revoked, err = r.revoked(v, shown); err != nil {
+		return api.Payment{}, err
+	}
 	switch finalSlot := v.tip(chain.Final).Header.Slot; {
 	case receipt != nil:
 		answer.State = api.StateAt(v.level(receipt.Seq))
+		if answer.State == api.StateProvisional {
+			answer.Cursor = api.Cursor(v.cursorThrough(receipt.Seq).String())
+		}
 		if answer.State == api.StateFinal && receipt.Outcome == chain.Declined {
 			answer.Scope = api.ScopePurchase
 		}

@@ -1,0 +1,117 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// ErrNoTime means that no current node has told the client the chain's time yet, so it cannot set an expiry.
+var ErrNoTime = errors.New("no current node has told the chain's time")
+
+// freshFor is how long the client goes by a node's time before it asks again.
+const freshFor = 2 * time.Second
+
+// Time returns the chain's time, by which purchases expire. It may be minutes away from any wall clock.
+//
+// It asks a current node, unless one has answered in the last two seconds. If there is none in reach,
+// it counts on from the last answer on the monotonic clock. If there has never been an answer, it
+// keeps asking until the context ends, and then returns [ErrNoTime].
+func (c *Client) Time(ctx context.Context) (time.Time, error) {
+	for {
+		err := c.refreshTime(ctx)
+		if now, known := c.clock.now(); known {
+			return now, nil
+		}
+		if ctx.Err() != nil || errors.Is(err, ErrClosed) && c.isClosed() {
+			return time.Time{}, fmt.Errorf("%w: %w", ErrNoTime, err)
+		}
+	}
+}
+
+// refreshTime lets one caller ask at a time, so that a crowd of callers shares one answer.
+func (c *Client) refreshTime(ctx context.Context) error {
+	select {
+	case c.askingTime <- struct{}{}:
+		defer func() { <-c.askingTime }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if c.clock.fresh() {
+		return nil
+	}
+	return c.read(ctx, func(l *link) error { return c.askTime(ctx, l) })
+}
+
+// askTime sets the clock by one node, or fails with ErrStale if that node is not current.
+func (c *Client) askTime(ctx context.Context, l *link) error {
+	var status api.Status
+	asked := c.clock.read()
+	if err := c.call(ctx, l, 0, api.MethodStatus, nil, &status); err != nil {
+		return err
+	}
+	if !c.clock.set(&status, asked) {
+		return ErrStale
+	}
+	return nil
+}
+
+// An instant is a reading of both of the device's clocks.
+type instant struct {
+	wall      time.Time
+	monotonic time.Duration
+}
+
+var processStart = time.Now()
+
+func readDeviceClocks() instant {
+	now := time.Now()
+	return instant{wall: now.Round(0), monotonic: now.Sub(processStart)}
+}
+
+// A chainClock keeps the chain's time between two answers from nodes. It runs on the monotonic
+// clock, which nobody can set. That clock stops while the device sleeps, so the wall clock serves
+// as a hint that it is time to ask again, and for nothing else.
+type chainClock struct {
+	read func() instant
+
+	mu sync.Mutex
+	// told is the time that a node gave when it was asked. It is zero until one has.
+	told  time.Time
+	asked instant
+}
+
+func newChainClock(read func() instant) *chainClock { return &chainClock{read: read} }
+
+// set takes the time from a status that was asked for at the instant. It reports false if the
+// status has none: a stale node's time is old, and a chain has no time before its first block.
+func (c *chainClock) set(status *api.Status, asked instant) bool {
+	if status.AsOf.Stale || status.Slot == 0 {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.told.IsZero() || asked.monotonic >= c.asked.monotonic {
+		c.told, c.asked = status.Slot.Start().Add(chain.SlotDuration/2), asked
+	}
+	return true
+}
+
+func (c *chainClock) now() (now time.Time, known bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.told.Add(c.read().monotonic - c.asked.monotonic), !c.told.IsZero()
+}
+
+// fresh reports whether both of the device's clocks say that a node was asked only just now.
+func (c *chainClock) fresh() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := c.read()
+	return !c.told.IsZero() && now.monotonic-c.asked.monotonic < freshFor && now.wall.Sub(c.asked.wall).Abs() < freshFor
+}

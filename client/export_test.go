@@ -1,0 +1,14 @@
+package client
+
+import (
+	"context"
+	"time"
+)
+
+// ConnectWithClocks is Connect on a device whose wall and monotonic clocks the test controls.
+func ConnectWithClocks(ctx context.Context, config Config, read func() (time.Time, time.Duration)) (*Client, error) {
+	return connect(ctx, config, newChainClock(func() instant {
+		wall, monotonic := read()
+		return instant{wall, monotonic}
+	}))
+}

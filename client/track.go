@@ -1,0 +1,65 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"iter"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// Progress is one step of a tracked purchase: a receipt at a higher level, or a revocation.
+type Progress struct {
+	// Receipt is the one that stands. It is empty in a revocation.
+	Receipt
+	// Revoked is the provisional receipt that has been taken back, if this step is a revocation.
+	Revoked *Receipt `json:"revoked,omitempty"`
+}
+
+// Track is Pay for a till that shows progress. It yields a receipt at each higher level
+// that it sees, and ends after a final one or with one of Pay's errors.
+//
+// If a provisional receipt is taken back, Track yields a revocation as soon as a node reports it, and
+// before anything that contradicts that receipt. The till must then stop showing the purchase as
+// paid. Track goes on paying, so what follows is a new receipt at any level, or an error.
+func (c *Client) Track(ctx context.Context, key chain.PrivateKey, purchase Purchase) iter.Seq2[Progress, error] {
+	return func(yield func(Progress, error) bool) {
+		p := c.paying(key, purchase)
+		for level := chain.Provisional; level <= chain.Final; {
+			receipt, err := p.reach(ctx, level)
+			progress := Progress{Receipt: receipt}
+			if errors.Is(err, errRevoked) {
+				progress.Revoked, err = &p.shown.receipt, nil
+			}
+			p.shown = nil
+			if receipt.Level == chain.Provisional {
+				p.shown = &shownReceipt{receipt: receipt, in: receipt.Proof.Headers[0].Hash, cursor: p.cursor}
+			}
+			if !yield(progress, err) || err != nil {
+				return
+			}
+			level = receipt.Level + 1
+		}
+	}
+}
+
+var errRevoked = errors.New("the receipt on show was revoked")
+
+// A shownReceipt is a provisional receipt that Track has yielded, and may have to take back.
+type shownReceipt struct {
+	receipt Receipt
+	// in is the hash of its partial block, and cursor what a node needs to tell whether that still stands.
+	in     chain.Hash
+	cursor api.Cursor
+}
+
+// revokedBy reports whether an answer takes the receipt back. A node says so itself, unless it has pruned
+// the history that the cursor refers to. An answer that merely lacks the receipt may be from a node that is behind.
+func (s *shownReceipt) revokedBy(answer *api.Payment) bool {
+	if answer.Revoked || answer.State == api.StateExpired {
+		return true
+	}
+	proof := answer.Proof
+	return answer.State.Level() >= chain.Locked && proof != nil && len(proof.Headers) > 0 && proof.Headers[0].Hash != s.in
+}
