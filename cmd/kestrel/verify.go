@@ -21,7 +21,7 @@ type verifyCommand struct {
 func (*verifyCommand) Help() string {
 	return `It checks every signature, certificate, outcome and state root, up to the block that is final when it starts. Of several nodes, it takes each block from one that has it; name one node to learn whether that node has them all.
 
-Exit codes: 0 the chain verifies; 7 it is false or damaged; 1 it could not be read to the end.`
+Exit codes: 0 the chain verifies; 7 it is false or damaged; 1 it could not be read to the end, as when older blocks were pruned.`
 }
 
 func (v *verifyCommand) Run(ctx context.Context, out io.Writer) error {

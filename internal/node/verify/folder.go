@@ -3,6 +3,7 @@ package verify
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"kestrel/api"
 	"kestrel/internal/state/genesis"
@@ -11,9 +12,9 @@ import (
 )
 
 // Folder checks every final block in a stopped validator's data folder, and the checkpoint that
-// it would start from. Unlike a node, it leaves damaged data where it is.
+// it would start from. It changes none of the data. An error about damage wraps store.ErrCorrupt.
 func Folder(ctx context.Context, g *genesis.Genesis, dir string) (summary Summary, err error) {
-	s, err := store.OpenExisting(dir, g.Network.ID)
+	s, err := store.OpenReadOnly(dir, g.Network.ID)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -22,7 +23,25 @@ func Folder(ctx context.Context, g *genesis.Genesis, dir string) (summary Summar
 	if err != nil {
 		return Summary{}, err
 	}
-	return Replica(ctx, g, r)
+	summary, err = Replica(ctx, g, r)
+	if isLostRow(r, err) {
+		err = fmt.Errorf("%w: %w", store.ErrCorrupt, err)
+	}
+	return summary, err
+}
+
+// isLostRow reports whether an error is about something that the replica should have held. It is no damage
+// to lack history that was pruned or never fetched, or for a read node to lack the sub-blocks.
+func isLostRow(r *replica.Replica, err error) bool {
+	hasBodies := func(block uint64) bool {
+		_, err := r.Block(api.BlockParams{Number: block, SubBlocks: true})
+		return err == nil
+	}
+	tips := r.Tips()
+	if errors.Is(err, replica.ErrNoBodies) {
+		return hasBodies(1) || hasBodies(tips.Final.Block)
+	}
+	return errors.Is(err, replica.ErrPruned) && tips.Oldest == 1
 }
 
 // Replica checks every block that is final in a validator's replica.

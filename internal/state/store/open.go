@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
@@ -33,12 +34,25 @@ func Open(dir string, chainID chain.Hash) (*Store, error) {
 	return s, nil
 }
 
-// OpenExisting is like Open, but refuses to make a new data folder.
-func OpenExisting(dir string, chainID chain.Hash) (*Store, error) {
+// OpenReadOnly opens an existing data folder to examine it. It never changes the rows or the checkpoints, where
+// Open would delete the files that a damaged database no longer lists. Commits fail.
+func OpenReadOnly(dir string, chainID chain.Hash) (*Store, error) {
 	if _, err := os.Stat(filepath.Join(dir, rowsName)); err != nil {
 		return nil, fmt.Errorf("%s is not a data folder: %w", dir, err)
 	}
-	return Open(dir, chainID)
+	f, err := openFolder(dir, vfs.Default, true)
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", dir, err)
+	}
+	s := New(readOnlyFolder{f})
+	row, err := s.Get(identity, 0)
+	if err == nil {
+		err = checkIdentity(row, chainID)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", dir, errors.Join(err, s.Close()))
+	}
+	return s, nil
 }
 
 // SetAside moves the data of a closed store into a subfolder, where it stays
@@ -76,19 +90,27 @@ func open(dir string, chainID chain.Hash, files vfs.FS) (*Store, error) {
 	if err := os.MkdirAll(filepath.Join(dir, checkpointsName), 0o755); err != nil {
 		return nil, nameFullDisk(err)
 	}
-	lock, err := lockFolder(dir)
+	f, err := openFolder(dir, files, false)
 	if err != nil {
-		return nil, nameFullDisk(err)
+		return nil, err
 	}
-	rows, err := openDatabase(filepath.Join(dir, rowsName), files)
-	if err != nil {
-		return nil, errors.Join(nameFullDisk(err), lock.Close())
-	}
-	s := New(newWriteBehind(&folder{rows, &checkpointFolder{dir: filepath.Join(dir, checkpointsName)}, lock}))
+	s := New(newWriteBehind(f))
 	if err := errors.Join(s.claim(chainID), fsync.Folder(dir)); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
+}
+
+func openFolder(dir string, files vfs.FS, readOnly bool) (*folder, error) {
+	lock, err := lockFolder(dir)
+	if err != nil {
+		return nil, nameFullDisk(err)
+	}
+	rows, err := openDatabase(filepath.Join(dir, rowsName), files, readOnly)
+	if err != nil {
+		return nil, errors.Join(nameFullDisk(err), lock.Close())
+	}
+	return &folder{rows, &checkpointFolder{dir: filepath.Join(dir, checkpointsName)}, lock}, nil
 }
 
 // claim marks a new store with the format and the chain, and checks the marks of an old one.
@@ -97,10 +119,16 @@ func (s *Store) claim(chainID chain.Hash) error {
 	switch {
 	case err != nil:
 		return err
-	case row == nil:
-		s.Put(identity, 0, append([]byte{formatVersion}, chainID[:]...))
-		s.Commit()
-		return s.Sync()
+	case row != nil:
+		return checkIdentity(row, chainID)
+	}
+	s.Put(identity, 0, append([]byte{formatVersion}, chainID[:]...))
+	s.Commit()
+	return s.Sync()
+}
+
+func checkIdentity(row []byte, chainID chain.Hash) error {
+	switch {
 	case len(row) > 0 && row[0] > formatVersion:
 		return fmt.Errorf("%w: its format is %d, and this version knows %d", ErrNewerFormat, row[0], formatVersion)
 	case len(row) != 1+len(chainID):
@@ -119,3 +147,10 @@ type folder struct {
 }
 
 func (f *folder) Close() error { return errors.Join(f.database.Close(), f.lock.Close()) }
+
+// A readOnlyFolder keeps the checkpoints that a replica would tidy away when it opens.
+type readOnlyFolder struct{ *folder }
+
+func (readOnlyFolder) RemoveCheckpoint(uint64) error { return nil }
+
+func (readOnlyFolder) WriteCheckpoint(uint64, Content) error { return syscall.EROFS }

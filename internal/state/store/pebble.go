@@ -30,23 +30,33 @@ type database struct {
 	fail   context.CancelCauseFunc
 }
 
-func openDatabase(dir string, files vfs.FS) (*database, error) {
+func openDatabase(dir string, files vfs.FS, readOnly bool) (*database, error) {
 	d := new(database)
 	d.failed, d.fail = context.WithCancelCause(context.Background())
 	err := d.guard(func() (err error) {
-		d.db, err = pebble.Open(dir, d.options(files))
+		options := d.options(files)
+		options.ReadOnly = readOnly
+		d.db, err = pebble.Open(dir, options)
 		return err
 	})
 	// Pebble has no error value for this, and it must not pass for damage.
 	if err != nil && strings.Contains(err.Error(), "unknown format major version") {
 		return nil, fmt.Errorf("%w: %w", ErrNewerFormat, err)
 	}
-	// Much damage shows only as a missing file or a parser's complaint. Any other
-	// error from the system is the machine's trouble, which new data would not cure.
-	if errno, system := errors.AsType[syscall.Errno](err); err != nil && (!system || errno == syscall.ENOENT) {
-		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	if err != nil {
+		return nil, nameDamage(err)
 	}
-	return d, err
+	return d, nil
+}
+
+// nameDamage wraps ErrCorrupt around an error from reading the database, if that is what it means. Pebble marks only
+// some damage as such. The rest shows as a missing file, a wrong checksum or a parser's complaint.
+// Any other error from the system is the machine's trouble, which new data would not cure.
+func nameDamage(err error) error {
+	if errno, system := errors.AsType[syscall.Errno](err); system && errno != syscall.ENOENT {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrCorrupt, err)
 }
 
 func (d *database) options(files vfs.FS) *pebble.Options {
@@ -105,17 +115,28 @@ func (d *database) guard(call func() error) error {
 	}
 }
 
-func (d *database) Get(key Key) ([]byte, error) {
+func (d *database) Get(key Key) (_ []byte, err error) {
+	// Pebble 2.1 panics while it reports that a blob file is missing or has a bad footer.
+	defer func() {
+		if value := recover(); value == "unknown metadata type: <nil>" {
+			err = fmt.Errorf("%w: a blob file is missing or cannot be opened", ErrCorrupt)
+			d.fail(err) // The panic left an iterator open, so the database cannot be closed.
+		} else if value != nil {
+			panic(value)
+		}
+	}()
 	value, closer, err := d.db.Get(key.encode())
 	switch {
 	case errors.Is(err, pebble.ErrNotFound):
 		return nil, nil
-	case pebble.IsCorruptionError(err):
-		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	case err != nil:
-		return nil, err
+		return nil, nameDamage(err)
 	}
-	return append([]byte{}, value...), closer.Close()
+	value = append([]byte{}, value...)
+	if err := closer.Close(); err != nil { // A value that could not be read from its blob file shows only here.
+		return nil, nameDamage(err)
+	}
+	return value, nil
 }
 
 func (d *database) Apply(changes []Change) error {
