@@ -2,7 +2,10 @@ package rpc_test
 
 import (
 	"fmt"
+	"io"
 	"net"
+	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -51,6 +54,33 @@ func TestLateAnswersCountAgainstABatchsSize(t *testing.T) {
 	equal(t, summarize(t, body), "1=oversized")
 }
 
+// An error in place of an acceptance would tell a wallet that its payment was turned down, when it was not.
+func TestASmallAnswerIsGivenEvenWhenThereIsNoRoomForLargeOnes(t *testing.T) {
+	f := start(t, rpc.Limits{})
+	accept, answer := make(chan func(), 1), make(chan string, 1)
+	f.node.Intercept(func(p *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+		accept <- func() { f.Accept(p, reply) }
+	})
+	send := fmt.Sprintf(`{"jsonrpc":"2.0","id":"send","method":"kestrel_send","params":{"payment":"%#x"}}`, f.sign(f.Purchase(0, 1, 1)).Append(nil))
+	go func() {
+		defer close(answer)
+		batch := "[" + send + strings.Repeat(`,{"jsonrpc":"2.0","id":1,"method":"rpc.discover"}`, 999) + "]"
+		if response, err := http.Post(f.node.URL, "application/json", strings.NewReader(batch)); err == nil {
+			defer response.Body.Close()
+			body, _ := io.ReadAll(response.Body)
+			answer <- string(body)
+		}
+	}()
+	until(t, "the batch is full", func() bool {
+		_, metrics := f.http("GET", "/metrics", "")
+		return regexp.MustCompile(`reason="oversized"} [1-9]`).MatchString(metrics)
+	})
+	receive(t, accept)()
+	if _, rest, _ := strings.Cut(receive(t, answer), `"id":"send",`); !strings.HasPrefix(rest, `"result"`) {
+		t.Errorf("the send was accepted, but its answer is %.200q", rest)
+	}
+}
+
 func TestUnreadAnswersOverHTTPShareTheBudget(t *testing.T) {
 	// An answer has up to 8 MiB. The rest of the budget is more than the system's buffers can take off the node.
 	f := start(t, rpc.Limits{TotalBacklogBytes: 15 << 20})
@@ -72,6 +102,9 @@ func TestUnreadAnswersOverHTTPShareTheBudget(t *testing.T) {
 	}
 	equal(t, refused(), true)
 	wantState(t, f.send(f.sign(f.Purchase(0, 1, 1))), api.StateAccepted)
+	// An answer that fits a connection's own allowance needs none of the budget.
+	_, body := f.http("POST", "/", `{"jsonrpc":"2.0","id":1,"method":"rpc.discover"}`)
+	equal(t, strings.Contains(body, "waiting to be read"), false)
 	for _, conn := range deaf {
 		conn.Close()
 	}

@@ -46,6 +46,27 @@ func TestAReplayDoesNotCountAgainstItsPayer(t *testing.T) {
 	}
 }
 
+// Each payment that passes the gate takes some of the lane's room. One that then takes no place must give it back.
+func TestOnlyPaymentsThatTakeAPlaceUseUpTheLanesRoom(t *testing.T) {
+	for name, a := range map[string]admission{
+		"forged": {refusal: api.Refusef(api.CodeBadSignature, "no")}, "replayed": {}, "placed": {placed: true},
+	} {
+		d := newDoor(&node{started: time.Now()})
+		d.gate.Observe(time.Second, lane.Workload{Capacity: 10_000, Backlog: time.Second}, slices.Repeat([]float64{5000}, 39))
+		const sent = 1000
+		passed := 0
+		for range sent { // all at one instant, so that no room is added meanwhile
+			if _, ok := d.gate.Enter(2*time.Second, chain.Address{}); ok {
+				passed++
+				d.answer(caller{new(chain.Payment), func(api.Acceptance, *api.Error) {}}, a)
+			}
+		}
+		if closed, counted := passed < sent, d.gate.Admitted() > 0; closed != a.placed || counted != a.placed {
+			t.Errorf("%d of %d %s payments passed the gate, which counts %v a second as admitted", passed, sent, name, d.gate.Admitted())
+		}
+	}
+}
+
 func TestAValidatorStaysUntilItHasAnsweredThoseInsideItsDoor(t *testing.T) {
 	others := newNetwork(t, 3)
 	others.stop(0)

@@ -78,6 +78,22 @@ func TestAHigherTermReplacesTheTailAndTheOldOneCannotReturn(t *testing.T) {
 	s.requireShown(b1)
 }
 
+// Only a proposer that lies signs two branches in one term. If either could replace the other,
+// a relay that held both could make a read node revoke back and forth for as long as it liked.
+func TestABranchOfTheSameTermRevokesNothing(t *testing.T) {
+	s := newScene(t)
+	a1 := s.old.Propose(s.purchase())
+	b1, b2 := s.new.Propose(s.purchase()), s.new.Propose()
+	if a1.Header.Term != b2.Header.Term {
+		t.Fatal("the branches are of different terms")
+	}
+	s.give(a1, b1, b2)
+	s.requireShown(a1)
+
+	s.must(s.chooser.Certificate(s.network.Certify(&b1.Header)))
+	s.requireShown(b2)
+}
+
 // Raft's figure 8: what was revoked comes back under a later proposer.
 func TestARevokedBranchReturnsOnceItsHeadIsNewer(t *testing.T) {
 	s := newScene(t)

@@ -323,6 +323,29 @@ func TestANodeOnTheSecondBranchCannotRevokeWhatTheThirdBroughtBack(t *testing.T)
 	}
 }
 
+// A certificate of the third term can bring a node back to the first branch, along with a tail that the
+// third proposer has replaced. That node and the subscriber then know of the same term, and it is the node that is wrong.
+func TestANodeCannotRevokeWhatASubscriberHasFromTheSameTerm(t *testing.T) {
+	network, first := newNode(replica.Options{})
+	second, third, witness := network.NewNode(replica.Options{}), network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
+	first.Propose()
+	third.Follow(first)
+	first.Propose()
+	second.Fork(0)
+	second.Propose()
+	third.Term = second.Term
+	third.Fork(1)
+	third.Propose()
+
+	witness.Follow(second)
+	witness.Revoke(0, third.Term)
+	witness.Follow(first)
+	_, cursor := drain(third, third.Start())
+	if steps, _ := drain(witness, cursor); cursor.Head() != 2 || witness.Tips().Shown.Seq != 2 || len(steps) > 0 {
+		t.Fatalf("at %d, a node with a replaced tail said %+v", cursor.Head(), steps)
+	}
+}
+
 func TestEveryReceiptOfAFullPartialBlockIsFoundOnTheDisk(t *testing.T) {
 	network, node := newNode(replica.Options{})
 	purchases := make([]chain.Purchase, 600)
