@@ -9,8 +9,10 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -82,7 +84,7 @@ func TestRunbook(t *testing.T) {
 	book.follow("Restart a validator", validators...)
 	book.follow("Restart a read node", reader)
 	book.follow("Replace a disk", validators[1])
-	book.follow("Archive a validator", validators[2])
+	archiveTwice(t, book, validators[2])
 	book.follow("Wait for the network", reader)
 	paid := stopPaying()
 
@@ -102,6 +104,34 @@ func TestRunbook(t *testing.T) {
 		get(t, web, "http://"+h.debug+"/debug/pprof/heap")
 		h.stop()
 		checkLog(t, h)
+	}
+}
+
+// archiveTwice takes two archives of a validator. Each must be a data folder of its own, and the one that was verified.
+func archiveTwice(t *testing.T, book *runbook, h *host) {
+	summary := regexp.MustCompile(`verified (\d+) blocks.*\n.*\n`)
+	var printed []string
+	var blocks uint64
+	for range 2 {
+		book.follow("Wait for the network", h)
+		h.run(fmt.Sprintf(`%suntil curl -sf --cacert "$KESTREL_CA" "$SELF/metrics" | awk '$1 == "kestrel_final_block" { n = $2 } END { exit n <= %d }'; do sleep 0.2; done`,
+			book.steps[variables], blocks))
+		match := summary.FindStringSubmatch(book.follow("Archive a validator", h)[0])
+		if match == nil {
+			t.Fatal("the archive was not verified")
+		}
+		verified := must(strconv.ParseUint(match[1], 10, 64))
+		if verified <= blocks {
+			t.Fatalf("the validator had more than %d blocks, but the archive that was verified has %d", blocks, verified)
+		}
+		printed, blocks = append(printed, match[0]), verified
+	}
+	var kept []string
+	for _, archive := range must(filepath.Glob(h.dir + "/archive*")) {
+		kept = append(kept, h.run("kestrel verify --genesis /etc/kestrel/genesis --data "+archive))
+	}
+	if !slices.Equal(kept, printed) {
+		t.Errorf("the procedure printed %q, but the archives hold %q", printed, kept)
 	}
 }
 
