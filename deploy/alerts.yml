@@ -1,17 +1,31 @@
 # Prometheus alert rules. They expect each node's /metrics to be scraped every 15 s or less,
-# under the jobs kestrel-validator and kestrel-reader. docs/runbook.md says what to do.
+# under the jobs kestrel-validator and kestrel-reader. The first must list every validator,
+# since the rules count its targets. docs/runbook.md says what to do, and alerts_test.yml tests each rule.
 groups:
   - name: kestrel-chain
     rules:
+      # This looks for a sign of life, a block higher than any seen a minute ago, and fires without one.
+      # A rule that looked for a sign of a halt would go quiet when the last validator's series vanished.
       - alert: KestrelChainHalted
-        expr: max(changes(kestrel_final_block{job="kestrel-validator"}[1m])) == 0
+        expr: |
+          absent(
+            max(kestrel_final_block{job="kestrel-validator"})
+            > (max(max_over_time(kestrel_final_block{job="kestrel-validator"}[1h] offset 1m)) or vector(0))
+          )
+        for: 30s
         labels: {severity: page}
-        annotations: {summary: "No validator has finalized a block for a minute."}
+        annotations: {summary: "No validator is finalizing blocks, or none can be reached."}
+      # The second half is for small networks: three of four are 75%, but only just a majority.
       - alert: KestrelMajorityAtRisk
-        expr: max(kestrel_live_peers) + 1 < count(up{job="kestrel-validator"}) * 0.7
+        expr: |
+          (max(kestrel_live_peers) + 1 or vector(0)) < count(up{job="kestrel-validator"}) * 0.7
+          or (
+            max(kestrel_live_peers) + 1 <= floor(count(up{job="kestrel-validator"}) / 2) + 1
+            and max(kestrel_live_peers) + 1 < count(up{job="kestrel-validator"})
+          )
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "Fewer than 70% of the validators are in touch. The chain halts at half."}
+        annotations: {summary: "Under 70% of the validators are in touch, or one more failure would halt the chain."}
       - alert: KestrelValidatorLied
         expr: max(kestrel_evidence) > 0
         labels: {severity: page}

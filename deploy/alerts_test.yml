@@ -1,0 +1,236 @@
+# Tests of alerts.yml. Run them with 'scripts/test alerts', or 'promtool test rules deploy/alerts_test.yml'.
+# Every rule needs a case in which it fires, and one in which it stays quiet.
+#
+# Samples are 15 s apart unless a test says otherwise. "0+30x20" counts from 0 in 20 steps of 30, and
+# "1x20" repeats a value as often. "stale" ends a series, as Prometheus does when a scrape fails.
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+
+tests:
+  - name: a total outage pages, and keeps paging
+    interval: 15s
+    input_series:
+      - {series: 'up{job="kestrel-validator", instance="v0"}', values: 1x20 0x400}
+      - {series: 'kestrel_final_block{job="kestrel-validator", instance="v0"}', values: 100+30x20 stale}
+      - {series: 'kestrel_live_peers{job="kestrel-validator", instance="v0"}', values: 0x20 stale}
+      # A read node that still answers must not hide it.
+      - {series: 'kestrel_final_block{job="kestrel-reader", instance="r0"}', values: 0+1x420}
+    alert_rule_test:
+      - {eval_time: 45s, alertname: KestrelChainHalted}
+      - {eval_time: 5m, alertname: KestrelChainHalted}
+      - {eval_time: 5m, alertname: KestrelMajorityAtRisk}
+      - eval_time: 6m
+        alertname: KestrelChainHalted
+        exp_alerts: &halted
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "No validator is finalizing blocks, or none can be reached."}
+      - {eval_time: 100m, alertname: KestrelChainHalted, exp_alerts: *halted}
+      - eval_time: 7m
+        alertname: KestrelMajorityAtRisk
+        exp_alerts: &atRisk
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Under 70% of the validators are in touch, or one more failure would halt the chain."}
+
+  - name: a Prometheus that scrapes no validator pages
+    interval: 15s
+    alert_rule_test:
+      - {eval_time: 1m, alertname: KestrelChainHalted, exp_alerts: *halted}
+
+  - name: a halt pages until there is a new block, even while a validator catches up
+    interval: 15s
+    input_series:
+      - {series: 'kestrel_final_block{job="kestrel-validator", instance="v0"}', values: 0+30x20 600x39 630+30x10}
+      - {series: 'kestrel_final_block{job="kestrel-validator", instance="v1"}', values: 0+10x70}
+    alert_rule_test:
+      - {eval_time: 5m45s, alertname: KestrelChainHalted}
+      - {eval_time: 6m30s, alertname: KestrelChainHalted, exp_alerts: *halted}
+      - {eval_time: 14m, alertname: KestrelChainHalted, exp_alerts: *halted}
+      - {eval_time: 15m30s, alertname: KestrelChainHalted}
+
+  - name: one of four down pages, but a brief restart does not
+    interval: 15s
+    input_series:
+      - {series: 'up{job="kestrel-validator", instance="v0"}', values: 1x40}
+      - {series: 'up{job="kestrel-validator", instance="v1"}', values: 1x40}
+      - {series: 'up{job="kestrel-validator", instance="v2"}', values: 1x40}
+      - {series: 'up{job="kestrel-validator", instance="v3"}', values: 1x7 0x1 1x9 0x20}
+      - {series: 'kestrel_live_peers{job="kestrel-validator", instance="v0"}', values: 3x7 2x1 3x9 2x20}
+      - {series: 'kestrel_final_block{job="kestrel-validator", instance="v0"}', values: 0+30x40}
+      - {series: 'kestrel_final_block{job="kestrel-validator", instance="v3"}', values: 0+30x19 stale}
+    alert_rule_test:
+      - {eval_time: 2m15s, alertname: KestrelMajorityAtRisk}
+      - {eval_time: 2m15s, alertname: KestrelNodeDown}
+      - {eval_time: 4m30s, alertname: KestrelMajorityAtRisk}
+      - {eval_time: 6m, alertname: KestrelMajorityAtRisk, exp_alerts: *atRisk}
+      - {eval_time: 7m, alertname: KestrelChainHalted}
+      - eval_time: 7m
+        alertname: KestrelNodeDown
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: kestrel-validator, instance: v3}
+            exp_annotations: {summary: "v3 does not answer."}
+
+  - name: of five validators, one may be cut off but not two
+    interval: 15s
+    input_series:
+      - {series: 'up{job="kestrel-validator", instance="v0"}', values: 1x40}
+      - {series: 'up{job="kestrel-validator", instance="v1"}', values: 1x40}
+      - {series: 'up{job="kestrel-validator", instance="v2"}', values: 1x40}
+      - {series: 'up{job="kestrel-validator", instance="v3"}', values: 1x40}
+      - {series: 'up{job="kestrel-validator", instance="v4"}', values: 1x40}
+      - {series: 'kestrel_live_peers{job="kestrel-validator", instance="v0"}', values: 3x20 2x20}
+      - {series: 'kestrel_live_peers{job="kestrel-validator", instance="v4"}', values: 0x40}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: KestrelMajorityAtRisk}
+      - {eval_time: 7m, alertname: KestrelMajorityAtRisk, exp_alerts: *atRisk}
+
+  - name: of twelve validators, eight are under 70%, though seven would do
+    interval: 15s
+    input_series:
+      - {series: 'up{job="kestrel-validator", instance="v0"}', values: 1x40}
+      - {series: 'up{job="kestrel-validator", instance="v1"}', values: 1x40}
+      - {series: 'up{job="kestrel-validator", instance="v2"}', values: 1x40}
+      - {series: 'up{job="kestrel-validator", instance="v3"}', values: 1x40}
+      - {series: 'up{job="kestrel-validator", instance="v4"}', values: 1x40}
+      - {series: 'up{job="kestrel-validator", instance="v5"}', values: 1x40}
+      - {series: 'up{job="kestrel-validator", instance="v6"}', values: 1x40}
+      - {series: 'up{job="kestrel-validator", instance="v7"}', values: 1x40}
+      - {series: 'up{job="kestrel-validator", instance="v8"}', values: 1x40}
+      - {series: 'up{job="kestrel-validator", instance="v9"}', values: 1x40}
+      - {series: 'up{job="kestrel-validator", instance="v10"}', values: 1x40}
+      - {series: 'up{job="kestrel-validator", instance="v11"}', values: 1x40}
+      - {series: 'kestrel_live_peers{job="kestrel-validator", instance="v0"}', values: 8x20 7x20}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: KestrelMajorityAtRisk}
+      - {eval_time: 7m, alertname: KestrelMajorityAtRisk, exp_alerts: *atRisk}
+
+  - name: a validator that lies, and a node that sends false data
+    interval: 15s
+    input_series:
+      - {series: 'kestrel_evidence{instance="v0"}', values: 0x60}
+      - {series: 'kestrel_evidence{instance="v1"}', values: 0x20 1x40}
+      - {series: 'kestrel_rejected_messages_total{instance="v1"}', values: 5x20 6x60}
+      - {series: 'kestrel_relay_lies_total{instance="r0"}', values: 5x20 6x60}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: KestrelValidatorLied}
+      - {eval_time: 5m, alertname: KestrelFalseData}
+      - eval_time: 5m15s
+        alertname: KestrelValidatorLied
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "A validator signed two conflicting things. Its key may be stolen, or in use twice."}
+      - eval_time: 5m15s
+        alertname: KestrelFalseData
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: v1}
+            exp_annotations: {summary: "Another node sent v1 false data. The log names it."}
+          - exp_labels: {severity: ticket, instance: r0}
+            exp_annotations: {summary: "Another node sent r0 false data. The log names it."}
+      - {eval_time: 16m, alertname: KestrelFalseData}
+
+  - name: slow payments are 0.5% for 20 minutes, then 2% are late to show, then 2% late to be final
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_payment_wait_seconds_bucket{level="provisional", le="0.3"}', values: 0+995x20 20880+980x19 40495+995x19}
+      - {series: 'kestrel_payment_wait_seconds_bucket{level="provisional", le="0.4"}', values: 0+1000x60}
+      - {series: 'kestrel_payment_wait_seconds_bucket{level="provisional", le="+Inf"}', values: 0+1000x60}
+      - {series: 'kestrel_payment_wait_seconds_bucket{level="final", le="1"}', values: 0+995x40 40780+980x19}
+      - {series: 'kestrel_payment_wait_seconds_bucket{level="final", le="1.5"}', values: 0+1000x60}
+      - {series: 'kestrel_payment_wait_seconds_bucket{level="final", le="+Inf"}', values: 0+1000x60}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: KestrelPaymentsSlow}
+      - {eval_time: 28m, alertname: KestrelPaymentsSlow}
+      - eval_time: 38m
+        alertname: KestrelPaymentsSlow
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Over 1% of payments take more than 300 ms to show as paid."}
+      - {eval_time: 38m, alertname: KestrelFinalitySlow}
+      - {eval_time: 58m, alertname: KestrelPaymentsSlow}
+      - eval_time: 58m
+        alertname: KestrelFinalitySlow
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Over 1% of payments take more than a second to become final."}
+
+  - name: only lasting refusals for lack of capacity page
+    interval: 15s
+    input_series:
+      - {series: 'kestrel_rpc_errors_total{reason="bad_signature", instance="v0"}', values: 0+1000x80}
+      - {series: 'kestrel_rpc_errors_total{reason="overloaded", instance="v0"}', values: 0x19 9000x20 9030+30x39}
+    alert_rule_test:
+      - {eval_time: 5m30s, alertname: KestrelRefusingPayments}
+      - {eval_time: 10m, alertname: KestrelRefusingPayments}
+      - eval_time: 17m
+        alertname: KestrelRefusingPayments
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Payments are being refused for lack of capacity."}
+
+  - name: a few failovers are normal, but many are not, and neither is any revocation
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_failovers_total{instance="v0"}', values: 0x4 3x15 4+1x10}
+      - {series: 'kestrel_failovers_total{instance="v1"}', values: 0x20 1+1x10}
+      - {series: 'kestrel_revoked_partials_total{instance="v0"}', values: 7x20 8x10}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: KestrelFrequentFailovers}
+      - {eval_time: 20m, alertname: KestrelRevocations}
+      - eval_time: 28m
+        alertname: KestrelFrequentFailovers
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "Proposers keep failing to finish their blocks."}
+      - eval_time: 21m
+        alertname: KestrelRevocations
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "Provisional payments were revoked, so some validators were cut off."}
+
+  - name: of two nodes, only the one in trouble is named
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_rpc_ready{instance="good"}', values: 1x60}
+      - {series: 'kestrel_rpc_ready{instance="bad"}', values: 0x60}
+      - {series: 'kestrel_missing_blocks{instance="good"}', values: 9000-100x60}
+      - {series: 'kestrel_missing_blocks{instance="whole"}', values: 0x60}
+      - {series: 'kestrel_missing_blocks{instance="bad"}', values: 9000x60}
+      - {series: 'kestrel_disk_sync_seconds_bucket{job="kestrel-validator", instance="good", le="0.032"}', values: 0+1000x60}
+      - {series: 'kestrel_disk_sync_seconds_bucket{job="kestrel-validator", instance="good", le="+Inf"}', values: 0+1000x60}
+      - {series: 'kestrel_disk_sync_seconds_bucket{job="kestrel-validator", instance="bad", le="0.064"}', values: 0+900x60}
+      - {series: 'kestrel_disk_sync_seconds_bucket{job="kestrel-validator", instance="bad", le="+Inf"}', values: 0+1000x60}
+      # A read node never waits for its disk.
+      - {series: 'kestrel_disk_sync_seconds_bucket{job="kestrel-reader", instance="r0", le="0.064"}', values: 0+900x60}
+      - {series: 'kestrel_disk_sync_seconds_bucket{job="kestrel-reader", instance="r0", le="+Inf"}', values: 0+1000x60}
+      # These have room for two days, and for half a day.
+      - {series: 'kestrel_disk_free_bytes{instance="good"}', values: 2880-1x60}
+      - {series: 'kestrel_disk_free_bytes{instance="bad"}', values: 720-1x60}
+      - {series: 'process_open_fds{job="kestrel-reader", instance="good"}', values: 700x60}
+      - {series: 'process_max_fds{job="kestrel-reader", instance="good"}', values: 1000x60}
+      - {series: 'process_open_fds{job="kestrel-reader", instance="bad"}', values: 900x60}
+      - {series: 'process_max_fds{job="kestrel-reader", instance="bad"}', values: 1000x60}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: KestrelNodeStale
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: bad}
+            exp_annotations: {summary: "bad is often not current. Its /readyz says why."}
+      - eval_time: 20m
+        alertname: KestrelHistoryMissing
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: bad}
+            exp_annotations: {summary: "bad lacks old blocks and is not getting them. Replace no other disk."}
+      - eval_time: 15m
+        alertname: KestrelDiskSlow
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: kestrel-validator, instance: bad}
+            exp_annotations: {summary: "Syncs on bad take over 50 ms, which makes its votes late."}
+      - eval_time: 35m
+        alertname: KestrelDiskFilling
+        exp_alerts:
+          - exp_labels: {severity: page, instance: bad}
+            exp_annotations: {summary: "The disk of bad will be full within a day."}
+      - eval_time: 6m
+        alertname: KestrelOutOfFiles
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: kestrel-reader, instance: bad}
+            exp_annotations: {summary: "bad is running out of file descriptors."}
