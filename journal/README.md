@@ -37,6 +37,8 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | **Knowing that it works** | |
 | [simulator](simulator.md) | The seeded simulator, and the bugs that it found. |
 | [checking](checking.md) | A checker that neither flakes nor flatters. |
+| [clock-and-reboot-faults](clock-and-reboot-faults.md) | Wrong clocks and rebooted hosts in `bench`, and why a wrong clock excuses nothing. |
+| [damaged-archives](damaged-archives.md) | What `verify` did with each kind of damage to a data folder. |
 | [audit-excuses](audit-excuses.md) | When the audit accepts `overloaded` and an early `expired`. |
 | [intermittent-tests](intermittent-tests.md) | Sixty thousand runs of the tests, and the bugs behind their rare failures. |
 | [attack-review](attack-review.md) | An independent attack on the API, the relay, the peer port and the page. |
