@@ -70,7 +70,9 @@ type Status struct {
 	Final  chain.Position `json:"final"`
 	// Oldest is the seq of the oldest partial block in the node's history.
 	Oldest uint64 `json:"oldest"`
-	AsOf   AsOf   `json:"as_of"`
+	// Fork is set if the node has halted, to the seq at which it holds two conflicting certificates.
+	Fork uint64 `json:"fork,omitzero"`
+	AsOf AsOf   `json:"as_of"`
 }
 
 // SendParams hands a signed payment to any node.
@@ -234,5 +236,7 @@ type Evidence struct {
 // EvidenceList is all the evidence that a node holds.
 type EvidenceList struct {
 	Evidence []Evidence `json:"evidence"`
-	AsOf     AsOf       `json:"as_of"`
+	// Forks holds conflicting certificates. It keeps those of a fork that the operators have settled.
+	Forks []chain.Fork `json:"forks"`
+	AsOf  AsOf         `json:"as_of"`
 }

@@ -33,6 +33,8 @@ type Header struct {
 	// It binds only in the partial block that closes this one.
 	Next   Validator `json:"next"`
 	Parent Hash      `json:"parent"`
+	// Ancestors is the Merkle root of the hashes of all Seq earlier partial blocks, from the origin to the parent.
+	Ancestors Hash `json:"ancestors"`
 	// Contents commits to the sub-blocks, and Receipts to what their Count payments did.
 	Contents Hash   `json:"contents"`
 	Count    uint32 `json:"count"`
@@ -50,7 +52,7 @@ type Header struct {
 }
 
 // HeaderSize is the size of an encoded Header.
-const HeaderSize = 8 + 8 + 1 + 1 + 8 + 8 + 8 + 1 + 32 + 32 + 4 + 32 + 8 + 32 + 64
+const HeaderSize = 8 + 8 + 1 + 1 + 8 + 8 + 8 + 1 + 32 + 32 + 32 + 4 + 32 + 8 + 32 + 64
 
 // ErrLink is wrapped by every error about a header that cannot follow its parent.
 var ErrLink = errors.New("broken link")
@@ -64,7 +66,7 @@ func (h *Header) Position() Position {
 }
 
 // Child returns the fields that the next header must have, and copies the rest
-// that it may keep.
+// that it may keep. It leaves out Ancestors, which takes an Accumulator.
 func (h *Header) Child() Header {
 	child := Header{
 		Seq: h.Seq + 1, Block: h.Block, Part: h.Part + 1, Slot: h.Slot, Parent: h.Hash,
@@ -76,7 +78,7 @@ func (h *Header) Child() Header {
 	return child
 }
 
-// Follows checks every rule that relates a header to its parent.
+// Follows checks every rule that relates a header to its parent alone. Whoever holds the chain also checks Ancestors.
 func (h *Header) Follows(parent *Header) error {
 	want, broken := parent.Child(), ""
 	switch {
@@ -122,7 +124,8 @@ func (h *Header) appendUnsigned(b []byte) []byte {
 	b = be.AppendUint64(be.AppendUint64(b, h.Seq), h.Block)
 	b = be.AppendUint64(AppendBool(append(b, h.Part), h.Closes), uint64(h.Slot))
 	b = be.AppendUint64(be.AppendUint64(b, uint64(h.Term)), h.Index)
-	b = append(append(append(b, byte(h.Next)), h.Parent[:]...), h.Contents[:]...)
+	b = append(append(append(b, byte(h.Next)), h.Parent[:]...), h.Ancestors[:]...)
+	b = append(b, h.Contents[:]...)
 	b = append(be.AppendUint32(b, h.Count), h.Receipts[:]...)
 	return append(be.AppendUint64(b, h.StateBlock), h.StateRoot[:]...)
 }
@@ -132,6 +135,7 @@ func (h *Header) Read(d *Decoder) {
 	h.Seq, h.Block, h.Part, h.Closes = d.Uint64(), d.Uint64(), d.Uint8(), d.Bool()
 	h.Slot, h.Term, h.Index, h.Next = Slot(d.Uint64()), ReadTerm(d), d.Uint64(), readValidator(d)
 	d.Fill(h.Parent[:])
+	d.Fill(h.Ancestors[:])
 	d.Fill(h.Contents[:])
 	h.Count = d.Uint32()
 	d.Fill(h.Receipts[:])

@@ -72,6 +72,7 @@ func (s *sample) addFirst() {
 
 	w.Slot, w.Term, w.Index, w.Next = sampleSlot, Round(1).Term(1), 3, 2
 	w.Contents, w.Count, w.Receipts = w.ContentsHash(), 3, ReceiptsRoot(s.receipts)
+	w.Ancestors = s.network.ID
 	w.Sign(s.network.ID, s.validators[1])
 }
 
@@ -79,6 +80,7 @@ func (s *sample) addRest() {
 	empty := (&Partial{Marks: s.whole.Marks}).ContentsHash()
 	closing := s.whole.Child()
 	closing.Closes, closing.Term, closing.Index, closing.Next, closing.Contents = true, s.whole.Term, 4, 2, empty
+	closing.Ancestors = NewTree([]Hash{s.network.ID, s.whole.Hash}).Root()
 	closing.Sign(s.network.ID, s.validators[1])
 
 	// Both purchases are settled, and share an expiry.
@@ -92,6 +94,7 @@ func (s *sample) addRest() {
 	rooted := closing.Child()
 	rooted.Term, rooted.Index, rooted.Next, rooted.Contents = Round(2).Term(2), 6, 3, empty
 	rooted.StateBlock, rooted.StateRoot = 1, s.state.Root(s.pages().Root())
+	rooted.Ancestors = NewTree([]Hash{s.network.ID, s.whole.Hash, closing.Hash}).Root()
 	rooted.Sign(s.network.ID, s.validators[2])
 	s.headers = []Header{s.whole.Header, closing, rooted}
 }
@@ -116,6 +119,21 @@ func (s *sample) receiptProof(level Level) *ReceiptProof {
 		proof.Certificate = s.certificate(proof.Headers[len(proof.Headers)-1])
 	}
 	return proof
+}
+
+// fork sets the sample's chain against a rival first partial block, which has a certificate of its own.
+func (s *sample) fork() *Fork {
+	rival := s.headers[0]
+	rival.Next++
+	rival.Sign(s.network.ID, s.validators[1])
+	path := NewTree([]Hash{s.network.ID, s.headers[0].Hash, s.headers[1].Hash}).Path(1)
+	return &Fork{
+		First: LockProof{
+			Ancestor{Seq: 1, Hash: s.headers[0].Hash, Path: path},
+			Anchor{Headers: slices.Clone(s.headers[2:]), Certificate: s.certificate(s.headers[2])},
+		},
+		Second: LockProof{Ancestor{Seq: 1, Hash: rival.Hash, Path: []Hash{}}, Anchor{Headers: []Header{}, Certificate: s.certificate(rival)}},
+	}
 }
 
 // balanceProof proves the payer's balance.

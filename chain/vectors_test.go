@@ -72,6 +72,7 @@ func (s *sample) vectors() object {
 			"provisional": s.receiptProof(Provisional), "locked": s.receiptProof(Locked), "final": s.receiptProof(Final),
 		},
 		"balance_proof": s.balanceProof(),
+		"fork":          object{"fork": s.fork(), "encoded": Bytes(s.fork().Append(nil))},
 	}
 }
 

@@ -26,6 +26,10 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Under 70% of the validators are in touch, or one more failure would halt the chain."}
+      - alert: KestrelChainForked
+        expr: max(kestrel_forked) > 0
+        labels: {severity: page}
+        annotations: {summary: "Two majorities locked different chains. Nodes have halted until the operators choose a side."}
       - alert: KestrelValidatorLied
         expr: max(kestrel_evidence) > 0
         labels: {severity: page}

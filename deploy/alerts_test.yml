@@ -103,6 +103,20 @@ tests:
       - {eval_time: 5m, alertname: KestrelMajorityAtRisk}
       - {eval_time: 7m, alertname: KestrelMajorityAtRisk, exp_alerts: *atRisk}
 
+  - name: one read node finds a fork, which is later settled
+    interval: 15s
+    input_series:
+      - {series: 'kestrel_forked{job="kestrel-validator", instance="v0"}', values: 0x60}
+      - {series: 'kestrel_forked{job="kestrel-reader", instance="r0"}', values: 0x20 1x19 0x20}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: KestrelChainForked}
+      - eval_time: 5m15s
+        alertname: KestrelChainForked
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Two majorities locked different chains. Nodes have halted until the operators choose a side."}
+      - {eval_time: 11m, alertname: KestrelChainForked}
+
   - name: a validator that lies, and a node that sends false data
     interval: 15s
     input_series:

@@ -17,6 +17,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [nonce-table](nonce-table.md) | A lane looks a nonce up in one table, not in one for each expiry. The gain was not measured alone. |
 | [coming-back](coming-back.md) | When a node that was away may call itself current, and how fast it gets there. |
 | [lying-validators](lying-validators.md) | What one liar could do to the first core, and what it still can. |
+| [forks](forks.md) | Every header commits to all its ancestors, so that no snapshot can hide a fork; a node that finds one halts. |
 | **State** | |
 | [ledger-layers](ledger-layers.md) | Undo is dropping a layer, and heavy work lags behind finality. |
 | [history-index](history-index.md) | An id starts with its expiry, so history is indexed without random writes. |

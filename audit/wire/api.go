@@ -112,6 +112,7 @@ type Header struct {
 	Index      uint64 `json:"index"`
 	Next       int    `json:"next"`
 	Parent     Bytes  `json:"parent"`
+	Ancestors  Bytes  `json:"ancestors"`
 	Contents   Bytes  `json:"contents"`
 	Count      uint64 `json:"count"`
 	Receipts   Bytes  `json:"receipts"`

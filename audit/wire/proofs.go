@@ -16,7 +16,7 @@ func (n Network) Signed(h Header) bool {
 		closes = 1
 	}
 	sum := hash(tagHeader, u64(h.Seq)+u64(h.Block)+u8(h.Part)+u8(closes)+u64(h.Slot)+u64(h.Term)+u64(h.Index)+
-		u8(h.Next)+h.Parent+h.Contents+u32(h.Count)+h.Receipts+u64(h.StateBlock)+h.StateRoot)
+		u8(h.Next)+h.Parent+h.Ancestors+h.Contents+u32(h.Count)+h.Receipts+u64(h.StateBlock)+h.StateRoot)
 	return sum == h.Hash && signedBy(n.validator(int(h.Term%256)-1), hash(tagProposal, n.ChainID+sum), h.Signature)
 }
 

@@ -27,6 +27,7 @@ type nodeFlags struct {
 	Data        string         `required:"" placeholder:"DIR" help:"Where to keep the chain."`
 	Listen      string         `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Where to serve the API and read nodes (default: ${default})."`
 	RelayTo     []netip.Prefix `placeholder:"CIDR" help:"Let only read nodes in these networks follow this node (default: any)."`
+	Settled     uint64         `name:"forks-settled-through" placeholder:"SEQ" help:"Carry on despite forks up to this partial block, once the operators have chosen a side (see the runbook)."`
 	TLSCert     string         `name:"tls-cert" placeholder:"FILE" help:"Serve over TLS, with this PEM certificate chain."`
 	TLSKey      string         `name:"tls-key" placeholder:"FILE" help:"The certificate's private key."`
 	LogFormat   string         `default:"text" enum:"text,json" help:"text or json."`
@@ -38,7 +39,7 @@ type nodeFlags struct {
 }
 
 func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(context.Context, daemon.Settings) error) (err error) {
-	s := daemon.Settings{Data: f.Data, Retain: retain, RelayTo: f.RelayTo, Limits: f.Limits, Log: f.logger()}
+	s := daemon.Settings{Data: f.Data, Retain: retain, ForksSettledThrough: f.Settled, RelayTo: f.RelayTo, Limits: f.Limits, Log: f.logger()}
 	if err := f.Limits.Check(); err != nil {
 		return err
 	}

@@ -66,7 +66,7 @@ func (n *Node) build(closes bool, receipts []chain.Receipt) *replica.Executed {
 		header.StateBlock, header.StateRoot = header.StateBlock+1, root
 	}
 	executed := n.Execute(parent, header.Slot, receipts)
-	header.Count, header.Receipts = executed.Header.Count, executed.Header.Receipts
+	header.Ancestors, header.Count, header.Receipts = executed.Header.Ancestors, executed.Header.Count, executed.Header.Receipts
 	header.Closes = closes || header.Part == chain.PartialsPerBlock
 	header.Term, header.Index = max(n.Term, parent.Header.Term), parent.Header.Index+1
 	// There are no sub-blocks. A count in their place makes every partial block a new one.
@@ -137,6 +137,13 @@ func (n *Node) follow(source *Node, last uint64, adopted func(seq uint64)) {
 		n.Settle()
 	}
 	n.Term = max(n.Term, shown.Term)
+}
+
+// RestoreFrom loads another node's latest snapshot, with the proof of it if that node has one.
+func (n *Node) RestoreFrom(source *Node) error {
+	seq, _, _ := source.Snapshot()
+	proof, _ := source.Ancestry().Prove(n.Locked().Header.Seq, seq)
+	return n.Restore(source.LatestSnapshot(), proof)
 }
 
 // LatestSnapshot returns the whole of the node's latest snapshot, or nil.

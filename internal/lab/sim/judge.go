@@ -16,6 +16,9 @@ const staleLimit = 2 * time.Second
 
 // checkChain holds the node's chain against the record, if it has changed.
 func (n *node) checkChain() {
+	if fork := n.replica.Forks().Open(); fork != nil {
+		n.w.fail("%s reports a fork at #%d, though nobody lied", n.name, fork.Seq())
+	}
 	if n.changed != nil {
 		select {
 		case <-n.changed:

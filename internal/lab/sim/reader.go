@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrel/api"
+	"kestrel/chain"
 	"kestrel/internal/protocol/branch"
 	"kestrel/internal/state/replica"
 )
@@ -61,12 +62,22 @@ func (r *reader) pull() bool {
 	}
 	r.cursor, r.fedAt = step.Cursor, r.w.now
 	switch err := r.apply(&step); {
-	case errors.Is(err, branch.ErrDetached) || errors.Is(err, replica.ErrOldSnapshot):
+	case errors.Is(err, branch.ErrDetached) || errors.Is(err, replica.ErrOldSnapshot) || errors.Is(err, replica.ErrUnprovenSnapshot):
 		r.feed = nil
 	case err != nil:
 		r.w.fail("%s takes honest %s for a liar: %v", r.name, r.upstream.name, err)
 	}
 	return true
+}
+
+// proveAncestor stands for a question that is passed up the tree until some node can answer it.
+func (w *world) proveAncestor(seq, descendant uint64) *chain.Ancestor {
+	for _, n := range w.servers() {
+		if proof, ok := n.replica.Ancestry().Prove(seq, descendant); ok {
+			return proof
+		}
+	}
+	return nil
 }
 
 func (r *reader) apply(step *replica.Step) error {
@@ -84,7 +95,7 @@ func (r *reader) apply(step *replica.Step) error {
 		snapshot := r.feed.SnapshotChunk(seq, 0, size)
 		if r.feed = nil; snapshot != nil {
 			r.w.say("%s loads the snapshot at #%d from %s", r.name, seq, r.upstream.name)
-			return r.replica.Restore(snapshot)
+			return r.replica.Restore(snapshot, r.w.proveAncestor(r.replica.Locked().Header.Seq, seq))
 		}
 	}
 	return nil

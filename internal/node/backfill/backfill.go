@@ -7,6 +7,7 @@
 package backfill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -104,6 +105,9 @@ func (b *Backfill) fetch(ctx context.Context) {
 			b.Log.Info("fetching missing history", "blocks", b.Replica.Missing())
 			if err := b.fill(ctx, gap, pace); err == nil {
 				b.Log.Info("fetched missing history", "blocks_left", b.Replica.Missing())
+			} else if errors.Is(err, replica.ErrFork) {
+				b.Log.Error("the missing history does not lead to the older history, so it stays missing", "error", err)
+				return
 			}
 		}
 	}
@@ -121,8 +125,11 @@ func (b *Backfill) fill(ctx context.Context, gap *replica.Gap, pace *pacer) erro
 		peer, answer := b.ask(ctx, seq)
 		pace.start()
 		pieces, err := decodeAnswer(b.Network, answer, seq, hash)
+		if other, ok := errors.AsType[otherChain](err); ok {
+			err = cmp.Or(other.checkAgainst(b.Replica.Forks()), err)
+		}
 		if err != nil {
-			b.Log.Warn("a validator sent false history", "peer", peer, "error", err)
+			b.Log.Warn("a validator sent history that is not ours", "peer", peer, "error", err)
 		}
 		if len(pieces) == 0 {
 			wait.For(ctx, retryPause)

@@ -53,7 +53,7 @@ func (w *world) follow() { w.skipper.FollowSealed(w.source) }
 
 func (w *world) skip(t rapid.TB, blocks int) {
 	w.grow(blocks + 4) // so that a newer snapshot is certified
-	if err := w.skipper.Restore(w.source.LatestSnapshot()); err != nil {
+	if err := w.skipper.RestoreFrom(w.source); err != nil {
 		t.Fatal(err)
 	}
 	w.follow()

@@ -62,6 +62,9 @@ func decodeAnswer(network *chain.Network, message []byte, seq uint64, hash chain
 	if err := d.Finish(); err != nil {
 		return nil, err
 	}
+	if len(pieces) > 0 && pieces[0].Hash != hash {
+		return nil, otherChain(pieces)
+	}
 	for i, piece := range pieces {
 		if err := check(network, piece, hash); err != nil {
 			return nil, fmt.Errorf("partial block %d: %w", seq-uint64(i), err)
@@ -69,6 +72,24 @@ func decodeAnswer(network *chain.Network, message []byte, seq uint64, hash chain
 		hash = piece.Parent
 	}
 	return pieces, nil
+}
+
+// otherChain is the error about an answer that starts with another partial block than ours. Nothing in it is verified.
+type otherChain []*replica.Piece
+
+func (otherChain) Error() string { return "it is not on this chain" }
+
+// checkAgainst looks for a certificate in the answer that proves a fork, and returns what Forks.Check does.
+func (pieces otherChain) checkAgainst(forks *replica.Forks) error {
+	for _, p := range pieces {
+		if p.Certificate == nil {
+			continue
+		}
+		if err := forks.CheckAnchor(chain.Anchor{Certificate: p.Certificate}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func readPiece(d *chain.Decoder, network *chain.Network) *replica.Piece {

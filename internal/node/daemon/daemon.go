@@ -28,7 +28,7 @@ import (
 	"kestrel/internal/transport/netem"
 )
 
-// Settings are those that every node has. Retain, RelayTo, Limits, Emulator and WallClock are optional.
+// Settings are those that every node has. Retain, ForksSettledThrough, RelayTo, Limits, Emulator and WallClock are optional.
 type Settings struct {
 	Genesis *genesis.Genesis
 	// Data is the folder that the node keeps the chain in.
@@ -37,6 +37,8 @@ type Settings struct {
 	Listener net.Listener
 	// Retain is how much history to keep. Zero keeps all.
 	Retain time.Duration
+	// ForksSettledThrough is as in replica.Options.
+	ForksSettledThrough uint64
 	// RelayTo holds the only addresses whose read nodes may follow this node. Empty allows all.
 	RelayTo  []netip.Prefix
 	Limits   rpc.Limits
@@ -66,13 +68,13 @@ type Daemon struct {
 
 // Open opens the data folder, and calls load, if there is one, for the role's own rows. Data
 // that any of them finds damaged is set aside, and the node catches up as if it had none.
-// The settings decide the options' Retain and SideBySide.
+// The settings decide the options' Retain, ForksSettledThrough and SideBySide.
 func Open(s Settings, options replica.Options, load func(*Daemon) error) (*Daemon, error) {
 	if s.Retain < 0 {
 		return nil, fmt.Errorf("cannot retain %s of history", s.Retain)
 	}
 	options.Retain = uint64((s.Retain + chain.SlotDuration - 1) / chain.SlotDuration)
-	options.SideBySide = sideBySide
+	options.SideBySide, options.ForksSettledThrough = sideBySide, s.ForksSettledThrough
 	d, err := open(s, options, load)
 	if errors.Is(err, store.ErrCorrupt) {
 		aside, failure := store.SetAside(s.Data)
@@ -126,6 +128,7 @@ type Role struct {
 func (d *Daemon) Serve(ctx context.Context, role Role) error {
 	s, timed := &d.settings, newStopwatch(role.Node, d.Replica, d.Metrics)
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { d.reportFork(ctx); return nil })
 	group.Go(func() error { timed.run(ctx); return nil })
 	group.Go(func() error {
 		return rpc.Serve(ctx, s.Listener, rpc.Config{

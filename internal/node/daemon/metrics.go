@@ -21,6 +21,12 @@ func newMetrics(d *Daemon) *prometheus.Registry {
 		func() uint64 { return d.Replica.Tips().Final.Block })
 	gauge("kestrel_unlocked_partials", "Partial blocks that are shown and not yet locked.",
 		func() uint64 { tips := d.Replica.Tips(); return tips.Shown.Seq - tips.Locked.Seq })
+	gauge("kestrel_forked", "1 while the node is halted, because it holds two conflicting certificates.", func() uint64 {
+		if d.Replica.Forks().Open() != nil {
+			return 1
+		}
+		return 0
+	})
 	gauge("kestrel_disk_free_bytes", "Room left on the data folder's disk, or 0 if it cannot be read.",
 		func() uint64 { return freeBytes(d.settings.Data) })
 	syncs := register.NewHistogram(prometheus.HistogramOpts{

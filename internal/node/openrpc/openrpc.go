@@ -29,7 +29,7 @@ var methods = []method{
 	{api.MethodPayment, "Tells what became of a purchase.", api.PaymentParams{}, api.Payment{}},
 	{api.MethodBalance, "Returns an account's balance at a level.", api.BalanceParams{}, api.Balance{}},
 	{api.MethodBlock, "Returns a block, or as much of it as has been streamed.", api.BlockParams{}, api.Block{}},
-	{api.MethodEvidence, "Returns the pairs of conflicting things that validators have signed.", none{}, api.EvidenceList{}},
+	{api.MethodEvidence, "Returns the pairs of conflicting things that validators have signed, and any conflicting certificates.", none{}, api.EvidenceList{}},
 	{api.MethodSubscribe, "Follows the chain, over a WebSocket. Each " + api.MethodEvent + " that follows has a Notification as its params.", api.SubscribeParams{}, api.Subscription{}},
 	{api.MethodUnsubscribe, "Ends a subscription.", api.UnsubscribeParams{}, true},
 }

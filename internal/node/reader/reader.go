@@ -16,6 +16,9 @@ import (
 	"kestrel/internal/state/replica"
 )
 
+// retainedHashes is a week's worth. For a follower that was away longer, the proof of a snapshot comes from upstream.
+const retainedHashes = 7 * replica.PartialsPerDay
+
 // Config describes a read node. Nothing in its data folder is irreplaceable.
 type Config struct {
 	daemon.Settings
@@ -34,7 +37,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	// A random phase keeps the read nodes from all saving at the same moment.
-	d, err := daemon.Open(config.Settings, replica.Options{CheckpointPhase: uint64(rand.Uint32()), LazyRoots: true}, nil)
+	options := replica.Options{CheckpointPhase: uint64(rand.Uint32()), LazyRoots: true, RetainHashes: retainedHashes}
+	d, err := daemon.Open(config.Settings, options, nil)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"kestrel/chain"
 	"kestrel/internal/protocol/tree"
 )
 
@@ -13,6 +14,9 @@ type download struct {
 	size    uint64
 	data    []byte
 	started time.Duration
+	// awaited is the question that the upstream has yet to answer, if any, and proof its answer.
+	awaited *wantAncestor
+	proof   *chain.Ancestor
 }
 
 // A snapshot gets downloadGrace, and then must come at downloadRate bytes a second or more.
@@ -33,7 +37,7 @@ func (d *download) add(now time.Duration, from tree.Link, c *chunk) error {
 	return nil
 }
 
-func (d *download) complete() bool { return uint64(len(d.data)) == d.size }
+func (d *download) complete() bool { return uint64(len(d.data)) == d.size && d.awaited == nil }
 
 func (d *download) brisk(now time.Duration) bool {
 	return (now-d.started-downloadGrace).Seconds()*downloadRate <= float64(len(d.data))

@@ -11,11 +11,13 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/protocol/branch"
+	"kestrel/internal/protocol/fork"
 	"kestrel/internal/protocol/tree"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/replica"
@@ -71,23 +73,26 @@ type Follower struct {
 	swept     time.Duration
 	committed time.Duration
 	complaint string
+	refusals  rate.Sometimes // keeps a node that can load no snapshot from filling its log
 }
 
 // NewFollower returns a Follower that has yet to Run.
 func NewFollower(config FollowerConfig) *Follower {
 	f := &Follower{
-		config:  config,
-		dialler: dialler{chain: config.Genesis.Network.ID, advertise: config.Advertise, emulator: config.Emulator, tls: config.TLS},
-		events:  make(chan event, eventQueue),
-		chooser: branch.NewChooser(config.Genesis.Network, config.Replica),
-		uplinks: map[tree.Link]*uplink{},
-		moves:   prometheus.NewCounter(prometheus.CounterOpts{Name: "kestrel_relay_moves_total", Help: "Upstreams taken."}),
-		lies:    prometheus.NewCounter(prometheus.CounterOpts{Name: "kestrel_relay_lies_total", Help: "Neighbours dropped for false data."}),
+		config:   config,
+		dialler:  dialler{chain: config.Genesis.Network.ID, advertise: config.Advertise, emulator: config.Emulator, tls: config.TLS},
+		events:   make(chan event, eventQueue),
+		chooser:  branch.NewChooser(config.Genesis.Network, config.Replica),
+		uplinks:  map[tree.Link]*uplink{},
+		refusals: rate.Sometimes{Interval: 10 * time.Second},
+		moves:    prometheus.NewCounter(prometheus.CounterOpts{Name: "kestrel_relay_moves_total", Help: "Upstreams taken."}),
+		lies:     prometheus.NewCounter(prometheus.CounterOpts{Name: "kestrel_relay_lies_total", Help: "Neighbours dropped for false data."}),
 	}
 	f.server = newServer(ServerConfig{
 		Genesis: config.Genesis, Replica: config.Replica, Submit: f.Submit, Allowed: config.Allowed,
 		Emulator: config.Emulator, Log: config.Log, Metrics: config.Metrics,
 	}, tree.ReaderCapacity, readerCatchUp)
+	f.server.askUpstream = f.askUpstream
 	f.node = tree.NewNode(f.server.id, config.Seeds, f.progress())
 	f.publish(f.server.now())
 	if config.Metrics != nil {
@@ -118,6 +123,16 @@ func (f *Follower) Submit(payment *chain.Payment, reply func(api.Acceptance, *ap
 	} else {
 		reply(api.Acceptance{}, errNoUpstream())
 	}
+}
+
+// askUpstream passes on a follower's question, and reports whether it did. If so, it calls reply once.
+func (f *Follower) askUpstream(want wantAncestor, reply func(*chain.Ancestor)) bool {
+	upstream := f.upstream.Load()
+	if upstream == nil || !upstream.questions.add(want, reply) {
+		return false
+	}
+	upstream.send(want.encode())
+	return true
 }
 
 // Run follows the chain until the context ends or the store fails. It never syncs
@@ -181,6 +196,7 @@ func (f *Follower) perform(ctx context.Context, now time.Duration, action tree.A
 		f.group.Go(func() { to.run(ctx, &f.dialler, f.config.Genesis, f.events) })
 	case tree.Ping:
 		to.send(ping(now).encode())
+		to.sendFork(fork.Announce(f.config.Replica))
 	case tree.Follow:
 		f.config.Log.Info("asking to follow", "url", action.URL, "reason", action.Reason)
 		f.follow(to, action.Urgent)

@@ -26,7 +26,7 @@ const Path = "/relay"
 
 const (
 	// protocol changes whenever nodes of two builds could misread each other.
-	protocol = "kestrel.relay.1"
+	protocol = "kestrel.relay.2"
 
 	headerChain     = "Kestrel-Chain"
 	headerAdvertise = "Kestrel-Advertise"
@@ -38,10 +38,12 @@ const (
 	silence        = 3 * time.Second
 	// maxDownward holds the largest partial block.
 	maxDownward = 8 << 20
+	// maxUpward holds the evidence of a fork among the most validators, with over a hundred headers.
+	maxUpward = 64 << 10
 )
 
 var (
-	serverLimits   = link.Limits{Message: 8 << 10, Queue: 2 * maxDownward, Silence: silence}
+	serverLimits   = link.Limits{Message: maxUpward, Queue: 2 * maxDownward, Silence: silence}
 	followerLimits = link.Limits{Message: maxDownward, Queue: 4 << 20, Silence: silence}
 )
 

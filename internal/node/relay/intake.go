@@ -6,6 +6,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/branch"
+	"kestrel/internal/protocol/fork"
 	"kestrel/internal/state/replica"
 )
 
@@ -27,9 +28,17 @@ func (f *Follower) handle(e event) {
 		f.node.Answered(f.server.now(), from.id, bool(message))
 	case *status:
 		err = f.hear(from, message)
+	case *fork.Message:
+		var reply *fork.Message
+		if reply, err = fork.Receive(f.config.Replica, message); reply != nil {
+			from.sendFork(reply)
+		}
 	default:
+		if answer, ok := message.(*ancestorAnswer); ok {
+			from.questions.answer(answer)
+		}
 		// What a former upstream still had on its way is of no use.
-		if from.id == f.node.Upstream() {
+		if from.id == f.node.Upstream() && !f.server.halted() {
 			err = f.apply(from, message)
 			f.node.Advanced(f.server.now(), f.progress())
 		}
@@ -37,6 +46,11 @@ func (f *Follower) handle(e event) {
 	switch {
 	case err == nil || f.config.Store.Err() != nil:
 	case errors.Is(err, branch.ErrDetached) || errors.Is(err, replica.ErrOldSnapshot):
+		f.closed(from, err)
+	case errors.Is(err, replica.ErrUnprovenSnapshot) || errors.Is(err, replica.ErrFork):
+		f.refusals.Do(func() {
+			f.config.Log.Warn("not loading a neighbour's chain", "error", err, "url", from.url, "locked", f.progress().Locked)
+		})
 		f.closed(from, err)
 	default:
 		f.lied(from, err)
@@ -65,6 +79,8 @@ func (f *Follower) apply(from *uplink, message any) error {
 		return f.chooser.Certificate(message)
 	case *chunk:
 		return f.load(from, message)
+	case *ancestorAnswer:
+		return f.takeProof(from, message)
 	}
 	panic(fmt.Sprintf("relay: no handler for %T", message))
 }
@@ -77,12 +93,36 @@ func (f *Follower) load(from *uplink, piece *chunk) error {
 	if f.download.brisk(now) {
 		f.node.Loading(now)
 	}
+	if locked := f.progress().Locked; piece.offset == 0 && locked > 0 {
+		// The stream has ended, so our lock stays where it is until the snapshot is loaded.
+		if seq, ok := replica.SnapshotSeq(piece.data); ok && seq > locked {
+			f.download.awaited = &wantAncestor{seq: locked, descendant: seq}
+			from.send(f.download.awaited.encode())
+		}
+	}
+	return f.restore(from)
+}
+
+// takeProof gives up a download as soon as the upstream says that it cannot prove it.
+func (f *Follower) takeProof(from *uplink, answer *ancestorAnswer) error {
+	if awaited := f.download.awaited; awaited == nil || *awaited != answer.wantAncestor {
+		return nil // it is for one of our followers
+	}
+	if answer.proof == nil {
+		return replica.ErrUnprovenSnapshot
+	}
+	f.download.awaited, f.download.proof = nil, answer.proof
+	return f.restore(from)
+}
+
+// restore loads the snapshot once all of it has arrived, and its proof.
+func (f *Follower) restore(from *uplink) error {
 	if !f.download.complete() {
 		return nil
 	}
-	snapshot := f.download.data
+	snapshot, proof := f.download.data, f.download.proof
 	f.download = download{}
-	if err := f.config.Replica.Restore(snapshot); err != nil {
+	if err := f.config.Replica.Restore(snapshot, proof); err != nil {
 		return err
 	}
 	f.config.Log.Info("loaded a snapshot", "seq", f.progress().Locked, "bytes", len(snapshot), "from", from.url)

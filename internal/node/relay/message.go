@@ -8,6 +8,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/protocol/fork"
 	"kestrel/internal/protocol/tree"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/replica"
@@ -28,6 +29,11 @@ const (
 	kindChunk
 	kindReferrals
 	kindAnswer
+	// Both ways.
+	kindFork
+	// Upwards, and its answer.
+	kindWantAncestor
+	kindAncestor
 )
 
 const (
@@ -100,7 +106,15 @@ func (s *submit) encode() []byte {
 	return s.payment.Append(binary.AppendUvarint(b, s.id))
 }
 
-// decodeUpward returns a ping, *follow, unfollow or *submit.
+func encodeFork(m *fork.Message) []byte { return m.Append([]byte{kindFork}) }
+
+func readFork(d *chain.Decoder) *fork.Message {
+	m := new(fork.Message)
+	m.Read(d)
+	return m
+}
+
+// decodeUpward returns a ping, *follow, unfollow, *submit, *fork.Message or wantAncestor.
 func decodeUpward(data []byte) (message any, err error) {
 	d := chain.NewDecoder(data)
 	switch d.Uint8() {
@@ -118,6 +132,10 @@ func decodeUpward(data []byte) (message any, err error) {
 		s := &submit{id: d.Uvarint()}
 		s.payment.Read(d)
 		message = s
+	case kindFork:
+		message = readFork(d)
+	case kindWantAncestor:
+		message = readWantAncestor(d)
 	default:
 		d.Require(false, "unknown kind of message")
 	}
@@ -203,7 +221,8 @@ func readAnswer(d *chain.Decoder) *answer {
 	return a
 }
 
-// decodeDownward returns a *status, grant, frame, *chain.Certificate, *chunk, referrals or *answer.
+// decodeDownward returns a *status, grant, frame, *chain.Certificate, *chunk, referrals, *answer,
+// *fork.Message or *ancestorAnswer.
 func decodeDownward(data []byte, g *genesis.Genesis) (message any, err error) {
 	d := chain.NewDecoder(data)
 	switch d.Uint8() {
@@ -229,6 +248,10 @@ func decodeDownward(data []byte, g *genesis.Genesis) (message any, err error) {
 		message = readReferrals(d)
 	case kindAnswer:
 		message = readAnswer(d)
+	case kindFork:
+		message = readFork(d)
+	case kindAncestor:
+		message = readAncestorAnswer(d)
 	default:
 		d.Require(false, "unknown kind of message")
 	}

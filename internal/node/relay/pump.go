@@ -81,7 +81,7 @@ func (p *pump) tell() {
 // drain sends all that the follower lacks.
 func (p *pump) drain(ctx context.Context) error {
 	for {
-		if err := p.takeOrder(ctx); err != nil || p.cursor == nil {
+		if err := p.takeOrder(ctx); err != nil || p.cursor == nil || p.server.halted() {
 			return err
 		}
 		step, ok := p.server.config.Replica.Next(*p.cursor)

@@ -89,7 +89,12 @@ type reader struct {
 }
 
 func (r *rig) reader(seeds ...string) *reader {
-	node, server := r.network.NewNode(replica.Options{LazyRoots: true}), r.server()
+	return r.readerOn(r.network.NewNode(replica.Options{LazyRoots: true}), seeds...)
+}
+
+// readerOn starts a read node that already has some chain.
+func (r *rig) readerOn(node *chaintest.Node, seeds ...string) *reader {
+	server := r.server()
 	follower := NewFollower(FollowerConfig{
 		Genesis: r.network.Genesis, Store: node.Store, Replica: node.Replica, Seeds: seeds,
 		Advertise: "http://" + server.Listener.Addr().String(), Log: quiet,

@@ -56,6 +56,8 @@ type Server struct {
 	sent      *prometheus.CounterVec
 	// outlook is what a read node's Follower last published. A validator has none.
 	outlook atomic.Pointer[outlook]
+	// askUpstream is a read node's Follower.askUpstream.
+	askUpstream func(wantAncestor, func(*chain.Ancestor)) bool
 
 	mutex     sync.Mutex
 	sessions  map[*session]struct{}
@@ -114,6 +116,17 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	s.config.Log.Debug("a read node's link ended", "from", request.RemoteAddr, "error", err)
 }
 
+// halted reports whether the node holds evidence of a fork. It then passes on nothing but that.
+func (s *Server) halted() bool { return s.config.Replica.Forks().Open() != nil }
+
+// proveAncestor calls reply once, perhaps later, with the proof or nil.
+func (s *Server) proveAncestor(want wantAncestor, reply func(*chain.Ancestor)) {
+	proof, ok := s.config.Replica.Ancestry().Prove(want.seq, want.descendant)
+	if ok || s.askUpstream == nil || !s.askUpstream(want, reply) {
+		reply(proof)
+	}
+}
+
 // now reads the node's monotonic clock. It is never zero, which would mean no echo.
 func (s *Server) now() time.Duration { return time.Since(s.started) + time.Second }
 
@@ -124,10 +137,13 @@ func (s *Server) status() *status {
 		result.header, result.Age = outlook.head, outlook.Age(result.Clock)
 		result.Path, result.Lane, result.Cost = outlook.Path, outlook.Lane, outlook.Cost
 		result.Oldest = s.config.Replica.Tips().Oldest
+		if s.halted() {
+			result.Age = tree.MaxAge
+		}
 		return result
 	}
 	health := s.config.Health()
-	if health.CaughtUp && !health.Stale {
+	if health.CaughtUp && !health.Stale && !s.halted() {
 		result.Age = 0
 	}
 	tips := s.config.Replica.Tips()

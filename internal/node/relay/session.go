@@ -10,7 +10,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"kestrel/api"
+	"kestrel/chain"
 	"kestrel/internal/node/rpc"
+	"kestrel/internal/protocol/fork"
 	"kestrel/internal/transport/link"
 )
 
@@ -82,7 +84,7 @@ func (s *session) receive(data []byte) error {
 		}
 		s.pings++
 	case *follow:
-		granted := s.server.seat(s, request.urgent)
+		granted := !s.server.halted() && s.server.seat(s, request.urgent)
 		s.send(grant(granted).encode())
 		if granted {
 			s.order.Store(request)
@@ -91,8 +93,24 @@ func (s *session) receive(data []byte) error {
 	case unfollow:
 		s.order.Store(nil)
 		s.server.unseat(s)
+	case *fork.Message:
+		return s.compareChains(request)
+	case wantAncestor:
+		s.server.proveAncestor(request, func(proof *chain.Ancestor) { s.send((&ancestorAnswer{request, proof}).encode()) })
 	}
 	return nil
+}
+
+// compareChains also answers a lock with our own announcement: the follower may be the one that is ahead.
+func (s *session) compareChains(theirs *fork.Message) error {
+	reply, err := fork.Receive(s.server.config.Replica, theirs)
+	if reply == nil && (theirs.IsLock() || s.server.halted()) {
+		reply = fork.Announce(s.server.config.Replica)
+	}
+	if reply != nil {
+		s.send(encodeFork(reply))
+	}
+	return err
 }
 
 func (s *session) submit(request *submit) {
@@ -107,6 +125,9 @@ func (s *session) submit(request *submit) {
 	refusal := rpc.CheckPayment(s.server.config.Genesis.Network, &request.payment)
 	if s.submits.Add(1) > maxSubmits {
 		refusal = errCrowded()
+	}
+	if s.server.halted() {
+		refusal = api.Refusef(api.CodeCutOff, "the upstream has halted, because the chain has forked")
 	}
 	if refusal == nil && s.server.forgeries.catches(&request.payment) {
 		refusal = api.Refusef(api.CodeBadSignature, "the payer's key did not sign this payment")

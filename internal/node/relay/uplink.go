@@ -8,6 +8,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/node/transit"
+	"kestrel/internal/protocol/fork"
 	"kestrel/internal/protocol/tree"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/transport/link"
@@ -29,10 +30,12 @@ type uplink struct {
 
 	lastID  atomic.Uint64
 	pending *transit.Table[uint64]
+	// questions are those of our own followers.
+	questions *forwarded
 }
 
 func newUplink(id tree.Link, url string, cancel context.CancelFunc) *uplink {
-	return &uplink{id: id, url: url, cancel: cancel, pending: transit.NewTable[uint64](maxSubmits, submitTimeout)}
+	return &uplink{id: id, url: url, cancel: cancel, pending: transit.NewTable[uint64](maxSubmits, submitTimeout), questions: newForwarded()}
 }
 
 // An event is a downward message, or one of the following, for the Follower's goroutine.
@@ -77,12 +80,20 @@ func (u *uplink) run(ctx context.Context, d *dialler, g *genesis.Genesis, events
 		return nil
 	})
 	u.pending.Abandon()
+	u.questions.abandon()
 	post(closed{err})
 }
 
 func (u *uplink) send(message []byte) {
 	if !u.link.Send(message) {
 		u.link.Close()
+	}
+}
+
+// sendFork leaves out evidence that is too large for the link.
+func (u *uplink) sendFork(m *fork.Message) {
+	if message := encodeFork(m); len(message) <= maxUpward {
+		u.send(message)
 	}
 }
 

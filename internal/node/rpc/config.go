@@ -34,6 +34,8 @@ type Health struct {
 	Lane     chain.Validator
 	Voting   bool
 	Upstream string
+	// Fork is as in api.Status. The server sets it, from the replica.
+	Fork uint64
 }
 
 func (h *Health) current() bool { return h.CaughtUp && !h.Stale }

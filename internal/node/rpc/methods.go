@@ -19,6 +19,8 @@ type method struct {
 	cost int
 	// early says that it is answered before the node has caught up.
 	early bool
+	// forensic says that it is also answered while a fork halts the node, because the operators need it to choose a side.
+	forensic bool
 }
 
 var methods = map[string]method{
@@ -27,8 +29,8 @@ var methods = map[string]method{
 	api.MethodSend:        {serve: named((*call).send)},
 	api.MethodPayment:     {serve: named((*call).payment)},
 	api.MethodBalance:     {serve: named((*call).balance)},
-	api.MethodBlock:       {serve: named((*call).block), cost: 20},
-	api.MethodEvidence:    {serve: named((*call).evidence), cost: 20},
+	api.MethodBlock:       {serve: named((*call).block), cost: 20, forensic: true},
+	api.MethodEvidence:    {serve: named((*call).evidence), cost: 20, forensic: true},
 	api.MethodSubscribe:   {serve: named((*call).subscribe), cost: 20},
 	api.MethodUnsubscribe: {serve: named((*call).unsubscribe)},
 	api.MethodDiscover:    {serve: named((*call).discover), cost: 50, early: true},
@@ -56,7 +58,7 @@ func (c *call) status(*struct{}) *api.Error {
 	return c.reply(api.Status{
 		Role: c.server.Role, Lane: health.Lane, Voting: health.Voting, Upstream: health.Upstream, Reason: health.Reason,
 		Proposer: tips.Shown.Proposer(), NextProposer: tips.Shown.Next, Slot: tips.Shown.Slot,
-		Locked: tips.Locked.Position(), Final: tips.Final.Position(), Oldest: tips.Oldest,
+		Locked: tips.Locked.Position(), Final: tips.Final.Position(), Oldest: tips.Oldest, Fork: health.Fork,
 		AsOf: api.AsOf{Position: tips.Shown.Position(), Stale: !health.current()},
 	})
 }
@@ -64,7 +66,9 @@ func (c *call) status(*struct{}) *api.Error {
 func (c *call) evidence(*struct{}) *api.Error {
 	// A read node may have to ask its upstream.
 	return c.detach(defaultWait, func(context.Context) *api.Error {
-		return c.reply(api.EvidenceList{Evidence: c.server.Node.Evidence(), AsOf: c.server.asOf(&c.health)})
+		return c.reply(api.EvidenceList{
+			Evidence: c.server.Node.Evidence(), Forks: c.server.Replica.Forks().Evidence(), AsOf: c.server.asOf(&c.health),
+		})
 	})
 }
 

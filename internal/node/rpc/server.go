@@ -62,7 +62,7 @@ func Serve(ctx context.Context, listener net.Listener, c Config) error {
 }
 
 func newServer(ctx context.Context, c Config) *server {
-	c.Limits = c.Limits.withDefaults()
+	c.Limits, c.Node = c.Limits.withDefaults(), haltingNode{c.Node, c.Replica.Forks()}
 	if c.Log == nil {
 		c.Log = slog.New(slog.DiscardHandler)
 	}
@@ -125,6 +125,8 @@ func (s *server) routes() http.Handler {
 
 func (s *server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
 	switch health := s.Node.Health(); {
+	case health.Fork != 0:
+		http.Error(w, health.Reason, http.StatusServiceUnavailable)
 	case !health.CaughtUp:
 		http.Error(w, "catching up: "+health.Reason, http.StatusServiceUnavailable)
 	case health.Stale:

@@ -29,13 +29,15 @@ type network struct {
 	members []*member
 	peers   []string
 	nonce   uint64
+	// forksSettled is the setting of the validators that start from now on.
+	forksSettled uint64
 }
 
 type member struct {
 	*client.Conn
-	dir    string
-	cancel context.CancelFunc
-	ended  chan error
+	dir, url string
+	cancel   context.CancelFunc
+	ended    chan error
 }
 
 func must[T any](value T, err error) T {
@@ -73,7 +75,7 @@ func newNetworkIn(t *testing.T, dir string, size int) *network {
 func (n *network) config(v int) Config {
 	return Config{
 		Settings: daemon.Settings{
-			Genesis: n.Genesis, Data: n.members[v].dir, Listener: listen(),
+			Genesis: n.Genesis, Data: n.members[v].dir, Listener: listen(), ForksSettledThrough: n.forksSettled,
 			Log: slog.New(slog.NewTextHandler(n.t.Output(), nil)).With("validator", v),
 		},
 		Key: n.ValidatorKeys[v], PeerListen: n.peers[v], Peers: n.peers, Forgetful: consensus.DefaultForgetful(len(n.peers)),
@@ -88,7 +90,7 @@ func (n *network) start(v int) {
 		ended <- Run(ctx, config)
 		close(ended)
 	}()
-	m.cancel, m.ended = cancel, ended
+	m.cancel, m.ended, m.url = cancel, ended, "http://"+config.Listener.Addr().String()
 	m.Conn = must(client.Dial(n.t.Context(), "ws://"+config.Listener.Addr().String()))
 }
 

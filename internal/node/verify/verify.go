@@ -93,6 +93,8 @@ func falsehood(err error) error {
 type replay struct {
 	ledger *ledger.Ledger
 	parent *chain.Partial
+	// ancestors covers the partial blocks before the parent.
+	ancestors chain.Accumulator
 	// roots holds the state roots that no header has signed yet, by block.
 	roots   map[uint64]chain.Hash
 	summary Summary
@@ -134,6 +136,9 @@ func sameReceipt(a, b chain.Receipt) bool {
 func (r *replay) checkPlace(w *chain.Whole) error {
 	if err := w.Follows(&r.parent.Header); err != nil {
 		return err
+	}
+	if r.ancestors = r.ancestors.With(r.parent.Hash); w.Ancestors != r.ancestors.Root() {
+		return fmt.Errorf("partial block %d signs false ancestors", w.Seq)
 	}
 	if w.StateBlock > r.parent.StateBlock {
 		if w.StateRoot != r.roots[w.StateBlock] {

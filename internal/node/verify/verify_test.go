@@ -46,6 +46,7 @@ func TestItCatchesWhatEveryValidatorSigned(t *testing.T) {
 	for want, edit := range map[string]func(*chain.Whole){
 		"bad signature in a sub-block": func(w *chain.Whole) { w.SubBlocks[0].Payments[1].Signature[0]++ },
 		"another chain":                func(w *chain.Whole) { w.SubBlocks[0].Chain[0]++ },
+		"false ancestors":              func(w *chain.Whole) { w.Ancestors[0]++ },
 		"false state root":             func(w *chain.Whole) { w.StateRoot[0]++ },
 		"its receipts root":            func(w *chain.Whole) { w.SubBlocks[0].Payments = w.SubBlocks[0].Payments[:1] },
 		"or late":                      func(w *chain.Whole) { w.SubBlocks[0].LastSlot-- },

@@ -17,7 +17,7 @@ import (
 
 // ErrDetached means that a partial block or certificate does not connect to the
 // chain. An honest relay can cause it; the cure is to follow again from Cursor.
-// Every other error of this package means that the sender lied.
+// Every other error of this package but replica.ErrFork means that the sender lied.
 var ErrDetached = errors.New("it does not connect to this chain")
 
 // maxRival bounds a rival branch. Real ones are a few partial blocks long, since
@@ -71,7 +71,7 @@ func (c *Chooser) Frame(frame *chain.Frame) error {
 // Certificate takes a certificate for a partial block that Frame was given.
 func (c *Chooser) Certificate(certificate *chain.Certificate) error {
 	if certificate.Seq <= c.replica.Locked().Header.Seq {
-		return nil
+		return c.replica.Forks().CheckAnchor(chain.Anchor{Certificate: certificate})
 	}
 	if err := c.network.VerifyCertificate(certificate); err != nil {
 		return err

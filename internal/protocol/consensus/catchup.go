@@ -27,10 +27,13 @@ const (
 	// maxUncertified bounds the partial blocks held while waiting for their certificate.
 	maxUncertified  = 2 * maxHistoryRun
 	maxSnapshotSize = 1 << 31
+	// complaintInterval is the least time between two log lines about snapshots that we cannot load.
+	complaintInterval = 10 * time.Second
 )
 
 // catchUp fetches what is already locked. It trusts no peer: history counts
-// only with a certificate, and a snapshot only with a certified state root.
+// only with a certificate, and a snapshot only with a certified state root
+// and a proof that it descends from our own last lock.
 type catchUp struct {
 	// goal is a seq that a peer had locked at goalAt.
 	goal   uint64
@@ -56,6 +59,8 @@ type catchUp struct {
 	uncertified               []*chain.Whole
 	snapshotSeq, snapshotSize uint64
 	snapshot                  []byte
+	// complainAt is when we may next log that we refused a snapshot.
+	complainAt time.Duration
 }
 
 // fetchHistory asks a peer for history if we have been behind for too long.
@@ -121,6 +126,7 @@ func (c *Core) nearestSource() (source chain.Validator, ok bool) {
 
 func (c *Core) ask(want wantHistory) {
 	c.catchUp.asking, c.catchUp.next, c.catchUp.askedAt = true, want.seq, c.now.Steady
+	want.locked = c.locked().Seq
 	c.Host.Send(c.catchUp.source, want.encode())
 }
 
@@ -193,6 +199,13 @@ func (c *Core) takeHistory(certificate *chain.Certificate) {
 
 // applyHistory makes a run of partial blocks, the last of them certified, our locked chain.
 func (c *Core) applyHistory(run []*chain.Whole, certificate *chain.Certificate) error {
+	anchor := chain.Anchor{Certificate: certificate}
+	for _, whole := range run {
+		anchor.Headers = append(anchor.Headers, whole.Header)
+	}
+	if err := c.Replica.Forks().CheckAnchor(anchor); err != nil {
+		return err
+	}
 	for len(run) > 0 && (run[0].Seq <= c.locked().Seq || c.holds(run[0].Seq, run[0].Hash)) {
 		run = run[1:]
 	}
@@ -217,8 +230,8 @@ func (c *Core) applyHistory(run []*chain.Whole, certificate *chain.Certificate) 
 	c.revoke(run[0].Seq-1, certificate.Term)
 	for _, b := range branch {
 		b.executed = c.Replica.Execute(c.Replica.Head(), b.whole.Slot, b.whole.Unexecuted())
-		if b.executed.Header.Receipts != b.whole.Receipts {
-			panic(fmt.Sprintf("consensus: our ledger disagrees with certified partial block %d", b.whole.Seq))
+		if own := &b.executed.Header; own.Receipts != b.whole.Receipts || own.Ancestors != b.whole.Ancestors {
+			panic(fmt.Sprintf("consensus: our chain disagrees with certified partial block %d", b.whole.Seq))
 		}
 		b.executed.Header = b.whole.Header
 		c.extend(b)
@@ -248,8 +261,10 @@ func (c *Core) onSnapshotChunk(from chain.Validator, chunk *snapshotChunk) {
 	}
 	var err error
 	switch u.snapshot = append(u.snapshot, chunk.data...); {
+	case chunk.proof == nil && c.locked().Seq > 0:
+		err = replica.ErrUnprovenSnapshot
 	case uint64(len(u.snapshot)) >= u.snapshotSize:
-		err = c.restore(u.snapshot)
+		err = c.restore(u.snapshot, chunk.proof)
 	case len(chunk.data) < chunkSize:
 		err = fmt.Errorf("%w: it comes in crumbs", replica.ErrFalseSnapshot)
 	default:
@@ -259,6 +274,10 @@ func (c *Core) onSnapshotChunk(from chain.Validator, chunk *snapshotChunk) {
 	if errors.Is(err, replica.ErrFalseSnapshot) { // an old one is no lie: we may have moved on
 		c.Reject(from, err)
 	}
+	if (errors.Is(err, replica.ErrUnprovenSnapshot) || errors.Is(err, replica.ErrFork)) && c.now.Steady >= u.complainAt {
+		u.complainAt = c.now.Steady + complaintInterval
+		c.Log.Warn("not loading a snapshot", "error", err, "peer", from, "snapshot", chunk.seq, "locked", c.locked().Seq)
+	}
 	if err != nil {
 		c.giveUpSource()
 	}
@@ -266,9 +285,9 @@ func (c *Core) onSnapshotChunk(from chain.Validator, chunk *snapshotChunk) {
 }
 
 // restore jumps to a snapshot, which must lie beyond all that our log may have promised.
-func (c *Core) restore(snapshot []byte) error {
+func (c *Core) restore(snapshot []byte, proof *chain.Ancestor) error {
 	locked, head := c.locked().Seq, c.head().Seq
-	if err := c.Replica.RestoreBeyond(head, snapshot); err != nil {
+	if err := c.Replica.RestoreBeyond(head, snapshot, proof); err != nil {
 		return err
 	}
 	for seq := locked + 1; seq <= head; seq++ {

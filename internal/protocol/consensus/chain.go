@@ -46,6 +46,7 @@ func (c *Core) build(parent built, header chain.Header, subs []*chain.SubBlock) 
 	}
 	executed := c.Replica.Execute(parent.executed, header.Slot, whole.Unexecuted())
 	whole.Contents, whole.Count, whole.Receipts = whole.ContentsHash(), executed.Header.Count, executed.Header.Receipts
+	whole.Ancestors = executed.Header.Ancestors
 	executed.Header = whole.Header
 	return built{whole, executed}, nil
 }

@@ -78,6 +78,8 @@ type Core struct {
 	gossip   gossip
 	loads    loads
 	evidence evidence
+	forks    forkWatch
+	tiles    tileExchange
 	counts   Counts
 }
 
@@ -90,6 +92,8 @@ func New(config Config, now Time) (*Core, error) {
 		tally:  make(tally, config.Network.Size()),
 		rejoin: rejoin{bootedAt: now.Steady},
 		turn:   turn{progressAt: now.Steady},
+		forks:  forkWatch{replica: config.Replica, host: config.Host},
+		tiles:  tileExchange{replica: config.Replica, host: config.Host, asked: config.Self},
 	}
 	c.pool.Coming = config.Host.Verifying
 	c.roster.review(now, 0)
@@ -101,7 +105,7 @@ func (c *Core) SetTime(now Time) { c.now = now }
 
 // Receive handles a peer's message, which arrived at the given steady time.
 func (c *Core) Receive(from chain.Validator, message Message, arrived time.Duration) {
-	if c.shuns(from) {
+	if c.shuns(from) || c.forks.halted() {
 		return
 	}
 	switch m := message.(type) {
@@ -117,6 +121,14 @@ func (c *Core) Receive(from chain.Validator, message Message, arrived time.Durat
 		c.onHistory(from, m)
 	case *snapshotChunk:
 		c.onSnapshotChunk(from, m)
+	case *forkMessage:
+		if err := c.forks.hear(c.now.Steady, from, &c.roster.peers[from].credit, m); err != nil {
+			c.Reject(from, err)
+		}
+	case *wantTiles:
+		c.tiles.serve(c.now.Steady, from, &c.roster.peers[from].credit, m)
+	case *tiles:
+		c.disk.dirty = c.tiles.take(c.now.Steady, from, m) || c.disk.dirty
 	}
 }
 
@@ -127,12 +139,16 @@ func (c *Core) Disconnected(peer chain.Validator) { c.roster.disconnect(peer) }
 // The driver calls it after each batch of other calls, and by the steady time that it returns.
 func (c *Core) Advance() (wake time.Duration) {
 	c.review()
+	if next := c.forks.announce(c.now.Steady, c.roster); c.forks.halted() {
+		return next
+	}
 	wake = c.takeAnswer()
 	c.findFence()
 	c.drainInbox()
 	c.rotate()
 	wake = min(wake, c.now.Steady+pollInterval, c.cutLane(), c.propose())
 	c.fetchHistory()
+	c.tiles.ask(c.now.Steady, c.roster)
 	wake = min(wake, c.serveHistory())
 	c.commit()
 	c.tellPeers()

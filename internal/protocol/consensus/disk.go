@@ -52,7 +52,7 @@ func (c *Core) Unsynced() (Ticket, bool) { return c.disk.ticket, len(c.disk.wait
 
 // Synced releases what waited for the ticket and those before it.
 func (c *Core) Synced(ticket Ticket) {
-	for len(c.disk.waiting) > 0 && c.disk.waiting[0].ticket <= ticket {
+	for len(c.disk.waiting) > 0 && c.disk.waiting[0].ticket <= ticket && !c.forks.halted() {
 		done := c.disk.waiting[0]
 		c.disk.waiting = c.disk.waiting[1:]
 		c.disk.durable = done.promises

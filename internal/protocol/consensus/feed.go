@@ -116,19 +116,28 @@ func (c *Core) turnsAway(asker *feed, from uint64) bool {
 }
 
 // firstAnswer opens a feed, or returns part of a snapshot if that is much nearer or all we have.
+// A snapshot comes without a proof only if we have no history for the asker either. The asker then logs that.
 func (c *Core) firstAnswer(f *feed, want *wantHistory) []byte {
 	seq, size, ok := c.Replica.Snapshot()
-	if want.offset == 0 && (!ok || seq < want.seq || seq-want.seq < snapshotGap) {
+	chunk := snapshotChunk{seq: seq, size: uint64(size), offset: want.offset}
+	if want.offset > 0 && want.seq != seq {
+		chunk.seq, chunk.size = want.seq, maxSnapshotSize // the one before; the asker knows its size
+	}
+	if want.locked > 0 {
+		chunk.proof, _ = c.Replica.Ancestry().Prove(want.locked, chunk.seq)
+	}
+	unproven := want.locked > 0 && chunk.proof == nil
+	if want.offset == 0 && (!ok || seq < want.seq || seq-want.seq < snapshotGap || unproven) {
 		if answer := c.nextAnswer(f, want.seq); answer != nil {
 			return answer
 		}
 	}
-	chunk := snapshotChunk{seq: seq, size: uint64(size), offset: want.offset}
 	if ok && seq >= want.seq && want.offset < maxSnapshotSize {
-		if want.offset > 0 && want.seq != seq {
-			chunk.seq, chunk.size = want.seq, maxSnapshotSize // the one before; the asker knows its size
+		limit := chunkSize
+		if unproven {
+			limit = 1 // the asker will not use it
 		}
-		chunk.data = c.Replica.SnapshotChunk(chunk.seq, int(want.offset), chunkSize)
+		chunk.data = c.Replica.SnapshotChunk(chunk.seq, int(want.offset), limit)
 	}
 	if len(chunk.data) == 0 {
 		return encodeHistory(nil, nil)

@@ -11,6 +11,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/raftlog"
+	"kestrel/internal/state/ancestry"
 	"kestrel/internal/state/store"
 )
 
@@ -110,6 +111,7 @@ func (h hostile) place(truth raftlog.Place) raftlog.Place {
 // append continues the victim's chain from any of its partial blocks.
 func (h hostile) append(victim *node) {
 	parent := *victim.partials[rapid.IntRange(0, len(victim.partials)-1).Draw(h.t, "parent")]
+	ancestors := victim.ancestorsOf(parent.Seq)
 	m := raftlog.Message{Term: h.term(victim), Place: raftlog.PlaceOf(&parent.Header)}
 	if rapid.Bool().Draw(h.t, "elsewhere") {
 		m.Place = h.place(victim.log.Last())
@@ -125,11 +127,23 @@ func (h hostile) append(victim *node) {
 		whole.Term, whole.Index, whole.Slot = m.Term, m.Place.Index+1+uint64(i), chain.Slot(h.near(uint64(whole.Slot), "slot"))
 		whole.Closes = whole.Part == chain.PartialsPerBlock || rapid.Bool().Draw(h.t, "closes")
 		whole.Next = chain.Validator(rapid.IntRange(0, 3).Draw(h.t, "next"))
+		ancestors = ancestors.With(parent.Hash)
+		whole.Ancestors = ancestors.Root()
 		h.commitTo(whole, nil)
 		m.Entries = append(m.Entries, h.entry(whole))
 		parent = whole.Partial
 	}
 	h.tell([]*node{victim}, encodeRaft(&m))
+}
+
+// ancestorsOf returns the accumulator over the partial blocks before one that is locked or in the tail.
+func (n *node) ancestorsOf(seq uint64) chain.Accumulator {
+	edge, _ := n.Replica.Ancestry().EdgeAt(n.locked().Seq)
+	ancestors := edge.Accumulator()
+	for _, partial := range n.partials[:seq-n.locked().Seq] {
+		ancestors = ancestors.With(partial.Hash)
+	}
+	return ancestors
 }
 
 func (h hostile) reply(victim *node) {
@@ -169,6 +183,8 @@ func (h hostile) request(victim *node) {
 		(&wantBodies{refs: []chain.Ref{{Lane: chain.Validator(seq % 128), Mark: chain.Mark{Epoch: 1, Number: offset}}}}).encode(),
 		(&snapshotChunk{seq: seq, size: offset + 1, offset: offset, data: []byte{1}}).encode(),
 		encodeHistory(victim.readHistory(seq)),
+		(&wantHistory{seq: seq, offset: offset, locked: h.near(victim.locked().Seq, "locked")}).encode(),
+		(&wantTiles{TileID: ancestry.TileID{Tier: uint8(offset % 8), Index: seq}}).encode(),
 	}
 	h.tell([]*node{victim}, messages[rapid.IntRange(0, len(messages)-1).Draw(h.t, "request")])
 }

@@ -39,7 +39,7 @@ type ownLane struct {
 }
 
 func (c *Core) acceptUntil() time.Duration {
-	if c.own.lane == nil || c.turn.leaving || !c.roster.hasMajority() {
+	if c.own.lane == nil || c.turn.leaving || c.forks.halted() || !c.roster.hasMajority() {
 		return 0
 	}
 	return c.lockDate() + acceptFor - c.roster.doubt

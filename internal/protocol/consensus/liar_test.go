@@ -59,7 +59,9 @@ func (l *liar) draft(subs ...*chain.SubBlock) *chain.Whole {
 	for _, sub := range subs {
 		whole.Refs, whole.Marks[sub.Lane] = append(whole.Refs, sub.Ref()), sub.Mark
 	}
-	l.commitTo(whole, l.Replica.Execute(l.Replica.Head(), whole.Slot, whole.Unexecuted()).Receipts)
+	executed := l.Replica.Execute(l.Replica.Head(), whole.Slot, whole.Unexecuted())
+	whole.Ancestors = executed.Header.Ancestors
+	l.commitTo(whole, executed.Receipts)
 	return whole
 }
 
@@ -176,6 +178,7 @@ var falsePartials = map[string]func(*liar) *chain.Whole{
 	"false marks":       edited(func(w *chain.Whole) { w.Marks[0].Epoch = 1 << 60 }),
 	"too few marks":     edited(func(w *chain.Whole) { w.Marks = w.Marks[:1] }),
 	"false state root":  edited(func(w *chain.Whole) { w.StateBlock, w.StateRoot = w.StateBlock+1, chain.Hash{1} }),
+	"false ancestors":   edited(func(w *chain.Whole) { w.Ancestors[0]++ }),
 	"state root edited": edited(func(w *chain.Whole) { w.StateRoot = chain.Hash{1} }),
 	"false parent":      edited(func(w *chain.Whole) { w.Parent = chain.Hash{1} }),
 	"gap in the seq":    edited(func(w *chain.Whole) { w.Seq++ }),

@@ -18,6 +18,9 @@ const (
 	kindWantHistory
 	kindHistory
 	kindSnapshotChunk
+	kindFork
+	kindWantTiles
+	kindTiles
 
 	FirstFreeKind = 0x80
 )
@@ -49,6 +52,12 @@ func Decode(network *chain.Network, from chain.Validator, data []byte) (Message,
 		m = new(history)
 	case kindSnapshotChunk:
 		m = new(snapshotChunk)
+	case kindFork:
+		m = new(forkMessage)
+	case kindWantTiles:
+		m = new(wantTiles)
+	case kindTiles:
+		m = new(tiles)
 	default:
 		return nil, nil, fmt.Errorf("%w: unknown kind of message", chain.ErrMalformed)
 	}
@@ -141,16 +150,18 @@ func (m *wantBodies) Read(d *chain.Decoder) {
 type wantHistory struct {
 	unchecked
 	seq, offset uint64
+	// locked is the asker's latest lock, which a snapshot must be shown to extend.
+	locked uint64
 	// onward says that the feed has arrived up to seq, and need not go back to it.
 	onward bool
 }
 
 func (m *wantHistory) encode() []byte {
-	return chain.AppendBool(appendNumbers([]byte{kindWantHistory}, m.seq, m.offset), m.onward)
+	return chain.AppendBool(appendNumbers([]byte{kindWantHistory}, m.seq, m.offset, m.locked), m.onward)
 }
 
 func (m *wantHistory) Read(d *chain.Decoder) {
-	m.seq, m.offset, m.onward = d.Uint64(), d.Uint64(), d.Bool()
+	m.seq, m.offset, m.locked, m.onward = d.Uint64(), d.Uint64(), d.Uint64(), d.Bool()
 }
 
 // history is a run of locked partial blocks, with a certificate for the last if the sender has one.
@@ -215,15 +226,27 @@ func (m *history) check(network *chain.Network, _ chain.Validator) error {
 type snapshotChunk struct {
 	unchecked
 	seq, size, offset uint64
-	data              []byte
+	// proof shows what the snapshot's chain has at the asker's lock, or is nil if the sender cannot.
+	// Each chunk has its own, because the asker may lock more while it waits.
+	proof *chain.Ancestor
+	data  []byte
 }
 
 func (m *snapshotChunk) encode() []byte {
-	return append(appendNumbers([]byte{kindSnapshotChunk}, m.seq, m.size, m.offset), m.data...)
+	b := chain.AppendBool(appendNumbers([]byte{kindSnapshotChunk}, m.seq, m.size, m.offset), m.proof != nil)
+	if m.proof != nil {
+		b = m.proof.Append(b)
+	}
+	return append(b, m.data...)
 }
 
 func (m *snapshotChunk) Read(d *chain.Decoder) {
-	m.seq, m.size, m.offset, m.data = d.Uint64(), d.Uint64(), d.Uint64(), d.Rest()
+	m.seq, m.size, m.offset = d.Uint64(), d.Uint64(), d.Uint64()
+	if d.Bool() {
+		m.proof = new(chain.Ancestor)
+		m.proof.Read(d)
+	}
+	m.data = d.Rest()
 	d.Require(m.size <= maxSnapshotSize && m.offset < m.size && len(m.data) > 0, "a chunk outside its snapshot")
 }
 

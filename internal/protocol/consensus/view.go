@@ -55,7 +55,7 @@ type Counts struct {
 // View returns the core's present view.
 func (c *Core) View() View {
 	view := View{
-		Voting: c.caughtUp(), AcceptUntil: c.acceptUntil(), Hurry: len(c.inbox) > 0 || c.aboutToPropose(),
+		Voting: c.caughtUp() && !c.forks.halted(), AcceptUntil: c.acceptUntil(), Hurry: len(c.inbox) > 0 || c.aboutToPropose(),
 		Awaited: c.nextParked(), Workload: c.loads.shared, Lapsed: c.lapsed(), Term: c.log.Term(), Peers: c.roster.alive - 1, Counts: c.counts,
 	}
 	for v, p := range c.roster.others() {

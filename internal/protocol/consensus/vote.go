@@ -75,7 +75,11 @@ func (c *Core) onVote(voter chain.Validator, vote signedBallot) {
 		return
 	}
 	c.compareVotes(voter, vote)
-	if vote.Seq <= c.locked().Seq || !c.holds(vote.Seq, vote.Hash) {
+	if vote.Seq <= c.locked().Seq {
+		c.forks.checkVotes(c.tally, c.Network.Quorum(), vote.Ballot)
+		return
+	}
+	if !c.holds(vote.Seq, vote.Hash) {
 		return
 	}
 	if voter != c.Self && c.rejoin.done {

@@ -79,7 +79,11 @@ func (c *Checkpoint) Save() error {
 	if err != nil {
 		return err
 	}
-	content, size := encodeSnapshot(&anchor, c.image)
+	ancestors, ok := v.ancestry.EdgeAt(c.closing.Seq)
+	if !ok {
+		return r.damaged(fmt.Errorf("the hashes before partial block %d are missing", c.closing.Seq))
+	}
+	content, size := encodeSnapshot(&anchor, &ancestors, c.image)
 	return r.saveSnapshot(c.closing.Seq, content, size)
 }
 

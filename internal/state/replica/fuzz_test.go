@@ -55,7 +55,7 @@ func FuzzRestore(f *testing.F) {
 	f.Add(leader.LatestSnapshot())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		node := network.NewNode(replica.Options{})
-		if err := node.Restore(data); (err == nil) != (node.Head().Header.Hash == want.Hash) {
+		if err := node.Restore(data, nil); (err == nil) != (node.Head().Header.Hash == want.Hash) {
 			t.Fatalf("Restore returned %v at partial block %d", err, node.Head().Header.Seq)
 		}
 	})

@@ -103,10 +103,14 @@ func (g *Gap) Want() (seq uint64, hash chain.Hash, ok bool) {
 }
 
 // Add stores the wanted partial block, which the caller has verified.
-// If that completes a block, it returns the Mend for the writer.
+// If that completes a block, it returns the Mend for the writer. It fails with ErrFork
+// if the gap has led down to the older history, and does not end in the same partial block.
 func (g *Gap) Add(p *Piece) (*Mend, error) {
 	if p.Hash != g.want.Hash {
 		panic(fmt.Sprintf("replica: partial block %d is not the one that the gap wants", p.Seq))
+	}
+	if err := g.checkJoin(p); err != nil {
+		return nil, err
 	}
 	frame := &chain.Frame{Header: p.Header, Receipts: p.Receipts}
 	var rows []store.Change
@@ -130,6 +134,37 @@ func (g *Gap) Add(p *Piece) (*Mend, error) {
 		return nil, nil
 	}
 	return g.finishBlock(p.Before)
+}
+
+// checkJoin compares a piece's parent with the header that the replica locked at that seq before it jumped, if any.
+// The jump proved the two equal, unless the majority that certified the snapshot signed false ancestors.
+func (g *Gap) checkJoin(p *Piece) error {
+	r := g.replica
+	v := r.published.Load()
+	older, err := load[chain.Header](r, store.Headers, p.Seq-1)
+	if older == nil || older.Hash == p.Parent {
+		return err
+	}
+	theirs := chain.LockProof{
+		Ancestor: chain.Ancestor{Seq: older.Seq, Hash: p.Parent}, Anchor: chain.Anchor{Headers: []chain.Header{p.Header}, Certificate: p.Certificate},
+	}
+	if p.Certificate == nil {
+		above, ok := r.forks.proveByHeaders(v, p.Seq+1)
+		if !ok {
+			return ErrFork
+		}
+		theirs.Headers, theirs.Certificate = append(theirs.Headers, above.Headers...), above.Certificate
+	}
+	return r.forks.conflict(g.proveOlder(older), &theirs)
+}
+
+// proveOlder returns the proof of the last lock before a jump, or nil if that lock came from a snapshot itself.
+func (g *Gap) proveOlder(older *chain.Header) *chain.LockProof {
+	certificate := g.replica.Certificate(older.Seq)
+	if certificate == nil {
+		return nil
+	}
+	return &chain.LockProof{Ancestor: chain.Ancestor{Seq: older.Seq, Hash: older.Hash}, Anchor: chain.Anchor{Certificate: certificate}}
 }
 
 func (g *Gap) write(rows ...store.Change) error {

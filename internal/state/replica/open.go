@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kestrel/chain"
+	"kestrel/internal/state/ancestry"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/ledger"
 	"kestrel/internal/state/store"
@@ -24,8 +25,11 @@ func Open(g *genesis.Genesis, s *store.Store, o Options) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
+	if r.ancestry, err = ancestry.Open(s, o.hashesKept()); err != nil {
+		return nil, err
+	}
 	r.draft.history, r.indexed = stored.history, stored.indexed
-	if err := cmp.Or(r.loadTransferLists(), r.loadCheckpoint()); err != nil {
+	if err := cmp.Or(r.forks.load(r), r.loadTransferLists(), r.loadCheckpoint()); err != nil {
 		return nil, err
 	}
 	if err := r.replay(stored.locked); err != nil {
@@ -37,6 +41,14 @@ func Open(g *genesis.Genesis, s *store.Store, o Options) (*Replica, error) {
 	}
 	r.saveProgress() // the replay may have put one from halfway
 	return r, nil
+}
+
+// hashesKept returns how many hashes of partial blocks are kept, or 0 for all.
+func (o *Options) hashesKept() uint64 {
+	if o.Retain == 0 {
+		return 0
+	}
+	return cmp.Or(o.RetainHashes, 90*PartialsPerDay)
 }
 
 // loadCheckpoint starts from the latest checkpoint that the rows have reached, or from the genesis.
@@ -53,7 +65,7 @@ func (r *Replica) loadCheckpoint() error {
 	}
 	seq, size, ok := r.Snapshot()
 	if !ok {
-		r.startAt(ledger.New(r.genesis.Opening), backlog{base: r.genesis.Network.Origin().Header, roots: map[uint64]chain.Hash{}})
+		r.startAt(ledger.New(r.genesis.Opening), backlog{base: r.genesis.Network.Origin().Header, roots: map[uint64]chain.Hash{}}, new(snapshot))
 		return nil
 	}
 	data, err := r.store.ReadCheckpoint(seq, 0, size)
@@ -68,14 +80,17 @@ func (r *Replica) loadCheckpoint() error {
 	if err != nil {
 		return r.damaged(err)
 	}
-	r.startAt(restored, backlog)
+	r.startAt(restored, backlog, s)
 	return nil
 }
 
-// startAt makes a ledger's block the whole chain in memory.
-func (r *Replica) startAt(l *ledger.Ledger, b backlog) {
+// startAt makes a ledger's block the whole chain in memory. At the genesis, the snapshot is empty.
+func (r *Replica) startAt(l *ledger.Ledger, b backlog, from *snapshot) {
 	v := &r.draft
-	v.entries = []entry{{Executed: &Executed{Frame: chain.Frame{Header: b.base}, layer: l.Base()}}}
+	r.ancestry.Start(from.ancestors)
+	r.ancestry.Append(b.base.Hash)
+	v.lockAnchor = from.anchor
+	v.entries = []entry{{Executed: &Executed{Frame: chain.Frame{Header: b.base}, layer: l.Base(), ancestors: from.ancestors.Accumulator()}}}
 	v.final, v.locked, v.shown, v.term = b.base.Seq, b.base.Seq, b.base.Seq, b.base.Term
 	r.backlog, r.checkpoints.captured = b, nil
 	r.ledgerMu.Lock()

@@ -15,8 +15,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/state/ancestry"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/ledger"
 	"kestrel/internal/state/store"
@@ -39,6 +41,11 @@ type Options struct {
 	CheckpointEvery, CheckpointPhase uint64
 	// Retain is the least number of final blocks kept as history. 0 keeps all.
 	Retain uint64
+	// RetainHashes is how many of the latest partial blocks' hashes outlast the history (default: 90 days' worth).
+	// It is how long a peer can have been away for this node to prove a snapshot to it.
+	RetainHashes uint64
+	// ForksSettledThrough is a seq. The operators have dealt with all forks up to it, so those no longer halt the node.
+	ForksSettledThrough uint64
 	// LazyRoots computes a state root only when a proof or a checkpoint needs it.
 	LazyRoots bool
 }
@@ -48,13 +55,20 @@ const (
 	recentFrames = 15
 	// keptRevoked is how many revoked partial blocks are kept, to list their receipts.
 	keptRevoked = 32
+	// PartialsPerDay is how many partial blocks a healthy chain makes in a day.
+	PartialsPerDay = uint64(24 * time.Hour / chain.PartialInterval)
 )
 
 // An Executed is a partial block with the ledger that it leads to. Once adopted, it must not change.
 type Executed struct {
 	chain.Frame
 	layer *ledger.Layer
+	// ancestors covers the partial blocks before this one.
+	ancestors chain.Accumulator
 }
+
+// lineage returns the ancestors of a child of this partial block.
+func (e *Executed) lineage() chain.Accumulator { return e.ancestors.With(e.Header.Hash) }
 
 // A Replica is a node's copy of the chain.
 type Replica struct {
@@ -70,6 +84,8 @@ type Replica struct {
 	ledgerMu sync.RWMutex
 	ledger   *ledger.Ledger
 
+	ancestry    *ancestry.Log
+	forks       Forks
 	backlog     backlog
 	indexed     uint64 // see progress
 	lists       transferLists
@@ -97,13 +113,19 @@ func (r *Replica) At(seq uint64) *Executed {
 	return r.draft.entry(seq).Executed
 }
 
+// Ancestry returns the hashes of the locked chain.
+func (r *Replica) Ancestry() *ancestry.Tree { return &r.published.Load().ancestry }
+
+// AncestryLog is for fetching the hashes that a snapshot skipped. It is the writer's.
+func (r *Replica) AncestryLog() *ancestry.Log { return r.ancestry }
+
 // Execute runs payments on top of parent, which is Final or descends from it, adopted or
 // not. It keeps the receipts and overwrites their outcomes, and changes nothing else.
-// Of the header it sets only Count and Receipts: the caller stores the whole one
+// Of the header it sets only Ancestors, Count and Receipts: the caller stores the whole one
 // in the result before adopting it. It is the writer's.
 func (r *Replica) Execute(parent *Executed, slot chain.Slot, receipts []chain.Receipt) *Executed {
-	executed := &Executed{layer: r.ledger.Execute(parent.layer, slot, receipts)}
-	executed.Receipts = receipts
+	executed := &Executed{layer: r.ledger.Execute(parent.layer, slot, receipts), ancestors: parent.lineage()}
+	executed.Receipts, executed.Header.Ancestors = receipts, executed.ancestors.Root()
 	executed.Header.Count, executed.Header.Receipts = uint32(len(receipts)), chain.ReceiptsRoot(receipts)
 	return executed
 }
@@ -115,11 +137,15 @@ func (r *Replica) Verify(parent *Executed, frame *chain.Frame) (*Executed, error
 	if err := frame.Header.Follows(&parent.Header); err != nil {
 		return nil, err
 	}
+	ancestors := parent.lineage()
+	if frame.Header.Ancestors != ancestors.Root() {
+		return nil, fmt.Errorf("%w: partial block %d has other ancestors", chain.ErrLink, frame.Header.Seq)
+	}
 	layer, err := r.ledger.Verify(parent.layer, frame.Header.Slot, frame.Receipts)
 	if err != nil {
 		return nil, fmt.Errorf("partial block %d: %w", frame.Header.Seq, err)
 	}
-	return &Executed{Frame: *frame, layer: layer}, nil
+	return &Executed{Frame: *frame, layer: layer, ancestors: ancestors}, nil
 }
 
 // Adopt makes a child of Head the head. Readers see it after Show. It is the writer's.
@@ -204,12 +230,15 @@ func (r *Replica) Lock(c *chain.Certificate) {
 func (r *Replica) lock(c *chain.Certificate) {
 	v := &r.draft
 	for seq := v.locked + 1; seq <= c.Seq; seq++ {
-		if executed := r.At(seq); executed.Header.Closes {
+		executed := r.At(seq)
+		r.ancestry.Append(executed.Header.Hash)
+		if executed.Header.Closes {
 			v.final = seq
 			r.backlog.unmerged = append(r.backlog.unmerged, executed)
 		}
 	}
 	v.locked, v.entry(c.Seq).certificate = c.Seq, c
+	v.lockAnchor = chain.Anchor{Headers: []chain.Header{v.entry(c.Seq).Header}, Certificate: c}
 	v.show(c.Seq)
 	v.entries = slices.Delete(v.entries, 0, max(int(v.final-v.first())-recentFrames, 0))
 	r.publish()
@@ -222,7 +251,7 @@ func (r *Replica) lock(c *chain.Certificate) {
 func (r *Replica) publish() {
 	v := r.draft
 	v.entries, v.revoked, v.history = slices.Clone(v.entries), slices.Clone(v.revoked), slices.Clone(v.history)
-	v.changed = make(chan struct{})
+	v.ancestry, v.changed = r.ancestry.Tree(), make(chan struct{})
 	if old := r.published.Swap(&v); old != nil {
 		close(old.changed)
 	}

@@ -186,11 +186,11 @@ func TestEveryAlteredSnapshotIsRejected(t *testing.T) {
 		}
 		altered := slices.Clone(snapshot)
 		altered[i] ^= 1
-		if err := node.Restore(altered); !errors.Is(err, replica.ErrFalseSnapshot) || node.Head().Header.Seq != 0 {
+		if err := node.Restore(altered, nil); !errors.Is(err, replica.ErrFalseSnapshot) || node.Head().Header.Seq != 0 {
 			t.Fatalf("with byte %d of %d changed: %v", i, len(snapshot), err)
 		}
 	}
-	if err := node.Restore(snapshot); err != nil {
+	if err := node.Restore(snapshot, nil); err != nil {
 		t.Fatal(err)
 	}
 	node.Follow(leader)
@@ -210,7 +210,7 @@ func TestLateRootsAreKnownAfterARestartAndASnapshot(t *testing.T) {
 	leader.LockAt(8)
 	grow(network, leader, 4)
 	node := network.NewNode(replica.Options{})
-	if err := node.Restore(leader.LatestSnapshot()); err != nil {
+	if err := node.RestoreFrom(leader); err != nil {
 		t.Fatal(err)
 	}
 	node.Settle()
@@ -372,7 +372,7 @@ func TestALostFinalEventIsAGap(t *testing.T) {
 	cursor = steps[slices.IndexFunc(steps, func(s replica.Step) bool { return s.Type == api.EventLocked })].Cursor
 	grow(network, source, 4)
 	restored := network.NewNode(replica.Options{})
-	if err := restored.Restore(source.LatestSnapshot()); err != nil {
+	if err := restored.RestoreFrom(source); err != nil {
 		t.Fatal(err)
 	}
 	restored.Follow(source)

@@ -5,30 +5,29 @@ import (
 	"io"
 
 	"kestrel/chain"
+	"kestrel/internal/state/ancestry"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/ledger"
 	"kestrel/internal/state/store"
 )
 
-const (
-	snapshotVersion = 1
-	// maxSnapshotHeaders bounds how long after its block a snapshot's root was certified.
-	maxSnapshotHeaders = 1 << 16
-)
+const snapshotVersion = 2
 
 // A snapshot is the ledger at the end of a final block, with the proof that it is.
 type snapshot struct {
 	// The anchor starts with the block's closing header, and passes the one that signs its root.
 	anchor chain.Anchor
-	image  []byte
+	// ancestors is the edge of the tree whose root is the closing header's Ancestors.
+	ancestors ancestry.Edge
+	image     []byte
 }
 
-func encodeSnapshot(anchor *chain.Anchor, image *ledger.Image) (content store.Content, size int) {
+func encodeSnapshot(anchor *chain.Anchor, ancestors *ancestry.Edge, image *ledger.Image) (content store.Content, size int) {
 	b := chain.AppendCount([]byte{snapshotVersion}, len(anchor.Headers))
 	for i := range anchor.Headers {
 		b = anchor.Headers[i].Append(b)
 	}
-	b = anchor.Certificate.Append(b)
+	b = ancestors.Append(anchor.Certificate.Append(b))
 	return func(w io.Writer) error {
 		if _, err := w.Write(b); err != nil {
 			return err
@@ -40,14 +39,30 @@ func encodeSnapshot(anchor *chain.Anchor, image *ledger.Image) (content store.Co
 // Read reads what encodeSnapshot wrote, except for the inside of the image.
 func (s *snapshot) Read(d *chain.Decoder) {
 	d.Require(d.Uint8() == snapshotVersion, "unknown version of snapshot")
-	s.anchor.Headers = make([]chain.Header, d.Count(maxSnapshotHeaders, chain.HeaderSize))
+	s.anchor.Headers = make([]chain.Header, d.Count(chain.MaxAnchorHeaders, chain.HeaderSize))
 	for i := range s.anchor.Headers {
 		s.anchor.Headers[i].Read(d)
 	}
 	d.Require(len(s.anchor.Headers) > 0 && s.closing().Closes, "a snapshot of no whole block")
 	s.anchor.Certificate = new(chain.Certificate)
 	s.anchor.Certificate.Read(d)
+	if len(s.anchor.Headers) > 0 {
+		s.ancestors = ancestry.ReadEdge(d, s.closing().Seq)
+	}
 	s.image = d.Rest()
+}
+
+// SnapshotSeq returns the seq at which a snapshot claims to be, given its first few hundred bytes or more.
+func SnapshotSeq(start []byte) (seq uint64, ok bool) {
+	const header = 1 + 4 // after the version and the count
+	if len(start) < header+chain.HeaderSize {
+		return 0, false
+	}
+	closing, err := chain.Decode[chain.Header](start[header:][:chain.HeaderSize])
+	if err != nil {
+		return 0, false
+	}
+	return closing.Seq, true
 }
 
 func (s *snapshot) closing() *chain.Header { return &s.anchor.Headers[0] }
@@ -56,6 +71,9 @@ func (s *snapshot) closing() *chain.Header { return &s.anchor.Headers[0] }
 func (s *snapshot) verify(g *genesis.Genesis) (*ledger.Ledger, backlog, error) {
 	if _, err := s.anchor.Verify(g.Network); err != nil {
 		return nil, backlog{}, err
+	}
+	if s.ancestors.Accumulator().Root() != s.closing().Ancestors {
+		return nil, backlog{}, fmt.Errorf("%w: the ancestors are not the certified ones", chain.ErrProof)
 	}
 	// These headers also bring the roots of the blocks just before, which a validator
 	// needs to check the next headers, and can no longer compute.

@@ -82,7 +82,7 @@ func TestNoncesAndReceiptsOutliveRestartsAndSnapshots(t *testing.T) {
 	}
 
 	newcomer := network.NewNode(replica.Options{})
-	if err := newcomer.Restore(node.LatestSnapshot()); err != nil {
+	if err := newcomer.RestoreFrom(node); err != nil {
 		t.Fatal(err)
 	}
 	expectAccount(t, newcomer, 0, 6, 1, true)

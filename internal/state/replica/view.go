@@ -1,6 +1,9 @@
 package replica
 
-import "kestrel/chain"
+import (
+	"kestrel/chain"
+	"kestrel/internal/state/ancestry"
+)
 
 // A view is the chain at one moment. A published view never changes, and
 // neither does a locked partial block on the disk, so readers need no lock.
@@ -15,7 +18,11 @@ type view struct {
 	term    chain.Term
 	revoked []revokedFrame // the oldest first
 	history history
-	changed chan struct{}
+	// lockAnchor leads from the locked partial block to a certificate, unless that is the origin.
+	lockAnchor chain.Anchor
+	// ancestry has the hashes up to the locked partial block's. It is set when the view is published.
+	ancestry ancestry.Tree
+	changed  chan struct{}
 }
 
 type entry struct {

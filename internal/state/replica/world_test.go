@@ -140,11 +140,11 @@ func (w *world) follow(t *rapid.T) {
 }
 
 func (w *world) restore(t *rapid.T) {
-	m, snapshot := w.pick(t), w.pick(t).LatestSnapshot()
-	if snapshot == nil {
+	m, source := w.pick(t), w.pick(t)
+	if source.LatestSnapshot() == nil {
 		return
 	}
-	if err := m.Restore(snapshot); err == nil {
+	if err := m.RestoreFrom(source.Node); err == nil {
 		m.known, m.proposing, m.lossy = max(m.known, m.Head().Header.Term), false, true
 		m.Settle()
 	} else if !errors.Is(err, replica.ErrOldSnapshot) {

@@ -25,6 +25,10 @@ const (
 	// Transfers says where each final transfer was settled, by name. TransferLists lists those names block by block.
 	Transfers
 	TransferLists
+	// Ancestry holds the Merkle tree over the hashes of the locked partial blocks, in tiles.
+	Ancestry
+	// Forks holds conflicting certificates.
+	Forks
 )
 
 // A Key names a row: by its number, or in a few tables by a name alone.

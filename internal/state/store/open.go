@@ -16,7 +16,7 @@ import (
 )
 
 // formatVersion rises with every change that an older version could misread.
-const formatVersion = 1
+const formatVersion = 2
 
 // What a data folder holds.
 const (

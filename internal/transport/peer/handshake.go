@@ -19,7 +19,7 @@ import (
 )
 
 // version changes whenever validators of two builds could misread each other.
-const version = 3
+const version = 4
 
 // dialRoundTrips counts those of TCP, TLS and the hello.
 const dialRoundTrips = 3

@@ -51,6 +51,8 @@ export interface Status {
   locked: Position;
   final: Position;
   oldest: number;
+  /** Set if the node has halted, to the seq at which it holds two conflicting certificates. */
+  fork?: number;
   as_of: AsOf;
 }
 
@@ -108,6 +110,7 @@ export interface Header extends Position {
   index: number;
   next: number;
   parent: Hex;
+  ancestors: Hex;
   contents: Hex;
   count: number;
   receipts: Hex;

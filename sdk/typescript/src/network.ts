@@ -29,7 +29,7 @@ export class Network {
 
 export function headerHash(h: Header): Hex {
   const place = join(u64(h.seq), u64(h.block), u8(h.part), flag(h.closes), u64(h.slot), u64(h.term), u64(h.index));
-  const links = join(u8(h.next), bytes32(h.parent), bytes32(h.contents));
+  const links = join(u8(h.next), bytes32(h.parent), bytes32(h.ancestors), bytes32(h.contents));
   const roots = join(u32(h.count), bytes32(h.receipts), u64(h.state_block), bytes32(h.state_root));
   return toHex(hash(Tag.header, place, links, roots));
 }

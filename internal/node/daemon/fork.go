@@ -1,0 +1,25 @@
+package daemon
+
+import (
+	"context"
+	"time"
+
+	"kestrel/internal/wait"
+)
+
+// forkReminder is how often a halted node repeats why, so that any recent part of its log tells.
+const forkReminder = time.Minute
+
+// reportFork logs the fork that halts the node, if there ever is one, until the context ends.
+func (d *Daemon) reportFork(ctx context.Context) {
+	select {
+	case <-d.Replica.Forks().Halted():
+	case <-ctx.Done():
+		return
+	}
+	for more := true; more; more = wait.For(ctx, forkReminder) {
+		fork := d.Replica.Forks().Open()
+		d.settings.Log.Error("the chain has forked, and this node has halted; see 'A fork' in the runbook",
+			"seq", fork.Seq(), "first", fork.First.Hash, "second", fork.Second.Hash, "locked", d.Replica.Tips().Locked.Seq)
+	}
+}

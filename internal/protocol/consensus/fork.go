@@ -1,0 +1,70 @@
+package consensus
+
+import (
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/fork"
+	"kestrel/internal/state/replica"
+)
+
+// announceInterval is how often a validator tells every other what it has locked, or the evidence that halted it.
+const announceInterval = time.Second
+
+// forkMessage carries a message of package fork.
+type forkMessage struct {
+	unchecked
+	fork.Message
+}
+
+func encodeFork(m *fork.Message) []byte { return m.Append([]byte{kindFork}) }
+
+// A forkWatch compares this validator's locked chain with those of the others.
+type forkWatch struct {
+	replica *replica.Replica
+	host    Host
+
+	announceAt time.Duration
+	// What the last announcement was made for: so many live validators, and whether we had halted.
+	alive     int
+	wasHalted bool
+}
+
+// halted reports whether the validator holds evidence of a fork. It then does nothing but announce that.
+func (w *forkWatch) halted() bool { return w.replica.Forks().Open() != nil }
+
+// announce tells all peers when it is due, and at once when one has come back or we have halted.
+// It returns when to call again.
+func (w *forkWatch) announce(now time.Duration, r *roster) (wake time.Duration) {
+	halted := w.halted()
+	if now >= w.announceAt || r.alive > w.alive || halted != w.wasHalted {
+		w.announceAt = now + announceInterval
+		message := encodeFork(fork.Announce(w.replica))
+		for v := range r.others() {
+			w.host.Send(v, message)
+		}
+	}
+	w.alive, w.wasHalted = r.alive, halted
+	return w.announceAt
+}
+
+// hear handles a peer's message, and fails if the peer lied.
+func (w *forkWatch) hear(now time.Duration, from chain.Validator, sender *credit, m *forkMessage) error {
+	if sender.paidUpAt > now+servedBurst {
+		return nil // it will be announced again
+	}
+	reply, err := fork.Receive(w.replica, &m.Message)
+	if reply != nil {
+		w.host.Send(from, sender.charge(now, encodeFork(reply)))
+	}
+	return err
+}
+
+// checkVotes looks for a majority on a ballot that contradicts our locked chain.
+func (w *forkWatch) checkVotes(votes tally, quorum int, ballot chain.Ballot) {
+	var room [chain.MaxValidators]chain.Vote
+	if agreeing := votes.count(ballot, room[:0]); len(agreeing) >= quorum && w.replica.Forks().Contradicts(ballot.Seq, ballot.Hash) {
+		certificate := &chain.Certificate{Ballot: ballot, Votes: append([]chain.Vote{}, agreeing...)}
+		_ = w.replica.Forks().CheckAnchor(chain.Anchor{Certificate: certificate}) // with a false vote, it proves nothing
+	}
+}
