@@ -43,4 +43,8 @@ The first plan for recovery was to empty the losing nodes and nothing else. That
 could halt the repaired network by sending it again. Naming the losing hash would not do either, since the losing side's certificates give new evidence at each of its seqs.
 Hence the setting `forks-settled-through`, a seq beyond both sides. It is a stopgap: it needs every operator to edit a file, and it is blind to a second fork until that has passed the seq.
 
+The new messages changed the simulator's random draws, and one seed in 6,000 then halted for good, on an older defect. A validator refused any snapshot that was not beyond its
+head, so that it would not drop entries that it had voted for. If its peers had pruned the history below that snapshot, and the chain needed its vote, no newer snapshot ever came.
+It now asks for the history after a snapshot that it already holds in its tail, and loads one that overrules its tail.
+
 Clients do not yet act on evidence. A halted node refuses them, and a side that never meets the other cannot know.

@@ -95,8 +95,8 @@ func (f *Follower) load(from *uplink, piece *chunk) error {
 	}
 	if locked := f.progress().Locked; piece.offset == 0 && locked > 0 {
 		// The stream has ended, so our lock stays where it is until the snapshot is loaded.
-		if seq, ok := replica.SnapshotSeq(piece.data); ok && seq > locked {
-			f.download.awaited = &wantAncestor{seq: locked, descendant: seq}
+		if at, ok := replica.SnapshotPosition(piece.data); ok && at.Seq > locked {
+			f.download.awaited = &wantAncestor{seq: locked, descendant: at.Seq}
 			from.send(f.download.awaited.encode())
 		}
 	}

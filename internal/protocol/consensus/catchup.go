@@ -259,8 +259,15 @@ func (c *Core) onSnapshotChunk(from chain.Validator, chunk *snapshotChunk) {
 	if chunk.offset == 0 {
 		u.snapshotSeq, u.snapshotSize = chunk.seq, chunk.size
 	}
+	u.snapshot = append(u.snapshot, chunk.data...)
 	var err error
-	switch u.snapshot = append(u.snapshot, chunk.data...); {
+	switch at, ok := replica.SnapshotPosition(u.snapshot); {
+	case ok && c.holds(at.Seq, at.Hash):
+		// Loading it would drop the rest of our tail, which our votes may have helped to commit.
+		// We need only the history after it, and a source never prunes that.
+		u.snapshot, u.uncertified = nil, nil
+		c.ask(wantHistory{seq: at.Seq + 1})
+		return
 	case chunk.proof == nil && c.locked().Seq > 0:
 		err = replica.ErrUnprovenSnapshot
 	case uint64(len(u.snapshot)) >= u.snapshotSize:
@@ -284,10 +291,11 @@ func (c *Core) onSnapshotChunk(from chain.Validator, chunk *snapshotChunk) {
 	c.endRequest()
 }
 
-// restore jumps to a snapshot, which must lie beyond all that our log may have promised.
+// restore jumps to a snapshot whose partial block we do not hold. So each
+// entry of our tail is either covered by the snapshot, or can never be committed.
 func (c *Core) restore(snapshot []byte, proof *chain.Ancestor) error {
 	locked, head := c.locked().Seq, c.head().Seq
-	if err := c.Replica.RestoreBeyond(head, snapshot, proof); err != nil {
+	if err := c.Replica.Restore(snapshot, proof); err != nil {
 		return err
 	}
 	for seq := locked + 1; seq <= head; seq++ {

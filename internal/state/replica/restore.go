@@ -23,11 +23,6 @@ var (
 // The proof must show the replica's latest locked partial block as an ancestor of the
 // snapshot's block. It may be nil only if the replica has locked nothing.
 func (r *Replica) Restore(data []byte, proof *chain.Ancestor) error {
-	return r.RestoreBeyond(r.draft.locked, data, proof)
-}
-
-// RestoreBeyond is like Restore, but refuses a snapshot that does not lie beyond seq.
-func (r *Replica) RestoreBeyond(seq uint64, data []byte, proof *chain.Ancestor) error {
 	s, err := chain.Decode[snapshot](data)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrFalseSnapshot, err)
@@ -38,7 +33,7 @@ func (r *Replica) RestoreBeyond(seq uint64, data []byte, proof *chain.Ancestor) 
 		return err
 	case err != nil:
 		return fmt.Errorf("%w: %w", ErrFalseSnapshot, err)
-	case closing.Seq <= max(seq, r.draft.locked):
+	case closing.Seq <= r.draft.locked:
 		return ErrOldSnapshot
 	case r.draft.locked > 0 && (proof == nil || proof.Seq != r.draft.locked):
 		return ErrUnprovenSnapshot

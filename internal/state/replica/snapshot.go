@@ -52,17 +52,17 @@ func (s *snapshot) Read(d *chain.Decoder) {
 	s.image = d.Rest()
 }
 
-// SnapshotSeq returns the seq at which a snapshot claims to be, given its first few hundred bytes or more.
-func SnapshotSeq(start []byte) (seq uint64, ok bool) {
+// SnapshotPosition returns the partial block at which a snapshot claims to be, given its first few hundred bytes or more.
+func SnapshotPosition(start []byte) (at chain.Position, ok bool) {
 	const header = 1 + 4 // after the version and the count
 	if len(start) < header+chain.HeaderSize {
-		return 0, false
+		return at, false
 	}
 	closing, err := chain.Decode[chain.Header](start[header:][:chain.HeaderSize])
 	if err != nil {
-		return 0, false
+		return at, false
 	}
-	return closing.Seq, true
+	return closing.Position(), true
 }
 
 func (s *snapshot) closing() *chain.Header { return &s.anchor.Headers[0] }
