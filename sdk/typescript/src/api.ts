@@ -103,6 +103,17 @@ export interface ProvenReceipt extends Receipt {
   proof: ReceiptProof;
 }
 
+/** A step of `Client.track` which says that the purchase is not paid after all. It may yet be paid again. */
+export interface Revocation {
+  level: "revoked";
+  id: Hex;
+  /** The provisional receipt that has been taken back. */
+  revoked: ProvenReceipt;
+}
+
+/** One step of a tracked purchase. */
+export type Progress = ProvenReceipt | Revocation;
+
 export interface Header extends Position {
   closes: boolean;
   slot: number;
@@ -167,6 +178,10 @@ export interface Payment {
   acceptance?: Acceptance;
   receipt?: Receipt;
   proof?: ReceiptProof;
+  /** Comes with a provisional receipt. Pass it in the next question, at any node, to hear of a revocation. */
+  cursor?: string;
+  /** The receipt that came with the question's cursor has been taken back. */
+  revoked?: boolean;
   as_of: AsOf;
 }
 
@@ -199,7 +214,7 @@ export interface SubscribeParams {
   cursor?: string;
   /** Or start at this partial block. With neither: after the latest final block. */
   from_seq?: number;
-  /** Keep the receipts that any of these pays or is paid by. */
+  /** Keep the receipts that any of these pays or is paid by. An empty list keeps none. */
   accounts?: string[];
   /** Or keep those of one share of all payees. */
   share?: { index: number; of: number };

@@ -7,6 +7,7 @@ import type {
   ChainEvent,
   Hex,
   Level,
+  Progress,
   ProvenReceipt,
   Purchase,
   Status,
@@ -21,15 +22,14 @@ import { parseAddress } from "./money.js";
 import type { Network } from "./network.js";
 import { type Link, Nodes } from "./nodes.js";
 import { verifyBalance } from "./proof.js";
-import { SLOT_MS, checkPayer, purchaseId } from "./purchase.js";
+import { checkPayer, purchaseId } from "./purchase.js";
 import { Pursuit } from "./pursuit.js";
+import { Timekeeper } from "./timekeeper.js";
 import { Tour } from "./tour.js";
 
 /** How long a node may hold a query for a position or a proof. */
 const BRIEFLY_MS = 1500;
 const LONGEST_LIFETIME_MS = 60_000;
-/** Below this, a difference between our clock and the chain's may be just the delay. */
-const TOLERATED_SKEW_MS = 2000;
 
 export interface Config {
   /** Validators or read nodes, the nearest first. */
@@ -70,34 +70,48 @@ export interface LevelOptions extends Options {
 export class Client {
   readonly network: Network;
   readonly #nodes: Nodes;
-  /** The chain's clock less ours, if ours is clearly wrong. */
-  readonly #skewMs: number;
+  readonly #timekeeper: Timekeeper;
   /** The latest seq that the client has reported at each level. */
   readonly #seen: Record<Level, number> = { provisional: 0, locked: 0, final: 0 };
 
-  private constructor(nodes: Nodes, { network, status }: Link) {
+  private constructor(nodes: Nodes, { network }: Link) {
     this.#nodes = nodes;
     this.network = network;
-    const skew = status.slot * SLOT_MS - Date.now();
-    // The genesis has no time, and a stale node's is old.
-    this.#skewMs = status.as_of.seq > 0 && !status.as_of.stale && Math.abs(skew) > TOLERATED_SKEW_MS ? skew : 0;
+    this.#timekeeper = new Timekeeper(nodes);
   }
 
   /** Returns a client once one of the nodes has answered. */
   static async connect({ urls, chainId, patienceMs = 1500 }: Config): Promise<Client> {
     if (urls.length === 0) throw new MalformedError("a client needs the URL of at least one node");
     const nodes = new Nodes([...urls], patienceMs, chainId === undefined ? undefined : toHex(bytes32(chainId)));
-    return new Client(nodes, await nodes.first());
+    const client = new Client(nodes, await nodes.first());
+    await client.#timekeeper.start();
+    return client;
   }
 
   /** Ends every connection and operation. */
   close(): void {
     this.#nodes.close();
+    this.#timekeeper.stop();
+  }
+
+  /**
+   * Returns the chain's time, by which purchases expire, in milliseconds since 1970. It may be minutes from any wall clock.
+   *
+   * It asks a current node, unless one has answered in the last two seconds. If there is none in reach, it
+   * counts on from the last answer. If there has never been an answer, it keeps asking until the signal aborts,
+   * and then throws a NoTimeError.
+   */
+  time({ signal }: Options = {}): Promise<number> {
+    return this.#timekeeper.time(signal);
   }
 
   /**
    * Starts a purchase's lifetime. It sends nothing. A wallet that may crash saves
    * the result as JSON before it pays, and pays that again when it comes back.
+   *
+   * The expiry follows the chain's time, which the client keeps in the background. It throws a NoTimeError if no
+   * current node has ever answered. A browser cannot tell how long it has slept, so there, await `time` first.
    */
   prepare({ payer, payee, amount, reference, lifetimeMs = 10_000 }: Order): Purchase {
     if (!(lifetimeMs > 0 && lifetimeMs < LONGEST_LIFETIME_MS)) {
@@ -109,7 +123,7 @@ export class Client {
       payee: parseAddress(payee),
       amount: typeof amount === "bigint" ? `${amount}` : amount,
       reference: reference || bytesToHex(randomBytes(10)),
-      expiry: Math.ceil((this.#now() + lifetimeMs) / 1000),
+      expiry: Math.ceil((this.#timekeeper.now() + lifetimeMs) / 1000),
       salt: toHex(randomBytes(8)),
     };
     purchaseId(purchase); // It checks every field.
@@ -130,13 +144,17 @@ export class Client {
     return this.#reach(this.#paying(key, purchase, signal), level);
   }
 
-  /** Is `pay` for a till that shows progress: it yields a receipt at each higher level that it sees. */
-  async *track(key: Key, purchase: Purchase, { signal }: Options = {}): AsyncGenerator<ProvenReceipt, void> {
-    const pursuit = this.#paying(key, purchase, signal);
-    for (let level = LEVELS[0]; level;) {
-      const receipt = await this.#reach(pursuit, level);
-      level = LEVELS[rank(receipt.level) + 1];
-      yield receipt;
+  /**
+   * Is `pay` for a till that shows progress: it yields a receipt at each higher level that it sees.
+   *
+   * If a provisional receipt is taken back, it yields a step with the level "revoked" as soon as a node reports that,
+   * and before anything that contradicts the receipt. The till must then stop showing the purchase as paid.
+   * It goes on paying, so what follows is a new receipt at any level, or one of the errors of `pay`.
+   */
+  async *track(key: Key, purchase: Purchase, { signal }: Options = {}): AsyncGenerator<Progress, void> {
+    for await (const step of this.#paying(key, purchase, signal).track()) {
+      if (step.level !== "revoked") this.#saw(step.level, step.seq);
+      yield step;
     }
   }
 
@@ -183,17 +201,13 @@ export class Client {
     return tour.read((link) => tour.call(link, "kestrel_block", params, BRIEFLY_MS));
   }
 
-  #now(): number {
-    return Date.now() + this.#skewMs;
-  }
-
   #paying(key: Key, purchase: Purchase, signal: AbortSignal | undefined): Pursuit {
     if (purchase.chain_id !== this.network.chainId) {
       throw new WrongChainError(`the purchase is for chain ${purchase.chain_id}`);
     }
     checkPayer(purchase, key);
     // A copy, because a change between two sends would make a second purchase.
-    const wallet = { key, purchase: { ...purchase }, now: () => this.#now() };
+    const wallet = { key, purchase: { ...purchase } };
     return new Pursuit(new Tour(this.#nodes, signal), purchaseId(purchase), wallet);
   }
 

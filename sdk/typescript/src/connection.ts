@@ -4,6 +4,8 @@ import { ConnectionError, RpcError } from "./errors.js";
 
 /** A browser cannot slow a socket down. Past this, the connection is dropped, and the cursor fetches the rest. */
 const MOST_UNREAD_EVENTS = 1024;
+/** Long enough for the event loop to read the socket once more. */
+const LAST_LOOK_MS = 10;
 
 interface Message {
   id?: number | null;
@@ -27,6 +29,8 @@ export class Connection {
   readonly #waiters = new Map<number | "open" | "event", Waiter>();
   readonly #events: NodeEvent[] = [];
   #lastId = 0;
+  /** How many calls have been answered. */
+  #answered = 0;
 
   constructor(readonly url: string) {
     this.#socket = new WebSocket(url.replace(/^http/, "ws"));
@@ -69,10 +73,21 @@ export class Connection {
     this.close(new ConnectionError(`${this.url}: ${why}`));
   }
 
-  /** A connection that stays silent for too long is dropped: it may never work again. */
+  /**
+   * A connection that stays silent for too long is dropped: it may never work again. But if this process was busy,
+   * the answer may lie unread in the socket, behind many others. So once the patience is over, the wait goes on
+   * while each look at the socket brings answers, until as many have come as there were calls open at that time.
+   */
   #wait(name: number | "open" | "event", patienceMs: number): Promise<unknown> {
     if (this.failure) return Promise.reject(this.failure);
-    const timer = setTimeout(() => this.#drop("the node fell silent"), patienceMs);
+    const lookAgain = (callsMade: number) => {
+      const before = this.#answered;
+      timer = setTimeout(() => {
+        if (before < this.#answered && this.#answered < callsMade) lookAgain(callsMade);
+        else this.#drop("the node fell silent");
+      }, LAST_LOOK_MS);
+    };
+    let timer = setTimeout(() => lookAgain(this.#lastId), patienceMs);
     return new Promise((resolve, reject) => this.#waiters.set(name, { resolve, reject })).finally(() => {
       clearTimeout(timer);
       this.#waiters.delete(name);
@@ -94,10 +109,10 @@ export class Connection {
       this.#waiters.get("event")?.resolve(undefined);
     } else if (typeof id !== "number") {
       this.#drop(error?.message ?? "an answer has no id");
-    } else if (error) {
-      this.#waiters.get(id)?.reject(new RpcError(error));
     } else {
-      this.#waiters.get(id)?.resolve(result);
+      this.#answered++;
+      if (error) this.#waiters.get(id)?.reject(new RpcError(error));
+      else this.#waiters.get(id)?.resolve(result);
     }
   }
 }

@@ -37,6 +37,12 @@ export class StaleError extends KestrelError {
   override message = "the node is not current";
 }
 
+/** No current node has told the client the chain's time yet, so it cannot set an expiry. */
+export class NoTimeError extends KestrelError {
+  override name = "NoTimeError";
+  override message = "no current node has told the chain's time";
+}
+
 /** A node knows no such account. Its balance is zero, but absence has no proof. */
 export class NoAccountError extends KestrelError {
   override name = "NoAccountError";

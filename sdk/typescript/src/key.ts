@@ -1,4 +1,5 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
+import { signer } from "#platform";
 import type { Address, Hex } from "./api.js";
 import { Tag, bytes32, hash, toHex } from "./bytes.js";
 
@@ -7,10 +8,12 @@ export class Key {
   readonly publicKey: Hex;
   readonly address: Address;
   readonly #seed: Uint8Array;
+  readonly #sign: (digest: Uint8Array) => Uint8Array;
 
   private constructor(seed: Uint8Array) {
     const publicKey = ed25519.getPublicKey(seed);
     this.#seed = seed;
+    this.#sign = signer(seed);
     this.publicKey = toHex(publicKey);
     this.address = toHex(hash(Tag.address, publicKey).slice(-20));
   }
@@ -30,6 +33,6 @@ export class Key {
   }
 
   sign(digest: Uint8Array): Uint8Array {
-    return ed25519.sign(digest, this.#seed);
+    return this.#sign(digest);
   }
 }

@@ -42,10 +42,23 @@ export function voteDigest(network: Network, ballot: Ballot): Uint8Array {
   return hash(Tag.vote, bytes32(network.chainId), u64(ballot.term), u64(ballot.seq), bytes32(ballot.hash));
 }
 
+/**
+ * The signatures that were lately found good, the oldest first. All receipts of a block come with the same
+ * few, and checking one takes over a millisecond, which is many times the rest of a receipt's proof.
+ */
+const goodSignatures = new Set<string>();
+const MOST_GOOD_SIGNATURES = 4096;
+
 function signedBy(network: Network, validator: number, digest: Uint8Array, signature: Hex): boolean {
   const key = Number.isInteger(validator) && network.genesis.validators[validator];
+  if (!key || typeof signature !== "string") return false;
+  const claim = `${key} ${toHex(digest)} ${signature}`;
+  if (goodSignatures.has(claim)) return true;
   // These are the validators' own rules. Stricter ones could refuse a certificate that locked the chain.
-  return !!key && ed25519.verify(bytes64(signature), digest, bytes32(key), { zip215: true });
+  if (!ed25519.verify(bytes64(signature), digest, bytes32(key), { zip215: true })) return false;
+  if (goodSignatures.add(claim).size > MOST_GOOD_SIGNATURES)
+    goodSignatures.delete(goodSignatures.values().next().value!);
+  return true;
 }
 
 function verifyCertificate(network: Network, certificate: Certificate): void {

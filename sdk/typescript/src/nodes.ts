@@ -1,4 +1,5 @@
 import type { Genesis, Hex, Status } from "./api.js";
+import { ChainClock, readDeviceClocks } from "./clock.js";
 import { Connection } from "./connection.js";
 import { ClosedError, ConnectionError, WrongChainError } from "./errors.js";
 import { Network } from "./network.js";
@@ -16,6 +17,8 @@ export class Nodes {
   /** The index of the node that new operations start at. */
   preferred = 0;
   closed = false;
+  /** Every status from a current node sets it. */
+  readonly clock = new ChainClock();
 
   readonly #shared = new Map<number, Promise<Link>>();
   readonly #connections = new Set<Connection>();
@@ -83,6 +86,7 @@ export class Nodes {
     this.#connections.add(connection);
     try {
       await connection.opened(this.patienceMs);
+      const asked = readDeviceClocks();
       const [{ genesis }, status] = await Promise.all([
         connection.call<{ genesis: Genesis }>("kestrel_network", {}, this.patienceMs),
         connection.call<Status>("kestrel_status", {}, this.patienceMs),
@@ -91,11 +95,18 @@ export class Nodes {
       if (this.chainId && network.chainId !== this.chainId) {
         throw new WrongChainError(`${connection.url} serves chain ${network.chainId}, not ${this.chainId}`);
       }
+      this.clock.set(status, asked);
       return { connection, network, status };
     } catch (failure) {
       connection.close();
       throw failure;
     }
+  }
+
+  /** Sets the clock by one node. It returns false if that node is not current. */
+  async askTime({ connection }: Link): Promise<boolean> {
+    const asked = readDeviceClocks();
+    return this.clock.set(await connection.call<Status>("kestrel_status", {}, this.patienceMs), asked);
   }
 
   close(): void {

@@ -1,4 +1,4 @@
-import type { Acceptance, Block, Hex, Level, Payment, ProvenReceipt, Purchase } from "./api.js";
+import type { Acceptance, Block, Hex, Level, Payment, Progress, ProvenReceipt, Purchase, Revocation } from "./api.js";
 import {
   DeclinedError,
   ExpiredError,
@@ -9,12 +9,13 @@ import {
   UndecidedError,
 } from "./errors.js";
 import type { Key } from "./key.js";
-import { rank } from "./level.js";
+import { LEVELS, rank } from "./level.js";
 import { type Network, verifyAnchor } from "./network.js";
 import type { Link } from "./nodes.js";
 import { verifyReceipt } from "./proof.js";
 import { lastSlot, signPayment } from "./purchase.js";
 import type { Tour } from "./tour.js";
+import { abortable } from "./wait.js";
 
 /** How long a node is asked to hold a question. A paused one is only noticed afterwards. */
 const HOLD_MS = 500;
@@ -23,7 +24,14 @@ const HOLD_MS = 500;
 export interface Wallet {
   key: Key;
   purchase: Purchase;
-  now(): number;
+}
+
+/** A provisional receipt that `track` has yielded, and may have to take back. */
+interface Shown {
+  receipt: ProvenReceipt;
+  /** The hash of its partial block, and what a node needs to tell whether that still stands. */
+  hash: Hex;
+  cursor: string | undefined;
 }
 
 /** Follows one purchase to its end. */
@@ -32,6 +40,9 @@ export class Pursuit {
   #sent: Acceptance | undefined;
   /** The level of the receipt that stands, if any. */
   #executed: Level | undefined;
+  /** It came with the latest answer. */
+  #cursor: string | undefined;
+  #shown: Shown | undefined;
   /** The purchase's time is up, so there is no use in sending it. */
   #tooLate = false;
   /** A node has called the purchase expired, and none has contradicted it yet. */
@@ -47,23 +58,47 @@ export class Pursuit {
 
   /** Returns a paid receipt of the level or higher. */
   async reach(level: Level): Promise<ProvenReceipt> {
+    return (await this.#next(level)) as ProvenReceipt; // Nothing has been shown, so nothing can be revoked.
+  }
+
+  /** Yields a receipt at each higher level that it sees, and a revocation whenever one is taken back. */
+  async *track(): AsyncGenerator<Progress, void> {
+    for (let level = LEVELS[0]; level;) {
+      const step = await this.#next(level);
+      this.#shown =
+        step.level === "provisional"
+          ? { receipt: step, hash: step.proof.headers[0]!.hash, cursor: this.#cursor }
+          : undefined;
+      level = step.level === "revoked" ? LEVELS[0] : LEVELS[rank(step.level) + 1];
+      yield step;
+    }
+  }
+
+  /** Returns a paid receipt of the level or higher, or the revocation of the one on show. */
+  async #next(level: Level): Promise<Progress> {
     for (;;) {
-      const receipt = await this.#step(level).catch((failure) => this.#setBack(failure));
-      if (receipt?.outcome === "declined") {
-        if (receipt.level === "final") throw new DeclinedError(receipt);
+      const step = await this.#step(level).catch((failure) => this.#setBack(failure));
+      if (step?.level === "revoked") return step;
+      if (step?.outcome === "declined") {
+        if (step.level === "final") throw new DeclinedError(step);
         level = "final"; // Until then a revocation could turn it into a payment.
-      } else if (receipt && rank(receipt.level) >= rank(level)) {
-        return receipt;
+      } else if (step && rank(step.level) >= rank(level)) {
+        return step;
       }
     }
   }
 
   /** Sends the payment if one is called for, and asks once. */
-  async #step(level: Level): Promise<ProvenReceipt | undefined> {
+  async #step(level: Level): Promise<ProvenReceipt | Revocation | undefined> {
     const link = await this.tour.link();
     if (this.wallet && !this.#sent && !this.#executed && !this.#tooLate) await this.#send(link, this.wallet);
-    const question = { id: this.id, last_slot: this.#sent?.last_slot, wait: level, timeout_ms: HOLD_MS, proof: true };
-    const answer = await this.tour.call<Payment>(link, "kestrel_payment", question, HOLD_MS);
+    const answer = await this.#ask(link, level);
+    if (answer.id !== this.id) throw new KestrelError("the node answered about another purchase");
+    if (this.#shown && revokes(answer, this.#shown)) {
+      this.#executed = undefined;
+      return { level: "revoked", id: this.id, revoked: this.#shown.receipt };
+    }
+    this.#cursor = answer.cursor;
     const receipt = await this.#judge(link, answer);
     // A stale node answers at once, so asking it again would only spin.
     if (answer.as_of.stale && (!receipt || rank(receipt.level) < rank(level))) throw new StaleError();
@@ -71,7 +106,24 @@ export class Pursuit {
     return receipt;
   }
 
-  async #send(link: Link, { key, purchase, now }: Wallet): Promise<void> {
+  async #ask(link: Link, wait: Level): Promise<Payment> {
+    const { tour } = this;
+    // If no node is current, waiting at them, in place of pausing between laps, brings a revocation sooner.
+    const while_stale = this.#shown && tour.laps > 0 ? true : undefined;
+    const timeout_ms = while_stale ? Math.ceil(HOLD_MS / tour.nodes.count) : HOLD_MS;
+    const about = { id: this.id, last_slot: this.#sent?.last_slot, cursor: this.#shown?.cursor };
+    const began = performance.now();
+    const answer = await tour.call<Payment>(
+      link,
+      "kestrel_payment",
+      { ...about, wait, timeout_ms, while_stale, proof: true },
+      timeout_ms,
+    );
+    if (while_stale) tour.waitedMs += performance.now() - began;
+    return answer;
+  }
+
+  async #send(link: Link, { key, purchase }: Wallet): Promise<void> {
     // Any node forwards to any lane, so even a client with one URL can leave a bad lane.
     const lane = (link.status.lane + Math.floor(this.#detours / this.tour.nodes.count)) % link.network.size;
     const payment = signPayment(purchase, key, lane);
@@ -80,7 +132,10 @@ export class Pursuit {
     } catch (failure) {
       const expired = failure instanceof RpcError && failure.reason === "expired";
       if (!expired) throw failure;
-      if (purchase.expiry * 1000 - now() > 1000) throw new KestrelError("the lane's clock is ahead of ours");
+      // Ask for the time afresh, because ours is behind if the device has slept unnoticed.
+      await abortable(this.tour.nodes.askTime(link), this.tour.signal);
+      const now = this.tour.nodes.clock.now() ?? Infinity;
+      if (purchase.expiry * 1000 - now > 1000) throw new KestrelError("the lane's clock is ahead of the chain's");
       this.#tooLate = true; // An earlier send may have got in. Finality will tell.
     }
   }
@@ -134,6 +189,15 @@ export class Pursuit {
       this.#detours++;
     }
   }
+}
+
+/**
+ * Whether an answer takes back the receipt on show. A node says so itself, unless it has pruned the history
+ * that the cursor refers to. An answer that merely lacks the receipt may be from a node that is behind.
+ */
+function revokes({ revoked, state, proof }: Payment, shown: Shown): boolean {
+  const lockedIn = state === "locked" || state === "final" ? proof?.headers[0]?.hash : undefined;
+  return revoked === true || state === "expired" || (lockedIn !== undefined && lockedIn !== shown.hash);
 }
 
 /** Returns the answer's receipt at the level that its proof establishes. */

@@ -9,6 +9,8 @@ export class Tour {
   node: number;
   /** Those since the last success. */
   failures = 0;
+  /** The time spent waiting at stale nodes since the last pause. It counts towards the next. */
+  waitedMs = 0;
 
   constructor(
     readonly nodes: Nodes,
@@ -45,7 +47,10 @@ export class Tour {
     // A node that keeps saying "later" may be the only one with a problem.
     if (!later || this.failures % 3 === 0) this.node = this.nodes.passOver(this.node);
     let pause = later ? Math.min(refusal.retryAfterMs, LONGEST_HINT_MS) : 0;
-    if (pause <= 0 && (later || this.failures % this.nodes.count === 0)) pause = 25 << Math.min(this.laps, 4);
+    if (pause <= 0 && (later || this.failures % this.nodes.count === 0)) {
+      pause = (25 << Math.min(this.laps, 4)) - this.waitedMs;
+      this.waitedMs = 0;
+    }
     // The jitter keeps a crowd that was turned away together from returning together.
     if (pause > 0) await sleep(pause * (1 + Math.random() / 2), this.signal);
   }

@@ -74,6 +74,52 @@ test("a wallet that crashed pays its saved purchase once", patient, async (t) =>
   assert.equal((await second.provenBalance(shop)).balance, "105");
 });
 
+test("3,000 payments at once on one client all succeed", patient, async (t) => {
+  const [client, key, shop] = [await connect(t), devnet.key(0), sdk.Key.generate().address];
+  const purchases = Array.from({ length: 3000 }, () =>
+    client.prepare({ payer: key.address, payee: shop, amount: 1n, lifetimeMs: 45_000 }),
+  );
+  const began = performance.now();
+  const receipts = await Promise.all(
+    purchases.map((one) => client.pay(key, one, { signal: AbortSignal.timeout(45_000) })),
+  );
+  t.diagnostic(`they took ${Math.round(performance.now() - began)} ms`);
+  assert.deepEqual(
+    receipts.map((receipt) => receipt.id),
+    purchases.map(sdk.purchaseId),
+  );
+  assert.equal((await client.provenBalance(shop)).balance, "3000");
+});
+
+test("following no accounts shows nobody's receipts", patient, async (t) => {
+  const client = await connect(t);
+  const events = client.follow({ accounts: [] });
+  await events.next();
+  const { seq } = await client.pay(devnet.key(0), client.prepare(order(devnet.key(1).address, 1n)));
+  for await (const { type, position, receipts = [] } of events) {
+    assert.deepEqual(receipts, []);
+    if (type === "final" && position.seq >= seq) break;
+  }
+});
+
+test("a purchase that expired years before the chain began is expired", patient, async (t) => {
+  const client = await connect(t);
+  const ancient = { ...client.prepare(order(devnet.key(1).address, 1n)), expiry: 1_000_000_000 };
+  await assert.rejects(client.pay(devnet.key(0), ancient, { signal: AbortSignal.timeout(30_000) }), sdk.ExpiredError);
+});
+
+test("a wallet keeps paying while its clock is set back and forward", patient, async (t) => {
+  const [client, key, realNow] = [await connect(t), devnet.key(0), Date.now];
+  for (const errorMs of [-50_000, 90_000]) {
+    const wrong = t.mock.method(Date, "now", () => realNow() + errorMs);
+    const purchase = client.prepare(order(devnet.key(1).address, 1n));
+    const leftMs = purchase.expiry * 1000 - (await client.status()).slot * 500;
+    assert.ok(leftMs > 0 && leftMs < 60_000, `it has ${leftMs} ms to live`);
+    await client.pay(key, purchase);
+    wrong.mock.restore();
+  }
+});
+
 test("a shop sees and proves what Ethereum wallets pay", patient, async (t) => {
   const [client, shop] = [await connect(t), sdk.Key.generate().address];
   const events = client.follow({ accounts: [shop] });

@@ -6,6 +6,7 @@ import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
 import { RLP } from "@ethereumjs/rlp";
 import { secp256k1 } from "@noble/curves/secp256k1.js";
 import { keccak_256 } from "@noble/hashes/sha3.js";
@@ -41,6 +42,7 @@ export class Devnet {
   readonly folder = mkdtempSync(join(tmpdir(), "kestrel-sdk-"));
   validators: string[] = [];
   readers: string[] = [];
+  dashboard = "";
   ethereum = { eth_key: "", eth_chain_id: 0 };
   #program: Program | undefined;
 
@@ -51,11 +53,20 @@ export class Devnet {
     return program;
   }
 
-  async start(): Promise<void> {
-    const shape = ["--validators", "4", "--readers", "1", "--accounts", "100", "--dir", join(this.folder, "network")];
+  async start(size = 4): Promise<void> {
+    const shape = [
+      "--validators",
+      `${size}`,
+      "--readers",
+      "1",
+      "--accounts",
+      "100",
+      "--dir",
+      join(this.folder, "network"),
+    ];
     this.#program = new Program(this.build("cmd/kestrel"), "devnet", "--json", ...shape);
-    const { validators, readers, eth_key, eth_chain_id } = JSON.parse(await this.#program.line());
-    Object.assign(this, { validators, readers, ethereum: { eth_key, eth_chain_id } });
+    const { validators, readers, dashboard, eth_key, eth_chain_id } = JSON.parse(await this.#program.line());
+    Object.assign(this, { validators, readers, dashboard, ethereum: { eth_key, eth_chain_id } });
   }
 
   async stop(): Promise<void> {
@@ -85,6 +96,17 @@ export class Devnet {
     const { result, error } = await (await fetch(this.validators[0]!, { method: "POST", body })).json();
     if (error) throw new Error(error.message);
     return result;
+  }
+
+  /** Isolates the proposer and the witness for three seconds. It returns once the cut is in force. */
+  async cutOff(witness: string): Promise<void> {
+    const [headers, body] = [{ "Content-Type": "application/json" }, JSON.stringify({ do: "cut-off", witness })];
+    for (; ; await sleep(100)) {
+      const response = await fetch(`${this.dashboard}/devnet/fault`, { method: "POST", headers, body });
+      const text = await response.text();
+      if (response.ok) return;
+      if (response.status !== 409) throw new Error(text); // 409 says that the last cut is not over yet.
+    }
   }
 
   /** Returns the process id of the node with this URL. */

@@ -6,7 +6,8 @@ import { network, payer, purchase, vectors } from "./vectors.js";
 
 const id = sdk.purchaseId(purchase(0));
 const lastSlot = 2 * purchase(0).expiry - 1;
-const says = (state: string) => ({ state, as_of });
+const says = (state: string) => ({ id, state, as_of });
+const revoked = { ...says("pending"), revoked: true };
 
 /** An honest node, which notes the lane of each send and fails unless that is of the vectors' first purchase. */
 function honest(lanes: number[], ...answers: unknown[]): Script {
@@ -33,11 +34,12 @@ describe("pay sends the same purchase through another lane", { concurrency: true
     "keeps silent": { kestrel_send: () => undefined },
     "hangs up": { kestrel_payment: (_, node) => void node.hangUp() },
     "drops it": { kestrel_payment: () => says("dropped") },
-    "is stale": { kestrel_payment: () => ({ state: "unknown", as_of: { ...as_of, stale: true } }) },
+    "is stale": { kestrel_payment: () => ({ id, state: "unknown", as_of: { ...as_of, stale: true } }) },
     "talks nonsense": { kestrel_payment: () => null },
     "gives no proof": lie({ proof: undefined }),
     "claims a higher level": lie({ proof: vectors.receipt_proofs.provisional }),
-    "shows another purchase": lie(settled("final", 1)),
+    "shows another purchase": lie({ ...settled("final", 1), id }),
+    "answers about another id": { kestrel_payment: () => ({ ...says("pending"), id: sdk.purchaseId(purchase(1)) }) },
     "misplaces the receipt": lie({ receipt: { ...settled("final").receipt, seq: 2 } }),
     "calls it expired too soon": {
       kestrel_payment: () => says("expired"),
@@ -94,11 +96,67 @@ test("pay obeys the retry hint", async (t) => {
 
 test("track sends again after a revocation", async (t) => {
   const lanes: number[] = [];
-  const answers = [settled("provisional"), says("pending"), says("dropped"), settled("locked"), settled("final")];
+  const answers = [settled("provisional"), revoked, says("dropped"), settled("locked"), settled("final")];
   const client = await connect(t, honest(lanes, ...answers));
   const levels = [];
   for await (const receipt of client.track(payer, purchase(0))) levels.push(receipt.level);
-  assert.deepEqual({ levels, lanes }, { levels: ["provisional", "locked", "final"], lanes: [0, 1] });
+  assert.deepEqual({ levels, lanes }, { levels: ["provisional", "revoked", "locked", "final"], lanes: [0, 1] });
+});
+
+describe("after a provisional receipt, track", { concurrency: true }, () => {
+  const [provisional, final] = [settled("provisional"), settled("final")];
+  const stale = { ...says("unknown"), as_of: { ...as_of, stale: true } };
+  const stories: Record<string, [answers: unknown[], steps: string]> = {
+    "reports a revocation that comes with the next receipt": [
+      [{ ...provisional, revoked: true }, provisional, revoked, final],
+      "revoked provisional revoked final",
+    ],
+    "reports a revocation from a stale node": [[stale, { ...stale, revoked: true }, final], "revoked final"],
+    "reports a revocation before an expiry": [[says("expired")], "revoked ExpiredError"],
+    "does not take a node that is behind for a revocation": [[says("pending"), stale, final], "final"],
+    "believes no revocation after a lock": [[settled("locked"), revoked, final], "locked final"],
+  };
+  for (const [name, [answers, expected]] of Object.entries(stories)) {
+    test(name, async (t) => {
+      const script = { ...honest([], provisional, ...answers), kestrel_block: () => finalBlock(lastSlot) };
+      const client = await connect(t, script);
+      const steps: string[] = [];
+      try {
+        for await (const { level } of client.track(payer, purchase(0))) steps.push(level);
+      } catch (error) {
+        steps.push((error as Error).name);
+      }
+      assert.equal(steps.join(" "), `provisional ${expected}`);
+    });
+  }
+});
+
+test("track asks with the receipt's cursor, and waits at its only node though that is stale", async (t) => {
+  const client = await connect(t, {
+    kestrel_send: () => accepted,
+    kestrel_payment: ({ cursor, while_stale }) =>
+      cursor === "c1"
+        ? { ...says("unknown"), as_of: { ...as_of, stale: true }, revoked: while_stale }
+        : { ...settled("provisional"), cursor: "c1" },
+  });
+  const steps = client.track(payer, purchase(0), { signal: AbortSignal.timeout(20_000) });
+  const shown = (await steps.next()).value;
+  assert.deepEqual((await steps.next()).value, { level: "revoked", id, revoked: shown });
+});
+
+test("a wallet that is too busy to read does not take its node for silent", async (t) => {
+  const lanes: number[] = [];
+  const node = honest(lanes, settled("final"));
+  const client = await connect(t, {
+    ...node,
+    kestrel_send: (...call) => {
+      // The answer is written first. It then lies unread for longer than the client's patience.
+      if (lanes.length === 0) queueMicrotask(() => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 2000));
+      return node.kestrel_send!(...call);
+    },
+  });
+  await client.pay(payer, purchase(0));
+  assert.deepEqual(lanes, [0]);
 });
 
 test("only a final decline makes it safe to pay afresh", async (t) => {
@@ -153,13 +211,6 @@ test("another chain, another key or a wrong amount sends nothing", async (t) => 
     assert.throws(() => client.prepare({ ...purchase(0), amount: amount as bigint }), sdk.MalformedError);
   }
   assert.deepEqual(lanes, []);
-});
-
-test("a wallet with a wrong clock uses the chain's", async (t) => {
-  const slot = Math.floor(Date.now() / 500) + 7200;
-  const client = await connect(t, { kestrel_status: () => ({ lane: 0, slot, as_of }) });
-  const ahead = 2 * client.prepare(purchase(0)).expiry - slot;
-  assert.ok(ahead >= 20 && ahead <= 120, `${ahead}`);
 });
 
 test("a balance comes from a current node with a true proof", async (t) => {

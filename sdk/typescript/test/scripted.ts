@@ -27,7 +27,7 @@ export function settled(level: Level, index = 0) {
   const receipt = { ...vectors.receipts.receipts[index], seq: 1, block: 1, part: 1, index };
   const { leaves } = vectors.receipts;
   const proof = { ...vectors.receipt_proofs[level], index, path: [leaves[1 - index], leaves[2]] };
-  return { state: level, receipt, proof, as_of };
+  return { id: receipt.id, state: level, receipt, proof, as_of };
 }
 
 /** A final block of this slot, truly certified. */

@@ -1,0 +1,22 @@
+// What "#platform" means in Node. platform.ts describes the functions.
+
+import { Buffer } from "node:buffer";
+import { createPrivateKey, sign } from "node:crypto";
+import os from "node:os";
+
+/** An Ed25519 private key in PKCS #8 is these bytes and then the seed (RFC 8410). */
+const PKCS8_PREFIX = Buffer.from("302e020100300506032b657004220420", "hex");
+
+/** OpenSSL makes the same signatures as noble, many times as fast. */
+export function signer(seed: Uint8Array): (digest: Uint8Array) => Uint8Array {
+  const key = createPrivateKey({ key: Buffer.concat([PKCS8_PREFIX, seed]), format: "der", type: "pkcs8" });
+  return (digest) => Uint8Array.from(sign(null, digest, key));
+}
+
+export function uptimeMs(): number {
+  try {
+    return os.uptime() * 1000;
+  } catch {
+    return 0; // Some sandboxes refuse it.
+  }
+}

@@ -1,0 +1,13 @@
+// What "#platform" means outside Node: the best that every browser can do.
+
+import { ed25519 } from "@noble/curves/ed25519.js";
+
+/** Returns a function that signs with the Ed25519 key of this seed. */
+export function signer(seed: Uint8Array): (digest: Uint8Array) => Uint8Array {
+  return (digest) => ed25519.sign(digest, seed);
+}
+
+/** Reads a clock that nobody can set and that goes on while the device sleeps. Browsers have none. */
+export function uptimeMs(): number {
+  return 0;
+}

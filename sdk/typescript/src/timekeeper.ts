@@ -1,0 +1,67 @@
+import { ClosedError, NoTimeError } from "./errors.js";
+import type { Nodes } from "./nodes.js";
+import { abortable, sleep } from "./wait.js";
+
+/** How old a node's answer may be for `time`, and how old before the background asks again. */
+const FRESH_MS = 2000;
+const ROUTINE_MS = 10_000;
+/** How often the background looks at the device's clocks, and how long it waits after finding no current node. */
+const LOOK_MS = 250;
+const RETRY_MS = 1000;
+
+/** Keeps the nodes' ChainClock set. `Client.prepare` cannot wait for a node, so this also asks in the background. */
+export class Timekeeper {
+  #asking: Promise<boolean> | undefined;
+  #timer: ReturnType<typeof setTimeout> | undefined;
+
+  constructor(private readonly nodes: Nodes) {}
+
+  /** Asks the nodes once if connecting has not set the clock, and then starts the background. */
+  async start(): Promise<void> {
+    const settled = this.nodes.clock.isFresh(ROUTINE_MS) || (await this.#refresh());
+    if (this.nodes.closed) return;
+    this.#timer = setTimeout(() => void this.start(), settled ? LOOK_MS : RETRY_MS);
+    this.#timer.unref?.(); // In Node, this alone must not keep the process alive.
+  }
+
+  stop(): void {
+    clearTimeout(this.#timer);
+  }
+
+  /** See `Client.time`. */
+  async time(signal: AbortSignal | undefined): Promise<number> {
+    try {
+      for (; !this.nodes.closed; await sleep(LOOK_MS, signal)) {
+        // Twice, because the first answer may be to a question from before the device slept.
+        for (let tries = 0; tries < 2 && !this.nodes.clock.isFresh(FRESH_MS); tries++) {
+          if (!(await abortable(this.#refresh(), signal))) break;
+        }
+        if (this.nodes.clock.now() !== undefined) break;
+      }
+    } catch (failure) {
+      if (!signal?.aborted) throw failure;
+    }
+    if (this.nodes.closed) throw new ClosedError();
+    return this.now();
+  }
+
+  now(): number {
+    const now = this.nodes.clock.now();
+    if (now === undefined) throw new NoTimeError();
+    return now;
+  }
+
+  /** Callers that come while the nodes are being asked share the answer. */
+  #refresh(): Promise<boolean> {
+    return (this.#asking ??= this.#askEachNode().finally(() => (this.#asking = undefined)));
+  }
+
+  async #askEachNode(): Promise<boolean> {
+    const { nodes } = this;
+    for (let tried = 0, first = nodes.preferred; tried < nodes.count; tried++) {
+      const asking = nodes.link((first + tried) % nodes.count).then((link) => nodes.askTime(link));
+      if (await asking.catch(() => false)) return true;
+    }
+    return false;
+  }
+}
