@@ -1,5 +1,7 @@
 // Throughput and waits over the last minute, with the faults marked.
+import { isCurrent } from "./devnet.js";
 import { byId, count, millis, setText } from "./dom.js";
+import { slotMillis } from "./protocol.js";
 
 const span = 60;
 const height = 190;
@@ -16,12 +18,17 @@ export function showCharts(devnet, chain) {
     { label: "paid p99", stroke: colour("accent") },
     { label: "final p99", stroke: colour("blue") },
   ]);
+  // Blocks are dated by the chain's time, which is so many seconds behind this computer's.
+  let lag = 0;
   devnet.addEventListener("change", () => {
     if (!devnet.reachable) return;
     if (devnet.state.fault) faults.add(devnet.state.fault.from);
     const now = Math.floor(Date.now() / 1000);
     const seconds = Array.from({ length: span }, (_, i) => now - span + i);
-    const finals = chain.throughput();
+    const slot = devnet.state.nodes.find(isCurrent)?.status.slot;
+    const measured = now - Math.floor((slot * slotMillis) / 1000);
+    if (slot && Math.abs(measured - lag) > 2) lag = measured;
+    const finals = new Map([...chain.throughput()].map(([second, payments]) => [second + lag, payments]));
     const known = [...finals.keys()];
     // A second without a block, between two with one, finalized nothing.
     throughput.setData([seconds, seconds.map((at) => finals.get(at) ?? (at > known[0] && at < known.at(-1) ? 0 : null))]);

@@ -4,6 +4,16 @@ import { settles } from "./protocol.js";
 import { connectionTo, sleep } from "./rpc.js";
 
 const resendMillis = 800;
+const slotPatienceMillis = 10_000;
+
+// presentSlot asks a current node for the chain's time, which may be minutes away from this computer's.
+export async function presentSlot(feed) {
+  for (const began = performance.now(); performance.now() - began < slotPatienceMillis; await sleep(50)) {
+    const status = await feed.call("status", {}, resendMillis).catch(() => null);
+    if (status && !status.as_of.stale && status.slot > 0) return status.slot;
+  }
+  throw new Error("no current node has told the chain's time, so nothing was sent");
+}
 
 // pay calls progress with "provisional", "locked" or "revoked" and the receipt, and returns the
 // final receipt. It throws if the purchase is refused for good or expires.
@@ -30,7 +40,7 @@ export async function pay(devnet, feed, purchase, progress) {
 
   // Sending the same purchase again is always safe, so it needs no verdict on the last send.
   async function insist() {
-    for (let turn = Math.floor(Math.random() * 128); !done.signal.aborted && Date.now() < purchase.expires; turn++) {
+    for (let turn = Math.floor(Math.random() * 128); !done.signal.aborted && performance.now() < purchase.sendUntil; turn++) {
       await (receipt ? sleep(50) : send(devnet, purchase, turn));
     }
     return verdict(feed, purchase.id, done.signal);

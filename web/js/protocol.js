@@ -33,9 +33,11 @@ export async function newWallet() {
   return { key, privateKey, address: toHex((await hash(tags.address, key)).slice(-20)) };
 }
 
-// A purchase executes at most once, whatever lanes it is signed for.
-export async function newPurchase(chainId, wallet, { payee, amount, reference }) {
-  const expiry = Math.ceil(Date.now() / 1000) + lifetimeSeconds;
+// A purchase executes at most once, whatever lanes it is signed for. Its expiry counts from
+// the chain's present slot, and sendUntil is about the same moment on the clock of performance.now.
+export async function newPurchase(chainId, slot, wallet, { payee, amount, reference }) {
+  const expiry = Math.ceil((slot * slotMillis) / 1000) + lifetimeSeconds;
+  const sendUntil = performance.now() + lifetimeSeconds * 1000;
   const text = new TextEncoder().encode(reference);
   const terms = [...fromHex(payee), ...bigEndian(amount, 8), ...bigEndian(expiry, 4), ...fromHex(randomHex(8)), text.length, ...text];
   const sum = await hash(tags.purchase, [...fromHex(chainId), ...fromHex(wallet.address), ...terms]);
@@ -47,5 +49,5 @@ export async function newPurchase(chainId, wallet, { payee, amount, reference })
     const signature = await bytesOf(crypto.subtle.sign("Ed25519", wallet.privateKey, Uint8Array.from(digest)));
     return toHex([...fromHex(chainId), lane, ed25519, ...wallet.key, ...nonce, ...terms, ...signature]);
   }
-  return { id: toHex(id), expires: expiry * 1000, sign };
+  return { id: toHex(id), sendUntil, sign };
 }

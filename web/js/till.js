@@ -1,6 +1,6 @@
 // The till: a wallet that lives in this page, and a shop that it pays.
 import { byId, isBusy, link, millis, setBusy, setText, short } from "./dom.js";
-import { pay } from "./pay.js";
+import { pay, presentSlot } from "./pay.js";
 import { formatAmount, newPurchase, newWallet, parseAmount, randomHex } from "./protocol.js";
 import { connectionTo } from "./rpc.js";
 
@@ -52,9 +52,10 @@ class Till {
     for (const level of levels) mark(level);
     if (!this.#funded) await this.topUp();
     note("Paying…");
+    const slot = await presentSlot(this.feed);
     const began = performance.now();
     const order = { payee: this.#shop, amount, reference: `till ${++this.#orders}` };
-    const purchase = await newPurchase(this.devnet.state.chain_id, this.wallet, order);
+    const purchase = await newPurchase(this.devnet.state.chain_id, slot, this.wallet, order);
     let revoked = false;
     const receipt = await pay(this.devnet, this.feed, purchase, (level, shown) => {
       if (level !== "revoked") return mark(level, shown, performance.now() - began);

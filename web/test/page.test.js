@@ -89,6 +89,17 @@ test("the till shows a decline as one", async () => {
   await shows("#step-provisional", "Declined");
 });
 
+test("the till keeps paying when the computer's clock is set back or forward", async () => {
+  for (const [errorMillis, amount] of [[-30_000, "1.01"], [600_000, "1.02"]]) {
+    await page.evaluate((error) => (Date.now = () => new Date().getTime() + error), errorMillis);
+    const before = await page.textContent("#till-note");
+    await ring(amount);
+    await page.locator("#till-note", { hasText: /^Payment 0x|did not work/, hasNotText: before }).waitFor();
+    assert.match(await page.textContent("#till-note"), /^Payment 0x/);
+  }
+  await page.evaluate(() => (Date.now = () => new Date().getTime()));
+});
+
 test("no other origin can work the controls, and no node has any", async () => {
   const stranger = await browser.newPage();
   await stranger.goto(`${devnet.readers[0]}/livez`);

@@ -32,6 +32,8 @@ type traffic struct {
 	rate  int
 	stop  context.CancelFunc // nil while there is no traffic
 	watch stopwatch
+	// slot is the chain's time, by the latest partial block that the shop was shown.
+	slot chain.Slot
 	// refused is when a lane last said that it was overloaded.
 	refused time.Time
 }
@@ -84,14 +86,17 @@ func (t *traffic) run(ctx context.Context) {
 	for i := range lanes {
 		go lanes[i].keepOpen(ctx, t.network.Validators[i].URL)
 	}
-	// Sending starts with the first event, so that the shop misses nothing.
+	// Sending starts with the first partial block, so that the shop misses nothing and the chain's time is known.
 	var start sync.Once
-	for event, err := range shop.Follow(ctx, api.SubscribeParams{}) {
+	for event, err := range shop.Follow(ctx, api.SubscribeParams{Signed: true}) {
 		if err != nil {
 			return
 		}
-		start.Do(func() { go t.pace(ctx, lanes) })
 		t.mu.Lock()
+		if event.Header != nil && !event.Stale {
+			t.slot = event.Header.Slot
+			start.Do(func() { go t.pace(ctx, lanes) })
+		}
 		t.watch.hear(&event, time.Now())
 		t.mu.Unlock()
 	}
@@ -112,7 +117,7 @@ func (t *traffic) pace(ctx context.Context, lanes []lane) {
 		owed += float64(t.rate) * min(now.Sub(last), time.Second).Seconds()
 		due := t.watch.overdue(now)
 		for last = now; owed >= 1; owed-- {
-			due = append(due, t.watch.start(t.draw(now), now))
+			due = append(due, t.watch.start(t.draw(), now))
 		}
 		t.mu.Unlock()
 		for _, p := range due {
@@ -122,13 +127,13 @@ func (t *traffic) pace(ctx context.Context, lanes []lane) {
 }
 
 // draw makes a purchase so small that the crowd's money lasts.
-func (t *traffic) draw(now time.Time) *purchase {
+func (t *traffic) draw() *purchase {
 	genesis, crowd := t.network.Genesis, t.crowd()
 	cent := max(genesis.Opening.Balance(0)/100_000, 1)
 	p := &purchase{key: crowd.anyone()}
 	p.Purchase = chain.Purchase{
 		Payer: p.key.Public().Address(), Payee: crowd.anyone().Public().Address(), Amount: cent * (1 + rand.N[chain.Amount](200)),
-		Reference: "order " + strconv.FormatUint(uint64(rand.Uint32()), 10), Expiry: chain.ExpiryAt(now.Add(chain.DefaultLifetime)),
+		Reference: "order " + strconv.FormatUint(uint64(rand.Uint32()), 10), Expiry: chain.ExpiryAt(t.slot.Start().Add(chain.DefaultLifetime)),
 	}
 	binary.BigEndian.PutUint64(p.Salt[:], rand.Uint64())
 	p.id = p.ID(genesis.Network.ID)
