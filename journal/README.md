@@ -29,6 +29,9 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [ten-thousand-shops](ten-thousand-shops.md) | Ten thousand subscriptions on one node. |
 | [api-cost](api-cost.md) | What a send costs, and which libraries parse it. |
 | [client-trust](client-trust.md) | What a client proves, and what it takes on trust. |
+| [tracking-revocations](tracking-revocations.md) | A question about a payment carries a cursor, so a wallet hears of a revocation. |
+| [client-clock](client-clock.md) | Expiries follow the chain's time, whatever the device's clocks do. |
+| [concurrent-pay](concurrent-pay.md) | A busy TypeScript client took its own delay for a silent node. |
 | [silent-connections](silent-connections.md) | A power loss closes no connection, and two Go clients kept theirs. |
 | [ethereum](ethereum.md) | Ethereum transfers as a thin edge. |
 | [devnet-page](devnet-page.md) | Letting a person see a revocation. |
