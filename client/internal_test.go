@@ -79,6 +79,14 @@ func TestALyingNodeIsCaught(t *testing.T) {
 	}
 }
 
+func TestAnAnswerAboutAnotherIDCountsAsTheNodesFailure(t *testing.T) {
+	p := &pursuit{id: chain.ID{1}}
+	_, err := p.take(t.Context(), nil, &api.Payment{ID: chain.ID{2}, State: api.StatePending}, chain.Final)
+	if !errors.Is(err, errOtherID) {
+		t.Errorf("the answer was taken, with the error %v", err)
+	}
+}
+
 func TestOnlyAFinalBlockPastTheExpiryShowsThatTimeIsUp(t *testing.T) {
 	network := chaintest.NewNetwork(4, 2, 1001)
 	node, c := network.NewNode(replica.Options{}), &Client{network: network.Network}

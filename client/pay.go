@@ -106,9 +106,15 @@ func (p *pursuit) step(ctx context.Context, level chain.Level) (Receipt, error) 
 		}
 	}
 	answer, err := p.ask(ctx, l, level)
-	switch {
-	case err != nil:
+	if err != nil {
 		return Receipt{}, err
+	}
+	return p.take(ctx, l, answer, level)
+}
+
+// take updates the pursuit from a node's answer, and returns the receipt that it proves, if any.
+func (p *pursuit) take(ctx context.Context, l *link, answer *api.Payment, level chain.Level) (Receipt, error) {
+	switch {
 	case answer.ID != p.id:
 		return Receipt{}, errOtherID
 	case p.shown != nil && p.shown.revokedBy(answer):
