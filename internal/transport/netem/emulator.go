@@ -76,6 +76,23 @@ func (e *Emulator) Handshake(ctx context.Context, remote string, roundTrips int)
 	return nil
 }
 
+// Datagram sends a packet with size bytes of payload to the named node across the
+// emulated network. It returns when the packet is due there, or false if it is lost.
+// The sender calls it once for each packet and carries the time to the receiver, which
+// holds the packet until then. It never blocks, and is safe for concurrent use.
+//
+// With either name empty the packet is due at once. A packet to an unknown node is lost.
+func (e *Emulator) Datagram(remote string, size int) (due time.Time, ok bool) {
+	if e == nil || remote == "" {
+		return time.Now(), true
+	}
+	other, err := e.table.row(remote)
+	if err != nil || !e.self.reaches(other) {
+		return time.Time{}, false
+	}
+	return time.Now().Add(e.self.oneWay(other)), true
+}
+
 // Wrap puts the distance to the named node into a stream. Both ends must wrap
 // it, or neither: with either name empty it is returned as it is. The result
 // takes one reader and one writer at a time.

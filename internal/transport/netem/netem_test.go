@@ -91,3 +91,22 @@ func TestUnknownNodesAreErrors(t *testing.T) {
 		}
 	}
 }
+
+func TestDatagramsAreDelayedByDistanceAndLostAcrossACut(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "network")
+	control := must(Create(path, 2, 5, true))
+	synctest.Test(t, func(t *testing.T) {
+		sender := must(Open(path, "v0"))
+		check(control.Delay([]string{"v0"}, 80*time.Millisecond))
+		if due, ok := sender.Datagram("r4", 1200); !ok || time.Until(due) != 120*time.Millisecond {
+			t.Errorf("due in %s (%t), want 120ms", time.Until(due), ok)
+		}
+		check(control.Isolate([]string{"r4"}))
+		if _, ok := sender.Datagram("r4", 1200); ok {
+			t.Error("a datagram crossed a cut")
+		}
+		if due, ok := (*Emulator)(nil).Datagram("r4", 1200); !ok || time.Until(due) != 0 {
+			t.Errorf("on the real network it is due in %s (%t)", time.Until(due), ok)
+		}
+	})
+}
