@@ -150,10 +150,10 @@ func (n *node) now() consensus.Time {
 func (n *node) steady() time.Duration { return time.Since(n.started) }
 
 // Send implements consensus.Host.
-func (n *node) Send(to chain.Validator, message []byte) { n.mesh.Send(to, message) }
+func (n *node) Send(to chain.Validator, message []byte) { n.mesh.Send(to, peer.Reliable, message) }
 
 // SendBulk implements consensus.Host.
-func (n *node) SendBulk(to chain.Validator, message []byte) { n.mesh.SendBulk(to, message) }
+func (n *node) SendBulk(to chain.Validator, message []byte) { n.mesh.Send(to, peer.Bulk, message) }
 
 // Verifying implements consensus.Host.
 func (n *node) Verifying(lane chain.Validator, mark chain.Mark) bool {

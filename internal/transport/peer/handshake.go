@@ -72,7 +72,7 @@ func (id *identity) validatorOf(state tls.ConnectionState) (chain.Validator, err
 	return 0, errors.New("its key is not a validator's in this genesis")
 }
 
-func (id *identity) dial(ctx context.Context, address string, to chain.Validator, c class) (io.ReadWriteCloser, error) {
+func (id *identity) dial(ctx context.Context, address string, to chain.Validator, c purpose) (io.ReadWriteCloser, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	if err := id.emulator.Handshake(ctx, netem.Validator(int(to)), 1); err != nil {
@@ -97,7 +97,7 @@ func (id *identity) dial(ctx context.Context, address string, to chain.Validator
 	return stream, nil
 }
 
-func (id *identity) accept(ctx context.Context, conn net.Conn) (io.ReadWriteCloser, chain.Validator, class, error) {
+func (id *identity) accept(ctx context.Context, conn net.Conn) (io.ReadWriteCloser, chain.Validator, purpose, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	stream, from, c, err := id.greet(ctx, tls.Server(conn, id.tls), live)
@@ -110,10 +110,10 @@ func (id *identity) accept(ctx context.Context, conn net.Conn) (io.ReadWriteClos
 	return stream, from, c, err
 }
 
-// greet completes TLS and swaps hellos. It returns the other end's index and the class that it named.
-func (id *identity) greet(ctx context.Context, conn *tls.Conn, c class) (io.ReadWriteCloser, chain.Validator, class, error) {
+// greet completes TLS and swaps hellos. It returns the other end's index and the purpose that it named.
+func (id *identity) greet(ctx context.Context, conn *tls.Conn, c purpose) (io.ReadWriteCloser, chain.Validator, purpose, error) {
 	defer context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })()
-	ours := hello{version: version, chain: id.network.ID, class: c, emulated: id.emulator != nil}
+	ours := hello{version: version, chain: id.network.ID, purpose: c, emulated: id.emulator != nil}
 	data := ours.append(nil)
 	if _, err := conn.Write(data); err != nil {
 		return nil, 0, 0, err
@@ -130,7 +130,7 @@ func (id *identity) greet(ctx context.Context, conn *tls.Conn, c class) (io.Read
 		return nil, other, 0, mismatch{err}
 	}
 	stream, err := id.emulator.Wrap(abrupt{conn}, netem.Validator(int(other)))
-	return stream, other, theirs.class, err
+	return stream, other, theirs.purpose, err
 }
 
 // A mismatch is an error about a genuine validator that is set up wrongly, or of another build.
@@ -145,13 +145,13 @@ func (a abrupt) Close() error { return a.NetConn().Close() }
 type hello struct {
 	version  uint32
 	chain    chain.Hash
-	class    class
+	purpose  purpose
 	emulated bool
 }
 
 func (h *hello) append(b []byte) []byte {
 	b = append(chain.AppendCount(b, int(h.version)), h.chain[:]...)
-	return chain.AppendBool(append(b, byte(h.class)), h.emulated)
+	return chain.AppendBool(append(b, byte(h.purpose)), h.emulated)
 }
 
 // check reads the other end's hello, and compares it with this one.
@@ -159,8 +159,8 @@ func (h *hello) check(data []byte) (hello, error) {
 	d := chain.NewDecoder(data)
 	theirs := hello{version: d.Uint32()}
 	d.Fill(theirs.chain[:])
-	theirs.class, theirs.emulated = class(d.Uint8()), d.Bool()
-	d.Require(theirs.class < classes, "no such class of link")
+	theirs.purpose, theirs.emulated = purpose(d.Uint8()), d.Bool()
+	d.Require(theirs.purpose < purposes, "no such purpose of link")
 	switch err := d.Finish(); {
 	case theirs.version != h.version:
 		return theirs, fmt.Errorf("it speaks protocol version %d, and this validator %d", theirs.version, h.version)

@@ -49,25 +49,25 @@ type Config struct {
 	Emulator  *netem.Emulator
 	Log       *slog.Logger
 	// Receive owns the message. It is called concurrently, one call at a time for
-	// each sender and class. It may block, which holds up that link alone, and Close.
+	// each sender and purpose. It may block, which holds up that link alone, and Close.
 	Receive func(from chain.Validator, message []byte)
 	// Down reports that the link for Send has closed, after the last message that came over it.
 	Down func(from chain.Validator)
 }
 
-// Each pair of validators has a connection for each class, so that bulk never queues ahead of a vote.
-type class uint8
+// Each pair of validators has a connection for each purpose, so that bulk never queues ahead of a vote.
+type purpose uint8
 
 const (
-	live class = iota
+	live purpose = iota
 	bulk
-	classes
+	purposes
 )
 
 // A channel is the place of one connection, which comes and goes.
 type channel struct {
 	peer    chain.Validator
-	class   class
+	purpose purpose
 	current atomic.Pointer[link.Link]
 	serving sync.Mutex
 	porch   porch
@@ -77,7 +77,7 @@ type channel struct {
 type Mesh struct {
 	config   Config
 	identity *identity
-	channels [][classes]channel
+	channels [][purposes]channel
 	stop     context.CancelFunc
 	group    sync.WaitGroup
 }
@@ -97,15 +97,15 @@ func Start(config Config) (*Mesh, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	m := &Mesh{config: config, identity: identity, channels: make([][classes]channel, config.Network.Size()), stop: stop}
+	m := &Mesh{config: config, identity: identity, channels: make([][purposes]channel, config.Network.Size()), stop: stop}
 	for i := range m.channels {
-		for class := range classes {
-			m.channels[i][class].peer, m.channels[i][class].class = chain.Validator(i), class
+		for purpose := range purposes {
+			m.channels[i][purpose].peer, m.channels[i][purpose].purpose = chain.Validator(i), purpose
 		}
 	}
 	for i := int(config.Self) + 1; i < len(m.channels); i++ {
-		for class := range classes {
-			m.group.Go(func() { m.keepDialling(ctx, &m.channels[i][class]) })
+		for purpose := range purposes {
+			m.group.Go(func() { m.keepDialling(ctx, &m.channels[i][purpose]) })
 		}
 	}
 	m.group.Go(func() { m.accept(ctx, direct.Listener(listener)) })
@@ -113,10 +113,21 @@ func Start(config Config) (*Mesh, error) {
 }
 
 // Send queues a message, which must not be empty or change afterwards. It never blocks.
-func (m *Mesh) Send(to chain.Validator, message []byte) { m.channels[to][live].send(message) }
+func (m *Mesh) Send(to chain.Validator, class Class, message []byte) {
+	if class == Bulk {
+		m.channels[to][bulk].send(message)
+	} else {
+		m.channels[to][live].send(message)
+	}
+}
 
-// SendBulk is Send for catching up. It has its own connection and queue.
-func (m *Mesh) SendBulk(to chain.Validator, message []byte) { m.channels[to][bulk].send(message) }
+// Stats describes the path to a validator just now.
+func (m *Mesh) Stats(to chain.Validator) (stats Stats) {
+	if current := m.channels[to][live].current.Load(); current != nil {
+		stats.QueuedBytes = current.Queued()
+	}
+	return stats
+}
 
 // Connected reports whether Send has a link to the validator just now.
 func (m *Mesh) Connected(to chain.Validator) bool { return m.channels[to][live].current.Load() != nil }
@@ -131,7 +142,7 @@ func (c *channel) send(message []byte) {
 	if len(message) > MaxMessage {
 		panic(fmt.Sprintf("peer: a message of %d bytes can never be sent", len(message)))
 	}
-	if c.class == bulk {
+	if c.purpose == bulk {
 		c.porch.pass(message, &c.current)
 	} else if current := c.current.Load(); current != nil {
 		current.Send(message)
@@ -142,8 +153,8 @@ func (m *Mesh) keepDialling(ctx context.Context, c *channel) {
 	complaint := ""
 	for ctx.Err() == nil {
 		// One probe of a dead validator is enough.
-		if c.class == live || m.Connected(c.peer) {
-			stream, err := m.identity.dial(ctx, m.config.Addresses[c.peer], c.peer, c.class)
+		if c.purpose == live || m.Connected(c.peer) {
+			stream, err := m.identity.dial(ctx, m.config.Addresses[c.peer], c.peer, c.purpose)
 			if err == nil {
 				complaint = ""
 				m.serve(ctx, c, stream)
@@ -166,14 +177,14 @@ func (m *Mesh) accept(ctx context.Context, listener net.Listener) {
 		}
 		handshakes.enter(conn)
 		m.group.Go(func() {
-			stream, from, class, err := m.identity.accept(ctx, conn)
+			stream, from, purpose, err := m.identity.accept(ctx, conn)
 			handshakes.leave(conn)
 			if _, genuine := errors.AsType[mismatch](err); genuine {
 				warnings.Do(func() { m.config.Log.Warn("cannot link to a validator", "peer", from, "error", err) })
 			} else if err != nil {
 				m.config.Log.Debug("refused a connection", "from", conn.RemoteAddr(), "error", err)
 			} else {
-				m.serve(ctx, &m.channels[from][class], stream)
+				m.serve(ctx, &m.channels[from][purpose], stream)
 			}
 		})
 	}
@@ -193,7 +204,7 @@ func (m *Mesh) serve(ctx context.Context, c *channel, stream io.ReadWriteCloser)
 		return nil
 	})
 	c.current.CompareAndSwap(current, nil)
-	if c.class == live && ctx.Err() == nil {
+	if c.purpose == live && ctx.Err() == nil {
 		m.config.Log.Debug("lost the link to a validator", "peer", c.peer, "error", err)
 		m.config.Down(c.peer)
 	}

@@ -104,14 +104,14 @@ func TestMessagesArriveWholeAndInOrder(t *testing.T) {
 	a, b := start(t, 0, addresses, nil), start(t, 1, addresses, nil)
 	awaitLinks(t, a, b)
 	for i := range 1000 {
-		b.Send(0, bytes.Repeat([]byte{byte(i)}, i+1))
+		b.Send(0, Reliable, bytes.Repeat([]byte{byte(i)}, i+1))
 	}
 	for i := range 1000 {
 		if got := next(t, a.inbox); !bytes.Equal(got, bytes.Repeat([]byte{byte(i)}, i+1)) {
 			t.Fatalf("message %d is %x", i, got)
 		}
 	}
-	a.SendBulk(1, make([]byte, MaxMessage))
+	a.Send(1, Bulk, make([]byte, MaxMessage))
 	if got := next(t, b.inbox); len(got) != MaxMessage {
 		t.Fatalf("the largest message arrived with %d bytes", len(got))
 	}
@@ -120,7 +120,7 @@ func TestMessagesArriveWholeAndInOrder(t *testing.T) {
 func TestBulkMessagesWaitBrieflyForTheirLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		near, far := net.Pipe()
-		m, c := &Mesh{}, &channel{class: bulk}
+		m, c := &Mesh{}, &channel{purpose: bulk}
 		c.send([]byte("old"))
 		time.Sleep(2 * holdFor)
 		c.send([]byte("first"))
@@ -146,7 +146,7 @@ func TestARestartedValidatorIsReportedAndRedialled(t *testing.T) {
 	}
 	b = start(t, 1, addresses, nil)
 	awaitLinks(t, a, b)
-	a.Send(1, []byte("again"))
+	a.Send(1, Reliable, []byte("again"))
 	next(t, b.inbox)
 }
 
@@ -168,14 +168,14 @@ func TestACutIsNoticedAndHeals(t *testing.T) {
 	if err := control.Isolate([]string{"v1"}); err != nil {
 		t.Fatal(err)
 	}
-	nodes[0].Send(1, []byte("lost"))
+	nodes[0].Send(1, Reliable, []byte("lost"))
 	next(t, nodes[0].downs)
 	next(t, nodes[1].downs)
 	if err := control.Heal([]string{"v1"}); err != nil {
 		t.Fatal(err)
 	}
 	awaitLinks(t, nodes[0], nodes[1])
-	nodes[0].Send(1, []byte("healed"))
+	nodes[0].Send(1, Reliable, []byte("healed"))
 	if got := next(t, nodes[1].inbox); string(got) != "healed" {
 		t.Fatalf("%q crossed the cut", got)
 	}
@@ -239,7 +239,7 @@ func FuzzHello(f *testing.F) {
 	f.Add(ours.append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		theirs, err := ours.check(data)
-		if err == nil && (theirs.chain != ours.chain || theirs.class >= classes || !bytes.Equal(theirs.append(nil), data)) {
+		if err == nil && (theirs.chain != ours.chain || theirs.purpose >= purposes || !bytes.Equal(theirs.append(nil), data)) {
 			t.Fatalf("accepted %x", data)
 		}
 	})
