@@ -58,6 +58,8 @@ type Status struct {
 	Lane chain.Validator `json:"lane"`
 	// Voting says that a validator has caught up and takes part in the vote.
 	Voting bool `json:"voting"`
+	// WaitingFor lists the validators that are out of touch, while this one may not vote without hearing from more of them.
+	WaitingFor []int `json:"waiting_for,omitempty"`
 	// Upstream is whom a read node follows.
 	Upstream string `json:"upstream,omitempty"`
 	// Reason says why the node is stale.

@@ -9,6 +9,8 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | **Consensus** | |
 | [rotation](rotation.md) | A term has one owner, an announcement is an ordinary append, and whoever holds the most succeeds a dead proposer. |
 | [forgetful-disks](forgetful-disks.md) | No start trusts its disk: it sits out every round that an earlier run can have touched. |
+| [old-disks](old-disks.md) | A whole minority of disks may be old. A marker in the host's memory lets most restarts prove that theirs is not. |
+| [chain-time](chain-time.md) | Chain time runs on monotonic clocks, and wall clocks can only make it drift. |
 | [paid-when-streamed](paid-when-streamed.md) | 'Paid' shows when it is streamed, not only once it is locked. Both were built. |
 | [bodies-by-owner](bodies-by-owner.md) | Sub-blocks go from their owner to everyone, not through the proposer. Both were built. |
 | [when-a-lane-cuts](when-a-lane-cuts.md) | Lanes cut on the proposer's beat, not on a timer. Both were built. |

@@ -21,6 +21,7 @@ The argument is in [consensus.md](../docs/consensus.md#rejoining).
 **Measured**, first build, 40 validators at 5,000/s: five wiped validators were ready 2.5 s after they started, and five rewound ones 1.6 s.
 
 **The price.** Every restart waits, even on a good disk. And when most restart at once, 25 of 40 must be up, not 21.
+That number allowed for only five old disks, which was a mistake: see [old-disks.md](old-disks.md).
 
 **What went wrong.** The first build called a validator caught up as soon as it could vote. Locks are not synced, since they
 can be fetched again, so after a restart of all, one validator answered as of partial block 298 when it had shown 303 as final.

@@ -120,7 +120,7 @@ func (f fault) apply(ctx context.Context) {
 	case "no-majority":
 		entry.Majority = false
 		f.restart(ctx, "data", f.length, f.order[:(f.validators+1)/2]...)
-	case "restart-all": // one old disk is within the default of --forgetful-disks
+	case "restart-all": // with one old disk
 		entry.Majority = false
 		f.kill(f.all()...)
 		f.revive("old", entry.Start, f.order[0])

@@ -30,6 +30,7 @@ type commands struct {
 	Genesis   genesisCommand   `cmd:"" group:"Operators" help:"Assemble a network's genesis from public keys and opening accounts."`
 	Validator validatorCommand `cmd:"" group:"Operators" help:"Run a validator."`
 	Reader    readerCommand    `cmd:"" group:"Operators" help:"Run a read node."`
+	Disk      diskCommand      `cmd:"" group:"Operators" help:"Say whether a validator's disk is current."`
 	Verify    verifyCommand    `cmd:"" group:"Operators" help:"Replay the chain from its genesis, and check all of it."`
 
 	Bench  benchCommand  `cmd:"" help:"Run a network under load and faults, measure it, and check every promise."`

@@ -1,26 +1,39 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/validator"
-	"kestrel/internal/protocol/consensus"
+	"kestrel/internal/protocol/membership"
 	"kestrel/internal/state/keyfile"
 )
 
 type validatorCommand struct {
-	Key            string        `required:"" placeholder:"FILE" help:"The validator's key file."`
-	PeerListen     string        `required:"" placeholder:"HOST:PORT" help:"Where the other validators connect."`
-	Peers          []string      `required:"" placeholder:"HOST:PORT" help:"Every validator's peer address, this one's too, in the order of the genesis."`
-	RuntimeDir     string        `placeholder:"DIR" help:"A folder in the host's memory, which outlives the process but not a reboot, such as /run/kestrel/validator. It must be in no backup (default: none)."`
-	Retain         time.Duration `default:"0" help:"How much history to keep; 0 keeps all."`
-	ForgetfulDisks *uint         `placeholder:"N" help:"How many validators that restart together may have old disks (default: an eighth of all). A lower number restarts a network with fewer validators, and loses final payments if it is wrong."`
+	Key          string        `required:"" placeholder:"FILE" help:"The validator's key file."`
+	PeerListen   string        `required:"" placeholder:"HOST:PORT" help:"Where the other validators connect."`
+	Peers        []string      `required:"" placeholder:"HOST:PORT" help:"Every validator's peer address, this one's too, in the order of the genesis."`
+	Retain       time.Duration `default:"0" help:"How much history to keep; 0 keeps all."`
+	RuntimeDir   string        `placeholder:"DIR" help:"A folder in the host's memory, which outlives the process but not a reboot. It lets a restart prove that its disk is current, and must be in no backup (default on Linux: /dev/shm/kestrel-UID)."`
+	ClockDrift   uint32        `placeholder:"PPM" help:"How fast chain time may drift towards the wall clocks, in parts per million, up to 50000. The chain uses the highest that a majority sets. Raise it only to mend a wrong chain time (default: 500)."`
+	MaxClockJump time.Duration `placeholder:"DURATION" help:"How far beyond its last block the chain may resume, when all validators have stopped and only the wall clocks can tell the time (default: 24h)."`
 	nodeFlags
 }
 
 func (*validatorCommand) Help() string { return settingsHelp }
+
+func (c *validatorCommand) Validate() error {
+	if membership.PPM(c.ClockDrift) > membership.MaxDrift {
+		return fmt.Errorf("--clock-drift is at most %d", membership.MaxDrift)
+	}
+	if c.MaxClockJump < 0 {
+		return fmt.Errorf("--max-clock-jump cannot be %s", c.MaxClockJump)
+	}
+	return nil
+}
 
 func (c *validatorCommand) Run(ctx context.Context) error {
 	key, err := keyfile.Load(c.Key)
@@ -28,12 +41,9 @@ func (c *validatorCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.run(ctx, c.Retain, func(ctx context.Context, s daemon.Settings) error {
-		forgetful := consensus.DefaultForgetful(s.Genesis.Network.Size())
-		if c.ForgetfulDisks != nil {
-			forgetful = int(*c.ForgetfulDisks)
-		}
 		return validator.Run(ctx, validator.Config{
-			Settings: s, Key: key, PeerListen: c.PeerListen, Peers: c.Peers, Forgetful: forgetful, RuntimeDir: c.RuntimeDir,
+			Settings: s, Key: key, PeerListen: c.PeerListen, Peers: c.Peers, RuntimeDir: cmp.Or(c.RuntimeDir, validator.DefaultRuntimeDir()),
+			ClockDrift: membership.PPM(c.ClockDrift), MaxClockJump: c.MaxClockJump,
 		})
 	})
 }

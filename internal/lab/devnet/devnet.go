@@ -17,6 +17,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/ports"
+	"kestrel/internal/protocol/membership"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/transport/netem"
 )
@@ -159,7 +160,8 @@ func (n *Network) layOut() error {
 		node := n.newNode(api.RoleValidator, i, public[i])
 		node.runtimeDir = n.Path("run/" + node.Name)
 		node.arguments = append(node.arguments,
-			"--key", n.folder.validatorKey(i), "--runtime-dir", node.runtimeDir, "--peer-listen", peers[i], "--peers", commas(peers))
+			"--key", n.folder.validatorKey(i), "--runtime-dir", node.runtimeDir, "--peer-listen", peers[i], "--peers", commas(peers),
+			"--max-clock-jump", membership.NoJumpLimit.String()) // a devnet may lie idle for weeks
 		n.Validators = append(n.Validators, node)
 	}
 	for i := range readers {

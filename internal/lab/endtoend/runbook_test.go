@@ -84,6 +84,7 @@ func TestRunbook(t *testing.T) {
 	book.follow("Restart a validator", validators...)
 	book.follow("Restart a read node", reader)
 	book.follow("Replace a disk", validators[1])
+	book.follow("Retire a disk", validators[3])
 	archiveTwice(t, book, validators[2])
 	book.follow("Wait for the network", reader)
 	paid := stopPaying()

@@ -33,12 +33,7 @@ func (w *world) heal() {
 		}
 	}
 	w.say("CALM: %v are up and connected", w.calm.survivors)
-	// A wrong clock may delay payments, so a majority of good ones is part of being healed.
-	goodClocks := w.count(func(v *validator) bool { return v.clockError == 0 && slices.Contains(w.calm.survivors, v) })
 	for _, v := range w.validators {
-		if goodClocks < w.majority() {
-			v.clockError = 0
-		}
 		if slices.Contains(w.calm.survivors, v) {
 			v.start()
 		} else {
@@ -51,15 +46,15 @@ func (w *world) heal() {
 // canRecover reports whether these validators are a majority, with enough
 // among them who are sure to remember for the others to rejoin.
 func (w *world) canRecover(group []*validator) bool {
-	voting, restarted := 0, 0
+	sure, unsure := 0, 0
 	for _, v := range group {
-		if v.serving {
-			voting++
+		if m := v.freshMarker(); v.serving || m != nil && m.provesDisk {
+			sure++
 		} else if !v.disk.virgin {
-			restarted++
+			unsure++
 		}
 	}
-	return len(group) >= w.majority() && voting+max(restarted-w.forgetful, 0) > w.size-w.majority()
+	return len(group) >= w.majority() && sure+max(unsure-w.minority(), 0) > w.minority()
 }
 
 func (w *world) checkConvergence() {
@@ -117,7 +112,7 @@ func (w *world) probeLanes() (idle []*validator) {
 		}
 		if idle = append(idle, v); v.serving && !slices.ContainsFunc(ws.undecided, recent) {
 			purchase := ws.newPurchase()
-			purchase.Expiry = chain.ExpiryAt(w.trueTime().Add(chain.DefaultLifetime))
+			purchase.Expiry = chain.ExpiryAt(w.chainClock.now().Add(chain.DefaultLifetime))
 			ws.submit(ws.sign(purchase, v.index))
 		}
 	}

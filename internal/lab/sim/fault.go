@@ -63,13 +63,29 @@ func (w *world) strike(fault fault, victim *validator) {
 }
 
 func (w *world) crash(v *validator, lasts time.Duration) {
-	w.say("FAULT: %s crashes for %v", v.name, lasts.Round(ms))
-	v.stop(lasts, w.chance(0.5))
+	if w.chance(0.5) {
+		w.kill(v, lasts)
+	} else {
+		w.reboot(v, lasts)
+	}
+}
+
+// kill ends a process, and leaves its host's memory. Unsynced writes may still be lost, which is worse than on a real host.
+func (w *world) kill(v *validator, lasts time.Duration) {
+	w.say("FAULT: %s is killed for %v", v.name, lasts.Round(ms))
+	v.stop(lasts, w.chance(0.8))
+}
+
+func (w *world) reboot(v *validator, lasts time.Duration) {
+	w.say("FAULT: %s loses power for %v", v.name, lasts.Round(ms))
+	v.stop(lasts, w.chance(0.2))
+	v.marker = nil
+	w.chainClock.noteLoss()
 }
 
 // forget restarts a validator on an empty or an old disk, right up to the limits
-// of what is promised: every majority keeps a member who remembers, and no more
-// disks are old than the validators allow for. A loss counts until its validator has rejoined.
+// of what is promised: every majority keeps a member who remembers, and at most a
+// minority of the disks are old. A loss counts until its validator has rejoined.
 func (w *world) forget(v *validator, lasts time.Duration) {
 	w.crash(v, lasts)
 	var others [wiped + 1]int
@@ -81,7 +97,7 @@ func (w *world) forget(v *validator, lasts time.Duration) {
 	switch {
 	case others[rewound]+others[wiped]+1 >= w.majority():
 		return
-	case others[rewound] < w.forgetful && len(v.backups) > 0 && w.chance(0.6):
+	case others[rewound] < w.minority() && len(v.backups) > 0 && w.chance(0.6):
 		i := pick(w.dice, len(v.backups)-1, w.IntN(len(v.backups)))
 		w.say("FAULT: %s gets an old disk", v.name)
 		v.disk, v.memory = v.backups[i].backUp(), rewound
@@ -89,17 +105,20 @@ func (w *world) forget(v *validator, lasts time.Duration) {
 		w.say("FAULT: %s gets an empty disk", v.name)
 		v.disk, v.memory = newDisk(w), wiped
 	}
+	if v.marker != nil {
+		v.marker.provesDisk = false
+	}
 	w.reached[Amnesia]++
 }
 
 // blackOut crashes all validators at once, or all but one. Some come back late, and some forgetful.
 func (w *world) blackOut(first *validator, lasts time.Duration) {
-	amnesia := pick(w.dice, 0, 0.5)
+	amnesia, crash := pick(w.dice, 0, 0.5), pick(w.dice, (*world).kill, (*world).reboot, (*world).crash)
 	for _, v := range w.group(first, max(w.size-pick(w.dice, 0, 0, 1), 1)) {
 		if down := pick(w.dice, lasts, lasts, lasts+w.between(0, 3*time.Second)); w.chance(amnesia) {
 			w.forget(v, down)
 		} else {
-			w.crash(v, down)
+			crash(w, v, down)
 		}
 	}
 }
@@ -115,10 +134,15 @@ func (w *world) ambush(first *validator, lasts time.Duration) {
 			return
 		}
 		forgetters, away := 1+w.IntN(max(len(ahead)-1, 1)), min(w.between(0, 4*time.Second), w.healAt-w.now)
+		together := w.chance(0.3)
+		if together { // the rest can still talk to each other, and hold on to what they finalized
+			w.partition(ahead[:max(len(ahead)-forgetters, 0)], away)
+		}
 		for _, v := range w.validators {
 			switch i := slices.Index(ahead, v); {
 			case i >= len(ahead)-forgetters:
 				w.forget(v, w.between(0, 50*ms))
+			case i >= 0 && together:
 			case i >= 0:
 				pick(w.dice, (*world).crash, (*world).cutOff, (*world).pause)(w, v, away)
 			case restartAll:
@@ -168,18 +192,19 @@ func (w *world) failDisk(v *validator, lasts time.Duration) {
 	v.disk.writesLeft, v.downtime = 1+w.IntN(6), lasts
 }
 
-// setClock puts a wrong clock right, or makes some jump together. The wrong ones stay a minority.
+// setClock puts a wrong clock right, or makes some jump together.
 func (w *world) setClock(first *validator, _ time.Duration) {
-	limit := pick(w.dice, 500*ms, 5*time.Second, time.Hour)
+	limit := pick(w.dice, 500*ms, 5*time.Second, 10*time.Minute, time.Hour)
 	jump := w.between(-limit, limit).Truncate(ms)
 	for _, v := range w.group(first, pick(w.dice, 1, w.size)) {
 		if v == first && v.clockError != 0 {
 			v.clockError = 0
-		} else if w.count(func(v *validator) bool { return v.clockError != 0 }) < w.size-w.majority() {
+		} else if w.count(func(v *validator) bool { return v.clockError != 0 }) < w.wrongClocks {
 			v.clockError = jump
 		} else {
 			continue
 		}
+		w.chainClock.noteWallClocks()
 		w.say("FAULT: the clock of %s is off by %v", v.name, v.clockError)
 	}
 }

@@ -126,6 +126,7 @@ func (p *process) checkStep(view consensus.View) {
 			w.fail("%s takes over from a healthy proposer", p.name)
 		}
 	}
+	w.chainClock.check(p)
 	p.noteMoments(before, wasLocked)
 }
 

@@ -3,8 +3,6 @@ package sim
 import (
 	"fmt"
 	"time"
-
-	"kestrel/internal/protocol/consensus"
 )
 
 // Weather says how hard a run is, and so which promises bind in it.
@@ -21,14 +19,17 @@ const (
 // A plan is what a seed fixes before its run. Each storm has only some kinds of
 // fault: with all of them at once, the crude ones would mask the subtle ones.
 type plan struct {
-	weather                      weather
-	size, forgetful, readerCount int
-	healAt                       time.Duration
+	weather           weather
+	size, readerCount int
+	healAt            time.Duration
 
 	// The worst that a link's latency, a sync and a good clock's error are between faults.
 	latency, syncTime, skew time.Duration
 	// unruly is the chance that a message is lost, and also that it is repeated or overtaken.
 	unruly float64
+
+	// wrongClocks is how many wall clocks may be wrong at once.
+	wrongClocks int
 
 	faults            []fault
 	targets           []Moment
@@ -47,13 +48,12 @@ func drawPlan(d dice) plan {
 	if d.chance(0.02) {
 		p.size = 8 + d.IntN(6)
 	}
-	p.forgetful = consensus.DefaultForgetful(p.size)
 	if d.chance(0.85) || p.weather == oneCrash && p.size < 3 {
 		p.weather = stormy
 	}
 	if p.weather == stormy {
 		p.healAt, p.faultGap = d.between(4*time.Second, 12*time.Second), pick(d, 150*ms, 400*ms, 800*ms, 1500*ms)
-		p.forgetful = pick(d, p.forgetful, p.forgetful, d.IntN(p.majority()))
+		p.wrongClocks = pick(d, p.minority(), p.size)
 		p.faults, p.targets, p.unruly = some(d, faults), append(some(d, targets), Proposal), pick(d, 0, 0, 0.01, 0.05)
 		p.syncTime, p.latency = pick(d, p.syncTime, p.syncTime, 40*ms), pick(d, p.latency, p.latency, p.latency, 100*ms)
 		if d.chance(0.05) {
@@ -66,7 +66,9 @@ func drawPlan(d dice) plan {
 // majority does not ask the network, whose arithmetic is under test.
 func (p plan) majority() int { return p.size/2 + 1 }
 
+func (p plan) minority() int { return p.size - p.majority() }
+
 func (p plan) String() string {
-	return fmt.Sprintf("%s until %v: %d validators (%d may forget), %d read nodes, latency %v, sync %v, loss %v, checkpoint every %d, retain %d",
-		p.weather, p.healAt.Round(ms), p.size, p.forgetful, p.readerCount, p.latency, p.syncTime, p.unruly, p.checkpointEvery, p.retain)
+	return fmt.Sprintf("%s until %v: %d validators (%d clocks may be wrong), %d read nodes, latency %v, sync %v, loss %v, checkpoint every %d, retain %d",
+		p.weather, p.healAt.Round(ms), p.size, p.wrongClocks, p.readerCount, p.latency, p.syncTime, p.unruly, p.checkpointEvery, p.retain)
 }

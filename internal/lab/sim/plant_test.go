@@ -42,16 +42,28 @@ var plants = []struct {
 		{"internal/state/replica/feed.go", "return v.revocation(c, fork), nil", "return r.next(v, v.revocation(c, fork).Cursor)"},
 	}},
 	{"no fence on rejoining", forgot, []edit{
-		{"internal/protocol/consensus/rejoin.go", "c.rejoin.fence = round + 2", "c.rejoin.fence = min(round, 0) + 1"},
+		{"internal/protocol/consensus/rejoin.go", "witnesses.round + 2", "min(witnesses.round, 0) + 1"},
 	}},
 	{"a fence one round too low", forgot, []edit{
-		{"internal/protocol/consensus/rejoin.go", "c.rejoin.fence = round + 2", "c.rejoin.fence = round + 1"},
+		{"internal/protocol/consensus/rejoin.go", "witnesses.round + 2", "witnesses.round + 1"},
 	}},
 	{"support for a short log", forgot, []edit{
-		{"internal/protocol/consensus/rejoin.go", "enough && candidate.Compare(last) >= 0", "true || enough && candidate.Compare(last) >= 0"},
+		{"internal/protocol/consensus/rejoin.go", "if c.rejoin.trust >= diskProven {", "if true {"},
 	}},
 	{"old disks taken on trust", forgot, []edit{
-		{"internal/protocol/consensus/rejoin.go", "witnesses[restarted]-c.Forgetful", "witnesses[restarted]"},
+		{"internal/protocol/consensus/rejoin.go", "t.count[diskUnproven]-minority", "t.count[diskUnproven]"},
+	}},
+	{"only an eighth of the disks may be old", forgot, []edit{
+		{"internal/protocol/consensus/rejoin.go", "t.count[diskUnproven]-minority", "t.count[diskUnproven]-(network.Size()+7)/8"},
+	}},
+	{"a marker that vouches for an older disk", forgot, []edit{
+		{"internal/protocol/consensus/rejoin.go", " && m.Ticket >= other.Ticket", ""},
+	}},
+	{"chain time that follows the wall clocks", "chain time", []edit{
+		{"internal/protocol/membership/clock.go", "clamp(toWalls, -drift.of(elapsed), drift.of(elapsed))", "toWalls + drift.of(0)"},
+	}},
+	{"a restart that takes the time from the wall clocks", "chain time", []edit{
+		{"internal/protocol/membership/clock.go", "if r.Running && r.Chain <= horizon {", "if false {"},
 	}},
 }
 

@@ -103,7 +103,12 @@ func (p *process) step() {
 	}
 	p.saveCheckpoint()
 	p.checkStep(p.core.View())
+	p.markTime(p.view)
 	p.wakeIn(max(wait, 0) + w.between(ms/10, ms))
+}
+
+func (p *process) markTime(view consensus.View) {
+	p.marker.chainOffset, p.marker.hasTime = p.steady()+view.ChainOffset-p.w.now, view.ClockRunning
 }
 
 func (p *process) diskDelay() time.Duration {
@@ -130,8 +135,9 @@ func (p *process) sync() {
 			_ = p.store.Fail(err) // the next step finds it, and stops
 			return
 		}
+		p.marker.Ticket = ticket
 		if rejoined {
-			p.memory, p.disk.virgin = intact, false
+			p.memory, p.disk.virgin, p.marker.provesDisk = intact, false, true
 		}
 		p.post(func() { p.syncing = false; p.core.Synced(ticket) })
 	})

@@ -9,9 +9,6 @@ import (
 	"kestrel/chain"
 )
 
-// futureLimit is how far ahead of the true time a block's slot may begin.
-const futureLimit = 2 * time.Second
-
 // The record knows every partial block that was ever signed and every vote
 // that was ever sent, whether or not it arrived. So it knows every certificate
 // that anyone could assemble, and checks that they all lock one chain.
@@ -130,9 +127,7 @@ func (r *record) learn(row []byte) *partial {
 		}
 	}
 	r.partials[p.Hash], r.proposals = p, append(r.proposals, p)
-	if ahead := p.Slot.Start().Sub(r.w.trueTime()); ahead > futureLimit {
-		r.w.fail("%v is dated %v ahead, which would expire purchases or hold up the chain", p, ahead)
-	}
+	r.w.chainClock.checkProposal(p)
 	r.checkNumbering(p)
 	r.execute(p, whole.SubBlocks)
 	return p
@@ -174,6 +169,7 @@ func (r *record) lock(p *partial, in chain.Term) {
 		r.checkKept(p, proposal)
 	}
 	w.wallets.locked(p)
+	w.chainClock.noteLock()
 	if r.outage {
 		r.outage = false
 		w.reached[ColdRestart]++

@@ -39,6 +39,8 @@ const (
 	Restore      Moment = "snapshot restore"
 	Checkpoint   Moment = "checkpoint"
 	Amnesia      Moment = "old or empty disk"
+	ProvenDisk   Moment = "restart on a proven disk"
+	WrongClocks  Moment = "lock while most clocks are wrong"
 	ColdRestart  Moment = "cold restart"
 	Drop         Moment = "dropped send"
 	Duplicate    Moment = "duplicate payment"

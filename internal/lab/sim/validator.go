@@ -24,6 +24,8 @@ type validator struct {
 	process *process // nil while it is down
 	backups []*disk
 	memory  memory
+	// marker is in the host's memory, and nil after a loss of power.
+	marker *marker
 	// spoke is the latest round in which any of its processes has sent a vote or a Raft message.
 	spoke chain.Round
 	// Every clock has a little skew. clockError is a fault.
@@ -31,6 +33,38 @@ type validator struct {
 	slowDiskUntil    time.Duration
 	// downtime is how long the machine stays down if its process ends by itself.
 	downtime time.Duration
+}
+
+// A marker is what a process leaves for the next one on its host.
+type marker struct {
+	consensus.SyncMarker
+	// chainOffset leads from the simulation's time to chain time, if hasTime is set.
+	chainOffset time.Duration
+	hasTime     bool
+	// provesDisk says that the validator had rejoined, and still has that disk.
+	provesDisk bool
+	// expires is 0 while the process runs.
+	expires time.Duration
+}
+
+// freshMarker returns the marker, unless it is lost or has expired.
+func (v *validator) freshMarker() *marker {
+	if m := v.marker; m != nil && (m.expires == 0 || v.w.now < m.expires) {
+		return m
+	}
+	return nil
+}
+
+func (v *validator) predecessor() *consensus.Predecessor {
+	m := v.freshMarker()
+	if m == nil {
+		return nil
+	}
+	p := &consensus.Predecessor{SyncMarker: m.SyncMarker}
+	if m.hasTime {
+		p.ChainTime = time.Unix(0, int64(v.w.now+m.chainOffset))
+	}
+	return p
 }
 
 func newValidator(w *world, index chain.Validator) *validator {
@@ -52,13 +86,21 @@ func (v *validator) start() {
 	}
 	var err error
 	p.core, err = consensus.New(consensus.Config{
-		Network: w.genesis.Network, Self: v.index, Key: w.validatorKeys[v.index], Boot: w.Uint64(), Forgetful: w.forgetful,
+		Network: w.genesis.Network, Self: v.index, Key: w.validatorKeys[v.index], Boot: w.Uint64(), Predecessor: v.predecessor(),
 		Store: v.store, Replica: v.replica, Host: p, Log: w.logger(v.name),
 	}, p.clock())
+	proven := v.freshMarker() != nil && v.marker.provesDisk
 	if !v.survives(err) {
+		if proven {
+			v.marker.provesDisk = false // the disk may already name this process
+		}
 		v.stop(v.downtime, true)
 		return
 	}
+	v.marker = &marker{SyncMarker: consensus.SyncMarker{Boot: p.core.Boot}, provesDisk: proven}
+	p.markTime(p.core.View())
+	w.chainClock.noteLoss()
+	v.reachIf(ProvenDisk, proven)
 	p.wakeIn(0)
 	w.reach(Boot, v)
 }
@@ -71,6 +113,9 @@ func (v *validator) stop(downtime time.Duration, closesLinks bool) {
 		return
 	}
 	p.dead, p.diedAt, v.process = true, w.now, nil
+	if v.marker != nil && v.marker.expires == 0 {
+		v.marker.expires = w.now + consensus.MarkerLifetime
+	}
 	v.close()
 	if closesLinks {
 		w.network.hangUp(p)

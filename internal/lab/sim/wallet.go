@@ -81,7 +81,7 @@ func (ws *wallets) newPurchase() chain.Purchase {
 	ws.nonce++
 	return chain.Purchase{
 		Payer: pick(w.dice, w.addresses[:accountCount]...), Payee: pick(w.dice, w.addresses...), Amount: 1 + chain.Amount(w.IntN(openingBalance)),
-		Reference: fmt.Sprint(ws.nonce), Expiry: chain.ExpiryAt(w.trueTime().Add(pick(w.dice, time.Second, 3*time.Second, chain.DefaultLifetime))),
+		Reference: fmt.Sprint(ws.nonce), Expiry: chain.ExpiryAt(w.chainClock.now().Add(pick(w.dice, time.Second, 3*time.Second, chain.DefaultLifetime))),
 	}
 }
 
@@ -101,7 +101,7 @@ func (ws *wallets) submit(payment chain.Payment) {
 		switch {
 		case refusal == nil:
 			ws.accepted(owner, payment, acceptance)
-		case refusal.Code == api.CodeExpired && payment.Expiry.Time().Sub(w.trueTime()) < time.Second:
+		case refusal.Code == api.CodeExpired && payment.Expiry.Time().Sub(w.chainClock.now()) < time.Second:
 		case outOfTurn(&payment, refusal):
 		case w.weather == fair && w.now > warmUp:
 			w.fail("%s refused a valid payment without a fault: %v", owner.name, refusal)

@@ -30,6 +30,7 @@ type world struct {
 	network     network
 	record      record
 	wallets     wallets
+	chainClock  chainClock
 	traps       []trap
 	calm        calm
 
@@ -45,6 +46,7 @@ func newWorld(seed uint64, transcript io.Writer) *world {
 	w.plan = drawPlan(w.dice)
 	w.cast = newCast(w.size, seed%transferEvery == 0)
 	w.record, w.network = newRecord(w), newNetwork(w)
+	w.chainClock = chainClock{w: w}
 	w.wallets = wallets{w: w, subBlocks: map[laneMark]*subBlock{}}
 	for i := range w.size {
 		w.validators = append(w.validators, newValidator(w, chain.Validator(i)))

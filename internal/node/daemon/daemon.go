@@ -133,7 +133,7 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 	group.Go(func() error {
 		return rpc.Serve(ctx, s.Listener, rpc.Config{
 			Role: role.Name, Genesis: s.Genesis, Replica: d.Replica, Node: timed, Log: s.Log, Metrics: d.Metrics,
-			WallClock: s.Now, Limits: s.Limits,
+			Limits:    s.Limits,
 			SubBlocks: role.SubBlocks, NextNonce: role.NextNonce, Mount: map[string]http.Handler{relay.Path: role.Relay},
 		})
 	})

@@ -30,10 +30,11 @@ type Health struct {
 	Reason string
 	// CurrentFor is how long the node expects to stay current without news, or zero if it cannot say.
 	CurrentFor time.Duration
-	// Lane, Voting and Upstream are as in api.Status.
-	Lane     chain.Validator
-	Voting   bool
-	Upstream string
+	// Lane, Voting, WaitingFor and Upstream are as in api.Status.
+	Lane       chain.Validator
+	Voting     bool
+	WaitingFor []int
+	Upstream   string
 	// Fork is as in api.Status. The server sets it, from the replica.
 	Fork uint64
 }
@@ -52,15 +53,13 @@ type Node interface {
 	Evidence() []api.Evidence
 }
 
-// Config is what Serve needs. Log, WallClock, Metrics, Limits, Mount, SubBlocks and NextNonce are optional.
+// Config is what Serve needs. Log, Metrics, Limits, Mount, SubBlocks and NextNonce are optional.
 type Config struct {
 	Role    api.Role
 	Genesis *genesis.Genesis
 	Replica *replica.Replica
 	Node    Node
 	Log     *slog.Logger
-	// WallClock tells the time of day. The default is the host's.
-	WallClock func() time.Time
 	// Metrics gains the API's own metrics, and is served at /metrics.
 	Metrics *prometheus.Registry
 	Limits  Limits

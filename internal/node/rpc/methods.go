@@ -58,7 +58,7 @@ func (c *call) status(*struct{}) *api.Error {
 	return c.reply(api.Status{
 		Role: c.server.Role, Lane: health.Lane, Voting: health.Voting, Upstream: health.Upstream, Reason: health.Reason,
 		Proposer: tips.Shown.Proposer(), NextProposer: tips.Shown.Next, Slot: tips.Shown.Slot,
-		Locked: tips.Locked.Position(), Final: tips.Final.Position(), Oldest: tips.Oldest, Fork: health.Fork,
+		Locked: tips.Locked.Position(), Final: tips.Final.Position(), Oldest: tips.Oldest, Fork: health.Fork, WaitingFor: health.WaitingFor,
 		AsOf: api.AsOf{Position: tips.Shown.Position(), Stale: !health.current()},
 	})
 }

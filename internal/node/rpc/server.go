@@ -66,9 +66,6 @@ func newServer(ctx context.Context, c Config) *server {
 	if c.Log == nil {
 		c.Log = slog.New(slog.DiscardHandler)
 	}
-	if c.WallClock == nil {
-		c.WallClock = time.Now
-	}
 	if c.Metrics == nil {
 		c.Metrics = prometheus.NewRegistry()
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"kestrel/internal/protocol/consensus"
 	"kestrel/internal/state/replica"
@@ -28,18 +29,31 @@ func (d *disk) request(core *consensus.Core) {
 }
 
 // syncLoop syncs for all the tickets that have gathered during the last sync.
+// It keeps the marker fresh while there is nothing to sync, as during a halt.
 func (d *disk) syncLoop(ctx context.Context) error {
+	refresh := time.NewTicker(time.Second)
+	defer refresh.Stop()
+	var synced consensus.Ticket
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-d.wanted:
+		case <-refresh.C:
 		}
 		ticket := consensus.Ticket(d.ticket.Load())
-		if err := d.node.store.Sync(); err != nil {
-			return fmt.Errorf("stopping, because a sync failed: %w", err)
+		if ticket != synced {
+			if err := d.node.store.Sync(); err != nil {
+				return fmt.Errorf("stopping, because a sync failed: %w", err)
+			}
 		}
-		d.node.post(func() { d.node.core.Synced(ticket) })
+		if err := d.node.saveMarker(ticket); err != nil {
+			return err
+		}
+		if ticket != synced {
+			synced = ticket
+			d.node.post(func() { d.node.core.Synced(ticket) })
+		}
 	}
 }
 

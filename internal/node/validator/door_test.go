@@ -19,7 +19,7 @@ import (
 
 // open returns a validator that has yet to serve, for a test to reach into.
 func (n *network) open(v int) *node {
-	opened := &node{Config: n.config(v), self: chain.Validator(v), started: time.Now(), events: make(chan func(), maxEvents)}
+	opened := &node{Config: n.config(v), self: chain.Validator(v), steady: steadyFrom(0), events: make(chan func(), maxEvents)}
 	must(daemon.Open(opened.Settings, replica.Options{}, opened.load))
 	return opened
 }
@@ -51,7 +51,7 @@ func TestOnlyPaymentsThatTakeAPlaceUseUpTheLanesRoom(t *testing.T) {
 	for name, a := range map[string]admission{
 		"forged": {refusal: api.Refusef(api.CodeBadSignature, "no")}, "replayed": {}, "placed": {placed: true},
 	} {
-		d := newDoor(&node{started: time.Now()})
+		d := newDoor(&node{steady: steadyFrom(0)})
 		d.gate.Observe(time.Second, lane.Workload{Capacity: 10_000, Backlog: time.Second}, slices.Repeat([]float64{5000}, 39))
 		const sent = 1000
 		passed := 0
@@ -93,7 +93,7 @@ func TestAClosedLaneSendsWalletsElsewhereUnlessAllLanesAreOverloaded(t *testing.
 	// Of two lanes the hotter counts only once there is a backlog.
 	for lanes, backlog := range map[int]time.Duration{4: 0, 2: 40 * time.Millisecond} {
 		for demand, want := range map[float64]api.Code{5000: api.CodeCutOff, 20_000: api.CodeOverloaded} {
-			d := newDoor(&node{started: time.Now().Add(-time.Second)})
+			d := newDoor(&node{steady: steadyFrom(time.Second)})
 			d.gate.Observe(time.Hour, lane.Workload{Capacity: 10_000, Backlog: backlog}, slices.Repeat([]float64{demand / float64(lanes)}, lanes))
 			var refusal *api.Error
 			d.enter(new(chain.Payment), func(_ api.Acceptance, err *api.Error) { refusal = err })
@@ -105,7 +105,7 @@ func TestAClosedLaneSendsWalletsElsewhereUnlessAllLanesAreOverloaded(t *testing.
 }
 
 func TestWhatPiledUpAtAPausedValidatorIsNoFlood(t *testing.T) {
-	n := &node{started: time.Now().Add(-time.Minute)}
+	n := &node{steady: steadyFrom(time.Minute)}
 	n.view.AcceptUntil = 56 * time.Second
 	d := newDoor(n)
 	for i := range 50_000 {
@@ -129,7 +129,7 @@ func TestWhatPiledUpAtAPausedValidatorIsNoFlood(t *testing.T) {
 func TestOnlyALaneThatReopensWithAllTheOthersExpectsACrowd(t *testing.T) {
 	for before, limited := range map[float64]bool{0: true, 600: false} {
 		synctest.Test(t, func(t *testing.T) {
-			n := &node{started: time.Now()}
+			n := &node{steady: steadyFrom(0)}
 			d, workload := newDoor(n), lane.Workload{Capacity: 100_000}
 			observe := func() {
 				time.Sleep(observeInterval)
@@ -155,7 +155,7 @@ func TestOnlyALaneThatReopensWithAllTheOthersExpectsACrowd(t *testing.T) {
 }
 
 func TestWorkThatAFaultHasPiledUpIsNoOverload(t *testing.T) {
-	n := &node{started: time.Now().Add(-time.Second)}
+	n := &node{steady: steadyFrom(time.Second)}
 	n.view.AcceptUntil = time.Hour // still open, but stale
 	d := newDoor(n)
 	d.gate.Observe(time.Hour, lane.Workload{Capacity: 100_000, Backlog: time.Second}, slices.Repeat([]float64{625}, 39))
@@ -184,4 +184,10 @@ func TestALaneIsAwayUntilItsValidatorIsCurrentAgain(t *testing.T) {
 			t.Errorf("at %+v it is the opposite", step)
 		}
 	}
+}
+
+// steadyFrom returns a steady clock that follows the fake time of a test.
+func steadyFrom(start time.Duration) func() time.Duration {
+	began := time.Now()
+	return func() time.Duration { return start + time.Since(began) }
 }

@@ -18,6 +18,10 @@ func (n *node) register(registry *prometheus.Registry) {
 	}
 	gauge("live_peers", "Other validators that are in touch, both ways.",
 		func(v consensus.View) float64 { return float64(v.Peers) })
+	gauge("rejoin_witnesses_missing", "How many more validators this one must hear from before it may vote.",
+		func(v consensus.View) float64 { return float64(v.Wait.Missing) })
+	gauge("clock_error_seconds", "How far this host's wall clock is ahead of chain time.",
+		func(v consensus.View) float64 { return n.clockError(v).Seconds() })
 	gauge("round", "The current round.",
 		func(v consensus.View) float64 { return float64(v.Term.Round()) })
 	gauge("backlog_seconds", "How long work waits at the validators that the chain depends on.",

@@ -16,7 +16,6 @@ import (
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/ports"
 	"kestrel/internal/node/daemon"
-	"kestrel/internal/protocol/consensus"
 )
 
 // patience is long, because these tests are about what happens and not how soon.
@@ -35,9 +34,9 @@ type network struct {
 
 type member struct {
 	*client.Conn
-	dir, url string
-	cancel   context.CancelFunc
-	ended    chan error
+	dir, runtimeDir, url string
+	cancel               context.CancelFunc
+	ended                chan error
 }
 
 func must[T any](value T, err error) T {
@@ -56,7 +55,7 @@ func newNetworkIn(t *testing.T, dir string, size int) *network {
 	t.Cleanup(claims.Release)
 	n := &network{Network: chaintest.NewNetwork(size, 2, 0), t: t, peers: must(claims.Addresses(size))}
 	for v := range size {
-		n.members = append(n.members, &member{dir: filepath.Join(dir, fmt.Sprint(v))})
+		n.members = append(n.members, &member{dir: filepath.Join(dir, fmt.Sprint(v)), runtimeDir: t.TempDir()})
 	}
 	t.Cleanup(func() {
 		for _, m := range n.members {
@@ -78,7 +77,7 @@ func (n *network) config(v int) Config {
 			Genesis: n.Genesis, Data: n.members[v].dir, Listener: listen(), ForksSettledThrough: n.forksSettled,
 			Log: slog.New(slog.NewTextHandler(n.t.Output(), nil)).With("validator", v),
 		},
-		Key: n.ValidatorKeys[v], PeerListen: n.peers[v], Peers: n.peers, Forgetful: consensus.DefaultForgetful(len(n.peers)),
+		Key: n.ValidatorKeys[v], PeerListen: n.peers[v], Peers: n.peers, RuntimeDir: n.members[v].runtimeDir,
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 	"kestrel/internal/node/relay"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/protocol/consensus"
+	"kestrel/internal/protocol/membership"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 	"kestrel/internal/transport/peer"
@@ -35,8 +36,9 @@ type Config struct {
 	// validator listens, in the order of the genesis.
 	PeerListen string
 	Peers      []string
-	// Forgetful is how many validators that restart together may have old disks.
-	Forgetful int
+	// ClockDrift and MaxClockJump are optional, as in membership.ClockConfig.
+	ClockDrift   membership.PPM
+	MaxClockJump time.Duration
 	// RuntimeDir is a folder in the host's memory: it outlives the process, but not a reboot,
 	// and is in no backup. It is empty if the validator has none.
 	RuntimeDir string
@@ -48,8 +50,12 @@ const checkpointEvery = 60
 // A node is a running validator.
 type node struct {
 	Config
-	self    chain.Validator
-	started time.Time
+	self chain.Validator
+	// boot tells this process from all others, and startedAt is the host's uptime when it began.
+	boot      uint64
+	startedAt time.Duration
+	// steady returns the time since then.
+	steady  func() time.Duration
 	daemon  *daemon.Daemon
 	store   *store.Store
 	replica *replica.Replica
@@ -59,6 +65,9 @@ type node struct {
 	core   *consensus.Core
 	events chan func()
 	done   <-chan struct{}
+
+	// marker is nil without a runtime folder. Once the node serves, only the sync loop touches it.
+	marker *markerFile
 
 	bodies   *bodies
 	door     *door
@@ -82,11 +91,19 @@ func Run(ctx context.Context, config Config) error {
 	if len(config.Peers) != network.Size() {
 		return fmt.Errorf("the genesis has %d validators, but %d peer addresses are given", network.Size(), len(config.Peers))
 	}
-	n := &node{Config: config, self: chain.Validator(index), started: time.Now(), events: make(chan func(), maxEvents)}
+	n := &node{Config: config, self: chain.Validator(index), steady: newSteadyClock(), startedAt: uptime(), events: make(chan func(), maxEvents)}
+	defer func() {
+		if n.marker != nil {
+			n.marker.file.Close()
+		}
+	}()
 	// The phase has the validators save their checkpoints one at a time.
 	options := replica.Options{CheckpointEvery: checkpointEvery, CheckpointPhase: uint64(index * checkpointEvery / network.Size())}
 	if _, err := daemon.Open(config.Settings, options, n.load); err != nil {
 		return err
+	}
+	if config.ClockDrift > membership.DefaultDrift {
+		n.Log.Warn("clock-drift is raised, which lets wrong clocks move chain time faster; remove the setting once chain time is right")
 	}
 	n.Log.Info("validator started", "index", index, "chain", network.ID, "block", n.replica.Tips().Final.Block)
 	return errors.Join(n.serve(ctx), n.daemon.Close())
@@ -96,11 +113,19 @@ func (n *node) load(d *daemon.Daemon) (err error) {
 	n.daemon, n.store, n.replica = d, d.Store, d.Replica
 	var boot [8]byte
 	rand.Read(boot[:])
+	n.boot = binary.BigEndian.Uint64(boot[:])
 	n.core, err = consensus.New(consensus.Config{
-		Network: n.Genesis.Network, Self: n.self, Key: n.Key, Boot: binary.BigEndian.Uint64(boot[:]),
-		Forgetful: n.Forgetful, Store: n.store, Replica: n.replica, Host: n, Log: n.Log,
+		Network: n.Genesis.Network, Self: n.self, Key: n.Key, Boot: n.boot, Predecessor: n.openMarker(),
+		ClockDrift: n.ClockDrift, MaxClockJump: n.MaxClockJump, Store: n.store, Replica: n.replica, Host: n, Log: n.Log,
 	}, n.now())
-	return err
+	if err != nil {
+		return err
+	}
+	n.view = n.core.View()
+	if err := n.saveMarker(0); err != nil {
+		return err
+	}
+	return n.clearOrders()
 }
 
 // serve runs every goroutine. They outlive stop, so that the turn can be handed over.
@@ -136,6 +161,7 @@ func (n *node) serve(stop context.Context) (err error) {
 	group.Go(func() error { n.door.run(ctx); return nil })
 	group.Go(func() error { n.forward.run(ctx); return nil })
 	group.Go(func() error { n.backfill.Run(ctx); return nil })
+	group.Go(func() error { n.serveOperator(ctx); return nil })
 	disk := newDisk(n)
 	group.Go(func() error { return disk.syncLoop(ctx) })
 	group.Go(func() error { return disk.checkpointLoop(ctx) })
@@ -147,7 +173,10 @@ func (n *node) now() consensus.Time {
 	return consensus.Time{Steady: n.steady(), Wall: time.Duration(n.Now().UnixNano())}
 }
 
-func (n *node) steady() time.Duration { return time.Since(n.started) }
+func newSteadyClock() func() time.Duration {
+	start := elapsed()
+	return func() time.Duration { return elapsed() - start }
+}
 
 // Send implements consensus.Host.
 func (n *node) Send(to chain.Validator, message []byte) { n.mesh.Send(to, peer.Reliable, message) }
@@ -199,10 +228,15 @@ func (n *node) Health() rpc.Health {
 	health := rpc.Health{CaughtUp: view.Voting, Voting: view.Voting, Lane: n.self, Stale: n.steady() >= view.FreshUntil}
 	switch {
 	case !health.Stale:
+	case view.Wait.Missing > 0:
+		health.Reason = describeWait(view.Wait)
+		for _, v := range view.Wait.Absent {
+			health.WaitingFor = append(health.WaitingFor, int(v))
+		}
 	case view.Peers+1 < n.Genesis.Network.Quorum():
 		health.Reason = fmt.Sprintf("in touch with only %d of %d validators", view.Peers+1, n.Genesis.Network.Size())
 	case !view.Voting:
-		health.Reason = "catching up, or waiting for enough validators to vouch for the chain"
+		health.Reason = "catching up"
 	default:
 		health.Reason = "the next partial block, or its lock, is overdue"
 	}

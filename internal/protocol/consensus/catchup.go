@@ -81,7 +81,7 @@ func (c *Core) fetchHistory() {
 	if farBehind || u.goal <= c.locked().Seq || c.now.Steady-u.goalAt > answerPatience {
 		u.goal, u.goalAt = furthest, c.now.Steady
 	}
-	raftMay := c.rejoin.done && !farBehind && c.now.Steady >= u.hurryUntil
+	raftMay := c.rejoin.done() && !farBehind && c.now.Steady >= u.hurryUntil
 	if u.goal <= c.locked().Seq || raftMay && c.now.Steady-u.goalAt < lagPatience {
 		return
 	}

@@ -15,6 +15,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/lane"
+	"kestrel/internal/protocol/membership"
 	"kestrel/internal/protocol/raftlog"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
@@ -27,12 +28,16 @@ type Config struct {
 	Key     chain.PrivateKey
 	// Boot is a random number that tells this run of the validator from all others.
 	Boot uint64
-	// Forgetful is how many validators that restart together may have old disks.
-	Forgetful int
-	Store     *store.Store
-	Replica   *replica.Replica
-	Host      Host
-	Log       *slog.Logger
+	// Predecessor is nil unless the previous process on this host ended only seconds ago.
+	Predecessor *Predecessor
+	// ClockDrift and MaxClockJump are optional, as in membership.ClockConfig.
+	ClockDrift   membership.PPM
+	MaxClockJump time.Duration
+
+	Store   *store.Store
+	Replica *replica.Replica
+	Host    Host
+	Log     *slog.Logger
 }
 
 // A Host carries a Core's messages. It may lose, repeat and reorder them. No method may block.
@@ -45,12 +50,7 @@ type Host interface {
 }
 
 // Time is one reading of a validator's two clocks.
-type Time struct {
-	// Steady never jumps, and runs on while the process is paused.
-	Steady time.Duration
-	// Wall counts from 1970, and may be wrong.
-	Wall time.Duration
-}
+type Time = membership.Time
 
 // pollInterval is the longest that a core goes without looking at its timeouts.
 const pollInterval = 10 * time.Millisecond
@@ -69,6 +69,7 @@ type Core struct {
 	pool     *lane.Pool
 	own      ownLane
 	roster   *roster
+	clock    *membership.Clock
 	inbox    []parked
 	tally    tally
 	disk     disk
@@ -96,8 +97,15 @@ func New(config Config, now Time) (*Core, error) {
 		tiles:  tileExchange{replica: config.Replica, host: config.Host, asked: config.Self},
 	}
 	c.pool.Coming = config.Host.Verifying
-	c.roster.review(now, 0)
-	return c, c.load()
+	c.clock = membership.NewClock(membership.ClockConfig{Quorum: config.Network.Quorum(), Drift: config.ClockDrift, MaxJump: config.MaxClockJump}, now)
+	if p := config.Predecessor; p != nil && !p.ChainTime.IsZero() {
+		c.clock.Resume(now, p.ChainTime)
+	}
+	if err := c.load(); err != nil {
+		return nil, err
+	}
+	c.reviewPeers()
+	return c, nil
 }
 
 // SetTime tells the core the time. The driver calls it before each batch of other calls.
@@ -159,11 +167,14 @@ func (c *Core) head() *chain.Partial   { return c.partials[len(c.partials)-1] }
 func (c *Core) locked() *chain.Partial { return c.partials[0] }
 
 // chainTime returns the time that the validators agree on.
-func (c *Core) chainTime() time.Time { return time.Unix(0, int64(c.now.Steady+c.roster.offset)) }
+func (c *Core) chainTime() time.Time { return c.clock.At(c.now.Steady) }
 
 // steadyAt converts chain time to our steady clock.
-func (c *Core) steadyAt(t time.Time) time.Duration {
-	return time.Duration(t.UnixNano()) - c.roster.offset
+func (c *Core) steadyAt(t time.Time) time.Duration { return c.clock.SteadyAt(t) }
+
+// timeFloor returns the earliest chain time at which a validator would accept our head.
+func (c *Core) timeFloor() time.Duration {
+	return time.Duration(max(c.head().Slot, maxSlotLead)-maxSlotLead) * chain.SlotDuration
 }
 
 func (c *Core) broadcast(message []byte) {

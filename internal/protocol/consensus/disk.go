@@ -12,9 +12,9 @@ import (
 
 // promises are the facts about a validator that others rely on, and so must survive a crash.
 type promises struct {
-	term     chain.Term
-	last     raftlog.Place
-	standing standing
+	term  chain.Term
+	last  raftlog.Place
+	trust diskTrust
 }
 
 // disk enforces "sync, then send".
@@ -47,7 +47,7 @@ type unsynced struct {
 }
 
 // Unsynced returns the latest ticket, and whether anything waits for it. If so,
-// the driver syncs the store and then calls Synced with that ticket.
+// the driver syncs the store, saves a SyncMarker, and then calls Synced with that ticket.
 func (c *Core) Unsynced() (Ticket, bool) { return c.disk.ticket, len(c.disk.waiting) > 0 }
 
 // Synced releases what waited for the ticket and those before it.
@@ -66,21 +66,27 @@ func (c *Core) Synced(ticket Ticket) {
 	}
 }
 
+func (c *Core) promises() promises {
+	return promises{term: c.log.Term(), last: c.log.Last(), trust: c.rejoin.trust}
+}
+
 // commit ends a step. Appends leave at once, since a leader's log promises
 // nothing until it votes. All else waits until the step's writes are durable.
 func (c *Core) commit() {
 	c.finishRejoining()
 	c.sendAppends()
 	held := c.disk.messages
-	now := promises{term: c.log.Term(), last: c.log.Last(), standing: c.standing()}
+	now := c.promises()
 	changed := now != c.disk.written || len(c.disk.ballots) > 0
+	if changed {
+		c.disk.ticket++
+	}
 	if changed || c.disk.dirty {
 		c.Store.Put(store.Raft, 0, c.encodeLog())
 		c.Store.Commit()
 	}
 	switch waiting := c.disk.waiting; {
 	case changed:
-		c.disk.ticket++
 		c.disk.waiting = append(waiting, unsynced{c.disk.ticket, c.now.Steady, now, c.disk.ballots, held})
 	case len(waiting) > 0:
 		if last := &waiting[len(waiting)-1]; len(last.messages) < maxHeld {
@@ -119,11 +125,11 @@ func (c *Core) sendAppends() {
 	}
 }
 
-// encodeLog returns the store's Raft row: the term, and the terms of the tail.
+// encodeLog returns the store's Raft row: who wrote it, the term, and the terms of the tail.
 // The tail's partial blocks have rows of their own.
 func (c *Core) encodeLog() []byte {
 	tail := c.log.Tail()
-	b := chain.AppendBool(appendNumbers(nil, uint64(c.log.Term()), c.locked().Index), c.standing() == blank)
+	b := append(appendNumbers(nil, c.Boot, uint64(c.disk.ticket), uint64(c.log.Term()), c.locked().Index), byte(c.rejoin.trust))
 	b = chain.AppendCount(b, len(tail))
 	for _, entry := range tail {
 		b = appendNumbers(b, uint64(entry.Term))
@@ -132,14 +138,16 @@ func (c *Core) encodeLog() []byte {
 }
 
 type savedLog struct {
+	marker SyncMarker
 	term   chain.Term
 	locked uint64 // index
-	blank  bool
+	trust  diskTrust
 	tail   []raftlog.Entry
 }
 
 func (s *savedLog) Read(d *chain.Decoder) {
-	s.term, s.locked, s.blank = chain.ReadTerm(d), d.Uint64(), d.Bool()
+	s.marker = SyncMarker{d.Uint64(), Ticket(d.Uint64())}
+	s.term, s.locked, s.trust = chain.ReadTerm(d), d.Uint64(), diskTrust(d.Uint8())
 	s.tail = make([]raftlog.Entry, d.Count(1<<20, 8))
 	for i := range s.tail {
 		s.tail[i].Term = chain.ReadTerm(d)
@@ -148,7 +156,7 @@ func (s *savedLog) Read(d *chain.Decoder) {
 
 // load rebuilds the log from the store, to match the replica.
 func (c *Core) load() error {
-	saved := &savedLog{blank: true}
+	saved := new(savedLog)
 	row, err := c.Store.Get(store.Raft, 0)
 	if row != nil {
 		saved, err = chain.Decode[savedLog](row)
@@ -175,12 +183,16 @@ func (c *Core) load() error {
 		saved.tail[at].Data = partial.Append(nil)
 	}
 	c.log = raftlog.New(c.Network.Size(), c.Self, saved.term, raftlog.PlaceOf(locked), saved.tail)
-	c.rejoin.blank = saved.blank
-	c.disk.written = promises{term: c.log.Term(), last: c.log.Last(), standing: c.standing()}
+	if c.rejoin.trust = min(saved.trust, diskUnproven); c.Predecessor != nil && saved.marker.covers(c.Predecessor.SyncMarker) {
+		c.rejoin.trust = min(saved.trust, diskProven)
+	}
+	c.disk.written = c.promises()
 	c.disk.durable = c.disk.written
 	if err := c.loadEvidence(); err != nil {
 		return err
 	}
+	c.Store.Put(store.Raft, 0, c.encodeLog()) // the driver's first marker has our boot number and ticket 0
+	c.Store.Commit()
 	return c.Store.Sync() // after a kill, what we have just read may be only in the kernel's cache
 }
 

@@ -42,7 +42,7 @@ func (c *Core) acceptUntil() time.Duration {
 	if c.own.lane == nil || c.turn.leaving || c.forks.halted() || !c.roster.hasMajority() {
 		return 0
 	}
-	return c.lockDate() + acceptFor - c.roster.doubt
+	return c.lockDate() + acceptFor
 }
 
 // ErrCutOff returns the refusal of a validator that cannot get payments into the chain.

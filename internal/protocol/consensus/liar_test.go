@@ -92,7 +92,7 @@ func (l *liar) stream(to []*node, whole *chain.Whole) {
 // tellStatus sends a true status after an edit.
 func (l *liar) tellStatus(to []*node, edit func(*status)) {
 	for _, n := range to {
-		s := &status{boot: l.Boot, sentAt: l.c.now, wall: l.c.time().Wall, stance: l.stance(), locked: l.locked().Seq}
+		s := &status{boot: l.Boot, sentAt: l.c.now, clock: l.clock.Report(l.c.time(), 0), stance: l.stance(), locked: l.locked().Seq}
 		edit(s)
 		l.tell([]*node{n}, l.roster.peers[n.Self].echoAt(l.c.now).append(s.encode()))
 	}

@@ -57,7 +57,7 @@ func (c *Core) sharedWorkload(own lane.Workload) lane.Workload {
 	var columns [2][chain.MaxValidators]float64
 	backlogs, capacities := append(columns[0][:0], float64(own.Backlog)), append(columns[1][:0], own.Capacity)
 	for _, p := range c.roster.living() {
-		if locked := c.locked().Seq; p.standing == trusted && max(p.locked, locked)-min(p.locked, locked) <= maxUnlocked {
+		if locked := c.locked().Seq; p.trust == diskRejoined && max(p.locked, locked)-min(p.locked, locked) <= maxUnlocked {
 			backlogs, capacities = append(backlogs, float64(p.Backlog)), append(capacities, p.Capacity)
 		}
 	}

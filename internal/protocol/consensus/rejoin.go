@@ -8,73 +8,112 @@ import (
 	"kestrel/internal/protocol/raftlog"
 )
 
-// stragglerGrace is how long a recovery that must rely on restarted validators
-// waits for all the others, in case more disks are old than Forgetful allows.
+// stragglerGrace is how long a recovery that must rely on unproven disks waits for
+// all the other validators, in case even more than a minority of the disks are old.
 const stragglerGrace = 1500 * time.Millisecond
 
-// A standing says how far a validator's memory of its promises can be trusted.
-type standing uint8
+// diskTrust says how far a validator can rely on its disk for what it has promised.
+type diskTrust uint8
 
 const (
-	// blank means that it started on an empty disk, and has not caught up since.
-	blank standing = iota
-	// restarted means that it started on a disk that may be old, and has not caught up since.
-	restarted
-	// trusted means that it has caught up since it started.
-	trusted
+	// diskEmpty means that the validator started without data, and has not caught up since.
+	diskEmpty diskTrust = iota
+	// diskUnproven means that it started on a disk that may be an old copy, and has not caught up since.
+	diskUnproven
+	// diskProven means that it started on a disk that has forgotten nothing, and has not caught up since.
+	diskProven
+	// diskRejoined means that it has caught up since it started, and votes.
+	diskRejoined
 )
+
+// A SyncMarker records how far a validator's process has synced its disk. The driver saves one after
+// each sync and before it calls Synced, in a place that outlives the process but is in no backup,
+// such as the host's memory. A disk that is as new as the marker has forgotten no promise.
+type SyncMarker struct {
+	Boot   uint64
+	Ticket Ticket
+}
+
+// covers reports whether a disk whose last write was m holds all that was synced at the other marker.
+func (m SyncMarker) covers(other SyncMarker) bool {
+	return m.Boot == other.Boot && m.Ticket >= other.Ticket
+}
+
+// MarkerLifetime is how long a marker counts after its process has ended. A validator that moves to
+// another host and later back finds a marker and a disk that agree, and are both old.
+const MarkerLifetime = 15 * time.Second
+
+// A Predecessor is what the previous process on this host left behind, if that is within MarkerLifetime.
+type Predecessor struct {
+	SyncMarker
+	// ChainTime is the present time by its clock, or zero if that was not running.
+	ChainTime time.Time
+}
 
 // rejoin makes it safe to start on any disk.
 //
-// Raft assumes that disks never forget, and an old disk looks like any other.
-// So no start relies on the disk for what it promised. Instead it finds a fence:
-// a round later than any in which an earlier run can have said anything. It takes
-// no part below the fence, which keeps any promise that it has forgotten. Above
-// the fence it supports only a candidate whose log covers those of enough
-// witnesses, which keeps any entry that it has forgotten. An entry from a
-// leader above the fence comes with all that was ever committed, and ends the wait.
+// Raft assumes that disks never forget, but an old copy of a disk looks like any other. So a
+// validator that starts asks the others, its witnesses, and finds a fence: a round later than
+// any in which an earlier run of it can have said anything. It takes no part below the fence,
+// which keeps any promise that it has forgotten. Above the fence it supports only a candidate
+// whose log covers those of its witnesses, which keeps any entry that it has forgotten. An entry
+// from a leader above the fence comes with all that was ever committed, and ends the wait.
 //
 // Rounds pass twice a second, so a healthy network is not disturbed at all.
 type rejoin struct {
 	bootedAt time.Duration
-	blank    bool
+	trust    diskTrust
 	fence    chain.Round // 0 until enough witnesses have answered
-	done     bool
 }
 
-// DefaultForgetful returns how many old disks a network of this size tolerates when it restarts.
-func DefaultForgetful(validators int) int { return (validators + 7) / 8 }
+func (r *rejoin) done() bool { return r.trust == diskRejoined }
 
-func (c *Core) standing() standing {
-	switch {
-	case c.rejoin.done:
-		return trusted
-	case c.rejoin.blank:
-		return blank
+// A testimony sums up what a set of witnesses say.
+type testimony struct {
+	// count says how many of them have each kind of disk.
+	count [diskRejoined + 1]int
+	// round is the highest of their rounds, and last the end of the longest of their logs.
+	round chain.Round
+	last  raftlog.Place
+}
+
+func (t *testimony) add(witness *stance) {
+	t.count[witness.trust]++
+	t.round = max(t.round, witness.term.Round())
+	if witness.last.Compare(t.last) > 0 {
+		t.last = witness.last
 	}
-	return restarted
 }
 
-// testimony sums up the stances of the witnesses that have reached a round.
-// A live peer's stance echoes our boot, so it was made after our earlier runs had ended.
-// enough says that every majority there ever was includes one of them who remembers.
-func (c *Core) testimony(since chain.Round) (round chain.Round, last raftlog.Place, enough bool) {
-	var witnesses [trusted + 1]int
-	c.eachStance(c.credible(), func(_ chain.Validator, r *stance) {
-		if r.term.Round() >= since {
-			witnesses[r.standing]++
-			if round = max(round, r.term.Round()); r.last.Compare(last) > 0 {
-				last = r.last
-			}
+// missing returns how many more witnesses it takes, at best, before every majority
+// that there ever was includes one of them who remembers. Zero means enough.
+//
+// Every majority shares a member with any set that is larger than a minority. But a whole
+// minority of disks may be old, so unproven disks count only beyond that number.
+// With 40 validators, that makes 20 witnesses who are sure, or 39 of any but the empty kind.
+// If everyone answers there is nothing more to learn, which is also how a new network starts.
+func (t *testimony) missing(network *chain.Network, countUnproven bool) int {
+	minority := network.Size() - network.Quorum()
+	remember := t.count[diskProven] + t.count[diskRejoined]
+	absent := network.Size() - remember - t.count[diskUnproven] - t.count[diskEmpty]
+	if countUnproven {
+		remember += max(t.count[diskUnproven]-minority, 0)
+	}
+	return min(max(minority+1-remember, 0), absent)
+}
+
+// testimony sums up the witnesses that have reached a round and pass a test, ourselves included.
+// A live peer's stance echoes our boot number, so it was made after our earlier runs had ended.
+func (c *Core) testimony(since chain.Round, counts func(*stance) bool) (t testimony, missing int) {
+	c.eachStance(c.credible(), func(_ chain.Validator, witness *stance) {
+		if witness.term.Round() >= since && counts(witness) {
+			t.add(witness)
 		}
 	})
-	remember := witnesses[trusted]
-	if c.now.Steady-c.rejoin.bootedAt > stragglerGrace {
-		remember += max(witnesses[restarted]-c.Forgetful, 0)
-	}
-	everyone := witnesses[blank]+witnesses[restarted]+witnesses[trusted] == c.Network.Size()
-	return round, last, everyone || remember > c.Network.Size()-c.Network.Quorum()
+	return t, t.missing(c.Network, c.now.Steady-c.rejoin.bootedAt > stragglerGrace)
 }
+
+func anyWitness(*stance) bool { return true }
 
 // findFence sets the fence. No round opens until a majority has synced the one before,
 // so none can be open that is more than one above the witnesses' highest.
@@ -82,8 +121,8 @@ func (c *Core) findFence() {
 	if c.rejoin.fence != 0 {
 		return
 	}
-	if round, _, enough := c.testimony(0); enough {
-		c.rejoin.fence = round + 2
+	if witnesses, missing := c.testimony(0, anyWitness); missing == 0 {
+		c.rejoin.fence = witnesses.round + 2
 		c.Log.Info("catching up before voting", "from_round", c.rejoin.fence, "locked", c.locked().Seq)
 	}
 }
@@ -91,33 +130,54 @@ func (c *Core) findFence() {
 // mayJoin reports whether we may answer a leader or a candidate of the round.
 func (c *Core) mayJoin(round chain.Round) bool { return c.rejoin.fence != 0 && round >= c.rejoin.fence }
 
-// maySupport reports whether a candidate's log covers all that we may have forgotten.
-// Witnesses above the fence can no longer add to a majority of an older round.
+// maySupport reports whether a candidate's log covers all that we may have forgotten: that is,
+// whether it covers the logs of enough witnesses. They must have passed our fence, so that they
+// can no longer add to a majority of an older round. One witness with a longer log cannot keep us out.
 func (c *Core) maySupport(candidate raftlog.Place) bool {
-	if c.rejoin.done {
+	if c.rejoin.trust >= diskProven {
 		return true
 	}
-	_, last, enough := c.testimony(c.rejoin.fence)
-	return enough && candidate.Compare(last) >= 0 || c.coversTrusted(candidate)
-}
-
-// coversTrusted reports whether a log covers those of enough trusted witnesses to meet every
-// majority. Then the others' do not matter, and one with a long log cannot keep us out.
-func (c *Core) coversTrusted(candidate raftlog.Place) bool {
-	covered := 0
-	c.eachStance(c.credible(), func(_ chain.Validator, r *stance) {
-		if r.standing == trusted && r.term.Round() >= c.rejoin.fence && candidate.Compare(r.last) >= 0 {
-			covered++
-		}
-	})
-	return covered > c.Network.Size()-c.Network.Quorum()
+	_, missing := c.testimony(c.rejoin.fence, func(witness *stance) bool { return candidate.Compare(witness.last) >= 0 })
+	return missing == 0
 }
 
 func (c *Core) finishRejoining() {
-	if round := c.log.Last().Term.Round(); !c.rejoin.done && c.mayJoin(round) {
-		c.rejoin.done = true
+	if round := c.log.Last().Term.Round(); !c.rejoin.done() && c.mayJoin(round) {
+		c.rejoin.trust = diskRejoined
+		c.clock.Start()
 		// The round is above every round of our earlier runs, so it is an epoch that they never used.
 		c.own.lane = lane.New(c.Network.ID, c.Self, c.Key, uint64(round))
 		c.Log.Info("voting", "round", round, "head", c.head().Seq)
 	}
+}
+
+// TrustDisk takes an operator's word that the disk has forgotten nothing. If it has, final blocks may be undone.
+func (c *Core) TrustDisk() { c.rejoin.trust = max(c.rejoin.trust, diskProven) }
+
+// A Wait describes what keeps a validator that has started from voting.
+type Wait struct {
+	// Missing is how many more validators must answer, at best. It is 0 if the validator waits for none.
+	Missing int
+	// Absent are the validators that are not in touch. Unsure are those,
+	// perhaps with this one, that have restarted and cannot show that their disks are current.
+	Absent, Unsure []chain.Validator
+}
+
+// waitingFor returns whom we need to hear from before we may vote.
+func (c *Core) waitingFor() (wait Wait) {
+	if c.rejoin.done() || c.rejoin.trust == diskProven && c.rejoin.fence != 0 {
+		return Wait{}
+	}
+	if _, wait.Missing = c.testimony(0, anyWitness); wait.Missing == 0 {
+		return Wait{}
+	}
+	for i := range c.roster.peers {
+		switch v, p := chain.Validator(i), &c.roster.peers[i]; {
+		case v != c.Self && !p.live:
+			wait.Absent = append(wait.Absent, v)
+		case v != c.Self && p.trust < diskProven, v == c.Self && c.rejoin.trust < diskProven:
+			wait.Unsure = append(wait.Unsure, v)
+		}
+	}
+	return wait
 }

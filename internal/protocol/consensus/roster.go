@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/membership"
 )
 
 const (
@@ -32,7 +33,6 @@ type roster struct {
 
 	// The results of the last review.
 	alive int // ourselves included
-	clock
 	reach time.Duration
 	slow  bool
 	// round is the median of the live peers' rounds, which no one of several can move.
@@ -49,6 +49,7 @@ type peer struct {
 	feed feed
 }
 
+// A sample is one measurement of a peer. offset leads from its steady clock to ours.
 type sample struct{ roundTrip, offset time.Duration }
 
 func newRoster(network *chain.Network, self chain.Validator, boot uint64) *roster {
@@ -86,10 +87,10 @@ func (r *roster) hear(from chain.Validator, s *status, arrived time.Duration) bo
 	roundTrip := arrived - s.echo.sentAt - s.echo.held
 	live := s.echo.boot == r.boot && roundTrip >= 0 && arrived-s.echo.sentAt < echoLimit
 	if live {
-		if !p.live || (s.wall-s.sentAt-(p.wall-p.sentAt)).Abs() > clockTolerance {
-			p.samples = nil // its clock has been set, or may have been
+		if !p.live || s.boot != p.boot {
+			p.samples = nil // its steady clock has begun again, or may have stood still
 		}
-		p.samples = append(p.samples[max(len(p.samples)-7, 0):], sample{roundTrip, s.wall + roundTrip/2 - arrived})
+		p.samples = append(p.samples[max(len(p.samples)-7, 0):], sample{roundTrip, arrived - roundTrip/2 - s.sentAt})
 	}
 	r.changed = r.changed || live != p.live
 	p.status, p.heardAt, p.live = *s, arrived, live
@@ -118,22 +119,29 @@ func (p *peer) quickest() sample {
 	return slices.MinFunc(p.samples, func(a, b sample) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
 }
 
+// clockReadings returns what the live peers have said about time.
+func (r *roster) clockReadings() []membership.ClockReading {
+	readings := make([]membership.ClockReading, 0, r.alive)
+	for _, p := range r.living() {
+		best := p.quickest()
+		readings = append(readings, membership.ClockReading{ClockReport: p.clock, SentAt: p.sentAt + best.offset, Error: best.roundTrip / 2})
+	}
+	return readings
+}
+
 // review decides who is live, and sums up what they say.
 func (r *roster) review(now Time, syncTime time.Duration) {
-	var columns [3][chain.MaxValidators]time.Duration
-	offsets, roundTrips := append(columns[0][:0], now.Wall-now.Steady), append(columns[1][:0], 0)
-	reaches := columns[2][:0]
+	var columns [2][chain.MaxValidators]time.Duration
+	roundTrips, reaches := append(columns[0][:0], 0), columns[1][:0]
 	rounds := make([]chain.Round, 0, chain.MaxValidators)
 	for _, p := range r.living() {
 		if p.live = now.Steady-p.heardAt < silenceLimit; !p.live {
 			continue
 		}
-		best := p.quickest()
-		offsets, roundTrips = append(offsets, best.offset), append(roundTrips, best.roundTrip)
+		roundTrips = append(roundTrips, p.quickest().roundTrip)
 		reaches, rounds = append(reaches, p.reach), append(rounds, p.term.Round())
 	}
-	r.changed, r.alive, r.reach = false, len(offsets), unreachable
-	r.clock.set(now.Steady, offsets, r.quorum)
+	r.changed, r.alive, r.reach = false, len(roundTrips), unreachable
 	if r.hasMajority() {
 		r.reach = nth(roundTrips, r.quorum-1) + syncTime
 		if len(rounds) > 0 {

@@ -71,7 +71,7 @@ func (c *Core) stalled() bool {
 
 // fit reports whether we should be given a turn.
 func (c *Core) fit() bool {
-	return c.rejoin.done && !c.turn.leaving && c.roster.hasMajority() && !c.turn.slow
+	return c.rejoin.done() && !c.turn.leaving && c.roster.hasMajority() && !c.turn.slow
 }
 
 // successor returns the next validator in the rotation that is live, fit, current, and no busier than most.
@@ -97,7 +97,7 @@ func (c *Core) rotate() {
 		c.turn.slow = c.roster.slow
 	}
 	switch {
-	case head.Closes && head.Term == term && head.Next == c.Self && c.rejoin.done && head.Marks != nil:
+	case head.Closes && head.Term == term && head.Next == c.Self && c.rejoin.done() && head.Marks != nil:
 		c.campaign(round + 1)
 	case c.roundHasFailed(round):
 		c.openRound(round + 1)
@@ -141,7 +141,7 @@ func (c *Core) roundHasFailed(round chain.Round) bool {
 		}
 		if r.fence > round {
 			fenced++
-		} else if r.standing == trusted {
+		} else if r.trust == diskRejoined {
 			voters++
 		}
 	})
@@ -164,7 +164,7 @@ func (c *Core) eachStance(peers iter.Seq2[chain.Validator, *peer], visit func(ch
 func (c *Core) joinRound(term chain.Term) {
 	round := term.Round()
 	missed := (c.stalled() || round > c.log.Term().Round()+1) && len(c.inbox) == 0
-	if round > c.log.Term().Round() && c.plausible(term) && (term == round.Start() || !c.rejoin.done || missed) {
+	if round > c.log.Term().Round() && c.plausible(term) && (term == round.Start() || !c.rejoin.done() || missed) {
 		c.openRound(round)
 	}
 }

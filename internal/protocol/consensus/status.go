@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/membership"
 	"kestrel/internal/protocol/raftlog"
 )
 
@@ -22,7 +23,7 @@ type status struct {
 	unchecked
 	boot   uint64
 	sentAt time.Duration // on the sender's steady clock
-	wall   time.Duration
+	clock  membership.ClockReport
 	stance
 	locked uint64     // seq
 	mark   chain.Mark // of the sender's latest sub-block
@@ -47,7 +48,7 @@ type stance struct {
 // newsSince reports whether anyone may be waiting for a change. In a handover nobody
 // is: the next vote carries the new term and log soon enough.
 func (r stance) newsSince(told stance) bool {
-	if r.standing == trusted && !r.stalled && r.term != r.term.Round().Start() {
+	if r.trust == diskRejoined && !r.stalled && r.term != r.term.Round().Start() {
 		told.term, told.last = r.term, r.last
 	}
 	return r != told
@@ -62,9 +63,10 @@ type echo struct {
 
 // encode leaves out the echo, which differs for each addressee.
 func (s *status) encode() []byte {
-	b := appendNumbers([]byte{kindStatus}, s.boot, uint64(s.sentAt), uint64(s.wall), uint64(s.term), uint64(s.fence),
+	b := appendNumbers([]byte{kindStatus}, s.boot, uint64(s.sentAt), uint64(s.term), uint64(s.fence),
 		s.locked, s.mark.Epoch, s.mark.Number, uint64(s.reach), uint64(s.Backlog), uint64(s.Capacity), uint64(s.demand))
-	b = chain.AppendBool(chain.AppendBool(append(s.last.Append(b), byte(s.standing)), s.stalled), s.fit)
+	b = chain.AppendBool(chain.AppendBool(append(s.last.Append(b), byte(s.trust)), s.stalled), s.fit)
+	b = s.clock.Append(b)
 	b = chain.AppendCount(b, len(s.votes))
 	for _, vote := range s.votes {
 		b = vote.append(b)
@@ -77,26 +79,21 @@ func (e echo) append(b []byte) []byte {
 }
 
 func (s *status) Read(d *chain.Decoder) {
-	s.boot, s.sentAt, s.wall = d.Uint64(), readDuration(d), readDuration(d)
+	s.boot, s.sentAt = d.Uint64(), membership.ReadDuration(d)
 	s.term, s.fence, s.locked = chain.ReadTerm(d), chain.Round(d.Uint64()), d.Uint64()
 	s.mark = chain.Mark{Epoch: d.Uint64(), Number: d.Uint64()}
-	s.reach, s.Backlog, s.Capacity, s.demand = readDuration(d), readDuration(d), float64(d.Uint64()), float64(d.Uint64())
+	s.reach, s.Backlog, s.Capacity, s.demand = membership.ReadDuration(d), membership.ReadDuration(d), float64(d.Uint64()), float64(d.Uint64())
 	s.last = raftlog.ReadPlace(d)
-	s.standing, s.stalled, s.fit = standing(d.Uint8()), d.Bool(), d.Bool()
+	s.trust, s.stalled, s.fit = diskTrust(d.Uint8()), d.Bool(), d.Bool()
+	s.clock.Read(d)
 	s.votes = make([]signedBallot, d.Count(votesKept, 0))
 	for i := range s.votes {
 		s.votes[i].Read(d)
 		d.Fill(s.votes[i].signature[:])
 	}
-	s.echo = echo{d.Uint64(), readDuration(d), readDuration(d)}
-	d.Require(s.standing <= trusted, "unknown standing")
+	s.echo = echo{d.Uint64(), membership.ReadDuration(d), membership.ReadDuration(d)}
+	d.Require(s.trust <= diskRejoined, "unknown trust in a disk")
 	d.Require(s.last.Term <= s.term, "an entry from a later term")
-}
-
-func readDuration(d *chain.Decoder) time.Duration {
-	n := d.Uint64()
-	d.Require(n < 1<<62, "duration out of range")
-	return time.Duration(n)
 }
 
 // gossip is what we have told our peers.
@@ -110,10 +107,15 @@ type gossip struct {
 
 func (c *Core) review() {
 	if c.now.Steady-c.gossip.reviewedAt >= reviewInterval || c.roster.changed {
-		c.gossip.reviewedAt = c.now.Steady
-		c.roster.review(c.now, c.disk.syncTime)
+		c.reviewPeers()
 		c.fillGaps()
 	}
+}
+
+func (c *Core) reviewPeers() {
+	c.gossip.reviewedAt = c.now.Steady
+	c.roster.review(c.now, c.disk.syncTime)
+	c.clock.Update(c.now, c.timeFloor(), c.roster.clockReadings())
 }
 
 func (c *Core) stance() stance {
@@ -128,7 +130,7 @@ func (c *Core) tellPeers() {
 	c.gossip.told, c.gossip.toldAt, c.gossip.news = stance, c.now.Steady, false
 	c.gossip.toldBacklog = c.loads.own.Backlog
 	body := slices.Clip((&status{
-		boot: c.Boot, sentAt: c.now.Steady, wall: max(c.now.Wall, 0), stance: stance, locked: c.locked().Seq,
+		boot: c.Boot, sentAt: c.now.Steady, clock: c.clock.Report(c.now, c.timeFloor()), stance: stance, locked: c.locked().Seq,
 		mark: c.own.sent, reach: c.roster.reach, load: c.loads.own, votes: c.ownVotes(),
 	}).encode())
 	for v, peer := range c.roster.others() {

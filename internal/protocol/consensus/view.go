@@ -20,6 +20,11 @@ const finalFreshFor = 950 * time.Millisecond
 type View struct {
 	// Voting says that the validator has caught up since it started.
 	Voting bool
+	// Wait says whom the validator must hear from before it may vote.
+	Wait Wait
+	// ChainOffset leads from the steady clock to chain time. ClockRunning says that it is no longer a guess.
+	ChainOffset  time.Duration
+	ClockRunning bool
 	// FreshUntil is when the shown chain becomes stale, unless it grows.
 	FreshUntil time.Duration
 	// AcceptUntil is when the lane starts refusing, unless the chain grows.
@@ -57,6 +62,7 @@ func (c *Core) View() View {
 	view := View{
 		Voting: c.caughtUp() && !c.forks.halted(), AcceptUntil: c.acceptUntil(), Hurry: len(c.inbox) > 0 || c.aboutToPropose(),
 		Awaited: c.nextParked(), Workload: c.loads.shared, Lapsed: c.lapsed(), Term: c.log.Term(), Peers: c.roster.alive - 1, Counts: c.counts,
+		Wait: c.waitingFor(), ChainOffset: time.Duration(c.clock.At(0).UnixNano()), ClockRunning: c.clock.Running(),
 	}
 	for v, p := range c.roster.others() {
 		view.Live[v], view.Shunned[v] = p.live, c.shuns(v)
@@ -64,13 +70,13 @@ func (c *Core) View() View {
 	if view.Voting && c.roster.hasMajorityUpTo(c.log.Term().Round()+1) {
 		tips := c.Replica.Tips()
 		shown, final := c.steadyAt(tips.Shown.Due()), c.steadyAt((tips.Final.Slot + 1).Start())
-		view.FreshUntil = min(shown+freshFor, c.lockDate()+lockFreshFor, final+finalFreshFor) - c.roster.doubt
+		view.FreshUntil = min(shown+freshFor, c.lockDate()+lockFreshFor, final+finalFreshFor)
 	}
 	return view
 }
 
-// lockDate returns when the locked partial block was due. If the clocks have
-// been set back, that seems to lie ahead, so it is never later than when we locked it.
+// lockDate returns when the locked partial block was due. Its proposer's clock may be
+// ahead of ours, so the answer is never later than when we locked it.
 func (c *Core) lockDate() time.Duration { return min(c.steadyAt(c.locked().Due()), c.lockedAt) }
 
 func (c *Core) nextParked() *chain.Partial {
@@ -93,4 +99,4 @@ func (c *Core) aboutToPropose() bool {
 
 // caughtUp reports whether we hold a lock from after our start. Until then, our final
 // block may be older than one that an earlier run has shown: locks are not synced.
-func (c *Core) caughtUp() bool { return c.rejoin.done && c.mayJoin(c.locked().Term.Round()) }
+func (c *Core) caughtUp() bool { return c.rejoin.done() && c.mayJoin(c.locked().Term.Round()) }

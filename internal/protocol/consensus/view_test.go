@@ -29,19 +29,6 @@ func TestAfterAnOutageAValidatorIsStaleUntilItHasANewLock(t *testing.T) {
 	})
 }
 
-func TestAChainThatWaitsForItsClocksIsStaleAndAcceptsNothing(t *testing.T) {
-	c := newCluster(t, 4)
-	c.run(2 * jumpPatience)
-	c.skew = -4 * time.Second
-	c.run(jumpPatience + 1500*time.Millisecond)
-	for _, n := range c.nodes {
-		view := n.View()
-		c.expect(c.now >= view.FreshUntil && c.now >= view.AcceptUntil, "validator %d takes the chain for current", n.Self)
-	}
-	c.expectProgress()
-	c.pay(c.nodes[0])
-}
-
 func TestAValidatorThatOwesAVerdictIsStale(t *testing.T) {
 	c := newCluster(t, 4)
 	n := c.nodes[(c.proposerAfter(4).Self+3)%4]

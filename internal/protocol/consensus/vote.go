@@ -82,7 +82,7 @@ func (c *Core) onVote(voter chain.Validator, vote signedBallot) {
 	if !c.holds(vote.Seq, vote.Hash) {
 		return
 	}
-	if voter != c.Self && c.rejoin.done {
+	if voter != c.Self && c.rejoin.done() {
 		// A proposer shows its own partial block only now that another validator has it.
 		// That costs a nearby round trip, and one that is cut off alone has nothing to revoke.
 		c.Replica.Show(vote.Seq)

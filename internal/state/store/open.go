@@ -37,8 +37,8 @@ func Open(dir string, chainID chain.Hash) (*Store, error) {
 // OpenReadOnly opens an existing data folder to examine it. It never changes the rows or the checkpoints, where
 // Open would delete the files that a damaged database no longer lists. Commits fail.
 func OpenReadOnly(dir string, chainID chain.Hash) (*Store, error) {
-	if _, err := os.Stat(filepath.Join(dir, rowsName)); err != nil {
-		return nil, fmt.Errorf("%s is not a data folder: %w", dir, err)
+	if err := checkDataFolder(dir); err != nil {
+		return nil, err
 	}
 	f, err := openFolder(dir, vfs.Default, true)
 	if err != nil {
@@ -53,6 +53,26 @@ func OpenReadOnly(dir string, chainID chain.Hash) (*Store, error) {
 		return nil, fmt.Errorf("open %s: %w", dir, errors.Join(err, s.Close()))
 	}
 	return s, nil
+}
+
+func checkDataFolder(dir string) error {
+	if _, err := os.Stat(filepath.Join(dir, rowsName)); err != nil {
+		return fmt.Errorf("%s is not a data folder: %w", dir, err)
+	}
+	return nil
+}
+
+// WhileClosed makes a change to a data folder that no node is using, and syncs the folder.
+func WhileClosed(dir string, change func() error) error {
+	if err := checkDataFolder(dir); err != nil {
+		return err
+	}
+	lock, err := lockFolder(dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	return errors.Join(change(), fsync.Folder(dir))
 }
 
 // SetAside moves the data of a closed store into a subfolder, where it stays

@@ -1,0 +1,21 @@
+//go:build !linux
+
+package validator
+
+import (
+	"errors"
+	"time"
+)
+
+// DefaultRuntimeDir returns no folder, since sync markers need Linux.
+func DefaultRuntimeDir() string { return "" }
+
+var processStart = time.Now()
+
+func elapsed() time.Duration { return time.Since(processStart) }
+
+func uptime() time.Duration { return elapsed() }
+
+func hostBootID() ([]byte, error) { return nil, errors.ErrUnsupported }
+
+func checkOwnFolder(string) error { return nil }

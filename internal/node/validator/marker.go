@@ -1,0 +1,119 @@
+package validator
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/consensus"
+)
+
+// A markerFile keeps a consensus.SyncMarker, and the chain's time, for the next process on this host.
+// It lives in the runtime folder, which is in the host's memory, so no backup can bring an old one back.
+//
+// The file is one record of fixed size and a checksum. The checksum also covers the host's
+// boot id, so a file that has somehow survived a reboot reads as damaged, and proves nothing.
+type markerFile struct {
+	file   *os.File
+	bootID []byte
+}
+
+type markerRecord struct {
+	consensus.SyncMarker
+	// Uptime is the host's when the record was written, and ChainTime the chain's, or 0 if that was not known.
+	Uptime, ChainTime time.Duration
+}
+
+// openMarkerFile opens or makes the marker of one key on one chain.
+func openMarkerFile(dir string, chainID chain.Hash, key chain.PublicKey) (*markerFile, error) {
+	bootID, err := hostBootID()
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(os.MkdirAll(dir, 0o700), checkOwnFolder(dir)); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(filepath.Join(dir, fmt.Sprintf("%x-%x.marker", chainID[:8], key[:8])), os.O_RDWR|os.O_CREATE, 0o600)
+	return &markerFile{file, bootID}, err
+}
+
+// read returns what the previous process left, or nil if that is missing, damaged, or was
+// too old when this process started. Loading a large ledger does not count against it.
+func (m *markerFile) read(startedAt time.Duration) *consensus.Predecessor {
+	var record markerRecord
+	data, err := io.ReadAll(io.NewSectionReader(m.file, 0, 1024))
+	if err == nil {
+		_, err = binary.Decode(data, binary.BigEndian, &record)
+	}
+	if err != nil || !bytes.Equal(data, m.encode(record)) || startedAt-record.Uptime > consensus.MarkerLifetime {
+		return nil
+	}
+	predecessor := &consensus.Predecessor{SyncMarker: record.SyncMarker}
+	if record.ChainTime != 0 {
+		predecessor.ChainTime = time.Unix(0, int64(record.ChainTime+uptime()-record.Uptime))
+	}
+	return predecessor
+}
+
+func (m *markerFile) write(record markerRecord) error {
+	_, err := m.file.WriteAt(m.encode(record), 0)
+	return err
+}
+
+func (m *markerFile) encode(record markerRecord) []byte {
+	data, _ := binary.Append(nil, binary.BigEndian, record) // It fails only for types without a fixed size.
+	sum := sha256.Sum256(append(bytes.Clone(data), m.bootID...))
+	return append(data, sum[:]...)
+}
+
+// discard empties the file and closes it. A marker that is no longer kept up to date would vouch for an old disk.
+func (m *markerFile) discard() error { return errors.Join(m.file.Truncate(0), m.file.Close()) }
+
+// openMarker opens the node's marker and returns what the previous process left in it.
+// A validator works without one, but may have to wait for more of its peers after a restart.
+func (n *node) openMarker() *consensus.Predecessor {
+	if n.RuntimeDir == "" {
+		return nil
+	}
+	if n.marker == nil {
+		marker, err := openMarkerFile(n.RuntimeDir, n.Genesis.Network.ID, n.Key.Public())
+		if err != nil {
+			n.Log.Warn("cannot use the runtime folder, so the next start cannot prove that its disk is current", "error", err)
+			return nil
+		}
+		n.marker = marker
+	}
+	if _, err := os.Stat(filepath.Join(n.Data, retiredFile)); !errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return n.marker.read(n.startedAt)
+}
+
+// saveMarker records that the disk is synced up to the ticket. Until it has returned, nothing that the ticket covers may be sent.
+func (n *node) saveMarker(ticket consensus.Ticket) error {
+	if n.marker == nil {
+		return nil
+	}
+	record := markerRecord{SyncMarker: consensus.SyncMarker{Boot: n.boot, Ticket: ticket}, Uptime: uptime()}
+	if view := n.currentView(); view.ClockRunning {
+		record.ChainTime = n.steady() + view.ChainOffset
+	}
+	err := n.marker.write(record)
+	if err == nil {
+		return nil
+	}
+	n.Log.Warn("cannot write to the runtime folder, so the next start cannot prove that its disk is current", "error", err)
+	marker := n.marker
+	n.marker = nil
+	if err := marker.discard(); err != nil {
+		return fmt.Errorf("stopping, because an outdated marker cannot be removed from %s: %w", n.RuntimeDir, err)
+	}
+	return nil
+}

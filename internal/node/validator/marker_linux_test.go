@@ -1,0 +1,122 @@
+package validator
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/protocol/consensus"
+	"kestrel/internal/state/store"
+)
+
+func TestAMarkerCountsOnlyIfItIsWholeRecentAndFromThisBoot(t *testing.T) {
+	marker := must(openMarkerFile(t.TempDir(), chain.Hash{1}, chain.PublicKey{2}))
+	defer marker.file.Close()
+	if marker.read(uptime()) != nil {
+		t.Error("an empty file counts")
+	}
+	record := markerRecord{SyncMarker: consensus.SyncMarker{Boot: 3, Ticket: 4}, Uptime: uptime() - time.Second, ChainTime: time.Hour}
+	if err := marker.write(record); err != nil {
+		t.Fatal(err)
+	}
+	got := marker.read(record.Uptime + consensus.MarkerLifetime)
+	if got == nil || got.SyncMarker != record.SyncMarker || got.ChainTime.Before(time.Unix(3601, 0)) {
+		t.Errorf("a good marker reads as %+v", got)
+	}
+	if marker.read(record.Uptime+consensus.MarkerLifetime+1) != nil {
+		t.Error("an old marker counts")
+	}
+	if rebooted := (markerFile{marker.file, []byte("another boot")}); rebooted.read(record.Uptime) != nil {
+		t.Error("a marker from another boot counts")
+	}
+	must(marker.file.WriteAt([]byte{0xff}, 15))
+	if marker.read(record.Uptime) != nil {
+		t.Error("a damaged marker counts")
+	}
+}
+
+func TestARuntimeFolderThatOthersCanWriteIsNotUsed(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.Chmod(dir, 0o777); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := openMarkerFile(dir, chain.Hash{}, chain.PublicKey{}); err == nil {
+		t.Error("it was used")
+	}
+}
+
+// expectWait waits until a validator says that it waits for these others, and how to override that.
+func (n *network) expectWait(v int, absent ...int) {
+	n.t.Helper()
+	n.eventually(func() error {
+		var status api.Status
+		err := n.members[v].Call(n.t.Context(), api.MethodStatus, nil, &status)
+		if err == nil && (status.Voting || !slices.Equal(status.WaitingFor, absent) || !strings.Contains(status.Reason, "kestrel disk trust")) {
+			err = fmt.Errorf("validator %d says %+v", v, status)
+		}
+		return err
+	})
+}
+
+func TestRestartsOfABareMajority(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.pay(2, 2)
+	n.pay(0, 0)
+	n.pay(1, 1)
+	n.stop(2)
+	restartBoth := func(meanwhile func(m *member) error) {
+		t.Helper()
+		for v := range 2 {
+			n.stop(v)
+		}
+		for v := range 2 {
+			if err := meanwhile(n.members[v]); err != nil {
+				t.Fatal(err)
+			}
+			n.start(v)
+		}
+	}
+	payThroughBoth := func() { n.pay(0, 0); n.pay(1, 1) }
+
+	t.Log("the processes restart, and their markers prove their disks")
+	restartBoth(func(*member) error { return nil })
+	payThroughBoth()
+	if err := RetireDisk(n.members[0].dir); !errors.Is(err, store.ErrInUse) {
+		t.Errorf("retiring the disk of a running validator gave %v", err)
+	}
+	if TrustDisk(t.Context(), n.members[0].dir) == nil {
+		t.Error("a validator that does not wait took the order to trust its disk")
+	}
+
+	for name, loseProof := range map[string]func(*member) error{
+		"the hosts reboot":      func(m *member) error { return os.RemoveAll(m.runtimeDir) },
+		"the disks are retired": func(m *member) error { return RetireDisk(m.dir) },
+	} {
+		t.Log(name)
+		restartBoth(loseProof)
+		time.Sleep(3 * time.Second) // long enough to have rejoined, if they were going to
+		for v := range 2 {
+			n.expectWait(v, 2)
+		}
+		for v := range 2 {
+			if err := TrustDisk(t.Context(), n.members[v].dir); err != nil {
+				t.Fatal(err)
+			}
+		}
+		payThroughBoth()
+	}
+	n.start(2)
+	n.expectPaid(2, 9)
+}
+
+func TestListsOfValidatorsAreShortened(t *testing.T) {
+	if got := listValidators([]chain.Validator{0, 1, 2, 5, 7, 8}); got != "0-2, 5, 7-8" {
+		t.Error(got)
+	}
+}

@@ -1,0 +1,140 @@
+package validator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/consensus"
+	"kestrel/internal/state/store"
+	"kestrel/internal/wait"
+)
+
+// An operator's commands reach a validator as files in its data folder, so whoever may
+// change its data may give them. A validator removes all of them when it starts.
+const (
+	// trustFile asks a waiting validator to trust its disk. The validator renames it to trustedFile.
+	trustFile, trustedFile = "trust-requested", "trust-accepted"
+	// retiredFile says that the validator may have run on another host since it last ran here.
+	retiredFile = "retired"
+)
+
+const (
+	operatorPoll = 200 * time.Millisecond
+	// A wait is logged once it has lasted firstWarning, which an ordinary start does not, and then every warningInterval.
+	firstWarning, warningInterval = 3 * time.Second, 30 * time.Second
+	// clockWarning is how far the wall clock may be from chain time before that is logged.
+	clockWarning = time.Second
+)
+
+// TrustDisk tells the validator that is waiting on this data folder that its disk has forgotten
+// nothing. The order lasts for one start only. If the disk is old, final payments may be undone.
+func TrustDisk(ctx context.Context, data string) error {
+	request, answer := filepath.Join(data, trustFile), filepath.Join(data, trustedFile)
+	if err := errors.Join(removeIfPresent(answer), os.WriteFile(request, nil, 0o644)); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 25*operatorPoll)
+	defer cancel()
+	for wait.For(ctx, operatorPoll/4) {
+		if os.Remove(answer) == nil {
+			return nil
+		}
+	}
+	if os.Remove(request) != nil && os.Remove(answer) == nil {
+		return nil
+	}
+	return fmt.Errorf("no validator on %s is waiting for its peers, so nothing was changed", data)
+}
+
+// RetireDisk marks a stopped validator's data folder as no longer current, before its key moves to another host.
+func RetireDisk(data string) error {
+	return store.WhileClosed(data, func() error { return os.WriteFile(filepath.Join(data, retiredFile), nil, 0o644) })
+}
+
+// clearOrders removes the orders that were meant for earlier processes.
+func (n *node) clearOrders() error {
+	return errors.Join(removeIfPresent(filepath.Join(n.Data, trustFile)), removeIfPresent(filepath.Join(n.Data, retiredFile)))
+}
+
+func removeIfPresent(path string) error {
+	if err := os.Remove(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// serveOperator logs what needs an operator's attention, and takes the order to trust the disk.
+func (n *node) serveOperator(ctx context.Context) {
+	waitWarning, skewWarning := reminder{after: firstWarning}, reminder{}
+	for wait.For(ctx, operatorPoll) {
+		view, now := n.currentView(), n.steady()
+		waiting := view.Wait.Missing > 0
+		if waitWarning.due(now, waiting) {
+			n.Log.Warn(describeWait(view.Wait))
+		}
+		if waiting && os.Rename(filepath.Join(n.Data, trustFile), filepath.Join(n.Data, trustedFile)) == nil {
+			n.Log.Warn("trusting this disk on the operator's word; if it is old or empty, final payments may be undone")
+			n.post(n.core.TrustDisk)
+		}
+		if off := n.clockError(view); skewWarning.due(now, off.Abs() > clockWarning) {
+			n.Log.Warn("this host's clock is not at chain time; payments are not affected", "ahead_by", off.Round(time.Millisecond).String())
+		}
+	}
+}
+
+// clockError returns how far the host's wall clock is ahead of chain time.
+func (n *node) clockError(view consensus.View) time.Duration {
+	if !view.ClockRunning {
+		return 0
+	}
+	now := n.now()
+	return now.Wall - now.Steady - view.ChainOffset
+}
+
+// describeWait says whom the validator waits for, and how to override that.
+func describeWait(w consensus.Wait) string {
+	return fmt.Sprintf("waiting for at least %d more of validators [%s] before voting: they may hold final blocks that nobody in touch remembers, "+
+		"since validators [%s] have restarted and cannot show that their disks are current. If the absent ones cannot be brought back, "+
+		"the operators of the restarted ones can run 'kestrel disk trust', which may undo final payments if a disk is old or empty", w.Missing, listValidators(w.Absent), listValidators(w.Unsure))
+}
+
+// listValidators writes rising indexes with their runs shortened, such as "0-5, 9".
+func listValidators(list []chain.Validator) string {
+	var runs []string
+	for len(list) > 0 {
+		length := 1
+		for length < len(list) && list[length] == list[length-1]+1 {
+			length++
+		}
+		run := fmt.Sprint(list[0])
+		if length > 1 {
+			run += fmt.Sprint("-", list[length-1])
+		}
+		runs, list = append(runs, run), list[length:]
+	}
+	return strings.Join(runs, ", ")
+}
+
+// A reminder is due once a condition has lasted for a while, and then every warningInterval.
+type reminder struct {
+	after  time.Duration
+	active bool
+	next   time.Duration
+}
+
+func (r *reminder) due(now time.Duration, condition bool) bool {
+	if condition && !r.active {
+		r.next = now + r.after
+	}
+	if r.active = condition; !condition || now < r.next {
+		return false
+	}
+	r.next = now + warningInterval
+	return true
+}

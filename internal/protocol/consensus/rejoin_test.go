@@ -1,0 +1,127 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/state/store"
+)
+
+// expectHalt runs for a while, in which none of the validators may lock anything.
+func (c *cluster) expectHalt(nodes ...*node) {
+	c.t.Helper()
+	c.run(time.Second) // for the history that some have locked to reach the rest
+	locked := len(c.locked)
+	c.run(8 * time.Second)
+	c.expect(len(c.locked) == locked, "the chain has gone on")
+	for _, n := range nodes {
+		c.expect(!n.View().Voting, "validator %d votes", n.Self)
+	}
+}
+
+// A bare majority finalizes a purchase alone. As many of them as the promise allows then restart
+// from a backup, and can reach only those that never saw it.
+func TestOldDisksOfAMinorityUndoNothing(t *testing.T) {
+	for name, keepsMarker := range map[string]bool{"after a reboot": false, "with the host's memory intact": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 7)
+			c.run(time.Second)
+			backups := []*store.Memory{c.nodes[0].memory.Clone(), c.nodes[1].memory.Clone(), c.nodes[2].memory.Clone()}
+			c.isolate(c.nodes[:4]...)
+			c.run(2 * time.Second)
+			id, acceptance := c.pay(c.nodes[3])
+			c.expectVerdict(c.nodes[3:4], id, acceptance, api.StateFinal)
+			for v, backup := range backups {
+				if n := c.nodes[v]; keepsMarker {
+					c.startAfter(n.asPredecessor(), n.Self, backup)
+				} else {
+					c.start(n.Self, backup)
+				}
+			}
+			c.isolate(c.nodes[3])
+			c.expectHalt(c.nodes[:3]...)
+
+			wait := c.nodes[0].View().Wait
+			c.expect(wait.Missing == 1 && slices.Equal(wait.Absent, []chain.Validator{3}) && slices.Equal(wait.Unsure, []chain.Validator{0, 1, 2}), "it waits for %+v", wait)
+
+			c.lose = nil
+			c.expectProgress()
+			c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
+			c.expect(c.nodes[0].View().Wait.Missing == 0, "it still waits")
+		})
+	}
+}
+
+func bareMajority(t *testing.T) *cluster {
+	c := newCluster(t, 7)
+	for _, n := range c.nodes[4:] {
+		n.dead = true
+	}
+	c.expectProgress()
+	return c
+}
+
+func TestABareMajorityCarriesOnWhenItsProcessesRestart(t *testing.T) {
+	for _, restarts := range []int{2, 4} {
+		c := bareMajority(t)
+		for range 2 { // the second time, they have not yet rejoined
+			for _, n := range c.nodes[:restarts] {
+				c.restartProcess(n)
+			}
+			c.run(20 * time.Millisecond)
+		}
+		c.expectProgress()
+	}
+}
+
+func TestARestartDoesNotMakeAnUnprovenDiskProven(t *testing.T) {
+	c := bareMajority(t)
+	for _, n := range c.nodes[:2] {
+		c.restart(n)
+	}
+	c.run(time.Second)
+	for _, n := range c.nodes[:2] {
+		c.restartProcess(n)
+	}
+	c.expectHalt(c.nodes[:2]...)
+}
+
+func TestOperatorsCanVouchForTheirDisks(t *testing.T) {
+	c := bareMajority(t)
+	id, acceptance := c.pay(c.nodes[0])
+	c.expectVerdict(c.running(), id, acceptance, api.StateFinal)
+	for _, n := range c.running() {
+		c.restart(n)
+	}
+	for _, n := range c.nodes[:3] {
+		n.TrustDisk()
+	}
+	c.expectHalt(c.running()...)
+	c.nodes[3].TrustDisk()
+	c.expectProgress()
+	c.expectVerdict(c.running(), id, acceptance, api.StateFinal)
+}
+
+func TestHowManyWitnessesFortyValidatorsNeed(t *testing.T) {
+	network := &chain.Network{Genesis: chain.Genesis{Validators: make([]chain.PublicKey, 40)}}
+	for _, test := range []struct{ empty, unproven, proven, rejoined, missing int }{
+		{unproven: 8, rejoined: 20},
+		{proven: 20},
+		{proven: 2, rejoined: 19},
+		{unproven: 39},
+		{empty: 40},
+		{unproven: 38, missing: 1},
+		{unproven: 6, rejoined: 19, missing: 1},
+		{unproven: 19, rejoined: 19, missing: 1},
+		{unproven: 21, missing: 18},
+		{empty: 30, unproven: 5, missing: 5},
+	} {
+		witnesses := testimony{count: [...]int{test.empty, test.unproven, test.proven, test.rejoined}}
+		if missing := witnesses.missing(network, true); missing != test.missing {
+			t.Errorf("%+v: %d are missing", test, missing)
+		}
+	}
+}

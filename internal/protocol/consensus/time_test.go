@@ -1,0 +1,60 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"kestrel/api"
+)
+
+// expectTrueTime runs for a while, in which every validator must stay current and the slots must keep to the true time.
+func (c *cluster) expectTrueTime(d time.Duration) {
+	c.t.Helper()
+	for end := c.now + d; c.now < end; c.run(100 * time.Millisecond) {
+		for _, n := range c.nodes {
+			c.expect(c.now < n.View().FreshUntil, "validator %d is stale", n.Self)
+			c.expect(n.head().Slot+1 >= c.slot() && n.head().Slot <= c.slot(), "the head's slot is %d in slot %d", n.head().Slot, c.slot())
+		}
+	}
+}
+
+func TestWrongClocksNeitherHaltTheChainNorExpirePurchases(t *testing.T) {
+	c := newCluster(t, 5)
+	c.run(time.Second)
+	for _, skew := range []time.Duration{2 * time.Minute, 0, -4 * time.Second, -time.Hour, 0} {
+		c.skew = skew
+		c.expectTrueTime(4 * time.Second)
+		id, acceptance := c.pay(c.nodes[0])
+		c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
+	}
+}
+
+func TestARollingRebootKeepsChainTimeUnderWrongClocks(t *testing.T) {
+	c := newCluster(t, 5)
+	c.skew = 90 * time.Second
+	for _, n := range c.nodes {
+		c.restart(n)
+		c.expectProgress()
+	}
+	c.expectTrueTime(2 * time.Second)
+}
+
+func TestACrashOfEveryProcessKeepsChainTimeUnderWrongClocks(t *testing.T) {
+	c := newCluster(t, 5)
+	c.skew = 90 * time.Second
+	for _, n := range c.nodes {
+		c.restartProcess(n)
+	}
+	c.expectProgress()
+	c.run(time.Second)
+	c.expectTrueTime(2 * time.Second)
+}
+
+func TestAColdStartDoesNotWaitForClocksThatAreBehind(t *testing.T) {
+	c := newCluster(t, 5)
+	c.skew = -time.Hour
+	for _, n := range c.nodes {
+		c.restart(n)
+	}
+	c.expectProgress()
+}

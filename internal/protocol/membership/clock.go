@@ -1,0 +1,243 @@
+// Package membership tells a validator what time the validators agree on.
+//
+// It is pure: its caller reads the host's clocks and carries the messages.
+package membership
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"kestrel/chain"
+)
+
+// Time is one reading of a host's two clocks.
+type Time struct {
+	// Steady measures elapsed time. It never jumps, and runs on while the process is paused.
+	Steady time.Duration
+	// Wall counts from 1970, and may be wrong.
+	Wall time.Duration
+}
+
+// PPM is a rate in parts per million.
+type PPM uint32
+
+func (r PPM) of(d time.Duration) time.Duration { return time.Duration(float64(d) * float64(r) / 1e6) }
+
+const (
+	// DefaultDrift is how fast chain time moves towards the wall clocks: 43 seconds a day.
+	// Together with peerDrift and a quartz crystal's error it stays under the promised 0.1%.
+	DefaultDrift PPM = 500
+	// MaxDrift is the fastest drift that operators can ask for, to mend a wrong chain time.
+	MaxDrift PPM = 50_000
+	// peerDrift is how fast a validator closes a small difference from the others.
+	peerDrift PPM = 300
+
+	// DefaultMaxJump is how far beyond its last block a chain may resume after a cold start.
+	DefaultMaxJump = 24 * time.Hour
+	// NoJumpLimit is the highest value of that limit.
+	NoJumpLimit = 50 * 365 * 24 * time.Hour
+
+	// stepThreshold is the least difference from the other validators that is corrected at once.
+	stepThreshold = 20 * time.Millisecond
+	// closeEnough is a difference that may be only an error of measurement, and is left alone.
+	closeEnough = time.Millisecond
+	// settleTime is how long a validator refines a time that it took from its peers.
+	// The first measurements after a start are the worst.
+	settleTime = time.Second
+)
+
+// ClockConfig is what a Clock is made from. Zero means the default for Drift and MaxJump.
+type ClockConfig struct {
+	Quorum int
+	// Drift is the fastest drift towards the wall clocks that this validator agrees to.
+	// The chain uses the fastest that a majority agrees to.
+	Drift   PPM
+	MaxJump time.Duration
+}
+
+// A Clock keeps chain time, in which slots and expiries are counted.
+//
+// Chain time is the steady clock plus an offset. Wall clocks cannot move it: they only
+// make it drift towards them, slowly. The offset first comes from one of three places:
+//
+//   - the previous process on this host, if that ended a moment ago (see Resume);
+//   - the other validators, if any of them has a chain time;
+//   - the wall clocks, if none has. That is a cold start.
+//
+// From then on the clock is running, and its time is passed on to others. A running
+// clock steps only to a time that another running clock has certainly had. So the
+// validators' times can come together, but can never push each other along.
+type Clock struct {
+	ClockConfig
+	offset  time.Duration
+	running bool
+	// borrowedAt is when we first took the time from peers, or 0.
+	borrowedAt time.Duration
+	updatedAt  time.Duration
+}
+
+// NewClock returns a clock that shows the wall clock's time until it has heard better.
+func NewClock(config ClockConfig, now Time) *Clock {
+	config.Drift = min(cmp.Or(config.Drift, DefaultDrift), MaxDrift)
+	config.MaxJump = min(cmp.Or(config.MaxJump, DefaultMaxJump), NoJumpLimit)
+	return &Clock{ClockConfig: config, offset: now.Wall - now.Steady, updatedAt: now.Steady}
+}
+
+// Resume starts the clock at a time that the previous process on this host has handed on.
+func (c *Clock) Resume(now Time, chainTime time.Time) {
+	c.offset, c.running = time.Duration(chainTime.UnixNano())-now.Steady, true
+}
+
+// Start fixes the present estimate as the chain's time. A validator calls it before it first votes.
+func (c *Clock) Start() { c.running = true }
+
+// Running reports whether the clock has been started, and so no longer follows the wall clocks.
+func (c *Clock) Running() bool { return c.running }
+
+// At returns the chain time at a steady time.
+func (c *Clock) At(steady time.Duration) time.Time { return time.Unix(0, int64(steady+c.offset)) }
+
+// SteadyAt returns the steady time at a chain time.
+func (c *Clock) SteadyAt(t time.Time) time.Duration { return time.Duration(t.UnixNano()) - c.offset }
+
+// A ClockReport is what a validator tells its peers about time.
+type ClockReport struct {
+	// Wall and Chain are the sender's wall clock and chain time when it sent the report.
+	Wall, Chain time.Duration
+	// Running says that Chain is the chain's time, and not a guess.
+	Running bool
+	// Floor is the earliest chain time that fits the sender's newest partial block, or 0 if it has none.
+	Floor time.Duration
+	Drift PPM
+}
+
+// Report returns what to tell the peers now.
+func (c *Clock) Report(now Time, floor time.Duration) ClockReport {
+	return ClockReport{Wall: max(now.Wall, 0), Chain: max(now.Steady+c.offset, 0), Running: c.running, Floor: floor, Drift: c.Drift}
+}
+
+// Append appends the report.
+func (r *ClockReport) Append(b []byte) []byte {
+	for _, d := range []time.Duration{r.Wall, r.Chain, r.Floor} {
+		b = binary.BigEndian.AppendUint64(b, uint64(d))
+	}
+	return binary.BigEndian.AppendUint32(chain.AppendBool(b, r.Running), uint32(r.Drift))
+}
+
+// Read reads what Append wrote.
+func (r *ClockReport) Read(d *chain.Decoder) {
+	r.Wall, r.Chain, r.Floor = ReadDuration(d), ReadDuration(d), ReadDuration(d)
+	r.Running, r.Drift = d.Bool(), PPM(d.Uint32())
+	d.Require(r.Drift <= MaxDrift, "drift out of range")
+}
+
+// ReadDuration reads a duration that is small enough to add to another.
+func ReadDuration(d *chain.Decoder) time.Duration {
+	n := d.Uint64()
+	d.Require(n < 1<<62, "duration out of range")
+	return time.Duration(n)
+}
+
+// A ClockReading is a live peer's latest report, placed on our own steady clock.
+type ClockReading struct {
+	ClockReport
+	// SentAt is when the report was made, give or take Error, which is half a round trip.
+	SentAt, Error time.Duration
+}
+
+func (r *ClockReading) chainOffset() time.Duration { return r.Chain - r.SentAt }
+func (r *ClockReading) wallOffset() time.Duration  { return r.Wall - r.SentAt }
+
+// Update adjusts the clock to the live peers' readings. floor is as in ClockReport:
+// whatever anyone says, chain time never falls behind the blocks that we hold.
+func (c *Clock) Update(now Time, floor time.Duration, peers []ClockReading) {
+	all := append(slices.Clip(peers), ClockReading{ClockReport: c.Report(now, floor), SentAt: now.Steady})
+	if !c.running {
+		c.estimate(now, floor, all)
+	} else if len(all) >= c.Quorum {
+		c.follow(now.Steady-c.updatedAt, all)
+	}
+	c.offset, c.updatedAt = max(c.offset, floor-now.Steady), now.Steady
+}
+
+// estimate finds the chain's time after a start.
+func (c *Clock) estimate(now Time, floor time.Duration, all []ClockReading) {
+	// One dishonest validator must not be able to send the chain far into the future.
+	horizon := max(now.Wall, floor) + c.MaxJump
+	var running []time.Duration
+	for _, r := range all {
+		if r.Running && r.Chain <= horizon {
+			running = append(running, r.chainOffset())
+		}
+		if r.Floor <= horizon {
+			floor = max(floor, r.Floor)
+		}
+	}
+	switch {
+	case len(running) > 0:
+		c.offset, c.borrowedAt = median(running), cmp.Or(c.borrowedAt, now.Steady)
+	case c.borrowedAt == 0 && len(all) >= c.Quorum:
+		c.offset = c.coldStart(now, floor, all)
+	}
+	if len(running) < c.Quorum {
+		// The chain is halted, and whoever leads it next may hold a later block than we do.
+		c.offset = max(c.offset, floor-now.Steady)
+	}
+	c.running = c.borrowedAt != 0 && now.Steady-c.borrowedAt >= settleTime
+}
+
+// coldStart returns the offset that the wall clocks give. In doubt it errs on the early
+// side, because chain time can be set forward at once, but can never be set back.
+func (c *Clock) coldStart(now Time, floor time.Duration, all []ClockReading) time.Duration {
+	offset, _ := majorityRange(column(all, (*ClockReading).wallOffset), c.Quorum)
+	if floor > 0 {
+		offset = min(offset, floor+c.MaxJump-now.Steady)
+	}
+	return offset
+}
+
+// follow keeps a running clock with the other running clocks, and lets it drift towards the wall clocks.
+func (c *Clock) follow(elapsed time.Duration, all []ClockReading) {
+	drift, _ := majorityRange(column(all, func(r *ClockReading) PPM { return r.Drift }), c.Quorum)
+	reached, notPassed := majorityRange(column(all, (*ClockReading).wallOffset), c.Quorum)
+	running := slices.DeleteFunc(all, func(r ClockReading) bool { return !r.Running })
+
+	earliest := median(column(running, func(r *ClockReading) time.Duration { return r.chainOffset() - r.Error }))
+	latest := median(column(running, func(r *ClockReading) time.Duration { return r.chainOffset() + r.Error }))
+	if certain := clamp(c.offset, earliest, latest); (certain - c.offset).Abs() > stepThreshold {
+		c.offset = certain
+		return
+	}
+	toPeers := median(column(running, (*ClockReading).chainOffset)) - c.offset
+	if toPeers.Abs() < closeEnough {
+		toPeers = 0
+	}
+	toWalls := clamp(c.offset, reached, notPassed) - c.offset
+	c.offset += clamp(toPeers, -peerDrift.of(elapsed), peerDrift.of(elapsed)) + clamp(toWalls, -drift.of(elapsed), drift.of(elapsed))
+}
+
+// majorityRange returns the highest value that a majority has reached, and the lowest that a
+// majority has not passed. If only a minority is wrong, the true value lies between the two.
+// A median would not do: wrong clocks can be few among all validators, and most among the live ones.
+func majorityRange[T cmp.Ordered](values []T, quorum int) (reached, notPassed T) {
+	slices.Sort(values)
+	return values[len(values)-quorum], values[quorum-1]
+}
+
+// median returns the lower of two middle values, so that both halves of a tie choose the same.
+func median(values []time.Duration) time.Duration {
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}
+
+func column[T any](readings []ClockReading, field func(*ClockReading) T) []T {
+	values := make([]T, len(readings))
+	for i := range readings {
+		values[i] = field(&readings[i])
+	}
+	return values
+}
+
+func clamp(value, low, high time.Duration) time.Duration { return min(max(value, low), high) }
