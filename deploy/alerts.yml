@@ -34,6 +34,13 @@ groups:
         expr: max(kestrel_evidence) > 0
         labels: {severity: page}
         annotations: {summary: "A validator signed two conflicting things. Its key may be stolen, or in use twice."}
+      - alert: KestrelMostClocksWrong
+        expr: |
+          count(kestrel_clock_error_seconds > 1) > count(kestrel_clock_error_seconds) / 2
+          or count(kestrel_clock_error_seconds < -1) > count(kestrel_clock_error_seconds) / 2
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Most validators' clocks differ from chain time in the same direction. Chain time itself may be wrong."}
       - alert: KestrelPaymentsSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(kestrel_payment_wait_seconds_bucket{level="provisional"}[5m]))) > 0.3
         for: 10m
@@ -70,6 +77,16 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} is often not current. Its /readyz says why."}
+      - alert: KestrelClockWrong
+        expr: abs(kestrel_clock_error_seconds) > 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "The clock of {{ $labels.instance }} is {{ $value | humanize }} s from chain time."}
+      - alert: KestrelRejoinBlocked
+        expr: kestrel_rejoin_witnesses_missing > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has restarted, and may not vote until it hears from {{ $value }} more validators. Its log names them."}
       - alert: KestrelHistoryMissing
         expr: kestrel_missing_blocks > 0 and delta(kestrel_missing_blocks[15m]) >= 0
         for: 15m

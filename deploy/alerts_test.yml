@@ -248,3 +248,53 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, job: kestrel-reader, instance: bad}
             exp_annotations: {summary: "bad is running out of file descriptors."}
+
+  - name: a wrong clock is a ticket, in either direction, once it has lasted a minute
+    interval: 15s
+    input_series:
+      - {series: 'kestrel_clock_error_seconds{instance="v0"}', values: 0x19 2.5x20}
+      - {series: 'kestrel_clock_error_seconds{instance="v1"}', values: 0x19 -90x20}
+      - {series: 'kestrel_clock_error_seconds{instance="v2"}', values: 0x7 120x2 0.9x29}
+    alert_rule_test:
+      - {eval_time: 2m30s, alertname: KestrelClockWrong}
+      - eval_time: 6m
+        alertname: KestrelClockWrong
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: v0}
+            exp_annotations: {summary: "The clock of v0 is 2.5 s from chain time."}
+          - exp_labels: {severity: ticket, instance: v1}
+            exp_annotations: {summary: "The clock of v1 is 90 s from chain time."}
+      # Two of three are wrong, but not in the same direction.
+      - {eval_time: 8m, alertname: KestrelMostClocksWrong}
+
+  - name: half of the clocks ahead is no page, but most of them ahead is, and so is most behind
+    interval: 15s
+    input_series:
+      - {series: 'kestrel_clock_error_seconds{instance="v0"}', values: 5x39 0x19 -5x20}
+      - {series: 'kestrel_clock_error_seconds{instance="v1"}', values: 5x39 0x19 -5x20}
+      - {series: 'kestrel_clock_error_seconds{instance="v2"}', values: 0x19 5x19 0x19 -5x20}
+      - {series: 'kestrel_clock_error_seconds{instance="v3"}', values: 0x80}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: KestrelMostClocksWrong}
+      - {eval_time: 5m30s, alertname: KestrelMostClocksWrong}
+      - eval_time: 6m
+        alertname: KestrelMostClocksWrong
+        exp_alerts: &mostClocks
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Most validators' clocks differ from chain time in the same direction. Chain time itself may be wrong."}
+      - {eval_time: 12m, alertname: KestrelMostClocksWrong}
+      - {eval_time: 16m, alertname: KestrelMostClocksWrong, exp_alerts: *mostClocks}
+
+  - name: an ordinary restart is quiet, but a validator that waits for a minute pages
+    interval: 15s
+    input_series:
+      - {series: 'kestrel_rejoin_witnesses_missing{instance="v0"}', values: 0x3 20x1 0x30}
+      - {series: 'kestrel_rejoin_witnesses_missing{instance="v1"}', values: 0x7 20 3x10 0x15}
+    alert_rule_test:
+      - {eval_time: 1m15s, alertname: KestrelRejoinBlocked}
+      - eval_time: 3m
+        alertname: KestrelRejoinBlocked
+        exp_alerts:
+          - exp_labels: {severity: page, instance: v1}
+            exp_annotations: {summary: "v1 has restarted, and may not vote until it hears from 3 more validators. Its log names them."}
+      - {eval_time: 5m, alertname: KestrelRejoinBlocked}
