@@ -50,7 +50,7 @@ func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(con
 		return err
 	}
 	s.WallClock = s.Emulator.WallClock
-	if s.Listener, err = f.listen(ctx); err != nil {
+	if s.Listener, err = f.listen(ctx, s.Emulator); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -74,7 +74,7 @@ func (f *nodeFlags) logger() *slog.Logger {
 
 func (f *nodeFlags) secure() bool { return f.TLSCert != "" || f.TLSKey != "" }
 
-func (f *nodeFlags) listen(ctx context.Context) (net.Listener, error) {
+func (f *nodeFlags) listen(ctx context.Context, emulator *netem.Emulator) (net.Listener, error) {
 	secure := func(plain net.Listener) net.Listener { return plain }
 	if f.secure() {
 		certificate, err := loadCertificate(f.TLSCert, f.TLSKey)
@@ -89,7 +89,7 @@ func (f *nodeFlags) listen(ctx context.Context) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return secure(direct.Listener(listener)), nil
+	return secure(emulator.Listener(direct.Listener(listener))), nil
 }
 
 func loadCertificate(chainFile, keyFile string) (tls.Certificate, error) {

@@ -19,8 +19,11 @@ type Fault struct {
 	At Duration `json:"at"`
 	Do Action   `json:"do"`
 	// By is how long a delay is, or how far clocks are set ahead.
-	By     history.Offset `json:"by,omitempty"`
-	Target Target         `json:"target"`
+	By history.Offset `json:"by,omitempty"`
+	// Mbit is the megabits a second that a throttle leaves, and Percent the share of packets that a loss takes.
+	Mbit    float64 `json:"mbit,omitempty"`
+	Percent float64 `json:"percent,omitempty"`
+	Target  Target  `json:"target"`
 	// Followers adds the read nodes whose stream comes from the targeted validators.
 	// Isolated validators show their partial blocks to no shop without them.
 	Followers bool `json:"followers,omitempty"`
@@ -35,17 +38,21 @@ type Action string
 
 // The actions.
 const (
-	Kill    Action = "kill"
-	Reboot  Action = "reboot"
-	Wipe    Action = "wipe"
-	Rewind  Action = "rewind"
-	Pause   Action = "pause"
-	Isolate Action = "isolate"
-	Delay   Action = "delay"
-	Clock   Action = history.DoClock
+	Kill     Action = "kill"
+	Reboot   Action = "reboot"
+	Wipe     Action = "wipe"
+	Rewind   Action = "rewind"
+	Pause    Action = "pause"
+	Isolate  Action = "isolate"
+	Delay    Action = history.DoDelay
+	Throttle Action = history.DoThrottle
+	Loss     Action = history.DoLoss
+	Mute     Action = "mute"
+	Vanish   Action = history.DoVanish
+	Clock    Action = history.DoClock
 )
 
-var actions = []Action{Kill, Reboot, Wipe, Rewind, Pause, Isolate, Delay, Clock}
+var actions = []Action{Kill, Reboot, Wipe, Rewind, Pause, Isolate, Delay, Throttle, Loss, Mute, Vanish, Clock}
 
 func (f *Fault) check(s *Scenario) error {
 	switch {
@@ -55,6 +62,10 @@ func (f *Fault) check(s *Scenario) error {
 		return fmt.Errorf(`a %s fault needs a "by"`, f.Do)
 	case f.Do == Delay && f.By < 0:
 		return errors.New("a delay cannot be negative")
+	case f.Do == Throttle && netem.CheckThrottle(f.Mbit) != nil:
+		return fmt.Errorf(`a throttle needs an "mbit": %w`, netem.CheckThrottle(f.Mbit))
+	case f.Do == Loss && netem.CheckLoss(f.Percent) != nil:
+		return fmt.Errorf(`a loss needs a "percent": %w`, netem.CheckLoss(f.Percent))
 	case f.Do == Rewind && f.Followers:
 		return errors.New("followers cannot be rewound, since nobody knows at the start who they will be")
 	case f.AfterPartial < 0 || f.AfterPartial > chain.PartialsPerBlock:
@@ -82,9 +93,7 @@ func (f *Fault) cued() bool {
 
 // steps returns how to apply the fault, and how to undo it.
 func (f *Fault) steps(n *devnet.Network) (apply, undo func(...*devnet.Node) error) {
-	by := func(change func(time.Duration, ...*devnet.Node) error, amount history.Offset) func(...*devnet.Node) error {
-		return func(nodes ...*devnet.Node) error { return change(time.Duration(amount), nodes...) }
-	}
+	by := time.Duration(f.By)
 	switch f.Do {
 	case Kill:
 		return n.Kill, n.Restart
@@ -98,11 +107,24 @@ func (f *Fault) steps(n *devnet.Network) (apply, undo func(...*devnet.Node) erro
 		return n.Pause, n.Resume
 	case Isolate:
 		return n.Isolate, n.Heal
+	case Mute:
+		return n.Mute, n.Unmute
+	case Vanish:
+		return n.Vanish, n.Reappear
+	case Throttle:
+		return with(n.Throttle, f.Mbit), with(n.Unthrottle, f.Mbit)
+	case Loss:
+		return with(n.AddLoss, f.Percent), with(n.RemoveLoss, f.Percent)
 	case Clock:
-		return by(n.ShiftClock, f.By), by(n.ShiftClock, -f.By)
+		return with(n.ShiftClock, by), with(n.ShiftClock, -by)
 	default:
-		return by(n.Delay, f.By), by(n.Delay, -f.By)
+		return with(n.Delay, by), with(n.Delay, -by)
 	}
+}
+
+// with fixes the amount of a fault that has one.
+func with[T any](change func(T, ...*devnet.Node) error, amount T) func(...*devnet.Node) error {
+	return func(nodes ...*devnet.Node) error { return change(amount, nodes...) }
 }
 
 // A Target names nodes: "validators:3", "validators:0-18", "readers:0-99", "region:2" for that region's

@@ -37,6 +37,8 @@ func TestAFaultThatCannotBeAppliedIsFoundBeforeTheRun(t *testing.T) {
 		`{"at": "1s", "do": "delay", "target": "proposer", "by": "-1s"}`:       "negative",
 		`{"at": "1s", "do": "kill", "target": "region:4"}`:                     "more nodes",
 		`{"at": "1s", "do": "kill", "target": "region:5"}`:                     "no target",
+		`{"at": "1s", "do": "throttle", "target": "proposer"}`:                 `needs an "mbit"`,
+		`{"at": "1s", "do": "loss", "target": "proposer", "percent": 100}`:     `needs a "percent"`,
 		`{"at": "1s", "do": "kill"}`:                                           "no target",
 		`{"at": "1s", "do": "kill", "target": "proposer", "after_partial": 6}`: "no partial block 6",
 		`{"at": "-1s", "do": "kill", "target": "proposer"}`:                    "negative",

@@ -24,7 +24,7 @@ func (h *host) checkPosition(node string, at time.Time, p chain.Position, level 
 	case level >= chain.Locked:
 		h.violate(Durable, "something locked or final is not in the chain", evidence, node, p.Seq, p.Hash, level, h.tip().Seq)
 	case p.Seq <= h.tip().Seq:
-		h.upset(at, "", AnnouncedRollback, "provisional state was undone, without a fault", evidence, node, p.Seq, p.Hash, level, h.tip().Seq)
+		h.upset(harmDisorder, at, "", AnnouncedRollback, "provisional state was undone, without a fault", evidence, node, p.Seq, p.Hash, level, h.tip().Seq)
 	}
 	return false
 }

@@ -110,7 +110,7 @@ func newChecker(limits Limits) *checker {
 		finalChain: newFinalChain(),
 		shares:     map[shareKey]map[uint32]int{},
 		verdicts:   verdicts{noes: map[chain.ID][]no{}},
-		upsets:     upsets{bySecond: map[upsetKey]*upset{}, stalls: map[int64]bool{}},
+		upsets:     upsets{bySecond: map[upsetKey]*upset{}, chainStalls: seconds{}, slowReplies: seconds{}},
 	}
 }
 

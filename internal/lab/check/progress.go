@@ -14,7 +14,7 @@ func (c *checker) checkProgress() {
 		if h := &c.partials[i].header; h.Closes && h.Slot > previous {
 			c.checkHalt(previous, h.Slot)
 			if h.Slot > previous+1 || h.Part < chain.PartialsPerBlock {
-				c.upsets.stall((previous + 1).Start(), (h.Slot + 1).Start())
+				c.upsets.chainStalls.mark((previous + 1).Start(), (h.Slot + 1).Start())
 			}
 			previous = h.Slot
 		}
@@ -41,7 +41,7 @@ func (c *checker) checkHalt(after, before chain.Slot) {
 func (c *checker) majorityUp(at time.Time) bool {
 	down := map[string]bool{}
 	for _, f := range c.faults {
-		if f.Do == "delay" || at.Before(f.From) || !f.Until.IsZero() && at.After(f.Until) {
+		if !takesOut(f) || at.Before(f.From) || !f.Until.IsZero() && at.After(f.Until) {
 			continue
 		}
 		for _, node := range f.Nodes {

@@ -49,7 +49,7 @@ func (h *host) send(s *history.Send) {
 	case s.Reply != nil:
 		h.reply(s.Exchange, s.ID, lastSlot, s.Reply)
 	default:
-		h.upset(s.Asked, s.Node, HonestRefusals, "a send got no reply, without a fault", "%v at %s", s.ID, s.Node)
+		h.upset(harmNoReply, s.Asked, s.Node, HonestRefusals, "a send got no reply, without a fault", "%v at %s", s.ID, s.Node)
 	}
 }
 
@@ -81,7 +81,7 @@ func (c *checker) acceptance(s *history.Send, a *api.Acceptance) {
 			"%s accepted %v into lane %d's %v with last slot %d", s.Node, s.ID, a.Lane, a.Mark, a.LastSlot)
 	default:
 		c.figures.Dropped++
-		c.upset(s.Answered, "", Included, "an accepted payment was dropped, without a fault",
+		c.upset(harmDrop, s.Answered, "", Included, "an accepted payment was dropped, without a fault",
 			"%v in lane %d's %v with last slot %d", s.ID, a.Lane, a.Mark, a.LastSlot)
 	}
 	c.awaitVerdict(s, kept)
@@ -107,12 +107,12 @@ func (c *checker) refusal(s *history.Send, e *api.Error) {
 	case e.Code == api.CodeExpiryTooFar && expiry.Sub(s.Asked) > chain.MaxLifetime-clockSlack:
 	case e.Code == api.CodeExpired && expiry.Sub(s.Answered) < clockSlack:
 		if s.Asked.Sub(expiry) > c.limits.Stale && c.settlement(s.ID) != nil {
-			c.upset(s.Asked, s.Node, Verdicts, "a settled purchase, sent again, did not get its receipt", evidence, s.Node, s.ID, e)
+			c.upset(harmRefusal, s.Asked, s.Node, Verdicts, "a settled purchase, sent again, did not get its receipt", evidence, s.Node, s.ID, e)
 		}
 	case kind.Retry == api.RetryNever || e.Code == api.CodeExpiryTooFar:
 		c.violate(HonestRefusals, "a valid payment was refused as invalid", evidence, s.Node, s.ID, e)
 	default:
-		c.upset(s.Answered, s.Node, HonestRefusals, "a valid payment was turned away, without a fault", evidence, s.Node, s.ID, e)
+		c.upset(harmRefusal, s.Answered, s.Node, HonestRefusals, "a valid payment was turned away, without a fault", evidence, s.Node, s.ID, e)
 	}
 }
 
@@ -143,6 +143,6 @@ type early struct {
 // checkOrder finds the transfers that a lane let overtake. Only the loss of an earlier one excuses that.
 func (c *checker) checkOrder() {
 	for _, e := range c.early {
-		c.upset(e.slot.Start(), "", Included, "a transfer came before its turn, without a fault", "%v in slot %d", e.id, e.slot)
+		c.upset(harmDisorder, e.slot.Start(), "", Included, "a transfer came before its turn, without a fault", "%v in slot %d", e.id, e.slot)
 	}
 }

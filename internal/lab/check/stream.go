@@ -178,7 +178,7 @@ func (h *host) final(s *stream, e *history.Event) {
 func (h *host) revoked(s *stream, e *history.Event) {
 	const evidence = "%v was sent back to partial block %d, from %d with %d locked"
 	h.figures.Revocations++
-	h.upset(e.At, "", AnnouncedRollback, "something was revoked, without a fault", evidence, s, e.Position.Seq, s.head().Seq, s.locked)
+	h.upset(harmDisorder, e.At, "", AnnouncedRollback, "something was revoked, without a fault", evidence, s, e.Position.Seq, s.head().Seq, s.locked)
 	if e.Position.Seq < s.locked {
 		h.violate(AnnouncedRollback, "something locked was revoked", evidence, s, e.Position.Seq, s.head().Seq, s.locked)
 	}
@@ -204,7 +204,7 @@ func (h *host) revoked(s *stream, e *history.Event) {
 
 // reset is a gap too, but an announced one. It leaves all that was not final in doubt.
 func (h *host) reset(s *stream, e *history.Event) {
-	h.upset(e.At, s.node, HonestStream, "a stream was reset, without a fault", "%v to partial block %d", s, e.Position.Seq)
+	h.upset(harmDisorder, e.At, s.node, HonestStream, "a stream was reset, without a fault", "%v to partial block %d", s, e.Position.Seq)
 	h.checkPosition(s.node, e.At, e.Position, chain.Final)
 	if len(s.shown) > 0 && e.Position.Seq < s.locked {
 		h.violate(AnnouncedRollback, "something locked was revoked", "%v was reset to partial block %d with %d locked", s, e.Position.Seq, s.locked)

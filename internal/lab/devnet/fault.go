@@ -86,6 +86,38 @@ func (n *Network) Delay(by time.Duration, nodes ...*Node) error {
 	return n.control.Delay(Names(nodes), by)
 }
 
+// Mute loses what the nodes send to other nodes. They still hear the others, and clients still reach them.
+func (n *Network) Mute(nodes ...*Node) error { return n.control.Mute(Names(nodes)) }
+
+// Unmute undoes a Mute.
+func (n *Network) Unmute(nodes ...*Node) error { return n.control.Unmute(Names(nodes)) }
+
+// Vanish loses all traffic to and from the nodes, that of clients too, and closes no connection.
+func (n *Network) Vanish(nodes ...*Node) error { return n.control.Vanish(Names(nodes)) }
+
+// Reappear undoes a Vanish.
+func (n *Network) Reappear(nodes ...*Node) error { return n.control.Reappear(Names(nodes)) }
+
+// Throttle limits each node's traffic with other nodes to so many megabits a second, each way.
+func (n *Network) Throttle(megabits float64, nodes ...*Node) error {
+	return n.control.Throttle(Names(nodes), megabits)
+}
+
+// Unthrottle undoes a Throttle to the same rate.
+func (n *Network) Unthrottle(megabits float64, nodes ...*Node) error {
+	return n.control.Unthrottle(Names(nodes), megabits)
+}
+
+// AddLoss loses a share of the packets that the nodes send to other nodes.
+func (n *Network) AddLoss(percent float64, nodes ...*Node) error {
+	return n.control.AddLoss(Names(nodes), percent)
+}
+
+// RemoveLoss undoes an AddLoss of the same share.
+func (n *Network) RemoveLoss(percent float64, nodes ...*Node) error {
+	return n.control.RemoveLoss(Names(nodes), percent)
+}
+
 // ShiftClock moves the nodes' wall clocks, also for processes that start later. The opposite amount undoes it.
 func (n *Network) ShiftClock(by time.Duration, nodes ...*Node) error {
 	return n.control.ShiftClock(Names(nodes), by)

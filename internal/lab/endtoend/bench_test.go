@@ -12,8 +12,8 @@ import (
 type report struct {
 	Offered, Accepted, Refused, Paid, Declined, Dropped, Unanswered, Revoked, Violations int
 
-	Provisional struct{ P50 *float64 } `json:"provisional_ms"`
-	Verdict     struct{ Max *float64 } `json:"verdict_ms"`
+	Provisional struct{ P50, Max *float64 } `json:"provisional_ms"`
+	Verdict     struct{ Max *float64 }      `json:"verdict_ms"`
 	Seconds     []struct{ Offered, Finalized int }
 	Faults      []struct {
 		Nodes    []string
@@ -115,6 +115,14 @@ func TestEachKindOfFault(t *testing.T) {
 		{"pause", "readers:1", "", 1},
 		{"isolate", "proposer+1", `, "after_partial": 1`, 2},
 		{"delay", "validators:0-1", `, "by": "80ms"`, 2},
+		{"mute", "proposer", "", 1},
+		{"mute", "readers:0", "", 1},
+		{"vanish", "proposer", `, "after_partial": 3`, 1},
+		{"vanish", "validators:0-2", "", 3},
+		{"vanish", "readers:1", "", 1},
+		{"throttle", "validators:0-4", `, "mbit": 5`, 5},
+		{"throttle", "readers:0", `, "mbit": 0.05`, 1},
+		{"loss", "validators:0-4", `, "percent": 1`, 5},
 		{"reboot", "region:3", "", 1},
 		{"reboot", "readers:0", "", 1},
 		{"clock", "validators:0-1", `, "by": "-90s"`, 2},
@@ -130,6 +138,23 @@ func TestEachKindOfFault(t *testing.T) {
 			}
 			if cue := r.Faults[0].Cue; strings.Contains(c.more, "after_partial") && !strings.HasSuffix(c.more, fmt.Sprint(cue.Part)) {
 				t.Errorf("the fault came after partial block %d", cue.Part)
+			}
+		})
+	}
+}
+
+// A slow machine only lengthens waits, so each of these faults must show in the slowest one.
+func TestFaultsOfTheNetworkReachTheShops(t *testing.T) {
+	for _, fault := range []string{
+		`"do": "mute", "target": "validators:0-4"`,
+		`"do": "vanish", "target": "readers:0-1"`,
+		`"do": "throttle", "target": "readers:0-1", "mbit": 0.01`,
+	} {
+		t.Run(fault, func(t *testing.T) {
+			takeTurn(t)
+			output := run(t, "bench", "--json", "--seed", "2", "--scenario", scenarioWith(t, `{"at": "1s", "for": "3s", `+fault+`}`))
+			if slowest := soundReport(t, output).Provisional.Max; slowest != nil && *slowest < 2000 {
+				t.Errorf("no purchase waited for the fault to end: %s", output)
 			}
 		})
 	}

@@ -104,7 +104,7 @@ type Subscribed struct {
 
 // A Fault is something that was done to nodes on purpose.
 type Fault struct {
-	// Do is as in a scenario: kill, reboot, wipe, rewind, pause, isolate, delay or clock.
+	// Do is as in a scenario: kill, reboot, wipe, rewind, pause, isolate, mute, vanish, delay, throttle, loss or clock.
 	Do string `json:"do"`
 	// Nodes are the targets, with "proposer" and the like resolved.
 	Nodes []string `json:"nodes"`
@@ -115,8 +115,14 @@ type Fault struct {
 	Offset Offset `json:"offset,omitzero"`
 }
 
-// DoClock is the fault of wrong clocks.
-const DoClock = "clock"
+// The faults that the checker tells apart from the rest.
+const (
+	DoClock    = "clock"
+	DoDelay    = "delay"
+	DoThrottle = "throttle"
+	DoLoss     = "loss"
+	DoVanish   = "vanish"
+)
 
 // An Offset is how far a clock is ahead. As text it is "4s" or "-1h".
 type Offset time.Duration

@@ -1,17 +1,11 @@
 package netem
 
 import (
-	"bufio"
-	"cmp"
 	"context"
-	"encoding/binary"
 	"io"
-	"net"
 	"time"
 
 	"kestrel/internal/wait"
-
-	"golang.org/x/sys/unix"
 )
 
 // healPoll is how often a cut link looks whether it has healed.
@@ -29,7 +23,7 @@ func Open(path, self string) (*Emulator, error) {
 	if path == "" {
 		return nil, nil
 	}
-	table, err := mapTable(path, unix.PROT_READ)
+	table, err := mapTable(path)
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +52,7 @@ func (e *Emulator) WallClock() time.Time {
 }
 
 // Handshake waits as long as a dial of so many round trips to the named node
-// would have taken, which across a cut is until it heals.
+// would have taken, which across a cut in either direction is until it heals.
 func (e *Emulator) Handshake(ctx context.Context, remote string, roundTrips int) error {
 	if e == nil || remote == "" {
 		return nil
@@ -67,11 +61,10 @@ func (e *Emulator) Handshake(ctx context.Context, remote string, roundTrips int)
 	if err != nil {
 		return err
 	}
-	delay := time.Duration(roundTrips) * (e.self.oneWay(other) + other.oneWay(e.self))
-	for ; delay > 0 || !e.self.reaches(other); delay = 0 {
-		if !wait.For(ctx, cmp.Or(delay, healPoll)) {
-			return ctx.Err()
-		}
+	there := route{e.self, other}
+	if !wait.For(ctx, time.Duration(roundTrips)*there.roundTrip()) ||
+		!awaitTrue(ctx, func() bool { return there.open() && there.reverse().open() }) {
+		return ctx.Err()
 	}
 	return nil
 }
@@ -87,10 +80,12 @@ func (e *Emulator) Datagram(remote string, size int) (due time.Time, ok bool) {
 		return time.Now(), true
 	}
 	other, err := e.table.row(remote)
-	if err != nil || !e.self.reaches(other) {
+	if err != nil {
 		return time.Time{}, false
 	}
-	return time.Now().Add(e.self.oneWay(other)), true
+	now := time.Now()
+	takes, ok := route{e.self, other}.sendDatagram(now, size)
+	return now.Add(takes), ok
 }
 
 // Wrap puts the distance to the named node into a stream. Both ends must wrap
@@ -104,80 +99,15 @@ func (e *Emulator) Wrap(stream io.ReadWriteCloser, remote string) (io.ReadWriteC
 	if err != nil {
 		return nil, err
 	}
-	closed, cancel := context.WithCancel(context.Background())
-	return &distant{
-		stream: stream, reader: bufio.NewReader(stream), self: e.self, other: other,
-		closed: closed, cancel: cancel, timer: time.NewTimer(0),
-	}, nil
+	return newDistant(stream, route{e.self, other}), nil
 }
 
-// A distant stream stamps each write with the time at which it is due, and the
-// reader waits for that time. What is in flight thus lies in the receiver's socket:
-// it outlives a killed sender, and needs no queue or goroutine of its own.
-// A cut holds data back and says nothing, as it does to TCP.
-type distant struct {
-	stream      io.ReadWriteCloser
-	self, other *row
-	closed      context.Context
-	cancel      context.CancelFunc
-
-	reader *bufio.Reader
-	stamp  [stampSize]byte
-	unread int // of the current write
-	timer  *time.Timer
-
-	scratch []byte
-}
-
-const (
-	stampSize = 8 + 4
-	maxWrite  = 64 << 10
-)
-
-func (d *distant) Write(data []byte) (int, error) {
-	due := uint64(time.Now().Add(d.self.oneWay(d.other)).UnixNano())
-	for written := 0; written < len(data); {
-		piece := data[written:min(written+maxWrite, len(data))]
-		d.scratch = binary.BigEndian.AppendUint64(d.scratch[:0], due)
-		d.scratch = append(binary.BigEndian.AppendUint32(d.scratch, uint32(len(piece))), piece...)
-		if _, err := d.stream.Write(d.scratch); err != nil {
-			return written, err
-		}
-		written += len(piece)
-	}
-	return len(data), nil
-}
-
-func (d *distant) Read(data []byte) (int, error) {
-	for d.unread == 0 {
-		if _, err := io.ReadFull(d.reader, d.stamp[:]); err != nil {
-			d.await(d.other.oneWay(d.self)) // the news of a close travels too
-			return 0, err
-		}
-		d.unread = int(binary.BigEndian.Uint32(d.stamp[8:]))
-		if !d.await(time.Until(time.Unix(0, int64(binary.BigEndian.Uint64(d.stamp[:]))))) {
-			return 0, net.ErrClosed
-		}
-	}
-	n, err := d.reader.Read(data[:min(len(data), d.unread)])
-	d.unread -= n
-	return n, err
-}
-
-// await waits, and then for as long as the link is cut. It reports false if the stream was closed.
-func (d *distant) await(delay time.Duration) bool {
-	for ; delay > 0 || !d.self.reaches(d.other); delay = 0 {
-		d.timer.Reset(cmp.Or(max(delay, 0), healPoll))
-		select {
-		case <-d.timer.C:
-		case <-d.closed.Done():
+// awaitTrue waits for a fault to end. It reports false if the context ended first.
+func awaitTrue(ctx context.Context, healed func() bool) bool {
+	for !healed() {
+		if !wait.For(ctx, healPoll) {
 			return false
 		}
 	}
 	return true
-}
-
-func (d *distant) Close() error {
-	d.cancel()
-	return d.stream.Close()
 }

@@ -1,10 +1,10 @@
-// Package netem emulates distance and partitions between the nodes of a devnet,
-// on their real sockets and without privileges. It also emulates wrong wall clocks.
+// Package netem emulates distance, partitions, thin links and packet loss between the nodes
+// of a devnet, on their real sockets and without privileges. It also emulates wrong wall clocks.
 //
-// The nodes share one small memory-mapped file, which the devnet writes through
-// a Control and each node reads through an Emulator. Nodes are named "v3" or
-// "r17". The package may touch that file, the machine's clock, and the streams
-// that it is given to wrap.
+// The nodes share one small memory-mapped file, in which the devnet sets faults
+// through a Control. Each node reads them through an Emulator, and notes there how full
+// the throttled links are. Nodes are named "v3" or "r17". The package may touch that
+// file, the machine's clock, and the sockets that it is given to wrap.
 package netem
 
 import (
@@ -41,10 +41,12 @@ func Reader(i int) string { return "r" + strconv.Itoa(i) }
 
 // The file is a header and then a row for each node, validators first.
 const (
-	magic      = "netem/2\n"
+	magic      = "netem/3\n"
 	headerSize = len(magic) + 8
 	rowSize    = int(unsafe.Sizeof(row{}))
 	noRegion   = -1
+	// lossScale is the value of row.loss that would lose every packet.
+	lossScale = 1_000_000_000
 )
 
 type row struct {
@@ -55,6 +57,11 @@ type row struct {
 	delay atomic.Int64
 	// clockOffset is how far the node's wall clock is ahead of the machine's, in nanoseconds.
 	clockOffset atomic.Int64
+	// mutes and vanishes count the faults of each kind that are in force.
+	mutes, vanishes atomic.Int64
+	// loss is how many of every lossScale packets that the node sends are lost.
+	loss    atomic.Int64
+	out, in queue
 }
 
 // A table is the mapped file. It stays mapped for the life of the process.
@@ -63,7 +70,7 @@ type table struct {
 	readers    []row
 }
 
-func mapTable(path string, protection int) (*table, error) {
+func mapTable(path string) (*table, error) {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return nil, fmt.Errorf("opening the emulated network: %w", err)
@@ -73,7 +80,7 @@ func mapTable(path string, protection int) (*table, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the emulated network: %w", err)
 	}
-	data, err := unix.Mmap(int(file.Fd()), 0, int(info.Size()), protection, unix.MAP_SHARED)
+	data, err := unix.Mmap(int(file.Fd()), 0, int(info.Size()), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		return nil, fmt.Errorf("mapping %s: %w", path, err)
 	}
@@ -105,13 +112,4 @@ func (t *table) row(name string) (*row, error) {
 	return nil, fmt.Errorf("the emulated network has no node %q", name)
 }
 
-func (r *row) reaches(other *row) bool { return r.side.Load() == other.side.Load() }
-
-// oneWay returns how long what the node sends now takes to reach the other.
-func (r *row) oneWay(to *row) time.Duration {
-	delay := time.Duration(r.delay.Load())
-	if r.region != noRegion {
-		delay += RoundTrip(int(r.region), int(to.region)) / 2
-	}
-	return delay
-}
+func (r *row) vanished() bool { return r.vanishes.Load() > 0 }
