@@ -24,10 +24,6 @@ func TestWhatEachFaultOfTheNetworkExcuses(t *testing.T) {
 		"a refusal":           {func(r *run) { r.refuse(62, api.Refusef(api.CodeCutOff, "alone")) }, "mute vanish throttle loss"},
 		"a lost reply":        {func(r *run) { r.send(63, ordinary).Reply = nil }, "mute vanish"},
 		"a halt":              {func(r *run) { r.sendLater(time.Minute) }, "mute vanish"},
-		"a drop while the chain stalls": {func(r *run) {
-			r.sendLater(5 * time.Second)
-			dropAt(108)(r)
-		}, "mute vanish"},
 		"a drop with a slow reply": {func(r *run) {
 			send := r.lose(62)
 			send.Answered = send.Asked.Add(time.Second)
@@ -56,6 +52,20 @@ func TestHeartbeatsThatAVanishedNodeDeliversLateAreJudgedAsOfThen(t *testing.T) 
 		r.fault("vanish", from, 85, "r8")
 		if report := r.check(t, Limits{}); wantViolation != (len(report.Violations) > 0) {
 			t.Errorf("vanished from partial block %d: %v", from, report)
+		}
+	}
+}
+
+func TestAStalledChainExcusesNoDropWhileLinksAreWeak(t *testing.T) {
+	for _, do := range []string{history.DoThrottle, history.DoLoss} {
+		for seq, wantViolation := range map[uint64]bool{80: true, 200: false} {
+			c := newChecker(Limits{})
+			c.faults = []*history.Fault{{Do: do, Nodes: []string{"v0"}, From: timeOf(50), Until: timeOf(100)}}
+			c.upsets.chainStalls.mark(timeOf(seq), timeOf(seq+5))
+			c.upset(harmDrop, timeOf(seq), "", Included, "dropped", "a payment")
+			if c.checkUpsets(); wantViolation != (len(c.violations()) > 0) {
+				t.Errorf("%s, and a drop at partial block %d: got %v", do, seq, c.violations())
+			}
 		}
 	}
 }
