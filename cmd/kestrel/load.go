@@ -35,10 +35,11 @@ type loadCommand struct {
 	Start    int64         `placeholder:"UNIX" help:"When to start, in seconds since 1970, the same on every host."`
 	Patience time.Duration `default:"30s" help:"How long to wait for verdicts after the last send."`
 
-	History string `type:"path" help:"Record the history in this file, for 'kestrel check'."`
-	Genesis string `type:"existingdir" help:"Also record the final chain, which takes this genesis folder. One host must."`
-	Results string `type:"path" help:"Save the measurements in this file, for 'kestrel report'."`
-	JSON    bool   `help:"End with the report as one line of JSON."`
+	History string         `type:"path" help:"Record the history in this file, for 'kestrel check'."`
+	Genesis string         `type:"existingdir" help:"Also record the final chain, which takes this genesis folder. One host must."`
+	Results string         `type:"path" help:"Save the measurements in this file, for 'kestrel report'."`
+	Spans   load.SpanQuery `embed:""`
+	JSON    bool           `help:"End with the report as one line of JSON."`
 }
 
 func (c *loadCommand) Run(ctx context.Context) (err error) {
@@ -152,7 +153,9 @@ func (c *loadCommand) publish(results *load.Results) error {
 			return err
 		}
 	}
-	return printReport(results.Summary(nil), c.JSON)
+	summary := results.Summary(nil)
+	summary.Spans = results.Spans(c.Spans, nil)
+	return printReport(summary, c.JSON)
 }
 
 func readJSON(path string, into any) error {

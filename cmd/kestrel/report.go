@@ -14,11 +14,11 @@ import (
 type reportCommand struct {
 	Files []string `arg:"" type:"existingfile" help:"What 'kestrel load --results' saved, one from each host. Or the reports of runs, as --json printed them."`
 
-	Excuse []string    `placeholder:"r17" help:"Read nodes that faults targeted, whose silence does not count."`
-	Spans  []load.Span `placeholder:"10s-12s" help:"Also sum up these parts of the run, such as the seconds around a fault."`
-	HTML   string      `type:"path" placeholder:"FILE" help:"Write the figures and plots as one web page."`
-	SVG    string      `type:"path" placeholder:"DIR" help:"Write the plots into this folder: NAME.svg for each run, and wait-against-load.svg for several."`
-	JSON   bool        `help:"End with the hosts' added-up report as one line of JSON."`
+	Excuse []string       `placeholder:"r17" help:"Read nodes that faults targeted, whose silence does not count."`
+	Spans  load.SpanQuery `embed:""`
+	HTML   string         `type:"path" placeholder:"FILE" help:"Write the figures and plots as one web page."`
+	SVG    string         `type:"path" placeholder:"DIR" help:"Write the plots into this folder: NAME.svg for each run, and wait-against-load.svg for several."`
+	JSON   bool           `help:"End with the hosts' added-up report as one line of JSON."`
 }
 
 func (c *reportCommand) Run(context.Context) (err error) {
@@ -62,9 +62,7 @@ func (c *reportCommand) addUp(paths []string) (load.Summary, error) {
 		all.Merge(&results)
 	}
 	summary := all.Summary(c.Excuse)
-	for _, span := range c.Spans {
-		summary.Spans = append(summary.Spans, all.Within(span, c.Excuse))
-	}
+	summary.Spans = all.Spans(c.Spans, c.Excuse)
 	return summary, printReport(summary, c.JSON)
 }
 

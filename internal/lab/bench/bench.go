@@ -40,6 +40,7 @@ type Config struct {
 	// Command is how the run was asked for. It only goes into the report.
 	Command  string
 	Limits   check.Limits
+	Spans    load.SpanQuery
 	Progress io.Writer
 }
 

@@ -232,6 +232,10 @@ func TestSeveralHostsShareOneLoad(t *testing.T) {
 	}
 	run(t, "check", file("h0"), file("h1"))
 	part, whole := soundReport(t, own), soundReport(t, run(t, "report", "--json", file("r0"), file("r1")))
+	spans := lastLine[struct{ Spans []map[string]any }](t, run(t, "report", "--json", "--spans", "0s-1s,1s-2s", "--except-lanes", "0,2", file("r0"), file("r1"))).Spans
+	if len(spans) != 2 || spans[1]["offered"] == 0.0 || spans[1]["other_lanes_provisional_ms"] == nil {
+		t.Errorf("the spans are %v", spans)
+	}
 	if whole.Offered != 200 || part.Offered == 200 {
 		t.Errorf("one host offered %d, and both %d", part.Offered, whole.Offered)
 	}

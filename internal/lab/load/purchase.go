@@ -108,7 +108,7 @@ func (p *purchase) judge(verdict sendState, now time.Duration, t *tally, covers 
 	for _, s := range p.sends {
 		if s.state == sendAccepted && covers(s) {
 			s.state = verdict
-			t.verdict(InMillis(now - s.since))
+			t.verdict(s, InMillis(now-s.since))
 		}
 	}
 }

@@ -18,10 +18,8 @@ type Results struct {
 	Locked  Waits `json:"locked"`
 	Verdict Waits `json:"verdict"`
 	// Lag is how late the generator itself sent each row.
-	Lag Waits `json:"lag"`
-	// ByValidator holds the provisional waits by the validator of each purchase's first row.
-	ByValidator []Waits  `json:"by_validator"`
-	Seconds     []Second `json:"seconds"`
+	Lag     Waits    `json:"lag"`
+	Seconds []Second `json:"seconds"`
 
 	// FirstFinal and LastFinal are when the first and the last purchase became final.
 	FirstFinal time.Duration `json:"first_final"`
@@ -51,14 +49,21 @@ func (c Counts) Open() int {
 	return c.Offered - c.Refused - c.Paid - c.Declined - c.Dropped - c.Unanswered
 }
 
-// A Second holds the purchases that were first scheduled in one second,
-// and the finalizations and revocations that arrived in it.
+// A Second holds the purchases that were first scheduled in one second, the verdicts on
+// the sends that were accepted in it, and the finalizations and revocations that arrived in it.
 type Second struct {
 	Offered     int   `json:"offered"`
 	Refused     int   `json:"refused"`
 	Dropped     int   `json:"dropped"`
+	Unanswered  int   `json:"unanswered"`
 	Provisional Waits `json:"provisional"`
 	Final       Waits `json:"final"`
+	// ByLane holds the provisional waits again, by the lane of each purchase's first row.
+	ByLane []Waits `json:"by_lane"`
+
+	// DroppedSends also counts those whose purchase another send then completed.
+	DroppedSends   int    `json:"dropped_sends"`
+	SlowestVerdict Millis `json:"slowest_verdict"`
 
 	Finalized    int          `json:"finalized"`
 	Revoked      int          `json:"revoked"`
@@ -121,9 +126,6 @@ func (r *Results) Merge(other *Results) {
 	r.Locked.Merge(&other.Locked)
 	r.Verdict.Merge(&other.Verdict)
 	r.Lag.Merge(&other.Lag)
-	for i := range other.ByValidator {
-		element(&r.ByValidator, i).Merge(&other.ByValidator[i])
-	}
 	for i := range other.Seconds {
 		element(&r.Seconds, i).merge(&other.Seconds[i])
 	}
@@ -157,6 +159,14 @@ func (s *Second) merge(other *Second) {
 	s.Dropped += other.Dropped
 	s.Provisional.Merge(&other.Provisional)
 	s.Final.Merge(&other.Final)
+	for lane := range other.ByLane {
+		if !other.ByLane[lane].empty() {
+			element(&s.ByLane, lane).Merge(&other.ByLane[lane])
+		}
+	}
+	s.Unanswered += other.Unanswered
+	s.DroppedSends += other.DroppedSends
+	s.SlowestVerdict = max(s.SlowestVerdict, other.SlowestVerdict)
 	s.Finalized += other.Finalized
 	s.Revoked += other.Revoked
 	s.RevokedValue += other.RevokedValue

@@ -1,8 +1,12 @@
 package load
 
 import (
+	"encoding/json"
+	"errors"
 	"testing"
 	"time"
+
+	"kestrel/chain"
 )
 
 func TestASpanHoldsItsFirstSecondAndNotItsLast(t *testing.T) {
@@ -13,12 +17,56 @@ func TestASpanHoldsItsFirstSecondAndNotItsLast(t *testing.T) {
 	if err := span.UnmarshalText([]byte("1s-3s")); err != nil {
 		t.Fatal(err)
 	}
-	if got := results.Within(span, nil); got.Offered != 110 || got.Revoked != 2 || got.LongestSilence != 500 {
+	if got := results.within(span, nil, nil); got.Offered != 110 || got.Revoked != 2 || got.LongestSilence != 500 {
 		t.Errorf("got %v", got)
 	}
 	for _, text := range []string{"", "1s", "3s-1s", "-1s-3s", "1.5s-3s", "1s-x"} {
 		if span.UnmarshalText([]byte(text)) == nil {
 			t.Errorf("%q was taken for a span", text)
 		}
+	}
+}
+
+func TestSpansOfSeveralHosts(t *testing.T) {
+	const ms = time.Millisecond
+	hosts := []tally{{results: NewResults()}, {results: NewResults()}}
+	add := func(count int, at time.Duration, lane chain.Validator, wait time.Duration, how ending) {
+		for i := range count {
+			host, accepted := &hosts[i%2], &send{state: sendAccepted, since: at}
+			p := &purchase{Order: Order{First: at, Entry: lane}, funded: true, sends: []*send{accepted}}
+			host.sent(&Row{Order: p.Order}, at)
+			switch how {
+			case endedPaid:
+				p.reach(chain.Final, at+wait)
+				p.settle(chain.Paid, 1, at+wait, host)
+			case endedDropped:
+				p.judge(sendDropped, at+wait, host, func(*send) bool { return true })
+			}
+			host.ended(p, how)
+		}
+	}
+	add(990, 0, 0, 100*ms, endedPaid)
+	add(10, 1000*ms, 1, 700*ms, endedPaid)
+	add(10, 2000*ms, 0, 200*ms, endedPaid)
+	add(3, 2000*ms, 1, 0, endedRefused)
+	add(2, 3000*ms, 1, 1400*ms, endedDropped)
+
+	merged := NewResults()
+	for i := range hosts {
+		var read Results
+		text, err := json.Marshal(hosts[i].results)
+		if err = errors.Join(err, json.Unmarshal(text, &read)); err != nil {
+			t.Fatal(err)
+		}
+		merged.Merge(&read)
+	}
+	spans := merged.Spans(SpanQuery{Spans: []Span{{0, 2 * time.Second}, {2 * time.Second, 4 * time.Second}}, ExceptLanes: []int{1}}, nil)
+	if s := spans[0]; s.Provisional.P99.String() != "100 ms" || s.WorstSecond != 700 || s.OtherLanes.Max != 100 ||
+		s.SlowestVerdict != 700 || s.FinalizedPerSecond != 500 || s.Refused+s.Dropped+s.DroppedSends != 0 {
+		t.Errorf("the first span is wrong:\n%s", spanTable(spans))
+	}
+	if s := spans[1]; s.Provisional.P99 != Forever || s.Served.P99 != 200 || s.OtherLanes.P99 != 200 ||
+		s.SlowestVerdict != 1400 || s.Refused != 3 || s.Dropped != 2 || s.DroppedSends != 2 {
+		t.Errorf("the second span is wrong:\n%s", spanTable(spans))
 	}
 }

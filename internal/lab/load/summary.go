@@ -53,8 +53,8 @@ func (r *Results) Summary(excused []string) Summary {
 	if span := max(r.Duration, r.LastFinal-r.FirstFinal); span > 0 {
 		s.FinalizedPerSecond = math.Round(float64(r.Paid+r.Declined)/span.Seconds()*10) / 10
 	}
-	for i := range r.ByValidator {
-		s.WorstValidator = max(s.WorstValidator, r.ByValidator[i].Quantile(0.99))
+	for i := range all.ByLane {
+		s.WorstValidator = max(s.WorstValidator, all.ByLane[i].Quantile(0.99))
 	}
 	for i := range r.Seconds {
 		second := &r.Seconds[i]
@@ -85,8 +85,8 @@ func (s Summary) String() string {
 	row("the generator's lag", s.Lag)
 	fmt.Fprintf(&text, "\nworst validator's provisional p99: %s\nlongest silence at a read node: %s\n", s.WorstValidator, s.LongestSilence)
 	fmt.Fprintf(&text, "longest time between final blocks: %s\n", s.LongestFinalGap)
-	for _, span := range s.Spans {
-		fmt.Fprintln(&text, span)
+	if len(s.Spans) > 0 {
+		fmt.Fprintf(&text, "\n%s", spanTable(s.Spans))
 	}
 	return text.String()
 }

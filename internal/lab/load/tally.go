@@ -29,7 +29,17 @@ func (t *tally) sent(row *Row, now time.Duration) {
 	})
 }
 
-func (t *tally) verdict(wait Millis) { t.update(func(r *Results) { r.Verdict.Add(wait) }) }
+// verdict counts the wait for the verdict on a send, in the second of its acceptance.
+func (t *tally) verdict(s *send, wait Millis) {
+	t.update(func(r *Results) {
+		r.Verdict.Add(wait)
+		second := r.second(s.since)
+		second.SlowestVerdict = max(second.SlowestVerdict, wait)
+		if s.state == sendDropped {
+			second.DroppedSends++
+		}
+	})
+}
 
 func (t *tally) revoked(amount chain.Amount, now time.Duration) {
 	t.update(func(r *Results) {
@@ -59,6 +69,7 @@ func (t *tally) ended(p *purchase, how ending) {
 			r.second(p.First).Dropped++
 		case endedUnanswered:
 			r.Unanswered++
+			r.second(p.First).Unanswered++
 		}
 		if p.outcome.Settles() {
 			if r.LastFinal == 0 || p.settledAt < r.FirstFinal {
@@ -69,7 +80,7 @@ func (t *tally) ended(p *purchase, how ending) {
 		}
 		if p.funded {
 			provisional, second := p.wait(chain.Provisional), r.second(p.First)
-			element(&r.ByValidator, int(p.Entry)).Add(provisional)
+			element(&second.ByLane, int(p.Entry)).Add(provisional)
 			second.Provisional.Add(provisional)
 			r.Locked.Add(p.wait(chain.Locked))
 			second.Final.Add(p.wait(chain.Final))

@@ -63,6 +63,11 @@ func (w *Waits) sketch() *ddsketch.DDSketch {
 	return w.finite
 }
 
+func (w *Waits) empty() bool { return w.infinite == 0 && (w.finite == nil || w.finite.IsEmpty()) }
+
+// served returns the waits that came to an end.
+func (w *Waits) served() *Waits { return &Waits{finite: w.finite, longest: w.longest} }
+
 // Add counts one wait.
 func (w *Waits) Add(wait Millis) {
 	if wait == Forever {

@@ -166,7 +166,7 @@ func (l *Load) end(shard *shard, p *purchase, giveUp bool) bool {
 	l.tally.ended(p, how)
 	for _, s := range p.sends {
 		if s.state == sendAccepted {
-			l.tally.verdict(Forever)
+			l.tally.verdict(s, Forever)
 		}
 	}
 	return true
