@@ -36,10 +36,15 @@ func (e Expiry) Time() time.Time { return time.Unix(int64(e), 0) }
 // LastSlot returns the last slot in which the purchase can execute.
 func (e Expiry) LastSlot() Slot { return max(Slot(e)*Slot(time.Second/SlotDuration), 1) - 1 }
 
+// FirstSlot returns the first slot in which the purchase can execute.
+func (e Expiry) FirstSlot() Slot {
+	return e.LastSlot() - min(e.LastSlot(), Slot(MaxLifetime/SlotDuration))
+}
+
 // Allows reports whether a purchase with this expiry can execute in the slot:
 // it has not expired, and it would not have to be remembered for too long.
 func (e Expiry) Allows(slot Slot) bool {
-	return slot <= e.LastSlot() && e.LastSlot()-slot <= Slot(MaxLifetime/SlotDuration)
+	return e.FirstSlot() <= slot && slot <= e.LastSlot()
 }
 
 // Due returns when a partial block is meant to be cut.

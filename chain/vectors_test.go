@@ -59,6 +59,7 @@ func (s *sample) vectors() object {
 	return object{
 		"keys":        object{"validators": validators, "payer": keyVector(s.payer)},
 		"genesis":     object{"genesis": s.network.Genesis, "accounts_file": Bytes(s.opening), "chain_id": s.network.ID},
+		"requests":    s.requestVectors(),
 		"references":  referenceVectors(),
 		"payments":    payments,
 		"sub_block":   subBlock,

@@ -1,10 +1,11 @@
 // Package client is Kestrel's library for wallets and shops.
 //
-// A [Client] knows several nodes and moves between them by itself. A wallet
-// calls [Client.Prepare], saves the purchase if it must survive a crash, and
-// calls [Client.Pay], as often as it likes: the chain executes a purchase at most
-// once. A shop calls [Client.Follow] to see its money arrive, or [Client.Await] if
-// it knows the purchase's id. A [Conn] is the bare connection underneath.
+// A [Client] knows several nodes and moves between them by itself. A shop calls
+// [Client.NewRequest] for each order, and shows the request as a QR code. A wallet reads
+// it with [chain.ParseRequest], and calls [Client.PurchaseFor] and [Client.Pay] as often as it
+// likes: the money moves at most once. The shop calls [Client.AwaitRequest], or
+// [Client.Follow] to see all its money arrive. For a payment that nobody requested,
+// [Client.Prepare] takes the place of PurchaseFor. A [Conn] is the bare connection underneath.
 //
 // Receipts from Pay and Await, and balances from [Client.ProvenBalance], are checked
 // against the validators' keys. Pin [Config.ChainID] and no node can forge them.

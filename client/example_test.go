@@ -31,7 +31,7 @@ func check(err error) {
 	}
 }
 
-// A wallet pays, and makes sure of what it has left.
+// A shop asks to be paid for an order, and the customer taps twice.
 func Example() {
 	urls, key, stop := exampleNetwork()
 	defer stop()
@@ -40,19 +40,32 @@ func Example() {
 	check(err)
 	defer kestrel.Close()
 
-	me := key.Public().Address()
-	purchase, err := kestrel.Prepare(client.Order{Payer: me, Payee: cafe, Amount: 3 * chain.Unit, Reference: "flat white"})
+	// The shop.
+	request, err := kestrel.NewRequest(ctx, client.Sale{Payee: cafe, Amount: 3 * chain.Unit, Reference: "flat white"})
 	check(err)
-	receipt, err := kestrel.Pay(ctx, key, purchase, chain.Final)
-	check(err)
-	fmt.Println(receipt.Outcome, receipt.Amount, "for a", receipt.Reference)
+	uri := request.String()
 
+	// The wallet.
+	me := key.Public().Address()
+	for range 2 {
+		scanned, err := chain.ParseRequest(uri)
+		check(err)
+		purchase, err := kestrel.PurchaseFor(ctx, scanned, me)
+		check(err)
+		_, err = kestrel.Pay(ctx, key, purchase, chain.Final)
+		check(err)
+	}
 	balance, err := kestrel.ProvenBalance(ctx, me)
 	check(err)
 	fmt.Println(balance.Balance, "left")
+
+	// The shop again.
+	receipt, err := kestrel.AwaitRequest(ctx, request, chain.Locked)
+	check(err)
+	fmt.Println(receipt.Outcome, receipt.Amount, "for a", receipt.Reference)
 	// Output:
-	// paid 3.00 for a flat white
 	// 97.00 left
+	// paid 3.00 for a flat white
 }
 
 // A wallet that crashed does not need to know how far it got.
@@ -97,7 +110,9 @@ func ExampleClient_Follow() {
 	kestrel, err := client.Connect(ctx, client.Config{URLs: urls})
 	check(err)
 	defer kestrel.Close()
-	purchase, err := kestrel.Prepare(client.Order{Payer: key.Public().Address(), Payee: cafe, Amount: chain.Unit, Reference: "order 17"})
+	request, err := kestrel.NewRequest(ctx, client.Sale{Payee: cafe, Amount: chain.Unit, Reference: "order 17"})
+	check(err)
+	purchase, err := kestrel.PurchaseFor(ctx, request, key.Public().Address())
 	check(err)
 	_, err = kestrel.Pay(ctx, key, purchase, chain.Provisional)
 	check(err)
@@ -108,7 +123,7 @@ func ExampleClient_Follow() {
 		check(err)
 		for _, r := range event.Receipts {
 			switch {
-			case r.Outcome != chain.Paid || r.Payee != cafe || r.Reference != "order 17" || r.Amount != chain.Unit:
+			case !request.PaidBy(&r.Receipt):
 			case event.Type == api.EventPartial:
 				paidAt = r.Seq
 				fmt.Println("start on", r.Reference)

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
@@ -12,7 +11,7 @@ import (
 	"kestrel/chain"
 )
 
-// An Order is what a wallet is asked to pay.
+// An Order is a payment that the wallet itself decides on, such as money sent to a friend.
 type Order struct {
 	Payer, Payee chain.Address
 	Amount       chain.Amount
@@ -34,38 +33,23 @@ type Purchase struct {
 // ID returns the name under which any node reports on the purchase.
 func (p Purchase) ID() chain.ID { return p.Purchase.ID(p.ChainID) }
 
-// Prepare starts a purchase's lifetime. It sends no payment. A wallet that may crash
-// saves the result before it pays, and pays that again when it comes back.
+// Prepare makes a new purchase and starts its lifetime, for a payment that no shop has requested.
+// It sends no payment. Every call makes a different purchase, even of an equal order, so call it once for
+// each order, and not for each tap. A wallet that may crash saves the result before it pays, and pays
+// that again when it comes back. To pay a shop's request, use [Client.PurchaseFor] instead.
 //
 // The expiry follows [Client.Time], so Prepare may wait for a node, for at most four times
 // [Config.Patience]. It fails with [ErrNoTime] if no current node has ever answered this client.
 func (c *Client) Prepare(order Order) (Purchase, error) {
-	if err := chain.CheckReference(order.Reference); err != nil {
-		return Purchase{}, err
-	}
-	if order.Amount == 0 || order.Amount > c.network.Supply {
-		return Purchase{}, fmt.Errorf("an amount is above zero and at most the chain's supply, %v", c.network.Supply)
-	}
-	if order.Lifetime < 0 || order.Lifetime >= chain.MaxLifetime {
-		return Purchase{}, fmt.Errorf("a purchase's lifetime is under %v", chain.MaxLifetime)
-	}
 	ctx, cancel := context.WithTimeout(context.Background(), 4*c.config.Patience)
 	defer cancel()
-	now, err := c.Time(ctx)
+	request, err := c.NewRequest(ctx, Sale{
+		Payee: order.Payee, Amount: order.Amount, Reference: order.Reference, Lifetime: cmp.Or(order.Lifetime, chain.DefaultLifetime),
+	})
 	if err != nil {
 		return Purchase{}, err
 	}
-	return Purchase{ChainID: c.network.ID, Purchase: chain.Purchase{
-		Payer: order.Payer, Payee: order.Payee, Amount: order.Amount,
-		Reference: cmp.Or(order.Reference, rand.Text()[:16]),
-		Salt:      newSalt(),
-		Expiry:    chain.ExpiryAt(now.Add(cmp.Or(order.Lifetime, chain.DefaultLifetime))),
-	}}, nil
-}
-
-func newSalt() (salt chain.Salt) {
-	_, _ = rand.Read(salt[:]) // It never fails.
-	return salt
+	return Purchase{ChainID: request.ChainID, Purchase: request.Purchase(order.Payer)}, nil
 }
 
 // A Receipt says that a purchase was paid, and how far that can be trusted.

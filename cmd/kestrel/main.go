@@ -19,7 +19,8 @@ import (
 type commands struct {
 	Devnet     devnetCommand     `cmd:"" help:"Run a whole network on this machine."`
 	Pay        payCommand        `cmd:"" group:"Wallets and shops" help:"Pay, and see the payment become paid, locked and final."`
-	Receipt    receiptCommand    `cmd:"" group:"Wallets and shops" help:"Find out what became of a purchase, with proof."`
+	Request    requestCommand    `cmd:"" group:"Wallets and shops" help:"Make the payment request for an order."`
+	Receipt    receiptCommand    `cmd:"" group:"Wallets and shops" help:"Find out what became of a purchase or a request, with proof."`
 	Balance    balanceCommand    `cmd:"" group:"Wallets and shops" help:"Show an account's balance."`
 	Watch      watchCommand      `cmd:"" group:"Wallets and shops" help:"Follow payments as they happen."`
 	Statement  statementCommand  `cmd:"" group:"Wallets and shops" help:"Write an account's final payments as CSV."`

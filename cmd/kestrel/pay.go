@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,26 +18,38 @@ import (
 )
 
 type payCommand struct {
-	Key       string        `required:"" env:"KESTREL_KEY_FILE" placeholder:"FILE" help:"The payer's key file."`
-	To        account       `required:"" placeholder:"ADDRESS" help:"Whom to pay: an address, or a key file."`
-	Amount    units         `required:"" placeholder:"UNITS" help:"How much, such as 1.50."`
-	Reference string        `placeholder:"TEXT" help:"The shop's name for the purchase, at most 64 bytes of UTF-8."`
-	Wait      level         `default:"final" placeholder:"LEVEL" help:"Return once the payment is paid (provisional), locked or final (default: ${default})."`
-	Purchase  string        `placeholder:"FILE" help:"Save the purchase here before sending it. If the file exists, pay that purchase instead of a new one."`
-	Timeout   time.Duration `default:"30s" help:"How long to keep trying."`
-	JSON      bool          `help:"Print the outcome, with its proof, as JSON."`
+	Request   requestArgument `arg:"" optional:"" help:"A shop's payment request: a URI that starts with kestrel:. Put it in quotes."`
+	Key       string          `required:"" env:"KESTREL_KEY_FILE" placeholder:"FILE" help:"The payer's key file."`
+	To        *account        `placeholder:"ADDRESS" help:"Whom to pay: an address, or a key file."`
+	Amount    *units          `placeholder:"UNITS" help:"How much, such as 1.50."`
+	Reference string          `placeholder:"TEXT" help:"The shop's name for the purchase, at most 64 bytes of UTF-8."`
+	Wait      level           `default:"final" placeholder:"LEVEL" help:"Return once the payment is paid (provisional), locked or final (default: ${default})."`
+	Purchase  string          `placeholder:"FILE" help:"Save the purchase here before sending it. If the file exists, pay that purchase instead of a new one."`
+	Timeout   time.Duration   `default:"30s" help:"How long to keep trying."`
+	JSON      bool            `help:"Print the outcome, with its proof, as JSON."`
 	clientFlags
 }
 
 func (*payCommand) Help() string {
-	return `With --purchase, the same command can be run again after any failure and never pays twice.
+	return `Give a shop's request, or else --to and --amount. With a request, or with --purchase, the same command can be run again at any time and never pays twice. Without either, each run is a new payment.
 
 Exit codes: 0 paid; 3 declined and 4 expired, after which it is safe to pay afresh; 5 undecided, after which it is not; 1 and 2, this run sent nothing.`
 }
 
+func (p *payCommand) Validate() error {
+	switch {
+	case p.Request.given && (p.To != nil || p.Amount != nil || p.Reference != "" || p.Purchase != ""):
+		return errors.New("a request fixes the whole purchase, so it takes no --to, --amount, --reference or --purchase")
+	case !p.Request.given && (p.To == nil || p.Amount == nil):
+		return errors.New("give a payment request, or both --to and --amount")
+	}
+	return nil
+}
+
 // payReport is the output of --json.
 type payReport struct {
-	ID chain.ID `json:"id"`
+	// ID is left out for a request that nobody is known to have paid.
+	ID chain.ID `json:"id,omitzero"`
 	// Outcome is paid, declined, expired or undecided.
 	Outcome string `json:"outcome"`
 	// Milliseconds says when each level was seen.
@@ -53,6 +66,7 @@ func (p *payCommand) Run(ctx context.Context, out io.Writer) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, p.Timeout)
 	defer cancel()
+	p.ChainID = cmp.Or(p.ChainID, p.Request.ChainID)
 	c, err := p.connect(ctx)
 	if err != nil {
 		return err
@@ -81,7 +95,7 @@ func conclude(err error) (outcome string, exit error) {
 		return "paid", nil
 	case errors.Is(err, client.ErrDeclined):
 		return "declined", exitError{err, exitDeclined}
-	case errors.Is(err, client.ErrExpired):
+	case errors.Is(err, client.ErrExpired), errors.Is(err, client.ErrRequestExpired):
 		return "expired", exitError{err, exitExpired}
 	}
 	return "undecided", exitError{fmt.Errorf("%w\nThe money may have moved: do not pay afresh until 'kestrel receipt' with this id has said no", err), exitUndecided}
@@ -116,6 +130,9 @@ func (p *payCommand) track(ctx context.Context, c *client.Client, key chain.Priv
 }
 
 func (p *payCommand) prepare(ctx context.Context, c *client.Client, payer chain.Address) (client.Purchase, error) {
+	if p.Request.given {
+		return c.PurchaseFor(ctx, p.Request.Request, payer)
+	}
 	// A saved purchase has its expiry, so it can be paid before any node has told the time.
 	if saved, err := p.loadPurchase(c, payer); !errors.Is(err, fs.ErrNotExist) {
 		return saved, err
@@ -123,7 +140,7 @@ func (p *payCommand) prepare(ctx context.Context, c *client.Client, payer chain.
 	if _, err := c.Time(ctx); err != nil {
 		return client.Purchase{}, err
 	}
-	purchase, err := c.Prepare(client.Order{Payer: payer, Payee: chain.Address(p.To), Amount: chain.Amount(p.Amount), Reference: p.Reference})
+	purchase, err := c.Prepare(client.Order{Payer: payer, Payee: chain.Address(*p.To), Amount: chain.Amount(*p.Amount), Reference: p.Reference})
 	if err != nil {
 		return purchase, exitError{err, exitUsage}
 	}
@@ -149,7 +166,7 @@ func (p *payCommand) loadPurchase(c *client.Client, payer chain.Address) (client
 	if err != nil {
 		return saved, fmt.Errorf("reading the purchase in %s: %w", p.Purchase, err)
 	}
-	if saved.ChainID != c.Network().ID || saved.Payer != payer || saved.Payee != chain.Address(p.To) || saved.Amount != chain.Amount(p.Amount) ||
+	if saved.ChainID != c.Network().ID || saved.Payer != payer || saved.Payee != chain.Address(*p.To) || saved.Amount != chain.Amount(*p.Amount) ||
 		p.Reference != "" && saved.Reference != p.Reference {
 		return saved, exitError{fmt.Errorf("%s holds another purchase: %v to %v", p.Purchase, saved.Amount, saved.Payee), exitUsage}
 	}

@@ -76,6 +76,37 @@ func TestPayingAndReconciling(t *testing.T) {
 	w.expect("statement ME --from-block 999999", exitUsage, `^$`)
 }
 
+func (w *wallet) request(flags string) string {
+	w.t.Helper()
+	var out strings.Builder
+	if err := run(w.t.Context(), w.args("request --to SHOP "+flags), &out); err != nil {
+		w.t.Fatal(err)
+	}
+	return strings.TrimSuffix(out.String(), "\n")
+}
+
+func TestPayingARequest(t *testing.T) {
+	w := newWallet(t)
+	w.Run()
+	first, second := w.request("--amount 1.50 --reference café"), w.request("--amount 1.50 --reference café")
+	for _, uri := range []string{first, first, second, first} {
+		w.expect("pay --key KEY "+uri, 0, `^Paying 1.50 `)
+	}
+	w.expect("balance SHOP", 0, `^103.00 `)
+	w.expect("receipt "+first, 0, `^final: 1.50 from .* for "café"`)
+	w.expect("request --to SHOP --amount 2 --json", 0, `^\{"uri":"kestrel:0x.*"amount":"2000000".*\}\n$`)
+
+	unpaid := w.request("--amount 1 --lifetime 1s")
+	w.expect("receipt --json "+unpaid, exitExpired, `^\{"outcome":"expired"\}`)
+	w.expect("pay --key KEY "+unpaid, exitExpired, `^Paying`)
+
+	w.expect("pay --key KEY --amount 1 "+first, exitUsage, `^$`)
+	w.expect("pay --key KEY --amount 1", exitUsage, `^$`)
+	w.expect("pay --key KEY "+first[:len(first)-1], exitUsage, `^$`)
+	w.expect("pay --key KEY "+first[:len(first)-64]+strings.Repeat("1", 64), exitFailure, `^$`)
+	w.expect("request --to SHOP --amount 1 --lifetime 2m", exitUsage, `^$`)
+}
+
 func TestReceiptTellsHowAPurchaseEnded(t *testing.T) {
 	w := newWallet(t)
 	paid, declined, unsent := w.Purchase(0, 1, 1_500_000), w.Purchase(2, 1, chaintest.Funds+1), w.Purchase(0, 1, 1)

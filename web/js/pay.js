@@ -41,7 +41,9 @@ export async function pay(devnet, feed, purchase, progress) {
   // Sending the same purchase again is always safe, so it needs no verdict on the last send.
   async function insist() {
     for (let turn = Math.floor(Math.random() * 128); !done.signal.aborted && performance.now() < purchase.sendUntil; turn++) {
-      await (receipt ? sleep(50) : send(devnet, purchase, turn));
+      const answer = await (receipt ? sleep(50) : send(devnet, purchase, turn));
+      // A purchase that was settled before this call causes no event, so the lane's answer is all there is.
+      if (answer?.state === "final") return answer.receipt;
     }
     return verdict(feed, purchase.id, done.signal);
   }
@@ -54,8 +56,9 @@ async function send(devnet, purchase, turn) {
   const validator = choices[turn % choices.length];
   const payment = await purchase.sign(validators.indexOf(validator));
   try {
-    await connectionTo(validator).call("send", { payment }, resendMillis);
-    await sleep(resendMillis);
+    const answer = await connectionTo(validator).call("send", { payment }, resendMillis);
+    if (answer.state !== "final") await sleep(resendMillis);
+    return answer;
   } catch (error) {
     // After "expired", an earlier send may still have got in.
     if (error.data?.retry === "never" && error.data.reason !== "expired") throw error;

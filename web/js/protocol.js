@@ -2,7 +2,7 @@
 
 const tags = { address: 2, purchase: 3, payment: 4 };
 const ed25519 = 1;
-const lifetimeSeconds = 10;
+const lifetimeSeconds = 10; // A till whose customer must first scan a QR code gives more, up to a minute.
 
 export const slotMillis = 500;
 export const proposerOf = (header) => (header.term % 256) - 1;
@@ -33,13 +33,24 @@ export async function newWallet() {
   return { key, privateKey, address: toHex((await hash(tags.address, key)).slice(-20)) };
 }
 
-// A purchase executes at most once, whatever lanes it is signed for. Its expiry counts from
-// the chain's present slot, and sendUntil is about the same moment on the clock of performance.now.
-export async function newPurchase(chainId, slot, wallet, { payee, amount, reference }) {
+// The shop's side: a payment request for one order, as a URI. Every call makes a different one.
+// Its expiry counts from the chain's present slot.
+export function newRequest(chainId, slot, { payee, amount, reference }) {
   const expiry = Math.ceil((slot * slotMillis) / 1000) + lifetimeSeconds;
-  const sendUntil = performance.now() + lifetimeSeconds * 1000;
+  const text = encodeURIComponent(reference).replace(/[!'()*]/g, (sign) => `%${sign.charCodeAt(0).toString(16).toUpperCase()}`);
+  return `kestrel:${payee}?amount=${amount}&reference=${text}&expiry=${expiry}&salt=${randomHex(8)}&chain=${chainId}`;
+}
+
+// The wallet's side. The same request always gives the same purchase, which executes at most once, whatever
+// lanes it is signed for. This reads only the page's own requests: the SDK's parseRequest checks a stranger's.
+export async function purchaseFor(request, slot, wallet) {
+  const { pathname: payee, searchParams } = new URL(request);
+  const { amount, reference, salt, chain: chainId } = Object.fromEntries(searchParams);
+  const expiry = Number(searchParams.get("expiry"));
+  // About the moment of the expiry, on the clock of performance.now.
+  const sendUntil = performance.now() + expiry * 1000 - slot * slotMillis;
   const text = new TextEncoder().encode(reference);
-  const terms = [...fromHex(payee), ...bigEndian(amount, 8), ...bigEndian(expiry, 4), ...fromHex(randomHex(8)), text.length, ...text];
+  const terms = [...fromHex(payee), ...bigEndian(BigInt(amount), 8), ...bigEndian(expiry, 4), ...fromHex(salt), text.length, ...text];
   const sum = await hash(tags.purchase, [...fromHex(chainId), ...fromHex(wallet.address), ...terms]);
   const id = [...bigEndian(expiry, 4), ...sum.slice(4)];
 

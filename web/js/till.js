@@ -1,7 +1,7 @@
 // The till: a wallet that lives in this page, and a shop that it pays.
 import { byId, isBusy, link, millis, setBusy, setText, short } from "./dom.js";
 import { pay, presentSlot } from "./pay.js";
-import { formatAmount, newPurchase, newWallet, parseAmount, randomHex } from "./protocol.js";
+import { formatAmount, newRequest, newWallet, parseAmount, purchaseFor, randomHex } from "./protocol.js";
 import { connectionTo } from "./rpc.js";
 
 const levels = ["provisional", "locked", "final"];
@@ -9,7 +9,7 @@ const note = (...children) => byId("till-note").replaceChildren(...children);
 
 export async function showTill(devnet, feed) {
   const form = byId("tap");
-  const buttons = [form.querySelector("button"), byId("faucet")];
+  const buttons = [form.querySelector("button"), byId("faucet"), byId("again")];
   const wallet = await newWallet().catch(() => null);
   if (!wallet) {
     for (const button of buttons) setBusy(button, true);
@@ -25,6 +25,7 @@ export async function showTill(devnet, feed) {
     for (const button of buttons) setBusy(button, false);
   };
   form.onsubmit = oneAtATime(() => till.ring(parseAmount(form.amount.value)));
+  byId("again").onclick = oneAtATime(() => till.tap());
   byId("faucet").onclick = oneAtATime(() => till.topUp());
 }
 
@@ -32,6 +33,8 @@ class Till {
   #shop = randomHex(20);
   #orders = 0;
   #funded = false;
+  #request; // for the latest order
+  #settled; // the id of the latest purchase that has ended
 
   constructor(devnet, feed, wallet) {
     Object.assign(this, { devnet, feed, wallet });
@@ -51,11 +54,19 @@ class Till {
   async ring(amount) {
     for (const level of levels) mark(level);
     if (!this.#funded) await this.topUp();
+    const order = { payee: this.#shop, amount, reference: `till ${++this.#orders}` };
+    this.#request = newRequest(this.devnet.state.chain_id, await presentSlot(this.feed), order);
+    setText(byId("request-uri"), this.#request);
+    byId("request").hidden = false;
+    await this.tap();
+  }
+
+  // tap pays the latest request. It does the same whether or not the wallet has paid it before.
+  async tap() {
     note("Paying…");
     const slot = await presentSlot(this.feed);
     const began = performance.now();
-    const order = { payee: this.#shop, amount, reference: `till ${++this.#orders}` };
-    const purchase = await newPurchase(this.devnet.state.chain_id, slot, this.wallet, order);
+    const purchase = await purchaseFor(this.#request, slot, this.wallet);
     let revoked = false;
     const receipt = await pay(this.devnet, this.feed, purchase, (level, shown) => {
       if (level !== "revoked") return mark(level, shown, performance.now() - began);
@@ -63,6 +74,11 @@ class Till {
       mark("provisional");
       note("That was revoked. Sending the same purchase again…");
     });
+    this.#readPurses(receipt.seq);
+    if (receipt.id === this.#settled) {
+      return note("The same request is the same purchase, ", link("payment", receipt.id, short(receipt.id)), ", so no money moved this time.");
+    }
+    this.#settled = receipt.id;
     mark("final", receipt, performance.now() - began);
     note(
       receipt.outcome === "paid" ? "Payment " : "The wallet has too little. Payment ",
@@ -70,7 +86,6 @@ class Till {
       `${revoked ? " was revoked, and then" : ""} went through v${receipt.lane} into `,
       link("block", receipt.block, `block ${receipt.block}`), ".",
     );
-    this.#readPurses(receipt.seq);
   }
 
   #readPurses(seq) {

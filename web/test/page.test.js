@@ -1,6 +1,8 @@
 // One visit to the default devnet's page, in order. Run it with scripts/test browser.
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
 import { after, before, test } from "node:test";
+import { promisify } from "node:util";
 import { startBrowser, startDevnet } from "./harness.js";
 
 let devnet, browser, page;
@@ -61,6 +63,20 @@ test("the till pays by keyboard, and the chain agrees", async () => {
   const { state, receipt } = await ask("kestrel_payment", { id, wait: "final" });
   assert.deepEqual([state, receipt.outcome, receipt.amount], ["final", "paid", "12345678"]);
   await shows("#shop", "12.345678");
+});
+
+test("paying the till's request again charges nothing", async () => {
+  const paid = await page.getAttribute("#till-note a", "href");
+  await page.click("#again");
+  await shows("#till-note", "no money moved");
+  assert.equal(await page.getAttribute("#till-note a", "href"), paid);
+  const request = await page.textContent("#request-uri");
+  const { balance } = await ask("kestrel_balance", { account: new URL(request).pathname, level: "provisional" });
+  assert.equal(balance, "12345678");
+
+  // The command line reads the page's request, and finds the page's payment.
+  const { stdout } = await promisify(execFile)(process.env.KESTREL, ["receipt", "--json", "--node", devnet.readers[0], request]);
+  assert.equal(`#/payment/${JSON.parse(stdout).id}`, paid);
 });
 
 test("search finds the payment, and its links work in another window", async () => {

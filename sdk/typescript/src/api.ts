@@ -73,6 +73,12 @@ export interface Purchase extends Terms {
   chain_id: Hex;
 }
 
+/**
+ * A shop's request to be paid for one order. It fixes all of a purchase but the payer, so a payer who pays it again
+ * only repeats the same purchase. Two different payers make two purchases. See `formatRequest` and `parseRequest`.
+ */
+export type PaymentRequest = Omit<Purchase, "payer">;
+
 /** A signed Ethereum transaction that moves value. */
 export interface Transfer {
   hash: Hex;

@@ -7,12 +7,14 @@ import type {
   ChainEvent,
   Hex,
   Level,
+  PaymentRequest,
   Progress,
   ProvenReceipt,
   Purchase,
   Status,
   SubscribeParams,
 } from "./api.js";
+import { awaitRequest } from "./awaiting.js";
 import { bytes32, toHex } from "./bytes.js";
 import { MalformedError, NoAccountError, ProofError, StaleError, WrongChainError } from "./errors.js";
 import { Follower } from "./follower.js";
@@ -22,14 +24,16 @@ import { parseAddress } from "./money.js";
 import type { Network } from "./network.js";
 import { type Link, Nodes } from "./nodes.js";
 import { verifyBalance } from "./proof.js";
-import { checkPayer, purchaseId } from "./purchase.js";
+import { LONGEST_LIFETIME_MS, checkPayer, purchaseId } from "./purchase.js";
 import { Pursuit } from "./pursuit.js";
+import { checkRequest, purchaseOf } from "./request.js";
 import { Timekeeper } from "./timekeeper.js";
 import { Tour } from "./tour.js";
 
 /** How long a node may hold a query for a position or a proof. */
 const BRIEFLY_MS = 1500;
-const LONGEST_LIFETIME_MS = 60_000;
+/** How far a shop's idea of the chain's time may be ahead of a wallet's. */
+const CLOCK_TOLERANCE_MS = 10_000;
 
 export interface Config {
   /** Validators or read nodes, the nearest first. */
@@ -40,13 +44,19 @@ export interface Config {
   patienceMs?: number;
 }
 
-/** What a wallet is asked to pay. */
-export interface Order {
-  payer: string;
+/** What a shop wants to be paid for one order. */
+export interface Sale {
   payee: string;
   amount: Amount | bigint;
   /** The shop's name for the order: at most 64 bytes of UTF-8 without control characters. By default a random one. */
   reference?: string;
+  /** How long the customer has to pay: 50,000 unless given, and under 60,000. */
+  lifetimeMs?: number;
+}
+
+/** A payment that the wallet itself decides on, such as money sent to a friend. */
+export interface Order extends Sale {
+  payer: string;
   /** How long the purchase may take to execute: 10,000 unless given, and under 60,000. */
   lifetimeMs?: number;
 }
@@ -107,30 +117,51 @@ export class Client {
   }
 
   /**
-   * Starts a purchase's lifetime. It sends nothing. A wallet that may crash saves
-   * the result as JSON before it pays, and pays that again when it comes back.
+   * Makes the payment request for one order, and starts its lifetime. It sends nothing. Every call makes a different
+   * request, so save this one with the order before you show it, and make no other for that order until
+   * `waitForRequest` has thrown a RequestExpiredError.
    *
    * The expiry follows the chain's time, which the client keeps in the background. It throws a NoTimeError if no
    * current node has ever answered. A browser cannot tell how long it has slept, so there, await `time` first.
    */
-  prepare({ payer, payee, amount, reference, lifetimeMs = 10_000 }: Order): Purchase {
+  newRequest({ payee, amount, reference, lifetimeMs = 50_000 }: Sale): PaymentRequest {
     if (!(lifetimeMs > 0 && lifetimeMs < LONGEST_LIFETIME_MS)) {
       throw new MalformedError(`a purchase's lifetime is under ${LONGEST_LIFETIME_MS} ms`);
     }
-    const purchase: Purchase = {
+    const request: PaymentRequest = {
       chain_id: this.network.chainId,
-      payer: parseAddress(payer),
       payee: parseAddress(payee),
       amount: typeof amount === "bigint" ? `${amount}` : amount,
       reference: reference || bytesToHex(randomBytes(10)),
       expiry: Math.ceil((this.#timekeeper.now() + lifetimeMs) / 1000),
       salt: toHex(randomBytes(8)),
     };
-    purchaseId(purchase); // It checks every field.
-    if (purchase.amount === "0" || BigInt(purchase.amount) > BigInt(this.network.genesis.supply)) {
-      throw new MalformedError("an amount is above zero and at most the chain's supply");
+    this.#checkRequest(request);
+    return request;
+  }
+
+  /**
+   * Returns the purchase by which a payer pays a request. It sends nothing. The same request and payer always give
+   * the same purchase, so paying a request twice charges once. That also holds after the request has
+   * expired: `pay` then returns the earlier receipt, or throws an ExpiredError. It needs the chain's time, as `newRequest` does.
+   */
+  purchaseFor(request: PaymentRequest, payer: string): Purchase {
+    this.#checkRequest(request);
+    // Validators would hold such a purchase off until its last minute, and charge it then, long after the tap.
+    if (request.expiry * 1000 - this.#timekeeper.now() > LONGEST_LIFETIME_MS + CLOCK_TOLERANCE_MS) {
+      throw new MalformedError("the request can only be paid in the last minute before its expiry");
     }
-    return purchase;
+    return purchaseOf(request, parseAddress(payer));
+  }
+
+  /**
+   * Makes a new purchase and starts its lifetime, for a payment that no shop has requested. It sends nothing. Every
+   * call makes a different purchase, even of an equal order, so call it once for each order, and not for each tap.
+   * A wallet that may crash saves the result as JSON before it pays, and pays that again when it comes back.
+   * It needs the chain's time, as `newRequest` does.
+   */
+  prepare({ payer, lifetimeMs = 10_000, ...sale }: Order): Purchase {
+    return purchaseOf(this.newRequest({ ...sale, lifetimeMs }), parseAddress(payer));
   }
 
   /**
@@ -161,6 +192,22 @@ export class Client {
   /** Waits for somebody else's purchase to be paid at the level or higher. It throws as `pay` does. */
   async wait(id: Hex, { level = "final", signal }: LevelOptions = {}): Promise<ProvenReceipt> {
     return this.#reach(new Pursuit(new Tour(this.#nodes, signal), toHex(bytes32(id))), level);
+  }
+
+  /**
+   * Waits until somebody has paid a request at the level or higher, and returns the first such receipt.
+   * Any error but a RequestExpiredError leaves open whether the request was paid.
+   *
+   * The node reads the chain from a minute before the request's expiry. A shop with many orders at a time does
+   * better to follow its account, and to call this only before it replaces a request.
+   */
+  async waitForRequest(
+    request: PaymentRequest,
+    { level = "final", signal }: LevelOptions = {},
+  ): Promise<ProvenReceipt> {
+    this.#checkRequest(request);
+    checkLevel(level);
+    return awaitRequest(this, { ...request }, { level, signal });
   }
 
   /**
@@ -199,6 +246,16 @@ export class Client {
   block(params: BlockParams = {}, { signal }: Options = {}): Promise<Block> {
     const tour = new Tour(this.#nodes, signal);
     return tour.read((link) => tour.call(link, "kestrel_block", params, BRIEFLY_MS));
+  }
+
+  #checkRequest(request: PaymentRequest): void {
+    checkRequest(request);
+    if (request.chain_id !== this.network.chainId) {
+      throw new WrongChainError(`the request is for chain ${request.chain_id}`);
+    }
+    if (BigInt(request.amount) > BigInt(this.network.genesis.supply)) {
+      throw new MalformedError("an amount is at most the chain's supply");
+    }
   }
 
   #paying(key: Key, purchase: Purchase, signal: AbortSignal | undefined): Pursuit {

@@ -87,6 +87,15 @@ export class ExpiredError extends KestrelError {
 }
 
 /**
+ * Nobody paid a request and nobody can any more, so the shop may make another for the same order.
+ * Like an event, this is the word of one node.
+ */
+export class RequestExpiredError extends KestrelError {
+  override name = "RequestExpiredError";
+  override message = "the request expired unpaid";
+}
+
+/**
  * The client stopped before the purchase had an answer; `cause` says why. The money may have moved, or may yet.
  * Pay the same purchase again or wait for it, but do not prepare another in its place.
  */

@@ -6,11 +6,12 @@
  * @packageDocumentation
  */
 export type * from "./api.js";
-export { Client, type Config, type Options, type Order, type LevelOptions } from "./client.js";
+export { Client, type Config, type Options, type Order, type Sale, type LevelOptions } from "./client.js";
 export * from "./errors.js";
 export { Key } from "./key.js";
 export { formatAddress, formatAmount, parseAddress, parseAmount } from "./money.js";
 export { Network } from "./network.js";
 export { verifyBalance, verifyReceipt } from "./proof.js";
 export { purchaseId, signPayment } from "./purchase.js";
+export { formatRequest, parseRequest, paysRequest } from "./request.js";
 export { transferId } from "./transfer.js";

@@ -7,6 +7,7 @@ import { MalformedError } from "./errors.js";
 import type { Key } from "./key.js";
 
 export const SLOT_MS = 500;
+export const LONGEST_LIFETIME_MS = 60_000;
 const KIND_ED25519 = 1;
 
 const MAX_REFERENCE_BYTES = 64;

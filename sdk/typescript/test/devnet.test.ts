@@ -43,6 +43,22 @@ test("equal orders at one instant are separate purchases", patient, async (t) =>
   assert.equal((await client.provenBalance(shop)).balance, "3");
 });
 
+test("a request charges each payer once, also after its expiry", patient, async (t) => {
+  const [till, shop] = [await connect(t, devnet.readers), sdk.Key.generate().address];
+  const sale = { payee: shop, amount: 1n, reference: "flat white", lifetimeMs: 15_000 };
+  const [first, second, unpaid] = [till.newRequest(sale), till.newRequest(sale), till.newRequest(sale)];
+  const tap = async (request: sdk.PaymentRequest, payer = devnet.key(0)) => {
+    const wallet = await connect(t);
+    return wallet.pay(payer, wallet.purchaseFor(sdk.parseRequest(sdk.formatRequest(request)), payer.address));
+  };
+  const [receipt] = await Promise.all([tap(first), tap(first), tap(second), tap(second, devnet.key(1))]);
+  await assert.rejects(till.waitForRequest(unpaid), sdk.RequestExpiredError);
+  await assert.rejects(tap(unpaid), sdk.ExpiredError);
+  assert.equal((await tap(first)).seq, receipt.seq);
+  assert.equal((await till.waitForRequest(first)).id, receipt.id);
+  assert.equal((await till.provenBalance(shop)).balance, "3");
+});
+
 test("a reference comes back from a read node as it was written", patient, async (t) => {
   const [client, shop] = [await connect(t, devnet.readers), sdk.Key.generate().address];
   for (const reference of ["café", `order_${crypto.randomUUID()}`, "🍰".repeat(16), '\ufeff"<b>\\']) {

@@ -1,0 +1,153 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// DefaultRequestLifetime leaves a person time to scan a request and confirm it.
+const DefaultRequestLifetime = 50 * time.Second
+
+// A Sale is what a shop wants to be paid for one order.
+type Sale struct {
+	Payee  chain.Address
+	Amount chain.Amount
+	// Reference is the shop's name for the order, at most 64 bytes of UTF-8 without
+	// control characters. By default it is a random one.
+	Reference string
+	// Lifetime is how long the customer has to pay: 50 s unless given, and under 60 s.
+	Lifetime time.Duration
+}
+
+// NewRequest makes the payment request for one order, and starts its lifetime by [Client.Time].
+// Every call makes a different request, so save this one with the order before you show it, and
+// make no other for that order until [Client.AwaitRequest] has returned [ErrRequestExpired].
+func (c *Client) NewRequest(ctx context.Context, sale Sale) (chain.Request, error) {
+	if sale.Lifetime < 0 || sale.Lifetime >= chain.MaxLifetime {
+		return chain.Request{}, fmt.Errorf("a purchase's lifetime is under %v", chain.MaxLifetime)
+	}
+	request := chain.Request{ChainID: c.network.ID, Payee: sale.Payee, Amount: sale.Amount, Reference: cmp.Or(sale.Reference, rand.Text()[:16])}
+	if err := c.checkRequest(request); err != nil {
+		return chain.Request{}, err
+	}
+	now, err := c.Time(ctx)
+	if err != nil {
+		return chain.Request{}, err
+	}
+	request.Expiry = chain.ExpiryAt(now.Add(cmp.Or(sale.Lifetime, DefaultRequestLifetime)))
+	_, _ = rand.Read(request.Salt[:]) // It never fails.
+	return request, nil
+}
+
+// clockTolerance is how far a shop's idea of the chain's time may be ahead of a wallet's.
+const clockTolerance = 10 * time.Second
+
+// PurchaseFor returns the purchase by which a payer pays a request. It sends no payment. The same request and
+// payer always give the same purchase, so paying a request twice charges once. That also holds
+// after the request has expired: [Client.Pay] then returns the earlier receipt, or ErrExpired.
+func (c *Client) PurchaseFor(ctx context.Context, request chain.Request, payer chain.Address) (Purchase, error) {
+	if err := c.checkRequest(request); err != nil {
+		return Purchase{}, err
+	}
+	now, err := c.Time(ctx)
+	if err != nil {
+		return Purchase{}, err
+	}
+	// Validators would hold such a purchase off until its last minute, and charge it then, long after the tap.
+	if left := request.Expiry.Time().Sub(now); left > chain.MaxLifetime+clockTolerance {
+		return Purchase{}, fmt.Errorf("the request expires in %v, but can only be paid in its last %v", left.Round(time.Second), chain.MaxLifetime)
+	}
+	return Purchase{ChainID: request.ChainID, Purchase: request.Purchase(payer)}, nil
+}
+
+func (c *Client) checkRequest(request chain.Request) error {
+	if request.ChainID != c.network.ID {
+		return fmt.Errorf("%w: the request is for %s", ErrWrongChain, request.ChainID)
+	}
+	if request.Amount == 0 || request.Amount > c.network.Supply {
+		return fmt.Errorf("an amount is above zero and at most the chain's supply, %v", c.network.Supply)
+	}
+	return chain.CheckReference(request.Reference)
+}
+
+// ErrRequestExpired means that nobody paid a request and nobody can any more, so the shop may make
+// another for the same order. Like the events of [Client.Follow], it is the word of one node.
+var ErrRequestExpired = errors.New("the request expired unpaid")
+
+// AwaitRequest waits until somebody has paid a request at the level or higher, and returns the first
+// such receipt, checked against the validators' keys. Any error but [ErrRequestExpired] leaves open
+// whether the request was paid.
+//
+// The node reads the chain from a minute before the request's expiry. A shop with many orders
+// at a time does better to follow its account, and to call this only before it replaces a request.
+func (c *Client) AwaitRequest(ctx context.Context, request chain.Request, level chain.Level) (Receipt, error) {
+	if err := cmp.Or(c.checkRequest(request), checkLevel(level)); err != nil {
+		return Receipt{}, err
+	}
+	first, err := c.seqBefore(ctx, request.Expiry.FirstSlot())
+	if err != nil {
+		return Receipt{}, err
+	}
+	slots := map[uint64]chain.Slot{} // of the blocks that are not final yet
+	for event, err := range c.Follow(ctx, api.SubscribeParams{FromSeq: first, Accounts: []chain.Address{request.Payee}, Signed: true}) {
+		switch {
+		case err != nil:
+			return Receipt{}, err
+		case event.Type == api.EventPartial && event.Header != nil:
+			slots[event.Position.Block] = event.Header.Slot
+			if receipt, found, err := c.awaitAny(ctx, request, event.Receipts, level); found || err != nil {
+				return receipt, err
+			}
+		case event.Type == api.EventFinal:
+			if slots[event.Position.Block] >= request.Expiry.LastSlot() {
+				return Receipt{}, ErrRequestExpired
+			}
+			delete(slots, event.Position.Block)
+		}
+	}
+	return Receipt{}, ErrClosed
+}
+
+// seqBefore returns the start of a final block that is no later than the slot, or of the chain.
+func (c *Client) seqBefore(ctx context.Context, slot chain.Slot) (uint64, error) {
+	block, err := c.Block(ctx, api.BlockParams{})
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeNotFound {
+		return 1, nil // No block is final yet.
+	}
+	if err == nil && block.Slot > slot {
+		// A slot has at most one block, so going back so many blocks goes back at least so many slots.
+		back := uint64(block.Slot - slot)
+		if back >= block.Number {
+			return 1, nil
+		}
+		block, err = c.Block(ctx, api.BlockParams{Number: block.Number - back})
+	}
+	if err != nil {
+		return 0, err
+	}
+	if len(block.Partials) == 0 {
+		return 0, errors.New("the node gave an empty block")
+	}
+	return block.Partials[0].Header.Seq, nil
+}
+
+// awaitAny returns the first of the receipts that pays the request and is proven to reach the level.
+func (c *Client) awaitAny(ctx context.Context, request chain.Request, told []api.Receipt, level chain.Level) (receipt Receipt, found bool, err error) {
+	for i := range told {
+		if !request.PaidBy(&told[i].Receipt) {
+			continue
+		}
+		// A payment that was revoked may end declined or expired, and another payer's may still stand.
+		if receipt, err = c.Await(ctx, told[i].ID, level); !SafeToPayAfresh(err) {
+			return receipt, err == nil, err
+		}
+	}
+	return Receipt{}, false, nil
+}

@@ -1,0 +1,103 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import * as sdk from "../src/index.js";
+import { type Script, as_of, connect, finalBlock, settled } from "./scripted.js";
+import { payer, vectors } from "./vectors.js";
+
+const valid: { request: sdk.PaymentRequest; uri: string; id: string }[] = vectors.requests.valid;
+const request = valid[0]!.request;
+const lastSlot = 2 * request.expiry - 1;
+
+test("a request has one spelling", () => {
+  const refused: string[] = [...vectors.requests.invalid];
+  for (const { request, uri } of valid) {
+    assert.equal(sdk.formatRequest(request), uri);
+    assert.deepEqual(sdk.parseRequest(new URL(uri).href), request);
+    for (let length = 0; length < uri.length; length++) refused.push(uri.slice(0, length));
+  }
+  for (const uri of refused) assert.throws(() => sdk.parseRequest(uri), sdk.MalformedError, uri);
+});
+
+test("a URI with any character changed is refused, or is exactly another request", () => {
+  const { uri } = valid[1]!;
+  const characters = ["", "é", "\ud83c", ...Array.from({ length: 128 }, (_, code) => String.fromCharCode(code))];
+  for (let at = 0; at < uri.length; at++) {
+    for (const changed of characters.map((character) => uri.slice(0, at) + character + uri.slice(at + 1))) {
+      try {
+        const read = sdk.parseRequest(changed);
+        assert.equal(sdk.formatRequest(read), changed);
+        assert.equal(read.reference, new URL(changed).searchParams.get("reference"));
+      } catch (error) {
+        if (!(error instanceof sdk.MalformedError)) throw error;
+      }
+    }
+  }
+});
+
+test("only its own paid receipt pays a request", () => {
+  const [paid, declined, duplicate] = vectors.receipts.receipts;
+  assert.ok(sdk.paysRequest(paid, request));
+  assert.ok(!sdk.paysRequest(declined, valid[1]!.request) && !sdk.paysRequest(duplicate, request));
+  const changes = { chain_id: paid.id, payee: paid.payer, amount: "1", reference: "x", expiry: 1, salt: declined.salt };
+  for (const [field, value] of Object.entries(changes)) {
+    assert.ok(!sdk.paysRequest(paid, { ...request, [field]: value }), field);
+  }
+});
+
+test("a wallet accepts only a request that it can pay now", async (t) => {
+  const client = await connect(t, {});
+  assert.equal(sdk.purchaseId(client.purchaseFor(request, payer.address)), valid[0]!.id);
+  assert.throws(
+    () => client.purchaseFor({ ...request, chain_id: vectors.payments[0].id }, payer.address),
+    sdk.WrongChainError,
+  );
+  assert.throws(
+    () => client.purchaseFor({ ...request, expiry: request.expiry + 3600 }, payer.address),
+    sdk.MalformedError,
+  );
+});
+
+/** A node with a block of one part in each slot up to `latest`. All are final but the last. */
+function chainUpTo(latest: number, paidIn?: number): Script {
+  const origin = lastSlot - 300;
+  const at = (slot: number) => ({ seq: slot - origin, block: slot - origin, part: 1 });
+  return {
+    kestrel_block: ({ number = latest - 1 - origin }) => {
+      return { ...finalBlock(origin + number), number, slot: origin + number, partials: [{ header: { seq: number } }] };
+    },
+    kestrel_subscribe: ({ from_seq }, node) => {
+      for (let slot = origin + from_seq; slot <= latest; slot++) {
+        const receipts = slot === paidIn ? [settled("final").receipt] : [];
+        node.notify({ type: "partial", position: at(slot), cursor: "c", header: { slot }, receipts });
+        if (slot < latest) node.notify({ type: "final", position: at(slot), cursor: "c" });
+      }
+      return { cursor: "c" };
+    },
+    kestrel_payment: () => settled("final"),
+  };
+}
+
+test("a shop finds a payment anywhere in a request's lifetime", async (t) => {
+  for (const slot of [lastSlot - 120, lastSlot]) {
+    const client = await connect(t, chainUpTo(lastSlot + 10, slot));
+    assert.equal((await client.waitForRequest(request, { signal: AbortSignal.timeout(30_000) })).id, valid[0]!.id);
+  }
+});
+
+test("a request is not expired until its last slot is final", async (t) => {
+  const early = await connect(t, chainUpTo(lastSlot));
+  await assert.rejects(early.waitForRequest(request, { signal: AbortSignal.timeout(1000) }), { name: "TimeoutError" });
+  const late = await connect(t, chainUpTo(lastSlot + 1));
+  await assert.rejects(late.waitForRequest(request, { signal: AbortSignal.timeout(30_000) }), sdk.RequestExpiredError);
+});
+
+test("a payment that was shown and then came to nothing does not pay a request", async (t) => {
+  const script = {
+    ...chainUpTo(lastSlot + 10, lastSlot),
+    kestrel_payment: () => ({ id: valid[0]!.id, state: "expired", as_of }),
+  };
+  await assert.rejects(
+    (await connect(t, script)).waitForRequest(request, { signal: AbortSignal.timeout(30_000) }),
+    sdk.RequestExpiredError,
+  );
+});
