@@ -1,18 +1,20 @@
-// Shop sells coffee. It starts on a cup when that is paid, and hands it over when the
-// payment is proven locked. It can be stopped at any moment, and carries on where it was.
+// Shop sells coffee. Type an order's name, and it prints the payment request. It starts on the cup when
+// that is paid, and hands it over when the payment is proven locked. It can be killed at any moment,
+// and still serves each paid order exactly once. docs/goods.md gives the reasons for each step.
 //
-//	go run ./examples/go BOOK_FILE SHOP_ADDRESS NODE_URL...
+//	go run ./examples/go [--lifetime SECONDS] FOLDER CHAIN_ID SHOP_ADDRESS NODE_URL...
 package main
 
 import (
+	"bufio"
 	"context"
-	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
-	"io/fs"
 	"log"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"kestrel/api"
@@ -22,124 +24,186 @@ import (
 
 const price = 3*chain.Unit + chain.Unit/2
 
-// A book is what the shop remembers. A real one is a database, with one transaction for each event.
-type book struct {
-	Cursor api.Cursor `json:"cursor"`
-	// Brewing holds the payments that are not locked yet.
-	Brewing []api.Receipt `json:"brewing"`
-}
+var lifetime = flag.Int("lifetime", 50, "how many seconds a customer has to pay")
 
 type shop struct {
-	book
 	kestrel *client.Client
 	address chain.Address
-	stale   bool
+
+	mu      sync.Mutex // guards the rest, which the till and the chain's events both use
+	book    *book
+	counter *counter
+	online  bool
 }
 
 func main() {
-	if len(os.Args) < 4 {
-		log.Fatal("usage: shop BOOK_FILE SHOP_ADDRESS NODE_URL...")
+	if flag.Parse(); flag.NArg() < 4 {
+		log.Fatal("usage: shop [--lifetime SECONDS] FOLDER CHAIN_ID SHOP_ADDRESS NODE_URL...")
 	}
-	log.Fatal(run(context.Background(), os.Args[1], os.Args[2], os.Args[3:]))
+	log.Fatal(run(context.Background(), flag.Arg(0), flag.Arg(1), flag.Arg(2), flag.Args()[3:]))
 }
 
-func run(ctx context.Context, bookFile, address string, urls []string) (err error) {
-	s := shop{stale: true}
-	if err := errors.Join(s.address.UnmarshalText([]byte(address)), s.load(bookFile)); err != nil {
+func run(ctx context.Context, folder, chainID, address string, urls []string) (err error) {
+	// With the chain id, no node can pass off a chain of its own.
+	s, config := &shop{}, client.Config{URLs: urls}
+	if err := errors.Join(config.ChainID.UnmarshalText([]byte(chainID)), s.address.UnmarshalText([]byte(address))); err != nil {
 		return err
 	}
-	// A real shop also gives ChainID, so that no node can pass off a chain of its own.
-	if s.kestrel, err = client.Connect(ctx, client.Config{URLs: urls}); err != nil {
+	if s.book, err = openBook(folder); err != nil {
+		return err
+	}
+	if s.counter, err = openCounter(folder); err != nil {
+		return err
+	}
+	if s.kestrel, err = client.Connect(ctx, config); err != nil {
 		return err
 	}
 	defer s.kestrel.Close()
-	for event, err := range s.kestrel.Follow(ctx, api.SubscribeParams{Cursor: s.Cursor, Accounts: []chain.Address{s.address}, Quiet: true}) {
-		if err != nil {
-			return err // After client.ErrReset, someone has to reconcile the book: see docs/goods.md.
-		}
-		news, err := s.handle(ctx, &event)
-		if err != nil {
+	params := api.SubscribeParams{Cursor: s.book.Cursor, Accounts: []chain.Address{s.address}, Quiet: true}
+	go s.runTill(ctx)
+	for event, err := range s.kestrel.Follow(ctx, params) {
+		if errors.Is(err, client.ErrReset) {
+			return fmt.Errorf("%w\nPayments may be missing. Start the shop again with a node that keeps more history", err)
+		} else if err != nil {
 			return err
 		}
-		s.Cursor = event.Cursor
-		if err := s.save(bookFile); err != nil {
+		if err := s.handle(ctx, &event); err != nil {
 			return err
-		}
-		for _, line := range news {
-			fmt.Println(line)
 		}
 	}
 	return nil
 }
 
-func (s *shop) handle(ctx context.Context, event *api.Event) (news []string, err error) {
-	if event.Stale != s.stale {
-		s.stale = event.Stale
-		news = append(news, map[bool]string{false: "open", true: "offline"}[s.stale])
+// runTill takes the names of orders, one on each line.
+func (s *shop) runTill(ctx context.Context) {
+	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+		if order := lines.Text(); order != "" {
+			fmt.Printf("%s: %s\n", order, s.ringUp(ctx, order))
+		}
 	}
-	// Brewing is in the chain's order, so the event's position splits it in two.
-	split := slices.IndexFunc(s.Brewing, func(r api.Receipt) bool { return r.Seq > event.Position.Seq })
+}
+
+// ringUp returns what to tell the customer. An order that is rung up again
+// keeps its request, unless that is known to have expired unpaid.
+func (s *shop) ringUp(ctx context.Context, order string) string {
+	s.mu.Lock()
+	request, known := s.book.Open[order]
+	served, online := s.counter.served[order], s.online
+	s.mu.Unlock()
+	switch {
+	case served:
+		return "paid already"
+	case !online:
+		return "the till is offline; do not pay again"
+	case known:
+		if answer, expired := s.review(ctx, request); !expired {
+			return answer
+		}
+	}
+	request, err := s.kestrel.NewRequest(ctx, client.Sale{
+		Payee: s.address, Amount: price, Reference: order, Lifetime: time.Duration(*lifetime) * time.Second,
+	})
+	if err != nil {
+		return err.Error()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.book.Open[order] = request
+	if err := s.book.save(); err != nil { // before anybody can pay it
+		log.Panic(err)
+	}
+	return "please pay " + request.String()
+}
+
+// review finds out what became of an order's earlier request.
+func (s *shop) review(ctx context.Context, request chain.Request) (answer string, expired bool) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	if status, err := s.kestrel.Status(ctx); err == nil && status.Slot < request.Expiry.LastSlot() {
+		return "please pay " + request.String(), false
+	}
+	if _, err := s.kestrel.AwaitRequest(ctx, request, chain.Locked); err != nil {
+		return "no answer yet; do not pay again", errors.Is(err, client.ErrRequestExpired)
+	}
+	return "paid already", false
+}
+
+// handle acts on an event first, and saves its cursor afterwards. If the shop dies in between,
+// it gets the event again. The other way round, it would lose a sale.
+func (s *shop) handle(ctx context.Context, event *api.Event) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// Unlocked is in the chain's order, so the event's position splits it in two.
+	unlocked := s.book.Unlocked
+	split := slices.IndexFunc(unlocked, func(r api.Receipt) bool { return r.Seq > event.Position.Seq })
 	if split < 0 {
-		split = len(s.Brewing)
+		split = len(unlocked)
 	}
 	switch event.Type {
 	case api.EventPartial:
 		for _, r := range event.Receipts {
-			if s.buysCoffee(&r) {
-				s.Brewing, news = append(s.Brewing, r), append(news, "brewing "+r.Reference)
+			if r.Outcome == chain.Paid && r.Payee == s.address {
+				s.book.Unlocked = append(s.book.Unlocked, r)
+				s.announce("brewing", &r)
 			}
 		}
 	case api.EventRevoked:
-		for _, r := range s.Brewing[split:] {
-			news = append(news, "holding "+r.Reference) // It will most likely be paid again in a moment.
+		for _, r := range unlocked[split:] {
+			s.announce("holding", &r) // The order stays open, and will most likely be paid again in a moment.
 		}
-		s.Brewing = s.Brewing[:split]
+		s.book.Unlocked = unlocked[:split]
 	case api.EventLocked, api.EventFinal:
-		for _, r := range s.Brewing[:split] {
-			if err := s.confirm(ctx, &r); err != nil {
-				return nil, err
+		for _, r := range unlocked[:split] {
+			if err := s.settle(ctx, r.ID); err != nil {
+				return err
 			}
-			news = append(news, "handing over "+r.Reference)
 		}
-		s.Brewing = s.Brewing[split:]
+		s.book.Unlocked = unlocked[split:]
 	default:
 	}
-	return news, nil
+	s.book.Cursor = event.Cursor
+	if err := s.book.save(); err != nil {
+		return err
+	}
+	// The till opens only now. Without a saved cursor, a restart would skip the first payments.
+	if s.online == event.Stale {
+		s.online = !event.Stale
+		fmt.Println(map[bool]string{true: "open", false: "offline"}[s.online])
+	}
+	return nil
 }
 
-func (s *shop) buysCoffee(r *api.Receipt) bool {
-	return r.Outcome == chain.Paid && r.Payee == s.address && r.Amount == price
+// paysOpenOrder makes checks 1 to 4 of docs/goods.md.
+func (s *shop) paysOpenOrder(r *api.Receipt) bool {
+	request, known := s.book.Open[r.Reference]
+	return known && request.PaidBy(&r.Receipt) && !s.counter.served[r.Reference]
 }
 
-// confirm replaces a node's word with the validators' signatures.
-func (s *shop) confirm(ctx context.Context, told *api.Receipt) error {
+func (s *shop) announce(step string, r *api.Receipt) {
+	if s.paysOpenOrder(r) {
+		fmt.Println(step, r.Reference)
+	}
+}
+
+// settle gives the goods for a locked payment, or marks it for a refund if it buys nothing.
+func (s *shop) settle(ctx context.Context, id chain.ID) error {
+	// An event is only a node's word. This receipt has the validators' signatures.
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	proven, err := s.kestrel.Await(ctx, told.ID, chain.Locked)
-	if err == nil && (proven.Purchase != told.Purchase || proven.Seq != told.Seq || proven.Index != told.Index) {
-		return fmt.Errorf("a node lied about purchase %v", told.ID)
+	proven, err := s.kestrel.Await(ctx, id, chain.Locked)
+	switch {
+	case err != nil:
+		return fmt.Errorf("confirming payment %v: %w", id, err)
+	case proven.Payee != s.address:
+		return fmt.Errorf("a node lied about payment %v", id)
+	case s.counter.settled[id]: // check 5
+	case s.paysOpenOrder(&proven.Receipt):
+		err = s.counter.issue(actionServe, &proven.Receipt)
+	default:
+		err = s.counter.issue(actionRefund, &proven.Receipt)
+	}
+	if s.counter.served[proven.Reference] {
+		delete(s.book.Open, proven.Reference)
 	}
 	return err
-}
-
-func (b *book) load(file string) error {
-	text, err := os.ReadFile(file)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return json.Unmarshal(text, b)
-}
-
-// save replaces the file in one step, so the cursor and the orders always agree.
-func (b *book) save(file string) error {
-	next, err := os.Create(file + ".next")
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(json.NewEncoder(next).Encode(b), next.Sync(), next.Close()); err != nil {
-		return err
-	}
-	return os.Rename(next.Name(), file)
 }

@@ -1,75 +1,140 @@
-// A shop that sells coffee. It starts on a cup when that is paid, and hands it over when the
-// payment is proven locked. It can be stopped at any moment, and carries on where it was.
+// A shop that sells coffee. Type an order's name, and it prints the payment request. It starts on the cup when
+// that is paid, and hands it over when the payment is proven locked. It can be killed at any moment,
+// and still serves each paid order exactly once. docs/goods.md gives the reasons for each step.
 //
-//     npm start -- BOOK_FILE SHOP_ADDRESS NODE_URL...
+//     npm start -- [--lifetime SECONDS] FOLDER CHAIN_ID SHOP_ADDRESS NODE_URL...
 
-import { existsSync, readFileSync, renameSync, writeFileSync } from "node:fs";
-import { type ChainEvent, Client, type Receipt, parseAddress, parseAmount } from "@kestrel/sdk";
+import { createInterface } from "node:readline";
+import { parseArgs } from "node:util";
+import type { ChainEvent, Hex, PaymentRequest, Receipt } from "@kestrel/sdk";
+import { Client, RequestExpiredError, ResetError } from "@kestrel/sdk";
+import { formatRequest, parseAddress, parseAmount, paysRequest } from "@kestrel/sdk";
+import { Book, Counter } from "./records.js";
 
 const PRICE = parseAmount("3.50");
 
-/** What the shop remembers. A real one is a database, with one transaction for each event. */
-interface Book {
-  cursor?: string;
-  /** The payments that are not locked yet. */
-  brewing: Receipt[];
-}
-
-const [bookFile, account, ...urls] = process.argv.slice(2);
-if (!bookFile || !account) throw new Error("usage: shop BOOK_FILE SHOP_ADDRESS NODE_URL...");
+const { values, positionals } = parseArgs({
+  options: { lifetime: { type: "string", default: "50" } },
+  allowPositionals: true,
+});
+const [folder, chainId, account, ...urls] = positionals;
+if (!folder || !chainId || !account)
+  throw new Error("usage: shop [--lifetime SECONDS] FOLDER CHAIN_ID SHOP_ADDRESS NODE_URL...");
 const address = parseAddress(account);
-const book: Book = existsSync(bookFile) ? JSON.parse(readFileSync(bookFile, "utf8")) : { brewing: [] };
-let stale = true;
+const book = new Book(folder);
+const counter = new Counter(folder);
+let online = false;
 
-// A real shop also gives chainId, so that no node can pass off a chain of its own.
-const kestrel = await Client.connect({ urls });
+// With the chain id, no node can pass off a chain of its own.
+const kestrel = await Client.connect({ urls, chainId });
+await Promise.all([followAccount(), runTill()]);
 
-// After a ResetError, someone has to reconcile the book: see docs/goods.md.
-for await (const event of kestrel.follow({ cursor: book.cursor, accounts: [address], quiet: true })) {
-  const news = await handle(event);
-  book.cursor = event.cursor;
-  // The file is replaced in one step, so the cursor and the orders always agree.
-  writeFileSync(`${bookFile}.next`, JSON.stringify(book), { flush: true });
-  renameSync(`${bookFile}.next`, bookFile);
-  for (const line of news) console.log(line);
+async function followAccount(): Promise<void> {
+  try {
+    for await (const event of kestrel.follow({ cursor: book.cursor, accounts: [address], quiet: true }))
+      await handle(event);
+  } catch (cause) {
+    if (!(cause instanceof ResetError)) throw cause;
+    throw new Error("Payments may be missing. Start the shop again with a node that keeps more history.", { cause });
+  }
 }
 
-async function handle(event: ChainEvent): Promise<string[]> {
-  const news: string[] = [];
-  if (stale !== (event.stale ?? false)) {
-    stale = !stale;
-    news.push(stale ? "offline" : "open");
+/** Takes the names of orders, one on each line. */
+async function runTill(): Promise<void> {
+  for await (const order of createInterface(process.stdin)) {
+    if (order) console.log(`${order}: ${await ringUp(order)}`);
   }
-  const upTo = book.brewing.filter((r) => r.seq <= event.position.seq);
-  const after = book.brewing.filter((r) => r.seq > event.position.seq);
+}
+
+/**
+ * Returns what to tell the customer. An order that is rung up again
+ * keeps its request, unless that is known to have expired unpaid.
+ */
+async function ringUp(order: string): Promise<string> {
+  if (counter.served.has(order)) return "paid already";
+  if (!online) return "the till is offline; do not pay again";
+  let request = book.open.get(order);
+  const answer = request && (await review(request));
+  if (answer) return answer;
+  try {
+    request = kestrel.newRequest({
+      payee: address,
+      amount: PRICE,
+      reference: order,
+      lifetimeMs: 1000 * Number(values.lifetime),
+    });
+  } catch (error) {
+    return `${error}`;
+  }
+  book.open.set(order, request);
+  book.save(); // before anybody can pay it
+  return `please pay ${formatRequest(request)}`;
+}
+
+/** Finds out what became of an order's earlier request. It returns nothing if that expired unpaid. */
+async function review(request: PaymentRequest): Promise<string | undefined> {
+  const signal = AbortSignal.timeout(10_000);
+  try {
+    const { slot } = await kestrel.status({ signal });
+    const lastSlot = 2 * request.expiry - 1;
+    if (slot < lastSlot) return `please pay ${formatRequest(request)}`;
+    await kestrel.waitForRequest(request, { level: "locked", signal });
+    return "paid already";
+  } catch (error) {
+    return error instanceof RequestExpiredError ? undefined : "no answer yet; do not pay again";
+  }
+}
+
+/**
+ * Acts on an event first, and saves its cursor afterwards. If the shop dies in between,
+ * it gets the event again. The other way round, it would lose a sale.
+ */
+async function handle(event: ChainEvent): Promise<void> {
+  const upTo = book.unlocked.filter((r) => r.seq <= event.position.seq);
+  const after = book.unlocked.filter((r) => r.seq > event.position.seq);
   switch (event.type) {
     case "partial":
-      for (const r of event.receipts?.filter(buysCoffee) ?? []) {
-        book.brewing.push(r);
-        news.push(`brewing ${r.reference}`);
+      for (const r of event.receipts?.filter((r) => r.outcome === "paid" && r.payee === address) ?? []) {
+        book.unlocked.push(r);
+        announce("brewing", r);
       }
       break;
     case "revoked":
-      // They will most likely be paid again in a moment.
-      news.push(...after.map((r) => `holding ${r.reference}`));
-      book.brewing = upTo;
+      // The orders stay open, and will most likely be paid again in a moment.
+      for (const r of after) announce("holding", r);
+      book.unlocked = upTo;
       break;
     case "locked":
     case "final":
-      await Promise.all(upTo.map(confirm));
-      news.push(...upTo.map((r) => `handing over ${r.reference}`));
-      book.brewing = after;
+      for (const r of upTo) await settle(r.id);
+      book.unlocked = after;
   }
-  return news;
+  // The till may save the book at any await, so there is none between changing `unlocked` and the cursor.
+  book.cursor = event.cursor;
+  book.save();
+  // The till opens only now. Without a saved cursor, a restart would skip the first payments.
+  if (online !== !event.stale) {
+    online = !event.stale;
+    console.log(online ? "open" : "offline");
+  }
 }
 
-function buysCoffee(r: Receipt): boolean {
-  return r.outcome === "paid" && r.payee === address && r.amount === PRICE;
+/** Makes checks 1 to 4 of docs/goods.md. */
+function paysOpenOrder(r: Receipt): boolean {
+  const request = book.open.get(r.reference);
+  return request !== undefined && paysRequest(r, request) && !counter.served.has(r.reference);
 }
 
-/** Replaces a node's word with the validators' signatures. */
-async function confirm(told: Receipt): Promise<void> {
-  const proven = await kestrel.wait(told.id, { level: "locked", signal: AbortSignal.timeout(60_000) });
-  const same = proven.reference === told.reference && proven.seq === told.seq && proven.index === told.index;
-  if (!same || !buysCoffee(proven)) throw new Error(`a node lied about purchase ${told.id}`);
+function announce(step: string, r: Receipt): void {
+  if (paysOpenOrder(r)) console.log(step, r.reference);
+}
+
+/** Gives the goods for a locked payment, or marks it for a refund if it buys nothing. */
+async function settle(id: Hex): Promise<void> {
+  // An event is only a node's word. This receipt has the validators' signatures.
+  const proven = await kestrel.wait(id, { level: "locked", signal: AbortSignal.timeout(60_000) });
+  if (proven.payee !== address) throw new Error(`a node lied about payment ${id}`);
+  // Check 5: one ticket for each payment.
+  if (!counter.settled.has(id)) counter.issue(paysOpenOrder(proven) ? "serve" : "refund", proven);
+  if (counter.served.has(proven.reference)) book.open.delete(proven.reference);
 }

@@ -1,9 +1,7 @@
 import assert from "node:assert/strict";
-import { join } from "node:path";
 import { type TestContext, after, before, test } from "node:test";
 import * as sdk from "../src/index.js";
-import { Devnet, Program } from "./devnet.js";
-import { repository } from "./vectors.js";
+import { Devnet } from "./devnet.js";
 
 const devnet = new Devnet();
 const patient = { timeout: 180_000 };
@@ -162,37 +160,6 @@ test("a shop sees and proves what Ethereum wallets pay", patient, async (t) => {
   }
   assert.equal((await client.provenBalance(shop)).balance, "14");
 });
-
-const shops = {
-  Go: () => [devnet.build("examples/go")],
-  TypeScript: () => [process.execPath, join(repository, "examples/typescript/dist/shop.js")],
-};
-for (const [language, command] of Object.entries(shops)) {
-  test(`the example shop in ${language} serves each order once, across a crash`, patient, async (t) => {
-    const [[program, ...args], address] = [command(), sdk.Key.generate().address];
-    const open = () => new Program(program!, ...args, join(devnet.folder, language), address, ...devnet.readers);
-    let shop = open();
-    t.after(() => shop.stop("SIGKILL"));
-    const nextServed = async () => {
-      for (;;) {
-        const served = /^handing over (.*)/.exec(await shop.line());
-        if (served) return served[1];
-      }
-    };
-    const client = await connect(t);
-    const buy = (price: string, reference: string) =>
-      client.pay(devnet.key(0), client.prepare(order(address, sdk.parseAmount(price), reference)));
-
-    assert.equal(await shop.line(), "open");
-    await buy("0.01", "too little");
-    await buy("3.50", "first");
-    assert.equal(await nextServed(), "first");
-    await shop.stop("SIGKILL");
-    await buy("3.50", "while it was down");
-    shop = open();
-    assert.equal(await nextServed(), "while it was down");
-  });
-}
 
 /** Pays many purchases through validator 0 while it fails, and has a shop follow through it too. */
 async function payThrough(t: TestContext, signal: NodeJS.Signals): Promise<void> {

@@ -15,7 +15,7 @@ import { type Hex, Key } from "../src/index.js";
 import { repository } from "./vectors.js";
 
 /** A child process, and what it prints. */
-export class Program {
+class Program {
   readonly process: ChildProcess;
   readonly #lines: AsyncIterator<string>;
   readonly #ended: Promise<unknown>;
