@@ -34,6 +34,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [tracking-revocations](tracking-revocations.md) | A question about a payment carries a cursor, so a wallet hears of a revocation. |
 | [client-clock](client-clock.md) | Expiries follow the chain's time, whatever the device's clocks do. |
 | [concurrent-pay](concurrent-pay.md) | A busy TypeScript client took its own delay for a silent node. |
+| [payment-requests](payment-requests.md) | A salt keeps two orders apart, and the shop's request makes two taps one purchase. |
 | [silent-connections](silent-connections.md) | A power loss closes no connection, and two Go clients kept theirs. |
 | [ethereum](ethereum.md) | Ethereum transfers as a thin edge. |
 | [devnet-page](devnet-page.md) | Letting a person see a revocation. |
