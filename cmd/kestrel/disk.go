@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 
@@ -27,7 +26,7 @@ func (*diskTrustCommand) Help() string { return trustRisk + " The order applies 
 
 func (c *diskTrustCommand) Run(ctx context.Context, out io.Writer) error {
 	if !c.AcceptRisk {
-		return exitError{errors.New(trustRisk + " To go ahead, add --accept-risk"), exitUsage}
+		return exitError{fmt.Errorf("%s To go ahead, add --accept-risk", trustRisk), exitUsage}
 	}
 	if err := validator.TrustDisk(ctx, c.Data); err != nil {
 		return err
