@@ -32,5 +32,9 @@ The way back from a time that is ahead is a faster drift, up to 5%, which takes 
 The sync marker ([old-disks.md](old-disks.md)) carries chain time too. That is more than a convenience: any group that can rejoin without the others then includes someone who knows the time,
 or else is nearly everyone. So two large groups of validators with different times cannot arise.
 
+**What the simulator found.** In one seed all clocks jumped back 18 s in the very middle of a cold start. The first proposer had fixed its time before the jump and the others after it,
+so they refused its first partial block as dated in the future, and could elect nobody else. At first only a validator that was still looking for the time moved up to its peers' blocks.
+Now any validator does, until the chain has locked something since it started.
+
 **How it was checked.** In half of its storms the simulator sets any number of clocks wrong, by up to an hour, and compares every voter's chain time with the true elapsed time at every step.
 It finds a clock that follows the wall clocks, and a restart that believes them, when these are planted as bugs.

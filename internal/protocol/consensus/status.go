@@ -115,7 +115,7 @@ func (c *Core) review() {
 func (c *Core) reviewPeers() {
 	c.gossip.reviewedAt = c.now.Steady
 	c.roster.review(c.now, c.disk.syncTime)
-	c.clock.Update(c.now, c.timeFloor(), c.roster.clockReadings())
+	c.clock.Update(c.now, c.timeFloor(), c.roster.clockReadings(), c.resuming())
 }
 
 func (c *Core) stance() stance {

@@ -97,6 +97,11 @@ func (c *Core) aboutToPropose() bool {
 	return ok && proposer == c.Self
 }
 
+// resuming reports whether the chain stands still, and has made no progress with us since our start.
+func (c *Core) resuming() bool {
+	return !c.caughtUp() && (c.lockedAt == 0 || c.now.Steady-c.lockedAt > lockFreshFor)
+}
+
 // caughtUp reports whether we hold a lock from after our start. Until then, our final
 // block may be older than one that an earlier run has shown: locks are not synced.
 func (c *Core) caughtUp() bool { return c.rejoin.done() && c.mayJoin(c.locked().Term.Round()) }

@@ -152,10 +152,20 @@ func (r *ClockReading) wallOffset() time.Duration  { return r.Wall - r.SentAt }
 
 // Update adjusts the clock to the live peers' readings. floor is as in ClockReport:
 // whatever anyone says, chain time never falls behind the blocks that we hold.
-func (c *Clock) Update(now Time, floor time.Duration, peers []ClockReading) {
+//
+// resuming says that the chain has locked nothing since this process started. Whoever leads it next may hold
+// a later block than we do, which we must be able to accept. So the peers' floors then count as well.
+func (c *Clock) Update(now Time, floor time.Duration, peers []ClockReading, resuming bool) {
+	// One dishonest validator must not be able to send the chain far into the future.
+	horizon := max(now.Wall, floor) + c.MaxJump
 	all := append(slices.Clip(peers), ClockReading{ClockReport: c.Report(now, floor), SentAt: now.Steady})
+	for _, r := range peers {
+		if resuming && r.Floor <= horizon {
+			floor = max(floor, r.Floor)
+		}
+	}
 	if !c.running {
-		c.estimate(now, floor, all)
+		c.estimate(now, floor, horizon, all)
 	} else if len(all) >= c.Quorum {
 		c.follow(now.Steady-c.updatedAt, all)
 	}
@@ -163,16 +173,11 @@ func (c *Clock) Update(now Time, floor time.Duration, peers []ClockReading) {
 }
 
 // estimate finds the chain's time after a start.
-func (c *Clock) estimate(now Time, floor time.Duration, all []ClockReading) {
-	// One dishonest validator must not be able to send the chain far into the future.
-	horizon := max(now.Wall, floor) + c.MaxJump
+func (c *Clock) estimate(now Time, floor, horizon time.Duration, all []ClockReading) {
 	var running []time.Duration
 	for _, r := range all {
 		if r.Running && r.Chain <= horizon {
 			running = append(running, r.chainOffset())
-		}
-		if r.Floor <= horizon {
-			floor = max(floor, r.Floor)
 		}
 	}
 	switch {
@@ -180,10 +185,6 @@ func (c *Clock) estimate(now Time, floor time.Duration, all []ClockReading) {
 		c.offset, c.borrowedAt = median(running), cmp.Or(c.borrowedAt, now.Steady)
 	case c.borrowedAt == 0 && len(all) >= c.Quorum:
 		c.offset = c.coldStart(now, floor, all)
-	}
-	if len(running) < c.Quorum {
-		// The chain is halted, and whoever leads it next may hold a later block than we do.
-		c.offset = max(c.offset, floor-now.Steady)
 	}
 	c.running = c.borrowedAt != 0 && now.Steady-c.borrowedAt >= settleTime
 }

@@ -79,7 +79,7 @@ func (g *group) run(d time.Duration) {
 					readings = append(readings, ClockReading{peer.Report(g.timeAt(peer), g.floor), g.timeAt(h).Steady + g.bias(from, to), readingError})
 				}
 			}
-			h.Update(g.timeAt(h), g.floor, readings)
+			h.Update(g.timeAt(h), g.floor, readings, false)
 		}
 	}
 }
@@ -163,8 +163,20 @@ func TestOneLiarCannotSendAColdStartFarIntoTheFuture(t *testing.T) {
 	g := newGroup(t, ClockConfig{}, 0, 0, 0)
 	liar := ClockReading{ClockReport: ClockReport{Wall: 2 * epoch, Chain: 2 * epoch, Floor: 2 * epoch, Running: true}}
 	h := g.hosts[0]
-	h.Update(g.timeAt(h), 0, []ClockReading{liar})
+	h.Update(g.timeAt(h), 0, []ClockReading{liar}, true)
 	g.expect(0, 0)
+}
+
+// If the wall clocks jump in the middle of a cold start, the first proposer can be left with a block that the others think lies ahead.
+func TestOnlyAChainThatIsResumingMovesUpToAPeersBlock(t *testing.T) {
+	for resuming, ahead := range map[bool]time.Duration{false: 0, true: time.Minute} {
+		g := running(t, 3)
+		g.hosts[1].absent, g.hosts[2].absent = true, true
+		h, later := g.hosts[0], epoch+g.now+time.Minute
+		peer := ClockReading{ClockReport: ClockReport{Wall: epoch + g.now, Chain: later, Floor: later, Running: true}, SentAt: g.now}
+		h.Update(g.timeAt(h), 0, []ClockReading{peer}, resuming)
+		g.expect(ahead, 0)
+	}
 }
 
 func TestColdStart(t *testing.T) {
