@@ -33,6 +33,8 @@ type link struct {
 type parcel struct {
 	message consensus.Message
 	sub     lane.Verified
+	// relayed is the whole message, if its addressee is to pass the sub-block on.
+	relayed []byte
 }
 
 func newNetwork(w *world) network {
@@ -99,6 +101,11 @@ func (n *network) open(from *process, data []byte) parcel {
 		return p
 	}
 	w := n.w
+	if inner := consensus.Relayed(data); inner != nil {
+		p := n.open(from, inner)
+		p.relayed = data
+		return p
+	}
 	message, sub, err := consensus.Decode(w.genesis.Network, from.index, data)
 	if err != nil {
 		w.fail("%s sent a message that its peers reject: %v", from.name, err)

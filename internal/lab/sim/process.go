@@ -35,11 +35,12 @@ func (p *process) clock() consensus.Time {
 }
 
 // Send implements consensus.Host.
-func (p *process) Send(to chain.Validator, message []byte) { p.w.network.send(p, to, message, 0) }
-
-// SendBulk implements consensus.Host.
-func (p *process) SendBulk(to chain.Validator, message []byte) {
-	p.w.network.send(p, to, message, p.w.between(ms, 30*ms))
+func (p *process) Send(to chain.Validator, class consensus.Class, message []byte) {
+	var queued time.Duration
+	if class == consensus.Bulk {
+		queued = p.w.between(ms, 30*ms)
+	}
+	p.w.network.send(p, to, message, queued)
 }
 
 // Verifying implements consensus.Host.
@@ -53,6 +54,13 @@ func (p *process) receive(from chain.Validator, parcel parcel) {
 		arrived := p.steady() + max(p.pausedUntil-p.w.now, 0)
 		p.post(func() { p.core.Receive(from, parcel.message, arrived) })
 		return
+	}
+	if parcel.relayed != nil {
+		p.post(func() {
+			if _, err := consensus.Relay(p.w.genesis.Network, p.index, from, parcel.relayed, p); err != nil {
+				p.w.fail("%s refuses to relay for v%d: %v", p.name, from, err)
+			}
+		})
 	}
 	key := laneMark{parcel.sub.SubBlock().Lane, parcel.sub.SubBlock().Mark}
 	p.verifying[key]++

@@ -7,6 +7,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/node/backfill"
+	"kestrel/internal/protocol/consensus"
 	"kestrel/internal/state/replica"
 )
 
@@ -20,13 +21,16 @@ func (n *node) newBackfill() *backfill.Backfill {
 	return backfill.New(backfill.Config{Network: n.Genesis.Network, Store: n.store, Replica: n.replica, Host: n, Log: n.Log})
 }
 
+// SendBulk implements backfill.Host.
+func (n *node) SendBulk(to chain.Validator, message []byte) { n.Send(to, consensus.Bulk, message) }
+
 // Live implements backfill.Host.
 func (n *node) Live(peer chain.Validator) bool { return n.currentView().Live[peer] }
 
 // Idle implements backfill.Host.
 func (n *node) Idle() bool {
 	view := n.currentView()
-	return n.steady() < view.FreshUntil && view.Backlog < idleBacklog
+	return n.steady() < view.FreshUntil && view.Load.Delay < idleBacklog
 }
 
 // Mend implements backfill.Host. The rows go to the disk with the core's next commit.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"kestrel/chain"
-	"kestrel/internal/protocol/lane"
+	"kestrel/internal/protocol/admission"
 )
 
 const (
@@ -38,7 +38,7 @@ type batcher[T any] struct {
 	mu         sync.Mutex
 	queue      []waiting[T]
 	signatures int
-	pace       lane.Meter
+	pace       admission.Meter
 	running    []stint
 }
 
@@ -59,7 +59,7 @@ type stint struct{ takenAt, since time.Time }
 
 func newBatcher[T any](limit int, linger time.Duration, check func(*chain.Batch, []T)) *batcher[T] {
 	b := &batcher[T]{workers: max(runtime.GOMAXPROCS(0)-1, 1), limit: limit, check: check, wake: make(chan struct{}, 1), started: time.Now()}
-	b.pace = lane.Meter{Memory: paceMemory, Sample: 2 * fullBatch}
+	b.pace = admission.Meter{Memory: paceMemory, Sample: 2 * fullBatch}
 	b.linger.Store(int64(linger))
 	return b
 }
@@ -91,10 +91,10 @@ func (b *batcher[T]) wait() time.Duration {
 	return b.pace.Time(b.signatures)
 }
 
-// workload returns the workers' pace, and how long the waiting work will take at it. That
+// backlog returns how long the waiting work will take at the workers' pace. That
 // rises at once under overload, and hardly in a hiccup. Workers that get no processor
 // set no pace, so the age of the work counts too, beyond what a hiccup explains.
-func (b *batcher[T]) workload() lane.Workload {
+func (b *batcher[T]) backlog() time.Duration {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	pace := b.soberPace()
@@ -105,12 +105,12 @@ func (b *batcher[T]) workload() lane.Workload {
 	if len(b.queue) > 0 {
 		backlog = max(backlog, now.Sub(b.queue[0].since)-hiccup)
 	}
-	return lane.Workload{Capacity: pace.Rate(), Backlog: backlog}
+	return backlog
 }
 
 // soberPace also counts the time spent on unfinished batches, while more work waits than the
 // pace was measured on. When a flood begins, the few batches that have finished are the lucky ones.
-func (b *batcher[T]) soberPace() lane.Meter {
+func (b *batcher[T]) soberPace() admission.Meter {
 	pace := b.pace
 	if float64(b.signatures) > pace.Basis() {
 		for _, running := range b.running {
@@ -121,7 +121,7 @@ func (b *batcher[T]) soberPace() lane.Meter {
 }
 
 // charge tells a meter of one worker's stint so far.
-func (b *batcher[T]) charge(pace *lane.Meter, s stint, signatures int) {
+func (b *batcher[T]) charge(pace *admission.Meter, s stint, signatures int) {
 	pace.Add(time.Since(b.started), time.Since(s.takenAt)/time.Duration(b.workers), signatures)
 }
 

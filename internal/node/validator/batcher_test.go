@@ -52,9 +52,8 @@ func TestStarvedWorkersLowerThePaceBeforeTheyFinish(t *testing.T) {
 			time.Sleep(step)
 			b.finish(lucky)
 		}
-		done, got := fullBatch/step.Seconds(), b.workload()
-		if got.Capacity > done || got.Backlog < step*time.Duration(len(b.queue)) {
-			t.Errorf("with %d batches waiting and %.0f signatures checked a second, it reports %+v", len(b.queue), done, got)
+		if got := b.backlog(); got < step*time.Duration(len(b.queue)) {
+			t.Errorf("with %d batches waiting and one checked every %v, it reports %v", len(b.queue), step, got)
 		}
 	})
 }
@@ -64,10 +63,10 @@ func TestAnUnfinishedBatchLeavesThePaceAloneWhileLittleWaits(t *testing.T) {
 		b := newBatcher[int](1<<20, 0, nil)
 		b.add(0, fullBatch)
 		b.add(1, fullBatch)
-		before := b.workload().Capacity
+		before := b.backlog() / 2
 		b.take(1, false)
-		if time.Sleep(hiccup); b.workload().Capacity != before {
-			t.Errorf("the capacity went from %.0f to %.0f", before, b.workload().Capacity)
+		if time.Sleep(hiccup); b.backlog() > before+1 {
+			t.Errorf("the backlog of one batch went from %v to %v", before, b.backlog())
 		}
 	})
 }

@@ -2,6 +2,7 @@ package validator
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,11 +24,22 @@ const (
 // bodies checks the signatures in other lanes' sub-blocks on their way to the core.
 type bodies struct {
 	*batcher[body]
-	node    *node
-	awaited atomic.Pointer[chain.Partial]
+	node *node
+	// awaitedMarks are the latest that the awaited partial block names in each lane. Only the loop touches awaited.
+	awaited      *chain.Partial
+	awaitedMarks atomic.Pointer[[chain.MaxValidators]chain.Mark]
 
 	mu     sync.Mutex
 	queued map[laneMark]int
+	// seen holds the last slots of the sub-blocks that are queued or pooled, so that a second copy costs no check.
+	seen   map[signedID]chain.Slot
+	lapsed chain.Slot
+}
+
+// A signedID includes the signature, or a copy with a false one could keep the true copy out.
+type signedID struct {
+	id        chain.Hash
+	signature chain.Signature
 }
 
 // A body is a sub-block and its sender, who may not be its owner.
@@ -42,7 +54,7 @@ type laneMark struct {
 }
 
 func newBodies(n *node) *bodies {
-	b := &bodies{node: n, queued: map[laneMark]int{}}
+	b := &bodies{node: n, queued: map[laneMark]int{}, seen: map[signedID]chain.Slot{}}
 	b.batcher = newBatcher(maxUnverified, bodyLinger, b.verify)
 	b.urgent = b.isAwaited
 	return b
@@ -52,25 +64,41 @@ func newBodies(n *node) *bodies {
 // sub-blocks wait in no queue of its own, so otherwise each partial block would wait for our whole backlog.
 // A core in a hurry that awaits no partial block is about to propose one, and needs them all.
 func (b *bodies) isAwaited(sub body) bool {
-	partial := b.awaited.Load()
-	return partial == nil || sub.Mark.Compare(partial.Marks[sub.Lane]) <= 0
+	marks := b.awaitedMarks.Load()
+	return marks == nil || sub.Mark.Compare(marks[sub.Lane]) <= 0
 }
 
 func (b *bodies) add(from chain.Validator, sub *chain.SubBlock) {
 	if sub.LastSlot < b.node.currentView().Lapsed {
 		return // it would count towards the pace without being checked
 	}
-	b.count(sub, 1)
-	if !b.batcher.add(body{sub, from}, 1+len(sub.Payments)) {
-		b.count(sub, -1)
+	if b.enqueue(sub) && !b.batcher.add(body{sub, from}, 1+len(sub.Payments)) {
+		b.dequeue(sub, false)
 	}
 }
 
-func (b *bodies) count(sub *chain.SubBlock, change int) {
+// enqueue notes that a sub-block waits for its check, unless it is a second copy.
+func (b *bodies) enqueue(sub *chain.SubBlock) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	key := signedID{sub.ID, sub.Signature}
+	if _, seen := b.seen[key]; seen {
+		return false
+	}
+	b.seen[key] = sub.LastSlot
+	b.queued[laneMark{sub.Lane, sub.Mark}]++
+	return true
+}
+
+// dequeue notes that a sub-block no longer waits. Unless it was pooled, another copy is welcome.
+func (b *bodies) dequeue(sub *chain.SubBlock, pooled bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !pooled {
+		delete(b.seen, signedID{sub.ID, sub.Signature})
+	}
 	key := laneMark{sub.Lane, sub.Mark}
-	if b.queued[key] += change; b.queued[key] == 0 {
+	if b.queued[key]--; b.queued[key] == 0 {
 		delete(b.queued, key)
 	}
 }
@@ -84,8 +112,16 @@ func (b *bodies) holds(lane chain.Validator, mark chain.Mark) bool {
 
 // follow learns what the core waits for. Meanwhile it gives up large batches for quick answers.
 func (b *bodies) follow(view *consensus.View) {
-	if b.awaited.Swap(view.Awaited) != view.Awaited {
+	if b.awaited != view.Awaited {
+		b.awaited = view.Awaited
+		b.awaitedMarks.Store(latestMarks(view.Awaited))
 		nudge(b.wake)
+	}
+	if b.lapsed != view.Lapsed {
+		b.lapsed = view.Lapsed
+		b.mu.Lock()
+		maps.DeleteFunc(b.seen, func(_ signedID, lastSlot chain.Slot) bool { return lastSlot < view.Lapsed })
+		b.mu.Unlock()
 	}
 	if view.Hurry {
 		b.setLinger(0)
@@ -94,12 +130,23 @@ func (b *bodies) follow(view *consensus.View) {
 	}
 }
 
+func latestMarks(partial *chain.Partial) *[chain.MaxValidators]chain.Mark {
+	if partial == nil {
+		return nil
+	}
+	marks := new([chain.MaxValidators]chain.Mark)
+	for _, ref := range partial.Refs {
+		marks[ref.Lane] = ref.Mark
+	}
+	return marks
+}
+
 func (b *bodies) verify(batch *chain.Batch, arrived []body) {
 	// A healed link delivers seconds of sub-blocks that the chain has long since passed.
 	lapsed := b.node.currentView().Lapsed
 	arrived = slices.DeleteFunc(arrived, func(sub body) bool {
 		if sub.LastSlot < lapsed {
-			b.count(sub.SubBlock, -1)
+			b.dequeue(sub.SubBlock, false)
 		}
 		return sub.LastSlot < lapsed
 	})
@@ -107,16 +154,18 @@ func (b *bodies) verify(batch *chain.Batch, arrived []body) {
 	for i := range arrived {
 		subs[i] = arrived[i].SubBlock
 	}
-	good, bad := lane.VerifySubBlocks(b.node.Genesis.Network, batch, subs)
+	network := b.node.Genesis.Network
+	good, bad := lane.VerifySubBlocks(network, batch, subs)
+	for _, sub := range bad {
+		culprit := consensus.Culprit(network, arrived[slices.Index(subs, sub)].from, sub)
+		b.node.post(func() {
+			b.node.core.Reject(culprit, fmt.Errorf("%w in a sub-block of lane %d", chain.ErrSignature, sub.Lane))
+			b.dequeue(sub, false)
+		})
+	}
 	b.node.post(func() {
 		for _, sub := range good {
-			b.node.core.AddSubBlock(sub)
-		}
-		for _, sub := range bad {
-			b.node.core.Reject(arrived[slices.Index(subs, sub)].from, fmt.Errorf("%w in a sub-block of lane %d", chain.ErrSignature, sub.Lane))
-		}
-		for _, sub := range subs {
-			b.count(sub, -1)
+			b.dequeue(sub.SubBlock(), b.node.core.AddSubBlock(sub))
 		}
 	})
 }

@@ -12,10 +12,10 @@ func TestTheSubBlocksThatTheCoreWaitsForPassABacklog(t *testing.T) {
 	b := newBodies(new(node))
 	awaited := chain.Mark{Epoch: 1, Number: 2}
 	full := make([]chain.Payment, fullBatch)
-	b.add(0, &chain.SubBlock{Lane: 0, Mark: awaited, Payments: full})
-	b.add(1, &chain.SubBlock{Lane: 1, Mark: chain.Mark{Epoch: 1, Number: 3}, Payments: full})
+	b.add(0, &chain.SubBlock{ID: chain.Hash{1}, Lane: 0, Mark: awaited, Payments: full})
+	b.add(1, &chain.SubBlock{ID: chain.Hash{2}, Lane: 1, Mark: chain.Mark{Epoch: 1, Number: 3}, Payments: full})
 	b.add(1, &chain.SubBlock{Lane: 1, Mark: awaited})
-	b.follow(&consensus.View{Hurry: true, Awaited: &chain.Partial{Marks: []chain.Mark{{}, awaited}}})
+	b.follow(&consensus.View{Hurry: true, Awaited: &chain.Partial{Refs: []chain.Ref{{Lane: 1, Mark: awaited}}}})
 
 	next, _, _ := b.take(1, false)
 	if first := next.items[0]; len(next.items) != 1 || first.Lane != 1 || first.Mark != awaited {
@@ -43,5 +43,19 @@ func TestASubBlockThatArrivesLapsedIsNotQueued(t *testing.T) {
 	b, sub := newBodies(&node{view: consensus.View{Lapsed: 10}}), &chain.SubBlock{Lane: 1, LastSlot: 9}
 	if b.add(1, sub); b.holds(sub.Lane, sub.Mark) || len(b.queue) > 0 {
 		t.Error("it waits for a check")
+	}
+}
+
+func TestASecondCopyIsCheckedOnlyIfTheFirstWasNotPooled(t *testing.T) {
+	for _, pooled := range []bool{true, false} {
+		b, sub := newBodies(new(node)), &chain.SubBlock{Lane: 1}
+		b.add(1, sub)
+		if b.add(2, sub); len(b.queue) != 1 {
+			t.Fatalf("%d copies wait", len(b.queue))
+		}
+		b.dequeue(sub, pooled)
+		if b.add(2, sub); b.holds(sub.Lane, sub.Mark) == pooled {
+			t.Errorf("with pooled = %v, another copy waits is %v", pooled, pooled)
+		}
 	}
 }

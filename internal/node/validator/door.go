@@ -2,13 +2,13 @@ package validator
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/protocol/admission"
 	"kestrel/internal/protocol/consensus"
 	"kestrel/internal/protocol/lane"
 )
@@ -16,20 +16,12 @@ import (
 const (
 	// doorLinger is how long a payment waits for others to share its signature check.
 	doorLinger = 2 * time.Millisecond
-	// A payment is refused if maxAtDoor others wait for their check, or the oldest has waited maxDoorWait.
-	maxAtDoor   = 1 << 15
-	maxDoorWait = 250 * time.Millisecond
-	// Load does not keep a lane closed for longer than awayAfter.
-	awayAfter = time.Second
-	// newsDelay is how long a rise in the other lanes' demand takes to be known here.
-	newsDelay = 400 * time.Millisecond
-	// A crowd that we have yet to hear of is taken for at most so many times the capacity.
-	crowdGuess = 1.25
+	// maxAtDoor bounds the payments that wait for their check.
+	maxAtDoor = 1 << 15
 )
 
-// The door admits payments for our own lane. It refuses all that it can before
-// it spends a signature check, and keeps those checks apart from the peers'
-// sub-blocks, which a flood of bad signatures therefore cannot slow.
+// The door admits payments for our own lane. It asks the limiter before it spends a signature check,
+// and keeps those checks apart from the peers' sub-blocks, which a flood of bad signatures therefore cannot slow.
 type door struct {
 	*batcher[caller]
 	node *node
@@ -37,12 +29,8 @@ type door struct {
 	closed atomic.Bool
 	inside atomic.Int64
 
-	mu   sync.Mutex
-	gate lane.Gate
-	// awayFrom is awayAfter the time up to which the lane has been open, or 0 if it never was.
-	awayFrom time.Duration
-	// blindUntil is newsDelay after this lane was last closed, with no demand at any lane.
-	blindUntil time.Duration
+	mu      sync.Mutex
+	limiter admission.Limiter
 }
 
 type caller struct {
@@ -50,7 +38,8 @@ type caller struct {
 	reply   func(api.Acceptance, *api.Error)
 }
 
-type admission struct {
+// A laneAnswer is what became of a payment that the limiter had room for.
+type laneAnswer struct {
 	acceptance api.Acceptance
 	refusal    *api.Error
 	// placed says that the payment took room in the lane. A replay gets its acceptance without.
@@ -65,46 +54,22 @@ func newDoor(n *node) *door {
 
 func (d *door) enter(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
 	now := d.node.steady()
-	if d.closed.Load() || d.away(now) {
-		reply(api.Acceptance{}, consensus.ErrCutOff())
-		return
-	}
+	request := admission.Request{Payer: payment.Payer, LaneOpen: now < d.node.currentView().AcceptUntil, Stopping: d.closed.Load(), CheckWait: d.wait()}
 	d.mu.Lock()
-	wait, ok := d.gate.Enter(now, payment.Payer)
-	strained := d.gate.Strained(now)
+	refusal := d.limiter.Decide(now, request)
 	d.mu.Unlock()
-	switch view := d.node.currentView(); {
-	case !ok && (strained || now < view.FreshUntil):
-		reply(api.Acceptance{}, overloaded(wait))
-	case !ok || now >= view.AcceptUntil: // work also piles up where a fault keeps the chain from taking it
-		reply(api.Acceptance{}, d.blame(consensus.ErrCutOff()))
-	default:
+	if refusal != nil {
+		reply(api.Acceptance{}, refusal)
+	} else {
 		d.letIn(caller{payment, reply})
 	}
 }
 
 func (d *door) letIn(c caller) {
 	d.inside.Add(1)
-	if d.wait() > maxDoorWait || !d.add(c, 1) {
-		d.answer(c, admission{refusal: overloaded(chain.SlotDuration)})
+	if !d.add(c, 1) {
+		d.answer(c, laneAnswer{refusal: admission.Overloaded(chain.SlotDuration)})
 	}
-}
-
-// away reports whether the lane has long been closed, and the validator not current since. What is sent to it then is
-// no demand on the chain: one that wakes to seconds of requests must not take them for a flood, nor tell the others of one.
-func (d *door) away(now time.Duration) bool {
-	view := d.node.currentView()
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	gone := func() bool { return d.awayFrom != 0 && now >= d.awayFrom }
-	if view.AcceptUntil > 0 && (!gone() || now < view.FreshUntil) {
-		d.awayFrom = view.AcceptUntil + awayAfter
-	}
-	return gone()
-}
-
-func overloaded(wait time.Duration) *api.Error {
-	return api.Refusef(api.CodeOverloaded, "the chain has no room for this payment now").After(wait)
 }
 
 func (d *door) verify(batch *chain.Batch, callers []caller) {
@@ -117,80 +82,53 @@ func (d *door) verify(batch *chain.Batch, callers []caller) {
 		if good {
 			signed = append(signed, callers[i])
 		} else {
-			d.answer(callers[i], admission{refusal: api.Refusef(api.CodeBadSignature, "the payer did not sign this payment")})
+			d.answer(callers[i], laneAnswer{refusal: api.Refusef(api.CodeBadSignature, "the payer did not sign this payment")})
 		}
 	}
-	admissions := make([]admission, len(signed))
+	answers := make([]laneAnswer, len(signed))
 	d.node.post(func() {
 		for i, c := range signed {
-			admissions[i] = admit(d.node.core, c.payment)
+			answers[i] = admit(d.node.core, c.payment)
 		}
 		go func() { // encoding the answers is no work for the loop
 			for i, c := range signed {
-				d.answer(c, admissions[i])
+				d.answer(c, answers[i])
 			}
 		}()
 	})
 }
 
 // admit runs on the loop.
-func admit(core *consensus.Core, payment *chain.Payment) admission {
+func admit(core *consensus.Core, payment *chain.Payment) laneAnswer {
 	before := core.Waiting()
 	acceptance, refusal := core.Admit(payment)
-	return admission{acceptance, refusal, core.Waiting() > before}
+	return laneAnswer{acceptance, refusal, core.Waiting() > before}
 }
 
-// answer replies to a caller who passed the gate.
-func (d *door) answer(c caller, a admission) {
+// answer replies to a caller that the limiter had room for.
+func (d *door) answer(c caller, a laneAnswer) {
 	d.mu.Lock()
-	d.gate.Settle(c.payment.Payer, a.placed)
+	d.limiter.Settle(c.payment.Payer, a.placed)
+	if a.refusal != nil && a.refusal.Code == api.CodeCutOff { // the lane has closed meanwhile
+		a.refusal = d.limiter.Decide(d.node.steady(), admission.Request{Stopping: d.closed.Load()})
+	}
 	d.mu.Unlock()
-	c.reply(a.acceptance, d.blame(a.refusal))
+	c.reply(a.acceptance, a.refusal)
 	d.inside.Add(-1)
 }
 
-// blame rewords "cut off" under overload. The chain is then late for every lane, so wallets must wait and not move.
-func (d *door) blame(refusal *api.Error) *api.Error {
-	if refusal == nil || refusal.Code != api.CodeCutOff || d.closed.Load() {
-		return refusal
-	}
+// observe gives the limiter the core's latest measure of the load. It runs on the loop.
+func (d *door) observe(core *consensus.Core, unchecked time.Duration, loop *admission.Meter) {
+	now := d.node.steady()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.gate.Strained(d.node.steady()) {
-		return overloaded(chain.SlotDuration)
-	}
-	return refusal
-}
-
-// observe trades news of the load between the gate and the core. It runs on the loop.
-func (d *door) observe(core *consensus.Core, checks lane.Workload, loop *lane.Meter) {
-	d.away(d.node.steady()) // so that a lane without callers is not taken for closed
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	checks.Capacity += d.gate.Admitted() // our own lane's payments are checked here instead
-	shared, demands := core.ShareLoad(checks, loop, d.gate.Demand())
-	d.foresee(demands, shared.Capacity)
-	d.gate.Observe(d.node.steady(), shared, demands)
-}
-
-// foresee raises the other lanes' demands to ours when a halt has just ended. The wallets that waited
-// come to all lanes at once, and by the time that we heard of it the chain would be choked again.
-func (d *door) foresee(others []float64, capacity float64) {
-	now, own := d.node.steady(), d.gate.Demand()
-	if now >= d.node.currentView().AcceptUntil && slices.Max(append(others, own)) < 1 {
-		d.blindUntil = now + newsDelay
-	}
-	if now < d.blindUntil {
-		for i := range others {
-			others[i] = max(others[i], min(own, crowdGuess*capacity/float64(len(others)+1)))
-		}
-	}
+	d.limiter.Observe(now, core.MeasureLoad(unchecked, loop, d.limiter.Demand()), now < d.node.currentView().AcceptUntil)
 }
 
 func (d *door) limit() float64 {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.gate.Limit()
+	return d.limiter.Limit()
 }
 
 // nextNonce asks the core for the nonce that follows an account's transfers in our lane.

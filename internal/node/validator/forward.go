@@ -13,6 +13,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/node/transit"
+	"kestrel/internal/protocol/admission"
 	"kestrel/internal/protocol/consensus"
 	"kestrel/internal/wait"
 )
@@ -58,10 +59,10 @@ func (f *forwarder) send(payment *chain.Payment, reply func(api.Acceptance, *api
 	}
 	id := f.lastID.Add(1)
 	if !f.pending.Add(forwarded{payment.Lane, id}, reply) {
-		reply(api.Acceptance{}, overloaded(chain.SlotDuration))
+		reply(api.Acceptance{}, admission.Overloaded(chain.SlotDuration))
 		return
 	}
-	f.node.Send(payment.Lane, payment.Append(binary.BigEndian.AppendUint64([]byte{kindForward}, id)))
+	f.node.Send(payment.Lane, consensus.Reliable, payment.Append(binary.BigEndian.AppendUint64([]byte{kindForward}, id)))
 }
 
 func (f *forwarder) receive(from chain.Validator, data []byte) error {
@@ -78,7 +79,7 @@ func (f *forwarder) receive(from chain.Validator, data []byte) error {
 	}
 	f.node.door.enter(payment, func(acceptance api.Acceptance, refusal *api.Error) {
 		if answer, err := json.Marshal(forwardReply{acceptance, refusal}); err == nil {
-			f.node.Send(from, append(binary.BigEndian.AppendUint64([]byte{kindForwardReply}, id), answer...))
+			f.node.Send(from, consensus.Reliable, append(binary.BigEndian.AppendUint64([]byte{kindForwardReply}, id), answer...))
 		}
 	})
 	return nil

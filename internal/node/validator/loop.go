@@ -5,13 +5,13 @@ import (
 	"time"
 
 	"kestrel/chain"
-	"kestrel/internal/protocol/lane"
+	"kestrel/internal/protocol/admission"
 )
 
 const (
 	// maxEvents bounds the events that wait for the loop. Beyond it, their senders wait.
 	maxEvents = 4096
-	// observeInterval is how often the gate learns of the chain's load.
+	// observeInterval is how often the limiter learns of the chain's load.
 	observeInterval = 20 * time.Millisecond
 	// leaveLimit is how long a stopping validator waits to hand over its turn.
 	leaveLimit = 2 * time.Second
@@ -31,7 +31,7 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 	defer timer.Stop()
 	var leaveBy <-chan time.Time
 	var observedAt time.Duration
-	pace := lane.Meter{Memory: chain.SlotDuration, Sample: chain.MaxPartialPayments / 2}
+	pace := admission.Meter{Memory: chain.SlotDuration, Sample: chain.MaxPartialPayments / 2}
 	var chores chores
 	for !n.core.Left() || n.door.inside.Load() > 0 {
 		first := func() {}
@@ -51,7 +51,7 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 		began, executed := n.steady(), n.currentView().Counts.Executed
 		n.handle(first)
 		if now := n.steady(); now-observedAt >= observeInterval {
-			n.door.observe(n.core, n.bodies.workload(), &pace)
+			n.door.observe(n.core, n.bodies.backlog(), &pace)
 			observedAt = now
 		}
 		wake := n.core.Advance()

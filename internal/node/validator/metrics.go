@@ -24,10 +24,12 @@ func (n *node) register(registry *prometheus.Registry) {
 		func(v consensus.View) float64 { return n.clockError(v).Seconds() })
 	gauge("round", "The current round.",
 		func(v consensus.View) float64 { return float64(v.Term.Round()) })
-	gauge("backlog_seconds", "How long work waits at the validators that the chain depends on.",
-		func(v consensus.View) float64 { return v.Backlog.Seconds() })
-	gauge("capacity", "Payments a second that those validators get through while they are busy.",
-		func(v consensus.View) float64 { return v.Capacity })
+	gauge("backlog_seconds", "How late work is at the validators that the chain depends on. Payments are refused from 0.15 on.",
+		func(v consensus.View) float64 { return v.Load.Delay.Seconds() })
+	gauge("throughput", "Payments a second that those validators are getting through.",
+		func(v consensus.View) float64 { return v.Load.Throughput })
+	gauge("lane_delay_seconds", "How much later this lane's sub-blocks reach them than a typical lane's do.",
+		func(v consensus.View) float64 { return v.Load.LaneDelay.Seconds() })
 	gauge("lane_limit", "Payments a second that this lane admits under overload, or 0 without a limit.",
 		func(consensus.View) float64 { return n.door.limit() })
 	gauge("evidence", "Proofs held that a validator signed two conflicting things.",
@@ -40,6 +42,8 @@ func (n *node) register(registry *prometheus.Registry) {
 		func(c consensus.Counts) uint64 { return c.Revoked })
 	counter("fetched_partials_total", "Partial blocks taken on a certificate while catching up.",
 		func(c consensus.Counts) uint64 { return c.Fetched })
+	counter("repairs_total", "Requests for a sub-block that had not arrived.",
+		func(c consensus.Counts) uint64 { return c.Repairs })
 	counter("rejected_messages_total", "Messages from peers that no honest validator sends.",
 		func(c consensus.Counts) uint64 { return c.Rejected })
 }

@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -43,6 +44,8 @@ type Config struct {
 	// and is in no backup. It is empty if the validator has none.
 	RuntimeDir string
 }
+
+func init() { consensus.Trial = os.Getenv("KESTREL_TRIAL_SPREAD") }
 
 // checkpointEvery is the number of blocks between checkpoints, and so bounds the replay after a restart.
 const checkpointEvery = 60
@@ -178,11 +181,15 @@ func newSteadyClock() func() time.Duration {
 	return func() time.Duration { return elapsed() - start }
 }
 
-// Send implements consensus.Host.
-func (n *node) Send(to chain.Validator, message []byte) { n.mesh.Send(to, peer.Reliable, message) }
+var peerClasses = [...]peer.Class{
+	consensus.Heartbeat: peer.Heartbeat, consensus.Urgent: peer.Urgent, consensus.Push: peer.Push,
+	consensus.Reliable: peer.Reliable, consensus.Bulk: peer.Bulk,
+}
 
-// SendBulk implements consensus.Host.
-func (n *node) SendBulk(to chain.Validator, message []byte) { n.mesh.Send(to, peer.Bulk, message) }
+// Send implements consensus.Host.
+func (n *node) Send(to chain.Validator, class consensus.Class, message []byte) {
+	n.mesh.Send(to, peerClasses[class], message)
+}
 
 // Verifying implements consensus.Host.
 func (n *node) Verifying(lane chain.Validator, mark chain.Mark) bool {
@@ -205,7 +212,12 @@ func (n *node) receive(from chain.Validator, data []byte) {
 		}
 		return
 	}
-	message, sub, err := consensus.Decode(n.Genesis.Network, from, data)
+	var message consensus.Message
+	var sub *chain.SubBlock
+	data, err := consensus.Relay(n.Genesis.Network, n.self, from, data, n)
+	if err == nil {
+		message, sub, err = consensus.Decode(n.Genesis.Network, from, data)
+	}
 	switch {
 	case err != nil:
 		n.post(func() { n.core.Reject(from, err) })

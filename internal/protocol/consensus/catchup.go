@@ -113,7 +113,7 @@ func (c *Core) nearestSource() (source chain.Validator, ok bool) {
 	nearest := never
 	for v, p := range c.roster.living() {
 		failedAt, failed := c.catchUp.failedAt[v]
-		since, distance := c.now.Steady-failedAt, p.quickest().roundTrip+p.Backlog
+		since, distance := c.now.Steady-failedAt, p.quickest().roundTrip+p.load.Backlog
 		if failed && (since < 2*answerPatience || failedAt > c.catchUp.levelAt) {
 			distance = unreachable - since
 		}
@@ -127,7 +127,7 @@ func (c *Core) nearestSource() (source chain.Validator, ok bool) {
 func (c *Core) ask(want wantHistory) {
 	c.catchUp.asking, c.catchUp.next, c.catchUp.askedAt = true, want.seq, c.now.Steady
 	want.locked = c.locked().Seq
-	c.Host.Send(c.catchUp.source, want.encode())
+	c.Host.Send(c.catchUp.source, Reliable, want.encode())
 }
 
 func (c *Core) giveUpSource() {
@@ -140,7 +140,7 @@ func (c *Core) giveUpSource() {
 
 func (c *Core) endRequest() {
 	if c.catchUp.asking {
-		c.Host.Send(c.catchUp.source, new(wantHistory).encode())
+		c.Host.Send(c.catchUp.source, Reliable, new(wantHistory).encode())
 	}
 	c.catchUp.asking, c.catchUp.answers, c.catchUp.uncertified, c.catchUp.snapshot = false, nil, nil, nil
 }

@@ -68,6 +68,11 @@ func (c *Core) extend(b built) {
 	c.partials = append(c.partials, new(b.whole.Partial))
 	c.Replica.Adopt(b.executed)
 	c.counts.Executed += uint64(b.whole.Count)
+	for _, sub := range b.whole.SubBlocks {
+		if sub.Lane == c.Self {
+			c.loads.Included(len(sub.Payments))
+		}
+	}
 	c.Store.Put(store.Wholes, b.whole.Seq, b.whole.Append(make([]byte, 0, 1024+200*len(b.whole.Refs)+160*int(b.whole.Count))))
 	c.disk.dirty = true
 }

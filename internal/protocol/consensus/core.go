@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/admission"
 	"kestrel/internal/protocol/lane"
 	"kestrel/internal/protocol/membership"
 	"kestrel/internal/protocol/raftlog"
@@ -42,12 +43,27 @@ type Config struct {
 
 // A Host carries a Core's messages. It may lose, repeat and reorder them. No method may block.
 type Host interface {
-	Send(to chain.Validator, message []byte)
-	// SendBulk sends a message that must not hold up the others.
-	SendBulk(to chain.Validator, message []byte)
+	Send(to chain.Validator, class Class, message []byte)
 	// Verifying reports whether the sub-block has arrived and waits for its signature check.
 	Verifying(lane chain.Validator, mark chain.Mark) bool
 }
+
+// A Class says what a message needs from the network.
+type Class uint8
+
+// The classes. Package peer says how it carries each.
+const (
+	// Heartbeat is for a small message that a later one supersedes.
+	Heartbeat Class = iota
+	// Urgent is for a small message that the chain is waiting for.
+	Urgent
+	// Push is for sub-blocks that nobody has asked for.
+	Push
+	// Reliable is for a message that should survive packet loss, even if that delays it.
+	Reliable
+	// Bulk is for catching up, and must not hold up the others.
+	Bulk
+)
 
 // Time is one reading of a validator's two clocks.
 type Time = membership.Time
@@ -68,12 +84,14 @@ type Core struct {
 
 	pool     *lane.Pool
 	own      ownLane
+	exchange *exchange
 	roster   *roster
 	clock    *membership.Clock
 	inbox    []parked
 	tally    tally
 	disk     disk
 	turn     turn
+	repeats  repeats
 	rejoin   rejoin
 	catchUp  catchUp
 	gossip   gossip
@@ -97,6 +115,8 @@ func New(config Config, now Time) (*Core, error) {
 		tiles:  tileExchange{replica: config.Replica, host: config.Host, asked: config.Self},
 	}
 	c.pool.Coming = config.Host.Verifying
+	c.exchange = newExchange(config.Host, c.pool, c.roster)
+	c.loads = loads{Monitor: admission.NewMonitor(config.Network.Size(), config.Network.Quorum()), measuredAt: now.Steady}
 	c.clock = membership.NewClock(membership.ClockConfig{Quorum: config.Network.Quorum(), Drift: config.ClockDrift, MaxJump: config.MaxClockJump}, now)
 	if p := config.Predecessor; p != nil && !p.ChainTime.IsZero() {
 		c.clock.Resume(now, p.ChainTime)
@@ -122,7 +142,15 @@ func (c *Core) Receive(from chain.Validator, message Message, arrived time.Durat
 	case *raftMessage:
 		c.onRaft(from, m)
 	case *wantBodies:
-		c.onWantBodies(from, m)
+		c.exchange.serve(c.now.Steady, from, m.refs)
+	case *distances:
+		c.exchange.router.Learn(from, m.Distances)
+	case *wantEntries:
+		c.onWantEntries(from, m)
+	case *wantLists:
+		c.onWantLists(from, m)
+	case *lists:
+		c.onLists(m)
 	case *wantHistory:
 		c.roster.peers[from].feed.hear(c.now.Steady, m)
 	case *history:
@@ -154,7 +182,8 @@ func (c *Core) Advance() (wake time.Duration) {
 	c.findFence()
 	c.drainInbox()
 	c.rotate()
-	wake = min(wake, c.now.Steady+pollInterval, c.cutLane(), c.propose())
+	c.repeatRequests()
+	wake = min(wake, c.now.Steady+pollInterval, c.cutLane(), c.propose(), c.repairSubBlocks())
 	c.fetchHistory()
 	c.tiles.ask(c.now.Steady, c.roster)
 	wake = min(wake, c.serveHistory())
@@ -175,10 +204,4 @@ func (c *Core) steadyAt(t time.Time) time.Duration { return c.clock.SteadyAt(t) 
 // timeFloor returns the earliest chain time at which a validator would accept our head.
 func (c *Core) timeFloor() time.Duration {
 	return time.Duration(max(c.head().Slot, maxSlotLead)-maxSlotLead) * chain.SlotDuration
-}
-
-func (c *Core) broadcast(message []byte) {
-	for peer := range c.roster.others() {
-		c.Host.Send(peer, message)
-	}
 }

@@ -57,9 +57,7 @@ func (c *Core) Synced(ticket Ticket) {
 		c.disk.waiting = c.disk.waiting[1:]
 		c.disk.durable = done.promises
 		c.disk.syncTime += (c.now.Steady - done.committedAt - c.disk.syncTime) / 8
-		for i := range done.messages {
-			c.Host.Send(done.messages[i].To, encodeRaft(&done.messages[i].Message))
-		}
+		c.sendHeld(done.messages)
 		for _, ballot := range done.ballots {
 			c.vote(ballot)
 		}
@@ -93,11 +91,27 @@ func (c *Core) commit() {
 			last.messages = append(last.messages, held...)
 		}
 	default:
-		for i := range held {
-			c.Host.Send(held[i].To, encodeRaft(&held[i].Message))
-		}
+		c.sendHeld(held)
 	}
 	c.disk.written, c.disk.ballots, c.disk.messages, c.disk.dirty = now, nil, nil, false
+}
+
+func (c *Core) sendHeld(messages []raftlog.Outgoing) {
+	for i := range messages {
+		class := Urgent
+		if messages[i].Kind == raftlog.KindAppendReply {
+			class = Heartbeat // votes lock entries, and nothing waits for these
+		}
+		c.Host.Send(messages[i].To, class, encodeRaft(&messages[i].Message))
+	}
+}
+
+// waited returns how long the oldest commit has been waiting for its sync.
+func (d *disk) waited(now time.Duration) time.Duration {
+	if len(d.waiting) == 0 {
+		return 0
+	}
+	return now - d.waiting[0].committedAt
 }
 
 // maxHeld bounds the replies that wait for one sync, and maxUnsynced the commits
@@ -121,7 +135,7 @@ func (c *Core) sendAppends() {
 		if previous == nil || previous.Term != m.Term || previous.Place != m.Place || previous.Last() != m.Last() {
 			previous, encoded = m, encodeRaft(m)
 		}
-		c.Host.Send(messages[i].To, encoded)
+		c.Host.Send(messages[i].To, Urgent, encoded)
 	}
 }
 
@@ -180,7 +194,7 @@ func (c *Core) load() error {
 		if at >= uint64(len(saved.tail)) || saved.tail[at].Term != partial.Term || partial.Marks == nil {
 			return fmt.Errorf("%w: partial block %d is not in the Raft log", store.ErrCorrupt, seq)
 		}
-		saved.tail[at].Data = partial.Append(nil)
+		saved.tail[at].Data = encodeEntry(partial)
 	}
 	c.log = raftlog.New(c.Network.Size(), c.Self, saved.term, raftlog.PlaceOf(locked), saved.tail)
 	if c.rejoin.trust = min(saved.trust, diskUnproven); c.Predecessor != nil && saved.marker.covers(c.Predecessor.SyncMarker) {

@@ -70,8 +70,9 @@ var absurdStatuses = map[string]func(*status){
 	"a far floor":       func(s *status) { s.clock.Floor = 1<<62 - 1 },
 	"a stopped clock":   func(s *status) { s.clock.Wall = 0 },
 	"always stalled":    func(s *status) { s.stalled = true },
-	"no capacity":       func(s *status) { s.Capacity = 0 },
-	"a long backlog":    func(s *status) { s.Backlog, s.reach = 1<<62-1, 1<<62-1 },
+	"no capacity":       func(s *status) { s.load.Throughput = 0 },
+	"a long backlog":    func(s *status) { s.load.Backlog, s.reach = 1<<62-1, 1<<62-1 },
+	"a late lane":       func(s *status) { s.load.Sending, s.load.LaneDelay = true, time.Hour },
 }
 
 // A restart needs witnesses, and that of a proposer needs a failover too. Both go by statuses.
@@ -93,8 +94,8 @@ func TestAbsurdStatusesStopNeitherFailoverNorRejoining(t *testing.T) {
 			})
 			for _, n := range c.others(l.node) {
 				c.expect(n.head().Slot+1 >= c.slot() && n.head().Slot <= c.slot(), "the head's slot is %d in slot %d", n.head().Slot, c.slot())
-				shared := n.report(0)
-				c.expect(shared.Backlog == 0 && shared.Capacity == testCapacity, "the liar closes validator %d's gate: %+v", n.Self, shared)
+				delay := n.report(0)
+				c.expect(delay == 0, "the liar makes validator %d see a delay of %v", n.Self, delay)
 			}
 		})
 	}

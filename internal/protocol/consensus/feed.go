@@ -88,12 +88,12 @@ func (c *Core) serve(v chain.Validator, p *peer) {
 	switch {
 	case want == nil:
 		if answer := c.nextAnswer(&p.feed, p.feed.next); answer != nil {
-			c.Host.SendBulk(v, p.charge(c.now.Steady, answer))
+			c.Host.Send(v, Bulk, p.charge(c.now.Steady, answer))
 		}
 	case want.offset == 0 && c.turnsAway(&p.feed, want.seq):
-		c.Host.Send(v, p.charge(c.now.Steady, encodeHistory(nil, nil)))
+		c.Host.Send(v, Reliable, p.charge(c.now.Steady, encodeHistory(nil, nil)))
 	default:
-		c.Host.SendBulk(v, p.charge(c.now.Steady, c.firstAnswer(&p.feed, want)))
+		c.Host.Send(v, Bulk, p.charge(c.now.Steady, c.firstAnswer(&p.feed, want)))
 	}
 }
 

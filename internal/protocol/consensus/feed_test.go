@@ -173,7 +173,9 @@ func TestLiarsWhoHoldEveryFeedKeepNobodyOut(t *testing.T) {
 	c.until("it has the history", func() bool {
 		for _, liar := range liars {
 			if c.now%(answerPatience/4) == 0 {
-				liar.broadcast((&wantHistory{seq: liar.locked().Seq, onward: true}).encode())
+				for v := range liar.roster.others() {
+					liar.Send(v, Heartbeat, (&wantHistory{seq: liar.locked().Seq, onward: true}).encode())
+				}
 			}
 		}
 		return away.locked().Seq >= goal

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -14,8 +15,8 @@ import (
 const (
 	// orderPatience is how long a message waits for an earlier entry that is probably on its way.
 	orderPatience = 50 * time.Millisecond
-	// fetchInterval is how long an append waits for a body before we ask its sender, and again.
-	fetchInterval = 30 * time.Millisecond
+	// listsInterval is how often we ask for a partial block's full lists, while we need them.
+	listsInterval = 100 * time.Millisecond
 	// parkLimit is when an append that still cannot be checked is given up.
 	parkLimit = time.Second
 	// maxParked bounds the messages that wait from one sender.
@@ -34,9 +35,24 @@ var errOtherPast = errors.New("another past")
 // A parked message is an append or a canvass that waits its turn. Raft sees an
 // entry only once we hold its bodies and have checked and executed all of it.
 type parked struct {
-	*raftMessage
-	from           chain.Validator
-	since, askedAt time.Duration
+	raftMessage
+	from  chain.Validator
+	since time.Duration
+	// askAt is when we may next ask for the lists of one of its partial blocks.
+	askAt time.Duration
+}
+
+// parkedPartials yields the partial blocks that wait to join our chain, and who sent each.
+func (c *Core) parkedPartials() iter.Seq2[chain.Validator, *chain.Partial] {
+	return func(yield func(chain.Validator, *chain.Partial) bool) {
+		for i := range c.inbox {
+			for _, partial := range c.inbox[i].partials {
+				if partial != nil && partial.Seq > c.locked().Seq && !c.holds(partial.Seq, partial.Hash) && !yield(c.inbox[i].from, partial) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (c *Core) onRaft(from chain.Validator, m *raftMessage) {
@@ -55,12 +71,17 @@ func (c *Core) onRaft(from chain.Validator, m *raftMessage) {
 	}
 	waiting := 0
 	for _, p := range c.inbox {
-		if p.from == from {
-			waiting++
+		if p.from != from {
+			continue
 		}
+		if p.Kind == m.Kind && p.Term == m.Term && p.Place == m.Place && len(p.Entries) == len(m.Entries) {
+			return // a repeat
+		}
+		waiting++
 	}
 	if waiting < maxParked && c.mayJoin(m.Term.Round()) {
-		c.inbox = append(c.inbox, parked{m, from, c.now.Steady, c.now.Steady})
+		c.inbox = append(c.inbox, parked{raftMessage: raftMessage{m.Message, slices.Clone(m.partials)}, from: from, since: c.now.Steady})
+		c.exchange.repairAt = 0
 		slices.SortStableFunc(c.inbox, func(a, b parked) int {
 			return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Place.Index, b.Place.Index))
 		})
@@ -93,7 +114,7 @@ func (c *Core) drainInbox() {
 // follow checks an append, hands it to Raft, and shows what Raft keeps.
 // behind says that an earlier message is still parked.
 func (c *Core) follow(p *parked, behind bool) error {
-	known := c.knownPrefix(p.raftMessage)
+	known := c.knownPrefix(&p.raftMessage)
 	if known < 0 && (behind || c.now.Steady-p.since < orderPatience) {
 		return errNotYet
 	}
@@ -120,6 +141,10 @@ func (c *Core) follow(p *parked, behind bool) error {
 		return nil
 	} else if err != nil {
 		return err
+	}
+	fresh.Entries = slices.Clone(fresh.Entries)
+	for _, b := range branch { // what we pass on must name the true sub-blocks, whatever we were sent
+		fresh.Entries[b.whole.Index-firstNew].Data = encodeEntry(&b.whole.Partial)
 	}
 	if c.log.Step(p.from, fresh); c.log.Last() != p.Last() {
 		return nil
@@ -165,8 +190,8 @@ func (c *Core) checkBranch(p *parked, parent built, partials []*chain.Partial) (
 	if len(partials) > 0 && partials[0].Parent != parent.whole.Hash {
 		return nil, errOtherPast
 	}
-	bodies, ok := c.gatherBodies(p, partials)
-	if !ok || parent.whole.Marks == nil {
+	bodies, ok := c.gatherBodies(p, parent.whole.Marks, partials)
+	if !ok {
 		return nil, errNotYet
 	}
 	previous := &parent.whole.Header
@@ -185,34 +210,61 @@ func (c *Core) checkBranch(p *parked, parent built, partials []*chain.Partial) (
 	return branch, nil
 }
 
-// gatherBodies returns each partial block's sub-blocks. An owner can die in
-// mid-broadcast, so any that stay missing are fetched from whoever named them.
-func (c *Core) gatherBodies(p *parked, partials []*chain.Partial) (bodies [][]*chain.SubBlock, ok bool) {
-	var want wantBodies
-	ok, ask := true, c.now.Steady-p.askedAt >= fetchInterval
+// gatherBodies returns each partial block's sub-blocks, if all have arrived.
+//
+// An append names them only by lane and mark. If those that we hold under these names do not give the signed hash, then
+// an owner has signed two with one mark, or the sender lies. We then ask it for the full lists, which have the ids.
+func (c *Core) gatherBodies(p *parked, marks []chain.Mark, partials []*chain.Partial) (bodies [][]*chain.SubBlock, ok bool) {
+	if marks == nil {
+		return nil, false
+	}
 	for _, partial := range partials {
-		subs := make([]*chain.SubBlock, len(partial.Refs))
+		if slices.ContainsFunc(partial.Refs, func(ref chain.Ref) bool { return c.pool.Get(ref) == nil }) {
+			return nil, false
+		}
+		subs, found := make([]*chain.SubBlock, len(partial.Refs)), chain.Partial{Marks: slices.Clone(marks)}
 		for i, ref := range partial.Refs {
-			if subs[i] = c.pool.Get(ref); subs[i] != nil {
-				continue
+			subs[i] = c.pool.Get(ref)
+			found.Refs, found.Marks[ref.Lane] = append(found.Refs, subs[i].Ref()), ref.Mark
+		}
+		if partial.Marks == nil && found.ContentsHash() != partial.Contents {
+			if c.now.Steady >= p.askAt {
+				p.askAt = c.now.Steady + listsInterval
+				c.Host.Send(p.from, Urgent, (&wantLists{seq: partial.Seq}).encode())
 			}
-			if !ask {
-				return nil, false
-			}
-			if ok = false; !c.Host.Verifying(ref.Lane, ref.Mark) && len(want.refs) < chain.MaxPartialSubBlocks {
-				want.refs = append(want.refs, ref)
+			return nil, false
+		}
+		bodies, marks = append(bodies, subs), found.Marks
+	}
+	return bodies, true
+}
+
+func (c *Core) onWantLists(from chain.Validator, want *wantLists) {
+	asker := &c.roster.peers[from]
+	if want.seq >= c.locked().Seq && want.seq <= c.head().Seq && asker.paidUpAt < c.now.Steady+servedBurst {
+		if partial := c.partials[want.seq-c.locked().Seq]; partial.Marks != nil && partial.Seq > 0 {
+			c.Host.Send(from, Reliable, asker.charge(c.now.Steady, (&lists{Partial: *partial}).encode()))
+		}
+	}
+}
+
+// onLists completes the parked partial blocks that have this hash. Decoding has checked the lists against it.
+func (c *Core) onLists(full *lists) {
+	for _, p := range c.inbox {
+		for i, partial := range p.partials {
+			if partial != nil && partial.Hash == full.Hash {
+				p.partials[i] = &chain.Partial{Header: partial.Header, Refs: full.Refs, Marks: full.Marks}
+				c.exchange.repairAt = 0
 			}
 		}
-		bodies = append(bodies, subs)
 	}
-	if ask {
-		p.askedAt = c.now.Steady
+}
+
+func (c *Core) onWantEntries(from chain.Validator, want *wantEntries) {
+	if asker := &c.roster.peers[from]; asker.paidUpAt < c.now.Steady+servedBurst {
+		asker.charge(c.now.Steady, nil)
+		c.log.Resend(from, want.last, want.locked)
 	}
-	if len(want.refs) > 0 {
-		c.Host.Send(p.from, want.encode())
-		p.askedAt += 2 * fetchInterval // the answer takes a round trip
-	}
-	return bodies, ok
 }
 
 // checkTimeAndRoot checks the two claims of a header that its sub-blocks do not decide.

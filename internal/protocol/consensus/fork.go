@@ -39,9 +39,12 @@ func (w *forkWatch) announce(now time.Duration, r *roster) (wake time.Duration) 
 	halted := w.halted()
 	if now >= w.announceAt || r.alive > w.alive || halted != w.wasHalted {
 		w.announceAt = now + announceInterval
-		message := encodeFork(fork.Announce(w.replica))
+		message, class := encodeFork(fork.Announce(w.replica)), Heartbeat
+		if halted {
+			class = Reliable
+		}
 		for v := range r.others() {
-			w.host.Send(v, message)
+			w.host.Send(v, class, message)
 		}
 	}
 	w.alive, w.wasHalted = r.alive, halted
@@ -55,7 +58,7 @@ func (w *forkWatch) hear(now time.Duration, from chain.Validator, sender *credit
 	}
 	reply, err := fork.Receive(w.replica, &m.Message)
 	if reply != nil {
-		w.host.Send(from, sender.charge(now, encodeFork(reply)))
+		w.host.Send(from, Reliable, sender.charge(now, encodeFork(reply)))
 	}
 	return err
 }

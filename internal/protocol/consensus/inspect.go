@@ -18,3 +18,11 @@ func Inspect(message Message) (ballots []chain.Ballot, raft *raftlog.Message) {
 	}
 	return ballots, raft
 }
+
+// Relayed returns the sub-block's message inside one that Relay would pass on, or nil if it is not of that kind.
+func Relayed(data []byte) []byte {
+	if len(data) < 2 || data[0] != kindRelayed || len(data) < 2+int(data[1]) {
+		return nil
+	}
+	return data[2+int(data[1]):]
+}

@@ -6,7 +6,9 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/protocol/admission"
 	"kestrel/internal/protocol/lane"
+	"kestrel/internal/protocol/spread"
 )
 
 const (
@@ -22,20 +24,23 @@ const (
 	acceptFor = 900 * time.Millisecond
 	// maxLastSlotLead is how far ahead of chain time a sub-block's last slot may lie.
 	maxLastSlotLead = 8
-	// gapInterval is how often an owner is asked for sub-blocks that it says it has sent.
-	gapInterval = 80 * time.Millisecond
-	// From quietLane after an owner's last status, other validators are asked in turn for the lane's next guessedSubBlocks.
-	quietLane        = statusInterval + 60*time.Millisecond
-	guessedSubBlocks = 16
 )
 
 // ownLane is the validator's own lane, which opens when it has rejoined.
 type ownLane struct {
 	lane  *lane.Lane
 	cutAt time.Duration // when the waiting payments are due to be cut
-	sent  chain.Mark
-	// gapsAskedAt is when we last asked the other lanes' owners for what we lack.
-	gapsAskedAt time.Duration
+	// sent and lastSlot are those of our latest sub-block.
+	sent     chain.Mark
+	lastSlot chain.Slot
+}
+
+// announced returns the mark of our latest sub-block, unless it is too late for anyone to fetch that.
+func (o *ownLane) announced(slot chain.Slot) chain.Mark {
+	if o.lastSlot+rescueSlots < slot {
+		return chain.Mark{}
+	}
+	return o.sent
 }
 
 func (c *Core) acceptUntil() time.Duration {
@@ -45,15 +50,10 @@ func (c *Core) acceptUntil() time.Duration {
 	return c.lockDate() + acceptFor
 }
 
-// ErrCutOff returns the refusal of a validator that cannot get payments into the chain.
-func ErrCutOff() *api.Error {
-	return api.Refusef(api.CodeCutOff, "this validator is not in touch with a working majority; sign for another lane")
-}
-
 // Admit accepts a payment for our lane whose signature has been checked, or refuses it.
 func (c *Core) Admit(p *chain.Payment) (api.Acceptance, *api.Error) {
 	if c.now.Steady >= c.acceptUntil() {
-		return api.Acceptance{}, ErrCutOff()
+		return api.Acceptance{}, admission.CutOff()
 	}
 	if c.own.lane.Waiting() == 0 {
 		c.own.cutAt = c.nextCut()
@@ -111,7 +111,7 @@ func (c *Core) distanceToProposer(beat time.Time) time.Duration {
 	return c.roster.peers[proposer].quickest().roundTrip / 2
 }
 
-// cutLane sends everyone the waiting payments if they are due, and returns when they will be.
+// cutLane sends the waiting payments if they are due, and returns when they will be.
 func (c *Core) cutLane() (wake time.Duration) {
 	if c.own.lane == nil || c.own.lane.Waiting() == 0 {
 		return never
@@ -119,84 +119,93 @@ func (c *Core) cutLane() (wake time.Duration) {
 	if c.now.Steady < c.own.cutAt && c.own.lane.Waiting() < fullSubBlock {
 		return c.own.cutAt
 	}
-	for _, sub := range c.own.lane.Cut(c.head().Hash) {
-		c.pool.Add(sub, c.now.Steady)
-		c.own.sent = sub.SubBlock().Mark
-		c.broadcast(encodeSubBlock(sub.SubBlock()))
+	var others float64
+	for _, demand := range c.loads.chain.Demands {
+		others += demand
+	}
+	roles, copies := c.roles(), spread.Copies(c.Network.Size(), c.loads.own.Demand, others)
+	for _, cut := range c.own.lane.Cut(c.head().Hash) {
+		sub := cut.SubBlock()
+		c.pool.Add(cut, c.now.Steady)
+		c.own.sent, c.own.lastSlot = sub.Mark, sub.LastSlot
+		c.loads.Sent(sub, c.chainTime())
+		c.loads.Pooled(len(sub.Payments))
+		c.exchange.push(c.now.Steady, sub, roles, copies)
 	}
 	return never
 }
 
-// AddSubBlock pools another lane's sub-block.
-func (c *Core) AddSubBlock(v lane.Verified) {
+// roles says what each validator can do for the sub-block that we are about to send.
+func (c *Core) roles() []spread.Role {
+	roles := make([]spread.Role, c.Network.Size())
+	for v, p := range c.roster.others() {
+		switch silence := c.now.Steady - p.heardAt; {
+		case silence > echoLimit || p.locked+2*maxUnlocked < c.locked().Seq:
+			roles[v] = spread.Absent
+		case v == c.log.Term().Proposer() || v == c.head().Next:
+			roles[v] = spread.Proposer
+		case p.live && silence < quietLimit && !p.load.Recovering && c.keepsUp(v) && p.queue() <= c.roster.queue+slowMargin:
+			roles[v] = spread.Relay
+		default:
+			roles[v] = spread.Listener
+		}
+	}
+	return roles
+}
+
+// AddSubBlock pools another lane's sub-block, and reports whether the pool now has it.
+func (c *Core) AddSubBlock(v lane.Verified) (pooled bool) {
 	sub, slot := v.SubBlock(), chain.SlotAt(c.chainTime())
-	if sub.LastSlot > slot+maxLastSlotLead || sub.LastSlot > c.head().Slot+2*maxLastSlotLead && !c.awaited(sub.ID) {
-		return // it is misdated, or we are far behind: either way it would sit in the pool for long
+	if sub.LastSlot > slot+maxLastSlotLead || sub.LastSlot > c.head().Slot+2*maxLastSlotLead && !c.awaited(sub) {
+		return false // it is misdated, or we are far behind: either way it would sit in the pool for long
+	}
+	if c.pool.Get(sub.Ref()) == nil {
+		c.loads.Pooled(len(sub.Payments))
 	}
 	if conflict := c.pool.Add(v, c.now.Steady); conflict != nil {
 		c.accuse(sub.Lane, "sub_block", conflict.Append(nil), sub.Append(nil))
 	}
+	c.exchange.serveDeferred(c.now.Steady, sub)
+	return c.pool.Get(sub.Ref()) != nil
 }
 
 // awaited reports whether a parked append names the sub-block.
-func (c *Core) awaited(id chain.Hash) bool {
-	for _, p := range c.inbox {
-		for _, partial := range p.partials {
-			if partial != nil && slices.ContainsFunc(partial.Refs, func(ref chain.Ref) bool { return ref.ID == id }) {
-				return true
-			}
+func (c *Core) awaited(sub *chain.SubBlock) bool {
+	for _, partial := range c.parkedPartials() {
+		if slices.ContainsFunc(partial.Refs, func(ref chain.Ref) bool { return ref.Lane == sub.Lane && ref.Mark == sub.Mark }) {
+			return true
 		}
 	}
 	return false
 }
 
-// fillGaps asks for the sub-blocks that were lost on the way here, while
-// they can still be included. Only the proposer needs them before they are named.
-func (c *Core) fillGaps() {
-	marks := c.head().Marks
-	if marks == nil || c.now.Steady-c.own.gapsAskedAt < gapInterval || !c.mayPropose() && c.head().Next != c.Self {
-		return
+// repairSubBlocks asks for the sub-blocks that were lost on the way here, and returns when to call again.
+func (c *Core) repairSubBlocks() (wake time.Duration) {
+	now, marks := c.now.Steady, c.head().Marks
+	if now < c.exchange.repairAt {
+		return c.exchange.repairAt
 	}
-	c.own.gapsAskedAt = c.now.Steady
-	var hearsay []chain.Ref
-	var helpers []chain.Validator
-	for owner, p := range c.roster.others() {
-		if p.live && c.now.Steady-p.heardAt < quietLane {
-			c.askFor(owner, c.missing(owner, marks[owner], p.mark))
-			helpers = append(helpers, owner)
-			continue
-		}
-		// It may be only its link to us that has failed. Then others have its next sub-blocks.
-		guess := slices.MaxFunc([]chain.Mark{marks[owner], p.mark}, chain.Mark.Compare)
-		guess.Number += guessedSubBlocks
-		hearsay = append(hearsay, c.missing(owner, marks[owner], guess)...)
-	}
-	if len(helpers) > 0 {
-		c.askFor(helpers[int(c.now.Steady/gapInterval)%len(helpers)], hearsay)
-	}
-}
-
-// missing returns a lane's sub-blocks between two marks that have not arrived.
-func (c *Core) missing(owner chain.Validator, included, latest chain.Mark) (refs []chain.Ref) {
-	for _, mark := range c.pool.Missing(owner, included, latest) {
-		if !c.Host.Verifying(owner, mark) {
-			refs = append(refs, chain.Ref{Lane: owner, Mark: mark})
+	var needs []spread.Need
+	for from, partial := range c.parkedPartials() {
+		for _, ref := range partial.Refs {
+			if c.pool.Get(ref) == nil && !c.Host.Verifying(ref.Lane, ref.Mark) {
+				needs = append(needs, spread.Need{Ref: ref, Holder: from, Urgent: true})
+			}
 		}
 	}
-	return refs
-}
-
-func (c *Core) askFor(holder chain.Validator, refs []chain.Ref) {
-	if len(refs) > 0 {
-		c.Host.Send(holder, (&wantBodies{refs: refs}).encode())
+	proposing := c.mayPropose() || c.head().Next == c.Self
+	if marks != nil && (proposing || !c.catchUp.asking) { // history brings its own sub-blocks
+		needs = append(needs, c.exchange.gaps(marks)...)
 	}
-}
-
-func (c *Core) onWantBodies(from chain.Validator, want *wantBodies) {
-	p := &c.roster.peers[from]
-	for _, ref := range want.refs {
-		if sub := c.pool.Get(ref); sub != nil && p.paidUpAt < c.now.Steady+servedBurst {
-			c.Host.Send(from, p.charge(c.now.Steady, encodeSubBlock(sub)))
+	if marks != nil && proposing {
+		c.exchange.guess(now, marks)
+	}
+	var sources []spread.Source
+	for v, p := range c.roster.living() {
+		if len(needs) > 0 && p.last.Index+maxUnlocked >= c.log.Last().Index {
+			sources = append(sources, spread.Source{Validator: v, RoundTrip: p.distance() + p.queue()})
 		}
 	}
+	c.exchange.repair(now, needs, sources, max(c.roster.queue, c.loads.chain.Delay))
+	return c.exchange.repairAt
 }

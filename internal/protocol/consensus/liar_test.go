@@ -73,7 +73,7 @@ func (l *liar) commitTo(whole *chain.Whole, receipts []chain.Receipt) {
 func (l *liar) entry(whole *chain.Whole) raftlog.Entry {
 	whole.Contents = whole.ContentsHash()
 	whole.Sign(l.Network.ID, l.Key)
-	return raftlog.Entry{Term: whole.Term, Data: whole.Partial.Append(nil)}
+	return raftlog.Entry{Term: whole.Term, Data: encodeEntry(&whole.Partial)}
 }
 
 func (l *liar) tellAppend(to []*node, after raftlog.Place, entries ...raftlog.Entry) {

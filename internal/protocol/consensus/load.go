@@ -4,75 +4,83 @@ import (
 	"time"
 
 	"kestrel/chain"
-	"kestrel/internal/protocol/lane"
+	"kestrel/internal/protocol/admission"
 )
 
 const (
-	// loopShare is how much of its time the loop may be busy. It needs slack, as
-	// the next proposer must have executed a partial block before it cuts its own.
-	loopShare = 0.9
-	// urgentBacklog is a rise in our backlog that peers must hear of before the next status is due.
-	urgentBacklog = 50 * time.Millisecond
-	// A sub-block has a slot to get in. That leaves harmlessBacklog, after its wait to be cut, its way here, and a margin.
-	harmlessBacklog = 200 * time.Millisecond
+	// urgentRise is a rise in our delays that peers must hear of before the next status is due.
+	urgentRise = 50 * time.Millisecond
+	// harmlessDelay is how late a sub-block may be and still get into its block without help. It has
+	// a slot to get in, less its wait to be cut, its way to the proposer, and a margin.
+	harmlessDelay = 200 * time.Millisecond
 	// Beyond maxDelay even a payment that gets in would have its verdict too late.
 	maxDelay = chain.SlotDuration
+	// ordinarySync is how long a commit may wait for the disk before that counts as a backlog.
+	// A disk that is slow whatever the load would not be helped by refusing payments.
+	ordinarySync = 200 * time.Millisecond
+	// After an absence, our lateness is put down to that for recoveryFactor times as long, and recoverySlack more.
+	recoveryFactor, recoverySlack = 3, time.Second
 )
 
-// A load is what a validator tells its peers of its own work, and of the payments a second at its door.
-type load struct {
-	lane.Workload
-	demand float64
-}
-
-// loads is what the last call of ShareLoad found.
+// loads is what the last call of MeasureLoad found.
 type loads struct {
-	own load
+	*admission.Monitor
+	own   admission.Report
+	chain admission.Load
 	// unchecked is the part of our backlog that waits for signature checks.
-	unchecked time.Duration
-	shared    lane.Workload
+	unchecked  time.Duration
+	measuredAt time.Duration
+	// recoveringUntil is when our latest absence no longer explains why we are late.
+	recoveringUntil time.Duration
 }
 
-// ShareLoad takes the state of the two stages that every payment passes, the signature checks and the
-// loop that drives this core, and our lane's demand, to pass on to our peers. It returns the workload
-// of the validators that the chain depends on, and the other lanes' demands.
-func (c *Core) ShareLoad(checks lane.Workload, loop *lane.Meter, demand float64) (shared lane.Workload, others []float64) {
-	slot := chain.SlotAt(c.chainTime())
+// MeasureLoad takes what only the driver knows: how long its signature checks will take, how fast its loop executes
+// payments, and the lane's demand. It passes that on to our peers, and returns the load for the lane's Limiter.
+// The driver calls it about every 20 ms.
+func (c *Core) MeasureLoad(unchecked time.Duration, loop *admission.Meter, demand float64) admission.Load {
+	l, slot := &c.loads, chain.SlotAt(c.chainTime())
 	unexecuted := c.pool.Waiting(c.head().Marks, max(c.head().Slot, slot-rescueSlots), slot)
-	own := lane.Workload{
-		Capacity: min(checks.Capacity, loop.Rate()*loopShare),
-		Backlog:  max(checks.Backlog, loop.Time(unexecuted)-chain.PartialInterval, 0),
+	local := admission.Local{
+		Backlog: max(unchecked, loop.Time(unexecuted)-chain.PartialInterval, c.disk.waited(c.now.Steady)-ordinarySync, 0),
+		Speed:   loop.Rate(), Demand: demand, Recovering: c.recovering(),
 	}
-	c.gossip.news = c.gossip.news || own.Backlog > c.gossip.toldBacklog+urgentBacklog
-	c.loads = loads{load{own, demand}, checks.Backlog, c.sharedWorkload(own)}
-	for _, p := range c.roster.living() {
-		others = append(others, p.demand)
+	var live []chain.Validator
+	for v := range c.roster.living() {
+		live = append(live, v)
 	}
-	return c.loads.shared, others
+	l.own, l.chain = l.Measure(c.now.Steady, slot, local, live)
+	l.unchecked, l.measuredAt = unchecked, c.now.Steady
+	told := &c.gossip.toldLoad
+	c.gossip.news = c.gossip.news || l.own.Backlog > told.Backlog+urgentRise ||
+		l.own.LaneDelay > max(told.LaneDelay+urgentRise, admission.TargetDelay)
+	return l.chain
 }
 
-// sharedWorkload sums up the validators that are level with us. What has piled up at one that is
-// catching up holds nobody back. If they are no majority, it is not work that holds us up.
-func (c *Core) sharedWorkload(own lane.Workload) lane.Workload {
-	var columns [2][chain.MaxValidators]float64
-	backlogs, capacities := append(columns[0][:0], float64(own.Backlog)), append(columns[1][:0], own.Capacity)
-	for _, p := range c.roster.living() {
-		if locked := c.locked().Seq; p.trust == diskRejoined && max(p.locked, locked)-min(p.locked, locked) <= maxUnlocked {
-			backlogs, capacities = append(backlogs, float64(p.Backlog)), append(capacities, p.Capacity)
-		}
+// recovering reports whether we may be late because we were cut off, paused or down. One that has merely fallen
+// behind is not recovering: if too many do, the chain must slow down for them, or it would leave them all behind.
+func (c *Core) recovering() bool {
+	l, now := &c.loads, c.now.Steady
+	if away := now - l.measuredAt; away > silenceLimit || !c.roster.hasMajority() || !c.caughtUp() {
+		l.recoveringUntil = max(l.recoveringUntil, now+recoverySlack) + recoveryFactor*away
+	} else if now < c.lockDate()+freshFor {
+		l.recoveringUntil = min(l.recoveringUntil, now+recoverySlack)
 	}
-	// The slowest quarter may lag without holding up the rest, unless the majority needs them.
-	needed := max(c.Network.Quorum(), len(backlogs)*3/4)
-	if needed > len(backlogs) {
-		return lane.Idle
-	}
-	return lane.Workload{Capacity: nth(capacities, len(capacities)-needed), Backlog: time.Duration(nth(backlogs, needed-1))}
+	return now < l.recoveringUntil
 }
 
-// delay returns how far behind chain time we propose. On time, a proposer with a
-// long backlog would close a block before it has checked the sub-blocks that are due in it.
-func (c *Core) delay() time.Duration { return min(max(c.loads.unchecked-harmlessBacklog, 0), maxDelay) }
+// delay returns how far behind chain time we propose. If we were on time while sub-blocks
+// are late, we would close a block before we have those that are due in it.
+func (c *Core) delay() time.Duration {
+	return min(max(max(c.loads.unchecked, c.loads.chain.Delay)-harmlessDelay, 0), maxDelay)
+}
 
 // leeway returns how much longer a proposer may take because the validators are busy.
 // Replacing it would only add to their work, and its successor would be as slow.
-func (c *Core) leeway() time.Duration { return min(c.loads.shared.Backlog, maxDelay) }
+func (c *Core) leeway() time.Duration { return min(c.loads.chain.Delay, maxDelay) }
+
+// keepsUp reports whether a peer's work, and our lane at that peer, are no later than they are elsewhere.
+func (c *Core) keepsUp(v chain.Validator) bool {
+	report, laneDelay := c.loads.Peer(v)
+	usual := c.loads.chain.Delay
+	return report.Backlog <= usual+slowMargin && laneDelay <= max(usual, c.loads.own.LaneDelay)+2*slowMargin
+}

@@ -1,21 +1,19 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/protocol/lane"
+	"kestrel/internal/protocol/admission"
 	"kestrel/internal/protocol/raftlog"
 )
 
-const testCapacity = 10_000
-
-// report tells a core how long its signature checks wait, and returns the chain's workload.
-func (n *node) report(backlog time.Duration) lane.Workload {
-	shared, _ := n.ShareLoad(lane.Workload{Capacity: testCapacity, Backlog: backlog}, &lane.Meter{Sample: 1}, 0)
-	return shared
+// report tells a core how long its signature checks wait, and returns the chain's delay.
+func (n *node) report(backlog time.Duration) time.Duration {
+	return n.MeasureLoad(backlog, &admission.Meter{Sample: 1}, 0).Delay
 }
 
 func report(backlog time.Duration, nodes ...*node) {
@@ -24,15 +22,21 @@ func report(backlog time.Duration, nodes ...*node) {
 	}
 }
 
+// settleLoad runs, reporting no backlog, until no validator counts as recovering from its start.
+func (c *cluster) settleLoad() {
+	for end := c.now + 2*recoverySlack; c.now < end; c.step() {
+		report(0, c.nodes...)
+	}
+}
+
 func TestTheChainHasABacklogOnlyIfItNeedsThoseWhoHaveOne(t *testing.T) {
 	for busy, want := range []time.Duration{0, 0, 0, time.Second} {
 		c := newCluster(t, 8)
-		report(0, c.nodes...)
-		c.run(time.Second)
+		c.settleLoad()
 		report(time.Second, c.nodes[:busy]...)
 		c.run(statusInterval / 4) // news of a backlog does not wait for the next status
 		shared := c.nodes[7].report(0)
-		c.expect(shared == lane.Workload{Capacity: testCapacity, Backlog: want}, "with %d of 8 busy, the workload is %+v", busy, shared)
+		c.expect(shared == want, "with %d of 8 busy, the delay is %v", busy, shared)
 	}
 }
 
@@ -45,7 +49,7 @@ func TestAValidatorThatReturnsFromAPartitionSeesNoOverload(t *testing.T) {
 		if end-c.now < 1500*time.Millisecond {
 			c.lose = nil
 		}
-		backlog := away.report(time.Second).Backlog
+		backlog := away.report(time.Second)
 		c.expect(backlog == 0, "what piled up meanwhile counts as a backlog of %v", backlog)
 	}
 }
@@ -65,7 +69,7 @@ func TestValidatorsThatReturnFromAPartitionCauseNoOverload(t *testing.T) {
 			c.lose = nil
 		}
 		report(time.Second, away...)
-		for _, backlog := range []time.Duration{away[0].report(time.Second).Backlog, stayed.report(0).Backlog} {
+		for _, backlog := range []time.Duration{away[0].report(time.Second), stayed.report(0)} {
 			c.expect(backlog == 0, "what piled up meanwhile counts as a backlog of %v", backlog)
 		}
 	}
@@ -97,15 +101,14 @@ func TestABacklogOfSignatureChecksDelaysPaymentsAndLosesNone(t *testing.T) {
 
 func TestPaymentsThatWaitForASlowLoopAreABacklog(t *testing.T) {
 	c := newCluster(t, 5)
-	slow := &lane.Meter{Memory: time.Second, Sample: 1}
+	slow := &admission.Meter{Memory: time.Second, Sample: 1}
 	slow.Add(0, 900*time.Millisecond, 1)
 	owner := c.others(c.proposerAfter(1))[0]
 	c.lose = func(p packet) bool { return p.isRaft(raftlog.KindAppend) }
 	c.pay(owner)
 	backlog := func() (longest time.Duration) {
 		for _, n := range c.nodes {
-			shared, _ := n.ShareLoad(lane.Idle, slow, 0)
-			longest = max(longest, shared.Backlog)
+			longest = max(longest, n.MeasureLoad(0, slow, 0).Delay)
 		}
 		return longest
 	}
@@ -122,7 +125,7 @@ func TestTheViewSaysWhichSubBlocksTheCoreWaitsFor(t *testing.T) {
 	_, acceptance := c.pay(owner)
 	c.until("the sub-block is awaited", func() bool {
 		partial := waiting.View().Awaited
-		return partial != nil && partial.Marks[owner.Self] == acceptance.Mark
+		return partial != nil && slices.Contains(partial.Refs, chain.Ref{Lane: owner.Self, Mark: acceptance.Mark})
 	})
 	c.lose = nil
 	c.until("nothing is awaited", func() bool { return waiting.View().Awaited == nil })

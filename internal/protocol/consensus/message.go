@@ -7,6 +7,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/raftlog"
+	"kestrel/internal/protocol/spread"
 )
 
 // The first byte of a message. Values from FirstFreeKind on belong to the driver.
@@ -21,6 +22,11 @@ const (
 	kindFork
 	kindWantTiles
 	kindTiles
+	kindRelayed
+	kindDistances
+	kindWantEntries
+	kindWantLists
+	kindLists
 
 	FirstFreeKind = 0x80
 )
@@ -58,6 +64,14 @@ func Decode(network *chain.Network, from chain.Validator, data []byte) (Message,
 		m = new(wantTiles)
 	case kindTiles:
 		m = new(tiles)
+	case kindDistances:
+		m = new(distances)
+	case kindWantEntries:
+		m = new(wantEntries)
+	case kindWantLists:
+		m = new(wantLists)
+	case kindLists:
+		m = new(lists)
 	default:
 		return nil, nil, fmt.Errorf("%w: unknown kind of message", chain.ErrMalformed)
 	}
@@ -71,24 +85,24 @@ func Decode(network *chain.Network, from chain.Validator, data []byte) (Message,
 	return m, nil, nil
 }
 
-func encodeSubBlock(sub *chain.SubBlock) []byte {
-	return sub.Append(append(make([]byte, 0, chain.MinSubBlockSize+len(sub.Payments)*160), kindSubBlock))
-}
-
-func decodeSubBlock(network *chain.Network, data []byte) (*chain.SubBlock, error) {
-	sub, err := chain.Decode[chain.SubBlock](data)
-	if err == nil && (sub.Chain != network.ID || !network.Has(sub.Lane)) {
-		return nil, errors.New("a sub-block of another chain")
-	}
-	return sub, err
-}
-
 // unchecked is embedded in messages that decoding alone has checked.
 type unchecked struct{}
 
 func (unchecked) check(*chain.Network, chain.Validator) error { return nil }
 
-// A raftMessage comes with the partial block of each entry, or nil for an empty one.
+// encodeEntry returns a partial block as the Raft log holds it: the header, and the names of its sub-blocks.
+func encodeEntry(partial *chain.Partial) []byte {
+	return spread.AppendNames(partial.Header.Append(nil), partial.Refs)
+}
+
+func decodeEntry(data []byte) (*chain.Partial, error) {
+	d, partial := chain.NewDecoder(data), new(chain.Partial)
+	partial.Header.Read(d)
+	partial.Refs = spread.ReadNames(d)
+	return partial, d.Finish()
+}
+
+// A raftMessage comes with the partial block of each entry, or nil for an empty one. These have no Marks, and their Refs no ids.
 type raftMessage struct {
 	raftlog.Message
 	partials []*chain.Partial
@@ -109,7 +123,7 @@ func (m *raftMessage) check(network *chain.Network, from chain.Validator) error 
 		} else if opens {
 			continue
 		}
-		partial, err := chain.Decode[chain.Partial](entry.Data)
+		partial, err := decodeEntry(entry.Data)
 		if err != nil {
 			return err
 		}
@@ -124,26 +138,34 @@ func (m *raftMessage) check(network *chain.Network, from chain.Validator) error 
 	return nil
 }
 
-// wantBodies asks for sub-blocks.
-type wantBodies struct {
+// wantEntries asks the leader to repeat what follows our log.
+type wantEntries struct {
 	unchecked
-	refs []chain.Ref
+	last   raftlog.Place
+	locked uint64 // index
 }
 
-func (m *wantBodies) encode() []byte {
-	b := chain.AppendCount([]byte{kindWantBodies}, len(m.refs))
-	for i := range m.refs {
-		b = m.refs[i].Append(b)
-	}
-	return b
+func (m *wantEntries) encode() []byte {
+	return appendNumbers(m.last.Append([]byte{kindWantEntries}), m.locked)
 }
 
-func (m *wantBodies) Read(d *chain.Decoder) {
-	m.refs = make([]chain.Ref, d.Count(chain.MaxPartialSubBlocks, chain.RefSize))
-	for i := range m.refs {
-		m.refs[i].Read(d)
-	}
+func (m *wantEntries) Read(d *chain.Decoder) { m.last, m.locked = raftlog.ReadPlace(d), d.Uint64() }
+
+// wantLists asks for a partial block with the ids of its sub-blocks, and lists is the answer.
+type wantLists struct {
+	unchecked
+	seq uint64
 }
+
+func (m *wantLists) encode() []byte        { return appendNumbers([]byte{kindWantLists}, m.seq) }
+func (m *wantLists) Read(d *chain.Decoder) { m.seq = d.Uint64() }
+
+type lists struct {
+	unchecked
+	chain.Partial
+}
+
+func (m *lists) encode() []byte { return m.Append([]byte{kindLists}) }
 
 // wantHistory asks for locked partial blocks from a seq on, or with an offset
 // for more of the snapshot at that seq. A seq of 0 ends the feed.

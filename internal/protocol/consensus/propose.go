@@ -68,7 +68,7 @@ func (c *Core) cutPartial(header chain.Header) {
 	}
 	b.whole.Sign(c.Network.ID, c.Key)
 	b.executed.Header = b.whole.Header
-	c.log.Propose(b.whole.Partial.Append(nil))
+	c.log.Propose(encodeEntry(&b.whole.Partial))
 	c.sendAppends() // before the work of storing it
 	c.extend(b)     // but not shown: see onVote
 	c.earnBallot(header.Term)

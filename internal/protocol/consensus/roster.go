@@ -18,6 +18,8 @@ const (
 	echoLimit    = time.Second
 	// slowMargin is how far a validator's reach may exceed the median before it gives up its turn.
 	slowMargin = 40 * time.Millisecond
+	// distanceMemory is how long a round trip must stay high to be taken for distance, and not for a queue.
+	distanceMemory = 10 * time.Second
 	// unreachable is the reach of a validator that hears no majority.
 	unreachable = time.Hour
 )
@@ -35,6 +37,8 @@ type roster struct {
 	alive int // ourselves included
 	reach time.Duration
 	slow  bool
+	// queue is how much longer than usual a typical round trip takes just now.
+	queue time.Duration
 	// round is the median of the live peers' rounds, which no one of several can move.
 	round chain.Round
 }
@@ -45,6 +49,9 @@ type peer struct {
 	live    bool
 	// Queues only ever add delay, so of the recent samples the quickest is the truest.
 	samples []sample
+	// least holds the shortest round trip of this period of distanceMemory, and of the last.
+	least  [2]time.Duration
+	period time.Duration
 	credit
 	feed feed
 }
@@ -90,6 +97,7 @@ func (r *roster) hear(from chain.Validator, s *status, arrived time.Duration) bo
 		if !p.live || s.boot != p.boot {
 			p.samples = nil // its steady clock has begun again, or may have stood still
 		}
+		p.noteRoundTrip(arrived, roundTrip)
 		p.samples = append(p.samples[max(len(p.samples)-7, 0):], sample{roundTrip, arrived - roundTrip/2 - s.sentAt})
 	}
 	r.changed = r.changed || live != p.live
@@ -113,10 +121,32 @@ func (r *roster) hasMajorityUpTo(round chain.Round) bool {
 	return count >= r.quorum
 }
 
-func (p *peer) echoAt(now time.Duration) echo { return echo{p.boot, p.sentAt, max(now-p.heardAt, 0)} }
+func (p *peer) echoAt(now time.Duration) echo {
+	return echo{boot: p.boot, sentAt: p.sentAt, held: max(now-p.heardAt, 0)}
+}
 
 func (p *peer) quickest() sample {
 	return slices.MinFunc(p.samples, func(a, b sample) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
+}
+
+func (p *peer) noteRoundTrip(now, roundTrip time.Duration) {
+	switch period := 1 + now/distanceMemory; {
+	case p.period == 0:
+		p.least, p.period = [2]time.Duration{roundTrip, roundTrip}, period
+	case p.period != period:
+		p.least, p.period = [2]time.Duration{roundTrip, p.least[0]}, period
+	default:
+		p.least[0] = min(p.least[0], roundTrip)
+	}
+}
+
+// distance returns the round trip without any queue.
+func (p *peer) distance() time.Duration { return min(p.least[0], p.least[1]) }
+
+// queue returns how much longer than the distance the last two round trips both took.
+func (p *peer) queue() time.Duration {
+	latest := p.samples[max(len(p.samples)-2, 0):]
+	return max(min(latest[0].roundTrip, latest[len(latest)-1].roundTrip)-p.distance(), 0)
 }
 
 // clockReadings returns what the live peers have said about time.
@@ -131,17 +161,18 @@ func (r *roster) clockReadings() []membership.ClockReading {
 
 // review decides who is live, and sums up what they say.
 func (r *roster) review(now Time, syncTime time.Duration) {
-	var columns [2][chain.MaxValidators]time.Duration
-	roundTrips, reaches := append(columns[0][:0], 0), columns[1][:0]
+	var columns [3][chain.MaxValidators]time.Duration
+	roundTrips, reaches, queues := append(columns[0][:0], 0), columns[1][:0], append(columns[2][:0], 0)
 	rounds := make([]chain.Round, 0, chain.MaxValidators)
 	for _, p := range r.living() {
 		if p.live = now.Steady-p.heardAt < silenceLimit; !p.live {
 			continue
 		}
-		roundTrips = append(roundTrips, p.quickest().roundTrip)
+		roundTrips, queues = append(roundTrips, p.quickest().roundTrip), append(queues, p.queue())
 		reaches, rounds = append(reaches, p.reach), append(rounds, p.term.Round())
 	}
 	r.changed, r.alive, r.reach = false, len(roundTrips), unreachable
+	r.queue = nth(queues, len(queues)/2)
 	if r.hasMajority() {
 		r.reach = nth(roundTrips, r.quorum-1) + syncTime
 		if len(rounds) > 0 {

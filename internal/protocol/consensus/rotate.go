@@ -78,8 +78,7 @@ func (c *Core) fit() bool {
 func (c *Core) successor() chain.Validator {
 	for step := 1; step < c.Network.Size(); step++ {
 		v := chain.Validator((int(c.Self) + step) % c.Network.Size())
-		if p := &c.roster.peers[v]; p.live && p.fit && p.last.Index+maxSuccessorLag >= c.log.Last().Index &&
-			p.Backlog <= c.loads.shared.Backlog+slowMargin {
+		if p := &c.roster.peers[v]; p.live && p.fit && p.last.Index+maxSuccessorLag >= c.log.Last().Index && c.keepsUp(v) {
 			return v
 		}
 	}
@@ -116,6 +115,7 @@ func (c *Core) rotate() {
 
 func (c *Core) campaign(round chain.Round) {
 	c.turn.supported, c.turn.progressAt = round, c.now.Steady
+	c.repeats.voteAt = c.now.Steady + min(c.roster.reach, patience) + voteRepeat/2
 	c.log.Campaign(round)
 }
 
@@ -224,6 +224,9 @@ func (c *Core) answerCanvass(p *parked, behind bool) error {
 	round, waited := p.Term.Round(), c.now.Steady-p.since
 	handover := round > c.log.Term().Round() && p.Place.Compare(c.log.Last()) > 0
 	switch {
+	case round == c.turn.supported && p.Term == c.log.Term():
+		c.log.Step(p.from, p.Message) // our answer may have been lost, and Raft gives the same one again
+		return nil
 	case round <= c.turn.supported || p.Place.Compare(c.log.Last()) < 0:
 		return nil
 	case handover && (waited < orderPatience/2 || behind && waited < patience):

@@ -1,12 +1,15 @@
 package consensus
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/admission"
 	"kestrel/internal/protocol/membership"
 	"kestrel/internal/protocol/raftlog"
+	"kestrel/internal/protocol/spread"
 )
 
 const (
@@ -26,10 +29,10 @@ type status struct {
 	clock  membership.ClockReport
 	stance
 	locked uint64     // seq
-	mark   chain.Mark // of the sender's latest sub-block
+	mark   chain.Mark // of the sender's latest sub-block, if that can still be included
 	// reach is how long the sender takes to sync and hear back from a majority.
 	reach time.Duration
-	load
+	load  admission.Report
 	votes []signedBallot
 	echo  echo
 }
@@ -54,46 +57,72 @@ func (r stance) newsSince(told stance) bool {
 	return r != told
 }
 
-// An echo returns the latest status that the sender had from the addressee.
-// It gives the round trip, and proves that this status is newer than that one.
+// An echo is the part of a status that differs for each addressee. It returns the latest status that the
+// sender had from the addressee, which gives the round trip, and proves that this status is newer than that one.
 type echo struct {
 	boot         uint64
 	sentAt, held time.Duration
+	// received is how far the addressee's lane has arrived at the sender, as in lane.Pool.Received.
+	received chain.Mark
 }
 
-// encode leaves out the echo, which differs for each addressee.
+// encode leaves out the echo. Every validator sends about 400 statuses a second, so the numbers are packed.
 func (s *status) encode() []byte {
-	b := appendNumbers([]byte{kindStatus}, s.boot, uint64(s.sentAt), uint64(s.term), uint64(s.fence),
-		s.locked, s.mark.Epoch, s.mark.Number, uint64(s.reach), uint64(s.Backlog), uint64(s.Capacity), uint64(s.demand))
-	b = chain.AppendBool(chain.AppendBool(append(s.last.Append(b), byte(s.trust)), s.stalled), s.fit)
-	b = s.clock.Append(b)
-	b = chain.AppendCount(b, len(s.votes))
+	b := appendVarints(appendNumbers([]byte{kindStatus}, s.boot), micros(s.sentAt), micros(s.reach),
+		uint64(s.term), uint64(s.last.Term), s.last.Index, uint64(s.fence), s.locked)
+	b = chain.AppendBool(chain.AppendBool(append(spread.AppendMark(b, s.mark), byte(s.trust)), s.stalled), s.fit)
+	b = append(s.load.Append(s.clock.Append(b)), byte(len(s.votes)))
 	for _, vote := range s.votes {
-		b = vote.append(b)
+		b = append(append(appendVarints(b, uint64(vote.Term), vote.Seq), vote.Hash[:]...), vote.signature[:]...)
 	}
 	return b
 }
 
 func (e echo) append(b []byte) []byte {
-	return appendNumbers(b, e.boot, uint64(e.sentAt), uint64(e.held))
+	return spread.AppendMark(appendVarints(appendNumbers(b, e.boot), micros(e.sentAt), micros(e.held)), e.received)
 }
 
 func (s *status) Read(d *chain.Decoder) {
-	s.boot, s.sentAt = d.Uint64(), membership.ReadDuration(d)
-	s.term, s.fence, s.locked = chain.ReadTerm(d), chain.Round(d.Uint64()), d.Uint64()
-	s.mark = chain.Mark{Epoch: d.Uint64(), Number: d.Uint64()}
-	s.reach, s.Backlog, s.Capacity, s.demand = membership.ReadDuration(d), membership.ReadDuration(d), float64(d.Uint64()), float64(d.Uint64())
-	s.last = raftlog.ReadPlace(d)
+	s.boot, s.sentAt, s.reach = d.Uint64(), readMicros(d), readMicros(d)
+	s.term, s.last = readTerm(d), raftlog.Place{Term: readTerm(d), Index: d.Uvarint()}
+	s.fence, s.locked, s.mark = chain.Round(d.Uvarint()), d.Uvarint(), spread.ReadMark(d)
 	s.trust, s.stalled, s.fit = diskTrust(d.Uint8()), d.Bool(), d.Bool()
 	s.clock.Read(d)
-	s.votes = make([]signedBallot, d.Count(votesKept, 0))
+	s.load.Read(d)
+	votes := d.Uint8()
+	d.Require(votes <= votesKept, "too many votes")
+	s.votes = make([]signedBallot, min(votes, votesKept))
 	for i := range s.votes {
-		s.votes[i].Read(d)
-		d.Fill(s.votes[i].signature[:])
+		vote := &s.votes[i]
+		vote.Term, vote.Seq = readTerm(d), d.Uvarint()
+		d.Fill(vote.Hash[:])
+		d.Fill(vote.signature[:])
 	}
-	s.echo = echo{d.Uint64(), membership.ReadDuration(d), membership.ReadDuration(d)}
+	s.echo = echo{d.Uint64(), readMicros(d), readMicros(d), spread.ReadMark(d)}
 	d.Require(s.trust <= diskRejoined, "unknown trust in a disk")
 	d.Require(s.last.Term <= s.term, "an entry from a later term")
+	d.Require(s.last.Index < 1<<62, "index out of range")
+}
+
+func appendVarints(b []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		b = binary.AppendUvarint(b, n)
+	}
+	return b
+}
+
+func micros(d time.Duration) uint64 { return uint64(d.Microseconds()) }
+
+func readMicros(d *chain.Decoder) time.Duration {
+	n := d.Uvarint()
+	d.Require(n <= micros(1<<62), "duration out of range")
+	return time.Duration(n) * time.Microsecond
+}
+
+func readTerm(d *chain.Decoder) chain.Term {
+	term := chain.Term(d.Uvarint())
+	d.Require(term <= chain.MaxTerm, "term out of range")
+	return term
 }
 
 // gossip is what we have told our peers.
@@ -101,14 +130,15 @@ type gossip struct {
 	told        stance
 	toldAt      time.Duration
 	news        bool // something outside the stance is worth telling at once
-	toldBacklog time.Duration
+	toldLoad    admission.Report
+	untoldVotes int
 	reviewedAt  time.Duration
 }
 
 func (c *Core) review() {
 	if c.now.Steady-c.gossip.reviewedAt >= reviewInterval || c.roster.changed {
 		c.reviewPeers()
-		c.fillGaps()
+		c.exchange.tellDistances(c.now.Steady)
 	}
 }
 
@@ -128,13 +158,18 @@ func (c *Core) tellPeers() {
 		return
 	}
 	c.gossip.told, c.gossip.toldAt, c.gossip.news = stance, c.now.Steady, false
-	c.gossip.toldBacklog = c.loads.own.Backlog
+	c.gossip.toldLoad = c.loads.own
 	body := slices.Clip((&status{
 		boot: c.Boot, sentAt: c.now.Steady, clock: c.clock.Report(c.now, c.timeFloor()), stance: stance, locked: c.locked().Seq,
-		mark: c.own.sent, reach: c.roster.reach, load: c.loads.own, votes: c.ownVotes(),
+		mark: c.own.announced(chain.SlotAt(c.chainTime())), reach: c.roster.reach, load: c.loads.own, votes: c.ownVotes(),
 	}).encode())
+	c.gossip.untoldVotes = 0
 	for v, peer := range c.roster.others() {
-		c.Host.Send(v, peer.echoAt(c.now.Steady).append(body))
+		echo := peer.echoAt(c.now.Steady)
+		if marks := c.head().Marks; marks != nil {
+			echo.received = c.pool.Received(v, marks[v])
+		}
+		c.Host.Send(v, Heartbeat, echo.append(body))
 	}
 }
 
@@ -150,5 +185,8 @@ func (c *Core) onStatus(from chain.Validator, s *status, arrived time.Duration) 
 		c.Log.Info("heard from a validator again", "peer", from, "after", silence.Round(time.Millisecond))
 		c.gossip.news = true // it cannot count on us before it has our echo
 	}
+	// Chain time is the same everywhere, so it tells how late our lane is in that one direction.
+	due := time.Unix(0, int64(s.clock.Chain-c.roster.peers[from].distance()/2))
+	c.loads.Hear(from, s.load, s.echo.received, due)
 	c.joinRound(s.term)
 }

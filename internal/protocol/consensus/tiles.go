@@ -58,7 +58,7 @@ func (x *tileExchange) ask(now time.Duration, r *roster) {
 	id, missing := x.replica.AncestryLog().Want()
 	for i := 0; missing && i < len(r.peers); i++ {
 		if x.asked = chain.Validator((int(x.asked) + 1) % len(r.peers)); r.peers[x.asked].live {
-			x.host.Send(x.asked, (&wantTiles{TileID: id}).encode())
+			x.host.Send(x.asked, Reliable, (&wantTiles{TileID: id}).encode())
 			x.askAt = now + answerPatience
 			return
 		}
@@ -77,7 +77,7 @@ func (x *tileExchange) serve(now time.Duration, to chain.Validator, asker *credi
 		}
 		answer.data = append(answer.data, tile...)
 	}
-	x.host.SendBulk(to, asker.charge(now, answer.encode()))
+	x.host.Send(to, Bulk, asker.charge(now, answer.encode()))
 }
 
 // take stores the wanted tiles of an answer, and reports whether there were any. A tile of another chain

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"kestrel/chain"
-	"kestrel/internal/protocol/lane"
+	"kestrel/internal/protocol/admission"
 )
 
 // freshFor is how long after a partial block was due it still counts as current. A lock does for lockFreshFor:
@@ -31,10 +31,10 @@ type View struct {
 	AcceptUntil time.Duration
 	// Hurry says that the core is waiting for signature checks, or is about to propose.
 	Hurry bool
-	// Awaited is the next partial block, if it waits for sub-blocks.
+	// Awaited is the next partial block, if it waits for sub-blocks. It may have no Marks.
 	Awaited *chain.Partial
-	// Workload is that of the validators that the chain depends on.
-	lane.Workload
+	// Load is as MeasureLoad last found it.
+	Load admission.Load
 	// Lapsed is a slot before which sub-blocks are of no more use.
 	Lapsed chain.Slot
 	Term   chain.Term
@@ -55,15 +55,18 @@ type Counts struct {
 	Fetched, Restored uint64
 	// Executed counts the payments of all partial blocks that have joined our chain.
 	Executed uint64
+	// Repairs counts the requests for a sub-block that had not arrived.
+	Repairs uint64
 }
 
 // View returns the core's present view.
 func (c *Core) View() View {
 	view := View{
 		Voting: c.caughtUp() && !c.forks.halted(), AcceptUntil: c.acceptUntil(), Hurry: len(c.inbox) > 0 || c.aboutToPropose(),
-		Awaited: c.nextParked(), Workload: c.loads.shared, Lapsed: c.lapsed(), Term: c.log.Term(), Peers: c.roster.alive - 1, Counts: c.counts,
+		Awaited: c.nextParked(), Load: c.loads.chain, Lapsed: c.lapsed(), Term: c.log.Term(), Peers: c.roster.alive - 1, Counts: c.counts,
 		Wait: c.waitingFor(), ChainOffset: time.Duration(c.clock.At(0).UnixNano()), ClockRunning: c.clock.Running(),
 	}
+	view.Counts.Repairs = c.exchange.repaired
 	for v, p := range c.roster.others() {
 		view.Live[v], view.Shunned[v] = p.live, c.shuns(v)
 	}
@@ -80,12 +83,8 @@ func (c *Core) View() View {
 func (c *Core) lockDate() time.Duration { return min(c.steadyAt(c.locked().Due()), c.lockedAt) }
 
 func (c *Core) nextParked() *chain.Partial {
-	for _, p := range c.inbox {
-		for _, partial := range p.partials {
-			if partial != nil && len(partial.Marks) == c.Network.Size() && !c.holds(partial.Seq, partial.Hash) {
-				return partial
-			}
-		}
+	for _, partial := range c.parkedPartials() {
+		return partial
 	}
 	return nil
 }

@@ -58,13 +58,14 @@ func (c *Core) vote(ballot chain.Ballot) {
 	// A new term's vote for what we know to be locked can wait for the next status.
 	locked := c.locked().Seq
 	c.onVote(c.Self, signedBallot{ballot, c.Key.Sign(ballot.Digest(c.Network.ID))})
+	c.gossip.untoldVotes++
 	c.gossip.news = c.gossip.news || ballot.Seq > locked || ballot.Term == c.head().Term
 }
 
-// ownVotes returns our latest vote, and those before it that could still lock something.
+// ownVotes returns our latest vote, and those before it that we have not sent yet or that could still lock something.
 func (c *Core) ownVotes() []signedBallot {
 	votes := c.tally[c.Self]
-	for len(votes) > 1 && votes[0].Seq < c.locked().Seq {
+	for len(votes) > 1 && votes[0].Seq <= c.locked().Seq && len(votes) > c.gossip.untoldVotes {
 		votes = votes[1:]
 	}
 	return votes

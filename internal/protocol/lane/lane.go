@@ -1,8 +1,7 @@
 // Package lane takes payments from a validator's door to the proposer's hands.
 //
-// A Gate decides whether there is room for a payment, a Lane accepts it into a
-// signed sub-block, and a Pool holds every lane's sub-blocks until they are in
-// the chain. The package has no sockets, files, clocks or goroutines.
+// A Lane accepts a payment into a signed sub-block, and a Pool holds every lane's
+// sub-blocks until they are in the chain. The package has no sockets, files, clocks or goroutines.
 package lane
 
 import (

@@ -97,6 +97,27 @@ func (p *Pool) Missing(owner chain.Validator, included, latest chain.Mark) (miss
 	return missing
 }
 
+// Received returns how far a lane has arrived, as the mark that it would have reached if the sub-blocks beyond
+// the included one had come in order. So one lost sub-block counts as one, and does not hide those after it.
+func (p *Pool) Received(owner chain.Validator, included chain.Mark) chain.Mark {
+	lane := &p.lanes[owner]
+	for _, sub := range lane.subs[lane.after(included):] {
+		if sub.Mark.Epoch != included.Epoch {
+			included = chain.Mark{Epoch: sub.Mark.Epoch}
+		}
+		included.Number++
+	}
+	return included
+}
+
+// Latest returns the highest mark that the pool holds for a lane.
+func (p *Pool) Latest(owner chain.Validator) chain.Mark {
+	if subs := p.lanes[owner].subs; len(subs) > 0 {
+		return subs[len(subs)-1].Mark
+	}
+	return chain.Mark{}
+}
+
 // Forget drops the sub-blocks whose last slot is before this one.
 func (p *Pool) Forget(slot chain.Slot) {
 	for i := range p.lanes {

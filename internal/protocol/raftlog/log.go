@@ -142,6 +142,30 @@ func (l *Log) Propose(data []byte) {
 	})
 }
 
+// Resend sends a follower the entries after the end of its log, or if we
+// do not have that, after the index that it has locked. Only a leader does.
+//
+// Raft repeats entries only on its heartbeat, which needs ticks. Here the follower asks instead.
+func (l *Log) Resend(to chain.Validator, last Place, locked uint64) {
+	before := locked
+	if l.Has(last) {
+		before = last.Index
+	}
+	if term, err := l.storage.Term(before); err == nil && l.Leading() && before < l.last.Index {
+		l.send(to, Message{Kind: KindAppend, Term: l.Term(), Place: Place{chain.Term(term), before}, Entries: l.after(before)})
+	}
+}
+
+// Campaigning reports whether we have asked for votes in the current term, and not yet won or lost.
+func (l *Log) Campaigning() bool { return l.status.RaftState == raft.StateCandidate }
+
+// RepeatCampaign asks a validator for its vote again.
+func (l *Log) RepeatCampaign(to chain.Validator) {
+	if l.Campaigning() {
+		l.send(to, Message{Kind: KindCanvass, Term: l.Term(), Place: l.last})
+	}
+}
+
 // Step hands Raft a peer's message. The caller has checked any entries in it.
 func (l *Log) Step(from chain.Validator, m Message) {
 	if m.Kind == KindAppendReply && m.Place.Index > l.last.Index {

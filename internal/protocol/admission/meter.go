@@ -1,13 +1,15 @@
-package lane
+package admission
 
 import (
 	"math"
 	"time"
+
+	"kestrel/chain"
 )
 
 const (
-	// idleRate is the speed that a Meter assumes for the payments that it has not seen.
-	idleRate = 2 * ceiling
+	// idleRate is the speed that a Meter assumes for the payments that it has not seen: all that partial blocks can hold.
+	idleRate = chain.MaxPartialPayments * float64(time.Second/chain.PartialInterval)
 	// A step beyond longestStep means that the process was paused, which says nothing of its speed.
 	longestStep = time.Second
 )

@@ -1,4 +1,4 @@
-package lane
+package admission
 
 import (
 	"math"
@@ -28,7 +28,7 @@ func TestAnIdleStageIsNotTakenForASlowOne(t *testing.T) {
 	for now := time.Duration(0); now < 5*time.Second; now += 100 * time.Millisecond {
 		meter.Add(now, 5*time.Millisecond, 1)
 	}
-	if meter.Rate() < ceiling/2 {
+	if meter.Rate() < idleRate/2/2 {
 		t.Errorf("it measures %.0f a second", meter.Rate())
 	}
 }

@@ -1,0 +1,75 @@
+package admission
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// TargetDelay is how late work may be. Below it nothing is refused, and under overload the delay settles there.
+	TargetDelay = 150 * time.Millisecond
+	// drainTime is the time in which a delay beyond the target is to be worked off.
+	drainTime = 350 * time.Millisecond
+	// newsTime is about how long it takes to hear of a delay at another validator.
+	newsTime = 150 * time.Millisecond
+	// growth is how fast an estimate rises while there is no delay at all, as a continuous rate a second.
+	growth = 1.5
+	// memory is how long an estimate is kept once the demand is below it.
+	memory = time.Second
+)
+
+// A capacityEstimate finds how many payments a second something can carry, as a sender on a network does.
+//
+// While work is later than the target, whatever holds it up is never idle, so the throughput is its capacity.
+// While work is early the capacity cannot be seen, so the estimate is raised until it is found again.
+// The zero value has found no limit.
+type capacityEstimate struct {
+	// capacity is 0 while there is no limit.
+	capacity float64
+	// usual is the recent throughput, from which a new estimate starts.
+	usual float64
+	// room is the last result of update, which stays in force until limitedUntil at least.
+	room         float64
+	limitedUntil time.Duration
+	// admitted is the average rate that was let in since the work that the delay tells of.
+	admitted float64
+}
+
+// update returns how many payments a second to admit, but never less than least, or +Inf if there is no limit.
+func (e *capacityEstimate) update(now, elapsed, delay time.Duration, throughput, demand, least float64) float64 {
+	admitted := demand
+	if e.capacity != 0 {
+		admitted = min(demand, e.room)
+	}
+	e.admitted = approach(e.admitted, admitted, elapsed, (delay+newsTime)/2)
+	e.usual = max(approach(e.usual, throughput, elapsed, memory), throughput)
+	late := delay > TargetDelay
+	switch {
+	case e.capacity == 0 && !late:
+		return math.Inf(1)
+	case e.capacity == 0:
+		// A hiccup looks like this too. So start a little above what was carried before it.
+		e.capacity = 1.25 * e.usual
+	case late:
+		e.capacity = approach(e.capacity, throughput, elapsed, throughputWindow)
+	default:
+		headroom := float64(TargetDelay-delay) / float64(TargetDelay)
+		e.capacity = max(e.capacity*math.Exp(growth*headroom*min(elapsed, smoothing).Seconds()), throughput)
+	}
+	e.capacity = max(e.capacity, least)
+	// News of the delay is old. What has been admitted since, beyond the capacity or short of it, is still to show.
+	// Without that correction the limit swings between shut and far too wide.
+	expected := delay.Seconds() + (delay+newsTime).Seconds()*(e.admitted/e.capacity-1)
+	e.room = max(e.capacity*(1+(TargetDelay.Seconds()-max(expected, 0))/drainTime.Seconds()), least)
+	if late || demand > e.room {
+		e.limitedUntil = now + memory
+	} else if now >= e.limitedUntil {
+		e.capacity = 0
+	}
+	return e.room
+}
+
+// approach moves an average towards a value, forgetting the past over the given time.
+func approach(average, value float64, elapsed, over time.Duration) float64 {
+	return value + (average-value)*math.Exp(-elapsed.Seconds()/over.Seconds())
+}

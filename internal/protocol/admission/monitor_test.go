@@ -1,0 +1,107 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"kestrel/chain"
+)
+
+var noon = time.Unix(1_800_000_000, 0)
+
+// monitorOf returns validator 0's monitor in a network of 40. Its lane has sent a sub-block every 100 ms, ten in all, up to noon.
+func monitorOf() *Monitor {
+	m := NewMonitor(40, 21)
+	for i := range uint64(10) {
+		m.Sent(&chain.SubBlock{Mark: mark(i + 1), LastSlot: 7}, noon.Add(time.Duration(int(i)-9)*100*ms))
+	}
+	return m
+}
+
+func mark(number uint64) chain.Mark { return chain.Mark{Epoch: 3, Number: number} }
+
+// measure has the first so many peers report one thing, and the rest of the live ones that all is well.
+func measure(m *Monitor, live, odd int, report Report, received uint64) (Report, Load) {
+	var peers []chain.Validator
+	for v := range chain.Validator(live - 1) {
+		if peers = append(peers, v+1); int(v) < odd {
+			m.Hear(v+1, report, mark(received), noon)
+		} else {
+			m.Hear(v+1, Report{Sending: true, Throughput: 5000}, mark(10), noon)
+		}
+	}
+	return m.Measure(time.Second, 7, Local{Speed: 1e6}, peers)
+}
+
+func TestTheChainWaitsForThreeQuartersOfTheLive(t *testing.T) {
+	busy, returning := Report{Backlog: time.Second}, Report{Backlog: time.Second, Recovering: true}
+	for name, test := range map[string]struct {
+		live, odd int
+		report    Report
+		want      time.Duration
+	}{
+		"a quarter lags":                       {40, 10, busy, 0},
+		"more than a quarter lags":             {40, 11, busy, time.Second},
+		"nineteen are catching up":             {40, 19, returning, 0},
+		"the majority needs one of those":      {40, 20, returning, time.Second},
+		"a bare majority needs every member":   {21, 1, busy, time.Second},
+		"without a majority, load is no cause": {20, 19, busy, 0},
+	} {
+		if _, load := measure(monitorOf(), test.live, test.odd, test.report, 10); load.Delay != test.want {
+			t.Errorf("%s: the delay is %v", name, load.Delay)
+		}
+	}
+}
+
+func TestOurLaneIsAsLateAsItsOldestSubBlockThatIsNotAcknowledged(t *testing.T) {
+	for odd, want := range map[int]time.Duration{10: 0, 11: 300 * ms} {
+		own, load := measure(monitorOf(), 40, odd, Report{Sending: true}, 6)
+		if own.LaneDelay != want || load.LaneDelay != want || load.Delay != 0 {
+			t.Errorf("with %d peers behind: %+v and %+v", odd, own, load)
+		}
+	}
+}
+
+func TestWhenMostLanesAreLateItIsTheChainsDelayAndNotOurs(t *testing.T) {
+	if _, load := measure(monitorOf(), 40, 30, Report{Sending: true, LaneDelay: 250 * ms}, 6); load.Delay != 250*ms || load.LaneDelay != 50*ms {
+		t.Errorf("got %+v", load)
+	}
+}
+
+func TestOneLateLaneSaysNothingAboutTheChain(t *testing.T) {
+	m := NewMonitor(3, 2)
+	m.Hear(1, Report{Sending: true, LaneDelay: time.Hour}, chain.Mark{}, noon)
+	if _, load := m.Measure(time.Second, 7, Local{}, []chain.Validator{1, 2}); load.Delay != 0 {
+		t.Errorf("got %+v", load)
+	}
+}
+
+func TestASubBlockThatHasLapsedIsNotWaitedFor(t *testing.T) {
+	m := monitorOf()
+	m.Measure(0, 8, Local{}, nil)
+	if own, _ := measure(m, 40, 39, Report{}, 0); own.Sending || own.LaneDelay != 0 {
+		t.Errorf("got %+v", own)
+	}
+}
+
+func TestThroughputIsSteadyAlthoughSubBlocksComeInBursts(t *testing.T) {
+	m := NewMonitor(1, 1)
+	for now := time.Duration(0); now < time.Second; now += 20 * ms {
+		if now%chain.PartialInterval == 0 {
+			m.Pooled(1000)
+		}
+		if _, load := m.Measure(now, 0, Local{Speed: 1e6}, nil); now > throughputWindow && load.Throughput != 10_000 {
+			t.Errorf("at %v it is %v", now, load.Throughput)
+		}
+	}
+	if _, load := m.Measure(time.Second, 0, Local{Speed: 3000}, nil); load.Throughput != 3000 {
+		t.Errorf("with a slow loop it is %v", load.Throughput)
+	}
+}
+
+func TestAReportSurvivesItsEncoding(t *testing.T) {
+	report := Report{Backlog: 3 * ms, Throughput: 25_000, Sending: true, LaneDelay: time.Second, Demand: 700}
+	if got, err := chain.Decode[Report](report.Append(nil)); err != nil || *got != report {
+		t.Errorf("got %+v and %v", got, err)
+	}
+}

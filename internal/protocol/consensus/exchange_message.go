@@ -1,0 +1,105 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/spread"
+)
+
+func encodeSubBlock(sub *chain.SubBlock) []byte {
+	return sub.Append(append(make([]byte, 0, chain.MinSubBlockSize+len(sub.Payments)*176), kindSubBlock))
+}
+
+func decodeSubBlock(network *chain.Network, data []byte) (*chain.SubBlock, error) {
+	sub, err := chain.Decode[chain.SubBlock](data)
+	if err == nil && (sub.Chain != network.ID || !network.Has(sub.Lane)) {
+		return nil, errors.New("a sub-block of another chain")
+	}
+	return sub, err
+}
+
+// encodeRelayed wraps an encoded sub-block with the validators that its addressee is to pass it to.
+func encodeRelayed(onward []chain.Validator, message []byte) []byte {
+	b := append(make([]byte, 0, 2+len(onward)+len(message)), kindRelayed, byte(len(onward)))
+	for _, v := range onward {
+		b = append(b, byte(v))
+	}
+	return append(b, message...)
+}
+
+// Relay passes on a sub-block whose owner has asked for that, and returns the message to hand to Decode.
+// Any other message is returned as it is. It is safe to call from any goroutine, so that a busy core delays nobody else.
+//
+// It checks only the owner's signature. Whatever else is wrong with the sub-block is then provably the owner's fault.
+func Relay(network *chain.Network, self, from chain.Validator, data []byte, host Host) ([]byte, error) {
+	d := chain.NewDecoder(data)
+	if d.Uint8() != kindRelayed {
+		return data, nil
+	}
+	onward, message := d.Take(int(d.Uint8())), d.Rest()
+	d.Require(len(onward) < spread.MaxGroup && len(message) > 0 && message[0] == kindSubBlock, "nothing that can be relayed")
+	d.Require(!slices.ContainsFunc(onward, func(v byte) bool { return !network.Has(chain.Validator(v)) || chain.Validator(v) == self }), "no such addressee")
+	if err := d.Finish(); err != nil {
+		return nil, err
+	}
+	sub, err := decodeSubBlock(network, message[1:])
+	if err != nil {
+		return nil, err
+	}
+	if sub.Lane != from || !network.Validators[from].Verify(sub.ID, sub.Signature) {
+		return nil, fmt.Errorf("%w on a sub-block to be relayed", chain.ErrSignature)
+	}
+	for _, v := range onward {
+		host.Send(chain.Validator(v), Push, message)
+	}
+	return message, nil
+}
+
+// Culprit returns whom to blame for a sub-block with a bad signature in it: the owner if
+// that has signed it, since a relay does not check the payers. Otherwise it is the sender.
+func Culprit(network *chain.Network, from chain.Validator, sub *chain.SubBlock) chain.Validator {
+	if network.Validators[sub.Lane].Verify(sub.ID, sub.Signature) {
+		return sub.Lane
+	}
+	return from
+}
+
+// wantBodies asks for sub-blocks.
+type wantBodies struct {
+	unchecked
+	refs []chain.Ref
+}
+
+// encode writes the ids only if there are any, which is rare.
+func (m *wantBodies) encode() []byte {
+	hasIDs := slices.ContainsFunc(m.refs, func(ref chain.Ref) bool { return ref.ID != chain.Hash{} })
+	b := chain.AppendBool(spread.AppendNames([]byte{kindWantBodies}, m.refs), hasIDs)
+	for i := 0; hasIDs && i < len(m.refs); i++ {
+		b = append(b, m.refs[i].ID[:]...)
+	}
+	return b
+}
+
+func (m *wantBodies) Read(d *chain.Decoder) {
+	if m.refs = spread.ReadNames(d); d.Bool() {
+		for i := range m.refs {
+			d.Fill(m.refs[i].ID[:])
+		}
+	}
+}
+
+// distances are the sender's round trips to all validators.
+type distances struct {
+	unchecked
+	spread.Distances
+}
+
+func (m *distances) encode() []byte { return append([]byte{kindDistances}, m.Distances...) }
+
+func (m *distances) Read(d *chain.Decoder) {
+	m.Distances = d.Rest()
+	d.Require(len(m.Distances) <= chain.MaxValidators, "too many distances")
+}

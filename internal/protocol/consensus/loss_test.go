@@ -1,0 +1,137 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/protocol/raftlog"
+)
+
+// loseFirst loses the first copy of each matching message to each validator.
+func (c *cluster) loseFirst(matches func(packet) bool) {
+	type copyTo struct {
+		to   chain.Validator
+		data string
+	}
+	seen := map[copyTo]bool{}
+	c.lose = func(p packet) bool {
+		key := copyTo{p.to, string(p.data)}
+		first := matches(p) && !seen[key]
+		seen[key] = true
+		return first
+	}
+}
+
+func TestNoProgressDependsOnOneDelivery(t *testing.T) {
+	for name, matches := range map[string]func(packet) bool{
+		"appends":        func(p packet) bool { return p.isRaft(raftlog.KindAppend) },
+		"vote requests":  func(p packet) bool { return p.isRaft(raftlog.KindCanvass) },
+		"their answers":  func(p packet) bool { return p.isRaft(raftlog.KindCanvassReply) },
+		"sub-blocks":     func(p packet) bool { return p.data[0] == kindSubBlock },
+		"asking for one": func(p packet) bool { return p.data[0] == kindSubBlock || p.data[0] == kindWantBodies },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 5)
+			c.run(time.Second)
+			before, block := c.total(failovers), c.nodes[0].finalBlock()
+			c.loseFirst(matches)
+			for _, n := range c.nodes {
+				id, acceptance := c.pay(n)
+				c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
+			}
+			c.expect(c.total(failovers) == before && c.nodes[0].finalBlock() > block, "it took a failover")
+		})
+	}
+}
+
+// busyLane returns a validator whose lane is so busy that it sends through relays.
+func busyLane(c *cluster) *node {
+	c.run(2 * distanceInterval)
+	owner := c.nodes[(int(c.proposerAfter(1).Self)+len(c.nodes)-1)%len(c.nodes)]
+	owner.loads.own.Demand = 10_000
+	return owner
+}
+
+func TestABusyLaneReachesEveryoneThroughRelays(t *testing.T) {
+	c := newCluster(t, 16)
+	owner, copies := busyLane(c), 0
+	c.lose = func(p packet) bool {
+		if p.from == owner.Self && (p.data[0] == kindSubBlock || p.data[0] == kindRelayed) {
+			copies++
+		}
+		return false
+	}
+	id, acceptance := c.pay(owner)
+	c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
+	repairs := uint64(0)
+	for _, n := range c.nodes {
+		repairs += n.View().Counts.Repairs
+	}
+	c.expect(copies <= 5 && repairs == 0, "the owner sent %d copies, and %d more were asked for", copies, repairs)
+}
+
+func TestRelaysThatPassNothingOnCostOnlyTime(t *testing.T) {
+	c := newCluster(t, 16)
+	owner, before := busyLane(c), c.total(failovers)
+	c.lose = func(p packet) bool { return p.data[0] == kindRelayed }
+	id, acceptance := c.pay(owner)
+	c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
+	c.expect(c.total(failovers) == before, "it took a failover")
+}
+
+func TestARelayIsNotBlamedForItsOwnersLies(t *testing.T) {
+	for name, forge := range map[string]func(*liar) *chain.SubBlock{
+		"a forged payment": func(l *liar) *chain.SubBlock {
+			return l.subBlock(func(s *chain.SubBlock) { s.Payments[0].Signature[0]++ })
+		},
+		"a false signature of its own": func(l *liar) *chain.SubBlock {
+			sub := l.subBlock(nil)
+			sub.Signature[0]++
+			return sub
+		},
+		"another lane's, edited": func(l *liar) *chain.SubBlock {
+			return l.tamper(func(s *chain.SubBlock) { s.Payments = s.Payments[:1] })
+		},
+	} {
+		c := newCluster(t, 4)
+		l := c.corruptFollower()
+		relay, target := l.honest[1], l.honest[2]
+		l.tell([]*node{relay}, encodeRelayed([]chain.Validator{target.Self}, encodeSubBlock(forge(l))))
+		c.run(5 * tick)
+		c.expect(relay.shuns(l.Self) && !target.shuns(relay.Self), "%s: the wrong one is shunned", name)
+	}
+}
+
+func TestAnOwnerWhoSignsTwoSubBlocksWithOneMarkStopsNobody(t *testing.T) {
+	c := newCluster(t, 5)
+	l, before := c.corruptFollower(), c.total(failovers)
+	proposer := c.nodes[l.head().Proposer()]
+	first := l.subBlock(func(s *chain.SubBlock) { s.Mark.Epoch = 1 << 20 })
+	second := l.subBlock(func(s *chain.SubBlock) { s.Mark = first.Mark })
+	l.tell([]*node{proposer}, encodeSubBlock(first))
+	l.tell(c.others(proposer), encodeSubBlock(second))
+
+	c.expectVerdict(c.nodes, first.Payments[0].ID, api.Acceptance{LastSlot: first.LastSlot}, api.StateFinal)
+	c.expect(c.total(failovers) == before && c.total(rejections) == 0, "the proposer was blamed")
+	c.expect(len(c.others(proposer)[0].Evidence()) == 1, "no evidence was kept")
+}
+
+func TestAValidatorThatIsFarBehindIsSentNoSubBlocks(t *testing.T) {
+	c := newCluster(t, 5)
+	behind, owner, pushed := c.nodes[0], c.nodes[1], 0
+	c.lose = func(p packet) bool { return p.to == behind.Self && p.data[0] != kindStatus }
+	c.run(3 * time.Second)
+	c.lose = func(p packet) bool {
+		if p.to == behind.Self && p.data[0] == kindSubBlock {
+			pushed++
+		}
+		return p.to == behind.Self && p.data[0] != kindStatus
+	}
+	c.pay(owner)
+	c.run(time.Second)
+	c.expect(pushed == 0, "its link, which may be what holds it back, was sent %d", pushed)
+	c.lose = nil
+	c.expectProgress()
+}

@@ -1,0 +1,67 @@
+package consensus
+
+import (
+	"time"
+
+	"kestrel/internal/protocol/raftlog"
+)
+
+const (
+	// voteRepeat is how often a candidate asks again for the votes that it lacks.
+	voteRepeat = 50 * time.Millisecond
+	// appendLag is how long an entry may arrive here after we have heard that a peer has it.
+	appendLag = 15 * time.Millisecond
+)
+
+// repeats makes sure that no progress depends on a single delivery of a vote request or an append.
+// Raft would repeat them when it is ticked, but it never is, because its timeouts are not ours.
+type repeats struct {
+	// voteAt is when to ask for votes again.
+	voteAt time.Duration
+	// entriesAt is when to ask for the entries that we lack, or 0 if we lack none.
+	entriesAt time.Duration
+}
+
+// repeatRequests asks again for whatever is overdue.
+func (c *Core) repeatRequests() {
+	now, term := c.now.Steady, c.log.Term()
+	if c.log.Campaigning() && c.disk.durable.term == term && now >= c.repeats.voteAt {
+		c.repeats.voteAt = now + voteRepeat
+		for v, p := range c.roster.living() {
+			if p.term <= term {
+				c.log.RepeatCampaign(v)
+			}
+		}
+	}
+	leaderTerm := max(term, c.turn.newest.Term)
+	leader := leaderTerm.Proposer()
+	switch {
+	case leader == c.Self || !c.Network.Has(leader) || !c.mayJoin(leaderTerm.Round()) || !c.lacksEntries():
+		c.repeats.entriesAt = 0
+	case c.repeats.entriesAt == 0:
+		c.repeats.entriesAt = now + appendLag + c.roster.queue
+	case now >= c.repeats.entriesAt:
+		c.repeats.entriesAt = now + c.roster.peers[leader].distance() + voteRepeat + c.roster.queue
+		c.Host.Send(leader, Urgent, (&wantEntries{last: c.log.Last(), locked: c.locked().Index}).encode())
+	}
+}
+
+// lacksEntries reports whether others have entries that are neither in our log nor waiting to join it.
+// If we are far behind, history must bring us closer first.
+func (c *Core) lacksEntries() bool {
+	reach := c.log.Last()
+	for i := range c.inbox {
+		if p := &c.inbox[i]; p.Kind == raftlog.KindAppend && (c.log.Has(p.Place) || p.Place.Index > c.log.Last().Index && p.Place.Index <= reach.Index) {
+			if p.Last().Compare(reach) > 0 {
+				reach = p.Last()
+			}
+		}
+	}
+	ahead := func(p raftlog.Place) bool { return p.Compare(reach) > 0 && p.Index <= reach.Index+maxUnlocked }
+	for _, p := range c.roster.living() {
+		if ahead(p.last) {
+			return true
+		}
+	}
+	return ahead(c.turn.newest)
+}

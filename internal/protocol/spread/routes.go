@@ -1,0 +1,206 @@
+// Package spread decides how sub-blocks get from their lane's owner to every other validator.
+//
+// A Router chooses whom the owner sends each one to, and who passes it on. A Repairer chooses
+// whom to ask for one that did not arrive. Both go by measured round trips, so they need no list of regions.
+// The package is pure: it returns decisions, and its caller sends the messages. docs/network.md explains it.
+package spread
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/chain"
+)
+
+const (
+	// MaxGroup is the most validators that share one copy of a sub-block from its owner.
+	MaxGroup = 8
+	// distanceUnit is the step in which round trips are told to others, a byte for each.
+	distanceUnit = 2 * time.Millisecond
+	unknown      = 255
+	// detourSlack is how much longer than the best a way through a relay may be, and still take its turn.
+	detourSlack = int(10 * time.Millisecond / distanceUnit)
+	// regroupInterval is the least time between two calculations of the groups.
+	regroupInterval = time.Second
+)
+
+// Distances are one validator's round trips to all validators, in the form in which it tells the others.
+type Distances []uint8
+
+// NewDistances encodes round trips. A negative one is unknown.
+func NewDistances(roundTrips []time.Duration) Distances {
+	distances := make(Distances, len(roundTrips))
+	for i, roundTrip := range roundTrips {
+		if distances[i] = uint8(min(roundTrip/distanceUnit, unknown-1)); roundTrip < 0 {
+			distances[i] = unknown
+		}
+	}
+	return distances
+}
+
+// A Role says what a validator can do for the next sub-block.
+type Role uint8
+
+// The roles, from least to most able.
+const (
+	// Absent is a validator that is silent or far behind. It is sent nothing, and fetches history when it is back.
+	Absent Role = iota
+	// Listener is one that needs the sub-block, but may be too slow to pass it on.
+	Listener
+	// Relay is one that needs it, and can pass it on.
+	Relay
+	// Proposer is one that is about to put it into a block, and so gets it straight from the owner.
+	Proposer
+)
+
+// A Route is one copy of a sub-block that its owner sends.
+type Route struct {
+	To chain.Validator
+	// Onward are those that the addressee is to pass it to.
+	Onward []chain.Validator
+}
+
+// A Router sorts the other validators into groups of neighbours. The owner sends a sub-block to one member of each
+// group, who passes it to the rest. The members take turns, so no one connection carries a whole lane.
+//
+// Each owner makes its own groups, and names the members in the message. So validators need not agree on them.
+type Router struct {
+	self      chain.Validator
+	distances []Distances // by validator; nil until it has told us
+	changed   bool
+
+	// merges lists the pairs of groups to join, nearest first. Each group is named by its lowest member.
+	merges    [][2]int
+	mergedAt  time.Duration
+	groups    [][]chain.Validator
+	groupsFor int // the number of copies that groups was made for
+	turn      int
+}
+
+// NewRouter returns a router that sends to everyone directly, until it has learnt some distances.
+func NewRouter(self chain.Validator, validators int) *Router {
+	return &Router{self: self, distances: make([]Distances, validators), mergedAt: -regroupInterval}
+}
+
+// Learn takes a validator's distances, or our own.
+func (r *Router) Learn(from chain.Validator, distances Distances) {
+	if len(distances) == len(r.distances) && !slices.Equal(distances, r.distances[from]) {
+		r.distances[from], r.changed = distances, true
+	}
+}
+
+// between returns the longer of what the two have said, so that nobody can claim to be near everyone.
+func (r *Router) between(a, b int) int {
+	if a == b {
+		return 0
+	}
+	if r.distances[a] == nil || r.distances[b] == nil {
+		return unknown
+	}
+	return int(max(r.distances[a][b], r.distances[b][a]))
+}
+
+// Copies returns how many copies of each sub-block a lane should send, given its demand and the other lanes' in payments a second.
+// Sending to everyone is quickest, and costs an average lane no more than it receives. A busier lane sends fewer.
+func Copies(validators int, own, others float64) int {
+	const quiet = 100 // so few payments a second cost little, however many copies are sent
+	peers := validators - 1
+	affordable := float64(peers) * max((own+others)/float64(validators), quiet) / max(own, 1)
+	// Somewhat more groups than the fewest possible, so that none has to join distant validators.
+	return min(max(int(affordable), (peers+4)/5), peers)
+}
+
+// Routes returns where to send the next sub-block, in about so many copies apart from the proposers'.
+func (r *Router) Routes(now time.Duration, roles []Role, copies int) (routes []Route) {
+	if r.changed && now-r.mergedAt >= regroupInterval {
+		r.merges, r.mergedAt, r.changed, r.groups = r.findMerges(), now, false, nil
+	}
+	if r.groups == nil || r.groupsFor != copies {
+		r.groups, r.groupsFor = r.groupInto(copies), copies
+	}
+	for v, role := range roles {
+		if role == Proposer {
+			routes = append(routes, Route{To: chain.Validator(v)})
+		}
+	}
+	r.turn++
+	for _, group := range r.groups {
+		members := slices.DeleteFunc(slices.Clone(group), func(v chain.Validator) bool { return roles[v] == Absent || roles[v] == Proposer })
+		if len(members) > 0 {
+			relay := r.chooseRelay(members, roles)
+			routes = append(routes, Route{relay, slices.DeleteFunc(members, func(v chain.Validator) bool { return v == relay })})
+		}
+	}
+	return routes
+}
+
+// chooseRelay returns the member whose turn it is, among the able ones that lie on the way to the others.
+func (r *Router) chooseRelay(members []chain.Validator, roles []Role) chain.Validator {
+	var detours [MaxGroup]int
+	best := 1 << 30
+	for i, relay := range members {
+		for _, member := range members {
+			way := r.between(int(r.self), int(relay)) + r.between(int(relay), int(member))
+			detours[i] = max(detours[i], way-r.between(int(r.self), int(member)))
+		}
+		if roles[relay] != Relay {
+			detours[i] += 4 * unknown
+		}
+		best = min(best, detours[i])
+	}
+	candidates := make([]chain.Validator, 0, MaxGroup)
+	for i, relay := range members {
+		if detours[i] <= best+detourSlack {
+			candidates = append(candidates, relay)
+		}
+	}
+	return candidates[(r.turn+int(r.self))%len(candidates)]
+}
+
+// findMerges clusters the other validators by complete linkage: it keeps joining
+// the two groups whose farthest members are nearest, as long as the result is small enough.
+func (r *Router) findMerges() (merges [][2]int) {
+	n := len(r.distances)
+	size, width := make([]int, n), make([][]int, n)
+	for a := range n {
+		size[a], width[a] = 1, make([]int, n)
+		for b := range n {
+			width[a][b] = r.between(a, b)
+		}
+	}
+	size[r.self] = 0
+	for {
+		// Of equally near pairs the smallest goes first, which keeps the groups even.
+		var nearest [2]int
+		least := unknown * 2 * MaxGroup
+		for a := range n {
+			for b := a + 1; b < n && size[a] > 0; b++ {
+				if cost := width[a][b]*2*MaxGroup + size[a] + size[b]; size[b] > 0 && size[a]+size[b] <= MaxGroup && cost < least {
+					nearest, least = [2]int{a, b}, cost
+				}
+			}
+		}
+		if nearest == [2]int{} {
+			return merges
+		}
+		a, b := nearest[0], nearest[1]
+		merges, size[a], size[b] = append(merges, nearest), size[a]+size[b], 0
+		for other := range n {
+			width[a][other] = max(width[a][other], width[b][other])
+			width[other][a] = width[a][other]
+		}
+	}
+}
+
+func (r *Router) groupInto(count int) [][]chain.Validator {
+	groups := make([][]chain.Validator, len(r.distances))
+	for v := range groups {
+		if v != int(r.self) {
+			groups[v] = []chain.Validator{chain.Validator(v)}
+		}
+	}
+	for _, merge := range r.merges[:min(max(len(groups)-1-count, 0), len(r.merges))] {
+		groups[merge[0]], groups[merge[1]] = append(groups[merge[0]], groups[merge[1]]...), nil
+	}
+	return slices.DeleteFunc(groups, func(group []chain.Validator) bool { return group == nil })
+}

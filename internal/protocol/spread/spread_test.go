@@ -1,0 +1,167 @@
+package spread
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"kestrel/chain"
+)
+
+const ms = time.Millisecond
+
+// routerAt returns validator 0's router, for validators at these places on a line. A place is in milliseconds of round trip.
+func routerAt(places []int) *Router {
+	r := NewRouter(0, len(places))
+	for from := range places {
+		roundTrips := make([]time.Duration, len(places))
+		for to := range places {
+			roundTrips[to] = time.Duration(2+max(places[from]-places[to], places[to]-places[from])) * ms
+		}
+		r.Learn(chain.Validator(from), NewDistances(roundTrips))
+	}
+	return r
+}
+
+// unevenRegions has 40 validators in regions of 13, 11, 9, 4, 2 and 1, in no order.
+func unevenRegions() (places []int) {
+	for place, count := range []int{13, 11, 9, 4, 2, 1} {
+		places = append(places, slices.Repeat([]int{30 * place}, count)...)
+	}
+	rand.New(rand.NewPCG(1, 1)).Shuffle(len(places), func(i, j int) { places[i], places[j] = places[j], places[i] })
+	return places
+}
+
+func allRelays(n int) []Role { return append([]Role{Absent}, slices.Repeat([]Role{Relay}, n-1)...) }
+
+func TestEveryValidatorThatIsThereGetsExactlyOneCopy(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		places := rapid.SliceOfN(rapid.IntRange(0, 600), 1, 50).Draw(t, "places")
+		roles := rapid.SliceOfN(rapid.SampledFrom([]Role{Absent, Listener, Relay, Relay, Proposer}), len(places), len(places)).Draw(t, "roles")
+		roles[0] = Absent
+		got := make([]int, len(places))
+		for _, route := range routerAt(places).Routes(0, roles, rapid.IntRange(0, 50).Draw(t, "copies")) {
+			if got[route.To]++; len(route.Onward) >= MaxGroup {
+				t.Fatalf("%v is too large a group", route)
+			}
+			for _, v := range route.Onward {
+				if got[v]++; roles[v] == Proposer || roles[v] == Relay && roles[route.To] != Relay {
+					t.Fatalf("%v, with the roles %v", route, roles)
+				}
+			}
+		}
+		for v, role := range roles {
+			if want := min(int(role), 1); got[v] != want {
+				t.Fatalf("validator %d gets %d copies", v, got[v])
+			}
+		}
+	})
+}
+
+func TestABusyLaneSendsFewCopiesAndTheRelaysTakeTurns(t *testing.T) {
+	places := unevenRegions()
+	r, sent := routerAt(places), map[chain.Validator]int{}
+	for range 100 {
+		routes := r.Routes(0, allRelays(40), Copies(40, 3000, 22_000))
+		for _, route := range routes {
+			sent[route.To]++
+			for _, v := range route.Onward {
+				if detour := places[v] - places[route.To]; detour > 30 || detour < -30 {
+					t.Fatalf("validator %d relays to the distant %d", route.To, v)
+				}
+			}
+		}
+		if len(routes) > 10 {
+			t.Fatalf("it sends %d copies", len(routes))
+		}
+	}
+	for v, count := range sent {
+		if places[v] <= 60 && count > 34 {
+			t.Errorf("the connection to validator %d carries %d of 100 sub-blocks", v, count)
+		}
+	}
+}
+
+func TestAnAverageOrQuietLaneSendsToEveryone(t *testing.T) {
+	for _, demands := range [][2]float64{{625, 24_375}, {50, 0}, {0, 0}} {
+		if copies := Copies(40, demands[0], demands[1]); copies != 39 {
+			t.Errorf("with demands of %v it sends %d copies", demands, copies)
+		}
+	}
+}
+
+func TestWithoutDistancesNobodyRelays(t *testing.T) {
+	if routes := NewRouter(0, 40).Routes(0, allRelays(40), 8); len(routes) != 39 {
+		t.Errorf("there are %d routes", len(routes))
+	}
+}
+
+func TestNamesSurviveTheirEncodingAndAreShort(t *testing.T) {
+	var refs []chain.Ref
+	for i := range uint64(100) {
+		refs = append(refs, chain.Ref{Lane: chain.Validator(i % 40), Mark: chain.Mark{Epoch: 60_000_000, Number: 500_000_000 + i/40}})
+	}
+	refs = append(refs, chain.Ref{Lane: 127, Mark: chain.Mark{Number: 1}}, chain.Ref{Lane: 3, Mark: chain.Mark{Epoch: 1<<64 - 1, Number: 1<<64 - 1}})
+	data := AppendNames(nil, refs)
+	d := chain.NewDecoder(data)
+	if got := ReadNames(d); d.Finish() != nil || !slices.Equal(got, refs) || len(data) > 500 {
+		t.Errorf("%d bytes give %v", len(data), got)
+	}
+}
+
+var sources = []Source{{9, 80 * ms}, {1, 2 * ms}, {5, 40 * ms}, {6, 41 * ms}}
+
+func need(number uint64, urgent bool) Need {
+	return Need{Ref: chain.Ref{Lane: 9, Mark: chain.Mark{Number: number}}, Holder: 9, Urgent: urgent}
+}
+
+// tries returns whom a repairer asks for a sub-block that never comes, and when.
+func tries(n Need, queue, within time.Duration) (asked []chain.Validator, at []time.Duration) {
+	var r Repairer
+	for now := time.Duration(0); now < within; {
+		requests, wake := r.Step(now, []Need{n, n}, slices.Clone(sources), queue)
+		for _, request := range requests {
+			for range request.Refs {
+				asked, at = append(asked, request.To), append(at, now)
+			}
+		}
+		now = wake
+	}
+	return asked, at
+}
+
+func TestANeighbourIsAskedFirstAndThenTheHolder(t *testing.T) {
+	asked, at := tries(need(1, true), 0, 2*time.Second)
+	if asked[0] != 1 || at[0] != 0 || asked[1] != 9 || at[1] != 2*ms+answerTime {
+		t.Errorf("it asks %v at %v", asked, at)
+	}
+	if len(asked) > 15 || !slices.Contains(asked, 5) || !slices.Contains(asked, 6) {
+		t.Errorf("in two seconds it asks %v", asked)
+	}
+}
+
+func TestWhatMayOnlyBeLateIsNotAskedForAtOnce(t *testing.T) {
+	if _, at := tries(need(1, false), 0, time.Second); at[0] != reorderWait {
+		t.Errorf("a gap is asked for at %v", at)
+	}
+	if _, at := tries(need(1, true), 100*ms, time.Second); at[0] != 100*ms || at[1] < 200*ms {
+		t.Errorf("behind a queue, it asks at %v", at)
+	}
+}
+
+func TestRepairsFollowThePaceOfTheirAnswers(t *testing.T) {
+	var r Repairer
+	var needs []Need
+	for number := range uint64(1000) {
+		needs = append(needs, need(number, true))
+	}
+	for answered, want := range []int{maxUnanswered, 1, 1} {
+		requests, _ := r.Step(time.Duration(answered)*ms, needs[answered:], slices.Clone(sources), 0)
+		if len(requests) != 1 || len(requests[0].Refs) != want {
+			t.Fatalf("after %d answers it asks %v", answered, requests)
+		}
+	}
+}
