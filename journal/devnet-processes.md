@@ -7,6 +7,7 @@ killed node is down, any of thousands of redials could be given its port, and th
 come from below 32768. That leaves two devnets that choose the same port. Lock files would need a shared folder
 and would outlive a crash. A devnet instead binds the *UDP* port of the same number for as long as it runs: every
 other devnet sees that, the node's TCP listener does not mind it, and the system releases it however the devnet ends.
+Since validators began to use UDP themselves, the claim is the UDP port whose number is higher by 32,768.
 
 **No process left behind.** A handler cannot run after SIGKILL, and a node that watches a pipe cannot act while
 it is paused. Linux's parent-death signal covers both. It fires when the *thread* that started the child ends, so

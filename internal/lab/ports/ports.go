@@ -1,4 +1,4 @@
-// Package ports hands out TCP ports on loopback that stay their holder's while nothing
+// Package ports hands out ports, for both TCP and UDP, on loopback that stay their holder's while nothing
 // listens on them, so that a stopped node can come back, and no stranger answers for it.
 package ports
 
@@ -15,9 +15,9 @@ const (
 	limit  = 32768
 )
 
-// Claims holds ports until Release. A claim is a UDP socket with the same number:
-// other processes see it even while the node is down, and the system releases it
-// however this process ends.
+// Claims holds ports until Release. A claim is a UDP socket whose number is higher by limit,
+// which leaves the port itself to the node. Other processes see the claim even while the
+// node is down, and the system releases it however this process ends.
 type Claims struct {
 	next int
 	held []net.PacketConn
@@ -52,7 +52,7 @@ func (c *Claims) Listen() (listener net.Listener, err error) {
 		if c.next >= limit {
 			c.next = lowest
 		}
-		listener, err = c.try(fmt.Sprintf("127.0.0.1:%d", c.next))
+		listener, err = c.try(c.next)
 		c.next++
 		if err == nil {
 			return listener, nil
@@ -61,12 +61,12 @@ func (c *Claims) Listen() (listener net.Listener, err error) {
 	return nil, fmt.Errorf("no port is free: %w", err)
 }
 
-func (c *Claims) try(address string) (net.Listener, error) {
-	claim, err := net.ListenPacket("udp", address)
+func (c *Claims) try(port int) (net.Listener, error) {
+	claim, err := net.ListenPacket("udp", loopback(port+limit))
 	if err != nil {
 		return nil, err
 	}
-	listener, err := net.Listen("tcp", address)
+	listener, err := listenIfUDPIsFree(loopback(port))
 	if err != nil {
 		_ = claim.Close()
 		return nil, err
@@ -74,6 +74,17 @@ func (c *Claims) try(address string) (net.Listener, error) {
 	c.held = append(c.held, claim)
 	return listener, nil
 }
+
+func listenIfUDPIsFree(address string) (net.Listener, error) {
+	trial, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return nil, err
+	}
+	_ = trial.Close()
+	return net.Listen("tcp", address)
+}
+
+func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
 
 // Release gives up every claim.
 func (c *Claims) Release() {

@@ -28,5 +28,10 @@ func TestTwoNetworksNeverClaimOnePort(t *testing.T) {
 			t.Fatalf("a node cannot use its own port: %v", err)
 		}
 		listener.Close()
+		socket, err := net.ListenPacket("udp", address)
+		if err != nil {
+			t.Fatalf("a node cannot use its own port for UDP: %v", err)
+		}
+		socket.Close()
 	}
 }
