@@ -1,7 +1,7 @@
 // Package link carries whole messages over a byte stream between two nodes.
 //
-// It owns the framing, a bounded sending queue whose writes are coalesced, and
-// noticing that a silent link is dead. It touches only the stream that it is given.
+// It owns the framing, a bounded sending queue with two priorities whose writes are coalesced, measuring
+// the round trip, and noticing that a silent link is dead. It touches only the stream that it is given.
 package link
 
 import (
@@ -15,6 +15,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"kestrel/internal/transport/rtt"
 )
 
 // ErrSilent ends a link on which nothing arrived for Limits.Silence.
@@ -27,6 +29,10 @@ const (
 	// messageCost is charged for each queued message, so that tiny ones are bounded too.
 	messageCost = 64
 	bufferSize  = 16 << 10
+
+	// A frame is a message's size and then the message. These sizes stand for a question and its answer instead.
+	pingFrame = 1 << 40
+	pongFrame = pingFrame + 1
 )
 
 // Limits bound what a link costs. Both ends must agree on Silence.
@@ -45,7 +51,9 @@ type Link struct {
 
 	mutex  sync.Mutex
 	queue  [][]byte
-	queued int           // bytes, including those being written
+	spare  spareQueue
+	pings  pings
+	queued int           // bytes in both queues, and those being written
 	filled chan struct{} // wakes the writer
 	eased  chan struct{} // wakes AwaitRoom
 
@@ -64,14 +72,45 @@ func New(stream io.ReadWriteCloser, limits Limits) *Link {
 // never blocks, and reports false if the queue is full or the link has ended.
 func (l *Link) Send(message []byte) bool {
 	l.mutex.Lock()
-	fits := l.queued+len(message)+messageCost <= l.limits.Queue && l.ended.Err() == nil
+	fits := l.queued+cost(message) <= l.limits.Queue && l.ended.Err() == nil
 	if fits {
 		l.queue = append(l.queue, message)
-		l.queued += len(message) + messageCost
+		l.queued += cost(message)
 	}
 	l.mutex.Unlock()
 	signal(l.filled)
 	return fits
+}
+
+// SendSpare is Send for a message that goes only when nothing given to Send waits, and is dropped
+// if that takes longer than patience. Such messages may fill only half of the queue.
+func (l *Link) SendSpare(message []byte, patience time.Duration) bool {
+	now := time.Now()
+	l.mutex.Lock()
+	l.queued -= l.spare.expire(now)
+	fits := l.queued+cost(message) <= l.limits.Queue/2 && l.ended.Err() == nil
+	if fits {
+		l.spare = append(l.spare, spareMessage{message, now.Add(patience)})
+		l.queued += cost(message)
+	}
+	l.mutex.Unlock()
+	signal(l.filled)
+	return fits
+}
+
+// Ping starts to measure the round trip, unless a measurement is under way.
+func (l *Link) Ping() {
+	l.mutex.Lock()
+	l.pings.wanted = true
+	l.mutex.Unlock()
+	signal(l.filled)
+}
+
+// RoundTrip returns what Ping has measured.
+func (l *Link) RoundTrip() rtt.Estimate {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.pings.roundTrip
 }
 
 // AwaitRoom waits until at most so many bytes are queued, and reports false if
@@ -123,6 +162,13 @@ func (l *Link) read(receive func([]byte) error) error {
 		if err != nil {
 			return err
 		}
+		if size == pingFrame || size == pongFrame {
+			l.mutex.Lock()
+			l.pings.receive(size)
+			l.mutex.Unlock()
+			signal(l.filled)
+			continue
+		}
 		if size > uint64(l.limits.Message) {
 			return fmt.Errorf("a message of %d bytes is over the limit of %d", size, l.limits.Message)
 		}
@@ -161,9 +207,13 @@ func (l *Link) write() error {
 		}
 		l.mutex.Lock()
 		batch, l.queue = l.queue, batch[:0]
-		taken := l.queued
+		batch = l.takeSpare(batch)
+		frames := l.pings.appendFrames(writer.AvailableBuffer())
 		l.mutex.Unlock()
+		_, _ = writer.Write(frames)
+		taken := 0
 		for _, message := range batch {
+			taken += cost(message)
 			// A bufio.Writer keeps its first error for Flush.
 			_, _ = writer.Write(binary.AppendUvarint(writer.AvailableBuffer(), uint64(len(message))))
 			_, _ = writer.Write(message)
@@ -179,6 +229,24 @@ func (l *Link) write() error {
 		signal(l.eased)
 	}
 }
+
+// takeSpare adds about one buffer of spare messages to a batch, so that the next Send waits for no more than that.
+func (l *Link) takeSpare(batch [][]byte) [][]byte {
+	if len(l.spare) == 0 {
+		return batch
+	}
+	l.queued -= l.spare.expire(time.Now())
+	for size := 0; size < bufferSize && len(l.spare) > 0; {
+		message := l.spare.pop()
+		batch, size = append(batch, message), size+len(message)
+	}
+	if len(l.spare) > 0 {
+		signal(l.filled)
+	}
+	return batch
+}
+
+func cost(message []byte) int { return len(message) + messageCost }
 
 func (l *Link) watch(ctx context.Context) error {
 	beat := time.NewTicker(l.limits.Silence / beatsOfSilence)

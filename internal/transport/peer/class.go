@@ -1,9 +1,14 @@
 package peer
 
-import "time"
+import (
+	"os"
+	"time"
 
-// A Class says what a message needs from the network. Messages of any class may be lost,
-// and all but Reliable and Bulk may also overtake each other.
+	"kestrel/internal/transport/datagram"
+)
+
+// A Class says what a message needs from the network. Messages of any class may be lost or
+// overtake each other, and those of the first two may arrive twice.
 type Class uint8
 
 const (
@@ -19,11 +24,40 @@ const (
 	Bulk
 )
 
+// nearRoundTrip is the distance below which TCP repairs a loss quickly enough for Push. It also
+// costs less processor time than datagrams, and slows down when the link is full.
+const nearRoundTrip = 8 * time.Millisecond
+
+// trial is for comparing designs: "tcp" uses no datagrams, and "udp" uses them for Push to near peers too.
+var trial = os.Getenv("KESTREL_TRIAL_TRANSPORT")
+
+// route chooses how a message of any class but Bulk travels, given whether the live TCP link is up.
+// While it is unclear which way works, small and urgent messages take both.
+func route(class Class, size int, linked bool, path datagram.Status) (udp, tcp bool) {
+	working := path.State == datagram.Working
+	switch {
+	case size > datagram.MaxMessage:
+		return false, linked
+	case class == Heartbeat:
+		return true, linked && !working
+	case class == Urgent:
+		return path.State != datagram.Unproven, linked && !working
+	case !linked:
+		return path.State >= datagram.Hearing, false
+	case class == Push && working && (path.RoundTrip.Min() >= nearRoundTrip || trial == "udp"):
+		return true, false
+	}
+	return false, true
+}
+
+// Traffic counts bytes, without the headers of TLS, TCP, UDP or IP.
+type Traffic struct{ Sent, Received uint64 }
+
 // Stats describes the path to one validator. A figure that has not been measured is zero.
 type Stats struct {
 	RoundTrip    time.Duration // smoothed
 	MinRoundTrip time.Duration // the least of late, which is the distance without any queue
-	Loss         float64       // the share of our datagrams that did not arrive
+	Loss         float64       // the share of our datagrams that were lost in the last ten seconds or so
 	QueuedBytes  int           // waiting for the live TCP connection
-	Datagrams    bool          // whether UDP gets through
+	Datagrams    bool          // whether UDP gets through, both ways
 }

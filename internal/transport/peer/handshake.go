@@ -12,17 +12,32 @@ import (
 	"math/big"
 	"net"
 	"slices"
+	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/transport/datagram"
 	"kestrel/internal/transport/direct"
 	"kestrel/internal/transport/netem"
 )
 
 // version changes whenever validators of two builds could misread each other.
-const version = 4
+const version = 5
 
 // dialRoundTrips counts those of TCP, TLS and the hello.
 const dialRoundTrips = 3
+
+// exporterLabel names the secret for datagrams among those that TLS can derive from a connection.
+const exporterLabel = "EXPORTER-kestrel-datagrams"
+
+// A connection is a TCP connection to a validator that has proved who it is.
+type connection struct {
+	peer    chain.Validator
+	purpose purpose
+	// Closing stream only interrupts it. The other end notices nothing until socket is closed.
+	stream io.ReadWriteCloser
+	socket net.Conn
+	secret [datagram.SecretSize]byte
+}
 
 // An identity proves to other validators who this one is, and checks who they are.
 type identity struct {
@@ -72,74 +87,80 @@ func (id *identity) validatorOf(state tls.ConnectionState) (chain.Validator, err
 	return 0, errors.New("its key is not a validator's in this genesis")
 }
 
-func (id *identity) dial(ctx context.Context, address string, to chain.Validator, c purpose) (io.ReadWriteCloser, error) {
+func (id *identity) dial(ctx context.Context, address string, to chain.Validator, c purpose) (connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	if err := id.emulator.Handshake(ctx, netem.Validator(int(to)), 1); err != nil {
-		return nil, err
+		return connection{}, err
 	}
 	conn, err := knock(ctx, address, direct.Dial)
 	if err != nil {
-		return nil, err
+		return connection{}, err
 	}
-	var stream io.ReadWriteCloser
-	var reached chain.Validator
+	var reached connection
 	if err = id.emulator.Handshake(ctx, netem.Validator(int(to)), dialRoundTrips-1); err == nil {
-		stream, reached, _, err = id.greet(ctx, tls.Client(conn, id.tls), c)
+		reached, err = id.greet(ctx, tls.Client(conn, id.tls), c)
 	}
-	if err == nil && reached != to {
-		err = fmt.Errorf("%s is validator %d: the peer addresses are out of order", address, reached)
+	if err == nil && reached.peer != to {
+		err = fmt.Errorf("%s is validator %d: the peer addresses are out of order", address, reached.peer)
 	}
 	if err != nil {
 		_ = conn.Close()
-		return nil, err
 	}
-	return stream, nil
+	reached.purpose = c
+	return reached, err
 }
 
-func (id *identity) accept(ctx context.Context, conn net.Conn) (io.ReadWriteCloser, chain.Validator, purpose, error) {
+func (id *identity) accept(ctx context.Context, conn net.Conn) (connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	stream, from, c, err := id.greet(ctx, tls.Server(conn, id.tls), live)
-	if err == nil && from >= id.self {
-		err = fmt.Errorf("validator %d should wait to be dialled", from)
+	from, err := id.greet(ctx, tls.Server(conn, id.tls), live)
+	if err == nil && from.peer >= id.self {
+		err = fmt.Errorf("validator %d should wait to be dialled", from.peer)
 	}
 	if err != nil {
 		_ = conn.Close()
 	}
-	return stream, from, c, err
+	return from, err
 }
 
-// greet completes TLS and swaps hellos. It returns the other end's index and the purpose that it named.
-func (id *identity) greet(ctx context.Context, conn *tls.Conn, c purpose) (io.ReadWriteCloser, chain.Validator, purpose, error) {
+// greet completes TLS and swaps hellos. The result has the purpose that the other end
+// named. With a mismatch, it still says who that is.
+func (id *identity) greet(ctx context.Context, conn *tls.Conn, c purpose) (result connection, err error) {
 	defer context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })()
 	ours := hello{version: version, chain: id.network.ID, purpose: c, emulated: id.emulator != nil}
 	data := ours.append(nil)
 	if _, err := conn.Write(data); err != nil {
-		return nil, 0, 0, err
+		return result, err
 	}
 	if _, err := io.ReadFull(conn, data); err != nil {
-		return nil, 0, 0, err
+		return result, err
 	}
-	other, err := id.validatorOf(conn.ConnectionState())
-	if err != nil {
-		return nil, 0, 0, err
+	state := conn.ConnectionState()
+	if result.peer, err = id.validatorOf(state); err != nil {
+		return result, err
 	}
 	theirs, err := ours.check(data)
 	if err != nil {
-		return nil, other, 0, mismatch{err}
+		return result, mismatch{err}
 	}
-	stream, err := id.emulator.Wrap(abrupt{conn}, netem.Validator(int(other)))
-	return stream, other, theirs.purpose, err
+	secret, err := state.ExportKeyingMaterial(exporterLabel, nil, len(result.secret))
+	if err != nil {
+		return result, err
+	}
+	copy(result.secret[:], secret)
+	result.purpose, result.socket = theirs.purpose, conn.NetConn()
+	result.stream, err = id.emulator.Wrap(interruptible{conn}, netem.Validator(int(result.peer)))
+	return result, err
 }
 
 // A mismatch is an error about a genuine validator that is set up wrongly, or of another build.
 type mismatch struct{ error }
 
-// abrupt closes without TLS's farewell, which would block on a dead link.
-type abrupt struct{ *tls.Conn }
+// interruptible has a Close that fails every read and write, but sends nothing.
+type interruptible struct{ *tls.Conn }
 
-func (a abrupt) Close() error { return a.NetConn().Close() }
+func (i interruptible) Close() error { return i.SetDeadline(time.Unix(1, 0)) }
 
 // A hello is what each end sends first. Its size is the same in every version.
 type hello struct {

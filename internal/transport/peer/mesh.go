@@ -1,8 +1,8 @@
 // Package peer links every validator to every other.
 //
-// It owns their connections: mutual TLS 1.3 on the validators' own keys, dialling
-// and redialling. Messages are opaque, arrive in order, and may be lost whenever
-// a link is down or its queue is full; the protocol above repairs that.
+// It owns their connections: mutual TLS 1.3 on the validators' own keys, dialling and redialling,
+// and datagrams beside them. It chooses between the two for each message, by its Class. Messages
+// are opaque, and may be lost, repeated or reordered; the protocol above repairs that.
 package peer
 
 import (
@@ -12,13 +12,14 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"kestrel/chain"
+	"kestrel/internal/transport/datagram"
 	"kestrel/internal/transport/direct"
 	"kestrel/internal/transport/link"
 	"kestrel/internal/transport/netem"
@@ -43,15 +44,17 @@ type Config struct {
 	Network *chain.Network
 	Self    chain.Validator
 	Key     chain.PrivateKey
-	Listen  string
+	// Listen is the address for both TCP and UDP.
+	Listen string
 	// Addresses has every validator's, in the order of the genesis.
 	Addresses []string
 	Emulator  *netem.Emulator
 	Log       *slog.Logger
-	// Receive owns the message. It is called concurrently, one call at a time for
-	// each sender and purpose. It may block, which holds up that link alone, and Close.
+	// Receive owns the message. It is called concurrently, also for one sender, whose two connections
+	// and datagrams each make one call at a time. It may block, which holds up that one alone, and Close.
 	Receive func(from chain.Validator, message []byte)
-	// Down reports that the link for Send has closed, after the last message that came over it.
+	// Down reports that a validator has closed its connection, after its last message. It also
+	// reports one that has fallen silent on both TCP and UDP, whose messages may resume at any time.
 	Down func(from chain.Validator)
 }
 
@@ -64,26 +67,22 @@ const (
 	purposes
 )
 
-// A channel is the place of one connection, which comes and goes.
-type channel struct {
-	peer    chain.Validator
-	purpose purpose
-	current atomic.Pointer[link.Link]
-	serving sync.Mutex
-	porch   porch
-}
-
 // A Mesh is one validator's links to the others.
 type Mesh struct {
-	config   Config
-	identity *identity
-	channels [][purposes]channel
-	stop     context.CancelFunc
-	group    sync.WaitGroup
+	config    Config
+	identity  *identity
+	datagrams *datagram.Endpoint
+	remotes   []*remote
+	stop      context.CancelFunc
+	group     sync.WaitGroup
 }
 
 // Start listens, and keeps dialling the validators with higher indexes until Close.
-func Start(config Config) (*Mesh, error) {
+func Start(config Config) (*Mesh, error) { return startWith(config, datagram.Listen) }
+
+type listenUDP func(address netip.AddrPort, nodes int) (datagram.Socket, error)
+
+func startWith(config Config, listen listenUDP) (*Mesh, error) {
 	if len(config.Addresses) != config.Network.Size() {
 		return nil, fmt.Errorf("%d peer addresses for %d validators", len(config.Addresses), config.Network.Size())
 	}
@@ -97,70 +96,91 @@ func Start(config Config) (*Mesh, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	m := &Mesh{config: config, identity: identity, channels: make([][purposes]channel, config.Network.Size()), stop: stop}
-	for i := range m.channels {
-		for purpose := range purposes {
-			m.channels[i][purpose].peer, m.channels[i][purpose].purpose = chain.Validator(i), purpose
-		}
+	m := &Mesh{config: config, identity: identity, stop: stop}
+	socket := m.openSocket(listen, addressOf(listener.Addr()))
+	m.datagrams = datagram.Start(socket, int(config.Self), config.Network.Size(), func(from int, message []byte) {
+		config.Receive(chain.Validator(from), message)
+	})
+	for i := range config.Network.Size() {
+		m.remotes = append(m.remotes, &remote{config: &m.config, index: chain.Validator(i), path: m.datagrams.Path(i)})
 	}
-	for i := int(config.Self) + 1; i < len(m.channels); i++ {
+	for _, r := range m.remotes[config.Self+1:] {
 		for purpose := range purposes {
-			m.group.Go(func() { m.keepDialling(ctx, &m.channels[i][purpose]) })
+			m.group.Go(func() { m.keepDialling(ctx, r, purpose) })
 		}
 	}
 	m.group.Go(func() { m.accept(ctx, direct.Listener(listener)) })
+	m.group.Go(func() {
+		for wait.For(ctx, reviewInterval) {
+			for _, r := range m.remotes {
+				r.review()
+			}
+		}
+	})
 	return m, nil
 }
 
-// Send queues a message, which must not be empty or change afterwards. It never blocks.
-func (m *Mesh) Send(to chain.Validator, class Class, message []byte) {
-	if class == Bulk {
-		m.channels[to][bulk].send(message)
-	} else {
-		m.channels[to][live].send(message)
+// openSocket never fails, because the mesh works without UDP.
+func (m *Mesh) openSocket(listen listenUDP, address netip.AddrPort) datagram.Socket {
+	if trial == "tcp" {
+		return datagram.NoSocket()
 	}
+	socket, err := listen(address, m.config.Network.Size())
+	if err != nil {
+		m.config.Log.Warn("cannot listen for datagrams: using TCP alone", "error", err)
+		return datagram.NoSocket()
+	}
+	if emulator := m.config.Emulator; emulator != nil {
+		names := make([]string, m.config.Network.Size())
+		for i := range names {
+			names[i] = netem.Validator(i)
+		}
+		return datagram.Emulate(socket, func(peer, size int) (time.Time, bool) { return emulator.Datagram(names[peer], size) })
+	}
+	return socket
+}
+
+// Send queues a message, which must not be empty or change afterwards. It never blocks.
+// A message for many validators is encoded only once if each call is given the same slice.
+func (m *Mesh) Send(to chain.Validator, class Class, message []byte) {
+	if len(message) > MaxMessage {
+		panic(fmt.Sprintf("peer: a message of %d bytes can never be sent", len(message)))
+	}
+	m.remotes[to].send(class, message)
 }
 
 // Stats describes the path to a validator just now.
-func (m *Mesh) Stats(to chain.Validator) (stats Stats) {
-	if current := m.channels[to][live].current.Load(); current != nil {
-		stats.QueuedBytes = current.Queued()
-	}
-	return stats
+func (m *Mesh) Stats(to chain.Validator) Stats { return m.remotes[to].stats() }
+
+// Traffic returns the bytes exchanged with a validator so far.
+func (m *Mesh) Traffic(with chain.Validator) (tcp, udp Traffic) {
+	r := m.remotes[with]
+	udp.Sent, udp.Received = r.path.Traffic()
+	return Traffic{Sent: r.sent.Load(), Received: r.received.Load()}, udp
 }
 
-// Connected reports whether Send has a link to the validator just now.
-func (m *Mesh) Connected(to chain.Validator) bool { return m.channels[to][live].current.Load() != nil }
+// Connected reports whether the live TCP link to a validator is up just now.
+func (m *Mesh) Connected(to chain.Validator) bool { return m.remotes[to].live.current.Load() != nil }
 
 // Close ends every link, and waits for calls of Receive and Down to return.
 func (m *Mesh) Close() {
+	m.datagrams.Close() // first, because a peer that sees our connection close accepts no more of them
 	m.stop()
 	m.group.Wait()
 }
 
-func (c *channel) send(message []byte) {
-	if len(message) > MaxMessage {
-		panic(fmt.Sprintf("peer: a message of %d bytes can never be sent", len(message)))
-	}
-	if c.purpose == bulk {
-		c.porch.pass(message, &c.current)
-	} else if current := c.current.Load(); current != nil {
-		current.Send(message)
-	}
-}
-
-func (m *Mesh) keepDialling(ctx context.Context, c *channel) {
+func (m *Mesh) keepDialling(ctx context.Context, r *remote, purpose purpose) {
 	complaint := ""
 	for ctx.Err() == nil {
 		// One probe of a dead validator is enough.
-		if c.purpose == live || m.Connected(c.peer) {
-			stream, err := m.identity.dial(ctx, m.config.Addresses[c.peer], c.peer, c.purpose)
+		if purpose == live || m.Connected(r.index) {
+			conn, err := m.identity.dial(ctx, m.config.Addresses[r.index], r.index, purpose)
 			if err == nil {
 				complaint = ""
-				m.serve(ctx, c, stream)
+				r.serve(ctx, conn, &m.group)
 			} else if !unreachable(err) && err.Error() != complaint {
 				complaint = err.Error()
-				m.config.Log.Warn("cannot link to a validator", "peer", c.peer, "error", err)
+				m.config.Log.Warn("cannot link to a validator", "peer", r.index, "error", err)
 			}
 		}
 		wait.For(ctx, redialPause)
@@ -177,37 +197,22 @@ func (m *Mesh) accept(ctx context.Context, listener net.Listener) {
 		}
 		handshakes.enter(conn)
 		m.group.Go(func() {
-			stream, from, purpose, err := m.identity.accept(ctx, conn)
+			from, err := m.identity.accept(ctx, conn)
 			handshakes.leave(conn)
 			if _, genuine := errors.AsType[mismatch](err); genuine {
-				warnings.Do(func() { m.config.Log.Warn("cannot link to a validator", "peer", from, "error", err) })
+				warnings.Do(func() { m.config.Log.Warn("cannot link to a validator", "peer", from.peer, "error", err) })
 			} else if err != nil {
 				m.config.Log.Debug("refused a connection", "from", conn.RemoteAddr(), "error", err)
 			} else {
-				m.serve(ctx, &m.channels[from][purpose], stream)
+				m.remotes[from.peer].serve(ctx, from, &m.group)
 			}
 		})
 	}
 }
 
-// serve runs a connection in place of the channel's last, which the other end has given up.
-func (m *Mesh) serve(ctx context.Context, c *channel, stream io.ReadWriteCloser) {
-	current := link.New(stream, limits)
-	if last := c.current.Swap(current); last != nil {
-		last.Close()
-	}
-	c.porch.pass(nil, &c.current)
-	c.serving.Lock()
-	defer c.serving.Unlock()
-	err := current.Run(ctx, func(message []byte) error {
-		m.config.Receive(c.peer, message)
-		return nil
-	})
-	c.current.CompareAndSwap(current, nil)
-	if c.purpose == live && ctx.Err() == nil {
-		m.config.Log.Debug("lost the link to a validator", "peer", c.peer, "error", err)
-		m.config.Down(c.peer)
-	}
+func addressOf(tcp net.Addr) netip.AddrPort {
+	address := tcp.(*net.TCPAddr).AddrPort()
+	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
 }
 
 // unreachable tells a validator that is down from one that is set up wrongly.

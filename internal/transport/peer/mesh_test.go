@@ -14,6 +14,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/lab/ports"
+	"kestrel/internal/transport/datagram"
 	"kestrel/internal/transport/link"
 	"kestrel/internal/transport/netem"
 )
@@ -63,14 +64,18 @@ func addresses(t *testing.T) []string {
 }
 
 func start(t *testing.T, self int, addresses []string, emulator *netem.Emulator) *node {
+	return startListening(t, self, addresses, emulator, datagram.Listen)
+}
+
+func startListening(t *testing.T, self int, addresses []string, emulator *netem.Emulator, listen listenUDP) *node {
 	n := &node{inbox: make(chan []byte, 2000), downs: make(chan chain.Validator, 100), log: make(lines, 1)}
 	var err error
-	n.Mesh, err = Start(Config{
+	n.Mesh, err = startWith(Config{
 		Network: network(t, "test", 0, 1), Self: chain.Validator(self), Key: key(self), Listen: addresses[self],
 		Addresses: addresses, Emulator: emulator, Log: slog.New(slog.NewTextHandler(n.log, nil)),
 		Receive: func(_ chain.Validator, message []byte) { n.inbox <- message },
 		Down:    func(from chain.Validator) { n.downs <- from },
-	})
+	}, listen)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -81,7 +86,7 @@ func start(t *testing.T, self int, addresses []string, emulator *netem.Emulator)
 func awaitLinks(t *testing.T, a, b *node) {
 	t.Helper()
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		if a.Connected(1) && b.Connected(0) && a.channels[1][bulk].current.Load() != nil {
+		if a.Connected(1) && b.Connected(0) && a.remotes[1].bulk.current.Load() != nil {
 			return
 		}
 	}
@@ -120,12 +125,12 @@ func TestMessagesArriveWholeAndInOrder(t *testing.T) {
 func TestBulkMessagesWaitBrieflyForTheirLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		near, far := net.Pipe()
-		m, c := &Mesh{}, &channel{purpose: bulk}
-		c.send([]byte("old"))
+		r := new(remote)
+		r.send(Bulk, []byte("old"))
 		time.Sleep(2 * holdFor)
-		c.send([]byte("first"))
-		c.send([]byte("second"))
-		go m.serve(t.Context(), c, near)
+		r.send(Bulk, []byte("first"))
+		r.send(Bulk, []byte("second"))
+		go r.serve(t.Context(), connection{purpose: bulk, stream: near, socket: near}, nil)
 		arrived := make(chan []byte, 3)
 		go func() {
 			_ = link.New(far, limits).Run(t.Context(), func(message []byte) error { arrived <- message; return nil })

@@ -1,0 +1,125 @@
+package datagram
+
+import (
+	"container/heap"
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	dueSize = 8
+	// maxHeld bounds the packets that wait for their time.
+	maxHeld = 1 << 16
+)
+
+// A Schedule says when a packet of so many bytes, sent now, reaches a peer, or that it is lost.
+type Schedule func(peer, size int) (due time.Time, ok bool)
+
+// Emulate puts an emulated network under a socket. Every node must do so, or none, and all must
+// share one clock. The sender writes the due time before each packet, and the receiver holds the
+// packet until then, so that packets in flight outlive a sender that is killed.
+func Emulate(inner Socket, schedule Schedule) Socket {
+	return &emulated{Socket: inner, schedule: schedule, timer: time.NewTimer(0)}
+}
+
+type emulated struct {
+	Socket
+	schedule Schedule
+	buffer   []byte
+
+	mutex sync.Mutex
+	held  heldPackets
+	count uint64
+	timer *time.Timer // set for the first of held
+}
+
+func (e *emulated) Write(burst Burst) {
+	e.buffer = e.buffer[:0]
+	for packet := range slices.Chunk(burst.Data, burst.Size) {
+		if due, ok := e.schedule(burst.Peer, len(packet)); ok {
+			e.buffer = append(binary.BigEndian.AppendUint64(e.buffer, uint64(due.UnixNano())), packet...)
+		}
+	}
+	burst.Data, burst.Size, burst.Offload = e.buffer, dueSize+burst.Size, true // the losses are already chosen
+	e.Socket.Write(burst)
+}
+
+func (e *emulated) Serve(handle func([]byte, netip.AddrPort)) {
+	closed := make(chan struct{})
+	go func() {
+		defer close(closed)
+		e.Socket.Serve(e.hold)
+	}()
+	for {
+		select {
+		case <-e.timer.C:
+			for packet := e.takeDue(); packet != nil; packet = e.takeDue() {
+				handle(packet.buffer[:packet.size], packet.from)
+				sparePackets.Put(packet)
+			}
+		case <-closed:
+			return
+		}
+	}
+}
+
+func (e *emulated) hold(datagram []byte, from netip.AddrPort) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if len(datagram) < dueSize || len(datagram) > dueSize+MaxPacket || len(e.held) == maxHeld {
+		return
+	}
+	packet := sparePackets.Get().(*heldPacket)
+	packet.due, packet.order, packet.from = int64(binary.BigEndian.Uint64(datagram)), e.count, from
+	packet.size = copy(packet.buffer[:], datagram[dueSize:])
+	e.count++
+	if heap.Push(&e.held, packet); e.held[0] == packet {
+		e.timer.Reset(packet.wait())
+	}
+}
+
+// takeDue returns a packet whose time has come, or else sets the timer for the next.
+func (e *emulated) takeDue() *heldPacket {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if len(e.held) == 0 {
+		return nil
+	}
+	if wait := e.held[0].wait(); wait > 0 {
+		e.timer.Reset(wait)
+		return nil
+	}
+	return heap.Pop(&e.held).(*heldPacket)
+}
+
+type heldPacket struct {
+	due    int64
+	order  uint64 // of arrival, which breaks ties
+	from   netip.AddrPort
+	size   int
+	buffer [MaxPacket]byte
+}
+
+var sparePackets = sync.Pool{New: func() any { return new(heldPacket) }}
+
+func (p *heldPacket) wait() time.Duration { return time.Until(time.Unix(0, p.due)) }
+
+// heldPackets is a heap, with the earliest first.
+type heldPackets []*heldPacket
+
+func (h heldPackets) Len() int      { return len(h) }
+func (h heldPackets) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *heldPackets) Push(p any)   { *h = append(*h, p.(*heldPacket)) }
+
+func (h heldPackets) Less(i, j int) bool {
+	return h[i].due < h[j].due || h[i].due == h[j].due && h[i].order < h[j].order
+}
+
+func (h *heldPackets) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = slices.Delete(*h, len(*h)-1, len(*h))
+	return last
+}

@@ -1,0 +1,104 @@
+package datagram
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+// The layout of a packet. docs/network.md describes each field.
+const (
+	// MaxPacket is the most that one UDP datagram carries, in bytes.
+	MaxPacket = 1350
+	// MaxMessage is the largest message, in bytes.
+	MaxMessage = 1<<16 - 1
+
+	rtpSize     = 12     // RTP's header, which is authenticated but not encrypted
+	headerSize  = 14     // ours
+	trailerSize = 16 + 4 // the AES-GCM tag, and the high bits of the sequence number
+	overhead    = rtpSize + headerSize + trailerSize
+	maxShard    = MaxPacket - overhead
+
+	rtpVersion     = 0x80 // version 2, with no padding, extension or contributing sources
+	rtpPayloadType = 96   // the first that is free for private use
+
+	flagEcho     = 1 << 0
+	flagUnlinked = 1 << 1
+)
+
+// A timestamp is a time in microseconds on its sender's steady clock. It wraps every 71 minutes.
+type timestamp uint32
+
+func (t timestamp) add(d time.Duration) timestamp { return t + timestamp(d/time.Microsecond) }
+
+func (t timestamp) sub(earlier timestamp) time.Duration {
+	return time.Duration(int32(t-earlier)) * time.Microsecond
+}
+
+// A packet is the content of one datagram.
+type packet struct {
+	sequence uint64 // 48 bits
+	sent     timestamp
+	// echo, if hasEcho, is the timestamp of the newest packet from the other end, plus the time since it arrived.
+	echo    timestamp
+	hasEcho bool
+	// unlinked says that the sender has given up the TCP connection that the session's keys came from.
+	unlinked bool
+	counts   counts
+
+	// A message's shards have consecutive sequence numbers, so sequence minus index identifies the message.
+	length int // of the whole message, or 0 in a probe
+	index  int
+	shard  []byte
+}
+
+// appendPlain appends the packet as RTP, ready to be encrypted.
+func (p *packet) appendPlain(b []byte, ssrc uint32) []byte {
+	b = binary.BigEndian.AppendUint16(append(b, rtpVersion, rtpPayloadType), uint16(p.sequence))
+	b = binary.BigEndian.AppendUint32(b, uint32(p.sent))
+	b = binary.BigEndian.AppendUint32(b, ssrc)
+	var flags byte
+	if p.hasEcho {
+		flags |= flagEcho
+	}
+	if p.unlinked {
+		flags |= flagUnlinked
+	}
+	b = binary.BigEndian.AppendUint32(append(b, flags), uint32(p.echo))
+	for _, field := range [...]uint16{p.counts.received, p.counts.lost, p.counts.random, uint16(p.length)} {
+		b = binary.BigEndian.AppendUint16(b, field)
+	}
+	return append(append(b, byte(p.index)), p.shard...)
+}
+
+// parsePlain reads a decrypted packet. The result's shard points into data.
+func parsePlain(data []byte, rollovers uint32) (p packet, ok bool) {
+	if len(data) < rtpSize+headerSize {
+		return p, false
+	}
+	header := data[rtpSize:]
+	p = packet{
+		sequence: uint64(rollovers)<<16 | uint64(binary.BigEndian.Uint16(data[2:])),
+		sent:     timestamp(binary.BigEndian.Uint32(data[4:])),
+		hasEcho:  header[0]&flagEcho != 0,
+		unlinked: header[0]&flagUnlinked != 0,
+		echo:     timestamp(binary.BigEndian.Uint32(header[1:])),
+		counts: counts{
+			received: binary.BigEndian.Uint16(header[5:]),
+			lost:     binary.BigEndian.Uint16(header[7:]),
+			random:   binary.BigEndian.Uint16(header[9:]),
+		},
+		length: int(binary.BigEndian.Uint16(header[11:])),
+		index:  int(header[13]),
+		shard:  header[headerSize:],
+	}
+	shards, size := layout(p.length)
+	return p, header[0]&^(flagEcho|flagUnlinked) == 0 && len(p.shard) == size && p.index < shards+maxParity(shards)
+}
+
+// peekSSRC returns the session that a datagram claims to belong to, unless it cannot be a packet of ours.
+func peekSSRC(datagram []byte) (ssrc uint32, ok bool) {
+	if len(datagram) < overhead || len(datagram) > MaxPacket || datagram[0] != rtpVersion || datagram[1] != rtpPayloadType {
+		return 0, false
+	}
+	return binary.BigEndian.Uint32(datagram[8:]), true
+}

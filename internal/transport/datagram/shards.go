@@ -1,0 +1,170 @@
+package datagram
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/reedsolomon"
+)
+
+const (
+	// targetLoss is the share of messages that parity may fail to save.
+	targetLoss = 1.0 / 5000
+	// maxShards is the number of data shards in the largest message.
+	maxShards = (MaxMessage + maxShard - 1) / maxShard
+	// assemblySlots is how many of a session's latest messages may be incomplete at once.
+	assemblySlots = 32
+)
+
+// layout returns how a message is cut: into as few equal shards as fit in packets, the last padded with zeros.
+func layout(length int) (shards, size int) {
+	shards = max(1, (length+maxShard-1)/maxShard)
+	return shards, (length + shards - 1) / shards
+}
+
+func maxParity(shards int) int { return 2 + shards/4 }
+
+// parityFor returns how many parity shards a message needs if each packet is lost with the given probability.
+func parityFor(shards int, loss float64) int {
+	for parity := range maxParity(shards) {
+		// The message arrives if at most `parity` of its packets are lost: a sum of binomial terms.
+		packets := shards + parity
+		term, arrives := math.Pow(1-loss, float64(packets)), 0.0
+		for lost := range parity + 1 {
+			arrives += term
+			term *= float64(packets-lost) / float64(lost+1) * loss / (1 - loss)
+		}
+		if 1-arrives <= targetLoss {
+			return parity
+		}
+	}
+	return maxParity(shards)
+}
+
+// codes holds the Reed-Solomon code for each number of data shards. Each has the most parity that is
+// allowed, of which a sender sends only what it needs, so that one encoding serves every peer.
+var codes = func() (codes [maxShards + 1]func() reedsolomon.Encoder) {
+	for shards := range codes {
+		codes[shards] = sync.OnceValue(func() reedsolomon.Encoder {
+			// The inversion cache would grow with every new pattern of loss.
+			code, err := reedsolomon.New(shards, maxParity(shards),
+				reedsolomon.WithCauchyMatrix(), reedsolomon.WithInversionCache(false), reedsolomon.WithMaxGoroutines(1))
+			if err != nil {
+				panic(fmt.Sprintf("datagram: no code for %d shards: %v", shards, err))
+			}
+			return code
+		})
+	}
+	return codes
+}()
+
+// A splitter cuts messages into shards. It remembers the last few, because one message usually goes to many peers.
+type splitter struct {
+	recent [8]split
+	next   int
+}
+
+type split struct {
+	message []byte
+	shards  [][]byte // the data shards, and all the parity shards once any was needed
+}
+
+// split returns a message's data shards, followed by so many parity shards. They are valid until the next call.
+func (s *splitter) split(message []byte, parity int) [][]byte {
+	count, size := layout(len(message))
+	entry := s.find(message)
+	if len(entry.shards) == 0 {
+		entry.shards = slices.AppendSeq(entry.shards, slices.Chunk(message, size))
+		if last := entry.shards[count-1]; len(last) < size {
+			entry.shards[count-1] = make([]byte, size)
+			copy(entry.shards[count-1], last)
+		}
+	}
+	if len(entry.shards) < count+parity {
+		entry.shards = slices.AppendSeq(entry.shards, slices.Chunk(make([]byte, maxParity(count)*size), size))
+		if err := codes[count]().Encode(entry.shards); err != nil {
+			panic(fmt.Sprintf("datagram: encoding %d bytes: %v", len(message), err))
+		}
+	}
+	return entry.shards[:count+parity]
+}
+
+// find returns the entry for this very slice, or else an empty one in place of the oldest.
+func (s *splitter) find(message []byte) *split {
+	for i := range s.recent {
+		if entry := &s.recent[i]; len(entry.message) == len(message) && &entry.message[0] == &message[0] {
+			return entry
+		}
+	}
+	entry := &s.recent[s.next]
+	s.next = (s.next + 1) % len(s.recent)
+	clear(entry.shards)
+	entry.message, entry.shards = message, entry.shards[:0]
+	return entry
+}
+
+// An assembler puts one session's shards together again. A new message takes the slot of the oldest.
+type assembler struct {
+	slots [assemblySlots]assembly
+	next  int
+}
+
+type assembly struct {
+	id      uint64
+	length  int
+	missing int // shards still needed. A finished assembly stays, so that late parity is ignored.
+	message []byte
+	shards  [][]byte // a data shard is its place in message, with length 0 until it arrives
+}
+
+// add takes a packet that parsePlain accepted, and returns the message if the packet completes it.
+func (a *assembler) add(p *packet) []byte {
+	if p.length == 0 {
+		return nil
+	}
+	slot := a.find(p.sequence-uint64(p.index), p.length)
+	if slot.missing == 0 || len(slot.shards[p.index]) > 0 {
+		return nil
+	}
+	slot.shards[p.index] = append(slot.shards[p.index], p.shard...)
+	if slot.missing--; slot.missing > 0 {
+		return nil
+	}
+	return slot.finish()
+}
+
+func (a *assembler) find(id uint64, length int) *assembly {
+	for i := range a.slots {
+		if slot := &a.slots[i]; slot.id == id && slot.length == length {
+			return slot
+		}
+	}
+	slot := &a.slots[a.next]
+	a.next = (a.next + 1) % len(a.slots)
+	count, size := layout(length)
+	clear(slot.shards)
+	*slot = assembly{id: id, length: length, missing: count, message: make([]byte, count*size), shards: slot.shards[:0]}
+	for i := range count {
+		slot.shards = append(slot.shards, slot.message[i*size:i*size:(i+1)*size])
+	}
+	slot.shards = append(slot.shards, make([][]byte, maxParity(count))...)
+	return slot
+}
+
+func (a *assembly) finish() []byte {
+	message := a.message[:a.length:a.length]
+	count, size := layout(a.length)
+	if slices.ContainsFunc(a.shards[:count], func(shard []byte) bool { return len(shard) == 0 }) {
+		if err := codes[count]().ReconstructData(a.shards); err != nil {
+			panic(fmt.Sprintf("datagram: decoding %d bytes: %v", a.length, err))
+		}
+		for i, shard := range a.shards[:count] {
+			copy(a.message[i*size:], shard)
+		}
+	}
+	a.message = nil
+	clear(a.shards)
+	return message
+}

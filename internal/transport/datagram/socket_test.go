@@ -1,0 +1,89 @@
+package datagram
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/internal/lab/ports"
+)
+
+type arrival struct {
+	data []byte
+	from netip.AddrPort
+}
+
+// serve opens a socket on a free port of the given host, and returns its address on loopback.
+func serve(t *testing.T, host string, listen func(netip.AddrPort) (Socket, error)) (Socket, netip.AddrPort, chan arrival) {
+	claims := ports.From(0)
+	t.Cleanup(claims.Release)
+	free, err := claims.Addresses(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	address := netip.MustParseAddrPort(free[0])
+	socket, err := listen(netip.AddrPortFrom(netip.MustParseAddr(host), address.Port()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(socket.Close)
+	arrivals := make(chan arrival, 100)
+	go socket.Serve(func(data []byte, from netip.AddrPort) {
+		arrivals <- arrival{bytes.Clone(data), netip.AddrPortFrom(from.Addr().Unmap(), from.Port())}
+	})
+	return socket, address, arrivals
+}
+
+func expect(t *testing.T, arrivals chan arrival, want []byte, from netip.AddrPort) {
+	t.Helper()
+	select {
+	case got := <-arrivals:
+		if !bytes.Equal(got.data, want) || got.from != from {
+			t.Fatalf("got %d bytes from %v, and not the %d from %v", len(got.data), got.from, len(want), from)
+		}
+	case <-time.After(30 * time.Second):
+		t.Fatal("nothing arrived")
+	}
+}
+
+func listenNative(address netip.AddrPort) (Socket, error) { return Listen(address, 4) }
+
+func TestSocketsKeepABurstsPacketsApart(t *testing.T) {
+	for _, listen := range []func(netip.AddrPort) (Socket, error){listenNative, listenPortable} {
+		for _, host := range []string{"127.0.0.1", "0.0.0.0"} {
+			sender, from, _ := serve(t, host, listenNative)
+			receiver, to, arrivals := serve(t, host, listen)
+			for _, offload := range []bool{false, true} {
+				data := content(maxShards * MaxPacket)
+				sender.Write(Burst{Peer: 1, To: to, Data: data, Size: MaxPacket, Offload: offload})
+				for packet := range slices.Chunk(data, MaxPacket) {
+					expect(t, arrivals, packet, from)
+				}
+			}
+			receiver.Write(Burst{To: to, Data: []byte("self"), Size: 4})
+			expect(t, arrivals, []byte("self"), to)
+		}
+	}
+}
+
+func TestAnEmulatedSocketDelaysAndDropsEachPacket(t *testing.T) {
+	delays, started := []time.Duration{200 * time.Millisecond, -1, 0}, time.Now()
+	listen := func(address netip.AddrPort) (Socket, error) {
+		inner, err := listenNative(address)
+		return Emulate(inner, func(int, int) (time.Time, bool) {
+			delay := delays[0]
+			delays = delays[1:]
+			return started.Add(delay), delay >= 0
+		}), err
+	}
+	socket, address, arrivals := serve(t, "127.0.0.1", listen)
+	socket.Write(Burst{To: address, Data: []byte("slowlostfast"), Size: 4})
+	for seen := map[string]bool{}; !seen["slow"] || !seen["fast"]; {
+		got := string((<-arrivals).data)
+		if seen[got] = true; got == "lost" || got == "slow" && time.Since(started) < 200*time.Millisecond {
+			t.Fatalf("%q arrived after %v", got, time.Since(started))
+		}
+	}
+}

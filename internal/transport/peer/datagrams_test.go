@@ -1,0 +1,238 @@
+package peer
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kestrel/internal/transport/datagram"
+	"kestrel/internal/transport/netem"
+)
+
+func await(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); !done(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+func awaitDatagrams(t *testing.T, a, b *node) {
+	t.Helper()
+	await(t, "datagrams work", func() bool { return a.Stats(1).Datagrams && b.Stats(0).Datagrams })
+}
+
+func expect(t *testing.T, n *node, want string) {
+	t.Helper()
+	if got := next(t, n.inbox); string(got) != want {
+		t.Fatalf("got %q, want %q", got, want)
+	}
+}
+
+// startEmulated starts two validators that are 20 ms apart, there and back.
+func startEmulated(t *testing.T) (a, b *node, control *netem.Control) {
+	path, addresses := filepath.Join(t.TempDir(), "network"), addresses(t)
+	control, err := netem.Create(path, 2, 0, true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var nodes [2]*node
+	for i := range nodes {
+		emulator, err := netem.Open(path, netem.Validator(i))
+		if err != nil {
+			t.Fatal(err)
+		}
+		nodes[i] = start(t, i, addresses, emulator)
+	}
+	awaitDatagrams(t, nodes[0], nodes[1])
+	return nodes[0], nodes[1], control
+}
+
+func TestEachClassTakesItsRoute(t *testing.T) {
+	status := func(state datagram.State, roundTrip time.Duration) (status datagram.Status) {
+		status.State = state
+		status.RoundTrip.Add(time.Now(), roundTrip)
+		return status
+	}
+	const far = 20 * time.Millisecond
+	for name, c := range map[string]struct {
+		size   int
+		linked bool
+		path   datagram.Status
+		want   string // for Heartbeat, Urgent, Push and Reliable
+	}{
+		"far":             {1, true, status(datagram.Working, far), "udp udp udp tcp"},
+		"near":            {1, true, status(datagram.Working, 2*time.Millisecond), "udp udp tcp tcp"},
+		"too large":       {datagram.MaxMessage + 1, true, status(datagram.Working, far), "tcp tcp tcp tcp"},
+		"UDP never works": {1, true, status(datagram.Unproven, 0), "both tcp tcp tcp"},
+		"UDP has stopped": {1, true, status(datagram.Silent, far), "both both tcp tcp"},
+		"a partition":     {1, false, status(datagram.Silent, far), "udp udp none none"},
+		"just healed":     {1, false, status(datagram.Hearing, far), "udp udp udp udp"},
+	} {
+		var got []string
+		for class := range Bulk {
+			udp, tcp := route(class, c.size, c.linked, c.path)
+			got = append(got, map[[2]bool]string{{}: "none", {true, false}: "udp", {false, true}: "tcp", {true, true}: "both"}[[2]bool{udp, tcp}])
+		}
+		if strings.Join(got, " ") != c.want {
+			t.Errorf("%s: got %v, want %s", name, got, c.want)
+		}
+	}
+}
+
+func TestPushReachesAFarValidatorByDatagram(t *testing.T) {
+	a, b, _ := startEmulated(t)
+	message := strings.Repeat("push", 3000)
+	await(t, "a message has gone by UDP", func() bool {
+		a.Send(1, Push, []byte(message))
+		expect(t, b, message)
+		_, udp := b.Traffic(0)
+		return udp.Received > uint64(len(message))
+	})
+	if stats := a.Stats(1); stats.MinRoundTrip < 19*time.Millisecond {
+		t.Errorf("datagrams ignore the emulated distance: %+v", stats)
+	}
+}
+
+func TestWithoutUDPEverythingTakesTCP(t *testing.T) {
+	addresses := addresses(t)
+	a := start(t, 0, addresses, nil)
+	b := startListening(t, 1, addresses, nil, func(netip.AddrPort, int) (datagram.Socket, error) { return nil, errors.New("taken") })
+	awaitLinks(t, a, b)
+	for class := range Bulk + 1 {
+		a.Send(1, class, []byte("there"))
+		expect(t, b, "there")
+		b.Send(0, class, []byte("back"))
+		expect(t, a, "back")
+	}
+	if line := next(t, a.log); !strings.Contains(line, "using TCP alone") {
+		t.Errorf("logged %s", line)
+	}
+	await(t, "the round trip is measured", func() bool { return a.Stats(1).MinRoundTrip > 0 })
+	if a.Stats(1).Datagrams {
+		t.Error("datagrams are said to work")
+	}
+}
+
+// A stallingProxy passes TCP connections on. While it is stalled, it loses what the dialling end
+// sends, so that only one end notices. The closing of a connection always passes.
+type stallingProxy struct{ stalled atomic.Bool }
+
+func (p *stallingProxy) serve(listener net.Listener, target string) {
+	for {
+		near, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		far, err := net.Dial("tcp", target)
+		if err != nil {
+			near.Close()
+			continue
+		}
+		go func() { _, _ = io.Copy(near, far); near.Close() }()
+		go func() { _, _ = io.Copy(stallingWriter{far, p}, near); far.Close() }()
+	}
+}
+
+type stallingWriter struct {
+	to    io.Writer
+	proxy *stallingProxy
+}
+
+func (w stallingWriter) Write(data []byte) (int, error) {
+	if w.proxy.stalled.Load() {
+		return len(data), nil
+	}
+	return w.to.Write(data)
+}
+
+func TestAStalledConnectionIsNotDownWhileDatagramsArrive(t *testing.T) {
+	free := append(addresses(t), addresses(t)...)
+	listener, err := net.Listen("tcp", free[1])
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	proxy := new(stallingProxy)
+	go proxy.serve(listener, free[2])
+	a := start(t, 0, free[:2], nil)
+	b := startListening(t, 1, []string{free[0], free[2]}, nil, func(_ netip.AddrPort, nodes int) (datagram.Socket, error) {
+		return datagram.Listen(netip.MustParseAddrPort(free[1]), nodes)
+	})
+	awaitDatagrams(t, a, b)
+
+	proxy.stalled.Store(true)
+	await(t, "both give up the link", func() bool { return !a.Connected(1) && !b.Connected(0) })
+	for _, class := range []Class{Heartbeat, Urgent, Push, Reliable} {
+		a.Send(1, class, []byte("there"))
+		expect(t, b, "there")
+		b.Send(0, class, []byte("back"))
+		expect(t, a, "back")
+	}
+	proxy.stalled.Store(false)
+	awaitLinks(t, a, b)
+	awaitDatagrams(t, a, b)
+	if len(a.downs)+len(b.downs) != 0 {
+		t.Error("a validator was reported down")
+	}
+}
+
+func TestTheFirstDatagramCrossesAHealedPartition(t *testing.T) {
+	a, b, control := startEmulated(t)
+	if err := control.Isolate([]string{"v1"}); err != nil {
+		t.Fatal(err)
+	}
+	a.Send(1, Urgent, []byte("lost"))
+	next(t, a.downs)
+	next(t, b.downs)
+	if err := control.Heal([]string{"v1"}); err != nil {
+		t.Fatal(err)
+	}
+	a.Send(1, Heartbeat, []byte("there"))
+	b.Send(0, Urgent, []byte("back"))
+	expect(t, b, "there")
+	expect(t, a, "back")
+}
+
+// A laggingSocket can keep back what arrives, and release it later.
+type laggingSocket struct {
+	datagram.Socket
+	lagging atomic.Bool
+	held    chan func()
+}
+
+func (s *laggingSocket) Serve(handle func([]byte, netip.AddrPort)) {
+	s.Socket.Serve(func(data []byte, from netip.AddrPort) {
+		if data := append([]byte(nil), data...); s.lagging.Load() && len(data) > 100 {
+			s.held <- func() { handle(data, from) }
+		} else {
+			handle(data, from)
+		}
+	})
+}
+
+func TestNoDatagramFollowsDown(t *testing.T) {
+	addresses, socket := addresses(t), &laggingSocket{held: make(chan func(), 10)}
+	a := startListening(t, 0, addresses, nil, func(address netip.AddrPort, nodes int) (_ datagram.Socket, err error) {
+		socket.Socket, err = datagram.Listen(address, nodes)
+		return socket, err
+	})
+	b := start(t, 1, addresses, nil)
+	awaitDatagrams(t, a, b)
+	socket.lagging.Store(true)
+	b.remotes[0].path.Send(make([]byte, 200), false)
+	b.Close()
+	next(t, a.downs)
+	next(t, socket.held)()
+	a.remotes[1].path.End() // which delivers whatever was accepted
+	if len(a.inbox) != 0 {
+		t.Error("a message followed Down")
+	}
+}

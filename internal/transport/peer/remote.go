@@ -1,0 +1,190 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/transport/datagram"
+	"kestrel/internal/transport/link"
+	"kestrel/internal/wait"
+)
+
+const (
+	// pushPatience is how long a Push message may wait for TCP. By then the chain has passed it, or asked for it.
+	pushPatience = time.Second
+	// reviewInterval is how often a peer without datagrams is looked at.
+	reviewInterval = 250 * time.Millisecond
+	// blockedAfter is how many reviews in a row must find TCP up and UDP not, before that is logged.
+	// It is longer than the silence that ends a link, so that a partition is not blamed on a firewall.
+	blockedAfter = 12
+)
+
+// A remote is this validator's ways to reach one other: two TCP connections, and a path for datagrams.
+type remote struct {
+	config *Config
+	index  chain.Validator
+
+	live, bulk     channel
+	porch          porch
+	path           *datagram.Path
+	sent, received atomic.Uint64 // bytes, over TCP
+
+	// Only review touches these.
+	blockedReviews int
+	loggedBlocked  bool
+}
+
+// A channel is the place of one connection, which comes and goes.
+type channel struct {
+	current atomic.Pointer[link.Link]
+	// turns counts the connections so far, so that one can tell that it has been replaced.
+	turns   atomic.Uint64
+	serving sync.Mutex
+}
+
+// replace puts a link in place of the last, which the other end has given up, and returns its turn.
+func (c *channel) replace(next *link.Link) (turn uint64) {
+	turn = c.turns.Add(1)
+	if last := c.current.Swap(next); last != nil {
+		last.Close()
+	}
+	return turn
+}
+
+func (r *remote) send(class Class, message []byte) {
+	if class == Bulk {
+		r.porch.pass(message, &r.bulk.current)
+		return
+	}
+	current := r.live.current.Load()
+	udp, tcp := route(class, len(message), current != nil, r.path.Status())
+	if udp {
+		r.path.Send(message, class != Heartbeat)
+	}
+	if tcp && class == Push {
+		current.SendSpare(message, pushPatience)
+	} else if tcp {
+		current.Send(message)
+	}
+}
+
+func (r *remote) stats() Stats {
+	path := r.path.Status()
+	stats, roundTrip := Stats{Loss: path.Loss, Datagrams: path.State == datagram.Working}, path.RoundTrip
+	if current := r.live.current.Load(); current != nil {
+		stats.QueuedBytes = current.Queued()
+		if pinged := current.RoundTrip(); !stats.Datagrams && pinged.Smoothed() > 0 {
+			roundTrip = pinged
+		}
+	}
+	stats.RoundTrip, stats.MinRoundTrip = roundTrip.Smoothed(), roundTrip.Min()
+	return stats
+}
+
+// review measures the round trip over TCP while datagrams cannot, and tells the operator if that lasts.
+func (r *remote) review() {
+	current, working := r.live.current.Load(), r.path.Status().State == datagram.Working
+	if working && r.loggedBlocked {
+		r.loggedBlocked = false
+		r.config.Log.Info("datagrams to a validator get through again", "peer", r.index)
+	}
+	if working || current == nil {
+		r.blockedReviews = 0
+		return
+	}
+	current.Ping()
+	if r.blockedReviews++; r.blockedReviews >= blockedAfter && !r.loggedBlocked {
+		r.loggedBlocked = true
+		r.config.Log.Warn("datagrams to a validator do not get through: using TCP alone", "peer", r.index)
+	}
+}
+
+// serve runs a connection until its link ends. What has to outlast that runs in the group.
+func (r *remote) serve(ctx context.Context, conn connection, group *sync.WaitGroup) {
+	current := link.New(counted{conn.stream, r}, limits)
+	if conn.purpose == live {
+		r.serveLive(ctx, conn, current, group)
+		return
+	}
+	defer conn.socket.Close()
+	r.bulk.replace(current)
+	r.porch.pass(nil, &r.bulk.current)
+	r.bulk.serving.Lock()
+	defer r.bulk.serving.Unlock()
+	_ = r.run(ctx, &r.bulk, current) // the live link says when a validator is lost
+}
+
+func (r *remote) serveLive(ctx context.Context, conn connection, current *link.Link, group *sync.WaitGroup) {
+	limitUnsent(conn.socket)
+	turn := r.live.replace(current)
+	r.live.serving.Lock()
+	defer r.live.serving.Unlock()
+	var address netip.AddrPort
+	if r.index > r.config.Self { // we dialled, so this is where it listens
+		address = addressOf(conn.socket.RemoteAddr())
+	}
+	if err := r.path.Open(&conn.secret, address, current.Close); err != nil {
+		r.config.Log.Error("cannot use datagrams", "peer", r.index, "error", err)
+	}
+	err := r.run(ctx, &r.live, current)
+	r.config.Log.Debug("lost the link to a validator", "peer", r.index, "error", err)
+
+	// A link that fell silent, or that the peer has given up or replaced, says nothing about its datagrams.
+	stalled := errors.Is(err, link.ErrSilent) || errors.Is(err, net.ErrClosed)
+	if stalled && r.path.Status().State != datagram.Unproven {
+		r.path.Unlink()
+		group.Go(func() { r.carryOnUnlinked(ctx, conn, turn) })
+		return
+	}
+	_ = conn.socket.Close()
+	r.path.End()
+	if ctx.Err() == nil {
+		r.config.Down(r.index)
+	}
+}
+
+func (r *remote) run(ctx context.Context, c *channel, current *link.Link) error {
+	defer c.current.CompareAndSwap(current, nil)
+	return current.Run(ctx, func(message []byte) error {
+		r.config.Receive(r.index, message)
+		return nil
+	})
+}
+
+// carryOnUnlinked lasts from the stall of a live connection until another replaces it, and reports Down whenever
+// the datagrams stop too. It keeps the socket open, because the peer would take its closing for our death.
+func (r *remote) carryOnUnlinked(ctx context.Context, conn connection, turn uint64) {
+	defer conn.socket.Close()
+	for wasSilent := false; ctx.Err() == nil && r.live.turns.Load() == turn; wait.For(ctx, reviewInterval) {
+		silent := r.path.Status().State == datagram.Silent
+		if silent && !wasSilent {
+			r.config.Down(r.index)
+		}
+		wasSilent = silent
+	}
+}
+
+// counted adds a stream's bytes to a remote's totals.
+type counted struct {
+	io.ReadWriteCloser
+	remote *remote
+}
+
+func (c counted) Read(data []byte) (int, error) {
+	n, err := c.ReadWriteCloser.Read(data)
+	c.remote.received.Add(uint64(n))
+	return n, err
+}
+
+func (c counted) Write(data []byte) (int, error) {
+	n, err := c.ReadWriteCloser.Write(data)
+	c.remote.sent.Add(uint64(n))
+	return n, err
+}
