@@ -40,6 +40,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [devnet-page](devnet-page.md) | Letting a person see a revocation. |
 | **Speed** | |
 | [one-machine](one-machine.md) | Forty validators on 32 cores. |
+| [datagrams](datagrams.md) | Validators exchange SRTP datagrams with adaptive parity beside TCP, and not QUIC's. |
 | [past-100000](past-100000.md) | Following the bottleneck on separate hosts. |
 | **Knowing that it works** | |
 | [simulator](simulator.md) | The seeded simulator, and the bugs that it found. |
