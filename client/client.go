@@ -26,18 +26,22 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/retry"
 )
 
 // Config says which nodes a Client uses.
 type Config struct {
-	// URLs are those of validators or read nodes, the nearest first.
+	// URLs are those of validators or read nodes, the nearest first. Put
+	// one from another region among the first few, since neighbours tend to fail together.
 	URLs []string
 	// ChainID pins the chain. If it is zero, the first node that answers decides.
 	ChainID chain.Hash
 	// TLS, if not nil, replaces the default settings for https and wss URLs.
 	TLS *tls.Config
-	// Patience is how long a node may keep silent before the client tries another. The default is 1.5 s.
+	// Patience is how long a node may keep silent before the client gives up its connection. The default is 1.5 s.
 	Patience time.Duration
+	// NoHedging makes Pay and Track send a purchase again only after a failure, and never because a node is slow.
+	NoHedging bool
 }
 
 // ErrWrongChain means that a node, or a saved purchase, belongs to another chain.
@@ -49,16 +53,16 @@ var ErrStale = errors.New("the node is not current")
 // A Client talks to a Kestrel network through whichever of its nodes works. It is safe for concurrent use.
 type Client struct {
 	config Config
-	// network is set by Connect.
+	// network and advisor are set by Connect.
 	network *chain.Network
+	advisor *retry.Advisor
 	clock   *chainClock
 	// askingTime is held by the one caller that is asking the nodes for the time.
 	askingTime chan struct{}
 
-	mu        sync.Mutex
-	links     []*link // by URL; nil until used
-	preferred int
-	closed    bool
+	mu     sync.Mutex
+	links  []*link // by URL; nil until used
+	closed bool
 	// seen holds the latest seq that the client has reported at each level.
 	seen [chain.Final + 1]uint64
 }
@@ -68,6 +72,8 @@ type link struct {
 	*Conn
 	network *chain.Network
 	status  api.Status // as of connecting
+	// roundTrip is how long that status took.
+	roundTrip time.Duration
 }
 
 // Connect returns a client once one of the nodes has answered.
@@ -79,7 +85,7 @@ func connect(ctx context.Context, config Config, clock *chainClock) (*Client, er
 	if len(config.URLs) == 0 {
 		return nil, errors.New("a client needs the URL of at least one node")
 	}
-	config.Patience = cmp.Or(config.Patience, 1500*time.Millisecond)
+	config.Patience = cmp.Or(config.Patience, retry.DefaultPatience)
 	c := &Client{config: config, clock: clock, askingTime: make(chan struct{}, 1), links: make([]*link, len(config.URLs))}
 	var failures []error
 	for node := range config.URLs {
@@ -88,7 +94,11 @@ func connect(ctx context.Context, config Config, clock *chainClock) (*Client, er
 			failures = append(failures, err)
 			continue
 		}
-		c.links[node], c.preferred, c.network, c.config.ChainID = l, node, l.network, l.network.ID
+		c.links[node], c.network, c.config.ChainID = l, l.network, l.network.ID
+		c.advisor = retry.NewAdvisor(len(config.URLs), l.roundTrip)
+		for failed := range node {
+			c.advisor.Suspect(failed, uptime())
+		}
 		return c, nil
 	}
 	return nil, errors.Join(failures...)
@@ -144,8 +154,9 @@ func (l *link) identify(ctx context.Context, want chain.Hash, clock *chainClock)
 	if want != (chain.Hash{}) && l.network.ID != want {
 		return fmt.Errorf("%w: it serves %s, not %s", ErrWrongChain, l.network.ID, want)
 	}
-	asked := clock.read()
+	asked, began := clock.read(), uptime()
 	if err = l.Call(ctx, api.MethodStatus, nil, &l.status); err == nil {
+		l.roundTrip = uptime() - began
 		clock.set(&l.status, asked)
 	}
 	return err
@@ -161,7 +172,7 @@ func (c *Client) link(ctx context.Context, node int) (*link, error) {
 	}
 	fresh, err := c.dial(ctx, node)
 	if err != nil {
-		c.passOver(node) // here, because the caller may have run out of time, and so might every later one
+		c.advisor.Suspect(node, uptime()) // here, because the caller may have run out of time, and so might every later one
 		return nil, err
 	}
 	c.mu.Lock()

@@ -8,12 +8,16 @@ import (
 	"time"
 
 	"kestrel/api"
+	"kestrel/internal/retry"
 )
 
 // Follow yields a subscription's events, each once and in order, for as long as the
 // loop runs. When a node fails, falls silent, goes stale or skips a partial block,
 // it carries on from the same place at another. To carry on after a restart, save an
 // event's Cursor together with what the event caused, and pass it in params.
+//
+// A silence of two partial blocks is enough to make it move, if another node has them. It returns
+// to the first node when that is well again. A Quiet subscription moves only after a failure.
 //
 // Events have no proofs: confirm a payment with Await before handing over goods.
 // While no current node is in reach it yields heartbeats with Stale set. A revocation lists
@@ -29,7 +33,10 @@ func (c *Client) Follow(ctx context.Context, params api.SubscribeParams) iter.Se
 		f := &follower{tour: c.tour(), params: params, yield: yield}
 		for {
 			err := f.visit(ctx)
-			if errors.Is(err, errLoopEnded) || ctx.Err() == nil && f.laps() > 0 && !f.warn() {
+			if errors.Is(err, errMoved) {
+				continue
+			}
+			if errors.Is(err, errLoopEnded) || ctx.Err() == nil && f.Laps() > 0 && !f.warn() {
 				return
 			}
 			if err := f.recover(ctx, err); err != nil {
@@ -47,6 +54,7 @@ var ErrReset = errors.New("the nodes' history does not go back to the cursor")
 
 var (
 	errLoopEnded = errors.New("the loop ended")
+	errMoved     = errors.New("another node is better")
 	errSilent    = errors.New("the node fell silent")
 	errPruned    = errors.New("the node's history does not go back to the cursor")
 )
@@ -63,7 +71,7 @@ type follower struct {
 // visit follows one node for as long as it serves. The connection is its own,
 // so a slow loop holds up nothing but this subscription.
 func (f *follower) visit(ctx context.Context) error {
-	l, err := f.client.dial(ctx, f.node)
+	l, err := f.client.dial(ctx, f.Node)
 	if err != nil {
 		return err
 	}
@@ -71,18 +79,45 @@ func (f *follower) visit(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	events := make(chan api.Event, 16)
-	if err := f.subscribe(ctx, l, events); err != nil {
+	opened, err := f.subscribe(ctx, l, events)
+	if err != nil {
 		return err
 	}
+	return f.listen(ctx, l, events, retry.NewLookout(f.Node, len(f.client.links), opened.AsOf.Seq, uptime()))
+}
+
+// A sighting is how far another node has got.
+type sighting struct {
+	node int
+	asOf api.AsOf
+}
+
+// listen takes events until the node fails or another is better.
+func (f *follower) listen(ctx context.Context, l *link, events chan api.Event, lookout *retry.Lookout) (err error) {
 	patience := f.client.config.Patience
 	if f.params.Quiet {
 		patience += time.Second // the time between its heartbeats
 	}
+	silence, sightings := time.NewTimer(patience), make(chan sighting)
 	for err == nil {
+		var look <-chan time.Time
+		if !f.params.Quiet {
+			look = time.After(lookout.NextLook() - uptime())
+		}
 		select {
 		case event := <-events:
 			err = f.take(event)
-		case <-time.After(patience):
+			lookout.Heard(&event, uptime())
+			silence.Reset(patience)
+		case <-look:
+			for _, node := range lookout.Look(uptime()) {
+				go f.client.scout(ctx, node, sightings)
+			}
+		case seen := <-sightings:
+			if len(events) == 0 && lookout.Prefers(seen.node, seen.asOf, uptime()) {
+				f.Node, err = seen.node, errMoved
+			}
+		case <-silence.C:
 			err = errSilent
 		case <-l.Done():
 			err = l.Err()
@@ -93,7 +128,19 @@ func (f *follower) visit(ctx context.Context) error {
 	return err
 }
 
-func (f *follower) subscribe(ctx context.Context, l *link, events chan<- api.Event) error {
+// scout reports how far a node has got, if it answers before the context ends.
+func (c *Client) scout(ctx context.Context, node int, sightings chan<- sighting) {
+	var status api.Status
+	if l, err := c.link(ctx, node); err != nil || c.call(ctx, l, 0, api.MethodStatus, nil, &status) != nil {
+		return
+	}
+	select {
+	case sightings <- sighting{node, status.AsOf}:
+	case <-ctx.Done():
+	}
+}
+
+func (f *follower) subscribe(ctx context.Context, l *link, events chan<- api.Event) (api.Subscription, error) {
 	opening, cancel := context.WithTimeout(ctx, f.client.config.Patience)
 	defer cancel()
 	opened, err := l.Subscribe(opening, f.params, func(event api.Event) {
@@ -105,24 +152,23 @@ func (f *follower) subscribe(ctx context.Context, l *link, events chan<- api.Eve
 	if err == nil && f.params.Cursor == "" {
 		f.params.Cursor, f.params.FromSeq = opened.Cursor, 0
 	}
-	return err
+	return opened, err
 }
 
 func (f *follower) take(event api.Event) error {
-	switch alone := len(f.client.links) == 1; {
+	switch {
 	case event.Type == api.EventEnded && event.Error != nil:
 		return event.Error
-	case event.Type == api.EventReset && f.failures < len(f.client.links)-1:
+	case event.Type == api.EventReset && f.Failures < len(f.client.links)-1:
 		return errPruned
-	case event.Stale && !alone && (event.Type == api.EventHeartbeat || f.laps() == 0):
-		// Once all nodes have been tried, a stale one's events are better than none.
+	case f.LeavesStale(&event):
 		return ErrStale
 	}
 	if err := f.trail.extend(&event); err != nil {
 		return err
 	}
 	if !event.Stale {
-		f.failures = 0
+		f.Failures = 0
 	}
 	f.params.Cursor, f.stale = event.Cursor, event.Stale
 	var gap error

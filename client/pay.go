@@ -9,11 +9,16 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/retry"
 )
 
 // Pay pays a purchase and returns once it is paid at the level or higher. If a node
 // or lane fails, or drops or revokes the payment, Pay sends the same purchase
 // through another. It goes on until there is an answer or the context ends.
+//
+// Pay also hedges: if an acceptance or a receipt takes much longer than this client's usually do, it sends
+// the purchase through another lane too. Hedges come out of a small budget, and stop while nodes refuse payments.
+// After a refusal it waits as long as the node asks, twice as long each further time, and a random bit more.
 //
 // The error is ErrDeclined, ErrExpired or an *UndecidedError; see SafeToPayAfresh.
 // A decline is only reported once it is final, whatever the level.
@@ -46,6 +51,10 @@ type pursuit struct {
 	tooLate, suspected bool
 	// detours counts the sends that failed through no fault of the purchase.
 	detours int
+	// The latest send went through lane, at the uptime sentAt. leftLane is the last one that was given up.
+	lane     chain.Validator
+	sentAt   time.Duration
+	leftLane *chain.Validator
 }
 
 // holdFor is how long a node is asked to hold a question. A paused one is only noticed afterwards.
@@ -59,7 +68,11 @@ var (
 )
 
 func (c *Client) paying(key chain.PrivateKey, purchase Purchase) *pursuit {
-	return &pursuit{tour: c.tour(), id: purchase.ID(), key: &key, purchase: purchase}
+	p := &pursuit{tour: c.tour(), id: purchase.ID(), key: &key, purchase: purchase}
+	if !c.config.NoHedging {
+		p.Course = c.advisor.BeginPayment(uptime())
+	}
+	return p
 }
 
 func (p *pursuit) reach(ctx context.Context, level chain.Level) (Receipt, error) {
@@ -69,6 +82,8 @@ func (p *pursuit) reach(ctx context.Context, level chain.Level) (Receipt, error)
 		switch {
 		case errors.Is(failure, ErrExpired), errors.Is(failure, errRevoked):
 			return Receipt{}, failure
+		case errors.Is(failure, errHedged):
+			p.detour()
 		case failure != nil:
 			err = p.setBack(ctx, failure)
 		case receipt.Outcome == chain.Declined && receipt.Level == chain.Final:
@@ -96,20 +111,43 @@ func (p *pursuit) check(level chain.Level) error {
 
 // step sends the payment if one is called for, and asks once. The receipt is empty while there is none.
 func (p *pursuit) step(ctx context.Context, level chain.Level) (Receipt, error) {
-	l, err := p.client.link(ctx, p.node)
+	var l *link
+	node := p.Node
+	err := p.orHedge(ctx, retry.Connection, uptime(), func(ctx context.Context) (err error) {
+		l, err = p.client.link(ctx, node)
+		return err
+	})
 	if err != nil {
 		return Receipt{}, err
 	}
+	var refusal error
 	if p.key != nil && p.sent == nil && p.executed == 0 && !p.tooLate {
-		if err := p.send(ctx, l); err != nil {
-			return Receipt{}, err
+		// If a hedge is refused, the send before it may still be on its way, so ask before backing off.
+		if refusal = p.send(ctx, l); refusal != nil && (!p.Hedged() || !saysLater(refusal)) {
+			return Receipt{}, refusal
 		}
 	}
-	answer, err := p.ask(ctx, l, level)
+	answer, err := p.awaitAnswer(ctx, l, level)
 	if err != nil {
 		return Receipt{}, err
 	}
-	return p.take(ctx, l, answer, level)
+	receipt, err := p.take(ctx, l, answer, level)
+	if err == nil && p.executed == 0 {
+		err = refusal
+	}
+	return receipt, err
+}
+
+// awaitAnswer asks about the purchase. While a hedge is possible it asks for the lowest level, since any receipt rules that out.
+func (p *pursuit) awaitAnswer(ctx context.Context, l *link, level chain.Level) (answer *api.Payment, err error) {
+	if _, hedging := p.HedgeAfter(retry.Receipt); !hedging || p.sent == nil {
+		return p.ask(ctx, l, level)
+	}
+	err = p.orHedge(ctx, retry.Receipt, p.sentAt, func(ctx context.Context) (err error) {
+		answer, err = p.ask(ctx, l, chain.Provisional)
+		return err
+	})
+	return answer, err
 }
 
 // take updates the pursuit from a node's answer, and returns the receipt that it proves, if any.
@@ -137,10 +175,10 @@ func (p *pursuit) ask(ctx context.Context, l *link, level chain.Level) (*api.Pay
 	if p.shown != nil {
 		question.Cursor = p.shown.cursor
 	}
-	if p.shown != nil && p.laps() > 0 {
+	if p.shown != nil && p.Laps() > 0 {
 		// No node is current. Waiting at them, in place of pausing between laps, brings a revocation sooner.
 		question.WhileStale, hold = true, holdFor/time.Duration(len(p.client.links))
-		defer func(since time.Time) { p.waited += time.Since(since) }(time.Now())
+		defer func(since time.Time) { p.Waited += time.Since(since) }(time.Now())
 	}
 	question.TimeoutMS = max(int(hold.Milliseconds()), 1)
 	answer := new(api.Payment)
@@ -150,13 +188,22 @@ func (p *pursuit) ask(ctx context.Context, l *link, level chain.Level) (*api.Pay
 func (p *pursuit) send(ctx context.Context, l *link) error {
 	// Any node forwards to any lane, so even a client with one URL can leave a bad lane.
 	lane := chain.Validator((int(l.status.Lane) + p.detours/len(p.client.links)) % p.client.network.Size())
+	if p.leftLane != nil && lane == *p.leftLane { // Two read nodes may have the same nearest lane.
+		lane = chain.Validator((int(lane) + 1) % p.client.network.Size())
+	}
 	payment := p.purchase.Sign(p.purchase.ChainID, lane, rand.Uint64(), *p.key)
+	p.lane, p.sentAt = lane, uptime()
 	var answer api.Payment
-	err := p.client.call(ctx, l, 0, api.MethodSend, api.SendParams{Payment: payment.Append(nil)}, &answer)
+	err := p.orHedge(ctx, retry.Acceptance, p.sentAt, func(ctx context.Context) error {
+		return p.client.call(ctx, l, 0, api.MethodSend, api.SendParams{Payment: payment.Append(nil)}, &answer)
+	})
 	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeExpired {
 		return p.doubtLateness(ctx, l)
 	}
-	p.sent = answer.Acceptance
+	if err == nil && answer.Acceptance != nil {
+		p.sent = answer.Acceptance
+		p.Accepted(uptime()-p.sentAt, uptime())
+	}
 	return err
 }
 
@@ -186,6 +233,9 @@ func (p *pursuit) judge(answer *api.Payment, wanted chain.Level) (receipt Receip
 			return Receipt{}, err
 		}
 		p.executed, p.suspected = max(p.executed, receipt.Level), false
+		if p.sentAt != 0 {
+			p.Executed(uptime()-p.sentAt, uptime())
+		}
 	default:
 		return Receipt{}, ErrStale
 	}
@@ -193,7 +243,7 @@ func (p *pursuit) judge(answer *api.Payment, wanted chain.Level) (receipt Receip
 	if answer.AsOf.Stale && receipt.Level < wanted {
 		return Receipt{}, ErrStale
 	}
-	p.failures = 0
+	p.Failures = 0
 	return receipt, nil
 }
 
@@ -229,15 +279,28 @@ func (c *Client) checkTimeIsUp(id chain.ID, anchor *chain.Anchor) error {
 // setBack prepares the next step after a failure. Sending again without waiting
 // for the last send's verdict is safe, and saves a second.
 func (p *pursuit) setBack(ctx context.Context, err error) error {
-	node := p.node
+	node := p.Node
 	if err := p.recover(ctx, err); err != nil {
 		return err
 	}
-	if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Data.Retry != api.RetryLater || p.node != node {
-		p.sent = nil
-		p.detours++
+	if !saysLater(err) || p.Node != node {
+		p.detour()
 	}
 	return nil
+}
+
+func saysLater(err error) bool {
+	refusal, ok := errors.AsType[*api.Error](err)
+	return ok && refusal.Data.Retry == api.RetryLater
+}
+
+// detour makes the next step send the purchase through another lane.
+func (p *pursuit) detour() {
+	p.sent = nil
+	p.detours++
+	if p.sentAt != 0 {
+		p.leftLane = new(p.lane)
+	}
 }
 
 // checkReceipt returns the answer's receipt at the level that its proof establishes.

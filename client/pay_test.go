@@ -38,6 +38,15 @@ func start(t *testing.T, nodes int) *fixture {
 	return f
 }
 
+// withoutHedging is for tests that depend on which sends are made. A slow machine would otherwise add some.
+func (f *fixture) withoutHedging() *fixture {
+	var err error
+	f.Client, err = client.Connect(f.ctx, client.Config{URLs: f.URLs(), NoHedging: true})
+	must(f.t, err)
+	f.t.Cleanup(f.Client.Close)
+	return f
+}
+
 func must(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
@@ -120,7 +129,7 @@ func TestOneNodeIsEnoughToLeaveABadLane(t *testing.T) {
 }
 
 func TestPayObeysTheRetryHint(t *testing.T) {
-	f := start(t, 1)
+	f := start(t, 1).withoutHedging()
 	sends := make(chan time.Time, 100)
 	var refused atomic.Bool
 	f.Nodes[0].Intercept(func(p *chain.Payment, r reply) {
@@ -177,7 +186,7 @@ func TestOneNodeCannotPassAPaidPurchaseOffAsExpired(t *testing.T) {
 }
 
 func TestTrackSendsAgainAfterARevocation(t *testing.T) {
-	f := start(t, 1)
+	f := start(t, 1).withoutHedging()
 	node, purchase := f.Nodes[0], f.prepare(1, 30*time.Second)
 	sends := 0
 	// The connection's goroutine writes the chain here, while the loop below waits for it.

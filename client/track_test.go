@@ -19,7 +19,7 @@ func (f *fixture) track(purchase client.Purchase) (expect func(step string)) {
 	for _, node := range f.Nodes {
 		node.Intercept(func(_ *chain.Payment, r reply) { r(api.Acceptance{LastSlot: purchase.Expiry.LastSlot()}, nil) })
 	}
-	next, stop := iter.Pull2(f.Track(f.ctx, f.AccountKeys[0], purchase))
+	next, stop := iter.Pull2(f.withoutHedging().Track(f.ctx, f.AccountKeys[0], purchase))
 	f.t.Cleanup(stop)
 	return func(step string) {
 		f.t.Helper()

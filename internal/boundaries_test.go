@@ -25,10 +25,11 @@ var layers = map[string][]string{
 	"internal/state":     {"chain", "api"},
 	"internal/protocol":  {"chain", "api", "internal/state"},
 	"internal/wait":      {},
+	"internal/retry":     {"chain", "api"},
 	"internal/transport": {"chain", "internal/wait"},
-	"client":             {"chain", "api", "internal/wait", "internal/transport"},
+	"client":             {"chain", "api", "internal/wait", "internal/retry", "internal/transport"},
 	"internal/node":      {"chain", "api", "internal/state", "internal/protocol", "internal/wait", "internal/transport", "client"},
-	"internal/lab":       {"chain", "api", "internal/state", "internal/protocol", "internal/wait", "internal/transport", "client", "internal/node", "web"},
+	"internal/lab":       {"chain", "api", "internal/state", "internal/protocol", "internal/wait", "internal/transport", "internal/retry", "client", "internal/node", "web"},
 	"cmd":                {"chain", "api", "internal", "client"},
 	"examples":           {"chain", "api", "client"},
 	"web":                {},
@@ -36,7 +37,7 @@ var layers = map[string][]string{
 }
 
 // pure code gets the time, its messages and its disk from its caller, so a simulation can run it.
-var pure = []string{"chain", "api", "internal/state/ancestry", "internal/state/ledger", "internal/state/replica", "internal/protocol"}
+var pure = []string{"chain", "api", "internal/state/ancestry", "internal/state/ledger", "internal/state/replica", "internal/protocol", "internal/retry"}
 
 var (
 	impureImports = []string{"net", "os", "syscall", "io/fs", "io/ioutil", "context", "crypto/rand", "crypto/tls", "golang.org/x/sys", "golang.org/x/sync"}

@@ -12,6 +12,7 @@ import (
 type report struct {
 	Offered, Accepted, Refused, Paid, Declined, Dropped, Unanswered, Revoked, Violations int
 
+	SentTwice   int                         `json:"sent_twice"`
 	Provisional struct{ P50, Max *float64 } `json:"provisional_ms"`
 	Verdict     struct{ Max *float64 }      `json:"verdict_ms"`
 	Seconds     []struct{ Offered, Finalized int }
@@ -52,7 +53,7 @@ func TestAPlainRun(t *testing.T) {
 				t.Errorf("got %s", output)
 			}
 			fields := lastLine[map[string]any](t, output)
-			for _, field := range strings.Fields(`offered accepted refused paid declined dropped unanswered revoked violations
+			for _, field := range strings.Fields(`offered accepted refused paid declined dropped unanswered revoked sent_twice violations
 				finalized_per_s provisional_ms locked_ms final_ms verdict_ms worst_validator_p99_ms longest_silence_ms longest_final_gap_ms
 				cpu_us_per_payment peak_rss_mib seconds`) {
 				if _, ok := fields[field]; !ok {
@@ -157,6 +158,15 @@ func TestFaultsOfTheNetworkReachTheShops(t *testing.T) {
 				t.Errorf("no purchase waited for the fault to end: %s", output)
 			}
 		})
+	}
+}
+
+func TestShippedClientsGetPastNodesThatVanishForGood(t *testing.T) {
+	takeTurn(t)
+	faults := `{"at": "1s", "do": "vanish", "target": "validators:0-1"}, {"at": "2s", "do": "vanish", "target": "readers:0"}`
+	output := run(t, "bench", "--json", "--regions", "--seed", "3", "--clients", "shipped", "--scenario", scenarioWith(t, faults))
+	if r := soundReport(t, output); r.SentTwice == 0 || r.Paid+r.Declined != r.Offered || r.Provisional.P50 == nil {
+		t.Errorf("got %s", output)
 	}
 }
 

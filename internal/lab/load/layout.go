@@ -27,6 +27,9 @@ func (l *Load) layOut() {
 	l.validators = newNodes(config.Validators, min(1+int(rate)/len(config.Validators)/sendsPerConn, mostConns))
 	for _, validator := range l.validators {
 		l.lanesFrom = append(l.lanesFrom, byDistance(validator.Region, l.validators))
+		if config.Clients == Shipped {
+			l.wallets = append(l.wallets, newShippedClient(validator, l.lanesFrom[validator.index]))
+		}
 	}
 	sources := newNodes(config.Readers, 1)
 	if len(sources) == 0 {

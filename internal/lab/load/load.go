@@ -43,6 +43,8 @@ type Config struct {
 	Schedule            Schedule
 	// Balance is each account's opening balance.
 	Balance chain.Amount
+	// Clients is Plain unless it is set.
+	Clients Clients
 
 	// This host sends part Part of Parts, and with Region only of that region's wallets.
 	Part, Parts int
@@ -63,11 +65,13 @@ type Load struct {
 	keys    keyring
 	history *history.Writer
 	// start is far off until the shops are open.
-	start atomic.Pointer[time.Time]
+	start   atomic.Pointer[time.Time]
+	created time.Time
 
 	validators  []*node
 	nodes       []*node
-	lanesFrom   [][][]*node // for each validator, the others by distance
+	lanesFrom   [][][]*node      // for each validator, the others by distance
+	wallets     []*shippedClient // for each validator, if the clients are Shipped
 	markets     [netem.Regions]market
 	shops       []*shop
 	witnesses   []*witness
@@ -133,7 +137,7 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 	}
 	host, _ := os.Hostname() // It only labels the history.
 	l := &Load{
-		config: config, network: config.Network, book: newBook(), keys: make(keyring, keptKeys),
+		config: config, network: config.Network, created: time.Now(), book: newBook(), keys: make(keyring, keptKeys),
 		survey:  config.Schedule.survey(Shape{Accounts: int(config.Network.Accounts), Balance: config.Balance}),
 		history: history.NewWriter(config.History, history.Run{Host: host, Genesis: config.Network.Genesis, Start: time.Now()}),
 		tally:   tally{results: NewResults()}, talkers: newCrew(ctx), connections: newCrew(ctx),
@@ -150,7 +154,11 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 		l.talkers.run(w.run)
 	}
 	for _, s := range l.shops {
-		l.talkers.run(s.run)
+		if config.Clients == Shipped {
+			l.talkers.run(newShippedShop(s).run)
+		} else {
+			l.talkers.run(s.run)
+		}
 	}
 	l.talkers.run(l.sweep)
 	await(ctx, attachPatience, l.attached)

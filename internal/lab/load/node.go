@@ -41,6 +41,8 @@ type node struct {
 
 	// troubled is set when a validator fails a wallet, until it reports that it is well.
 	troubled atomic.Bool
+	// stale is what its latest status said.
+	stale atomic.Bool
 	// heardAt is when it last answered about a payment or showed an event.
 	heardAt   atomic.Pointer[time.Time]
 	questions atomic.Int32

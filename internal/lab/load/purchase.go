@@ -19,6 +19,10 @@ type purchase struct {
 	rowsSent uint32
 	sends    []*send
 	accepted bool
+	// pursuit is nil unless the wallet is a shipped one.
+	pursuit *pursuit
+	// sentTwice is set once the wallet itself has sent it through a second lane.
+	sentTwice bool
 	// moving is set while the wallet looks for another lane, which it next does at moveAt.
 	moving bool
 	moveAt time.Duration

@@ -39,6 +39,8 @@ type Counts struct {
 	Declined   int `json:"declined"`
 	Dropped    int `json:"dropped"`
 	Unanswered int `json:"unanswered"`
+	// SentTwice counts those that the wallet itself sent through a second lane. The schedule's own repeats do not count.
+	SentTwice int `json:"sent_twice"`
 	// Revoked counts those that had a 'paid' taken back at any shop, and RevokedValue sums them.
 	Revoked      int          `json:"revoked"`
 	RevokedValue chain.Amount `json:"revoked_value"`
@@ -56,6 +58,7 @@ type Second struct {
 	Refused     int   `json:"refused"`
 	Dropped     int   `json:"dropped"`
 	Unanswered  int   `json:"unanswered"`
+	SentTwice   int   `json:"sent_twice"`
 	Provisional Waits `json:"provisional"`
 	Final       Waits `json:"final"`
 	// ByLane holds the provisional waits again, by the lane of each purchase's first row.
@@ -149,6 +152,7 @@ func (c *Counts) add(other Counts) {
 	c.Declined += other.Declined
 	c.Dropped += other.Dropped
 	c.Unanswered += other.Unanswered
+	c.SentTwice += other.SentTwice
 	c.Revoked += other.Revoked
 	c.RevokedValue += other.RevokedValue
 }
@@ -164,6 +168,7 @@ func (s *Second) merge(other *Second) {
 			element(&s.ByLane, lane).Merge(&other.ByLane[lane])
 		}
 	}
+	s.SentTwice += other.SentTwice
 	s.Unanswered += other.Unanswered
 	s.DroppedSends += other.DroppedSends
 	s.SlowestVerdict = max(s.SlowestVerdict, other.SlowestVerdict)

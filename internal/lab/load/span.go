@@ -44,6 +44,7 @@ type SpanSummary struct {
 	Refused    int  `json:"refused"`
 	Dropped    int  `json:"dropped"`
 	Unanswered int  `json:"unanswered"`
+	SentTwice  int  `json:"sent_twice"`
 
 	Provisional Percentiles `json:"provisional_ms"`
 	// OtherLanes leaves out the purchases that began in one of the query's ExceptLanes, if it has any.
@@ -75,7 +76,7 @@ func (r *Results) within(span Span, exceptLanes []int, excused []string) SpanSum
 	last := span.Until - 1
 	sum := r.Between(span.From, last)
 	s := SpanSummary{
-		Span: span, Offered: sum.Offered, Refused: sum.Refused, Dropped: sum.Dropped, Unanswered: sum.Unanswered,
+		Span: span, Offered: sum.Offered, Refused: sum.Refused, Dropped: sum.Dropped, Unanswered: sum.Unanswered, SentTwice: sum.SentTwice,
 		Provisional: sum.Provisional.Percentiles(), Served: sum.Provisional.served().Percentiles(), Final: sum.Final.Percentiles(),
 		DroppedSends: sum.DroppedSends, SlowestVerdict: sum.SlowestVerdict,
 		Finalized: sum.Finalized, FinalizedPerSecond: math.Round(float64(sum.Finalized)/(span.Until-span.From).Seconds()*10) / 10,

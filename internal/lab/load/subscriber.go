@@ -20,6 +20,8 @@ type subscriber struct {
 
 	mu     sync.Mutex
 	params api.SubscribeParams
+	// openedAt is the seq that the node had reached when the present subscription was opened.
+	openedAt uint64
 }
 
 func (l *Load) newSubscriber(params api.SubscribeParams, handle func(*api.Event, time.Time)) *subscriber {
@@ -67,6 +69,7 @@ func (s *subscriber) follow(ctx context.Context, n *node) {
 		return
 	}
 	record.Answered, record.Result, s.params.Cursor = time.Now(), result, result.Cursor
+	s.openedAt = result.AsOf.Seq
 	s.history.Write(&record)
 	s.mu.Unlock()
 

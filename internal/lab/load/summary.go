@@ -33,6 +33,7 @@ type SecondSummary struct {
 	Offered     int    `json:"offered"`
 	Refused     int    `json:"refused"`
 	Dropped     int    `json:"dropped"`
+	SentTwice   int    `json:"sent_twice"`
 	Finalized   int    `json:"finalized"`
 	Provisional Millis `json:"provisional_p99_ms"`
 	Median      Millis `json:"provisional_p50_ms"`
@@ -59,7 +60,8 @@ func (r *Results) Summary(excused []string) Summary {
 	for i := range r.Seconds {
 		second := &r.Seconds[i]
 		s.Seconds[i] = SecondSummary{
-			At: i, Offered: second.Offered, Refused: second.Refused, Dropped: second.Dropped, Finalized: second.Finalized,
+			At: i, Offered: second.Offered, Refused: second.Refused, Dropped: second.Dropped, SentTwice: second.SentTwice,
+			Finalized:   second.Finalized,
 			Provisional: second.Provisional.Quantile(0.99), Median: second.Provisional.Quantile(0.5),
 			Final: second.Final.Quantile(0.99),
 		}
@@ -69,8 +71,8 @@ func (r *Results) Summary(excused []string) Summary {
 
 func (s Summary) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%d purchases: %d paid, %d declined, %d refused, %d dropped, %d unanswered; %d revoked\n",
-		s.Offered, s.Paid, s.Declined, s.Refused, s.Dropped, s.Unanswered, s.Revoked)
+	fmt.Fprintf(&text, "%d purchases: %d paid, %d declined, %d refused, %d dropped, %d unanswered; %d revoked, %d sent twice\n",
+		s.Offered, s.Paid, s.Declined, s.Refused, s.Dropped, s.Unanswered, s.Revoked, s.SentTwice)
 	for _, reason := range slices.Sorted(maps.Keys(s.Refusals)) {
 		fmt.Fprintf(&text, "%d sends were refused as %s\n", s.Refusals[reason], reason)
 	}

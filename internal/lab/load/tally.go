@@ -71,6 +71,10 @@ func (t *tally) ended(p *purchase, how ending) {
 			r.Unanswered++
 			r.second(p.First).Unanswered++
 		}
+		if p.sentTwice {
+			r.SentTwice++
+			r.second(p.First).SentTwice++
+		}
 		if p.outcome.Settles() {
 			if r.LastFinal == 0 || p.settledAt < r.FirstFinal {
 				r.FirstFinal = p.settledAt

@@ -33,11 +33,25 @@ func (l *Load) offer(row *signedRow) {
 		p = &purchase{Order: row.Order, id: row.id, shop: l.shops[row.shop], funded: row.Transfer || l.survey.funded(row.Payer)}
 		shard.purchases[row.id] = p
 	}
-	p.rowsSent++
 	s := &send{lane: row.Validator, since: now}
+	// Transfers come from Ethereum wallets, and the schedule's repeats go where it says.
+	if l.wallets != nil && p.rowsSent == 0 && !row.Transfer {
+		p.pursuit = l.wallets[row.Validator].begin(now)
+		s = p.pursuit.nextSend(now)
+	}
+	p.rowsSent++
 	p.sends = append(p.sends, s)
 	shard.Unlock()
-	l.transmit(p, s, row.nonce, row.payment[:row.size])
+	if s.lane == row.Validator {
+		l.transmit(p, s, row.nonce, row.payment[:row.size])
+	} else {
+		go l.signAndTransmit(p, s) // Signing here would hold up the schedule.
+	}
+}
+
+func (l *Load) signAndTransmit(p *purchase, s *send) {
+	payment := l.sign(&p.Order, s.lane)
+	l.transmit(p, s, payment.Nonce, payment.Append(nil))
 }
 
 // transmit sends a payment. The caller holds no lock, because the reply can come at once.
@@ -45,9 +59,13 @@ func (l *Load) transmit(p *purchase, s *send, nonce uint64, payment []byte) {
 	validator := l.validators[s.lane]
 	conn := validator.conn(nonce)
 	if conn == nil {
-		l.change(p, func(time.Duration) {
+		l.change(p, func(now time.Duration) {
 			p.sends = slices.DeleteFunc(p.sends, func(other *send) bool { return other == s })
-			p.moving = true
+			if p.pursuit != nil {
+				p.pursuit.failed(p, s, nil, now)
+			} else {
+				p.moving = true
+			}
 		})
 		return
 	}
@@ -85,7 +103,11 @@ func (l *Load) answered(p *purchase, s *send, answer *api.Payment, now time.Dura
 			l.tally.update(func(r *Results) { r.Accepted++ })
 		}
 	}
-	p.moving = false
+	if w := p.pursuit; w == nil {
+		p.moving = false
+	} else if s == w.latest && s.state == sendAccepted {
+		w.Accepted(now-w.sentAt, now)
+	}
 	p.learn(answer, s.lastSlot, now, &l.tally)
 }
 
@@ -96,9 +118,14 @@ func (l *Load) failed(p *purchase, s *send, err error) {
 		s.state = sendRefused
 		l.tally.update(func(r *Results) { r.Refusals[refusal.Data.Reason]++ })
 	}
-	if !fromNode || refusal.Data.Retry == api.RetryElsewhere {
+	elsewhere := !fromNode || refusal.Data.Retry == api.RetryElsewhere
+	if elsewhere {
 		l.validators[s.lane].troubled.Store(true)
-		p.moving = p.moving || !s.replaced
+	}
+	if p.pursuit != nil {
+		p.pursuit.failed(p, s, refusal, l.now())
+	} else if elsewhere && !s.replaced {
+		p.moving = true
 	}
 }
 
@@ -141,7 +168,9 @@ func (l *Load) advance(shard *shard, p *purchase, now time.Duration) func() {
 		p.reach(chain.Final, now)
 	}
 	expiry := l.expiry(p)
-	if !p.moving && p.stranded() {
+	if p.pursuit != nil {
+		p.pursuit.review(p, now)
+	} else if !p.moving && p.stranded() {
 		p.moving, p.moveAt = true, now+chain.PartialInterval
 	}
 	p.moving = p.moving && now < expiry && !p.closed()
@@ -172,8 +201,24 @@ func (l *Load) end(shard *shard, p *purchase, giveUp bool) bool {
 	return true
 }
 
-// failOver signs the purchase for another lane, if the last one is down, cut off or silent.
+// failOver sends the purchase again, if its wallet wants to.
 func (l *Load) failOver(p *purchase, now time.Duration) func() {
+	var s *send
+	if p.pursuit == nil {
+		s = l.plainNextSend(p, now)
+	} else if p.moving && now >= p.moveAt {
+		s = p.pursuit.nextSend(now)
+	}
+	if s == nil {
+		return nil
+	}
+	p.sentTwice = p.sentTwice || len(p.sends) > 0 && p.sends[len(p.sends)-1].lane != s.lane
+	p.moving, p.sends = false, append(p.sends, s)
+	return func() { l.signAndTransmit(p, s) }
+}
+
+// plainNextSend returns a send through another lane, if the last one is down, cut off or silent.
+func (l *Load) plainNextSend(p *purchase, now time.Duration) *send {
 	for _, s := range p.sends {
 		if s.state != sendWaiting || s.replaced || p.reached > 0 {
 			continue
@@ -192,10 +237,5 @@ func (l *Load) failOver(p *purchase, now time.Duration) func() {
 		p.moveAt = now + rand.N(chain.SlotDuration)
 		return nil
 	}
-	s := &send{lane: chain.Validator(validator.index), since: now}
-	p.moving, p.sends = false, append(p.sends, s)
-	return func() {
-		payment := l.sign(&p.Order, s.lane)
-		l.transmit(p, s, payment.Nonce, payment.Append(nil))
-	}
+	return &send{lane: chain.Validator(validator.index), since: now}
 }

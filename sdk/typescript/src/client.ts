@@ -36,12 +36,14 @@ const BRIEFLY_MS = 1500;
 const CLOCK_TOLERANCE_MS = 10_000;
 
 export interface Config {
-  /** Validators or read nodes, the nearest first. */
+  /** Validators or read nodes, the nearest first. Put one from another region among the first few. */
   urls: readonly string[];
   /** Pins the chain, so that no node can forge a receipt. Without it, the first node that answers decides. */
   chainId?: string;
-  /** How long a node may keep silent before the client tries another. The default is 1,500. */
+  /** How long a node may keep silent before the client gives up its connection. The default is 1,500. */
   patienceMs?: number;
+  /** With false, a purchase is sent again only after a failure, and never because a node is slow. */
+  hedge?: boolean;
 }
 
 /** What a shop wants to be paid for one order. */
@@ -80,21 +82,23 @@ export interface LevelOptions extends Options {
 export class Client {
   readonly network: Network;
   readonly #nodes: Nodes;
+  readonly #hedge: boolean;
   readonly #timekeeper: Timekeeper;
   /** The latest seq that the client has reported at each level. */
   readonly #seen: Record<Level, number> = { provisional: 0, locked: 0, final: 0 };
 
-  private constructor(nodes: Nodes, { network }: Link) {
+  private constructor(nodes: Nodes, { network }: Link, hedge: boolean) {
+    this.#hedge = hedge;
     this.#nodes = nodes;
     this.network = network;
     this.#timekeeper = new Timekeeper(nodes);
   }
 
   /** Returns a client once one of the nodes has answered. */
-  static async connect({ urls, chainId, patienceMs = 1500 }: Config): Promise<Client> {
+  static async connect({ urls, chainId, patienceMs = 1500, hedge = true }: Config): Promise<Client> {
     if (urls.length === 0) throw new MalformedError("a client needs the URL of at least one node");
     const nodes = new Nodes([...urls], patienceMs, chainId === undefined ? undefined : toHex(bytes32(chainId)));
-    const client = new Client(nodes, await nodes.first());
+    const client = new Client(nodes, await nodes.first(), hedge);
     await client.#timekeeper.start();
     return client;
   }
@@ -167,6 +171,7 @@ export class Client {
   /**
    * Pays a purchase, and returns once it is paid at the level or higher. If a node or lane fails, or drops or
    * revokes the payment, it sends the same purchase through another, until there is an answer or the signal aborts.
+   * It also does so, out of a small budget, if an acceptance or a receipt takes much longer than this client's usually do.
    *
    * It throws a DeclinedError, an ExpiredError or an UndecidedError; see `safeToPayAfresh`.
    * Any other error is about the arguments, and means that this call sent nothing.
@@ -264,7 +269,7 @@ export class Client {
     }
     checkPayer(purchase, key);
     // A copy, because a change between two sends would make a second purchase.
-    const wallet = { key, purchase: { ...purchase } };
+    const wallet = { key, purchase: { ...purchase }, hedge: this.#hedge };
     return new Pursuit(new Tour(this.#nodes, signal), purchaseId(purchase), wallet);
   }
 

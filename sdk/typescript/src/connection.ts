@@ -5,7 +5,7 @@ import { ConnectionError, RpcError } from "./errors.js";
 /** A browser cannot slow a socket down. Past this, the connection is dropped, and the cursor fetches the rest. */
 const MOST_UNREAD_EVENTS = 1024;
 /** Long enough for the event loop to read the socket once more. */
-const LAST_LOOK_MS = 10;
+export const LAST_LOOK_MS = 10;
 
 interface Message {
   id?: number | null;

@@ -1,5 +1,7 @@
-import type { ChainEvent, NodeEvent, SubscribeParams } from "./api.js";
+import type { AsOf, ChainEvent, NodeEvent, Status, SubscribeParams } from "./api.js";
+import type { Connection } from "./connection.js";
 import { ConnectionError, ResetError, RpcError, StaleError } from "./errors.js";
+import { Lookout } from "./lookout.js";
 import type { Tour } from "./tour.js";
 import { Trail } from "./trail.js";
 import { abortable } from "./wait.js";
@@ -7,11 +9,20 @@ import { abortable } from "./wait.js";
 /** The time between a quiet subscription's heartbeats. */
 const QUIET_MS = 1000;
 
+/** Ends a visit because another node is better. */
+class Moved extends Error {
+  constructor(readonly node: number) {
+    super("another node is better");
+  }
+}
+
 /** Carries one subscription from node to node. */
 export class Follower {
   readonly #trail = new Trail();
   /** As last yielded. */
   #stale = false;
+  /** The loop is waiting for an event, so a silence is the node's doing. */
+  #waiting = false;
 
   constructor(
     private readonly tour: Tour,
@@ -25,7 +36,8 @@ export class Follower {
         yield* this.#visit();
       } catch (failure) {
         if (failure instanceof ResetError) throw failure;
-        await this.tour.recover(failure);
+        if (failure instanceof Moved) this.tour.node = failure.node;
+        else await this.tour.recover(failure);
       }
       if (this.tour.laps > 0 && !this.#stale) {
         this.#stale = true;
@@ -40,16 +52,47 @@ export class Follower {
     const dialing = nodes.dial(node);
     try {
       const link = await abortable(dialing, signal);
-      const opened = await this.tour.call<{ cursor: string }>(link, "kestrel_subscribe", this.params);
+      const opened = await this.tour.call<{ cursor: string; as_of?: AsOf }>(link, "kestrel_subscribe", this.params);
       if (!this.params.cursor) this.#resumeAt(opened.cursor);
-      const patienceMs = nodes.patienceMs + (this.params.quiet ? QUIET_MS : 0);
-      for (;;) yield this.#take(await abortable(link.connection.nextEvent(patienceMs), signal));
+      const lookout = new Lookout(node, nodes.count, opened.as_of?.seq ?? 0, performance.now());
+      for (;;) {
+        const event = this.#take(await this.#nextEvent(link.connection, lookout));
+        yield event;
+        lookout.heard(event, performance.now());
+      }
     } finally {
       dialing.then(
         (link) => link.connection.close(),
         () => {}, // It has been thrown above, or is of no more interest.
       );
     }
+  }
+
+  /** Waits for an event, and meanwhile asks other nodes how far they have got. A quiet subscription cannot compare. */
+  async #nextEvent(connection: Connection, lookout: Lookout): Promise<NodeEvent> {
+    const { nodes, signal } = this.tour;
+    if (this.params.quiet) return abortable(connection.nextEvent(nodes.patienceMs + QUIET_MS), signal);
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    const plan = () => (timer = setTimeout(look, Math.max(lookout.nextLook - performance.now(), 0)));
+    const look = () => {
+      // A node that cannot answer is no better.
+      for (const node of lookout.look(performance.now())) this.#scout(node, connection, lookout).catch(() => {});
+      plan();
+    };
+    plan();
+    this.#waiting = true;
+    try {
+      return await abortable(connection.nextEvent(nodes.patienceMs), signal);
+    } finally {
+      this.#waiting = false;
+      clearTimeout(timer);
+    }
+  }
+
+  /** Closes the visit's connection if the node is better. */
+  async #scout(node: number, visit: Connection, lookout: Lookout): Promise<void> {
+    const { as_of } = await this.tour.call<Status>(await this.tour.nodes.link(node), "kestrel_status", {});
+    if (this.#waiting && lookout.prefers(node, as_of, performance.now())) visit.close(new Moved(node));
   }
 
   #take(received: NodeEvent): ChainEvent {

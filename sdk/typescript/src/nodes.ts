@@ -1,3 +1,4 @@
+import { Advisor } from "./advisor.js";
 import type { Genesis, Hex, Status } from "./api.js";
 import { ChainClock, readDeviceClocks } from "./clock.js";
 import { Connection } from "./connection.js";
@@ -10,12 +11,14 @@ export interface Link {
   network: Network;
   /** As of connecting. */
   status: Status;
+  /** How long that status took. */
+  roundTripMs: number;
 }
 
 /** The nodes that a client knows, and its connections to them. */
 export class Nodes {
-  /** The index of the node that new operations start at. */
-  preferred = 0;
+  /** Which node to use. It starts afresh when the first node answers. */
+  advisor: Advisor;
   closed = false;
   /** Every status from a current node sets it. */
   readonly clock = new ChainClock();
@@ -27,7 +30,9 @@ export class Nodes {
     readonly urls: readonly string[],
     readonly patienceMs: number,
     private chainId: Hex | undefined,
-  ) {}
+  ) {
+    this.advisor = new Advisor(urls.length, 0);
+  }
 
   get count(): number {
     return this.urls.length;
@@ -39,7 +44,8 @@ export class Nodes {
     for (let node = 0; node < this.count; node++) {
       try {
         const link = await this.link(node);
-        this.preferred = node;
+        this.advisor = new Advisor(this.count, link.roundTripMs);
+        for (let failed = 0; failed < node; failed++) this.advisor.suspect(failed, performance.now());
         this.chainId = link.network.chainId;
         return link;
       } catch (failure) {
@@ -66,16 +72,9 @@ export class Nodes {
     this.#shared.set(node, dialing);
     dialing.catch(() => {
       this.#shared.delete(node);
-      this.passOver(node); // Here, because every caller may have given up before the dial did.
+      this.advisor.suspect(node, performance.now()); // Here, because every caller may have given up before the dial did.
     });
     return dialing;
-  }
-
-  /** Spares later operations a node that has failed, and returns the next. */
-  passOver(node: number): number {
-    const next = (node + 1) % this.count;
-    if (this.preferred === node) this.preferred = next;
-    return next;
   }
 
   /** Makes a link for the caller alone. */
@@ -86,17 +85,18 @@ export class Nodes {
     this.#connections.add(connection);
     try {
       await connection.opened(this.patienceMs);
-      const asked = readDeviceClocks();
+      const [asked, began] = [readDeviceClocks(), performance.now()];
       const [{ genesis }, status] = await Promise.all([
         connection.call<{ genesis: Genesis }>("kestrel_network", {}, this.patienceMs),
         connection.call<Status>("kestrel_status", {}, this.patienceMs),
       ]);
+      const roundTripMs = performance.now() - began;
       const network = new Network(genesis);
       if (this.chainId && network.chainId !== this.chainId) {
         throw new WrongChainError(`${connection.url} serves chain ${network.chainId}, not ${this.chainId}`);
       }
       this.clock.set(status, asked);
-      return { connection, network, status };
+      return { connection, network, status, roundTripMs };
     } catch (failure) {
       connection.close();
       throw failure;

@@ -8,6 +8,7 @@ import {
   StaleError,
   UndecidedError,
 } from "./errors.js";
+import { Hedged, Hedger } from "./hedger.js";
 import type { Key } from "./key.js";
 import { LEVELS, rank } from "./level.js";
 import { type Network, verifyAnchor } from "./network.js";
@@ -24,6 +25,7 @@ const HOLD_MS = 500;
 export interface Wallet {
   key: Key;
   purchase: Purchase;
+  hedge: boolean;
 }
 
 /** A provisional receipt that `track` has yielded, and may have to take back. */
@@ -49,12 +51,18 @@ export class Pursuit {
   #suspected = false;
   /** The sends that failed through no fault of the purchase. */
   #detours = 0;
+  /** The lane of the latest send, and the last one that was given up. */
+  #lane: number | undefined;
+  #leftLane: number | undefined;
+  readonly #hedger: Hedger;
 
   constructor(
     private readonly tour: Tour,
     private readonly id: Hex,
     private readonly wallet?: Wallet,
-  ) {}
+  ) {
+    this.#hedger = new Hedger(tour, wallet?.hedge ?? false);
+  }
 
   /** Returns a paid receipt of the level or higher. */
   async reach(level: Level): Promise<ProvenReceipt> {
@@ -90,9 +98,20 @@ export class Pursuit {
 
   /** Sends the payment if one is called for, and asks once. */
   async #step(level: Level): Promise<ProvenReceipt | Revocation | undefined> {
-    const link = await this.tour.link();
-    if (this.wallet && !this.#sent && !this.#executed && !this.#tooLate) await this.#send(link, this.wallet);
-    const answer = await this.#ask(link, level);
+    if (this.#tooLate) this.#hedger.stop();
+    const link = await this.#hedger.wait("connection", this.tour.link());
+    let refusal: RpcError | undefined;
+    if (this.wallet && !this.#sent && !this.#executed && !this.#tooLate) {
+      await this.#send(link, this.wallet).catch((failure) => {
+        // If a hedge is refused, the send before it may still be on its way, so ask before backing off.
+        if (this.#hedger.hedges === 0 || !saysLater(failure)) throw failure;
+        refusal = failure;
+      });
+    }
+    // While a hedge is possible it asks for the lowest level, since any receipt rules that out.
+    const answer = await (this.#sent && this.#hedger.active
+      ? this.#hedger.wait("receipt", this.#ask(link, "provisional"))
+      : this.#ask(link, level));
     if (answer.id !== this.id) throw new KestrelError("the node answered about another purchase");
     if (this.#shown && revokes(answer, this.#shown)) {
       this.#executed = undefined;
@@ -103,6 +122,7 @@ export class Pursuit {
     // A stale node answers at once, so asking it again would only spin.
     if (answer.as_of.stale && (!receipt || rank(receipt.level) < rank(level))) throw new StaleError();
     this.tour.failures = 0;
+    if (refusal && !receipt) throw refusal;
     return receipt;
   }
 
@@ -125,10 +145,15 @@ export class Pursuit {
 
   async #send(link: Link, { key, purchase }: Wallet): Promise<void> {
     // Any node forwards to any lane, so even a client with one URL can leave a bad lane.
-    const lane = (link.status.lane + Math.floor(this.#detours / this.tour.nodes.count)) % link.network.size;
+    let lane = (link.status.lane + Math.floor(this.#detours / this.tour.nodes.count)) % link.network.size;
+    if (lane === this.#leftLane) lane = (lane + 1) % link.network.size; // Two read nodes may have the same nearest lane.
     const payment = signPayment(purchase, key, lane);
+    this.#lane = lane;
+    this.#hedger.sent();
     try {
-      this.#sent = (await this.tour.call<Payment>(link, "kestrel_send", { payment })).acceptance;
+      const sending = this.tour.call<Payment>(link, "kestrel_send", { payment });
+      this.#sent = (await this.#hedger.wait("acceptance", sending)).acceptance;
+      if (this.#sent) this.#hedger.accepted();
     } catch (failure) {
       const expired = failure instanceof RpcError && failure.reason === "expired";
       if (!expired) throw failure;
@@ -147,6 +172,7 @@ export class Pursuit {
       const receipt = checkReceipt(link.network, this.id, answer);
       this.#executed = receipt.level;
       this.#suspected = false;
+      this.#hedger.executed();
       return receipt;
     }
     if (answer.state === "expired") throw await this.#doubtExpiry(link);
@@ -180,15 +206,21 @@ export class Pursuit {
     if (failure instanceof ExpiredError) throw failure;
     const node = this.tour.node;
     try {
-      await this.tour.recover(failure);
+      if (!(failure instanceof Hedged)) await this.tour.recover(failure);
     } catch (cause) {
       throw new UndecidedError(this.id, cause);
     }
-    if (!(failure instanceof RpcError && failure.retry === "later" && this.tour.node === node)) {
+    if (!saysLater(failure)) this.#hedger.resent = true;
+    if (!saysLater(failure) || this.tour.node !== node) {
       this.#sent = undefined;
+      this.#leftLane = this.#lane;
       this.#detours++;
     }
   }
+}
+
+function saysLater(failure: unknown): failure is RpcError {
+  return failure instanceof RpcError && failure.retry === "later";
 }
 
 /**

@@ -58,7 +58,7 @@ export class Timekeeper {
 
   async #askEachNode(): Promise<boolean> {
     const { nodes } = this;
-    for (let tried = 0, first = nodes.preferred; tried < nodes.count; tried++) {
+    for (let tried = 0, first = nodes.advisor.best(); tried < nodes.count; tried++) {
       const asking = nodes.link((first + tried) % nodes.count).then((link) => nodes.askTime(link));
       if (await asking.catch(() => false)) return true;
     }

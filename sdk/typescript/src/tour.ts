@@ -2,7 +2,13 @@ import { ClosedError, RpcError } from "./errors.js";
 import type { Link, Nodes } from "./nodes.js";
 import { abortable, sleep } from "./wait.js";
 
+/** The first pause after a refusal without a hint, or after every node has failed. */
+const LEAST_PAUSE_MS = 25;
+/** Pauses after refusals double up to this. A node's own hint is obeyed up to LONGEST_HINT_MS. */
+const LONGEST_PAUSE_MS = 2000;
 const LONGEST_HINT_MS = 10_000;
+/** How often a node may say "later" before the next is tried. It may be the only one with a problem. */
+const REFUSALS_PER_NODE = 3;
 
 /** Takes one operation from node to node until one of them serves it. */
 export class Tour {
@@ -11,12 +17,13 @@ export class Tour {
   failures = 0;
   /** The time spent waiting at stale nodes since the last pause. It counts towards the next. */
   waitedMs = 0;
+  #refusals = 0;
 
   constructor(
     readonly nodes: Nodes,
     readonly signal: AbortSignal | undefined,
   ) {
-    this.node = nodes.preferred;
+    this.node = nodes.advisor.best();
   }
 
   /** How many times every node has failed since the last success. */
@@ -44,12 +51,18 @@ export class Tour {
     // Waiting does not bring pruned history back, so one lap is enough.
     if (refusal?.retry === "never" || (refusal?.reason === "pruned" && this.laps > 0)) throw failure;
     const later = refusal?.retry === "later";
-    // A node that keeps saying "later" may be the only one with a problem.
-    if (!later || this.failures % 3 === 0) this.node = this.nodes.passOver(this.node);
-    let pause = later ? Math.min(refusal.retryAfterMs, LONGEST_HINT_MS) : 0;
-    if (pause <= 0 && (later || this.failures % this.nodes.count === 0)) {
-      pause = (25 << Math.min(this.laps, 4)) - this.waitedMs;
+    let pause = 0;
+    if (later) {
+      const hint = Math.min(refusal.retryAfterMs, LONGEST_HINT_MS);
+      pause = Math.max(hint, Math.min(Math.max(hint, LEAST_PAUSE_MS) * 2 ** this.#refusals++, LONGEST_PAUSE_MS));
+      this.nodes.advisor.refused(performance.now());
+    } else if (this.failures % this.nodes.count === 0) {
+      pause = (LEAST_PAUSE_MS << Math.min(this.laps, 4)) - this.waitedMs;
       this.waitedMs = 0;
+    }
+    if (!later || this.#refusals % REFUSALS_PER_NODE === 0) {
+      this.nodes.advisor.suspect(this.node, performance.now());
+      this.node = (this.node + 1) % this.nodes.count;
     }
     // The jitter keeps a crowd that was turned away together from returning together.
     if (pause > 0) await sleep(pause * (1 + Math.random() / 2), this.signal);

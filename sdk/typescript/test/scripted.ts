@@ -71,10 +71,10 @@ export async function serve(t: TestContext, lane: number, script: Script): Promi
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
 }
 
-/** Returns a client of one node for each script. */
+/** Returns a client of one node for each script. It does not hedge, so a slow machine cannot change who is asked what. */
 export async function connect(t: TestContext, ...scripts: Script[]): Promise<Client> {
   const urls = await Promise.all(scripts.map((script, lane) => serve(t, lane, script)));
-  const client = await Client.connect({ urls, chainId: network.chainId });
+  const client = await Client.connect({ urls, chainId: network.chainId, hedge: false });
   t.after(() => client.close());
   return client;
 }

@@ -1,0 +1,38 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"kestrel/internal/retry"
+)
+
+var errHedged = errors.New("the node was unusually slow")
+
+// uptime is the clock that package retry goes by.
+func uptime() time.Duration { return time.Since(processStart) }
+
+// orHedge waits for a stage that began at the given uptime. If that takes unusually long and
+// the budget allows, it ends the wait with errHedged, and the pursuit is then at its next node.
+func (p *pursuit) orHedge(ctx context.Context, stage retry.Stage, began time.Duration, await func(context.Context) error) error {
+	limit, hedging := p.HedgeAfter(stage)
+	if !hedging || p.tooLate {
+		return await(ctx)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	done := make(chan error, 1)
+	go func() { done <- await(ctx) }()
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(began + limit - uptime()):
+	}
+	if !p.Hedge(stage, uptime()) {
+		return <-done
+	}
+	cancel()
+	<-done //nolint:errcheck // Whatever came of the wait, the pursuit has moved on.
+	return errHedged
+}

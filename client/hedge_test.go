@@ -1,0 +1,91 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/lab/rpctest"
+)
+
+// reconnect gives the fixture a client whose patience outlasts the test, so no timeout gets it past a silence.
+func (f *fixture) reconnect(config client.Config) {
+	var err error
+	config.Patience = time.Hour
+	f.Client, err = client.Connect(f.ctx, config)
+	must(f.t, err)
+	f.t.Cleanup(f.Client.Close)
+}
+
+func TestPayHedgesThroughAnotherLane(t *testing.T) {
+	for name, slow := range map[string]rpctest.Interceptor{
+		"not accepted": func(*chain.Payment, reply) {},
+		"accepted, and then neither executed nor dropped": func(p *chain.Payment, r reply) {
+			r(api.Acceptance{Lane: p.Lane, LastSlot: p.Expiry.LastSlot()}, nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := start(t, 2)
+			f.reconnect(client.Config{URLs: f.URLs()})
+			for _, node := range f.Nodes {
+				node.Intercept(func(p *chain.Payment, r reply) {
+					if p.Lane == 0 {
+						slow(p, r)
+					} else {
+						f.Accept(p, r)
+					}
+				})
+			}
+			f.Run()
+			_, err := f.pay(f.prepare(1, 50*time.Second), chain.Final)
+			must(t, err)
+		})
+	}
+}
+
+func TestARefusedHedgeDoesNotKeepPayFromTheFirstSendsReceipt(t *testing.T) {
+	f := start(t, 2)
+	f.reconnect(client.Config{URLs: f.URLs()})
+	var sends atomic.Int32
+	for _, node := range f.Nodes {
+		node.Intercept(func(p *chain.Payment, r reply) {
+			if sends.Add(1) == 1 {
+				f.Accept(p, func(api.Acceptance, *api.Error) {})
+			} else {
+				r(api.Acceptance{}, api.Refusef(api.CodeOverloaded, "").After(time.Millisecond))
+			}
+		})
+	}
+	f.Run()
+	_, err := f.pay(f.prepare(1, 50*time.Second), chain.Provisional)
+	must(t, err)
+}
+
+func TestNoHedgingSendsASlowPaymentOnce(t *testing.T) {
+	f := start(t, 1).withoutHedging()
+	var sends atomic.Int32
+	f.Nodes[0].Intercept(func(*chain.Payment, reply) { sends.Add(1) })
+	brief, cancel := context.WithTimeout(f.ctx, time.Second)
+	defer cancel()
+	_, err := f.Pay(brief, f.AccountKeys[0], f.prepare(1, 0), chain.Provisional)
+	equal(t, errors.Is(err, context.DeadlineExceeded) && sends.Load() <= 1, true)
+}
+
+func TestFollowMovesToANodeThatIsAheadOfItsSilentOne(t *testing.T) {
+	f := start(t, 2)
+	cord := rpctest.NewCord(f.ctx, f.Nodes[0].URL)
+	f.reconnect(client.Config{URLs: []string{cord.URL, f.Nodes[1].URL}})
+	expect := f.follow(api.SubscribeParams{FromSeq: 1})
+	f.Nodes[0].Propose(f.Purchase(0, 1, 1))
+	expect("partial 1 [1]")
+	cord.Cut()
+	f.Nodes[1].Follow(f.Nodes[0].Node)
+	f.Nodes[1].Propose(f.Purchase(0, 1, 2))
+	f.Nodes[1].Propose(f.Purchase(0, 1, 3))
+	expect("partial 2 [2], partial 3 [3]")
+}

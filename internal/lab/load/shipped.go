@@ -1,0 +1,105 @@
+package load
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/retry"
+)
+
+// Clients says how a load's wallets and shops behave when something fails.
+type Clients string
+
+// The kinds of client.
+const (
+	// Plain clients have fixed timeouts and never hedge, so runs of different commits compare the nodes alone.
+	Plain Clients = "plain"
+	// Shipped clients follow package retry, as the Go client does.
+	Shipped Clients = "shipped"
+)
+
+// A shippedClient stands for one long-lived client.Client: a list of nodes, and what it has learned about them.
+type shippedClient struct {
+	nodes   []*node
+	advisor *retry.Advisor
+}
+
+// newShippedClient lists its home, and then one node of each ring in turn, beginning with the next
+// region: a neighbour is likely to fail together with the home. Different homes get different lists.
+func newShippedClient(home *node, rings [][]*node) *shippedClient {
+	c := &shippedClient{nodes: []*node{home}}
+	random := rand.New(rand.NewPCG(uint64(home.index), 0))
+	orders := make([][]int, len(rings))
+	longest := 0
+	for i, ring := range rings {
+		orders[i], longest = random.Perm(len(ring)), max(longest, len(ring))
+	}
+	for turn := range longest {
+		for step := range rings {
+			if i := (step + 1) % len(rings); turn < len(rings[i]) && rings[i][orders[i][turn]] != home {
+				c.nodes = append(c.nodes, rings[i][orders[i][turn]])
+			}
+		}
+	}
+	c.advisor = retry.NewAdvisor(len(c.nodes), 0)
+	return c
+}
+
+// A pursuit is a shipped wallet's course with one purchase. The purchase's lock guards it.
+//
+// Where the Go client asks its node for the receipt, a pursuit takes the shop's word, which spares the load a call for each purchase.
+type pursuit struct {
+	retry.Course
+	client *shippedClient
+	// latest is the send that the wallet is waiting on, if any, and sentAt when that left.
+	latest *send
+	sentAt time.Duration
+}
+
+func (c *shippedClient) begin(now time.Duration) *pursuit {
+	return &pursuit{Course: c.advisor.BeginPayment(now), client: c}
+}
+
+func (w *pursuit) validator() *node { return w.client.nodes[w.Node] }
+
+// nextSend returns a send through the wallet's present node.
+func (w *pursuit) nextSend(now time.Duration) *send {
+	w.latest, w.sentAt = &send{lane: chain.Validator(w.validator().index), since: now}, now
+	return w.latest
+}
+
+// failed handles the failure of a send. The refusal is nil unless a node answered with one.
+func (w *pursuit) failed(p *purchase, s *send, refusal *api.Error, now time.Duration) {
+	if s != w.latest {
+		return
+	}
+	w.latest = nil
+	pause, goOn := w.Recover(refusal, now, rand.Float64())
+	p.moving, p.moveAt = goOn, now+pause
+}
+
+// review sets the purchase moving if it is time to send it again.
+func (w *pursuit) review(p *purchase, now time.Duration) {
+	if p.reached > 0 {
+		w.Executed(p.reachedAt[chain.Provisional]-w.sentAt, now)
+		p.moving = false
+		return
+	}
+	s, validator := w.latest, w.validator()
+	if s == nil || p.closed() {
+		return
+	}
+	stage := retry.Receipt
+	if s.state == sendWaiting {
+		stage = retry.Acceptance
+	}
+	// These are the ways in which the Go client's call would fail: its question to a stale node ends at once.
+	silent := now-w.sentAt > retry.DefaultPatience && validator.silentFor(retry.DefaultPatience)
+	if s.state == sendDropped || silent || !validator.connected() || stage == retry.Receipt && validator.stale.Load() {
+		w.failed(p, s, nil, now)
+	} else if limit, hedging := w.HedgeAfter(stage); hedging && now-w.sentAt > limit && w.Hedge(stage, now) {
+		w.latest, p.moving, p.moveAt = nil, true, now
+	}
+}

@@ -1,0 +1,113 @@
+package load
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"kestrel/api"
+	"kestrel/internal/retry"
+	"kestrel/internal/wait"
+)
+
+// A shippedShop moves a shop between nodes as client.Client.Follow would.
+type shippedShop struct {
+	*shop
+	client *shippedClient
+
+	mu     sync.Mutex
+	course retry.Course
+	// These describe the present visit to a node. The lookout is nil until the first event.
+	lookout *retry.Lookout
+	heardAt time.Duration
+	leave   context.CancelFunc
+	// moved says that the visit ends because another node is better, and not in a failure.
+	moved bool
+}
+
+func newShippedShop(plain *shop) *shippedShop {
+	s := &shippedShop{shop: plain, client: newShippedClient(plain.home, plain.sources)}
+	handle := s.subscriber.handle
+	s.subscriber.handle = func(event *api.Event, arrived time.Time) {
+		handle(event, arrived)
+		s.heard(event)
+	}
+	return s
+}
+
+func (s *shippedShop) run(ctx context.Context) {
+	// A shop that began before its connections were open would find every node down.
+	await(ctx, attachPatience, s.home.connected)
+	s.course = s.client.advisor.Begin()
+	for pause := time.Duration(0); wait.For(ctx, pause); {
+		s.visit(ctx)
+		s.mu.Lock()
+		if pause = 0; !s.moved {
+			pause, _ = s.course.Recover(nil, s.now(), rand.Float64())
+		}
+		s.mu.Unlock()
+	}
+}
+
+// now does not count from the load's start, which is not yet known when shops open.
+func (s *shippedShop) now() time.Duration { return time.Since(s.load.created) }
+
+// visit follows the course's node until that fails or another is better.
+func (s *shippedShop) visit(ctx context.Context) {
+	ctx, leave := context.WithCancel(ctx)
+	s.mu.Lock()
+	s.lookout, s.heardAt, s.leave, s.moved = nil, s.now(), leave, false
+	source := s.client.nodes[s.course.Node]
+	s.mu.Unlock()
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for wait.For(ctx, sweepInterval/2) {
+			for _, node := range s.look() {
+				watching.Go(func() { s.scout(ctx, node) })
+			}
+		}
+	})
+	s.subscriber.follow(ctx, source)
+	leave()
+	watching.Wait()
+}
+
+func (s *shippedShop) heard(event *api.Event) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.heardAt = s.now(); s.lookout == nil {
+		s.lookout = retry.NewLookout(s.course.Node, len(s.client.nodes), s.subscriber.openedAt, s.heardAt)
+	}
+	s.lookout.Heard(event, s.heardAt)
+	if s.course.LeavesStale(event) {
+		s.leave()
+	} else if !event.Stale {
+		s.course.Failures = 0
+	}
+}
+
+// look ends a visit that has been silent for too long, or returns the nodes to compare with.
+func (s *shippedShop) look() []int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if now := s.now(); now-s.heardAt > retry.DefaultPatience {
+		s.leave()
+	} else if s.lookout != nil {
+		return s.lookout.Look(now)
+	}
+	return nil
+}
+
+func (s *shippedShop) scout(ctx context.Context, node int) {
+	var status api.Status
+	if _, err := s.client.nodes[node].call(ctx, api.MethodStatus, nil, &status); err != nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if ctx.Err() == nil && s.lookout.Prefers(node, status.AsOf, s.now()) {
+		s.course.Node, s.moved = node, true
+		s.leave()
+	}
+}

@@ -1,0 +1,194 @@
+// Package retry decides when a client sends a payment again, and which node it turns to.
+// The Go client and the load generator's shipped clients both run it, so a benchmark measures what users get.
+//
+// An [Advisor] holds what one client has learned. A [Course] applies that to one operation, and a [Lookout] to
+// one subscription. Nodes are indexes into the client's list, the nearest first. The package sends nothing
+// and reads no clock: each "now" is the time since any fixed moment.
+package retry
+
+import (
+	"math"
+	"sync"
+	"time"
+)
+
+// DefaultPatience is how long a node may keep silent before a client gives up its connection.
+const DefaultPatience = 1500 * time.Millisecond
+
+// A Stage is something that a payer waits for.
+type Stage uint8
+
+// The stages. The waits for an Acceptance and for a Receipt both count from the send.
+const (
+	Connection Stage = iota
+	Acceptance
+	Receipt
+)
+
+const (
+	// dialRoundTrips is how many times as long as an acceptance a new connection may take.
+	dialRoundTrips = 4
+
+	// The budget for hedges grows by hedgeShare with each receipt, and by one each idleRefill. Each half of it holds as
+	// many as the client gets receipts in a second, which covers all that are in flight when a node fails, or else leastBurst.
+	hedgeShare = 0.1
+	idleRefill = 10 * time.Second
+	leastBurst = 2
+	// quietAfterRefusal is how long a client does not hedge after a node has told it to come back later.
+	quietAfterRefusal = time.Second
+
+	// A node that failed gets one payment after firstProbe, and then at doubling intervals, until it serves one in time.
+	firstProbe = time.Second
+	lastProbe  = 32 * time.Second
+)
+
+// An Advisor remembers which of a client's nodes have failed, how long payments
+// usually take, and how many hedges it can afford. It is safe for concurrent use.
+type Advisor struct {
+	mu                  sync.Mutex
+	nodes               []suspicion
+	acceptance, receipt estimate
+	// spent is the part of the budget that was in use at spentAt.
+	spent               float64
+	spentAt, quietUntil time.Duration
+}
+
+// A suspicion is zero for a node that has not failed since it last served a payment in time.
+type suspicion struct {
+	failedAt, probeAt, interval time.Duration
+}
+
+func (s suspicion) held() bool { return s.interval > 0 }
+
+// NewAdvisor returns the advisor of a client with so many nodes. Until it has
+// timed some payments, it goes by the round trip to the first node that answered.
+func NewAdvisor(nodes int, roundTrip time.Duration) *Advisor {
+	const ms = time.Millisecond
+	return &Advisor{
+		nodes:      make([]suspicion, nodes),
+		acceptance: newEstimate(50*ms+roundTrip, 50*ms, 100*ms),
+		receipt:    newEstimate(150*ms+2*roundTrip, 50*ms, 200*ms),
+	}
+}
+
+// Suspect spares later operations a node that has failed.
+func (a *Advisor) Suspect(node int, now time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.suspect(node, now)
+}
+
+func (a *Advisor) suspect(node int, now time.Duration) {
+	s := &a.nodes[node]
+	if s.failedAt = now; !s.held() {
+		s.probeAt, s.interval = now+firstProbe, firstProbe
+	}
+}
+
+// best returns the nearest node that is not suspected, or else the one
+// whose failure is oldest. It returns except only if there is no other.
+func (a *Advisor) best(except int) int {
+	best := -1
+	for node, s := range a.nodes {
+		switch {
+		case node == except:
+		case !s.held():
+			return node
+		case best < 0 || s.failedAt < a.nodes[best].failedAt:
+			best = node
+		}
+	}
+	return max(best, 0)
+}
+
+// bestOrProbe is best, unless a nearer node is due another chance.
+func (a *Advisor) bestOrProbe(now time.Duration) int {
+	best := a.best(-1)
+	for node := range best {
+		if s := &a.nodes[node]; now >= s.probeAt {
+			s.interval = min(2*s.interval, lastProbe)
+			s.probeAt = now + s.interval
+			return node
+		}
+	}
+	return best
+}
+
+func (a *Advisor) usualLimit(stage Stage) time.Duration {
+	switch stage {
+	case Connection:
+		return dialRoundTrips * a.acceptance.limit()
+	case Acceptance:
+		return a.acceptance.limit()
+	default:
+		return a.receipt.limit()
+	}
+}
+
+func (a *Advisor) observe(stage Stage, wait, now time.Duration) {
+	switch stage {
+	case Connection:
+	case Acceptance:
+		a.acceptance.add(wait, now)
+	case Receipt:
+		a.receipt.add(wait, now)
+	}
+}
+
+// spend takes one hedge from the budget, if there is one. Slow receipts may use only half of the budget. When the proposer fails together with
+// some lanes, all receipts are slow, and the rest is then left for the payments that no node has accepted.
+func (a *Advisor) spend(stage Stage, now time.Duration) bool {
+	if now > a.spentAt {
+		a.spent, a.spentAt = max(a.spent-float64(now-a.spentAt)/float64(idleRefill), 0), now
+	}
+	burst := max(a.receipt.perSecond(now), leastBurst)
+	if stage != Receipt {
+		burst *= 2
+	}
+	if now < a.quietUntil || a.spent+1 > burst {
+		return false
+	}
+	a.spent++
+	return true
+}
+
+const (
+	// memory is the age at which a wait counts 1/e as much as a new one.
+	memory = 5 * time.Second
+	// A client that pays rarely still remembers leastWeight waits. A first guess counts as guessWeight.
+	leastWeight = 8
+	guessWeight = 3
+)
+
+// An estimate is a moving mean and mean deviation of waits, like the one from which TCP takes its timeout.
+type estimate struct {
+	mean, deviation float64
+	floor           time.Duration
+	// weight is how many waits the mean stands for, and count how many came lately. Both are as of updated.
+	weight, count float64
+	updated       time.Duration
+}
+
+func newEstimate(mean, deviation, floor time.Duration) estimate {
+	return estimate{mean: float64(mean), deviation: float64(deviation), floor: floor, weight: guessWeight}
+}
+
+// limit returns the wait beyond which something is unusually slow.
+func (e *estimate) limit() time.Duration { return max(time.Duration(e.mean+4*e.deviation), e.floor) }
+
+func (e *estimate) fading(now time.Duration) float64 {
+	return math.Exp(-float64(max(now-e.updated, 0)) / float64(memory))
+}
+
+func (e *estimate) perSecond(now time.Duration) float64 {
+	return e.count * e.fading(now) / memory.Seconds()
+}
+
+// add counts a wait as no longer than the limit. So one outage barely raises the limit, and lasting slowness does.
+func (e *estimate) add(wait, now time.Duration) {
+	fading, off := e.fading(now), float64(min(wait, e.limit()))-e.mean
+	e.count, e.updated = e.count*fading+1, max(now, e.updated)
+	e.weight = max(e.weight*fading, min(e.weight, leastWeight)) + 1
+	e.mean += off / e.weight
+	e.deviation += (math.Abs(off) - e.deviation) / e.weight
+}

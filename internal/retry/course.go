@@ -1,0 +1,148 @@
+package retry
+
+import (
+	"time"
+
+	"kestrel/api"
+)
+
+const (
+	// With half of the nodes silent, one payment in 64 meets six of them in a row.
+	mostHedges = 6
+	// leastPause is the first pause after a refusal without a hint, or after every node has failed.
+	leastPause = 25 * time.Millisecond
+	// Pauses after refusals double up to longestPause. A node's own hint is obeyed up to longestHint.
+	longestPause = 2 * time.Second
+	longestHint  = 10 * time.Second
+	// refusalsPerNode is how often a node may say "later" before the next is tried. It may be the only one with a problem.
+	refusalsPerNode = 3
+)
+
+// A Course takes one operation from node to node until one of them serves it.
+//
+// A payment's course also hedges: when a stage takes unusually long, the payer sends the same purchase through
+// another node and lane. The first send stays valid, and the chain executes only one of them.
+type Course struct {
+	// Node is the one to use now.
+	Node int
+	// Failures counts those since the last success. The caller resets it.
+	Failures int
+	// Waited is the time spent waiting at stale nodes since the last pause. It counts towards the next.
+	Waited time.Duration
+
+	advisor    *Advisor
+	refusals   int
+	hedges     int
+	hedgesLeft int
+	// resent says that a receipt may be owed to an earlier send, so that it tells nothing about the latest.
+	resent, executed bool
+}
+
+// Begin starts an operation that does not hedge.
+func (a *Advisor) Begin() Course {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return Course{advisor: a, Node: a.best(-1)}
+}
+
+// BeginPayment starts an operation that hedges. It can therefore afford to try a node that has failed before.
+func (a *Advisor) BeginPayment(now time.Duration) Course {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return Course{advisor: a, Node: a.bestOrProbe(now), hedgesLeft: mostHedges}
+}
+
+// Laps returns how many times every node has failed since the last success.
+func (c *Course) Laps() int { return c.Failures / len(c.advisor.nodes) }
+
+// Recover chooses the node to use after a failure, and returns how long to pause first, or false if there is no
+// point in going on. The refusal is nil unless a node answered with one. Jitter is a random number from 0 to 1,
+// which keeps a crowd that was turned away together from returning together.
+func (c *Course) Recover(refusal *api.Error, now time.Duration, jitter float64) (pause time.Duration, goOn bool) {
+	a := c.advisor
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	c.Failures++
+	// Waiting does not bring pruned history back, so one lap is enough.
+	if refusal != nil && (refusal.Data.Retry == api.RetryNever || refusal.Code == api.CodePruned && c.Laps() > 0) {
+		return 0, false
+	}
+	later := refusal != nil && refusal.Data.Retry == api.RetryLater
+	if later {
+		hint := time.Duration(min(refusal.Data.RetryAfterMS, longestHint.Milliseconds())) * time.Millisecond
+		pause = max(hint, min(max(hint, leastPause)<<min(c.refusals, 8), longestPause))
+		c.refusals++
+		a.quietUntil = now + quietAfterRefusal
+	} else if c.resent = true; c.Failures%len(a.nodes) == 0 {
+		pause, c.Waited = max(leastPause<<min(c.Laps(), 4)-c.Waited, 0), 0
+	}
+	if !later || c.refusals%refusalsPerNode == 0 {
+		a.suspect(c.Node, now)
+		c.Node = (c.Node + 1) % len(a.nodes)
+	}
+	return pause + time.Duration(jitter*float64(pause)/2), true
+}
+
+// LeavesStale reports whether a subscriber should leave its node because of an event.
+// Once all nodes have been tried, a stale one's events are better than none.
+func (c *Course) LeavesStale(event *api.Event) bool {
+	return event.Stale && len(c.advisor.nodes) > 1 && (event.Type == api.EventHeartbeat || c.Laps() == 0)
+}
+
+// HedgeAfter returns how long to wait for a stage before calling Hedge, or false if the payment hedges no more.
+// Each further node gets longer, since it is likely to be farther away.
+func (c *Course) HedgeAfter(stage Stage) (time.Duration, bool) {
+	if c.hedgesLeft == 0 {
+		return 0, false
+	}
+	c.advisor.mu.Lock()
+	defer c.advisor.mu.Unlock()
+	return c.advisor.usualLimit(stage) * time.Duration(4+c.hedges) / 4, true
+}
+
+// Hedge reports whether to send through Node now that a stage is overdue. If not, the payer keeps waiting where it is.
+// Either way later payments avoid the slow node, which costs the chain nothing.
+func (c *Course) Hedge(stage Stage, now time.Duration) bool {
+	a := c.advisor
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.suspect(c.Node, now)
+	// Passing on a hedge that was not accepted is free, or a run of dead nodes would use up the budget.
+	if free := c.hedges > 0 && stage != Receipt; !free && !a.spend(stage, now) {
+		c.hedgesLeft = 0
+		return false
+	}
+	// Nobody will see how long it would have taken. Leaving it out would keep the limit too low for good.
+	a.observe(stage, a.usualLimit(stage), now)
+	c.Node, c.hedges, c.hedgesLeft, c.resent = a.best(c.Node), c.hedges+1, c.hedgesLeft-1, true
+	return true
+}
+
+// Hedged reports whether the payment has been hedged.
+func (c *Course) Hedged() bool { return c.hedges > 0 }
+
+// Accepted notes how long the latest send waited for its acceptance.
+func (c *Course) Accepted(wait, now time.Duration) {
+	c.advisor.mu.Lock()
+	defer c.advisor.mu.Unlock()
+	c.advisor.observe(Acceptance, wait, now)
+}
+
+// Executed notes how long after the latest send a receipt came. Only the first counts, and it ends the hedging.
+func (c *Course) Executed(wait, now time.Duration) {
+	if c.executed {
+		return
+	}
+	c.executed, c.hedgesLeft = true, 0
+	a := c.advisor
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.spent = max(a.spent-hedgeShare, 0)
+	if c.resent {
+		return
+	}
+	if wait <= a.usualLimit(Receipt) {
+		a.nodes[c.Node] = suspicion{}
+	}
+	a.observe(Receipt, wait, now)
+}

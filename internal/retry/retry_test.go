@@ -1,0 +1,145 @@
+package retry
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+const ms = time.Millisecond
+
+// A shopper pays through one client at a steady pace. Its nodes accept at once.
+type shopper struct {
+	*Advisor
+	now, interval time.Duration
+	random        *rand.Rand
+}
+
+func newShopper(interval time.Duration) *shopper {
+	return &shopper{Advisor: NewAdvisor(3, 0), interval: interval, random: rand.New(rand.NewPCG(1, 1))}
+}
+
+// pay makes payments whose receipts take from least to least plus spread, and returns how many hedges they sent.
+func (s *shopper) pay(payments int, least, spread time.Duration) (hedges int) {
+	for range payments {
+		s.now += s.interval
+		course, wait := s.BeginPayment(s.now), least+time.Duration(s.random.Int64N(int64(spread)))
+		for {
+			course.Accepted(ms, s.now)
+			limit, hedging := course.HedgeAfter(Receipt)
+			if !hedging || wait <= limit || !course.Hedge(Receipt, s.now) {
+				break
+			}
+			hedges, wait = hedges+1, wait-limit
+		}
+		course.Executed(wait, s.now)
+	}
+	return hedges
+}
+
+func TestAHealthyChainIsRarelyHedgedNearOrFar(t *testing.T) {
+	for _, interval := range []time.Duration{ms, time.Minute} {
+		for _, least := range []time.Duration{20 * ms, 700 * ms} {
+			s := newShopper(interval)
+			if hedges := s.pay(10_000, least, 160*ms); hedges > 100 {
+				t.Errorf("paying every %s with waits from %s: %d hedges in 10,000", interval, least, hedges)
+			}
+			if limit := s.usualLimit(Receipt); limit > least+400*ms {
+				t.Errorf("paying every %s with waits from %s: it would wait %s to hedge", interval, least, limit)
+			}
+		}
+	}
+}
+
+func TestHedgesAddATenthToAnOverloadAndOneSecondsWorth(t *testing.T) {
+	s := newShopper(10 * ms)
+	s.pay(3000, 20*ms, 160*ms)
+	if hedges := s.pay(3000, time.Hour, ms); hedges < 90 || hedges > 100+300+3 {
+		t.Errorf("%d hedges in 3,000 slow payments at 100 a second", hedges)
+	}
+}
+
+func TestSlowReceiptsLeaveBudgetForASilentNode(t *testing.T) {
+	s := newShopper(10 * ms)
+	s.pay(3000, 20*ms, 160*ms)
+	s.pay(200, time.Hour, ms)
+	if course := s.BeginPayment(s.now); !course.Hedge(Acceptance, s.now) {
+		t.Error("a payment must wait at a silent node")
+	}
+}
+
+func TestNoHedgeFollowsARefusal(t *testing.T) {
+	s := newShopper(10 * ms)
+	s.pay(3000, 20*ms, 160*ms)
+	refused := s.BeginPayment(s.now)
+	refused.Recover(api.Refusef(api.CodeOverloaded, "full").After(100*ms), s.now, 0)
+	if hedges := s.pay(90, time.Second, ms); hedges > 0 {
+		t.Errorf("%d hedges just after a refusal", hedges)
+	}
+}
+
+func TestOneHedgeGetsPastSeveralSilentNodes(t *testing.T) {
+	advisor := NewAdvisor(8, 0)
+	course := advisor.BeginPayment(0)
+	for _, hedging := course.HedgeAfter(Acceptance); hedging; _, hedging = course.HedgeAfter(Acceptance) {
+		course.Hedge(Acceptance, 0)
+	}
+	if next := advisor.BeginPayment(0); course.Node != 6 || next.Node != 6 {
+		t.Errorf("it ended at node %d, and the next payment begins at %d", course.Node, next.Node)
+	}
+}
+
+func TestAFailedNodeGetsEverFewerPaymentsUntilItServesOne(t *testing.T) {
+	advisor := NewAdvisor(2, 0)
+	advisor.Suspect(0, 0)
+	var probes []time.Duration
+	var probe Course
+	for now := time.Duration(0); now < 10*time.Second; now += 100 * ms {
+		if course := advisor.BeginPayment(now); course.Node == 0 {
+			probes, probe = append(probes, now), course
+		}
+	}
+	if !slices.Equal(probes, []time.Duration{1000 * ms, 3000 * ms, 7000 * ms}) || advisor.Begin().Node != 1 {
+		t.Errorf("it got payments at %v, and queries go to node %d", probes, advisor.Begin().Node)
+	}
+	if probe.Executed(100*ms, 10*time.Second); advisor.Begin().Node != 0 {
+		t.Error("it is still avoided")
+	}
+}
+
+func TestPausesAfterRefusalsDoubleWithJitter(t *testing.T) {
+	for jitter, want := range map[float64][]time.Duration{
+		0: {300 * ms, 600 * ms, 1200 * ms, 2000 * ms}, 1: {450 * ms, 900 * ms, 1800 * ms, 3000 * ms},
+	} {
+		course := NewAdvisor(2, 0).Begin()
+		for i, node := range []int{0, 0, 1, 1} {
+			if pause, _ := course.Recover(api.Refusef(api.CodeOverloaded, "full").After(300*ms), 0, jitter); pause != want[i] || course.Node != node {
+				t.Errorf("refusal %d: pause %s at node %d, want %s at %d", i, pause, course.Node, want[i], node)
+			}
+		}
+	}
+}
+
+func TestASubscriberMovesOnlyToANodeThatIsClearlyAhead(t *testing.T) {
+	at := func(seq uint64, stale bool) api.AsOf {
+		return api.AsOf{Position: chain.Position{Seq: seq}, Stale: stale}
+	}
+	lookout := NewLookout(1, 9, 0, 0)
+	lookout.Heard(&api.Event{Type: api.EventPartial, Position: chain.Position{Seq: 50}}, time.Second)
+	lookout.Heard(&api.Event{Type: api.EventHeartbeat}, 1100*ms)
+	if early, due := lookout.Look(1200*ms), lookout.Look(1220*ms); early != nil || !slices.Equal(due, []int{0, 2, 3}) {
+		t.Errorf("it asks %v after 200 ms, and %v after 220", early, due)
+	}
+	if now := 1230 * ms; lookout.Prefers(2, at(51, false), now) || lookout.Prefers(2, at(52, true), now) || !lookout.Prefers(2, at(52, false), now) {
+		t.Error("only a current node that is two ahead should draw it away")
+	}
+	lookout.Heard(&api.Event{Type: api.EventPartial, Position: chain.Position{Seq: 90}}, 4990*ms)
+	if now := lookout.NextLook(); !slices.Equal(lookout.Look(now), []int{0}) ||
+		lookout.Prefers(0, at(89, false), now) || lookout.Prefers(2, at(99, false), now) || !lookout.Prefers(0, at(90, false), now) {
+		t.Error("while events flow, it should only return to its first node, once that is level")
+	}
+}

@@ -1,0 +1,158 @@
+// What a client learns about its nodes and its waits. It follows the Go package internal/retry, rule for rule.
+// All times are in milliseconds, and each "now" counts from any fixed moment.
+
+/** Something that a payer waits for. The waits for an acceptance and for a receipt both count from the send. */
+export type Stage = "connection" | "acceptance" | "receipt";
+
+/** How many times as long as an acceptance a new connection may take. */
+const DIAL_ROUND_TRIPS = 4;
+/**
+ * The budget for hedges grows by this share with each receipt, and by one each IDLE_REFILL_MS. Each half holds as many as
+ * the client gets receipts in a second, which covers all that are in flight when a node fails, or else LEAST_BURST.
+ */
+const HEDGE_SHARE = 0.1;
+const IDLE_REFILL_MS = 10_000;
+const LEAST_BURST = 2;
+/** How long a client does not hedge after a node has told it to come back later. */
+const QUIET_AFTER_REFUSAL_MS = 1000;
+/** A node that failed gets one payment after this long, and then at doubling intervals, until it serves one in time. */
+const FIRST_PROBE_MS = 1000;
+const LAST_PROBE_MS = 32_000;
+/** The age at which a wait counts 1/e as much as a new one. */
+const MEMORY_MS = 5000;
+/** A client that pays rarely still remembers so many waits. A first guess counts as GUESS_WEIGHT. */
+const LEAST_WEIGHT = 8;
+const GUESS_WEIGHT = 3;
+
+/** A moving mean and mean deviation of waits, like the one from which TCP takes its timeout. */
+class Estimate {
+  /** How many waits the mean stands for, and how many came lately. Both are as of #updated. */
+  #weight = GUESS_WEIGHT;
+  #count = 0;
+  #updated = 0;
+
+  constructor(
+    private mean: number,
+    private deviation: number,
+    private readonly floor: number,
+  ) {}
+
+  /** The wait beyond which something is unusually slow. */
+  get limit(): number {
+    return Math.max(this.mean + 4 * this.deviation, this.floor);
+  }
+
+  perSecond(now: number): number {
+    return (this.#count * this.#fading(now) * 1000) / MEMORY_MS;
+  }
+
+  /** Counts a wait as no longer than the limit. So one outage barely raises the limit, and lasting slowness does. */
+  add(wait: number, now: number): void {
+    const [fading, off] = [this.#fading(now), Math.min(wait, this.limit) - this.mean];
+    this.#count = this.#count * fading + 1;
+    this.#updated = now;
+    this.#weight = Math.max(this.#weight * fading, Math.min(this.#weight, LEAST_WEIGHT)) + 1;
+    this.mean += off / this.#weight;
+    this.deviation += (Math.abs(off) - this.deviation) / this.#weight;
+  }
+
+  #fading(now: number): number {
+    return Math.exp((this.#updated - now) / MEMORY_MS);
+  }
+}
+
+/** A node has failed since it last served a payment in time. */
+interface Suspicion {
+  failedAt: number;
+  probeAt: number;
+  interval: number;
+}
+
+/** Remembers which of a client's nodes have failed, how long payments usually take, and how many hedges it can afford. */
+export class Advisor {
+  readonly #suspicions = new Map<number, Suspicion>();
+  readonly #waits: Record<"acceptance" | "receipt", Estimate>;
+  /** The part of the budget that was in use at #spentAt. */
+  #spent = 0;
+  #spentAt = 0;
+  #quietUntil = 0;
+
+  /** Until it has timed some payments, it goes by the round trip to the first node that answered. */
+  constructor(
+    readonly count: number,
+    roundTripMs: number,
+  ) {
+    this.#waits = {
+      acceptance: new Estimate(50 + roundTripMs, 50, 100),
+      receipt: new Estimate(150 + 2 * roundTripMs, 50, 200),
+    };
+  }
+
+  /** Spares later operations a node that has failed. */
+  suspect(node: number, now: number): void {
+    const earlier = this.#suspicions.get(node) ?? { probeAt: now + FIRST_PROBE_MS, interval: FIRST_PROBE_MS };
+    this.#suspicions.set(node, { ...earlier, failedAt: now });
+  }
+
+  /** The nearest node that is not suspected, or else the one whose failure is oldest. It is `except` only if there is no other. */
+  best(except?: number): number {
+    let best = { node: 0, failedAt: Infinity };
+    for (let node = 0; node < this.count; node++) {
+      if (node === except) continue;
+      const suspicion = this.#suspicions.get(node);
+      if (!suspicion) return node;
+      if (suspicion.failedAt < best.failedAt) best = { node, failedAt: suspicion.failedAt };
+    }
+    return best.node;
+  }
+
+  /** Is `best`, unless a nearer node is due another chance. */
+  bestOrProbe(now: number): number {
+    const best = this.best();
+    for (let node = 0; node < best; node++) {
+      const suspicion = this.#suspicions.get(node)!;
+      if (now < suspicion.probeAt) continue;
+      suspicion.interval = Math.min(2 * suspicion.interval, LAST_PROBE_MS);
+      suspicion.probeAt = now + suspicion.interval;
+      return node;
+    }
+    return best;
+  }
+
+  usualLimit(stage: Stage): number {
+    return stage === "connection" ? DIAL_ROUND_TRIPS * this.#waits.acceptance.limit : this.#waits[stage].limit;
+  }
+
+  observe(stage: Stage, wait: number, now: number): void {
+    if (stage !== "connection") this.#waits[stage].add(wait, now);
+  }
+
+  /** Notes how long a node took to show the receipt of a purchase's only send. */
+  served(node: number, wait: number, now: number): void {
+    if (wait <= this.usualLimit("receipt")) this.#suspicions.delete(node);
+    this.observe("receipt", wait, now);
+  }
+
+  /** Notes that a node said "later". */
+  refused(now: number): void {
+    this.#quietUntil = now + QUIET_AFTER_REFUSAL_MS;
+  }
+
+  /** Adds one receipt's share to the budget. */
+  earn(): void {
+    this.#spent = Math.max(this.#spent - HEDGE_SHARE, 0);
+  }
+
+  /**
+   * Takes one hedge from the budget, if there is one. Slow receipts may use only half of the budget. When the proposer fails
+   * together with some lanes, all receipts are slow, and the rest is then left for the payments that no node has accepted.
+   */
+  spend(stage: Stage, now: number): boolean {
+    this.#spent = Math.max(this.#spent - (now - this.#spentAt) / IDLE_REFILL_MS, 0);
+    this.#spentAt = now;
+    const burst = Math.max(this.#waits.receipt.perSecond(now), LEAST_BURST) * (stage === "receipt" ? 1 : 2);
+    if (now < this.#quietUntil || this.#spent + 1 > burst) return false;
+    this.#spent++;
+    return true;
+  }
+}

@@ -1,0 +1,96 @@
+import type { Stage } from "./advisor.js";
+import { LAST_LOOK_MS } from "./connection.js";
+import type { Tour } from "./tour.js";
+
+/** With half of the nodes silent, one payment in 64 meets six of them in a row. */
+const MOST_HEDGES = 6;
+
+/** Ends a wait that took unusually long. The tour is then at its next node. */
+export class Hedged extends Error {}
+
+/**
+ * Decides when one payment is sent through another node and lane because it is slow.
+ * The first send stays valid, and the chain executes only one of them.
+ */
+export class Hedger {
+  hedges = 0;
+  /** A receipt may be owed to an earlier send, so it tells nothing about the latest. */
+  resent = false;
+  #left: number;
+  #sentAt: number | undefined;
+  #executed = false;
+
+  constructor(
+    private readonly tour: Tour,
+    enabled: boolean,
+  ) {
+    this.#left = enabled ? MOST_HEDGES : 0;
+    // A payment that can hedge can afford to try a node that has failed before.
+    if (enabled) tour.node = tour.nodes.advisor.bestOrProbe(performance.now());
+  }
+
+  get active(): boolean {
+    return this.#left > 0;
+  }
+
+  stop(): void {
+    this.#left = 0;
+  }
+
+  sent(): void {
+    this.#sentAt = performance.now();
+  }
+
+  accepted(): void {
+    const now = performance.now();
+    this.tour.nodes.advisor.observe("acceptance", now - this.#sentAt!, now);
+  }
+
+  /** Only the first receipt counts, and it ends the hedging. */
+  executed(): void {
+    this.stop();
+    if (this.#executed || this.#sentAt === undefined) return;
+    this.#executed = true;
+    const [{ advisor }, now] = [this.tour.nodes, performance.now()];
+    advisor.earn();
+    if (!this.resent) advisor.served(this.tour.node, now - this.#sentAt, now);
+  }
+
+  /** Settles as the promise does, unless that takes unusually long and the budget allows a hedge. Then it throws Hedged. */
+  async wait<T>(stage: Stage, promise: Promise<T>): Promise<T> {
+    if (!this.active) return promise;
+    // Each further node gets longer, since it is likely to be farther away.
+    const limit = this.tour.nodes.advisor.usualLimit(stage) * (1 + this.hedges / 4);
+    const elapsed = stage === "connection" ? 0 : performance.now() - this.#sentAt!;
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    const overdue = new Promise<never>((_, reject) => {
+      const decide = () => this.#hedge(stage) && reject(new Hedged());
+      // If this process was busy, the answer may lie unread in the socket. So it looks once more.
+      timer = setTimeout(() => (timer = setTimeout(decide, LAST_LOOK_MS)), Math.max(limit - elapsed - LAST_LOOK_MS, 0));
+    });
+    try {
+      return await Promise.race([promise, overdue]);
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+
+  #hedge(stage: Stage): boolean {
+    const [{ advisor }, now] = [this.tour.nodes, performance.now()];
+    // With or without a hedge, later payments avoid the slow node, which costs the chain nothing.
+    advisor.suspect(this.tour.node, now);
+    // Passing on a hedge that was not accepted is free, or a run of dead nodes would use up the budget.
+    const free = this.hedges > 0 && stage !== "receipt";
+    if (!free && !advisor.spend(stage, now)) {
+      this.stop();
+      return false;
+    }
+    // Nobody will see how long it would have taken. Leaving it out would keep the limit too low for good.
+    advisor.observe(stage, advisor.usualLimit(stage), now);
+    this.tour.node = advisor.best(this.tour.node);
+    this.hedges++;
+    this.#left--;
+    this.resent = true;
+    return true;
+  }
+}

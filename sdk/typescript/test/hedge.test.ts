@@ -1,0 +1,105 @@
+import assert from "node:assert/strict";
+import { describe, test, type TestContext } from "node:test";
+import { Advisor } from "../src/advisor.js";
+import { Client, purchaseId } from "../src/index.js";
+import { Lookout } from "../src/lookout.js";
+import { type Script, accepted, as_of, refusal, serve, settled } from "./scripted.js";
+import { payer, purchase } from "./vectors.js";
+
+/** Its patience outlasts the test, so only a hedge or a look at other nodes gets it past a silence. */
+async function connectPatiently(t: TestContext, ...scripts: Script[]): Promise<Client> {
+  const urls = await Promise.all(scripts.map((script) => serve(t, 0, script)));
+  const client = await Client.connect({ urls, patienceMs: 600_000 });
+  t.after(() => client.close());
+  return client;
+}
+
+const soon = () => ({ signal: AbortSignal.timeout(20_000) });
+const laneOf = (payment: string) => Number(`0x${payment.slice(66, 68)}`);
+
+describe("pay hedges through another lane", { concurrency: true }, () => {
+  const pending = { id: purchaseId(purchase(0)), state: "pending", as_of };
+  const slow: Record<string, Script> = {
+    "does not accept": {},
+    "accepts, and then is silent": { kestrel_send: () => accepted },
+    "accepts, and never sees it executed": { kestrel_send: () => accepted, kestrel_payment: () => pending },
+  };
+  for (const [name, script] of Object.entries(slow)) {
+    test(`if the first node ${name}`, async (t) => {
+      const lanes: number[] = [];
+      const second: Script = {
+        kestrel_send: ({ payment }) => (lanes.push(laneOf(payment)), accepted),
+        kestrel_payment: () => settled("final"),
+      };
+      await (await connectPatiently(t, script, second, second, second)).pay(payer, purchase(0), soon());
+      assert.equal(lanes[0], 1); // Every node's nearest lane is 0.
+    });
+  }
+});
+
+test("a refused hedge does not keep pay from the first send's receipt", async (t) => {
+  const busy = { kestrel_send: refusal("overloaded", "later", 10_000), kestrel_payment: () => settled("final") };
+  await (await connectPatiently(t, {}, busy, busy, busy)).pay(payer, purchase(0), soon());
+});
+
+test("pauses after refusals double", async (t) => {
+  const sends: number[] = [];
+  const client = await connectPatiently(t, {
+    kestrel_send: (...call) => (sends.push(Date.now()) > 3 ? accepted : refusal("overloaded", "later", 100)(...call)),
+    kestrel_payment: () => settled("final"),
+  });
+  await client.pay(payer, purchase(0), soon());
+  assert.ok(sends[3]! - sends[0]! >= 695);
+});
+
+test("follow moves to a node that is ahead of its silent one", async (t) => {
+  const node = (seq: number, head: number): Script => ({
+    kestrel_status: () => ({ lane: 0, slot: 1, as_of: { ...as_of, seq: head } }),
+    kestrel_subscribe: (_, { notify }) => {
+      notify({ type: "partial", position: { seq }, cursor: `${seq}` });
+      return { cursor: "0" };
+    },
+  });
+  const events = (await connectPatiently(t, node(1, 1), node(9, 2), node(2, 3))).follow({}, soon());
+  assert.deepEqual([(await events.next()).value?.cursor, (await events.next()).value?.cursor], ["1", "2"]);
+});
+
+test("the budget holds a second's receipts, grows by a tenth of each, and is closed by a refusal", () => {
+  const advisor = new Advisor(2, 0);
+  const spendAll = (now: number) => Array.from({ length: 1000 }).filter(() => advisor.spend("receipt", now)).length;
+  for (let now = 0; now < 60_000; now += 10) advisor.served(0, 100, now);
+  assert.ok(Math.abs(spendAll(60_000) - 100) <= 1);
+  for (let i = 0; i < 200; i++) advisor.earn();
+  advisor.refused(60_000);
+  assert.equal(spendAll(60_000), 0);
+  for (let now = 60_000; now < 61_000; now += 10) advisor.served(0, 100, now);
+  assert.ok(Math.abs(spendAll(61_000) - 20) <= 1);
+});
+
+test("the limit follows the measured waits", () => {
+  for (const usual of [50, 600]) {
+    const advisor = new Advisor(2, 0);
+    for (let i = 0; i < 6000; i++) advisor.served(0, usual + (i % 100), 10 * i);
+    const limit = advisor.usualLimit("receipt");
+    assert.ok(limit > usual + 100 && limit < usual + 200, `${limit} for waits from ${usual}`);
+  }
+});
+
+test("a failed node gets ever fewer payments, until it serves one", () => {
+  const advisor = new Advisor(2, 0);
+  advisor.suspect(0, 0);
+  const probes = Array.from({ length: 100 }, (_, i) => 100 * i).filter((now) => advisor.bestOrProbe(now) === 0);
+  assert.deepEqual(probes, [1000, 3000, 7000]);
+  advisor.served(0, 100, 10_000);
+  assert.equal(advisor.best(), 0);
+});
+
+test("a subscriber that has moved returns to its nearest node once that is level", () => {
+  const lookout = new Lookout(1, 3, 0, 0);
+  lookout.heard({ type: "partial", position: { ...as_of, seq: 50 }, cursor: "" }, 4990);
+  assert.deepEqual(lookout.look(5000), [0]);
+  assert.deepEqual(
+    [49, 50].map((seq) => lookout.prefers(0, { ...as_of, seq }, 5010)),
+    [false, true],
+  );
+});
