@@ -52,13 +52,14 @@ type FollowerConfig struct {
 
 // A Follower keeps a read node's replica current from the tree.
 type Follower struct {
-	config  FollowerConfig
-	server  *Server
-	dialler dialler
-	events  chan event
-	group   sync.WaitGroup
-	moves   prometheus.Counter
-	lies    prometheus.Counter
+	config    FollowerConfig
+	server    *Server
+	dialler   dialler
+	events    chan event
+	group     sync.WaitGroup
+	moves     prometheus.Counter
+	lies      prometheus.Counter
+	stripings prometheus.Counter
 
 	upstream atomic.Pointer[uplink]
 	caughtUp atomic.Bool
@@ -79,14 +80,15 @@ type Follower struct {
 // NewFollower returns a Follower that has yet to Run.
 func NewFollower(config FollowerConfig) *Follower {
 	f := &Follower{
-		config:   config,
-		dialler:  dialler{chain: config.Genesis.Network.ID, advertise: config.Advertise, emulator: config.Emulator, tls: config.TLS},
-		events:   make(chan event, eventQueue),
-		chooser:  branch.NewChooser(config.Genesis.Network, config.Replica),
-		uplinks:  map[tree.Link]*uplink{},
-		refusals: rate.Sometimes{Interval: 10 * time.Second},
-		moves:    prometheus.NewCounter(prometheus.CounterOpts{Name: "kestrel_relay_moves_total", Help: "Upstreams taken."}),
-		lies:     prometheus.NewCounter(prometheus.CounterOpts{Name: "kestrel_relay_lies_total", Help: "Neighbours dropped for false data."}),
+		config:    config,
+		dialler:   dialler{chain: config.Genesis.Network.ID, advertise: config.Advertise, emulator: config.Emulator, tls: config.TLS},
+		events:    make(chan event, eventQueue),
+		chooser:   branch.NewChooser(config.Genesis.Network, config.Replica),
+		uplinks:   map[tree.Link]*uplink{},
+		refusals:  rate.Sometimes{Interval: 10 * time.Second},
+		moves:     prometheus.NewCounter(prometheus.CounterOpts{Name: "kestrel_relay_moves_total", Help: "Upstreams taken."}),
+		lies:      prometheus.NewCounter(prometheus.CounterOpts{Name: "kestrel_relay_lies_total", Help: "Neighbours dropped for false data."}),
+		stripings: prometheus.NewCounter(prometheus.CounterOpts{Name: "kestrel_relay_stripings_total", Help: "Upstream links that lost so many packets that subflows were opened."}),
 	}
 	f.server = newServer(ServerConfig{
 		Genesis: config.Genesis, Replica: config.Replica, Submit: f.Submit, Allowed: config.Allowed,
@@ -96,7 +98,7 @@ func NewFollower(config FollowerConfig) *Follower {
 	f.node = tree.NewNode(f.server.id, config.Seeds, f.progress())
 	f.publish(f.server.now())
 	if config.Metrics != nil {
-		config.Metrics.MustRegister(f.moves, f.lies, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		config.Metrics.MustRegister(f.moves, f.lies, f.stripings, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "kestrel_relay_depth", Help: "Hops from the root of this node's tree.",
 		}, func() float64 { return float64(len(f.server.outlook.Load().Path) - 1) }))
 	}
@@ -193,7 +195,7 @@ func (f *Follower) perform(ctx context.Context, now time.Duration, action tree.A
 		ctx, cancel := context.WithCancel(ctx)
 		to = newUplink(action.Link, action.URL, cancel)
 		f.uplinks[to.id] = to
-		f.group.Go(func() { to.run(ctx, &f.dialler, f.config.Genesis, f.events) })
+		f.group.Go(func() { to.run(ctx, f) })
 	case tree.Ping:
 		to.send(ping(now).encode())
 		to.sendFork(fork.Announce(f.config.Replica))

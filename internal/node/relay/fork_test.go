@@ -112,7 +112,7 @@ func TestFalseEvidenceOnlyCostsItsSenderTheLink(t *testing.T) {
 	if _, err := chain.Decode[fork.Message](lie[1:]); err != nil {
 		t.Fatal(err)
 	}
-	if err := newSession(r.validator().Server, "").receive(lie); err == nil || r.source.Forks().Open() != nil {
+	if err := newSession(r.validator().Server, "", "").receive(lie); err == nil || r.source.Forks().Open() != nil {
 		t.Errorf("from a follower: got %v, and the fork %v", err, r.source.Forks().Open())
 	}
 	reader := r.reader(r.liar(lie))
@@ -122,12 +122,12 @@ func TestFalseEvidenceOnlyCostsItsSenderTheLink(t *testing.T) {
 	}
 }
 
-// withoutReferrals returns the URL of a proxy to a node. It drops the referrals, so that a follower finds no other node.
+// withoutReferrals returns the URL of a proxy to a node. It empties the referrals, so that a follower finds no other node.
 func (r *rig) withoutReferrals(to string) string {
 	url, _ := r.serve(r.server(), http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		ctx, cancel := context.WithCancel(request.Context())
 		defer cancel()
-		up, _, err := (&dialler{chain: r.network.Network.ID}).dial(ctx, to)
+		up, _, err := (&dialler{chain: r.network.Network.ID}).dial(ctx, to, "")
 		if err != nil {
 			return
 		}
@@ -142,9 +142,10 @@ func (r *rig) withoutReferrals(to string) string {
 			_ = down.Run(ctx, func(data []byte) error { up.Send(data); return nil })
 		}()
 		_ = up.Run(ctx, func(data []byte) error {
-			if data[0] != kindReferrals {
-				down.Send(data)
+			if data[0] == kindReferrals {
+				data = referrals{}.encode()
 			}
+			down.Send(data)
 			return nil
 		})
 	}))

@@ -26,16 +26,21 @@ const Path = "/relay"
 
 const (
 	// protocol changes whenever nodes of two builds could misread each other.
-	protocol = "kestrel.relay.2"
+	protocol = "kestrel.relay.3"
 
 	headerChain     = "Kestrel-Chain"
 	headerAdvertise = "Kestrel-Advertise"
 	headerReferral  = "Kestrel-Referral"
 	headerEmulated  = "Kestrel-Emulated"
+	// A follower gives each link a random name, by which its subflows can join it.
+	headerLink = "Kestrel-Link"
+	headerJoin = "Kestrel-Join"
 
 	// dialRoundTrips counts those of TCP and the upgrade.
 	dialRoundTrips = 2
 	silence        = 3 * time.Second
+	// subflowSilence outlasts several losses of the same packet, since one stuck subflow does no harm.
+	subflowSilence = 30 * time.Second
 	// maxDownward holds the largest partial block.
 	maxDownward = 8 << 20
 	// maxUpward holds the evidence of a fork among the most validators, with over a hundred headers.
@@ -45,6 +50,9 @@ const (
 var (
 	serverLimits   = link.Limits{Message: maxUpward, Queue: 2 * maxDownward, Silence: silence}
 	followerLimits = link.Limits{Message: maxDownward, Queue: 4 << 20, Silence: silence}
+	// A subflow carries pieces of messages down, and only acknowledgements up.
+	serverSubflowLimits   = link.Limits{Message: 16, Queue: maxDownward, Silence: subflowSilence}
+	followerSubflowLimits = link.Limits{Message: maxDownward / 4, Queue: 1 << 20, Silence: subflowSilence}
 )
 
 // CheckURL reports whether a URL can name a node: a scheme and a host, and
@@ -77,8 +85,19 @@ func (d *dialler) client() *http.Client {
 type mismatch struct{ error }
 
 // dial returns a link, or else whom a node without room referred us to.
-func (d *dialler) dial(ctx context.Context, address string) (*link.Link, referrals, error) {
-	header := http.Header{headerChain: {d.chain.String()}, headerAdvertise: {d.advertise}, headerEmulated: {d.emulator.Name()}}
+func (d *dialler) dial(ctx context.Context, address, name string) (*link.Link, referrals, error) {
+	return d.connect(ctx, address, http.Header{headerAdvertise: {d.advertise}, headerLink: {name}}, followerLimits)
+}
+
+// join returns a subflow of the named link.
+func (d *dialler) join(ctx context.Context, address, name string) (*link.Link, error) {
+	subflow, _, err := d.connect(ctx, address, http.Header{headerJoin: {name}}, followerSubflowLimits)
+	return subflow, err
+}
+
+func (d *dialler) connect(ctx context.Context, address string, header http.Header, limits link.Limits) (*link.Link, referrals, error) {
+	header.Set(headerChain, d.chain.String())
+	header.Set(headerEmulated, d.emulator.Name())
 	//nolint:bodyclose // The library closes it.
 	socket, response, err := websocket.Dial(ctx, address+Path, &websocket.DialOptions{
 		HTTPClient: d.client(), HTTPHeader: header, Subprotocols: []string{protocol},
@@ -105,7 +124,7 @@ func (d *dialler) dial(ctx context.Context, address string) (*link.Link, referra
 		_ = socket.CloseNow()
 		return nil, nil, delayed
 	}
-	opened, err := open(socket, d.emulator, remote, followerLimits)
+	opened, err := open(socket, d.emulator, remote, limits)
 	return opened, nil, err
 }
 
@@ -118,6 +137,15 @@ func checkRequest(request *http.Request, chainID chain.Hash) error {
 		return fmt.Errorf("this node is on chain %s", chainID)
 	}
 	return nil
+}
+
+// accept upgrades a request. If it fails, it has answered the request.
+func accept(w http.ResponseWriter, request *http.Request, emulator *netem.Emulator, limits link.Limits) (*link.Link, error) {
+	socket, err := websocket.Accept(w, request, &websocket.AcceptOptions{Subprotocols: []string{protocol}})
+	if err != nil {
+		return nil, err
+	}
+	return open(socket, emulator, request.Header.Get(headerEmulated), limits)
 }
 
 // open uses a WebSocket as a plain stream, so that one write can carry several messages.

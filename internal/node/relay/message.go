@@ -67,6 +67,8 @@ type submit struct {
 type status struct {
 	tree.Status
 	header chain.Header
+	// sameHead means that the header is left out, being that of the last status or partial block on the link.
+	sameHead bool
 }
 
 // A grant answers a follow.
@@ -143,7 +145,10 @@ func decodeUpward(data []byte) (message any, err error) {
 }
 
 func (s *status) encode() []byte {
-	b := s.header.Append(append(make([]byte, 0, chain.HeaderSize+96), kindStatus))
+	b := chain.AppendBool(append(make([]byte, 0, chain.HeaderSize+96), kindStatus), s.sameHead)
+	if !s.sameHead {
+		b = s.header.Append(b)
+	}
 	b = appendTime(appendTime(appendTime(appendTime(b, s.Clock), s.Echo), s.Age), s.Cost)
 	b = append(binary.AppendUvarint(b, s.Oldest), byte(s.Lane), byte(s.Room), byte(len(s.Path)))
 	for _, id := range s.Path {
@@ -153,8 +158,10 @@ func (s *status) encode() []byte {
 }
 
 func readStatus(d *chain.Decoder, network *chain.Network) *status {
-	s := new(status)
-	s.header.Read(d)
+	s := &status{sameHead: d.Bool()}
+	if !s.sameHead {
+		s.header.Read(d)
+	}
 	s.Head = tipOf(&s.header)
 	s.Clock, s.Echo, s.Age, s.Cost = readTime(d), readTime(d), readTime(d), min(readTime(d), tree.MaxAge)
 	s.Oldest, s.Lane, s.Room = d.Uvarint(), chain.Validator(d.Uint8()), tree.Room(d.Uint8())

@@ -20,12 +20,15 @@ const (
 	// that, replaying is quick enough and spares the follower's clients a reset.
 	snapshotGain = 300
 
-	chunkSize    = 256 << 10
+	// A chunk is small, since on a thin link all else waits behind it.
+	chunkSize    = 8 << 10
 	catchUpBurst = 1 << 20
 	// An old partial block is read, decoded and encoded again, so it uses up more of the allowance than its size.
 	backfillWeight = 4
-	// queueTarget keeps what waits for a slow follower in the replica, not in its queue.
-	queueTarget = 256 << 10
+	// Whatever is more than promptWindow behind the head gives way to the link's other traffic. It still
+	// gets a message through every slowestPace, so that the follower gains on the chain.
+	promptWindow = 3
+	slowestPace  = chain.PartialInterval / 2
 )
 
 // A pump sends one session its stream and its statuses. It pulls the replica's
@@ -72,9 +75,7 @@ func (p *pump) tell() {
 		news = p.server.config.Replica.Tips().Shown.Hash != p.told
 	}
 	if news || time.Since(p.toldAt) >= tree.Heartbeat {
-		status := p.server.status()
-		p.told, p.toldAt = status.header.Hash, time.Now()
-		p.send(status.encode())
+		p.told, p.toldAt = p.sendStatus(0), time.Now()
 	}
 }
 
@@ -113,22 +114,37 @@ func (p *pump) takeOrder(ctx context.Context) error {
 
 // step sends one step of the feed. Finality and revocation need no message: the follower derives them.
 func (p *pump) step(ctx context.Context, step *replica.Step) error {
-	server := p.server
-	live := step.Position.Seq+liveWindow > server.config.Replica.Tips().Shown.Seq
 	switch {
 	case step.Type == api.EventPartial:
-		encode := func() []byte { return encodeFrame(step.Frame, server.config.Genesis) }
-		if live {
-			return p.sendLive("partial", server.frames.message(&step.Frame.Header, encode))
-		}
-		return p.sendPaced(ctx, "backfill", encode(), backfillWeight)
+		return p.sendPartial(ctx, step.Frame)
 	case step.Type == api.EventLocked && step.Certificate != nil && !p.spares(step.Position.Seq):
 		p.certified = step.Position.Seq
-		return p.sendLive("certificate", encodeCertificate(step.Certificate))
+		message := encodeCertificate(step.Certificate)
+		p.sendUrgent(message)
+		return p.sent("certificate", message)
 	case step.Type == api.EventReset:
 		return p.sendSnapshot(ctx)
 	}
 	return nil
+}
+
+func (p *pump) sendPartial(ctx context.Context, frame *chain.Frame) error {
+	header, head := &frame.Header, p.server.config.Replica.Tips().Shown.Seq
+	encode := func() []byte { return encodeFrame(frame, p.server.config.Genesis) }
+	if header.Seq+promptWindow < head {
+		p.giveWay()
+	}
+	if header.Seq+liveWindow > head {
+		message := p.server.frames.message(header, encode)
+		p.sendFrame(header, message)
+		return p.sent("partial", message)
+	}
+	message := encode()
+	if err := p.spendAllowance(ctx, len(message)*backfillWeight); err != nil {
+		return err
+	}
+	p.sendFrame(header, message)
+	return p.sent("backfill", message)
 }
 
 // spares reports whether the follower can do without a certificate. Each locks all before it
@@ -149,8 +165,13 @@ func (p *pump) sendSnapshot(ctx context.Context) error {
 		if len(data) == 0 {
 			return errors.New("the snapshot was replaced while it was being sent")
 		}
-		piece := chunk{size: uint64(size), offset: uint64(offset), data: data}
-		if err := p.sendPaced(ctx, "snapshot", piece.encode(), 1); err != nil {
+		p.giveWay()
+		if err := p.spendAllowance(ctx, len(data)); err != nil {
+			return err
+		}
+		message := (&chunk{size: uint64(size), offset: uint64(offset), data: data}).encode()
+		p.sendUrgent(message)
+		if err := p.sent("snapshot", message); err != nil {
 			return err
 		}
 		offset += len(data)
@@ -158,22 +179,28 @@ func (p *pump) sendSnapshot(ctx context.Context) error {
 	return nil
 }
 
-func (p *pump) sendPaced(ctx context.Context, kind string, message []byte, weight int) error {
-	for cost := len(message) * weight; cost > 0; cost -= catchUpBurst {
+// giveWay comes before each message to a follower that is catching up.
+func (p *pump) giveWay() {
+	p.link.AwaitSpare(slowestPace)
+	runtime.Gosched() // on one thread, the live stream would otherwise wait for a whole time slice
+	p.tell()
+}
+
+// spendAllowance bounds the processor time and disk reads of all the followers that are catching up.
+func (p *pump) spendAllowance(ctx context.Context, cost int) error {
+	for ; cost > 0; cost -= catchUpBurst {
 		if err := p.server.catchUp.WaitN(ctx, min(cost, catchUpBurst)); err != nil {
 			return err
 		}
 	}
-	runtime.Gosched() // on one thread, the live stream would otherwise wait for a whole time slice
-	p.tell()
-	return p.sendLive(kind, message)
+	return nil
 }
 
-func (p *pump) sendLive(kind string, message []byte) error {
-	if !p.link.AwaitRoom(queueTarget) {
+// sent counts a message, and waits for room for the next. So what a slow follower lacks waits in the replica, not in a queue.
+func (p *pump) sent(kind string, message []byte) error {
+	p.server.sent.WithLabelValues(kind).Add(float64(len(message)))
+	if !p.link.AwaitRoom() {
 		return net.ErrClosed
 	}
-	p.send(message)
-	p.server.sent.WithLabelValues(kind).Add(float64(len(message)))
 	return nil
 }

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/coder/websocket"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
@@ -21,6 +20,7 @@ import (
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/transport/netem"
+	"kestrel/internal/transport/stripe"
 )
 
 // All the followers that are catching up share one allowance, in bytes a second.
@@ -99,21 +99,45 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		return
 	}
 	w.Header().Set(headerEmulated, s.config.Emulator.Name())
-	session := newSession(s, request.Header.Get(headerAdvertise))
+	if name := request.Header.Get(headerJoin); name != "" {
+		s.serveSubflow(w, request, name)
+		return
+	}
+	session := newSession(s, request.Header.Get(headerLink), request.Header.Get(headerAdvertise))
 	if !s.allows(request.RemoteAddr) || !s.enter(session) {
 		w.Header()[headerReferral] = s.referrals()
 		http.Error(w, "this node has no room for another link", http.StatusServiceUnavailable)
 		return
 	}
 	defer s.leave(session)
-	socket, err := websocket.Accept(w, request, &websocket.AcceptOptions{Subprotocols: []string{protocol}})
+	opened, err := accept(w, request, s.config.Emulator, serverLimits)
 	if err == nil {
-		session.link, err = open(socket, s.config.Emulator, request.Header.Get(headerEmulated), serverLimits)
-	}
-	if err == nil {
+		session.link = stripe.NewSender(opened, serverLimits.Queue)
 		err = session.run(request.Context())
 	}
 	s.config.Log.Debug("a read node's link ended", "from", request.RemoteAddr, "error", err)
+}
+
+func (s *Server) serveSubflow(w http.ResponseWriter, request *http.Request, name string) {
+	sender := s.admitSubflow(name)
+	if sender == nil {
+		http.Error(w, "no follower's link of that name has room for a subflow", http.StatusNotFound)
+	} else if subflow, err := accept(w, request, s.config.Emulator, serverSubflowLimits); err == nil {
+		sender.Join(request.Context(), subflow)
+	}
+}
+
+// admitSubflow returns the link to join, or nil. Only followers have subflows, so their number is bounded too.
+func (s *Server) admitSubflow(name string) *stripe.Sender {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for session := range s.sessions {
+		if session.seated && session.name == name && session.subflows < stripe.Subflows {
+			session.subflows++
+			return session.link
+		}
+	}
+	return nil
 }
 
 // halted reports whether the node holds evidence of a fork. It then passes on nothing but that.
@@ -227,6 +251,9 @@ func (s *Server) unseat(session *session) {
 	if session.seated {
 		session.seated = false
 		s.followers--
+		if session.subflows > 0 {
+			session.link.Close()
+		}
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/protocol/fork"
-	"kestrel/internal/transport/link"
+	"kestrel/internal/transport/stripe"
 )
 
 const (
@@ -29,9 +29,16 @@ const (
 // another, the pump, sends the stream.
 type session struct {
 	server     *Server
-	link       *link.Link
+	link       *stripe.Sender
+	name       string
 	advertised string
-	seated     bool // guarded by the server's mutex
+	// The server's mutex guards these two.
+	seated   bool
+	subflows int
+
+	// lastHeader is the latest that was sent, in a status or a partial block. Its mutex is held while sending one.
+	lastHeader  chain.Header
+	headerMutex sync.Mutex
 
 	requests *rate.Limiter
 	pings    int
@@ -43,12 +50,12 @@ type session struct {
 	wake  chan struct{}
 }
 
-func newSession(server *Server, advertised string) *session {
+func newSession(server *Server, name, advertised string) *session {
 	if CheckURL(advertised) != nil {
 		advertised = ""
 	}
 	return &session{
-		server: server, advertised: advertised,
+		server: server, name: name, advertised: advertised,
 		requests: rate.NewLimiter(requestRate, 2*requestRate), wake: make(chan struct{}, 1),
 	}
 }
@@ -76,16 +83,14 @@ func (s *session) receive(data []byte) error {
 	}
 	switch request := message.(type) {
 	case ping:
-		status := s.server.status()
-		status.Echo = time.Duration(request)
-		s.send(status.encode())
+		s.sendStatus(time.Duration(request))
 		if s.pings%referralPings == 0 {
 			s.send(s.server.referrals().encode())
 		}
 		s.pings++
 	case *follow:
 		granted := !s.server.halted() && s.server.seat(s, request.urgent)
-		s.send(grant(granted).encode())
+		s.sendUrgent(grant(granted).encode())
 		if granted {
 			s.order.Store(request)
 			s.nudge()
@@ -144,6 +149,30 @@ func (s *session) send(message []byte) {
 	if !s.link.Send(message) {
 		s.link.Close()
 	}
+}
+
+func (s *session) sendUrgent(message []byte) {
+	if !s.link.SendUrgent(message) {
+		s.link.Close()
+	}
+}
+
+// sendStatus returns the hash of the head that it told. It leaves out the header if that was the last one sent.
+func (s *session) sendStatus(echo time.Duration) chain.Hash {
+	s.headerMutex.Lock()
+	defer s.headerMutex.Unlock()
+	status := s.server.status()
+	status.Echo, status.sameHead = echo, status.header == s.lastHeader
+	s.lastHeader = status.header
+	s.send(status.encode())
+	return status.header.Hash
+}
+
+func (s *session) sendFrame(header *chain.Header, message []byte) {
+	s.headerMutex.Lock()
+	defer s.headerMutex.Unlock()
+	s.lastHeader = *header
+	s.sendUrgent(message)
 }
 
 func (s *session) nudge() {

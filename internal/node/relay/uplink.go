@@ -2,6 +2,10 @@ package relay
 
 import (
 	"context"
+	"crypto/rand"
+	"net"
+	"net/http/httptrace"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -10,8 +14,9 @@ import (
 	"kestrel/internal/node/transit"
 	"kestrel/internal/protocol/fork"
 	"kestrel/internal/protocol/tree"
-	"kestrel/internal/state/genesis"
+	"kestrel/internal/transport/direct"
 	"kestrel/internal/transport/link"
+	"kestrel/internal/transport/stripe"
 )
 
 const (
@@ -51,37 +56,90 @@ type (
 	garbled struct{ error }
 )
 
-// run dials, and then decodes messages off the Follower's goroutine until the link ends.
-func (u *uplink) run(ctx context.Context, d *dialler, g *genesis.Genesis, events chan<- event) {
-	post := func(message any) {
-		select {
-		case events <- event{from: u, message: message}:
-		case <-ctx.Done():
-		}
-	}
-	opened, referred, err := d.dial(ctx, u.url)
+// A downstream reads what comes down one uplink, off the Follower's goroutine.
+type downstream struct {
+	*uplink
+	follower *Follower
+	name     string
+	socket   net.Conn // under the link
+	receiver *stripe.Receiver
+	subflows sync.WaitGroup
+
+	// The rest belongs to take.
+	lastHeader chain.Header
+	losses     lossWatch
+	streaming  bool // a partial block or a chunk has come since the last status
+	striped    bool
+}
+
+// run dials, and then decodes messages until the link ends.
+func (u *uplink) run(ctx context.Context, f *Follower) {
+	d := &downstream{uplink: u, follower: f, name: rand.Text()}
+	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { d.socket = info.Conn }}
+	opened, referred, err := f.dialler.dial(httptrace.WithClientTrace(ctx, trace), u.url, d.name)
 	if err != nil {
-		post(referred)
-		post(closed{err})
+		d.post(ctx, referred)
+		d.post(ctx, closed{err})
 		return
 	}
 	u.link = opened
-	post(connected{})
-	err = opened.Run(ctx, func(data []byte) error {
-		message, err := decodeDownward(data, g)
-		if err != nil {
-			return garbled{err}
-		}
-		if a, ok := message.(*answer); ok {
-			u.pending.Answer(a.id, a.acceptance, a.err)
-		} else {
-			post(message)
-		}
-		return nil
-	})
+	d.post(ctx, connected{})
+	linked, unlink := context.WithCancel(ctx)
+	d.receiver = stripe.NewReceiver(opened, maxDownward, func(data []byte) error { return d.take(linked, data) })
+	err = d.receiver.Run(linked)
+	unlink()
 	u.pending.Abandon()
 	u.questions.abandon()
-	post(closed{err})
+	d.post(ctx, closed{err})
+	d.subflows.Wait()
+}
+
+func (d *downstream) post(ctx context.Context, message any) {
+	select {
+	case d.follower.events <- event{from: d.uplink, message: message}:
+	case <-ctx.Done():
+	}
+}
+
+func (d *downstream) take(ctx context.Context, data []byte) error {
+	arrived := d.follower.server.now()
+	message, err := decodeDownward(data, d.follower.config.Genesis)
+	if err != nil {
+		return garbled{err}
+	}
+	switch message := message.(type) {
+	case *answer:
+		d.pending.Answer(message.id, message.acceptance, message.err)
+		return nil
+	case frame:
+		d.lastHeader, d.streaming = message.Header, true
+	case *chunk:
+		d.streaming = true
+	case *status:
+		if message.sameHead {
+			message.header, message.Head = d.lastHeader, tipOf(&d.lastHeader)
+		}
+		if d.losses.lossy(arrived, &message.Status, direct.OutOfOrder(d.socket)) && d.streaming && !d.striped {
+			d.openSubflows(ctx)
+		}
+		d.lastHeader, d.streaming = message.header, false
+	}
+	d.post(ctx, message)
+	return nil
+}
+
+// openSubflows carries on with however many it gets: a proxy may allow few connections, or spread them over several nodes.
+func (d *downstream) openSubflows(ctx context.Context) {
+	d.striped = true
+	d.follower.config.Log.Info("the link to the upstream loses packets; striping the stream over more connections", "url", d.url, "round_trip", d.losses.roundTrip)
+	d.follower.stripings.Inc()
+	for range stripe.Subflows {
+		d.subflows.Go(func() {
+			if subflow, err := d.follower.dialler.join(ctx, d.url, d.name); err == nil {
+				d.receiver.Join(ctx, subflow)
+			}
+		})
+	}
 }
 
 func (u *uplink) send(message []byte) {
