@@ -10,6 +10,9 @@ import (
 	"kestrel/internal/state/replica"
 )
 
+// A node loads one snapshot at a time, from its upstream.
+var errRaceBySnapshot = errors.New("the second of two streams sent a snapshot")
+
 // handle takes one event from a link, and drops the link if the event is false.
 func (f *Follower) handle(e event) {
 	from := e.from
@@ -38,14 +41,14 @@ func (f *Follower) handle(e event) {
 			from.questions.answer(answer)
 		}
 		// What a former upstream still had on its way is of no use.
-		if from.id == f.node.Upstream() && !f.server.halted() {
+		if f.node.Follows(from.id) && !f.server.halted() {
 			err = f.apply(from, message)
-			f.node.Advanced(f.server.now(), f.progress())
+			f.node.Advanced(f.server.now(), from.id, f.progress())
 		}
 	}
 	switch {
 	case err == nil || f.config.Store.Err() != nil:
-	case errors.Is(err, branch.ErrDetached) || errors.Is(err, replica.ErrOldSnapshot):
+	case errors.Is(err, branch.ErrDetached) || errors.Is(err, replica.ErrOldSnapshot) || errors.Is(err, errRaceBySnapshot):
 		f.closed(from, err)
 	case errors.Is(err, replica.ErrUnprovenSnapshot) || errors.Is(err, replica.ErrFork):
 		f.refusals.Do(func() {
@@ -86,6 +89,9 @@ func (f *Follower) apply(from *uplink, message any) error {
 }
 
 func (f *Follower) load(from *uplink, piece *chunk) error {
+	if from.id != f.node.Upstream() {
+		return errRaceBySnapshot
+	}
 	now := f.server.now()
 	if err := f.download.add(now, from.id, piece); err != nil {
 		return err

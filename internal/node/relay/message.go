@@ -154,7 +154,7 @@ func (s *status) encode() []byte {
 	for _, id := range s.Path {
 		b = binary.BigEndian.AppendUint64(b, uint64(id))
 	}
-	return b
+	return append(appendTime(b, s.Vacancy.Cost), s.Vacancy.URL...)
 }
 
 func readStatus(d *chain.Decoder, network *chain.Network) *status {
@@ -169,6 +169,8 @@ func readStatus(d *chain.Decoder, network *chain.Network) *status {
 	for i := range s.Path {
 		s.Path[i] = tree.ID(d.Uint64())
 	}
+	s.Vacancy = tree.Vacancy{Cost: min(readTime(d), tree.MaxAge), URL: string(d.Rest())}
+	d.Require(s.Vacancy.URL == "" || CheckURL(s.Vacancy.URL) == nil, "a bad address")
 	d.Require(network.Has(s.Lane) && s.Room <= tree.Full, "no such lane or room")
 	d.Require(len(s.Path) > 0 && len(s.Path) <= tree.MaxDepth, "a path of impossible length")
 	return s

@@ -48,7 +48,6 @@ type ServerConfig struct {
 type Server struct {
 	config    ServerConfig
 	id        tree.ID
-	capacity  tree.Capacity
 	started   time.Time
 	catchUp   *rate.Limiter
 	forgeries *forgeries
@@ -59,9 +58,9 @@ type Server struct {
 	// askUpstream is a read node's Follower.askUpstream.
 	askUpstream func(wantAncestor, func(*chain.Ancestor)) bool
 
-	mutex     sync.Mutex
-	sessions  map[*session]struct{}
-	followers int
+	mutex    sync.Mutex
+	sessions map[*session]struct{}
+	seats    tree.Seats
 }
 
 // An outlook is a read node's view with the head that it vouches for.
@@ -78,7 +77,7 @@ func NewServer(config ServerConfig) *Server {
 
 func newServer(config ServerConfig, capacity tree.Capacity, catchUp rate.Limit) *Server {
 	s := &Server{
-		config: config, id: tree.ID(rand.Uint64()), capacity: capacity, started: time.Now(),
+		config: config, id: tree.ID(rand.Uint64()), seats: tree.Seats{Capacity: capacity}, started: time.Now(),
 		catchUp: rate.NewLimiter(catchUp, catchUpBurst), forgeries: newForgeries(), sessions: map[*session]struct{}{},
 		sent: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "kestrel_relay_sent_bytes_total", Help: "Bytes of the chain sent to followers.",
@@ -156,7 +155,7 @@ func (s *Server) now() time.Duration { return time.Since(s.started) + time.Secon
 
 // status reads the clock first, so that a pause in the middle makes it look older, not newer.
 func (s *Server) status() *status {
-	result := &status{Status: tree.Status{Clock: s.now(), Age: tree.MaxAge, Room: s.capacity.Room(s.followerCount())}}
+	result := &status{Status: tree.Status{Clock: s.now(), Age: tree.MaxAge, Room: s.room()}}
 	if outlook := s.outlook.Load(); outlook != nil {
 		result.header, result.Age = outlook.head, outlook.Age(result.Clock)
 		result.Path, result.Lane, result.Cost = outlook.Path, outlook.Lane, outlook.Cost
@@ -220,7 +219,7 @@ func (s *Server) allows(remote string) bool {
 func (s *Server) enter(session *session) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.sessions) >= s.capacity.Links {
+	if len(s.sessions) >= s.seats.Links {
 		return false
 	}
 	s.sessions[session] = struct{}{}
@@ -238,10 +237,7 @@ func (s *Server) leave(session *session) {
 func (s *Server) seat(session *session, urgent bool) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !session.seated && s.capacity.Room(s.followers).Admits(urgent) {
-		session.seated = true
-		s.followers++
-	}
+	session.seated = session.seated || s.seats.Take(s.now(), urgent)
 	return session.seated
 }
 
@@ -250,7 +246,7 @@ func (s *Server) unseat(session *session) {
 	defer s.mutex.Unlock()
 	if session.seated {
 		session.seated = false
-		s.followers--
+		s.seats.Vacate(s.now())
 		if session.subflows > 0 {
 			session.link.Close()
 		}
@@ -260,5 +256,11 @@ func (s *Server) unseat(session *session) {
 func (s *Server) followerCount() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.followers
+	return s.seats.Taken()
+}
+
+func (s *Server) room() tree.Room {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.seats.Room(s.now())
 }

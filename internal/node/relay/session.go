@@ -163,6 +163,9 @@ func (s *session) sendStatus(echo time.Duration) chain.Hash {
 	defer s.headerMutex.Unlock()
 	status := s.server.status()
 	status.Echo, status.sameHead = echo, status.header == s.lastHeader
+	if outlook := s.server.outlook.Load(); outlook != nil && echo != 0 {
+		status.Vacancy = outlook.Vacancy
+	}
 	s.lastHeader = status.header
 	s.send(status.encode())
 	return status.header.Hash

@@ -40,7 +40,8 @@ func newCandidate(url string, seed bool) *candidate {
 	return &candidate{url: url, seed: seed, cost: unknownCost, tried: never, resting: never, referred: never, faulted: never}
 }
 
-func (b *book) learn(now time.Duration, url string) {
+// learn returns the address's candidate, or nil if there is no room for it.
+func (b *book) learn(now time.Duration, url string) *candidate {
 	i := slices.IndexFunc(b.candidates, func(c *candidate) bool { return c.url == url })
 	switch {
 	case i >= 0:
@@ -50,11 +51,12 @@ func (b *book) learn(now time.Duration, url string) {
 		// Gossip displaces only what is no better than a stranger, so a liar cannot flush out good addresses.
 		i = b.random.IntN(len(b.candidates))
 		if old := b.candidates[i]; old.seed || old.linked || old.failures == 0 && old.cost < unknownCost {
-			return
+			return nil
 		}
 		b.candidates[i] = newCandidate(url, false)
 	}
 	b.candidates[i].referred = now
+	return b.candidates[i]
 }
 
 // sample returns up to so many addresses that are not known to fail.

@@ -119,6 +119,11 @@ func (n *neighbour) delay() time.Duration {
 	return n.status.Cost + n.best().roundTrip + hopCost + max(n.late-lateNoise, 0)
 }
 
+// distance estimates the round trip to the validator at the root of the neighbour's path.
+func (n *neighbour) distance() time.Duration {
+	return max(n.status.Cost-time.Duration(len(n.status.Path)-1)*hopCost, 0) + n.best().roundTrip
+}
+
 // sightings remember when we first heard of each recent seq, from anyone.
 type sightings [32]struct {
 	seq   uint64

@@ -15,7 +15,7 @@ const (
 	wakingGrace = 100 * time.Millisecond
 
 	calmStep  = 100 * time.Millisecond
-	alertStep = 20 * time.Millisecond
+	alertStep = 10 * time.Millisecond
 
 	liarRest = time.Minute
 	hearsay  = 4
@@ -51,7 +51,8 @@ type Action struct {
 //
 // It follows one neighbour and listens to the Status of a few more, its standbys.
 // It leaves an upstream that is still connected only for one that has proved
-// to be ahead or nearer, so while the whole chain stalls nobody moves.
+// to be ahead or nearer, so while the whole chain stalls nobody moves. When the
+// upstream is merely late, the node follows a second neighbour too, and keeps the faster.
 type Node struct {
 	id       ID
 	random   *rand.Rand
@@ -60,8 +61,9 @@ type Node struct {
 
 	neighbours []*neighbour
 	lastLink   Link
-	// upstream streams to us. While a Follow is unanswered, asked is who will replace it.
+	// upstream streams to us. While a Follow is unanswered, asked is who will replace it, or race it.
 	upstream, asked *neighbour
+	race            race
 	path            []ID
 	// formerLane is that of the last upstream. Between two upstreams it is still the best that we know.
 	formerLane chain.Validator
@@ -132,6 +134,9 @@ func (n *Node) Heard(now time.Duration, link Link, status Status) {
 	default:
 		n.takePath()
 	}
+	if vacancy := status.Vacancy; vacancy.URL != "" {
+		n.tryVacancy(now, vacancy.URL, vacancy.Cost+from.best().roundTrip)
+	}
 }
 
 // Answered reports whether a Follow was granted.
@@ -145,21 +150,41 @@ func (n *Node) Answered(now time.Duration, link Link, granted bool) {
 		from.refused = now
 		return
 	}
-	if n.upstream != nil {
-		n.upstream.dialled = now // a new trial keeps the link for the answers that it still owes
-		n.actions = append(n.actions, Action{Verb: Unfollow, Link: n.upstream.link})
-	}
-	n.upstream, n.watch = from, watch{since: now}
-	n.takePath()
-	if !from.ahead() {
-		n.vouched = max(n.vouched, from.vouched)
+	n.endRace(now)
+	if n.watch.toRace && n.upstream != nil {
+		n.race = race{second: from, ends: now + raceLength}
+	} else {
+		n.unfollow(now, n.upstream)
+		n.takeUpstream(from)
 	}
 	n.search.renew(now)
+	// The first partial block takes a few round trips, while TCP's window grows.
+	n.watch = watch{since: now + 2*from.best().roundTrip}
 }
 
-// Advanced reports that our own chain has changed.
-func (n *Node) Advanced(now time.Duration, progress Progress) {
+func (n *Node) takeUpstream(other *neighbour) {
+	n.upstream = other
+	n.takePath()
+	if !other.ahead() {
+		n.vouched = max(n.vouched, other.vouched)
+	}
+}
+
+// unfollow does nothing with nil.
+func (n *Node) unfollow(now time.Duration, other *neighbour) {
+	if other != nil {
+		other.dialled = now // a new trial keeps the link for the answers that it still owes
+		n.actions = append(n.actions, Action{Verb: Unfollow, Link: other.link})
+	}
+}
+
+// Advanced reports that our own chain has changed, by what came on a link that it Follows.
+func (n *Node) Advanced(now time.Duration, link Link, progress Progress) {
 	moved := progress.Head != n.progress.Head
+	if second := n.race.second; moved && second != nil && second.link == link {
+		n.race.second = n.upstream
+		n.takeUpstream(second)
+	}
 	if progress.Unlocked <= staleUnlocked || n.progress.Unlocked <= staleUnlocked {
 		n.locked = now
 	}
@@ -200,6 +225,7 @@ func (n *Node) Step(now time.Duration) (actions []Action, again time.Duration) {
 	}
 	n.stepped = now
 	if now >= n.calmUntil {
+		n.judgeRace(now)
 		n.chooseUpstream(now)
 		n.prune(now)
 		n.explore(now)
@@ -231,6 +257,9 @@ func (n *Node) View() View {
 		view.Upstream, view.Lane, view.Cost = up.candidate.url, up.status.Lane, up.delay()
 	}
 	for _, neighbour := range n.neighbours {
+		if neighbour.status.Room == Open && neighbour.sound(n.stepped) && (view.Vacancy.URL == "" || neighbour.delay() < view.Vacancy.Cost) {
+			view.Vacancy = Vacancy{URL: neighbour.candidate.url, Cost: neighbour.delay()}
+		}
 		if neighbour.ahead() && (view.behind == never || neighbour.claims[0].heard < view.behind) {
 			view.behind = neighbour.claims[0].heard
 		}
@@ -244,6 +273,11 @@ func (n *Node) Upstream() Link {
 		return 0
 	}
 	return n.upstream.link
+}
+
+// Follows reports whether the link's stream is wanted: it is the upstream's, or that of a neighbour that races it.
+func (n *Node) Follows(link Link) bool {
+	return link == n.Upstream() || n.race.second != nil && link == n.race.second.link
 }
 
 // Referrals returns the sound neighbours' addresses, and a few others from the book. Without
@@ -295,14 +329,17 @@ func (n *Node) drop(now time.Duration, gone *neighbour, rest time.Duration, reas
 func (n *Node) forget(gone *neighbour) {
 	gone.candidate.linked = false
 	if gone.measured() {
-		gone.candidate.cost = gone.delay()
+		gone.candidate.cost = gone.delay() + gone.status.Room.penalty()
 	}
 	n.neighbours = slices.DeleteFunc(n.neighbours, func(other *neighbour) bool { return other == gone })
 	if gone == n.asked {
 		n.asked = nil
 	}
 	if gone == n.upstream {
-		n.upstream, n.formerLane = nil, gone.status.Lane
+		n.upstream, n.formerLane = n.race.second, gone.status.Lane
 		n.takePath()
+	}
+	if gone == n.race.second || n.upstream == n.race.second {
+		n.race = race{}
 	}
 }

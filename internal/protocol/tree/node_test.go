@@ -13,7 +13,7 @@ func TestWhatWaitedInTheSocketDoesNotLookFresh(t *testing.T) {
 	node, now := tree.NewNode(1, []string{"seed"}, tree.Progress{}), time.Second
 	deliver := func(seq uint64, sent, echo time.Duration) {
 		tip := tree.Tip{Term: 1, Seq: seq}
-		node.Advanced(now, tree.Progress{Head: tip, Made: now}) // so that only the echoes can tell
+		node.Advanced(now, link, tree.Progress{Head: tip, Made: now}) // so that only the echoes can tell
 		node.Heard(now, link, tree.Status{Clock: sent + skew, Echo: echo, Head: tip, Path: []tree.ID{2}})
 		node.Step(now)
 	}
@@ -69,7 +69,7 @@ func TestNewPartialBlocksDoNotMakeAnOldLockCurrent(t *testing.T) {
 	for seq, unlocked := range []time.Duration{100 * ms, 10 * time.Second, 100 * ms} {
 		now += 10 * ms
 		tip := tree.Tip{Term: 1, Seq: uint64(seq + 1)}
-		node.Advanced(now, tree.Progress{Head: tip, Made: now, Unlocked: unlocked})
+		node.Advanced(now, link, tree.Progress{Head: tip, Made: now, Unlocked: unlocked})
 		node.Heard(now, link, tree.Status{Clock: now, Echo: now - 10*ms, Head: tip, Path: []tree.ID{2}})
 		if node.Step(now); seq == 0 {
 			node.Answered(now, link, true)
@@ -91,7 +91,7 @@ func TestAnUpstreamThatWithholdsCertificatesIsLeft(t *testing.T) {
 			if withholds {
 				progress.Unlocked = time.Duration(seq) * 100 * ms
 			}
-			node.Advanced(now, progress)
+			node.Advanced(now, 0, progress)
 			for _, link := range links {
 				node.Heard(now, link, tree.Status{Clock: now, Echo: now - ms, Head: tip, Path: []tree.ID{tree.ID(link + 1)}})
 			}
@@ -133,7 +133,7 @@ func TestANodeIsStaleBeforeAVerdictIsOverdue(t *testing.T) {
 	node, now, tip := tree.NewNode(1, []string{"seed"}, tree.Progress{}), time.Second, tree.Tip{Term: 1, Seq: 1}
 	node.Step(now)
 	node.Connected(link)
-	node.Advanced(now, tree.Progress{Head: tip, Made: now, Unlocked: 300 * ms, Unfinal: 700 * ms})
+	node.Advanced(now, link, tree.Progress{Head: tip, Made: now, Unlocked: 300 * ms, Unfinal: 700 * ms})
 	node.Heard(now, link, tree.Status{Clock: now, Echo: now, Head: tip, Path: []tree.ID{2}})
 	node.Step(now)
 	node.Answered(now, link, true)

@@ -6,6 +6,7 @@ import (
 )
 
 const (
+	// standbys does not count the one in another region.
 	standbys      = 2
 	maxNeighbours = 24
 	dialTimeout   = 1500 * time.Millisecond
@@ -25,6 +26,8 @@ const (
 	// only its reserve left. Everyone would like a validator, but its few links must stay free for repairs.
 	sharedPenalty = 20 * time.Millisecond
 	filledPenalty = 150 * time.Millisecond
+	// Two validators whose distances from us differ by regionGap are taken to be in different regions.
+	regionGap = 12 * time.Millisecond
 )
 
 // A need is how badly the node wants more neighbours.
@@ -32,6 +35,7 @@ type need uint8
 
 const (
 	content   need = iota // it only looks for a nearer place
+	regional              // all its neighbours depend on the validators of one region
 	exposed               // a standby is missing
 	displaced             // its path is much slower than it was
 	starved               // nobody that it could follow is sound
@@ -46,10 +50,11 @@ var tempos = [...]struct {
 	patience       time.Duration // before a candidate is worth another try
 }{
 	content:   {time.Second, 30 * time.Second, 0, 10 * time.Second},
+	regional:  {100 * time.Millisecond, 30 * time.Second, 0, 10 * time.Second},
 	exposed:   {200 * time.Millisecond, 4 * time.Second, 0, 10 * time.Second},
 	displaced: {100 * time.Millisecond, time.Second, 3, 5 * time.Second},
 	starved:   {60 * time.Millisecond, 2 * time.Second, 3, 2 * time.Second},
-	abandoned: {40 * time.Millisecond, 200 * time.Millisecond, 10, time.Second},
+	abandoned: {40 * time.Millisecond, 80 * time.Millisecond, 10, time.Second},
 }
 
 const eagerDials = 4
@@ -93,8 +98,22 @@ func (n *Node) need(now time.Duration) need {
 		return displaced
 	case usable < standbys:
 		return exposed
+	case served && n.remoteStandby(now) == nil:
+		return regional
 	}
 	return content
+}
+
+// remoteStandby returns the best standby that would outlast the validators of the upstream's region, or nil.
+func (n *Node) remoteStandby(now time.Duration) (best *neighbour) {
+	for _, other := range n.neighbours {
+		if n.upstream != nil && other.sound(now) && other.status.Room != Full && !other.leadsThrough(n.id) &&
+			(other.distance()-n.upstream.distance()).Abs() >= regionGap &&
+			(best == nil || n.standbyCost(now, other) < n.standbyCost(now, best)) {
+			best = other
+		}
+	}
+	return best
 }
 
 // explore dials more candidates, at the tempo that the need allows.
@@ -113,12 +132,23 @@ func (n *Node) explore(now time.Duration) {
 	}
 	for i := range min(dials, maxNeighbours-len(n.neighbours)) {
 		// The nearest candidates sit at the top of the tree, and may have failed together.
-		if c := n.book.pick(now, tempo.patience, i == 0); c != nil {
+		if c := n.book.pick(now, tempo.patience, i == 0 && (need != regional || s.rounds%2 == 1)); c != nil {
 			n.dial(now, c)
 		}
 	}
 	pause := min(tempo.first<<min(s.rounds, 8), tempo.longest)
 	s.rounds, s.next = s.rounds+1, now+pause/2+time.Duration(n.random.Int64N(int64(pause)))
+}
+
+// tryVacancy dials a node that a neighbour has recommended, if it may be worth a move.
+// It leaves half of the allowance of dials, and of the places for neighbours, to repairs.
+func (n *Node) tryVacancy(now time.Duration, url string, cost time.Duration) {
+	if n.upstream == nil || !n.worthMoving(cost) || n.dials.excess(now, freeDials*dialCost/2) > 0 || len(n.neighbours) >= maxNeighbours/2 {
+		return
+	}
+	if c := n.book.learn(now, url); c != nil && !c.linked && now >= c.resting && now-c.tried > tempos[content].patience {
+		n.dial(now, c)
+	}
 }
 
 func (n *Node) dial(now time.Duration, c *candidate) {
@@ -134,13 +164,13 @@ func (n *Node) dial(now time.Duration, c *candidate) {
 // prune gives up one dial that hangs, or the worst standby that has had its trial if there are too many.
 func (n *Node) prune(now time.Duration) {
 	var worst *neighbour
-	spare, timeout := 0, dialTimeout
+	spare, timeout, remote := 0, dialTimeout, n.remoteStandby(now)
 	if len(n.neighbours) > maxNeighbours-eagerDials {
 		timeout = dialHurry
 	}
 	for _, other := range n.neighbours {
 		switch {
-		case other == n.upstream || other == n.asked:
+		case n.Follows(other.link) || other == n.asked || other == remote:
 		case !other.measured() && now-other.dialled > timeout:
 			other.candidate.fail(now)
 			n.drop(now, other, 0, "it did not answer")

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel/internal/protocol/tree"
+	"kestrel/internal/transport/netem"
 )
 
 var (
@@ -62,7 +63,14 @@ func (w *world) requireConverged() {
 		costs = append(costs, h.view.Cost)
 	}
 	slices.Sort(costs)
-	w.t.Logf("at %s: depths %v, cost p50 %s p99 %s, %d moves, %d dials", w.now, depths, costs[len(costs)/2], costs[len(costs)*99/100], w.moves, w.dials)
+	links := 0
+	for _, h := range w.validators {
+		if h.process != nil {
+			links += len(h.sessions)
+		}
+	}
+	w.t.Logf("at %s: depths %v, cost p50 %s p99 %s, %d moves, %d dials, %d links to validators",
+		w.now, depths, costs[len(costs)/2], costs[len(costs)*99/100], w.moves, w.dials, links)
 }
 
 // requireSilence bounds the time between partial blocks at the read nodes that no fault touched.
@@ -267,4 +275,67 @@ func TestATreeOfThousands(t *testing.T) {
 	w.corrupt(len(w.readers) / 50)
 	w.partition()
 	w.requireConverged()
+}
+
+// The limits below are the chain's own 100 ms, up to 40 more as the proposer moves, and what the repair may add.
+
+func TestAnUpstreamThatVanishesCostsLittle(t *testing.T) {
+	settled(t, 40, 300, func(w *world) {
+		for _, h := range w.some(w.readers, 5) {
+			if up := h.upstream(); up != nil { // it may have vanished itself
+				up.side, up.touched = 1, true
+			}
+			w.run(2 * time.Second)
+		}
+		w.requireSilence((140 + 100) * ms)
+	})
+}
+
+func TestARegionsReadersOutliveItsValidators(t *testing.T) {
+	for region := range netem.Regions {
+		t.Run(fmt.Sprint("region ", region), func(t *testing.T) {
+			settled(t, 40, 300, func(w *world) {
+				for _, h := range w.validators {
+					if h.region == region {
+						h.side = 1
+					}
+				}
+				w.run(4 * time.Second)
+				w.requireSilence((140 + 150) * ms)
+				w.requireConverged()
+			})
+		})
+	}
+}
+
+func TestValidatorsFeedOneReaderEach(t *testing.T) {
+	settled(t, 40, 300, func(w *world) {
+		fed := 0
+		for _, h := range w.validators {
+			fed += h.seats.Taken()
+		}
+		if fed > len(w.validators)*11/10 {
+			w.t.Errorf("%d validators feed %d read nodes", len(w.validators), fed)
+		}
+	})
+}
+
+// A validator on a thin link can be on time for a few seconds, and then fall behind again.
+func TestReadersStayAwayFromAValidatorThatKeepsFallingBehind(t *testing.T) {
+	settled(t, 40, 300, func(w *world) {
+		thin, returns := w.validators[:4], 0
+		for round := range 6 {
+			each(thin, func(h *host) { h.late = 300 * ms })
+			w.run(time.Second)
+			each(thin, func(h *host) { h.late = 0 })
+			w.run(2 * time.Second)
+			if round > 0 {
+				each(thin, func(h *host) { returns += h.seats.Taken() })
+			}
+		}
+		w.requireSilence((140 + 100) * ms)
+		if returns > 2 {
+			w.t.Errorf("read nodes went back %d times", returns)
+		}
+	})
 }

@@ -71,51 +71,16 @@ type Status struct {
 	Lane chain.Validator
 	Cost time.Duration
 	Room Room
+	// Vacancy comes only with an Echo, and may be empty.
+	Vacancy Vacancy
 }
 
-// Room says whether a node would take another follower.
-type Room uint8
-
-// The amounts of room, from most to least.
-const (
-	Open Room = iota
-	// Filled and Crowded nodes take only followers in need. A Crowded one
-	// already has some, and would like as many to leave.
-	Filled
-	Crowded
-	Full
-)
-
-// A Capacity bounds what a node spends on those below it.
-type Capacity struct {
-	// Followers get the stream. Reserve more are taken if they have no working
-	// upstream, so that a repair never waits for the dead to give up their places.
-	Followers, Reserve int
-	// Links counts the followers and those who only listen to the Status.
-	Links int
+// A Vacancy is a node with room that the sender is linked to, and the delay through it. Nodes
+// pass on the best that they know, so places near the top of the tree are found quickly.
+type Vacancy struct {
+	URL  string
+	Cost time.Duration
 }
-
-// The capacities of the two kinds of node.
-var (
-	ValidatorCapacity = Capacity{Followers: 4, Reserve: 4, Links: 32}
-	ReaderCapacity    = Capacity{Followers: 12, Reserve: 4, Links: 96}
-)
-
-// Room returns the room of a node with so many followers.
-func (c Capacity) Room(followers int) Room {
-	switch {
-	case followers < c.Followers:
-		return Open
-	case followers >= c.Followers+c.Reserve:
-		return Full
-	case followers == c.Followers:
-		return Filled
-	}
-	return Crowded
-}
-
-// Admits reports whether there is room for one more follower.
-func (r Room) Admits(urgent bool) bool { return r == Open || urgent && r != Full }
 
 // A View is a read node's place in the tree at one moment. It never changes, and judges
 // staleness by the time of asking, so it is right even after the node was paused.
@@ -125,6 +90,7 @@ type View struct {
 	Path     []ID
 	Lane     chain.Validator
 	Cost     time.Duration
+	Vacancy  Vacancy
 
 	vouched, behind, due, unlocked, unfinal time.Duration
 }

@@ -3,14 +3,9 @@ package tree
 import "time"
 
 const (
-	// How long another neighbour may be ahead while the upstream delivers nothing. One that
-	// still talks gets longer: it is probably repairing its own path, for its whole subtree.
-	silentPatience  = 30 * time.Millisecond
-	talkingPatience = 220 * time.Millisecond
-	// One whose own path has long been dead has had that time already. It gets only what
-	// distance can explain, or every level of a cut-off subtree would wait in turn.
-	unsoundPatience = 100 * time.Millisecond
-	// An upstream that delivers must also gain on the chain from one such period to the next.
+	// lateAfter is how long another neighbour may be ahead, beyond what is usual, while the upstream delivers nothing.
+	lateAfter = 30 * time.Millisecond
+	// When we are behind, the upstream must gain on the chain from one such period to the next.
 	gainPeriod   = 400 * time.Millisecond
 	loadingGrace = 2 * time.Second
 	// lockPatience is how long an upstream may leave us stale for want of a lock, while another neighbour is sound.
@@ -19,24 +14,25 @@ const (
 	catchingUp = 5
 
 	// When moving again and again does not help, the machine or the network is overloaded,
-	// and moves only add to that. So each forced move is remembered for moveCost,
+	// and moves only add to that. So each race or forced move is remembered for moveCost,
 	// and each beyond freeMoves adds moveCost/moveDamping to the patience.
-	moveCost    = 5 * time.Second
-	freeMoves   = 2
+	moveCost    = 2 * time.Second
+	freeMoves   = 3
 	moveDamping = 20
 
 	answerTimeout = 250 * time.Millisecond
 	refusalRest   = 500 * time.Millisecond
 	faultRest     = 3 * time.Second
-	// For this long, an upstream that failed us is taken again only in need, however near it says it is.
+	// For this long, an upstream that failed us or was late costs faultPenalty more, however near it says it is.
 	grudge = 15 * time.Second
 
-	// A move that is not forced must save moveMargin, a little less than a hop, for all of moveWait.
-	moveMargin = 6 * time.Millisecond
+	// A move that is not forced must save moveMargin, half of a hop, for all of moveWait.
+	moveMargin = 4 * time.Millisecond
 	moveWait   = 500 * time.Millisecond
 
 	// Added to a delay, to steer the choice.
 	reservePenalty  = 30 * time.Millisecond
+	faultPenalty    = 100 * time.Millisecond
 	snapshotPenalty = 300 * time.Millisecond
 	unsoundPenalty  = 500 * time.Millisecond
 )
@@ -60,7 +56,9 @@ type watch struct {
 	// moveAt is set while another neighbour looks better: if that lasts until then, we move.
 	moveAt time.Duration
 
-	asked time.Duration
+	// asked is when the last Follow was sent, and toRace whether the upstream was to stay.
+	asked  time.Duration
+	toRace bool
 }
 
 func (n *Node) chooseUpstream(now time.Duration) {
@@ -76,7 +74,22 @@ func (n *Node) chooseUpstream(now time.Duration) {
 		}
 		return
 	}
-	fault, mustBeAhead := n.fault(now), true
+	if n.late(now) {
+		if best := n.bestOffer(now, true, true); best != nil {
+			n.forced.spend(now, moveCost)
+			n.upstream.candidate.faulted = now
+			if second := n.race.second; second != nil {
+				second.candidate.faulted = now
+			}
+			n.ask(now, best, true, "the upstream is late")
+			n.watch.toRace = true
+			return
+		}
+	}
+	fault, mustBeAhead := "", true
+	if n.losingGround(now) {
+		fault = "was too slow"
+	}
 	if fault == "" && n.progress.Unlocked > staleUnlocked && now-max(n.locked, n.watch.since) > lockPatience {
 		fault, mustBeAhead = "brought no certificates", false
 	}
@@ -92,29 +105,29 @@ func (n *Node) chooseUpstream(now time.Duration) {
 	n.improve(now)
 }
 
-// fault says how the upstream is failing us. The only evidence is a signed head that we lack.
-func (n *Node) fault(now time.Duration) string {
-	up, w := n.upstream, &n.watch
+// late reports whether a neighbour has shown a signed head that the upstream should have delivered by now.
+func (n *Node) late(now time.Duration) bool {
 	behind := n.View().behind
-	if behind == never || now < w.since {
+	timeout := lateAfter + n.upstream.late + n.forced.excess(now, freeMoves*moveCost)/moveDamping
+	active := max(n.advanced, n.watch.since)
+	if n.deficit() > catchingUp {
+		active += silentAfter // history comes in fits and starts
+	}
+	return behind != never && now-max(behind, active) > timeout
+}
+
+// losingGround reports whether we are behind, and no less so than a gainPeriod ago.
+func (n *Node) losingGround(now time.Duration) bool {
+	w, deficit := &n.watch, n.deficit()
+	if deficit == 0 || now < w.since {
 		w.checked, w.deficit = now, 0
-		return ""
 	}
-	waited := now - max(behind, n.advanced, w.since) - n.forced.excess(now, freeMoves*moveCost)/moveDamping
-	mute := now - max(up.heard, n.advanced)
-	switch {
-	case mute > silentAfter && waited > silentPatience, mute > 2*silentAfter && waited >= 0:
-		return "fell silent"
-	case waited > talkingPatience, waited > unsoundPatience && !up.sound(now) && !up.ahead():
-		return "stopped delivering"
-	case now-w.checked >= gainPeriod:
-		last := w.deficit
-		w.checked, w.deficit = now, n.deficit()
-		if last > 1 && n.forced.excess(now, freeMoves*moveCost) == 0 && w.deficit >= last {
-			return "was too slow"
-		}
+	if now-w.checked < gainPeriod {
+		return false
 	}
-	return ""
+	last := w.deficit
+	w.checked, w.deficit = now, deficit
+	return last > 1 && deficit >= last && n.forced.excess(now, freeMoves*moveCost) == 0
 }
 
 // deficit returns how many partial blocks the furthest neighbour is ahead.
@@ -130,15 +143,11 @@ func (n *Node) deficit() (deficit uint64) {
 // improve moves to a neighbour that has been clearly nearer for a while.
 func (n *Node) improve(now time.Duration) {
 	up, w := n.upstream, &n.watch
-	cost := up.delay()
-	if up.status.Room >= Crowded {
-		cost += reservePenalty
-	}
 	best := n.bestOffer(now, false, false)
 	switch {
-	case best == nil || !best.sound(now) || now < w.since || n.deficit() > catchingUp ||
+	case best == nil || !best.sound(now) || now < w.since || n.race.second != nil || n.deficit() > catchingUp ||
 		n.forced.excess(now, freeMoves*moveCost) > 0 ||
-		n.offer(now, best)+moveMargin+cost/16 > cost:
+		!n.worthMoving(n.offer(now, best)):
 		w.moveAt = 0
 	case w.moveAt == 0:
 		// The random part lets a crowd thin out one by one.
@@ -148,18 +157,30 @@ func (n *Node) improve(now time.Duration) {
 		}
 	case now >= w.moveAt:
 		w.moveAt = 0
+		if up.late > displacedBy {
+			up.candidate.faulted = now
+		}
 		n.ask(now, best, false, "it is nearer")
 	}
+}
+
+// worthMoving reports whether a path of this cost would be clearly better than the upstream's.
+func (n *Node) worthMoving(offer time.Duration) bool {
+	cost := n.upstream.delay()
+	if n.upstream.status.Room >= Crowded {
+		cost += reservePenalty
+	}
+	return offer+moveMargin+cost/16 <= cost
 }
 
 // bestOffer returns the best neighbour that would take us and has something to give, or nil.
 func (n *Node) bestOffer(now time.Duration, urgent, mustBeAhead bool) (best *neighbour) {
 	for _, other := range n.neighbours {
-		if other == n.upstream || !other.measured() || other.silent(now) || other.leadsThrough(n.id) ||
-			!other.status.Room.Admits(urgent) || now-other.refused < refusalRest {
+		if n.Follows(other.link) || !other.measured() || other.silent(now) || other.leadsThrough(n.id) ||
+			!other.status.Room.admits(urgent) || now-other.refused < refusalRest {
 			continue
 		}
-		if !other.ahead() && (mustBeAhead || !other.sound(now)) || !urgent && now-other.candidate.faulted < grudge {
+		if !other.ahead() && (mustBeAhead || !other.sound(now)) {
 			continue
 		}
 		if best == nil || n.offer(now, other) < n.offer(now, best) {
@@ -171,20 +192,20 @@ func (n *Node) bestOffer(now time.Duration, urgent, mustBeAhead bool) (best *nei
 
 // offer returns what following the neighbour would cost.
 func (n *Node) offer(now time.Duration, other *neighbour) time.Duration {
-	cost := other.delay()
-	if other.status.Room != Open {
-		cost += reservePenalty
-	}
+	cost := other.delay() + other.status.Room.penalty()
 	if other.status.Oldest > n.progress.Head.Seq+1 {
 		cost += snapshotPenalty // our clients would get a reset
 	}
 	if !other.sound(now) {
 		cost += unsoundPenalty
 	}
+	if now-other.candidate.faulted < grudge {
+		cost += faultPenalty
+	}
 	return cost
 }
 
 func (n *Node) ask(now time.Duration, other *neighbour, urgent bool, reason string) {
-	n.asked, n.watch.asked = other, now
+	n.asked, n.watch.asked, n.watch.toRace = other, now, false
 	n.actions = append(n.actions, Action{Verb: Follow, Link: other.link, URL: other.candidate.url, Urgent: urgent, Reason: reason})
 }

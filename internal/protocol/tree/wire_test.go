@@ -159,12 +159,9 @@ func (c *wire) answerFollow(head uint64, urgent bool) {
 	if !c.open() {
 		return
 	}
-	if !c.seated && server.capacity.Room(server.seated).Admits(urgent) {
-		c.seated = true
-		server.seated++
-	}
-	if server.seated > server.capacity.Followers+server.capacity.Reserve {
-		server.world.t.Fatalf("%s has %d followers", server, server.seated)
+	c.seated = c.seated || server.seats.Take(server.clock(), urgent)
+	if server.seats.Taken() > server.capacity.Followers+server.capacity.Reserve {
+		server.world.t.Fatalf("%s has %d followers", server, server.seats.Taken())
 	}
 	granted := c.seated
 	c.send(server, func() {
@@ -179,7 +176,7 @@ func (c *wire) answerFollow(head uint64, urgent bool) {
 func (c *wire) unseat() {
 	if c.seated {
 		c.seated = false
-		c.server.seated--
+		c.server.seats.Vacate(c.server.clock())
 	}
 }
 
@@ -204,13 +201,13 @@ func (c *wire) pump() {
 		seq := c.cursor + 1
 		c.send(c.server, func() {
 			switch {
-			case client.node.Upstream() != c.link || seq <= client.head:
+			case !client.node.Follows(c.link) || seq <= client.head:
 			case forged:
 				client.node.Lied(client.clock(), c.link)
 			case seq > client.head+1:
 				client.world.t.Fatalf("%s has %d, and was sent %d", client, client.head, seq)
 			default:
-				client.advance(seq)
+				client.advance(c.link, seq)
 			}
 		})
 	}
@@ -219,7 +216,7 @@ func (c *wire) pump() {
 func (c *wire) tell(echo time.Duration) {
 	w, server := c.server.world, c.server
 	status := tree.Status{
-		Clock: server.clock(), Echo: echo, Head: w.progress(c.shown()).Head, Room: server.capacity.Room(server.seated),
+		Clock: server.clock(), Echo: echo, Head: w.progress(c.shown()).Head, Room: server.seats.Room(server.clock()),
 		Age: server.view.Age(server.clock()), Path: server.view.Path, Cost: server.view.Cost,
 	}
 	if server.validator {
@@ -233,6 +230,8 @@ func (c *wire) tell(echo time.Duration) {
 	}
 	if echo == 0 {
 		c.told = w.now
+	} else {
+		status.Vacancy = server.view.Vacancy
 	}
 	c.send(server, func() { c.client.node.Heard(c.client.clock(), c.link, status) })
 }

@@ -71,7 +71,7 @@ type process struct {
 	view     tree.View
 	uplinks  map[tree.Link]*wire
 	sessions []*wire
-	seated   int
+	seats    tree.Seats
 	wake     time.Duration
 
 	pausedAt time.Duration
@@ -136,7 +136,7 @@ func (w *world) propose() {
 	for _, h := range w.validators {
 		w.after(netem.RoundTrip(region, h.region)/2, func() {
 			if h.side == 0 {
-				h.do(h.process, func() { h.advance(max(seq, h.head)) })
+				h.do(h.process, func() { h.advance(0, max(seq, h.head)) })
 			}
 		})
 	}
@@ -154,6 +154,7 @@ func (w *world) progress(seq uint64) tree.Progress {
 func (h *host) start() {
 	random := h.world.random
 	h.process = &process{id: tree.ID(random.Uint64()), epoch: time.Duration(1 + random.Int64N(int64(time.Hour))), uplinks: map[tree.Link]*wire{}}
+	h.seats.Capacity = h.capacity
 	if !h.validator {
 		h.node = tree.NewNode(h.id, h.seeds, h.world.progress(h.head))
 		h.view = h.node.View()
@@ -231,7 +232,7 @@ func (h *host) step() {
 	}
 }
 
-func (h *host) advance(seq uint64) {
+func (h *host) advance(from tree.Link, seq uint64) {
 	w := h.world
 	h.head, h.silence, h.advanced = seq, max(h.silence, w.now-h.advanced), w.now
 	for _, session := range h.sessions {
@@ -240,7 +241,7 @@ func (h *host) advance(seq uint64) {
 	if h.validator {
 		h.tellAll()
 	} else {
-		h.node.Advanced(h.clock(), w.progress(seq))
+		h.node.Advanced(h.clock(), from, w.progress(seq))
 	}
 }
 

@@ -1,0 +1,33 @@
+package tree
+
+import "time"
+
+const raceLength = 500 * time.Millisecond
+
+// A race is a short time in which two neighbours stream to us, because the upstream was late. Whichever
+// of them brought the latest head is the upstream. A needless race therefore costs bytes but no time,
+// so a node can start one long before it could be sure that its upstream has failed.
+type race struct {
+	// second is the one that is not the upstream now, or nil if there is no race.
+	second *neighbour
+	ends   time.Duration
+}
+
+func (n *Node) judgeRace(now time.Duration) {
+	if second := n.race.second; second != nil && (now >= n.race.ends || second.silent(now)) {
+		n.endRace(now)
+	}
+}
+
+func (n *Node) endRace(now time.Duration) {
+	loser := n.race.second
+	if loser == nil {
+		return
+	}
+	n.race = race{}
+	if loser.silent(now) {
+		n.drop(now, loser, faultRest, "it fell silent") // so that payments that were sent through it get an answer
+	} else {
+		n.unfollow(now, loser)
+	}
+}
