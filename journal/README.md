@@ -27,6 +27,8 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [backfill](backfill.md) | A validator gets its history back after a snapshot. |
 | **Read nodes and clients** | |
 | [relay-tree](relay-tree.md) | How the tree forms, repairs itself, and knows that it is stale. |
+| [racing-upstreams](racing-upstreams.md) | A late upstream is raced, not waited for, and a validator feeds one read node. |
+| [lossy-stream](lossy-stream.md) | The stream crosses a lossy link as pieces with parity, on 48 TCP connections. |
 | [read-node-cost](read-node-cost.md) | A read node's cost was its wake-ups. |
 | [ten-thousand-shops](ten-thousand-shops.md) | Ten thousand subscriptions on one node. |
 | [api-cost](api-cost.md) | What a send costs, and which libraries parse it. |

@@ -29,8 +29,9 @@ func samples() (network *chaintest.Network, upward, downward []encoder, signed [
 		&answer{id: 2, err: api.Refusef(api.CodeOverloaded, "busy").After(time.Second)},
 		&status{header: link.Header, Status: tree.Status{
 			Clock: time.Hour, Echo: time.Minute, Age: time.Second, Cost: time.Millisecond, Head: tipOf(&link.Header),
-			Oldest: 1, Path: []tree.ID{8, 9}, Lane: 2, Room: tree.Crowded,
+			Oldest: 1, Path: []tree.ID{8, 9}, Lane: 2, Room: tree.Crowded, Vacancy: tree.Vacancy{URL: "http://c:2", Cost: time.Second},
 		}},
+		&status{sameHead: true, Status: tree.Status{Path: []tree.ID{8}}},
 	}
 	return network, upward, downward, [][]byte{encodeFrame(&link.Frame, network.Genesis), encodeCertificate(node.Certificate(1))}
 }

@@ -34,12 +34,14 @@ type rig struct {
 	*testing.T
 	network *chaintest.Network
 	source  *chaintest.Node
+	// purchases is how many each partial block holds.
+	purchases int
 }
 
 func newRig(t *testing.T, options replica.Options) *rig {
 	t.Parallel()
 	network := chaintest.NewNetwork(3, 4, 1000)
-	return &rig{T: t, network: network, source: network.NewNode(options)}
+	return &rig{T: t, network: network, source: network.NewNode(options), purchases: 1}
 }
 
 // server returns one whose port no other test can take once it is killed.
@@ -111,7 +113,11 @@ func (r *rig) readerOn(node *chaintest.Node, seeds ...string) *reader {
 }
 
 func (r *rig) grow() {
-	link := r.source.Propose(r.network.Purchase(0, 1, 1))
+	purchases := make([]chain.Purchase, r.purchases)
+	for i := range purchases {
+		purchases[i] = r.network.Purchase(0, 1, 1)
+	}
+	link := r.source.Propose(purchases...)
 	r.source.LockAt(link.Header.Seq)
 }
 

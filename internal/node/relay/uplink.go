@@ -119,7 +119,7 @@ func (d *downstream) take(ctx context.Context, data []byte) error {
 		if message.sameHead {
 			message.header, message.Head = d.lastHeader, tipOf(&d.lastHeader)
 		}
-		if d.losses.lossy(arrived, &message.Status, direct.OutOfOrder(d.socket)) && d.streaming && !d.striped {
+		if !d.striped && d.losses.lossy(arrived, &message.Status, direct.OutOfOrder(d.socket)) && d.streaming {
 			d.openSubflows(ctx)
 		}
 		d.lastHeader, d.streaming = message.header, false

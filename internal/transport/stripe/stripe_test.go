@@ -126,7 +126,8 @@ func TestTheLinkEndsWithASubflow(t *testing.T) {
 	p := newPair(t)
 	_ = p.join(Subflows, 0)[7].Close()
 	select {
-	case <-p.ended:
+	case err := <-p.ended:
+		t.Log("the link ended:", err)
 	case <-time.After(patience):
 		t.Fatal("the link outlived its subflow")
 	}

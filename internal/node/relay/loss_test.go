@@ -1,0 +1,117 @@
+package relay
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kestrel/internal/protocol/tree"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/transport/stripe"
+)
+
+func TestWhichLinksCountAsLossy(t *testing.T) {
+	const ms, skew = time.Millisecond, 5 * time.Hour
+	for name, c := range map[string]struct {
+		roundTrip, lateBy time.Duration
+		every             int // statuses, one is late
+		outOfOrder, lossy bool
+	}{
+		"far and often a round trip late": {roundTrip: 80 * ms, lateBy: 80 * ms, every: 5, lossy: true},
+		"far and seldom late":             {roundTrip: 80 * ms, lateBy: 80 * ms, every: 50},
+		"far with jitter":                 {roundTrip: 80 * ms, lateBy: 30 * ms, every: 2},
+		"near and busy":                   {roundTrip: 2 * ms, lateBy: 50 * ms, every: 2},
+		"near and losing packets":         {roundTrip: 2 * ms, every: 5, outOfOrder: true, lossy: true},
+	} {
+		var watch lossWatch
+		var outOfOrder uint32
+		lossy := false
+		for i := range 600 {
+			sent := time.Second + time.Duration(i)*100*ms
+			now := sent + c.roundTrip/2
+			if i%c.every == 1 {
+				if now += c.lateBy; c.outOfOrder {
+					outOfOrder++
+				}
+			}
+			lossy = watch.lossy(now, &tree.Status{Clock: sent + skew, Echo: sent - c.roundTrip/2}, outOfOrder) || lossy
+		}
+		if lossy != c.lossy {
+			t.Errorf("%s: lossy is %v", name, lossy)
+		}
+	}
+}
+
+// narrowProxy is an HTTP proxy that carries about 30 KB a second on each connection, as TCP does with
+// much loss.
+func (r *rig) narrowProxy(to string) string {
+	target, _ := url.Parse(to)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.Transport = &http.Transport{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		return narrow{conn}, err
+	}}
+	address, _ := r.serve(r.server(), proxy)
+	return address
+}
+
+type narrow struct{ net.Conn }
+
+func (n narrow) Read(data []byte) (int, error) {
+	size, err := io.LimitReader(n.Conn, 1500).Read(data)
+	time.Sleep(50 * time.Millisecond)
+	return size, err
+}
+
+func TestAReaderStaysCurrentWhereOneConnectionCannotCarryTheStream(t *testing.T) {
+	r := newRig(t, replica.Options{})
+	r.purchases = 300 // 6 KB in each partial block
+	v := r.validator()
+	reader := r.reader(r.narrowProxy(v.url))
+	r.await("three seconds of the chain", true, func() bool { return r.source.Tips().Shown.Seq > 30 })
+	r.awaitCurrent(reader)
+	if count(reader.stripings) == 0 || count(reader.lies) > 0 {
+		t.Errorf("%v links were striped, and %v lies noticed", count(reader.stripings), count(reader.lies))
+	}
+}
+
+func TestOnlyAFollowerGetsSubflowsAndOnlySoMany(t *testing.T) {
+	r := newRig(t, replica.Options{})
+	v, d := r.validator(), &dialler{chain: r.network.Network.ID}
+	main, _, err := d.dial(t.Context(), v.url, "name")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var open atomic.Int32
+	ignore := func([]byte) error { return nil }
+	go func() { _ = main.Run(t.Context(), ignore) }()
+	join := func(name string) bool {
+		subflow, err := d.join(t.Context(), v.url, name)
+		if err == nil {
+			open.Add(1)
+			go func() { _ = subflow.Run(t.Context(), ignore); open.Add(-1) }()
+		}
+		return err == nil
+	}
+	if join("name") {
+		t.Fatal("a standby got a subflow")
+	}
+	main.Send((&follow{cursor: r.source.End()}).encode())
+	r.await("a follower", false, func() bool { return v.followerCount() == 1 })
+	if join("another name") {
+		t.Fatal("a stranger got a subflow")
+	}
+	for i := range stripe.Subflows + 1 {
+		if joined := join("name"); joined != (i < stripe.Subflows) {
+			t.Fatalf("subflow %d: joined is %v", i, joined)
+		}
+	}
+	main.Send(unfollow{}.encode())
+	r.await("the subflows end", false, func() bool { return open.Load() == 0 })
+}

@@ -1,0 +1,47 @@
+# Racing a late upstream, and sparing the validators
+
+Two problems changed the tree of read nodes together. [docs/read-nodes.md](../docs/read-nodes.md#the-tree) has the rules that resulted.
+
+1. When a region's validators vanished without closing their connections, its read nodes were silent for about 370 ms. They waited 200 ms before they blamed
+   the upstream, and then found that their standbys depended on the same region.
+2. A validator sent the stream to four read nodes, and up to eight: 20 to 40 Mbit/s at 25,000 payments a second, on a link that needs 32 for sub-blocks.
+
+Unless a section says otherwise, the figures are from the simulation in `internal/protocol/tree`, with 40 validators and 300 read nodes in five regions. A silence is the longest time between
+two partial blocks at any untouched read node, of which the chain itself explains up to 140 ms.
+
+## Making a wrong guess cheap
+
+The old rules had three timeouts, for an upstream that was silent, talking, or cut off from its validator. They were long because a move closed the old link, and a needless move
+to a far standby hurt. Following both for half a second makes a needless move harmless, so one timeout of 30 ms replaces the three.
+
+| | before | after |
+|---|---|---|
+| a region's validators vanish, each region with two seeds | 348 to 394 ms | 196 to 278 |
+| five upstreams vanish in turn, two seeds | 243, 267 | 175, 195 |
+
+The standby in another region was at first one of the two. In some seeds it was then the only one that did not share the failed path, and the repair crossed
+regions needlessly (up to 271 ms in 12 seeds), so it became a third. Two more mistakes showed only with more seeds. A node raced again and again to liars, who claim the lowest cost,
+until a late neighbour's cost was raised for 15 s. And a node that had fallen far behind waited out a grace meant for backfill before it used a standby that it had just found.
+
+## One follower for each validator
+
+The danger was a deeper tree. After 20 s, in two seeds:
+
+| followers of a validator | read nodes at depth 1, 2, 3, and deeper | p99 of the path's cost |
+|---|---|---|
+| four, as before (after 19 s, with a burst of faults) | 157, 131, 12, 0 and 156, 132, 12, 0 | 34, 35 ms |
+| two | 78, 160, 59, 3 and 80, 174, 45, 1 | 42, 35 |
+| one | 41, 136, 119, 4 and 40, 115, 111, 34 | 42, 46 |
+| one, and neighbours name vacancies | 38, 188, 74, 0 and 37, 147, 116, 0 | 33, 35 |
+
+The cost counts 8 ms for a hop, which is more than a real one takes. So the slowest read nodes are as near as they were, and the median one is a hop further down.
+I had also cut a validator's links from 32 to 16, to save statuses. That was needless, because standbys avoid a validator whose place is taken, so it has one or two links in a settled tree.
+
+With a thinner top, pausing the first 1,000 of 4,000 read nodes silenced a few others for up to 1.8 s: they knew almost only paused nodes, and dialled too slowly
+to get through them. Abandoned nodes now dial every 80 ms, not 200. The burst with 4,000 then gave 716 ms.
+
+## Validators that keep falling behind
+
+Each read node remembers an upstream that was late, but that did not stop the flapping: another read node took the free place as soon as the validator looked well.
+With four validators that were 300 ms late for one second in three, that happened 10 and 11 times in five rounds. A validator cannot easily tell its own lateness from the chain's,
+but it does know when its follower has left. It now takes only nodes in need for 30 s after that.
