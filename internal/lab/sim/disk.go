@@ -20,6 +20,8 @@ type disk struct {
 	stored map[chain.Hash]int
 	// writesLeft counts down to a failure, if it is not 0.
 	writesLeft int
+	// unsyncedBytes counts the partial blocks written since the last sync began.
+	unsyncedBytes int
 	// virgin says that no validator is known to have rejoined on this disk.
 	virgin bool
 }
@@ -33,6 +35,7 @@ func (d *disk) Apply(batch []store.Change) error {
 	for _, change := range batch {
 		if change.Table == store.Wholes && change.Value != nil {
 			d.stored[d.w.record.learn(change.Value).Hash] = d.Unsynced() + 1
+			d.unsyncedBytes += len(change.Value)
 		}
 	}
 	if d.fails() {

@@ -156,7 +156,7 @@ func (w *world) leave(v *validator, lasts time.Duration) {
 	if p := v.process; p != nil && w.now+2*time.Second < w.healAt {
 		w.say("FAULT: %s is asked to stop, for %v", v.name, lasts)
 		v.downtime = lasts
-		p.post(p.core.Leave)
+		p.post(func() { p.door.stopping = true; p.core.Leave() })
 		w.after(2*time.Second, func() {
 			if !p.dead {
 				w.crash(v, lasts)

@@ -112,7 +112,7 @@ func (p *process) checkStep(view consensus.View) {
 		w.fail("%s holds evidence against honest v%d: %s", p.name, p.core.Evidence()[0].Validator, p.core.Evidence()[0].Kind)
 	case view.Counts.Rejected > 0:
 		w.fail("%s rejected an honest peer's message", p.name)
-	case view.Counts.Revoked > 0 && w.weather != stormy && p.owed.Seq == 0:
+	case view.Counts.Revoked > 0 && !w.mayRevoke() && p.owed.Seq == 0:
 		w.fail("%s, which never failed, revoked a partial block", p.name)
 	case view.Voting && !before.Voting && !w.record.find(p.replica.Head().Header.Hash).extends(p.owed):
 		w.fail("%s answers without %v, which was locked before it started", p.name, p.owed)
@@ -121,13 +121,20 @@ func (p *process) checkStep(view consensus.View) {
 	case p.steady() < view.FreshUntil && w.record.lockedFor(locked.Seq+1) > staleLimit:
 		w.fail("%s passes its lock on %v off as current", p.name, p.locked)
 	}
-	if view.Counts.Failovers > before.Counts.Failovers && w.weather != stormy && w.now > warmUp {
-		if w.failovers++; w.weather == fair || w.failovers > 1 {
-			w.fail("%s takes over from a healthy proposer", p.name)
-		}
+	if view.Counts.Failovers > before.Counts.Failovers && w.now > warmUp && !w.mayFailOver() {
+		w.fail("%s takes over from a healthy proposer", p.name)
 	}
 	w.chainClock.check(p)
 	p.noteMoments(before, wasLocked)
+}
+
+// mayFailOver counts a failover, and reports whether the weather explains it.
+func (w *world) mayFailOver() bool {
+	w.failovers++
+	if w.service != nil {
+		return w.service.shrunk() || w.service.overloaded()
+	}
+	return w.weather == stormy || w.weather == oneCrash && w.failovers == 1
 }
 
 // noteMoments tells the world which moments a step has reached.

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"reflect"
 	"slices"
 
 	"kestrel/api"
@@ -39,9 +38,8 @@ func (r *record) execute(p *partial, subs []*chain.SubBlock) {
 // include checks that a sub-block is in its place, and holds just what its lane accepted into it, in that order.
 func (r *record) include(p *partial, sub *chain.SubBlock) *subBlock {
 	b := r.w.wallets.subBlocks[laneMark{sub.Lane, sub.Mark}]
-	same := func(s *send, payment chain.Payment) bool { return reflect.DeepEqual(s.Payment, payment) }
 	switch {
-	case b == nil || !slices.EqualFunc(b.sends, sub.Payments, same):
+	case b == nil || !slices.EqualFunc(b.sends, sub.Payments, (*send).is):
 		r.w.fail("%v holds a sub-block %v of v%d that is not what was accepted", p, sub.Mark, sub.Lane)
 	case sub.Mark.Compare(p.marks[sub.Lane]) <= 0:
 		r.w.fail("%v repeats or reorders sub-block %v of v%d", p, sub.Mark, sub.Lane)
@@ -65,7 +63,7 @@ func (r *record) pay(p *partial, s *send) chain.Outcome {
 		r.w.reached[Duplicate]++
 		return chain.Duplicate
 	}
-	if p.balances[payer] < s.Amount {
+	if fromCrowd(s.Payment) || p.balances[payer] < s.Amount {
 		return chain.Declined
 	}
 	p.balances[payer] -= s.Amount

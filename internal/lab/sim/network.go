@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"kestrel/chain"
@@ -20,6 +21,8 @@ type network struct {
 	// checked keeps the signed messages, so that each is verified once and not at every validator.
 	checked map[string]parcel
 	batch   chain.Batch
+	// transport takes the place of the links in a loaded weather.
+	transport *transport
 }
 
 // A link is one direction between two validators. Each of its faults lasts until a time.
@@ -39,6 +42,9 @@ type parcel struct {
 
 func newNetwork(w *world) network {
 	n := network{w: w, links: make([][]link, w.size), checked: map[string]parcel{}}
+	if w.scenario != nil {
+		n.transport = newTransport(w)
+	}
 	for from := range n.links {
 		n.links[from] = make([]link, w.size)
 		for to := range from {
@@ -49,11 +55,33 @@ func newNetwork(w *world) network {
 	return n
 }
 
-func (n *network) send(from *process, to chain.Validator, data []byte, queued time.Duration) {
-	w, l := n.w, &n.links[from.index][to]
+func (n *network) send(from *process, to chain.Validator, class consensus.Class, data []byte) {
+	n.dispatch(from, to, class, data, n.open(from, data))
+}
+
+// dispatch sends a message that has been opened.
+func (n *network) dispatch(from *process, to chain.Validator, class consensus.Class, data []byte, parcel parcel) {
+	w := n.w
 	w.trace = crc32.Update(w.trace, crc32.IEEETable, binary.BigEndian.AppendUint64([]byte{byte(to)}, uint64(w.now)))
 	w.trace = crc32.Update(w.trace, crc32.IEEETable, data)
-	parcel := n.open(from, data)
+	if n.transport == nil {
+		n.sendOverLink(from, to, class, parcel)
+		return
+	}
+	n.transport.carry(from.index, to, class, len(data), func() {
+		if addressee := w.validators[to].process; addressee != nil {
+			addressee.receive(from.index, parcel)
+		}
+	})
+}
+
+// sendOverLink has no limit on bandwidth. It loses, repeats and reorders whole messages, of whatever class.
+func (n *network) sendOverLink(from *process, to chain.Validator, class consensus.Class, parcel parcel) {
+	w, l := n.w, &n.links[from.index][to]
+	var queued time.Duration
+	if class == consensus.Bulk {
+		queued = w.between(ms, 30*ms)
+	}
 	unruly := w.unruly
 	if w.now >= w.healAt {
 		unruly = 0
@@ -112,11 +140,7 @@ func (n *network) open(from *process, data []byte) parcel {
 	}
 	p := parcel{message: message}
 	if sub != nil {
-		good, _ := lane.VerifySubBlocks(w.genesis.Network, &n.batch, []*chain.SubBlock{sub})
-		if len(good) == 0 {
-			w.fail("%s sent a sub-block with a bad signature", from.name)
-		}
-		p.sub = good[0]
+		p.sub = n.verify(from, sub)
 	}
 	ballots, raft := consensus.Inspect(message)
 	for _, ballot := range ballots {
@@ -130,6 +154,18 @@ func (n *network) open(from *process, data []byte) parcel {
 		n.checked[string(data)] = p
 	}
 	return p
+}
+
+// verify checks the owner's signature and the payers'. In a loaded weather it leaves out the crowd's.
+func (n *network) verify(from *process, sub *chain.SubBlock) lane.Verified {
+	signed := *sub
+	if n.w.scenario != nil {
+		signed.Payments = slices.DeleteFunc(slices.Clone(sub.Payments), fromCrowd)
+	}
+	if _, bad := lane.VerifySubBlocks(n.w.genesis.Network, &n.batch, []*chain.SubBlock{&signed}); len(bad) > 0 {
+		n.w.fail("%s sent a sub-block with a bad signature", from.name)
+	}
+	return lane.Recalled(sub)
 }
 
 // hangUp tells the peers of a dead process that its links have closed, after all that it had sent.

@@ -5,21 +5,10 @@ import (
 	"time"
 )
 
-// Weather says how hard a run is, and so which promises bind in it.
-type weather string
-
-const (
-	// In fair weather nothing may be revoked, dropped, refused or late.
-	fair weather = "no faults"
-	// With one crash, nothing that a survivor holds may be revoked, and no verdict may be late.
-	oneCrash weather = "one proposer dies"
-	stormy   weather = "storm"
-)
-
 // A plan is what a seed fixes before its run. Each storm has only some kinds of
 // fault: with all of them at once, the crude ones would mask the subtle ones.
 type plan struct {
-	weather           weather
+	weather           Weather
 	size, readerCount int
 	healAt            time.Duration
 
@@ -36,9 +25,15 @@ type plan struct {
 	faultGap, sendGap time.Duration
 	// checkpointEvery and retain are in blocks, and short, so that snapshots are needed.
 	checkpointEvery, retain uint64
+
+	// scenario is nil unless the weather is a loaded one.
+	scenario *scenario
 }
 
-func drawPlan(d dice) plan {
+func drawPlan(d dice, weather Weather) plan {
+	if weather.loaded() {
+		return drawLoadedPlan(d, weather)
+	}
 	p := plan{
 		weather: pick(d, fair, oneCrash, oneCrash, stormy), size: pick(d, 1, 2, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 5, 5, 6, 7),
 		readerCount: pick(d, 0, 0, 1, 1, 2), healAt: d.between(3*time.Second, 5*time.Second),
@@ -50,6 +45,12 @@ func drawPlan(d dice) plan {
 	}
 	if d.chance(0.85) || p.weather == oneCrash && p.size < 3 {
 		p.weather = stormy
+	}
+	if weather != AnyWeather {
+		p.weather = weather
+	}
+	if p.weather == oneCrash {
+		p.size = max(p.size, 3)
 	}
 	if p.weather == stormy {
 		p.healAt, p.faultGap = d.between(4*time.Second, 12*time.Second), pick(d, 150*ms, 400*ms, 800*ms, 1500*ms)
@@ -69,6 +70,9 @@ func (p plan) majority() int { return p.size/2 + 1 }
 func (p plan) minority() int { return p.size - p.majority() }
 
 func (p plan) String() string {
+	if p.scenario != nil {
+		return fmt.Sprintf("%s: %d validators, latency %v, sync %v, %v", p.weather, p.size, p.latency, p.syncTime, p.scenario)
+	}
 	return fmt.Sprintf("%s until %v: %d validators (%d clocks may be wrong), %d read nodes, latency %v, sync %v, loss %v, checkpoint every %d, retain %d",
 		p.weather, p.healAt.Round(ms), p.size, p.wrongClocks, p.readerCount, p.latency, p.syncTime, p.unruly, p.checkpointEvery, p.retain)
 }

@@ -17,11 +17,13 @@ type edit struct{ file, old, new string }
 // forgot matches the ways in which a broken rejoining shows.
 const forgot = "before it (re)?started|leaves out|signed both|used mark"
 
-// Each plant is a bug, and the violations that count as finding it.
-var plants = []struct {
+// A plant is a bug, and the violations that count as finding it.
+type plant struct {
 	name, found string
 	edits       []edit
-}{
+}
+
+var plants = []plant{
 	{"a vote before sync", "before it is synced", []edit{
 		{"internal/protocol/consensus/disk.go", "switch waiting := c.disk.waiting; {", "for _, ballot := range c.disk.ballots { c.vote(ballot) }; switch waiting := c.disk.waiting; {"},
 	}},
@@ -67,7 +69,47 @@ var plants = []struct {
 	}},
 }
 
-func TestPlantedBugsAreFound(t *testing.T) {
+// lost matches the ways in which accepting too much shows.
+const lost = "was dropped|had no verdict|without a fault|revoked"
+
+// loadPlants are bugs that show only in a loaded weather.
+var loadPlants = map[Weather][]plant{
+	checkOverload: {
+		{"a limiter that never limits", lost, []edit{
+			{"internal/protocol/admission/limiter.go", "if l.limit == 0 {", "if true {"},
+		}},
+		{"a limiter that never reopens", "within capacity.*usual load again", []edit{
+			{"internal/protocol/admission/limiter.go", "if l.limit = limit; math.IsInf(limit, 1) {", "if l.limit != 0 && math.IsInf(limit, 1) { limit = leastLimit }; if l.limit = limit; math.IsInf(limit, 1) {"},
+		}},
+		{"a limiter that falls back to its floor", "were carried", []edit{
+			{"internal/protocol/admission/limiter.go", "fairLevel(demands, room), leastLimit)", "fairLevel(demands, leastOffer), leastLimit)"},
+		}},
+		{"overload answered with cut_off", "without a fault: cut_off", []edit{
+			{"internal/protocol/admission/limiter.go", "now < l.overloadedUntil && now-l.openAt", "false && now-l.openAt"},
+		}},
+	},
+	relayedLane: {
+		{"a hot lane that uses no relays", lost + "|within capacity", []edit{
+			{"internal/protocol/spread/routes.go", "return min(max(int(affordable), ", "return min(max(peers+int(affordable), "},
+		}},
+	},
+	lossyLinks: {
+		{"a limiter that takes any delay for overload", "within capacity", []edit{
+			{"internal/protocol/admission/capacity.go", "TargetDelay = 150 *", "TargetDelay = 5 *"},
+		}},
+	},
+}
+
+func TestPlantedBugsAreFound(t *testing.T) { findPlants(t, AnyWeather, 5000, plants) }
+
+func TestPlantedBugsAreFoundUnderLoad(t *testing.T) {
+	for weather, plants := range loadPlants {
+		findPlants(t, weather, 50, plants)
+	}
+}
+
+func findPlants(t *testing.T, weather Weather, seeds int, plants []plant) {
+	t.Helper()
 	if testing.Short() {
 		t.Skip("it builds the program once for each bug")
 	}
@@ -83,17 +125,17 @@ func TestPlantedBugsAreFound(t *testing.T) {
 			if output, err := build.CombinedOutput(); err != nil {
 				t.Fatalf("%v: %s", err, output)
 			}
-			t.Log(hunt(t, program, regexp.MustCompile(plant.found)))
+			t.Log(hunt(t, program, weather, seeds, regexp.MustCompile(plant.found)))
 		})
 	}
 }
 
 // hunt returns the first violation that matches. A bug may show in other ways before that.
-func hunt(t *testing.T, program string, found *regexp.Regexp) string {
+func hunt(t *testing.T, program string, weather Weather, seeds int, found *regexp.Regexp) string {
 	t.Helper()
-	const seeds = 5000
 	for first := 1; first <= seeds; {
-		run := exec.CommandContext(t.Context(), program, "sim", "--failures", "1", "--first", fmt.Sprint(first), "--seeds", fmt.Sprint(seeds+1-first))
+		run := exec.CommandContext(t.Context(), program, "sim", "--weather="+string(weather), "--failures", "1",
+			"--first", fmt.Sprint(first), "--seeds", fmt.Sprint(seeds+1-first))
 		output, _ := run.Output() // it fails if it finds a violation
 		violation := regexp.MustCompile(`(?m)^seed \d+ at .*`).FindString(string(output))
 		if found.MatchString(violation) {

@@ -4,8 +4,13 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/admission"
 	"kestrel/internal/protocol/consensus"
+	"kestrel/internal/protocol/lane"
 )
+
+// realExecution is about how many payments a second a real loop executes. Its meter's sample is scaled down by this.
+const realExecution = 100_000
 
 // A process is one run of a validator. It drives a core as the real loop does:
 // calls gather in an inbox, and syncs and checkpoints go on beside the steps.
@@ -25,7 +30,33 @@ type process struct {
 	waking      bool
 	pausedUntil time.Duration
 	syncing     bool
-	verifying   map[laneMark]int
+
+	door    door
+	checker checker
+	// verifying counts the sub-blocks that wait for their check, and seen also holds those that were pooled.
+	verifying map[laneMark]int
+	seen      map[chain.Hash]bool
+
+	// perPayment is how long the loop takes to execute a payment, or 0 in a light weather.
+	perPayment time.Duration
+	pace       admission.Meter
+	// A step that executes payments lasts until busyUntil. What it sends waits in the outbox until then.
+	busyUntil time.Duration
+	outbox    []func()
+}
+
+func newProcess(v *validator) *process {
+	w := v.w
+	p := &process{
+		validator: v, bootedAt: w.now, owed: w.record.tip(), barred: v.spoke, verifying: map[laneMark]int{}, seen: map[chain.Hash]bool{},
+		pace: admission.Meter{Memory: chain.SlotDuration, Sample: chain.MaxPartialPayments / 2},
+	}
+	p.door.p, p.checker.p = p, p
+	if s := w.scenario; s != nil {
+		p.checker.perSignature, p.perPayment = seconds(1/s.limits.checks), seconds(1/s.limits.execution)
+		p.pace.Sample *= s.limits.execution / realExecution
+	}
+	return p
 }
 
 func (p *process) steady() time.Duration { return p.w.now - p.bootedAt + ms }
@@ -36,11 +67,20 @@ func (p *process) clock() consensus.Time {
 
 // Send implements consensus.Host.
 func (p *process) Send(to chain.Validator, class consensus.Class, message []byte) {
-	var queued time.Duration
-	if class == consensus.Bulk {
-		queued = p.w.between(ms, 30*ms)
+	if p.perPayment == 0 {
+		p.w.network.send(p, to, class, message)
+	} else {
+		parcel := p.w.network.open(p, message) // the record must know of a vote as soon as its signer counts it
+		p.outbox = append(p.outbox, func() { p.w.network.dispatch(p, to, class, message, parcel) })
 	}
-	p.w.network.send(p, to, message, queued)
+}
+
+// A relayHost sends at once, because the real driver relays beside its loop.
+type relayHost struct{ *process }
+
+// Send implements consensus.Host.
+func (h relayHost) Send(to chain.Validator, class consensus.Class, message []byte) {
+	h.w.network.send(h.process, to, class, message)
 }
 
 // Verifying implements consensus.Host.
@@ -56,16 +96,33 @@ func (p *process) receive(from chain.Validator, parcel parcel) {
 		return
 	}
 	if parcel.relayed != nil {
-		p.post(func() {
-			if _, err := consensus.Relay(p.w.genesis.Network, p.index, from, parcel.relayed, p); err != nil {
-				p.w.fail("%s refuses to relay for v%d: %v", p.name, from, err)
-			}
-		})
+		p.w.after(p.pausedUntil-p.w.now, func() { p.relay(from, parcel.relayed) })
 	}
-	key := laneMark{parcel.sub.SubBlock().Lane, parcel.sub.SubBlock().Mark}
+	p.checkSubBlock(parcel.sub)
+}
+
+func (p *process) relay(from chain.Validator, message []byte) {
+	if p.dead {
+		return
+	}
+	p.w.reached[Relayed]++
+	if _, err := consensus.Relay(p.w.genesis.Network, p.index, from, message, relayHost{p}); err != nil {
+		p.w.fail("%s refuses to relay for v%d: %v", p.name, from, err)
+	}
+}
+
+// checkSubBlock drops second copies and lapsed sub-blocks before their check, as the real
+// driver does. A storm lets some through, since the core must not depend on that.
+func (p *process) checkSubBlock(verified lane.Verified) {
+	sub := verified.SubBlock()
+	if (p.seen[sub.ID] || sub.LastSlot < p.view.Lapsed) && (p.w.weather != stormy || p.w.chance(0.5)) {
+		return
+	}
+	key := laneMark{sub.Lane, sub.Mark}
+	p.seen[sub.ID] = true
 	p.verifying[key]++
-	p.w.after(p.w.between(0, 5*ms), func() {
-		p.post(func() { p.verifying[key]--; p.core.AddSubBlock(parcel.sub) })
+	p.checker.checkSubBlock(sub, func() {
+		p.post(func() { p.verifying[key]--; p.seen[sub.ID] = p.core.AddSubBlock(verified) })
 	})
 }
 
@@ -75,7 +132,7 @@ func (p *process) post(call func()) {
 }
 
 func (p *process) wakeIn(wait time.Duration) {
-	at := max(p.w.now+wait, p.pausedUntil)
+	at := max(p.w.now+wait, p.pausedUntil, p.busyUntil)
 	if p.waking && p.wakeAt <= at {
 		return
 	}
@@ -99,13 +156,14 @@ func (p *process) step() {
 		call()
 	}
 	p.inbox = p.inbox[:0]
+	p.door.observe()
 	wait := p.core.Advance() - p.steady()
 	if !p.survives(p.store.Err()) || p.core.Left() {
 		w.say("%s stops", p.name)
 		p.stop(p.downtime, true)
 		return
 	}
-	p.sync()
+	p.spend(int(p.core.View().Counts.Executed - p.view.Counts.Executed))
 	if p.replica.Work() {
 		wait = 0
 	}
@@ -113,6 +171,24 @@ func (p *process) step() {
 	p.checkStep(p.core.View())
 	p.markTime(p.view)
 	p.wakeIn(max(wait, 0) + w.between(ms/10, ms))
+}
+
+// spend keeps the loop busy for the payments that a step has executed. Only then do its messages leave and its sync begin.
+func (p *process) spend(executed int) {
+	took, outbox := p.perPayment*time.Duration(executed), p.outbox
+	p.busyUntil, p.outbox = p.w.now+took, nil
+	finish := func() {
+		p.pace.Add(p.steady(), took, executed)
+		for _, send := range outbox {
+			send()
+		}
+		p.sync()
+	}
+	if took == 0 {
+		finish()
+	} else {
+		p.w.after(took, finish)
+	}
 }
 
 func (p *process) markTime(view consensus.View) {
@@ -128,6 +204,17 @@ func (p *process) diskDelay() time.Duration {
 	return delay
 }
 
+// writeTime returns how long the disk needs for the partial blocks that were written since the last call.
+func (p *process) writeTime() time.Duration {
+	bytes := p.disk.unsyncedBytes
+	if p.disk.unsyncedBytes = 0; p.w.scenario == nil {
+		return 0
+	}
+	// Beside the payments, it writes the headers of about twenty sub-blocks a second for each lane.
+	const subBlockBytes, crowdPaymentBytes = 210, 146
+	return seconds(float64(bytes) / (p.w.scenario.limits.disks*crowdPaymentBytes + float64(20*p.w.size*subBlockBytes)))
+}
+
 func (p *process) sync() {
 	ticket, wanted := p.core.Unsynced()
 	if !wanted || p.syncing {
@@ -135,7 +222,7 @@ func (p *process) sync() {
 	}
 	p.syncing = true
 	batches, rejoined := p.disk.Unsynced(), p.core.View().Voting
-	p.w.after(p.diskDelay(), func() {
+	p.w.after(p.diskDelay()+p.writeTime(), func() {
 		if p.dead {
 			return
 		}

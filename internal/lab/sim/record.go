@@ -36,6 +36,7 @@ type partial struct {
 	subBlocks []*subBlock
 	marks     []chain.Mark
 	accounts
+	proposedAt time.Duration
 	// lockedAt and lockedIn are when, and in which term, a majority first signed it or a descendant.
 	lockedAt time.Duration
 	lockedIn chain.Term
@@ -114,7 +115,7 @@ func (r *record) learn(row []byte) *partial {
 		r.w.fail("a stored partial block does not decode: %v", err)
 	}
 	parent := r.find(header.Parent)
-	p := &partial{Header: header, parent: parent, marks: slices.Clone(parent.marks), accounts: parent.accounts}
+	p := &partial{Header: header, parent: parent, marks: slices.Clone(parent.marks), accounts: parent.accounts, proposedAt: r.w.now}
 	r.w.say("v%d proposes %v on %x with %d payments", p.Proposer(), p, p.Parent[:2], p.Count)
 	for _, other := range r.proposals {
 		if other.Term == p.Term && other.Seq == p.Seq {
@@ -169,6 +170,9 @@ func (r *record) lock(p *partial, in chain.Term) {
 		r.checkKept(p, proposal)
 	}
 	w.wallets.locked(p)
+	if w.service != nil {
+		w.service.locked(p)
+	}
 	w.chainClock.noteLock()
 	if r.outage {
 		r.outage = false

@@ -1,11 +1,12 @@
 // Package sim runs a whole network in one goroutine, on simulated links, disks
 // and clocks, and checks the promises at every step. One seed gives one run.
 //
-// Consensus, lanes, ledger, replica, feed and the read node's choice of branch
+// Consensus, admission, lanes, ledger, replica, feed and the read node's choice of branch
 // are the code that ships. The drivers around them are the simulator's own, and
 // so is the record that judges them, which shares no logic with what it judges.
 //
-// A run is a storm of faults, then a calm in which a majority must converge.
+// Most runs are a storm of faults, then a calm in which a majority must converge. A few have a loaded
+// weather instead, in which processors, disks and links have limits, and a crowd sends more than they can carry.
 package sim
 
 import (
@@ -48,6 +49,11 @@ const (
 	VoidTransfer Moment = "void transfer"
 	Rollback     Moment = "rollback told to a subscriber"
 	Reset        Moment = "reset told to a subscriber"
+
+	Relayed        Moment = "relayed sub-block"
+	Refusal        Moment = "refusal under load"
+	FullQueue      Moment = "packet dropped by a full link"
+	Retransmission Moment = "retransmission"
 )
 
 // A Result is the outcome of one run.
@@ -63,8 +69,8 @@ type Result struct {
 }
 
 // Run runs one seed. It writes the story to transcript, unless that is nil.
-func Run(seed uint64, transcript io.Writer) (result Result) {
-	w := newWorld(seed, transcript)
+func Run(seed uint64, weather Weather, transcript io.Writer) (result Result) {
+	w := newWorld(seed, weather, transcript)
 	defer func() {
 		result = Result{Seed: seed, Reached: w.reached, Simulated: w.now, Recovery: w.calm.recovery, Trace: w.trace}
 		switch cause := recover().(type) {
@@ -94,7 +100,7 @@ type Summary struct {
 
 // Sweep runs consecutive seeds on all processors. It starts no more of them
 // once the context has ended or maxFailures have failed.
-func Sweep(ctx context.Context, first, count uint64, maxFailures int) Summary {
+func Sweep(ctx context.Context, weather Weather, first, count uint64, maxFailures int) Summary {
 	summary := Summary{Reached: map[Moment]int{}}
 	var mu sync.Mutex
 	var taken atomic.Uint64
@@ -108,7 +114,7 @@ func Sweep(ctx context.Context, first, count uint64, maxFailures int) Summary {
 				if n > count {
 					return
 				}
-				result := Run(first+n-1, nil)
+				result := Run(first+n-1, weather, nil)
 				mu.Lock()
 				if summary.add(result); len(summary.Failures) >= maxFailures {
 					stop()

@@ -12,7 +12,7 @@ func TestPromisesHold(t *testing.T) {
 	if few {
 		seeds = 10
 	}
-	summary := Sweep(t.Context(), 1, seeds, 10)
+	summary := Sweep(t.Context(), AnyWeather, 1, seeds, 10)
 	for _, failure := range summary.Failures {
 		t.Errorf("%v\nreplay it: go run ./cmd/kestrel sim --verbose --first %d", failure.Violation, failure.Seed)
 	}
@@ -26,15 +26,38 @@ func TestPromisesHold(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldUnderLoad(t *testing.T) {
+	seeds := uint64(20)
+	if testing.Short() || raceDetector {
+		seeds = 1
+	}
+	reached := map[Moment]int{}
+	for _, weather := range loadedWeathers {
+		summary := Sweep(t.Context(), weather, 1, seeds, 3)
+		for _, failure := range summary.Failures {
+			t.Errorf("%v\nreplay it: go run ./cmd/kestrel sim --verbose --weather %s --first %d", failure.Violation, weather, failure.Seed)
+		}
+		for moment, runs := range summary.Reached {
+			reached[moment] += runs
+		}
+	}
+	for _, moment := range []Moment{Relayed, Refusal, Retransmission} {
+		if seeds > 1 && reached[moment] < 10 {
+			t.Errorf("only %d runs reached %q", reached[moment], moment)
+		}
+	}
+}
+
 func TestOneSeedGivesOneRun(t *testing.T) {
 	traces := map[uint32]bool{}
-	for seed := range uint64(4) {
+	for i, weather := range []Weather{AnyWeather, AnyWeather, AnyWeather, AnyWeather, lossyLinks, linkOverload} {
+		seed := uint64(i)
 		var first, second strings.Builder
-		quiet := Run(seed, nil)
-		if told := Run(seed, &first); !reflect.DeepEqual(quiet, told) {
+		quiet := Run(seed, weather, nil)
+		if told := Run(seed, weather, &first); !reflect.DeepEqual(quiet, told) {
 			t.Errorf("seed %d gave %+v, and with a transcript %+v", seed, quiet, told)
 		}
-		if Run(seed, &second); first.String() != second.String() {
+		if Run(seed, weather, &second); first.String() != second.String() {
 			t.Errorf("seed %d told two stories", seed)
 		}
 		traces[quiet.Trace] = true

@@ -79,7 +79,7 @@ func (v *validator) start() {
 	}
 	w := v.w
 	w.say("%s starts", v.name)
-	p := &process{validator: v, bootedAt: w.now, owed: w.record.tip(), barred: v.spoke, verifying: map[laneMark]int{}}
+	p := newProcess(v)
 	if v.process = p; !v.open(false) {
 		v.stop(v.downtime, true)
 		return

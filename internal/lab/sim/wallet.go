@@ -35,6 +35,10 @@ type send struct {
 	subBlock *subBlock
 }
 
+func (s *send) is(payment chain.Payment) bool {
+	return s.Payment == payment || s.Transfer != nil && reflect.DeepEqual(s.Payment, payment)
+}
+
 type laneMark struct {
 	lane chain.Validator
 	mark chain.Mark
@@ -96,13 +100,14 @@ func (ws *wallets) submit(payment chain.Payment) {
 	if owner == nil {
 		return
 	}
-	owner.post(func() {
-		acceptance, refusal := owner.core.Admit(&payment)
+	owner.door.enter(&payment, func(acceptance api.Acceptance, refusal *api.Error) {
 		switch {
 		case refusal == nil:
 			ws.accepted(owner, payment, acceptance)
 		case refusal.Code == api.CodeExpired && payment.Expiry.Time().Sub(w.chainClock.now()) < time.Second:
 		case outOfTurn(&payment, refusal):
+		case w.service != nil:
+			w.service.answered(owner, shopper, refusal)
 		case w.weather == fair && w.now > warmUp:
 			w.fail("%s refused a valid payment without a fault: %v", owner.name, refusal)
 		}
@@ -110,6 +115,15 @@ func (ws *wallets) submit(payment chain.Payment) {
 }
 
 func (ws *wallets) accepted(owner *process, payment chain.Payment, acceptance api.Acceptance) {
+	b := ws.subBlockOf(owner, acceptance)
+	if !slices.ContainsFunc(b.sends, func(s *send) bool { return s.is(payment) }) {
+		s := &send{payment, b}
+		b.sends, ws.sends = append(b.sends, s), append(ws.sends, s)
+	}
+}
+
+// subBlockOf returns the sub-block that an acceptance names.
+func (ws *wallets) subBlockOf(owner *process, acceptance api.Acceptance) *subBlock {
 	w, key := ws.w, laneMark{acceptance.Lane, acceptance.Mark}
 	b := ws.subBlocks[key]
 	if b == nil {
@@ -119,10 +133,7 @@ func (ws *wallets) accepted(owner *process, payment chain.Payment, acceptance ap
 	if b.owner != owner || b.lastSlot != acceptance.LastSlot {
 		w.fail("%s has used mark %v twice", owner.name, acceptance.Mark)
 	}
-	if !slices.ContainsFunc(b.sends, func(s *send) bool { return reflect.DeepEqual(s.Payment, payment) }) {
-		s := &send{payment, b}
-		b.sends, ws.sends = append(b.sends, s), append(ws.sends, s)
-	}
+	return b
 }
 
 // enquire asks any node about a send and a balance.
@@ -159,8 +170,8 @@ func (ws *wallets) locked(p *partial) {
 		case w.weather == stormy:
 		case w.now-b.acceptedAt > verdictLimit:
 			w.fail("sub-block %v of v%d had no verdict for %v", b.mark, b.lane, w.now-b.acceptedAt)
-		case !b.locked && p.Slot >= b.lastSlot && !b.owner.dead:
-			w.fail("sub-block %v of v%d, which never failed, was dropped", b.mark, b.lane)
+		case !b.locked && p.Slot >= b.lastSlot && !b.owner.dead && (w.service == nil || !w.service.mayDrop(b)):
+			w.fail("sub-block %v of v%d, which never failed, was dropped after it was accepted at %v", b.mark, b.lane, b.acceptedAt.Round(ms))
 		}
 		return b.locked || p.Slot >= b.lastSlot
 	})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"kestrel/chain"
@@ -30,20 +31,22 @@ type world struct {
 	network     network
 	record      record
 	wallets     wallets
+	service     *service // nil unless the weather is a loaded one
 	chainClock  chainClock
 	traps       []trap
 	calm        calm
 
-	// failovers counts those after the warm-up, if there is no storm to excuse them.
+	// failovers counts those after the warm-up.
 	failovers  int
 	reached    map[Moment]int
 	trace      uint32
 	transcript io.Writer
 }
 
-func newWorld(seed uint64, transcript io.Writer) *world {
+func newWorld(seed uint64, weather Weather, transcript io.Writer) *world {
 	w := &world{dice: dice{rand.New(rand.NewPCG(seed, 0))}, reached: map[Moment]int{}, transcript: transcript}
-	w.plan = drawPlan(w.dice)
+	w.plan = drawPlan(w.dice, weather.forSeed(seed))
+	w.say("%v", w.plan)
 	w.cast = newCast(w.size, seed%transferEvery == 0)
 	w.record, w.network = newRecord(w), newNetwork(w)
 	w.chainClock = chainClock{w: w}
@@ -61,7 +64,6 @@ func newWorld(seed uint64, transcript io.Writer) *world {
 }
 
 func (w *world) run() {
-	w.say("%v", w.plan)
 	for _, v := range w.validators {
 		w.after(w.between(0, 100*ms), v.start)
 	}
@@ -77,12 +79,24 @@ func (w *world) run() {
 		w.every(0, 4*w.sendGap, w.wallets.transfer)
 	}
 	w.brewStorm()
+	if w.scenario != nil {
+		w.service = &service{w: w}
+		w.service.start()
+	}
 	w.after(w.healAt, w.heal)
 	for !w.calm.converged {
 		next := heap.Pop(&w.agenda).(*event)
 		w.now = next.at
 		next.do()
 	}
+	if w.service != nil {
+		w.service.review()
+	}
+}
+
+// mayRevoke reports whether there has been a fault that can cost a running validator a partial block.
+func (w *world) mayRevoke() bool {
+	return w.weather == stormy || w.scenario != nil && slices.ContainsFunc(w.scenario.phases, func(p phase) bool { return p.shrunk != 0 && w.now >= p.start })
 }
 
 func (w *world) trueTime() time.Time { return time.Unix(0, int64(dawn+w.now)) }

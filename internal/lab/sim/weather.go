@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+)
+
+// A Weather is a kind of run. It decides what goes wrong, and so which promises bind.
+type Weather string
+
+// AnyWeather lets the seed choose.
+const AnyWeather Weather = ""
+
+// In these weathers the load is light, and processors, disks and links have no limits.
+const (
+	// In fair weather nothing may be revoked, dropped, refused or late.
+	fair Weather = "fair"
+	// When one proposer dies, nothing that a survivor holds may be revoked, and no verdict may be late.
+	oneCrash Weather = "one-crash"
+	stormy   Weather = "storm"
+)
+
+// In these weathers no process fails, but a crowd sends payments and every resource has a limit. See scenario.go.
+const (
+	lossyLinks    Weather = "lossy"
+	relayedLane   Weather = "relays"
+	checkOverload Weather = "overload-checks"
+	loopOverload  Weather = "overload-execution"
+	diskOverload  Weather = "overload-disks"
+	linkOverload  Weather = "overload-links"
+	siteOverload  Weather = "overload-sites"
+	hotLane       Weather = "hot-lane"
+	shrunkLinks   Weather = "shrink"
+	thinLinks     Weather = "thin"
+)
+
+// loadedShare is the share of seeds that get a loaded weather. Each costs as much as ten or twenty storms.
+const loadedShare = 0.02
+
+var (
+	lightWeathers = []Weather{fair, oneCrash, stormy}
+	// loadedWeathers are those that a seed may choose.
+	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload}
+	// In unmetWeathers some seeds still break a promise, so they run only if asked for. journal/simulated-load.md says why.
+	unmetWeathers = []Weather{loopOverload, diskOverload, linkOverload, siteOverload, hotLane, shrunkLinks, thinLinks}
+)
+
+// Weathers returns all that can be chosen.
+func Weathers() []Weather { return slices.Concat(lightWeathers, loadedWeathers, unmetWeathers) }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (w *Weather) UnmarshalText(text []byte) error {
+	if *w = Weather(text); *w != AnyWeather && !slices.Contains(Weathers(), *w) {
+		return fmt.Errorf("there is no weather %q; choose one of %v", text, Weathers())
+	}
+	return nil
+}
+
+func (w Weather) loaded() bool { return w != AnyWeather && !slices.Contains(lightWeathers, w) }
+
+// forSeed replaces AnyWeather by a loaded one for a few seeds. It has dice of
+// its own, so that a seed gives the same run when its weather is asked for by name.
+func (w Weather) forSeed(seed uint64) Weather {
+	if d := (dice{rand.New(rand.NewPCG(seed, 1))}); w == AnyWeather && d.chance(loadedShare) {
+		return pick(d, loadedWeathers...)
+	}
+	return w
+}
