@@ -79,7 +79,7 @@ var loadPlants = map[Weather][]plant{
 			{"internal/protocol/admission/limiter.go", "if l.limit == 0 {", "if true {"},
 		}},
 		{"a limiter that never reopens", "within capacity.*usual load again", []edit{
-			{"internal/protocol/admission/limiter.go", "if l.limit = limit; math.IsInf(limit, 1) {", "if l.limit != 0 && math.IsInf(limit, 1) { limit = leastLimit }; if l.limit = limit; math.IsInf(limit, 1) {"},
+			{"internal/protocol/admission/limiter.go", "; total > room {", "; total > room || l.overloadedUntil > 0 { if total <= room { room = 0 };"},
 		}},
 		{"a limiter that falls back to its floor", "were carried", []edit{
 			{"internal/protocol/admission/limiter.go", "fairLevel(demands, room), leastLimit)", "fairLevel(demands, leastOffer), leastLimit)"},
