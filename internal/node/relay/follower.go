@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"net"
 	"net/netip"
 	"runtime"
 	"sync"
@@ -22,6 +23,7 @@ import (
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
+	"kestrel/internal/transport/direct"
 	"kestrel/internal/transport/netem"
 )
 
@@ -52,14 +54,16 @@ type FollowerConfig struct {
 
 // A Follower keeps a read node's replica current from the tree.
 type Follower struct {
-	config    FollowerConfig
-	server    *Server
-	dialler   dialler
-	events    chan event
-	group     sync.WaitGroup
-	moves     prometheus.Counter
-	lies      prometheus.Counter
-	stripings prometheus.Counter
+	config  FollowerConfig
+	server  *Server
+	dialler dialler
+	// outOfOrder is direct.OutOfOrder, except in tests.
+	outOfOrder func(net.Conn) uint32
+	events     chan event
+	group      sync.WaitGroup
+	moves      prometheus.Counter
+	lies       prometheus.Counter
+	stripings  prometheus.Counter
 
 	upstream atomic.Pointer[uplink]
 	caughtUp atomic.Bool
@@ -80,15 +84,16 @@ type Follower struct {
 // NewFollower returns a Follower that has yet to Run.
 func NewFollower(config FollowerConfig) *Follower {
 	f := &Follower{
-		config:    config,
-		dialler:   dialler{chain: config.Genesis.Network.ID, advertise: config.Advertise, emulator: config.Emulator, tls: config.TLS},
-		events:    make(chan event, eventQueue),
-		chooser:   branch.NewChooser(config.Genesis.Network, config.Replica),
-		uplinks:   map[tree.Link]*uplink{},
-		refusals:  rate.Sometimes{Interval: 10 * time.Second},
-		moves:     prometheus.NewCounter(prometheus.CounterOpts{Name: "kestrel_relay_moves_total", Help: "Upstreams taken."}),
-		lies:      prometheus.NewCounter(prometheus.CounterOpts{Name: "kestrel_relay_lies_total", Help: "Neighbours dropped for false data."}),
-		stripings: prometheus.NewCounter(prometheus.CounterOpts{Name: "kestrel_relay_stripings_total", Help: "Upstream links that lost so many packets that subflows were opened."}),
+		config:     config,
+		dialler:    dialler{chain: config.Genesis.Network.ID, advertise: config.Advertise, emulator: config.Emulator, tls: config.TLS},
+		outOfOrder: direct.OutOfOrder,
+		events:     make(chan event, eventQueue),
+		chooser:    branch.NewChooser(config.Genesis.Network, config.Replica),
+		uplinks:    map[tree.Link]*uplink{},
+		refusals:   rate.Sometimes{Interval: 10 * time.Second},
+		moves:      prometheus.NewCounter(prometheus.CounterOpts{Name: "kestrel_relay_moves_total", Help: "Upstreams taken."}),
+		lies:       prometheus.NewCounter(prometheus.CounterOpts{Name: "kestrel_relay_lies_total", Help: "Neighbours dropped for false data."}),
+		stripings:  prometheus.NewCounter(prometheus.CounterOpts{Name: "kestrel_relay_stripings_total", Help: "Upstream links that lost so many packets that subflows were opened."}),
 	}
 	f.server = newServer(ServerConfig{
 		Genesis: config.Genesis, Replica: config.Replica, Submit: f.Submit, Allowed: config.Allowed,

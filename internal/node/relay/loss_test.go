@@ -11,39 +11,20 @@ import (
 	"testing"
 	"time"
 
-	"kestrel/internal/protocol/tree"
+	"kestrel/chain"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/transport/stripe"
 )
 
-func TestWhichLinksCountAsLossy(t *testing.T) {
-	const ms, skew = time.Millisecond, 5 * time.Hour
-	for name, c := range map[string]struct {
-		roundTrip, lateBy time.Duration
-		every             int // statuses, one is late
-		outOfOrder, lossy bool
-	}{
-		"far and often a round trip late": {roundTrip: 80 * ms, lateBy: 80 * ms, every: 5, lossy: true},
-		"far and seldom late":             {roundTrip: 80 * ms, lateBy: 80 * ms, every: 50},
-		"far with jitter":                 {roundTrip: 80 * ms, lateBy: 30 * ms, every: 2},
-		"near and busy":                   {roundTrip: 2 * ms, lateBy: 50 * ms, every: 2},
-		"near and losing packets":         {roundTrip: 2 * ms, every: 5, outOfOrder: true, lossy: true},
-	} {
+func TestOnlyFrequentLossMakesALinkLossy(t *testing.T) {
+	for every, want := range map[int]bool{1: true, 10: true, 30: true, 50: false, 1000: false} {
 		var watch lossWatch
-		var outOfOrder uint32
 		lossy := false
 		for i := range 600 {
-			sent := time.Second + time.Duration(i)*100*ms
-			now := sent + c.roundTrip/2
-			if i%c.every == 1 {
-				if now += c.lateBy; c.outOfOrder {
-					outOfOrder++
-				}
-			}
-			lossy = watch.lossy(now, &tree.Status{Clock: sent + skew, Echo: sent - c.roundTrip/2}, outOfOrder) || lossy
+			lossy = watch.lossy(time.Duration(i)*chain.PartialInterval, uint32(i/every)) || lossy
 		}
-		if lossy != c.lossy {
-			t.Errorf("%s: lossy is %v", name, lossy)
+		if lossy != want {
+			t.Errorf("with a loss in one of %d partial blocks, lossy is %v", every, lossy)
 		}
 	}
 }
@@ -72,6 +53,8 @@ func (n narrow) Read(data []byte) (int, error) {
 func TestAReaderStaysCurrentWhereOneConnectionCannotCarryTheStream(t *testing.T) {
 	r := newRig(t, replica.Options{})
 	r.purchases = 300 // 6 KB in each partial block
+	var outOfOrder atomic.Uint32
+	r.outOfOrder = func(net.Conn) uint32 { return outOfOrder.Add(1) }
 	v := r.validator()
 	reader := r.reader(r.narrowProxy(v.url))
 	r.await("three seconds of the chain", true, func() bool { return r.source.Tips().Shown.Seq > 30 })

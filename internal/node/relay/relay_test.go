@@ -36,6 +36,8 @@ type rig struct {
 	source  *chaintest.Node
 	// purchases is how many each partial block holds.
 	purchases int
+	// outOfOrder, if set, stands in for the kernel's count.
+	outOfOrder func(net.Conn) uint32
 }
 
 func newRig(t *testing.T, options replica.Options) *rig {
@@ -101,6 +103,9 @@ func (r *rig) readerOn(node *chaintest.Node, seeds ...string) *reader {
 		Genesis: r.network.Genesis, Store: node.Store, Replica: node.Replica, Seeds: seeds,
 		Advertise: "http://" + server.Listener.Addr().String(), Log: quiet,
 	})
+	if r.outOfOrder != nil {
+		follower.outOfOrder = r.outOfOrder
+	}
 	url, _ := r.serve(server, follower.Server())
 	var running sync.WaitGroup
 	running.Go(func() {

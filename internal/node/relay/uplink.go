@@ -14,7 +14,6 @@ import (
 	"kestrel/internal/node/transit"
 	"kestrel/internal/protocol/fork"
 	"kestrel/internal/protocol/tree"
-	"kestrel/internal/transport/direct"
 	"kestrel/internal/transport/link"
 	"kestrel/internal/transport/stripe"
 )
@@ -68,7 +67,6 @@ type downstream struct {
 	// The rest belongs to take.
 	lastHeader chain.Header
 	losses     lossWatch
-	streaming  bool // a partial block or a chunk has come since the last status
 	striped    bool
 }
 
@@ -102,7 +100,6 @@ func (d *downstream) post(ctx context.Context, message any) {
 }
 
 func (d *downstream) take(ctx context.Context, data []byte) error {
-	arrived := d.follower.server.now()
 	message, err := decodeDownward(data, d.follower.config.Genesis)
 	if err != nil {
 		return garbled{err}
@@ -112,26 +109,28 @@ func (d *downstream) take(ctx context.Context, data []byte) error {
 		d.pending.Answer(message.id, message.acceptance, message.err)
 		return nil
 	case frame:
-		d.lastHeader, d.streaming = message.Header, true
+		d.lastHeader = message.Header
+		d.watchForLoss(ctx)
 	case *chunk:
-		d.streaming = true
+		d.watchForLoss(ctx)
 	case *status:
 		if message.sameHead {
 			message.header, message.Head = d.lastHeader, tipOf(&d.lastHeader)
 		}
-		if !d.striped && d.losses.lossy(arrived, &message.Status, direct.OutOfOrder(d.socket)) && d.streaming {
-			d.openSubflows(ctx)
-		}
-		d.lastHeader, d.streaming = message.header, false
+		d.lastHeader = message.header
 	}
 	d.post(ctx, message)
 	return nil
 }
 
-// openSubflows carries on with however many it gets: a proxy may allow few connections, or spread them over several nodes.
-func (d *downstream) openSubflows(ctx context.Context) {
+// watchForLoss opens subflows once the link proves lossy. It carries on with however many
+// it gets: a proxy may allow few connections, or spread them over several nodes.
+func (d *downstream) watchForLoss(ctx context.Context) {
+	if d.striped || !d.losses.lossy(d.follower.server.now(), d.follower.outOfOrder(d.socket)) {
+		return
+	}
 	d.striped = true
-	d.follower.config.Log.Info("the link to the upstream loses packets; striping the stream over more connections", "url", d.url, "round_trip", d.losses.roundTrip)
+	d.follower.config.Log.Info("the link to the upstream loses packets; striping the stream over more connections", "url", d.url)
 	d.follower.stripings.Inc()
 	for range stripe.Subflows {
 		d.subflows.Go(func() {

@@ -182,8 +182,7 @@ func (n *Node) unfollow(now time.Duration, other *neighbour) {
 func (n *Node) Advanced(now time.Duration, link Link, progress Progress) {
 	moved := progress.Head != n.progress.Head
 	if second := n.race.second; moved && second != nil && second.link == link {
-		n.race.second = n.upstream
-		n.takeUpstream(second)
+		n.swap()
 	}
 	if progress.Unlocked <= staleUnlocked || n.progress.Unlocked <= staleUnlocked {
 		n.locked = now

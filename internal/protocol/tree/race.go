@@ -14,9 +14,22 @@ type race struct {
 }
 
 func (n *Node) judgeRace(now time.Duration) {
-	if second := n.race.second; second != nil && (now >= n.race.ends || second.silent(now)) {
-		n.endRace(now)
+	second := n.race.second
+	switch {
+	case second == nil || now < n.race.ends && !second.silent(now):
+		return
+	case second.silent(now) || second.status.Head.Seq+1 < n.progress.Head.Seq:
+		second.candidate.faulted = now
+	case second.delay() < n.upstream.delay() && !second.leadsThrough(n.id):
+		n.swap() // both keep up, so who was first last time says little
 	}
+	n.endRace(now)
+}
+
+func (n *Node) swap() {
+	second := n.race.second
+	n.race.second = n.upstream
+	n.takeUpstream(second)
 }
 
 func (n *Node) endRace(now time.Duration) {

@@ -16,9 +16,9 @@ const (
 	// When moving again and again does not help, the machine or the network is overloaded,
 	// and moves only add to that. So each race or forced move is remembered for moveCost,
 	// and each beyond freeMoves adds moveCost/moveDamping to the patience.
-	moveCost    = 2 * time.Second
-	freeMoves   = 3
-	moveDamping = 20
+	moveCost    = 5 * time.Second
+	freeMoves   = 2
+	moveDamping = 40
 
 	answerTimeout = 250 * time.Millisecond
 	refusalRest   = 500 * time.Millisecond
@@ -77,8 +77,8 @@ func (n *Node) chooseUpstream(now time.Duration) {
 	if n.late(now) {
 		if best := n.bestOffer(now, true, true); best != nil {
 			n.forced.spend(now, moveCost)
-			n.upstream.candidate.faulted = now
-			if second := n.race.second; second != nil {
+			if second := n.race.second; second != nil { // both have failed us
+				n.upstream.candidate.faulted = now
 				second.candidate.faulted = now
 			}
 			n.ask(now, best, true, "the upstream is late")

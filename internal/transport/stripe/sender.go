@@ -14,7 +14,7 @@ import (
 const (
 	// An acknowledgement is overdue when it takes ackSlack more than the shortest round trip.
 	ackSlack = 5 * time.Millisecond
-	// Probes stop doubling their pause at maxProbePause, since by then TCP's own timer has fired.
+	// Probes come ever more slowly, and stop at maxProbePause, since by then TCP's own timer has fired.
 	maxProbePause = 200 * time.Millisecond
 	// probeEvery bounds how many messages are kept for want of asking whether they arrived.
 	probeEvery = 32
@@ -138,8 +138,8 @@ func (s *Sender) probeAgain() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.awaitsUrgent() && !s.striping() && s.probePause < maxProbePause && s.main.Send(probe) {
+		s.probePause *= 4
 		s.prober.Reset(s.window.roundTrip + s.probePause)
-		s.probePause *= 2
 	}
 }
 
