@@ -59,7 +59,7 @@ func (d *door) observe() {
 		return
 	}
 	d.observedAt = p.steady()
-	d.limiter.Observe(d.observedAt, p.core.MeasureLoad(p.checker.backlog(), &p.pace, d.limiter.Demand()), d.laneOpen())
+	d.limiter.Observe(d.observedAt, p.core.MeasureLoad(p.checker.backlog(), &p.pace, &d.limiter), d.laneOpen())
 	if limit := d.limiter.Limit(); limit != 0 && w.weather == fair && w.now > warmUp {
 		w.fail("%s limits its lane to %.0f payments a second without a fault", p.name, limit)
 	}

@@ -122,7 +122,7 @@ func (d *door) observe(core *consensus.Core, unchecked time.Duration, loop *admi
 	now := d.node.steady()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.limiter.Observe(now, core.MeasureLoad(unchecked, loop, d.limiter.Demand()), now < d.node.currentView().AcceptUntil)
+	d.limiter.Observe(now, core.MeasureLoad(unchecked, loop, &d.limiter), now < d.node.currentView().AcceptUntil)
 }
 
 func (d *door) limit() float64 {

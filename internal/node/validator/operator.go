@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -82,9 +83,28 @@ func (n *node) serveOperator(ctx context.Context) {
 			n.Log.Warn("trusting this disk on the operator's word; if it is old or empty, final payments may be undone")
 			n.post(n.core.TrustDisk)
 		}
+		n.logLoad(ctx, &view)
 		if off := n.clockError(view); skewWarning.due(now, off.Abs() > clockWarning) {
 			n.Log.Warn("this host's clock is not at chain time; payments are not affected", "ahead_by", off.Round(time.Millisecond).String())
 		}
+	}
+}
+
+// logLoad traces what admission sees, for an operator who wants to know why payments are refused.
+func (n *node) logLoad(ctx context.Context, view *consensus.View) {
+	if n.Log.Enabled(ctx, slog.LevelDebug) {
+		tips := n.replica.Tips()
+		var sent, received uint64
+		for v := range chain.Validator(n.Genesis.Network.Size()) {
+			if v != n.self {
+				tcp, udp := n.mesh.Traffic(v)
+				sent, received = sent+tcp.Sent+udp.Sent, received+tcp.Received+udp.Received
+			}
+		}
+		n.Log.Debug("load", "delay_ms", view.Load.Delay.Milliseconds(), "lane_delay_ms", view.Load.LaneDelay.Milliseconds(),
+			"throughput", int(view.Load.Throughput), "limit", int(n.door.limit()), "repairs", view.Counts.Repairs,
+			"queue_ms", view.Queue.Milliseconds(), "fetched", view.Counts.Fetched, "peers", view.Peers, "round", view.Term.Round(), "shown", tips.Shown.Seq, "locked", tips.Locked.Seq,
+			"sent_bytes", sent, "received_bytes", received)
 	}
 }
 

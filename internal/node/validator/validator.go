@@ -182,7 +182,7 @@ func newSteadyClock() func() time.Duration {
 }
 
 var peerClasses = [...]peer.Class{
-	consensus.Heartbeat: peer.Heartbeat, consensus.Urgent: peer.Urgent, consensus.Push: peer.Push,
+	consensus.Heartbeat: peer.Heartbeat, consensus.Urgent: peer.Urgent, consensus.Push: peer.Push, consensus.Paced: peer.Paced,
 	consensus.Reliable: peer.Reliable, consensus.Bulk: peer.Bulk,
 }
 

@@ -13,7 +13,7 @@ const (
 	// newsTime is about how long it takes to hear of a delay at another validator.
 	newsTime = 150 * time.Millisecond
 	// growth is how fast an estimate rises while there is no delay at all, as a continuous rate a second.
-	growth = 1.5
+	growth = 3
 	// memory is how long an estimate is kept once the demand is below it.
 	memory = time.Second
 )
@@ -33,6 +33,8 @@ type capacityEstimate struct {
 	limitedUntil time.Duration
 	// admitted is the average rate that was let in since the work that the delay tells of.
 	admitted float64
+	// wasCut says that the estimate is meant to be below what can be carried.
+	wasCut bool
 }
 
 // update returns how many payments a second to admit, but never less than least, or +Inf if there is no limit.
@@ -51,23 +53,39 @@ func (e *capacityEstimate) update(now, elapsed, delay time.Duration, throughput,
 		// A hiccup looks like this too. So start a little above what was carried before it.
 		e.capacity = 1.25 * e.usual
 	case late:
-		e.capacity = approach(e.capacity, throughput, elapsed, throughputWindow)
-	default:
+		// If nobody asks for as much as is carried, the throughput falls although the capacity does not.
+		if demand >= throughput && throughput < e.capacity || throughput > e.capacity && !e.wasCut {
+			e.capacity = approach(e.capacity, throughput, elapsed, throughputWindow)
+		}
+	case demand > e.room:
 		headroom := float64(TargetDelay-delay) / float64(TargetDelay)
-		e.capacity = max(e.capacity*math.Exp(growth*headroom*min(elapsed, smoothing).Seconds()), throughput)
+		e.capacity *= math.Exp(growth * math.Pow(headroom, 3) * min(elapsed, smoothing).Seconds())
+		if !e.wasCut {
+			e.capacity = max(e.capacity, throughput)
+		}
 	}
 	e.capacity = max(e.capacity, least)
 	// News of the delay is old. What has been admitted since, beyond the capacity or short of it, is still to show.
 	// Without that correction the limit swings between shut and far too wide.
 	expected := delay.Seconds() + (delay+newsTime).Seconds()*(e.admitted/e.capacity-1)
-	e.room = max(e.capacity*(1+(TargetDelay.Seconds()-max(expected, 0))/drainTime.Seconds()), least)
+	e.room = max(e.capacity*min(1+(TargetDelay.Seconds()-expected)/drainTime.Seconds(), 1.1), least)
 	if late || demand > e.room {
 		e.limitedUntil = now + memory
 	} else if now >= e.limitedUntil {
-		e.capacity = 0
+		e.capacity, e.wasCut = 0, false
 	}
 	return e.room
 }
+
+// cut lowers the estimate at once.
+func (e *capacityEstimate) cut(now time.Duration, capacity float64) {
+	if e.keep(now); e.capacity == 0 || capacity < e.capacity {
+		e.capacity, e.wasCut = capacity, true
+	}
+}
+
+// keep holds on to the estimate, if there is one. A demand that stops because the lanes have closed will be back.
+func (e *capacityEstimate) keep(now time.Duration) { e.limitedUntil = now + memory }
 
 // approach moves an average towards a value, forgetting the past over the given time.
 func approach(average, value float64, elapsed, over time.Duration) float64 {

@@ -22,11 +22,14 @@ const (
 	smoothing = 100 * time.Millisecond
 	// The chain is always offered leastOffer payments a second, and each lane leastLimit.
 	// So few are not what causes a delay, and refusing them would not cure it.
-	leastOffer, leastLimit = 500, 20
+	leastOffer, leastLimit = 200, 5
 	// leastBurst is how many payments even the most limited lane can take at once.
 	leastBurst = 10
 	// A payer with more than bulkShare of the lane's recent payments, and more than bulkLeast of them, is a bulk payer.
 	bulkShare, bulkLeast = 0.05, 4
+	// Once messages wait fullQueue in the network, the chain is held to safeShare of what is being carried. A full link
+	// cannot be run at its capacity as a processor can: votes wait in its queue too, and are dropped from it.
+	fullQueue, safeShare = 50 * time.Millisecond, 0.6
 	// maxCheckWait is the longest that a payment may wait for its signature check before it is accepted.
 	maxCheckWait = 250 * time.Millisecond
 )
@@ -74,13 +77,13 @@ type Request struct {
 // A wallet that is told "overloaded" waits, and one that is told "cut off" tries another lane.
 // So the answer is "cut off" only if another lane is likely to do better.
 func (l *Limiter) Decide(now time.Duration, r Request) *api.Error {
-	wait, hasRoom := chain.SlotDuration, false
+	wait := chain.SlotDuration
 	if r.LaneOpen && !r.Stopping {
 		l.asked++
 		if r.CheckWait > maxCheckWait {
 			return Overloaded(wait)
 		}
-		if wait, hasRoom = l.take(now, r.Payer); hasRoom {
+		if wait = l.take(now, r.Payer); wait == 0 {
 			return nil
 		}
 	}
@@ -101,22 +104,22 @@ func Overloaded(wait time.Duration) *api.Error {
 	return api.Refusef(api.CodeOverloaded, "the chain has no room for this payment now").After(wait)
 }
 
-// take takes a token, or says how long to wait. A bulk payer cannot take the last half of them.
-func (l *Limiter) take(now time.Duration, payer chain.Address) (wait time.Duration, ok bool) {
+// take takes a token and returns 0, or says how long to wait. A bulk payer cannot take the last half of them.
+func (l *Limiter) take(now time.Duration, payer chain.Address) (wait time.Duration) {
 	if l.limit == 0 {
-		return 0, true
+		return 0
 	}
 	depth := max(l.limit*smoothing.Seconds(), leastBurst)
 	l.tokens = min(l.tokens+l.limit*max(now-l.filledAt, 0).Seconds(), depth)
 	l.filledAt = max(now, l.filledAt)
 	if sent := l.payers[bucket(payer)]; sent > bulkLeast && sent > l.recent*bulkShare && l.tokens < depth/2 {
-		return 2 * chain.SlotDuration, false
+		return 2 * chain.SlotDuration
 	}
 	if l.tokens < 1 {
-		return chain.SlotDuration, false
+		return chain.SlotDuration
 	}
 	l.tokens--
-	return 0, true
+	return 0
 }
 
 // Settle says whether a payment that was given room took a place in the lane. Only such a payment counts,
@@ -157,7 +160,13 @@ func (l *Limiter) Observe(now time.Duration, load Load, laneOpen bool) {
 	for _, demand := range demands {
 		total += demand
 	}
-	if room := l.chain.update(now, elapsed, load.Delay, load.Throughput, total, leastOffer); total > room {
+	if load.Queue > fullQueue && total > load.Throughput*safeShare {
+		l.chain.cut(now, load.Throughput*safeShare)
+	}
+	if !laneOpen {
+		l.chain.keep(now)
+	}
+	if room := l.chain.update(now, elapsed, max(load.Delay, min(2*load.Queue*(TargetDelay/fullQueue), TargetDelay)), load.Throughput, total, leastOffer); total > room {
 		limit, l.overloadedUntil = min(limit, max(fairLevel(demands, room), leastLimit)), now+memory
 	}
 	if l.limit = limit; math.IsInf(limit, 1) {

@@ -16,6 +16,8 @@ const throughputWindow = 2 * chain.PartialInterval
 type Report struct {
 	// Backlog is how long the work that waits for its processors and its disk will take.
 	Backlog time.Duration
+	// Queue is how long a typical peer's messages are waiting in the network's queues on their way to it.
+	Queue time.Duration
 	// Throughput is how many payments a second it is getting through.
 	Throughput float64
 	// Sending says that its lane has sent something lately. LaneDelay is then how late that reaches the others.
@@ -29,7 +31,7 @@ type Report struct {
 
 // Append appends the report, with its times in milliseconds.
 func (r *Report) Append(b []byte) []byte {
-	for _, n := range []float64{float64(r.Backlog.Milliseconds()), r.Throughput, float64(r.LaneDelay.Milliseconds()), r.Demand} {
+	for _, n := range []float64{float64(r.Backlog.Milliseconds()), r.Throughput, float64(r.LaneDelay.Milliseconds()), r.Demand, float64(r.Queue.Milliseconds())} {
 		b = binary.AppendUvarint(b, uint64(min(max(n, 0), maxReported)))
 	}
 	return chain.AppendBool(chain.AppendBool(b, r.Sending), r.Recovering)
@@ -46,13 +48,15 @@ func (r *Report) Read(d *chain.Decoder) {
 	}
 	r.Backlog, r.Throughput = time.Duration(number())*time.Millisecond, float64(number())
 	r.LaneDelay, r.Demand = time.Duration(number())*time.Millisecond, float64(number())
-	r.Sending, r.Recovering = d.Bool(), d.Bool()
+	r.Queue, r.Sending, r.Recovering = time.Duration(number())*time.Millisecond, d.Bool(), d.Bool()
 }
 
 // Load is what a Limiter needs to know about the chain.
 type Load struct {
 	// Delay is how late work is at the validators that the chain depends on, whatever holds it up.
 	Delay time.Duration
+	// Queue is how long a typical peer's messages are waiting in the network's queues on their way to us.
+	Queue time.Duration
 	// Throughput is how many payments a second they are getting through.
 	Throughput float64
 	// LaneDelay is how much later our own lane's sub-blocks reach them than a typical lane's do.
@@ -122,10 +126,10 @@ func (m *Monitor) Peer(v chain.Validator) (report Report, laneDelay time.Duratio
 
 // Local is what a validator knows of its own load without a Monitor.
 type Local struct {
-	// Backlog, Demand and Recovering are as in Report.
-	Backlog    time.Duration
-	Demand     float64
-	Recovering bool
+	// Backlog, Queue, Demand and Recovering are as in Report.
+	Backlog, Queue time.Duration
+	Demand         float64
+	Recovering     bool
 	// Speed is how many payments a second it can execute.
 	Speed float64
 }
@@ -135,10 +139,10 @@ type Local struct {
 func (m *Monitor) Measure(now time.Duration, slot chain.Slot, local Local, live []chain.Validator) (Report, Load) {
 	m.sent = slices.DeleteFunc(m.sent, func(s sentSubBlock) bool { return s.lastSlot < slot })
 	own := Report{
-		Backlog: local.Backlog, Throughput: min(m.pooled.rate(now), local.Speed),
+		Backlog: local.Backlog, Queue: local.Queue, Throughput: min(m.pooled.rate(now), local.Speed),
 		Sending: len(m.sent) > 0, Demand: local.Demand, Recovering: local.Recovering,
 	}
-	load := Load{LaneThroughput: m.included.rate(now)}
+	load := Load{Queue: local.Queue, LaneThroughput: m.included.rate(now)}
 	all := append(make([]peerLoad, 0, 1+len(live)), peerLoad{Report: own})
 	for _, v := range live {
 		all, load.Demands = append(all, m.peers[v]), append(load.Demands, m.peers[v].Demand)
@@ -153,7 +157,7 @@ func (m *Monitor) Measure(now time.Duration, slot chain.Slot, local Local, live 
 	}
 	typical := typicalLaneDelay(all)
 	load.Delay = max(typical, nth(all, needed-1, func(p *peerLoad) time.Duration { return p.Backlog }))
-	load.Throughput = nth(all, len(all)-needed, func(p *peerLoad) float64 { return p.Throughput })
+	load.Throughput = nth(all, len(all)/2, func(p *peerLoad) float64 { return p.Throughput })
 	load.LaneDelay = max(own.LaneDelay-typical, 0)
 	return own, load
 }

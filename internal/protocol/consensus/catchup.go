@@ -82,7 +82,7 @@ func (c *Core) fetchHistory() {
 		u.goal, u.goalAt = furthest, c.now.Steady
 	}
 	raftMay := c.rejoin.done() && !farBehind && c.now.Steady >= u.hurryUntil
-	if u.goal <= c.locked().Seq || raftMay && c.now.Steady-u.goalAt < lagPatience {
+	if u.goal <= c.locked().Seq || raftMay && (c.now.Steady-u.goalAt < lagPatience+c.leeway() || c.awaitsBodies()) {
 		return
 	}
 	if source, ok := c.nearestSource(); ok {
@@ -98,7 +98,8 @@ func (c *Core) watchSource() {
 	gained := time.Duration(c.locked().Seq-u.from) * chain.PartialInterval
 	patience := min(max(u.since-u.levelAt, answerPatience), longestPatience)
 	switch {
-	case waited > patience || !source.live:
+	// Its answers can fill our link so that its statuses are lost. Asking another would only fill it more.
+	case waited > patience || !source.live && (c.now.Steady-source.heardAt > echoLimit || !c.roster.congested()):
 		c.giveUpSource()
 	case u.snapshot == nil && spell > 2*patience && gained < leastPace*spell:
 		c.giveUpSource()
@@ -114,6 +115,9 @@ func (c *Core) nearestSource() (source chain.Validator, ok bool) {
 	for v, p := range c.roster.living() {
 		failedAt, failed := c.catchUp.failedAt[v]
 		since, distance := c.now.Steady-failedAt, p.quickest().roundTrip+p.load.Backlog
+		if p.locked < c.locked().Seq+chain.PartialsPerBlock {
+			distance += chain.PartialInterval // it has little to give, and is probably behind too
+		}
 		if failed && (since < 2*answerPatience || failedAt > c.catchUp.levelAt) {
 			distance = unreachable - since
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 // keptSlots is how long after their last slot sub-blocks stay pooled, for peers that ask.
-const keptSlots = 2
+const keptSlots = 4
 
 // A built partial block has been executed, but is not yet part of the chain.
 type built struct {

@@ -59,6 +59,8 @@ const (
 	Urgent
 	// Push is for sub-blocks that nobody has asked for.
 	Push
+	// Paced is Push for a path that is congested. It waits for room instead of being dropped.
+	Paced
 	// Reliable is for a message that should survive packet loss, even if that delays it.
 	Reliable
 	// Bulk is for catching up, and must not hold up the others.
@@ -142,7 +144,7 @@ func (c *Core) Receive(from chain.Validator, message Message, arrived time.Durat
 	case *raftMessage:
 		c.onRaft(from, m)
 	case *wantBodies:
-		c.exchange.serve(c.now.Steady, from, m.refs)
+		c.exchange.serve(c.now.Steady, from, m)
 	case *distances:
 		c.exchange.router.Learn(from, m.Distances)
 	case *wantEntries:
@@ -152,7 +154,8 @@ func (c *Core) Receive(from chain.Validator, message Message, arrived time.Durat
 	case *lists:
 		c.onLists(m)
 	case *wantHistory:
-		c.roster.peers[from].feed.hear(c.now.Steady, m)
+		asker := &c.roster.peers[from]
+		asker.feed.hear(c.now.Steady, m, max(c.roster.sendQueue, asker.load.Queue/2) > congestedQueue)
 	case *history:
 		c.onHistory(from, m)
 	case *snapshotChunk:

@@ -223,7 +223,7 @@ func TestFalseHistoryIsPassedOver(t *testing.T) {
 			c.run(2 * time.Second)
 			l := c.corruptFollower()
 			victim := l.catchUpThrough(func(*wantHistory) []byte {
-				m, _, err := Decode(l.Network, l.Self, encodeHistory(l.readHistory(1)))
+				m, _, err := Decode(l.Network, l.Self, encodeHistory(l.readHistory(1, chunkSize)))
 				c.check(err)
 				h := m.(*history)
 				edit(l, h)
@@ -258,7 +258,7 @@ func TestOnlyATrueSnapshotIsLoaded(t *testing.T) {
 			victim := l.catchUpThrough(func(want *wantHistory) []byte {
 				seq, size, _ := l.Replica.Snapshot()
 				if want.seq > seq {
-					return encodeHistory(l.readHistory(want.seq))
+					return encodeHistory(l.readHistory(want.seq, chunkSize))
 				}
 				chunk := &snapshotChunk{seq: seq, size: uint64(size), offset: want.offset, data: l.Replica.SnapshotChunk(seq, 0, size)}
 				edit(chunk)

@@ -16,8 +16,8 @@ const (
 	quietLimit = statusInterval + 60*time.Millisecond
 	// A proposer asks for the next guessedSubBlocks of each quiet lane, every guessInterval.
 	guessedSubBlocks, guessInterval = 16, 80 * time.Millisecond
-	// maxDeferred bounds the requests that wait for a signature check.
-	maxDeferred = 512
+	// A request for a sub-block that we do not have yet is kept for deferTime, and at most maxDeferred of them.
+	deferTime, maxDeferred = 150 * time.Millisecond, 512
 )
 
 // Trial chooses a rival design for spreading sub-blocks, while they are being compared: "direct", "groups" or "twice".
@@ -31,8 +31,8 @@ type exchange struct {
 	roster *roster
 
 	router   *spread.Router
-	repairer spread.Repairer
-	// deferred are requests for sub-blocks that had arrived, but not yet been checked.
+	repairer *spread.Repairer
+	// deferred are requests for sub-blocks that we are still checking or fetching ourselves.
 	deferred []deferredRequest
 
 	// The times at which each periodic job is next due.
@@ -42,12 +42,13 @@ type exchange struct {
 }
 
 type deferredRequest struct {
-	from chain.Validator
-	ref  chain.Ref
+	from  chain.Validator
+	ref   chain.Ref
+	until time.Duration
 }
 
 func newExchange(host Host, pool *lane.Pool, roster *roster) *exchange {
-	return &exchange{host: host, pool: pool, roster: roster, router: spread.NewRouter(roster.self, len(roster.peers))}
+	return &exchange{host: host, pool: pool, roster: roster, router: spread.NewRouter(roster.self, len(roster.peers)), repairer: spread.NewRepairer(roster.self)}
 }
 
 // push sends one of our sub-blocks to the validators that have a role.
@@ -64,11 +65,14 @@ func (x *exchange) push(now time.Duration, sub *chain.SubBlock, roles []spread.R
 		routes = append(routes, x.router.Routes(now, roles, copies)...)
 	}
 	for _, route := range routes {
-		if len(route.Onward) == 0 {
-			x.host.Send(route.To, Push, plain)
-		} else {
-			x.host.Send(route.To, Push, encodeRelayed(route.Onward, plain))
+		class, message := Push, plain
+		if x.roster.urgentClass(route.To) == Reliable || x.roster.congested() {
+			class = Paced // a full queue would drop datagrams, and most of what it let through would be parts of messages
 		}
+		if len(route.Onward) > 0 {
+			message = encodeRelayed(route.Onward, plain)
+		}
+		x.host.Send(route.To, class, message)
 	}
 }
 
@@ -92,15 +96,16 @@ func (x *exchange) tellDistances(now time.Duration) {
 	}
 }
 
-// gaps returns the sub-blocks beyond the included marks that their owners have sent, and that have not arrived.
-func (x *exchange) gaps(included []chain.Mark) (needs []spread.Need) {
+// gaps returns the sub-blocks beyond the included marks that have not arrived, although their owners
+// have sent them. It leaves out those that are too old for a block of this slot.
+func (x *exchange) gaps(included []chain.Mark, slot chain.Slot) (needs []spread.Need) {
 	for owner, p := range x.roster.others() {
 		latest := x.pool.Latest(owner)
 		if p.live && p.mark.Compare(latest) > 0 {
 			latest = p.mark
 		}
 		if x.pool.Received(owner, included[owner]).Compare(latest) < 0 {
-			for _, ref := range x.missing(owner, included[owner], latest) {
+			for _, ref := range x.missing(owner, x.pool.Lapsed(owner, included[owner], slot), latest) {
 				needs = append(needs, spread.Need{Ref: ref, Holder: owner})
 			}
 		}
@@ -118,10 +123,11 @@ func (x *exchange) missing(owner chain.Validator, included, latest chain.Mark) (
 }
 
 // repair asks for what is needed, and sets when to look again.
-func (x *exchange) repair(now time.Duration, needs []spread.Need, sources []spread.Source, queue time.Duration) {
-	requests, wake := x.repairer.Step(now, needs, sources, queue)
+func (x *exchange) repair(now time.Duration, needs []spread.Need, sources []spread.Source) {
+	requests, wake := x.repairer.Step(now, needs, sources, 4*x.roster.queue)
+	x.deferred = slices.DeleteFunc(x.deferred, func(request deferredRequest) bool { return request.until < now })
 	for _, request := range requests {
-		x.host.Send(request.To, Urgent, (&wantBodies{refs: request.Refs}).encode())
+		x.host.Send(request.To, x.roster.urgentClass(request.To), (&wantBodies{refs: request.Refs, patient: true}).encode())
 		x.repaired += uint64(len(request.Refs))
 	}
 	x.repairAt = min(wake, now+reviewInterval)
@@ -151,16 +157,16 @@ func (x *exchange) guess(now time.Duration, included []chain.Mark) {
 }
 
 // serve answers a request, as far as the asker's credit goes.
-func (x *exchange) serve(now time.Duration, from chain.Validator, refs []chain.Ref) {
+func (x *exchange) serve(now time.Duration, from chain.Validator, want *wantBodies) {
 	p := &x.roster.peers[from]
-	for _, ref := range refs {
+	for _, ref := range want.refs {
 		switch sub := x.pool.Get(ref); {
 		case p.paidUpAt >= now+servedBurst:
 			return
 		case sub != nil:
 			x.host.Send(from, Reliable, p.charge(now, encodeSubBlock(sub)))
-		case x.host.Verifying(ref.Lane, ref.Mark):
-			x.deferred = append(x.deferred[max(len(x.deferred)-maxDeferred+1, 0):], deferredRequest{from, ref})
+		case want.patient:
+			x.deferred = append(x.deferred[max(len(x.deferred)-maxDeferred+1, 0):], deferredRequest{from, ref, now + deferTime + 4*x.roster.queue})
 		}
 	}
 }

@@ -71,12 +71,14 @@ func Culprit(network *chain.Network, from chain.Validator, sub *chain.SubBlock) 
 type wantBodies struct {
 	unchecked
 	refs []chain.Ref
+	// patient asks the addressee to send also those that it gets in the next moment.
+	patient bool
 }
 
 // encode writes the ids only if there are any, which is rare.
 func (m *wantBodies) encode() []byte {
 	hasIDs := slices.ContainsFunc(m.refs, func(ref chain.Ref) bool { return ref.ID != chain.Hash{} })
-	b := chain.AppendBool(spread.AppendNames([]byte{kindWantBodies}, m.refs), hasIDs)
+	b := chain.AppendBool(spread.AppendNames(chain.AppendBool([]byte{kindWantBodies}, m.patient), m.refs), hasIDs)
 	for i := 0; hasIDs && i < len(m.refs); i++ {
 		b = append(b, m.refs[i].ID[:]...)
 	}
@@ -84,7 +86,7 @@ func (m *wantBodies) encode() []byte {
 }
 
 func (m *wantBodies) Read(d *chain.Decoder) {
-	if m.refs = spread.ReadNames(d); d.Bool() {
+	if m.patient, m.refs = d.Bool(), spread.ReadNames(d); d.Bool() {
 		for i := range m.refs {
 			d.Fill(m.refs[i].ID[:])
 		}

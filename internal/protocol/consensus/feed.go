@@ -14,8 +14,8 @@ const (
 	// One answer holds at most maxHistoryRun partial blocks, and stops soon after chunkSize bytes.
 	maxHistoryRun = 64
 	chunkSize     = 1 << 20
-	// A feed runs at most so many bytes, and so many answers, ahead of its receiver's word.
-	windowBytes, windowAnswers = 8 << 20, 16
+	// A feed runs at most so many bytes, and so many answers, ahead of its receiver's word. It starts with leastWindow.
+	leastWindow, windowBytes, windowAnswers = 64 << 10, 8 << 20, 16
 	// A validator feeds fanOut peers at once. It turns others away, but none for longer than answerPatience.
 	fanOut = 3
 )
@@ -31,9 +31,9 @@ type feed struct {
 	next    uint64
 	unheard []sentAnswer
 	askedAt time.Duration
-	// brisk says that the last answer arrived promptly. Otherwise we send one at a time:
-	// a window that its receiver has given up would clog a slow link for the next source.
-	brisk bool
+	// window is how many bytes may be unheard. It doubles with each answer that arrives promptly, and halves while
+	// either link has a queue. So history takes only what the links can spare, and never crowds out the running chain.
+	window int
 	// turnedAwayAt is when we first had no room to send the peer the history up to denied.
 	turnedAwayAt time.Duration
 	denied       uint64
@@ -44,8 +44,15 @@ type sentAnswer struct {
 	size int
 }
 
-func (f *feed) hear(now time.Duration, want *wantHistory) {
-	f.brisk = want.onward && f.open(now)
+func (f *feed) hear(now time.Duration, want *wantHistory, congested bool) {
+	switch {
+	case !want.onward || !f.open(now):
+		f.window = leastWindow
+	case congested:
+		f.window = max(f.window/2, leastWindow)
+	default:
+		f.window = min(f.window*2, windowBytes)
+	}
 	switch f.askedAt = now; {
 	case want.seq == 0:
 		f.wants, f.next = nil, 0
@@ -63,7 +70,7 @@ func (f *feed) hasRoom() bool {
 	for _, answer := range f.unheard {
 		bytes += answer.size
 	}
-	return bytes == 0 || f.brisk && bytes < windowBytes && len(f.unheard) < windowAnswers
+	return bytes == 0 || bytes < f.window/2 && len(f.unheard) < windowAnswers
 }
 
 // serveHistory sends each peer its next answer, once it has paid for those before. It returns when to call again.
@@ -147,7 +154,7 @@ func (c *Core) firstAnswer(f *feed, want *wantHistory) []byte {
 
 // nextAnswer moves a feed on from a seq. If we lack that, it closes the feed and returns nil.
 func (c *Core) nextAnswer(f *feed, from uint64) []byte {
-	wholes, certificate := c.readHistory(from)
+	wholes, certificate := c.readHistory(from, min(f.window, chunkSize))
 	if f.next = 0; len(wholes) == 0 {
 		return nil
 	}
@@ -157,10 +164,10 @@ func (c *Core) nextAnswer(f *feed, from uint64) []byte {
 	return answer
 }
 
-// readHistory returns a run of locked partial blocks, ending at a certificate if it can.
-func (c *Core) readHistory(from uint64) (wholes [][]byte, certificate *chain.Certificate) {
+// readHistory returns a run of locked partial blocks of about so many bytes, ending at a certificate if it can.
+func (c *Core) readHistory(from uint64, limit int) (wholes [][]byte, certificate *chain.Certificate) {
 	certified := 0
-	for seq, size := from, 0; seq <= c.locked().Seq && len(wholes) < maxHistoryRun && size < chunkSize; seq++ {
+	for seq, size := from, 0; seq <= c.locked().Seq && len(wholes) < maxHistoryRun && size < limit; seq++ {
 		whole, err := c.Store.Get(store.Wholes, seq)
 		if whole == nil || err != nil {
 			break

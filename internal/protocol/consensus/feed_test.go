@@ -60,7 +60,7 @@ func TestASourceThatKeepsUsBehindIsLeft(t *testing.T) {
 			return p.to == away.Self && p.data[0] == kindRaft
 		}
 		if want, _, _ := Decode(away.Network, p.from, p.data); want.(*wantHistory).seq > 0 {
-			wholes, _ := slow.readHistory(want.(*wantHistory).seq)
+			wholes, _ := slow.readHistory(want.(*wantHistory).seq, chunkSize)
 			answer := encodeHistory(wholes[:1], c.Certify(c.header(slow, want.(*wantHistory).seq)))
 			c.wire = append(c.wire, packet{slow.Self, away.Self, answer, c.now + answerPatience/2})
 			asked++
@@ -125,7 +125,7 @@ func TestAChainResumesThatWaitsForAValidatorOnASlowLink(t *testing.T) {
 				for _, n := range c.nodes[size/2+1:] {
 					n.dead = true
 				}
-				link := narrowLink{bytesPerTick: float64(len(encodeHistory(source.readHistory(1)))) * float64(tick) / float64(perAnswer)}
+				link := narrowLink{bytesPerTick: float64(len(encodeHistory(source.readHistory(1, chunkSize)))) * float64(tick) / float64(perAnswer)}
 				c.lose = link.take
 				goal := source.locked().Seq
 				c.within(3*answers*perAnswer, "it has the history", func() bool {
@@ -148,7 +148,7 @@ func TestARunThatTakesLongToReachItsCertificateArrives(t *testing.T) {
 	c.lose = func(p packet) bool {
 		want := p.want()
 		if want != nil && want.seq > 0 { // as if each partial block filled an answer
-			wholes, _ := source.readHistory(want.seq)
+			wholes, _ := source.readHistory(want.seq, chunkSize)
 			var certificate *chain.Certificate
 			if want.seq%maxUnlocked == 0 || want.seq == goal {
 				certificate = c.Certify(c.header(source, want.seq))
@@ -203,7 +203,7 @@ func TestABegunSnapshotDoesNotExcuseSlowHistory(t *testing.T) {
 		if !want.onward && want.offset == 0 {
 			return (&snapshotChunk{seq: want.seq, size: maxSnapshotSize, data: make([]byte, chunkSize)}).encode()
 		}
-		wholes, _ := l.readHistory(want.seq)
+		wholes, _ := l.readHistory(want.seq, chunkSize)
 		answer := encodeHistory(wholes[:1], c.Certify(c.header(l.node, want.seq)))
 		c.wire = append(c.wire, packet{l.Self, l.honest[0].Self, answer, c.now + answerPatience/2})
 		return (&wantBodies{}).encode()

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// orderPatience is how long a message waits for an earlier entry that is probably on its way.
-	orderPatience = 50 * time.Millisecond
+	// orderPatience is how long an append waits for an earlier entry, which is on its way or being asked for.
+	orderPatience = 200 * time.Millisecond
 	// listsInterval is how often we ask for a partial block's full lists, while we need them.
 	listsInterval = 100 * time.Millisecond
 	// parkLimit is when an append that still cannot be checked is given up.
@@ -53,6 +53,16 @@ func (c *Core) parkedPartials() iter.Seq2[chain.Validator, *chain.Partial] {
 			}
 		}
 	}
+}
+
+// awaitsBodies reports whether the next thing for our log is an append from a live leader that waits for its sub-blocks.
+// Then it is we who are late, and neither another proposer nor history would bring them sooner.
+func (c *Core) awaitsBodies() bool {
+	for from, partial := range c.parkedPartials() {
+		return c.roster.peers[from].live && c.holds(partial.Seq-1, partial.Parent) &&
+			slices.ContainsFunc(partial.Refs, func(ref chain.Ref) bool { return c.pool.Get(ref) == nil })
+	}
+	return false
 }
 
 func (c *Core) onRaft(from chain.Validator, m *raftMessage) {
@@ -115,7 +125,7 @@ func (c *Core) drainInbox() {
 // behind says that an earlier message is still parked.
 func (c *Core) follow(p *parked, behind bool) error {
 	known := c.knownPrefix(&p.raftMessage)
-	if known < 0 && (behind || c.now.Steady-p.since < orderPatience) {
+	if known < 0 && (behind || c.now.Steady-p.since < orderPatience+c.leeway()) {
 		return errNotYet
 	}
 	// Raft sees only the entries that we check. A liar could differ from us before one that we hold.
@@ -261,8 +271,8 @@ func (c *Core) onLists(full *lists) {
 }
 
 func (c *Core) onWantEntries(from chain.Validator, want *wantEntries) {
-	if asker := &c.roster.peers[from]; asker.paidUpAt < c.now.Steady+servedBurst {
-		asker.charge(c.now.Steady, nil)
+	if asker := &c.roster.peers[from]; c.now.Steady >= asker.resentUntil {
+		asker.resentUntil = c.now.Steady + voteRepeat/2 + 6*max(c.roster.sendQueue, asker.echo.queued)
 		c.log.Resend(from, want.last, want.locked)
 	}
 }

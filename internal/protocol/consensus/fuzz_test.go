@@ -182,7 +182,7 @@ func (h hostile) request(victim *node) {
 		(&wantHistory{seq: seq, offset: offset, onward: true}).encode(),
 		(&wantBodies{refs: []chain.Ref{{Lane: chain.Validator(seq % 128), Mark: chain.Mark{Epoch: 1, Number: offset}}}}).encode(),
 		(&snapshotChunk{seq: seq, size: offset + 1, offset: offset, data: []byte{1}}).encode(),
-		encodeHistory(victim.readHistory(seq)),
+		encodeHistory(victim.readHistory(seq, chunkSize)),
 		(&wantHistory{seq: seq, offset: offset, locked: h.near(victim.locked().Seq, "locked")}).encode(),
 		(&wantTiles{TileID: ancestry.TileID{Tier: uint8(offset % 8), Index: seq}}).encode(),
 	}

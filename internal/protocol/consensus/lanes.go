@@ -89,9 +89,12 @@ func (c *Core) NextNonce(address chain.Address) uint64 {
 // So lanes keep that beat too, ahead by their distance from the proposer, and send
 // fewer, larger sub-blocks than a short timer would.
 func (c *Core) nextCut() time.Duration {
-	now := c.chainTime()
+	now, leads := c.chainTime(), []time.Duration{earlyCut, lastCut}
+	if c.loads.limited || c.roster.congested() {
+		leads = leads[:1] // each sub-block costs as many bytes as a payment and a half
+	}
 	for beat := now.Truncate(chain.PartialInterval); ; beat = beat.Add(chain.PartialInterval) {
-		for _, lead := range []time.Duration{earlyCut, lastCut} {
+		for _, lead := range leads {
 			if cut := beat.Add(-c.distanceToProposer(beat) - lead); cut.After(now) {
 				return c.steadyAt(cut)
 			}
@@ -144,7 +147,7 @@ func (c *Core) roles() []spread.Role {
 			roles[v] = spread.Absent
 		case v == c.log.Term().Proposer() || v == c.head().Next:
 			roles[v] = spread.Proposer
-		case p.live && silence < quietLimit && !p.load.Recovering && c.keepsUp(v) && p.queue() <= c.roster.queue+slowMargin:
+		case p.live && silence < quietLimit && !p.load.Recovering && c.keepsUp(v) && max(p.queue, p.load.Queue) <= c.roster.queue+slowMargin:
 			roles[v] = spread.Relay
 		default:
 			roles[v] = spread.Listener
@@ -179,6 +182,15 @@ func (c *Core) awaited(sub *chain.SubBlock) bool {
 	return false
 }
 
+// lateness returns how long a sub-block that has not arrived may still be waiting in a queue.
+func (c *Core) lateness(need *spread.Need) time.Duration {
+	late := 3*c.roster.queue + c.loads.chain.Delay
+	if need.Urgent {
+		return late // if only its owner's link is slow, the others' can carry a second copy
+	}
+	return late + c.roster.peers[need.Lane].load.LaneDelay
+}
+
 // repairSubBlocks asks for the sub-blocks that were lost on the way here, and returns when to call again.
 func (c *Core) repairSubBlocks() (wake time.Duration) {
 	now, marks := c.now.Steady, c.head().Marks
@@ -194,18 +206,22 @@ func (c *Core) repairSubBlocks() (wake time.Duration) {
 		}
 	}
 	proposing := c.mayPropose() || c.head().Next == c.Self
-	if marks != nil && (proposing || !c.catchUp.asking) { // history brings its own sub-blocks
-		needs = append(needs, c.exchange.gaps(marks)...)
+	// A follower fills its gaps early only to save time. That can wait while it fetches history or its link is full.
+	if marks != nil && (proposing || !c.catchUp.asking && !c.roster.congested()) {
+		needs = append(needs, c.exchange.gaps(marks, max(c.head().Slot, chain.SlotAt(c.chainTime())-rescueSlots))...)
 	}
 	if marks != nil && proposing {
 		c.exchange.guess(now, marks)
 	}
+	for i := range needs {
+		needs[i].Late = c.lateness(&needs[i])
+	}
 	var sources []spread.Source
 	for v, p := range c.roster.living() {
 		if len(needs) > 0 && p.last.Index+maxUnlocked >= c.log.Last().Index {
-			sources = append(sources, spread.Source{Validator: v, RoundTrip: p.distance() + p.queue()})
+			sources = append(sources, spread.Source{Validator: v, RoundTrip: p.distance()})
 		}
 	}
-	c.exchange.repair(now, needs, sources, max(c.roster.queue, c.loads.chain.Delay))
+	c.exchange.repair(now, needs, sources)
 	return c.exchange.repairAt
 }

@@ -28,28 +28,30 @@ type loads struct {
 	own   admission.Report
 	chain admission.Load
 	// unchecked is the part of our backlog that waits for signature checks.
-	unchecked  time.Duration
+	unchecked time.Duration
+	// limited says that the lane may not admit all that it could be sent.
+	limited    bool
 	measuredAt time.Duration
 	// recoveringUntil is when our latest absence no longer explains why we are late.
 	recoveringUntil time.Duration
 }
 
 // MeasureLoad takes what only the driver knows: how long its signature checks will take, how fast its loop executes
-// payments, and the lane's demand. It passes that on to our peers, and returns the load for the lane's Limiter.
+// payments, and the state of the lane's limiter. It passes that on to our peers, and returns the load for that limiter.
 // The driver calls it about every 20 ms.
-func (c *Core) MeasureLoad(unchecked time.Duration, loop *admission.Meter, demand float64) admission.Load {
+func (c *Core) MeasureLoad(unchecked time.Duration, loop *admission.Meter, limiter *admission.Limiter) admission.Load {
 	l, slot := &c.loads, chain.SlotAt(c.chainTime())
 	unexecuted := c.pool.Waiting(c.head().Marks, max(c.head().Slot, slot-rescueSlots), slot)
 	local := admission.Local{
 		Backlog: max(unchecked, loop.Time(unexecuted)-chain.PartialInterval, c.disk.waited(c.now.Steady)-ordinarySync, 0),
-		Speed:   loop.Rate(), Demand: demand, Recovering: c.recovering(),
+		Queue:   c.roster.queue, Speed: loop.Rate(), Demand: limiter.Demand(), Recovering: c.recovering(),
 	}
 	var live []chain.Validator
 	for v := range c.roster.living() {
 		live = append(live, v)
 	}
 	l.own, l.chain = l.Measure(c.now.Steady, slot, local, live)
-	l.unchecked, l.measuredAt = unchecked, c.now.Steady
+	l.unchecked, l.limited, l.measuredAt = unchecked, limiter.Limit() > 0, c.now.Steady
 	told := &c.gossip.toldLoad
 	c.gossip.news = c.gossip.news || l.own.Backlog > told.Backlog+urgentRise ||
 		l.own.LaneDelay > max(told.LaneDelay+urgentRise, admission.TargetDelay)
@@ -76,7 +78,13 @@ func (c *Core) delay() time.Duration {
 
 // leeway returns how much longer a proposer may take because the validators are busy.
 // Replacing it would only add to their work, and its successor would be as slow.
-func (c *Core) leeway() time.Duration { return min(c.loads.chain.Delay, maxDelay) }
+func (c *Core) leeway() time.Duration {
+	queue := c.roster.queue
+	if proposer, ok := c.proposer(); ok && c.roster.peers[proposer].live {
+		queue = max(queue, c.roster.peers[proposer].queue)
+	}
+	return min(max(c.loads.chain.Delay, 4*queue), maxDelay)
+}
 
 // keepsUp reports whether a peer's work, and our lane at that peer, are no later than they are elsewhere.
 func (c *Core) keepsUp(v chain.Validator) bool {

@@ -13,7 +13,7 @@ import (
 
 // report tells a core how long its signature checks wait, and returns the chain's delay.
 func (n *node) report(backlog time.Duration) time.Duration {
-	return n.MeasureLoad(backlog, &admission.Meter{Sample: 1}, 0).Delay
+	return n.MeasureLoad(backlog, &admission.Meter{Sample: 1}, new(admission.Limiter)).Delay
 }
 
 func report(backlog time.Duration, nodes ...*node) {
@@ -108,7 +108,7 @@ func TestPaymentsThatWaitForASlowLoopAreABacklog(t *testing.T) {
 	c.pay(owner)
 	backlog := func() (longest time.Duration) {
 		for _, n := range c.nodes {
-			longest = max(longest, n.MeasureLoad(0, slow, 0).Delay)
+			longest = max(longest, n.MeasureLoad(0, slow, new(admission.Limiter)).Delay)
 		}
 		return longest
 	}

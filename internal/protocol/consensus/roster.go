@@ -18,8 +18,13 @@ const (
 	echoLimit    = time.Second
 	// slowMargin is how far a validator's reach may exceed the median before it gives up its turn.
 	slowMargin = 40 * time.Millisecond
-	// distanceMemory is how long a round trip must stay high to be taken for distance, and not for a queue.
-	distanceMemory = 10 * time.Second
+	// A round trip must stay high for distanceMemory to be taken for distance, and not for a queue. Admission
+	// empties a queue within queueMemory, so a longer way than usual is not taken for one beyond that.
+	distanceMemory, queueMemory = 4 * time.Second, time.Second
+	// After a gap of stallTime between reviews, the statuses that seem to have queued have waited for this process.
+	stallTime = 3 * reviewInterval
+	// congestedQueue is the time in queues from which the network counts as congested.
+	congestedQueue = 25 * time.Millisecond
 	// unreachable is the reach of a validator that hears no majority.
 	unreachable = time.Hour
 )
@@ -37,8 +42,10 @@ type roster struct {
 	alive int // ourselves included
 	reach time.Duration
 	slow  bool
-	// queue is how much longer than usual a typical round trip takes just now.
-	queue time.Duration
+	// queue is how long a typical peer's messages are waiting in queues on their way here.
+	// sendQueue is the same for our messages to them.
+	queue, sendQueue      time.Duration
+	reviewedAt, stalledAt time.Duration
 	// round is the median of the live peers' rounds, which no one of several can move.
 	round chain.Round
 }
@@ -49,11 +56,15 @@ type peer struct {
 	live    bool
 	// Queues only ever add delay, so of the recent samples the quickest is the truest.
 	samples []sample
-	// least holds the shortest round trip of this period of distanceMemory, and of the last.
-	least  [2]time.Duration
-	period time.Duration
+	// A transit is a status's arrival by our clock, less its sending by the peer's. The offset between
+	// the clocks is unknown but steady, so a transit above the least shows how long the status has queued.
+	roundTrips, transits recentMinimum
+	// queue is that time, for its latest status.
+	queue time.Duration
 	credit
 	feed feed
+	// resentUntil is when the entries that we last repeated to it should have arrived.
+	resentUntil time.Duration
 }
 
 // A sample is one measurement of a peer. offset leads from its steady clock to ours.
@@ -91,13 +102,18 @@ func (r *roster) hear(from chain.Validator, s *status, arrived time.Duration) bo
 	if s.boot == p.boot && s.sentAt < p.sentAt {
 		return false
 	}
+	if s.boot != p.boot || arrived-p.heardAt > queueMemory {
+		p.transits = recentMinimum{}
+	}
 	roundTrip := arrived - s.echo.sentAt - s.echo.held
 	live := s.echo.boot == r.boot && roundTrip >= 0 && arrived-s.echo.sentAt < echoLimit
 	if live {
 		if !p.live || s.boot != p.boot {
 			p.samples = nil // its steady clock has begun again, or may have stood still
 		}
-		p.noteRoundTrip(arrived, roundTrip)
+		p.roundTrips.add(arrived, distanceMemory, roundTrip)
+		p.transits.add(arrived, queueMemory, arrived-s.sentAt)
+		p.queue = arrived - s.sentAt - p.transits.value()
 		p.samples = append(p.samples[max(len(p.samples)-7, 0):], sample{roundTrip, arrived - roundTrip/2 - s.sentAt})
 	}
 	r.changed = r.changed || live != p.live
@@ -106,6 +122,17 @@ func (r *roster) hear(from chain.Validator, s *status, arrived time.Duration) bo
 }
 
 func (r *roster) disconnect(v chain.Validator) { r.peers[v].live, r.changed = false, true }
+
+func (r *roster) congested() bool { return r.queue > congestedQueue }
+
+// urgentClass returns the class for a message that the chain is waiting for. A full
+// queue drops datagrams, and then everyone's asking for them again would keep it full.
+func (r *roster) urgentClass(to chain.Validator) Class {
+	if max(r.sendQueue, r.peers[to].echo.queued) > congestedQueue {
+		return Reliable
+	}
+	return Urgent
+}
 
 func (r *roster) hasMajority() bool { return r.alive >= r.quorum }
 
@@ -122,32 +149,34 @@ func (r *roster) hasMajorityUpTo(round chain.Round) bool {
 }
 
 func (p *peer) echoAt(now time.Duration) echo {
-	return echo{boot: p.boot, sentAt: p.sentAt, held: max(now-p.heardAt, 0)}
+	return echo{boot: p.boot, sentAt: p.sentAt, held: max(now-p.heardAt, 0), queued: p.queue}
 }
 
 func (p *peer) quickest() sample {
 	return slices.MinFunc(p.samples, func(a, b sample) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
 }
 
-func (p *peer) noteRoundTrip(now, roundTrip time.Duration) {
-	switch period := 1 + now/distanceMemory; {
-	case p.period == 0:
-		p.least, p.period = [2]time.Duration{roundTrip, roundTrip}, period
-	case p.period != period:
-		p.least, p.period = [2]time.Duration{roundTrip, p.least[0]}, period
+// distance returns the round trip without any queue.
+func (p *peer) distance() time.Duration { return p.roundTrips.value() }
+
+// A recentMinimum is the least of the values that were added in this period of time, and in the last.
+type recentMinimum struct {
+	least  [2]time.Duration
+	period time.Duration
+}
+
+func (m *recentMinimum) add(now, length, value time.Duration) {
+	switch period := 1 + now/length; {
+	case m.period == 0:
+		*m = recentMinimum{[2]time.Duration{value, value}, period}
+	case m.period != period:
+		*m = recentMinimum{[2]time.Duration{value, m.least[0]}, period}
 	default:
-		p.least[0] = min(p.least[0], roundTrip)
+		m.least[0] = min(m.least[0], value)
 	}
 }
 
-// distance returns the round trip without any queue.
-func (p *peer) distance() time.Duration { return min(p.least[0], p.least[1]) }
-
-// queue returns how much longer than the distance the last two round trips both took.
-func (p *peer) queue() time.Duration {
-	latest := p.samples[max(len(p.samples)-2, 0):]
-	return max(min(latest[0].roundTrip, latest[len(latest)-1].roundTrip)-p.distance(), 0)
-}
+func (m *recentMinimum) value() time.Duration { return min(m.least[0], m.least[1]) }
 
 // clockReadings returns what the live peers have said about time.
 func (r *roster) clockReadings() []membership.ClockReading {
@@ -161,18 +190,26 @@ func (r *roster) clockReadings() []membership.ClockReading {
 
 // review decides who is live, and sums up what they say.
 func (r *roster) review(now Time, syncTime time.Duration) {
-	var columns [3][chain.MaxValidators]time.Duration
+	var columns [4][chain.MaxValidators]time.Duration
 	roundTrips, reaches, queues := append(columns[0][:0], 0), columns[1][:0], append(columns[2][:0], 0)
+	sendQueues := append(columns[3][:0], 0)
 	rounds := make([]chain.Round, 0, chain.MaxValidators)
 	for _, p := range r.living() {
 		if p.live = now.Steady-p.heardAt < silenceLimit; !p.live {
 			continue
 		}
-		roundTrips, queues = append(roundTrips, p.quickest().roundTrip), append(queues, p.queue())
+		roundTrips, queues = append(roundTrips, p.quickest().roundTrip), append(queues, p.queue)
+		sendQueues = append(sendQueues, p.echo.queued)
 		reaches, rounds = append(reaches, p.reach), append(rounds, p.term.Round())
 	}
 	r.changed, r.alive, r.reach = false, len(roundTrips), unreachable
-	r.queue = nth(queues, len(queues)/2)
+	if now.Steady-r.reviewedAt > stallTime {
+		r.stalledAt = now.Steady
+	}
+	if queue := nth(queues, len(queues)/2); queue < r.queue || now.Steady-r.stalledAt > statusInterval {
+		r.queue = queue
+	}
+	r.reviewedAt, r.sendQueue = now.Steady, nth(sendQueues, len(sendQueues)/2)
 	if r.hasMajority() {
 		r.reach = nth(roundTrips, r.quorum-1) + syncTime
 		if len(rounds) > 0 {

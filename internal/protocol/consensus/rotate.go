@@ -17,6 +17,8 @@ const (
 	maxBackoffs = 10
 	// rollCall is how long a successor waits for live validators to say what they hold.
 	rollCall = 200 * time.Millisecond
+	// closingPatience is how long a successor's request for votes waits for the partial block that closes the block before.
+	closingPatience = 25 * time.Millisecond
 	// maxSuccessorLag is how many entries a successor's synced log may be behind when it is named.
 	maxSuccessorLag = 4
 	// triesForTheBest is how many rounds may pass without a lock before the best candidate is doubted.
@@ -66,7 +68,8 @@ func (c *Core) stalled() bool {
 	// a majority that needs longer than the patience to catch up would depose one leader after another.
 	round, led := c.log.Term().Round(), max(c.log.Last().Term, c.turn.newest.Term).Round()
 	failed := round - min(round, max(min(led, c.locked().Term.Round()+1), c.rejoin.fence))
-	return c.now.Steady-c.turn.progressAt > patience+c.leeway()+backoff*time.Duration(min(failed, maxBackoffs))
+	waited := c.now.Steady - c.turn.progressAt - c.leeway() - backoff*time.Duration(min(failed, maxBackoffs))
+	return waited > patience && (waited > parkLimit || !c.awaitsBodies())
 }
 
 // fit reports whether we should be given a turn.
@@ -229,7 +232,7 @@ func (c *Core) answerCanvass(p *parked, behind bool) error {
 		return nil
 	case round <= c.turn.supported || p.Place.Compare(c.log.Last()) < 0:
 		return nil
-	case handover && (waited < orderPatience/2 || behind && waited < patience):
+	case handover && (waited < closingPatience+2*c.roster.queue || behind && waited < patience || c.awaitsBodies()):
 		return errNotYet // once we answer, we can no longer take the closing partial block from its proposer
 	case !c.maySupport(p.Place):
 		return errNotYet

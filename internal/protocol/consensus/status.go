@@ -62,6 +62,8 @@ func (r stance) newsSince(told stance) bool {
 type echo struct {
 	boot         uint64
 	sentAt, held time.Duration
+	// queued is how long that status seemed to have waited in queues.
+	queued time.Duration
 	// received is how far the addressee's lane has arrived at the sender, as in lane.Pool.Received.
 	received chain.Mark
 }
@@ -79,7 +81,7 @@ func (s *status) encode() []byte {
 }
 
 func (e echo) append(b []byte) []byte {
-	return spread.AppendMark(appendVarints(appendNumbers(b, e.boot), micros(e.sentAt), micros(e.held)), e.received)
+	return spread.AppendMark(appendVarints(appendNumbers(b, e.boot), micros(e.sentAt), micros(e.held), micros(e.queued)), e.received)
 }
 
 func (s *status) Read(d *chain.Decoder) {
@@ -98,7 +100,7 @@ func (s *status) Read(d *chain.Decoder) {
 		d.Fill(vote.Hash[:])
 		d.Fill(vote.signature[:])
 	}
-	s.echo = echo{d.Uint64(), readMicros(d), readMicros(d), spread.ReadMark(d)}
+	s.echo = echo{d.Uint64(), readMicros(d), readMicros(d), readMicros(d), spread.ReadMark(d)}
 	d.Require(s.trust <= diskRejoined, "unknown trust in a disk")
 	d.Require(s.last.Term <= s.term, "an entry from a later term")
 	d.Require(s.last.Index < 1<<62, "index out of range")

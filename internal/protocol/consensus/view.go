@@ -35,6 +35,8 @@ type View struct {
 	Awaited *chain.Partial
 	// Load is as MeasureLoad last found it.
 	Load admission.Load
+	// Queue is how long a typical peer's messages are waiting in queues on their way here.
+	Queue time.Duration
 	// Lapsed is a slot before which sub-blocks are of no more use.
 	Lapsed chain.Slot
 	Term   chain.Term
@@ -63,7 +65,7 @@ type Counts struct {
 func (c *Core) View() View {
 	view := View{
 		Voting: c.caughtUp() && !c.forks.halted(), AcceptUntil: c.acceptUntil(), Hurry: len(c.inbox) > 0 || c.aboutToPropose(),
-		Awaited: c.nextParked(), Load: c.loads.chain, Lapsed: c.lapsed(), Term: c.log.Term(), Peers: c.roster.alive - 1, Counts: c.counts,
+		Awaited: c.nextParked(), Load: c.loads.chain, Queue: c.roster.queue, Lapsed: c.lapsed(), Term: c.log.Term(), Peers: c.roster.alive - 1, Counts: c.counts,
 		Wait: c.waitingFor(), ChainOffset: time.Duration(c.clock.At(0).UnixNano()), ClockRunning: c.clock.Running(),
 	}
 	view.Counts.Repairs = c.exchange.repaired

@@ -110,6 +110,17 @@ func (p *Pool) Received(owner chain.Validator, included chain.Mark) chain.Mark {
 	return included
 }
 
+// Lapsed returns a mark up to which a lane's sub-blocks are either included or too old for a block of the slot.
+func (p *Pool) Lapsed(owner chain.Validator, included chain.Mark, slot chain.Slot) chain.Mark {
+	lane := &p.lanes[owner]
+	for _, sub := range lane.subs[lane.after(included):] {
+		if sub.LastSlot < slot {
+			included = sub.Mark
+		}
+	}
+	return included
+}
+
 // Latest returns the highest mark that the pool holds for a lane.
 func (p *Pool) Latest(owner chain.Validator) chain.Mark {
 	if subs := p.lanes[owner].subs; len(subs) > 0 {

@@ -16,7 +16,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"kestrel/chain"
 )
@@ -26,12 +25,13 @@ const keptBehind = 12
 
 // A Log is one validator's Raft log and its part in elections.
 type Log struct {
-	self    chain.Validator
-	node    *raft.RawNode
-	storage *raft.MemoryStorage
-	status  raft.BasicStatus
-	last    Place
-	locked  uint64
+	self       chain.Validator
+	validators int
+	node       *raft.RawNode
+	storage    *raft.MemoryStorage
+	status     raft.BasicStatus
+	last       Place
+	locked     uint64
 	// opening is the index of the empty entry with which we last took the lead.
 	opening uint64
 	outbox  []Outgoing
@@ -58,7 +58,7 @@ func New(validators int, self chain.Validator, term chain.Term, locked Place, ta
 	for v := range validators {
 		members.Voters = append(members.Voters, id(chain.Validator(v)))
 	}
-	l := &Log{self: self, storage: raft.NewMemoryStorage(), locked: locked.Index}
+	l := &Log{self: self, validators: validators, storage: raft.NewMemoryStorage(), locked: locked.Index}
 	must(l.storage.ApplySnapshot(&pb.Snapshot{Metadata: &pb.SnapshotMetadata{
 		Index: new(locked.Index), Term: new(uint64(locked.Term)), ConfState: members,
 	}}))
@@ -122,24 +122,26 @@ func (l *Log) Campaign(round chain.Round) {
 	l.settle()
 }
 
-// Propose appends an entry to a leader's log.
+// Propose appends an entry to a leader's log, and sends it to every follower.
 //
-// A new leader waits a round trip for each follower before it streams, which
-// would take most of a turn. So it sends those followers the whole term so far,
-// as an ordinary append: Raft is safe under any duplicates of a leader's log.
+// Raft would first wait a round trip for each follower of a new leader, which is most of a turn. So we send
+// the entry ourselves, as an ordinary append: Raft is safe under any copy of a part of a leader's log.
 func (l *Log) Propose(data []byte) {
+	before, queued := l.last, len(l.outbox)
 	must(l.node.Propose(data))
 	l.settle()
-	first, _ := l.storage.FirstIndex()
-	before := max(l.opening, first) - 1
-	term, err := l.storage.Term(before)
-	must(err)
-	whole := Message{Kind: KindAppend, Term: l.Term(), Place: Place{chain.Term(term), before}, Entries: l.after(before)}
-	l.node.WithProgress(func(follower uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if progress.State == tracker.StateProbe && follower != id(l.self) {
-			l.send(chain.Validator(follower-1), whole)
+	l.outbox = l.outbox[:queued]
+	m := Message{Kind: KindAppend, Term: l.Term(), Place: before, Entries: l.after(before.Index)}
+	if before.Index == l.opening { // a follower that has missed the empty entry need not ask for it
+		term, err := l.storage.Term(before.Index - 1)
+		must(err)
+		m.Place, m.Entries = Place{chain.Term(term), before.Index - 1}, l.after(before.Index-1)
+	}
+	for v := range chain.Validator(l.validators) {
+		if v != l.self {
+			l.send(v, m)
 		}
-	})
+	}
 }
 
 // Resend sends a follower the entries after the end of its log, or if we
@@ -178,6 +180,9 @@ func (l *Log) Step(from chain.Validator, m Message) {
 	// Raft ignores an append that begins below its commit index, new entries and all.
 	for len(m.Entries) > 0 && m.Place.Index < l.status.GetCommit() {
 		m = m.Skip(1)
+	}
+	if queued := len(l.outbox); m.Kind == KindAppendReply && !m.Refused {
+		defer func() { l.outbox = l.outbox[:queued] }() // Raft would now send what Propose already has
 	}
 	l.step(&pb.Message{
 		Type: types[m.Kind].Enum(), From: new(id(from)), To: new(id(l.self)), Term: new(uint64(m.Term)),

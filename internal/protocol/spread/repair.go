@@ -16,8 +16,8 @@ const (
 	answerTime = 20 * time.Millisecond
 	// maxUnanswered bounds the sub-blocks that are asked for at once, so that repairs follow the pace of their answers.
 	maxUnanswered = 128
-	// neighbours is how many of the nearest peers share the requests.
-	neighbours = 3
+	// nearMargin is how much farther than the nearest peer a neighbour may be.
+	nearMargin = 5 * time.Millisecond
 )
 
 // A Need is a sub-block that we know of, and that has not arrived.
@@ -28,11 +28,14 @@ type Need struct {
 	Holder chain.Validator
 	// Urgent says that a partial block is waiting for it.
 	Urgent bool
+	// Late is how long it may still be waiting in a queue. Asking for it sooner would add to that queue.
+	Late time.Duration
 }
 
 // A Source is a live peer that is keeping up with the chain.
 type Source struct {
 	Validator chain.Validator
+	// RoundTrip leaves out the time in queues.
 	RoundTrip time.Duration
 }
 
@@ -42,34 +45,34 @@ type Request struct {
 	Refs []chain.Ref
 }
 
-// A Repairer fetches the sub-blocks that were lost on the way. It asks a near neighbour first, which
-// has its own copy and answers within a few milliseconds. Then it asks the holder, and then others in turn.
-// The zero value is ready to use.
+// A Repairer fetches the sub-blocks that were lost on the way.
+//
+// It asks a neighbour first, which usually has its own copy and answers within a few milliseconds. But a lost relay leaves
+// a whole neighbourhood without, and if all of them asked the holder they would flood its link. So for each
+// sub-block the neighbours all ask the same one of them, the fetcher. That one asks the holder, and then answers the rest.
 type Repairer struct {
+	self    chain.Validator
 	repairs map[chain.Ref]repair
-	turn    int
 }
 
 type repair struct {
 	// at is when the need was first seen, or after a try, when that runs out.
 	at    time.Duration
 	tries int
-	// first is the rank by distance of the neighbour that was tried first.
-	first int
 }
 
+// NewRepairer returns a validator's repairer.
+func NewRepairer(self chain.Validator) *Repairer { return &Repairer{self: self} }
+
 // Step takes all present needs, the urgent ones first. It returns the requests to send, and when to call again.
-//
-// queue is how long messages are waiting on their way to us. What seems lost is then probably only late,
-// and asking for it again would add to the queue. So every wait is longer by that much.
+// queue is how much longer than usual a round trip takes just now.
 func (r *Repairer) Step(now time.Duration, needs []Need, sources []Source, queue time.Duration) (requests []Request, wake time.Duration) {
 	wake = math.MaxInt64
 	if len(needs) == 0 || len(sources) == 0 {
 		r.repairs = nil
 		return nil, wake
 	}
-	slices.SortStableFunc(sources, func(a, b Source) int { return cmp.Compare(a.RoundTrip, b.RoundTrip) })
-	r.turn++
+	around := newSurroundings(r.self, sources)
 	repairs, unanswered := make(map[chain.Ref]repair, len(needs)), 0
 	for _, need := range needs {
 		if _, repeated := repairs[need.Ref]; repeated {
@@ -77,15 +80,15 @@ func (r *Repairer) Step(now time.Duration, needs []Need, sources []Source, queue
 		}
 		state, known := r.repairs[need.Ref]
 		if !known {
-			state = repair{at: now, first: r.turn % nearCount(sources)}
+			state.at = now
 		}
-		if now >= state.due(need, queue) && unanswered < maxUnanswered {
-			source := state.source(need, sources)
-			state.at = now + source.RoundTrip + (answerTime+queue)<<min(state.tries/2, 4)
+		if now >= state.due(need) && unanswered < maxUnanswered {
+			source, hops := around.source(need, state.tries)
+			state.at = now + source.RoundTrip + time.Duration(hops)*(answerTime+queue)<<min(state.tries/2, 4)
 			state.tries++
 			requests = addRequest(requests, source.Validator, need.Ref)
 		}
-		if due := state.due(need, queue); due > now {
+		if due := state.due(need); due > now {
 			wake = min(wake, due)
 			unanswered += min(state.tries, 1)
 		}
@@ -96,36 +99,52 @@ func (r *Repairer) Step(now time.Duration, needs []Need, sources []Source, queue
 }
 
 // due returns when to ask, or ask again.
-func (s *repair) due(need Need, queue time.Duration) time.Duration {
+func (s *repair) due(need Need) time.Duration {
 	switch {
 	case s.tries > 0:
 		return s.at
 	case need.Urgent:
-		return s.at + queue
+		return s.at + need.Late
 	}
-	return s.at + queue + reorderWait
+	return s.at + need.Late + reorderWait
 }
 
-// source returns whom to ask. Every third try goes to the holder, starting with the second, or with the first if it is near.
-func (s *repair) source(need Need, sources []Source) Source {
-	holder := slices.IndexFunc(sources, func(source Source) bool { return source.Validator == need.Holder })
-	switch near := holder < nearCount(sources); {
-	case holder < 0:
-		// Some peer may have it, and it need not be a near one. So reach further each time.
-		return sources[(s.first+s.tries*s.tries)%len(sources)]
-	case near && s.tries%3 == 0, !near && s.tries%3 == 1:
-		return sources[holder]
-	}
-	return sources[(s.first+s.tries)%len(sources)]
+// surroundings are the sources, nearest first, and the neighbourhood: the nearest of them and ourselves, by index.
+type surroundings struct {
+	self          chain.Validator
+	sources       []Source
+	neighbourhood []Source
 }
 
-// nearCount returns how many of the sorted sources are about as near as the nearest.
-func nearCount(sources []Source) int {
-	count := 1
-	for count < min(len(sources), neighbours) && sources[count].RoundTrip < sources[0].RoundTrip+answerTime/4 {
-		count++
+func newSurroundings(self chain.Validator, sources []Source) surroundings {
+	slices.SortStableFunc(sources, func(a, b Source) int { return cmp.Compare(a.RoundTrip, b.RoundTrip) })
+	neighbourhood := []Source{{Validator: self}}
+	for _, source := range sources {
+		if source.RoundTrip < sources[0].RoundTrip+nearMargin {
+			neighbourhood = append(neighbourhood, source)
+		}
 	}
-	return count
+	slices.SortFunc(neighbourhood, func(a, b Source) int { return cmp.Compare(a.Validator, b.Validator) })
+	return surroundings{self, sources, neighbourhood}
+}
+
+// source returns whom to ask at a try, with the round trips and the number of requests that its answer may take.
+// Every third try from the second goes to the holder, and the others reach further and further.
+func (s *surroundings) source(need Need, try int) (source Source, hops int) {
+	holder := slices.IndexFunc(s.sources, func(source Source) bool { return source.Validator == need.Holder })
+	turn := int((need.Mark.Number + uint64(need.Lane)) % uint64(len(s.neighbourhood)))
+	switch fetcher := s.neighbourhood[turn]; {
+	case try == 0 && fetcher.Validator == s.self:
+		return s.neighbourhood[(turn+1)%len(s.neighbourhood)], 1
+	case try == 0 && holder >= 0 && s.sources[holder].RoundTrip > s.sources[0].RoundTrip+nearMargin:
+		fetcher.RoundTrip += s.sources[holder].RoundTrip
+		return fetcher, 2
+	case try == 0:
+		return fetcher, 1
+	case try%3 == 1 && holder >= 0:
+		return s.sources[holder], 1
+	}
+	return s.sources[(turn+int(s.self)+try*(try+1)/2)%len(s.sources)], 1
 }
 
 func addRequest(requests []Request, to chain.Validator, ref chain.Ref) []Request {

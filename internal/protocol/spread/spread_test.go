@@ -120,7 +120,7 @@ func need(number uint64, urgent bool) Need {
 
 // tries returns whom a repairer asks for a sub-block that never comes, and when.
 func tries(n Need, queue, within time.Duration) (asked []chain.Validator, at []time.Duration) {
-	var r Repairer
+	r := NewRepairer(0)
 	for now := time.Duration(0); now < within; {
 		requests, wake := r.Step(now, []Need{n, n}, slices.Clone(sources), queue)
 		for _, request := range requests {
@@ -134,12 +134,38 @@ func tries(n Need, queue, within time.Duration) (asked []chain.Validator, at []t
 }
 
 func TestANeighbourIsAskedFirstAndThenTheHolder(t *testing.T) {
-	asked, at := tries(need(1, true), 0, 2*time.Second)
+	asked, at := tries(need(1, true), 0, 4*time.Second)
 	if asked[0] != 1 || at[0] != 0 || asked[1] != 9 || at[1] != 2*ms+answerTime {
 		t.Errorf("it asks %v at %v", asked, at)
 	}
-	if len(asked) > 15 || !slices.Contains(asked, 5) || !slices.Contains(asked, 6) {
-		t.Errorf("in two seconds it asks %v", asked)
+	if len(asked) > 20 || !slices.Contains(asked, 5) || !slices.Contains(asked, 6) {
+		t.Errorf("in four seconds it asks %v", asked)
+	}
+}
+
+func TestANeighbourhoodThatLacksASubBlockAsksItsHolderOnce(t *testing.T) {
+	const holder, farAway = 20, 80 * ms
+	askedHolder, fetchers := 0, map[chain.Validator]int{}
+	for self := range chain.Validator(8) {
+		around := []Source{{holder, farAway}}
+		for v := range chain.Validator(8) {
+			if v != self {
+				around = append(around, Source{v, 2 * ms})
+			}
+		}
+		r, lacking := NewRepairer(self), Need{Ref: chain.Ref{Lane: holder, Mark: chain.Mark{Number: 5}}, Holder: holder, Urgent: true}
+		// The fetcher has its answer by the end of this time.
+		for now := time.Duration(0); now < answerTime+farAway+5*ms; now += ms {
+			requests, _ := r.Step(now, []Need{lacking}, slices.Clone(around), 0)
+			for _, request := range requests {
+				if fetchers[request.To]++; request.To == holder {
+					askedHolder++
+				}
+			}
+		}
+	}
+	if askedHolder != 1 || len(fetchers) != 3 {
+		t.Errorf("the requests went to %v", fetchers)
 	}
 }
 
@@ -147,13 +173,15 @@ func TestWhatMayOnlyBeLateIsNotAskedForAtOnce(t *testing.T) {
 	if _, at := tries(need(1, false), 0, time.Second); at[0] != reorderWait {
 		t.Errorf("a gap is asked for at %v", at)
 	}
-	if _, at := tries(need(1, true), 100*ms, time.Second); at[0] != 100*ms || at[1] < 200*ms {
+	late := need(1, true)
+	late.Late = 100 * ms
+	if _, at := tries(late, 100*ms, time.Second); at[0] != 100*ms || at[1] < 200*ms {
 		t.Errorf("behind a queue, it asks at %v", at)
 	}
 }
 
 func TestRepairsFollowThePaceOfTheirAnswers(t *testing.T) {
-	var r Repairer
+	r := NewRepairer(0)
 	var needs []Need
 	for number := range uint64(1000) {
 		needs = append(needs, need(number, true))
