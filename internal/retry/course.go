@@ -90,14 +90,18 @@ func (c *Course) LeavesStale(event *api.Event) bool {
 }
 
 // HedgeAfter returns how long to wait for a stage before calling Hedge, or false if the payment hedges no more.
-// Each further node gets longer, since it is likely to be farther away.
+// A receipt gets longer after each hedge, since two slow lanes suggest that the whole chain is slow.
 func (c *Course) HedgeAfter(stage Stage) (time.Duration, bool) {
 	if c.hedgesLeft == 0 {
 		return 0, false
 	}
 	c.advisor.mu.Lock()
 	defer c.advisor.mu.Unlock()
-	return c.advisor.usualLimit(stage) * time.Duration(4+c.hedges) / 4, true
+	limit := c.advisor.usualLimit(stage)
+	if stage == Receipt {
+		limit += limit * time.Duration(c.hedges) / 4
+	}
+	return limit, true
 }
 
 // Hedge reports whether to send through Node now that a stage is overdue. If not, the payer keeps waiting where it is.

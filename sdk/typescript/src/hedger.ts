@@ -59,8 +59,8 @@ export class Hedger {
   /** Settles as the promise does, unless that takes unusually long and the budget allows a hedge. Then it throws Hedged. */
   async wait<T>(stage: Stage, promise: Promise<T>): Promise<T> {
     if (!this.active) return promise;
-    // Each further node gets longer, since it is likely to be farther away.
-    const limit = this.tour.nodes.advisor.usualLimit(stage) * (1 + this.hedges / 4);
+    // A receipt gets longer after each hedge, since two slow lanes suggest that the whole chain is slow.
+    const limit = this.tour.nodes.advisor.usualLimit(stage) * (stage === "receipt" ? 1 + this.hedges / 4 : 1);
     const elapsed = stage === "connection" ? 0 : performance.now() - this.#sentAt!;
     let timer: ReturnType<typeof setTimeout> | undefined;
     const overdue = new Promise<never>((_, reject) => {
