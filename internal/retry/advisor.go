@@ -45,9 +45,11 @@ const (
 // An Advisor remembers which of a client's nodes have failed, how long payments
 // usually take, and how many hedges it can afford. It is safe for concurrent use.
 type Advisor struct {
-	mu                  sync.Mutex
-	nodes               []suspicion
-	acceptance, receipt estimate
+	mu    sync.Mutex
+	nodes []suspicion
+	// Until these times, each node counts as having just accepted a payment, and as having just been sent a hedge.
+	aliveUntil, triedUntil []time.Duration
+	acceptance, receipt    estimate
 	// spent is the part of the budget that was in use at spentAt.
 	spent               float64
 	spentAt, quietUntil time.Duration
@@ -66,6 +68,8 @@ func NewAdvisor(nodes int, roundTrip time.Duration) *Advisor {
 	const ms = time.Millisecond
 	return &Advisor{
 		nodes:      make([]suspicion, nodes),
+		aliveUntil: make([]time.Duration, nodes),
+		triedUntil: make([]time.Duration, nodes),
 		acceptance: newEstimate(50*ms+roundTrip, 50*ms, 100*ms),
 		receipt:    newEstimate(150*ms+2*roundTrip, 50*ms, 200*ms),
 	}
@@ -112,6 +116,26 @@ func (a *Advisor) bestOrProbe(now time.Duration) int {
 		}
 	}
 	return best
+}
+
+// hedgeTarget returns the nearest unsuspected node that has just accepted a payment, or else the nearest that no other
+// hedge is trying. So when many nodes fail together, a busy client tries them side by side, and not one after another.
+func (a *Advisor) hedgeTarget(except int, now time.Duration) int {
+	untried := -1
+	for node, s := range a.nodes {
+		switch {
+		case node == except || s.held():
+		case now < a.aliveUntil[node]:
+			return node
+		case untried < 0 && now >= a.triedUntil[node]:
+			untried = node
+		}
+	}
+	if untried < 0 {
+		return a.best(except)
+	}
+	a.triedUntil[untried] = now + a.acceptance.limit()
+	return untried
 }
 
 func (a *Advisor) usualLimit(stage Stage) time.Duration {

@@ -118,7 +118,7 @@ func (c *Course) Hedge(stage Stage, now time.Duration) bool {
 	}
 	// Nobody will see how long it would have taken. Leaving it out would keep the limit too low for good.
 	a.observe(stage, a.usualLimit(stage), now)
-	c.Node, c.hedges, c.hedgesLeft, c.resent = a.best(c.Node), c.hedges+1, c.hedgesLeft-1, true
+	c.Node, c.hedges, c.hedgesLeft, c.resent = a.hedgeTarget(c.Node, now), c.hedges+1, c.hedgesLeft-1, true
 	return true
 }
 
@@ -130,6 +130,7 @@ func (c *Course) Accepted(wait, now time.Duration) {
 	c.advisor.mu.Lock()
 	defer c.advisor.mu.Unlock()
 	c.advisor.observe(Acceptance, wait, now)
+	c.advisor.aliveUntil[c.Node] = now + c.advisor.acceptance.limit()
 }
 
 // Executed notes how long after the latest send a receipt came. Only the first counts, and it ends the hedging.

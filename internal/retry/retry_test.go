@@ -93,6 +93,22 @@ func TestOneHedgeGetsPastSeveralSilentNodes(t *testing.T) {
 	}
 }
 
+func TestHedgesTryNodesSideBySideUntilOneAccepts(t *testing.T) {
+	advisor := NewAdvisor(8, 0)
+	courses := slices.Repeat([]Course{advisor.BeginPayment(0)}, 4)
+	var nodes []int
+	for i := range courses {
+		if i == 3 {
+			courses[1].Accepted(ms, time.Second)
+		}
+		courses[i].Hedge(Acceptance, time.Second)
+		nodes = append(nodes, courses[i].Node)
+	}
+	if !slices.Equal(nodes, []int{1, 2, 3, 2}) {
+		t.Errorf("the hedges went to %v", nodes)
+	}
+}
+
 func TestAFailedNodeGetsEverFewerPaymentsUntilItServesOne(t *testing.T) {
 	advisor := NewAdvisor(2, 0)
 	advisor.Suspect(0, 0)

@@ -71,6 +71,9 @@ interface Suspicion {
 /** Remembers which of a client's nodes have failed, how long payments usually take, and how many hedges it can afford. */
 export class Advisor {
   readonly #suspicions = new Map<number, Suspicion>();
+  /** Until these times, each node counts as having just accepted a payment, and as having just been sent a hedge. */
+  readonly #aliveUntil: number[] = [];
+  readonly #triedUntil: number[] = [];
   readonly #waits: Record<"acceptance" | "receipt", Estimate>;
   /** The part of the budget that was in use at #spentAt. */
   #spent = 0;
@@ -117,6 +120,28 @@ export class Advisor {
       return node;
     }
     return best;
+  }
+
+  /**
+   * The nearest unsuspected node that has just accepted a payment, or else the nearest that no other hedge is trying.
+   * So when many nodes fail together, a busy client tries them side by side, and not one after another.
+   */
+  hedgeTarget(except: number, now: number): number {
+    let untried: number | undefined;
+    for (let node = 0; node < this.count; node++) {
+      if (node === except || this.#suspicions.has(node)) continue;
+      if (now < (this.#aliveUntil[node] ?? 0)) return node;
+      if (now >= (this.#triedUntil[node] ?? 0)) untried ??= node;
+    }
+    if (untried === undefined) return this.best(except);
+    this.#triedUntil[untried] = now + this.usualLimit("acceptance");
+    return untried;
+  }
+
+  /** Notes how long a node took to accept a payment. */
+  accepted(node: number, wait: number, now: number): void {
+    this.observe("acceptance", wait, now);
+    this.#aliveUntil[node] = now + this.usualLimit("acceptance");
   }
 
   usualLimit(stage: Stage): number {

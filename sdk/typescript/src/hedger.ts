@@ -43,7 +43,7 @@ export class Hedger {
 
   accepted(): void {
     const now = performance.now();
-    this.tour.nodes.advisor.observe("acceptance", now - this.#sentAt!, now);
+    this.tour.nodes.advisor.accepted(this.tour.node, now - this.#sentAt!, now);
   }
 
   /** Only the first receipt counts, and it ends the hedging. */
@@ -87,7 +87,7 @@ export class Hedger {
     }
     // Nobody will see how long it would have taken. Leaving it out would keep the limit too low for good.
     advisor.observe(stage, advisor.usualLimit(stage), now);
-    this.tour.node = advisor.best(this.tour.node);
+    this.tour.node = advisor.hedgeTarget(this.tour.node, now);
     this.hedges++;
     this.#left--;
     this.resent = true;

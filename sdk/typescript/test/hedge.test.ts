@@ -103,3 +103,10 @@ test("a subscriber that has moved returns to its nearest node once that is level
     [false, true],
   );
 });
+
+test("hedges try nodes side by side until one accepts", () => {
+  const advisor = new Advisor(8, 0);
+  const targets = [0, 0, 0].map((from) => advisor.hedgeTarget(from, 1000));
+  advisor.accepted(2, 1, 1000);
+  assert.deepEqual([...targets, advisor.hedgeTarget(0, 1000)], [1, 2, 3, 2]);
+});
