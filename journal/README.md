@@ -54,6 +54,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [attack-review](attack-review.md) | An independent attack on the API, the relay, the peer port and the page. |
 | [measuring-waits](measuring-waits.md) | What a wait is, and on whose clock. |
 | [load-under-overload](load-under-overload.md) | A load generator that does not feed the overload. |
+| [hedging](hedging.md) | Clients that hedge, and leave silent nodes early. |
 | [emulated-distance](emulated-distance.md) | Regions on one machine. |
 | [devnet-processes](devnet-processes.md) | Ports and processes that leave nothing behind. |
 | [structure](structure.md) | Layers, words, and the test that holds them. |

@@ -58,9 +58,20 @@ type Advisor struct {
 // A suspicion is zero for a node that has not failed since it last served a payment in time.
 type suspicion struct {
 	failedAt, probeAt, interval time.Duration
+	// refused says that its latest failure was a refusal as cut off, so that at least it answers.
+	refused bool
 }
 
 func (s suspicion) held() bool { return s.interval > 0 }
+
+// milder reports whether its node is a better bet than the other's. After a halt of the
+// whole chain every node is suspected, and those that refused are then the ones that are alive.
+func (s suspicion) milder(other suspicion) bool {
+	if s.refused != other.refused {
+		return s.refused
+	}
+	return s.failedAt < other.failedAt
+}
 
 // NewAdvisor returns the advisor of a client with so many nodes. Until it has
 // timed some payments, it goes by the round trip to the first node that answered.
@@ -84,13 +95,13 @@ func (a *Advisor) Suspect(node int, now time.Duration) {
 
 func (a *Advisor) suspect(node int, now time.Duration) {
 	s := &a.nodes[node]
-	if s.failedAt = now; !s.held() {
+	if s.failedAt, s.refused = now, false; !s.held() {
 		s.probeAt, s.interval = now+firstProbe, firstProbe
 	}
 }
 
 // best returns the nearest node that is not suspected, or else the one
-// whose failure is oldest. It returns except only if there is no other.
+// with the mildest failure. It returns except only if there is no other.
 func (a *Advisor) best(except int) int {
 	best := -1
 	for node, s := range a.nodes {
@@ -98,7 +109,7 @@ func (a *Advisor) best(except int) int {
 		case node == except:
 		case !s.held():
 			return node
-		case best < 0 || s.failedAt < a.nodes[best].failedAt:
+		case best < 0 || s.milder(a.nodes[best]):
 			best = node
 		}
 	}

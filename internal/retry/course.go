@@ -78,7 +78,13 @@ func (c *Course) Recover(refusal *api.Error, now time.Duration, jitter float64) 
 	}
 	if !later || c.refusals%refusalsPerNode == 0 {
 		a.suspect(c.Node, now)
-		c.Node = (c.Node + 1) % len(a.nodes)
+		// Only a send is refused as cut off. Anything else visits every node in turn, so that none can hide a receipt.
+		cutOff := refusal != nil && refusal.Code == api.CodeCutOff
+		if a.nodes[c.Node].refused = cutOff; cutOff && c.Laps() == 0 {
+			c.Node = a.hedgeTarget(c.Node, now)
+		} else {
+			c.Node = (c.Node + 1) % len(a.nodes)
+		}
 	}
 	return pause + time.Duration(jitter*float64(pause)/2), true
 }

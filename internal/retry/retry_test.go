@@ -109,6 +109,21 @@ func TestHedgesTryNodesSideBySideUntilOneAccepts(t *testing.T) {
 	}
 }
 
+func TestAfterAHaltPaymentsKeepToTheNodesThatAnswered(t *testing.T) {
+	advisor := NewAdvisor(4, 0)
+	advisor.Suspect(0, 0)
+	advisor.Suspect(2, 0)
+	course := advisor.BeginPayment(0)
+	for _, want := range []int{3, 1, 3} {
+		if course.Recover(api.Refusef(api.CodeCutOff, "alone"), ms, 0); course.Node != want {
+			t.Fatalf("it went to node %d, want %d", course.Node, want)
+		}
+	}
+	if node := advisor.BeginPayment(ms).Node; node != 1 {
+		t.Errorf("the next payment begins at node %d", node)
+	}
+}
+
 func TestAFailedNodeGetsEverFewerPaymentsUntilItServesOne(t *testing.T) {
 	advisor := NewAdvisor(2, 0)
 	advisor.Suspect(0, 0)

@@ -66,6 +66,13 @@ interface Suspicion {
   failedAt: number;
   probeAt: number;
   interval: number;
+  /** Its latest failure was a refusal as cut off, so at least it answers. */
+  refused: boolean;
+}
+
+/** After a halt of the whole chain every node is suspected, and those that refused are then the ones that are alive. */
+function milder(a: Suspicion, b: Suspicion): boolean {
+  return a.refused === b.refused ? a.failedAt < b.failedAt : a.refused;
 }
 
 /** Remembers which of a client's nodes have failed, how long payments usually take, and how many hedges it can afford. */
@@ -92,21 +99,21 @@ export class Advisor {
   }
 
   /** Spares later operations a node that has failed. */
-  suspect(node: number, now: number): void {
+  suspect(node: number, now: number, refused = false): void {
     const earlier = this.#suspicions.get(node) ?? { probeAt: now + FIRST_PROBE_MS, interval: FIRST_PROBE_MS };
-    this.#suspicions.set(node, { ...earlier, failedAt: now });
+    this.#suspicions.set(node, { ...earlier, failedAt: now, refused });
   }
 
-  /** The nearest node that is not suspected, or else the one whose failure is oldest. It is `except` only if there is no other. */
+  /** The nearest node that is not suspected, or else the one with the mildest failure. It is `except` only if there is no other. */
   best(except?: number): number {
-    let best = { node: 0, failedAt: Infinity };
+    let best: { node: number; suspicion: Suspicion } | undefined;
     for (let node = 0; node < this.count; node++) {
       if (node === except) continue;
       const suspicion = this.#suspicions.get(node);
       if (!suspicion) return node;
-      if (suspicion.failedAt < best.failedAt) best = { node, failedAt: suspicion.failedAt };
+      if (!best || milder(suspicion, best.suspicion)) best = { node, suspicion };
     }
-    return best.node;
+    return best?.node ?? 0;
   }
 
   /** Is `best`, unless a nearer node is due another chance. */

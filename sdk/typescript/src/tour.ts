@@ -61,8 +61,10 @@ export class Tour {
       this.waitedMs = 0;
     }
     if (!later || this.#refusals % REFUSALS_PER_NODE === 0) {
-      this.nodes.advisor.suspect(this.node, performance.now());
-      this.node = (this.node + 1) % this.nodes.count;
+      // Only a send is refused as cut off. Anything else visits every node in turn, so that none can hide a receipt.
+      const [{ advisor, count }, now, cutOff] = [this.nodes, performance.now(), refusal?.reason === "cut_off"];
+      advisor.suspect(this.node, now, cutOff);
+      this.node = cutOff && this.laps === 0 ? advisor.hedgeTarget(this.node, now) : (this.node + 1) % count;
     }
     // The jitter keeps a crowd that was turned away together from returning together.
     if (pause > 0) await sleep(pause * (1 + Math.random() / 2), this.signal);
