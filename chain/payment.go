@@ -27,16 +27,27 @@ func (s *Salt) UnmarshalText(text []byte) error { return parseHex(s[:], text) }
 // maxTermsSize is the most bytes that appendTerms appends.
 const maxTermsSize = 20 + 8 + 4 + 8 + 1 + MaxReference
 
-// An ID names a purchase: its expiry, then the last 28 bytes of its hash.
+// An ID names a purchase: its expiry, then 25 bytes of its hash, then a fixed suffix.
 // With the expiry in front, ids sort by time, and the id alone tells a node
 // whether a purchase that it has not seen can still happen.
 type ID [32]byte
+
+// idSuffix ends every purchase's id. It tells an id from other values of 32 bytes, such as
+// the hash of an Ethereum transaction, whose first bytes would otherwise be read as an expiry.
+const idSuffix = "pay"
+
+// WellFormed reports whether the id can be that of a purchase or a transfer.
+// About one random value in 17 million passes.
+func (id ID) WellFormed() bool {
+	return id.Expiry() == Never || string(id[len(id)-len(idSuffix):]) == idSuffix
+}
 
 // ID returns the purchase's id on one chain.
 func (p *Purchase) ID(chain Hash) ID {
 	var fields [maxTermsSize]byte
 	id := ID(TagPurchase.Sum(chain[:], p.Payer[:], p.appendTerms(fields[:0])))
 	be.PutUint32(id[:], uint32(p.Expiry))
+	copy(id[len(id)-len(idSuffix):], idSuffix)
 	return id
 }
 

@@ -39,6 +39,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [payment-requests](payment-requests.md) | A salt keeps two orders apart, and the shop's request makes two taps one purchase. |
 | [silent-connections](silent-connections.md) | A power loss closes no connection, and two Go clients kept theirs. |
 | [ethereum](ethereum.md) | Ethereum transfers as a thin edge. |
+| [ids-and-hashes](ids-and-hashes.md) | An id ends with a fixed suffix, so that a transaction's hash is never called expired. |
 | [devnet-page](devnet-page.md) | Letting a person see a revocation. |
 | **Speed** | |
 | [one-machine](one-machine.md) | Forty validators on 32 cores. |

@@ -94,7 +94,7 @@ func (p Purchase) terms() Bytes {
 
 // IDOn is the purchase's id on a chain.
 func (p Purchase) IDOn(chain Bytes) Bytes {
-	return u32(p.Expiry) + hash(tagPurchase, chain+p.Payer+p.terms())[4:]
+	return u32(p.Expiry) + hash(tagPurchase, chain+p.Payer+p.terms())[4:29] + "pay"
 }
 
 func (p Purchase) digest(chain Bytes, lane int, nonce uint64) Bytes {

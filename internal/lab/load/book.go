@@ -25,7 +25,7 @@ func newBook() *book {
 
 // lock locks and returns the shard of a purchase.
 func (b *book) lock(id chain.ID) *shard {
-	s := &b[id[len(id)-1]]
+	s := &b[id[4]] // the first byte after the expiry
 	s.Lock()
 	return s
 }

@@ -25,13 +25,6 @@ func (s *Service) lookUp(id chain.ID) (receipt *api.Receipt, locked bool, err er
 	return answer.Receipt, answer.State.Level() >= chain.Locked, err
 }
 
-// Knows reports whether a transfer is on its way from this node, or has executed.
-func (s *Service) Knows(id chain.ID) bool {
-	sent := s.outbox.find(id)
-	receipt, _, _ := s.lookUp(id)
-	return sent != nil || receipt != nil
-}
-
 // awaitReceipt waits for the locked receipt of a transfer, as long as that is known to be on its way.
 func (s *Service) awaitReceipt(ctx context.Context, id chain.ID, patience time.Duration) (any, error) {
 	var receipt *api.Receipt

@@ -60,20 +60,14 @@ func (c *call) payment(p *api.PaymentParams) *api.Error {
 	if p.Transaction != (chain.Hash{}) {
 		q.id = chain.TransferID(p.Transaction)
 	}
+	if !q.id.WellFormed() {
+		// Read as an id, a hash may seem long expired, which would tell the payer to pay again.
+		return api.Errorf(api.CodeInvalidParams, "params/id: no payment has such an id. If it is the hash of an Ethereum transaction, give it as transaction")
+	}
 	if !c.afford(&q) {
 		return c.rateLimited()
 	}
-	if c.server.isTransactionHash(q.id) {
-		return api.Errorf(api.CodeInvalidParams, "params/id: this is the hash of an Ethereum transaction: give it as transaction")
-	}
 	return c.notBefore(p.NotBefore, chain.Provisional, func() *api.Error { return c.ask(q) })
-}
-
-// isTransactionHash reports whether an id is really the hash of a transfer that this node knows. People paste
-// one for the other. Read as an id, the hash may seem long expired, which would tell them to pay again.
-// Purchases that are alive, which is most of what is asked about, are spared the look-up on the disk.
-func (s *server) isTransactionHash(id chain.ID) bool {
-	return id.Expiry() != chain.Never && !s.alive(id) && s.ethereum.Knows(chain.TransferID(chain.Hash(id)))
 }
 
 // ask answers the question now, or leaves the call in the waiting room.

@@ -1,6 +1,7 @@
 package rpc_test
 
 import (
+	"encoding/binary"
 	"errors"
 	"sync/atomic"
 	"testing"
@@ -135,5 +136,20 @@ func TestAnAnswerIsAboutTheIDThatWasAsked(t *testing.T) {
 		answer := f.ask(api.PaymentParams{ID: id})
 		equal(t, answer.ID, id)
 		wantState(t, answer, want)
+	}
+}
+
+// A transfer never expires, so no reading of its hash's first bytes may give a verdict. That includes
+// times since the chain's first block, which the ids of real purchases have too.
+func TestAnUnknownTransactionsHashIsNotTakenForAnExpiredPurchase(t *testing.T) {
+	f := start(t, rpc.Limits{})
+	f.node.Finalize()
+	f.Slot += chain.Slot(time.Hour / chain.SlotDuration)
+	f.node.Finalize()
+	for _, age := range []time.Duration{-48 * time.Hour, -5 * time.Second, 30 * time.Minute, 48 * time.Hour, 10 * 365 * 24 * time.Hour} {
+		hash := chain.ID{31: 1}
+		binary.BigEndian.PutUint32(hash[:], uint32(chain.ExpiryAt(f.Slot.Start().Add(-age))))
+		wantError(t, f.ask(api.PaymentParams{ID: hash}).err, api.CodeInvalidParams, "")
+		wantState(t, f.ask(api.PaymentParams{Transaction: chain.Hash(hash)}), api.StatePending)
 	}
 }

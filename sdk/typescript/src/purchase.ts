@@ -9,6 +9,8 @@ import type { Key } from "./key.js";
 export const SLOT_MS = 500;
 export const LONGEST_LIFETIME_MS = 60_000;
 const KIND_ED25519 = 1;
+/** Ends every purchase's id, so that no node takes a transaction's hash for one. */
+const ID_SUFFIX = utf8ToBytes("pay");
 
 const MAX_REFERENCE_BYTES = 64;
 /** What could command a terminal, break a line or reverse text. Also half a surrogate pair, which UTF-8 cannot hold. */
@@ -33,7 +35,7 @@ export function encodeTerms({ payee, amount, expiry, salt, reference }: Omit<Ter
 /** Returns the name under which any node reports on a purchase. */
 export function purchaseId(purchase: Purchase): Hex {
   const sum = hash(Tag.purchase, bytes32(purchase.chain_id), bytes20(purchase.payer), encodeTerms(purchase));
-  return toHex(join(u32(purchase.expiry), sum.slice(4)));
+  return toHex(join(u32(purchase.expiry), sum.slice(4, -ID_SUFFIX.length), ID_SUFFIX));
 }
 
 /** Returns the last slot in which the purchase with this id can execute. */
