@@ -84,6 +84,9 @@ type Event struct {
 	Skipped uint64 `json:"skipped,omitzero"`
 	// Receipts are those shown, or in a revocation those taken back.
 	Receipts []Receipt `json:"receipts,omitempty"`
+	// Conflict is set in a reset if the node's chain contradicts what the cursor was told is locked or final.
+	// That only happens after a fork, or if the cursor is from another network.
+	Conflict bool `json:"conflict,omitzero"`
 	// Incomplete is set in a revocation of partial blocks that this node never held. It
 	// cannot list their receipts: all that the client was shown after the position are revoked.
 	Incomplete  bool               `json:"incomplete,omitzero"`

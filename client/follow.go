@@ -27,7 +27,8 @@ import (
 // If no node in reach has what follows the cursor, it yields an api.EventReset
 // together with [ErrReset]. A loop that has dealt with the gap may go on.
 //
-// It ends with an error when the context does, or if the parameters are wrong.
+// It ends with [ErrConflict] if the nodes' chain contradicts what the cursor was told is final.
+// It also ends with an error when the context does, or if the parameters are wrong.
 func (c *Client) Follow(ctx context.Context, params api.SubscribeParams) iter.Seq2[api.Event, error] {
 	return func(yield func(api.Event, error) bool) {
 		f := &follower{tour: c.tour(), params: params, yield: yield}
@@ -35,6 +36,10 @@ func (c *Client) Follow(ctx context.Context, params api.SubscribeParams) iter.Se
 			err := f.visit(ctx)
 			if errors.Is(err, errMoved) {
 				continue
+			}
+			if errors.Is(err, ErrConflict) {
+				yield(api.Event{}, err)
+				return
 			}
 			if errors.Is(err, errLoopEnded) || ctx.Err() == nil && f.Laps() > 0 && !f.warn() {
 				return
@@ -52,11 +57,16 @@ func (c *Client) Follow(ctx context.Context, params api.SubscribeParams) iter.Se
 // The event lists those that this loop yielded, and is Incomplete if an earlier loop may have yielded others.
 var ErrReset = errors.New("the nodes' history does not go back to the cursor")
 
+// ErrConflict means that a current node's chain contradicts what a subscription was told is locked or final, and that
+// no node in reach carries on from the cursor. The chain has forked, and the subscriber followed the side that was
+// abandoned. Payments that it took for final may have been undone, so ask again for each recent one by its id.
+var ErrConflict = errors.New("the nodes' chain contradicts what this subscription was told is final, so final payments may have been undone by a fork")
+
 var (
 	errLoopEnded = errors.New("the loop ended")
 	errMoved     = errors.New("another node is better")
 	errSilent    = errors.New("the node fell silent")
-	errPruned    = errors.New("the node's history does not go back to the cursor")
+	errNoSequel  = errors.New("the node cannot carry on from the cursor")
 )
 
 type follower struct {
@@ -66,6 +76,8 @@ type follower struct {
 	yield  func(api.Event, error) bool
 	trail  trail
 	stale  bool // as last yielded
+	// contradicted says that a current node's chain contradicts the cursor, and that none has carried on from it since.
+	contradicted bool
 }
 
 // visit follows one node for as long as it serves. The connection is its own,
@@ -156,11 +168,16 @@ func (f *follower) subscribe(ctx context.Context, l *link, events chan<- api.Eve
 }
 
 func (f *follower) take(event api.Event) error {
+	f.contradicted = f.contradicted || event.Conflict && !event.Stale
 	switch {
 	case event.Type == api.EventEnded && event.Error != nil:
 		return event.Error
+	case event.Conflict && event.Stale:
+		return ErrStale // It may be the node that is on the abandoned side.
 	case event.Type == api.EventReset && f.Failures < len(f.client.links)-1:
-		return errPruned
+		return errNoSequel
+	case event.Type == api.EventReset && f.contradicted:
+		return ErrConflict
 	case f.LeavesStale(&event):
 		return ErrStale
 	}
@@ -168,7 +185,7 @@ func (f *follower) take(event api.Event) error {
 		return err
 	}
 	if !event.Stale {
-		f.Failures = 0
+		f.Failures, f.contradicted = 0, false
 	}
 	f.params.Cursor, f.stale = event.Cursor, event.Stale
 	var gap error

@@ -136,3 +136,52 @@ func TestFollowingNoAccountsShowsNobodysReceipts(t *testing.T) {
 	f.Nodes[0].Finalize(f.Purchase(0, 1, 1))
 	f.follow(api.SubscribeParams{Accounts: []chain.Address{}, FromSeq: 1})("partial 1, locked 1, final 1")
 }
+
+func TestFollowSaysWhenTheChainContradictsWhatWasFinal(t *testing.T) {
+	for name, test := range map[string]struct {
+		// The shop has handled this much of the abandoned side.
+		told    string
+		options replica.Options
+	}{
+		"final":             {told: "partial 1 [1], locked 1, final 1"},
+		"only locked":       {told: "partial 1 [1], locked 1"},
+		"final, and pruned": {told: "partial 1 [1], locked 1, final 1", options: replica.Options{Retain: 2, CheckpointEvery: 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := start(t, 1)
+			abandoned, chosen := f.Nodes[0], f.NewNode(test.options)
+			abandoned.Finalize(f.Purchase(0, 1, 1))
+			cursor := f.follow(api.SubscribeParams{FromSeq: 1})(test.told).Cursor
+			for range 20 {
+				chosen.Finalize()
+			}
+			var err error
+			f.Client, err = client.Connect(f.ctx, client.Config{URLs: []string{f.Serve(chosen, rpc.Limits{}).URL, abandoned.URL}})
+			must(t, err)
+			defer f.Client.Close()
+			abandoned.Stop()
+			for event, err := range f.Follow(f.ctx, api.SubscribeParams{Cursor: cursor}) {
+				if err == nil && event.Type == api.EventHeartbeat {
+					continue
+				}
+				if !errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrReset) {
+					t.Fatalf("got %q with the error %v", describe(event), err)
+				}
+			}
+		})
+	}
+}
+
+func TestFollowDoesNotBelieveAStaleNodeThatContradictsIt(t *testing.T) {
+	f := start(t, 1)
+	f.Nodes[0].Finalize(f.Purchase(0, 1, 1))
+	cursor := f.follow(api.SubscribeParams{FromSeq: 1})("partial 1 [1], locked 1, final 1").Cursor
+	abandoned := f.Serve(f.NewNode(replica.Options{}), rpc.Limits{})
+	abandoned.Finalize()
+	abandoned.SetHealth(true, true)
+	var err error
+	f.Client, err = client.Connect(f.ctx, client.Config{URLs: []string{abandoned.URL}})
+	must(t, err)
+	defer f.Client.Close()
+	f.follow(api.SubscribeParams{Cursor: cursor})("stale")
+}

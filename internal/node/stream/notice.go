@@ -37,7 +37,7 @@ func startingAt(cursor replica.Cursor, head chain.Position, stale bool) *notice 
 func (n *notice) then(step *replica.Step, stale bool) *notice {
 	next := &notice{frames: step.Revoked, head: step.Position, at: time.Now(), event: api.Event{
 		Type: step.Type, Position: step.Position, Cursor: api.Cursor(step.Cursor.String()),
-		Stale: stale, Incomplete: step.Incomplete, Certificate: step.Certificate,
+		Stale: stale, Incomplete: step.Incomplete, Conflict: step.Conflict, Certificate: step.Certificate,
 	}}
 	switch step.Type {
 	case api.EventPartial:

@@ -22,6 +22,8 @@ type Step struct {
 	// Revoked lists what a revocation takes back, the oldest first. With Incomplete, some is missing.
 	Revoked    []*chain.Frame
 	Incomplete bool
+	// Conflict comes with a reset, if the cursor was told of a lock that this chain contradicts.
+	Conflict bool
 	// Cursor resumes just after this step.
 	Cursor Cursor
 }
@@ -33,7 +35,8 @@ func newStep(kind api.EventType, header *chain.Header, next Cursor) *Step {
 // Next returns the event that follows a cursor, or false if there is none yet. The cursor
 // may come from any node. If it is ahead of this one, or on a branch that may be newer, it waits.
 func (r *Replica) Next(c Cursor) (Step, bool) {
-	step, err := r.next(r.published.Load(), c)
+	v := r.published.Load()
+	step, err := r.next(v, c)
 	if errors.Is(err, ErrPruned) {
 		step = r.reset(c)
 	}
@@ -41,7 +44,25 @@ func (r *Replica) Next(c Cursor) (Step, bool) {
 	if step == nil {
 		return Step{}, false
 	}
+	// Every other kind of step has compared the cursor's hashes with the chain already.
+	if (step.Type == api.EventFinal || step.Type == api.EventReset) && r.contradicts(v, c) {
+		final := &v.tip(chain.Final).Header
+		step = newStep(api.EventReset, final, cursorAfter(final))
+		step.Conflict = true
+	}
 	return *step, true
+}
+
+// contradicts reports whether the view is known to have locked another partial block than the cursor's latest locked one.
+func (r *Replica) contradicts(v *view, c Cursor) bool {
+	if c.hashes == "" || c.locked > v.locked {
+		return false
+	}
+	if header, err := r.header(v, c.locked); err == nil {
+		return short(header.Hash) != c.hash(c.locked)
+	}
+	hash, known := v.ancestry.Hash(c.locked)
+	return known && short(hash) != c.hash(c.locked)
 }
 
 // next tells the oldest news first, so that a cursor's tail stays short in a backlog.

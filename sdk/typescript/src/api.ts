@@ -251,6 +251,8 @@ export interface ChainEvent {
 /** An event as a node sends it. */
 export interface NodeEvent extends Omit<ChainEvent, "type"> {
   type: ChainEvent["type"] | "reset" | "ended";
+  /** Set in a reset if the node's chain contradicts what the cursor was told is locked or final. */
+  conflict?: boolean;
   error?: ErrorObject;
 }
 

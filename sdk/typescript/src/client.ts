@@ -222,6 +222,7 @@ export class Client {
    *
    * Events have no proofs: confirm a payment with `wait` before handing over goods. While no current node is in
    * reach it yields a stale heartbeat. If none has what follows the cursor, it throws a ResetError.
+   * If the nodes' chain contradicts what the cursor was told is final, it throws a ConflictError.
    */
   follow(params: SubscribeParams = {}, { signal }: Options = {}): AsyncGenerator<ChainEvent, void> {
     const accounts = params.accounts?.map(parseAddress);

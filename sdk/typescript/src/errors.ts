@@ -133,6 +133,21 @@ export class ResetError extends KestrelError {
   }
 }
 
+/**
+ * A current node's chain contradicts what a subscription was told is locked or final, and no node in reach carries on
+ * from the cursor. The chain has forked, and the subscriber followed the side that was abandoned. Payments that it took
+ * for final may have been undone, so ask again for each recent one by its id.
+ */
+export class ConflictError extends KestrelError {
+  override name = "ConflictError";
+
+  constructor() {
+    super(
+      "the nodes' chain contradicts what this subscription was told is final, so final payments may have been undone by a fork",
+    );
+  }
+}
+
 /** Whether an error means that the purchase was not paid and never will be, so that another may take its place. */
 export function safeToPayAfresh(error: unknown): error is DeclinedError | ExpiredError {
   return error instanceof DeclinedError || error instanceof ExpiredError;

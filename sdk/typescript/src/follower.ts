@@ -1,6 +1,6 @@
 import type { AsOf, ChainEvent, NodeEvent, Status, SubscribeParams } from "./api.js";
 import type { Connection } from "./connection.js";
-import { ConnectionError, ResetError, RpcError, StaleError } from "./errors.js";
+import { ConflictError, ConnectionError, ResetError, RpcError, StaleError } from "./errors.js";
 import { Lookout } from "./lookout.js";
 import type { Tour } from "./tour.js";
 import { Trail } from "./trail.js";
@@ -23,6 +23,8 @@ export class Follower {
   #stale = false;
   /** The loop is waiting for an event, so a silence is the node's doing. */
   #waiting = false;
+  /** A current node's chain contradicts the cursor, and none has carried on from it since. */
+  #contradicted = false;
 
   constructor(
     private readonly tour: Tour,
@@ -35,7 +37,7 @@ export class Follower {
       try {
         yield* this.#visit();
       } catch (failure) {
-        if (failure instanceof ResetError) throw failure;
+        if (failure instanceof ResetError || failure instanceof ConflictError) throw failure;
         if (failure instanceof Moved) this.tour.node = failure.node;
         else await this.tour.recover(failure);
       }
@@ -98,14 +100,22 @@ export class Follower {
   #take(received: NodeEvent): ChainEvent {
     const { nodes, failures, laps } = this.tour;
     if (received.type === "ended" && received.error) throw new RpcError(received.error);
-    if (received.type === "reset" && failures < nodes.count - 1) {
-      throw new ConnectionError("the node's history does not go back to the cursor");
+    if (received.conflict) {
+      if (received.stale) throw new StaleError(); // It may be the node that is on the abandoned side.
+      this.#contradicted = true;
     }
+    if (received.type === "reset" && failures < nodes.count - 1) {
+      throw new ConnectionError("the node cannot carry on from the cursor");
+    }
+    if (received.type === "reset" && this.#contradicted) throw new ConflictError();
     // Once all nodes have been tried, a stale one's events are better than none.
     if (received.stale && nodes.count > 1 && (received.type === "heartbeat" || laps === 0)) throw new StaleError();
     const event = this.#trail.extend(received);
     if (event.type === "reset") throw new ResetError(event);
-    if (!event.stale) this.tour.failures = 0;
+    if (!event.stale) {
+      this.tour.failures = 0;
+      this.#contradicted = false;
+    }
     this.#stale = event.stale ?? false;
     this.#resumeAt(event.cursor);
     return event as ChainEvent;

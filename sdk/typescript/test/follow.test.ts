@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
-import { type ChainEvent, ResetError, RpcError } from "../src/index.js";
+import { type ChainEvent, ConflictError, ResetError, RpcError } from "../src/index.js";
 import { type Script, connect, refusal } from "./scripted.js";
 
 /** Reads "partial 3 a b": the type, the seq, and the references of its receipts. The text is also its cursor. */
@@ -8,7 +8,8 @@ function event(text: string) {
   const [type, seq, ...words] = text.split(" ");
   const receipts = words.filter((word) => word.length === 1).map((reference) => ({ reference, seq: Number(seq) }));
   const flags = { stale: words.includes("stale"), incomplete: words.includes("incomplete") };
-  return { type, position: { seq: Number(seq) }, cursor: text, receipts, ...flags };
+  const conflict = words.includes("conflict");
+  return { type, position: { seq: Number(seq) }, cursor: text, receipts, conflict, ...flags };
 }
 
 /** A node that carries on from each cursor with these events. */
@@ -47,6 +48,7 @@ describe("follow carries on at another node", { concurrency: true }, () => {
     "goes stale": ", heartbeat 2 stale",
     "revokes what is locked": ", revoked 0",
     "lacks the history": ", reset 9",
+    "has another chain": ", reset 9 conflict",
   };
   for (const [name, failure] of Object.entries(failures)) {
     test(`if the first ${name}`, async (t) => {
@@ -113,4 +115,27 @@ test("follow ends with its signal, or with wrong parameters", async (t) => {
   await assert.rejects(events.next(), { name: "AbortError" });
   const strict = await connect(t, { kestrel_subscribe: refusal("invalid_params", "never") });
   await assert.rejects(strict.follow().next(), RpcError);
+});
+
+describe("follow says that the chain contradicts what was final", () => {
+  const others = {
+    "with one node": [],
+    "also if the next node only lacks the history": [feed({ "final 5": "reset 9" })],
+  };
+  for (const [name, scripts] of Object.entries(others)) {
+    test(name, { timeout: 10_000 }, async (t) => {
+      const first = feed({ start: "partial 5 a, final 5, reset 3 conflict" });
+      const events = (await connect(t, first, ...scripts)).follow({}, { signal: t.signal });
+      await expect(events, "partial 5 a, final 5");
+      await assert.rejects(events.next(), ConflictError);
+    });
+  }
+});
+
+test("follow does not believe a stale node that contradicts it", async (t) => {
+  const client = await connect(
+    t,
+    feed({ start: "partial 1, final 1, reset 9 conflict stale", "final 1": "partial 2" }),
+  );
+  await expect(client.follow(), "partial 1, final 1, heartbeat 1 stale, partial 2");
 });
