@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
 )
@@ -110,5 +111,23 @@ func TestAPurchaseThatExpiredDuringAnUnnoticedSleepEndsAndSetsTheClock(t *testin
 	f.passTime(0, time.Hour)
 	_, err = f.pay(purchase, chain.Final)
 	equal(t, errors.Is(err, client.ErrExpired), true)
+	f.wantFullLifetime(f.Slot)
+}
+
+func TestARefusalAsTooFarOffSetsTheClock(t *testing.T) {
+	f := start(t, 1)
+	f.passTime(0, 0)
+	f.connectDevice()
+	purchase, err := f.Prepare(client.Order{Payer: f.Address(0), Amount: 1})
+	must(t, err)
+	f.passTime(0, 5*time.Second)
+	var refused sync.Once
+	f.Nodes[0].Intercept(func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+		refusal := api.Refusef(api.CodeMalformed, "this ends the payment")
+		refused.Do(func() { refusal = api.Refusef(api.CodeExpiryTooFar, "too far").After(time.Millisecond) })
+		reply(api.Acceptance{}, refusal)
+	})
+	_, err = f.pay(purchase, chain.Final)
+	equal(t, err != nil, true)
 	f.wantFullLifetime(f.Slot)
 }

@@ -197,8 +197,12 @@ func (p *pursuit) send(ctx context.Context, l *link) error {
 	err := p.orHedge(ctx, retry.Acceptance, p.sentAt, func(ctx context.Context) error {
 		return p.client.call(ctx, l, 0, api.MethodSend, api.SendParams{Payment: payment.Append(nil)}, &answer)
 	})
-	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeExpired {
+	switch refusal, ok := errors.AsType[*api.Error](err); {
+	case ok && refusal.Code == api.CodeExpired:
 		return p.doubtLateness(ctx, l)
+	case ok && refusal.Code == api.CodeExpiryTooFar:
+		// Our time may be ahead, which would spoil the next purchases too. If this fails, the next refusal asks again.
+		_ = p.client.askTime(ctx, l)
 	}
 	if err == nil && answer.Acceptance != nil {
 		p.sent = answer.Acceptance

@@ -21,3 +21,8 @@ avoids that with `await client.time()` before `prepare`. A paused virtual machin
 refusal makes the client ask for the time again. The tests replace the device's clocks. None of them puts a real machine to sleep.
 
 A client that has never heard from a current node now refuses to prepare a purchase. Before, it guessed from its wall clock.
+
+**When chain time jumps.** A cold start can move chain time by hours. An independent review moved it three hours ahead, and about 7 s of each
+TypeScript client's purchases expired. Asking for the time after a refusal cannot mend that alone: the expiries came from a shop's requests, and a shop
+sends nothing, so it is never refused. The TypeScript client now also asks in the background whenever it sets an expiry by a time that is over two seconds old.
+Requests made before that answer arrives still get the old time. Both clients also ask after a refusal as too far off, as they already did after one as expired.

@@ -155,8 +155,12 @@ export class Pursuit {
       this.#sent = (await this.#hedger.wait("acceptance", sending)).acceptance;
       if (this.#sent) this.#hedger.accepted();
     } catch (failure) {
-      const expired = failure instanceof RpcError && failure.reason === "expired";
-      if (!expired) throw failure;
+      const reason = failure instanceof RpcError ? failure.reason : undefined;
+      if (reason === "expiry_too_far") {
+        // Our time may be ahead, which would spoil the next purchases too. If this fails, the next refusal asks again.
+        await abortable(this.tour.nodes.askTime(link), this.tour.signal).catch(() => {});
+      }
+      if (reason !== "expired") throw failure;
       // Ask for the time afresh, because ours is behind if the device has slept unnoticed.
       await abortable(this.tour.nodes.askTime(link), this.tour.signal);
       const now = this.tour.nodes.clock.now() ?? Infinity;

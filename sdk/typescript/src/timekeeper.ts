@@ -2,7 +2,7 @@ import { ClosedError, NoTimeError } from "./errors.js";
 import type { Nodes } from "./nodes.js";
 import { abortable, sleep } from "./wait.js";
 
-/** How old a node's answer may be for `time`, and how old before the background asks again. */
+/** How old a node's answer may be while the time is in use, and how old before an idle client asks again. */
 const FRESH_MS = 2000;
 const ROUTINE_MS = 10_000;
 /** How often the background looks at the device's clocks, and how long it waits after finding no current node. */
@@ -42,10 +42,19 @@ export class Timekeeper {
       if (!signal?.aborted) throw failure;
     }
     if (this.nodes.closed) throw new ClosedError();
-    return this.now();
+    return this.#known();
   }
 
+  /**
+   * Returns the time at once, and asks again in the background if it is no longer fresh. A cold start can move the
+   * chain's time, and a shop that only makes requests gets no refusal to tell it so.
+   */
   now(): number {
+    if (!this.nodes.closed && !this.nodes.clock.isFresh(FRESH_MS)) void this.#refresh();
+    return this.#known();
+  }
+
+  #known(): number {
     const now = this.nodes.clock.now();
     if (now === undefined) throw new NoTimeError();
     return now;

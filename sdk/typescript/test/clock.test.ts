@@ -100,3 +100,21 @@ test("a purchase that expired during an unnoticed sleep ends, and sets the clock
   await assert.rejects(client.pay(payer, late, { signal: AbortSignal.timeout(10_000) }), sdk.ExpiredError);
   assert.ok(clocks.hasFullLifetime(client));
 });
+
+test("a refusal as too far off sets the clock", async (t) => {
+  const clocks = stopClocks(t);
+  const refusals = [refusal("expiry_too_far", "later", 1), refusal("malformed", "never")];
+  const client = await connect(t, { ...clocks.node, kestrel_send: (...call) => refusals.shift()!(...call) });
+  const early = client.prepare(purchase(0));
+  clocks.move({ chain: -HOUR });
+  await assert.rejects(client.pay(payer, early), sdk.UndecidedError);
+  assert.ok(clocks.hasFullLifetime(client));
+});
+
+// A shop sends nothing, so no refusal can tell it that a cold start has moved the chain's time.
+test("a client that only sets expiries asks again once its time is two seconds old", patient, async (t) => {
+  const clocks = stopClocks(t);
+  const client = await connect(t, clocks.node);
+  clocks.move({ wall: 2000, monotonic: 2000, uptime: 2000, chain: 3 * HOUR });
+  while (!clocks.hasFullLifetime(client)) await sleep(20, undefined, { signal: t.signal });
+});
