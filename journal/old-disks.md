@@ -31,8 +31,10 @@ validator counts as a witness at once. [consensus.md](../docs/consensus.md#which
   of a disaster in which others may be old too, so the slack stays.
 - *The override is an order, not a setting.* `kestrel disk trust` speaks for one disk and one start, and is given by the one person who knows whether that disk was restored.
 
-**What it does not cover.** A validator that moves to another host and back finds a marker and a disk that agree and are both old. So a marker lapses 15 s after its process
-has ended, and `kestrel disk retire` voids it at once. The price is that a validator that was stopped for longer is unproven, even on the same host.
+**What it does not cover.** A validator that moves to another host and back finds a marker and a disk that agree and are both old. So a marker lapses 15 s after it was last
+written, and `kestrel disk retire` voids it at once. The price is that a validator that was stopped for longer is unproven, even on the same host.
+So is one that hung for longer and was then restarted at once. An independent review noticed that, because the documents counted from the end of the process.
+The code was right: a hung validator is just the kind that an operator replaces on another host.
 
 **How it was checked.** The simulator now gives old disks to a whole minority, with and without a reboot, and cuts off those who remember. It finds both the old rule and a marker that
 ignores the count of syncs, when they are planted as bugs. The scenarios' figures are in [performance.md](../docs/performance.md).

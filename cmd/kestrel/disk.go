@@ -31,7 +31,7 @@ func (c *diskTrustCommand) Run(ctx context.Context, out io.Writer) error {
 	if err := validator.TrustDisk(ctx, c.Data); err != nil {
 		return err
 	}
-	_, err := fmt.Fprintln(out, "The validator now trusts its disk. The chain resumes once a majority is up and enough of it is sure.")
+	_, err := fmt.Fprintln(out, "The validator now trusts its disk. The chain resumes once enough validators are sure of theirs.")
 	return err
 }
 

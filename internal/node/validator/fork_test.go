@@ -115,3 +115,27 @@ func TestAForkHaltsEveryNodeUntilTheOperatorsChooseASide(t *testing.T) {
 		n.stop(v) // before the folders of this test are removed
 	}
 }
+
+func TestAValidatorOnTheAbandonedSideOfASettledForkSaysSo(t *testing.T) {
+	t.Parallel()
+	n, twins := newNetwork(t, 3), newNetwork(t, 3)
+	n.pay(0, 0)
+	twins.pay(2, 2)
+	for v := range 3 {
+		twins.stop(v)
+		n.stop(v)
+	}
+	n.forksSettled = 1 << 20
+	for v := range 3 {
+		n.start(v)
+	}
+	n.pay(0, 0)
+	n.pay(1, 1)
+	n.stop(2)
+	n.members[2].dir = twins.members[2].dir
+	n.start(2)
+	n.expectPage(n.members[2].url+"/readyz", http.StatusServiceUnavailable, "on another side of a settled fork than validators [0-1]")
+	for v := range 3 {
+		n.stop(v) // before the folders of this test are removed
+	}
+}

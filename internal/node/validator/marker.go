@@ -44,8 +44,8 @@ func openMarkerFile(dir string, chainID chain.Hash, key chain.PublicKey) (*marke
 	return &markerFile{file, bootID}, err
 }
 
-// read returns what the previous process left, or nil if that is missing, damaged, or was
-// too old when this process started. Loading a large ledger does not count against it.
+// read returns what the previous process left, or nil if that is missing, damaged, or was last
+// written too long before this process started. Loading a large ledger does not count against it.
 func (m *markerFile) read(startedAt time.Duration) *consensus.Predecessor {
 	var record markerRecord
 	data, err := io.ReadAll(io.NewSectionReader(m.file, 0, 1024))

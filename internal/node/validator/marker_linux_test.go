@@ -115,6 +115,35 @@ func TestRestartsOfABareMajority(t *testing.T) {
 	n.expectPaid(2, 9)
 }
 
+func TestTrustingADiskIsNeitherAdvisedNorAcceptedWithoutAMajority(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 3)
+	n.pay(0, 0)
+	for v := range 3 {
+		n.stop(v)
+	}
+	for _, proven := range []bool{true, false} {
+		if !proven {
+			if err := os.RemoveAll(n.members[0].runtimeDir); err != nil {
+				t.Fatal(err)
+			}
+		}
+		n.start(0)
+		if TrustDisk(t.Context(), n.members[0].dir) == nil {
+			t.Errorf("proven %v: the order was accepted", proven)
+		}
+		n.eventually(func() error {
+			var status api.Status
+			err := n.members[0].Call(t.Context(), api.MethodStatus, nil, &status)
+			if err == nil && (!strings.Contains(status.Reason, "a majority is missing") || strings.Contains(status.Reason, "disk trust")) {
+				err = fmt.Errorf("proven %v: the reason is %q", proven, status.Reason)
+			}
+			return err
+		})
+		n.stop(0)
+	}
+}
+
 func TestListsOfValidatorsAreShortened(t *testing.T) {
 	if got := listValidators([]chain.Validator{0, 1, 2, 5, 7, 8}); got != "0-2, 5, 7-8" {
 		t.Error(got)

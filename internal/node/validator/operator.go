@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -50,7 +51,8 @@ func TrustDisk(ctx context.Context, data string) error {
 	if os.Remove(request) != nil && os.Remove(answer) == nil {
 		return nil
 	}
-	return fmt.Errorf("no validator on %s is waiting for its peers, so nothing was changed", data)
+	return fmt.Errorf("nothing was changed: no validator on %s is in a wait that trusting its disk can help to end. "+
+		"That takes a majority in touch, and a disk that is in doubt; 'kestrel status' says what the validator waits for", data)
 }
 
 // RetireDisk marks a stopped validator's data folder as no longer current, before its key moves to another host.
@@ -72,14 +74,17 @@ func removeIfPresent(path string) error {
 
 // serveOperator logs what needs an operator's attention, and takes the order to trust the disk.
 func (n *node) serveOperator(ctx context.Context) {
-	waitWarning, skewWarning := reminder{after: firstWarning}, reminder{}
+	waitWarning, forkWarning, skewWarning := reminder{after: firstWarning}, reminder{}, reminder{}
 	for wait.For(ctx, operatorPoll) {
 		view, now := n.currentView(), n.steady()
-		waiting := view.Wait.Missing > 0
-		if waitWarning.due(now, waiting) {
-			n.Log.Warn(describeWait(view.Wait))
+		if waitWarning.due(now, view.Wait.Missing > 0) {
+			n.Log.Warn(describeWait(view.Wait, n.Genesis.Network))
 		}
-		if waiting && os.Rename(filepath.Join(n.Data, trustFile), filepath.Join(n.Data, trustedFile)) == nil {
+		if forkWarning.due(now, len(view.AcrossFork) > 0) {
+			n.Log.Warn(describeSettledFork(view.AcrossFork))
+		}
+		trustHelps := slices.Contains(view.Wait.Unsure, n.self) && !view.Wait.LacksMajority(n.Genesis.Network)
+		if trustHelps && os.Rename(filepath.Join(n.Data, trustFile), filepath.Join(n.Data, trustedFile)) == nil {
 			n.Log.Warn("trusting this disk on the operator's word; if it is old or empty, final payments may be undone")
 			n.post(n.core.TrustDisk)
 		}
@@ -117,11 +122,24 @@ func (n *node) clockError(view consensus.View) time.Duration {
 	return now.Wall - now.Steady - view.ChainOffset
 }
 
-// describeWait says whom the validator waits for, and how to override that.
-func describeWait(w consensus.Wait) string {
+// describeWait says whom the validator waits for, and how to override that if it can be.
+func describeWait(w consensus.Wait, network *chain.Network) string {
+	if w.LacksMajority(network) {
+		return fmt.Sprintf("a majority is missing: in touch with only %d of %d validators, and the chain needs %d. Bring back validators [%s]",
+			network.Size()-len(w.Absent), network.Size(), network.Quorum(), listValidators(w.Absent))
+	}
+	if len(w.Unsure) == 0 {
+		return fmt.Sprintf("waiting to hear from at least %d more validators before voting", w.Missing)
+	}
 	return fmt.Sprintf("waiting for at least %d more of validators [%s] before voting: they may hold final blocks that nobody in touch remembers, "+
 		"since validators [%s] have restarted and cannot show that their disks are current. If the absent ones cannot be brought back, "+
 		"the operators of the restarted ones can run 'kestrel disk trust', which may undo final payments if a disk is old or empty", w.Missing, listValidators(w.Absent), listValidators(w.Unsure))
+}
+
+// describeSettledFork says that the validator cannot catch up with the others, and what to do.
+func describeSettledFork(others []chain.Validator) string {
+	return fmt.Sprintf("on another side of a settled fork than validators [%s], and will never join their chain. If theirs is the chosen side, "+
+		"stop every node of this side, read nodes too, and empty them all before starting any again", listValidators(others))
 }
 
 // listValidators writes rising indexes with their runs shortened, such as "0-5, 9".

@@ -240,8 +240,10 @@ func (n *node) Health() rpc.Health {
 	health := rpc.Health{CaughtUp: view.Voting, Voting: view.Voting, Lane: n.self, Stale: n.steady() >= view.FreshUntil}
 	switch {
 	case !health.Stale:
+	case len(view.AcrossFork) > 0:
+		health.Reason = describeSettledFork(view.AcrossFork)
 	case view.Wait.Missing > 0:
-		health.Reason = describeWait(view.Wait)
+		health.Reason = describeWait(view.Wait, n.Genesis.Network)
 		for _, v := range view.Wait.Absent {
 			health.WaitingFor = append(health.WaitingFor, int(v))
 		}

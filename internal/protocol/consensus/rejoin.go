@@ -39,11 +39,12 @@ func (m SyncMarker) covers(other SyncMarker) bool {
 	return m.Boot == other.Boot && m.Ticket >= other.Ticket
 }
 
-// MarkerLifetime is how long a marker counts after its process has ended. A validator that moves to
-// another host and later back finds a marker and a disk that agree, and are both old.
+// MarkerLifetime is how long a marker counts after it was last written. A validator that moves to
+// another host and later back finds a marker and a disk that agree, and are both old. A process that
+// hung for longer before it was restarted is unproven too, since it may have been replaced elsewhere meanwhile.
 const MarkerLifetime = 15 * time.Second
 
-// A Predecessor is what the previous process on this host left behind, if that is within MarkerLifetime.
+// A Predecessor is what the previous process on this host left behind, if it was written within MarkerLifetime.
 type Predecessor struct {
 	SyncMarker
 	// ChainTime is the present time by its clock, or zero if that was not running.
@@ -161,6 +162,11 @@ type Wait struct {
 	// Absent are the validators that are not in touch. Unsure are those,
 	// perhaps with this one, that have restarted and cannot show that their disks are current.
 	Absent, Unsure []chain.Validator
+}
+
+// LacksMajority reports whether too few validators are in touch for the chain to run, whatever their disks hold.
+func (w Wait) LacksMajority(network *chain.Network) bool {
+	return network.Size()-len(w.Absent) < network.Quorum()
 }
 
 // waitingFor returns whom we need to hear from before we may vote.

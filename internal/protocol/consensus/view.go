@@ -22,6 +22,8 @@ type View struct {
 	Voting bool
 	// Wait says whom the validator must hear from before it may vote.
 	Wait Wait
+	// AcrossFork lists the validators that are known to be on another side of a settled fork.
+	AcrossFork []chain.Validator
 	// ChainOffset leads from the steady clock to chain time. ClockRunning says that it is no longer a guess.
 	ChainOffset  time.Duration
 	ClockRunning bool
@@ -68,6 +70,7 @@ func (c *Core) View() View {
 		Awaited: c.nextParked(), Load: c.loads.chain, Queue: c.roster.queue, Lapsed: c.lapsed(), Term: c.log.Term(), Peers: c.roster.alive - 1, Counts: c.counts,
 		Wait: c.waitingFor(), ChainOffset: time.Duration(c.clock.At(0).UnixNano()), ClockRunning: c.clock.Running(),
 	}
+	view.AcrossFork = c.forks.across(c.now.Steady)
 	view.Counts.Repairs = c.exchange.repaired
 	for v, p := range c.roster.others() {
 		view.Live[v], view.Shunned[v] = p.live, c.shuns(v)

@@ -67,6 +67,12 @@ func Receive(r *replica.Replica, m *Message) (reply *Message, err error) {
 // IsLock reports whether the message only announces a lock.
 func (m *Message) IsLock() bool { return m.lock != nil }
 
+// Contradicts reports whether the message proves a lock that the replica's chain contradicts. Call it only
+// after Receive has accepted the message. If the node has not halted, that fork was declared settled.
+func (m *Message) Contradicts(r *replica.Replica) bool {
+	return m.proof != nil && r.Forks().Contradicts(m.proof.Seq, m.proof.Hash)
+}
+
 // Append appends the message.
 func (m *Message) Append(b []byte) []byte {
 	switch {
