@@ -87,6 +87,7 @@ type checker struct {
 
 	network *chain.Network
 	start   time.Time
+	clock   hostClock // of the first history
 	faults  []*history.Fault
 	opening []byte
 	model   *model
@@ -146,7 +147,7 @@ func (c *checker) describe(run *history.Run) error {
 	case err != nil:
 		return err
 	case c.network == nil:
-		c.network, c.start = network, run.Start
+		c.network, c.start, c.clock = network, run.Start, clockOf(run)
 		c.partials = []partial{{header: network.Origin().Header}}
 		c.marks = make([]chain.Mark, network.Size())
 	case c.network.ID != network.ID:
@@ -159,10 +160,12 @@ func (c *checker) describe(run *history.Run) error {
 func (c *checker) readClients(ctx context.Context, path string) error {
 	h := &host{checker: c, streams: map[uint32]*stream{}, finalsByNode: map[string]*timeline{}}
 	kinds := []history.Kind{
-		history.KindSend, history.KindSubscribed, history.KindEvent, history.KindAnswer, history.KindBalance, history.KindTip,
+		history.KindRun, history.KindSend, history.KindSubscribed, history.KindEvent, history.KindAnswer, history.KindBalance, history.KindTip,
 	}
 	return read(ctx, path, kinds, func(record history.Record) error {
 		switch r := record.(type) {
+		case *history.Run:
+			h.ownClock = clockOf(r)
 		case *history.Send:
 			h.send(r)
 		case *history.Subscribed:
@@ -183,7 +186,8 @@ func (c *checker) readClients(ctx context.Context, path string) error {
 // A host checks one history, whose times all come from one clock.
 type host struct {
 	*checker
-	streams map[uint32]*stream
+	ownClock hostClock
+	streams  map[uint32]*stream
 	// When any node, and when each node, was first heard to call a block final.
 	finals       timeline
 	finalsByNode map[string]*timeline

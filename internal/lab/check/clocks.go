@@ -3,9 +3,21 @@ package check
 import (
 	"fmt"
 	"slices"
+	"time"
 
+	"kestrel/chain"
 	"kestrel/internal/lab/history"
 )
+
+// A hostClock converts between chain time and the clock that gave a history's times. The offset is the one
+// measured at the run's start, so a chain whose time departs from elapsed time afterwards is not excused.
+type hostClock struct{ chainAhead time.Duration }
+
+func clockOf(run *history.Run) hostClock { return hostClock{time.Duration(run.ChainAhead)} }
+
+func (c hostClock) slotAt(t time.Time) chain.Slot     { return chain.SlotAt(t.Add(c.chainAhead)) }
+func (c hostClock) startOf(slot chain.Slot) time.Time { return slot.Start().Add(-c.chainAhead) }
+func (c hostClock) expiryOf(id chain.ID) time.Time    { return id.Expiry().Time().Add(-c.chainAhead) }
 
 // discardClockFaults takes wrong clocks out of the faults that can excuse something. On a running
 // chain, chain time follows elapsed time whatever the wall clocks do, so they must do no harm at all.

@@ -101,3 +101,60 @@ func TestOnlyAClockHasAnOffsetAndItMust(t *testing.T) {
 		}
 	}
 }
+
+// setHostClockBack makes it as if the host's clock had been behind chain time for the whole run.
+func (r *run) setHostClockBack(by time.Duration) {
+	r.chainAhead = by
+	shift := func(e *history.Exchange) { e.Asked, e.Answered = e.Asked.Add(-by), e.Answered.Add(-by) }
+	for _, record := range r.records {
+		switch record := record.(type) {
+		case *history.Send:
+			shift(&record.Exchange)
+		case *history.Answer:
+			shift(&record.Exchange)
+		case *history.Balance:
+			shift(&record.Exchange)
+		case *history.Tip:
+			shift(&record.Exchange)
+		case *history.Subscribed:
+			shift(&record.Exchange)
+		case *history.Event:
+			record.At = record.At.Add(-by)
+		}
+	}
+}
+
+func TestChainTimeIsJudgedFromItsOffsetAtTheStart(t *testing.T) {
+	const invalid = "a valid payment was refused as invalid"
+	halt := func(r *run) {
+		r.sendLater(33 * time.Second)
+		find(r, func(s *history.Send) bool { return s.Error != nil }).Invalid = true
+	}
+	for _, ahead := range []time.Duration{3 * time.Hour, -3 * time.Hour} {
+		for name, c := range map[string]struct {
+			plant func(*run)
+			rule  string // that is broken, if any
+		}{
+			"expired on time":  {refusedAtSix(api.CodeExpired, api.ScopeSend, 7), ""},
+			"truly too far":    {refusedAtSix(api.CodeExpiryTooFar, api.ScopeSend, 65), ""},
+			"chain time gains": {refusedAtSix(api.CodeExpired, api.ScopeSend, 8), invalid},
+			"chain time loses": {refusedAtSix(api.CodeExpiryTooFar, api.ScopeSend, 64), invalid},
+			"halted":           {halt, "a running majority stopped finalizing"},
+		} {
+			t.Run(fmt.Sprint(name, " ", ahead), func(t *testing.T) {
+				t.Parallel()
+				r := newRun().play()
+				c.plant(r)
+				r.setHostClockBack(ahead)
+				report := r.check(t, Limits{Strict: true})
+				var broken []string
+				for _, v := range report.Violations {
+					broken = append(broken, v.Rule)
+				}
+				if strings.Join(broken, "; ") != c.rule {
+					t.Fatalf("want %q, got %v", c.rule, report)
+				}
+			})
+		}
+	}
+}

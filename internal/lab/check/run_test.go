@@ -24,6 +24,8 @@ type run struct {
 	validators []chain.PrivateKey
 	payers     []chain.PrivateKey
 	opening    []byte
+	// chainAhead is how far chain time is ahead of the clock that gave the records' times.
+	chainAhead time.Duration
 
 	// A test can spoil a partial block before it is executed, or before it is signed.
 	beforeExecuting func(w *chain.Whole)
@@ -248,7 +250,7 @@ func (r *run) play() *run {
 func (r *run) save(t *testing.T, records []history.Record) string {
 	t.Helper()
 	var file bytes.Buffer
-	w := history.NewWriter(&file, history.Run{Host: "test", Genesis: r.network.Genesis, Start: runStart})
+	w := history.NewWriter(&file, history.Run{Host: "test", Genesis: r.network.Genesis, Start: runStart.Add(-r.chainAhead), ChainAhead: history.Offset(r.chainAhead)})
 	for _, record := range records {
 		w.Write(record)
 	}

@@ -88,31 +88,31 @@ func (c *checker) acceptance(s *history.Send, a *api.Acceptance) {
 }
 
 // refusal checks that an error was called for, and says truly what to do.
-func (c *checker) refusal(s *history.Send, e *api.Error) {
+func (h *host) refusal(s *history.Send, e *api.Error) {
 	const evidence = "%s answered %v with %q"
 	kind, known := api.Kinds[e.Code]
 	busy := e.Code == api.CodeOverloaded || e.Code == api.CodeRateLimited
 	if !known || e.Data.Retry != kind.Retry || busy && e.Data.RetryAfterMS <= 0 {
-		c.violate(HonestRefusals, "an error does not say how to retry", evidence, s.Node, s.ID, e)
+		h.violate(HonestRefusals, "an error does not say how to retry", evidence, s.Node, s.ID, e)
 	}
 	if e.Data.Scope == api.ScopePurchase {
-		c.checkExpired(s.Node, s.ID, c.tip())
+		h.checkExpired(s.Node, s.ID, h.tip())
 	}
-	expiry := s.ID.Expiry().Time()
+	expiry := h.ownClock.expiryOf(s.ID)
 	switch {
 	case s.Invalid:
-	case e.Code == api.CodeNonceTooLow && c.settlement(s.ID) != nil:
-	case busy && !c.limits.Strict:
-		c.figures.Excused++
+	case e.Code == api.CodeNonceTooLow && h.settlement(s.ID) != nil:
+	case busy && !h.limits.Strict:
+		h.figures.Excused++
 	case e.Code == api.CodeExpiryTooFar && expiry.Sub(s.Asked) > chain.MaxLifetime-clockSlack:
 	case e.Code == api.CodeExpired && expiry.Sub(s.Answered) < clockSlack:
-		if s.Asked.Sub(expiry) > c.limits.Stale && c.settlement(s.ID) != nil {
-			c.upset(harmRefusal, s.Asked, s.Node, Verdicts, "a settled purchase, sent again, did not get its receipt", evidence, s.Node, s.ID, e)
+		if s.Asked.Sub(expiry) > h.limits.Stale && h.settlement(s.ID) != nil {
+			h.upset(harmRefusal, s.Asked, s.Node, Verdicts, "a settled purchase, sent again, did not get its receipt", evidence, s.Node, s.ID, e)
 		}
 	case kind.Retry == api.RetryNever || e.Code == api.CodeExpiryTooFar:
-		c.violate(HonestRefusals, "a valid payment was refused as invalid", evidence, s.Node, s.ID, e)
+		h.violate(HonestRefusals, "a valid payment was refused as invalid", evidence, s.Node, s.ID, e)
 	default:
-		c.upset(harmRefusal, s.Answered, s.Node, HonestRefusals, "a valid payment was turned away, without a fault", evidence, s.Node, s.ID, e)
+		h.upset(harmRefusal, s.Answered, s.Node, HonestRefusals, "a valid payment was turned away, without a fault", evidence, s.Node, s.ID, e)
 	}
 }
 
@@ -143,6 +143,6 @@ type early struct {
 // checkOrder finds the transfers that a lane let overtake. Only the loss of an earlier one excuses that.
 func (c *checker) checkOrder() {
 	for _, e := range c.early {
-		c.upset(harmDisorder, e.slot.Start(), "", Included, "a transfer came before its turn, without a fault", "%v in slot %d", e.id, e.slot)
+		c.upset(harmDisorder, c.clock.startOf(e.slot), "", Included, "a transfer came before its turn, without a fault", "%v in slot %d", e.id, e.slot)
 	}
 }

@@ -61,7 +61,12 @@ func (c *cue) listen(ctx context.Context, url string) {
 		return
 	}
 	defer conn.Close()
-	if _, err := conn.Subscribe(ctx, api.SubscribeParams{NoReceipts: true, Signed: true}, c.hear); err != nil {
+	ahead, err := ChainAhead(ctx, conn)
+	if err != nil {
+		return
+	}
+	hear := func(event api.Event) { c.hear(event, ahead) }
+	if _, err := conn.Subscribe(ctx, api.SubscribeParams{NoReceipts: true, Signed: true}, hear); err != nil {
 		return
 	}
 	select {
@@ -70,7 +75,7 @@ func (c *cue) listen(ctx context.Context, url string) {
 	}
 }
 
-func (c *cue) hear(event api.Event) {
+func (c *cue) hear(event api.Event, chainAhead time.Duration) {
 	header, now := event.Header, time.Now()
 	if event.Type != api.EventPartial || header == nil {
 		return
@@ -81,7 +86,7 @@ func (c *cue) hear(event api.Event) {
 		return
 	}
 	c.newest = *header
-	live := !event.Stale && header.Slot+1 >= chain.SlotAt(now) && !now.Before(c.notBefore)
+	live := !event.Stale && header.Slot+1 >= chain.SlotAt(now.Add(chainAhead)) && !now.Before(c.notBefore)
 	if live && (header.Part == c.part || c.part == 0 && !header.Closes) {
 		select {
 		case c.strike <- header:

@@ -49,6 +49,9 @@ type Run struct {
 	Host    string        `json:"host"`
 	Genesis chain.Genesis `json:"genesis"`
 	Start   time.Time     `json:"start"`
+	// ChainAhead is how far chain time was ahead of the host's clock at the start. It is never
+	// measured again, so it cannot excuse a chain whose time departs from elapsed time later.
+	ChainAhead Offset `json:"chain_ahead,omitzero"`
 }
 
 // An Exchange is one request and its reply.

@@ -67,6 +67,8 @@ type Load struct {
 	// start is far off until the shops are open.
 	start   atomic.Pointer[time.Time]
 	created time.Time
+	// chainAhead is how far chain time was ahead of this host's clock when the load was prepared.
+	chainAhead time.Duration
 
 	validators  []*node
 	nodes       []*node
@@ -136,10 +138,12 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 		return nil, err
 	}
 	host, _ := os.Hostname() // It only labels the history.
+	chainAhead := measureChainAhead(ctx, &config)
+	run := history.Run{Host: host, Genesis: config.Network.Genesis, Start: time.Now(), ChainAhead: history.Offset(chainAhead)}
 	l := &Load{
-		config: config, network: config.Network, created: time.Now(), book: newBook(), keys: make(keyring, keptKeys),
+		config: config, network: config.Network, chainAhead: chainAhead, created: time.Now(), book: newBook(), keys: make(keyring, keptKeys),
 		survey:  config.Schedule.survey(Shape{Accounts: int(config.Network.Accounts), Balance: config.Balance}),
-		history: history.NewWriter(config.History, history.Run{Host: host, Genesis: config.Network.Genesis, Start: time.Now()}),
+		history: history.NewWriter(config.History, run),
 		tally:   tally{results: NewResults()}, talkers: newCrew(ctx), connections: newCrew(ctx),
 	}
 	l.start.Store(new(time.Now().Add(24 * time.Hour)))

@@ -117,7 +117,7 @@ func (l *Load) hostile(turn int, lane chain.Validator) (chain.Payment, []byte) {
 	victim, thief := l.keys.key(0), l.keys.key(1)
 	terms := chain.Purchase{
 		Payee: thief.Public().Address(), Amount: 1, Reference: "hostile-" + chain.Amount(rand.Uint32()).String(),
-		Expiry: chain.ExpiryAt(time.Now().Add(chain.DefaultLifetime)),
+		Expiry: chain.ExpiryAt(l.chainTime(l.now() + chain.DefaultLifetime)),
 	}
 	signed := func(chainID chain.Hash) chain.Payment { return terms.Sign(chainID, lane, rand.Uint64(), victim) }
 	payment := signed(l.network.ID)
@@ -133,7 +133,7 @@ func (l *Load) hostile(turn int, lane chain.Validator) (chain.Payment, []byte) {
 		terms.Amount = 0
 		payment = signed(l.network.ID)
 	case 4:
-		terms.Expiry = chain.ExpiryAt(time.Now().Add(time.Hour))
+		terms.Expiry = chain.ExpiryAt(l.chainTime(l.now() + time.Hour))
 		payment = signed(l.network.ID)
 	case 5:
 		encoded := payment.Append(nil)

@@ -67,7 +67,7 @@ func (l *Load) terms(order *Order) chain.Purchase {
 	return chain.Purchase{
 		Payee: l.keys.key(order.Payee).Public().Address(), Amount: order.Amount,
 		Reference: "order-" + number, Salt: chain.Salt(salt[:]),
-		Expiry: chain.ExpiryAt(l.Start().Add(order.First + chain.DefaultLifetime)),
+		Expiry: chain.ExpiryAt(l.chainTime(order.First + chain.DefaultLifetime)),
 	}
 }
 

@@ -82,7 +82,7 @@ func (l *Load) expiry(p *purchase) time.Duration {
 	if p.Transfer {
 		return p.First + transferPatience
 	}
-	return l.since(p.id.Expiry().Time())
+	return l.whenChainReaches(p.id.Expiry().Time())
 }
 
 // stranded reports whether a transfer has to be sent again, because no send is left that would bring its verdict.

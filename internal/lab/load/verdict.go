@@ -62,7 +62,7 @@ func (l *Load) nextVerdict(p *purchase, expiry time.Duration) (lastSlot chain.Sl
 		}
 	}
 	if lastSlot != 0 {
-		due = l.since((lastSlot + 1).Start()) - chain.PartialInterval
+		due = l.whenChainReaches((lastSlot + 1).Start()) - chain.PartialInterval
 	}
 	if p.reached > 0 {
 		// The shop has it, and will very likely see it become final.

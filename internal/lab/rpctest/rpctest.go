@@ -27,6 +27,8 @@ const (
 type Cluster struct {
 	*chaintest.Network
 	Nodes []*Node
+	// Ahead is how far Run keeps chain time ahead of the wall clock. Set it before Run.
+	Ahead time.Duration
 
 	ports    *ports.Claims
 	stopping context.Context
@@ -106,7 +108,7 @@ func (c *Cluster) Close() {
 // Run grows the chain in real time from the accepted sends. Every node that is not stale follows it.
 func (c *Cluster) Run() {
 	proposer := c.NewNode(replica.Options{})
-	c.Slot = chain.SlotAt(time.Now())
+	c.Slot = chain.SlotAt(time.Now().Add(c.Ahead))
 	c.step(proposer)
 	c.running.Go(func() {
 		for tick := time.Tick(chain.PartialInterval); ; {
@@ -127,7 +129,7 @@ func (c *Cluster) step(proposer *chaintest.Node) {
 	if head := proposer.Head().Header.Seq; head > 0 {
 		proposer.LockAt(head)
 	}
-	c.Slot = chain.SlotAt(time.Now())
+	c.Slot = chain.SlotAt(time.Now().Add(c.Ahead))
 	proposer.Propose(c.accepted...)
 	c.accepted = nil
 	for _, n := range c.Nodes {
