@@ -30,6 +30,8 @@ const (
 	// Once messages wait fullQueue in the network, the chain is held to safeShare of what is being carried. A full link
 	// cannot be run at its capacity as a processor can: votes wait in its queue too, and are dropped from it.
 	fullQueue, safeShare = 50 * time.Millisecond, 0.6
+	// A lane is hot if it carries hotFactor times what the others ask for on average.
+	hotFactor = 2
 	// maxCheckWait is the longest that a payment may wait for its signature check before it is accepted.
 	maxCheckWait = 250 * time.Millisecond
 )
@@ -80,7 +82,7 @@ func (l *Limiter) Decide(now time.Duration, r Request) *api.Error {
 	wait := chain.SlotDuration
 	if r.LaneOpen && !r.Stopping {
 		l.asked++
-		if r.CheckWait > maxCheckWait {
+		if r.CheckWait > maxCheckWait || r.CheckWait > maxCheckWait/2 && l.isBulk(r.Payer) {
 			return Overloaded(wait)
 		}
 		if wait = l.take(now, r.Payer); wait == 0 {
@@ -112,7 +114,7 @@ func (l *Limiter) take(now time.Duration, payer chain.Address) (wait time.Durati
 	depth := max(l.limit*smoothing.Seconds(), leastBurst)
 	l.tokens = min(l.tokens+l.limit*max(now-l.filledAt, 0).Seconds(), depth)
 	l.filledAt = max(now, l.filledAt)
-	if sent := l.payers[bucket(payer)]; sent > bulkLeast && sent > l.recent*bulkShare && l.tokens < depth/2 {
+	if l.isBulk(payer) && l.tokens < depth/2 {
 		return 2 * chain.SlotDuration
 	}
 	if l.tokens < 1 {
@@ -132,6 +134,12 @@ func (l *Limiter) Settle(payer chain.Address, placed bool) {
 	}
 	l.payers[bucket(payer)]++
 	l.recent++
+}
+
+// isBulk reports whether a payer has sent so much lately that it must give way to the others.
+func (l *Limiter) isBulk(payer chain.Address) bool {
+	sent := l.payers[bucket(payer)]
+	return sent > bulkLeast && sent > l.recent*bulkShare
 }
 
 func bucket(payer chain.Address) int {
@@ -159,6 +167,10 @@ func (l *Limiter) Observe(now time.Duration, load Load, laneOpen bool) {
 	demands, total := append(slices.Clip(load.Demands), l.wanted), 0.0
 	for _, demand := range demands {
 		total += demand
+	}
+	// A lane that carries far more than the others is at its limit because it is popular, and not because it is cut off.
+	if l.demand > limit && limit > hotFactor*(total-l.wanted)/float64(max(len(load.Demands), 1)) {
+		l.overloadedUntil = now + memory
 	}
 	if load.Queue > fullQueue && total > load.Throughput*safeShare {
 		l.chain.cut(now, load.Throughput*safeShare)
