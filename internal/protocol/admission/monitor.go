@@ -59,6 +59,8 @@ type Load struct {
 	Queue time.Duration
 	// Throughput is how many payments a second they are getting through.
 	Throughput float64
+	// Transit is the part of Delay in which sub-blocks are on their way, or wait for their checks.
+	Transit time.Duration
 	// LaneDelay is how much later our own lane's sub-blocks reach them than a typical lane's do.
 	LaneDelay time.Duration
 	// LaneThroughput is how many of our own lane's payments a second are entering the chain.
@@ -158,7 +160,7 @@ func (m *Monitor) Measure(now time.Duration, slot chain.Slot, local Local, live 
 	typical := typicalLaneDelay(all)
 	load.Delay = max(typical, nth(all, needed-1, func(p *peerLoad) time.Duration { return p.Backlog }))
 	load.Throughput = nth(all, len(all)/2, func(p *peerLoad) float64 { return p.Throughput })
-	load.LaneDelay = max(own.LaneDelay-typical, 0)
+	load.Transit, load.LaneDelay = typical, max(own.LaneDelay-typical, 0)
 	return own, load
 }
 

@@ -111,6 +111,7 @@ func New(config Config, now Time) (*Core, error) {
 		pool:   lane.NewPool(config.Network.Size()),
 		roster: newRoster(config.Network, config.Self, config.Boot),
 		tally:  make(tally, config.Network.Size()),
+		disk:   disk{pace: newDiskPace()},
 		rejoin: rejoin{bootedAt: now.Steady},
 		turn:   turn{progressAt: now.Steady},
 		forks:  forkWatch{replica: config.Replica, host: config.Host},

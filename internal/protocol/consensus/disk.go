@@ -32,6 +32,7 @@ type disk struct {
 	ticket   Ticket
 	waiting  []unsynced
 	syncTime time.Duration // a running average
+	pace     diskPace
 }
 
 // A Ticket numbers the commits that need a sync.
@@ -41,6 +42,7 @@ type Ticket uint64
 type unsynced struct {
 	ticket      Ticket
 	committedAt time.Duration
+	executed    uint64 // the payments that had been written by then
 	promises    promises
 	ballots     []chain.Ballot
 	messages    []raftlog.Outgoing
@@ -52,6 +54,7 @@ func (c *Core) Unsynced() (Ticket, bool) { return c.disk.ticket, len(c.disk.wait
 
 // Synced releases what waited for the ticket and those before it.
 func (c *Core) Synced(ticket Ticket) {
+	c.disk.pace.synced(c.now.Steady, c.disk.waiting, ticket)
 	for len(c.disk.waiting) > 0 && c.disk.waiting[0].ticket <= ticket && !c.forks.halted() {
 		done := c.disk.waiting[0]
 		c.disk.waiting = c.disk.waiting[1:]
@@ -85,7 +88,7 @@ func (c *Core) commit() {
 	}
 	switch waiting := c.disk.waiting; {
 	case changed:
-		c.disk.waiting = append(waiting, unsynced{c.disk.ticket, c.now.Steady, now, c.disk.ballots, held})
+		c.disk.waiting = append(waiting, unsynced{c.disk.ticket, c.now.Steady, c.counts.Executed, now, c.disk.ballots, held})
 	case len(waiting) > 0:
 		if last := &waiting[len(waiting)-1]; len(last.messages) < maxHeld {
 			last.messages = append(last.messages, held...)

@@ -18,6 +18,8 @@ const (
 	// ordinarySync is how long a commit may wait for the disk before that counts as a backlog.
 	// A disk that is slow whatever the load would not be helped by refusing payments.
 	ordinarySync = 200 * time.Millisecond
+	// longestPartial is how long a partial block should take to execute, at most.
+	longestPartial = 100 * time.Millisecond
 	// After an absence, our lateness is put down to that for recoveryFactor times as long, and recoverySlack more.
 	recoveryFactor, recoverySlack = 3, time.Second
 )
@@ -30,7 +32,9 @@ type loads struct {
 	// unchecked is the part of our backlog that waits for signature checks.
 	unchecked time.Duration
 	// limited says that the lane may not admit all that it could be sent.
-	limited    bool
+	limited bool
+	// speed is how many payments a second we can execute and write, or 0 if that is unknown.
+	speed      float64
 	measuredAt time.Duration
 	// recoveringUntil is when our latest absence no longer explains why we are late.
 	recoveringUntil time.Duration
@@ -42,16 +46,17 @@ type loads struct {
 func (c *Core) MeasureLoad(unchecked time.Duration, loop *admission.Meter, limiter *admission.Limiter) admission.Load {
 	l, slot := &c.loads, chain.SlotAt(c.chainTime())
 	unexecuted := c.pool.Waiting(c.head().Marks, max(c.head().Slot, slot-rescueSlots), slot)
+	unwritten := c.disk.pace.backlog(c.now.Steady, c.disk.waiting, c.counts.Executed+uint64(unexecuted))
 	local := admission.Local{
-		Backlog: max(unchecked, loop.Time(unexecuted)-chain.PartialInterval, c.disk.waited(c.now.Steady)-ordinarySync, 0),
-		Queue:   c.roster.queue, Speed: loop.Rate(), Demand: limiter.Demand(), Recovering: c.recovering(),
+		Backlog: max(unchecked, max(loop.Time(unexecuted), unwritten)-chain.PartialInterval, c.disk.waited(c.now.Steady)-ordinarySync, 0),
+		Queue:   c.roster.queue, Speed: min(loop.Rate(), c.disk.pace.meter.Rate()), Demand: limiter.Demand(), Recovering: c.recovering(),
 	}
 	var live []chain.Validator
 	for v := range c.roster.living() {
 		live = append(live, v)
 	}
 	l.own, l.chain = l.Measure(c.now.Steady, slot, local, live)
-	l.unchecked, l.limited, l.measuredAt = unchecked, limiter.Limit() > 0, c.now.Steady
+	l.unchecked, l.speed, l.limited, l.measuredAt = unchecked, local.Speed, limiter.Limit() > 0, c.now.Steady
 	told := &c.gossip.toldLoad
 	c.gossip.news = c.gossip.news || l.own.Backlog > told.Backlog+urgentRise ||
 		l.own.LaneDelay > max(told.LaneDelay+urgentRise, admission.TargetDelay)
@@ -71,9 +76,19 @@ func (c *Core) recovering() bool {
 }
 
 // delay returns how far behind chain time we propose. If we were on time while sub-blocks
-// are late, we would close a block before we have those that are due in it.
+// are late, we would close a block before we have those that are due in it. A backlog of
+// execution or writing is no reason to wait: that work cannot start before we propose.
 func (c *Core) delay() time.Duration {
-	return min(max(max(c.loads.unchecked, c.loads.chain.Delay)-harmlessDelay, 0), maxDelay)
+	return min(max(max(c.loads.unchecked, c.loads.chain.Transit)-harmlessDelay, 0), maxDelay)
+}
+
+// partialRoom returns how many payments to put in a partial block, if more are waiting. A validator hears and says nothing
+// while it executes one, and the proposer does that before anyone else can start. So a large one would silence all in turn.
+func (c *Core) partialRoom() int {
+	if c.loads.speed == 0 {
+		return chain.MaxPartialPayments
+	}
+	return int(c.loads.speed * longestPartial.Seconds())
 }
 
 // leeway returns how much longer a proposer may take because the validators are busy.

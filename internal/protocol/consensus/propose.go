@@ -62,7 +62,7 @@ func (c *Core) cutPartial(header chain.Header) {
 			header.StateBlock, header.StateRoot = block, root
 		}
 	}
-	b, err := c.build(c.tip(head.Seq), header, c.pool.Select(head.Marks, header.Slot, header.Closes, c.now.Steady))
+	b, err := c.build(c.tip(head.Seq), header, c.pool.Select(head.Marks, header.Slot, header.Closes, c.partialRoom(), c.now.Steady))
 	if err != nil {
 		panic(fmt.Errorf("consensus: the pool selected what no block may hold: %w", err))
 	}

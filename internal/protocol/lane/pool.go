@@ -179,7 +179,8 @@ func (p *Pool) Deadline(marks []chain.Mark, first, last chain.Slot) chain.Slot {
 // Select chooses the sub-blocks beyond the marks for a partial block of the slot, which may close its block.
 // Lanes take turns, the one that has had least going next. So an equal share is
 // each lane's floor, and a busy lane can use all that the others leave.
-func (p *Pool) Select(marks []chain.Mark, slot chain.Slot, closes bool, now time.Duration) (chosen []*chain.SubBlock) {
+// Once it has enough payments, it takes only the sub-blocks that would otherwise be dropped.
+func (p *Pool) Select(marks []chain.Mark, slot chain.Slot, closes bool, enough int, now time.Duration) (chosen []*chain.SubBlock) {
 	type queue struct {
 		subs  []*chain.SubBlock
 		taken int
@@ -199,7 +200,8 @@ func (p *Pool) Select(marks []chain.Mark, slot chain.Slot, closes bool, now time
 			}
 		}
 		q := &queues[least]
-		if size := len(q.subs[0].Payments); size <= room {
+		wanted := chain.MaxPartialPayments-room < enough || closes && q.subs[0].LastSlot <= slot
+		if size := len(q.subs[0].Payments); size <= room && wanted {
 			chosen = append(chosen, q.subs[0])
 			q.subs, q.taken, room = q.subs[1:], q.taken+size, room-size
 		} else {

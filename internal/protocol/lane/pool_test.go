@@ -44,7 +44,7 @@ func TestSelectionWithinALane(t *testing.T) {
 			pool.Add(v, time.Second)
 		}
 		var got []chain.Mark
-		for _, chosen := range pool.Select([]chain.Mark{mark(1, 2)}, now, false, time.Second+test.waited) {
+		for _, chosen := range pool.Select([]chain.Mark{mark(1, 2)}, now, false, chain.MaxPartialPayments, time.Second+test.waited) {
 			got = append(got, chosen.Mark)
 		}
 		if fmt.Sprint(got) != test.want {
@@ -68,7 +68,7 @@ func TestAnEqualShareIsAFloorAndNoCap(t *testing.T) {
 			}
 		}
 		var got [4]int
-		for _, sub := range pool.Select(make([]chain.Mark, 4), now, false, 0) {
+		for _, sub := range pool.Select(make([]chain.Mark, 4), now, false, chain.MaxPartialPayments, 0) {
 			got[sub.Lane] += len(sub.Payments)
 		}
 		if got != test.want {
@@ -84,7 +84,7 @@ func TestManySmallSubBlocksFitAPartialBlockAndCrowdOutNobody(t *testing.T) {
 	}
 	other := subBlock(1, mark(1, 1), now, 100)
 	pool.Add(other, 0)
-	if chosen := pool.Select(make([]chain.Mark, 2), now, false, 0); len(chosen) != chain.MaxPartialSubBlocks || !slices.Contains(chosen, other.sub) {
+	if chosen := pool.Select(make([]chain.Mark, 2), now, false, chain.MaxPartialPayments, 0); len(chosen) != chain.MaxPartialSubBlocks || !slices.Contains(chosen, other.sub) {
 		t.Errorf("chose %d sub-blocks, or not the other lane's", len(chosen))
 	}
 }
@@ -138,8 +138,20 @@ func TestAGapIsWaitedForWhileItIsBeingCheckedButNotAtTheCostOfWhatFollows(t *tes
 		pool := NewPool(1)
 		pool.Coming = func(_ chain.Validator, m chain.Mark) bool { return m == mark(1, 3) }
 		pool.Add(subBlock(0, mark(1, 9), test.lastSlot, 1), 0)
-		if chosen := pool.Select([]chain.Mark{mark(1, 2)}, now, test.closes, 2*gapPatience); len(chosen) != test.want {
+		if chosen := pool.Select([]chain.Mark{mark(1, 2)}, now, test.closes, chain.MaxPartialPayments, 2*gapPatience); len(chosen) != test.want {
 			t.Errorf("%+v: %d are chosen", test, len(chosen))
+		}
+	}
+}
+
+func TestBeyondEnoughPaymentsOnlyALastChanceIsTaken(t *testing.T) {
+	pool := NewPool(1)
+	for i, lastSlot := range []chain.Slot{now, now, now, now + 1} {
+		pool.Add(subBlock(0, mark(1, uint64(i+1)), lastSlot, 10), 0)
+	}
+	for closes, want := range map[bool]int{false: 2, true: 3} {
+		if chosen := pool.Select(make([]chain.Mark, 1), now, closes, 15, 0); len(chosen) != want {
+			t.Errorf("closing %v: got %d sub-blocks, want %d", closes, len(chosen), want)
 		}
 	}
 }
