@@ -62,6 +62,9 @@ const (
 	usualLoad = 0.4
 	// ample is how many times the capacity a resource carries if it is not the bottleneck.
 	ample = 10
+	// A chain cannot keep its loops or its disks busy all the time, because a handover waits for them. These are
+	// the shares of their speed at which a steady load kept every promise, with the limiter switched off.
+	loopUse, diskUse = 0.5, 0.8
 	// Under overload these shares of the capacity must be finalized. A full link wastes more, on what it drops.
 	machineShare, linkShare = 0.8, 0.5
 )
@@ -108,10 +111,10 @@ func (s *scenario) script(d dice, weather Weather, size int, capacity float64) {
 		s.limits.checks = capacity
 		s.overload(d, capacity, machineShare)
 	case loopOverload:
-		s.limits.execution = capacity
+		s.limits.execution = capacity / loopUse
 		s.overload(d, capacity, machineShare)
 	case diskOverload:
-		s.limits.disks = capacity
+		s.limits.disks = capacity / diskUse
 		s.overload(d, capacity, machineShare)
 	case linkOverload:
 		s.limits.links = capacity
@@ -129,7 +132,8 @@ func (s *scenario) script(d dice, weather Weather, size int, capacity float64) {
 		left := max(capacity*pick(d, 0.3, 0.6), 700)
 		s.add(phase{name: "all links shrink", lasts: 5 * time.Second, demand: usual, shrunk: left, capacity: left, share: linkShare})
 	case thinLinks:
-		s.thin = someValidators(d, size, 1+d.IntN(size/4))
+		s.thin, usual = someValidators(d, size, 1+d.IntN(size/4)), demand{spread: capacity}
+		s.phases[1].demand = usual
 		s.add(phase{name: "a few links shrink", lasts: 5 * time.Second, demand: usual, shrunk: usual.spread * pick(d, 0.2, 0.5)})
 	}
 	s.add(phase{name: "usual load again", lasts: recoveryLimit + 2*time.Second, demand: usual})

@@ -41,9 +41,9 @@ const loadedShare = 0.02
 var (
 	lightWeathers = []Weather{fair, oneCrash, stormy}
 	// loadedWeathers are those that a seed may choose.
-	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload}
+	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload, diskOverload, hotLane}
 	// In unmetWeathers some seeds still break a promise, so they run only if asked for. journal/simulated-load.md says why.
-	unmetWeathers = []Weather{loopOverload, diskOverload, linkOverload, siteOverload, hotLane, shrunkLinks, thinLinks}
+	unmetWeathers = []Weather{loopOverload, linkOverload, siteOverload, shrunkLinks, thinLinks}
 )
 
 // Weathers returns all that can be chosen.
