@@ -168,14 +168,14 @@ func (s *service) narrate() {
 	if s.w.transcript == nil {
 		return
 	}
-	var limits, delays, laneDelays []int
+	var limits, delays, laneDelays, queues []int
 	for _, v := range s.w.validators {
 		if p := v.process; p != nil {
 			limits, delays = append(limits, int(p.door.limiter.Limit())), append(delays, int(p.view.Load.Delay/ms))
-			laneDelays = append(laneDelays, int(p.view.Load.LaneDelay/ms))
+			laneDelays, queues = append(laneDelays, int(p.view.Load.LaneDelay/ms)), append(queues, int(p.view.Load.Queue/ms))
 		}
 	}
-	s.w.say("LOAD: %d asked, %d refused, %d locked; limits %v, delays %v, lane delays %v",
-		s.recent.asked[0], s.recent.refused[0], s.recent.finalized, limits, delays, laneDelays)
+	s.w.say("LOAD: %d asked, %d refused, %d locked; limits %v, delays %v, lane delays %v, queues %v",
+		s.recent.asked[0], s.recent.refused[0], s.recent.finalized, limits, delays, laneDelays, queues)
 	s.recent = tally{}
 }
