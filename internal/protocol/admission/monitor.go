@@ -55,7 +55,7 @@ func (r *Report) Read(d *chain.Decoder) {
 type Load struct {
 	// Delay is how late work is at the validators that the chain depends on, whatever holds it up.
 	Delay time.Duration
-	// Queue is how long a typical peer's messages are waiting in the network's queues on their way to us.
+	// Queue is the median of the validators' reports of it. Our own alone would rise with every burst on our link.
 	Queue time.Duration
 	// Throughput is how many payments a second they are getting through.
 	Throughput float64
@@ -160,6 +160,7 @@ func (m *Monitor) Measure(now time.Duration, slot chain.Slot, local Local, live 
 	typical := typicalLaneDelay(all)
 	load.Delay = max(typical, nth(all, needed-1, func(p *peerLoad) time.Duration { return p.Backlog }))
 	load.Throughput = nth(all, len(all)/2, func(p *peerLoad) float64 { return p.Throughput })
+	load.Queue = nth(all, len(all)/2, func(p *peerLoad) time.Duration { return p.Queue })
 	load.Transit, load.LaneDelay = typical, max(own.LaneDelay-typical, 0)
 	return own, load
 }
