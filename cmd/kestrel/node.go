@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrel/internal/node/daemon"
+	"kestrel/internal/node/priority"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/keyfile"
@@ -43,7 +44,8 @@ func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(con
 	if err := f.Limits.Check(); err != nil {
 		return err
 	}
-	if s.Genesis, err = genesis.Load(f.Genesis); err != nil {
+	// Checking millions of accounts must not slow the running nodes on the same machine.
+	if priority.Run(func() { s.Genesis, err = genesis.Load(f.Genesis) }); err != nil {
 		return err
 	}
 	if s.Emulator, err = netem.Open(f.Emulate, f.EmulateAs); err != nil {

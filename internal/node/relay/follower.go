@@ -154,7 +154,7 @@ func (f *Follower) Run(ctx context.Context) error {
 	for f.config.Store.Err() == nil {
 		select {
 		case event := <-f.events:
-			f.handle(event)
+			work(event.history, func() { f.handle(event) })
 		case <-timer.C:
 		case <-ctx.Done():
 			return nil

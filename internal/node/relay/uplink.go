@@ -11,6 +11,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/node/priority"
 	"kestrel/internal/node/transit"
 	"kestrel/internal/protocol/fork"
 	"kestrel/internal/protocol/tree"
@@ -46,6 +47,18 @@ func newUplink(id tree.Link, url string, cancel context.CancelFunc) *uplink {
 type event struct {
 	from    *uplink
 	message any
+	// history means that the link is bringing old partial blocks.
+	history bool
+}
+
+// work runs at a lower priority if it is on history. Read nodes that catch up would otherwise
+// take every processor of a shared machine from the nodes that are current.
+func work(history bool, do func()) {
+	if history {
+		priority.Run(do)
+	} else {
+		do()
+	}
 }
 
 type (
@@ -66,6 +79,8 @@ type downstream struct {
 
 	// The rest belongs to take.
 	lastHeader chain.Header
+	head       uint64 // in the last status
+	history    bool   // the last partial block was far below that
 	losses     lossWatch
 	striped    bool
 }
@@ -93,14 +108,21 @@ func (u *uplink) run(ctx context.Context, f *Follower) {
 }
 
 func (d *downstream) post(ctx context.Context, message any) {
+	d.postEvent(ctx, event{from: d.uplink, message: message})
+}
+
+func (d *downstream) postEvent(ctx context.Context, e event) {
 	select {
-	case d.follower.events <- event{from: d.uplink, message: message}:
+	case d.follower.events <- e:
 	case <-ctx.Done():
 	}
 }
 
 func (d *downstream) take(ctx context.Context, data []byte) error {
-	message, err := decodeDownward(data, d.follower.config.Genesis)
+	var message any
+	var err error
+	history := d.history && (data[0] == kindFrame || data[0] == kindCertificate)
+	work(history, func() { message, err = decodeDownward(data, d.follower.config.Genesis) })
 	if err != nil {
 		return garbled{err}
 	}
@@ -109,7 +131,7 @@ func (d *downstream) take(ctx context.Context, data []byte) error {
 		d.pending.Answer(message.id, message.acceptance, message.err)
 		return nil
 	case frame:
-		d.lastHeader = message.Header
+		d.lastHeader, d.history = message.Header, message.Header.Seq+liveWindow < d.head
 		d.watchForLoss(ctx)
 	case *chunk:
 		d.watchForLoss(ctx)
@@ -117,9 +139,9 @@ func (d *downstream) take(ctx context.Context, data []byte) error {
 		if message.sameHead {
 			message.header, message.Head = d.lastHeader, tipOf(&d.lastHeader)
 		}
-		d.lastHeader = message.header
+		d.lastHeader, d.head = message.header, message.header.Seq
 	}
-	d.post(ctx, message)
+	d.postEvent(ctx, event{from: d.uplink, message: message, history: history})
 	return nil
 }
 

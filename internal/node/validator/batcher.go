@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/node/priority"
 	"kestrel/internal/protocol/admission"
 )
 
@@ -180,7 +181,9 @@ func (b *batcher[T]) run(ctx context.Context) {
 
 func (b *batcher[T]) work(ctx context.Context, lowly bool, jobs chan job[T], finished chan<- chan job[T]) {
 	if lowly {
-		giveWay()
+		// Signature checks are most of a validator's work, and the part that can wait. When processors
+		// run short, votes, refusals and the stream stay prompt, and the backlog gathers here.
+		priority.Lower()
 	}
 	var batch chain.Batch
 	for {

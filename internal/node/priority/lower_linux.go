@@ -1,4 +1,4 @@
-package validator
+package priority
 
 import (
 	"runtime"
@@ -6,12 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// giveWay moves the calling goroutine to a thread of its own, with a lower priority.
-//
-// Signature checks are most of a validator's work, and the part that can wait.
-// When processors run short, votes, refusals and the stream stay prompt, and the
-// backlog gathers in the one queue that the gate watches.
-func giveWay() {
+// Lower moves the calling goroutine to a thread of its own, with a lower priority.
+func Lower() {
 	runtime.LockOSThread() // never unlocked, so the thread ends with the goroutine
 	const lowerBy = 10
 	if raw, err := unix.Getpriority(unix.PRIO_PROCESS, unix.Gettid()); err == nil {

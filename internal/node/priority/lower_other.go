@@ -1,0 +1,6 @@
+//go:build !linux
+
+package priority
+
+// Lower does nothing where threads have no priorities of their own.
+func Lower() {}
