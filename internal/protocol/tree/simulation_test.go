@@ -339,3 +339,19 @@ func TestReadersStayAwayFromAValidatorThatKeepsFallingBehind(t *testing.T) {
 		}
 	})
 }
+
+// A node that has raced often waits longer before the next race, but never so long that a real failure goes unrepaired.
+func TestRepairsStayPromptAfterAnOverload(t *testing.T) {
+	settled(t, 40, 300, func(w *world) {
+		for range 40 {
+			each(w.hosts, func(h *host) { h.late = time.Duration(w.random.IntN(2)*w.random.IntN(700)) * ms })
+			w.run(300 * ms)
+		}
+		each(w.hosts, func(h *host) { h.late = 0 })
+		w.run(2 * time.Second)
+		w.forgetSilences()
+		each(w.validators[:8], func(h *host) { h.side = 1 })
+		w.run(2 * time.Second)
+		w.requireSilence((140 + 150 + 250) * ms)
+	})
+}

@@ -15,10 +15,12 @@ const (
 
 	// When moving again and again does not help, the machine or the network is overloaded,
 	// and moves only add to that. So each race or forced move is remembered for moveCost,
-	// and each beyond freeMoves adds moveCost/moveDamping to the patience.
-	moveCost    = 5 * time.Second
-	freeMoves   = 2
-	moveDamping = 40
+	// and each beyond freeMoves adds moveCost/moveDamping to the timeout. Only countedMoves
+	// are remembered, so that a real failure during an overload is still repaired soon.
+	moveCost     = 5 * time.Second
+	freeMoves    = 2
+	countedMoves = 4
+	moveDamping  = 40
 
 	answerTimeout = 250 * time.Millisecond
 	refusalRest   = 500 * time.Millisecond
@@ -44,6 +46,11 @@ func (d *debt) spend(now, cost time.Duration) { *d = debt(max(time.Duration(*d),
 
 func (d *debt) excess(now, allowed time.Duration) time.Duration {
 	return max(time.Duration(*d)-now-allowed, 0)
+}
+
+func (n *Node) noteForced(now time.Duration) {
+	n.forced.spend(now, moveCost)
+	n.forced = min(n.forced, debt(now+countedMoves*moveCost))
 }
 
 // A watch is what we hold against the present upstream.
@@ -76,7 +83,7 @@ func (n *Node) chooseUpstream(now time.Duration) {
 	}
 	if n.late(now) {
 		if best := n.bestOffer(now, true, true); best != nil {
-			n.forced.spend(now, moveCost)
+			n.noteForced(now)
 			if second := n.race.second; second != nil { // both have failed us
 				n.upstream.candidate.faulted = now
 				second.candidate.faulted = now
@@ -95,7 +102,7 @@ func (n *Node) chooseUpstream(now time.Duration) {
 	}
 	if fault != "" {
 		if best := n.bestOffer(now, true, mustBeAhead); best != nil {
-			n.forced.spend(now, moveCost)
+			n.noteForced(now)
 			n.upstream.candidate.faulted = now
 			n.drop(now, n.upstream, faultRest, fault)
 			n.ask(now, best, true, "the last one "+fault)
