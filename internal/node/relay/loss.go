@@ -3,9 +3,10 @@ package relay
 import "time"
 
 // Each sign of loss counts for signMemory, and signLimit of them at once make a link lossy.
+// So a link is lossy if over one partial block in a hundred is hit, which is when the p99 suffers.
 const (
-	signMemory = 4 * time.Second
-	signLimit  = 4
+	signMemory = 10 * time.Second
+	signLimit  = 3
 )
 
 // A lossWatch tells whether a link loses packets often enough to need subflows. Its only evidence is the

@@ -17,7 +17,7 @@ import (
 )
 
 func TestOnlyFrequentLossMakesALinkLossy(t *testing.T) {
-	for every, want := range map[int]bool{1: true, 10: true, 30: true, 50: false, 1000: false} {
+	for every, want := range map[int]bool{1: true, 10: true, 50: true, 150: false} {
 		var watch lossWatch
 		lossy := false
 		for i := range 600 {
