@@ -44,8 +44,25 @@ Runs of 100 s, each giving the p50, p99 and worst. Without loss, 25,000 a second
 
 The 55 ms are a lost last packet, which TCP noticed only when the next certificate followed it. I had expected the probe to be the whole cure for near links, and at first
 opened subflows only on far ones. It is the cure at low rates. At 25,000 a second, though, loss keeps the window so small that a partial block takes several round trips, and a probe cannot
-leave a full window. So near links are striped too. Their delays cannot be told from those of a busy processor, which more connections would only make
-busier, so there the evidence is the kernel's count of packets that arrived out of order. With 3% loss the striped near link gave 7, 9 and 166.
+leave a full window. So near links are striped too. With 3% loss the striped near link gave 7, 9 and 166.
+
+## When to open the connections
+
+At first a far link also counted as lossy if its statuses were often a round trip late. That was a mistake: a busy processor makes them late too. With 300 read nodes on a
+starved machine, links were striped 1,353 times in 40 s, which made the overload worse. Commit 8ae36df is the last with that sign.
+The only evidence now is the kernel's count of packets that arrived out of order. The price is that loss on the far side of a proxy goes unseen.
+
+The final rule, in runs of 50 s:
+
+| link | p50 | p99 |
+|---|---|---|
+| 80 ms, with 0.1%, 1% and 3% loss | 46, 46, 46 | 48, 48, 49 |
+| 2 ms, 1% loss | 6 | 10 |
+| 80 ms, 1% loss, BBR | 46 | 73 |
+| 80 ms, 1% loss, at 2,500 a second | 41 | 83 |
+
+The last row is worse than the 42 above, probably because small partial blocks take several seconds to show three losses. Six such runs beside a 300-node benchmark, with a load average
+of 160 on 32 cores and a stricter rule of four losses in 4 s, had p99s of 65 to 276, and were never stale.
 
 ## Designs that were not built
 

@@ -23,6 +23,9 @@ The standby in another region was at first one of the two. In some seeds it was 
 regions needlessly (up to 271 ms in 12 seeds), so it became a third. Two more mistakes showed only with more seeds. A node raced again and again to liars, who claim the lowest cost,
 until a late neighbour's cost was raised for 15 s. And a node that had fallen far behind waited out a grace meant for backfill before it used a standby that it had just found.
 
+On real processes, with 40 validators and 100 read nodes at 2,500 a second, the vanishing of region 2's validators silenced read nodes for 543 ms before, and 221 after (one run each).
+With four validators throttled to 6 Mbit/s at 5,000 a second, the longest silence was 201 ms.
+
 ## One follower for each validator
 
 The danger was a deeper tree. After 20 s, in two seeds:
@@ -45,3 +48,30 @@ to get through them. Abandoned nodes now dial every 80 ms, not 200. The burst wi
 Each read node remembers an upstream that was late, but that did not stop the flapping: another read node took the free place as soon as the validator looked well.
 With four validators that were 300 ms late for one second in three, that happened 10 and 11 times in five rounds. A validator cannot easily tell its own lateness from the chain's,
 but it does know when its follower has left. It now takes only nodes in need for 30 s after that.
+
+## The burst of restarts, and what still fails
+
+An independent review measured silences of 1,055 to 2,166 ms in `scenarios/reader-burst.json`, against a limit of 700. The cause is that the machine runs out of processors. The 340 nodes
+need about 18 cores when nothing happens, and 75 resumed or 50 restarted read nodes add many seconds of work at once. The old code gave 445 ms on a quiet 32-core machine, and 1,489 on 16 of its cores.
+
+Two things in the read nodes made that worse, and both are changed. Starting and catching up competed on equal terms with the nodes that were current, and now run at a lower priority. And every
+needless move lengthened the timeout without limit, so a real failure during a busy spell waited: in the simulation for 787 and 907 ms, and with the limit for 407 and 378.
+A quarter of the scenario on four cores, three times, had 0, 153 and 9,640 purchases refused with both changes, and 61, 4,125 and 17,032 without. The runs' noise was as large as that gain.
+
+**The limit is still missed when the machine has other work.** These are all the full runs on 32 cores, none of them on an idle machine:
+
+| version | longest silence | the load generator's own longest lag |
+|---|---|---|
+| before | 445 | 24 |
+| with races, and subflows opened by lateness | 1,489 | 487 |
+| with races | 423 | 82 |
+| with both changes, beside simulations and other measurements | 1,803, 1,144, 1,296, 898 | 575, 356, 403, 524 |
+
+The generator times the silences, so its lag is part of them. The third standby, the acknowledgements, and serving the followers that validators no longer take also made a read node dearer: 11 to 12 µs a
+payment at 2,500 a second, from 9.7. Its profile is flat, with 28% in system calls and 15% in checking certificates.
+
+## Not passing a partial block on before executing it
+
+A read node could relay after checking only the signature, the link and the receipts root. In a profile of `BenchmarkFollow`, decoding and that root take 0.64 µs a payment, and executing and adopting
+0.77. So it would save 1.9 ms a hop at 25,000 a second, or under 4 ms on the deepest path among 300 read nodes. In return, a proposer that signed a false outcome could get it relayed by honest
+nodes, whose followers would drop them as liars, all the way down the tree. Telling the two kinds of lie apart needs another rule, which is not worth 4 ms. At 100,000 a second the saving is four times that, and worth another look.
