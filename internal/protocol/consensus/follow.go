@@ -128,6 +128,9 @@ func (c *Core) follow(p *parked, behind bool) error {
 	if known < 0 && (behind || c.now.Steady-p.since < orderPatience+c.leeway()) {
 		return errNotYet
 	}
+	if count := c.checkable(p, known); count < len(p.Entries) {
+		return c.followFirst(p, count, behind)
+	}
 	// Raft sees only the entries that we check. A liar could differ from us before one that we hold.
 	fresh := p.Skip(max(known, 0))
 	if known < 0 || known == len(p.Entries) {
@@ -168,6 +171,26 @@ func (c *Core) follow(p *parked, behind bool) error {
 	c.Replica.Show(c.head().Seq)
 	c.countVotes()
 	return nil
+}
+
+// checkable returns how many of an append's entries can be checked before we have locked any of them.
+// A later one may sign the state root of a block that an earlier one closes, and we have that root only once the block is final.
+func (c *Core) checkable(p *parked, known int) int {
+	for i := known + 1; known >= 0 && i < len(p.partials); i++ {
+		if partial := p.partials[i]; partial != nil && partial.StateBlock > c.Replica.Tips().Final.Block {
+			return i
+		}
+	}
+	return len(p.Entries)
+}
+
+// followFirst follows the first entries of an append, and leaves the rest parked.
+func (c *Core) followFirst(p *parked, count int, behind bool) error {
+	first := *p
+	first.Entries, first.partials = p.Entries[:count], p.partials[:count]
+	err := c.follow(&first, behind)
+	p.askAt = first.askAt
+	return cmp.Or(err, errNotYet)
 }
 
 // abandonTail gives up all that is not locked, when a later leader builds on

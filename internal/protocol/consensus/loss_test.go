@@ -135,3 +135,18 @@ func TestAValidatorThatIsFarBehindIsSentNoSubBlocks(t *testing.T) {
 	c.lose = nil
 	c.expectProgress()
 }
+
+// One append then holds both the end of a block and the partial block that signs its state root.
+func TestAFollowerThatMissedTheEndOfABlockCatchesUpFromOneAppend(t *testing.T) {
+	c := newCluster(t, 5)
+	c.run(time.Second)
+	proposer := c.proposerAfter(chain.PartialsPerBlock - 1)
+	follower := c.nodes[(int(proposer.Self)+3)%len(c.nodes)]
+	c.until("the follower is level", func() bool { return follower.head().Seq == proposer.head().Seq })
+	withRoot := proposer.head().Seq + 1 + rootPart
+	c.lose = func(p packet) bool {
+		return p.to == follower.Self && (p.data[0] == kindHistory || p.isRaft(raftlog.KindAppend) && proposer.head().Seq < withRoot)
+	}
+	c.until("the root is signed", func() bool { return proposer.head().Seq >= withRoot })
+	c.within(3*chain.PartialInterval, "the follower has caught up", func() bool { return follower.head().Seq >= withRoot })
+}
