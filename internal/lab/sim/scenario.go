@@ -23,9 +23,11 @@ type scenario struct {
 	// sites is how many clusters the validators sit in, or 0 if they are scattered.
 	sites int
 	// hot is the lane that gets a phase's extra payments, and thin are the validators whose links shrink.
-	hot    chain.Validator
-	thin   []chain.Validator
-	phases []phase
+	hot  chain.Validator
+	thin []chain.Validator
+	// uplinksOnly says that thin validators can still receive as much as before.
+	uplinksOnly bool
+	phases      []phase
 }
 
 type limits struct{ checks, execution, disks, links, siteLinks float64 }
@@ -95,7 +97,8 @@ func (s *scenario) script(d dice, weather Weather, size int, capacity float64) {
 	s.add(phase{name: "usual load", lasts: 2 * time.Second, demand: usual})
 	switch weather {
 	case lossyLinks:
-		s.loss, s.limits.checks, s.limits.links = pick(d, 0.001, 0.01, 0.01), capacity, 1.5*capacity
+		// Parity doubles the small messages, and how many of those there are depends on the validators, not on the load.
+		s.loss, s.limits.checks, s.limits.links = pick(d, 0.001, 0.01, 0.01), capacity, 1.5*capacity+float64(size)*2*pairBytes/paymentBytes
 		s.add(phase{name: "more usual load", lasts: 5 * time.Second, demand: usual})
 		return
 	case relayedLane:
@@ -131,9 +134,9 @@ func (s *scenario) script(d dice, weather Weather, size int, capacity float64) {
 		s.phases[1].demand, usual = demand{spread: capacity}, demand{spread: capacity}
 		left := max(capacity*pick(d, 0.3, 0.6), 700)
 		s.add(phase{name: "all links shrink", lasts: 5 * time.Second, demand: usual, shrunk: left, capacity: left, share: linkShare})
-	case thinLinks:
+	case thinLinks, thinUplinks:
 		s.thin, usual = someValidators(d, size, 1+d.IntN(size/4)), demand{spread: capacity}
-		s.phases[1].demand = usual
+		s.phases[1].demand, s.uplinksOnly = usual, weather == thinUplinks
 		s.add(phase{name: "a few links shrink", lasts: 5 * time.Second, demand: usual, shrunk: usual.spread * pick(d, 0.2, 0.5)})
 	}
 	s.add(phase{name: "usual load again", lasts: recoveryLimit + 2*time.Second, demand: usual})

@@ -155,7 +155,7 @@ func (s *service) review() {
 			w.fail("quiet lanes got only %.0f%% of their payments in, beside a hot lane", 100*t.served(shopper))
 		case p.bulkPayer != 0 && t.served(hotShopper) < servedFirst:
 			w.fail("shoppers got only %.0f%% of their payments in, beside a bulk payer", 100*t.served(hotShopper))
-		case fewThin && float64(t.thinCutOff) < sentElsewhere*float64(t.thinAsked):
+		case fewThin && !w.scenario.uplinksOnly && float64(t.thinCutOff) < sentElsewhere*float64(t.thinAsked):
 			w.fail("thin validators sent only %d of %d wallets elsewhere", t.thinCutOff, t.thinAsked)
 		case fewThin && t.meanWait() > usual.meanWait()+thinSlack:
 			w.fail("thin validators made the others' payments wait %v instead of %v", t.meanWait().Round(ms), usual.meanWait().Round(ms))

@@ -33,6 +33,7 @@ const (
 	hotLane       Weather = "hot-lane"
 	shrunkLinks   Weather = "shrink"
 	thinLinks     Weather = "thin"
+	thinUplinks   Weather = "thin-uplinks"
 )
 
 // loadedShare is the share of seeds that get a loaded weather. Each costs as much as ten or twenty storms.
@@ -43,7 +44,7 @@ var (
 	// loadedWeathers are those that a seed may choose.
 	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload, diskOverload, hotLane}
 	// In unmetWeathers some seeds still break a promise, so they run only if asked for. journal/simulated-load.md says why.
-	unmetWeathers = []Weather{loopOverload, linkOverload, siteOverload, shrunkLinks, thinLinks}
+	unmetWeathers = []Weather{loopOverload, linkOverload, siteOverload, shrunkLinks, thinLinks, thinUplinks}
 )
 
 // Weathers returns all that can be chosen.

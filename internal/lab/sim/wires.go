@@ -100,7 +100,9 @@ func (n *wires) pairTraffic(payments float64) float64 {
 // resize gives a validator a link that is full, each way, when the chain carries so many payments a second.
 func (n *wires) resize(v chain.Validator, payments float64) {
 	bandwidth := float64(n.w.size-1) * n.pairTraffic(payments)
-	n.up[v].bytesPerSecond, n.down[v].bytesPerSecond = bandwidth, bandwidth
+	if n.up[v].bytesPerSecond = bandwidth; !n.w.scenario.uplinksOnly || payments == n.w.scenario.limits.links {
+		n.down[v].bytesPerSecond = bandwidth
+	}
 }
 
 // send calls arrive when a packet with this payload arrives, unless it is lost.
