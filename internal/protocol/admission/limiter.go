@@ -30,7 +30,7 @@ const (
 	// Once messages wait fullQueue in the network, the chain is held to safeShare of what is being carried. A full link
 	// cannot be run at its capacity as a processor can: votes wait in its queue too, and are dropped from it.
 	fullQueue, safeShare = 50 * time.Millisecond, 0.6
-	// A lane is hot if it carries hotFactor times what the others ask for on average.
+	// A lane is hot if its demand is hotFactor times the average of the others.
 	hotFactor = 2
 	// maxCheckWait is the longest that a payment may wait for its signature check before it is accepted.
 	maxCheckWait = 250 * time.Millisecond
@@ -168,8 +168,8 @@ func (l *Limiter) Observe(now time.Duration, load Load, laneOpen bool) {
 	for _, demand := range demands {
 		total += demand
 	}
-	// A lane that carries far more than the others is at its limit because it is popular, and not because it is cut off.
-	if l.demand > limit && limit > hotFactor*(total-l.wanted)/float64(max(len(load.Demands), 1)) {
+	// A lane that is asked for far more than the others is at its limit because it is popular, and not because it is cut off.
+	if !math.IsInf(limit, 1) && l.demand > hotFactor*(total-l.wanted)/float64(max(len(load.Demands), 1)) {
 		l.overloadedUntil = now + memory
 	}
 	if load.Queue > fullQueue && total > load.Throughput*safeShare {
