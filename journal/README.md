@@ -47,6 +47,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [past-100000](past-100000.md) | Following the bottleneck on separate hosts. |
 | **Knowing that it works** | |
 | [simulator](simulator.md) | The seeded simulator, and the bugs that it found. |
+| [simulated-load](simulated-load.md) | Overload, thin links and packet loss in the simulator, and where promises 8 and 9 still break. |
 | [checking](checking.md) | A checker that neither flakes nor flatters. |
 | [clock-and-reboot-faults](clock-and-reboot-faults.md) | Wrong clocks and rebooted hosts in `bench`, and why a wrong clock excuses nothing. |
 | [damaged-archives](damaged-archives.md) | What `verify` did with each kind of damage to a data folder. |

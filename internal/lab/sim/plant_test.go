@@ -88,12 +88,33 @@ var loadPlants = map[Weather][]plant{
 			{"internal/protocol/admission/limiter.go", "now < l.overloadedUntil && now-l.openAt", "false && now-l.openAt"},
 		}},
 	},
-	relayedLane: {
-		{"a hot lane that uses no relays", lost + "|within capacity", []edit{
-			{"internal/protocol/spread/routes.go", "return min(max(int(affordable), ", "return min(max(peers+int(affordable), "},
+	diskOverload: {
+		{"a monitor that ignores the disk's speed", lost, []edit{
+			{"internal/protocol/consensus/load.go", "max(loop.Time(unexecuted), unwritten)", "max(loop.Time(unexecuted), 0*unwritten)"},
+		}},
+	},
+	hotLane: {
+		{"a bulk payer that does not give way", "shoppers got only", []edit{
+			{"internal/protocol/admission/limiter.go", "return sent > bulkLeast &&", "return false && sent > bulkLeast &&"},
+		}},
+		{"lanes that are all cut by the same share", "quiet lanes got only", []edit{
+			{"internal/protocol/admission/limiter.go", "fairLevel(demands, room)", "l.wanted*room/total"},
 		}},
 	},
 	lossyLinks: {
+		{"lost sub-blocks that are never asked for", lost + "|within capacity|healthy proposer", []edit{
+			{"internal/protocol/spread/repair.go", "if len(needs) == 0 || len(sources) == 0 {", "if true {"},
+		}},
+	},
+	uplinkOverload: {
+		{"a monitor that ignores acknowledgements", lost, []edit{
+			{"internal/protocol/admission/monitor.go", "s.mark.Compare(received) > 0", "false"},
+		}},
+	},
+	tightRelays: {
+		{"a hot lane that uses no relays", lost + "|within capacity", []edit{
+			{"internal/protocol/spread/routes.go", "return min(max(int(affordable), ", "return min(max(peers+int(affordable), "},
+		}},
 		{"a limiter that takes any delay for overload", "within capacity", []edit{
 			{"internal/protocol/admission/capacity.go", "TargetDelay = 150 *", "TargetDelay = 5 *"},
 		}},
@@ -130,7 +151,7 @@ func findPlants(t *testing.T, weather Weather, seeds int, plants []plant) {
 	}
 }
 
-// hunt returns the first violation that matches. A bug may show in other ways before that.
+// hunt returns the first violation that matches, in a seed that passes without the bug. A bug may show in other ways before that.
 func hunt(t *testing.T, program string, weather Weather, seeds int, found *regexp.Regexp) string {
 	t.Helper()
 	for first := 1; first <= seeds; {
@@ -138,11 +159,11 @@ func hunt(t *testing.T, program string, weather Weather, seeds int, found *regex
 			"--first", fmt.Sprint(first), "--seeds", fmt.Sprint(seeds+1-first))
 		output, _ := run.Output() // it fails if it finds a violation
 		violation := regexp.MustCompile(`(?m)^seed \d+ at .*`).FindString(string(output))
-		if found.MatchString(violation) {
-			return violation
-		}
 		if _, err := fmt.Sscanf(violation, "seed %d", &first); err != nil {
 			break
+		}
+		if found.MatchString(violation) && Run(uint64(first), weather, nil).Violation == nil {
+			return violation
 		}
 		first++
 	}

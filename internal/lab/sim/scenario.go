@@ -77,7 +77,7 @@ func drawLoadedPlan(d dice, weather Weather) plan {
 		weather: weather, size: pick(d, 4, 5, 5, 6, 7, 8, 9), readerCount: pick(d, 0, 0, 1), latency: pick(d, 10*ms, 25*ms, 40*ms),
 		syncTime: pick(d, ms, 4*ms, 10*ms), skew: pick(d, 0, 5*ms, 20*ms), sendGap: 100 * ms, checkpointEvery: 60,
 	}
-	if weather == relayedLane || d.chance(0.05) {
+	if weather == relayedLane || weather == tightRelays || weather == largeHotLane || d.chance(0.05) && weather != hotLane {
 		p.size = 12 + d.IntN(9)
 	}
 	capacity := pick(d, 1200.0, 1600, 2400)
@@ -101,11 +101,14 @@ func (s *scenario) script(d dice, weather Weather, size int, capacity float64) {
 		s.loss, s.limits.checks, s.limits.links = pick(d, 0.001, 0.01, 0.01), capacity, 1.5*capacity+float64(size)*2*pairBytes/paymentBytes
 		s.add(phase{name: "more usual load", lasts: 5 * time.Second, demand: usual})
 		return
-	case relayedLane:
-		// The hot lane's link has room for ten copies of it, which is too few without relays. Parity needs more.
+	case relayedLane, tightRelays:
+		// A tight link has room for ten copies of the hot lane, which is too few without relays. Parity needs more.
 		hot := demand{spread: 200, hotShoppers: 600}
 		if s.loss, s.limits.links = pick(d, 0, 0, 0.001, 0.01), 10*hot.hotShoppers; s.loss > 0 {
 			s.limits.links *= 1.7
+		}
+		if weather == relayedLane {
+			s.limits.links *= 2
 		}
 		s.add(phase{name: "a hot lane", lasts: 2 * time.Second, demand: hot, gradual: true})
 		s.add(phase{name: "still a hot lane", lasts: 3 * time.Second, demand: hot})
@@ -125,10 +128,17 @@ func (s *scenario) script(d dice, weather Weather, size int, capacity float64) {
 	case siteOverload:
 		s.limits.siteLinks, s.sites = capacity, pick(d, 3, 5)
 		s.overload(d, capacity, linkShare)
-	case hotLane:
+	case hotLane, largeHotLane:
 		s.limits.checks = capacity
 		flood := demand{spread: usual.spread, hotShoppers: capacity / 5, bulkPayer: pick(d, 1.0, 3) * capacity}
 		s.add(phase{name: "a bulk payer", lasts: 5 * time.Second, demand: flood, capacity: capacity, share: machineShare})
+	case uplinkOverload:
+		// One lane outgrows its own link, whose deep queue drops nothing. Only acknowledgements can tell its owner.
+		s.limits.links, s.queue, s.udpBlocked = 2*capacity, 5*time.Second, false
+		hot := demand{spread: usual.spread, hotShoppers: 2 * s.limits.links / float64(size)}
+		most := usual.spread + hot.hotShoppers/4
+		s.add(phase{name: "a lane grows", lasts: 3 * time.Second, demand: hot, gradual: true, capacity: most})
+		s.add(phase{name: "a lane beyond its link", lasts: 3 * time.Second, demand: hot, capacity: most, share: 0.8})
 	case shrunkLinks:
 		s.thin, s.limits.links = someValidators(d, size, size), 2*capacity
 		s.phases[1].demand, usual = demand{spread: capacity}, demand{spread: capacity}

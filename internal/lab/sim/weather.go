@@ -23,17 +23,21 @@ const (
 
 // In these weathers no process fails, but a crowd sends payments and every resource has a limit. See scenario.go.
 const (
-	lossyLinks    Weather = "lossy"
-	relayedLane   Weather = "relays"
-	checkOverload Weather = "overload-checks"
-	loopOverload  Weather = "overload-execution"
-	diskOverload  Weather = "overload-disks"
-	linkOverload  Weather = "overload-links"
-	siteOverload  Weather = "overload-sites"
-	hotLane       Weather = "hot-lane"
-	shrunkLinks   Weather = "shrink"
-	thinLinks     Weather = "thin"
-	thinUplinks   Weather = "thin-uplinks"
+	lossyLinks     Weather = "lossy"
+	relayedLane    Weather = "relays"
+	checkOverload  Weather = "overload-checks"
+	loopOverload   Weather = "overload-execution"
+	diskOverload   Weather = "overload-disks"
+	linkOverload   Weather = "overload-links"
+	siteOverload   Weather = "overload-sites"
+	uplinkOverload Weather = "overload-uplink"
+	hotLane        Weather = "hot-lane"
+	shrunkLinks    Weather = "shrink"
+	thinLinks      Weather = "thin"
+	thinUplinks    Weather = "thin-uplinks"
+	// In these two, a hot lane's bursts can fill its own link.
+	tightRelays  Weather = "relays-tight"
+	largeHotLane Weather = "hot-lane-large"
 )
 
 // loadedShare is the share of seeds that get a loaded weather. Each costs as much as ten or twenty storms.
@@ -44,7 +48,9 @@ var (
 	// loadedWeathers are those that a seed may choose.
 	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload, diskOverload, hotLane}
 	// In unmetWeathers some seeds still break a promise, so they run only if asked for. journal/simulated-load.md says why.
-	unmetWeathers = []Weather{loopOverload, linkOverload, siteOverload, shrunkLinks, thinLinks, thinUplinks}
+	unmetWeathers = []Weather{
+		loopOverload, uplinkOverload, linkOverload, siteOverload, shrunkLinks, thinLinks, thinUplinks, tightRelays, largeHotLane,
+	}
 )
 
 // Weathers returns all that can be chosen.

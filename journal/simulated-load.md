@@ -1,0 +1,85 @@
+# Simulated load
+
+Promise 8 says that an accepted payment has its verdict within 1.5 s. Promise 9 says that validators refuse what the chain
+cannot carry, and nothing else. [The simulator](simulator.md) tested neither under load: it ran no admission, and its
+processors, disks and links had no limits. Now every simulated validator runs the shipped limiter, and 2% of the seeds get a
+*loaded weather*, in which no process fails but every resource has a limit.
+
+    kestrel sim --weather overload-disks --seeds 200
+    kestrel sim --weather shrink --first 4 --verbose    # shows limits, delays and queues every 100 ms
+
+**Both promises still break when a link or the execution loop is the bottleneck.** Those weathers run only when asked for.
+
+## The model
+
+- **Scale.** The chain carries 1,200 to 2,400 payments a second. The crowd that sends them signs nothing, so its payments are
+  declined, but the model checks each one's place and receipt. The usual wallets send signed payments beside it.
+- **Processors.** Signature checks queue for a validator's cores, which are modelled by their joint speed. Execution blocks its loop.
+  A sync takes longer with the bytes written.
+- **Links** carry single packets through the sender's link, a link that two sites share, and the addressee's link. Each has a queue of
+  100 ms or a second. Classes travel as in package `peer`: datagrams, with parity once loss has been seen, or streams with a congestion
+  window like CUBIC's. In a fifth of the runs UDP is blocked. BBR, and crashes under load, are not modelled.
+- **The judge** knows the true capacity. No verdict may be late, and nothing dropped, unless it was accepted within 500 ms of a link's
+  shrinking. Refusals are allowed from 80% of the capacity until 2 s after the cause ends, and `cut_off` only on a shrunken link.
+  Under overload 80% of the capacity must be finalized, or 50% on full links.
+
+A seed costs 75 ms of one core on average, measured over 6,000 seeds of the default draw. All of those passed.
+
+## Where the promises stand
+
+| weather | what happens | seeds that fail |
+|---|---|---|
+| `lossy` | 0.1% or 1% loss, within capacity | 0 of 100 |
+| `relays` | a hot lane among 12 to 20 validators | 0 of 200 |
+| `overload-checks`, `overload-disks` | up to four times the capacity, at once or gradually | 0 of 100 each |
+| `hot-lane` | a bulk payer, among at most 9 validators | 0 of 100 |
+| **Not in the default draw:** | | |
+| `relays-tight` | the hot lane's link fits only with relays | about 1 in 200 |
+| `hot-lane-large` | a bulk payer, among 12 to 20 validators | 3 of 32 |
+| `overload-uplink` | one lane outgrows its own link | 7 of 32 |
+| `overload-execution` | the loop is the bottleneck | 11 of 32 |
+| `overload-links`, `overload-sites` | validators' links, or those between sites, are | 20 and 30 of 32 |
+| `shrink` | all links shrink, and return | 23 of 32 |
+| `thin`, `thin-uplinks` | a few links shrink, both ways or one | 32 of 32 each |
+
+The causes that we saw in transcripts, and what we would try. None of these remedies has been shown to work.
+
+- **A link that drops hides its lateness.** An acknowledgement counts the sub-blocks that arrived, so with half of them lost the lane's delay
+  rises at half speed. In `thin-uplinks` seed 1 it read about 100 ms for half a second, and the first refusal came after 0.9 s.
+  Acknowledge the oldest gap as well, and shut a lane whose delay passes the time that its sub-blocks have left.
+- **A thin validator is named as proposer,** and stalls the chain until healthy lanes close (`thin-uplinks` seed 3). The choice
+  ignores how late the candidate's own lane is. Adding that alone only took such stalls from 26 to 18 in 64 seeds, so it was not kept.
+- **When all links are full, lanes are unequally late,** and the later ones answer `cut_off`. A lane's own limit should not
+  be called a cut-off while the network has queues.
+- **A busy loop is silent.** Executing two partial blocks in a row takes a validator past the 300 ms after which it counts as dead
+  (`overload-execution` seed 13). Statuses would have to be sent from outside the loop.
+- **A thin validator needs over 2 s to catch up** once its link returns (`thin` seed 2), and refuses meanwhile.
+
+## Bugs found and fixed
+
+1. **Overloaded disks broke the promises in every seed.** The signal was the age of the oldest commit, which comes late and falls to nothing
+   at each sync. The backlog now follows from the disk's measured speed.
+2. **The proposer waited for a backlog that only its proposing could work off,** for up to 500 ms, and then cut one huge partial block.
+   It now waits only for sub-blocks on their way, and a partial block holds about 100 ms of work. Without that bound, 25 of 48 disk
+   seeds carried too little; with it, 7 did (both before the disks were calibrated as below).
+3. **A bulk payer filled the queue for signature checks,** so shoppers in its lane were refused too, in 16 of 24 seeds. It may now use half of that queue.
+4. **A hot lane answered `cut_off`** when its own lateness limited it. It now answers `overloaded`.
+5. **One burst on a validator's own link made it refuse** within capacity. The rate is now cut on the median of all validators' queues.
+6. **A follower that had missed the end of a block stood still** until it fetched history. One append held both that end and the block's
+   state root. It could not check the root before the block was final, nor make it final without the append. It now takes the first part alone.
+
+## Our own wrong guesses
+
+Several scenarios were changed after they had failed, because we had misjudged their capacity.
+
+- A handover leaves disks and loops idle. With the limiter off, a steady load kept the promises at 0.8 of the disks' speed but not at 0.9 (10 of 16
+  seeds failed), and at 0.5 of the loop's speed (1 failed) but not at 0.6 (8 failed). The scenarios now call those shares the capacity.
+- `lossy` and `relays` left no room for parity, which doubles small messages, so their links were full.
+- `relays` still failed now and then on its tight link, and `hot-lane` with many validators. Those are real misses, and remain as
+  `relays-tight` and `hot-lane-large`.
+
+## Planted bugs
+
+`plant_test.go` plants eleven more bugs, and counts a seed only if it passes without the bug. They include a limiter that never limits,
+one that never reopens, a monitor that ignores acknowledgements, lanes that are all cut alike, and a hot lane without relays.
+One plant was not found, and was dropped: halving the room changes nothing, because the estimate of capacity doubles to match.
