@@ -58,7 +58,7 @@ func (x *exchange) push(now time.Duration, sub *chain.SubBlock, roles []spread.R
 	case "direct":
 		copies = len(roles)
 	case "groups", "twice":
-		copies = (len(roles) + 3) / 5
+		copies = 0
 	}
 	routes := x.router.Routes(now, roles, copies)
 	if Trial == "twice" {

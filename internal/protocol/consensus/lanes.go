@@ -22,6 +22,8 @@ const (
 	// acceptFor is how long after the locked partial block was due the lane stays open.
 	// It outlasts a failover, whose payments are only late.
 	acceptFor = 900 * time.Millisecond
+	// A lane with more than busyLane times the average demand is spared from relaying.
+	busyLane = 2
 	// maxLastSlotLead is how far ahead of chain time a sub-block's last slot may lie.
 	maxLastSlotLead = 8
 )
@@ -126,7 +128,10 @@ func (c *Core) cutLane() (wake time.Duration) {
 	for _, demand := range c.loads.chain.Demands {
 		others += demand
 	}
-	roles, copies := c.roles(), spread.Copies(c.Network.Size(), c.loads.own.Demand, others)
+	roles, copies := c.roles(others+c.loads.own.Demand), spread.Copies(c.Network.Size(), c.loads.own.Demand, others)
+	if c.loads.limited || c.roster.congested() {
+		copies = 0 // groups spread the sending most evenly
+	}
 	for _, cut := range c.own.lane.Cut(c.head().Hash) {
 		sub := cut.SubBlock()
 		c.pool.Add(cut, c.now.Steady)
@@ -138,8 +143,8 @@ func (c *Core) cutLane() (wake time.Duration) {
 	return never
 }
 
-// roles says what each validator can do for the sub-block that we are about to send.
-func (c *Core) roles() []spread.Role {
+// roles says what each validator can do for the sub-block that we are about to send, given all lanes' demand.
+func (c *Core) roles(demand float64) []spread.Role {
 	roles := make([]spread.Role, c.Network.Size())
 	for v, p := range c.roster.others() {
 		switch silence := c.now.Steady - p.heardAt; {
@@ -147,6 +152,8 @@ func (c *Core) roles() []spread.Role {
 			roles[v] = spread.Absent
 		case v == c.log.Term().Proposer() || v == c.head().Next:
 			roles[v] = spread.Proposer
+		case !c.loads.limited && p.load.Demand > busyLane*demand/float64(c.Network.Size()):
+			roles[v] = spread.Listener // its own sub-blocks are enough for it to send
 		case p.live && silence < quietLimit && !p.load.Recovering && c.keepsUp(v) && max(p.queue, p.load.Queue) <= c.roster.queue+slowMargin:
 			roles[v] = spread.Relay
 		default:

@@ -46,8 +46,8 @@ func TestNoProgressDependsOnOneDelivery(t *testing.T) {
 	}
 }
 
-// busyLane returns a validator whose lane is so busy that it sends through relays.
-func busyLane(c *cluster) *node {
+// busyOwner returns a validator whose lane is so busy that it sends through relays.
+func busyOwner(c *cluster) *node {
 	c.run(2 * distanceInterval)
 	owner := c.nodes[(int(c.proposerAfter(1).Self)+len(c.nodes)-1)%len(c.nodes)]
 	owner.loads.own.Demand = 10_000
@@ -56,7 +56,7 @@ func busyLane(c *cluster) *node {
 
 func TestABusyLaneReachesEveryoneThroughRelays(t *testing.T) {
 	c := newCluster(t, 16)
-	owner, copies := busyLane(c), 0
+	owner, copies := busyOwner(c), 0
 	c.lose = func(p packet) bool {
 		if p.from == owner.Self && (p.data[0] == kindSubBlock || p.data[0] == kindRelayed) {
 			copies++
@@ -74,7 +74,7 @@ func TestABusyLaneReachesEveryoneThroughRelays(t *testing.T) {
 
 func TestRelaysThatPassNothingOnCostOnlyTime(t *testing.T) {
 	c := newCluster(t, 16)
-	owner, before := busyLane(c), c.total(failovers)
+	owner, before := busyOwner(c), c.total(failovers)
 	c.lose = func(p packet) bool { return p.data[0] == kindRelayed }
 	id, acceptance := c.pay(owner)
 	c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)

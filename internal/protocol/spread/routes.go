@@ -70,12 +70,15 @@ type Router struct {
 	changed   bool
 
 	// merges lists the pairs of groups to join, nearest first. Each group is named by its lowest member.
-	merges    [][2]int
+	merges    []merge
 	mergedAt  time.Duration
 	groups    [][]chain.Validator
 	groupsFor int // the number of copies that groups was made for
 	turn      int
 }
+
+// A merge joins group b to group a. width is the longest distance within the result.
+type merge struct{ a, b, width int }
 
 // NewRouter returns a router that sends to everyone directly, until it has learnt some distances.
 func NewRouter(self chain.Validator, validators int) *Router {
@@ -100,17 +103,15 @@ func (r *Router) between(a, b int) int {
 	return int(max(r.distances[a][b], r.distances[b][a]))
 }
 
-// Copies returns how many copies of each sub-block a lane should send, given its demand and the other lanes' in payments a second.
+// Copies returns how many copies of each sub-block a lane can afford to send, given its demand and the other lanes' in payments a second.
 // Sending to everyone is quickest, and costs an average lane no more than it receives. A busier lane sends fewer.
 func Copies(validators int, own, others float64) int {
 	const quiet = 100 // so few payments a second cost little, however many copies are sent
 	peers := validators - 1
-	affordable := float64(peers) * max((own+others)/float64(validators), quiet) / max(own, 1)
-	// Somewhat more groups than the fewest possible, so that none has to join distant validators.
-	return min(max(int(affordable), (peers+4)/5), peers)
+	return min(int(float64(peers)*max((own+others)/float64(validators), quiet)/max(own, 1)), peers)
 }
 
-// Routes returns where to send the next sub-block, in about so many copies apart from the proposers'.
+// Routes returns where to send the next sub-block, in so many copies apart from the proposers', or as few as the groups allow.
 func (r *Router) Routes(now time.Duration, roles []Role, copies int) (routes []Route) {
 	if r.changed && now-r.mergedAt >= regroupInterval {
 		r.merges, r.mergedAt, r.changed, r.groups = r.findMerges(), now, false, nil
@@ -159,7 +160,7 @@ func (r *Router) chooseRelay(members []chain.Validator, roles []Role) chain.Vali
 
 // findMerges clusters the other validators by complete linkage: it keeps joining
 // the two groups whose farthest members are nearest, as long as the result is small enough.
-func (r *Router) findMerges() (merges [][2]int) {
+func (r *Router) findMerges() (merges []merge) {
 	n := len(r.distances)
 	size, width := make([]int, n), make([][]int, n)
 	for a := range n {
@@ -184,7 +185,7 @@ func (r *Router) findMerges() (merges [][2]int) {
 			return merges
 		}
 		a, b := nearest[0], nearest[1]
-		merges, size[a], size[b] = append(merges, nearest), size[a]+size[b], 0
+		merges, size[a], size[b] = append(merges, merge{a, b, width[a][b]}), size[a]+size[b], 0
 		for other := range n {
 			width[a][other] = max(width[a][other], width[b][other])
 			width[other][a] = width[a][other]
@@ -199,8 +200,13 @@ func (r *Router) groupInto(count int) [][]chain.Validator {
 			groups[v] = []chain.Validator{chain.Validator(v)}
 		}
 	}
-	for _, merge := range r.merges[:min(max(len(groups)-1-count, 0), len(r.merges))] {
-		groups[merge[0]], groups[merge[1]] = append(groups[merge[0]], groups[merge[1]]...), nil
+	peers := len(groups) - 1
+	for i, m := range r.merges {
+		// The last few merges would save little, and join validators that are far apart.
+		if left := peers - i; left <= count || left <= (peers+4)/5 && m.width > detourSlack {
+			break
+		}
+		groups[m.a], groups[m.b] = append(groups[m.a], groups[m.b]...), nil
 	}
 	return slices.DeleteFunc(groups, func(group []chain.Validator) bool { return group == nil })
 }
