@@ -172,7 +172,7 @@ func (s *service) narrate() {
 	for _, v := range s.w.validators {
 		if p := v.process; p != nil {
 			limits, delays = append(limits, int(p.door.limiter.Limit())), append(delays, int(p.view.Load.Delay/ms))
-			laneDelays, queues = append(laneDelays, int(p.view.Load.LaneDelay/ms)), append(queues, int(p.view.Load.Queue/ms))
+			laneDelays, queues = append(laneDelays, int(p.view.Load.LaneDelay/ms)), append(queues, int(p.view.Queue/ms))
 		}
 	}
 	s.w.say("LOAD: %d asked, %d refused, %d locked; limits %v, delays %v, lane delays %v, queues %v",

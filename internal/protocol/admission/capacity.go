@@ -16,12 +16,20 @@ const (
 	growth = 3
 	// memory is how long an estimate is kept once the demand is below it.
 	memory = time.Second
+	// A full link is backed off to safeShare of what it carries, and counts as the bottleneck until it has shown no delay for linkMemory.
+	safeShare, linkMemory = 0.6, 5 * time.Second
+	// While its use is above idleLink, the estimate moves towards a use of easyLink, and rises by at most creep a second.
+	idleLink, easyLink, creep = 0.04, 0.12, 0.15
 )
 
 // A capacityEstimate finds how many payments a second something can carry, as a sender on a network does.
 //
 // While work is later than the target, whatever holds it up is never idle, so the throughput is its capacity.
 // While work is early the capacity cannot be seen, so the estimate is raised until it is found again.
+//
+// A link is not run at its capacity as a processor is. Votes wait in its queue too, and a full one drops packets,
+// whose repair then takes more room. So the estimate backs off from a full link, and creeps up while there is any queue.
+//
 // The zero value has found no limit.
 type capacityEstimate struct {
 	// capacity is 0 while there is no limit.
@@ -33,20 +41,35 @@ type capacityEstimate struct {
 	limitedUntil time.Duration
 	// admitted is the average rate that was let in since the work that the delay tells of.
 	admitted float64
-	// wasCut says that the estimate is meant to be below what can be carried.
-	wasCut bool
+	// firstFullAt and lastFullAt are the first and the latest time that we backed off, or 0.
+	firstFullAt, lastFullAt time.Duration
+	// queuedAt is when the links last showed any delay.
+	queuedAt time.Duration
+}
+
+// A reading is the state of whatever an estimate is for.
+type reading struct {
+	delay              time.Duration
+	throughput, demand float64
+	// linkUse compares the delay on the network with that of a full link. At 1 and above the link is full.
+	linkUse float64
 }
 
 // update returns how many payments a second to admit, but never less than least, or +Inf if there is no limit.
-func (e *capacityEstimate) update(now, elapsed, delay time.Duration, throughput, demand, least float64) float64 {
-	admitted := demand
+func (e *capacityEstimate) update(now, elapsed time.Duration, r reading, least float64) float64 {
+	admitted := r.demand
 	if e.capacity != 0 {
-		admitted = min(demand, e.room)
+		admitted = min(r.demand, e.room)
 	}
-	e.admitted = approach(e.admitted, admitted, elapsed, (delay+newsTime)/2)
-	e.usual = max(approach(e.usual, throughput, elapsed, memory), throughput)
-	late := delay > TargetDelay
+	e.admitted = approach(e.admitted, admitted, elapsed, (r.delay+newsTime)/2)
+	e.usual = max(approach(e.usual, r.throughput, elapsed, memory), r.throughput)
+	if r.linkUse > idleLink {
+		e.queuedAt = now
+	}
+	late := r.delay > TargetDelay
 	switch {
+	case r.linkUse >= 1 && r.demand > safeShare*r.throughput:
+		e.backOff(now, r.throughput)
 	case e.capacity == 0 && !late:
 		return math.Inf(1)
 	case e.capacity == 0:
@@ -54,37 +77,61 @@ func (e *capacityEstimate) update(now, elapsed, delay time.Duration, throughput,
 		e.capacity = 1.25 * e.usual
 	case late:
 		// If nobody asks for as much as is carried, the throughput falls although the capacity does not.
-		if demand >= throughput && throughput < e.capacity || throughput > e.capacity && !e.wasCut {
-			e.capacity = approach(e.capacity, throughput, elapsed, throughputWindow)
+		if r.demand >= r.throughput && r.throughput < e.capacity || r.throughput > e.capacity && !e.linkBound(now) {
+			e.capacity = approach(e.capacity, r.throughput, elapsed, throughputWindow)
 		}
-	case demand > e.room:
-		headroom := float64(TargetDelay-delay) / float64(TargetDelay)
-		e.capacity *= math.Exp(growth * math.Pow(headroom, 3) * min(elapsed, smoothing).Seconds())
-		if !e.wasCut {
-			e.capacity = max(e.capacity, throughput)
-		}
+	case r.demand > e.room:
+		e.grow(now, elapsed, r)
 	}
 	e.capacity = max(e.capacity, least)
 	// News of the delay is old. What has been admitted since, beyond the capacity or short of it, is still to show.
 	// Without that correction the limit swings between shut and far too wide.
-	expected := delay.Seconds() + (delay+newsTime).Seconds()*(e.admitted/e.capacity-1)
+	expected := r.delay.Seconds() + (r.delay+newsTime).Seconds()*(e.admitted/e.capacity-1)
 	e.room = max(e.capacity*min(1+(TargetDelay.Seconds()-expected)/drainTime.Seconds(), 1.1), least)
-	if late || demand > e.room {
-		e.limitedUntil = now + memory
+	if late || r.demand > e.room {
+		e.keep(now)
 	} else if now >= e.limitedUntil {
-		e.capacity, e.wasCut = 0, false
+		*e = capacityEstimate{usual: e.usual, admitted: e.admitted, room: e.room}
 	}
 	return e.room
 }
 
-// cut lowers the estimate at once.
-func (e *capacityEstimate) cut(now time.Duration, capacity float64) {
-	if e.keep(now); e.capacity == 0 || capacity < e.capacity {
-		e.capacity, e.wasCut = capacity, true
-	}
+// linkBound reports whether the limit is due to a link that was full.
+func (e *capacityEstimate) linkBound(now time.Duration) bool {
+	return e.lastFullAt != 0 && now-e.queuedAt < linkMemory
 }
 
-// keep holds on to the estimate, if there is one. A demand that stops because the lanes have closed will be back.
+func (e *capacityEstimate) backOff(now time.Duration, throughput float64) {
+	if !e.linkBound(now) {
+		e.firstFullAt = now
+	}
+	switch {
+	case now-e.firstFullAt < throughputWindow+smoothing:
+		// At first the throughput still includes the time before the link shrank, so follow it down.
+		if e.capacity == 0 || safeShare*throughput < e.capacity {
+			e.capacity = safeShare * throughput
+		}
+		e.lastFullAt = now
+	case now-e.lastFullAt > 2*drainTime:
+		// The last step has had time to show. The throughput may have fallen with it, and says less now.
+		e.capacity, e.lastFullAt = max(min(e.capacity, throughput), e.capacity/2)*(1+safeShare)/2, now
+	}
+	e.keep(now)
+}
+
+func (e *capacityEstimate) grow(now, elapsed time.Duration, r reading) {
+	rate := growth * math.Pow(float64(TargetDelay-r.delay)/float64(TargetDelay), 3)
+	switch {
+	case !e.linkBound(now):
+		e.capacity = max(e.capacity, r.throughput)
+	case now-e.queuedAt < drainTime:
+		// A link shows little delay until it is nearly full, so only a lasting lack of any says that it has grown.
+		rate = creep * (1 - r.linkUse/easyLink)
+	}
+	e.capacity *= math.Exp(rate * min(elapsed, smoothing).Seconds())
+}
+
+// keep holds on to the estimate for a while longer, if there is one.
 func (e *capacityEstimate) keep(now time.Duration) { e.limitedUntil = now + memory }
 
 // approach moves an average towards a value, forgetting the past over the given time.

@@ -27,11 +27,10 @@ const (
 	leastBurst = 10
 	// A payer with more than bulkShare of the lane's recent payments, and more than bulkLeast of them, is a bulk payer.
 	bulkShare, bulkLeast = 0.05, 4
-	// Once messages wait fullQueue in the network, the chain is held to safeShare of what is being carried. A full link
-	// cannot be run at its capacity as a processor can: votes wait in its queue too, and are dropped from it.
-	fullQueue, safeShare = 50 * time.Millisecond, 0.6
 	// A lane is hot if its demand is hotFactor times the average of the others.
 	hotFactor = 2
+	// reopening is how long after the lanes reopen their reports of demand are too low.
+	reopening = smoothing + 2*newsTime
 	// maxCheckWait is the longest that a payment may wait for its signature check before it is accepted.
 	maxCheckWait = 250 * time.Millisecond
 )
@@ -49,8 +48,8 @@ type Limiter struct {
 	filledAt time.Duration
 	// overloadedUntil is a little after the lanes last asked for more than the chain had room for.
 	overloadedUntil time.Duration
-	// openAt is when the lane was last seen to be open.
-	openAt time.Duration
+	// openAt and closedAt are when the lane was last seen to be open, and closed.
+	openAt, closedAt time.Duration
 
 	// demand is how many payments a second ask for room, and wanted how many of those our own link could carry.
 	demand, wanted float64
@@ -160,9 +159,11 @@ func (l *Limiter) Observe(now time.Duration, load Load, laneOpen bool) {
 	l.recent *= kept
 	if l.asked, l.observedAt = 0, now; laneOpen {
 		l.openAt = now
+	} else {
+		l.closedAt = now
 	}
 
-	limit := l.lane.update(now, elapsed, load.LaneDelay, load.LaneThroughput, l.demand, leastLimit)
+	limit := l.lane.update(now, elapsed, reading{delay: load.LaneDelay, throughput: load.LaneThroughput, demand: l.demand}, leastLimit)
 	l.wanted = min(l.demand, limit)
 	demands, total := append(slices.Clip(load.Demands), l.wanted), 0.0
 	for _, demand := range demands {
@@ -172,14 +173,16 @@ func (l *Limiter) Observe(now time.Duration, load Load, laneOpen bool) {
 	if !math.IsInf(limit, 1) && l.demand > hotFactor*(total-l.wanted)/float64(max(len(load.Demands), 1)) {
 		l.overloadedUntil = now + memory
 	}
-	if load.Queue > fullQueue && total > load.Throughput*safeShare {
-		l.chain.cut(now, load.Throughput*safeShare)
-	}
 	if !laneOpen {
-		l.chain.keep(now)
+		l.chain.keep(now) // a demand that stops because the lanes have closed will be back
 	}
-	if room := l.chain.update(now, elapsed, max(load.Delay, min(2*load.Queue*(TargetDelay/fullQueue), TargetDelay)), load.Throughput, total, leastOffer); total > room {
+	if room := l.chain.update(now, elapsed, reading{load.Delay, load.Throughput, total, load.LinkUse}, leastOffer); total > room {
 		limit, l.overloadedUntil = min(limit, max(fairLevel(demands, room), leastLimit)), now+memory
+	}
+	// Closed lanes report no demand. If all have closed, each would think that the whole room is its own
+	// when they reopen, just as the waiting wallets come back. So the limit stays until the reports are true again.
+	if l.limit != 0 && now-l.closedAt < reopening {
+		limit = min(limit, l.limit)
 	}
 	if l.limit = limit; math.IsInf(limit, 1) {
 		l.limit = 0
@@ -198,6 +201,9 @@ func fairLevel(demands []float64, room float64) float64 {
 	}
 	return room
 }
+
+// LinkBound reports whether payments are limited because the links between validators were full.
+func (l *Limiter) LinkBound() bool { return l.chain.linkBound(l.observedAt) }
 
 // Demand returns how many payments a second the lane would like to admit, for a Report.
 func (l *Limiter) Demand() float64 { return l.wanted }

@@ -12,6 +12,9 @@ import (
 // throughputWindow spans a whole number of partial blocks, because lanes send in bursts on their beat.
 const throughputWindow = 2 * chain.PartialInterval
 
+// fullQueue is how long statuses wait on the way when the links count as full.
+const fullQueue = 50 * time.Millisecond
+
 // A Report is what a validator tells all the others about its load, in every status.
 type Report struct {
 	// Backlog is how long the work that waits for its processors and its disk will take.
@@ -55,8 +58,8 @@ func (r *Report) Read(d *chain.Decoder) {
 type Load struct {
 	// Delay is how late work is at the validators that the chain depends on, whatever holds it up.
 	Delay time.Duration
-	// Queue is the median of the validators' reports of it. Our own alone would rise with every burst on our link.
-	Queue time.Duration
+	// LinkUse compares the delay on the network with that of full links. At 1 and above they are full.
+	LinkUse float64
 	// Throughput is how many payments a second they are getting through.
 	Throughput float64
 	// Transit is the part of Delay in which sub-blocks are on their way, or wait for their checks.
@@ -82,6 +85,7 @@ type Monitor struct {
 	// sent holds our sub-blocks that can still be included, oldest first.
 	sent             []sentSubBlock
 	pooled, included counter
+	needed           int
 }
 
 type peerLoad struct {
@@ -144,7 +148,7 @@ func (m *Monitor) Measure(now time.Duration, slot chain.Slot, local Local, live 
 		Backlog: local.Backlog, Queue: local.Queue, Throughput: min(m.pooled.rate(now), local.Speed),
 		Sending: len(m.sent) > 0, Demand: local.Demand, Recovering: local.Recovering,
 	}
-	load := Load{Queue: local.Queue, LaneThroughput: m.included.rate(now)}
+	load := Load{LaneThroughput: m.included.rate(now)}
 	all := append(make([]peerLoad, 0, 1+len(live)), peerLoad{Report: own})
 	for _, v := range live {
 		all, load.Demands = append(all, m.peers[v]), append(load.Demands, m.peers[v].Demand)
@@ -152,22 +156,29 @@ func (m *Monitor) Measure(now time.Duration, slot chain.Slot, local Local, live 
 	if len(all) < m.quorum {
 		return own, load // it is not work that holds us up
 	}
-	needed := m.needed(all)
+	needed := m.countNeeded(all)
+	m.needed = needed
 	if own.Sending {
 		own.LaneDelay = nth(all, needed-1, func(p *peerLoad) time.Duration { return p.laneDelay })
 		all[0].LaneDelay = own.LaneDelay
 	}
 	typical := typicalLaneDelay(all)
-	load.Delay = max(typical, nth(all, needed-1, func(p *peerLoad) time.Duration { return p.Backlog }))
+	backlog := nth(all, needed-1, func(p *peerLoad) time.Duration { return p.Backlog })
+	load.Delay = max(typical, backlog)
 	load.Throughput = nth(all, len(all)/2, func(p *peerLoad) float64 { return p.Throughput })
-	load.Queue = nth(all, len(all)/2, func(p *peerLoad) time.Duration { return p.Queue })
+	// Statuses show a shared queue soonest. Behind a router that gives each flow its own queue, only the sub-blocks show it.
+	queue := nth(all, len(all)/2, func(p *peerLoad) time.Duration { return p.Queue })
+	load.LinkUse = max(float64(queue)/float64(fullQueue), float64(typical-2*backlog)/float64(TargetDelay), 0)
 	load.Transit, load.LaneDelay = typical, max(own.LaneDelay-typical, 0)
 	return own, load
 }
 
-// needed returns how many of the live validators must keep up. A bare majority would be enough to lock
+// Needed returns how many validators, ourselves included, had to keep up at the last Measure.
+func (m *Monitor) Needed() int { return max(m.needed, m.quorum) }
+
+// countNeeded returns how many of the live validators must keep up. A bare majority would be enough to lock
 // blocks, but then the others, and their read nodes, could fall behind unseen. The slowest quarter may.
-func (m *Monitor) needed(live []peerLoad) int {
+func (m *Monitor) countNeeded(live []peerLoad) int {
 	settled := 0
 	for i := range live {
 		if !live[i].Recovering {

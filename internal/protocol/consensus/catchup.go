@@ -44,6 +44,8 @@ type catchUp struct {
 	// levelAt is when we last locked by votes, or heard of nobody ahead.
 	levelAt time.Duration
 
+	pursuit pursuit
+
 	// While asking, we expect the source to send the partial blocks from next on.
 	asking   bool
 	next     uint64
@@ -72,6 +74,10 @@ func (c *Core) fetchHistory() {
 	}
 	if furthest <= c.locked().Seq {
 		u.levelAt = c.now.Steady
+	}
+	if u.pursuit.rests(c.now.Steady, c.locked().Seq, furthest, u.snapshot != nil) {
+		c.endRequest()
+		return
 	}
 	if u.asking {
 		c.watchSource()

@@ -117,7 +117,7 @@ func New(config Config, now Time) (*Core, error) {
 		forks:  forkWatch{replica: config.Replica, host: config.Host},
 		tiles:  tileExchange{replica: config.Replica, host: config.Host, asked: config.Self},
 	}
-	c.pool.Coming = config.Host.Verifying
+	c.pool.Coming, c.pool.Withhold = config.Host.Verifying, c.withholds
 	c.exchange = newExchange(config.Host, c.pool, c.roster)
 	c.loads = loads{Monitor: admission.NewMonitor(config.Network.Size(), config.Network.Quorum()), measuredAt: now.Steady}
 	c.clock = membership.NewClock(membership.ClockConfig{Quorum: config.Network.Quorum(), Drift: config.ClockDrift, MaxJump: config.MaxClockJump}, now)
@@ -156,7 +156,7 @@ func (c *Core) Receive(from chain.Validator, message Message, arrived time.Durat
 		c.onLists(m)
 	case *wantHistory:
 		asker := &c.roster.peers[from]
-		asker.feed.hear(c.now.Steady, m, max(c.roster.sendQueue, asker.load.Queue/2) > congestedQueue)
+		asker.feed.hear(c.now.Steady, m, asker.distance(), max(c.roster.sendQueue, asker.load.Queue/2) > congestedQueue)
 	case *history:
 		c.onHistory(from, m)
 	case *snapshotChunk:

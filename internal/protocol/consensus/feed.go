@@ -16,6 +16,8 @@ const (
 	chunkSize     = 1 << 20
 	// A feed runs at most so many bytes, and so many answers, ahead of its receiver's word. It starts with leastWindow.
 	leastWindow, windowBytes, windowAnswers = 64 << 10, 8 << 20, 16
+	// An answer that takes slowAnswer longer than the round trip to be acknowledged has waited in a queue.
+	slowAnswer = 200 * time.Millisecond
 	// A validator feeds fanOut peers at once. It turns others away, but none for longer than answerPatience.
 	fanOut = 3
 )
@@ -42,13 +44,14 @@ type feed struct {
 type sentAnswer struct {
 	last uint64
 	size int
+	at   time.Duration
 }
 
-func (f *feed) hear(now time.Duration, want *wantHistory, congested bool) {
+func (f *feed) hear(now time.Duration, want *wantHistory, distance time.Duration, congested bool) {
 	switch {
 	case !want.onward || !f.open(now):
 		f.window = leastWindow
-	case congested:
+	case congested || len(f.unheard) > 0 && now-f.unheard[0].at > distance+slowAnswer:
 		f.window = max(f.window/2, leastWindow)
 	default:
 		f.window = min(f.window*2, windowBytes)
@@ -160,7 +163,7 @@ func (c *Core) nextAnswer(f *feed, from uint64) []byte {
 	}
 	answer := encodeHistory(wholes, certificate)
 	f.next = from + uint64(len(wholes))
-	f.unheard = append(f.unheard, sentAnswer{f.next - 1, len(answer)})
+	f.unheard = append(f.unheard, sentAnswer{f.next - 1, len(answer), c.now.Steady})
 	return answer
 }
 

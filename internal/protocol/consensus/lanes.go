@@ -154,13 +154,59 @@ func (c *Core) roles(demand float64) []spread.Role {
 			roles[v] = spread.Proposer
 		case !c.loads.limited && p.load.Demand > busyLane*demand/float64(c.Network.Size()):
 			roles[v] = spread.Listener // its own sub-blocks are enough for it to send
-		case p.live && silence < quietLimit && !p.load.Recovering && c.keepsUp(v) && max(p.queue, p.load.Queue) <= c.roster.queue+slowMargin:
+		case p.live && silence < quietLimit && !p.load.Recovering && c.canRelay(v):
 			roles[v] = spread.Relay
 		default:
 			roles[v] = spread.Listener
 		}
 	}
 	return roles
+}
+
+// canRelay reports whether a peer would pass a sub-block on in good time.
+func (c *Core) canRelay(v chain.Validator) bool {
+	p := &c.roster.peers[v]
+	if max(p.queue, p.load.Queue) > c.roster.queue+slowMargin {
+		return false
+	}
+	if !c.linksAreFull() {
+		return c.keepsUp(v)
+	}
+	// Our lane is then late at a peer mostly because its relay has too much to send. If that ruled the peer out,
+	// the relay would get even more. So a peer is judged by its own sending.
+	usual := c.loads.chain.Delay
+	return p.load.Backlog <= usual+slowMargin && p.load.LaneDelay <= usual+2*slowMargin && p.locked+maxUnlocked >= c.locked().Seq
+}
+
+// received returns how far each lane has arrived here. What is too old to be included counts as having arrived.
+func (c *Core) received() []chain.Mark {
+	marks, slot := make([]chain.Mark, c.Network.Size()), chain.SlotAt(c.chainTime())
+	for v, included := range c.head().Marks {
+		owner := chain.Validator(v)
+		marks[v] = c.pool.Received(owner, c.pool.Lapsed(owner, included, slot))
+	}
+	return marks
+}
+
+// withholds reports whether to leave a sub-block out of our next partial block, because too few validators have it yet.
+//
+// Normally a sub-block is at every validator by the time that they hear of the partial block. On full links some
+// lane is always late somewhere, and each partial block would wait for the latest. The chain would then lose
+// its beat, and every lane would suffer for one. So a proposer then names only what has been acknowledged.
+func (c *Core) withholds(sub *chain.SubBlock, lastChance bool) bool {
+	if !c.linksAreFull() || lastChance && c.loads.chain.Transit <= harmlessDelay {
+		return false
+	}
+	holders := 1
+	for _, p := range c.roster.living() {
+		if all := p.echo.allReceived; int(sub.Lane) < len(all) && int16(all[sub.Lane]-uint16(sub.Mark.Number)) >= 0 {
+			holders++
+		}
+	}
+	if lastChance {
+		return holders < c.Network.Quorum()
+	}
+	return holders < c.loads.Needed()
 }
 
 // AddSubBlock pools another lane's sub-block, and reports whether the pool now has it.
@@ -191,11 +237,11 @@ func (c *Core) awaited(sub *chain.SubBlock) bool {
 
 // lateness returns how long a sub-block that has not arrived may still be waiting in a queue.
 func (c *Core) lateness(need *spread.Need) time.Duration {
-	late := 3*c.roster.queue + c.loads.chain.Delay
+	late := 3 * c.roster.queue
 	if need.Urgent {
-		return late // if only its owner's link is slow, the others' can carry a second copy
+		return late // the chain waits for it, which is worth a second copy
 	}
-	return late + c.roster.peers[need.Lane].load.LaneDelay
+	return late + max(c.loads.chain.Transit, c.roster.peers[need.Lane].load.LaneDelay)
 }
 
 // repairSubBlocks asks for the sub-blocks that were lost on the way here, and returns when to call again.
@@ -206,6 +252,9 @@ func (c *Core) repairSubBlocks() (wake time.Duration) {
 	}
 	var needs []spread.Need
 	for from, partial := range c.parkedPartials() {
+		if partial.Seq > c.head().Seq+maxUnlocked {
+			continue // we will get there by history, whose sub-blocks come with it
+		}
 		for _, ref := range partial.Refs {
 			if c.pool.Get(ref) == nil && !c.Host.Verifying(ref.Lane, ref.Mark) {
 				needs = append(needs, spread.Need{Ref: ref, Holder: from, Urgent: true})
@@ -213,8 +262,7 @@ func (c *Core) repairSubBlocks() (wake time.Duration) {
 		}
 	}
 	proposing := c.mayPropose() || c.head().Next == c.Self
-	// A follower fills its gaps early only to save time. That can wait while it fetches history or its link is full.
-	if marks != nil && (proposing || !c.catchUp.asking && !c.roster.congested()) {
+	if marks != nil && (proposing || !c.catchUp.asking && !c.catchUp.pursuit.farBehind()) { // history brings its own sub-blocks
 		needs = append(needs, c.exchange.gaps(marks, max(c.head().Slot, chain.SlotAt(c.chainTime())-rescueSlots))...)
 	}
 	if marks != nil && proposing {

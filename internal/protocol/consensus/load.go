@@ -32,7 +32,8 @@ type loads struct {
 	// unchecked is the part of our backlog that waits for signature checks.
 	unchecked time.Duration
 	// limited says that the lane may not admit all that it could be sent.
-	limited bool
+	// linkBound says that this is because the links were full.
+	limited, linkBound bool
 	// speed is how many payments a second we can execute and write, or 0 if that is unknown.
 	speed      float64
 	measuredAt time.Duration
@@ -57,6 +58,7 @@ func (c *Core) MeasureLoad(unchecked time.Duration, loop *admission.Meter, limit
 	}
 	l.own, l.chain = l.Measure(c.now.Steady, slot, local, live)
 	l.unchecked, l.speed, l.limited, l.measuredAt = unchecked, local.Speed, limiter.Limit() > 0, c.now.Steady
+	l.linkBound = limiter.LinkBound()
 	told := &c.gossip.toldLoad
 	c.gossip.news = c.gossip.news || l.own.Backlog > told.Backlog+urgentRise ||
 		l.own.LaneDelay > max(told.LaneDelay+urgentRise, admission.TargetDelay)
@@ -75,11 +77,21 @@ func (c *Core) recovering() bool {
 	return now < l.recoveringUntil
 }
 
+// linksAreFull reports whether the network is what limits the chain, or seems about to.
+func (c *Core) linksAreFull() bool {
+	l := &c.loads
+	return l.linkBound || l.chain.LinkUse >= 0.5 || c.roster.congested() && l.own.LaneDelay > 2*slowMargin
+}
+
 // delay returns how far behind chain time we propose. If we were on time while sub-blocks
 // are late, we would close a block before we have those that are due in it. A backlog of
 // execution or writing is no reason to wait: that work cannot start before we propose.
 func (c *Core) delay() time.Duration {
-	return min(max(max(c.loads.unchecked, c.loads.chain.Transit)-harmlessDelay, 0), maxDelay)
+	transit := c.loads.chain.Transit
+	if c.linksAreFull() {
+		transit += statusInterval // we also wait for the acknowledgements
+	}
+	return min(max(max(c.loads.unchecked, transit)-harmlessDelay, 0), maxDelay)
 }
 
 // partialRoom returns how many payments to put in a partial block, if more are waiting. A validator hears and says nothing
@@ -94,6 +106,9 @@ func (c *Core) partialRoom() int {
 // leeway returns how much longer a proposer may take because the validators are busy.
 // Replacing it would only add to their work, and its successor would be as slow.
 func (c *Core) leeway() time.Duration {
+	if c.linksAreFull() {
+		return maxDelay
+	}
 	queue := c.roster.queue
 	if proposer, ok := c.proposer(); ok && c.roster.peers[proposer].live {
 		queue = max(queue, c.roster.peers[proposer].queue)

@@ -38,8 +38,19 @@ func (c *Core) propose() (wake time.Duration) {
 	if due := c.steadyAt(header.Due()) + c.delay(); due > c.now.Steady {
 		return due
 	}
+	if header.Closes && c.awaitsDueSubBlocks(header.Slot) {
+		return c.now.Steady + pollInterval
+	}
 	c.cutPartial(header)
 	return c.now.Steady
+}
+
+// awaitsDueSubBlocks reports whether to keep a block open, because sub-blocks for which it may be the last chance are still
+// on their way to us. That delays everyone, so it is only for when all links are full, and not for one lane's thin link.
+func (c *Core) awaitsDueSubBlocks(slot chain.Slot) bool {
+	start := c.steadyAt(slot.Start())
+	return c.linksAreFull() && c.exchange.repairer.Needed(start-chain.SlotDuration, start+harmlessDelay) &&
+		c.now.Steady < start+chain.SlotDuration+maxDelay-chain.PartialInterval
 }
 
 // nextHeader returns the numbering and slot of the next partial block.

@@ -66,6 +66,8 @@ type echo struct {
 	queued time.Duration
 	// received is how far the addressee's lane has arrived at the sender, as in lane.Pool.Received.
 	received chain.Mark
+	// allReceived is the same for every lane, as the low bits of the marks' numbers. Only a proposer is told.
+	allReceived []uint16
 }
 
 // encode leaves out the echo. Every validator sends about 400 statuses a second, so the numbers are packed.
@@ -81,7 +83,12 @@ func (s *status) encode() []byte {
 }
 
 func (e echo) append(b []byte) []byte {
-	return spread.AppendMark(appendVarints(appendNumbers(b, e.boot), micros(e.sentAt), micros(e.held), micros(e.queued)), e.received)
+	b = spread.AppendMark(appendVarints(appendNumbers(b, e.boot), micros(e.sentAt), micros(e.held), micros(e.queued)), e.received)
+	b = append(b, byte(len(e.allReceived)))
+	for _, number := range e.allReceived {
+		b = binary.BigEndian.AppendUint16(b, number)
+	}
+	return b
 }
 
 func (s *status) Read(d *chain.Decoder) {
@@ -100,7 +107,10 @@ func (s *status) Read(d *chain.Decoder) {
 		d.Fill(vote.Hash[:])
 		d.Fill(vote.signature[:])
 	}
-	s.echo = echo{d.Uint64(), readMicros(d), readMicros(d), readMicros(d), spread.ReadMark(d)}
+	s.echo = echo{d.Uint64(), readMicros(d), readMicros(d), readMicros(d), spread.ReadMark(d), nil}
+	for numbers := d.Take(2 * int(d.Uint8())); len(numbers) > 0; numbers = numbers[2:] {
+		s.echo.allReceived = append(s.echo.allReceived, binary.BigEndian.Uint16(numbers))
+	}
 	d.Require(s.trust <= diskRejoined, "unknown trust in a disk")
 	d.Require(s.last.Term <= s.term, "an entry from a later term")
 	d.Require(s.last.Index < 1<<62, "index out of range")
@@ -166,10 +176,13 @@ func (c *Core) tellPeers() {
 		mark: c.own.announced(chain.SlotAt(c.chainTime())), reach: c.roster.reach, load: c.loads.own, votes: c.ownVotes(),
 	}).encode())
 	c.gossip.untoldVotes = 0
+	received := c.received()
 	for v, peer := range c.roster.others() {
 		echo := peer.echoAt(c.now.Steady)
-		if marks := c.head().Marks; marks != nil {
-			echo.received = c.pool.Received(v, marks[v])
+		if echo.received = received[v]; v == c.log.Term().Proposer() || v == c.head().Next {
+			for _, mark := range received {
+				echo.allReceived = append(echo.allReceived, uint16(mark.Number))
+			}
 		}
 		c.Host.Send(v, Heartbeat, echo.append(body))
 	}

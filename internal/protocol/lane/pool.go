@@ -25,6 +25,9 @@ type Pool struct {
 	// Coming, if set, reports whether a sub-block has arrived and waits for its signature check.
 	Coming func(chain.Validator, chain.Mark) bool
 
+	// Withhold, if set, keeps a sub-block and those after it out of a partial block. It is told if that is their last chance.
+	Withhold func(sub *chain.SubBlock, lastChance bool) bool
+
 	lanes []pooledLane
 	byID  map[chain.Hash]*chain.SubBlock
 }
@@ -225,9 +228,13 @@ func (p *Pool) ready(owner chain.Validator, mark chain.Mark, slot chain.Slot, cl
 		if tooEarly(sub.SubBlock, slot) || !sub.Mark.Follows(mark) && !lastChance && p.mayFill(mark, sub, now) {
 			break
 		}
-		if mark = sub.Mark; sub.LastSlot >= slot {
-			ready = append(ready, sub.SubBlock)
+		if mark = sub.Mark; sub.LastSlot < slot {
+			continue
 		}
+		if p.Withhold != nil && p.Withhold(sub.SubBlock, lastChance) {
+			break
+		}
+		ready = append(ready, sub.SubBlock)
 	}
 	return ready
 }

@@ -56,9 +56,9 @@ type Repairer struct {
 }
 
 type repair struct {
-	// at is when the need was first seen, or after a try, when that runs out.
-	at    time.Duration
-	tries int
+	// since is when the need was first seen, and at when the last try runs out.
+	since, at time.Duration
+	tries     int
 }
 
 // NewRepairer returns a validator's repairer.
@@ -80,7 +80,7 @@ func (r *Repairer) Step(now time.Duration, needs []Need, sources []Source, queue
 		}
 		state, known := r.repairs[need.Ref]
 		if !known {
-			state.at = now
+			state.since = now
 		}
 		if now >= state.due(need) && unanswered < maxUnanswered {
 			source, hops := around.source(need, state.tries)
@@ -98,15 +98,25 @@ func (r *Repairer) Step(now time.Duration, needs []Need, sources []Source, queue
 	return requests, wake
 }
 
+// Needed reports whether anything that was first missed between two times was still missing at the last Step.
+func (r *Repairer) Needed(from, until time.Duration) bool {
+	for _, state := range r.repairs {
+		if state.since >= from && state.since < until {
+			return true
+		}
+	}
+	return false
+}
+
 // due returns when to ask, or ask again.
 func (s *repair) due(need Need) time.Duration {
 	switch {
 	case s.tries > 0:
 		return s.at
 	case need.Urgent:
-		return s.at + need.Late
+		return s.since + need.Late
 	}
-	return s.at + need.Late + reorderWait
+	return s.since + need.Late + reorderWait
 }
 
 // surroundings are the sources, nearest first, and the neighbourhood: the nearest of them and ourselves, by index.
