@@ -113,7 +113,7 @@ var loadPlants = map[Weather][]plant{
 	},
 	tightRelays: {
 		{"a hot lane that uses no relays", lost + "|within capacity", []edit{
-			{"internal/protocol/spread/routes.go", "return min(max(int(affordable), ", "return min(max(peers+int(affordable), "},
+			{"internal/protocol/spread/routes.go", "return min(int(float64(peers)*", "return min(peers+int(float64(peers)*"},
 		}},
 		{"a limiter that takes any delay for overload", "within capacity", []edit{
 			{"internal/protocol/admission/capacity.go", "TargetDelay = 150 *", "TargetDelay = 5 *"},

@@ -9,7 +9,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -44,8 +43,6 @@ type Config struct {
 	// and is in no backup. It is empty if the validator has none.
 	RuntimeDir string
 }
-
-func init() { consensus.Trial = os.Getenv("KESTREL_TRIAL_SPREAD") }
 
 // checkpointEvery is the number of blocks between checkpoints, and so bounds the replay after a restart.
 const checkpointEvery = 60

@@ -76,7 +76,9 @@ func (c *Core) fetchHistory() {
 		u.levelAt = c.now.Steady
 	}
 	if u.pursuit.rests(c.now.Steady, c.locked().Seq, furthest, u.snapshot != nil) {
-		c.endRequest()
+		if u.asking {
+			c.giveUpSource() // the fault may be its own, so the next try goes elsewhere
+		}
 		return
 	}
 	if u.asking {

@@ -20,9 +20,6 @@ const (
 	deferTime, maxDeferred = 150 * time.Millisecond, 512
 )
 
-// Trial chooses a rival design for spreading sub-blocks, while they are being compared: "direct", "groups" or "twice".
-var Trial string
-
 // An exchange sends our lane's sub-blocks, fetches those of other lanes that went missing, and serves the same to others.
 // Package spread makes its decisions.
 type exchange struct {
@@ -54,17 +51,7 @@ func newExchange(host Host, pool *lane.Pool, roster *roster) *exchange {
 // push sends one of our sub-blocks to the validators that have a role.
 func (x *exchange) push(now time.Duration, sub *chain.SubBlock, roles []spread.Role, copies int) {
 	plain := encodeSubBlock(sub)
-	switch Trial {
-	case "direct":
-		copies = len(roles)
-	case "groups", "twice":
-		copies = 0
-	}
-	routes := x.router.Routes(now, roles, copies)
-	if Trial == "twice" {
-		routes = append(routes, x.router.Routes(now, roles, copies)...)
-	}
-	for _, route := range routes {
+	for _, route := range x.router.Routes(now, roles, copies) {
 		class, message := Push, plain
 		if x.roster.urgentClass(route.To) == Reliable || x.roster.congested() {
 			class = Paced // a full queue would drop datagrams, and most of what it let through would be parts of messages

@@ -13,10 +13,11 @@ const (
 // History would then fill our link for good. Our wallets' requests would queue behind it, when they should be told at once to go elsewhere.
 type pursuit struct {
 	// gap is how many partial blocks we were behind at checkedAt, or 0 if we were not far behind.
-	gap       uint64
-	checkedAt time.Duration
-	losses    int
-	restUntil time.Duration
+	// locked is where we were then.
+	gap, locked uint64
+	checkedAt   time.Duration
+	losses      int
+	restUntil   time.Duration
 }
 
 func (p *pursuit) farBehind() bool { return p.gap != 0 }
@@ -30,17 +31,18 @@ func (p *pursuit) rests(now time.Duration, locked, furthest uint64, loadingSnaps
 	case p.gap == 0 || now < p.restUntil:
 		// If the chain halts meanwhile, it may be waiting for us.
 		if gap > p.gap {
-			p.gap, p.checkedAt = gap, now
+			p.gap, p.locked, p.checkedAt = gap, locked, now
 		} else if now-p.checkedAt > pursuitPeriod/2 {
 			*p = pursuit{}
 		}
 	case now-p.checkedAt >= pursuitPeriod:
-		if p.losses++; gap <= p.gap {
+		// If nothing came at all, the source has failed us and not our link, and the next one must be tried.
+		if p.losses++; gap <= p.gap || locked == p.locked {
 			p.losses = 0
 		} else if p.losses >= hopelessAfter {
 			p.restUntil = now + pursuitRest
 		}
-		p.gap, p.checkedAt = gap, now
+		p.gap, p.locked, p.checkedAt = gap, locked, now
 	}
 	return now < p.restUntil
 }

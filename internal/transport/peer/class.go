@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"os"
 	"time"
 
 	"kestrel/internal/transport/datagram"
@@ -30,9 +29,6 @@ const (
 // costs less processor time than datagrams, and slows down when the link is full.
 const nearRoundTrip = 8 * time.Millisecond
 
-// trial is for comparing designs: "tcp" uses no datagrams, and "udp" uses them for Push to near peers too.
-var trial = os.Getenv("KESTREL_TRIAL_TRANSPORT")
-
 // route chooses how a message of any class but Bulk travels, given whether the live TCP link is up.
 // While it is unclear which way works, small and urgent messages take both.
 func route(class Class, size int, linked bool, path datagram.Status) (udp, tcp bool) {
@@ -46,7 +42,7 @@ func route(class Class, size int, linked bool, path datagram.Status) (udp, tcp b
 		return path.State != datagram.Unproven, linked && !working
 	case !linked:
 		return path.State >= datagram.Hearing, false
-	case class == Push && working && (path.RoundTrip.Min() >= nearRoundTrip || trial == "udp"):
+	case class == Push && working && path.RoundTrip.Min() >= nearRoundTrip:
 		return true, false
 	}
 	return false, true

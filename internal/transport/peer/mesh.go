@@ -122,9 +122,6 @@ func startWith(config Config, listen listenUDP) (*Mesh, error) {
 
 // openSocket never fails, because the mesh works without UDP.
 func (m *Mesh) openSocket(listen listenUDP, address netip.AddrPort) datagram.Socket {
-	if trial == "tcp" {
-		return datagram.NoSocket()
-	}
 	socket, err := listen(address, m.config.Network.Size())
 	if err != nil {
 		m.config.Log.Warn("cannot listen for datagrams: using TCP alone", "error", err)
