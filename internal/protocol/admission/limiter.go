@@ -169,8 +169,10 @@ func (l *Limiter) Observe(now time.Duration, load Load, laneOpen bool) {
 	for _, demand := range demands {
 		total += demand
 	}
-	// A lane that is asked for far more than the others is at its limit because it is popular, and not because it is cut off.
-	if !math.IsInf(limit, 1) && l.demand > hotFactor*(total-l.wanted)/float64(max(len(load.Demands), 1)) {
+	// A lane at its own limit is cut off only if others do better. They do not if it is merely
+	// asked for far more than they are, or if it is only the first to notice that all links are filling.
+	hot := l.demand > hotFactor*(total-l.wanted)/float64(max(len(load.Demands), 1))
+	if !math.IsInf(limit, 1) && (hot || load.LinkUse > 2*easyLink || l.LinkBound()) {
 		l.overloadedUntil = now + memory
 	}
 	if !laneOpen {
