@@ -124,9 +124,15 @@ func (e *capacityEstimate) grow(now, elapsed time.Duration, r reading) {
 	switch {
 	case !e.linkBound(now):
 		e.capacity = max(e.capacity, r.throughput)
+	case r.linkUse > 2*easyLink && r.throughput < 0.8*e.capacity:
+		e.capacity = approach(e.capacity, r.throughput, elapsed, smoothing/2) // it has overshot
+		return
 	case now-e.queuedAt < drainTime:
 		// A link shows little delay until it is nearly full, so only a lasting lack of any says that it has grown.
 		rate = creep * (1 - r.linkUse/easyLink)
+	default:
+		// It has probably not, so gather speed slowly, and do not overshoot its limit by much.
+		rate *= min((now - e.queuedAt - drainTime).Seconds(), 1)
 	}
 	e.capacity *= math.Exp(rate * min(elapsed, smoothing).Seconds())
 }

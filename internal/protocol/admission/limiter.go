@@ -29,6 +29,8 @@ const (
 	bulkShare, bulkLeast = 0.05, 4
 	// A lane is hot if its demand is hotFactor times the average of the others.
 	hotFactor = 2
+	// usualLaneDelay is how much later than the typical lane one may be, without that showing a queue in its link.
+	usualLaneDelay = 50 * time.Millisecond
 	// reopening is how long after the lanes reopen their reports of demand are too low.
 	reopening = smoothing + 2*newsTime
 	// maxCheckWait is the longest that a payment may wait for its signature check before it is accepted.
@@ -163,7 +165,9 @@ func (l *Limiter) Observe(now time.Duration, load Load, laneOpen bool) {
 		l.closedAt = now
 	}
 
-	limit := l.lane.update(now, elapsed, reading{delay: load.LaneDelay, throughput: load.LaneThroughput, demand: l.demand}, leastLimit)
+	// What the chain's own delay does not explain is a queue in our link, which must not be run at its capacity either.
+	ownLinkUse := max(float64(load.LaneDelay-usualLaneDelay-2*load.Delay)/float64(TargetDelay-usualLaneDelay), 0)
+	limit := l.lane.update(now, elapsed, reading{load.LaneDelay, load.LaneThroughput, l.demand, ownLinkUse}, leastLimit)
 	l.wanted = min(l.demand, limit)
 	demands, total := append(slices.Clip(load.Demands), l.wanted), 0.0
 	for _, demand := range demands {
@@ -183,7 +187,7 @@ func (l *Limiter) Observe(now time.Duration, load Load, laneOpen bool) {
 	}
 	// Closed lanes report no demand. If all have closed, each would think that the whole room is its own
 	// when they reopen, just as the waiting wallets come back. So the limit stays until the reports are true again.
-	if l.limit != 0 && now-l.closedAt < reopening {
+	if l.limit != 0 && l.chain.capacity != 0 && now-l.closedAt < reopening {
 		limit = min(limit, l.limit)
 	}
 	if l.limit = limit; math.IsInf(limit, 1) {

@@ -174,8 +174,7 @@ func (c *Core) canRelay(v chain.Validator) bool {
 	}
 	// Our lane is then late at a peer mostly because its relay has too much to send. If that ruled the peer out,
 	// the relay would get even more. So a peer is judged by its own sending.
-	usual := c.loads.chain.Delay
-	return p.load.Backlog <= usual+slowMargin && p.load.LaneDelay <= usual+2*slowMargin && p.locked+maxUnlocked >= c.locked().Seq
+	return p.load.Backlog <= c.loads.chain.Delay+slowMargin && c.sendsInTime(v) && p.locked+maxUnlocked >= c.locked().Seq
 }
 
 // received returns how far each lane has arrived here. What is too old to be included counts as having arrived.

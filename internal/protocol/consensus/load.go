@@ -122,3 +122,8 @@ func (c *Core) keepsUp(v chain.Validator) bool {
 	usual := c.loads.chain.Delay
 	return report.Backlog <= usual+slowMargin && laneDelay <= max(usual, c.loads.own.LaneDelay)+2*slowMargin
 }
+
+// sendsInTime reports whether a peer's own lane reaches the others about as soon as a typical lane does.
+func (c *Core) sendsInTime(v chain.Validator) bool {
+	return c.roster.peers[v].load.LaneDelay <= c.loads.chain.Delay+2*slowMargin
+}

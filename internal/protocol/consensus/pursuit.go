@@ -6,7 +6,7 @@ const (
 	// A validator that is far behind compares its distance from the chain every pursuitPeriod.
 	pursuitPeriod = time.Second
 	// After losing ground in hopelessAfter periods in a row, it fetches nothing for pursuitRest, and then tries for one more period.
-	hopelessAfter, pursuitRest = 2, 4 * time.Second
+	hopelessAfter, pursuitRest = 2, time.Second
 )
 
 // A pursuit notices when catching up is hopeless, because the chain moves faster than history reaches us.

@@ -81,7 +81,7 @@ func (c *Core) fit() bool {
 func (c *Core) successor() chain.Validator {
 	for step := 1; step < c.Network.Size(); step++ {
 		v := chain.Validator((int(c.Self) + step) % c.Network.Size())
-		if p := &c.roster.peers[v]; p.live && p.fit && p.last.Index+maxSuccessorLag >= c.log.Last().Index && c.keepsUp(v) {
+		if p := &c.roster.peers[v]; p.live && p.fit && p.last.Index+maxSuccessorLag >= c.log.Last().Index && c.keepsUp(v) && c.sendsInTime(v) {
 			return v
 		}
 	}

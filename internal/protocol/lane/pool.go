@@ -100,15 +100,15 @@ func (p *Pool) Missing(owner chain.Validator, included, latest chain.Mark) (miss
 	return missing
 }
 
-// Received returns how far a lane has arrived, as the mark that it would have reached if the sub-blocks beyond
-// the included one had come in order. So one lost sub-block counts as one, and does not hide those after it.
+// Received returns the mark up to which a lane has arrived without a gap, starting from the included one.
+// Counting the sub-blocks after a gap would hide how late a lane is whose link drops some of them.
 func (p *Pool) Received(owner chain.Validator, included chain.Mark) chain.Mark {
 	lane := &p.lanes[owner]
 	for _, sub := range lane.subs[lane.after(included):] {
-		if sub.Mark.Epoch != included.Epoch {
-			included = chain.Mark{Epoch: sub.Mark.Epoch}
+		if !sub.Mark.Follows(included) {
+			break
 		}
-		included.Number++
+		included = sub.Mark
 	}
 	return included
 }
