@@ -87,3 +87,54 @@ func TestAValidatorStaysUntilItHasAnsweredThoseInsideItsDoor(t *testing.T) {
 		t.Error("the caller got no answer")
 	}
 }
+
+// stoppedDoor returns a door whose clock the test sets, and whose workers do not run. Its lane is open until the given time.
+func stoppedDoor(now *time.Duration, acceptUntil time.Duration) *door {
+	n := &node{steady: func() time.Duration { return *now }}
+	n.view.AcceptUntil = acceptUntil
+	return newDoor(n)
+}
+
+// knock offers a payment, and returns its refusal, or nil if it was let in.
+func (d *door) knock() (refusal *api.Error) {
+	d.enter(new(chain.Payment), func(_ api.Acceptance, r *api.Error) { refusal = r })
+	return refusal
+}
+
+// The loop may be stuck, or the process may have been paused, so the door must go by its own clock.
+func TestTheDoorRefusesOnceItsViewHasRunOut(t *testing.T) {
+	now := time.Minute - 1
+	d := stoppedDoor(&now, time.Minute)
+	if refusal := d.knock(); refusal != nil || d.inside.Load() != 1 {
+		t.Errorf("just in time, the refusal is %v and %d are inside", refusal, d.inside.Load())
+	}
+	now++
+	if refusal := d.knock(); refusal == nil || refusal.Code != api.CodeCutOff || d.inside.Load() != 1 {
+		t.Errorf("too late, the refusal is %v and %d are inside", refusal, d.inside.Load())
+	}
+}
+
+// The limiter has yet to see any delay, so only the door's own queue can tell it of the rush.
+func TestTheDoorLetsInNoMoreOfARushAfterAHaltThanItCanCheckInTime(t *testing.T) {
+	const checksPerSecond = 10_000
+	now := time.Minute
+	d := stoppedDoor(&now, 0)
+	d.pace.Add(0, 500*time.Millisecond, checksPerSecond/2)
+	rush := func() (refused map[api.Code]int) {
+		refused = map[api.Code]int{}
+		for range 2 * checksPerSecond {
+			if refusal := d.knock(); refusal != nil {
+				refused[refusal.Code]++
+			}
+		}
+		return refused
+	}
+	if refused := rush(); refused[api.CodeCutOff] != 2*checksPerSecond {
+		t.Errorf("during the halt the refusals are %v", refused)
+	}
+	d.node.view.AcceptUntil = now + time.Second
+	refused := rush()
+	if inside := d.inside.Load(); inside < checksPerSecond/10 || inside > checksPerSecond/3 || refused[api.CodeCutOff] > 0 {
+		t.Errorf("after the halt %d are inside, and the refusals are %v", inside, refused)
+	}
+}

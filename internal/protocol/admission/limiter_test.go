@@ -68,6 +68,11 @@ type model struct {
 	news   []Load
 	now    time.Duration
 	payers uint16
+	// closed says that the chain has halted, so that no lane is open.
+	closed bool
+	// busyUse is above 0 if the shared queue stands for the network. A link has short queues long before it is full,
+	// and this is the LinkUse that they would cause at its capacity.
+	busyUse float64
 
 	// The results of the last run.
 	carried float64 // as a part of the shared capacity
@@ -105,11 +110,14 @@ func (m *model) observe() {
 		if load.Demands = slices.Delete(slices.Clone(load.Demands), i, i+1); i != 0 {
 			load.LaneDelay = 0
 		}
-		m.limiters[i].Observe(m.now, load, true)
+		m.limiters[i].Observe(m.now, load, !m.closed)
 	}
 	*heard = Load{
 		Delay: m.shared.delay(m.now), Throughput: m.shared.done.rate(m.now),
 		LaneDelay: m.link.delay(m.now), LaneThroughput: m.link.done.rate(m.now),
+	}
+	if m.busyUse > 0 {
+		heard.LinkUse = float64(heard.Delay)/float64(fullQueue) + m.busyUse*heard.Throughput/m.shared.capacity
 	}
 	for i := range m.limiters {
 		heard.Demands = append(heard.Demands, m.limiters[i].Demand())
@@ -123,7 +131,7 @@ func (m *model) offer(f *flow) {
 		payer = chain.Address{byte(m.payers >> 8), byte(m.payers), 1}
 	}
 	f.offered++
-	if refusal := m.limiters[f.lane].Decide(m.now, Request{Payer: payer, LaneOpen: true}); refusal != nil {
+	if refusal := m.limiters[f.lane].Decide(m.now, Request{Payer: payer, LaneOpen: !m.closed}); refusal != nil {
 		if f.refusals[refusal.Code]++; refusal.Code == api.CodeOverloaded && refusal.Data.RetryAfterMS <= 0 {
 			panic("a refusal that does not say how long to wait")
 		}
@@ -298,5 +306,91 @@ func TestWhatIsSentToAClosedLaneIsNoDemand(t *testing.T) {
 	}
 	if l.Observe(time.Second, Load{}, false); l.Demand() != 0 {
 		t.Errorf("its demand is %v", l.Demand())
+	}
+}
+
+// Closed lanes report no demand, so each could take the whole room for its own, just as the waiting wallets come back.
+func TestTheLimitOutlastsAHaltAndRefusesTheRushAfterIt(t *testing.T) {
+	for _, halt := range []time.Duration{500 * ms, 5 * time.Second} {
+		m, flood, rush := newModel(), even(2), even(10)
+		m.settle(t, flood...)
+		before := m.limiters[1].Limit()
+		m.closed = true
+		m.run(halt, flood...)
+		if limit := m.limiters[1].Limit(); limit == 0 || limit > before {
+			t.Errorf("in a halt of %v the limit went from %.0f to %.0f", halt, before, limit)
+		}
+		m.closed = false
+		m.run(time.Second, rush...)
+		if fair := capacity / lanes; rush[1].accepted < fair/2 || rush[1].accepted > 2*fair || m.longest > chain.SlotDuration {
+			t.Errorf("after a halt of %v a lane accepted %d in a second, with a delay of up to %v", halt, rush[1].accepted, m.longest)
+		}
+	}
+}
+
+// Here no limit is in force when the rush begins. A payment can wait for two slots at the very most.
+func TestARushAfterAHaltInCalmTimesIsRefusedInTime(t *testing.T) {
+	m, calm, rush := newModel(), even(0.5), even(3)
+	m.run(3*time.Second, calm...)
+	m.closed = true
+	m.run(3*time.Second, calm...)
+	m.closed = false
+	m.run(5*time.Second, rush...)
+	if refusals := rush[1].refusals; m.longest >= 2*chain.SlotDuration || refusals[api.CodeOverloaded] == 0 || refusals[api.CodeCutOff] > 0 {
+		t.Errorf("the refusals are %v, and the delay up to %v", refusals, m.longest)
+	}
+}
+
+func TestAHaltLeavesNoLimitBehind(t *testing.T) {
+	m, calm := newModel(), even(0.7)
+	m.settle(t, even(2)...)
+	m.closed = true
+	m.run(time.Second)
+	m.closed = false
+	m.run(time.Second, calm...)
+	if limit := m.limiters[1].Limit(); limit != 0 {
+		t.Errorf("the limit is still %.0f", limit)
+	}
+}
+
+// onShrunkLinks returns a model whose network has just shrunk to a third of what the flows offer.
+func onShrunkLinks() (*model, []*flow) {
+	m, flows := newModel(), even(0.9)
+	m.busyUse = 0.2
+	m.run(3*time.Second, flows...)
+	m.shared.capacity = 0.3 * capacity
+	return m, flows
+}
+
+func TestTheLimitBacksOffFromAFullLink(t *testing.T) {
+	m, flows := onShrunkLinks()
+	if m.limiters[1].LinkBound() {
+		t.Error("a short queue was taken for a full link")
+	}
+	m.run(3*time.Second, flows...)
+	m.run(2*time.Second, flows...)
+	if !m.limiters[1].LinkBound() || m.carried < 0.2 || m.carried > 0.8 || m.longest >= fullQueue {
+		t.Errorf("the links carry %.2f of their capacity, with a delay of up to %v", m.carried, m.longest)
+	}
+}
+
+func TestTheLimitStaysClearOfALinkThatShowsAShortQueue(t *testing.T) {
+	m, flows := onShrunkLinks()
+	m.run(5*time.Second, flows...)
+	m.run(3*time.Minute, flows...)
+	if !m.limiters[1].LinkBound() || m.carried < 0.5 || m.carried > 0.8 || m.longest >= fullQueue {
+		t.Errorf("the links carry %.2f of their capacity, with a delay of up to %v", m.carried, m.longest)
+	}
+}
+
+func TestTheLimitIsLiftedSoonAfterTheLinksQueueHasGone(t *testing.T) {
+	m, flows := onShrunkLinks()
+	m.run(20*time.Second, flows...)
+	m.shared.capacity = 100 * capacity
+	m.run(2*time.Second, flows...)
+	m.run(linkMemory, flows...)
+	expectServed(t, 1, flows...)
+	if l := &m.limiters[1]; l.Limit() != 0 || l.LinkBound() {
+		t.Errorf("the limit is %.0f, and due to the links: %v", l.Limit(), l.LinkBound())
 	}
 }

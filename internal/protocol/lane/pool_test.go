@@ -155,3 +155,38 @@ func TestBeyondEnoughPaymentsOnlyALastChanceIsTaken(t *testing.T) {
 		}
 	}
 }
+
+func TestAWithheldSubBlockHoldsUpTheRestOfItsLaneAndNoOther(t *testing.T) {
+	pool := NewPool(2)
+	pool.Withhold = func(sub *chain.SubBlock, _ bool) bool { return sub.Lane == 0 && sub.Mark == mark(1, 2) }
+	for number := range uint64(3) {
+		pool.Add(subBlock(0, mark(1, number+1), now, 1), 0)
+		pool.Add(subBlock(1, mark(1, number+1), now, 1), 0)
+	}
+	var got [2][]uint64
+	for _, sub := range pool.Select(make([]chain.Mark, 2), now, false, chain.MaxPartialPayments, gapPatience) {
+		got[sub.Lane] = append(got[sub.Lane], sub.Mark.Number)
+	}
+	if fmt.Sprint(got) != "[[1] [1 2 3]]" {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestWithholdIsToldOfALastChanceAndNotAskedAboutWhatHasLapsed(t *testing.T) {
+	for _, test := range []struct {
+		lastSlot chain.Slot
+		closes   bool
+		want     []bool
+	}{{now, false, []bool{false}}, {now + 1, true, []bool{false}}, {now, true, []bool{true}}, {now - 1, true, nil}} {
+		var told []bool
+		pool := NewPool(1)
+		pool.Withhold = func(_ *chain.SubBlock, lastChance bool) bool {
+			told = append(told, lastChance)
+			return true
+		}
+		pool.Add(subBlock(0, mark(1, 1), test.lastSlot, 1), 0)
+		if chosen := pool.Select(make([]chain.Mark, 1), now, test.closes, chain.MaxPartialPayments, 0); len(chosen) > 0 || !slices.Equal(told, test.want) {
+			t.Errorf("%+v: it was told %v, and %d are chosen", test, told, len(chosen))
+		}
+	}
+}

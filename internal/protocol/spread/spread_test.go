@@ -193,3 +193,25 @@ func TestRepairsFollowThePaceOfTheirAnswers(t *testing.T) {
 		}
 	}
 }
+
+func TestNeededGoesByWhenASubBlockWasFirstMissed(t *testing.T) {
+	r, early, late := NewRepairer(0), need(1, true), need(2, false)
+	expect := func(from, until time.Duration, want bool) {
+		t.Helper()
+		if got := r.Needed(from, until); got != want {
+			t.Errorf("from %v until %v: got %v", from, until, got)
+		}
+	}
+	r.Step(100*ms, []Need{early}, slices.Clone(sources), 0)
+	r.Step(300*ms, []Need{early, late}, slices.Clone(sources), 0)
+	expect(0, 100*ms, false)
+	expect(100*ms, 101*ms, true)
+	expect(101*ms, 300*ms, false)
+
+	r.Step(400*ms, []Need{late}, slices.Clone(sources), 0)
+	expect(0, 300*ms, false)
+	expect(0, time.Second, true)
+
+	r.Step(500*ms, nil, slices.Clone(sources), 0)
+	expect(0, time.Second, false)
+}

@@ -1,0 +1,138 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// fillLinks makes every validator take the links for full, until it next measures the load.
+func (c *cluster) fillLinks() {
+	for _, n := range c.nodes {
+		n.loads.linkBound = true
+	}
+}
+
+// payToProposerAlone has a lane send a payment whose sub-block reaches only the proposer, until c.lose changes.
+func (c *cluster) payToProposerAlone() (proposer *node, id chain.ID, acceptance api.Acceptance) {
+	c.t.Helper()
+	proposer = c.proposerAfter(1)
+	c.lose = func(p packet) bool { return p.data[0] == kindSubBlock && p.to != proposer.Self }
+	id, acceptance = c.pay(c.nodes[(int(proposer.Self)+len(c.nodes)-1)%len(c.nodes)])
+	c.until("the proposer has the sub-block", func() bool { return proposer.has(acceptance) })
+	return proposer, id, acceptance
+}
+
+func (n *node) hasNamed(a api.Acceptance) bool { return n.head().Marks[a.Lane].Compare(a.Mark) >= 0 }
+
+func TestOnlyOnFullLinksDoesAProposerWaitForAcknowledgements(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		c := newCluster(t, 5)
+		if full {
+			c.fillLinks()
+		}
+		proposer, id, acceptance := c.payToProposerAlone()
+		seq := proposer.head().Seq
+		c.until("it has cut a partial block", func() bool { return proposer.head().Seq > seq })
+		c.expect(proposer.hasNamed(acceptance) != full, "with full links: %v, it named the sub-block: %v", full, proposer.hasNamed(acceptance))
+
+		c.lose = nil
+		c.until("the sub-block is named", func() bool { return slices.ContainsFunc(c.nodes, func(n *node) bool { return n.hasNamed(acceptance) }) })
+		c.expect(c.slot() < acceptance.LastSlot, "it was left until its last slot")
+		c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
+	}
+}
+
+func TestHowManyMustHoldASubBlockOnFullLinks(t *testing.T) {
+	c := newCluster(t, 8) // five are a majority, and six must keep up
+	c.settleLoad()
+	c.fillLinks()
+	n := c.nodes[0]
+	const late = harmlessDelay + 1
+	for name, test := range map[string]struct {
+		holders    int // the proposer included
+		number     uint64
+		lastChance bool
+		transit    time.Duration
+		withheld   bool
+	}{
+		"three quarters have it":                  {6, 7, false, 0, false},
+		"only a majority has it":                  {5, 7, false, 0, true},
+		"a last chance, and repairs are quick":    {1, 7, true, harmlessDelay, false},
+		"a last chance, and a majority has it":    {5, 7, true, late, false},
+		"a last chance, but a minority has it":    {4, 7, true, late, true},
+		"the low bits wrap after it":              {6, 1<<20 - 1, false, 0, false},
+		"the low bits wrap before it, for others": {5, 1 << 20, false, 0, true},
+	} {
+		sub := &chain.SubBlock{Lane: 3, Mark: chain.Mark{Number: test.number}}
+		for v, p := range n.roster.others() {
+			p.echo.allReceived = make([]uint16, len(c.nodes))
+			if p.echo.allReceived[sub.Lane] = uint16(test.number - 1); int(v) < test.holders {
+				p.echo.allReceived[sub.Lane] = uint16(test.number + uint64(v%2)) // some have the next one too
+			}
+		}
+		n.loads.chain.Transit = test.transit
+		if got := n.withholds(sub, test.lastChance); got != test.withheld {
+			t.Errorf("%s: withheld is %v", name, got)
+		}
+	}
+}
+
+func TestOnlyProposersAreToldHowFarEveryLaneHasArrived(t *testing.T) {
+	c := newCluster(t, 5)
+	want := make([]uint16, len(c.nodes))
+	for _, n := range c.nodes {
+		for range n.Self + 1 {
+			_, acceptance := c.pay(n)
+			want[n.Self] = uint16(acceptance.Mark.Number)
+			c.run(chain.PartialInterval)
+		}
+	}
+	c.run(time.Second)
+	proposer := c.proposerAfter(3)
+	for _, n := range c.nodes {
+		for v, p := range n.roster.others() {
+			if got := p.echo.allReceived; n == proposer || n.Self == proposer.head().Next {
+				c.expect(slices.Equal(got, want), "validator %d told the proposer %d of %v, want %v", v, n.Self, got, want)
+			} else {
+				c.expect(got == nil, "validator %d told the follower %d of %v", v, n.Self, got)
+			}
+		}
+	}
+}
+
+func TestWhoCanRelay(t *testing.T) {
+	const slow = 3 * slowMargin
+	for name, test := range map[string]struct {
+		change            func(n *node, p *peer)
+		usually, whenFull bool
+	}{
+		"a peer that keeps up": {func(*node, *peer) {}, true, true},
+		"its messages queue":   {func(_ *node, p *peer) { p.queue = slow }, false, false},
+		"messages to it queue": {func(_ *node, p *peer) { p.load.Queue = slow }, false, false},
+		"all messages queue":   {func(n *node, p *peer) { n.roster.queue, p.queue = slow, slow }, true, true},
+		"it has a backlog":     {func(_ *node, p *peer) { p.load.Backlog = slow }, false, false},
+		"all have a backlog":   {func(n *node, p *peer) { n.loads.chain.Delay, p.load.Backlog = slow, slow }, true, true},
+		"our lane is late there": {func(n *node, _ *peer) {
+			n.loads.Sent(&chain.SubBlock{Mark: chain.Mark{Number: 1}}, n.chainTime().Add(-slow))
+		}, false, true},
+		"its own lane is late":       {func(_ *node, p *peer) { p.load.LaneDelay = slow }, true, false},
+		"it has not locked for long": {func(_ *node, p *peer) { p.locked -= maxUnlocked + 1 }, true, false},
+	} {
+		c := newCluster(t, 3)
+		c.run(time.Second)
+		c.proposerAfter(1)
+		n, p := c.nodes[0], &c.nodes[0].roster.peers[1]
+		p.locked = n.locked().Seq
+		test.change(n, p)
+		n.loads.Hear(1, p.load, chain.Mark{}, n.chainTime())
+		usually := n.canRelay(1)
+		c.fillLinks()
+		if whenFull := n.canRelay(1); usually != test.usually || whenFull != test.whenFull {
+			t.Errorf("%s: usually %v, and on full links %v", name, usually, whenFull)
+		}
+	}
+}
