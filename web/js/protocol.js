@@ -2,6 +2,7 @@
 
 const tags = { address: 2, purchase: 3, payment: 4 };
 const ed25519 = 1;
+const idSuffix = new TextEncoder().encode("pay"); // Ends every purchase's id, so that no node takes a transaction's hash for one.
 const lifetimeSeconds = 10; // A till whose customer must first scan a QR code gives more, up to a minute.
 
 export const slotMillis = 500;
@@ -52,7 +53,7 @@ export async function purchaseFor(request, slot, wallet) {
   const text = new TextEncoder().encode(reference);
   const terms = [...fromHex(payee), ...bigEndian(BigInt(amount), 8), ...bigEndian(expiry, 4), ...fromHex(salt), text.length, ...text];
   const sum = await hash(tags.purchase, [...fromHex(chainId), ...fromHex(wallet.address), ...terms]);
-  const id = [...bigEndian(expiry, 4), ...sum.slice(4)];
+  const id = [...bigEndian(expiry, 4), ...sum.slice(4, -idSuffix.length), ...idSuffix];
 
   async function sign(lane) {
     const nonce = fromHex(randomHex(8));
