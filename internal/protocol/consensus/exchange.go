@@ -120,8 +120,8 @@ func (x *exchange) repair(now time.Duration, needs []spread.Need, sources []spre
 	x.repairAt = min(wake, now+reviewInterval)
 }
 
-// guess asks the other validators in turn for the next sub-blocks of the lanes that we do not hear. It may
-// be only the owner's link to us that has failed, and then nothing else would tell a proposer that they exist.
+// guess asks the other validators in turn for the next sub-blocks of the lanes that we hear late or not at all. It may
+// be only the owner's link to us that is full or has failed, and then nothing else would tell a proposer that they exist.
 func (x *exchange) guess(now time.Duration, included []chain.Mark) {
 	if now < x.guessAt {
 		return
@@ -130,7 +130,7 @@ func (x *exchange) guess(now time.Duration, included []chain.Mark) {
 	var refs []chain.Ref
 	var others []chain.Validator
 	for owner, p := range x.roster.others() {
-		if p.live && now-p.heardAt < quietLimit {
+		if p.live && now-p.heardAt+p.queue-x.roster.queue < quietLimit {
 			others = append(others, owner)
 			continue
 		}

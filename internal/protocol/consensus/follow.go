@@ -125,7 +125,8 @@ func (c *Core) drainInbox() {
 // behind says that an earlier message is still parked.
 func (c *Core) follow(p *parked, behind bool) error {
 	known := c.knownPrefix(&p.raftMessage)
-	if known < 0 && (behind || c.now.Steady-p.since < orderPatience+c.leeway()) {
+	// If we are not asking for what comes before it, then only Raft's refusal will make the leader send that.
+	if known < 0 && (behind || c.now.Steady-p.since < orderPatience+c.leeway() && c.lacksEntries()) {
 		return errNotYet
 	}
 	if count := c.checkable(p, known); count < len(p.Entries) {

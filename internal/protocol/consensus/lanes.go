@@ -273,7 +273,7 @@ func (c *Core) repairSubBlocks() (wake time.Duration) {
 	var sources []spread.Source
 	for v, p := range c.roster.living() {
 		if len(needs) > 0 && p.last.Index+maxUnlocked >= c.log.Last().Index {
-			sources = append(sources, spread.Source{Validator: v, RoundTrip: p.distance()})
+			sources = append(sources, spread.Source{Validator: v, RoundTrip: p.distance(), Recovering: p.load.Recovering})
 		}
 	}
 	c.exchange.repair(now, needs, sources)

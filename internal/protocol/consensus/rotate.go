@@ -95,7 +95,7 @@ func (c *Core) successor() chain.Validator {
 func (c *Core) rotate() {
 	term, head := c.log.Term(), c.head()
 	round := term.Round()
-	if term != round.Start() {
+	if told := c.disk.durable.term; term != round.Start() && told != told.Round().Start() { // statuses carry the synced term
 		c.turn.slow = c.roster.slow
 	}
 	switch {

@@ -37,6 +37,8 @@ type Source struct {
 	Validator chain.Validator
 	// RoundTrip leaves out the time in queues.
 	RoundTrip time.Duration
+	// Recovering says that it has been away lately, and so has probably missed the sub-block too.
+	Recovering bool
 }
 
 // A Request asks one peer for sub-blocks.
@@ -119,7 +121,7 @@ func (s *repair) due(need Need) time.Duration {
 	return s.since + need.Late + reorderWait
 }
 
-// surroundings are the sources, nearest first, and the neighbourhood: the nearest of them and ourselves, by index.
+// surroundings are the sources, nearest first but recovering ones last, and the neighbourhood: the nearest of them and ourselves, by index.
 type surroundings struct {
 	self          chain.Validator
 	sources       []Source
@@ -127,10 +129,18 @@ type surroundings struct {
 }
 
 func newSurroundings(self chain.Validator, sources []Source) surroundings {
-	slices.SortStableFunc(sources, func(a, b Source) int { return cmp.Compare(a.RoundTrip, b.RoundTrip) })
+	slices.SortStableFunc(sources, func(a, b Source) int {
+		switch {
+		case a.Recovering == b.Recovering:
+			return cmp.Compare(a.RoundTrip, b.RoundTrip)
+		case a.Recovering:
+			return 1
+		}
+		return -1
+	})
 	neighbourhood := []Source{{Validator: self}}
 	for _, source := range sources {
-		if source.RoundTrip < sources[0].RoundTrip+nearMargin {
+		if source.RoundTrip < sources[0].RoundTrip+nearMargin && source.Recovering == sources[0].Recovering {
 			neighbourhood = append(neighbourhood, source)
 		}
 	}

@@ -112,7 +112,7 @@ func TestNamesSurviveTheirEncodingAndAreShort(t *testing.T) {
 	}
 }
 
-var sources = []Source{{9, 80 * ms}, {1, 2 * ms}, {5, 40 * ms}, {6, 41 * ms}}
+var sources = []Source{{9, 80 * ms, false}, {1, 2 * ms, false}, {5, 40 * ms, false}, {6, 41 * ms, false}}
 
 func need(number uint64, urgent bool) Need {
 	return Need{Ref: chain.Ref{Lane: 9, Mark: chain.Mark{Number: number}}, Holder: 9, Urgent: urgent}
@@ -143,14 +143,21 @@ func TestANeighbourIsAskedFirstAndThenTheHolder(t *testing.T) {
 	}
 }
 
+func TestANeighbourThatHasBeenAwayIsNotAskedFirst(t *testing.T) {
+	around := []Source{{Validator: 1, RoundTrip: 2 * ms, Recovering: true}, {Validator: 9, RoundTrip: 80 * ms}}
+	if requests, _ := NewRepairer(0).Step(0, []Need{need(1, true)}, around, 0); len(requests) != 1 || requests[0].To != 9 {
+		t.Errorf("it sends %v", requests)
+	}
+}
+
 func TestANeighbourhoodThatLacksASubBlockAsksItsHolderOnce(t *testing.T) {
 	const holder, farAway = 20, 80 * ms
 	askedHolder, fetchers := 0, map[chain.Validator]int{}
 	for self := range chain.Validator(8) {
-		around := []Source{{holder, farAway}}
+		around := []Source{{holder, farAway, false}}
 		for v := range chain.Validator(8) {
 			if v != self {
-				around = append(around, Source{v, 2 * ms})
+				around = append(around, Source{v, 2 * ms, false})
 			}
 		}
 		r, lacking := NewRepairer(self), Need{Ref: chain.Ref{Lane: holder, Mark: chain.Mark{Number: 5}}, Holder: holder, Urgent: true}
