@@ -13,13 +13,21 @@ import (
 	"kestrel/internal/lab/chaintest"
 )
 
+// inBothModes runs a test with a client that hedges, as it does by default, and with one that does not.
+// A slow machine can cause a hedge at any time before the first receipt, so the test must allow for extra sends.
+func inBothModes(t *testing.T, nodes int, test func(*fixture)) {
+	t.Parallel()
+	t.Run("hedging", func(t *testing.T) { test(start(t, nodes)) })
+	t.Run("not hedging", func(t *testing.T) { test(start(t, nodes).withoutHedging()) })
+}
+
 // track tracks a purchase on a chain that only the test writes. The function that it
 // returns checks the next step, such as "provisional 1" or "revoked 1" with the receipt's seq.
 func (f *fixture) track(purchase client.Purchase) (expect func(step string)) {
 	for _, node := range f.Nodes {
 		node.Intercept(func(_ *chain.Payment, r reply) { r(api.Acceptance{LastSlot: purchase.Expiry.LastSlot()}, nil) })
 	}
-	next, stop := iter.Pull2(f.withoutHedging().Track(f.ctx, f.AccountKeys[0], purchase))
+	next, stop := iter.Pull2(f.Track(f.ctx, f.AccountKeys[0], purchase))
 	f.t.Cleanup(stop)
 	return func(step string) {
 		f.t.Helper()
@@ -38,25 +46,37 @@ func (f *fixture) track(purchase client.Purchase) (expect func(step string)) {
 	}
 }
 
-func TestTrackReportsEachRevocationAndWhatFollows(t *testing.T) {
-	f := start(t, 1)
-	node, purchase := f.Nodes[0], f.prepare(1, 30*time.Second)
-	expect := f.track(purchase)
-	node.Propose(purchase.Purchase)
+// trackFromFirstNode is track for two nodes. It returns once the client has a provisional receipt that only node 0 holds.
+// Until then node 1 is stale, so that a client that hedges to it comes back.
+func (f *fixture) trackFromFirstNode(purchase client.Purchase) (expect func(step string)) {
+	f.Nodes[1].SetHealth(true, true)
+	expect = f.track(purchase)
+	f.Nodes[0].Propose(purchase.Purchase)
 	expect("provisional 1")
-	node.Fork(0)
-	expect("revoked 1")
-	node.Propose()
-	node.Propose(purchase.Purchase)
-	expect("provisional 2")
-	node.Fork(1)
-	node.Propose(purchase.Purchase) // It is back in the same place before the client asks.
-	expect("revoked 2")
-	expect("provisional 2")
-	node.LockAt(2)
-	expect("locked 2")
-	node.Finalize()
-	expect("final 2")
+	f.Nodes[1].SetHealth(true, false)
+	return expect
+}
+
+func TestTrackReportsEachRevocationAndWhatFollows(t *testing.T) {
+	inBothModes(t, 1, func(f *fixture) {
+		node, purchase := f.Nodes[0], f.prepare(1, 30*time.Second)
+		expect := f.track(purchase)
+		node.Propose(purchase.Purchase)
+		expect("provisional 1")
+		node.Fork(0)
+		expect("revoked 1")
+		node.Propose()
+		node.Propose(purchase.Purchase)
+		expect("provisional 2")
+		node.Fork(1)
+		node.Propose(purchase.Purchase) // It is back in the same place before the client asks.
+		expect("revoked 2")
+		expect("provisional 2")
+		node.LockAt(2)
+		expect("locked 2")
+		node.Finalize()
+		expect("final 2")
+	})
 }
 
 func TestTrackReportsARevocationBeforeEveryEnding(t *testing.T) {
@@ -71,43 +91,42 @@ func TestTrackReportsARevocationBeforeEveryEnding(t *testing.T) {
 		},
 	} {
 		t.Run(ending, func(t *testing.T) {
-			f := start(t, 1)
-			purchase := f.prepare(1, 30*time.Second)
-			expect := f.track(purchase)
-			f.Nodes[0].Propose(purchase.Purchase)
-			expect("provisional 1")
-			f.Nodes[0].Fork(0)
-			write(f, purchase.Purchase)
-			expect("revoked 1")
-			expect(ending)
+			inBothModes(t, 1, func(f *fixture) {
+				purchase := f.prepare(1, 30*time.Second)
+				expect := f.track(purchase)
+				f.Nodes[0].Propose(purchase.Purchase)
+				expect("provisional 1")
+				f.Nodes[0].Fork(0)
+				write(f, purchase.Purchase)
+				expect("revoked 1")
+				expect(ending)
+			})
 		})
 	}
 }
 
 func TestTrackHearsOfARevocationFromAnotherNode(t *testing.T) {
-	f := start(t, 2)
-	purchase := f.prepare(1, 30*time.Second)
-	expect := f.track(purchase)
-	f.Nodes[0].Propose(purchase.Purchase)
-	expect("provisional 1")
-	f.Nodes[0].SetHealth(true, true)
-	f.Nodes[1].Fork(0)
-	f.Nodes[1].Propose()
-	expect("revoked 1")
+	inBothModes(t, 2, func(f *fixture) {
+		purchase := f.prepare(1, 30*time.Second)
+		expect := f.trackFromFirstNode(purchase)
+		f.Nodes[0].SetHealth(true, true)
+		f.Nodes[1].Fork(0)
+		f.Nodes[1].Propose()
+		expect("revoked 1")
+	})
 }
 
 func TestTrackDoesNotTakeANodeThatIsBehindForARevocation(t *testing.T) {
-	f := start(t, 2)
-	purchase := f.prepare(1, 30*time.Second)
-	expect := f.track(purchase)
-	f.Nodes[0].Propose(purchase.Purchase)
-	expect("provisional 1")
-	f.Nodes[0].Stop()
-	f.Nodes[0].Finalize()
-	// The client sends again once node 1 has called the purchase pending. Only then does that node catch up.
-	f.Nodes[1].Intercept(func(_ *chain.Payment, r reply) {
-		f.Nodes[1].Follow(f.Nodes[0].Node)
-		r(api.Acceptance{LastSlot: purchase.Expiry.LastSlot()}, nil)
+	inBothModes(t, 2, func(f *fixture) {
+		purchase := f.prepare(1, 30*time.Second)
+		expect := f.trackFromFirstNode(purchase)
+		f.Nodes[0].Stop()
+		f.Nodes[0].Finalize()
+		// The client sends again once node 1 has called the purchase pending. Only then does that node catch up.
+		f.Nodes[1].Intercept(func(_ *chain.Payment, r reply) {
+			f.Nodes[1].Follow(f.Nodes[0].Node)
+			r(api.Acceptance{LastSlot: purchase.Expiry.LastSlot()}, nil)
+		})
+		expect("final 1")
 	})
-	expect("final 1")
 }

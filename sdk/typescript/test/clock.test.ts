@@ -3,7 +3,7 @@ import os from "node:os";
 import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import * as sdk from "../src/index.js";
-import { type Script, as_of, connect, finalBlock, refusal } from "./scripted.js";
+import { type Script, as_of, connect, connectWithoutHedging, finalBlock, refusal, testBothModes } from "./scripted.js";
 import { payer, purchase } from "./vectors.js";
 
 const HOUR = 3_600_000;
@@ -87,7 +87,7 @@ test("the time comes only from a current node", async (t) => {
 });
 
 // A virtual machine that is paused has all its clocks stopped, so only the chain can tell it.
-test("a purchase that expired during an unnoticed sleep ends, and sets the clock", async (t) => {
+testBothModes("a purchase that expired during an unnoticed sleep ends, and sets the clock", async (t, { connect }) => {
   const clocks = stopClocks(t);
   const client = await connect(t, {
     ...clocks.node,
@@ -104,7 +104,10 @@ test("a purchase that expired during an unnoticed sleep ends, and sets the clock
 test("a refusal as too far off sets the clock", async (t) => {
   const clocks = stopClocks(t);
   const refusals = [refusal("expiry_too_far", "later", 1), refusal("malformed", "never")];
-  const client = await connect(t, { ...clocks.node, kestrel_send: (...call) => refusals.shift()!(...call) });
+  const client = await connectWithoutHedging(t, {
+    ...clocks.node,
+    kestrel_send: (...call) => refusals.shift()!(...call),
+  });
   const early = client.prepare(purchase(0));
   clocks.move({ chain: -HOUR });
   await assert.rejects(client.pay(payer, early), sdk.UndecidedError);

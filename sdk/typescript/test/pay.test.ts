@@ -1,7 +1,19 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import * as sdk from "../src/index.js";
-import { type Script, accepted, as_of, connect, finalBlock, inTurn, refusal, serve, settled } from "./scripted.js";
+import {
+  type Script,
+  accepted,
+  as_of,
+  connect,
+  connectWithoutHedging,
+  finalBlock,
+  inTurn,
+  refusal,
+  serve,
+  settled,
+  testBothModes,
+} from "./scripted.js";
 import { network, payer, purchase, vectors } from "./vectors.js";
 
 const id = sdk.purchaseId(purchase(0));
@@ -18,6 +30,14 @@ function honest(lanes: number[], ...answers: unknown[]): Script {
       return accepted;
     },
     kestrel_payment: inTurn(...answers),
+  };
+}
+
+/** Repeats a provisional receipt until the test has noted a step, so that a hedge cannot use up the script's answers. */
+function provisionalUntilShown(steps: string[], script: Script): Script {
+  return {
+    ...script,
+    kestrel_payment: (...call) => (steps.length === 0 ? settled("provisional") : script.kestrel_payment!(...call)),
   };
 }
 
@@ -47,17 +67,18 @@ describe("pay sends the same purchase through another lane", { concurrency: true
     },
   };
   for (const [name, script] of Object.entries(failures)) {
-    test(`if the first node ${name}`, async (t) => {
+    testBothModes(`if the first node ${name}`, async (t, { connect, hedging }) => {
       const lanes: number[] = [];
       const client = await connect(t, { kestrel_send: () => accepted, ...script }, honest(lanes, settled("final")));
       const receipt = await client.pay(payer, purchase(0));
-      assert.deepEqual([receipt.id, receipt.level, receipt.seq, lanes.length], [id, "final", 1, 1]);
-      assert.ok(lanes[0]! > 0);
+      assert.deepEqual([receipt.id, receipt.level, receipt.seq], [id, "final", 1]);
+      assert.ok(lanes[0]! > 0 && !lanes.includes(NaN));
+      if (!hedging) assert.equal(lanes.length, 1);
     });
   }
 });
 
-test("pay leaves a silent connection to its only node", async (t) => {
+testBothModes("pay leaves a silent connection to its only node", async (t, { connect }) => {
   let first: unknown;
   const client = await connect(t, {
     ...honest([], settled("final")),
@@ -66,27 +87,28 @@ test("pay leaves a silent connection to its only node", async (t) => {
   assert.equal((await client.pay(payer, purchase(0))).level, "final");
 });
 
-test("a silent host is left even if every caller gives up first", async (t) => {
+testBothModes("a silent host is left even if every caller gives up first", async (t, { connect, hedging }) => {
   let connections = 0;
   const silentAfterConnecting = { kestrel_network: () => (connections++ ? undefined : vectors.genesis) };
   const client = await connect(t, silentAfterConnecting, honest([], settled("final")));
   const pay = () => client.pay(payer, purchase(0), { signal: AbortSignal.timeout(300) }).catch(() => undefined);
   for (let tries = 0; !(await pay()); tries++) {
-    assert.ok(tries < 5, "it keeps to the silent host");
+    // A client that hedges gives the host another chance at doubling intervals, which takes up to four of the tries.
+    assert.ok(tries < (hedging ? 9 : 5), "it keeps to the silent host");
     await new Promise((resolve) => setTimeout(resolve, 2000)); // Its patience ends while nobody waits.
   }
 });
 
-test("one node is enough to leave a bad lane", async (t) => {
+testBothModes("one node is enough to leave a bad lane", async (t, { connect, hedging }) => {
   const lanes: number[] = [];
   const client = await connect(t, honest(lanes, says("dropped"), settled("locked")));
   await client.pay(payer, purchase(0), { level: "locked" });
-  assert.deepEqual(lanes, [0, 1]);
+  assert.deepEqual(hedging ? lanes.slice(0, 2) : lanes, [0, 1]);
 });
 
 test("pay obeys the retry hint", async (t) => {
   const sends: number[] = [];
-  const client = await connect(t, {
+  const client = await connectWithoutHedging(t, {
     kestrel_send: (...call) => (sends.push(Date.now()) > 1 ? accepted : refusal("overloaded", "later", 400)(...call)),
     kestrel_payment: () => settled("final"),
   });
@@ -94,13 +116,18 @@ test("pay obeys the retry hint", async (t) => {
   assert.ok(sends[1]! - sends[0]! >= 399);
 });
 
-test("track sends again after a revocation", async (t) => {
+testBothModes("track sends again after a revocation", async (t, { connect, hedging }) => {
   const lanes: number[] = [];
-  const answers = [settled("provisional"), revoked, says("dropped"), settled("locked"), settled("final")];
-  const client = await connect(t, honest(lanes, ...answers));
-  const levels = [];
-  for await (const receipt of client.track(payer, purchase(0))) levels.push(receipt.level);
-  assert.deepEqual({ levels, lanes }, { levels: ["provisional", "revoked", "locked", "final"], lanes: [0, 1] });
+  const levels: string[] = [];
+  const answers = [revoked, says("dropped"), settled("locked"), settled("final")];
+  const client = await connect(t, provisionalUntilShown(levels, honest(lanes, ...answers)));
+  let hedges = 0;
+  for await (const { level } of client.track(payer, purchase(0))) {
+    if (hedging && level === "provisional") hedges = lanes.length - 1;
+    levels.push(level);
+  }
+  assert.deepEqual(levels, ["provisional", "revoked", "locked", "final"]);
+  assert.deepEqual(lanes.slice(hedges), [hedges % network.size, (hedges + 1) % network.size]);
 });
 
 describe("after a provisional receipt, track", { concurrency: true }, () => {
@@ -117,10 +144,10 @@ describe("after a provisional receipt, track", { concurrency: true }, () => {
     "believes no revocation after a lock": [[settled("locked"), revoked, final], "locked final"],
   };
   for (const [name, [answers, expected]] of Object.entries(stories)) {
-    test(name, async (t) => {
-      const script = { ...honest([], provisional, ...answers), kestrel_block: () => finalBlock(lastSlot) };
-      const client = await connect(t, script);
+    testBothModes(name, async (t, { connect }) => {
+      const script = { ...honest([], ...answers), kestrel_block: () => finalBlock(lastSlot) };
       const steps: string[] = [];
+      const client = await connect(t, provisionalUntilShown(steps, script));
       try {
         for await (const { level } of client.track(payer, purchase(0))) steps.push(level);
       } catch (error) {
@@ -131,23 +158,26 @@ describe("after a provisional receipt, track", { concurrency: true }, () => {
   }
 });
 
-test("track asks with the receipt's cursor, and waits at its only node though that is stale", async (t) => {
-  const client = await connect(t, {
-    kestrel_send: () => accepted,
-    kestrel_payment: ({ cursor, while_stale }) =>
-      cursor === "c1"
-        ? { ...says("unknown"), as_of: { ...as_of, stale: true }, revoked: while_stale }
-        : { ...settled("provisional"), cursor: "c1" },
-  });
-  const steps = client.track(payer, purchase(0), { signal: AbortSignal.timeout(20_000) });
-  const shown = (await steps.next()).value;
-  assert.deepEqual((await steps.next()).value, { level: "revoked", id, revoked: shown });
-});
+testBothModes(
+  "track asks with the receipt's cursor, and waits at its only node though that is stale",
+  async (t, { connect }) => {
+    const client = await connect(t, {
+      kestrel_send: () => accepted,
+      kestrel_payment: ({ cursor, while_stale }) =>
+        cursor === "c1"
+          ? { ...says("unknown"), as_of: { ...as_of, stale: true }, revoked: while_stale }
+          : { ...settled("provisional"), cursor: "c1" },
+    });
+    const steps = client.track(payer, purchase(0), { signal: AbortSignal.timeout(20_000) });
+    const shown = (await steps.next()).value;
+    assert.deepEqual((await steps.next()).value, { level: "revoked", id, revoked: shown });
+  },
+);
 
 test("a wallet that is too busy to read does not take its node for silent", async (t) => {
   const lanes: number[] = [];
   const node = honest(lanes, settled("final"));
-  const client = await connect(t, {
+  const client = await connectWithoutHedging(t, {
     ...node,
     kestrel_send: (...call) => {
       // The answer is written first. It then lies unread for longer than the client's patience.
@@ -159,7 +189,7 @@ test("a wallet that is too busy to read does not take its node for silent", asyn
   assert.deepEqual(lanes, [0]);
 });
 
-test("only a final decline makes it safe to pay afresh", async (t) => {
+testBothModes("only a final decline makes it safe to pay afresh", async (t, { connect }) => {
   let level: sdk.Level = "provisional";
   const client = await connect(t, { kestrel_send: () => accepted, kestrel_payment: () => settled(level, 1) });
   const pay = (signal?: AbortSignal) => client.pay(payer, purchase(1), { level: "provisional", signal });
@@ -193,14 +223,14 @@ describe("a node that calls a purchase expired", { concurrency: true }, () => {
   });
 });
 
-test("pruned history is not a no, and nor is closing the client", async (t) => {
+testBothModes("pruned history is not a no, and nor is closing the client", async (t, { connect }) => {
   const pruned = await connect(t, { kestrel_payment: refusal("pruned", "elsewhere") });
   await assert.rejects(pruned.wait(id), undecided);
   const closed: sdk.Client = await connect(t, { kestrel_send: () => closed.close() });
   await assert.rejects(closed.pay(payer, purchase(0)), undecided);
 });
 
-test("another chain, another key or a wrong amount sends nothing", async (t) => {
+testBothModes("another chain, another key or a wrong amount sends nothing", async (t, { connect }) => {
   const lanes: number[] = [];
   const client = await connect(t, honest(lanes));
   const otherChain = vectors.state.root;

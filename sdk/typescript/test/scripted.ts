@@ -2,7 +2,7 @@
 
 import { once } from "node:events";
 import type { AddressInfo } from "node:net";
-import type { TestContext } from "node:test";
+import { type TestContext, test } from "node:test";
 import { WebSocketServer } from "ws";
 import { toHex } from "../src/bytes.js";
 import { type Anchor, Client, type ErrorObject, type Header, Key, type Level, type Retry } from "../src/index.js";
@@ -71,12 +71,33 @@ export async function serve(t: TestContext, lane: number, script: Script): Promi
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
 }
 
-/** Returns a client of one node for each script. It does not hedge, so a slow machine cannot change who is asked what. */
-export async function connect(t: TestContext, ...scripts: Script[]): Promise<Client> {
-  const urls = await Promise.all(scripts.map((script, lane) => serve(t, lane, script)));
-  const client = await Client.connect({ urls, chainId: network.chainId, hedge: false });
-  t.after(() => client.close());
-  return client;
+function connector(config: { hedge?: boolean }) {
+  return async (t: TestContext, ...scripts: Script[]): Promise<Client> => {
+    const urls = await Promise.all(scripts.map((script, lane) => serve(t, lane, script)));
+    const client = await Client.connect({ urls, chainId: network.chainId, ...config });
+    t.after(() => client.close());
+    return client;
+  };
+}
+
+/** Returns a client of one node for each script, with the default settings. */
+export const connect = connector({});
+
+/** Is `connect` for a test that rules out any extra send. A slow machine could otherwise cause one. */
+export const connectWithoutHedging = connector({ hedge: false });
+
+/**
+ * Declares a test of `pay` or `track` twice: with hedging, which is the default, and without. Until the first receipt,
+ * a slow machine can make a client that hedges ignore any answer and send again, so the test must allow for that.
+ */
+export function testBothModes(name: string, body: (t: TestContext, mode: Mode) => Promise<void>): void {
+  test(`${name} (hedging)`, (t) => body(t, { connect, hedging: true }));
+  test(`${name} (not hedging)`, (t) => body(t, { connect: connectWithoutHedging, hedging: false }));
+}
+
+interface Mode {
+  connect: typeof connect;
+  hedging: boolean;
 }
 
 /** A method that gives these answers in turn, and then keeps to the last. */
