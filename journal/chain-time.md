@@ -36,5 +36,17 @@ or else is nearly everyone. So two large groups of validators with different tim
 so they refused its first partial block as dated in the future, and could elect nobody else. At first only a validator that was still looking for the time moved up to its peers' blocks.
 Now any validator does, until the chain has locked something since it started.
 
+A later sweep of 100,000 seeds found two more failures, both with one cause. During a cold start each validator keeps a guess at the time, made from the wall clocks of the peers that it hears.
+It used to fix that guess as chain time as soon as it held an entry from the new leader. But the leader's time travels in statuses, and an entry can arrive first. Usually the guesses agree, and this did no harm. In these seeds they did not:
+
+| seed | what changed the follower's guess | its error |
+|---|---|---|
+| 95873 | All wall clocks jumped between the election and the first proposal. The leader's guess was from before the jump, and one follower's from after it. | 22 min 43 s ahead |
+| 2179 | Two of three wall clocks were 4.8 s ahead, and the leader took their time. The third validator's guess fell back to its own wall clock just before it joined. | 4.8 s behind |
+
+Stepping to the median would mend one such clock, but until then it dates its acceptances wrongly, and if most followers guess alike they move the leader instead. So the rule is now that only a leader turns a guess into chain time.
+Any other validator finishes rejoining only once it has taken the time from a running clock. To keep that wait short, a clock that starts is announced at once, and the announcement is read at once instead of at the next review, up to 25 ms later.
+`TestAColdStartTakesTheFirstLeadersTimeEvenIfTheWallClocksJump` failed in both directions before the change. The simulator's check was right, and is unchanged.
+
 **How it was checked.** In half of its storms the simulator sets any number of clocks wrong, by up to an hour, and compares every voter's chain time with the true elapsed time at every step.
 It finds a clock that follows the wall clocks, and a restart that believes them, when these are planted as bugs.

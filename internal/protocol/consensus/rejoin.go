@@ -142,10 +142,14 @@ func (c *Core) maySupport(candidate raftlog.Place) bool {
 	return missing == 0
 }
 
+// finishRejoining ends the wait once we hold an entry from above the fence, and know the chain's time.
+// Only a leader may turn its guess into that time. Everyone else waits to hear it, since an entry can overtake a status.
 func (c *Core) finishRejoining() {
-	if round := c.log.Last().Term.Round(); !c.rejoin.done() && c.mayJoin(round) {
+	knowsTime := !c.clock.Guessing() || c.log.Leading()
+	if round := c.log.Last().Term.Round(); !c.rejoin.done() && c.mayJoin(round) && knowsTime {
 		c.rejoin.trust = diskRejoined
 		c.clock.Start()
+		c.gossip.news = true // the others may be waiting for the time
 		// The round is above every round of our earlier runs, so it is an epoch that they never used.
 		c.own.lane = lane.New(c.Network.ID, c.Self, c.Key, uint64(round))
 		c.Log.Info("voting", "round", round, "head", c.head().Seq)

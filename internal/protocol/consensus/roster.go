@@ -116,7 +116,7 @@ func (r *roster) hear(from chain.Validator, s *status, arrived time.Duration) bo
 		p.queue = arrived - s.sentAt - p.transits.value()
 		p.samples = append(p.samples[max(len(p.samples)-7, 0):], sample{roundTrip, arrived - roundTrip/2 - s.sentAt})
 	}
-	r.changed = r.changed || live != p.live
+	r.changed = r.changed || live != p.live || s.clock.Running != p.clock.Running
 	p.status, p.heardAt, p.live = *s, arrived, live
 	return true
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -57,4 +58,38 @@ func TestAColdStartDoesNotWaitForClocksThatAreBehind(t *testing.T) {
 		c.restart(n)
 	}
 	c.expectProgress()
+}
+
+// The first leader of a cold start fixes chain time. Its entries can overtake the
+// status that says so, and by then the others' guesses may have changed.
+func TestAColdStartTakesTheFirstLeadersTimeEvenIfTheWallClocksJump(t *testing.T) {
+	for name, jump := range map[string]time.Duration{"ahead": 20 * time.Minute, "back": -5 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3)
+			c.now += time.Minute
+			for _, n := range c.nodes {
+				c.restart(n)
+			}
+			hasTime := func(n *node) bool { return n.View().ClockRunning }
+			c.lose = func(p packet) bool {
+				if hasTime(c.nodes[p.from]) {
+					p.due += statusInterval + 2*reviewInterval
+					if p.data[0] == kindStatus {
+						p.due += reviewInterval
+					}
+				}
+				c.wire = append(c.wire, p)
+				return true
+			}
+			c.until("a leader has fixed the time", func() bool { return slices.ContainsFunc(c.nodes, hasTime) })
+			c.skew = jump
+			c.until("all have a time", func() bool { return !slices.ContainsFunc(c.nodes, func(n *node) bool { return !hasTime(n) }) })
+			for _, n := range c.nodes {
+				off := n.chainTime().Sub(firstSlot.Start()) - c.now
+				c.expect(off.Abs() < statusInterval, "the chain time of validator %d is off by %v", n.Self, off)
+			}
+			c.lose = nil
+			c.expectProgress()
+		})
+	}
 }

@@ -90,8 +90,12 @@ func (c *Clock) Resume(now Time, chainTime time.Time) {
 	c.offset, c.running = time.Duration(chainTime.UnixNano())-now.Steady, true
 }
 
-// Start fixes the present estimate as the chain's time. A validator calls it before it first votes.
+// Start fixes the present estimate as the chain's time. If that is still a guess, this is a cold start,
+// which only a leader may make: two validators' guesses can differ by as much as their wall clocks.
 func (c *Clock) Start() { c.running = true }
+
+// Guessing reports whether the time comes from the wall clocks alone, and not from a running clock.
+func (c *Clock) Guessing() bool { return !c.running && c.borrowedAt == 0 }
 
 // Running reports whether the clock has been started, and so no longer follows the wall clocks.
 func (c *Clock) Running() bool { return c.running }
