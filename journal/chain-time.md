@@ -47,6 +47,7 @@ It used to fix that guess as chain time as soon as it held an entry from the new
 Stepping to the median would mend one such clock, but until then it dates its acceptances wrongly, and if most followers guess alike they move the leader instead. So the rule is now that only a leader turns a guess into chain time.
 Any other validator finishes rejoining only once it has taken the time from a running clock. To keep that wait short, a clock that starts is announced at once, and the announcement is read at once instead of at the next review, up to 25 ms later.
 `TestAColdStartTakesTheFirstLeadersTimeEvenIfTheWallClocksJump` failed in both directions before the change. The simulator's check was right, and is unchanged.
+Afterwards both seeds passed, and seeds 1 to 10,000 showed no failure of chain time. The sweep of 100,000 was not repeated for this change.
 
 **How it was checked.** In half of its storms the simulator sets any number of clocks wrong, by up to an hour, and compares every voter's chain time with the true elapsed time at every step.
 It finds a clock that follows the wall clocks, and a restart that believes them, when these are planted as bugs.
