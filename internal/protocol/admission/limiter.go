@@ -29,8 +29,6 @@ const (
 	bulkShare, bulkLeast = 0.05, 4
 	// A lane is hot if its demand is hotFactor times the average of the others.
 	hotFactor = 2
-	// usualLaneDelay is how much later than the typical lane one may be, without that showing a queue in its link.
-	usualLaneDelay = 50 * time.Millisecond
 	// reopening is how long after the lanes reopen their reports of demand are too low.
 	reopening = smoothing + 2*newsTime
 	// maxCheckWait is the longest that a payment may wait for its signature check before it is accepted.
@@ -165,9 +163,7 @@ func (l *Limiter) Observe(now time.Duration, load Load, laneOpen bool) {
 		l.closedAt = now
 	}
 
-	// What the chain's own delay does not explain is a queue in our link, which must not be run at its capacity either.
-	ownLinkUse := max(float64(load.LaneDelay-usualLaneDelay-2*load.Delay)/float64(TargetDelay-usualLaneDelay), 0)
-	limit := l.lane.update(now, elapsed, reading{load.LaneDelay, load.LaneThroughput, l.demand, ownLinkUse}, leastLimit)
+	limit := l.lane.update(now, elapsed, reading{delay: load.LaneDelay, throughput: load.LaneThroughput, demand: l.demand}, leastLimit)
 	l.wanted = min(l.demand, limit)
 	demands, total := append(slices.Clip(load.Demands), l.wanted), 0.0
 	for _, demand := range demands {
