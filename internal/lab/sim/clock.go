@@ -51,7 +51,7 @@ func (c *chainClock) noteLock() {
 	}
 	voters, earliest, latest := 0, time.Duration(1<<62), time.Duration(-1<<62)
 	for _, v := range w.validators {
-		if m := v.freshMarker(); m != nil && m.hasTime {
+		if m := v.freshMarker(); m != nil && m.hasTime && v.process != nil && v.process.view.Voting {
 			voters, earliest, latest = voters+1, min(earliest, m.chainOffset-dawn), max(latest, m.chainOffset-dawn)
 		}
 	}

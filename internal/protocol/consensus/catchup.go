@@ -52,6 +52,8 @@ type catchUp struct {
 	source   chain.Validator
 	askedAt  time.Duration
 	failedAt map[chain.Validator]time.Duration
+	// rewound says that we have told the source to go back to next.
+	rewound bool
 	// We have had this source since a time at which we had locked the seq from.
 	since time.Duration
 	from  uint64
@@ -138,7 +140,7 @@ func (c *Core) nearestSource() (source chain.Validator, ok bool) {
 
 func (c *Core) ask(want wantHistory) {
 	c.catchUp.asking, c.catchUp.next, c.catchUp.askedAt = true, want.seq, c.now.Steady
-	want.locked = c.locked().Seq
+	c.catchUp.rewound, want.locked = false, c.locked().Seq
 	c.Host.Send(c.catchUp.source, Reliable, want.encode())
 }
 
@@ -178,6 +180,11 @@ func (c *Core) takeAnswer() (wake time.Duration) {
 func (c *Core) readAnswer(h *history) {
 	u := &c.catchUp
 	if len(h.wholes) > 0 && (h.wholes[0].Seq != u.next || u.snapshot != nil) {
+		if h.wholes[0].Seq > u.next && u.snapshot == nil && !u.rewound {
+			// An answer was lost or overtaken, and the feed runs on without it. This does not renew our patience.
+			u.rewound = true
+			c.Host.Send(u.source, Reliable, (&wantHistory{seq: u.next, locked: c.locked().Seq}).encode())
+		}
 		return // an answer to another question would let its sender stay our source for ever
 	}
 	for i := range h.wholes {

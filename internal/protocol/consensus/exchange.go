@@ -91,9 +91,17 @@ func (x *exchange) gaps(included []chain.Mark, slot chain.Slot) (needs []spread.
 		if p.live && p.mark.Compare(latest) > 0 {
 			latest = p.mark
 		}
+		holder := owner
+		for v, witness := range x.roster.living() { // they tell a proposer what they have, which may be news if the owner's link to us is slow
+			if all := witness.echo.allReceived; int(owner) < len(all) {
+				if ahead := int16(all[owner] - uint16(latest.Number)); ahead > 0 && ahead <= guessedSubBlocks {
+					latest.Number, holder = latest.Number+uint64(ahead), v
+				}
+			}
+		}
 		if x.pool.Received(owner, included[owner]).Compare(latest) < 0 {
 			for _, ref := range x.missing(owner, x.pool.Lapsed(owner, included[owner], slot), latest) {
-				needs = append(needs, spread.Need{Ref: ref, Holder: owner})
+				needs = append(needs, spread.Need{Ref: ref, Holder: holder})
 			}
 		}
 	}

@@ -235,10 +235,10 @@ func (c *Core) awaited(sub *chain.SubBlock) bool {
 }
 
 // lateness returns how long a sub-block that has not arrived may still be waiting in a queue.
-func (c *Core) lateness(need *spread.Need) time.Duration {
+func (c *Core) lateness(need *spread.Need, proposing bool) time.Duration {
 	late := 3 * c.roster.queue
-	if need.Urgent {
-		return late // the chain waits for it, which is worth a second copy
+	if need.Urgent || proposing && !c.linksAreFull() {
+		return late // the chain waits for it, or it may miss its last block, which is worth a second copy
 	}
 	return late + max(c.loads.chain.Transit, c.roster.peers[need.Lane].load.LaneDelay)
 }
@@ -268,7 +268,7 @@ func (c *Core) repairSubBlocks() (wake time.Duration) {
 		c.exchange.guess(now, marks)
 	}
 	for i := range needs {
-		needs[i].Late = c.lateness(&needs[i])
+		needs[i].Late = c.lateness(&needs[i], proposing)
 	}
 	var sources []spread.Source
 	for v, p := range c.roster.living() {

@@ -15,7 +15,7 @@ const (
 	// Each round that has failed adds backoff to the patience, up to maxBackoffs times.
 	backoff     = 200 * time.Millisecond
 	maxBackoffs = 10
-	// rollCall is how long a successor waits for live validators to say what they hold.
+	// rollCall is how long a successor waits for live validators to say what they hold, unless they are far away.
 	rollCall = 200 * time.Millisecond
 	// closingPatience is how long a successor's request for votes waits for the partial block that closes the block before.
 	closingPatience = 25 * time.Millisecond
@@ -177,14 +177,14 @@ func (c *Core) chosen(round chain.Round) bool {
 	if c.disk.durable.term < round.Start() || !c.mayJoin(round) || !c.maySupport(c.log.Last()) || c.head().Marks == nil {
 		return false
 	}
-	able, late, shortest := 1, 0, c.log.Last()
+	able, wait, shortest := 1, time.Duration(0), c.log.Last()
 	own, ahead := new(c.stance()), 0
 	for v, p := range c.credible() {
 		switch {
 		case p.term > round.Start():
 			return false // someone is campaigning already
 		case p.term < round.Start():
-			late++
+			wait = max(wait, rollCall, 2*p.distance()) // it must hear of the round, sync it, and answer
 		case p.fence != 0 && p.fence <= round:
 			if able++; p.last.Compare(shortest) < 0 {
 				shortest = p.last
@@ -195,7 +195,7 @@ func (c *Core) chosen(round chain.Round) bool {
 		}
 	}
 	c.turn.holding = c.log.Last().Index - min(shortest.Index, c.log.Last().Index)
-	return ahead == c.passedOver(round) && able >= c.Network.Quorum() && (late == 0 || c.now.Steady-c.turn.progressAt > rollCall)
+	return ahead == c.passedOver(round) && able >= c.Network.Quorum() && (wait == 0 || c.now.Steady-c.turn.progressAt > wait)
 }
 
 // passedOver returns how many of the best candidates sit the round out. One that wins and then
