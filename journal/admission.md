@@ -16,6 +16,7 @@ because a link's speed cannot be measured until it is full, and the full link ma
 | Add what has been admitted since that news, as a Smith predictor does | The same model carried 1.00 of the capacity, with at most 250 ms. Kept. |
 | Use the time that statuses wait as the only sign of a full link | It worked on one machine. On separate hosts the traffic shaper showed little delay on statuses while sub-blocks were hundreds of milliseconds late. The lane delay now counts too. |
 | Let each validator cut the rate on its own queue | [The simulator](simulated-load.md) showed one burst causing refusals within capacity. The median of all validators' reports is used. |
+| Back off from a lane's own link as from everyone's (72db9dd) | Failing seeds of 32 fell from 27 to 11 with thin uplinks, and from 8 to 0 when a lane outgrows its link. But bursts then cut healthy busy lanes: 5 of 10,000 ordinary seeds refused within capacity. The run on separate hosts at 100 Mbit/s refused 26,328, against 830 without, though it also used BBR. With twice the threshold, 20 and 5 seeds failed. Removed in 1839109. |
 | Run a full link at its capacity, as a processor is | Collapse: see [full links](full-links.md). |
 
 ## What it costs
@@ -24,4 +25,4 @@ A delay that rises on all links at once, as after a change of route, looks like 
 1.5 s of refusals then, but have not measured it. The package also has more constants than we had hoped for, most of them for full links.
 
 With 40 validators on one machine and 64,000 purchases a second offered for 15 s, one run finalized 19,911 a second, dropped none, answered
-no `cut_off`, and gave every verdict within 1,235 ms. [Performance](../docs/performance.md) has the repeated runs.
+no `cut_off`, and gave every verdict within 1,235 ms. That run has not been repeated on a quiet machine.

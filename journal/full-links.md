@@ -27,3 +27,4 @@ Each figure is from one run. The last row is from separate hosts at 20 Mbit/s, a
 - **[The simulator](simulated-load.md) still breaks promises 8 and 9** in most seeds with thin links. These rules are cases added to one mechanism, which
   suggests a different design: a lane could give its acceptance only once a majority has acknowledged the sub-block. Nothing accepted could then be lost in a
   queue, at the price of a round trip before the wallet's answer, though not before 'paid'.
+  A sub-block that is signed but late could not be refused until its last slot has passed, so some refusals would take a second.

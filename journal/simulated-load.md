@@ -42,6 +42,10 @@ A seed costs 75 ms of one core on average, measured over 6,000 seeds of the defa
 | `shrink` | all links shrink, and return | 23 of 32 |
 | `thin`, `thin-uplinks` | a few links shrink, both ways or one | 32 of 32 each |
 
+At 24ecfb9, after the work on [full links](full-links.md), the failing seeds of 32 were: `hot-lane-large` 1, `overload-uplink` 6, `overload-execution` 16, `overload-links` 26,
+`overload-sites` 30, `shrink` 28, `thin` 26 and `thin-uplinks` 23. So that work helped real processes far more than these scaled-down networks. It includes the first three remedies below,
+except for shutting a lane. `overload-disks` seed 82 also answered `cut_off` without a fault, when last tried at 72db9dd.
+
 The causes that we saw in transcripts, and what we would try. None of these remedies has been shown to work.
 
 - **A link that drops hides its lateness.** An acknowledgement counts the sub-blocks that arrived, so with half of them lost the lane's delay
@@ -77,6 +81,9 @@ Several scenarios were changed after they had failed, because we had misjudged t
 - `lossy` and `relays` left no room for parity, which doubles small messages, so their links were full.
 - `relays` still failed now and then on its tight link, and `hot-lane` with many validators. Those are real misses, and remain as
   `relays-tight` and `hot-lane-large`.
+
+An independent review judged these replacements **weaker** than the originals, which should come back as weathers of their own. The original `overload-disks` fails
+9 of 150 seeds and its replacement 1. The original `lossy` fails 1 of 40. And `relays` now passes even with relays turned off, so only `relays-tight` tests them.
 
 ## Planted bugs
 

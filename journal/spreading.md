@@ -37,3 +37,15 @@ a typical sub-block fits in one or two packets.
 - **That a follower may ask the proposer for what it lacks.** One lost relay makes eight validators ask at once, and the proposer's link is the one that can least afford it.
 - **That a peer to which our lane comes late is a bad relay.** On full links it is late because its *relay* is overloaded. Ruling it out left one relay in a group, which
   then fell further behind while the rest repaired half of everything. On full links a peer is now judged by its own sending.
+
+## What 100,000 seeds found
+
+The first two sweeps after these changes each had a few failing seeds. Two were [about chain time](chain-time.md). `TestSeedsThatOnceFailed` runs the others.
+
+| seed | failure | cause |
+|---|---|---|
+| 35988, 46020 | a healthy proposer was deposed | A follower waited 200 ms for earlier entries that it was too far behind to ask for. We first blamed a repair from a restarted neighbour, wrongly. |
+| 71992 | two candidates in one round | A candidate's fitness changed while its statuses still carried the round's opening term. |
+| 21576 | no proposer for 12 s | With round trips of 200 ms, the runner-up gave up waiting just before the best candidate's status came, in every round. |
+| 62312 | a drop under overload | The path from one owner to the proposer had a queue of 300 ms. The first fix passed only by luck of timing. The proposer now goes by its peers' acknowledgements too, and asks at once. |
+| 93052 | no payment got through | The simulator's wallets took their time from a validator that had been cut off during a cold start. |
