@@ -49,15 +49,25 @@ func (c *chainClock) noteLock() {
 		}
 		return
 	}
+	// A validator that is down may still have the time from before, so the voters' word alone is enough too.
+	if !c.anchorOn(func(*validator) bool { return true }) {
+		c.anchorOn(func(v *validator) bool { return v.process != nil && v.process.view.Voting })
+	}
+}
+
+// anchorOn adopts the time of the validators that count, if those who have one are a majority and agree.
+func (c *chainClock) anchorOn(counts func(*validator) bool) bool {
+	w := c.w
 	voters, earliest, latest := 0, time.Duration(1<<62), time.Duration(-1<<62)
 	for _, v := range w.validators {
-		if m := v.freshMarker(); m != nil && m.hasTime && v.process != nil && v.process.view.Voting {
+		if m := v.freshMarker(); m != nil && m.hasTime && counts(v) {
 			voters, earliest, latest = voters+1, min(earliest, m.chainOffset-dawn), max(latest, m.chainOffset-dawn)
 		}
 	}
 	if voters >= w.majority() && latest-earliest < clockSlack/2 {
 		c.offset, c.anchoredAt, c.anchored = (earliest+latest)/2, w.now, true
 	}
+	return c.anchored
 }
 
 // check holds a voting validator's chain time to the time that has elapsed.
