@@ -49,3 +49,6 @@ The first two sweeps after these changes each had a few failing seeds. Two were 
 | 21576 | no proposer for 12 s | With round trips of 200 ms, the runner-up gave up waiting just before the best candidate's status came, in every round. |
 | 62312 | a drop under overload | The path from one owner to the proposer had a queue of 300 ms. The first fix passed only by luck of timing. The proposer now goes by its peers' acknowledgements too, and asks at once. |
 | 93052 | no payment got through | The simulator's wallets took their time from a validator that was down during a cold start. An independent review found our first correction of that less strict, and gave the present one. |
+
+The third sweep, at b45a273, passed 99,999 of its 100,000 seeds. **Seed 9536 still fails:** a busy lane's sub-blocks become 300 ms late
+while the chain has room, and its own limit refuses payments. We have not found what delays them.
