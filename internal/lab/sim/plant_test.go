@@ -66,6 +66,7 @@ var plants = []plant{
 	}},
 	{"a restart that takes the time from the wall clocks", "chain time", []edit{
 		{"internal/protocol/membership/clock.go", "if r.Running && r.Chain <= horizon {", "if false {"},
+		{"internal/protocol/consensus/rejoin.go", "knowsTime := !c.clock.Guessing() || c.log.Leading()", "knowsTime := true"},
 	}},
 }
 
