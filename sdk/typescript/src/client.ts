@@ -94,7 +94,10 @@ export class Client {
     this.#timekeeper = new Timekeeper(nodes);
   }
 
-  /** Returns a client once one of the nodes has answered. */
+  /**
+   * Returns a client once one of the nodes has answered. If none is current, it first waits up to twice the patience
+   * for one to tell the chain's time, which `prepare` needs.
+   */
   static async connect({ urls, chainId, patienceMs = 1500, hedge = true }: Config): Promise<Client> {
     if (urls.length === 0) throw new MalformedError("a client needs the URL of at least one node");
     const nodes = new Nodes([...urls], patienceMs, chainId === undefined ? undefined : toHex(bytes32(chainId)));

@@ -59,20 +59,33 @@ export class Hedger {
   /** Settles as the promise does, unless that takes unusually long and the budget allows a hedge. Then it throws Hedged. */
   async wait<T>(stage: Stage, promise: Promise<T>): Promise<T> {
     if (!this.active) return promise;
-    // A receipt gets longer after each hedge, since two slow lanes suggest that the whole chain is slow.
-    const limit = this.tour.nodes.advisor.usualLimit(stage) * (stage === "receipt" ? 1 + this.hedges / 4 : 1);
-    const elapsed = stage === "connection" ? 0 : performance.now() - this.#sentAt!;
+    const leftMs = this.#leftMs(stage);
     let timer: ReturnType<typeof setTimeout> | undefined;
     const overdue = new Promise<never>((_, reject) => {
       const decide = () => this.#hedge(stage) && reject(new Hedged());
       // If this process was busy, the answer may lie unread in the socket. So it looks once more.
-      timer = setTimeout(() => (timer = setTimeout(decide, LAST_LOOK_MS)), Math.max(limit - elapsed - LAST_LOOK_MS, 0));
+      timer = setTimeout(() => (timer = setTimeout(decide, LAST_LOOK_MS)), Math.max(leftMs - LAST_LOOK_MS, 0));
     });
     try {
       return await Promise.race([promise, overdue]);
     } finally {
       clearTimeout(timer);
     }
+  }
+
+  /**
+   * Notes that a node has answered without a receipt, and throws Hedged if one is overdue. The timer in `wait` is not
+   * enough, because it never fires while each answer comes within the time that it allows for a last look.
+   */
+  stillPending(): void {
+    if (this.active && this.#leftMs("receipt") <= 0 && this.#hedge("receipt")) throw new Hedged();
+  }
+
+  /** How long it is until a stage is overdue. */
+  #leftMs(stage: Stage): number {
+    // A receipt gets longer after each hedge, since two slow lanes suggest that the whole chain is slow.
+    const limit = this.tour.nodes.advisor.usualLimit(stage) * (stage === "receipt" ? 1 + this.hedges / 4 : 1);
+    return limit - (stage === "connection" ? 0 : performance.now() - this.#sentAt!);
   }
 
   #hedge(stage: Stage): boolean {

@@ -123,6 +123,7 @@ export class Pursuit {
     if (answer.as_of.stale && (!receipt || rank(receipt.level) < rank(level))) throw new StaleError();
     this.tour.failures = 0;
     if (refusal && !receipt) throw refusal;
+    if (this.#sent && !receipt) this.#hedger.stillPending();
     return receipt;
   }
 

@@ -16,11 +16,25 @@ export class Timekeeper {
 
   constructor(private readonly nodes: Nodes) {}
 
-  /** Asks the nodes once if connecting has not set the clock, and then starts the background. */
+  /**
+   * Gets the time if connecting has not set the clock, and then starts the background. A node is stale for a moment after
+   * a pause or a failover, so it keeps asking for a while. If the chain has halted, the client starts without the time.
+   */
   async start(): Promise<void> {
+    const giveUp = AbortSignal.timeout(Math.ceil(2 * this.nodes.patienceMs));
+    while (this.nodes.clock.now() === undefined && !(await this.#refresh()) && !giveUp.aborted) {
+      await sleep(LOOK_MS, undefined);
+    }
+    this.#schedule(LOOK_MS);
+  }
+
+  async #look(): Promise<void> {
     const settled = this.nodes.clock.isFresh(ROUTINE_MS) || (await this.#refresh());
-    if (this.nodes.closed) return;
-    this.#timer = setTimeout(() => void this.start(), settled ? LOOK_MS : RETRY_MS);
+    if (!this.nodes.closed) this.#schedule(settled ? LOOK_MS : RETRY_MS);
+  }
+
+  #schedule(afterMs: number): void {
+    this.#timer = setTimeout(() => void this.#look(), afterMs);
     this.#timer.unref?.(); // In Node, this alone must not keep the process alive.
   }
 

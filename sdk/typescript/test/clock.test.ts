@@ -3,7 +3,16 @@ import os from "node:os";
 import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import * as sdk from "../src/index.js";
-import { type Script, as_of, connect, connectWithoutHedging, finalBlock, refusal, testBothModes } from "./scripted.js";
+import {
+  type Script,
+  as_of,
+  connect,
+  connectWithoutHedging,
+  finalBlock,
+  refusal,
+  serve,
+  testBothModes,
+} from "./scripted.js";
 import { payer, purchase } from "./vectors.js";
 
 const HOUR = 3_600_000;
@@ -83,6 +92,18 @@ test("the time comes only from a current node", async (t) => {
   node = stale;
   clocks.move({ wall: -HOUR, monotonic: 60_000, chain: 60_000 });
   await client.time();
+  assert.ok(clocks.hasFullLifetime(client));
+});
+
+// A validator is stale for a moment after a pause, a restart or a failover.
+test("connect waits for a node that is stale for a moment, so that prepare works at once", async (t) => {
+  const clocks = stopClocks(t);
+  let asked = 0;
+  const url = await serve(t, 0, {
+    kestrel_status: (...call) => (++asked <= 3 ? stale : clocks.node).kestrel_status!(...call),
+  });
+  const client = await sdk.Client.connect({ urls: [url], patienceMs: 600_000 });
+  t.after(() => client.close());
   assert.ok(clocks.hasFullLifetime(client));
 });
 

@@ -198,6 +198,7 @@ async function payThrough(t: TestContext, signal: NodeJS.Signals): Promise<void>
 test("a validator is paused in mid-payment, and each purchase is paid once", patient, async (t) => {
   await payThrough(t, "SIGSTOP");
   const resumed = await connect(t, devnet.validators.slice(0, 1));
+  await resumed.time(); // It has no time to tell until it has caught up, however long this machine takes for that.
   await resumed.pay(devnet.key(0), resumed.prepare(order(devnet.key(1).address, 1n)));
 });
 

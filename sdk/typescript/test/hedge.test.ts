@@ -37,6 +37,20 @@ describe("pay hedges through another lane", { concurrency: true }, () => {
   }
 });
 
+// The node answers "pending" at once, again and again, so no single question ever lasts long enough for a timer to fire.
+test("a payment that is still pending after its limit is hedged, however quickly the node says so", async (t) => {
+  let now = performance.now();
+  t.mock.method(performance, "now", () => now);
+  const second = { kestrel_send: () => accepted, kestrel_payment: () => settled("final") };
+  let questions = 0;
+  const first: Script = {
+    kestrel_send: () => accepted,
+    kestrel_payment: ({ id }) => (questions++, (now += 5000), { id, state: "pending", as_of }),
+  };
+  await (await connectPatiently(t, first, second, second, second)).pay(payer, purchase(0), soon());
+  assert.ok(questions <= 1, `it asked the first node ${questions} times`);
+});
+
 test("a refused hedge does not keep pay from the first send's receipt", async (t) => {
   const busy = { kestrel_send: refusal("overloaded", "later", 10_000), kestrel_payment: () => settled("final") };
   await (await connectPatiently(t, {}, busy, busy, busy)).pay(payer, purchase(0), soon());
