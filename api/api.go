@@ -161,6 +161,8 @@ type Receipt struct {
 	Block uint64 `json:"block"`
 	Part  uint8  `json:"part"`
 	Index uint32 `json:"index"`
+	// Time is that of the receipt's block.
+	Time Timestamp `json:"time"`
 }
 
 // Payment tells what became of a purchase.

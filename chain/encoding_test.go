@@ -129,6 +129,10 @@ func TestAnyPaymentSurvivesTheWire(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		purchase := rapid.Make[Purchase]().Draw(t, "purchase")
 		purchase.Reference = rapid.StringMatching(`[ -~]{0,64}|[ -~é注🍰]{0,16}`).Draw(t, "reference")
+		size := MaxPaymentSize - MaxReference + len(purchase.Reference)
+		if purchase.Refunds = purchase.ID(Hash{}); rapid.Bool().Draw(t, "ordinary") {
+			purchase.Refunds, size = ID{}, 179+len(purchase.Reference)
+		}
 		lane, key := Validator(rapid.IntRange(0, MaxValidators-1).Draw(t, "lane")), NewKey(rapid.Make[[32]byte]().Draw(t, "seed"))
 		payment := purchase.Sign(rapid.Make[Hash]().Draw(t, "chain"), lane, rapid.Uint64().Draw(t, "nonce"), key)
 		data := payment.Append(nil)
@@ -136,8 +140,8 @@ func TestAnyPaymentSurvivesTheWire(t *testing.T) {
 		if err != nil || *got != payment || !got.Verify() || got.ID.Expiry() != purchase.Expiry {
 			t.Fatalf("got %+v and %v", got, err)
 		}
-		if want := MaxPaymentSize - MaxReference + len(purchase.Reference); len(data) != want {
-			t.Fatalf("%d bytes, want %d", len(data), want)
+		if len(data) != size {
+			t.Fatalf("%d bytes, want %d", len(data), size)
 		}
 	})
 }

@@ -1,7 +1,8 @@
 package chain
 
 // A Purchase is what a payer agrees to. The chain executes it at most once.
-// Two purchases that are equal in every field are the same purchase.
+// Two purchases that are equal in every field are the same purchase. Of two refunds
+// that differ only in their amount or reference, at most one executes: they have the same id.
 type Purchase struct {
 	Payer  Address `json:"payer"`
 	Payee  Address `json:"payee"`
@@ -10,6 +11,8 @@ type Purchase struct {
 	Reference string `json:"reference"`
 	Expiry    Expiry `json:"expiry"`
 	Salt      Salt   `json:"salt"`
+	// Refunds, unless it is zero, is the id of the payment that this one gives back. See [Purchase.IsRefund].
+	Refunds ID `json:"refunds,omitzero"`
 }
 
 // A Salt is drawn at random for each order. It keeps two orders apart
@@ -25,7 +28,7 @@ func (s Salt) MarshalText() ([]byte, error) { return appendHex(nil, s[:]), nil }
 func (s *Salt) UnmarshalText(text []byte) error { return parseHex(s[:], text) }
 
 // maxTermsSize is the most bytes that appendTerms appends.
-const maxTermsSize = 20 + 8 + 4 + 8 + 1 + MaxReference
+const maxTermsSize = 20 + 8 + 4 + 8 + 1 + MaxReference + len(ID{})
 
 // An ID names a purchase: its expiry, then 25 bytes of its hash, then a fixed suffix.
 // With the expiry in front, ids sort by time, and the id alone tells a node
@@ -45,7 +48,7 @@ func (id ID) WellFormed() bool {
 // ID returns the purchase's id on one chain.
 func (p *Purchase) ID(chain Hash) ID {
 	var fields [maxTermsSize]byte
-	id := ID(TagPurchase.Sum(chain[:], p.Payer[:], p.appendTerms(fields[:0])))
+	id := ID(TagPurchase.Sum(chain[:], p.Payer[:], p.appendIdentity(fields[:0])))
 	be.PutUint32(id[:], uint32(p.Expiry))
 	copy(id[len(id)-len(idSuffix):], idSuffix)
 	return id
@@ -57,6 +60,10 @@ func (p *Purchase) appendTerms(b []byte) []byte {
 	b = be.AppendUint64(b, uint64(p.Amount))
 	b = be.AppendUint32(b, uint32(p.Expiry))
 	b = append(b, p.Salt[:]...)
+	if p.IsRefund() {
+		b = append(append(b, refundFlag|byte(len(p.Reference))), p.Reference...)
+		return append(b, p.Refunds[:]...)
+	}
 	return append(append(b, byte(len(p.Reference))), p.Reference...)
 }
 
@@ -65,7 +72,18 @@ func (p *Purchase) readTerms(d *Decoder) {
 	p.Amount = Amount(d.Uint64())
 	p.Expiry = Expiry(d.Uint32())
 	d.Fill(p.Salt[:])
-	p.Reference = readReference(d)
+	length := d.Uint8()
+	p.Reference, p.Refunds = readReference(d, int(length&^refundFlag)), ID{}
+	if length&refundFlag != 0 {
+		p.Refunds = ReadID(d)
+	}
+}
+
+// ReadID reads an id, which must be well formed.
+func ReadID(d *Decoder) (id ID) {
+	d.Fill(id[:])
+	d.Require(id.WellFormed(), "not a payment's id")
+	return id
 }
 
 // Expiry returns the expiry of the purchase that the id names.
@@ -118,7 +136,7 @@ func (p Purchase) Sign(chain Hash, lane Validator, nonce uint64, key PrivateKey)
 // Digest returns what the payer signs.
 func (p *Payment) Digest() Hash {
 	var send [9]byte
-	return TagPayment.Sum(p.ID[:], be.AppendUint64(append(send[:0], byte(p.Lane)), p.Nonce))
+	return TagPayment.Sum(p.ID[:], be.AppendUint64(append(send[:0], byte(p.Lane)), p.Nonce), p.refundTerms())
 }
 
 // Verify checks the payer's signature.

@@ -55,7 +55,7 @@ type Receipt struct {
 	Transfer *Transfer `json:"transfer,omitempty"`
 }
 
-// Consistent reports whether the id stands for the receipt's other fields, as its leaf assumes.
+// Consistent reports whether the id is that of the receipt's other fields, as its leaf assumes.
 func (r *Receipt) Consistent(chain Hash) bool {
 	if r.Transfer != nil {
 		return r.Transfer.describes(chain, r)
@@ -63,9 +63,9 @@ func (r *Receipt) Consistent(chain Hash) bool {
 	return CheckReference(r.Reference) == nil && r.ID == r.Purchase.ID(chain)
 }
 
-// Leaf returns the receipt's leaf in the receipts tree. The id stands for the purchase.
+// Leaf returns the receipt's leaf in the receipts tree. The id stands for the purchase, or for most of a refund.
 func (r *Receipt) Leaf() Hash {
-	return TagReceipt.Sum(r.ID[:], r.Payer[:], []byte{byte(r.Lane), byte(r.Outcome)})
+	return TagReceipt.Sum(r.ID[:], r.Payer[:], []byte{byte(r.Lane), byte(r.Outcome)}, r.refundTerms())
 }
 
 // Leaves returns the leaves of a partial block's receipts tree.

@@ -33,8 +33,8 @@ func controlsDisplay(r rune) bool {
 		0x2066 <= r && r <= 0x2069 // bidirectional isolates
 }
 
-func readReference(d *Decoder) string {
-	reference := string(d.Take(int(d.Uint8())))
+func readReference(d *Decoder, length int) string {
+	reference := string(d.Take(length))
 	d.Require(CheckReference(reference) == nil, "bad reference")
 	return reference
 }

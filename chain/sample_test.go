@@ -99,6 +99,15 @@ func (s *sample) addRest() {
 	s.headers = []Header{s.whole.Header, closing, rooted}
 }
 
+// refund gives back part of the first payment. It is not in the sample's chain, and only the payer's key is at hand to sign it.
+func (s *sample) refund() Payment {
+	purchase := Purchase{
+		Payee: s.accounts[0].Address, Amount: 2 * Unit, Reference: "cold coffee",
+		Expiry: 1_800_000_030, Salt: Salt{7: 1}, Refunds: s.receipts[0].ID,
+	}
+	return purchase.Sign(s.network.ID, 2, 10, s.payer)
+}
+
 func (s *sample) pages() Tree {
 	return NewTree([]Hash{PageLeaf(s.accounts[:PageSize]), PageLeaf(s.accounts[PageSize:])})
 }

@@ -19,13 +19,23 @@ func keyVector(key PrivateKey) object {
 	return object{"seed": Hash(key.Seed()), "public_key": key.Public(), "address": address, "checksummed": address.String()}
 }
 
+func paymentVector(p Payment) object {
+	return object{
+		"purchase": p.Purchase, "lane": p.Lane, "nonce": p.Nonce,
+		"id": p.ID, "digest": p.Digest(), "signature": p.Signature, "encoded": Bytes(p.Append(nil)),
+	}
+}
+
+func refundVector(p Payment) object {
+	receipt := p.Unexecuted()
+	receipt.Outcome = Paid
+	return object{"payment": paymentVector(p), "receipt": receipt, "leaf": receipt.Leaf()}
+}
+
 func (s *sample) subBlockVectors() (payments []object, subBlock object) {
 	sub := s.whole.SubBlocks[0]
 	for _, p := range sub.Payments {
-		payments = append(payments, object{
-			"purchase": p.Purchase, "lane": p.Lane, "nonce": p.Nonce,
-			"id": p.ID, "digest": p.Digest(), "signature": p.Signature, "encoded": Bytes(p.Append(nil)),
-		})
+		payments = append(payments, paymentVector(p))
 	}
 	return payments, object{
 		"lane": sub.Lane, "mark": sub.Mark, "parent": sub.Parent, "last_slot": sub.LastSlot,
@@ -62,6 +72,7 @@ func (s *sample) vectors() object {
 		"requests":    s.requestVectors(),
 		"references":  referenceVectors(),
 		"payments":    payments,
+		"refund":      refundVector(s.refund()),
 		"sub_block":   subBlock,
 		"partial":     object{"refs": s.whole.Refs, "marks": s.whole.Marks, "encoded": Bytes(s.whole.Partial.Append(nil))},
 		"receipts":    object{"receipts": s.receipts, "leaves": Leaves(s.receipts), "root": ReceiptsRoot(s.receipts)},

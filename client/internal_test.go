@@ -64,6 +64,8 @@ func TestALyingNodeIsCaught(t *testing.T) {
 		"another amount":   func(p *api.Payment, _ *api.Balance) { p.Receipt.Amount++ },
 		"another purchase": func(p *api.Payment, _ *api.Balance) { p.ID[9]++ },
 		"another place":    func(p *api.Payment, _ *api.Balance) { p.Receipt.Seq-- },
+		"another time":     func(p *api.Payment, _ *api.Balance) { p.Receipt.Time += 500 },
+		"a refund":         func(p *api.Payment, _ *api.Balance) { p.Receipt.Refunds = p.ID },
 		"a higher level":   func(p *api.Payment, _ *api.Balance) { p.State = api.StateFinal },
 		"no proof":         func(p *api.Payment, _ *api.Balance) { p.Proof = nil },
 		"another balance":  func(_ *api.Payment, b *api.Balance) { b.Balance++ },

@@ -86,6 +86,10 @@ func (p *pursuit) reach(ctx context.Context, level chain.Level) (Receipt, error)
 			p.detour()
 		case failure != nil:
 			err = p.setBack(ctx, failure)
+		case p.lostTo(&receipt) && receipt.Level >= chain.Locked:
+			return Receipt{}, &SupersededError{By: receipt}
+		case p.lostTo(&receipt):
+			level = max(level, chain.Locked) // Until then a revocation could let ours through.
 		case receipt.Outcome == chain.Declined && receipt.Level == chain.Final:
 			return Receipt{}, ErrDeclined
 		case receipt.Outcome == chain.Declined:
@@ -96,6 +100,11 @@ func (p *pursuit) reach(ctx context.Context, level chain.Level) (Receipt, error)
 		}
 	}
 	return Receipt{}, &UndecidedError{ID: p.id, Cause: err}
+}
+
+// lostTo reports whether the receipt is that of a rival refund, which took the id of the one being paid.
+func (p *pursuit) lostTo(receipt *Receipt) bool {
+	return p.key != nil && receipt.IsRefund() && receipt.Purchase != p.purchase.Purchase
 }
 
 func (p *pursuit) check(level chain.Level) error {
@@ -319,7 +328,7 @@ func (c *Client) checkReceipt(id chain.ID, answer *api.Payment) (Receipt, error)
 	}
 	header := &proof.Headers[0]
 	if r.ID != id || !r.Outcome.Settles() || answer.State.Level() != level ||
-		r.Seq != header.Seq || r.Block != header.Block || r.Part != header.Part || r.Index != proof.Index {
+		r.Seq != header.Seq || r.Block != header.Block || r.Part != header.Part || r.Index != proof.Index || r.Time != api.TimeOf(header.Slot) {
 		return Receipt{}, fmt.Errorf("%w: it does not show what the node claims", chain.ErrProof)
 	}
 	return Receipt{Receipt: *r, Level: level, Proof: proof}, nil

@@ -66,6 +66,17 @@ var (
 	ErrExpired  = errors.New("expired without executing")
 )
 
+// A SupersededError means that a refund will never execute, because a rival with the same id did:
+// one that differs only in its amount or its reference. No other kind of purchase can end so.
+type SupersededError struct {
+	// By is the rival's receipt, which is locked or final. It may be a decline.
+	By Receipt
+}
+
+func (e *SupersededError) Error() string {
+	return fmt.Sprintf("another refund, %q, took the id %s", e.By.Reference, e.By.ID)
+}
+
 // An UndecidedError means that the client stopped before the purchase had an answer,
 // usually because the context ended. The money may have moved, or may yet.
 // Pay the same purchase again or Await it, but do not prepare another in its place.

@@ -86,19 +86,34 @@ type Purchase struct {
 	Expiry    uint64 `json:"expiry"`
 	Salt      Bytes  `json:"salt"`
 	Reference string `json:"reference"`
+	Refunds   Bytes  `json:"refunds,omitzero"`
 }
 
 func (p Purchase) terms() Bytes {
-	return p.Payee + u64(p.Amount) + u32(p.Expiry) + p.Salt + u8(len(p.Reference)) + Bytes(p.Reference)
+	length := len(p.Reference)
+	if p.Refunds != "" {
+		length += 128
+	}
+	return p.Payee + u64(p.Amount) + u32(p.Expiry) + p.Salt + u8(length) + Bytes(p.Reference) + p.Refunds
+}
+
+func (p Purchase) refundTerms() Bytes {
+	if p.Refunds == "" {
+		return ""
+	}
+	return p.terms()
 }
 
 // IDOn is the purchase's id on a chain.
 func (p Purchase) IDOn(chain Bytes) Bytes {
+	if p.Refunds != "" {
+		p.Amount, p.Reference = 0, ""
+	}
 	return u32(p.Expiry) + hash(tagPurchase, chain+p.Payer+p.terms())[4:29] + "pay"
 }
 
 func (p Purchase) digest(chain Bytes, lane int, nonce uint64) Bytes {
-	return hash(tagPayment, p.IDOn(chain)+u8(lane)+u64(nonce))
+	return hash(tagPayment, p.IDOn(chain)+u8(lane)+u64(nonce)+p.refundTerms())
 }
 
 // Sign encodes the purchase as a payment for one lane.
@@ -163,7 +178,11 @@ func (d *decoder) body(chain Bytes, lane int) Payment {
 	}
 	p := Payment{Lane: lane, key: d.take(32), nonce: d.number(8)}
 	p.Purchase = Purchase{Payer: address(p.key), Payee: d.take(20), Amount: d.number(8), Expiry: d.number(4), Salt: d.take(8)}
-	p.Reference = string(d.take(int(d.number(1))))
+	length := int(d.number(1))
+	p.Reference = string(d.take(length % 128))
+	if length >= 128 {
+		p.Refunds = d.take(32)
+	}
 	p.signature = d.take(64)
 	p.Encoded = chain + u8(lane) + start[:len(start)-len(d.rest)]
 	return p

@@ -71,7 +71,9 @@ func (r Receipt) outcome() Bytes {
 	return u8(slices.Index([]string{"", "paid", "declined", "duplicate", "void"}, r.Outcome))
 }
 
-func (r Receipt) leaf() Bytes { return hash(tagReceipt, r.ID+r.Payer+u8(r.Lane)+r.outcome()) }
+func (r Receipt) leaf() Bytes {
+	return hash(tagReceipt, r.ID+r.Payer+u8(r.Lane)+r.outcome()+r.refundTerms())
+}
 
 // ReceiptsRoot is the root of the receipts' Merkle tree.
 func ReceiptsRoot(receipts []Receipt) Bytes {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/history"
 )
@@ -91,7 +92,7 @@ func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 			entry := payment{
 				key: keyOf(signed.ID), expiry: signed.Expiry, nonce: signed.Nonce, amount: signed.Amount, transfer: signed.Transfer != nil,
 				payer: c.model.number(signed.Payer), payee: c.model.number(signed.Payee),
-				checksum: history.Checksum(&signed.Purchase, h.Block, h.Part), subBlock: uint32(len(c.subBlocks) - 1),
+				checksum: history.Checksum(&signed.Purchase, h.Block, h.Part, api.TimeOf(h.Slot)), subBlock: uint32(len(c.subBlocks) - 1),
 			}
 			entry.outcome = c.model.decide(&entry, h.Slot, c.settlement(signed.ID) != nil)
 			if entry.transfer && entry.nonce > c.model.nonces[entry.payer] {

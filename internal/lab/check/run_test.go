@@ -151,7 +151,7 @@ func (r *run) asOf(seq uint64) api.AsOf { return api.AsOf{Position: r.wholes[seq
 
 func (r *run) receipt(seq uint64, index int) history.Receipt {
 	w := r.wholes[seq]
-	return history.NewReceipt(&api.Receipt{Receipt: r.receipts[seq][index], Seq: seq, Block: w.Block, Part: w.Part, Index: uint32(index)})
+	return history.NewReceipt(&api.Receipt{Receipt: r.receipts[seq][index], Seq: seq, Block: w.Block, Part: w.Part, Index: uint32(index), Time: api.TimeOf(w.Slot)})
 }
 
 // accepted is the send of a payment into a sub-block, just before this partial block.

@@ -23,17 +23,18 @@ type Receipt struct {
 
 // NewReceipt abridges a receipt.
 func NewReceipt(r *api.Receipt) Receipt {
-	return Receipt{ID: r.ID, Seq: r.Seq, Index: r.Index, Lane: r.Lane, Outcome: r.Outcome, Rest: Checksum(&r.Purchase, r.Block, r.Part)}
+	return Receipt{ID: r.ID, Seq: r.Seq, Index: r.Index, Lane: r.Lane, Outcome: r.Outcome, Rest: Checksum(&r.Purchase, r.Block, r.Part, r.Time)}
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Checksum sums the fields of a receipt that a history leaves out. It catches mistakes, not forgeries.
-func Checksum(p *chain.Purchase, block uint64, part uint8) uint32 {
-	b := make([]byte, 0, 20+20+8+8+4+8+1+chain.MaxReference)
+func Checksum(p *chain.Purchase, block uint64, part uint8, at api.Timestamp) uint32 {
+	b := make([]byte, 0, 20+20+8+8+4+8+1+8+32+chain.MaxReference)
 	b = append(append(append(b, p.Payer[:]...), p.Payee[:]...), p.Salt[:]...)
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(p.Amount)), uint32(p.Expiry))
 	b = append(binary.BigEndian.AppendUint64(b, block), part)
+	b = append(binary.BigEndian.AppendUint64(b, uint64(at)), p.Refunds[:]...)
 	return crc32.Checksum(append(b, p.Reference...), castagnoli)
 }
 

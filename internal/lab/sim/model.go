@@ -24,7 +24,7 @@ func (r *record) execute(p *partial, subs []*chain.SubBlock) {
 		for _, s := range r.include(p, sub).sends {
 			receipt := chain.Receipt{ID: s.ID, Purchase: s.Purchase, Lane: sub.Lane, Outcome: r.pay(p, s), Transfer: s.Transfer}
 			if receipt.Outcome.Settles() {
-				placed := api.Receipt{Receipt: receipt, Seq: p.Seq, Block: p.Block, Part: p.Part, Index: uint32(len(receipts))}
+				placed := api.Receipt{Receipt: receipt, Seq: p.Seq, Block: p.Block, Part: p.Part, Index: uint32(len(receipts)), Time: api.TimeOf(p.Slot)}
 				r.settlements[s.ID] = append(r.settlements[s.ID], settlement{p, placed})
 			}
 			receipts = append(receipts, receipt)

@@ -61,7 +61,7 @@ func appendAsOf(b []byte, asOf api.AsOf) []byte {
 }
 
 // ReceiptSize is about how many bytes Receipt appends.
-const ReceiptSize = 370
+const ReceiptSize = 390
 
 // Receipt appends one of a frame's receipts as an api.Receipt.
 func Receipt(b []byte, frame *chain.Frame, index int) []byte {
@@ -73,6 +73,9 @@ func Receipt(b []byte, frame *chain.Frame, index int) []byte {
 	b = appendText(b, `","reference":`, r.Reference)
 	b = appendNumber(b, `,"expiry":`, uint64(r.Expiry))
 	b = appendHex(b, `,"salt":`, r.Salt[:])
+	if r.IsRefund() {
+		b = appendHex(b, `,"refunds":`, r.Refunds[:])
+	}
 	b = appendNumber(b, `,"lane":`, uint64(r.Lane))
 	b = append(append(b, `,"outcome":"`...), r.Outcome.String()...)
 	b = append(b, '"')
@@ -84,7 +87,8 @@ func Receipt(b []byte, frame *chain.Frame, index int) []byte {
 	b = appendNumber(b, `,"seq":`, frame.Header.Seq)
 	b = appendNumber(b, `,"block":`, frame.Header.Block)
 	b = appendNumber(b, `,"part":`, uint64(frame.Header.Part))
-	return append(appendNumber(b, `,"index":`, uint64(index)), '}')
+	b = appendNumber(b, `,"index":`, uint64(index))
+	return append(appendNumber(b, `,"time":`, uint64(api.TimeOf(frame.Header.Slot))), '}')
 }
 
 func appendNumber(b []byte, before string, n uint64) []byte {

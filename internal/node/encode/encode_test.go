@@ -15,7 +15,11 @@ func TestTheFastEncodersAgreeWithTheLibrary(t *testing.T) {
 		id, acceptance, asOf := rapid.Make[chain.ID]().Draw(t, "id"), rapid.Make[api.Acceptance]().Draw(t, "acceptance"), rapid.Make[api.AsOf]().Draw(t, "as of")
 		receipt := rapid.Make[api.Receipt]().Draw(t, "receipt")
 		receipt.Index, receipt.Reference = 0, rapid.StringMatching(`[ -~]{0,64}|[ -~é注🍰\x{feff}]{0,16}`).Draw(t, "reference")
-		frame := &chain.Frame{Header: chain.Header{Seq: receipt.Seq, Block: receipt.Block, Part: receipt.Part}, Receipts: []chain.Receipt{receipt.Receipt}}
+		slot := chain.Slot(rapid.Uint32().Draw(t, "slot"))
+		if receipt.Time = api.TimeOf(slot); rapid.Bool().Draw(t, "ordinary") {
+			receipt.Refunds = chain.ID{}
+		}
+		frame := &chain.Frame{Header: chain.Header{Slot: slot, Seq: receipt.Seq, Block: receipt.Block, Part: receipt.Part}, Receipts: []chain.Receipt{receipt.Receipt}}
 		got := []string{string(Accepted(nil, id, acceptance, asOf)), string(Receipt(nil, frame, 0))}
 		want := []string{string(Value(nil, api.Payment{ID: id, State: api.StateAccepted, Acceptance: &acceptance, AsOf: asOf})), string(Value(nil, receipt))}
 		failure := api.Errorf(rapid.Make[api.Code]().Draw(t, "code"), "%s", rapid.SliceOf(rapid.Byte()).Draw(t, "message"))

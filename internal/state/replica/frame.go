@@ -15,10 +15,11 @@ var be = binary.BigEndian
 const minReceiptSize = 14
 
 // A receipt opens with a varint: its form times four, plus its outcome. The form is
-// formTransfer, or formPurchase plus the length of the reference.
+// formTransfer, or the length of the reference plus formPurchase or formRefund.
 const (
 	formTransfer = 0
 	formPurchase = 1
+	formRefund   = formPurchase + chain.MaxReference + 1
 )
 
 // AppendFrame appends a frame in the compact form that disks and relays use.
@@ -35,8 +36,13 @@ func appendReceipts(b []byte, receipts []chain.Receipt, slot chain.Slot, opening
 			b = r.Transfer.Append(appendAccount(b, r.Payer, opening))
 			continue
 		}
-		b = appendForm(b, formPurchase+len(r.Reference), r)
-		b = appendAccount(appendAccount(b, r.Payer, opening), r.Payee, opening)
+		if r.IsRefund() {
+			b = appendAccount(appendForm(b, formRefund+len(r.Reference), r), r.Payer, opening)
+			b = append(b, r.Refunds[:]...)
+		} else {
+			b = appendAccount(appendForm(b, formPurchase+len(r.Reference), r), r.Payer, opening)
+		}
+		b = appendAccount(b, r.Payee, opening)
 		b = binary.AppendUvarint(b, uint64(r.Amount))
 		b = binary.AppendUvarint(b, uint64(r.Expiry-secondOf(slot)))
 		b = append(b, r.Salt[:]...)
@@ -97,12 +103,16 @@ func readReceipts(d *chain.Decoder, receipts []chain.Receipt, slot chain.Slot, g
 		r.Outcome, r.Lane, r.Payer = chain.Paid+chain.Outcome(packed&3), chain.Validator(d.Uint8()), readAccount(d, g.Opening)
 		d.Require(r.Lane < chain.MaxValidators, "no such lane")
 		form := packed >> 2
-		d.Require(form <= formPurchase+chain.MaxReference, "bad reference")
+		d.Require(form <= formRefund+chain.MaxReference, "bad reference")
 		if form == formTransfer {
 			r.Transfer, r.Purchase, r.ID = chain.ReadTransfer(d, g.Network.ID, r.Payer)
 			continue
 		}
-		lengths[i], r.Payee, r.Amount = uint8(form-formPurchase), readAccount(d, g.Opening), chain.Amount(d.Uvarint())
+		length := form - formPurchase
+		if form >= formRefund {
+			length, r.Refunds = form-formRefund, chain.ReadID(d)
+		}
+		lengths[i], r.Payee, r.Amount = uint8(length), readAccount(d, g.Opening), chain.Amount(d.Uvarint())
 		lifetime := d.Uvarint()
 		d.Require(lifetime>>32 == 0, "no such expiry")
 		r.Expiry = secondOf(slot) + chain.Expiry(lifetime)

@@ -85,7 +85,7 @@ func (r *Replica) receiptAt(v *view, at place) (*api.Receipt, error) {
 	if index >= int(header.Count) {
 		return nil, r.damaged(fmt.Errorf("partial block %d has no receipt %d", seq, index))
 	}
-	receipt := &api.Receipt{Seq: seq, Block: header.Block, Part: header.Part, Index: uint32(index)}
+	receipt := &api.Receipt{Seq: seq, Block: header.Block, Part: header.Part, Index: uint32(index), Time: api.TimeOf(header.Slot)}
 	if seq > v.first() {
 		receipt.Receipt = v.entry(seq).Receipts[index]
 		return receipt, nil

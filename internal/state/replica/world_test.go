@@ -198,7 +198,7 @@ func (w *world) expectedPayment(tips *replica.Tips, id chain.ID, lastSlot chain.
 		}
 		h := &frame.Header
 		want := api.Payment{ID: id, State: api.StateProvisional}
-		want.Receipt = &api.Receipt{Receipt: frame.Receipts[i], Seq: h.Seq, Block: h.Block, Part: h.Part, Index: uint32(i)}
+		want.Receipt = &api.Receipt{Receipt: frame.Receipts[i], Seq: h.Seq, Block: h.Block, Part: h.Part, Index: uint32(i), Time: api.TimeOf(h.Slot)}
 		if h.Seq <= tips.Locked.Seq {
 			want.State = api.StateLocked
 		}

@@ -66,6 +66,8 @@ export interface Terms {
   expiry: number;
   /** Eight random bytes, which keep two orders apart that agree in everything else. */
   salt: Hex;
+  /** The id of the payment that this one gives back. That is its payer's claim: the ledger does not check it. */
+  refunds?: Hex;
 }
 
 /** An order with its identity fixed. However often it is paid, the money moves at most once. It holds no secret. */
@@ -77,7 +79,7 @@ export interface Purchase extends Terms {
  * A shop's request to be paid for one order. It fixes all of a purchase but the payer, so a payer who pays it again
  * only repeats the same purchase. Two different payers make two purchases. See `formatRequest` and `parseRequest`.
  */
-export type PaymentRequest = Omit<Purchase, "payer">;
+export type PaymentRequest = Omit<Purchase, "payer" | "refunds">;
 
 /** A signed Ethereum transaction that moves value. */
 export interface Transfer {
@@ -101,6 +103,8 @@ export interface Receipt extends Execution {
   block: number;
   part: number;
   index: number;
+  /** That of its block, in milliseconds since 1970: `new Date(receipt.time)`. */
+  time: number;
 }
 
 /** A receipt that has been checked against the validators' keys. Anyone can check its proof again. */

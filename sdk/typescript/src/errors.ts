@@ -87,6 +87,19 @@ export class ExpiredError extends KestrelError {
 }
 
 /**
+ * A refund will never execute, because a rival with the same id did: one that differs only in its amount or its
+ * reference. No other kind of purchase can end so.
+ */
+export class SupersededError extends KestrelError {
+  override name = "SupersededError";
+
+  /** The rival's receipt is locked or final. It may be a decline. */
+  constructor(readonly by: ProvenReceipt) {
+    super(`another refund, "${by.reference}", took the id ${by.id}`);
+  }
+}
+
+/**
  * Nobody paid a request and nobody can any more, so the shop may make another for the same order.
  * Like an event, this is the word of one node.
  */

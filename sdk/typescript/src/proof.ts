@@ -5,7 +5,7 @@ import { Tag, bytes20, bytes32, hash, join, millionths, toHex, u64, u8 } from ".
 import { ProofError } from "./errors.js";
 import { parseAddress } from "./money.js";
 import { type Network, verifyAnchor } from "./network.js";
-import { purchaseId } from "./purchase.js";
+import { purchaseId, refundTerms } from "./purchase.js";
 import { describes } from "./transfer.js";
 
 const PAGE_SIZE = 16;
@@ -28,9 +28,17 @@ export function climb(node: Uint8Array, index: number, count: number, path: Hex[
   return toHex(node);
 }
 
-export function receiptLeaf({ id, payer, lane, outcome }: Execution): Uint8Array {
+export function receiptLeaf(receipt: Execution): Uint8Array {
+  const { id, payer, lane, outcome } = receipt;
   if (!OUTCOMES.includes(outcome)) throw new ProofError(`no outcome is called ${outcome}`);
-  return hash(Tag.receipt, bytes32(id), bytes20(payer), u8(lane), u8(OUTCOMES.indexOf(outcome) + 1));
+  return hash(
+    Tag.receipt,
+    bytes32(id),
+    bytes20(payer),
+    u8(lane),
+    u8(OUTCOMES.indexOf(outcome) + 1),
+    refundTerms(receipt),
+  );
 }
 
 export function pageLeaf(page: Account[]): Uint8Array {

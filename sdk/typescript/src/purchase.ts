@@ -12,11 +12,14 @@ const KIND_ED25519 = 1;
 /** Ends every purchase's id, so that no node takes a transaction's hash for one. */
 const ID_SUFFIX = utf8ToBytes("pay");
 
+/** Is added to the length of the reference when the id of a refunded payment follows. */
+const REFUND_FLAG = 0x80;
+
 const MAX_REFERENCE_BYTES = 64;
 /** What could command a terminal, break a line or reverse text. Also half a surrogate pair, which UTF-8 cannot hold. */
 const NOT_IN_A_REFERENCE = /[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069\p{Surrogate}]/u;
 
-function encodeReference(reference: string): Uint8Array {
+function encodeReference(reference: string, flags: number): Uint8Array {
   if (typeof reference !== "string" || NOT_IN_A_REFERENCE.test(reference)) {
     throw new MalformedError("a reference is text without control characters or line breaks");
   }
@@ -24,17 +27,26 @@ function encodeReference(reference: string): Uint8Array {
   if (bytes.length > MAX_REFERENCE_BYTES) {
     throw new MalformedError(`a reference is at most ${MAX_REFERENCE_BYTES} bytes of UTF-8`);
   }
-  return join(u8(bytes.length), bytes);
+  return join(u8(bytes.length + flags), bytes);
 }
 
 /** Encodes every field but the payer, and so checks each. */
-export function encodeTerms({ payee, amount, expiry, salt, reference }: Omit<Terms, "payer">): Uint8Array {
-  return join(bytes20(payee), millionths(amount), u32(expiry), bytes8(salt), encodeReference(reference));
+export function encodeTerms({ payee, amount, expiry, salt, reference, refunds }: Omit<Terms, "payer">): Uint8Array {
+  const fixed = join(bytes20(payee), millionths(amount), u32(expiry), bytes8(salt));
+  if (refunds === undefined) return join(fixed, encodeReference(reference, 0));
+  return join(fixed, encodeReference(reference, REFUND_FLAG), bytes32(refunds));
+}
+
+/** Returns what a signature and a receipt's leaf cover besides the id: a refund's terms, and otherwise nothing. */
+export function refundTerms(terms: Terms): Uint8Array {
+  return terms.refunds === undefined ? new Uint8Array() : encodeTerms(terms);
 }
 
 /** Returns the name under which any node reports on a purchase. */
 export function purchaseId(purchase: Purchase): Hex {
-  const sum = hash(Tag.purchase, bytes32(purchase.chain_id), bytes20(purchase.payer), encodeTerms(purchase));
+  // Rival refunds share an id, so that the ledger executes only one of them.
+  const identity: Terms = purchase.refunds === undefined ? purchase : { ...purchase, amount: "0", reference: "" };
+  const sum = hash(Tag.purchase, bytes32(purchase.chain_id), bytes20(purchase.payer), encodeTerms(identity));
   return toHex(join(u32(purchase.expiry), sum.slice(4, -ID_SUFFIX.length), ID_SUFFIX));
 }
 
@@ -51,7 +63,9 @@ export function checkPayer(purchase: Purchase, key: Key): void {
 /** Signs a purchase for one lane, for `kestrel_send`. `Client.pay` does this by itself. */
 export function signPayment(purchase: Purchase, key: Key, lane: number, nonce = toBigInt(randomBytes(8))): Hex {
   checkPayer(purchase, key);
-  const signature = key.sign(hash(Tag.payment, bytes32(purchaseId(purchase)), u8(lane), u64(nonce)));
+  const signature = key.sign(
+    hash(Tag.payment, bytes32(purchaseId(purchase)), u8(lane), u64(nonce), refundTerms(purchase)),
+  );
   const body = join(u8(KIND_ED25519), bytes32(key.publicKey), u64(nonce), encodeTerms(purchase), signature);
   return toHex(join(bytes32(purchase.chain_id), u8(lane), body));
 }

@@ -6,6 +6,7 @@ import {
   ProofError,
   RpcError,
   StaleError,
+  SupersededError,
   UndecidedError,
 } from "./errors.js";
 import { Hedged, Hedger } from "./hedger.js";
@@ -14,7 +15,7 @@ import { LEVELS, rank } from "./level.js";
 import { type Network, verifyAnchor } from "./network.js";
 import type { Link } from "./nodes.js";
 import { verifyReceipt } from "./proof.js";
-import { lastSlot, signPayment } from "./purchase.js";
+import { SLOT_MS, lastSlot, signPayment } from "./purchase.js";
 import type { Tour } from "./tour.js";
 import { abortable } from "./wait.js";
 
@@ -87,13 +88,22 @@ export class Pursuit {
     for (;;) {
       const step = await this.#step(level).catch((failure) => this.#setBack(failure));
       if (step?.level === "revoked") return step;
-      if (step?.outcome === "declined") {
+      if (step && this.#lostTo(step)) {
+        if (step.level !== "provisional") throw new SupersededError(step);
+        if (level === "provisional") level = "locked"; // Until then a revocation could let ours through.
+      } else if (step?.outcome === "declined") {
         if (step.level === "final") throw new DeclinedError(step);
         level = "final"; // Until then a revocation could turn it into a payment.
       } else if (step && rank(step.level) >= rank(level)) {
         return step;
       }
     }
+  }
+
+  /** Whether the receipt is that of a rival refund, which took the id of the one being paid. */
+  #lostTo({ amount, reference }: ProvenReceipt): boolean {
+    const ours = this.wallet?.purchase;
+    return ours !== undefined && (ours.amount !== amount || ours.reference !== reference);
   }
 
   /** Sends the payment if one is called for, and asks once. */
@@ -241,8 +251,9 @@ function revokes({ revoked, state, proof }: Payment, shown: Shown): boolean {
 function checkReceipt(network: Network, id: Hex, { state, receipt, proof }: Payment): ProvenReceipt {
   if (!receipt || !proof) throw new ProofError("the node gave no proof");
   const level = verifyReceipt(network, receipt, proof);
-  const { seq, block, part } = proof.headers[0]!;
-  const placed = receipt.seq === seq && receipt.block === block && receipt.part === part;
+  const { seq, block, part, slot } = proof.headers[0]!;
+  const placed =
+    receipt.seq === seq && receipt.block === block && receipt.part === part && receipt.time === slot * SLOT_MS;
   const settles = receipt.outcome === "paid" || receipt.outcome === "declined";
   if (receipt.id !== id || state !== level || !settles || !placed || receipt.index !== proof.index) {
     throw new ProofError("the proof does not show what the node claims");

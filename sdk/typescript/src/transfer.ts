@@ -27,6 +27,7 @@ export function describes(transfer: Transfer, receipt: Execution): boolean {
     receipt.amount === `${toBigInt(value) / WEI_PER_MILLIONTH}` &&
     receipt.expiry === NEVER &&
     receipt.salt === NO_SALT &&
+    receipt.refunds === undefined &&
     receipt.reference === ""
   );
 }

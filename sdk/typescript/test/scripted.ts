@@ -24,7 +24,14 @@ export function refusal(reason: string, retry: Retry, retry_after_ms?: number): 
 
 /** A true answer about the vectors' paid (0) or declined (1) purchase. */
 export function settled(level: Level, index = 0) {
-  const receipt = { ...vectors.receipts.receipts[index], seq: 1, block: 1, part: 1, index };
+  const receipt = {
+    ...vectors.receipts.receipts[index],
+    seq: 1,
+    block: 1,
+    part: 1,
+    index,
+    time: vectors.headers[0].header.slot * 500,
+  };
   const { leaves } = vectors.receipts;
   const proof = { ...vectors.receipt_proofs[level], index, path: [leaves[1 - index], leaves[2]] };
   return { id: receipt.id, state: level, receipt, proof, as_of };

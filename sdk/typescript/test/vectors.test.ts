@@ -29,6 +29,14 @@ test("payments, byte for byte", () => {
   }
 });
 
+test("a refund, byte for byte", () => {
+  const { payment, receipt, leaf } = vectors.refund;
+  const refund = { chain_id: network.chainId, ...payment.purchase };
+  assert.equal(sdk.purchaseId(refund), payment.id);
+  assert.equal(sdk.signPayment(refund, payer, payment.lane, BigInt(payment.nonce)), payment.encoded);
+  assert.equal(toHex(receiptLeaf(receipt)), leaf);
+});
+
 test("which references a purchase may carry", () => {
   const idWith = (reference: string) => () => sdk.purchaseId({ ...purchase(0), reference });
   const text = (hex: string) => Buffer.from(fromHex(hex)).toString();
