@@ -15,6 +15,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/admission"
+	"kestrel/internal/protocol/catchup"
 	"kestrel/internal/protocol/lane"
 	"kestrel/internal/protocol/membership"
 	"kestrel/internal/protocol/raftlog"
@@ -95,12 +96,13 @@ type Core struct {
 	turn     turn
 	repeats  repeats
 	rejoin   rejoin
-	catchUp  catchUp
+	fetcher  *catchup.Fetcher
+	server   *catchup.Server
+	tiles    *catchup.TileExchange
 	gossip   gossip
 	loads    loads
 	evidence evidence
 	forks    forkWatch
-	tiles    tileExchange
 	counts   Counts
 }
 
@@ -115,10 +117,12 @@ func New(config Config, now Time) (*Core, error) {
 		rejoin: rejoin{bootedAt: now.Steady},
 		turn:   turn{progressAt: now.Steady},
 		forks:  forkWatch{replica: config.Replica, host: config.Host},
-		tiles:  tileExchange{replica: config.Replica, host: config.Host, asked: config.Self},
 	}
 	c.pool.Coming, c.pool.Withhold = config.Host.Verifying, c.withholds
 	c.exchange = newExchange(config.Host, c.pool, c.roster)
+	c.fetcher = catchup.NewFetcher(fetchTarget{c}, c.roster.Roster, c.sendCatchUp, config.Log)
+	c.server = catchup.NewServer(config.Replica, config.Store, c.roster.Roster, c.sendCatchUp)
+	c.tiles = catchup.NewTileExchange(config.Replica, c.roster.Roster, c.sendCatchUp)
 	c.loads = loads{Monitor: admission.NewMonitor(config.Network.Size(), config.Network.Quorum()), measuredAt: now.Steady}
 	c.clock = membership.NewClock(membership.ClockConfig{Quorum: config.Network.Quorum(), Drift: config.ClockDrift, MaxJump: config.MaxClockJump}, now)
 	if p := config.Predecessor; p != nil && !p.ChainTime.IsZero() {
@@ -154,26 +158,17 @@ func (c *Core) Receive(from chain.Validator, message Message, arrived time.Durat
 		c.onWantLists(from, m)
 	case *lists:
 		c.onLists(m)
-	case *wantHistory:
-		asker := &c.roster.peers[from]
-		asker.feed.hear(c.now.Steady, m, asker.distance(), max(c.roster.sendQueue, asker.load.Queue/2) > congestedQueue)
-	case *history:
-		c.onHistory(from, m)
-	case *snapshotChunk:
-		c.onSnapshotChunk(from, m)
+	case *catchUpMessage:
+		c.onCatchUp(from, m)
 	case *forkMessage:
-		if err := c.forks.hear(c.now.Steady, from, &c.roster.peers[from].credit, m); err != nil {
+		if err := c.forks.hear(c.now.Steady, from, &c.roster.peers[from].Credit, m); err != nil {
 			c.Reject(from, err)
 		}
-	case *wantTiles:
-		c.tiles.serve(c.now.Steady, from, &c.roster.peers[from].credit, m)
-	case *tiles:
-		c.disk.dirty = c.tiles.take(c.now.Steady, from, m) || c.disk.dirty
 	}
 }
 
 // Disconnected says that a peer's link has closed. It only makes a failover faster.
-func (c *Core) Disconnected(peer chain.Validator) { c.roster.disconnect(peer) }
+func (c *Core) Disconnected(peer chain.Validator) { c.roster.Disconnect(peer) }
 
 // Advance does all that is due, and commits its writes to the store as one batch.
 // The driver calls it after each batch of other calls, and by the steady time that it returns.
@@ -182,15 +177,15 @@ func (c *Core) Advance() (wake time.Duration) {
 	if next := c.forks.announce(c.now.Steady, c.roster); c.forks.halted() {
 		return next
 	}
-	wake = c.takeAnswer()
+	wake = c.fetcher.TakeAnswer(c.now.Steady)
 	c.findFence()
 	c.drainInbox()
 	c.rotate()
 	c.repeatRequests()
 	wake = min(wake, c.now.Steady+pollInterval, c.cutLane(), c.propose(), c.repairSubBlocks())
-	c.fetchHistory()
-	c.tiles.ask(c.now.Steady, c.roster)
-	wake = min(wake, c.serveHistory())
+	c.fetcher.Step(c.now.Steady)
+	c.tiles.Ask(c.now.Steady)
+	wake = min(wake, c.server.Step(c.now.Steady))
 	c.commit()
 	c.tellPeers()
 	return wake

@@ -14,31 +14,13 @@ const (
 	// maxRoundLead is how far a peer's round may be ahead of the majority's. No honest
 	// one leads by more than a round, but our news of the majority may be late.
 	maxRoundLead = 8
-	// A peer may ask for servedPerSecond bytes, and run up servedBurst's worth at once.
-	// Every answer counts as leastCharge bytes more, for the work of finding it.
-	servedPerSecond = 128 << 20
-	servedBurst     = 60 * time.Millisecond
-	leastCharge     = 1024
 )
-
-// credit limits the work that one peer can cause.
-type credit struct {
-	shunnedUntil time.Duration
-	// paidUpAt is when time will have paid for all that we have served it.
-	paidUpAt time.Duration
-}
-
-// charge counts an answer against the peer that asked for it, and returns it.
-func (c *credit) charge(now time.Duration, answer []byte) []byte {
-	c.paidUpAt = max(c.paidUpAt, now) + time.Duration(len(answer)+leastCharge)*time.Second/servedPerSecond
-	return answer
-}
 
 // Reject notes that a peer sent what no honest validator does, and shuns it for a while.
 // So lies are not worth repeating, and a lying proposer is replaced like a dead one.
 func (c *Core) Reject(from chain.Validator, err error) {
 	c.roster.peers[from].shunnedUntil = c.now.Steady + shunFor
-	c.roster.disconnect(from)
+	c.roster.Disconnect(from)
 	c.counts.Rejected++
 	if c.counts.Rejected&(c.counts.Rejected-1) == 0 { // a flood must not fill the log
 		c.Log.Warn("rejected a peer's message", "peer", from, "error", err, "total", c.counts.Rejected)

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/catchup"
+	"kestrel/internal/protocol/membership"
 	"kestrel/internal/protocol/raftlog"
 	"kestrel/internal/state/store"
 )
@@ -64,14 +66,14 @@ var absurdStatuses = map[string]func(*status){
 	"a far mark":        func(s *status) { s.mark = chain.Mark{Epoch: 1<<64 - 1, Number: 1<<64 - 1} },
 	"the longest log":   func(s *status) { s.last = raftlog.Place{Term: s.term, Index: 1<<62 - 1} },
 	"a far fence":       func(s *status) { s.fence = 1<<64 - 1 },
-	"a fast clock":      func(s *status) { s.clock.Wall = 1<<62 - 1 },
-	"a far chain time":  func(s *status) { s.clock.Chain = 1<<62 - 1 },
-	"no chain time":     func(s *status) { s.clock.Chain = 0 },
-	"a far floor":       func(s *status) { s.clock.Floor = 1<<62 - 1 },
-	"a stopped clock":   func(s *status) { s.clock.Wall = 0 },
+	"a fast clock":      func(s *status) { s.Clock.Wall = 1<<62 - 1 },
+	"a far chain time":  func(s *status) { s.Clock.Chain = 1<<62 - 1 },
+	"no chain time":     func(s *status) { s.Clock.Chain = 0 },
+	"a far floor":       func(s *status) { s.Clock.Floor = 1<<62 - 1 },
+	"a stopped clock":   func(s *status) { s.Clock.Wall = 0 },
 	"always stalled":    func(s *status) { s.stalled = true },
 	"no capacity":       func(s *status) { s.load.Throughput = 0 },
-	"a long backlog":    func(s *status) { s.load.Backlog, s.reach = 1<<62-1, 1<<62-1 },
+	"a long backlog":    func(s *status) { s.load.Backlog, s.Reach = 1<<62-1, 1<<62-1 },
 	"a late lane":       func(s *status) { s.load.Sending, s.load.LaneDelay = true, time.Hour },
 }
 
@@ -151,17 +153,17 @@ func TestSmallRequestsBuyLimitedWork(t *testing.T) {
 	for range flood / tick {
 		for range 20 {
 			l.tell(l.honest[:1], (&wantBodies{refs: slices.Repeat([]chain.Ref{sub.Ref()}, 10)}).encode())
-			l.tell(l.honest[:1], (&wantHistory{seq: 1}).encode())
+			l.tell(l.honest[:1], encodeCatchUp(&catchup.Request{Seq: 1}))
 		}
 		c.step()
 	}
-	limit := int((flood+servedBurst)*servedPerSecond/time.Second) + chunkSize
+	limit := int((flood+membership.ServedBurst)*membership.ServedPerSecond/time.Second) + catchup.ChunkSize
 	c.expect(served > 0 && served < limit, "served %d bytes, with a limit of %d", served, limit)
 }
 
 // catchUpThrough wipes a validator, whose first source is a liar with these answers.
 // The validator must end up on the true chain all the same.
-func (l *liar) catchUpThrough(answer func(*wantHistory) []byte) *node {
+func (l *liar) catchUpThrough(answer func(*catchup.Request) []byte) *node {
 	c, asked := l.c, 0
 	for _, n := range l.honest {
 		n.delay = 5 * tick // so that the liar is nearest
@@ -171,8 +173,7 @@ func (l *liar) catchUpThrough(answer func(*wantHistory) []byte) *node {
 		if p.to != l.Self || p.data[0] != kindWantHistory {
 			return asked == 0 && p.to == victim.Self && p.from != l.Self
 		}
-		want, _, _ := Decode(l.Network, p.from, p.data)
-		l.tell([]*node{victim}, answer(want.(*wantHistory)))
+		l.tell([]*node{victim}, answer(p.want()))
 		asked++
 		return true
 	}
@@ -186,32 +187,34 @@ func (l *liar) catchUpThrough(answer func(*wantHistory) []byte) *node {
 	return victim
 }
 
-var falseHistories = map[string]func(*liar, *history){
-	"no certificate": func(_ *liar, h *history) { h.certificate = nil },
-	"only its own vote": func(l *liar, h *history) {
-		h.certificate.Votes = slices.Repeat([]chain.Vote{{Voter: l.Self, Signature: l.signed(h.certificate.Ballot).signature}}, 3)
+var falseHistories = map[string]func(*liar, *catchup.History){
+	"no certificate": func(_ *liar, h *catchup.History) { h.Certificate = nil },
+	"only its own vote": func(l *liar, h *catchup.History) {
+		h.Certificate.Votes = slices.Repeat([]chain.Vote{{Voter: l.Self, Signature: l.signed(h.Certificate.Ballot).signature}}, 3)
 	},
-	"a partial block left out": func(_ *liar, h *history) { h.wholes = slices.Delete(h.wholes, 1, 2) },
-	"a partial block of its own": func(l *liar, h *history) {
-		h.wholes[0].Term, h.wholes[0].Receipts = h.wholes[0].Term.Round().Term(l.Self), chain.Hash{1}
-		l.entry(&h.wholes[0])
+	"a partial block left out": func(_ *liar, h *catchup.History) { h.Wholes = slices.Delete(h.Wholes, 1, 2) },
+	"a partial block of its own": func(l *liar, h *catchup.History) {
+		h.Wholes[0].Term, h.Wholes[0].Receipts = h.Wholes[0].Term.Round().Term(l.Self), chain.Hash{1}
+		l.entry(&h.Wholes[0])
 	},
-	"another's certificate": func(_ *liar, h *history) { h.wholes = h.wholes[:2] },
-	"a changed payment": func(_ *liar, h *history) {
-		for _, whole := range h.wholes {
+	"another's certificate": func(_ *liar, h *catchup.History) { h.Wholes = h.Wholes[:2] },
+	"a changed payment": func(_ *liar, h *catchup.History) {
+		for _, whole := range h.Wholes {
 			for _, sub := range whole.SubBlocks {
 				sub.Payments[0].Amount++
 			}
 		}
 	},
-	"a forged sub-block": func(_ *liar, h *history) {
-		for _, whole := range h.wholes {
+	"a forged sub-block": func(_ *liar, h *catchup.History) {
+		for _, whole := range h.Wholes {
 			for _, sub := range whole.SubBlocks {
 				sub.Signature[0]++
 			}
 		}
 	},
-	"always the beginning": func(l *liar, h *history) { h.wholes, h.certificate = h.wholes[:1], l.c.Certify(&h.wholes[0].Header) },
+	"always the beginning": func(l *liar, h *catchup.History) {
+		h.Wholes, h.Certificate = h.Wholes[:1], l.c.Certify(&h.Wholes[0].Header)
+	},
 }
 
 func TestFalseHistoryIsPassedOver(t *testing.T) {
@@ -222,16 +225,16 @@ func TestFalseHistoryIsPassedOver(t *testing.T) {
 			c.pay(c.nodes[0])
 			c.run(2 * time.Second)
 			l := c.corruptFollower()
-			victim := l.catchUpThrough(func(*wantHistory) []byte {
-				m, _, err := Decode(l.Network, l.Self, encodeHistory(l.readHistory(1, chunkSize)))
+			victim := l.catchUpThrough(func(*catchup.Request) []byte {
+				m, _, err := Decode(l.Network, l.Self, encodeHistory(l.readHistory(1, catchup.ChunkSize)))
 				c.check(err)
-				h := m.(*history)
+				h := m.(*catchUpMessage).body.(*catchup.History)
 				edit(l, h)
 				var wholes [][]byte
-				for i := range h.wholes {
-					wholes = append(wholes, h.wholes[i].Append(nil))
+				for i := range h.Wholes {
+					wholes = append(wholes, h.Wholes[i].Append(nil))
 				}
-				return encodeHistory(wholes, h.certificate)
+				return encodeHistory(wholes, h.Certificate)
 			})
 			// These lead to the true chain, so only the rejection shows that they were checked.
 			if name == "only its own vote" || name == "a forged sub-block" {
@@ -242,12 +245,12 @@ func TestFalseHistoryIsPassedOver(t *testing.T) {
 }
 
 func TestOnlyATrueSnapshotIsLoaded(t *testing.T) {
-	for name, edit := range map[string]func(*snapshotChunk){
-		"true":            func(*snapshotChunk) {},
-		"changed ledger":  func(s *snapshotChunk) { s.data[len(s.data)-1]++ },
-		"changed header":  func(s *snapshotChunk) { s.data[100]++ },
-		"cut short":       func(s *snapshotChunk) { s.size--; s.data = s.data[:s.size] },
-		"endless trickle": func(s *snapshotChunk) { s.size, s.data = maxSnapshotSize, s.data[:1] },
+	for name, edit := range map[string]func(*catchup.SnapshotChunk){
+		"true":            func(*catchup.SnapshotChunk) {},
+		"changed ledger":  func(s *catchup.SnapshotChunk) { s.Data[len(s.Data)-1]++ },
+		"changed header":  func(s *catchup.SnapshotChunk) { s.Data[100]++ },
+		"cut short":       func(s *catchup.SnapshotChunk) { s.Size--; s.Data = s.Data[:s.Size] },
+		"endless trickle": func(s *catchup.SnapshotChunk) { s.Size, s.Data = catchup.MaxSnapshotSize, s.Data[:1] },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -255,14 +258,14 @@ func TestOnlyATrueSnapshotIsLoaded(t *testing.T) {
 			c.pay(c.nodes[0])
 			c.run(3 * time.Second)
 			l := c.corruptFollower()
-			victim := l.catchUpThrough(func(want *wantHistory) []byte {
+			victim := l.catchUpThrough(func(want *catchup.Request) []byte {
 				seq, size, _ := l.Replica.Snapshot()
-				if want.seq > seq {
-					return encodeHistory(l.readHistory(want.seq, chunkSize))
+				if want.Seq > seq {
+					return encodeHistory(l.readHistory(want.Seq, catchup.ChunkSize))
 				}
-				chunk := &snapshotChunk{seq: seq, size: uint64(size), offset: want.offset, data: l.Replica.SnapshotChunk(seq, 0, size)}
+				chunk := &catchup.SnapshotChunk{Seq: seq, Size: uint64(size), Offset: want.Offset, Data: l.Replica.SnapshotChunk(seq, 0, size)}
 				edit(chunk)
-				return chunk.encode()
+				return encodeCatchUp(chunk)
 			})
 			loaded, rejected := victim.counts.Restored > 0, victim.counts.Rejected > 0
 			c.expect(loaded == (name == "true") && rejected != loaded, "loaded: %v, rejected: %v", loaded, rejected)

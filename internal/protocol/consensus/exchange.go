@@ -6,6 +6,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/lane"
+	"kestrel/internal/protocol/membership"
 	"kestrel/internal/protocol/spread"
 )
 
@@ -13,7 +14,7 @@ const (
 	// distanceInterval is how often a validator tells the others its round trips.
 	distanceInterval = time.Second
 	// quietLimit is how long after its last status a peer is no longer relied on, although it still counts as live.
-	quietLimit = statusInterval + 60*time.Millisecond
+	quietLimit = membership.HeartbeatInterval + 60*time.Millisecond
 	// A proposer asks for the next guessedSubBlocks of each quiet lane, every guessInterval.
 	guessedSubBlocks, guessInterval = 16, 80 * time.Millisecond
 	// A request for a sub-block that we do not have yet is kept for deferTime, and at most maxDeferred of them.
@@ -45,7 +46,7 @@ type deferredRequest struct {
 }
 
 func newExchange(host Host, pool *lane.Pool, roster *roster) *exchange {
-	return &exchange{host: host, pool: pool, roster: roster, router: spread.NewRouter(roster.self, len(roster.peers)), repairer: spread.NewRepairer(roster.self)}
+	return &exchange{host: host, pool: pool, roster: roster, router: spread.NewRouter(roster.Self, len(roster.peers)), repairer: spread.NewRepairer(roster.Self)}
 }
 
 // push sends one of our sub-blocks to the validators that have a role.
@@ -53,7 +54,7 @@ func (x *exchange) push(now time.Duration, sub *chain.SubBlock, roles []spread.R
 	plain := encodeSubBlock(sub)
 	for _, route := range x.router.Routes(now, roles, copies) {
 		class, message := Push, plain
-		if x.roster.urgentClass(route.To) == Reliable || x.roster.congested() {
+		if x.roster.urgentClass(route.To) == Reliable || x.roster.Congested() {
 			class = Paced // a full queue would drop datagrams, and most of what it let through would be parts of messages
 		}
 		if len(route.Onward) > 0 {
@@ -65,18 +66,18 @@ func (x *exchange) push(now time.Duration, sub *chain.SubBlock, roles []spread.R
 
 // tellDistances tells every live peer how far we are from the others, when that is due.
 func (x *exchange) tellDistances(now time.Duration) {
-	if now < x.tellAt || !x.roster.hasMajority() {
+	if now < x.tellAt || !x.roster.HasMajority() {
 		return
 	}
 	x.tellAt = now + distanceInterval
 	roundTrips := slices.Repeat([]time.Duration{-1}, len(x.roster.peers))
 	for v, p := range x.roster.others() {
-		if len(p.samples) > 0 {
-			roundTrips[v] = p.distance()
+		if p.Measured() {
+			roundTrips[v] = p.Distance()
 		}
 	}
 	own := distances{Distances: spread.NewDistances(roundTrips)}
-	x.router.Learn(x.roster.self, own.Distances)
+	x.router.Learn(x.roster.Self, own.Distances)
 	message := own.encode()
 	for v := range x.roster.living() {
 		x.host.Send(v, Heartbeat, message)
@@ -88,7 +89,7 @@ func (x *exchange) tellDistances(now time.Duration) {
 func (x *exchange) gaps(included []chain.Mark, slot chain.Slot) (needs []spread.Need) {
 	for owner, p := range x.roster.others() {
 		latest := x.pool.Latest(owner)
-		if p.live && p.mark.Compare(latest) > 0 {
+		if p.Live && p.mark.Compare(latest) > 0 {
 			latest = p.mark
 		}
 		holder := owner
@@ -119,13 +120,13 @@ func (x *exchange) missing(owner chain.Validator, included, latest chain.Mark) (
 
 // repair asks for what is needed, and sets when to look again.
 func (x *exchange) repair(now time.Duration, needs []spread.Need, sources []spread.Source) {
-	requests, wake := x.repairer.Step(now, needs, sources, 4*x.roster.queue)
+	requests, wake := x.repairer.Step(now, needs, sources, 4*x.roster.Queue)
 	x.deferred = slices.DeleteFunc(x.deferred, func(request deferredRequest) bool { return request.until < now })
 	for _, request := range requests {
 		x.host.Send(request.To, x.roster.urgentClass(request.To), (&wantBodies{refs: request.Refs, patient: true}).encode())
 		x.repaired += uint64(len(request.Refs))
 	}
-	x.repairAt = min(wake, now+reviewInterval)
+	x.repairAt = min(wake, now+membership.ReviewInterval)
 }
 
 // guess asks the other validators in turn for the next sub-blocks of the lanes that we hear late or not at all. It may
@@ -138,7 +139,7 @@ func (x *exchange) guess(now time.Duration, included []chain.Mark) {
 	var refs []chain.Ref
 	var others []chain.Validator
 	for owner, p := range x.roster.others() {
-		if p.live && now-p.heardAt+p.queue-x.roster.queue < quietLimit {
+		if p.Live && now-p.HeardAt+p.Queue-x.roster.Queue < quietLimit {
 			others = append(others, owner)
 			continue
 		}
@@ -156,12 +157,12 @@ func (x *exchange) serve(now time.Duration, from chain.Validator, want *wantBodi
 	p := &x.roster.peers[from]
 	for _, ref := range want.refs {
 		switch sub := x.pool.Get(ref); {
-		case p.paidUpAt >= now+servedBurst:
+		case p.Overdrawn(now):
 			return
 		case sub != nil:
-			x.host.Send(from, Reliable, p.charge(now, encodeSubBlock(sub)))
+			x.host.Send(from, Reliable, p.Charge(now, encodeSubBlock(sub)))
 		case want.patient:
-			x.deferred = append(x.deferred[max(len(x.deferred)-maxDeferred+1, 0):], deferredRequest{from, ref, now + deferTime + 4*x.roster.queue})
+			x.deferred = append(x.deferred[max(len(x.deferred)-maxDeferred+1, 0):], deferredRequest{from, ref, now + deferTime + 4*x.roster.Queue})
 		}
 	}
 }
@@ -172,7 +173,7 @@ func (x *exchange) serveDeferred(now time.Duration, sub *chain.SubBlock) {
 		if request.ref.Lane != sub.Lane || request.ref.Mark != sub.Mark {
 			return false
 		}
-		x.host.Send(request.from, Reliable, x.roster.peers[request.from].charge(now, encodeSubBlock(sub)))
+		x.host.Send(request.from, Reliable, x.roster.peers[request.from].Charge(now, encodeSubBlock(sub)))
 		return true
 	})
 }

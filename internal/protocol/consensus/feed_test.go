@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/catchup"
 )
 
 func TestManyWhoLagAreFedByEachOther(t *testing.T) {
@@ -28,7 +29,7 @@ func TestManyWhoLagAreFedByEachOther(t *testing.T) {
 	c.until("all have the history", func() bool {
 		return !slices.ContainsFunc(away, func(n *node) bool { return n.locked().Seq < goal })
 	})
-	c.expect(len(fed) == fanOut, "the one source fed %d validators itself", len(fed))
+	c.expect(len(fed) == catchup.FanOut, "the one source fed %d validators itself", len(fed))
 	c.expectProgress()
 }
 
@@ -42,10 +43,10 @@ func TestAFeedStopsAWindowAheadOfItsReceiver(t *testing.T) {
 		return false
 	}
 	seq := l.honest[0].locked().Seq
-	for end := c.now + 5*time.Second; c.now < end; c.run(answerPatience / 2) {
-		l.tell(l.honest[:1], (&wantHistory{seq: seq, onward: true}).encode())
+	for end := c.now + 5*time.Second; c.now < end; c.run(catchup.AnswerTimeout / 2) {
+		l.tell(l.honest[:1], encodeCatchUp(&catchup.Request{Seq: seq, Onward: true}))
 	}
-	c.expect(answers == windowAnswers, "%d answers were sent", answers)
+	c.expect(answers == catchup.WindowAnswers, "%d answers were sent", answers)
 }
 
 func TestASourceThatKeepsUsBehindIsLeft(t *testing.T) {
@@ -59,10 +60,10 @@ func TestASourceThatKeepsUsBehindIsLeft(t *testing.T) {
 		if p.to != slow.Self || p.data[0] != kindWantHistory {
 			return p.to == away.Self && p.data[0] == kindRaft
 		}
-		if want, _, _ := Decode(away.Network, p.from, p.data); want.(*wantHistory).seq > 0 {
-			wholes, _ := slow.readHistory(want.(*wantHistory).seq, chunkSize)
-			answer := encodeHistory(wholes[:1], c.Certify(c.header(slow, want.(*wantHistory).seq)))
-			c.wire = append(c.wire, packet{slow.Self, away.Self, answer, c.now + answerPatience/2})
+		if p.want().Seq > 0 {
+			wholes, _ := slow.readHistory(p.want().Seq, catchup.ChunkSize)
+			answer := encodeHistory(wholes[:1], c.Certify(c.header(slow, p.want().Seq)))
+			c.wire = append(c.wire, packet{slow.Self, away.Self, answer, c.now + catchup.AnswerTimeout/2})
 			asked++
 		}
 		return true
@@ -72,11 +73,20 @@ func TestASourceThatKeepsUsBehindIsLeft(t *testing.T) {
 	c.expect(asked > 1, "the slow source was asked %d times", asked)
 }
 
-func (p packet) want() *wantHistory {
+func encodeHistory(wholes [][]byte, certificate *chain.Certificate) []byte {
+	return encodeCatchUp(&catchup.StoredHistory{Wholes: wholes, Certificate: certificate})
+}
+
+func (n *node) readHistory(from uint64, limit int) ([][]byte, *chain.Certificate) {
+	history := n.server.Read(from, limit)
+	return history.Wholes, history.Certificate
+}
+
+func (p packet) want() *catchup.Request {
 	if p.data[0] != kindWantHistory {
 		return nil
 	}
-	want := new(wantHistory)
+	want := new(catchup.Request)
 	want.Read(chain.NewDecoder(p.data[1:]))
 	return want
 }
@@ -116,16 +126,16 @@ func TestAChainResumesThatWaitsForAValidatorOnASlowLink(t *testing.T) {
 		for _, size := range []int{3, 7} {
 			t.Run(fmt.Sprint(perAnswer, " ", size), func(t *testing.T) {
 				t.Parallel()
-				const answers = 2 * windowAnswers
+				const answers = 2 * catchup.WindowAnswers
 				c := newCluster(t, size)
 				away, source := c.nodes[0], c.nodes[1]
 				c.isolate(away)
 				c.noSnapshots = true
-				c.run(answers * maxHistoryRun * chain.PartialInterval)
+				c.run(answers * catchup.MaxRun * chain.PartialInterval)
 				for _, n := range c.nodes[size/2+1:] {
 					n.dead = true
 				}
-				link := narrowLink{bytesPerTick: float64(len(encodeHistory(source.readHistory(1, chunkSize)))) * float64(tick) / float64(perAnswer)}
+				link := narrowLink{bytesPerTick: float64(len(encodeHistory(source.readHistory(1, catchup.ChunkSize)))) * float64(tick) / float64(perAnswer)}
 				c.lose = link.take
 				goal := source.locked().Seq
 				c.within(3*answers*perAnswer, "it has the history", func() bool {
@@ -147,13 +157,13 @@ func TestARunThatTakesLongToReachItsCertificateArrives(t *testing.T) {
 	goal := source.locked().Seq
 	c.lose = func(p packet) bool {
 		want := p.want()
-		if want != nil && want.seq > 0 { // as if each partial block filled an answer
-			wholes, _ := source.readHistory(want.seq, chunkSize)
+		if want != nil && want.Seq > 0 { // as if each partial block filled an answer
+			wholes, _ := source.readHistory(want.Seq, catchup.ChunkSize)
 			var certificate *chain.Certificate
-			if want.seq%maxUnlocked == 0 || want.seq == goal {
-				certificate = c.Certify(c.header(source, want.seq))
+			if want.Seq%maxUnlocked == 0 || want.Seq == goal {
+				certificate = c.Certify(c.header(source, want.Seq))
 			}
-			c.wire = append(c.wire, packet{source.Self, away.Self, encodeHistory(wholes[:1], certificate), c.now + answerPatience/2})
+			c.wire = append(c.wire, packet{source.Self, away.Self, encodeHistory(wholes[:1], certificate), c.now + catchup.AnswerTimeout/2})
 		}
 		return want != nil || p.to == away.Self && p.data[0] == kindRaft
 	}
@@ -162,7 +172,7 @@ func TestARunThatTakesLongToReachItsCertificateArrives(t *testing.T) {
 
 func TestLiarsWhoHoldEveryFeedKeepNobodyOut(t *testing.T) {
 	c := newCluster(t, 12)
-	away, liars := c.nodes[0], c.nodes[1:1+fanOut]
+	away, liars := c.nodes[0], c.nodes[1:1+catchup.FanOut]
 	c.isolate(away)
 	c.run(5 * time.Second)
 	away.delay = 300 * time.Millisecond
@@ -172,9 +182,9 @@ func TestLiarsWhoHoldEveryFeedKeepNobodyOut(t *testing.T) {
 	goal := liars[0].locked().Seq
 	c.until("it has the history", func() bool {
 		for _, liar := range liars {
-			if c.now%(answerPatience/4) == 0 {
+			if c.now%(catchup.AnswerTimeout/4) == 0 {
 				for v := range liar.roster.others() {
-					liar.Send(v, Heartbeat, (&wantHistory{seq: liar.locked().Seq, onward: true}).encode())
+					liar.Send(v, Heartbeat, encodeCatchUp(&catchup.Request{Seq: liar.locked().Seq, Onward: true}))
 				}
 			}
 		}
@@ -199,13 +209,13 @@ func TestABegunSnapshotDoesNotExcuseSlowHistory(t *testing.T) {
 	c := newCluster(t, 4)
 	c.run(5 * time.Second)
 	l := c.corruptFollower()
-	l.catchUpThrough(func(want *wantHistory) []byte {
-		if !want.onward && want.offset == 0 {
-			return (&snapshotChunk{seq: want.seq, size: maxSnapshotSize, data: make([]byte, chunkSize)}).encode()
+	l.catchUpThrough(func(want *catchup.Request) []byte {
+		if !want.Onward && want.Offset == 0 {
+			return encodeCatchUp(&catchup.SnapshotChunk{Seq: want.Seq, Size: catchup.MaxSnapshotSize, Data: make([]byte, catchup.ChunkSize)})
 		}
-		wholes, _ := l.readHistory(want.seq, chunkSize)
-		answer := encodeHistory(wholes[:1], c.Certify(c.header(l.node, want.seq)))
-		c.wire = append(c.wire, packet{l.Self, l.honest[0].Self, answer, c.now + answerPatience/2})
+		wholes, _ := l.readHistory(want.Seq, catchup.ChunkSize)
+		answer := encodeHistory(wholes[:1], c.Certify(c.header(l.node, want.Seq)))
+		c.wire = append(c.wire, packet{l.Self, l.honest[0].Self, answer, c.now + catchup.AnswerTimeout/2})
 		return (&wantBodies{}).encode()
 	})
 }
@@ -223,6 +233,6 @@ func TestAWindowOfHistoryIsTakenOneAnswerAtAStep(t *testing.T) {
 	for goal := c.nodes[1].locked().Seq; away.locked().Seq < goal; {
 		before := away.counts.Fetched
 		c.step()
-		c.expect(away.counts.Fetched-before <= maxHistoryRun, "%d partial blocks in one step", away.counts.Fetched-before)
+		c.expect(away.counts.Fetched-before <= catchup.MaxRun, "%d partial blocks in one step", away.counts.Fetched-before)
 	}
 }

@@ -59,7 +59,7 @@ func (c *Core) parkedPartials() iter.Seq2[chain.Validator, *chain.Partial] {
 // Then it is we who are late, and neither another proposer nor history would bring them sooner.
 func (c *Core) awaitsBodies() bool {
 	for from, partial := range c.parkedPartials() {
-		return c.roster.peers[from].live && c.holds(partial.Seq-1, partial.Parent) &&
+		return c.roster.peers[from].Live && c.holds(partial.Seq-1, partial.Parent) &&
 			slices.ContainsFunc(partial.Refs, func(ref chain.Ref) bool { return c.pool.Get(ref) == nil })
 	}
 	return false
@@ -275,9 +275,9 @@ func (c *Core) gatherBodies(p *parked, marks []chain.Mark, partials []*chain.Par
 
 func (c *Core) onWantLists(from chain.Validator, want *wantLists) {
 	asker := &c.roster.peers[from]
-	if want.seq >= c.locked().Seq && want.seq <= c.head().Seq && asker.paidUpAt < c.now.Steady+servedBurst {
+	if want.seq >= c.locked().Seq && want.seq <= c.head().Seq && !asker.Overdrawn(c.now.Steady) {
 		if partial := c.partials[want.seq-c.locked().Seq]; partial.Marks != nil && partial.Seq > 0 {
-			c.Host.Send(from, Reliable, asker.charge(c.now.Steady, (&lists{Partial: *partial}).encode()))
+			c.Host.Send(from, Reliable, asker.Charge(c.now.Steady, (&lists{Partial: *partial}).encode()))
 		}
 	}
 }
@@ -296,7 +296,7 @@ func (c *Core) onLists(full *lists) {
 
 func (c *Core) onWantEntries(from chain.Validator, want *wantEntries) {
 	if asker := &c.roster.peers[from]; c.now.Steady >= asker.resentUntil {
-		asker.resentUntil = c.now.Steady + voteRepeat/2 + 6*max(c.roster.sendQueue, asker.echo.queued)
+		asker.resentUntil = c.now.Steady + voteRepeat/2 + 6*max(c.roster.SendQueue, asker.SendQueue)
 		c.log.Resend(from, want.last, want.locked)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/fork"
+	"kestrel/internal/protocol/membership"
 	"kestrel/internal/state/replica"
 )
 
@@ -50,7 +51,7 @@ func (w *forkWatch) halted() bool { return w.replica.Forks().Open() != nil }
 // It returns when to call again.
 func (w *forkWatch) announce(now time.Duration, r *roster) (wake time.Duration) {
 	halted := w.halted()
-	if now >= w.announceAt || r.alive > w.alive || halted != w.wasHalted {
+	if now >= w.announceAt || r.Alive > w.alive || halted != w.wasHalted {
 		w.announceAt = now + announceInterval
 		message, class := encodeFork(fork.Announce(w.replica)), Heartbeat
 		if halted {
@@ -60,13 +61,13 @@ func (w *forkWatch) announce(now time.Duration, r *roster) (wake time.Duration) 
 			w.host.Send(v, class, message)
 		}
 	}
-	w.alive, w.wasHalted = r.alive, halted
+	w.alive, w.wasHalted = r.Alive, halted
 	return w.announceAt
 }
 
 // hear handles a peer's message, and fails if the peer lied.
-func (w *forkWatch) hear(now time.Duration, from chain.Validator, sender *credit, m *forkMessage) error {
-	if sender.paidUpAt > now+servedBurst {
+func (w *forkWatch) hear(now time.Duration, from chain.Validator, sender *membership.Credit, m *forkMessage) error {
+	if sender.Overdrawn(now) {
 		return nil // it will be announced again
 	}
 	reply, err := fork.Receive(w.replica, &m.Message)
@@ -74,7 +75,7 @@ func (w *forkWatch) hear(now time.Duration, from chain.Validator, sender *credit
 		w.acrossUntil[from] = now + 3*announceInterval
 	}
 	if reply != nil {
-		w.host.Send(from, Reliable, sender.charge(now, encodeFork(reply)))
+		w.host.Send(from, Reliable, sender.Charge(now, encodeFork(reply)))
 	}
 	return err
 }

@@ -195,7 +195,7 @@ func TestASnapshotThatNobodyCanProveIsNotLoaded(t *testing.T) {
 	c.lose = func(p packet) bool { return p.data[0] == kindTiles }
 	absent := c.restart(replaceDisksBehind(c))
 	var log strings.Builder
-	absent.Log = slog.New(slog.NewTextHandler(&log, nil))
+	*absent.Log = *slog.New(slog.NewTextHandler(&log, nil))
 	c.run(5 * time.Second)
 	c.expect(absent.counts.Restored == 0 && !absent.View().Voting && c.total(rejections) == 0, "it loaded the snapshot, or blamed a peer")
 	c.expect(strings.Count(log.String(), replica.ErrUnprovenSnapshot.Error()) == 1, "its log is:\n%s", &log)

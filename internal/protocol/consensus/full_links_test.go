@@ -7,6 +7,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/protocol/membership"
 )
 
 // fillLinks makes every validator take the links for full, until it next measures the load.
@@ -105,15 +106,15 @@ func TestOnlyProposersAreToldHowFarEveryLaneHasArrived(t *testing.T) {
 }
 
 func TestWhoCanRelay(t *testing.T) {
-	const slow = 3 * slowMargin
+	const slow = 3 * membership.SlowMargin
 	for name, test := range map[string]struct {
 		change            func(n *node, p *peer)
 		usually, whenFull bool
 	}{
 		"a peer that keeps up": {func(*node, *peer) {}, true, true},
-		"its messages queue":   {func(_ *node, p *peer) { p.queue = slow }, false, false},
+		"its messages queue":   {func(_ *node, p *peer) { p.Queue = slow }, false, false},
 		"messages to it queue": {func(_ *node, p *peer) { p.load.Queue = slow }, false, false},
-		"all messages queue":   {func(n *node, p *peer) { n.roster.queue, p.queue = slow, slow }, true, true},
+		"all messages queue":   {func(n *node, p *peer) { n.roster.Queue, p.Queue = slow, slow }, true, true},
 		"it has a backlog":     {func(_ *node, p *peer) { p.load.Backlog = slow }, false, false},
 		"all have a backlog":   {func(n *node, p *peer) { n.loads.chain.Delay, p.load.Backlog = slow, slow }, true, true},
 		"our lane is late there": {func(n *node, _ *peer) {

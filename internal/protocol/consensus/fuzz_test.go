@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/catchup"
 	"kestrel/internal/protocol/raftlog"
 	"kestrel/internal/state/ancestry"
 	"kestrel/internal/state/store"
@@ -34,7 +35,7 @@ func FuzzDecode(f *testing.F) {
 		f.Add(uint8(p.from), p.data)
 	}
 	f.Add(uint8(0), (&wantBodies{refs: []chain.Ref{{Lane: 100}}}).encode())
-	f.Add(uint8(0), (&snapshotChunk{seq: 1, size: 2, data: []byte{1}}).encode())
+	f.Add(uint8(0), encodeCatchUp(&catchup.SnapshotChunk{Seq: 1, Size: 2, Data: []byte{1}}))
 
 	f.Fuzz(func(t *testing.T, sender uint8, data []byte) {
 		from := chain.Validator(sender % 3)
@@ -178,13 +179,13 @@ func (h hostile) body(victim *node) {
 func (h hostile) request(victim *node) {
 	seq, offset := h.near(victim.locked().Seq, "seq"), h.near(0, "offset")
 	messages := [][]byte{
-		(&wantHistory{seq: seq, offset: offset}).encode(),
-		(&wantHistory{seq: seq, offset: offset, onward: true}).encode(),
+		encodeCatchUp(&catchup.Request{Seq: seq, Offset: offset}),
+		encodeCatchUp(&catchup.Request{Seq: seq, Offset: offset, Onward: true}),
 		(&wantBodies{refs: []chain.Ref{{Lane: chain.Validator(seq % 128), Mark: chain.Mark{Epoch: 1, Number: offset}}}}).encode(),
-		(&snapshotChunk{seq: seq, size: offset + 1, offset: offset, data: []byte{1}}).encode(),
-		encodeHistory(victim.readHistory(seq, chunkSize)),
-		(&wantHistory{seq: seq, offset: offset, locked: h.near(victim.locked().Seq, "locked")}).encode(),
-		(&wantTiles{TileID: ancestry.TileID{Tier: uint8(offset % 8), Index: seq}}).encode(),
+		encodeCatchUp(&catchup.SnapshotChunk{Seq: seq, Size: offset + 1, Offset: offset, Data: []byte{1}}),
+		encodeHistory(victim.readHistory(seq, catchup.ChunkSize)),
+		encodeCatchUp(&catchup.Request{Seq: seq, Offset: offset, Locked: h.near(victim.locked().Seq, "locked")}),
+		encodeCatchUp(&catchup.TileRequest{TileID: ancestry.TileID{Tier: uint8(offset % 8), Index: seq}}),
 	}
 	h.tell([]*node{victim}, messages[rapid.IntRange(0, len(messages)-1).Draw(h.t, "request")])
 }

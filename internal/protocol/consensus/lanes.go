@@ -8,6 +8,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/protocol/admission"
 	"kestrel/internal/protocol/lane"
+	"kestrel/internal/protocol/membership"
 	"kestrel/internal/protocol/spread"
 )
 
@@ -46,7 +47,7 @@ func (o *ownLane) announced(slot chain.Slot) chain.Mark {
 }
 
 func (c *Core) acceptUntil() time.Duration {
-	if c.own.lane == nil || c.turn.leaving || c.forks.halted() || !c.roster.hasMajority() {
+	if c.own.lane == nil || c.turn.leaving || c.forks.halted() || !c.roster.HasMajority() {
 		return 0
 	}
 	return c.lockDate() + acceptFor
@@ -92,7 +93,7 @@ func (c *Core) NextNonce(address chain.Address) uint64 {
 // fewer, larger sub-blocks than a short timer would.
 func (c *Core) nextCut() time.Duration {
 	now, leads := c.chainTime(), []time.Duration{earlyCut, lastCut}
-	if c.loads.limited || c.roster.congested() {
+	if c.loads.limited || c.roster.Congested() {
 		leads = leads[:1] // each sub-block costs as many bytes as a payment and a half
 	}
 	for beat := now.Truncate(chain.PartialInterval); ; beat = beat.Add(chain.PartialInterval) {
@@ -110,10 +111,10 @@ func (c *Core) distanceToProposer(beat time.Time) time.Duration {
 	if head := c.head(); head.Term == c.log.Term() && beat.After((head.Slot + 1).Start()) {
 		proposer = head.Next
 	}
-	if !c.Network.Has(proposer) || !c.roster.peers[proposer].live {
+	if !c.Network.Has(proposer) || !c.roster.peers[proposer].Live {
 		return 0
 	}
-	return c.roster.peers[proposer].quickest().roundTrip / 2
+	return c.roster.peers[proposer].RoundTrip() / 2
 }
 
 // cutLane sends the waiting payments if they are due, and returns when they will be.
@@ -129,7 +130,7 @@ func (c *Core) cutLane() (wake time.Duration) {
 		others += demand
 	}
 	roles, copies := c.roles(others+c.loads.own.Demand), spread.Copies(c.Network.Size(), c.loads.own.Demand, others)
-	if c.loads.limited || c.roster.congested() {
+	if c.loads.limited || c.roster.Congested() {
 		copies = 0 // groups spread the sending most evenly
 	}
 	for _, cut := range c.own.lane.Cut(c.head().Hash) {
@@ -147,14 +148,14 @@ func (c *Core) cutLane() (wake time.Duration) {
 func (c *Core) roles(demand float64) []spread.Role {
 	roles := make([]spread.Role, c.Network.Size())
 	for v, p := range c.roster.others() {
-		switch silence := c.now.Steady - p.heardAt; {
-		case silence > echoLimit || p.locked+2*maxUnlocked < c.locked().Seq:
+		switch silence := c.now.Steady - p.HeardAt; {
+		case silence > membership.EchoLimit || p.locked+2*maxUnlocked < c.locked().Seq:
 			roles[v] = spread.Absent
 		case v == c.log.Term().Proposer() || v == c.head().Next:
 			roles[v] = spread.Proposer
 		case !c.loads.limited && p.load.Demand > busyLane*demand/float64(c.Network.Size()):
 			roles[v] = spread.Listener // its own sub-blocks are enough for it to send
-		case p.live && silence < quietLimit && !p.load.Recovering && c.canRelay(v):
+		case p.Live && silence < quietLimit && !p.load.Recovering && c.canRelay(v):
 			roles[v] = spread.Relay
 		default:
 			roles[v] = spread.Listener
@@ -166,7 +167,7 @@ func (c *Core) roles(demand float64) []spread.Role {
 // canRelay reports whether a peer would pass a sub-block on in good time.
 func (c *Core) canRelay(v chain.Validator) bool {
 	p := &c.roster.peers[v]
-	if max(p.queue, p.load.Queue) > c.roster.queue+slowMargin {
+	if max(p.Queue, p.load.Queue) > c.roster.Queue+membership.SlowMargin {
 		return false
 	}
 	if !c.linksAreFull() {
@@ -174,7 +175,7 @@ func (c *Core) canRelay(v chain.Validator) bool {
 	}
 	// Our lane is then late at a peer mostly because its relay has too much to send. If that ruled the peer out,
 	// the relay would get even more. So a peer is judged by its own sending.
-	return p.load.Backlog <= c.loads.chain.Delay+slowMargin && c.sendsInTime(v) && p.locked+maxUnlocked >= c.locked().Seq
+	return p.load.Backlog <= c.loads.chain.Delay+membership.SlowMargin && c.sendsInTime(v) && p.locked+maxUnlocked >= c.locked().Seq
 }
 
 // received returns how far each lane has arrived here. What is too old to be included counts as having arrived.
@@ -236,7 +237,7 @@ func (c *Core) awaited(sub *chain.SubBlock) bool {
 
 // lateness returns how long a sub-block that has not arrived may still be waiting in a queue.
 func (c *Core) lateness(need *spread.Need, proposing bool) time.Duration {
-	late := 3 * c.roster.queue
+	late := 3 * c.roster.Queue
 	if need.Urgent || proposing && !c.linksAreFull() {
 		return late // the chain waits for it, or it may miss its last block, which is worth a second copy
 	}
@@ -261,7 +262,7 @@ func (c *Core) repairSubBlocks() (wake time.Duration) {
 		}
 	}
 	proposing := c.mayPropose() || c.head().Next == c.Self
-	if marks != nil && (proposing || !c.catchUp.asking && !c.catchUp.pursuit.farBehind()) { // history brings its own sub-blocks
+	if marks != nil && (proposing || !c.fetcher.Busy()) { // history brings its own sub-blocks
 		needs = append(needs, c.exchange.gaps(marks, max(c.head().Slot, chain.SlotAt(c.chainTime())-rescueSlots))...)
 	}
 	if marks != nil && proposing {
@@ -273,7 +274,7 @@ func (c *Core) repairSubBlocks() (wake time.Duration) {
 	var sources []spread.Source
 	for v, p := range c.roster.living() {
 		if len(needs) > 0 && p.last.Index+maxUnlocked >= c.log.Last().Index {
-			sources = append(sources, spread.Source{Validator: v, RoundTrip: p.distance(), Recovering: p.load.Recovering})
+			sources = append(sources, spread.Source{Validator: v, RoundTrip: p.Distance(), Recovering: p.load.Recovering})
 		}
 	}
 	c.exchange.repair(now, needs, sources)

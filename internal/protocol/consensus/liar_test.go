@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/membership"
 	"kestrel/internal/protocol/raftlog"
 	"kestrel/internal/state/store"
 )
@@ -92,9 +93,9 @@ func (l *liar) stream(to []*node, whole *chain.Whole) {
 // tellStatus sends a true status after an edit.
 func (l *liar) tellStatus(to []*node, edit func(*status)) {
 	for _, n := range to {
-		s := &status{boot: l.Boot, sentAt: l.c.now, clock: l.clock.Report(l.c.time(), 0), stance: l.stance(), locked: l.locked().Seq}
+		s := &status{Heartbeat: membership.Heartbeat{Boot: l.Boot, SentAt: l.c.now, Clock: l.clock.Report(l.c.time(), 0)}, stance: l.stance(), locked: l.locked().Seq}
 		edit(s)
-		l.tell([]*node{n}, l.roster.peers[n.Self].echoAt(l.c.now).append(s.encode()))
+		l.tell([]*node{n}, echo{Echo: l.roster.peers[n.Self].EchoAt(l.c.now)}.append(s.encode()))
 	}
 }
 

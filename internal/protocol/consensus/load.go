@@ -5,6 +5,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/admission"
+	"kestrel/internal/protocol/membership"
 )
 
 const (
@@ -50,7 +51,7 @@ func (c *Core) MeasureLoad(unchecked time.Duration, loop *admission.Meter, limit
 	unwritten := c.disk.pace.backlog(c.now.Steady, c.disk.waiting, c.counts.Executed+uint64(unexecuted))
 	local := admission.Local{
 		Backlog: max(unchecked, max(loop.Time(unexecuted), unwritten)-chain.PartialInterval, c.disk.waited(c.now.Steady)-ordinarySync, 0),
-		Queue:   c.roster.queue, Speed: min(loop.Rate(), c.disk.pace.meter.Rate()), Demand: limiter.Demand(), Recovering: c.recovering(),
+		Queue:   c.roster.Queue, Speed: min(loop.Rate(), c.disk.pace.meter.Rate()), Demand: limiter.Demand(), Recovering: c.recovering(),
 	}
 	var live []chain.Validator
 	for v := range c.roster.living() {
@@ -69,7 +70,7 @@ func (c *Core) MeasureLoad(unchecked time.Duration, loop *admission.Meter, limit
 // behind is not recovering: if too many do, the chain must slow down for them, or it would leave them all behind.
 func (c *Core) recovering() bool {
 	l, now := &c.loads, c.now.Steady
-	if away := now - l.measuredAt; away > silenceLimit || !c.roster.hasMajority() || !c.caughtUp() {
+	if away := now - l.measuredAt; away > membership.SilenceLimit || !c.roster.HasMajority() || !c.caughtUp() {
 		l.recoveringUntil = max(l.recoveringUntil, now+recoverySlack) + recoveryFactor*away
 	} else if now < c.lockDate()+freshFor {
 		l.recoveringUntil = min(l.recoveringUntil, now+recoverySlack)
@@ -80,7 +81,7 @@ func (c *Core) recovering() bool {
 // linksAreFull reports whether the network is what limits the chain, or seems about to.
 func (c *Core) linksAreFull() bool {
 	l := &c.loads
-	return l.linkBound || l.chain.LinkUse >= 0.5 || c.roster.congested() && l.own.LaneDelay > 2*slowMargin
+	return l.linkBound || l.chain.LinkUse >= 0.5 || c.roster.Congested() && l.own.LaneDelay > 2*membership.SlowMargin
 }
 
 // delay returns how far behind chain time we propose. If we were on time while sub-blocks
@@ -89,7 +90,7 @@ func (c *Core) linksAreFull() bool {
 func (c *Core) delay() time.Duration {
 	transit := c.loads.chain.Transit
 	if c.linksAreFull() {
-		transit += statusInterval // we also wait for the acknowledgements
+		transit += membership.HeartbeatInterval // we also wait for the acknowledgements
 	}
 	return min(max(max(c.loads.unchecked, transit)-harmlessDelay, 0), maxDelay)
 }
@@ -109,9 +110,9 @@ func (c *Core) leeway() time.Duration {
 	if c.linksAreFull() {
 		return maxDelay
 	}
-	queue := c.roster.queue
-	if proposer, ok := c.proposer(); ok && c.roster.peers[proposer].live {
-		queue = max(queue, c.roster.peers[proposer].queue)
+	queue := c.roster.Queue
+	if proposer, ok := c.proposer(); ok && c.roster.peers[proposer].Live {
+		queue = max(queue, c.roster.peers[proposer].Queue)
 	}
 	return min(max(c.loads.chain.Delay, 4*queue), maxDelay)
 }
@@ -120,10 +121,10 @@ func (c *Core) leeway() time.Duration {
 func (c *Core) keepsUp(v chain.Validator) bool {
 	report, laneDelay := c.loads.Peer(v)
 	usual := c.loads.chain.Delay
-	return report.Backlog <= usual+slowMargin && laneDelay <= max(usual, c.loads.own.LaneDelay)+2*slowMargin
+	return report.Backlog <= usual+membership.SlowMargin && laneDelay <= max(usual, c.loads.own.LaneDelay)+2*membership.SlowMargin
 }
 
 // sendsInTime reports whether a peer's own lane reaches the others about as soon as a typical lane does.
 func (c *Core) sendsInTime(v chain.Validator) bool {
-	return c.roster.peers[v].load.LaneDelay <= c.loads.chain.Delay+2*slowMargin
+	return c.roster.peers[v].load.LaneDelay <= c.loads.chain.Delay+2*membership.SlowMargin
 }

@@ -8,6 +8,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/protocol/admission"
+	"kestrel/internal/protocol/membership"
 	"kestrel/internal/protocol/raftlog"
 )
 
@@ -34,7 +35,7 @@ func TestTheChainHasABacklogOnlyIfItNeedsThoseWhoHaveOne(t *testing.T) {
 		c := newCluster(t, 8)
 		c.settleLoad()
 		report(time.Second, c.nodes[:busy]...)
-		c.run(statusInterval / 4) // news of a backlog does not wait for the next status
+		c.run(membership.HeartbeatInterval / 4) // news of a backlog does not wait for the next status
 		shared := c.nodes[7].report(0)
 		c.expect(shared == want, "with %d of 8 busy, the delay is %v", busy, shared)
 	}

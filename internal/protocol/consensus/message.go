@@ -42,7 +42,7 @@ type Message interface {
 func Decode(network *chain.Network, from chain.Validator, data []byte) (Message, *chain.SubBlock, error) {
 	d := chain.NewDecoder(data)
 	var m Message
-	switch d.Uint8() {
+	switch kind := d.Uint8(); kind {
 	case kindSubBlock:
 		sub, err := decodeSubBlock(network, d.Rest())
 		return nil, sub, err
@@ -52,18 +52,10 @@ func Decode(network *chain.Network, from chain.Validator, data []byte) (Message,
 		m = new(raftMessage)
 	case kindWantBodies:
 		m = new(wantBodies)
-	case kindWantHistory:
-		m = new(wantHistory)
-	case kindHistory:
-		m = new(history)
-	case kindSnapshotChunk:
-		m = new(snapshotChunk)
+	case kindWantHistory, kindHistory, kindSnapshotChunk, kindWantTiles, kindTiles:
+		m = newCatchUpMessage(kind)
 	case kindFork:
 		m = new(forkMessage)
-	case kindWantTiles:
-		m = new(wantTiles)
-	case kindTiles:
-		m = new(tiles)
 	case kindDistances:
 		m = new(distances)
 	case kindWantEntries:
@@ -166,111 +158,6 @@ type lists struct {
 }
 
 func (m *lists) encode() []byte { return m.Append([]byte{kindLists}) }
-
-// wantHistory asks for locked partial blocks from a seq on, or with an offset
-// for more of the snapshot at that seq. A seq of 0 ends the feed.
-type wantHistory struct {
-	unchecked
-	seq, offset uint64
-	// locked is the asker's latest lock, which a snapshot must be shown to extend.
-	locked uint64
-	// onward says that the feed has arrived up to seq, and need not go back to it.
-	onward bool
-}
-
-func (m *wantHistory) encode() []byte {
-	return chain.AppendBool(appendNumbers([]byte{kindWantHistory}, m.seq, m.offset, m.locked), m.onward)
-}
-
-func (m *wantHistory) Read(d *chain.Decoder) {
-	m.seq, m.offset, m.locked, m.onward = d.Uint64(), d.Uint64(), d.Uint64(), d.Bool()
-}
-
-// history is a run of locked partial blocks, with a certificate for the last if the sender has one.
-type history struct {
-	wholes      []chain.Whole
-	certificate *chain.Certificate
-}
-
-func encodeHistory(wholes [][]byte, certificate *chain.Certificate) []byte {
-	size := 0
-	for _, whole := range wholes {
-		size += len(whole)
-	}
-	b := chain.AppendCount(append(make([]byte, 0, size+size/16+16), kindHistory), len(wholes))
-	for _, whole := range wholes {
-		b = append(b, whole...)
-	}
-	if b = chain.AppendBool(b, certificate != nil); certificate != nil {
-		b = certificate.Append(b)
-	}
-	return b
-}
-
-func (m *history) Read(d *chain.Decoder) {
-	m.wholes = make([]chain.Whole, d.Count(maxHistoryRun, chain.HeaderSize))
-	for i := range m.wholes {
-		m.wholes[i].Read(d)
-	}
-	if d.Bool() {
-		m.certificate = new(chain.Certificate)
-		m.certificate.Read(d)
-	}
-}
-
-// check verifies the proposers' and the lane owners' signatures, which no hash
-// covers. The payers' are covered, and the certificate vouches for them.
-func (m *history) check(network *chain.Network, _ chain.Validator) error {
-	var owners chain.Batch
-	for i := range m.wholes {
-		if err := network.VerifyHeader(&m.wholes[i].Header); err != nil {
-			return err
-		}
-		for _, sub := range m.wholes[i].SubBlocks {
-			if !network.Has(sub.Lane) {
-				return errors.New("a sub-block of no lane")
-			}
-			owners.Add(network.Validators[sub.Lane], sub.ID, sub.Signature)
-		}
-	}
-	switch {
-	case !owners.Verify():
-		return fmt.Errorf("%w on a sub-block", chain.ErrSignature)
-	case m.certificate == nil:
-		return nil
-	case len(m.wholes) == 0 || m.certificate.Hash != m.wholes[len(m.wholes)-1].Hash:
-		return errors.New("a certificate for another partial block")
-	}
-	return network.VerifyCertificate(m.certificate)
-}
-
-// snapshotChunk is part of a snapshot. Only the whole can be checked.
-type snapshotChunk struct {
-	unchecked
-	seq, size, offset uint64
-	// proof shows what the snapshot's chain has at the asker's lock, or is nil if the sender cannot.
-	// Each chunk has its own, because the asker may lock more while it waits.
-	proof *chain.Ancestor
-	data  []byte
-}
-
-func (m *snapshotChunk) encode() []byte {
-	b := chain.AppendBool(appendNumbers([]byte{kindSnapshotChunk}, m.seq, m.size, m.offset), m.proof != nil)
-	if m.proof != nil {
-		b = m.proof.Append(b)
-	}
-	return append(b, m.data...)
-}
-
-func (m *snapshotChunk) Read(d *chain.Decoder) {
-	m.seq, m.size, m.offset = d.Uint64(), d.Uint64(), d.Uint64()
-	if d.Bool() {
-		m.proof = new(chain.Ancestor)
-		m.proof.Read(d)
-	}
-	m.data = d.Rest()
-	d.Require(m.size <= maxSnapshotSize && m.offset < m.size && len(m.data) > 0, "a chunk outside its snapshot")
-}
 
 func appendNumbers(b []byte, numbers ...uint64) []byte {
 	for _, n := range numbers {

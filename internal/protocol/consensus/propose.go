@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/catchup"
 )
 
 const (
 	// maxUnlocked is how far a proposer streams beyond the last certificate.
-	maxUnlocked = 8
+	maxUnlocked = catchup.RaftReach / 2
 	// rescueSlots is how far back a block may be dated after an outage, so that
 	// sub-blocks accepted meanwhile are included instead of dropped.
 	rescueSlots = 2

@@ -183,7 +183,7 @@ func (c *Core) waitingFor() (wait Wait) {
 	}
 	for i := range c.roster.peers {
 		switch v, p := chain.Validator(i), &c.roster.peers[i]; {
-		case v != c.Self && !p.live:
+		case v != c.Self && !p.Live:
 			wait.Absent = append(wait.Absent, v)
 		case v != c.Self && p.trust < diskProven, v == c.Self && c.rejoin.trust < diskProven:
 			wait.Unsure = append(wait.Unsure, v)

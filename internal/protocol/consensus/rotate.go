@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/membership"
 	"kestrel/internal/protocol/raftlog"
 )
 
@@ -61,7 +62,7 @@ func (c *Core) proposer() (chain.Validator, bool) {
 }
 
 func (c *Core) stalled() bool {
-	if v, ok := c.proposer(); ok && v != c.Self && !c.roster.peers[v].live && c.turn.newest.Term <= c.log.Term() {
+	if v, ok := c.proposer(); ok && v != c.Self && !c.roster.peers[v].Live && c.turn.newest.Term <= c.log.Term() {
 		return true
 	}
 	// A round has failed if nobody led in it, or if it is over and locked nothing. Without the latter,
@@ -74,14 +75,14 @@ func (c *Core) stalled() bool {
 
 // fit reports whether we should be given a turn.
 func (c *Core) fit() bool {
-	return c.rejoin.done() && !c.turn.leaving && c.roster.hasMajority() && !c.turn.slow
+	return c.rejoin.done() && !c.turn.leaving && c.roster.HasMajority() && !c.turn.slow
 }
 
 // successor returns the next validator in the rotation that is live, fit, current, and no busier than most.
 func (c *Core) successor() chain.Validator {
 	for step := 1; step < c.Network.Size(); step++ {
 		v := chain.Validator((int(c.Self) + step) % c.Network.Size())
-		if p := &c.roster.peers[v]; p.live && p.fit && p.last.Index+maxSuccessorLag >= c.log.Last().Index && c.keepsUp(v) && c.sendsInTime(v) {
+		if p := &c.roster.peers[v]; p.Live && p.fit && p.last.Index+maxSuccessorLag >= c.log.Last().Index && c.keepsUp(v) && c.sendsInTime(v) {
 			return v
 		}
 	}
@@ -96,7 +97,7 @@ func (c *Core) rotate() {
 	term, head := c.log.Term(), c.head()
 	round := term.Round()
 	if told := c.disk.durable.term; term != round.Start() && told != told.Round().Start() { // statuses carry the synced term
-		c.turn.slow = c.roster.slow
+		c.turn.slow = c.roster.Slow
 	}
 	switch {
 	case head.Closes && head.Term == term && head.Next == c.Self && c.rejoin.done() && head.Marks != nil:
@@ -118,7 +119,7 @@ func (c *Core) rotate() {
 
 func (c *Core) campaign(round chain.Round) {
 	c.turn.supported, c.turn.progressAt = round, c.now.Steady
-	c.repeats.voteAt = c.now.Steady + min(c.roster.reach, patience) + voteRepeat/2
+	c.repeats.voteAt = c.now.Steady + min(c.roster.Reach, patience) + voteRepeat/2
 	c.log.Campaign(round)
 }
 
@@ -150,7 +151,7 @@ func (c *Core) roundHasFailed(round chain.Round) bool {
 	})
 	quorum := c.Network.Quorum()
 	// Just after a start, the voters that seem to be missing may only not have been heard yet.
-	heardAll := present == c.Network.Size() || present == c.roster.alive && c.now.Steady-c.rejoin.bootedAt > 2*silenceLimit
+	heardAll := present == c.Network.Size() || present == c.roster.Alive && c.now.Steady-c.rejoin.bootedAt > 2*membership.SilenceLimit
 	return stalled >= quorum || present >= quorum && fenced > 0 && voters < quorum && heardAll
 }
 
@@ -184,12 +185,12 @@ func (c *Core) chosen(round chain.Round) bool {
 		case p.term > round.Start():
 			return false // someone is campaigning already
 		case p.term < round.Start():
-			wait = max(wait, rollCall, 2*p.distance()) // it must hear of the round, sync it, and answer
+			wait = max(wait, rollCall, 2*p.Distance()) // it must hear of the round, sync it, and answer
 		case p.fence != 0 && p.fence <= round:
 			if able++; p.last.Compare(shortest) < 0 {
 				shortest = p.last
 			}
-			if p.reach < unreachable && c.outranks(v, &p.stance, c.Self, own) {
+			if p.Reach < membership.Unreachable && c.outranks(v, &p.stance, c.Self, own) {
 				ahead++
 			}
 		}
@@ -232,7 +233,7 @@ func (c *Core) answerCanvass(p *parked, behind bool) error {
 		return nil
 	case round <= c.turn.supported || p.Place.Compare(c.log.Last()) < 0:
 		return nil
-	case handover && (waited < closingPatience+2*c.roster.queue || behind && waited < patience || c.awaitsBodies()):
+	case handover && (waited < closingPatience+2*c.roster.Queue || behind && waited < patience || c.awaitsBodies()):
 		return errNotYet // once we answer, we can no longer take the closing partial block from its proposer
 	case !c.maySupport(p.Place):
 		return errNotYet

@@ -12,29 +12,18 @@ import (
 	"kestrel/internal/protocol/spread"
 )
 
-const (
-	// A vote goes out in a status every partial block, so statusInterval rarely runs out.
-	statusInterval = 120 * time.Millisecond
-	// reviewInterval is how often a core takes stock of its peers.
-	reviewInterval = 25 * time.Millisecond
-)
-
 // A status is all that one validator tells another about itself. It is the
 // heartbeat, the clock, the vote and the pre-vote in one. Each status repeats
 // everything, so a lost one costs only time.
 type status struct {
 	unchecked
-	boot   uint64
-	sentAt time.Duration // on the sender's steady clock
-	clock  membership.ClockReport
+	membership.Heartbeat
 	stance
 	locked uint64     // seq
 	mark   chain.Mark // of the sender's latest sub-block, if that can still be included
-	// reach is how long the sender takes to sync and hear back from a majority.
-	reach time.Duration
-	load  admission.Report
-	votes []signedBallot
-	echo  echo
+	load   admission.Report
+	votes  []signedBallot
+	echo   echo
 }
 
 // A stance is the part of a status that others act on.
@@ -57,13 +46,9 @@ func (r stance) newsSince(told stance) bool {
 	return r != told
 }
 
-// An echo is the part of a status that differs for each addressee. It returns the latest status that the
-// sender had from the addressee, which gives the round trip, and proves that this status is newer than that one.
+// An echo is the part of a status that differs for each addressee.
 type echo struct {
-	boot         uint64
-	sentAt, held time.Duration
-	// queued is how long that status seemed to have waited in queues.
-	queued time.Duration
+	membership.Echo
 	// received is how far the addressee's lane has arrived at the sender, as in lane.Pool.Received.
 	received chain.Mark
 	// allReceived is the same for every lane, as the low bits of the marks' numbers. Only a proposer is told.
@@ -72,10 +57,10 @@ type echo struct {
 
 // encode leaves out the echo. Every validator sends about 400 statuses a second, so the numbers are packed.
 func (s *status) encode() []byte {
-	b := appendVarints(appendNumbers([]byte{kindStatus}, s.boot), micros(s.sentAt), micros(s.reach),
+	b := appendVarints(appendNumbers([]byte{kindStatus}, s.Boot), micros(s.SentAt), micros(s.Reach),
 		uint64(s.term), uint64(s.last.Term), s.last.Index, uint64(s.fence), s.locked)
 	b = chain.AppendBool(chain.AppendBool(append(spread.AppendMark(b, s.mark), byte(s.trust)), s.stalled), s.fit)
-	b = append(s.load.Append(s.clock.Append(b)), byte(len(s.votes)))
+	b = append(s.load.Append(s.Clock.Append(b)), byte(len(s.votes)))
 	for _, vote := range s.votes {
 		b = append(append(appendVarints(b, uint64(vote.Term), vote.Seq), vote.Hash[:]...), vote.signature[:]...)
 	}
@@ -83,7 +68,7 @@ func (s *status) encode() []byte {
 }
 
 func (e echo) append(b []byte) []byte {
-	b = spread.AppendMark(appendVarints(appendNumbers(b, e.boot), micros(e.sentAt), micros(e.held), micros(e.queued)), e.received)
+	b = spread.AppendMark(appendVarints(appendNumbers(b, e.Boot), micros(e.SentAt), micros(e.Held), micros(e.Queued)), e.received)
 	b = append(b, byte(len(e.allReceived)))
 	for _, number := range e.allReceived {
 		b = binary.BigEndian.AppendUint16(b, number)
@@ -92,11 +77,11 @@ func (e echo) append(b []byte) []byte {
 }
 
 func (s *status) Read(d *chain.Decoder) {
-	s.boot, s.sentAt, s.reach = d.Uint64(), readMicros(d), readMicros(d)
+	s.Boot, s.SentAt, s.Reach = d.Uint64(), readMicros(d), readMicros(d)
 	s.term, s.last = readTerm(d), raftlog.Place{Term: readTerm(d), Index: d.Uvarint()}
 	s.fence, s.locked, s.mark = chain.Round(d.Uvarint()), d.Uvarint(), spread.ReadMark(d)
 	s.trust, s.stalled, s.fit = diskTrust(d.Uint8()), d.Bool(), d.Bool()
-	s.clock.Read(d)
+	s.Clock.Read(d)
 	s.load.Read(d)
 	votes := d.Uint8()
 	d.Require(votes <= votesKept, "too many votes")
@@ -107,7 +92,7 @@ func (s *status) Read(d *chain.Decoder) {
 		d.Fill(vote.Hash[:])
 		d.Fill(vote.signature[:])
 	}
-	s.echo = echo{d.Uint64(), readMicros(d), readMicros(d), readMicros(d), spread.ReadMark(d), nil}
+	s.echo = echo{Echo: membership.Echo{Boot: d.Uint64(), SentAt: readMicros(d), Held: readMicros(d), Queued: readMicros(d)}, received: spread.ReadMark(d)}
 	for numbers := d.Take(2 * int(d.Uint8())); len(numbers) > 0; numbers = numbers[2:] {
 		s.echo.allReceived = append(s.echo.allReceived, binary.BigEndian.Uint16(numbers))
 	}
@@ -144,20 +129,18 @@ type gossip struct {
 	news        bool // something outside the stance is worth telling at once
 	toldLoad    admission.Report
 	untoldVotes int
-	reviewedAt  time.Duration
 }
 
 func (c *Core) review() {
-	if c.now.Steady-c.gossip.reviewedAt >= reviewInterval || c.roster.changed {
+	if c.roster.ReviewDue(c.now.Steady) {
 		c.reviewPeers()
 		c.exchange.tellDistances(c.now.Steady)
 	}
 }
 
 func (c *Core) reviewPeers() {
-	c.gossip.reviewedAt = c.now.Steady
-	c.roster.review(c.now, c.disk.syncTime)
-	c.clock.Update(c.now, c.timeFloor(), c.roster.clockReadings(), c.resuming())
+	c.roster.review(c.now.Steady, c.disk.syncTime)
+	c.clock.Update(c.now, c.timeFloor(), c.roster.ClockReadings(), c.resuming())
 }
 
 func (c *Core) stance() stance {
@@ -166,20 +149,21 @@ func (c *Core) stance() stance {
 
 func (c *Core) tellPeers() {
 	stance := c.stance()
-	if !c.gossip.news && !stance.newsSince(c.gossip.told) && c.now.Steady-c.gossip.toldAt < statusInterval {
+	if !c.gossip.news && !stance.newsSince(c.gossip.told) && c.now.Steady-c.gossip.toldAt < membership.HeartbeatInterval {
 		return
 	}
 	c.gossip.told, c.gossip.toldAt, c.gossip.news = stance, c.now.Steady, false
 	c.gossip.toldLoad = c.loads.own
 	body := slices.Clip((&status{
-		boot: c.Boot, sentAt: c.now.Steady, clock: c.clock.Report(c.now, c.timeFloor()), stance: stance, locked: c.locked().Seq,
-		mark: c.own.announced(chain.SlotAt(c.chainTime())), reach: c.roster.reach, load: c.loads.own, votes: c.ownVotes(),
+		Heartbeat: membership.Heartbeat{Boot: c.Boot, SentAt: c.now.Steady, Clock: c.clock.Report(c.now, c.timeFloor()), Reach: c.roster.Reach},
+		stance:    stance, locked: c.locked().Seq,
+		mark: c.own.announced(chain.SlotAt(c.chainTime())), load: c.loads.own, votes: c.ownVotes(),
 	}).encode())
 	c.gossip.untoldVotes = 0
 	received := c.received()
 	for v, peer := range c.roster.others() {
-		echo := peer.echoAt(c.now.Steady)
-		if echo.received = received[v]; v == c.log.Term().Proposer() || v == c.head().Next {
+		echo := echo{Echo: peer.EchoAt(c.now.Steady), received: received[v]}
+		if v == c.log.Term().Proposer() || v == c.head().Next {
 			for _, mark := range received {
 				echo.allReceived = append(echo.allReceived, uint16(mark.Number))
 			}
@@ -192,16 +176,18 @@ func (c *Core) onStatus(from chain.Validator, s *status, arrived time.Duration) 
 	for _, vote := range s.votes {
 		c.onVote(from, vote)
 	}
-	silence := arrived - c.roster.peers[from].heardAt
-	if c.shuns(from) || !c.roster.hear(from, s, arrived) {
+	silence := arrived - c.roster.peers[from].HeardAt
+	if c.shuns(from) || !c.roster.Hear(from, s.Heartbeat, s.echo.Echo, arrived) {
 		return
 	}
-	if silence > silenceLimit && silence < arrived {
+	c.roster.peers[from].status = *s
+	c.fetcher.HearStatus(from, s.locked, s.load.Backlog)
+	if silence > membership.SilenceLimit && silence < arrived {
 		c.Log.Info("heard from a validator again", "peer", from, "after", silence.Round(time.Millisecond))
 		c.gossip.news = true // it cannot count on us before it has our echo
 	}
 	// Chain time is the same everywhere, so it tells how late our lane is in that one direction.
-	due := time.Unix(0, int64(s.clock.Chain-c.roster.peers[from].distance()/2))
+	due := time.Unix(0, int64(s.Clock.Chain-c.roster.peers[from].Distance()/2))
 	c.loads.Hear(from, s.load, s.echo.received, due)
 	c.joinRound(s.term)
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"kestrel/api"
+
+	"kestrel/internal/protocol/membership"
 )
 
 // expectTrueTime runs for a while, in which every validator must stay current and the slots must keep to the true time.
@@ -73,9 +75,9 @@ func TestAColdStartTakesTheFirstLeadersTimeEvenIfTheWallClocksJump(t *testing.T)
 			hasTime := func(n *node) bool { return n.View().ClockRunning }
 			c.lose = func(p packet) bool {
 				if hasTime(c.nodes[p.from]) {
-					p.due += statusInterval + 2*reviewInterval
+					p.due += membership.HeartbeatInterval + 2*membership.ReviewInterval
 					if p.data[0] == kindStatus {
-						p.due += reviewInterval
+						p.due += membership.ReviewInterval
 					}
 				}
 				c.wire = append(c.wire, p)
@@ -86,7 +88,7 @@ func TestAColdStartTakesTheFirstLeadersTimeEvenIfTheWallClocksJump(t *testing.T)
 			c.until("all have a time", func() bool { return !slices.ContainsFunc(c.nodes, func(n *node) bool { return !hasTime(n) }) })
 			for _, n := range c.nodes {
 				off := n.chainTime().Sub(firstSlot.Start()) - c.now
-				c.expect(off.Abs() < statusInterval, "the chain time of validator %d is off by %v", n.Self, off)
+				c.expect(off.Abs() < membership.HeartbeatInterval, "the chain time of validator %d is off by %v", n.Self, off)
 			}
 			c.lose = nil
 			c.expectProgress()

@@ -67,13 +67,13 @@ type Counts struct {
 func (c *Core) View() View {
 	view := View{
 		Voting: c.caughtUp() && !c.forks.halted(), AcceptUntil: c.acceptUntil(), Hurry: len(c.inbox) > 0 || c.aboutToPropose(),
-		Awaited: c.nextParked(), Load: c.loads.chain, Queue: c.roster.queue, Lapsed: c.lapsed(), Term: c.log.Term(), Peers: c.roster.alive - 1, Counts: c.counts,
+		Awaited: c.nextParked(), Load: c.loads.chain, Queue: c.roster.Queue, Lapsed: c.lapsed(), Term: c.log.Term(), Peers: c.roster.Alive - 1, Counts: c.counts,
 		Wait: c.waitingFor(), ChainOffset: time.Duration(c.clock.At(0).UnixNano()), ClockRunning: c.clock.Running(),
 	}
 	view.AcrossFork = c.forks.across(c.now.Steady)
 	view.Counts.Repairs = c.exchange.repaired
 	for v, p := range c.roster.others() {
-		view.Live[v], view.Shunned[v] = p.live, c.shuns(v)
+		view.Live[v], view.Shunned[v] = p.Live, c.shuns(v)
 	}
 	if view.Voting && c.roster.hasMajorityUpTo(c.log.Term().Round()+1) {
 		tips := c.Replica.Tips()

@@ -109,7 +109,7 @@ func (c *Core) certify(ballot chain.Ballot) {
 	err := c.Network.VerifyCertificate(certificate)
 	if err == nil {
 		c.lock(certificate)
-		c.catchUp.levelAt = c.now.Steady
+		c.fetcher.LockedByVotes(c.now.Steady)
 		return
 	}
 	digest := ballot.Digest(c.Network.ID)

@@ -1,4 +1,5 @@
-// Package membership tells a validator what time the validators agree on.
+// Package membership tells a validator which of the others are live and how far away they are (Roster),
+// and what time they agree on (Clock).
 //
 // It is pure: its caller reads the host's clocks and carries the messages.
 package membership

@@ -1,4 +1,4 @@
-package consensus
+package catchup
 
 import "time"
 
@@ -26,7 +26,7 @@ func (p *pursuit) farBehind() bool { return p.gap != 0 }
 func (p *pursuit) rests(now time.Duration, locked, furthest uint64, loadingSnapshot bool) bool {
 	gap := furthest - min(locked, furthest)
 	switch {
-	case gap <= 2*maxUnlocked || loadingSnapshot:
+	case gap <= RaftReach || loadingSnapshot:
 		*p = pursuit{}
 	case p.gap == 0 || now < p.restUntil:
 		// If the chain halts meanwhile, it may be waiting for us.

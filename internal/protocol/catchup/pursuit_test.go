@@ -1,4 +1,4 @@
-package consensus
+package catchup
 
 import (
 	"testing"
@@ -73,24 +73,4 @@ func TestWhenAValidatorThatIsBehindNeverRests(t *testing.T) {
 			t.Errorf("%s: it rests after %v", name, d)
 		}
 	}
-}
-
-func TestARestingValidatorAsksForNothingAndThenTriesAnotherSource(t *testing.T) {
-	c := newCluster(t, 5)
-	c.noSnapshots = true
-	behind := c.others(c.proposerAfter(1))[0]
-	c.isolate(behind)
-	c.run(4 * time.Second)
-	c.lose = func(p packet) bool { return p.to == behind.Self && p.data[0] != kindStatus }
-	u := &behind.catchUp
-	c.until("it asks for history", func() bool { return u.asking && u.pursuit.farBehind() })
-	first, restUntil := u.source, c.now+time.Second
-	u.pursuit.restUntil = restUntil
-	for c.step(); c.now < restUntil; c.step() {
-		c.expect(!u.asking, "it asks validator %d", u.source)
-	}
-	c.until("it asks again", func() bool { return u.asking })
-	c.expect(u.source != first, "it went back to validator %d", first)
-	c.lose = nil
-	c.expectProgress()
 }

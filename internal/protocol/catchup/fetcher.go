@@ -1,0 +1,302 @@
+package catchup
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/membership"
+	"kestrel/internal/state/replica"
+)
+
+const (
+	// RaftReach is how many partial blocks a validator may be behind for Raft to bring them. Beyond that it is far behind.
+	RaftReach = 16
+	// AnswerTimeout is how long a request waits before another peer is asked. It grows to
+	// longestTimeout while we stay behind, because the slow link may be our own.
+	AnswerTimeout, longestTimeout = time.Second, 30 * time.Second
+	// retryInterval is the least time before a peer that has failed us is asked again.
+	retryInterval = 100 * time.Millisecond
+	// drySpell is how long we wait for a source that has no more than we have. It may be catching up itself.
+	drySpell = 300 * time.Millisecond
+	// leastPace is how many times faster than the chain a source must bring us on.
+	leastPace = 2
+	// maxUncertified bounds the partial blocks held while waiting for their certificate.
+	maxUncertified = 2 * MaxRun
+	// MaxSnapshotSize bounds the bytes of a snapshot.
+	MaxSnapshotSize = 1 << 31
+	// complaintInterval is the least time between two log lines about snapshots that we cannot load.
+	complaintInterval = 10 * time.Second
+
+	never = time.Duration(math.MaxInt64)
+)
+
+// A Chain is the validator's own chain, as a Fetcher sees it.
+type Chain interface {
+	// Locked and Head return the seqs of the last locked partial block, and of the last of all.
+	Locked() uint64
+	Head() uint64
+	// Holds reports whether the partial block is the locked one, or in the tail after it.
+	Holds(seq uint64, hash chain.Hash) bool
+	// RaftTimeout returns how long Raft should be given to bring what a peer has locked, if that is within its reach.
+	RaftTimeout() time.Duration
+	// Apply checks a run of partial blocks that ends at the certificate, and makes it the locked chain.
+	Apply(run []*chain.Whole, certificate *chain.Certificate) error
+	// Restore checks a snapshot, and jumps to it. Its errors are those of replica.Replica.Restore.
+	Restore(snapshot []byte, proof *chain.Ancestor) error
+}
+
+// A Fetcher fetches what is already locked. It trusts no peer: history counts
+// only with a certificate, and a snapshot only with a certified state root
+// and a proof that it descends from our own last lock.
+type Fetcher struct {
+	chain  Chain
+	roster *membership.Roster
+	send   Send
+	log    *slog.Logger
+	// offers are what each peer has last said that it could give.
+	offers []offer
+
+	// goal is a seq that a peer had locked at goalAt.
+	goal   uint64
+	goalAt time.Duration
+	// hurryUntil is a little after we were last far behind. Raft can take over only from
+	// close behind the head, and waiting for it each time would keep us from getting there.
+	hurryUntil time.Duration
+	// levelAt is when we last locked by votes, or heard of nobody ahead.
+	levelAt time.Duration
+
+	pursuit pursuit
+
+	// While asking, we expect the source to send the partial blocks from next on.
+	asking   bool
+	next     uint64
+	source   chain.Validator
+	askedAt  time.Duration
+	failedAt map[chain.Validator]time.Duration
+	// rewound says that we have told the source to go back to next.
+	rewound bool
+	// We have had this source since a time at which we had locked the seq from.
+	since time.Duration
+	from  uint64
+
+	// answers wait their turn. A whole window in one step would keep us silent until our peers took us for dead.
+	answers                   []*History
+	uncertified               []*chain.Whole
+	snapshotSeq, snapshotSize uint64
+	snapshot                  []byte
+	// complainAt is when we may next log that we refused a snapshot.
+	complainAt time.Duration
+}
+
+type offer struct {
+	locked  uint64
+	backlog time.Duration
+}
+
+// NewFetcher returns a fetcher that knows of nobody ahead yet.
+func NewFetcher(own Chain, roster *membership.Roster, send Send, log *slog.Logger) *Fetcher {
+	return &Fetcher{
+		chain: own, roster: roster, send: send, log: log,
+		offers: make([]offer, len(roster.Peers)), failedAt: map[chain.Validator]time.Duration{},
+	}
+}
+
+// HearStatus notes the seq that a peer has locked, and how much work it has waiting.
+func (f *Fetcher) HearStatus(from chain.Validator, locked uint64, backlog time.Duration) {
+	f.offers[from] = offer{locked, backlog}
+}
+
+// LockedByVotes notes that the validator has locked a partial block without our help.
+func (f *Fetcher) LockedByVotes(now time.Duration) { f.levelAt = now }
+
+// Busy reports whether the validator is fetching history, or is so far behind that it will have to.
+func (f *Fetcher) Busy() bool { return f.asking || f.pursuit.farBehind() }
+
+// Step asks a peer for history if we have been behind for too long.
+func (f *Fetcher) Step(now time.Duration) {
+	var furthest uint64
+	for v := range f.roster.Living() {
+		furthest = max(furthest, f.offers[v].locked)
+	}
+	if furthest <= f.chain.Locked() {
+		f.levelAt = now
+	}
+	if f.pursuit.rests(now, f.chain.Locked(), furthest, f.snapshot != nil) {
+		if f.asking {
+			f.giveUpSource(now) // the fault may be its own, so the next try goes elsewhere
+		}
+		return
+	}
+	if f.asking {
+		f.watchSource(now)
+		return
+	}
+	farBehind := furthest > f.chain.Head()+RaftReach
+	if farBehind || f.goal <= f.chain.Locked() || now-f.goalAt > AnswerTimeout {
+		f.goal, f.goalAt = furthest, now
+	}
+	raftMay := !farBehind && now >= f.hurryUntil
+	if f.goal <= f.chain.Locked() || raftMay && now-f.goalAt < f.chain.RaftTimeout() {
+		return
+	}
+	if source, ok := f.nearestSource(now); ok {
+		f.source, f.since, f.from = source, now, f.chain.Locked()
+		f.ask(now, Request{Seq: f.from + 1})
+	}
+}
+
+// watchSource stays with a source while it serves us well: each new one begins with a cold connection.
+func (f *Fetcher) watchSource(now time.Duration) {
+	source, waited, spell := &f.roster.Peers[f.source], now-f.askedAt, now-f.since
+	gained := time.Duration(f.chain.Locked()-f.from) * chain.PartialInterval
+	timeout := min(max(f.since-f.levelAt, AnswerTimeout), longestTimeout)
+	switch {
+	// Its answers can fill our link so that its statuses are lost. Asking another would only fill it more.
+	case waited > timeout || !source.Live && (now-source.HeardAt > membership.EchoLimit || !f.roster.Congested()):
+		f.giveUpSource(now)
+	case f.snapshot == nil && spell > 2*timeout && gained < leastPace*spell:
+		f.giveUpSource(now)
+	case waited > drySpell && f.offers[f.source].locked <= f.chain.Locked():
+		f.endRequest()
+	}
+}
+
+// nearestSource returns the nearest peer that is ahead of us. One that has failed us lately, or since we
+// fell behind, comes last. But it may be the only one, and the chain may be waiting for us.
+func (f *Fetcher) nearestSource(now time.Duration) (source chain.Validator, ok bool) {
+	nearest := never
+	for v, p := range f.roster.Living() {
+		failedAt, failed := f.failedAt[v]
+		since, distance := now-failedAt, p.RoundTrip()+f.offers[v].backlog
+		if f.offers[v].locked < f.chain.Locked()+chain.PartialsPerBlock {
+			distance += chain.PartialInterval // it has little to give, and is probably behind too
+		}
+		if failed && (since < 2*AnswerTimeout || failedAt > f.levelAt) {
+			distance = membership.Unreachable - since
+		}
+		if f.offers[v].locked > f.chain.Locked() && distance < nearest && (!failed || since > retryInterval) {
+			source, nearest, ok = v, distance, true
+		}
+	}
+	return source, ok
+}
+
+func (f *Fetcher) ask(now time.Duration, want Request) {
+	f.asking, f.next, f.askedAt = true, want.Seq, now
+	f.rewound, want.Locked = false, f.chain.Locked()
+	f.send(f.source, &want)
+}
+
+func (f *Fetcher) giveUpSource(now time.Duration) {
+	f.failedAt[f.source] = now
+	f.endRequest()
+}
+
+func (f *Fetcher) endRequest() {
+	if f.asking {
+		f.send(f.source, new(Request))
+	}
+	f.asking, f.answers, f.uncertified, f.snapshot = false, nil, nil, nil
+}
+
+// HearHistory queues an answer for TakeAnswer. It must have passed History.Check.
+func (f *Fetcher) HearHistory(from chain.Validator, h *History) {
+	if f.asking && from == f.source && len(f.answers) <= WindowAnswers {
+		f.answers = append(f.answers, h)
+	}
+}
+
+// TakeAnswer handles the oldest answer that waits, and returns when to call again.
+func (f *Fetcher) TakeAnswer(now time.Duration) (wake time.Duration) {
+	if len(f.answers) == 0 {
+		return never
+	}
+	h := f.answers[0]
+	f.answers = slices.Delete(f.answers, 0, 1)
+	f.readAnswer(now, h)
+	return now
+}
+
+func (f *Fetcher) readAnswer(now time.Duration, h *History) {
+	if len(h.Wholes) > 0 && (h.Wholes[0].Seq != f.next || f.snapshot != nil) {
+		if h.Wholes[0].Seq > f.next && f.snapshot == nil && !f.rewound {
+			// An answer was lost or overtaken, and the feed runs on without it. This does not renew our timeout.
+			f.rewound = true
+			f.send(f.source, &Request{Seq: f.next, Locked: f.chain.Locked()})
+		}
+		return // an answer to another question would let its sender stay our source for ever
+	}
+	for i := range h.Wholes {
+		f.uncertified = append(f.uncertified, &h.Wholes[i])
+	}
+	switch {
+	case len(h.Wholes) == 0 || len(f.uncertified) > maxUncertified:
+		f.giveUpSource(now)
+	case h.Certificate == nil:
+		f.ask(now, Request{Seq: h.Wholes[len(h.Wholes)-1].Seq + 1, Onward: true})
+	default:
+		f.takeHistory(now, h.Certificate)
+	}
+}
+
+// takeHistory applies the run that a certificate has completed. If there is more, it keeps the feed going.
+func (f *Fetcher) takeHistory(now time.Duration, certificate *chain.Certificate) {
+	run, head := f.uncertified, f.chain.Head()
+	more := certificate.Seq > head && max(f.offers[f.source].locked, f.goal) > certificate.Seq
+	if f.uncertified = nil; more {
+		f.ask(now, Request{Seq: certificate.Seq + 1, Onward: true})
+	} else {
+		f.endRequest()
+	}
+	if f.chain.Apply(run, certificate) != nil {
+		f.giveUpSource(now)
+	} else if more || certificate.Seq > head+RaftReach/4 {
+		f.hurryUntil = now + AnswerTimeout
+	}
+}
+
+// HearChunk takes the next part of a snapshot, and loads the whole once it has come. It fails if the peer has lied.
+func (f *Fetcher) HearChunk(now time.Duration, from chain.Validator, chunk *SnapshotChunk) (lie error) {
+	if !f.asking || from != f.source || chunk.Offset != uint64(len(f.snapshot)) || chunk.Offset > 0 && chunk.Seq != f.snapshotSeq {
+		return nil
+	}
+	if chunk.Offset == 0 {
+		f.snapshotSeq, f.snapshotSize = chunk.Seq, chunk.Size
+	}
+	f.snapshot = append(f.snapshot, chunk.Data...)
+	var err error
+	switch at, ok := replica.SnapshotPosition(f.snapshot); {
+	case ok && f.chain.Holds(at.Seq, at.Hash):
+		// Loading it would drop the rest of our tail, which our votes may have helped to commit.
+		// We need only the history after it, and a source never prunes that.
+		f.snapshot, f.uncertified = nil, nil
+		f.ask(now, Request{Seq: at.Seq + 1})
+		return nil
+	case chunk.Proof == nil && f.chain.Locked() > 0:
+		err = replica.ErrUnprovenSnapshot
+	case uint64(len(f.snapshot)) >= f.snapshotSize:
+		err = f.chain.Restore(f.snapshot, chunk.Proof)
+	case len(chunk.Data) < ChunkSize:
+		err = fmt.Errorf("%w: it comes in crumbs", replica.ErrFalseSnapshot)
+	default:
+		f.ask(now, Request{Seq: f.snapshotSeq, Offset: uint64(len(f.snapshot))})
+		return nil
+	}
+	if errors.Is(err, replica.ErrFalseSnapshot) { // an old one is no lie: we may have moved on
+		lie = err
+	}
+	if (errors.Is(err, replica.ErrUnprovenSnapshot) || errors.Is(err, replica.ErrFork)) && now >= f.complainAt {
+		f.complainAt = now + complaintInterval
+		f.log.Warn("not loading a snapshot", "error", err, "peer", from, "snapshot", chunk.Seq, "locked", f.chain.Locked())
+	}
+	if err != nil {
+		f.giveUpSource(now)
+	}
+	f.endRequest()
+	return lie
+}

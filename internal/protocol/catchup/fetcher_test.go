@@ -1,0 +1,192 @@
+package catchup
+
+import (
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/protocol/membership"
+	"kestrel/internal/state/replica"
+)
+
+// A stage is validator 0 of six in virtual time, with a record of what it sends. Peer v is 10·v ms away.
+type stage struct {
+	t      *testing.T
+	now    time.Duration
+	roster *membership.Roster
+	sent   []sent
+}
+
+type sent struct {
+	to      chain.Validator
+	message Message
+}
+
+func newStage(t *testing.T) *stage {
+	s := &stage{t: t, now: time.Minute, roster: membership.NewRoster(chaintest.NewNetwork(6, 1, 0).Genesis.Network, 0, 1)}
+	s.pass(0)
+	return s
+}
+
+// pass moves time on, and delivers a heartbeat from every peer.
+func (s *stage) pass(d time.Duration) {
+	s.now += d
+	for v := chain.Validator(1); int(v) < len(s.roster.Peers); v++ {
+		way := time.Duration(v) * 5 * time.Millisecond
+		s.roster.Hear(v, membership.Heartbeat{SentAt: s.now - way}, membership.Echo{Boot: 1, SentAt: s.now - 2*way}, s.now)
+	}
+	s.roster.Review(s.now, 0)
+}
+
+func (s *stage) send(to chain.Validator, m Message) []byte {
+	s.sent = append(s.sent, sent{to, m})
+	return m.Append(nil)
+}
+
+// A fetching stage has a fetcher, and is its Chain.
+type fetching struct {
+	*stage
+	*Fetcher
+	locked      uint64
+	raftTimeout time.Duration
+	// refusal is what the chain answers to history and snapshots.
+	refusal error
+}
+
+// newFetching returns a validator that has locked seq 100, and whose peers have locked the given one.
+func newFetching(t *testing.T, theirs uint64) *fetching {
+	f := &fetching{stage: newStage(t), locked: 100}
+	f.Fetcher = NewFetcher(f, f.stage.roster, f.stage.send, slog.New(slog.DiscardHandler))
+	f.LockedByVotes(f.now)
+	f.offer(theirs)
+	return f
+}
+
+func (f *fetching) Locked() uint64                        { return f.locked }
+func (f *fetching) Head() uint64                          { return f.locked }
+func (f *fetching) Holds(uint64, chain.Hash) bool         { return false }
+func (f *fetching) RaftTimeout() time.Duration            { return f.raftTimeout }
+func (f *fetching) Restore([]byte, *chain.Ancestor) error { return f.refusal }
+
+func (f *fetching) Apply(_ []*chain.Whole, certificate *chain.Certificate) error {
+	if f.refusal == nil {
+		f.locked = certificate.Seq
+	}
+	return f.refusal
+}
+
+func (f *fetching) offer(locked uint64) {
+	for v := range f.stage.roster.Living() {
+		f.HearStatus(v, locked, 0)
+	}
+}
+
+// after lets time pass and takes a step. It returns the last request for history since the call before, or a zero one.
+func (f *fetching) after(d time.Duration) (to chain.Validator, want Request) {
+	f.pass(d)
+	f.TakeAnswer(f.now)
+	f.Step(f.now)
+	for _, s := range f.sent {
+		if request := s.message.(*Request); request.Seq != 0 {
+			to, want = s.to, *request
+		}
+	}
+	f.sent = nil
+	return to, want
+}
+
+func (f *fetching) expectRequest(d time.Duration, to chain.Validator, seq uint64) {
+	f.t.Helper()
+	if asked, want := f.after(d); asked != to || want.Seq != seq {
+		f.t.Fatalf("it asked validator %d for seq %d, want validator %d and seq %d", asked, want.Seq, to, seq)
+	}
+}
+
+func (f *fetching) expectSilence(d time.Duration) { f.t.Helper(); f.expectRequest(d, 0, 0) }
+
+// answer delivers a certified run.
+func (f *fetching) answer(from chain.Validator, first, last uint64) {
+	h := &History{Wholes: make([]chain.Whole, last+1-first), Certificate: &chain.Certificate{Ballot: chain.Ballot{Seq: last}}}
+	for i := range h.Wholes {
+		h.Wholes[i].Seq = first + uint64(i)
+	}
+	f.HearHistory(from, h)
+}
+
+func TestRaftGetsItsTimeOnlyWithinItsReach(t *testing.T) {
+	near, far := newFetching(t, 100+RaftReach), newFetching(t, 101+RaftReach)
+	near.raftTimeout, far.raftTimeout = 300*time.Millisecond, 300*time.Millisecond
+	far.expectRequest(0, 1, 101)
+	near.expectSilence(0)
+	near.expectSilence(299 * time.Millisecond)
+	near.expectRequest(time.Millisecond, 1, 101)
+}
+
+func TestTheSourceIsTheNearestThatIsAheadAndNotBusy(t *testing.T) {
+	f := newFetching(t, 200)
+	f.HearStatus(1, 100, 0)
+	f.HearStatus(2, 200, time.Second)
+	f.expectRequest(0, 3, 101)
+}
+
+func TestAFeedIsKeptGoingUntilWeAreLevel(t *testing.T) {
+	f := newFetching(t, 200)
+	f.expectRequest(0, 1, 101)
+	f.answer(1, 101, 150)
+	f.expectRequest(0, 1, 151)
+	f.answer(1, 151, 200)
+	if f.expectSilence(0); f.locked != 200 || f.Busy() {
+		t.Errorf("it has locked %d, and busy is %v", f.locked, f.Busy())
+	}
+}
+
+func TestALostAnswerIsAskedForOnce(t *testing.T) {
+	f := newFetching(t, 200)
+	f.expectRequest(0, 1, 101)
+	f.answer(1, 111, 120)
+	f.expectRequest(0, 1, 101)
+	f.answer(1, 121, 130)
+	f.expectSilence(0)
+}
+
+func TestASourceThatFailsIsReplaced(t *testing.T) {
+	for name, fail := range map[string]func(*fetching){
+		"it never answers":     func(f *fetching) { f.pass(AnswerTimeout + time.Millisecond) },
+		"it turns us away":     func(f *fetching) { f.HearHistory(1, new(History)) },
+		"its history is false": func(f *fetching) { f.refusal = errors.New("false"); f.answer(1, 101, 110) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFetching(t, 200)
+			f.expectRequest(0, 1, 101)
+			fail(f)
+			f.TakeAnswer(f.now)
+			f.Step(f.now)
+			f.expectRequest(0, 2, 101)
+		})
+	}
+}
+
+func TestOnlyAFalseSnapshotIsALie(t *testing.T) {
+	for refusal, isLie := range map[error]bool{replica.ErrFalseSnapshot: true, replica.ErrUnprovenSnapshot: false, nil: false} {
+		f := newFetching(t, 2000)
+		f.refusal = refusal
+		f.expectRequest(0, 1, 101)
+		if lie := f.HearChunk(f.now, 1, &SnapshotChunk{Seq: 1000, Size: 1, Proof: new(chain.Ancestor), Data: []byte{1}}); (lie != nil) != isLie {
+			t.Errorf("when the chain says %v, the lie is %v", refusal, lie)
+		}
+	}
+}
+
+func TestARestingValidatorAsksForNothingAndThenTriesAnotherSource(t *testing.T) {
+	f := newFetching(t, 200)
+	f.expectRequest(0, 1, 101)
+	f.pursuit.restUntil = f.now + time.Second
+	for theirs := range uint64(9) {
+		f.offer(201 + theirs)
+		f.expectSilence(100 * time.Millisecond)
+	}
+	f.expectRequest(100*time.Millisecond, 2, 101)
+}

@@ -1,0 +1,142 @@
+// Package catchup brings a validator what the others have locked while it was away, and serves the same to them.
+//
+// A Fetcher decides when to ask and whom. A Server answers, with runs of certified partial blocks or with a
+// snapshot. A TileExchange fetches the hashes that a snapshot skipped. None of them changes the chain itself:
+// the Fetcher hands what it got to a Chain, which checks and applies it.
+//
+// The package is pure: its caller tells it the time and carries the messages.
+package catchup
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"kestrel/chain"
+)
+
+// A Message is a *Request, *StoredHistory, *SnapshotChunk, *TileRequest or *Tiles.
+type Message interface{ Append([]byte) []byte }
+
+// Send carries a message to a peer, and returns it as it was encoded. It may lose it, and must not block.
+type Send func(to chain.Validator, m Message) []byte
+
+// A Request asks for locked partial blocks from a seq on, or with an offset
+// for more of the snapshot at that seq. A seq of 0 ends the feed.
+type Request struct {
+	Seq, Offset uint64
+	// Locked is the asker's latest lock, which a snapshot must be shown to extend.
+	Locked uint64
+	// Onward says that the feed has arrived up to seq, and need not go back to it.
+	Onward bool
+}
+
+// Append appends the request.
+func (m *Request) Append(b []byte) []byte {
+	return chain.AppendBool(appendNumbers(b, m.Seq, m.Offset, m.Locked), m.Onward)
+}
+
+func (m *Request) Read(d *chain.Decoder) {
+	m.Seq, m.Offset, m.Locked, m.Onward = d.Uint64(), d.Uint64(), d.Uint64(), d.Bool()
+}
+
+// A History is a run of locked partial blocks, with a certificate for the last if the sender has one.
+type History struct {
+	Wholes      []chain.Whole
+	Certificate *chain.Certificate
+}
+
+// A StoredHistory is a History as its sender has it, with the partial blocks still encoded.
+type StoredHistory struct {
+	Wholes      [][]byte
+	Certificate *chain.Certificate
+}
+
+// Append appends what History.Read reads.
+func (m *StoredHistory) Append(b []byte) []byte {
+	size := 0
+	for _, whole := range m.Wholes {
+		size += len(whole)
+	}
+	b = chain.AppendCount(slices.Grow(b, size+size/16+16), len(m.Wholes))
+	for _, whole := range m.Wholes {
+		b = append(b, whole...)
+	}
+	if b = chain.AppendBool(b, m.Certificate != nil); m.Certificate != nil {
+		b = m.Certificate.Append(b)
+	}
+	return b
+}
+
+func (m *History) Read(d *chain.Decoder) {
+	m.Wholes = make([]chain.Whole, d.Count(MaxRun, chain.HeaderSize))
+	for i := range m.Wholes {
+		m.Wholes[i].Read(d)
+	}
+	if d.Bool() {
+		m.Certificate = new(chain.Certificate)
+		m.Certificate.Read(d)
+	}
+}
+
+// Check verifies the proposers' and the lane owners' signatures, which no hash
+// covers. The payers' are covered, and the certificate vouches for them.
+func (m *History) Check(network *chain.Network) error {
+	var owners chain.Batch
+	for i := range m.Wholes {
+		if err := network.VerifyHeader(&m.Wholes[i].Header); err != nil {
+			return err
+		}
+		for _, sub := range m.Wholes[i].SubBlocks {
+			if !network.Has(sub.Lane) {
+				return errors.New("a sub-block of no lane")
+			}
+			owners.Add(network.Validators[sub.Lane], sub.ID, sub.Signature)
+		}
+	}
+	switch {
+	case !owners.Verify():
+		return fmt.Errorf("%w on a sub-block", chain.ErrSignature)
+	case m.Certificate == nil:
+		return nil
+	case len(m.Wholes) == 0 || m.Certificate.Hash != m.Wholes[len(m.Wholes)-1].Hash:
+		return errors.New("a certificate for another partial block")
+	}
+	return network.VerifyCertificate(m.Certificate)
+}
+
+// A SnapshotChunk is part of a snapshot. Only the whole can be checked.
+type SnapshotChunk struct {
+	Seq, Size, Offset uint64
+	// Proof shows what the snapshot's chain has at the asker's lock, or is nil if the sender cannot.
+	// Each chunk has its own, because the asker may lock more while it waits.
+	Proof *chain.Ancestor
+	Data  []byte
+}
+
+// Append appends the chunk.
+func (m *SnapshotChunk) Append(b []byte) []byte {
+	b = chain.AppendBool(appendNumbers(b, m.Seq, m.Size, m.Offset), m.Proof != nil)
+	if m.Proof != nil {
+		b = m.Proof.Append(b)
+	}
+	return append(b, m.Data...)
+}
+
+func (m *SnapshotChunk) Read(d *chain.Decoder) {
+	m.Seq, m.Size, m.Offset = d.Uint64(), d.Uint64(), d.Uint64()
+	if d.Bool() {
+		m.Proof = new(chain.Ancestor)
+		m.Proof.Read(d)
+	}
+	m.Data = d.Rest()
+	d.Require(m.Size <= MaxSnapshotSize && m.Offset < m.Size && len(m.Data) > 0, "a chunk outside its snapshot")
+}
+
+func appendNumbers(b []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		b = binary.BigEndian.AppendUint64(b, n)
+	}
+	return b
+}

@@ -1,0 +1,215 @@
+package catchup
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/membership"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
+)
+
+const (
+	// A peer that is more than snapshotGap partial blocks behind our snapshot is sent that instead.
+	snapshotGap = 600
+	// One answer holds at most MaxRun partial blocks, and stops soon after ChunkSize bytes.
+	MaxRun    = 64
+	ChunkSize = 1 << 20
+	// A feed runs at most so many bytes, and so many answers, ahead of its receiver's word. It starts with leastWindow.
+	leastWindow, windowBytes, WindowAnswers = 64 << 10, 8 << 20, 16
+	// An answer that takes slowAnswer longer than the round trip to be acknowledged has waited in a queue.
+	slowAnswer = 200 * time.Millisecond
+	// A validator feeds FanOut peers at once. It turns others away, but none for longer than AnswerTimeout.
+	FanOut = 3
+)
+
+// A Server sends locked history, or a snapshot, to the peers that ask.
+type Server struct {
+	replica *replica.Replica
+	store   *store.Store
+	roster  *membership.Roster
+	send    Send
+	feeds   []feed
+}
+
+// NewServer returns a server of what the replica and its store hold. It only reads them.
+func NewServer(r *replica.Replica, s *store.Store, roster *membership.Roster, send Send) *Server {
+	return &Server{replica: r, store: s, roster: roster, send: send, feeds: make([]feed, len(roster.Peers))}
+}
+
+// Hear takes a peer's request, for Step to answer. askerQueue is how long the peer says that its incoming messages queue.
+func (s *Server) Hear(now time.Duration, from chain.Validator, want *Request, askerQueue time.Duration) {
+	congested := max(s.roster.SendQueue, askerQueue/2) > membership.CongestedQueue
+	s.feeds[from].hear(now, want, s.roster.Peers[from].Distance(), congested)
+}
+
+// A feed is the history that we are sending to one peer.
+//
+// It does not wait to be asked for each answer, and passes on what we lock the moment that we do.
+// So when many validators need the same history from few, it flows down a tree.
+type feed struct {
+	// wants is a request that has had no answer yet.
+	wants *Request
+	// next is the first seq that has not been sent, or 0 if no feed is open.
+	next    uint64
+	unheard []sentAnswer
+	askedAt time.Duration
+	// window is how many bytes may be unheard. It doubles with each answer that arrives promptly, and halves while
+	// either link has a queue. So history takes only what the links can spare, and never crowds out the running chain.
+	window int
+	// turnedAwayAt is when we first had no room to send the peer the history up to denied.
+	turnedAwayAt time.Duration
+	denied       uint64
+}
+
+type sentAnswer struct {
+	last uint64
+	size int
+	at   time.Duration
+}
+
+func (f *feed) hear(now time.Duration, want *Request, distance time.Duration, congested bool) {
+	switch {
+	case !want.Onward || !f.open(now):
+		f.window = leastWindow
+	case congested || len(f.unheard) > 0 && now-f.unheard[0].at > distance+slowAnswer:
+		f.window = max(f.window/2, leastWindow)
+	default:
+		f.window = min(f.window*2, windowBytes)
+	}
+	switch f.askedAt = now; {
+	case want.Seq == 0:
+		f.wants, f.next = nil, 0
+	case want.Onward && f.next != 0:
+		f.unheard = slices.DeleteFunc(f.unheard, func(a sentAnswer) bool { return a.last < want.Seq })
+	default:
+		f.wants, f.next, f.unheard = want, 0, nil
+	}
+}
+
+func (f *feed) open(now time.Duration) bool { return f.next != 0 && now-f.askedAt < AnswerTimeout }
+
+func (f *feed) hasRoom() bool {
+	bytes := 0
+	for _, answer := range f.unheard {
+		bytes += answer.size
+	}
+	return bytes == 0 || bytes < f.window/2 && len(f.unheard) < WindowAnswers
+}
+
+// Step sends each peer its next answer, once it has paid for those before. It returns when to call again.
+func (s *Server) Step(now time.Duration) (wake time.Duration) {
+	wake = never
+	for v := range s.feeds {
+		f, asker := &s.feeds[v], &s.roster.Peers[v]
+		if f.wants == nil && (!f.open(now) || !f.hasRoom() || f.next > s.locked()) {
+			continue
+		}
+		if asker.PaidUpAt <= now {
+			s.serve(now, chain.Validator(v))
+		}
+		wake = min(wake, max(asker.PaidUpAt, now))
+	}
+	return wake
+}
+
+func (s *Server) locked() uint64 { return s.replica.Locked().Header.Seq }
+
+func (s *Server) serve(now time.Duration, to chain.Validator) {
+	f, asker := &s.feeds[to], &s.roster.Peers[to]
+	want := f.wants
+	switch f.wants = nil; {
+	case want == nil:
+		if answer := s.nextAnswer(now, f, f.next); answer != nil {
+			asker.Charge(now, s.send(to, answer))
+		}
+	case want.Offset == 0 && s.turnsAway(now, f, want.Seq):
+		asker.Charge(now, s.send(to, new(StoredHistory)))
+	default:
+		asker.Charge(now, s.send(to, s.firstAnswer(now, f, want)))
+	}
+}
+
+// turnsAway reports whether a peer had better ask someone else. Many who share one
+// source all advance in step, so that none ever has anything to give another.
+func (s *Server) turnsAway(now time.Duration, asker *feed, from uint64) bool {
+	open := 0
+	for v := range s.roster.Living() {
+		if s.feeds[v].open(now) {
+			open++
+		}
+	}
+	if open < FanOut {
+		return false
+	}
+	if from > asker.denied {
+		asker.turnedAwayAt, asker.denied = now, s.locked()
+	}
+	return now-asker.turnedAwayAt < AnswerTimeout
+}
+
+// firstAnswer opens a feed, or returns part of a snapshot if that is much nearer or all we have.
+// A snapshot comes without a proof only if we have no history for the asker either. The asker then logs that.
+func (s *Server) firstAnswer(now time.Duration, f *feed, want *Request) Message {
+	seq, size, ok := s.replica.Snapshot()
+	chunk := SnapshotChunk{Seq: seq, Size: uint64(size), Offset: want.Offset}
+	if want.Offset > 0 && want.Seq != seq {
+		chunk.Seq, chunk.Size = want.Seq, MaxSnapshotSize // the one before; the asker knows its size
+	}
+	if want.Locked > 0 {
+		chunk.Proof, _ = s.replica.Ancestry().Prove(want.Locked, chunk.Seq)
+	}
+	unproven := want.Locked > 0 && chunk.Proof == nil
+	if want.Offset == 0 && (!ok || seq < want.Seq || seq-want.Seq < snapshotGap || unproven) {
+		if answer := s.nextAnswer(now, f, want.Seq); answer != nil {
+			return answer
+		}
+	}
+	if ok && seq >= want.Seq && want.Offset < MaxSnapshotSize {
+		limit := ChunkSize
+		if unproven {
+			limit = 1 // the asker will not use it
+		}
+		chunk.Data = s.replica.SnapshotChunk(chunk.Seq, int(want.Offset), limit)
+	}
+	if len(chunk.Data) == 0 {
+		return new(StoredHistory)
+	}
+	return &chunk
+}
+
+// nextAnswer moves a feed on from a seq. If we lack that, it closes the feed and returns nil.
+func (s *Server) nextAnswer(now time.Duration, f *feed, from uint64) *StoredHistory {
+	answer, size := s.Read(from, min(f.window, ChunkSize)), 0
+	if f.next = 0; len(answer.Wholes) == 0 {
+		return nil
+	}
+	for _, whole := range answer.Wholes {
+		size += len(whole)
+	}
+	f.next = from + uint64(len(answer.Wholes))
+	f.unheard = append(f.unheard, sentAnswer{f.next - 1, size, now})
+	return answer
+}
+
+// Read returns a run of locked partial blocks of about so many bytes, ending at a certificate if it can.
+func (s *Server) Read(from uint64, limit int) *StoredHistory {
+	var wholes [][]byte
+	var certificate *chain.Certificate
+	certified := 0
+	for seq, size := from, 0; seq <= s.locked() && len(wholes) < MaxRun && size < limit; seq++ {
+		whole, err := s.store.Get(store.Wholes, seq)
+		if whole == nil || err != nil {
+			break
+		}
+		wholes, size = append(wholes, whole), size+len(whole)
+		if found := s.replica.Certificate(seq); found != nil && found.Seq == seq {
+			certificate, certified = found, len(wholes)
+		}
+	}
+	if certificate != nil {
+		wholes = wholes[:certified]
+	}
+	return &StoredHistory{wholes, certificate}
+}

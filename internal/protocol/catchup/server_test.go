@@ -1,0 +1,91 @@
+package catchup
+
+import (
+	"testing"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/state/replica"
+)
+
+// A serving stage has a server of a real chain.
+type serving struct {
+	*stage
+	server *Server
+	node   *chaintest.Node
+	source *chaintest.Node
+}
+
+func newServing(t *testing.T, blocks int) *serving {
+	network := chaintest.NewNetwork(6, 2, 3_600_000_000)
+	s := &serving{stage: newStage(t), node: network.NewNode(replica.Options{}), source: network.NewNode(replica.Options{})}
+	s.server = NewServer(s.node.Replica, s.node.Store, s.roster, s.send)
+	s.grow(blocks)
+	return s
+}
+
+// grow adds blocks of one partial block each.
+func (s *serving) grow(blocks int) {
+	for range blocks {
+		s.source.Finalize()
+		s.node.FollowSealed(s.source)
+	}
+}
+
+// served runs the server for a moment, and returns how many partial blocks each peer was sent.
+func (s *serving) served() map[chain.Validator]int {
+	for range 20 {
+		s.pass(time.Millisecond)
+		s.server.Step(s.now)
+	}
+	counts := map[chain.Validator]int{}
+	for _, answer := range s.sent {
+		counts[answer.to] += len(answer.message.(*StoredHistory).Wholes)
+	}
+	s.sent = nil
+	return counts
+}
+
+func TestAnOpenFeedPassesOnNewLocksUntilItIsEnded(t *testing.T) {
+	s := newServing(t, 5)
+	s.server.Hear(s.now, 1, &Request{Seq: 3}, 0)
+	first := s.served()[1]
+	s.grow(2)
+	second := s.served()[1]
+	s.server.Hear(s.now, 1, new(Request), 0)
+	s.grow(1)
+	if third := s.served()[1]; first != 3 || second != 2 || third != 0 {
+		t.Errorf("it sent %d, %d and %d partial blocks, want 3, 2 and 0", first, second, third)
+	}
+}
+
+func TestAFullServerTurnsAnAskerAwayButNotForEver(t *testing.T) {
+	s, late := newServing(t, 5), chain.Validator(FanOut+1)
+	askAll := func() (count int, answered bool) {
+		for v := chain.Validator(1); v <= late; v++ {
+			s.server.Hear(s.now, v, &Request{Seq: 1, Onward: v != late}, 0)
+		}
+		count, answered = s.served()[late]
+		return count, answered
+	}
+	if count, answered := askAll(); count != 0 || !answered {
+		t.Fatalf("the late asker got %d partial blocks, and answered is %v", count, answered)
+	}
+	s.pass(AnswerTimeout)
+	if count, _ := askAll(); count != 5 {
+		t.Errorf("after its wait it got %d partial blocks", count)
+	}
+}
+
+func TestTheWindowGrowsWithPromptAnswersAndShrinksWithQueues(t *testing.T) {
+	f, onward := &feed{next: 1}, &Request{Seq: 1, Onward: true}
+	f.window = leastWindow
+	for range 20 {
+		f.hear(0, onward, 0, false)
+	}
+	widest := f.window
+	if f.hear(0, onward, 0, true); widest != windowBytes || f.window != widest/2 {
+		t.Errorf("the window grew to %d, and then was %d", widest, f.window)
+	}
+}

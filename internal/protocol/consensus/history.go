@@ -1,0 +1,185 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/catchup"
+	"kestrel/internal/protocol/raftlog"
+	"kestrel/internal/state/store"
+)
+
+// lagPatience is how long a voter waits for Raft to bring what a peer has locked.
+const lagPatience = 350 * time.Millisecond
+
+// A catchUpMessage carries a message of package catchup.
+type catchUpMessage struct {
+	body interface{ Read(*chain.Decoder) }
+}
+
+func newCatchUpMessage(kind uint8) *catchUpMessage {
+	switch kind {
+	case kindWantHistory:
+		return &catchUpMessage{new(catchup.Request)}
+	case kindHistory:
+		return &catchUpMessage{new(catchup.History)}
+	case kindSnapshotChunk:
+		return &catchUpMessage{new(catchup.SnapshotChunk)}
+	case kindWantTiles:
+		return &catchUpMessage{new(catchup.TileRequest)}
+	default:
+		return &catchUpMessage{new(catchup.Tiles)}
+	}
+}
+
+func (m *catchUpMessage) Read(d *chain.Decoder) { m.body.Read(d) }
+
+func (m *catchUpMessage) check(network *chain.Network, _ chain.Validator) error {
+	if history, ok := m.body.(*catchup.History); ok {
+		return history.Check(network)
+	}
+	return nil
+}
+
+func encodeCatchUp(m catchup.Message) []byte {
+	var kind byte
+	switch m.(type) {
+	case *catchup.Request:
+		kind = kindWantHistory
+	case *catchup.StoredHistory:
+		kind = kindHistory
+	case *catchup.SnapshotChunk:
+		kind = kindSnapshotChunk
+	case *catchup.TileRequest:
+		kind = kindWantTiles
+	case *catchup.Tiles:
+		kind = kindTiles
+	}
+	return m.Append([]byte{kind})
+}
+
+// sendCatchUp is the catchup.Send of a core. Requests and refusals must not wait behind bulk data.
+func (c *Core) sendCatchUp(to chain.Validator, m catchup.Message) []byte {
+	class, data := Bulk, encodeCatchUp(m)
+	if history, ok := m.(*catchup.StoredHistory); ok && len(history.Wholes) == 0 || data[0] == kindWantHistory || data[0] == kindWantTiles {
+		class = Reliable
+	}
+	c.Host.Send(to, class, data)
+	return data
+}
+
+func (c *Core) onCatchUp(from chain.Validator, message *catchUpMessage) {
+	switch m := message.body.(type) {
+	case *catchup.Request:
+		c.server.Hear(c.now.Steady, from, m, c.roster.peers[from].load.Queue)
+	case *catchup.History:
+		c.fetcher.HearHistory(from, m)
+	case *catchup.SnapshotChunk:
+		if lie := c.fetcher.HearChunk(c.now.Steady, from, m); lie != nil {
+			c.Reject(from, lie)
+		}
+	case *catchup.TileRequest:
+		c.tiles.Serve(c.now.Steady, from, m)
+	case *catchup.Tiles:
+		c.disk.dirty = c.tiles.Take(c.now.Steady, from, m) || c.disk.dirty
+	}
+}
+
+// fetchTarget is the catchup.Chain of a core: all that a fetcher may do to it.
+type fetchTarget struct{ core *Core }
+
+func (t fetchTarget) Locked() uint64                         { return t.core.locked().Seq }
+func (t fetchTarget) Head() uint64                           { return t.core.head().Seq }
+func (t fetchTarget) Holds(seq uint64, hash chain.Hash) bool { return t.core.holds(seq, hash) }
+
+func (t fetchTarget) Apply(run []*chain.Whole, certificate *chain.Certificate) error {
+	return t.core.applyHistory(run, certificate)
+}
+
+func (t fetchTarget) Restore(snapshot []byte, proof *chain.Ancestor) error {
+	return t.core.restore(snapshot, proof)
+}
+
+func (t fetchTarget) RaftTimeout() time.Duration {
+	switch {
+	case !t.core.rejoin.done():
+		return 0
+	case t.core.awaitsBodies():
+		return never
+	default:
+		return lagPatience + t.core.leeway()
+	}
+}
+
+// applyHistory makes a run of partial blocks, the last of them certified, our locked chain.
+func (c *Core) applyHistory(run []*chain.Whole, certificate *chain.Certificate) error {
+	anchor := chain.Anchor{Certificate: certificate}
+	for _, whole := range run {
+		anchor.Headers = append(anchor.Headers, whole.Header)
+	}
+	if err := c.Replica.Forks().CheckAnchor(anchor); err != nil {
+		return err
+	}
+	for len(run) > 0 && (run[0].Seq <= c.locked().Seq || c.holds(run[0].Seq, run[0].Hash)) {
+		run = run[1:]
+	}
+	if len(run) == 0 {
+		if certificate.Seq > c.locked().Seq && c.holds(certificate.Seq, certificate.Hash) {
+			c.lock(certificate)
+		}
+		return nil
+	}
+	if !c.holds(run[0].Seq-1, run[0].Parent) {
+		return errors.New("the history does not join our chain")
+	}
+	branch, parent := make([]built, len(run)), c.tip(run[0].Seq-1)
+	for i, whole := range run {
+		if err := whole.Follows(&parent.whole.Header); err != nil {
+			return err
+		}
+		branch[i] = built{whole: whole}
+		parent = branch[i]
+	}
+	c.compareHeaders([]*chain.Partial{&run[0].Partial})
+	c.revoke(run[0].Seq-1, certificate.Term)
+	for _, b := range branch {
+		b.executed = c.Replica.Execute(c.Replica.Head(), b.whole.Slot, b.whole.Unexecuted())
+		if own := &b.executed.Header; own.Receipts != b.whole.Receipts || own.Ancestors != b.whole.Ancestors {
+			panic(fmt.Sprintf("consensus: our chain disagrees with certified partial block %d", b.whole.Seq))
+		}
+		b.executed.Header = b.whole.Header
+		c.extend(b)
+	}
+	c.counts.Fetched += uint64(len(run))
+	c.gossip.news = true // others may be waiting to fetch the same from us
+	c.restartLog()
+	c.lock(certificate)
+	return nil
+}
+
+// restartLog replaces the log with one that ends at the head, which is certified.
+// Nothing that it drops was committed, or ever can be.
+func (c *Core) restartLog() {
+	c.log = raftlog.New(c.Network.Size(), c.Self, c.log.Term(), raftlog.PlaceOf(&c.head().Header), nil)
+	c.noteProgress(c.log.Last())
+	c.disk.dirty = true
+}
+
+// restore jumps to a snapshot whose partial block we do not hold. So each
+// entry of our tail is either covered by the snapshot, or can never be committed.
+func (c *Core) restore(snapshot []byte, proof *chain.Ancestor) error {
+	locked, head := c.locked().Seq, c.head().Seq
+	if err := c.Replica.Restore(snapshot, proof); err != nil {
+		return err
+	}
+	for seq := locked + 1; seq <= head; seq++ {
+		c.Store.Delete(store.Wholes, seq)
+	}
+	c.partials = []*chain.Partial{{Header: c.Replica.Locked().Header}}
+	c.restartLog()
+	c.counts.Restored++
+	c.Log.Info("loaded a snapshot", "block", c.locked().Block)
+	return nil
+}

@@ -1,0 +1,81 @@
+package membership
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// A round trip must stay high for distanceMemory to be taken for distance, and not for a queue. Admission
+	// empties a queue within queueMemory, so a longer way than usual is not taken for one beyond that.
+	distanceMemory, queueMemory = 4 * time.Second, time.Second
+	// samplesKept is how many of a peer's latest round trips are remembered one by one.
+	samplesKept = 8
+)
+
+// A Peer is what a Roster has measured of one validator.
+type Peer struct {
+	Live    bool
+	HeardAt time.Duration
+	// Queue is how long its latest heartbeat waited in queues. SendQueue is what it says of ours.
+	Queue, SendQueue time.Duration
+	Credit
+
+	last Heartbeat
+	// Queues only ever add delay, so of the recent samples the quickest is the truest.
+	samples []sample
+	// A transit is a heartbeat's arrival by our clock, less its sending by the peer's. The offset between
+	// the clocks is unknown but steady, so a transit above the least shows how long the heartbeat has queued.
+	roundTrips, transits recentMinimum
+}
+
+// A sample is one measurement of a peer. offset leads from its steady clock to ours.
+type sample struct{ roundTrip, offset time.Duration }
+
+func (p *Peer) measure(h Heartbeat, roundTrip, arrived time.Duration) {
+	if !p.Live || h.Boot != p.last.Boot {
+		p.samples = nil // its steady clock has begun again, or may have stood still
+	}
+	p.roundTrips.add(arrived, distanceMemory, roundTrip)
+	p.transits.add(arrived, queueMemory, arrived-h.SentAt)
+	p.Queue = arrived - h.SentAt - p.transits.value()
+	p.samples = append(p.samples[max(len(p.samples)-samplesKept+1, 0):], sample{roundTrip, arrived - roundTrip/2 - h.SentAt})
+}
+
+// EchoAt returns the echo for a heartbeat that we send to the peer now.
+func (p *Peer) EchoAt(now time.Duration) Echo {
+	return Echo{Boot: p.last.Boot, SentAt: p.last.SentAt, Held: max(now-p.HeardAt, 0), Queued: p.Queue}
+}
+
+// Measured reports whether the peer has ever been live, so that its distance is known.
+func (p *Peer) Measured() bool { return len(p.samples) > 0 }
+
+// RoundTrip returns the quickest round trip of about the last second. The peer must have been measured.
+func (p *Peer) RoundTrip() time.Duration { return p.quickest().roundTrip }
+
+// Distance returns the round trip without any queue: the quickest of several seconds.
+func (p *Peer) Distance() time.Duration { return p.roundTrips.value() }
+
+func (p *Peer) quickest() sample {
+	return slices.MinFunc(p.samples, func(a, b sample) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
+}
+
+// A recentMinimum is the least of the values that were added in this period of time, and in the last.
+type recentMinimum struct {
+	least  [2]time.Duration
+	period time.Duration
+}
+
+func (m *recentMinimum) add(now, length, value time.Duration) {
+	switch period := 1 + now/length; {
+	case m.period == 0:
+		*m = recentMinimum{[2]time.Duration{value, value}, period}
+	case m.period != period:
+		*m = recentMinimum{[2]time.Duration{value, m.least[0]}, period}
+	default:
+		m.least[0] = min(m.least[0], value)
+	}
+}
+
+func (m *recentMinimum) value() time.Duration { return min(m.least[0], m.least[1]) }

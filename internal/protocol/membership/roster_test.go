@@ -1,0 +1,131 @@
+package membership
+
+import (
+	"testing"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
+)
+
+const ourBoot = 7
+
+// A listener is validator 0 of five, in virtual time. Its peers' steady clocks equal its own.
+type listener struct {
+	*Roster
+	now time.Duration
+}
+
+func newListener() *listener {
+	return &listener{NewRoster(chaintest.NewNetwork(5, 1, 0).Genesis.Network, 0, ourBoot), time.Minute}
+}
+
+// hear delivers a heartbeat from a peer with this round trip, which has also waited in a queue.
+func (l *listener) hear(from chain.Validator, roundTrip, queue, reach time.Duration) {
+	sentAt := l.now - roundTrip/2 - queue
+	l.Hear(from, Heartbeat{Boot: 1, SentAt: sentAt, Reach: reach}, Echo{Boot: ourBoot, SentAt: sentAt - roundTrip/2}, l.now)
+}
+
+// run reviews the roster for a while, and calls beat about every 100 ms.
+func (l *listener) run(d time.Duration, beat func()) {
+	for end := l.now + d; l.now < end; {
+		if l.now += ReviewInterval; l.now%(4*ReviewInterval) == 0 {
+			beat()
+		}
+		l.Review(l.now, 0)
+	}
+}
+
+func TestOnlyARecentEchoMakesAPeerLive(t *testing.T) {
+	for name, test := range map[string]struct {
+		boot uint64
+		age  time.Duration
+		live bool
+	}{
+		"a recent echo":                 {ourBoot, 50 * time.Millisecond, true},
+		"an echo of our earlier run":    {ourBoot + 1, 50 * time.Millisecond, false},
+		"it has not heard us for long":  {ourBoot, EchoLimit, false},
+		"an echo of what we never sent": {ourBoot, -time.Millisecond, false},
+	} {
+		l := newListener()
+		l.Hear(1, Heartbeat{Boot: 1, SentAt: l.now}, Echo{Boot: test.boot, SentAt: l.now - test.age}, l.now)
+		if l.Peers[1].Live != test.live {
+			t.Errorf("%s: live is %v", name, l.Peers[1].Live)
+		}
+	}
+}
+
+func TestAnOvertakenHeartbeatIsIgnoredUnlessThePeerHasRestarted(t *testing.T) {
+	l := newListener()
+	l.hear(1, 0, 0, 0)
+	if l.Hear(1, Heartbeat{Boot: 1, SentAt: l.now - time.Millisecond}, Echo{}, l.now) || !l.Peers[1].Live {
+		t.Error("an older heartbeat counted")
+	}
+	if !l.Hear(1, Heartbeat{Boot: 2}, Echo{}, l.now) || l.Peers[1].Live {
+		t.Error("the first heartbeat of a new run did not count")
+	}
+}
+
+func TestSilenceAndAClosedLinkBothEndAMajority(t *testing.T) {
+	l := newListener()
+	both := func() { l.hear(1, 0, 0, 0); l.hear(2, 0, 0, 0) }
+	if l.run(time.Second, both); !l.HasMajority() {
+		t.Fatal("three of five are no majority")
+	}
+	if l.Disconnect(2); !l.ReviewDue(l.now) {
+		t.Error("a closed link waits for the next review")
+	}
+	if l.Review(l.now, 0); l.HasMajority() || l.Reach != Unreachable {
+		t.Errorf("after a link closed, %d are alive", l.Alive)
+	}
+	l.run(time.Second, both)
+	if l.run(SilenceLimit, func() { l.hear(1, 0, 0, 0) }); l.Alive != 2 {
+		t.Errorf("after one fell silent, %d are alive", l.Alive)
+	}
+}
+
+func TestAQueueIsNotTakenForDistance(t *testing.T) {
+	const roundTrip, queue = 40 * time.Millisecond, 60 * time.Millisecond
+	l := newListener()
+	all := func(queue time.Duration) func() {
+		return func() {
+			for v := range chain.Validator(4) {
+				l.hear(v+1, roundTrip, queue, 0)
+			}
+		}
+	}
+	l.run(time.Second, all(0))
+	l.run(500*time.Millisecond, all(queue))
+	if l.Queue != queue || !l.Congested() || l.Peers[1].Distance() != roundTrip {
+		t.Errorf("the queue is %v, and the distance %v", l.Queue, l.Peers[1].Distance())
+	}
+	l.run(2*distanceMemory, all(queue))
+	if l.Congested() || l.Peers[1].Distance() != roundTrip+queue {
+		t.Errorf("a lasting delay gives a queue of %v, and a distance of %v", l.Queue, l.Peers[1].Distance())
+	}
+}
+
+func TestAValidatorIsSlowOnlyIfMostReachAMajoritySooner(t *testing.T) {
+	const ours = 100 * time.Millisecond
+	for theirs, slow := range map[time.Duration]bool{ours - SlowMargin: false, ours - 2*SlowMargin: true} {
+		l := newListener()
+		l.run(time.Second, func() {
+			for v := range chain.Validator(4) {
+				l.hear(v+1, time.Duration(v+1)*ours/2, 0, theirs)
+			}
+		})
+		if l.Reach != ours || l.Slow != slow {
+			t.Errorf("against %v, our reach is %v and slow is %v", theirs, l.Reach, l.Slow)
+		}
+	}
+}
+
+func TestCreditRunsOutAndComesBack(t *testing.T) {
+	var credit Credit
+	if credit.Charge(time.Minute, make([]byte, 1<<20)); credit.Overdrawn(time.Minute) {
+		t.Error("one answer used up the burst")
+	}
+	if credit.Charge(time.Minute, make([]byte, 8<<20)); !credit.Overdrawn(time.Minute) || credit.Overdrawn(time.Minute+ServedBurst) {
+		t.Errorf("9 MiB are paid for after %v", credit.PaidUpAt-time.Minute)
+	}
+}
