@@ -45,6 +45,9 @@ func (d *Decoder) Finish() error {
 	return d.err
 }
 
+// Failed reports whether anything read so far was malformed.
+func (d *Decoder) Failed() bool { return d.err != nil }
+
 // More reports whether there are bytes left, and no failure.
 func (d *Decoder) More() bool { return len(d.rest) > 0 }
 

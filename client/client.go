@@ -191,10 +191,31 @@ func (c *Client) link(ctx context.Context, node int) (*link, error) {
 // call makes one call, which the node may hold for so long. It drops a connection
 // that stays silent for longer, even if the caller has given up: it may never work again.
 func (c *Client) call(ctx context.Context, l *link, held time.Duration, method string, params, result any) error {
-	silence := time.AfterFunc(held+c.config.Patience, func() {
+	silence := c.dropAfterSilence(l, held, method)
+	return l.call(ctx, method, params, result, func() { silence.Stop() })
+}
+
+// send is call for a payment.
+func (c *Client) send(ctx context.Context, l *link, payment *chain.Payment) (*api.Payment, error) {
+	var answer *api.Payment
+	silence, replied := c.dropAfterSilence(l, 0, api.MethodSend), make(chan error, 1)
+	l.Send(payment.ID, payment.Append(nil), func(result *api.Payment, err error) {
+		silence.Stop()
+		answer = result
+		replied <- err
+	})
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case err := <-replied:
+		return answer, err
+	}
+}
+
+func (c *Client) dropAfterSilence(l *link, held time.Duration, method string) *time.Timer {
+	return time.AfterFunc(held+c.config.Patience, func() {
 		l.fail(fmt.Errorf("%w: the node did not answer %s in time", ErrClosed, method))
 	})
-	return l.call(ctx, method, params, result, func() { silence.Stop() })
 }
 
 // saw records that the client has reported a seq at a level, and returns the latest such.

@@ -14,6 +14,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"kestrel/api"
+	"kestrel/api/compact"
 	"kestrel/internal/transport/socket"
 )
 
@@ -42,7 +43,11 @@ type Conn struct {
 	lastID        uint64
 	calls         map[uint64]func(result []byte, err error)
 	subscriptions map[uint64]func(api.Event)
-	err           error
+	// sends holds the open compact sends by their numbers.
+	sends      map[uint64]openSend
+	nextSend   uint64
+	sendWriter compact.SendWriter
+	err        error
 }
 
 // Dial connects to a node at an http, https, ws or wss URL. The context only bounds the connecting.
@@ -53,7 +58,7 @@ func DialTLS(ctx context.Context, url string, config *tls.Config) (*Conn, error)
 	if !strings.Contains(url, "://") {
 		return nil, fmt.Errorf("a node's URL starts with http:// or https://, as in http://%s", url)
 	}
-	s, err := socket.Dial(ctx, url, config, connLimits)
+	s, err := socket.Dial(ctx, url, config, connLimits, compact.Subprotocol)
 	if refused, ok := errors.AsType[*socket.RefusedError](err); ok {
 		if answer := new(incoming); json.Unmarshal(refused.Body, answer) == nil && answer.Error != nil {
 			err = answer.Error
@@ -64,7 +69,7 @@ func DialTLS(ctx context.Context, url string, config *tls.Config) (*Conn, error)
 	}
 	c := &Conn{
 		socket: s, done: make(chan struct{}),
-		calls: map[uint64]func([]byte, error){}, subscriptions: map[uint64]func(api.Event){},
+		calls: map[uint64]func([]byte, error){}, subscriptions: map[uint64]func(api.Event){}, sends: map[uint64]openSend{},
 	}
 	go c.read()
 	return c, nil
@@ -93,15 +98,20 @@ func (c *Conn) Go(method string, params any, reply func(result []byte, err error
 func (c *Conn) register(reply func([]byte, error)) (uint64, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.err != nil {
-		return 0, c.err
-	}
-	if len(c.calls) >= mostCalls || c.socket.Full() {
-		return 0, ErrBacklog
+	if err := c.checkRoom(); err != nil {
+		return 0, err
 	}
 	c.lastID++
 	c.calls[c.lastID] = reply
 	return c.lastID, nil
+}
+
+// checkRoom says why no call can be made now. The caller holds the lock.
+func (c *Conn) checkRoom() error {
+	if c.err == nil && (len(c.calls)+len(c.sends) >= mostCalls || c.socket.Full()) {
+		return ErrBacklog
+	}
+	return c.err
 }
 
 // Call makes a call and decodes its result into result, unless that is nil.
@@ -200,19 +210,30 @@ func (c *Conn) fail(err error) {
 func (c *Conn) read() {
 	defer close(c.done)
 	var err error
+	var answers compact.AnswerReader
+	handle := func(message []byte, binary bool) {
+		if binary {
+			err = answers.Read(message, c.dispatchCompact)
+		} else {
+			err = c.dispatch(message)
+		}
+	}
 	for err == nil {
-		if broken := c.socket.Read(func(message []byte) { err = c.dispatch(message) }); broken != nil {
+		if broken := c.socket.Read(handle); broken != nil {
 			err = broken
 		}
 	}
 	// The cause is only quoted: an *api.Error that ended the connection is no answer to any one call.
 	c.fail(fmt.Errorf("%w: %s", ErrClosed, err.Error()))
 	c.mu.Lock()
-	calls, err := c.calls, c.err
-	c.calls = nil
+	calls, sends, err := c.calls, c.sends, c.err
+	c.calls, c.sends = nil, nil
 	c.mu.Unlock()
 	for _, reply := range calls {
 		reply(nil, err)
+	}
+	for _, send := range sends {
+		send.reply(nil, err)
 	}
 }
 

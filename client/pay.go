@@ -202,9 +202,10 @@ func (p *pursuit) send(ctx context.Context, l *link) error {
 	}
 	payment := p.purchase.Sign(p.purchase.ChainID, lane, rand.Uint64(), *p.key)
 	p.lane, p.sentAt = lane, uptime()
-	var answer api.Payment
-	err := p.orHedge(ctx, retry.Acceptance, p.sentAt, func(ctx context.Context) error {
-		return p.client.call(ctx, l, 0, api.MethodSend, api.SendParams{Payment: payment.Append(nil)}, &answer)
+	var answer *api.Payment
+	err := p.orHedge(ctx, retry.Acceptance, p.sentAt, func(ctx context.Context) (err error) {
+		answer, err = p.client.send(ctx, l, &payment)
+		return err
 	})
 	switch refusal, ok := errors.AsType[*api.Error](err); {
 	case ok && refusal.Code == api.CodeExpired:

@@ -35,6 +35,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [read-node-cost](read-node-cost.md) | A read node's cost was its wake-ups. |
 | [ten-thousand-shops](ten-thousand-shops.md) | Ten thousand subscriptions on one node. |
 | [api-cost](api-cost.md) | What a send costs, and which libraries parse it. |
+| [compact-sends](compact-sends.md) | A binary encoding cuts a send to a third, and its answer to a few bytes. |
 | [client-trust](client-trust.md) | What a client proves, and what it takes on trust. |
 | [tracking-revocations](tracking-revocations.md) | A question about a payment carries a cursor, so a wallet hears of a revocation. |
 | [client-clock](client-clock.md) | Expiries follow the chain's time, whatever the device's clocks do. |

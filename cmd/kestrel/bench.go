@@ -26,6 +26,7 @@ type benchCommand struct {
 	Duration     time.Duration  `default:"10s" help:"How long the built-in mix runs."`
 	EthShare     float64        `help:"The share of purchases, from 0 to 1, that are sent as Ethereum transfers."`
 	Clients      load.Clients   `default:"plain" enum:"plain,shipped" help:"plain wallets and shops have fixed timeouts; shipped ones retry, hedge and move as the Go client does."`
+	JSONSends    bool           `name:"json-sends" help:"Send payments in JSON, and not in the compact binary encoding."`
 	Scenario     string         `type:"existingfile" help:"Take the network, the load and the faults from this file."`
 	Seed         *uint64        `help:"The seed of the mix and of random faults (default: a new one)."`
 	RandomFaults bool           `help:"Add faults drawn from the seed."`
@@ -47,7 +48,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 			Rate: c.Rate, Duration: bench.Duration(c.Duration),
 		},
 		Seed: seedOrNew(c.Seed), EthShare: c.EthShare, RandomFaults: c.RandomFaults, Regions: shape.Regions, Dir: shape.Dir,
-		History: c.History, Clients: c.Clients, Spans: c.Spans, Limits: check.Limits{Strict: c.Strict}, Progress: os.Stderr,
+		History: c.History, Clients: c.Clients, JSONSends: c.JSONSends, Spans: c.Spans, Limits: check.Limits{Strict: c.Strict}, Progress: os.Stderr,
 		Command: "kestrel " + strings.Join(os.Args[1:], " "),
 	}
 	if c.Scenario != "" {

@@ -24,12 +24,13 @@ type loadCommand struct {
 	Readers    []string `placeholder:"URL" help:"The read nodes, likewise."`
 	Regions    bool     `help:"Put validator i and read node i in region i mod 5, unless their URLs say otherwise."`
 
-	Rate     float64       `default:"1000" help:"Purchases a second in the built-in mix, from all hosts together."`
-	Duration time.Duration `default:"10s" help:"How long the built-in mix runs."`
-	Seed     *uint64       `help:"The seed of the mix, the same on every host (default: a new one)."`
-	Trace    string        `type:"existingfile" help:"Send this trace instead of the mix."`
-	Clients  load.Clients  `default:"plain" enum:"plain,shipped" help:"plain wallets and shops have fixed timeouts; shipped ones retry, hedge and move as the Go client does."`
-	Balance  uint64        `help:"Each account's opening balance, in millionths (default: the genesis's mean)."`
+	Rate      float64       `default:"1000" help:"Purchases a second in the built-in mix, from all hosts together."`
+	Duration  time.Duration `default:"10s" help:"How long the built-in mix runs."`
+	Seed      *uint64       `help:"The seed of the mix, the same on every host (default: a new one)."`
+	Trace     string        `type:"existingfile" help:"Send this trace instead of the mix."`
+	Clients   load.Clients  `default:"plain" enum:"plain,shipped" help:"plain wallets and shops have fixed timeouts; shipped ones retry, hedge and move as the Go client does."`
+	JSONSends bool          `name:"json-sends" help:"Send payments in JSON, and not in the compact binary encoding."`
+	Balance   uint64        `help:"Each account's opening balance, in millionths (default: the genesis's mean)."`
 
 	Part     string        `default:"0/1" placeholder:"I/N" help:"Send only part I of N, counted from 0."`
 	Region   *int          `help:"Send only for the wallets of this region. --part then divides those."`
@@ -84,7 +85,7 @@ func (c *loadCommand) shared() bool { return c.Part != "0/1" || c.Region != nil 
 func (c *loadCommand) config(ctx context.Context) (config load.Config, err error) {
 	config = load.Config{
 		Validators: c.endpoints(c.Validators, netem.Validator), Readers: c.endpoints(c.Readers, netem.Reader),
-		Balance: chain.Amount(c.Balance), Clients: c.Clients, Region: c.Region, Progress: os.Stderr,
+		Balance: chain.Amount(c.Balance), Clients: c.Clients, JSONSends: c.JSONSends, Region: c.Region, Progress: os.Stderr,
 	}
 	if _, err := fmt.Sscanf(c.Part, "%d/%d", &config.Part, &config.Parts); err != nil {
 		return config, exitError{fmt.Errorf("--part is like 0/3, not %q", c.Part), exitUsage}

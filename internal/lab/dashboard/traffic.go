@@ -148,7 +148,7 @@ func (t *traffic) send(p *purchase, lanes []lane) {
 			continue
 		}
 		payment := p.Sign(t.network.Genesis.Network.ID, chain.Validator(index), rand.Uint64(), p.key)
-		conn.Go(api.MethodSend, api.SendParams{Payment: payment.Append(nil)}, func(_ []byte, err error) {
+		conn.Send(payment.ID, payment.Append(nil), func(_ *api.Payment, err error) {
 			if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeOverloaded {
 				t.mu.Lock()
 				defer t.mu.Unlock()

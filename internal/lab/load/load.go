@@ -45,6 +45,8 @@ type Config struct {
 	Balance chain.Amount
 	// Clients is Plain unless it is set.
 	Clients Clients
+	// JSONSends makes the wallets send in JSON even to nodes that take the compact encoding.
+	JSONSends bool
 
 	// This host sends part Part of Parts, and with Region only of that region's wallets.
 	Part, Parts int

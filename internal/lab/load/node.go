@@ -108,19 +108,28 @@ func (n *node) call(ctx context.Context, method string, params, result any) (his
 
 // request starts a call whose result is a payment's state. It may reply before it returns.
 func (n *node) request(conn *client.Conn, method string, params any, reply func(history.Exchange, *api.Payment, error)) {
-	asked := time.Now()
 	if conn == nil {
 		reply(history.Exchange{}, nil, errDown)
 		return
 	}
+	done := n.timed(reply)
 	conn.Go(method, params, func(result []byte, err error) {
-		answered, answer := time.Now(), new(api.Payment)
-		n.heardAt.Store(&answered)
+		answer := new(api.Payment)
 		if err == nil {
 			err = client.Decode(result, answer)
 		}
-		reply(history.Exchange{Node: n.Name, Asked: asked, Answered: answered}, answer, err)
+		done(answer, err)
 	})
+}
+
+// timed returns the reply for a call that begins now.
+func (n *node) timed(reply func(history.Exchange, *api.Payment, error)) func(*api.Payment, error) {
+	asked := time.Now()
+	return func(answer *api.Payment, err error) {
+		answered := time.Now()
+		n.heardAt.Store(&answered)
+		reply(history.Exchange{Node: n.Name, Asked: asked, Answered: answered}, answer, err)
+	}
 }
 
 // silentFor reports whether nothing has been heard from the node for some time.

@@ -83,7 +83,7 @@ func (l *Load) transmit(p *purchase, s *send, nonce uint64, payment []byte) {
 
 func (l *Load) sendAndRecord(n *node, conn *client.Conn, record *history.Send, payment []byte, reply func(*api.Payment, error)) {
 	l.sending.Add(1)
-	n.request(conn, api.MethodSend, api.SendParams{Payment: payment}, func(exchange history.Exchange, answer *api.Payment, err error) {
+	done := func(exchange history.Exchange, answer *api.Payment, err error) {
 		defer l.sending.Add(-1)
 		if record.Exchange = exchange; err == nil {
 			record.Reply = history.NewReply(answer)
@@ -91,7 +91,12 @@ func (l *Load) sendAndRecord(n *node, conn *client.Conn, record *history.Send, p
 		record.Error, _ = errors.AsType[*api.Error](err)
 		l.history.Write(record)
 		reply(answer, err)
-	})
+	}
+	if l.config.JSONSends {
+		n.request(conn, api.MethodSend, api.SendParams{Payment: payment}, done)
+	} else {
+		conn.Send(record.ID, payment, n.timed(done))
+	}
 }
 
 func (l *Load) answered(p *purchase, s *send, answer *api.Payment, now time.Duration) {

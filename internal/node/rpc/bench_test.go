@@ -37,6 +37,7 @@ type errand struct {
 	Returning   bool
 	Payment     []byte
 	Rate, Sends int
+	Compact     bool
 }
 
 func TestMain(m *testing.M) {
@@ -80,23 +81,53 @@ func cpuTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// BenchmarkSend measures a node's CPU time for each send on one connection, without the lane's.
+// BenchmarkSend measures the cost of each send on one connection: the node's CPU time without the lane's,
+// the client's, and the bytes that each end writes to its socket.
 func BenchmarkSend(b *testing.B) {
-	for _, rate := range []int{5_000, 25_000, 100_000} {
+	for _, rate := range []int{500, 5_000, 25_000, 100_000} {
 		for _, refusal := range []*api.Error{nil, api.Refusef(api.CodeOverloaded, "the chain is full").After(time.Second)} {
-			b.Run(fmt.Sprintf("rate=%d/refused=%t", rate, refusal != nil), func(b *testing.B) {
-				f := newFixture(b, rpc.Limits{})
-				f.node.Intercept(func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) { reply(api.Acceptance{}, refusal) })
-				e := errand{URL: f.node.URL, Payment: f.sign(f.Purchase(0, 1, 1)).Append(nil), Rate: rate, Sends: 2 * rate}
-				before := cpuTime()
-				_, out := e.start(b)
-				var seconds float64
-				must(b, out.Decode(&seconds))
-				b.ReportMetric(float64((cpuTime()-before).Microseconds())/float64(e.Sends), "cpu-µs/send")
-				b.ReportMetric(float64(e.Sends)/seconds, "sends/s")
-			})
+			for _, compact := range []bool{false, true} {
+				b.Run(fmt.Sprintf("rate=%d/refused=%t/compact=%t", rate, refusal != nil, compact), func(b *testing.B) {
+					benchmarkSend(b, errand{Rate: rate, Sends: 2 * rate, Compact: compact}, refusal)
+				})
+			}
 		}
 	}
+}
+
+// A sendCost is what a client process measured.
+type sendCost struct {
+	Took, CPU time.Duration
+	Written   int
+}
+
+func benchmarkSend(b *testing.B, e errand, refusal *api.Error) {
+	f, began := newFixture(b, rpc.Limits{}), time.Now()
+	f.node.Intercept(func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+		// As in a busy lane, a new sub-block begins every few milliseconds.
+		mark := chain.Mark{Epoch: 1, Number: 100_000 + uint64(time.Since(began)/(5*time.Millisecond))}
+		reply(api.Acceptance{Mark: mark, LastSlot: f.Slot}, refusal)
+	})
+	e.URL, e.Payment = f.node.URL, f.sign(f.Purchase(0, 1, 1)).Append(nil)
+	cpuBefore, writtenBefore := cpuTime(), bytesWritten()
+	_, out := e.start(b)
+	var cost sendCost
+	must(b, out.Decode(&cost))
+	for name, total := range map[string]float64{
+		"node-µs": float64((cpuTime() - cpuBefore).Microseconds()), "client-µs": float64(cost.CPU.Microseconds()),
+		"up-B": float64(cost.Written), "down-B": float64(bytesWritten() - writtenBefore),
+	} {
+		b.ReportMetric(total/float64(e.Sends), name+"/send")
+	}
+	b.ReportMetric(float64(len(e.Payment)), "B/payment")
+	b.ReportMetric(float64(e.Sends)/cost.Took.Seconds(), "sends/s")
+}
+
+// bytesWritten returns how much this process has written, or zero on a system other than Linux.
+func bytesWritten() (written int) {
+	text, _ := os.ReadFile("/proc/self/io")
+	_, _ = fmt.Sscanf(string(text), "rchar: %d\nwchar: %d", new(int), &written)
+	return written
 }
 
 func (e errand) send() {
@@ -104,13 +135,22 @@ func (e errand) send() {
 	sure(err)
 	var unanswered sync.WaitGroup
 	unanswered.Add(e.Sends)
-	began := time.Now()
+	began, cpuBefore := time.Now(), cpuTime()
 	for i := range e.Sends {
 		time.Sleep(time.Until(began.Add(time.Duration(i) * time.Second / time.Duration(e.Rate))))
-		conn.Go(api.MethodSend, api.SendParams{Payment: e.Payment}, func([]byte, error) { unanswered.Done() })
+		if e.Compact {
+			conn.Send(chain.ID{}, e.Payment, func(*api.Payment, error) { unanswered.Done() })
+			continue
+		}
+		conn.Go(api.MethodSend, api.SendParams{Payment: e.Payment}, func(result []byte, err error) {
+			if err == nil {
+				sure(client.Decode(result, new(api.Payment)))
+			}
+			unanswered.Done()
+		})
 	}
 	unanswered.Wait()
-	fmt.Println(time.Since(began).Seconds())
+	sure(json.NewEncoder(os.Stdout).Encode(sendCost{time.Since(began), cpuTime() - cpuBefore, bytesWritten()}))
 }
 
 func shop(i int) (address chain.Address) {

@@ -10,6 +10,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"kestrel/api"
+	"kestrel/chain"
 	"kestrel/internal/node/encode"
 )
 
@@ -26,6 +27,9 @@ type call struct {
 	*origin
 	server *server
 	batch  *batch // nil unless it came in one
+	// compact is nil unless the call is a compact send, which has a number in place of an id.
+	compact *compactSends
+	number  uint64
 	request
 	// health is the node's when the call came, or when it last woke.
 	health Health
@@ -60,12 +64,15 @@ func (s *server) handle(message []byte, from *origin) {
 	(&call{origin: from, server: s}).start(message)
 }
 
-func (c *call) start(message []byte) {
+func (c *call) start(message []byte) { c.begin(c.request.parse(message)) }
+
+// begin serves the call's request, or answers with the reason why that could not be read.
+func (c *call) begin(unreadable *api.Error) {
 	inFlight := c.caller.inFlight.Add(1)
 	c.health = c.server.Node.Health()
-	if err := c.request.parse(message); err != nil {
+	if unreadable != nil {
 		c.caller.source.calls.Allow()
-		c.fail(err)
+		c.fail(unreadable)
 		return
 	}
 	method, err := c.admit(inFlight)
@@ -200,7 +207,23 @@ func (c *call) reply(result any) *api.Error {
 func (c *call) fail(err *api.Error) { c.failAt(err, c.server.asOf(&c.health)) }
 
 func (c *call) failAt(err *api.Error, asOf api.AsOf) {
-	c.finish(append(c.server.appendFailure(c.opening("error"), err, asOf), '}'))
+	if c.compact == nil {
+		c.finish(append(c.server.appendFailure(c.opening("error"), err, asOf), '}'))
+		return
+	}
+	c.server.countFailure(err)
+	c.caller.inFlight.Add(-1)
+	c.compact.failed(c.number, err, asOf)
+}
+
+// accept answers a send with its acceptance.
+func (c *call) accept(id chain.ID, acceptance api.Acceptance, asOf api.AsOf) {
+	if c.compact == nil {
+		c.finish(append(encode.Accepted(c.opening("result"), id, acceptance, asOf), '}'))
+		return
+	}
+	c.caller.inFlight.Add(-1)
+	c.compact.accepted(c.number, acceptance, asOf)
 }
 
 // opening starts a response, up to the member's value.
@@ -225,6 +248,10 @@ func (c *call) finish(response []byte) {
 		c.batch.collect(response, c.answered)
 		return
 	}
+	if c.compact != nil {
+		c.compact.respond(c.number, response)
+		return
+	}
 	c.deliver(response)
 	if c.answered != nil {
 		c.answered()
@@ -239,8 +266,12 @@ func (s *server) rejection(err *api.Error) []byte {
 
 // appendFailure counts an error that is on its way out.
 func (s *server) appendFailure(b []byte, err *api.Error, asOf api.AsOf) []byte {
+	s.countFailure(err)
+	return encode.Error(b, err, asOf)
+}
+
+func (s *server) countFailure(err *api.Error) {
 	if counter := s.metrics.errors[err.Code]; counter != nil {
 		counter.Inc()
 	}
-	return encode.Error(b, err, asOf)
 }

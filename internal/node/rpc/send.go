@@ -3,7 +3,6 @@ package rpc
 import (
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/node/encode"
 )
 
 func (c *call) send(p *api.SendParams) *api.Error {
@@ -89,7 +88,7 @@ func (c *call) submit(payment *chain.Payment, q question) *api.Error {
 		case waits:
 			room.enter(c, q.accepted(acceptance))
 		default:
-			c.finish(append(encode.Accepted(c.opening("result"), q.id, acceptance, asOf), '}'))
+			c.accept(q.id, acceptance, asOf)
 		}
 	})
 	return nil

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrel/api"
+	"kestrel/api/compact"
 	"kestrel/internal/node/stream"
 	"kestrel/internal/transport/socket"
 )
@@ -78,10 +79,14 @@ func (s *server) oversized() *api.Error {
 type session struct {
 	socket     *socket.Socket
 	subscriber *stream.Subscriber
+	compact    compactSends
 }
 
+// awaitRoom keeps the node from reading more from a client that does not read its answers. It reports whether to go on.
+func (s *session) awaitRoom() bool { return !s.socket.Full() || s.socket.Drain(socket.Allowance) }
+
 func (s *server) newSession(opened *socket.Socket) *session {
-	return &session{socket: opened, subscriber: s.hub.NewSubscriber(opened)}
+	return &session{socket: opened, subscriber: s.hub.NewSubscriber(opened), compact: compactSends{socket: opened}}
 }
 
 func (s *server) serveSocket(w http.ResponseWriter, r *http.Request, from *caller) {
@@ -89,7 +94,7 @@ func (s *server) serveSocket(w http.ResponseWriter, r *http.Request, from *calle
 	opened, err := socket.Accept(w, r, socket.Limits{
 		Message: s.Limits.RequestBytes, Backlog: s.Limits.BacklogBytes, Budget: &s.backlogs,
 		ReadPatience: s.Limits.ReadPatience, WritePatience: s.Limits.WritePatience,
-	})
+	}, compact.Subprotocol)
 	if err != nil {
 		from.adopted.Store(false)
 		return
@@ -114,15 +119,24 @@ func (s *server) converse(from *caller, with *session) {
 			with.socket.Send(nil, response)
 		}
 	}}
-	handle := func(request []byte) { s.handle(request, o) }
-	// A client that does not read its answers is not read from either.
-	for !with.socket.Full() || with.socket.Drain(socket.Allowance) {
+	var problem *api.Error
+	handle := func(message []byte, binary bool) {
+		if !binary {
+			s.handle(message, o)
+		} else if err := s.handleCompact(message, o); err != nil {
+			problem = api.Errorf(api.CodeParse, "a binary message is %v", err)
+		}
+	}
+	for with.awaitRoom() {
 		err := with.socket.Read(handle)
 		if errors.Is(err, socket.ErrOversized) {
-			with.socket.Send(nil, s.rejection(s.oversized()))
+			problem = s.oversized()
+		}
+		if problem != nil {
+			with.socket.Send(nil, s.rejection(problem))
 			with.socket.Finish()
 		}
-		if err != nil {
+		if problem != nil || err != nil {
 			return
 		}
 	}

@@ -25,7 +25,15 @@ func (b *Budget) Spend(size int) { b.used.Add(int64(size)) }
 func (b *Budget) Exhausted() bool { return b.used.Load() > b.Limit }
 
 // A message comes in two pieces, so that many sockets can share its body.
-type message struct{ head, body []byte }
+type message struct {
+	head, body []byte
+	// records counts those in a binary message, and is zero for text.
+	records int
+}
+
+// fullMessage is the size at which a binary message takes no further records. The
+// other end handles nothing of a message until it has all, so a larger one would add delay.
+const fullMessage = 8 << 10
 
 type outbox struct {
 	mu      sync.Mutex
@@ -42,12 +50,32 @@ type outbox struct {
 func (s *Socket) Send(head, body []byte) {
 	o := &s.outbox
 	o.mu.Lock()
-	o.queue = append(o.queue, message{head, body})
-	s.grow(len(head) + len(body))
-	idle := !o.writing
-	o.writing = true
-	o.mu.Unlock()
-	if idle {
+	defer o.mu.Unlock()
+	o.queue = append(o.queue, message{head: head, body: body})
+	s.queued(len(head) + len(body))
+}
+
+// SendRecord is Send for bytes that may share a binary message with those queued just before and after them.
+// It calls write, which appends them, with the queue locked: records leave in the order of those calls.
+func (s *Socket) SendRecord(write func([]byte) []byte) {
+	o := &s.outbox
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if n := len(o.queue); n == 0 || o.queue[n-1].records == 0 || len(o.queue[n-1].body) >= fullMessage {
+		o.queue = append(o.queue, message{})
+	}
+	last := &o.queue[len(o.queue)-1]
+	before := len(last.body)
+	last.body = write(last.body)
+	last.records++
+	s.queued(len(last.body) - before)
+}
+
+// queued accounts for bytes that have joined the queue, and sees that they get written.
+func (s *Socket) queued(size int) {
+	s.grow(size)
+	if !s.outbox.writing {
+		s.outbox.writing = true
 		go s.flush()
 	}
 }
@@ -125,9 +153,10 @@ func (s *Socket) take() (burst []message) {
 
 // retire accounts for a written burst, and reports whether small messages are coming thick and fast.
 func (s *Socket) retire(burst []message) (busy bool) {
-	size := 0
+	size, count := 0, 0
 	for _, m := range burst {
 		size += len(m.head) + len(m.body)
+		count += max(m.records, 1)
 	}
 	clear(burst)
 	o := &s.outbox
@@ -139,7 +168,7 @@ func (s *Socket) retire(burst []message) (busy bool) {
 		o.shrunk = nil
 	}
 	o.spare = burst[:0]
-	return len(burst)+len(o.queue) > 1 && size+o.backlog < mostHeld
+	return count+len(o.queue) > 1 && size+o.backlog < mostHeld
 }
 
 func (s *Socket) write(burst []message) (err error) {
@@ -150,7 +179,11 @@ func (s *Socket) write(burst []message) (err error) {
 		whole.Reset()
 		whole.Write(burst[i].head)
 		whole.Write(burst[i].body)
-		err = s.frames.Write(context.Background(), websocket.MessageText, whole.Bytes())
+		kind := websocket.MessageText
+		if burst[i].records > 0 {
+			kind = websocket.MessageBinary
+		}
+		err = s.frames.Write(context.Background(), kind, whole.Bytes())
 	}
 	if failed := s.wire.uncork(); err == nil {
 		err = failed

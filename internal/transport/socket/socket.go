@@ -53,10 +53,13 @@ func newSocket(frames *websocket.Conn, wire *corkable, limits Limits) *Socket {
 	return &Socket{frames: frames, wire: wire, limits: limits, done: make(chan struct{})}
 }
 
-// Accept upgrades a request from any origin. If it fails, it has answered the request.
-func Accept(w http.ResponseWriter, r *http.Request, limits Limits) (*Socket, error) {
+// Binary reports whether both ends named the same subprotocol, which gives binary messages a meaning of their own.
+func (s *Socket) Binary() bool { return s.frames.Subprotocol() != "" }
+
+// Accept upgrades a request from any origin, with one of the subprotocols if the client offers it. If it fails, it has answered the request.
+func Accept(w http.ResponseWriter, r *http.Request, limits Limits, subprotocols ...string) (*Socket, error) {
 	upgrade := &hijacker{ResponseWriter: w, wire: &corkable{patience: limits.WritePatience}}
-	frames, err := websocket.Accept(upgrade, r, &websocket.AcceptOptions{InsecureSkipVerify: true})
+	frames, err := websocket.Accept(upgrade, r, &websocket.AcceptOptions{InsecureSkipVerify: true, Subprotocols: subprotocols})
 	if err != nil {
 		return nil, err
 	}
@@ -87,8 +90,8 @@ type RefusedError struct {
 
 func (e *RefusedError) Error() string { return "no WebSocket here: " + e.Status }
 
-// Dial connects to an http, https, ws or wss URL. The context only bounds the handshake.
-func Dial(ctx context.Context, url string, secure *tls.Config, limits Limits) (*Socket, error) {
+// Dial connects to an http, https, ws or wss URL, and offers the subprotocols. The context only bounds the handshake.
+func Dial(ctx context.Context, url string, secure *tls.Config, limits Limits, subprotocols ...string) (*Socket, error) {
 	wire := &corkable{patience: limits.WritePatience}
 	transport := &http.Transport{
 		TLSClientConfig: secure,
@@ -106,7 +109,8 @@ func Dial(ctx context.Context, url string, secure *tls.Config, limits Limits) (*
 		Transport:     transport,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-	frames, response, err := websocket.Dial(ctx, url, &websocket.DialOptions{HTTPClient: direct}) //nolint:bodyclose // The library closes it.
+	options := &websocket.DialOptions{HTTPClient: direct, Subprotocols: subprotocols}
+	frames, response, err := websocket.Dial(ctx, url, options) //nolint:bodyclose // The library closes it.
 	if err == nil {
 		return newSocket(frames, wire, limits), nil
 	}
@@ -130,8 +134,9 @@ func borrow() *bytes.Buffer {
 }
 
 // Read waits for the next message and passes it to handle, which must not keep it.
-func (s *Socket) Read(handle func(message []byte)) error {
-	_, message, err := s.frames.Reader(context.Background())
+// Unless the socket is Binary, every message counts as text.
+func (s *Socket) Read(handle func(message []byte, binary bool)) error {
+	kind, message, err := s.frames.Reader(context.Background())
 	if err != nil {
 		return err
 	}
@@ -149,7 +154,7 @@ func (s *Socket) Read(handle func(message []byte)) error {
 	if err := s.wire.SetReadDeadline(time.Time{}); err != nil {
 		return err
 	}
-	handle(buffer.Bytes())
+	handle(buffer.Bytes(), kind == websocket.MessageBinary && s.Binary())
 	return nil
 }
 

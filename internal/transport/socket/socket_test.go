@@ -46,7 +46,7 @@ func TestMessagesArriveWholeAndInEachSendersOrder(t *testing.T) {
 		}
 		var next [senders]int
 		for range senders * each {
-			if err := ends[1].Read(func(message []byte) {
+			if err := ends[1].Read(func(message []byte, _ bool) {
 				sender := message[0] - '0'
 				if !bytes.Equal(message[1:], body(next[sender])) {
 					t.Fatalf("sender %d's message %d is wrong", sender, next[sender])

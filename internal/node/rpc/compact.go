@@ -1,0 +1,47 @@
+package rpc
+
+import (
+	"github.com/go-json-experiment/json/jsontext"
+
+	"kestrel/api"
+	"kestrel/api/compact"
+	"kestrel/internal/transport/socket"
+)
+
+// compactSends is the binary side of one WebSocket. It turns each send into an ordinary
+// call of kestrel_send, so the two encodings share every check, limit and counter.
+type compactSends struct {
+	socket *socket.Socket
+	reader compact.SendReader
+	// writer is only used inside SendRecord, which runs one function at a time.
+	writer compact.AnswerWriter
+}
+
+// compactID stands in for a request's id, in the rare answers that stay JSON.
+var compactID = jsontext.Value("0")
+
+// handleCompact serves a binary message. After an error the connection cannot go on.
+func (s *server) handleCompact(message []byte, from *origin) error {
+	return from.session.compact.reader.Read(message, func(number uint64, payment []byte) bool {
+		// One message can hold a million tiny sends, so the answers must not pile up until its end.
+		if !from.session.awaitRoom() {
+			return false
+		}
+		c := &call{origin: from, server: s, compact: &from.session.compact, number: number}
+		c.request = request{ID: compactID, Method: api.MethodSend, parsed: &api.SendParams{Payment: payment}}
+		c.begin(nil)
+		return true
+	})
+}
+
+func (c *compactSends) accepted(number uint64, acceptance api.Acceptance, asOf api.AsOf) {
+	c.socket.SendRecord(func(b []byte) []byte { return c.writer.Accepted(b, number, acceptance, asOf) })
+}
+
+func (c *compactSends) failed(number uint64, err *api.Error, asOf api.AsOf) {
+	c.socket.SendRecord(func(b []byte) []byte { return c.writer.Failed(b, number, err, asOf) })
+}
+
+func (c *compactSends) respond(number uint64, response []byte) {
+	c.socket.SendRecord(func(b []byte) []byte { return c.writer.Response(b, number, response) })
+}
