@@ -3,10 +3,14 @@ package sim
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -130,19 +134,34 @@ func TestPlantedBugsAreFoundUnderLoad(t *testing.T) {
 	}
 }
 
+// root is the repository's, which the edits' files are relative to.
+const root = "../../.."
+
+// This takes no time, and runs with -short too. So whoever moves planted code hears of it before any hunt begins.
+func TestEveryPlantStillApplies(t *testing.T) {
+	for _, plant := range slices.Concat(append(slices.Collect(maps.Values(loadPlants)), plants)...) {
+		if _, err := applyEdits(plant.edits); err != nil {
+			t.Errorf("%s: %v", plant.name, err)
+		}
+	}
+}
+
+func TestSeveralEditsToOneFileAllApply(t *testing.T) {
+	edited, err := applyEdits([]edit{{"go.mod", "module kestrel", "module first"}, {"go.mod", "\ngo 1.", "\ngo second."}})
+	if text := edited["go.mod"]; err != nil || !strings.Contains(text, "module first") || !strings.Contains(text, "go second.") {
+		t.Fatalf("got %.60q and %v", text, err)
+	}
+}
+
 func findPlants(t *testing.T, weather Weather, seeds int, plants []plant) {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("it builds the program once for each bug")
 	}
-	root, err := filepath.Abs("../../..")
-	if err != nil {
-		t.Fatal(err)
-	}
 	for _, plant := range plants {
 		t.Run(plant.name, func(t *testing.T) {
 			program := filepath.Join(t.TempDir(), "kestrel")
-			build := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay(t, root, plant.edits), "-o", program, "./cmd/kestrel")
+			build := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay(t, plant.edits), "-o", program, "./cmd/kestrel")
 			build.Dir = root
 			if output, err := build.CombinedOutput(); err != nil {
 				t.Fatalf("%v: %s", err, output)
@@ -152,28 +171,57 @@ func findPlants(t *testing.T, weather Weather, seeds int, plants []plant) {
 	}
 }
 
+var violationLine = regexp.MustCompile(`(?m)^seed (\d+) at .*`)
+
 // hunt returns the first violation that matches, in a seed that passes without the bug. A bug may show in other ways before that.
+//
+// It runs each seed once, in batches that keep every core busy. So a bug that is never found costs one sweep, even if it breaks
+// every seed in some other way. The batches start small, because most bugs show at once.
 func hunt(t *testing.T, program string, weather Weather, seeds int, found *regexp.Regexp) string {
 	t.Helper()
-	for first := 1; first <= seeds; {
-		run := exec.CommandContext(t.Context(), program, "sim", "--weather="+string(weather), "--failures", "1",
-			"--first", fmt.Sprint(first), "--seeds", fmt.Sprint(seeds+1-first))
-		output, _ := run.Output() // it fails if it finds a violation
-		violation := regexp.MustCompile(`(?m)^seed \d+ at .*`).FindString(string(output))
-		if _, err := fmt.Sscanf(violation, "seed %d", &first); err != nil {
-			break
+	cores, other := runtime.GOMAXPROCS(0), "none"
+	for done := 0; done < seeds; {
+		batch := min(max(done/2, cores), seeds-done)
+		run := exec.CommandContext(t.Context(), program, "sim", "--weather="+string(weather), "--failures", fmt.Sprint(batch),
+			"--first", fmt.Sprint(done+1), "--seeds", fmt.Sprint(batch))
+		output, err := run.CombinedOutput() // it fails if it finds a violation
+		violations := violationLine.FindAllStringSubmatch(string(output), -1)
+		if err != nil && len(violations) == 0 {
+			t.Fatalf("seeds %d to %d: %v: %.2000s", done+1, done+batch, err, output)
 		}
-		if found.MatchString(violation) && Run(uint64(first), weather, nil).Violation == nil {
-			return violation
+		for _, violation := range violations {
+			seed, _ := strconv.ParseUint(violation[1], 10, 64)
+			if other = violation[0]; found.MatchString(other) && Run(seed, weather, nil).Violation == nil {
+				return violation[0]
+			}
 		}
-		first++
+		done += batch
 	}
-	t.Fatalf("%d seeds gave no violation like %q", seeds, found)
+	t.Fatalf("%d seeds gave no violation like %q that the bug caused. The last violation of any kind: %s", seeds, found, other)
 	return ""
 }
 
+// applyEdits returns the edited text of each file. An edit sees the result of those before it.
+func applyEdits(edits []edit) (map[string]string, error) {
+	texts := map[string]string{}
+	for _, e := range edits {
+		if _, begun := texts[e.file]; !begun {
+			source, err := os.ReadFile(filepath.Join(root, e.file))
+			if err != nil {
+				return nil, err
+			}
+			texts[e.file] = string(source)
+		}
+		if n := strings.Count(texts[e.file], e.old); n != 1 {
+			return nil, fmt.Errorf("%s has %q %d times, not once: bring this plant up to date", e.file, e.old, n)
+		}
+		texts[e.file] = strings.Replace(texts[e.file], e.old, e.new, 1)
+	}
+	return texts, nil
+}
+
 // overlay writes edited copies of the files, and returns the list that tells the compiler to use them.
-func overlay(t *testing.T, root string, edits []edit) string {
+func overlay(t *testing.T, edits []edit) string {
 	t.Helper()
 	write := func(name string, data []byte) string {
 		path := filepath.Join(t.TempDir(), name)
@@ -182,17 +230,13 @@ func overlay(t *testing.T, root string, edits []edit) string {
 		}
 		return path
 	}
-	replace := map[string]string{}
-	for i, e := range edits {
-		path := filepath.Join(root, e.file)
-		source, err := os.ReadFile(path)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if n := strings.Count(string(source), e.old); n != 1 {
-			t.Fatalf("%s has %q %d times, not once: bring this plant up to date", e.file, e.old, n)
-		}
-		replace[path] = write(fmt.Sprint(i, ".go"), []byte(strings.Replace(string(source), e.old, e.new, 1)))
+	texts, err := applyEdits(edits)
+	if err != nil {
+		t.Fatal(err)
+	}
+	replace := map[string]string{} // The compiler reads these names from the folder in which it runs.
+	for file, text := range texts {
+		replace[file] = write(filepath.Base(file), []byte(text))
 	}
 	list, err := json.Marshal(map[string]any{"Replace": replace})
 	if err != nil {
