@@ -152,6 +152,30 @@ func TestALostAnswerIsAskedForOnce(t *testing.T) {
 	f.expectSilence(0)
 }
 
+func TestAFeedThatWasRewoundGoesOnAndCanBeRewoundAgain(t *testing.T) {
+	f := newFetching(t, 200)
+	f.expectRequest(0, 1, 101)
+	for first := uint64(101); first < 160; first += 20 {
+		f.answer(1, first+10, first+19) // It has overtaken the answer before it.
+		if _, want := f.after(0); want.Seq != first || want.Onward {
+			t.Fatalf("it asked for %+v, which does not send the source back to seq %d", want, first)
+		}
+		f.answer(1, first, first+19)
+		f.expectRequest(0, 1, first+20)
+		f.answer(1, first, first+9) // An answer that comes twice leaves no gap.
+		f.expectSilence(0)
+	}
+}
+
+func TestRewindingAFeedGivesItsSourceNoMoreTime(t *testing.T) {
+	f := newFetching(t, 200)
+	f.expectRequest(0, 1, 101)
+	f.answer(1, 111, 120)
+	f.expectRequest(AnswerTimeout, 1, 101)
+	f.expectSilence(time.Millisecond)
+	f.expectRequest(0, 2, 101)
+}
+
 func TestASourceThatFailsIsReplaced(t *testing.T) {
 	for name, fail := range map[string]func(*fetching){
 		"it never answers":     func(f *fetching) { f.pass(AnswerTimeout + time.Millisecond) },

@@ -60,6 +60,18 @@ func TestAnOpenFeedPassesOnNewLocksUntilItIsEnded(t *testing.T) {
 	}
 }
 
+func TestAnOpenFeedGoesBackOnlyForARequestThatIsNotOnward(t *testing.T) {
+	s := newServing(t, 5)
+	s.server.Hear(s.now, 1, &Request{Seq: 1}, 0)
+	s.served()
+	s.server.Hear(s.now, 1, &Request{Seq: 3, Onward: true}, 0)
+	onward := s.served()[1]
+	s.server.Hear(s.now, 1, &Request{Seq: 3}, 0)
+	if rewound := s.served()[1]; onward != 0 || rewound != 3 {
+		t.Errorf("it sent %d and %d partial blocks again, want 0 and 3", onward, rewound)
+	}
+}
+
 func TestAFullServerTurnsAnAskerAwayButNotForEver(t *testing.T) {
 	s, late := newServing(t, 5), chain.Validator(FanOut+1)
 	askAll := func() (count int, answered bool) {
