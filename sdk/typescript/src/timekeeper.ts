@@ -21,10 +21,10 @@ export class Timekeeper {
    * a pause or a failover, so it keeps asking for a while. If the chain has halted, the client starts without the time.
    */
   async start(): Promise<void> {
-    const giveUp = AbortSignal.timeout(Math.ceil(2 * this.nodes.patienceMs));
-    while (this.nodes.clock.now() === undefined && !(await this.#refresh()) && !giveUp.aborted) {
-      await sleep(LOOK_MS, undefined);
-    }
+    let patient = true;
+    const giveUp = setTimeout(() => (patient = false), 2 * this.nodes.patienceMs);
+    while (this.nodes.clock.now() === undefined && !(await this.#refresh()) && patient) await sleep(LOOK_MS, undefined);
+    clearTimeout(giveUp);
     this.#schedule(LOOK_MS);
   }
 
