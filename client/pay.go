@@ -21,8 +21,10 @@ import (
 // After a refusal it waits as long as the node asks, twice as long each further time, and a random bit more.
 //
 // The error is ErrDeclined, ErrExpired or an *UndecidedError; see SafeToPayAfresh.
+// If the signer fails before anything is sent, that is the cause of an *UndecidedError. If it fails later,
+// Pay stops sending, and waits for what becomes of the earlier sends.
 // A decline is only reported once it is final, whatever the level.
-func (c *Client) Pay(ctx context.Context, key chain.PrivateKey, purchase Purchase, level chain.Level) (Receipt, error) {
+func (c *Client) Pay(ctx context.Context, key Signer, purchase Purchase, level chain.Level) (Receipt, error) {
 	return c.paying(key, purchase).reach(ctx, level)
 }
 
@@ -36,7 +38,7 @@ type pursuit struct {
 	tour
 	id chain.ID
 	// These two are only set for a payer.
-	key      *chain.PrivateKey
+	key      Signer
 	purchase Purchase
 
 	// sent is the acceptance that is still to be judged, if any.
@@ -46,7 +48,7 @@ type pursuit struct {
 	// cursor came with the latest answer, and shown is the provisional receipt that Track has yielded, if any.
 	cursor api.Cursor
 	shown  *shownReceipt
-	// tooLate says that the purchase's time is up, and suspected that a
+	// tooLate says that nothing more can be sent, and suspected that a
 	// node has called it expired and none has contradicted that yet.
 	tooLate, suspected bool
 	// detours counts the sends that failed through no fault of the purchase.
@@ -67,8 +69,8 @@ var (
 	errSuspected = errors.New("one node says that the purchase expired")
 )
 
-func (c *Client) paying(key chain.PrivateKey, purchase Purchase) *pursuit {
-	p := &pursuit{tour: c.tour(), id: purchase.ID(), key: &key, purchase: purchase}
+func (c *Client) paying(key Signer, purchase Purchase) *pursuit {
+	p := &pursuit{tour: c.tour(), id: purchase.ID(), key: key, purchase: purchase}
 	if !c.config.NoHedging {
 		p.Course = c.advisor.BeginPayment(uptime())
 	}
@@ -82,6 +84,8 @@ func (p *pursuit) reach(ctx context.Context, level chain.Level) (Receipt, error)
 		switch {
 		case errors.Is(failure, ErrExpired), errors.Is(failure, errRevoked):
 			return Receipt{}, failure
+		case errors.Is(failure, ErrSigner):
+			err = failure
 		case errors.Is(failure, errHedged):
 			p.detour()
 		case failure != nil:
@@ -200,10 +204,16 @@ func (p *pursuit) send(ctx context.Context, l *link) error {
 	if p.leftLane != nil && lane == *p.leftLane { // Two read nodes may have the same nearest lane.
 		lane = chain.Validator((int(lane) + 1) % p.client.network.Size())
 	}
-	payment := p.purchase.Sign(p.purchase.ChainID, lane, rand.Uint64(), *p.key)
+	payment, err := sign(ctx, p.key, p.purchase, lane, rand.Uint64())
+	if errors.Is(err, ErrSigner) && p.sentAt != 0 {
+		p.tooLate = true // An earlier send may have got in. Finality will tell.
+		return nil
+	} else if err != nil {
+		return err
+	}
 	p.lane, p.sentAt = lane, uptime()
 	var answer *api.Payment
-	err := p.orHedge(ctx, retry.Acceptance, p.sentAt, func(ctx context.Context) (err error) {
+	err = p.orHedge(ctx, retry.Acceptance, p.sentAt, func(ctx context.Context) (err error) {
 		answer, err = p.client.send(ctx, l, &payment)
 		return err
 	})

@@ -23,7 +23,7 @@ type Progress struct {
 // If a provisional receipt is taken back, Track yields a revocation as soon as a node reports it, and
 // before anything that contradicts that receipt. The till must then stop showing the purchase as
 // paid. Track goes on paying, so what follows is a new receipt at any level, or an error.
-func (c *Client) Track(ctx context.Context, key chain.PrivateKey, purchase Purchase) iter.Seq2[Progress, error] {
+func (c *Client) Track(ctx context.Context, key Signer, purchase Purchase) iter.Seq2[Progress, error] {
 	return func(yield func(Progress, error) bool) {
 		p := c.paying(key, purchase)
 		for level := chain.Provisional; level <= chain.Final; {

@@ -18,7 +18,6 @@ import { awaitRequest } from "./awaiting.js";
 import { bytes32, toHex } from "./bytes.js";
 import { MalformedError, NoAccountError, ProofError, StaleError, WrongChainError } from "./errors.js";
 import { Follower } from "./follower.js";
-import type { Key } from "./key.js";
 import { LEVELS, checkLevel, rank } from "./level.js";
 import { parseAddress } from "./money.js";
 import type { Network } from "./network.js";
@@ -27,6 +26,7 @@ import { verifyBalance } from "./proof.js";
 import { LONGEST_LIFETIME_MS, checkPayer, purchaseId } from "./purchase.js";
 import { Pursuit } from "./pursuit.js";
 import { checkRequest, purchaseOf } from "./request.js";
+import type { Signer } from "./signer.js";
 import { Timekeeper } from "./timekeeper.js";
 import { Tour } from "./tour.js";
 
@@ -177,9 +177,10 @@ export class Client {
    * It also does so, out of a small budget, if an acceptance or a receipt takes much longer than this client's usually do.
    *
    * It throws a DeclinedError, an ExpiredError or an UndecidedError; see `safeToPayAfresh`.
-   * Any other error is about the arguments, and means that this call sent nothing.
+   * Any other error is about the arguments or the signer, and means that this call sent nothing.
+   * If the signer fails after a send, it stops sending and waits for what becomes of that one.
    */
-  async pay(key: Key, purchase: Purchase, { level = "final", signal }: LevelOptions = {}): Promise<ProvenReceipt> {
+  async pay(key: Signer, purchase: Purchase, { level = "final", signal }: LevelOptions = {}): Promise<ProvenReceipt> {
     return this.#reach(this.#paying(key, purchase, signal), level);
   }
 
@@ -190,7 +191,7 @@ export class Client {
    * and before anything that contradicts the receipt. The till must then stop showing the purchase as paid.
    * It goes on paying, so what follows is a new receipt at any level, or one of the errors of `pay`.
    */
-  async *track(key: Key, purchase: Purchase, { signal }: Options = {}): AsyncGenerator<Progress, void> {
+  async *track(key: Signer, purchase: Purchase, { signal }: Options = {}): AsyncGenerator<Progress, void> {
     for await (const step of this.#paying(key, purchase, signal).track()) {
       if (step.level !== "revoked") this.#saw(step.level, step.seq);
       yield step;
@@ -267,7 +268,7 @@ export class Client {
     }
   }
 
-  #paying(key: Key, purchase: Purchase, signal: AbortSignal | undefined): Pursuit {
+  #paying(key: Signer, purchase: Purchase, signal: AbortSignal | undefined): Pursuit {
     if (purchase.chain_id !== this.network.chainId) {
       throw new WrongChainError(`the purchase is for chain ${purchase.chain_id}`);
     }

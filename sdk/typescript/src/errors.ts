@@ -10,6 +10,11 @@ export class MalformedError extends KestrelError {
   override name = "MalformedError";
 }
 
+/** A signer threw the `cause`, or gave a signature that does not verify. This call sent nothing. */
+export class SignerError extends KestrelError {
+  override name = "SignerError";
+}
+
 /** A proof does not prove its claim. */
 export class ProofError extends KestrelError {
   override name = "ProofError";

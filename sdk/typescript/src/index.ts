@@ -12,6 +12,7 @@ export { Key } from "./key.js";
 export { formatAddress, formatAmount, parseAddress, parseAmount } from "./money.js";
 export { Network } from "./network.js";
 export { verifyBalance, verifyReceipt } from "./proof.js";
-export { purchaseId, signPayment } from "./purchase.js";
+export { purchaseId, signPayment, signPaymentAsync } from "./purchase.js";
 export { formatRequest, parseRequest, paysRequest } from "./request.js";
+export { type Signer, WebCryptoKey, addressOf } from "./signer.js";
 export { transferId } from "./transfer.js";

@@ -1,10 +1,11 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { signer } from "#platform";
 import type { Address, Hex } from "./api.js";
-import { Tag, bytes32, hash, toHex } from "./bytes.js";
+import { bytes32, toHex } from "./bytes.js";
+import { type Signer, addressOf } from "./signer.js";
 
 /** A payer's Ed25519 key. Logging it, or turning it into JSON, shows only its public half. */
-export class Key {
+export class Key implements Signer {
   readonly publicKey: Hex;
   readonly address: Address;
   readonly #seed: Uint8Array;
@@ -15,7 +16,7 @@ export class Key {
     this.#seed = seed;
     this.#sign = signer(seed);
     this.publicKey = toHex(publicKey);
-    this.address = toHex(hash(Tag.address, publicKey).slice(-20));
+    this.address = addressOf(this.publicKey);
   }
 
   static generate(): Key {

@@ -1,10 +1,12 @@
 // A purchase's id, and the bytes that a wallet signs and sends.
 
+import { ed25519 } from "@noble/curves/ed25519.js";
 import { randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { Hex, Purchase, Terms } from "./api.js";
 import { Tag, bytes8, bytes20, bytes32, hash, join, millionths, toBigInt, toHex, u32, u64, u8 } from "./bytes.js";
-import { MalformedError } from "./errors.js";
-import type { Key } from "./key.js";
+import { MalformedError, SignerError } from "./errors.js";
+import { Key } from "./key.js";
+import { type Signer, addressOf } from "./signer.js";
 
 export const SLOT_MS = 500;
 export const LONGEST_LIFETIME_MS = 60_000;
@@ -56,16 +58,44 @@ export function lastSlot(id: Hex): number {
 }
 
 /** Refuses another's key, whose signature would make another purchase, with another id. */
-export function checkPayer(purchase: Purchase, key: Key): void {
-  if (key.address !== purchase.payer) throw new MalformedError(`the key is not that of the payer, ${purchase.payer}`);
+export function checkPayer(purchase: Purchase, { publicKey }: Signer): void {
+  if (addressOf(publicKey) !== purchase.payer) {
+    throw new MalformedError(`the key is not that of the payer, ${purchase.payer}`);
+  }
+}
+
+const randomNonce = () => toBigInt(randomBytes(8));
+
+/** Returns what the payer signs, and a function that makes the payment from that signature. */
+function unsigned(purchase: Purchase, signer: Signer, lane: number, nonce: bigint) {
+  checkPayer(purchase, signer);
+  const digest = hash(Tag.payment, bytes32(purchaseId(purchase)), u8(lane), u64(nonce), refundTerms(purchase));
+  const body = join(u8(KIND_ED25519), bytes32(signer.publicKey), u64(nonce), encodeTerms(purchase));
+  const opening = join(bytes32(purchase.chain_id), u8(lane), body);
+  return { digest, finish: (signature: Uint8Array) => toHex(join(opening, signature)) };
 }
 
 /** Signs a purchase for one lane, for `kestrel_send`. `Client.pay` does this by itself. */
-export function signPayment(purchase: Purchase, key: Key, lane: number, nonce = toBigInt(randomBytes(8))): Hex {
-  checkPayer(purchase, key);
-  const signature = key.sign(
-    hash(Tag.payment, bytes32(purchaseId(purchase)), u8(lane), u64(nonce), refundTerms(purchase)),
-  );
-  const body = join(u8(KIND_ED25519), bytes32(key.publicKey), u64(nonce), encodeTerms(purchase), signature);
-  return toHex(join(bytes32(purchase.chain_id), u8(lane), body));
+export function signPayment(purchase: Purchase, key: Key, lane: number, nonce = randomNonce()): Hex {
+  const { digest, finish } = unsigned(purchase, key, lane, nonce);
+  return finish(key.sign(digest));
+}
+
+/** Is `signPayment` for any signer. It throws a SignerError if the signer fails, or its signature does not verify. */
+export async function signPaymentAsync(
+  purchase: Purchase,
+  signer: Signer,
+  lane: number,
+  nonce = randomNonce(),
+): Promise<Hex> {
+  if (signer instanceof Key) return signPayment(purchase, signer, lane, nonce);
+  const { digest, finish } = unsigned(purchase, signer, lane, nonce);
+  try {
+    const signature = await signer.sign(digest);
+    // Nodes hold a bad signature against the connection that sent it, so it is better caught here.
+    if (!ed25519.verify(signature, digest, bytes32(signer.publicKey))) throw new Error("its signature does not verify");
+    return finish(signature);
+  } catch (cause) {
+    throw new SignerError(`the signer failed: ${cause}`, { cause });
+  }
 }

@@ -5,17 +5,18 @@ import {
   KestrelError,
   ProofError,
   RpcError,
+  SignerError,
   StaleError,
   SupersededError,
   UndecidedError,
 } from "./errors.js";
 import { Hedged, Hedger } from "./hedger.js";
-import type { Key } from "./key.js";
 import { LEVELS, rank } from "./level.js";
 import { type Network, verifyAnchor } from "./network.js";
 import type { Link } from "./nodes.js";
 import { verifyReceipt } from "./proof.js";
-import { SLOT_MS, lastSlot, signPayment } from "./purchase.js";
+import { SLOT_MS, lastSlot, signPaymentAsync } from "./purchase.js";
+import type { Signer } from "./signer.js";
 import type { Tour } from "./tour.js";
 import { abortable } from "./wait.js";
 
@@ -24,7 +25,7 @@ const HOLD_MS = 500;
 
 /** What a payer has, and a shop that only waits has not. */
 export interface Wallet {
-  key: Key;
+  key: Signer;
   purchase: Purchase;
   hedge: boolean;
 }
@@ -46,7 +47,7 @@ export class Pursuit {
   /** It came with the latest answer. */
   #cursor: string | undefined;
   #shown: Shown | undefined;
-  /** The purchase's time is up, so there is no use in sending it. */
+  /** Nothing more can be sent: the purchase's time is up, or the signer has failed. */
   #tooLate = false;
   /** A node has called the purchase expired, and none has contradicted it yet. */
   #suspected = false;
@@ -158,7 +159,11 @@ export class Pursuit {
     // Any node forwards to any lane, so even a client with one URL can leave a bad lane.
     let lane = (link.status.lane + Math.floor(this.#detours / this.tour.nodes.count)) % link.network.size;
     if (lane === this.#leftLane) lane = (lane + 1) % link.network.size; // Two read nodes may have the same nearest lane.
-    const payment = signPayment(purchase, key, lane);
+    const payment = await abortable(signPaymentAsync(purchase, key, lane), this.tour.signal).catch((failure) => {
+      if (!(failure instanceof SignerError) || this.#lane === undefined) throw failure;
+      this.#tooLate = true; // An earlier send may have got in. Finality will tell.
+    });
+    if (!payment) return;
     this.#lane = lane;
     this.#hedger.sent();
     try {
@@ -218,7 +223,7 @@ export class Pursuit {
 
   /** Prepares the next step. Sending again without waiting for the last send's verdict is safe, and saves a second. */
   async #setBack(failure: unknown): Promise<undefined> {
-    if (failure instanceof ExpiredError) throw failure;
+    if (failure instanceof ExpiredError || failure instanceof SignerError) throw failure;
     const node = this.tour.node;
     try {
       if (!(failure instanceof Hedged)) await this.tour.recover(failure);

@@ -1,0 +1,75 @@
+package client
+
+import (
+	"context"
+	"crypto"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+
+	"kestrel/chain"
+)
+
+// A Signer signs payments for one account. A [chain.PrivateKey] is one. Another may keep its key
+// elsewhere, such as in a hardware module or a key service: see [NewSigner].
+//
+// The client asks for a signature for each lane that it tries, so one purchase may need several.
+// If each needs a person's consent, set [Config.NoHedging], which leaves only the retries after a failure.
+type Signer interface {
+	Public() chain.PublicKey
+	// SignDigest returns the plain Ed25519 signature of the digest's 32 bytes. It may block: when
+	// the payment's context ends, the client stops waiting and never sends the result.
+	SignDigest(digest chain.Hash) (chain.Signature, error)
+}
+
+// ErrSigner is wrapped by the error about a [Signer] that failed, or gave a signature that does not verify.
+var ErrSigner = errors.New("the signer failed")
+
+// NewSigner adapts an Ed25519 [crypto.Signer], which is what libraries for hardware modules and key services provide.
+func NewSigner(key crypto.Signer) (Signer, error) {
+	public, ok := key.Public().(ed25519.PublicKey)
+	if !ok || len(public) != ed25519.PublicKeySize {
+		return nil, fmt.Errorf("a signer needs an Ed25519 key, not a %T", key.Public())
+	}
+	return standardSigner{key, chain.PublicKey(public)}, nil
+}
+
+type standardSigner struct {
+	key    crypto.Signer
+	public chain.PublicKey
+}
+
+func (s standardSigner) Public() chain.PublicKey { return s.public }
+
+func (s standardSigner) SignDigest(digest chain.Hash) (signature chain.Signature, err error) {
+	signed, err := s.key.Sign(rand.Reader, digest[:], crypto.Hash(0))
+	copy(signature[:], signed)
+	return signature, err
+}
+
+// sign makes a payment of the purchase for one lane. The signer must be the purchase's payer.
+func sign(ctx context.Context, signer Signer, purchase Purchase, lane chain.Validator, nonce uint64) (chain.Payment, error) {
+	if key, local := signer.(chain.PrivateKey); local {
+		return purchase.Sign(purchase.ChainID, lane, nonce, key), nil // It cannot block or fail.
+	}
+	payment := chain.Payment{Chain: purchase.ChainID, Lane: lane, Nonce: nonce, Purchase: purchase.Purchase, Key: signer.Public(), ID: purchase.ID()}
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		// Nodes hold a bad signature against the connection that sent it, so it is better caught here.
+		if payment.Signature, err = signer.SignDigest(payment.Digest()); err == nil && !payment.Verify() {
+			err = chain.ErrSignature
+		}
+		done <- err
+	}()
+	select {
+	case <-ctx.Done():
+		return chain.Payment{}, ctx.Err()
+	case err := <-done:
+		if err != nil {
+			return chain.Payment{}, fmt.Errorf("%w: %w", ErrSigner, err)
+		}
+		return payment, nil
+	}
+}

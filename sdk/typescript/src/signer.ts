@@ -1,0 +1,45 @@
+import type { Address, Hex } from "./api.js";
+import { Tag, bytes32, hash, toHex } from "./bytes.js";
+
+/**
+ * Signs payments for one account. A `Key` is one, and so is a `WebCryptoKey`. Your own may ask a key service or a device.
+ *
+ * The client asks for a signature for each lane that it tries, so one purchase may need several.
+ * If each needs a person's consent, connect with `hedge: false`, which leaves only the retries after a failure.
+ */
+export interface Signer {
+  readonly publicKey: Hex;
+  /** Returns the plain Ed25519 signature of the digest's 32 bytes. */
+  sign(digest: Uint8Array): Uint8Array | Promise<Uint8Array>;
+}
+
+/** Returns the account that an Ed25519 public key controls. */
+export function addressOf(publicKey: Hex): Address {
+  return toHex(hash(Tag.address, bytes32(publicKey)).slice(-20));
+}
+
+/** A payer's key that the platform holds, so that no script can read its secret, not even the page's own. */
+export class WebCryptoKey implements Signer {
+  readonly address: Address;
+
+  private constructor(
+    /** IndexedDB can store this as it is, and the secret stays hidden. Pass it to `fromPair` on the next visit. */
+    readonly pair: CryptoKeyPair,
+    readonly publicKey: Hex,
+  ) {
+    this.address = addressOf(publicKey);
+  }
+
+  /** Makes a key that cannot be exported, and so cannot be backed up: its money is lost with the browser's storage. */
+  static async generate(): Promise<WebCryptoKey> {
+    return WebCryptoKey.fromPair(await crypto.subtle.generateKey({ name: "Ed25519" }, false, ["sign", "verify"]));
+  }
+
+  static async fromPair(pair: CryptoKeyPair): Promise<WebCryptoKey> {
+    return new WebCryptoKey(pair, toHex(new Uint8Array(await crypto.subtle.exportKey("raw", pair.publicKey))));
+  }
+
+  async sign(digest: Uint8Array): Promise<Uint8Array> {
+    return new Uint8Array(await crypto.subtle.sign("Ed25519", this.pair.privateKey, Uint8Array.from(digest)));
+  }
+}
