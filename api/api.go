@@ -20,6 +20,7 @@ const (
 	MethodBalance     = "kestrel_balance"     // BalanceParams → Balance
 	MethodBlock       = "kestrel_block"       // BlockParams → Block
 	MethodEvidence    = "kestrel_evidence"    // no parameters → EvidenceList
+	MethodGovernance  = "kestrel_governance"  // no parameters → Governance
 	MethodSubscribe   = "kestrel_subscribe"   // SubscribeParams → Subscription; WebSocket only
 	MethodUnsubscribe = "kestrel_unsubscribe" // UnsubscribeParams → true
 	// MethodDiscover describes all of these, as OpenRPC specifies.
@@ -197,6 +198,12 @@ type Balance struct {
 	Level   chain.Level         `json:"level"`
 	Proof   *chain.BalanceProof `json:"proof,omitempty"`
 	AsOf    AsOf                `json:"as_of"`
+}
+
+// Governance is what administrative acts have decided, as of the latest final block.
+type Governance struct {
+	Governance *chain.Governance `json:"governance"`
+	AsOf       AsOf              `json:"as_of"`
 }
 
 // BlockParams asks for a block: the latest final one unless Number is given.

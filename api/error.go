@@ -35,6 +35,15 @@ const (
 	CodeInsufficientFunds
 )
 
+// Something is wrong with the act that a payment carries.
+const (
+	CodeActUnauthorized Code = iota + 1101
+	CodeActVersionUsed
+	CodeActTooEarly
+	CodeActTooLate
+	CodeActNotAllowed
+)
+
 // The node cannot serve the request now.
 const (
 	CodeOverloaded Code = iota + 2001
@@ -92,6 +101,11 @@ var Kinds = map[Code]Kind{
 	CodeNonceTooLow:          {"nonce_too_low", RetryNever},
 	CodeNonceTooHigh:         {"nonce_too_high", RetryLater},
 	CodeInsufficientFunds:    {"insufficient_funds", RetryLater},
+	CodeActUnauthorized:      {"act_unauthorized", RetryNever},
+	CodeActVersionUsed:       {"act_version_used", RetryNever},
+	CodeActTooEarly:          {"act_too_early", RetryLater},
+	CodeActTooLate:           {"act_too_late", RetryNever},
+	CodeActNotAllowed:        {"act_not_allowed", RetryNever},
 	CodeOverloaded:           {"overloaded", RetryLater},
 	CodeCutOff:               {"cut_off", RetryElsewhere},
 	CodeOutcomeUnknown:       {"outcome_unknown", RetryElsewhere},

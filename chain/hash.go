@@ -30,6 +30,9 @@ const (
 	TagPage
 	TagReplay
 	TagState
+	TagAct
+	TagActID
+	TagGovernance
 )
 
 // Sum hashes the tag followed by the parts.

@@ -3,6 +3,7 @@ package chain
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 )
 
@@ -15,7 +16,14 @@ type Genesis struct {
 	Accounts     uint64 `json:"accounts"`
 	Supply       Amount `json:"supply"`
 	AccountsHash Hash   `json:"accounts_hash"`
+	// Currency is the code of the money, such as EUR. It is only a label.
+	Currency string `json:"currency"`
+	// Reserve and Operators are the first values of those in [Governance].
+	Reserve   Amount      `json:"reserve"`
+	Operators []PublicKey `json:"operators,omitempty"`
 }
+
+var currencyCode = regexp.MustCompile(`^[A-Z0-9]{0,12}$`)
 
 // A Network is a checked genesis. It is all that anyone needs to verify what the validators sign.
 type Network struct {
@@ -30,6 +38,12 @@ func NewNetwork(g Genesis) (*Network, error) {
 	if len(g.Validators) == 0 || len(g.Validators) > MaxValidators {
 		return nil, fmt.Errorf("a genesis needs 1 to %d validators, not %d", MaxValidators, len(g.Validators))
 	}
+	if !currencyCode.MatchString(g.Currency) {
+		return nil, fmt.Errorf("a currency's code is at most 12 capital letters and digits, such as EUR, not %q", g.Currency)
+	}
+	if err := checkOperators(g.Operators); err != nil {
+		return nil, err
+	}
 	voters := make([]preparedKey, len(g.Validators))
 	b := AppendCount(append(AppendCount(nil, len(g.Name)), g.Name...), len(g.Validators))
 	for i, key := range g.Validators {
@@ -39,7 +53,9 @@ func NewNetwork(g Genesis) (*Network, error) {
 		b, voters[i] = append(b, key[:]...), key.prepare()
 	}
 	b = be.AppendUint64(be.AppendUint64(b, g.Accounts), uint64(g.Supply))
-	return &Network{Genesis: g, ID: TagGenesis.Sum(b, g.AccountsHash[:]), voters: voters}, nil
+	b = append(append(append(b, g.AccountsHash[:]...), byte(len(g.Currency))), g.Currency...)
+	b = appendKeys(be.AppendUint64(b, uint64(g.Reserve)), g.Operators)
+	return &Network{Genesis: g, ID: TagGenesis.Sum(b), voters: voters}, nil
 }
 
 // Size returns the number of validators.

@@ -108,6 +108,8 @@ type Payment struct {
 	Signature Signature
 	// Transfer, if set, takes the place of the key and the signature, and gives the nonce and the terms.
 	Transfer *Transfer
+	// Act, if set, takes the place of the key, the signature and the nonce, and gives all terms but the expiry.
+	Act *Act
 
 	// ID is derived from the fields above when the payment is signed or read.
 	ID ID
@@ -117,13 +119,23 @@ type Payment struct {
 const (
 	kindEd25519 = iota + 1
 	kindTransfer
+	kindAct
 )
 
 // minPaymentBody is that of a transfer, which has at least a payee and the chain's number.
 const minPaymentBody = transferPrefixSize + 20 + 7
 
-// MaxPaymentSize is the most bytes that an encoded payment can have.
+// MaxPaymentSize is the most bytes that an encoded payment can have, unless it carries an act.
 const MaxPaymentSize = 32 + 1 + (1 + 32 + 8 + maxTermsSize + 64)
+
+// SizeLimit returns the most bytes that a payment which starts with these can have.
+func SizeLimit(encoded []byte) int {
+	const kindAt = len(Hash{}) + 1
+	if len(encoded) > kindAt && encoded[kindAt] == kindAct {
+		return MaxActPaymentSize
+	}
+	return MaxPaymentSize
+}
 
 // Sign makes a payment out of a purchase, whose payer becomes the key's owner.
 func (p Purchase) Sign(chain Hash, lane Validator, nonce uint64, key PrivateKey) Payment {
@@ -141,6 +153,9 @@ func (p *Payment) Digest() Hash {
 
 // Verify checks the payer's signature.
 func (p *Payment) Verify() bool {
+	if p.Act != nil {
+		return p.Act.VerifyApprovals() == nil
+	}
 	if p.Transfer != nil {
 		signer, err := p.Transfer.signer(p.Chain)
 		return err == nil && signer == p.Payer
@@ -150,6 +165,10 @@ func (p *Payment) Verify() bool {
 
 // AddTo puts the payer's signature in a batch. A transfer's gains nothing from one, and is checked at once.
 func (p *Payment) AddTo(batch *Batch) {
+	if p.Act != nil {
+		p.Act.addTo(batch)
+		return
+	}
 	if p.Transfer != nil {
 		batch.spoiled = batch.spoiled || !p.Verify()
 		return
@@ -159,7 +178,7 @@ func (p *Payment) AddTo(batch *Batch) {
 
 // Unexecuted returns the payment's receipt, without an outcome.
 func (p *Payment) Unexecuted() Receipt {
-	return Receipt{ID: p.ID, Purchase: p.Purchase, Lane: p.Lane, Transfer: p.Transfer}
+	return Receipt{ID: p.ID, Purchase: p.Purchase, Lane: p.Lane, Transfer: p.Transfer, Act: p.Act}
 }
 
 // Append appends the payment as a wallet sends it.
@@ -176,6 +195,9 @@ func (p *Payment) Read(d *Decoder) {
 
 // appendBody leaves out the chain and the lane, which a sub-block states once.
 func (p *Payment) appendBody(b []byte) []byte {
+	if p.Act != nil {
+		return AppendWrappedAct(append(b, kindAct), p.Act, p.Expiry)
+	}
 	if p.Transfer != nil {
 		return p.Transfer.Append(append(append(b, kindTransfer), p.Payer[:]...))
 	}
@@ -186,6 +208,10 @@ func (p *Payment) appendBody(b []byte) []byte {
 
 func (p *Payment) readBody(d *Decoder) {
 	kind := d.Uint8()
+	if kind == kindAct {
+		p.Act, p.Purchase, p.ID = ReadWrappedAct(d, p.Chain)
+		return
+	}
 	if kind == kindTransfer {
 		d.Fill(p.Payer[:])
 		if p.Transfer, p.Purchase, p.ID = ReadTransfer(d, p.Chain, p.Payer); p.Transfer != nil {

@@ -99,11 +99,13 @@ type State struct {
 	Accounts uint64 `json:"accounts"`
 	// Replay commits to the settled purchases that have not expired.
 	Replay Hash `json:"replay"`
+	// Governance is the hash of the operators, the issuers and all else that acts change.
+	Governance Hash `json:"governance"`
 }
 
 // Root returns the state root.
 func (s *State) Root(accountsRoot Hash) Hash {
-	return TagState.Sum(s.Closing[:], be.AppendUint64(nil, s.Accounts), accountsRoot[:], s.Replay[:])
+	return TagState.Sum(s.Closing[:], be.AppendUint64(nil, s.Accounts), accountsRoot[:], s.Replay[:], s.Governance[:])
 }
 
 // A BalanceProof places a page of accounts under the state root in the first header of its anchor.

@@ -45,7 +45,7 @@ func (o *Outcome) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// A Receipt records one payment's execution. Only a transfer's carries the payer's signature.
+// A Receipt records one payment's execution. Only that of a transfer or an act carries signatures.
 type Receipt struct {
 	ID ID `json:"id"`
 	Purchase
@@ -53,10 +53,27 @@ type Receipt struct {
 	Outcome Outcome   `json:"outcome"`
 	// Transfer is set if the payment was an Ethereum transaction.
 	Transfer *Transfer `json:"transfer,omitempty"`
+	// Act is set if the payment was an administrative act, which took effect if the outcome is Paid.
+	// The payer of an issue and the payee of a redemption are then zero, and stand for no account.
+	Act *Act `json:"act,omitempty"`
+}
+
+// Debits reports whether the amount left the payer's account.
+func (r *Receipt) Debits() bool {
+	return r.Outcome == Paid && (r.Act == nil || r.Act.Kind() == "redeem")
+}
+
+// Credits reports whether the amount entered the payee's account.
+func (r *Receipt) Credits() bool {
+	return r.Outcome == Paid && (r.Act == nil || r.Act.Kind() == "issue")
 }
 
 // Consistent reports whether the id is that of the receipt's other fields, as its leaf assumes.
 func (r *Receipt) Consistent(chain Hash) bool {
+	if r.Act != nil {
+		purchase, id := r.Act.terms(r.Expiry)
+		return r.Act.Chain == chain && r.Transfer == nil && r.Purchase == purchase && r.ID == id
+	}
 	if r.Transfer != nil {
 		return r.Transfer.describes(chain, r)
 	}

@@ -33,6 +33,10 @@ func controlsDisplay(r rune) bool {
 		0x2066 <= r && r <= 0x2069 // bidirectional isolates
 }
 
+func appendReference(b []byte, reference string) []byte {
+	return append(append(b, byte(len(reference))), reference...)
+}
+
 func readReference(d *Decoder, length int) string {
 	reference := string(d.Take(length))
 	d.Require(CheckReference(reference) == nil, "bad reference")

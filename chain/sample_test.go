@@ -23,11 +23,13 @@ type sample struct {
 
 const sampleSlot Slot = 3_600_000_000
 
+var sampleOperator = NewKey(seed(0xb1))
+
 func seed(b byte) [32]byte { return [32]byte(bytes.Repeat([]byte{b}, 32)) }
 
 func newSample() *sample {
 	s := &sample{payer: NewKey(seed(0xa1))}
-	g := Genesis{Name: "vectors", Accounts: PageSize + 2}
+	g := Genesis{Name: "vectors", Accounts: PageSize + 2, Currency: "XTS", Reserve: Unit, Operators: []PublicKey{sampleOperator.Public()}}
 	for v := range byte(4) {
 		s.validators = append(s.validators, NewKey(seed(v+1)))
 		g.Validators = append(g.Validators, s.validators[v].Public())
@@ -90,6 +92,7 @@ func (s *sample) addRest() {
 	}
 	digest := TagReplay.Sum(bucket)
 	s.state = State{Closing: closing.Hash, Accounts: uint64(len(s.accounts)), Replay: TagReplay.Sum([]byte{1}, s.receipts[0].ID[:4], digest[:])}
+	s.state.Governance = s.network.OpeningGovernance().Hash()
 
 	rooted := closing.Child()
 	rooted.Term, rooted.Index, rooted.Next, rooted.Contents = Round(2).Term(2), 6, 3, empty

@@ -100,6 +100,16 @@ func (s *SubBlock) Read(d *Decoder) {
 	d.Fill(s.Signature[:])
 }
 
+// ActBytes returns the size of the sub-block's acts, which counts against MaxLaneActBytes.
+func (s *SubBlock) ActBytes() (total int) {
+	for i := range s.Payments {
+		if act := s.Payments[i].Act; act != nil {
+			total += act.Size()
+		}
+	}
+	return total
+}
+
 // Ref returns the name by which a partial block includes the sub-block.
 func (s *SubBlock) Ref() Ref { return Ref{Lane: s.Lane, Mark: s.Mark, ID: s.ID} }
 

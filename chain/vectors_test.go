@@ -43,6 +43,27 @@ func (s *sample) subBlockVectors() (payments []object, subBlock object) {
 	}
 }
 
+// actVectors are not in the sample's chain. They execute in turn on the state of its genesis.
+func (s *sample) actVectors() (acts []object) {
+	issuer, state := s.payer.Public().Address(), s.network.OpeningGovernance()
+	for i, change := range []Change{
+		&SetCap{Issuer: issuer, Cap: 1000 * Unit},
+		&Issue{Issuer: issuer, To: s.accounts[0].Address, Amount: 250 * Unit, Reference: "wire 1"},
+		&Redeem{Issuer: issuer, Amount: 5 * Unit, Reference: "wire 2"},
+	} {
+		act := &Act{Chain: s.network.ID, Version: state.Version(change.Subject()), Deadline: 1_800_003_600, Change: change}
+		act.Approve([]PrivateKey{sampleOperator, s.payer, s.payer}[i])
+		payment := act.Payment(2, 1_800_000_010)
+		receipt := payment.Unexecuted()
+		state, receipt.Outcome, _ = state.Execute(act, Place{Slot: sampleSlot})
+		acts = append(acts, object{
+			"digest": act.Digest(), "encoded": Bytes(payment.Append(nil)), "receipt": receipt,
+			"governance": object{"encoded": Bytes(state.Append(nil)), "hash": state.Hash()},
+		})
+	}
+	return acts
+}
+
 func merkleVectors() (trees []object) {
 	leaves := []Hash{}
 	for count := range byte(7) {
@@ -67,12 +88,13 @@ func (s *sample) vectors() object {
 	payments, subBlock := s.subBlockVectors()
 	certificate := s.certificate(s.headers[1])
 	return object{
-		"keys":        object{"validators": validators, "payer": keyVector(s.payer)},
+		"keys":        object{"validators": validators, "payer": keyVector(s.payer), "operator": keyVector(sampleOperator)},
 		"genesis":     object{"genesis": s.network.Genesis, "accounts_file": Bytes(s.opening), "chain_id": s.network.ID},
 		"requests":    s.requestVectors(),
 		"references":  referenceVectors(),
 		"payments":    payments,
 		"refund":      refundVector(s.refund()),
+		"acts":        s.actVectors(),
 		"sub_block":   subBlock,
 		"partial":     object{"refs": s.whole.Refs, "marks": s.whole.Marks, "encoded": Bytes(s.whole.Partial.Append(nil))},
 		"receipts":    object{"receipts": s.receipts, "leaves": Leaves(s.receipts), "root": ReceiptsRoot(s.receipts)},

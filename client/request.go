@@ -71,8 +71,8 @@ func (c *Client) checkRequest(request chain.Request) error {
 	if request.ChainID != c.network.ID {
 		return fmt.Errorf("%w: the request is for %s", ErrWrongChain, request.ChainID)
 	}
-	if request.Amount == 0 || request.Amount > c.network.Supply {
-		return fmt.Errorf("an amount is above zero and at most the chain's supply, %v", c.network.Supply)
+	if request.Amount == 0 {
+		return errors.New("an amount is above zero")
 	}
 	return chain.CheckReference(request.Reference)
 }

@@ -74,7 +74,7 @@ func (c *checker) replay(opening map[wire.Bytes]uint64) bool {
 		}
 		// A root is signed a block or two later, so the last that can be compared is a little before the end.
 		if h := c.headers[len(c.headers)-1]; (len(blocks)-4-i)%stride == 0 {
-			c.roots[h.Block] = wire.StateRoot(h, c.accounts, func(account wire.Bytes) uint64 { return c.balanceAt(account, h.Seq) }, c.used)
+			c.roots[h.Block] = c.network.StateRoot(h, c.accounts, func(account wire.Bytes) uint64 { return c.balanceAt(account, h.Seq) }, c.used)
 		}
 	}
 	var total uint64
@@ -158,6 +158,13 @@ func (m *model) authentic(subBlocks []wire.SubBlock) bool {
 	return !forged.Load()
 }
 
+// breaksReserve says whether a payment would leave too little in an account that is not of the genesis.
+func (m *model) breaksReserve(r wire.Receipt, funds uint64) bool {
+	reserve := m.network.Genesis.Reserve
+	openedLater := m.balances[r.Payer] != nil && m.balances[r.Payer][0].since > 0
+	return openedLater && funds-r.Amount < reserve || m.balances[r.Payee] == nil && r.Amount < reserve
+}
+
 func (m *model) execute(r wire.Receipt, slot uint64) wire.Receipt {
 	_, used := m.settled[r.ID]
 	switch funds := m.balanceAt(r.Payer, r.Seq); {
@@ -165,7 +172,7 @@ func (m *model) execute(r wire.Receipt, slot uint64) wire.Receipt {
 		r.Outcome = "void"
 	case used:
 		r.Outcome = "duplicate"
-	case funds < r.Amount:
+	case funds < r.Amount || m.breaksReserve(r, funds):
 		r.Outcome = "declined"
 		m.settled[r.ID] = r
 		m.used.Add(r)

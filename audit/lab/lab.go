@@ -79,7 +79,7 @@ func (l *Lab) genesis() error {
 	}
 	accounts := filepath.Join(l.dir, "accounts.csv")
 	l.note(os.WriteFile(accounts, record.AccountsCSV(), 0o600))
-	output, err := exec.Command(l.binary, "genesis", filepath.Join(l.dir, "genesis"), "--name", "audit",
+	output, err := exec.Command(l.binary, "genesis", filepath.Join(l.dir, "genesis"), "--name", "audit", "--reserve", "0",
 		"--accounts", accounts, "--validators", strings.Join(keys, ",")).CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("kestrel genesis: %w: %s", err, output)

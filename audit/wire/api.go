@@ -6,6 +6,8 @@ type Network struct {
 	Genesis struct {
 		Validators   []Bytes `json:"validators"`
 		Supply       uint64  `json:"supply,string"`
+		Reserve      uint64  `json:"reserve,string"`
+		Operators    []Bytes `json:"operators,omitzero"`
 		AccountsHash Bytes   `json:"accounts_hash"`
 	} `json:"genesis,omitzero"`
 }

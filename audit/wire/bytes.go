@@ -28,6 +28,7 @@ const (
 	tagPage
 	tagReplay
 	tagState
+	tagGovernance = 17
 )
 
 // Bytes holds raw bytes, and is hexadecimal in JSON. It is a string so that it can be a map's key.

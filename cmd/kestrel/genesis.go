@@ -14,6 +14,9 @@ type genesisCommand struct {
 	Name       string            `required:"" help:"The network's name. It goes into the chain id, so never use one twice."`
 	Validators []chain.PublicKey `required:"" placeholder:"KEY" help:"The validators' public keys, in order."`
 	Accounts   string            `required:"" placeholder:"FILE" help:"The opening accounts: CSV with the header address,balance and balances in units."`
+	Operators  []chain.PublicKey `placeholder:"KEY" help:"The operators' offline public keys. More than two thirds of them approve each change. Without any, nothing can ever be changed."`
+	Currency   string            `default:"XXX" placeholder:"CODE" help:"The currency's code, such as EUR (default: ${default}, which is none)."`
+	Reserve    units             `default:"1.00" placeholder:"AMOUNT" help:"What each account that is opened later must keep, so that nobody can open millions (default: ${default})."`
 	JSON       bool              `help:"Print JSON."`
 }
 
@@ -31,7 +34,8 @@ func (c *genesisCommand) Run(out io.Writer) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Accounts, err)
 	}
-	g, err := genesis.Build(c.Name, c.Validators, accounts)
+	terms := chain.Genesis{Name: c.Name, Currency: c.Currency, Reserve: chain.Amount(c.Reserve), Validators: c.Validators, Operators: c.Operators}
+	g, err := genesis.Build(terms, accounts)
 	if err != nil {
 		return err
 	}
@@ -43,5 +47,6 @@ func (c *genesisCommand) Run(out io.Writer) error {
 	}
 	n := g.Network
 	return show(out, c.JSON, map[string]any{"chain_id": n.ID, "genesis": n.Genesis},
-		fmt.Sprintf("chain id    %v\nvalidators  %d\naccounts    %d\nsupply      %v\n", n.ID, n.Size(), n.Accounts, n.Supply))
+		fmt.Sprintf("chain id    %v\nvalidators  %d\noperators   %d\naccounts    %d\nsupply      %v %s\nreserve     %v\n",
+			n.ID, n.Size(), len(n.Operators), n.Accounts, n.Supply, n.Currency, n.Reserve))
 }

@@ -28,11 +28,13 @@ type commands struct {
 	Status     statusCommand     `cmd:"" group:"Wallets and shops" help:"Show whether nodes are current, and where they stand."`
 	Completion completionCommand `cmd:"" group:"Wallets and shops" help:"Print a completion script for a shell."`
 
-	Genesis   genesisCommand   `cmd:"" group:"Operators" help:"Assemble a network's genesis from public keys and opening accounts."`
-	Validator validatorCommand `cmd:"" group:"Operators" help:"Run a validator."`
-	Reader    readerCommand    `cmd:"" group:"Operators" help:"Run a read node."`
-	Disk      diskCommand      `cmd:"" group:"Operators" help:"Say whether a validator's disk is current."`
-	Verify    verifyCommand    `cmd:"" group:"Operators" help:"Replay the chain from its genesis, and check all of it."`
+	Genesis    genesisCommand    `cmd:"" group:"Operators" help:"Assemble a network's genesis from public keys and opening accounts."`
+	Act        actCommand        `cmd:"" group:"Operators" help:"Draft, read, sign and submit an administrative act."`
+	Governance governanceCommand `cmd:"" group:"Operators" help:"Show the operators, the supply of money and the issuers."`
+	Validator  validatorCommand  `cmd:"" group:"Operators" help:"Run a validator."`
+	Reader     readerCommand     `cmd:"" group:"Operators" help:"Run a read node."`
+	Disk       diskCommand       `cmd:"" group:"Operators" help:"Say whether a validator's disk is current."`
+	Verify     verifyCommand     `cmd:"" group:"Operators" help:"Replay the chain from its genesis, and check all of it."`
 
 	Bench  benchCommand  `cmd:"" help:"Run a network under load and faults, measure it, and check every promise."`
 	Load   loadCommand   `cmd:"" help:"Put load on nodes that run elsewhere, from one host or several."`

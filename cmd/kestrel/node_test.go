@@ -149,6 +149,10 @@ func TestAFlagWinsOverTheEnvironmentAndThatOverTheFile(t *testing.T) {
 func TestAGenesisIsAssembledFromPublicFacts(t *testing.T) {
 	o := newOperator(t)
 	line := fmt.Sprintf("genesis again --name test --accounts accounts.csv --validators %#x", o.ValidatorKeys[0].Public())
+	line += " --currency XTS --reserve 0"
+	for _, key := range o.OperatorKeys {
+		line += fmt.Sprintf(" --operators %#x", key.Public())
+	}
 	accounts := strings.NewReplacer("A", o.Address(0).String(), "B", o.Address(1).String()).Replace
 	for text, want := range map[string]string{
 		"A,100\n":                        "the first line",

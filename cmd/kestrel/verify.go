@@ -36,8 +36,10 @@ func (v *verifyCommand) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	return show(out, v.JSON, s, fmt.Sprintf(
-		"verified %d blocks: %d payments in %d sub-blocks, %d certificates, %d state roots\nthe last block's hash is %v\n",
-		s.Last.Block, s.Payments, s.SubBlocks, s.Certificates, s.StateRoots, s.Last.Hash))
+		"verified %d blocks: %d payments in %d sub-blocks, %d certificates, %d state roots\nthe last block's hash is %v\n"+
+			"the supply is %v %s: %v from the genesis, plus %v issued, minus %v redeemed\n",
+		s.Last.Block, s.Payments, s.SubBlocks, s.Certificates, s.StateRoots, s.Last.Hash,
+		s.Supply, g.Network.Currency, g.Network.Supply, s.Issued, s.Redeemed))
 }
 
 func (v *verifyCommand) replay(ctx context.Context, g *genesis.Genesis) (verify.Summary, error) {

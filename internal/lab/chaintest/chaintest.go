@@ -6,6 +6,7 @@ package chaintest
 import (
 	"crypto/sha256"
 	"fmt"
+	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/state/genesis"
@@ -14,10 +15,14 @@ import (
 // Funds is each account's opening balance.
 const Funds = 100 * chain.Unit
 
+// Operators is the number of operators, of whom all but one must approve an act.
+const Operators = 4
+
 // A Network is a genesis with every key, and a clock for new blocks.
 type Network struct {
 	*genesis.Genesis
 	ValidatorKeys []chain.PrivateKey
+	OperatorKeys  []chain.PrivateKey
 	AccountKeys   []chain.PrivateKey
 	// Slot is the least slot of the next block. A test may move it forward.
 	Slot chain.Slot
@@ -33,12 +38,17 @@ func NewNetwork(validators, accounts int, slot chain.Slot) *Network {
 		n.ValidatorKeys = append(n.ValidatorKeys, chain.NewKey(sha256.Sum256(fmt.Append(nil, "validator ", i))))
 		keys = append(keys, n.ValidatorKeys[i].Public())
 	}
+	var operators []chain.PublicKey
+	for i := range Operators {
+		n.OperatorKeys = append(n.OperatorKeys, chain.NewKey(sha256.Sum256(fmt.Append(nil, "operator ", i))))
+		operators = append(operators, n.OperatorKeys[i].Public())
+	}
 	var rows []chain.Account
 	for i := range accounts {
 		n.AccountKeys = append(n.AccountKeys, chain.NewKey(sha256.Sum256(fmt.Append(nil, "account ", i))))
 		rows = append(rows, chain.Account{Address: n.Address(i), Balance: Funds})
 	}
-	n.Genesis = must(genesis.Build("test", keys, rows))
+	n.Genesis = must(genesis.Build(chain.Genesis{Name: "test", Currency: "XTS", Validators: keys, Operators: operators}, rows))
 	return n
 }
 
@@ -56,6 +66,23 @@ func (n *Network) Purchase(payer, payee int, amount chain.Amount) chain.Purchase
 
 // ID returns a purchase's id.
 func (n *Network) ID(p chain.Purchase) chain.ID { return p.ID(n.Network.ID) }
+
+// Act returns an act that is approved by the keys, or without any by just enough operators. It has an hour from Slot.
+func (n *Network) Act(version uint64, change chain.Change, keys ...chain.PrivateKey) *chain.Act {
+	act := &chain.Act{Chain: n.Network.ID, Version: version, Deadline: chain.ExpiryAt(n.Slot.Start().Add(time.Hour)), Change: change}
+	if len(keys) == 0 {
+		keys = n.OperatorKeys[:Operators-1]
+	}
+	for _, key := range keys {
+		act.Approve(key)
+	}
+	return act
+}
+
+// Wrap returns a payment for lane 0 that carries an act, with the default lifetime from Slot.
+func (n *Network) Wrap(act *chain.Act) *chain.Payment {
+	return act.Payment(0, chain.ExpiryAt(n.Slot.Start().Add(chain.DefaultLifetime)))
+}
 
 // Certify returns a bare majority's certificate for a header.
 func (n *Network) Certify(h *chain.Header) *chain.Certificate {

@@ -107,6 +107,17 @@ func (n *Node) Finalize(purchases ...chain.Purchase) *replica.Executed {
 	return executed
 }
 
+// FinalizeActs is like Finalize, for acts.
+func (n *Node) FinalizeActs(acts ...*chain.Act) *replica.Executed {
+	receipts := make([]chain.Receipt, len(acts))
+	for i, act := range acts {
+		receipts[i] = n.network.Wrap(act).Unexecuted()
+	}
+	executed := n.stream(n.build(true, receipts))
+	n.LockAt(executed.Header.Seq)
+	return executed
+}
+
 // Fork starts the next round, whose proposer lacks all above seq to.
 func (n *Node) Fork(to uint64) {
 	round := max(n.Term, n.Head().Header.Term).Round() + 1

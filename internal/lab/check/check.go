@@ -74,6 +74,7 @@ func Files(ctx context.Context, paths []string, limits Limits) (*Report, error) 
 	c.checkOrder()
 	c.checkVerdicts()
 	c.checkState()
+	c.checkTotal()
 	c.checkProgress()
 	c.checkUpsets()
 	return &Report{Violations: c.violations(), Figures: c.figures}, nil
@@ -91,6 +92,7 @@ type checker struct {
 	faults  []*history.Fault
 	opening []byte
 	model   *model
+	money   moneyTally
 	settled replayMemory
 	workers *workers
 	finalChain
@@ -106,6 +108,7 @@ type checker struct {
 func newChecker(limits Limits) *checker {
 	return &checker{
 		limits:     limits.withDefaults(),
+		money:      newMoneyTally(),
 		settled:    replayMemory{},
 		workers:    newWorkers(),
 		finalChain: newFinalChain(),

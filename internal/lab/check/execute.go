@@ -94,9 +94,15 @@ func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 				payer: c.model.number(signed.Payer), payee: c.model.number(signed.Payee),
 				checksum: history.Checksum(&signed.Purchase, h.Block, h.Part, api.TimeOf(h.Slot)), subBlock: uint32(len(c.subBlocks) - 1),
 			}
-			entry.outcome = c.model.decide(&entry, h.Slot, c.settlement(signed.ID) != nil)
+			if signed.Act != nil {
+				entry.act = &executedAct{Act: signed.Act}
+			}
+			entry.outcome = c.model.decide(&entry, chain.Place{Seq: h.Seq, Slot: h.Slot}, c.settlement(signed.ID) != nil)
 			if entry.transfer && entry.nonce > c.model.nonces[entry.payer] {
 				c.early = append(c.early, early{signed.ID, h.Slot})
+			}
+			if signed.Act != nil && statedOutcome(p, len(receipts), entry.outcome) == chain.Paid {
+				c.tallyAct(signed.Act, h.Seq)
 			}
 			c.model.apply(&entry)
 			c.add(entry)
@@ -110,6 +116,14 @@ func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 	}
 	c.partials = append(c.partials, executed)
 	c.workers.start(func() { c.compareReceipts(p, receipts) })
+}
+
+// statedOutcome returns what the chain says that a payment did. A history may leave that to the receipts root.
+func statedOutcome(p *history.Partial, index int, modelled chain.Outcome) chain.Outcome {
+	if index < len(p.Outcomes) {
+		return p.Outcomes[index]
+	}
+	return modelled
 }
 
 func (c *checker) compareReceipts(p *history.Partial, want []chain.Receipt) {

@@ -58,6 +58,7 @@ type payment struct {
 	outcome        chain.Outcome
 	sends          sendFlags
 	transfer       bool
+	act            *executedAct // nil for all but a few
 }
 
 const pageSize = 1 << 14

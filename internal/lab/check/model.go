@@ -23,6 +23,8 @@ type model struct {
 	// opened lists the accounts that exist, in the order of their opening.
 	opened []account
 	exists []bool
+	// governance is what acts have left, and first what the genesis gives.
+	governance, first *chain.Governance
 
 	// The genesis's accounts come first, sorted. A map of millions would take seconds to fill,
 	// so starts says where those with each two-byte prefix begin, and others finds the rest.
@@ -38,7 +40,7 @@ func newModel(g *chain.Genesis, file []byte) (*model, error) {
 	if sha256.Sum256(file) != g.AccountsHash || len(file)%rowSize != 0 || uint64(len(file)/rowSize) != g.Accounts {
 		return nil, fmt.Errorf("%w: the chain is not preceded by the opening accounts that the genesis names", ErrIncomplete)
 	}
-	m := &model{addresses: make([]chain.Address, 0, g.Accounts), others: map[chain.Address]account{}}
+	m := &model{addresses: make([]chain.Address, 0, g.Accounts), others: map[chain.Address]account{}, first: g.OpeningGovernance()}
 	var total, overflows, carry uint64
 	for row := range slices.Chunk(file, rowSize) {
 		address, balance := chain.Address(row), binary.BigEndian.Uint64(row[20:])
@@ -77,27 +79,48 @@ func (m *model) number(address chain.Address) account {
 	return number
 }
 
-// decide returns what a payment must do in a slot.
-func (m *model) decide(p *payment, slot chain.Slot, settled bool) chain.Outcome {
+// decide returns what a payment must do at a place. For an act, it also notes the state that follows.
+func (m *model) decide(p *payment, at chain.Place, settled bool) chain.Outcome {
 	switch {
 	case p.transfer && (!m.exists[p.payer] || p.nonce != m.nonces[p.payer]):
 		return chain.Void
-	case !p.transfer && (p.amount == 0 || !p.expiry.Allows(slot)):
+	case !p.transfer && (p.amount == 0 && p.act == nil || !p.expiry.Allows(at.Slot)):
 		return chain.Void
 	case settled:
 		return chain.Duplicate
-	case p.amount > m.balances[p.payer]:
+	case p.act != nil:
+		var outcome chain.Outcome
+		p.act.after, outcome = m.governanceAfter(p, at)
+		return outcome
+	case p.amount > 0 && !(m.affords(p.payer, p.amount) && m.accepts(p.payee, p.amount)):
 		return chain.Declined
 	}
 	return chain.Paid
+}
+
+// affords reports whether an account can pay an amount. One that is not of the genesis must keep the reserve.
+func (m *model) affords(payer account, amount chain.Amount) bool {
+	return amount <= m.balances[payer] && (int(payer) < len(m.opening) || m.balances[payer]-amount >= m.governance.Reserve)
+}
+
+func (m *model) accepts(payee account, amount chain.Amount) bool {
+	return m.exists[payee] || amount >= m.governance.Reserve
 }
 
 func (m *model) apply(p *payment) {
 	if p.transfer && p.outcome.Settles() {
 		m.nonces[p.payer]++
 	}
-	if p.outcome == chain.Paid && p.amount > 0 {
+	if p.act != nil && p.outcome.Settles() {
+		m.governance = p.act.after
+	}
+	if p.outcome != chain.Paid || p.amount == 0 {
+		return
+	}
+	if p.debits() {
 		m.balances[p.payer] -= p.amount
+	}
+	if p.credits() {
 		m.balances[p.payee] += p.amount
 		m.open(p.payee)
 	}
@@ -114,7 +137,7 @@ func (m *model) rewind() {
 	clear(m.balances)
 	copy(m.balances, m.opening)
 	clear(m.exists)
-	m.nonces = map[account]uint64{}
+	m.nonces, m.governance = map[account]uint64{}, m.first
 	m.opened = m.opened[:0]
 	for number := range m.opening {
 		m.open(account(number))

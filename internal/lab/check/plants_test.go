@@ -20,7 +20,7 @@ type plant struct {
 	also Promise
 }
 
-var plants = slices.Concat(chainPlants, streamPlants, answerPlants, transferPlants)
+var plants = slices.Concat(chainPlants, streamPlants, answerPlants, transferPlants, moneyPlants)
 
 var chainPlants = []plant{
 	{name: "lost tail", promise: Durable, rule: "something locked or final is not in the chain", also: Verdicts, inRecords: func(r *run) {

@@ -49,7 +49,7 @@ var runStart = time.Unix(1_800_000_000, 0)
 
 func newRun() *run {
 	r := new(run)
-	g := chain.Genesis{Name: "test", Accounts: runPayers, Supply: runPayers * runBalance}
+	g := chain.Genesis{Name: "test", Accounts: runPayers, Supply: runPayers * runBalance, Operators: []chain.PublicKey{operatorKey.Public()}}
 	for i := range byte(4) {
 		r.validators = append(r.validators, chain.NewKey([32]byte{'v', i}))
 		g.Validators = append(g.Validators, r.validators[i].Public())
@@ -96,7 +96,7 @@ func (r *run) subBlock(h *chain.Header) *chain.SubBlock {
 }
 
 func (r *run) buildChain() {
-	state := ledger.New(must(ledger.NewOpening(r.opening)))
+	state := ledger.New(must(ledger.NewOpening(r.opening)), r.network.OpeningGovernance())
 	layer, root := state.Base(), chain.Hash{}
 	r.wholes = []*chain.Whole{{Partial: *r.network.Origin()}}
 	r.receipts, r.balances = [][]chain.Receipt{nil}, []chain.Amount{runBalance}

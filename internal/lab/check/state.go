@@ -77,7 +77,7 @@ func (c *checker) compareBalance(claim *balanceClaim) {
 	}
 }
 
-// compareRoot is what shows that the total is conserved: the model's is, and every account must agree with it.
+// compareRoot is what shows that the total is right: checkTotal holds the model's to it, and every account must agree with it.
 func (c *checker) compareRoot(closing *partial, root chain.Hash) {
 	const pagesPerJob = 4096
 	m := c.model
@@ -91,7 +91,7 @@ func (c *checker) compareRoot(closing *partial, root chain.Hash) {
 	}
 	c.workers.wait()
 	c.figures.StateRoots++
-	state := chain.State{Closing: closing.header.Hash, Accounts: uint64(len(m.opened)), Replay: closing.replay}
+	state := chain.State{Closing: closing.header.Hash, Accounts: uint64(len(m.opened)), Replay: closing.replay, Governance: m.governance.Hash()}
 	if state.Root(chain.NewTree(leaves).Root()) != root {
 		c.violate(SoundLedger, "a state root differs from the model's", "that of block %d", closing.header.Block)
 	}

@@ -24,6 +24,8 @@ const (
 	temporaryMark = "temporary"
 	// walletCount is how many accounts get a key file.
 	walletCount = 5
+	// currency is the code that ISO 4217 sets aside for testing.
+	currency = "XTS"
 )
 
 // A folder holds a network's genesis/, keys/, logs/, each node's disk under data/,
@@ -169,7 +171,12 @@ func (f *folder) create(ctx context.Context, config Config) (*genesis.Genesis, e
 	for i := range min(walletCount, config.Accounts) {
 		keys[f.accountKey(i)] = AccountKey(i)
 	}
-	g, err := genesis.Build(config.Name, validators, accounts)
+	operators := make([]chain.PublicKey, Operators)
+	for i := range operators {
+		key := OperatorKey(config.Name, i)
+		keys[f.operatorKey(i)], operators[i] = key, key.Public()
+	}
+	g, err := genesis.Build(chain.Genesis{Name: config.Name, Currency: currency, Validators: validators, Operators: operators}, accounts)
 	if err != nil {
 		return nil, err
 	}
@@ -190,6 +197,10 @@ func (f *folder) emulation() string { return filepath.Join(f.path, "emulation") 
 
 func (f *folder) validatorKey(i int) string {
 	return filepath.Join(f.path, "keys", fmt.Sprintf("validator-%d.key", i))
+}
+
+func (f *folder) operatorKey(i int) string {
+	return filepath.Join(f.path, "keys", fmt.Sprintf("operator-%d.key", i))
 }
 
 func (f *folder) accountKey(i int) string {

@@ -14,6 +14,14 @@ import (
 // lets a load generator on another host pay from it, and makes it worthless.
 func AccountKey(index int) chain.PrivateKey { return deriveKey("account", index) }
 
+// Operators is the number of a devnet's operators. Any three of them can approve an act.
+const Operators = 4
+
+// OperatorKey returns the key of an operator of the devnet with this name. It is as public as an account's.
+func OperatorKey(network string, index int) chain.PrivateKey {
+	return deriveKey("operator of "+network, index)
+}
+
 func validatorKey(network string, index int) chain.PrivateKey {
 	return deriveKey("validator of "+network, index)
 }

@@ -110,7 +110,7 @@ func TestRunbook(t *testing.T) {
 
 // archiveTwice takes two archives of a validator. Each must be a data folder of its own, and the one that was verified.
 func archiveTwice(t *testing.T, book *runbook, h *host) {
-	summary := regexp.MustCompile(`verified (\d+) blocks.*\n.*\n`)
+	summary := regexp.MustCompile(`verified (\d+) blocks.*\n.*\n.*\n`)
 	var printed []string
 	var blocks uint64
 	for range 2 {

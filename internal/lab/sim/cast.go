@@ -50,7 +50,7 @@ func newCast(size int, transfers bool) *cast {
 		accounts = append(accounts, c.addEthereum()...)
 	}
 	var err error
-	if c.genesis, err = genesis.Build("simulated", validators, accounts); err != nil {
+	if c.genesis, err = genesis.Build(chain.Genesis{Name: "simulated", Validators: validators}, accounts); err != nil {
 		panic(err)
 	}
 	return c

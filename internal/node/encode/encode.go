@@ -84,6 +84,9 @@ func Receipt(b []byte, frame *chain.Frame, index int) []byte {
 		b = appendNumber(b, `,"nonce":`, r.Transfer.Nonce)
 		b = append(appendHex(b, `,"raw":`, r.Transfer.Raw), '}')
 	}
+	if r.Act != nil {
+		b = Value(append(b, `,"act":`...), r.Act)
+	}
 	b = appendNumber(b, `,"seq":`, frame.Header.Seq)
 	b = appendNumber(b, `,"block":`, frame.Header.Block)
 	b = appendNumber(b, `,"part":`, uint64(frame.Header.Part))

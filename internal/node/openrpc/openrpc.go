@@ -30,6 +30,7 @@ var methods = []method{
 	{api.MethodBalance, "Returns an account's balance at a level.", api.BalanceParams{}, api.Balance{}},
 	{api.MethodBlock, "Returns a block, or as much of it as has been streamed.", api.BlockParams{}, api.Block{}},
 	{api.MethodEvidence, "Returns the pairs of conflicting things that validators have signed, and any conflicting certificates.", none{}, api.EvidenceList{}},
+	{api.MethodGovernance, "Returns the operators, the supply, the issuers and the versions that the next acts must name.", none{}, api.Governance{}},
 	{api.MethodSubscribe, "Follows the chain, over a WebSocket. Each " + api.MethodEvent + " that follows has a Notification as its params.", api.SubscribeParams{}, api.Subscription{}},
 	{api.MethodUnsubscribe, "Ends a subscription.", api.UnsubscribeParams{}, true},
 }

@@ -33,9 +33,10 @@ var texts = map[reflect.Type]object{
 
 // renamed holds the types whose names in Go would clash, or say too little.
 var renamed = map[reflect.Type]string{
-	reflect.TypeFor[chain.Receipt](): "Execution",
-	reflect.TypeFor[chain.State]():   "LedgerState",
-	reflect.TypeFor[api.Detail]():    "ErrorDetail",
+	reflect.TypeFor[chain.Receipt]():    "Execution",
+	reflect.TypeFor[chain.State]():      "LedgerState",
+	reflect.TypeFor[chain.Governance](): "GovernanceState",
+	reflect.TypeFor[api.Detail]():       "ErrorDetail",
 }
 
 func pattern(expression, description string) object {
@@ -58,6 +59,8 @@ func (s schemas) of(t reflect.Type) object {
 	switch zero := reflect.Zero(t); {
 	case t.Kind() == reflect.Pointer:
 		return s.of(t.Elem())
+	case t == reflect.TypeFor[chain.Act]():
+		return s.name(t, s.ofStruct(reflect.TypeFor[chain.ActJSON]()))
 	case texts[t] != nil:
 		return s.name(t, texts[t])
 	case t.Implements(reflect.TypeFor[encoding.TextMarshaler]()):

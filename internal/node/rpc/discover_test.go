@@ -175,7 +175,7 @@ func TestANodesAnswersMatchItsDescription(t *testing.T) {
 
 	answered(api.MethodPayment, api.PaymentParams{ID: d.ID(paid), Wait: chain.Final, Proof: true})
 	answered(api.MethodBlock, api.BlockParams{Receipts: true})
-	for _, method := range []string{api.MethodNetwork, api.MethodStatus, api.MethodEvidence} {
+	for _, method := range []string{api.MethodNetwork, api.MethodStatus, api.MethodEvidence, api.MethodGovernance} {
 		answered(method, struct{}{})
 	}
 	equal(t, d.call(api.MethodSend, api.SendParams{Payment: forge(d.sign(d.Purchase(0, 1, 3))).Append(nil)}) == nil, true)

@@ -31,6 +31,7 @@ var methods = map[string]method{
 	api.MethodBalance:     {serve: named((*call).balance)},
 	api.MethodBlock:       {serve: named((*call).block), cost: 20, forensic: true},
 	api.MethodEvidence:    {serve: named((*call).evidence), cost: 20, forensic: true},
+	api.MethodGovernance:  {serve: named((*call).governance), cost: 20, forensic: true},
 	api.MethodSubscribe:   {serve: named((*call).subscribe), cost: 20},
 	api.MethodUnsubscribe: {serve: named((*call).unsubscribe)},
 	api.MethodDiscover:    {serve: named((*call).discover), cost: 50, early: true},
@@ -40,6 +41,7 @@ var methods = map[string]method{
 const (
 	historyCost = 20
 	proofCost   = 50
+	actCost     = 100 // it may have as many signatures
 	bodiesCost  = 2000
 )
 
@@ -61,6 +63,11 @@ func (c *call) status(*struct{}) *api.Error {
 		Locked: tips.Locked.Position(), Final: tips.Final.Position(), Oldest: tips.Oldest, Fork: health.Fork, WaitingFor: health.WaitingFor,
 		AsOf: api.AsOf{Position: tips.Shown.Position(), Stale: !health.current()},
 	})
+}
+
+func (c *call) governance(*struct{}) *api.Error {
+	state, at := c.server.Replica.Governance(chain.Final)
+	return c.reply(api.Governance{Governance: state, AsOf: api.AsOf{Position: at, Stale: !c.health.current()}})
 }
 
 func (c *call) evidence(*struct{}) *api.Error {

@@ -11,8 +11,15 @@ func (c *call) send(p *api.SendParams) *api.Error {
 		return refusal
 	}
 	q := question{id: payment.ID, level: p.Wait, proof: p.Proof, timeoutMS: p.TimeoutMS}
-	if !c.afford(&q) {
+	if !c.afford(&q) || payment.Act != nil && !c.charge(actCost) {
 		return refuse(c.rateLimited())
+	}
+	if payment.Act != nil {
+		// The lane checks this too, but does not say whose signature is bad.
+		if err := payment.Act.VerifyApprovals(); err != nil {
+			c.caller.offend()
+			return api.Refusef(api.CodeBadSignature, "%v", err)
+		}
 	}
 	// If history cannot say, the lane still can: the ledger never lets a purchase execute twice.
 	known, err := c.server.Replica.Payment(payment.ID, 0, false)
@@ -40,14 +47,23 @@ func refuse(err *api.Error) *api.Error {
 }
 
 func (s *server) decodePayment(encoded []byte) (*chain.Payment, *api.Error) {
-	if len(encoded) > chain.MaxPaymentSize {
-		return nil, api.Refusef(api.CodeOversized, "a payment is at most %d bytes", chain.MaxPaymentSize)
+	if limit := chain.SizeLimit(encoded); len(encoded) > limit {
+		return nil, api.Refusef(api.CodeOversized, "a payment is at most %d bytes", limit)
 	}
 	payment, err := chain.Decode[chain.Payment](encoded)
 	if err != nil {
 		return nil, api.Refusef(api.CodeMalformed, "the payment is %v", err)
 	}
-	return payment, CheckPayment(s.network, payment)
+	if refusal := CheckPayment(s.network, payment); refusal != nil {
+		return nil, refusal
+	}
+	// The genesis's money is never redeemed, so ordinary amounts need no look at the state.
+	if payment.Amount > s.network.Supply && payment.Transfer == nil && payment.Act == nil {
+		if state, _ := s.Replica.Governance(chain.Provisional); payment.Amount > state.Ceiling() {
+			return nil, api.Refusef(api.CodeOverflow, "the amount is more than all the money that exists or may be issued")
+		}
+	}
+	return payment, nil
 }
 
 // CheckPayment refuses a payment that Node.Submit must not be given.
@@ -58,10 +74,9 @@ func CheckPayment(network *chain.Network, payment *chain.Payment) *api.Error {
 	case !network.Has(payment.Lane):
 		return api.Refusef(api.CodeNoSuchLane, "the lanes are 0 to %d", network.Size()-1)
 	case payment.Transfer != nil: // It may be for nothing, and the lane refuses what its payer cannot afford.
+	case payment.Act != nil: // Most move no money.
 	case payment.Amount == 0:
 		return api.Refusef(api.CodeZeroAmount, "the amount is zero")
-	case payment.Amount > network.Supply:
-		return api.Refusef(api.CodeOverflow, "the amount is more than all the money there is")
 	}
 	return nil
 }

@@ -34,6 +34,10 @@ type Summary struct {
 	Certificates int            `json:"certificates"`
 	// StateRoots is less than the number of blocks, because a root is signed after its block.
 	StateRoots int `json:"state_roots"`
+	// Issued and Redeemed add up the receipts, modulo 2^64. Supply is the sum of the balances after the last block.
+	Issued   chain.Amount `json:"issued"`
+	Redeemed chain.Amount `json:"redeemed"`
+	Supply   chain.Amount `json:"supply"`
 }
 
 // maxAhead bounds the blocks that are fetched and checked at once. Each may take tens of megabytes.
@@ -51,7 +55,7 @@ func Run(ctx context.Context, g *genesis.Genesis, source Source, last uint64) (S
 		err   error
 	}
 	var results []chan result
-	r := &replay{ledger: ledger.New(g.Opening), parent: g.Network.Origin(), roots: map[uint64]chain.Hash{}}
+	r := &replay{ledger: g.NewLedger(), parent: g.Network.Origin(), roots: map[uint64]chain.Hash{}}
 	for number, fetched := uint64(1), uint64(0); number <= last; number++ {
 		for len(results) < min(runtime.GOMAXPROCS(0), maxAhead) && fetched < last {
 			fetched++
@@ -70,7 +74,27 @@ func Run(ctx context.Context, g *genesis.Genesis, source Source, last uint64) (S
 			return r.summary, fmt.Errorf("block %d: %w", number, err)
 		}
 	}
-	return r.summary, nil
+	return r.summary, falsehood(r.checkTotal(g.Network.Supply))
+}
+
+// checkTotal holds the balances to the opening supply, plus what was issued, minus what was redeemed.
+func (r *replay) checkTotal(opening chain.Amount) error {
+	s := &r.summary
+	if want := opening + s.Issued - s.Redeemed; r.ledger.Total() != want || r.ledger.Base().Governance().Supply != want {
+		return fmt.Errorf("the balances add up to %v, but the genesis plus issued minus redeemed is %v", r.ledger.Total(), want)
+	}
+	return nil
+}
+
+func (s *Summary) countMoney(receipts []chain.Receipt) {
+	for i := range receipts {
+		switch r := &receipts[i]; {
+		case r.Credits() && !r.Debits():
+			s.Issued += r.Amount
+		case r.Debits() && !r.Credits():
+			s.Redeemed += r.Amount
+		}
+	}
 }
 
 func fetch(ctx context.Context, network *chain.Network, source Source, number uint64) (*block, error) {
@@ -116,20 +140,22 @@ func (r *replay) apply(b *block) error {
 			return fmt.Errorf("the receipts of partial block %d are not those of its payments", p.Seq)
 		}
 		summary.SubBlocks, summary.Payments = summary.SubBlocks+len(p.SubBlocks), summary.Payments+len(receipts)
+		summary.countMoney(receipts)
 		r.parent = new(p.Partial)
 	}
 	r.ledger.Finalize(layer)
 	r.roots[r.parent.Block], _ = r.ledger.Root(r.parent.Hash)
 	summary.Last, summary.StateRoots = r.parent.Position(), int(r.parent.StateBlock)
 	summary.Certificates += b.certificates
+	summary.Supply = layer.Governance().Supply
 	r.summary = summary
 	return nil
 }
 
 func sameReceipt(a, b chain.Receipt) bool {
-	transfers := reflect.DeepEqual(a.Transfer, b.Transfer)
-	a.Transfer, b.Transfer = nil, nil
-	return transfers && a == b
+	attachments := reflect.DeepEqual(a.Transfer, b.Transfer) && reflect.DeepEqual(a.Act, b.Act)
+	a.Transfer, b.Transfer, a.Act, b.Act = nil, nil, nil, nil
+	return attachments && a == b
 }
 
 // checkPlace checks all that relates a partial block to those before it.

@@ -111,7 +111,7 @@ func TestAFolderVerifiesUntilARowIsChangedOrLost(t *testing.T) {
 		node := grow(network, network.NewNodeIn(dir, replica.Options{CheckpointEvery: 2}), nil)
 		check(t, node.Store.Close())
 		summary, err := Folder(t.Context(), network.Genesis, dir)
-		if want := (Summary{Last: node.Final().Header.Position(), SubBlocks: 5, Payments: 10, Certificates: 10, StateRoots: 4}); summary != want {
+		if want := (Summary{Last: node.Final().Header.Position(), SubBlocks: 5, Payments: 10, Certificates: 10, StateRoots: 4, Supply: 2 * chaintest.Funds}); summary != want {
 			t.Fatalf("got %+v and %v, want %+v", summary, err, want)
 		}
 		edit := func(change func(*store.Store, []byte)) {

@@ -29,13 +29,16 @@ func (c *Core) tip(seq uint64) built {
 // signed. Being one function, building and checking cannot disagree.
 func (c *Core) build(parent built, header chain.Header, subs []*chain.SubBlock) (built, error) {
 	whole := &chain.Whole{Partial: chain.Partial{Header: header, Marks: slices.Clone(parent.whole.Marks)}, SubBlocks: subs}
-	count := 0
+	count, actBytes := 0, [chain.MaxValidators]int{}
 	for _, sub := range subs {
 		if sub.Mark.Compare(whole.Marks[sub.Lane]) <= 0 {
 			return built{}, fmt.Errorf("a sub-block of lane %d is repeated or out of order", sub.Lane)
 		}
 		if sub.LastSlot < header.Slot {
 			return built{}, fmt.Errorf("a sub-block of lane %d is past its last slot", sub.Lane)
+		}
+		if actBytes[sub.Lane] += sub.ActBytes(); actBytes[sub.Lane] > chain.MaxLaneActBytes {
+			return built{}, fmt.Errorf("lane %d has too many acts", sub.Lane)
 		}
 		whole.Marks[sub.Lane] = sub.Mark
 		whole.Refs = append(whole.Refs, sub.Ref())

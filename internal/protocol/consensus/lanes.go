@@ -62,6 +62,9 @@ func (c *Core) Admit(p *chain.Payment) (api.Acceptance, *api.Error) {
 		c.own.cutAt = c.nextCut()
 	}
 	slot := chain.SlotAt(c.chainTime())
+	if head := c.Replica.Head(); p.Act != nil {
+		return c.own.lane.AdmitAct(p, slot, head.Governance(), head.Header.Seq)
+	}
 	if p.Transfer == nil {
 		return c.own.lane.Admit(p, slot)
 	}

@@ -27,6 +27,9 @@ type Lane struct {
 
 	transfers     map[nonce]transferSend
 	transfersSlot chain.Slot // like slot
+
+	// acts holds the latest accepted act on each subject, until its last slot.
+	acts map[string]actSend
 }
 
 type nonce struct {
@@ -44,17 +47,14 @@ func New(chainID chain.Hash, owner chain.Validator, key chain.PrivateKey, epoch 
 	return &Lane{
 		chain: chainID, owner: owner, key: key, mark: chain.Mark{Epoch: epoch},
 		sends: map[nonce]send{}, expiring: map[chain.Expiry][]nonce{}, transfers: map[nonce]transferSend{},
+		acts: map[string]actSend{},
 	}
 }
 
 // Admit gives a place to a payment for this lane whose signature has been checked.
 func (l *Lane) Admit(p *chain.Payment, slot chain.Slot) (api.Acceptance, *api.Error) {
-	switch {
-	case p.Expiry.LastSlot() <= slot:
-		return api.Acceptance{}, api.Refusef(api.CodeExpired, "the purchase has expired, or would before the next block")
-	case !p.Expiry.Allows(slot - earlyInclusion):
-		wait := p.Expiry.Time().Sub((slot - earlyInclusion).Start()) - chain.MaxLifetime
-		return api.Acceptance{}, api.Refusef(api.CodeExpiryTooFar, "the expiry is too far off").After(wait)
+	if refusal := checkExpiry(p, slot); refusal != nil {
+		return api.Acceptance{}, refusal
 	}
 	if slot != l.slot {
 		l.forgetExpired(slot)
@@ -71,6 +71,17 @@ func (l *Lane) Admit(p *chain.Payment, slot chain.Slot) (api.Acceptance, *api.Er
 		l.expiring[p.Expiry] = append(l.expiring[p.Expiry], key)
 	}
 	return acceptance, nil
+}
+
+func checkExpiry(p *chain.Payment, slot chain.Slot) *api.Error {
+	switch {
+	case p.Expiry.LastSlot() <= slot:
+		return api.Refusef(api.CodeExpired, "the purchase has expired, or would before the next block")
+	case !p.Expiry.Allows(slot - earlyInclusion):
+		wait := p.Expiry.Time().Sub((slot - earlyInclusion).Start()) - chain.MaxLifetime
+		return api.Refusef(api.CodeExpiryTooFar, "the expiry is too far off").After(wait)
+	}
+	return nil
 }
 
 func (l *Lane) place(p *chain.Payment, slot chain.Slot) api.Acceptance {

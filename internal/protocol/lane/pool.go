@@ -219,7 +219,7 @@ func (p *Pool) Select(marks []chain.Mark, slot chain.Slot, closes bool, enough i
 
 // ready returns, in order, the lane's sub-blocks that can follow the mark in the slot.
 func (p *Pool) ready(owner chain.Validator, mark chain.Mark, slot chain.Slot, closes bool, now time.Duration) (ready []*chain.SubBlock) {
-	l := &p.lanes[owner]
+	l, actBytes := &p.lanes[owner], 0
 	for _, sub := range l.subs[l.after(mark):] {
 		if sub.Mark == mark {
 			continue // the second of two that a dishonest owner signed
@@ -230,6 +230,9 @@ func (p *Pool) ready(owner chain.Validator, mark chain.Mark, slot chain.Slot, cl
 		}
 		if mark = sub.Mark; sub.LastSlot < slot {
 			continue
+		}
+		if actBytes += sub.ActBytes(); actBytes > chain.MaxLaneActBytes {
+			break
 		}
 		if p.Withhold != nil && p.Withhold(sub.SubBlock, lastChance) {
 			break

@@ -23,7 +23,7 @@ func ReadAccounts(from io.Reader) ([]chain.Account, error) {
 		row, err := rows.Read()
 		switch {
 		case errors.Is(err, io.EOF) && len(accounts) == 0:
-			return nil, errors.New("there are no accounts, and money cannot be made later")
+			return nil, errors.New("there are no accounts; list at least one, whose balance may be 0")
 		case errors.Is(err, io.EOF):
 			return accounts, nil
 		case err != nil:

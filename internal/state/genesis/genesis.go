@@ -1,5 +1,5 @@
 // Package genesis owns the folder that every node of a network is given:
-// its validators and its opening accounts.
+// its validators, its operators and its opening accounts.
 package genesis
 
 import (
@@ -31,8 +31,13 @@ type Genesis struct {
 	Opening *ledger.Opening
 }
 
-// Build makes a genesis in memory. The accounts may come in any order.
-func Build(name string, validators []chain.PublicKey, accounts []chain.Account) (*Genesis, error) {
+// NewLedger returns the ledger of block 0.
+func (g *Genesis) NewLedger() *ledger.Ledger {
+	return ledger.New(g.Opening, g.Network.OpeningGovernance())
+}
+
+// Build makes a genesis in memory. It fills in what the terms say about the accounts, which may come in any order.
+func Build(terms chain.Genesis, accounts []chain.Account) (*Genesis, error) {
 	accounts = slices.Clone(accounts)
 	slices.SortFunc(accounts, func(a, b chain.Account) int { return bytes.Compare(a.Address[:], b.Address[:]) })
 	rows := make([]byte, 0, len(accounts)*ledger.RowSize)
@@ -42,18 +47,17 @@ func Build(name string, validators []chain.PublicKey, accounts []chain.Account) 
 		}
 		rows = ledger.AppendRow(rows, account.Address, account.Balance)
 	}
-	return assemble(name, validators, rows)
+	return assemble(terms, rows)
 }
 
-func assemble(name string, validators []chain.PublicKey, rows []byte) (*Genesis, error) {
+func assemble(terms chain.Genesis, rows []byte) (*Genesis, error) {
 	opening, err := ledger.NewOpening(rows)
 	if err != nil {
 		return nil, err
 	}
-	network, err := chain.NewNetwork(chain.Genesis{
-		Name: name, Validators: slices.Clone(validators),
-		Accounts: uint64(opening.Len()), Supply: opening.Supply(), AccountsHash: sha256.Sum256(rows),
-	})
+	terms.Validators, terms.Operators = slices.Clone(terms.Validators), slices.Clone(terms.Operators)
+	terms.Accounts, terms.Supply, terms.AccountsHash = uint64(opening.Len()), opening.Supply(), sha256.Sum256(rows)
+	network, err := chain.NewNetwork(terms)
 	if err != nil {
 		return nil, err
 	}
@@ -111,7 +115,7 @@ func load(dir string) (*Genesis, error) {
 	if err != nil {
 		return nil, err
 	}
-	g, err := assemble(stated.Name, stated.Validators, rows)
+	g, err := assemble(stated, rows)
 	if err != nil {
 		return nil, err
 	}

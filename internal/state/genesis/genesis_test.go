@@ -13,7 +13,7 @@ import (
 var validators = []chain.PublicKey{{1}, {2}}
 
 func TestGenesisSurvivesTheDiskAndNoticesAChange(t *testing.T) {
-	built, err := genesis.Build("test", validators, []chain.Account{{Address: chain.Address{9}, Balance: 5}, {Address: chain.Address{3}, Balance: 7}})
+	built, err := genesis.Build(chain.Genesis{Name: "test", Validators: validators}, []chain.Account{{Address: chain.Address{9}, Balance: 5}, {Address: chain.Address{3}, Balance: 7}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -41,7 +41,7 @@ func TestBuildRejects(t *testing.T) {
 		"an overflow": {{Balance: 1 << 63}, {Address: chain.Address{1}, Balance: 1 << 63}},
 		"a nonce":     {{Nonce: 1}},
 	} {
-		if _, err := genesis.Build("test", validators, accounts); err == nil {
+		if _, err := genesis.Build(chain.Genesis{Name: "test", Validators: validators}, accounts); err == nil {
 			t.Errorf("%s was accepted", name)
 		}
 	}

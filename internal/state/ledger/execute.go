@@ -20,6 +20,8 @@ type Layer struct {
 	nonces   map[account]uint64
 	opened   map[chain.Address]account
 	settled  settlements
+	// governance is shared with the parent, unless an act has changed it.
+	governance *chain.Governance
 }
 
 // below returns the next layer on the way down to the base.
@@ -56,7 +58,7 @@ func (l *Ledger) Verify(parent *Layer, slot chain.Slot, receipts []chain.Receipt
 
 func (y *Layer) child(slot chain.Slot, payments int) *Layer {
 	child := &Layer{
-		parent: y, seq: y.seq + 1, slot: slot, accounts: y.accounts,
+		parent: y, seq: y.seq + 1, slot: slot, accounts: y.accounts, governance: y.governance,
 		balances: make(map[account]chain.Amount, payments*3/2),
 	}
 	child.settled.reserve(payments)
@@ -68,14 +70,19 @@ func (l *Ledger) execute(layer *Layer, r *chain.Receipt, index uint16) chain.Out
 		return l.executeTransfer(layer, r, index)
 	}
 	// Expiry comes first, so that no outcome depends on how much has been forgotten yet.
-	if r.Amount == 0 || !r.Expiry.Allows(layer.slot) {
+	if r.Amount == 0 && r.Act == nil || !r.Expiry.Allows(layer.slot) {
 		return chain.Void
 	}
 	hash := hashID(&r.ID)
 	if _, settled := l.settlement(layer, &r.ID, hash); settled {
 		return chain.Duplicate
 	}
-	outcome := l.pay(layer, &r.Purchase)
+	var outcome chain.Outcome
+	if r.Act == nil {
+		outcome = l.pay(layer, &r.Purchase)
+	} else if outcome = l.executeAct(layer, r); !outcome.Settles() {
+		return outcome
+	}
 	layer.settled.add(&Settlement{ID: r.ID, Seq: layer.seq, Index: index, Outcome: outcome}, hash)
 	return outcome
 }
@@ -100,22 +107,44 @@ func (l *Ledger) executeTransfer(layer *Layer, r *chain.Receipt, index uint16) c
 }
 
 func (l *Ledger) pay(layer *Layer, p *chain.Purchase) chain.Outcome {
-	payer, ok := l.find(layer, p.Payer)
+	payer, left, ok := l.afford(layer, p.Payer, p.Amount)
 	if !ok {
 		return chain.Declined
 	}
-	funds := l.balance(layer, payer)
-	if funds < p.Amount {
+	if p.Payee == p.Payer {
+		return chain.Paid
+	}
+	if !l.credit(layer, p.Payee, p.Amount) {
 		return chain.Declined
 	}
-	layer.balances[payer] = funds - p.Amount
-	if payee, ok := l.find(layer, p.Payee); ok {
-		// This cannot overflow, because the whole supply fits in an Amount.
-		layer.balances[payee] = l.balance(layer, payee) + p.Amount
-	} else {
-		layer.open(p.Payee, p.Amount)
-	}
+	layer.balances[payer] = left
 	return chain.Paid
+}
+
+// afford returns what an account would have left after paying an amount, if it can.
+//
+// An account that was opened after the genesis must keep the reserve. Every node holds every
+// account in memory, and without that rule the same coin could open one account after another.
+func (l *Ledger) afford(layer *Layer, address chain.Address, amount chain.Amount) (payer account, left chain.Amount, ok bool) {
+	if payer, ok = l.find(layer, address); !ok {
+		return 0, 0, false
+	}
+	funds := l.balance(layer, payer)
+	return payer, funds - amount, funds >= amount && (int(payer) < l.opening.Len() || funds-amount >= layer.governance.Reserve)
+}
+
+// credit adds to an account, and reports whether it could: opening one takes at least the reserve.
+func (l *Ledger) credit(layer *Layer, address chain.Address, amount chain.Amount) bool {
+	switch payee, exists := l.find(layer, address); {
+	case exists:
+		// This cannot overflow, because the whole supply fits in an Amount.
+		layer.balances[payee] = l.balance(layer, payee) + amount
+	case amount >= layer.governance.Reserve:
+		layer.open(address, amount)
+	default:
+		return false
+	}
+	return true
 }
 
 func (y *Layer) open(address chain.Address, balance chain.Amount) {

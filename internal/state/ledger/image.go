@@ -22,6 +22,7 @@ type Image struct {
 	scanned          int
 	added            []chain.Address
 	buckets          []Bucket
+	governance       []byte
 }
 
 // Capture copies a little more of the base, and reports whether the image is complete.
@@ -35,6 +36,7 @@ func (l *Ledger) Capture(image *Image) (done bool) {
 		return false
 	}
 	image.added, image.buckets = l.added, l.Remembered()
+	image.governance = l.base.governance.Append(nil)
 	return true
 }
 
@@ -68,7 +70,7 @@ func (l *Ledger) openingBalance(number int) chain.Amount {
 
 // Size returns the number of bytes that Encode writes.
 func (m *Image) Size() int {
-	size := 4 + len(m.added)*addressSize + m.balances.size() + m.nonces.size() + 4
+	size := 4 + len(m.added)*addressSize + m.balances.size() + m.nonces.size() + 4 + len(m.governance)
 	for _, bucket := range m.buckets {
 		size += 4 + 4 + len(bucket.Settled)*settlementSize
 	}
@@ -92,21 +94,24 @@ func (m *Image) Encode(w io.Writer) error {
 			put(bucket.Settled[i].append(out.AvailableBuffer()))
 		}
 	}
+	put(m.governance)
 	return out.Flush()
 }
 
 // Restore returns the ledger of an encoded image whose base has this closing header.
 // It checks only the form. The caller must compare Root with a certified root before any other use.
 func Restore(opening *Opening, closing *chain.Header, image []byte) (*Ledger, error) {
-	l, d := New(opening), chain.NewDecoder(image)
+	governance := new(chain.Governance)
+	l, d := New(opening, governance), chain.NewDecoder(image)
 	l.readAdded(d)
 	l.readBalances(d)
 	l.readNonces(d)
 	l.readBuckets(d)
+	governance.Read(d)
 	if err := d.Finish(); err != nil {
 		return nil, err
 	}
-	l.base = &Layer{seq: closing.Seq, slot: closing.Slot, accounts: len(l.balances)}
+	l.base = &Layer{seq: closing.Seq, slot: closing.Slot, accounts: len(l.balances), governance: governance}
 	return l, nil
 }
 

@@ -1,4 +1,4 @@
-// Package ledger owns the balances, the nonces and the replay memory, and executes payments on them.
+// Package ledger owns the balances, the nonces, the replay memory and the governance state, and executes payments and acts on them.
 //
 // The state at the end of one final block, the base, lives in dense arrays.
 // Every later partial block is an immutable Layer on top of it, so undoing one
@@ -33,7 +33,7 @@ type Ledger struct {
 }
 
 // New returns the ledger of block 0.
-func New(opening *Opening) *Ledger {
+func New(opening *Opening, governance *chain.Governance) *Ledger {
 	// The spare room saves copying every balance when the first accounts are added.
 	balances := make([]chain.Amount, opening.Len(), opening.Len()+opening.Len()/16)
 	for i := range balances {
@@ -42,7 +42,7 @@ func New(opening *Opening) *Ledger {
 	return &Ledger{
 		opening: opening, balances: balances, nonces: nonces{}, numbers: map[chain.Address]account{},
 		replay: replayMemory{seconds: map[chain.Expiry]*second{}},
-		base:   &Layer{accounts: len(balances)},
+		base:   &Layer{accounts: len(balances), governance: governance},
 	}
 }
 
@@ -76,6 +76,14 @@ func (l *Ledger) Settlement(at *Layer, id chain.ID) (Settlement, bool) {
 // Forgot reports whether the ledger has let go of the purchases with this expiry.
 // It does so once no block after the base could execute them.
 func (l *Ledger) Forgot(expiry chain.Expiry) bool { return expiry.LastSlot() <= l.base.slot }
+
+// Total adds up the base's balances. It reads every account.
+func (l *Ledger) Total() (total chain.Amount) {
+	for _, balance := range l.balances {
+		total += balance
+	}
+	return total
+}
 
 // Remembered returns the base's replay memory, by rising expiry.
 func (l *Ledger) Remembered() []Bucket { return l.replay.buckets() }

@@ -64,7 +64,7 @@ func TestExecute(t *testing.T) {
 		{"the edges of a lifetime", []chain.Receipt{expiring(1000, void), expiring(1001, paid), expiring(1060, paid), expiring(1061, void)}, []chain.Amount{98, 102}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			l, got := ledger.New(opening(2)), slices.Clone(c.receipts)
+			l, got := ledger.New(opening(2), new(chain.Governance)), slices.Clone(c.receipts)
 			layer := l.Execute(l.Base(), now, got)
 			if !slices.Equal(got, c.receipts) {
 				t.Errorf("got %v, want %v", got, c.receipts)
@@ -109,7 +109,7 @@ func imageOf(l *ledger.Ledger) []byte {
 }
 
 func FuzzRestore(f *testing.F) {
-	l := ledger.New(opening(20))
+	l := ledger.New(opening(20), new(chain.Governance))
 	l.Finalize(l.Execute(l.Base(), now, []chain.Receipt{payment(1, 30, 5, 1010), payment(2, 3, 500, 1011)}))
 	f.Add(imageOf(l))
 	f.Fuzz(func(t *testing.T, image []byte) {

@@ -66,7 +66,7 @@ func (m *model) root() chain.Hash {
 	for page := range slices.Chunk(m.accounts, chain.PageSize) {
 		leaves = append(leaves, chain.PageLeaf(page))
 	}
-	state := chain.State{Accounts: uint64(len(m.accounts)), Replay: chain.TagReplay.Sum(all)}
+	state := chain.State{Accounts: uint64(len(m.accounts)), Replay: chain.TagReplay.Sum(all), Governance: new(chain.Governance).Hash()}
 	return state.Root(chain.NewTree(leaves).Root())
 }
 
@@ -159,7 +159,7 @@ func (w *twins) compareLayers(t *rapid.T) {
 func TestLedgerAgreesWithTheModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		w := &twins{opening: opening(rapid.IntRange(0, 70).Draw(t, "accounts")), models: []model{{}}}
-		w.ledger = ledger.New(w.opening)
+		w.ledger = ledger.New(w.opening, new(chain.Governance))
 		w.layers = []*ledger.Layer{w.ledger.Base()}
 		for i := range w.opening.Len() {
 			w.models[0].accounts = append(w.models[0].accounts, chain.Account{Address: address(i + 1), Balance: 100})
@@ -178,7 +178,7 @@ func TestWorkInManyStepsGivesTheSameRoot(t *testing.T) {
 	for i := range receipts {
 		receipts[i] = payment(3*i+1, 65_535-i, 7, 1010+chain.Expiry(i%2))
 	}
-	l := ledger.New(o)
+	l := ledger.New(o, new(chain.Governance))
 	l.Hash() // leaves the tree half built
 	l.Finalize(l.Execute(l.Base(), now, receipts))
 	restored, err := ledger.Restore(o, &chain.Header{Seq: 1, Slot: now}, imageOf(l))

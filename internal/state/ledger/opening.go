@@ -63,7 +63,7 @@ func (o *Opening) Rows() []byte { return o.rows }
 // Len returns the number of accounts.
 func (o *Opening) Len() int { return len(o.rows) / RowSize }
 
-// Supply returns the sum of the balances. It is all the money there will ever be.
+// Supply returns the sum of the balances.
 func (o *Opening) Supply() chain.Amount { return o.supply }
 
 // Address returns the address of account i.

@@ -29,7 +29,7 @@ func (l *Ledger) Hash() (done bool) {
 // Root returns the base's state root and what it commits to. Closing is the hash of the base's header.
 func (l *Ledger) Root(closing chain.Hash) (chain.Hash, chain.State) {
 	l.finishHashing()
-	state := chain.State{Closing: closing, Accounts: uint64(len(l.balances)), Replay: l.replay.sum()}
+	state := chain.State{Closing: closing, Accounts: uint64(len(l.balances)), Replay: l.replay.sum(), Governance: l.base.governance.Hash()}
 	return state.Root(l.tree.levels.Root()), state
 }
 

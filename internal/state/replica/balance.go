@@ -34,6 +34,12 @@ func (r *Replica) Account(a chain.Address, level chain.Level) (account chain.Acc
 	return account, exists, tip.Header.Position()
 }
 
+// Governance returns the state that acts have left at the latest partial block of a level, and that partial block.
+func (r *Replica) Governance(level chain.Level) (*chain.Governance, chain.Position) {
+	tip := r.published.Load().tip(level)
+	return tip.Governance(), tip.Header.Position()
+}
+
 // A PendingProof is a balance proof in the making. The writer's Work takes the
 // account's path; the anchor exists once that block's root is certified.
 type PendingProof struct {

@@ -35,7 +35,7 @@ func benchChain(b *testing.B) (*genesis.Genesis, [][]byte, []*chain.Certificate)
 		accounts[i].Balance = chaintest.Funds
 	}
 	network, dir := chaintest.NewNetwork(40, 0, firstSlot), b.TempDir()
-	built, err := genesis.Build("bench", network.Network.Validators, accounts)
+	built, err := genesis.Build(network.Network.Genesis, accounts)
 	if err == nil {
 		err = built.Save(dir)
 	}

@@ -15,10 +15,11 @@ var be = binary.BigEndian
 const minReceiptSize = 14
 
 // A receipt opens with a varint: its form times four, plus its outcome. The form is
-// formTransfer, or the length of the reference plus formPurchase or formRefund.
+// formTransfer, formAct, or the length of the reference plus formPurchase or formRefund.
 const (
 	formTransfer = 0
-	formPurchase = 1
+	formAct      = 1
+	formPurchase = 2
 	formRefund   = formPurchase + chain.MaxReference + 1
 )
 
@@ -31,6 +32,10 @@ func AppendFrame(b []byte, f *chain.Frame, g *genesis.Genesis) []byte {
 func appendReceipts(b []byte, receipts []chain.Receipt, slot chain.Slot, opening *ledger.Opening) []byte {
 	for i := range opening.Warmed(receipts) {
 		r := &receipts[i]
+		if r.Act != nil {
+			b = chain.AppendWrappedAct(appendForm(b, formAct, r), r.Act, r.Expiry)
+			continue
+		}
 		if r.Transfer != nil {
 			b = appendForm(b, formTransfer, r)
 			b = r.Transfer.Append(appendAccount(b, r.Payer, opening))
@@ -49,7 +54,9 @@ func appendReceipts(b []byte, receipts []chain.Receipt, slot chain.Slot, opening
 	}
 	// The references come last, so that one allocation can hold them all.
 	for i := range receipts {
-		b = append(b, receipts[i].Reference...)
+		if receipts[i].Act == nil {
+			b = append(b, receipts[i].Reference...)
+		}
 	}
 	return b
 }
@@ -90,7 +97,7 @@ func identify(f *chain.Frame, network *chain.Network) error {
 }
 
 func setID(r *chain.Receipt, network *chain.Network) {
-	if r.Transfer == nil {
+	if r.Transfer == nil && r.Act == nil {
 		r.ID = r.Purchase.ID(network.ID)
 	}
 }
@@ -100,11 +107,15 @@ func readReceipts(d *chain.Decoder, receipts []chain.Receipt, slot chain.Slot, g
 	lengths := make([]uint8, len(receipts))
 	for i := range receipts {
 		r, packed := &receipts[i], d.Uvarint()
-		r.Outcome, r.Lane, r.Payer = chain.Paid+chain.Outcome(packed&3), chain.Validator(d.Uint8()), readAccount(d, g.Opening)
+		r.Outcome, r.Lane = chain.Paid+chain.Outcome(packed&3), chain.Validator(d.Uint8())
 		d.Require(r.Lane < chain.MaxValidators, "no such lane")
 		form := packed >> 2
 		d.Require(form <= formRefund+chain.MaxReference, "bad reference")
-		if form == formTransfer {
+		if form == formAct {
+			r.Act, r.Purchase, r.ID = chain.ReadWrappedAct(d, g.Network.ID)
+			continue
+		}
+		if r.Payer = readAccount(d, g.Opening); form == formTransfer {
 			r.Transfer, r.Purchase, r.ID = chain.ReadTransfer(d, g.Network.ID, r.Payer)
 			continue
 		}
@@ -131,6 +142,9 @@ func readReferences(d *chain.Decoder, receipts []chain.Receipt, lengths []uint8)
 		return
 	}
 	for i, length := range lengths {
+		if length == 0 {
+			continue // An act has brought its own reference.
+		}
 		receipts[i].Reference, text = text[:length], text[length:]
 		d.Require(chain.CheckReference(receipts[i].Reference) == nil, "bad reference")
 	}

@@ -65,7 +65,7 @@ func (r *Replica) loadCheckpoint() error {
 	}
 	seq, size, ok := r.Snapshot()
 	if !ok {
-		r.startAt(ledger.New(r.genesis.Opening), backlog{base: r.genesis.Network.Origin().Header, roots: map[uint64]chain.Hash{}}, new(snapshot))
+		r.startAt(r.genesis.NewLedger(), backlog{base: r.genesis.Network.Origin().Header, roots: map[uint64]chain.Hash{}}, new(snapshot))
 		return nil
 	}
 	data, err := r.store.ReadCheckpoint(seq, 0, size)

@@ -70,6 +70,10 @@ type Executed struct {
 // lineage returns the ancestors of a child of this partial block.
 func (e *Executed) lineage() chain.Accumulator { return e.ancestors.With(e.Header.Hash) }
 
+// Governance returns the state that acts have left after this partial block.
+// It is the parent's very pointer, unless an act has executed here.
+func (e *Executed) Governance() *chain.Governance { return e.layer.Governance() }
+
 // A Replica is a node's copy of the chain.
 type Replica struct {
 	genesis *genesis.Genesis

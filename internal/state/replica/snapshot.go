@@ -11,7 +11,7 @@ import (
 	"kestrel/internal/state/store"
 )
 
-const snapshotVersion = 2
+const snapshotVersion = 3
 
 // A snapshot is the ledger at the end of a final block, with the proof that it is.
 type snapshot struct {

@@ -37,6 +37,31 @@ export interface Genesis {
   accounts: number;
   supply: Amount;
   accounts_hash: Hex;
+  /** The code of the money, such as "EUR". */
+  currency: string;
+  /** The first values of those in `Governance`. */
+  reserve: Amount;
+  operators?: Hex[];
+}
+
+/** A signed administrative act, such as an issue of money. `kind` and `version` repeat what `raw` says. */
+export interface Act {
+  kind: string;
+  version: number;
+  raw: Hex;
+}
+
+/** What administrative acts have decided. */
+export interface Governance {
+  operators: Hex[];
+  succession: Act[];
+  /** The sum of all balances: that of the genesis, plus what was issued, minus what was redeemed. */
+  supply: Amount;
+  /** The least balance of an account that was opened after the genesis. */
+  reserve: Amount;
+  issuers: { address: Address; cap: Amount; outstanding: Amount }[];
+  /** The version that the next act on each subject must name, and the digest and fate of the last. */
+  versions: { subject: string; version: number; last: Hex; took_effect: boolean }[];
 }
 
 export interface Status {
@@ -95,6 +120,8 @@ export interface Execution extends Terms {
   outcome: Outcome;
   /** Set if an Ethereum wallet paid. Such a payment has no reference. */
   transfer?: Transfer;
+  /** Set for an administrative act. The payer of an issue and the payee of a redemption are zeros, and no account. */
+  act?: Act;
 }
 
 /** What one payment did, and where in the chain. */
@@ -171,7 +198,7 @@ export interface BalanceProof extends Anchor {
   page: Account[];
   page_index: number;
   path: Hex[];
-  state: { closing: Hex; accounts: number; replay: Hex };
+  state: { closing: Hex; accounts: number; replay: Hex; governance: Hex };
 }
 
 export interface Acceptance {

@@ -20,6 +20,8 @@ export const Tag = {
   branch: 11,
   page: 12,
   state: 14,
+  act: 15,
+  actId: 16,
 } as const;
 
 export function hash(tag: (typeof Tag)[keyof typeof Tag], ...parts: Uint8Array[]): Uint8Array {

@@ -263,9 +263,6 @@ export class Client {
     if (request.chain_id !== this.network.chainId) {
       throw new WrongChainError(`the request is for chain ${request.chain_id}`);
     }
-    if (BigInt(request.amount) > BigInt(this.network.genesis.supply)) {
-      throw new MalformedError("an amount is at most the chain's supply");
-    }
   }
 
   #paying(key: Signer, purchase: Purchase, signal: AbortSignal | undefined): Pursuit {

@@ -19,7 +19,10 @@ export class Network {
     const name = utf8ToBytes(genesis.name);
     const keys = join(u32(validators.length), ...validators.map(bytes32));
     const opening = join(u64(accounts), millionths(supply), bytes32(accounts_hash));
-    this.chainId = toHex(hash(Tag.genesis, u32(name.length), name, keys, opening));
+    const currency = utf8ToBytes(genesis.currency);
+    const money = join(u8(currency.length), currency, millionths(genesis.reserve));
+    const operators = join(u32(genesis.operators?.length ?? 0), ...(genesis.operators ?? []).map(bytes32));
+    this.chainId = toHex(hash(Tag.genesis, u32(name.length), name, keys, opening, money, operators));
   }
 
   get size(): number {

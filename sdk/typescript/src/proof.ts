@@ -1,5 +1,6 @@
 // Proofs of receipts and balances, as docs/protocol.md defines them.
 
+import { describesAct } from "./act.js";
 import type { Account, Amount, BalanceProof, Execution, Hex, Level, ReceiptProof } from "./api.js";
 import { Tag, bytes20, bytes32, hash, join, millionths, toHex, u64, u8 } from "./bytes.js";
 import { ProofError } from "./errors.js";
@@ -51,16 +52,19 @@ export function pageLeaf(page: Account[]): Uint8Array {
  */
 export function verifyReceipt(network: Network, receipt: Execution, proof: ReceiptProof): Level {
   return strictly(() => {
-    const consistent = receipt.transfer
-      ? describes(receipt.transfer, receipt)
-      : receipt.id === purchaseId({ ...receipt, chain_id: network.chainId });
-    if (!consistent) throw new ProofError("the receipt's id is that of other terms");
+    if (!consistent(network, receipt)) throw new ProofError("the receipt's id is that of other terms");
     const { header, level } = verifyAnchor(network, proof);
     if (climb(receiptLeaf(receipt), proof.index, header.count, proof.path) !== header.receipts) {
       throw new ProofError(`the receipt is not in partial block ${header.seq}`);
     }
     return level;
   });
+}
+
+function consistent(network: Network, receipt: Execution): boolean {
+  if (receipt.act) return !receipt.transfer && describesAct(receipt.act, receipt);
+  if (receipt.transfer) return describes(receipt.transfer, receipt);
+  return receipt.id === purchaseId({ ...receipt, chain_id: network.chainId });
 }
 
 /** Returns an account's balance and the final block at whose end it held, or throws a ProofError. */
@@ -72,10 +76,10 @@ export function verifyBalance(
   const address = parseAddress(account);
   return strictly(() => {
     const { header, level } = verifyAnchor(network, proof);
-    const { closing, accounts, replay } = proof.state;
+    const { closing, accounts, replay, governance } = proof.state;
     const count = u64(accounts);
     const pages = climb(pageLeaf(proof.page), proof.page_index, Math.ceil(accounts / PAGE_SIZE), proof.path);
-    const root = toHex(hash(Tag.state, bytes32(closing), count, bytes32(pages), bytes32(replay)));
+    const root = toHex(hash(Tag.state, bytes32(closing), count, bytes32(pages), bytes32(replay), bytes32(governance)));
     const row = proof.page.find((a) => a.address === address);
     if (level === "provisional" || root !== header.state_root || !row) {
       throw new ProofError("the account is not under a certified state root");

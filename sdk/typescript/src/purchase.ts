@@ -21,7 +21,7 @@ const MAX_REFERENCE_BYTES = 64;
 /** What could command a terminal, break a line or reverse text. Also half a surrogate pair, which UTF-8 cannot hold. */
 const NOT_IN_A_REFERENCE = /[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069\p{Surrogate}]/u;
 
-function encodeReference(reference: string, flags: number): Uint8Array {
+export function encodeReference(reference: string, flags: number): Uint8Array {
   if (typeof reference !== "string" || NOT_IN_A_REFERENCE.test(reference)) {
     throw new MalformedError("a reference is text without control characters or line breaks");
   }
@@ -49,7 +49,12 @@ export function purchaseId(purchase: Purchase): Hex {
   // Rival refunds share an id, so that the ledger executes only one of them.
   const identity: Terms = purchase.refunds === undefined ? purchase : { ...purchase, amount: "0", reference: "" };
   const sum = hash(Tag.purchase, bytes32(purchase.chain_id), bytes20(purchase.payer), encodeTerms(identity));
-  return toHex(join(u32(purchase.expiry), sum.slice(4, -ID_SUFFIX.length), ID_SUFFIX));
+  return idOf(purchase.expiry, sum);
+}
+
+/** Makes an id out of an expiry and a hash. */
+export function idOf(expiry: number, sum: Uint8Array): Hex {
+  return toHex(join(u32(expiry), sum.slice(4, -ID_SUFFIX.length), ID_SUFFIX));
 }
 
 /** Returns the last slot in which the purchase with this id can execute. */

@@ -237,7 +237,7 @@ testBothModes("another chain, another key or a wrong amount sends nothing", asyn
   await assert.rejects(client.pay(payer, { ...purchase(0), chain_id: otherChain }), sdk.WrongChainError);
   await assert.rejects(client.pay(sdk.Key.generate(), purchase(0)), sdk.MalformedError);
   await assert.rejects(sdk.Client.connect({ urls: [await serve(t, 0, {})], chainId: otherChain }), sdk.WrongChainError);
-  for (const amount of [0n, -1n, BigInt(network.genesis.supply) + 1n, "1.50", 1.5]) {
+  for (const amount of [0n, -1n, 2n ** 64n, "1.50", 1.5]) {
     assert.throws(() => client.prepare({ ...purchase(0), amount: amount as bigint }), sdk.MalformedError);
   }
   assert.deepEqual(lanes, []);

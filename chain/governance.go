@@ -1,0 +1,289 @@
+package chain
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+)
+
+// MaxOperators is the most operators' keys that a network can have.
+const MaxOperators = 128
+
+// The reasons why an act cannot execute, beside [ErrSignature].
+var (
+	ErrUnauthorized = errors.New("the act is not authorised")
+	ErrActRepeated  = errors.New("the act has already taken effect")
+	ErrActDeclined  = errors.New("the act is declined")
+	// ErrActSuperseded means that the act can never take effect from now on.
+	ErrActSuperseded = errors.New("the act's version has been used")
+	ErrActEarly      = errors.New("the act's version has not been reached")
+	ErrActLate       = errors.New("the act's deadline has passed")
+)
+
+// Governance is the part of the ledger that acts change. It is under the state root.
+// A value never changes: executing an act gives a new one.
+type Governance struct {
+	Operators []PublicKey `json:"operators"`
+	// Succession holds every act that has replaced the operators. It leads from the
+	// genesis to Operators without any block: see [Network.OperatorsAfter].
+	Succession []*Act `json:"succession"`
+	// Supply is the sum of all balances: that of the genesis, plus what was issued, minus what was redeemed.
+	Supply Amount `json:"supply"`
+	// Reserve is the least balance of an account that was opened after the genesis.
+	Reserve Amount `json:"reserve"`
+	// Issuers are in rising order of address, and Versions of subject.
+	Issuers  []Issuer         `json:"issuers"`
+	Versions []SubjectVersion `json:"versions"`
+}
+
+// A SubjectVersion counts the acts that have executed on one subject, and remembers the last.
+type SubjectVersion struct {
+	Subject string `json:"subject"`
+	// Version is the one that the next act must name.
+	Version uint64 `json:"version"`
+	// Last is the digest of the latest act, and TookEffect is false if that was declined.
+	Last       Hash `json:"last"`
+	TookEffect bool `json:"took_effect"`
+}
+
+// OpeningGovernance returns the state before any act.
+func (g *Genesis) OpeningGovernance() *Governance {
+	return &Governance{Operators: g.Operators, Supply: g.Supply, Reserve: g.Reserve}
+}
+
+// Threshold returns how many operators must approve an act: more than two thirds.
+func (g *Governance) Threshold() int { return 2*len(g.Operators)/3 + 1 }
+
+// Version returns the version that the next act on a subject must name.
+func (g *Governance) Version(subject string) uint64 {
+	if at, found := g.findSubject(subject); found {
+		return g.Versions[at].Version
+	}
+	return 0
+}
+
+func (g *Governance) findSubject(subject string) (int, bool) {
+	return slices.BinarySearchFunc(g.Versions, subject, func(v SubjectVersion, s string) int { return strings.Compare(v.Subject, s) })
+}
+
+// Authorize checks that those who may decide on an act have signed it, and nobody else.
+// That is the issuer for an issue or a redemption, and otherwise more than two thirds of the operators.
+// The caller checks that the act is for this chain.
+func (g *Governance) Authorize(a *Act) error {
+	authorize := g.authorizeOperators
+	if _, ok := a.Change.(issuersChange); ok {
+		authorize = g.authorizeIssuer
+	}
+	if err := authorize(a); err != nil {
+		return err
+	}
+	return a.VerifyApprovals()
+}
+
+func (g *Governance) authorizeOperators(a *Act) error {
+	if len(g.Operators) == 0 {
+		return fmt.Errorf("%w: the genesis names no operators", ErrUnauthorized)
+	}
+	for i, approval := range a.Approvals {
+		if !slices.Contains(g.Operators, approval.Key) {
+			return fmt.Errorf("%w: key %#x is not an operator's", ErrUnauthorized, approval.Key[:])
+		}
+		if i > 0 && compareApprovals(a.Approvals[i-1], approval) >= 0 {
+			return fmt.Errorf("%w: its signatures are repeated or out of order", ErrUnauthorized)
+		}
+	}
+	if len(a.Approvals) < g.Threshold() {
+		return fmt.Errorf("%w: %d of the %d operators have signed it, and it needs %d", ErrUnauthorized, len(a.Approvals), len(g.Operators), g.Threshold())
+	}
+	return nil
+}
+
+// CheckVersion returns nil if the act names its subject's current version, and otherwise says what is known of its fate.
+func (g *Governance) CheckVersion(a *Act) error {
+	subject := a.Change.Subject()
+	current := g.Version(subject)
+	if a.Version == current {
+		return nil
+	}
+	if a.Version > current {
+		return fmt.Errorf("%w: it names version %d of %q, which is at %d", ErrActEarly, a.Version, subject, current)
+	}
+	at, _ := g.findSubject(subject)
+	switch last := g.Versions[at]; {
+	case a.Version+1 < current:
+		return fmt.Errorf("%w, by this act or another: it names version %d of %q, which is now at %d", ErrActSuperseded, a.Version, subject, current)
+	case last.Last != a.Digest():
+		return fmt.Errorf("%w by another act, %v: %q is now at version %d", ErrActSuperseded, last.Last, subject, current)
+	case last.TookEffect:
+		return ErrActRepeated
+	}
+	return fmt.Errorf("%w: it has used up version %d of %q without effect", ErrActDeclined, a.Version, subject)
+}
+
+// Execute returns the state after an act, and its outcome. The error explains any outcome but Paid.
+//
+//   - Void: the act has the wrong version or signatures, or is past its deadline. Nothing changes.
+//   - Declined: the change is not allowed now, such as an issue above the cap. The version
+//     is used up, so nobody can send the act again when it would be allowed.
+//   - Paid: the act took effect. The caller moves the money of an issue or a redemption.
+func (g *Governance) Execute(a *Act, at Place) (*Governance, Outcome, error) {
+	if err := g.CheckVersion(a); err != nil {
+		return g, Void, err
+	}
+	if at.Slot > a.Deadline.LastSlot() {
+		return g, Void, fmt.Errorf("%w: it was %s", ErrActLate, a.Deadline.Time().UTC().Format(time.RFC3339))
+	}
+	if err := g.Authorize(a); err != nil {
+		return g, Void, err
+	}
+	next := g.withVersionUsed(a, true)
+	if err := a.Change.apply(next, at); err != nil {
+		return g.Decline(a), Declined, fmt.Errorf("%w: %w", ErrActDeclined, err)
+	}
+	if _, ok := a.Change.(*SetOperators); ok {
+		next.Succession = append(slices.Clip(g.Succession), a)
+	}
+	return next, Paid, nil
+}
+
+// Decline returns the state after an act that used up its version without effect.
+func (g *Governance) Decline(a *Act) *Governance { return g.withVersionUsed(a, false) }
+
+func (g *Governance) withVersionUsed(a *Act, tookEffect bool) *Governance {
+	next, subject := *g, a.Change.Subject()
+	at, found := g.findSubject(subject)
+	next.Versions = withRow(g.Versions, at, found, SubjectVersion{subject, a.Version + 1, a.Digest(), tookEffect})
+	return &next
+}
+
+// withRow returns a copy of a list in which a row is replaced or inserted.
+func withRow[T any](list []T, at int, replace bool, row T) []T {
+	rest := list[at:]
+	if replace {
+		rest = rest[1:]
+	}
+	return slices.Concat(list[:at], []T{row}, rest)
+}
+
+// Hash returns what the state root commits to.
+func (g *Governance) Hash() Hash { return TagGovernance.Sum(g.Append(nil)) }
+
+// Append appends the state.
+func (g *Governance) Append(b []byte) []byte {
+	b = AppendCount(appendKeys(b, g.Operators), len(g.Succession))
+	for _, act := range g.Succession {
+		b = act.Append(b)
+	}
+	b = AppendCount(be.AppendUint64(be.AppendUint64(b, uint64(g.Supply)), uint64(g.Reserve)), len(g.Issuers))
+	for _, issuer := range g.Issuers {
+		b = be.AppendUint64(be.AppendUint64(append(b, issuer.Address[:]...), uint64(issuer.Cap)), uint64(issuer.Outstanding))
+	}
+	b = AppendCount(b, len(g.Versions))
+	for _, v := range g.Versions {
+		b = be.AppendUint64(append(append(b, byte(len(v.Subject))), v.Subject...), v.Version)
+		b = AppendBool(append(b, v.Last[:]...), v.TookEffect)
+	}
+	return b
+}
+
+// Read reads what Append wrote. It checks only the form: a certified state root vouches for the rest.
+func (g *Governance) Read(d *Decoder) {
+	*g = Governance{Operators: readKeys(d)}
+	for range d.Count(math.MaxInt32, approvalSize) {
+		act := new(Act)
+		act.Read(d)
+		g.Succession = append(g.Succession, act)
+	}
+	g.Supply, g.Reserve = Amount(d.Uint64()), Amount(d.Uint64())
+	for range d.Count(math.MaxInt32, len(Address{})+8+8) {
+		var issuer Issuer
+		d.Fill(issuer.Address[:])
+		issuer.Cap, issuer.Outstanding = Amount(d.Uint64()), Amount(d.Uint64())
+		g.Issuers = append(g.Issuers, issuer)
+	}
+	for range d.Count(math.MaxInt32, 1+8+len(Hash{})+1) {
+		v := SubjectVersion{Subject: string(d.Take(int(d.Uint8()))), Version: d.Uint64()}
+		d.Fill(v.Last[:])
+		v.TookEffect = d.Bool()
+		g.Versions = append(g.Versions, v)
+	}
+}
+
+// SetOperators replaces the operators' keys, when a company joins or leaves or a key is lost.
+type SetOperators struct{ Operators []PublicKey }
+
+// Subject implements Change.
+func (*SetOperators) Subject() string { return "operators" }
+
+// Describe implements Change.
+func (c *SetOperators) Describe(string) string {
+	text := fmt.Sprintf("Replace all the operators' keys with these %d. Any %d of them can then change anything:",
+		len(c.Operators), (&Governance{Operators: c.Operators}).Threshold())
+	for _, key := range c.Operators {
+		text += fmt.Sprintf("\n  %#x", key[:])
+	}
+	return text
+}
+
+// Append implements Change.
+func (c *SetOperators) Append(b []byte) []byte { return appendKeys(b, c.Operators) }
+
+// Read implements Change.
+func (c *SetOperators) Read(d *Decoder) {
+	c.Operators = readKeys(d)
+	d.Require(len(c.Operators) > 0, "no operators")
+	d.Require(checkOperators(c.Operators) == nil, "an operator's key that is listed twice")
+}
+
+func (c *SetOperators) apply(g *Governance, _ Place) error {
+	g.Operators = c.Operators
+	return nil
+}
+
+// OperatorsAfter follows [Governance.Succession] from the genesis, and returns the operators that it ends with.
+// It cannot tell whether later acts are missing.
+func (n *Network) OperatorsAfter(succession []*Act) ([]PublicKey, error) {
+	g := n.OpeningGovernance()
+	for i, act := range succession {
+		if act == nil || act.Chain != n.ID || act.Kind() != "operators" {
+			return nil, fmt.Errorf("%w: act %d does not replace this chain's operators", ErrProof, i)
+		}
+		var err error
+		if g, _, err = g.Execute(act, Place{}); err != nil {
+			return nil, fmt.Errorf("change %d of the operators: %w", i, err)
+		}
+	}
+	return g.Operators, nil
+}
+
+func checkOperators(keys []PublicKey) error {
+	if len(keys) > MaxOperators {
+		return fmt.Errorf("there can be at most %d operators, not %d", MaxOperators, len(keys))
+	}
+	sorted := slices.SortedFunc(slices.Values(keys), func(a, b PublicKey) int { return bytes.Compare(a[:], b[:]) })
+	if len(slices.Compact(sorted)) < len(keys) {
+		return errors.New("one operator's key is listed twice")
+	}
+	return nil
+}
+
+func appendKeys(b []byte, keys []PublicKey) []byte {
+	b = AppendCount(b, len(keys))
+	for _, key := range keys {
+		b = append(b, key[:]...)
+	}
+	return b
+}
+
+func readKeys(d *Decoder) (keys []PublicKey) {
+	for range d.Count(MaxOperators, len(PublicKey{})) {
+		var key PublicKey
+		d.Fill(key[:])
+		keys = append(keys, key)
+	}
+	return keys
+}

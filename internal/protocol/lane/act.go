@@ -1,0 +1,64 @@
+package lane
+
+import (
+	"errors"
+	"maps"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// An actSend is an act that the lane has accepted.
+type actSend struct {
+	send
+	version uint64
+	size    int
+}
+
+// AdmitAct is Admit for a payment that carries an act. It accepts only one that would take effect in the
+// partial block after head, whose state is given. Anyone who sees an act can wrap it in many
+// ways, so the lane holds one at a time for each subject.
+func (l *Lane) AdmitAct(p *chain.Payment, slot chain.Slot, state *chain.Governance, head uint64) (api.Acceptance, *api.Error) {
+	if refusal := checkExpiry(p, slot); refusal != nil {
+		return api.Acceptance{}, refusal
+	}
+	subject, size := p.Act.Change.Subject(), p.Act.Size()
+	maps.DeleteFunc(l.acts, func(_ string, a actSend) bool { return a.acceptance.LastSlot < slot })
+	earlier, waiting := l.acts[subject]
+	if waiting && earlier.purchase == p.ID {
+		return earlier.acceptance, nil
+	}
+	if _, _, err := state.Execute(p.Act, chain.Place{Seq: head + 1, Slot: slot}); err != nil {
+		return api.Acceptance{}, refuseAct(err)
+	}
+	if waiting && earlier.version == p.Act.Version || l.actBytes()-earlier.size+size > chain.MaxLaneActBytes {
+		return api.Acceptance{}, api.Refusef(api.CodeOverloaded, "the lane is busy with another act").After(chain.SlotDuration)
+	}
+	acceptance := l.place(p, slot)
+	l.acts[subject] = actSend{send{p.ID, acceptance}, p.Act.Version, size}
+	return acceptance, nil
+}
+
+func (l *Lane) actBytes() (total int) {
+	for _, a := range l.acts {
+		total += a.size
+	}
+	return total
+}
+
+func refuseAct(err error) *api.Error {
+	code := api.CodeActNotAllowed
+	switch {
+	case errors.Is(err, chain.ErrSignature):
+		code = api.CodeBadSignature
+	case errors.Is(err, chain.ErrUnauthorized):
+		code = api.CodeActUnauthorized
+	case errors.Is(err, chain.ErrActRepeated), errors.Is(err, chain.ErrActSuperseded):
+		code = api.CodeActVersionUsed
+	case errors.Is(err, chain.ErrActEarly):
+		return api.Refusef(api.CodeActTooEarly, "%v", err).After(chain.SlotDuration)
+	case errors.Is(err, chain.ErrActLate):
+		code = api.CodeActTooLate
+	}
+	return api.Refusef(code, "%v", err)
+}

@@ -1,0 +1,110 @@
+// Package actfile owns the file in which an administrative act travels between the people who sign it.
+//
+// The file holds the genesis too, so that a machine without a network can name the chain and its
+// currency. It holds no description: what a signer reads is always derived from the bytes to be signed.
+package actfile
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/state/fsync"
+)
+
+// A File is an act with the network that it is for. It holds no secret.
+type File struct {
+	Network *chain.Network
+	Act     *chain.Act
+}
+
+type contents struct {
+	Genesis chain.Genesis `json:"genesis"`
+	Act     *chain.Act    `json:"act"`
+}
+
+// Load reads a file, and checks that its genesis is the act's and that its signatures are good.
+func Load(path string) (*File, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	f, err := parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return f, nil
+}
+
+func parse(text []byte) (*File, error) {
+	var stated contents
+	if err := json.Unmarshal(text, &stated); err != nil {
+		return nil, err
+	}
+	if stated.Act == nil {
+		return nil, errors.New("it holds no act")
+	}
+	network, err := chain.NewNetwork(stated.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	if network.ID != stated.Act.Chain {
+		return nil, errors.New("its genesis is not that of the act's chain")
+	}
+	return &File{Network: network, Act: stated.Act}, stated.Act.VerifyApprovals()
+}
+
+// Create writes a new file. It fails if there is one.
+func (f *File) Create(path string) error {
+	err := f.write(path, os.Link)
+	if errors.Is(err, os.ErrExist) {
+		return fmt.Errorf("%s exists. If it is an earlier attempt at this act, sign and submit that file", path)
+	}
+	return err
+}
+
+// Save writes the file, or replaces it.
+func (f *File) Save(path string) error { return f.write(path, os.Rename) }
+
+// write syncs the file before it gets its name. An issuer that lost it in a crash would draft a second act.
+func (f *File) write(path string, name func(draft, path string) error) error {
+	text, err := json.MarshalIndent(contents{f.Network.Genesis, f.Act}, "", "  ")
+	if err != nil {
+		return err
+	}
+	if _, err := parse(text); err != nil {
+		return fmt.Errorf("no node would accept this act: %w", err)
+	}
+	draft, err := os.CreateTemp(filepath.Dir(path), ".act-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(draft.Name())
+	_, err = draft.Write(append(text, '\n'))
+	if err := errors.Join(err, draft.Chmod(0o644), draft.Sync(), draft.Close()); err != nil {
+		return err
+	}
+	if err := name(draft.Name(), path); err != nil {
+		return err
+	}
+	return fsync.Folder(filepath.Dir(path))
+}
+
+// Describe says in plain words all that a signature of the act agrees to, and who has given one.
+func (f *File) Describe() string {
+	act, text := f.Act, new(strings.Builder)
+	fmt.Fprintf(text, "%s\n\n", act.Change.Describe(f.Network.Currency))
+	fmt.Fprintf(text, "network    %+q, chain id %v\n", f.Network.Name, act.Chain)
+	fmt.Fprintf(text, "changes    version %d of %q, and so takes effect at most once\n", act.Version, act.Change.Subject())
+	fmt.Fprintf(text, "deadline   %s\n", act.Deadline.Time().UTC().Format(time.RFC3339))
+	fmt.Fprintf(text, "digest     %v\n", act.Digest())
+	for _, approval := range act.Approvals {
+		fmt.Fprintf(text, "signed by  %#x\n", approval.Key[:])
+	}
+	return text.String()
+}

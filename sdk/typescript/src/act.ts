@@ -1,0 +1,105 @@
+// Administrative acts, as docs/protocol.md defines them. Issuers sign theirs here; operators use the command line.
+
+import type { Act, Amount, Execution, Hex } from "./api.js";
+import { Tag, bytes20, bytes32, fromHex, hash, join, millionths, toBigInt, toHex, u32, u64, u8 } from "./bytes.js";
+import { MalformedError } from "./errors.js";
+import type { Key } from "./key.js";
+import { parseAddress } from "./money.js";
+import { encodeReference, idOf } from "./purchase.js";
+
+const KIND_ACT = 3;
+const CODES: Record<string, number> = { issue: 1, redeem: 2 };
+const NOBODY = "0x0000000000000000000000000000000000000000";
+const NO_SALT = "0x0000000000000000";
+// Where an encoded act's fields begin.
+const [VERSION_AT, DEADLINE_AT, CODE_AT, CHANGE_AT] = [32, 40, 44, 45];
+/** An issuer's act ends with a list of one key and its signature. */
+const ONE_APPROVAL = 4 + 32 + 64;
+
+export interface MoneyOrder {
+  kind: "issue" | "redeem";
+  amount: Amount;
+  /** Who gets the money of an issue. The default is the issuer. */
+  to?: string;
+  reference?: string;
+}
+
+/** What an act names besides its change. */
+export interface ActFrame {
+  chainId: Hex;
+  version: number;
+  /** In seconds since 1970. */
+  deadline: number;
+}
+
+/** Returns the subject whose versions an issuer's issues and redemptions share. */
+export function moneySubject(issuer: Hex): string {
+  return `money of ${issuer}`;
+}
+
+/** Signs an issue or a redemption. It needs no node; `Client.signMoney` looks the version up. */
+export function signMoney(key: Key, { kind, amount, to, reference = "" }: MoneyOrder, frame: ActFrame): Act {
+  if (!CODES[kind] || amount === "0") throw new MalformedError("want an issue or a redemption of more than nothing");
+  const payee = kind === "issue" ? bytes20(parseAddress(to ?? key.address)) : new Uint8Array();
+  const change = join(u8(CODES[kind]), bytes20(key.address), payee, millionths(amount), encodeReference(reference, 0));
+  const unsigned = join(bytes32(frame.chainId), u64(frame.version), u32(frame.deadline), change);
+  const raw = join(unsigned, u32(1), bytes32(key.publicKey), key.sign(hash(Tag.act, unsigned)));
+  return { kind, version: frame.version, raw: toHex(raw) };
+}
+
+/** An issue or a redemption, decoded as far as a client needs to submit it. */
+export class MoneyAct {
+  readonly raw: Uint8Array;
+  readonly chainId: Hex;
+  readonly version: number;
+  readonly subject: string;
+  readonly digest: Hex;
+  readonly #money: Pick<Execution, "payer" | "payee" | "amount"> & { reference: Uint8Array };
+
+  constructor(act: Act) {
+    const raw = (this.raw = fromHex(act.raw));
+    const issues = raw[CODE_AT] === CODES.issue;
+    if (!issues && raw[CODE_AT] !== CODES.redeem) throw new MalformedError("the act is no issue or redemption");
+    const issuer = toHex(raw.slice(CHANGE_AT, CHANGE_AT + 20));
+    const amountAt = CHANGE_AT + (issues ? 40 : 20);
+    this.chainId = toHex(raw.slice(0, VERSION_AT));
+    this.version = Number(toBigInt(raw.slice(VERSION_AT, DEADLINE_AT)));
+    this.subject = moneySubject(issuer);
+    this.digest = toHex(hash(Tag.act, raw.slice(0, -ONE_APPROVAL)));
+    this.#money = {
+      payer: issues ? NOBODY : issuer,
+      payee: issues ? toHex(raw.slice(CHANGE_AT + 20, amountAt)) : NOBODY,
+      amount: `${toBigInt(raw.slice(amountAt, amountAt + 8))}`,
+      reference: raw.slice(amountAt + 8, -ONE_APPROVAL),
+    };
+  }
+
+  /** Returns the id of the act when it is wrapped with this expiry. */
+  id(expiry: number): Hex {
+    return actId({ ...this.#money, expiry }, this.#money.reference, this.raw);
+  }
+
+  /** Returns the payment that carries the act through one lane, for `kestrel_send`. */
+  wrap(lane: number, expiry: number): Hex {
+    return toHex(join(bytes32(this.chainId), u8(lane), u8(KIND_ACT), u32(expiry), this.raw));
+  }
+}
+
+type Movement = Pick<Execution, "payer" | "payee" | "amount" | "expiry">;
+
+function actId({ payer, payee, amount, expiry }: Movement, reference: Uint8Array, raw: Uint8Array): Hex {
+  return idOf(expiry, hash(Tag.actId, bytes20(payer), bytes20(payee), millionths(amount), u32(expiry), reference, raw));
+}
+
+/** Whether a receipt's id and terms are those of its act. Of the kinds, only an issue and a redemption are told apart. */
+export function describesAct(act: Act, receipt: Execution): boolean {
+  const raw = fromHex(act.raw);
+  const moneyKind = Object.keys(CODES).find((kind) => CODES[kind] === raw[CODE_AT]);
+  return (
+    (moneyKind ? act.kind === moneyKind : !(act.kind in CODES)) &&
+    act.version === Number(toBigInt(raw.slice(VERSION_AT, DEADLINE_AT))) &&
+    receipt.salt === NO_SALT &&
+    receipt.refunds === undefined &&
+    receipt.id === actId(receipt, encodeReference(receipt.reference, 0), raw)
+  );
+}
