@@ -21,6 +21,8 @@ type network struct {
 	// checked keeps the signed messages, so that each is verified once and not at every validator.
 	checked map[string]parcel
 	batch   chain.Batch
+	// jitter is the most that any message is delayed at random, beyond an eighth of its latency.
+	jitter time.Duration
 	// transport takes the place of the links in a loaded weather.
 	transport *transport
 }
@@ -91,7 +93,7 @@ func (n *network) sendOverLink(from *process, to chain.Validator, class consensu
 	if w.chance(unruly) {
 		return
 	}
-	arrival := w.now + queued + l.latency + w.between(0, l.latency/8)
+	arrival := w.now + queued + l.latency + w.between(0, l.latency/8+n.jitter)
 	if w.now < l.slowUntil {
 		arrival += w.between(50*ms, 300*ms)
 	}
@@ -156,10 +158,10 @@ func (n *network) open(from *process, data []byte) parcel {
 	return p
 }
 
-// verify checks the owner's signature and the payers'. In a loaded weather it leaves out the crowd's.
+// verify checks the owner's signature and the payers'. It leaves out the crowd's, which have none.
 func (n *network) verify(from *process, sub *chain.SubBlock) lane.Verified {
 	signed := *sub
-	if n.w.scenario != nil {
+	if slices.ContainsFunc(sub.Payments, fromCrowd) {
 		signed.Payments = slices.DeleteFunc(slices.Clone(sub.Payments), fromCrowd)
 	}
 	if _, bad := lane.VerifySubBlocks(n.w.genesis.Network, &n.batch, []*chain.SubBlock{&signed}); len(bad) > 0 {

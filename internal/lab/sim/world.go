@@ -44,10 +44,14 @@ type world struct {
 }
 
 func newWorld(seed uint64, weather Weather, transcript io.Writer) *world {
-	w := &world{dice: dice{rand.New(rand.NewPCG(seed, 0))}, reached: map[Moment]int{}, transcript: transcript}
-	w.plan = drawPlan(w.dice, weather.forSeed(seed))
+	d := dice{rand.New(rand.NewPCG(seed, 0))}
+	return newPlannedWorld(d, drawPlan(d, weather.forSeed(seed)), seed%transferEvery == 0, transcript)
+}
+
+func newPlannedWorld(d dice, p plan, transfers bool, transcript io.Writer) *world {
+	w := &world{dice: d, plan: p, reached: map[Moment]int{}, transcript: transcript}
 	w.say("%v", w.plan)
-	w.cast = newCast(w.size, seed%transferEvery == 0)
+	w.cast = newCast(w.size, transfers)
 	w.record, w.network = newRecord(w), newNetwork(w)
 	w.chainClock = chainClock{w: w}
 	w.wallets = wallets{w: w, subBlocks: map[laneMark]*subBlock{}}

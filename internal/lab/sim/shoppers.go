@@ -1,0 +1,190 @@
+package sim
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/retry"
+	"kestrel/internal/transport/netem"
+)
+
+const (
+	// shopperGap is the mean time between two purchases of a drill.
+	shopperGap = ms
+	// readNodeDelay stands for the way from a validator through the read nodes to a shop, beside the distance.
+	readNodeDelay = 10 * ms
+)
+
+// shoppers are the load of a drill. Like the crowd they sign nothing, but they hedge as the shipped clients do, and time their waits.
+// Each validator has one long-lived client beside it. A purchase is paid when its shop's region sees it from any validator.
+type shoppers struct {
+	w        *world
+	advisors []*retry.Advisor
+	// lists holds each client's validators, its own first.
+	lists     [][]*validator
+	purchases map[chain.ID]*shopping
+	sent      uint64
+	// seenAt is when each partial block first reached each region, or 0.
+	seenAt map[*partial]*[netem.Regions]time.Duration
+	shown  []*partial // by validator
+}
+
+type shopping struct {
+	retry.Course
+	chain.Payment
+	home, shopRegion int
+	// The latest send left at sentAt, and tries counts the sends.
+	beganAt, sentAt time.Duration
+	tries           int
+	accepted bool
+	// paidAt is when the shop first saw it, or 0.
+	paidAt time.Duration
+}
+
+func (p *shopping) paid() bool { return p.paidAt != 0 }
+
+func newShoppers(w *world) *shoppers {
+	s := &shoppers{w: w, purchases: map[chain.ID]*shopping{}, seenAt: map[*partial]*[netem.Regions]time.Duration{}, shown: make([]*partial, w.size)}
+	for _, home := range w.validators {
+		s.advisors, s.lists = append(s.advisors, retry.NewAdvisor(w.size, 0)), append(s.lists, w.group(home, w.size))
+	}
+	w.every(0, 2*shopperGap, s.buy)
+	w.every(ms, ms, s.watch)
+	return s
+}
+
+func (s *shoppers) buy() {
+	w := s.w
+	p := &shopping{home: w.IntN(w.size), shopRegion: w.IntN(netem.Regions), beganAt: w.now}
+	p.Course, p.Chain = s.advisors[p.home].BeginPayment(w.now), w.genesis.Network.ID
+	binary.BigEndian.PutUint64(p.Key[:], uint64(len(s.purchases)))
+	p.Purchase = chain.Purchase{Payer: p.Key.Address(), Payee: w.addresses[0], Amount: 1, Expiry: chain.ExpiryAt(w.chainClock.now().Add(chain.DefaultLifetime))}
+	p.Payment.ID = p.Purchase.ID(p.Chain)
+	s.purchases[p.Payment.ID] = p
+	s.send(p)
+}
+
+func (s *shoppers) send(p *shopping) {
+	w, lane := s.w, s.lists[p.home][p.Node]
+	s.sent++
+	p.tries, p.sentAt, p.accepted, p.Lane, p.Nonce = p.tries+1, w.now, false, lane.index, s.sent
+	try, payment, way := p.tries, p.Payment, netem.RoundTrip(w.validators[p.home].region(), lane.region())/2
+	w.after(way, func() {
+		owner := lane.process
+		if owner == nil {
+			return
+		}
+		owner.door.enter(&payment, func(acceptance api.Acceptance, refusal *api.Error) {
+			if refusal == nil {
+				b := w.wallets.subBlockOf(owner, acceptance)
+				b.sends = append(b.sends, &send{payment, b})
+			}
+			w.after(way, func() { s.answered(p, try, refusal) })
+		})
+	})
+	s.review(p, try)
+}
+
+func (s *shoppers) answered(p *shopping, try int, refusal *api.Error) {
+	switch w := s.w; {
+	case p.paid() || p.tries != try:
+	case refusal == nil:
+		p.accepted = true
+		p.Accepted(w.now-p.sentAt, w.now)
+	default:
+		s.recover(p, refusal)
+	}
+}
+
+func (s *shoppers) recover(p *shopping, refusal *api.Error) {
+	p.tries++
+	if pause, goOn := p.Recover(refusal, s.w.now, s.w.Float64()); goOn {
+		s.w.after(pause, func() { s.send(p) })
+	}
+}
+
+// review looks at a send every 10 ms, until it is paid or replaced.
+func (s *shoppers) review(p *shopping, try int) {
+	w, stage := s.w, retry.Acceptance
+	if p.paid() || p.tries != try {
+		return
+	}
+	if p.accepted {
+		stage = retry.Receipt
+	}
+	owner := w.validators[p.Lane].process
+	switch limit, hedging := p.HedgeAfter(stage); {
+	case w.now-p.sentAt > retry.DefaultPatience || p.accepted && owner != nil && owner.steady() >= owner.view.FreshUntil:
+		s.recover(p, nil)
+	case hedging && w.now-p.sentAt > limit && p.Hedge(stage, w.now):
+		s.send(p)
+	default:
+		w.after(10*ms, func() { s.review(p, try) })
+	}
+}
+
+// watch notes the partial blocks that validators have newly shown.
+func (s *shoppers) watch() {
+	for i, v := range s.w.validators {
+		for p := v.shown; v.serving && p != nil && (s.shown[i] == nil || !s.shown[i].extends(p)); p = p.parent {
+			s.see(v, p)
+		}
+		s.shown[i] = v.shown
+	}
+}
+
+func (s *shoppers) see(v *validator, p *partial) {
+	w, seenAt := s.w, s.seenAt[p]
+	if seenAt == nil {
+		seenAt = new([netem.Regions]time.Duration)
+		s.seenAt[p] = seenAt
+		for _, b := range p.subBlocks {
+			for _, send := range b.sends {
+				purchase := s.purchases[send.ID]
+				w.after(netem.RoundTrip(v.region(), purchase.shopRegion)/2+readNodeDelay, func() {
+					purchase.paidAt = cmp.Or(purchase.paidAt, w.now)
+					purchase.Executed(w.now-purchase.sentAt, w.now)
+				})
+			}
+		}
+	}
+	for region, before := range seenAt {
+		if at := w.now + netem.RoundTrip(v.region(), region)/2 + readNodeDelay; before == 0 || at < before {
+			seenAt[region] = at
+		}
+	}
+}
+
+// waits returns the p99 wait of each second's purchases. As in a benchmark, a 'paid' counts even if it is revoked later. One that never came counts as a minute.
+func (s *shoppers) waits(from, until time.Duration) (p99s []time.Duration) {
+	seconds := make([][]time.Duration, (until-from)/time.Second)
+	for _, p := range s.purchases {
+		if p.beganAt >= from && p.beganAt < until {
+			i, wait := (p.beganAt-from)/time.Second, time.Minute
+			if p.paid() {
+				wait = p.paidAt - p.beganAt
+			}
+			seconds[i] = append(seconds[i], wait)
+		}
+	}
+	for _, waits := range seconds {
+		slices.Sort(waits)
+		p99s = append(p99s, waits[len(waits)*99/100])
+	}
+	return p99s
+}
+
+func (s *shoppers) longestSilence(from time.Duration) (longest time.Duration) {
+	for _, p := range s.w.record.locked[1:] {
+		if seenAt, before := s.seenAt[p], s.seenAt[p.parent]; seenAt != nil && before != nil && p.lockedAt > from {
+			for region := range seenAt {
+				longest = max(longest, seenAt[region]-before[region])
+			}
+		}
+	}
+	return longest
+}
