@@ -26,6 +26,7 @@ type loadCommand struct {
 
 	Rate      float64       `default:"1000" help:"Purchases a second in the built-in mix, from all hosts together."`
 	Duration  time.Duration `default:"10s" help:"How long the built-in mix runs."`
+	Surges    []load.Surge  `placeholder:"10s-20s=60000" help:"Spans of the built-in mix that have another rate."`
 	Seed      *uint64       `help:"The seed of the mix, the same on every host (default: a new one)."`
 	Trace     string        `type:"existingfile" help:"Send this trace instead of the mix."`
 	Clients   load.Clients  `default:"plain" enum:"plain,shipped" help:"plain wallets and shops have fixed timeouts; shipped ones retry, hedge and move as the Go client does."`
@@ -108,7 +109,7 @@ func (c *loadCommand) config(ctx context.Context) (config load.Config, err error
 	}
 	scenario := bench.Scenario{
 		Validators: config.Network.Size(), Accounts: int(accounts), Balance: uint64(config.Balance),
-		Trace: c.Trace, Rate: c.Rate, Duration: bench.Duration(c.Duration),
+		Trace: c.Trace, Rate: c.Rate, Duration: bench.Duration(c.Duration), Surges: c.Surges,
 	}
 	seed := seedOrNew(c.Seed)
 	fmt.Fprintf(os.Stderr, "seed %d; chain %s\n", seed, config.Network.ID)
@@ -156,7 +157,7 @@ func (c *loadCommand) publish(results *load.Results) error {
 		}
 	}
 	summary := results.Summary(nil)
-	summary.Spans = results.Spans(c.Spans, nil)
+	summary.Spans, summary.Events = results.Spans(c.Spans, nil), results.Events(c.Spans, nil)
 	return printReport(summary, c.JSON)
 }
 

@@ -62,7 +62,7 @@ func (c *reportCommand) addUp(paths []string) (load.Summary, error) {
 		all.Merge(&results)
 	}
 	summary := all.Summary(c.Excuse)
-	summary.Spans = all.Spans(c.Spans, c.Excuse)
+	summary.Spans, summary.Events = all.Spans(c.Spans, c.Excuse), all.Events(c.Spans, c.Excuse)
 	return summary, printReport(summary, c.JSON)
 }
 

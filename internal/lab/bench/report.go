@@ -78,7 +78,7 @@ func (r *run) report(results *load.Results, usage map[*devnet.Node]devnet.Usage)
 		}
 	}
 	report := &Report{Summary: results.Summary(targeted), Setting: r.setting(), Seed: r.Seed, Faults: make([]FaultReport, len(r.injections))}
-	report.Spans = results.Spans(r.Spans, targeted)
+	report.Spans, report.Events = results.Spans(r.Spans, targeted), results.Events(r.Spans, targeted)
 	payments := report.Paid + report.Declined
 	report.CPU.Validator, report.Memory.Validator = cost(r.network.Validators, usage, payments)
 	report.CPU.Reader, report.Memory.Reader = cost(r.network.Readers, usage, payments)

@@ -22,9 +22,10 @@ type Scenario struct {
 	Balance uint64 `json:"balance"`
 
 	// The load is the trace in this file, or else the built-in mix.
-	Trace    string   `json:"trace,omitempty"`
-	Rate     float64  `json:"rate,omitempty"`
-	Duration Duration `json:"duration,omitempty"`
+	Trace    string       `json:"trace,omitempty"`
+	Rate     float64      `json:"rate,omitempty"`
+	Duration Duration     `json:"duration,omitempty"`
+	Surges   []load.Surge `json:"surges,omitempty"`
 
 	Faults []Fault `json:"faults,omitempty"`
 	Expect Expect  `json:"expect,omitzero"`
@@ -98,7 +99,7 @@ func (s *Scenario) Check() error {
 func (s *Scenario) Schedule(seed uint64) (load.Schedule, error) {
 	if s.Trace == "" {
 		shape := load.Shape{Validators: s.Validators, Accounts: s.Accounts, Balance: chain.Amount(s.Balance)}
-		return load.Mix(seed, s.Rate, time.Duration(s.Duration), shape), nil
+		return load.Mix(seed, s.Rate, time.Duration(s.Duration), shape, s.Surges...), load.CheckSurges(s.Surges, time.Duration(s.Duration))
 	}
 	file, err := os.Open(s.Trace)
 	if err != nil {

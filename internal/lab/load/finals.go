@@ -50,3 +50,16 @@ func (f Finals) longestGap(end time.Duration) time.Duration {
 	}
 	return max(longest, end-previous)
 }
+
+// longestGapIn returns the longest time between two final blocks that overlaps a span of time.
+// If the chain stopped for good, the last gap ends with the span.
+func (f Finals) longestGapIn(from, until time.Duration) (longest Gap) {
+	var previous time.Duration
+	for _, news := range append(slices.Clip(f), Final{At: until}) {
+		if gap := (Gap{previous, news.At}); gap.Until > from && gap.From < until && gap.length() > longest.length() {
+			longest = gap
+		}
+		previous = news.At
+	}
+	return longest
+}

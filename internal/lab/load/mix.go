@@ -28,11 +28,12 @@ const (
 	repeatWindow = 2 * chain.DefaultLifetime
 )
 
-// Mix returns the built-in schedule for a seed: rate × duration purchases at random times.
-func Mix(seed uint64, rate float64, duration time.Duration, shape Shape) Schedule {
-	count := int(math.Round(rate * duration.Seconds()))
+// Mix returns the built-in schedule for a seed: rate × duration purchases at random times, and more or fewer in any surges.
+func Mix(seed uint64, rate float64, duration time.Duration, shape Shape, surges ...Surge) Schedule {
+	pace := pace{rate, surges}
+	count := int(math.Round(rate * pace.evenLength(duration).Seconds()))
 	return Schedule{Duration: duration, Rows: func(yield func(Row) bool) {
-		m := newMixer(seed, count, duration, shape)
+		m := newMixer(seed, count, duration, pace, shape)
 		for m.drawn < count || len(m.queue) > 0 {
 			if m.drawn < count && (len(m.queue) == 0 || m.queue[len(m.queue)-1].At > m.next) {
 				m.draw()
@@ -51,6 +52,7 @@ type mixer struct {
 	shape    Shape
 	count    int
 	duration time.Duration
+	pace     pace
 
 	// Only the accounts from solvent on overdraw, and nobody pays them, so they
 	// take nobody else's purchases out of the measured waits.
@@ -59,6 +61,7 @@ type mixer struct {
 
 	drawn int
 	next  time.Duration // the time of the next purchase to draw
+	even  time.Duration // the same, before surges compress it
 	queue []Row         // latest first
 }
 
@@ -69,8 +72,8 @@ type crowd struct {
 	share float64
 }
 
-func newMixer(seed uint64, count int, duration time.Duration, shape Shape) *mixer {
-	m := &mixer{random: rand.New(rand.NewPCG(seed, 0)), shape: shape, count: count, duration: duration}
+func newMixer(seed uint64, count int, duration time.Duration, pace pace, shape Shape) *mixer {
+	m := &mixer{random: rand.New(rand.NewPCG(seed, 0)), shape: shape, count: count, duration: duration, pace: pace}
 	m.solvent = shape.Accounts - max(shape.Accounts/20, 1)
 	m.validators = m.newCrowd(shape.Validators, busyValidators, busyValidatorShare)
 	m.payers = m.newCrowd(m.solvent, busyPayers, busyPayerShare)
@@ -100,7 +103,8 @@ func (m *mixer) pick(c crowd) (member int, share float64) {
 // uniform: arrivals are as bursty as Poisson's, and yet their number is exact.
 func (m *mixer) advance() {
 	earliest := 1 - math.Pow(1-m.random.Float64(), 1/float64(max(m.count-m.drawn, 1)))
-	m.next += time.Duration(earliest * float64(m.duration-1-m.next))
+	m.even += time.Duration(earliest * float64(m.pace.evenLength(m.duration)-1-m.even))
+	m.next = min(m.pace.realTime(m.even), m.duration-1)
 }
 
 func (m *mixer) draw() {

@@ -33,8 +33,9 @@ func (s Span) String() string { return s.From.String() + "-" + s.Until.String() 
 
 // A SpanQuery says which parts of a run to sum up on their own.
 type SpanQuery struct {
-	Spans       []Span `placeholder:"10s-70s" help:"Also sum up these parts of the run, such as one for each condition of the network."`
-	ExceptLanes []int  `placeholder:"3" help:"For each span, also give the wait of purchases whose first lane is none of these validators."`
+	Spans       []Span          `placeholder:"10s-70s" help:"Also sum up these parts of the run, such as one for each condition of the network."`
+	Events      []time.Duration `placeholder:"10.5s" help:"Also give what each of these events cost, such as a failure or its repair, until the next one."`
+	ExceptLanes []int           `placeholder:"3" help:"For each span, also give the wait of purchases whose first lane is none of these validators."`
 }
 
 // A SpanSummary sums up the Seconds of a span.

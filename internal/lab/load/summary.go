@@ -25,6 +25,7 @@ type Summary struct {
 	Refusals map[string]int  `json:"refusals"`
 	Seconds  []SecondSummary `json:"seconds"`
 	Spans    []SpanSummary   `json:"spans,omitempty"`
+	Events   []EventSummary  `json:"events,omitempty"`
 }
 
 // A SecondSummary sums up a Second.
@@ -89,6 +90,9 @@ func (s Summary) String() string {
 	fmt.Fprintf(&text, "longest time between final blocks: %s\n", s.LongestFinalGap)
 	if len(s.Spans) > 0 {
 		fmt.Fprintf(&text, "\n%s", spanTable(s.Spans))
+	}
+	if len(s.Events) > 0 {
+		fmt.Fprintf(&text, "\n%s", eventTable(s.Events))
 	}
 	return text.String()
 }
