@@ -57,7 +57,10 @@ var drills = map[Drill]drillScript{
 		w.split(all[:19], 20*time.Second)
 		w.after(20*time.Second, func() { w.split(all[21:], time.Hour) })
 	}, 19 * time.Second, 25 * time.Second},
-	"loss-and-jitter": {func(w *world, _ *validator) { w.unruly, w.network.jitter = 0.03, 20*ms }, 0, 20 * time.Second},
+	// At 3% packet loss, parity saves all but one in 5,000 of the messages that have it.
+	"loss-and-jitter": {func(w *world, _ *validator) { w.unruly, w.network.heartbeatLoss, w.network.jitter = 0.001, 0.03, 20*ms }, 0, 20 * time.Second},
+	// Here 3% of all messages are lost, and as many are overtaken by up to 150 ms.
+	"loss-without-parity": {func(w *world, _ *validator) { w.unruly, w.network.jitter = 0.03, 20*ms }, 0, 20 * time.Second},
 }
 
 // Drills returns the names of all drills.
@@ -117,6 +120,7 @@ func (d Drill) Run(seed uint64, transcript io.Writer) (result DrillResult) {
 			result.Violation = fmt.Errorf("seed %d at %v: %v", seed, w.now.Round(ms), cause)
 		}
 	}()
+	w.network.orderedBulk = true
 	for _, from := range w.validators {
 		w.after(w.between(0, 100*ms), from.start)
 		for _, to := range w.validators {

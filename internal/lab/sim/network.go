@@ -23,6 +23,9 @@ type network struct {
 	batch   chain.Batch
 	// jitter is the most that any message is delayed at random, beyond an eighth of its latency.
 	jitter time.Duration
+	// heartbeatLoss is the chance that a message without parity is lost, and orderedBulk keeps history in order, as TCP does.
+	heartbeatLoss float64
+	orderedBulk   bool
 	// transport takes the place of the links in a loaded weather.
 	transport *transport
 }
@@ -81,7 +84,7 @@ func (n *network) dispatch(from *process, to chain.Validator, class consensus.Cl
 func (n *network) sendOverLink(from *process, to chain.Validator, class consensus.Class, parcel parcel) {
 	w, l := n.w, &n.links[from.index][to]
 	var queued time.Duration
-	if class == consensus.Bulk {
+	if class == consensus.Bulk && !n.orderedBulk {
 		queued = w.between(ms, 30*ms)
 	}
 	unruly := w.unruly
@@ -90,7 +93,7 @@ func (n *network) sendOverLink(from *process, to chain.Validator, class consensu
 	} else if w.now < l.lossyUntil {
 		unruly = 0.3
 	}
-	if w.chance(unruly) {
+	if w.chance(unruly) || class == consensus.Heartbeat && n.heartbeatLoss > 0 && w.chance(n.heartbeatLoss) {
 		return
 	}
 	arrival := w.now + queued + l.latency + w.between(0, l.latency/8+n.jitter)

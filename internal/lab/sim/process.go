@@ -7,6 +7,7 @@ import (
 	"kestrel/internal/protocol/admission"
 	"kestrel/internal/protocol/consensus"
 	"kestrel/internal/protocol/lane"
+	"kestrel/internal/protocol/membership"
 )
 
 // realExecution is about how many payments a second a real loop executes. Its meter's sample is scaled down by this.
@@ -81,6 +82,17 @@ type relayHost struct{ *process }
 // Send implements consensus.Host.
 func (h relayHost) Send(to chain.Validator, class consensus.Class, message []byte) {
 	h.w.network.send(h.process, to, class, message)
+}
+
+// pulse runs beside the steps, as in the real driver, for as long as the process does.
+func (p *process) pulse() {
+	if p.dead {
+		return
+	}
+	if p.view.Pulsing && p.w.now >= p.pausedUntil {
+		consensus.Pulse(p.w.genesis.Network, p.index, relayHost{p})
+	}
+	p.w.after(membership.PulseInterval, p.pulse)
 }
 
 // Verifying implements consensus.Host.

@@ -40,7 +40,7 @@ type shopping struct {
 	// The latest send left at sentAt, and tries counts the sends.
 	beganAt, sentAt time.Duration
 	tries           int
-	accepted bool
+	accepted        bool
 	// paidAt is when the shop first saw it, or 0.
 	paidAt time.Duration
 }

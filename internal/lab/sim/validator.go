@@ -102,6 +102,7 @@ func (v *validator) start() {
 	w.chainClock.noteLoss()
 	v.reachIf(ProvenDisk, proven)
 	p.wakeIn(0)
+	p.pulse()
 	w.reach(Boot, v)
 }
 

@@ -159,6 +159,7 @@ func (n *node) serve(stop context.Context) (err error) {
 	})
 	group.Go(func() error { n.bodies.run(ctx); return nil })
 	group.Go(func() error { n.door.run(ctx); return nil })
+	group.Go(func() error { n.pulse(ctx); return nil })
 	group.Go(func() error { n.forward.run(ctx); return nil })
 	group.Go(func() error { n.backfill.Run(ctx); return nil })
 	group.Go(func() error { n.serveOperator(ctx); return nil })

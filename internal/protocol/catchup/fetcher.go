@@ -141,7 +141,9 @@ func (f *Fetcher) Step(now time.Duration) {
 		f.goal, f.goalAt = furthest, now
 	}
 	raftMay := !farBehind && now >= f.hurryUntil
-	if f.goal <= f.chain.Locked() || raftMay && now-f.goalAt < f.chain.RaftTimeout() {
+	// If the goal is several partial blocks beyond our head, then Raft has already had that long to bring the first of them.
+	waited := now - f.goalAt + time.Duration(min(f.goal-min(f.goal, f.chain.Head()+1), RaftReach))*chain.PartialInterval
+	if f.goal <= f.chain.Locked() || raftMay && waited < f.chain.RaftTimeout() {
 		return
 	}
 	if source, ok := f.nearestSource(now); ok {

@@ -116,13 +116,21 @@ func (f *fetching) answer(from chain.Validator, first, last uint64) {
 	f.HearHistory(from, h)
 }
 
-func TestRaftGetsItsTimeOnlyWithinItsReach(t *testing.T) {
+func TestRaftGetsItsTimeFromWhenWeBeganToFallBehind(t *testing.T) {
+	for behind, left := range map[uint64]time.Duration{1: 300 * time.Millisecond, 3: 100 * time.Millisecond} {
+		f := newFetching(t, 100+behind)
+		f.raftTimeout = 300 * time.Millisecond
+		f.expectSilence(0)
+		f.expectSilence(left - time.Millisecond)
+		f.expectRequest(time.Millisecond, 1, 101)
+	}
+}
+
+func TestRaftIsNotWaitedForBeyondItsReach(t *testing.T) {
 	near, far := newFetching(t, 100+RaftReach), newFetching(t, 101+RaftReach)
-	near.raftTimeout, far.raftTimeout = 300*time.Millisecond, 300*time.Millisecond
-	far.expectRequest(0, 1, 101)
+	near.raftTimeout, far.raftTimeout = time.Hour, time.Hour
 	near.expectSilence(0)
-	near.expectSilence(299 * time.Millisecond)
-	near.expectRequest(time.Millisecond, 1, 101)
+	far.expectRequest(0, 1, 101)
 }
 
 func TestTheSourceIsTheNearestThatIsAheadAndNotBusy(t *testing.T) {

@@ -105,7 +105,7 @@ func (c *Core) holds(seq uint64, hash chain.Hash) bool {
 func (c *Core) lock(certificate *chain.Certificate) {
 	c.partials = c.partials[certificate.Seq-c.locked().Seq:]
 	c.Replica.Lock(certificate)
-	c.lockedAt = c.now.Steady
+	c.lockedAt, c.turn.failures = c.now.Steady, 0
 	c.log.Lock(c.locked().Index)
 	c.pool.Forget(c.lapsed())
 	c.disk.dirty = true

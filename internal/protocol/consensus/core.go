@@ -146,6 +146,8 @@ func (c *Core) Receive(from chain.Validator, message Message, arrived time.Durat
 	switch m := message.(type) {
 	case *status:
 		c.onStatus(from, m, arrived)
+	case *pulse:
+		c.roster.HearPulse(from, arrived)
 	case *raftMessage:
 		c.onRaft(from, m)
 	case *wantBodies:

@@ -36,10 +36,10 @@ func TestFalseAcknowledgementsLockNothing(t *testing.T) {
 }
 
 func TestForgedVotesLockNothing(t *testing.T) {
-	for name, forge := range map[string]func(*liar, chain.Ballot) signedBallot{
-		"unsigned":       func(_ *liar, b chain.Ballot) signedBallot { return signedBallot{Ballot: b} },
-		"another's vote": func(l *liar, _ chain.Ballot) signedBallot { return l.c.nodes[l.head().Proposer()].ownVotes()[1] },
-		"another term":   func(l *liar, b chain.Ballot) signedBallot { b.Term++; return l.signed(b) },
+	for name, forge := range map[string]func(l *liar, proposers signedBallot) signedBallot{
+		"unsigned":       func(_ *liar, v signedBallot) signedBallot { return signedBallot{Ballot: v.Ballot} },
+		"another's vote": func(_ *liar, v signedBallot) signedBallot { return v },
+		"another term":   func(l *liar, v signedBallot) signedBallot { v.Term++; return l.signed(v.Ballot) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 3)
@@ -48,7 +48,7 @@ func TestForgedVotesLockNothing(t *testing.T) {
 			c.isolate(proposer)
 			locked := proposer.locked().Seq
 			c.until("the proposer has voted alone", func() bool { return len(proposer.ownVotes()) == 2 })
-			vote := forge(l, proposer.ownVotes()[1].Ballot)
+			vote := forge(l, proposer.ownVotes()[1])
 			l.tellStatus([]*node{proposer}, func(s *status) { s.votes = []signedBallot{vote} })
 			c.run(5 * tick)
 			c.expect(proposer.locked().Seq == locked, "the vote counted")

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// orderPatience is how long an append waits for an earlier entry, which is on its way or being asked for.
-	orderPatience = 200 * time.Millisecond
 	// listsInterval is how often we ask for a partial block's full lists, while we need them.
 	listsInterval = 100 * time.Millisecond
 	// parkLimit is when an append that still cannot be checked is given up.
@@ -126,7 +124,7 @@ func (c *Core) drainInbox() {
 func (c *Core) follow(p *parked, behind bool) error {
 	known := c.knownPrefix(&p.raftMessage)
 	// If we are not asking for what comes before it, then only Raft's refusal will make the leader send that.
-	if known < 0 && (behind || c.now.Steady-p.since < orderPatience+c.leeway() && c.lacksEntries()) {
+	if known < 0 && (behind || c.now.Steady-p.since < c.timeout() && c.lacksEntries()) {
 		return errNotYet
 	}
 	if count := c.checkable(p, known); count < len(p.Entries) {
@@ -296,7 +294,7 @@ func (c *Core) onLists(full *lists) {
 
 func (c *Core) onWantEntries(from chain.Validator, want *wantEntries) {
 	if asker := &c.roster.peers[from]; c.now.Steady >= asker.resentUntil {
-		asker.resentUntil = c.now.Steady + voteRepeat/2 + 6*max(c.roster.SendQueue, asker.SendQueue)
+		asker.resentUntil = c.now.Steady + reorderTime + 6*max(c.roster.SendQueue, asker.SendQueue)
 		c.log.Resend(from, want.last, want.locked)
 	}
 }

@@ -11,9 +11,6 @@ import (
 	"kestrel/internal/state/store"
 )
 
-// lagPatience is how long a voter waits for Raft to bring what a peer has locked.
-const lagPatience = 350 * time.Millisecond
-
 // A catchUpMessage carries a message of package catchup.
 type catchUpMessage struct {
 	body interface{ Read(*chain.Decoder) }
@@ -109,7 +106,7 @@ func (t fetchTarget) RaftTimeout() time.Duration {
 	case t.core.awaitsBodies():
 		return never
 	default:
-		return lagPatience + t.core.leeway()
+		return t.core.timeout()
 	}
 }
 

@@ -27,6 +27,7 @@ const (
 	kindWantEntries
 	kindWantLists
 	kindLists
+	kindPulse
 
 	FirstFreeKind = 0x80
 )
@@ -48,6 +49,8 @@ func Decode(network *chain.Network, from chain.Validator, data []byte) (Message,
 		return nil, sub, err
 	case kindStatus:
 		m = new(status)
+	case kindPulse:
+		m = new(pulse)
 	case kindRaft:
 		m = new(raftMessage)
 	case kindWantBodies:

@@ -6,12 +6,8 @@ import (
 	"kestrel/internal/protocol/raftlog"
 )
 
-const (
-	// voteRepeat is how often a candidate asks again for the votes that it lacks.
-	voteRepeat = 50 * time.Millisecond
-	// appendLag is how long an entry may arrive here after we have heard that a peer has it.
-	appendLag = 15 * time.Millisecond
-)
+// reorderTime is how far a message may arrive behind the news of it, or an answer behind the round trip, without having been lost.
+const reorderTime = 25 * time.Millisecond
 
 // repeats makes sure that no progress depends on a single delivery of a vote request or an append.
 // Raft would repeat them when it is ticked, but it never is, because its timeouts are not ours.
@@ -26,7 +22,7 @@ type repeats struct {
 func (c *Core) repeatRequests() {
 	now, term := c.now.Steady, c.log.Term()
 	if c.log.Campaigning() && c.disk.durable.term == term && now >= c.repeats.voteAt {
-		c.repeats.voteAt = now + voteRepeat + 4*c.roster.SendQueue
+		c.repeats.voteAt = now + 2*reorderTime + 4*c.roster.SendQueue
 		for v, p := range c.roster.living() {
 			if p.term <= term {
 				c.log.RepeatCampaign(v)
@@ -39,9 +35,9 @@ func (c *Core) repeatRequests() {
 	case leader == c.Self || !c.Network.Has(leader) || !c.mayJoin(leaderTerm.Round()) || !c.lacksEntries():
 		c.repeats.entriesAt = 0
 	case c.repeats.entriesAt == 0:
-		c.repeats.entriesAt = now + appendLag + 2*max(c.roster.Queue, c.roster.peers[leader].Queue)
+		c.repeats.entriesAt = now + reorderTime + 2*max(c.roster.Queue, c.roster.peers[leader].Queue)
 	case now >= c.repeats.entriesAt:
-		c.repeats.entriesAt = now + c.roster.peers[leader].Distance() + voteRepeat + 2*c.roster.Queue
+		c.repeats.entriesAt = now + c.roster.peers[leader].Distance() + 2*reorderTime + 2*c.roster.Queue
 		c.Host.Send(leader, c.roster.urgentClass(leader), (&wantEntries{last: c.log.Last(), locked: c.locked().Index}).encode())
 	}
 }

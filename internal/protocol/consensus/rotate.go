@@ -11,15 +11,10 @@ import (
 )
 
 const (
-	// patience is how long after the last sign of progress a proposer counts as lost.
-	patience = chain.PartialInterval + 130*time.Millisecond
-	// Each round that has failed adds backoff to the patience, up to maxBackoffs times.
-	backoff     = 200 * time.Millisecond
-	maxBackoffs = 10
-	// rollCall is how long a successor waits for live validators to say what they hold, unless they are far away.
-	rollCall = 200 * time.Millisecond
-	// closingPatience is how long a successor's request for votes waits for the partial block that closes the block before.
-	closingPatience = 25 * time.Millisecond
+	// progressTimeout is how long a proposer whose process is running may go without progress.
+	progressTimeout = chain.PartialInterval + 130*time.Millisecond
+	// It gets that long again for each failover since the last lock, up to maxFailures of them.
+	maxFailures = 9
 	// maxSuccessorLag is how many entries a successor's synced log may be behind when it is named.
 	maxSuccessorLag = 4
 	// triesForTheBest is how many rounds may pass without a lock before the best candidate is doubted.
@@ -37,6 +32,9 @@ type turn struct {
 	progressAt time.Duration
 	newest     raftlog.Place // the furthest that any proposer has announced
 	supported  chain.Round   // the last round in which we backed a candidate
+	// failures counts the failovers that we have taken part in since our last lock. The timeout grows with
+	// them, or a majority that needs longer than it to lock anything would depose one leader after another.
+	failures int
 	// holding is what we held as a failover's candidate, beyond some live validator's log.
 	holding   uint64
 	leaving   bool
@@ -61,16 +59,24 @@ func (c *Core) proposer() (chain.Validator, bool) {
 	return v, c.Network.Has(v)
 }
 
+// timeout returns how long to wait for Raft to bring the next entry, before trying something else.
+func (c *Core) timeout() time.Duration {
+	return progressTimeout + max(c.leeway(), c.roster.Tolerance()-membership.LeastTolerance)
+}
+
+// stalled reports whether we have given up on the proposer, because it is silent or makes no progress.
 func (c *Core) stalled() bool {
-	if v, ok := c.proposer(); ok && v != c.Self && !c.roster.peers[v].Live && c.turn.newest.Term <= c.log.Term() {
+	if v, ok := c.proposer(); ok && v != c.Self && c.silent(v) && c.turn.newest.Term <= c.log.Term() {
 		return true
 	}
-	// A round has failed if nobody led in it, or if it is over and locked nothing. Without the latter,
-	// a majority that needs longer than the patience to catch up would depose one leader after another.
-	round, led := c.log.Term().Round(), max(c.log.Last().Term, c.turn.newest.Term).Round()
-	failed := round - min(round, max(min(led, c.locked().Term.Round()+1), c.rejoin.fence))
-	waited := c.now.Steady - c.turn.progressAt - c.leeway() - backoff*time.Duration(min(failed, maxBackoffs))
-	return waited > patience && (waited > parkLimit || !c.awaitsBodies())
+	waited := c.now.Steady - c.turn.progressAt - progressTimeout*time.Duration(c.turn.failures)
+	return waited > c.timeout() && (waited-c.leeway() > parkLimit || !c.awaitsBodies())
+}
+
+// silent reports whether to count on a peer no longer. A short silence means nothing on full links, which lose
+// too much. Nor does it just after a start, before we have learned from the pulses how late they can be.
+func (c *Core) silent(v chain.Validator) bool {
+	return !c.roster.peers[v].Live || c.roster.Silent(v, c.now.Steady) && c.rejoin.done() && !c.linksAreFull()
 }
 
 // fit reports whether we should be given a turn.
@@ -82,7 +88,7 @@ func (c *Core) fit() bool {
 func (c *Core) successor() chain.Validator {
 	for step := 1; step < c.Network.Size(); step++ {
 		v := chain.Validator((int(c.Self) + step) % c.Network.Size())
-		if p := &c.roster.peers[v]; p.Live && p.fit && p.last.Index+maxSuccessorLag >= c.log.Last().Index && c.keepsUp(v) && c.sendsInTime(v) {
+		if p := &c.roster.peers[v]; !c.silent(v) && p.fit && p.last.Index+maxSuccessorLag >= c.log.Last().Index && c.keepsUp(v) && c.sendsInTime(v) {
 			return v
 		}
 	}
@@ -103,7 +109,7 @@ func (c *Core) rotate() {
 	case head.Closes && head.Term == term && head.Next == c.Self && c.rejoin.done() && head.Marks != nil:
 		c.campaign(round + 1)
 	case c.roundHasFailed(round):
-		c.openRound(round + 1)
+		c.failOver(round + 1)
 	case term == round.Start() && c.chosen(round):
 		c.counts.Failovers++
 		c.Log.Info("taking over as proposer", "round", round, "after", head.Seq)
@@ -119,8 +125,16 @@ func (c *Core) rotate() {
 
 func (c *Core) campaign(round chain.Round) {
 	c.turn.supported, c.turn.progressAt = round, c.now.Steady
-	c.repeats.voteAt = c.now.Steady + min(c.roster.Reach, patience) + voteRepeat/2
+	c.repeats.voteAt = c.now.Steady + min(c.roster.Reach, progressTimeout) + reorderTime
 	c.log.Campaign(round)
+}
+
+// failOver opens a round in which nobody leads yet.
+func (c *Core) failOver(round chain.Round) {
+	if c.mayJoin(c.log.Term().Round()) {
+		c.turn.failures = min(c.turn.failures+1, maxFailures)
+	}
+	c.openRound(round)
 }
 
 func (c *Core) openRound(round chain.Round) {
@@ -168,7 +182,11 @@ func (c *Core) eachStance(peers iter.Seq2[chain.Validator, *peer], visit func(ch
 func (c *Core) joinRound(term chain.Term) {
 	round := term.Round()
 	missed := (c.stalled() || round > c.log.Term().Round()+1) && len(c.inbox) == 0
-	if round > c.log.Term().Round() && c.plausible(term) && (term == round.Start() || !c.rejoin.done() || missed) {
+	switch {
+	case round <= c.log.Term().Round() || !c.plausible(term):
+	case term == round.Start():
+		c.failOver(round)
+	case !c.rejoin.done() || missed:
 		c.openRound(round)
 	}
 }
@@ -185,12 +203,14 @@ func (c *Core) chosen(round chain.Round) bool {
 		case p.term > round.Start():
 			return false // someone is campaigning already
 		case p.term < round.Start():
-			wait = max(wait, rollCall, 2*p.Distance()) // it must hear of the round, sync it, and answer
+			if !c.silent(v) {
+				wait = max(wait, c.roster.AnswerTime(v)+c.disk.syncTime) // it must hear of the round, sync it, and answer
+			}
 		case p.fence != 0 && p.fence <= round:
 			if able++; p.last.Compare(shortest) < 0 {
 				shortest = p.last
 			}
-			if p.Reach < membership.Unreachable && c.outranks(v, &p.stance, c.Self, own) {
+			if p.Reach < membership.Unreachable && !c.silent(v) && c.outranks(v, &p.stance, c.Self, own) {
 				ahead++
 			}
 		}
@@ -233,7 +253,7 @@ func (c *Core) answerCanvass(p *parked, behind bool) error {
 		return nil
 	case round <= c.turn.supported || p.Place.Compare(c.log.Last()) < 0:
 		return nil
-	case handover && (waited < closingPatience+2*c.roster.Queue || behind && waited < patience || c.awaitsBodies()):
+	case handover && (waited < reorderTime+2*c.roster.Queue || behind && waited < progressTimeout || c.awaitsBodies()):
 		return errNotYet // once we answer, we can no longer take the closing partial block from its proposer
 	case !c.maySupport(p.Place):
 		return errNotYet

@@ -147,9 +147,17 @@ func (c *Core) stance() stance {
 	return stance{promises: c.disk.durable, fence: c.rejoin.fence, stalled: c.stalled(), fit: c.fit()}
 }
 
+// statusInterval is short during a failover, which waits for statuses and has no votes to repeat them.
+func (c *Core) statusInterval(s stance) time.Duration {
+	if (s.stalled || s.term == s.term.Round().Start()) && c.roster.HasMajority() && !c.linksAreFull() && !c.fetcher.Busy() {
+		return 2 * reorderTime
+	}
+	return membership.HeartbeatInterval
+}
+
 func (c *Core) tellPeers() {
 	stance := c.stance()
-	if !c.gossip.news && !stance.newsSince(c.gossip.told) && c.now.Steady-c.gossip.toldAt < membership.HeartbeatInterval {
+	if !c.gossip.news && !stance.newsSince(c.gossip.told) && c.now.Steady-c.gossip.toldAt < c.statusInterval(stance) {
 		return
 	}
 	c.gossip.told, c.gossip.toldAt, c.gossip.news = stance, c.now.Steady, false

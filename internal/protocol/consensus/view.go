@@ -33,6 +33,8 @@ type View struct {
 	AcceptUntil time.Duration
 	// Hurry says that the core is waiting for signature checks, or is about to propose.
 	Hurry bool
+	// Pulsing says that the driver should be calling Pulse.
+	Pulsing bool
 	// Awaited is the next partial block, if it waits for sub-blocks. It may have no Marks.
 	Awaited *chain.Partial
 	// Load is as MeasureLoad last found it.
@@ -70,6 +72,7 @@ func (c *Core) View() View {
 		Awaited: c.nextParked(), Load: c.loads.chain, Queue: c.roster.Queue, Lapsed: c.lapsed(), Term: c.log.Term(), Peers: c.roster.Alive - 1, Counts: c.counts,
 		Wait: c.waitingFor(), ChainOffset: time.Duration(c.clock.At(0).UnixNano()), ClockRunning: c.clock.Running(),
 	}
+	view.Pulsing = c.watched() && !c.forks.halted()
 	view.AcrossFork = c.forks.across(c.now.Steady)
 	view.Counts.Repairs = c.exchange.repaired
 	for v, p := range c.roster.others() {

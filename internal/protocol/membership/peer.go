@@ -22,7 +22,8 @@ type Peer struct {
 	Queue, SendQueue time.Duration
 	Credit
 
-	last Heartbeat
+	last    Heartbeat
+	pulseAt time.Duration
 	// Queues only ever add delay, so of the recent samples the quickest is the truest.
 	samples []sample
 	// A transit is a heartbeat's arrival by our clock, less its sending by the peer's. The offset between

@@ -70,6 +70,8 @@ type Roster struct {
 	// changed asks for a review ahead of its time.
 	changed               bool
 	reviewedAt, stalledAt time.Duration
+	// earliness is how much sooner than due pulses have come, so its minimum is the worst lateness.
+	earliness recentMinimum
 }
 
 // NewRoster returns a roster in which no peer is live yet. boot is the number in our own heartbeats.

@@ -129,3 +129,59 @@ func TestCreditRunsOutAndComesBack(t *testing.T) {
 		t.Errorf("9 MiB are paid for after %v", credit.PaidUpAt-time.Minute)
 	}
 }
+
+// pulses runs for a while in which validator 1 sends heartbeats, and all pulses but those that are lost.
+func (l *listener) pulses(d time.Duration, lost func(n int) bool) (everSilent bool) {
+	for n := range int(d / PulseInterval) {
+		l.run(PulseInterval, func() {})
+		everSilent = everSilent || l.Peers[1].Live && l.Silent(1, l.now)
+		if lost(n) {
+			continue
+		}
+		if l.HearPulse(1, l.now); n%4 == 0 {
+			l.hear(1, 0, 0, 0)
+		}
+	}
+	return everSilent
+}
+
+// untilSilent returns how long it takes from now until validator 1 is suspected.
+func (l *listener) untilSilent() time.Duration {
+	start := l.now
+	for ; !l.Silent(1, l.now); l.now += time.Millisecond {
+		l.Review(l.now, 0)
+	}
+	return l.now - start - time.Millisecond
+}
+
+func TestAPeerThatPulsesIsMissedSoonerThanOneThatDoesNot(t *testing.T) {
+	pulsing, other := newListener(), newListener()
+	pulsing.pulses(time.Second, func(int) bool { return false })
+	other.run(time.Second, func() { other.hear(1, 0, 0, 0) })
+	if a, b := pulsing.untilSilent(), other.untilSilent(); a != PulseInterval+LeastTolerance || b != HeartbeatInterval+LeastTolerance {
+		t.Errorf("they were missed after %v and %v", a, b)
+	}
+}
+
+func TestTheToleranceFollowsTheLatenessOfPulses(t *testing.T) {
+	l := newListener()
+	if l.pulses(time.Second, func(n int) bool { return n%8 > 4 }) {
+		t.Error("three lost pulses made the peer a suspect")
+	}
+	if l.pulses(time.Second, func(n int) bool { return n%8 > 2 && n%8 < 7 }) {
+		t.Error("on a network that was known to be bad, four did")
+	}
+	if l.pulses(3*distanceMemory, func(int) bool { return false }); l.Tolerance() != LeastTolerance {
+		t.Errorf("on a good network again, the tolerance stays at %v", l.Tolerance())
+	}
+}
+
+func TestOurOwnPauseMakesNobodyASuspect(t *testing.T) {
+	l := newListener()
+	l.pulses(time.Second, func(int) bool { return false })
+	l.now += 200 * time.Millisecond
+	before := l.Silent(1, l.now)
+	if l.Review(l.now, 0); before || l.Silent(1, l.now) {
+		t.Error("the peer is a suspect before we have read its pulses")
+	}
+}

@@ -1,0 +1,89 @@
+package consensus
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"kestrel/chain"
+)
+
+// untilLockedBeyond returns how long it takes until a validator locks a partial block that nobody has yet.
+func (c *cluster) untilLockedBeyond(witness *node) time.Duration {
+	c.t.Helper()
+	start, seq := c.now, uint64(0)
+	for _, n := range c.running() {
+		seq = max(seq, n.head().Seq)
+	}
+	c.until("the chain goes on", func() bool { return witness.locked().Seq > seq })
+	return c.now - start
+}
+
+func TestASilentDeathCostsLittleMoreThanAClosedConnection(t *testing.T) {
+	silence := func(closes bool, victims int) time.Duration {
+		c := newCluster(t, 7)
+		proposer := c.proposerAfter(3)
+		for i := range victims {
+			victim := c.nodes[(int(proposer.Self)+i)%len(c.nodes)]
+			victim.dead = true
+			for _, n := range c.running() {
+				if closes {
+					n.Disconnected(victim.Self)
+				}
+			}
+		}
+		return c.untilLockedBeyond(c.running()[0])
+	}
+	for _, victims := range []int{1, 3} {
+		if closed, silent := silence(true, victims), silence(false, victims); silent > closed+chain.PartialInterval+10*tick {
+			t.Errorf("with %d dead, the chain stood for %v if their links closed, and otherwise for %v", victims, closed, silent)
+		}
+	}
+}
+
+func TestASuccessorThatFallsSilentIsPassedOver(t *testing.T) {
+	c := newCluster(t, 5)
+	proposer, before := c.proposerAfter(3), c.total(failovers)
+	c.nodes[proposer.head().Next].paused = true
+	c.expectProgress()
+	c.expect(c.total(failovers) == before, "it took a failover")
+}
+
+func TestLossAndJitterDeposeNobody(t *testing.T) {
+	for _, size := range []int{3, 7} {
+		c, random := newCluster(t, size), rand.New(rand.NewPCG(1, 0))
+		before := c.total(failovers)
+		c.lose = func(p packet) bool {
+			if p.due += time.Duration(random.Int64N(int64(20 * time.Millisecond))); random.Float64() >= 0.03 {
+				c.wire = append(c.wire, p)
+			}
+			return true
+		}
+		c.run(time.Minute)
+		c.expect(c.total(failovers) == before, "%d failovers among %d validators", c.total(failovers)-before, size)
+	}
+}
+
+func TestAProposerThatIsOnlyBusyIsNotTakenForDead(t *testing.T) {
+	c := newCluster(t, 5)
+	proposer, before := c.proposerAfter(1), c.total(failovers)
+	proposer.paused = true
+	for range 9 {
+		Pulse(proposer.Network, proposer.Self, proposer)
+		c.run(10 * tick)
+	}
+	proposer.paused = false
+	c.expectProgress()
+	c.expect(c.total(failovers) == before, "it was deposed")
+}
+
+func TestRoundsThatAValidatorMissedDoNotLengthenItsTimeout(t *testing.T) {
+	c := newCluster(t, 5)
+	away := c.nodes[0]
+	c.isolate(away)
+	c.run(3 * time.Second)
+	round := away.log.Term().Round()
+	c.lose = func(p packet) bool { return p.to == away.Self && p.data[0] != kindStatus }
+	c.until("it joins a later round", func() bool { return away.log.Term().Round() > round+1 })
+	c.within(progressTimeout+5*tick, "it notices that it gets nothing", away.stalled)
+}
