@@ -35,12 +35,14 @@ type commands struct {
 	Reader     readerCommand     `cmd:"" group:"Operators" help:"Run a read node."`
 	Disk       diskCommand       `cmd:"" group:"Operators" help:"Say whether a validator's disk is current."`
 	Verify     verifyCommand     `cmd:"" group:"Operators" help:"Replay the chain from its genesis, and check all of it."`
+	Index      indexCommand      `cmd:"" group:"Operators" help:"Run an index: payment history in an SQL database, with an HTTP API and webhooks."`
 
-	Bench  benchCommand  `cmd:"" help:"Run a network under load and faults, measure it, and check every promise."`
-	Load   loadCommand   `cmd:"" help:"Put load on nodes that run elsewhere, from one host or several."`
-	Report reportCommand `cmd:"" help:"Add up what several hosts of one load measured, or plot the reports of runs."`
-	Check  checkCommand  `cmd:"" help:"Check what clients sent and got back against every promise."`
-	Sim    simCommand    `cmd:"" help:"Run the deterministic simulator: whole networks under faults, one for each seed."`
+	Bench      benchCommand      `cmd:"" help:"Run a network under load and faults, measure it, and check every promise."`
+	Load       loadCommand       `cmd:"" help:"Put load on nodes that run elsewhere, from one host or several."`
+	IndexBench indexBenchCommand `cmd:"" help:"Measure a running index: its lag, its queries and its webhooks."`
+	Report     reportCommand     `cmd:"" help:"Add up what several hosts of one load measured, or plot the reports of runs."`
+	Check      checkCommand      `cmd:"" help:"Check what clients sent and got back against every promise."`
+	Sim        simCommand        `cmd:"" help:"Run the deterministic simulator: whole networks under faults, one for each seed."`
 }
 
 // Exit codes. Scripts rely on them.

@@ -1,0 +1,248 @@
+package api
+
+import (
+	"fmt"
+	"math/big"
+	"time"
+
+	"kestrel/chain"
+)
+
+// This file holds the values of the index's HTTP API, which docs/index.md describes.
+
+// IndexAsOf is in every answer of an index. It says how much of the chain the answer reflects.
+type IndexAsOf struct {
+	// Position is the latest partial block that the index holds, and Time is the time of its block.
+	chain.Position
+	Time Timestamp `json:"time,omitzero"`
+	// Locked and Final are the seqs up to which the index has reached those levels.
+	Locked uint64 `json:"locked"`
+	Final  uint64 `json:"final"`
+	// FinalTime is the time of the latest final block. The index holds every payment up to that time, as final.
+	FinalTime Timestamp `json:"final_time,omitzero"`
+	// BehindMS is how long ago a current node had nothing more than the index has now. It is nil if that is unknown.
+	BehindMS *int64 `json:"behind_ms"`
+	// Stale is set when the index may be more than two seconds behind. It then shows nothing provisional.
+	Stale bool `json:"stale"`
+	// Since is set if the index did not start at the genesis. It lacks the payments before that time.
+	Since Timestamp `json:"since,omitzero"`
+}
+
+// IndexScope says which accounts an index holds. If both members are empty, it holds all.
+type IndexScope struct {
+	Accounts []chain.Address `json:"accounts,omitempty"`
+	Share    *Share          `json:"share,omitempty"`
+}
+
+// IndexStatus describes an index.
+type IndexStatus struct {
+	ChainID chain.Hash `json:"chain_id"`
+	Scope   IndexScope `json:"scope"`
+	// Payments counts the payments that the index holds, paid or declined.
+	Payments uint64 `json:"payments"`
+	// Problem says why the index is not following the chain, if it is not.
+	Problem string    `json:"problem,omitempty"`
+	AsOf    IndexAsOf `json:"as_of"`
+}
+
+// An IndexedPayment is a receipt, paid or declined, with the level that it has reached.
+// The receipt of an Ethereum transfer comes without the signed transaction.
+type IndexedPayment struct {
+	Receipt
+	Level chain.Level `json:"level"`
+}
+
+// PaymentAnswer holds the payment that was asked for by its id.
+type PaymentAnswer struct {
+	Payment IndexedPayment `json:"payment"`
+	AsOf    IndexAsOf      `json:"as_of"`
+}
+
+// A PaymentPage is one page of a list of payments.
+type PaymentPage struct {
+	Payments []IndexedPayment `json:"payments"`
+	// Next is set if there are more. Repeat the query with it as the parameter "page".
+	Next string    `json:"next,omitempty"`
+	AsOf IndexAsOf `json:"as_of"`
+}
+
+// A RefundPage is one page of a payment's refunds.
+type RefundPage struct {
+	PaymentPage
+	// Payment is the original, and Refunded the sum of its paid refunds on all pages.
+	Payment  IndexedPayment `json:"payment"`
+	Refunded Sum            `json:"refunded"`
+}
+
+// A Sum adds up amounts. Money can change hands many times, so unlike an amount a sum may pass 64 bits.
+// JSON carries it as a string that counts millionths.
+type Sum struct{ big.Int }
+
+// MarshalJSON implements json.Marshaler.
+func (s Sum) MarshalJSON() ([]byte, error) { return fmt.Appendf(nil, "%q", s.Int.String()), nil }
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (s *Sum) UnmarshalJSON(text []byte) error {
+	if len(text) < 2 || text[0] != '"' {
+		return fmt.Errorf("%w: a sum is a string of digits", chain.ErrMalformed)
+	}
+	return s.UnmarshalText(text[1 : len(text)-1])
+}
+
+// A Total counts and adds up some payments.
+type Total struct {
+	Count  uint64 `json:"count"`
+	Amount Sum    `json:"amount"`
+}
+
+// DayTotals adds up an account's paid, final payments of one day.
+type DayTotals struct {
+	Date string `json:"date"`
+	In   Total  `json:"in"`
+	Out  Total  `json:"out"`
+	// RefundsIn and RefundsOut are the parts of In and Out that name a payment which they refund.
+	RefundsIn  Total `json:"refunds_in"`
+	RefundsOut Total `json:"refunds_out"`
+	// Complete says that the index holds the whole day, so that these totals will not change.
+	Complete bool `json:"complete"`
+}
+
+// DailyTotals has an entry for every day that was asked for, the oldest first.
+type DailyTotals struct {
+	Days []DayTotals `json:"days"`
+	AsOf IndexAsOf   `json:"as_of"`
+}
+
+// An IndexedBlock summarises as much of a block as the index holds.
+type IndexedBlock struct {
+	Number   uint64          `json:"number"`
+	Time     Timestamp       `json:"time"`
+	Proposer chain.Validator `json:"proposer"`
+	// Hash is that of the last of its Parts partial blocks, and Level the level that this one has reached.
+	Hash  chain.Hash  `json:"hash"`
+	Parts int         `json:"parts"`
+	Level chain.Level `json:"level"`
+	// Payments counts those that the index holds, paid or declined.
+	Payments uint64 `json:"payments"`
+}
+
+// BlockAnswer holds the block that was asked for by its number.
+type BlockAnswer struct {
+	Block IndexedBlock `json:"block"`
+	AsOf  IndexAsOf    `json:"as_of"`
+}
+
+// A BlockPage is one page of the list of blocks, the newest first.
+type BlockPage struct {
+	Blocks []IndexedBlock `json:"blocks"`
+	Next   string         `json:"next,omitempty"`
+	AsOf   IndexAsOf      `json:"as_of"`
+}
+
+// SearchAnswer says what a text names. Exactly one of its first three members is set.
+type SearchAnswer struct {
+	Block   *IndexedBlock   `json:"block,omitempty"`
+	Payment *IndexedPayment `json:"payment,omitempty"`
+	Account *chain.Address  `json:"account,omitempty"`
+	AsOf    IndexAsOf       `json:"as_of"`
+}
+
+// The reasons of an index's errors.
+const (
+	IndexInvalid      = "invalid_request" // 400
+	IndexUnauthorized = "unauthorized"    // 401
+	IndexNotFound     = "not_found"       // 404
+	IndexNotHeld      = "not_held"        // 404: the account is outside this index's scope
+	IndexBehind       = "behind"          // 503: the index has not reached not_before
+	IndexUnavailable  = "unavailable"     // 503: the database did not answer
+)
+
+// An IndexError is the member "error" in the body of an index's answer, if its HTTP status is 400 or more.
+type IndexError struct {
+	Reason  string `json:"reason"`
+	Message string `json:"message"`
+	// Parameter names the one that is at fault, if one is.
+	Parameter string `json:"parameter,omitempty"`
+}
+
+func (e *IndexError) Error() string { return e.Reason + ": " + e.Message }
+
+// IndexFailure is the body of an answer that is an error.
+type IndexFailure struct {
+	Error *IndexError `json:"error"`
+	// AsOf comes with IndexNotFound, which is only true as of then.
+	AsOf *IndexAsOf `json:"as_of,omitempty"`
+}
+
+// A WebhookEndpoint is a URL that is told of one account's payments.
+type WebhookEndpoint struct {
+	ID      string        `json:"id,omitempty"`
+	URL     string        `json:"url"`
+	Account chain.Address `json:"account"`
+	// Level is the one at which a payment is announced. The default is final.
+	Level chain.Level `json:"level,omitzero"`
+	// Secret is the key of the signatures. Only the answer that creates the endpoint has it.
+	Secret string `json:"secret,omitempty"`
+}
+
+// The types of webhook.
+const (
+	WebhookReceived = "payment.received" // the account was paid
+	WebhookSent     = "payment.sent"     // the account paid another, for example a refund
+	WebhookRevoked  = "payment.revoked"  // a provisional payment that may have been announced is taken back
+)
+
+// A Webhook is the body of a request to an endpoint.
+type Webhook struct {
+	Type string `json:"type"`
+	// Timestamp is the time of the payment's block, in the form that Standard Webhooks specifies.
+	Timestamp time.Time `json:"timestamp"`
+	// Sequence rises with each message. Of two messages about one payment, the higher one holds.
+	Sequence uint64         `json:"sequence"`
+	Data     IndexedPayment `json:"data"`
+}
+
+// WebhookEndpoints lists an index's endpoints, without their secrets.
+type WebhookEndpoints struct {
+	Endpoints []WebhookEndpoint `json:"endpoints"`
+}
+
+// The states of a WebhookMessage.
+const (
+	MessagePending   = "pending"   // waiting for its level, or for its next attempt
+	MessageDelivered = "delivered" // the endpoint answered with a status from 200 to 299
+	MessageFailed    = "failed"    // every attempt failed; only a replay sends it again
+	MessageCancelled = "cancelled" // its payment was revoked, so it is never sent again
+)
+
+// A WebhookMessage says what became of one webhook.
+type WebhookMessage struct {
+	// ID is the header webhook-id of every attempt.
+	ID       string   `json:"id"`
+	Sequence uint64   `json:"sequence"`
+	Type     string   `json:"type"`
+	Payment  chain.ID `json:"payment"`
+	State    string   `json:"state"`
+	Attempts int      `json:"attempts"`
+	// Due is the time of the next attempt, and Problem what went wrong in the last one.
+	Due     Timestamp `json:"due,omitzero"`
+	Problem string    `json:"problem,omitempty"`
+}
+
+// A WebhookMessagePage is one page of an endpoint's messages, the newest first.
+type WebhookMessagePage struct {
+	Messages []WebhookMessage `json:"messages"`
+	Next     string           `json:"next,omitempty"`
+}
+
+// WebhookReplay chooses messages to send again: one by its id, or those about payments from a time on.
+type WebhookReplay struct {
+	Message    string     `json:"message,omitempty"`
+	From       *Timestamp `json:"from,omitzero"`
+	OnlyFailed bool       `json:"only_failed,omitzero"`
+}
+
+// WebhookReplayed answers a WebhookReplay.
+type WebhookReplayed struct {
+	Messages uint64 `json:"messages"`
+}

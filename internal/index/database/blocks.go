@@ -1,0 +1,46 @@
+package database
+
+import (
+	"context"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// A Block is a summary, with the span of its payments.
+type Block struct {
+	api.IndexedBlock
+	Span Span
+}
+
+// Blocks lists the blocks up to a number, the newest first. Each is summarised as far as it has reached the level.
+func (v *View) Blocks(ctx context.Context, newest int64, level chain.Level, limit int) ([]Block, error) {
+	type partial struct {
+		api.IndexedBlock
+		seq uint64
+	}
+	partials, err := collect(ctx, v.tx, func(p *partial) []any {
+		return []any{&p.seq, &p.Number, &p.Parts, &p.Time, &p.Proposer, bytesInto(p.Hash[:]), &p.Payments}
+	}, `SELECT seq, block, part, time_ms, proposer, hash, payments FROM partials WHERE block <= $1 AND seq + 0 <= $2
+		ORDER BY block DESC, seq DESC LIMIT $3`, newest, v.Reached(level), limit*chain.PartialsPerBlock)
+	blocks := []Block{}
+	for _, p := range partials {
+		if last := len(blocks) - 1; last >= 0 && blocks[last].Number == p.Number {
+			blocks[last].Payments += p.Payments
+			blocks[last].Span.From = PositionOf(p.seq, 0)
+			continue
+		}
+		p.Level = v.levelOf(p.seq)
+		blocks = append(blocks, Block{p.IndexedBlock, Span{PositionOf(p.seq, 0), PositionOf(p.seq+1, 0)}})
+	}
+	return blocks[:min(len(blocks), limit)], err
+}
+
+// Block returns one block as Blocks does, or ErrNotFound.
+func (v *View) Block(ctx context.Context, number int64, level chain.Level) (Block, error) {
+	block, err := first(v.Blocks(ctx, number, level, 1))
+	if err == nil && block.Number != uint64(number) {
+		return Block{}, ErrNotFound
+	}
+	return block, err
+}

@@ -1,0 +1,57 @@
+package database
+
+import (
+	"encoding"
+	"fmt"
+
+	"kestrel/chain"
+)
+
+// bytesInto scans a column of bytes into an array, such as an address. NULL leaves the array as it is.
+type bytesInto []byte
+
+func (into bytesInto) Scan(value any) error {
+	if b, ok := value.([]byte); value == nil || ok && len(b) == len(into) {
+		copy(into, b)
+		return nil
+	}
+	return fmt.Errorf("the column does not hold %d bytes", len(into))
+}
+
+// textInto scans a column of text into a level or an outcome.
+type textInto struct{ encoding.TextUnmarshaler }
+
+func (into textInto) Scan(value any) error {
+	text, _ := value.(string)
+	return into.UnmarshalText([]byte(text))
+}
+
+// amountInto scans an amount. SQL has no unsigned integers, so an amount of 2^63 or more is stored as a negative number.
+type amountInto struct{ *chain.Amount }
+
+func (into amountInto) Scan(value any) error {
+	number, ok := value.(int64)
+	if !ok {
+		return fmt.Errorf("the column holds a %T, not an amount", value)
+	}
+	*into.Amount = chain.Amount(number)
+	return nil
+}
+
+// A statement collects a query's arguments while its text is put together.
+type statement struct {
+	dialect dialect
+	args    []any
+}
+
+// arg adds an argument, and returns its placeholder.
+func (s *statement) arg(value any) string {
+	s.args = append(s.args, value)
+	return fmt.Sprint("$", len(s.args))
+}
+
+func (s *statement) oneOf(column string, values []int64) (condition string) {
+	placeholder := s.arg(nil)
+	condition, s.args[len(s.args)-1] = s.dialect.oneOf(column, placeholder, values)
+	return condition
+}

@@ -1,0 +1,124 @@
+// Package database keeps the index's copy of the chain's payments in SQLite or PostgreSQL, and answers
+// queries about it. It owns the schema, which docs/index-schema.md describes, and all the SQL.
+//
+// One [Writer] applies a node's events. It saves the cursor in the same transaction as the rows and the
+// webhook messages, which is why a crash at any moment loses nothing and repeats nothing. A [View] reads one snapshot.
+package database
+
+import (
+	"cmp"
+	"context"
+	"database/sql"
+	"errors"
+	"strings"
+)
+
+// Config says which database to use.
+type Config struct {
+	// Source is a postgres:// or postgresql:// URL, or else the path of an SQLite file.
+	Source string
+	// SegmentRows is how many payments make a segment. The default is about a million.
+	SegmentRows uint64
+}
+
+// A DB is safe for concurrent use.
+type DB struct {
+	dialect
+	// Queries have connections of their own, so that a crowd of slow ones cannot hold up the chain or the webhooks.
+	queries, reads, writes *sql.DB
+	segmentRows            uint64
+}
+
+// A dialect holds what differs between SQLite and PostgreSQL.
+type dialect interface {
+	// open returns a pool of connections, without connecting.
+	open(writable bool) (*sql.DB, error)
+	// schema rewrites a migration for this database.
+	schema(migration string) string
+	// lockSchema makes other processes' migrations wait until the transaction ends.
+	lockSchema(ctx context.Context, tx *sql.Tx) error
+	// oneOf returns a condition that the column is among the values, and the argument for its placeholder.
+	oneOf(column, placeholder string, values []int64) (condition string, argument any)
+	// insert adds many rows in the fastest way.
+	insert(ctx context.Context, tx transaction, table string, columns []string, rows [][]any) error
+}
+
+// A transaction also gives access to its connection, which PostgreSQL's COPY needs.
+type transaction struct {
+	*sql.Tx
+	conn *sql.Conn
+}
+
+// ErrIncompatible is wrapped by the errors that trying again cannot cure: the database belongs to
+// another chain, holds other accounts, or was written by a later version of this program.
+var ErrIncompatible = errors.New("the database does not suit this index")
+
+// ErrNotFound means that the database has no such payment, block or endpoint.
+var ErrNotFound = errors.New("not found")
+
+// Open does not connect, so it succeeds while the database is down. Call Migrate before anything else.
+func Open(config Config) (*DB, error) {
+	db := &DB{dialect: sqlite{config.Source}, segmentRows: cmp.Or(config.SegmentRows, defaultSegmentRows)}
+	if strings.HasPrefix(config.Source, "postgres://") || strings.HasPrefix(config.Source, "postgresql://") {
+		db.dialect = postgres{config.Source}
+	}
+	for _, pool := range []**sql.DB{&db.queries, &db.reads, &db.writes} {
+		var err error
+		if *pool, err = db.open(pool == &db.writes); err != nil {
+			return nil, errors.Join(err, db.Close())
+		}
+	}
+	return db, nil
+}
+
+// Close ends the connections.
+func (db *DB) Close() (err error) {
+	for _, pool := range []*sql.DB{db.queries, db.reads, db.writes} {
+		if pool != nil {
+			err = errors.Join(err, pool.Close())
+		}
+	}
+	return err
+}
+
+// update runs the function in a transaction, which it commits unless there is an error.
+func (db *DB) update(ctx context.Context, change func(transaction) error) error {
+	conn, err := db.writes.Conn(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	tx, err := conn.BeginTx(ctx, nil)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = tx.Rollback() }()
+	if err := change(transaction{tx, conn}); err != nil {
+		return err
+	}
+	return tx.Commit()
+}
+
+// A querier is a pool or a transaction.
+type querier interface {
+	QueryContext(ctx context.Context, query string, args ...any) (*sql.Rows, error)
+	QueryRowContext(ctx context.Context, query string, args ...any) *sql.Row
+}
+
+// collect runs a query and returns its rows. fields says where in a T each column goes.
+func collect[T any](ctx context.Context, from querier, fields func(*T) []any, query string, args ...any) ([]T, error) {
+	rows, err := from.QueryContext(ctx, query, args...)
+	if err != nil {
+		return nil, err
+	}
+	defer rows.Close()
+	all := []T{}
+	for rows.Next() {
+		var one T
+		if err := rows.Scan(fields(&one)...); err != nil {
+			return nil, err
+		}
+		all = append(all, one)
+	}
+	return all, rows.Err()
+}

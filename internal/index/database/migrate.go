@@ -1,0 +1,53 @@
+package database
+
+import (
+	"context"
+	"embed"
+	"fmt"
+	"io/fs"
+)
+
+// The migrations run in the order of their names. One that has been released is never edited.
+//
+//go:embed migrations/*.sql
+var migrations embed.FS
+
+// Migrate brings the schema up to date, in one transaction.
+func (db *DB) Migrate(ctx context.Context) error {
+	names, err := fs.Glob(migrations, "migrations/*.sql")
+	if err != nil {
+		return err
+	}
+	return db.migrate(ctx, names)
+}
+
+func (db *DB) migrate(ctx context.Context, names []string) error {
+	return db.update(ctx, func(tx transaction) error {
+		if err := db.lockSchema(ctx, tx.Tx); err != nil {
+			return err
+		}
+		if _, err := tx.ExecContext(ctx, "CREATE TABLE IF NOT EXISTS migrations (number BIGINT PRIMARY KEY)"); err != nil {
+			return err
+		}
+		var applied int
+		if err := tx.QueryRowContext(ctx, "SELECT COALESCE(MAX(number), 0) FROM migrations").Scan(&applied); err != nil {
+			return err
+		}
+		if applied > len(names) {
+			return fmt.Errorf("%w: its schema has version %d, and this program knows only %d", ErrIncompatible, applied, len(names))
+		}
+		for ; applied < len(names); applied++ {
+			text, err := migrations.ReadFile(names[applied])
+			if err != nil {
+				return err
+			}
+			if _, err := tx.ExecContext(ctx, db.schema(string(text))); err != nil {
+				return fmt.Errorf("%s: %w", names[applied], err)
+			}
+			if _, err := tx.ExecContext(ctx, "INSERT INTO migrations (number) VALUES ($1)", applied+1); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,99 @@
+package database
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/go-json-experiment/json"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// An outbox makes webhook messages within the Writer's transaction. A message is written as soon as its
+// payment is, whatever the endpoint's level, and is only sent once the payment has reached that level.
+type outbox struct {
+	// endpoints is nil until it is loaded, and then as of endpointsVersion.
+	endpoints        map[chain.Address][]Endpoint
+	endpointsVersion uint64
+
+	rows     [][]any
+	notified map[string]uint64
+}
+
+var messageColumns = []string{"endpoint", "sequence", "id", "type", "seq", "payment", "body"}
+
+func (o *outbox) refresh(ctx context.Context, tx transaction, version uint64) error {
+	if o.endpoints != nil && version == o.endpointsVersion {
+		return nil
+	}
+	all, err := loadEndpoints(ctx, tx, "")
+	o.endpoints, o.endpointsVersion = map[chain.Address][]Endpoint{}, version
+	for _, e := range all {
+		o.endpoints[e.Account] = append(o.endpoints[e.Account], e)
+	}
+	return err
+}
+
+// announce adds a message for each endpoint that a receipt concerns. count is the number of messages so far.
+func (o *outbox) announce(r *api.Receipt, count *uint64) {
+	if r.Outcome != chain.Paid {
+		return
+	}
+	tell := func(account chain.Address, kind string) {
+		for _, e := range o.endpoints[account] {
+			if r.Seq > e.AfterSeq {
+				payment := api.IndexedPayment{Receipt: *r, Level: e.Level}
+				payment.Transfer = nil
+				o.add(e.ID, r.Seq, api.Webhook{Type: kind, Timestamp: r.Time.Time(), Data: payment}, count)
+			}
+		}
+	}
+	if tell(r.Payee, api.WebhookReceived); r.Payer != r.Payee {
+		tell(r.Payer, api.WebhookSent)
+	}
+}
+
+func (o *outbox) add(endpoint string, seq uint64, message api.Webhook, count *uint64) {
+	*count++
+	message.Sequence = *count
+	body, _ := json.Marshal(&message) // It came from JSON, so it can be encoded.
+	o.rows = append(o.rows, []any{endpoint, int64(*count), messageID(endpoint, &message), message.Type, int64(seq), message.Data.ID[:], string(body)})
+	o.notified[endpoint] = max(o.notified[endpoint], seq)
+}
+
+// messageID is the same if a database that was restored from a backup makes a locked or final payment's message again.
+// A provisional payment can be announced, revoked and announced again, and each of those needs its own id.
+func messageID(endpoint string, message *api.Webhook) string {
+	name := fmt.Sprint(endpoint, " ", message.Type, " ", message.Data.ID)
+	if message.Data.Level == chain.Provisional {
+		name += fmt.Sprint(" ", message.Sequence)
+	}
+	sum := sha256.Sum256([]byte(name))
+	return fmt.Sprintf("msg_%x", sum[:16])
+}
+
+// revoke deals with the messages about payments after a seq. Those that waited for a lock were never sent, and are
+// deleted. Provisional ones may have been sent: each is cancelled, so that it is not sent again, and is followed by a revocation.
+func (o *outbox) revoke(ctx context.Context, tx transaction, seq uint64, count *uint64) error {
+	const affected = " WHERE seq > $1 AND type <> '" + api.WebhookRevoked + "' AND state <> 'cancelled'"
+	type row struct{ endpoint, body string }
+	if _, err := tx.ExecContext(ctx, "DELETE FROM messages"+affected+" AND endpoint NOT IN (SELECT id FROM endpoints WHERE level = 'provisional')", seq); err != nil {
+		return err
+	}
+	cancelled, err := collect(ctx, tx, func(r *row) []any { return []any{&r.endpoint, &r.body} },
+		"UPDATE messages SET state = 'cancelled'"+affected+" RETURNING endpoint, body", seq)
+	if err != nil {
+		return err
+	}
+	for _, r := range cancelled {
+		var message api.Webhook
+		if err := json.Unmarshal([]byte(r.body), &message); err != nil {
+			return err
+		}
+		message.Type = api.WebhookRevoked
+		o.add(r.endpoint, seq, message, count)
+	}
+	return nil
+}

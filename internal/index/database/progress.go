@@ -1,0 +1,58 @@
+package database
+
+import (
+	"context"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// Progress is the database's one row about itself: how far it has followed which chain.
+type Progress struct {
+	ChainID chain.Hash
+	Cursor  api.Cursor
+	// Head is the latest partial block that stands, and Time its time.
+	Head          chain.Position
+	Time          api.Timestamp
+	Locked, Final uint64
+	FinalTime     api.Timestamp
+	// Since is the time of the first block, unless the index started at the genesis.
+	Since api.Timestamp
+	// Payments counts the rows, and Revocations the events that took some partial blocks back.
+	Payments, Revocations uint64
+
+	scope string
+	// version counts the Writer's transactions, and messages the webhook messages that it has made.
+	version, messages uint64
+}
+
+// Reached returns the seq up to which the index has reached a level.
+func (p *Progress) Reached(level chain.Level) uint64 {
+	return [...]uint64{chain.Provisional: p.Head.Seq, chain.Locked: p.Locked, chain.Final: p.Final}[level]
+}
+
+func (p *Progress) levelOf(seq uint64) chain.Level {
+	switch {
+	case seq <= p.Final:
+		return chain.Final
+	case seq <= p.Locked:
+		return chain.Locked
+	}
+	return chain.Provisional
+}
+
+func loadProgress(ctx context.Context, from querier) (p Progress, err error) {
+	err = from.QueryRowContext(ctx, `SELECT chain_id, scope, version, node_cursor, seq, block, part, hash, time_ms,
+		locked_seq, final_seq, final_time_ms, since_ms, payments, revocations, messages FROM progress`).Scan(
+		bytesInto(p.ChainID[:]), &p.scope, &p.version, &p.Cursor, &p.Head.Seq, &p.Head.Block, &p.Head.Part, bytesInto(p.Head.Hash[:]), &p.Time,
+		&p.Locked, &p.Final, &p.FinalTime, &p.Since, &p.Payments, &p.Revocations, &p.messages)
+	return p, err
+}
+
+func (p *Progress) save(ctx context.Context, tx transaction) error {
+	_, err := tx.ExecContext(ctx, `UPDATE progress SET node_cursor = $1, seq = $2, block = $3, part = $4, hash = $5, time_ms = $6,
+		locked_seq = $7, final_seq = $8, final_time_ms = $9, since_ms = $10, payments = $11, revocations = $12, messages = $13`,
+		string(p.Cursor), p.Head.Seq, p.Head.Block, int64(p.Head.Part), p.Head.Hash[:], int64(p.Time),
+		p.Locked, p.Final, int64(p.FinalTime), int64(p.Since), p.Payments, p.Revocations, p.messages)
+	return err
+}

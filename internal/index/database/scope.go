@@ -1,0 +1,66 @@
+package database
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// A Scope is the set of accounts whose payments, in and out, an index holds. The zero Scope is all accounts.
+type Scope struct {
+	accounts map[chain.Address]bool
+	share    *api.Share
+}
+
+// NewScope checks a description of a scope.
+func NewScope(described api.IndexScope) (Scope, error) {
+	s := Scope{share: described.Share}
+	switch {
+	case s.share != nil && len(described.Accounts) > 0:
+		return Scope{}, fmt.Errorf("an index holds some accounts or a share, not both")
+	case s.share != nil && s.share.Index >= s.share.Of:
+		return Scope{}, fmt.Errorf("shares are counted from 0, so there is no share %d of %d", s.share.Index, s.share.Of)
+	case len(described.Accounts) > 0:
+		s.accounts = map[chain.Address]bool{}
+		for _, account := range described.Accounts {
+			s.accounts[account] = true
+		}
+	}
+	return s, nil
+}
+
+// All reports whether the scope is all accounts.
+func (s Scope) All() bool { return s.accounts == nil && s.share == nil }
+
+// Holds reports whether the account is in the scope.
+func (s Scope) Holds(account chain.Address) bool {
+	if s.share != nil {
+		return api.ShareOf(account, s.share.Of) == s.share.Index
+	}
+	return s.accounts == nil || s.accounts[account]
+}
+
+// keeps reports whether a receipt gets a row. Duplicate and void receipts say nothing about their purchase.
+func (s Scope) keeps(r *api.Receipt) bool {
+	return r.Outcome.Settles() && (s.Holds(r.Payee) || s.Holds(r.Payer))
+}
+
+// String is the same for equal scopes. The database remembers it.
+func (s Scope) String() string {
+	switch {
+	case s.share != nil:
+		return fmt.Sprintf("share %d/%d", s.share.Index, s.share.Of)
+	case s.accounts != nil:
+		var names []string
+		for account := range maps.Keys(s.accounts) {
+			names = append(names, account.String())
+		}
+		slices.Sort(names)
+		return "accounts " + strings.Join(names, ",")
+	}
+	return "all accounts"
+}

@@ -1,0 +1,75 @@
+package database
+
+import (
+	"context"
+	"database/sql"
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+
+	_ "modernc.org/sqlite" // SQLite translated to Go, so that building needs no C compiler
+)
+
+type sqlite struct{ path string }
+
+func (s sqlite) open(writable bool) (*sql.DB, error) {
+	path, err := filepath.Abs(s.path)
+	if err != nil {
+		return nil, err
+	}
+	if strings.Contains(s.path, "://") {
+		return nil, fmt.Errorf("a database is the path of an SQLite file, or a URL that starts with postgres://")
+	}
+	// The file holds the webhooks' secrets, and SQLite would create it for all to read. An existing
+	// file must not be opened here: closing it would release this process's locks on it.
+	if file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL, 0o600); err == nil {
+		_ = file.Close()
+	} else if !os.IsExist(err) {
+		return nil, err
+	}
+	options, connections := url.Values{"_pragma": {"busy_timeout(10000)", "query_only(true)"}}, 8
+	if writable {
+		// The cache, of 256 MiB, holds the current segment's part of every index.
+		options, connections = url.Values{"_txlock": {"immediate"}, "_pragma": {
+			"busy_timeout(10000)", "journal_mode(WAL)", "synchronous(FULL)", "cache_size(-262144)", "wal_autocheckpoint(65536)",
+		}}, 1
+	}
+	pool, err := sql.Open("sqlite", (&url.URL{Scheme: "file", Path: path, RawQuery: options.Encode()}).String())
+	if err == nil {
+		pool.SetMaxOpenConns(connections)
+		pool.SetMaxIdleConns(connections)
+	}
+	return pool, err
+}
+
+func (sqlite) schema(migration string) string {
+	return strings.NewReplacer("BYTES", "BLOB", "ROWKEY", "INTEGER PRIMARY KEY").Replace(migration)
+}
+
+// lockSchema has nothing to do, since each writing transaction locks the whole file.
+func (sqlite) lockSchema(context.Context, *sql.Tx) error { return nil }
+
+func (sqlite) oneOf(column, placeholder string, values []int64) (string, any) {
+	list, _ := json.Marshal(append([]int64{}, values...))
+	return column + " IN (SELECT value FROM json_each(" + placeholder + "))", string(list)
+}
+
+func (sqlite) insert(ctx context.Context, tx transaction, table string, columns []string, rows [][]any) error {
+	statement, err := tx.PrepareContext(ctx, fmt.Sprintf("INSERT INTO %s (%s) VALUES (?%s)",
+		table, strings.Join(columns, ", "), strings.Repeat(", ?", len(columns)-1)))
+	if err != nil {
+		return err
+	}
+	defer statement.Close()
+	// The driver would start a goroutine for each row, to watch the context. The transaction still ends with it.
+	ctx = context.WithoutCancel(ctx)
+	for _, row := range rows {
+		if _, err := statement.ExecContext(ctx, row...); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,151 @@
+package database
+
+import (
+	"context"
+	"math/big"
+	"slices"
+	"sort"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// Keeping a running total for each account would double the writes of every payment. Instead, once a segment is final,
+// its busy accounts' totals are saved. A query adds those up, and reads the few rows that other accounts have in a segment.
+// Totals are kept by the quarter of an hour, because every time zone's days begin on one.
+const (
+	quarterMS = 15 * 60 * 1000
+	// busyShare is the part of a segment's rows that makes an account busy: 128 rows in a segment of the default size.
+	busyShare = 8192
+)
+
+// A tally counts and adds up payments. The amounts' upper and lower 32 bits are added separately, so that no sum overflows.
+type tally struct{ count, high, low int64 }
+
+const tallyColumns = `COUNT(*), CAST(COALESCE(SUM((amount >> 32) & 4294967295), 0) AS BIGINT), CAST(COALESCE(SUM(amount & 4294967295), 0) AS BIGINT)`
+
+func (t tally) addTo(total *api.Total) {
+	amount := new(big.Int).Lsh(big.NewInt(t.high), 32)
+	total.Amount.Add(&total.Amount.Int, amount.Add(amount, big.NewInt(t.low)))
+	total.Count += uint64(t.count)
+}
+
+// A subtotal is a row of the table totals, without its side.
+type subtotal struct {
+	key             int64
+	account         chain.Address
+	quarter, refund int64
+	tally
+}
+
+func fieldsOfSubtotal(s *subtotal) []any {
+	return []any{&s.key, bytesInto(s.account[:]), &s.quarter, &s.refund, &s.count, &s.high, &s.low}
+}
+
+// addUp computes the subtotals of the paid payments that have one of the keys on a side, and lie in the span.
+func addUp(ctx context.Context, from querier, s *statement, side Side, keys []int64, within Span) ([]subtotal, error) {
+	key := string(side) + "_key"
+	text := "SELECT " + key + ", " + string(side) + ", time_ms / 900000, CASE WHEN refunds IS NULL THEN 0 ELSE 1 END, " + tallyColumns +
+		" FROM payments WHERE outcome = 'paid' AND " + s.oneOf(key, keys) +
+		" AND position >= " + s.arg(int64(within.From)) + " AND position < " + s.arg(int64(within.To)) + " GROUP BY 1, 2, 3, 4"
+	return collect(ctx, from, fieldsOfSubtotal, text, s.args...)
+}
+
+// DailyTotals adds up an account's final payments. Each day runs from one of the midnights to the next.
+func (v *View) DailyTotals(ctx context.Context, account chain.Address, midnights []time.Time) ([]api.DayTotals, error) {
+	days := make([]api.DayTotals, len(midnights)-1)
+	at := func(i int) api.Timestamp { return api.Timestamp(midnights[i].UnixMilli()) }
+	for i := range days {
+		days[i].Date, days[i].Complete = midnights[i].Format(time.DateOnly), v.Since <= at(i) && at(i+1) <= v.FinalTime
+	}
+	span, err := v.Between(ctx, at(0), at(len(days)))
+	if err != nil {
+		return nil, err
+	}
+	for _, side := range []Side{Payee, Payer} {
+		subtotals, err := v.subtotals(ctx, account, side, span.Within(v.AtLevel(chain.Final)))
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range subtotals {
+			i := sort.Search(len(midnights), func(i int) bool { return int64(at(i)) > s.quarter*quarterMS }) - 1
+			if s.account != account || i < 0 || i == len(days) {
+				continue
+			}
+			all, refunds := &days[i].In, &days[i].RefundsIn
+			if side == Payer {
+				all, refunds = &days[i].Out, &days[i].RefundsOut
+			}
+			if s.addTo(all); s.refund == 1 {
+				s.addTo(refunds)
+			}
+		}
+	}
+	return days, nil
+}
+
+// subtotals covers at least the span. It may also return some of other times, and of accounts whose key is the same.
+func (v *View) subtotals(ctx context.Context, account chain.Address, side Side, span Span) ([]subtotal, error) {
+	keys, s := v.segments.keys(hashOf(&account, ""), span), &statement{dialect: v.dialect}
+	text := "SELECT account_key, account, quarter, refund, payments, amount_high, amount_low FROM totals WHERE " +
+		s.oneOf("account_key", keys) + " AND side = " + s.arg(string(side))
+	saved, err := collect(ctx, v.tx, fieldsOfSubtotal, text, s.args...)
+	if err != nil {
+		return nil, err
+	}
+	covered := map[int64]bool{}
+	for _, s := range saved {
+		covered[s.key] = true
+	}
+	keys = slices.DeleteFunc(keys, func(key int64) bool { return covered[key] })
+	rest, err := addUp(ctx, v.tx, &statement{dialect: v.dialect}, side, keys, span)
+	return append(saved, rest...), err
+}
+
+// SaveTotals saves the busy accounts' totals for one final segment that lacks them, and reports whether there was one.
+// It only makes DailyTotals faster: the answers are the same without it.
+func (db *DB) SaveTotals(ctx context.Context) (saved bool, err error) {
+	progress, err := loadProgress(ctx, db.reads)
+	if err != nil {
+		return false, err
+	}
+	all, err := loadSegments(ctx, db.reads)
+	if err != nil {
+		return false, err
+	}
+	i := slices.IndexFunc(all, func(s segment) bool { return !s.totalled })
+	if i < 0 || i+1 == len(all) || all[i+1].firstSeq > progress.Final+1 {
+		return false, nil
+	}
+	rows, err := db.busyTotals(ctx, all[i], all[i+1])
+	if err != nil {
+		return false, err
+	}
+	return true, db.update(ctx, func(tx transaction) error {
+		if changed, err := execCount(ctx, tx, "UPDATE segments SET totalled = 1 WHERE number = $1 AND totalled = 0", all[i].number); changed == 0 {
+			return err
+		}
+		return db.insert(ctx, tx, "totals", []string{"account_key", "side", "account", "quarter", "refund", "payments", "amount_high", "amount_low"}, rows)
+	})
+}
+
+func (db *DB) busyTotals(ctx context.Context, in, next segment) (rows [][]any, err error) {
+	for _, side := range []Side{Payee, Payer} {
+		key := string(side) + "_key"
+		busy, err := collect(ctx, db.reads, func(key *int64) []any { return []any{key} },
+			"SELECT "+key+" FROM payments WHERE "+key+" >= $1 AND "+key+" < $2 GROUP BY 1 HAVING COUNT(*) >= $3",
+			in.key(0), next.key(0), max(db.segmentRows/busyShare, 2))
+		if err != nil {
+			return nil, err
+		}
+		subtotals, err := addUp(ctx, db.reads, &statement{dialect: db.dialect}, side, busy, Span{PositionOf(in.firstSeq, 0), PositionOf(next.firstSeq, 0)})
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range subtotals {
+			rows = append(rows, []any{s.key, string(side), s.account[:], s.quarter, s.refund, s.count, s.high, s.low})
+		}
+	}
+	return rows, nil
+}

@@ -1,0 +1,173 @@
+package database
+
+import (
+	"cmp"
+	"context"
+	"database/sql"
+	"slices"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// A View reads one snapshot of the database, so its rows and its Progress agree.
+type View struct {
+	Progress
+	tx       *sql.Tx
+	dialect  dialect
+	segments segments
+}
+
+// View calls read with the latest snapshot.
+func (db *DB) View(ctx context.Context, read func(*View) error) error {
+	tx, err := db.queries.BeginTx(ctx, &sql.TxOptions{Isolation: sql.LevelRepeatableRead, ReadOnly: true})
+	if err != nil {
+		return err
+	}
+	defer func() { _ = tx.Rollback() }()
+	v := &View{tx: tx, dialect: db.dialect}
+	if v.Progress, err = loadProgress(ctx, tx); err != nil {
+		return err
+	}
+	if v.segments, err = loadSegments(ctx, tx); err != nil {
+		return err
+	}
+	return read(v)
+}
+
+// AtLevel returns the span of the payments that have reached a level.
+func (v *View) AtLevel(level chain.Level) Span { return Span{To: PositionOf(v.Reached(level)+1, 0)} }
+
+// Between returns the span of the payments from one time up to, but not including, another.
+func (v *View) Between(ctx context.Context, from, to api.Timestamp) (Span, error) {
+	first, err := seqAt(ctx, v.tx, from)
+	if err != nil {
+		return Span{}, err
+	}
+	end, err := seqAt(ctx, v.tx, to)
+	return Span{PositionOf(first, 0), PositionOf(end, 0)}, err
+}
+
+// seqAt returns the seq of the first partial block with this time or a later one, or else the seq after the last.
+func seqAt(ctx context.Context, from querier, time api.Timestamp) (seq uint64, err error) {
+	err = from.QueryRowContext(ctx, `SELECT COALESCE((SELECT seq FROM partials WHERE time_ms >= $1 ORDER BY time_ms, seq LIMIT 1), seq + 1)
+		FROM progress`, int64(time)).Scan(&seq)
+	return seq, err
+}
+
+// A Selection chooses one page from a list of payments.
+type Selection struct {
+	Span
+	// Outcome is zero for both paid and declined.
+	Outcome     chain.Outcome
+	OldestFirst bool
+	Limit       int
+}
+
+// A Side is an account's part in a payment. Its value is the name of a column.
+type Side string
+
+// The sides.
+const (
+	Payer Side = "payer"
+	Payee Side = "payee"
+)
+
+// Payments lists the payments of all accounts.
+func (v *View) Payments(ctx context.Context, page Selection) ([]api.IndexedPayment, error) {
+	return v.payments(ctx, &statement{dialect: v.dialect}, "TRUE", "", page)
+}
+
+// History lists the payments in which an account is on one of the sides.
+func (v *View) History(ctx context.Context, account chain.Address, sides []Side, page Selection) ([]api.IndexedPayment, error) {
+	all := []api.IndexedPayment{}
+	for _, side := range sides {
+		s, key := &statement{dialect: v.dialect}, string(side)+"_key"
+		where := s.oneOf(key, v.segments.keys(hashOf(&account, ""), page.Span)) + " AND " + string(side) + " = " + s.arg(account[:])
+		found, err := v.payments(ctx, s, where, key, page)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, found...)
+	}
+	slices.SortFunc(all, func(a, b api.IndexedPayment) int {
+		return cmp.Compare(PositionOf(a.Seq, a.Index), PositionOf(b.Seq, b.Index))
+	})
+	if !page.OldestFirst {
+		slices.Reverse(all)
+	}
+	all = slices.CompactFunc(all, func(a, b api.IndexedPayment) bool { return a.ID == b.ID }) // An account can pay itself.
+	return all[:min(len(all), page.Limit)], nil
+}
+
+// ByReference lists the payments to an account that carry a reference.
+func (v *View) ByReference(ctx context.Context, payee chain.Address, reference string, page Selection) ([]api.IndexedPayment, error) {
+	s := &statement{dialect: v.dialect}
+	where := s.oneOf("reference_key", v.segments.keys(hashOf(&payee, reference), page.Span)) +
+		" AND payee = " + s.arg(payee[:]) + " AND reference = " + s.arg(reference)
+	return v.payments(ctx, s, where, "reference_key", page)
+}
+
+// Payment returns the payment with an id if it lies in the span, and otherwise ErrNotFound.
+func (v *View) Payment(ctx context.Context, id chain.ID, within Span) (api.IndexedPayment, error) {
+	payment, err := first(v.scanPayments(ctx, "substr(id, 1, 12) = $1 AND id = $2", id[:12], id[:]))
+	if at := PositionOf(payment.Seq, payment.Index); err == nil && (at < within.From || at >= within.To) {
+		return api.IndexedPayment{}, ErrNotFound
+	}
+	return payment, err
+}
+
+// refundsOf is the condition for a payment's refunds. Anybody can name any payment, so only money that goes back counts.
+func refundsOf(s *statement, original *api.IndexedPayment) string {
+	return "refunds = " + s.arg(original.ID[:]) + " AND payer = " + s.arg(original.Payee[:]) + " AND payee = " + s.arg(original.Payer[:])
+}
+
+// Refunds lists the refunds of a payment.
+func (v *View) Refunds(ctx context.Context, original *api.IndexedPayment, page Selection) ([]api.IndexedPayment, error) {
+	s := &statement{dialect: v.dialect}
+	return v.payments(ctx, s, refundsOf(s, original), "refunds", page)
+}
+
+// Refunded adds up the paid refunds of a payment that come before a position.
+func (v *View) Refunded(ctx context.Context, original *api.IndexedPayment, before Position) (api.Sum, error) {
+	s := &statement{dialect: v.dialect}
+	text := "SELECT " + tallyColumns + " FROM payments WHERE outcome = 'paid' AND " + refundsOf(s, original) + " AND position + 0 < " + s.arg(int64(before))
+	var sum tally
+	err := v.tx.QueryRowContext(ctx, text, s.args...).Scan(&sum.count, &sum.high, &sum.low)
+	var total api.Total
+	sum.addTo(&total)
+	return total.Amount, err
+}
+
+// payments lists a page in the order of the index that starts with the column key. Keys rise with the segment, so that is the chain's order.
+func (v *View) payments(ctx context.Context, s *statement, where, key string, page Selection) ([]api.IndexedPayment, error) {
+	where += " AND position >= " + s.arg(int64(page.From)) + " AND position < " + s.arg(int64(page.To))
+	if page.Outcome != 0 {
+		where += " AND outcome = " + s.arg(page.Outcome.String())
+	}
+	direction := " DESC"
+	if page.OldestFirst {
+		direction = " ASC"
+	}
+	order := "position" + direction
+	if key != "" {
+		order = key + direction + ", " + order
+	}
+	text := where + " ORDER BY " + order + " LIMIT " + s.arg(page.Limit)
+	return v.scanPayments(ctx, text, s.args...)
+}
+
+func (v *View) scanPayments(ctx context.Context, where string, args ...any) ([]api.IndexedPayment, error) {
+	found, err := collect(ctx, v.tx, func(p *api.IndexedPayment) []any {
+		return []any{
+			&p.Seq, &p.Index, &p.Block, &p.Part, &p.Time, amountInto{&p.Amount}, &p.Lane, textInto{&p.Outcome}, bytesInto(p.ID[:]),
+			bytesInto(p.Payer[:]), bytesInto(p.Payee[:]), bytesInto(p.Salt[:]), &p.Reference, bytesInto(p.Refunds[:]),
+		}
+	}, `SELECT position / 65536, position % 65536,
+		(SELECT block FROM partials WHERE seq = position / 65536), (SELECT part FROM partials WHERE seq = position / 65536),
+		time_ms, amount, lane, outcome, id, payer, payee, salt, reference, refunds FROM payments WHERE `+where, args...)
+	for i := range found {
+		found[i].Expiry, found[i].Level = found[i].ID.Expiry(), v.levelOf(found[i].Seq)
+	}
+	return found, err
+}

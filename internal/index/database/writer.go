@@ -1,0 +1,260 @@
+package database
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// A Writer applies a subscription's events to the database. It is for one goroutine.
+//
+// After an error nobody knows whether the transaction was committed. Make a new
+// Writer, and subscribe again from the cursor that it finds in the database.
+type Writer struct {
+	db       *DB
+	scope    Scope
+	progress Progress
+	segments segments
+	outbox   outbox
+	// partials and payments are rows that wait to be inserted together.
+	partials, payments [][]any
+}
+
+// ErrOvertaken means that the database is not as a Writer left it. Either a second index
+// is writing to it, or it was replaced, for example by a backup.
+var ErrOvertaken = errors.New("the database was changed by another index, or restored from a backup")
+
+// NewWriter marks an empty database as holding this scope of this chain. It refuses one that holds anything else.
+func (db *DB) NewWriter(ctx context.Context, chainID chain.Hash, scope Scope) (*Writer, error) {
+	w := &Writer{db: db, scope: scope}
+	err := db.update(ctx, func(tx transaction) (err error) {
+		if _, err := tx.ExecContext(ctx, "UPDATE progress SET chain_id = $1, scope = $2 WHERE chain_id IS NULL", chainID[:], scope.String()); err != nil {
+			return err
+		}
+		if w.progress, err = loadProgress(ctx, tx); err != nil {
+			return err
+		}
+		w.segments, err = loadSegments(ctx, tx)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if w.progress.ChainID != chainID {
+		return nil, fmt.Errorf("%w: it holds chain %v, and the nodes serve %v", ErrIncompatible, w.progress.ChainID, chainID)
+	}
+	return w, w.progress.checkScope(scope)
+}
+
+// CheckScope refuses a database that was filled for other accounts, since its answers about these would be incomplete.
+func (db *DB) CheckScope(ctx context.Context, scope Scope) error {
+	progress, err := loadProgress(ctx, db.reads)
+	if err != nil {
+		return err
+	}
+	return progress.checkScope(scope)
+}
+
+func (p *Progress) checkScope(scope Scope) error {
+	if p.scope != "" && p.scope != scope.String() {
+		return fmt.Errorf("%w: it holds %.200s. To hold other accounts, fill a new database", ErrIncompatible, p.scope)
+	}
+	return nil
+}
+
+// Progress returns what the database holds.
+func (w *Writer) Progress() Progress { return w.progress }
+
+// Apply writes events of the types partial, locked, final and revoked, all or none. Partial events must have their headers.
+// It returns the endpoints that got webhook messages, each with the latest seq that its messages wait for.
+func (w *Writer) Apply(ctx context.Context, events []api.Event) (notified map[string]uint64, err error) {
+	w.outbox.notified = map[string]uint64{}
+	err = w.db.update(ctx, func(tx transaction) error {
+		if err := w.begin(ctx, tx); err != nil {
+			return err
+		}
+		finalBefore := w.progress.Final
+		for i := range events {
+			if err := w.apply(ctx, tx, &events[i]); err != nil {
+				return err
+			}
+		}
+		if err := w.flush(ctx, tx); err != nil {
+			return err
+		}
+		if err := w.settle(ctx, tx, finalBefore); err != nil {
+			return err
+		}
+		return w.progress.save(ctx, tx)
+	})
+	return w.outbox.notified, err
+}
+
+// begin locks the row of progress, and makes sure that the events follow on from it.
+func (w *Writer) begin(ctx context.Context, tx transaction) error {
+	var endpointsVersion uint64
+	err := tx.QueryRowContext(ctx, "UPDATE progress SET version = version + 1 WHERE version = $1 AND node_cursor = $2 RETURNING endpoints_version",
+		w.progress.version, string(w.progress.Cursor)).Scan(&endpointsVersion)
+	if errors.Is(err, sql.ErrNoRows) {
+		return ErrOvertaken
+	} else if err != nil {
+		return err
+	}
+	w.progress.version++
+	return w.outbox.refresh(ctx, tx, endpointsVersion)
+}
+
+func (w *Writer) apply(ctx context.Context, tx transaction, event *api.Event) error {
+	p := &w.progress
+	p.Cursor = event.Cursor
+	switch event.Type {
+	case api.EventPartial:
+		return w.extend(ctx, tx, event)
+	case api.EventRevoked:
+		return w.revoke(ctx, tx, event.Position)
+	case api.EventLocked:
+		p.Locked = max(p.Locked, event.Position.Seq)
+	case api.EventFinal:
+		p.Locked, p.Final = max(p.Locked, event.Position.Seq), max(p.Final, event.Position.Seq)
+	default:
+		return fmt.Errorf("an event of type %q cannot be applied", event.Type)
+	}
+	return nil
+}
+
+var (
+	partialColumns = []string{"seq", "block", "time_ms", "payments", "part", "proposer", "hash"}
+	paymentColumns = []string{
+		"position", "time_ms", "amount", "payer_key", "payee_key", "reference_key",
+		"lane", "outcome", "id", "payer", "payee", "salt", "reference", "refunds",
+	}
+)
+
+func (w *Writer) extend(ctx context.Context, tx transaction, event *api.Event) error {
+	p, at := &w.progress, event.Position
+	if event.Header == nil {
+		return fmt.Errorf("partial block %d came without its header", at.Seq)
+	}
+	time := api.TimeOf(event.Header.Slot)
+	if p.Head.Seq == 0 && at.Seq > 1 { // The subscription began after a final block, not at the genesis.
+		p.Since, p.Locked, p.Final = time, at.Seq-1, at.Seq-1
+	} else if at.Seq != p.Head.Seq+1 {
+		return fmt.Errorf("partial block %d does not follow %d", at.Seq, p.Head.Seq)
+	}
+	in, err := w.segmentFor(ctx, tx, at.Seq)
+	if err != nil {
+		return err
+	}
+	var kept int64
+	for i := range event.Receipts {
+		if r := &event.Receipts[i]; w.scope.keeps(r) {
+			kept++
+			w.payments = append(w.payments, paymentRow(r, in))
+			w.outbox.announce(r, &p.messages)
+		}
+	}
+	w.partials = append(w.partials, []any{int64(at.Seq), int64(at.Block), int64(time), kept, int64(at.Part), int64(event.Header.Proposer()), at.Hash[:]})
+	p.Head, p.Time, p.Payments = at, time, p.Payments+uint64(kept)
+	return nil
+}
+
+func paymentRow(r *api.Receipt, in segment) []any {
+	var refunds any
+	if r.IsRefund() {
+		refunds = r.Refunds[:]
+	}
+	return []any{
+		int64(PositionOf(r.Seq, r.Index)), int64(r.Time), int64(r.Amount),
+		in.key(hashOf(&r.Payer, "")), in.key(hashOf(&r.Payee, "")), in.key(hashOf(&r.Payee, r.Reference)),
+		int64(r.Lane), r.Outcome.String(), r.ID[:], r.Payer[:], r.Payee[:], r.Salt[:], r.Reference, refunds,
+	}
+}
+
+// segmentFor returns the segment of the next partial block, and starts a new one if the last is full.
+func (w *Writer) segmentFor(ctx context.Context, tx transaction, seq uint64) (segment, error) {
+	last := w.segments[len(w.segments)-1]
+	if seq <= last.firstSeq || w.progress.Payments < last.paymentsBefore+w.db.segmentRows {
+		return w.segments.of(seq), nil
+	}
+	next := segment{number: last.number + 1, firstSeq: seq, paymentsBefore: w.progress.Payments}
+	w.segments = append(w.segments, next)
+	_, err := tx.ExecContext(ctx, "INSERT INTO segments (number, first_seq, payments_before) VALUES ($1, $2, $3)", next.number, seq, next.paymentsBefore)
+	return next, err
+}
+
+// revoke deletes all that follows a position. It goes by the database's own rows,
+// because a node that never held the revoked partial blocks cannot list their receipts.
+func (w *Writer) revoke(ctx context.Context, tx transaction, to chain.Position) (err error) {
+	p := &w.progress
+	if to.Seq < p.Locked {
+		return fmt.Errorf("the node revoked partial block %d, which is locked", to.Seq+1)
+	}
+	if err := w.flush(ctx, tx); err != nil {
+		return err
+	}
+	deleted, err := execCount(ctx, tx, "DELETE FROM payments WHERE position >= $1", int64(PositionOf(to.Seq+1, 0)))
+	if err != nil {
+		return err
+	}
+	if _, err := tx.ExecContext(ctx, "DELETE FROM partials WHERE seq > $1", to.Seq); err != nil {
+		return err
+	}
+	p.Head, p.Payments, p.Revocations = to, p.Payments-deleted, p.Revocations+1
+	if p.Time, err = w.timeOf(ctx, tx, to.Seq); err != nil {
+		return err
+	}
+	return w.outbox.revoke(ctx, tx, to.Seq, &p.messages)
+}
+
+// settle notes the time of a new final block. An index of some accounts then forgets the partial
+// blocks that had nothing for it, so that a small shop's database grows only with its sales.
+func (w *Writer) settle(ctx context.Context, tx transaction, finalBefore uint64) (err error) {
+	p := &w.progress
+	if p.Final == finalBefore {
+		return nil
+	}
+	if p.FinalTime, err = w.timeOf(ctx, tx, p.Final); err != nil || w.scope.All() {
+		return err
+	}
+	_, err = tx.ExecContext(ctx, "DELETE FROM partials WHERE seq > $1 AND seq <= $2 AND payments = 0", finalBefore, p.Final)
+	return err
+}
+
+// timeOf returns the time of a partial block that is no older than the last one that was settled.
+func (w *Writer) timeOf(ctx context.Context, tx transaction, seq uint64) (time api.Timestamp, err error) {
+	err = tx.QueryRowContext(ctx, "SELECT time_ms FROM partials WHERE seq = $1", seq).Scan(&time)
+	if errors.Is(err, sql.ErrNoRows) {
+		return w.progress.FinalTime, nil
+	}
+	return time, err
+}
+
+func (w *Writer) flush(ctx context.Context, tx transaction) error {
+	for _, table := range []struct {
+		name    string
+		columns []string
+		rows    *[][]any
+	}{{"partials", partialColumns, &w.partials}, {"payments", paymentColumns, &w.payments}, {"messages", messageColumns, &w.outbox.rows}} {
+		if len(*table.rows) > 0 {
+			if err := w.db.insert(ctx, tx, table.name, table.columns, *table.rows); err != nil {
+				return fmt.Errorf("inserting %s: %w", table.name, err)
+			}
+			*table.rows = nil
+		}
+	}
+	return nil
+}
+
+// execCount runs a statement, and returns how many rows it changed.
+func execCount(ctx context.Context, tx transaction, statement string, args ...any) (uint64, error) {
+	result, err := tx.ExecContext(ctx, statement, args...)
+	if err != nil {
+		return 0, err
+	}
+	count, err := result.RowsAffected()
+	return uint64(count), err
+}

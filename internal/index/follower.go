@@ -1,0 +1,173 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrel/api"
+	"kestrel/client"
+	"kestrel/internal/index/database"
+	"kestrel/internal/index/webhook"
+	"kestrel/internal/wait"
+)
+
+const (
+	// retryPause follows any failure.
+	retryPause = 500 * time.Millisecond
+	// A transaction takes the events that are waiting, until it has batchReceipts receipts or batchEvents events.
+	batchReceipts, batchEvents = 50_000, 256
+	// databasePatience is how long one transaction may take.
+	databasePatience = time.Minute
+	// mostFiltered is the longest list of accounts that a node will filter by.
+	mostFiltered = 10_000
+)
+
+// A follower copies the nodes' events into the database. Whatever goes wrong, it does the same
+// as after a crash: it reads the cursor from the database, and subscribes again from there.
+type follower struct {
+	config    Config
+	db        *database.DB
+	scope     database.Scope
+	freshness *freshness
+	webhooks  *webhook.Dispatcher
+}
+
+// run returns an error only if there is no point in trying again.
+func (f *follower) run(ctx context.Context) error {
+	if err := f.persist(ctx, f.prepare); err != nil {
+		return err
+	}
+	var nodes *client.Client
+	_ = f.persist(ctx, func(ctx context.Context) (err error) {
+		nodes, err = client.Connect(ctx, f.config.Nodes)
+		return err
+	})
+	if nodes == nil {
+		return nil
+	}
+	defer nodes.Close()
+
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, url := range f.config.Nodes.URLs {
+		one := f.config.Nodes
+		one.URLs, one.ChainID = []string{url}, nodes.Network().ID
+		watchers.Go(func() { f.freshness.watch(ctx, one) })
+	}
+	return f.persist(ctx, func(ctx context.Context) error { return f.follow(ctx, nodes) })
+}
+
+// persist repeats a step until it succeeds, the context ends, or the database turns out to be the wrong one.
+func (f *follower) persist(ctx context.Context, step func(context.Context) error) error {
+	for ; ctx.Err() == nil; wait.For(ctx, retryPause) {
+		err := step(ctx)
+		if err == nil || errors.Is(err, database.ErrIncompatible) {
+			return err
+		}
+		if ctx.Err() == nil && f.freshness.fail(err.Error()) {
+			f.config.Log.Warn("not following the chain; trying again", "error", err)
+		}
+	}
+	return nil
+}
+
+func (f *follower) prepare(ctx context.Context) error {
+	if err := f.db.Migrate(ctx); err != nil {
+		return fmt.Errorf("database: %w", err)
+	}
+	if err := f.db.CheckScope(ctx, f.scope); err != nil {
+		return fmt.Errorf("database: %w", err)
+	}
+	f.freshness.update(func() { f.freshness.ready = true })
+	return nil
+}
+
+// follow goes on until something fails. It decodes the next events while the database writes the last ones.
+func (f *follower) follow(ctx context.Context, nodes *client.Client) error {
+	opening, cancel := context.WithTimeout(ctx, databasePatience)
+	defer cancel()
+	writer, err := f.db.NewWriter(opening, nodes.Network().ID, f.scope)
+	if err != nil {
+		return fmt.Errorf("database: %w", err)
+	}
+	progress := writer.Progress()
+	f.freshness.resume(progress)
+	f.webhooks.Resume(progress)
+
+	events := make(chan api.Event, 64)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return f.write(ctx, writer, events) })
+	group.Go(func() error {
+		for event, err := range nodes.Follow(ctx, f.subscription(progress.Cursor)) {
+			if errors.Is(err, client.ErrReset) {
+				return fmt.Errorf("no node has the history that the index needs next, so name an archive with --archive: %w", err)
+			} else if err != nil {
+				return err
+			}
+			f.freshness.hear(&event)
+			select {
+			case events <- event:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		return client.ErrClosed
+	})
+	return group.Wait()
+}
+
+// subscription asks for at least the receipts in scope. A node's own shares go by payee alone and
+// would leave out what the share's accounts pay, so an index of a share takes all, and keeps some.
+func (f *follower) subscription(cursor api.Cursor) api.SubscribeParams {
+	params := api.SubscribeParams{Cursor: cursor, Signed: true}
+	if accounts := f.config.Scope.Accounts; len(accounts) > 0 && len(accounts) <= mostFiltered {
+		params.Accounts = accounts
+	}
+	if cursor == "" && !f.config.SkipPast {
+		params.FromSeq = 1
+	}
+	return params
+}
+
+func (f *follower) write(ctx context.Context, writer *database.Writer, events <-chan api.Event) error {
+	for {
+		batch, err := nextBatch(ctx, events)
+		if err != nil {
+			return err
+		}
+		if len(batch) > 0 {
+			writing, cancel := context.WithTimeout(ctx, databasePatience)
+			notified, err := writer.Apply(writing, batch)
+			if cancel(); err != nil {
+				return fmt.Errorf("database: %w", err)
+			}
+			f.webhooks.Advance(writer.Progress(), notified)
+		}
+		f.freshness.advance(writer.Progress())
+	}
+}
+
+// nextBatch waits for an event, and adds those that are already waiting. So an index that keeps up
+// commits each event at once, and one that is behind commits many together. It leaves out heartbeats.
+func nextBatch(ctx context.Context, events <-chan api.Event) (batch []api.Event, err error) {
+	for receipts := 0; ; {
+		select {
+		case event := <-events:
+			if event.Type != api.EventHeartbeat {
+				batch, receipts = append(batch, event), receipts+len(event.Receipts)
+			}
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		if len(events) == 0 || receipts >= batchReceipts || len(batch) >= batchEvents {
+			return batch, nil
+		}
+	}
+}

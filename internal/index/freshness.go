@@ -1,0 +1,140 @@
+package index
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrel/api"
+	"kestrel/client"
+	"kestrel/internal/index/database"
+	"kestrel/internal/index/httpapi"
+	"kestrel/internal/wait"
+)
+
+const (
+	// staleAfter is how far behind a current index may be.
+	staleAfter = 2 * time.Second
+	// pollInterval is how often each node is asked how far it has got.
+	pollInterval = 100 * time.Millisecond
+	// mostSightings bounds the memory of an index that is far behind.
+	mostSightings = 4096
+)
+
+// A sighting is how far a current node had got when it was asked.
+type sighting struct {
+	at           time.Time
+	head, locked uint64
+}
+
+// freshness works out how far the database is behind the chain. Events cannot tell, because those of a backlog look like
+// any others, and neither can block times, because chain time may differ from this machine's. So it asks the nodes how far they
+// have got, and notes when the database gets that far. It is safe for concurrent use.
+type freshness struct {
+	mu       sync.Mutex
+	progress database.Progress
+	// ahead holds the sightings that the database has not reached, and reached is the time of the latest that it has.
+	ahead   []sighting
+	reached time.Time
+	// chainLocked is the latest seq that any node has locked.
+	chainLocked uint64
+	// ready says that the database has this program's schema and this index's scope.
+	ready bool
+	// problem is why the index stopped following. doubt is set while its node is stale, and revocations is the
+	// count that the database will have once it has applied those that the node has announced.
+	problem     string
+	doubt       bool
+	revocations uint64
+}
+
+// Health implements httpapi.Follower.
+func (f *freshness) Health() httpapi.Health { return f.healthAt(time.Now()) }
+
+func (f *freshness) healthAt(now time.Time) httpapi.Health {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	health := httpapi.Health{Ready: f.ready, Progress: f.progress, ChainLocked: f.chainLocked, Problem: f.problem, Stale: true}
+	if !f.reached.IsZero() {
+		behind := max(now.Sub(f.reached), 0)
+		health.BehindMS = new(behind.Milliseconds())
+		health.Stale = behind > staleAfter || f.problem != "" || f.doubt || f.progress.Revocations < f.revocations
+	}
+	if f.doubt && f.problem == "" {
+		health.Problem = "no node in reach is current and has the history that the index needs next; for the past, name an archive with --archive"
+	}
+	return health
+}
+
+// update makes a change, and then works out which sightings the database has reached.
+func (f *freshness) update(change func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	change()
+	f.ahead = slices.DeleteFunc(f.ahead, func(s sighting) bool {
+		reached := s.head <= f.progress.Head.Seq && s.locked <= f.progress.Locked
+		if reached && s.at.After(f.reached) {
+			f.reached = s.at
+		}
+		return reached || s.at.Before(f.reached)
+	})
+}
+
+func (f *freshness) see(s sighting) {
+	f.update(func() {
+		if len(f.ahead) == mostSightings {
+			for i := range mostSightings / 2 {
+				f.ahead[i] = f.ahead[2*i]
+			}
+			f.ahead = f.ahead[:mostSightings/2]
+		}
+		f.ahead, f.chainLocked = append(f.ahead, s), max(f.chainLocked, s.locked)
+	})
+}
+
+// resume notes what a new Writer found. That may be less than the last one left, if the database was restored.
+func (f *freshness) resume(progress database.Progress) {
+	f.update(func() {
+		if progress.Locked < f.progress.Locked {
+			f.reached = time.Time{}
+		}
+		f.progress, f.revocations = progress, progress.Revocations
+	})
+}
+
+// hear notes an event as soon as it arrives, before the database has it.
+func (f *freshness) hear(event *api.Event) {
+	f.update(func() {
+		if f.doubt = event.Stale; event.Type == api.EventRevoked {
+			f.revocations++
+		}
+	})
+}
+
+// advance notes what the database holds now that the index is following.
+func (f *freshness) advance(progress database.Progress) {
+	f.update(func() { f.progress, f.problem = progress, "" })
+}
+
+// fail notes why the index is not following, and reports whether that is news.
+func (f *freshness) fail(problem string) (news bool) {
+	f.update(func() { news, f.problem = f.problem != problem, problem })
+	return news
+}
+
+// watch asks one node how far it has got, until the context ends.
+func (f *freshness) watch(ctx context.Context, config client.Config) {
+	for ; ctx.Err() == nil; wait.For(ctx, retryPause) {
+		node, err := client.Connect(ctx, config)
+		if err != nil {
+			continue
+		}
+		for ; ctx.Err() == nil; wait.For(ctx, pollInterval) {
+			asked := time.Now()
+			if status, err := node.Status(ctx); err == nil && !status.AsOf.Stale {
+				f.see(sighting{asked, status.AsOf.Seq, status.Locked.Seq})
+			}
+		}
+		node.Close()
+	}
+}

@@ -1,0 +1,275 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"math"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/index/database"
+	"kestrel/internal/wait"
+)
+
+// queries answers the questions about payments and blocks.
+type queries struct{ Config }
+
+// A planner reads a request's parameters, and returns the query that answers it. The query only runs if they are right.
+type planner func(*params) query
+
+type query func(context.Context, *snapshot) (any, error)
+
+// A snapshot is the database as one request may see it.
+type snapshot struct {
+	*database.View
+	// level is the least that the request may be shown, and visible the payments that have reached it.
+	level   chain.Level
+	visible database.Span
+	asOf    api.IndexAsOf
+	problem string
+}
+
+const (
+	// notBeforePatience is how long a request waits for the index to reach not_before.
+	notBeforePatience = 1500 * time.Millisecond
+	mostDays          = 366
+)
+
+func (q *queries) answer(plan planner) handler {
+	return func(r *http.Request) (answer any, err error) {
+		ctx, p, level := r.Context(), newParams(r), chain.Locked
+		p.decode("level", &level)
+		notBefore, run := uint64(p.number("not_before", 0, 0, mostNumber)), plan(p)
+		if err := p.finish(); err != nil {
+			return nil, err
+		}
+		health := q.await(ctx, level, notBefore)
+		if !health.Ready {
+			return nil, failure(api.IndexUnavailable, "the index has not opened its database yet. %s", health.Problem)
+		}
+		err = q.DB.View(ctx, func(v *database.View) error {
+			s := newSnapshot(v, health, level)
+			if reached := v.Reached(s.level); reached < notBefore {
+				return failure(api.IndexBehind, "the index has %v partial blocks only up to seq %d", s.level, reached)
+			}
+			if answer, err = run(ctx, s); errors.Is(err, database.ErrNotFound) {
+				missing := failure(api.IndexNotFound, "the index holds no such thing at the level %v", s.level)
+				missing.body.AsOf = &s.asOf
+				return missing
+			}
+			return err
+		})
+		return answer, err
+	}
+}
+
+// await waits a little for the index to reach a seq. The health is read before the snapshot, so it never flatters that.
+func (q *queries) await(ctx context.Context, level chain.Level, seq uint64) Health {
+	ctx, cancel := context.WithTimeout(ctx, notBeforePatience)
+	defer cancel()
+	for {
+		health := q.Follower.Health()
+		if health.Progress.Reached(shownLevel(health, level)) >= seq || !wait.For(ctx, 5*time.Millisecond) {
+			return health
+		}
+	}
+}
+
+// shownLevel hides provisional payments while the index is stale, since they may have been revoked without its knowing.
+func shownLevel(health Health, asked chain.Level) chain.Level {
+	if health.Stale {
+		return max(asked, chain.Locked)
+	}
+	return asked
+}
+
+func newSnapshot(v *database.View, health Health, asked chain.Level) *snapshot {
+	level := shownLevel(health, asked)
+	return &snapshot{View: v, level: level, visible: v.AtLevel(level), problem: health.Problem, asOf: api.IndexAsOf{
+		Position: v.Head, Time: v.Time, Locked: v.Locked, Final: v.Final, FinalTime: v.FinalTime, Since: v.Since,
+		BehindMS: health.BehindMS, Stale: health.Stale,
+	}}
+}
+
+// page asks list for one payment more than the selection's limit, to learn whether another page follows.
+func (s *snapshot) page(selection database.Selection, list func(database.Selection) ([]api.IndexedPayment, error)) (api.PaymentPage, error) {
+	limit := selection.Limit
+	selection.Span, selection.Limit = selection.Within(s.visible), limit+1
+	found, err := list(selection)
+	page := api.PaymentPage{Payments: found, AsOf: s.asOf}
+	if len(found) > limit {
+		boundary := database.PositionOf(found[limit-1].Seq, found[limit-1].Index)
+		if selection.OldestFirst {
+			boundary++
+		}
+		page.Payments, page.Next = found[:limit], strconv.FormatInt(int64(boundary), 10)
+	}
+	return page, err
+}
+
+// checkHeld refuses a question that this index could answer only in part.
+func (c *Config) checkHeld(account chain.Address) error {
+	if !c.Scope.Holds(account) {
+		return failure(api.IndexNotHeld, "this index does not hold the account %v; /v1/status says which it holds", account)
+	}
+	return nil
+}
+
+func (q *queries) status(*params) query {
+	return func(_ context.Context, s *snapshot) (any, error) {
+		return api.IndexStatus{ChainID: s.ChainID, Scope: q.Described, Payments: s.Progress.Payments, Problem: s.problem, AsOf: s.asOf}, nil
+	}
+}
+
+func (q *queries) payments(p *params) query {
+	selection := p.selection("paid", "desc")
+	return func(ctx context.Context, s *snapshot) (any, error) {
+		return s.page(selection, func(page database.Selection) ([]api.IndexedPayment, error) { return s.View.Payments(ctx, page) })
+	}
+}
+
+func (q *queries) payment(p *params) query {
+	var id chain.ID
+	p.decode("id", &id)
+	return func(ctx context.Context, s *snapshot) (any, error) {
+		payment, err := s.Payment(ctx, id, s.visible)
+		return api.PaymentAnswer{Payment: payment, AsOf: s.asOf}, err
+	}
+}
+
+func (q *queries) refunds(p *params) query {
+	var id chain.ID
+	p.decode("id", &id)
+	selection := p.selection("paid", "asc")
+	return func(ctx context.Context, s *snapshot) (_ any, err error) {
+		// Every refund is between the original's two accounts, so an index that holds the original holds them all.
+		var answer api.RefundPage
+		if answer.Payment, err = s.Payment(ctx, id, s.visible); err != nil {
+			return nil, err
+		}
+		if answer.Refunded, err = s.Refunded(ctx, &answer.Payment, s.visible.To); err != nil {
+			return nil, err
+		}
+		answer.PaymentPage, err = s.page(selection, func(page database.Selection) ([]api.IndexedPayment, error) {
+			return s.Refunds(ctx, &answer.Payment, page)
+		})
+		return answer, err
+	}
+}
+
+func (q *queries) history(p *params) query {
+	var account chain.Address
+	p.decode("account", &account)
+	selection, direction := p.selection("paid", "desc"), p.choice("direction", "", "in", "out")
+	sides := map[string][]database.Side{"in": {database.Payee}, "out": {database.Payer}, "": {database.Payee, database.Payer}}[direction]
+	from, to := p.period()
+	reference, byReference := p.text("reference")
+	if err := chain.CheckReference(reference); err != nil {
+		p.refuse("reference", "%v", err)
+	} else if byReference && direction == "out" {
+		p.refuse("direction", "a reference finds only the payments to the account")
+	}
+	return func(ctx context.Context, s *snapshot) (any, error) {
+		if err := q.checkHeld(account); err != nil {
+			return nil, err
+		}
+		period, err := s.Between(ctx, from, to)
+		if err != nil {
+			return nil, err
+		}
+		selection.Span = selection.Within(period)
+		return s.page(selection, func(page database.Selection) ([]api.IndexedPayment, error) {
+			if byReference {
+				return s.ByReference(ctx, account, reference, page)
+			}
+			return s.History(ctx, account, sides, page)
+		})
+	}
+}
+
+func (q *queries) totals(p *params) query {
+	var account chain.Address
+	p.decode("account", &account)
+	first, last, zone := p.date("from"), p.date("to"), p.zone()
+	if last.Before(first) || !last.Before(first.AddDate(0, 0, mostDays)) {
+		p.refuse("to", "the period must have from 1 to %d days", mostDays)
+	}
+	return func(ctx context.Context, s *snapshot) (any, error) {
+		if err := q.checkHeld(account); err != nil {
+			return nil, err
+		}
+		var midnights []time.Time
+		for date := first; !date.After(last.AddDate(0, 0, 1)); date = date.AddDate(0, 0, 1) {
+			midnights = append(midnights, startOfDay(date, zone))
+		}
+		days, err := s.DailyTotals(ctx, account, midnights)
+		return api.DailyTotals{Days: days, AsOf: s.asOf}, err
+	}
+}
+
+func (q *queries) blocks(p *params) query {
+	newest, limit := p.page(math.MaxInt64), p.limit()
+	return func(ctx context.Context, s *snapshot) (any, error) {
+		found, err := s.Blocks(ctx, newest, s.level, limit+1)
+		page := api.BlockPage{AsOf: s.asOf}
+		if len(found) > limit {
+			found, page.Next = found[:limit], strconv.FormatUint(found[limit].Number, 10)
+		}
+		for _, block := range found {
+			page.Blocks = append(page.Blocks, block.IndexedBlock)
+		}
+		return page, err
+	}
+}
+
+func (q *queries) block(p *params) query {
+	number := p.number("number", 0, 1, mostNumber)
+	return func(ctx context.Context, s *snapshot) (any, error) {
+		block, err := s.Block(ctx, number, s.level)
+		return api.BlockAnswer{Block: block.IndexedBlock, AsOf: s.asOf}, err
+	}
+}
+
+func (q *queries) blockPayments(p *params) query {
+	number, selection := p.number("number", 0, 1, mostNumber), p.selection("any", "asc")
+	return func(ctx context.Context, s *snapshot) (any, error) {
+		block, err := s.Block(ctx, number, s.level)
+		if err != nil {
+			return nil, err
+		}
+		selection.Span = selection.Within(block.Span)
+		return s.page(selection, func(page database.Selection) ([]api.IndexedPayment, error) { return s.View.Payments(ctx, page) })
+	}
+}
+
+func (q *queries) search(p *params) query {
+	text, _ := p.text("q")
+	text = strings.TrimSpace(text)
+	var account chain.Address
+	var id chain.ID
+	switch number, err := strconv.ParseInt(text, 10, 64); {
+	case err == nil:
+		return func(ctx context.Context, s *snapshot) (any, error) {
+			block, err := s.Block(ctx, number, s.level)
+			return api.SearchAnswer{Block: &block.IndexedBlock, AsOf: s.asOf}, err
+		}
+	case account.UnmarshalText([]byte(text)) == nil:
+		return func(_ context.Context, s *snapshot) (any, error) {
+			return api.SearchAnswer{Account: &account, AsOf: s.asOf}, q.checkHeld(account)
+		}
+	case id.UnmarshalText([]byte(text)) == nil:
+		return func(ctx context.Context, s *snapshot) (any, error) {
+			payment, err := s.Payment(ctx, id, s.visible)
+			if errors.Is(err, database.ErrNotFound) {
+				payment, err = s.Payment(ctx, chain.TransferID(chain.Hash(id)), s.visible)
+			}
+			return api.SearchAnswer{Payment: &payment, AsOf: s.asOf}, err
+		}
+	}
+	p.refuse("q", "must be a block's number, an address with a correct checksum, a payment's id, or an Ethereum transaction's hash")
+	return nil
+}

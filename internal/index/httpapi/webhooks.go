@@ -1,0 +1,132 @@
+package httpapi
+
+import (
+	"cmp"
+	"crypto/subtle"
+	"errors"
+	"io"
+	"math"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/index/database"
+)
+
+// webhooks manages the endpoints, for whoever has the token.
+type webhooks struct{ Config }
+
+const mostBody = 8 << 10
+
+func (w *webhooks) guarded(handle handler) handler {
+	return func(r *http.Request) (any, error) {
+		token, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
+		if token == "" || subtle.ConstantTimeCompare([]byte(token), []byte(w.Token)) != 1 {
+			return nil, failure(api.IndexUnauthorized, "send the text of the index's token file in the header 'Authorization: Bearer TOKEN'")
+		}
+		if health := w.Follower.Health(); !health.Ready {
+			return nil, failure(api.IndexUnavailable, "the index has not opened its database yet. %s", health.Problem)
+		}
+		answer, err := handle(r)
+		if errors.Is(err, database.ErrNotFound) {
+			return nil, failure(api.IndexNotFound, "there is no endpoint %q", r.PathValue("id"))
+		}
+		return answer, err
+	}
+}
+
+func readBody(r *http.Request, into any) error {
+	if err := json.UnmarshalRead(io.LimitReader(r.Body, mostBody), into, json.RejectUnknownMembers(true)); err != nil {
+		return failure(api.IndexInvalid, "the body must be a JSON object of at most %d bytes, with the documented members: %v", mostBody, err)
+	}
+	return nil
+}
+
+func (w *webhooks) add(r *http.Request) (any, error) {
+	var endpoint api.WebhookEndpoint
+	if err := readBody(r, &endpoint); err != nil {
+		return nil, err
+	}
+	if endpoint.ID != "" || endpoint.Secret != "" {
+		return nil, failure(api.IndexInvalid, "the index chooses an endpoint's id and secret")
+	}
+	if endpoint.Account == (chain.Address{}) {
+		return nil, badParameter("account", "must name the account whose payments the endpoint is told of")
+	}
+	if err := w.checkHeld(endpoint.Account); err != nil {
+		return nil, err
+	}
+	if err := w.Webhooks.CheckURL(r.Context(), endpoint.URL); err != nil {
+		return nil, badParameter("url", "%v", err)
+	}
+	endpoint.Level = cmp.Or(endpoint.Level, chain.Final)
+	// An index that is still filling its past must not announce that past.
+	return w.Webhooks.Add(r.Context(), endpoint, w.Follower.Health().ChainLocked)
+}
+
+func (w *webhooks) list(r *http.Request) (any, error) {
+	var answer api.WebhookEndpoints
+	all, err := w.DB.Endpoints(r.Context())
+	for _, endpoint := range all {
+		endpoint.Secret = ""
+		answer.Endpoints = append(answer.Endpoints, endpoint.WebhookEndpoint)
+	}
+	return answer, err
+}
+
+// endpoint returns the id in the path, if there is such an endpoint.
+func (w *webhooks) endpoint(r *http.Request) (string, error) {
+	id := r.PathValue("id")
+	if chain.CheckReference(id) != nil { // PostgreSQL takes some bytes for an error, and no id has them.
+		return "", database.ErrNotFound
+	}
+	_, err := w.DB.Endpoint(r.Context(), id)
+	return id, err
+}
+
+func (w *webhooks) remove(r *http.Request) (any, error) {
+	id, err := w.endpoint(r)
+	if err != nil {
+		return nil, err
+	}
+	return struct{}{}, w.Webhooks.Remove(r.Context(), id)
+}
+
+func (w *webhooks) messages(r *http.Request) (any, error) {
+	p := newParams(r)
+	state := p.choice("state", "", api.MessagePending, api.MessageDelivered, api.MessageFailed, api.MessageCancelled)
+	before, limit := p.page(math.MaxInt64), p.limit()
+	if err := p.finish(); err != nil {
+		return nil, err
+	}
+	id, err := w.endpoint(r)
+	if err != nil {
+		return nil, err
+	}
+	found, err := w.DB.Messages(r.Context(), id, state, before, limit+1)
+	page := api.WebhookMessagePage{Messages: found}
+	if len(found) > limit {
+		page.Messages, page.Next = found[:limit], strconv.FormatUint(found[limit-1].Sequence, 10)
+	}
+	return page, err
+}
+
+func (w *webhooks) replay(r *http.Request) (any, error) {
+	var which api.WebhookReplay
+	if err := readBody(r, &which); err != nil {
+		return nil, err
+	}
+	if (which.Message == "") == (which.From == nil) || chain.CheckReference(which.Message) != nil {
+		return nil, failure(api.IndexInvalid, "give either 'message', an id, or 'from', a time in milliseconds since 1970")
+	}
+	id, err := w.endpoint(r)
+	if err != nil {
+		return nil, err
+	}
+	count, err := w.Webhooks.Replay(r.Context(), id, which)
+	return api.WebhookReplayed{Messages: count}, err
+}

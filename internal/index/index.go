@@ -1,0 +1,144 @@
+// Package index is the service that answers a shop's questions about the past, so that no node has to scan for them.
+// It follows read nodes into an SQL database, serves that over HTTP, and sends webhooks. docs/index.md describes it.
+//
+// This package owns the following, and wires the parts: package database holds the rows, httpapi
+// answers the queries, and webhook delivers the messages. It uses nodes only through the public client.
+package index
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+
+	"kestrel/api"
+	"kestrel/client"
+	"kestrel/internal/index/database"
+	"kestrel/internal/index/httpapi"
+	"kestrel/internal/index/webhook"
+	"kestrel/internal/wait"
+)
+
+// Config describes one index.
+type Config struct {
+	// Nodes lists the read nodes first, and then the archives, which are only followed for what those lack.
+	Nodes    client.Config
+	Database database.Config
+	Scope    api.IndexScope
+	// SkipPast makes an empty database start at the latest final block, and not at the genesis.
+	SkipPast bool
+
+	Listener net.Listener
+	// Token lets its bearer manage webhooks.
+	Token string
+	// Explorer, if not nil, is served at "/".
+	Explorer fs.FS
+
+	Guard webhook.Guard
+	// Backoff replaces webhook.DefaultBackoff, unless it is nil.
+	Backoff []time.Duration
+	// KeepMessages is how long after its payment a webhook can be replayed. Zero is for ever.
+	KeepMessages time.Duration
+
+	Log *slog.Logger
+}
+
+// Run serves until the context ends. It outlasts failures of the nodes and of the database, and
+// returns an error only if the settings are wrong, or the database belongs to another index.
+func Run(ctx context.Context, config Config) error {
+	defer config.Listener.Close()
+	scope, err := database.NewScope(config.Scope)
+	if err != nil {
+		return err
+	}
+	db, err := database.Open(config.Database)
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	if config.Backoff == nil {
+		config.Backoff = webhook.DefaultBackoff
+	}
+	fresh := new(freshness)
+	metrics := newMetrics(fresh)
+	webhooks := webhook.NewDispatcher(webhook.Config{
+		DB: db, Guard: config.Guard, Backoff: config.Backoff, Log: config.Log, Metrics: metrics,
+		Current: func() bool { return !fresh.Health().Stale },
+	})
+	handler := httpapi.New(httpapi.Config{
+		DB: db, Scope: scope, Described: config.Scope, Follower: fresh, Webhooks: webhooks,
+		Token: config.Token, Explorer: config.Explorer, Log: config.Log, Metrics: metrics,
+	})
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return (&follower{config, db, scope, fresh, webhooks}).run(ctx) })
+	group.Go(func() error { return serve(ctx, config.Listener, handler) })
+	group.Go(func() error {
+		for !fresh.Health().Ready {
+			if !wait.For(ctx, 10*time.Millisecond) {
+				return nil
+			}
+		}
+		group.Go(func() error { tidy(ctx, config, db, fresh); return nil })
+		webhooks.Run(ctx)
+		return nil
+	})
+	return group.Wait()
+}
+
+func serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	server := &http.Server{Handler: handler, ReadTimeout: 10 * time.Second, WriteTimeout: time.Minute, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// tidy does the work that can wait: it saves totals, and deletes old webhook messages.
+func tidy(ctx context.Context, config Config, db *database.DB, fresh *freshness) {
+	chores := []func(context.Context) (more bool, err error){db.SaveTotals}
+	if config.KeepMessages > 0 {
+		chores = append(chores, func(ctx context.Context) (bool, error) {
+			return db.ForgetMessages(ctx, fresh.Health().Progress.FinalTime-api.Timestamp(config.KeepMessages.Milliseconds()))
+		})
+	}
+	for wait.For(ctx, time.Second) {
+		for _, chore := range chores {
+			for more := true; more; {
+				working, cancel := context.WithTimeout(ctx, 10*databasePatience)
+				var err error
+				more, err = chore(working)
+				if cancel(); err != nil {
+					config.Log.Debug("cannot tidy the database", "error", err)
+					break
+				}
+			}
+		}
+	}
+}
+
+func newMetrics(fresh *freshness) *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	gauge := func(name, help string, read func(httpapi.Health) float64) {
+		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return read(fresh.Health()) })
+	}
+	gauge("kestrel_index_payments", "Payments in the database.", func(h httpapi.Health) float64 { return float64(h.Progress.Payments) })
+	gauge("kestrel_index_behind_seconds", "How long ago a current node had nothing more than the database has now; +Inf if that is unknown.", func(h httpapi.Health) float64 {
+		if h.BehindMS == nil {
+			return math.Inf(1)
+		}
+		return float64(*h.BehindMS) / 1000
+	})
+	return registry
+}

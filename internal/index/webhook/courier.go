@@ -1,0 +1,172 @@
+package webhook
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/index/database"
+)
+
+const (
+	// mostInFlight is how many requests one endpoint gets at a time.
+	mostInFlight = 32
+	// fetchSize is how many messages a courier reads at a time. It reads no more while as many results are unrecorded.
+	fetchSize = 1024
+	// recordAfter is how long a result waits for others, to be recorded with them.
+	recordAfter = 50 * time.Millisecond
+	// databasePause follows a failure of the database, and longestRest is the longest time between two fetches.
+	databasePause, longestRest = time.Second, time.Minute
+	// databasePatience is how long the database may take to answer.
+	databasePatience = 30 * time.Second
+)
+
+// A courier delivers one endpoint's messages. Couriers share nothing but the database, so a slow endpoint delays no other.
+// A message stays pending there until its delivery is recorded, so after a crash it is sent again.
+type courier struct {
+	*Dispatcher
+	sender *sender
+	stop   context.CancelFunc
+	// alarm asks for a fetch. owed is the latest seq that a message is known to wait for, and
+	// fetched the seq that had reached the endpoint's level at the last fetch.
+	alarm         chan struct{}
+	owed, fetched atomic.Uint64
+
+	// The rest belongs to run's goroutine.
+	queue []database.Message
+	// queuedIn is what the chain looked like before the queue was fetched.
+	queuedIn outlook
+	// busy holds the payments of the messages that have been sent and whose results are not yet recorded.
+	busy     map[chain.ID]bool
+	inFlight int
+	results  chan database.Attempt
+	finished []database.Attempt
+}
+
+func (c *courier) wake() {
+	select {
+	case c.alarm <- struct{}{}:
+	default:
+	}
+}
+
+func (c *courier) run(ctx context.Context) {
+	defer c.sender.client.CloseIdleConnections()
+	var recordDue <-chan time.Time
+	rest, wanted := time.NewTimer(longestRest), true
+	for ctx.Err() == nil {
+		if c.launch(ctx); wanted && len(c.queue) == 0 && len(c.finished) < fetchSize {
+			wanted = false
+			rest.Reset(c.fetch(ctx))
+			continue
+		}
+		select {
+		case <-c.alarm:
+			wanted = true
+		case <-rest.C:
+			wanted = true
+		case attempt := <-c.results:
+			c.inFlight, c.finished = c.inFlight-1, append(c.finished, attempt)
+			if recordDue == nil {
+				recordDue = time.After(recordAfter)
+			}
+		case <-recordDue:
+			// A message may have been waiting for one of these, so a fetch follows.
+			if recordDue, wanted = nil, true; !c.record(ctx) {
+				recordDue = time.After(databasePause)
+			}
+		case <-ctx.Done():
+		}
+	}
+	// Recording on the way out spares the endpoint some repeats after a clean stop.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+	defer cancel()
+	c.record(ctx)
+}
+
+// fetch fills the queue, and returns how long it is until the next fetch, if nothing else asks for one.
+func (c *courier) fetch(ctx context.Context) time.Duration {
+	ctx, cancel := context.WithTimeout(ctx, databasePatience)
+	defer cancel()
+	endpoint, now := &c.sender.endpoint, time.Now()
+	progress := c.progress.Load()
+	c.queuedIn = c.outlook(endpoint.Level)
+	due, err := c.config.DB.DueMessages(ctx, database.Sendable{Endpoint: endpoint.ID, Level: c.queuedIn.level, Now: now, Limit: fetchSize + len(c.busy)})
+	var retry time.Time
+	if err == nil {
+		retry, err = c.config.DB.NextRetry(ctx, endpoint.ID, now)
+	}
+	if err != nil {
+		c.config.Log.Debug("cannot read webhook messages", "endpoint", endpoint.ID, "error", err)
+		return databasePause
+	}
+	c.fetched.Store(progress.Reached(c.queuedIn.level))
+	for _, message := range due {
+		if !c.busy[message.Payment] {
+			c.queue = append(c.queue, message)
+		}
+	}
+	rest := longestRest
+	if c.queuedIn.level != endpoint.Level && c.owed.Load() > c.fetched.Load() {
+		rest = 2 * recordAfter // No alarm says when the index is current again.
+	}
+	if !retry.IsZero() {
+		rest = min(rest, time.Until(retry))
+	}
+	return rest
+}
+
+// launch starts as many requests as may be in flight. If a queued payment may have been revoked since it was fetched, it drops the queue instead.
+func (c *courier) launch(ctx context.Context) {
+	if len(c.queue) > 0 && c.outlook(c.sender.endpoint.Level) != c.queuedIn {
+		c.queue = nil
+		c.wake()
+	}
+	for ; len(c.queue) > 0 && c.inFlight < mostInFlight; c.queue = c.queue[1:] {
+		message := &c.queue[0]
+		c.busy[message.Payment] = true
+		c.inFlight++
+		go func() {
+			if err := c.sender.send(ctx, message); ctx.Err() == nil {
+				c.results <- c.judge(message, err)
+			}
+		}()
+	}
+}
+
+// judge decides what follows an attempt.
+func (c *courier) judge(message *database.Message, err error) database.Attempt {
+	attempt := database.Attempt{Sequence: message.Sequence, Payment: message.Payment, WasDue: message.Due, State: api.MessageDelivered}
+	if err != nil {
+		quoted := fmt.Sprintf("%+.300q", err.Error()) // An endpoint can put any bytes in it.
+		attempt.State, attempt.Problem = api.MessageFailed, quoted[1:len(quoted)-1]
+		if message.Attempts < len(c.config.Backoff) {
+			pause := c.config.Backoff[message.Attempts]
+			attempt.State, attempt.Due = api.MessagePending, api.Timestamp(time.Now().Add(pause+rand.N(max(pause/10, 1))).UnixMilli())
+		}
+	}
+	c.attempts.WithLabelValues(attempt.State).Inc()
+	return attempt
+}
+
+// record saves the results so far, and reports whether it could.
+func (c *courier) record(ctx context.Context) bool {
+	if len(c.finished) == 0 {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, databasePatience)
+	defer cancel()
+	if err := c.config.DB.RecordAttempts(ctx, c.sender.endpoint.ID, c.finished); err != nil {
+		c.config.Log.Debug("cannot record webhook attempts", "endpoint", c.sender.endpoint.ID, "error", err)
+		return false
+	}
+	for _, attempt := range c.finished {
+		delete(c.busy, attempt.Payment)
+	}
+	c.finished = nil
+	return true
+}

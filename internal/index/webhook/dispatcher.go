@@ -1,0 +1,198 @@
+// Package webhook delivers the index's messages to shops, in the Standard Webhooks format and at least once.
+//
+// Package database writes each message in the transaction that stores its payment. This package only sends
+// what is pending there, and records the results. docs/webhooks.md describes what a shop sees.
+package webhook
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/base64"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/index/database"
+)
+
+// DefaultBackoff is the pauses between attempts. They add up to a little over three days.
+var DefaultBackoff = []time.Duration{
+	time.Second, 5 * time.Second, 30 * time.Second, 2 * time.Minute, 10 * time.Minute, 30 * time.Minute,
+	2 * time.Hour, 5 * time.Hour, 10 * time.Hour, 14 * time.Hour, 20 * time.Hour, 24 * time.Hour,
+}
+
+// Config is what a Dispatcher needs.
+type Config struct {
+	DB    *database.DB
+	Guard Guard
+	// Backoff is the pause after each failed attempt. A message has failed for good when there is none left.
+	Backoff []time.Duration
+	// Current reports whether the index can vouch for its provisional payments.
+	Current func() bool
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// A Dispatcher keeps a courier running for each endpoint. It is safe for concurrent use.
+type Dispatcher struct {
+	config   Config
+	attempts *prometheus.CounterVec
+	progress atomic.Pointer[database.Progress]
+	running  sync.WaitGroup
+	// changed asks Run to read the endpoints again.
+	changed chan struct{}
+
+	mu       sync.Mutex
+	couriers map[string]*courier
+}
+
+// NewDispatcher returns one that sends nothing until Run.
+func NewDispatcher(config Config) *Dispatcher {
+	d := &Dispatcher{config: config, changed: make(chan struct{}, 1), couriers: map[string]*courier{}}
+	d.progress.Store(new(database.Progress))
+	d.attempts = promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
+		Name: "kestrel_index_webhook_attempts_total", Help: "Attempts to deliver a webhook, by the state in which they left the message.",
+	}, []string{"state"})
+	return d
+}
+
+// Run delivers messages until the context ends.
+func (d *Dispatcher) Run(ctx context.Context) {
+	defer d.running.Wait()
+	for ctx.Err() == nil {
+		rest := longestRest
+		if err := d.matchEndpoints(ctx); err != nil {
+			d.config.Log.Debug("cannot read webhook endpoints", "error", err)
+			rest = databasePause
+		}
+		select {
+		case <-d.changed:
+		case <-time.After(rest):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// matchEndpoints starts and stops couriers until there is one for each endpoint in the database.
+func (d *Dispatcher) matchEndpoints(ctx context.Context) error {
+	reading, cancel := context.WithTimeout(ctx, databasePatience)
+	defer cancel()
+	endpoints, err := d.config.DB.Endpoints(reading)
+	if err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	former := d.couriers
+	d.couriers = map[string]*courier{}
+	for _, endpoint := range endpoints {
+		if d.couriers[endpoint.ID] = former[endpoint.ID]; former[endpoint.ID] == nil {
+			d.couriers[endpoint.ID] = d.start(ctx, endpoint)
+		}
+		delete(former, endpoint.ID)
+	}
+	for _, c := range former {
+		c.stop()
+	}
+	return nil
+}
+
+func (d *Dispatcher) start(ctx context.Context, endpoint database.Endpoint) *courier {
+	c := &courier{
+		Dispatcher: d, sender: newSender(endpoint, d.config.Guard), alarm: make(chan struct{}, 1),
+		busy: map[chain.ID]bool{}, results: make(chan database.Attempt, mostInFlight),
+	}
+	c.owed.Store(d.progress.Load().Head.Seq)
+	ctx, c.stop = context.WithCancel(ctx)
+	d.running.Go(func() { c.run(ctx) })
+	return c
+}
+
+// Resume says what the database holds when a new Writer begins. Any endpoint may have messages that the Dispatcher was not told of.
+func (d *Dispatcher) Resume(progress database.Progress) {
+	d.progress.Store(&progress)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, c := range d.couriers {
+		c.owed.Store(progress.Head.Seq)
+		c.wake()
+	}
+}
+
+// Advance says what a Writer has just committed. It wakes only the couriers that may have something new to send.
+func (d *Dispatcher) Advance(progress database.Progress, notified map[string]uint64) {
+	d.progress.Store(&progress)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for id, c := range d.couriers {
+		seq, news := notified[id]
+		level, fetched := c.sender.endpoint.Level, c.fetched.Load()
+		c.owed.Store(max(c.owed.Load(), seq))
+		if news && level == chain.Provisional || fetched < min(c.owed.Load(), progress.Reached(level)) {
+			c.wake()
+		}
+	}
+}
+
+// An outlook decides which messages may be sent. While it stays the same, none of those that were fetched has been revoked.
+type outlook struct {
+	level       chain.Level
+	revocations uint64
+}
+
+// outlook makes an endpoint for provisional payments wait for locks while the index is not current,
+// since the chain may have revoked a payment without the index knowing.
+func (d *Dispatcher) outlook(level chain.Level) outlook {
+	if level > chain.Provisional {
+		return outlook{level: level}
+	}
+	if !d.config.Current() {
+		level = chain.Locked
+	}
+	return outlook{level, d.progress.Load().Revocations}
+}
+
+// CheckURL says why an endpoint may not have this URL.
+func (d *Dispatcher) CheckURL(ctx context.Context, url string) error {
+	return d.config.Guard.CheckURL(ctx, url)
+}
+
+// Add gives an endpoint its id and its secret, and saves it. It is told of the payments after a seq that are not yet in the index.
+func (d *Dispatcher) Add(ctx context.Context, endpoint api.WebhookEndpoint, afterSeq uint64) (api.WebhookEndpoint, error) {
+	defer d.reload()
+	var key [32]byte
+	_, _ = rand.Read(key[:]) // It never fails.
+	endpoint.ID, endpoint.Secret = "ep_"+strings.ToLower(rand.Text()), "whsec_"+base64.StdEncoding.EncodeToString(key[:])
+	return endpoint, d.config.DB.AddEndpoint(ctx, database.Endpoint{WebhookEndpoint: endpoint, AfterSeq: afterSeq})
+}
+
+// Remove forgets an endpoint, and stops sending to it.
+func (d *Dispatcher) Remove(ctx context.Context, id string) error {
+	defer d.reload()
+	return d.config.DB.RemoveEndpoint(ctx, id)
+}
+
+func (d *Dispatcher) reload() {
+	select {
+	case d.changed <- struct{}{}:
+	default:
+	}
+}
+
+// Replay sends some of an endpoint's messages again, and returns their number.
+func (d *Dispatcher) Replay(ctx context.Context, id string, which api.WebhookReplay) (uint64, error) {
+	count, err := d.config.DB.Replay(ctx, id, which, time.Now())
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if c := d.couriers[id]; c != nil {
+		c.wake()
+	}
+	return count, err
+}

@@ -1,0 +1,70 @@
+package webhook
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"net/url"
+	"slices"
+	"syscall"
+	"time"
+)
+
+// A Guard keeps webhooks away from private addresses. Otherwise whoever can name an
+// endpoint could make the index send requests to services that only it can reach.
+type Guard struct {
+	// Allowed lists the networks that are fine although they are private.
+	Allowed []netip.Prefix
+}
+
+// reserved lists the networks that are not public although package netip calls them global.
+// Several are IPv6 networks whose addresses stand for IPv4 ones, which may be private.
+var reserved = func() (prefixes []netip.Prefix) {
+	for _, text := range []string{
+		"0.0.0.0/8", "100.64.0.0/10", "192.0.0.0/24", "198.18.0.0/15", "240.0.0.0/4",
+		"::/96", "64:ff9b::/96", "64:ff9b:1::/48", "2001::/32", "2002::/16", "fec0::/10",
+	} {
+		prefixes = append(prefixes, netip.MustParsePrefix(text))
+	}
+	return prefixes
+}()
+
+func (g Guard) check(address netip.Addr) error {
+	address = address.Unmap().WithZone("")
+	holds := func(p netip.Prefix) bool { return p.Contains(address) }
+	public := address.IsGlobalUnicast() && !address.IsPrivate() && !slices.ContainsFunc(reserved, holds)
+	if public || slices.ContainsFunc(g.Allowed, holds) {
+		return nil
+	}
+	return fmt.Errorf("%v is a private address, which the index's operator has not allowed with --webhooks-allow", address)
+}
+
+// CheckURL tells whoever adds an endpoint at once if it cannot work. It is not the defence, since a name
+// can resolve to another address later: the dialer checks every connection.
+func (g Guard) CheckURL(ctx context.Context, text string) error {
+	parsed, err := url.Parse(text)
+	if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Hostname() == "" {
+		return fmt.Errorf("%q is not an http or https URL", text)
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	addresses, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", parsed.Hostname()) // The name may not exist yet.
+	for _, address := range addresses {
+		if err = g.check(address); err == nil {
+			return nil
+		}
+	}
+	return err
+}
+
+// dialer checks the very address that it is about to connect to.
+func (g Guard) dialer() *net.Dialer {
+	return &net.Dialer{Control: func(_, address string, _ syscall.RawConn) error {
+		parsed, err := netip.ParseAddrPort(address)
+		if err != nil {
+			return err
+		}
+		return g.check(parsed.Addr())
+	}}
+}

@@ -1,0 +1,65 @@
+package webhook
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+
+	"kestrel/internal/index/database"
+)
+
+// A sender signs and posts messages to one endpoint, over connections of its own.
+type sender struct {
+	endpoint database.Endpoint
+	client   *http.Client
+}
+
+// requestTimeout is how long an endpoint has to answer.
+const requestTimeout = 15 * time.Second
+
+func newSender(endpoint database.Endpoint, guard Guard) *sender {
+	return &sender{endpoint, &http.Client{
+		Timeout: requestTimeout,
+		// There is no proxy, because the guard would see the proxy's address and not the endpoint's.
+		Transport:     &http.Transport{DialContext: guard.dialer().DialContext, MaxIdleConnsPerHost: mostInFlight, IdleConnTimeout: time.Minute},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}}
+}
+
+// send makes one attempt, and returns nil if the endpoint accepted the message.
+func (s *sender) send(ctx context.Context, message *database.Message) error {
+	signer, err := standardwebhooks.NewWebhook(s.endpoint.Secret)
+	if err != nil {
+		return err
+	}
+	now := time.Now()
+	signature, err := signer.Sign(message.ID, now, []byte(message.Body))
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.endpoint.URL, strings.NewReader(message.Body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("User-Agent", "kestrel-index")
+	request.Header.Set(standardwebhooks.HeaderWebhookID, message.ID)
+	request.Header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
+	request.Header.Set(standardwebhooks.HeaderWebhookSignature, signature)
+	response, err := s.client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	_, _ = io.CopyN(io.Discard, response.Body, 64<<10) // so that the connection can be used again
+	if response.StatusCode/100 != 2 {
+		return fmt.Errorf("the endpoint answered with status %d", response.StatusCode)
+	}
+	return nil
+}

@@ -1,0 +1,155 @@
+package indexbench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/wait"
+)
+
+// A WebhookRun says which webhooks to measure.
+type WebhookRun struct {
+	// Node is the one that the index follows.
+	Node *client.Client
+	// Listener is where the endpoints are served. The index must be able to reach its address.
+	Listener net.Listener
+	Level    chain.Level
+	// Rate is how many deliveries a second to aim for, by choosing the shops.
+	Rate     float64
+	Duration time.Duration
+}
+
+// Webhooks says how long after its level each webhook arrived. A payment reaches
+// its level when the node's event says so to a subscriber beside the endpoints.
+type Webhooks struct {
+	Level     chain.Level `json:"level"`
+	Endpoints int         `json:"endpoints"`
+	PerSecond int         `json:"per_second"`
+	MS        Spread      `json:"ms"`
+	// Missing counts the webhooks that had not arrived five seconds after the run.
+	Missing int `json:"missing"`
+}
+
+// A delivery names a webhook by its payment and its type.
+type delivery struct {
+	id   chain.ID
+	kind string
+}
+
+// TimeWebhooks adds endpoints for some shops that are being paid now, measures, and removes them.
+func (x Index) TimeWebhooks(ctx context.Context, run WebhookRun) (Webhooks, error) {
+	shops, err := x.chooseShops(ctx, run.Rate)
+	if err != nil {
+		return Webhooks{}, err
+	}
+	var arrivals sync.Map // from delivery to time.Time
+	server := &http.Server{ReadTimeout: time.Minute, Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		var message api.Webhook
+		if now := time.Now(); json.Unmarshal(body, &message) == nil {
+			arrivals.LoadOrStore(delivery{message.Data.ID, message.Type}, now)
+		}
+	})}
+	go func() { _ = server.Serve(run.Listener) }()
+	defer server.Close()
+	for _, shop := range shops {
+		endpoint := api.WebhookEndpoint{URL: "http://" + run.Listener.Addr().String(), Account: shop, Level: run.Level}
+		if err := x.Call(ctx, http.MethodPost, "/v1/webhooks", endpoint, &endpoint); err != nil {
+			return Webhooks{}, err
+		}
+		defer func() {
+			_ = x.Call(context.WithoutCancel(ctx), http.MethodDelete, "/v1/webhooks/"+endpoint.ID, nil, new(any))
+		}()
+	}
+	reached, err := watchLevel(ctx, run, shops)
+	if err != nil {
+		return Webhooks{}, err
+	}
+	wait.For(ctx, 5*time.Second)
+	report := Webhooks{Level: run.Level, Endpoints: len(shops), PerSecond: int(float64(len(reached)) / run.Duration.Seconds())}
+	var samples []float64
+	for name, at := range reached {
+		if arrived, ok := arrivals.Load(name); ok {
+			samples = append(samples, arrived.(time.Time).Sub(at).Seconds()*1000)
+		} else {
+			report.Missing++
+		}
+	}
+	report.MS = spreadOf(samples)
+	return report, nil
+}
+
+// chooseShops picks from the busiest shops, as long as their payments do not exceed the rate by much.
+func (x Index) chooseShops(ctx context.Context, rate float64) (shops []chain.Address, err error) {
+	var blocks api.BlockPage
+	if err := x.Get(ctx, "/v1/blocks?level=final&limit=4", &blocks); err != nil {
+		return nil, err
+	}
+	var recent []api.IndexedPayment
+	for _, block := range blocks.Blocks {
+		for next, more := "0", true; more; {
+			var page api.PaymentPage
+			if err := x.Get(ctx, fmt.Sprintf("/v1/blocks/%d/payments?outcome=paid&limit=1000&page=%s", block.Number, next), &page); err != nil {
+				return nil, err
+			}
+			recent, next, more = append(recent, page.Payments...), page.Next, page.Next != ""
+		}
+	}
+	rates, left := map[chain.Address]float64{}, rate
+	for _, p := range recent {
+		rates[p.Payee] += 1 / (float64(len(blocks.Blocks)) * chain.SlotDuration.Seconds())
+	}
+	for _, shop := range busiestShops(recent, 100) {
+		if left > 0 && rates[shop] <= left+rate/4 {
+			shops, left = append(shops, shop), left-rates[shop]
+		}
+	}
+	if len(shops) == 0 {
+		return nil, errors.New("no shop is being paid: start the load first")
+	}
+	return shops, nil
+}
+
+// watchLevel returns when each of the shops' payments reached the level.
+func watchLevel(ctx context.Context, run WebhookRun, shops []chain.Address) (map[delivery]time.Time, error) {
+	reached := map[delivery]time.Time{}
+	trigger := map[chain.Level]api.EventType{chain.Provisional: api.EventPartial, chain.Locked: api.EventLocked, chain.Final: api.EventFinal}[run.Level]
+	// The subscription opens with a backlog, which is older than the endpoints.
+	begin := time.Now().Add(2 * time.Second)
+	var waiting []api.Receipt
+	for event, err := range run.Node.Follow(ctx, api.SubscribeParams{Accounts: shops}) {
+		now := time.Now()
+		switch {
+		case err != nil:
+			return nil, err
+		case event.Type == api.EventRevoked:
+			return nil, errors.New("the chain revoked a partial block, which this measurement does not allow for")
+		case now.Sub(begin) > run.Duration:
+			return reached, nil
+		case now.After(begin):
+			waiting = append(waiting, event.Receipts...)
+		}
+		for ; event.Type == trigger && len(waiting) > 0 && waiting[0].Seq <= event.Position.Seq; waiting = waiting[1:] {
+			r := &waiting[0]
+			if r.Outcome == chain.Paid && slices.Contains(shops, r.Payee) {
+				reached[delivery{r.ID, api.WebhookReceived}] = now
+			}
+			if r.Outcome == chain.Paid && r.Payer != r.Payee && slices.Contains(shops, r.Payer) {
+				reached[delivery{r.ID, api.WebhookSent}] = now
+			}
+		}
+	}
+	return reached, nil
+}
