@@ -1,6 +1,7 @@
 package database
 
 import (
+	"bytes"
 	"encoding"
 	"fmt"
 
@@ -36,6 +37,16 @@ func (into amountInto) Scan(value any) error {
 	}
 	*into.Amount = chain.Amount(number)
 	return nil
+}
+
+// actInto scans an encoded administrative act, or NULL.
+type actInto struct{ act **chain.Act }
+
+func (into actInto) Scan(value any) (err error) {
+	if encoded, ok := value.([]byte); ok {
+		*into.act, err = chain.Decode[chain.Act](bytes.Clone(encoded))
+	}
+	return err
 }
 
 // A statement collects a query's arguments while its text is put together.

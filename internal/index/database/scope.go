@@ -44,8 +44,12 @@ func (s Scope) Holds(account chain.Address) bool {
 	return s.accounts == nil || s.accounts[account]
 }
 
-// keeps reports whether a receipt gets a row. Duplicate and void receipts say nothing about their purchase.
+// keeps reports whether a receipt gets a row. Duplicate and void receipts say nothing about their purchase,
+// and of administrative acts only those are kept that issued or redeemed money.
 func (s Scope) keeps(r *api.Receipt) bool {
+	if r.Act != nil {
+		return r.Credits() && s.Holds(r.Payee) || r.Debits() && s.Holds(r.Payer)
+	}
 	return r.Outcome.Settles() && (s.Holds(r.Payee) || s.Holds(r.Payer))
 }
 

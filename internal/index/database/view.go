@@ -161,11 +161,11 @@ func (v *View) scanPayments(ctx context.Context, where string, args ...any) ([]a
 	found, err := collect(ctx, v.tx, func(p *api.IndexedPayment) []any {
 		return []any{
 			&p.Seq, &p.Index, &p.Block, &p.Part, &p.Time, amountInto{&p.Amount}, &p.Lane, textInto{&p.Outcome}, bytesInto(p.ID[:]),
-			bytesInto(p.Payer[:]), bytesInto(p.Payee[:]), bytesInto(p.Salt[:]), &p.Reference, bytesInto(p.Refunds[:]),
+			bytesInto(p.Payer[:]), bytesInto(p.Payee[:]), bytesInto(p.Salt[:]), &p.Reference, bytesInto(p.Refunds[:]), actInto{&p.Act},
 		}
 	}, `SELECT position / 65536, position % 65536,
 		(SELECT block FROM partials WHERE seq = position / 65536), (SELECT part FROM partials WHERE seq = position / 65536),
-		time_ms, amount, lane, outcome, id, payer, payee, salt, reference, refunds FROM payments WHERE `+where, args...)
+		time_ms, amount, lane, outcome, id, payer, payee, salt, reference, refunds, act FROM payments WHERE `+where, args...)
 	for i := range found {
 		found[i].Expiry, found[i].Level = found[i].ID.Expiry(), v.levelOf(found[i].Seq)
 	}

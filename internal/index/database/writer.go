@@ -130,7 +130,7 @@ var (
 	partialColumns = []string{"seq", "block", "time_ms", "payments", "part", "proposer", "hash"}
 	paymentColumns = []string{
 		"position", "time_ms", "amount", "payer_key", "payee_key", "reference_key",
-		"lane", "outcome", "id", "payer", "payee", "salt", "reference", "refunds",
+		"lane", "outcome", "id", "payer", "payee", "salt", "reference", "refunds", "act",
 	}
 )
 
@@ -163,14 +163,23 @@ func (w *Writer) extend(ctx context.Context, tx transaction, event *api.Event) e
 }
 
 func paymentRow(r *api.Receipt, in segment) []any {
-	var refunds any
+	var refunds, act any
 	if r.IsRefund() {
 		refunds = r.Refunds[:]
 	}
+	payer, payee, reference := hashOf(&r.Payer, ""), hashOf(&r.Payee, ""), hashOf(&r.Payee, r.Reference)
+	if r.Act != nil {
+		// The zero address on an act's other side is no account, so the row must not be found under that address.
+		if act = r.Act.Append(nil); r.Credits() {
+			payer ^= 1
+		} else {
+			payee, reference = payee^1, reference^1
+		}
+	}
 	return []any{
 		int64(PositionOf(r.Seq, r.Index)), int64(r.Time), int64(r.Amount),
-		in.key(hashOf(&r.Payer, "")), in.key(hashOf(&r.Payee, "")), in.key(hashOf(&r.Payee, r.Reference)),
-		int64(r.Lane), r.Outcome.String(), r.ID[:], r.Payer[:], r.Payee[:], r.Salt[:], r.Reference, refunds,
+		in.key(payer), in.key(payee), in.key(reference),
+		int64(r.Lane), r.Outcome.String(), r.ID[:], r.Payer[:], r.Payee[:], r.Salt[:], r.Reference, refunds, act,
 	}
 }
 

@@ -53,7 +53,8 @@ CREATE TABLE payments (
     payee         BYTES    NOT NULL,
     salt          BYTES    NOT NULL,
     reference     TEXT     NOT NULL,
-    refunds       BYTES
+    refunds       BYTES,
+    act           BYTES
 );
 CREATE INDEX payments_by_payer ON payments (payer_key, position);
 CREATE INDEX payments_by_payee ON payments (payee_key, position);
