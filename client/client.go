@@ -195,8 +195,8 @@ func (c *Client) call(ctx context.Context, l *link, held time.Duration, method s
 	return l.call(ctx, method, params, result, func() { silence.Stop() })
 }
 
-// send is call for a payment.
-func (c *Client) send(ctx context.Context, l *link, payment *chain.Payment) (*api.Payment, error) {
+// send is call for a payment. It runs queued once the connection has taken that.
+func (c *Client) send(ctx context.Context, l *link, payment *chain.Payment, queued func()) (*api.Payment, error) {
 	var answer *api.Payment
 	silence, replied := c.dropAfterSilence(l, 0, api.MethodSend), make(chan error, 1)
 	l.Send(payment.ID, payment.Append(nil), func(result *api.Payment, err error) {
@@ -204,6 +204,7 @@ func (c *Client) send(ctx context.Context, l *link, payment *chain.Payment) (*ap
 		answer = result
 		replied <- err
 	})
+	queued()
 	select {
 	case <-ctx.Done():
 		return nil, ctx.Err()

@@ -15,6 +15,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/api/compact"
+	"kestrel/internal/retry"
 	"kestrel/internal/transport/socket"
 )
 
@@ -43,9 +44,10 @@ type Conn struct {
 	lastID        uint64
 	calls         map[uint64]func(result []byte, err error)
 	subscriptions map[uint64]func(api.Event)
-	// sends holds the open compact sends by their numbers.
+	// backlog numbers the sends, and sends holds the open compact ones. reserved counts those that are being signed.
+	backlog    retry.Backlog
+	reserved   int
 	sends      map[uint64]openSend
-	nextSend   uint64
 	sendWriter compact.SendWriter
 	err        error
 }
@@ -55,10 +57,17 @@ func Dial(ctx context.Context, url string) (*Conn, error) { return DialTLS(ctx, 
 
 // DialTLS is Dial with particular TLS settings, such as a private certificate authority.
 func DialTLS(ctx context.Context, url string, config *tls.Config) (*Conn, error) {
+	return dial(ctx, url, config, compact.Subprotocol)
+}
+
+// DialJSON is Dial for a connection whose sends stay in JSON, to compare the encodings or to read the traffic.
+func DialJSON(ctx context.Context, url string) (*Conn, error) { return dial(ctx, url, nil) }
+
+func dial(ctx context.Context, url string, config *tls.Config, subprotocols ...string) (*Conn, error) {
 	if !strings.Contains(url, "://") {
 		return nil, fmt.Errorf("a node's URL starts with http:// or https://, as in http://%s", url)
 	}
-	s, err := socket.Dial(ctx, url, config, connLimits, compact.Subprotocol)
+	s, err := socket.Dial(ctx, url, config, connLimits, subprotocols...)
 	if refused, ok := errors.AsType[*socket.RefusedError](err); ok {
 		if answer := new(incoming); json.Unmarshal(refused.Body, answer) == nil && answer.Error != nil {
 			err = answer.Error

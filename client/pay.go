@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"kestrel/api"
@@ -18,6 +19,7 @@ import (
 //
 // Pay also hedges: if an acceptance or a receipt takes much longer than this client's usually do, it sends
 // the purchase through another lane too. Hedges come out of a small budget, and stop while nodes refuse payments.
+// If the connection to a node is backed up, the purchase goes through another at once.
 // After a refusal it waits as long as the node asks, twice as long each further time, and a random bit more.
 //
 // The error is ErrDeclined, ErrExpired or an *UndecidedError; see SafeToPayAfresh.
@@ -199,6 +201,11 @@ func (p *pursuit) ask(ctx context.Context, l *link, level chain.Level) (*api.Pay
 }
 
 func (p *pursuit) send(ctx context.Context, l *link) error {
+	if room := l.reserve(); room != retry.Free {
+		return noRoomError(room)
+	}
+	release := sync.OnceFunc(l.release)
+	defer release()
 	// Any node forwards to any lane, so even a client with one URL can leave a bad lane.
 	lane := chain.Validator((int(l.status.Lane) + p.detours/len(p.client.links)) % p.client.network.Size())
 	if p.leftLane != nil && lane == *p.leftLane { // Two read nodes may have the same nearest lane.
@@ -214,7 +221,7 @@ func (p *pursuit) send(ctx context.Context, l *link) error {
 	p.lane, p.sentAt = lane, uptime()
 	var answer *api.Payment
 	err = p.orHedge(ctx, retry.Acceptance, p.sentAt, func(ctx context.Context) (err error) {
-		answer, err = p.client.send(ctx, l, &payment)
+		answer, err = p.client.send(ctx, l, &payment, release)
 		return err
 	})
 	switch refusal, ok := errors.AsType[*api.Error](err); {
@@ -303,6 +310,9 @@ func (c *Client) checkTimeIsUp(id chain.ID, anchor *chain.Anchor) error {
 // setBack prepares the next step after a failure. Sending again without waiting
 // for the last send's verdict is safe, and saves a second.
 func (p *pursuit) setBack(ctx context.Context, err error) error {
+	if room, unsent := errors.AsType[noRoomError](err); unsent {
+		return p.findRoom(ctx, room)
+	}
 	node := p.Node
 	if err := p.recover(ctx, err); err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"kestrel/api"
 	"kestrel/api/compact"
 	"kestrel/chain"
+	"kestrel/internal/retry"
 )
 
 // An openSend is a compact send that the node has not answered yet.
@@ -17,6 +18,8 @@ type openSend struct {
 
 // Send is Go for kestrel_send without options, given an encoded payment and its purchase's id. It uses the compact
 // binary encoding if the node has it, and JSON otherwise. Sends that are made close together travel in one message.
+//
+// It queues the payment however long the queue is. A gateway asks BackedUp first.
 func (c *Conn) Send(id chain.ID, payment []byte, reply func(*api.Payment, error)) {
 	if !c.socket.Binary() {
 		c.sendJSON(payment, reply)
@@ -25,8 +28,42 @@ func (c *Conn) Send(id chain.ID, payment []byte, reply func(*api.Payment, error)
 	}
 }
 
+// BackedUp reports whether the node or the way to it is not keeping up with this connection's sends, so that
+// a further one would wait more than 300 ms longer than usual. A new purchase is then better sent through another validator.
+func (c *Conn) BackedUp() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.backlog.Room(0, uptime()) == retry.BackedUp
+}
+
+// reserve keeps a place for a send that is still to be signed, if there is room. The caller must then release it.
+func (c *Conn) reserve() retry.Room {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	room := c.backlog.Room(c.reserved, uptime())
+	if room == retry.Free {
+		c.reserved++
+	}
+	return room
+}
+
+func (c *Conn) release() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.reserved--
+}
+
+// sendJSON is Send for a node without the compact encoding.
 func (c *Conn) sendJSON(payment []byte, reply func(*api.Payment, error)) {
+	c.mu.Lock()
+	number := c.backlog.Sent(uptime())
+	c.mu.Unlock()
 	c.Go(api.MethodSend, api.SendParams{Payment: payment}, func(result []byte, err error) {
+		c.mu.Lock()
+		if !errors.Is(err, ErrBacklog) { // That is no answer, and says nothing about the sends before it.
+			c.backlog.Answered(number, uptime())
+		}
+		c.mu.Unlock()
 		reply(decodePayment(result, err))
 	})
 }
@@ -49,8 +86,7 @@ func (c *Conn) sendCompact(payment []byte, send openSend) error {
 	if err := c.checkRoom(); err != nil {
 		return err
 	}
-	c.sends[c.nextSend] = send
-	c.nextSend++
+	c.sends[c.backlog.Sent(uptime())] = send
 	c.socket.SendRecord(func(b []byte) []byte { return c.sendWriter.Append(b, payment) })
 	return nil
 }
@@ -64,7 +100,10 @@ func (c *Conn) dispatchCompact(answer compact.Answer) error {
 	}
 	c.mu.Lock()
 	send, open := c.sends[answer.Number]
-	delete(c.sends, answer.Number)
+	if open {
+		delete(c.sends, answer.Number)
+		c.backlog.Answered(answer.Number, uptime())
+	}
 	c.mu.Unlock()
 	switch {
 	case !open:

@@ -5,9 +5,11 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
 )
@@ -27,4 +29,53 @@ func TestPayFallsBackToJSONAtANodeWithoutTheCompactEncoding(t *testing.T) {
 	f.Run()
 	_, err = f.pay(f.prepare(1, 50*time.Second), chain.Final)
 	must(t, err)
+}
+
+// Without hedging or a timeout, only the bound on a connection's queue can get these purchases past the first node.
+func TestPurchasesThatDoNotFitAStalledConnectionGoThroughAnotherNode(t *testing.T) {
+	const fit, more = 512, 40
+	f := start(t, 2)
+	f.reconnect(client.Config{URLs: f.URLs(), NoHedging: true})
+	var queued atomic.Int32
+	f.Nodes[0].Intercept(func(*chain.Payment, reply) { queued.Add(1) })
+	f.Run()
+	results := make(chan error, fit+more)
+	for range fit + more {
+		go func() {
+			_, err := f.pay(f.prepare(1, 50*time.Second), chain.Provisional)
+			results <- err
+		}()
+	}
+	for paid := range more {
+		if err := <-results; err != nil {
+			t.Fatalf("%d purchases were paid, and %d are queued at the first node: %v", paid, queued.Load(), err)
+		}
+	}
+	equal(t, queued.Load() <= fit, true)
+}
+
+func TestABurstLargerThanAConnectionsBoundIsAllPaidThroughItsOwnLane(t *testing.T) {
+	const purchases = 600
+	f := start(t, 1)
+	f.reconnect(client.Config{URLs: f.URLs(), NoHedging: true})
+	f.Nodes[0].Intercept(func(p *chain.Payment, r reply) {
+		if p.Lane != 0 {
+			t.Error("waiting for room made a purchase change its lane")
+		}
+		f.Accept(p, func(a api.Acceptance, err *api.Error) {
+			a.LastSlot = p.Expiry.LastSlot() // However slow the machine is, the send is not dropped.
+			time.AfterFunc(500*time.Millisecond, func() { r(a, err) })
+		})
+	})
+	f.Run()
+	results := make(chan error, purchases)
+	for range purchases {
+		go func() {
+			_, err := f.pay(f.prepare(1, 50*time.Second), chain.Provisional)
+			results <- err
+		}()
+	}
+	for range purchases {
+		must(t, <-results)
+	}
 }

@@ -39,6 +39,22 @@ func (t *tour) recover(ctx context.Context, err error) error {
 	return nil
 }
 
+// A noRoomError says that a payment was not sent, because its connection had no room.
+type noRoomError retry.Room
+
+func (noRoomError) Error() string { return "the connection has no room for another payment" }
+
+// findRoom is recover for a payment that was not sent.
+func (t *tour) findRoom(ctx context.Context, err noRoomError) error {
+	switch pause := t.NoRoom(retry.Room(err), uptime(), rand.Float64()); {
+	case t.client.isClosed():
+		return ErrClosed
+	case !wait.For(ctx, pause):
+		return errors.Join(ctx.Err(), err)
+	}
+	return nil
+}
+
 // read runs a query until a node answers it, or all have failed three times.
 func (c *Client) read(ctx context.Context, query func(*link) error) error {
 	for t := c.tour(); ; {

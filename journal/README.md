@@ -36,6 +36,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [ten-thousand-shops](ten-thousand-shops.md) | Ten thousand subscriptions on one node. |
 | [api-cost](api-cost.md) | What a send costs, and which libraries parse it. |
 | [compact-sends](compact-sends.md) | A binary encoding cuts a send to a third, and its answer to a few bytes. |
+| [backed-up-connections](backed-up-connections.md) | A client bounds the sends that queue on one connection, and takes the rest to another validator. |
 | [client-trust](client-trust.md) | What a client proves, and what it takes on trust. |
 | [tracking-revocations](tracking-revocations.md) | A question about a payment carries a cursor, so a wallet hears of a revocation. |
 | [client-clock](client-clock.md) | Expiries follow the chain's time, whatever the device's clocks do. |

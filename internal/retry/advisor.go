@@ -2,8 +2,8 @@
 // The Go client and the load generator's shipped clients both run it, so a benchmark measures what users get.
 //
 // An [Advisor] holds what one client has learned. A [Course] applies that to one operation, and a [Lookout] to
-// one subscription. Nodes are indexes into the client's list, the nearest first. The package sends nothing
-// and reads no clock: each "now" is the time since any fixed moment.
+// one subscription. A [Backlog] watches one connection. Nodes are indexes into the client's list, the nearest first.
+// The package sends nothing and reads no clock: each "now" is the time since any fixed moment.
 package retry
 
 import (
@@ -34,8 +34,8 @@ const (
 	hedgeShare = 0.1
 	idleRefill = 10 * time.Second
 	leastBurst = 2
-	// quietAfterRefusal is how long a client does not hedge after a node has told it to come back later.
-	quietAfterRefusal = time.Second
+	// QuietAfterRefusal is how long a client neither hedges nor leaves a backed-up node, after a node has told it to come back later.
+	QuietAfterRefusal = time.Second
 
 	// A node that failed gets one payment after firstProbe, and then at doubling intervals, until it serves one in time.
 	firstProbe = time.Second

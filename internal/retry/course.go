@@ -32,6 +32,7 @@ type Course struct {
 
 	advisor    *Advisor
 	refusals   int
+	backedUp   int
 	hedges     int
 	hedgesLeft int
 	// resent says that a receipt may be owed to an earlier send, so that it tells nothing about the latest.
@@ -72,7 +73,7 @@ func (c *Course) Recover(refusal *api.Error, now time.Duration, jitter float64) 
 		hint := time.Duration(min(refusal.Data.RetryAfterMS, longestHint.Milliseconds())) * time.Millisecond
 		pause = max(hint, min(max(hint, leastPause)<<min(c.refusals, 8), longestPause))
 		c.refusals++
-		a.quietUntil = now + quietAfterRefusal
+		a.quietUntil = now + QuietAfterRefusal
 	} else if c.resent = true; c.Failures%len(a.nodes) == 0 {
 		pause, c.Waited = max(leastPause<<min(c.Laps(), 4)-c.Waited, 0), 0
 	}
@@ -86,7 +87,33 @@ func (c *Course) Recover(refusal *api.Error, now time.Duration, jitter float64) 
 			c.Node = (c.Node + 1) % len(a.nodes)
 		}
 	}
-	return pause + time.Duration(jitter*float64(pause)/2), true
+	return spread(pause, jitter), true
+}
+
+func spread(pause time.Duration, jitter float64) time.Duration {
+	return pause + time.Duration(jitter*float64(pause)/2)
+}
+
+// NoRoom chooses the node to use after the present one's connection had no room for a send, and returns how long to pause first.
+//
+// Nothing was sent, so moving adds no load, and costs no hedge. But while nodes say that the
+// chain is full, another lane could only serve the purchase in place of one of its own, so it waits.
+func (c *Course) NoRoom(room Room, now time.Duration, jitter float64) (pause time.Duration) {
+	if room == Busy {
+		return spread(leastPause, jitter)
+	}
+	a := c.advisor
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	c.backedUp++
+	if now < a.quietUntil {
+		return spread(leastPause<<min(c.backedUp, 4), jitter)
+	}
+	a.suspect(c.Node, now)
+	if c.Node = a.best(c.Node); c.backedUp%len(a.nodes) == 0 {
+		pause = leastPause << min(c.backedUp/len(a.nodes), 4)
+	}
+	return spread(pause, jitter)
 }
 
 // LeavesStale reports whether a subscriber should leave its node because of an event.

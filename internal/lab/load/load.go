@@ -152,7 +152,7 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 	l.layOut()
 	for _, n := range l.nodes {
 		for i := range n.conns {
-			l.connections.run(func(ctx context.Context) { n.connect(ctx, &n.conns[i]) })
+			l.connections.run(func(ctx context.Context) { n.connect(ctx, &n.conns[i], config.JSONSends) })
 		}
 		l.talkers.run(func(ctx context.Context) { l.examine(ctx, n) })
 	}

@@ -12,6 +12,7 @@ import (
 	"kestrel/api"
 	"kestrel/client"
 	"kestrel/internal/lab/history"
+	"kestrel/internal/retry"
 	"kestrel/internal/transport/netem"
 	"kestrel/internal/wait"
 )
@@ -43,6 +44,8 @@ type node struct {
 	troubled atomic.Bool
 	// stale is what its latest status said.
 	stale atomic.Bool
+	// overloadedAt is when it last refused a payment as overloaded.
+	overloadedAt atomic.Pointer[time.Time]
 	// heardAt is when it last answered about a payment or showed an event.
 	heardAt   atomic.Pointer[time.Time]
 	questions atomic.Int32
@@ -59,10 +62,14 @@ func newNodes(endpoints []Endpoint, conns int) []*node {
 }
 
 // connect keeps one of the node's connections open until the context ends.
-func (n *node) connect(ctx context.Context, slot *atomic.Pointer[client.Conn]) {
+func (n *node) connect(ctx context.Context, slot *atomic.Pointer[client.Conn], jsonSends bool) {
+	dial := client.Dial
+	if jsonSends {
+		dial = client.DialJSON
+	}
 	for again := true; again; again = wait.For(ctx, retryInterval) {
 		dialing, cancel := context.WithTimeout(ctx, dialPatience)
-		conn, err := client.Dial(dialing, n.URL)
+		conn, err := dial(dialing, n.URL)
 		cancel()
 		if err != nil {
 			continue
@@ -150,6 +157,22 @@ func (n *node) connected() bool {
 }
 
 func (n *node) usable() bool { return !n.troubled.Load() }
+
+// backedUp reports whether sends are queuing on any of its connections, which all share one way to it.
+func (n *node) backedUp() bool {
+	for i := range n.conns {
+		if conn := n.conns[i].Load(); conn != nil && conn.BackedUp() {
+			return true
+		}
+	}
+	return false
+}
+
+// takesMore reports whether a validator shows no sign of being full, so that other validators' wallets may turn to it.
+func (n *node) takesMore() bool {
+	refused := n.overloadedAt.Load()
+	return n.usable() && (refused == nil || time.Since(*refused) > retry.QuietAfterRefusal) && !n.backedUp()
+}
 
 func (n *node) streaming() bool { return n.streamingFor(0) }
 

@@ -41,6 +41,8 @@ type Counts struct {
 	Unanswered int `json:"unanswered"`
 	// SentTwice counts those that the wallet itself sent through a second lane. The schedule's own repeats do not count.
 	SentTwice int `json:"sent_twice"`
+	// SentElsewhere counts the schedule's rows that left through another lane than their own, because that was backed up or had failed.
+	SentElsewhere int `json:"sent_elsewhere"`
 	// Revoked counts those that had a 'paid' taken back at any shop, and RevokedValue sums them.
 	Revoked      int          `json:"revoked"`
 	RevokedValue chain.Amount `json:"revoked_value"`
@@ -153,6 +155,7 @@ func (c *Counts) add(other Counts) {
 	c.Dropped += other.Dropped
 	c.Unanswered += other.Unanswered
 	c.SentTwice += other.SentTwice
+	c.SentElsewhere += other.SentElsewhere
 	c.Revoked += other.Revoked
 	c.RevokedValue += other.RevokedValue
 }

@@ -64,8 +64,14 @@ func (c *shippedClient) begin(now time.Duration) *pursuit {
 
 func (w *pursuit) validator() *node { return w.client.nodes[w.Node] }
 
-// nextSend returns a send through the wallet's present node.
-func (w *pursuit) nextSend(now time.Duration) *send {
+// nextSend returns a send through the wallet's present node, or the next that is not backed up. It returns nil if the wallet waits instead.
+func (w *pursuit) nextSend(p *purchase, now time.Duration) *send {
+	for w.validator().backedUp() {
+		if pause := w.NoRoom(retry.BackedUp, now, rand.Float64()); pause > 0 {
+			p.moving, p.moveAt = true, now+pause
+			return nil
+		}
+	}
 	w.latest, w.sentAt = &send{lane: chain.Validator(w.validator().index), since: now}, now
 	return w.latest
 }

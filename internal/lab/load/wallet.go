@@ -37,16 +37,34 @@ func (l *Load) offer(row *signedRow) {
 	// Transfers come from Ethereum wallets, and the schedule's repeats go where it says.
 	if l.wallets != nil && p.rowsSent == 0 && !row.Transfer {
 		p.pursuit = l.wallets[row.Validator].begin(now)
-		s = p.pursuit.nextSend(now)
+		s = p.pursuit.nextSend(p, now)
+	} else if !row.Transfer { // A transfer must follow its payer's earlier ones through their lane.
+		s.lane = l.avoidBacklog(row.Validator)
 	}
 	p.rowsSent++
-	p.sends = append(p.sends, s)
+	if s != nil {
+		p.sends = append(p.sends, s)
+	}
 	shard.Unlock()
-	if s.lane == row.Validator {
+	switch {
+	case s == nil: // The wallet waits for room.
+	case s.lane == row.Validator:
 		l.transmit(p, s, row.nonce, row.payment[:row.size])
-	} else {
+	default:
+		l.tally.update(func(r *Results) { r.SentElsewhere++ })
 		go l.signAndTransmit(p, s) // Signing here would hold up the schedule.
 	}
+}
+
+// avoidBacklog returns the lane for a plain wallet's send: its own, unless that is backed up and another has room.
+// If the whole chain is overloaded none has, and the send still leaves on schedule, as an open loop requires.
+func (l *Load) avoidBacklog(own chain.Validator) chain.Validator {
+	if l.validators[own].backedUp() {
+		if other := choose(l.lanesFrom[own], (*node).takesMore); other != nil {
+			return chain.Validator(other.index)
+		}
+	}
+	return own
 }
 
 func (l *Load) signAndTransmit(p *purchase, s *send) {
@@ -83,7 +101,7 @@ func (l *Load) transmit(p *purchase, s *send, nonce uint64, payment []byte) {
 
 func (l *Load) sendAndRecord(n *node, conn *client.Conn, record *history.Send, payment []byte, reply func(*api.Payment, error)) {
 	l.sending.Add(1)
-	done := func(exchange history.Exchange, answer *api.Payment, err error) {
+	conn.Send(record.ID, payment, n.timed(func(exchange history.Exchange, answer *api.Payment, err error) {
 		defer l.sending.Add(-1)
 		if record.Exchange = exchange; err == nil {
 			record.Reply = history.NewReply(answer)
@@ -91,12 +109,7 @@ func (l *Load) sendAndRecord(n *node, conn *client.Conn, record *history.Send, p
 		record.Error, _ = errors.AsType[*api.Error](err)
 		l.history.Write(record)
 		reply(answer, err)
-	}
-	if l.config.JSONSends {
-		n.request(conn, api.MethodSend, api.SendParams{Payment: payment}, done)
-	} else {
-		conn.Send(record.ID, payment, n.timed(done))
-	}
+	}))
 }
 
 func (l *Load) answered(p *purchase, s *send, answer *api.Payment, now time.Duration) {
@@ -122,6 +135,9 @@ func (l *Load) failed(p *purchase, s *send, err error) {
 	if fromNode && refusal.Data.Scope != "" {
 		s.state = sendRefused
 		l.tally.update(func(r *Results) { r.Refusals[refusal.Data.Reason]++ })
+	}
+	if fromNode && refusal.Code == api.CodeOverloaded {
+		l.validators[s.lane].overloadedAt.Store(new(time.Now()))
 	}
 	elsewhere := !fromNode || refusal.Data.Retry == api.RetryElsewhere
 	if elsewhere {
@@ -212,7 +228,7 @@ func (l *Load) failOver(p *purchase, now time.Duration) func() {
 	if p.pursuit == nil {
 		s = l.plainNextSend(p, now)
 	} else if p.moving && now >= p.moveAt {
-		s = p.pursuit.nextSend(now)
+		s = p.pursuit.nextSend(p, now)
 	}
 	if s == nil {
 		return nil
@@ -242,5 +258,5 @@ func (l *Load) plainNextSend(p *purchase, now time.Duration) *send {
 		p.moveAt = now + rand.N(chain.SlotDuration)
 		return nil
 	}
-	return &send{lane: chain.Validator(validator.index), since: now}
+	return &send{lane: l.avoidBacklog(chain.Validator(validator.index)), since: now}
 }

@@ -13,7 +13,7 @@ const DIAL_ROUND_TRIPS = 4;
 const HEDGE_SHARE = 0.1;
 const IDLE_REFILL_MS = 10_000;
 const LEAST_BURST = 2;
-/** How long a client does not hedge after a node has told it to come back later. */
+/** How long a client neither hedges nor leaves a backed-up node, after a node has told it to come back later. */
 const QUIET_AFTER_REFUSAL_MS = 1000;
 /** A node that failed gets one payment after this long, and then at doubling intervals, until it serves one in time. */
 const FIRST_PROBE_MS = 1000;
@@ -170,6 +170,11 @@ export class Advisor {
     this.#quietUntil = now + QUIET_AFTER_REFUSAL_MS;
   }
 
+  /** Whether a node has lately said "later", so that the chain may be full. */
+  isQuiet(now: number): boolean {
+    return now < this.#quietUntil;
+  }
+
   /** Adds one receipt's share to the budget. */
   earn(): void {
     this.#spent = Math.max(this.#spent - HEDGE_SHARE, 0);
@@ -183,7 +188,7 @@ export class Advisor {
     this.#spent = Math.max(this.#spent - (now - this.#spentAt) / IDLE_REFILL_MS, 0);
     this.#spentAt = now;
     const burst = Math.max(this.#waits.receipt.perSecond(now), LEAST_BURST) * (stage === "receipt" ? 1 : 2);
-    if (now < this.#quietUntil || this.#spent + 1 > burst) return false;
+    if (this.isQuiet(now) || this.#spent + 1 > burst) return false;
     this.#spent++;
     return true;
   }

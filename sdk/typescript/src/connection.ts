@@ -1,5 +1,6 @@
 import WebSocket from "#websocket";
 import type { ErrorObject, NodeEvent } from "./api.js";
+import { Backlog } from "./backlog.js";
 import { ConnectionError, RpcError } from "./errors.js";
 
 /** A browser cannot slow a socket down. Past this, the connection is dropped, and the cursor fetches the rest. */
@@ -23,6 +24,7 @@ interface Waiter {
 export class Connection {
   /** Why the connection ended, once it has. */
   failure: Error | undefined;
+  readonly backlog = new Backlog();
 
   readonly #socket: WebSocket;
   /** Calls wait under their ids. */
@@ -48,7 +50,10 @@ export class Connection {
   call<T>(method: string, params: object, patienceMs: number): Promise<T> {
     const id = ++this.#lastId;
     if (!this.failure) this.#socket.send(JSON.stringify({ jsonrpc: "2.0", id, method, params }));
-    return this.#wait(id, patienceMs) as Promise<T>;
+    const answer = this.#wait(id, patienceMs) as Promise<T>;
+    if (method !== "kestrel_send") return answer;
+    const number = this.backlog.sent(performance.now());
+    return answer.finally(() => this.backlog.answered(number, performance.now()));
   }
 
   /** What arrived before a failure is still handed out. */

@@ -1,4 +1,5 @@
 import type { Acceptance, Block, Hex, Level, Payment, Progress, ProvenReceipt, Purchase, Revocation } from "./api.js";
+import { NoRoom } from "./backlog.js";
 import {
   DeclinedError,
   ExpiredError,
@@ -156,13 +157,22 @@ export class Pursuit {
   }
 
   async #send(link: Link, { key, purchase }: Wallet): Promise<void> {
+    const { backlog } = link.connection;
+    const room = backlog.room(performance.now());
+    if (room !== "free") throw new NoRoom(room);
     // Any node forwards to any lane, so even a client with one URL can leave a bad lane.
     let lane = (link.status.lane + Math.floor(this.#detours / this.tour.nodes.count)) % link.network.size;
     if (lane === this.#leftLane) lane = (lane + 1) % link.network.size; // Two read nodes may have the same nearest lane.
-    const payment = await abortable(signPaymentAsync(purchase, key, lane), this.tour.signal).catch((failure) => {
+    let payment: Hex | undefined;
+    backlog.reserved++;
+    try {
+      payment = await abortable(signPaymentAsync(purchase, key, lane), this.tour.signal);
+    } catch (failure) {
       if (!(failure instanceof SignerError) || this.#lane === undefined) throw failure;
       this.#tooLate = true; // An earlier send may have got in. Finality will tell.
-    });
+    } finally {
+      backlog.reserved--; // Nothing is awaited between here and the send, so no other payment can take the place.
+    }
     if (!payment) return;
     this.#lane = lane;
     this.#hedger.sent();
@@ -226,6 +236,7 @@ export class Pursuit {
     if (failure instanceof ExpiredError || failure instanceof SignerError) throw failure;
     const node = this.tour.node;
     try {
+      if (failure instanceof NoRoom) return void (await this.tour.findRoom(failure.room));
       if (!(failure instanceof Hedged)) await this.tour.recover(failure);
     } catch (cause) {
       throw new UndecidedError(this.id, cause);

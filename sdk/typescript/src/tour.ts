@@ -1,3 +1,4 @@
+import type { Room } from "./backlog.js";
 import { ClosedError, RpcError } from "./errors.js";
 import type { Link, Nodes } from "./nodes.js";
 import { abortable, sleep } from "./wait.js";
@@ -18,6 +19,7 @@ export class Tour {
   /** The time spent waiting at stale nodes since the last pause. It counts towards the next. */
   waitedMs = 0;
   #refusals = 0;
+  #backedUp = 0;
 
   constructor(
     readonly nodes: Nodes,
@@ -66,8 +68,27 @@ export class Tour {
       advisor.suspect(this.node, now, cutOff);
       this.node = cutOff && this.laps === 0 ? advisor.hedgeTarget(this.node, now) : (this.node + 1) % count;
     }
-    // The jitter keeps a crowd that was turned away together from returning together.
-    if (pause > 0) await sleep(pause * (1 + Math.random() / 2), this.signal);
+    await this.#pause(pause);
+  }
+
+  /**
+   * Is `recover` for a payment that was not sent, because the connection had no room. Moving adds no load then. But while
+   * nodes say that the chain is full, another lane could only serve the purchase in place of one of its own, so it waits.
+   */
+  async findRoom(room: Room): Promise<void> {
+    this.signal?.throwIfAborted();
+    if (this.nodes.closed) throw new ClosedError();
+    if (room === "busy") return this.#pause(LEAST_PAUSE_MS);
+    const [{ advisor, count }, now, times] = [this.nodes, performance.now(), ++this.#backedUp];
+    if (advisor.isQuiet(now)) return this.#pause(LEAST_PAUSE_MS << Math.min(times, 4));
+    advisor.suspect(this.node, now);
+    this.node = advisor.best(this.node);
+    if (times % count === 0) await this.#pause(LEAST_PAUSE_MS << Math.min(times / count, 4));
+  }
+
+  /** The jitter keeps a crowd that was turned away together from returning together. */
+  async #pause(ms: number): Promise<void> {
+    if (ms > 0) await sleep(ms * (1 + Math.random() / 2), this.signal);
   }
 
   /** Runs a query until a node answers it, or all have failed three times. */

@@ -1,0 +1,43 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Backlog } from "../src/backlog.js";
+import { Client } from "../src/index.js";
+import { accepted, serve, settled } from "./scripted.js";
+import { payer, purchase } from "./vectors.js";
+
+// Without hedging or a timeout, only the bound on a connection's queue can get these purchases past the first node.
+test("purchases that do not fit a stalled connection go through another node", { timeout: 120_000 }, async (t) => {
+  let queued = 0;
+  const urls = [
+    await serve(t, 0, { kestrel_send: () => void queued++ }),
+    await serve(t, 1, { kestrel_send: () => accepted, kestrel_payment: () => settled("final") }),
+  ];
+  const client = await Client.connect({ urls, hedge: false, patienceMs: 600_000 });
+  t.after(() => client.close());
+  const payments = Array.from({ length: 520 }, () => client.pay(payer, purchase(0)));
+  for (const payment of payments) payment.catch(() => {});
+  await Promise.all(payments.slice(512));
+  assert.ok(queued <= 512, `${queued} sends joined the queue`);
+});
+
+test("a thin link stays full, but its queue stays short", () => {
+  const [backlog, open] = [new Backlog(), [] as { number: number; at: number }[]];
+  let [freeAt, sent, longestWait] = [0, 0, 0];
+  // Eight sends are offered each millisecond, and the link carries one.
+  for (let now = 0; now < 15_000; now += 1 / 8) {
+    while (open[0] && open[0].at <= now) backlog.answered(open.shift()!.number, now);
+    if (backlog.room(now) !== "free") continue;
+    freeAt = Math.max(freeAt, now) + 1;
+    open.push({ number: backlog.sent(now), at: freeAt + 20 });
+    if (now >= 5000) [sent, longestWait] = [sent + 1, Math.max(longestWait, freeAt + 20 - now)];
+  }
+  assert.ok(sent > 9000 && longestWait < 600, `${sent} sends, which waited up to ${longestWait} ms`);
+});
+
+test("a burst waits for answers, and leaves only if none come", () => {
+  const backlog = new Backlog();
+  for (let i = 0; i < 512; i++) backlog.sent(0);
+  assert.deepEqual([backlog.room(0), backlog.room(1000)], ["busy", "backed up"]);
+  backlog.answered(511, 1000);
+  assert.equal(backlog.room(1000), "free");
+});
