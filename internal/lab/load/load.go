@@ -169,14 +169,13 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 	l.talkers.run(l.sweep)
 	await(ctx, attachPatience, l.attached)
 
-	start := time.Now().Add(l.lead())
-	if !config.Start.IsZero() {
-		// This keeps the monotonic clock.
-		start = time.Now().Add(time.Until(config.Start))
+	lead := time.Until(config.Start)
+	if config.Start.IsZero() {
+		lead = l.lead()
+	} else if lead < 0 {
+		return nil, errors.Join(fmt.Errorf("the start passed %s ago", -lead.Round(time.Millisecond)), l.Close())
 	}
-	if late := time.Since(start); late > 0 {
-		return nil, errors.Join(fmt.Errorf("the start passed %s ago", late.Round(time.Millisecond)), l.Close())
-	}
+	start := time.Now().Add(lead) // This keeps the monotonic clock.
 	l.start.Store(&start)
 	return l, nil
 }
