@@ -37,6 +37,12 @@ func (d *disk) Apply(batch []store.Change) error {
 			d.stored[d.w.record.learn(change.Value).Hash] = d.Unsynced() + 1
 			d.unsyncedBytes += len(change.Value)
 		}
+		if change.Table == store.Bodiless && change.Value != nil {
+			var header chain.Header
+			header.Read(chain.NewDecoder(change.Value))
+			d.stored[header.Hash] = d.Unsynced() + 1
+			d.w.reached[Brief]++
+		}
 	}
 	if d.fails() {
 		return errDiskFailed

@@ -37,6 +37,7 @@ const (
 	Adoption     Moment = "adoption"
 	Revocation   Moment = "revocation"
 	CatchUp      Moment = "catch-up"
+	Brief        Moment = "catch-up in brief"
 	Restore      Moment = "snapshot restore"
 	Checkpoint   Moment = "checkpoint"
 	Amnesia      Moment = "old or empty disk"

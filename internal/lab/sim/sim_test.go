@@ -19,7 +19,7 @@ func TestPromisesHold(t *testing.T) {
 	if few {
 		return
 	}
-	for _, moment := range []Moment{Adoption, Revocation, CatchUp, Restore, Amnesia, ProvenDisk, WrongClocks, ColdRestart, Drop, Duplicate, Transfer, VoidTransfer, Rollback, Reset} {
+	for _, moment := range []Moment{Adoption, Revocation, CatchUp, Brief, Restore, Amnesia, ProvenDisk, WrongClocks, ColdRestart, Drop, Duplicate, Transfer, VoidTransfer, Rollback, Reset} {
 		if runs := summary.Reached[moment]; runs < 10 {
 			t.Errorf("only %d runs reached %q", runs, moment)
 		}

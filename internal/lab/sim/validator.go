@@ -88,6 +88,7 @@ func (v *validator) start() {
 	p.core, err = consensus.New(consensus.Config{
 		Network: w.genesis.Network, Self: v.index, Key: w.validatorKeys[v.index], Boot: w.Uint64(), Predecessor: v.predecessor(),
 		Store: v.store, Replica: v.replica, Host: p, Log: w.logger(v.name),
+		BriefFrom: uint64(v.index % 2), // a storm has few payments, so every other validator serves in brief as soon as there is one
 	}, p.clock())
 	proven := v.freshMarker() != nil && v.marker.provesDisk
 	if !v.survives(err) {

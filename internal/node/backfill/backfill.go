@@ -1,5 +1,6 @@
 // Package backfill brings back the history that a validator skipped when it loaded a
-// snapshot. Without it, replacing disks one after another would lose final blocks.
+// snapshot, and the sub-blocks of the partial blocks that it took in brief. Without it,
+// replacing disks one after another would lose final blocks.
 //
 // It walks down from the validator's own certified chain by parent hashes, so it trusts
 // no peer. It owns two slow goroutines, one that asks and one that answers, which
@@ -101,6 +102,7 @@ func (b *Backfill) Run(ctx context.Context) {
 func (b *Backfill) fetch(ctx context.Context) {
 	for wait.For(ctx, lookInterval) {
 		pace := newPacer(ctx, b.Host)
+		b.fetchBodies(ctx, pace)
 		if gap, _ := b.Replica.Gap(pace.rest); gap != nil {
 			b.Log.Info("fetching missing history", "blocks", b.Replica.Missing())
 			if err := b.fill(ctx, gap, pace); err == nil {

@@ -19,6 +19,7 @@ import (
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/node/verify"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
 )
 
 // A world is validator 0 with the whole chain, and validator 1, which skips parts of it.
@@ -247,9 +248,28 @@ func (h *host) Live(peer chain.Validator) bool { return peer != h.self }
 func (h *host) Idle() bool                     { return !h.busy.Load() }
 
 func TestItWaitsWhileBusyAndGetsPastALiar(t *testing.T) {
+	t.Run("after a snapshot", func(t *testing.T) { testFilling(t, func(w *world) { w.skip(t, 3*maxPieces/2) }) })
+	t.Run("after catching up in brief", func(t *testing.T) {
+		testFilling(t, func(w *world) {
+			w.grow(3 * maxPieces / 2)
+			w.follow()
+			for seq := uint64(3); seq < 3*maxPieces; seq++ {
+				if row, _ := w.skipper.Store.Get(store.Wholes, seq); seq%50 < 40 {
+					whole, _ := chain.Decode[chain.Whole](row)
+					w.skipper.Store.Put(store.Bodiless, seq, whole.Partial.Append(nil))
+					w.skipper.Store.Delete(store.Wholes, seq)
+				}
+			}
+			w.skipper.Store.Commit()
+		})
+	})
+}
+
+func testFilling(t *testing.T, leaveOut func(*world)) {
+	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(0)
-		w.skip(t, 3*maxPieces/2)
+		leaveOut(w)
 		ctx, stop := context.WithCancel(t.Context())
 		var running sync.WaitGroup
 		var peers [3]*Backfill
@@ -271,8 +291,8 @@ func TestItWaitsWhileBusyAndGetsPastALiar(t *testing.T) {
 		time.Sleep(time.Minute)
 		stop()
 		running.Wait()
-		if _, err := verify.Replica(t.Context(), w.Genesis, w.skipper.Replica); err != nil {
-			t.Error(err)
+		if _, err := verify.Replica(t.Context(), w.Genesis, w.skipper.Replica); err != nil || w.skipper.Missing() != 0 {
+			t.Errorf("%d blocks are missing: %v", w.skipper.Missing(), err)
 		}
 	})
 }

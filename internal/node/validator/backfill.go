@@ -16,7 +16,7 @@ const idleBacklog = 50 * time.Millisecond
 
 func (n *node) newBackfill() *backfill.Backfill {
 	n.daemon.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "kestrel_missing_blocks", Help: "At most so many old blocks are still to be fetched, after a snapshot.",
+		Name: "kestrel_missing_blocks", Help: "At most so many old blocks are still to be fetched, after a snapshot or a long absence.",
 	}, func() float64 { return float64(n.replica.Missing()) }))
 	return backfill.New(backfill.Config{Network: n.Genesis.Network, Store: n.store, Replica: n.replica, Host: n, Log: n.Log})
 }

@@ -39,7 +39,8 @@ func isLostRow(r *replica.Replica, err error) bool {
 	}
 	tips := r.Tips()
 	if errors.Is(err, replica.ErrNoBodies) {
-		return hasBodies(1) || hasBodies(tips.Final.Block)
+		bodiless, _ := r.LastBodiless()
+		return bodiless == nil && (hasBodies(1) || hasBodies(tips.Final.Block))
 	}
 	return errors.Is(err, replica.ErrPruned) && tips.Oldest == 1
 }

@@ -45,9 +45,16 @@ type Chain interface {
 	// RaftTimeout returns how long Raft should be given to bring what a peer has locked, if that is within its reach.
 	RaftTimeout() time.Duration
 	// Apply checks a run of partial blocks that ends at the certificate, and makes it the locked chain.
-	Apply(run []*chain.Whole, certificate *chain.Certificate) error
+	Apply(run []Fetched, certificate *chain.Certificate) error
 	// Restore checks a snapshot, and jumps to it. Its errors are those of replica.Replica.Restore.
 	Restore(snapshot []byte, proof *chain.Ancestor) error
+}
+
+// A Fetched partial block comes either with its sub-blocks, or in Brief with its Receipts, as replica.StoredReceipts gives them.
+type Fetched struct {
+	*chain.Whole
+	Brief    bool
+	Receipts []byte
 }
 
 // A Fetcher fetches what is already locked. It trusts no peer: history counts
@@ -86,7 +93,7 @@ type Fetcher struct {
 
 	// answers wait their turn. A whole window in one step would keep us silent until our peers took us for dead.
 	answers                   []*History
-	uncertified               []*chain.Whole
+	uncertified               []Fetched
 	snapshotSeq, snapshotSize uint64
 	snapshot                  []byte
 	// complainAt is when we may next log that we refused a snapshot.
@@ -117,12 +124,17 @@ func (f *Fetcher) LockedByVotes(now time.Duration) { f.levelAt = now }
 // Busy reports whether the validator is fetching history, or is so far behind that it will have to.
 func (f *Fetcher) Busy() bool { return f.asking || f.pursuit.farBehind() }
 
+// Furthest returns the highest seq that any live peer says that it has locked.
+func (f *Fetcher) Furthest() (seq uint64) {
+	for v := range f.roster.Living() {
+		seq = max(seq, f.offers[v].locked)
+	}
+	return seq
+}
+
 // Step asks a peer for history if we have been behind for too long.
 func (f *Fetcher) Step(now time.Duration) {
-	var furthest uint64
-	for v := range f.roster.Living() {
-		furthest = max(furthest, f.offers[v].locked)
-	}
+	furthest := f.Furthest()
 	if furthest <= f.chain.Locked() {
 		f.levelAt = now
 	}
@@ -234,7 +246,11 @@ func (f *Fetcher) readAnswer(now time.Duration, h *History) {
 		return // an answer to another question would let its sender stay our source for ever
 	}
 	for i := range h.Wholes {
-		f.uncertified = append(f.uncertified, &h.Wholes[i])
+		fetched := Fetched{Whole: &h.Wholes[i], Brief: h.Receipts != nil}
+		if fetched.Brief {
+			fetched.Receipts = h.Receipts[i]
+		}
+		f.uncertified = append(f.uncertified, fetched)
 	}
 	switch {
 	case len(h.Wholes) == 0 || len(f.uncertified) > maxUncertified:

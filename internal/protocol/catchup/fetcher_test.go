@@ -71,7 +71,7 @@ func (f *fetching) Holds(uint64, chain.Hash) bool         { return false }
 func (f *fetching) RaftTimeout() time.Duration            { return f.raftTimeout }
 func (f *fetching) Restore([]byte, *chain.Ancestor) error { return f.refusal }
 
-func (f *fetching) Apply(_ []*chain.Whole, certificate *chain.Certificate) error {
+func (f *fetching) Apply(_ []Fetched, certificate *chain.Certificate) error {
 	if f.refusal == nil {
 		f.locked = certificate.Seq
 	}

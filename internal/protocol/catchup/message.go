@@ -43,13 +43,17 @@ func (m *Request) Read(d *chain.Decoder) {
 
 // A History is a run of locked partial blocks, with a certificate for the last if the sender has one.
 type History struct {
-	Wholes      []chain.Whole
+	Wholes []chain.Whole
+	// Receipts is nil, unless the run is in brief. It then has each partial block's receipts, and the Wholes have no sub-blocks.
+	Receipts    [][]byte
 	Certificate *chain.Certificate
 }
 
 // A StoredHistory is a History as its sender has it, with the partial blocks still encoded.
 type StoredHistory struct {
+	// Wholes are each a chain.Whole, or if the run is in Brief, a chain.Partial and its receipts with their length.
 	Wholes      [][]byte
+	Brief       bool
 	Certificate *chain.Certificate
 }
 
@@ -59,7 +63,7 @@ func (m *StoredHistory) Append(b []byte) []byte {
 	for _, whole := range m.Wholes {
 		size += len(whole)
 	}
-	b = chain.AppendCount(slices.Grow(b, size+size/16+16), len(m.Wholes))
+	b = chain.AppendBool(chain.AppendCount(slices.Grow(b, size+size/16+16), len(m.Wholes)), m.Brief)
 	for _, whole := range m.Wholes {
 		b = append(b, whole...)
 	}
@@ -71,8 +75,14 @@ func (m *StoredHistory) Append(b []byte) []byte {
 
 func (m *History) Read(d *chain.Decoder) {
 	m.Wholes = make([]chain.Whole, d.Count(MaxRun, chain.HeaderSize))
+	brief := d.Bool()
 	for i := range m.Wholes {
-		m.Wholes[i].Read(d)
+		if brief {
+			m.Wholes[i].Partial.Read(d)
+			m.Receipts = append(m.Receipts, d.Take(int(d.Uint32())))
+		} else {
+			m.Wholes[i].Read(d)
+		}
 	}
 	if d.Bool() {
 		m.Certificate = new(chain.Certificate)

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,27 +22,37 @@ const (
 	// An answer that takes slowAnswer longer than the round trip to be acknowledged has waited in a queue.
 	slowAnswer = 200 * time.Millisecond
 	// A validator feeds FanOut peers at once. It turns others away, but none for longer than AnswerTimeout.
-	FanOut = 3
+	FanOut = 2
+	// DefaultBriefFrom is how many payments a peer must lack to be sent them in brief. Their sub-blocks would take about 4 MB.
+	DefaultBriefFrom = 25_000
 )
 
 // A Server sends locked history, or a snapshot, to the peers that ask.
 type Server struct {
-	replica *replica.Replica
-	store   *store.Store
-	roster  *membership.Roster
-	send    Send
-	feeds   []feed
+	replica   *replica.Replica
+	store     *store.Store
+	roster    *membership.Roster
+	send      Send
+	feeds     []feed
+	briefFrom uint64
 }
 
 // NewServer returns a server of what the replica and its store hold. It only reads them.
-func NewServer(r *replica.Replica, s *store.Store, roster *membership.Roster, send Send) *Server {
-	return &Server{replica: r, store: s, roster: roster, send: send, feeds: make([]feed, len(roster.Peers))}
+// A peer that lacks briefFrom payments gets them in brief. Zero means the default.
+func NewServer(r *replica.Replica, s *store.Store, roster *membership.Roster, send Send, briefFrom uint64) *Server {
+	return &Server{replica: r, store: s, roster: roster, send: send, feeds: make([]feed, len(roster.Peers)), briefFrom: cmp.Or(briefFrom, DefaultBriefFrom)}
 }
 
-// Hear takes a peer's request, for Step to answer. askerQueue is how long the peer says that its incoming messages queue.
-func (s *Server) Hear(now time.Duration, from chain.Validator, want *Request, askerQueue time.Duration) {
-	congested := max(s.roster.SendQueue, askerQueue/2) > membership.CongestedQueue
-	s.feeds[from].hear(now, want, s.roster.Peers[from].Distance(), congested)
+// Hear takes a peer's request, for Step to answer. askerQueue is how long the peer says that its incoming
+// messages queue. running says that we are keeping up with a chain that runs, whose messages history must not delay.
+func (s *Server) Hear(now time.Duration, from chain.Validator, want *Request, askerQueue time.Duration, running bool) {
+	growth := 4.0
+	if running && max(s.roster.SendQueue, askerQueue/2) > membership.CongestedQueue {
+		growth = 0.5
+	} else if running {
+		growth = 2
+	}
+	s.feeds[from].hear(now, want, s.roster.Peers[from].Distance(), growth)
 }
 
 // A feed is the history that we are sending to one peer.
@@ -57,7 +68,10 @@ type feed struct {
 	askedAt time.Duration
 	// window is how many bytes may be unheard. It doubles with each answer that arrives promptly, and halves while
 	// either link has a queue. So history takes only what the links can spare, and never crowds out the running chain.
+	// A chain that stands still may be waiting for this very history, and then only slow answers hold the window back.
 	window int
+	// brief says that the peer was far enough behind to be sent receipts in place of sub-blocks.
+	brief bool
 	// turnedAwayAt is when we first had no room to send the peer the history up to denied.
 	turnedAwayAt time.Duration
 	denied       uint64
@@ -69,14 +83,14 @@ type sentAnswer struct {
 	at   time.Duration
 }
 
-func (f *feed) hear(now time.Duration, want *Request, distance time.Duration, congested bool) {
+func (f *feed) hear(now time.Duration, want *Request, distance time.Duration, growth float64) {
 	switch {
 	case !want.Onward || !f.open(now):
 		f.window = leastWindow
-	case congested || len(f.unheard) > 0 && now-f.unheard[0].at > distance+slowAnswer:
+	case len(f.unheard) > 0 && now-f.unheard[0].at > distance+slowAnswer:
 		f.window = max(f.window/2, leastWindow)
 	default:
-		f.window = min(f.window*2, windowBytes)
+		f.window = min(max(int(float64(f.window)*growth), leastWindow), windowBytes)
 	}
 	switch f.askedAt = now; {
 	case want.Seq == 0:
@@ -162,6 +176,7 @@ func (s *Server) firstAnswer(now time.Duration, f *feed, want *Request) Message 
 	}
 	unproven := want.Locked > 0 && chunk.Proof == nil
 	if want.Offset == 0 && (!ok || seq < want.Seq || seq-want.Seq < snapshotGap || unproven) {
+		f.brief = s.paymentsFrom(want.Seq) >= s.briefFrom
 		if answer := s.nextAnswer(now, f, want.Seq); answer != nil {
 			return answer
 		}
@@ -181,7 +196,13 @@ func (s *Server) firstAnswer(now time.Duration, f *feed, want *Request) Message 
 
 // nextAnswer moves a feed on from a seq. If we lack that, it closes the feed and returns nil.
 func (s *Server) nextAnswer(now time.Duration, f *feed, from uint64) *StoredHistory {
-	answer, size := s.Read(from, min(f.window, ChunkSize)), 0
+	answer, size := new(StoredHistory), 0
+	if !f.brief {
+		answer = s.Read(from, min(f.window, ChunkSize))
+	}
+	if len(answer.Wholes) == 0 { // we may lack the sub-blocks ourselves
+		answer = s.ReadBrief(from, min(f.window, ChunkSize/2))
+	}
 	if f.next = 0; len(answer.Wholes) == 0 {
 		return nil
 	}
@@ -193,23 +214,65 @@ func (s *Server) nextAnswer(now time.Duration, f *feed, from uint64) *StoredHist
 	return answer
 }
 
+// paymentsFrom estimates how many payments we have locked from a seq on, by a few samples.
+func (s *Server) paymentsFrom(from uint64) (payments uint64) {
+	const samples = 8
+	count := s.locked() + 1 - min(from, s.locked()+1)
+	for i := range uint64(samples) {
+		if header, err := s.replica.Header(from + i*count/samples); err == nil {
+			payments += uint64(header.Count)
+		}
+	}
+	return payments * count / samples
+}
+
 // Read returns a run of locked partial blocks of about so many bytes, ending at a certificate if it can.
 func (s *Server) Read(from uint64, limit int) *StoredHistory {
-	var wholes [][]byte
-	var certificate *chain.Certificate
-	certified := 0
-	for seq, size := from, 0; seq <= s.locked() && len(wholes) < MaxRun && size < limit; seq++ {
-		whole, err := s.store.Get(store.Wholes, seq)
-		if whole == nil || err != nil {
+	return s.readRun(from, limit, func(seq uint64) []byte {
+		whole, _ := s.store.Get(store.Wholes, seq)
+		return whole
+	})
+}
+
+// ReadBrief is like Read, but gives receipts in place of sub-blocks.
+func (s *Server) ReadBrief(from uint64, limit int) *StoredHistory {
+	run := s.readRun(from, limit, s.readBrief)
+	run.Brief = true
+	return run
+}
+
+func (s *Server) readBrief(seq uint64) []byte {
+	partial, _ := s.replica.Bodiless(seq)
+	if partial == nil {
+		whole, _ := s.store.Get(store.Wholes, seq)
+		if whole == nil {
+			return nil
+		}
+		partial = new(chain.Partial)
+		partial.Read(chain.NewDecoder(whole)) // a whole begins with its partial block
+	}
+	receipts, err := s.replica.StoredReceipts(&partial.Header)
+	if err != nil {
+		return nil
+	}
+	return append(chain.AppendCount(partial.Append(nil), len(receipts)), receipts...)
+}
+
+// readRun ends the run where read returns nil. If that is because the store has failed, the node is about to stop.
+func (s *Server) readRun(from uint64, limit int, read func(seq uint64) []byte) *StoredHistory {
+	run, certified := new(StoredHistory), 0
+	for seq, size := from, 0; seq <= s.locked() && len(run.Wholes) < MaxRun && size < limit; seq++ {
+		encoded := read(seq)
+		if encoded == nil {
 			break
 		}
-		wholes, size = append(wholes, whole), size+len(whole)
+		run.Wholes, size = append(run.Wholes, encoded), size+len(encoded)
 		if found := s.replica.Certificate(seq); found != nil && found.Seq == seq {
-			certificate, certified = found, len(wholes)
+			run.Certificate, certified = found, len(run.Wholes)
 		}
 	}
-	if certificate != nil {
-		wholes = wholes[:certified]
+	if run.Certificate != nil {
+		run.Wholes = run.Wholes[:certified]
 	}
-	return &StoredHistory{wholes, certificate}
+	return run
 }

@@ -20,7 +20,7 @@ type serving struct {
 func newServing(t *testing.T, blocks int) *serving {
 	network := chaintest.NewNetwork(6, 2, 3_600_000_000)
 	s := &serving{stage: newStage(t), node: network.NewNode(replica.Options{}), source: network.NewNode(replica.Options{})}
-	s.server = NewServer(s.node.Replica, s.node.Store, s.roster, s.send)
+	s.server = NewServer(s.node.Replica, s.node.Store, s.roster, s.send, 0)
 	s.grow(blocks)
 	return s
 }
@@ -49,11 +49,11 @@ func (s *serving) served() map[chain.Validator]int {
 
 func TestAnOpenFeedPassesOnNewLocksUntilItIsEnded(t *testing.T) {
 	s := newServing(t, 5)
-	s.server.Hear(s.now, 1, &Request{Seq: 3}, 0)
+	s.server.Hear(s.now, 1, &Request{Seq: 3}, 0, true)
 	first := s.served()[1]
 	s.grow(2)
 	second := s.served()[1]
-	s.server.Hear(s.now, 1, new(Request), 0)
+	s.server.Hear(s.now, 1, new(Request), 0, true)
 	s.grow(1)
 	if third := s.served()[1]; first != 3 || second != 2 || third != 0 {
 		t.Errorf("it sent %d, %d and %d partial blocks, want 3, 2 and 0", first, second, third)
@@ -62,11 +62,11 @@ func TestAnOpenFeedPassesOnNewLocksUntilItIsEnded(t *testing.T) {
 
 func TestAnOpenFeedGoesBackOnlyForARequestThatIsNotOnward(t *testing.T) {
 	s := newServing(t, 5)
-	s.server.Hear(s.now, 1, &Request{Seq: 1}, 0)
+	s.server.Hear(s.now, 1, &Request{Seq: 1}, 0, true)
 	s.served()
-	s.server.Hear(s.now, 1, &Request{Seq: 3, Onward: true}, 0)
+	s.server.Hear(s.now, 1, &Request{Seq: 3, Onward: true}, 0, true)
 	onward := s.served()[1]
-	s.server.Hear(s.now, 1, &Request{Seq: 3}, 0)
+	s.server.Hear(s.now, 1, &Request{Seq: 3}, 0, true)
 	if rewound := s.served()[1]; onward != 0 || rewound != 3 {
 		t.Errorf("it sent %d and %d partial blocks again, want 0 and 3", onward, rewound)
 	}
@@ -76,7 +76,7 @@ func TestAFullServerTurnsAnAskerAwayButNotForEver(t *testing.T) {
 	s, late := newServing(t, 5), chain.Validator(FanOut+1)
 	askAll := func() (count int, answered bool) {
 		for v := chain.Validator(1); v <= late; v++ {
-			s.server.Hear(s.now, v, &Request{Seq: 1, Onward: v != late}, 0)
+			s.server.Hear(s.now, v, &Request{Seq: 1, Onward: v != late}, 0, true)
 		}
 		count, answered = s.served()[late]
 		return count, answered
@@ -90,14 +90,20 @@ func TestAFullServerTurnsAnAskerAwayButNotForEver(t *testing.T) {
 	}
 }
 
-func TestTheWindowGrowsWithPromptAnswersAndShrinksWithQueues(t *testing.T) {
-	f, onward := &feed{next: 1}, &Request{Seq: 1, Onward: true}
-	f.window = leastWindow
-	for range 20 {
-		f.hear(0, onward, 0, false)
-	}
-	widest := f.window
-	if f.hear(0, onward, 0, true); widest != windowBytes || f.window != widest/2 {
-		t.Errorf("the window grew to %d, and then was %d", widest, f.window)
+func TestQueuesShrinkTheWindowOnlyWhileTheChainRuns(t *testing.T) {
+	for running, want := range map[bool]int{true: leastWindow, false: windowBytes} {
+		s := newServing(t, 5)
+		s.server.Hear(s.now, 1, &Request{Seq: 1}, 0, running)
+		s.served()
+		for range 10 {
+			s.server.Hear(s.now, 1, &Request{Seq: 6, Onward: true}, 0, running)
+		}
+		widest := s.server.feeds[1].window
+		for range 10 {
+			s.server.Hear(s.now, 1, &Request{Seq: 6, Onward: true}, time.Second, running)
+		}
+		if window := s.server.feeds[1].window; widest != windowBytes || window != want {
+			t.Errorf("running is %v: the window grew to %d, and then was %d", running, widest, window)
+		}
 	}
 }

@@ -1,9 +1,13 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/protocol/catchup"
 	"kestrel/internal/state/store"
 )
 
@@ -44,4 +48,80 @@ func TestAValidatorCatchesUpFromASnapshotWithinItsTail(t *testing.T) {
 			c.expectProgress()
 		})
 	}
+}
+
+// briefCluster returns validators that send any payment's history in brief, and one of them that has missed some payments.
+func briefCluster(t *testing.T) (c *cluster, away *node, ids []chain.ID) {
+	t.Helper()
+	c = newCluster(t, 5)
+	c.briefFrom, c.noSnapshots = 1, true
+	for _, n := range c.nodes {
+		c.restartProcess(n)
+	}
+	c.expectProgress()
+	away = c.nodes[0]
+	c.isolate(away)
+	for range 40 {
+		id, _ := c.pay(c.nodes[1])
+		ids = append(ids, id)
+		c.run(chain.PartialInterval)
+	}
+	c.run(time.Second)
+	return c, away, ids
+}
+
+func (c *cluster) expectFinal(n *node, ids []chain.ID) {
+	c.t.Helper()
+	for _, id := range ids {
+		payment, err := n.Replica.Payment(id, 0, false)
+		c.expect(err == nil && payment.State == api.StateFinal, "validator %d says %s, %v", n.Self, payment.State, err)
+	}
+}
+
+func TestAValidatorThatCaughtUpInBriefAnswersVotesAndPassesItOn(t *testing.T) {
+	c, away, ids := briefCluster(t)
+	c.lose = nil
+	c.expectProgress()
+	c.expectFinal(away, ids)
+	c.expect(away.Replica.Missing() > 0, "it does not count the blocks whose sub-blocks it lacks")
+
+	wiped := c.start(1, new(store.Memory))
+	c.lose = func(p packet) bool { return p.to == wiped.Self && p.from != away.Self && p.data[0] == kindHistory }
+	c.expectProgress()
+	c.expectFinal(wiped, ids)
+}
+
+// Its head then came in brief, and only that partial block's marks let it follow or propose the next.
+func TestAChainThatWaitsForAValidatorGoesOnFromABriefHeadAfterARestart(t *testing.T) {
+	c, away, ids := briefCluster(t)
+	c.nodes[3].dead, c.nodes[4].dead = true, true
+	c.lose = func(p packet) bool { return p.data[0] == kindRaft }
+	c.until("it is level", func() bool { return away.locked().Seq == c.nodes[1].locked().Seq })
+	head, _ := away.Replica.Bodiless(away.head().Seq)
+	c.expect(head != nil, "its head came whole")
+	c.run(10 * tick)
+	c.check(away.Store.Sync())
+	away, c.lose = c.restartProcess(away), func(p packet) bool { return p.data[0] == kindHistory }
+	c.expectProgress()
+	c.expectFinal(away, ids)
+}
+
+func TestFalseReceiptsInBriefAreNotTaken(t *testing.T) {
+	c, away, ids := briefCluster(t)
+	spoiled := 0
+	c.lose = func(p packet) bool {
+		m, _, _ := Decode(away.Network, p.from, p.data)
+		if m, ok := m.(*catchUpMessage); ok && spoiled < 2 {
+			if history, ok := m.body.(*catchup.History); ok {
+				if i := slices.IndexFunc(history.Receipts, func(b []byte) bool { return len(b) > 0 }); i >= 0 {
+					history.Receipts[i][0] ^= 1 // paid becomes declined, in the packet itself
+					spoiled++
+				}
+			}
+		}
+		return false
+	}
+	c.expectProgress()
+	c.expect(spoiled == 2, "it took false receipts")
+	c.expectFinal(away, ids)
 }

@@ -68,15 +68,19 @@ func (c *Core) rebuild(parent built, signed *chain.Partial, subs []*chain.SubBlo
 
 // extend makes a built partial block the head.
 func (c *Core) extend(b built) {
-	c.partials = append(c.partials, new(b.whole.Partial))
-	c.Replica.Adopt(b.executed)
-	c.counts.Executed += uint64(b.whole.Count)
+	c.adopt(&b.whole.Partial, b.executed)
 	for _, sub := range b.whole.SubBlocks {
 		if sub.Lane == c.Self {
 			c.loads.Included(len(sub.Payments))
 		}
 	}
 	c.Store.Put(store.Wholes, b.whole.Seq, b.whole.Append(make([]byte, 0, 1024+200*len(b.whole.Refs)+160*int(b.whole.Count))))
+}
+
+func (c *Core) adopt(partial *chain.Partial, executed *replica.Executed) {
+	c.partials = append(c.partials, new(*partial))
+	c.Replica.Adopt(executed)
+	c.counts.Executed += uint64(partial.Count)
 	c.disk.dirty = true
 }
 

@@ -35,6 +35,8 @@ type Config struct {
 	// ClockDrift and MaxClockJump are optional, as in membership.ClockConfig.
 	ClockDrift   membership.PPM
 	MaxClockJump time.Duration
+	// BriefFrom is optional, as in catchup.NewServer.
+	BriefFrom uint64
 
 	Store   *store.Store
 	Replica *replica.Replica
@@ -121,7 +123,7 @@ func New(config Config, now Time) (*Core, error) {
 	c.pool.Coming, c.pool.Withhold = config.Host.Verifying, c.withholds
 	c.exchange = newExchange(config.Host, c.pool, c.roster)
 	c.fetcher = catchup.NewFetcher(fetchTarget{c}, c.roster.Roster, c.sendCatchUp, config.Log)
-	c.server = catchup.NewServer(config.Replica, config.Store, c.roster.Roster, c.sendCatchUp)
+	c.server = catchup.NewServer(config.Replica, config.Store, c.roster.Roster, c.sendCatchUp, config.BriefFrom)
 	c.tiles = catchup.NewTileExchange(config.Replica, c.roster.Roster, c.sendCatchUp)
 	c.loads = loads{Monitor: admission.NewMonitor(config.Network.Size(), config.Network.Quorum()), measuredAt: now.Steady}
 	c.clock = membership.NewClock(membership.ClockConfig{Quorum: config.Network.Quorum(), Drift: config.ClockDrift, MaxJump: config.MaxClockJump}, now)

@@ -220,6 +220,9 @@ func (c *Core) loadPartial(seq uint64) (*chain.Partial, error) {
 		return c.Network.Origin(), nil
 	}
 	header := c.Replica.At(seq).Header
+	if partial, err := c.Replica.Bodiless(seq); partial != nil || err != nil {
+		return partial, err
+	}
 	row, err := c.Store.Get(store.Wholes, seq)
 	if row == nil || err != nil {
 		return &chain.Partial{Header: header}, err

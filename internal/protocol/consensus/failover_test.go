@@ -87,3 +87,17 @@ func TestRoundsThatAValidatorMissedDoNotLengthenItsTimeout(t *testing.T) {
 	c.until("it joins a later round", func() bool { return away.log.Term().Round() > round+1 })
 	c.within(progressTimeout+5*tick, "it notices that it gets nothing", away.stalled)
 }
+
+func TestAValidatorThatHasCaughtUpWithAHaltedChainJoinsTheFailoverAtOnce(t *testing.T) {
+	c := newCluster(t, 3)
+	away := c.nodes[0]
+	c.isolate(away)
+	c.until("validator 1 is well ahead, and proposes", func() bool {
+		return c.nodes[1].locked().Seq > away.locked().Seq+40 && c.nodes[1].locked().Proposer() == 1 && c.nodes[1].locked().Part == 1
+	})
+	c.nodes[2].dead = true
+	c.run(time.Second)
+	c.lose = func(p packet) bool { return p.data[0] == kindRaft }
+	c.until("it is level", func() bool { return away.locked().Seq == c.nodes[1].locked().Seq })
+	c.expect(away.stalled(), "it takes old history for progress")
+}

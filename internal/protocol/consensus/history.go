@@ -70,7 +70,7 @@ func (c *Core) sendCatchUp(to chain.Validator, m catchup.Message) []byte {
 func (c *Core) onCatchUp(from chain.Validator, message *catchUpMessage) {
 	switch m := message.body.(type) {
 	case *catchup.Request:
-		c.server.Hear(c.now.Steady, from, m, c.roster.peers[from].load.Queue)
+		c.server.Hear(c.now.Steady, from, m, c.roster.peers[from].load.Queue, c.now.Steady < c.lockDate()+lockFreshFor)
 	case *catchup.History:
 		c.fetcher.HearHistory(from, m)
 	case *catchup.SnapshotChunk:
@@ -91,7 +91,7 @@ func (t fetchTarget) Locked() uint64                         { return t.core.loc
 func (t fetchTarget) Head() uint64                           { return t.core.head().Seq }
 func (t fetchTarget) Holds(seq uint64, hash chain.Hash) bool { return t.core.holds(seq, hash) }
 
-func (t fetchTarget) Apply(run []*chain.Whole, certificate *chain.Certificate) error {
+func (t fetchTarget) Apply(run []catchup.Fetched, certificate *chain.Certificate) error {
 	return t.core.applyHistory(run, certificate)
 }
 
@@ -111,7 +111,7 @@ func (t fetchTarget) RaftTimeout() time.Duration {
 }
 
 // applyHistory makes a run of partial blocks, the last of them certified, our locked chain.
-func (c *Core) applyHistory(run []*chain.Whole, certificate *chain.Certificate) error {
+func (c *Core) applyHistory(run []catchup.Fetched, certificate *chain.Certificate) error {
 	anchor := chain.Anchor{Certificate: certificate}
 	for _, whole := range run {
 		anchor.Headers = append(anchor.Headers, whole.Header)
@@ -131,29 +131,51 @@ func (c *Core) applyHistory(run []*chain.Whole, certificate *chain.Certificate) 
 	if !c.holds(run[0].Seq-1, run[0].Parent) {
 		return errors.New("the history does not join our chain")
 	}
-	branch, parent := make([]built, len(run)), c.tip(run[0].Seq-1)
-	for i, whole := range run {
-		if err := whole.Follows(&parent.whole.Header); err != nil {
+	frames, parent := make([]*chain.Frame, len(run)), &c.tip(run[0].Seq-1).whole.Header
+	for i, fetched := range run {
+		err := fetched.Follows(parent)
+		if err == nil && fetched.Brief {
+			frames[i], err = c.Replica.DecodeReceipts(&fetched.Header, fetched.Receipts)
+		}
+		if err != nil {
 			return err
 		}
-		branch[i] = built{whole: whole}
-		parent = branch[i]
+		parent = &fetched.Header
 	}
 	c.compareHeaders([]*chain.Partial{&run[0].Partial})
 	c.revoke(run[0].Seq-1, certificate.Term)
-	for _, b := range branch {
-		b.executed = c.Replica.Execute(c.Replica.Head(), b.whole.Slot, b.whole.Unexecuted())
-		if own := &b.executed.Header; own.Receipts != b.whole.Receipts || own.Ancestors != b.whole.Ancestors {
-			panic(fmt.Sprintf("consensus: our chain disagrees with certified partial block %d", b.whole.Seq))
+	for i, fetched := range run {
+		if !c.extendCertified(fetched.Whole, frames[i]) {
+			panic(fmt.Sprintf("consensus: our chain disagrees with certified partial block %d", fetched.Seq))
 		}
-		b.executed.Header = b.whole.Header
-		c.extend(b)
 	}
 	c.counts.Fetched += uint64(len(run))
 	c.gossip.news = true // others may be waiting to fetch the same from us
 	c.restartLog()
 	c.lock(certificate)
+	if c.turn.newest == c.log.Last() && c.fetcher.Furthest() <= certificate.Seq {
+		c.turn.progressAt = c.lockDate() // if that is long ago, the others are waiting for us to join a failover
+	}
 	return nil
+}
+
+// extendCertified executes a partial block on the head, from its frame if it came in brief. It reports whether we got the same outcomes.
+func (c *Core) extendCertified(whole *chain.Whole, frame *chain.Frame) bool {
+	if frame != nil {
+		executed, err := c.Replica.Verify(c.Replica.Head(), frame)
+		if err == nil {
+			c.adopt(&whole.Partial, executed)
+			c.Store.Put(store.Bodiless, whole.Seq, whole.Partial.Append(nil))
+		}
+		return err == nil
+	}
+	executed := c.Replica.Execute(c.Replica.Head(), whole.Slot, whole.Unexecuted())
+	if executed.Header.Receipts != whole.Receipts || executed.Header.Ancestors != whole.Ancestors {
+		return false
+	}
+	executed.Header = whole.Header
+	c.extend(built{whole, executed})
+	return true
 }
 
 // restartLog replaces the log with one that ends at the head, which is certified.

@@ -14,13 +14,14 @@ const lifetimeSlots = chain.Slot(chain.MaxLifetime / chain.SlotDuration)
 
 // Missing returns how many blocks lie between the history that leads to the head and the
 // oldest block that the replica should hold. A jump to a snapshot leaves them behind.
+// It also counts the blocks that are still without their sub-blocks.
 func (r *Replica) Missing() uint64 {
 	v := r.published.Load()
 	top, err := r.header(v, v.history.latest().after)
 	if err != nil {
 		return 0 // it has just been pruned, or the store has failed
 	}
-	return top.Block - min(top.Block, r.lastUnwanted())
+	return top.Block - min(top.Block, r.lastUnwanted()) + r.bodilessBlocks()
 }
 
 // lastUnwanted returns the latest block that lies beyond the retention.

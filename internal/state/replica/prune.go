@@ -39,7 +39,7 @@ func (r *Replica) deleteBefore(first *chain.Header) {
 	r.store.DeleteBelow(store.Receipts, runKey(first.Seq, 0))
 	r.store.DeleteBelow(store.Purchases, uint64(secondOf(first.Slot))+1)
 	r.ancestry.Prune(first.Seq - 1)
-	for _, table := range []store.Table{store.Certificates, store.Wholes} {
+	for _, table := range []store.Table{store.Certificates, store.Wholes, store.Bodiless} {
 		r.store.DeleteBelow(table, first.Seq)
 	}
 }

@@ -85,6 +85,13 @@ func (w *writeBehind) queued(key Key) (value []byte, ok bool) {
 	return nil, false
 }
 
+func (w *writeBehind) Bounds(table Table) (first, last uint64, ok bool, err error) {
+	if err := w.await(); err != nil {
+		return 0, 0, false, err
+	}
+	return w.Engine.Bounds(table)
+}
+
 func (w *writeBehind) Sync() error {
 	if err := w.await(); err != nil {
 		return err

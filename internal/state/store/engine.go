@@ -29,6 +29,8 @@ const (
 	Ancestry
 	// Forks holds conflicting certificates.
 	Forks
+	// Bodiless holds, by seq, the locked partial blocks whose sub-blocks a validator has yet to fetch.
+	Bodiless
 )
 
 // A Key names a row: by its number, or in a few tables by a name alone.
@@ -56,6 +58,8 @@ type Checkpoint struct {
 type Engine interface {
 	// Get returns a row, or nil if there is none.
 	Get(key Key) ([]byte, error)
+	// Bounds returns the numbers of a table's first and last rows, if it has any.
+	Bounds(table Table) (first, last uint64, ok bool, err error)
 	// Apply makes the changes, in order, as one batch. A crash may lose the
 	// latest batches, but never part of one, and never one without all after it.
 	Apply(batch []Change) error

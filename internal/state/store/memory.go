@@ -50,6 +50,22 @@ func (m *Memory) Get(key Key) ([]byte, error) {
 	return m.rows[key], nil
 }
 
+// Bounds implements Engine.
+func (m *Memory) Bounds(table Table) (first, last uint64, ok bool, err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for key := range m.rows {
+		if key.Table != table {
+			continue
+		}
+		if !ok || key.N < first {
+			first = key.N
+		}
+		last, ok = max(last, key.N), true
+	}
+	return first, last, ok, nil
+}
+
 // Apply implements Engine.
 func (m *Memory) Apply(batch []Change) error {
 	m.mu.Lock()

@@ -139,6 +139,22 @@ func (d *database) Get(key Key) (_ []byte, err error) {
 	return value, nil
 }
 
+func (d *database) Bounds(table Table) (first, last uint64, ok bool, err error) {
+	rows, err := d.db.NewIter(&pebble.IterOptions{LowerBound: []byte{byte(table)}, UpperBound: []byte{byte(table) + 1}})
+	if err != nil {
+		return 0, 0, false, nameDamage(err)
+	}
+	if rows.First() {
+		if first = binary.BigEndian.Uint64(rows.Key()[1:]); rows.Last() {
+			last, ok = binary.BigEndian.Uint64(rows.Key()[1:]), true
+		}
+	}
+	if err := rows.Close(); err != nil {
+		return 0, 0, false, nameDamage(err)
+	}
+	return first, last, ok, nil
+}
+
 func (d *database) Apply(changes []Change) error {
 	return d.guard(func() error {
 		batch := d.db.NewBatch()

@@ -98,6 +98,15 @@ func (s *Store) GetCommitted(t Table, n uint64) ([]byte, error) {
 	return s.committed(Key{Table: t, N: n})
 }
 
+// Bounds returns the numbers of a table's first and last committed rows. It reports false if there are none, or the store has failed.
+func (s *Store) Bounds(t Table) (first, last uint64, ok bool) {
+	err := s.use("read", func() (err error) {
+		first, last, ok, err = s.engine.Bounds(t)
+		return err
+	})
+	return first, last, ok && err == nil
+}
+
 func (s *Store) committed(key Key) (value []byte, err error) {
 	err = s.use("read", func() error {
 		value, err = s.engine.Get(key)

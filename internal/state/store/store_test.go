@@ -54,6 +54,12 @@ func TestBothEnginesKeepRowsAndCheckpoints(t *testing.T) {
 			s.DeleteBelow(Receipts, 1)
 			s.Commit()
 			expectRows(t, s, "-", "b", "", "-")
+			if first, last, ok := s.Bounds(Receipts); first != 1 || last != 2 || !ok {
+				t.Errorf("the rows go from %d to %d, %v", first, last, ok)
+			}
+			if _, _, ok := s.Bounds(Wholes); ok {
+				t.Error("an empty table has bounds")
+			}
 			if row, _ := s.Get(Certificates, 0); row == nil {
 				t.Error("a deletion reached another table")
 			}
