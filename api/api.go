@@ -29,6 +29,9 @@ const (
 	MethodEvent = "kestrel_event"
 )
 
+// TokenSubprotocol is followed by a token in the WebSocket subprotocol by which a browser presents one.
+const TokenSubprotocol = "kestrel.token."
+
 // AsOf is in every answer. It names the partial block that the answer reflects.
 type AsOf struct {
 	chain.Position

@@ -62,6 +62,9 @@ const (
 	CodeTooSlow
 )
 
+// CodeUnauthorized means that the node needs a token, and was shown none that it accepts.
+const CodeUnauthorized Code = 3101
+
 // A Retry says whether and how to try again.
 type Retry string
 
@@ -115,6 +118,7 @@ var Kinds = map[Code]Kind{
 	CodeRateLimited:          {"rate_limited", RetryLater},
 	CodeTooManyConnections:   {"too_many_connections", RetryElsewhere},
 	CodeTooManySubscriptions: {"too_many_subscriptions", RetryElsewhere},
+	CodeUnauthorized:         {"unauthorized", RetryElsewhere},
 	CodeTooSlow:              {"too_slow", RetryLater},
 }
 

@@ -119,6 +119,10 @@ func (s *submission) attempt(ctx context.Context) (Receipt, error) {
 		return Receipt{}, err
 	case answer.State != api.StateFinal:
 		return Receipt{}, fmt.Errorf("the act is %s", answer.State)
+	case answer.Acceptance == nil && s.attempts == 1:
+		// Another call wrapped the act in the same second, and the receipt is that one's.
+		s.ids = nil
+		return s.fate(ctx, l)
 	}
 	return s.conclude(payment.ID, &answer)
 }

@@ -38,6 +38,8 @@ type Config struct {
 	ChainID chain.Hash
 	// TLS, if not nil, replaces the default settings for https and wss URLs.
 	TLS *tls.Config
+	// Token is shown to every node, for those that keep strangers out. Use it only with https URLs.
+	Token string
 	// Patience is how long a node may keep silent before the client gives up its connection. The default is 1.5 s.
 	Patience time.Duration
 	// NoHedging makes Pay and Track send a purchase again only after a failure, and never because a node is slow.
@@ -129,7 +131,7 @@ func (c *Client) dial(ctx context.Context, node int) (*link, error) {
 	// Setting up takes up to five round trips.
 	ctx, cancel := context.WithTimeout(ctx, 2*c.config.Patience)
 	defer cancel()
-	conn, err := DialTLS(ctx, c.config.URLs[node], c.config.TLS)
+	conn, err := DialWithToken(ctx, c.config.URLs[node], c.config.TLS, c.config.Token)
 	if err != nil {
 		return nil, err
 	}

@@ -57,17 +57,24 @@ func Dial(ctx context.Context, url string) (*Conn, error) { return DialTLS(ctx, 
 
 // DialTLS is Dial with particular TLS settings, such as a private certificate authority.
 func DialTLS(ctx context.Context, url string, config *tls.Config) (*Conn, error) {
-	return dial(ctx, url, config, compact.Subprotocol)
+	return DialWithToken(ctx, url, config, "")
+}
+
+// DialWithToken is DialTLS for a node that needs a token: see [Config.Token].
+func DialWithToken(ctx context.Context, url string, config *tls.Config, token string) (*Conn, error) {
+	return dial(ctx, url, socket.Credentials{TLS: config, Token: token}, compact.Subprotocol)
 }
 
 // DialJSON is Dial for a connection whose sends stay in JSON, to compare the encodings or to read the traffic.
-func DialJSON(ctx context.Context, url string) (*Conn, error) { return dial(ctx, url, nil) }
+func DialJSON(ctx context.Context, url string) (*Conn, error) {
+	return dial(ctx, url, socket.Credentials{})
+}
 
-func dial(ctx context.Context, url string, config *tls.Config, subprotocols ...string) (*Conn, error) {
+func dial(ctx context.Context, url string, credentials socket.Credentials, subprotocols ...string) (*Conn, error) {
 	if !strings.Contains(url, "://") {
 		return nil, fmt.Errorf("a node's URL starts with http:// or https://, as in http://%s", url)
 	}
-	s, err := socket.Dial(ctx, url, config, connLimits, subprotocols...)
+	s, err := socket.Dial(ctx, url, credentials, connLimits, subprotocols...)
 	if refused, ok := errors.AsType[*socket.RefusedError](err); ok {
 		if answer := new(incoming); json.Unmarshal(refused.Body, answer) == nil && answer.Error != nil {
 			err = answer.Error

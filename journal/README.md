@@ -28,7 +28,9 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [history-index](history-index.md) | An id starts with its expiry, so history is indexed without random writes. |
 | [feed-cursors](feed-cursors.md) | The feed keeps nothing for a subscriber; the cursor says it all. |
 | [backfill](backfill.md) | A validator gets its history back after a snapshot. |
+| [administrative-acts](administrative-acts.md) | An act travels as a payment and names the version that it changes; a reserve bounds new accounts. |
 | **Read nodes and clients** | |
+| [keeping-strangers-out](keeping-strangers-out.md) | Bearer tokens with their own limits, and gossip only within trusted networks. |
 | [relay-tree](relay-tree.md) | How the tree forms, repairs itself, and knows that it is stale. |
 | [racing-upstreams](racing-upstreams.md) | A late upstream is raced, not waited for, and a validator feeds one read node. |
 | [lossy-stream](lossy-stream.md) | The stream crosses a lossy link as pieces with parity, on 48 TCP connections. |
@@ -52,6 +54,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [past-100000](past-100000.md) | Following the bottleneck on separate hosts. |
 | **Knowing that it works** | |
 | [simulator](simulator.md) | The seeded simulator, and the bugs that it found. |
+| [model-checking](model-checking.md) | Rejoining and the change of epoch in spin, and what had to be left out for it to finish. |
 | [simulated-load](simulated-load.md) | Overload, thin links and packet loss in the simulator, and where promises 8 and 9 still break. |
 | [checking](checking.md) | A checker that neither flakes nor flatters. |
 | [clock-and-reboot-faults](clock-and-reboot-faults.md) | Wrong clocks and rebooted hosts in `bench`, and why a wrong clock excuses nothing. |

@@ -59,7 +59,7 @@ func (f *draftFlags) composeOnline(ctx context.Context, change chain.Change) (*a
 		return nil, err
 	}
 	defer c.Close()
-	act, err := c.Draft(ctx, change, f.ValidFor)
+	act, err := whenCurrent(ctx, func() (*chain.Act, error) { return c.Draft(ctx, change, f.ValidFor) })
 	return &actfile.File{Network: c.Network(), Act: act}, err
 }
 

@@ -25,9 +25,17 @@ type clientFlags struct {
 	trustFlags
 }
 
-// trustFlags say whose TLS certificates to accept.
+// trustFlags say whose TLS certificates to accept, and what to show a node that keeps strangers out.
 type trustFlags struct {
-	CA string `name:"ca" env:"KESTREL_CA" placeholder:"FILE" help:"Trust these PEM certificates for https URLs, in place of the system's."`
+	CA        string `name:"ca" env:"KESTREL_CA" placeholder:"FILE" help:"Trust these PEM certificates for https URLs, in place of the system's."`
+	NodeToken string `env:"KESTREL_NODE_TOKEN" placeholder:"FILE" help:"Show the token in this file to the nodes, for those that keep strangers out."`
+}
+
+func (f *trustFlags) token() (string, error) {
+	if f.NodeToken == "" {
+		return "", nil
+	}
+	return keyfile.LoadToken(f.NodeToken)
 }
 
 // trust returns nil for the system's settings.
@@ -51,7 +59,11 @@ func (f *clientFlags) dial(ctx context.Context, urls ...string) (*client.Client,
 	if err != nil {
 		return nil, err
 	}
-	return client.Connect(ctx, client.Config{URLs: urls, ChainID: f.ChainID, TLS: trust})
+	token, err := f.token()
+	if err != nil {
+		return nil, err
+	}
+	return client.Connect(ctx, client.Config{URLs: urls, ChainID: f.ChainID, TLS: trust, Token: token})
 }
 
 func (f *clientFlags) connect(ctx context.Context) (*client.Client, error) {

@@ -2,9 +2,15 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
+	"time"
+
+	"kestrel/api"
+	"kestrel/client"
+	"kestrel/internal/wait"
 )
 
 type governanceCommand struct {
@@ -18,7 +24,7 @@ func (g *governanceCommand) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	defer c.Close()
-	answer, err := c.Governance(ctx)
+	answer, err := whenCurrent(ctx, func() (api.Governance, error) { return c.Governance(ctx) })
 	if err != nil {
 		return err
 	}
@@ -36,4 +42,18 @@ func (g *governanceCommand) Run(ctx context.Context, out io.Writer) error {
 		fmt.Fprintf(text, "version    %d of %q\n", v.Version, v.Subject)
 	}
 	return show(out, g.JSON, answer, text.String())
+}
+
+// whenCurrent asks until a node is current, for half a minute at most, so that a failover does not break a procedure.
+func whenCurrent[T any](ctx context.Context, ask func() (T, error)) (T, error) {
+	for deadline := time.Now().Add(30 * time.Second); ; {
+		answer, err := ask()
+		refusal, refused := errors.AsType[*api.Error](err)
+		if !errors.Is(err, client.ErrStale) && (!refused || refusal.Code != api.CodeBehind) {
+			return answer, err
+		}
+		if time.Now().After(deadline) || !wait.For(ctx, time.Second/4) {
+			return answer, exitError{err, exitStale}
+		}
+	}
 }

@@ -47,6 +47,10 @@ type indexCommand struct {
 func (*indexCommand) Help() string { return settingsHelp }
 
 func (c *indexCommand) Run(ctx context.Context) error {
+	nodeToken, err := c.token()
+	if err != nil {
+		return err
+	}
 	trust, err := c.trust()
 	if err != nil {
 		return err
@@ -62,7 +66,7 @@ func (c *indexCommand) Run(ctx context.Context) error {
 	log := (&nodeFlags{LogFormat: c.LogFormat, LogLevel: c.LogLevel}).logger()
 	log.Info("serving", "url", "http://"+listener.Addr().String())
 	return index.Run(ctx, index.Config{
-		Nodes:    client.Config{URLs: slices.Concat(c.Node, c.Archive), ChainID: c.ChainID, TLS: trust},
+		Nodes:    client.Config{URLs: slices.Concat(c.Node, c.Archive), ChainID: c.ChainID, TLS: trust, Token: nodeToken},
 		Database: database.Config{Source: c.Database, SegmentRows: c.SegmentRows},
 		Scope:    api.IndexScope{Accounts: c.Accounts, Share: (*api.Share)(c.Share)}, SkipPast: c.SkipPast,
 		Listener: listener, Token: token, Log: log,

@@ -31,6 +31,7 @@ type commands struct {
 	Genesis    genesisCommand    `cmd:"" group:"Operators" help:"Assemble a network's genesis from public keys and opening accounts."`
 	Act        actCommand        `cmd:"" group:"Operators" help:"Draft, read, sign and submit an administrative act."`
 	Governance governanceCommand `cmd:"" group:"Operators" help:"Show the operators, the supply of money and the issuers."`
+	Token      tokenCommand      `cmd:"" group:"Operators" help:"Make a token for nodes that keep strangers out."`
 	Validator  validatorCommand  `cmd:"" group:"Operators" help:"Run a validator."`
 	Reader     readerCommand     `cmd:"" group:"Operators" help:"Run a read node."`
 	Disk       diskCommand       `cmd:"" group:"Operators" help:"Say whether a validator's disk is current."`

@@ -3,15 +3,18 @@ package main
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrel/internal/node/access"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/priority"
 	"kestrel/internal/node/rpc"
@@ -28,6 +31,9 @@ type nodeFlags struct {
 	Data        string         `required:"" placeholder:"DIR" help:"Where to keep the chain."`
 	Listen      string         `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Where to serve the API and read nodes (default: ${default})."`
 	RelayTo     []netip.Prefix `placeholder:"CIDR" help:"Let only read nodes in these networks follow this node (default: any)."`
+	Trusted     []netip.Prefix `name:"trusted-networks" placeholder:"CIDR" help:"Where your validators and read nodes run. Apart from its seeds, a node dials no other address, and refers nobody to one (default: the loopback and private networks)."`
+	Access      string         `placeholder:"FILE" help:"Serve only the holders of the tokens that this file lists; see 'kestrel token new'. It is read again when it changes."`
+	OpenTo      []string       `enum:"clients,followers" placeholder:"WHOM" help:"With --access, also let in clients, or followers, that have no token."`
 	Settled     uint64         `name:"forks-settled-through" placeholder:"SEQ" help:"Carry on despite forks up to this partial block, once the operators have chosen a side (see the runbook)."`
 	TLSCert     string         `name:"tls-cert" placeholder:"FILE" help:"Serve over TLS, with this PEM certificate chain."`
 	TLSKey      string         `name:"tls-key" placeholder:"FILE" help:"The certificate's private key."`
@@ -42,6 +48,10 @@ type nodeFlags struct {
 func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(context.Context, daemon.Settings) error) (err error) {
 	s := daemon.Settings{Data: f.Data, Retain: retain, ForksSettledThrough: f.Settled, RelayTo: f.RelayTo, Limits: f.Limits, Log: f.logger()}
 	if err := f.Limits.Check(); err != nil {
+		return err
+	}
+	s.Trusted = f.Trusted
+	if s.Access, err = f.access(); err != nil {
 		return err
 	}
 	// Checking millions of accounts must not slow the running nodes on the same machine.
@@ -64,6 +74,18 @@ func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(con
 	}
 	s.Log.Info("stopped")
 	return nil
+}
+
+func (f *nodeFlags) access() (rpc.Access, error) {
+	if f.Access == "" {
+		if len(f.OpenTo) > 0 {
+			// The operator expects the others to be kept out.
+			return rpc.Access{}, errors.New("--open-to needs --access")
+		}
+		return rpc.Access{}, nil
+	}
+	list, err := access.Open(f.Access)
+	return rpc.Access{List: list, OpenToClients: slices.Contains(f.OpenTo, "clients"), OpenToFollowers: slices.Contains(f.OpenTo, "followers")}, err
 }
 
 func (f *nodeFlags) logger() *slog.Logger {

@@ -31,12 +31,16 @@ func (c *readerCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	token, err := c.token()
+	if err != nil {
+		return err
+	}
 	if trust == nil {
 		trust = new(tls.Config)
 	}
 	return c.run(ctx, c.Retain, func(ctx context.Context, s daemon.Settings) error {
 		trust.Time = s.Now // Certificates expire by the wall clock.
-		return reader.Run(ctx, reader.Config{Settings: s, Seeds: c.Seeds, Advertise: c.url(s.Listener), TLS: trust})
+		return reader.Run(ctx, reader.Config{Settings: s, Seeds: c.Seeds, Advertise: c.url(s.Listener), TLS: trust, Token: token})
 	})
 }
 

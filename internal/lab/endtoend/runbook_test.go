@@ -68,11 +68,12 @@ func TestRunbook(t *testing.T) {
 	}
 	takeTurn(t)
 	clone, book, payer, shop := t.TempDir(), readRunbook(), chain.NewKey([32]byte{1}), chain.Address{2}
-	write(t, clone, "accounts.csv", fmt.Sprintf("address,balance\n%v,1000.50\n", payer.Public().Address()))
+	write(t, clone, "accounts.csv", fmt.Sprintf("address,balance\n%v,1000.50\n%v,0\n", payer.Public().Address(), shop))
 	hosts, roots := newHosts(t, clone, "v0.example.com", "v1.example.com", "v2.example.com", "v3.example.com", "r0.example.com")
 	validators, reader, trust := hosts[:4], hosts[4], &tls.Config{RootCAs: roots}
 
 	book.follow("Make a key", validators...)
+	book.follow("Make an operator's key", validators...)
 	if printed := slices.Compact(book.follow("Assemble the genesis", hosts...)); len(printed) != 1 {
 		t.Fatalf("the hosts disagree on the genesis: %q", printed)
 	}
@@ -81,6 +82,7 @@ func TestRunbook(t *testing.T) {
 	book.follow("Wait for the network", reader)
 
 	stopPaying := keepPaying(t, hosts, trust, payer, shop)
+	manageMoney(t, book, validators, reader)
 	book.follow("Restart a validator", validators...)
 	book.follow("Restart a read node", reader)
 	book.follow("Replace a disk", validators[1])
@@ -93,13 +95,14 @@ func TestRunbook(t *testing.T) {
 	if t.Logf("%d payments", paid); !strings.HasPrefix(balance, paid.String()+" ") {
 		t.Errorf("the shop has %s, after %d payments of a millionth", balance, paid)
 	}
+	web := &http.Client{Transport: &http.Transport{TLSClientConfig: trust, DisableKeepAlives: true}}
+	checkAlerts(t, get(t, web, validators[0].url+"/metrics"), get(t, web, reader.url+"/metrics"))
+	keepStrangersOut(t, book, validators, reader)
 	for step := range book.steps {
 		if !book.followed[step] {
 			t.Errorf("nothing tests the commands under %q", step)
 		}
 	}
-	web := &http.Client{Transport: &http.Transport{TLSClientConfig: trust, DisableKeepAlives: true}}
-	checkAlerts(t, get(t, web, validators[0].url+"/metrics"), get(t, web, reader.url+"/metrics"))
 	for _, h := range hosts {
 		get(t, web, h.url+"/livez")
 		get(t, web, "http://"+h.debug+"/debug/pprof/heap")

@@ -29,6 +29,8 @@ type Cluster struct {
 	Nodes []*Node
 	// Ahead is how far Run keeps chain time ahead of the wall clock. Set it before Run.
 	Ahead time.Duration
+	// Access applies to the nodes that are added from now on.
+	Access rpc.Access
 
 	ports    *ports.Claims
 	stopping context.Context
@@ -79,7 +81,7 @@ func (c *Cluster) Serve(prepared *chaintest.Node, limits rpc.Limits) *Node {
 		Stop:   func() { cancel(); <-stopped },
 		health: rpc.Health{CaughtUp: true, Lane: chain.Validator(len(c.Nodes) % Lanes)},
 	}
-	config := rpc.Config{Role: api.RoleReader, Genesis: c.Genesis, Replica: n.Replica, Node: n, Limits: limits}
+	config := rpc.Config{Role: api.RoleReader, Genesis: c.Genesis, Replica: n.Replica, Node: n, Limits: limits, Access: c.Access}
 	c.running.Go(func() {
 		defer close(stopped)
 		if err := rpc.Serve(ctx, listener, config); err != nil {

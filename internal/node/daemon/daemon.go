@@ -28,7 +28,7 @@ import (
 	"kestrel/internal/transport/netem"
 )
 
-// Settings are those that every node has. Retain, ForksSettledThrough, RelayTo, Limits, Emulator and WallClock are optional.
+// Settings are those that every node has. Retain, ForksSettledThrough, RelayTo, Trusted, Access, Limits, Emulator and WallClock are optional.
 type Settings struct {
 	Genesis *genesis.Genesis
 	// Data is the folder that the node keeps the chain in.
@@ -41,6 +41,8 @@ type Settings struct {
 	ForksSettledThrough uint64
 	// RelayTo holds the only addresses whose read nodes may follow this node. Empty allows all.
 	RelayTo  []netip.Prefix
+	Trusted  relay.Networks
+	Access   rpc.Access
 	Limits   rpc.Limits
 	Emulator *netem.Emulator
 	// WallClock replaces the host's wall clock, so that a devnet can set it wrong. Read it through Now.
@@ -133,7 +135,7 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 	group.Go(func() error {
 		return rpc.Serve(ctx, s.Listener, rpc.Config{
 			Role: role.Name, Genesis: s.Genesis, Replica: d.Replica, Node: timed, Log: s.Log, Metrics: d.Metrics,
-			Limits:    s.Limits,
+			Limits: s.Limits, Access: s.Access,
 			SubBlocks: role.SubBlocks, NextNonce: role.NextNonce, Mount: map[string]http.Handler{relay.Path: role.Relay},
 		})
 	})

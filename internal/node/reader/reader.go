@@ -14,6 +14,7 @@ import (
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/relay"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/transport/socket"
 )
 
 // retainedHashes is a week's worth. For a follower that was away longer, the proof of a snapshot comes from upstream.
@@ -28,6 +29,8 @@ type Config struct {
 	Advertise string
 	// TLS, if not nil, replaces the default settings for upstreams with https URLs.
 	TLS *tls.Config
+	// Token is for upstreams that keep strangers out.
+	Token string
 }
 
 // Run runs a read node until the context ends or its disk fails.
@@ -44,9 +47,9 @@ func Run(ctx context.Context, config Config) error {
 	}
 	follower := relay.NewFollower(relay.FollowerConfig{
 		Genesis: config.Genesis, Store: d.Store, Replica: d.Replica, Seeds: config.Seeds, Advertise: config.Advertise,
-		Allowed: config.RelayTo, TLS: config.TLS, Emulator: config.Emulator, Log: config.Log, Metrics: d.Metrics,
+		Allowed: config.RelayTo, Trusted: config.Trusted, Token: config.Token, TLS: config.TLS, Emulator: config.Emulator, Log: config.Log, Metrics: d.Metrics,
 	})
-	node := newNode(follower, config.Genesis.Network, d.Replica, config.TLS)
+	node := newNode(follower, config.Genesis.Network, d.Replica, socket.Credentials{TLS: config.TLS, Token: config.Token})
 	config.Log.Info("read node started", "listen", config.Listener.Addr().String(), "seq", d.Replica.Head().Header.Seq)
 
 	group, ctx := errgroup.WithContext(ctx)

@@ -3,7 +3,6 @@ package reader
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"slices"
 	"sync"
@@ -16,6 +15,7 @@ import (
 	"kestrel/client"
 	"kestrel/internal/node/relay"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/transport/socket"
 )
 
 // What only validators hold is asked of the upstream, which may ask its own. The questions
@@ -32,18 +32,18 @@ const (
 // A node is the read node as the API sees it.
 type node struct {
 	*relay.Follower
-	network   *chain.Network
-	replica   *replica.Replica
-	tls       *tls.Config
-	questions chan struct{}
+	network     *chain.Network
+	replica     *replica.Replica
+	credentials socket.Credentials
+	questions   chan struct{}
 
 	evidenceMutex sync.Mutex
 	evidence      []api.Evidence
 	evidenceAt    time.Time
 }
 
-func newNode(follower *relay.Follower, network *chain.Network, r *replica.Replica, secure *tls.Config) *node {
-	return &node{Follower: follower, network: network, replica: r, tls: secure, questions: make(chan struct{}, maxQuestions)}
+func newNode(follower *relay.Follower, network *chain.Network, r *replica.Replica, credentials socket.Credentials) *node {
+	return &node{Follower: follower, network: network, replica: r, credentials: credentials, questions: make(chan struct{}, maxQuestions)}
 }
 
 // Evidence returns all that upstreams have shown this node and that holds. None can take any back.
@@ -121,7 +121,7 @@ func (n *node) ask(ctx context.Context, method string, params, result any) *api.
 	}
 	ctx, cancel := context.WithTimeout(ctx, questionTimeout)
 	defer cancel()
-	conn, err := client.DialTLS(ctx, upstream, n.tls)
+	conn, err := client.DialWithToken(ctx, upstream, n.credentials.TLS, n.credentials.Token)
 	if err == nil {
 		defer conn.Close()
 		err = conn.Call(ctx, method, params, &bounded{result})

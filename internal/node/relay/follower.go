@@ -25,6 +25,7 @@ import (
 	"kestrel/internal/state/store"
 	"kestrel/internal/transport/direct"
 	"kestrel/internal/transport/netem"
+	"kestrel/internal/transport/socket"
 )
 
 const (
@@ -35,7 +36,7 @@ const (
 	commitEvery = time.Second
 )
 
-// FollowerConfig is what a Follower needs. Advertise, Allowed, TLS, Emulator and Metrics are optional.
+// FollowerConfig is what a Follower needs. Advertise, Allowed, Trusted, TLS, Token, Emulator and Metrics are optional.
 type FollowerConfig struct {
 	Genesis *genesis.Genesis
 	Store   *store.Store
@@ -45,6 +46,10 @@ type FollowerConfig struct {
 	Advertise string
 	// Allowed is as in ServerConfig.
 	Allowed []netip.Prefix
+	// Trusted bounds whom this node dials, and whose address it passes on.
+	Trusted Networks
+	// Token is shown to every node that it dials.
+	Token string
 	// TLS replaces the default settings for https URLs.
 	TLS      *tls.Config
 	Emulator *netem.Emulator
@@ -84,8 +89,11 @@ type Follower struct {
 // NewFollower returns a Follower that has yet to Run.
 func NewFollower(config FollowerConfig) *Follower {
 	f := &Follower{
-		config:     config,
-		dialler:    dialler{chain: config.Genesis.Network.ID, advertise: config.Advertise, emulator: config.Emulator, tls: config.TLS},
+		config: config,
+		dialler: dialler{
+			chain: config.Genesis.Network.ID, advertise: config.Advertise, emulator: config.Emulator,
+			credentials: socket.Credentials{TLS: config.TLS, Token: config.Token}, seeds: config.Seeds, trusted: config.Trusted,
+		},
 		outOfOrder: direct.OutOfOrder,
 		events:     make(chan event, eventQueue),
 		chooser:    branch.NewChooser(config.Genesis.Network, config.Replica),
@@ -96,7 +104,7 @@ func NewFollower(config FollowerConfig) *Follower {
 		stripings:  prometheus.NewCounter(prometheus.CounterOpts{Name: "kestrel_relay_stripings_total", Help: "Upstream links that lost so many packets that subflows were opened."}),
 	}
 	f.server = newServer(ServerConfig{
-		Genesis: config.Genesis, Replica: config.Replica, Submit: f.Submit, Allowed: config.Allowed,
+		Genesis: config.Genesis, Replica: config.Replica, Submit: f.Submit, Allowed: config.Allowed, Trusted: config.Trusted,
 		Emulator: config.Emulator, Log: config.Log, Metrics: config.Metrics,
 	}, tree.ReaderCapacity, readerCatchUp)
 	f.server.askUpstream = f.askUpstream

@@ -19,6 +19,7 @@ import (
 	"kestrel/internal/transport/direct"
 	"kestrel/internal/transport/link"
 	"kestrel/internal/transport/netem"
+	"kestrel/internal/transport/socket"
 )
 
 // Path is where a node's API port serves its Server.
@@ -68,15 +69,25 @@ func CheckURL(address string) error {
 
 // A dialler opens links to other nodes' Servers.
 type dialler struct {
-	chain     chain.Hash
-	advertise string
-	emulator  *netem.Emulator
-	tls       *tls.Config
+	chain       chain.Hash
+	advertise   string
+	emulator    *netem.Emulator
+	credentials socket.Credentials
+	// seeds may be dialled wherever they are, and other addresses only inside trusted.
+	seeds   []string
+	trusted Networks
 }
 
-func (d *dialler) client() *http.Client {
+func (d *dialler) client(address string) *http.Client {
+	dialer := new(net.Dialer)
+	if !slices.Contains(d.seeds, address) {
+		dialer.Control = d.trusted.checkDial
+	}
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		return direct.DialWith(ctx, dialer, network, address)
+	}
 	return &http.Client{
-		Transport:     &http.Transport{DialContext: direct.Dial, TLSClientConfig: d.tls, DisableKeepAlives: true, MaxResponseHeaderBytes: 16 << 10},
+		Transport:     &http.Transport{DialContext: dial, TLSClientConfig: d.credentials.TLS, DisableKeepAlives: true, MaxResponseHeaderBytes: 16 << 10},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 }
@@ -100,9 +111,9 @@ func (d *dialler) connect(ctx context.Context, address string, header http.Heade
 	header.Set(headerEmulated, d.emulator.Name())
 	//nolint:bodyclose // The library closes it.
 	socket, response, err := websocket.Dial(ctx, address+Path, &websocket.DialOptions{
-		HTTPClient: d.client(), HTTPHeader: header, Subprotocols: []string{protocol},
+		HTTPClient: d.client(address), HTTPHeader: d.credentials.Authorize(header), Subprotocols: []string{protocol},
 	})
-	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted || errors.Is(err, http.ErrSchemeMismatch) {
+	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted || errors.Is(err, http.ErrSchemeMismatch) || errors.Is(err, errUntrusted) {
 		return nil, nil, mismatch{err}
 	} else if response == nil {
 		return nil, nil, err

@@ -29,7 +29,7 @@ const (
 	readerCatchUp    = 64 << 20
 )
 
-// ServerConfig is what a Server needs. Allowed, Emulator and Metrics are optional.
+// ServerConfig is what a Server needs. Allowed, Trusted, Emulator and Metrics are optional.
 type ServerConfig struct {
 	Genesis *genesis.Genesis
 	Replica *replica.Replica
@@ -37,7 +37,9 @@ type ServerConfig struct {
 	Health func() rpc.Health
 	Submit func(payment *chain.Payment, reply func(api.Acceptance, *api.Error))
 	// Allowed, unless it is empty, holds the only addresses that may link. Others are referred onwards.
-	Allowed  []netip.Prefix
+	Allowed []netip.Prefix
+	// Trusted holds the callers whose advertised addresses are passed on.
+	Trusted  Networks
 	Emulator *netem.Emulator
 	Log      *slog.Logger
 	Metrics  *prometheus.Registry
@@ -52,6 +54,7 @@ type Server struct {
 	catchUp   *rate.Limiter
 	forgeries *forgeries
 	frames    frameCache
+	ignored   rate.Sometimes // keeps strangers from filling the log
 	sent      *prometheus.CounterVec
 	// outlook is what a read node's Follower last published. A validator has none.
 	outlook atomic.Pointer[outlook]
@@ -79,6 +82,7 @@ func newServer(config ServerConfig, capacity tree.Capacity, catchUp rate.Limit) 
 	s := &Server{
 		config: config, id: tree.ID(rand.Uint64()), seats: tree.Seats{Capacity: capacity}, started: time.Now(),
 		catchUp: rate.NewLimiter(catchUp, catchUpBurst), forgeries: newForgeries(), sessions: map[*session]struct{}{},
+		ignored: rate.Sometimes{Interval: time.Minute},
 		sent: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "kestrel_relay_sent_bytes_total", Help: "Bytes of the chain sent to followers.",
 		}, []string{"kind"}),
@@ -102,7 +106,8 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		s.serveSubflow(w, request, name)
 		return
 	}
-	session := newSession(s, request.Header.Get(headerLink), request.Header.Get(headerAdvertise))
+	session := newSession(s, request.Header.Get(headerLink), s.advertised(request))
+	session.charge = func() *api.Error { return rpc.ChargeHolder(request.Context()) }
 	if !s.allows(request.RemoteAddr) || !s.enter(session) {
 		w.Header()[headerReferral] = s.referrals()
 		http.Error(w, "this node has no room for another link", http.StatusServiceUnavailable)
@@ -115,6 +120,18 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		err = session.run(request.Context())
 	}
 	s.config.Log.Debug("a read node's link ended", "from", request.RemoteAddr, "error", err)
+}
+
+// advertised returns the address at which a caller says that it can be followed, unless the caller is a stranger.
+func (s *Server) advertised(request *http.Request) string {
+	address := request.Header.Get(headerAdvertise)
+	if address == "" || s.config.Trusted.contain(request.RemoteAddr) {
+		return address
+	}
+	s.ignored.Do(func() {
+		s.config.Log.Warn("not referring others to a read node that is outside --trusted-networks", "from", request.RemoteAddr)
+	})
+	return ""
 }
 
 func (s *Server) serveSubflow(w http.ResponseWriter, request *http.Request, name string) {

@@ -40,6 +40,8 @@ type session struct {
 	lastHeader  chain.Header
 	headerMutex sync.Mutex
 
+	// charge counts a payment against the follower's token, and may refuse it.
+	charge   func() *api.Error
 	requests *rate.Limiter
 	pings    int
 	submits  atomic.Int32
@@ -56,6 +58,7 @@ func newSession(server *Server, name, advertised string) *session {
 	}
 	return &session{
 		server: server, name: name, advertised: advertised,
+		charge:   func() *api.Error { return nil },
 		requests: rate.NewLimiter(requestRate, 2*requestRate), wake: make(chan struct{}, 1),
 	}
 }
@@ -133,6 +136,9 @@ func (s *session) submit(request *submit) {
 	}
 	if s.server.halted() {
 		refusal = api.Refusef(api.CodeCutOff, "the upstream has halted, because the chain has forked")
+	}
+	if refusal == nil {
+		refusal = s.charge()
 	}
 	if refusal == nil && s.server.forgeries.catches(&request.payment) {
 		refusal = api.Refusef(api.CodeBadSignature, "the payer's key did not sign this payment")

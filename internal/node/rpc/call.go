@@ -131,12 +131,10 @@ func (c *call) admit(inFlight int64) (method, *api.Error) {
 
 // charge counts so many calls against the source's rate, and reports whether it allows them.
 func (c *call) charge(cost int) bool {
-	return c.caller.source.calls.AllowN(time.Now(), min(max(cost, 1), c.server.Limits.SourceRate))
+	return c.caller.source.calls.AllowN(time.Now(), min(max(cost, 1), c.caller.source.limits.rate))
 }
 
-func (c *call) rateLimited() *api.Error {
-	return api.Errorf(api.CodeRateLimited, "one address may make %d calls a second", c.server.Limits.SourceRate).After(retryHint)
-}
+func (c *call) rateLimited() *api.Error { return c.caller.source.rateLimited() }
 
 // named adapts a handler of one object of named parameters. A misspelt name is an
 // error: ignoring "wait" or "not_before" would quietly change what the answer means.

@@ -53,7 +53,7 @@ type Node interface {
 	Evidence() []api.Evidence
 }
 
-// Config is what Serve needs. Log, Metrics, Limits, Mount, SubBlocks and NextNonce are optional.
+// Config is what Serve needs. Log, Metrics, Limits, Access, Mount, SubBlocks and NextNonce are optional.
 type Config struct {
 	Role    api.Role
 	Genesis *genesis.Genesis
@@ -63,7 +63,8 @@ type Config struct {
 	// Metrics gains the API's own metrics, and is served at /metrics.
 	Metrics *prometheus.Registry
 	Limits  Limits
-	// Mount adds handlers by path. They keep their own limits.
+	Access  Access
+	// Mount adds handlers for followers, by path. They keep their own limits, and call ChargeHolder.
 	Mount map[string]http.Handler
 	// SubBlocks fetches a block whose sub-blocks the replica does not hold.
 	SubBlocks func(context.Context, api.BlockParams) (api.Block, error)

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"container/list"
 	"context"
 	"net"
 	"net/http"
@@ -14,19 +15,39 @@ import (
 	"kestrel/api"
 )
 
-// A source is everybody behind one address.
+// A source is everybody behind one address, or everybody who shows one token.
 type source struct {
+	limits        sourceLimits
 	calls         *rate.Limiter
 	badSignatures *rate.Limiter
 	// offended is when it last sent a bad signature, and flooded when it was last over its rate of them.
 	offended, flooded lastSeen
 
-	// The lobby's lock guards these.
+	// The lock of the lobby, or for a token of the guard, covers these.
 	connections int
 	left        time.Time
 }
 
-// A caller is one connection, HTTP or WebSocket.
+type sourceLimits struct {
+	who                              string // for errors
+	rate, badSignatures, connections int
+}
+
+func addressLimits(l Limits) sourceLimits {
+	return sourceLimits{who: "one address", rate: l.SourceRate, badSignatures: l.BadSignatureRate, connections: l.SourceConnections}
+}
+
+func newSource(l sourceLimits) *source {
+	return &source{
+		limits: l, calls: rate.NewLimiter(rate.Limit(l.rate), l.rate), badSignatures: rate.NewLimiter(rate.Limit(l.badSignatures), l.badSignatures),
+	}
+}
+
+func (s *source) rateLimited() *api.Error {
+	return api.Errorf(api.CodeRateLimited, "%s may make %d calls a second", s.limits.who, s.limits.rate).After(retryHint)
+}
+
+// A caller is one connection, HTTP or WebSocket, or one request on it that came with a token.
 type caller struct {
 	conn   net.Conn
 	source *source
@@ -38,6 +59,16 @@ type caller struct {
 	answering sync.Mutex
 	// adopted says that the connection became one of our WebSockets, whose session will see it out.
 	adopted atomic.Bool
+	// stranger is its place among the lobby's strangers, if it is one. The lobby's lock guards it.
+	stranger *list.Element
+	// release is set if it came with a token, and gives back the holder's place.
+	release func()
+}
+
+func (c *caller) finish() {
+	if c.release != nil {
+		c.release()
+	}
 }
 
 type callerKey struct{}
@@ -47,11 +78,15 @@ func callerOf(r *http.Request) *caller { return r.Context().Value(callerKey{}).(
 // The lobby counts connections, in all and by source.
 type lobby struct {
 	limits Limits
+	// guarded says that the node checks tokens.
+	guarded bool
 
 	mu       sync.Mutex
 	callers  map[net.Conn]*caller
 	admitted int
 	sources  map[netip.Prefix]*source
+	// strangers holds the admitted callers of a guarded node that no request has got in for yet, the oldest first.
+	strangers list.List
 }
 
 const (
@@ -61,8 +96,8 @@ const (
 	sourceMemory = 10 * time.Second
 )
 
-func newLobby(limits Limits) *lobby {
-	return &lobby{limits: limits, callers: map[net.Conn]*caller{}, sources: map[netip.Prefix]*source{}}
+func newLobby(limits Limits, guarded bool) *lobby {
+	return &lobby{limits: limits, guarded: guarded, callers: map[net.Conn]*caller{}, sources: map[netip.Prefix]*source{}}
 }
 
 // enter is an http.Server's ConnContext.
@@ -71,6 +106,12 @@ func (l *lobby) enter(ctx context.Context, conn net.Conn) context.Context {
 	defer l.mu.Unlock()
 	c := &caller{conn: conn, source: l.sourceOf(conn.RemoteAddr())}
 	c.probation.inherit(c.source)
+	// Otherwise idle connections could keep the holders of tokens out.
+	if l.admitted >= l.limits.Connections && l.strangers.Len() > 0 && c.source.connections < l.limits.SourceConnections {
+		oldest := l.strangers.Front().Value.(*caller)
+		l.remove(oldest)
+		go oldest.conn.Close() // Closing may write to a TLS connection, and so block.
+	}
 	switch {
 	case l.admitted >= l.limits.Connections:
 		c.refusal = api.Errorf(api.CodeTooManyConnections, "this node takes %d connections", l.limits.Connections)
@@ -79,6 +120,9 @@ func (l *lobby) enter(ctx context.Context, conn net.Conn) context.Context {
 	default:
 		l.admitted++
 		c.source.connections++
+		if l.guarded {
+			c.stranger = l.strangers.PushBack(c)
+		}
 	}
 	if l.callers[conn] = c; len(l.callers)-l.admitted > mostRefused {
 		_ = conn.Close()
@@ -93,10 +137,7 @@ func (l *lobby) sourceOf(remote net.Addr) *source {
 		prefix, _ = address.Prefix(min(address.BitLen(), 64))
 	}
 	if l.sources[prefix] == nil {
-		l.sources[prefix] = &source{
-			calls:         rate.NewLimiter(rate.Limit(l.limits.SourceRate), l.limits.SourceRate),
-			badSignatures: rate.NewLimiter(rate.Limit(l.limits.BadSignatureRate), l.limits.BadSignatureRate),
-		}
+		l.sources[prefix] = newSource(addressLimits(l.limits))
 	}
 	return l.sources[prefix]
 }
@@ -114,9 +155,30 @@ func (l *lobby) observe(conn net.Conn, state http.ConnState) {
 	}
 }
 
+// vouchFor keeps a connection from being closed to make room for a newer one.
+func (l *lobby) vouchFor(c *caller) {
+	if l.guarded {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.forgetStranger(c)
+	}
+}
+
+func (l *lobby) forgetStranger(c *caller) {
+	if c.stranger != nil {
+		l.strangers.Remove(c.stranger)
+		c.stranger = nil
+	}
+}
+
 func (l *lobby) leave(c *caller) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.remove(c)
+}
+
+func (l *lobby) remove(c *caller) {
+	l.forgetStranger(c)
 	if l.callers[c.conn] == c && c.refusal == nil {
 		l.admitted--
 		c.source.connections--

@@ -28,6 +28,7 @@ type server struct {
 	network  *chain.Network
 	metrics  *metrics
 	lobby    *lobby
+	guard    *guard
 	hub      *stream.Hub
 	room     *waitingRoom
 	ethereum *ethereum
@@ -49,6 +50,9 @@ func Serve(ctx context.Context, listener net.Listener, c Config) error {
 	s.running.start(func() { s.ethereum.Run(ctx) })
 	s.running.start(func() { s.ethereum.announceHeads(ctx) })
 	s.running.start(func() { s.lobby.forgetSources(ctx) })
+	if c.Access.List != nil {
+		s.running.start(func() { c.Access.List.Watch(ctx, s.Log) })
+	}
 	return serveUntil(ctx, listener, &http.Server{
 		Handler:           s.routes(),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
@@ -71,7 +75,8 @@ func newServer(ctx context.Context, c Config) *server {
 	}
 	s := &server{Config: c, stopping: ctx, network: c.Genesis.Network, detached: make(chan struct{}, mostDetached)}
 	s.backlogs.Limit = int64(c.Limits.TotalBacklogBytes)
-	s.lobby, s.room, s.ethereum = newLobby(c.Limits), newWaitingRoom(s), newEthereum(s)
+	s.lobby, s.room, s.ethereum = newLobby(c.Limits, c.Access.List != nil), newWaitingRoom(s), newEthereum(s)
+	s.guard = newGuard(c.Access, c.Limits)
 	s.metrics = newMetrics(s)
 	s.hub = newHub(s)
 	return s
@@ -99,14 +104,14 @@ func serveUntil(ctx context.Context, listener net.Listener, web *http.Server) er
 func (s *server) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/{$}", s.serveAPI)
-	mux.Handle("/metrics", promhttp.HandlerFor(s.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
+	mux.Handle("/metrics", s.guarded(promhttp.HandlerFor(s.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 8}), false))
 	mux.HandleFunc("/livez", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(w, "alive") })
 	mux.HandleFunc("/readyz", s.serveReadiness)
 	for path, handler := range s.Mount {
-		mux.Handle(path, handler)
+		mux.Handle(path, s.guarded(handler, true))
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		// The API holds no secrets and trusts no cookies, so any page may call it.
+		// The API trusts no cookies, so any page may call it.
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 		if r.ContentLength != 0 {
 			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(s.Limits.ReadPatience))

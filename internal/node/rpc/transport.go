@@ -18,16 +18,16 @@ func (s *server) serveAPI(w http.ResponseWriter, r *http.Request) {
 	switch from := callerOf(r); {
 	case r.Method == http.MethodOptions:
 		w.Header().Set("Access-Control-Allow-Methods", "POST")
-		w.Header().Set("Access-Control-Allow-Headers", "Content-Type")
+		w.Header().Set("Access-Control-Allow-Headers", "Content-Type, Authorization")
 		w.Header().Set("Access-Control-Max-Age", "86400")
 		w.WriteHeader(http.StatusNoContent)
 	case from.refusal != nil:
 		w.Header().Set("Connection", "close")
 		s.respond(w, http.StatusServiceUnavailable, s.rejection(from.refusal))
 	case r.Method == http.MethodPost:
-		s.servePost(w, r, from)
+		s.servePost(w, r)
 	case strings.EqualFold(r.Header.Get("Upgrade"), "websocket"):
-		s.serveSocket(w, r, from)
+		s.serveSocket(w, r)
 	default:
 		w.Header().Set("Allow", "POST, OPTIONS")
 		s.respond(w, http.StatusMethodNotAllowed, s.rejection(api.Errorf(api.CodeInvalidRequest,
@@ -35,7 +35,12 @@ func (s *server) serveAPI(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (s *server) servePost(w http.ResponseWriter, r *http.Request, from *caller) {
+func (s *server) servePost(w http.ResponseWriter, r *http.Request) {
+	from := s.authenticate(w, r, false)
+	if from == nil {
+		return
+	}
+	defer from.finish()
 	request, err := io.ReadAll(http.MaxBytesReader(w, r.Body, int64(s.Limits.RequestBytes)))
 	if _, oversized := errors.AsType[*http.MaxBytesError](err); oversized {
 		s.respond(w, http.StatusRequestEntityTooLarge, s.rejection(s.oversized()))
@@ -89,19 +94,25 @@ func (s *server) newSession(opened *socket.Socket) *session {
 	return &session{socket: opened, subscriber: s.hub.NewSubscriber(opened), compact: compactSends{socket: opened}}
 }
 
-func (s *server) serveSocket(w http.ResponseWriter, r *http.Request, from *caller) {
-	from.adopted.Store(true)
+func (s *server) serveSocket(w http.ResponseWriter, r *http.Request) {
+	connection, from := callerOf(r), s.authenticate(w, r, false)
+	if from == nil {
+		return
+	}
+	connection.adopted.Store(true)
 	opened, err := socket.Accept(w, r, socket.Limits{
 		Message: s.Limits.RequestBytes, Backlog: s.Limits.BacklogBytes, Budget: &s.backlogs,
 		ReadPatience: s.Limits.ReadPatience, WritePatience: s.Limits.WritePatience,
-	}, compact.Subprotocol)
+	}, compact.Subprotocol, socket.TextOnly)
 	if err != nil {
-		from.adopted.Store(false)
+		connection.adopted.Store(false)
+		from.finish()
 		return
 	}
 	// Returning frees the request, and the deep stack that parsed it.
 	s.running.start(func() {
-		defer s.lobby.leave(from)
+		defer s.lobby.leave(connection)
+		defer from.finish()
 		s.converse(from, s.newSession(opened))
 	})
 }

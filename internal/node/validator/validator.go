@@ -151,7 +151,7 @@ func (n *node) serve(stop context.Context) (err error) {
 
 	n.register(n.daemon.Metrics)
 	relays := relay.NewServer(relay.ServerConfig{
-		Genesis: n.Genesis, Replica: n.replica, Health: n.Health, Submit: n.Submit, Allowed: n.RelayTo,
+		Genesis: n.Genesis, Replica: n.replica, Health: n.Health, Submit: n.Submit, Allowed: n.RelayTo, Trusted: n.Trusted,
 		Emulator: n.Emulator, Log: n.Log, Metrics: n.daemon.Metrics,
 	})
 	group.Go(func() error {

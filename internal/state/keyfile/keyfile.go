@@ -1,4 +1,4 @@
-// Package keyfile owns the files that hold secret keys: a validator's or a wallet's.
+// Package keyfile owns the files that hold secret keys: a validator's, an operator's or a wallet's, and tokens.
 // It keeps them private, and keeps their contents out of error messages.
 package keyfile
 
@@ -17,11 +17,16 @@ import (
 // Save writes a key's seed, as 0x and 64 hexadecimal digits, to a new file
 // that only its owner can read. It never replaces a file.
 func Save(path string, key chain.PrivateKey) error {
+	return SaveToken(path, chain.Hash(key.Seed()).String())
+}
+
+// SaveToken is Save for a secret that is a line of text.
+func SaveToken(path, token string) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteString(chain.Hash(key.Seed()).String() + "\n")
+	_, err = file.WriteString(token + "\n")
 	return errors.Join(err, file.Sync(), file.Close(), fsync.Folder(filepath.Dir(path)))
 }
 
@@ -40,7 +45,7 @@ func CheckPrivate(path string) error {
 }
 
 // looksSecret matches what no error message should repeat.
-var looksSecret = regexp.MustCompile(`^(0x)?[[:xdigit:]]{64}$|PRIVATE KEY`)
+var looksSecret = regexp.MustCompile(`^(0x)?[[:xdigit:]]{64}$|PRIVATE KEY|^kestrel_[A-Z2-7]{26}$`)
 
 // Load reads what Save wrote, if the file is private.
 func Load(path string) (chain.PrivateKey, error) {
@@ -58,3 +63,18 @@ func Load(path string) (chain.PrivateKey, error) {
 	}
 	return chain.NewKey(seed), nil
 }
+
+// LoadToken reads what SaveToken wrote, if the file is private.
+func LoadToken(path string) (string, error) {
+	if err := CheckPrivate(path); err != nil {
+		return "", err
+	}
+	text, err := os.ReadFile(path)
+	if text = bytes.TrimSpace(text); err == nil && !tokenForm.Match(text) {
+		// Above all it must not be a key, which would be sent to every node.
+		return "", fmt.Errorf("%s does not hold a token from 'kestrel token new'", path)
+	}
+	return string(text), err
+}
+
+var tokenForm = regexp.MustCompile(`^kestrel_\w+$`)

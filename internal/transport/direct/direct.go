@@ -26,7 +26,12 @@ func (l listener) Accept() (net.Conn, error) {
 
 // Dial is a net.Dialer's DialContext, for a direct connection.
 func Dial(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	return DialWith(ctx, new(net.Dialer), network, address)
+}
+
+// DialWith is Dial with a dialer's settings.
+func DialWith(ctx context.Context, dialer *net.Dialer, network, address string) (net.Conn, error) {
+	conn, err := dialer.DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}

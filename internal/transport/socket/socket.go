@@ -53,8 +53,14 @@ func newSocket(frames *websocket.Conn, wire *corkable, limits Limits) *Socket {
 	return &Socket{frames: frames, wire: wire, limits: limits, done: make(chan struct{})}
 }
 
-// Binary reports whether both ends named the same subprotocol, which gives binary messages a meaning of their own.
-func (s *Socket) Binary() bool { return s.frames.Subprotocol() != "" }
+// TextOnly is a subprotocol that means the same as none. A browser that offers any subprotocol needs one to be chosen.
+const TextOnly = "kestrel.json"
+
+// Binary reports whether both ends named the same subprotocol, other than TextOnly, which gives binary messages a meaning of their own.
+func (s *Socket) Binary() bool {
+	agreed := s.frames.Subprotocol()
+	return agreed != "" && agreed != TextOnly
+}
 
 // Accept upgrades a request from any origin, with one of the subprotocols if the client offers it. If it fails, it has answered the request.
 func Accept(w http.ResponseWriter, r *http.Request, limits Limits, subprotocols ...string) (*Socket, error) {
@@ -90,11 +96,25 @@ type RefusedError struct {
 
 func (e *RefusedError) Error() string { return "no WebSocket here: " + e.Status }
 
+// Credentials say whom a client trusts, and who it is. Both are optional.
+type Credentials struct {
+	TLS   *tls.Config
+	Token string
+}
+
+// Authorize adds the token to a request's header.
+func (c Credentials) Authorize(header http.Header) http.Header {
+	if c.Token != "" {
+		header.Set("Authorization", "Bearer "+c.Token)
+	}
+	return header
+}
+
 // Dial connects to an http, https, ws or wss URL, and offers the subprotocols. The context only bounds the handshake.
-func Dial(ctx context.Context, url string, secure *tls.Config, limits Limits, subprotocols ...string) (*Socket, error) {
+func Dial(ctx context.Context, url string, credentials Credentials, limits Limits, subprotocols ...string) (*Socket, error) {
 	wire := &corkable{patience: limits.WritePatience}
 	transport := &http.Transport{
-		TLSClientConfig: secure,
+		TLSClientConfig: credentials.TLS,
 		DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
 			conn, err := direct.Dial(ctx, network, address)
 			if err != nil {
@@ -109,7 +129,7 @@ func Dial(ctx context.Context, url string, secure *tls.Config, limits Limits, su
 		Transport:     transport,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-	options := &websocket.DialOptions{HTTPClient: direct, Subprotocols: subprotocols}
+	options := &websocket.DialOptions{HTTPClient: direct, HTTPHeader: credentials.Authorize(http.Header{}), Subprotocols: subprotocols}
 	frames, response, err := websocket.Dial(ctx, url, options) //nolint:bodyclose // The library closes it.
 	if err == nil {
 		return newSocket(frames, wire, limits), nil

@@ -21,7 +21,7 @@ func pair(t *testing.T, limits Limits) (server, client *Socket) {
 		}
 	}))
 	t.Cleanup(web.Close)
-	client, err := Dial(t.Context(), web.URL, web.Client().Transport.(*http.Transport).TLSClientConfig, roomy)
+	client, err := Dial(t.Context(), web.URL, Credentials{TLS: web.Client().Transport.(*http.Transport).TLSClientConfig}, roomy)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -3,9 +3,9 @@
 import type { Act, Amount, Execution, Hex } from "./api.js";
 import { Tag, bytes20, bytes32, fromHex, hash, join, millionths, toBigInt, toHex, u32, u64, u8 } from "./bytes.js";
 import { MalformedError } from "./errors.js";
-import type { Key } from "./key.js";
 import { parseAddress } from "./money.js";
 import { encodeReference, idOf } from "./purchase.js";
+import { type Signer, addressOf } from "./signer.js";
 
 const KIND_ACT = 3;
 const CODES: Record<string, number> = { issue: 1, redeem: 2 };
@@ -38,12 +38,13 @@ export function moneySubject(issuer: Hex): string {
 }
 
 /** Signs an issue or a redemption. It needs no node; `Client.signMoney` looks the version up. */
-export function signMoney(key: Key, { kind, amount, to, reference = "" }: MoneyOrder, frame: ActFrame): Act {
+export async function signMoney(key: Signer, order: MoneyOrder, frame: ActFrame): Promise<Act> {
+  const [{ kind, amount, to, reference = "" }, issuer] = [order, addressOf(key.publicKey)];
   if (!CODES[kind] || amount === "0") throw new MalformedError("want an issue or a redemption of more than nothing");
-  const payee = kind === "issue" ? bytes20(parseAddress(to ?? key.address)) : new Uint8Array();
-  const change = join(u8(CODES[kind]), bytes20(key.address), payee, millionths(amount), encodeReference(reference, 0));
+  const payee = kind === "issue" ? bytes20(parseAddress(to ?? issuer)) : new Uint8Array();
+  const change = join(u8(CODES[kind]), bytes20(issuer), payee, millionths(amount), encodeReference(reference, 0));
   const unsigned = join(bytes32(frame.chainId), u64(frame.version), u32(frame.deadline), change);
-  const raw = join(unsigned, u32(1), bytes32(key.publicKey), key.sign(hash(Tag.act, unsigned)));
+  const raw = join(unsigned, u32(1), bytes32(key.publicKey), await key.sign(hash(Tag.act, unsigned)));
   return { kind, version: frame.version, raw: toHex(raw) };
 }
 

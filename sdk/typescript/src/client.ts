@@ -1,10 +1,13 @@
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
+import { MoneyAct, type MoneyOrder, moneySubject, signMoney } from "./act.js";
 import type {
+  Act,
   Amount,
   Balance,
   Block,
   BlockParams,
   ChainEvent,
+  Governance,
   Hex,
   Level,
   PaymentRequest,
@@ -26,7 +29,8 @@ import { verifyBalance } from "./proof.js";
 import { LONGEST_LIFETIME_MS, checkPayer, purchaseId } from "./purchase.js";
 import { Pursuit } from "./pursuit.js";
 import { checkRequest, purchaseOf } from "./request.js";
-import type { Signer } from "./signer.js";
+import { type Signer, addressOf } from "./signer.js";
+import { Submission, type Submitted, askGovernance } from "./submission.js";
 import { Timekeeper } from "./timekeeper.js";
 import { Tour } from "./tour.js";
 
@@ -34,12 +38,15 @@ import { Tour } from "./tour.js";
 const BRIEFLY_MS = 1500;
 /** How far a shop's idea of the chain's time may be ahead of a wallet's. */
 const CLOCK_TOLERANCE_MS = 10_000;
+const ACT_LIFETIME_MS = 3_600_000;
 
 export interface Config {
   /** Validators or read nodes, the nearest first. Put one from another region among the first few. */
   urls: readonly string[];
   /** Pins the chain, so that no node can forge a receipt. Without it, the first node that answers decides. */
   chainId?: string;
+  /** Is shown to every node, for those that keep strangers out. Use it only with https URLs. */
+  token?: string;
   /** How long a node may keep silent before the client gives up its connection. The default is 1,500. */
   patienceMs?: number;
   /** With false, a purchase is sent again only after a failure, and never because a node is slow. */
@@ -98,9 +105,12 @@ export class Client {
    * Returns a client once one of the nodes has answered. If none is current, it first waits up to twice the patience
    * for one to tell the chain's time, which `prepare` needs.
    */
-  static async connect({ urls, chainId, patienceMs = 1500, hedge = true }: Config): Promise<Client> {
+  static async connect({ urls, chainId, token, patienceMs = 1500, hedge = true }: Config): Promise<Client> {
     if (urls.length === 0) throw new MalformedError("a client needs the URL of at least one node");
-    const nodes = new Nodes([...urls], patienceMs, chainId === undefined ? undefined : toHex(bytes32(chainId)));
+    if (token !== undefined && !/^\w+$/.test(token))
+      throw new MalformedError("a token is one word, with no line break");
+    const pinned = chainId === undefined ? undefined : toHex(bytes32(chainId));
+    const nodes = new Nodes([...urls], patienceMs, pinned, token);
     const client = new Client(nodes, await nodes.first(), hedge);
     await client.#timekeeper.start();
     return client;
@@ -256,6 +266,35 @@ export class Client {
   block(params: BlockParams = {}, { signal }: Options = {}): Promise<Block> {
     const tour = new Tour(this.#nodes, signal);
     return tour.read((link) => tour.call(link, "kestrel_block", params, BRIEFLY_MS));
+  }
+
+  /** Returns the operators, the supply and the issuers at the latest final block. It is the word of one current node. */
+  governance({ signal }: Options = {}): Promise<Governance> {
+    const tour = new Tour(this.#nodes, signal);
+    return tour.read((link) => askGovernance(tour, link, this.#seen.final));
+  }
+
+  /**
+   * Signs an issue or a redemption for the issuer's current version. It can execute for an hour.
+   * Store the act before you submit it, and after any failure submit that same act: signing again could issue twice.
+   */
+  async signMoney(issuer: Signer, order: MoneyOrder, options: Options = {}): Promise<Act> {
+    const { versions } = await this.governance(options);
+    const version = versions.find((v) => v.subject === moneySubject(addressOf(issuer.publicKey)))?.version ?? 0;
+    const deadline = Math.ceil(((await this.time(options)) + ACT_LIFETIME_MS) / 1000);
+    return signMoney(issuer, order, { chainId: this.network.chainId, version, deadline });
+  }
+
+  /**
+   * Sends an issuer's act until it is final. It is safe to call again at any later time. It throws an RpcError if a lane
+   * refuses the act, a DeclinedError, or an ActSupersededError if later acts have followed it or taken its place.
+   */
+  async submit(signed: Act, { signal }: Options = {}): Promise<Submitted> {
+    const act = new MoneyAct(signed);
+    if (act.chainId !== this.network.chainId) throw new WrongChainError(`the act is for chain ${act.chainId}`);
+    const submitted = await new Submission(new Tour(this.#nodes, signal), act, () => this.time({ signal })).run();
+    if (!submitted.repeat) this.#saw("final", submitted.receipt.seq);
+    return submitted;
   }
 
   #checkRequest(request: PaymentRequest): void {

@@ -34,8 +34,13 @@ export class Connection {
   /** How many calls have been answered. */
   #answered = 0;
 
-  constructor(readonly url: string) {
-    this.#socket = new WebSocket(url.replace(/^http/, "ws"));
+  constructor(
+    readonly url: string,
+    token?: string,
+  ) {
+    // A browser can set no other header.
+    const subprotocols = token === undefined ? [] : ["kestrel.json", `kestrel.token.${token}`];
+    this.#socket = new WebSocket(url.replace(/^http/, "ws"), subprotocols);
     this.#socket.onopen = () => this.#waiters.get("open")?.resolve(undefined);
     this.#socket.onmessage = ({ data }) => this.#receive(data);
     // Browsers give no message.

@@ -170,3 +170,15 @@ export class ConflictError extends KestrelError {
 export function safeToPayAfresh(error: unknown): error is DeclinedError | ExpiredError {
   return error instanceof DeclinedError || error instanceof ExpiredError;
 }
+
+/** The act's version has been used, by it or by another act, so it can never take effect from now on. */
+export class ActSupersededError extends KestrelError {
+  override name = "ActSupersededError";
+
+  constructor(
+    readonly version: number,
+    readonly current: number,
+  ) {
+    super(`version ${version} has been used, by this act or another; the issuer is now at ${current}`);
+  }
+}

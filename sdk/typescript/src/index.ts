@@ -6,6 +6,7 @@
  * @packageDocumentation
  */
 export type * from "./api.js";
+export { signMoney, type ActFrame, type MoneyOrder } from "./act.js";
 export { Client, type Config, type Options, type Order, type Sale, type LevelOptions } from "./client.js";
 export * from "./errors.js";
 export { Key } from "./key.js";
@@ -15,4 +16,5 @@ export { verifyBalance, verifyReceipt } from "./proof.js";
 export { purchaseId, signPayment, signPaymentAsync } from "./purchase.js";
 export { formatRequest, parseRequest, paysRequest } from "./request.js";
 export { type Signer, WebCryptoKey, addressOf } from "./signer.js";
+export type { Submitted } from "./submission.js";
 export { transferId } from "./transfer.js";

@@ -23,6 +23,7 @@ export class Nodes {
   /** Every status from a current node sets it. */
   readonly clock = new ChainClock();
 
+  readonly #token: string | undefined;
   readonly #shared = new Map<number, Promise<Link>>();
   readonly #connections = new Set<Connection>();
 
@@ -30,7 +31,9 @@ export class Nodes {
     readonly urls: readonly string[],
     readonly patienceMs: number,
     private chainId: Hex | undefined,
+    token?: string,
   ) {
+    this.#token = token;
     this.advisor = new Advisor(urls.length, 0);
   }
 
@@ -81,7 +84,7 @@ export class Nodes {
   async dial(node: number): Promise<Link> {
     if (this.closed) throw new ClosedError();
     for (const old of this.#connections) if (old.failure) this.#connections.delete(old);
-    const connection = new Connection(this.urls[node]!);
+    const connection = new Connection(this.urls[node]!, this.#token);
     this.#connections.add(connection);
     try {
       await connection.opened(this.patienceMs);

@@ -264,7 +264,7 @@ function revokes({ revoked, state, proof }: Payment, shown: Shown): boolean {
 }
 
 /** Returns the answer's receipt at the level that its proof establishes. */
-function checkReceipt(network: Network, id: Hex, { state, receipt, proof }: Payment): ProvenReceipt {
+export function checkReceipt(network: Network, id: Hex, { state, receipt, proof }: Payment): ProvenReceipt {
   if (!receipt || !proof) throw new ProofError("the node gave no proof");
   const level = verifyReceipt(network, receipt, proof);
   const { seq, block, part, slot } = proof.headers[0]!;

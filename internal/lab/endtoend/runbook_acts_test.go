@@ -1,0 +1,68 @@
+package endtoend
+
+import (
+	"strings"
+	"testing"
+)
+
+// expectExit runs a command that must end with a code, and print the words.
+func expectExit(t *testing.T, book *runbook, h *host, command, code, words string) {
+	t.Helper()
+	output := h.run(book.steps[variables] + "code=0; " + command + ` 2>&1 || code=$?; echo "exit $code"`)
+	if !strings.HasSuffix(output, "exit "+code+"\n") || !strings.Contains(output, words) {
+		t.Errorf("%s printed %q, want %q and exit %s", command, output, words, code)
+	}
+}
+
+// approve has the operators of these hosts sign the act that was drafted last, and submits it.
+func approve(book *runbook, operators ...*host) (printed string) {
+	book.follow("Sign an act", operators...)
+	return book.follow("Submit an act", operators[0])[0]
+}
+
+// manageMoney takes an issuer from its first cap to the theft of its key. The operators at its end are the first three.
+func manageMoney(t *testing.T, book *runbook, operators []*host, issuer *host) {
+	const submit = `kestrel act submit --node "$VALIDATORS" `
+	book.follow("Make an issuer's key", issuer)
+	book.follow("Draft an act", issuer)
+	expectExit(t, book, operators[0], "echo no | kestrel act sign change.act --key /mnt/offline/operator.key", "1", "nothing was signed")
+	if shown := book.follow("Sign an act", operators[0])[0]; !strings.Contains(shown, "issue money, up to 1000000.00 EUR outstanding") {
+		t.Errorf("the signer was shown %q", shown)
+	}
+	expectExit(t, book, issuer, submit+"signed-v0.example.com.act", "3", "1 of the 4 operators have signed it, and it needs 3")
+	approve(book, operators[2:]...)
+	expectExit(t, book, issuer, "cp approved.act first-cap.act; "+submit+"first-cap.act", "0", "had already taken effect")
+
+	book.follow("Issue and redeem", issuer)
+	expectExit(t, book, issuer, submit+"wire-1001.act", "4", "version has been used")
+	expectExit(t, book, issuer, `kestrel act draft issue 1 --issuer /etc/kestrel/issuer.key --out wire-1001.act --node "$VALIDATORS"`, "1", "exists")
+
+	book.follow("Replace the operators", issuer)
+	approve(book, operators[1:]...)
+	book.follow("A stolen issuer's key", issuer)
+	book.follow("Sign an act", operators[3])
+	expectExit(t, book, issuer, "mv signed-v3.example.com.act former.act; "+submit+"former.act", "3", "is not an operator's")
+	if state := approve(book, operators[:3]...); !strings.Contains(state, "4800.50 EUR, of which 1000.50") || !strings.Contains(state, "3800.00 outstanding, under a cap of 0.00") {
+		t.Errorf("the state is %s", state)
+	}
+	expectExit(t, book, issuer, submit+"first-cap.act", "4", "version has been used")
+	issuer.run(book.steps[variables] + `kestrel act draft issue 1 --issuer /etc/kestrel/issuer.key --out theft.act --node "$VALIDATORS"
+		kestrel act sign theft.act --key /etc/kestrel/issuer.key --yes`)
+	expectExit(t, book, issuer, submit+"theft.act", "3", "exceed the cap")
+}
+
+func keepStrangersOut(t *testing.T, book *runbook, validators []*host, reader *host) {
+	book.follow("Give out tokens", reader)
+	book.follow("Give a read node its token", reader)
+	book.follow("Close a validator", validators...)
+	first := validators[0]
+	expectExit(t, book, first, `kestrel governance --node "$SELF"`, "1", "this node needs a token")
+	expectExit(t, book, first, `kestrel governance --node "$VALIDATORS" --node-token shop.token`, "0", "supply")
+	expectExit(t, book, first, `curl -s --cacert "$KESTREL_CA" -H "Authorization: Bearer $(cat shop.token)" "$SELF/relay"`, "0", "not for a follower")
+	// Only validators hold sub-blocks, so this needs the read node's token on its link, and on its calls upstream.
+	reader.run(book.steps[variables] + `until kestrel status --node "$SELF" && curl -s --cacert "$KESTREL_CA" "$SELF" \
+		-d '{"jsonrpc":"2.0","id":1,"method":"kestrel_block","params":{"sub_blocks":true}}' | jq -e .result; do sleep 0.2; done`)
+	book.follow("Withdraw a token", first)
+	expectExit(t, book, first, `kestrel governance --node "$SELF" --node-token shop.token`, "1", "does not know the token")
+	first.run(book.steps[variables] + `until kestrel status --node "$SELF" --node-token staff.token; do sleep 0.2; done`)
+}

@@ -1,0 +1,180 @@
+// Package access owns the list of those who may use a node: their tokens and their limits.
+//
+// The list is a TOML file that holds only hashes, so reading it lets nobody in. It is read again
+// whenever it changes, so a token can be given or withdrawn without a restart.
+package access
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/wait"
+)
+
+// pollInterval is how often Watch reads the file.
+const pollInterval = time.Second
+
+// An Entry describes the holder of one token. A limit of zero is that of one address.
+type Entry struct {
+	Name string `toml:"name"`
+	// Hash is the token's SHA-256. Tokens are long and random, so a fast hash is enough.
+	Hash chain.Hash `toml:"sha256"`
+	// Follower lets the holder follow the node as a read node, as well as call it.
+	Follower bool `toml:"follower,omitempty"`
+	// Rate bounds its calls a second, with the payments that it passes on as a follower.
+	Rate int `toml:"rate,omitempty"`
+	// Connections bounds its WebSockets, its links as a follower, and its HTTP requests in progress.
+	Connections int `toml:"connections,omitempty"`
+}
+
+type file struct {
+	Holders []Entry `toml:"holder"`
+}
+
+// NewToken returns a random token, and the hash that stands for it in an Entry.
+func NewToken() (token string, hash chain.Hash) {
+	token = "kestrel_" + rand.Text()
+	return token, HashOf(token)
+}
+
+// HashOf returns the hash that stands for a token.
+func HashOf(token string) chain.Hash { return sha256.Sum256([]byte(token)) }
+
+// Text returns the entry as it is appended to the file.
+func (e Entry) Text() ([]byte, error) {
+	if err := e.check(); err != nil {
+		return nil, err
+	}
+	return toml.Marshal(file{[]Entry{e}})
+}
+
+func (e Entry) check() error {
+	if e.Name == "" || e.Hash == (chain.Hash{}) || e.Rate < 0 || e.Connections < 0 {
+		return fmt.Errorf("holder %q needs a name, a sha256, and limits that are not negative", e.Name)
+	}
+	return nil
+}
+
+// A Holder is an entry that is in force.
+type Holder struct {
+	Entry
+	// Valid ends when the entry is removed or changed. All that the holder has open must then be closed.
+	Valid  context.Context
+	revoke context.CancelFunc
+}
+
+// A List is the file's entries. One goroutine may Reload, and any may Find.
+type List struct {
+	path    string
+	text    []byte
+	holders atomic.Pointer[map[chain.Hash]*Holder]
+}
+
+// Open reads the file.
+func Open(path string) (*List, error) {
+	l := &List{path: path}
+	l.holders.Store(&map[chain.Hash]*Holder{})
+	_, err := l.Reload()
+	return l, err
+}
+
+// Reload reads the file again, and reports whether it has changed. After an error the entries stay as they were.
+func (l *List) Reload() (changed bool, err error) {
+	text, err := os.ReadFile(l.path)
+	if err != nil || bytes.Equal(text, l.text) {
+		return false, err
+	}
+	entries, err := parse(text)
+	if err != nil {
+		return false, fmt.Errorf("%s: %w", l.path, err)
+	}
+	before, after := *l.holders.Load(), map[chain.Hash]*Holder{}
+	for _, entry := range entries {
+		holder := before[entry.Hash]
+		if holder == nil || holder.Entry != entry {
+			holder = &Holder{Entry: entry}
+			holder.Valid, holder.revoke = context.WithCancel(context.Background())
+		}
+		after[entry.Hash] = holder
+	}
+	l.text = text
+	l.holders.Store(&after)
+	for hash, holder := range before {
+		if after[hash] != holder {
+			holder.revoke()
+		}
+	}
+	return true, nil
+}
+
+func parse(text []byte) ([]Entry, error) {
+	var f file
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&f)
+	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
+		// The parser's own message may quote a token that was pasted in by mistake.
+		line, _ := syntax.Position()
+		return nil, fmt.Errorf("line %d is not a holder's name, sha256, follower, rate or connections", line)
+	} else if err != nil {
+		return nil, err
+	}
+	names := map[chain.Hash]string{}
+	for _, entry := range f.Holders {
+		if err := entry.check(); err != nil {
+			return nil, err
+		}
+		if other, taken := names[entry.Hash]; taken {
+			return nil, fmt.Errorf("holders %q and %q have the same token", other, entry.Name)
+		}
+		names[entry.Hash] = entry.Name
+	}
+	return f.Holders, nil
+}
+
+// Watch reloads the file until the context ends.
+func (l *List) Watch(ctx context.Context, log *slog.Logger) {
+	var complaint string
+	for wait.For(ctx, pollInterval) {
+		switch changed, err := l.Reload(); {
+		case changed:
+			complaint = ""
+			log.Info("read the access file again", "holders", len(*l.holders.Load()))
+		case err != nil && err.Error() != complaint:
+			complaint = err.Error()
+			log.Error("cannot read the access file, so the earlier tokens stay in force", "error", err)
+		}
+	}
+}
+
+// Find returns the holder of a token, or nil.
+func (l *List) Find(token string) *Holder { return (*l.holders.Load())[HashOf(token)] }
+
+// Token returns the token that a request presents, or "". It may be a bearer token; the password of basic
+// authentication, which a URL can carry; or a WebSocket subprotocol, the only header that a browser can set.
+func Token(r *http.Request) string {
+	if scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return strings.TrimSpace(token)
+	}
+	if _, password, ok := r.BasicAuth(); ok {
+		return password
+	}
+	for offered := range strings.SplitSeq(strings.Join(r.Header.Values("Sec-WebSocket-Protocol"), ","), ",") {
+		if token, ok := strings.CutPrefix(strings.TrimSpace(offered), api.TokenSubprotocol); ok {
+			return token
+		}
+	}
+	return ""
+}

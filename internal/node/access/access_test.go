@@ -1,0 +1,39 @@
+package access
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestAMistakeInTheFileKeepsTheEarlierTokens(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "access.toml")
+	write := func(text string) {
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	token, hash := NewToken()
+	entry, _ := Entry{Name: "shop", Hash: hash}.Text()
+	write(string(entry))
+	list, err := Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, text := range []string{
+		string(entry) + string(entry),
+		string(entry) + "rates = 5\n",
+		string(entry) + "rate = -5\n",
+		"[[holder]]\nname = 'shop'\n",
+		"[[holder]]\nname = 'shop'\nsha256 = '" + token + "'\n",
+	} {
+		write(text)
+		if _, err := list.Reload(); err == nil || strings.Contains(err.Error(), token) {
+			t.Errorf("%q gave the error %v", text, err)
+		}
+		if holder := list.Find(token); holder == nil || holder.Valid.Err() != nil {
+			t.Fatalf("%q withdrew the token", text)
+		}
+	}
+}

@@ -1,0 +1,34 @@
+package relay
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"syscall"
+)
+
+// Networks are the addresses at which the tree's nodes run. They keep strangers from choosing whom a
+// node dials: a node passes on an advertised address only from a caller inside them, and apart from its
+// seeds dials only addresses inside them. Empty stands for the loopback and private networks.
+type Networks []netip.Prefix
+
+// errUntrusted is the error about an address that gossip gave, and that lies outside the Networks.
+var errUntrusted = errors.New("the address is not a seed, and is outside --trusted-networks")
+
+// contain takes an IP address and a port.
+func (n Networks) contain(hostPort string) bool {
+	parsed, _ := netip.ParseAddrPort(hostPort) // No network contains what does not parse.
+	address := parsed.Addr().Unmap()
+	if len(n) == 0 {
+		return address.IsLoopback() || address.IsPrivate()
+	}
+	return slices.ContainsFunc(n, func(p netip.Prefix) bool { return p.Contains(address) })
+}
+
+// checkDial is a net.Dialer's Control. It sees the address that a name resolved to, so DNS cannot get around it.
+func (n Networks) checkDial(_, hostPort string, _ syscall.RawConn) error {
+	if !n.contain(hostPort) {
+		return errUntrusted
+	}
+	return nil
+}

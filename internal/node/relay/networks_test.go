@@ -1,0 +1,64 @@
+package relay
+
+import (
+	"errors"
+	"net/http"
+	"net/netip"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"kestrel/internal/state/replica"
+)
+
+// elsewhere makes every address of this machine a stranger's.
+var elsewhere = Networks{netip.MustParsePrefix("192.0.2.0/24")}
+
+func TestANodeDialsOnlyItsSeedsAndTheTrustedNetworks(t *testing.T) {
+	r := newRig(t, replica.Options{})
+	var requests atomic.Int32
+	victim, _ := r.serve(r.server(), http.HandlerFunc(func(http.ResponseWriter, *http.Request) { requests.Add(1) }))
+	seed, node := r.validator(), r.network.NewNode(replica.Options{})
+	follower := NewFollower(FollowerConfig{
+		Genesis: r.network.Genesis, Store: node.Store, Replica: node.Replica, Seeds: []string{seed.url}, Trusted: elsewhere, Log: quiet,
+	})
+	for _, url := range []string{victim, strings.Replace(victim, "127.0.0.1", "localhost", 1)} {
+		if _, _, err := follower.dialler.dial(t.Context(), url, "link"); requests.Load() > 0 || !errors.As(err, new(mismatch)) {
+			t.Errorf("%s got %d requests (%v)", url, requests.Load(), err)
+		}
+	}
+	opened, _, err := follower.dialler.dial(t.Context(), seed.url, "link")
+	if err != nil {
+		t.Fatal(err)
+	}
+	opened.Close()
+}
+
+func TestAStrangersAddressIsNotPassedOn(t *testing.T) {
+	r := newRig(t, replica.Options{})
+	for want, trusted := range []Networks{elsewhere, nil} {
+		server := NewServer(ServerConfig{Genesis: r.network.Genesis, Replica: r.source.Replica, Health: r.validator().config.Health, Trusted: trusted, Log: quiet})
+		url, _ := r.serve(r.server(), server)
+		// The address that it names is a trusted one, such as that of a database.
+		stranger := dialler{chain: r.network.Network.ID, advertise: "http://192.0.2.7:5432"}
+		opened, _, err := stranger.dial(t.Context(), url, "link")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := server.referrals(); len(got) != want {
+			t.Errorf("trusting %v, the node refers to %v", trusted, got)
+		}
+		opened.Close()
+	}
+}
+
+func TestByDefaultOnlyLoopbackAndPrivateAddressesAreTrusted(t *testing.T) {
+	for address, want := range map[string]bool{
+		"127.0.0.1:1": true, "[::1]:1": true, "10.1.2.3:1": true, "[::ffff:192.168.0.1]:1": true, "[fd00::1]:1": true,
+		"169.254.169.254:80": false, "0.0.0.0:1": false, "203.0.113.9:1": false, "[2001:db8::1]:1": false, "pipe": false,
+	} {
+		if Networks(nil).contain(address) != want {
+			t.Errorf("%s is trusted: %v", address, !want)
+		}
+	}
+}

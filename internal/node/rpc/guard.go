@@ -1,0 +1,150 @@
+package rpc
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"kestrel/api"
+	"kestrel/internal/node/access"
+)
+
+// Access says who may use a node. The zero value lets everybody in.
+type Access struct {
+	// List holds the tokens. With it, everybody needs one, unless the flags below say otherwise.
+	List *access.List
+	// OpenToClients and OpenToFollowers let in those without a token too, under the limits of their address.
+	OpenToClients, OpenToFollowers bool
+}
+
+// A guard checks tokens, and counts what each holder has open. It looks at each HTTP request, so
+// all that is later sent over a WebSocket is covered, in whatever encoding, at no cost per call.
+type guard struct {
+	Access
+	limits Limits
+
+	mu sync.Mutex
+	// sources also has its connections guarded by mu.
+	sources map[*access.Holder]*source
+}
+
+func newGuard(a Access, limits Limits) *guard {
+	return &guard{Access: a, limits: limits, sources: map[*access.Holder]*source{}}
+}
+
+// identify returns the holder of the request's token, or nil for one without a token who may come in anyway.
+func (g *guard) identify(r *http.Request, follower bool) (*access.Holder, *api.Error) {
+	if g.List == nil {
+		return nil, nil
+	}
+	token, open := access.Token(r), g.OpenToClients
+	if follower {
+		open = g.OpenToFollowers
+	}
+	switch holder := g.List.Find(token); {
+	case holder != nil && (holder.Follower || !follower):
+		return holder, nil
+	case open: // A client shows its token to every node, including those that do not know it.
+		return nil, nil
+	case token == "":
+		return nil, api.Errorf(api.CodeUnauthorized, "this node needs a token; ask its operator for one")
+	case holder == nil:
+		return nil, api.Errorf(api.CodeUnauthorized, "this node does not know the token")
+	}
+	return nil, api.Errorf(api.CodeUnauthorized, "the token is not for a follower")
+}
+
+// admit returns a caller whose calls count against the holder. It is for one request, because a proxy
+// may send several holders' requests over one connection. Its release must be called once.
+func (g *guard) admit(holder *access.Holder, connection *caller) (*caller, *api.Error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	s := g.sourceOf(holder)
+	if s.connections >= s.limits.connections {
+		return nil, api.Errorf(api.CodeTooManyConnections, "%s may have %d connections", s.limits.who, s.limits.connections)
+	}
+	s.connections++
+	c := &caller{conn: connection.conn, source: s}
+	c.probation.inherit(s)
+	keep := context.AfterFunc(holder.Valid, func() { _ = c.conn.Close() })
+	c.release = func() {
+		keep()
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		s.connections--
+	}
+	return c, nil
+}
+
+func (g *guard) sourceOf(holder *access.Holder) *source {
+	if g.sources[holder] == nil {
+		limits := addressLimits(g.limits)
+		limits.who = "this token"
+		if holder.Rate > 0 {
+			limits.rate = holder.Rate
+		}
+		if holder.Connections > 0 {
+			limits.connections = holder.Connections
+		}
+		g.sources[holder] = newSource(limits)
+		context.AfterFunc(holder.Valid, func() {
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			delete(g.sources, holder)
+		})
+	}
+	return g.sources[holder]
+}
+
+// authenticate returns the caller to charge for a request. If there is none, it has answered the request.
+func (s *server) authenticate(w http.ResponseWriter, r *http.Request, follower bool) *caller {
+	connection := callerOf(r)
+	holder, err := s.guard.identify(r, follower)
+	if err != nil {
+		w.Header().Set("WWW-Authenticate", "Bearer")
+		s.turnAway(w, http.StatusUnauthorized, err)
+		return nil
+	}
+	from := connection
+	if holder != nil {
+		if from, err = s.guard.admit(holder, connection); err != nil {
+			s.turnAway(w, http.StatusTooManyRequests, err)
+			return nil
+		}
+	}
+	s.lobby.vouchFor(connection)
+	return from
+}
+
+// turnAway says nothing about the chain, since the request may be a stranger's.
+func (s *server) turnAway(w http.ResponseWriter, status int, err *api.Error) {
+	w.Header().Set("Connection", "close")
+	s.respond(w, status, append(s.appendFailure([]byte(`{"jsonrpc":"2.0","id":null,"error":`), err, api.AsOf{}), '}'))
+}
+
+// guarded returns a handler that serves only those who may come in.
+func (s *server) guarded(handler http.Handler, follower bool) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		from := s.authenticate(w, r, follower)
+		if from == nil {
+			return
+		}
+		defer from.finish()
+		if from != callerOf(r) {
+			r = r.WithContext(context.WithValue(r.Context(), holderKey{}, from.source))
+		}
+		handler.ServeHTTP(w, r)
+	}
+}
+
+type holderKey struct{}
+
+// ChargeHolder counts one call against the token of a mounted handler's request, if it came
+// with one. It returns a refusal if that is over the holder's rate.
+func ChargeHolder(request context.Context) *api.Error {
+	if s, ok := request.Value(holderKey{}).(*source); ok && !s.calls.AllowN(time.Now(), 1) {
+		return refuse(s.rateLimited())
+	}
+	return nil
+}

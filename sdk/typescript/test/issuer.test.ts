@@ -1,0 +1,86 @@
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { MoneyAct, describesAct } from "../src/act.js";
+import * as sdk from "../src/index.js";
+import { Devnet } from "./devnet.js";
+import { network, payer, vectors } from "./vectors.js";
+
+const devnet = new Devnet();
+const patient = { timeout: 180_000 };
+const inFolder = (name: string) => join(devnet.folder, name);
+const kestrel = (...args: string[]) => execFileSync(inFolder("cmd-kestrel"), args, { encoding: "utf8" });
+
+before(() => devnet.start(1));
+after(() => devnet.stop());
+
+/** A busy machine can leave the only read node stale for a moment. */
+async function whenCurrent<T>(ask: () => Promise<T>): Promise<T> {
+  for (; ; await sleep(100)) {
+    try {
+      return await ask();
+    } catch (error) {
+      if (!(error instanceof sdk.StaleError || (error instanceof sdk.RpcError && error.reason === "behind")))
+        throw error;
+    }
+  }
+}
+
+test("issues and redemptions have the bytes of the vectors", async () => {
+  for (const { digest, encoded, receipt } of vectors.acts.slice(1)) {
+    const { kind, version } = receipt.act;
+    const order = { kind, amount: receipt.amount, to: receipt.payee, reference: receipt.reference };
+    const signed = await sdk.signMoney(payer, order, { chainId: network.chainId, version, deadline: 1_800_003_600 });
+    assert.deepEqual(signed, receipt.act);
+    const act = new MoneyAct(signed);
+    assert.deepEqual([act.digest, act.id(receipt.expiry), act.wrap(2, receipt.expiry)], [digest, receipt.id, encoded]);
+  }
+  for (const { receipt } of vectors.acts) {
+    assert.ok(describesAct(receipt.act, receipt));
+    assert.ok(!describesAct(receipt.act, { ...receipt, amount: "1" }));
+    assert.ok(!describesAct({ ...receipt.act, kind: receipt.act.kind === "issue" ? "cap" : "issue" }, receipt));
+  }
+});
+
+test("an issuer issues once, however often it submits", patient, async (t) => {
+  const [issuer, customer, file] = [devnet.key(1), sdk.Key.generate().address, inFolder("cap.act")];
+  const client = await sdk.Client.connect({ urls: devnet.readers, patienceMs: 30_000 });
+  t.after(() => client.close());
+  const sign = (order: sdk.MoneyOrder) => whenCurrent(() => client.signMoney(issuer, order));
+  kestrel("act", "draft", "cap", issuer.address, "10", "--out", file, "--node", devnet.validators[0]!);
+  for (const i of [0, 1, 2]) kestrel("act", "sign", file, "--yes", "--key", inFolder(`network/keys/operator-${i}.key`));
+  kestrel("act", "submit", file, "--node", devnet.validators[0]!, "--timeout", "2m");
+
+  const issue = await sign({ kind: "issue", amount: "7000000", to: customer });
+  await client.submit(issue);
+  assert.deepEqual(await client.submit(issue), { repeat: true });
+  const tooMuch = await sign({ kind: "issue", amount: "3000001" });
+  await assert.rejects(client.submit(tooMuch), /exceed the cap/);
+  await client.submit(await sign({ kind: "redeem", amount: "2000000" }));
+  await assert.rejects(client.submit(tooMuch), sdk.ActSupersededError);
+  await assert.rejects(client.submit(issue), sdk.ActSupersededError);
+
+  assert.equal((await whenCurrent(() => client.provenBalance(customer))).balance, "7000000");
+  const { supply } = await whenCurrent(() => client.governance());
+  assert.equal(BigInt(supply), BigInt(client.network.genesis.supply) + 5_000_000n);
+});
+
+test("a node that keeps strangers out lets in a token", patient, async (t) => {
+  writeFileSync(inFolder("access.toml"), kestrel("token", "new", inFolder("token"), "--name", "shop"));
+  const token = readFileSync(inFolder("token"), "utf8").trim();
+  const settings = ["--genesis", inFolder("network/genesis"), "--data", inFolder("guarded"), "--log-format", "json"];
+  const flags = ["--listen", "127.0.0.1:0", "--seeds", devnet.readers[0]!, "--access", inFolder("access.toml")];
+  const node = spawn(inFolder("cmd-kestrel"), ["reader", ...settings, ...flags], { stdio: "pipe" });
+  t.after(() => node.kill() && once(node, "exit"));
+  const [started] = await once(createInterface(node.stderr), "line");
+  const config = { urls: [`http://${JSON.parse(started).listen}`], patienceMs: 30_000 };
+  await assert.rejects(sdk.Client.connect(config), /401/);
+  await assert.rejects(sdk.Client.connect({ ...config, token: "kestrel_guess" }), /401/);
+  (await sdk.Client.connect({ ...config, token })).close();
+  (await sdk.Client.connect({ ...config, urls: devnet.validators, token })).close(); // An open node ignores it.
+});
