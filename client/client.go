@@ -6,6 +6,7 @@
 // likes: the money moves at most once. The shop calls [Client.AwaitRequest], or
 // [Client.Follow] to see all its money arrive. For a payment that nobody requested,
 // [Client.Prepare] takes the place of PurchaseFor. A [Conn] is the bare connection underneath.
+// An [Index] answers questions about past payments and manages webhooks, and [Client.Refund] gives a payment back.
 //
 // Receipts from Pay and Await, and balances from [Client.ProvenBalance], are checked
 // against the validators' keys. Pin [Config.ChainID] and no node can forge them.

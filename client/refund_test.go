@@ -1,12 +1,22 @@
 package client_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/lab/chaintest"
 )
 
 func TestPayNeverPassesOffARivalRefundAsItsOwn(t *testing.T) {
@@ -22,4 +32,269 @@ func TestPayNeverPassesOffARivalRefundAsItsOwn(t *testing.T) {
 	if lost, ok := errors.AsType[*client.SupersededError](err); !ok || lost.By.Purchase != first.Purchase {
 		t.Fatalf("got %v, want word of the first refund", err)
 	}
+}
+
+// A shop is account 1, which account 0 has paid 10. Its chain makes a final block of each payment, and otherwise
+// stands still. Its index is a stand-in that a test can hold back, and gives one refund to a page.
+type shop struct {
+	*fixture
+	sale  chain.ID
+	index *client.Index
+
+	mu sync.Mutex
+	// settled is the chain's receipts, and indexed how many of them the index has, up to the slot indexedTo.
+	settled   []api.IndexedPayment
+	indexed   int
+	indexedTo chain.Slot
+	lagging   bool
+	// onQuery is called after the index has answered for a payment's refunds.
+	onQuery func()
+}
+
+func openShop(t *testing.T) *shop {
+	s := &shop{fixture: start(t, 1), onQuery: func() {}}
+	s.Slot += 60 - s.Slot%60 // the start of a window
+	sale := s.Purchase(0, 1, 10)
+	s.sale = s.ID(sale)
+	s.finalize(sale)
+	s.Nodes[0].Intercept(func(p *chain.Payment, r reply) {
+		r(api.Acceptance{Lane: p.Lane, LastSlot: s.finalize(p.Purchase)}, nil)
+	})
+	mux := http.NewServeMux()
+	mux.HandleFunc("/v1/status", s.serveIndex)
+	mux.HandleFunc("/v1/payments/{id}", s.serveIndex)
+	mux.HandleFunc("/v1/payments/{id}/refunds", s.serveIndex)
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	s.index = &client.Index{URL: server.URL}
+	return s
+}
+
+func (s *shop) finalize(purchases ...chain.Purchase) chain.Slot {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	block := s.Nodes[0].Finalize(purchases...)
+	for _, receipt := range block.Receipts {
+		if receipt.Outcome.Settles() {
+			s.settled = append(s.settled, api.IndexedPayment{Receipt: api.Receipt{Receipt: receipt}, Level: chain.Final})
+		}
+	}
+	if !s.lagging {
+		s.indexed, s.indexedTo = len(s.settled), block.Header.Slot
+	}
+	return block.Header.Slot
+}
+
+// lag stops the index where it is, or lets it catch up.
+func (s *shop) lag(lagging bool) {
+	s.mu.Lock()
+	s.lagging = lagging
+	s.mu.Unlock()
+	s.finalize()
+}
+
+func (s *shop) skip(d time.Duration) {
+	s.mu.Lock()
+	s.Slot += chain.Slot(d / chain.SlotDuration)
+	s.mu.Unlock()
+	s.finalize()
+}
+
+func (s *shop) serveIndex(w http.ResponseWriter, r *http.Request) {
+	s.mu.Lock()
+	held, asOf, onQuery := slices.Clone(s.settled[:s.indexed]), api.IndexAsOf{FinalTime: api.TimeOf(s.indexedTo)}, s.onQuery
+	s.mu.Unlock()
+	i := slices.IndexFunc(held, func(p api.IndexedPayment) bool { return p.ID.String() == r.PathValue("id") })
+	var answer any
+	switch {
+	case r.Pattern == "/v1/status":
+		answer = api.IndexStatus{ChainID: s.Genesis.Network.ID, AsOf: asOf}
+	case i < 0:
+		w.WriteHeader(http.StatusNotFound)
+		answer = api.IndexFailure{Error: &api.IndexError{Reason: api.IndexNotFound}}
+		defer onQuery()
+	case r.Pattern == "/v1/payments/{id}":
+		answer = api.PaymentAnswer{Payment: held[i], AsOf: asOf}
+	default:
+		original, page := held[i], api.PaymentPage{AsOf: asOf}
+		all := slices.DeleteFunc(held, func(p api.IndexedPayment) bool { return p.Refunds != original.ID })
+		first := len(r.FormValue("page"))
+		if page.Payments = all[first:]; len(page.Payments) > 1 {
+			page.Payments, page.Next = page.Payments[:1], r.FormValue("page")+"x"
+		}
+		answer = api.RefundPage{PaymentPage: page, Payment: original}
+		defer onQuery()
+	}
+	if err := json.MarshalWrite(w, answer); err != nil {
+		s.t.Log(err)
+	}
+}
+
+// afterQueries acts once the index has been asked so many times more.
+func (s *shop) afterQueries(n int, act func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.onQuery = func() {
+		s.mu.Lock()
+		n--
+		due := n == 0
+		s.mu.Unlock()
+		if due {
+			act()
+		}
+	}
+}
+
+// refund uses a client of its own, as another till or a restarted one would.
+func (s *shop) refund(amount chain.Amount, reference string) (client.Receipt, error) {
+	till, err := client.Connect(s.ctx, client.Config{URLs: s.URLs()})
+	if err != nil {
+		return client.Receipt{}, err
+	}
+	defer till.Close()
+	return till.Refund(s.ctx, s.AccountKeys[1], s.index, client.Refund{Payment: s.sale, Amount: amount, Reference: reference}, chain.Final)
+}
+
+func (s *shop) expect(amount chain.Amount, reference string, want error) client.Receipt {
+	s.t.Helper()
+	receipt, err := s.refund(amount, reference)
+	if !errors.Is(err, want) {
+		s.t.Fatalf("refunding %d as %q: got %v, want %v", amount, reference, err, want)
+	}
+	return receipt
+}
+
+// expectRefunded checks by the customer's balance how much has been given back.
+func (s *shop) expectRefunded(amount chain.Amount) {
+	s.t.Helper()
+	balance, err := s.Balance(s.ctx, s.Address(0), chain.Final)
+	must(s.t, err)
+	equal(s.t, balance.Balance+10-chaintest.Funds, amount)
+}
+
+func TestRefundsStayWithinThePaymentWhetherOrNotTheIndexHasSeenThem(t *testing.T) {
+	for _, lagging := range []bool{false, true} {
+		t.Run(fmt.Sprint("lagging=", lagging), func(t *testing.T) {
+			s := openShop(t)
+			s.lag(lagging)
+			first := s.expect(3, "cake", nil)
+			s.expect(3, "tea", nil)
+			equal(t, s.expect(3, "cake", nil).ID, first.ID)
+			s.expect(4, "cake", client.ErrReferenceUsed)
+			s.expect(5, "soup", client.ErrExceedsPayment)
+			s.expectRefunded(6)
+			equal(t, s.expect(0, "", nil).Amount, 4)
+			equal(t, s.expect(0, "", nil).Amount, 4)
+			s.expect(0, "once more", client.ErrExceedsPayment)
+			s.expectRefunded(10)
+		})
+	}
+}
+
+func TestARefundIsSafeToRetryAfterTheLedgerHasForgottenIt(t *testing.T) {
+	s := openShop(t)
+	first := s.expect(3, "cake", nil)
+	s.skip(24 * time.Hour)
+	equal(t, s.expect(3, "cake", nil).ID, first.ID)
+	s.expectRefunded(3)
+}
+
+func TestALateRetryWaitsForAnIndexThatHasNotSeenTheFirstTry(t *testing.T) {
+	s := openShop(t)
+	s.lag(true)
+	first := s.expect(3, "cake", nil)
+	s.skip(time.Hour)
+	s.afterQueries(3, func() { s.lag(false) })
+	equal(t, s.expect(3, "cake", nil).ID, first.ID)
+	s.expectRefunded(3)
+}
+
+func TestARefundWhoseWindowClosesGoesOnInTheNext(t *testing.T) {
+	s := openShop(t)
+	s.afterQueries(1, func() { s.skip(time.Minute) })
+	s.expect(3, "cake", nil)
+	s.expectRefunded(3)
+}
+
+func TestTillsThatRefundAtOnceStayWithinThePayment(t *testing.T) {
+	s := openShop(t)
+	s.lag(true)
+	var tills sync.WaitGroup
+	errs := make([]error, 10)
+	for i := range errs {
+		tills.Go(func() { _, errs[i] = s.refund(3, fmt.Sprint("item ", i/2)) })
+	}
+	tills.Wait()
+	s.expectRefunded(9)
+	// Two tills ask for each item, and must get the same answer.
+	refused := 0
+	for i, err := range errs {
+		if errors.Is(err, client.ErrExceedsPayment) {
+			refused++
+		} else {
+			must(t, err)
+		}
+		equal(t, err == nil, errs[i^1] == nil)
+	}
+	equal(t, refused, 4)
+}
+
+func TestAStrangersRefundDoesNotCount(t *testing.T) {
+	s := openShop(t)
+	claim := s.Purchase(2, 1, 10)
+	claim.Refunds, claim.Reference = s.sale, "refund"
+	s.finalize(claim)
+	s.expect(0, "", nil)
+	s.expectRefunded(10)
+}
+
+func TestADeclinedRefundCanBeTriedAgain(t *testing.T) {
+	s := openShop(t)
+	s.finalize(s.Purchase(1, 2, chaintest.Funds+10))
+	s.expect(0, "", client.ErrDeclined)
+	s.finalize(s.Purchase(2, 1, 10))
+	s.expect(0, "", nil)
+	s.expectRefunded(10)
+}
+
+func TestARefundWaitsForTheIndexToGetThePayment(t *testing.T) {
+	s := openShop(t)
+	s.lag(true)
+	sale := s.Purchase(0, 1, 7)
+	s.sale = s.ID(sale)
+	s.finalize(sale)
+	s.afterQueries(2, func() { s.lag(false) })
+	equal(t, s.expect(0, "", nil).Amount, 7)
+}
+
+func TestWhatCannotBeRefunded(t *testing.T) {
+	s := openShop(t)
+	refund := s.expect(1, "cake", nil)
+	declined, anothers, unsent := s.Purchase(0, 1, 2*chaintest.Funds), s.Purchase(0, 2, 1), s.Purchase(0, 1, 1)
+	s.finalize(declined, anothers)
+	s.afterQueries(1, func() { s.skip(time.Hour) })
+	for _, s.sale = range []chain.ID{s.ID(unsent), s.ID(declined), s.ID(anothers), refund.ID} {
+		s.expect(0, "", client.ErrNotRefundable)
+	}
+}
+
+func TestAnIndexCannotSendARefundToSomebodyElse(t *testing.T) {
+	s := openShop(t)
+	s.settled[0].Payer = s.Address(2)
+	s.expect(0, "", chain.ErrProof)
+}
+
+func TestARefundGivesUpOnAnIndexThatStaysBehind(t *testing.T) {
+	s := openShop(t)
+	s.lag(true)
+	s.skip(time.Minute)
+	till, err := client.Connect(s.ctx, client.Config{URLs: s.URLs()})
+	must(t, err)
+	defer till.Close()
+	ctx, cancel := context.WithCancel(s.ctx)
+	s.afterQueries(2, cancel)
+	if _, err := till.Refund(ctx, s.AccountKeys[1], s.index, client.Refund{Payment: s.sale}, chain.Final); !errors.Is(err, context.Canceled) {
+		t.Fatal(err)
+	}
+	s.expectRefunded(0)
 }

@@ -21,6 +21,8 @@ import { awaitRequest } from "./awaiting.js";
 import { bytes32, toHex } from "./bytes.js";
 import { MalformedError, NoAccountError, ProofError, StaleError, WrongChainError } from "./errors.js";
 import { Follower } from "./follower.js";
+import type { IndexedPayment } from "./index-api.js";
+import type { Index } from "./index-client.js";
 import { LEVELS, checkLevel, rank } from "./level.js";
 import { parseAddress } from "./money.js";
 import type { Network } from "./network.js";
@@ -28,6 +30,7 @@ import { type Link, Nodes } from "./nodes.js";
 import { verifyBalance } from "./proof.js";
 import { LONGEST_LIFETIME_MS, checkPayer, purchaseId } from "./purchase.js";
 import { Pursuit } from "./pursuit.js";
+import { type Refund, Refunder } from "./refund.js";
 import { checkRequest, purchaseOf } from "./request.js";
 import { type Signer, addressOf } from "./signer.js";
 import { Submission, type Submitted, askGovernance } from "./submission.js";
@@ -206,6 +209,22 @@ export class Client {
       if (step.level !== "revoked") this.#saw(step.level, step.seq);
       yield step;
     }
+  }
+
+  /**
+   * Pays money back to a payment's payer, and returns once that has reached the level. The key is the payee's.
+   *
+   * It is safe to call again after any error, however late, and from several processes at once. A payment gets one
+   * refund for each reference, and its refunds never add up to more than its amount. A repeated call returns the
+   * first one's receipt.
+   *
+   * The clients keep that limit, and the ledger does not: whoever has the key can pay any amount and call it a refund.
+   * The index must be one that you trust. While it is behind the chain, this waits for it until the signal aborts.
+   *
+   * It throws a RefundError, one of the errors of `pay`, or one of the index's.
+   */
+  async refund(key: Signer, index: Index, refund: Refund, options: LevelOptions = {}): Promise<IndexedPayment> {
+    return new Refunder(this, key, index, refund, options).run();
   }
 
   /** Waits for somebody else's purchase to be paid at the level or higher. It throws as `pay` does. */

@@ -73,6 +73,37 @@ export class RpcError extends KestrelError {
   }
 }
 
+/** An index's own answer. docs/index.md lists the reasons. After "behind" or "unavailable", try again later. */
+export class IndexError extends KestrelError {
+  override name = "IndexError";
+  readonly reason: string;
+  /** The parameter that is at fault, if one is. */
+  readonly parameter: string | undefined;
+
+  constructor({ reason, message, parameter }: { reason: string; message: string; parameter?: string }) {
+    super(`${reason}: ${message}`);
+    this.reason = reason;
+    this.parameter = parameter;
+  }
+}
+
+/** A request cannot be believed to come from the index. Answer it with status 400. */
+export class WebhookError extends KestrelError {
+  override name = "WebhookError";
+}
+
+/** `refund` refused, and moved no money. */
+export class RefundError extends KestrelError {
+  override name = "RefundError";
+
+  constructor(
+    readonly reason: "not_refundable" | "exceeds_payment" | "reference_used",
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
 /** The payer had too little. This is final, and proven. */
 export class DeclinedError extends KestrelError {
   override name = "DeclinedError";

@@ -15,6 +15,10 @@ export function transferId(transactionHash: Hex): Hex {
   return toHex(join(u32(NEVER), bytes32(transactionHash).slice(4)));
 }
 
+export function isTransferId(id: Hex): boolean {
+  return id.startsWith(toHex(u32(NEVER)));
+}
+
 /** Whether a receipt's id and terms are those of its transaction. The payer is in the receipt's leaf. */
 export function describes(transfer: Transfer, receipt: Execution): boolean {
   const raw = fromHex(transfer.raw);

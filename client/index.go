@@ -1,0 +1,192 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// An Index asks a 'kestrel index' service about past payments, and manages its webhooks. It is safe for concurrent use.
+//
+// Its answers have no proofs, so use an index that you run or trust. Each says how current it is in its AsOf.
+// An error that the index itself gave is an [*api.IndexError].
+type Index struct {
+	URL string
+	// Token is the text of the index's token file. Only managing webhooks needs it.
+	Token string
+	// HTTP, if not nil, replaces [http.DefaultClient].
+	HTTP *http.Client
+}
+
+const (
+	// indexPatience is longer than an index waits for its database, so that its own error arrives first.
+	indexPatience = 15 * time.Second
+	// largestIndexAnswer is many times the largest page.
+	largestIndexAnswer = 16 << 20
+)
+
+// A Query chooses the payments of a list, and one page of them. The zero value asks for the first 50 that are paid and locked.
+type Query struct {
+	// Level is the least that a payment must have reached. The default is locked, which nothing can revoke.
+	Level chain.Level
+	// WithDeclined adds the declined payments, which moved no money.
+	WithDeclined bool
+	// NotBefore is the Seq of a receipt that the answer must reflect. An index that lacks it waits 1.5 s, and then fails.
+	NotBefore uint64
+	// Limit is the size of a page, at most 1,000. Page is the Next of the page before.
+	Limit int
+	Page  string
+}
+
+// A HistoryQuery chooses among an account's payments.
+type HistoryQuery struct {
+	Query
+	// From and To bound the time of the payments' blocks, unless they are zero. To itself is left out.
+	From, To time.Time
+	// Direction is "in" or "out". Both are listed by default.
+	Direction string
+	// Reference keeps only the payments to the account that carry it. Any payer can write any reference,
+	// so check the amount before you take an order for paid.
+	Reference string
+	// OldestFirst reverses the order.
+	OldestFirst bool
+}
+
+// Status returns the index's chain, the accounts that it holds, and how current it is.
+func (x *Index) Status(ctx context.Context) (api.IndexStatus, error) {
+	return ask[api.IndexStatus](ctx, x, http.MethodGet, "/v1/status", nil)
+}
+
+// Payment returns a payment, paid or declined, if it has reached the level.
+func (x *Index) Payment(ctx context.Context, id chain.ID, level chain.Level) (api.PaymentAnswer, error) {
+	return ask[api.PaymentAnswer](ctx, x, http.MethodGet, "/v1/payments/"+id.String()+Query{Level: level}.parameters().String(), nil)
+}
+
+// History returns one page of an account's payments, the newest first.
+func (x *Index) History(ctx context.Context, account chain.Address, query HistoryQuery) (api.PaymentPage, error) {
+	p := query.parameters()
+	p.add("from", !query.From.IsZero(), query.From.UTC().Format(time.RFC3339Nano))
+	p.add("to", !query.To.IsZero(), query.To.UTC().Format(time.RFC3339Nano))
+	p.add("direction", query.Direction != "", query.Direction)
+	p.add("reference", query.Reference != "", query.Reference)
+	p.add("order", query.OldestFirst, "asc")
+	return ask[api.PaymentPage](ctx, x, http.MethodGet, "/v1/accounts/"+account.String()+"/payments"+p.String(), nil)
+}
+
+// AllHistory yields the payments of every page of [Index.History] in turn. It ends after an error.
+func (x *Index) AllHistory(ctx context.Context, account chain.Address, query HistoryQuery) iter.Seq2[api.IndexedPayment, error] {
+	return func(yield func(api.IndexedPayment, error) bool) {
+		for query, more := query, true; more; {
+			page, err := x.History(ctx, account, query)
+			if err != nil {
+				yield(api.IndexedPayment{}, err)
+				return
+			}
+			for _, payment := range page.Payments {
+				if !yield(payment, nil) {
+					return
+				}
+			}
+			query.Page, more = page.Next, page.Next != ""
+		}
+	}
+}
+
+// Refunds returns a payment, the sum that its payee has given back, and one page of those refunds, the oldest first.
+func (x *Index) Refunds(ctx context.Context, id chain.ID, query Query) (api.RefundPage, error) {
+	return ask[api.RefundPage](ctx, x, http.MethodGet, "/v1/payments/"+id.String()+"/refunds"+query.parameters().String(), nil)
+}
+
+// Days is a range of dates such as "2027-01-05". Both ends are included.
+type Days struct {
+	From, To string
+	// Zone says where midnight falls, such as "Europe/Berlin". The default is UTC.
+	Zone string
+}
+
+// DailyTotals adds up an account's final payments for each day. A day's totals can still grow until it is Complete.
+func (x *Index) DailyTotals(ctx context.Context, account chain.Address, days Days) (api.DailyTotals, error) {
+	p := parameters{"from": {days.From}, "to": {days.To}, "tz": {cmp.Or(days.Zone, "UTC")}}
+	return ask[api.DailyTotals](ctx, x, http.MethodGet, "/v1/accounts/"+account.String()+"/totals"+p.String(), nil)
+}
+
+// parameters are those of a URL's query.
+type parameters url.Values
+
+func (q Query) parameters() parameters {
+	p := parameters{}
+	p.add("level", q.Level != 0, q.Level.String())
+	p.add("outcome", q.WithDeclined, "any")
+	p.add("not_before", q.NotBefore != 0, strconv.FormatUint(q.NotBefore, 10))
+	p.add("limit", q.Limit != 0, strconv.Itoa(q.Limit))
+	p.add("page", q.Page != "", q.Page)
+	return p
+}
+
+func (p parameters) add(name string, given bool, value string) {
+	if given {
+		p[name] = []string{value}
+	}
+}
+
+func (p parameters) String() string { return "?" + url.Values(p).Encode() }
+
+// ask makes one request of the index. The body, unless it is nil, goes as JSON.
+func ask[Answer any](ctx context.Context, x *Index, method, path string, body any) (answer Answer, err error) {
+	ctx, cancel := context.WithTimeout(ctx, indexPatience)
+	defer cancel()
+	request, err := x.newRequest(ctx, method, path, body)
+	if err != nil {
+		return answer, err
+	}
+	response, err := cmp.Or(x.HTTP, http.DefaultClient).Do(request)
+	if err != nil {
+		return answer, err
+	}
+	defer response.Body.Close()
+	text := io.LimitReader(response.Body, largestIndexAnswer)
+	if response.StatusCode >= http.StatusMultipleChoices {
+		var failure api.IndexFailure
+		if json.UnmarshalRead(text, &failure) != nil || failure.Error == nil {
+			return answer, fmt.Errorf("%s answered %s, and not as an index does", x.URL, response.Status)
+		}
+		return answer, failure.Error
+	}
+	if err := json.UnmarshalRead(text, &answer); err != nil {
+		return answer, fmt.Errorf("reading the answer of %s: %w", x.URL, err)
+	}
+	return answer, nil
+}
+
+func (x *Index) newRequest(ctx context.Context, method, path string, body any) (*http.Request, error) {
+	var text bytes.Buffer
+	if body != nil {
+		if err := json.MarshalWrite(&text, body); err != nil {
+			return nil, err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(x.URL, "/")+path, &text)
+	if err != nil {
+		return nil, err
+	}
+	if body != nil {
+		request.Header.Set("Content-Type", "application/json")
+	}
+	if token := strings.TrimSpace(x.Token); token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	return request, nil
+}

@@ -1,0 +1,242 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/wait"
+)
+
+// A Refund gives back all or part of a payment.
+type Refund struct {
+	// Payment is the id of the payment to give back.
+	Payment chain.ID
+	// Amount is how much to give back. Zero means all that has not been refunded yet.
+	Amount chain.Amount
+	// Reference is the shop's name for this refund, and its idempotency key: a payment gets one refund under each name.
+	// A refund with an Amount needs one. Otherwise the default is "refund".
+	Reference string
+}
+
+// The reasons for which [Client.Refund] refuses.
+var (
+	ErrNotRefundable  = errors.New("the payment cannot be refunded")
+	ErrExceedsPayment = errors.New("the refund is more than is left of the payment")
+	ErrReferenceUsed  = errors.New("the payment has a refund of another amount under this reference")
+)
+
+const (
+	// refundWindow is a number of seconds. All refunds expire at a multiple of it, in every client.
+	refundWindow = 30
+	// indexPoll is the pause before asking an index again that is behind.
+	indexPoll = 100 * time.Millisecond
+)
+
+// Refund pays money back to a payment's payer, and returns once that has reached the level. The key is the payee's.
+//
+// It is safe to call again after any error, however late, and from several processes at once. A payment
+// gets one refund for each reference, and its refunds never add up to more than its amount.
+// A repeated call returns the first one's receipt, without a Proof if it was found in the index.
+//
+// The clients keep that limit, and the ledger does not: whoever has the key can pay any amount and call it a refund.
+// The index must be one that you trust. While it is behind the chain, Refund waits for it.
+// docs/refunds.md explains how it works.
+//
+// The error is one of the three refusals above, one of [Client.Pay]'s, or the index's.
+func (c *Client) Refund(ctx context.Context, key Signer, index *Index, refund Refund, level chain.Level) (Receipt, error) {
+	if refund.Amount != 0 && refund.Reference == "" {
+		return Receipt{}, errors.New("a refund with an amount needs a reference, which tells a retry from a second refund")
+	}
+	refund.Reference = cmp.Or(refund.Reference, "refund")
+	if err := cmp.Or(checkLevel(level), chain.CheckReference(refund.Reference)); err != nil {
+		return Receipt{}, err
+	}
+	r := refunder{client: c, key: key, index: index, refund: refund, level: level}
+	began, err := c.Time(ctx)
+	if err == nil {
+		err = r.awaitOriginal(ctx, began)
+	}
+	for err == nil {
+		var receipt Receipt
+		if receipt, err = r.attempt(ctx); !errors.Is(err, ErrExpired) {
+			return receipt, err
+		}
+		err = r.pause(ctx)
+	}
+	return Receipt{}, err
+}
+
+// A refunder makes one refund.
+//
+// Time is divided into windows, and a refund expires at the end of one. A refunder uses the window that the index's latest
+// final block is in, so the index has every refund of the earlier windows. Within a window, the salt numbers the
+// refunds from 0. The ledger executes only one for each number, so a refunder gets to a number only by learning of all before it.
+type refunder struct {
+	client *Client
+	key    Signer
+	index  *Index
+	refund Refund
+	level  chain.Level
+
+	original chain.Receipt
+}
+
+// awaitOriginal finds the payment, which may be so new that the index does not have it yet.
+func (r *refunder) awaitOriginal(ctx context.Context, began time.Time) error {
+	for {
+		status, err := r.index.Status(ctx)
+		if err != nil {
+			return err
+		}
+		if status.ChainID != r.client.network.ID {
+			return fmt.Errorf("%w: the index follows %s", ErrWrongChain, status.ChainID)
+		}
+		found, err := r.index.Payment(ctx, r.refund.Payment, chain.Locked)
+		if err == nil {
+			r.original = found.Payment.Receipt.Receipt
+			return r.checkOriginal()
+		}
+		if failure, ok := errors.AsType[*api.IndexError](err); !ok || failure.Reason != api.IndexNotFound {
+			return err
+		}
+		if status.AsOf.FinalTime.Time().After(began.Add(chain.SlotDuration)) {
+			return fmt.Errorf("%w: the index does not hold %s", ErrNotRefundable, r.refund.Payment)
+		}
+		if err := r.pause(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *refunder) checkOriginal() error {
+	o := &r.original
+	switch {
+	case o.Payer == chain.Address{}:
+		return fmt.Errorf("%w: it issued new money, and has no payer", ErrNotRefundable)
+	// An index keeps no transactions, so only a purchase can be checked against its id.
+	case o.ID != r.refund.Payment || o.ID.Expiry() != chain.Never && !o.Consistent(r.client.network.ID):
+		return fmt.Errorf("%w: the index gave terms that do not belong to the payment's id", chain.ErrProof)
+	case o.Outcome != chain.Paid:
+		return fmt.Errorf("%w: it was %v", ErrNotRefundable, o.Outcome)
+	case o.IsRefund():
+		return fmt.Errorf("%w: it is a refund itself", ErrNotRefundable)
+	case o.Payee != r.key.Public().Address():
+		return fmt.Errorf("%w: the key is not that of its payee, %s", ErrNotRefundable, o.Payee)
+	}
+	return nil
+}
+
+func (r *refunder) pause(ctx context.Context) error {
+	if !wait.For(ctx, indexPoll) {
+		return fmt.Errorf("waiting for the index to catch up with the chain: %w", ctx.Err())
+	}
+	return nil
+}
+
+// attempt tries to refund within the index's present window. It fails with ErrExpired if the chain has left that window.
+func (r *refunder) attempt(ctx context.Context) (Receipt, error) {
+	settled, finalTime, err := r.settledRefunds(ctx)
+	if err != nil {
+		return Receipt{}, err
+	}
+	purchase := Purchase{ChainID: r.client.network.ID, Purchase: chain.Purchase{
+		Payer: r.original.Payee, Payee: r.original.Payer, Reference: r.refund.Reference, Refunds: r.original.ID,
+		Expiry: chain.Expiry((finalTime.Unix()/refundWindow + 1) * refundWindow),
+	}}
+	for number := uint64(0); ; number++ {
+		binary.BigEndian.PutUint64(purchase.Salt[:], number)
+		if _, taken := settled[purchase.ID()]; taken {
+			continue
+		}
+		if earlier, found := settled.named(r.refund.Reference); found {
+			return r.repeat(ctx, earlier)
+		}
+		if purchase.Amount, err = r.amount(settled); err != nil {
+			return Receipt{}, err
+		}
+		receipt, err := r.pay(ctx, purchase)
+		lost, ok := errors.AsType[*SupersededError](err)
+		if !ok {
+			return receipt, err
+		}
+		settled[lost.By.ID] = lost.By
+	}
+}
+
+// settledRefunds returns the payment's refunds, and the time up to which the index is sure to have them all.
+func (r *refunder) settledRefunds(ctx context.Context) (settled refunds, finalTime time.Time, err error) {
+	settled = refunds{}
+	for query, more := (Query{Level: chain.Locked, WithDeclined: true, Limit: 1000}), true; more; {
+		page, err := r.index.Refunds(ctx, r.original.ID, query)
+		if err != nil {
+			return nil, time.Time{}, err
+		}
+		for _, refund := range page.Payments {
+			if refund.Reverses(&r.original) {
+				settled[refund.ID] = Receipt{Receipt: refund.Receipt, Level: refund.Level}
+			}
+		}
+		// The oldest come first, so the last page is the one that says how far the list is complete.
+		finalTime, query.Page, more = page.AsOf.FinalTime.Time(), page.Next, page.Next != ""
+	}
+	return settled, finalTime, nil
+}
+
+// repeat answers a call whose refund has been made already.
+func (r *refunder) repeat(ctx context.Context, earlier Receipt) (Receipt, error) {
+	switch {
+	case r.refund.Amount != 0 && r.refund.Amount != earlier.Amount:
+		return Receipt{}, fmt.Errorf("%w: %q gave back %v", ErrReferenceUsed, earlier.Reference, earlier.Amount)
+	case earlier.Level < r.level:
+		return r.client.Await(ctx, earlier.ID, r.level)
+	}
+	return earlier, nil
+}
+
+func (r *refunder) amount(settled refunds) (chain.Amount, error) {
+	left := settled.leftOf(r.original.Amount)
+	if left == 0 || r.refund.Amount > left {
+		return 0, fmt.Errorf("%w: %v of %v", ErrExceedsPayment, left, r.original.Amount)
+	}
+	return cmp.Or(r.refund.Amount, left), nil
+}
+
+func (r *refunder) pay(ctx context.Context, purchase Purchase) (Receipt, error) {
+	now, err := r.client.Time(ctx)
+	if err != nil {
+		return Receipt{}, err
+	}
+	if !now.Before(purchase.Expiry.Time()) {
+		return Receipt{}, ErrExpired
+	}
+	return r.client.Pay(ctx, r.key, purchase, r.level)
+}
+
+// refunds holds one payment's refunds by their ids. All are locked or final, and paid or declined.
+type refunds map[chain.ID]Receipt
+
+// named returns the paid refund that has the reference.
+func (all refunds) named(reference string) (Receipt, bool) {
+	for id := range all {
+		if all[id].Outcome == chain.Paid && all[id].Reference == reference {
+			return all[id], true
+		}
+	}
+	return Receipt{}, false
+}
+
+// leftOf returns what the refunds leave of an amount. Those that were made by hand may have gone beyond it.
+func (all refunds) leftOf(amount chain.Amount) chain.Amount {
+	for id := range all {
+		if all[id].Outcome == chain.Paid {
+			amount -= min(all[id].Amount, amount)
+		}
+	}
+	return amount
+}

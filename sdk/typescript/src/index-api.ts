@@ -1,0 +1,132 @@
+// The values of an index's HTTP API, as docs/index.md and docs/webhooks.md describe them.
+// Every time is a number of milliseconds since 1970, unless it says otherwise.
+
+import type { Address, Amount, Hex, Level, Position, Receipt } from "./api.js";
+
+/** How much of the chain an index's answer reflects. The position is that of its latest partial block. */
+export interface IndexAsOf extends Position {
+  time?: number;
+  /** The seqs up to which the index has reached those levels. */
+  locked: number;
+  final: number;
+  /** The index holds every payment up to this time, as final. */
+  final_time?: number;
+  behind_ms: number | null;
+  /** The index may be more than two seconds behind. It then shows nothing provisional. */
+  stale: boolean;
+  /** Set if the index lacks the payments before this time. */
+  since?: number;
+}
+
+export interface IndexStatus {
+  chain_id: Hex;
+  /** The accounts that it holds. If this is empty, it holds all. */
+  scope: { accounts?: Address[]; share?: { index: number; of: number } };
+  payments: number;
+  /** Why the index is not following the chain, if it is not. */
+  problem?: string;
+  as_of: IndexAsOf;
+}
+
+/** A receipt, paid or declined, with the level that it has reached. */
+export interface IndexedPayment extends Receipt {
+  level: Level;
+}
+
+export interface PaymentPage {
+  payments: IndexedPayment[];
+  /** Set if there are more. Repeat the query with this as its `page`. */
+  next?: string;
+  as_of: IndexAsOf;
+}
+
+export interface RefundPage extends PaymentPage {
+  /** The original, and the sum of its paid refunds on all pages. */
+  payment: IndexedPayment;
+  refunded: Amount;
+}
+
+/** Chooses the payments of a list, and one page of them. */
+export interface Query {
+  /** The least that a payment must have reached. The default is locked, which nothing can revoke. */
+  level?: Level;
+  /** The default is paid. */
+  outcome?: "paid" | "declined" | "any";
+  /** The seq of a receipt that the answer must reflect. An index that lacks it waits 1.5 s, and then fails. */
+  not_before?: number;
+  /** The size of a page: 50 unless given, and at most 1,000. */
+  limit?: number;
+  page?: string;
+}
+
+export interface HistoryQuery extends Query {
+  /** A day such as "2027-01-05", or an instant. A day given as `to` is included, and an instant is not. */
+  from?: string | number | Date;
+  to?: string | number | Date;
+  /** Says where midnight falls, such as "Europe/Berlin". The default is UTC. */
+  tz?: string;
+  direction?: "in" | "out";
+  /** Keeps the payments to the account that carry it. Any payer can write any reference, so check the amount. */
+  reference?: string;
+  /** The default is "desc": the newest first. */
+  order?: "asc" | "desc";
+}
+
+/** A range of days such as "2027-01-05". Both ends are included. */
+export interface Days {
+  from: string;
+  to: string;
+  tz?: string;
+}
+
+export interface Total {
+  count: number;
+  amount: Amount;
+}
+
+/** An account's paid, final payments of one day. */
+export interface DayTotals {
+  date: string;
+  in: Total;
+  out: Total;
+  /** The parts of `in` and `out` that name a payment which they refund. */
+  refunds_in: Total;
+  refunds_out: Total;
+  /** The index holds the whole day, so these totals will not change. */
+  complete: boolean;
+}
+
+/** A URL that is told of one account's payments, once they reach the level. */
+export interface WebhookEndpoint {
+  id: string;
+  url: string;
+  account: Address;
+  level: Level;
+}
+
+/** The body of a request to an endpoint. */
+export interface Webhook {
+  type: "payment.received" | "payment.sent" | "payment.revoked";
+  /** The time of the payment's block, in ISO 8601. */
+  timestamp: string;
+  /** Of two messages about one payment, the one with the higher sequence holds. */
+  sequence: number;
+  data: IndexedPayment;
+}
+
+/** What became of one webhook. */
+export interface WebhookMessage {
+  /** The header webhook-id of every attempt. */
+  id: string;
+  sequence: number;
+  type: Webhook["type"];
+  payment: Hex;
+  state: "pending" | "delivered" | "failed" | "cancelled";
+  attempts: number;
+  /** The time of the next attempt, and what went wrong in the last one. */
+  due?: number;
+  problem?: string;
+}
+
+/** Chooses messages to send again: one by its id, or those about payments from a time on. */
+export type WebhookReplay = { message: string } | { from: number; only_failed?: boolean };

@@ -1,0 +1,153 @@
+import type { Hex, Level } from "./api.js";
+import { bytes32, toHex } from "./bytes.js";
+import type { Options } from "./client.js";
+import { ConnectionError, IndexError } from "./errors.js";
+import type {
+  DayTotals,
+  Days,
+  HistoryQuery,
+  IndexAsOf,
+  IndexStatus,
+  IndexedPayment,
+  PaymentPage,
+  Query,
+  RefundPage,
+  WebhookEndpoint,
+  WebhookMessage,
+  WebhookReplay,
+} from "./index-api.js";
+import { parseAddress } from "./money.js";
+
+/** This is longer than an index waits for its database, so that its own error arrives first. */
+const PATIENCE_MS = 15_000;
+
+/**
+ * Asks a `kestrel index` service about past payments, and manages its webhooks.
+ *
+ * Its answers have no proofs, so use an index that you run or trust. Each says how current it is in its `as_of`.
+ * A call throws an IndexError if the index refuses it, and a ConnectionError if the index does not answer.
+ */
+export class Index {
+  readonly url: string;
+  readonly #token: string | undefined;
+
+  /** The token is the text of the index's token file. Only managing webhooks needs it, so keep it out of browsers. */
+  constructor({ url, token }: { url: string; token?: string }) {
+    this.url = url.replace(/\/$/, "");
+    this.#token = token?.trim();
+  }
+
+  /** Returns the index's chain, the accounts that it holds, and how current it is. */
+  status(options?: Options): Promise<IndexStatus> {
+    return this.#get("status", {}, options);
+  }
+
+  /** Returns a payment, paid or declined, if it has reached the level. */
+  async payment(
+    id: Hex,
+    query: Pick<Query, "level" | "not_before"> = {},
+    options?: Options,
+  ): Promise<{ payment: IndexedPayment; as_of: IndexAsOf }> {
+    return this.#get(`payments/${toHex(bytes32(id))}`, query, options);
+  }
+
+  /** Returns one page of an account's payments, the newest first. */
+  async history(account: string, query: HistoryQuery = {}, options?: Options): Promise<PaymentPage> {
+    return this.#get(`accounts/${parseAddress(account)}/payments`, query, options);
+  }
+
+  /** Yields the payments of every page of `history` in turn. */
+  async *allHistory(
+    account: string,
+    query: HistoryQuery = {},
+    options?: Options,
+  ): AsyncGenerator<IndexedPayment, void> {
+    let { page } = query;
+    do {
+      const { payments, next } = await this.history(account, { ...query, page }, options);
+      yield* payments;
+      page = next;
+    } while (page);
+  }
+
+  /** Returns a payment, the sum that its payee has given back, and one page of those refunds, the oldest first. */
+  async refunds(id: Hex, query: Query = {}, options?: Options): Promise<RefundPage> {
+    return this.#get(`payments/${toHex(bytes32(id))}/refunds`, query, options);
+  }
+
+  /** Adds up an account's final payments for each day. A day's totals can still grow until it is `complete`. */
+  async dailyTotals(account: string, days: Days, options?: Options): Promise<{ days: DayTotals[]; as_of: IndexAsOf }> {
+    return this.#get(`accounts/${parseAddress(account)}/totals`, days, options);
+  }
+
+  /**
+   * Has the index tell a URL of an account's payments from now on, once they reach the level, which is final by default.
+   * Save the `secret` of the result, because no later answer has it.
+   */
+  createWebhook(
+    endpoint: { url: string; account: string; level?: Level },
+    options?: Options,
+  ): Promise<WebhookEndpoint & { secret: string }> {
+    return this.#ask("POST", "webhooks", endpoint, options);
+  }
+
+  async webhooks(options?: Options): Promise<WebhookEndpoint[]> {
+    return (await this.#get<{ endpoints: WebhookEndpoint[] }>("webhooks", {}, options)).endpoints;
+  }
+
+  /** Removes an endpoint, and the messages that it has not been sent yet. */
+  async deleteWebhook(id: string, options?: Options): Promise<void> {
+    await this.#ask("DELETE", webhookPath(id), undefined, options);
+  }
+
+  /** Returns one page of an endpoint's messages, the newest first. */
+  webhookMessages(
+    id: string,
+    query: { state?: WebhookMessage["state"]; limit?: number; page?: string } = {},
+    options?: Options,
+  ): Promise<{ messages: WebhookMessage[]; next?: string }> {
+    return this.#get(`${webhookPath(id)}/messages`, query, options);
+  }
+
+  /** Sends some of an endpoint's messages again, under their old ids, and returns how many. */
+  async replayWebhooks(id: string, which: WebhookReplay, options?: Options): Promise<number> {
+    return (await this.#ask<{ messages: number }>("POST", `${webhookPath(id)}/replay`, which, options)).messages;
+  }
+
+  #get<T>(path: string, query: object, options: Options | undefined): Promise<T> {
+    const given = Object.entries(query).filter(([, value]) => value !== undefined);
+    const texts = given.map(([name, value]) => [name, value instanceof Date ? value.toISOString() : `${value}`]);
+    return this.#ask("GET", `${path}?${new URLSearchParams(texts)}`, undefined, options);
+  }
+
+  async #ask<T>(method: string, path: string, body: object | undefined, { signal }: Options = {}): Promise<T> {
+    const headers: Record<string, string> = body ? { "Content-Type": "application/json" } : {};
+    if (this.#token && path.startsWith("webhooks")) headers.Authorization = `Bearer ${this.#token}`;
+    const stop = new AbortController();
+    const abort = () => stop.abort();
+    const timer = setTimeout(abort, PATIENCE_MS);
+    signal?.addEventListener("abort", abort);
+    let response, answer;
+    try {
+      signal?.throwIfAborted();
+      response = await fetch(`${this.url}/v1/${path}`, {
+        method,
+        headers,
+        body: JSON.stringify(body),
+        signal: stop.signal,
+      });
+      answer = await response.json();
+    } catch (cause) {
+      signal?.throwIfAborted();
+      throw new ConnectionError(`no index answered at ${this.url}: ${cause}`, { cause });
+    } finally {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", abort);
+    }
+    if (response.ok) return answer;
+    if (answer?.error?.reason) throw new IndexError(answer.error);
+    throw new ConnectionError(`${this.url} answered ${response.status}, and not as an index does`);
+  }
+}
+
+const webhookPath = (id: string) => `webhooks/${encodeURIComponent(id)}`;

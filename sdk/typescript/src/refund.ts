@@ -1,0 +1,190 @@
+// Refunds that are safe to repeat, and stay within their payment. docs/refunds.md explains how.
+
+import type { Amount, Hex, Level, Purchase } from "./api.js";
+import { millionths, toHex, u64 } from "./bytes.js";
+import type { Client, LevelOptions } from "./client.js";
+import {
+  ExpiredError,
+  IndexError,
+  MalformedError,
+  ProofError,
+  RefundError,
+  SupersededError,
+  WrongChainError,
+} from "./errors.js";
+import type { IndexedPayment } from "./index-api.js";
+import type { Index } from "./index-client.js";
+import { checkLevel, rank } from "./level.js";
+import { formatAmount } from "./money.js";
+import { SLOT_MS, purchaseId } from "./purchase.js";
+import { type Signer, addressOf } from "./signer.js";
+import { isTransferId } from "./transfer.js";
+import { sleep } from "./wait.js";
+
+/** All refunds expire at a multiple of this, in every client. */
+const WINDOW_SECONDS = 30;
+/** The pause before asking an index again that is behind. */
+const INDEX_POLL_MS = 100;
+
+/** Gives back all or part of a payment. */
+export interface Refund {
+  /** The id of the payment to give back. */
+  payment: Hex;
+  /** How much. The default is all that has not been refunded yet. */
+  amount?: Amount | bigint;
+  /**
+   * The shop's name for this refund, and its idempotency key: a payment gets one refund under each name.
+   * A refund with an amount needs one. Otherwise the default is "refund".
+   */
+  reference?: string;
+}
+
+/** One payment's refunds by their ids. All are locked or final, and paid or declined. */
+type Settled = Map<Hex, IndexedPayment>;
+
+/**
+ * Makes one refund.
+ *
+ * Time is divided into windows, and a refund expires at the end of one. A refunder uses the window that the index's
+ * latest final block is in, so the index has every refund of the earlier windows. Within a window, the salt numbers the
+ * refunds from 0. The ledger executes only one for each number, so a refunder gets to a number only by learning of all before it.
+ */
+export class Refunder {
+  readonly #payment: Hex;
+  readonly #amount: bigint | undefined;
+  readonly #reference: string;
+  readonly #options: LevelOptions & { level: Level };
+
+  constructor(
+    private readonly client: Pick<Client, "network" | "time" | "pay" | "wait">,
+    private readonly key: Signer,
+    private readonly index: Pick<Index, "status" | "payment" | "refunds">,
+    { payment, amount, reference }: Refund,
+    { level = "final", signal }: LevelOptions,
+  ) {
+    checkLevel(level);
+    if (amount !== undefined) {
+      millionths(typeof amount === "bigint" ? `${amount}` : amount);
+      this.#amount = BigInt(amount);
+      if (this.#amount === 0n) throw new MalformedError("an amount is above zero");
+      if (!reference)
+        throw new MalformedError("a refund with an amount needs a reference, which tells a retry from a second refund");
+    }
+    this.#payment = payment;
+    this.#reference = reference || "refund";
+    this.#options = { level, signal };
+  }
+
+  async run(): Promise<IndexedPayment> {
+    const original = await this.#awaitOriginal();
+    this.#checkOriginal(original);
+    for (; ; await sleep(INDEX_POLL_MS, this.#options.signal)) {
+      try {
+        return await this.#attempt(original);
+      } catch (error) {
+        if (!(error instanceof ExpiredError)) throw error;
+      }
+    }
+  }
+
+  /** Finds the payment, which may be so new that the index does not have it yet. */
+  async #awaitOriginal(): Promise<IndexedPayment> {
+    const began = await this.client.time(this.#options);
+    for (; ; await sleep(INDEX_POLL_MS, this.#options.signal)) {
+      const { chain_id, as_of } = await this.index.status(this.#options);
+      if (chain_id !== this.client.network.chainId) throw new WrongChainError(`the index follows chain ${chain_id}`);
+      try {
+        return (await this.index.payment(this.#payment, { level: "locked" }, this.#options)).payment;
+      } catch (error) {
+        if (!(error instanceof IndexError && error.reason === "not_found")) throw error;
+      }
+      if ((as_of.final_time ?? 0) > began + SLOT_MS) {
+        throw new RefundError("not_refundable", `the index does not hold ${this.#payment}`);
+      }
+    }
+  }
+
+  #checkOriginal(original: IndexedPayment): void {
+    if (BigInt(original.payer) === 0n)
+      throw new RefundError("not_refundable", "the payment issued new money, and has no payer");
+    // An index keeps no transactions, so only a purchase can be checked against its id.
+    const id = isTransferId(original.id)
+      ? original.id
+      : purchaseId({ ...original, chain_id: this.client.network.chainId });
+    if (original.id !== this.#payment || id !== this.#payment) {
+      throw new ProofError("the index gave terms that do not belong to the payment's id");
+    }
+    if (original.outcome !== "paid") throw new RefundError("not_refundable", `the payment was ${original.outcome}`);
+    if (original.refunds) throw new RefundError("not_refundable", "the payment is a refund itself");
+    if (original.payee !== addressOf(this.key.publicKey)) {
+      throw new RefundError("not_refundable", `the key is not that of the payee, ${original.payee}`);
+    }
+  }
+
+  /** Tries to refund within the index's present window. It throws an ExpiredError if the chain has left that window. */
+  async #attempt(original: IndexedPayment): Promise<IndexedPayment> {
+    const { settled, finalTime } = await this.#settledRefunds(original);
+    const terms = {
+      chain_id: this.client.network.chainId,
+      payer: original.payee,
+      payee: original.payer,
+      reference: this.#reference,
+      expiry: (Math.floor(finalTime / 1000 / WINDOW_SECONDS) + 1) * WINDOW_SECONDS,
+      refunds: original.id,
+    };
+    for (let number = 0; ; number++) {
+      const purchase: Purchase = { ...terms, amount: "0", salt: toHex(u64(number)) };
+      const id = purchaseId(purchase);
+      if (settled.has(id)) continue;
+      const paid = [...settled.values()].filter(({ outcome }) => outcome === "paid");
+      const earlier = paid.find(({ reference }) => reference === this.#reference);
+      if (earlier) return this.#repeat(earlier);
+      purchase.amount = this.#amountAfter(paid, original);
+      if ((await this.client.time(this.#options)) >= terms.expiry * 1000) throw new ExpiredError(id);
+      try {
+        return await this.client.pay(this.key, purchase, this.#options);
+      } catch (error) {
+        if (!(error instanceof SupersededError)) throw error;
+        settled.set(id, error.by);
+      }
+    }
+  }
+
+  /** Returns the payment's refunds, and the time up to which the index is sure to have them all. */
+  async #settledRefunds(original: IndexedPayment): Promise<{ settled: Settled; finalTime: number }> {
+    const settled: Settled = new Map();
+    for (let page: string | undefined; ;) {
+      const query = { level: "locked", outcome: "any", limit: 1000, page } as const;
+      const { payments, next, as_of } = await this.index.refunds(original.id, query, this.#options);
+      for (const refund of payments) {
+        if (refund.payer === original.payee && refund.payee === original.payer) settled.set(refund.id, refund);
+      }
+      // The oldest come first, so the last page is the one that says how far the list is complete.
+      if (!next) return { settled, finalTime: as_of.final_time ?? 0 };
+      page = next;
+    }
+  }
+
+  /** Answers a call whose refund has been made already. */
+  async #repeat(earlier: IndexedPayment): Promise<IndexedPayment> {
+    if (this.#amount !== undefined && this.#amount !== BigInt(earlier.amount)) {
+      throw new RefundError(
+        "reference_used",
+        `the refund "${earlier.reference}" gave back ${formatAmount(earlier.amount)}`,
+      );
+    }
+    return rank(earlier.level) < rank(this.#options.level) ? this.client.wait(earlier.id, this.#options) : earlier;
+  }
+
+  #amountAfter(paid: IndexedPayment[], original: IndexedPayment): Amount {
+    // Refunds that were made by hand may have gone beyond the payment.
+    const left = paid.reduce((rest, { amount }) => rest - BigInt(amount), BigInt(original.amount));
+    if (left <= 0n || (this.#amount ?? 0n) > left) {
+      throw new RefundError(
+        "exceeds_payment",
+        `${formatAmount(left > 0n ? left : 0n)} of ${formatAmount(original.amount)} is left to refund`,
+      );
+    }
+    return `${this.#amount ?? left}`;
+  }
+}

@@ -1,0 +1,153 @@
+// The refunder against a make-believe ledger and index, whose time and lag a test decides.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import * as sdk from "../src/index.js";
+import { Refunder } from "../src/refund.js";
+import { network, payer as customer } from "./vectors.js";
+
+const DAY_MS = 86_400_000;
+
+/** A shop that has been paid 10. */
+class Shop {
+  readonly key = sdk.Key.generate();
+  now = 1_800_000_000_000;
+  readonly ledger: sdk.IndexedPayment[] = [];
+  /** What the index holds while it lags. */
+  frozen: { count: number; time: number } | undefined;
+  onQuery = () => {};
+  sale = this.execute({ payer: customer.address, payee: this.key.address, amount: "10" }).id;
+
+  /** Returns the receipt that has the purchase's id, after executing the purchase if there is none. */
+  execute(terms: Partial<sdk.Purchase>): sdk.IndexedPayment {
+    const purchase = {
+      chain_id: network.chainId,
+      reference: "",
+      expiry: 1,
+      salt: `0x${"00".repeat(8)}`,
+      ...terms,
+    } as sdk.Purchase;
+    const receipt = {
+      ...purchase,
+      id: sdk.purchaseId(purchase),
+      outcome: "paid",
+      level: "final",
+    } as unknown as sdk.IndexedPayment;
+    if (!this.ledger.some(({ id }) => id === receipt.id)) this.ledger.push(receipt);
+    return this.ledger.find(({ id }) => id === receipt.id)!;
+  }
+
+  lag(): void {
+    this.frozen = { count: this.ledger.length, time: this.now };
+  }
+
+  afterQueries(n: number, act: () => void): void {
+    this.onQuery = () => void (--n === 0 && act());
+  }
+
+  get refunded(): number {
+    return this.ledger.reduce((sum, { payee, amount }) => sum + (payee === customer.address ? Number(amount) : 0), 0);
+  }
+
+  async refund(amount?: bigint, reference?: string): Promise<sdk.IndexedPayment> {
+    const client = { network, time: async () => this.now, pay: this.#pay, wait: () => assert.fail("all is final") };
+    return new Refunder(client, this.key, this.#index as any, { payment: this.sale, amount, reference }, {}).run();
+  }
+
+  readonly #pay = async (_: sdk.Signer, purchase: sdk.Purchase) => {
+    if (this.now >= purchase.expiry * 1000) throw new sdk.ExpiredError(sdk.purchaseId(purchase));
+    const receipt = this.execute(purchase) as sdk.ProvenReceipt;
+    if (receipt.amount !== purchase.amount || receipt.reference !== purchase.reference)
+      throw new sdk.SupersededError(receipt);
+    return receipt;
+  };
+
+  #view() {
+    const view = {
+      held: this.ledger.slice(0, this.frozen?.count),
+      as_of: { final_time: this.frozen?.time ?? this.now },
+    };
+    this.onQuery();
+    return view;
+  }
+
+  /** It gives one refund to a page. */
+  readonly #index = {
+    status: async () => ({ chain_id: network.chainId, as_of: this.#view().as_of }),
+    payment: async (id: sdk.Hex) => {
+      const payment = this.#view().held.find((one) => one.id === id);
+      if (!payment) throw new sdk.IndexError({ reason: "not_found", message: "" });
+      return { payment };
+    },
+    refunds: async (id: sdk.Hex, { page = "" }) => {
+      const { held, as_of } = this.#view();
+      const rest = held.filter(({ refunds }) => refunds === id).slice(page.length);
+      return { payments: rest.slice(0, 1), next: rest.length > 1 ? `${page}x` : undefined, as_of };
+    },
+  };
+}
+
+for (const lagging of [false, true]) {
+  test(`refunds stay within the payment, with an index that ${lagging ? "lags" : "is current"}`, async () => {
+    const shop = new Shop();
+    if (lagging) shop.lag();
+    const first = await shop.refund(3n, "cake");
+    await shop.refund(3n, "tea");
+    assert.equal((await shop.refund(3n, "cake")).id, first.id);
+    await assert.rejects(shop.refund(4n, "cake"), { reason: "reference_used" });
+    await assert.rejects(shop.refund(5n, "soup"), { reason: "exceeds_payment" });
+    assert.deepEqual([(await shop.refund()).amount, (await shop.refund()).amount], ["4", "4"]);
+    await assert.rejects(shop.refund(undefined, "once more"), { reason: "exceeds_payment" });
+    assert.equal(shop.refunded, 10);
+  });
+}
+
+test("a late retry waits for an index that has not seen the first try", async () => {
+  const shop = new Shop();
+  shop.lag();
+  const first = await shop.refund(3n, "cake");
+  shop.now += DAY_MS;
+  shop.afterQueries(5, () => (shop.frozen = undefined));
+  assert.equal((await shop.refund(3n, "cake")).id, first.id);
+  assert.equal(shop.refunded, 3);
+});
+
+test("tills that refund at once stay within the payment", async () => {
+  const shop = new Shop();
+  await Promise.allSettled([0, 0, 1, 1, 2, 2, 3, 3].map((item) => shop.refund(3n, `item ${item}`)));
+  assert.equal(shop.refunded, 9);
+});
+
+test("a stranger's refund does not count", async () => {
+  const shop = new Shop();
+  shop.execute({
+    payer: sdk.Key.generate().address,
+    payee: shop.key.address,
+    amount: "10",
+    reference: "refund",
+    refunds: shop.sale,
+  });
+  await shop.refund();
+  assert.equal(shop.refunded, 10);
+});
+
+test("a refund waits for the index to get the payment, but not for one that never was", async () => {
+  const shop = new Shop();
+  shop.frozen = { count: 0, time: shop.now - 1000 };
+  shop.afterQueries(3, () => (shop.frozen = undefined));
+  await shop.refund();
+  shop.sale = network.chainId;
+  shop.afterQueries(3, () => (shop.now += 2000));
+  await assert.rejects(shop.refund(), { reason: "not_refundable" });
+});
+
+test("an index cannot send a refund to somebody else", async () => {
+  const shop = new Shop();
+  shop.ledger[0]!.payer = sdk.Key.generate().address;
+  await assert.rejects(shop.refund(), sdk.ProofError);
+});
+
+test("an amount must be above zero, and needs a reference", async () => {
+  await assert.rejects(new Shop().refund(0n, "nothing"), sdk.MalformedError);
+  await assert.rejects(new Shop().refund(1n), sdk.MalformedError);
+});
