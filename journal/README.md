@@ -48,6 +48,8 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [ethereum](ethereum.md) | Ethereum transfers as a thin edge. |
 | [ids-and-hashes](ids-and-hashes.md) | An id ends with a fixed suffix, so that a transaction's hash is never called expired. |
 | [devnet-page](devnet-page.md) | Letting a person see a revocation. |
+| [refunds](refunds.md) | Rival refunds share an id, so a retry or a race never gives back too much. |
+| [explorer](explorer.md) | The index serves the explorer, and moving lists hold still under the pointer. |
 | **Speed** | |
 | [one-machine](one-machine.md) | Forty validators on 32 cores. |
 | [datagrams](datagrams.md) | Validators exchange SRTP datagrams with adaptive parity beside TCP, and not QUIC's. |

@@ -13,6 +13,7 @@ node, and their read nodes. On the page that revoked two or three partial blocks
 
 Blocks come twice a second, and a row that scrolls that fast cannot be clicked or tabbed through. So the columns
 stay put and are overwritten in turn. A struck block still lasts only about five seconds there, so it is also copied beside the buttons.
+(That put the numbers out of order, and was [changed later](explorer.md).)
 
 The traffic does not use `internal/lab/load`, which has a fixed length and reports at its end. It has its own small loop, which had two faults
 that the page's chart of waits gave away. It kept sending to a killed validator's closed connection, which made a p99 of 2.1 s

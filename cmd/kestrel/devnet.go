@@ -52,6 +52,7 @@ type devnetCommand struct {
 
 	Name     string `help:"The network's name. With one name and shape, every host makes the same genesis (default: a new one)."`
 	InitOnly bool   `help:"Only write the genesis and keys into --dir, for nodes that run elsewhere."`
+	NoIndex  bool   `help:"Start no index, and so no explorer."`
 	JSON     bool   `help:"Pick free ports, and print one line of JSON when the network is ready."`
 }
 
@@ -81,13 +82,23 @@ func (c *devnetCommand) Run(ctx context.Context) error {
 	return errors.Join(c.serve(ctx, network), network.Stop())
 }
 
-// serve keeps the web page up for as long as the network runs.
+// serve adds the index, and keeps the web page up for as long as the network runs.
 func (c *devnetCommand) serve(ctx context.Context, network *devnet.Network) error {
-	port := dashboardPort
+	pageAt, indexAt := dashboardPort, indexPort
 	if c.JSON {
-		port = 0
+		pageAt, indexAt = 0, 0
 	}
-	page, err := dashboard.Start(network, port)
+	if !c.NoIndex {
+		if err := network.StartIndex(ctx, indexAt); ctx.Err() != nil {
+			return nil //nolint:nilerr // Ctrl-C is no failure.
+		} else if err != nil {
+			return err
+		}
+	}
+	if err := network.WriteEnvironment(); err != nil {
+		return err
+	}
+	page, err := dashboard.Start(network, pageAt)
 	if err != nil {
 		return err
 	}
@@ -113,16 +124,23 @@ func attend(ctx context.Context, network *devnet.Network) error {
 }
 
 func (c *devnetCommand) announce(network *devnet.Network, page string) error {
+	var index, tokenFile string
+	if network.Index != nil {
+		index, tokenFile = network.Index.URL, network.IndexTokenFile()
+	}
 	if c.JSON {
 		return json.NewEncoder(os.Stdout).Encode(struct {
-			Validators []string `json:"validators"`
-			Readers    []string `json:"readers"`
-			Dashboard  string   `json:"dashboard"`
-			Dir        string   `json:"dir"`
-			EthChainID uint64   `json:"eth_chain_id"`
-			EthKey     string   `json:"eth_key"`
+			Validators     []string   `json:"validators"`
+			Readers        []string   `json:"readers"`
+			Dashboard      string     `json:"dashboard"`
+			Index          string     `json:"index,omitempty"`
+			IndexTokenFile string     `json:"index_token_file,omitempty"`
+			ChainID        chain.Hash `json:"chain_id"`
+			Dir            string     `json:"dir"`
+			EthChainID     uint64     `json:"eth_chain_id"`
+			EthKey         string     `json:"eth_key"`
 		}{
-			devnet.URLs(network.Validators), devnet.URLs(network.Readers), page, network.Path(""),
+			devnet.URLs(network.Validators), devnet.URLs(network.Readers), page, index, tokenFile, network.Genesis.Network.ID, network.Path(""),
 			chain.EthereumID(network.Genesis.Network.ID), devnet.EthereumSecret(0),
 		})
 	}
@@ -130,6 +148,10 @@ func (c *devnetCommand) announce(network *devnet.Network, page string) error {
 	for _, node := range network.Nodes() {
 		fmt.Printf("  %-9s %-3d %s\n", node.Role, node.Index, node.URL)
 	}
+	if index != "" {
+		fmt.Printf("  %-13s %s  with the explorer\n", "index", index)
+	}
+	fmt.Printf("\nTo point a terminal's commands at this network: source %s\n", network.Path(devnet.EnvironmentFile))
 	wallets := network.Wallets()
 	fmt.Printf("\nThese accounts opened with %s each:\n\n", network.Genesis.Opening.Balance(0))
 	for _, wallet := range wallets {

@@ -21,6 +21,7 @@ import (
 	"kestrel/internal/index/database"
 	"kestrel/internal/index/webhook"
 	"kestrel/internal/state/keyfile"
+	"kestrel/web"
 )
 
 type indexCommand struct {
@@ -69,7 +70,7 @@ func (c *indexCommand) Run(ctx context.Context) error {
 		Nodes:    client.Config{URLs: slices.Concat(c.Node, c.Archive), ChainID: c.ChainID, TLS: trust, Token: nodeToken},
 		Database: database.Config{Source: c.Database, SegmentRows: c.SegmentRows},
 		Scope:    api.IndexScope{Accounts: c.Accounts, Share: (*api.Share)(c.Share)}, SkipPast: c.SkipPast,
-		Listener: listener, Token: token, Log: log,
+		Listener: listener, Token: token, Explorer: web.Explorer, Log: log,
 		Guard: webhook.Guard{Allowed: c.WebhooksAllow}, Backoff: c.WebhooksBackoff, KeepMessages: c.WebhooksKeep,
 	})
 }

@@ -23,6 +23,11 @@ type commands struct {
 	Receipt    receiptCommand    `cmd:"" group:"Wallets and shops" help:"Find out what became of a purchase or a request, with proof."`
 	Balance    balanceCommand    `cmd:"" group:"Wallets and shops" help:"Show an account's balance."`
 	Watch      watchCommand      `cmd:"" group:"Wallets and shops" help:"Follow payments as they happen."`
+	History    historyCommand    `cmd:"" group:"Wallets and shops" help:"List an account's payments, by date or by reference."`
+	Totals     totalsCommand     `cmd:"" group:"Wallets and shops" help:"Add up an account's payments for each day."`
+	Refund     refundCommand     `cmd:"" group:"Wallets and shops" help:"Give back all or part of a payment."`
+	Refunds    refundsCommand    `cmd:"" group:"Wallets and shops" help:"List the refunds of a payment."`
+	Webhook    webhookCommand    `cmd:"" group:"Wallets and shops" help:"Manage an index's webhooks."`
 	Statement  statementCommand  `cmd:"" group:"Wallets and shops" help:"Write an account's final payments as CSV."`
 	Key        keyCommand        `cmd:"" group:"Wallets and shops" help:"Make or inspect a key file."`
 	Status     statusCommand     `cmd:"" group:"Wallets and shops" help:"Show whether nodes are current, and where they stand."`

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/csv"
 	"errors"
@@ -8,25 +9,96 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"time"
 	"unicode"
 
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/wait"
 )
 
 type statementCommand struct {
-	Account   account `arg:"" help:"An address, or a key file."`
-	FromBlock uint64  `default:"1" placeholder:"N" help:"The first block to cover (default: ${default})."`
-	ToBlock   uint64  `placeholder:"N" help:"The last block to cover (default: the latest final one)."`
+	Account account `arg:"" help:"An address, or a key file."`
+	periodFlags
+	indexFlags
+	FromBlock *uint64       `placeholder:"N" help:"Read a node's blocks in place of an index, from this one on."`
+	ToBlock   uint64        `placeholder:"N" help:"The last of those blocks (default: the latest final one)."`
+	Timeout   time.Duration `default:"30s" help:"How long to wait for an index that is behind the chain."`
 	clientFlags
 }
 
 func (*statementCommand) Help() string {
-	return `Each row is a final, paid purchase. Money that left the account is negative, so the amounts add up to the change in its balance. The command fails rather than leave anything out.`
+	return `Each row is a final, paid purchase, the oldest first. Money that left the account is negative, so the amounts add up to the change in its balance. The command fails rather than leave anything out. A period that is not over yet is covered up to the index's latest final block.
+
+With --from, --to or --index, the rows come from an index. Otherwise, and with --from-block or --to-block, a node reads every block in the range, which is slow on a busy chain.`
 }
 
+func (s *statementCommand) byBlocks() bool { return s.FromBlock != nil || s.ToBlock != 0 }
+
+func (s *statementCommand) Validate() error {
+	if s.byBlocks() && s.From+s.To != "" {
+		return errors.New("give dates or blocks, not both")
+	}
+	return nil
+}
+
+var statementColumns = []string{"time", "block", "id", "payer", "payee", "amount", "reference", "refunds"}
+
 func (s *statementCommand) Run(ctx context.Context, out io.Writer) error {
+	if s.byBlocks() || s.From+s.To+s.Index == "" {
+		return s.fromNode(ctx, csv.NewWriter(out))
+	}
+	return explainIndex(s.fromIndex(ctx, csv.NewWriter(out)))
+}
+
+func (s *statementCommand) fromIndex(ctx context.Context, table *csv.Writer) error {
+	days, err := s.period()
+	if err != nil {
+		return err
+	}
+	index, err := s.openIndex(&s.trustFlags)
+	if err != nil {
+		return err
+	}
+	if err := s.awaitCover(ctx, index, days); err != nil {
+		return err
+	}
+	_ = table.Write(statementColumns) // Error reports it.
+	query := client.HistoryQuery{Query: client.Query{Level: chain.Final, Limit: 1000}, From: days.start, To: days.end, OldestFirst: true}
+	for payment, err := range index.AllHistory(ctx, chain.Address(s.Account), query) {
+		if err == nil {
+			err = table.Write(s.row(&payment.Receipt))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	table.Flush()
+	return table.Error()
+}
+
+// awaitCover returns once the index has all the payments of the period or, if that is not over, is current.
+func (s *statementCommand) awaitCover(ctx context.Context, index *client.Index, days period) error {
+	for deadline := time.Now().Add(s.Timeout); ; {
+		status, err := index.Status(ctx)
+		switch asOf := status.AsOf; {
+		case err != nil:
+			return err
+		case s.ChainID != chain.Hash{} && status.ChainID != s.ChainID:
+			return fmt.Errorf("%w: the index follows %s", client.ErrWrongChain, status.ChainID)
+		case asOf.Since != 0 && days.start.Before(asOf.Since.Time()):
+			return fmt.Errorf("the statement would be incomplete: the index holds nothing before %s", asOf.Since.Time().Format(time.RFC3339))
+		case !asOf.Stale, !days.end.IsZero() && !asOf.FinalTime.Time().Before(days.end):
+			return nil
+		case time.Now().After(deadline) || !wait.For(ctx, 200*time.Millisecond):
+			err := fmt.Errorf("the statement would be incomplete: the index is behind the chain, at %s", asOf.FinalTime.Time().Format(time.RFC3339))
+			return exitError{err, exitStale}
+		}
+	}
+}
+
+func (s *statementCommand) fromNode(ctx context.Context, table *csv.Writer) error {
 	c, err := s.connect(ctx)
 	if err != nil {
 		return err
@@ -36,9 +108,8 @@ func (s *statementCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	table := csv.NewWriter(out)
-	_ = table.Write([]string{"time", "block", "id", "payer", "payee", "amount", "reference"}) // Error reports it.
-	params := api.SubscribeParams{FromSeq: first, Accounts: []chain.Address{chain.Address(s.Account)}, Signed: true}
+	_ = table.Write(statementColumns) // Error reports it.
+	params := api.SubscribeParams{FromSeq: first, Accounts: []chain.Address{chain.Address(s.Account)}}
 	var unfinished [][]string // rows of the block being read
 	for event, err := range c.Follow(ctx, params) {
 		switch {
@@ -46,7 +117,7 @@ func (s *statementCommand) Run(ctx context.Context, out io.Writer) error {
 			return err
 		case event.Type == api.EventRevoked || event.Type == api.EventHeartbeat && event.Stale:
 			return exitError{errors.New("the statement is incomplete: no current node is in reach"), exitStale}
-		case event.Header != nil && event.Position.Block <= last:
+		case event.Type == api.EventPartial && event.Position.Block <= last:
 			unfinished = append(unfinished, s.rows(&event)...)
 		case event.Type == api.EventFinal:
 			if err := table.WriteAll(unfinished); err != nil || event.Position.Block >= last {
@@ -69,36 +140,38 @@ func (s *statementCommand) span(ctx context.Context, c *client.Client) (first, l
 			return 0, 0, exitError{fmt.Errorf("the node is not current: %s", status.Reason), exitStale}
 		}
 	}
-	if s.FromBlock == 0 || s.FromBlock > last || last > status.Final.Block {
+	from := *cmp.Or(s.FromBlock, new(uint64(1)))
+	if from == 0 || from > last || last > status.Final.Block {
 		return 0, 0, exitError{fmt.Errorf("the final blocks are 1 to %d", status.Final.Block), exitUsage}
 	}
-	block, err := c.Block(ctx, api.BlockParams{Number: s.FromBlock})
+	block, err := c.Block(ctx, api.BlockParams{Number: from})
 	if err == nil && len(block.Partials) == 0 {
 		err = errors.New("the node gave an empty block")
 	}
 	if err != nil {
-		return 0, 0, fmt.Errorf("block %d: %w", s.FromBlock, err)
+		return 0, 0, fmt.Errorf("block %d: %w", from, err)
 	}
 	return block.Partials[0].Header.Seq, last, nil
 }
 
 func (s *statementCommand) rows(event *api.Event) (rows [][]string) {
-	for _, r := range event.Receipts {
-		if r.Outcome != chain.Paid {
-			continue
+	for i := range event.Receipts {
+		if r := &event.Receipts[i]; r.Outcome == chain.Paid {
+			rows = append(rows, s.row(r))
 		}
-		amount := r.Amount.String()
-		if r.Payer == r.Payee {
-			amount = chain.Amount(0).String()
-		} else if r.Payer == chain.Address(s.Account) {
-			amount = "-" + amount
-		}
-		rows = append(rows, []string{
-			event.Header.Slot.Start().UTC().Format("2006-01-02T15:04:05.000Z"), strconv.FormatUint(r.Block, 10),
-			r.ID.String(), r.Payer.String(), r.Payee.String(), amount, defuse(r.Reference),
-		})
 	}
 	return rows
+}
+
+func (s *statementCommand) row(r *api.Receipt) []string {
+	refunds := ""
+	if r.IsRefund() {
+		refunds = r.Refunds.String()
+	}
+	return []string{
+		r.Time.Time().Format("2006-01-02T15:04:05.000Z"), strconv.FormatUint(r.Block, 10), r.ID.String(),
+		r.Payer.String(), r.Payee.String(), change(&r.Purchase, chain.Address(s.Account)), defuse(r.Reference), refunds,
+	}
 }
 
 // defuse keeps a spreadsheet from running a reference, which any payer can choose, as a formula.

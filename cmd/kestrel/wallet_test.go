@@ -46,16 +46,23 @@ func (w *wallet) args(line string) []string {
 // expect runs a command line, and checks its exit code and its output against a pattern.
 func (w *wallet) expect(line string, code int, pattern string) {
 	w.t.Helper()
+	w.expectOf(w.args(line), code, pattern)
+}
+
+// expectOf is expect for arguments that need no change. It returns the output.
+func (w *wallet) expectOf(args []string, code int, pattern string) string {
+	w.t.Helper()
 	var out strings.Builder
-	got, err := 0, run(w.t.Context(), w.args(line), &out)
+	got, err := 0, run(w.t.Context(), args, &out)
 	if exit, ok := errors.AsType[exitError](err); ok {
 		got = exit.code
 	} else if err != nil {
 		got = exitFailure
 	}
 	if got != code || !regexp.MustCompile("(?s)"+pattern).MatchString(out.String()) {
-		w.t.Fatalf("%s: exit %d (%v), want %d and %s in:\n%s", line, got, err, code, pattern, out.String())
+		w.t.Fatalf("%s: exit %d (%v), want %d and %s in:\n%s", args, got, err, code, pattern, out.String())
 	}
+	return out.String()
 }
 
 func TestPayingAndReconciling(t *testing.T) {
@@ -71,8 +78,8 @@ func TestPayingAndReconciling(t *testing.T) {
 
 	w.expect("balance SHOP --prove", 0, `^101.50 \(final and proven`)
 	w.expect("balance KEY --level paid --json", 0, `"balance":"98500000"`)
-	w.expect("statement SHOP", 0, `^time,block,id,payer,payee,amount,reference\n[^\n]*,1.50,'=1\+1\n$`)
-	w.expect("statement ME", 0, `reference\n[^\n]*,-1.50,[^\n]*\n$`)
+	w.expect("statement SHOP", 0, `^time,block,id,payer,payee,amount,reference,refunds\n[^\n]*,1.50,'=1\+1,\n$`)
+	w.expect("statement ME", 0, `refunds\n[^\n]*,-1.50,[^\n]*\n$`)
 	w.expect("statement ME --from-block 999999", exitUsage, `^$`)
 }
 

@@ -1,18 +1,25 @@
-// The blocks as columns. They sweep across like a heart monitor, so nothing moves under a finger or the focus.
-import { byId, count, element, laneChip, laneColour, plural, setText } from "./dom.js";
+// The blocks as columns, in order, the newest on the right. They hold still under the pointer or the focus, so that one can be chosen.
+import { byId, count, element, isInUse, laneChip, laneColour, plural, setText } from "./dom.js";
 
 const partsPerBlock = 5;
 const columnWidth = 72;
+// The page forgets older blocks, so a row that is held moves on when it is this far behind.
+const longestHold = 100;
 
 export function showBlocks(chain) {
   const list = byId("blocks");
   let asked = false;
+  let newest = 0;
   const redraw = () => {
     if (asked) return;
     asked = true;
     requestAnimationFrame(() => {
       asked = false;
-      if (chain.head) draw(list, chain);
+      if (!chain.head) return;
+      const held = newest > 0 && isInUse(list);
+      newest = held ? Math.max(newest, chain.head.block - longestHold) : chain.head.block;
+      byId("held").hidden = !held;
+      draw(list, chain, newest);
     });
   };
   chain.addEventListener("change", redraw);
@@ -28,15 +35,14 @@ function newColumn() {
   return element("li", {}, element("a", { className: "block blank" }, parts, element("span", { className: "number" }), laneChip(0)));
 }
 
-function draw(list, chain) {
+function draw(list, chain, newest) {
   const columns = list.children.length;
-  // The column after the newest stays blank, to show where the sweep is.
-  const numbers = Array.from({ length: columns }, (_, i) => chain.head.block + 1 - i).filter((number) => number > 0);
+  const numbers = Array.from({ length: columns }, (_, i) => newest - columns + 1 + i);
   const sizes = numbers.flatMap((number) => chain.blocks.get(number)?.parts.map((part) => part.settled) ?? []);
   // Full width is a little above the usual size, so one burst does not shrink all the rest.
   const scale = Math.max(1.15 * (sizes.sort((a, b) => a - b)[Math.floor(sizes.length * 0.8)] ?? 0), 4);
-  for (const number of numbers) {
-    drawColumn(list.children[number % columns].firstChild, chain.blocks.get(number), chain, scale);
+  for (const [i, number] of numbers.entries()) {
+    drawColumn(list.children[i].firstChild, chain.blocks.get(number), chain, scale);
   }
   setText(byId("final-block"), count(chain.final.block));
   const proposer = chain.blocks.get(chain.head.block)?.parts.at(-1)?.proposer;
@@ -53,7 +59,7 @@ function drawColumn(column, block, chain, scale) {
   setText(number, block ? String(block.number) : "");
   number.classList.toggle("final", block?.number <= chain.final.block);
   number.classList.toggle("newest", block?.number === chain.head.block && block.number > chain.final.block);
-  if (!last) return;
+  if (!last) return column.removeAttribute("href");
   setText(chip, `v${last.proposer}`);
   chip.style.setProperty("--lane", laneColour(last.proposer));
   const payments = block.parts.reduce((sum, part) => sum + part.settled, 0);

@@ -18,10 +18,21 @@ export function setText(target, text) {
 export const setBusy = (button, busy) => button.setAttribute("aria-disabled", busy);
 export const isBusy = (button) => button.getAttribute("aria-disabled") === "true";
 
+// isInUse says whether a person is about to choose something in an element, which should then not change.
+// On a touch screen the last thing touched counts as hovered for good, so there only the focus counts.
+export const isInUse = (target) =>
+  target.querySelector(":focus-visible") !== null || (matchMedia("(hover: hover)").matches && target.matches(":hover"));
+
 export const count = (n) => Math.round(n).toLocaleString("en");
 export const plural = (n, noun) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
 export const millis = (ms) => (ms === null ? "never" : `${count(ms)} ms`);
-export const short = (hex) => `${hex.slice(0, 6)}…${hex.slice(-6)}`;
+// A payment's id starts with its expiry and ends with a fixed suffix, so its two ends would not tell it from its neighbours.
+export const short = (hex) => (hex.length > 42 ? `${hex.slice(0, 16)}…` : `${hex.slice(0, 6)}…${hex.slice(-6)}`);
+
+export function formatAmount(millionths) {
+  const digits = String(millionths).padStart(7, "0");
+  return `${BigInt(digits.slice(0, -6)).toLocaleString("en")}.${digits.slice(-6).replace(/0{1,4}$/, "")}`;
+}
 
 export const link = (kind, key, text = String(key)) => element("a", { href: `#/${kind}/${key}` }, text);
 

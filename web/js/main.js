@@ -38,10 +38,11 @@ devnet.poll();
 await new Promise((resolve) => devnet.addEventListener("change", () => devnet.state && resolve()));
 
 setText(byId("name"), devnet.state.name);
+if (devnet.state.index) Object.assign(byId("explorer"), { href: devnet.state.index, hidden: false });
 feed.follow();
 showBlocks(chain);
 showCharts(devnet, chain);
 showNodes(devnet, chain);
 showControls(devnet, feed, chain);
-showSearch(feed);
+showSearch(feed, devnet.state.index);
 showTill(devnet, feed);

@@ -1,6 +1,6 @@
 // One purchase, from its first send to its end, as a wallet and a shop see it together.
 import { isCurrent } from "./devnet.js";
-import { settles } from "./protocol.js";
+import { settles, slotMillis } from "./protocol.js";
 import { connectionTo, sleep } from "./rpc.js";
 
 const resendMillis = 800;
@@ -15,17 +15,15 @@ export async function presentSlot(feed) {
   throw new Error("no current node has told the chain's time, so nothing was sent");
 }
 
-// pay calls progress with "provisional", "locked" or "revoked" and the receipt, and returns the
-// final receipt. It throws if the purchase is refused for good or expires.
-export async function pay(devnet, feed, purchase, progress) {
-  const done = new AbortController();
+// watch follows the first receipt that isWanted accepts. It calls progress with "provisional", "locked"
+// or "revoked" and that receipt, and returns it once it is final.
+export function watch(feed, isWanted, progress, signal) {
   let receipt = null;
   let locked = false;
-
-  const final = new Promise((resolve) => {
+  return new Promise((resolve) => {
     feed.addEventListener("event", ({ detail: { type, position, receipts = [] } }) => {
       if (type === "partial" && !receipt) {
-        receipt = receipts.find((one) => one.id === purchase.id && settles(one));
+        receipt = receipts.find(isWanted);
         if (receipt) progress("provisional", receipt);
       } else if (type === "revoked" && receipt?.seq > position.seq) {
         progress("revoked", receipt);
@@ -35,13 +33,36 @@ export async function pay(devnet, feed, purchase, progress) {
         locked = true;
         if (type === "final") resolve(receipt);
       }
-    }, { signal: done.signal });
+    }, { signal });
   });
+}
+
+// finalAfter returns once a block is final whose time is at or after an expiry.
+export function finalAfter(feed, expiry, signal) {
+  let block = Infinity;
+  return new Promise((resolve) => {
+    feed.addEventListener("event", ({ detail: { type, position, header } }) => {
+      if (type === "revoked") block = Infinity;
+      if (type === "partial" && header.slot * slotMillis >= expiry * 1000) block = Math.min(block, position.block);
+      if (type === "final" && position.block >= block) resolve();
+    }, { signal });
+  });
+}
+
+// pay calls progress with "provisional", "locked" or "revoked" and the receipt, and returns the
+// final receipt. It throws if the purchase is refused for good or expires.
+export async function pay(devnet, feed, purchase, progress) {
+  const done = new AbortController();
+  let shown = false;
+  const final = watch(feed, (one) => one.id === purchase.id && settles(one), (level, receipt) => {
+    shown = level !== "revoked";
+    progress(level, receipt);
+  }, done.signal);
 
   // Sending the same purchase again is always safe, so it needs no verdict on the last send.
   async function insist() {
     for (let turn = Math.floor(Math.random() * 128); !done.signal.aborted && performance.now() < purchase.sendUntil; turn++) {
-      const answer = await (receipt ? sleep(50) : send(devnet, purchase, turn));
+      const answer = await (shown ? sleep(50) : send(devnet, purchase, turn));
       // A purchase that was settled before this call causes no event, so the lane's answer is all there is.
       if (answer?.state === "final") return answer.receipt;
     }

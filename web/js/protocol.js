@@ -3,7 +3,6 @@
 const tags = { address: 2, purchase: 3, payment: 4 };
 const ed25519 = 1;
 const idSuffix = new TextEncoder().encode("pay"); // Ends every purchase's id, so that no node takes a transaction's hash for one.
-const lifetimeSeconds = 10; // A till whose customer must first scan a QR code gives more, up to a minute.
 
 export const slotMillis = 500;
 export const proposerOf = (header) => (header.term % 256) - 1;
@@ -22,21 +21,19 @@ export function parseAmount(text) {
   return BigInt(whole + fraction.padEnd(6, "0"));
 }
 
-export function formatAmount(millionths) {
-  const digits = String(millionths).padStart(7, "0");
-  return `${BigInt(digits.slice(0, -6)).toLocaleString("en")}.${digits.slice(-6).replace(/0{1,4}$/, "")}`;
-}
-
-// The private key cannot be exported, and ends with the page.
-export async function newWallet() {
-  const { publicKey, privateKey } = await crypto.subtle.generateKey("Ed25519", false, ["sign", "verify"]);
+// signerOf returns a signer, in the SDK's sense, for a pair of WebCrypto keys. It never sees the private key's bytes.
+export async function signerOf({ publicKey, privateKey }) {
   const key = await bytesOf(crypto.subtle.exportKey("raw", publicKey));
-  return { key, privateKey, address: toHex((await hash(tags.address, key)).slice(-20)) };
+  return {
+    publicKey: toHex(key),
+    address: toHex((await hash(tags.address, key)).slice(-20)),
+    sign: async (digest) => new Uint8Array(await crypto.subtle.sign("Ed25519", privateKey, digest)),
+  };
 }
 
 // The shop's side: a payment request for one order, as a URI. Every call makes a different one.
 // Its expiry counts from the chain's present slot.
-export function newRequest(chainId, slot, { payee, amount, reference }) {
+export function newRequest(chainId, slot, { payee, amount, reference, lifetimeSeconds }) {
   const expiry = Math.ceil((slot * slotMillis) / 1000) + lifetimeSeconds;
   const text = encodeURIComponent(reference).replace(/[!'()*]/g, (sign) => `%${sign.charCodeAt(0).toString(16).toUpperCase()}`);
   return `kestrel:${payee}?amount=${amount}&reference=${text}&expiry=${expiry}&salt=${randomHex(8)}&chain=${chainId}`;
@@ -58,8 +55,8 @@ export async function purchaseFor(request, slot, wallet) {
   async function sign(lane) {
     const nonce = fromHex(randomHex(8));
     const digest = await hash(tags.payment, [...id, lane, ...nonce]);
-    const signature = await bytesOf(crypto.subtle.sign("Ed25519", wallet.privateKey, Uint8Array.from(digest)));
-    return toHex([...fromHex(chainId), lane, ed25519, ...wallet.key, ...nonce, ...terms, ...signature]);
+    const signature = await wallet.sign(Uint8Array.from(digest));
+    return toHex([...fromHex(chainId), lane, ed25519, ...fromHex(wallet.publicKey), ...nonce, ...terms, ...signature]);
   }
   return { id: toHex(id), sendUntil, sign };
 }

@@ -4,7 +4,7 @@ import { views } from "./views.js";
 
 const shapes = { payment: /^0x[0-9a-f]{64}$/i, account: /^0x[0-9a-f]{40}$/i, block: /^[1-9]\d{0,14}$/ };
 
-export function showSearch(feed) {
+export function showSearch(feed, explorer) {
   const [form, dialog] = [byId("search"), byId("found")];
   form.query.oninput = () => form.query.setCustomValidity("");
   form.onsubmit = (event) => {
@@ -17,16 +17,17 @@ export function showSearch(feed) {
   };
   dialog.onclose = () => !dialog.open && location.hash && history.pushState(null, "", location.pathname);
   byId("copy").onclick = () => navigator.clipboard.writeText(location.href).then(() => setText(byId("copy"), "Copied"));
-  addEventListener("hashchange", () => route(feed, dialog));
-  route(feed, dialog);
+  addEventListener("hashchange", () => route(feed, dialog, explorer));
+  route(feed, dialog, explorer);
 }
 
-async function route(feed, dialog) {
+async function route(feed, dialog, explorer) {
   const { hash } = location;
   const [, kind, key] = hash.split("/");
   if (!Object.hasOwn(shapes, kind) || !shapes[kind].test(key)) return dialog.close();
   setText(byId("found-title"), { payment: "Payment", account: "Account", block: `Block ${key}` }[kind]);
   setText(byId("copy"), "Copy link");
+  if (explorer) Object.assign(byId("found-more"), { href: `${explorer}/${hash}`, hidden: false });
   byId("found-body").replaceChildren("Looking…");
   if (!dialog.open) dialog.showModal();
   const found = await views[kind](feed, key).catch((error) => [element("p", { className: "bad" }, `No answer: ${error.message}.`)]);

@@ -1,16 +1,18 @@
 // The till: a wallet that lives in this page, and a shop that it pays.
-import { byId, isBusy, link, millis, setBusy, setText, short } from "./dom.js";
-import { pay, presentSlot } from "./pay.js";
-import { formatAmount, newRequest, newWallet, parseAmount, purchaseFor, randomHex } from "./protocol.js";
+import { byId, formatAmount, isBusy, link, millis, setBusy, setText, short } from "./dom.js";
+import { finalAfter, pay, presentSlot, watch } from "./pay.js";
+import { newRequest, parseAmount, purchaseFor, randomHex } from "./protocol.js";
+import { qrCode } from "./qr.js";
 import { connectionTo } from "./rpc.js";
+import { openWallet } from "./wallet.js";
 
 const levels = ["provisional", "locked", "final"];
 const note = (...children) => byId("till-note").replaceChildren(...children);
 
 export async function showTill(devnet, feed) {
   const form = byId("tap");
-  const buttons = [form.querySelector("button"), byId("faucet"), byId("again")];
-  const wallet = await newWallet().catch(() => null);
+  const buttons = [form.querySelector("button"), byId("ask"), byId("faucet"), byId("again")];
+  const wallet = await openWallet().catch(() => null);
   if (!wallet) {
     for (const button of buttons) setBusy(button, true);
     form.onsubmit = () => false;
@@ -25,6 +27,7 @@ export async function showTill(devnet, feed) {
     for (const button of buttons) setBusy(button, false);
   };
   form.onsubmit = oneAtATime(() => till.ring(parseAmount(form.amount.value)));
+  byId("ask").onclick = oneAtATime(async () => form.reportValidity() && till.ask(parseAmount(form.amount.value)));
   byId("again").onclick = oneAtATime(() => till.tap());
   byId("faucet").onclick = oneAtATime(() => till.topUp());
 }
@@ -35,10 +38,11 @@ class Till {
   #funded = false;
   #request; // for the latest order
   #settled; // the id of the latest purchase that has ended
+  #asking = new AbortController(); // ends the wait for another wallet
 
   constructor(devnet, feed, wallet) {
     Object.assign(this, { devnet, feed, wallet });
-    this.#showPurses("0", "0");
+    this.#readPurses();
   }
 
   async topUp() {
@@ -54,15 +58,45 @@ class Till {
   async ring(amount) {
     for (const level of levels) mark(level);
     if (!this.#funded) await this.topUp();
-    const order = { payee: this.#shop, amount, reference: `till ${++this.#orders}` };
+    await this.#showRequest(amount, 10);
+    await this.tap();
+  }
+
+  // ask shows a request, for long enough that a person can scan it. The till goes on watching for its payment.
+  async ask(amount) {
+    await this.#showRequest(amount, 50);
+    setText(byId("again"), "Pay it here");
+    note("Scan the code within 50 seconds, or give the request to “kestrel pay”.");
+    const asking = (this.#asking = new AbortController());
+    const terms = Object.fromEntries(new URL(this.#request).searchParams);
+    const paysIt = (receipt) => receipt.outcome === "paid" && receipt.payee === this.#shop &&
+      ["amount", "reference", "expiry", "salt"].every((name) => String(receipt[name]) === terms[name]);
+    const progress = (level, shown) => (level === "revoked" ? mark("provisional") : mark(level, shown));
+    const ends = [watch(this.feed, paysIt, progress, asking.signal), finalAfter(this.feed, Number(terms.expiry), asking.signal)];
+    Promise.race(ends).then((receipt) => {
+      asking.abort();
+      if (!receipt) return note("The request expired unpaid.");
+      mark("final", receipt);
+      this.#readPurses(receipt.seq);
+      note("Payment ", link("payment", receipt.id, short(receipt.id)), " came from ", link("account", receipt.payer, short(receipt.payer)), ".");
+    });
+  }
+
+  async #showRequest(amount, lifetimeSeconds) {
+    this.#asking.abort();
+    for (const level of levels) mark(level);
+    const order = { payee: this.#shop, amount, reference: `till ${++this.#orders}`, lifetimeSeconds };
     this.#request = newRequest(this.devnet.state.chain_id, await presentSlot(this.feed), order);
+    byId("code").replaceChildren(qrCode(this.#request, "The shop's payment request, as a QR code"));
     setText(byId("request-uri"), this.#request);
     byId("request").hidden = false;
-    await this.tap();
   }
 
   // tap pays the latest request. It does the same whether or not the wallet has paid it before.
   async tap() {
+    this.#asking.abort();
+    if (!this.#funded) await this.topUp();
+    setText(byId("again"), "Pay it again");
     note("Paying…");
     const slot = await presentSlot(this.feed);
     const began = performance.now();
@@ -91,7 +125,10 @@ class Till {
   #readPurses(seq) {
     const read = (account) => this.feed.call("balance", { account, level: "provisional", not_before: seq });
     Promise.all([read(this.wallet.address), read(this.#shop)]).then(
-      ([wallet, shop]) => this.#showPurses(wallet.balance, shop.balance),
+      ([wallet, shop]) => {
+        this.#funded ||= wallet.balance !== "0";
+        this.#showPurses(wallet.balance, shop.balance);
+      },
       () => this.#showPurses(),
     );
   }
@@ -107,6 +144,6 @@ class Till {
 function mark(level, receipt, wait) {
   const step = byId(`step-${level}`);
   step.className = receipt?.outcome ?? "";
-  setText(step.lastElementChild, receipt ? millis(wait) : "");
+  setText(step.lastElementChild, wait === undefined ? "" : millis(wait));
   if (level === "provisional") setText(step.firstElementChild, receipt?.outcome === "declined" ? "Declined" : "Paid");
 }

@@ -1,6 +1,6 @@
 // What a search shows of a payment, an account or a block.
-import { count, element, laneChip, link, plural, short } from "./dom.js";
-import { formatAmount, proposerOf, slotMillis } from "./protocol.js";
+import { count, element, formatAmount, laneChip, link, plural, short } from "./dom.js";
+import { proposerOf, slotMillis } from "./protocol.js";
 
 export const views = { payment, account, block };
 
@@ -25,6 +25,8 @@ async function payment(feed, id) {
     To: mono(link("account", receipt.payee)),
     // A reference in a right-to-left script must not reorder the text around it.
     Reference: receipt.reference ? element("bdi", {}, receipt.reference) : "none",
+    ...(receipt.refunds && { Refunds: mono(link("payment", receipt.refunds)) }),
+    Time: utc(receipt.time),
     Lane: laneChip(receipt.lane),
     In: link("block", receipt.block, `block ${receipt.block}, part ${receipt.part}`),
   };
@@ -54,7 +56,7 @@ async function block(feed, key) {
   return [
     facts({
       State: states[level],
-      Time: new Date(slot * slotMillis).toISOString().replace("T", " ").replace("Z", " UTC"),
+      Time: utc(slot * slotMillis),
       Beside: element("span", {}, ...neighbours),
       Source: source(feed, as_of),
     }),
@@ -64,6 +66,7 @@ async function block(feed, key) {
   ];
 }
 
+const utc = (time) => new Date(time).toISOString().replace("T", " ").replace("Z", " UTC");
 const mono = (child) => element("span", { className: "mono" }, child);
 const outcome = (receipt) => element("b", { className: { paid: "good", declined: "bad" }[receipt.outcome] ?? "" }, receipt.outcome);
 const source = (feed, asOf) => `${feed.node.name}, as of block ${asOf.block}${asOf.stale ? " (stale)" : ""}`;

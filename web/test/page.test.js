@@ -3,7 +3,9 @@ import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { after, before, test } from "node:test";
 import { promisify } from "node:util";
-import { startBrowser, startDevnet } from "./harness.js";
+import jsQR from "jsqr";
+import { PNG } from "pngjs";
+import { kestrel, startBrowser, startDevnet } from "./harness.js";
 
 let devnet, browser, page;
 const problems = [];
@@ -54,6 +56,19 @@ test("it shows a live chain and every node", async () => {
   await shows("#health", "7 of 7 current");
 });
 
+test("the blocks stand in order, and hold still under the pointer", async () => {
+  const numbers = async () => (await page.locator("#blocks .number").allTextContents()).map(Number);
+  await page.waitForFunction(() => [...document.querySelectorAll("#blocks .number")].every((number) => number.textContent));
+  await page.hover("#blocks");
+  await page.locator("#held").waitFor();
+  const held = await numbers();
+  assert.deepEqual(held, held.map((_, i) => held[0] + i));
+  await page.waitForFunction((newest) => Number(document.getElementById("final-block").textContent) > newest, held.at(-1));
+  assert.deepEqual(await numbers(), held);
+  await page.mouse.move(0, 0);
+  await page.waitForFunction((newest) => Number(document.querySelector("#blocks li:last-child .number").textContent) > newest, held.at(-1));
+});
+
 test("the till pays by keyboard, and the chain agrees", async () => {
   await ring("12.345678");
   await shows("#till-note", /^Payment 0x/);
@@ -97,6 +112,45 @@ test("search finds the payment, and its links work in another window", async () 
 
   await page.keyboard.press("Escape");
   await page.waitForURL(`${devnet.dashboard}/`);
+});
+
+test("the explorer is a link away, and has the till's payment", async () => {
+  assert.equal(await page.getAttribute("#explorer", "href"), devnet.index);
+  await page.click("#till-note a");
+  await shows("#found", "till 1");
+  const other = await browser.newPage();
+  other.setDefaultTimeout(60_000);
+  await other.goto(await page.getAttribute("#found-more", "href"));
+  await shows("main", /12\.345678.*till 1/, other);
+  await other.close();
+  await page.keyboard.press("Escape");
+  await page.waitForURL(`${devnet.dashboard}/`);
+});
+
+test("another wallet pays what it reads from a picture of the till's QR code", async () => {
+  await page.emulateMedia({ colorScheme: "dark" });
+  await page.fill("#tap input", "2.25");
+  await page.click("#ask");
+  await shows("#till-note", "Scan the code");
+  const { data, width, height } = PNG.sync.read(await page.locator("#code").screenshot());
+  const scanned = jsQR(new Uint8ClampedArray(data), width, height, { inversionAttempts: "dontInvert" })?.data;
+  assert.equal(scanned, await page.textContent("#request-uri"));
+  const { id } = await kestrel("pay", "--json", "--timeout=2m", "--node", devnet.validators.join(), "--key", `${devnet.dir}/keys/account-0.key`, scanned);
+  await page.locator(`#till-note a[href='#/payment/${id}']`).waitFor();
+  await shows("#shop", "14.595678");
+});
+
+test("the wallet outlives the page, under a key that no script can read", async () => {
+  const address = await page.getAttribute("#wallet a", "href");
+  await page.reload();
+  await shows("#wallet", "Wallet");
+  assert.equal(await page.getAttribute("#wallet a", "href"), address);
+  const exported = await page.evaluate(async () => {
+    const result = (request) => new Promise((resolve) => (request.onsuccess = () => resolve(request.result)));
+    const { privateKey } = await result((await result(indexedDB.open("kestrel"))).transaction("keys").objectStore("keys").get("wallet"));
+    return crypto.subtle.exportKey("pkcs8", privateKey).catch((error) => error.name);
+  });
+  assert.equal(exported, "InvalidAccessError");
 });
 
 test("the till shows a decline as one", async () => {

@@ -18,6 +18,8 @@ type state struct {
 	Name    string      `json:"name"`
 	ChainID chain.Hash  `json:"chain_id"`
 	Nodes   []nodeState `json:"nodes"`
+	// Index is the URL of the explorer, if the devnet has one.
+	Index string `json:"index,omitempty"`
 	trafficState
 	// Fault is the one in force, if any.
 	Fault     *fault `json:"fault"`
@@ -40,6 +42,9 @@ func (s *Server) state(ctx context.Context) state {
 	now := state{
 		Name: network.Name, ChainID: network.ID, Nodes: make([]nodeState, len(nodes)),
 		trafficState: s.traffic.state(), Fault: s.faults.current.Load(), CanRevoke: network.Size() >= FewestToRevoke,
+	}
+	if s.network.Index != nil {
+		now.Index = s.network.Index.URL
 	}
 	var all sync.WaitGroup
 	for i, node := range nodes {

@@ -63,13 +63,16 @@ type Network struct {
 	Genesis    *genesis.Genesis
 	Validators []*Node
 	Readers    []*Node
+	// Index is set by StartIndex. It is a process like the nodes, but has no role and no faults.
+	Index *Node
 
-	config  Config
-	folder  *folder
-	ports   *ports.Claims
-	control *netem.Control
-	exits   chan *Exit
-	stop    func() error
+	config    Config
+	folder    *folder
+	ports     *ports.Claims
+	indexPort *ports.Claims
+	control   *netem.Control
+	exits     chan *Exit
+	stop      func() error
 }
 
 // Start starts every node and returns when all are ready.
@@ -82,7 +85,7 @@ func Start(ctx context.Context, config Config) (*Network, error) {
 		return nil, err
 	}
 	n := &Network{config: config, folder: folder, ports: ports.From(config.FirstPort)}
-	n.exits = make(chan *Exit, config.Validators+config.Readers)
+	n.exits = make(chan *Exit, config.Validators+config.Readers+1)
 	n.stop = sync.OnceValue(n.shutDown)
 	if err := n.start(ctx); err != nil {
 		return nil, errors.Join(err, n.Stop())
@@ -134,6 +137,9 @@ func (n *Network) Stop() error { return n.stop() }
 
 // Halt ends every node for good.
 func (n *Network) Halt() {
+	if n.Index != nil {
+		n.Index.retire(!n.folder.temporary)
+	}
 	var all sync.WaitGroup
 	for _, node := range n.Nodes() {
 		// Disks that are about to be removed are not worth a clean shutdown.
@@ -145,6 +151,9 @@ func (n *Network) Halt() {
 func (n *Network) shutDown() error {
 	n.Halt()
 	n.ports.Release()
+	if n.indexPort != nil {
+		n.indexPort.Release()
+	}
 	return n.folder.close()
 }
 

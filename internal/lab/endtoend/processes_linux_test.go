@@ -33,7 +33,7 @@ func TestADevnetLeavesNoProcessBehind(t *testing.T) {
 			takeTurn(t)
 			d := startDevnet(t, "--validators", "3", "--readers", "1", "--accounts", "10")
 			nodes := nodesIn(t, d.Dir)
-			if len(nodes) != 4 {
+			if len(nodes) != 5 { // with the index
 				t.Fatalf("the devnet has the processes %v", nodes)
 			}
 			if err := syscall.Kill(nodes[0], syscall.SIGSTOP); err != nil {

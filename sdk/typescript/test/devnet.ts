@@ -43,6 +43,10 @@ export class Devnet {
   validators: string[] = [];
   readers: string[] = [];
   dashboard = "";
+  index = "";
+  indexTokenFile = "";
+  /** The path of the program. */
+  kestrel = "";
   ethereum = { eth_key: "", eth_chain_id: 0 };
   #program: Program | undefined;
 
@@ -64,9 +68,19 @@ export class Devnet {
       "--dir",
       join(this.folder, "network"),
     ];
-    this.#program = new Program(this.build("cmd/kestrel"), "devnet", "--json", ...shape);
-    const { validators, readers, dashboard, eth_key, eth_chain_id } = JSON.parse(await this.#program.line());
-    Object.assign(this, { validators, readers, dashboard, ethereum: { eth_key, eth_chain_id } });
+    this.kestrel = this.build("cmd/kestrel");
+    this.#program = new Program(this.kestrel, "devnet", "--json", ...shape);
+    const { validators, readers, dashboard, index, index_token_file, eth_key, eth_chain_id } = JSON.parse(
+      await this.#program.line(),
+    );
+    Object.assign(this, {
+      validators,
+      readers,
+      dashboard,
+      index,
+      indexTokenFile: index_token_file,
+      ethereum: { eth_key, eth_chain_id },
+    });
   }
 
   async stop(): Promise<void> {

@@ -1,0 +1,144 @@
+// A shop's calls against a real devnet and its index.
+
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { join } from "node:path";
+import { buffer } from "node:stream/consumers";
+import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
+import * as sdk from "../src/index.js";
+import { Devnet } from "./devnet.js";
+
+const devnet = new Devnet();
+const patient = { timeout: 300_000 };
+let client: sdk.Client;
+let index: sdk.Index;
+
+before(async () => {
+  await devnet.start();
+  client = await sdk.Client.connect({ urls: devnet.validators });
+  index = new sdk.Index({ url: devnet.index, token: readFileSync(devnet.indexTokenFile, "utf8") });
+});
+after(() => (client?.close(), devnet.stop()));
+
+async function sell(payee: string, amount: bigint, reference: string): Promise<sdk.ProvenReceipt> {
+  await client.time();
+  const key = devnet.key(0);
+  return client.pay(key, client.prepare({ payer: key.address, payee, amount, reference, lifetimeMs: 55_000 }));
+}
+
+async function indexed({ seq }: sdk.Receipt): Promise<void> {
+  while ((await index.status()).as_of.final < seq) await sleep(20);
+}
+
+test("history, references, refunds and totals, for a shop whose key cannot be exported", patient, async () => {
+  const shop = await sdk.WebCryptoKey.generate();
+  const [first, second] = [await sell(shop.address, 10n, "order 1 & more"), await sell(shop.address, 5n, "order 2")];
+  const refund = await client.refund(shop, index, { payment: first.id, amount: 4n, reference: "cake" });
+  await indexed(refund);
+
+  const references = async (query: sdk.HistoryQuery) => {
+    const found = [];
+    for await (const { reference } of index.allHistory(shop.address, { limit: 1, ...query })) found.push(reference);
+    return found;
+  };
+  assert.deepEqual(await references({}), ["cake", "order 2", "order 1 & more"]);
+  assert.deepEqual(await references({ from: new Date(second.time), order: "asc" }), ["order 2", "cake"]);
+  assert.deepEqual(await references({ to: second.time }), ["order 1 & more"]);
+  assert.deepEqual(await references({ reference: "order 1 & more" }), ["order 1 & more"]);
+  assert.equal((await index.payment(refund.id)).payment.refunds, first.id);
+  assert.equal((await index.refunds(first.id)).refunded, "4");
+
+  const day = ({ time }: sdk.Receipt) => new Date(time).toISOString().slice(0, 10);
+  const { days } = await index.dailyTotals(shop.address, { from: day(first), to: day(refund) });
+  const sum = (side: "in" | "refunds_out") => days.reduce((total, one) => total + Number(one[side].amount), 0);
+  assert.deepEqual([sum("in"), sum("refunds_out")], [15, 4]);
+});
+
+test("an index's refusal says what is wrong, and its absence is another error", patient, async () => {
+  await assert.rejects(index.history(devnet.key(0).address, { from: "soon" }), {
+    name: "IndexError",
+    parameter: "from",
+  });
+  await assert.rejects(new sdk.Index({ url: devnet.index }).webhooks(), { reason: "unauthorized" });
+  await assert.rejects(new sdk.Index({ url: devnet.dashboard }).status(), sdk.ConnectionError);
+  await assert.rejects(index.status({ signal: AbortSignal.abort() }), { name: "AbortError" });
+});
+
+test("this SDK and the Go program, refunding at once, stay within the payment", patient, async () => {
+  const [shop, keyFile] = [sdk.Key.generate(), join(devnet.folder, "shop.key")];
+  writeFileSync(keyFile, shop.exportSeed(), { mode: 0o600 });
+  await sell(shop.address, 1000n, "so that the balance is no limit");
+  const { id } = await sell(shop.address, 10n, "order 1");
+  const flags = ["--key", keyFile, "--node", devnet.validators.join(), "--index", devnet.index, "--timeout", "4m"];
+  const outcomes = await Promise.all(
+    ["a", "b", "c", "d", "e"].map((reference) =>
+      Promise.all([
+        promisify(execFile)(devnet.kestrel, [
+          "refund",
+          id,
+          "--amount",
+          "0.000003",
+          "--reference",
+          reference,
+          ...flags,
+        ]).then(
+          () => "refunded",
+          (error) => (error.code === 2 ? "exceeds_payment" : error),
+        ),
+        client.refund(shop, index, { payment: id, amount: 3n, reference }).then(
+          () => "refunded",
+          (error) => error.reason ?? error,
+        ),
+      ]),
+    ),
+  );
+  const both = (outcome: string) => [outcome, outcome];
+  assert.deepEqual(
+    outcomes.sort(),
+    ["exceeds_payment", "exceeds_payment", "refunded", "refunded", "refunded"].map(both),
+  );
+  assert.equal((await client.balance(shop.address, { level: "provisional" })).balance, "1001");
+});
+
+test("a payment from an Ethereum wallet can be refunded", patient, async () => {
+  const shop = sdk.Key.generate();
+  const sale = await client.wait(sdk.transferId(await devnet.transfer(0, shop.address, 7n)));
+  const refund = await client.refund(shop, index, { payment: sale.id });
+  assert.deepEqual([refund.payee, refund.amount], [sale.payer, "7"]);
+});
+
+test("a webhook is created, arrives, verifies, is replayed and is deleted", patient, async (t) => {
+  const server = createServer(async (request, response) => {
+    const body = await buffer(request);
+    response.end();
+    server.emit("webhook", request.headers, body);
+  });
+  t.after(() => (server.closeAllConnections(), server.close()));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const [url, account] = [`http://127.0.0.1:${(server.address() as AddressInfo).port}`, sdk.Key.generate().address];
+  const { secret, ...endpoint } = await index.createWebhook({ url, account, level: "locked" });
+  assert.deepEqual(await index.webhooks(), [endpoint]);
+
+  const [[headers, body], sale] = await Promise.all([once(server, "webhook"), sell(account, 5n, "café")]);
+  for (const webhook of [
+    sdk.verifyWebhook(secret, headers, body),
+    sdk.verifyWebhook(secret, new Headers(headers), `${body}`),
+  ]) {
+    assert.deepEqual([webhook.type, webhook.data.id, webhook.data.reference], ["payment.received", sale.id, "café"]);
+  }
+  assert.throws(() => sdk.verifyWebhook(secret, headers, `${body}`.replace('"5"', '"6"')), sdk.WebhookError);
+  assert.throws(() => sdk.verifyWebhook(secret, {}, body), sdk.WebhookError);
+
+  while ((await index.webhookMessages(endpoint.id, { state: "delivered" })).messages.length === 0) await sleep(20);
+  const message = headers["webhook-id"];
+  const [[again], count] = await Promise.all([once(server, "webhook"), index.replayWebhooks(endpoint.id, { message })]);
+  assert.deepEqual([again["webhook-id"], count], [message, 1]);
+  await index.deleteWebhook(endpoint.id);
+  assert.deepEqual(await index.webhooks(), []);
+});

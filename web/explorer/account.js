@@ -1,0 +1,62 @@
+// An account's view: its totals for the last days, and its history with filters.
+import { count, element, formatAmount, short } from "../js/dom.js";
+import { ask } from "./api.js";
+import { card, faint, formatTime, fragment, headline, mono, pager, paymentTable, table, zone } from "./parts.js";
+
+const daysShown = 7;
+const dayMillis = 24 * 60 * 60 * 1000;
+
+export async function account({ from, to, direction, reference, page }, key) {
+  const [address, filters] = [key.toLowerCase(), { from, to, direction, reference }];
+  // A person is typing into this view, so it is not refreshed. It therefore shows nothing that could be revoked.
+  const history = await ask(`accounts/${key}/payments`, { ...filters, page, tz: zone, outcome: "any", limit: 25, level: "locked" });
+  const filtered = Object.values(filters).some(Boolean);
+  return {
+    title: `Account ${short(address)}`,
+    content: [
+      headline("Account", mono(address)),
+      await totals(address, history.as_of.time ?? Date.now()),
+      card("History", faint(`As of block ${count(history.as_of.block)}`), filterForm(address, filters, filtered),
+        paymentTable(history.payments, filtered ? "No payments match." : "This account has no payments.", address),
+        pager(`account/${address}`, { ...filters, page }, history.next)),
+    ],
+  };
+}
+
+async function totals(address, now) {
+  const today = formatTime(now).slice(0, 10);
+  const first = new Date(Date.parse(today) - (daysShown - 1) * dayMillis).toISOString().slice(0, 10);
+  const { days } = await ask(`accounts/${address}/totals`, { from: first, to: today, tz: zone });
+  const net = (day) => BigInt(day.in.amount) - BigInt(day.out.amount);
+  return card("Daily totals", faint(`Final payments of the last ${daysShown} days`), table("totals", [
+    ["Day", "day", ({ date }) => element("a", { href: fragment(`account/${address}`, { from: date, to: date }) }, date)],
+    ["Payments", "amount spare", (day) => count(day.in.count + day.out.count)],
+    ["In", "amount", (day) => formatAmount(day.in.amount)],
+    ["Out", "amount", (day) => formatAmount(day.out.amount)],
+    ["Of which refunds", "amount spare", (day) => formatAmount(day.refunds_out.amount)],
+    ["Net", "amount", (day) => (net(day) < 0n ? `−${formatAmount(-net(day))}` : formatAmount(net(day)))],
+  ], days.filter((day) => day.in.count + day.out.count > 0).reverse(), "None."));
+}
+
+function filterForm(address, { from = "", to = "", direction = "", reference = "" }, filtered) {
+  const field = (label, control) => element("label", {}, label, control);
+  const choices = [["", "In and out"], ["in", "In"], ["out", "Out"]].map(([value, text]) => new Option(text, value, false, value === direction));
+  const form = element("form", { className: "filters" },
+    field("From", element("input", { name: "from", type: "date", value: from })),
+    field("To", element("input", { name: "to", type: "date", value: to })),
+    field("Direction", element("select", { name: "direction" }, ...choices)),
+    field("Reference", element("input", { name: "reference", value: reference, autocomplete: "off", placeholder: "Exact text" })),
+    element("button", {}, "Show"),
+    filtered ? element("a", { href: `#/account/${address}` }, "Clear") : "");
+  // Combinations that the index would refuse are caught here, where the form is still in view.
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    const chosen = Object.fromEntries(new FormData(form));
+    if (chosen.reference) chosen.direction = "in";
+    if (chosen.to && chosen.to < chosen.from) [chosen.from, chosen.to] = [chosen.to, chosen.from];
+    const target = fragment(`account/${address}`, chosen);
+    if (target === location.hash) dispatchEvent(new HashChangeEvent("hashchange"));
+    else location.hash = target;
+  };
+  return form;
+}

@@ -1,0 +1,99 @@
+// The pieces that the explorer's views are made of.
+import { count, element, formatAmount, link, short } from "../js/dom.js";
+
+export const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
+
+// In the reader's time zone, as 2027-01-05 14:03:09.
+export function formatTime(millis) {
+  const local = new Date(millis - new Date(millis).getTimezoneOffset() * 60_000);
+  return local.toISOString().slice(0, 19).replace("T", " ");
+}
+
+export function time(millis) {
+  const exact = new Date(millis).toISOString();
+  return element("time", { dateTime: exact, title: exact }, formatTime(millis));
+}
+
+export const faint = (text) => element("span", { className: "faint" }, text);
+export const mono = (child) => element("span", { className: "mono" }, child);
+export const badge = (word) => element("span", { className: `badge ${word}` }, word);
+// A reference in a right-to-left script must not reorder the text around it.
+export const reference = (text) => element("bdi", { title: text }, text);
+
+export function shortLink(kind, hex) {
+  return Object.assign(link(kind, hex, short(hex)), { className: "mono", title: hex });
+}
+
+// Issuing money, redeeming it and other administrative acts have the zero address in place of an account.
+export const isAccount = (address) => BigInt(address) !== 0n;
+
+export function kindOf({ payer, payee, refunds }) {
+  if (!isAccount(payer)) return isAccount(payee) ? "issue" : "act";
+  if (!isAccount(payee)) return "redemption";
+  return refunds ? "refund" : "payment";
+}
+
+export function card(title, aside, ...body) {
+  return element("section", { className: "card" }, element("div", { className: "heading" }, element("h2", {}, title), aside), ...body);
+}
+
+export function headline(title, ...beside) {
+  return element("div", { className: "headline" }, element("h1", {}, title), ...beside);
+}
+
+// facts leaves out the pairs without a value.
+export function facts(pairs, className = "facts") {
+  const given = Object.entries(pairs).filter(([, value]) => value);
+  return element("dl", { className }, ...given.map(([name, value]) => element("div", {}, element("dt", {}, name), element("dd", {}, value))));
+}
+
+// table takes columns of [heading, class, cell], where cell makes a row's content.
+export function table(className, columns, rows, ifEmpty) {
+  if (rows.length === 0) return element("p", { className: "empty" }, ifEmpty);
+  const head = element("tr", {}, ...columns.map(([heading, name]) => element("th", { scope: "col", className: name }, heading)));
+  const body = rows.map((row) => element("tr", {}, ...columns.map(([, name, cell]) => element("td", { className: name }, cell(row)))));
+  return element("table", { className }, element("thead", {}, head), element("tbody", {}, ...body));
+}
+
+export function blockTable(blocks) {
+  return table("blocks", [
+    ["Block", "number", ({ number }) => link("block", number, count(number))],
+    ["Time", "time", (block) => time(block.time)],
+    ["Proposer", "proposer", ({ proposer }) => `v${proposer}`],
+    ["Payments", "amount", ({ payments }) => count(payments)],
+    ["Level", "level", ({ level }) => badge(level)],
+  ], blocks, "No blocks yet.");
+}
+
+// With an account, amounts are signed from its side.
+export function paymentTable(payments, ifEmpty, account) {
+  const party = (address) => (address === account ? faint("this account") : isAccount(address) ? shortLink("account", address) : faint("none"));
+  const purpose = (payment) =>
+    element("span", {}, ...(kindOf(payment) === "payment" ? [] : [badge(kindOf(payment)), " "]), reference(payment.reference));
+  return table("payments", [
+    ["Payment", "id", ({ id }) => shortLink("payment", id)],
+    ["Time", "time", (payment) => time(payment.time)],
+    ["From", "from", ({ payer }) => party(payer)],
+    ["To", "to", ({ payee }) => party(payee)],
+    ["Reference", "reference", purpose],
+    ["Amount", "amount", (payment) => amountOf(payment, account)],
+    ["Level", "level", ({ outcome, level }) => badge(outcome === "paid" ? level : outcome)],
+  ], payments, ifEmpty);
+}
+
+function amountOf({ amount, outcome, payer, payee }, account) {
+  if (outcome !== "paid") return element("s", { className: "faint" }, formatAmount(amount));
+  if (!account || payer === payee) return formatAmount(amount);
+  return payee === account ? element("span", { className: "good" }, `+${formatAmount(amount)}`) : `−${formatAmount(amount)}`;
+}
+
+// pager links to the next page of a list and back to its first. The browser's Back button leads to the one before.
+export function pager(path, query, next, [first, onward] = ["Newest", "Older"]) {
+  const to = (page, text) => element("a", { href: fragment(path, { ...query, page }) }, text);
+  return element("nav", { className: "pager", ariaLabel: "Pages" }, ...(query.page ? [to("", first)] : []), ...(next ? [to(next, `${onward} →`)] : []));
+}
+
+export function fragment(path, query) {
+  const text = `${new URLSearchParams(Object.entries(query).filter(([, value]) => value))}`;
+  return `#/${path}${text && "?"}${text}`;
+}

@@ -1,0 +1,158 @@
+// The explorer's views. Each returns a title and its content. It is live if asking again may
+// give something else, and it moves if its rows would then shift under the pointer.
+import { count, element, formatAmount, link, plural, short } from "../js/dom.js";
+import { account } from "./account.js";
+import { ask } from "./api.js";
+import { badge, blockTable, card, facts, faint, headline, isAccount, kindOf, mono, pager, paymentTable, reference, time } from "./parts.js";
+
+const pageSize = 25;
+
+const routes = [
+  [/^\/?$/, overview],
+  [/^\/blocks$/, blocks],
+  [/^\/payments$/, payments],
+  [/^\/block\/(\d+)$/, block],
+  [/^\/payment\/(0x[0-9a-f]{64})$/i, payment],
+  [/^\/account\/(0x[0-9a-f]{40})$/i, account],
+  [/^\/search\/(.*)$/, search],
+];
+
+// viewOf returns a function that loads what a URL's fragment names.
+export function viewOf(fragment) {
+  const [path, query] = fragment.slice(1).split("?");
+  const [pattern, view] = routes.find(([one]) => one.test(path)) ?? [];
+  if (!view) return async () => notice("No such page", "Check the link, or search for what you want.");
+  return async () => view(Object.fromEntries(new URLSearchParams(query)), pattern.exec(path)[1]);
+}
+
+async function overview() {
+  const [status, latest, recent] = await Promise.all([ask("status"), ask("blocks", { limit: 20 }), ask("payments", { limit: 8, outcome: "any" })]);
+  const final = latest.blocks.filter(({ level }) => level === "final");
+  const seconds = (final[0]?.time - final.at(-1)?.time) / 1000;
+  const figures = {
+    "Latest final block": final[0] ? link("block", final[0].number, count(final[0].number)) : "–",
+    "Payments a second": seconds ? count(final.slice(0, -1).reduce((sum, one) => sum + one.payments, 0) / seconds) : "–",
+    "Payments in all": count(status.payments),
+  };
+  return {
+    title: "Overview", live: true, moves: true,
+    content: [
+      element("h1", { className: "unseen" }, "Overview"),
+      facts(figures, "figures"),
+      card("Latest payments", element("a", { href: "#/payments" }, "All payments"), paymentTable(recent.payments, "No payments yet.")),
+      card("Latest blocks", element("a", { href: "#/blocks" }, "All blocks"), blockTable(latest.blocks.slice(0, 8))),
+    ],
+  };
+}
+
+async function blocks({ page }) {
+  const answer = await ask("blocks", { page, limit: pageSize });
+  return list("Blocks", page, answer.blocks, blockTable(answer.blocks), pager("blocks", { page }, answer.next));
+}
+
+async function payments({ page }) {
+  const answer = await ask("payments", { page, limit: pageSize, outcome: "any" });
+  return list("Payments", page, answer.payments, paymentTable(answer.payments, "No payments yet."), pager("payments", { page }, answer.next));
+}
+
+const unsettled = (rows) => rows.some(({ level }) => level !== "final");
+
+function list(title, page, rows, ...body) {
+  return {
+    title, live: !page || unsettled(rows), moves: !page,
+    content: [headline(title, faint("The newest first")), element("section", { className: "card" }, ...body)],
+  };
+}
+
+async function block({ page }, key) {
+  const [{ block: found }, held] = await Promise.all([ask(`blocks/${key}`), ask(`blocks/${key}/payments`, { page, limit: pageSize })]);
+  const { number } = found;
+  const neighbours = [...(number > 1 ? [link("block", number - 1, "← Previous")] : []), link("block", number + 1, "Next →")];
+  return {
+    title: `Block ${count(number)}`, live: unsettled([found]),
+    content: [
+      headline(`Block ${count(number)}`, badge(found.level), element("nav", { className: "pager", ariaLabel: "Blocks" }, ...neighbours)),
+      element("section", { className: "card" }, facts({
+        Time: time(found.time), Proposer: `Validator ${found.proposer}`, "Streamed in": plural(found.parts, "partial block"), Hash: mono(found.hash),
+      })),
+      card(plural(found.payments, "payment"), "", paymentTable(held.payments, "The index holds no payments of this block."),
+        pager(`block/${number}`, { page }, held.next, ["First", "More"])),
+    ],
+  };
+}
+
+const levels = {
+  provisional: "The proposer has signed it, but a failure could still revoke it.",
+  locked: "A majority of validators has it on disk. It can never be revoked.",
+  final: "Its whole block is locked. It can never be revoked.",
+};
+
+async function payment({ page }, id) {
+  const { payment: found, refunded, payments: refunds, next } = await ask(`payments/${id}/refunds`, { page, limit: pageSize });
+  const party = (address) => isAccount(address) && mono(link("account", address));
+  const title = { payment: "Payment", refund: "Refund", issue: "Issue of money", redemption: "Redemption", act: "Administrative act" }[kindOf(found)];
+  const original = found.refunds && (await describeOriginal(found));
+  const content = [
+    headline(title, badge(found.outcome)),
+    element("section", { className: "card" },
+      element("p", { className: "sum" }, element(found.outcome === "paid" ? "span" : "s", {}, formatAmount(found.amount))),
+      facts({
+        Outcome: found.outcome !== "paid" && "No money moved.",
+        Level: element("span", {}, badge(found.level), " ", faint(levels[found.level])),
+        Time: time(found.time),
+        From: party(found.payer),
+        To: party(found.payee),
+        Reference: found.reference && reference(found.reference),
+        Refunds: original,
+        Block: element("span", {}, link("block", found.block, count(found.block)), faint(`, part ${found.part}, through validator ${found.lane}`)),
+        Id: mono(found.id),
+        "Ethereum hash": found.transfer && mono(found.transfer.hash),
+      })),
+  ];
+  if (refunded !== "0") {
+    content.push(card("Refunds", faint(`${formatAmount(refunded)} of ${formatAmount(found.amount)} given back`),
+      paymentTable(refunds, "No more refunds."), pager(`payment/${id}`, { page }, next, ["First", "More"])));
+  }
+  return { title: `${title} ${short(found.id)}`, live: unsettled([found, ...refunds]), content };
+}
+
+// Anybody can call a payment a refund of any other, so the page says when that claim does not hold.
+async function describeOriginal({ refunds, payer, payee }) {
+  const original = await ask(`payments/${refunds}`).then(({ payment: found }) => found, (error) => {
+    if (error.reason !== "not_found") throw error;
+  });
+  let doubt = "";
+  if (!original) doubt = "This index holds no such payment.";
+  else if (original.payee !== payer || original.payer !== payee) doubt = "It does not go from that payment's payee to its payer, so it does not count as its refund.";
+  return element("span", {}, mono(link("payment", refunds)), doubt && element("p", { className: "warn" }, doubt));
+}
+
+async function search(_, encoded) {
+  const text = decodeURIComponent(encoded).replace(/^#|,/g, "");
+  try {
+    const { block: number, payment: found, account: address } = await ask("search", { q: text });
+    return { redirect: number ? `#/block/${number.number}` : found ? `#/payment/${found.id}` : `#/account/${address}` };
+  } catch (error) {
+    if (error.reason !== "invalid_request") throw error;
+    return notice("Nothing looks like that",
+      "Give a block's number, an account (0x and 40 digits), or a payment's id or Ethereum hash (0x and 64 digits). To find an order by its reference, open the shop's account.");
+  }
+}
+
+// failure is the view of an error.
+export function failure({ reason, message }) {
+  switch (reason) {
+    case "not_found":
+      return { ...notice("Not found", "The index does not hold this. It may be too new, or it may have been revoked. This page will show it if it arrives."), live: true };
+    case "not_held":
+      return notice("Not in this index", "This index holds only some accounts, and this is not one of them.");
+    case "unreachable": case "unavailable": case "behind":
+      return { ...notice("No answer", "The index cannot answer just now. This page keeps trying."), live: true, outage: true };
+    default:
+      return notice("That did not work", `${message}.`);
+  }
+}
+
+function notice(title, text) {
+  return { title, content: [element("section", { className: "card notice" }, element("h1", {}, title), element("p", {}, text))] };
+}

@@ -1,0 +1,23 @@
+// The till's wallet. Its key is made in the browser and stays there: scripts can sign with it, but cannot read it.
+import { signerOf } from "./protocol.js";
+
+export async function openWallet() {
+  const fresh = await crypto.subtle.generateKey("Ed25519", false, ["sign", "verify"]);
+  // Where storage is forbidden, the wallet ends with the page.
+  return signerOf(await keep(fresh).catch(() => fresh));
+}
+
+// keep returns the pair of keys that IndexedDB holds, after storing this one if it holds none.
+async function keep(pair) {
+  const opening = indexedDB.open("kestrel");
+  opening.onupgradeneeded = () => opening.result.createObjectStore("keys");
+  const keys = (await resultOf(opening)).transaction("keys", "readwrite").objectStore("keys");
+  const stored = await resultOf(keys.get("wallet"));
+  if (!stored) await resultOf(keys.add(pair, "wallet"));
+  return stored ?? pair;
+}
+
+const resultOf = (request) => new Promise((resolve, reject) => {
+  request.onsuccess = () => resolve(request.result);
+  request.onerror = () => reject(request.error);
+});

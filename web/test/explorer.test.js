@@ -1,0 +1,151 @@
+// One visit to a devnet's explorer, in order. Run it with scripts/test browser.
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { kestrel, startBrowser, startDevnet } from "./harness.js";
+
+const hostile = "<img src=x onerror=alert(1)>";
+let devnet, browser, page, sale, refund, declined;
+const problems = [];
+const hosts = new Set();
+
+const key = (account) => `${devnet.dir}/keys/account-${account}.key`;
+const pay = (payer, ...flags) => kestrel("pay", "--json", "--timeout=2m", "--node", devnet.validators.join(), "--key", key(payer), "--to", key(1), ...flags)
+  .catch((error) => (error.code === 3 ? JSON.parse(error.stdout) : Promise.reject(error)));
+
+before(async () => {
+  [devnet, browser] = [await startDevnet("--validators", "1", "--readers", "0"), await startBrowser()];
+  sale = (await pay(0, "--amount", "12.50", "--reference", hostile)).receipt;
+  declined = await pay(2, "--amount", "5000");
+  await Promise.all(Array.from({ length: 25 }, (_, i) => pay(3, "--amount", "1", "--reference", `order ${i}`)));
+  refund = await kestrel("refund", sale.id, "--json", "--timeout=2m", "--amount", "2", "--reference", "cold coffee",
+    "--key", key(1), "--node", devnet.validators.join(), "--index", devnet.index);
+
+  page = await browser.newPage({ timezoneId: "Asia/Kolkata" });
+  page.setDefaultTimeout(60_000);
+  page.on("pageerror", (error) => problems.push(error.message));
+  page.on("dialog", (dialog) => problems.push(dialog.message()));
+  page.on("console", (message) => /Content Security Policy/.test(message.text()) && problems.push(message.text()));
+  page.on("request", (request) => hosts.add(new URL(request.url()).origin));
+  // A view waits for a payment that the index does not have yet, so this also waits for the index.
+  await page.goto(`${devnet.index}/#/payment/${refund.id}`);
+  await shows("main .badge", "final");
+});
+after(() => Promise.all([browser?.close(), devnet?.stop()]));
+
+const shows = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+const column = (selector) => page.locator(`tbody ${selector}`).allTextContents();
+const rowCount = (n) => page.waitForFunction((want) => document.querySelectorAll(".payments tbody tr").length === want, n);
+const inKolkata = (time) => new Date(time + 5.5 * 3_600_000).toISOString().slice(0, 19).replace("T", " ");
+
+async function search(text) {
+  await page.fill("#search input", text);
+  await page.keyboard.press("Enter");
+}
+
+test("the overview shows the latest payments, and blocks in order as they come", async () => {
+  await page.goto(devnet.index);
+  await shows(".payments tr", new RegExp(`${inKolkata(refund.time)}.*refund cold coffee2.00final`));
+  const numbers = (await column(".number")).map(Number);
+  assert.deepEqual(numbers, numbers.map((_, i) => numbers[0] - i));
+  await page.waitForFunction((seen) => Number(document.querySelector("td.number").textContent) > seen, numbers[0]);
+});
+
+test("a moving list holds still under the pointer", async () => {
+  await page.hover(".blocks thead");
+  await shows("#connection", /Paused|Behind/);
+  const held = await column(".number");
+  for (let polls = 0; polls < 3; polls++) await page.waitForResponse(/v1\/status/);
+  assert.deepEqual(await column(".number"), held);
+  await page.mouse.move(0, 0);
+});
+
+test("search finds a payment, with its parties, time, level and refunds", async () => {
+  await search(` ${sale.id} `);
+  await shows("main", "2.00 of 12.50 given back");
+  assert.equal(page.url(), `${devnet.index}/#/payment/${sale.id}`);
+  const facts = await page.locator(".facts div").allTextContents();
+  for (const fact of [`Time${inKolkata(sale.time)}`, `From${sale.payer}`, `To${sale.payee}`, `Reference${hostile}`]) {
+    assert.ok(facts.includes(fact), `${fact} is not among ${facts}`);
+  }
+  await page.click(`td a[href='#/payment/${refund.id}']`);
+  await shows(".facts div", `Refunds${sale.id}`);
+});
+
+test("a declined payment is not shown as paid", async () => {
+  await search(declined.id);
+  await shows("main", /declined.*No money moved/);
+});
+
+test("a block lists its payments, and leads to its neighbours", async () => {
+  await search(`#${sale.block}`);
+  await page.locator(`td a[href='#/payment/${sale.id}']`).waitFor();
+  await page.click("text=Next →");
+  await shows("h1", `Block ${sale.block + 1}`);
+  await page.goBack();
+  await shows("h1", `Block ${sale.block}`);
+});
+
+test("an account's history comes in pages, and can be narrowed", async () => {
+  await search(sale.payee);
+  await rowCount(25);
+  assert.equal((await column(".amount:not(.totals *)"))[0], "−2.00");
+  await page.click("text=Older →");
+  await rowCount(3);
+  assert.deepEqual(await column(".amount:not(.totals *)"), ["+1.00", "5,000.00", "+12.50"]);
+
+  await page.getByLabel("Reference").fill("order 17");
+  await page.keyboard.press("Enter");
+  await rowCount(1);
+  await page.reload();
+  await shows("td.reference", "order 17");
+  await page.getByLabel("To", { exact: true }).fill("2020-01-01");
+  await page.click("text=Show");
+  await shows("main", "No payments match");
+});
+
+test("it explains what it cannot find", async () => {
+  for (const [text, answer] of [["order 17?", "Nothing looks like that"], ["99999999", "Not found"], [`0x${"12".repeat(20)}`, "has no payments"]]) {
+    await search(text);
+    await shows("main", answer);
+  }
+  await page.goto(`${devnet.index}/#/search/%`);
+  await shows("main", "did not work");
+});
+
+test("a provisional payment that is revoked leaves the page", async () => {
+  const path = new RegExp(`v1/payments/${sale.id}`);
+  await page.route(path, (route) => route.fulfill({ json: { payment: { ...sale, level: "provisional" }, refunded: "0", payments: [] } }));
+  await page.goto(`${devnet.index}/#/payment/${sale.id}`);
+  await shows("main", "could still revoke it");
+  await page.route(path, (route) => route.fulfill({ status: 404, json: { error: { reason: "not_found" } } }));
+  await shows("main", "may have been revoked");
+  await page.unroute(path);
+  await shows("main", "can never be revoked");
+});
+
+test("every view fits a phone", async () => {
+  await page.setViewportSize({ width: 320, height: 640 });
+  const views = {
+    "": "Overview", blocks: "Blocks", payments: "Payments", [`block/${sale.block}`]: "Block ",
+    [`payment/${sale.id}`]: "Payment 0x", [`account/${sale.payee}`]: "Account",
+  };
+  for (const [path, title] of Object.entries(views)) {
+    await page.goto(`${devnet.index}/#/${path}`);
+    await page.waitForFunction((start) => document.title.startsWith(start), title);
+    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 320, path);
+  }
+});
+
+test("it says when the index is behind, and when it is gone", async () => {
+  await page.route(/v1\/status/, (route) => route.fulfill({ json: { scope: { share: { index: 1, of: 4 } }, as_of: { stale: true, final_time: sale.time } } }));
+  await shows("[role=alert]", `behind the chain. It has the payments up to ${inKolkata(sale.time)}`);
+  await shows("footer", "only share 1 of 4");
+  await page.unroute(/v1\/status/);
+  await devnet.stop();
+  await shows("[role=alert]", "does not answer");
+});
+
+test("it loaded nothing from elsewhere, and nothing went wrong", () => {
+  assert.deepEqual([...hosts], [devnet.index]);
+  assert.deepEqual(problems, []);
+});
