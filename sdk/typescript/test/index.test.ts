@@ -20,7 +20,7 @@ let client: sdk.Client;
 let index: sdk.Index;
 
 before(async () => {
-  await devnet.start();
+  await devnet.start(5); // A revocation takes five validators.
   client = await sdk.Client.connect({ urls: devnet.validators });
   index = new sdk.Index({ url: devnet.index, token: readFileSync(devnet.indexTokenFile, "utf8") });
 });
@@ -108,7 +108,14 @@ test("this SDK and the Go program, refunding at once, stay within the payment", 
 
 test("a payment from an Ethereum wallet can be refunded", patient, async () => {
   const shop = sdk.Key.generate();
-  const sale = await client.wait(sdk.transferId(await devnet.transfer(0, shop.address, 7n)));
+  // A starved validator may refuse, and an Ethereum wallet then sends the same transaction again.
+  const send = (): Promise<sdk.Hex> =>
+    devnet
+      .transfer(0, shop.address, 7n)
+      .catch((error) =>
+        /working majority|overloaded/.test(error.message) ? sleep(100).then(send) : Promise.reject(error),
+      );
+  const sale = await client.wait(sdk.transferId(await send()));
   const refund = await client.refund(shop, index, { payment: sale.id });
   assert.deepEqual([refund.payee, refund.amount], [sale.payer, "7"]);
 });
@@ -141,4 +148,39 @@ test("a webhook is created, arrives, verifies, is replayed and is deleted", pati
   assert.deepEqual([again["webhook-id"], count], [message, 1]);
   await index.deleteWebhook(endpoint.id);
   assert.deepEqual(await index.webhooks(), []);
+});
+
+// This comes last, because its last cut outlasts it.
+test("tills that give up and retry while proposers are cut off refund each item once", patient, async (t) => {
+  const shop = sdk.Key.generate();
+  await sell(shop.address, 1000n, "so that the balance is no limit");
+  // Each till prefers another node, so some are on the side that is cut off, and see their refunds revoked.
+  const nodes = [...devnet.readers, ...devnet.validators];
+  const tills = await Promise.all(nodes.map((url) => sdk.Client.connect({ urls: [...new Set([url, ...nodes])] })));
+  t.after(() => tills.forEach((till) => till.close()));
+
+  async function insist(till: sdk.Client, refund: sdk.Refund): Promise<void> {
+    for (let patienceMs = 50; ; patienceMs *= 2) {
+      const signal = AbortSignal.timeout(patienceMs);
+      try {
+        return void (await till.refund(shop, index, refund, { level: "locked", signal }));
+      } catch (error) {
+        if (error instanceof sdk.RefundError && error.reason === "exceeds_payment") return;
+        if (!signal.aborted) throw error;
+      }
+    }
+  }
+
+  for (let round = 0; round < 3; round++) {
+    const { id } = await sell(shop.address, 20n, `order ${round}`);
+    const refunding = tills.map(async (till, i) => {
+      for (let item = 0; item < 12; item++)
+        await insist(till, { payment: id, amount: 2n, reference: `${(item + 2 * i) % 12}` });
+    });
+    await Promise.all([devnet.cutOff("r0"), ...refunding]);
+    await indexed(await sell(devnet.key(1).address, 1n, "after every refund"));
+    const { payments, refunded } = await index.refunds(id);
+    assert.deepEqual([refunded, new Set(payments.map(({ reference }) => reference)).size], ["20", 10]);
+  }
+  assert.equal((await client.balance(shop.address)).balance, "1000");
 });
