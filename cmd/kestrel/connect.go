@@ -25,9 +25,14 @@ type clientFlags struct {
 	trustFlags
 }
 
+// caFlags say whose TLS certificates to accept.
+type caFlags struct {
+	CA string `name:"ca" env:"KESTREL_CA" placeholder:"FILE" help:"Trust these PEM certificates for https URLs, in place of the system's."`
+}
+
 // trustFlags say whose TLS certificates to accept, and what to show a node that keeps strangers out.
 type trustFlags struct {
-	CA        string `name:"ca" env:"KESTREL_CA" placeholder:"FILE" help:"Trust these PEM certificates for https URLs, in place of the system's."`
+	caFlags
 	NodeToken string `env:"KESTREL_NODE_TOKEN" placeholder:"FILE" help:"Show the token in this file to the nodes, for those that keep strangers out."`
 }
 
@@ -39,7 +44,7 @@ func (f *trustFlags) token() (string, error) {
 }
 
 // trust returns nil for the system's settings.
-func (f *trustFlags) trust() (*tls.Config, error) {
+func (f *caFlags) trust() (*tls.Config, error) {
 	if f.CA == "" {
 		return nil, nil
 	}

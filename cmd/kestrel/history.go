@@ -26,7 +26,7 @@ type indexFlags struct {
 	Index string `env:"KESTREL_INDEX" placeholder:"URL" help:"The index to ask (default: http://127.0.0.1:7600)."`
 }
 
-func (f *indexFlags) openIndex(trust *trustFlags) (*client.Index, error) {
+func (f *indexFlags) openIndex(trust *caFlags) (*client.Index, error) {
 	config, err := trust.trust()
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: config, IdleConnTimeout: time.Minute}
 	return &client.Index{URL: cmp.Or(f.Index, fmt.Sprint("http://127.0.0.1:", indexPort)), HTTP: &http.Client{Transport: transport}}, err
@@ -108,7 +108,7 @@ type historyCommand struct {
 	Page      string `placeholder:"TOKEN" help:"Carry on where an earlier page ended."`
 	JSON      bool   `help:"Print JSON, with amounts in millionths."`
 	indexFlags
-	trustFlags
+	caFlags
 }
 
 func (*historyCommand) Help() string {
@@ -120,7 +120,7 @@ func (h *historyCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	index, err := h.openIndex(&h.trustFlags)
+	index, err := h.openIndex(&h.caFlags)
 	if err != nil {
 		return err
 	}
@@ -199,7 +199,7 @@ type totalsCommand struct {
 	periodFlags
 	JSON bool `help:"Print JSON, with amounts in millionths."`
 	indexFlags
-	trustFlags
+	caFlags
 }
 
 func (*totalsCommand) Help() string {
@@ -213,7 +213,7 @@ func (t *totalsCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	index, err := t.openIndex(&t.trustFlags)
+	index, err := t.openIndex(&t.caFlags)
 	if err != nil {
 		return err
 	}

@@ -45,7 +45,7 @@ func (r *refundCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	index, err := r.openIndex(&r.trustFlags)
+	index, err := r.openIndex(&r.caFlags)
 	if err != nil {
 		return err
 	}
@@ -88,11 +88,11 @@ type refundsCommand struct {
 	Page    string   `placeholder:"TOKEN" help:"Carry on where an earlier page ended."`
 	JSON    bool     `help:"Print JSON, with amounts in millionths."`
 	indexFlags
-	trustFlags
+	caFlags
 }
 
 func (r *refundsCommand) Run(ctx context.Context, out io.Writer) error {
-	index, err := r.openIndex(&r.trustFlags)
+	index, err := r.openIndex(&r.caFlags)
 	if err != nil {
 		return err
 	}

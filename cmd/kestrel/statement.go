@@ -57,7 +57,7 @@ func (s *statementCommand) fromIndex(ctx context.Context, table *csv.Writer) err
 	if err != nil {
 		return err
 	}
-	index, err := s.openIndex(&s.trustFlags)
+	index, err := s.openIndex(&s.caFlags)
 	if err != nil {
 		return err
 	}

@@ -28,12 +28,12 @@ type webhookFlags struct {
 	TokenFile string `name:"index-token-file" required:"" env:"KESTREL_INDEX_TOKEN_FILE" placeholder:"FILE" help:"The index's token file."`
 	JSON      bool   `help:"Print JSON."`
 	indexFlags
-	trustFlags
+	caFlags
 }
 
 // manage runs one request, and prints its result as JSON or as the text that it returns.
 func (f *webhookFlags) manage(out io.Writer, request func(*client.Index) (result any, text string, err error)) error {
-	index, err := f.openIndex(&f.trustFlags)
+	index, err := f.openIndex(&f.caFlags)
 	if err != nil {
 		return err
 	}
