@@ -21,6 +21,8 @@ const (
 	MethodBlock       = "kestrel_block"       // BlockParams → Block
 	MethodEvidence    = "kestrel_evidence"    // no parameters → EvidenceList
 	MethodGovernance  = "kestrel_governance"  // no parameters → Governance
+	MethodEpochs      = "kestrel_epochs"      // EpochsParams → Epochs
+	MethodRestart     = "kestrel_restart"     // RestartParams → Epochs
 	MethodSubscribe   = "kestrel_subscribe"   // SubscribeParams → Subscription; WebSocket only
 	MethodUnsubscribe = "kestrel_unsubscribe" // UnsubscribeParams → true
 	// MethodDiscover describes all of these, as OpenRPC specifies.
@@ -78,7 +80,12 @@ type Status struct {
 	Oldest uint64 `json:"oldest"`
 	// Fork is set if the node has halted, to the seq at which it holds two conflicting certificates.
 	Fork uint64 `json:"fork,omitzero"`
-	AsOf AsOf   `json:"as_of"`
+	// Epoch is the latest that the node knows of. Restart is set if the operators have ever restarted the chain.
+	Epoch   chain.Epoch `json:"epoch"`
+	Restart *Restart    `json:"restart,omitempty"`
+	// NextKey is set if a validator has loaded a key beside the one that it started with, and is ready to use it.
+	NextKey *chain.PublicKey `json:"next_key,omitempty"`
+	AsOf    AsOf             `json:"as_of"`
 }
 
 // SendParams hands a signed payment to any node.

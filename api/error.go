@@ -42,6 +42,7 @@ const (
 	CodeActTooEarly
 	CodeActTooLate
 	CodeActNotAllowed
+	CodeFalseEpoch
 )
 
 // The node cannot serve the request now.
@@ -109,6 +110,7 @@ var Kinds = map[Code]Kind{
 	CodeActTooEarly:          {"act_too_early", RetryLater},
 	CodeActTooLate:           {"act_too_late", RetryNever},
 	CodeActNotAllowed:        {"act_not_allowed", RetryNever},
+	CodeFalseEpoch:           {"false_epoch", RetryNever},
 	CodeOverloaded:           {"overloaded", RetryLater},
 	CodeCutOff:               {"cut_off", RetryElsewhere},
 	CodeOutcomeUnknown:       {"outcome_unknown", RetryElsewhere},

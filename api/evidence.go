@@ -4,9 +4,6 @@ import "kestrel/chain"
 
 // Holds reports whether the evidence proves that its validator signed two conflicting things on this network.
 func (e *Evidence) Holds(network *chain.Network) bool {
-	if !network.Has(e.Validator) {
-		return false
-	}
 	first, firstSigned := e.read(network, e.First)
 	second, secondSigned := e.read(network, e.Second)
 	return firstSigned && secondSigned && first.place == second.place && first.hash != second.hash
@@ -19,26 +16,27 @@ type statement struct {
 }
 
 func (e *Evidence) read(network *chain.Network, half []byte) (s statement, signed bool) {
-	d, key := chain.NewDecoder(half), network.Validators[e.Validator]
+	d := chain.NewDecoder(half)
 	switch e.Kind {
 	case "header":
 		var header chain.Header
 		header.Read(d)
 		s = statement{[2]uint64{uint64(header.Term), header.Seq}, header.Hash}
-		signed = header.Proposer() == e.Validator && network.VerifyHeader(&header) == nil
+		signed = header.Proposer() == e.Validator && network.Until(header.Term.Epoch()).VerifyHeader(&header) == nil
 	case "sub_block":
 		var sub chain.SubBlock
 		sub.Read(d)
 		s = statement{[2]uint64{sub.Mark.Epoch, sub.Mark.Number}, sub.ID}
 		// One key may serve on two chains, where its marks rightly repeat.
-		signed = sub.Chain == network.ID && sub.Lane == e.Validator && key.Verify(sub.ID, sub.Signature)
+		signed = sub.Lane == e.Validator && network.VerifyOwner(&sub) == nil
 	case "vote":
 		var ballot chain.Ballot
 		var signature chain.Signature
 		ballot.Read(d)
 		d.Fill(signature[:])
 		s = statement{[2]uint64{uint64(ballot.Term), ballot.Seq}, ballot.Hash}
-		signed = key.Verify(ballot.Digest(network.ID), signature)
+		committee := network.CommitteeOf(ballot.Term.Epoch())
+		signed = committee != nil && committee.Has(e.Validator) && committee.Key(e.Validator).Verify(ballot.Digest(network.ID), signature)
 	}
 	return s, signed && d.Finish() == nil
 }

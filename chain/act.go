@@ -56,6 +56,8 @@ type Change interface {
 type Place struct {
 	Seq  uint64
 	Slot Slot
+	// Committee is that of the partial block's epoch.
+	Committee *Committee
 }
 
 type changeKind struct {
@@ -70,6 +72,8 @@ var changeKinds = []changeKind{
 	{3, "cap", (*SetCap)(nil)},
 	{4, "reserve", (*SetReserve)(nil)},
 	{5, "operators", (*SetOperators)(nil)},
+	{6, "validators", (*SetValidators)(nil)},
+	{7, "restart", (*Restart)(nil)},
 }
 
 func (a *Act) kind() changeKind {

@@ -38,6 +38,9 @@ type Governance struct {
 	// Issuers are in rising order of address, and Versions of subject.
 	Issuers  []Issuer         `json:"issuers"`
 	Versions []SubjectVersion `json:"versions"`
+
+	// validators is the latest change of them. It matters only until its block closes, so snapshots and state roots leave it out.
+	validators *SetValidators
 }
 
 // A SubjectVersion counts the acts that have executed on one subject, and remembers the last.

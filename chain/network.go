@@ -25,12 +25,16 @@ type Genesis struct {
 
 var currencyCode = regexp.MustCompile(`^[A-Z0-9]{0,12}$`)
 
-// A Network is a checked genesis. It is all that anyone needs to verify what the validators sign.
+// A Network is a checked genesis, and the epochs that are known to have followed it. It is all that anyone needs
+// to verify what the validators sign. It never changes: [Network.Follow] returns one that knows more.
 type Network struct {
 	Genesis
 	ID Hash
+	// Committee is that of the latest epoch, and Validators has its keys, by seat. Genesis.Validators has those of epoch 0.
+	*Committee
+	Validators []PublicKey
 
-	voters []preparedKey
+	committees []*Committee
 }
 
 // NewNetwork checks a genesis and derives its chain id.
@@ -44,58 +48,62 @@ func NewNetwork(g Genesis) (*Network, error) {
 	if err := checkOperators(g.Operators); err != nil {
 		return nil, err
 	}
-	voters := make([]preparedKey, len(g.Validators))
+	first := &Committee{Protocol: FirstProtocol}
 	b := AppendCount(append(AppendCount(nil, len(g.Name)), g.Name...), len(g.Validators))
 	for i, key := range g.Validators {
-		if slices.Index(g.Validators, key) != i {
-			return nil, errors.New("the genesis lists one validator's key twice")
+		if slices.Index(g.Validators, key) != i || key == (PublicKey{}) {
+			return nil, errors.New("the genesis lists one validator's key twice, or a key of zeros")
 		}
-		b, voters[i] = append(b, key[:]...), key.prepare()
+		b, first.Seats = append(b, key[:]...), append(first.Seats, Seat{Key: key})
 	}
 	b = be.AppendUint64(be.AppendUint64(b, g.Accounts), uint64(g.Supply))
 	b = append(append(append(b, g.AccountsHash[:]...), byte(len(g.Currency))), g.Currency...)
 	b = appendKeys(be.AppendUint64(b, uint64(g.Reserve)), g.Operators)
-	return &Network{Genesis: g, ID: TagGenesis.Sum(b), voters: voters}, nil
+	n := &Network{Genesis: g, ID: TagGenesis.Sum(b)}
+	first.Base = n.Origin().Header
+	first.prepare(nil)
+	return n.endingWith([]*Committee{first}), nil
 }
-
-// Size returns the number of validators.
-func (n *Network) Size() int { return len(n.Validators) }
-
-// Quorum returns the smallest majority.
-func (n *Network) Quorum() int { return n.Size()/2 + 1 }
-
-// Has reports whether v is one of the network's validators.
-func (n *Network) Has(v Validator) bool { return int(v) < n.Size() }
 
 // Origin returns the partial block that every chain starts from. It closes
 // block 0, is final by definition, and is never signed or encoded.
 func (n *Network) Origin() *Partial {
 	return &Partial{
 		Header: Header{Part: PartialsPerBlock, Closes: true, Term: Round(0).Term(0), Index: 1, Hash: n.ID},
-		Marks:  make([]Mark, n.Size()),
+		Marks:  make([]Mark, len(n.Genesis.Validators)),
 	}
 }
 
-// VerifyHeader checks a header's hash, and that its term's proposer signed it.
+// VerifyHeader checks a header's hash, that it lies within its term's epoch, and that the term's proposer signed it.
 func (n *Network) VerifyHeader(h *Header) error {
-	if h.Hash != h.sum() || !n.Has(h.Proposer()) || !n.Validators[h.Proposer()].Verify(h.digest(n.ID), h.Signature) {
+	c, err := n.CommitteeFor(h.Term, h.Seq, h.Hash)
+	switch {
+	case err != nil:
+		return err
+	case h.Hash != h.sum() || !c.Has(h.Proposer()) || !c.Key(h.Proposer()).Verify(h.digest(n.ID), h.Signature):
 		return fmt.Errorf("%w on partial block %d", ErrSignature, h.Seq)
+	case c.Epoch > 0 && h.Seq == c.Base.Seq+1 && h.Parent != c.Base.Hash:
+		return fmt.Errorf("%w: epoch %d begins after another partial block", ErrLink, c.Epoch)
 	}
 	return nil
 }
 
-// VerifyCertificate checks that a majority of distinct validators signed the ballot.
+// VerifyCertificate checks that a majority of distinct validators of the ballot's epoch signed it, and that it lies within that epoch.
 func (n *Network) VerifyCertificate(c *Certificate) error {
-	if len(c.Votes) < n.Quorum() {
-		return fmt.Errorf("%w: %d votes are no majority of %d", ErrSignature, len(c.Votes), n.Size())
+	committee, err := n.CommitteeFor(c.Term, c.Seq, c.Hash)
+	if err != nil {
+		return err
+	}
+	if len(c.Votes) < committee.Quorum() {
+		return fmt.Errorf("%w: %d votes are no majority of %d", ErrSignature, len(c.Votes), committee.Members())
 	}
 	var batch Batch
 	digest := c.Digest(n.ID)
 	for i, vote := range c.Votes {
-		if !n.Has(vote.Voter) || i > 0 && vote.Voter <= c.Votes[i-1].Voter {
+		if !committee.Has(vote.Voter) || i > 0 && vote.Voter <= c.Votes[i-1].Voter {
 			return fmt.Errorf("%w: unknown or repeated voter %d", ErrSignature, vote.Voter)
 		}
-		batch.addPrepared(n.voters[vote.Voter], digest, vote.Signature)
+		batch.addPrepared(committee.voters[vote.Voter], digest, vote.Signature)
 	}
 	if !batch.Verify() {
 		return fmt.Errorf("%w in the certificate for partial block %d", ErrSignature, c.Seq)

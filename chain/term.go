@@ -3,7 +3,7 @@ package chain
 // MaxValidators is the most validators that a network can have.
 const MaxValidators = 128
 
-// A Validator is an index into the genesis's list of keys. It also names that validator's lane.
+// A Validator is an index into a committee's seats. It also names that validator's lane.
 type Validator uint8
 
 func readValidator(d *Decoder) Validator {

@@ -137,7 +137,7 @@ func (s *submission) wrap(ctx context.Context, l *link) (*chain.Payment, error) 
 		s.ids = append(s.ids, s.act.Payment(0, s.expiry).ID)
 	}
 	// Any node forwards to any lane, so even a client with one URL can leave a bad lane.
-	lane := chain.Validator((int(l.status.Lane) + s.attempts/len(s.client.links)) % s.client.Network().Size())
+	lane := s.client.laneFrom(l.status.Lane, s.attempts/len(s.client.links))
 	s.attempts++
 	return s.act.Payment(lane, s.expiry), nil
 }

@@ -23,6 +23,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel/api"
@@ -56,8 +57,9 @@ var ErrStale = errors.New("the node is not current")
 // A Client talks to a Kestrel network through whichever of its nodes works. It is safe for concurrent use.
 type Client struct {
 	config Config
-	// network and advisor are set by Connect.
+	// network and advisor are set by Connect. network knows only the genesis, and latest every epoch so far.
 	network *chain.Network
+	latest  atomic.Pointer[chain.Network]
 	advisor *retry.Advisor
 	clock   *chainClock
 	// askingTime is held by the one caller that is asking the nodes for the time.
@@ -77,6 +79,8 @@ type link struct {
 	status  api.Status // as of connecting
 	// roundTrip is how long that status took.
 	roundTrip time.Duration
+	// askingEpochs is held by the one caller that is asking this node for proofs of epochs.
+	askingEpochs chan struct{}
 }
 
 // Connect returns a client once one of the nodes has answered.
@@ -94,6 +98,7 @@ func connect(ctx context.Context, config Config, clock *chainClock) (*Client, er
 	for node := range config.URLs {
 		l, err := c.dial(ctx, node)
 		if err != nil {
+			c.latest.Store(nil) // the next node may serve another chain
 			failures = append(failures, err)
 			continue
 		}
@@ -106,9 +111,6 @@ func connect(ctx context.Context, config Config, clock *chainClock) (*Client, er
 	}
 	return nil, errors.Join(failures...)
 }
-
-// Network returns the chain's id and its validators' keys.
-func (c *Client) Network() *chain.Network { return c.network }
 
 func (c *Client) isClosed() bool {
 	c.mu.Lock()
@@ -136,8 +138,12 @@ func (c *Client) dial(ctx context.Context, node int) (*link, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &link{Conn: conn}
-	if err := l.identify(ctx, c.config.ChainID, c.clock); err != nil {
+	l := &link{Conn: conn, askingEpochs: make(chan struct{}, 1)}
+	if err = l.identify(ctx, c.config.ChainID, c.clock); err == nil {
+		c.latest.CompareAndSwap(nil, l.network)
+		err = c.reachEpoch(ctx, l, l.status.Epoch)
+	}
+	if err != nil {
 		conn.Close()
 		return nil, fmt.Errorf("%s: %w", c.config.URLs[node], err)
 	}
@@ -195,7 +201,10 @@ func (c *Client) link(ctx context.Context, node int) (*link, error) {
 // that stays silent for longer, even if the caller has given up: it may never work again.
 func (c *Client) call(ctx context.Context, l *link, held time.Duration, method string, params, result any) error {
 	silence := c.dropAfterSilence(l, held, method)
-	return l.call(ctx, method, params, result, func() { silence.Stop() })
+	if err := l.call(ctx, method, params, result, func() { silence.Stop() }); err != nil {
+		return err
+	}
+	return c.reachEpoch(ctx, l, epochOf(result))
 }
 
 // send is call for a payment. It runs queued once the connection has taken that.

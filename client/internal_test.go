@@ -54,7 +54,7 @@ func honest(t testing.TB) (*Client, api.Payment, api.Balance) {
 	if !done || err != nil || err2 != nil {
 		t.Fatal(done, err, err2)
 	}
-	return &Client{network: network.Network}, payment, balance
+	return clientOf(network.Network), payment, balance
 }
 
 func TestALyingNodeIsCaught(t *testing.T) {
@@ -91,7 +91,7 @@ func TestAnAnswerAboutAnotherIDCountsAsTheNodesFailure(t *testing.T) {
 
 func TestOnlyAFinalBlockPastTheExpiryShowsThatTimeIsUp(t *testing.T) {
 	network := chaintest.NewNetwork(4, 2, 1001)
-	node, c := network.NewNode(replica.Options{}), &Client{network: network.Network}
+	node, c := network.NewNode(replica.Options{}), clientOf(network.Network)
 	node.Finalize()
 	block, err := node.Block(api.BlockParams{})
 	if err != nil {
@@ -140,4 +140,10 @@ func FuzzAnswer(f *testing.F) {
 		}
 		_ = conn.dispatch(message)
 	})
+}
+
+func clientOf(network *chain.Network) *Client {
+	c := &Client{network: network}
+	c.latest.Store(network)
+	return c
 }

@@ -207,9 +207,9 @@ func (p *pursuit) send(ctx context.Context, l *link) error {
 	release := sync.OnceFunc(l.release)
 	defer release()
 	// Any node forwards to any lane, so even a client with one URL can leave a bad lane.
-	lane := chain.Validator((int(l.status.Lane) + p.detours/len(p.client.links)) % p.client.network.Size())
+	lane := p.client.laneFrom(l.status.Lane, p.detours/len(p.client.links))
 	if p.leftLane != nil && lane == *p.leftLane { // Two read nodes may have the same nearest lane.
-		lane = chain.Validator((int(lane) + 1) % p.client.network.Size())
+		lane = p.client.laneFrom(lane, 1)
 	}
 	payment, err := sign(ctx, p.key, p.purchase, lane, rand.Uint64())
 	if errors.Is(err, ErrSigner) && p.sentAt != 0 {
@@ -300,7 +300,7 @@ func (c *Client) checkTimeIsUp(id chain.ID, anchor *chain.Anchor) error {
 	if anchor == nil {
 		return fmt.Errorf("%w: the node gave none", chain.ErrProof)
 	}
-	level, err := anchor.Verify(c.network)
+	level, err := anchor.Verify(c.Network())
 	if err == nil && (level != chain.Final || anchor.Headers[0].Slot < id.Expiry().LastSlot()) {
 		return fmt.Errorf("%w: no final block is past the purchase's expiry", chain.ErrProof)
 	}
@@ -343,7 +343,7 @@ func (c *Client) checkReceipt(id chain.ID, answer *api.Payment) (Receipt, error)
 	if r == nil || proof == nil {
 		return Receipt{}, fmt.Errorf("%w: the node gave none", chain.ErrProof)
 	}
-	level, err := proof.Verify(c.network, &r.Receipt)
+	level, err := proof.Verify(c.Network(), &r.Receipt)
 	if err != nil {
 		return Receipt{}, err
 	}

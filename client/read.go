@@ -73,7 +73,7 @@ func (c *Client) checkBalance(account chain.Address, claim *api.Balance) error {
 	if claim.Proof == nil {
 		return fmt.Errorf("%w: the node gave none", chain.ErrProof)
 	}
-	amount, block, err := claim.Proof.Verify(c.network, account)
+	amount, block, err := claim.Proof.Verify(c.Network(), account)
 	if err == nil && (amount != claim.Balance || block != claim.AsOf.Block || claim.Proof.State.Closing != claim.AsOf.Hash) {
 		return fmt.Errorf("%w: it is for another balance or block", chain.ErrProof)
 	}

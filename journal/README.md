@@ -50,6 +50,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [devnet-page](devnet-page.md) | Letting a person see a revocation. |
 | [refunds](refunds.md) | Rival refunds share an id, so a retry or a race never gives back too much. |
 | [explorer](explorer.md) | The index serves the explorer, and moving lists hold still under the pointer. |
+| [epochs](epochs.md) | The validators change without a pause, and an old disk cannot forget what it promised in the next epoch. |
 | **Speed** | |
 | [one-machine](one-machine.md) | Forty validators on 32 cores. |
 | [datagrams](datagrams.md) | Validators exchange SRTP datagrams with adaptive parity beside TCP, and not QUIC's. |

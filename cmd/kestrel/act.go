@@ -133,6 +133,9 @@ func (s *actSubmitCommand) Run(ctx context.Context, out io.Writer) error {
 	defer c.Close()
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
+	if _, ok := file.Act.Change.(*chain.Restart); ok {
+		return submitRestart(ctx, out, s.JSON, c, file.Act)
+	}
 	receipt, err := c.Submit(ctx, file.Act)
 	_, refused := errors.AsType[*api.Error](err)
 	switch digest := file.Act.Digest(); {

@@ -14,11 +14,13 @@ import (
 
 // actDraftCommand has a command for each kind of act.
 type actDraftCommand struct {
-	Issue     draftIssueCommand     `cmd:"" help:"Create money. The issuer signs it."`
-	Redeem    draftRedeemCommand    `cmd:"" help:"Destroy money from the issuer's own account. The issuer signs it."`
-	Cap       draftCapCommand       `cmd:"" help:"Make an account an issuer, or change its cap."`
-	Reserve   draftReserveCommand   `cmd:"" help:"Change what each account that was opened after the genesis must keep."`
-	Operators draftOperatorsCommand `cmd:"" help:"Replace the operators' keys."`
+	Issue      draftIssueCommand      `cmd:"" help:"Create money. The issuer signs it."`
+	Redeem     draftRedeemCommand     `cmd:"" help:"Destroy money from the issuer's own account. The issuer signs it."`
+	Cap        draftCapCommand        `cmd:"" help:"Make an account an issuer, or change its cap."`
+	Reserve    draftReserveCommand    `cmd:"" help:"Change what each account that was opened after the genesis must keep."`
+	Operators  draftOperatorsCommand  `cmd:"" help:"Replace the operators' keys."`
+	Validators draftValidatorsCommand `cmd:"" help:"Add, remove, re-key or move validators, or switch the protocol's version, on the running chain."`
+	Restart    draftRestartCommand    `cmd:"" help:"Restart a chain that cannot help itself, from a certified partial block."`
 }
 
 // draftFlags are common to all kinds of act.

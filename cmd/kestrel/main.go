@@ -30,6 +30,7 @@ type commands struct {
 	Webhook    webhookCommand    `cmd:"" group:"Wallets and shops" help:"Manage an index's webhooks."`
 	Statement  statementCommand  `cmd:"" group:"Wallets and shops" help:"Write an account's final payments as CSV."`
 	Key        keyCommand        `cmd:"" group:"Wallets and shops" help:"Make or inspect a key file."`
+	Validators validatorsCommand `cmd:"" group:"Wallets and shops" help:"List the present validators, verified from the genesis."`
 	Status     statusCommand     `cmd:"" group:"Wallets and shops" help:"Show whether nodes are current, and where they stand."`
 	Completion completionCommand `cmd:"" group:"Wallets and shops" help:"Print a completion script for a shell."`
 

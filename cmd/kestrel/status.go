@@ -82,5 +82,11 @@ func (r *nodeReport) row() string {
 	} else if r.Upstream != "" {
 		state = append(state, "follows "+r.Upstream)
 	}
+	if r.NextKey != nil {
+		state = append(state, fmt.Sprintf("has loaded the next key, %#x", r.NextKey[:]))
+	}
+	if r.Restart != nil {
+		state = append(state, describeRestart(r.Restart))
+	}
 	return fmt.Sprintf("%s\t%s\t%d.%d\t%d\t%d\t%s\n", r.URL, role, r.AsOf.Block, r.AsOf.Part, r.Final.Block, r.Proposer, strings.Join(state, ", "))
 }

@@ -3,9 +3,13 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"log/slog"
 	"time"
 
+	"kestrel/chain"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/validator"
 	"kestrel/internal/protocol/membership"
@@ -13,9 +17,10 @@ import (
 )
 
 type validatorCommand struct {
-	Key          string        `required:"" placeholder:"FILE" help:"The validator's key file."`
+	Key          string        `required:"" placeholder:"FILE" help:"The validator's key file. A key that is saved beside it as FILE.next is loaded at once, and used when the chain names it."`
 	PeerListen   string        `required:"" placeholder:"HOST:PORT" help:"Where the other validators connect."`
-	Peers        []string      `required:"" placeholder:"HOST:PORT" help:"Every validator's peer address, this one's too, in the order of the genesis."`
+	Peers        []string      `required:"" placeholder:"HOST:PORT" help:"The peer address of every validator of the genesis, in its order. An address on the chain takes precedence."`
+	Join         bool          `help:"If the key is not a validator's, wait until the operators add it, and do not give up after 5 s."`
 	Retain       time.Duration `default:"0" help:"How much history to keep; 0 keeps all."`
 	RuntimeDir   string        `placeholder:"DIR" help:"A folder in the host's memory, which outlives the process but not a reboot. It lets a restart prove that its disk is current, and must be in no backup (default on Linux: /dev/shm/kestrel-UID)."`
 	ClockDrift   uint32        `placeholder:"PPM" help:"How fast chain time may drift towards the wall clocks, in parts per million, up to 50000. The chain uses the highest that a majority sets. Raise it only to mend a wrong chain time (default: 500)."`
@@ -42,8 +47,21 @@ func (c *validatorCommand) Run(ctx context.Context) error {
 	}
 	return c.run(ctx, c.Retain, func(ctx context.Context, s daemon.Settings) error {
 		return validator.Run(ctx, validator.Config{
-			Settings: s, Key: key, PeerListen: c.PeerListen, Peers: c.Peers, RuntimeDir: cmp.Or(c.RuntimeDir, validator.DefaultRuntimeDir()),
+			Settings: s, Key: key, Join: c.Join, NextKey: nextKey(keyfile.Next(c.Key), s.Log), PeerListen: c.PeerListen, Peers: c.Peers, RuntimeDir: cmp.Or(c.RuntimeDir, validator.DefaultRuntimeDir()),
 			ClockDrift: membership.PPM(c.ClockDrift), MaxClockJump: c.MaxClockJump,
 		})
 	})
+}
+
+// nextKey returns a validator.Config.NextKey that reads a file. It logs each new reason why a file that exists is of no use.
+func nextKey(path string, log *slog.Logger) func() (chain.PrivateKey, bool) {
+	complaint := ""
+	return func() (chain.PrivateKey, bool) {
+		key, err := keyfile.Load(path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && err.Error() != complaint {
+			complaint = err.Error()
+			log.Warn("cannot load the next key", "error", err)
+		}
+		return key, err == nil
+	}
 }

@@ -61,5 +61,5 @@ func (v *verifyCommand) replay(ctx context.Context, g *genesis.Genesis) (verify.
 	if status.AsOf.Stale {
 		return verify.Summary{}, fmt.Errorf("the node is not current: %s", status.Reason)
 	}
-	return verify.Run(ctx, g, c.Block, status.Final.Block)
+	return verify.Run(ctx, g, c.Network(), c.Block, status.Final.Block)
 }

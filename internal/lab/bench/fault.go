@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"kestrel/chain"
@@ -50,9 +51,11 @@ const (
 	Mute     Action = "mute"
 	Vanish   Action = history.DoVanish
 	Clock    Action = history.DoClock
+	Rekey    Action = history.DoRekey
+	Replace  Action = history.DoReplace
 )
 
-var actions = []Action{Kill, Reboot, Wipe, Rewind, Pause, Isolate, Delay, Throttle, Loss, Mute, Vanish, Clock}
+var actions = []Action{Kill, Reboot, Wipe, Rewind, Pause, Isolate, Delay, Throttle, Loss, Mute, Vanish, Clock, Rekey, Replace}
 
 func (f *Fault) check(s *Scenario) error {
 	switch {
@@ -66,6 +69,8 @@ func (f *Fault) check(s *Scenario) error {
 		return fmt.Errorf(`a throttle needs an "mbit": %w`, netem.CheckThrottle(f.Mbit))
 	case f.Do == Loss && netem.CheckLoss(f.Percent) != nil:
 		return fmt.Errorf(`a loss needs a "percent": %w`, netem.CheckLoss(f.Percent))
+	case f.endsByItself() && (f.For != nil || f.Followers || strings.HasPrefix(string(f.Target), groupReaders)):
+		return fmt.Errorf(`a %s is for validators alone, and has no "for"`, f.Do)
 	case f.Do == Rewind && f.Followers:
 		return errors.New("followers cannot be rewound, since nobody knows at the start who they will be")
 	case f.AfterPartial < 0 || f.AfterPartial > chain.PartialsPerBlock:
@@ -85,6 +90,9 @@ func (f *Fault) check(s *Scenario) error {
 	return nil
 }
 
+// endsByItself reports whether the fault is over once it has been applied.
+func (f *Fault) endsByItself() bool { return f.Do == Rekey || f.Do == Replace }
+
 // cued reports whether the fault waits for a partial block, and so may begin well after its time.
 func (f *Fault) cued() bool {
 	target, _ := f.Target.parse()
@@ -103,6 +111,10 @@ func (f *Fault) steps(n *devnet.Network) (apply, undo func(...*devnet.Node) erro
 		return n.Wipe, n.Restart
 	case Rewind:
 		return n.Rewind, n.Restart
+	case Rekey:
+		return n.Rekey, nil
+	case Replace:
+		return n.Replace, nil
 	case Pause:
 		return n.Pause, n.Resume
 	case Isolate:

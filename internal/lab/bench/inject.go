@@ -64,6 +64,9 @@ func (r *run) inject(ctx context.Context, in *injection) error {
 		return err
 	}
 	r.say(in.from, "%s %s", in.Do, describe(in.nodes))
+	if in.endsByItself() {
+		in.until = time.Now()
+	}
 	if in.For == nil {
 		return nil
 	}

@@ -27,6 +27,7 @@ type Network struct {
 	// Slot is the least slot of the next block. A test may move it forward.
 	Slot chain.Slot
 
+	laterKeys         []chain.PrivateKey
 	purchases, signed uint64
 }
 
@@ -84,13 +85,9 @@ func (n *Network) Wrap(act *chain.Act) *chain.Payment {
 	return act.Payment(0, chain.ExpiryAt(n.Slot.Start().Add(chain.DefaultLifetime)))
 }
 
-// Certify returns a bare majority's certificate for a header.
+// Certify returns a certificate for a header by a bare majority of the genesis.
 func (n *Network) Certify(h *chain.Header) *chain.Certificate {
-	c := &chain.Certificate{Ballot: chain.Ballot{Term: h.Term, Seq: h.Seq, Hash: h.Hash}}
-	for voter, key := range n.ValidatorKeys[:n.Network.Quorum()] {
-		c.Votes = append(c.Votes, chain.Vote{Voter: chain.Validator(voter), Signature: key.Sign(c.Digest(n.Network.ID))})
-	}
-	return c
+	return n.CertifyAs(n.Network.Committee, h)
 }
 
 func must[T any](value T, err error) T {

@@ -65,14 +65,14 @@ func (n *Node) build(closes bool, receipts []chain.Receipt) *replica.Executed {
 	if root, ok := n.StateRoot(header.StateBlock + 1); ok {
 		header.StateBlock, header.StateRoot = header.StateBlock+1, root
 	}
-	executed := n.Execute(parent, header.Slot, receipts)
+	executed := n.Execute(parent, max(n.Term, parent.Header.Term).Epoch(), header.Slot, receipts)
 	header.Ancestors, header.Count, header.Receipts = executed.Header.Ancestors, executed.Header.Count, executed.Header.Receipts
 	header.Closes = closes || header.Part == chain.PartialsPerBlock
 	header.Term, header.Index = max(n.Term, parent.Header.Term), parent.Header.Index+1
 	// There are no sub-blocks. A count in their place makes every partial block a new one.
 	network.signed++
 	binary.BigEndian.PutUint64(header.Contents[:], network.signed)
-	header.Sign(network.Network.ID, network.ValidatorKeys[header.Proposer()])
+	header.Sign(network.Network.ID, network.KeyOf(n.committee(header.Term).Key(header.Proposer())))
 	executed.Header = header
 	return executed
 }
@@ -96,7 +96,8 @@ func (n *Node) stream(executed *replica.Executed) *replica.Executed {
 
 // LockAt certifies and locks the chain up to seq.
 func (n *Node) LockAt(seq uint64) {
-	n.Lock(n.network.Certify(&n.At(seq).Header))
+	header := &n.At(seq).Header
+	n.Lock(n.network.CertifyAs(n.committee(header.Term), header))
 	n.Settle()
 }
 

@@ -121,7 +121,7 @@ func newChecker(limits Limits) *checker {
 // readChain is the first pass.
 func (c *checker) readChain(ctx context.Context, path string) error {
 	described, opened := false, len(c.opening) > 0
-	kinds := []history.Kind{history.KindRun, history.KindFault, history.KindOpening, history.KindPartial}
+	kinds := []history.Kind{history.KindRun, history.KindFault, history.KindOpening, history.KindEpochs, history.KindPartial}
 	return read(ctx, path, kinds, func(record history.Record) error {
 		if run, ok := record.(*history.Run); ok {
 			described = true
@@ -137,6 +137,8 @@ func (c *checker) readChain(ctx context.Context, path string) error {
 			if !opened {
 				c.opening = append(c.opening, r.Rows...)
 			}
+		case *history.Epochs:
+			return c.followEpochs(r)
 		case *history.Partial:
 			return c.addPartial(r)
 		}

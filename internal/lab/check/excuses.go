@@ -35,7 +35,9 @@ func isReader(node string) bool { return strings.HasPrefix(node, "r") }
 func weakensLinks(f *history.Fault) bool { return f.Do == history.DoThrottle || f.Do == history.DoLoss }
 
 // takesOut reports whether the fault's validators cannot be counted on for a majority.
-func takesOut(f *history.Fault) bool { return f.Do != history.DoDelay && !weakensLinks(f) }
+func takesOut(f *history.Fault) bool {
+	return f.Do != history.DoDelay && f.Do != history.DoRekey && !weakensLinks(f)
+}
 
 // touches reports whether the fault can be felt at a node. One on read nodes
 // alone is felt only at read nodes, any of which may have followed one of them.
@@ -51,7 +53,7 @@ func covers(f *history.Fault, at time.Time, before, after time.Duration) bool {
 // excuses reports whether the fault allows a harm at this time.
 func (c *checker) excuses(f *history.Fault, kind harm, at time.Time) bool {
 	switch {
-	case !covers(f, at, foresight, c.limits.Recovery):
+	case f.Do == history.DoRekey || !covers(f, at, foresight, c.limits.Recovery):
 		return false
 	case f.Do == history.DoLoss:
 		return kind == harmRefusal

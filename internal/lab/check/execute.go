@@ -32,6 +32,7 @@ func (c *checker) addPartial(p *history.Partial) (err error) {
 	if err := h.Follows(c.tip()); err != nil {
 		c.violate(Durable, "the final chain is not linked", "%v", err)
 	}
+	c.checkEpoch(h)
 	if p.Anchor != nil {
 		c.anchored = h.Seq
 	}
@@ -58,7 +59,7 @@ func (c *checker) decodeSubBlocks(p *history.Partial) []*chain.SubBlock {
 	var subs []*chain.SubBlock
 	for i, encoded := range p.SubBlocks {
 		sub, err := chain.Decode[chain.SubBlock](encoded)
-		if err != nil || sub.Chain != c.network.ID || !c.network.Has(sub.Lane) {
+		if err != nil || int(sub.Lane) >= len(c.marks) || !c.network.Admits(sub, h.Term.Epoch()) {
 			c.violate(WholeSubBlocks, "a sub-block is not one of this chain", "number %d of partial block %d (%v)", i, h.Seq, err)
 			continue
 		}
@@ -97,7 +98,7 @@ func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 			if signed.Act != nil {
 				entry.act = &executedAct{Act: signed.Act}
 			}
-			entry.outcome = c.model.decide(&entry, chain.Place{Seq: h.Seq, Slot: h.Slot}, c.settlement(signed.ID) != nil)
+			entry.outcome = c.model.decide(&entry, chain.Place{Seq: h.Seq, Slot: h.Slot, Committee: c.network.CommitteeOf(h.Term.Epoch())}, c.settlement(signed.ID) != nil)
 			if entry.transfer && entry.nonce > c.model.nonces[entry.payer] {
 				c.early = append(c.early, early{signed.ID, h.Slot})
 			}

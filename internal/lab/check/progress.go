@@ -50,5 +50,5 @@ func (c *checker) majorityUp(at time.Time) bool {
 			}
 		}
 	}
-	return c.network.Size()-len(down) >= c.network.Quorum()
+	return c.network.Members()-len(down) >= c.network.Quorum()
 }

@@ -64,13 +64,14 @@ func (c *checker) verifyPayments(seq uint64, subs []*chain.SubBlock) {
 func (c *checker) verifyBatch(seq uint64, subs []*chain.SubBlock) {
 	var batch chain.Batch
 	for _, sub := range subs {
-		sub.AddTo(&batch, c.network.Validators[sub.Lane])
+		owner, _ := c.network.OwnerOf(sub) // decodeSubBlocks has left out those that have none.
+		sub.AddTo(&batch, owner)
 	}
 	if batch.Verify() {
 		return
 	}
 	for _, sub := range subs {
-		if !c.network.Validators[sub.Lane].Verify(sub.ID, sub.Signature) {
+		if c.network.VerifyOwner(sub) != nil {
 			c.violate(WholeSubBlocks, "a sub-block is not as its owner signed it", "lane %d's %v in partial block %d", sub.Lane, sub.Mark, seq)
 		}
 		for i := range sub.Payments {

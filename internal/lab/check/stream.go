@@ -121,7 +121,7 @@ func (h *host) partial(s *stream, e *history.Event) {
 func (h *host) checkSigned(s *stream, e *history.Event) {
 	if header := e.Header; header != nil {
 		verified := h.has(e.Position) && *header == h.partials[e.Position.Seq].header
-		if !verified && (header.Position() != e.Position || h.network.VerifyHeader(header) != nil) {
+		if !verified && (header.Position() != e.Position || !h.proposed(header)) {
 			h.violate(HonestStream, "an event's header is false", "%v, partial block %d", s, e.Position.Seq)
 		}
 	}

@@ -73,6 +73,8 @@ type Network struct {
 	control   *netem.Control
 	exits     chan *Exit
 	stop      func() error
+	// operating is held for a change of the validators.
+	operating sync.Mutex
 }
 
 // Start starts every node and returns when all are ready.
@@ -169,7 +171,7 @@ func (n *Network) layOut() error {
 		node := n.newNode(api.RoleValidator, i, public[i])
 		node.runtimeDir = n.Path("run/" + node.Name)
 		node.arguments = append(node.arguments,
-			"--key", n.folder.validatorKey(i), "--runtime-dir", node.runtimeDir, "--peer-listen", peers[i], "--peers", commas(peers),
+			"--key", n.folder.validatorKey(i), "--join", "--runtime-dir", node.runtimeDir, "--peer-listen", peers[i], "--peers", commas(peers),
 			"--max-clock-jump", membership.NoJumpLimit.String()) // a devnet may lie idle for weeks
 		n.Validators = append(n.Validators, node)
 	}

@@ -29,6 +29,8 @@ func (c *codec) code(record Record) {
 		c.exchange(&r.Exchange)
 		number(c, &r.LastSlot)
 		optional(c, &r.Reply, c.reply)
+	case *Epochs:
+		c.bytes(&r.Proofs)
 	case *Opening:
 		c.bytes(&r.Rows)
 	case *Partial:

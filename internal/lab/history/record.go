@@ -26,6 +26,7 @@ const (
 	KindFault
 	KindOpening
 	KindPartial
+	KindEpochs
 )
 
 var kinds = []struct {
@@ -42,6 +43,7 @@ var kinds = []struct {
 	KindFault:      {"fault", func() Record { return new(Fault) }},
 	KindOpening:    {"opening", func() Record { return new(Opening) }},
 	KindPartial:    {"partial", func() Record { return new(Partial) }},
+	KindEpochs:     {"epochs", func() Record { return new(Epochs) }},
 }
 
 // A Run describes the network, and the host whose clock gave the history's times.
@@ -107,7 +109,7 @@ type Subscribed struct {
 
 // A Fault is something that was done to nodes on purpose.
 type Fault struct {
-	// Do is as in a scenario: kill, reboot, wipe, rewind, pause, isolate, mute, vanish, delay, throttle, loss or clock.
+	// Do is as in a scenario: kill, reboot, wipe, rewind, pause, isolate, mute, vanish, delay, throttle, loss, clock, rekey or replace.
 	Do string `json:"do"`
 	// Nodes are the targets, with "proposer" and the like resolved.
 	Nodes []string `json:"nodes"`
@@ -124,6 +126,8 @@ const (
 	DoDelay    = "delay"
 	DoThrottle = "throttle"
 	DoLoss     = "loss"
+	DoRekey    = "rekey"
+	DoReplace  = "replace"
 	DoVanish   = "vanish"
 )
 
@@ -143,6 +147,11 @@ func (o *Offset) UnmarshalText(text []byte) error {
 // An Opening is a piece of the genesis's accounts file.
 type Opening struct {
 	Rows chain.Bytes `json:"rows"`
+}
+
+// Epochs holds the encoded chain.EpochProofs of every epoch after the first. It comes before the partial blocks.
+type Epochs struct {
+	Proofs chain.Bytes `json:"proofs"`
 }
 
 // A Partial is one partial block of the final chain, as a node served it.
@@ -186,3 +195,6 @@ func (*Opening) Kind() Kind { return KindOpening }
 
 // Kind implements Record.
 func (*Partial) Kind() Kind { return KindPartial }
+
+// Kind implements Record.
+func (*Epochs) Kind() Kind { return KindEpochs }

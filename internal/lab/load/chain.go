@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/lab/history"
 )
 
 const (
@@ -33,6 +35,9 @@ func (l *Load) RecordChain(ctx context.Context, opening []byte) error {
 	}
 	last := lastBlock(ctx, archives)
 	l.history.WriteOpening(opening)
+	if err := l.recordEpochs(ctx, archives); err != nil {
+		return err
+	}
 
 	type fetched struct {
 		block *api.Block
@@ -62,6 +67,19 @@ func (l *Load) RecordChain(ctx context.Context, opening []byte) error {
 		l.history.WriteBlock(next.block)
 	}
 	return ctx.Err()
+}
+
+// recordEpochs asks the validator that has the latest final block.
+func (l *Load) recordEpochs(ctx context.Context, archives []*archive) error {
+	ctx, cancel := context.WithTimeout(ctx, fetchPatience)
+	defer cancel()
+	var epochs api.Epochs
+	furthest := slices.MaxFunc(archives, func(a, b *archive) int { return cmp.Compare(a.final, b.final) })
+	if err := furthest.conn.Call(ctx, api.MethodEpochs, api.EpochsParams{}, &epochs); err != nil {
+		return fmt.Errorf("%s does not give the epochs: %w", furthest.name, err)
+	}
+	l.history.Write(&history.Epochs{Proofs: chain.EpochProofs(epochs.Proofs).Append(nil)})
+	return nil
 }
 
 // An archive is a validator that answers, and the last final block that it is known to have.

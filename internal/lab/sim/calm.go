@@ -22,13 +22,13 @@ type calm struct {
 
 func (w *world) heal() {
 	for _, v := range w.validators {
-		if v.process != nil && v.store.Err() != nil {
+		if v.replica != nil && v.store.Err() != nil {
 			v.stop(0, true) // its disk failed in the storm, and it has yet to notice
 		}
 	}
 	w.calm.survivors = w.validators
-	if w.weather == stormy {
-		if chosen := w.group(pick(w.dice, w.validators...), pick(w.dice, w.majority(), w.size-1, w.size)); w.canRecover(chosen) {
+	if members := w.members(); w.weather == stormy && w.operators.underWay == nil && !w.operators.restarted {
+		if chosen := w.group(pick(w.dice, members...), pick(w.dice, w.majority(), len(members)-1, len(members))); w.canRecover(chosen) {
 			w.calm.survivors = chosen
 		}
 	}
@@ -71,6 +71,9 @@ func (w *world) checkConvergence() {
 // lacking says what has not converged yet, and prods the lanes that have not shown that they work.
 func (w *world) lacking() string {
 	c := &w.calm
+	if w.operators.underWay != nil {
+		return fmt.Sprintf("epoch %d has locked nothing", w.operators.underWay.next.epoch)
+	}
 	if c.goal == nil {
 		if idle := w.probeLanes(); c.recovery == 0 {
 			return "no new block is final"
@@ -107,7 +110,7 @@ func (w *world) probeLanes() (idle []*validator) {
 	ws := &w.wallets
 	for _, v := range w.calm.survivors {
 		recent := func(b *subBlock) bool { return b.lane == v.index && b.acceptedAt >= w.healAt }
-		if slices.ContainsFunc(ws.sends, func(s *send) bool { return recent(s.subBlock) && s.subBlock.locked }) {
+		if !v.isMember() || slices.ContainsFunc(ws.sends, func(s *send) bool { return recent(s.subBlock) && s.subBlock.locked }) {
 			continue
 		}
 		if idle = append(idle, v); v.serving && !slices.ContainsFunc(ws.undecided, recent) {

@@ -33,7 +33,7 @@ type cast struct {
 	addresses                  []chain.Address
 }
 
-func newCast(size int, transfers bool) *cast {
+func newCast(size, spares int, transfers bool) *cast {
 	c := new(cast)
 	var validators []chain.PublicKey
 	var accounts []chain.Account
@@ -50,7 +50,7 @@ func newCast(size int, transfers bool) *cast {
 		accounts = append(accounts, c.addEthereum()...)
 	}
 	var err error
-	if c.genesis, err = genesis.Build(chain.Genesis{Name: "simulated", Validators: validators}, accounts); err != nil {
+	if c.genesis, err = genesis.Build(chain.Genesis{Name: "simulated", Validators: validators[:size-spares], Operators: []chain.PublicKey{operatorKey.Public()}}, accounts); err != nil {
 		panic(err)
 	}
 	return c

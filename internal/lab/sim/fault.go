@@ -88,16 +88,11 @@ func (w *world) reboot(v *validator, lasts time.Duration) {
 // minority of the disks are old. A loss counts until its validator has rejoined.
 func (w *world) forget(v *validator, lasts time.Duration) {
 	w.crash(v, lasts)
-	var others [wiped + 1]int
-	for _, other := range w.validators {
-		if other != v {
-			others[other.memory]++
-		}
-	}
+	others, smallest := w.countMemories(v), w.operators.smallest()
 	switch {
-	case others[rewound]+others[wiped]+1 >= w.majority():
+	case others[rewound]+others[wiped]+w.operators.leaving()+1 >= smallest.majority():
 		return
-	case others[rewound] < w.minority() && len(v.backups) > 0 && w.chance(0.6):
+	case others[rewound] < smallest.minority() && len(v.backups) > 0 && w.chance(0.6):
 		i := pick(w.dice, len(v.backups)-1, w.IntN(len(v.backups)))
 		w.say("FAULT: %s gets an old disk", v.name)
 		v.disk, v.memory = v.backups[i].backUp(), rewound
@@ -109,6 +104,23 @@ func (w *world) forget(v *validator, lasts time.Duration) {
 		v.marker.provesDisk = false
 	}
 	w.reached[Amnesia]++
+}
+
+// memories counts validators by what their disks have kept.
+type memories [wiped + 1]int
+
+func (w *world) countMemories(except *validator) (count memories) {
+	for _, v := range w.validators {
+		if v != except {
+			count[v.memory]++
+		}
+	}
+	return count
+}
+
+// within reports whether the forgetful disks, and so many lost ones, are within the limits that forget keeps to for a committee.
+func (m memories) within(c *committee, lost int) bool {
+	return m[rewound]+m[wiped]+lost < c.majority() && m[rewound] <= c.minority()
 }
 
 // blackOut crashes all validators at once, or all but one. Some come back late, and some forgetful.
@@ -218,12 +230,15 @@ func (w *world) count(matches func(*validator) bool) (n int) {
 	return n
 }
 
-// group returns so many validators, the given one among them.
+// group returns so many validators, the given one among them. It takes those that have a seat first.
 func (w *world) group(first *validator, size int) []*validator {
 	group := []*validator{first}
-	for _, i := range w.Perm(w.size) {
-		if v := w.validators[i]; v != first && len(group) < size {
-			group = append(group, v)
+	order := w.Perm(w.size)
+	for _, seated := range []bool{true, false} {
+		for _, i := range order {
+			if v := w.validators[i]; v != first && len(group) < size && v.isMember() == seated {
+				group = append(group, v)
+			}
 		}
 	}
 	return group

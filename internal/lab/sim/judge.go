@@ -90,19 +90,21 @@ func (n *node) trueVerdict(s *send) (api.State, *api.Receipt) {
 }
 
 // speakIn checks the fence: a process cannot know what earlier ones promised, so it must keep out of their rounds.
+// Each epoch is a Raft group of its own, so what it promised in one says nothing of another.
 func (p *process) speakIn(t chain.Term) {
-	if t.Round() <= p.barred {
-		p.w.fail("%s takes part in term %v, though it had reached round %d before it restarted", p.name, term(t), p.barred)
+	if barred, ok := p.barred[t.Epoch()]; ok && t.Round() <= barred || t.Round() == 0 {
+		p.w.fail("%s takes part in term %v, though it had reached round %d before it restarted", p.name, term(t), barred)
 	}
-	p.spoke = max(p.spoke, t.Round())
+	p.spoke[t.Epoch()] = max(p.spoke[t.Epoch()], t.Round())
 }
 
 // checkStep checks what a step has changed.
 func (p *process) checkStep(view consensus.View) {
 	w, before := p.w, p.view
 	p.view, p.serving = view, view.Voting
+	p.marker.provesDisk = p.marker.provesDisk && view.Seated
 	locked := p.replica.Locked().Header
-	if c := p.replica.Certificate(locked.Seq); c != nil && w.size == 1 {
+	if c := p.replica.Certificate(locked.Seq); c != nil && len(c.Votes) == 1 && c.Votes[0].Voter == p.index && !w.record.isLocked(w.record.find(c.Hash)) {
 		w.record.vote(p, c.Ballot) // alone, it sends its votes to nobody
 	}
 	wasLocked := p.locked
@@ -144,6 +146,7 @@ func (p *process) noteMoments(before consensus.View, wasLocked *partial) {
 		p.w.say("%s is in term %v", p.name, term(view.Term))
 	}
 	p.reachIf(Rejoin, view.Voting != before.Voting)
+	p.reachIf(NewEpoch, view.Counts.Epochs > before.Counts.Epochs)
 	p.reachIf(NewTerm, view.Term != before.Term)
 	p.reachIf(Lock, p.locked != wasLocked)
 	p.reachIf(Proposal, view.Counts.Proposed > before.Counts.Proposed)

@@ -16,13 +16,33 @@ func (r *record) checkNumbering(p *partial) {
 	}
 }
 
+// checkEpoch finds the committee of a new partial block. An epoch ends with the block that changes the
+// validators, or where the operators restart the chain, and the next begins only when that is locked.
+func (r *record) checkEpoch(p *partial) {
+	parent := p.parent
+	if p.committee, p.changes = parent.successors(), parent.changes; !parent.Closes {
+		p.next = parent.next
+	}
+	if c := r.w.operators.underWay; c != nil && c.restart != nil && c.next.epoch == p.Term.Epoch() && c.act.Change.(*chain.Restart).After.Hash == parent.Hash {
+		p.committee = c.next
+	}
+	switch {
+	case p.Term.Epoch() != p.committee.epoch:
+		r.w.fail("%v follows %v, but is not of epoch %d", p, parent, p.committee.epoch)
+	case p.committee != parent.committee && !r.isLocked(parent):
+		r.w.fail("%v begins an epoch before the end of the last is locked", p)
+	case !p.committee.has(p.Proposer()):
+		r.w.fail("%v is proposed from a vacant seat", p)
+	}
+}
+
 // execute runs a partial block on the model, from what the wallets sent, and
 // checks that its header commits to the same receipts.
 func (r *record) execute(p *partial, subs []*chain.SubBlock) {
 	var receipts []chain.Receipt
 	for _, sub := range subs {
 		for _, s := range r.include(p, sub).sends {
-			receipt := chain.Receipt{ID: s.ID, Purchase: s.Purchase, Lane: sub.Lane, Outcome: r.pay(p, s), Transfer: s.Transfer}
+			receipt := chain.Receipt{ID: s.ID, Purchase: s.Purchase, Lane: sub.Lane, Outcome: r.pay(p, s), Transfer: s.Transfer, Act: s.Act}
 			if receipt.Outcome.Settles() {
 				placed := api.Receipt{Receipt: receipt, Seq: p.Seq, Block: p.Block, Part: p.Part, Index: uint32(len(receipts)), Time: api.TimeOf(p.Slot)}
 				r.settlements[s.ID] = append(r.settlements[s.ID], settlement{p, placed})
@@ -62,6 +82,11 @@ func (r *record) pay(p *partial, s *send) chain.Outcome {
 	case r.settlement(s.ID, p) != nil:
 		r.w.reached[Duplicate]++
 		return chain.Duplicate
+	case s.Act != nil && s.Act.Version != p.changes:
+		return chain.Void
+	case s.Act != nil:
+		p.changes, p.next = p.changes+1, r.w.operators.committees[s.Act.Change.(*chain.SetValidators).Epoch]
+		return chain.Paid
 	}
 	if fromCrowd(s.Payment) || p.balances[payer] < s.Amount {
 		return chain.Declined

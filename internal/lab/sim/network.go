@@ -43,6 +43,9 @@ type parcel struct {
 	sub     lane.Verified
 	// relayed is the whole message, if its addressee is to pass the sub-block on.
 	relayed []byte
+	// data is the message as it was encoded, and epoch the one that its sender was in.
+	data  []byte
+	epoch chain.Epoch
 }
 
 func newNetwork(w *world) network {
@@ -122,6 +125,7 @@ func (n *network) carry(from *process, to chain.Validator, p parcel, arrival tim
 			n.carry(from, to, p, l.heldUntil)
 		case w.now < l.cutUntil || addressee == nil:
 		case from.dead && from.diedAt-sentAt < sendBuffer && w.chance(0.5):
+		case w.spares > 0 && !n.admits(from, addressee, p):
 		default:
 			addressee.receive(from.index, p)
 		}
@@ -139,11 +143,11 @@ func (n *network) open(from *process, data []byte) parcel {
 		p.relayed = data
 		return p
 	}
-	message, sub, err := consensus.Decode(w.genesis.Network, from.index, data)
+	message, sub, err := consensus.Decode(from.core.Network, from.index, data)
 	if err != nil {
 		w.fail("%s sent a message that its peers reject: %v", from.name, err)
 	}
-	p := parcel{message: message}
+	p := parcel{message: message, data: data, epoch: from.core.Network.Epoch}
 	if sub != nil {
 		p.sub = n.verify(from, sub)
 	}
@@ -167,7 +171,7 @@ func (n *network) verify(from *process, sub *chain.SubBlock) lane.Verified {
 	if slices.ContainsFunc(sub.Payments, fromCrowd) {
 		signed.Payments = slices.DeleteFunc(slices.Clone(sub.Payments), fromCrowd)
 	}
-	if _, bad := lane.VerifySubBlocks(n.w.genesis.Network, &n.batch, []*chain.SubBlock{&signed}); len(bad) > 0 {
+	if _, bad := lane.VerifySubBlocks(from.core.Network, &n.batch, []*chain.SubBlock{&signed}); len(bad) > 0 {
 		n.w.fail("%s sent a sub-block with a bad signature", from.name)
 	}
 	return lane.Recalled(sub)

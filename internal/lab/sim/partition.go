@@ -10,7 +10,7 @@ func (w *world) cutOff(v *validator, lasts time.Duration) { w.partition([]*valid
 
 // cutOffMinority leaves a proposer someone to show its partial blocks to, which is what it takes to revoke one.
 func (w *world) cutOffMinority(v *validator, lasts time.Duration) {
-	w.partition(w.group(v, w.size/2), lasts)
+	w.partition(w.group(v, w.committee().size()/2), lasts)
 }
 
 func (w *world) partition(side []*validator, lasts time.Duration) {

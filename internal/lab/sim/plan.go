@@ -8,9 +8,10 @@ import (
 // A plan is what a seed fixes before its run. Each storm has only some kinds of
 // fault: with all of them at once, the crude ones would mask the subtle ones.
 type plan struct {
-	weather           Weather
-	size, readerCount int
-	healAt            time.Duration
+	weather Weather
+	// size counts the machines. The last spares of them are not in the genesis, and there are none unless the validators change.
+	size, spares, readerCount int
+	healAt                    time.Duration
 
 	// The worst that a link's latency, a sync and a good clock's error are between faults.
 	latency, syncTime, skew time.Duration
@@ -34,6 +35,9 @@ func drawPlan(d dice, weather Weather) plan {
 	if weather.loaded() {
 		return drawLoadedPlan(d, weather)
 	}
+	if plain, changes := map[Weather]Weather{fairChanges: fair, stormyChanges: stormy}[weather]; changes {
+		return drawPlan(d, plain).withChanges(d)
+	}
 	p := plan{
 		weather: pick(d, fair, oneCrash, oneCrash, stormy), size: pick(d, 1, 2, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 5, 5, 6, 7),
 		readerCount: pick(d, 0, 0, 1, 1, 2), healAt: d.between(3*time.Second, 5*time.Second),
@@ -54,7 +58,7 @@ func drawPlan(d dice, weather Weather) plan {
 	}
 	if p.weather == stormy {
 		p.healAt, p.faultGap = d.between(4*time.Second, 12*time.Second), pick(d, 150*ms, 400*ms, 800*ms, 1500*ms)
-		p.wrongClocks = pick(d, p.minority(), p.size)
+		p.wrongClocks = pick(d, (p.size-1)/2, p.size)
 		p.faults, p.targets, p.unruly = some(d, faults), append(some(d, targets), Proposal), pick(d, 0, 0, 0.01, 0.05)
 		p.syncTime, p.latency = pick(d, p.syncTime, p.syncTime, 40*ms), pick(d, p.latency, p.latency, p.latency, 100*ms)
 		if d.chance(0.05) {
@@ -64,15 +68,22 @@ func drawPlan(d dice, weather Weather) plan {
 	return p
 }
 
-// majority does not ask the network, whose arithmetic is under test.
-func (p plan) majority() int { return p.size/2 + 1 }
-
-func (p plan) minority() int { return p.size - p.majority() }
+// withChanges adds spare machines, and aims faults at the ends of epochs.
+func (p plan) withChanges(d dice) plan {
+	if p.weather == stormy {
+		p.faults = append(p.faults, pick(d, (*world).forget, (*world).ambush, (*world).loseMajority))
+		p.targets = append(p.targets, EndOfEpoch, NewEpoch, NewEpoch)
+	} else {
+		p.size, p.healAt = max(p.size, 3), 2*p.healAt
+	}
+	p.size, p.spares = p.size+spareSeats, spareSeats
+	return p
+}
 
 func (p plan) String() string {
 	if p.scenario != nil {
 		return fmt.Sprintf("%s: %d validators, latency %v, sync %v, %v", p.weather, p.size, p.latency, p.syncTime, p.scenario)
 	}
-	return fmt.Sprintf("%s until %v: %d validators (%d clocks may be wrong), %d read nodes, latency %v, sync %v, loss %v, checkpoint every %d, retain %d",
-		p.weather, p.healAt.Round(ms), p.size, p.wrongClocks, p.readerCount, p.latency, p.syncTime, p.unruly, p.checkpointEvery, p.retain)
+	return fmt.Sprintf("%s until %v: %d validators and %d spare (%d clocks may be wrong), %d read nodes, latency %v, sync %v, loss %v, checkpoint every %d, retain %d",
+		p.weather, p.healAt.Round(ms), p.size-p.spares, p.spares, p.wrongClocks, p.readerCount, p.latency, p.syncTime, p.unruly, p.checkpointEvery, p.retain)
 }

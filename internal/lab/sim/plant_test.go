@@ -32,7 +32,7 @@ var plants = []plant{
 		{"internal/protocol/consensus/disk.go", "switch waiting := c.disk.waiting; {", "for _, ballot := range c.disk.ballots { c.vote(ballot) }; switch waiting := c.disk.waiting; {"},
 	}},
 	{"a quorum of half", "no majority has signed|both .* are locked", []edit{
-		{"chain/network.go", "return n.Size()/2 + 1", "return (n.Size() + 1) / 2"},
+		{"chain/committee.go", "return c.members/2 + 1", "return (c.members + 1) / 2"},
 	}},
 	{"votes summed across terms", "no majority has signed|both .* are locked", []edit{
 		{"internal/protocol/consensus/vote.go", "votes[i].Ballot == ballot", "votes[i].Hash == ballot.Hash"},
@@ -71,6 +71,22 @@ var plants = []plant{
 	{"a restart that takes the time from the wall clocks", "chain time", []edit{
 		{"internal/protocol/membership/clock.go", "if r.Running && r.Chain <= horizon {", "if false {"},
 		{"internal/protocol/consensus/rejoin.go", "knowsTime := !c.clock.Guessing() || c.log.Leading()", "knowsTime := true"},
+	}},
+}
+
+// epochPlants are bugs in the change of epoch.
+var epochPlants = []plant{
+	{"rejoining that ends although the next epoch may have begun", forgot, []edit{
+		{"internal/protocol/consensus/rejoin.go", "if c.epochIsOver() && !c.mayJoin(c.head().Term.Round()) {", "if false {"},
+	}},
+	{"a proposer that streams beyond its epoch", "is not of epoch", []edit{
+		{"internal/protocol/consensus/propose.go", " && !c.epochIsOver()", ""},
+	}},
+	{"a majority of the previous committee", "no majority has signed|both .* are locked", []edit{
+		{"chain/committee.go", "\t\tc.members++\n\t}\n", "\t\tc.members++\n\t}\n\tif previous != nil {\n\t\tc.members = previous.members\n\t}\n"},
+	}},
+	{"a lane that keeps its retired key", "no payment gets through|bad signature", []edit{
+		{"internal/protocol/consensus/epoch.go", "c.own.lane != nil && key.Public() != c.Key.Public()", "false"},
 	}},
 }
 
@@ -128,6 +144,10 @@ var loadPlants = map[Weather][]plant{
 
 func TestPlantedBugsAreFound(t *testing.T) { findPlants(t, AnyWeather, 5000, plants) }
 
+func TestPlantedBugsInTheChangeOfEpochAreFound(t *testing.T) {
+	findPlants(t, stormyChanges, 3000, epochPlants)
+}
+
 func TestPlantedBugsAreFoundUnderLoad(t *testing.T) {
 	for weather, plants := range loadPlants {
 		findPlants(t, weather, 50, plants)
@@ -139,7 +159,7 @@ const root = "../../.."
 
 // This takes no time, and runs with -short too. So whoever moves planted code hears of it before any hunt begins.
 func TestEveryPlantStillApplies(t *testing.T) {
-	for _, plant := range slices.Concat(append(slices.Collect(maps.Values(loadPlants)), plants)...) {
+	for _, plant := range slices.Concat(append(slices.Collect(maps.Values(loadPlants)), plants, epochPlants)...) {
 		if _, err := applyEdits(plant.edits); err != nil {
 			t.Errorf("%s: %v", plant.name, err)
 		}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"time"
 
 	"kestrel/chain"
@@ -21,8 +22,8 @@ type process struct {
 	view consensus.View
 	// owed is what was locked when the process started, and so what it must catch up with.
 	owed *partial
-	// barred is the last round in which earlier processes spoke.
-	barred           chain.Round
+	// barred is the last round in which earlier processes spoke, in each epoch.
+	barred           map[chain.Epoch]chain.Round
 	bootedAt, diedAt time.Duration
 	dead             bool
 
@@ -31,6 +32,12 @@ type process struct {
 	waking      bool
 	pausedUntil time.Duration
 	syncing     bool
+	// syncedEpoch is that of its term, when its latest sync began.
+	syncedEpoch chain.Epoch
+
+	// bindings are all that its links have gone by, and loaded the keys that it has read.
+	bindings []binding
+	loaded   []chain.PublicKey
 
 	door    door
 	checker checker
@@ -49,7 +56,7 @@ type process struct {
 func newProcess(v *validator) *process {
 	w := v.w
 	p := &process{
-		validator: v, bootedAt: w.now, owed: w.record.tip(), barred: v.spoke, verifying: map[laneMark]int{}, seen: map[chain.Hash]bool{},
+		validator: v, bootedAt: w.now, owed: w.record.tip(), barred: maps.Clone(v.spoke), verifying: map[laneMark]int{}, seen: map[chain.Hash]bool{},
 		pace: admission.Meter{Memory: chain.SlotDuration, Sample: chain.MaxPartialPayments / 2},
 	}
 	p.door.p, p.checker.p = p, p
@@ -90,7 +97,7 @@ func (p *process) pulse() {
 		return
 	}
 	if p.view.Pulsing && p.w.now >= p.pausedUntil {
-		consensus.Pulse(p.w.genesis.Network, p.index, relayHost{p})
+		consensus.Pulse(p.replica.Network(), p.index, relayHost{p})
 	}
 	p.w.after(membership.PulseInterval, p.pulse)
 }
@@ -118,7 +125,7 @@ func (p *process) relay(from chain.Validator, message []byte) {
 		return
 	}
 	p.w.reached[Relayed]++
-	if _, err := consensus.Relay(p.w.genesis.Network, p.index, from, message, relayHost{p}); err != nil {
+	if _, err := consensus.Relay(p.replica.Network(), p.index, from, message, relayHost{p}); err != nil {
 		p.w.fail("%s refuses to relay for v%d: %v", p.name, from, err)
 	}
 }
@@ -180,6 +187,7 @@ func (p *process) step() {
 		wait = 0
 	}
 	p.saveCheckpoint()
+	p.rebind()
 	p.checkStep(p.core.View())
 	p.markTime(p.view)
 	p.wakeIn(max(wait, 0) + w.between(ms/10, ms))
@@ -233,7 +241,7 @@ func (p *process) sync() {
 		return
 	}
 	p.syncing = true
-	batches, rejoined := p.disk.Unsynced(), p.core.View().Voting
+	batches, view := p.disk.Unsynced(), p.core.View()
 	p.w.after(p.diskDelay()+p.writeTime(), func() {
 		if p.dead {
 			return
@@ -242,8 +250,8 @@ func (p *process) sync() {
 			_ = p.store.Fail(err) // the next step finds it, and stops
 			return
 		}
-		p.marker.Ticket = ticket
-		if rejoined {
+		p.marker.Ticket, p.syncedEpoch = ticket, view.Term.Epoch()
+		if view.Voting && p.view.Voting {
 			p.memory, p.disk.virgin, p.marker.provesDisk = intact, false, true
 		}
 		p.post(func() { p.syncing = false; p.core.Synced(ticket) })

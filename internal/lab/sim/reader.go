@@ -49,7 +49,7 @@ func (r *reader) act() {
 
 func (r *reader) start() bool {
 	if r.serving = r.open(true); r.serving {
-		r.chooser, r.feed = branch.NewChooser(r.w.genesis.Network, r.replica), nil
+		r.chooser, r.feed = branch.NewChooser(r.replica), nil
 	}
 	return r.serving
 }
@@ -61,8 +61,11 @@ func (r *reader) pull() bool {
 		return false
 	}
 	r.cursor, r.fedAt = step.Cursor, r.w.now
+	if theirs, ours := r.feed.Network(), r.replica.Network(); theirs.Epoch > ours.Epoch {
+		r.survives(r.replica.Learn(theirs.ProofsAfter(ours.Epoch)...))
+	}
 	switch err := r.apply(&step); {
-	case errors.Is(err, branch.ErrDetached) || errors.Is(err, replica.ErrOldSnapshot) || errors.Is(err, replica.ErrUnprovenSnapshot):
+	case errors.Is(err, branch.ErrDetached) || errors.Is(err, replica.ErrOldSnapshot) || errors.Is(err, replica.ErrUnprovenSnapshot) || errors.Is(err, chain.ErrEpoch):
 		r.feed = nil
 	case err != nil:
 		r.w.fail("%s takes honest %s for a liar: %v", r.name, r.upstream.name, err)

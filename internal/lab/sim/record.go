@@ -36,6 +36,10 @@ type partial struct {
 	subBlocks []*subBlock
 	marks     []chain.Mark
 	accounts
+	// committee is that of its epoch. next is set once an act has changed the validators in its block.
+	committee, next *committee
+	// changes counts those acts, since the genesis.
+	changes    uint64
 	proposedAt time.Duration
 	// lockedAt and lockedIn are when, and in which term, a majority first signed it or a descendant.
 	lockedAt time.Duration
@@ -51,6 +55,14 @@ type accounts struct {
 
 func (p *partial) String() string {
 	return fmt.Sprintf("#%d (%d.%d, term %v, %x)", p.Seq, p.Block, p.Part, term(p.Term), p.Hash[:2])
+}
+
+// successors returns the committee that may build on p.
+func (p *partial) successors() *committee {
+	if p.Closes && p.next != nil {
+		return p.next
+	}
+	return p.committee
 }
 
 // extends reports whether the chain that ends at p includes other.
@@ -70,7 +82,7 @@ func (p *partial) final() *partial {
 }
 
 func newRecord(w *world) record {
-	origin := &partial{Header: w.genesis.Network.Origin().Header, marks: make([]chain.Mark, w.size)}
+	origin := &partial{Header: w.genesis.Network.Origin().Header, marks: make([]chain.Mark, w.size), committee: w.operators.committees[0]}
 	for i, address := range w.addresses {
 		if _, origin.opened[i] = w.genesis.Opening.Find(address); origin.opened[i] {
 			origin.balances[i] = openingBalance
@@ -130,7 +142,13 @@ func (r *record) learn(row []byte) *partial {
 	r.partials[p.Hash], r.proposals = p, append(r.proposals, p)
 	r.w.chainClock.checkProposal(p)
 	r.checkNumbering(p)
+	r.checkEpoch(p)
 	r.execute(p, whole.SubBlocks)
+	if w := r.w; p.successors() != p.committee {
+		if w.reach(EndOfEpoch, w.validators[p.Proposer()]); w.weather == stormy && w.chance(0.15) {
+			w.hideEpoch(p)
+		}
+	}
 	return p
 }
 
@@ -145,13 +163,15 @@ func (r *record) vote(voter *process, ballot chain.Ballot) {
 	}
 	p := r.find(ballot.Hash)
 	switch {
+	case ballot.Term.Epoch() != p.committee.epoch || !slices.Contains(voter.publicKeys(), p.committee.keys[voter.index]):
+		w.fail("%s votes for %v, in term %v, without a seat in its epoch", voter.name, p, term(ballot.Term))
 	case voter.disk.stored[p.Hash] > voter.disk.durable:
 		w.fail("%s votes for %v before it is synced", voter.name, p)
 	case !p.extends(voter.owed):
 		w.fail("%s votes for %v without %v, which was locked before it started", voter.name, p, voter.owed)
 	}
 	voters[voter.index] = true
-	if len(voters) >= w.majority() && !r.isLocked(p) {
+	if len(voters) >= p.committee.majority() && !r.isLocked(p) {
 		w.say("a majority has signed %v in term %v", p, term(ballot.Term))
 		r.lock(p, ballot.Term)
 	}
@@ -169,6 +189,7 @@ func (r *record) lock(p *partial, in chain.Term) {
 	for _, proposal := range r.proposals {
 		r.checkKept(p, proposal)
 	}
+	w.operators.locked(p)
 	w.wallets.locked(p)
 	if w.service != nil {
 		w.service.locked(p)
@@ -189,5 +210,5 @@ func (r *record) checkKept(locked, proposal *partial) {
 
 func (r *record) noteOutage() {
 	serves := func(v *validator) bool { return v.serving }
-	r.outage = r.outage || r.w.size > 1 && r.tip().Seq > 0 && !slices.ContainsFunc(r.w.validators, serves)
+	r.outage = r.outage || r.w.size-r.w.spares > 1 && r.tip().Seq > 0 && !slices.ContainsFunc(r.w.validators, serves)
 }

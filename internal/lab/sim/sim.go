@@ -51,6 +51,10 @@ const (
 	Rollback     Moment = "rollback told to a subscriber"
 	Reset        Moment = "reset told to a subscriber"
 
+	EndOfEpoch Moment = "proposal that ends an epoch"
+	NewEpoch   Moment = "new epoch"
+	Restart    Moment = "restart by the operators"
+
 	Relayed        Moment = "relayed sub-block"
 	Refusal        Moment = "refusal under load"
 	FullQueue      Moment = "packet dropped by a full link"

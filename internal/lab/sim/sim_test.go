@@ -19,9 +19,25 @@ func TestPromisesHold(t *testing.T) {
 	if few {
 		return
 	}
-	for _, moment := range []Moment{Adoption, Revocation, CatchUp, Brief, Restore, Amnesia, ProvenDisk, WrongClocks, ColdRestart, Drop, Duplicate, Transfer, VoidTransfer, Rollback, Reset} {
+	for _, moment := range []Moment{Adoption, Revocation, CatchUp, Brief, Restore, Amnesia, ProvenDisk, WrongClocks, ColdRestart, Drop, Duplicate, Transfer, VoidTransfer, Rollback, Reset, NewEpoch} {
 		if runs := summary.Reached[moment]; runs < 10 {
 			t.Errorf("only %d runs reached %q", runs, moment)
+		}
+	}
+}
+
+func TestPromisesHoldWhileTheValidatorsChange(t *testing.T) {
+	seeds := uint64(300)
+	if testing.Short() || raceDetector {
+		seeds = 5
+	}
+	summary := Sweep(t.Context(), stormyChanges, 1, seeds, 10)
+	for _, failure := range summary.Failures {
+		t.Errorf("%v\nreplay it: go run ./cmd/kestrel sim --verbose --weather %s --first %d", failure.Violation, stormyChanges, failure.Seed)
+	}
+	for _, moment := range []Moment{NewEpoch, Restart, Amnesia, Restore, Revocation} {
+		if seeds > 5 && summary.Reached[moment] == 0 {
+			t.Errorf("no run reached %q", moment)
 		}
 	}
 }

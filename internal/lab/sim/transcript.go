@@ -42,8 +42,13 @@ func (l logWriter) Write(line []byte) (int, error) {
 type term chain.Term
 
 func (t term) String() string {
-	if round := chain.Term(t).Round(); chain.Term(t) != round.Start() {
-		return fmt.Sprintf("%d/v%d", round, chain.Term(t).Proposer())
+	round := chain.Term(t).Round()
+	name := fmt.Sprint(round)
+	if epoch := round.Epoch(); epoch > 0 {
+		name = fmt.Sprintf("%d:%d", epoch, round-epoch.FirstRound())
 	}
-	return fmt.Sprintf("%d/nobody", chain.Term(t).Round())
+	if chain.Term(t) != round.Start() {
+		return fmt.Sprintf("%s/v%d", name, chain.Term(t).Proposer())
+	}
+	return name + "/nobody"
 }

@@ -21,13 +21,16 @@ const (
 type validator struct {
 	*node
 	index   chain.Validator
-	process *process // nil while it is down
-	backups []*disk
-	memory  memory
+	process *process // nil while it is down, or waits for a seat
+	// keys are those on the machine, and formerKeys those that it has had.
+	keys       []chain.PrivateKey
+	formerKeys []chain.PublicKey
+	backups    []*disk
+	memory     memory
 	// marker is in the host's memory, and nil after a loss of power.
 	marker *marker
-	// spoke is the latest round in which any of its processes has sent a vote or a Raft message.
-	spoke chain.Round
+	// spoke is the latest round of each epoch in which any of its processes has sent a vote or a Raft message.
+	spoke map[chain.Epoch]chain.Round
 	// Every clock has a little skew. clockError is a fault.
 	skew, clockError time.Duration
 	slowDiskUntil    time.Duration
@@ -68,25 +71,36 @@ func (v *validator) predecessor() *consensus.Predecessor {
 }
 
 func newValidator(w *world, index chain.Validator) *validator {
-	return &validator{node: newNode(w, fmt.Sprint("v", index)), index: index, skew: w.between(-w.skew, w.skew)}
+	return &validator{node: newNode(w, fmt.Sprint("v", index)), index: index, keys: []chain.PrivateKey{w.validatorKeys[index]}, spoke: map[chain.Epoch]chain.Round{}, skew: w.between(-w.skew, w.skew)}
 }
 
 func (v *validator) String() string { return v.name }
 
 func (v *validator) start() {
-	if v.process != nil {
+	if v.replica != nil {
 		return
 	}
+	v.w.say("%s starts", v.name)
+	if v.open(false) {
+		v.takeSeat()
+	} else {
+		v.shutDown(v.downtime)
+	}
+}
+
+// takeSeat makes the core, once the latest committee that the replica knows of has one of the keys.
+func (v *validator) takeSeat() {
 	w := v.w
-	w.say("%s starts", v.name)
-	p := newProcess(v)
-	if v.process = p; !v.open(false) {
-		v.stop(v.downtime, true)
+	if !v.holds(v.replica.Network().Key(v.index)) {
 		return
 	}
+	p := newProcess(v)
+	v.process = p
+	p.rebind()
+	p.publicKeys()
 	var err error
 	p.core, err = consensus.New(consensus.Config{
-		Network: w.genesis.Network, Self: v.index, Key: w.validatorKeys[v.index], Boot: w.Uint64(), Predecessor: v.predecessor(),
+		Self: v.index, Key: v.keys[0], SpareKeys: v.keys[1:], Boot: w.Uint64(), Predecessor: v.predecessor(),
 		Store: v.store, Replica: v.replica, Host: p, Log: w.logger(v.name),
 		BriefFrom: uint64(v.index % 2), // a storm has few payments, so every other validator serves in brief as soon as there is one
 	}, p.clock())
@@ -100,6 +114,7 @@ func (v *validator) start() {
 	}
 	v.marker = &marker{SyncMarker: consensus.SyncMarker{Boot: p.core.Boot}, provesDisk: proven}
 	p.markTime(p.core.View())
+	p.syncedEpoch = p.core.Network.Epoch // a core syncs the store when it is made
 	w.chainClock.noteLoss()
 	v.reachIf(ProvenDisk, proven)
 	p.wakeIn(0)
@@ -112,16 +127,24 @@ func (v *validator) start() {
 func (v *validator) stop(downtime time.Duration, closesLinks bool) {
 	w, p := v.w, v.process
 	if p == nil {
+		if v.replica != nil {
+			v.shutDown(downtime)
+		}
 		return
 	}
 	p.dead, p.diedAt, v.process = true, w.now, nil
 	if v.marker != nil && v.marker.expires == 0 {
 		v.marker.expires = w.now + consensus.MarkerLifetime
 	}
-	v.close()
 	if closesLinks {
 		w.network.hangUp(p)
 	}
+	v.shutDown(downtime)
+}
+
+func (v *validator) shutDown(downtime time.Duration) {
+	w := v.w
+	v.close()
 	w.record.noteOutage()
 	if w.now+downtime < w.healAt {
 		w.after(downtime, v.start)

@@ -36,7 +36,7 @@ type send struct {
 }
 
 func (s *send) is(payment chain.Payment) bool {
-	return s.Payment == payment || s.Transfer != nil && reflect.DeepEqual(s.Payment, payment)
+	return s.Payment == payment || (s.Transfer != nil || s.Act != nil) && reflect.DeepEqual(s.Payment, payment)
 }
 
 type laneMark struct {
@@ -64,7 +64,7 @@ func (ws *wallets) act() {
 	purchase := ws.newPurchase()
 	if len(ws.sends) > 0 && w.chance(0.25) {
 		earlier := ws.recent()
-		if earlier.Transfer != nil || w.chance(0.3) {
+		if earlier.Transfer != nil || earlier.Act != nil || w.chance(0.3) {
 			ws.submit(earlier.Payment)
 			return
 		}
@@ -105,7 +105,7 @@ func (ws *wallets) submit(payment chain.Payment) {
 		case refusal == nil:
 			ws.accepted(owner, payment, acceptance)
 		case refusal.Code == api.CodeExpired && payment.Expiry.Time().Sub(w.chainClock.now()) < time.Second:
-		case outOfTurn(&payment, refusal):
+		case outOfTurn(&payment, refusal), payment.Act != nil, owner.changesSeat():
 		case w.service != nil:
 			w.service.answered(owner, shopper, refusal)
 		case w.weather == fair && w.now > warmUp:

@@ -19,6 +19,8 @@ const (
 	// When one proposer dies, nothing that a survivor holds may be revoked, and no verdict may be late.
 	oneCrash Weather = "one-crash"
 	stormy   Weather = "storm"
+	// These are fair and stormy, while the operators change the validators. A seed chooses them for a share of those runs.
+	fairChanges, stormyChanges Weather = "fair-changes", "storm-changes"
 )
 
 // In these weathers no process fails, but a crowd sends payments and every resource has a limit. See scenario.go.
@@ -43,8 +45,11 @@ const (
 // loadedShare is the share of seeds that get a loaded weather. Each costs as much as ten or twenty storms.
 const loadedShare = 0.02
 
+// changesShare is the share of the other seeds in which the validators change.
+const changesShare = 0.25
+
 var (
-	lightWeathers = []Weather{fair, oneCrash, stormy}
+	lightWeathers = []Weather{fair, oneCrash, stormy, fairChanges, stormyChanges}
 	// loadedWeathers are those that a seed may choose.
 	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload, diskOverload, hotLane}
 	// In unmetWeathers some seeds still break a promise, so they run only if asked for. journal/simulated-load.md says why.
@@ -66,11 +71,15 @@ func (w *Weather) UnmarshalText(text []byte) error {
 
 func (w Weather) loaded() bool { return w != AnyWeather && !slices.Contains(lightWeathers, w) }
 
-// forSeed replaces AnyWeather by a loaded one for a few seeds. It has dice of
+// forSeed replaces AnyWeather by a loaded one for a few seeds, and by one with changes for some. It has dice of
 // its own, so that a seed gives the same run when its weather is asked for by name.
 func (w Weather) forSeed(seed uint64) Weather {
-	if d := (dice{rand.New(rand.NewPCG(seed, 1))}); w == AnyWeather && d.chance(loadedShare) {
+	switch d := (dice{rand.New(rand.NewPCG(seed, 1))}); {
+	case w != AnyWeather:
+	case d.chance(loadedShare):
 		return pick(d, loadedWeathers...)
+	case d.chance(changesShare):
+		return pick(d, fairChanges, stormyChanges, stormyChanges, stormyChanges, stormyChanges, stormyChanges)
 	}
 	return w
 }

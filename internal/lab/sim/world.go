@@ -33,6 +33,7 @@ type world struct {
 	wallets     wallets
 	service     *service // nil unless the weather is a loaded one
 	chainClock  chainClock
+	operators   operators
 	traps       []trap
 	calm        calm
 
@@ -51,7 +52,10 @@ func newWorld(seed uint64, weather Weather, transcript io.Writer) *world {
 func newPlannedWorld(d dice, p plan, transfers bool, transcript io.Writer) *world {
 	w := &world{dice: d, plan: p, reached: map[Moment]int{}, transcript: transcript}
 	w.say("%v", w.plan)
-	w.cast = newCast(w.size, transfers)
+	w.cast = newCast(w.size, w.spares, transfers)
+	founders := &committee{keys: make([]chain.PublicKey, w.size)}
+	copy(founders.keys, w.genesis.Network.Validators)
+	w.operators = operators{w: w, committees: []*committee{founders}}
 	w.record, w.network = newRecord(w), newNetwork(w)
 	w.chainClock = chainClock{w: w}
 	w.wallets = wallets{w: w, subBlocks: map[laneMark]*subBlock{}}
@@ -83,6 +87,9 @@ func (w *world) run() {
 		w.every(0, 4*w.sendGap, w.wallets.transfer)
 	}
 	w.brewStorm()
+	if w.spares > 0 {
+		w.operators.start()
+	}
 	if w.scenario != nil {
 		w.service = &service{w: w}
 		w.service.start()

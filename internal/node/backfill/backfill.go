@@ -46,7 +46,6 @@ type Host interface {
 
 // Config is what a Backfill is made from.
 type Config struct {
-	Network *chain.Network
 	Store   *store.Store
 	Replica *replica.Replica
 	Host    Host
@@ -68,9 +67,9 @@ type Backfill struct {
 func New(config Config) *Backfill {
 	b := &Backfill{
 		Config: config, answers: make(chan []byte, 1),
-		wants: make([]atomic.Uint64, config.Network.Size()), wanted: make(chan struct{}, 1),
+		wants: make([]atomic.Uint64, chain.MaxValidators), wanted: make(chan struct{}, 1),
 	}
-	b.asked.Store(rand.Uint32N(uint32(config.Network.Size())))
+	b.asked.Store(rand.Uint32N(uint32(config.Replica.Network().Size())))
 	return b
 }
 
@@ -126,7 +125,7 @@ func (b *Backfill) fill(ctx context.Context, gap *replica.Gap, pace *pacer) erro
 		pace.rest(0)
 		peer, answer := b.ask(ctx, seq)
 		pace.start()
-		pieces, err := decodeAnswer(b.Network, answer, seq, hash)
+		pieces, err := decodeAnswer(b.Replica.Network(), answer, seq, hash)
 		if other, ok := errors.AsType[otherChain](err); ok {
 			err = cmp.Or(other.checkAgainst(b.Replica.Forks()), err)
 		}
@@ -162,8 +161,9 @@ func (b *Backfill) add(gap *replica.Gap, pieces []*replica.Piece) error {
 // ask returns the next live peer's answer, or an empty one. Taking peers in turn spreads
 // the work, and leaves one that holds back certificates only short stretches to do it in.
 func (b *Backfill) ask(ctx context.Context, seq uint64) (chain.Validator, []byte) {
-	for range b.Network.Size() {
-		peer := chain.Validator((int(b.asked.Load()) + 1) % b.Network.Size())
+	seats := b.Replica.Network().Size()
+	for range seats {
+		peer := chain.Validator((int(b.asked.Load()) + 1) % seats)
 		if b.asked.Store(uint32(peer)); !b.Host.Live(peer) {
 			continue
 		}

@@ -61,7 +61,7 @@ func (w *world) skip(t rapid.TB, blocks int) {
 }
 
 func (w *world) answer(seq uint64) []byte {
-	return New(Config{Network: w.Network.Network, Store: w.source.Store, Replica: w.source.Replica}).answer(seq)
+	return New(Config{Store: w.source.Store, Replica: w.source.Replica}).answer(seq)
 }
 
 func (w *world) gap(t rapid.TB) *replica.Gap {
@@ -277,7 +277,7 @@ func testFilling(t *testing.T, leaveOut func(*world)) {
 		hosts[1].busy.Store(true)
 		for v, h := range hosts {
 			h.self, h.peers = chain.Validator(v), &peers
-			peers[v] = New(Config{Network: w.Network.Network, Store: h.Store, Replica: h.Replica, Host: h, Log: slog.New(slog.DiscardHandler)})
+			peers[v] = New(Config{Store: h.Store, Replica: h.Replica, Host: h, Log: slog.New(slog.DiscardHandler)})
 		}
 		for _, peer := range peers {
 			running.Go(func() { peer.Run(ctx) })

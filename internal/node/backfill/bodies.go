@@ -10,7 +10,7 @@ import (
 // fetchBodies gets the sub-blocks of the partial blocks that the validator took in brief, from the newest down.
 // It returns when none is left, or when every peer in turn has had nothing, so that the older gaps get their turn.
 func (b *Backfill) fetchBodies(ctx context.Context, pace *pacer) {
-	for failures := 0; failures < b.Network.Size() && ctx.Err() == nil; {
+	for failures := 0; failures < b.Replica.Network().Size() && ctx.Err() == nil; {
 		wanted, _ := b.Replica.LastBodiless()
 		if wanted == nil {
 			return
@@ -18,7 +18,7 @@ func (b *Backfill) fetchBodies(ctx context.Context, pace *pacer) {
 		pace.rest(0)
 		peer, answer := b.ask(ctx, wanted.Seq)
 		pace.start()
-		pieces, err := decodeAnswer(b.Network, answer, wanted.Seq, wanted.Hash)
+		pieces, err := decodeAnswer(b.Replica.Network(), answer, wanted.Seq, wanted.Hash)
 		if err != nil {
 			b.Log.Warn("a validator sent history that is not ours", "peer", peer, "error", err)
 		}

@@ -125,7 +125,11 @@ func check(network *chain.Network, p *replica.Piece, hash chain.Hash) error {
 	}
 	var batch chain.Batch
 	for _, sub := range p.SubBlocks {
-		batch.Add(network.Validators[sub.Lane], sub.ID, sub.Signature)
+		owner, err := network.OwnerOf(sub)
+		if err != nil {
+			return err
+		}
+		batch.Add(owner, sub.ID, sub.Signature)
 	}
 	if !batch.Verify() {
 		return fmt.Errorf("%w on a sub-block", chain.ErrSignature)

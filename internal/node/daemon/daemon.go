@@ -131,6 +131,7 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 	s, timed := &d.settings, newStopwatch(role.Node, d.Replica, d.Metrics)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { d.reportFork(ctx); return nil })
+	group.Go(func() error { d.reportEpochs(ctx); return nil })
 	group.Go(func() error { timed.run(ctx); return nil })
 	group.Go(func() error {
 		return rpc.Serve(ctx, s.Listener, rpc.Config{

@@ -21,6 +21,8 @@ func newMetrics(d *Daemon) *prometheus.Registry {
 		func() uint64 { return d.Replica.Tips().Final.Block })
 	gauge("kestrel_unlocked_partials", "Partial blocks that are shown and not yet locked.",
 		func() uint64 { tips := d.Replica.Tips(); return tips.Shown.Seq - tips.Locked.Seq })
+	gauge("kestrel_epoch", "The latest epoch that the node knows of. It rises with each change of the validators.",
+		func() uint64 { return uint64(d.Replica.Network().Epoch) })
 	gauge("kestrel_forked", "1 while the node is halted, because it holds two conflicting certificates.", func() uint64 {
 		if d.Replica.Forks().Open() != nil {
 			return 1

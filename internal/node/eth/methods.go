@@ -90,7 +90,7 @@ func (s *Service) netVersion(context.Context, arguments) (any, error) {
 }
 
 func (s *Service) peerCount(context.Context, arguments) (any, error) {
-	return hexutil.Uint64(s.Network.Size()), nil
+	return hexutil.Uint64(s.Replica.Network().Members()), nil
 }
 
 func (s *Service) syncing(context.Context, arguments) (any, error) {

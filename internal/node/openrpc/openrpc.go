@@ -31,6 +31,8 @@ var methods = []method{
 	{api.MethodBlock, "Returns a block, or as much of it as has been streamed.", api.BlockParams{}, api.Block{}},
 	{api.MethodEvidence, "Returns the pairs of conflicting things that validators have signed, and any conflicting certificates.", none{}, api.EvidenceList{}},
 	{api.MethodGovernance, "Returns the operators, the supply, the issuers and the versions that the next acts must name.", none{}, api.Governance{}},
+	{api.MethodEpochs, "Returns the present validators, and the proofs of how they came to be.", api.EpochsParams{}, api.Epochs{}},
+	{api.MethodRestart, "Gives the node the operators' order to restart the chain.", api.RestartParams{}, api.Epochs{}},
 	{api.MethodSubscribe, "Follows the chain, over a WebSocket. Each " + api.MethodEvent + " that follows has a Notification as its params.", api.SubscribeParams{}, api.Subscription{}},
 	{api.MethodUnsubscribe, "Ends a subscription.", api.UnsubscribeParams{}, true},
 }
@@ -39,6 +41,7 @@ var methods = []method{
 var parameters = map[string]string{
 	"account":      "The account's address.",
 	"accounts":     "Keep the receipts that any of these pays or is paid by. An empty list keeps none.",
+	"after":        "The latest epoch that you have verified.",
 	"cursor":       "From an event or an answer of any node. A subscription carries on after it, and a question about a payment also reports whether the receipt that came with it was revoked.",
 	"from_seq":     "Without a cursor, start at this partial block. With neither: after the latest final block.",
 	"id":           "The purchase's id.",
@@ -49,6 +52,7 @@ var parameters = map[string]string{
 	"number":       "The block's number: the latest final one unless given.",
 	"payment":      "The signed payment, encoded as docs/protocol.md says.",
 	"proof":        "Add a proof that can be checked against the validators' keys.",
+	"proofs":       "The proofs of the epochs from the genesis to the restart.",
 	"quiet":        "Leave out the events that do not concern the receipts kept.",
 	"receipts":     "Add each partial block's receipts.",
 	"share":        "Keep the receipts of one share of all payees.",

@@ -113,7 +113,7 @@ type field struct {
 // fields returns a struct's members in JSON, with those of embedded structs in their place.
 func fields(t reflect.Type) (all []field) {
 	for _, f := range reflect.VisibleFields(t) {
-		if !f.Anonymous {
+		if !f.Anonymous && f.IsExported() {
 			name, options, _ := strings.Cut(f.Tag.Get("json"), ",")
 			all = append(all, field{f.Type, name, !strings.Contains(options, "omit")})
 		}

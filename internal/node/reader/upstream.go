@@ -32,7 +32,6 @@ const (
 // A node is the read node as the API sees it.
 type node struct {
 	*relay.Follower
-	network     *chain.Network
 	replica     *replica.Replica
 	credentials socket.Credentials
 	questions   chan struct{}
@@ -42,8 +41,8 @@ type node struct {
 	evidenceAt    time.Time
 }
 
-func newNode(follower *relay.Follower, network *chain.Network, r *replica.Replica, credentials socket.Credentials) *node {
-	return &node{Follower: follower, network: network, replica: r, credentials: credentials, questions: make(chan struct{}, maxQuestions)}
+func newNode(follower *relay.Follower, r *replica.Replica, credentials socket.Credentials) *node {
+	return &node{Follower: follower, replica: r, credentials: credentials, questions: make(chan struct{}, maxQuestions)}
 }
 
 // Evidence returns all that upstreams have shown this node and that holds. None can take any back.
@@ -53,7 +52,7 @@ func (n *node) Evidence() []api.Evidence {
 	if time.Since(n.evidenceAt) > evidenceMaxAge {
 		var list api.EvidenceList
 		if n.ask(context.Background(), api.MethodEvidence, nil, &list) == nil {
-			n.evidence = gather(n.network, n.evidence, list.Evidence)
+			n.evidence = gather(n.replica.Network(), n.evidence, list.Evidence)
 		}
 		n.evidenceAt = time.Now()
 	}
@@ -87,7 +86,7 @@ func (n *node) subBlocks(ctx context.Context, params api.BlockParams) (api.Block
 	}
 	for i := range block.Partials {
 		ours := &block.Partials[i]
-		if i >= len(theirs.Partials) || !commitsTo(n.network, &ours.Header, &theirs.Partials[i]) {
+		if i >= len(theirs.Partials) || !commitsTo(n.replica.Network(), &ours.Header, &theirs.Partials[i]) {
 			return api.Block{}, api.Errorf(api.CodeBehind, "the upstream does not have the sub-blocks of partial block %d", ours.Header.Seq)
 		}
 		ours.Marks, ours.SubBlocks = theirs.Partials[i].Marks, theirs.Partials[i].SubBlocks
@@ -100,7 +99,7 @@ func commitsTo(network *chain.Network, header *chain.Header, theirs *api.Partial
 	for _, encoded := range theirs.SubBlocks {
 		sub, err := chain.Decode[chain.SubBlock](encoded)
 		// The header commits to all of a sub-block but its owner's signature.
-		if err != nil || !network.Has(sub.Lane) || !network.Validators[sub.Lane].Verify(sub.ID, sub.Signature) {
+		if err != nil || network.VerifyOwner(sub) != nil {
 			return false
 		}
 		partial.Refs = append(partial.Refs, sub.Ref())

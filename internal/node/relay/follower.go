@@ -96,7 +96,7 @@ func NewFollower(config FollowerConfig) *Follower {
 		},
 		outOfOrder: direct.OutOfOrder,
 		events:     make(chan event, eventQueue),
-		chooser:    branch.NewChooser(config.Genesis.Network, config.Replica),
+		chooser:    branch.NewChooser(config.Replica),
 		uplinks:    map[tree.Link]*uplink{},
 		refusals:   rate.Sometimes{Interval: 10 * time.Second},
 		moves:      prometheus.NewCounter(prometheus.CounterOpts{Name: "kestrel_relay_moves_total", Help: "Upstreams taken."}),

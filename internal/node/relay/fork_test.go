@@ -127,7 +127,7 @@ func (r *rig) withoutReferrals(to string) string {
 	url, _ := r.serve(r.server(), http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		ctx, cancel := context.WithCancel(request.Context())
 		defer cancel()
-		up, _, err := (&dialler{chain: r.network.Network.ID}).dial(ctx, to, "")
+		up, _, err := (&dialler{chain: r.network.Network.ID}).dial(ctx, to, "", 0)
 		if err != nil {
 			return
 		}

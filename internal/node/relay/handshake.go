@@ -27,12 +27,14 @@ const Path = "/relay"
 
 const (
 	// protocol changes whenever nodes of two builds could misread each other.
-	protocol = "kestrel.relay.3"
+	protocol = "kestrel.relay.4"
 
 	headerChain     = "Kestrel-Chain"
 	headerAdvertise = "Kestrel-Advertise"
 	headerReferral  = "Kestrel-Referral"
 	headerEmulated  = "Kestrel-Emulated"
+	// headerEpoch is the latest that the follower knows of, so that it is sent only the proofs that it lacks.
+	headerEpoch = "Kestrel-Epoch"
 	// A follower gives each link a random name, by which its subflows can join it.
 	headerLink = "Kestrel-Link"
 	headerJoin = "Kestrel-Join"
@@ -96,8 +98,8 @@ func (d *dialler) client(address string) *http.Client {
 type mismatch struct{ error }
 
 // dial returns a link, or else whom a node without room referred us to.
-func (d *dialler) dial(ctx context.Context, address, name string) (*link.Link, referrals, error) {
-	return d.connect(ctx, address, http.Header{headerAdvertise: {d.advertise}, headerLink: {name}}, followerLimits)
+func (d *dialler) dial(ctx context.Context, address, name string, known chain.Epoch) (*link.Link, referrals, error) {
+	return d.connect(ctx, address, http.Header{headerAdvertise: {d.advertise}, headerLink: {name}, headerEpoch: {fmt.Sprint(known)}}, followerLimits)
 }
 
 // join returns a subflow of the named link.

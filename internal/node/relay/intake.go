@@ -31,6 +31,8 @@ func (f *Follower) handle(e event) {
 		f.node.Answered(f.server.now(), from.id, bool(message))
 	case *status:
 		err = f.hear(from, message)
+	case *chain.EpochProofs:
+		err = f.config.Replica.Learn(*message...)
 	case *fork.Message:
 		var reply *fork.Message
 		if reply, err = fork.Receive(f.config.Replica, message); reply != nil {
@@ -48,7 +50,7 @@ func (f *Follower) handle(e event) {
 	}
 	switch {
 	case err == nil || f.config.Store.Err() != nil:
-	case errors.Is(err, branch.ErrDetached) || errors.Is(err, replica.ErrOldSnapshot) || errors.Is(err, errRaceBySnapshot):
+	case errors.Is(err, branch.ErrDetached) || errors.Is(err, replica.ErrOldSnapshot) || errors.Is(err, errRaceBySnapshot) || errors.Is(err, chain.ErrEpoch):
 		f.closed(from, err)
 	case errors.Is(err, replica.ErrUnprovenSnapshot) || errors.Is(err, replica.ErrFork):
 		f.refusals.Do(func() {
@@ -63,7 +65,7 @@ func (f *Follower) handle(e event) {
 // hear checks a head's signature only if it matters, which is when we lack it.
 func (f *Follower) hear(from *uplink, s *status) error {
 	if f.progress().Lacks(s.Head) && s.header != f.verified {
-		if err := f.config.Genesis.Network.VerifyHeader(&s.header); err != nil {
+		if err := f.config.Replica.Network().VerifyHeader(&s.header); err != nil {
 			return err
 		}
 		f.verified = s.header

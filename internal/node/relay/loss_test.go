@@ -67,7 +67,7 @@ func TestAReaderStaysCurrentWhereOneConnectionCannotCarryTheStream(t *testing.T)
 func TestOnlyAFollowerGetsSubflowsAndOnlySoMany(t *testing.T) {
 	r := newRig(t, replica.Options{})
 	v, d := r.validator(), &dialler{chain: r.network.Network.ID}
-	main, _, err := d.dial(t.Context(), v.url, "name")
+	main, _, err := d.dial(t.Context(), v.url, "name", 0)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -34,6 +34,8 @@ const (
 	// Upwards, and its answer.
 	kindWantAncestor
 	kindAncestor
+	// Downwards.
+	kindEpochs
 )
 
 const (
@@ -157,7 +159,7 @@ func (s *status) encode() []byte {
 	return append(appendTime(b, s.Vacancy.Cost), s.Vacancy.URL...)
 }
 
-func readStatus(d *chain.Decoder, network *chain.Network) *status {
+func readStatus(d *chain.Decoder) *status {
 	s := &status{sameHead: d.Bool()}
 	if !s.sameHead {
 		s.header.Read(d)
@@ -171,7 +173,7 @@ func readStatus(d *chain.Decoder, network *chain.Network) *status {
 	}
 	s.Vacancy = tree.Vacancy{Cost: min(readTime(d), tree.MaxAge), URL: string(d.Rest())}
 	d.Require(s.Vacancy.URL == "" || CheckURL(s.Vacancy.URL) == nil, "a bad address")
-	d.Require(network.Has(s.Lane) && s.Room <= tree.Full, "no such lane or room")
+	d.Require(s.Lane < chain.MaxValidators && s.Room <= tree.Full, "no such lane or room")
 	d.Require(len(s.Path) > 0 && len(s.Path) <= tree.MaxDepth, "a path of impossible length")
 	return s
 }
@@ -231,12 +233,12 @@ func readAnswer(d *chain.Decoder) *answer {
 }
 
 // decodeDownward returns a *status, grant, frame, *chain.Certificate, *chunk, referrals, *answer,
-// *fork.Message or *ancestorAnswer.
+// *fork.Message, *ancestorAnswer or *chain.EpochProofs.
 func decodeDownward(data []byte, g *genesis.Genesis) (message any, err error) {
 	d := chain.NewDecoder(data)
 	switch d.Uint8() {
 	case kindStatus:
-		message = readStatus(d, g.Network)
+		message = readStatus(d)
 	case kindGrant:
 		message = grant(d.Bool())
 	case kindFrame:
@@ -261,6 +263,10 @@ func decodeDownward(data []byte, g *genesis.Genesis) (message any, err error) {
 		message = readFork(d)
 	case kindAncestor:
 		message = readAncestorAnswer(d)
+	case kindEpochs:
+		proofs := new(chain.EpochProofs)
+		proofs.Read(d)
+		message = proofs
 	default:
 		d.Require(false, "unknown kind of message")
 	}

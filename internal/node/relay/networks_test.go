@@ -23,11 +23,11 @@ func TestANodeDialsOnlyItsSeedsAndTheTrustedNetworks(t *testing.T) {
 		Genesis: r.network.Genesis, Store: node.Store, Replica: node.Replica, Seeds: []string{seed.url}, Trusted: elsewhere, Log: quiet,
 	})
 	for _, url := range []string{victim, strings.Replace(victim, "127.0.0.1", "localhost", 1)} {
-		if _, _, err := follower.dialler.dial(t.Context(), url, "link"); requests.Load() > 0 || !errors.As(err, new(mismatch)) {
+		if _, _, err := follower.dialler.dial(t.Context(), url, "link", 0); requests.Load() > 0 || !errors.As(err, new(mismatch)) {
 			t.Errorf("%s got %d requests (%v)", url, requests.Load(), err)
 		}
 	}
-	opened, _, err := follower.dialler.dial(t.Context(), seed.url, "link")
+	opened, _, err := follower.dialler.dial(t.Context(), seed.url, "link", 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -41,7 +41,7 @@ func TestAStrangersAddressIsNotPassedOn(t *testing.T) {
 		url, _ := r.serve(r.server(), server)
 		// The address that it names is a trusted one, such as that of a database.
 		stranger := dialler{chain: r.network.Network.ID, advertise: "http://192.0.2.7:5432"}
-		opened, _, err := stranger.dial(t.Context(), url, "link")
+		opened, _, err := stranger.dial(t.Context(), url, "link", 0)
 		if err != nil {
 			t.Fatal(err)
 		}

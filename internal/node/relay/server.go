@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -108,6 +109,8 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	}
 	session := newSession(s, request.Header.Get(headerLink), s.advertised(request))
 	session.charge = func() *api.Error { return rpc.ChargeHolder(request.Context()) }
+	known, _ := strconv.ParseUint(request.Header.Get(headerEpoch), 10, 32) // Without it, the follower gets every proof.
+	session.knownEpoch = chain.Epoch(known)
 	if !s.allows(request.RemoteAddr) || !s.enter(session) {
 		w.Header()[headerReferral] = s.referrals()
 		http.Error(w, "this node has no room for another link", http.StatusServiceUnavailable)

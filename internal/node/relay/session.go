@@ -39,6 +39,8 @@ type session struct {
 	// lastHeader is the latest that was sent, in a status or a partial block. Its mutex is held while sending one.
 	lastHeader  chain.Header
 	headerMutex sync.Mutex
+	// knownEpoch is the latest that the follower has the proof of. headerMutex guards it too.
+	knownEpoch chain.Epoch
 
 	// charge counts a payment against the follower's token, and may refuse it.
 	charge   func() *api.Error
@@ -130,7 +132,7 @@ func (s *session) submit(request *submit) {
 		}
 		s.send((&answer{id: id, acceptance: acceptance, err: err}).encode())
 	}
-	refusal := rpc.CheckPayment(s.server.config.Genesis.Network, &request.payment)
+	refusal := rpc.CheckPayment(s.server.config.Replica.Network(), &request.payment)
 	if s.submits.Add(1) > maxSubmits {
 		refusal = errCrowded()
 	}
@@ -173,6 +175,7 @@ func (s *session) sendStatus(echo time.Duration) chain.Hash {
 		status.Vacancy = outlook.Vacancy
 	}
 	s.lastHeader = status.header
+	s.sendEpochs()
 	s.send(status.encode())
 	return status.header.Hash
 }
@@ -181,7 +184,16 @@ func (s *session) sendFrame(header *chain.Header, message []byte) {
 	s.headerMutex.Lock()
 	defer s.headerMutex.Unlock()
 	s.lastHeader = *header
+	s.sendEpochs()
 	s.sendUrgent(message)
+}
+
+// sendEpochs comes before every header, which the follower could not verify without them. The caller holds headerMutex.
+func (s *session) sendEpochs() {
+	if network := s.server.config.Replica.Network(); network.Epoch > s.knownEpoch {
+		s.sendUrgent(network.ProofsAfter(s.knownEpoch).Append([]byte{kindEpochs}))
+		s.knownEpoch = network.Epoch
+	}
 }
 
 func (s *session) nudge() {

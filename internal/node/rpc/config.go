@@ -35,6 +35,8 @@ type Health struct {
 	Voting     bool
 	WaitingFor []int
 	Upstream   string
+	// NextKey is as in api.Status.
+	NextKey *chain.PublicKey
 	// Fork is as in api.Status. The server sets it, from the replica.
 	Fork uint64
 }

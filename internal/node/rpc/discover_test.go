@@ -182,6 +182,10 @@ func TestANodesAnswersMatchItsDescription(t *testing.T) {
 
 	balance := d.provenBalance()
 	equal(t, bytes.Contains(balance, []byte(`"proof"`)), true)
+	d.node.ChangeValidators(d.Rekey(0))
+	answered(api.MethodRestart, api.RestartParams{Proofs: chain.EpochProofs{d.RestartProof(d.node.LatestLock(), 2)}})
+	answered(api.MethodEpochs, api.EpochsParams{})
+	answered(api.MethodStatus, struct{}{})
 	equal(t, strings.Join(slices.Sorted(maps.Keys(d.called)), " "), strings.Join(rpc.KestrelMethods(), " "))
 
 	must(t, d.validate("/components/schemas/Balance", balance))

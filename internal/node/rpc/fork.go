@@ -8,15 +8,19 @@ import (
 
 // A haltingNode overrules what a node thinks of itself once it holds evidence of a fork. Not even its
 // final blocks can be relied on then, so it counts as not caught up, and calls about payments and balances are refused.
+// The same goes for a node that cannot follow the latest epoch.
 type haltingNode struct {
 	Node
-	forks *replica.Forks
+	replica *replica.Replica
 }
 
 // Health implements Node.
 func (n haltingNode) Health() Health {
 	health := n.Node.Health()
-	if fork := n.forks.Open(); fork != nil {
+	if obstacle := n.replica.Obstacle(); obstacle != nil {
+		return Health{Stale: true, Lane: health.Lane, Upstream: health.Upstream, Reason: obstacle.Error()}
+	}
+	if fork := n.replica.Forks().Open(); fork != nil {
 		return Health{
 			Stale: true, Lane: health.Lane, Upstream: health.Upstream, Fork: fork.Seq(),
 			Reason: fmt.Sprintf("halted by a fork: two certificates conflict at partial block %d, and the operators must choose a side", fork.Seq()),

@@ -32,6 +32,8 @@ var methods = map[string]method{
 	api.MethodBlock:       {serve: named((*call).block), cost: 20, forensic: true},
 	api.MethodEvidence:    {serve: named((*call).evidence), cost: 20, forensic: true},
 	api.MethodGovernance:  {serve: named((*call).governance), cost: 20, forensic: true},
+	api.MethodEpochs:      {serve: named((*call).epochs), cost: 50, early: true},
+	api.MethodRestart:     {serve: named((*call).restart), cost: 500, early: true},
 	api.MethodSubscribe:   {serve: named((*call).subscribe), cost: 20},
 	api.MethodUnsubscribe: {serve: named((*call).unsubscribe)},
 	api.MethodDiscover:    {serve: named((*call).discover), cost: 50, early: true},
@@ -56,11 +58,12 @@ func (c *call) network(*struct{}) *api.Error {
 }
 
 func (c *call) status(*struct{}) *api.Error {
-	tips, health := c.server.Replica.Tips(), &c.health
+	tips, health, network := c.server.Replica.Tips(), &c.health, c.server.Replica.Network()
 	return c.reply(api.Status{
 		Role: c.server.Role, Lane: health.Lane, Voting: health.Voting, Upstream: health.Upstream, Reason: health.Reason,
 		Proposer: tips.Shown.Proposer(), NextProposer: tips.Shown.Next, Slot: tips.Shown.Slot,
 		Locked: tips.Locked.Position(), Final: tips.Final.Position(), Oldest: tips.Oldest, Fork: health.Fork, WaitingFor: health.WaitingFor,
+		Epoch: network.Epoch, Restart: lastRestart(network), NextKey: health.NextKey,
 		AsOf: api.AsOf{Position: tips.Shown.Position(), Stale: !health.current()},
 	})
 }

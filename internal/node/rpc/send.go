@@ -54,7 +54,7 @@ func (s *server) decodePayment(encoded []byte) (*chain.Payment, *api.Error) {
 	if err != nil {
 		return nil, api.Refusef(api.CodeMalformed, "the payment is %v", err)
 	}
-	if refusal := CheckPayment(s.network, payment); refusal != nil {
+	if refusal := CheckPayment(s.Replica.Network(), payment); refusal != nil {
 		return nil, refusal
 	}
 	// The genesis's money is never redeemed, so ordinary amounts need no look at the state.
@@ -71,6 +71,8 @@ func CheckPayment(network *chain.Network, payment *chain.Payment) *api.Error {
 	switch {
 	case payment.Chain != network.ID:
 		return api.Refusef(api.CodeWrongChain, "this node serves chain %s", network.ID)
+	case int(payment.Lane) < network.Size() && !network.Has(payment.Lane):
+		return api.Refusef(api.CodeCutOff, "lane %d's validator has been removed; sign for another lane", payment.Lane)
 	case !network.Has(payment.Lane):
 		return api.Refusef(api.CodeNoSuchLane, "the lanes are 0 to %d", network.Size()-1)
 	case payment.Transfer != nil: // It may be for nothing, and the lane refuses what its payer cannot afford.

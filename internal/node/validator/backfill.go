@@ -18,7 +18,7 @@ func (n *node) newBackfill() *backfill.Backfill {
 	n.daemon.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "kestrel_missing_blocks", Help: "At most so many old blocks are still to be fetched, after a snapshot or a long absence.",
 	}, func() float64 { return float64(n.replica.Missing()) }))
-	return backfill.New(backfill.Config{Network: n.Genesis.Network, Store: n.store, Replica: n.replica, Host: n, Log: n.Log})
+	return backfill.New(backfill.Config{Store: n.store, Replica: n.replica, Host: n, Log: n.Log})
 }
 
 // SendBulk implements backfill.Host.

@@ -154,7 +154,7 @@ func (b *bodies) verify(batch *chain.Batch, arrived []body) {
 	for i := range arrived {
 		subs[i] = arrived[i].SubBlock
 	}
-	network := b.node.Genesis.Network
+	network := b.node.replica.Network()
 	good, bad := lane.VerifySubBlocks(network, batch, subs)
 	for _, sub := range bad {
 		culprit := consensus.Culprit(network, arrived[slices.Index(subs, sub)].from, sub)

@@ -19,7 +19,8 @@ import (
 // open returns a validator that has yet to serve, for a test to reach into.
 func (n *network) open(v int) *node {
 	opened := &node{Config: n.config(v), self: chain.Validator(v), steady: newSteadyClock(), events: make(chan func(), maxEvents)}
-	must(daemon.Open(opened.Settings, replica.Options{}, opened.load))
+	opened.keys.keys = []chain.PrivateKey{opened.Key}
+	must(daemon.Open(opened.Settings, replica.Options{}, func(d *daemon.Daemon) error { return opened.load(n.t.Context(), d) }))
 	return opened
 }
 

@@ -74,7 +74,7 @@ func (f *forwarder) receive(from chain.Validator, data []byte) error {
 		f.pending.Answer(forwarded{from, id}, answer.Acceptance, answer.Error)
 		return nil
 	}
-	if payment.Lane != f.node.self || rpc.CheckPayment(f.node.Genesis.Network, payment) != nil {
+	if payment.Lane != f.node.self || rpc.CheckPayment(f.node.replica.Network(), payment) != nil {
 		return errors.New("a forwarded payment that its sender should have refused")
 	}
 	f.node.door.enter(payment, func(acceptance api.Acceptance, refusal *api.Error) {

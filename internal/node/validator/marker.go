@@ -31,8 +31,8 @@ type markerRecord struct {
 	Uptime, ChainTime time.Duration
 }
 
-// openMarkerFile opens or makes the marker of one key on one chain.
-func openMarkerFile(dir string, chainID chain.Hash, key chain.PublicKey) (*markerFile, error) {
+// openMarkerFile opens or makes the marker of one seat on one chain. It keeps its name when the key changes.
+func openMarkerFile(dir string, chainID chain.Hash, seat chain.Validator) (*markerFile, error) {
 	bootID, err := hostBootID()
 	if err != nil {
 		return nil, err
@@ -40,7 +40,7 @@ func openMarkerFile(dir string, chainID chain.Hash, key chain.PublicKey) (*marke
 	if err := errors.Join(os.MkdirAll(dir, 0o700), checkOwnFolder(dir)); err != nil {
 		return nil, err
 	}
-	file, err := os.OpenFile(filepath.Join(dir, fmt.Sprintf("%x-%x.marker", chainID[:8], key[:8])), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(filepath.Join(dir, fmt.Sprintf("%x-%d.marker", chainID[:8], seat)), os.O_RDWR|os.O_CREATE, 0o600)
 	return &markerFile{file, bootID}, err
 }
 
@@ -83,7 +83,7 @@ func (n *node) openMarker() *consensus.Predecessor {
 		return nil
 	}
 	if n.marker == nil {
-		marker, err := openMarkerFile(n.RuntimeDir, n.Genesis.Network.ID, n.Key.Public())
+		marker, err := openMarkerFile(n.RuntimeDir, n.Genesis.Network.ID, n.self)
 		if err != nil {
 			n.Log.Warn("cannot use the runtime folder, so the next start cannot prove that its disk is current", "error", err)
 			return nil

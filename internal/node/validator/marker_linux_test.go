@@ -16,7 +16,7 @@ import (
 )
 
 func TestAMarkerCountsOnlyIfItIsWholeRecentAndFromThisBoot(t *testing.T) {
-	marker := must(openMarkerFile(t.TempDir(), chain.Hash{1}, chain.PublicKey{2}))
+	marker := must(openMarkerFile(t.TempDir(), chain.Hash{1}, 2))
 	defer marker.file.Close()
 	if marker.read(uptime()) != nil {
 		t.Error("an empty file counts")
@@ -46,7 +46,7 @@ func TestARuntimeFolderThatOthersCanWriteIsNotUsed(t *testing.T) {
 	if err := os.Chmod(dir, 0o777); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := openMarkerFile(dir, chain.Hash{}, chain.PublicKey{}); err == nil {
+	if _, err := openMarkerFile(dir, chain.Hash{}, 0); err == nil {
 		t.Error("it was used")
 	}
 }

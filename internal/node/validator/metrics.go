@@ -8,7 +8,7 @@ import (
 
 // register exposes what only a validator knows. The API server adds what every node does.
 func (n *node) register(registry *prometheus.Registry) {
-	registry.MustRegister(peerMetrics{n.mesh, n.self, n.Genesis.Network.Size()})
+	registry.MustRegister(peerMetrics{n.mesh, n.self, n.replica})
 	gauge := func(name, help string, value func(consensus.View) float64) {
 		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "kestrel", Name: name, Help: help},
 			func() float64 { return value(n.currentView()) }))

@@ -78,12 +78,12 @@ func (n *node) serveOperator(ctx context.Context) {
 	for wait.For(ctx, operatorPoll) {
 		view, now := n.currentView(), n.steady()
 		if waitWarning.due(now, view.Wait.Missing > 0) {
-			n.Log.Warn(describeWait(view.Wait, n.Genesis.Network))
+			n.Log.Warn(describeWait(view.Wait, n.replica.Network()))
 		}
 		if forkWarning.due(now, len(view.AcrossFork) > 0) {
 			n.Log.Warn(describeSettledFork(view.AcrossFork))
 		}
-		trustHelps := slices.Contains(view.Wait.Unsure, n.self) && !view.Wait.LacksMajority(n.Genesis.Network)
+		trustHelps := slices.Contains(view.Wait.Unsure, n.self) && !view.Wait.LacksMajority(n.replica.Network())
 		if trustHelps && os.Rename(filepath.Join(n.Data, trustFile), filepath.Join(n.Data, trustedFile)) == nil {
 			n.Log.Warn("trusting this disk on the operator's word; if it is old or empty, final payments may be undone")
 			n.post(n.core.TrustDisk)
@@ -100,7 +100,7 @@ func (n *node) logLoad(ctx context.Context, view *consensus.View) {
 	if n.Log.Enabled(ctx, slog.LevelDebug) {
 		tips := n.replica.Tips()
 		var sent, received uint64
-		for v := range chain.Validator(n.Genesis.Network.Size()) {
+		for v := range chain.Validator(n.replica.Network().Size()) {
 			if v != n.self {
 				tcp, udp := n.mesh.Traffic(v)
 				sent, received = sent+tcp.Sent+udp.Sent, received+tcp.Received+udp.Received
@@ -126,7 +126,7 @@ func (n *node) clockError(view consensus.View) time.Duration {
 func describeWait(w consensus.Wait, network *chain.Network) string {
 	if w.LacksMajority(network) {
 		return fmt.Sprintf("a majority is missing: in touch with only %d of %d validators, and the chain needs %d. Bring back validators [%s]",
-			network.Size()-len(w.Absent), network.Size(), network.Quorum(), listValidators(w.Absent))
+			network.Members()-len(w.Absent), network.Members(), network.Quorum(), listValidators(w.Absent))
 	}
 	if len(w.Unsure) == 0 {
 		return fmt.Sprintf("waiting to hear from at least %d more validators before voting", w.Missing)

@@ -25,16 +25,16 @@ func peerMetric(name, help string, labels ...string) *prometheus.Desc {
 
 // peerMetrics is a prometheus.Collector of the path to each other validator.
 type peerMetrics struct {
-	mesh       *peer.Mesh
-	self       chain.Validator
-	validators int
+	mesh   *peer.Mesh
+	self   chain.Validator
+	epochs peer.Epochs
 }
 
 func (m peerMetrics) Describe(out chan<- *prometheus.Desc) { prometheus.DescribeByCollect(m, out) }
 
 func (m peerMetrics) Collect(out chan<- prometheus.Metric) {
-	for i := range m.validators {
-		if other := chain.Validator(i); other != m.self {
+	for _, other := range m.epochs.Network().Voters() {
+		if other != m.self {
 			m.collect(out, other)
 		}
 	}

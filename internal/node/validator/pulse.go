@@ -18,7 +18,7 @@ func (n *node) pulse(ctx context.Context) {
 			return
 		case <-ticker.C:
 			if n.currentView().Pulsing {
-				consensus.Pulse(n.Genesis.Network, n.self, n)
+				consensus.Pulse(n.replica.Network(), n.self, n)
 			}
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -32,8 +31,12 @@ import (
 type Config struct {
 	daemon.Settings
 	Key chain.PrivateKey
-	// PeerListen is where the other validators connect, and Peers is where each
-	// validator listens, in the order of the genesis.
+	// NextKey, if not nil, is asked several times a second for a key to use once the chain names it.
+	NextKey func() (key chain.PrivateKey, ok bool)
+	// Join makes a validator whose keys have no seat wait for one, however long that takes.
+	Join bool
+	// PeerListen is where the other validators connect, and Peers is where each validator
+	// of the genesis listens, in its order. An address on the chain takes precedence.
 	PeerListen string
 	Peers      []string
 	// ClockDrift and MaxClockJump are optional, as in membership.ClockConfig.
@@ -51,6 +54,7 @@ const checkpointEvery = 60
 type node struct {
 	Config
 	self chain.Validator
+	keys keyring
 	// boot tells this process from all others, and startedAt is the host's uptime when it began.
 	boot      uint64
 	startedAt time.Duration
@@ -84,38 +88,48 @@ type node struct {
 func Run(ctx context.Context, config Config) error {
 	defer config.Listener.Close()
 	network := config.Genesis.Network
-	index := slices.Index(network.Validators, config.Key.Public())
-	if index < 0 {
-		return fmt.Errorf("this key is not among the validators of the genesis %q", network.Name)
-	}
 	if len(config.Peers) != network.Size() {
 		return fmt.Errorf("the genesis has %d validators, but %d peer addresses are given", network.Size(), len(config.Peers))
 	}
-	n := &node{Config: config, self: chain.Validator(index), steady: newSteadyClock(), startedAt: uptime(), events: make(chan func(), maxEvents)}
+	n := &node{Config: config, steady: newSteadyClock(), startedAt: uptime(), events: make(chan func(), maxEvents)}
+	n.keys.keys, n.keys.load = []chain.PrivateKey{config.Key}, config.NextKey
 	defer func() {
 		if n.marker != nil {
 			n.marker.file.Close()
 		}
 	}()
 	// The phase has the validators save their checkpoints one at a time.
-	options := replica.Options{CheckpointEvery: checkpointEvery, CheckpointPhase: uint64(index * checkpointEvery / network.Size())}
-	if _, err := daemon.Open(config.Settings, options, n.load); err != nil {
+	options := replica.Options{CheckpointEvery: checkpointEvery, CheckpointPhase: checkpointPhase(network, config.Key.Public())}
+	if _, err := daemon.Open(config.Settings, options, func(d *daemon.Daemon) error { return n.load(ctx, d) }); errors.Is(err, context.Canceled) {
+		return nil // while it waited for a seat
+	} else if err != nil {
 		return err
 	}
 	if config.ClockDrift > membership.DefaultDrift {
 		n.Log.Warn("clock-drift is raised, which lets wrong clocks move chain time faster; remove the setting once chain time is right")
 	}
-	n.Log.Info("validator started", "index", index, "chain", network.ID, "block", n.replica.Tips().Final.Block)
+	n.Log.Info("validator started", "index", n.self, "chain", network.ID, "block", n.replica.Tips().Final.Block)
 	return errors.Join(n.serve(ctx), n.daemon.Close())
 }
 
-func (n *node) load(d *daemon.Daemon) (err error) {
+// checkpointPhase spaces the keys of the genesis evenly, and later ones at random.
+func checkpointPhase(genesis *chain.Network, key chain.PublicKey) uint64 {
+	if seat, ok := genesis.SeatOf(key); ok {
+		return uint64(int(seat) * checkpointEvery / genesis.Size())
+	}
+	return binary.BigEndian.Uint64(key[:])
+}
+
+func (n *node) load(ctx context.Context, d *daemon.Daemon) (err error) {
 	n.daemon, n.store, n.replica = d, d.Store, d.Replica
+	if err := n.awaitSeat(ctx); err != nil {
+		return err
+	}
 	var boot [8]byte
 	rand.Read(boot[:])
 	n.boot = binary.BigEndian.Uint64(boot[:])
 	n.core, err = consensus.New(consensus.Config{
-		Network: n.Genesis.Network, Self: n.self, Key: n.Key, Boot: n.boot, Predecessor: n.openMarker(),
+		Self: n.self, Key: n.Key, SpareKeys: n.keys.keys[1:], Boot: n.boot, Predecessor: n.openMarker(),
 		ClockDrift: n.ClockDrift, MaxClockJump: n.MaxClockJump, Store: n.store, Replica: n.replica, Host: n, Log: n.Log,
 	}, n.now())
 	if err != nil {
@@ -136,9 +150,10 @@ func (n *node) serve(stop context.Context) (err error) {
 	n.done, n.bodies, n.door, n.forward = ctx.Done(), newBodies(n), newDoor(n), newForwarder(n)
 	n.backfill = n.newBackfill()
 
-	linked := make(chan struct{})
+	linked, network := make(chan struct{}), n.core.Network
+	_, key, _ := n.keys.seatIn(network.Committee)
 	n.mesh, err = peer.Start(peer.Config{
-		Network: n.Genesis.Network, Self: n.self, Key: n.Key, Listen: n.PeerListen, Addresses: n.Peers,
+		Network: network, Self: n.self, Key: key, Listen: n.PeerListen, Addresses: n.Peers, Epochs: n.replica,
 		Emulator: n.Emulator, Log: n.Log,
 		Receive: func(from chain.Validator, message []byte) { <-linked; n.receive(from, message) },
 		Down:    func(from chain.Validator) { n.post(func() { n.core.Disconnected(from) }) },
@@ -163,6 +178,7 @@ func (n *node) serve(stop context.Context) (err error) {
 	group.Go(func() error { n.forward.run(ctx); return nil })
 	group.Go(func() error { n.backfill.Run(ctx); return nil })
 	group.Go(func() error { n.serveOperator(ctx); return nil })
+	group.Go(func() error { return n.followSeat(ctx, network) })
 	disk := newDisk(n)
 	group.Go(func() error { return disk.syncLoop(ctx) })
 	group.Go(func() error { return disk.checkpointLoop(ctx) })
@@ -212,9 +228,10 @@ func (n *node) receive(from chain.Validator, data []byte) {
 	}
 	var message consensus.Message
 	var sub *chain.SubBlock
-	data, err := consensus.Relay(n.Genesis.Network, n.self, from, data, n)
+	network := n.replica.Network()
+	data, err := consensus.Relay(network, n.self, from, data, n)
 	if err == nil {
-		message, sub, err = consensus.Decode(n.Genesis.Network, from, data)
+		message, sub, err = consensus.Decode(network, from, data)
 	}
 	switch {
 	case err != nil:
@@ -234,19 +251,21 @@ func (n *node) currentView() consensus.View {
 
 // Health implements rpc.Node.
 func (n *node) Health() rpc.Health {
-	view := n.currentView()
-	health := rpc.Health{CaughtUp: view.Voting, Voting: view.Voting, Lane: n.self, Stale: n.steady() >= view.FreshUntil}
+	view, network := n.currentView(), n.replica.Network()
+	health := rpc.Health{CaughtUp: view.Voting, Voting: view.Voting, Lane: n.self, Stale: n.steady() >= view.FreshUntil, NextKey: n.keys.next.Load()}
 	switch {
 	case !health.Stale:
+	case !view.Seated:
+		health.Reason = describeLostSeat(network, n.self)
 	case len(view.AcrossFork) > 0:
 		health.Reason = describeSettledFork(view.AcrossFork)
 	case view.Wait.Missing > 0:
-		health.Reason = describeWait(view.Wait, n.Genesis.Network)
+		health.Reason = describeWait(view.Wait, network)
 		for _, v := range view.Wait.Absent {
 			health.WaitingFor = append(health.WaitingFor, int(v))
 		}
-	case view.Peers+1 < n.Genesis.Network.Quorum():
-		health.Reason = fmt.Sprintf("in touch with only %d of %d validators", view.Peers+1, n.Genesis.Network.Size())
+	case view.Peers+1 < network.Quorum():
+		health.Reason = fmt.Sprintf("in touch with only %d of %d validators", view.Peers+1, network.Members())
 	case !view.Voting:
 		health.Reason = "catching up"
 	default:

@@ -66,7 +66,7 @@ func checkWhole(network *chain.Network, batch *chain.Batch, p *api.Partial) (who
 		if err != nil {
 			return whole, err
 		}
-		if sub.Chain != network.ID || !network.Has(sub.Lane) {
+		if sub.Chain != network.ID {
 			return whole, errors.New("a sub-block is for another chain")
 		}
 		whole.SubBlocks, whole.Refs = append(whole.SubBlocks, sub), append(whole.Refs, sub.Ref())

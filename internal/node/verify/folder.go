@@ -48,5 +48,5 @@ func isLostRow(r *replica.Replica, err error) bool {
 // Replica checks every block that is final in a validator's replica.
 func Replica(ctx context.Context, g *genesis.Genesis, r *replica.Replica) (Summary, error) {
 	source := func(_ context.Context, params api.BlockParams) (api.Block, error) { return r.Block(params) }
-	return Run(ctx, g, source, r.Tips().Final.Block)
+	return Run(ctx, g, r.Network(), source, r.Tips().Final.Block)
 }

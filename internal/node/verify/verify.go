@@ -43,8 +43,8 @@ type Summary struct {
 // maxAhead bounds the blocks that are fetched and checked at once. Each may take tens of megabytes.
 const maxAhead = 8
 
-// Run checks blocks 1 to last. After an error, the summary covers the blocks that were good.
-func Run(ctx context.Context, g *genesis.Genesis, source Source, last uint64) (Summary, error) {
+// Run checks blocks 1 to last. The network is the genesis with the proofs of its epochs, which Run holds against the blocks. After an error, the summary covers the blocks that were good.
+func Run(ctx context.Context, g *genesis.Genesis, network *chain.Network, source Source, last uint64) (Summary, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var ahead sync.WaitGroup
 	defer ahead.Wait()
@@ -55,14 +55,14 @@ func Run(ctx context.Context, g *genesis.Genesis, source Source, last uint64) (S
 		err   error
 	}
 	var results []chan result
-	r := &replay{ledger: g.NewLedger(), parent: g.Network.Origin(), roots: map[uint64]chain.Hash{}}
+	r := &replay{network: network, ledger: g.NewLedger(), parent: g.Network.Origin(), roots: map[uint64]chain.Hash{}}
 	for number, fetched := uint64(1), uint64(0); number <= last; number++ {
 		for len(results) < min(runtime.GOMAXPROCS(0), maxAhead) && fetched < last {
 			fetched++
 			next, done := fetched, make(chan result, 1)
 			results = append(results, done)
 			ahead.Go(func() {
-				b, err := fetch(ctx, g.Network, source, next)
+				b, err := fetch(ctx, network, source, next)
 				done <- result{b, err}
 			})
 		}
@@ -115,8 +115,9 @@ func falsehood(err error) error {
 
 // A replay is the chain up to the end of some block.
 type replay struct {
-	ledger *ledger.Ledger
-	parent *chain.Partial
+	network *chain.Network
+	ledger  *ledger.Ledger
+	parent  *chain.Partial
 	// ancestors covers the partial blocks before the parent.
 	ancestors chain.Accumulator
 	// roots holds the state roots that no header has signed yet, by block.
@@ -131,8 +132,11 @@ func (r *replay) apply(b *block) error {
 		if err := r.checkPlace(&p.Whole); err != nil {
 			return err
 		}
+		if err := r.checkEpoch(layer.Governance(), &p.Header); err != nil {
+			return err
+		}
 		receipts := p.Unexecuted()
-		layer = r.ledger.Execute(layer, p.Slot, receipts)
+		layer = r.ledger.Execute(layer, r.network.CommitteeOf(p.Term.Epoch()), p.Slot, receipts)
 		if int(p.Count) != len(receipts) || p.Header.Receipts != chain.ReceiptsRoot(receipts) {
 			return fmt.Errorf("executing partial block %d does not give its receipts root", p.Seq)
 		}
@@ -158,6 +162,14 @@ func sameReceipt(a, b chain.Receipt) bool {
 	return attachments && a == b
 }
 
+// checkEpoch makes sure that no epoch outlasts the block that ends it, given the state after the header's parent.
+func (r *replay) checkEpoch(state *chain.Governance, h *chain.Header) error {
+	if epoch := r.parent.Term.Epoch(); r.parent.Closes && state.Ending(epoch) != nil && h.Term.Epoch() == epoch {
+		return fmt.Errorf("partial block %d is after the end of epoch %d", h.Seq, epoch)
+	}
+	return nil
+}
+
 // checkPlace checks all that relates a partial block to those before it.
 func (r *replay) checkPlace(w *chain.Whole) error {
 	if err := w.Follows(&r.parent.Header); err != nil {
@@ -172,8 +184,12 @@ func (r *replay) checkPlace(w *chain.Whole) error {
 		}
 		delete(r.roots, w.StateBlock)
 	}
-	marks := slices.Clone(r.parent.Marks)
+	marks := make([]chain.Mark, r.network.CommitteeOf(w.Term.Epoch()).Size())
+	copy(marks, r.parent.Marks)
 	for _, sub := range w.SubBlocks {
+		if !r.network.Admits(sub, w.Term.Epoch()) {
+			return fmt.Errorf("partial block %d has a sub-block that is signed with a key of another epoch", w.Seq)
+		}
 		if sub.Mark.Compare(marks[sub.Lane]) <= 0 || sub.LastSlot < w.Slot {
 			return fmt.Errorf("partial block %d has a sub-block of lane %d that is repeated, out of order or late", w.Seq, sub.Lane)
 		}

@@ -93,7 +93,7 @@ func TestItCatchesWhatASourceChanges(t *testing.T) {
 			b.Partials = append(block(3).Partials, b.Partials...)
 		}},
 	} {
-		summary, err := Run(t.Context(), network.Genesis, func(_ context.Context, params api.BlockParams) (api.Block, error) {
+		summary, err := Run(t.Context(), network.Genesis, network.Genesis.Network, func(_ context.Context, params api.BlockParams) (api.Block, error) {
 			b := block(params.Number)
 			if params.Number == 3 {
 				c.edit(&b, &b.Partials[0])

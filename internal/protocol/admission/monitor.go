@@ -105,6 +105,11 @@ func NewMonitor(validators, quorum int) *Monitor {
 	return &Monitor{quorum: quorum, peers: make([]peerLoad, validators)}
 }
 
+// Fit adapts the monitor to another size of network.
+func (m *Monitor) Fit(validators, quorum int) {
+	m.quorum, m.peers = quorum, append(m.peers, make([]peerLoad, validators)...)[:validators]
+}
+
 // Sent notes that our lane has sent a sub-block, at a chain time.
 func (m *Monitor) Sent(sub *chain.SubBlock, at time.Time) {
 	m.sent = append(m.sent, sentSubBlock{sub.Mark, sub.LastSlot, at})

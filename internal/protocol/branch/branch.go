@@ -17,7 +17,7 @@ import (
 
 // ErrDetached means that a partial block or certificate does not connect to the
 // chain. An honest relay can cause it; the cure is to follow again from Cursor.
-// Every other error of this package but replica.ErrFork means that the sender lied.
+// Every other error of this package but replica.ErrFork and chain.ErrEpoch means that the sender lied.
 var ErrDetached = errors.New("it does not connect to this chain")
 
 // maxRival bounds a rival branch. Real ones are a few partial blocks long, since
@@ -26,15 +26,14 @@ const maxRival = 64
 
 // A Chooser keeps a replica on the best branch that it has been shown. The caller commits the store.
 type Chooser struct {
-	network *chain.Network
 	replica *replica.Replica
 	// rival forks from the chain, and is signed and linked but not yet better.
 	rival []*chain.Frame
 }
 
 // NewChooser returns the writer of a replica.
-func NewChooser(network *chain.Network, r *replica.Replica) *Chooser {
-	return &Chooser{network: network, replica: r}
+func NewChooser(r *replica.Replica) *Chooser {
+	return &Chooser{replica: r}
 }
 
 // Cursor says what the chain holds, so that an upstream can send just what follows or replaces it.
@@ -50,7 +49,7 @@ func (c *Chooser) Frame(frame *chain.Frame) error {
 	if header.Seq <= c.replica.Locked().Header.Seq || c.onChain(header.Seq, header.Hash) != nil {
 		return nil
 	}
-	if err := c.network.VerifyHeader(header); err != nil {
+	if err := c.replica.Network().VerifyHeader(header); err != nil {
 		return err
 	}
 	head := c.replica.Head()
@@ -73,7 +72,7 @@ func (c *Chooser) Certificate(certificate *chain.Certificate) error {
 	if certificate.Seq <= c.replica.Locked().Header.Seq {
 		return c.replica.Forks().CheckAnchor(chain.Anchor{Certificate: certificate})
 	}
-	if err := c.network.VerifyCertificate(certificate); err != nil {
+	if err := c.replica.Network().VerifyCertificate(certificate); err != nil {
 		return err
 	}
 	if c.onChain(certificate.Seq, certificate.Hash) == nil && c.inRival(certificate.Hash) >= 0 {

@@ -99,10 +99,11 @@ func (m *History) Check(network *chain.Network) error {
 			return err
 		}
 		for _, sub := range m.Wholes[i].SubBlocks {
-			if !network.Has(sub.Lane) {
-				return errors.New("a sub-block of no lane")
+			owner, err := network.OwnerOf(sub)
+			if err != nil {
+				return err
 			}
-			owners.Add(network.Validators[sub.Lane], sub.ID, sub.Signature)
+			owners.Add(owner, sub.ID, sub.Signature)
 		}
 	}
 	switch {

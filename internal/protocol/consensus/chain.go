@@ -31,6 +31,9 @@ func (c *Core) build(parent built, header chain.Header, subs []*chain.SubBlock) 
 	whole := &chain.Whole{Partial: chain.Partial{Header: header, Marks: slices.Clone(parent.whole.Marks)}, SubBlocks: subs}
 	count, actBytes := 0, [chain.MaxValidators]int{}
 	for _, sub := range subs {
+		if !c.Network.Admits(sub, header.Term.Epoch()) {
+			return built{}, fmt.Errorf("a sub-block of lane %d is signed with a retired key", sub.Lane)
+		}
 		if sub.Mark.Compare(whole.Marks[sub.Lane]) <= 0 {
 			return built{}, fmt.Errorf("a sub-block of lane %d is repeated or out of order", sub.Lane)
 		}
@@ -47,7 +50,7 @@ func (c *Core) build(parent built, header chain.Header, subs []*chain.SubBlock) 
 	if count > chain.MaxPartialPayments {
 		return built{}, errors.New("too many payments")
 	}
-	executed := c.Replica.Execute(parent.executed, header.Slot, whole.Unexecuted())
+	executed := c.Replica.Execute(parent.executed, header.Term.Epoch(), header.Slot, whole.Unexecuted())
 	whole.Contents, whole.Count, whole.Receipts = whole.ContentsHash(), executed.Header.Count, executed.Header.Receipts
 	whole.Ancestors = executed.Header.Ancestors
 	executed.Header = whole.Header
@@ -58,6 +61,9 @@ func (c *Core) build(parent built, header chain.Header, subs []*chain.SubBlock) 
 func (c *Core) rebuild(parent built, signed *chain.Partial, subs []*chain.SubBlock) (built, error) {
 	if err := signed.Follows(&parent.whole.Header); err != nil {
 		return built{}, err
+	}
+	if parent.executed.EndsEpoch() && signed.Term.Epoch() == parent.whole.Term.Epoch() {
+		return built{}, fmt.Errorf("partial block %d is after the end of its epoch", signed.Seq)
 	}
 	b, err := c.build(parent, signed.Header, subs)
 	if err == nil && (b.whole.Header != signed.Header || !c.Network.Has(signed.Next)) {
@@ -78,7 +84,7 @@ func (c *Core) extend(b built) {
 }
 
 func (c *Core) adopt(partial *chain.Partial, executed *replica.Executed) {
-	c.partials = append(c.partials, new(*partial))
+	c.partials = append(c.partials, c.withEveryLane(partial))
 	c.Replica.Adopt(executed)
 	c.counts.Executed += uint64(partial.Count)
 	c.disk.dirty = true

@@ -25,9 +25,10 @@ import (
 
 // Config is what a Core is made from.
 type Config struct {
-	Network *chain.Network
-	Self    chain.Validator
-	Key     chain.PrivateKey
+	// Self is a seat of the replica's latest committee. Key and SpareKeys are those that it may have, now or later.
+	Self      chain.Validator
+	Key       chain.PrivateKey
+	SpareKeys []chain.PrivateKey
 	// Boot is a random number that tells this run of the validator from all others.
 	Boot uint64
 	// Predecessor is nil unless the previous process on this host ended only seconds ago.
@@ -79,7 +80,10 @@ const pollInterval = 10 * time.Millisecond
 // A Core is one validator's part in consensus.
 type Core struct {
 	Config
-	now Time
+	// Network is the replica's, as of the start of the step.
+	Network *chain.Network
+	now     Time
+	seat    seat
 
 	// The log, the partials and the replica are three views of one chain, and
 	// change together. partials[0] is locked; the rest are the provisional tail.
@@ -110,31 +114,39 @@ type Core struct {
 
 // New returns a core that carries on from what the store and the replica hold.
 func New(config Config, now Time) (*Core, error) {
+	network := config.Replica.Network()
 	c := &Core{
-		Config: config, now: now,
-		pool:   lane.NewPool(config.Network.Size()),
-		roster: newRoster(config.Network, config.Self, config.Boot),
-		tally:  make(tally, config.Network.Size()),
+		Config: config, Network: network, now: now,
+		seat:   seat{keys: append([]chain.PrivateKey{config.Key}, config.SpareKeys...)},
+		pool:   lane.NewPool(network.Size()),
+		roster: newRoster(network, config.Self, config.Boot),
+		tally:  make(tally, network.Size()),
 		disk:   disk{pace: newDiskPace()},
 		rejoin: rejoin{bootedAt: now.Steady},
 		turn:   turn{progressAt: now.Steady},
 		forks:  forkWatch{replica: config.Replica, host: config.Host},
 	}
 	c.pool.Coming, c.pool.Withhold = config.Host.Verifying, c.withholds
-	c.exchange = newExchange(config.Host, c.pool, c.roster)
-	c.fetcher = catchup.NewFetcher(fetchTarget{c}, c.roster.Roster, c.sendCatchUp, config.Log)
-	c.server = catchup.NewServer(config.Replica, config.Store, c.roster.Roster, c.sendCatchUp, config.BriefFrom)
-	c.tiles = catchup.NewTileExchange(config.Replica, c.roster.Roster, c.sendCatchUp)
-	c.loads = loads{Monitor: admission.NewMonitor(config.Network.Size(), config.Network.Quorum()), measuredAt: now.Steady}
-	c.clock = membership.NewClock(membership.ClockConfig{Quorum: config.Network.Quorum(), Drift: config.ClockDrift, MaxJump: config.MaxClockJump}, now)
+	c.connectToRoster()
+	c.loads = loads{Monitor: admission.NewMonitor(network.Size(), network.Quorum()), measuredAt: now.Steady}
+	c.clock = membership.NewClock(membership.ClockConfig{Quorum: network.Quorum(), Drift: config.ClockDrift, MaxJump: config.MaxClockJump}, now)
 	if p := config.Predecessor; p != nil && !p.ChainTime.IsZero() {
 		c.clock.Resume(now, p.ChainTime)
 	}
 	if err := c.load(); err != nil {
 		return nil, err
 	}
+	c.takeSeat()
 	c.reviewPeers()
 	return c, nil
+}
+
+// connectToRoster makes the parts that keep something for each peer, but nothing that would be missed when the number of seats changes.
+func (c *Core) connectToRoster() {
+	c.exchange = newExchange(c.Host, c.pool, c.roster)
+	c.fetcher = catchup.NewFetcher(fetchTarget{c}, c.roster.Roster, c.sendCatchUp, c.Log)
+	c.server = catchup.NewServer(c.Replica, c.Store, c.roster.Roster, c.sendCatchUp, c.BriefFrom)
+	c.tiles = catchup.NewTileExchange(c.Replica, c.roster.Roster, c.sendCatchUp)
 }
 
 // SetTime tells the core the time. The driver calls it before each batch of other calls.
@@ -142,7 +154,7 @@ func (c *Core) SetTime(now Time) { c.now = now }
 
 // Receive handles a peer's message, which arrived at the given steady time.
 func (c *Core) Receive(from chain.Validator, message Message, arrived time.Duration) {
-	if c.shuns(from) || c.forks.halted() {
+	if c.followEpoch(); !c.hears(from) || c.shuns(from) || c.forks.halted() {
 		return
 	}
 	switch m := message.(type) {
@@ -164,6 +176,10 @@ func (c *Core) Receive(from chain.Validator, message Message, arrived time.Durat
 		c.onLists(m)
 	case *catchUpMessage:
 		c.onCatchUp(from, m)
+	case *wantEpochs:
+		c.onWantEpochs(from, m)
+	case *epochs:
+		c.onEpochs(from, m)
 	case *forkMessage:
 		if err := c.forks.hear(c.now.Steady, from, &c.roster.peers[from].Credit, m); err != nil {
 			c.Reject(from, err)
@@ -172,11 +188,22 @@ func (c *Core) Receive(from chain.Validator, message Message, arrived time.Durat
 }
 
 // Disconnected says that a peer's link has closed. It only makes a failover faster.
-func (c *Core) Disconnected(peer chain.Validator) { c.roster.Disconnect(peer) }
+func (c *Core) Disconnected(peer chain.Validator) {
+	if c.hears(peer) {
+		c.roster.Disconnect(peer)
+	}
+}
+
+// hears reports whether both we and the peer are in the committee.
+func (c *Core) hears(peer chain.Validator) bool { return c.seat.held && c.Network.Has(peer) }
 
 // Advance does all that is due, and commits its writes to the store as one batch.
 // The driver calls it after each batch of other calls, and by the steady time that it returns.
 func (c *Core) Advance() (wake time.Duration) {
+	if c.followEpoch(); !c.seat.held {
+		c.commit()
+		return c.now.Steady + membership.HeartbeatInterval
+	}
 	c.review()
 	if next := c.forks.announce(c.now.Steady, c.roster); c.forks.halted() {
 		return next
@@ -186,12 +213,16 @@ func (c *Core) Advance() (wake time.Duration) {
 	c.drainInbox()
 	c.rotate()
 	c.repeatRequests()
+	c.askForEpochs()
 	wake = min(wake, c.now.Steady+pollInterval, c.cutLane(), c.propose(), c.repairSubBlocks())
 	c.fetcher.Step(c.now.Steady)
 	c.tiles.Ask(c.now.Steady)
 	wake = min(wake, c.server.Step(c.now.Steady))
 	c.commit()
 	c.tellPeers()
+	if c.Replica.Network() != c.Network {
+		return c.now.Steady
+	}
 	return wake
 }
 

@@ -190,7 +190,7 @@ func (c *Core) load() error {
 		if err != nil {
 			return fmt.Errorf("%w: partial block %d: %w", store.ErrCorrupt, seq, err)
 		}
-		if c.partials = append(c.partials, partial); seq == locked.Seq {
+		if c.partials = append(c.partials, c.withEveryLane(partial)); seq == locked.Seq {
 			continue
 		}
 		at := partial.Index - locked.Index - 1
@@ -199,7 +199,7 @@ func (c *Core) load() error {
 		}
 		saved.tail[at].Data = encodeEntry(partial)
 	}
-	c.log = raftlog.New(c.Network.Size(), c.Self, saved.term, raftlog.PlaceOf(locked), saved.tail)
+	c.log = raftlog.New(c.Network.Voters(), c.Self, saved.term, raftlog.PlaceOf(locked), saved.tail)
 	if c.rejoin.trust = min(saved.trust, diskUnproven); c.Predecessor != nil && saved.marker.covers(c.Predecessor.SyncMarker) {
 		c.rejoin.trust = min(saved.trust, diskProven)
 	}
@@ -235,7 +235,9 @@ func (c *Core) loadPartial(seq uint64) (*chain.Partial, error) {
 		return nil, err
 	}
 	for _, sub := range whole.SubBlocks {
-		c.pool.Add(lane.Recalled(sub), c.now.Steady) // if we lead, followers may need the tail's bodies
+		if c.Network.Admits(sub, c.Network.Epoch) {
+			c.pool.Add(lane.Recalled(sub), c.now.Steady) // if we lead, followers may need the tail's bodies
+		}
 	}
 	return new(whole.Partial), nil
 }

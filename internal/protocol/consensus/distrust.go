@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"iter"
 	"time"
 
@@ -18,7 +19,11 @@ const (
 
 // Reject notes that a peer sent what no honest validator does, and shuns it for a while.
 // So lies are not worth repeating, and a lying proposer is replaced like a dead one.
+// A message of another epoch than ours is no lie.
 func (c *Core) Reject(from chain.Validator, err error) {
+	if !c.hears(from) || errors.Is(err, chain.ErrEpoch) {
+		return
+	}
 	c.roster.peers[from].shunnedUntil = c.now.Steady + shunFor
 	c.roster.Disconnect(from)
 	c.counts.Rejected++
@@ -32,7 +37,8 @@ func (c *Core) shuns(v chain.Validator) bool { return c.now.Steady < c.roster.pe
 // plausible keeps one dishonest validator from using up the terms. The lead is not counted
 // from our own round, or a liar could walk us, step by step, to where no other will follow.
 func (c *Core) plausible(term chain.Term) bool {
-	return term.Round() <= max(c.log.Term().Round(), max(c.roster.round, c.locked().Term.Round())+maxRoundLead)
+	known := max(c.roster.round, c.locked().Term.Round(), c.Network.Epoch.FirstRound())
+	return term.Epoch() <= c.Network.Epoch && term.Round() <= max(c.log.Term().Round(), known+maxRoundLead)
 }
 
 // credible yields the live peers whose terms are plausible. It is always safe to overlook a peer.

@@ -61,7 +61,7 @@ func (c *Core) compareHeaders(verified []*chain.Partial) {
 // compareVotes looks for a vote on another partial block with the same seq in the same term.
 func (c *Core) compareVotes(voter chain.Validator, vote signedBallot) {
 	signed := func(v signedBallot) bool {
-		return c.Network.Validators[voter].Verify(v.Digest(c.Network.ID), v.signature)
+		return c.Network.Key(voter).Verify(v.Digest(c.Network.ID), v.signature)
 	}
 	for _, other := range c.tally[voter] {
 		if other.Term != vote.Term || other.Seq != vote.Seq || other.Hash == vote.Hash {

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -15,10 +14,13 @@ func encodeSubBlock(sub *chain.SubBlock) []byte {
 
 func decodeSubBlock(network *chain.Network, data []byte) (*chain.SubBlock, error) {
 	sub, err := chain.Decode[chain.SubBlock](data)
-	if err == nil && (sub.Chain != network.ID || !network.Has(sub.Lane)) {
-		return nil, errors.New("a sub-block of another chain")
+	if err != nil {
+		return nil, err
 	}
-	return sub, err
+	if _, err := network.OwnerOf(sub); err != nil {
+		return nil, err
+	}
+	return sub, nil
 }
 
 // encodeRelayed wraps an encoded sub-block with the validators that its addressee is to pass it to.
@@ -41,7 +43,7 @@ func Relay(network *chain.Network, self, from chain.Validator, data []byte, host
 	}
 	onward, message := d.Take(int(d.Uint8())), d.Rest()
 	d.Require(len(onward) < spread.MaxGroup && len(message) > 0 && message[0] == kindSubBlock, "nothing that can be relayed")
-	d.Require(!slices.ContainsFunc(onward, func(v byte) bool { return !network.Has(chain.Validator(v)) || chain.Validator(v) == self }), "no such addressee")
+	d.Require(!slices.ContainsFunc(onward, func(v byte) bool { return v >= chain.MaxValidators || chain.Validator(v) == self }), "no such addressee")
 	if err := d.Finish(); err != nil {
 		return nil, err
 	}
@@ -49,11 +51,13 @@ func Relay(network *chain.Network, self, from chain.Validator, data []byte, host
 	if err != nil {
 		return nil, err
 	}
-	if sub.Lane != from || !network.Validators[from].Verify(sub.ID, sub.Signature) {
+	if sub.Lane != from || network.VerifyOwner(sub) != nil {
 		return nil, fmt.Errorf("%w on a sub-block to be relayed", chain.ErrSignature)
 	}
 	for _, v := range onward {
-		host.Send(chain.Validator(v), Push, message)
+		if network.Has(chain.Validator(v)) { // the owner may be an epoch ahead of us, or behind
+			host.Send(chain.Validator(v), Push, message)
+		}
 	}
 	return message, nil
 }
@@ -61,7 +65,7 @@ func Relay(network *chain.Network, self, from chain.Validator, data []byte, host
 // Culprit returns whom to blame for a sub-block with a bad signature in it: the owner if
 // that has signed it, since a relay does not check the payers. Otherwise it is the sender.
 func Culprit(network *chain.Network, from chain.Validator, sub *chain.SubBlock) chain.Validator {
-	if network.Validators[sub.Lane].Verify(sub.ID, sub.Signature) {
+	if network.VerifyOwner(sub) == nil {
 		return sub.Lane
 	}
 	return from

@@ -274,7 +274,7 @@ func (c *Core) gatherBodies(p *parked, marks []chain.Mark, partials []*chain.Par
 func (c *Core) onWantLists(from chain.Validator, want *wantLists) {
 	asker := &c.roster.peers[from]
 	if want.seq >= c.locked().Seq && want.seq <= c.head().Seq && !asker.Overdrawn(c.now.Steady) {
-		if partial := c.partials[want.seq-c.locked().Seq]; partial.Marks != nil && partial.Seq > 0 {
+		if partial := c.partials[want.seq-c.locked().Seq]; partial.Marks != nil && partial.Seq > c.Network.Base.Seq {
 			c.Host.Send(from, Reliable, asker.Charge(c.now.Steady, (&lists{Partial: *partial}).encode()))
 		}
 	}

@@ -101,7 +101,7 @@ func (t fetchTarget) Restore(snapshot []byte, proof *chain.Ancestor) error {
 
 func (t fetchTarget) RaftTimeout() time.Duration {
 	switch {
-	case !t.core.rejoin.done():
+	case !t.core.rejoin.done() || !t.core.hasBase():
 		return 0
 	case t.core.awaitsBodies():
 		return never
@@ -112,6 +112,9 @@ func (t fetchTarget) RaftTimeout() time.Duration {
 
 // applyHistory makes a run of partial blocks, the last of them certified, our locked chain.
 func (c *Core) applyHistory(run []catchup.Fetched, certificate *chain.Certificate) error {
+	if _, err := c.Network.CommitteeFor(certificate.Term, certificate.Seq, certificate.Hash); err != nil {
+		return err // a restart has left it out since it was checked
+	}
 	anchor := chain.Anchor{Certificate: certificate}
 	for _, whole := range run {
 		anchor.Headers = append(anchor.Headers, whole.Header)
@@ -169,7 +172,7 @@ func (c *Core) extendCertified(whole *chain.Whole, frame *chain.Frame) bool {
 		}
 		return err == nil
 	}
-	executed := c.Replica.Execute(c.Replica.Head(), whole.Slot, whole.Unexecuted())
+	executed := c.Replica.Execute(c.Replica.Head(), whole.Term.Epoch(), whole.Slot, whole.Unexecuted())
 	if executed.Header.Receipts != whole.Receipts || executed.Header.Ancestors != whole.Ancestors {
 		return false
 	}
@@ -181,7 +184,7 @@ func (c *Core) extendCertified(whole *chain.Whole, frame *chain.Frame) bool {
 // restartLog replaces the log with one that ends at the head, which is certified.
 // Nothing that it drops was committed, or ever can be.
 func (c *Core) restartLog() {
-	c.log = raftlog.New(c.Network.Size(), c.Self, c.log.Term(), raftlog.PlaceOf(&c.head().Header), nil)
+	c.log = raftlog.New(c.Network.Voters(), c.Self, c.log.Term(), raftlog.PlaceOf(&c.head().Header), nil)
 	c.noteProgress(c.log.Last())
 	c.disk.dirty = true
 }

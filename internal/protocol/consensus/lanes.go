@@ -47,7 +47,7 @@ func (o *ownLane) announced(slot chain.Slot) chain.Mark {
 }
 
 func (c *Core) acceptUntil() time.Duration {
-	if c.own.lane == nil || c.turn.leaving || c.forks.halted() || !c.roster.HasMajority() {
+	if c.own.lane == nil || c.turn.leaving || c.forks.halted() || !c.roster.HasMajority() || c.losesSeat() {
 		return 0
 	}
 	return c.lockDate() + acceptFor
@@ -63,7 +63,10 @@ func (c *Core) Admit(p *chain.Payment) (api.Acceptance, *api.Error) {
 	}
 	slot := chain.SlotAt(c.chainTime())
 	if head := c.Replica.Head(); p.Act != nil {
-		return c.own.lane.AdmitAct(p, slot, head.Governance(), head.Header.Seq)
+		if refusal := c.refuseEarlyProtocol(p.Act); refusal != nil {
+			return api.Acceptance{}, refusal
+		}
+		return c.own.lane.AdmitAct(p, slot, head.Governance(), head.Header.Seq, c.Network.Committee)
 	}
 	if p.Transfer == nil {
 		return c.own.lane.Admit(p, slot)
@@ -128,6 +131,15 @@ func (c *Core) cutLane() (wake time.Duration) {
 	if c.now.Steady < c.own.cutAt && c.own.lane.Waiting() < fullSubBlock {
 		return c.own.cutAt
 	}
+	c.flushLane()
+	return never
+}
+
+// flushLane sends the waiting payments, if there are any.
+func (c *Core) flushLane() {
+	if c.Waiting() == 0 {
+		return
+	}
 	var others float64
 	for _, demand := range c.loads.chain.Demands {
 		others += demand
@@ -144,7 +156,6 @@ func (c *Core) cutLane() (wake time.Duration) {
 		c.loads.Pooled(len(sub.Payments))
 		c.exchange.push(c.now.Steady, sub, roles, copies)
 	}
-	return never
 }
 
 // roles says what each validator can do for the sub-block that we are about to send, given all lanes' demand.
@@ -152,7 +163,7 @@ func (c *Core) roles(demand float64) []spread.Role {
 	roles := make([]spread.Role, c.Network.Size())
 	for v, p := range c.roster.others() {
 		switch silence := c.now.Steady - p.HeardAt; {
-		case silence > membership.EchoLimit || p.locked+2*maxUnlocked < c.locked().Seq:
+		case !c.Network.Has(v) || silence > membership.EchoLimit || p.locked+2*maxUnlocked < c.locked().Seq:
 			roles[v] = spread.Absent
 		case v == c.log.Term().Proposer() || v == c.head().Next:
 			roles[v] = spread.Proposer
@@ -215,6 +226,9 @@ func (c *Core) withholds(sub *chain.SubBlock, lastChance bool) bool {
 // AddSubBlock pools another lane's sub-block, and reports whether the pool now has it.
 func (c *Core) AddSubBlock(v lane.Verified) (pooled bool) {
 	sub, slot := v.SubBlock(), chain.SlotAt(c.chainTime())
+	if c.followEpoch(); !c.seat.held || !c.Network.Admits(sub, c.Network.Epoch) {
+		return false
+	}
 	if sub.LastSlot > slot+maxLastSlotLead || sub.LastSlot > c.head().Slot+2*maxLastSlotLead && !c.awaited(sub) {
 		return false // it is misdated, or we are far behind: either way it would sit in the pool for long
 	}

@@ -60,7 +60,7 @@ func (l *liar) draft(subs ...*chain.SubBlock) *chain.Whole {
 	for _, sub := range subs {
 		whole.Refs, whole.Marks[sub.Lane] = append(whole.Refs, sub.Ref()), sub.Mark
 	}
-	executed := l.Replica.Execute(l.Replica.Head(), whole.Slot, whole.Unexecuted())
+	executed := l.Replica.Execute(l.Replica.Head(), 0, whole.Slot, whole.Unexecuted())
 	whole.Ancestors = executed.Header.Ancestors
 	l.commitTo(whole, executed.Receipts)
 	return whole
@@ -211,7 +211,7 @@ func (l *liar) tamper(edit func(*chain.SubBlock)) *chain.SubBlock {
 // misreport returns a partial block of two good sub-blocks, with edited receipts.
 func (l *liar) misreport(edit func([]chain.Receipt) []chain.Receipt) *chain.Whole {
 	whole := l.draft(l.subBlock(nil), l.subBlock(nil))
-	l.commitTo(whole, edit(l.Replica.Execute(l.Replica.Head(), whole.Slot, whole.Unexecuted()).Receipts))
+	l.commitTo(whole, edit(l.Replica.Execute(l.Replica.Head(), 0, whole.Slot, whole.Unexecuted()).Receipts))
 	return whole
 }
 

@@ -28,6 +28,8 @@ const (
 	kindWantLists
 	kindLists
 	kindPulse
+	kindWantEpochs
+	kindEpochs
 
 	FirstFreeKind = 0x80
 )
@@ -67,6 +69,10 @@ func Decode(network *chain.Network, from chain.Validator, data []byte) (Message,
 		m = new(wantLists)
 	case kindLists:
 		m = new(lists)
+	case kindWantEpochs:
+		m = new(wantEpochs)
+	case kindEpochs:
+		m = new(epochs)
 	default:
 		return nil, nil, fmt.Errorf("%w: unknown kind of message", chain.ErrMalformed)
 	}

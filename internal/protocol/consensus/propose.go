@@ -26,7 +26,8 @@ const (
 func (c *Core) mayPropose() bool {
 	head := c.head()
 	// A lone validator wins without a sync, but it too must not pass a round that it could forget.
-	return c.log.Leading() && c.disk.durable.term == c.log.Term() && (!head.Closes || head.Term < c.log.Term()) && head.Marks != nil
+	return c.log.Leading() && c.disk.durable.term == c.log.Term() && (!head.Closes || head.Term < c.log.Term()) &&
+		head.Marks != nil && !c.epochIsOver()
 }
 
 // propose cuts a partial block if one is due, and returns when to look again. It cuts only
@@ -67,7 +68,7 @@ func (c *Core) nextHeader() chain.Header {
 
 func (c *Core) cutPartial(header chain.Header) {
 	head := c.head()
-	header.Term, header.Index, header.Next = c.log.Term(), c.log.Last().Index+1, c.successor()
+	header.Term, header.Index = c.log.Term(), c.log.Last().Index+1
 	// After a failure several roots may be owed, and all but the newest are old enough.
 	if block := header.StateBlock + 1; (header.Part >= rootPart || block+1 < header.Block) && c.Replica.RootReady(block) {
 		if root, ok := c.Replica.StateRoot(block); ok {
@@ -78,6 +79,7 @@ func (c *Core) cutPartial(header chain.Header) {
 	if err != nil {
 		panic(fmt.Errorf("consensus: the pool selected what no block may hold: %w", err))
 	}
+	b.whole.Next = c.successor(b.executed.Ending())
 	b.whole.Sign(c.Network.ID, c.Key)
 	b.executed.Header = b.whole.Header
 	c.log.Propose(encodeEntry(&b.whole.Partial))

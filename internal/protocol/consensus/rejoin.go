@@ -94,9 +94,9 @@ func (t *testimony) add(witness *stance) {
 // With 40 validators, that makes 20 witnesses who are sure, or 39 of any but the empty kind.
 // If everyone answers there is nothing more to learn, which is also how a new network starts.
 func (t *testimony) missing(network *chain.Network, countUnproven bool) int {
-	minority := network.Size() - network.Quorum()
+	minority := network.Members() - network.Quorum()
 	remember := t.count[diskProven] + t.count[diskRejoined]
-	absent := network.Size() - remember - t.count[diskUnproven] - t.count[diskEmpty]
+	absent := network.Members() - remember - t.count[diskUnproven] - t.count[diskEmpty]
 	if countUnproven {
 		remember += max(t.count[diskUnproven]-minority, 0)
 	}
@@ -107,7 +107,7 @@ func (t *testimony) missing(network *chain.Network, countUnproven bool) int {
 // A live peer's stance echoes our boot number, so it was made after our earlier runs had ended.
 func (c *Core) testimony(since chain.Round, counts func(*stance) bool) (t testimony, missing int) {
 	c.eachStance(c.credible(), func(_ chain.Validator, witness *stance) {
-		if witness.term.Round() >= since && counts(witness) {
+		if witness.term.Round() >= max(since, c.Network.Epoch.FirstRound()) && counts(witness) {
 			t.add(witness)
 		}
 	})
@@ -144,7 +144,13 @@ func (c *Core) maySupport(candidate raftlog.Place) bool {
 
 // finishRejoining ends the wait once we hold an entry from above the fence, and know the chain's time.
 // Only a leader may turn its guess into that time. Everyone else waits to hear it, since an entry can overtake a status.
+//
+// If our epoch's last block is from below the fence, the next epoch may have begun before we started, and an earlier run
+// of us may have spoken in it. We then help to lock that block, but rejoin only in the next epoch.
 func (c *Core) finishRejoining() {
+	if c.epochIsOver() && !c.mayJoin(c.head().Term.Round()) {
+		return
+	}
 	knowsTime := !c.clock.Guessing() || c.log.Leading()
 	if round := c.log.Last().Term.Round(); !c.rejoin.done() && c.mayJoin(round) && knowsTime {
 		c.rejoin.trust = diskRejoined
@@ -170,19 +176,19 @@ type Wait struct {
 
 // LacksMajority reports whether too few validators are in touch for the chain to run, whatever their disks hold.
 func (w Wait) LacksMajority(network *chain.Network) bool {
-	return network.Size()-len(w.Absent) < network.Quorum()
+	return network.Members()-len(w.Absent) < network.Quorum()
 }
 
 // waitingFor returns whom we need to hear from before we may vote.
 func (c *Core) waitingFor() (wait Wait) {
-	if c.rejoin.done() || c.rejoin.trust == diskProven && c.rejoin.fence != 0 {
+	if !c.seat.held || c.rejoin.done() || c.rejoin.trust == diskProven && c.rejoin.fence != 0 {
 		return Wait{}
 	}
 	if _, wait.Missing = c.testimony(0, anyWitness); wait.Missing == 0 {
 		return Wait{}
 	}
-	for i := range c.roster.peers {
-		switch v, p := chain.Validator(i), &c.roster.peers[i]; {
+	for _, v := range c.Network.Voters() {
+		switch p := &c.roster.peers[v]; {
 		case v != c.Self && !p.Live:
 			wait.Absent = append(wait.Absent, v)
 		case v != c.Self && p.trust < diskProven, v == c.Self && c.rejoin.trust < diskProven:

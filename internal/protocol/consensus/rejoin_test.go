@@ -7,6 +7,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/state/store"
 )
 
@@ -106,7 +107,7 @@ func TestOperatorsCanVouchForTheirDisks(t *testing.T) {
 }
 
 func TestHowManyWitnessesFortyValidatorsNeed(t *testing.T) {
-	network := &chain.Network{Genesis: chain.Genesis{Validators: make([]chain.PublicKey, 40)}}
+	network := chaintest.NewNetwork(40, 1, 0).Network
 	for _, test := range []struct{ empty, unproven, proven, rejoined, missing int }{
 		{unproven: 8, rejoined: 20},
 		{proven: 20},

@@ -27,11 +27,18 @@ type peer struct {
 }
 
 func newRoster(network *chain.Network, self chain.Validator, boot uint64) *roster {
-	r := &roster{Roster: membership.NewRoster(network, self, boot), quorum: network.Quorum(), peers: make([]peer, network.Size())}
+	r := &roster{Roster: membership.NewRoster(network, self, boot)}
+	r.fit(network)
+	return r
+}
+
+// fit adapts the roster to the latest committee. A vacant seat is like a validator that is never live.
+func (r *roster) fit(network *chain.Network) {
+	r.Fit(network.Committee)
+	r.quorum, r.peers = network.Quorum(), resized(r.peers, network.Size())
 	for v := range r.peers {
 		r.peers[v].Peer = &r.Peers[v]
 	}
-	return r
 }
 
 // others yields every validator but ourselves.

@@ -55,6 +55,8 @@ func (c *Core) proposer() (chain.Validator, bool) {
 	v := c.log.Term().Proposer()
 	if head := c.head(); head.Closes && head.Term == c.log.Term() {
 		v = head.Next
+	} else if c.opensEpoch(c.log.Term()) {
+		v = c.Network.Base.Next
 	}
 	return v, c.Network.Has(v)
 }
@@ -85,9 +87,13 @@ func (c *Core) fit() bool {
 }
 
 // successor returns the next validator in the rotation that is live, fit, current, and no busier than most.
-func (c *Core) successor() chain.Validator {
+// If the epoch is ending, it must also keep its key.
+func (c *Core) successor(ending *chain.SetValidators) chain.Validator {
 	for step := 1; step < c.Network.Size(); step++ {
 		v := chain.Validator((int(c.Self) + step) % c.Network.Size())
+		if ending != nil && ending.Touches(v, chain.RemoveValidator, chain.RekeyValidator) {
+			continue
+		}
 		if p := &c.roster.peers[v]; !c.silent(v) && p.fit && p.last.Index+maxSuccessorLag >= c.log.Last().Index && c.keepsUp(v) && c.sendsInTime(v) {
 			return v
 		}
@@ -106,11 +112,13 @@ func (c *Core) rotate() {
 		c.turn.slow = c.roster.Slow
 	}
 	switch {
-	case head.Closes && head.Term == term && head.Next == c.Self && c.rejoin.done() && head.Marks != nil:
+	case head.Closes && head.Term == term && head.Next == c.Self && c.rejoin.done() && head.Marks != nil && !c.epochIsOver():
 		c.campaign(round + 1)
+	case c.opensEpoch(term) && c.Network.Base.Next == c.Self && c.rejoin.done() && head.Marks != nil && c.hasBase():
+		c.campaign(round)
 	case c.roundHasFailed(round):
 		c.failOver(round + 1)
-	case term == round.Start() && c.chosen(round):
+	case term == round.Start() && !c.opensEpoch(term) && c.hasBase() && c.chosen(round):
 		c.counts.Failovers++
 		c.Log.Info("taking over as proposer", "round", round, "after", head.Seq)
 		c.campaign(round)
@@ -151,7 +159,7 @@ func (c *Core) roundHasFailed(round chain.Round) bool {
 	stalled, present, voters, fenced := 0, 0, 0, 0
 	// Even a peer whose term is implausible counts. A liar may have led it there, and we may need it.
 	c.eachStance(c.roster.living(), func(_ chain.Validator, r *stance) {
-		if r.term.Round() < round {
+		if r.term.Round() < round || r.term.Epoch() > round.Epoch() {
 			return
 		}
 		if present++; r.stalled {
@@ -165,7 +173,7 @@ func (c *Core) roundHasFailed(round chain.Round) bool {
 	})
 	quorum := c.Network.Quorum()
 	// Just after a start, the voters that seem to be missing may only not have been heard yet.
-	heardAll := present == c.Network.Size() || present == c.roster.Alive && c.now.Steady-c.rejoin.bootedAt > 2*membership.SilenceLimit
+	heardAll := present == c.Network.Members() || present == c.roster.Alive && c.now.Steady-c.rejoin.bootedAt > 2*membership.SilenceLimit
 	return stalled >= quorum || present >= quorum && fenced > 0 && voters < quorum && heardAll
 }
 
@@ -222,7 +230,7 @@ func (c *Core) chosen(round chain.Round) bool {
 // passedOver returns how many of the best candidates sit the round out. One that wins and then
 // reaches nobody has the longest log again, so after some tries every other round goes to the runner-up.
 func (c *Core) passedOver(round chain.Round) int {
-	if round < max(c.locked().Term.Round(), c.rejoin.fence)+triesForTheBest {
+	if round < max(c.locked().Term.Round(), c.firstRound())+triesForTheBest {
 		return 0
 	}
 	return int(round % 2)
@@ -268,6 +276,9 @@ func (c *Core) Leave() { c.turn.leaving, c.turn.leavingAt = true, c.now.Steady }
 
 // Left reports whether the validator can now stop without anyone waiting for it.
 func (c *Core) Left() bool {
+	if !c.seat.held {
+		return c.turn.leaving
+	}
 	proposer, _ := c.proposer()
 	marks := c.locked().Marks
 	return c.turn.leaving && c.now.Steady-c.turn.leavingAt > 2*chain.PartialInterval &&

@@ -24,6 +24,8 @@ type status struct {
 	load   admission.Report
 	votes  []signedBallot
 	echo   echo
+	// protocol is the highest version that the sender's build implements.
+	protocol chain.Protocol
 }
 
 // A stance is the part of a status that others act on.
@@ -58,7 +60,7 @@ type echo struct {
 // encode leaves out the echo. Every validator sends about 400 statuses a second, so the numbers are packed.
 func (s *status) encode() []byte {
 	b := appendVarints(appendNumbers([]byte{kindStatus}, s.Boot), micros(s.SentAt), micros(s.Reach),
-		uint64(s.term), uint64(s.last.Term), s.last.Index, uint64(s.fence), s.locked)
+		uint64(s.term), uint64(s.last.Term), s.last.Index, uint64(s.fence), s.locked, uint64(s.protocol))
 	b = chain.AppendBool(chain.AppendBool(append(spread.AppendMark(b, s.mark), byte(s.trust)), s.stalled), s.fit)
 	b = append(s.load.Append(s.Clock.Append(b)), byte(len(s.votes)))
 	for _, vote := range s.votes {
@@ -79,7 +81,7 @@ func (e echo) append(b []byte) []byte {
 func (s *status) Read(d *chain.Decoder) {
 	s.Boot, s.SentAt, s.Reach = d.Uint64(), readMicros(d), readMicros(d)
 	s.term, s.last = readTerm(d), raftlog.Place{Term: readTerm(d), Index: d.Uvarint()}
-	s.fence, s.locked, s.mark = chain.Round(d.Uvarint()), d.Uvarint(), spread.ReadMark(d)
+	s.fence, s.locked, s.protocol, s.mark = chain.Round(d.Uvarint()), d.Uvarint(), chain.Protocol(d.Uvarint()), spread.ReadMark(d)
 	s.trust, s.stalled, s.fit = diskTrust(d.Uint8()), d.Bool(), d.Bool()
 	s.Clock.Read(d)
 	s.load.Read(d)
@@ -164,7 +166,7 @@ func (c *Core) tellPeers() {
 	c.gossip.toldLoad = c.loads.own
 	body := slices.Clip((&status{
 		Heartbeat: membership.Heartbeat{Boot: c.Boot, SentAt: c.now.Steady, Clock: c.clock.Report(c.now, c.timeFloor()), Reach: c.roster.Reach},
-		stance:    stance, locked: c.locked().Seq,
+		stance:    stance, locked: c.locked().Seq, protocol: c.Replica.Protocol(),
 		mark: c.own.announced(chain.SlotAt(c.chainTime())), load: c.loads.own, votes: c.ownVotes(),
 	}).encode())
 	c.gossip.untoldVotes = 0

@@ -20,6 +20,8 @@ const finalFreshFor = 950 * time.Millisecond
 type View struct {
 	// Voting says that the validator has caught up since it started.
 	Voting bool
+	// Seated says that the latest committee has one of the validator's keys in its seat, and builds on its chain.
+	Seated bool
 	// Wait says whom the validator must hear from before it may vote.
 	Wait Wait
 	// AcrossFork lists the validators that are known to be on another side of a settled fork.
@@ -63,6 +65,8 @@ type Counts struct {
 	Executed uint64
 	// Repairs counts the requests for a sub-block that had not arrived.
 	Repairs uint64
+	// Epochs counts those that we have entered.
+	Epochs uint64
 }
 
 // View returns the core's present view.
@@ -70,13 +74,13 @@ func (c *Core) View() View {
 	view := View{
 		Voting: c.caughtUp() && !c.forks.halted(), AcceptUntil: c.acceptUntil(), Hurry: len(c.inbox) > 0 || c.aboutToPropose(),
 		Awaited: c.nextParked(), Load: c.loads.chain, Queue: c.roster.Queue, Lapsed: c.lapsed(), Term: c.log.Term(), Peers: c.roster.Alive - 1, Counts: c.counts,
-		Wait: c.waitingFor(), ChainOffset: time.Duration(c.clock.At(0).UnixNano()), ClockRunning: c.clock.Running(),
+		Seated: c.seat.held, Wait: c.waitingFor(), ChainOffset: time.Duration(c.clock.At(0).UnixNano()), ClockRunning: c.clock.Running(),
 	}
-	view.Pulsing = c.watched() && !c.forks.halted()
+	view.Pulsing = c.seat.held && c.watched() && !c.forks.halted()
 	view.AcrossFork = c.forks.across(c.now.Steady)
 	view.Counts.Repairs = c.exchange.repaired
 	for v, p := range c.roster.others() {
-		view.Live[v], view.Shunned[v] = p.Live, c.shuns(v)
+		view.Live[v], view.Shunned[v] = p.Live && c.seat.held, c.shuns(v)
 	}
 	if view.Voting && c.roster.hasMajorityUpTo(c.log.Term().Round()+1) {
 		tips := c.Replica.Tips()

@@ -48,7 +48,7 @@ func (t tally) count(ballot chain.Ballot, into []chain.Vote) []chain.Vote {
 func (c *Core) earnBallot(term chain.Term) {
 	ballot := chain.Ballot{Term: term, Seq: c.head().Seq, Hash: c.head().Hash}
 	// Ballots only ever rise, so that no leader can trick us into evidence against ourselves.
-	if last := c.disk.earned; term == c.log.Term() && ballot.Seq > 0 && (term > last.Term || ballot.Seq > last.Seq) {
+	if last := c.disk.earned; term == c.log.Term() && ballot.Seq > c.Network.Base.Seq && (term > last.Term || ballot.Seq > last.Seq) {
 		c.disk.ballots, c.disk.earned = append(c.disk.ballots, ballot), ballot
 	}
 }
@@ -72,6 +72,9 @@ func (c *Core) ownVotes() []signedBallot {
 }
 
 func (c *Core) onVote(voter chain.Validator, vote signedBallot) {
+	if vote.Term.Epoch() != c.Network.Epoch || vote.Seq <= c.Network.Base.Seq {
+		return // the epoch's proof settles all that came before it
+	}
 	if c.shuns(voter) || !c.tally.add(voter, vote) {
 		return
 	}
@@ -114,7 +117,7 @@ func (c *Core) certify(ballot chain.Ballot) {
 	}
 	digest := ballot.Digest(c.Network.ID)
 	for _, vote := range certificate.Votes {
-		if !c.Network.Validators[vote.Voter].Verify(digest, vote.Signature) {
+		if !c.Network.Key(vote.Voter).Verify(digest, vote.Signature) {
 			c.tally[vote.Voter] = nil
 			c.Reject(vote.Voter, err)
 		}

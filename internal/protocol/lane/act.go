@@ -18,7 +18,7 @@ type actSend struct {
 // AdmitAct is Admit for a payment that carries an act. It accepts only one that would take effect in the
 // partial block after head, whose state is given. Anyone who sees an act can wrap it in many
 // ways, so the lane holds one at a time for each subject.
-func (l *Lane) AdmitAct(p *chain.Payment, slot chain.Slot, state *chain.Governance, head uint64) (api.Acceptance, *api.Error) {
+func (l *Lane) AdmitAct(p *chain.Payment, slot chain.Slot, state *chain.Governance, head uint64, committee *chain.Committee) (api.Acceptance, *api.Error) {
 	if refusal := checkExpiry(p, slot); refusal != nil {
 		return api.Acceptance{}, refusal
 	}
@@ -28,7 +28,7 @@ func (l *Lane) AdmitAct(p *chain.Payment, slot chain.Slot, state *chain.Governan
 	if waiting && earlier.purchase == p.ID {
 		return earlier.acceptance, nil
 	}
-	if _, _, err := state.Execute(p.Act, chain.Place{Seq: head + 1, Slot: slot}); err != nil {
+	if _, _, err := state.Execute(p.Act, chain.Place{Seq: head + 1, Slot: slot, Committee: committee}); err != nil {
 		return api.Acceptance{}, refuseAct(err)
 	}
 	if waiting && earlier.version == p.Act.Version || l.actBytes()-earlier.size+size > chain.MaxLaneActBytes {

@@ -28,7 +28,7 @@ func TestALaneHoldsOneActForEachSubject(t *testing.T) {
 		{n.Wrap(n.Act(0, &chain.SetCap{})), 101, 0, 2},
 		{act.Payment(0, first.Expiry+1), 102, 0, 3}, // The first send was dropped.
 	} {
-		_, refusal := l.AdmitAct(step.payment, step.slot, state, 0)
+		_, refusal := l.AdmitAct(step.payment, step.slot, state, 0, nil)
 		if (refusal == nil) != (step.refusal == 0) || refusal != nil && refusal.Code != step.refusal || l.Waiting() != step.waiting {
 			t.Fatalf("step %d: %v, with %d waiting", i, refusal, l.Waiting())
 		}

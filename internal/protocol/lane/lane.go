@@ -51,6 +51,11 @@ func New(chainID chain.Hash, owner chain.Validator, key chain.PrivateKey, epoch 
 	}
 }
 
+// Rekey makes the lane sign with another key from now on. No payment may be waiting, and the epoch is as for New.
+func (l *Lane) Rekey(key chain.PrivateKey, epoch uint64) {
+	l.key, l.mark = key, chain.Mark{Epoch: epoch}
+}
+
 // Admit gives a place to a payment for this lane whose signature has been checked.
 func (l *Lane) Admit(p *chain.Payment, slot chain.Slot) (api.Acceptance, *api.Error) {
 	if refusal := checkExpiry(p, slot); refusal != nil {

@@ -134,10 +134,20 @@ func (p *Pool) Latest(owner chain.Validator) chain.Mark {
 
 // Forget drops the sub-blocks whose last slot is before this one.
 func (p *Pool) Forget(slot chain.Slot) {
+	p.keep(func(sub *chain.SubBlock) bool { return sub.LastSlot >= slot })
+}
+
+// Fit gives the pool so many lanes, and drops the sub-blocks that are no longer valid.
+func (p *Pool) Fit(lanes int, valid func(*chain.SubBlock) bool) {
+	p.keep(func(sub *chain.SubBlock) bool { return int(sub.Lane) < lanes && valid(sub) })
+	p.lanes = append(p.lanes, make([]pooledLane, lanes)...)[:lanes]
+}
+
+func (p *Pool) keep(wanted func(*chain.SubBlock) bool) {
 	for i := range p.lanes {
 		lane := &p.lanes[i]
 		lane.subs = slices.DeleteFunc(lane.subs, func(sub pooled) bool {
-			if sub.LastSlot >= slot {
+			if wanted(sub.SubBlock) {
 				return false
 			}
 			lane.payments -= len(sub.Payments)

@@ -14,8 +14,17 @@ func Recalled(sub *chain.SubBlock) Verified { return Verified{sub} }
 
 // VerifySubBlocks checks sub-blocks of the network's lanes in one batch, and sorts the good from the bad.
 func VerifySubBlocks(network *chain.Network, batch *chain.Batch, subs []*chain.SubBlock) (good []Verified, bad []*chain.SubBlock) {
-	add := func(sub *chain.SubBlock) { sub.AddTo(batch, network.Validators[sub.Lane]) }
-	sift(subs, add, batch, func(sub *chain.SubBlock, ok bool) {
+	owners := make(map[*chain.SubBlock]chain.PublicKey, len(subs))
+	var owned []*chain.SubBlock
+	for _, sub := range subs {
+		if owner, err := network.OwnerOf(sub); err == nil {
+			owned, owners[sub] = append(owned, sub), owner
+		} else {
+			bad = append(bad, sub)
+		}
+	}
+	add := func(sub *chain.SubBlock) { sub.AddTo(batch, owners[sub]) }
+	sift(owned, add, batch, func(sub *chain.SubBlock, ok bool) {
 		if ok {
 			good = append(good, Verified{sub})
 		} else {

@@ -79,6 +79,15 @@ func NewRoster(network *chain.Network, self chain.Validator, boot uint64) *Roste
 	return &Roster{Self: self, boot: boot, quorum: network.Quorum(), Peers: make([]Peer, network.Size())}
 }
 
+// Fit adapts the roster to a later committee. It may move Peers.
+func (r *Roster) Fit(committee *chain.Committee) {
+	r.Peers = append(r.Peers, make([]Peer, committee.Size())...)[:committee.Size()]
+	r.quorum, r.changed = committee.Quorum(), true
+	for v := range r.Living() {
+		r.Peers[v].Live = committee.Has(v)
+	}
+}
+
 // Living yields the peers that are live.
 func (r *Roster) Living() iter.Seq2[chain.Validator, *Peer] {
 	return func(yield func(chain.Validator, *Peer) bool) {

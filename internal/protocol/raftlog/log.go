@@ -25,13 +25,13 @@ const keptBehind = 12
 
 // A Log is one validator's Raft log and its part in elections.
 type Log struct {
-	self       chain.Validator
-	validators int
-	node       *raft.RawNode
-	storage    *raft.MemoryStorage
-	status     raft.BasicStatus
-	last       Place
-	locked     uint64
+	self    chain.Validator
+	voters  []chain.Validator
+	node    *raft.RawNode
+	storage *raft.MemoryStorage
+	status  raft.BasicStatus
+	last    Place
+	locked  uint64
 	// opening is the index of the empty entry with which we last took the lead.
 	opening uint64
 	outbox  []Outgoing
@@ -53,12 +53,12 @@ func (noSnapshots) Snapshot() (*pb.Snapshot, error) {
 
 // New returns a follower in the given term, whose log is a locked entry followed by tail.
 // It supports no candidate in that term, since it may have done so before.
-func New(validators int, self chain.Validator, term chain.Term, locked Place, tail []Entry) *Log {
+func New(voters []chain.Validator, self chain.Validator, term chain.Term, locked Place, tail []Entry) *Log {
 	members := &pb.ConfState{}
-	for v := range validators {
-		members.Voters = append(members.Voters, id(chain.Validator(v)))
+	for _, v := range voters {
+		members.Voters = append(members.Voters, id(v))
 	}
-	l := &Log{self: self, validators: validators, storage: raft.NewMemoryStorage(), locked: locked.Index}
+	l := &Log{self: self, voters: voters, storage: raft.NewMemoryStorage(), locked: locked.Index}
 	must(l.storage.ApplySnapshot(&pb.Snapshot{Metadata: &pb.SnapshotMetadata{
 		Index: new(locked.Index), Term: new(uint64(locked.Term)), ConfState: members,
 	}}))
@@ -137,7 +137,7 @@ func (l *Log) Propose(data []byte) {
 		must(err)
 		m.Place, m.Entries = Place{chain.Term(term), before.Index - 1}, l.after(before.Index-1)
 	}
-	for v := range chain.Validator(l.validators) {
+	for _, v := range l.voters {
 		if v != l.self {
 			l.send(v, m)
 		}

@@ -16,7 +16,7 @@ type group []*Log
 
 func newGroup(size int) (g group) {
 	for v := range size {
-		g = append(g, New(size, chain.Validator(v), 0, origin, nil))
+		g = append(g, New(voters(size), chain.Validator(v), 0, origin, nil))
 	}
 	return g
 }
@@ -69,7 +69,7 @@ func TestAShortLogCannotWin(t *testing.T) {
 
 func TestARestartedLogSupportsNobodyInItsTerm(t *testing.T) {
 	g := newGroup(2)
-	g[1] = New(2, 1, chain.Round(1).Term(0), origin, nil)
+	g[1] = New(voters(2), 1, chain.Round(1).Term(0), origin, nil)
 	g[0].Campaign(1)
 	g.deliver(t)
 	if g[0].Leading() {
@@ -96,7 +96,7 @@ func TestALongTailIsSentInMessagesThatCanBeRead(t *testing.T) {
 	for i := range tail {
 		tail[i].Term = chain.Round(1 + i).Term(0)
 	}
-	g[0] = New(3, 0, tail[len(tail)-1].Term, origin, tail)
+	g[0] = New(voters(3), 0, tail[len(tail)-1].Term, origin, tail)
 	g[0].Campaign(1000)
 	g.deliver(t)
 	if len(g[1].Tail()) != len(tail)+1 {
@@ -198,4 +198,11 @@ func TestSkipKeepsTheEndOfAnAppend(t *testing.T) {
 	if got := m.Skip(2); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
+}
+
+func voters(size int) (all []chain.Validator) {
+	for v := range chain.Validator(size) {
+		all = append(all, v)
+	}
+	return all
 }

@@ -100,8 +100,10 @@ func (f *File) Describe() string {
 	act, text := f.Act, new(strings.Builder)
 	fmt.Fprintf(text, "%s\n\n", act.Change.Describe(f.Network.Currency))
 	fmt.Fprintf(text, "network    %+q, chain id %v\n", f.Network.Name, act.Chain)
-	fmt.Fprintf(text, "changes    version %d of %q, and so takes effect at most once\n", act.Version, act.Change.Subject())
-	fmt.Fprintf(text, "deadline   %s\n", act.Deadline.Time().UTC().Format(time.RFC3339))
+	if _, restart := act.Change.(*chain.Restart); !restart { // whose version and deadline mean nothing
+		fmt.Fprintf(text, "changes    version %d of %q, and so takes effect at most once\n", act.Version, act.Change.Subject())
+		fmt.Fprintf(text, "deadline   %s\n", act.Deadline.Time().UTC().Format(time.RFC3339))
+	}
 	fmt.Fprintf(text, "digest     %v\n", act.Digest())
 	for _, approval := range act.Approvals {
 		fmt.Fprintf(text, "signed by  %#x\n", approval.Key[:])

@@ -78,3 +78,6 @@ func LoadToken(path string) (string, error) {
 }
 
 var tokenForm = regexp.MustCompile(`^kestrel_\w+$`)
+
+// Next returns the path at which a running validator looks for the key that is to replace the one at path.
+func Next(path string) string { return path + ".next" }

@@ -7,7 +7,7 @@ func (y *Layer) Governance() *chain.Governance { return y.governance }
 
 // executeAct runs an act, and moves the money of an issue or a redemption.
 func (l *Ledger) executeAct(layer *Layer, r *chain.Receipt) chain.Outcome {
-	next, outcome, _ := layer.governance.Execute(r.Act, chain.Place{Seq: layer.seq, Slot: layer.slot}) // The outcome is all that the chain records.
+	next, outcome, _ := layer.governance.Execute(r.Act, chain.Place{Seq: layer.seq, Slot: layer.slot, Committee: layer.committee}) // The outcome is all that the chain records.
 	if outcome == chain.Paid && !l.moveFor(layer, r.Act.Change) {
 		next, outcome = layer.governance.Decline(r.Act), chain.Declined
 	}

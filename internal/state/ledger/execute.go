@@ -22,6 +22,8 @@ type Layer struct {
 	settled  settlements
 	// governance is shared with the parent, unless an act has changed it.
 	governance *chain.Governance
+	// committee is that of the partial block's epoch, which an act may change.
+	committee *chain.Committee
 }
 
 // below returns the next layer on the way down to the base.
@@ -37,8 +39,8 @@ func (y *Layer) Follows(parent *Layer) bool { return y.parent == parent }
 
 // Execute runs one partial block's payments in order on top of parent, and sets
 // each receipt's Outcome. It changes neither the ledger nor the parent.
-func (l *Ledger) Execute(parent *Layer, slot chain.Slot, receipts []chain.Receipt) *Layer {
-	layer := parent.child(slot, len(receipts))
+func (l *Ledger) Execute(parent *Layer, committee *chain.Committee, slot chain.Slot, receipts []chain.Receipt) *Layer {
+	layer := parent.child(committee, slot, len(receipts))
 	for i := range l.opening.warmed(receipts, l.balances) {
 		receipts[i].Outcome = l.execute(layer, &receipts[i], uint16(i))
 	}
@@ -46,8 +48,8 @@ func (l *Ledger) Execute(parent *Layer, slot chain.Slot, receipts []chain.Receip
 }
 
 // Verify is like Execute, but compares the outcomes instead of setting them.
-func (l *Ledger) Verify(parent *Layer, slot chain.Slot, receipts []chain.Receipt) (*Layer, error) {
-	layer := parent.child(slot, len(receipts))
+func (l *Ledger) Verify(parent *Layer, committee *chain.Committee, slot chain.Slot, receipts []chain.Receipt) (*Layer, error) {
+	layer := parent.child(committee, slot, len(receipts))
 	for i := range l.opening.warmed(receipts, l.balances) {
 		if outcome := l.execute(layer, &receipts[i], uint16(i)); outcome != receipts[i].Outcome {
 			return nil, fmt.Errorf("%w: payment %d is %s, not %s", ErrFalseReceipt, i, outcome, receipts[i].Outcome)
@@ -56,9 +58,9 @@ func (l *Ledger) Verify(parent *Layer, slot chain.Slot, receipts []chain.Receipt
 	return layer, nil
 }
 
-func (y *Layer) child(slot chain.Slot, payments int) *Layer {
+func (y *Layer) child(committee *chain.Committee, slot chain.Slot, payments int) *Layer {
 	child := &Layer{
-		parent: y, seq: y.seq + 1, slot: slot, accounts: y.accounts, governance: y.governance,
+		parent: y, seq: y.seq + 1, slot: slot, accounts: y.accounts, governance: y.governance, committee: committee,
 		balances: make(map[account]chain.Amount, payments*3/2),
 	}
 	child.settled.reserve(payments)

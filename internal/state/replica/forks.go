@@ -21,6 +21,9 @@ var ErrFork = errors.New("a certificate conflicts with this node's locked chain"
 //
 // Any goroutine may use it. It records nothing that it has not verified itself,
 // so its callers may pass on whatever a stranger sends.
+//
+// Only the validators of the latest epoch can halt a node. Retired keys may have been thrown away carelessly,
+// and enough of them can sign any past. A restart of the chain settles the forks that were found before it.
 type Forks struct {
 	replica *Replica
 	// mu is held to add evidence.
@@ -47,7 +50,8 @@ func (f *Forks) load(r *Replica) error {
 
 func (f *Forks) remember(fork *chain.Fork) {
 	f.evidence.Store(new(append(slices.Clip(f.Evidence()), *fork)))
-	if f.isNews(fork.Seq()) {
+	restart := f.replica.Network().LastRestart()
+	if f.isNews(fork.Seq()) && (restart == nil || fork.Second.Certificate.Term.Epoch() >= restart.Epoch) {
 		f.open.Store(fork)
 		close(f.halted)
 	}
@@ -68,12 +72,24 @@ func (f *Forks) Open() *chain.Fork { return f.open.Load() }
 func (f *Forks) Halted() <-chan struct{} { return f.halted }
 
 // Record halts the node on evidence of a fork, and makes the evidence durable. It ignores
-// a settled fork, and any while another is open. It fails if the evidence is false.
+// a settled fork, one of an earlier epoch, and any while another is open. It fails if the evidence is false.
 func (f *Forks) Record(fork *chain.Fork) error {
-	if !f.isNews(fork.Seq()) {
+	if f.isRetired(&fork.First) {
 		return nil
 	}
-	if err := fork.Verify(f.replica.genesis.Network); err != nil {
+	return f.record(fork)
+}
+
+func (f *Forks) isRetired(p *chain.LockProof) bool {
+	return p.Certificate != nil && p.Certificate.Term.Epoch() < f.replica.Network().Epoch
+}
+
+// record is Record for evidence whose first proof may be of any epoch, because it is of our own chain.
+func (f *Forks) record(fork *chain.Fork) error {
+	if !f.isNews(fork.Seq()) || f.isRetired(&fork.Second) {
+		return nil
+	}
+	if err := fork.Verify(f.replica.Network()); err != nil {
 		return err
 	}
 	f.mu.Lock()
@@ -130,12 +146,12 @@ func (f *Forks) CheckAnchor(anchor chain.Anchor) error {
 
 // conflict records two proofs that differ at one seq. Ours is nil if the replica no longer has what it takes.
 func (f *Forks) conflict(ours, theirs *chain.LockProof) error {
-	if err := theirs.Verify(f.replica.genesis.Network); err != nil {
+	if err := theirs.Verify(f.replica.Network()); err != nil {
 		return err
 	}
 	if ours != nil {
 		// This fails only if our own rows prove nothing, which is no fault of the sender's.
-		_ = f.Record(&chain.Fork{First: *ours, Second: *theirs})
+		_ = f.record(&chain.Fork{First: *ours, Second: *theirs})
 	}
 	return fmt.Errorf("%w at partial block %d", ErrFork, theirs.Seq)
 }

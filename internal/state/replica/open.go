@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -29,6 +30,9 @@ func Open(g *genesis.Genesis, s *store.Store, o Options) (*Replica, error) {
 		return nil, err
 	}
 	r.draft.history, r.indexed = stored.history, stored.indexed
+	if err := r.loadEpochs(); err != nil {
+		return nil, err
+	}
 	if err := cmp.Or(r.forks.load(r), r.loadTransferLists(), r.loadCheckpoint()); err != nil {
 		return nil, err
 	}
@@ -76,7 +80,7 @@ func (r *Replica) loadCheckpoint() error {
 	if err != nil {
 		return r.damaged(err)
 	}
-	restored, backlog, err := s.verify(r.genesis)
+	restored, backlog, err := s.verify(r.genesis, r.Network())
 	if err != nil {
 		return r.damaged(err)
 	}
@@ -150,7 +154,9 @@ func (r *Replica) readAhead(from uint64) ([]*chain.Frame, error) {
 
 func (r *Replica) replayFrame(frame *chain.Frame) error {
 	executed, err := r.Verify(r.Head(), frame)
-	if err != nil {
+	if errors.Is(err, ErrOutdated) {
+		return r.Obstacle() // a later build wrote the data, which is not damaged
+	} else if err != nil {
 		return r.damaged(err)
 	}
 	r.extend(executed)

@@ -22,6 +22,14 @@ func (r *Replica) Certificate(seq uint64) *chain.Certificate {
 	return certificate
 }
 
+// LatestLock returns the latest locked header with the certificate that names it, or nil if the replica has none.
+func (r *Replica) LatestLock() *chain.Anchor {
+	if anchor := r.published.Load().lockAnchor; len(anchor.Headers) == 1 {
+		return &anchor
+	}
+	return nil
+}
+
 func (r *Replica) frame(v *view, seq uint64) (*chain.Frame, error) {
 	if seq > v.first() && seq <= v.shown {
 		return &v.entry(seq).Frame, nil

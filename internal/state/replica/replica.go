@@ -48,6 +48,8 @@ type Options struct {
 	ForksSettledThrough uint64
 	// LazyRoots computes a state root only when a proof or a checkpoint needs it.
 	LazyRoots bool
+	// Protocol, if set, takes the place of chain.LatestProtocol. It lets a test play an upgrade.
+	Protocol chain.Protocol
 }
 
 const (
@@ -90,6 +92,7 @@ type Replica struct {
 
 	ancestry    *ancestry.Log
 	forks       Forks
+	epochs      epochs
 	backlog     backlog
 	indexed     uint64 // see progress
 	lists       transferLists
@@ -123,12 +126,12 @@ func (r *Replica) Ancestry() *ancestry.Tree { return &r.published.Load().ancestr
 // AncestryLog is for fetching the hashes that a snapshot skipped. It is the writer's.
 func (r *Replica) AncestryLog() *ancestry.Log { return r.ancestry }
 
-// Execute runs payments on top of parent, which is Final or descends from it, adopted or
+// Execute runs the payments of an epoch and a slot on top of parent, which is Final or descends from it, adopted or
 // not. It keeps the receipts and overwrites their outcomes, and changes nothing else.
 // Of the header it sets only Ancestors, Count and Receipts: the caller stores the whole one
 // in the result before adopting it. It is the writer's.
-func (r *Replica) Execute(parent *Executed, slot chain.Slot, receipts []chain.Receipt) *Executed {
-	executed := &Executed{layer: r.ledger.Execute(parent.layer, slot, receipts), ancestors: parent.lineage()}
+func (r *Replica) Execute(parent *Executed, epoch chain.Epoch, slot chain.Slot, receipts []chain.Receipt) *Executed {
+	executed := &Executed{layer: r.ledger.Execute(parent.layer, r.Network().CommitteeOf(epoch), slot, receipts), ancestors: parent.lineage()}
 	executed.Receipts, executed.Header.Ancestors = receipts, executed.ancestors.Root()
 	executed.Header.Count, executed.Header.Receipts = uint32(len(receipts)), chain.ReceiptsRoot(receipts)
 	return executed
@@ -141,11 +144,18 @@ func (r *Replica) Verify(parent *Executed, frame *chain.Frame) (*Executed, error
 	if err := frame.Header.Follows(&parent.Header); err != nil {
 		return nil, err
 	}
+	committee := r.Network().CommitteeOf(frame.Header.Term.Epoch())
+	if committee != nil && committee.Protocol > r.Protocol() {
+		return nil, fmt.Errorf("%w: %w", chain.ErrEpoch, ErrOutdated)
+	}
+	if parent.EndsEpoch() && frame.Header.Term.Epoch() == parent.Header.Term.Epoch() {
+		return nil, fmt.Errorf("%w: partial block %d is after the end of its epoch", chain.ErrLink, frame.Header.Seq)
+	}
 	ancestors := parent.lineage()
 	if frame.Header.Ancestors != ancestors.Root() {
 		return nil, fmt.Errorf("%w: partial block %d has other ancestors", chain.ErrLink, frame.Header.Seq)
 	}
-	layer, err := r.ledger.Verify(parent.layer, frame.Header.Slot, frame.Receipts)
+	layer, err := r.ledger.Verify(parent.layer, committee, frame.Header.Slot, frame.Receipts)
 	if err != nil {
 		return nil, fmt.Errorf("partial block %d: %w", frame.Header.Seq, err)
 	}
@@ -241,6 +251,7 @@ func (r *Replica) lock(c *chain.Certificate) {
 			r.backlog.unmerged = append(r.backlog.unmerged, executed)
 		}
 	}
+	r.beginEpoch(c)
 	v.locked, v.entry(c.Seq).certificate = c.Seq, c
 	v.lockAnchor = chain.Anchor{Headers: []chain.Header{v.entry(c.Seq).Header}, Certificate: c}
 	v.show(c.Seq)

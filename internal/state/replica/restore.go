@@ -38,7 +38,7 @@ func (r *Replica) Restore(data []byte, proof *chain.Ancestor) error {
 	case r.draft.locked > 0 && (proof == nil || proof.Seq != r.draft.locked):
 		return ErrUnprovenSnapshot
 	}
-	restored, backlog, err := s.verify(r.genesis)
+	restored, backlog, err := s.verify(r.genesis, r.Network())
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrFalseSnapshot, err)
 	}

@@ -68,8 +68,8 @@ func SnapshotPosition(start []byte) (at chain.Position, ok bool) {
 func (s *snapshot) closing() *chain.Header { return &s.anchor.Headers[0] }
 
 // verify returns the snapshot's ledger, if a majority has certified it, and a backlog to go with it.
-func (s *snapshot) verify(g *genesis.Genesis) (*ledger.Ledger, backlog, error) {
-	if _, err := s.anchor.Verify(g.Network); err != nil {
+func (s *snapshot) verify(g *genesis.Genesis, network *chain.Network) (*ledger.Ledger, backlog, error) {
+	if _, err := s.anchor.Verify(network); err != nil {
 		return nil, backlog{}, err
 	}
 	if s.ancestors.Accumulator().Root() != s.closing().Ancestors {

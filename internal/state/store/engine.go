@@ -31,6 +31,8 @@ const (
 	Forks
 	// Bodiless holds, by seq, the locked partial blocks whose sub-blocks a validator has yet to fetch.
 	Bodiless
+	// Epochs holds the proofs of the epochs after the first, in order.
+	Epochs
 )
 
 // A Key names a row: by its number, or in a few tables by a name alone.

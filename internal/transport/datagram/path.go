@@ -80,6 +80,13 @@ func (p *Path) Unlink() {
 	p.probe()
 }
 
+// ForgetPrevious stops accepting datagrams under the secret that Open has replaced.
+func (p *Path) ForgetPrevious() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.previous = nil
+}
+
 // End forgets the keys, and waits until what has arrived is delivered. Nothing more is until the next Open.
 func (p *Path) End() {
 	p.mutex.Lock()

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -11,7 +12,6 @@ import (
 	"io"
 	"math/big"
 	"net"
-	"slices"
 	"time"
 
 	"kestrel/chain"
@@ -21,7 +21,7 @@ import (
 )
 
 // version changes whenever validators of two builds could misread each other.
-const version = 5
+const version = 6
 
 // dialRoundTrips counts those of TCP, TLS and the hello.
 const dialRoundTrips = 3
@@ -39,34 +39,47 @@ type connection struct {
 	secret [datagram.SecretSize]byte
 }
 
-// An identity proves to other validators who this one is, and checks who they are.
+// An identity proves to other validators who this one is, and checks who they are. There is one for each epoch.
 type identity struct {
 	network  *chain.Network
 	self     chain.Validator
 	emulator *netem.Emulator
 	tls      *tls.Config
+	// seated says that the key is that of our seat. There is then a lease for each other validator.
+	seated   bool
+	leases   [chain.MaxValidators]*lease
+	replaced chan struct{}
 }
 
 func newIdentity(config Config) (*identity, error) {
-	if !config.Network.Has(config.Self) || config.Network.Validators[config.Self] != config.Key.Public() {
-		return nil, fmt.Errorf("the key is not that of validator %d in the genesis", config.Self)
+	if config.Network.Key(config.Self) != config.Key.Public() {
+		return nil, fmt.Errorf("the key is not that of validator %d in epoch %d", config.Self, config.Network.Epoch)
 	}
+	return newIdentityOf(config, config.Key)
+}
+
+// newIdentityOf also takes a key that has no seat, which is good for exchanging epochs.
+func newIdentityOf(config Config, own chain.PrivateKey) (*identity, error) {
 	// What TLS and X.509 sign is longer than 32 bytes, so it can never pass for a chain digest.
-	seed := config.Key.Seed()
+	seed := own.Seed()
 	key := ed25519.NewKeyFromSeed(seed[:])
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
 		return nil, fmt.Errorf("making a TLS certificate: %w", err)
 	}
-	id := &identity{network: config.Network, self: config.Self, emulator: config.Emulator}
+	id := &identity{network: config.Network, self: config.Self, emulator: config.Emulator, replaced: make(chan struct{})}
+	id.seated = config.Network.Key(config.Self) == own.Public()
 	id.tls = &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
 		ClientAuth:   tls.RequireAnyClientCert,
-		// The genesis is the only authority. TLS still proves that the peer holds the key.
+		// The chain is the only authority. TLS still proves that the peer holds the key.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
+			if state.NegotiatedProtocol == newsProtocol {
+				return nil
+			}
 			_, err := id.validatorOf(state)
 			return err
 		},
@@ -76,15 +89,22 @@ func newIdentity(config Config) (*identity, error) {
 	return id, nil
 }
 
-func (id *identity) validatorOf(state tls.ConnectionState) (chain.Validator, error) {
+func keyOf(state tls.ConnectionState) (chain.PublicKey, bool) {
 	if len(state.PeerCertificates) > 0 {
 		if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
-			if i := slices.Index(id.network.Validators, chain.PublicKey(key)); i >= 0 {
-				return chain.Validator(i), nil
-			}
+			return chain.PublicKey(key), true
 		}
 	}
-	return 0, errors.New("its key is not a validator's in this genesis")
+	return chain.PublicKey{}, false
+}
+
+func (id *identity) validatorOf(state tls.ConnectionState) (chain.Validator, error) {
+	if key, ok := keyOf(state); ok && id.seated {
+		if v, ok := id.network.SeatOf(key); ok {
+			return v, nil
+		}
+	}
+	return 0, fmt.Errorf("its key is not a validator's in epoch %d", id.network.Epoch)
 }
 
 func (id *identity) dial(ctx context.Context, address string, to chain.Validator, c purpose) (connection, error) {
@@ -111,10 +131,24 @@ func (id *identity) dial(ctx context.Context, address string, to chain.Validator
 	return reached, err
 }
 
-func (id *identity) accept(ctx context.Context, conn net.Conn) (connection, error) {
+// errNoLink means that a caller came only to compare epochs.
+var errNoLink = errors.New("it wanted no link")
+
+func (id *identity) accept(ctx context.Context, conn net.Conn, news *newsDesk) (from connection, err error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	from, err := id.greet(ctx, tls.Server(conn, id.tls), live)
+	config := id.tls.Clone()
+	if news != nil {
+		config.NextProtos = []string{newsProtocol}
+	}
+	secure := tls.Server(conn, config)
+	switch err = secure.HandshakeContext(ctx); {
+	case err != nil:
+	case secure.ConnectionState().NegotiatedProtocol == newsProtocol:
+		err = cmp.Or(news.exchange(ctx, secure, false), errNoLink)
+	default:
+		from, err = id.greet(ctx, secure, live)
+	}
 	if err == nil && from.peer >= id.self {
 		err = fmt.Errorf("validator %d should wait to be dialled", from.peer)
 	}

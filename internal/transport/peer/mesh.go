@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -41,15 +42,18 @@ var limits = link.Limits{Message: MaxMessage, Queue: 2 * MaxMessage, Silence: 15
 
 // Config describes one validator's place in the mesh.
 type Config struct {
+	// Network, Self and Key are as of the start. See Update.
 	Network *chain.Network
 	Self    chain.Validator
 	Key     chain.PrivateKey
 	// Listen is the address for both TCP and UDP.
 	Listen string
-	// Addresses has every validator's, in the order of the genesis.
+	// Addresses has those of the genesis's validators, in its order. An address on the chain takes precedence.
 	Addresses []string
-	Emulator  *netem.Emulator
-	Log       *slog.Logger
+	// Epochs, if not nil, is compared with those of the validators that we have no link to.
+	Epochs   Epochs
+	Emulator *netem.Emulator
+	Log      *slog.Logger
 	// Receive owns the message. It is called concurrently, also for one sender, whose two connections
 	// and datagrams each make one call at a time. It may block, which holds up that one alone, and Close.
 	Receive func(from chain.Validator, message []byte)
@@ -70,11 +74,15 @@ const (
 // A Mesh is one validator's links to the others.
 type Mesh struct {
 	config    Config
-	identity  *identity
+	identity  atomic.Pointer[identity]
+	news      *newsDesk // nil without Config.Epochs
 	datagrams *datagram.Endpoint
-	remotes   []*remote
-	stop      context.CancelFunc
-	group     sync.WaitGroup
+	// remotes has one for every seat that there can be. The first tended of them have goroutines.
+	remotes []*remote
+	tended  int
+	running context.Context
+	stop    context.CancelFunc
+	group   sync.WaitGroup
 }
 
 // Start listens, and keeps dialling the validators with higher indexes until Close.
@@ -83,8 +91,8 @@ func Start(config Config) (*Mesh, error) { return startWith(config, datagram.Lis
 type listenUDP func(address netip.AddrPort, nodes int) (datagram.Socket, error)
 
 func startWith(config Config, listen listenUDP) (*Mesh, error) {
-	if len(config.Addresses) != config.Network.Size() {
-		return nil, fmt.Errorf("%d peer addresses for %d validators", len(config.Addresses), config.Network.Size())
+	if founders := len(config.Network.Genesis.Validators); len(config.Addresses) != founders {
+		return nil, fmt.Errorf("%d peer addresses for %d validators", len(config.Addresses), founders)
 	}
 	identity, err := newIdentity(config)
 	if err != nil {
@@ -96,23 +104,22 @@ func startWith(config Config, listen listenUDP) (*Mesh, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	m := &Mesh{config: config, identity: identity, stop: stop}
+	m := &Mesh{config: config, running: ctx, stop: stop}
+	if config.Epochs != nil {
+		m.news = newNewsDesk(config.Epochs)
+	}
 	socket := m.openSocket(listen, addressOf(listener.Addr()))
-	m.datagrams = datagram.Start(socket, int(config.Self), config.Network.Size(), func(from int, message []byte) {
+	m.datagrams = datagram.Start(socket, int(config.Self), chain.MaxValidators, func(from int, message []byte) {
 		config.Receive(chain.Validator(from), message)
 	})
-	for i := range config.Network.Size() {
+	for i := range chain.MaxValidators {
 		m.remotes = append(m.remotes, &remote{config: &m.config, index: chain.Validator(i), path: m.datagrams.Path(i)})
 	}
-	for _, r := range m.remotes[config.Self+1:] {
-		for purpose := range purposes {
-			m.group.Go(func() { m.keepDialling(ctx, r, purpose) })
-		}
-	}
+	m.adopt(identity)
 	m.group.Go(func() { m.accept(ctx, direct.Listener(listener)) })
 	m.group.Go(func() {
 		for wait.For(ctx, reviewInterval) {
-			for _, r := range m.remotes {
+			for _, r := range m.remotes[:m.identity.Load().network.Size()] {
 				r.review()
 			}
 		}
@@ -128,7 +135,7 @@ func (m *Mesh) openSocket(listen listenUDP, address netip.AddrPort) datagram.Soc
 		return datagram.NoSocket()
 	}
 	if emulator := m.config.Emulator; emulator != nil {
-		names := make([]string, m.config.Network.Size())
+		names := make([]string, chain.MaxValidators)
 		for i := range names {
 			names[i] = netem.Validator(i)
 		}
@@ -170,17 +177,37 @@ func (m *Mesh) keepDialling(ctx context.Context, r *remote, purpose purpose) {
 	complaint := ""
 	for ctx.Err() == nil {
 		// One probe of a dead validator is enough.
-		if purpose == live || m.Connected(r.index) {
-			conn, err := m.identity.dial(ctx, m.config.Addresses[r.index], r.index, purpose)
+		if id := m.identity.Load(); id.leases[r.index] != nil && (purpose == live || m.Connected(r.index)) {
+			conn, err := id.dial(ctx, m.address(id, r.index), r.index, purpose)
 			if err == nil {
-				complaint = ""
-				r.serve(ctx, conn, &m.group)
+				if complaint = ""; m.serve(id, conn) {
+					continue
+				}
 			} else if !unreachable(err) && err.Error() != complaint {
 				complaint = err.Error()
 				m.config.Log.Warn("cannot link to a validator", "peer", r.index, "error", err)
 			}
 		}
 		wait.For(ctx, redialPause)
+	}
+}
+
+// serve runs a connection. It returns when that ends, or else as soon as one with other keys should replace it.
+func (m *Mesh) serve(id *identity, conn connection) (lapsed bool) {
+	lease, ended := id.leases[conn.peer], make(chan struct{})
+	if lease == nil || !lease.valid() {
+		_ = conn.socket.Close()
+		return true
+	}
+	m.group.Go(func() {
+		defer close(ended)
+		m.remotes[conn.peer].serve(lease.ctx, conn, &m.group)
+	})
+	select {
+	case <-ended:
+		return false
+	case <-lease.lapsed:
+		return true
 	}
 }
 
@@ -194,14 +221,15 @@ func (m *Mesh) accept(ctx context.Context, listener net.Listener) {
 		}
 		handshakes.enter(conn)
 		m.group.Go(func() {
-			from, err := m.identity.accept(ctx, conn)
+			id := m.identity.Load()
+			from, err := id.accept(ctx, conn, m.news)
 			handshakes.leave(conn)
 			if _, genuine := errors.AsType[mismatch](err); genuine {
 				warnings.Do(func() { m.config.Log.Warn("cannot link to a validator", "peer", from.peer, "error", err) })
 			} else if err != nil {
 				m.config.Log.Debug("refused a connection", "from", conn.RemoteAddr(), "error", err)
 			} else {
-				m.remotes[from.peer].serve(ctx, from, &m.group)
+				m.serve(id, from)
 			}
 		})
 	}

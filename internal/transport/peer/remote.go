@@ -169,6 +169,9 @@ func (r *remote) carryOnUnlinked(ctx context.Context, conn connection, turn uint
 		}
 		wasSilent = silent
 	}
+	if r.live.turns.Load() == turn { // the lease has ended
+		r.path.End()
+	}
 }
 
 // counted adds a stream's bytes to a remote's totals.

@@ -92,6 +92,13 @@ function actId({ payer, payee, amount, expiry }: Movement, reference: Uint8Array
   return idOf(expiry, hash(Tag.actId, bytes20(payer), bytes20(payee), millionths(amount), u32(expiry), reference, raw));
 }
 
+/** Returns the receipt of an act that moves no money, and took effect. */
+export function plainActReceipt(act: Act, lane: number, expiry: number): Execution {
+  const terms = { payer: NOBODY, payee: NOBODY, amount: "0", expiry } as const;
+  const id = actId(terms, encodeReference("", 0), fromHex(act.raw));
+  return { ...terms, id, reference: "", salt: NO_SALT, lane, outcome: "paid", act };
+}
+
 /** Whether a receipt's id and terms are those of its act. Of the kinds, only an issue and a redemption are told apart. */
 export function describesAct(act: Act, receipt: Execution): boolean {
   const raw = fromHex(act.raw);

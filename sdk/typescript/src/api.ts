@@ -78,7 +78,19 @@ export interface Status {
   oldest: number;
   /** Set if the node has halted, to the seq at which it holds two conflicting certificates. */
   fork?: number;
+  /** The latest epoch that the node knows of. */
+  epoch?: number;
+  /** Set if the operators have ever restarted the chain. Whatever had followed `after` was undone. */
+  restart?: { epoch: number; after: Position };
   as_of: AsOf;
+}
+
+/** Shows how an epoch began: the operators' act, and where the validators before certified it. */
+export interface EpochProof extends ReceiptProof {
+  act: Act;
+  succession?: Act[];
+  lane: number;
+  expiry: number;
 }
 
 /** What a payer agrees to. */

@@ -1,15 +1,40 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
-import type { Anchor, Ballot, Certificate, Genesis, Header, Hex, Level } from "./api.js";
+import type { Anchor, Ballot, Certificate, Genesis, Header, Hex, Level, Position } from "./api.js";
 import { Tag, bytes32, bytes64, flag, hash, join, millionths, toHex, u32, u64, u8 } from "./bytes.js";
 import { MalformedError, ProofError } from "./errors.js";
 
 const MOST_VALIDATORS = 128;
 
-/** A checked genesis. It is all that anyone needs to verify what the validators sign. */
+/** The validators of one epoch. */
+export interface Committee {
+  epoch: number;
+  protocol: number;
+  /** By validator. A seat whose validator was removed has none. */
+  keys: readonly (Hex | undefined)[];
+  /** The last partial block before the epoch. */
+  base: Position;
+  /** Set if the operators began the epoch without the chain's help. Whatever had followed its base was undone. */
+  restart: boolean;
+  /** The encoded act that began it, and how often the operators had been replaced by then. */
+  act?: Hex;
+  successions: number;
+}
+
+/** Returns the epoch that a term belongs to. */
+export function epochOf(term: number): number {
+  return Math.floor(term / 2 ** 40);
+}
+
+/**
+ * A checked genesis, and the epochs that are known to have followed it. It is all that anyone needs
+ * to verify what the validators sign. A client keeps its own up to date; see `followEpochs`.
+ */
 export class Network {
   /** The genesis's hash, so whoever trusts the id can trust the validators' keys. */
   readonly chainId: Hex;
+  /** From the genesis on. */
+  committees: readonly Committee[];
 
   constructor(readonly genesis: Genesis) {
     const { validators, accounts, supply, accounts_hash } = genesis;
@@ -23,10 +48,58 @@ export class Network {
     const money = join(u8(currency.length), currency, millionths(genesis.reserve));
     const operators = join(u32(genesis.operators?.length ?? 0), ...(genesis.operators ?? []).map(bytes32));
     this.chainId = toHex(hash(Tag.genesis, u32(name.length), name, keys, opening, money, operators));
+    const base = { seq: 0, block: 0, part: 5, hash: this.chainId };
+    this.committees = [{ epoch: 0, protocol: 1, keys: validators, base, restart: false, successions: 0 }];
   }
 
+  /** That of the latest epoch. */
+  get committee(): Committee {
+    return this.committees.at(-1)!;
+  }
+
+  /** The latest epoch that began with a restart by the operators, if any did. */
+  get lastRestart(): Committee | undefined {
+    return this.committees.filter((committee) => committee.restart).at(-1);
+  }
+
+  /** The number of validators in the latest epoch. */
   get size(): number {
-    return this.genesis.validators.length;
+    return this.committee.keys.filter(Boolean).length;
+  }
+
+  /** Returns the lane that lies so many validators after one, which may have been removed. */
+  laneFrom(first: number, steps: number): number {
+    const lanes = this.committee.keys.flatMap((key, lane) => (key ? [lane] : []));
+    return lanes[(lanes.filter((lane) => lane < first).length + steps) % lanes.length]!;
+  }
+
+  /** Returns the network as it was known during an epoch. */
+  until(epoch: number): Network {
+    return this.#with(this.committees.slice(0, this.#find(epoch) + 1));
+  }
+
+  followedBy(committee: Committee): Network {
+    return this.#with([...this.committees, committee]);
+  }
+
+  /** Returns the committee that has the say on a partial block in a term, or throws a ProofError. */
+  committeeFor({ term, seq, hash }: Ballot): Committee {
+    const at = this.#find(epochOf(term));
+    const [committee, last] = [this.committees[at]!, this.committees[at + 1]?.base];
+    if (seq <= committee.base.seq || (last && (seq > last.seq || (seq === last.seq && hash !== last.hash)))) {
+      throw new ProofError(`the validators of epoch ${committee.epoch} had no say on partial block ${seq}`);
+    }
+    return committee;
+  }
+
+  #find(epoch: number): number {
+    const at = this.committees.findIndex((committee) => committee.epoch === epoch);
+    if (at < 0) throw new ProofError(`the validators of epoch ${epoch} are not known, or a restart has undone it`);
+    return at;
+  }
+
+  #with(committees: readonly Committee[]): Network {
+    return Object.assign(new Network(this.genesis), { committees });
   }
 }
 
@@ -52,9 +125,13 @@ export function voteDigest(network: Network, ballot: Ballot): Uint8Array {
 const goodSignatures = new Set<string>();
 const MOST_GOOD_SIGNATURES = 4096;
 
-function signedBy(network: Network, validator: number, digest: Uint8Array, signature: Hex): boolean {
-  const key = Number.isInteger(validator) && network.genesis.validators[validator];
-  if (!key || typeof signature !== "string") return false;
+function signedBy(committee: Committee, validator: number, digest: Uint8Array, signature: Hex): boolean {
+  const key = Number.isInteger(validator) && committee.keys[validator];
+  return !!key && signed(key, digest, signature);
+}
+
+export function signed(key: Hex, digest: Uint8Array, signature: Hex): boolean {
+  if (typeof signature !== "string") return false;
   const claim = `${key} ${toHex(digest)} ${signature}`;
   if (goodSignatures.has(claim)) return true;
   // These are the validators' own rules. Stricter ones could refuse a certificate that locked the chain.
@@ -65,11 +142,13 @@ function signedBy(network: Network, validator: number, digest: Uint8Array, signa
 }
 
 function verifyCertificate(network: Network, certificate: Certificate): void {
-  if (!(certificate.votes.length > network.size / 2)) throw new ProofError("the votes are no majority");
+  const committee = network.committeeFor(certificate);
+  if (!(certificate.votes.length > committee.keys.filter(Boolean).length / 2))
+    throw new ProofError("the votes are no majority");
   const digest = voteDigest(network, certificate);
   let previous = -1;
   for (const { voter, signature } of certificate.votes) {
-    if (voter <= previous || !signedBy(network, voter, digest, signature)) {
+    if (voter <= previous || !signedBy(committee, voter, digest, signature)) {
       throw new ProofError(`the vote of validator ${voter} is repeated or forged`);
     }
     previous = voter;
@@ -80,7 +159,9 @@ function verifyCertificate(network: Network, certificate: Certificate): void {
 export function verifyAnchor(network: Network, { headers, certificate }: Anchor): { header: Header; level: Level } {
   const [header, ...descendants] = headers;
   if (!header || headers.some((h) => h.hash !== headerHash(h))) throw new ProofError("a header is missing or altered");
-  if (!signedBy(network, (header.term % 256) - 1, proposalDigest(network, header), header.signature)) {
+  if (
+    !signedBy(network.committeeFor(header), (header.term % 256) - 1, proposalDigest(network, header), header.signature)
+  ) {
     throw new ProofError(`its proposer did not sign partial block ${header.seq}`);
   }
   if (!certificate) return { header, level: "provisional" };

@@ -1,18 +1,28 @@
 import { Advisor } from "./advisor.js";
-import type { Genesis, Hex, Status } from "./api.js";
+import type { Anchor, EpochProof, Genesis, Hex, Status } from "./api.js";
 import { ChainClock, readDeviceClocks } from "./clock.js";
 import { Connection } from "./connection.js";
+import { followEpochs } from "./epochs.js";
 import { ClosedError, ConnectionError, WrongChainError } from "./errors.js";
-import { Network } from "./network.js";
+import { Network, epochOf } from "./network.js";
 
 /** A connection to a node that serves our chain. */
 export interface Link {
   connection: Connection;
+  /** Shared by all links. */
   network: Network;
+  /** Set while this node is being asked for proofs of epochs. */
+  askingEpochs?: Promise<void> | undefined;
   /** As of connecting. */
   status: Status;
   /** How long that status took. */
   roundTripMs: number;
+}
+
+/** Returns the latest epoch that an answer speaks of: that of a status, a proof or an anchor. */
+export function epochNeededFor(answer: unknown): number {
+  const { epoch, proof, anchor } = (answer ?? {}) as { epoch?: number; proof?: Anchor; anchor?: Anchor };
+  return epoch ?? epochOf((proof ?? anchor)?.headers?.at(-1)?.term ?? 0);
 }
 
 /** The nodes that a client knows, and its connections to them. */
@@ -24,6 +34,7 @@ export class Nodes {
   readonly clock = new ChainClock();
 
   readonly #token: string | undefined;
+  #network: Network | undefined;
   readonly #shared = new Map<number, Promise<Link>>();
   readonly #connections = new Set<Connection>();
 
@@ -94,16 +105,35 @@ export class Nodes {
         connection.call<Status>("kestrel_status", {}, this.patienceMs),
       ]);
       const roundTripMs = performance.now() - began;
-      const network = new Network(genesis);
+      let network = new Network(genesis);
       if (this.chainId && network.chainId !== this.chainId) {
         throw new WrongChainError(`${connection.url} serves chain ${network.chainId}, not ${this.chainId}`);
       }
+      if (this.#network?.chainId === network.chainId) network = this.#network;
+      this.#network = network;
       this.clock.set(status, asked);
-      return { connection, network, status, roundTripMs };
+      const link = { connection, network, status, roundTripMs };
+      await this.reachEpochOf(link, status);
+      return link;
     } catch (failure) {
       connection.close();
       throw failure;
     }
+  }
+
+  /** Verifies the node's proofs of the epochs that its answer speaks of, unless they are known. */
+  async reachEpochOf(link: Link, answer: unknown): Promise<void> {
+    const needed = epochNeededFor(answer);
+    // An answer that is already on its way may be too old for this epoch, so it can take two.
+    for (let tries = 0; tries < 2 && needed > link.network.committee.epoch; tries++) {
+      await (link.askingEpochs ??= this.#askEpochs(link).finally(() => (link.askingEpochs = undefined)));
+    }
+  }
+
+  async #askEpochs({ connection, network }: Link): Promise<void> {
+    const after = network.committee.epoch;
+    const { proofs } = await connection.call<{ proofs: EpochProof[] }>("kestrel_epochs", { after }, this.patienceMs);
+    followEpochs(network, proofs);
   }
 
   /** Sets the clock by one node. It returns false if that node is not current. */

@@ -89,7 +89,7 @@ export function verifyBalance(
 }
 
 /** A proof of the wrong shape is a bad proof like any other. */
-function strictly<T>(verify: () => T): T {
+export function strictly<T>(verify: () => T): T {
   try {
     return verify();
   } catch (cause) {

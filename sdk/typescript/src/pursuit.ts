@@ -161,8 +161,8 @@ export class Pursuit {
     const room = backlog.room(performance.now());
     if (room !== "free") throw new NoRoom(room);
     // Any node forwards to any lane, so even a client with one URL can leave a bad lane.
-    let lane = (link.status.lane + Math.floor(this.#detours / this.tour.nodes.count)) % link.network.size;
-    if (lane === this.#leftLane) lane = (lane + 1) % link.network.size; // Two read nodes may have the same nearest lane.
+    let lane = link.network.laneFrom(link.status.lane, Math.floor(this.#detours / this.tour.nodes.count));
+    if (lane === this.#leftLane) lane = link.network.laneFrom(lane, 1); // Two read nodes may have the same nearest lane.
     let payment: Hex | undefined;
     backlog.reserved++;
     try {

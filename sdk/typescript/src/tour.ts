@@ -1,6 +1,6 @@
 import type { Room } from "./backlog.js";
 import { ClosedError, RpcError } from "./errors.js";
-import type { Link, Nodes } from "./nodes.js";
+import { type Link, type Nodes, epochNeededFor } from "./nodes.js";
 import { abortable, sleep } from "./wait.js";
 
 /** The first pause after a refusal without a hint, or after every node has failed. */
@@ -38,10 +38,15 @@ export class Tour {
     return abortable(this.nodes.link(this.node), this.signal);
   }
 
-  /** Makes one call, which the node may hold for so long. */
-  async call<T>({ connection }: Link, method: string, params: object, heldMs = 0): Promise<T> {
+  /** Makes one call, which the node may hold for so long, and learns the epochs that it takes to verify the answer. */
+  async call<T>(link: Link, method: string, params: object, heldMs = 0): Promise<T> {
     this.signal?.throwIfAborted();
-    return abortable(connection.call<T>(method, params, heldMs + this.nodes.patienceMs), this.signal);
+    const calling = link.connection.call<T>(method, params, heldMs + this.nodes.patienceMs);
+    const answer = await abortable(calling, this.signal);
+    if (epochNeededFor(answer) > link.network.committee.epoch) {
+      await abortable(this.nodes.reachEpochOf(link, answer), this.signal);
+    }
+    return answer;
   }
 
   /** Does what a failure asks for: waits, or moves to the next node. It throws if there is no point in going on. */

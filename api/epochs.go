@@ -1,0 +1,34 @@
+package api
+
+import "kestrel/chain"
+
+// EpochsParams asks for the epochs that have followed one.
+type EpochsParams struct {
+	After chain.Epoch `json:"after,omitzero"`
+}
+
+// Epochs describes the latest epoch that a node knows of. Only Proofs can be verified: see [chain.Network.Follow].
+type Epochs struct {
+	Epoch      chain.Epoch    `json:"epoch"`
+	Protocol   chain.Protocol `json:"protocol"`
+	Validators []chain.Seat   `json:"validators"`
+	// Proofs lead there from the epoch that was asked about. After a restart they start from the genesis.
+	Proofs []*chain.EpochProof `json:"proofs"`
+	// Lock and Succession are what the proof of a restart needs beside its act: the node's latest
+	// locked header with its certificate, if it has one, and the acts that have replaced operators.
+	Lock       *chain.Anchor `json:"lock,omitempty"`
+	Succession []*chain.Act  `json:"succession"`
+	AsOf       AsOf          `json:"as_of"`
+}
+
+// RestartParams gives a node the proof of a restart, after those of any earlier epochs that it may lack.
+type RestartParams struct {
+	Proofs []*chain.EpochProof `json:"proofs"`
+}
+
+// A Restart says that the operators began an epoch without the chain's help. Whatever
+// had followed the partial block After was undone, even if it was final.
+type Restart struct {
+	Epoch chain.Epoch    `json:"epoch"`
+	After chain.Position `json:"after"`
+}

@@ -1,0 +1,330 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+const (
+	// FirstProtocol is the version of the protocol in epoch 0, and LatestProtocol the highest that this code implements.
+	FirstProtocol, LatestProtocol Protocol = 1, 1
+	// maxSeatAddress is the most bytes of a validator's address.
+	maxSeatAddress = 100
+)
+
+// A Protocol is a version of the rules of the chain. It changes only from one epoch to the next.
+type Protocol uint32
+
+// A Seat is one validator's place in a committee. Its index is the validator's number, and that of its lane.
+type Seat struct {
+	// Key is zero if the seat is vacant.
+	Key PublicKey `json:"key"`
+	// Address is where the other validators reach it, as host:port. It is empty
+	// for a validator of the genesis that has never moved, whose address is in each node's configuration.
+	Address string `json:"address,omitempty"`
+}
+
+// A Committee is the validators of one epoch. It never changes.
+type Committee struct {
+	Epoch    Epoch
+	Protocol Protocol
+	// Seats never gets shorter from one epoch to the next, so that validators keep their numbers.
+	Seats []Seat
+	// Base is the last partial block before the epoch. That of epoch 0 is the origin.
+	Base Header
+	// Proof is nil for epoch 0.
+	Proof *EpochProof
+
+	members int
+	voters  []preparedKey
+}
+
+// Size returns the number of seats, vacant ones included. It is the length of any list that is indexed by validator.
+func (c *Committee) Size() int { return len(c.Seats) }
+
+// Members returns the number of validators.
+func (c *Committee) Members() int { return c.members }
+
+// Quorum returns the smallest majority.
+func (c *Committee) Quorum() int { return c.members/2 + 1 }
+
+// Has reports whether v is one of the validators.
+func (c *Committee) Has(v Validator) bool { return c.Key(v) != PublicKey{} }
+
+// Key returns a validator's key, or zero if there is no such validator.
+func (c *Committee) Key(v Validator) PublicKey {
+	if int(v) >= len(c.Seats) {
+		return PublicKey{}
+	}
+	return c.Seats[v].Key
+}
+
+// Voters returns the validators, in rising order.
+func (c *Committee) Voters() (voters []Validator) {
+	for v := range Validator(len(c.Seats)) {
+		if c.Has(v) {
+			voters = append(voters, v)
+		}
+	}
+	return voters
+}
+
+// SeatOf returns the validator that has a key.
+func (c *Committee) SeatOf(key PublicKey) (v Validator, ok bool) {
+	i := slices.IndexFunc(c.Seats, func(s Seat) bool { return s.Key == key })
+	return Validator(i), i >= 0 && key != PublicKey{}
+}
+
+// Restarted reports whether the operators began the epoch without the chain's help.
+func (c *Committee) Restarted() bool { return c.Proof != nil && c.Proof.isRestart() }
+
+// prepare derives the unexported fields. It shares the tables of the keys that the previous committee, if any, has too.
+func (c *Committee) prepare(previous *Committee) {
+	c.members, c.voters = 0, make([]preparedKey, len(c.Seats))
+	for i, seat := range c.Seats {
+		switch v := Validator(i); {
+		case !c.Has(v):
+			continue
+		case previous != nil && previous.Key(v) == seat.Key:
+			c.voters[i] = previous.voters[i]
+		default:
+			c.voters[i] = seat.Key.prepare()
+		}
+		c.members++
+	}
+}
+
+// An EditKind says what an Edit does. The values are part of the protocol.
+type EditKind uint8
+
+// The kinds of edit.
+const (
+	// AddValidator fills a vacant seat, or the one after the last. It has a key and an address.
+	AddValidator EditKind = iota + 1
+	RemoveValidator
+	// RekeyValidator has a key, and MoveValidator an address.
+	RekeyValidator
+	MoveValidator
+)
+
+// An Edit is one change to one seat.
+type Edit struct {
+	Kind      EditKind
+	Validator Validator
+	Key       PublicKey
+	Address   string
+}
+
+func (e *Edit) hasKey() bool     { return e.Kind == AddValidator || e.Kind == RekeyValidator }
+func (e *Edit) hasAddress() bool { return e.Kind == AddValidator || e.Kind == MoveValidator }
+
+func (e *Edit) describe() string {
+	switch e.Kind {
+	case AddValidator:
+		return fmt.Sprintf("Add validator %d, with the key %#x, at %s.", e.Validator, e.Key[:], e.Address)
+	case RemoveValidator:
+		return fmt.Sprintf("Remove validator %d.", e.Validator)
+	case RekeyValidator:
+		return fmt.Sprintf("Replace the key of validator %d with %#x.", e.Validator, e.Key[:])
+	default:
+		return fmt.Sprintf("Change the address of validator %d to %s.", e.Validator, e.Address)
+	}
+}
+
+func (e *Edit) append(b []byte) []byte {
+	if b = append(b, byte(e.Kind), byte(e.Validator)); e.hasKey() {
+		b = append(b, e.Key[:]...)
+	}
+	if e.hasAddress() {
+		b = append(append(b, byte(len(e.Address))), e.Address...)
+	}
+	return b
+}
+
+func (e *Edit) read(d *Decoder) {
+	e.Kind, e.Validator = EditKind(d.Uint8()), readValidator(d)
+	d.Require(e.Kind >= AddValidator && e.Kind <= MoveValidator, "unknown kind of edit")
+	if e.hasKey() {
+		d.Fill(e.Key[:])
+	}
+	if e.hasAddress() {
+		e.Address = string(d.Take(int(d.Uint8())))
+		d.Require(printableAddress(e.Address), "a validator's address is 1 to 100 printable ASCII characters, without spaces")
+	}
+}
+
+func printableAddress(address string) bool {
+	return address != "" && len(address) <= maxSeatAddress && !strings.ContainsFunc(address, func(r rune) bool { return r <= ' ' || r > '~' })
+}
+
+// applyTo makes the edit in a list of seats, which it may change.
+func (e *Edit) applyTo(seats []Seat) ([]Seat, error) {
+	if e.Kind == AddValidator && int(e.Validator) == len(seats) {
+		seats = append(seats, Seat{})
+	}
+	filled := int(e.Validator) < len(seats) && seats[e.Validator].Key != PublicKey{}
+	switch {
+	case e.Kind == AddValidator && (filled || int(e.Validator) >= len(seats)):
+		return nil, fmt.Errorf("a new validator takes a vacant number or the next one, which is %d, and not %d", len(seats), e.Validator)
+	case e.Kind != AddValidator && !filled:
+		return nil, fmt.Errorf("there is no validator %d", e.Validator)
+	case e.hasKey() && (e.Key == PublicKey{} || slices.ContainsFunc(seats, func(s Seat) bool { return s.Key == e.Key })):
+		return nil, fmt.Errorf("the key %#x is zero, or already a validator's", e.Key[:])
+	}
+	seat := &seats[e.Validator]
+	if e.Kind == RemoveValidator {
+		*seat = Seat{}
+	}
+	if e.hasKey() {
+		seat.Key = e.Key
+	}
+	if e.hasAddress() {
+		seat.Address = e.Address
+	}
+	return seats, nil
+}
+
+// A NewEpoch is what the operators decide about an epoch: how its committee differs from the one before.
+type NewEpoch struct {
+	Epoch    Epoch
+	Protocol Protocol
+	// Edits are made in order.
+	Edits []Edit
+}
+
+// Seats returns the seats that the edits lead to from a committee, or why the epoch cannot follow it.
+func (e *NewEpoch) Seats(previous *Committee) (seats []Seat, err error) {
+	if e.Epoch <= previous.Epoch {
+		return nil, fmt.Errorf("it would begin epoch %d, but the chain has reached epoch %d", e.Epoch, previous.Epoch)
+	}
+	if e.Protocol < previous.Protocol {
+		return nil, fmt.Errorf("the protocol's version is %d, and cannot go back to %d", previous.Protocol, e.Protocol)
+	}
+	seats = slices.Clone(previous.Seats)
+	for i := range e.Edits {
+		if seats, err = e.Edits[i].applyTo(seats); err != nil {
+			return nil, err
+		}
+	}
+	if !slices.ContainsFunc(seats, func(s Seat) bool { return s.Key != PublicKey{} }) {
+		return nil, errors.New("it would leave no validator")
+	}
+	return seats, nil
+}
+
+// Touches reports whether an edit of this kind names the validator.
+func (e *NewEpoch) Touches(v Validator, kinds ...EditKind) bool {
+	return slices.ContainsFunc(e.Edits, func(edit Edit) bool { return edit.Validator == v && slices.Contains(kinds, edit.Kind) })
+}
+
+func (e *NewEpoch) describeEdits() string {
+	text := fmt.Sprintf("\n  Run version %d of the protocol.", e.Protocol)
+	for i := range e.Edits {
+		text += "\n  " + e.Edits[i].describe()
+	}
+	return text + "\n  Every other validator stays as it is."
+}
+
+// Append appends the decision.
+func (e *NewEpoch) Append(b []byte) []byte {
+	b = AppendCount(be.AppendUint32(be.AppendUint32(b, uint32(e.Epoch)), uint32(e.Protocol)), len(e.Edits))
+	for i := range e.Edits {
+		b = e.Edits[i].append(b)
+	}
+	return b
+}
+
+// Read reads what Append wrote.
+func (e *NewEpoch) Read(d *Decoder) {
+	e.Epoch, e.Protocol, e.Edits = Epoch(d.Uint32()), Protocol(d.Uint32()), nil
+	d.Require(e.Epoch <= MaxEpoch, "no such epoch")
+	for range d.Count(2*MaxValidators, 2) {
+		var edit Edit
+		edit.read(d)
+		e.Edits = append(e.Edits, edit)
+	}
+}
+
+// SetValidators is the Change that ends an epoch, with the block that it executes in.
+type SetValidators struct{ NewEpoch }
+
+// Subject implements Change.
+func (*SetValidators) Subject() string { return "validators" }
+
+// Describe implements Change.
+func (c *SetValidators) Describe(string) string {
+	return fmt.Sprintf("Change the validators of the running chain, and so begin epoch %d:%s", c.Epoch, c.describeEdits())
+}
+
+// Seats is like [NewEpoch.Seats], with the rules that keep a running chain going.
+func (c *SetValidators) Seats(previous *Committee) ([]Seat, error) {
+	if c.Epoch > previous.Epoch+1 {
+		return nil, fmt.Errorf("it would begin epoch %d, but the next is %d", c.Epoch, previous.Epoch+1)
+	}
+	removed := 0
+	for _, v := range previous.Voters() {
+		if c.Touches(v, RemoveValidator) {
+			removed++
+		}
+	}
+	// Only a majority is sure to hold the epoch's last block, and the next committee must get it from one of its own.
+	if removed >= previous.Quorum() {
+		return nil, fmt.Errorf("it would remove %d of %d validators at once; remove fewer than %d in each step", removed, previous.Members(), previous.Quorum())
+	}
+	return c.NewEpoch.Seats(previous)
+}
+
+func (c *SetValidators) apply(g *Governance, at Place) error {
+	if at.Committee == nil || g.Ending(at.Committee.Epoch) != nil {
+		return errors.New("another change of the validators is ending this epoch")
+	}
+	_, err := c.Seats(at.Committee)
+	g.validators = c
+	return err
+}
+
+// Ending returns the change that has executed in this epoch, or nil. With it, the open block is the epoch's last.
+func (g *Governance) Ending(current Epoch) *SetValidators {
+	if g.validators != nil && g.validators.Epoch > current {
+		return g.validators
+	}
+	return nil
+}
+
+// Restart is the Change that begins an epoch without the chain's help: when a stolen key stalls it, it
+// has forked, or a majority is lost. It never enters a block, so its act's version and deadline mean nothing.
+type Restart struct {
+	NewEpoch
+	// After is the last partial block that is kept. The edits apply to the committee that certified it.
+	After Position
+}
+
+// Subject implements Change.
+func (*Restart) Subject() string { return "restart" }
+
+// Describe implements Change.
+func (c *Restart) Describe(string) string {
+	return fmt.Sprintf("RESTART THE CHAIN after partial block %d (block %d, part %d), whose hash is %v.\n"+
+		"Every payment after it, or on another branch, is undone, even if it was final.\n"+
+		"This act has no deadline: anyone who holds it can use it until the chain reaches epoch %d, which it begins:%s",
+		c.After.Seq, c.After.Block, c.After.Part, c.After.Hash, c.Epoch, c.describeEdits())
+}
+
+// Append implements Change.
+func (c *Restart) Append(b []byte) []byte {
+	b = be.AppendUint64(be.AppendUint64(c.NewEpoch.Append(b), c.After.Seq), c.After.Block)
+	return append(append(b, c.After.Part), c.After.Hash[:]...)
+}
+
+// Read implements Change.
+func (c *Restart) Read(d *Decoder) {
+	c.NewEpoch.Read(d)
+	c.After.Seq, c.After.Block, c.After.Part = d.Uint64(), d.Uint64(), d.Uint8()
+	d.Fill(c.After.Hash[:])
+}
+
+func (*Restart) apply(*Governance, Place) error {
+	return errors.New("a restart is given to the nodes directly, and never enters a block")
+}

@@ -1,0 +1,340 @@
+package chain
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+)
+
+// An Epoch numbers the committees of a chain, from 0 for that of the genesis.
+// It is the top bits of every round and term, so all that a validator signs names its epoch.
+type Epoch uint32
+
+const (
+	// MaxEpoch is the last epoch whose terms are all below MaxTerm.
+	MaxEpoch = Epoch(MaxTerm>>8>>roundBits) - 1
+	// roundBits gives each epoch rounds for 68 years.
+	roundBits = 32
+	// retirementSlots is how far beyond the end of its epoch the last slot of a retired key's sub-block may
+	// lie. A lane accepts payments until it learns of the end, and these must not be dropped.
+	retirementSlots = 4
+)
+
+// FirstRound returns the round with which the epoch begins.
+func (e Epoch) FirstRound() Round { return Round(e) << roundBits }
+
+// Epoch returns the epoch that the round belongs to.
+func (r Round) Epoch() Epoch { return Epoch(r >> roundBits) }
+
+// Epoch returns the epoch that the term belongs to.
+func (t Term) Epoch() Epoch { return t.Round().Epoch() }
+
+var (
+	// ErrEpoch is wrapped by the next two. Neither means that the sender lied: it may just be ahead, or behind.
+	ErrEpoch = errors.New("wrong epoch")
+	// ErrUnknownEpoch means that the verifier must first learn of later epochs, with [Network.Follow].
+	ErrUnknownEpoch = fmt.Errorf("%w: its validators are not known yet", ErrEpoch)
+	// ErrEpochEnded means that the signers had no say at that place in the chain.
+	ErrEpochEnded = fmt.Errorf("%w: its validators had been replaced", ErrEpoch)
+)
+
+// An EpochProof shows how an epoch began, to someone who knows the committee before it.
+//
+// The anchor's last header is the epoch's base, and is certified by that committee. For a [SetValidators], the
+// headers start at the one with the act's receipt, and end the same block. For a [Restart] there is only the base.
+type EpochProof struct {
+	Act *Act `json:"act"`
+	// Succession leads from the genesis to the operators who approved the act.
+	Succession []*Act `json:"succession,omitempty"`
+	// Lane and Expiry complete the act's receipt. A restart has none, so they are zero, as are the index and the path.
+	Lane   Validator `json:"lane"`
+	Expiry Expiry    `json:"expiry"`
+	ReceiptProof
+}
+
+// RestartProof puts the act of a restart together with the certified header that it names.
+func RestartProof(act *Act, succession []*Act, base Anchor) *EpochProof {
+	return &EpochProof{Act: act, Succession: succession, ReceiptProof: ReceiptProof{Path: []Hash{}, Anchor: base}}
+}
+
+// decision returns nil unless the proof has the form of one.
+func (p *EpochProof) decision() *NewEpoch {
+	if p == nil || p.Act == nil || p.Certificate == nil || len(p.Headers) == 0 {
+		return nil
+	}
+	switch change := p.Act.Change.(type) {
+	case *SetValidators:
+		return &change.NewEpoch
+	case *Restart:
+		return &change.NewEpoch
+	}
+	return nil
+}
+
+func (p *EpochProof) isRestart() bool {
+	_, ok := p.Act.Change.(*Restart)
+	return ok
+}
+
+func (p *EpochProof) base() *Header { return &p.Headers[len(p.Headers)-1] }
+
+// Append appends the proof.
+func (p *EpochProof) Append(b []byte) []byte {
+	b = AppendCount(p.Act.Append(b), len(p.Succession))
+	for _, act := range p.Succession {
+		b = act.Append(b)
+	}
+	b = be.AppendUint32(be.AppendUint32(append(b, byte(p.Lane)), uint32(p.Expiry)), p.Index)
+	b = AppendCount(b, len(p.Path))
+	for i := range p.Path {
+		b = append(b, p.Path[i][:]...)
+	}
+	b = AppendCount(b, len(p.Headers))
+	for i := range p.Headers {
+		b = p.Headers[i].Append(b)
+	}
+	return p.Certificate.Append(b)
+}
+
+// Read reads what Append wrote. It checks no signature.
+func (p *EpochProof) Read(d *Decoder) {
+	*p = EpochProof{Act: new(Act)}
+	p.Act.Read(d)
+	for range d.Count(math.MaxInt32, approvalSize) {
+		act := new(Act)
+		act.Read(d)
+		p.Succession = append(p.Succession, act)
+	}
+	p.Lane, p.Expiry, p.Index = readValidator(d), Expiry(d.Uint32()), d.Uint32()
+	p.Path = make([]Hash, d.Count(maxPath, len(Hash{})))
+	for i := range p.Path {
+		d.Fill(p.Path[i][:])
+	}
+	p.Headers = make([]Header, d.Count(PartialsPerBlock, HeaderSize))
+	for i := range p.Headers {
+		p.Headers[i].Read(d)
+	}
+	p.Certificate = new(Certificate)
+	p.Certificate.Read(d)
+}
+
+// EpochProofs are the proofs of consecutive epochs, as one node sends them to another.
+type EpochProofs []*EpochProof
+
+// Append appends the proofs.
+func (list EpochProofs) Append(b []byte) []byte {
+	b = AppendCount(b, len(list))
+	for _, p := range list {
+		b = p.Append(b)
+	}
+	return b
+}
+
+// Read reads what Append wrote.
+func (list *EpochProofs) Read(d *Decoder) {
+	*list = make(EpochProofs, d.Count(int(MaxEpoch), HeaderSize))
+	for i := range *list {
+		(*list)[i] = new(EpochProof)
+		(*list)[i].Read(d)
+	}
+}
+
+// Committees returns those of all the epochs that led to the latest, from the genesis on. The caller must not change the list.
+func (n *Network) Committees() []*Committee { return n.committees }
+
+// CommitteeOf returns an epoch's committee, or nil if it is unknown, or a restart has skipped or undone it.
+func (n *Network) CommitteeOf(epoch Epoch) *Committee {
+	if at, err := n.find(epoch); err == nil {
+		return n.committees[at]
+	}
+	return nil
+}
+
+// Until returns the network as it was known during an epoch.
+func (n *Network) Until(epoch Epoch) *Network {
+	later := slices.IndexFunc(n.committees, func(c *Committee) bool { return c.Epoch > epoch })
+	if later < 0 {
+		return n
+	}
+	return n.endingWith(n.committees[:later])
+}
+
+// LastRestart returns the committee of the latest epoch that began with a restart, or nil.
+func (n *Network) LastRestart() *Committee {
+	for _, c := range slices.Backward(n.committees) {
+		if c.Restarted() {
+			return c
+		}
+	}
+	return nil
+}
+
+func (n *Network) find(epoch Epoch) (at int, err error) {
+	at, found := slices.BinarySearchFunc(n.committees, epoch, func(c *Committee, e Epoch) int { return cmp.Compare(c.Epoch, e) })
+	switch {
+	case found:
+		return at, nil
+	case epoch > n.Epoch:
+		return 0, fmt.Errorf("epoch %d: %w", epoch, ErrUnknownEpoch)
+	}
+	return 0, fmt.Errorf("epoch %d: %w", epoch, ErrEpochEnded)
+}
+
+// CommitteeFor returns the committee that has the say on a partial block in a term. It fails
+// with an [ErrEpoch] if that epoch is unknown, or if the partial block lies outside it.
+func (n *Network) CommitteeFor(term Term, seq uint64, hash Hash) (*Committee, error) {
+	at, err := n.find(term.Epoch())
+	if err != nil {
+		return nil, err
+	}
+	c := n.committees[at]
+	if at > 0 && seq <= c.Base.Seq {
+		return nil, fmt.Errorf("%w: partial block %d is before epoch %d", ErrSignature, seq, c.Epoch)
+	}
+	if at+1 < len(n.committees) {
+		if last := &n.committees[at+1].Base; seq > last.Seq || seq == last.Seq && hash != last.Hash {
+			return nil, fmt.Errorf("partial block %d of epoch %d: %w", seq, c.Epoch, ErrEpochEnded)
+		}
+	}
+	return c, nil
+}
+
+// OwnerOf returns the key that must have signed a sub-block: that of its lane, in the epoch in which its mark was issued.
+func (n *Network) OwnerOf(sub *SubBlock) (PublicKey, error) {
+	at, err := n.find(Round(sub.Mark.Epoch).Epoch())
+	if err != nil {
+		return PublicKey{}, err
+	}
+	if sub.Chain != n.ID || !n.committees[at].Has(sub.Lane) {
+		return PublicKey{}, fmt.Errorf("%w: a sub-block of another chain, or of no lane", ErrSignature)
+	}
+	return n.committees[at].Key(sub.Lane), nil
+}
+
+// VerifyOwner checks the signature of a sub-block's owner, but not those of its payers.
+func (n *Network) VerifyOwner(sub *SubBlock) error {
+	owner, err := n.OwnerOf(sub)
+	if err == nil && !owner.Verify(sub.ID, sub.Signature) {
+		err = fmt.Errorf("%w on a sub-block of lane %d", ErrSignature, sub.Lane)
+	}
+	return err
+}
+
+// Admits reports whether a partial block of the epoch may include the sub-block, as far as its owner's key goes.
+func (n *Network) Admits(sub *SubBlock, epoch Epoch) bool {
+	issued := Round(sub.Mark.Epoch).Epoch()
+	key, err := n.OwnerOf(sub)
+	if err != nil || issued > epoch {
+		return false
+	}
+	if now := n.CommitteeOf(epoch); now != nil && now.Key(sub.Lane) == key {
+		return true
+	}
+	retired := slices.IndexFunc(n.committees, func(c *Committee) bool { return c.Epoch > issued && c.Key(sub.Lane) != key })
+	return retired >= 0 && sub.LastSlot <= n.committees[retired].Base.Slot+retirementSlots
+}
+
+// ProofsAfter returns what someone who knows of the given epoch needs to follow us.
+// After a restart that is every proof, since they may know the epochs of an abandoned branch.
+func (n *Network) ProofsAfter(known Epoch) (proofs EpochProofs) {
+	if restart := n.LastRestart(); restart != nil && restart.Epoch > known {
+		known = 0
+	}
+	for _, c := range n.committees {
+		if c.Epoch > known {
+			proofs = append(proofs, c.Proof)
+		}
+	}
+	return proofs
+}
+
+// Follow returns the network that the proofs lead to, or n itself if they do not lead beyond it. They may
+// repeat epochs that n has. They may replace some only if they lead to a restart that is later than all of those.
+func (n *Network) Follow(proofs ...*EpochProof) (*Network, error) {
+	if slices.ContainsFunc(proofs, func(p *EpochProof) bool { return p.decision() == nil }) {
+		return nil, fmt.Errorf("%w: it is not the proof of an epoch", ErrProof)
+	}
+	if len(proofs) == 0 || proofs[len(proofs)-1].decision().Epoch <= n.Epoch {
+		return n, nil
+	}
+	next := n
+	for _, p := range proofs {
+		epoch := p.decision().Epoch
+		if known := next.CommitteeOf(epoch); known != nil && known.Proof != nil && known.Base.Hash == p.base().Hash && known.Proof.Act.Digest() == p.Act.Digest() {
+			continue
+		}
+		var err error
+		if next, err = next.with(p); err != nil {
+			return nil, fmt.Errorf("the proof of epoch %d: %w", epoch, err)
+		}
+	}
+	if restart := next.LastRestart(); !slices.Contains(next.committees, n.Committee) && (restart == nil || restart.Epoch <= n.Epoch) {
+		return nil, fmt.Errorf("%w: the proofs are of another branch than our epoch %d", ErrEpochEnded, n.Epoch)
+	}
+	return next, nil
+}
+
+// with returns the network in which the proof's epoch directly follows that of its base.
+func (n *Network) with(p *EpochProof) (*Network, error) {
+	at, err := n.find(p.base().Term.Epoch())
+	if err != nil {
+		return nil, err
+	}
+	before := n.Until(n.committees[at].Epoch)
+	if err := before.checkApproval(p); err != nil {
+		return nil, err
+	}
+	seats, err := before.checkBase(p)
+	if err != nil {
+		return nil, err
+	}
+	c := &Committee{Epoch: p.decision().Epoch, Protocol: p.decision().Protocol, Seats: seats, Base: *p.base(), Proof: p}
+	c.prepare(before.Committee)
+	return n.endingWith(append(slices.Clip(before.committees), c)), nil
+}
+
+// checkApproval makes sure that validators alone can never choose their successors.
+func (n *Network) checkApproval(p *EpochProof) error {
+	if p.Act.Chain != n.ID || n.Proof != nil && len(p.Succession) < len(n.Proof.Succession) {
+		return fmt.Errorf("%w: it is for another chain, or by operators who had been replaced", ErrUnauthorized)
+	}
+	operators, err := n.OperatorsAfter(p.Succession)
+	if err != nil {
+		return err
+	}
+	return (&Governance{Operators: operators}).Authorize(p.Act)
+}
+
+// checkBase checks that the latest epoch ended where the proof says, and returns the seats of the next.
+func (n *Network) checkBase(p *EpochProof) (seats []Seat, err error) {
+	switch change := p.Act.Change.(type) {
+	case *Restart:
+		if _, err = p.Anchor.Verify(n); err == nil && (len(p.Headers) > 1 || p.base().Position() != change.After) {
+			err = fmt.Errorf("%w: it has another header than the act names", ErrProof)
+		}
+		if err == nil {
+			seats, err = change.Seats(n.Committee)
+		}
+	case *SetValidators:
+		receipt := p.Act.Payment(p.Lane, p.Expiry).Unexecuted()
+		receipt.Outcome = Paid
+		if _, err = p.ReceiptProof.Verify(n, &receipt); err == nil && (!p.base().Closes || p.base().Block != p.Headers[0].Block) {
+			err = fmt.Errorf("%w: its headers do not end with the act's block", ErrProof)
+		}
+		if err == nil {
+			seats, err = change.Seats(n.Committee)
+		}
+	}
+	return seats, err
+}
+
+// endingWith returns the network of the same genesis that has these committees.
+func (n *Network) endingWith(committees []*Committee) *Network {
+	next := &Network{Genesis: n.Genesis, ID: n.ID, Committee: committees[len(committees)-1], committees: committees}
+	for _, seat := range next.Seats {
+		next.Validators = append(next.Validators, seat.Key)
+	}
+	return next
+}

@@ -1,0 +1,63 @@
+package chaintest
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"kestrel/chain"
+)
+
+// NewValidatorKey returns a key that no validator has had. The network can then sign with it.
+func (n *Network) NewValidatorKey() chain.PrivateKey {
+	key := chain.NewKey(sha256.Sum256(fmt.Append(nil, "later validator ", len(n.laterKeys))))
+	n.laterKeys = append(n.laterKeys, key)
+	return key
+}
+
+// Rekey returns the edit that gives a validator a new key.
+func (n *Network) Rekey(v chain.Validator) chain.Edit {
+	return chain.Edit{Kind: chain.RekeyValidator, Validator: v, Key: n.NewValidatorKey().Public()}
+}
+
+// KeyOf returns the secret of a validator's key.
+func (n *Network) KeyOf(public chain.PublicKey) chain.PrivateKey {
+	keys := slices.Concat(n.ValidatorKeys, n.laterKeys)
+	return keys[slices.IndexFunc(keys, func(key chain.PrivateKey) bool { return key.Public() == public })]
+}
+
+// CertifyAs returns a certificate for a header by a bare majority of a committee, whether or not that has a say on it.
+func (n *Network) CertifyAs(committee *chain.Committee, h *chain.Header) *chain.Certificate {
+	c := &chain.Certificate{Ballot: chain.Ballot{Term: h.Term, Seq: h.Seq, Hash: h.Hash}}
+	for _, voter := range committee.Voters()[:committee.Quorum()] {
+		c.Votes = append(c.Votes, chain.Vote{Voter: voter, Signature: n.KeyOf(committee.Key(voter)).Sign(c.Digest(n.Network.ID))})
+	}
+	return c
+}
+
+// committee returns that of a term, as far as the node knows.
+func (n *Node) committee(term chain.Term) *chain.Committee {
+	return n.Network().CommitteeOf(term.Epoch())
+}
+
+// ValidatorsAct returns the approved act that makes these edits in the node's next block.
+func (n *Node) ValidatorsAct(edits ...chain.Edit) *chain.Act {
+	latest := n.Network()
+	change := &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: latest.Epoch + 1, Protocol: latest.Protocol, Edits: edits}}
+	return n.network.Act(n.Head().Governance().Version(change.Subject()), change)
+}
+
+// ChangeValidators finalizes a block that makes these edits, and enters the epoch that follows.
+func (n *Node) ChangeValidators(edits ...chain.Edit) {
+	n.FinalizeActs(n.ValidatorsAct(edits...))
+	n.EnterEpoch()
+}
+
+// EnterEpoch makes the node propose as the first validator of the latest epoch that it knows.
+func (n *Node) EnterEpoch() { n.Term = n.Network().Epoch.FirstRound().Term(n.Network().Voters()[0]) }
+
+// RestartProof returns the operators' order to begin an epoch after a certified header.
+func (n *Network) RestartProof(after *chain.Anchor, epoch chain.Epoch, edits ...chain.Edit) *chain.EpochProof {
+	restart := &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: epoch, Protocol: chain.FirstProtocol, Edits: edits}, After: after.Headers[0].Position()}
+	return chain.RestartProof(n.Act(0, restart), nil, *after)
+}

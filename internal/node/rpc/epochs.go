@@ -1,0 +1,32 @@
+package rpc
+
+import (
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+func (c *call) epochs(p *api.EpochsParams) *api.Error {
+	network := c.server.Replica.Network()
+	governance, _ := c.server.Replica.Governance(chain.Locked)
+	return c.reply(api.Epochs{
+		Lock: c.server.Replica.LatestLock(), Succession: append([]*chain.Act{}, governance.Succession...),
+		Epoch: network.Epoch, Protocol: network.Protocol, Validators: network.Seats,
+		Proofs: append([]*chain.EpochProof{}, network.ProofsAfter(p.After)...), AsOf: c.server.asOf(&c.health),
+	})
+}
+
+// restart needs no permission of its own, because the proof carries the operators' signatures.
+func (c *call) restart(p *api.RestartParams) *api.Error {
+	if err := c.server.Replica.Learn(p.Proofs...); err != nil {
+		return api.Errorf(api.CodeFalseEpoch, "%v", err)
+	}
+	return c.epochs(&api.EpochsParams{After: chain.MaxEpoch})
+}
+
+// lastRestart returns nil if the operators have never restarted the chain.
+func lastRestart(network *chain.Network) *api.Restart {
+	if restart := network.LastRestart(); restart != nil {
+		return &api.Restart{Epoch: restart.Epoch, After: restart.Base.Position()}
+	}
+	return nil
+}

@@ -1,0 +1,158 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"kestrel/chain"
+	"kestrel/internal/state/store"
+)
+
+// The reasons why a node cannot follow the latest epoch.
+var (
+	// ErrAbandoned follows a restart by the operators, or a fork.
+	ErrAbandoned = errors.New("this node is on an abandoned branch of the chain")
+	ErrOutdated  = errors.New("this node's program is too old")
+)
+
+// epochs holds the committees that the node knows of. Their proofs certify
+// themselves, so it may know of epochs that its own chain has yet to reach.
+type epochs struct {
+	// mu is held to learn.
+	mu     sync.Mutex
+	latest atomic.Pointer[knownEpochs]
+}
+
+type knownEpochs struct {
+	network    *chain.Network
+	superseded chan struct{}
+}
+
+// EndsEpoch reports whether the partial block closes a block in which the validators were changed.
+// Only the next epoch's validators may build on it, and only once it is locked.
+func (e *Executed) EndsEpoch() bool { return e.Header.Closes && e.Ending() != nil }
+
+// Ending returns the change of validators that has executed in this partial block's epoch, up to it, or nil.
+func (e *Executed) Ending() *chain.SetValidators { return e.Governance().Ending(e.Header.Term.Epoch()) }
+
+// Network returns the genesis, with all the epochs that the node knows of.
+func (r *Replica) Network() *chain.Network { return r.epochs.latest.Load().network }
+
+// WatchNetwork is like Network, and also returns a channel that is closed when the node knows more.
+func (r *Replica) WatchNetwork() (*chain.Network, <-chan struct{}) {
+	known := r.epochs.latest.Load()
+	return known.network, known.superseded
+}
+
+func (r *Replica) loadEpochs() error {
+	var proofs chain.EpochProofs
+	for {
+		proof, err := load[chain.EpochProof](r, store.Epochs, uint64(len(proofs)))
+		if err != nil {
+			return err
+		}
+		if proof == nil {
+			break
+		}
+		proofs = append(proofs, proof)
+	}
+	network, err := r.genesis.Network.Follow(proofs...)
+	r.epochs.latest.Store(&knownEpochs{network, make(chan struct{})})
+	return r.damaged(err)
+}
+
+// Learn verifies proofs of epochs, from anyone, and keeps those that are new.
+// They are on the disk before anything that the writer commits afterwards.
+func (r *Replica) Learn(proofs ...*chain.EpochProof) error {
+	r.epochs.mu.Lock()
+	defer r.epochs.mu.Unlock()
+	known := r.epochs.latest.Load()
+	next, err := known.network.Follow(proofs...)
+	if err != nil || next == known.network {
+		return err
+	}
+	// A restart needs no validator's signature, so nothing else would keep former operators from ordering one.
+	governance, _ := r.Governance(chain.Locked)
+	if restart := next.LastRestart(); restart != nil && restart.Epoch > known.network.Epoch && len(restart.Proof.Succession) < len(governance.Succession) {
+		return fmt.Errorf("%w: the restart is approved by operators who have been replaced", chain.ErrUnauthorized)
+	}
+	if err := r.store.Write(epochRows(known.network.Committees()[1:], next.Committees()[1:])); err != nil {
+		return err
+	}
+	r.epochs.latest.Store(&knownEpochs{next, make(chan struct{})})
+	close(known.superseded)
+	return nil
+}
+
+// epochRows returns the changes that turn the rows of one list of committees into those of another.
+func epochRows(old, next []*chain.Committee) (changes []store.Change) {
+	for i := range max(len(old), len(next)) {
+		change := store.Change{Key: store.Key{Table: store.Epochs, N: uint64(i)}}
+		if i < len(next) {
+			if i < len(old) && old[i] == next[i] {
+				continue
+			}
+			change.Value = next[i].Proof.Append(nil)
+		}
+		changes = append(changes, change)
+	}
+	return changes
+}
+
+// beginEpoch learns the next epoch, if the certificate locks the end of the latest.
+func (r *Replica) beginEpoch(c *chain.Certificate) {
+	base := r.draft.entry(c.Seq).Executed
+	if !base.EndsEpoch() || base.Header.Term.Epoch() < r.Network().Epoch {
+		return
+	}
+	proof := &chain.EpochProof{ReceiptProof: chain.ReceiptProof{Anchor: chain.Anchor{Certificate: c}}}
+	for seq := c.Seq; proof.Act == nil; seq-- {
+		frame := r.draft.entry(seq).Executed
+		proof.Headers = slices.Insert(proof.Headers, 0, frame.Header)
+		if i := slices.IndexFunc(frame.Receipts, func(r chain.Receipt) bool {
+			return r.Act != nil && r.Act.Change == base.Ending() && r.Outcome == chain.Paid
+		}); i >= 0 {
+			receipt := &frame.Receipts[i]
+			proof.Act, proof.Lane, proof.Expiry = receipt.Act, receipt.Lane, receipt.Expiry
+			proof.Index, proof.Path = uint32(i), chain.NewTree(chain.Leaves(frame.Receipts)).Path(i)
+			proof.Succession = successionBefore(frame, i)
+		}
+	}
+	if err := r.Learn(proof); err != nil {
+		_ = r.store.Fail(fmt.Errorf("cannot begin the epoch after partial block %d: %w", c.Seq, err)) // Store.Err stops the node.
+	}
+}
+
+// successionBefore returns the acts that had replaced the operators when a partial block's receipt was executed.
+func successionBefore(e *Executed, index int) []*chain.Act {
+	succession := e.Governance().Succession
+	for _, later := range e.Receipts[index:] {
+		if later.Act != nil && later.Act.Kind() == "operators" && later.Outcome == chain.Paid {
+			succession = succession[:len(succession)-1]
+		}
+	}
+	return succession
+}
+
+// Protocol returns the highest version of the protocol that the node implements.
+func (r *Replica) Protocol() chain.Protocol { return cmp.Or(r.options.Protocol, chain.LatestProtocol) }
+
+// Obstacle returns nil if the node can follow the latest epoch, and otherwise an ErrAbandoned or ErrOutdated that tells its operator what to do.
+func (r *Replica) Obstacle() error {
+	network, locked := r.Network(), &r.published.Load().tip(chain.Locked).Header
+	if network.Protocol > r.Protocol() {
+		return fmt.Errorf("%w: epoch %d runs version %d of the protocol, and this build implements only up to %d. Upgrade it", ErrOutdated, network.Epoch, network.Protocol, r.Protocol())
+	}
+	if locked.Term.Epoch() == network.Epoch {
+		return nil
+	}
+	if _, err := network.CommitteeFor(locked.Term, locked.Seq, locked.Hash); err == nil && !r.forks.Contradicts(network.Base.Seq, network.Base.Hash) {
+		return nil
+	}
+	return fmt.Errorf("%w: epoch %d goes on from partial block %d, %v, and leaves out some that this node has locked. "+
+		"Keep its data folder as a record of the payments that were undone, and start it with an empty one", ErrAbandoned, network.Epoch, network.Base.Seq, network.Base.Hash)
+}

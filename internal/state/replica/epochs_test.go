@@ -1,0 +1,309 @@
+package replica_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/state/replica"
+)
+
+func expectError(t *testing.T, what string, got, want error) {
+	t.Helper()
+	if !errors.Is(got, want) {
+		t.Errorf("%s: got %v, want %v", what, got, want)
+	}
+}
+
+func rekeyAll(network *chaintest.Network) (edits []chain.Edit) {
+	for _, v := range network.Network.Voters() {
+		edits = append(edits, network.Rekey(v))
+	}
+	return edits
+}
+
+// overTheWire returns proofs as another node would decode them.
+func overTheWire(t *testing.T, proofs chain.EpochProofs) chain.EpochProofs {
+	t.Helper()
+	decoded, err := chain.Decode[chain.EpochProofs](proofs.Append(nil))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return *decoded
+}
+
+func TestTheGenesisAndTheProofsOfEpochsVerifyOldAndNewReceipts(t *testing.T) {
+	network, node := newNode(replica.Options{})
+	before := network.Purchase(0, 1, 1)
+	node.Finalize(before)
+	node.ChangeValidators(rekeyAll(network)...)
+	joiner := chain.Edit{Kind: chain.AddValidator, Validator: chain.Validator(network.Network.Size()), Key: network.NewValidatorKey().Public(), Address: "joiner:7500"}
+	node.ChangeValidators(chain.Edit{Kind: chain.RemoveValidator}, joiner)
+	after := network.Purchase(0, 1, 1)
+	node.Finalize(after)
+	node.Restart()
+
+	followed, err := network.Network.Follow(overTheWire(t, node.Network().ProofsAfter(0))...)
+	if err != nil || followed.Epoch != 2 || followed.Has(0) || followed.Members() != network.Network.Members() || followed.Seats[joiner.Validator].Address != joiner.Address {
+		t.Fatalf("got %+v, %v", followed, err)
+	}
+	for purchase, byGenesisAlone := range map[chain.Purchase]error{before: nil, after: chain.ErrUnknownEpoch} {
+		answer, err := node.Payment(network.ID(purchase), 0, true)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if level, err := answer.Proof.Verify(followed, &answer.Receipt.Receipt); level != chain.Final {
+			t.Errorf("%s is %v: %v", purchase.Reference, level, err)
+		}
+		_, err = answer.Proof.Verify(network.Network, &answer.Receipt.Receipt)
+		expectError(t, purchase.Reference, err, byGenesisAlone)
+	}
+}
+
+func TestANodeLearnsEpochsFromBlocksOrFromProofs(t *testing.T) {
+	network, source := newNode(replica.Options{CheckpointEvery: 4})
+	source.ChangeValidators(rekeyAll(network)...)
+	grow(network, source, 8)
+
+	follower := network.NewNode(replica.Options{})
+	if follower.Follow(source); follower.Network().Epoch != 1 {
+		t.Errorf("the follower is in epoch %d", follower.Network().Epoch)
+	}
+	newcomer := network.NewNode(replica.Options{})
+	expectError(t, "a snapshot before the proof", newcomer.RestoreFrom(source), chain.ErrUnknownEpoch)
+	expectError(t, "the proof", newcomer.Learn(source.Network().ProofsAfter(0)...), nil)
+	expectError(t, "a snapshot after the proof", newcomer.RestoreFrom(source), nil)
+}
+
+func TestAnEpochEndsOnceAndNothingOfItFollows(t *testing.T) {
+	network, node := newNode(replica.Options{})
+	first, second := node.ValidatorsAct(network.Rekey(0)), node.ValidatorsAct(network.Rekey(1))
+	expectOutcomes(t, node.FinalizeActs(first, network.Act(1, second.Change)), chain.Paid, chain.Declined)
+
+	overrun := node.Build(true)
+	expectError(t, "a header", node.Network().VerifyHeader(&overrun.Header), chain.ErrEpochEnded)
+	expectError(t, "a certificate", node.Network().VerifyCertificate(network.Certify(&overrun.Header)), chain.ErrEpochEnded)
+	_, err := node.Verify(node.Head(), &overrun.Frame)
+	expectError(t, "a frame", err, chain.ErrLink)
+
+	node.EnterEpoch()
+	next := node.Build(true)
+	expectError(t, "the new key's header", node.Network().VerifyHeader(&next.Header), nil)
+	next.Header.Sign(network.Network.ID, network.ValidatorKeys[0])
+	expectError(t, "the old key's header", node.Network().VerifyHeader(&next.Header), chain.ErrSignature)
+	expectError(t, "the old key's vote", node.Network().VerifyCertificate(network.Certify(&next.Header)), chain.ErrSignature)
+}
+
+func TestARetiredKeysSubBlocksCountOnlyForAMoment(t *testing.T) {
+	network, node := newNode(replica.Options{})
+	node.ChangeValidators(network.Rekey(0))
+	end := node.Network().Base.Slot
+	for _, test := range []struct {
+		lane     chain.Validator
+		issued   chain.Epoch
+		lastSlot chain.Slot
+		admitted bool
+	}{{0, 0, end + 3, true}, {0, 0, end + 5, false}, {0, 1, end + 5, true}, {1, 0, end + 5, true}, {1, 2, end, false}} {
+		sub := &chain.SubBlock{Chain: network.Network.ID, Lane: test.lane, Mark: chain.Mark{Epoch: uint64(test.issued.FirstRound())}, LastSlot: test.lastSlot}
+		if node.Network().Admits(sub, 1) != test.admitted {
+			t.Errorf("%+v", test)
+		}
+	}
+}
+
+func TestChangesThatWouldBreakTheChainAreDeclined(t *testing.T) {
+	network := chaintest.NewNetwork(5, 2, 1000)
+	remove := func(v chain.Validator) chain.Edit { return chain.Edit{Kind: chain.RemoveValidator, Validator: v} }
+	add := func(v chain.Validator) chain.Edit {
+		return chain.Edit{Kind: chain.AddValidator, Validator: v, Key: network.NewValidatorKey().Public(), Address: "joiner:7500"}
+	}
+	for name, next := range map[string]chain.NewEpoch{
+		"a majority removed":    {Epoch: 1, Protocol: 1, Edits: []chain.Edit{remove(0), remove(1), remove(2)}},
+		"a majority replaced":   {Epoch: 1, Protocol: 1, Edits: []chain.Edit{remove(0), add(0), remove(1), add(1), remove(2), add(2)}},
+		"a key twice":           {Epoch: 1, Protocol: 1, Edits: []chain.Edit{{Kind: chain.RekeyValidator, Key: network.Network.Key(1)}}},
+		"a key of zeros":        {Epoch: 1, Protocol: 1, Edits: []chain.Edit{{Kind: chain.RekeyValidator}}},
+		"a seat that is filled": {Epoch: 1, Protocol: 1, Edits: []chain.Edit{add(4)}},
+		"a gap in the seats":    {Epoch: 1, Protocol: 1, Edits: []chain.Edit{add(6)}},
+		"no such validator":     {Epoch: 1, Protocol: 1, Edits: []chain.Edit{remove(5)}},
+		"an epoch too early":    {Epoch: 2, Protocol: 1},
+		"an epoch too late":     {Epoch: 0, Protocol: 1},
+		"an older protocol":     {Epoch: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := network.NewNode(replica.Options{})
+			if expectOutcomes(t, node.FinalizeActs(network.Act(0, &chain.SetValidators{NewEpoch: next})), chain.Declined); node.Network().Epoch != 0 {
+				t.Error("an epoch began")
+			}
+		})
+	}
+}
+
+func TestFalseProofsOfAnEpochAreRefused(t *testing.T) {
+	network, node := newNode(replica.Options{})
+	node.ChangeValidators(network.Rekey(0))
+	// Validators can sign any receipt, so the forger's headers are as good as the true ones.
+	recertify := func(p *chain.EpochProof) {
+		receipt, h := p.Act.Payment(p.Lane, p.Expiry).Unexecuted(), &p.Headers[0]
+		receipt.Outcome = chain.Paid
+		h.Receipts = receipt.Leaf()
+		h.Sign(network.Network.ID, network.ValidatorKeys[h.Proposer()])
+		p.Certificate = network.Certify(h)
+	}
+	for name, test := range map[string]struct {
+		forge func(*chain.EpochProof)
+		want  error
+	}{
+		"as it is":          {recertify, nil},
+		"too few operators": {func(p *chain.EpochProof) { p.Act.Approvals = p.Act.Approvals[1:]; recertify(p) }, chain.ErrUnauthorized},
+		"signed by validators": {func(p *chain.EpochProof) {
+			p.Act = network.Act(0, p.Act.Change, network.ValidatorKeys...)
+			recertify(p)
+		}, chain.ErrUnauthorized},
+		"an act that never ran": {func(p *chain.EpochProof) {
+			p.Act = network.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: 1}})
+		}, chain.ErrProof},
+		"a block that is open": {func(p *chain.EpochProof) { p.Headers[0].Closes = false; recertify(p) }, chain.ErrProof},
+		"too few votes":        {func(p *chain.EpochProof) { p.Certificate.Votes = p.Certificate.Votes[1:] }, chain.ErrSignature},
+		"no certificate":       {func(p *chain.EpochProof) { p.Certificate = nil }, chain.ErrProof},
+		"another kind of act":  {func(p *chain.EpochProof) { p.Act = network.Act(0, &chain.SetReserve{}); recertify(p) }, chain.ErrProof},
+	} {
+		proof := overTheWire(t, node.Network().ProofsAfter(0))[0]
+		test.forge(proof)
+		expectError(t, name, network.NewNode(replica.Options{}).Learn(proof), test.want)
+	}
+}
+
+// forkOf returns evidence that two nodes have locked different partial blocks at a seq.
+func forkOf(t *testing.T, a, b *chaintest.Node, seq uint64) *chain.Fork {
+	t.Helper()
+	first, ok := a.Forks().Prove(seq)
+	second, also := b.Forks().Prove(seq)
+	if !ok || !also {
+		t.Fatal("a node cannot prove its lock")
+	}
+	return &chain.Fork{First: *first, Second: *second}
+}
+
+func TestRetiredKeysCannotHaltANode(t *testing.T) {
+	network, node := newNode(replica.Options{})
+	forger, bystander := network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
+	grow(network, node, 1)
+	grow(network, forger, 1)
+	evidence := forkOf(t, node, forger, 1)
+	if err := bystander.Forks().Record(evidence); err != nil || bystander.Forks().Open() == nil {
+		t.Fatalf("the evidence halts nobody, even in its own epoch: %v", err)
+	}
+	node.ChangeValidators(rekeyAll(network)...)
+	grow(network, node, 1)
+	_ = node.Forks().Record(evidence)
+	_ = node.Forks().Record(forkOf(t, node, forger, 1))
+	_ = node.Forks().Check(&evidence.Second)
+	if node.Forks().Open() != nil {
+		t.Error("the node has halted")
+	}
+}
+
+func TestARestartChoosesASideOfAFork(t *testing.T) {
+	network, kept := newNode(replica.Options{})
+	lost, behind := network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
+	grow(network, kept, 2)
+	grow(network, lost, 1)
+	if err := kept.Forks().Record(forkOf(t, kept, lost, 1)); err != nil || kept.Forks().Open() == nil {
+		t.Fatalf("the fork halts nobody: %v", err)
+	}
+	lost.ChangeValidators(network.Rekey(0))
+	grow(network, lost, 1)
+	undone := lost.LatestLock()
+
+	early := network.RestartProof(kept.LatestLock(), 1)
+	if err := lost.Learn(early); err != nil || lost.Network().Restarted() {
+		t.Errorf("a restart took the number of an epoch that had begun: %v", err)
+	}
+	restart := network.RestartProof(kept.LatestLock(), 2, chain.Edit{Kind: chain.RemoveValidator})
+	for node, obstacle := range map[*chaintest.Node]error{kept: nil, behind: nil, lost: replica.ErrAbandoned} {
+		expectError(t, "learning", node.Learn(overTheWire(t, chain.EpochProofs{restart})...), nil)
+		expectError(t, "the obstacle", node.Obstacle(), obstacle)
+	}
+	_, err := undone.Verify(lost.Network())
+	expectError(t, "a proof from the abandoned side", err, chain.ErrEpochEnded)
+
+	if kept.Restart(); kept.Forks().Open() != nil || len(kept.Forks().Evidence()) != 1 {
+		t.Fatal("the restart did not settle the fork, or lost its evidence")
+	}
+	kept.EnterEpoch()
+	grow(network, kept, 1)
+	if behind.Follow(kept); behind.Tips().Final != kept.Tips().Final {
+		t.Error("a node that was behind does not follow")
+	}
+}
+
+func TestARestartBeforeANodesLockAbandonsIt(t *testing.T) {
+	network, node := newNode(replica.Options{})
+	grow(network, node, 1)
+	restart := network.RestartProof(node.LatestLock(), 1)
+	grow(network, node, 1)
+	expectError(t, "learning", node.Learn(restart), nil)
+	node.Restart()
+	expectError(t, "the obstacle", node.Obstacle(), replica.ErrAbandoned)
+}
+
+func TestAChangeThatWasSignedBeforeARestartIsDeclinedAfterIt(t *testing.T) {
+	network, node := newNode(replica.Options{})
+	grow(network, node, 1)
+	late := node.ValidatorsAct(network.Rekey(0))
+	expectError(t, "learning", node.Learn(network.RestartProof(node.LatestLock(), 1)), nil)
+	node.EnterEpoch()
+	expectOutcomes(t, node.FinalizeActs(late), chain.Declined)
+}
+
+func TestOnlyThePresentOperatorsCanChangeOrRestart(t *testing.T) {
+	network, node := newNode(replica.Options{})
+	successor := chain.NewKey([32]byte{'o'})
+	handOver := network.Act(0, &chain.SetOperators{Operators: []chain.PublicKey{successor.Public()}})
+	// The old operators' last change comes first, in the very partial block that replaces them.
+	expectOutcomes(t, node.FinalizeActs(node.ValidatorsAct(network.Rekey(0)), handOver), chain.Paid, chain.Paid)
+	node.EnterEpoch()
+	grow(network, node, 1)
+
+	restart := network.RestartProof(node.LatestLock(), 2)
+	expectError(t, "the former operators", node.Learn(restart), chain.ErrUnauthorized)
+	restart.Act, restart.Succession = network.Act(0, restart.Act.Change, successor), slices.Clone(node.Head().Governance().Succession)
+	if expectError(t, "the present operators", node.Learn(restart), nil); node.Network().Epoch != 2 {
+		t.Errorf("the node is in epoch %d", node.Network().Epoch)
+	}
+}
+
+func TestANodeStopsAtAProtocolThatItDoesNotImplement(t *testing.T) {
+	network, upgraded := newNode(replica.Options{Protocol: 2})
+	upgraded.FinalizeActs(network.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: 2}}))
+	old := network.NewNode(replica.Options{})
+	old.Follow(upgraded)
+	upgraded.EnterEpoch()
+	_, err := old.Verify(old.Head(), &upgraded.Finalize().Frame)
+	expectError(t, "a frame", err, replica.ErrOutdated)
+	expectError(t, "the old build", old.Obstacle(), replica.ErrOutdated)
+	expectError(t, "the new build", upgraded.Obstacle(), nil)
+
+	old.Options.Protocol = 2
+	old.Restart()
+	if old.Follow(upgraded); old.Tips().Final != upgraded.Tips().Final {
+		t.Error("the node does not follow after its upgrade")
+	}
+}
+
+func FuzzEpochProofs(f *testing.F) {
+	network, node := newNode(replica.Options{})
+	node.ChangeValidators(network.Rekey(0), chain.Edit{Kind: chain.MoveValidator, Address: "elsewhere:7500"})
+	grow(network, node, 1)
+	f.Add(append(node.Network().ProofsAfter(0), network.RestartProof(node.LatestLock(), 5)).Append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if proofs, err := chain.Decode[chain.EpochProofs](data); err == nil {
+			if !slices.Equal(proofs.Append(nil), data) {
+				t.Error("the proofs have two encodings")
+			}
+			_, _ = network.Network.Follow(*proofs...) // It must not panic.
+		}
+	})
+}

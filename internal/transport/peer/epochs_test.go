@@ -1,0 +1,135 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/state/replica"
+)
+
+// A member is a mesh with the replica whose epochs it goes by.
+type member struct {
+	*node
+	chain *chaintest.Node
+}
+
+func startMember(t *testing.T, network *chaintest.Network, self chain.Validator, addresses []string) *member {
+	m := &member{&node{inbox: make(chan []byte, 1)}, network.NewNode(replica.Options{})}
+	var err error
+	m.Mesh, err = Start(Config{
+		Network: network.Network, Self: self, Key: network.ValidatorKeys[self], Listen: addresses[self], Addresses: addresses,
+		Epochs: m.chain, Log: slog.New(slog.DiscardHandler), Down: func(chain.Validator) {},
+		Receive: func(_ chain.Validator, message []byte) {
+			select {
+			case m.inbox <- message:
+			default:
+			}
+		},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(m.Close)
+	return m
+}
+
+func (m *member) update(t *testing.T, keys ...chain.PrivateKey) {
+	t.Helper()
+	if err := m.Update(m.chain.Network(), keys); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); !holds(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("still waiting until %s", what)
+		}
+	}
+}
+
+// reaches sends by both transports, and reports whether this very message arrives soon.
+func reaches(from, to *member, text string) bool {
+	from.Send(to.config.Self, Reliable, []byte(text))
+	from.remotes[to.config.Self].path.Send([]byte(text), false)
+	for timeout := time.After(100 * time.Millisecond); ; {
+		select {
+		case message := <-to.inbox:
+			if string(message) == text {
+				return true
+			}
+		case <-timeout:
+			return false
+		}
+	}
+}
+
+func TestARetiredKeyLosesItsLinksAndTheNewOneGetsThem(t *testing.T) {
+	for seat := range chain.Validator(2) { // as the one that dials, and as the one that is dialled
+		network, addresses := chaintest.NewNetwork(2, 1, 1000), addresses(t)
+		members := []*member{startMember(t, network, 0, addresses), startMember(t, network, 1, addresses)}
+		rekeyed, other := members[seat], members[1-seat]
+		eventually(t, "they link", func() bool { return reaches(rekeyed, other, "first") })
+
+		edit := network.Rekey(seat)
+		other.chain.ChangeValidators(edit)
+		other.update(t)
+		// The thief's mesh is never updated, so it holds on to its links and their secrets.
+		eventually(t, "the old key is cut off", func() bool { return !other.Connected(seat) && !reaches(rekeyed, other, "stolen") })
+		eventually(t, "the node hears of the epoch", func() bool { return rekeyed.chain.Network().Epoch == 1 })
+		if reaches(rekeyed, other, "stolen again") {
+			t.Error("the old key linked again")
+		}
+		rekeyed.update(t, network.KeyOf(edit.Key))
+		eventually(t, "the new key links", func() bool { return reaches(rekeyed, other, "rekeyed") && reaches(other, rekeyed, "answer") })
+	}
+}
+
+func TestAJoinerThatKnowsOnlyTheGenesisIsToldOfItsSeat(t *testing.T) {
+	network, addresses := chaintest.NewNetwork(1, 1, 1000), addresses(t)
+	founder, joiner, joinersKey := startMember(t, network, 0, addresses[:1]), network.NewNode(replica.Options{}), network.NewValidatorKey()
+	ctx, stop := context.WithCancel(t.Context())
+	ended := make(chan error)
+	go func() { ended <- ServeEpochs(ctx, addresses[1], joinersKey, joiner) }()
+
+	edit := network.Rekey(0)
+	founder.chain.ChangeValidators(edit)
+	founder.chain.ChangeValidators(chain.Edit{Kind: chain.AddValidator, Validator: 1, Key: joinersKey.Public(), Address: addresses[1]})
+	founder.update(t, network.KeyOf(edit.Key))
+	eventually(t, "the joiner knows of its seat", func() bool { return joiner.Network().Has(1) })
+	if stop(); next(t, ended) != nil {
+		t.Error("the joiner's listener failed")
+	}
+}
+
+func TestOnlyAKeyThatHasHadASeatIsToldTheAddresses(t *testing.T) {
+	network, addresses := chaintest.NewNetwork(2, 1, 1000), addresses(t)
+	informed := startMember(t, network, 1, addresses)
+	informed.chain.ChangeValidators(network.Rekey(0))
+	informed.update(t)
+	ask := func(key chain.PrivateKey) chain.Epoch {
+		asker := network.NewNode(replica.Options{})
+		id, err := newIdentityOf(Config{Network: network.Network}, key)
+		if err != nil {
+			t.Fatal(err)
+		}
+		conn, err := net.Dial("tcp", addresses[1])
+		if err != nil {
+			t.Fatal(err)
+		}
+		id.tls.NextProtos = []string{newsProtocol}
+		_ = newNewsDesk(asker).exchange(t.Context(), tls.Client(conn, id.tls), true) // What it has learned is what counts.
+		return asker.Network().Epoch
+	}
+	eventually(t, "a retired key is told", func() bool { return ask(network.ValidatorKeys[0]) == 1 })
+	if ask(key(7)) != 0 {
+		t.Error("a stranger was told")
+	}
+}

@@ -1,0 +1,142 @@
+// Following the changes of the validators from the genesis, as docs/protocol.md defines them.
+
+import { plainActReceipt } from "./act.js";
+import type { Act, EpochProof, Execution, Hex, Position } from "./api.js";
+import { Tag, fromHex, hash, toBigInt, toHex } from "./bytes.js";
+import { ProofError } from "./errors.js";
+import { type Committee, type Network, epochOf, signed, verifyAnchor } from "./network.js";
+import { strictly, verifyReceipt } from "./proof.js";
+
+const Code = { operators: 5, validators: 6, restart: 7 } as const;
+const Edit = { add: 1, remove: 2, rekey: 3, move: 4 } as const;
+
+/** Reads the fields of an encoded act in turn. */
+class ActReader {
+  readonly chainId: Hex;
+  readonly version: number;
+  readonly code: number;
+  readonly #raw: Uint8Array;
+  #at = 0;
+
+  constructor(act: Act) {
+    this.#raw = fromHex(act.raw);
+    this.chainId = this.hex(32);
+    this.version = this.number(8);
+    this.number(4); // The deadline was for execution to check.
+    this.code = this.number(1);
+  }
+
+  hex(size: number): Hex {
+    if (this.#at + size > this.#raw.length) throw new ProofError("an act is cut short");
+    return toHex(this.#raw.slice(this.#at, (this.#at += size)));
+  }
+
+  number(size: number): number {
+    return Number(toBigInt(fromHex(this.hex(size))));
+  }
+
+  list<T>(item: () => T): T[] {
+    const items = [];
+    for (let count = this.number(4); count > 0; count--) items.push(item());
+    return items;
+  }
+
+  /** Reads the rest, and returns the act's digest if more than two thirds of the operators have signed it, and nobody else. */
+  approvedBy(network: Network, operators: readonly Hex[]): Hex {
+    const digest = hash(Tag.act, this.#raw.slice(0, this.#at));
+    const approvals = this.list(() => ({ key: this.hex(32), signature: this.hex(64) }));
+    const valid = approvals.every(
+      ({ key, signature }, i) =>
+        key > (approvals[i - 1]?.key ?? "") && operators.includes(key) && signed(key, digest, signature),
+    );
+    const whole = this.chainId === network.chainId && this.#at === this.#raw.length;
+    if (!valid || !whole || 3 * approvals.length <= 2 * operators.length) {
+      throw new ProofError("the operators have not approved the act");
+    }
+    return toHex(digest);
+  }
+}
+
+function operatorsAfter(network: Network, succession: Act[]): readonly Hex[] {
+  let operators = network.genesis.operators ?? [];
+  for (const [version, act] of succession.entries()) {
+    const reader = new ActReader(act);
+    if (reader.code !== Code.operators || reader.version !== version) {
+      throw new ProofError("the succession of the operators is broken");
+    }
+    const successors = reader.list(() => reader.hex(32));
+    reader.approvedBy(network, operators);
+    operators = successors;
+  }
+  return operators;
+}
+
+/** Reads an act's edits, and returns the keys that they lead to. Execution has checked that they make sense. */
+function editKeys(reader: ActReader, previous: Committee): (Hex | undefined)[] {
+  const keys = [...previous.keys];
+  reader.list(() => {
+    const [kind, seat] = [reader.number(1), reader.number(1)];
+    if (kind === Edit.add || kind === Edit.rekey) keys[seat] = reader.hex(32);
+    if (kind === Edit.add || kind === Edit.move) reader.hex(reader.number(1));
+    if (kind === Edit.remove) keys[seat] = undefined;
+  });
+  return keys;
+}
+
+/** Returns the committee that a proof establishes, given a network that ends with the epoch of its base. */
+function nextCommittee(before: Network, proof: EpochProof): Committee {
+  const [previous, base, reader] = [before.committee, proof.headers.at(-1)!, new ActReader(proof.act)];
+  const [epoch, protocol] = [reader.number(4), reader.number(4)];
+  const keys = editKeys(reader, previous);
+  const succession = proof.succession ?? [];
+  const restart = reader.code === Code.restart;
+  let holds: boolean;
+  if (restart) {
+    const after: Position = {
+      seq: reader.number(8),
+      block: reader.number(8),
+      part: reader.number(1),
+      hash: reader.hex(32),
+    };
+    holds = verifyAnchor(before, proof).level !== "provisional" && after.hash === base.hash && epoch > previous.epoch;
+  } else {
+    const receipt: Execution = plainActReceipt(proof.act, proof.lane, proof.expiry);
+    const endsBlock = base.closes && base.block === proof.headers[0]!.block;
+    holds = reader.code === Code.validators && verifyReceipt(before, receipt, proof) === "final";
+    holds &&= endsBlock && epoch === previous.epoch + 1;
+  }
+  reader.approvedBy(before, operatorsAfter(before, succession));
+  if (!holds || succession.length < previous.successions) throw new ProofError(`epoch ${epoch} did not begin so`);
+  const { seq, block, part, hash } = base;
+  return {
+    epoch,
+    protocol,
+    keys,
+    base: { seq, block, part, hash },
+    restart,
+    act: proof.act.raw,
+    successions: succession.length,
+  };
+}
+
+/**
+ * Adds to a network the epochs that the proofs establish, or throws a ProofError and leaves it as it was.
+ * They may repeat epochs that it has. They may replace some only if they lead to a restart that is later than all of those.
+ */
+export function followEpochs(network: Network, proofs: EpochProof[]): void {
+  strictly(() => {
+    const latest = network.committee;
+    let next = network;
+    for (const proof of proofs) {
+      const base = proof.headers.at(-1)!;
+      if (next.committees.some((known) => known.act === proof.act.raw && known.base.hash === base.hash)) continue;
+      const before = next.until(epochOf(base.term));
+      next = before.followedBy(nextCommittee(before, proof));
+    }
+    if (next.committee.epoch <= latest.epoch) return;
+    if (!next.committees.includes(latest) && (next.lastRestart?.epoch ?? 0) <= latest.epoch) {
+      throw new ProofError(`the proofs are of another branch than epoch ${latest.epoch}`);
+    }
+    network.committees = next.committees;
+  });
+}
