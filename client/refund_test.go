@@ -278,6 +278,12 @@ func TestWhatCannotBeRefunded(t *testing.T) {
 	}
 }
 
+func TestAnIssueOfMoneyHasNoPayerToRefund(t *testing.T) {
+	s := openShop(t)
+	s.settled[0].Payer = chain.Address{}
+	s.expect(0, "", client.ErrNotRefundable)
+}
+
 func TestAnIndexCannotSendARefundToSomebodyElse(t *testing.T) {
 	s := openShop(t)
 	s.settled[0].Payer = s.Address(2)

@@ -141,6 +141,12 @@ test("a refund waits for the index to get the payment, but not for one that neve
   await assert.rejects(shop.refund(), { reason: "not_refundable" });
 });
 
+test("an issue of money has no payer to refund", async () => {
+  const shop = new Shop();
+  shop.ledger[0]!.payer = `0x${"00".repeat(20)}`;
+  await assert.rejects(shop.refund(), { reason: "not_refundable" });
+});
+
 test("an index cannot send a refund to somebody else", async () => {
   const shop = new Shop();
   shop.ledger[0]!.payer = sdk.Key.generate().address;
