@@ -64,9 +64,6 @@ const (
 	usualLoad = 0.4
 	// ample is how many times the capacity a resource carries if it is not the bottleneck.
 	ample = 10
-	// A chain cannot keep its loops or its disks busy all the time, because a handover waits for them. These are
-	// the shares of their speed at which a steady load kept every promise, with the limiter switched off.
-	loopUse, diskUse = 0.5, 0.8
 	// Under overload these shares of the capacity must be finalized. A full link wastes more, on what it drops.
 	machineShare, linkShare = 0.8, 0.5
 )
@@ -77,7 +74,7 @@ func drawLoadedPlan(d dice, weather Weather) plan {
 		weather: weather, size: pick(d, 4, 5, 5, 6, 7, 8, 9), readerCount: pick(d, 0, 0, 1), latency: pick(d, 10*ms, 25*ms, 40*ms),
 		syncTime: pick(d, ms, 4*ms, 10*ms), skew: pick(d, 0, 5*ms, 20*ms), sendGap: 100 * ms, checkpointEvery: 60,
 	}
-	if weather == relayedLane || weather == tightRelays || weather == largeHotLane || d.chance(0.05) && weather != hotLane {
+	if weather == relayedLane || weather == largeHotLane || d.chance(0.05) {
 		p.size = 12 + d.IntN(9)
 	}
 	capacity := pick(d, 1200.0, 1600, 2400)
@@ -97,18 +94,14 @@ func (s *scenario) script(d dice, weather Weather, size int, capacity float64) {
 	s.add(phase{name: "usual load", lasts: 2 * time.Second, demand: usual})
 	switch weather {
 	case lossyLinks:
-		// Parity doubles the small messages, and how many of those there are depends on the validators, not on the load.
-		s.loss, s.limits.checks, s.limits.links = pick(d, 0.001, 0.01, 0.01), capacity, 1.5*capacity+float64(size)*2*pairBytes/paymentBytes
+		s.loss, s.limits.checks, s.limits.links = pick(d, 0.001, 0.01, 0.01), capacity, 1.5*capacity
 		s.add(phase{name: "more usual load", lasts: 5 * time.Second, demand: usual})
 		return
-	case relayedLane, tightRelays:
-		// A tight link has room for ten copies of the hot lane, which is too few without relays. Parity needs more.
+	case relayedLane:
+		// The hot lane's link has room for ten copies of it, which is too few without relays. Parity needs more.
 		hot := demand{spread: 200, hotShoppers: 600}
 		if s.loss, s.limits.links = pick(d, 0, 0, 0.001, 0.01), 10*hot.hotShoppers; s.loss > 0 {
 			s.limits.links *= 1.7
-		}
-		if weather == relayedLane {
-			s.limits.links *= 2
 		}
 		s.add(phase{name: "a hot lane", lasts: 2 * time.Second, demand: hot, gradual: true})
 		s.add(phase{name: "still a hot lane", lasts: 3 * time.Second, demand: hot})
@@ -117,10 +110,10 @@ func (s *scenario) script(d dice, weather Weather, size int, capacity float64) {
 		s.limits.checks = capacity
 		s.overload(d, capacity, machineShare)
 	case loopOverload:
-		s.limits.execution = capacity / loopUse
+		s.limits.execution = capacity
 		s.overload(d, capacity, machineShare)
 	case diskOverload:
-		s.limits.disks = capacity / diskUse
+		s.limits.disks = capacity
 		s.overload(d, capacity, machineShare)
 	case linkOverload:
 		s.limits.links = capacity
@@ -144,8 +137,10 @@ func (s *scenario) script(d dice, weather Weather, size int, capacity float64) {
 		s.phases[1].demand, usual = demand{spread: capacity}, demand{spread: capacity}
 		left := max(capacity*pick(d, 0.3, 0.6), 700)
 		s.add(phase{name: "all links shrink", lasts: 5 * time.Second, demand: usual, shrunk: left, capacity: left, share: linkShare})
-	case thinLinks, thinUplinks:
-		s.thin, usual = someValidators(d, size, 1+d.IntN(size/4)), demand{spread: capacity}
+	case thinLinks, busyThinLinks, thinUplinks:
+		if s.thin = someValidators(d, size, 1+d.IntN(size/4)); weather != thinLinks {
+			usual = demand{spread: capacity}
+		}
 		s.phases[1].demand, s.uplinksOnly = usual, weather == thinUplinks
 		s.add(phase{name: "a few links shrink", lasts: 5 * time.Second, demand: usual, shrunk: usual.spread * pick(d, 0.2, 0.5)})
 	}

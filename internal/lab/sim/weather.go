@@ -36,10 +36,9 @@ const (
 	hotLane        Weather = "hot-lane"
 	shrunkLinks    Weather = "shrink"
 	thinLinks      Weather = "thin"
+	busyThinLinks  Weather = "thin-busy"
 	thinUplinks    Weather = "thin-uplinks"
-	// In these two, a hot lane's bursts can fill its own link.
-	tightRelays  Weather = "relays-tight"
-	largeHotLane Weather = "hot-lane-large"
+	largeHotLane   Weather = "hot-lane-large"
 )
 
 // loadedShare is the share of seeds that get a loaded weather. Each costs as much as ten or twenty storms.
@@ -54,7 +53,7 @@ var (
 	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload, diskOverload, hotLane}
 	// In unmetWeathers some seeds still break a promise, so they run only if asked for. journal/simulated-load.md says why.
 	unmetWeathers = []Weather{
-		loopOverload, uplinkOverload, linkOverload, siteOverload, shrunkLinks, thinLinks, thinUplinks, tightRelays, largeHotLane,
+		loopOverload, uplinkOverload, linkOverload, siteOverload, shrunkLinks, thinLinks, busyThinLinks, thinUplinks, largeHotLane,
 	}
 )
 
