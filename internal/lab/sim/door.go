@@ -32,11 +32,18 @@ func (d *door) enter(payment *chain.Payment, reply func(api.Acceptance, *api.Err
 		return
 	}
 	request := admission.Request{Payer: payment.Payer, LaneOpen: d.laneOpen(), Stopping: d.stopping, CheckWait: p.checker.paymentWait()}
-	if refusal := d.limiter.Decide(p.steady(), request); refusal != nil {
-		reply(api.Acceptance{}, refusal)
-		return
+	proceed := func(refusal *api.Error) {
+		if refusal != nil {
+			reply(api.Acceptance{}, refusal)
+		} else {
+			p.checker.checkPayment(func() { p.post(func() { reply(d.admit(payment)) }) })
+		}
 	}
-	p.checker.checkPayment(func() { p.post(func() { reply(d.admit(payment)) }) })
+	if refusal, hold := d.limiter.Decide(p.steady(), request); hold {
+		d.limiter.Hold(p.steady(), payment.Payer, proceed)
+	} else {
+		proceed(refusal)
+	}
 }
 
 func (d *door) laneOpen() bool { return d.p.steady() < d.p.view.AcceptUntil }
@@ -47,7 +54,7 @@ func (d *door) admit(payment *chain.Payment) (api.Acceptance, *api.Error) {
 	acceptance, refusal := core.Admit(payment)
 	d.limiter.Settle(payment.Payer, core.Waiting() > before)
 	if refusal != nil && refusal.Code == api.CodeCutOff { // the lane has closed meanwhile
-		refusal = d.limiter.Decide(d.p.steady(), admission.Request{Stopping: d.stopping})
+		refusal, _ = d.limiter.Decide(d.p.steady(), admission.Request{Stopping: d.stopping})
 	}
 	return acceptance, refusal
 }
@@ -59,7 +66,9 @@ func (d *door) observe() {
 		return
 	}
 	d.observedAt = p.steady()
-	d.limiter.Observe(d.observedAt, p.core.MeasureLoad(p.checker.backlog(), &p.pace, &d.limiter), d.laneOpen())
+	for _, resume := range d.limiter.Observe(d.observedAt, p.core.MeasureLoad(p.checker.backlog(), &p.pace, &d.limiter), d.laneOpen()) {
+		resume()
+	}
 	if limit := d.limiter.Limit(); limit != 0 && w.weather == fair && w.now > warmUp {
 		w.fail("%s limits its lane to %.0f payments a second without a fault", p.name, limit)
 	}

@@ -97,19 +97,19 @@ const lost = "was dropped|had no verdict|without a fault|revoked"
 var loadPlants = map[Weather][]plant{
 	checkOverload: {
 		{"a limiter that never limits", lost, []edit{
-			{"internal/protocol/admission/limiter.go", "if l.limit == 0 {", "if true {"},
+			{"internal/protocol/admission/limiter.go", "	if l.limit == 0 {\n		return true", "	if true {\n		return true"},
 		}},
 		{"a limiter that never reopens", "within capacity.*usual load again", []edit{
-			{"internal/protocol/admission/limiter.go", "; total > room {", "; total > room || l.overloadedUntil > 0 { if total <= room { room = 0 };"},
+			{"internal/protocol/admission/limiter.go", "	if total > room {\n		limit", "	if total > room || l.overloadedUntil > 0 { if total <= room { room = 0 }\n		limit"},
 		}},
 		{"a limiter that falls back to its floor", "were carried", []edit{
 			{"internal/protocol/admission/limiter.go", "fairLevel(demands, room), leastLimit)", "fairLevel(demands, leastOffer), leastLimit)"},
 		}},
 		{"overload answered with cut_off", "without a fault: cut_off", []edit{
-			{"internal/protocol/admission/limiter.go", "now < l.overloadedUntil && now-l.openAt", "false && now-l.openAt"},
+			{"internal/protocol/admission/limiter.go", "case now >= l.overloadedUntil:", "case true:"},
 		}},
 	},
-	diskOverload: {
+	diskOverloadWithSlack: {
 		{"a monitor that ignores the disk's speed", lost, []edit{
 			{"internal/protocol/consensus/load.go", "max(loop.Time(unexecuted), unwritten)", "max(loop.Time(unexecuted), 0*unwritten)"},
 		}},
@@ -128,16 +128,16 @@ var loadPlants = map[Weather][]plant{
 		}},
 	},
 	uplinkOverload: {
-		{"a monitor that ignores acknowledgements", lost, []edit{
-			{"internal/protocol/admission/monitor.go", "s.mark.Compare(received) > 0", "false"},
+		{"a monitor that ignores how late its own lane is", lost, []edit{
+			{"internal/protocol/admission/monitor.go", "Flow{m.delivered.rate(now, window), own.LaneDelay}", "Flow{}"},
 		}},
 	},
-	tightRelays: {
+	relayedLane: {
 		{"a hot lane that uses no relays", lost + "|within capacity", []edit{
 			{"internal/protocol/spread/routes.go", "return min(int(float64(peers)*", "return min(peers+int(float64(peers)*"},
 		}},
 		{"a limiter that takes any delay for overload", "within capacity", []edit{
-			{"internal/protocol/admission/capacity.go", "TargetDelay = 150 *", "TargetDelay = 5 *"},
+			{"internal/protocol/admission/link.go", "= 60 * time.Millisecond, 90 *", "= 11 * time.Millisecond, 12 *"},
 		}},
 	},
 }

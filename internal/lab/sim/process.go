@@ -108,16 +108,17 @@ func (p *process) Verifying(lane chain.Validator, mark chain.Mark) bool {
 }
 
 func (p *process) receive(from chain.Validator, parcel parcel) {
-	if parcel.message != nil {
-		// A paused process reads its sockets only when it wakes.
-		arrived := p.steady() + max(p.pausedUntil-p.w.now, 0)
-		p.post(func() { p.core.Receive(from, parcel.message, arrived) })
+	// A paused process reads its sockets only when it wakes.
+	arrived := p.steady() + max(p.pausedUntil-p.w.now, 0)
+	hear := func() { p.core.Receive(from, parcel.message, arrived) }
+	if parcel.sub.SubBlock() == nil {
+		p.post(hear)
 		return
 	}
 	if parcel.relayed != nil {
 		p.w.after(p.pausedUntil-p.w.now, func() { p.relay(from, parcel.relayed) })
 	}
-	p.checkSubBlock(parcel.sub)
+	p.checkSubBlock(parcel.sub, hear)
 }
 
 func (p *process) relay(from chain.Validator, message []byte) {
@@ -132,7 +133,7 @@ func (p *process) relay(from chain.Validator, message []byte) {
 
 // checkSubBlock drops second copies and lapsed sub-blocks before their check, as the real
 // driver does. A storm lets some through, since the core must not depend on that.
-func (p *process) checkSubBlock(verified lane.Verified) {
+func (p *process) checkSubBlock(verified lane.Verified, hearStamp func()) {
 	sub := verified.SubBlock()
 	if (p.seen[sub.ID] || sub.LastSlot < p.view.Lapsed) && (p.w.weather != stormy || p.w.chance(0.5)) {
 		return
@@ -141,7 +142,7 @@ func (p *process) checkSubBlock(verified lane.Verified) {
 	p.seen[sub.ID] = true
 	p.verifying[key]++
 	p.checker.checkSubBlock(sub, func() {
-		p.post(func() { p.verifying[key]--; p.seen[sub.ID] = p.core.AddSubBlock(verified) })
+		p.post(func() { hearStamp(); p.verifying[key]--; p.seen[sub.ID] = p.core.AddSubBlock(verified) })
 	})
 }
 

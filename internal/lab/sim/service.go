@@ -168,14 +168,14 @@ func (s *service) narrate() {
 	if s.w.transcript == nil {
 		return
 	}
-	var limits, delays, laneDelays, queues []int
+	var limits, backlogs, received, sent []int
 	for _, v := range s.w.validators {
 		if p := v.process; p != nil {
-			limits, delays = append(limits, int(p.door.limiter.Limit())), append(delays, int(p.view.Load.Delay/ms))
-			laneDelays, queues = append(laneDelays, int(p.view.Load.LaneDelay/ms)), append(queues, int(p.view.Queue/ms))
+			limits, backlogs = append(limits, int(p.door.limiter.Limit())), append(backlogs, int(p.view.Load.Backlog/ms))
+			received, sent = append(received, int(p.view.Load.Received.Lateness/ms)), append(sent, int(p.view.Load.Sent.Lateness/ms))
 		}
 	}
-	s.w.say("LOAD: %d asked, %d refused, %d locked; limits %v, delays %v, lane delays %v, queues %v",
-		s.recent.asked[0], s.recent.refused[0], s.recent.finalized, limits, delays, laneDelays, queues)
+	s.w.say("LOAD: %d asked, %d refused, %d locked; limits %v, backlogs %v, lateness received %v and sent %v",
+		s.recent.asked[0], s.recent.refused[0], s.recent.finalized, limits, backlogs, received, sent)
 	s.recent = tally{}
 }

@@ -44,7 +44,7 @@ func (t *transport) carry(from, to chain.Validator, class consensus.Class, size 
 	switch blocked := t.w.scenario.udpBlocked; {
 	case class == consensus.Bulk:
 		streams.bulk.send(size, deliver)
-	case class == consensus.Paced || class == consensus.Push && (near || blocked):
+	case class == consensus.Push && (near || blocked):
 		streams.live.sendSpare(size, deliver)
 	case class == consensus.Reliable || blocked:
 		streams.live.send(size, deliver)

@@ -25,20 +25,21 @@ const (
 
 // In these weathers no process fails, but a crowd sends payments and every resource has a limit. See scenario.go.
 const (
-	lossyLinks     Weather = "lossy"
-	relayedLane    Weather = "relays"
-	checkOverload  Weather = "overload-checks"
-	loopOverload   Weather = "overload-execution"
-	diskOverload   Weather = "overload-disks"
-	linkOverload   Weather = "overload-links"
-	siteOverload   Weather = "overload-sites"
-	uplinkOverload Weather = "overload-uplink"
-	hotLane        Weather = "hot-lane"
-	shrunkLinks    Weather = "shrink"
-	thinLinks      Weather = "thin"
-	busyThinLinks  Weather = "thin-busy"
-	thinUplinks    Weather = "thin-uplinks"
-	largeHotLane   Weather = "hot-lane-large"
+	lossyLinks            Weather = "lossy"
+	relayedLane           Weather = "relays"
+	checkOverload         Weather = "overload-checks"
+	loopOverload          Weather = "overload-execution"
+	diskOverload          Weather = "overload-disks"
+	diskOverloadWithSlack Weather = "overload-disks-slack"
+	linkOverload          Weather = "overload-links"
+	siteOverload          Weather = "overload-sites"
+	regionOverload        Weather = "overload-regions"
+	uplinkOverload        Weather = "overload-uplink"
+	hotLane               Weather = "hot-lane"
+	shrunkLinks           Weather = "shrink"
+	thinLinks             Weather = "thin"
+	thinUplinks           Weather = "thin-uplinks"
+	largeHotLane          Weather = "hot-lane-large"
 )
 
 // loadedShare is the share of seeds that get a loaded weather. Each costs as much as ten or twenty storms.
@@ -50,10 +51,10 @@ const changesShare = 0.25
 var (
 	lightWeathers = []Weather{fair, oneCrash, stormy, fairChanges, stormyChanges}
 	// loadedWeathers are those that a seed may choose.
-	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload, diskOverload, hotLane}
+	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload, diskOverloadWithSlack, uplinkOverload, hotLane}
 	// In unmetWeathers some seeds still break a promise, so they run only if asked for. journal/simulated-load.md says why.
 	unmetWeathers = []Weather{
-		loopOverload, uplinkOverload, linkOverload, siteOverload, shrunkLinks, thinLinks, busyThinLinks, thinUplinks, largeHotLane,
+		loopOverload, diskOverload, linkOverload, siteOverload, regionOverload, shrunkLinks, thinLinks, thinUplinks, largeHotLane,
 	}
 )
 

@@ -73,6 +73,8 @@ func (n *wires) place() {
 	for v := range w.size {
 		if v < sites || sites == 0 {
 			n.site = append(n.site, v)
+		} else if w.scenario.evenSites {
+			n.site = append(n.site, v%sites)
 		} else {
 			n.site = append(n.site, min(w.IntN(sites), w.IntN(sites)))
 		}

@@ -30,7 +30,7 @@ func (n *node) Live(peer chain.Validator) bool { return n.currentView().Live[pee
 // Idle implements backfill.Host.
 func (n *node) Idle() bool {
 	view := n.currentView()
-	return n.steady() < view.FreshUntil && view.Load.Delay < idleBacklog
+	return n.steady() < view.FreshUntil && max(view.Load.Backlog, view.Load.Received.Lateness) < idleBacklog
 }
 
 // Mend implements backfill.Host. The rows go to the disk with the core's next commit.

@@ -46,6 +46,9 @@ type signedID struct {
 type body struct {
 	*chain.SubBlock
 	from chain.Validator
+	// stamp, if there is one, tells the core how late the sub-block was.
+	stamp   consensus.Message
+	arrived time.Duration
 }
 
 type laneMark struct {
@@ -68,12 +71,12 @@ func (b *bodies) isAwaited(sub body) bool {
 	return marks == nil || sub.Mark.Compare(marks[sub.Lane]) <= 0
 }
 
-func (b *bodies) add(from chain.Validator, sub *chain.SubBlock) {
+func (b *bodies) add(sub body) {
 	if sub.LastSlot < b.node.currentView().Lapsed {
 		return // it would count towards the pace without being checked
 	}
-	if b.enqueue(sub) && !b.batcher.add(body{sub, from}, 1+len(sub.Payments)) {
-		b.dequeue(sub, false)
+	if b.enqueue(sub.SubBlock) && !b.batcher.add(sub, 1+len(sub.Payments)) {
+		b.dequeue(sub.SubBlock, false)
 	}
 }
 
@@ -163,7 +166,11 @@ func (b *bodies) verify(batch *chain.Batch, arrived []body) {
 			b.dequeue(sub, false)
 		})
 	}
+	stamped := slices.DeleteFunc(slices.Clone(arrived), func(sub body) bool { return sub.stamp == nil || slices.Contains(bad, sub.SubBlock) })
 	b.node.post(func() {
+		for _, sub := range stamped {
+			b.node.core.Receive(sub.from, sub.stamp, sub.arrived)
+		}
 		for _, sub := range good {
 			b.dequeue(sub.SubBlock(), b.node.core.AddSubBlock(sub))
 		}

@@ -13,9 +13,9 @@ func TestTheSubBlocksThatTheCoreWaitsForPassABacklog(t *testing.T) {
 	b := newBodies(new(node))
 	awaited := chain.Mark{Epoch: 1, Number: 2}
 	full := make([]chain.Payment, fullBatch)
-	b.add(0, &chain.SubBlock{ID: chain.Hash{1}, Lane: 0, Mark: awaited, Payments: full})
-	b.add(1, &chain.SubBlock{ID: chain.Hash{2}, Lane: 1, Mark: chain.Mark{Epoch: 1, Number: 3}, Payments: full})
-	b.add(1, &chain.SubBlock{Lane: 1, Mark: awaited})
+	b.add(body{from: 0, SubBlock: &chain.SubBlock{ID: chain.Hash{1}, Lane: 0, Mark: awaited, Payments: full}})
+	b.add(body{from: 1, SubBlock: &chain.SubBlock{ID: chain.Hash{2}, Lane: 1, Mark: chain.Mark{Epoch: 1, Number: 3}, Payments: full}})
+	b.add(body{from: 1, SubBlock: &chain.SubBlock{Lane: 1, Mark: awaited}})
 	b.follow(&consensus.View{Hurry: true, Awaited: &chain.Partial{Refs: []chain.Ref{{Lane: 1, Mark: awaited}}}})
 
 	next, _, _ := b.take(1, false)
@@ -29,11 +29,11 @@ func TestALapsedSubBlockIsForgottenUnchecked(t *testing.T) {
 	n := &node{events: make(chan func(), 1)}
 	n.replica = chaintest.NewNetwork(2, 2, 0).NewNode(replica.Options{}).Replica
 	b, sub := newBodies(n), &chain.SubBlock{Lane: 1, LastSlot: 9}
-	if b.add(1, sub); !b.holds(sub.Lane, sub.Mark) {
+	if b.add(body{SubBlock: sub, from: 1}); !b.holds(sub.Lane, sub.Mark) {
 		t.Fatal("it was not queued, although it had not lapsed")
 	}
 	n.view.Lapsed = 10
-	b.verify(new(chain.Batch), []body{{sub, 1}})
+	b.verify(new(chain.Batch), []body{{SubBlock: sub, from: 1}})
 	(<-n.events)()
 	if b.holds(sub.Lane, sub.Mark) {
 		t.Error("it still counts as being checked, so nobody would ask for its mark again")
@@ -42,7 +42,7 @@ func TestALapsedSubBlockIsForgottenUnchecked(t *testing.T) {
 
 func TestASubBlockThatArrivesLapsedIsNotQueued(t *testing.T) {
 	b, sub := newBodies(&node{view: consensus.View{Lapsed: 10}}), &chain.SubBlock{Lane: 1, LastSlot: 9}
-	if b.add(1, sub); b.holds(sub.Lane, sub.Mark) || len(b.queue) > 0 {
+	if b.add(body{SubBlock: sub, from: 1}); b.holds(sub.Lane, sub.Mark) || len(b.queue) > 0 {
 		t.Error("it waits for a check")
 	}
 }
@@ -50,12 +50,12 @@ func TestASubBlockThatArrivesLapsedIsNotQueued(t *testing.T) {
 func TestASecondCopyIsCheckedOnlyIfTheFirstWasNotPooled(t *testing.T) {
 	for _, pooled := range []bool{true, false} {
 		b, sub := newBodies(new(node)), &chain.SubBlock{Lane: 1}
-		b.add(1, sub)
-		if b.add(2, sub); len(b.queue) != 1 {
+		b.add(body{SubBlock: sub, from: 1})
+		if b.add(body{SubBlock: sub, from: 2}); len(b.queue) != 1 {
 			t.Fatalf("%d copies wait", len(b.queue))
 		}
 		b.dequeue(sub, pooled)
-		if b.add(2, sub); b.holds(sub.Lane, sub.Mark) == pooled {
+		if b.add(body{SubBlock: sub, from: 2}); b.holds(sub.Lane, sub.Mark) == pooled {
 			t.Errorf("with pooled = %v, another copy waits is %v", pooled, pooled)
 		}
 	}

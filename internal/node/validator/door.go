@@ -55,19 +55,24 @@ func newDoor(n *node) *door {
 func (d *door) enter(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
 	now := d.node.steady()
 	request := admission.Request{Payer: payment.Payer, LaneOpen: now < d.node.currentView().AcceptUntil, Stopping: d.closed.Load(), CheckWait: d.wait()}
+	d.inside.Add(1)
 	d.mu.Lock()
-	refusal := d.limiter.Decide(now, request)
+	refusal, hold := d.limiter.Decide(now, request)
+	if hold {
+		d.limiter.Hold(now, payment.Payer, func(refusal *api.Error) { d.proceed(caller{payment, reply}, refusal) })
+	}
 	d.mu.Unlock()
-	if refusal != nil {
-		reply(api.Acceptance{}, refusal)
-	} else {
-		d.letIn(caller{payment, reply})
+	if !hold {
+		d.proceed(caller{payment, reply}, refusal)
 	}
 }
 
-func (d *door) letIn(c caller) {
-	d.inside.Add(1)
-	if !d.add(c, 1) {
+// proceed gives a caller the limiter's refusal, or has its signature checked.
+func (d *door) proceed(c caller, refusal *api.Error) {
+	if refusal != nil {
+		c.reply(api.Acceptance{}, refusal)
+		d.inside.Add(-1)
+	} else if !d.add(c, 1) {
 		d.answer(c, laneAnswer{refusal: admission.Overloaded(chain.SlotDuration)})
 	}
 }
@@ -110,7 +115,7 @@ func (d *door) answer(c caller, a laneAnswer) {
 	d.mu.Lock()
 	d.limiter.Settle(c.payment.Payer, a.placed)
 	if a.refusal != nil && a.refusal.Code == api.CodeCutOff { // the lane has closed meanwhile
-		a.refusal = d.limiter.Decide(d.node.steady(), admission.Request{Stopping: d.closed.Load()})
+		a.refusal, _ = d.limiter.Decide(d.node.steady(), admission.Request{Stopping: d.closed.Load()})
 	}
 	d.mu.Unlock()
 	c.reply(a.acceptance, a.refusal)
@@ -122,7 +127,13 @@ func (d *door) observe(core *consensus.Core, unchecked time.Duration, loop *admi
 	now := d.node.steady()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.limiter.Observe(now, core.MeasureLoad(unchecked, loop, &d.limiter), now < d.node.currentView().AcceptUntil)
+	if resumes := d.limiter.Observe(now, core.MeasureLoad(unchecked, loop, &d.limiter), now < d.node.currentView().AcceptUntil); resumes != nil {
+		go func() { // encoding the answers is no work for the loop
+			for _, resume := range resumes {
+				resume()
+			}
+		}()
+	}
 }
 
 func (d *door) limit() float64 {

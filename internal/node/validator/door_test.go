@@ -52,11 +52,11 @@ func TestOnlyPaymentsThatTakeAPlaceUseUpTheLanesRoom(t *testing.T) {
 		"forged": {refusal: api.Refusef(api.CodeBadSignature, "no")}, "replayed": {}, "placed": {placed: true},
 	} {
 		d := newDoor(&node{steady: newSteadyClock()})
-		d.limiter.Observe(time.Second, admission.Load{Delay: time.Second, Demands: slices.Repeat([]float64{5000}, 39)}, true)
+		d.limiter.Observe(time.Second, admission.Load{Backlog: time.Second, Demands: slices.Repeat([]float64{5000}, 39)}, true)
 		const sent = 1000
 		passed := 0
 		for range sent { // all at one instant, so that no room is added meanwhile
-			if d.limiter.Decide(2*time.Second, admission.Request{LaneOpen: true}) == nil {
+			if refusal, hold := d.limiter.Decide(2*time.Second, admission.Request{LaneOpen: true}); refusal == nil && !hold {
 				passed++
 				d.answer(caller{new(chain.Payment), func(api.Acceptance, *api.Error) {}}, a)
 			}
@@ -81,7 +81,8 @@ func TestAValidatorStaysUntilItHasAnsweredThoseInsideItsDoor(t *testing.T) {
 
 	answered := make(chan struct{}, 1)
 	n.door.setLinger(leaveLimit / 2) // as if the checks lagged
-	n.door.letIn(caller{others.sign(others.purchase(), 0), func(api.Acceptance, *api.Error) { answered <- struct{}{} }})
+	n.door.inside.Add(1)
+	n.door.proceed(caller{others.sign(others.purchase(), 0), func(api.Acceptance, *api.Error) { answered <- struct{}{} }}, nil)
 	stop()
 	must(0, <-ended)
 	if len(answered) == 0 {

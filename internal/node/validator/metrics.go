@@ -26,11 +26,11 @@ func (n *node) register(registry *prometheus.Registry) {
 	gauge("round", "The current round.",
 		func(v consensus.View) float64 { return float64(v.Term.Round()) })
 	gauge("backlog_seconds", "How late work is at the validators that the chain depends on. Payments are refused from 0.15 on.",
-		func(v consensus.View) float64 { return v.Load.Delay.Seconds() })
+		func(v consensus.View) float64 { return max(v.Load.Backlog, v.Load.SharedLateness).Seconds() })
 	gauge("throughput", "Payments a second that those validators are getting through.",
 		func(v consensus.View) float64 { return v.Load.Throughput })
 	gauge("lane_delay_seconds", "How much later this lane's sub-blocks reach them than a typical lane's do.",
-		func(v consensus.View) float64 { return v.Load.LaneDelay.Seconds() })
+		func(v consensus.View) float64 { return v.Load.Sent.Lateness.Seconds() })
 	gauge("lane_limit", "Payments a second that this lane admits under overload, or 0 without a limit.",
 		func(consensus.View) float64 { return n.door.limit() })
 	gauge("evidence", "Proofs held that a validator signed two conflicting things.",

@@ -106,7 +106,7 @@ func (n *node) logLoad(ctx context.Context, view *consensus.View) {
 				sent, received = sent+tcp.Sent+udp.Sent, received+tcp.Received+udp.Received
 			}
 		}
-		n.Log.Debug("load", "delay_ms", view.Load.Delay.Milliseconds(), "lane_delay_ms", view.Load.LaneDelay.Milliseconds(),
+		n.Log.Debug("load", "delay_ms", view.Load.Backlog.Milliseconds(), "lateness_ms", view.Load.Received.Lateness.Milliseconds(), "lane_delay_ms", view.Load.Sent.Lateness.Milliseconds(),
 			"throughput", int(view.Load.Throughput), "limit", int(n.door.limit()), "repairs", view.Counts.Repairs,
 			"queue_ms", view.Queue.Milliseconds(), "fetched", view.Counts.Fetched, "peers", view.Peers, "round", view.Term.Round(), "shown", tips.Shown.Seq, "locked", tips.Locked.Seq,
 			"sent_bytes", sent, "received_bytes", received)

@@ -196,7 +196,7 @@ func newSteadyClock() func() time.Duration {
 }
 
 var peerClasses = [...]peer.Class{
-	consensus.Heartbeat: peer.Heartbeat, consensus.Urgent: peer.Urgent, consensus.Push: peer.Push, consensus.Paced: peer.Paced,
+	consensus.Heartbeat: peer.Heartbeat, consensus.Urgent: peer.Urgent, consensus.Push: peer.Push,
 	consensus.Reliable: peer.Reliable, consensus.Bulk: peer.Bulk,
 }
 
@@ -237,7 +237,7 @@ func (n *node) receive(from chain.Validator, data []byte) {
 	case err != nil:
 		n.post(func() { n.core.Reject(from, err) })
 	case sub != nil:
-		n.bodies.add(from, sub)
+		n.bodies.add(body{sub, from, message, arrived})
 	default:
 		n.post(func() { n.core.Receive(from, message, arrived) })
 	}

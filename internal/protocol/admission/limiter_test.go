@@ -70,9 +70,8 @@ type model struct {
 	payers uint16
 	// closed says that the chain has halted, so that no lane is open.
 	closed bool
-	// busyUse is above 0 if the shared queue stands for the network. A link has short queues long before it is full,
-	// and this is the LinkUse that they would cause at its capacity.
-	busyUse float64
+	// isNetwork says that the shared queue stands for the links. Those delay a beat's burst in proportion to their use, even without a queue.
+	isNetwork bool
 
 	// The results of the last run.
 	carried float64 // as a part of the shared capacity
@@ -108,19 +107,22 @@ func (m *model) observe() {
 	for i := 0; i < lanes && m.now%(20*ms) == 0 && heard.Demands != nil; i++ {
 		load := *heard
 		if load.Demands = slices.Delete(slices.Clone(load.Demands), i, i+1); i != 0 {
-			load.LaneDelay = 0
+			load.Sent = Flow{}
 		}
-		m.limiters[i].Observe(m.now, load, !m.closed)
+		if m.isNetwork {
+			load.Sent = Flow{load.Received.Rate / lanes, load.Received.Lateness}
+		}
+		for _, resume := range m.limiters[i].Observe(m.now, load, !m.closed) {
+			resume()
+		}
 	}
-	*heard = Load{
-		Delay: m.shared.delay(m.now), Throughput: m.shared.done.rate(m.now),
-		LaneDelay: m.link.delay(m.now), LaneThroughput: m.link.done.rate(m.now),
-	}
-	if m.busyUse > 0 {
-		heard.LinkUse = float64(heard.Delay)/float64(fullQueue) + m.busyUse*heard.Throughput/m.shared.capacity
+	*heard = Load{Backlog: m.shared.delay(m.now), Throughput: m.shared.done.rate(m.now, throughputWindow), Sent: Flow{m.link.done.rate(m.now, sampleLife), m.link.delay(m.now)}}
+	if m.isNetwork {
+		heard.SharedLateness = heard.Backlog + time.Duration(float64(chain.PartialInterval)*heard.Throughput/m.shared.capacity)
+		heard.Backlog, heard.Received = 0, Flow{heard.Throughput, heard.SharedLateness}
 	}
 	for i := range m.limiters {
-		heard.Demands = append(heard.Demands, m.limiters[i].Demand())
+		heard.Demands = append(heard.Demands, m.limiters[i].State().Demand)
 	}
 }
 
@@ -131,7 +133,15 @@ func (m *model) offer(f *flow) {
 		payer = chain.Address{byte(m.payers >> 8), byte(m.payers), 1}
 	}
 	f.offered++
-	if refusal := m.limiters[f.lane].Decide(m.now, Request{Payer: payer, LaneOpen: !m.closed}); refusal != nil {
+	if refusal, hold := m.limiters[f.lane].Decide(m.now, Request{Payer: payer, LaneOpen: !m.closed}); hold {
+		m.limiters[f.lane].Hold(m.now, payer, func(refusal *api.Error) { m.answer(f, payer, refusal) })
+	} else {
+		m.answer(f, payer, refusal)
+	}
+}
+
+func (m *model) answer(f *flow, payer chain.Address, refusal *api.Error) {
+	if refusal != nil {
 		if f.refusals[refusal.Code]++; refusal.Code == api.CodeOverloaded && refusal.Data.RetryAfterMS <= 0 {
 			panic("a refusal that does not say how long to wait")
 		}
@@ -275,24 +285,25 @@ func TestOneValidatorCannotLimitAnotherByClaimingADemand(t *testing.T) {
 }
 
 func TestWhichRefusalAClosedLaneGives(t *testing.T) {
-	overload := Load{Delay: time.Second, Throughput: capacity, Demands: []float64{4 * capacity}}
+	overload := Load{Backlog: time.Second, Throughput: capacity, Demands: []float64{4 * capacity}}
 	for name, test := range map[string]struct {
 		load      Load
 		closedFor time.Duration
 		request   Request
 		want      api.Code
 	}{
-		"the chain has room":               {Load{}, 100 * ms, Request{}, api.CodeCutOff},
-		"a delay without much demand":      {Load{Delay: time.Second, Demands: []float64{100}}, 100 * ms, Request{}, api.CodeCutOff},
-		"overload has closed it just now":  {overload, 100 * ms, Request{}, api.CodeOverloaded},
-		"it stays closed, under overload":  {overload, 2 * time.Second, Request{}, api.CodeCutOff},
-		"it is stopping, under overload":   {overload, 0, Request{LaneOpen: true, Stopping: true}, api.CodeCutOff},
-		"it is open, but its checks queue": {Load{}, 0, Request{LaneOpen: true, CheckWait: time.Second}, api.CodeOverloaded},
+		"the chain has room":                {Load{}, 100 * ms, Request{}, api.CodeCutOff},
+		"a delay without much demand":       {Load{Backlog: time.Second, Demands: []float64{100}}, 100 * ms, Request{}, api.CodeCutOff},
+		"overload has closed it just now":   {overload, 100 * ms, Request{}, api.CodeOverloaded},
+		"it stays closed, under overload":   {overload, 2 * time.Second, Request{}, api.CodeCutOff},
+		"it stays closed, as others refuse": {Load{OthersFull: true}, 2 * time.Second, Request{}, api.CodeOverloaded},
+		"it is stopping, under overload":    {overload, 0, Request{LaneOpen: true, Stopping: true}, api.CodeCutOff},
+		"it is open, but its checks queue":  {Load{}, 0, Request{LaneOpen: true, CheckWait: time.Second}, api.CodeOverloaded},
 	} {
 		var l Limiter
 		l.Observe(time.Minute, test.load, true)
 		l.Observe(time.Minute+test.closedFor, test.load, false)
-		if refusal := l.Decide(time.Minute+test.closedFor, test.request); refusal == nil || refusal.Code != test.want || refusal.Data.Scope != api.ScopeSend {
+		if refusal, _ := l.Decide(time.Minute+test.closedFor, test.request); refusal == nil || refusal.Code != test.want || refusal.Data.Scope != api.ScopeSend {
 			t.Errorf("%s: got %+v", name, refusal)
 		}
 	}
@@ -302,10 +313,10 @@ func TestWhichRefusalAClosedLaneGives(t *testing.T) {
 func TestWhatIsSentToAClosedLaneIsNoDemand(t *testing.T) {
 	var l Limiter
 	for range 50_000 {
-		_ = l.Decide(time.Second, Request{})
+		_, _ = l.Decide(time.Second, Request{})
 	}
-	if l.Observe(time.Second, Load{}, false); l.Demand() != 0 {
-		t.Errorf("its demand is %v", l.Demand())
+	if l.Observe(time.Second, Load{}, false); l.State().Demand != 0 {
+		t.Errorf("its demand is %v", l.State().Demand)
 	}
 }
 
@@ -356,7 +367,7 @@ func TestAHaltLeavesNoLimitBehind(t *testing.T) {
 // onShrunkLinks returns a model whose network has just shrunk to a third of what the flows offer.
 func onShrunkLinks() (*model, []*flow) {
 	m, flows := newModel(), even(0.9)
-	m.busyUse = 0.2
+	m.isNetwork, m.shared.capacity = true, 2*capacity
 	m.run(3*time.Second, flows...)
 	m.shared.capacity = 0.3 * capacity
 	return m, flows
@@ -364,12 +375,12 @@ func onShrunkLinks() (*model, []*flow) {
 
 func TestTheLimitBacksOffFromAFullLink(t *testing.T) {
 	m, flows := onShrunkLinks()
-	if m.limiters[1].LinkBound() {
+	if m.limiters[1].LinksShort() {
 		t.Error("a short queue was taken for a full link")
 	}
 	m.run(3*time.Second, flows...)
 	m.run(2*time.Second, flows...)
-	if !m.limiters[1].LinkBound() || m.carried < 0.2 || m.carried > 0.8 || m.longest >= fullQueue {
+	if !m.limiters[1].LinksShort() || m.carried < 0.2 || m.carried > 0.8 || m.longest >= 50*ms {
 		t.Errorf("the links carry %.2f of their capacity, with a delay of up to %v", m.carried, m.longest)
 	}
 }
@@ -378,7 +389,7 @@ func TestTheLimitStaysClearOfALinkThatShowsAShortQueue(t *testing.T) {
 	m, flows := onShrunkLinks()
 	m.run(5*time.Second, flows...)
 	m.run(3*time.Minute, flows...)
-	if !m.limiters[1].LinkBound() || m.carried < 0.5 || m.carried > 0.8 || m.longest >= fullQueue {
+	if !m.limiters[1].LinksShort() || m.carried < 0.5 || m.carried > 0.8 || m.longest >= 50*ms {
 		t.Errorf("the links carry %.2f of their capacity, with a delay of up to %v", m.carried, m.longest)
 	}
 }
@@ -388,9 +399,58 @@ func TestTheLimitIsLiftedSoonAfterTheLinksQueueHasGone(t *testing.T) {
 	m.run(20*time.Second, flows...)
 	m.shared.capacity = 100 * capacity
 	m.run(2*time.Second, flows...)
-	m.run(linkMemory, flows...)
+	m.run(5*time.Second, flows...)
 	expectServed(t, 1, flows...)
-	if l := &m.limiters[1]; l.Limit() != 0 || l.LinkBound() {
-		t.Errorf("the limit is %.0f, and due to the links: %v", l.Limit(), l.LinkBound())
+	if l := &m.limiters[1]; l.Limit() != 0 || l.LinksShort() {
+		t.Errorf("the limit is %.0f, and due to the links: %v", l.Limit(), l.LinksShort())
+	}
+}
+
+func TestAFalseAlarmHoldsPaymentsAndRefusesNone(t *testing.T) {
+	var l Limiter
+	alarm, admitted := Load{Received: Flow{1000, time.Second}}, 0
+	for now := ms; now < maxHold+100*ms; now += ms {
+		if now > maxHold-50*ms {
+			alarm = Load{}
+		}
+		for _, resume := range l.Observe(now, alarm, true) {
+			resume()
+		}
+		count := func(refusal *api.Error) {
+			if admitted++; refusal != nil {
+				t.Fatalf("at %v: %v", now, refusal)
+			}
+		}
+		if refusal, hold := l.Decide(now, Request{LaneOpen: true}); hold {
+			l.Hold(now, chain.Address{}, count)
+		} else {
+			count(refusal)
+		}
+		if now == maxHold-50*ms && (admitted > 150 || !l.State().Full) {
+			t.Errorf("during the alarm %d of 200 were admitted", admitted)
+		}
+	}
+	if admitted != 349 {
+		t.Errorf("%d were admitted", admitted)
+	}
+}
+
+func TestOnceAPaymentHasWaitedTooLongTheRestAreRefusedAtOnce(t *testing.T) {
+	m, flows := onShrunkLinks()
+	m.run(time.Second, flows...)
+	for range 2000 {
+		if m.run(ms, flows...); len(m.limiters[1].held) > 0 {
+			t.Fatalf("at %v it holds %d", m.now, len(m.limiters[1].held))
+		}
+	}
+}
+
+// The lateness at a light load predicts the capacity, so not even the first burst of a sudden rush floods the links.
+func TestASuddenRushDoesNotFloodTheLinks(t *testing.T) {
+	m, calm, rush := newModel(), even(0.4), even(10)
+	m.isNetwork = true
+	m.run(3*time.Second, calm...)
+	if m.run(3*time.Second, rush...); m.longest > TargetDelay || m.carried < 0.5 {
+		t.Errorf("the links carry %.2f of their capacity, with a delay of up to %v", m.carried, m.longest)
 	}
 }

@@ -2,145 +2,152 @@ package admission
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 	"time"
 
 	"kestrel/chain"
 )
 
-// throughputWindow spans a whole number of partial blocks, because lanes send in bursts on their beat.
-const throughputWindow = 2 * chain.PartialInterval
-
-// fullQueue is how long statuses wait on the way when the links count as full.
-const fullQueue = 50 * time.Millisecond
-
-// A Report is what a validator tells all the others about its load, in every status.
-type Report struct {
-	// Backlog is how long the work that waits for its processors and its disk will take.
-	Backlog time.Duration
-	// Queue is how long a typical peer's messages are waiting in the network's queues on their way to it.
-	Queue time.Duration
-	// Throughput is how many payments a second it is getting through.
-	Throughput float64
-	// Sending says that its lane has sent something lately. LaneDelay is then how late that reaches the others.
-	Sending   bool
-	LaneDelay time.Duration
-	// Demand is how many payments a second its lane would like to admit.
-	Demand float64
-	// Recovering says that it is late because it was away, which says nothing about the load.
-	Recovering bool
-}
-
-// Append appends the report, with its times in milliseconds.
-func (r *Report) Append(b []byte) []byte {
-	for _, n := range []float64{float64(r.Backlog.Milliseconds()), r.Throughput, float64(r.LaneDelay.Milliseconds()), r.Demand, float64(r.Queue.Milliseconds())} {
-		b = binary.AppendUvarint(b, uint64(min(max(n, 0), maxReported)))
-	}
-	return chain.AppendBool(chain.AppendBool(b, r.Sending), r.Recovering)
-}
-
-const maxReported = 1 << 24
-
-// Read reads what Append wrote.
-func (r *Report) Read(d *chain.Decoder) {
-	number := func() uint64 {
-		n := d.Uvarint()
-		d.Require(n <= maxReported, "a load out of range")
-		return n
-	}
-	r.Backlog, r.Throughput = time.Duration(number())*time.Millisecond, float64(number())
-	r.LaneDelay, r.Demand = time.Duration(number())*time.Millisecond, float64(number())
-	r.Queue, r.Sending, r.Recovering = time.Duration(number())*time.Millisecond, d.Bool(), d.Bool()
-}
+const (
+	// throughputWindow spans a whole number of partial blocks, because lanes send in bursts on their beat.
+	throughputWindow = 2 * chain.PartialInterval
+	// sampleLife is how long after a lane's last sub-block its lateness still counts.
+	sampleLife = 2 * throughputWindow
+)
 
 // Load is what a Limiter needs to know about the chain.
 type Load struct {
-	// Delay is how late work is at the validators that the chain depends on, whatever holds it up.
-	Delay time.Duration
-	// LinkUse compares the delay on the network with that of full links. At 1 and above they are full.
-	LinkUse float64
+	// Backlog is how long the waiting work will take, at the validators that the chain depends on.
+	Backlog time.Duration
 	// Throughput is how many payments a second they are getting through.
 	Throughput float64
-	// Transit is the part of Delay in which sub-blocks are on their way, or wait for their checks.
-	Transit time.Duration
-	// LaneDelay is how much later our own lane's sub-blocks reach them than a typical lane's do.
-	LaneDelay time.Duration
-	// LaneThroughput is how many of our own lane's payments a second are entering the chain.
-	LaneThroughput float64
-	// Demands are those of the other live lanes.
-	Demands []float64
+	// SharedLateness is how late sub-blocks reach them.
+	SharedLateness time.Duration
+	// Received describes the other lanes' sub-blocks. It goes by our own link if that is worse, since that news is the freshest.
+	Received Flow
+	// Sent describes our own lane's sub-blocks, as they reach the others.
+	Sent Flow
+	// Demands are those of the other live lanes, and OthersAdmitting is how many payments a second these admit in all.
+	Demands         []float64
+	OthersAdmitting float64
+	// OthersFull says that at least a third of all lanes are short of room, not counting ours.
+	OthersFull bool
 }
 
 // A Monitor measures the Load. It has no model of the bottleneck. It only asks how late the work is:
 //
 //   - Each validator reports how long its own queues will take, which shows a lack of processors or a slow disk.
-//   - Each validator acknowledges how much of our lane it has received and checked. The age of the oldest
-//     sub-block that it lacks shows any queue or loss on the way: in our link, in its link, or between.
+//   - Each sub-block says when it was sent. How late it arrives shows any queue on the way: in its owner's link, in ours, or between.
+//   - Each validator acknowledges how much of our lane has arrived. The age of the oldest sub-block that it lacks also shows loss.
 //
-// Neither grows while the chain changes proposer, since sub-blocks flow without one.
+// None of these grows while the chain changes proposer, since sub-blocks flow without one.
 type Monitor struct {
 	quorum int
 	peers  []peerLoad
+	// arrivals are by lane.
+	arrivals []arrival
 	// sent holds our sub-blocks that can still be included, oldest first.
-	sent             []sentSubBlock
-	pooled, included counter
-	needed           int
+	sent              []sentSubBlock
+	pooled, delivered counter
+	needed            int
 }
 
 type peerLoad struct {
 	Report
-	// laneDelay is how late our lane was at the peer, when it last reported.
-	laneDelay time.Duration
+	// received is how far our lane had arrived at the peer when it last reported, and ourDelay how late it was.
+	received chain.Mark
+	ourDelay time.Duration
 }
+
+// An arrival is the recent lateness of a lane's sub-blocks, and the time of the latest.
+type arrival struct{ lateness, at time.Duration }
 
 type sentSubBlock struct {
 	mark     chain.Mark
 	lastSlot chain.Slot
 	at       time.Time
+	// undelivered is how many payments it holds, until most validators have it.
+	undelivered int
 }
 
 // NewMonitor returns a monitor for a network of this size.
 func NewMonitor(validators, quorum int) *Monitor {
-	return &Monitor{quorum: quorum, peers: make([]peerLoad, validators)}
+	return &Monitor{quorum: quorum, peers: make([]peerLoad, validators), arrivals: make([]arrival, validators)}
 }
 
 // Fit adapts the monitor to another size of network.
 func (m *Monitor) Fit(validators, quorum int) {
 	m.quorum, m.peers = quorum, append(m.peers, make([]peerLoad, validators)...)[:validators]
+	m.arrivals = append(m.arrivals, make([]arrival, validators)...)[:validators]
 }
 
 // Sent notes that our lane has sent a sub-block, at a chain time.
 func (m *Monitor) Sent(sub *chain.SubBlock, at time.Time) {
-	m.sent = append(m.sent, sentSubBlock{sub.Mark, sub.LastSlot, at})
+	m.sent = append(m.sent, sentSubBlock{sub.Mark, sub.LastSlot, at, len(sub.Payments)})
 }
 
 // Pooled counts payments of any lane that have arrived here and been checked.
 func (m *Monitor) Pooled(payments int) { m.pooled.total += payments }
 
-// Included counts payments of our own lane that have entered the chain.
-func (m *Monitor) Included(payments int) { m.included.total += payments }
+// Arrived notes how late a sub-block of another lane was. Most of a rise counts at once, because a link may have shrunk.
+func (m *Monitor) Arrived(now time.Duration, lane chain.Validator, lateness time.Duration) {
+	a := &m.arrivals[lane]
+	average := time.Duration(approach(float64(a.lateness), float64(lateness), max(now-a.at, 0), smoothing))
+	*a = arrival{max(average, lateness*4/5), max(now, a.at)}
+}
 
-// Hear takes a peer's report, and how far it had received our lane. When it made the report,
-// it should have had all that we sent before the chain time due, were there no queue on the way.
-func (m *Monitor) Hear(from chain.Validator, report Report, received chain.Mark, due time.Time) {
-	m.peers[from] = peerLoad{Report: report}
-	if i := slices.IndexFunc(m.sent, func(s sentSubBlock) bool { return s.mark.Compare(received) > 0 }); i >= 0 {
-		m.peers[from].laneDelay = max(due.Sub(m.sent[i].at), 0)
+// Lateness returns how late another lane's sub-blocks are arriving here, or 0 if none has lately.
+func (m *Monitor) Lateness(now time.Duration, lane chain.Validator) time.Duration {
+	if a := m.arrivals[lane]; now-a.at < sampleLife {
+		return a.lateness
+	}
+	return 0
+}
+
+// overallLateness returns the lateness that three quarters of the sending lanes stay within.
+// One lane alone, which may have a thin link or be lying, says nothing about our own link.
+func (m *Monitor) overallLateness(now time.Duration) time.Duration {
+	late := make([]time.Duration, 0, chain.MaxValidators)
+	for _, a := range m.arrivals {
+		if a.at != 0 && now-a.at < sampleLife {
+			late = append(late, a.lateness)
+		}
+	}
+	if len(late) < 2 {
+		return 0
+	}
+	slices.Sort(late)
+	return late[(len(late)-1)*3/4]
+}
+
+// An Acknowledgement is what a peer's status says about our lane.
+type Acknowledgement struct {
+	// Received is how far the lane has arrived there without a gap, and Lateness how late it is arriving.
+	Received chain.Mark
+	Lateness time.Duration
+	// Due is a chain time. The peer should have had all that we sent before it, were there no queue on the way.
+	Due time.Time
+}
+
+// Hear takes a peer's status.
+func (m *Monitor) Hear(from chain.Validator, report Report, ack Acknowledgement) {
+	m.peers[from] = peerLoad{report, ack.Received, ack.Lateness}
+	if i := slices.IndexFunc(m.sent, func(s sentSubBlock) bool { return s.mark.Compare(ack.Received) > 0 }); i >= 0 {
+		m.peers[from].ourDelay = max(ack.Due.Sub(m.sent[i].at), ack.Lateness)
 	}
 }
 
-// Peer returns a peer's latest report, and how late our lane was there.
-func (m *Monitor) Peer(v chain.Validator) (report Report, laneDelay time.Duration) {
-	return m.peers[v].Report, m.peers[v].laneDelay
-}
+// DelayAt returns how late our lane was at a peer, when that last reported.
+func (m *Monitor) DelayAt(v chain.Validator) time.Duration { return m.peers[v].ourDelay }
 
 // Local is what a validator knows of its own load without a Monitor.
 type Local struct {
-	// Backlog, Queue, Demand and Recovering are as in Report.
-	Backlog, Queue time.Duration
-	Demand         float64
-	Recovering     bool
+	LaneState
+	// Backlog and Recovering are as in Report.
+	Backlog    time.Duration
+	Recovering bool
+	// Queue is how long a typical peer's statuses are waiting on their way here.
+	Queue time.Duration
 	// Speed is how many payments a second it can execute.
 	Speed float64
 }
@@ -150,32 +157,50 @@ type Local struct {
 func (m *Monitor) Measure(now time.Duration, slot chain.Slot, local Local, live []chain.Validator) (Report, Load) {
 	m.sent = slices.DeleteFunc(m.sent, func(s sentSubBlock) bool { return s.lastSlot < slot })
 	own := Report{
-		Backlog: local.Backlog, Queue: local.Queue, Throughput: min(m.pooled.rate(now), local.Speed),
-		Sending: len(m.sent) > 0, Demand: local.Demand, Recovering: local.Recovering,
+		LaneState: local.LaneState, Backlog: local.Backlog, Throughput: min(m.pooled.rate(now, throughputWindow), local.Speed),
+		Lateness: max(m.overallLateness(now), local.Queue), Recovering: local.Recovering,
 	}
-	load := Load{LaneThroughput: m.included.rate(now)}
-	all := append(make([]peerLoad, 0, 1+len(live)), peerLoad{Report: own})
+	var load Load
+	all, full := append(make([]peerLoad, 0, 1+len(live)), peerLoad{Report: own}), 0
 	for _, v := range live {
-		all, load.Demands = append(all, m.peers[v]), append(load.Demands, m.peers[v].Demand)
+		p := &m.peers[v]
+		all, load.Demands, load.OthersAdmitting = append(all, *p), append(load.Demands, p.Demand), load.OthersAdmitting+p.Admitting
+		if p.Full {
+			full++
+		}
 	}
-	if len(all) < m.quorum {
+	if load.OthersFull = 3*full >= len(m.peers); len(all) < m.quorum {
 		return own, load // it is not work that holds us up
 	}
-	needed := m.countNeeded(all)
-	m.needed = needed
-	if own.Sending {
-		own.LaneDelay = nth(all, needed-1, func(p *peerLoad) time.Duration { return p.laneDelay })
-		all[0].LaneDelay = own.LaneDelay
-	}
-	typical := typicalLaneDelay(all)
-	backlog := nth(all, needed-1, func(p *peerLoad) time.Duration { return p.Backlog })
-	load.Delay = max(typical, backlog)
+	m.needed = m.countNeeded(all)
+	m.countDelivered(all[1:])
+	own.LaneDelay = nth(all, m.needed-1, func(p *peerLoad) time.Duration { return p.ourDelay })
+	load.Backlog = nth(all, m.needed-1, func(p *peerLoad) time.Duration { return p.Backlog })
 	load.Throughput = nth(all, len(all)/2, func(p *peerLoad) float64 { return p.Throughput })
-	// Statuses show a shared queue soonest. Behind a router that gives each flow its own queue, only the sub-blocks show it.
-	queue := nth(all, len(all)/2, func(p *peerLoad) time.Duration { return p.Queue })
-	load.LinkUse = max(float64(queue)/float64(fullQueue), float64(typical-2*backlog)/float64(TargetDelay), 0)
-	load.Transit, load.LaneDelay = typical, max(own.LaneDelay-typical, 0)
+	load.SharedLateness = nth(all, m.needed-1, func(p *peerLoad) time.Duration { return p.Lateness })
+	load.Received = Flow{min(own.Throughput, load.Throughput), max(own.Lateness, load.SharedLateness)}
+	// Acknowledgements come in bunches, so they are averaged for longer, unless all links are late and each moment counts.
+	window := sampleLife
+	if load.Received.Lateness > BusyLink {
+		window = throughputWindow
+	}
+	load.Sent = Flow{m.delivered.rate(now, window), own.LaneDelay}
 	return own, load
+}
+
+// countDelivered counts the payments of our sub-blocks that most live validators now have.
+func (m *Monitor) countDelivered(peers []peerLoad) {
+	for i := range m.sent {
+		sub, holders := &m.sent[i], 1
+		for j := 0; j < len(peers) && sub.undelivered > 0; j++ {
+			if peers[j].received.Compare(sub.mark) >= 0 {
+				holders++
+			}
+		}
+		if holders > (1+len(peers))/2 {
+			m.delivered.total, sub.undelivered = m.delivered.total+sub.undelivered, 0
+		}
+	}
 }
 
 // Needed returns how many validators, ourselves included, had to keep up at the last Measure.
@@ -193,16 +218,6 @@ func (m *Monitor) countNeeded(live []peerLoad) int {
 	return max(m.quorum, settled*3/4)
 }
 
-// typicalLaneDelay returns the delay that half of the sending lanes have, and at least two of them.
-// One lane alone, which may have a thin link or be lying, says nothing about the chain.
-func typicalLaneDelay(live []peerLoad) time.Duration {
-	sending := slices.DeleteFunc(slices.Clone(live), func(p peerLoad) bool { return !p.Sending || p.Recovering })
-	if len(sending) < 2 {
-		return 0
-	}
-	return nth(sending, (len(sending)-1)/2, func(p *peerLoad) time.Duration { return p.LaneDelay })
-}
-
 // nth returns the value at index n, were the peers' values sorted.
 func nth[T cmp.Ordered](peers []peerLoad, n int, value func(*peerLoad) T) T {
 	var room [chain.MaxValidators]T
@@ -214,7 +229,7 @@ func nth[T cmp.Ordered](peers []peerLoad, n int, value func(*peerLoad) T) T {
 	return values[n]
 }
 
-// A counter gives the rate at which its total has risen over the last throughputWindow.
+// A counter gives the rate at which its total has risen lately.
 type counter struct {
 	total   int
 	samples []countSample
@@ -225,11 +240,12 @@ type countSample struct {
 	total int
 }
 
-func (c *counter) rate(now time.Duration) float64 {
-	for len(c.samples) > 1 && now-c.samples[1].at >= throughputWindow {
+// rate returns the rate over a window of at most sampleLife.
+func (c *counter) rate(now, window time.Duration) float64 {
+	for len(c.samples) > 1 && now-c.samples[1].at >= sampleLife {
 		c.samples = c.samples[1:]
 	}
 	c.samples = append(c.samples, countSample{now, c.total})
-	oldest := c.samples[0]
-	return float64(c.total-oldest.total) / max(now-oldest.at, throughputWindow).Seconds()
+	first := c.samples[max(slices.IndexFunc(c.samples, func(s countSample) bool { return now-s.at < window })-1, 0)]
+	return float64(c.total-first.total) / max(now-first.at, window).Seconds()
 }

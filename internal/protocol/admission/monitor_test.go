@@ -25,9 +25,9 @@ func measure(m *Monitor, live, odd int, report Report, received uint64) (Report,
 	var peers []chain.Validator
 	for v := range chain.Validator(live - 1) {
 		if peers = append(peers, v+1); int(v) < odd {
-			m.Hear(v+1, report, mark(received), noon)
+			m.Hear(v+1, report, Acknowledgement{Received: mark(received), Due: noon})
 		} else {
-			m.Hear(v+1, Report{Sending: true, Throughput: 5000}, mark(10), noon)
+			m.Hear(v+1, Report{Throughput: 5000}, Acknowledgement{Received: mark(10), Due: noon})
 		}
 	}
 	return m.Measure(time.Second, 7, Local{Speed: 1e6}, peers)
@@ -47,39 +47,62 @@ func TestTheChainWaitsForThreeQuartersOfTheLive(t *testing.T) {
 		"a bare majority needs every member":   {21, 1, busy, time.Second},
 		"without a majority, load is no cause": {20, 19, busy, 0},
 	} {
-		if _, load := measure(monitorOf(), test.live, test.odd, test.report, 10); load.Delay != test.want {
-			t.Errorf("%s: the delay is %v", name, load.Delay)
+		if _, load := measure(monitorOf(), test.live, test.odd, test.report, 10); load.Backlog != test.want {
+			t.Errorf("%s: the delay is %v", name, load.Backlog)
 		}
 	}
 }
 
 func TestOurLaneIsAsLateAsItsOldestSubBlockThatIsNotAcknowledged(t *testing.T) {
 	for odd, want := range map[int]time.Duration{10: 0, 11: 300 * ms} {
-		own, load := measure(monitorOf(), 40, odd, Report{Sending: true}, 6)
-		if own.LaneDelay != want || load.LaneDelay != want || load.Delay != 0 {
+		own, load := measure(monitorOf(), 40, odd, Report{}, 6)
+		if own.LaneDelay != want || load.Sent.Lateness != want || load.Received.Lateness != 0 {
 			t.Errorf("with %d peers behind: %+v and %+v", odd, own, load)
 		}
 	}
 }
 
-func TestWhenMostLanesAreLateItIsTheChainsDelayAndNotOurs(t *testing.T) {
-	if _, load := measure(monitorOf(), 40, 30, Report{Sending: true, LaneDelay: 250 * ms}, 6); load.Delay != 250*ms || load.LaneDelay != 50*ms {
-		t.Errorf("got %+v", load)
+func TestLinksAreSharedTroubleOnlyWhenOverAQuarterOfValidatorsSaySo(t *testing.T) {
+	for odd, want := range map[int]time.Duration{10: 0, 11: 250 * ms} {
+		if _, load := measure(monitorOf(), 40, odd, Report{Lateness: 250 * ms}, 10); load.SharedLateness != want || load.Received.Lateness != want {
+			t.Errorf("with %d: %+v", odd, load)
+		}
 	}
 }
 
-func TestOneLateLaneSaysNothingAboutTheChain(t *testing.T) {
-	m := NewMonitor(3, 2)
-	m.Hear(1, Report{Sending: true, LaneDelay: time.Hour}, chain.Mark{}, noon)
-	if _, load := m.Measure(time.Second, 7, Local{}, []chain.Validator{1, 2}); load.Delay != 0 {
-		t.Errorf("got %+v", load)
+func TestOurLinkIsLateOnlyWhenOverAQuarterOfTheLanesArriveLate(t *testing.T) {
+	for _, test := range []struct {
+		lanes, late int
+		want        time.Duration
+	}{{1, 1, 0}, {39, 10, 0}, {39, 11, time.Second}} {
+		m := monitorOf()
+		for lane := range test.lanes {
+			m.Arrived(time.Second, chain.Validator(lane+1), map[bool]time.Duration{true: time.Second}[lane < test.late])
+		}
+		if own, load := measure(m, 40, 0, Report{}, 10); own.Lateness.Round(10*ms) != test.want || load.Received.Lateness != own.Lateness || load.SharedLateness != 0 {
+			t.Errorf("%+v: got %+v", test, load)
+		}
+		if own, _ := m.Measure(time.Second+sampleLife, 7, Local{}, nil); own.Lateness != 0 {
+			t.Errorf("%+v: after a silence it is still %v", test, own.Lateness)
+		}
+	}
+}
+
+func TestPaymentsCountAsDeliveredOnceMostValidatorsHaveThem(t *testing.T) {
+	for behind, want := range map[int]float64{19: 25, 20: 0} {
+		m := monitorOf()
+		m.delivered.rate(time.Second-sampleLife, sampleLife)
+		m.sent[9].undelivered = 10
+		if _, load := measure(m, 40, behind, Report{}, 9); load.Sent.Rate != want {
+			t.Errorf("with %d peers behind: %+v", behind, load.Sent)
+		}
 	}
 }
 
 func TestASubBlockThatHasLapsedIsNotWaitedFor(t *testing.T) {
 	m := monitorOf()
 	m.Measure(0, 8, Local{}, nil)
-	if own, _ := measure(m, 40, 39, Report{}, 0); own.Sending || own.LaneDelay != 0 {
+	if own, _ := measure(m, 40, 39, Report{}, 0); own.LaneDelay != 0 {
 		t.Errorf("got %+v", own)
 	}
 }
@@ -100,7 +123,7 @@ func TestThroughputIsSteadyAlthoughSubBlocksComeInBursts(t *testing.T) {
 }
 
 func TestAReportSurvivesItsEncoding(t *testing.T) {
-	report := Report{Backlog: 3 * ms, Throughput: 25_000, Sending: true, LaneDelay: time.Second, Demand: 700}
+	report := Report{Backlog: 3 * ms, Throughput: 25_000, Lateness: 7 * ms, LaneDelay: time.Second, LaneState: LaneState{700, 600, true}}
 	if got, err := chain.Decode[Report](report.Append(nil)); err != nil || *got != report {
 		t.Errorf("got %+v and %v", got, err)
 	}

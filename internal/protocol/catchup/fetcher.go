@@ -77,7 +77,8 @@ type Fetcher struct {
 	// levelAt is when we last locked by votes, or heard of nobody ahead.
 	levelAt time.Duration
 
-	pursuit pursuit
+	// farBehind says that Raft cannot bring what we lack.
+	farBehind bool
 
 	// While asking, we expect the source to send the partial blocks from next on.
 	asking   bool
@@ -122,7 +123,7 @@ func (f *Fetcher) HearStatus(from chain.Validator, locked uint64, backlog time.D
 func (f *Fetcher) LockedByVotes(now time.Duration) { f.levelAt = now }
 
 // Busy reports whether the validator is fetching history, or is so far behind that it will have to.
-func (f *Fetcher) Busy() bool { return f.asking || f.pursuit.farBehind() }
+func (f *Fetcher) Busy() bool { return f.asking || f.farBehind }
 
 // Furthest returns the highest seq that any live peer says that it has locked.
 func (f *Fetcher) Furthest() (seq uint64) {
@@ -138,21 +139,15 @@ func (f *Fetcher) Step(now time.Duration) {
 	if furthest <= f.chain.Locked() {
 		f.levelAt = now
 	}
-	if f.pursuit.rests(now, f.chain.Locked(), furthest, f.snapshot != nil) {
-		if f.asking {
-			f.giveUpSource(now) // the fault may be its own, so the next try goes elsewhere
-		}
-		return
-	}
+	f.farBehind = furthest > f.chain.Head()+RaftReach
 	if f.asking {
 		f.watchSource(now)
 		return
 	}
-	farBehind := furthest > f.chain.Head()+RaftReach
-	if farBehind || f.goal <= f.chain.Locked() || now-f.goalAt > AnswerTimeout {
+	if f.farBehind || f.goal <= f.chain.Locked() || now-f.goalAt > AnswerTimeout {
 		f.goal, f.goalAt = furthest, now
 	}
-	raftMay := !farBehind && now >= f.hurryUntil
+	raftMay := !f.farBehind && now >= f.hurryUntil
 	// If the goal is several partial blocks beyond our head, then Raft has already had that long to bring the first of them.
 	waited := now - f.goalAt + time.Duration(min(f.goal-min(f.goal, f.chain.Head()+1), RaftReach))*chain.PartialInterval
 	if f.goal <= f.chain.Locked() || raftMay && waited < f.chain.RaftTimeout() {

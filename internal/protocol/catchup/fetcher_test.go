@@ -211,14 +211,3 @@ func TestOnlyAFalseSnapshotIsALie(t *testing.T) {
 		}
 	}
 }
-
-func TestARestingValidatorAsksForNothingAndThenTriesAnotherSource(t *testing.T) {
-	f := newFetching(t, 200)
-	f.expectRequest(0, 1, 101)
-	f.pursuit.restUntil = f.now + time.Second
-	for theirs := range uint64(9) {
-		f.offer(201 + theirs)
-		f.expectSilence(100 * time.Millisecond)
-	}
-	f.expectRequest(100*time.Millisecond, 2, 101)
-}

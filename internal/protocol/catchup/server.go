@@ -18,7 +18,7 @@ const (
 	MaxRun    = 64
 	ChunkSize = 1 << 20
 	// A feed runs at most so many bytes, and so many answers, ahead of its receiver's word. It starts with leastWindow.
-	leastWindow, windowBytes, WindowAnswers = 64 << 10, 8 << 20, 16
+	leastWindow, windowBytes, WindowAnswers = 16 << 10, 8 << 20, 16
 	// An answer that takes slowAnswer longer than the round trip to be acknowledged has waited in a queue.
 	slowAnswer = 200 * time.Millisecond
 	// A validator feeds FanOut peers at once. It turns others away, but none for longer than AnswerTimeout.
@@ -43,11 +43,11 @@ func NewServer(r *replica.Replica, s *store.Store, roster *membership.Roster, se
 	return &Server{replica: r, store: s, roster: roster, send: send, feeds: make([]feed, len(roster.Peers)), briefFrom: cmp.Or(briefFrom, DefaultBriefFrom)}
 }
 
-// Hear takes a peer's request, for Step to answer. askerQueue is how long the peer says that its incoming
-// messages queue. running says that we are keeping up with a chain that runs, whose messages history must not delay.
-func (s *Server) Hear(now time.Duration, from chain.Validator, want *Request, askerQueue time.Duration, running bool) {
+// Hear takes a peer's request, for Step to answer. askerLateness is how late the peer says that
+// sub-blocks reach it. running says that we are keeping up with a chain that runs, whose messages history must not delay.
+func (s *Server) Hear(now time.Duration, from chain.Validator, want *Request, askerLateness time.Duration, running bool) {
 	growth := 4.0
-	if running && max(s.roster.SendQueue, askerQueue/2) > membership.CongestedQueue {
+	if running && max(s.roster.SendQueue, askerLateness/2) > membership.CongestedQueue {
 		growth = 0.5
 	} else if running {
 		growth = 2

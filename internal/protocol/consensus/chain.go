@@ -75,11 +75,6 @@ func (c *Core) rebuild(parent built, signed *chain.Partial, subs []*chain.SubBlo
 // extend makes a built partial block the head.
 func (c *Core) extend(b built) {
 	c.adopt(&b.whole.Partial, b.executed)
-	for _, sub := range b.whole.SubBlocks {
-		if sub.Lane == c.Self {
-			c.loads.Included(len(sub.Payments))
-		}
-	}
 	c.Store.Put(store.Wholes, b.whole.Seq, b.whole.Append(make([]byte, 0, 1024+200*len(b.whole.Refs)+160*int(b.whole.Count))))
 }
 

@@ -63,8 +63,6 @@ const (
 	Urgent
 	// Push is for sub-blocks that nobody has asked for.
 	Push
-	// Paced is Push for a path that is congested. It waits for room instead of being dropped.
-	Paced
 	// Reliable is for a message that should survive packet loss, even if that delays it.
 	Reliable
 	// Bulk is for catching up, and must not hold up the others.
@@ -126,7 +124,7 @@ func New(config Config, now Time) (*Core, error) {
 		turn:   turn{progressAt: now.Steady},
 		forks:  forkWatch{replica: config.Replica, host: config.Host},
 	}
-	c.pool.Coming, c.pool.Withhold = config.Host.Verifying, c.withholds
+	c.pool.Coming = config.Host.Verifying
 	c.connectToRoster()
 	c.loads = loads{Monitor: admission.NewMonitor(network.Size(), network.Quorum()), measuredAt: now.Steady}
 	c.clock = membership.NewClock(membership.ClockConfig{Quorum: network.Quorum(), Drift: config.ClockDrift, MaxJump: config.MaxClockJump}, now)
@@ -164,6 +162,8 @@ func (c *Core) Receive(from chain.Validator, message Message, arrived time.Durat
 		c.roster.HearPulse(from, arrived)
 	case *raftMessage:
 		c.onRaft(from, m)
+	case *stamp:
+		c.onStamp(from, m, arrived)
 	case *wantBodies:
 		c.exchange.serve(c.now.Steady, from, m)
 	case *distances:
@@ -208,13 +208,14 @@ func (c *Core) Advance() (wake time.Duration) {
 	if next := c.forks.announce(c.now.Steady, c.roster); c.forks.halted() {
 		return next
 	}
-	wake = c.fetcher.TakeAnswer(c.now.Steady)
+	wake = c.cutLane() // before any execution, which would delay the sub-blocks and falsify their stamps
+	wake = min(wake, c.fetcher.TakeAnswer(c.now.Steady))
 	c.findFence()
 	c.drainInbox()
 	c.rotate()
 	c.repeatRequests()
 	c.askForEpochs()
-	wake = min(wake, c.now.Steady+pollInterval, c.cutLane(), c.propose(), c.repairSubBlocks())
+	wake = min(wake, c.now.Steady+pollInterval, c.propose(), c.repairSubBlocks())
 	c.fetcher.Step(c.now.Steady)
 	c.tiles.Ask(c.now.Steady)
 	wake = min(wake, c.server.Step(c.now.Steady))

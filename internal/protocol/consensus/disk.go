@@ -101,7 +101,7 @@ func (c *Core) commit() {
 
 func (c *Core) sendHeld(messages []raftlog.Outgoing) {
 	for i := range messages {
-		class := c.roster.urgentClass(messages[i].To)
+		class := Urgent
 		if messages[i].Kind == raftlog.KindAppendReply {
 			class = Heartbeat // votes lock entries, and nothing waits for these
 		}
@@ -138,7 +138,7 @@ func (c *Core) sendAppends() {
 		if previous == nil || previous.Term != m.Term || previous.Place != m.Place || previous.Last() != m.Last() {
 			previous, encoded = m, encodeRaft(m)
 		}
-		c.Host.Send(messages[i].To, c.roster.urgentClass(messages[i].To), encoded)
+		c.Host.Send(messages[i].To, Urgent, encoded)
 	}
 }
 

@@ -63,7 +63,7 @@ var absurdStatuses = map[string]func(*status){
 	"a far round":       func(s *status) { s.term = (s.term.Round() + 1000).Term(0); s.last.Term = s.term },
 	"a log after terms": func(s *status) { s.last.Term = chain.MaxTerm },
 	"all is locked":     func(s *status) { s.locked = 1<<64 - 1 },
-	"a far mark":        func(s *status) { s.mark = chain.Mark{Epoch: 1<<64 - 1, Number: 1<<64 - 1} },
+	"a far mark":        func(s *status) { s.lane.mark = chain.Mark{Epoch: 1<<64 - 1, Number: 1<<64 - 1} },
 	"the longest log":   func(s *status) { s.last = raftlog.Place{Term: s.term, Index: 1<<62 - 1} },
 	"a far fence":       func(s *status) { s.fence = 1<<64 - 1 },
 	"a fast clock":      func(s *status) { s.Clock.Wall = 1<<62 - 1 },
@@ -74,7 +74,8 @@ var absurdStatuses = map[string]func(*status){
 	"always stalled":    func(s *status) { s.stalled = true },
 	"no capacity":       func(s *status) { s.load.Throughput = 0 },
 	"a long backlog":    func(s *status) { s.load.Backlog, s.Reach = 1<<62-1, 1<<62-1 },
-	"a late lane":       func(s *status) { s.load.Sending, s.load.LaneDelay = true, time.Hour },
+	"a late lane":       func(s *status) { s.load.LaneDelay = time.Hour },
+	"full links":        func(s *status) { s.load.Lateness, s.load.Full, s.echo.lateness = time.Hour, true, time.Hour },
 }
 
 // A restart needs witnesses, and that of a proposer needs a failover too. Both go by statuses.

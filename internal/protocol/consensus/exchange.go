@@ -49,19 +49,20 @@ func newExchange(host Host, pool *lane.Pool, roster *roster) *exchange {
 	return &exchange{host: host, pool: pool, roster: roster, router: spread.NewRouter(roster.Self, len(roster.peers)), repairer: spread.NewRepairer(roster.Self)}
 }
 
-// push sends one of our sub-blocks to the validators that have a role.
-func (x *exchange) push(now time.Duration, sub *chain.SubBlock, roles []spread.Role, copies int) {
-	plain := encodeSubBlock(sub)
+// push sends one of our sub-blocks to the validators that have a role. It returns the longest detour that a relay will add.
+func (x *exchange) push(now time.Duration, sub *chain.SubBlock, roles []spread.Role, copies int) (detour time.Duration) {
+	plain := encodeStamped(sub, now)
 	for _, route := range x.router.Routes(now, roles, copies) {
-		class, message := Push, plain
-		if x.roster.urgentClass(route.To) == Reliable || x.roster.Congested() {
-			class = Paced // a full queue would drop datagrams, and most of what it let through would be parts of messages
-		}
+		message := plain
 		if len(route.Onward) > 0 {
 			message = encodeRelayed(route.Onward, plain)
 		}
-		x.host.Send(route.To, class, message)
+		for _, to := range route.Onward {
+			detour = max(detour, x.router.Detour(x.roster.Self, route.To, to))
+		}
+		x.host.Send(route.To, Push, message)
 	}
+	return detour
 }
 
 // tellDistances tells every live peer how far we are from the others, when that is due.
@@ -89,24 +90,31 @@ func (x *exchange) tellDistances(now time.Duration) {
 func (x *exchange) gaps(included []chain.Mark, slot chain.Slot) (needs []spread.Need) {
 	for owner, p := range x.roster.others() {
 		latest := x.pool.Latest(owner)
-		if p.Live && p.mark.Compare(latest) > 0 {
-			latest = p.mark
+		if p.Live && p.lane.mark.Compare(latest) > 0 {
+			latest = p.lane.mark
 		}
-		holder := owner
-		for v, witness := range x.roster.living() { // they tell a proposer what they have, which may be news if the owner's link to us is slow
-			if all := witness.echo.allReceived; int(owner) < len(all) {
-				if ahead := int16(all[owner] - uint16(latest.Number)); ahead > 0 && ahead <= guessedSubBlocks {
-					latest.Number, holder = latest.Number+uint64(ahead), v
-				}
+		for _, witness := range x.roster.living() { // they tell a proposer what they have, which may be news if the owner's link to us is slow
+			if ahead, told := witness.echo.ahead(owner, latest); told && ahead > 0 && ahead <= guessedSubBlocks {
+				latest.Number += uint64(ahead)
 			}
 		}
 		if x.pool.Received(owner, included[owner]).Compare(latest) < 0 {
-			for _, ref := range x.missing(owner, x.pool.Lapsed(owner, included[owner], slot), latest) {
-				needs = append(needs, spread.Need{Ref: ref, Holder: holder})
+			for i, ref := range x.missing(owner, x.pool.Lapsed(owner, included[owner], slot), latest) {
+				needs = append(needs, spread.Need{Ref: ref, Holders: x.holders(ref), Rank: 1 + i})
 			}
 		}
 	}
 	return needs
+}
+
+// holders returns the peers that are known to have a sub-block: its owner, and those that have told us as a proposer.
+func (x *exchange) holders(ref chain.Ref) (holders spread.Set) {
+	for v, p := range x.roster.living() {
+		if ahead, told := p.echo.ahead(ref.Lane, ref.Mark); told && ahead >= 0 || v == ref.Lane {
+			holders = holders.With(v)
+		}
+	}
+	return holders
 }
 
 func (x *exchange) missing(owner chain.Validator, included, latest chain.Mark) (refs []chain.Ref) {
@@ -119,11 +127,11 @@ func (x *exchange) missing(owner chain.Validator, included, latest chain.Mark) (
 }
 
 // repair asks for what is needed, and sets when to look again.
-func (x *exchange) repair(now time.Duration, needs []spread.Need, sources []spread.Source) {
-	requests, wake := x.repairer.Step(now, needs, sources, 4*x.roster.Queue)
+func (x *exchange) repair(now time.Duration, needs []spread.Need, sources []spread.Source, lateness time.Duration) {
+	requests, wake := x.repairer.Step(now, needs, sources, lateness)
 	x.deferred = slices.DeleteFunc(x.deferred, func(request deferredRequest) bool { return request.until < now })
 	for _, request := range requests {
-		x.host.Send(request.To, x.roster.urgentClass(request.To), (&wantBodies{refs: request.Refs, patient: true}).encode())
+		x.host.Send(request.To, Urgent, (&wantBodies{refs: request.Refs, patient: true}).encode())
 		x.repaired += uint64(len(request.Refs))
 	}
 	x.repairAt = min(wake, now+membership.ReviewInterval)
@@ -143,7 +151,7 @@ func (x *exchange) guess(now time.Duration, included []chain.Mark) {
 			others = append(others, owner)
 			continue
 		}
-		latest := slices.MaxFunc([]chain.Mark{included[owner], p.mark, x.pool.Latest(owner)}, chain.Mark.Compare)
+		latest := slices.MaxFunc([]chain.Mark{included[owner], p.lane.mark, x.pool.Latest(owner)}, chain.Mark.Compare)
 		latest.Number += guessedSubBlocks
 		refs = append(refs, x.missing(owner, included[owner], latest)...)
 	}
@@ -160,7 +168,7 @@ func (x *exchange) serve(now time.Duration, from chain.Validator, want *wantBodi
 		case p.Overdrawn(now):
 			return
 		case sub != nil:
-			x.host.Send(from, Reliable, p.Charge(now, encodeSubBlock(sub)))
+			x.host.Send(from, Urgent, p.Charge(now, encodeSubBlock(sub)))
 		case want.patient:
 			x.deferred = append(x.deferred[max(len(x.deferred)-maxDeferred+1, 0):], deferredRequest{from, ref, now + deferTime + 4*x.roster.Queue})
 		}
@@ -173,7 +181,7 @@ func (x *exchange) serveDeferred(now time.Duration, sub *chain.SubBlock) {
 		if request.ref.Lane != sub.Lane || request.ref.Mark != sub.Mark {
 			return false
 		}
-		x.host.Send(request.from, Reliable, x.roster.peers[request.from].Charge(now, encodeSubBlock(sub)))
+		x.host.Send(request.from, Urgent, x.roster.peers[request.from].Charge(now, encodeSubBlock(sub)))
 		return true
 	})
 }

@@ -3,24 +3,47 @@ package consensus
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/spread"
 )
 
-func encodeSubBlock(sub *chain.SubBlock) []byte {
-	return sub.Append(append(make([]byte, 0, chain.MinSubBlockSize+len(sub.Payments)*176), kindSubBlock))
+// A stamp says when a sub-block left its owner, on the owner's steady clock. Relays pass it on, but repairs have none.
+type stamp struct {
+	unchecked
+	lane   chain.Validator
+	sentAt time.Duration
 }
 
-func decodeSubBlock(network *chain.Network, data []byte) (*chain.SubBlock, error) {
+func (s *stamp) Read(d *chain.Decoder) { s.sentAt = readMicros(d) }
+
+func encodeSubBlock(sub *chain.SubBlock) []byte { return encodeStamped(sub, 0) }
+
+func encodeStamped(sub *chain.SubBlock, sentAt time.Duration) []byte {
+	b := append(make([]byte, 0, 16+chain.MinSubBlockSize+len(sub.Payments)*176), kindSubBlock)
+	return sub.Append(appendVarints(b, micros(sentAt)))
+}
+
+// decodeSubBlock returns a sub-block, and its stamp if it has one.
+func decodeSubBlock(network *chain.Network, d *chain.Decoder) (Message, *chain.SubBlock, error) {
+	var s stamp
+	s.Read(d)
+	data := d.Rest()
+	if err := d.Finish(); err != nil {
+		return nil, nil, err
+	}
 	sub, err := chain.Decode[chain.SubBlock](data)
+	if err == nil {
+		_, err = network.OwnerOf(sub)
+	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	if _, err := network.OwnerOf(sub); err != nil {
-		return nil, err
+	if s.lane = sub.Lane; s.sentAt == 0 {
+		return nil, sub, nil
 	}
-	return sub, nil
+	return &s, sub, nil
 }
 
 // encodeRelayed wraps an encoded sub-block with the validators that its addressee is to pass it to.
@@ -47,7 +70,7 @@ func Relay(network *chain.Network, self, from chain.Validator, data []byte, host
 	if err := d.Finish(); err != nil {
 		return nil, err
 	}
-	sub, err := decodeSubBlock(network, message[1:])
+	_, sub, err := Decode(network, from, message)
 	if err != nil {
 		return nil, err
 	}

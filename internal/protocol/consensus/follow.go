@@ -294,7 +294,7 @@ func (c *Core) onLists(full *lists) {
 
 func (c *Core) onWantEntries(from chain.Validator, want *wantEntries) {
 	if asker := &c.roster.peers[from]; c.now.Steady >= asker.resentUntil {
-		asker.resentUntil = c.now.Steady + reorderTime + 6*max(c.roster.SendQueue, asker.SendQueue)
+		asker.resentUntil = c.now.Steady + reorderTime + max(c.roster.SendQueue, asker.SendQueue)
 		c.log.Resend(from, want.last, want.locked)
 	}
 }

@@ -7,13 +7,14 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/protocol/admission"
 	"kestrel/internal/protocol/membership"
 )
 
-// fillLinks makes every validator take the links for full, until it next measures the load.
+// fillLinks makes every validator take the links for full.
 func (c *cluster) fillLinks() {
 	for _, n := range c.nodes {
-		n.loads.linkBound = true
+		n.loads.fullUntil, n.loads.shortUntil = never, never
 	}
 }
 
@@ -52,31 +53,29 @@ func TestHowManyMustHoldASubBlockOnFullLinks(t *testing.T) {
 	c.settleLoad()
 	c.fillLinks()
 	n := c.nodes[0]
-	const late = harmlessDelay + 1
 	for name, test := range map[string]struct {
 		holders    int // the proposer included
 		number     uint64
 		lastChance bool
-		transit    time.Duration
+		payments   int
 		withheld   bool
 	}{
-		"three quarters have it":                  {6, 7, false, 0, false},
-		"only a majority has it":                  {5, 7, false, 0, true},
-		"a last chance, and repairs are quick":    {1, 7, true, harmlessDelay, false},
-		"a last chance, and a majority has it":    {5, 7, true, late, false},
-		"a last chance, but a minority has it":    {4, 7, true, late, true},
+		"three quarters have it":                  {6, 7, false, 1, false},
+		"only a majority has it":                  {5, 7, false, 1, true},
+		"a last chance, for a small one":          {1, 7, true, leastRisk, false},
+		"a last chance, and a majority has it":    {5, 7, true, leastRisk + 1, false},
+		"a last chance, but a minority has it":    {4, 7, true, leastRisk + 1, true},
 		"the low bits wrap after it":              {6, 1<<20 - 1, false, 0, false},
 		"the low bits wrap before it, for others": {5, 1 << 20, false, 0, true},
 	} {
-		sub := &chain.SubBlock{Lane: 3, Mark: chain.Mark{Number: test.number}}
+		sub := &chain.SubBlock{Lane: 3, Mark: chain.Mark{Number: test.number}, Payments: make([]chain.Payment, test.payments)}
 		for v, p := range n.roster.others() {
 			p.echo.allReceived = make([]uint16, len(c.nodes))
 			if p.echo.allReceived[sub.Lane] = uint16(test.number - 1); int(v) < test.holders {
 				p.echo.allReceived[sub.Lane] = uint16(test.number + uint64(v%2)) // some have the next one too
 			}
 		}
-		n.loads.chain.Transit = test.transit
-		if got := n.withholds(sub, test.lastChance); got != test.withheld {
+		if got := n.selection(new(chain.Header)).Withhold(sub, test.lastChance); got != test.withheld {
 			t.Errorf("%s: withheld is %v", name, got)
 		}
 	}
@@ -111,16 +110,16 @@ func TestWhoCanRelay(t *testing.T) {
 		change            func(n *node, p *peer)
 		usually, whenFull bool
 	}{
-		"a peer that keeps up": {func(*node, *peer) {}, true, true},
-		"its messages queue":   {func(_ *node, p *peer) { p.Queue = slow }, false, false},
-		"messages to it queue": {func(_ *node, p *peer) { p.load.Queue = slow }, false, false},
-		"all messages queue":   {func(n *node, p *peer) { n.roster.Queue, p.Queue = slow, slow }, true, true},
-		"it has a backlog":     {func(_ *node, p *peer) { p.load.Backlog = slow }, false, false},
-		"all have a backlog":   {func(n *node, p *peer) { n.loads.chain.Delay, p.load.Backlog = slow, slow }, true, true},
+		"a peer that keeps up":     {func(*node, *peer) {}, true, true},
+		"its messages queue":       {func(_ *node, p *peer) { p.Queue = slow }, false, false},
+		"sub-blocks reach it late": {func(_ *node, p *peer) { p.load.Lateness = slow }, false, false},
+		"all messages queue":       {func(n *node, p *peer) { n.roster.Queue, p.Queue = slow, slow }, true, true},
+		"it has a backlog":         {func(_ *node, p *peer) { p.load.Backlog = slow }, false, false},
+		"all have a backlog":       {func(n *node, p *peer) { n.loads.chain.Backlog, p.load.Backlog = slow, slow }, true, true},
 		"our lane is late there": {func(n *node, _ *peer) {
 			n.loads.Sent(&chain.SubBlock{Mark: chain.Mark{Number: 1}}, n.chainTime().Add(-slow))
 		}, false, true},
-		"its own lane is late":       {func(_ *node, p *peer) { p.load.LaneDelay = slow }, true, false},
+		"its own lane is late":       {func(_ *node, p *peer) { p.load.LaneDelay = slow }, false, false},
 		"it has not locked for long": {func(_ *node, p *peer) { p.locked -= maxUnlocked + 1 }, true, false},
 	} {
 		c := newCluster(t, 3)
@@ -129,11 +128,30 @@ func TestWhoCanRelay(t *testing.T) {
 		n, p := c.nodes[0], &c.nodes[0].roster.peers[1]
 		p.locked = n.locked().Seq
 		test.change(n, p)
-		n.loads.Hear(1, p.load, chain.Mark{}, n.chainTime())
+		n.loads.Hear(1, p.load, admission.Acknowledgement{Due: n.chainTime()})
 		usually := n.canRelay(1)
 		c.fillLinks()
 		if whenFull := n.canRelay(1); usually != test.usually || whenFull != test.whenFull {
 			t.Errorf("%s: usually %v, and on full links %v", name, usually, whenFull)
 		}
+	}
+}
+
+func TestOnFullLinksABlockStaysOpenForSubBlocksThatAreDueButNotForEver(t *testing.T) {
+	for _, arrives := range []bool{true, false} {
+		c := newCluster(t, 5)
+		c.fillLinks()
+		owner := c.nodes[(int(c.proposerAfter(1).Self)+4)%5]
+		c.lose = func(p packet) bool { return p.data[0] == kindSubBlock }
+		id, acceptance := c.pay(owner)
+		end := (acceptance.LastSlot + 1).Start()
+		c.until("its last slot is well over", func() bool { return owner.chainTime().After(end.Add(longestWait / 3)) })
+		want := api.StateDropped
+		if arrives {
+			c.lose, want = nil, api.StateFinal
+		}
+		c.until("the block is final", func() bool { return owner.Replica.Tips().Final.Slot >= acceptance.LastSlot })
+		c.expect(owner.chainTime().Before(end.Add(chain.SlotDuration)), "the verdict was late")
+		c.expectVerdict(c.nodes, id, acceptance, want)
 	}
 }

@@ -43,7 +43,11 @@ func FuzzDecode(f *testing.F) {
 		if (err == nil) != (message != nil || sub != nil) {
 			t.Fatalf("decoded %v and %v, with the error %v", message, sub, err)
 		}
-		if sub != nil && !bytes.Equal(encodeSubBlock(sub), data) {
+		var sentAt time.Duration
+		if s, ok := message.(*stamp); ok {
+			sentAt = s.sentAt
+		}
+		if sub != nil && !bytes.Equal(encodeStamped(sub, sentAt), data) {
 			t.Fatal("a sub-block has two encodings")
 		}
 		c.t, c.wire = t, nil
@@ -165,7 +169,7 @@ func (h hostile) status(victim *node) {
 		s.term, s.last = h.term(victim).Round().Start(), h.place(victim.log.Last())
 		s.locked, s.fence = h.near(victim.locked().Seq, "locked"), chain.Round(h.near(2, "fence"))
 		s.stalled, s.fit = rapid.Bool().Draw(h.t, "stalled"), rapid.Bool().Draw(h.t, "fit")
-		s.mark = chain.Mark{Epoch: 1, Number: h.near(h.number, "mark")}
+		s.lane = laneEnd{chain.Mark{Epoch: 1, Number: h.near(h.number, "mark")}, chain.SlotAt(h.chainTime()), 1}
 		s.votes = []signedBallot{h.signed(chain.Ballot{Term: s.last.Term, Seq: s.locked, Hash: victim.locked().Hash})}
 	})
 }

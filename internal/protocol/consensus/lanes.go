@@ -33,15 +33,47 @@ const (
 type ownLane struct {
 	lane  *lane.Lane
 	cutAt time.Duration // when the waiting payments are due to be cut
-	// sent and lastSlot are those of our latest sub-block.
-	sent     chain.Mark
-	lastSlot chain.Slot
+	sent  laneEnd
 }
 
-// announced returns the mark of our latest sub-block, unless it is too late for anyone to fetch that.
-func (o *ownLane) announced(slot chain.Slot) chain.Mark {
-	if o.lastSlot+rescueSlots < slot {
-		return chain.Mark{}
+// A laneEnd describes the latest sub-blocks of a lane, so that the others can tell what they lack and how soon they need it.
+type laneEnd struct {
+	// mark and lastSlot are those of the latest. The lastSlot of the count sub-blocks up to it is the same.
+	mark     chain.Mark
+	lastSlot chain.Slot
+	count    uint64
+}
+
+func (e *laneEnd) add(sub *chain.SubBlock) {
+	if sub.LastSlot != e.lastSlot {
+		e.count = 0
+	}
+	*e = laneEnd{sub.Mark, sub.LastSlot, e.count + 1}
+}
+
+// dueBy returns the mark up to which a block of this slot is the lane's last chance.
+func (e laneEnd) dueBy(slot chain.Slot) chain.Mark {
+	switch e.lastSlot {
+	case slot:
+		return e.mark
+	case slot + 1:
+		return chain.Mark{Epoch: e.mark.Epoch, Number: e.mark.Number - min(e.count, e.mark.Number)}
+	}
+	return chain.Mark{}
+}
+
+func (e laneEnd) append(b []byte) []byte {
+	return appendVarints(spread.AppendMark(b, e.mark), uint64(e.lastSlot), e.count)
+}
+
+func readLaneEnd(d *chain.Decoder) laneEnd {
+	return laneEnd{spread.ReadMark(d), chain.Slot(d.Uvarint()), d.Uvarint()}
+}
+
+// announced returns the end of our lane, unless it is too late for anyone to fetch that.
+func (o *ownLane) announced(slot chain.Slot) laneEnd {
+	if o.sent.lastSlot+rescueSlots < slot {
+		return laneEnd{}
 	}
 	return o.sent
 }
@@ -99,7 +131,7 @@ func (c *Core) NextNonce(address chain.Address) uint64 {
 // fewer, larger sub-blocks than a short timer would.
 func (c *Core) nextCut() time.Duration {
 	now, leads := c.chainTime(), []time.Duration{earlyCut, lastCut}
-	if c.loads.limited || c.roster.Congested() {
+	if c.loads.chain.OthersFull || c.linksAreFull() {
 		leads = leads[:1] // each sub-block costs as many bytes as a payment and a half
 	}
 	for beat := now.Truncate(chain.PartialInterval); ; beat = beat.Add(chain.PartialInterval) {
@@ -140,26 +172,20 @@ func (c *Core) flushLane() {
 	if c.Waiting() == 0 {
 		return
 	}
-	var others float64
-	for _, demand := range c.loads.chain.Demands {
-		others += demand
-	}
-	roles, copies := c.roles(others+c.loads.own.Demand), spread.Copies(c.Network.Size(), c.loads.own.Demand, others)
-	if c.loads.limited || c.roster.Congested() {
-		copies = 0 // groups spread the sending most evenly
-	}
+	own, others := c.loads.own.Admitting, c.loads.chain.OthersAdmitting
+	roles, copies := c.roles(own+others), spread.Copies(c.Network.Size(), own, others, c.loads.limited || c.linksAreFull())
 	for _, cut := range c.own.lane.Cut(c.head().Hash) {
 		sub := cut.SubBlock()
 		c.pool.Add(cut, c.now.Steady)
-		c.own.sent, c.own.lastSlot = sub.Mark, sub.LastSlot
-		c.loads.Sent(sub, c.chainTime())
+		c.own.sent.add(sub)
 		c.loads.Pooled(len(sub.Payments))
-		c.exchange.push(c.now.Steady, sub, roles, copies)
+		detour := c.exchange.push(c.now.Steady, sub, roles, copies)
+		c.loads.Sent(sub, c.chainTime().Add(detour))
 	}
 }
 
-// roles says what each validator can do for the sub-block that we are about to send, given all lanes' demand.
-func (c *Core) roles(demand float64) []spread.Role {
+// roles says what each validator can do for the sub-block that we are about to send, given all lanes' payments a second.
+func (c *Core) roles(total float64) []spread.Role {
 	roles := make([]spread.Role, c.Network.Size())
 	for v, p := range c.roster.others() {
 		switch silence := c.now.Steady - p.HeardAt; {
@@ -167,7 +193,7 @@ func (c *Core) roles(demand float64) []spread.Role {
 			roles[v] = spread.Absent
 		case v == c.log.Term().Proposer() || v == c.head().Next:
 			roles[v] = spread.Proposer
-		case !c.loads.limited && p.load.Demand > busyLane*demand/float64(c.Network.Size()):
+		case p.load.Admitting > busyLane*total/float64(c.Network.Size()):
 			roles[v] = spread.Listener // its own sub-blocks are enough for it to send
 		case p.Live && silence < quietLimit && !p.load.Recovering && c.canRelay(v):
 			roles[v] = spread.Relay
@@ -181,7 +207,7 @@ func (c *Core) roles(demand float64) []spread.Role {
 // canRelay reports whether a peer would pass a sub-block on in good time.
 func (c *Core) canRelay(v chain.Validator) bool {
 	p := &c.roster.peers[v]
-	if max(p.Queue, p.load.Queue) > c.roster.Queue+membership.SlowMargin {
+	if p.Queue > c.roster.Queue+membership.SlowMargin || !c.hasGoodLinks(v) {
 		return false
 	}
 	if !c.linksAreFull() {
@@ -189,7 +215,7 @@ func (c *Core) canRelay(v chain.Validator) bool {
 	}
 	// Our lane is then late at a peer mostly because its relay has too much to send. If that ruled the peer out,
 	// the relay would get even more. So a peer is judged by its own sending.
-	return p.load.Backlog <= c.loads.chain.Delay+membership.SlowMargin && c.sendsInTime(v) && p.locked+maxUnlocked >= c.locked().Seq
+	return p.load.Backlog <= c.loads.chain.Backlog+membership.SlowMargin && p.locked+maxUnlocked >= c.locked().Seq
 }
 
 // received returns how far each lane has arrived here. What is too old to be included counts as having arrived.
@@ -200,27 +226,6 @@ func (c *Core) received() []chain.Mark {
 		marks[v] = c.pool.Received(owner, c.pool.Lapsed(owner, included, slot))
 	}
 	return marks
-}
-
-// withholds reports whether to leave a sub-block out of our next partial block, because too few validators have it yet.
-//
-// Normally a sub-block is at every validator by the time that they hear of the partial block. On full links some
-// lane is always late somewhere, and each partial block would wait for the latest. The chain would then lose
-// its beat, and every lane would suffer for one. So a proposer then names only what has been acknowledged.
-func (c *Core) withholds(sub *chain.SubBlock, lastChance bool) bool {
-	if !c.linksAreFull() || lastChance && c.loads.chain.Transit <= harmlessDelay {
-		return false
-	}
-	holders := 1
-	for _, p := range c.roster.living() {
-		if all := p.echo.allReceived; int(sub.Lane) < len(all) && int16(all[sub.Lane]-uint16(sub.Mark.Number)) >= 0 {
-			holders++
-		}
-	}
-	if lastChance {
-		return holders < c.Network.Quorum()
-	}
-	return holders < c.loads.Needed()
 }
 
 // AddSubBlock pools another lane's sub-block, and reports whether the pool now has it.
@@ -238,6 +243,7 @@ func (c *Core) AddSubBlock(v lane.Verified) (pooled bool) {
 	if conflict := c.pool.Add(v, c.now.Steady); conflict != nil {
 		c.accuse(sub.Lane, "sub_block", conflict.Append(nil), sub.Append(nil))
 	}
+	c.exchange.repairAt = 0
 	c.exchange.serveDeferred(c.now.Steady, sub)
 	return c.pool.Get(sub.Ref()) != nil
 }
@@ -250,15 +256,6 @@ func (c *Core) awaited(sub *chain.SubBlock) bool {
 		}
 	}
 	return false
-}
-
-// lateness returns how long a sub-block that has not arrived may still be waiting in a queue.
-func (c *Core) lateness(need *spread.Need, proposing bool) time.Duration {
-	late := 3 * c.roster.Queue
-	if need.Urgent || proposing && !c.linksAreFull() {
-		return late // the chain waits for it, or it may miss its last block, which is worth a second copy
-	}
-	return late + max(c.loads.chain.Transit, c.roster.peers[need.Lane].load.LaneDelay)
 }
 
 // repairSubBlocks asks for the sub-blocks that were lost on the way here, and returns when to call again.
@@ -274,7 +271,7 @@ func (c *Core) repairSubBlocks() (wake time.Duration) {
 		}
 		for _, ref := range partial.Refs {
 			if c.pool.Get(ref) == nil && !c.Host.Verifying(ref.Lane, ref.Mark) {
-				needs = append(needs, spread.Need{Ref: ref, Holder: from, Urgent: true})
+				needs = append(needs, spread.Need{Ref: ref, Holders: c.exchange.holders(ref).With(from)})
 			}
 		}
 	}
@@ -286,14 +283,18 @@ func (c *Core) repairSubBlocks() (wake time.Duration) {
 		c.exchange.guess(now, marks)
 	}
 	for i := range needs {
-		needs[i].Late = c.lateness(&needs[i], proposing)
+		// It may still be waiting in a queue, and asking sooner would lengthen that queue.
+		needs[i].Late = max(c.loads.own.Lateness, c.loads.Lateness(now, needs[i].Lane))
 	}
 	var sources []spread.Source
 	for v, p := range c.roster.living() {
-		if len(needs) > 0 && p.last.Index+maxUnlocked >= c.log.Last().Index {
-			sources = append(sources, spread.Source{Validator: v, RoundTrip: p.Distance(), Recovering: p.load.Recovering})
+		if len(needs) > 0 {
+			sources = append(sources, spread.Source{
+				Validator: v, RoundTrip: p.Distance(), Queue: p.Queue + p.SendQueue + p.load.LaneDelay/2,
+				Behind: p.load.Recovering || !c.hasGoodLinks(v) || p.last.Index+maxUnlocked < c.log.Last().Index,
+			})
 		}
 	}
-	c.exchange.repair(now, needs, sources)
+	c.exchange.repair(now, needs, sources, c.loads.own.Lateness)
 	return c.exchange.repairAt
 }

@@ -66,7 +66,7 @@ func TestAProposerAsksForALostSubBlock(t *testing.T) {
 	owner := c.nodes[(c.proposerAfter(1).Self+4)%5]
 	c.lose = func(p packet) bool { return p.data[0] == kindSubBlock }
 	lost, acceptance := c.pay(owner)
-	c.until("it is cut", func() bool { return owner.own.sent == acceptance.Mark })
+	c.until("it is cut", func() bool { return owner.own.sent.mark == acceptance.Mark })
 	c.lose = nil
 	next, nextAcceptance := c.pay(owner)
 

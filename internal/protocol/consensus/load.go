@@ -19,8 +19,8 @@ const (
 	// ordinarySync is how long a commit may wait for the disk before that counts as a backlog.
 	// A disk that is slow whatever the load would not be helped by refusing payments.
 	ordinarySync = 200 * time.Millisecond
-	// longestPartial is how long a partial block should take to execute, at most.
-	longestPartial = 100 * time.Millisecond
+	// congestedLateness is how late sub-blocks are when the links count as full. It is below admission.BusyLink, at which such links are run.
+	congestedLateness = 50 * time.Millisecond
 	// After an absence, our lateness is put down to that for recoveryFactor times as long, and recoverySlack more.
 	recoveryFactor, recoverySlack = 3, time.Second
 )
@@ -32,9 +32,11 @@ type loads struct {
 	chain admission.Load
 	// unchecked is the part of our backlog that waits for signature checks.
 	unchecked time.Duration
-	// limited says that the lane may not admit all that it could be sent.
-	// linkBound says that this is because the links were full.
-	limited, linkBound bool
+	// limited says that our lane, or many others, are short of room.
+	limited bool
+	// fullUntil is a little after sub-blocks were last late all over the network,
+	// and shortUntil a little after the lanes last asked for more than the links could carry.
+	fullUntil, shortUntil time.Duration
 	// speed is how many payments a second we can execute and write, or 0 if that is unknown.
 	speed      float64
 	measuredAt time.Duration
@@ -51,19 +53,34 @@ func (c *Core) MeasureLoad(unchecked time.Duration, loop *admission.Meter, limit
 	unwritten := c.disk.pace.backlog(c.now.Steady, c.disk.waiting, c.counts.Executed+uint64(unexecuted))
 	local := admission.Local{
 		Backlog: max(unchecked, max(loop.Time(unexecuted), unwritten)-chain.PartialInterval, c.disk.waited(c.now.Steady)-ordinarySync, 0),
-		Queue:   c.roster.Queue, Speed: min(loop.Rate(), c.disk.pace.meter.Rate()), Demand: limiter.Demand(), Recovering: c.recovering(),
+		Queue:   c.roster.Queue, Speed: min(loop.Rate(), c.disk.pace.meter.Rate()), LaneState: limiter.State(), Recovering: c.recovering(),
 	}
 	var live []chain.Validator
 	for v := range c.roster.living() {
 		live = append(live, v)
 	}
 	l.own, l.chain = l.Measure(c.now.Steady, slot, local, live)
-	l.unchecked, l.speed, l.limited, l.measuredAt = unchecked, local.Speed, limiter.Limit() > 0, c.now.Steady
-	l.linkBound = limiter.LinkBound()
+	l.unchecked, l.speed, l.limited, l.measuredAt = unchecked, local.Speed, local.Full || l.chain.OthersFull, c.now.Steady
+	if l.chain.Received.Lateness > congestedLateness {
+		l.fullUntil = c.now.Steady + chain.SlotDuration
+	}
+	if limiter.LinksShort() {
+		l.shortUntil = c.now.Steady + 2*chain.PartialInterval
+	}
 	told := &c.gossip.toldLoad
 	c.gossip.news = c.gossip.news || l.own.Backlog > told.Backlog+urgentRise ||
-		l.own.LaneDelay > max(told.LaneDelay+urgentRise, admission.TargetDelay)
+		l.own.Lateness > max(told.Lateness+urgentRise, admission.TargetDelay)
 	return l.chain
+}
+
+// onStamp notes how late a sub-block was. One that waited out an absence, ours or its owner's, says nothing about the load.
+func (c *Core) onStamp(from chain.Validator, s *stamp, arrived time.Duration) {
+	if int(s.lane) >= len(c.roster.peers) || c.loads.own.Recovering {
+		return
+	}
+	if owner := &c.roster.peers[s.lane]; owner.Live && !owner.load.Recovering {
+		c.loads.Arrived(arrived, s.lane, owner.Lateness(s.sentAt+c.exchange.router.Detour(s.lane, from, c.Self), arrived))
+	}
 }
 
 // recovering reports whether we may be late because we were cut off, paused or down. One that has merely fallen
@@ -80,28 +97,14 @@ func (c *Core) recovering() bool {
 
 // linksAreFull reports whether the network is what limits the chain, or seems about to.
 func (c *Core) linksAreFull() bool {
-	l := &c.loads
-	return l.linkBound || l.chain.LinkUse >= 0.5 || c.roster.Congested() && l.own.LaneDelay > 2*membership.SlowMargin
+	return c.now.Steady < c.loads.fullUntil
 }
 
 // delay returns how far behind chain time we propose. If we were on time while sub-blocks
-// are late, we would close a block before we have those that are due in it. A backlog of
+// wait for their checks, we would close a block before we have those that are due in it. A backlog of
 // execution or writing is no reason to wait: that work cannot start before we propose.
 func (c *Core) delay() time.Duration {
-	transit := c.loads.chain.Transit
-	if c.linksAreFull() {
-		transit += membership.HeartbeatInterval // we also wait for the acknowledgements
-	}
-	return min(max(max(c.loads.unchecked, transit)-harmlessDelay, 0), maxDelay)
-}
-
-// partialRoom returns how many payments to put in a partial block, if more are waiting. A validator hears and says nothing
-// while it executes one, and the proposer does that before anyone else can start. So a large one would silence all in turn.
-func (c *Core) partialRoom() int {
-	if c.loads.speed == 0 {
-		return chain.MaxPartialPayments
-	}
-	return int(c.loads.speed * longestPartial.Seconds())
+	return min(max(c.loads.unchecked-harmlessDelay, 0), maxDelay)
 }
 
 // leeway returns how much longer a proposer may take because the validators are busy.
@@ -114,17 +117,19 @@ func (c *Core) leeway() time.Duration {
 	if proposer, ok := c.proposer(); ok && c.roster.peers[proposer].Live {
 		queue = max(queue, c.roster.peers[proposer].Queue)
 	}
-	return min(max(c.loads.chain.Delay, 4*queue), maxDelay)
+	return min(max(c.loads.chain.Backlog, 4*queue), maxDelay)
 }
 
 // keepsUp reports whether a peer's work, and our lane at that peer, are no later than they are elsewhere.
 func (c *Core) keepsUp(v chain.Validator) bool {
-	report, laneDelay := c.loads.Peer(v)
-	usual := c.loads.chain.Delay
-	return report.Backlog <= usual+membership.SlowMargin && laneDelay <= max(usual, c.loads.own.LaneDelay)+2*membership.SlowMargin
+	return c.roster.peers[v].load.Backlog <= c.loads.chain.Backlog+membership.SlowMargin && c.loads.DelayAt(v) <= c.loads.own.LaneDelay+2*membership.SlowMargin
 }
 
-// sendsInTime reports whether a peer's own lane reaches the others about as soon as a typical lane does.
-func (c *Core) sendsInTime(v chain.Validator) bool {
-	return c.roster.peers[v].load.LaneDelay <= c.loads.chain.Delay+2*membership.SlowMargin
+// hasGoodLinks reports whether sub-blocks pass a peer's links, both ways, about as soon as they pass most validators'.
+func (c *Core) hasGoodLinks(v chain.Validator) bool {
+	load := &c.roster.peers[v].load
+	return max(load.LaneDelay, load.Lateness) <= c.loads.chain.SharedLateness+membership.SlowMargin
 }
+
+// lateness returns the worst of the delays that a validator reports.
+func lateness(r *admission.Report) time.Duration { return max(r.Lateness, r.LaneDelay, r.Backlog) }

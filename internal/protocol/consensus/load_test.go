@@ -14,7 +14,7 @@ import (
 
 // report tells a core how long its signature checks wait, and returns the chain's delay.
 func (n *node) report(backlog time.Duration) time.Duration {
-	return n.MeasureLoad(backlog, &admission.Meter{Sample: 1}, new(admission.Limiter)).Delay
+	return n.MeasureLoad(backlog, &admission.Meter{Sample: 1}, new(admission.Limiter)).Backlog
 }
 
 func report(backlog time.Duration, nodes ...*node) {
@@ -109,7 +109,7 @@ func TestPaymentsThatWaitForASlowLoopAreABacklog(t *testing.T) {
 	c.pay(owner)
 	backlog := func() (longest time.Duration) {
 		for _, n := range c.nodes {
-			longest = max(longest, n.MeasureLoad(0, slow, new(admission.Limiter)).Delay)
+			longest = max(longest, n.MeasureLoad(0, slow, new(admission.Limiter)).Backlog)
 		}
 		return longest
 	}
@@ -141,7 +141,7 @@ func TestASubBlockWhoseCheckIsOvertakenIsNotSkipped(t *testing.T) {
 	}
 	var held []packet
 	c.lose = func(p packet) bool {
-		if p.data[0] == kindSubBlock && owner.own.sent == acceptance.Mark {
+		if p.data[0] == kindSubBlock && owner.own.sent.mark == acceptance.Mark {
 			held = append(held, p)
 			return true
 		}

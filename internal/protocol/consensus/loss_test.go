@@ -50,7 +50,7 @@ func TestNoProgressDependsOnOneDelivery(t *testing.T) {
 func busyOwner(c *cluster) *node {
 	c.run(2 * distanceInterval)
 	owner := c.nodes[(int(c.proposerAfter(1).Self)+len(c.nodes)-1)%len(c.nodes)]
-	owner.loads.own.Demand = 10_000
+	owner.loads.own.Admitting = 10_000
 	return owner
 }
 

@@ -42,13 +42,13 @@ type Message interface {
 
 // Decode reads and checks a peer's message. It is safe to call from any goroutine.
 // A sub-block is returned apart, as its signatures are cheaper to check in a batch.
+// It may come with a message too, which is for Receive if the signatures are good.
 func Decode(network *chain.Network, from chain.Validator, data []byte) (Message, *chain.SubBlock, error) {
 	d := chain.NewDecoder(data)
 	var m Message
 	switch kind := d.Uint8(); kind {
 	case kindSubBlock:
-		sub, err := decodeSubBlock(network, d.Rest())
-		return nil, sub, err
+		return decodeSubBlock(network, d)
 	case kindStatus:
 		m = new(status)
 	case kindPulse:

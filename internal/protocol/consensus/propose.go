@@ -36,23 +36,19 @@ func (c *Core) propose() (wake time.Duration) {
 	if !c.mayPropose() || !c.roster.hasMajorityUpTo(c.log.Term().Round()) || len(c.partials) > maxUnlocked {
 		return never
 	}
-	header := c.nextHeader()
+	head, header := c.head(), c.nextHeader()
 	if due := c.steadyAt(header.Due()) + c.delay(); due > c.now.Steady {
 		return due
+	}
+	// Each partial block makes every validator send a vote to every other. On full links, several at once would overflow the queues.
+	if next := c.turn.progressAt + chain.PartialInterval/2; c.linksAreFull() && head.Term == c.log.Term() && next > c.now.Steady {
+		return next
 	}
 	if header.Closes && c.awaitsDueSubBlocks(header.Slot) {
 		return c.now.Steady + pollInterval
 	}
 	c.cutPartial(header)
 	return c.now.Steady
-}
-
-// awaitsDueSubBlocks reports whether to keep a block open, because sub-blocks for which it may be the last chance are still
-// on their way to us. That delays everyone, so it is only for when all links are full, and not for one lane's thin link.
-func (c *Core) awaitsDueSubBlocks(slot chain.Slot) bool {
-	start := c.steadyAt(slot.Start())
-	return c.linksAreFull() && c.exchange.repairer.Needed(start-chain.SlotDuration, start+harmlessDelay) &&
-		c.now.Steady < start+chain.SlotDuration+maxDelay-chain.PartialInterval
 }
 
 // nextHeader returns the numbering and slot of the next partial block.
@@ -75,7 +71,7 @@ func (c *Core) cutPartial(header chain.Header) {
 			header.StateBlock, header.StateRoot = block, root
 		}
 	}
-	b, err := c.build(c.tip(head.Seq), header, c.pool.Select(head.Marks, header.Slot, header.Closes, c.partialRoom(), c.now.Steady))
+	b, err := c.build(c.tip(head.Seq), header, c.pool.Select(head.Marks, c.selection(&header), c.now.Steady))
 	if err != nil {
 		panic(fmt.Errorf("consensus: the pool selected what no block may hold: %w", err))
 	}

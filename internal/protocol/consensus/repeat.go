@@ -22,7 +22,7 @@ type repeats struct {
 func (c *Core) repeatRequests() {
 	now, term := c.now.Steady, c.log.Term()
 	if c.log.Campaigning() && c.disk.durable.term == term && now >= c.repeats.voteAt {
-		c.repeats.voteAt = now + 2*reorderTime + 4*c.roster.SendQueue
+		c.repeats.voteAt = now + 2*reorderTime + c.roster.SendQueue
 		for v, p := range c.roster.living() {
 			if p.term <= term {
 				c.log.RepeatCampaign(v)
@@ -35,10 +35,10 @@ func (c *Core) repeatRequests() {
 	case leader == c.Self || !c.Network.Has(leader) || !c.mayJoin(leaderTerm.Round()) || !c.lacksEntries():
 		c.repeats.entriesAt = 0
 	case c.repeats.entriesAt == 0:
-		c.repeats.entriesAt = now + reorderTime + 2*max(c.roster.Queue, c.roster.peers[leader].Queue)
+		c.repeats.entriesAt = now + reorderTime + max(c.roster.Queue, c.roster.peers[leader].Queue)
 	case now >= c.repeats.entriesAt:
-		c.repeats.entriesAt = now + c.roster.peers[leader].Distance() + 2*reorderTime + 2*c.roster.Queue
-		c.Host.Send(leader, c.roster.urgentClass(leader), (&wantEntries{last: c.log.Last(), locked: c.locked().Index}).encode())
+		c.repeats.entriesAt = now + c.roster.peers[leader].Distance() + 2*reorderTime + c.roster.Queue
+		c.Host.Send(leader, Urgent, (&wantEntries{last: c.log.Last(), locked: c.locked().Index}).encode())
 	}
 }
 

@@ -63,15 +63,6 @@ func (r *roster) living() iter.Seq2[chain.Validator, *peer] {
 	}
 }
 
-// urgentClass returns the class for a message that the chain is waiting for. A full
-// queue drops datagrams, and then everyone's asking for them again would keep it full.
-func (r *roster) urgentClass(to chain.Validator) Class {
-	if max(r.SendQueue, r.peers[to].SendQueue) > membership.CongestedQueue {
-		return Reliable
-	}
-	return Urgent
-}
-
 // hasMajorityUpTo reports whether we and the live peers that have not passed the round are a
 // majority. When a partition heals, those who have gone on without us are live before we follow them.
 func (r *roster) hasMajorityUpTo(round chain.Round) bool {

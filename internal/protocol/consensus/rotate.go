@@ -88,17 +88,21 @@ func (c *Core) fit() bool {
 
 // successor returns the next validator in the rotation that is live, fit, current, and no busier than most.
 // If the epoch is ending, it must also keep its key.
+// If none seems so, the fault may lie with our own link, and it returns whichever says that it is least late.
 func (c *Core) successor(ending *chain.SetValidators) chain.Validator {
+	best, least := c.Self, lateness(&c.loads.own)
 	for step := 1; step < c.Network.Size(); step++ {
 		v := chain.Validator((int(c.Self) + step) % c.Network.Size())
-		if ending != nil && ending.Touches(v, chain.RemoveValidator, chain.RekeyValidator) {
-			continue
-		}
-		if p := &c.roster.peers[v]; !c.silent(v) && p.fit && p.last.Index+maxSuccessorLag >= c.log.Last().Index && c.keepsUp(v) && c.sendsInTime(v) {
+		switch p := &c.roster.peers[v]; {
+		case ending != nil && ending.Touches(v, chain.RemoveValidator, chain.RekeyValidator):
+		case c.silent(v) || !p.fit || p.last.Index+maxSuccessorLag < c.log.Last().Index:
+		case c.keepsUp(v) && c.hasGoodLinks(v):
 			return v
+		case lateness(&p.load)+membership.SlowMargin < least:
+			best, least = v, lateness(&p.load)+membership.SlowMargin
 		}
 	}
-	return c.Self
+	return best
 }
 
 // rotate starts whatever change of proposer is due.
@@ -282,5 +286,5 @@ func (c *Core) Left() bool {
 	proposer, _ := c.proposer()
 	marks := c.locked().Marks
 	return c.turn.leaving && c.now.Steady-c.turn.leavingAt > 2*chain.PartialInterval &&
-		proposer != c.Self && c.log.Term().Proposer() != c.Self && (marks == nil || marks[c.Self].Compare(c.own.sent) >= 0)
+		proposer != c.Self && c.log.Term().Proposer() != c.Self && (marks == nil || marks[c.Self].Compare(c.own.sent.mark) >= 0)
 }

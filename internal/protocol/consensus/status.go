@@ -19,8 +19,8 @@ type status struct {
 	unchecked
 	membership.Heartbeat
 	stance
-	locked uint64     // seq
-	mark   chain.Mark // of the sender's latest sub-block, if that can still be included
+	locked uint64 // seq
+	lane   laneEnd
 	load   admission.Report
 	votes  []signedBallot
 	echo   echo
@@ -53,15 +53,25 @@ type echo struct {
 	membership.Echo
 	// received is how far the addressee's lane has arrived at the sender, as in lane.Pool.Received.
 	received chain.Mark
+	// lateness is how late that lane's sub-blocks are arriving.
+	lateness time.Duration
 	// allReceived is the same for every lane, as the low bits of the marks' numbers. Only a proposer is told.
 	allReceived []uint16
+}
+
+// ahead returns by how many sub-blocks the sender's copy of a lane reaches beyond a mark, if it has told us.
+func (e *echo) ahead(lane chain.Validator, mark chain.Mark) (subBlocks int, told bool) {
+	if int(lane) >= len(e.allReceived) {
+		return 0, false
+	}
+	return int(int16(e.allReceived[lane] - uint16(mark.Number))), true
 }
 
 // encode leaves out the echo. Every validator sends about 400 statuses a second, so the numbers are packed.
 func (s *status) encode() []byte {
 	b := appendVarints(appendNumbers([]byte{kindStatus}, s.Boot), micros(s.SentAt), micros(s.Reach),
 		uint64(s.term), uint64(s.last.Term), s.last.Index, uint64(s.fence), s.locked, uint64(s.protocol))
-	b = chain.AppendBool(chain.AppendBool(append(spread.AppendMark(b, s.mark), byte(s.trust)), s.stalled), s.fit)
+	b = chain.AppendBool(chain.AppendBool(append(s.lane.append(b), byte(s.trust)), s.stalled), s.fit)
 	b = append(s.load.Append(s.Clock.Append(b)), byte(len(s.votes)))
 	for _, vote := range s.votes {
 		b = append(append(appendVarints(b, uint64(vote.Term), vote.Seq), vote.Hash[:]...), vote.signature[:]...)
@@ -70,7 +80,7 @@ func (s *status) encode() []byte {
 }
 
 func (e echo) append(b []byte) []byte {
-	b = spread.AppendMark(appendVarints(appendNumbers(b, e.Boot), micros(e.SentAt), micros(e.Held), micros(e.Queued)), e.received)
+	b = spread.AppendMark(appendVarints(appendNumbers(b, e.Boot), micros(e.SentAt), micros(e.Held), micros(e.Queued), micros(e.lateness)), e.received)
 	b = append(b, byte(len(e.allReceived)))
 	for _, number := range e.allReceived {
 		b = binary.BigEndian.AppendUint16(b, number)
@@ -81,7 +91,7 @@ func (e echo) append(b []byte) []byte {
 func (s *status) Read(d *chain.Decoder) {
 	s.Boot, s.SentAt, s.Reach = d.Uint64(), readMicros(d), readMicros(d)
 	s.term, s.last = readTerm(d), raftlog.Place{Term: readTerm(d), Index: d.Uvarint()}
-	s.fence, s.locked, s.protocol, s.mark = chain.Round(d.Uvarint()), d.Uvarint(), chain.Protocol(d.Uvarint()), spread.ReadMark(d)
+	s.fence, s.locked, s.protocol, s.lane = chain.Round(d.Uvarint()), d.Uvarint(), chain.Protocol(d.Uvarint()), readLaneEnd(d)
 	s.trust, s.stalled, s.fit = diskTrust(d.Uint8()), d.Bool(), d.Bool()
 	s.Clock.Read(d)
 	s.load.Read(d)
@@ -94,7 +104,7 @@ func (s *status) Read(d *chain.Decoder) {
 		d.Fill(vote.Hash[:])
 		d.Fill(vote.signature[:])
 	}
-	s.echo = echo{Echo: membership.Echo{Boot: d.Uint64(), SentAt: readMicros(d), Held: readMicros(d), Queued: readMicros(d)}, received: spread.ReadMark(d)}
+	s.echo = echo{Echo: membership.Echo{Boot: d.Uint64(), SentAt: readMicros(d), Held: readMicros(d), Queued: readMicros(d)}, lateness: readMicros(d), received: spread.ReadMark(d)}
 	for numbers := d.Take(2 * int(d.Uint8())); len(numbers) > 0; numbers = numbers[2:] {
 		s.echo.allReceived = append(s.echo.allReceived, binary.BigEndian.Uint16(numbers))
 	}
@@ -167,12 +177,12 @@ func (c *Core) tellPeers() {
 	body := slices.Clip((&status{
 		Heartbeat: membership.Heartbeat{Boot: c.Boot, SentAt: c.now.Steady, Clock: c.clock.Report(c.now, c.timeFloor()), Reach: c.roster.Reach},
 		stance:    stance, locked: c.locked().Seq, protocol: c.Replica.Protocol(),
-		mark: c.own.announced(chain.SlotAt(c.chainTime())), load: c.loads.own, votes: c.ownVotes(),
+		lane: c.own.announced(chain.SlotAt(c.chainTime())), load: c.loads.own, votes: c.ownVotes(),
 	}).encode())
 	c.gossip.untoldVotes = 0
 	received := c.received()
 	for v, peer := range c.roster.others() {
-		echo := echo{Echo: peer.EchoAt(c.now.Steady), received: received[v]}
+		echo := echo{Echo: peer.EchoAt(c.now.Steady), received: received[v], lateness: c.loads.Lateness(c.now.Steady, v)}
 		if v == c.log.Term().Proposer() || v == c.head().Next {
 			for _, mark := range received {
 				echo.allReceived = append(echo.allReceived, uint16(mark.Number))
@@ -198,6 +208,6 @@ func (c *Core) onStatus(from chain.Validator, s *status, arrived time.Duration) 
 	}
 	// Chain time is the same everywhere, so it tells how late our lane is in that one direction.
 	due := time.Unix(0, int64(s.Clock.Chain-c.roster.peers[from].Distance()/2))
-	c.loads.Hear(from, s.load, s.echo.received, due)
+	c.loads.Hear(from, s.load, admission.Acknowledgement{Received: s.echo.received, Lateness: s.echo.lateness, Due: due})
 	c.joinRound(s.term)
 }

@@ -10,7 +10,7 @@ import (
 const (
 	// maxPooled bounds the payments held for one lane, whatever its owner sends.
 	maxPooled = 1 << 18
-	// gapPatience is how long a sub-block waits for a missing one before it.
+	// gapPatience is how long a sub-block waits for a missing one before it, if their owner has gone.
 	// Including it sooner would drop the other.
 	gapPatience = 200 * time.Millisecond
 	// maxMissing bounds the marks that one call of Missing returns.
@@ -24,9 +24,6 @@ const (
 type Pool struct {
 	// Coming, if set, reports whether a sub-block has arrived and waits for its signature check.
 	Coming func(chain.Validator, chain.Mark) bool
-
-	// Withhold, if set, keeps a sub-block and those after it out of a partial block. It is told if that is their last chance.
-	Withhold func(sub *chain.SubBlock, lastChance bool) bool
 
 	lanes []pooledLane
 	byID  map[chain.Hash]*chain.SubBlock
@@ -101,16 +98,20 @@ func (p *Pool) Missing(owner chain.Validator, included, latest chain.Mark) (miss
 }
 
 // Received returns the mark up to which a lane has arrived without a gap, starting from the included one.
+// A sub-block that waits for its signature check has arrived.
 // Counting the sub-blocks after a gap would hide how late a lane is whose link drops some of them.
 func (p *Pool) Received(owner chain.Validator, included chain.Mark) chain.Mark {
 	lane := &p.lanes[owner]
-	for _, sub := range lane.subs[lane.after(included):] {
-		if !sub.Mark.Follows(included) {
-			break
+	for subs := lane.subs[lane.after(included):]; ; {
+		switch next := (chain.Mark{Epoch: included.Epoch, Number: included.Number + 1}); {
+		case len(subs) > 0 && subs[0].Mark.Follows(included):
+			included, subs = subs[0].Mark, subs[1:]
+		case p.Coming != nil && p.Coming(owner, next):
+			included = next
+		default:
+			return included
 		}
-		included = sub.Mark
 	}
-	return included
 }
 
 // Lapsed returns a mark up to which a lane's sub-blocks are either included or too old for a block of the slot.
@@ -189,19 +190,33 @@ func (p *Pool) Deadline(marks []chain.Mark, first, last chain.Slot) chain.Slot {
 	return last
 }
 
-// Select chooses the sub-blocks beyond the marks for a partial block of the slot, which may close its block.
+// A Selection describes the partial block for which sub-blocks are to be chosen.
+type Selection struct {
+	Slot   chain.Slot
+	Closes bool
+	// Enough is how many payments it should hold, if more are waiting.
+	Enough int
+	// Withhold, if set, keeps a sub-block and those after it out. It is told if this is their last chance.
+	Withhold func(sub *chain.SubBlock, lastChance bool) bool
+	// MayCome, if set, reports whether an owner's missing sub-blocks are worth waiting for until their last chance.
+	MayCome func(owner chain.Validator) bool
+}
+
+func (s *Selection) lastChanceOf(sub *chain.SubBlock) bool { return s.Closes && sub.LastSlot <= s.Slot }
+
+// Select chooses the sub-blocks beyond the marks for a partial block.
 // Lanes take turns, the one that has had least going next. So an equal share is
 // each lane's floor, and a busy lane can use all that the others leave.
 // Once it has enough payments, it takes only the sub-blocks that would otherwise be dropped.
-func (p *Pool) Select(marks []chain.Mark, slot chain.Slot, closes bool, enough int, now time.Duration) (chosen []*chain.SubBlock) {
+func (p *Pool) Select(marks []chain.Mark, s Selection, now time.Duration) (chosen []*chain.SubBlock) {
 	type queue struct {
 		subs  []*chain.SubBlock
 		taken int
 	}
 	var queues []queue
 	for i := range p.lanes {
-		lane := (i + int(slot)) % len(p.lanes) // no lane is always first to a contested balance
-		if subs := p.ready(chain.Validator(lane), marks[lane], slot, closes, now); len(subs) > 0 {
+		lane := (i + int(s.Slot)) % len(p.lanes) // no lane is always first to a contested balance
+		if subs := p.ready(chain.Validator(lane), marks[lane], &s, now); len(subs) > 0 {
 			queues = append(queues, queue{subs: subs})
 		}
 	}
@@ -213,7 +228,7 @@ func (p *Pool) Select(marks []chain.Mark, slot chain.Slot, closes bool, enough i
 			}
 		}
 		q := &queues[least]
-		wanted := chain.MaxPartialPayments-room < enough || closes && q.subs[0].LastSlot <= slot
+		wanted := chain.MaxPartialPayments-room < s.Enough || s.lastChanceOf(q.subs[0])
 		if size := len(q.subs[0].Payments); size <= room && wanted {
 			chosen = append(chosen, q.subs[0])
 			q.subs, q.taken, room = q.subs[1:], q.taken+size, room-size
@@ -228,23 +243,23 @@ func (p *Pool) Select(marks []chain.Mark, slot chain.Slot, closes bool, enough i
 }
 
 // ready returns, in order, the lane's sub-blocks that can follow the mark in the slot.
-func (p *Pool) ready(owner chain.Validator, mark chain.Mark, slot chain.Slot, closes bool, now time.Duration) (ready []*chain.SubBlock) {
+func (p *Pool) ready(owner chain.Validator, mark chain.Mark, s *Selection, now time.Duration) (ready []*chain.SubBlock) {
 	l, actBytes := &p.lanes[owner], 0
 	for _, sub := range l.subs[l.after(mark):] {
 		if sub.Mark == mark {
 			continue // the second of two that a dishonest owner signed
 		}
-		lastChance := closes && sub.LastSlot <= slot // also for what is missing before it
-		if tooEarly(sub.SubBlock, slot) || !sub.Mark.Follows(mark) && !lastChance && p.mayFill(mark, sub, now) {
+		lastChance := s.lastChanceOf(sub.SubBlock) // also for what is missing before it
+		if tooEarly(sub.SubBlock, s.Slot) || !sub.Mark.Follows(mark) && !lastChance && (p.mayFill(mark, sub, now) || s.MayCome != nil && s.MayCome(owner)) {
 			break
 		}
-		if mark = sub.Mark; sub.LastSlot < slot {
+		if mark = sub.Mark; sub.LastSlot < s.Slot {
 			continue
 		}
 		if actBytes += sub.ActBytes(); actBytes > chain.MaxLaneActBytes {
 			break
 		}
-		if p.Withhold != nil && p.Withhold(sub.SubBlock, lastChance) {
+		if s.Withhold != nil && s.Withhold(sub.SubBlock, lastChance) {
 			break
 		}
 		ready = append(ready, sub.SubBlock)

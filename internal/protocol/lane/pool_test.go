@@ -44,7 +44,7 @@ func TestSelectionWithinALane(t *testing.T) {
 			pool.Add(v, time.Second)
 		}
 		var got []chain.Mark
-		for _, chosen := range pool.Select([]chain.Mark{mark(1, 2)}, now, false, chain.MaxPartialPayments, time.Second+test.waited) {
+		for _, chosen := range pool.Select([]chain.Mark{mark(1, 2)}, Selection{Slot: now, Enough: chain.MaxPartialPayments}, time.Second+test.waited) {
 			got = append(got, chosen.Mark)
 		}
 		if fmt.Sprint(got) != test.want {
@@ -68,7 +68,7 @@ func TestAnEqualShareIsAFloorAndNoCap(t *testing.T) {
 			}
 		}
 		var got [4]int
-		for _, sub := range pool.Select(make([]chain.Mark, 4), now, false, chain.MaxPartialPayments, 0) {
+		for _, sub := range pool.Select(make([]chain.Mark, 4), Selection{Slot: now, Enough: chain.MaxPartialPayments}, 0) {
 			got[sub.Lane] += len(sub.Payments)
 		}
 		if got != test.want {
@@ -84,7 +84,7 @@ func TestManySmallSubBlocksFitAPartialBlockAndCrowdOutNobody(t *testing.T) {
 	}
 	other := subBlock(1, mark(1, 1), now, 100)
 	pool.Add(other, 0)
-	if chosen := pool.Select(make([]chain.Mark, 2), now, false, chain.MaxPartialPayments, 0); len(chosen) != chain.MaxPartialSubBlocks || !slices.Contains(chosen, other.sub) {
+	if chosen := pool.Select(make([]chain.Mark, 2), Selection{Slot: now, Enough: chain.MaxPartialPayments}, 0); len(chosen) != chain.MaxPartialSubBlocks || !slices.Contains(chosen, other.sub) {
 		t.Errorf("chose %d sub-blocks, or not the other lane's", len(chosen))
 	}
 }
@@ -138,7 +138,7 @@ func TestAGapIsWaitedForWhileItIsBeingCheckedButNotAtTheCostOfWhatFollows(t *tes
 		pool := NewPool(1)
 		pool.Coming = func(_ chain.Validator, m chain.Mark) bool { return m == mark(1, 3) }
 		pool.Add(subBlock(0, mark(1, 9), test.lastSlot, 1), 0)
-		if chosen := pool.Select([]chain.Mark{mark(1, 2)}, now, test.closes, chain.MaxPartialPayments, 2*gapPatience); len(chosen) != test.want {
+		if chosen := pool.Select([]chain.Mark{mark(1, 2)}, Selection{Slot: now, Closes: test.closes, Enough: chain.MaxPartialPayments}, 2*gapPatience); len(chosen) != test.want {
 			t.Errorf("%+v: %d are chosen", test, len(chosen))
 		}
 	}
@@ -150,7 +150,7 @@ func TestBeyondEnoughPaymentsOnlyALastChanceIsTaken(t *testing.T) {
 		pool.Add(subBlock(0, mark(1, uint64(i+1)), lastSlot, 10), 0)
 	}
 	for closes, want := range map[bool]int{false: 2, true: 3} {
-		if chosen := pool.Select(make([]chain.Mark, 1), now, closes, 15, 0); len(chosen) != want {
+		if chosen := pool.Select(make([]chain.Mark, 1), Selection{Slot: now, Closes: closes, Enough: 15}, 0); len(chosen) != want {
 			t.Errorf("closing %v: got %d sub-blocks, want %d", closes, len(chosen), want)
 		}
 	}
@@ -158,13 +158,13 @@ func TestBeyondEnoughPaymentsOnlyALastChanceIsTaken(t *testing.T) {
 
 func TestAWithheldSubBlockHoldsUpTheRestOfItsLaneAndNoOther(t *testing.T) {
 	pool := NewPool(2)
-	pool.Withhold = func(sub *chain.SubBlock, _ bool) bool { return sub.Lane == 0 && sub.Mark == mark(1, 2) }
+	withhold := func(sub *chain.SubBlock, _ bool) bool { return sub.Lane == 0 && sub.Mark == mark(1, 2) }
 	for number := range uint64(3) {
 		pool.Add(subBlock(0, mark(1, number+1), now, 1), 0)
 		pool.Add(subBlock(1, mark(1, number+1), now, 1), 0)
 	}
 	var got [2][]uint64
-	for _, sub := range pool.Select(make([]chain.Mark, 2), now, false, chain.MaxPartialPayments, gapPatience) {
+	for _, sub := range pool.Select(make([]chain.Mark, 2), Selection{Slot: now, Enough: chain.MaxPartialPayments, Withhold: withhold}, gapPatience) {
 		got[sub.Lane] = append(got[sub.Lane], sub.Mark.Number)
 	}
 	if fmt.Sprint(got) != "[[1] [1 2 3]]" {
@@ -180,13 +180,25 @@ func TestWithholdIsToldOfALastChanceAndNotAskedAboutWhatHasLapsed(t *testing.T) 
 	}{{now, false, []bool{false}}, {now + 1, true, []bool{false}}, {now, true, []bool{true}}, {now - 1, true, nil}} {
 		var told []bool
 		pool := NewPool(1)
-		pool.Withhold = func(_ *chain.SubBlock, lastChance bool) bool {
+		withhold := func(_ *chain.SubBlock, lastChance bool) bool {
 			told = append(told, lastChance)
 			return true
 		}
 		pool.Add(subBlock(0, mark(1, 1), test.lastSlot, 1), 0)
-		if chosen := pool.Select(make([]chain.Mark, 1), now, test.closes, chain.MaxPartialPayments, 0); len(chosen) > 0 || !slices.Equal(told, test.want) {
+		if chosen := pool.Select(make([]chain.Mark, 1), Selection{Slot: now, Closes: test.closes, Enough: chain.MaxPartialPayments, Withhold: withhold}, 0); len(chosen) > 0 || !slices.Equal(told, test.want) {
 			t.Errorf("%+v: it was told %v, and %d are chosen", test, told, len(chosen))
+		}
+	}
+}
+
+// Including a sub-block drops any before it that is missing, although a repair may still bring that in time.
+func TestAGapInALiveLaneIsWaitedForUntilTheLastChance(t *testing.T) {
+	pool := NewPool(1)
+	pool.Add(subBlock(0, mark(1, 3), now, 1), 0)
+	for closes, want := range map[bool]int{false: 0, true: 1} {
+		s := Selection{Slot: now, Closes: closes, Enough: 100, MayCome: func(chain.Validator) bool { return true }}
+		if chosen := pool.Select([]chain.Mark{mark(1, 1)}, s, 2*gapPatience); len(chosen) != want {
+			t.Errorf("closes is %v, and %d are chosen", closes, len(chosen))
 		}
 	}
 }

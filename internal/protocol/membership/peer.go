@@ -44,6 +44,11 @@ func (p *Peer) measure(h Heartbeat, roundTrip, arrived time.Duration) {
 	p.samples = append(p.samples[max(len(p.samples)-samplesKept+1, 0):], sample{roundTrip, arrived - roundTrip/2 - h.SentAt})
 }
 
+// Lateness returns how much longer than its quickest heartbeats a message took, given its sending by the peer's clock and its arrival by ours.
+func (p *Peer) Lateness(sentAt, arrived time.Duration) time.Duration {
+	return min(max(arrived-sentAt-p.transits.value(), 0), EchoLimit)
+}
+
 // EchoAt returns the echo for a heartbeat that we send to the peer now.
 func (p *Peer) EchoAt(now time.Duration) Echo {
 	return Echo{Boot: p.last.Boot, SentAt: p.last.SentAt, Held: max(now-p.HeardAt, 0), Queued: p.Queue}

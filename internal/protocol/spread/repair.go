@@ -3,6 +3,7 @@ package spread
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -12,24 +13,46 @@ import (
 const (
 	// reorderWait is how long a sub-block that nothing needs yet may lag behind the news of it. They can take different ways.
 	reorderWait = 30 * time.Millisecond
-	// answerTime is how long a peer gets to answer, beyond the round trip. It doubles with every other try.
+	// answerTime is how long a peer gets to answer, beyond the round trip. It doubles with every third try.
 	answerTime = 20 * time.Millisecond
-	// maxUnanswered bounds the sub-blocks that are asked for at once, so that repairs follow the pace of their answers.
-	maxUnanswered = 128
+	// longestQueue bounds how long to wait for queues. What takes longer has probably been dropped.
+	longestQueue = 150 * time.Millisecond
+	// The sub-blocks that are asked for at once are as many as would queue for repairQueue, within these bounds.
+	repairQueue, leastUnanswered, maxUnanswered = 40 * time.Millisecond, 2, 128
 	// nearMargin is how much farther than the nearest peer a neighbour may be.
 	nearMargin = 5 * time.Millisecond
 )
+
+// A Set is a set of validators.
+type Set [chain.MaxValidators / 64]uint64
+
+// With returns the set with one more.
+func (s Set) With(v chain.Validator) Set {
+	s[v/64] |= 1 << (v % 64)
+	return s
+}
+
+// Has reports whether the set holds a validator.
+func (s Set) Has(v chain.Validator) bool { return s[v/64]>>(v%64)&1 == 1 }
+
+// Len returns how many the set holds.
+func (s Set) Len() (n int) {
+	for _, word := range s {
+		n += bits.OnesCount64(word)
+	}
+	return n
+}
 
 // A Need is a sub-block that we know of, and that has not arrived.
 type Need struct {
 	// Ref has no id, unless we hold another sub-block with the same mark.
 	chain.Ref
-	// Holder is a validator that certainly has it: its owner, or the proposer that has named it.
-	Holder chain.Validator
-	// Urgent says that a partial block is waiting for it.
-	Urgent bool
+	// Holders are the validators that certainly have it.
+	Holders Set
 	// Late is how long it may still be waiting in a queue. Asking for it sooner would add to that queue.
 	Late time.Duration
+	// Rank is 0 if a partial block is waiting for it. Otherwise it counts the sub-blocks that are missing in its lane, up to this one.
+	Rank int
 }
 
 // A Source is a live peer that is keeping up with the chain.
@@ -37,8 +60,10 @@ type Source struct {
 	Validator chain.Validator
 	// RoundTrip leaves out the time in queues.
 	RoundTrip time.Duration
-	// Recovering says that it has been away lately, and so has probably missed the sub-block too.
-	Recovering bool
+	// Behind says that it lags or has been away lately, and so has probably missed the sub-block too.
+	Behind bool
+	// Queue is how much longer its answer is likely to take just now.
+	Queue time.Duration
 }
 
 // A Request asks one peer for sub-blocks.
@@ -60,22 +85,30 @@ type Repairer struct {
 type repair struct {
 	// since is when the need was first seen, and at when the last try runs out.
 	since, at time.Duration
-	tries     int
+	// urgent says that a partial block has waited for it.
+	urgent bool
+	tries  int
 }
 
 // NewRepairer returns a validator's repairer.
 func NewRepairer(self chain.Validator) *Repairer { return &Repairer{self: self} }
 
-// Step takes all present needs, the urgent ones first. It returns the requests to send, and when to call again.
-// queue is how much longer than usual a round trip takes just now.
-func (r *Repairer) Step(now time.Duration, needs []Need, sources []Source, queue time.Duration) (requests []Request, wake time.Duration) {
+// Step takes all present needs. It returns the requests to send, and when to call again.
+// lateness is how late sub-blocks are reaching us just now.
+func (r *Repairer) Step(now time.Duration, needs []Need, sources []Source, lateness time.Duration) (requests []Request, wake time.Duration) {
 	wake = math.MaxInt64
 	if len(needs) == 0 || len(sources) == 0 {
 		r.repairs = nil
 		return nil, wake
 	}
+	// If all validators asked in one order, they would all ask the same owner at once.
+	slices.SortStableFunc(needs, func(a, b Need) int {
+		return cmp.Or(cmp.Compare(a.Rank, b.Rank), cmp.Compare(a.Lane-r.self, b.Lane-r.self))
+	})
 	around := newSurroundings(r.self, sources)
 	repairs, unanswered := make(map[chain.Ref]repair, len(needs)), 0
+	// One sub-block from each lane makes the lateness that we see.
+	window := min(max(int(time.Duration(1+len(sources))*repairQueue/(lateness+1)), leastUnanswered), maxUnanswered)
 	for _, need := range needs {
 		if _, repeated := repairs[need.Ref]; repeated {
 			continue
@@ -84,9 +117,12 @@ func (r *Repairer) Step(now time.Duration, needs []Need, sources []Source, queue
 		if !known {
 			state.since = now
 		}
-		if now >= state.due(need) && unanswered < maxUnanswered {
+		if need.Rank == 0 && !state.urgent {
+			state = repair{since: state.since, at: min(state.at, now+reorderWait), tries: min(state.tries, 1), urgent: true}
+		}
+		if now >= state.due(need) && unanswered < window {
 			source, hops := around.source(need, state.tries)
-			state.at = now + source.RoundTrip + time.Duration(hops)*(answerTime+queue)<<min(state.tries/2, 4)
+			state.at = now + source.RoundTrip + time.Duration(hops)*(answerTime+min(source.Queue, longestQueue))<<min(state.tries/3, 4)
 			state.tries++
 			requests = addRequest(requests, source.Validator, need.Ref)
 		}
@@ -100,25 +136,15 @@ func (r *Repairer) Step(now time.Duration, needs []Need, sources []Source, queue
 	return requests, wake
 }
 
-// Needed reports whether anything that was first missed between two times was still missing at the last Step.
-func (r *Repairer) Needed(from, until time.Duration) bool {
-	for _, state := range r.repairs {
-		if state.since >= from && state.since < until {
-			return true
-		}
-	}
-	return false
-}
-
 // due returns when to ask, or ask again.
 func (s *repair) due(need Need) time.Duration {
 	switch {
 	case s.tries > 0:
 		return s.at
-	case need.Urgent:
-		return s.since + need.Late
+	case need.Rank == 0:
+		return s.since + min(need.Late, longestQueue)
 	}
-	return s.since + need.Late + reorderWait
+	return s.since + min(need.Late, longestQueue) + reorderWait
 }
 
 // surroundings are the sources, nearest first but recovering ones last, and the neighbourhood: the nearest of them and ourselves, by index.
@@ -131,16 +157,16 @@ type surroundings struct {
 func newSurroundings(self chain.Validator, sources []Source) surroundings {
 	slices.SortStableFunc(sources, func(a, b Source) int {
 		switch {
-		case a.Recovering == b.Recovering:
+		case a.Behind == b.Behind:
 			return cmp.Compare(a.RoundTrip, b.RoundTrip)
-		case a.Recovering:
+		case a.Behind:
 			return 1
 		}
 		return -1
 	})
 	neighbourhood := []Source{{Validator: self}}
 	for _, source := range sources {
-		if source.RoundTrip < sources[0].RoundTrip+nearMargin && source.Recovering == sources[0].Recovering {
+		if source.RoundTrip < sources[0].RoundTrip+nearMargin && source.Behind == sources[0].Behind {
 			neighbourhood = append(neighbourhood, source)
 		}
 	}
@@ -149,22 +175,30 @@ func newSurroundings(self chain.Validator, sources []Source) surroundings {
 }
 
 // source returns whom to ask at a try, with the round trips and the number of requests that its answer may take.
-// Every third try from the second goes to the holder, and the others reach further and further.
+// After the first, two tries in three go to a holder, and the others reach further and further.
 func (s *surroundings) source(need Need, try int) (source Source, hops int) {
-	holder := slices.IndexFunc(s.sources, func(source Source) bool { return source.Validator == need.Holder })
+	holder, known := s.quickestHolder(need, try)
 	turn := int((need.Mark.Number + uint64(need.Lane)) % uint64(len(s.neighbourhood)))
 	switch fetcher := s.neighbourhood[turn]; {
+	case known && (try%3 != 0 || try == 0 && holder.RoundTrip < s.sources[0].RoundTrip+nearMargin):
+		return holder, 1
 	case try == 0 && fetcher.Validator == s.self:
 		return s.neighbourhood[(turn+1)%len(s.neighbourhood)], 1
-	case try == 0 && holder >= 0 && s.sources[holder].RoundTrip > s.sources[0].RoundTrip+nearMargin:
-		fetcher.RoundTrip += s.sources[holder].RoundTrip
-		return fetcher, 2
 	case try == 0:
-		return fetcher, 1
-	case try%3 == 1 && holder >= 0:
-		return s.sources[holder], 1
+		fetcher.RoundTrip += holder.RoundTrip
+		return fetcher, 2
 	}
 	return s.sources[(turn+int(s.self)+try*(try+1)/2)%len(s.sources)], 1
+}
+
+// quickestHolder returns the holder that should answer soonest. Later tries take turns with the runner-up.
+func (s *surroundings) quickestHolder(need Need, try int) (holder Source, known bool) {
+	holders := slices.DeleteFunc(slices.Clone(s.sources), func(source Source) bool { return !need.Holders.Has(source.Validator) })
+	if len(holders) == 0 {
+		return Source{}, false
+	}
+	slices.SortStableFunc(holders, func(a, b Source) int { return cmp.Compare(a.RoundTrip+a.Queue, b.RoundTrip+b.Queue) })
+	return holders[try/2%len(holders)], true
 }
 
 func addRequest(requests []Request, to chain.Validator, ref chain.Ref) []Request {

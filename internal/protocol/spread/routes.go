@@ -103,12 +103,25 @@ func (r *Router) between(a, b int) int {
 	return int(max(r.distances[a][b], r.distances[b][a]))
 }
 
-// Copies returns how many copies of each sub-block a lane can afford to send, given its demand and the other lanes' in payments a second.
-// Sending to everyone is quickest, and costs an average lane no more than it receives. A busier lane sends fewer.
-func Copies(validators int, own, others float64) int {
-	const quiet = 100 // so few payments a second cost little, however many copies are sent
-	peers := validators - 1
-	return min(int(float64(peers)*max((own+others)/float64(validators), quiet)/max(own, 1)), peers)
+// Detour returns how much longer the way from one validator to another is through a relay, or 0 if that is unknown.
+func (r *Router) Detour(from, relay, to chain.Validator) time.Duration {
+	first, second := r.between(int(from), int(relay)), r.between(int(relay), int(to))
+	if first == unknown || second == unknown {
+		return 0
+	}
+	return time.Duration(max(first+second-r.between(int(from), int(to)), 0)) * distanceUnit / 2
+}
+
+// Copies returns how many copies of each sub-block a lane can afford to send, given its own payments a second and the other lanes'.
+// Sending to everyone is quickest, and costs an average lane no more than it receives. A clearly busier lane sends fewer.
+func Copies(validators int, own, others float64, linksAreFull bool) int {
+	affordable, peers := (own+others)/float64(validators), validators-1
+	if linksAreFull {
+		affordable *= 1.25 // lanes that are limited to one level differ only by chance, and a relay would add a second queue
+	} else {
+		affordable = max(affordable, 100) // so few payments a second cost little, however many copies are sent
+	}
+	return min(int(float64(peers)*affordable/max(own, 1)), peers)
 }
 
 // Routes returns where to send the next sub-block, in so many copies apart from the proposers', or as few as the groups allow.
@@ -125,11 +138,17 @@ func (r *Router) Routes(now time.Duration, roles []Role, copies int) (routes []R
 		}
 	}
 	r.turn++
-	for _, group := range r.groups {
+	for i := range r.groups {
+		// If all owners went through the groups in one order, their copies would all reach the same link at once.
+		group := r.groups[(i+int(r.self)*len(r.groups)/len(roles))%len(r.groups)]
 		members := slices.DeleteFunc(slices.Clone(group), func(v chain.Validator) bool { return roles[v] == Absent || roles[v] == Proposer })
-		if len(members) > 0 {
-			relay := r.chooseRelay(members, roles)
-			routes = append(routes, Route{relay, slices.DeleteFunc(members, func(v chain.Validator) bool { return v == relay })})
+		if slices.ContainsFunc(members, func(v chain.Validator) bool { return roles[v] == Relay }) {
+			at := slices.Index(members, r.chooseRelay(members, roles))
+			routes = append(routes, Route{members[at], slices.Concat(members[at+1:], members[:at])})
+			continue
+		}
+		for _, v := range members {
+			routes = append(routes, Route{To: v})
 		}
 	}
 	return routes

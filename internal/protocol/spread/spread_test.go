@@ -65,7 +65,7 @@ func TestABusyLaneSendsFewCopiesAndTheRelaysTakeTurns(t *testing.T) {
 	places := unevenRegions()
 	r, sent := routerAt(places), map[chain.Validator]int{}
 	for range 100 {
-		routes := r.Routes(0, allRelays(40), Copies(40, 3000, 22_000))
+		routes := r.Routes(0, allRelays(40), Copies(40, 3000, 22_000, false))
 		for _, route := range routes {
 			sent[route.To]++
 			for _, v := range route.Onward {
@@ -87,7 +87,7 @@ func TestABusyLaneSendsFewCopiesAndTheRelaysTakeTurns(t *testing.T) {
 
 func TestAnAverageOrQuietLaneSendsToEveryone(t *testing.T) {
 	for _, demands := range [][2]float64{{625, 24_375}, {50, 0}, {0, 0}} {
-		if copies := Copies(40, demands[0], demands[1]); copies != 39 {
+		if copies := Copies(40, demands[0], demands[1], false); copies != 39 {
 			t.Errorf("with demands of %v it sends %d copies", demands, copies)
 		}
 	}
@@ -112,17 +112,24 @@ func TestNamesSurviveTheirEncodingAndAreShort(t *testing.T) {
 	}
 }
 
-var sources = []Source{{9, 80 * ms, false}, {1, 2 * ms, false}, {5, 40 * ms, false}, {6, 41 * ms, false}}
+var sources = []Source{source(9, 80*ms), source(1, 2*ms), source(5, 40*ms), source(6, 41*ms)}
+
+func source(v chain.Validator, roundTrip time.Duration) Source {
+	return Source{Validator: v, RoundTrip: roundTrip}
+}
 
 func need(number uint64, urgent bool) Need {
-	return Need{Ref: chain.Ref{Lane: 9, Mark: chain.Mark{Number: number}}, Holder: 9, Urgent: urgent}
+	return Need{Ref: chain.Ref{Lane: 9, Mark: chain.Mark{Number: number}}, Holders: Set{}.With(9), Rank: map[bool]int{false: 1}[urgent]}
 }
 
 // tries returns whom a repairer asks for a sub-block that never comes, and when.
 func tries(n Need, queue, within time.Duration) (asked []chain.Validator, at []time.Duration) {
-	r := NewRepairer(0)
+	r, queued := NewRepairer(0), slices.Clone(sources)
+	for i := range queued {
+		queued[i].Queue = queue
+	}
 	for now := time.Duration(0); now < within; {
-		requests, wake := r.Step(now, []Need{n, n}, slices.Clone(sources), queue)
+		requests, wake := r.Step(now, []Need{n, n}, queued, queue)
 		for _, request := range requests {
 			for range request.Refs {
 				asked, at = append(asked, request.To), append(at, now)
@@ -144,7 +151,7 @@ func TestANeighbourIsAskedFirstAndThenTheHolder(t *testing.T) {
 }
 
 func TestANeighbourThatHasBeenAwayIsNotAskedFirst(t *testing.T) {
-	around := []Source{{Validator: 1, RoundTrip: 2 * ms, Recovering: true}, {Validator: 9, RoundTrip: 80 * ms}}
+	around := []Source{{Validator: 1, RoundTrip: 2 * ms, Behind: true}, {Validator: 9, RoundTrip: 80 * ms}}
 	if requests, _ := NewRepairer(0).Step(0, []Need{need(1, true)}, around, 0); len(requests) != 1 || requests[0].To != 9 {
 		t.Errorf("it sends %v", requests)
 	}
@@ -154,13 +161,13 @@ func TestANeighbourhoodThatLacksASubBlockAsksItsHolderOnce(t *testing.T) {
 	const holder, farAway = 20, 80 * ms
 	askedHolder, fetchers := 0, map[chain.Validator]int{}
 	for self := range chain.Validator(8) {
-		around := []Source{{holder, farAway, false}}
+		around := []Source{source(holder, farAway)}
 		for v := range chain.Validator(8) {
 			if v != self {
-				around = append(around, Source{v, 2 * ms, false})
+				around = append(around, source(v, 2*ms))
 			}
 		}
-		r, lacking := NewRepairer(self), Need{Ref: chain.Ref{Lane: holder, Mark: chain.Mark{Number: 5}}, Holder: holder, Urgent: true}
+		r, lacking := NewRepairer(self), Need{Ref: chain.Ref{Lane: holder, Mark: chain.Mark{Number: 5}}, Holders: Set{}.With(holder)}
 		// The fetcher has its answer by the end of this time.
 		for now := time.Duration(0); now < answerTime+farAway+5*ms; now += ms {
 			requests, _ := r.Step(now, []Need{lacking}, slices.Clone(around), 0)
@@ -201,24 +208,19 @@ func TestRepairsFollowThePaceOfTheirAnswers(t *testing.T) {
 	}
 }
 
-func TestNeededGoesByWhenASubBlockWasFirstMissed(t *testing.T) {
-	r, early, late := NewRepairer(0), need(1, true), need(2, false)
-	expect := func(from, until time.Duration, want bool) {
-		t.Helper()
-		if got := r.Needed(from, until); got != want {
-			t.Errorf("from %v until %v: got %v", from, until, got)
-		}
+func TestFewerAreAskedForAtOnceWhileSubBlocksArriveLate(t *testing.T) {
+	needs := []Need{need(1, true), need(2, true), need(3, true), need(4, true), need(5, true)}
+	if requests, _ := NewRepairer(0).Step(0, needs, slices.Clone(sources), time.Second); len(requests[0].Refs) != leastUnanswered {
+		t.Errorf("it asks %v", requests)
 	}
-	r.Step(100*ms, []Need{early}, slices.Clone(sources), 0)
-	r.Step(300*ms, []Need{early, late}, slices.Clone(sources), 0)
-	expect(0, 100*ms, false)
-	expect(100*ms, 101*ms, true)
-	expect(101*ms, 300*ms, false)
+}
 
-	r.Step(400*ms, []Need{late}, slices.Clone(sources), 0)
-	expect(0, 300*ms, false)
-	expect(0, time.Second, true)
-
-	r.Step(500*ms, nil, slices.Clone(sources), 0)
-	expect(0, time.Second, false)
+func TestWhatAPartialBlockWaitsForIsAskedForFirst(t *testing.T) {
+	r, needs := NewRepairer(0), []Need{need(1, false), need(2, false), need(3, false)}
+	r.Step(0, needs, slices.Clone(sources), time.Second)
+	r.Step(reorderWait, needs, slices.Clone(sources), time.Second) // these fill the window
+	requests, _ := r.Step(reorderWait+ms, append(needs, need(9, true)), slices.Clone(sources), time.Second)
+	if len(requests) != 1 || requests[0].Refs[0].Mark.Number != 9 {
+		t.Errorf("it asks %v", requests)
+	}
 }

@@ -17,8 +17,6 @@ const (
 	Urgent
 	// Push is for the steady flow of data that is sent without being asked for.
 	Push
-	// Paced is Push for a path that the sender knows to be congested. It takes TCP, which slows down and loses nothing.
-	Paced
 	// Reliable is for a message that should survive packet loss, even if that delays it.
 	Reliable
 	// Bulk is for catching up. It has a connection and a queue of its own.

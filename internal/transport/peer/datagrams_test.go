@@ -66,15 +66,15 @@ func TestEachClassTakesItsRoute(t *testing.T) {
 		size   int
 		linked bool
 		path   datagram.Status
-		want   string // for Heartbeat, Urgent, Push, Paced and Reliable
+		want   string // for Heartbeat, Urgent, Push and Reliable
 	}{
-		"far":             {1, true, status(datagram.Working, far), "udp udp udp tcp tcp"},
-		"near":            {1, true, status(datagram.Working, 2*time.Millisecond), "udp udp tcp tcp tcp"},
-		"too large":       {datagram.MaxMessage + 1, true, status(datagram.Working, far), "tcp tcp tcp tcp tcp"},
-		"UDP never works": {1, true, status(datagram.Unproven, 0), "both tcp tcp tcp tcp"},
-		"UDP has stopped": {1, true, status(datagram.Silent, far), "both both tcp tcp tcp"},
-		"a partition":     {1, false, status(datagram.Silent, far), "udp udp none none none"},
-		"just healed":     {1, false, status(datagram.Hearing, far), "udp udp udp udp udp"},
+		"far":             {1, true, status(datagram.Working, far), "udp udp udp tcp"},
+		"near":            {1, true, status(datagram.Working, 2*time.Millisecond), "udp udp tcp tcp"},
+		"too large":       {datagram.MaxMessage + 1, true, status(datagram.Working, far), "tcp tcp tcp tcp"},
+		"UDP never works": {1, true, status(datagram.Unproven, 0), "both tcp tcp tcp"},
+		"UDP has stopped": {1, true, status(datagram.Silent, far), "both both tcp tcp"},
+		"a partition":     {1, false, status(datagram.Silent, far), "udp udp none none"},
+		"just healed":     {1, false, status(datagram.Hearing, far), "udp udp udp udp"},
 	} {
 		var got []string
 		for class := range Bulk {

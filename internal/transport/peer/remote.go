@@ -68,7 +68,7 @@ func (r *remote) send(class Class, message []byte) {
 	if udp {
 		r.path.Send(message, class != Heartbeat)
 	}
-	if tcp && (class == Push || class == Paced) {
+	if tcp && class == Push {
 		current.SendSpare(message, pushPatience)
 	} else if tcp {
 		current.Send(message)
