@@ -75,3 +75,21 @@ payment at 2,500 a second, from 9.7. Its profile is flat, with 28% in system cal
 A read node could relay after checking only the signature, the link and the receipts root. In a profile of `BenchmarkFollow`, decoding and that root take 0.64 µs a payment, and executing and adopting
 0.77. So it would save 1.9 ms a hop at 25,000 a second, or under 4 ms on the deepest path among 300 read nodes. In return, a proposer that signed a false outcome could get it relayed by honest
 nodes, whose followers would drop them as liars, all the way down the tree. Telling the two kinds of lie apart needs another rule, which is not worth 4 ms. At 100,000 a second the saving is four times that, and worth another look.
+
+## Why catching up became slower
+
+After these changes, wiped read nodes in `reader-burst` took 4.0 to 4.6 s to be current instead of 2.2, and paused ones 1.6 to 2.5 s instead of 0.65.
+To find the cause without filling the machine, I ran 10 validators and 200 read nodes at 2,500 a second on 32 cores, paused 50 read nodes for 4 s, and later wiped 50. Two runs each, in ms:
+
+| version | paused ones current after | wiped ones | silence at the others | a read node's µs a payment |
+|---|---|---|---|---|
+| 2e989bc | 361, 320 | 1,257, 1,154 | 341, 332 | 14.6, 13.1 |
+| ab1bba7 | 538, 480 | 2,142, 1,622 | 272, 226 | 16.9, 16.2 |
+| the same, at the normal priority | 653, 481 | 1,850, 1,291 | 477, 311 | 16.4, 15.2 |
+| the same, reusing threads of low priority | 705, 530 | 1,664, 1,520 | 259, 267 | 15.9, 15.0 |
+
+The lower priority explains about half of the wiped nodes' delay here, and buys the shorter silence. It does not explain the paused nodes' 150 to 200 ms,
+which I did not trace. I had suspected the thread that is started for each old partial block, but reusing threads changed little.
+
+The fuller the machine, the more a lower priority costs, and nothing bounded that. Beside busy loops on two cores, a wiped read node needed 11.4 s, and in one
+starved test a read node was not current after two minutes. So a node now gives way only for the first 1.5 s. The run of 11.4 s then took 4.5 s (one run each).

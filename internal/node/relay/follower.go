@@ -73,6 +73,7 @@ type Follower struct {
 	upstream atomic.Pointer[uplink]
 	caughtUp atomic.Bool
 	saving   atomic.Bool
+	yielding yielding
 
 	// The rest belongs to the goroutine of Run.
 	node      *tree.Node

@@ -80,7 +80,7 @@ type downstream struct {
 	// The rest belongs to take.
 	lastHeader chain.Header
 	head       uint64 // in the last status
-	history    bool   // the last partial block was far below that
+	history    bool   // the last partial block was far below that, and the work on it should give way
 	losses     lossWatch
 	striped    bool
 }
@@ -131,7 +131,8 @@ func (d *downstream) take(ctx context.Context, data []byte) error {
 		d.pending.Answer(message.id, message.acceptance, message.err)
 		return nil
 	case frame:
-		d.lastHeader, d.history = message.Header, message.Header.Seq+liveWindow < d.head
+		d.lastHeader = message.Header
+		d.history = d.follower.yielding.note(d.follower.server.now(), message.Header.Seq+liveWindow < d.head)
 		d.watchForLoss(ctx)
 	case *chunk:
 		d.watchForLoss(ctx)
