@@ -1,0 +1,22 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"kestrel/chain"
+)
+
+// The time is simulated, so these limits do not depend on the machine.
+func TestAProposerThatVanishesAmongFortyCostsOneShortFailover(t *testing.T) {
+	if testing.Short() || raceDetector {
+		t.Skip("it simulates 40 validators")
+	}
+	result := Drill("proposer-vanishes").Run(1, nil)
+	if result.Violation != nil {
+		t.Fatal(result.Violation)
+	}
+	if result.Failovers != 1 || result.Silence < chain.PartialInterval*3/2 || result.Silence > 330*ms || slices.Max(result.Seconds) > 380*ms {
+		t.Errorf("got %+v", result)
+	}
+}
