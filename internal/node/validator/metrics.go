@@ -25,11 +25,13 @@ func (n *node) register(registry *prometheus.Registry) {
 		func(v consensus.View) float64 { return n.clockError(v).Seconds() })
 	gauge("round", "The current round.",
 		func(v consensus.View) float64 { return float64(v.Term.Round()) })
-	gauge("backlog_seconds", "How late work is at the validators that the chain depends on. Payments are refused from 0.15 on.",
-		func(v consensus.View) float64 { return max(v.Load.Backlog, v.Load.SharedLateness).Seconds() })
+	gauge("backlog_seconds", "How long the waiting work will take at the validators that the chain depends on. Payments are limited from 0.15 on.",
+		func(v consensus.View) float64 { return v.Load.Backlog.Seconds() })
+	gauge("lateness_seconds", "How late sub-blocks arrive there, or here if that is worse. Payments are limited from 0.09 on.",
+		func(v consensus.View) float64 { return v.Load.Received.Lateness.Seconds() })
 	gauge("throughput", "Payments a second that those validators are getting through.",
 		func(v consensus.View) float64 { return v.Load.Throughput })
-	gauge("lane_delay_seconds", "How much later this lane's sub-blocks reach them than a typical lane's do.",
+	gauge("lane_delay_seconds", "How late this lane's own sub-blocks reach them.",
 		func(v consensus.View) float64 { return v.Load.Sent.Lateness.Seconds() })
 	gauge("lane_limit", "Payments a second that this lane admits under overload, or 0 without a limit.",
 		func(consensus.View) float64 { return n.door.limit() })
