@@ -18,7 +18,8 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [capacity](capacity.md) | Capacity is speed while busy, not throughput; and a backlog delays payments instead of losing them. Both gates were built. |
 | [admission](admission.md) | Admission follows how late the work is, and has no model of the bottleneck. It replaced both gates. |
 | [spreading](spreading.md) | Quiet lanes send directly, and busy ones through relays. Three designs were run on separate hosts. |
-| [full-links](full-links.md) | Why thin links collapsed the chain, one cause after another, and what is still open. |
+| [full-links](full-links.md) | Why thin links collapsed the chain, and the rules that we first added, one for each cause. |
+| [lateness](lateness.md) | Links are measured by how late sub-blocks arrive. That replaced those rules. |
 | [nonce-table](nonce-table.md) | A lane looks a nonce up in one table, not in one for each expiry. The gain was not measured alone. |
 | [coming-back](coming-back.md) | When a node that was away may call itself current, and how fast it gets there. |
 | [lying-validators](lying-validators.md) | What one liar could do to the first core, and what it still can. |

@@ -18,13 +18,7 @@ Most were found on real processes and not in the simulator, whose weathers for t
 
 Each figure is from one run. The last row is from separate hosts at 20 Mbit/s, and the others from one machine. [Real networks](../docs/real-networks.md) has the final runs.
 
-## Still open
+## What became of it
 
-- **A sudden shrink stalls the chain for one or two seconds.** What was accepted before anyone could know has to drain, and the partial blocks that name it wait for it.
-  Verdicts then take longer than 1.5 s.
-- **A busy lane's own wallets can fill its link.** At 20 Mbit/s, the requests for a lane with 6,000 payments a second do not fit, whatever the validator answers. They wait
-  in the sender's connection until they expire. Only a smaller request, or wallets that leave a slow lane by themselves, can cure that.
-- **[The simulator](simulated-load.md) still breaks promises 8 and 9** in most seeds with thin links. These rules are cases added to one mechanism, which
-  suggests a different design: a lane could give its acceptance only once a majority has acknowledged the sub-block. Nothing accepted could then be lost in a
-  queue, at the price of a round trip before the wallet's answer, though not before 'paid'.
-  A sub-block that is signed but late could not be refused until its last slot has passed, so some refusals would take a second.
+These rules were cases added to one mechanism, and they were not enough. A sudden shrink still stalled the chain for one or two seconds, and the simulator broke promises 8 and 9
+in most runs with thin links. [Measuring links by lateness](lateness.md) replaced most of them. Commit 0502bec is the last that has them all.
