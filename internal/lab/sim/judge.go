@@ -49,6 +49,7 @@ func (n *node) checkBalance(account int, level chain.Level) {
 	if row, _, _ := n.replica.Account(n.w.addresses[account], level); row.Nonce != at.nonces[account] {
 		n.w.fail("%s gives account %d a %v nonce of %d, not %d at %v", n.name, account, level, row.Nonce, at.nonces[account], at)
 	}
+	n.checkTotal(at, level)
 }
 
 // checkVerdict asks what became of a send, compares that with the model, and

@@ -82,13 +82,15 @@ func (r *record) pay(p *partial, s *send) chain.Outcome {
 	case r.settlement(s.ID, p) != nil:
 		r.w.reached[Duplicate]++
 		return chain.Duplicate
+	case s.Act != nil && movesMoney(s.Act):
+		return r.decide(p, s.Act)
 	case s.Act != nil && s.Act.Version != p.changes:
 		return chain.Void
 	case s.Act != nil:
 		p.changes, p.next = p.changes+1, r.w.operators.committees[s.Act.Change.(*chain.SetValidators).Epoch]
 		return chain.Paid
 	}
-	if fromCrowd(s.Payment) || p.balances[payer] < s.Amount {
+	if fromCrowd(s.Payment) || p.balances[payer] < s.Amount || r.breaksReserve(p, payer, payee, s.Amount) {
 		return chain.Declined
 	}
 	p.balances[payer] -= s.Amount

@@ -27,6 +27,7 @@ type plan struct {
 	// checkpointEvery and retain are in blocks, and short, so that snapshots are needed.
 	checkpointEvery, retain uint64
 
+	hasIssuer bool
 	// scenario is nil unless the weather is a loaded one.
 	scenario *scenario
 }
@@ -34,6 +35,11 @@ type plan struct {
 func drawPlan(d dice, weather Weather) plan {
 	if weather.loaded() {
 		return drawLoadedPlan(d, weather)
+	}
+	if weather == stormyMoney {
+		p := drawPlan(d, pick(d, stormy, stormy, stormyChanges))
+		p.hasIssuer = true
+		return p
 	}
 	if plain, changes := map[Weather]Weather{fairChanges: fair, stormyChanges: stormy}[weather]; changes {
 		return drawPlan(d, plain).withChanges(d)

@@ -90,6 +90,19 @@ var epochPlants = []plant{
 	}},
 }
 
+// moneyPlants are bugs in issuing and redeeming.
+var moneyPlants = []plant{
+	{"an issue that executes again with another id", "are not the model's", []edit{
+		{"chain/governance.go", "if a.Version == current {", "if a.Version <= current {"},
+	}},
+	{"a redemption that leaves the money in the account", "has a total of|balance of", []edit{
+		{"internal/state/ledger/act.go", "layer.balances[issuer] = left", "_, _ = issuer, left"},
+	}},
+	{"a revoked issue that stays in the supply", "has a total of", []edit{
+		{"chain/governance.go", "\tif _, ok := a.Change.(*SetOperators); ok {", "\tg.Supply = next.Supply\n\tif _, ok := a.Change.(*SetOperators); ok {"},
+	}},
+}
+
 // lost matches the ways in which accepting too much shows.
 const lost = "was dropped|had no verdict|without a fault|revoked"
 
@@ -148,6 +161,8 @@ func TestPlantedBugsInTheChangeOfEpochAreFound(t *testing.T) {
 	findPlants(t, stormyChanges, 3000, epochPlants)
 }
 
+func TestPlantedBugsInMoneyAreFound(t *testing.T) { findPlants(t, stormyMoney, 200, moneyPlants) }
+
 func TestPlantedBugsAreFoundUnderLoad(t *testing.T) {
 	for weather, plants := range loadPlants {
 		findPlants(t, weather, 50, plants)
@@ -159,7 +174,7 @@ const root = "../../.."
 
 // This takes no time, and runs with -short too. So whoever moves planted code hears of it before any hunt begins.
 func TestEveryPlantStillApplies(t *testing.T) {
-	for _, plant := range slices.Concat(append(slices.Collect(maps.Values(loadPlants)), plants, epochPlants)...) {
+	for _, plant := range slices.Concat(append(slices.Collect(maps.Values(loadPlants)), plants, epochPlants, moneyPlants)...) {
 		if _, err := applyEdits(plant.edits); err != nil {
 			t.Errorf("%s: %v", plant.name, err)
 		}

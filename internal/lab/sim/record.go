@@ -36,6 +36,7 @@ type partial struct {
 	subBlocks []*subBlock
 	marks     []chain.Mark
 	accounts
+	money money
 	// committee is that of its epoch. next is set once an act has changed the validators in its block.
 	committee, next *committee
 	// changes counts those acts, since the genesis.
@@ -127,7 +128,7 @@ func (r *record) learn(row []byte) *partial {
 		r.w.fail("a stored partial block does not decode: %v", err)
 	}
 	parent := r.find(header.Parent)
-	p := &partial{Header: header, parent: parent, marks: slices.Clone(parent.marks), accounts: parent.accounts, proposedAt: r.w.now}
+	p := &partial{Header: header, parent: parent, marks: slices.Clone(parent.marks), accounts: parent.accounts, money: parent.money, proposedAt: r.w.now}
 	r.w.say("v%d proposes %v on %x with %d payments", p.Proposer(), p, p.Parent[:2], p.Count)
 	for _, other := range r.proposals {
 		if other.Term == p.Term && other.Seq == p.Seq {

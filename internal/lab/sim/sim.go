@@ -55,6 +55,10 @@ const (
 	NewEpoch   Moment = "new epoch"
 	Restart    Moment = "restart by the operators"
 
+	Issue      Moment = "issue of money"
+	Redemption Moment = "redemption"
+	StaleAct   Moment = "act on a version that is not current"
+
 	Relayed        Moment = "relayed sub-block"
 	Refusal        Moment = "refusal under load"
 	FullQueue      Moment = "packet dropped by a full link"

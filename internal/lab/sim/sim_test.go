@@ -42,6 +42,22 @@ func TestPromisesHoldWhileTheValidatorsChange(t *testing.T) {
 	}
 }
 
+func TestTheTotalHoldsWhileMoneyIsIssued(t *testing.T) {
+	seeds := uint64(150)
+	if testing.Short() || raceDetector {
+		seeds = 5
+	}
+	summary := Sweep(t.Context(), stormyMoney, 1, seeds, 10)
+	for _, failure := range summary.Failures {
+		t.Errorf("%v\nreplay it: go run ./cmd/kestrel sim --verbose --weather %s --first %d", failure.Violation, stormyMoney, failure.Seed)
+	}
+	for _, moment := range []Moment{Issue, Redemption, StaleAct, Restore, Revocation} {
+		if runs := summary.Reached[moment]; seeds > 5 && runs < 10 {
+			t.Errorf("only %d runs reached %q", runs, moment)
+		}
+	}
+}
+
 func TestPromisesHoldUnderLoad(t *testing.T) {
 	seeds := uint64(20)
 	if testing.Short() || raceDetector {

@@ -21,6 +21,8 @@ const (
 	stormy   Weather = "storm"
 	// These are fair and stormy, while the operators change the validators. A seed chooses them for a share of those runs.
 	fairChanges, stormyChanges Weather = "fair-changes", "storm-changes"
+	// This is either kind of storm, while an issuer issues and redeems. It runs only if asked for.
+	stormyMoney Weather = "storm-money"
 )
 
 // In these weathers no process fails, but a crowd sends payments and every resource has a limit. See scenario.go.
@@ -49,7 +51,7 @@ const loadedShare = 0.02
 const changesShare = 0.25
 
 var (
-	lightWeathers = []Weather{fair, oneCrash, stormy, fairChanges, stormyChanges}
+	lightWeathers = []Weather{fair, oneCrash, stormy, fairChanges, stormyChanges, stormyMoney}
 	// loadedWeathers are those that a seed may choose.
 	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload, diskOverloadWithSlack, uplinkOverload, hotLane}
 	// In unmetWeathers some seeds still break a promise, so they run only if asked for. journal/simulated-load.md says why.

@@ -90,6 +90,9 @@ func (w *world) run() {
 	if w.spares > 0 {
 		w.operators.start()
 	}
+	if w.hasIssuer {
+		w.every(0, 2*w.sendGap, (&issuer{w: w}).act)
+	}
 	if w.scenario != nil {
 		w.service = &service{w: w}
 		w.service.start()
