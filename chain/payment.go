@@ -176,6 +176,14 @@ func (p *Payment) AddTo(batch *Batch) {
 	batch.Add(p.Key, p.Digest(), p.Signature)
 }
 
+// Signatures returns about how many signatures Verify checks, and at least one.
+func (p *Payment) Signatures() int {
+	if p.Act != nil {
+		return max(len(p.Act.Approvals), 1)
+	}
+	return 1
+}
+
 // Unexecuted returns the payment's receipt, without an outcome.
 func (p *Payment) Unexecuted() Receipt {
 	return Receipt{ID: p.ID, Purchase: p.Purchase, Lane: p.Lane, Transfer: p.Transfer, Act: p.Act}

@@ -62,7 +62,7 @@ type Receipt struct {
 
 // The two ends of a purchase that was not paid. Both are final.
 var (
-	ErrDeclined = errors.New("declined: the payer has too little")
+	ErrDeclined = errors.New("declined: the payer has too little, or a new account would be left below the reserve")
 	ErrExpired  = errors.New("expired without executing")
 )
 

@@ -96,6 +96,10 @@ func (c *commentator) describe(event *api.Event) string {
 
 func (c *commentator) describePayments(event *api.Event, say func(word, format string, args ...any)) {
 	mention := func(word string, r *api.Receipt) {
+		if r.Act != nil {
+			say(word, "%12v  %s, version %d of %q", r.Amount, r.Act.Kind(), r.Act.Version, r.Act.Change.Subject())
+			return
+		}
 		say(word, "%12v  %v → %v  %q", r.Amount, r.Payer, r.Payee, r.Reference)
 	}
 	if event.Incomplete {

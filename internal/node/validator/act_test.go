@@ -12,6 +12,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/node/verify"
 )
 
@@ -80,4 +81,16 @@ func TestActsOnARunningChain(t *testing.T) {
 		}
 		return err
 	})
+}
+
+// Anyone can sign an act with a hundred keys of their own.
+func TestAnActWaitsForItsCheckAsAllItsSignatures(t *testing.T) {
+	n, d := chaintest.NewNetwork(1, chain.MaxOperators, 0), newDoor(&node{steady: newSteadyClock()})
+	payment, refused := n.Wrap(n.Act(0, &chain.SetReserve{}, n.AccountKeys...)), 0
+	for range maxAtDoor/chain.MaxOperators + 1 {
+		d.proceed(caller{payment, func(api.Acceptance, *api.Error) { refused++ }}, nil)
+	}
+	if refused != 1 {
+		t.Errorf("%d acts were refused, want the one beyond %d signatures", refused, maxAtDoor)
+	}
 }

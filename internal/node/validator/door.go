@@ -72,7 +72,7 @@ func (d *door) proceed(c caller, refusal *api.Error) {
 	if refusal != nil {
 		c.reply(api.Acceptance{}, refusal)
 		d.inside.Add(-1)
-	} else if !d.add(c, 1) {
+	} else if !d.add(c, c.payment.Signatures()) {
 		d.answer(c, laneAnswer{refusal: admission.Overloaded(chain.SlotDuration)})
 	}
 }

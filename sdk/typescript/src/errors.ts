@@ -104,12 +104,13 @@ export class RefundError extends KestrelError {
   }
 }
 
-/** The payer had too little. This is final, and proven. */
+/** The payer had too little, or a new account would have been left below the reserve. This is final, and proven. */
 export class DeclinedError extends KestrelError {
   override name = "DeclinedError";
 
   constructor(readonly receipt: ProvenReceipt) {
-    super(`purchase ${receipt.id} was declined: the payer has too little`);
+    const why = receipt.act ? "a cap, a balance or the reserve forbids it" : "the payer has too little";
+    super(`purchase ${receipt.id} was declined: ${why}`);
   }
 }
 
