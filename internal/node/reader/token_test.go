@@ -1,0 +1,59 @@
+package reader
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/node/access"
+	"kestrel/internal/node/daemon"
+	"kestrel/internal/node/relay"
+	"kestrel/internal/node/rpc"
+	"kestrel/internal/state/replica"
+)
+
+func TestPaymentsThatAFollowerPassesOnCountAgainstItsToken(t *testing.T) {
+	network, log := chaintest.NewNetwork(3, 2, 1000), slog.New(slog.DiscardHandler)
+	source, file := network.NewNode(replica.Options{}), filepath.Join(t.TempDir(), "access.toml")
+	token, hash := access.NewToken()
+	entry, err := access.Entry{Name: "r0", Hash: hash, Follower: true, Rate: 1}.Text()
+	check(t, errors.Join(err, os.WriteFile(file, entry, 0o600)))
+	list, err := access.Open(file)
+	check(t, err)
+	upstream := serve(t, func(ctx context.Context, listener net.Listener) error {
+		relays := relay.NewServer(relay.ServerConfig{
+			Genesis: network.Genesis, Replica: source.Replica, Health: root{}.Health, Log: log,
+			Submit: func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) { reply(api.Acceptance{}, nil) },
+		})
+		return rpc.Serve(ctx, listener, rpc.Config{
+			Genesis: network.Genesis, Replica: source.Replica, Node: root{}, Access: rpc.Access{List: list}, Mount: map[string]http.Handler{relay.Path: relays},
+		})
+	})
+	conn, err := client.Dial(t.Context(), serve(t, func(ctx context.Context, listener net.Listener) error {
+		settings := daemon.Settings{Genesis: network.Genesis, Data: filepath.Join(filepath.Dir(file), "data"), Log: log, Listener: listener}
+		return Run(ctx, Config{Settings: settings, Seeds: []string{upstream}, Token: token})
+	}))
+	check(t, err)
+	defer conn.Close()
+
+	for accepted, limited, deadline := false, false, time.Now().Add(2*time.Minute); !accepted || !limited; time.Sleep(chain.PartialInterval) {
+		if time.Now().After(deadline) {
+			t.Fatalf("a send was accepted: %v; one was limited: %v; the last error: %v", accepted, limited, err)
+		}
+		network.Slot = source.Propose().Header.Slot
+		source.LockAt(source.Head().Header.Seq)
+		err = conn.Call(t.Context(), api.MethodSend, api.SendParams{Payment: network.Signed(network.Purchase(0, 1, 1))[0].Append(nil)}, nil)
+		refusal, refused := errors.AsType[*api.Error](err)
+		accepted, limited = accepted || err == nil, limited || refused && refusal.Code == api.CodeRateLimited && refusal.Data.Scope == api.ScopeSend
+	}
+}
