@@ -280,6 +280,9 @@ func (c *SetValidators) apply(g *Governance, at Place) error {
 	if at.Committee == nil || g.Ending(at.Committee.Epoch) != nil {
 		return errors.New("another change of the validators is ending this epoch")
 	}
+	if began := at.Committee.Proof; began != nil && !Succeeds(g.Succession, began.Succession) {
+		return errors.New("a restart has undone a change of the operators; make that change again first, with the same keys in the same order")
+	}
 	_, err := c.Seats(at.Committee)
 	g.validators = c
 	return err

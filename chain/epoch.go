@@ -270,8 +270,12 @@ func (n *Network) Follow(proofs ...*EpochProof) (*Network, error) {
 			return nil, fmt.Errorf("the proof of epoch %d: %w", epoch, err)
 		}
 	}
-	if restart := next.LastRestart(); !slices.Contains(next.committees, n.Committee) && (restart == nil || restart.Epoch <= n.Epoch) {
+	switch restart := next.LastRestart(); {
+	case slices.Contains(next.committees, n.Committee):
+	case restart == nil || restart.Epoch <= n.Epoch:
 		return nil, fmt.Errorf("%w: the proofs are of another branch than our epoch %d", ErrEpochEnded, n.Epoch)
+	case !Succeeds(restart.Proof.Succession, n.Proof.Succession): // It names a block from before the operators were replaced.
+		return nil, fmt.Errorf("%w: the restart is approved by operators who have been replaced", ErrUnauthorized)
 	}
 	return next, nil
 }
@@ -297,7 +301,7 @@ func (n *Network) with(p *EpochProof) (*Network, error) {
 
 // checkApproval makes sure that validators alone can never choose their successors.
 func (n *Network) checkApproval(p *EpochProof) error {
-	if p.Act.Chain != n.ID || n.Proof != nil && len(p.Succession) < len(n.Proof.Succession) {
+	if p.Act.Chain != n.ID || n.Proof != nil && !Succeeds(p.Succession, n.Proof.Succession) {
 		return fmt.Errorf("%w: it is for another chain, or by operators who had been replaced", ErrUnauthorized)
 	}
 	operators, err := n.OperatorsAfter(p.Succession)

@@ -263,6 +263,14 @@ func (n *Network) OperatorsAfter(succession []*Act) ([]PublicKey, error) {
 	return g.Operators, nil
 }
 
+// Succeeds reports whether a succession begins with the same lists of operators as a known one. Being as long
+// is not enough: operators who have been replaced can still sign a rival succession, which leads to keys of their own.
+func Succeeds(succession, known []*Act) bool {
+	return len(succession) >= len(known) && slices.EqualFunc(succession[:len(known)], known, func(a, b *Act) bool {
+		return a != nil && bytes.Equal(a.Change.Append(nil), b.Change.Append(nil))
+	})
+}
+
 func checkOperators(keys []PublicKey) error {
 	if len(keys) > MaxOperators {
 		return fmt.Errorf("there can be at most %d operators, not %d", MaxOperators, len(keys))

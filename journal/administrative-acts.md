@@ -36,6 +36,16 @@ that no read node accepts. Each lane may now have 32 KB of acts in a partial blo
 
 Its cost is that such an account can never be emptied. Accounts of the genesis are exempt, and the devnet's reserve is 0.
 
+**Cost to ordinary payments.** A receipt gains a pointer, and a payment two comparisons. `BenchmarkFollow` (3 million accounts) ran five times on each side of the change, alternately.
+Its median was 5.57 µs of processor time a payment before (5.19 to 5.64), and 5.77 after (5.07 to 6.19). The machine was heavily overloaded, so that cannot tell no cost from a few percent.
+
+**Simulation.** In `kestrel sim --weather storm-money`, an issuer keeps sending old acts with fresh ids through several lanes, among all other faults. 5,000 seeds broke no promise;
+4,279 of them issued money, and in 4,040 an act reached a block with a version that was not current.
+
 **What went wrong.** Submitting one act twice within a second gave both calls the same id, so both reported that they had made it take effect. The money moved once,
 but a program could have booked it twice. The runbook's test found that. A call whose first send finds the receipt already there now reports a repeat.
 Two calls that truly overlap can still both get the receipt.
+
+The list of acts that replaced the operators was first compared by its length alone. But former operators can sign a rival list of the same length, which ends with keys of their own,
+and then restart the chain. Reading the code as an attacker found that. A list must now begin with the very operators that the verifier knows. Comparing the acts' digests was too strict: a restart can undo a change of operators,
+which must then be signed anew. Until it is, a change of validators is declined, because no node could prove the epoch that it begins.

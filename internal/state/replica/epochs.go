@@ -77,7 +77,7 @@ func (r *Replica) Learn(proofs ...*chain.EpochProof) error {
 	}
 	// A restart needs no validator's signature, so nothing else would keep former operators from ordering one.
 	governance, _ := r.Governance(chain.Locked)
-	if restart := next.LastRestart(); restart != nil && restart.Epoch > known.network.Epoch && len(restart.Proof.Succession) < len(governance.Succession) {
+	if restart := next.LastRestart(); restart != nil && restart.Epoch > known.network.Epoch && !chain.Succeeds(restart.Proof.Succession, governance.Succession) {
 		return fmt.Errorf("%w: the restart is approved by operators who have been replaced", chain.ErrUnauthorized)
 	}
 	if err := r.store.Write(epochRows(known.network.Committees()[1:], next.Committees()[1:])); err != nil {

@@ -275,6 +275,54 @@ func TestOnlyThePresentOperatorsCanChangeOrRestart(t *testing.T) {
 	}
 }
 
+func TestFormerOperatorsCannotRestartThroughASuccessionOfTheirOwn(t *testing.T) {
+	network, node := newNode(replica.Options{})
+	successor, thief := chain.NewKey([32]byte{'o'}), chain.NewKey([32]byte{'t'})
+	handTo := func(key chain.PrivateKey) *chain.Act {
+		return network.Act(0, &chain.SetOperators{Operators: []chain.PublicKey{key.Public()}})
+	}
+	grow(network, node, 1)
+	beforeHandOver := node.LatestLock()
+	coup := func(after *chain.Anchor) *chain.EpochProof {
+		restart := network.RestartProof(after, 9)
+		restart.Act, restart.Succession = network.Act(0, restart.Act.Change, thief), []*chain.Act{handTo(thief)}
+		return restart
+	}
+	node.FinalizeActs(handTo(successor))
+	expectError(t, "a node that has locked the true succession", node.Learn(coup(node.LatestLock())), chain.ErrUnauthorized)
+
+	// A client has no state, but learns the true succession with the next epoch.
+	node.FinalizeActs(network.Act(0, node.ValidatorsAct(network.Rekey(0)).Change, successor))
+	node.EnterEpoch()
+	grow(network, node, 1)
+	for name, proof := range map[string]*chain.EpochProof{
+		"in the latest epoch": coup(node.LatestLock()), "in an earlier epoch": coup(beforeHandOver), "with no succession": network.RestartProof(beforeHandOver, 9),
+	} {
+		_, err := node.Network().Follow(proof)
+		expectError(t, "a client, shown a restart "+name, err, chain.ErrUnauthorized)
+	}
+}
+
+func TestARestartThatUndoesAChangeOfOperatorsWaitsForItToBeMadeAgain(t *testing.T) {
+	network, node := newNode(replica.Options{})
+	successor := chain.NewKey([32]byte{'o'})
+	handOver := &chain.SetOperators{Operators: []chain.PublicKey{successor.Public()}}
+	grow(network, node, 1)
+	// The operators were replaced on a branch that the new ones then abandon.
+	restart := network.RestartProof(node.LatestLock(), 1)
+	restart.Act, restart.Succession = network.Act(0, restart.Act.Change, successor), []*chain.Act{network.Act(0, handOver)}
+	expectError(t, "the restart", node.Learn(restart), nil)
+	node.EnterEpoch()
+
+	// No verifier would accept the proof of this epoch, and every node would stop on it.
+	expectOutcomes(t, node.FinalizeActs(node.ValidatorsAct(network.Rekey(0))), chain.Declined)
+	network.Slot += 100 // Signed anew, the act has another deadline.
+	expectOutcomes(t, node.FinalizeActs(network.Act(0, handOver)), chain.Paid)
+	if node.FinalizeActs(network.Act(1, node.ValidatorsAct(network.Rekey(0)).Change, successor)); node.Network().Epoch != 2 {
+		t.Errorf("the node is in epoch %d: %v", node.Network().Epoch, node.Store.Err())
+	}
+}
+
 func TestANodeStopsAtAProtocolThatItDoesNotImplement(t *testing.T) {
 	network, upgraded := newNode(replica.Options{Protocol: 2})
 	upgraded.FinalizeActs(network.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: 2}}))

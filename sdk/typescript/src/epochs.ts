@@ -57,7 +57,9 @@ class ActReader {
   }
 }
 
-function operatorsAfter(network: Network, succession: Act[]): readonly Hex[] {
+/** Returns the operators that a succession ends with, and each of its lists of keys. */
+function operatorsAfter(network: Network, succession: Act[]): { operators: readonly Hex[]; succession: string[] } {
+  const lists: string[] = [];
   let operators = network.genesis.operators ?? [];
   for (const [version, act] of succession.entries()) {
     const reader = new ActReader(act);
@@ -66,9 +68,15 @@ function operatorsAfter(network: Network, succession: Act[]): readonly Hex[] {
     }
     const successors = reader.list(() => reader.hex(32));
     reader.approvedBy(network, operators);
+    lists.push(successors.join());
     operators = successors;
   }
-  return operators;
+  return { operators, succession: lists };
+}
+
+/** Being as long is not enough: former operators can still sign a rival succession, which leads to keys of their own. */
+function succeeds(succession: readonly string[], known: Committee): boolean {
+  return known.succession.every((list, i) => list === succession[i]);
 }
 
 /** Reads an act's edits, and returns the keys that they lead to. Execution has checked that they make sense. */
@@ -88,7 +96,7 @@ function nextCommittee(before: Network, proof: EpochProof): Committee {
   const [previous, base, reader] = [before.committee, proof.headers.at(-1)!, new ActReader(proof.act)];
   const [epoch, protocol] = [reader.number(4), reader.number(4)];
   const keys = editKeys(reader, previous);
-  const succession = proof.succession ?? [];
+  const { operators, succession } = operatorsAfter(before, proof.succession ?? []);
   const restart = reader.code === Code.restart;
   let holds: boolean;
   if (restart) {
@@ -105,8 +113,8 @@ function nextCommittee(before: Network, proof: EpochProof): Committee {
     holds = reader.code === Code.validators && verifyReceipt(before, receipt, proof) === "final";
     holds &&= endsBlock && epoch === previous.epoch + 1;
   }
-  reader.approvedBy(before, operatorsAfter(before, succession));
-  if (!holds || succession.length < previous.successions) throw new ProofError(`epoch ${epoch} did not begin so`);
+  reader.approvedBy(before, operators);
+  if (!holds || !succeeds(succession, previous)) throw new ProofError(`epoch ${epoch} did not begin so`);
   const { seq, block, part, hash } = base;
   return {
     epoch,
@@ -115,7 +123,7 @@ function nextCommittee(before: Network, proof: EpochProof): Committee {
     base: { seq, block, part, hash },
     restart,
     act: proof.act.raw,
-    successions: succession.length,
+    succession,
   };
 }
 
@@ -136,6 +144,9 @@ export function followEpochs(network: Network, proofs: EpochProof[]): void {
     if (next.committee.epoch <= latest.epoch) return;
     if (!next.committees.includes(latest) && (next.lastRestart?.epoch ?? 0) <= latest.epoch) {
       throw new ProofError(`the proofs are of another branch than epoch ${latest.epoch}`);
+    }
+    if (!succeeds(next.committee.succession, latest)) {
+      throw new ProofError("the restart is approved by operators who have been replaced");
     }
     network.committees = next.committees;
   });

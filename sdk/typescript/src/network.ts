@@ -16,9 +16,9 @@ export interface Committee {
   base: Position;
   /** Set if the operators began the epoch without the chain's help. Whatever had followed its base was undone. */
   restart: boolean;
-  /** The encoded act that began it, and how often the operators had been replaced by then. */
+  /** The encoded act that began it, and each list of keys that had replaced the operators by then. */
   act?: Hex;
-  successions: number;
+  succession: readonly string[];
 }
 
 /** Returns the epoch that a term belongs to. */
@@ -49,7 +49,7 @@ export class Network {
     const operators = join(u32(genesis.operators?.length ?? 0), ...(genesis.operators ?? []).map(bytes32));
     this.chainId = toHex(hash(Tag.genesis, u32(name.length), name, keys, opening, money, operators));
     const base = { seq: 0, block: 0, part: 5, hash: this.chainId };
-    this.committees = [{ epoch: 0, protocol: 1, keys: validators, base, restart: false, successions: 0 }];
+    this.committees = [{ epoch: 0, protocol: 1, keys: validators, base, restart: false, succession: [] }];
   }
 
   /** That of the latest epoch. */

@@ -2,13 +2,17 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { Tag, bytes32, hash, join as concat, toHex, u32, u64, u8 } from "../src/bytes.js";
 import { Connection } from "../src/connection.js";
 import {
+  type Anchor,
   Client,
   type EpochProof,
+  Key,
   Network,
   ProofError,
   type Status,
@@ -48,6 +52,18 @@ async function ask<T>(method: string): Promise<T> {
   }
 }
 
+/** Signs a restart into epoch 9, with no edits, after an anchor's certified header. */
+function restartProof(network: Network, { headers, certificate }: Anchor, operators: string[]): EpochProof {
+  const base = headers.at(-1)!;
+  const after = [u64(base.seq), u64(base.block), u8(base.part), bytes32(base.hash)];
+  const unsigned = concat(bytes32(network.chainId), u64(0), u32(0), u8(7), u32(9), u32(1), u32(0), ...after);
+  const keys = operators.map((name) => Key.fromSeed(readFileSync(keyFile(name), "utf8")));
+  keys.sort((a, b) => (a.publicKey < b.publicKey ? -1 : 1));
+  const approvals = keys.map((key) => concat(bytes32(key.publicKey), key.sign(hash(Tag.act, unsigned))));
+  const act = { kind: "restart", version: 0, raw: toHex(concat(unsigned, u32(keys.length), ...approvals)) };
+  return { act, lane: 0, expiry: 0, index: 0, path: [], headers: [base], certificate: certificate! };
+}
+
 test("a client follows new keys, new operators and a removal from the genesis", async (t) => {
   const client = await Client.connect({ urls: [...devnet.validators, ...devnet.readers] });
   t.after(() => client.close());
@@ -85,6 +101,11 @@ test("a client follows new keys, new operators and a removal from the genesis", 
     assert.throws(() => followEpochs(victim, forged), ProofError, name);
     assert.equal(victim.committee.epoch, 0, name);
   }
+
+  // The founders' keys sign a restart from the time when they were in charge.
+  const coup = restartProof(network, first.proof, founders);
+  followEpochs(fresh(), [coup]); // That deceives only one who knows of nothing later.
+  assert.throws(() => followEpochs(network, [coup]), /operators who have been replaced/);
 
   // With two of three lost, the last validator carries on alone.
   for (const url of devnet.validators.splice(1)) process.kill(devnet.pid(url), "SIGKILL");
