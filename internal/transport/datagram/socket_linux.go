@@ -88,7 +88,7 @@ func (g *socketGroup) Close() {
 }
 
 func (g *socketGroup) Write(burst Burst) {
-	m := g.members[burst.Peer]
+	m := g.members[burst.Peer%len(g.members)] // a node that has joined since shares a socket
 	offload := burst.Offload && m.canOffload && len(burst.Data) > burst.Size
 	if !g.write.prepare(burst, g.ipv6, offload) || m.raw.Control(g.write.run) != nil {
 		return

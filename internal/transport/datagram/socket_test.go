@@ -87,3 +87,11 @@ func TestAnEmulatedSocketDelaysAndDropsEachPacket(t *testing.T) {
 		}
 	}
 }
+
+func TestASocketReachesANodeThatJoinedAfterItWasOpened(t *testing.T) {
+	sender, from, _ := serve(t, "127.0.0.1", listenNative)
+	_, to, arrivals := serve(t, "127.0.0.1", listenNative)
+	data := content(100)
+	sender.Write(Burst{Peer: 9, To: to, Data: data, Size: len(data)})
+	expect(t, arrivals, data, from)
+}
