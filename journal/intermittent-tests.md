@@ -17,3 +17,18 @@ So the other tests were run about 60,000 times in all, with and without the race
 
 **Not cured.** `TestEachKindOfFault/pause_readers` failed once in 34 suites on starved processors, with 18 `cut_off` refusals while the chain lagged. It passed 224 repeats, and the cause is unconfirmed.
 The stopping validator's test still fails 15 times in 684 with 48 copies on ten cores, and several relay tests fail at three copies a core.
+
+## A second hunt
+
+Two tests of the TypeScript SDK then failed on another machine. Afterwards the race, SDK, Ethereum and browser steps of `scripts/test` were run again,
+at up to three busy loops for each core.
+
+| test | cause | cure |
+|---|---|---|
+| a hedge after a node accepts and never executes | **The hedge's timer allows 10 ms for a last look at the socket, and each quick "pending" restarted it.** Only a hiccup let it fire, so it failed on a fast machine: in 1 of 6 runs here. | An overdue "pending" hedges by itself. |
+| paying through a validator just after its pause | **`connect` returned while its only node was stale, and `prepare` had no time to go by.** A scripted node reproduces it; three runs against real ones did not. | `connect` waits up to 3 s. The test also awaits `time()`, since a validator may need longer. |
+| the load's tests, starved | **The load chose its start before measuring how fast it signs, and then found that it had passed.** | It measures first. |
+| relay tests, starved | **A read node that had fallen behind replayed at a lower priority, at a third of the chain's speed, and so never caught up.** | The lower priority now ends after a moment. |
+| a flood of forgeries, starved | The test sent one at a time, which on a slow machine is no flood. | It sends a hundred at once. |
+
+The Go client has neither of the first two faults. With 3.5 busy loops for each core, two relay tests still failed even at the normal priority, probably because their nodes need more processor time than is left.

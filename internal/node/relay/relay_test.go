@@ -73,6 +73,8 @@ type validator struct {
 	kill      func()
 	stale     atomic.Bool
 	submitted chan func(api.Acceptance, *api.Error)
+	// lane, if set, takes the payments in place of submitted.
+	lane atomic.Pointer[rpctest.Interceptor]
 }
 
 func (r *rig) validator() *validator {
@@ -80,7 +82,13 @@ func (r *rig) validator() *validator {
 	v.Server = NewServer(ServerConfig{
 		Genesis: r.network.Genesis, Replica: r.source.Replica, Log: quiet,
 		Health: func() rpc.Health { return rpc.Health{CaughtUp: true, Stale: v.stale.Load(), Lane: 2} },
-		Submit: func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) { v.submitted <- reply },
+		Submit: func(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+			if lane := v.lane.Load(); lane != nil {
+				(*lane)(payment, reply)
+			} else {
+				v.submitted <- reply
+			}
+		},
 	})
 	v.url, v.kill = r.serve(r.server(), v.Server)
 	return v

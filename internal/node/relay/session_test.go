@@ -2,10 +2,12 @@ package relay
 
 import (
 	"net/netip"
+	"sync/atomic"
 	"testing"
-	"time"
 
 	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/state/replica"
 )
 
@@ -15,33 +17,50 @@ func TestAFloodOfForgeriesStopsShortOfTheLane(t *testing.T) {
 	reader := r.reader(v.url)
 	r.awaitCurrent(reader)
 	good := r.network.Signed(r.network.Purchase(0, 1, 1))[0]
-	forged, answers := good, make(chan *api.Error, 1)
+	forged := good
 	forged.Nonce++
-	reply := func(_ api.Acceptance, err *api.Error) { answers <- err }
-
-	for deadline, stopped := time.Now().Add(patience), 0; stopped < 100; {
-		if time.Now().After(deadline) {
-			t.Fatal("forgeries keep reaching the lane")
+	var reached atomic.Int32
+	v.lane.Store(new(rpctest.Interceptor(func(p *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+		if p.Nonce == good.Nonce {
+			reply(api.Acceptance{}, nil)
+		} else {
+			reached.Add(1)
+			reply(api.Acceptance{}, api.Refusef(api.CodeBadSignature, "no"))
 		}
-		reader.Submit(&forged, reply)
-		select {
-		case refuse := <-v.submitted:
-			refuse(api.Acceptance{}, api.Refusef(api.CodeBadSignature, "no"))
-			if <-answers == nil {
-				t.Fatal("a forgery was accepted")
-			}
-			stopped = 0
-		case err := <-answers:
-			if stopped++; err.Code != api.CodeBadSignature {
+	})))
+	// The sends overlap, or on a slow machine they would be no flood. There a send may also time out, which is no answer.
+	send := func(payment *chain.Payment, times int) (accepted, refused int) {
+		answers := make(chan *api.Error, times)
+		for range times {
+			reader.Submit(payment, func(_ api.Acceptance, err *api.Error) { answers <- err })
+		}
+		for range times {
+			switch err := <-answers; {
+			case err == nil:
+				accepted++
+			case err.Code == api.CodeBadSignature:
+				refused++
+			case err.Data.Retry != api.RetryElsewhere:
 				t.Fatal(err)
 			}
 		}
+		return accepted, refused
 	}
-	reader.Submit(&good, reply)
-	(<-v.submitted)(api.Acceptance{}, nil)
-	if err := <-answers; err != nil {
-		t.Fatal(err)
-	}
+	r.await("a hundred forgeries in a row stop short of the lane", true, func() bool {
+		before := reached.Load()
+		accepted, refused := send(&forged, 100)
+		if accepted > 0 {
+			t.Fatal("a forgery was accepted")
+		}
+		return refused == 100 && reached.Load() == before
+	})
+	r.await("a good payment get through", true, func() bool {
+		accepted, refused := send(&good, 1)
+		if refused > 0 {
+			t.Fatal("a good payment was refused")
+		}
+		return accepted == 1
+	})
 }
 
 func TestOnlyAllowedAddressesMayLink(t *testing.T) {
