@@ -114,6 +114,10 @@ func (s *scenario) script(d dice, weather Weather, size int, capacity float64) {
 	case loopOverload:
 		s.limits.execution = capacity
 		s.overload(d, capacity, machineShare)
+	case loopOverloadWithSlack:
+		// At a handover the proposers and the others execute one after another, so this asks less than loopOverload does.
+		s.limits.execution = capacity / 0.5
+		s.overload(d, capacity, machineShare)
 	case diskOverload:
 		s.limits.disks = capacity
 		s.overload(d, capacity, machineShare)

@@ -31,6 +31,7 @@ const (
 	relayedLane           Weather = "relays"
 	checkOverload         Weather = "overload-checks"
 	loopOverload          Weather = "overload-execution"
+	loopOverloadWithSlack Weather = "overload-execution-slack"
 	diskOverload          Weather = "overload-disks"
 	diskOverloadWithSlack Weather = "overload-disks-slack"
 	linkOverload          Weather = "overload-links"
@@ -56,7 +57,7 @@ var (
 	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload, diskOverloadWithSlack, uplinkOverload, hotLane}
 	// In unmetWeathers some seeds still break a promise, so they run only if asked for. journal/simulated-load.md says why.
 	unmetWeathers = []Weather{
-		loopOverload, diskOverload, linkOverload, siteOverload, regionOverload, shrunkLinks, thinLinks, thinUplinks, largeHotLane,
+		loopOverload, loopOverloadWithSlack, diskOverload, linkOverload, siteOverload, regionOverload, shrunkLinks, thinLinks, thinUplinks, largeHotLane,
 	}
 )
 
