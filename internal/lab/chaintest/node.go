@@ -11,7 +11,7 @@ import (
 // A Node is a replica on a disk in memory. Its methods are the replica's writer,
 // and each ends with Settle. One that proposes should not have LazyRoots.
 type Node struct {
-	*replica.Replica
+	*replica.Writer
 	Store *store.Store
 	Disk  *store.Memory
 	// Term is the one in which the node proposes.
@@ -32,7 +32,7 @@ func (n *Network) NewNode(options replica.Options) *Node {
 // Restart opens a new replica on the node's disk.
 func (n *Node) Restart() {
 	n.Store = store.New(n.Disk)
-	n.Replica = must(replica.Open(n.network.Genesis, n.Store, n.Options))
+	n.Writer = must(replica.Open(n.network.Genesis, n.Store, n.Options))
 }
 
 // Settle does all deferred work, commits, and saves a checkpoint if one is ready.

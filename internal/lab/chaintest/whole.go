@@ -66,6 +66,6 @@ func (n *Node) FollowSealed(source *Node) {
 func (n *Network) NewNodeIn(dir string, options replica.Options) *Node {
 	node := n.NewNode(options)
 	node.Disk, node.Store = nil, must(store.Open(dir, n.Network.ID))
-	node.Replica = must(replica.Open(n.Genesis, node.Store, options))
+	node.Writer = must(replica.Open(n.Genesis, node.Store, options))
 	return node
 }

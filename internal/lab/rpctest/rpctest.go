@@ -81,7 +81,7 @@ func (c *Cluster) Serve(prepared *chaintest.Node, limits rpc.Limits) *Node {
 		Stop:   func() { cancel(); <-stopped },
 		health: rpc.Health{CaughtUp: true, Lane: chain.Validator(len(c.Nodes) % Lanes)},
 	}
-	config := rpc.Config{Role: api.RoleReader, Genesis: c.Genesis, Replica: n.Replica, Node: n, Limits: limits, Access: c.Access}
+	config := rpc.Config{Role: api.RoleReader, Genesis: c.Genesis, Replica: n.Reader, Node: n, Limits: limits, Access: c.Access}
 	c.running.Go(func() {
 		defer close(stopped)
 		if err := rpc.Serve(ctx, listener, config); err != nil {

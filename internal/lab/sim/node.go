@@ -13,7 +13,7 @@ type node struct {
 	name    string
 	disk    *disk
 	store   *store.Store
-	replica *replica.Replica // nil while the node is down
+	replica *replica.Writer // nil while the node is down
 	// serving says that the node answers clients.
 	serving bool
 

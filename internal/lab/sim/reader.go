@@ -19,7 +19,7 @@ type reader struct {
 	chooser  *branch.Chooser
 	upstream *node
 	// feed is the upstream's replica. If that has changed, the connection is gone.
-	feed             *replica.Replica
+	feed             *replica.Writer
 	cursor           replica.Cursor
 	fedAt, downUntil time.Duration
 }

@@ -47,7 +47,7 @@ type Host interface {
 // Config is what a Backfill is made from.
 type Config struct {
 	Store   *store.Store
-	Replica *replica.Replica
+	Replica *replica.Reader
 	Host    Host
 	Log     *slog.Logger
 }

@@ -61,7 +61,7 @@ func (w *world) skip(t rapid.TB, blocks int) {
 }
 
 func (w *world) answer(seq uint64) []byte {
-	return New(Config{Store: w.source.Store, Replica: w.source.Replica}).answer(seq)
+	return New(Config{Store: w.source.Store, Replica: w.source.Reader}).answer(seq)
 }
 
 func (w *world) gap(t rapid.TB) *replica.Gap {
@@ -188,7 +188,7 @@ func TestTransfersAreFoundAgain(t *testing.T) {
 	if answer, err := w.skipper.Payment(transfer.ID, 0, false); answer.State != api.StateFinal || answer.Receipt.Outcome != chain.Paid {
 		t.Errorf("got %+v and %v", answer, err)
 	}
-	if _, err := verify.Replica(t.Context(), w.Genesis, w.skipper.Replica); err != nil {
+	if _, err := verify.Replica(t.Context(), w.Genesis, w.skipper.Reader); err != nil {
 		t.Error(err)
 	}
 }
@@ -277,7 +277,7 @@ func testFilling(t *testing.T, leaveOut func(*world)) {
 		hosts[1].busy.Store(true)
 		for v, h := range hosts {
 			h.self, h.peers = chain.Validator(v), &peers
-			peers[v] = New(Config{Store: h.Store, Replica: h.Replica, Host: h, Log: slog.New(slog.DiscardHandler)})
+			peers[v] = New(Config{Store: h.Store, Replica: h.Reader, Host: h, Log: slog.New(slog.DiscardHandler)})
 		}
 		for _, peer := range peers {
 			running.Go(func() { peer.Run(ctx) })
@@ -291,7 +291,7 @@ func testFilling(t *testing.T, leaveOut func(*world)) {
 		time.Sleep(time.Minute)
 		stop()
 		running.Wait()
-		if _, err := verify.Replica(t.Context(), w.Genesis, w.skipper.Replica); err != nil || w.skipper.Missing() != 0 {
+		if _, err := verify.Replica(t.Context(), w.Genesis, w.skipper.Reader); err != nil || w.skipper.Missing() != 0 {
 			t.Errorf("%d blocks are missing: %v", w.skipper.Missing(), err)
 		}
 	})

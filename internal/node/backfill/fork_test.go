@@ -64,7 +64,7 @@ func TestHistoryFromTheOtherSideOfAForkHaltsTheValidator(t *testing.T) {
 		var peers [3]*Backfill
 		for v, node := range []*chaintest.Node{other.source, w.skipper, other.source} {
 			h := &host{Node: node, self: chain.Validator(v), peers: &peers}
-			peers[v] = New(Config{Store: h.Store, Replica: h.Replica, Host: h, Log: slog.New(slog.DiscardHandler)})
+			peers[v] = New(Config{Store: h.Store, Replica: h.Reader, Host: h, Log: slog.New(slog.DiscardHandler)})
 		}
 		for _, peer := range peers {
 			running.Go(func() { peer.Run(ctx) })

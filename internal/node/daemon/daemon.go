@@ -62,7 +62,7 @@ func (s *Settings) Now() time.Time {
 // A Daemon is a node with its data folder open.
 type Daemon struct {
 	Store   *store.Store
-	Replica *replica.Replica
+	Replica *replica.Writer
 	Metrics *prometheus.Registry
 
 	settings Settings
@@ -128,14 +128,14 @@ type Role struct {
 
 // Serve serves the API until the context ends.
 func (d *Daemon) Serve(ctx context.Context, role Role) error {
-	s, timed := &d.settings, newStopwatch(role.Node, d.Replica, d.Metrics)
+	s, timed := &d.settings, newStopwatch(role.Node, d.Replica.Reader, d.Metrics)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { d.reportFork(ctx); return nil })
 	group.Go(func() error { d.reportEpochs(ctx); return nil })
 	group.Go(func() error { timed.run(ctx); return nil })
 	group.Go(func() error {
 		return rpc.Serve(ctx, s.Listener, rpc.Config{
-			Role: role.Name, Genesis: s.Genesis, Replica: d.Replica, Node: timed, Log: s.Log, Metrics: d.Metrics,
+			Role: role.Name, Genesis: s.Genesis, Replica: d.Replica.Reader, Node: timed, Log: s.Log, Metrics: d.Metrics,
 			Limits: s.Limits, Access: s.Access,
 			SubBlocks: role.SubBlocks, NextNonce: role.NextNonce, Mount: map[string]http.Handler{relay.Path: role.Relay},
 		})

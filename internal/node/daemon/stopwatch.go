@@ -25,7 +25,7 @@ const (
 // from their arrival until its own chain shows them at each level.
 type stopwatch struct {
 	rpc.Node
-	replica  *replica.Replica
+	replica  *replica.Reader
 	accepted chan sample
 	waits    [chain.Final + 1]prometheus.Observer // by level, after one for acceptance
 }
@@ -37,7 +37,7 @@ type sample struct {
 	reached  chain.Level
 }
 
-func newStopwatch(node rpc.Node, r *replica.Replica, registry *prometheus.Registry) *stopwatch {
+func newStopwatch(node rpc.Node, r *replica.Reader, registry *prometheus.Registry) *stopwatch {
 	waits := promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{
 		Name: "kestrel_payment_wait_seconds", Help: "Time from a payment's arrival here until it reaches a level here, for a sample.",
 		Buckets: []float64{0.005, 0.01, 0.025, 0.05, 0.1, 0.15, 0.2, 0.25, 0.3, 0.4, 0.5, 0.6, 0.75, 1, 1.5, 3},

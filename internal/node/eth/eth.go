@@ -33,7 +33,7 @@ const (
 // Config describes the node behind a Service.
 type Config struct {
 	Network *chain.Network
-	Replica *replica.Replica
+	Replica *replica.Reader
 	// Health returns the nearest lane, and whether the node is current.
 	Health func() (lane chain.Validator, current bool)
 	// Submit never blocks, and calls reply once.

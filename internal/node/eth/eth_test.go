@@ -33,7 +33,7 @@ func newFixture() *fixture {
 	f.node.Finalize(f.network.Fund(0, 10))
 	lastSlot := f.network.Slot + 1
 	f.Service = New(Config{
-		Network: f.network.Network, Replica: f.node.Replica,
+		Network: f.network.Network, Replica: f.node.Reader,
 		Health: func() (chain.Validator, bool) { return 0, !f.stale.Load() },
 		Submit: func(p *chain.Payment, reply func(api.Acceptance, *api.Error)) {
 			f.submitted <- p

@@ -49,7 +49,7 @@ func Run(ctx context.Context, config Config) error {
 		Genesis: config.Genesis, Store: d.Store, Replica: d.Replica, Seeds: config.Seeds, Advertise: config.Advertise,
 		Allowed: config.RelayTo, Trusted: config.Trusted, Token: config.Token, TLS: config.TLS, Emulator: config.Emulator, Log: config.Log, Metrics: d.Metrics,
 	})
-	node := newNode(follower, d.Replica, socket.Credentials{TLS: config.TLS, Token: config.Token})
+	node := newNode(follower, d.Replica.Reader, socket.Credentials{TLS: config.TLS, Token: config.Token})
 	config.Log.Info("read node started", "listen", config.Listener.Addr().String(), "seq", d.Replica.Head().Header.Seq)
 
 	group, ctx := errgroup.WithContext(ctx)

@@ -32,7 +32,7 @@ func TestAReadNodeRecoversFromAnyDisk(t *testing.T) {
 	network, log, data := chaintest.NewNetwork(3, 2, 1000), slog.New(slog.DiscardHandler), t.TempDir()
 	source := network.NewNode(replica.Options{})
 	validator := httptest.NewServer(relay.NewServer(relay.ServerConfig{
-		Genesis: network.Genesis, Replica: source.Replica, Log: log,
+		Genesis: network.Genesis, Replica: source.Reader, Log: log,
 		Health: func() rpc.Health { return rpc.Health{CaughtUp: true} },
 	}))
 	defer validator.Close()

@@ -32,11 +32,11 @@ func TestPaymentsThatAFollowerPassesOnCountAgainstItsToken(t *testing.T) {
 	check(t, err)
 	upstream := serve(t, func(ctx context.Context, listener net.Listener) error {
 		relays := relay.NewServer(relay.ServerConfig{
-			Genesis: network.Genesis, Replica: source.Replica, Health: root{}.Health, Log: log,
+			Genesis: network.Genesis, Replica: source.Reader, Health: root{}.Health, Log: log,
 			Submit: func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) { reply(api.Acceptance{}, nil) },
 		})
 		return rpc.Serve(ctx, listener, rpc.Config{
-			Genesis: network.Genesis, Replica: source.Replica, Node: root{}, Access: rpc.Access{List: list}, Mount: map[string]http.Handler{relay.Path: relays},
+			Genesis: network.Genesis, Replica: source.Reader, Node: root{}, Access: rpc.Access{List: list}, Mount: map[string]http.Handler{relay.Path: relays},
 		})
 	})
 	conn, err := client.Dial(t.Context(), serve(t, func(ctx context.Context, listener net.Listener) error {

@@ -32,7 +32,7 @@ const (
 // A node is the read node as the API sees it.
 type node struct {
 	*relay.Follower
-	replica     *replica.Replica
+	replica     *replica.Reader
 	credentials socket.Credentials
 	questions   chan struct{}
 
@@ -41,7 +41,7 @@ type node struct {
 	evidenceAt    time.Time
 }
 
-func newNode(follower *relay.Follower, r *replica.Replica, credentials socket.Credentials) *node {
+func newNode(follower *relay.Follower, r *replica.Reader, credentials socket.Credentials) *node {
 	return &node{Follower: follower, replica: r, credentials: credentials, questions: make(chan struct{}, maxQuestions)}
 }
 

@@ -64,8 +64,8 @@ func TestSubBlocksAndEvidenceComeThroughAReadNode(t *testing.T) {
 	invented.Validator = 1
 	upstream := serve(t, func(ctx context.Context, listener net.Listener) error {
 		node := root{evidence: []api.Evidence{genuine, invented}}
-		relays := relay.NewServer(relay.ServerConfig{Genesis: network.Genesis, Replica: source.Replica, Health: node.Health, Log: log})
-		return rpc.Serve(ctx, listener, rpc.Config{Genesis: network.Genesis, Replica: source.Replica, Node: node, Mount: map[string]http.Handler{relay.Path: relays}})
+		relays := relay.NewServer(relay.ServerConfig{Genesis: network.Genesis, Replica: source.Reader, Health: node.Health, Log: log})
+		return rpc.Serve(ctx, listener, rpc.Config{Genesis: network.Genesis, Replica: source.Reader, Node: node, Mount: map[string]http.Handler{relay.Path: relays}})
 	})
 	settings := daemon.Settings{Genesis: network.Genesis, Data: t.TempDir(), Log: log}
 	conn, err := client.Dial(t.Context(), serve(t, func(ctx context.Context, listener net.Listener) error {

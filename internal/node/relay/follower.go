@@ -40,7 +40,7 @@ const (
 type FollowerConfig struct {
 	Genesis *genesis.Genesis
 	Store   *store.Store
-	Replica *replica.Replica
+	Replica *replica.Writer
 	Seeds   []string
 	// Advertise is the URL at which other read nodes can reach this one's Server.
 	Advertise string
@@ -105,7 +105,7 @@ func NewFollower(config FollowerConfig) *Follower {
 		stripings:  prometheus.NewCounter(prometheus.CounterOpts{Name: "kestrel_relay_stripings_total", Help: "Upstream links that lost so many packets that subflows were opened."}),
 	}
 	f.server = newServer(ServerConfig{
-		Genesis: config.Genesis, Replica: config.Replica, Submit: f.Submit, Allowed: config.Allowed, Trusted: config.Trusted,
+		Genesis: config.Genesis, Replica: config.Replica.Reader, Submit: f.Submit, Allowed: config.Allowed, Trusted: config.Trusted,
 		Emulator: config.Emulator, Log: config.Log, Metrics: config.Metrics,
 	}, tree.ReaderCapacity, readerCatchUp)
 	f.server.askUpstream = f.askUpstream
@@ -212,7 +212,7 @@ func (f *Follower) perform(ctx context.Context, now time.Duration, action tree.A
 		f.group.Go(func() { to.run(ctx, f) })
 	case tree.Ping:
 		to.send(ping(now).encode())
-		to.sendFork(fork.Announce(f.config.Replica))
+		to.sendFork(fork.Announce(f.config.Replica.Reader))
 	case tree.Follow:
 		f.config.Log.Info("asking to follow", "url", action.URL, "reason", action.Reason)
 		f.follow(to, action.Urgent)

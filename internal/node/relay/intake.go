@@ -35,7 +35,7 @@ func (f *Follower) handle(e event) {
 		err = f.config.Replica.Learn(*message...)
 	case *fork.Message:
 		var reply *fork.Message
-		if reply, err = fork.Receive(f.config.Replica, message); reply != nil {
+		if reply, err = fork.Receive(f.config.Replica.Reader, message); reply != nil {
 			from.sendFork(reply)
 		}
 	default:

@@ -20,7 +20,7 @@ func TestANodeDialsOnlyItsSeedsAndTheTrustedNetworks(t *testing.T) {
 	victim, _ := r.serve(r.server(), http.HandlerFunc(func(http.ResponseWriter, *http.Request) { requests.Add(1) }))
 	seed, node := r.validator(), r.network.NewNode(replica.Options{})
 	follower := NewFollower(FollowerConfig{
-		Genesis: r.network.Genesis, Store: node.Store, Replica: node.Replica, Seeds: []string{seed.url}, Trusted: elsewhere, Log: quiet,
+		Genesis: r.network.Genesis, Store: node.Store, Replica: node.Writer, Seeds: []string{seed.url}, Trusted: elsewhere, Log: quiet,
 	})
 	for _, url := range []string{victim, strings.Replace(victim, "127.0.0.1", "localhost", 1)} {
 		if _, _, err := follower.dialler.dial(t.Context(), url, "link", 0); requests.Load() > 0 || !errors.As(err, new(mismatch)) {
@@ -37,7 +37,7 @@ func TestANodeDialsOnlyItsSeedsAndTheTrustedNetworks(t *testing.T) {
 func TestAStrangersAddressIsNotPassedOn(t *testing.T) {
 	r := newRig(t, replica.Options{})
 	for want, trusted := range []Networks{elsewhere, nil} {
-		server := NewServer(ServerConfig{Genesis: r.network.Genesis, Replica: r.source.Replica, Health: r.validator().config.Health, Trusted: trusted, Log: quiet})
+		server := NewServer(ServerConfig{Genesis: r.network.Genesis, Replica: r.source.Reader, Health: r.validator().config.Health, Trusted: trusted, Log: quiet})
 		url, _ := r.serve(r.server(), server)
 		// The address that it names is a trusted one, such as that of a database.
 		stranger := dialler{chain: r.network.Network.ID, advertise: "http://192.0.2.7:5432"}

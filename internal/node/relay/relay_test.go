@@ -80,7 +80,7 @@ type validator struct {
 func (r *rig) validator() *validator {
 	v := &validator{submitted: make(chan func(api.Acceptance, *api.Error), 1)}
 	v.Server = NewServer(ServerConfig{
-		Genesis: r.network.Genesis, Replica: r.source.Replica, Log: quiet,
+		Genesis: r.network.Genesis, Replica: r.source.Reader, Log: quiet,
 		Health: func() rpc.Health { return rpc.Health{CaughtUp: true, Stale: v.stale.Load(), Lane: 2} },
 		Submit: func(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
 			if lane := v.lane.Load(); lane != nil {
@@ -108,7 +108,7 @@ func (r *rig) reader(seeds ...string) *reader {
 func (r *rig) readerOn(node *chaintest.Node, seeds ...string) *reader {
 	server := r.server()
 	follower := NewFollower(FollowerConfig{
-		Genesis: r.network.Genesis, Store: node.Store, Replica: node.Replica, Seeds: seeds,
+		Genesis: r.network.Genesis, Store: node.Store, Replica: node.Writer, Seeds: seeds,
 		Advertise: "http://" + server.Listener.Addr().String(), Log: quiet,
 	})
 	if r.outOfOrder != nil {

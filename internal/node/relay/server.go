@@ -33,7 +33,7 @@ const (
 // ServerConfig is what a Server needs. Allowed, Trusted, Emulator and Metrics are optional.
 type ServerConfig struct {
 	Genesis *genesis.Genesis
-	Replica *replica.Replica
+	Replica *replica.Reader
 	// Health and Submit are those of the validator's rpc.Node.
 	Health func() rpc.Health
 	Submit func(payment *chain.Payment, reply func(api.Acceptance, *api.Error))

@@ -34,11 +34,11 @@ func BenchmarkStream(b *testing.B) {
 	source, node := network.NewNode(replica.Options{}), network.NewNode(replica.Options{LazyRoots: true})
 	server := &httptest.Server{Listener: listenIn(b, os.Getenv("STREAM_NAMESPACE"), os.Getenv("STREAM_ADDRESS"))}
 	server.Config = &http.Server{Handler: NewServer(ServerConfig{
-		Genesis: network.Genesis, Replica: source.Replica, Log: quiet,
+		Genesis: network.Genesis, Replica: source.Reader, Log: quiet,
 		Health: func() rpc.Health { return rpc.Health{CaughtUp: true} },
 	})}
 	server.Start()
-	follower := NewFollower(FollowerConfig{Genesis: network.Genesis, Store: node.Store, Replica: node.Replica, Seeds: []string{server.URL}, Log: quiet})
+	follower := NewFollower(FollowerConfig{Genesis: network.Genesis, Store: node.Store, Replica: node.Writer, Seeds: []string{server.URL}, Log: quiet})
 	go func() { _ = follower.Run(b.Context()) }()
 
 	var arrived sync.Map

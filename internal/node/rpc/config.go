@@ -59,7 +59,7 @@ type Node interface {
 type Config struct {
 	Role    api.Role
 	Genesis *genesis.Genesis
-	Replica *replica.Replica
+	Replica *replica.Reader
 	Node    Node
 	Log     *slog.Logger
 	// Metrics gains the API's own metrics, and is served at /metrics.

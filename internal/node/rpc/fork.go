@@ -11,7 +11,7 @@ import (
 // The same goes for a node that cannot follow the latest epoch.
 type haltingNode struct {
 	Node
-	replica *replica.Replica
+	replica *replica.Reader
 }
 
 // Health implements Node.

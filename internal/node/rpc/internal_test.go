@@ -92,7 +92,7 @@ func FuzzMessage(f *testing.F) {
 	// A server that is stopping starts no stream, and gives up brief waits at once.
 	stopped, stop := context.WithCancel(f.Context())
 	stop()
-	s := newServer(stopped, Config{Genesis: network.Genesis, Replica: node.Replica, Node: staleNode{}})
+	s := newServer(stopped, Config{Genesis: network.Genesis, Replica: node.Reader, Node: staleNode{}})
 	s.running.closed = true
 	go s.room.run(f.Context())
 	from := &caller{source: s.lobby.sourceOf(&net.TCPAddr{})}

@@ -15,7 +15,7 @@ import (
 
 // Config is what a Hub needs.
 type Config struct {
-	Replica *replica.Replica
+	Replica *replica.Reader
 	// Health says whether the node is current, and how long it expects to stay so without news, if it can say.
 	Health func() (current bool, currentFor time.Duration)
 	Limits Limits

@@ -36,7 +36,7 @@ func (n *node) Idle() bool {
 // Mend implements backfill.Host. The rows go to the disk with the core's next commit.
 func (n *node) Mend(mend *replica.Mend) bool {
 	applied := make(chan bool, 1)
-	n.post(func() { applied <- n.replica.Mend(mend) })
+	n.post(func() { applied <- n.core.Replica.Mend(mend) })
 	select {
 	case ok := <-applied:
 		return ok

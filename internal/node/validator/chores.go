@@ -24,7 +24,7 @@ func (c *chores) work(n *node) (wake time.Duration) {
 	if start < c.restUntil {
 		return c.restUntil
 	}
-	if !n.replica.Work() {
+	if !n.core.Replica.Work() {
 		if c.spent > 0 {
 			c.spent, c.previous = 0, c.spent
 		}

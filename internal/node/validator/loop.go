@@ -61,7 +61,7 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 		disk.request(n.core)
 		n.publish()
 		wake = min(wake, chores.work(n))
-		disk.save(n.replica.Checkpoint())
+		disk.save(n.core.Replica.Checkpoint())
 		now := n.steady()
 		pace.Add(now, now-began, int(n.currentView().Counts.Executed-executed))
 		timer.Reset(wake - now)

@@ -62,10 +62,10 @@ type node struct {
 	steady  func() time.Duration
 	daemon  *daemon.Daemon
 	store   *store.Store
-	replica *replica.Replica
+	replica *replica.Reader
 	mesh    *peer.Mesh
 
-	// Only the loop's goroutine touches the core. Everything else sends it events.
+	// Only the loop's goroutine touches the core, which holds the replica's Writer. Everything else sends it events.
 	core   *consensus.Core
 	events chan func()
 	done   <-chan struct{}
@@ -121,7 +121,7 @@ func checkpointPhase(genesis *chain.Network, key chain.PublicKey) uint64 {
 }
 
 func (n *node) load(ctx context.Context, d *daemon.Daemon) (err error) {
-	n.daemon, n.store, n.replica = d, d.Store, d.Replica
+	n.daemon, n.store, n.replica = d, d.Store, d.Replica.Reader
 	if err := n.awaitSeat(ctx); err != nil {
 		return err
 	}
@@ -130,7 +130,7 @@ func (n *node) load(ctx context.Context, d *daemon.Daemon) (err error) {
 	n.boot = binary.BigEndian.Uint64(boot[:])
 	n.core, err = consensus.New(consensus.Config{
 		Self: n.self, Key: n.Key, SpareKeys: n.keys.keys[1:], Boot: n.boot, Predecessor: n.openMarker(),
-		ClockDrift: n.ClockDrift, MaxClockJump: n.MaxClockJump, Store: n.store, Replica: n.replica, Host: n, Log: n.Log,
+		ClockDrift: n.ClockDrift, MaxClockJump: n.MaxClockJump, Store: n.store, Replica: d.Replica, Host: n, Log: n.Log,
 	}, n.now())
 	if err != nil {
 		return err

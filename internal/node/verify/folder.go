@@ -23,8 +23,8 @@ func Folder(ctx context.Context, g *genesis.Genesis, dir string) (summary Summar
 	if err != nil {
 		return Summary{}, err
 	}
-	summary, err = Replica(ctx, g, r)
-	if isLostRow(r, err) {
+	summary, err = Replica(ctx, g, r.Reader)
+	if isLostRow(r.Reader, err) {
 		err = fmt.Errorf("%w: %w", store.ErrCorrupt, err)
 	}
 	return summary, err
@@ -32,7 +32,7 @@ func Folder(ctx context.Context, g *genesis.Genesis, dir string) (summary Summar
 
 // isLostRow reports whether an error is about something that the replica should have held. It is no damage
 // to lack history that was pruned or never fetched, or for a read node to lack the sub-blocks.
-func isLostRow(r *replica.Replica, err error) bool {
+func isLostRow(r *replica.Reader, err error) bool {
 	hasBodies := func(block uint64) bool {
 		_, err := r.Block(api.BlockParams{Number: block, SubBlocks: true})
 		return err == nil
@@ -46,7 +46,7 @@ func isLostRow(r *replica.Replica, err error) bool {
 }
 
 // Replica checks every block that is final in a validator's replica.
-func Replica(ctx context.Context, g *genesis.Genesis, r *replica.Replica) (Summary, error) {
+func Replica(ctx context.Context, g *genesis.Genesis, r *replica.Reader) (Summary, error) {
 	source := func(_ context.Context, params api.BlockParams) (api.Block, error) { return r.Block(params) }
 	return Run(ctx, g, r.Network(), source, r.Tips().Final.Block)
 }

@@ -56,7 +56,7 @@ func TestItCatchesWhatEveryValidatorSigned(t *testing.T) {
 	} {
 		network := chaintest.NewNetwork(3, 2, 1000)
 		node := grow(network, network.NewNode(replica.Options{}), edit)
-		summary, err := Replica(t.Context(), network.Genesis, node.Replica)
+		summary, err := Replica(t.Context(), network.Genesis, node.Reader)
 		expectFalse(t, summary, err, want)
 	}
 }

@@ -26,13 +26,13 @@ const maxRival = 64
 
 // A Chooser keeps a replica on the best branch that it has been shown. The caller commits the store.
 type Chooser struct {
-	replica *replica.Replica
+	replica *replica.Writer
 	// rival forks from the chain, and is signed and linked but not yet better.
 	rival []*chain.Frame
 }
 
 // NewChooser returns the writer of a replica.
-func NewChooser(r *replica.Replica) *Chooser {
+func NewChooser(r *replica.Writer) *Chooser {
 	return &Chooser{replica: r}
 }
 

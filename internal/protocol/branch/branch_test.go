@@ -24,7 +24,7 @@ func newScene(t *testing.T) *scene {
 	network := chaintest.NewNetwork(5, 4, 1000)
 	s := &scene{T: t, network: network, old: network.NewNode(replica.Options{}), new: network.NewNode(replica.Options{})}
 	s.reader = network.NewNode(replica.Options{LazyRoots: true})
-	s.chooser = branch.NewChooser(s.reader.Replica)
+	s.chooser = branch.NewChooser(s.reader.Writer)
 	first := s.old.Finalize(s.purchase())
 	s.new.Follow(s.old)
 	s.lastInCommon = first.Header.Seq

@@ -46,7 +46,7 @@ type Chain interface {
 	RaftTimeout() time.Duration
 	// Apply checks a run of partial blocks that ends at the certificate, and makes it the locked chain.
 	Apply(run []Fetched, certificate *chain.Certificate) error
-	// Restore checks a snapshot, and jumps to it. Its errors are those of replica.Replica.Restore.
+	// Restore checks a snapshot, and jumps to it. Its errors are those of replica.Writer.Restore.
 	Restore(snapshot []byte, proof *chain.Ancestor) error
 }
 

@@ -29,7 +29,7 @@ const (
 
 // A Server sends locked history, or a snapshot, to the peers that ask.
 type Server struct {
-	replica   *replica.Replica
+	replica   *replica.Writer
 	store     *store.Store
 	roster    *membership.Roster
 	send      Send
@@ -39,7 +39,7 @@ type Server struct {
 
 // NewServer returns a server of what the replica and its store hold. It only reads them.
 // A peer that lacks briefFrom payments gets them in brief. Zero means the default.
-func NewServer(r *replica.Replica, s *store.Store, roster *membership.Roster, send Send, briefFrom uint64) *Server {
+func NewServer(r *replica.Writer, s *store.Store, roster *membership.Roster, send Send, briefFrom uint64) *Server {
 	return &Server{replica: r, store: s, roster: roster, send: send, feeds: make([]feed, len(roster.Peers)), briefFrom: cmp.Or(briefFrom, DefaultBriefFrom)}
 }
 

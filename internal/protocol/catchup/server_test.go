@@ -20,7 +20,7 @@ type serving struct {
 func newServing(t *testing.T, blocks int) *serving {
 	network := chaintest.NewNetwork(6, 2, 3_600_000_000)
 	s := &serving{stage: newStage(t), node: network.NewNode(replica.Options{}), source: network.NewNode(replica.Options{})}
-	s.server = NewServer(s.node.Replica, s.node.Store, s.roster, s.send, 0)
+	s.server = NewServer(s.node.Writer, s.node.Store, s.roster, s.send, 0)
 	s.grow(blocks)
 	return s
 }

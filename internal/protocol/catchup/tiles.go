@@ -41,7 +41,7 @@ func (m *Tiles) Read(d *chain.Decoder) {
 // Without them this validator could not prove its own snapshots to a peer that stopped before the jump.
 // It does not wait for the chain to run, because the chain may be waiting for that very peer.
 type TileExchange struct {
-	replica *replica.Replica
+	replica *replica.Writer
 	roster  *membership.Roster
 	send    Send
 
@@ -50,7 +50,7 @@ type TileExchange struct {
 }
 
 // NewTileExchange returns an exchange for the replica's ancestry.
-func NewTileExchange(r *replica.Replica, roster *membership.Roster, send Send) *TileExchange {
+func NewTileExchange(r *replica.Writer, roster *membership.Roster, send Send) *TileExchange {
 	return &TileExchange{replica: r, roster: roster, send: send, asked: roster.Self}
 }
 

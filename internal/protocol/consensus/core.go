@@ -40,7 +40,7 @@ type Config struct {
 	BriefFrom uint64
 
 	Store   *store.Store
-	Replica *replica.Replica
+	Replica *replica.Writer
 	Host    Host
 	Log     *slog.Logger
 }
@@ -122,7 +122,7 @@ func New(config Config, now Time) (*Core, error) {
 		disk:   disk{pace: newDiskPace()},
 		rejoin: rejoin{bootedAt: now.Steady},
 		turn:   turn{progressAt: now.Steady},
-		forks:  forkWatch{replica: config.Replica, host: config.Host},
+		forks:  forkWatch{replica: config.Replica.Reader, host: config.Host},
 	}
 	c.pool.Coming = config.Host.Verifying
 	c.connectToRoster()

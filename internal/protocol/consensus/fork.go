@@ -22,7 +22,7 @@ func encodeFork(m *fork.Message) []byte { return m.Append([]byte{kindFork}) }
 
 // A forkWatch compares this validator's locked chain with those of the others.
 type forkWatch struct {
-	replica *replica.Replica
+	replica *replica.Reader
 	host    Host
 
 	announceAt time.Duration

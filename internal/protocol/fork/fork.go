@@ -37,7 +37,7 @@ type lock struct {
 }
 
 // Announce returns what a node tells each of its peers, about once a second.
-func Announce(r *replica.Replica) *Message {
+func Announce(r *replica.Reader) *Message {
 	if evidence := r.Forks().Open(); evidence != nil {
 		return &Message{evidence: evidence}
 	}
@@ -46,7 +46,7 @@ func Announce(r *replica.Replica) *Message {
 }
 
 // Receive handles a peer's message, and returns the reply, or nil. It fails only if the peer lied.
-func Receive(r *replica.Replica, m *Message) (reply *Message, err error) {
+func Receive(r *replica.Reader, m *Message) (reply *Message, err error) {
 	forks := r.Forks()
 	switch {
 	case forks.Open() != nil:
@@ -69,7 +69,7 @@ func (m *Message) IsLock() bool { return m.lock != nil }
 
 // Contradicts reports whether the message proves a lock that the replica's chain contradicts. Call it only
 // after Receive has accepted the message. If the node has not halted, that fork was declared settled.
-func (m *Message) Contradicts(r *replica.Replica) bool {
+func (m *Message) Contradicts(r *replica.Reader) bool {
 	return m.proof != nil && r.Forks().Contradicts(m.proof.Seq, m.proof.Hash)
 }
 

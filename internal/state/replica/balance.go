@@ -17,7 +17,7 @@ const (
 
 // Balance returns an account's balance at the latest partial block of a level, and that partial block.
 // An account that does not exist has nothing.
-func (r *Replica) Balance(a chain.Address, level chain.Level) (chain.Amount, chain.Position) {
+func (r *Reader) Balance(a chain.Address, level chain.Level) (chain.Amount, chain.Position) {
 	r.ledgerMu.RLock()
 	defer r.ledgerMu.RUnlock()
 	tip := r.published.Load().tip(level)
@@ -26,7 +26,7 @@ func (r *Replica) Balance(a chain.Address, level chain.Level) (chain.Amount, cha
 }
 
 // Account returns an account at the latest partial block of a level, and that partial block.
-func (r *Replica) Account(a chain.Address, level chain.Level) (account chain.Account, exists bool, at chain.Position) {
+func (r *Reader) Account(a chain.Address, level chain.Level) (account chain.Account, exists bool, at chain.Position) {
 	r.ledgerMu.RLock()
 	defer r.ledgerMu.RUnlock()
 	tip := r.published.Load().tip(level)
@@ -35,7 +35,7 @@ func (r *Replica) Account(a chain.Address, level chain.Level) (account chain.Acc
 }
 
 // Governance returns the state that acts have left at the latest partial block of a level, and that partial block.
-func (r *Replica) Governance(level chain.Level) (*chain.Governance, chain.Position) {
+func (r *Reader) Governance(level chain.Level) (*chain.Governance, chain.Position) {
 	tip := r.published.Load().tip(level)
 	return tip.Governance(), tip.Header.Position()
 }
@@ -43,7 +43,7 @@ func (r *Replica) Governance(level chain.Level) (*chain.Governance, chain.Positi
 // A PendingProof is a balance proof in the making. The writer's Work takes the
 // account's path; the anchor exists once that block's root is certified.
 type PendingProof struct {
-	replica *Replica
+	replica *Reader
 	account chain.Address
 	block   uint64 // the oldest that will do
 	path    atomic.Pointer[provenPath]
@@ -63,7 +63,7 @@ type proofQueue struct {
 
 // ProveBalance starts a proof of an account's balance at the latest final block or a later one.
 // It fails with ErrNotFound if the account does not exist there, which cannot be proved, or with ErrBusy.
-func (r *Replica) ProveBalance(a chain.Address) (*PendingProof, error) {
+func (r *Reader) ProveBalance(a chain.Address) (*PendingProof, error) {
 	r.ledgerMu.RLock()
 	defer r.ledgerMu.RUnlock()
 	r.proofs.mu.Lock()
@@ -80,7 +80,7 @@ func (r *Replica) ProveBalance(a chain.Address) (*PendingProof, error) {
 	return p, nil
 }
 
-// Result returns the balance with its proof, once done. Until then, ask again after Replica.Changed.
+// Result returns the balance with its proof, once done. Until then, ask again after Reader.Changed.
 func (p *PendingProof) Result() (balance api.Balance, done bool, err error) {
 	r, path := p.replica, p.path.Load()
 	v := r.published.Load()
@@ -121,7 +121,7 @@ func (q *proofQueue) take(block uint64) []*PendingProof {
 	return taken
 }
 
-func (r *Replica) proveBalances() {
+func (r *Writer) proveBalances() {
 	b := &r.backlog
 	for _, p := range r.proofs.take(b.base.Block) {
 		proof, exists := r.ledger.Prove(p.account)

@@ -11,7 +11,7 @@ import (
 
 // Block returns as much of a block as is shown. It fails with ErrNotFound for one that has not
 // begun, with ErrPruned, or with ErrNoBodies if sub-blocks are wanted and store.Wholes lacks them.
-func (r *Replica) Block(params api.BlockParams) (api.Block, error) {
+func (r *Reader) Block(params api.BlockParams) (api.Block, error) {
 	v := r.published.Load()
 	first, err := r.firstPart(v, cmp.Or(params.Number, v.tip(chain.Final).Header.Block))
 	if err != nil {
@@ -40,7 +40,7 @@ func (r *Replica) Block(params api.BlockParams) (api.Block, error) {
 }
 
 // firstPart returns the header of a block's first partial block.
-func (r *Replica) firstPart(v *view, block uint64) (*chain.Header, error) {
+func (r *Reader) firstPart(v *view, block uint64) (*chain.Header, error) {
 	if block == 0 || block > v.tip(chain.Provisional).Header.Block {
 		return nil, fmt.Errorf("block %d: %w", block, ErrNotFound)
 	}
@@ -61,7 +61,7 @@ func (r *Replica) firstPart(v *view, block uint64) (*chain.Header, error) {
 	return r.header(v, be.Uint64(row))
 }
 
-func (r *Replica) partial(v *view, seq uint64, params api.BlockParams) (api.Partial, error) {
+func (r *Reader) partial(v *view, seq uint64, params api.BlockParams) (api.Partial, error) {
 	header, err := r.header(v, seq)
 	if err != nil {
 		return api.Partial{}, err
@@ -83,7 +83,7 @@ func (r *Replica) partial(v *view, seq uint64, params api.BlockParams) (api.Part
 	return partial, err
 }
 
-func (r *Replica) addBodies(partial *api.Partial) error {
+func (r *Reader) addBodies(partial *api.Partial) error {
 	whole, err := load[chain.Whole](r, store.Wholes, partial.Header.Seq)
 	if whole == nil {
 		return cmp.Or(err, ErrNoBodies)

@@ -12,7 +12,7 @@ import (
 // block has a row in store.Bodiless and none in store.Wholes.
 
 // StoredReceipts returns a locked partial block's receipts as they lie on the disk, for another node's DecodeReceipts.
-func (r *Replica) StoredReceipts(h *chain.Header) ([]byte, error) {
+func (r *Reader) StoredReceipts(h *chain.Header) ([]byte, error) {
 	var receipts []byte
 	for run := range runCount(h) {
 		row, err := r.store.Get(store.Receipts, runKey(h.Seq, run))
@@ -28,7 +28,7 @@ func (r *Replica) StoredReceipts(h *chain.Header) ([]byte, error) {
 }
 
 // DecodeReceipts reads what StoredReceipts returned, and checks it against the header. The result is for Verify.
-func (r *Replica) DecodeReceipts(h *chain.Header, data []byte) (*chain.Frame, error) {
+func (r *Reader) DecodeReceipts(h *chain.Header, data []byte) (*chain.Frame, error) {
 	count := int(h.Count)
 	if count > chain.MaxPartialPayments || count*minReceiptSize > len(data) {
 		return nil, fmt.Errorf("%w: too many receipts", chain.ErrMalformed)
@@ -44,12 +44,12 @@ func (r *Replica) DecodeReceipts(h *chain.Header, data []byte) (*chain.Frame, er
 }
 
 // Bodiless returns the partial block at a seq if the replica is still without its sub-blocks, and otherwise nil.
-func (r *Replica) Bodiless(seq uint64) (*chain.Partial, error) {
+func (r *Reader) Bodiless(seq uint64) (*chain.Partial, error) {
 	return load[chain.Partial](r, store.Bodiless, seq)
 }
 
 // LastBodiless returns the latest partial block that is still without its sub-blocks, or nil.
-func (r *Replica) LastBodiless() (*chain.Partial, error) {
+func (r *Reader) LastBodiless() (*chain.Partial, error) {
 	_, last, ok := r.store.Bounds(store.Bodiless)
 	if !ok {
 		return nil, r.store.Err()
@@ -58,7 +58,7 @@ func (r *Replica) LastBodiless() (*chain.Partial, error) {
 }
 
 // FillBodies stores the sub-blocks of a partial block that was without them. The caller has verified them. It need not be the writer.
-func (r *Replica) FillBodies(whole *chain.Whole) error {
+func (r *Reader) FillBodies(whole *chain.Whole) error {
 	return r.store.Write([]store.Change{
 		{Key: store.Key{Table: store.Wholes, N: whole.Seq}, Value: whole.Append(nil)},
 		{Key: store.Key{Table: store.Bodiless, N: whole.Seq}},
@@ -66,7 +66,7 @@ func (r *Replica) FillBodies(whole *chain.Whole) error {
 }
 
 // bodilessBlocks returns how many blocks lie from the first partial block without sub-blocks to the last.
-func (r *Replica) bodilessBlocks() uint64 {
+func (r *Reader) bodilessBlocks() uint64 {
 	first, last, ok := r.store.Bounds(store.Bodiless)
 	if !ok {
 		return 0

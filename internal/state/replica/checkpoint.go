@@ -28,31 +28,31 @@ func (c *checkpoints) list() []store.Checkpoint { return *c.saved.Load() }
 // A Checkpoint is the ledger at the end of a final block, ready to be saved.
 // Saved, it is where Open starts from, and the snapshot that other nodes load.
 type Checkpoint struct {
-	replica *Replica
+	replica *Reader
 	closing chain.Header
 	root    chain.Hash // zero if lazy roots have saved computing it
 	image   *ledger.Image
 }
 
-func (r *Replica) checkpointDue(block uint64) bool {
+func (r *Writer) checkpointDue(block uint64) bool {
 	every, waiting := r.options.CheckpointEvery, r.checkpoints.captured
 	// One that still waits for its root is not replaced, or with late roots none would ever be saved.
 	return block%every == r.options.CheckpointPhase%every && (waiting == nil || r.certified(waiting))
 }
 
-func (r *Replica) certified(c *Checkpoint) bool {
+func (r *Writer) certified(c *Checkpoint) bool {
 	return r.Locked().Header.StateBlock >= c.closing.Block
 }
 
-func (r *Replica) captureBase() {
+func (r *Writer) captureBase() {
 	if b := &r.backlog; r.ledger.Capture(b.image) {
-		r.checkpoints.captured = &Checkpoint{replica: r, closing: b.base, root: b.roots[b.base.Block], image: b.image}
+		r.checkpoints.captured = &Checkpoint{replica: r.Reader, closing: b.base, root: b.roots[b.base.Block], image: b.image}
 		b.image = nil
 	}
 }
 
-// Checkpoint returns a checkpoint that is ready, once, or nil. It is cheap. It is the writer's.
-func (r *Replica) Checkpoint() *Checkpoint {
+// Checkpoint returns a checkpoint that is ready, once, or nil. It is cheap.
+func (r *Writer) Checkpoint() *Checkpoint {
 	c := r.checkpoints.captured
 	if c == nil || !r.certified(c) {
 		return nil
@@ -88,7 +88,7 @@ func (c *Checkpoint) Save() error {
 }
 
 // signingSeq returns the seq of the first header that signs a block's root, which must be certified.
-func (r *Replica) signingSeq(v *view, closing *chain.Header, root chain.Hash) (uint64, error) {
+func (r *Reader) signingSeq(v *view, closing *chain.Header, root chain.Hash) (uint64, error) {
 	var signed chain.Hash
 	seq, err := r.seek(v, closing.Seq+1, func(h *chain.Header) bool {
 		signed = h.StateRoot
@@ -102,7 +102,7 @@ func (r *Replica) signingSeq(v *view, closing *chain.Header, root chain.Hash) (u
 
 // saveSnapshot writes a snapshot that is later than all in use, and removes those that are
 // no longer needed. The caller holds saveMu.
-func (r *Replica) saveSnapshot(seq uint64, content store.Content, size int) error {
+func (r *Reader) saveSnapshot(seq uint64, content store.Content, size int) error {
 	// Open uses only a checkpoint that the rows have reached. The latest
 	// that is sure to be such a one stays, also for peers that are loading it.
 	durable, err := r.committedProgress()
@@ -121,7 +121,7 @@ func (r *Replica) saveSnapshot(seq uint64, content store.Content, size int) erro
 	return r.removeUnused()
 }
 
-func (r *Replica) removeUnused() error {
+func (r *Reader) removeUnused() error {
 	files, err := r.store.Checkpoints()
 	for _, file := range files {
 		if !slices.Contains(r.checkpoints.list(), file) {

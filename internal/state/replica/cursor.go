@@ -35,11 +35,11 @@ func cursorAfter(header *chain.Header) Cursor {
 }
 
 // Start returns the cursor just after the latest final block.
-func (r *Replica) Start() Cursor { return cursorAfter(&r.published.Load().tip(chain.Final).Header) }
+func (r *Reader) Start() Cursor { return cursorAfter(&r.published.Load().tip(chain.Final).Header) }
 
 // CursorAt returns the cursor just after a locked partial block, so that the next one told
 // is seq+1. It fails with ErrNotFound if seq is not locked yet, or with ErrPruned.
-func (r *Replica) CursorAt(seq uint64) (Cursor, error) {
+func (r *Reader) CursorAt(seq uint64) (Cursor, error) {
 	v := r.published.Load()
 	if seq > v.locked {
 		return Cursor{}, fmt.Errorf("locked partial block %d: %w", seq, ErrNotFound)
@@ -53,7 +53,7 @@ func (r *Replica) CursorAt(seq uint64) (Cursor, error) {
 
 // End returns the cursor of a subscriber who has been told all that the replica shows.
 // With it a read node asks its upstream for the rest.
-func (r *Replica) End() Cursor {
+func (r *Reader) End() Cursor {
 	v := r.published.Load()
 	return v.cursorThrough(v.shown)
 }

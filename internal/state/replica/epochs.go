@@ -40,15 +40,15 @@ func (e *Executed) EndsEpoch() bool { return e.Header.Closes && e.Ending() != ni
 func (e *Executed) Ending() *chain.SetValidators { return e.Governance().Ending(e.Header.Term.Epoch()) }
 
 // Network returns the genesis, with all the epochs that the node knows of.
-func (r *Replica) Network() *chain.Network { return r.epochs.latest.Load().network }
+func (r *Reader) Network() *chain.Network { return r.epochs.latest.Load().network }
 
 // WatchNetwork is like Network, and also returns a channel that is closed when the node knows more.
-func (r *Replica) WatchNetwork() (*chain.Network, <-chan struct{}) {
+func (r *Reader) WatchNetwork() (*chain.Network, <-chan struct{}) {
 	known := r.epochs.latest.Load()
 	return known.network, known.superseded
 }
 
-func (r *Replica) loadEpochs() error {
+func (r *Reader) loadEpochs() error {
 	var proofs chain.EpochProofs
 	for {
 		proof, err := load[chain.EpochProof](r, store.Epochs, uint64(len(proofs)))
@@ -67,7 +67,7 @@ func (r *Replica) loadEpochs() error {
 
 // Learn verifies proofs of epochs, from anyone, and keeps those that are new.
 // They are on the disk before anything that the writer commits afterwards.
-func (r *Replica) Learn(proofs ...*chain.EpochProof) error {
+func (r *Reader) Learn(proofs ...*chain.EpochProof) error {
 	r.epochs.mu.Lock()
 	defer r.epochs.mu.Unlock()
 	known := r.epochs.latest.Load()
@@ -104,7 +104,7 @@ func epochRows(old, next []*chain.Committee) (changes []store.Change) {
 }
 
 // beginEpoch learns the next epoch, if the certificate locks the end of the latest.
-func (r *Replica) beginEpoch(c *chain.Certificate) {
+func (r *Writer) beginEpoch(c *chain.Certificate) {
 	base := r.draft.entry(c.Seq).Executed
 	if !base.EndsEpoch() || base.Header.Term.Epoch() < r.Network().Epoch {
 		return
@@ -139,10 +139,10 @@ func successionBefore(e *Executed, index int) []*chain.Act {
 }
 
 // Protocol returns the highest version of the protocol that the node implements.
-func (r *Replica) Protocol() chain.Protocol { return cmp.Or(r.options.Protocol, chain.LatestProtocol) }
+func (r *Reader) Protocol() chain.Protocol { return cmp.Or(r.options.Protocol, chain.LatestProtocol) }
 
 // Obstacle returns nil if the node can follow the latest epoch, and otherwise an ErrAbandoned or ErrOutdated that tells its operator what to do.
-func (r *Replica) Obstacle() error {
+func (r *Reader) Obstacle() error {
 	network, locked := r.Network(), &r.published.Load().tip(chain.Locked).Header
 	if network.Protocol > r.Protocol() {
 		return fmt.Errorf("%w: epoch %d runs version %d of the protocol, and this build implements only up to %d. Upgrade it", ErrOutdated, network.Epoch, network.Protocol, r.Protocol())

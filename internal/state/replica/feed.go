@@ -34,7 +34,7 @@ func newStep(kind api.EventType, header *chain.Header, next Cursor) *Step {
 
 // Next returns the event that follows a cursor, or false if there is none yet. The cursor
 // may come from any node. If it is ahead of this one, or on a branch that may be newer, it waits.
-func (r *Replica) Next(c Cursor) (Step, bool) {
+func (r *Reader) Next(c Cursor) (Step, bool) {
 	v := r.published.Load()
 	step, err := r.next(v, c)
 	if errors.Is(err, ErrPruned) {
@@ -54,7 +54,7 @@ func (r *Replica) Next(c Cursor) (Step, bool) {
 }
 
 // contradicts reports whether the view is known to have locked another partial block than the cursor's latest locked one.
-func (r *Replica) contradicts(v *view, c Cursor) bool {
+func (r *Reader) contradicts(v *view, c Cursor) bool {
 	if c.hashes == "" || c.locked > v.locked {
 		return false
 	}
@@ -66,7 +66,7 @@ func (r *Replica) contradicts(v *view, c Cursor) bool {
 }
 
 // next tells the oldest news first, so that a cursor's tail stays short in a backlog.
-func (r *Replica) next(v *view, c Cursor) (*Step, error) {
+func (r *Reader) next(v *view, c Cursor) (*Step, error) {
 	if c.hashes == "" {
 		return nil, ErrPruned
 	}
@@ -95,7 +95,7 @@ func (r *Replica) next(v *view, c Cursor) (*Step, error) {
 	return r.nextPartial(v, c)
 }
 
-func (r *Replica) nextFinal(v *view, c Cursor) (*Step, error) {
+func (r *Reader) nextFinal(v *view, c Cursor) (*Step, error) {
 	for seq := c.final + 1; seq <= min(c.locked, v.locked); seq++ {
 		header, err := r.header(v, seq)
 		if err != nil {
@@ -110,7 +110,7 @@ func (r *Replica) nextFinal(v *view, c Cursor) (*Step, error) {
 }
 
 // fork returns the latest header that the cursor shares with the shown chain, or nil.
-func (r *Replica) fork(v *view, c Cursor) (*chain.Header, error) {
+func (r *Reader) fork(v *view, c Cursor) (*chain.Header, error) {
 	for seq := min(c.Head(), v.shown); ; seq-- {
 		header, err := r.header(v, seq)
 		if err != nil || string(header.Hash[:shortSize]) == c.hash(seq) {
@@ -124,7 +124,7 @@ func (r *Replica) fork(v *view, c Cursor) (*chain.Header, error) {
 
 // revoked reports whether the view knows that the cursor's latest partial block has been replaced.
 // It judges as the feed does, so a question about a payment and a subscription agree.
-func (r *Replica) revoked(v *view, c Cursor) (bool, error) {
+func (r *Reader) revoked(v *view, c Cursor) (bool, error) {
 	if c.hashes == "" || c.locked > v.shown {
 		return false, nil
 	}
@@ -174,7 +174,7 @@ func (v *view) revocation(c Cursor, fork *chain.Header) *Step {
 }
 
 // nextLock tells the latest certificate for what the cursor shares with the chain.
-func (r *Replica) nextLock(v *view, c Cursor, shared uint64) (*Step, error) {
+func (r *Reader) nextLock(v *view, c Cursor, shared uint64) (*Step, error) {
 	for seq := min(shared, v.locked); seq > c.locked; seq-- {
 		certificate, err := r.certificate(v, seq)
 		if err != nil {
@@ -194,7 +194,7 @@ func (r *Replica) nextLock(v *view, c Cursor, shared uint64) (*Step, error) {
 	return nil, nil
 }
 
-func (r *Replica) nextPartial(v *view, c Cursor) (*Step, error) {
+func (r *Reader) nextPartial(v *view, c Cursor) (*Step, error) {
 	seq := c.Head() + 1
 	// What a node of an older term has beyond the lock may be just what the subscriber saw revoked.
 	if seq > v.shown || seq > v.locked && v.term < c.term || seq > c.locked+maxTail {
@@ -218,7 +218,7 @@ func (r *Replica) nextPartial(v *view, c Cursor) (*Step, error) {
 }
 
 // reset moves a cursor over a gap in the history, to the start of the next span.
-func (r *Replica) reset(c Cursor) *Step {
+func (r *Reader) reset(c Cursor) *Step {
 	v := r.published.Load()
 	header := &v.tip(chain.Final).Header
 	if i := slices.IndexFunc(v.history, func(s span) bool { return s.after > c.final }); i >= 0 {
@@ -244,7 +244,7 @@ func (r *Replica) reset(c Cursor) *Step {
 }
 
 // finalAfter returns the first header beyond a seq that closes a final block, or nil if there is none yet.
-func (r *Replica) finalAfter(v *view, seq uint64) *chain.Header {
+func (r *Reader) finalAfter(v *view, seq uint64) *chain.Header {
 	for seq++; seq < v.final; seq++ {
 		header, err := r.header(v, seq)
 		if err != nil {

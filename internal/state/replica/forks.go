@@ -25,7 +25,7 @@ var ErrFork = errors.New("a certificate conflicts with this node's locked chain"
 // Only the validators of the latest epoch can halt a node. Retired keys may have been thrown away carelessly,
 // and enough of them can sign any past. A restart of the chain settles the forks that were found before it.
 type Forks struct {
-	replica *Replica
+	replica *Reader
 	// mu is held to add evidence.
 	mu       sync.Mutex
 	evidence atomic.Pointer[[]chain.Fork]
@@ -34,9 +34,9 @@ type Forks struct {
 }
 
 // Forks returns the replica's guard against forks.
-func (r *Replica) Forks() *Forks { return &r.forks }
+func (r *Reader) Forks() *Forks { return &r.forks }
 
-func (f *Forks) load(r *Replica) error {
+func (f *Forks) load(r *Reader) error {
 	f.replica, f.halted = r, make(chan struct{})
 	f.evidence.Store(new([]chain.Fork))
 	for {

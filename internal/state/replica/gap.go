@@ -15,7 +15,7 @@ const lifetimeSlots = chain.Slot(chain.MaxLifetime / chain.SlotDuration)
 // Missing returns how many blocks lie between the history that leads to the head and the
 // oldest block that the replica should hold. A jump to a snapshot leaves them behind.
 // It also counts the blocks that are still without their sub-blocks.
-func (r *Replica) Missing() uint64 {
+func (r *Reader) Missing() uint64 {
 	v := r.published.Load()
 	top, err := r.header(v, v.history.latest().after)
 	if err != nil {
@@ -25,7 +25,7 @@ func (r *Replica) Missing() uint64 {
 }
 
 // lastUnwanted returns the latest block that lies beyond the retention.
-func (r *Replica) lastUnwanted() uint64 {
+func (r *Reader) lastUnwanted() uint64 {
 	if final, retain := r.Tips().Final.Block, r.options.Retain; retain > 0 && final > retain {
 		return final - retain
 	}
@@ -36,7 +36,7 @@ func (r *Replica) lastUnwanted() uint64 {
 // goroutine, which need not be the writer: it writes its rows straight to the store, where
 // they count for nothing until the writer applies a Mend.
 type Gap struct {
-	replica *Replica
+	replica *Reader
 	rest    func(bytes int)
 	// history is what the writer's will be, once it has applied every Mend so far.
 	history history
@@ -69,7 +69,7 @@ type Mend struct {
 
 // Gap returns the newest gap in the history, or nil. The gap calls rest after
 // each read or write, so that its owner can keep it out of the payments' way.
-func (r *Replica) Gap(rest func(bytes int)) (*Gap, error) {
+func (r *Reader) Gap(rest func(bytes int)) (*Gap, error) {
 	// What a jump deletes is committed with its progress, and so cannot land on top of our rows.
 	stored, err := r.committedProgress()
 	if err != nil || stored.history.latest().after == 0 {
@@ -222,9 +222,9 @@ func (g *Gap) indexPurchases(from chain.Slot) error {
 	return nil
 }
 
-// Mend makes a block that a Gap has stored part of the history. It is cheap, and the writer's.
+// Mend makes a block that a Gap has stored part of the history. It is cheap.
 // It reports false if a jump or pruning came in between: that Gap is then of no more use.
-func (r *Replica) Mend(m *Mend) bool {
+func (r *Writer) Mend(m *Mend) bool {
 	h := r.draft.history
 	if len(h) != m.spans || h.latest() != m.old {
 		return false

@@ -63,7 +63,7 @@ type progress struct {
 	history history
 }
 
-func (r *Replica) saveProgress() {
+func (r *Writer) saveProgress() {
 	b := be.AppendUint64(be.AppendUint64(nil, r.draft.locked), r.indexed)
 	b = chain.AppendCount(b, len(r.draft.history))
 	for _, s := range r.draft.history {
@@ -82,7 +82,7 @@ func (p *progress) Read(d *chain.Decoder) {
 	}
 }
 
-func (r *Replica) committedProgress() (*progress, error) {
+func (r *Reader) committedProgress() (*progress, error) {
 	row, err := r.store.GetCommitted(store.Progress, 0)
 	if row == nil {
 		return &progress{history: history{{until: endless}}}, err

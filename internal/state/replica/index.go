@@ -28,7 +28,7 @@ const indexEntrySize = 8 + placeSize
 
 // indexPurchases writes where one second's purchases were settled, as one row. It is not
 // sorted, because scanning the row costs less than reading it from the disk.
-func (r *Replica) indexPurchases(bucket ledger.Bucket) {
+func (r *Writer) indexPurchases(bucket ledger.Bucket) {
 	row := r.encoded[:0]
 	for i := range bucket.Settled {
 		s := &bucket.Settled[i]
@@ -45,7 +45,7 @@ func appendIndexEntry(row []byte, id *chain.ID, at place) []byte {
 func fingerprint(id *chain.ID) uint64 { return be.Uint64(id[4:]) }
 
 // searchPurchases looks for a purchase that the ledger has forgotten.
-func (r *Replica) searchPurchases(v *view, id chain.ID) (*api.Receipt, error) {
+func (r *Reader) searchPurchases(v *view, id chain.ID) (*api.Receipt, error) {
 	row, err := r.store.Get(store.Purchases, uint64(id.Expiry()))
 	if err != nil {
 		return nil, err

@@ -18,10 +18,9 @@ const framesAhead = 16
 
 // Open loads the latest checkpoint and executes the stored partial blocks after it, locked
 // or not. Only the locked ones are shown. If the data is bad, the error wraps store.ErrCorrupt.
-// The caller becomes the writer.
-func Open(g *genesis.Genesis, s *store.Store, o Options) (*Replica, error) {
+func Open(g *genesis.Genesis, s *store.Store, o Options) (*Writer, error) {
 	o.CheckpointEvery = cmp.Or(o.CheckpointEvery, 60)
-	r := &Replica{genesis: g, store: s, options: o}
+	r := &Writer{Reader: &Reader{genesis: g, store: s, options: o}}
 	stored, err := r.committedProgress()
 	if err != nil {
 		return nil, err
@@ -33,7 +32,7 @@ func Open(g *genesis.Genesis, s *store.Store, o Options) (*Replica, error) {
 	if err := r.loadEpochs(); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(r.forks.load(r), r.loadTransferLists(), r.loadCheckpoint()); err != nil {
+	if err := cmp.Or(r.forks.load(r.Reader), r.loadTransferLists(), r.loadCheckpoint()); err != nil {
 		return nil, err
 	}
 	if err := r.replay(stored.locked); err != nil {
@@ -57,7 +56,7 @@ func (o *Options) hashesKept() uint64 {
 
 // loadCheckpoint starts from the latest checkpoint that the rows have reached, or from the genesis.
 // A later one was saved just before a crash that lost the rows which go with it.
-func (r *Replica) loadCheckpoint() error {
+func (r *Writer) loadCheckpoint() error {
 	saved, err := r.store.Checkpoints()
 	if err != nil {
 		return err
@@ -89,7 +88,7 @@ func (r *Replica) loadCheckpoint() error {
 }
 
 // startAt makes a ledger's block the whole chain in memory. At the genesis, the snapshot is empty.
-func (r *Replica) startAt(l *ledger.Ledger, b backlog, from *snapshot) {
+func (r *Writer) startAt(l *ledger.Ledger, b backlog, from *snapshot) {
 	v := &r.draft
 	r.ancestry.Start(from.ancestors)
 	r.ancestry.Append(b.base.Hash)
@@ -103,7 +102,7 @@ func (r *Replica) startAt(l *ledger.Ledger, b backlog, from *snapshot) {
 	r.publish()
 }
 
-func (r *Replica) replay(locked uint64) error {
+func (r *Writer) replay(locked uint64) error {
 	// Roots that are already certified need not be computed again.
 	if row, err := r.store.Get(store.Headers, locked); err != nil {
 		return err
@@ -128,10 +127,10 @@ func (r *Replica) replay(locked uint64) error {
 
 // readAhead returns the next few stored frames. Reading and hashing them is most of a replay,
 // above all from a cold disk, and unlike executing them it can be done side by side.
-func (r *Replica) readAhead(from uint64) ([]*chain.Frame, error) {
+func (r *Writer) readAhead(from uint64) ([]*chain.Frame, error) {
 	var headers []*chain.Header
 	for seq := from; len(headers) < framesAhead; seq++ {
-		header, err := load[chain.Header](r, store.Headers, seq)
+		header, err := load[chain.Header](r.Reader, store.Headers, seq)
 		if err != nil {
 			return nil, err
 		}
@@ -152,7 +151,7 @@ func (r *Replica) readAhead(from uint64) ([]*chain.Frame, error) {
 	return frames, r.damaged(cmp.Or(failures...))
 }
 
-func (r *Replica) replayFrame(frame *chain.Frame) error {
+func (r *Writer) replayFrame(frame *chain.Frame) error {
 	executed, err := r.Verify(r.Head(), frame)
 	if errors.Is(err, ErrOutdated) {
 		return r.Obstacle() // a later build wrote the data, which is not damaged

@@ -10,13 +10,13 @@ import (
 // Payment tells what became of a purchase, as of the shown chain. With a last slot
 // from an acceptance, it also gives the verdict on that send. It fails with ErrPruned
 // where the history cannot say. Whether the node is current is for the caller to add.
-func (r *Replica) Payment(id chain.ID, lastSlot chain.Slot, proof bool) (api.Payment, error) {
+func (r *Reader) Payment(id chain.ID, lastSlot chain.Slot, proof bool) (api.Payment, error) {
 	return r.PaymentSince(Cursor{}, id, lastSlot, proof)
 }
 
 // PaymentSince is Payment for a client that was given a provisional receipt with a cursor. The answer
 // also says whether that receipt has been revoked. The zero cursor stands for no receipt.
-func (r *Replica) PaymentSince(shown Cursor, id chain.ID, lastSlot chain.Slot, proof bool) (api.Payment, error) {
+func (r *Reader) PaymentSince(shown Cursor, id chain.ID, lastSlot chain.Slot, proof bool) (api.Payment, error) {
 	v, receipt, err := r.findReceipt(id, lastSlot)
 	if err != nil {
 		return api.Payment{}, err
@@ -48,7 +48,7 @@ func (r *Replica) PaymentSince(shown Cursor, id chain.ID, lastSlot chain.Slot, p
 }
 
 // JustSettled reports whether the shown chain has settled a transfer so lately that it is still in memory.
-func (r *Replica) JustSettled(id chain.ID) bool {
+func (r *Reader) JustSettled(id chain.ID) bool {
 	r.ledgerMu.RLock()
 	defer r.ledgerMu.RUnlock()
 	_, settled := r.ledger.Settlement(r.published.Load().tip(chain.Provisional).layer, id)
@@ -56,7 +56,7 @@ func (r *Replica) JustSettled(id chain.ID) bool {
 }
 
 // findReceipt returns the receipt that settles a purchase, or nil if it is certain that the view has none.
-func (r *Replica) findReceipt(id chain.ID, lastSlot chain.Slot) (*view, *api.Receipt, error) {
+func (r *Reader) findReceipt(id chain.ID, lastSlot chain.Slot) (*view, *api.Receipt, error) {
 	r.ledgerMu.RLock()
 	v := r.published.Load()
 	settlement, remembered := r.ledger.Settlement(v.tip(chain.Provisional).layer, id)
@@ -76,7 +76,7 @@ func (r *Replica) findReceipt(id chain.ID, lastSlot chain.Slot) (*view, *api.Rec
 	return v, receipt, err
 }
 
-func (r *Replica) receiptAt(v *view, at place) (*api.Receipt, error) {
+func (r *Reader) receiptAt(v *view, at place) (*api.Receipt, error) {
 	seq, index := at.seq(), at.index()
 	header, err := r.storedHeader(v, seq)
 	if err != nil {
@@ -100,7 +100,7 @@ func (r *Replica) receiptAt(v *view, at place) (*api.Receipt, error) {
 }
 
 // proveReceipt proves a receipt at the level that it has in the view.
-func (r *Replica) proveReceipt(v *view, receipt *api.Receipt) (*chain.ReceiptProof, error) {
+func (r *Reader) proveReceipt(v *view, receipt *api.Receipt) (*chain.ReceiptProof, error) {
 	frame, err := r.frame(v, receipt.Seq)
 	if err != nil {
 		return nil, err

@@ -7,7 +7,7 @@ import (
 
 // prune deletes the blocks beyond the retention, and reports whether it did. It keeps all
 // that follows a saved checkpoint: Open replays that, and so does a peer that loads it.
-func (r *Replica) prune() bool {
+func (r *Writer) prune() bool {
 	c, final, retain := &r.checkpoints, r.Final().Header.Block, r.options.Retain
 	// Each deletion of a range costs the engine a little for a long time, so they are spaced out.
 	stride := min(max(retain/8, 1), r.options.CheckpointEvery)
@@ -29,7 +29,7 @@ func (r *Replica) prune() bool {
 	return true
 }
 
-func (r *Replica) deleteBefore(first *chain.Header) {
+func (r *Writer) deleteBefore(first *chain.Header) {
 	// Readers check the history after they miss a row, so it must shrink first.
 	r.draft.history = r.draft.history.cut(first)
 	r.publish()

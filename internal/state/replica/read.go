@@ -10,27 +10,27 @@ import (
 
 // Frame returns a partial block of the shown chain, which the caller must not change.
 // It fails with ErrNotFound above that chain, and with ErrPruned outside the history.
-func (r *Replica) Frame(seq uint64) (*chain.Frame, error) { return r.frame(r.published.Load(), seq) }
+func (r *Reader) Frame(seq uint64) (*chain.Frame, error) { return r.frame(r.published.Load(), seq) }
 
 // Header is like Frame, but also has the header just before the history's first frame.
-func (r *Replica) Header(seq uint64) (*chain.Header, error) { return r.header(r.published.Load(), seq) }
+func (r *Reader) Header(seq uint64) (*chain.Header, error) { return r.header(r.published.Load(), seq) }
 
 // Certificate returns the certificate that names this very partial block, if the replica has one.
-func (r *Replica) Certificate(seq uint64) *chain.Certificate {
+func (r *Reader) Certificate(seq uint64) *chain.Certificate {
 	// A failure of the store stops the node by way of Store.Err.
 	certificate, _ := r.certificate(r.published.Load(), seq)
 	return certificate
 }
 
 // LatestLock returns the latest locked header with the certificate that names it, or nil if the replica has none.
-func (r *Replica) LatestLock() *chain.Anchor {
+func (r *Reader) LatestLock() *chain.Anchor {
 	if anchor := r.published.Load().lockAnchor; len(anchor.Headers) == 1 {
 		return &anchor
 	}
 	return nil
 }
 
-func (r *Replica) frame(v *view, seq uint64) (*chain.Frame, error) {
+func (r *Reader) frame(v *view, seq uint64) (*chain.Frame, error) {
 	if seq > v.first() && seq <= v.shown {
 		return &v.entry(seq).Frame, nil
 	}
@@ -43,14 +43,14 @@ func (r *Replica) frame(v *view, seq uint64) (*chain.Frame, error) {
 
 // storedHeader returns the header of a frame that the history holds. The
 // header before each span is stored too, but its receipts are not.
-func (r *Replica) storedHeader(v *view, seq uint64) (*chain.Header, error) {
+func (r *Reader) storedHeader(v *view, seq uint64) (*chain.Header, error) {
 	if seq <= v.history[0].after || slices.ContainsFunc(v.history, func(s span) bool { return s.after == seq }) {
 		return nil, fmt.Errorf("partial block %d is %w", seq, ErrPruned)
 	}
 	return r.header(v, seq)
 }
 
-func (r *Replica) header(v *view, seq uint64) (*chain.Header, error) {
+func (r *Reader) header(v *view, seq uint64) (*chain.Header, error) {
 	switch {
 	case seq >= v.first() && seq <= v.shown:
 		return &v.entry(seq).Header, nil
@@ -67,7 +67,7 @@ func (r *Replica) header(v *view, seq uint64) (*chain.Header, error) {
 	return header, err
 }
 
-func (r *Replica) certificate(v *view, seq uint64) (*chain.Certificate, error) {
+func (r *Reader) certificate(v *view, seq uint64) (*chain.Certificate, error) {
 	switch {
 	case seq > v.locked:
 		return nil, nil
@@ -79,7 +79,7 @@ func (r *Replica) certificate(v *view, seq uint64) (*chain.Certificate, error) {
 
 // anchor returns the headers from seq from to the first certificate at or after seq through.
 // If through is provisional, the anchor is the first header alone.
-func (r *Replica) anchor(v *view, from, through uint64) (chain.Anchor, error) {
+func (r *Reader) anchor(v *view, from, through uint64) (chain.Anchor, error) {
 	var anchor chain.Anchor
 	for seq := from; anchor.Certificate == nil; seq++ {
 		if seq > max(v.locked, through) {
@@ -104,7 +104,7 @@ func (r *Replica) anchor(v *view, from, through uint64) (chain.Anchor, error) {
 }
 
 // seek returns the first seq from this one on whose header matches. One must be shown.
-func (r *Replica) seek(v *view, seq uint64, match func(*chain.Header) bool) (uint64, error) {
+func (r *Reader) seek(v *view, seq uint64, match func(*chain.Header) bool) (uint64, error) {
 	for ; ; seq++ {
 		if header, err := r.header(v, seq); err != nil || match(header) {
 			return seq, err
@@ -116,7 +116,7 @@ func (r *Replica) seek(v *view, seq uint64, match func(*chain.Header) bool) (uin
 func load[T any, P interface {
 	*T
 	Read(*chain.Decoder)
-}](r *Replica, table store.Table, n uint64) (*T, error) {
+}](r *Reader, table store.Table, n uint64) (*T, error) {
 	row, err := r.store.Get(table, n)
 	if row == nil {
 		return nil, err
@@ -126,7 +126,7 @@ func load[T any, P interface {
 }
 
 // damaged turns an error about stored bytes into a failure of the store, which stops the node.
-func (r *Replica) damaged(err error) error {
+func (r *Reader) damaged(err error) error {
 	if err == nil {
 		return nil
 	}

@@ -2,11 +2,10 @@
 // frames and certificates, their history on disk, and the feed of events.
 // Validators and read nodes run the same replica.
 //
-// It has no sockets, clocks or goroutines. One goroutine, the writer, makes the
-// calls that change it; they Put into the store, and the writer Commits, so that
-// its own rows go in the same batch. The writer has already checked signatures
-// and certificates. Methods that are not marked as the writer's may be called
-// from any goroutine, and never make the writer wait for a disk.
+// It has no sockets, clocks or goroutines. One goroutine holds the [Writer], whose
+// calls change the replica. They Put into the store, and that goroutine Commits, so
+// that its own rows go in the same batch. It has already checked signatures and
+// certificates. All others hold the [Reader], which never makes the Writer wait for a disk.
 package replica
 
 import (
@@ -76,44 +75,50 @@ func (e *Executed) lineage() chain.Accumulator { return e.ancestors.With(e.Heade
 // It is the parent's very pointer, unless an act has executed here.
 func (e *Executed) Governance() *chain.Governance { return e.layer.Governance() }
 
-// A Replica is a node's copy of the chain.
-type Replica struct {
+// A Reader answers questions about a node's copy of the chain. Any goroutine may use it.
+type Reader struct {
 	genesis *genesis.Genesis
 	store   *store.Store
 	options Options
 
-	// draft is the writer's state, and published its latest copy, for everyone else.
-	draft     view
+	// published is the latest copy of the Writer's draft.
 	published atomic.Pointer[view]
 
 	// ledgerMu is held to change the ledger's base, and by readers to look an entry up.
 	ledgerMu sync.RWMutex
 	ledger   *ledger.Ledger
 
-	ancestry    *ancestry.Log
 	forks       Forks
 	epochs      epochs
-	backlog     backlog
-	indexed     uint64 // see progress
-	lists       transferLists
 	proofs      proofQueue
 	checkpoints checkpoints
 	frames      recall[chain.Frame]
 	trees       recall[chain.Tree]
-	encoded     []byte // the writer's scratch space
 }
 
-// Head returns the latest adopted partial block, shown or not. It is the writer's.
-func (r *Replica) Head() *Executed { return r.draft.entries[len(r.draft.entries)-1].Executed }
+// A Writer changes a node's copy of the chain. It belongs to one goroutine, which gives all others only the Reader.
+type Writer struct {
+	*Reader
 
-// Locked returns the latest locked partial block. It is the writer's.
-func (r *Replica) Locked() *Executed { return r.At(r.draft.locked) }
+	draft    view
+	ancestry *ancestry.Log
+	backlog  backlog
+	indexed  uint64 // see progress
+	lists    transferLists
+	encoded  []byte // scratch space
+}
 
-// Final returns the partial block that closes the latest final block. It is the writer's.
-func (r *Replica) Final() *Executed { return r.At(r.draft.final) }
+// Head returns the latest adopted partial block, shown or not.
+func (r *Writer) Head() *Executed { return r.draft.entries[len(r.draft.entries)-1].Executed }
 
-// At returns a partial block from Final to Head, or nil. It is the writer's.
-func (r *Replica) At(seq uint64) *Executed {
+// Locked returns the latest locked partial block.
+func (r *Writer) Locked() *Executed { return r.At(r.draft.locked) }
+
+// Final returns the partial block that closes the latest final block.
+func (r *Writer) Final() *Executed { return r.At(r.draft.final) }
+
+// At returns a partial block from Final to Head, or nil.
+func (r *Writer) At(seq uint64) *Executed {
 	if seq < r.draft.final || seq > r.Head().Header.Seq {
 		return nil
 	}
@@ -121,16 +126,16 @@ func (r *Replica) At(seq uint64) *Executed {
 }
 
 // Ancestry returns the hashes of the locked chain.
-func (r *Replica) Ancestry() *ancestry.Tree { return &r.published.Load().ancestry }
+func (r *Reader) Ancestry() *ancestry.Tree { return &r.published.Load().ancestry }
 
-// AncestryLog is for fetching the hashes that a snapshot skipped. It is the writer's.
-func (r *Replica) AncestryLog() *ancestry.Log { return r.ancestry }
+// AncestryLog is for fetching the hashes that a snapshot skipped.
+func (r *Writer) AncestryLog() *ancestry.Log { return r.ancestry }
 
 // Execute runs the payments of an epoch and a slot on top of parent, which is Final or descends from it, adopted or
 // not. It keeps the receipts and overwrites their outcomes, and changes nothing else.
 // Of the header it sets only Ancestors, Count and Receipts: the caller stores the whole one
-// in the result before adopting it. It is the writer's.
-func (r *Replica) Execute(parent *Executed, epoch chain.Epoch, slot chain.Slot, receipts []chain.Receipt) *Executed {
+// in the result before adopting it.
+func (r *Writer) Execute(parent *Executed, epoch chain.Epoch, slot chain.Slot, receipts []chain.Receipt) *Executed {
 	executed := &Executed{layer: r.ledger.Execute(parent.layer, r.Network().CommitteeOf(epoch), slot, receipts), ancestors: parent.lineage()}
 	executed.Receipts, executed.Header.Ancestors = receipts, executed.ancestors.Root()
 	executed.Header.Count, executed.Header.Receipts = uint32(len(receipts)), chain.ReceiptsRoot(receipts)
@@ -139,8 +144,8 @@ func (r *Replica) Execute(parent *Executed, epoch chain.Epoch, slot chain.Slot, 
 
 // Verify is Execute for a frame that came from DecodeFrame, and saves hashing the receipts again.
 // It fails, leaving the frame as it was, unless the frame follows parent and every outcome is true.
-// It does not check the proposer's signature. It is the writer's.
-func (r *Replica) Verify(parent *Executed, frame *chain.Frame) (*Executed, error) {
+// It does not check the proposer's signature.
+func (r *Writer) Verify(parent *Executed, frame *chain.Frame) (*Executed, error) {
 	if err := frame.Header.Follows(&parent.Header); err != nil {
 		return nil, err
 	}
@@ -162,8 +167,8 @@ func (r *Replica) Verify(parent *Executed, frame *chain.Frame) (*Executed, error
 	return &Executed{Frame: *frame, layer: layer, ancestors: ancestors}, nil
 }
 
-// Adopt makes a child of Head the head. Readers see it after Show. It is the writer's.
-func (r *Replica) Adopt(executed *Executed) {
+// Adopt makes a child of Head the head. Readers see it after Show.
+func (r *Writer) Adopt(executed *Executed) {
 	r.extend(executed)
 	header := &executed.Header
 	r.putFrame(&executed.Frame)
@@ -172,7 +177,7 @@ func (r *Replica) Adopt(executed *Executed) {
 	}
 }
 
-func (r *Replica) extend(executed *Executed) {
+func (r *Writer) extend(executed *Executed) {
 	head := r.Head()
 	if executed.Header.Parent != head.Header.Hash || executed.Header.Seq != head.Header.Seq+1 || !executed.layer.Follows(head.layer) {
 		panic(fmt.Sprintf("replica: partial block %d does not follow the head, %d", executed.Header.Seq, head.Header.Seq))
@@ -183,8 +188,7 @@ func (r *Replica) extend(executed *Executed) {
 }
 
 // Revoke drops the partial blocks above seq to, which a proposer of this term has replaced.
-// It is the writer's.
-func (r *Replica) Revoke(to uint64, term chain.Term) {
+func (r *Writer) Revoke(to uint64, term chain.Term) {
 	v := &r.draft
 	if to < v.locked {
 		panic(fmt.Sprintf("replica: revoking to partial block %d, but %d is locked", to, v.locked))
@@ -201,7 +205,7 @@ func (r *Replica) Revoke(to uint64, term chain.Term) {
 	r.publish()
 }
 
-func (r *Replica) dropAbove(to uint64) (dropped []*Executed) {
+func (r *Writer) dropAbove(to uint64) (dropped []*Executed) {
 	v := &r.draft
 	for seq := to + 1; seq <= r.Head().Header.Seq; seq++ {
 		executed := r.At(seq)
@@ -216,8 +220,8 @@ func (r *Replica) dropAbove(to uint64) (dropped []*Executed) {
 	return dropped
 }
 
-// Show lets readers see the chain up to seq. It is the writer's.
-func (r *Replica) Show(seq uint64) {
+// Show lets readers see the chain up to seq.
+func (r *Writer) Show(seq uint64) {
 	if seq > r.Head().Header.Seq {
 		panic(fmt.Sprintf("replica: showing partial block %d, which is not adopted", seq))
 	}
@@ -228,8 +232,8 @@ func (r *Replica) Show(seq uint64) {
 }
 
 // Lock locks and shows the chain up to a verified certificate's partial block, and finalizes
-// every block that this closes. It ignores one that locks nothing new. It is the writer's.
-func (r *Replica) Lock(c *chain.Certificate) {
+// every block that this closes. It ignores one that locks nothing new.
+func (r *Writer) Lock(c *chain.Certificate) {
 	if c.Seq <= r.draft.locked {
 		return
 	}
@@ -241,7 +245,7 @@ func (r *Replica) Lock(c *chain.Certificate) {
 	r.saveProgress()
 }
 
-func (r *Replica) lock(c *chain.Certificate) {
+func (r *Writer) lock(c *chain.Certificate) {
 	v := &r.draft
 	for seq := v.locked + 1; seq <= c.Seq; seq++ {
 		executed := r.At(seq)
@@ -263,7 +267,7 @@ func (r *Replica) lock(c *chain.Certificate) {
 }
 
 // publish lets readers see the draft, and wakes those that wait.
-func (r *Replica) publish() {
+func (r *Writer) publish() {
 	v := r.draft
 	v.entries, v.revoked, v.history = slices.Clone(v.entries), slices.Clone(v.revoked), slices.Clone(v.history)
 	v.ancestry, v.changed = r.ancestry.Tree(), make(chan struct{})
@@ -274,4 +278,4 @@ func (r *Replica) publish() {
 
 // Changed returns a channel that is closed at the next change that readers can see.
 // Take it before looking, so that no change slips in between.
-func (r *Replica) Changed() <-chan struct{} { return r.published.Load().changed }
+func (r *Reader) Changed() <-chan struct{} { return r.published.Load().changed }

@@ -18,11 +18,11 @@ var (
 
 // Restore verifies another node's snapshot, saves it, and jumps to its block, which becomes
 // Head. What was provisional is dropped, older history stays, and subscribers get a reset.
-// The jump is durable with the next Commit. It is heavy, and the writer's.
+// The jump is durable with the next Commit. It is heavy.
 //
 // The proof must show the replica's latest locked partial block as an ancestor of the
 // snapshot's block. It may be nil only if the replica has locked nothing.
-func (r *Replica) Restore(data []byte, proof *chain.Ancestor) error {
+func (r *Writer) Restore(data []byte, proof *chain.Ancestor) error {
 	s, err := chain.Decode[snapshot](data)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrFalseSnapshot, err)
@@ -69,7 +69,7 @@ func (s *snapshot) contradicts(forks *Forks, proof *chain.Ancestor) error {
 }
 
 // closeHistory puts all that is final in the index, before a jump to a later block.
-func (r *Replica) closeHistory(next *chain.Header) {
+func (r *Writer) closeHistory(next *chain.Header) {
 	for len(r.backlog.unmerged) > 0 {
 		r.advance()
 	}

@@ -18,10 +18,10 @@ func runKey(seq uint64, run int) uint64 { return seq*runsPerFrame + uint64(run) 
 
 func runCount(h *chain.Header) int { return (int(h.Count) + runLength - 1) / runLength }
 
-func (r *Replica) putFrame(f *chain.Frame) { r.encoded = r.frameRows(f, r.encoded, r.store.Put) }
+func (r *Writer) putFrame(f *chain.Frame) { r.encoded = r.frameRows(f, r.encoded, r.store.Put) }
 
 // frameRows encodes each of a frame's rows in turn into the scratch space, which it returns.
-func (r *Replica) frameRows(f *chain.Frame, scratch []byte, put func(store.Table, uint64, []byte)) []byte {
+func (r *Reader) frameRows(f *chain.Frame, scratch []byte, put func(store.Table, uint64, []byte)) []byte {
 	put(store.Headers, f.Header.Seq, f.Header.Append(scratch[:0]))
 	for run := range runCount(&f.Header) {
 		receipts := f.Receipts[run*runLength : min((run+1)*runLength, len(f.Receipts))]
@@ -31,7 +31,7 @@ func (r *Replica) frameRows(f *chain.Frame, scratch []byte, put func(store.Table
 	return scratch
 }
 
-func (r *Replica) deleteFrame(h *chain.Header) {
+func (r *Writer) deleteFrame(h *chain.Header) {
 	r.store.Delete(store.Headers, h.Seq)
 	for run := range runCount(h) {
 		r.store.Delete(store.Receipts, runKey(h.Seq, run))
@@ -39,7 +39,7 @@ func (r *Replica) deleteFrame(h *chain.Header) {
 }
 
 // loadRun appends one run of a stored frame's receipts, with their ids unset.
-func (r *Replica) loadRun(receipts []chain.Receipt, h *chain.Header, run int) ([]chain.Receipt, error) {
+func (r *Reader) loadRun(receipts []chain.Receipt, h *chain.Header, run int) ([]chain.Receipt, error) {
 	row, err := r.store.Get(store.Receipts, runKey(h.Seq, run))
 	if err != nil {
 		return nil, err
@@ -54,7 +54,7 @@ func (r *Replica) loadRun(receipts []chain.Receipt, h *chain.Header, run int) ([
 }
 
 // loadFrame reads a stored header's receipts, and checks them against it.
-func (r *Replica) loadFrame(h *chain.Header) (f *chain.Frame, err error) {
+func (r *Reader) loadFrame(h *chain.Header) (f *chain.Frame, err error) {
 	f = &chain.Frame{Header: *h, Receipts: make([]chain.Receipt, 0, h.Count)}
 	for run := range runCount(h) {
 		if f.Receipts, err = r.loadRun(f.Receipts, h, run); err != nil {

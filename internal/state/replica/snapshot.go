@@ -95,7 +95,7 @@ func (s *snapshot) verify(g *genesis.Genesis, network *chain.Network) (*ledger.L
 }
 
 // Snapshot returns the seq and size of the latest saved checkpoint.
-func (r *Replica) Snapshot() (seq uint64, size int, ok bool) {
+func (r *Reader) Snapshot() (seq uint64, size int, ok bool) {
 	saved := r.checkpoints.list()
 	if len(saved) == 0 {
 		return 0, 0, false
@@ -105,7 +105,7 @@ func (r *Replica) Snapshot() (seq uint64, size int, ok bool) {
 
 // SnapshotChunk reads at most limit bytes of the latest snapshot or the one before.
 // It returns nil past the end, or if that snapshot is gone.
-func (r *Replica) SnapshotChunk(seq uint64, offset, limit int) []byte {
+func (r *Reader) SnapshotChunk(seq uint64, offset, limit int) []byte {
 	// A failure of the store stops the node by way of Store.Err.
 	chunk, _ := r.store.ReadCheckpoint(seq, offset, limit)
 	return chunk

@@ -24,7 +24,7 @@ func nameOf(id *chain.ID) []byte { return id[len(id)-nameSize:] }
 
 // searchTransfers looks for a transfer that the ledger has let go of. The id says nothing
 // about when it ran, so silence counts only from a whole history, or about a recent send.
-func (r *Replica) searchTransfers(v *view, id chain.ID, lastSlot chain.Slot) (*api.Receipt, error) {
+func (r *Reader) searchTransfers(v *view, id chain.ID, lastSlot chain.Slot) (*api.Receipt, error) {
 	row, err := r.store.GetNamed(store.Transfers, nameOf(&id))
 	if err != nil {
 		return nil, err
@@ -51,20 +51,20 @@ type transferLists struct{ swept, written uint64 }
 // Read reads row 0.
 func (q *transferLists) Read(d *chain.Decoder) { q.swept, q.written = d.Uint64(), d.Uint64() }
 
-func (r *Replica) loadTransferLists() error {
-	lists, err := load[transferLists](r, store.TransferLists, 0)
+func (r *Writer) loadTransferLists() error {
+	lists, err := load[transferLists](r.Reader, store.TransferLists, 0)
 	if lists != nil {
 		r.lists = *lists
 	}
 	return err
 }
 
-func (r *Replica) saveTransferLists() {
+func (r *Writer) saveTransferLists() {
 	r.store.Put(store.TransferLists, 0, be.AppendUint64(be.AppendUint64(nil, r.lists.swept), r.lists.written))
 }
 
 // indexTransfers writes where each of a final block's transfers was settled.
-func (r *Replica) indexTransfers(settled []ledger.Settlement) {
+func (r *Writer) indexTransfers(settled []ledger.Settlement) {
 	r.encoded = r.encoded[:0]
 	for i := range settled {
 		s := &settled[i]
@@ -75,7 +75,7 @@ func (r *Replica) indexTransfers(settled []ledger.Settlement) {
 }
 
 // listTransfers queues the names of the transfers in the block that has this seq, to be swept when it is pruned.
-func (r *Replica) listTransfers(seq uint64, names []byte) {
+func (r *Writer) listTransfers(seq uint64, names []byte) {
 	if len(names) > 0 {
 		r.lists.written++
 		r.store.Put(store.TransferLists, r.lists.written, append(be.AppendUint64(nil, seq), names...))
@@ -96,7 +96,7 @@ func (g *Gap) indexTransfers(rows []store.Change, f *chain.Frame) []store.Change
 }
 
 // sweepTransfers takes out of the index a few blocks whose frames have been pruned.
-func (r *Replica) sweepTransfers() {
+func (r *Writer) sweepTransfers() {
 	for i := 0; i < sweepsPerBlock && r.options.Retain > 0 && r.lists.swept < r.lists.written; i++ {
 		// A failure of the store stops the node by way of Store.Err.
 		list, _ := r.store.Get(store.TransferLists, r.lists.swept+1)

@@ -79,7 +79,7 @@ func (t *Tips) At(level chain.Level) *chain.Header {
 }
 
 // Tips returns the ends of the chain.
-func (r *Replica) Tips() Tips {
+func (r *Reader) Tips() Tips {
 	v := r.published.Load()
 	return Tips{
 		Shown: v.entry(v.shown).Header, Locked: v.entry(v.locked).Header, Final: v.entry(v.final).Header,

@@ -30,10 +30,10 @@ type backlog struct {
 
 // Work does about a millisecond of deferred work, and reports whether there may be more.
 // The writer calls it when it is idle, and Commits afterwards.
-func (r *Replica) Work() (more bool) { return r.advance() || r.prune() }
+func (r *Writer) Work() (more bool) { return r.advance() || r.prune() }
 
 // advance takes the next step through the backlog, if there is one.
-func (r *Replica) advance() bool {
+func (r *Writer) advance() bool {
 	b := &r.backlog
 	proving := r.proofs.waitFor(b.base.Block)
 	switch {
@@ -51,18 +51,18 @@ func (r *Replica) advance() bool {
 	return true
 }
 
-func (r *Replica) owesRoot() bool {
+func (r *Writer) owesRoot() bool {
 	return !r.options.LazyRoots && r.backlog.base.Block > max(r.Locked().Header.StateBlock, r.backlog.signed)
 }
 
-func (r *Replica) hashBase() {
+func (r *Writer) hashBase() {
 	if b := &r.backlog; r.ledger.Hash() {
 		root, state := r.ledger.Root(b.base.Hash)
 		b.roots[b.base.Block], b.state = root, &state
 	}
 }
 
-func (r *Replica) mergeBlock() {
+func (r *Writer) mergeBlock() {
 	b := &r.backlog
 	closing := b.unmerged[0]
 	b.base, b.unmerged, b.state = closing.Header, b.unmerged[1:], nil
@@ -90,8 +90,8 @@ func (r *Replica) mergeBlock() {
 
 // StateRoot returns the root of a final block whose root no locked partial block has signed yet.
 // It does at once whatever work that takes. With LazyRoots, only the latest final block's
-// root is sure to be there. It is the writer's.
-func (r *Replica) StateRoot(block uint64) (root chain.Hash, ok bool) {
+// root is sure to be there.
+func (r *Writer) StateRoot(block uint64) (root chain.Hash, ok bool) {
 	b := &r.backlog
 	if block == 0 || block > r.Final().Header.Block {
 		return chain.Hash{}, false
@@ -106,8 +106,8 @@ func (r *Replica) StateRoot(block uint64) (root chain.Hash, ok bool) {
 	return root, ok
 }
 
-// RootReady reports whether StateRoot has the block's root without further work. It is the writer's.
-func (r *Replica) RootReady(block uint64) bool {
+// RootReady reports whether StateRoot has the block's root without further work.
+func (r *Writer) RootReady(block uint64) bool {
 	_, ok := r.backlog.roots[block]
 	return ok && block > 0
 }
