@@ -150,7 +150,9 @@ func (f *follower) write(ctx context.Context, writer *database.Writer, events <-
 			}
 			f.webhooks.Advance(writer.Progress(), notified)
 		}
-		f.freshness.advance(writer.Progress())
+		if f.freshness.advance(writer.Progress()) {
+			f.config.Log.Info("following the chain", "seq", writer.Progress().Head.Seq)
+		}
 	}
 }
 

@@ -38,7 +38,7 @@ type freshness struct {
 	ahead   []sighting
 	reached time.Time
 	// chainLocked is the latest seq that any node has locked.
-	chainLocked uint64
+	chainLocked *uint64
 	// ready says that the database has this program's schema and this index's scope.
 	ready bool
 	// problem is why the index stopped following. doubt is set while its node is stale, and revocations is the
@@ -88,7 +88,9 @@ func (f *freshness) see(s sighting) {
 			}
 			f.ahead = f.ahead[:mostSightings/2]
 		}
-		f.ahead, f.chainLocked = append(f.ahead, s), max(f.chainLocked, s.locked)
+		if f.ahead = append(f.ahead, s); f.chainLocked == nil || s.locked > *f.chainLocked {
+			f.chainLocked = &s.locked
+		}
 	})
 }
 
@@ -111,9 +113,10 @@ func (f *freshness) hear(event *api.Event) {
 	})
 }
 
-// advance notes what the database holds now that the index is following.
-func (f *freshness) advance(progress database.Progress) {
-	f.update(func() { f.progress, f.problem = progress, "" })
+// advance notes what the database holds now that the index is following, and reports whether that ends a problem.
+func (f *freshness) advance(progress database.Progress) (recovered bool) {
+	f.update(func() { f.progress, f.problem, recovered = progress, "", f.problem != "" })
+	return recovered
 }
 
 // fail notes why the index is not following, and reports whether that is news.

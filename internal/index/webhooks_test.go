@@ -350,3 +350,33 @@ func TestEndpointsAreListedAndRemovedAndOldMessagesForgotten(t *testing.T) {
 		}
 	})
 }
+
+// Without knowing where the chain is, the index would announce its whole past to the new endpoint.
+func TestAnEndpointCannotBeAddedBeforeTheIndexHasSeenTheChain(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "sqlite")
+	f.node.Stop()
+	s := f.start()
+	s.awaitStatus("the database is open", func(api.IndexStatus) bool { return true })
+	_, failure := call[any](s, http.MethodPost, "/v1/webhooks", fmt.Sprintf(`{"url": "http://127.0.0.1:1", "account": "%v"}`, f.Address(1)), token)
+	if failure == nil || failure.Reason != api.IndexBehind {
+		t.Errorf("got %v", failure)
+	}
+}
+
+// Such an index forgets the partial blocks around the revocation, so their times cannot be used to find it.
+func TestAnIndexOfOneAccountReplaysARevocation(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		s, shop := f.start(func(c *index.Config) { c.Scope.Accounts = []chain.Address{f.Address(1)} }).catchUp(), newReceiver(t)
+		s.addEndpoint(shop, f.Address(1), chain.Provisional)
+		f.node.Propose(f.Purchase(0, 1, 1))
+		s.drain(shop)
+		f.node.Fork(0)
+		f.node.Finalize()
+		f.node.Finalize()
+		s.drain(shop)
+		if count := s.replay(shop, `{"from": 0}`); count != 1 {
+			t.Errorf("%d messages were replayed", count)
+		}
+	})
+}

@@ -9,6 +9,9 @@ import (
 	"kestrel/chain"
 )
 
+// Some conditions in this file are written with an empty string or a zero added to the column. That keeps
+// the planner from choosing an index on that column, where another index finds far fewer rows.
+
 // A Message is one webhook for one endpoint.
 type Message struct {
 	api.WebhookMessage
@@ -76,7 +79,6 @@ func (db *DB) RecordAttempts(ctx context.Context, endpoint string, attempts []At
 	return db.update(ctx, func(tx transaction) error {
 		for result, sequences := range alike {
 			s := statement{db.dialect, []any{result.State, int64(result.Due), result.Problem, endpoint, int64(result.WasDue)}}
-			// The odd comparisons keep the planner from choosing an index of all pending messages.
 			text := "UPDATE messages SET state = $1, due_ms = $2, problem = $3, attempts = attempts + 1 " +
 				"WHERE endpoint = $4 AND state || '' = 'pending' AND due_ms + 0 = $5 AND " + s.oneOf("sequence", sequences)
 			if _, err := tx.ExecContext(ctx, text, s.args...); err != nil {
@@ -101,18 +103,12 @@ func (db *DB) Replay(ctx context.Context, endpoint string, which api.WebhookRepl
 	if which.OnlyFailed {
 		text += " AND state = 'failed'"
 	}
+	if which.Message != "" {
+		text += " AND id = " + s.arg(which.Message)
+	} else {
+		text += " AND time_ms >= " + s.arg(int64(*which.From))
+	}
 	err = db.update(ctx, func(tx transaction) error {
-		if which.Message != "" {
-			text += " AND id = " + s.arg(which.Message)
-		} else {
-			// A revocation has the seq of the partial block before the ones that it takes back.
-			seq, err := seqAt(ctx, tx, *which.From)
-			if err != nil {
-				return err
-			}
-			first := s.arg(seq)
-			text += " AND seq >= " + s.arg(max(seq, 1)-1) + " AND (seq >= " + first + " OR type = '" + api.WebhookRevoked + "')"
-		}
 		count, err = execCount(ctx, tx, text, s.args...)
 		return err
 	})
@@ -124,12 +120,8 @@ func (db *DB) Replay(ctx context.Context, endpoint string, which api.WebhookRepl
 func (db *DB) ForgetMessages(ctx context.Context, before api.Timestamp) (more bool, err error) {
 	const most = 2000
 	err = db.update(ctx, func(tx transaction) error {
-		seq, err := seqAt(ctx, tx, before)
-		if err != nil {
-			return err
-		}
 		count, err := execCount(ctx, tx, `DELETE FROM messages WHERE id IN (SELECT id FROM messages
-			WHERE seq < $1 AND (state <> 'pending' OR endpoint NOT IN (SELECT id FROM endpoints)) ORDER BY seq LIMIT $2)`, seq, most)
+			WHERE time_ms < $1 AND (state <> 'pending' OR endpoint NOT IN (SELECT id FROM endpoints)) ORDER BY time_ms LIMIT $2)`, int64(before), most)
 		more = count == most
 		return err
 	})

@@ -22,7 +22,7 @@ type outbox struct {
 	notified map[string]uint64
 }
 
-var messageColumns = []string{"endpoint", "sequence", "id", "type", "seq", "payment", "body"}
+var messageColumns = []string{"endpoint", "sequence", "id", "type", "seq", "time_ms", "payment", "body"}
 
 func (o *outbox) refresh(ctx context.Context, tx transaction, version uint64) error {
 	if o.endpoints != nil && version == o.endpointsVersion {
@@ -59,7 +59,9 @@ func (o *outbox) add(endpoint string, seq uint64, message api.Webhook, count *ui
 	*count++
 	message.Sequence = *count
 	body, _ := json.Marshal(&message) // It came from JSON, so it can be encoded.
-	o.rows = append(o.rows, []any{endpoint, int64(*count), messageID(endpoint, &message), message.Type, int64(seq), message.Data.ID[:], string(body)})
+	o.rows = append(o.rows, []any{
+		endpoint, int64(*count), messageID(endpoint, &message), message.Type, int64(seq), int64(message.Data.Time), message.Data.ID[:], string(body),
+	})
 	o.notified[endpoint] = max(o.notified[endpoint], seq)
 }
 

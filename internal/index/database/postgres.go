@@ -35,7 +35,7 @@ func (p postgres) open(bool) (*sql.DB, error) {
 }
 
 func (postgres) schema(migration string) string {
-	return strings.NewReplacer("BYTES", "BYTEA", "ROWKEY", "BIGINT PRIMARY KEY").Replace(migration)
+	return strings.NewReplacer("-- PostgreSQL only: ", "", "BYTES", "BYTEA", "ROWKEY", "BIGINT PRIMARY KEY").Replace(migration)
 }
 
 func (postgres) lockSchema(ctx context.Context, tx *sql.Tx) error {

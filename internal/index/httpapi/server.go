@@ -15,6 +15,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/time/rate"
 
 	"kestrel/api"
 	"kestrel/internal/index/database"
@@ -26,8 +27,8 @@ type Health struct {
 	// Ready says that the database may be read.
 	Ready    bool
 	Progress database.Progress
-	// ChainLocked is the latest seq that a node is known to have locked.
-	ChainLocked uint64
+	// ChainLocked is the latest seq that a node is known to have locked. It is nil until a current node has answered.
+	ChainLocked *uint64
 	// The rest are as in api.IndexAsOf and api.IndexStatus.
 	BehindMS *int64
 	Stale    bool
@@ -56,8 +57,12 @@ const requestTimeout = 10 * time.Second
 // New returns the handler of all paths.
 func New(config Config) http.Handler {
 	mux := http.NewServeMux()
+	warnings := rate.Sometimes{Interval: 10 * time.Second}
+	warn := func(r *http.Request, err error) {
+		warnings.Do(func() { config.Log.Warn("requests are failing", "path", r.URL.Path, "error", err) })
+	}
 	route := func(pattern string, status int, handle handler) {
-		mux.Handle(pattern, respond(config.Log, status, handle))
+		mux.Handle(pattern, respond(warn, status, handle))
 	}
 	q, w := &queries{config}, &webhooks{config}
 	for path, plan := range map[string]planner{
@@ -126,7 +131,7 @@ var statuses = map[string]int{
 	api.IndexBehind: http.StatusServiceUnavailable, api.IndexUnavailable: http.StatusServiceUnavailable,
 }
 
-func respond(log *slog.Logger, success int, handle handler) http.HandlerFunc {
+func respond(warn func(*http.Request, error), success int, handle handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithTimeout(r.Context(), requestTimeout)
 		defer cancel()
@@ -135,7 +140,9 @@ func respond(log *slog.Logger, success int, handle handler) http.HandlerFunc {
 		if err != nil {
 			refused, ok := errors.AsType[*refusal](err)
 			if !ok {
-				log.Debug("a request failed", "path", r.URL.Path, "error", err)
+				if r.Context().Err() == nil { // Otherwise the client has merely gone.
+					warn(r, err)
+				}
 				refused = failure(api.IndexUnavailable, "the index's database did not answer; try again later")
 			}
 			answer, status = refused.body, statuses[refused.body.Error.Reason]

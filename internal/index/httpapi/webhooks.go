@@ -65,7 +65,11 @@ func (w *webhooks) add(r *http.Request) (any, error) {
 	}
 	endpoint.Level = cmp.Or(endpoint.Level, chain.Final)
 	// An index that is still filling its past must not announce that past.
-	return w.Webhooks.Add(r.Context(), endpoint, w.Follower.Health().ChainLocked)
+	present := w.Follower.Health().ChainLocked
+	if present == nil {
+		return nil, failure(api.IndexBehind, "the index has not heard from a current node yet, so it cannot tell new payments from old ones")
+	}
+	return w.Webhooks.Add(r.Context(), endpoint, *present)
 }
 
 func (w *webhooks) list(r *http.Request) (any, error) {

@@ -16,6 +16,7 @@ CREATE TABLE messages (
     id       TEXT    NOT NULL,
     type     TEXT    NOT NULL,
     seq      BIGINT  NOT NULL,
+    time_ms  BIGINT  NOT NULL,
     payment  BYTES   NOT NULL,
     body     TEXT    NOT NULL,
     state    TEXT    NOT NULL DEFAULT 'pending',
@@ -26,5 +27,10 @@ CREATE TABLE messages (
 );
 CREATE INDEX messages_by_id ON messages (id);
 CREATE INDEX messages_by_seq ON messages (seq);
+CREATE INDEX messages_by_time ON messages (time_ms);
 CREATE INDEX messages_due ON messages (endpoint, due_ms, sequence) WHERE state = 'pending';
 CREATE INDEX messages_by_payment ON messages (payment, sequence) WHERE state = 'pending';
+
+-- Each fetch steps over the entries that delivered messages have left in messages_due since the last vacuum.
+-- By default that would wait until a fifth of the whole table had changed.
+-- PostgreSQL only: ALTER TABLE messages SET (autovacuum_vacuum_scale_factor = 0.01, autovacuum_vacuum_threshold = 10000);
