@@ -66,13 +66,17 @@ func (c *indexCommand) Run(ctx context.Context) error {
 	}
 	log := (&nodeFlags{LogFormat: c.LogFormat, LogLevel: c.LogLevel}).logger()
 	log.Info("serving", "url", "http://"+listener.Addr().String())
-	return index.Run(ctx, index.Config{
+	err = index.Run(ctx, index.Config{
 		Nodes:    client.Config{URLs: slices.Concat(c.Node, c.Archive), ChainID: c.ChainID, TLS: trust, Token: nodeToken},
 		Database: database.Config{Source: c.Database, SegmentRows: c.SegmentRows},
 		Scope:    api.IndexScope{Accounts: c.Accounts, Share: (*api.Share)(c.Share)}, SkipPast: c.SkipPast,
 		Listener: listener, Token: token, Explorer: web.Explorer, Log: log,
 		Guard: webhook.Guard{Allowed: c.WebhooksAllow}, Backoff: c.WebhooksBackoff, KeepMessages: c.WebhooksKeep,
 	})
+	if errors.Is(err, database.ErrIncompatible) {
+		return exitError{err, exitUsage} // so that systemd does not restart it for ever
+	}
+	return err
 }
 
 // loadToken reads the token, after making one if there is none.

@@ -1,0 +1,161 @@
+package webhook
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/index/database"
+)
+
+var shop = chain.Address{1}
+
+// A rig is a Dispatcher whose events the test writes, and an endpoint that holds each request until it is opened.
+type rig struct {
+	*Dispatcher
+	t         *testing.T
+	db        *database.DB
+	writer    *database.Writer
+	url       string
+	current   atomic.Bool
+	open      func()
+	announced atomic.Int64
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{t: t, db: must(database.Open(database.Config{Source: filepath.Join(t.TempDir(), "index.db")}))}
+	t.Cleanup(func() { r.db.Close() })
+	must(0, r.db.Migrate(t.Context()))
+	r.writer = must(r.db.NewWriter(t.Context(), chain.Hash{1}, database.Scope{}))
+	var opened context.Context
+	opened, r.open = context.WithCancel(t.Context())
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if body, _ := io.ReadAll(request.Body); strings.Contains(string(body), api.WebhookReceived) {
+			r.announced.Add(1)
+		}
+		<-opened.Done()
+	}))
+	t.Cleanup(server.Close)
+	r.url = server.URL
+	r.current.Store(true)
+	r.Dispatcher = NewDispatcher(Config{
+		DB: r.db, Guard: Guard{Allowed: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}}, Backoff: DefaultBackoff,
+		Current: r.current.Load, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+	})
+	var running sync.WaitGroup
+	running.Go(func() { r.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+	return r
+}
+
+func (r *rig) add(level chain.Level, afterSeq uint64) string {
+	return must(r.Add(r.t.Context(), api.WebhookEndpoint{URL: r.url, Account: shop, Level: level}, afterSeq)).ID
+}
+
+func (r *rig) apply(events ...api.Event) {
+	notified := must(r.writer.Apply(r.t.Context(), events))
+	r.Advance(r.writer.Progress(), notified)
+}
+
+// await waits until so many of an endpoint's messages are delivered, and then expects so many to be pending.
+func (r *rig) await(endpoint string, delivered, pending int) {
+	r.t.Helper()
+	count := func(state string) int { return len(must(r.db.Messages(r.t.Context(), endpoint, state, 1<<60, 10_000))) }
+	r.until(func() bool { return count(api.MessageDelivered) >= delivered })
+	if count(api.MessageDelivered) != delivered || count(api.MessagePending) != pending {
+		r.t.Fatalf("%d messages are delivered and %d pending, not %d and %d", count(api.MessageDelivered), count(api.MessagePending), delivered, pending)
+	}
+}
+
+func (r *rig) until(holds func() bool) {
+	r.t.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); !holds(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			r.t.Fatal("waited in vain")
+		}
+	}
+}
+
+func event(kind api.EventType, seq uint64) api.Event {
+	return api.Event{Type: kind, Position: chain.Position{Seq: seq}}
+}
+
+func sales(seq uint64, count int) api.Event {
+	e := event(api.EventPartial, seq)
+	e.Header = new(chain.Header)
+	for i := range count {
+		e.Receipts = append(e.Receipts, api.Receipt{Seq: seq, Index: uint32(i), Receipt: chain.Receipt{
+			ID: chain.ID{byte(seq), byte(i), byte(i >> 8)}, Purchase: chain.Purchase{Payee: shop, Amount: 1}, Outcome: chain.Paid,
+		}})
+	}
+	return e
+}
+
+func TestMessagesWaitForTheirLevelAndProvisionalOnesForACurrentIndex(t *testing.T) {
+	r := newRig(t)
+	r.open()
+	r.current.Store(false)
+	provisional, locked, final := r.add(chain.Provisional, 1), r.add(chain.Locked, 1), r.add(chain.Final, 1)
+	r.apply(sales(1, 1), sales(2, 1), sales(3, 1), sales(4, 1), event(api.EventFinal, 2), event(api.EventLocked, 3))
+	r.await(final, 1, 2)
+	r.await(locked, 2, 1)
+	r.await(provisional, 2, 1)
+	r.current.Store(true)
+	r.await(provisional, 3, 0)
+}
+
+func TestPaymentsThatAreRevokedWhileTheyQueueAreNotAnnounced(t *testing.T) {
+	r := newRig(t)
+	endpoint := r.add(chain.Provisional, 0)
+	r.apply(sales(1, 300))
+	r.until(func() bool { return r.announced.Load() >= mostInFlight })
+	r.apply(event(api.EventRevoked, 0))
+	r.open()
+	if r.await(endpoint, 300, 0); r.announced.Load() >= 300 {
+		t.Error("all the revoked payments were announced")
+	}
+}
+
+func TestAReplayIsNotLostToAnAttemptThatIsInFlight(t *testing.T) {
+	r := newRig(t)
+	endpoint := r.add(chain.Provisional, 0)
+	r.apply(sales(1, 1))
+	r.until(func() bool { return r.announced.Load() > 0 })
+	must(r.Replay(t.Context(), endpoint, api.WebhookReplay{From: new(api.Timestamp)}))
+	r.open()
+	if r.await(endpoint, 1, 0); r.announced.Load() < 2 {
+		t.Error("the message was sent only once")
+	}
+}
+
+// The second writer would otherwise delete the payment that replaced the revoked one, and announce that.
+func TestAWriterThatWasOvertakenRevokesNothing(t *testing.T) {
+	r := newRig(t)
+	r.apply(sales(1, 1))
+	late := must(r.db.NewWriter(t.Context(), chain.Hash{1}, database.Scope{}))
+	r.apply(event(api.EventRevoked, 0), sales(1, 2), event(api.EventFinal, 1))
+	if _, err := late.Apply(t.Context(), []api.Event{event(api.EventRevoked, 0)}); !errors.Is(err, database.ErrOvertaken) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
