@@ -41,8 +41,6 @@ type indexCommand struct {
 
 	LogFormat string     `default:"text" enum:"text,json" help:"text or json."`
 	LogLevel  slog.Level `default:"info" help:"debug, info, warn or error."`
-
-	SegmentRows uint64 `hidden:"" help:"How many payments make a segment of the database's indexes."`
 }
 
 func (*indexCommand) Help() string { return settingsHelp }
@@ -68,7 +66,7 @@ func (c *indexCommand) Run(ctx context.Context) error {
 	log.Info("serving", "url", "http://"+listener.Addr().String())
 	err = index.Run(ctx, index.Config{
 		Nodes:    client.Config{URLs: slices.Concat(c.Node, c.Archive), ChainID: c.ChainID, TLS: trust, Token: nodeToken},
-		Database: database.Config{Source: c.Database, SegmentRows: c.SegmentRows},
+		Database: database.Config{Source: c.Database},
 		Scope:    api.IndexScope{Accounts: c.Accounts, Share: (*api.Share)(c.Share)}, SkipPast: c.SkipPast,
 		Listener: listener, Token: token, Explorer: web.Explorer, Log: log,
 		Guard: webhook.Guard{Allowed: c.WebhooksAllow}, Backoff: c.WebhooksBackoff, KeepMessages: c.WebhooksKeep,

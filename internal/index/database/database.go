@@ -17,7 +17,7 @@ import (
 type Config struct {
 	// Source is a postgres:// or postgresql:// URL, or else the path of an SQLite file.
 	Source string
-	// SegmentRows is how many payments make a segment. The default is about a million.
+	// SegmentRows is how many payments make a segment. The default is about a million, and only tests change it.
 	SegmentRows uint64
 }
 

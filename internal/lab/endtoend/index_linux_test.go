@@ -46,7 +46,7 @@ func newIndexProcess(ctx context.Context, t *testing.T, database string) *indexP
 	x := &indexProcess{Index: indexbench.Index{URL: "http://" + address, Token: "a token"}, t: t, ctx: ctx}
 	x.flags = []string{
 		"index", "--database", database, "--listen", address, "--token-file", write(t, t.TempDir(), "token", x.Token),
-		"--segment-rows", "500", "--webhooks-allow", "127.0.0.1/32", "--webhooks-backoff", strings.Repeat("100ms,", 99) + "100ms",
+		"--webhooks-allow", "127.0.0.1/32", "--webhooks-backoff", strings.Repeat("100ms,", 99) + "100ms",
 	}
 	t.Cleanup(x.kill)
 	return x
