@@ -148,7 +148,7 @@ func (x *indexProcess) expectBalances(d *devnet) {
 
 // startTraffic starts a network, and the built-in mix on it. The mix runs until stop is called.
 func startTraffic(t *testing.T) (d *devnet, stop func()) {
-	d = startDevnet(t, "--validators", "5", "--readers", "0", "--accounts", fmt.Sprint(indexedAccounts), "--balance", fmt.Sprint(uint64(openingBalance)))
+	d = startDevnet(t, "--validators", "5", "--readers", "0", "--no-index", "--accounts", fmt.Sprint(indexedAccounts), "--balance", fmt.Sprint(uint64(openingBalance)))
 	load := command(t, "load", "--validators", strings.Join(d.Validators, ","), "--rate", "150", "--duration", "15m")
 	if err := load.Start(); err != nil {
 		t.Fatal(err)
