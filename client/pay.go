@@ -47,6 +47,8 @@ type pursuit struct {
 	sent *api.Acceptance
 	// executed is the level of the receipt that stands, if any.
 	executed chain.Level
+	// decline is the receipt behind an ErrDeclined.
+	decline Receipt
 	// cursor came with the latest answer, and shown is the provisional receipt that Track has yielded, if any.
 	cursor api.Cursor
 	shown  *shownReceipt
@@ -97,6 +99,7 @@ func (p *pursuit) reach(ctx context.Context, level chain.Level) (Receipt, error)
 		case p.lostTo(&receipt):
 			level = max(level, chain.Locked) // Until then a revocation could let ours through.
 		case receipt.Outcome == chain.Declined && receipt.Level == chain.Final:
+			p.decline = receipt
 			return Receipt{}, ErrDeclined
 		case receipt.Outcome == chain.Declined:
 			level = chain.Final // Until then a revocation could turn it into a payment.

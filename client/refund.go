@@ -57,10 +57,10 @@ func (c *Client) Refund(ctx context.Context, key Signer, index *Index, refund Re
 	if err := cmp.Or(checkLevel(level), chain.CheckReference(refund.Reference)); err != nil {
 		return Receipt{}, err
 	}
-	r := refunder{client: c, key: key, index: index, refund: refund, level: level}
 	began, err := c.Time(ctx)
+	r := refunder{client: c, key: key, index: index, refund: refund, level: level, began: began}
 	if err == nil {
-		err = r.awaitOriginal(ctx, began)
+		err = r.awaitOriginal(ctx)
 	}
 	for err == nil {
 		var receipt Receipt
@@ -83,12 +83,14 @@ type refunder struct {
 	index  *Index
 	refund Refund
 	level  chain.Level
+	// began is the chain's time when the call was made.
+	began time.Time
 
 	original chain.Receipt
 }
 
 // awaitOriginal finds the payment, which may be so new that the index does not have it yet.
-func (r *refunder) awaitOriginal(ctx context.Context, began time.Time) error {
+func (r *refunder) awaitOriginal(ctx context.Context) error {
 	for {
 		status, err := r.index.Status(ctx)
 		if err != nil {
@@ -105,7 +107,7 @@ func (r *refunder) awaitOriginal(ctx context.Context, began time.Time) error {
 		if failure, ok := errors.AsType[*api.IndexError](err); !ok || failure.Reason != api.IndexNotFound {
 			return err
 		}
-		if status.AsOf.FinalTime.Time().After(began.Add(chain.SlotDuration)) {
+		if status.AsOf.FinalTime.Time().After(r.began.Add(chain.SlotDuration)) {
 			return fmt.Errorf("%w: the index does not hold %s", ErrNotRefundable, r.refund.Payment)
 		}
 		if err := r.pause(ctx); err != nil {
@@ -155,7 +157,7 @@ func (r *refunder) attempt(ctx context.Context) (Receipt, error) {
 			continue
 		}
 		if earlier, found := settled.named(r.refund.Reference); found {
-			return r.repeat(ctx, earlier)
+			return r.repeat(ctx, earlier, settled.leftOf(r.original.Amount))
 		}
 		if purchase.Amount, err = r.amount(settled); err != nil {
 			return Receipt{}, err
@@ -188,10 +190,10 @@ func (r *refunder) settledRefunds(ctx context.Context) (settled refunds, finalTi
 	return settled, finalTime, nil
 }
 
-// repeat answers a call whose refund has been made already.
-func (r *refunder) repeat(ctx context.Context, earlier Receipt) (Receipt, error) {
+// repeat answers a call whose refund has been made already. If that was for all the rest, nothing can be left.
+func (r *refunder) repeat(ctx context.Context, earlier Receipt, left chain.Amount) (Receipt, error) {
 	switch {
-	case r.refund.Amount != 0 && r.refund.Amount != earlier.Amount:
+	case r.refund.Amount == 0 && left > 0, r.refund.Amount != 0 && r.refund.Amount != earlier.Amount:
 		return Receipt{}, fmt.Errorf("%w: %q gave back %v", ErrReferenceUsed, earlier.Reference, earlier.Amount)
 	case earlier.Level < r.level:
 		return r.client.Await(ctx, earlier.ID, r.level)
@@ -207,6 +209,7 @@ func (r *refunder) amount(settled refunds) (chain.Amount, error) {
 	return cmp.Or(r.refund.Amount, left), nil
 }
 
+// pay fails with a *SupersededError if another call had the purchase's number.
 func (r *refunder) pay(ctx context.Context, purchase Purchase) (Receipt, error) {
 	now, err := r.client.Time(ctx)
 	if err != nil {
@@ -215,7 +218,13 @@ func (r *refunder) pay(ctx context.Context, purchase Purchase) (Receipt, error) 
 	if !now.Before(purchase.Expiry.Time()) {
 		return Receipt{}, ErrExpired
 	}
-	return r.client.Pay(ctx, r.key, purchase, r.level)
+	p := r.client.paying(r.key, purchase)
+	receipt, err := p.reach(ctx, r.level)
+	if errors.Is(err, ErrDeclined) && p.decline.Time.Time().Before(r.began) {
+		// An earlier call may have sent the same terms. Since then the account may have been topped up, or the refund made.
+		return Receipt{}, &SupersededError{By: p.decline}
+	}
+	return receipt, err
 }
 
 // refunds holds one payment's refunds by their ids. All are locked or final, and paid or declined.

@@ -181,6 +181,7 @@ func TestRefundsStayWithinThePaymentWhetherOrNotTheIndexHasSeenThem(t *testing.T
 			s.expect(3, "tea", nil)
 			equal(t, s.expect(3, "cake", nil).ID, first.ID)
 			s.expect(4, "cake", client.ErrReferenceUsed)
+			s.expect(0, "cake", client.ErrReferenceUsed)
 			s.expect(5, "soup", client.ErrExceedsPayment)
 			s.expectRefunded(6)
 			equal(t, s.expect(0, "", nil).Amount, 4)
@@ -255,6 +256,18 @@ func TestADeclinedRefundCanBeTriedAgain(t *testing.T) {
 	s.finalize(s.Purchase(2, 1, 10))
 	s.expect(0, "", nil)
 	s.expectRefunded(10)
+}
+
+// Each call starts at number 0, whose receipt is still the first call's decline.
+func TestAnOldDeclineIsNotTheAnswerToANewCall(t *testing.T) {
+	s := openShop(t)
+	s.finalize(s.Purchase(1, 2, chaintest.Funds+10))
+	s.lag(true)
+	s.expect(3, "cake", client.ErrDeclined)
+	s.finalize(s.Purchase(2, 1, 10))
+	made := s.expect(3, "cake", nil)
+	equal(t, s.expect(3, "cake", nil).ID, made.ID)
+	s.expectRefunded(3)
 }
 
 func TestARefundWaitsForTheIndexToGetThePayment(t *testing.T) {

@@ -27,6 +27,19 @@ without knowing the last one's refunds. Thirty seconds is how far an index may l
 To see that the tests hold these two rules, I removed each. With the amount and reference in the id, ten concurrent tills refunded 15 of a payment of 10.
 With the window taken from the chain's time, a retry an hour later, through an index that lagged, refunded a second time.
 
+## Can the shared id give a wrong answer?
+
+A later review followed every use of a payment's id. Signatures, receipts' leaves and sub-blocks' hashes cover a refund's full terms, and no cache of checked signatures
+goes by a payment's id, so nobody can change an amount. The ledger, the lanes and the nodes' answers treat rivals as one purchase, and always return the terms that executed. The index stores only that receipt.
+No way was found to move the wrong money. But both clients could give two wrong *answers*, each reproduced by a test before it was cured:
+
+- **An old decline answered a new call.** A call starts at the lowest number that the index does not know. If the index lagged, that was the number of an earlier, declined try with the same terms,
+  and its receipt looked like this call's. So a shop that had topped up, and even made the refund, was told "declined", and might have paid in cash. Now a decline counts only if its block
+  began after the call did; otherwise the client takes the next number. A call's own first decline is usually in the block that was already open, so it costs a second declined entry and half a second.
+  Counting that block as new would save both, but leave no slack for the client's idea of chain time, which can be a quarter of a second off.
+- **"Refund the rest" succeeded and left money.** Under a reference that a partial refund had used, it returned that refund's receipt. A refund of all the rest leaves nothing,
+  so if something is left the reference was used for another, and the call now says so.
+
 ## What ordinary payments pay
 
 No bytes: a refund sets the top bit of the reference's length, and the existing test vectors did not change. In memory every purchase has 32 more bytes.

@@ -4,6 +4,7 @@ import type { Amount, Hex, Level, Purchase } from "./api.js";
 import { millionths, toHex, u64 } from "./bytes.js";
 import type { Client, LevelOptions } from "./client.js";
 import {
+  DeclinedError,
   ExpiredError,
   IndexError,
   MalformedError,
@@ -76,11 +77,12 @@ export class Refunder {
   }
 
   async run(): Promise<IndexedPayment> {
-    const original = await this.#awaitOriginal();
+    const began = await this.client.time(this.#options);
+    const original = await this.#awaitOriginal(began);
     this.#checkOriginal(original);
     for (; ; await sleep(INDEX_POLL_MS, this.#options.signal)) {
       try {
-        return await this.#attempt(original);
+        return await this.#attempt(original, began);
       } catch (error) {
         if (!(error instanceof ExpiredError)) throw error;
       }
@@ -88,8 +90,7 @@ export class Refunder {
   }
 
   /** Finds the payment, which may be so new that the index does not have it yet. */
-  async #awaitOriginal(): Promise<IndexedPayment> {
-    const began = await this.client.time(this.#options);
+  async #awaitOriginal(began: number): Promise<IndexedPayment> {
     for (; ; await sleep(INDEX_POLL_MS, this.#options.signal)) {
       const { chain_id, as_of } = await this.index.status(this.#options);
       if (chain_id !== this.client.network.chainId) throw new WrongChainError(`the index follows chain ${chain_id}`);
@@ -122,7 +123,7 @@ export class Refunder {
   }
 
   /** Tries to refund within the index's present window. It throws an ExpiredError if the chain has left that window. */
-  async #attempt(original: IndexedPayment): Promise<IndexedPayment> {
+  async #attempt(original: IndexedPayment, began: number): Promise<IndexedPayment> {
     const { settled, finalTime } = await this.#settledRefunds(original);
     const terms = {
       chain_id: this.client.network.chainId,
@@ -138,14 +139,18 @@ export class Refunder {
       if (settled.has(id)) continue;
       const paid = [...settled.values()].filter(({ outcome }) => outcome === "paid");
       const earlier = paid.find(({ reference }) => reference === this.#reference);
-      if (earlier) return this.#repeat(earlier);
-      purchase.amount = this.#amountAfter(paid, original);
+      // Refunds that were made by hand may have gone beyond the payment.
+      const left = paid.reduce((rest, { amount }) => rest - BigInt(amount), BigInt(original.amount));
+      if (earlier) return this.#repeat(earlier, left);
+      purchase.amount = this.#amountWithin(left, original);
       if ((await this.client.time(this.#options)) >= terms.expiry * 1000) throw new ExpiredError(id);
       try {
         return await this.client.pay(this.key, purchase, this.#options);
       } catch (error) {
-        if (!(error instanceof SupersededError)) throw error;
-        settled.set(id, error.by);
+        if (error instanceof SupersededError) settled.set(id, error.by);
+        // An earlier call may have sent the same terms. Since then the account may have been topped up, or the refund made.
+        else if (error instanceof DeclinedError && error.receipt.time < began) settled.set(id, error.receipt);
+        else throw error;
       }
     }
   }
@@ -165,9 +170,9 @@ export class Refunder {
     }
   }
 
-  /** Answers a call whose refund has been made already. */
-  async #repeat(earlier: IndexedPayment): Promise<IndexedPayment> {
-    if (this.#amount !== undefined && this.#amount !== BigInt(earlier.amount)) {
+  /** Answers a call whose refund has been made already. If that was for all the rest, nothing can be left. */
+  async #repeat(earlier: IndexedPayment, left: bigint): Promise<IndexedPayment> {
+    if (this.#amount === undefined ? left > 0n : this.#amount !== BigInt(earlier.amount)) {
       throw new RefundError(
         "reference_used",
         `the refund "${earlier.reference}" gave back ${formatAmount(earlier.amount)}`,
@@ -176,9 +181,7 @@ export class Refunder {
     return rank(earlier.level) < rank(this.#options.level) ? this.client.wait(earlier.id, this.#options) : earlier;
   }
 
-  #amountAfter(paid: IndexedPayment[], original: IndexedPayment): Amount {
-    // Refunds that were made by hand may have gone beyond the payment.
-    const left = paid.reduce((rest, { amount }) => rest - BigInt(amount), BigInt(original.amount));
+  #amountWithin(left: bigint, original: IndexedPayment): Amount {
     if (left <= 0n || (this.#amount ?? 0n) > left) {
       throw new RefundError(
         "exceeds_payment",

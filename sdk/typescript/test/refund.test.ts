@@ -16,6 +16,8 @@ class Shop {
   /** What the index holds while it lags. */
   frozen: { count: number; time: number } | undefined;
   onQuery = () => {};
+  /** While it is set, every new purchase is declined. */
+  broke = false;
   sale = this.execute({ payer: customer.address, payee: this.key.address, amount: "10" }).id;
 
   /** Returns the receipt that has the purchase's id, after executing the purchase if there is none. */
@@ -30,7 +32,8 @@ class Shop {
     const receipt = {
       ...purchase,
       id: sdk.purchaseId(purchase),
-      outcome: "paid",
+      outcome: this.broke ? "declined" : "paid",
+      time: this.now,
       level: "final",
     } as unknown as sdk.IndexedPayment;
     if (!this.ledger.some(({ id }) => id === receipt.id)) this.ledger.push(receipt);
@@ -46,7 +49,9 @@ class Shop {
   }
 
   get refunded(): number {
-    return this.ledger.reduce((sum, { payee, amount }) => sum + (payee === customer.address ? Number(amount) : 0), 0);
+    return this.ledger
+      .filter(({ payee, outcome }) => payee === customer.address && outcome === "paid")
+      .reduce((sum, { amount }) => sum + Number(amount), 0);
   }
 
   async refund(amount?: bigint, reference?: string): Promise<sdk.IndexedPayment> {
@@ -59,6 +64,7 @@ class Shop {
     const receipt = this.execute(purchase) as sdk.ProvenReceipt;
     if (receipt.amount !== purchase.amount || receipt.reference !== purchase.reference)
       throw new sdk.SupersededError(receipt);
+    if (receipt.outcome === "declined") throw new sdk.DeclinedError(receipt);
     return receipt;
   };
 
@@ -95,6 +101,7 @@ for (const lagging of [false, true]) {
     await shop.refund(3n, "tea");
     assert.equal((await shop.refund(3n, "cake")).id, first.id);
     await assert.rejects(shop.refund(4n, "cake"), { reason: "reference_used" });
+    await assert.rejects(shop.refund(undefined, "cake"), { reason: "reference_used" });
     await assert.rejects(shop.refund(5n, "soup"), { reason: "exceeds_payment" });
     assert.deepEqual([(await shop.refund()).amount, (await shop.refund()).amount], ["4", "4"]);
     await assert.rejects(shop.refund(undefined, "once more"), { reason: "exceeds_payment" });
@@ -109,6 +116,18 @@ test("a late retry waits for an index that has not seen the first try", async ()
   shop.now += DAY_MS;
   shop.afterQueries(5, () => (shop.frozen = undefined));
   assert.equal((await shop.refund(3n, "cake")).id, first.id);
+  assert.equal(shop.refunded, 3);
+});
+
+test("an old decline is not the answer to a new call", async () => {
+  const shop = new Shop();
+  shop.lag();
+  shop.broke = true;
+  await assert.rejects(shop.refund(3n, "cake"), sdk.DeclinedError);
+  shop.broke = false;
+  shop.now += 1000;
+  const made = await shop.refund(3n, "cake");
+  assert.equal((await shop.refund(3n, "cake")).id, made.id);
   assert.equal(shop.refunded, 3);
 });
 
