@@ -23,7 +23,8 @@ type Epochs struct {
 
 // RestartParams gives a node the proof of a restart, after those of any earlier epochs that it may lack.
 type RestartParams struct {
-	Proofs []*chain.EpochProof `json:"proofs"`
+	// Proofs is an encoded [chain.EpochProofs]. Anyone may send it, and as JSON a short request could stand for a huge value.
+	Proofs chain.Bytes `json:"proofs"`
 }
 
 // A Restart says that the operators began an epoch without the chain's help. Whatever

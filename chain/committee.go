@@ -190,6 +190,9 @@ func (e *Edit) applyTo(seats []Seat) ([]Seat, error) {
 type NewEpoch struct {
 	Epoch    Epoch
 	Protocol Protocol
+	// Succession is the [SuccessionHash] of the operators who decide. Most operators outlast a change of
+	// their list, so without it anyone could put an earlier or a later succession into the epoch's proof.
+	Succession Hash
 	// Edits are made in order.
 	Edits []Edit
 }
@@ -224,12 +227,17 @@ func (e *NewEpoch) describeEdits() string {
 	for i := range e.Edits {
 		text += "\n  " + e.Edits[i].describe()
 	}
-	return text + "\n  Every other validator stays as it is."
+	text += "\n  Every other validator stays as it is."
+	if e.Succession != (Hash{}) {
+		text += fmt.Sprintf("\n  The operators have been replaced since the genesis. The hash of their succession is %v.", e.Succession)
+	}
+	return text
 }
 
 // Append appends the decision.
 func (e *NewEpoch) Append(b []byte) []byte {
-	b = AppendCount(be.AppendUint32(be.AppendUint32(b, uint32(e.Epoch)), uint32(e.Protocol)), len(e.Edits))
+	b = be.AppendUint32(be.AppendUint32(b, uint32(e.Epoch)), uint32(e.Protocol))
+	b = AppendCount(append(b, e.Succession[:]...), len(e.Edits))
 	for i := range e.Edits {
 		b = e.Edits[i].append(b)
 	}
@@ -239,6 +247,7 @@ func (e *NewEpoch) Append(b []byte) []byte {
 // Read reads what Append wrote.
 func (e *NewEpoch) Read(d *Decoder) {
 	e.Epoch, e.Protocol, e.Edits = Epoch(d.Uint32()), Protocol(d.Uint32()), nil
+	d.Fill(e.Succession[:])
 	d.Require(e.Epoch <= MaxEpoch, "no such epoch")
 	for range d.Count(2*MaxValidators, 2) {
 		var edit Edit
@@ -280,8 +289,8 @@ func (c *SetValidators) apply(g *Governance, at Place) error {
 	if at.Committee == nil || g.Ending(at.Committee.Epoch) != nil {
 		return errors.New("another change of the validators is ending this epoch")
 	}
-	if began := at.Committee.Proof; began != nil && !Succeeds(g.Succession, began.Succession) {
-		return errors.New("a restart has undone a change of the operators; make that change again first, with the same keys in the same order")
+	if c.Succession != SuccessionHash(g.Succession) {
+		return errors.New("the operators have changed since it was drafted; draft it again")
 	}
 	_, err := c.Seats(at.Committee)
 	g.validators = c

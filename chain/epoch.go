@@ -68,7 +68,10 @@ func (p *EpochProof) decision() *NewEpoch {
 	case *SetValidators:
 		return &change.NewEpoch
 	case *Restart:
-		return &change.NewEpoch
+		// Nothing signs these fields, and a node could not read the proof back from its disk if they were out of range.
+		if p.Lane == 0 && p.Expiry == 0 && p.Index == 0 && len(p.Path) == 0 {
+			return &change.NewEpoch
+		}
 	}
 	return nil
 }
@@ -307,6 +310,9 @@ func (n *Network) checkApproval(p *EpochProof) error {
 	operators, err := n.OperatorsAfter(p.Succession)
 	if err != nil {
 		return err
+	}
+	if SuccessionHash(p.Succession) != p.decision().Succession {
+		return fmt.Errorf("%w: it was drafted under other operators than those that the proof leads to", ErrUnauthorized)
 	}
 	return (&Governance{Operators: operators}).Authorize(p.Act)
 }

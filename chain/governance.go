@@ -271,6 +271,26 @@ func Succeeds(succession, known []*Act) bool {
 	})
 }
 
+// SuccessionHash names a succession, byte for byte. That of an empty one is zero.
+func SuccessionHash(succession []*Act) (sum Hash) {
+	for _, act := range succession {
+		sum = TagSuccession.Sum(sum[:], act.Append(nil))
+	}
+	return sum
+}
+
+// During returns the state with which a partial block of the committee begins. That differs only after a restart
+// from before a change of the operators: those who ordered the restart stay in office, although their act was undone.
+func (g *Governance) During(c *Committee) *Governance {
+	if c == nil || !c.Restarted() || Succeeds(g.Succession, c.Proof.Succession) {
+		return g
+	}
+	last := c.Proof.Succession[len(c.Proof.Succession)-1]
+	next := g.withVersionUsed(last, true)
+	next.Operators, next.Succession = last.Change.(*SetOperators).Operators, c.Proof.Succession
+	return next
+}
+
 func checkOperators(keys []PublicKey) error {
 	if len(keys) > MaxOperators {
 		return fmt.Errorf("there can be at most %d operators, not %d", MaxOperators, len(keys))

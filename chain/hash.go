@@ -33,6 +33,7 @@ const (
 	TagAct
 	TagActID
 	TagGovernance
+	TagSuccession
 )
 
 // Sum hashes the tag followed by the parts.

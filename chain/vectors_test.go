@@ -64,6 +64,47 @@ func (s *sample) actVectors() (acts []object) {
 	return acts
 }
 
+// epochVectors are on another branch from the sample's genesis. Its one block hands over to a
+// new operator, who changes the validators. That operator then restarts the chain after the same block.
+func (s *sample) epochVectors() object {
+	id, successor := s.network.ID, NewKey(seed(0xb2))
+	approved := func(change Change, key PrivateKey) *Act {
+		act := &Act{Chain: id, Deadline: 1_800_003_600, Change: change}
+		act.Approve(key)
+		return act
+	}
+	succession := []*Act{approved(&SetOperators{Operators: []PublicKey{successor.Public()}}, sampleOperator)}
+	change := approved(&SetValidators{NewEpoch{Epoch: 1, Protocol: FirstProtocol, Succession: SuccessionHash(succession), Edits: []Edit{
+		{Kind: RemoveValidator, Validator: 0},
+		{Kind: RekeyValidator, Validator: 1, Key: NewKey(seed(5)).Public()},
+		{Kind: MoveValidator, Validator: 2, Address: "v2.example.com:7500"},
+		{Kind: AddValidator, Validator: 4, Key: NewKey(seed(6)).Public(), Address: "v4.example.com:7500"},
+	}}}, successor)
+
+	const lane, expiry = 2, 1_800_000_010
+	receipts := []Receipt{succession[0].Payment(lane, expiry).Unexecuted(), change.Payment(lane, expiry).Unexecuted()}
+	receipts[0].Outcome, receipts[1].Outcome = Paid, Paid
+	base := s.headers[0]
+	base.Closes, base.Count, base.Receipts = true, 2, ReceiptsRoot(receipts)
+	base.Sign(id, s.validators[1])
+	anchor := Anchor{Headers: []Header{base}, Certificate: s.certificate(base)}
+	restart := approved(&Restart{
+		NewEpoch{Epoch: 2, Protocol: FirstProtocol, Succession: SuccessionHash(succession), Edits: []Edit{{Kind: RemoveValidator, Validator: 3}}}, base.Position(),
+	}, successor)
+
+	describe := func(proof *EpochProof) object {
+		return object{"proof": proof, "encoded": Bytes(proof.Append(nil)), "seats": must(s.network.Follow(proof)).Seats}
+	}
+	return object{
+		"successor": keyVector(successor), "succession_hash": SuccessionHash(succession),
+		"change": describe(&EpochProof{
+			Act: change, Succession: succession, Lane: lane, Expiry: expiry,
+			ReceiptProof: ReceiptProof{Index: 1, Path: NewTree(Leaves(receipts)).Path(1), Anchor: anchor},
+		}),
+		"restart": describe(RestartProof(restart, succession, anchor)),
+	}
+}
+
 func merkleVectors() (trees []object) {
 	leaves := []Hash{}
 	for count := range byte(7) {
@@ -95,6 +136,7 @@ func (s *sample) vectors() object {
 		"payments":    payments,
 		"refund":      refundVector(s.refund()),
 		"acts":        s.actVectors(),
+		"epochs":      s.epochVectors(),
 		"sub_block":   subBlock,
 		"partial":     object{"refs": s.whole.Refs, "marks": s.whole.Marks, "encoded": Bytes(s.whole.Partial.Append(nil))},
 		"receipts":    object{"receipts": s.receipts, "leaves": Leaves(s.receipts), "root": ReceiptsRoot(s.receipts)},

@@ -31,6 +31,7 @@ func (c *Client) governanceAt(ctx context.Context, l *link) (answer api.Governan
 }
 
 // Draft returns an unsigned act that names the current version of what it changes, and can execute for so long.
+// A change of the validators also gets the hash of the operators' present succession.
 //
 // Save the act before submitting it, and after any failure submit that same act again.
 // A second draft names the next version if the first took effect, and would issue the money twice.
@@ -42,6 +43,13 @@ func (c *Client) Draft(ctx context.Context, change chain.Change, lifetime time.D
 	now, err := c.Time(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if validators, ok := change.(*chain.SetValidators); ok {
+		if _, err := c.Network().OperatorsAfter(state.Governance.Succession); err != nil {
+			return nil, err
+		}
+		bound := *validators
+		bound.Succession, change = chain.SuccessionHash(state.Governance.Succession), &bound
 	}
 	return &chain.Act{
 		Chain: c.Network().ID, Version: state.Governance.Version(change.Subject()), Deadline: chain.ExpiryAt(now.Add(lifetime)), Change: change,

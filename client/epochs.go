@@ -85,7 +85,7 @@ func (c *Client) Restart(ctx context.Context, act *chain.Act) (took []string, er
 	if !ok {
 		return nil, fmt.Errorf("the act is of the kind %q, and not a restart", act.Kind())
 	}
-	var proofs []*chain.EpochProof
+	var proofs chain.EpochProofs
 	var failures []error
 	for node := 0; node < len(c.links) && proofs == nil; node++ {
 		if proofs, err = c.proveRestart(ctx, node, act, restart.After); err != nil {
@@ -93,15 +93,7 @@ func (c *Client) Restart(ctx context.Context, act *chain.Act) (took []string, er
 		}
 	}
 	for node := 0; node < len(c.links) && proofs != nil; node++ {
-		var answer api.Epochs
-		l, err := c.link(ctx, node)
-		if err == nil {
-			err = c.call(ctx, l, briefly, api.MethodRestart, api.RestartParams{Proofs: proofs}, &answer)
-		}
-		if err == nil && answer.Epoch != restart.Epoch {
-			err = fmt.Errorf("it has reached epoch %d, so a restart must name a later one", answer.Epoch)
-		}
-		if err != nil {
+		if err := c.giveRestart(ctx, node, proofs, restart.Epoch); err != nil {
 			failures = append(failures, fmt.Errorf("%s: %w", c.config.URLs[node], err))
 		} else {
 			took = append(took, c.config.URLs[node])
@@ -111,6 +103,25 @@ func (c *Client) Restart(ctx context.Context, act *chain.Act) (took []string, er
 		return nil, errors.Join(failures...)
 	}
 	return took, nil
+}
+
+// giveRestart sends a node the last of the proofs, and twice as many each time that
+// it cannot follow them. Most nodes need one, and all of a long history would not fit a request.
+func (c *Client) giveRestart(ctx context.Context, node int, proofs chain.EpochProofs, epoch chain.Epoch) error {
+	l, err := c.link(ctx, node)
+	if err != nil {
+		return err
+	}
+	for count := 1; ; count = min(2*count, len(proofs)) {
+		var answer api.Epochs
+		err := c.call(ctx, l, briefly, api.MethodRestart, api.RestartParams{Proofs: proofs[len(proofs)-count:].Append(nil)}, &answer)
+		if err == nil && answer.Epoch != epoch {
+			return fmt.Errorf("it has reached epoch %d, so a restart must name a later one", answer.Epoch)
+		}
+		if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code != api.CodeFalseEpoch || count == len(proofs) {
+			return err
+		}
+	}
 }
 
 // proveRestart returns the verified proofs from the genesis to the restart, with what one node holds.
@@ -163,18 +174,23 @@ func (c *Client) certified(ctx context.Context, l *link, number uint64, wanted f
 	return nil, fmt.Errorf("it holds no certificate for that partial block of block %d", number)
 }
 
+// A RestartBase is what the act of a restart must name.
+type RestartBase struct {
+	chain.Header
+	// Succession is for [chain.NewEpoch].
+	Succession chain.Hash
+}
+
 // RestartBase returns a certified header that a restart can name: the one that closes a block, or for
 // block 0 the latest lock. It asks the first node alone, which need not be current.
-func (c *Client) RestartBase(ctx context.Context, block uint64) (*chain.Header, error) {
+func (c *Client) RestartBase(ctx context.Context, block uint64) (*RestartBase, error) {
 	l, err := c.link(ctx, 0)
 	if err != nil {
 		return nil, err
 	}
 	var epochs api.Epochs
-	if block > 0 {
+	if err = c.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch}, &epochs); err == nil && block > 0 {
 		epochs.Lock, err = c.certified(ctx, l, block, func(h *chain.Header) bool { return h.Closes })
-	} else {
-		err = c.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch}, &epochs)
 	}
 	if err != nil {
 		return nil, err
@@ -185,5 +201,8 @@ func (c *Client) RestartBase(ctx context.Context, block uint64) (*chain.Header, 
 	if _, err := epochs.Lock.Verify(c.Network()); err != nil {
 		return nil, err
 	}
-	return &epochs.Lock.Headers[0], nil
+	if _, err := c.Network().OperatorsAfter(epochs.Succession); err != nil {
+		return nil, err
+	}
+	return &RestartBase{Header: epochs.Lock.Headers[0], Succession: chain.SuccessionHash(epochs.Succession)}, nil
 }

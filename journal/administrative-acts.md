@@ -47,5 +47,4 @@ but a program could have booked it twice. The runbook's test found that. A call 
 Two calls that truly overlap can still both get the receipt.
 
 The list of acts that replaced the operators was first compared by its length alone. But former operators can sign a rival list of the same length, which ends with keys of their own,
-and then restart the chain. Reading the code as an attacker found that. A list must now begin with the very operators that the verifier knows. Comparing the acts' digests was too strict: a restart can undo a change of operators,
-which must then be signed anew. Until it is, a change of validators is declined, because no node could prove the epoch that it begins.
+and then restart the chain. Reading the code as an attacker found that. A list must now begin with the very operators that the verifier knows. [A second review](attacking-epochs.md) found more in the same place.

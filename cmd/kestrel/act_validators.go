@@ -105,7 +105,7 @@ func (*draftRestartCommand) Help() string {
 
 func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 	var network *chain.Network
-	var base *chain.Header
+	var base *client.RestartBase
 	latest := chain.Epoch(0)
 	for _, url := range c.Node {
 		known, header, err := c.offer(ctx, url)
@@ -128,6 +128,7 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return exitError{err, exitUsage}
 	}
+	next.Succession = base.Succession
 	file := &actfile.File{Network: network, Act: &chain.Act{Chain: network.ID, Change: &chain.Restart{NewEpoch: next, After: base.Position()}}}
 	if err := file.Create(c.Out); err != nil {
 		return err
@@ -137,7 +138,7 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 }
 
 // offer returns the certified header after which one node would let the chain restart.
-func (c *draftRestartCommand) offer(ctx context.Context, url string) (*chain.Network, *chain.Header, error) {
+func (c *draftRestartCommand) offer(ctx context.Context, url string) (*chain.Network, *client.RestartBase, error) {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	node, err := c.dial(ctx, url)

@@ -42,9 +42,11 @@ func (n *Node) committee(term chain.Term) *chain.Committee {
 
 // ValidatorsAct returns the approved act that makes these edits in the node's next block.
 func (n *Node) ValidatorsAct(edits ...chain.Edit) *chain.Act {
-	latest := n.Network()
-	change := &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: latest.Epoch + 1, Protocol: latest.Protocol, Edits: edits}}
-	return n.network.Act(n.Head().Governance().Version(change.Subject()), change)
+	latest, state := n.Network(), n.Head().Governance()
+	change := &chain.SetValidators{NewEpoch: chain.NewEpoch{
+		Epoch: latest.Epoch + 1, Protocol: latest.Protocol, Succession: chain.SuccessionHash(state.Succession), Edits: edits,
+	}}
+	return n.network.Act(state.Version(change.Subject()), change)
 }
 
 // ChangeValidators finalizes a block that makes these edits, and enters the epoch that follows.
@@ -60,4 +62,11 @@ func (n *Node) EnterEpoch() { n.Term = n.Network().Epoch.FirstRound().Term(n.Net
 func (n *Network) RestartProof(after *chain.Anchor, epoch chain.Epoch, edits ...chain.Edit) *chain.EpochProof {
 	restart := &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: epoch, Protocol: chain.FirstProtocol, Edits: edits}, After: after.Headers[0].Position()}
 	return chain.RestartProof(n.Act(0, restart), nil, *after)
+}
+
+// Reapprove makes a restart the order of other operators: those whom the succession leads to, and who have these keys.
+func (n *Network) Reapprove(proof *chain.EpochProof, succession []*chain.Act, keys ...chain.PrivateKey) {
+	restart := *proof.Act.Change.(*chain.Restart)
+	restart.Succession = chain.SuccessionHash(succession)
+	proof.Act, proof.Succession = n.Act(0, &restart, keys...), succession
 }

@@ -83,6 +83,8 @@ func (c *checker) decodeSubBlocks(p *history.Partial) []*chain.SubBlock {
 // execute runs the payments on the model, and compares its receipts with the chain's.
 func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 	h, before := &p.Header, c.payments
+	at := chain.Place{Seq: h.Seq, Slot: h.Slot, Committee: c.network.CommitteeOf(h.Term.Epoch())}
+	c.model.governance = c.model.governance.During(at.Committee)
 	var receipts []chain.Receipt
 	for _, sub := range subs {
 		name := laneMark{sub.Lane, sub.Mark}
@@ -98,7 +100,7 @@ func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 			if signed.Act != nil {
 				entry.act = &executedAct{Act: signed.Act}
 			}
-			entry.outcome = c.model.decide(&entry, chain.Place{Seq: h.Seq, Slot: h.Slot, Committee: c.network.CommitteeOf(h.Term.Epoch())}, c.settlement(signed.ID) != nil)
+			entry.outcome = c.model.decide(&entry, at, c.settlement(signed.ID) != nil)
 			if entry.transfer && entry.nonce > c.model.nonces[entry.payer] {
 				c.early = append(c.early, early{signed.ID, h.Slot})
 			}

@@ -7,9 +7,8 @@ import (
 
 func (c *call) epochs(p *api.EpochsParams) *api.Error {
 	network := c.server.Replica.Network()
-	governance, _ := c.server.Replica.Governance(chain.Locked)
 	return c.reply(api.Epochs{
-		Lock: c.server.Replica.LatestLock(), Succession: append([]*chain.Act{}, governance.Succession...),
+		Lock: c.server.Replica.LatestLock(), Succession: append([]*chain.Act{}, c.server.Replica.Succession()...),
 		Epoch: network.Epoch, Protocol: network.Protocol, Validators: network.Seats,
 		Proofs: append([]*chain.EpochProof{}, network.ProofsAfter(p.After)...), AsOf: c.server.asOf(&c.health),
 	})
@@ -17,7 +16,11 @@ func (c *call) epochs(p *api.EpochsParams) *api.Error {
 
 // restart needs no permission of its own, because the proof carries the operators' signatures.
 func (c *call) restart(p *api.RestartParams) *api.Error {
-	if err := c.server.Replica.Learn(p.Proofs...); err != nil {
+	proofs, err := chain.Decode[chain.EpochProofs](p.Proofs)
+	if err == nil {
+		err = c.server.Replica.Learn(*proofs...)
+	}
+	if err != nil {
 		return api.Errorf(api.CodeFalseEpoch, "%v", err)
 	}
 	return c.epochs(&api.EpochsParams{After: chain.MaxEpoch})

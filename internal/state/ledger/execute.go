@@ -60,7 +60,7 @@ func (l *Ledger) Verify(parent *Layer, committee *chain.Committee, slot chain.Sl
 
 func (y *Layer) child(committee *chain.Committee, slot chain.Slot, payments int) *Layer {
 	child := &Layer{
-		parent: y, seq: y.seq + 1, slot: slot, accounts: y.accounts, governance: y.governance, committee: committee,
+		parent: y, seq: y.seq + 1, slot: slot, accounts: y.accounts, governance: y.governance.During(committee), committee: committee,
 		balances: make(map[account]chain.Amount, payments*3/2),
 	}
 	child.settled.reserve(payments)

@@ -75,10 +75,10 @@ func (r *Reader) Learn(proofs ...*chain.EpochProof) error {
 	if err != nil || next == known.network {
 		return err
 	}
-	// A restart needs no validator's signature, so nothing else would keep former operators from ordering one.
-	governance, _ := r.Governance(chain.Locked)
-	if restart := next.LastRestart(); restart != nil && restart.Epoch > known.network.Epoch && !chain.Succeeds(restart.Proof.Succession, governance.Succession) {
-		return fmt.Errorf("%w: the restart is approved by operators who have been replaced", chain.ErrUnauthorized)
+	if restart := next.LastRestart(); restart != nil && restart.Epoch > known.network.Epoch {
+		if err := r.checkRestarters(restart.Proof.Succession); err != nil {
+			return err
+		}
 	}
 	if err := r.store.Write(epochRows(known.network.Committees()[1:], next.Committees()[1:])); err != nil {
 		return err
@@ -86,6 +86,38 @@ func (r *Reader) Learn(proofs ...*chain.EpochProof) error {
 	r.epochs.latest.Store(&knownEpochs{next, make(chan struct{})})
 	close(known.superseded)
 	return nil
+}
+
+// checkRestarters compares the succession of a restart with the node's own chain. A restart needs
+// no validator's signature, so nothing else would stop operators who are not, or never were, in office.
+func (r *Reader) checkRestarters(succession []*chain.Act) error {
+	locked := r.published.Load().tip(chain.Locked)
+	known := latestSuccession(r.Network(), locked)
+	if !chain.Succeeds(succession, known) {
+		return fmt.Errorf("%w: the restart is approved by operators who have been replaced", chain.ErrUnauthorized)
+	}
+	// The node may just be behind, but not on an act that its chain can no longer execute.
+	for _, act := range succession[len(known):] {
+		if act.Deadline.LastSlot() < locked.Header.Slot {
+			return fmt.Errorf("%w: the restart is approved by operators whose appointment never took effect: %w", chain.ErrUnauthorized, chain.ErrActLate)
+		}
+	}
+	return nil
+}
+
+// Succession returns the acts that lead from the genesis to the operators who may restart the chain.
+func (r *Reader) Succession() []*chain.Act {
+	return latestSuccession(r.Network(), r.published.Load().tip(chain.Locked))
+}
+
+// latestSuccession prefers that of the latest epoch's proof if the state's is
+// shorter: the node may be behind, or have locked nothing since a restart.
+func latestSuccession(network *chain.Network, locked *Executed) []*chain.Act {
+	executed := locked.Governance().Succession
+	if network.Proof != nil && len(network.Proof.Succession) > len(executed) {
+		return network.Proof.Succession
+	}
+	return executed
 }
 
 // epochRows returns the changes that turn the rows of one list of committees into those of another.

@@ -269,7 +269,7 @@ func TestOnlyThePresentOperatorsCanChangeOrRestart(t *testing.T) {
 
 	restart := network.RestartProof(node.LatestLock(), 2)
 	expectError(t, "the former operators", node.Learn(restart), chain.ErrUnauthorized)
-	restart.Act, restart.Succession = network.Act(0, restart.Act.Change, successor), slices.Clone(node.Head().Governance().Succession)
+	network.Reapprove(restart, slices.Clone(node.Head().Governance().Succession), successor)
 	if expectError(t, "the present operators", node.Learn(restart), nil); node.Network().Epoch != 2 {
 		t.Errorf("the node is in epoch %d", node.Network().Epoch)
 	}
@@ -285,7 +285,7 @@ func TestFormerOperatorsCannotRestartThroughASuccessionOfTheirOwn(t *testing.T) 
 	beforeHandOver := node.LatestLock()
 	coup := func(after *chain.Anchor) *chain.EpochProof {
 		restart := network.RestartProof(after, 9)
-		restart.Act, restart.Succession = network.Act(0, restart.Act.Change, thief), []*chain.Act{handTo(thief)}
+		network.Reapprove(restart, []*chain.Act{handTo(thief)}, thief)
 		return restart
 	}
 	node.FinalizeActs(handTo(successor))
@@ -303,23 +303,30 @@ func TestFormerOperatorsCannotRestartThroughASuccessionOfTheirOwn(t *testing.T) 
 	}
 }
 
-func TestARestartThatUndoesAChangeOfOperatorsWaitsForItToBeMadeAgain(t *testing.T) {
+func TestOperatorsWhoRestartFromBeforeTheirAppointmentStayInOffice(t *testing.T) {
 	network, node := newNode(replica.Options{})
-	successor := chain.NewKey([32]byte{'o'})
-	handOver := &chain.SetOperators{Operators: []chain.PublicKey{successor.Public()}}
+	successor, thief := chain.NewKey([32]byte{'o'}), chain.NewKey([32]byte{'t'})
+	handTo := func(key chain.PrivateKey) *chain.Act {
+		return network.Act(0, &chain.SetOperators{Operators: []chain.PublicKey{key.Public()}})
+	}
 	grow(network, node, 1)
 	// The operators were replaced on a branch that the new ones then abandon.
 	restart := network.RestartProof(node.LatestLock(), 1)
-	restart.Act, restart.Succession = network.Act(0, restart.Act.Change, successor), []*chain.Act{network.Act(0, handOver)}
+	network.Reapprove(restart, []*chain.Act{handTo(successor)}, successor)
 	expectError(t, "the restart", node.Learn(restart), nil)
 	node.EnterEpoch()
 
-	// No verifier would accept the proof of this epoch, and every node would stop on it.
-	expectOutcomes(t, node.FinalizeActs(node.ValidatorsAct(network.Rekey(0))), chain.Declined)
-	network.Slot += 100 // Signed anew, the act has another deadline.
-	expectOutcomes(t, node.FinalizeActs(network.Act(0, handOver)), chain.Paid)
-	if node.FinalizeActs(network.Act(1, node.ValidatorsAct(network.Rekey(0)).Change, successor)); node.Network().Epoch != 2 {
+	// If the former operators could appoint others, no later proof would suit both the state and this restart.
+	expectOutcomes(t, node.FinalizeActs(handTo(thief), node.ValidatorsAct(network.Rekey(0))), chain.Void, chain.Void)
+	grow(network, node, 2)
+	node.Restart()
+	if node.FinalizeActs(network.Act(0, node.ValidatorsAct(network.Rekey(0)).Change, successor)); node.Network().Epoch != 2 {
 		t.Errorf("the node is in epoch %d: %v", node.Network().Epoch, node.Store.Err())
+	}
+	follower := network.NewNode(replica.Options{})
+	expectError(t, "the proofs", follower.Learn(overTheWire(t, node.Network().ProofsAfter(0))...), nil)
+	if follower.Follow(node); follower.Tips().Final != node.Tips().Final {
+		t.Error("another node does not reach the same state")
 	}
 }
 

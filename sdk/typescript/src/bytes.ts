@@ -22,6 +22,7 @@ export const Tag = {
   state: 14,
   act: 15,
   actId: 16,
+  succession: 18,
 } as const;
 
 export function hash(tag: (typeof Tag)[keyof typeof Tag], ...parts: Uint8Array[]): Uint8Array {

@@ -57,9 +57,13 @@ class ActReader {
   }
 }
 
-/** Returns the operators that a succession ends with, and each of its lists of keys. */
-function operatorsAfter(network: Network, succession: Act[]): { operators: readonly Hex[]; succession: string[] } {
+/** Returns the operators that a succession ends with, each of its lists of keys, and the hash by which an act names it. */
+function operatorsAfter(
+  network: Network,
+  succession: Act[],
+): { operators: readonly Hex[]; succession: string[]; successionHash: Hex } {
   const lists: string[] = [];
+  let sum: Uint8Array = new Uint8Array(32);
   let operators = network.genesis.operators ?? [];
   for (const [version, act] of succession.entries()) {
     const reader = new ActReader(act);
@@ -69,9 +73,10 @@ function operatorsAfter(network: Network, succession: Act[]): { operators: reado
     const successors = reader.list(() => reader.hex(32));
     reader.approvedBy(network, operators);
     lists.push(successors.join());
+    sum = hash(Tag.succession, sum, fromHex(act.raw));
     operators = successors;
   }
-  return { operators, succession: lists };
+  return { operators, succession: lists, successionHash: toHex(sum) };
 }
 
 /** Being as long is not enough: former operators can still sign a rival succession, which leads to keys of their own. */
@@ -94,9 +99,10 @@ function editKeys(reader: ActReader, previous: Committee): (Hex | undefined)[] {
 /** Returns the committee that a proof establishes, given a network that ends with the epoch of its base. */
 function nextCommittee(before: Network, proof: EpochProof): Committee {
   const [previous, base, reader] = [before.committee, proof.headers.at(-1)!, new ActReader(proof.act)];
-  const [epoch, protocol] = [reader.number(4), reader.number(4)];
+  const [epoch, protocol, draftedUnder] = [reader.number(4), reader.number(4), reader.hex(32)];
   const keys = editKeys(reader, previous);
-  const { operators, succession } = operatorsAfter(before, proof.succession ?? []);
+  const { operators, succession, successionHash } = operatorsAfter(before, proof.succession ?? []);
+  if (successionHash !== draftedUnder) throw new ProofError(`the act of epoch ${epoch} names another succession`);
   const restart = reader.code === Code.restart;
   let holds: boolean;
   if (restart) {
@@ -106,7 +112,9 @@ function nextCommittee(before: Network, proof: EpochProof): Committee {
       part: reader.number(1),
       hash: reader.hex(32),
     };
+    const bare = proof.lane === 0 && proof.expiry === 0 && proof.index === 0 && proof.path.length === 0;
     holds = verifyAnchor(before, proof).level !== "provisional" && after.hash === base.hash && epoch > previous.epoch;
+    holds &&= bare && proof.headers.length === 1;
   } else {
     const receipt: Execution = plainActReceipt(proof.act, proof.lane, proof.expiry);
     const endsBlock = base.closes && base.block === proof.headers[0]!.block;

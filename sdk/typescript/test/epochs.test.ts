@@ -56,7 +56,8 @@ async function ask<T>(method: string): Promise<T> {
 function restartProof(network: Network, { headers, certificate }: Anchor, operators: string[]): EpochProof {
   const base = headers.at(-1)!;
   const after = [u64(base.seq), u64(base.block), u8(base.part), bytes32(base.hash)];
-  const unsigned = concat(bytes32(network.chainId), u64(0), u32(0), u8(7), u32(9), u32(1), u32(0), ...after);
+  const newEpoch = [u32(9), u32(1), new Uint8Array(32), u32(0)];
+  const unsigned = concat(bytes32(network.chainId), u64(0), u32(0), u8(7), ...newEpoch, ...after);
   const keys = operators.map((name) => Key.fromSeed(readFileSync(keyFile(name), "utf8")));
   keys.sort((a, b) => (a.publicKey < b.publicKey ? -1 : 1));
   const approvals = keys.map((key) => concat(bytes32(key.publicKey), key.sign(hash(Tag.act, unsigned))));
@@ -76,6 +77,8 @@ test("a client follows new keys, new operators and a removal from the genesis", 
 
   const founders = ["operator-0.key", "operator-1.key", "operator-2.key"];
   decide("rekey", founders, "validators", `--rekey=1=${newKey("validator-1.key.next")}`);
+  const stayers = founders.map((name) => Key.fromSeed(readFileSync(keyFile(name), "utf8")).publicKey);
+  decide("leave", founders, "operators", ...stayers);
   decide("operators", founders, "operators", newKey("successor.key"));
   decide("remove", ["successor.key"], "validators", "--remove=3");
   const last = await pay();
@@ -94,6 +97,8 @@ test("a client follows new keys, new operators and a removal from the genesis", 
     "no certificate": (proofs) => delete proofs[0]!.certificate,
     "another act": (proofs) => (proofs[0]!.act = proofs[1]!.act),
     "the former operators": (proofs) => (proofs[1]!.succession = []),
+    // The later operators include enough of those who signed.
+    "a later succession": (proofs) => (proofs[0]!.succession = proofs[1]!.succession!.slice(0, 1)),
   };
   for (const [name, forge] of Object.entries(forgeries)) {
     const [forged, victim] = [structuredClone(proofs), fresh()];

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { isUtf8 } from "node:buffer";
 import { test } from "node:test";
-import { inspect } from "node:util";
+import { inspect, isDeepStrictEqual } from "node:util";
 import { bytes32, fromHex, toHex } from "../src/bytes.js";
 import * as sdk from "../src/index.js";
 import { headerHash, proposalDigest, voteDigest } from "../src/network.js";
@@ -101,6 +101,25 @@ test("no part of a receipt or its proof can be changed", () => {
 test("no part of a balance's proof can be changed", () => {
   for (const [path, copy] of spoiled(vectors.balance_proof)) {
     assert.throws(() => sdk.verifyBalance(network, payer.address, copy), sdk.ProofError, path);
+  }
+});
+
+test("the proofs of epochs", () => {
+  for (const { proof, seats } of [vectors.epochs.change, vectors.epochs.restart]) {
+    const follower = new sdk.Network(network.genesis);
+    sdk.followEpochs(follower, [proof]);
+    const keys = seats.map(({ key }: { key: string }) => (BigInt(key) ? key : undefined));
+    assert.deepEqual(follower.committee.keys, keys);
+  }
+});
+
+test("no part of an epoch's proof can be changed", () => {
+  for (const { proof } of [vectors.epochs.change, vectors.epochs.restart]) {
+    for (const [path, copy] of spoiled(proof)) {
+      // An act's kind and version only repeat what its bytes say, and are not read.
+      if (!/\/(kind|version)$/.test(path) && !isDeepStrictEqual(copy, proof))
+        assert.throws(() => sdk.followEpochs(new sdk.Network(network.genesis), [copy]), sdk.ProofError, path);
+    }
   }
 });
 
