@@ -161,6 +161,7 @@ func (c *Core) Receive(from chain.Validator, message Message, arrived time.Durat
 	case *pulse:
 		c.roster.HearPulse(from, arrived)
 	case *raftMessage:
+		c.roster.HearOther(from, arrived)
 		c.onRaft(from, m)
 	case *stamp:
 		c.onStamp(from, m, arrived)

@@ -101,3 +101,17 @@ func TestAValidatorThatHasCaughtUpWithAHaltedChainJoinsTheFailoverAtOnce(t *test
 	c.until("it is level", func() bool { return away.locked().Seq == c.nodes[1].locked().Seq })
 	c.expect(away.stalled(), "it takes old history for progress")
 }
+
+// A full link drops heartbeats and pulses, which have no parity, while appends still get through.
+func TestAProposerWhosePartialBlocksArriveIsNotTakenForDead(t *testing.T) {
+	c := newCluster(t, 5)
+	c.until("a block closes", func() bool { return c.nodes[0].head().Closes })
+	proposer, before := c.nodes[c.nodes[0].head().Next], c.total(failovers)
+	c.until("it leads", proposer.log.Leading)
+	c.run(chain.PartialInterval)
+	c.lose = func(p packet) bool { return p.from == proposer.Self && p.data[0] != kindRaft }
+	c.run(4 * chain.PartialInterval)
+	c.lose = nil
+	c.expectProgress()
+	c.expect(c.total(failovers) == before, "it was deposed")
+}

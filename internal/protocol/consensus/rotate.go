@@ -78,7 +78,7 @@ func (c *Core) stalled() bool {
 // silent reports whether to count on a peer no longer. A short silence means nothing on full links, which lose
 // too much. Nor does it just after a start, before we have learned from the pulses how late they can be.
 func (c *Core) silent(v chain.Validator) bool {
-	return !c.roster.peers[v].Live || c.roster.Silent(v, c.now.Steady) && c.rejoin.done() && !c.linksAreFull()
+	return c.roster.Gone(v, c.now.Steady) || c.roster.Silent(v, c.now.Steady) && c.rejoin.done() && !c.linksAreFull()
 }
 
 // fit reports whether we should be given a turn.
@@ -95,7 +95,7 @@ func (c *Core) successor(ending *chain.SetValidators) chain.Validator {
 		v := chain.Validator((int(c.Self) + step) % c.Network.Size())
 		switch p := &c.roster.peers[v]; {
 		case ending != nil && ending.Touches(v, chain.RemoveValidator, chain.RekeyValidator):
-		case c.silent(v) || !p.fit || p.last.Index+maxSuccessorLag < c.log.Last().Index:
+		case !p.Live || c.silent(v) || !p.fit || p.last.Index+maxSuccessorLag < c.log.Last().Index:
 		case c.keepsUp(v) && c.hasGoodLinks(v):
 			return v
 		case lateness(&p.load)+membership.SlowMargin < least:

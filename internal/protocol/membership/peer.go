@@ -22,8 +22,11 @@ type Peer struct {
 	Queue, SendQueue time.Duration
 	Credit
 
-	last    Heartbeat
-	pulseAt time.Duration
+	last Heartbeat
+	// linked says that its last heartbeat made it live, and that its link has not closed since.
+	linked bool
+	// pulseAt and otherAt are when its last pulse came, and its last message of any other kind.
+	pulseAt, otherAt time.Duration
 	// Queues only ever add delay, so of the recent samples the quickest is the truest.
 	samples []sample
 	// A transit is a heartbeat's arrival by our clock, less its sending by the peer's. The offset between

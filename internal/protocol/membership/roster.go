@@ -115,11 +115,14 @@ func (r *Roster) Hear(from chain.Validator, h Heartbeat, echo Echo, arrived time
 	}
 	r.changed = r.changed || live != p.Live || h.Clock.Running != p.last.Clock.Running
 	p.last, p.HeardAt, p.Live, p.SendQueue = h, arrived, live, echo.Queued
+	p.linked = live
 	return true
 }
 
 // Disconnect takes a peer for dead until its next heartbeat.
-func (r *Roster) Disconnect(v chain.Validator) { r.Peers[v].Live, r.changed = false, true }
+func (r *Roster) Disconnect(v chain.Validator) {
+	r.Peers[v].Live, r.Peers[v].linked, r.changed = false, false, true
+}
 
 // Congested reports whether messages from most peers are waiting in queues.
 func (r *Roster) Congested() bool { return r.Queue > CongestedQueue }

@@ -23,6 +23,18 @@ func (r *Roster) HearPulse(from chain.Validator, arrived time.Duration) {
 	p.pulseAt = arrived
 }
 
+// HearOther records any other message, which shows as well as a pulse that its sender is running.
+func (r *Roster) HearOther(from chain.Validator, arrived time.Duration) {
+	r.Peers[from].otherAt = max(r.Peers[from].otherAt, arrived)
+}
+
+// Gone reports whether a peer's link has closed, it does not hear us, or nothing at all has come from it for SilenceLimit.
+// A peer whose full link drops its heartbeats ceases to be Live, but is not gone while its other messages get through.
+func (r *Roster) Gone(v chain.Validator, now time.Duration) bool {
+	p := &r.Peers[v]
+	return !p.Live && (!p.linked || now-p.lastSign() >= SilenceLimit || now-p.HeardAt >= EchoLimit)
+}
+
 // Tolerance returns how late a message may be before that means anything. It is half as much again
 // as the latest pulse of the last few seconds, so it grows on a lossy network or on busy hosts.
 func (r *Roster) Tolerance() time.Duration {
@@ -38,7 +50,7 @@ func (r *Roster) Silent(v chain.Validator, now time.Duration) bool {
 	if p.pulsing() {
 		interval = PulseInterval
 	}
-	return !p.Live || now-r.reviewedAt <= stallTime && now-max(p.lastSign(), r.stalledAt) > interval+r.Tolerance()
+	return r.Gone(v, now) || now-r.reviewedAt <= stallTime && now-max(p.lastSign(), r.stalledAt) > interval+r.Tolerance()
 }
 
 // AnswerTime returns how long a healthy peer may take to answer a message.
@@ -46,7 +58,7 @@ func (r *Roster) AnswerTime(v chain.Validator) time.Duration {
 	return r.Peers[v].Distance() + r.Tolerance()
 }
 
-func (p *Peer) lastSign() time.Duration { return max(p.HeardAt, p.pulseAt) }
+func (p *Peer) lastSign() time.Duration { return max(p.HeardAt, p.pulseAt, p.otherAt) }
 
 // pulsing reports whether pulses were still coming when we last heard from the peer.
-func (p *Peer) pulsing() bool { return p.pulseAt != 0 && p.HeardAt-p.pulseAt < 2*PulseInterval }
+func (p *Peer) pulsing() bool { return p.pulseAt != 0 && p.lastSign()-p.pulseAt < 2*PulseInterval }
