@@ -92,7 +92,7 @@ func (w *world) forget(v *validator, lasts time.Duration) {
 	switch {
 	case others[rewound]+others[wiped]+w.operators.leaving()+1 >= smallest.majority():
 		return
-	case others[rewound] < smallest.minority() && len(v.backups) > 0 && w.chance(0.6):
+	case others[rewound] < smallest.minority() && len(v.backups) > 0 && w.chance(w.backupShare):
 		i := pick(w.dice, len(v.backups)-1, w.IntN(len(v.backups)))
 		w.say("FAULT: %s gets an old disk", v.name)
 		v.disk, v.memory = v.backups[i].backUp(), rewound

@@ -20,6 +20,8 @@ type plan struct {
 
 	// wrongClocks is how many wall clocks may be wrong at once.
 	wrongClocks int
+	// backupShare is the chance that a lost disk is replaced by an old copy, and not by an empty one.
+	backupShare float64
 
 	faults            []fault
 	targets           []Moment
@@ -39,6 +41,11 @@ func drawPlan(d dice, weather Weather) plan {
 	if weather == stormyMoney {
 		p := drawPlan(d, pick(d, stormy, stormy, stormyChanges))
 		p.hasIssuer = true
+		return p
+	}
+	if weather == stormyBackups {
+		p := drawPlan(d, stormy)
+		p.size, p.wrongClocks, p.faults, p.faultGap, p.backupShare = 5+d.IntN(5), 0, []fault{(*world).ambush}, 1500*ms, 1
 		return p
 	}
 	if plain, changes := map[Weather]Weather{fairChanges: fair, stormyChanges: stormy}[weather]; changes {
@@ -64,7 +71,7 @@ func drawPlan(d dice, weather Weather) plan {
 	}
 	if p.weather == stormy {
 		p.healAt, p.faultGap = d.between(4*time.Second, 12*time.Second), pick(d, 150*ms, 400*ms, 800*ms, 1500*ms)
-		p.wrongClocks = pick(d, (p.size-1)/2, p.size)
+		p.wrongClocks, p.backupShare = pick(d, (p.size-1)/2, p.size), 0.6
 		p.faults, p.targets, p.unruly = some(d, faults), append(some(d, targets), Proposal), pick(d, 0, 0, 0.01, 0.05)
 		p.syncTime, p.latency = pick(d, p.syncTime, p.syncTime, 40*ms), pick(d, p.latency, p.latency, p.latency, 100*ms)
 		if d.chance(0.05) {

@@ -132,7 +132,7 @@ var loadPlants = map[Weather][]plant{
 			{"internal/protocol/admission/limiter.go", "return sent > bulkLeast &&", "return false && sent > bulkLeast &&"},
 		}},
 		{"lanes that are all cut by the same share", "quiet lanes got only", []edit{
-			{"internal/protocol/admission/limiter.go", "fairLevel(demands, room)", "l.wanted*room/total"},
+			{"internal/protocol/admission/limiter.go", "fairLevel(demands, room)", "l.wanted*room/total+0*demands[0]"},
 		}},
 	},
 	lossyLinks: {
@@ -142,7 +142,7 @@ var loadPlants = map[Weather][]plant{
 	},
 	uplinkOverload: {
 		{"a monitor that ignores how late its own lane is", lost, []edit{
-			{"internal/protocol/admission/monitor.go", "Flow{m.delivered.rate(now, window), own.LaneDelay}", "Flow{}"},
+			{"internal/protocol/admission/monitor.go", "Flow{m.delivered.rate(now, window), own.LaneDelay}", "Flow{Lateness: 0 * window}"},
 		}},
 	},
 	relayedLane: {

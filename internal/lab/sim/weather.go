@@ -21,6 +21,8 @@ const (
 	stormy   Weather = "storm"
 	// These are fair and stormy, while the operators change the validators. A seed chooses them for a share of those runs.
 	fairChanges, stormyChanges Weather = "fair-changes", "storm-changes"
+	// This storm has nothing but the worst case for rejoining, on old disks. Several of those at once are too rare in other storms.
+	stormyBackups Weather = "storm-backups"
 	// This is either kind of storm, while an issuer issues and redeems. It runs only if asked for.
 	stormyMoney Weather = "storm-money"
 )
@@ -48,11 +50,11 @@ const (
 // loadedShare is the share of seeds that get a loaded weather. Each costs as much as ten or twenty storms.
 const loadedShare = 0.02
 
-// changesShare is the share of the other seeds in which the validators change.
-const changesShare = 0.25
+// changesShare is the share of the other seeds in which the validators change, and backupsShare the share of the rest that restore backups.
+const changesShare, backupsShare = 0.25, 0.08
 
 var (
-	lightWeathers = []Weather{fair, oneCrash, stormy, fairChanges, stormyChanges, stormyMoney}
+	lightWeathers = []Weather{fair, oneCrash, stormy, fairChanges, stormyChanges, stormyBackups, stormyMoney}
 	// loadedWeathers are those that a seed may choose.
 	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload, diskOverloadWithSlack, uplinkOverload, hotLane}
 	// In unmetWeathers some seeds still break a promise, so they run only if asked for. journal/simulated-load.md says why.
@@ -74,7 +76,7 @@ func (w *Weather) UnmarshalText(text []byte) error {
 
 func (w Weather) loaded() bool { return w != AnyWeather && !slices.Contains(lightWeathers, w) }
 
-// forSeed replaces AnyWeather by a loaded one for a few seeds, and by one with changes for some. It has dice of
+// forSeed replaces AnyWeather by a loaded one for a few seeds, and by one with changes or backups for some. It has dice of
 // its own, so that a seed gives the same run when its weather is asked for by name.
 func (w Weather) forSeed(seed uint64) Weather {
 	switch d := (dice{rand.New(rand.NewPCG(seed, 1))}); {
@@ -83,6 +85,8 @@ func (w Weather) forSeed(seed uint64) Weather {
 		return pick(d, loadedWeathers...)
 	case d.chance(changesShare):
 		return pick(d, fairChanges, stormyChanges, stormyChanges, stormyChanges, stormyChanges, stormyChanges)
+	case d.chance(backupsShare):
+		return stormyBackups
 	}
 	return w
 }
