@@ -83,7 +83,7 @@ type Status struct {
 	// Epoch is the latest that the node knows of. Restart is set if the operators have ever restarted the chain.
 	Epoch   chain.Epoch `json:"epoch"`
 	Restart *Restart    `json:"restart,omitempty"`
-	// NextKey is set if a validator has loaded a key beside the one that it started with, and is ready to use it.
+	// NextKey is set if a validator has loaded a new key, until the chain names it.
 	NextKey *chain.PublicKey `json:"next_key,omitempty"`
 	AsOf    AsOf             `json:"as_of"`
 }

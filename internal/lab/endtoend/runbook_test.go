@@ -69,7 +69,8 @@ func TestRunbook(t *testing.T) {
 	takeTurn(t)
 	clone, book, payer, shop := t.TempDir(), readRunbook(), chain.NewKey([32]byte{1}), chain.Address{2}
 	write(t, clone, "accounts.csv", fmt.Sprintf("address,balance\n%v,1000.50\n%v,0\n", payer.Public().Address(), shop))
-	hosts, roots := newHosts(t, clone, "v0.example.com", "v1.example.com", "v2.example.com", "v3.example.com", "r0.example.com")
+	hosts, roots := newHosts(t, clone, "v0.example.com", "v1.example.com", "v2.example.com", "v3.example.com", "r0.example.com", "v4.example.com")
+	hosts, joiner := hosts[:5], hosts[5]
 	validators, reader, trust := hosts[:4], hosts[4], &tls.Config{RootCAs: roots}
 
 	book.follow("Make a key", validators...)
@@ -88,8 +89,9 @@ func TestRunbook(t *testing.T) {
 	book.follow("Replace a disk", validators[1])
 	book.follow("Retire a disk", validators[3])
 	archiveTwice(t, book, validators[2])
-	book.follow("Wait for the network", reader)
+	changeValidators(t, book, validators, joiner, reader)
 	paid := stopPaying()
+	restartAfterTheft(t, book, validators, reader)
 
 	balance := reader.run(fmt.Sprintf("%skestrel balance %v --prove --node $SELF,$VALIDATORS", book.steps[variables], shop))
 	if t.Logf("%d payments", paid); !strings.HasPrefix(balance, paid.String()+" ") {

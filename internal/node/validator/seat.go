@@ -123,7 +123,7 @@ func (n *node) relink(network *chain.Network) error {
 }
 
 func describeNoSeat(network *chain.Network, key chain.PublicKey) string {
-	return fmt.Sprintf("this key, %#x, is not among the validators of epoch %d of %q, the latest that this node knows of", key[:], network.Epoch, network.Name)
+	return fmt.Sprintf("this key is not among the validators of %q in epoch %d, the latest that this node knows of (%#x)", network.Name, network.Epoch, key[:])
 }
 
 func describeLostSeat(network *chain.Network, seat chain.Validator) string {

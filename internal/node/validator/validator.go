@@ -252,7 +252,10 @@ func (n *node) currentView() consensus.View {
 // Health implements rpc.Node.
 func (n *node) Health() rpc.Health {
 	view, network := n.currentView(), n.replica.Network()
-	health := rpc.Health{CaughtUp: view.Voting, Voting: view.Voting, Lane: n.self, Stale: n.steady() >= view.FreshUntil, NextKey: n.keys.next.Load()}
+	health := rpc.Health{CaughtUp: view.Voting, Voting: view.Voting, Lane: n.self, Stale: n.steady() >= view.FreshUntil}
+	if next := n.keys.next.Load(); next != nil && *next != network.Key(n.self) {
+		health.NextKey = next
+	}
 	switch {
 	case !health.Stale:
 	case !view.Seated:

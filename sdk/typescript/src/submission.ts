@@ -57,7 +57,7 @@ export class Submission {
       this.#ids.push(this.act.id(this.#expiry));
     }
     // Any node forwards to any lane, so even a client with one URL can leave a bad lane.
-    const lane = (link.status.lane + Math.floor(this.#attempts++ / this.tour.nodes.count)) % link.network.size;
+    const lane = link.network.laneFrom(link.status.lane, Math.floor(this.#attempts++ / this.tour.nodes.count));
     const params = { payment: this.act.wrap(lane, this.#expiry), wait: "final", timeout_ms: HOLD_MS, proof: true };
     let answer: Payment;
     try {

@@ -1,0 +1,63 @@
+package endtoend
+
+import (
+	"strings"
+	"testing"
+)
+
+// expectValidators waits until a host's node has verified a committee that is described with these words.
+func expectValidators(book *runbook, h *host, words string) {
+	h.run(book.steps[variables] + `until kestrel validators --node "$SELF" | tee validators.txt && grep -F "` + words + `" validators.txt; do sleep 0.2; done`)
+}
+
+// changeValidators re-keys, adds, removes and moves validators of the running chain. It ends with the same four.
+func changeValidators(t *testing.T, book *runbook, validators []*host, joiner, reader *host) {
+	operators := validators[:3]
+	if shown := book.follow("Replace a validator's key", validators[1])[0]; !strings.Contains(shown, "Replace the key of validator 1 with 0x") {
+		t.Errorf("the draft says %q", shown)
+	}
+	approve(book, operators...)
+	book.follow("Retire the old key", validators[1])
+	expectValidators(book, reader, "$(cat next-v1.example.com.pub)")
+	book.follow("Restart a validator", validators[1])
+
+	book.follow("Make a key", joiner)
+	book.follow("Assemble the genesis", joiner)
+	book.follow("Add a validator", joiner)
+	approve(book, operators...)
+	book.follow("Wait for the new validator", joiner)
+	expectValidators(book, reader, "5 validators")
+
+	book.follow("Remove a validator", joiner)
+	approve(book, operators...)
+	book.follow("Shut a removed validator down", joiner)
+	expectValidators(book, reader, "4 validators")
+
+	book.follow("Change a validator's address", reader)
+	approve(book, operators...)
+	validators[3].run(`sed -i 's/^peer-listen.*/peer-listen = "v4.example.com:7500"/' /etc/kestrel/validator.toml`)
+	book.follow("Restart a validator", validators[3])
+	book.follow("Wait for the network", reader)
+}
+
+// restartAfterTheft has two of the four validators stop, as a thief of their keys could make them seem to.
+func restartAfterTheft(t *testing.T, book *runbook, validators []*host, reader *host) {
+	book.follow("Make new keys for the stolen ones", validators[2:]...)
+	for _, h := range validators[:2] {
+		h.run(book.steps[variables] + `until grep "only 2 of 4" <(kestrel status --node "$SELF"); do sleep 0.2; done`)
+	}
+	book.follow("Draft a restart", reader)
+	if shown := book.follow("Sign an act", validators[:3]...)[0]; !strings.Contains(shown, "RESTART THE CHAIN after partial block") {
+		t.Errorf("the signer was shown %q", shown)
+	}
+	book.follow("Submit a restart", reader)
+	book.follow("Start the rebuilt validators", validators[2:]...)
+	book.follow("Wait for the network", reader)
+	if status := reader.run(book.steps[variables] + `until kestrel status --node "$SELF"; do sleep 0.2; done`); !strings.Contains(status, "the operators restarted the chain in epoch 5") {
+		t.Errorf("the read node's status is %q", status)
+	}
+	if log := validators[0].log(); !strings.Contains(log, "the operators have restarted the chain") {
+		t.Error("a validator did not log the restart")
+	}
+	reader.run(book.steps[variables] + `until kestrel verify --genesis /etc/kestrel/genesis --node https://v0.example.com:7400; do [ $? = 1 ]; sleep 0.2; done`) // 1 is for a node that is stale just then
+}
