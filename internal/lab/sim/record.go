@@ -74,6 +74,13 @@ func (p *partial) extends(other *partial) bool {
 	return p == other
 }
 
+// endsEpochBefore reports whether p is the last partial block of its epoch, on the chain that ends at later.
+// A validator that finds only peers who have yet to lock p cannot tell whether anyone has. It must help
+// them, which can lock nothing new. It still may not answer clients until it has caught up.
+func (p *partial) endsEpochBefore(later *partial) bool {
+	return p.successors() != p.committee && later.extends(p)
+}
+
 // final returns the end of the last block that is closed at p.
 func (p *partial) final() *partial {
 	for !p.Closes {
@@ -168,7 +175,7 @@ func (r *record) vote(voter *process, ballot chain.Ballot) {
 		w.fail("%s votes for %v, in term %v, without a seat in its epoch", voter.name, p, term(ballot.Term))
 	case voter.disk.stored[p.Hash] > voter.disk.durable:
 		w.fail("%s votes for %v before it is synced", voter.name, p)
-	case !p.extends(voter.owed):
+	case !p.extends(voter.owed) && !p.endsEpochBefore(voter.owed):
 		w.fail("%s votes for %v without %v, which was locked before it started", voter.name, p, voter.owed)
 	}
 	voters[voter.index] = true
