@@ -19,7 +19,10 @@ func (d *Daemon) reportFork(ctx context.Context) {
 	}
 	for more := true; more; more = wait.For(ctx, forkReminder) {
 		fork := d.Replica.Forks().Open()
-		d.settings.Log.Error("the chain has forked, and this node has halted; see 'A fork' in the runbook",
-			"seq", fork.Seq(), "first", fork.First.Hash, "second", fork.Second.Hash, "locked", d.Replica.Tips().Locked.Seq)
+		message := "the chain has forked, and this node has halted; see 'A fork' in the runbook"
+		if obstacle := d.Replica.Obstacle(); obstacle != nil {
+			message = obstacle.Error() // the operators have already chosen a side
+		}
+		d.settings.Log.Error(message, "seq", fork.Seq(), "first", fork.First.Hash, "second", fork.Second.Hash, "locked", d.Replica.Tips().Locked.Seq)
 	}
 }

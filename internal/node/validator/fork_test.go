@@ -7,11 +7,13 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 
 	"kestrel/api"
+	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/reader"
@@ -111,6 +113,50 @@ func TestAForkHaltsEveryNodeUntilTheOperatorsChooseASide(t *testing.T) {
 	n.pay(2, 2)
 	n.expectPaid(2, 2)
 	n.expectPage(n.members[0].url+"/metrics", http.StatusOK, "\nkestrel_forked 0\n")
+	for v := range 3 {
+		n.stop(v) // before the folders of this test are removed
+	}
+}
+
+// The fork is made in the same way, and the operators end it with their offline keys and no setting.
+func TestARestartByTheOperatorsEndsAFork(t *testing.T) {
+	t.Parallel()
+	n, twins := newNetwork(t, 3), newNetwork(t, 3)
+	n.pay(0, 0)
+	twins.pay(2, 2)
+	twins.pay(2, 2)
+	for v := range 3 {
+		twins.stop(v)
+	}
+	n.stop(2)
+	n.members[2].dir = twins.members[2].dir
+	n.start(2)
+	var locks []uint64
+	for _, m := range n.members {
+		locks = append(locks, n.expectHalted(m.url))
+	}
+
+	ahead := slices.Index(locks, max(locks[0], locks[1]))
+	operators := must(client.Connect(t.Context(), client.Config{URLs: []string{n.members[ahead].url, n.members[1-ahead].url, n.members[2].url}}))
+	defer operators.Close()
+	base := must(operators.RestartBase(t.Context(), 0))
+	act := n.Act(0, &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: chain.FirstProtocol}, After: base.Position()})
+	if took, err := operators.Restart(t.Context(), act); len(took) != 3 {
+		t.Fatalf("the restart was taken by %v: %v", took, err)
+	}
+	for v := range 3 {
+		n.stop(v)
+		n.start(v)
+	}
+	n.expectPage(n.members[2].url+"/readyz", http.StatusServiceUnavailable, "on an abandoned branch")
+	n.stop(2)
+	n.members[2].dir = t.TempDir()
+	n.start(2)
+	n.pay(2, 2)
+	for v, m := range n.members {
+		n.expectPaid(v, 2) // one from before the fork's end, and none of the twins'
+		n.expectPage(m.url+"/metrics", http.StatusOK, "\nkestrel_forked 0\n")
+	}
 	for v := range 3 {
 		n.stop(v) // before the folders of this test are removed
 	}

@@ -182,7 +182,7 @@ func (r *Reader) Obstacle() error {
 	if locked.Term.Epoch() == network.Epoch {
 		return nil
 	}
-	if _, err := network.CommitteeFor(locked.Term, locked.Seq, locked.Hash); err == nil && !r.forks.Contradicts(network.Base.Seq, network.Base.Hash) {
+	if _, err := network.CommitteeFor(locked.Term, locked.Seq, locked.Hash); err == nil && !r.forks.Contradicts(network.Base.Seq, network.Base.Hash) && !r.forks.lostToRestart() {
 		return nil
 	}
 	return fmt.Errorf("%w: epoch %d goes on from partial block %d, %v, and leaves out some that this node has locked. "+

@@ -239,6 +239,25 @@ func TestARestartChoosesASideOfAFork(t *testing.T) {
 	}
 }
 
+func TestAShortLosingSideLearnsThatItIsAbandonedFromTheRestartedChain(t *testing.T) {
+	network, kept := newNode(replica.Options{})
+	lost := network.NewNode(replica.Options{})
+	grow(network, lost, 1)
+	grow(network, kept, 3)
+	restart := network.RestartProof(kept.LatestLock(), 1)
+	expectError(t, "learning", errors.Join(kept.Learn(restart), lost.Learn(restart)), nil)
+	expectError(t, "before it can tell", lost.Obstacle(), nil)
+	kept.EnterEpoch()
+	grow(network, kept, 1)
+
+	theirs, _ := kept.Forks().Prove(lost.Tips().Locked.Seq)
+	expectError(t, "the restarted chain", lost.Forks().Check(theirs), replica.ErrFork)
+	expectError(t, "the obstacle", lost.Obstacle(), replica.ErrAbandoned)
+	if _ = kept.Forks().Record(lost.Forks().Open()); kept.Forks().Open() != nil {
+		t.Error("the losing side has halted the restarted chain")
+	}
+}
+
 func TestARestartBeforeANodesLockAbandonsIt(t *testing.T) {
 	network, node := newNode(replica.Options{})
 	grow(network, node, 1)

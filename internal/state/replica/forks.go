@@ -62,6 +62,13 @@ func (f *Forks) isNews(seq uint64) bool {
 	return f.Open() == nil && seq > f.replica.options.ForksSettledThrough
 }
 
+// lostToRestart reports whether the open fork is between our chain from before the last restart, and the chain after it.
+// That is how a node learns that it was on the losing side, if its lock is below the restart's base.
+func (f *Forks) lostToRestart() bool {
+	fork, restart := f.Open(), f.replica.Network().LastRestart()
+	return fork != nil && restart != nil && fork.First.Certificate.Term.Epoch() < restart.Epoch && fork.Second.Certificate.Term.Epoch() >= restart.Epoch
+}
+
 // Evidence returns every fork on record, settled or not. The caller must not change it.
 func (f *Forks) Evidence() []chain.Fork { return *f.evidence.Load() }
 
