@@ -65,9 +65,9 @@ func DialWithToken(ctx context.Context, url string, config *tls.Config, token st
 	return dial(ctx, url, socket.Credentials{TLS: config, Token: token}, compact.Subprotocol)
 }
 
-// DialJSON is Dial for a connection whose sends stay in JSON, to compare the encodings or to read the traffic.
-func DialJSON(ctx context.Context, url string) (*Conn, error) {
-	return dial(ctx, url, socket.Credentials{})
+// DialJSON is DialWithToken for a connection whose sends stay in JSON, to compare the encodings or to read the traffic.
+func DialJSON(ctx context.Context, url string, config *tls.Config, token string) (*Conn, error) {
+	return dial(ctx, url, socket.Credentials{TLS: config, Token: token})
 }
 
 func dial(ctx context.Context, url string, credentials socket.Credentials, subprotocols ...string) (*Conn, error) {

@@ -23,6 +23,7 @@ type loadCommand struct {
 	Validators []string `required:"" placeholder:"URL" help:"Every validator, in the genesis's order. URL@2 puts one in region 2."`
 	Readers    []string `placeholder:"URL" help:"The read nodes, likewise."`
 	Regions    bool     `help:"Put validator i and read node i in region i mod 5, unless their URLs say otherwise."`
+	trustFlags
 
 	Rate      float64       `default:"1000" help:"Purchases a second in the built-in mix, from all hosts together."`
 	Duration  time.Duration `default:"10s" help:"How long the built-in mix runs."`
@@ -84,8 +85,15 @@ func (c *loadCommand) Run(ctx context.Context) (err error) {
 func (c *loadCommand) shared() bool { return c.Part != "0/1" || c.Region != nil }
 
 func (c *loadCommand) config(ctx context.Context) (config load.Config, err error) {
+	var access load.Endpoint
+	if access.TLS, err = c.trust(); err != nil {
+		return config, err
+	}
+	if access.Token, err = c.token(); err != nil {
+		return config, err
+	}
 	config = load.Config{
-		Validators: c.endpoints(c.Validators, netem.Validator), Readers: c.endpoints(c.Readers, netem.Reader),
+		Validators: c.endpoints(c.Validators, netem.Validator, access), Readers: c.endpoints(c.Readers, netem.Reader, access),
 		Balance: chain.Amount(c.Balance), Clients: c.Clients, JSONSends: c.JSONSends, Region: c.Region, Progress: os.Stderr,
 	}
 	if _, err := fmt.Sscanf(c.Part, "%d/%d", &config.Part, &config.Parts); err != nil {
@@ -117,10 +125,10 @@ func (c *loadCommand) config(ctx context.Context) (config load.Config, err error
 	return config, err
 }
 
-func (c *loadCommand) endpoints(urls []string, name func(int) string) []load.Endpoint {
+func (c *loadCommand) endpoints(urls []string, name func(int) string, access load.Endpoint) []load.Endpoint {
 	endpoints := make([]load.Endpoint, len(urls))
 	for i, url := range urls {
-		endpoints[i] = load.Endpoint{Name: name(i), URL: url}
+		endpoints[i] = load.Endpoint{Name: name(i), URL: url, TLS: access.TLS, Token: access.Token}
 		at := strings.LastIndex(url, "@")
 		if region, err := strconv.Atoi(url[at+1:]); at >= 0 && err == nil {
 			endpoints[i].URL, endpoints[i].Region = url[:at], region

@@ -1,7 +1,12 @@
 package endtoend
 
 import (
+	"encoding/pem"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -249,4 +254,25 @@ func TestSeveralHostsShareOneLoad(t *testing.T) {
 	if whole.Offered != 200 || part.Offered == 200 {
 		t.Errorf("one host offered %d, and both %d", part.Offered, whole.Offered)
 	}
+}
+
+func TestALoadShowsItsTokenToEveryNode(t *testing.T) {
+	takeTurn(t)
+	d, dir := startDevnet(t, "--validators", "1", "--readers", "1", "--accounts", "1000"), t.TempDir()
+	token, certificate := "kestrel_load", ""
+	guard := func(node string) string {
+		proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(node)))
+		server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Header.Get("Authorization") != "Bearer "+token {
+				t.Errorf("a request for %s has no token", node)
+			}
+			proxy.ServeHTTP(w, r)
+		}))
+		t.Cleanup(server.Close)
+		certificate = string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}))
+		return server.URL
+	}
+	validator, reader := guard(d.Validators[0]), guard(d.Readers[0])
+	soundReport(t, run(t, "load", "--validators", validator, "--readers", reader, "--rate", "50", "--duration", "1s", "--json", "--genesis", d.Dir+"/genesis",
+		"--ca", write(t, dir, "ca.crt", certificate), "--node-token", write(t, dir, "token", token)))
 }

@@ -95,7 +95,7 @@ func reach(ctx context.Context, validators []Endpoint) []*archive {
 	reached := make(chan *archive)
 	for _, validator := range validators {
 		go func() {
-			conn, err := client.Dial(ctx, validator.URL)
+			conn, err := validator.dial(ctx)
 			if err != nil {
 				reached <- nil
 				return

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"kestrel/client"
 	"kestrel/internal/lab/devnet"
 	"kestrel/internal/wait"
 )
@@ -19,7 +18,7 @@ func measureChainAhead(ctx context.Context, config *Config) time.Duration {
 	for _, validator := range config.Validators {
 		askers.run(func(ctx context.Context) {
 			for again := true; again; again = wait.For(ctx, retryInterval) {
-				if ahead, err := askChainAhead(ctx, validator.URL); err == nil {
+				if ahead, err := askChainAhead(ctx, validator); err == nil {
 					answers <- ahead
 					return
 				}
@@ -36,10 +35,10 @@ func measureChainAhead(ctx context.Context, config *Config) time.Duration {
 	return 0
 }
 
-func askChainAhead(ctx context.Context, url string) (time.Duration, error) {
+func askChainAhead(ctx context.Context, validator Endpoint) (time.Duration, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialPatience)
 	defer cancel()
-	conn, err := client.Dial(ctx, url)
+	conn, err := validator.dial(ctx)
 	if err != nil {
 		return 0, err
 	}

@@ -20,7 +20,6 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/client"
 	"kestrel/internal/lab/history"
 	"kestrel/internal/transport/netem"
 	"kestrel/internal/wait"
@@ -94,7 +93,7 @@ type Load struct {
 func Describe(ctx context.Context, validators []Endpoint) (*chain.Network, error) {
 	var errs []error
 	for _, validator := range validators {
-		network, err := describe(ctx, validator.URL)
+		network, err := describe(ctx, validator)
 		if err == nil {
 			return network, nil
 		}
@@ -103,10 +102,10 @@ func Describe(ctx context.Context, validators []Endpoint) (*chain.Network, error
 	return nil, fmt.Errorf("no validator answers: %w", errors.Join(errs...))
 }
 
-func describe(ctx context.Context, url string) (*chain.Network, error) {
+func describe(ctx context.Context, validator Endpoint) (*chain.Network, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialPatience)
 	defer cancel()
-	conn, err := client.Dial(ctx, url)
+	conn, err := validator.dial(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package load
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -32,6 +33,13 @@ type Endpoint struct {
 	Name   string
 	URL    string
 	Region int
+	// TLS and Token are as in [client.Config].
+	TLS   *tls.Config
+	Token string
+}
+
+func (e *Endpoint) dial(ctx context.Context) (*client.Conn, error) {
+	return client.DialWithToken(ctx, e.URL, e.TLS, e.Token)
 }
 
 // A node is the load's connections to one node, and its opinion of that node's health.
@@ -63,13 +71,13 @@ func newNodes(endpoints []Endpoint, conns int) []*node {
 
 // connect keeps one of the node's connections open until the context ends.
 func (n *node) connect(ctx context.Context, slot *atomic.Pointer[client.Conn], jsonSends bool) {
-	dial := client.Dial
+	dial := client.DialWithToken
 	if jsonSends {
 		dial = client.DialJSON
 	}
 	for again := true; again; again = wait.For(ctx, retryInterval) {
 		dialing, cancel := context.WithTimeout(ctx, dialPatience)
-		conn, err := dial(dialing, n.URL)
+		conn, err := dial(dialing, n.URL, n.TLS, n.Token)
 		cancel()
 		if err != nil {
 			continue
