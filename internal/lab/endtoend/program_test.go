@@ -23,7 +23,7 @@ func TestMain(m *testing.M) {
 	dir, err := os.MkdirTemp("", "kestrel-test-*")
 	if err == nil {
 		program = filepath.Join(dir, "kestrel")
-		err = build()
+		err = build(program)
 	}
 	code := 1
 	if err != nil {
@@ -36,8 +36,8 @@ func TestMain(m *testing.M) {
 }
 
 // build passes the race detector on to the nodes, which then end at their first race.
-func build() error {
-	arguments := []string{"build", "-o", program}
+func build(path string, flags ...string) error {
+	arguments := append([]string{"build", "-o", path}, flags...)
 	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		arguments = append(arguments, "-race")
 	}

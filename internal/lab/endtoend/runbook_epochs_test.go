@@ -1,6 +1,8 @@
 package endtoend
 
 import (
+	"encoding/json"
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -40,6 +42,40 @@ func changeValidators(t *testing.T, book *runbook, validators []*host, joiner, r
 	book.follow("Wait for the network", reader)
 }
 
+// buildVersionTwo returns a program that claims a second version of the protocol, with the same rules.
+func buildVersionTwo(t *testing.T) string {
+	const file, versions = "chain/committee.go", "LatestProtocol Protocol = 1, "
+	dir := t.TempDir()
+	edited := write(t, dir, "committee.go", strings.Replace(repositoryFile(file), versions+"1", versions+"2", 1))
+	overlay := must(json.Marshal(map[string]any{"Replace": map[string]string{must(filepath.Abs("../../../" + file)): edited}}))
+	succeed(t, build(dir+"/kestrel", "-overlay", write(t, dir, "overlay.json", string(overlay))))
+	return dir + "/kestrel"
+}
+
+// upgradeProtocol installs a new build one validator at a time, and switches its version on. The read node is forgotten at first.
+func upgradeProtocol(t *testing.T, book *runbook, program string, validators []*host, reader *host) {
+	install := func(h *host) {
+		h.upgrade = program
+		book.follow("Restart a validator", h)
+	}
+	install(validators[0])
+	install(validators[1])
+	if shown := book.follow("Switch to a new version of the protocol", validators[0])[0]; !strings.Contains(shown, "Run version 2 of the protocol") {
+		t.Errorf("the draft says %q", shown)
+	}
+	book.follow("Sign an act", validators[:3]...)
+	expectExit(t, book, validators[0], `kestrel act combine signed-*.act --out early.act && kestrel act submit early.act --node "$VALIDATORS"`, "3", "must first run a build with version 2")
+	install(validators[2])
+	install(validators[3])
+	book.follow("Wait for the network", reader)
+	book.follow("Submit an act", validators[0])
+	expectValidators(book, validators[3], "protocol version 2")
+
+	reader.run(book.steps[variables] + `until grep "program is too old" <(kestrel status --node "$SELF"); do sleep 0.2; done`)
+	reader.upgrade = program
+	book.follow("Restart a read node", reader)
+}
+
 // restartAfterTheft has two of the four validators stop, as a thief of their keys could make them seem to.
 func restartAfterTheft(t *testing.T, book *runbook, validators []*host, reader *host) {
 	book.follow("Make new keys for the stolen ones", validators[2:]...)
@@ -53,7 +89,7 @@ func restartAfterTheft(t *testing.T, book *runbook, validators []*host, reader *
 	book.follow("Submit a restart", reader)
 	book.follow("Start the rebuilt validators", validators[2:]...)
 	book.follow("Wait for the network", reader)
-	if status := reader.run(book.steps[variables] + `until kestrel status --node "$SELF"; do sleep 0.2; done`); !strings.Contains(status, "the operators restarted the chain in epoch 5") {
+	if status := reader.run(book.steps[variables] + `until kestrel status --node "$SELF"; do sleep 0.2; done`); !strings.Contains(status, "the operators restarted the chain in epoch 6") {
 		t.Errorf("the read node's status is %q", status)
 	}
 	if log := validators[0].log(); !strings.Contains(log, "the operators have restarted the chain") {

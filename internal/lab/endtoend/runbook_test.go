@@ -67,6 +67,7 @@ func TestRunbook(t *testing.T) {
 		}
 	}
 	takeTurn(t)
+	versionTwo := buildVersionTwo(t)
 	clone, book, payer, shop := t.TempDir(), readRunbook(), chain.NewKey([32]byte{1}), chain.Address{2}
 	write(t, clone, "accounts.csv", fmt.Sprintf("address,balance\n%v,1000.50\n%v,0\n", payer.Public().Address(), shop))
 	hosts, roots := newHosts(t, clone, "v0.example.com", "v1.example.com", "v2.example.com", "v3.example.com", "r0.example.com", "v4.example.com")
@@ -90,6 +91,7 @@ func TestRunbook(t *testing.T) {
 	book.follow("Retire a disk", validators[3])
 	archiveTwice(t, book, validators[2])
 	changeValidators(t, book, validators, joiner, reader)
+	upgradeProtocol(t, book, versionTwo, validators, reader)
 	paid := stopPaying()
 	restartAfterTheft(t, book, validators, reader)
 
