@@ -31,6 +31,26 @@ So only evidence from the latest epoch counts. The price is that if one side of 
 
 - The simulator's rule "never speak in a round that an earlier run has reached" failed at once, in 6 of the first 49 storms. The validators were right: one with an old disk
   helps to lock the old epoch's last block after it has spoken in the new epoch. The rule is now kept for each epoch, as Raft's promises are.
+- Its rule "never vote for a chain that lacks what was locked before you started" failed for the same reason, in one of 12,000 storms (seed 6910 of `storm-changes`, with the protocol of commit 8f82d07). Of four validators, two had entered the new epoch. One of those
+  came back with an empty disk, reached only the two who had not, and voted again for the old epoch's last block. It sees exactly what it would see if that block had never been locked and the fourth
+  validator were dead, and then the chain needs its vote. So the rule now has one exception: a vote for the last block of an ended epoch, on the locked chain. The rule for answering clients has none.
+- The simulator does not run the real transport. The test that follows the runbook was the first to add a validator over it, and sending a datagram to the new number panicked.
+- We thought that a node on the losing side of a fork would know so from the restart's proof. If its chain is shorter than the kept one it cannot, and it later halted with
+  "the operators must choose a side", although they had. The first test of that case with real validators found it. A conflict with the restarted chain now counts as being abandoned.
+- We compared the operators' histories by their length. Replaced operators could sign a rival history as long as the true one, and order a restart. A review found that; `chain.Succeeds` closes it.
 - A validator that was left behind counted peers in a later epoch as having reached its own round, and ran through a round every 4 ms. It now overlooks them.
 - Three bugs that we planted were not found in 3,000 storms. Two need a rare coincidence, and now have tests that tell their story: a candidate that lacks the base, and a fence that is kept
   for the next epoch. For the third, witnesses from an earlier epoch, we could construct no failure.
+  The model in `model/epochs.pml` confirms that the kept fence forks the chain, once two validators join together.
+
+## Measured
+
+All on one machine that was busy with other work (load average 22 to 40), at 2,000 payments a second. The limit for a silence is 600 ms.
+
+| run | longest silence | provisional p99 | revoked | dropped | violations |
+|---|---|---|---|---|---|
+| 15 validators in five regions, the faults of `new-keys.json`, three times | 141, 178, 142 ms | 185, 189, 189 ms | 0 | 1, 8, 2 | 0 |
+| 7 validators, each replaced in turn (`replace-all.json`) | 133 ms | 175 ms | 0 | 0 | 0 |
+
+The first run also kills a proposer, which may drop payments; we did not trace the dropped ones to it. Changing all seven keys in one act gave a silence of 116 ms.
+`new-keys.json` itself, with 40 validators, has not been run yet.
