@@ -45,7 +45,7 @@ Failing runs in the simulator, in the order of the changes. The weathers are des
 
 ## Wrong guesses
 
-- Counting each lost sub-block as a very late one changed nothing that we could measure (4 against 6 failures of 96), and was removed.
+- Counting each lost sub-block as a very late one changed nothing that we could measure (4 against 6 failures of 96), and was removed. That was the simulator's fault: [real links needed it](short-queues.md).
 - Slowing the whole chain for its slowest validator, while links were busy everywhere, changed nothing either (42 against 42 of 64 in `overload-sites`).
 - A window for repairs that halved on each timeout starved urgent repairs behind requests to a thin validator. The window now follows our own lateness only.
 - Sending through relays whenever links were busy, to spare the links between sites, made `overload-regions` worse (37 against 28 of 64). It adds a second queue.

@@ -69,6 +69,9 @@ func (d *door) observe() {
 	for _, resume := range d.limiter.Observe(d.observedAt, p.core.MeasureLoad(p.checker.backlog(), &p.pace, &d.limiter), d.laneOpen()) {
 		resume()
 	}
+	if t := w.network.transport; t != nil {
+		t.scarce[p.index] = d.limiter.LinksBind()
+	}
 	if limit := d.limiter.Limit(); limit != 0 && w.weather == fair && w.now > warmUp {
 		w.fail("%s limits its lane to %.0f payments a second without a fault", p.name, limit)
 	}

@@ -142,7 +142,10 @@ func (s *scenario) script(d dice, weather Weather, size int, capacity float64) {
 		most := usual.spread + hot.hotShoppers/4
 		s.add(phase{name: "a lane grows", lasts: 3 * time.Second, demand: hot, gradual: true, capacity: most})
 		s.add(phase{name: "a lane beyond its link", lasts: 3 * time.Second, demand: hot, capacity: most, share: 0.8})
-	case shrunkLinks:
+	case shrunkLinks, shrunkShortQueues:
+		if weather == shrunkShortQueues {
+			s.queue = 50 * ms // too short for lateness alone to show that a link is full
+		}
 		s.thin, s.limits.links = someValidators(d, size, size), 2*capacity
 		s.phases[1].demand, usual = demand{spread: capacity}, demand{spread: capacity}
 		left := max(capacity*pick(d, 0.3, 0.6), 700)

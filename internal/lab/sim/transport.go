@@ -17,6 +17,8 @@ const (
 	targetLoss = 1.0 / 5000
 	// lossNews is how long after its first lost packet a sender knows that it needs parity.
 	lossNews = 300 * ms
+	// leastSeenLoss is the loss that a sender measures where only mistakes cause it.
+	leastSeenLoss = 0.001
 )
 
 // A transport carries messages over the wires as the real one does: each class by datagram or by stream.
@@ -24,12 +26,14 @@ type transport struct {
 	*wires
 	// streams are by sender, then addressee.
 	streams [][]streamPair
+	// scarce says, by sender, that sub-blocks get no parity.
+	scarce []bool
 }
 
 type streamPair struct{ live, bulk *stream }
 
 func newTransport(w *world) *transport {
-	t := &transport{wires: newWires(w), streams: make([][]streamPair, w.size)}
+	t := &transport{wires: newWires(w), streams: make([][]streamPair, w.size), scarce: make([]bool, w.size)}
 	for from := range chain.Validator(w.size) {
 		for to := range chain.Validator(w.size) {
 			t.streams[from] = append(t.streams[from], streamPair{newStream(t.wires, from, to), newStream(t.wires, from, to)})
@@ -49,7 +53,7 @@ func (t *transport) carry(from, to chain.Validator, class consensus.Class, size 
 	case class == consensus.Reliable || blocked:
 		streams.live.send(size, deliver)
 	default:
-		t.sendDatagrams(from, to, size, class != consensus.Heartbeat, deliver)
+		t.sendDatagrams(from, to, size, class == consensus.Urgent || class == consensus.Push && !t.scarce[from], deliver)
 	}
 }
 
@@ -58,7 +62,7 @@ func (t *transport) sendDatagrams(from, to chain.Validator, size int, protect bo
 	shards := (size + packetPayload - 1) / packetPayload
 	packets, missing := shards, shards
 	if lost := t.firstLoss[from]; protect && lost != 0 && t.w.now > lost+lossNews {
-		packets += parityFor(shards, t.w.scenario.loss)
+		packets += parityFor(shards, max(t.w.scenario.loss, leastSeenLoss))
 	}
 	arrive := func() {
 		if missing--; missing == 0 {

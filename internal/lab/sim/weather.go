@@ -42,6 +42,7 @@ const (
 	uplinkOverload        Weather = "overload-uplink"
 	hotLane               Weather = "hot-lane"
 	shrunkLinks           Weather = "shrink"
+	shrunkShortQueues     Weather = "shrink-short-queues"
 	thinLinks             Weather = "thin"
 	thinUplinks           Weather = "thin-uplinks"
 	largeHotLane          Weather = "hot-lane-large"
@@ -59,7 +60,8 @@ var (
 	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload, diskOverloadWithSlack, uplinkOverload, hotLane}
 	// In unmetWeathers some seeds still break a promise, so they run only if asked for. journal/simulated-load.md says why.
 	unmetWeathers = []Weather{
-		loopOverload, loopOverloadWithSlack, diskOverload, linkOverload, siteOverload, regionOverload, shrunkLinks, thinLinks, thinUplinks, largeHotLane,
+		loopOverload, loopOverloadWithSlack, diskOverload, linkOverload, siteOverload, regionOverload, shrunkLinks, shrunkShortQueues,
+		thinLinks, thinUplinks, largeHotLane,
 	}
 )
 

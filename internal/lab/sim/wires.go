@@ -17,6 +17,8 @@ const (
 	pairBytes = 12_000
 	// shortestQueue is how many bytes even the thinnest link can hold.
 	shortestQueue = 8 * (packetPayload + packetOverhead)
+	// mistakenDrops is the share of the packets dropped by a full queue that their receiver takes for random loss.
+	mistakenDrops = 0.05
 )
 
 // A pipe is one direction of a link with a limited bandwidth. Packets queue for it, and are dropped when the queue is full.
@@ -46,7 +48,7 @@ type wires struct {
 	latency  [][]time.Duration
 	up, down []pipe
 	between  map[[2]int]*pipe
-	// firstLoss is when each validator first lost a packet by chance, or 0.
+	// firstLoss is when each validator first lost a packet by chance, or seemed to, or 0.
 	firstLoss []time.Duration
 }
 
@@ -110,23 +112,28 @@ func (n *wires) resize(v chain.Validator, payments float64) {
 // send calls arrive when a packet with this payload arrives, unless it is lost.
 func (n *wires) send(from, to chain.Validator, payload int, arrive func()) {
 	w, size := n.w, payload+packetOverhead
-	last := func() { n.pass(&n.down[to], size, 0, arrive) }
+	last := func() { n.pass(from, &n.down[to], size, 0, arrive) }
 	if w.chance(w.scenario.loss) {
-		if last = func() {}; n.firstLoss[from] == 0 {
-			n.firstLoss[from] = w.now
-		}
+		last = func() {}
+		n.noteLoss(from)
 	}
 	if shared := n.between[[2]int{n.site[from], n.site[to]}]; shared != nil {
-		n.pass(&n.up[from], size, 0, func() { n.pass(shared, size, n.latency[from][to], last) })
+		n.pass(from, &n.up[from], size, 0, func() { n.pass(from, shared, size, n.latency[from][to], last) })
 	} else {
-		n.pass(&n.up[from], size, n.latency[from][to], last)
+		n.pass(from, &n.up[from], size, n.latency[from][to], last)
 	}
 }
 
-func (n *wires) pass(p *pipe, size int, latency time.Duration, next func()) {
+func (n *wires) noteLoss(from chain.Validator) {
+	if n.firstLoss[from] == 0 {
+		n.firstLoss[from] = n.w.now
+	}
+}
+
+func (n *wires) pass(from chain.Validator, p *pipe, size int, latency time.Duration, next func()) {
 	if through, ok := p.enter(n.w.now, n.w.scenario.queue, size); ok {
 		n.w.after(through+latency-n.w.now, next)
-	} else {
-		n.w.reached[FullQueue]++
+	} else if n.w.reached[FullQueue]++; n.w.reached[FullQueue]%int(1/mistakenDrops) == 0 {
+		n.noteLoss(from)
 	}
 }

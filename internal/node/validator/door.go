@@ -134,6 +134,7 @@ func (d *door) observe(core *consensus.Core, unchecked time.Duration, loop *admi
 			}
 		}()
 	}
+	d.node.mesh.SetScarce(d.limiter.LinksBind())
 }
 
 func (d *door) limit() float64 {

@@ -296,6 +296,11 @@ func (l *Limiter) State() LaneState {
 // LinksShort reports whether the lanes ask for more than the links have room for.
 func (l *Limiter) LinksShort() bool { return l.linksShort }
 
+// LinksBind reports whether payments are being refused because of the links, ours or everyone's.
+func (l *Limiter) LinksBind() bool {
+	return l.observedAt < max(l.links.boundUntil, l.ownLink.boundUntil)
+}
+
 // Limit returns the lane's limit in payments a second, or 0 if there is room to spare.
 func (l *Limiter) Limit() float64 {
 	if !l.State().Full && l.machines.capacity == 0 && l.observedAt >= l.overloadedUntil {

@@ -13,6 +13,8 @@ const (
 	throughputWindow = 2 * chain.PartialInterval
 	// sampleLife is how long after a lane's last sub-block its lateness still counts.
 	sampleLife = 2 * throughputWindow
+	// Each 1% of sub-blocks that a queue drops counts as dropWeight % more lateness, up to a share of mostDrops.
+	dropWeight, mostDrops = 12, 0.2
 )
 
 // Load is what a Limiter needs to know about the chain.
@@ -49,6 +51,8 @@ type Monitor struct {
 	// sent holds our sub-blocks that can still be included, oldest first.
 	sent              []sentSubBlock
 	pooled, delivered counter
+	// arrived and repaired count sub-blocks: those that came unasked, and those that we asked for.
+	arrived, repaired counter
 	needed            int
 }
 
@@ -91,6 +95,7 @@ func (m *Monitor) Pooled(payments int) { m.pooled.total += payments }
 
 // Arrived notes how late a sub-block of another lane was. Most of a rise counts at once, because a link may have shrunk.
 func (m *Monitor) Arrived(now time.Duration, lane chain.Validator, lateness time.Duration) {
+	m.arrived.total++
 	a := &m.arrivals[lane]
 	average := time.Duration(approach(float64(a.lateness), float64(lateness), max(now-a.at, 0), smoothing))
 	*a = arrival{max(average, lateness*4/5), max(now, a.at)}
@@ -118,6 +123,14 @@ func (m *Monitor) overallLateness(now time.Duration) time.Duration {
 	}
 	slices.Sort(late)
 	return late[(len(late)-1)*3/4]
+}
+
+// withDrops adds to a lateness what a short queue hides. Such a queue drops packets when it is full, and so the sub-blocks that
+// arrive are never very late. Loss on links that have no queue is not caused by the load, and adds nothing.
+func (m *Monitor) withDrops(now, lateness time.Duration) time.Duration {
+	arrived, repaired := m.arrived.rate(now, sampleLife), m.repaired.rate(now, sampleLife)
+	share := min(repaired/max(arrived+repaired, 1), mostDrops)
+	return lateness + time.Duration(dropWeight*share*float64(max(lateness-jitter, 0)))
 }
 
 // An Acknowledgement is what a peer's status says about our lane.
@@ -150,15 +163,18 @@ type Local struct {
 	Queue time.Duration
 	// Speed is how many payments a second it can execute.
 	Speed float64
+	// Repairs counts the sub-blocks that it has had to ask for so far.
+	Repairs int
 }
 
 // Measure returns the report to send to our peers, and the chain's load. Sub-blocks whose last slot
 // is before this one are no longer waited for.
 func (m *Monitor) Measure(now time.Duration, slot chain.Slot, local Local, live []chain.Validator) (Report, Load) {
 	m.sent = slices.DeleteFunc(m.sent, func(s sentSubBlock) bool { return s.lastSlot < slot })
+	m.repaired.total = local.Repairs
 	own := Report{
 		LaneState: local.LaneState, Backlog: local.Backlog, Throughput: min(m.pooled.rate(now, throughputWindow), local.Speed),
-		Lateness: max(m.overallLateness(now), local.Queue), Recovering: local.Recovering,
+		Lateness: max(m.withDrops(now, m.overallLateness(now)), local.Queue), Recovering: local.Recovering,
 	}
 	var load Load
 	all, full := append(make([]peerLoad, 0, 1+len(live)), peerLoad{Report: own}), 0

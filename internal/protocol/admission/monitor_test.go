@@ -128,3 +128,25 @@ func TestAReportSurvivesItsEncoding(t *testing.T) {
 		t.Errorf("got %+v and %v", got, err)
 	}
 }
+
+func TestRepairsAddToLatenessOnlyWhereThereIsAQueue(t *testing.T) {
+	for name, test := range map[string]struct {
+		lateness    time.Duration
+		repairs     int
+		least, most time.Duration
+	}{
+		"a queue that drops nothing":  {40 * ms, 0, 40 * ms, 40 * ms},
+		"loss without a queue":        {5 * ms, 10, 5 * ms, 5 * ms},
+		"a short queue that drops 9%": {40 * ms, 10, BusyLink, FullLink},
+		"requests without end":        {20 * ms, 10_000, 20 * ms, BusyLink},
+	} {
+		m := monitorOf()
+		m.Measure(0, 7, Local{}, nil)
+		for i := range 100 {
+			m.Arrived(time.Duration(i+1)*time.Second/100, chain.Validator(1+i%5), test.lateness)
+		}
+		if own, _ := m.Measure(time.Second, 7, Local{Repairs: test.repairs}, nil); own.Lateness < test.least-ms || own.Lateness > test.most {
+			t.Errorf("%s: the lateness is %v", name, own.Lateness)
+		}
+	}
+}

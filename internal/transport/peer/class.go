@@ -46,6 +46,11 @@ func route(class Class, size int, linked bool, path datagram.Status) (udp, tcp b
 	return false, true
 }
 
+// getsParity reports whether a message that goes by datagram is protected against loss. See Mesh.SetScarce.
+func getsParity(class Class, scarce bool) bool {
+	return class == Urgent || class != Heartbeat && !scarce
+}
+
 // Traffic counts bytes, without the headers of TLS, TCP, UDP or IP.
 type Traffic struct{ Sent, Received uint64 }
 

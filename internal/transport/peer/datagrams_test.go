@@ -236,3 +236,11 @@ func TestNoDatagramFollowsDown(t *testing.T) {
 		t.Error("a message followed Down")
 	}
 }
+
+func TestOnlyUrgentMessagesKeepTheirParityWhileBandwidthIsScarce(t *testing.T) {
+	for class, want := range map[Class][2]bool{Heartbeat: {false, false}, Urgent: {true, true}, Push: {true, false}} {
+		if got := [2]bool{getsParity(class, false), getsParity(class, true)}; got != want {
+			t.Errorf("class %d: parity with ample and scarce bandwidth is %v, want %v", class, got, want)
+		}
+	}
+}

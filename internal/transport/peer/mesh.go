@@ -77,6 +77,7 @@ type Mesh struct {
 	identity  atomic.Pointer[identity]
 	news      *newsDesk // nil without Config.Epochs
 	datagrams *datagram.Endpoint
+	scarce    atomic.Bool
 	// remotes has one for every seat that there can be. The first tended of them have goroutines.
 	remotes []*remote
 	tended  int
@@ -150,8 +151,12 @@ func (m *Mesh) Send(to chain.Validator, class Class, message []byte) {
 	if len(message) > MaxMessage {
 		panic(fmt.Sprintf("peer: a message of %d bytes can never be sent", len(message)))
 	}
-	m.remotes[to].send(class, message)
+	m.remotes[to].send(class, message, getsParity(class, m.scarce.Load()))
 }
+
+// SetScarce says whether bandwidth is what limits the chain. While it is, only Urgent messages get parity.
+// Some of the packets that a full queue drops look like random loss, and parity would double the traffic that filled it.
+func (m *Mesh) SetScarce(scarce bool) { m.scarce.Store(scarce) }
 
 // Stats describes the path to a validator just now.
 func (m *Mesh) Stats(to chain.Validator) Stats { return m.remotes[to].stats() }

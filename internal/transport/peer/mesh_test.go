@@ -126,10 +126,10 @@ func TestBulkMessagesWaitBrieflyForTheirLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		near, far := net.Pipe()
 		r := new(remote)
-		r.send(Bulk, []byte("old"))
+		r.send(Bulk, []byte("old"), false)
 		time.Sleep(2 * holdFor)
-		r.send(Bulk, []byte("first"))
-		r.send(Bulk, []byte("second"))
+		r.send(Bulk, []byte("first"), false)
+		r.send(Bulk, []byte("second"), false)
 		go r.serve(t.Context(), connection{purpose: bulk, stream: near, socket: near}, nil)
 		arrived := make(chan []byte, 3)
 		go func() {

@@ -58,7 +58,7 @@ func (c *channel) replace(next *link.Link) (turn uint64) {
 	return turn
 }
 
-func (r *remote) send(class Class, message []byte) {
+func (r *remote) send(class Class, message []byte, protect bool) {
 	if class == Bulk {
 		r.porch.pass(message, &r.bulk.current)
 		return
@@ -66,7 +66,7 @@ func (r *remote) send(class Class, message []byte) {
 	current := r.live.current.Load()
 	udp, tcp := route(class, len(message), current != nil, r.path.Status())
 	if udp {
-		r.path.Send(message, class != Heartbeat)
+		r.path.Send(message, protect)
 	}
 	if tcp && class == Push {
 		current.SendSpare(message, pushPatience)
