@@ -9,13 +9,14 @@ import (
 	"kestrel/internal/protocol/consensus"
 	"kestrel/internal/protocol/lane"
 	"kestrel/internal/protocol/membership"
+	"kestrel/internal/state/replica"
 )
 
 // realExecution is about how many payments a second a real loop executes. Its meter's sample is scaled down by this.
 const realExecution = 100_000
 
 // A process is one run of a validator. It drives a core as the real loop does:
-// calls gather in an inbox, and syncs and checkpoints go on beside the steps.
+// calls gather in an inbox, and syncs, chores and checkpoints go on beside the steps.
 type process struct {
 	*validator
 	core *consensus.Core
@@ -32,6 +33,7 @@ type process struct {
 	waking      bool
 	pausedUntil time.Duration
 	syncing     bool
+	chore       *replica.Chore
 	// syncedEpoch is that of its term, when its latest sync began.
 	syncedEpoch chain.Epoch
 
@@ -177,6 +179,7 @@ func (p *process) step() {
 	}
 	p.inbox = p.inbox[:0]
 	p.door.observe()
+	p.assign(p.replica.Chore())
 	wait := p.core.Advance() - p.steady()
 	if !p.survives(p.store.Err()) || p.core.Left() {
 		w.say("%s stops", p.name)
@@ -184,14 +187,37 @@ func (p *process) step() {
 		return
 	}
 	p.spend(int(p.core.View().Counts.Executed - p.view.Counts.Executed))
-	if p.replica.Work() {
-		wait = 0
-	}
 	p.saveCheckpoint()
 	p.rebind()
 	p.checkStep(p.core.View())
 	p.markTime(p.view)
 	p.wakeIn(max(wait, 0) + w.between(ms/10, ms))
+}
+
+// assign begins the steps of a chore, unless they have begun.
+func (p *process) assign(chore *replica.Chore) {
+	if chore != p.chore && chore != nil {
+		p.workOn(chore)
+	}
+	p.chore = chore
+}
+
+// workOn takes a chore's steps beside the loop's. In a storm some are slow, so that votes and executions meet a block that is half merged.
+func (p *process) workOn(chore *replica.Chore) {
+	w := p.w
+	step := w.between(0, 2*ms)
+	if w.now < w.healAt && w.weather == stormy && w.chance(0.05) {
+		step = w.between(0, 300*ms)
+	}
+	w.after(max(step, p.pausedUntil-w.now), func() {
+		switch {
+		case p.dead:
+		case w.now >= p.pausedUntil && chore.Step():
+			p.wakeIn(0)
+		default:
+			p.workOn(chore)
+		}
+	})
 }
 
 // spend keeps the loop busy for the payments that a step has executed. Only then do its messages leave and its sync begin.

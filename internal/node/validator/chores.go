@@ -1,39 +1,71 @@
 package validator
 
 import (
+	"context"
+	"sync/atomic"
 	"time"
 
-	"kestrel/chain"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/wait"
 )
 
-// chores paces the replica's deferred work, which is mostly the state root of each final
-// block. Done in one go it would take a processor just when the next block's first
-// partial blocks need it, and on every validator at once.
+const (
+	// choreSpan is the time over which one block's chores are spread. Its root is due a little later.
+	choreSpan = 220 * time.Millisecond
+	// longestRest bounds how long a chore takes to notice that it has become urgent.
+	longestRest = 10 * time.Millisecond
+)
+
+// chores does the replica's deferred work beside the loop, which is mostly the state root of each
+// final block. Done in one go, that would take a processor just when the next block's first
+// partial blocks need it, and on every validator at once. So it rests between its steps.
 type chores struct {
-	restUntil time.Duration
-	// spent is the time that the present bout of work has taken, and previous that of the last.
+	current atomic.Pointer[replica.Chore]
+	changed chan struct{}
+	// urgent says that a vote is waiting for the result.
+	urgent atomic.Bool
+	// done wakes the loop, which takes in the result.
+	done func()
+
+	// spent is the time that the present bout of work has taken, and previous that of the last. They belong to run.
 	spent, previous time.Duration
 }
 
-// choreSpan is the time over which a bout is spread. The root is due a little later.
-const choreSpan = 220 * time.Millisecond
+func newChores(done func()) *chores { return &chores{changed: make(chan struct{}, 1), done: done} }
 
-// work does a step if it is time, and returns when to call again at the latest.
-func (c *chores) work(n *node) (wake time.Duration) {
-	start := n.steady()
-	if start < c.restUntil {
-		return c.restUntil
+// assign sets the chore to work on, or none.
+func (c *chores) assign(chore *replica.Chore) {
+	if c.current.Swap(chore) != chore {
+		nudge(c.changed)
 	}
-	if !n.core.Replica.Work() {
-		if c.spent > 0 {
+}
+
+func (c *chores) run(ctx context.Context) {
+	for {
+		select {
+		case <-c.changed:
+		case <-ctx.Done():
+			return
+		}
+		if chore := c.current.Load(); chore != nil {
+			c.work(ctx, chore)
+		} else if c.spent > 0 {
 			c.spent, c.previous = 0, c.spent
 		}
-		return start + chain.SlotDuration
 	}
-	step := n.steady() - start
-	c.spent += step
-	if c.restUntil = start + step; c.spent < c.previous { // a longer bout than expected hurries
-		c.restUntil = start + min(step*choreSpan/c.previous, 10*step)
+}
+
+func (c *chores) work(ctx context.Context, chore *replica.Chore) {
+	for ctx.Err() == nil {
+		start := time.Now()
+		done := chore.Step()
+		step := time.Since(start)
+		if c.spent += step; done {
+			c.done()
+			return
+		}
+		if c.spent < c.previous && !c.urgent.Load() { // a longer bout than expected hurries too
+			wait.For(ctx, min(step*choreSpan/c.previous-step, longestRest))
+		}
 	}
-	return c.restUntil
 }

@@ -32,7 +32,6 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 	var leaveBy <-chan time.Time
 	var observedAt time.Duration
 	pace := admission.Meter{Memory: chain.SlotDuration, Sample: chain.MaxPartialPayments / 2}
-	var chores chores
 	for !n.core.Left() || n.door.inside.Load() > 0 {
 		first := func() {}
 		select {
@@ -54,13 +53,13 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 			n.door.observe(n.core, n.bodies.backlog(), &pace)
 			observedAt = now
 		}
+		n.chores.assign(n.core.Replica.Chore())
 		wake := n.core.Advance()
 		if err := n.store.Err(); err != nil {
 			return fmt.Errorf("stopping, because the disk failed: %w", err)
 		}
 		disk.request(n.core)
 		n.publish()
-		wake = min(wake, chores.work(n))
 		disk.save(n.core.Replica.Checkpoint())
 		now := n.steady()
 		pace.Add(now, now-began, int(n.currentView().Counts.Executed-executed))
@@ -86,6 +85,7 @@ func (n *node) publish() {
 	n.view, n.evidence = view, n.core.Evidence()
 	n.mu.Unlock()
 	n.bodies.follow(&view)
+	n.chores.urgent.Store(view.AwaitsRoot)
 }
 
 // nudge wakes whoever waits on a channel with room for one.

@@ -74,6 +74,7 @@ type node struct {
 	marker *markerFile
 
 	bodies   *bodies
+	chores   *chores
 	door     *door
 	forward  *forwarder
 	backfill *backfill.Backfill
@@ -148,7 +149,7 @@ func (n *node) serve(stop context.Context) (err error) {
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	n.done, n.bodies, n.door, n.forward = ctx.Done(), newBodies(n), newDoor(n), newForwarder(n)
-	n.backfill = n.newBackfill()
+	n.backfill, n.chores = n.newBackfill(), newChores(func() { n.post(func() {}) })
 
 	linked, network := make(chan struct{}), n.core.Network
 	_, key, _ := n.keys.seatIn(network.Committee)
@@ -173,6 +174,7 @@ func (n *node) serve(stop context.Context) (err error) {
 		return n.daemon.Serve(ctx, daemon.Role{Name: api.RoleValidator, Node: n, Relay: relays, NextNonce: n.nextNonce})
 	})
 	group.Go(func() error { n.bodies.run(ctx); return nil })
+	group.Go(func() error { n.chores.run(ctx); return nil })
 	group.Go(func() error { n.door.run(ctx); return nil })
 	group.Go(func() error { n.pulse(ctx); return nil })
 	group.Go(func() error { n.forward.run(ctx); return nil })

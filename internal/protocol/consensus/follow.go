@@ -307,11 +307,10 @@ func (c *Core) checkTimeAndRoot(h, parent *chain.Header) error {
 	if h.StateBlock != parent.StateBlock+1 {
 		return nil
 	}
-	root, ok := c.Replica.StateRoot(h.StateBlock)
-	if !ok {
-		return errNotYet
+	if !c.Replica.RootReady(h.StateBlock) {
+		return errNotYet // computing it here would silence us meanwhile
 	}
-	if root != h.StateRoot {
+	if root, _ := c.Replica.StateRoot(h.StateBlock); root != h.StateRoot {
 		return fmt.Errorf("partial block %d has a false state root for block %d", h.Seq, h.StateBlock)
 	}
 	return nil

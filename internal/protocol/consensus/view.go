@@ -39,6 +39,8 @@ type View struct {
 	Pulsing bool
 	// Awaited is the next partial block, if it waits for sub-blocks. It may have no Marks.
 	Awaited *chain.Partial
+	// AwaitsRoot says that it signs a state root which we have yet to compute.
+	AwaitsRoot bool
 	// Load is as MeasureLoad last found it.
 	Load admission.Load
 	// Queue is how long a typical peer's messages are waiting in queues on their way here.
@@ -77,6 +79,7 @@ func (c *Core) View() View {
 		Seated: c.seat.held, Wait: c.waitingFor(), ChainOffset: time.Duration(c.clock.At(0).UnixNano()), ClockRunning: c.clock.Running(),
 	}
 	view.Pulsing = c.seat.held && c.watched() && !c.forks.halted()
+	view.AwaitsRoot = view.Awaited != nil && view.Awaited.StateBlock > c.head().StateBlock && !c.Replica.RootReady(view.Awaited.StateBlock)
 	view.AcrossFork = c.forks.across(c.now.Steady)
 	view.Counts.Repairs = c.exchange.repaired
 	for v, p := range c.roster.others() {

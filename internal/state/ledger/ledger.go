@@ -2,17 +2,13 @@
 //
 // The state at the end of one final block, the base, lives in dense arrays.
 // Every later partial block is an immutable Layer on top of it, so undoing one
-// is dropping a pointer. Finalize merges layers into the base.
+// is dropping a pointer. Merge moves layers into the base.
 //
-// The package has no files, clocks, goroutines or locks. Only Finalize changes
+// The package has no files, clocks, goroutines or locks. Only Merge and Forget change
 // what Execute, Balance and Settlement read, so they may run beside every other call.
 package ledger
 
-import (
-	"slices"
-
-	"kestrel/chain"
-)
+import "kestrel/chain"
 
 // An account is a row's number. Accounts are numbered in the order of their opening.
 type account uint32
@@ -68,7 +64,7 @@ func (l *Ledger) Account(at *Layer, address chain.Address) (chain.Account, bool)
 }
 
 // Settlement says where a purchase was settled, in a layer or before it.
-// It knows nothing of a purchase whose expiry the ledger has forgotten, or of a transfer in the base.
+// It knows nothing of a purchase whose expiry the ledger has forgotten, or of a transfer that it has.
 func (l *Ledger) Settlement(at *Layer, id chain.ID) (Settlement, bool) {
 	return l.settlement(at, &id, hashID(&id))
 }
@@ -88,28 +84,33 @@ func (l *Ledger) Total() (total chain.Amount) {
 // Remembered returns the base's replay memory, by rising expiry.
 func (l *Ledger) Remembered() []Bucket { return l.replay.buckets() }
 
-// Finalize makes a layer that closes a block the base, and returns the purchases
-// that it forgot. The layers below it, and those on other branches, can no longer be used.
-// Transfers are forgotten at once, in a bucket that expires chain.Never: their nonces guard them.
+// Finalize is Merge until it is done, and then Forget.
 func (l *Ledger) Finalize(closing *Layer) (forgotten []Bucket) {
-	var layers []*Layer
-	for layer := closing; layer != l.base; layer = layer.below() {
-		layers = append(layers, layer)
+	for done := false; !done; {
+		done = l.Merge(closing)
 	}
-	var transfers []Settlement
-	for _, layer := range slices.Backward(layers) {
-		transfers = l.merge(layer, transfers)
-	}
-	l.base = closing
-	forgotten = l.replay.forget(closing.slot)
-	if len(transfers) > 0 {
-		forgotten = append(forgotten, Bucket{chain.Never, transfers})
-	}
-	return forgotten
+	return l.Forget()
 }
 
-// merge makes a layer part of the base, and appends its settled transfers.
-func (l *Ledger) merge(layer *Layer, transfers []Settlement) []Settlement {
+// Merge makes the next layer on the way to one that closes a block the base, and reports whether that has been reached.
+// Earlier layers, and those on other branches, can no longer be used. Once it is done, Forget must come before Hash or Capture.
+func (l *Ledger) Merge(closing *Layer) (done bool) {
+	if closing != l.base {
+		next := closing
+		for next.below() != l.base {
+			next = next.below()
+		}
+		l.merge(next)
+		l.base = next
+	}
+	return closing == l.base
+}
+
+// Forget lets go of the purchases that no block after the base could execute, and returns them.
+// Transfers are forgotten at once, in a bucket that expires chain.Never: their nonces guard them.
+func (l *Ledger) Forget() []Bucket { return l.replay.forget(l.base.slot) }
+
+func (l *Ledger) merge(layer *Layer) {
 	opened := layer.accounts - len(l.balances)
 	l.balances = append(l.balances, make([]chain.Amount, opened)...)
 	l.added = append(l.added, make([]chain.Address, opened)...)
@@ -128,14 +129,9 @@ func (l *Ledger) merge(layer *Layer, transfers []Settlement) []Settlement {
 		l.tree.touch(number)
 	}
 	for i := range layer.settled.list {
-		if s := &layer.settled.list[i]; s.ID.Expiry() == chain.Never {
-			transfers = append(transfers, *s)
-		} else {
-			l.replay.remember(s)
-		}
+		l.replay.remember(&layer.settled.list[i])
 	}
 	layer.parent, layer.balances, layer.nonces, layer.opened, layer.settled = nil, nil, nil, nil, settlements{}
-	return transfers
 }
 
 func (l *Ledger) find(at *Layer, address chain.Address) (account, bool) {

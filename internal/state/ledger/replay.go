@@ -64,9 +64,9 @@ func (m *replayMemory) buckets() []Bucket {
 	return buckets
 }
 
-// forget drops the purchases that no slot after this one allows.
+// forget drops the transfers, and the purchases that no slot after this one allows.
 func (m *replayMemory) forget(slot chain.Slot) []Bucket {
-	forgotten := slices.DeleteFunc(m.buckets(), func(b Bucket) bool { return b.Expiry.LastSlot() > slot })
+	forgotten := slices.DeleteFunc(m.buckets(), func(b Bucket) bool { return b.Expiry != chain.Never && b.Expiry.LastSlot() > slot })
 	for _, bucket := range forgotten {
 		delete(m.seconds, bucket.Expiry)
 	}

@@ -40,7 +40,7 @@ func (r *Reader) Governance(level chain.Level) (*chain.Governance, chain.Positio
 	return tip.Governance(), tip.Header.Position()
 }
 
-// A PendingProof is a balance proof in the making. The writer's Work takes the
+// A PendingProof is a balance proof in the making. A Chore takes the
 // account's path; the anchor exists once that block's root is certified.
 type PendingProof struct {
 	replica *Reader
@@ -121,15 +121,18 @@ func (q *proofQueue) take(block uint64) []*PendingProof {
 	return taken
 }
 
-func (r *Writer) proveBalances() {
+func (r *Writer) proveBalances() *Chore {
 	b := &r.backlog
-	for _, p := range r.proofs.take(b.base.Block) {
-		proof, exists := r.ledger.Prove(p.account)
-		if !exists {
-			panic("replica: a final account has vanished")
+	l, state, closing, root := r.ledger, *b.state, b.base, b.roots[b.base.Block]
+	return &Chore{finish: r.publish, step: func() (done bool) {
+		for _, p := range r.proofs.take(closing.Block) {
+			proof, exists := l.Prove(p.account)
+			if !exists {
+				panic("replica: a final account has vanished")
+			}
+			proof.State = state
+			p.path.Store(&provenPath{proof: proof, closing: closing, root: root})
 		}
-		proof.State = *b.state
-		p.path.Store(&provenPath{proof: proof, closing: b.base, root: b.roots[b.base.Block]})
-	}
-	r.publish()
+		return true
+	}}
 }

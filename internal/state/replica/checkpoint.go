@@ -44,11 +44,12 @@ func (r *Writer) certified(c *Checkpoint) bool {
 	return r.Locked().Header.StateBlock >= c.closing.Block
 }
 
-func (r *Writer) captureBase() {
-	if b := &r.backlog; r.ledger.Capture(b.image) {
-		r.checkpoints.captured = &Checkpoint{replica: r.Reader, closing: b.base, root: b.roots[b.base.Block], image: b.image}
+func (r *Writer) captureBase() *Chore {
+	b, l, image := &r.backlog, r.ledger, r.backlog.image
+	return &Chore{step: func() bool { return l.Capture(image) }, finish: func() {
+		r.checkpoints.captured = &Checkpoint{replica: r.Reader, closing: b.base, root: b.roots[b.base.Block], image: image}
 		b.image = nil
-	}
+	}}
 }
 
 // Checkpoint returns a checkpoint that is ready, once, or nil. It is cheap.

@@ -5,28 +5,27 @@ import (
 	"kestrel/internal/state/store"
 )
 
-// prune deletes the blocks beyond the retention, and reports whether it did. It keeps all
+// prune deletes the blocks beyond the retention. It keeps all
 // that follows a saved checkpoint: Open replays that, and so does a peer that loads it.
-func (r *Writer) prune() bool {
+func (r *Writer) prune() {
 	c, final, retain := &r.checkpoints, r.Final().Header.Block, r.options.Retain
 	// Each deletion of a range costs the engine a little for a long time, so they are spaced out.
 	stride := min(max(retain/8, 1), r.options.CheckpointEvery)
 	saved := c.list()
 	if retain == 0 || final <= retain || final < c.nextPrune || len(saved) == 0 {
-		return false
+		return
 	}
 	c.nextPrune = final + stride
 	v := r.published.Load()
 	oldest, err := r.header(v, saved[0].Seq)
 	if err != nil {
-		return false
+		return
 	}
 	first, err := r.firstPart(v, min(final-retain+1, oldest.Block))
 	if err != nil || first.Seq <= r.draft.history[0].after+1 {
-		return false // the block lies in a gap or is already the oldest, or the store has failed
+		return // the block lies in a gap or is already the oldest, or the store has failed
 	}
 	r.deleteBefore(first)
-	return true
 }
 
 func (r *Writer) deleteBefore(first *chain.Header) {

@@ -100,6 +100,10 @@ type Reader struct {
 type Writer struct {
 	*Reader
 
+	// executing keeps a chore from changing the ledger's base under an execution. If that held
+	// ledgerMu instead, every reader would queue behind the chore until the execution is over.
+	executing sync.Mutex
+
 	draft    view
 	ancestry *ancestry.Log
 	backlog  backlog
@@ -136,6 +140,8 @@ func (r *Writer) AncestryLog() *ancestry.Log { return r.ancestry }
 // Of the header it sets only Ancestors, Count and Receipts: the caller stores the whole one
 // in the result before adopting it.
 func (r *Writer) Execute(parent *Executed, epoch chain.Epoch, slot chain.Slot, receipts []chain.Receipt) *Executed {
+	r.executing.Lock()
+	defer r.executing.Unlock()
 	executed := &Executed{layer: r.ledger.Execute(parent.layer, r.Network().CommitteeOf(epoch), slot, receipts), ancestors: parent.lineage()}
 	executed.Receipts, executed.Header.Ancestors = receipts, executed.ancestors.Root()
 	executed.Header.Count, executed.Header.Receipts = uint32(len(receipts)), chain.ReceiptsRoot(receipts)
@@ -160,6 +166,8 @@ func (r *Writer) Verify(parent *Executed, frame *chain.Frame) (*Executed, error)
 	if frame.Header.Ancestors != ancestors.Root() {
 		return nil, fmt.Errorf("%w: partial block %d has other ancestors", chain.ErrLink, frame.Header.Seq)
 	}
+	r.executing.Lock()
+	defer r.executing.Unlock()
 	layer, err := r.ledger.Verify(parent.layer, committee, frame.Header.Slot, frame.Receipts)
 	if err != nil {
 		return nil, fmt.Errorf("partial block %d: %w", frame.Header.Seq, err)
@@ -262,7 +270,7 @@ func (r *Writer) lock(c *chain.Certificate) {
 	v.entries = slices.Delete(v.entries, 0, max(int(v.final-v.first())-recentFrames, 0))
 	r.publish()
 	for len(r.backlog.unmerged) > maxUnmerged {
-		r.advance()
+		r.Work()
 	}
 }
 

@@ -70,8 +70,8 @@ func (s *snapshot) contradicts(forks *Forks, proof *chain.Ancestor) error {
 
 // closeHistory puts all that is final in the index, before a jump to a later block.
 func (r *Writer) closeHistory(next *chain.Header) {
-	for len(r.backlog.unmerged) > 0 {
-		r.advance()
+	for len(r.backlog.unmerged) > 0 || r.backlog.chore != nil {
+		r.Work()
 	}
 	for _, bucket := range r.ledger.Remembered() {
 		r.indexPurchases(bucket)

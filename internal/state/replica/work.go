@@ -7,7 +7,7 @@ import (
 	"kestrel/internal/state/ledger"
 )
 
-// maxUnmerged is how many final blocks may wait for Work before Lock does that work itself.
+// maxUnmerged is how many final blocks may wait for their chores before Lock does those itself.
 // Every one of them makes executing a payment a little slower.
 const maxUnmerged = 3
 
@@ -26,46 +26,57 @@ type backlog struct {
 	signed uint64
 	// image is the base's checkpoint while it is being captured.
 	image *ledger.Image
+	// wanted is the block whose root StateRoot was last asked for.
+	wanted uint64
+	// chore is the one under way. Until it is finished, the ledger's base may be ahead of this one.
+	chore *Chore
 }
 
-// Work does about a millisecond of deferred work, and reports whether there may be more.
-// The writer calls it when it is idle, and Commits afterwards.
-func (r *Writer) Work() (more bool) { return r.advance() || r.prune() }
-
-// advance takes the next step through the backlog, if there is one.
-func (r *Writer) advance() bool {
+// nextChore returns nil if there is nothing to do.
+func (r *Writer) nextChore() *Chore {
 	b := &r.backlog
 	proving := r.proofs.waitFor(b.base.Block)
 	switch {
 	case b.state == nil && (proving || r.owesRoot()):
-		r.hashBase()
+		return r.hashBase()
 	case proving:
-		r.proveBalances()
+		return r.proveBalances()
 	case b.image != nil:
-		r.captureBase()
+		return r.captureBase()
 	case len(b.unmerged) > 0:
-		r.mergeBlock()
-	default:
-		return false
+		return r.mergeBlock()
 	}
-	return true
+	return nil
 }
 
 func (r *Writer) owesRoot() bool {
-	return !r.options.LazyRoots && r.backlog.base.Block > max(r.Locked().Header.StateBlock, r.backlog.signed)
+	b := &r.backlog
+	return b.base.Block > 0 && b.base.Block == b.wanted || !r.options.LazyRoots && b.base.Block > max(r.Locked().Header.StateBlock, b.signed)
 }
 
-func (r *Writer) hashBase() {
-	if b := &r.backlog; r.ledger.Hash() {
+func (r *Writer) hashBase() *Chore {
+	return &Chore{step: r.ledger.Hash, finish: func() {
+		b := &r.backlog
 		root, state := r.ledger.Root(b.base.Hash)
 		b.roots[b.base.Block], b.state = root, &state
-	}
+	}}
 }
 
-func (r *Writer) mergeBlock() {
+// mergeBlock takes one partial block at each step, so that neither execution nor a reader waits for more.
+func (r *Writer) mergeBlock() *Chore {
+	closing := r.backlog.unmerged[0].layer
+	return &Chore{finish: r.finishMerge, step: func() (done bool) {
+		r.executing.Lock()
+		defer r.executing.Unlock()
+		r.ledgerMu.Lock()
+		defer r.ledgerMu.Unlock()
+		return r.ledger.Merge(closing)
+	}}
+}
+
+func (r *Writer) finishMerge() {
 	b := &r.backlog
-	closing := b.unmerged[0]
-	b.base, b.unmerged, b.state = closing.Header, b.unmerged[1:], nil
+	b.base, b.unmerged, b.state = b.unmerged[0].Header, b.unmerged[1:], nil
 	maps.DeleteFunc(b.roots, func(block uint64, _ chain.Hash) bool { return block < r.Locked().Header.StateBlock })
 	if r.checkpointDue(b.base.Block) {
 		b.image = new(ledger.Image)
@@ -79,7 +90,7 @@ func (r *Writer) mergeBlock() {
 	// A reader must find each purchase in the ledger or in the index, so both change under the lock.
 	r.ledgerMu.Lock()
 	defer r.ledgerMu.Unlock()
-	for _, bucket := range r.ledger.Finalize(closing.layer) {
+	for _, bucket := range r.ledger.Forget() {
 		if bucket.Expiry != chain.Never {
 			r.indexPurchases(bucket)
 		} else if !replayed {
@@ -96,11 +107,8 @@ func (r *Writer) StateRoot(block uint64) (root chain.Hash, ok bool) {
 	if block == 0 || block > r.Final().Header.Block {
 		return chain.Hash{}, false
 	}
-	for b.base.Block < block {
-		r.advance()
-	}
-	for b.base.Block == block && b.state == nil {
-		r.hashBase()
+	for b.wanted = block; b.base.Block < block || b.base.Block == block && b.state == nil; {
+		r.Work()
 	}
 	root, ok = b.roots[block]
 	return root, ok
