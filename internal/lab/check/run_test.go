@@ -113,7 +113,7 @@ func (r *run) buildChain() {
 			r.beforeExecuting(w)
 		}
 		receipts := w.Unexecuted()
-		layer = state.Execute(layer, nil, w.Slot, receipts)
+		layer = state.Execute(layer, nil, w.Slot, receipts, nil)
 		if r.beforeSigning != nil {
 			r.beforeSigning(&w.Header, receipts)
 		}

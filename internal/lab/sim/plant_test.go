@@ -96,7 +96,7 @@ var moneyPlants = []plant{
 		{"chain/governance.go", "if a.Version == current {", "if a.Version <= current {"},
 	}},
 	{"a redemption that leaves the money in the account", "has a total of|balance of", []edit{
-		{"internal/state/ledger/act.go", "layer.balances[issuer] = left", "_, _ = issuer, left"},
+		{"internal/state/ledger/act.go", "layer.setBalance(issuer, left)", "_, _ = issuer, left"},
 	}},
 	{"a revoked issue that stays in the supply", "has a total of", []edit{
 		{"chain/governance.go", "\tif _, ok := a.Change.(*SetOperators); ok {", "\tg.Supply = next.Supply\n\tif _, ok := a.Change.(*SetOperators); ok {"},

@@ -144,7 +144,11 @@ func (p *process) checkSubBlock(verified lane.Verified, hearStamp func()) {
 	p.seen[sub.ID] = true
 	p.verifying[key]++
 	p.checker.checkSubBlock(sub, func() {
-		p.post(func() { hearStamp(); p.verifying[key]--; p.seen[sub.ID] = p.core.AddSubBlock(verified) })
+		if p.dead {
+			return
+		}
+		prepared := verified.Prepare(p.replica.Reader)
+		p.post(func() { hearStamp(); p.verifying[key]--; p.seen[sub.ID] = p.core.AddSubBlock(prepared) })
 	})
 }
 

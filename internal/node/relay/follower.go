@@ -69,6 +69,8 @@ type Follower struct {
 	moves      prometheus.Counter
 	lies       prometheus.Counter
 	stripings  prometheus.Counter
+	// falseOutcomes are the proposers' lies, and not the neighbours'.
+	falseOutcomes prometheus.Counter
 
 	upstream atomic.Pointer[uplink]
 	caughtUp atomic.Bool
@@ -84,7 +86,7 @@ type Follower struct {
 	swept     time.Duration
 	committed time.Duration
 	complaint string
-	refusals  rate.Sometimes // keeps a node that can load no snapshot from filling its log
+	refusals  rate.Sometimes // keeps a node that is sent what it cannot take from filling its log
 }
 
 // NewFollower returns a Follower that has yet to Run.
@@ -103,6 +105,9 @@ func NewFollower(config FollowerConfig) *Follower {
 		moves:      prometheus.NewCounter(prometheus.CounterOpts{Name: "kestrel_relay_moves_total", Help: "Upstreams taken."}),
 		lies:       prometheus.NewCounter(prometheus.CounterOpts{Name: "kestrel_relay_lies_total", Help: "Neighbours dropped for false data."}),
 		stripings:  prometheus.NewCounter(prometheus.CounterOpts{Name: "kestrel_relay_stripings_total", Help: "Upstream links that lost so many packets that subflows were opened."}),
+		falseOutcomes: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "kestrel_relay_false_outcomes_total", Help: "Partial blocks ignored because their proposer had signed a false outcome.",
+		}),
 	}
 	f.server = newServer(ServerConfig{
 		Genesis: config.Genesis, Replica: config.Replica.Reader, Submit: f.Submit, Allowed: config.Allowed, Trusted: config.Trusted,
@@ -112,7 +117,7 @@ func NewFollower(config FollowerConfig) *Follower {
 	f.node = tree.NewNode(f.server.id, config.Seeds, f.progress())
 	f.publish(f.server.now())
 	if config.Metrics != nil {
-		config.Metrics.MustRegister(f.moves, f.lies, f.stripings, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		config.Metrics.MustRegister(f.moves, f.lies, f.stripings, f.falseOutcomes, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "kestrel_relay_depth", Help: "Hops from the root of this node's tree.",
 		}, func() float64 { return float64(len(f.server.outlook.Load().Path) - 1) }))
 	}

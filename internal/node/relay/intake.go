@@ -3,6 +3,7 @@ package relay
 import (
 	"errors"
 	"fmt"
+	"runtime"
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/branch"
@@ -50,6 +51,9 @@ func (f *Follower) handle(e event) {
 	}
 	switch {
 	case err == nil || f.config.Store.Err() != nil:
+	case errors.Is(err, branch.ErrFalseOutcome):
+		f.falseOutcomes.Inc()
+		f.refusals.Do(func() { f.config.Log.Warn("a proposer has signed a false outcome", "error", err, "url", from.url) })
 	case errors.Is(err, branch.ErrDetached) || errors.Is(err, replica.ErrOldSnapshot) || errors.Is(err, errRaceBySnapshot) || errors.Is(err, chain.ErrEpoch):
 		f.closed(from, err)
 	case errors.Is(err, replica.ErrUnprovenSnapshot) || errors.Is(err, replica.ErrFork):
@@ -77,9 +81,7 @@ func (f *Follower) hear(from *uplink, s *status) error {
 func (f *Follower) apply(from *uplink, message any) error {
 	switch message := message.(type) {
 	case frame:
-		// The cache is only consulted for a header that the replica shows, so this passes on nothing unverified.
-		f.server.frames.message(&message.Header, func() []byte { return message.encoded })
-		return f.chooser.Frame(message.Frame)
+		return f.takeFrame(message)
 	case *chain.Certificate:
 		return f.chooser.Certificate(message)
 	case *chunk:
@@ -88,6 +90,22 @@ func (f *Follower) apply(from *uplink, message any) error {
 		return f.takeProof(from, message)
 	}
 	panic(fmt.Sprintf("relay: no handler for %T", message))
+}
+
+// takeFrame passes a new partial block on before it executes it, so that the executions down a path of the tree overlap.
+// The followers check the outcomes for themselves, as we are about to, before they show any.
+func (f *Follower) takeFrame(message frame) error {
+	// The cache is only consulted for a header that the replica shows, so it passes on nothing unverified.
+	f.server.frames.message(&message.Header, func() []byte { return message.encoded })
+	f.chooser.PassOn = func() {
+		f.server.passOn(&message)
+		runtime.Gosched() // on one thread, the pumps would otherwise wait for the execution after all
+	}
+	err := f.chooser.Frame(message.Decoded)
+	if err == nil {
+		f.server.unexecuted.Store(nil) // the feed has it now, and knows if it is revoked
+	}
+	return err
 }
 
 func (f *Follower) load(from *uplink, piece *chunk) error {

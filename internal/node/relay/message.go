@@ -78,7 +78,7 @@ type grant bool
 
 // A frame keeps its encoding, to be passed on as it came.
 type frame struct {
-	*chain.Frame
+	replica.Decoded
 	encoded []byte
 }
 
@@ -180,10 +180,6 @@ func readStatus(d *chain.Decoder) *status {
 
 func (g grant) encode() []byte { return chain.AppendBool([]byte{kindGrant}, bool(g)) }
 
-func encodeFrame(f *chain.Frame, g *genesis.Genesis) []byte {
-	return replica.AppendFrame([]byte{kindFrame}, f, g)
-}
-
 func encodeCertificate(c *chain.Certificate) []byte { return c.Append([]byte{kindCertificate}) }
 
 func (c *chunk) encode() []byte {
@@ -246,7 +242,7 @@ func decodeDownward(data []byte, g *genesis.Genesis) (message any, err error) {
 		if err != nil {
 			return nil, fmt.Errorf("a partial block: %w", err)
 		}
-		message = frame{Frame: decoded, encoded: data}
+		message = frame{Decoded: decoded, encoded: data}
 	case kindCertificate:
 		certificate := new(chain.Certificate)
 		certificate.Read(d)

@@ -40,6 +40,8 @@ type pump struct {
 	cursor *replica.Cursor
 	// certified is the seq of the last certificate sent.
 	certified uint64
+	// ahead is the hash of a partial block that was sent before the feed had it.
+	ahead chain.Hash
 
 	told   chain.Hash // a validator's head in the last status
 	toldAt time.Time
@@ -87,7 +89,7 @@ func (p *pump) drain(ctx context.Context) error {
 		}
 		step, ok := p.server.config.Replica.Next(*p.cursor)
 		if !ok {
-			return nil
+			return p.sendAhead()
 		}
 		*p.cursor = step.Cursor
 		if err := p.step(ctx, &step); err != nil {
@@ -96,12 +98,23 @@ func (p *pump) drain(ctx context.Context) error {
 	}
 }
 
+// sendAhead sends the partial block that this node is still executing, if the follower has all before it.
+func (p *pump) sendAhead() error {
+	next := p.server.unexecuted.Load()
+	if next == nil || next.Header.Hash == p.ahead || !p.cursor.Precedes(&next.Header) {
+		return nil
+	}
+	p.ahead = next.Header.Hash
+	p.sendFrame(&next.Header, next.encoded)
+	return p.sent("partial", next.encoded)
+}
+
 func (p *pump) takeOrder(ctx context.Context) error {
 	order := p.order.Load()
 	if order == p.serving {
 		return nil
 	}
-	p.serving, p.cursor, p.certified = order, nil, 0
+	p.serving, p.cursor, p.certified, p.ahead = order, nil, 0, chain.Hash{}
 	if order == nil {
 		return nil
 	}
@@ -130,7 +143,11 @@ func (p *pump) step(ctx context.Context, step *replica.Step) error {
 
 func (p *pump) sendPartial(ctx context.Context, frame *chain.Frame) error {
 	header, head := &frame.Header, p.server.config.Replica.Tips().Shown.Seq
-	encode := func() []byte { return encodeFrame(frame, p.server.config.Genesis) }
+	sent := header.Hash == p.ahead
+	if p.ahead = (chain.Hash{}); sent {
+		return nil
+	}
+	encode := func() []byte { return p.server.config.Replica.AppendFrame([]byte{kindFrame}, frame) }
 	if header.Seq+promptWindow < head {
 		p.giveWay()
 	}

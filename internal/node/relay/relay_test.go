@@ -22,6 +22,7 @@ import (
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/protocol/tree"
+	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/replica"
 )
 
@@ -159,6 +160,10 @@ func (r *rig) awaitCurrent(readers ...*reader) {
 			return reader.node.Tips().Locked.Seq >= target && health.CaughtUp && !health.Stale
 		})
 	}
+}
+
+func encodeFrame(f *chain.Frame, g *genesis.Genesis) []byte {
+	return replica.AppendFrame([]byte{kindFrame}, f, g)
 }
 
 func count(counter prometheus.Counter) float64 {
@@ -316,6 +321,32 @@ func TestALiarIsDroppedForAnHonestNode(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The false outcome reaches the leaf only because the middle passes it on unexecuted.
+func TestAProposersFalseOutcomeIsShownByNobodyAndCostsNoRelayItsFollowers(t *testing.T) {
+	r := newRig(t, replica.Options{})
+	middle := r.reader(r.validator().url)
+	leaf := r.reader(middle.url)
+	r.awaitCurrent(middle, leaf)
+	r.await("a false outcome at the leaf", false, func() bool {
+		r.awaitCurrent(middle, leaf)
+		lie := r.source.Build(false, r.network.Purchase(2, 3, chaintest.Funds+1))
+		lie.Receipts[0].Outcome = chain.Paid
+		lie.Header.Receipts = chain.ReceiptsRoot(lie.Receipts)
+		lie.Header.Sign(r.network.Network.ID, r.network.ValidatorKeys[lie.Header.Proposer()])
+		if from := middle.upstream.Load(); from != nil {
+			middle.events <- event{from: from, message: frame{replica.Decoded{Frame: &lie.Frame}, encodeFrame(&lie.Frame, r.network.Genesis)}}
+		}
+		time.Sleep(chain.PartialInterval)
+		return count(leaf.falseOutcomes) > 0
+	})
+	for _, reader := range []*reader{middle, leaf} {
+		if balance, _ := reader.node.Balance(r.network.Address(3), chain.Provisional); count(reader.lies) > 0 || balance != chaintest.Funds {
+			t.Errorf("%v neighbours were blamed, and the balance is %v", count(reader.lies), balance)
+		}
+	}
+	r.awaitCurrent(middle, leaf)
 }
 
 func TestASendIsRefusedOnlyIfItCannotTakeEffect(t *testing.T) {

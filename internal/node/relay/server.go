@@ -59,6 +59,8 @@ type Server struct {
 	sent      *prometheus.CounterVec
 	// outlook is what a read node's Follower last published. A validator has none.
 	outlook atomic.Pointer[outlook]
+	// unexecuted is the child of the head that a read node is executing, or has found false.
+	unexecuted atomic.Pointer[frame]
 	// askUpstream is a read node's Follower.askUpstream.
 	askUpstream func(wantAncestor, func(*chain.Ancestor)) bool
 
@@ -123,6 +125,18 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		err = session.run(request.Context())
 	}
 	s.config.Log.Debug("a read node's link ended", "from", request.RemoteAddr, "error", err)
+}
+
+// passOn offers a partial block to the followers that have its parent.
+func (s *Server) passOn(unexecuted *frame) {
+	s.unexecuted.Store(unexecuted)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for session := range s.sessions {
+		if session.seated {
+			session.nudge()
+		}
+	}
 }
 
 // advertised returns the address at which a caller says that it can be followed, unless the caller is a stranger.

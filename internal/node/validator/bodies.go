@@ -159,6 +159,9 @@ func (b *bodies) verify(batch *chain.Batch, arrived []body) {
 	}
 	network := b.node.replica.Network()
 	good, bad := lane.VerifySubBlocks(network, batch, subs)
+	for i := range good {
+		good[i] = good[i].Prepare(b.node.replica)
+	}
 	for _, sub := range bad {
 		culprit := consensus.Culprit(network, arrived[slices.Index(subs, sub)].from, sub)
 		b.node.post(func() {

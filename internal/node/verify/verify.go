@@ -136,7 +136,7 @@ func (r *replay) apply(b *block) error {
 			return err
 		}
 		receipts := p.Unexecuted()
-		layer = r.ledger.Execute(layer, r.network.CommitteeOf(p.Term.Epoch()), p.Slot, receipts)
+		layer = r.ledger.Execute(layer, r.network.CommitteeOf(p.Term.Epoch()), p.Slot, receipts, nil)
 		if int(p.Count) != len(receipts) || p.Header.Receipts != chain.ReceiptsRoot(receipts) {
 			return fmt.Errorf("executing partial block %d does not give its receipts root", p.Seq)
 		}

@@ -12,13 +12,18 @@ import (
 	"slices"
 
 	"kestrel/chain"
+	"kestrel/internal/state/ledger"
 	"kestrel/internal/state/replica"
 )
 
 // ErrDetached means that a partial block or certificate does not connect to the
 // chain. An honest relay can cause it; the cure is to follow again from Cursor.
-// Every other error of this package but replica.ErrFork and chain.ErrEpoch means that the sender lied.
+// Every other error of this package but ErrFalseOutcome, replica.ErrFork and chain.ErrEpoch means that the sender lied.
 var ErrDetached = errors.New("it does not connect to this chain")
+
+// ErrFalseOutcome means that a proposer has signed a receipt which execution does not give.
+// An honest relay can have passed that on, since it does so before it executes.
+var ErrFalseOutcome = ledger.ErrFalseReceipt
 
 // maxRival bounds a rival branch. Real ones are a few partial blocks long, since
 // proposers stop when nothing locks.
@@ -26,9 +31,15 @@ const maxRival = 64
 
 // A Chooser keeps a replica on the best branch that it has been shown. The caller commits the store.
 type Chooser struct {
+	// PassOn, if set, is called just before a child of the head is executed, when all but its outcomes has been checked.
+	// Each head has only one such child, so a lying proposer cannot flood the tree with false ones.
+	PassOn func()
+
 	replica *replica.Writer
+	// passedParent is the parent of the latest that was passed on.
+	passedParent chain.Hash
 	// rival forks from the chain, and is signed and linked but not yet better.
-	rival []*chain.Frame
+	rival []replica.Decoded
 }
 
 // NewChooser returns the writer of a replica.
@@ -44,7 +55,7 @@ func (c *Chooser) Cursor() replica.Cursor {
 
 // Frame takes a partial block from replica.DecodeFrame, and keeps it. One that the
 // chain already has, or that lies at or below the lock, is ignored.
-func (c *Chooser) Frame(frame *chain.Frame) error {
+func (c *Chooser) Frame(frame replica.Decoded) error {
 	header := &frame.Header
 	if header.Seq <= c.replica.Locked().Header.Seq || c.onChain(header.Seq, header.Hash) != nil {
 		return nil
@@ -54,7 +65,11 @@ func (c *Chooser) Frame(frame *chain.Frame) error {
 	}
 	head := c.replica.Head()
 	if header.Parent == head.Header.Hash {
-		return c.adopt(head, []*chain.Frame{frame}, header.Term)
+		if c.PassOn != nil && header.Parent != c.passedParent && c.replica.CheckLink(head, header) == nil {
+			c.passedParent = header.Parent
+			c.PassOn()
+		}
+		return c.adopt(head, []replica.Decoded{frame}, header.Term)
 	}
 	kept := c.inRival(header.Parent) + 1
 	if kept == 0 && c.onChain(header.Seq-1, header.Parent) == nil || kept == maxRival {
@@ -103,10 +118,10 @@ func (c *Chooser) takeRival(term chain.Term) error {
 }
 
 // adopt executes all the frames before it changes anything, so a false branch revokes nothing.
-func (c *Chooser) adopt(fork *replica.Executed, frames []*chain.Frame, term chain.Term) error {
+func (c *Chooser) adopt(fork *replica.Executed, frames []replica.Decoded, term chain.Term) error {
 	branch, parent := make([]*replica.Executed, len(frames)), fork
 	for i, frame := range frames {
-		executed, err := c.replica.Verify(parent, frame)
+		executed, err := c.replica.VerifyDecoded(parent, frame)
 		if err != nil {
 			return err
 		}
@@ -130,5 +145,5 @@ func (c *Chooser) onChain(seq uint64, hash chain.Hash) *replica.Executed {
 }
 
 func (c *Chooser) inRival(hash chain.Hash) int {
-	return slices.IndexFunc(c.rival, func(frame *chain.Frame) bool { return frame.Header.Hash == hash })
+	return slices.IndexFunc(c.rival, func(frame replica.Decoded) bool { return frame.Header.Hash == hash })
 }

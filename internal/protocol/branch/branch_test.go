@@ -2,6 +2,7 @@ package branch_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"kestrel/chain"
@@ -36,7 +37,7 @@ func newScene(t *testing.T) *scene {
 func (s *scene) purchase() chain.Purchase { return s.network.Purchase(0, 1, chain.Unit) }
 
 // frame returns a copy, as it would come off the wire.
-func (s *scene) frame(executed *replica.Executed) *chain.Frame {
+func (s *scene) frame(executed *replica.Executed) replica.Decoded {
 	frame, err := replica.DecodeFrame(replica.AppendFrame(nil, &executed.Frame, s.network.Genesis), s.network.Genesis)
 	s.must(err)
 	return frame
@@ -139,16 +140,16 @@ func TestAGapIsNeverSkipped(t *testing.T) {
 }
 
 func TestLiesChangeNothing(t *testing.T) {
-	resign := func(s *scene, f *chain.Frame) {
+	resign := func(s *scene, f replica.Decoded) {
 		f.Header.Sign(s.network.Network.ID, s.network.ValidatorKeys[f.Header.Proposer()])
 	}
-	for name, spoil := range map[string]func(*scene, *chain.Frame){
-		"a spoilt signature": func(_ *scene, f *chain.Frame) { f.Header.Signature[0]++ },
-		"another validator's signature": func(s *scene, f *chain.Frame) {
+	for name, spoil := range map[string]func(*scene, replica.Decoded){
+		"a spoilt signature": func(_ *scene, f replica.Decoded) { f.Header.Signature[0]++ },
+		"another validator's signature": func(s *scene, f replica.Decoded) {
 			f.Header.Sign(s.network.Network.ID, s.network.ValidatorKeys[f.Header.Proposer()+1])
 		},
-		"a signed gap in the numbering": func(s *scene, f *chain.Frame) { f.Header.Block++; resign(s, f) },
-		"a signed overdraft": func(s *scene, f *chain.Frame) {
+		"a signed gap in the numbering": func(s *scene, f replica.Decoded) { f.Header.Block++; resign(s, f) },
+		"a signed overdraft": func(s *scene, f replica.Decoded) {
 			f.Receipts[0].Outcome = chain.Paid
 			f.Header.Receipts = chain.ReceiptsRoot(f.Receipts)
 			resign(s, f)
@@ -177,5 +178,33 @@ func TestAMinorityLocksNothing(t *testing.T) {
 	certificate.Votes = certificate.Votes[1:]
 	if err := s.chooser.Certificate(certificate); !errors.Is(err, chain.ErrSignature) || s.reader.Tips().Locked.Seq != s.lastInCommon {
 		t.Fatalf("got %v, and locked %d", err, s.reader.Tips().Locked.Seq)
+	}
+}
+
+func TestAChildOfTheHeadIsPassedOnBeforeItIsShownButOnlyIfSignedAndLinked(t *testing.T) {
+	s := newScene(t)
+	var shownThen []uint64
+	s.chooser.PassOn = func() { shownThen = append(shownThen, s.reader.Tips().Shown.Seq) }
+	resigned := func(edit func(replica.Decoded)) replica.Decoded {
+		frame := s.frame(s.old.Build(false, s.purchase()))
+		edit(frame)
+		frame.Header.Sign(s.network.Network.ID, s.network.ValidatorKeys[frame.Header.Proposer()])
+		return frame
+	}
+	unsigned := s.frame(s.old.Build(false))
+	unsigned.Header.Signature[0]++
+	for _, frame := range []replica.Decoded{unsigned, resigned(func(f replica.Decoded) { f.Header.Ancestors[0]++ })} {
+		if err := s.chooser.Frame(frame); err == nil || len(shownThen) > 0 {
+			t.Fatalf("a false header gave %v, and %d were passed on", err, len(shownThen))
+		}
+	}
+	for range 3 {
+		if err := s.chooser.Frame(resigned(func(f replica.Decoded) { f.Receipts[0].Outcome = chain.Declined })); !errors.Is(err, branch.ErrFalseOutcome) {
+			t.Fatalf("a false outcome gave %v", err)
+		}
+	}
+	s.give(s.old.Propose(s.purchase()), s.old.Propose(s.purchase()))
+	if want := []uint64{s.lastInCommon, s.lastInCommon + 1}; !slices.Equal(shownThen, want) {
+		t.Errorf("passed on while showing %v, want %v: one child of each head", shownThen, want)
 	}
 }

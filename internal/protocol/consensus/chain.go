@@ -29,7 +29,7 @@ func (c *Core) tip(seq uint64) built {
 // signed. Being one function, building and checking cannot disagree.
 func (c *Core) build(parent built, header chain.Header, subs []*chain.SubBlock) (built, error) {
 	whole := &chain.Whole{Partial: chain.Partial{Header: header, Marks: slices.Clone(parent.whole.Marks)}, SubBlocks: subs}
-	count, actBytes := 0, [chain.MaxValidators]int{}
+	count, actBytes, prepared := 0, [chain.MaxValidators]int{}, make([]replica.Prepared, 0, len(subs))
 	for _, sub := range subs {
 		if !c.Network.Admits(sub, header.Term.Epoch()) {
 			return built{}, fmt.Errorf("a sub-block of lane %d is signed with a retired key", sub.Lane)
@@ -45,12 +45,12 @@ func (c *Core) build(parent built, header chain.Header, subs []*chain.SubBlock) 
 		}
 		whole.Marks[sub.Lane] = sub.Mark
 		whole.Refs = append(whole.Refs, sub.Ref())
-		count += len(sub.Payments)
+		count, prepared = count+len(sub.Payments), append(prepared, c.pool.Prepared(sub, c.Replica.Reader))
 	}
 	if count > chain.MaxPartialPayments {
 		return built{}, errors.New("too many payments")
 	}
-	executed := c.Replica.Execute(parent.executed, header.Term.Epoch(), header.Slot, whole.Unexecuted())
+	executed := c.Replica.Execute(parent.executed, header.Term.Epoch(), header.Slot, whole.Unexecuted(), prepared...)
 	whole.Contents, whole.Count, whole.Receipts = whole.ContentsHash(), executed.Header.Count, executed.Header.Receipts
 	whole.Ancestors = executed.Header.Ancestors
 	executed.Header = whole.Header

@@ -176,11 +176,11 @@ func (c *Core) flushLane() {
 	roles, copies := c.roles(own+others), spread.Copies(c.Network.Size(), own, others, c.loads.limited || c.linksAreFull())
 	for _, cut := range c.own.lane.Cut(c.head().Hash) {
 		sub := cut.SubBlock()
-		c.pool.Add(cut, c.now.Steady)
 		c.own.sent.add(sub)
 		c.loads.Pooled(len(sub.Payments))
 		detour := c.exchange.push(c.now.Steady, sub, roles, copies)
 		c.loads.Sent(sub, c.chainTime().Add(detour))
+		c.pool.Add(cut.Prepare(c.Replica.Reader), c.now.Steady)
 	}
 }
 

@@ -135,7 +135,7 @@ func (l *Lane) Cut(parent chain.Hash) []Verified {
 	for i, sub := range l.unsent {
 		sub.Parent = parent
 		sub.Sign(l.key)
-		cut[i] = Verified{sub}
+		cut[i] = Verified{sub: sub}
 	}
 	l.unsent = nil
 	return cut

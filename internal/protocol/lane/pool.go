@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/state/replica"
 )
 
 const (
@@ -26,7 +27,7 @@ type Pool struct {
 	Coming func(chain.Validator, chain.Mark) bool
 
 	lanes []pooledLane
-	byID  map[chain.Hash]*chain.SubBlock
+	byID  map[chain.Hash]Verified
 }
 
 type pooledLane struct {
@@ -41,14 +42,14 @@ type pooled struct {
 
 // NewPool returns an empty pool.
 func NewPool(lanes int) *Pool {
-	return &Pool{lanes: make([]pooledLane, lanes), byID: map[chain.Hash]*chain.SubBlock{}}
+	return &Pool{lanes: make([]pooledLane, lanes), byID: map[chain.Hash]Verified{}}
 }
 
 // Add keeps a sub-block, if its lane has room. If the owner has signed
 // another with the same mark, Add returns that one as well.
 func (p *Pool) Add(v Verified, now time.Duration) (conflict *chain.SubBlock) {
 	sub, lane := v.sub, &p.lanes[v.sub.Lane]
-	if p.byID[sub.ID] != nil || lane.payments+len(sub.Payments) > maxPooled {
+	if p.byID[sub.ID].sub != nil || lane.payments+len(sub.Payments) > maxPooled {
 		return nil
 	}
 	at := lane.after(sub.Mark)
@@ -57,7 +58,7 @@ func (p *Pool) Add(v Verified, now time.Duration) (conflict *chain.SubBlock) {
 	}
 	lane.subs = slices.Insert(lane.subs, at, pooled{sub, now})
 	lane.payments += len(sub.Payments)
-	p.byID[sub.ID] = sub
+	p.byID[sub.ID] = v
 	return conflict
 }
 
@@ -72,7 +73,7 @@ func (l *pooledLane) after(mark chain.Mark) int {
 // Get returns the sub-block that the ref names, or nil. A ref without an id matches by its mark.
 func (p *Pool) Get(ref chain.Ref) *chain.SubBlock {
 	if ref.ID != (chain.Hash{}) {
-		if sub := p.byID[ref.ID]; sub != nil && sub.Ref() == ref {
+		if sub := p.byID[ref.ID].sub; sub != nil && sub.Ref() == ref {
 			return sub
 		}
 	} else if int(ref.Lane) < len(p.lanes) {
@@ -82,6 +83,14 @@ func (p *Pool) Get(ref chain.Ref) *chain.SubBlock {
 		}
 	}
 	return nil
+}
+
+// Prepared returns what was prepared of a sub-block, or prepares it now.
+func (p *Pool) Prepared(sub *chain.SubBlock, r *replica.Reader) replica.Prepared {
+	if prepared := p.byID[sub.ID].prepared; prepared.Len() > 0 {
+		return prepared
+	}
+	return r.Prepare(sub.Payments)
 }
 
 // Missing returns the marks, beyond the included one and up to the latest

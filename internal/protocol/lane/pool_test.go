@@ -16,7 +16,7 @@ func mark(epoch, number uint64) chain.Mark { return chain.Mark{Epoch: epoch, Num
 
 func subBlock(lane chain.Validator, m chain.Mark, lastSlot chain.Slot, payments int) Verified {
 	id := sha256.Sum256(fmt.Append(nil, lane, m, lastSlot, payments))
-	return Verified{&chain.SubBlock{Lane: lane, Mark: m, LastSlot: lastSlot, Payments: filler[:payments], ID: id}}
+	return Verified{sub: &chain.SubBlock{Lane: lane, Mark: m, LastSlot: lastSlot, Payments: filler[:payments], ID: id}}
 }
 
 func TestSelectionWithinALane(t *testing.T) {

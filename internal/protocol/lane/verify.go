@@ -1,16 +1,27 @@
 package lane
 
-import "kestrel/chain"
+import (
+	"kestrel/chain"
+	"kestrel/internal/state/replica"
+)
 
 // Verified is a sub-block whose owner's and payers' signatures have all been checked.
 // Only this package makes one, so nothing unchecked can reach a Pool.
-type Verified struct{ sub *chain.SubBlock }
+type Verified struct {
+	sub      *chain.SubBlock
+	prepared replica.Prepared
+}
+
+// Prepare does the part of the sub-block's execution that need not wait for its turn. It is safe to call from any goroutine.
+func (v Verified) Prepare(r *replica.Reader) Verified {
+	return Verified{v.sub, r.Prepare(v.sub.Payments)}
+}
 
 // SubBlock returns the sub-block, which must not be changed.
 func (v Verified) SubBlock() *chain.SubBlock { return v.sub }
 
 // Recalled vouches for a sub-block from the validator's own disk, which was checked before it was stored.
-func Recalled(sub *chain.SubBlock) Verified { return Verified{sub} }
+func Recalled(sub *chain.SubBlock) Verified { return Verified{sub: sub} }
 
 // VerifySubBlocks checks sub-blocks of the network's lanes in one batch, and sorts the good from the bad.
 func VerifySubBlocks(network *chain.Network, batch *chain.Batch, subs []*chain.SubBlock) (good []Verified, bad []*chain.SubBlock) {
@@ -26,7 +37,7 @@ func VerifySubBlocks(network *chain.Network, batch *chain.Batch, subs []*chain.S
 	add := func(sub *chain.SubBlock) { sub.AddTo(batch, owners[sub]) }
 	sift(owned, add, batch, func(sub *chain.SubBlock, ok bool) {
 		if ok {
-			good = append(good, Verified{sub})
+			good = append(good, Verified{sub: sub})
 		} else {
 			bad = append(bad, sub)
 		}

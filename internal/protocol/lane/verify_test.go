@@ -48,7 +48,7 @@ func TestASubBlockNeedsItsOwnersSignatureAndEveryPayers(t *testing.T) {
 	}
 	subs := []*chain.SubBlock{sub(1, 0), sub(0, 0), sub(1, 0), sub(1, 1)}
 	good, bad := VerifySubBlocks(n.Network, new(chain.Batch), subs)
-	if !slices.Equal(good, []Verified{{subs[0]}, {subs[2]}}) || !slices.Equal(bad, []*chain.SubBlock{subs[1], subs[3]}) {
+	if len(good) != 2 || good[0].sub != subs[0] || good[1].sub != subs[2] || !slices.Equal(bad, []*chain.SubBlock{subs[1], subs[3]}) {
 		t.Errorf("%d are good and %d bad, or the wrong ones", len(good), len(bad))
 	}
 }

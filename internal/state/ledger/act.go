@@ -19,11 +19,11 @@ func (l *Ledger) executeAct(layer *Layer, r *chain.Receipt) chain.Outcome {
 func (l *Ledger) moveFor(layer *Layer, change chain.Change) bool {
 	switch c := change.(type) {
 	case *chain.Issue:
-		return l.credit(layer, c.To, c.Amount)
+		return l.credit(layer, c.To, 0, c.Amount)
 	case *chain.Redeem:
-		issuer, left, ok := l.afford(layer, c.Issuer, c.Amount)
+		issuer, left, ok := l.afford(layer, c.Issuer, 0, c.Amount)
 		if ok {
-			layer.balances[issuer] = left
+			layer.setBalance(issuer, left)
 		}
 		return ok
 	}

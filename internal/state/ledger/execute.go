@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"math/bits"
 
 	"kestrel/chain"
 )
@@ -17,9 +18,12 @@ type Layer struct {
 	slot     chain.Slot
 	accounts int // how many exist after it
 	balances map[account]chain.Amount
-	nonces   map[account]uint64
-	opened   map[chain.Address]account
-	settled  settlements
+	// written has a bit for each of the balances, by the low bits of its account. Most look-ups
+	// miss in most layers, and this is small enough to stay in the caches, unlike the map.
+	written []uint64
+	nonces  map[account]uint64
+	opened  map[chain.Address]account
+	settled settlements
 	// governance is shared with the parent, unless an act has changed it.
 	governance *chain.Governance
 	// committee is that of the partial block's epoch, which an act may change.
@@ -34,24 +38,43 @@ func (y *Layer) below() *Layer {
 	return y.parent
 }
 
+func (y *Layer) setBalance(number account, balance chain.Amount) {
+	y.balances[number] = balance
+	y.written[int(number/64)&(len(y.written)-1)] |= 1 << (number % 64)
+}
+
+// balance returns an account's balance, if this very layer has changed it.
+func (y *Layer) balance(number account) (balance chain.Amount, changed bool) {
+	if y.written[int(number/64)&(len(y.written)-1)]&(1<<(number%64)) != 0 {
+		balance, changed = y.balances[number]
+	}
+	return balance, changed
+}
+
 // Follows reports whether the layer was executed on top of parent.
 func (y *Layer) Follows(parent *Layer) bool { return y.parent == parent }
 
 // Execute runs one partial block's payments in order on top of parent, and sets
-// each receipt's Outcome. It changes neither the ledger nor the parent.
-func (l *Ledger) Execute(parent *Layer, committee *chain.Committee, slot chain.Slot, receipts []chain.Receipt) *Layer {
+// each receipt's Outcome. It changes neither the ledger nor the parent. The parties are Resolve's, or nil.
+func (l *Ledger) Execute(parent *Layer, committee *chain.Committee, slot chain.Slot, receipts []chain.Receipt, parties []Parties) *Layer {
 	layer := parent.child(committee, slot, len(receipts))
-	for i := range l.opening.warmed(receipts, l.balances) {
-		receipts[i].Outcome = l.execute(layer, &receipts[i], uint16(i))
+	if parties == nil {
+		parties = l.Resolve(nil, receipts)
+	}
+	for i := range l.withBalances(parties) {
+		receipts[i].Outcome = l.execute(layer, &receipts[i], parties[i], uint16(i))
 	}
 	return layer
 }
 
 // Verify is like Execute, but compares the outcomes instead of setting them.
-func (l *Ledger) Verify(parent *Layer, committee *chain.Committee, slot chain.Slot, receipts []chain.Receipt) (*Layer, error) {
+func (l *Ledger) Verify(parent *Layer, committee *chain.Committee, slot chain.Slot, receipts []chain.Receipt, parties []Parties) (*Layer, error) {
 	layer := parent.child(committee, slot, len(receipts))
-	for i := range l.opening.warmed(receipts, l.balances) {
-		if outcome := l.execute(layer, &receipts[i], uint16(i)); outcome != receipts[i].Outcome {
+	if parties == nil {
+		parties = l.Resolve(nil, receipts)
+	}
+	for i := range l.withBalances(parties) {
+		if outcome := l.execute(layer, &receipts[i], parties[i], uint16(i)); outcome != receipts[i].Outcome {
 			return nil, fmt.Errorf("%w: payment %d is %s, not %s", ErrFalseReceipt, i, outcome, receipts[i].Outcome)
 		}
 	}
@@ -61,15 +84,15 @@ func (l *Ledger) Verify(parent *Layer, committee *chain.Committee, slot chain.Sl
 func (y *Layer) child(committee *chain.Committee, slot chain.Slot, payments int) *Layer {
 	child := &Layer{
 		parent: y, seq: y.seq + 1, slot: slot, accounts: y.accounts, governance: y.governance.During(committee), committee: committee,
-		balances: make(map[account]chain.Amount, payments*3/2),
+		balances: make(map[account]chain.Amount, payments*3/2), written: make([]uint64, 1<<bits.Len(uint(payments/4))),
 	}
 	child.settled.reserve(payments)
 	return child
 }
 
-func (l *Ledger) execute(layer *Layer, r *chain.Receipt, index uint16) chain.Outcome {
+func (l *Ledger) execute(layer *Layer, r *chain.Receipt, parties Parties, index uint16) chain.Outcome {
 	if r.Transfer != nil {
-		return l.executeTransfer(layer, r, index)
+		return l.executeTransfer(layer, r, parties, index)
 	}
 	// Expiry comes first, so that no outcome depends on how much has been forgotten yet.
 	if r.Amount == 0 && r.Act == nil || !r.Expiry.Allows(layer.slot) {
@@ -81,7 +104,7 @@ func (l *Ledger) execute(layer *Layer, r *chain.Receipt, index uint16) chain.Out
 	}
 	var outcome chain.Outcome
 	if r.Act == nil {
-		outcome = l.pay(layer, &r.Purchase)
+		outcome = l.pay(layer, &r.Purchase, parties)
 	} else if outcome = l.executeAct(layer, r); !outcome.Settles() {
 		return outcome
 	}
@@ -91,8 +114,8 @@ func (l *Ledger) execute(layer *Layer, r *chain.Receipt, index uint16) chain.Out
 
 // executeTransfer settles a transfer only if it has its payer's next nonce. One from an
 // account that does not exist is void: there is no row to count it in, and none is free.
-func (l *Ledger) executeTransfer(layer *Layer, r *chain.Receipt, index uint16) chain.Outcome {
-	payer, ok := l.find(layer, r.Payer)
+func (l *Ledger) executeTransfer(layer *Layer, r *chain.Receipt, parties Parties, index uint16) chain.Outcome {
+	payer, ok := l.findHinted(layer, r.Payer, parties.Payer)
 	if !ok || l.nonce(layer, payer) != r.Transfer.Nonce {
 		return chain.Void
 	}
@@ -102,24 +125,24 @@ func (l *Ledger) executeTransfer(layer *Layer, r *chain.Receipt, index uint16) c
 	layer.nonces[payer] = r.Transfer.Nonce + 1
 	outcome := chain.Paid // Wallets send nothing to use up a nonce. That opens no account.
 	if r.Amount > 0 {
-		outcome = l.pay(layer, &r.Purchase)
+		outcome = l.pay(layer, &r.Purchase, parties)
 	}
 	layer.settled.add(&Settlement{ID: r.ID, Seq: layer.seq, Index: index, Outcome: outcome}, hashID(&r.ID))
 	return outcome
 }
 
-func (l *Ledger) pay(layer *Layer, p *chain.Purchase) chain.Outcome {
-	payer, left, ok := l.afford(layer, p.Payer, p.Amount)
+func (l *Ledger) pay(layer *Layer, p *chain.Purchase, parties Parties) chain.Outcome {
+	payer, left, ok := l.afford(layer, p.Payer, parties.Payer, p.Amount)
 	if !ok {
 		return chain.Declined
 	}
 	if p.Payee == p.Payer {
 		return chain.Paid
 	}
-	if !l.credit(layer, p.Payee, p.Amount) {
+	if !l.credit(layer, p.Payee, parties.Payee, p.Amount) {
 		return chain.Declined
 	}
-	layer.balances[payer] = left
+	layer.setBalance(payer, left)
 	return chain.Paid
 }
 
@@ -127,8 +150,8 @@ func (l *Ledger) pay(layer *Layer, p *chain.Purchase) chain.Outcome {
 //
 // An account that was opened after the genesis must keep the reserve. Every node holds every
 // account in memory, and without that rule the same coin could open one account after another.
-func (l *Ledger) afford(layer *Layer, address chain.Address, amount chain.Amount) (payer account, left chain.Amount, ok bool) {
-	if payer, ok = l.find(layer, address); !ok {
+func (l *Ledger) afford(layer *Layer, address chain.Address, hint Hint, amount chain.Amount) (payer account, left chain.Amount, ok bool) {
+	if payer, ok = l.findHinted(layer, address, hint); !ok {
 		return 0, 0, false
 	}
 	funds := l.balance(layer, payer)
@@ -136,11 +159,11 @@ func (l *Ledger) afford(layer *Layer, address chain.Address, amount chain.Amount
 }
 
 // credit adds to an account, and reports whether it could: opening one takes at least the reserve.
-func (l *Ledger) credit(layer *Layer, address chain.Address, amount chain.Amount) bool {
-	switch payee, exists := l.find(layer, address); {
+func (l *Ledger) credit(layer *Layer, address chain.Address, hint Hint, amount chain.Amount) bool {
+	switch payee, exists := l.findHinted(layer, address, hint); {
 	case exists:
 		// This cannot overflow, because the whole supply fits in an Amount.
-		layer.balances[payee] = l.balance(layer, payee) + amount
+		layer.setBalance(payee, l.balance(layer, payee)+amount)
 	case amount >= layer.governance.Reserve:
 		layer.open(address, amount)
 	default:
@@ -153,6 +176,7 @@ func (y *Layer) open(address chain.Address, balance chain.Amount) {
 	if y.opened == nil {
 		y.opened = map[chain.Address]account{}
 	}
-	y.opened[address], y.balances[account(y.accounts)] = account(y.accounts), balance
+	y.opened[address] = account(y.accounts)
+	y.setBalance(account(y.accounts), balance)
 	y.accounts++
 }

@@ -131,7 +131,7 @@ func (l *Ledger) merge(layer *Layer) {
 	for i := range layer.settled.list {
 		l.replay.remember(&layer.settled.list[i])
 	}
-	layer.parent, layer.balances, layer.nonces, layer.opened, layer.settled = nil, nil, nil, nil, settlements{}
+	layer.parent, layer.balances, layer.written, layer.nonces, layer.opened, layer.settled = nil, nil, nil, nil, nil, settlements{}
 }
 
 func (l *Ledger) find(at *Layer, address chain.Address) (account, bool) {
@@ -149,7 +149,7 @@ func (l *Ledger) find(at *Layer, address chain.Address) (account, bool) {
 
 func (l *Ledger) balance(at *Layer, number account) chain.Amount {
 	for layer := at; layer != l.base; layer = layer.below() {
-		if balance, ok := layer.balances[number]; ok {
+		if balance, ok := layer.balance(number); ok {
 			return balance
 		}
 	}

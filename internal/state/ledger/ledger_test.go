@@ -65,7 +65,7 @@ func TestExecute(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			l, got := ledger.New(opening(2), new(chain.Governance)), slices.Clone(c.receipts)
-			layer := l.Execute(l.Base(), nil, now, got)
+			layer := l.Execute(l.Base(), nil, now, got, nil)
 			if !slices.Equal(got, c.receipts) {
 				t.Errorf("got %v, want %v", got, c.receipts)
 			}
@@ -110,7 +110,7 @@ func imageOf(l *ledger.Ledger) []byte {
 
 func FuzzRestore(f *testing.F) {
 	l := ledger.New(opening(20), new(chain.Governance))
-	l.Finalize(l.Execute(l.Base(), nil, now, []chain.Receipt{payment(1, 30, 5, 1010), payment(2, 3, 500, 1011)}))
+	l.Finalize(l.Execute(l.Base(), nil, now, []chain.Receipt{payment(1, 30, 5, 1010), payment(2, 3, 500, 1011)}, nil))
 	f.Add(imageOf(l))
 	f.Fuzz(func(t *testing.T, image []byte) {
 		restored, err := ledger.Restore(opening(20), &chain.Header{Seq: 1, Slot: now}, image)

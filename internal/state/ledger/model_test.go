@@ -94,7 +94,7 @@ func (w *twins) execute(t *rapid.T) {
 			receipts[i] = rapid.SampledFrom(w.sent).Draw(t, "repeat")
 		}
 	}
-	layer := w.ledger.Execute(w.layers[top], nil, m.slot, receipts)
+	layer := w.ledger.Execute(w.layers[top], nil, m.slot, receipts, nil)
 	for i := range receipts {
 		if want := m.execute(&receipts[i], i); receipts[i].Outcome != want {
 			t.Fatalf("payment %d is %s, want %s", i, receipts[i].Outcome, want)
@@ -180,7 +180,7 @@ func TestWorkInManyStepsGivesTheSameRoot(t *testing.T) {
 	}
 	l := ledger.New(o, new(chain.Governance))
 	l.Hash() // leaves the tree half built
-	l.Finalize(l.Execute(l.Base(), nil, now, receipts))
+	l.Finalize(l.Execute(l.Base(), nil, now, receipts, nil))
 	restored, err := ledger.Restore(o, &chain.Header{Seq: 1, Slot: now}, imageOf(l))
 	if err != nil {
 		t.Fatal(err)

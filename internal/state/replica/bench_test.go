@@ -95,11 +95,11 @@ func benchFollow(b *testing.B, g *genesis.Genesis, frames [][]byte, certificates
 		calls[name] = append(calls[name], time.Since(start))
 	}
 	for i, data := range frames {
-		var frame *chain.Frame
+		var frame replica.Decoded
 		var executed *replica.Executed
 		timed("decode", func() { frame, err = replica.DecodeFrame(data, g) })
 		check(err)
-		timed("verify", func() { executed, err = r.Verify(r.Head(), frame) })
+		timed("verify", func() { executed, err = r.VerifyDecoded(r.Head(), frame) })
 		check(err)
 		timed("adopt", func() { r.Adopt(executed) })
 		timed("lock", func() { r.Lock(certificates[max(i-1, 0)]) })

@@ -70,6 +70,11 @@ func (v *view) cursorThrough(last uint64) Cursor {
 // Head returns the seq of the latest partial block told.
 func (c Cursor) Head() uint64 { return c.locked + uint64(max(len(c.hashes)/shortSize-1, 0)) }
 
+// Precedes reports whether the latest partial block told is the header's parent.
+func (c Cursor) Precedes(h *chain.Header) bool {
+	return c.Head()+1 == h.Seq && c.hashes != "" && c.hash(c.Head()) == short(h.Parent)
+}
+
 // Locked returns the seq of the latest partial block told to be locked.
 func (c Cursor) Locked() uint64 { return c.locked }
 

@@ -20,7 +20,7 @@ func FuzzDecodeFrame(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		frame, err := replica.DecodeFrame(data, network.Genesis)
-		if err == nil && !bytes.Equal(replica.AppendFrame(nil, frame, network.Genesis), data) {
+		if err == nil && !bytes.Equal(replica.AppendFrame(nil, frame.Frame, network.Genesis), data) {
 			t.Fatal("a frame has two encodings")
 		}
 	})

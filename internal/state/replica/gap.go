@@ -118,7 +118,7 @@ func (g *Gap) Add(p *Piece) (*Mend, error) {
 	put := func(t store.Table, n uint64, value []byte) {
 		rows = append(rows, store.Change{Key: store.Key{Table: t, N: n}, Value: slices.Clone(value)})
 	}
-	g.replica.frameRows(frame, nil, put)
+	g.replica.frameRows(frame, g.replica.genesis.Opening.Resolve(frame.Receipts), nil, put)
 	put(store.Wholes, p.Seq, p.Whole.Append(nil))
 	if p.Certificate != nil {
 		put(store.Certificates, p.Seq, p.Certificate.Append(nil))

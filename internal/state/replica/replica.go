@@ -64,6 +64,8 @@ const (
 type Executed struct {
 	chain.Frame
 	layer *ledger.Layer
+	// parties saves finding the accounts again, to encode the frame.
+	parties []ledger.Parties
 	// ancestors covers the partial blocks before this one.
 	ancestors chain.Accumulator
 }
@@ -139,47 +141,70 @@ func (r *Writer) AncestryLog() *ancestry.Log { return r.ancestry }
 // not. It keeps the receipts and overwrites their outcomes, and changes nothing else.
 // Of the header it sets only Ancestors, Count and Receipts: the caller stores the whole one
 // in the result before adopting it.
-func (r *Writer) Execute(parent *Executed, epoch chain.Epoch, slot chain.Slot, receipts []chain.Receipt) *Executed {
+//
+// If anything is prepared, then its parts must cover exactly these payments, in order.
+func (r *Writer) Execute(parent *Executed, epoch chain.Epoch, slot chain.Slot, receipts []chain.Receipt, prepared ...Prepared) *Executed {
+	all := join(prepared, len(receipts))
+	if len(prepared) == 0 {
+		r.prepare(&all, receipts)
+	}
+	if all.Len() != len(receipts) {
+		panic(fmt.Sprintf("replica: %d payments are prepared, of %d", all.Len(), len(receipts)))
+	}
+	executed := &Executed{parties: all.parties, ancestors: parent.lineage()}
 	r.executing.Lock()
-	defer r.executing.Unlock()
-	executed := &Executed{layer: r.ledger.Execute(parent.layer, r.Network().CommitteeOf(epoch), slot, receipts), ancestors: parent.lineage()}
+	executed.layer = r.ledger.Execute(parent.layer, r.Network().CommitteeOf(epoch), slot, receipts, all.parties)
+	r.executing.Unlock()
 	executed.Receipts, executed.Header.Ancestors = receipts, executed.ancestors.Root()
-	executed.Header.Count, executed.Header.Receipts = uint32(len(receipts)), chain.ReceiptsRoot(receipts)
+	executed.Header.Count, executed.Header.Receipts = uint32(len(receipts)), all.receiptsRoot(receipts)
 	return executed
 }
 
-// Verify is Execute for a frame that came from DecodeFrame, and saves hashing the receipts again.
-// It fails, leaving the frame as it was, unless the frame follows parent and every outcome is true.
-// It does not check the proposer's signature.
+// CheckLink fails unless a header may follow parent. It does not check the proposer's signature.
+func (r *Writer) CheckLink(parent *Executed, header *chain.Header) error {
+	if err := header.Follows(&parent.Header); err != nil {
+		return err
+	}
+	if committee := r.Network().CommitteeOf(header.Term.Epoch()); committee != nil && committee.Protocol > r.Protocol() {
+		return fmt.Errorf("%w: %w", chain.ErrEpoch, ErrOutdated)
+	}
+	if parent.EndsEpoch() && header.Term.Epoch() == parent.Header.Term.Epoch() {
+		return fmt.Errorf("%w: partial block %d is after the end of its epoch", chain.ErrLink, header.Seq)
+	}
+	if header.Ancestors != parent.lineage().Root() {
+		return fmt.Errorf("%w: partial block %d has other ancestors", chain.ErrLink, header.Seq)
+	}
+	return nil
+}
+
+// Verify is Execute for a frame whose receipts are known to be those of its header, and saves hashing the receipts again. It fails, leaving
+// the frame as it was, if CheckLink does, or with ledger.ErrFalseReceipt unless every outcome is true.
 func (r *Writer) Verify(parent *Executed, frame *chain.Frame) (*Executed, error) {
-	if err := frame.Header.Follows(&parent.Header); err != nil {
+	return r.VerifyDecoded(parent, Decoded{Frame: frame})
+}
+
+// VerifyDecoded is Verify for what DecodeFrame returned.
+func (r *Writer) VerifyDecoded(parent *Executed, frame Decoded) (*Executed, error) {
+	if err := r.CheckLink(parent, &frame.Header); err != nil {
 		return nil, err
-	}
-	committee := r.Network().CommitteeOf(frame.Header.Term.Epoch())
-	if committee != nil && committee.Protocol > r.Protocol() {
-		return nil, fmt.Errorf("%w: %w", chain.ErrEpoch, ErrOutdated)
-	}
-	if parent.EndsEpoch() && frame.Header.Term.Epoch() == parent.Header.Term.Epoch() {
-		return nil, fmt.Errorf("%w: partial block %d is after the end of its epoch", chain.ErrLink, frame.Header.Seq)
-	}
-	ancestors := parent.lineage()
-	if frame.Header.Ancestors != ancestors.Root() {
-		return nil, fmt.Errorf("%w: partial block %d has other ancestors", chain.ErrLink, frame.Header.Seq)
 	}
 	r.executing.Lock()
 	defer r.executing.Unlock()
-	layer, err := r.ledger.Verify(parent.layer, committee, frame.Header.Slot, frame.Receipts)
+	parties := make([]ledger.Parties, len(frame.Receipts))
+	copy(parties, frame.parties)
+	r.ledger.Complete(parties, frame.Receipts)
+	layer, err := r.ledger.Verify(parent.layer, r.Network().CommitteeOf(frame.Header.Term.Epoch()), frame.Header.Slot, frame.Receipts, parties)
 	if err != nil {
 		return nil, fmt.Errorf("partial block %d: %w", frame.Header.Seq, err)
 	}
-	return &Executed{Frame: *frame, layer: layer, ancestors: ancestors}, nil
+	return &Executed{Frame: *frame.Frame, layer: layer, parties: parties, ancestors: parent.lineage()}, nil
 }
 
 // Adopt makes a child of Head the head. Readers see it after Show.
 func (r *Writer) Adopt(executed *Executed) {
 	r.extend(executed)
 	header := &executed.Header
-	r.putFrame(&executed.Frame)
+	r.encoded = r.frameRows(&executed.Frame, executed.parties, r.encoded, r.store.Put)
 	if header.Part == 1 {
 		r.store.Put(store.Blocks, header.Block, be.AppendUint64(nil, header.Seq))
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"kestrel/chain"
+	"kestrel/internal/state/ledger"
 	"kestrel/internal/state/store"
 )
 
@@ -18,14 +19,12 @@ func runKey(seq uint64, run int) uint64 { return seq*runsPerFrame + uint64(run) 
 
 func runCount(h *chain.Header) int { return (int(h.Count) + runLength - 1) / runLength }
 
-func (r *Writer) putFrame(f *chain.Frame) { r.encoded = r.frameRows(f, r.encoded, r.store.Put) }
-
 // frameRows encodes each of a frame's rows in turn into the scratch space, which it returns.
-func (r *Reader) frameRows(f *chain.Frame, scratch []byte, put func(store.Table, uint64, []byte)) []byte {
+func (r *Reader) frameRows(f *chain.Frame, parties []ledger.Parties, scratch []byte, put func(store.Table, uint64, []byte)) []byte {
 	put(store.Headers, f.Header.Seq, f.Header.Append(scratch[:0]))
 	for run := range runCount(&f.Header) {
-		receipts := f.Receipts[run*runLength : min((run+1)*runLength, len(f.Receipts))]
-		scratch = appendReceipts(scratch[:0], receipts, f.Header.Slot, r.genesis.Opening)
+		first, end := run*runLength, min((run+1)*runLength, len(f.Receipts))
+		scratch = appendReceipts(scratch[:0], f.Receipts[first:end], parties[first:end], f.Header.Slot, r.genesis.Opening)
 		put(store.Receipts, runKey(f.Header.Seq, run), scratch)
 	}
 	return scratch
