@@ -27,6 +27,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [forks](forks.md) | Every header commits to all its ancestors, so that no snapshot can hide a fork; a node that finds one halts. |
 | **State** | |
 | [ledger-layers](ledger-layers.md) | Undo is dropping a layer, and heavy work lags behind finality. |
+| [serial-work](serial-work.md) | Sub-blocks are prepared as they arrive, roots and merges run beside the loop, and read nodes relay before they execute. |
 | [history-index](history-index.md) | An id starts with its expiry, so history is indexed without random writes. |
 | [feed-cursors](feed-cursors.md) | The feed keeps nothing for a subscriber; the cursor says it all. |
 | [backfill](backfill.md) | A validator gets its history back after a snapshot. |
