@@ -175,11 +175,19 @@ func (r *run) measure(ctx context.Context, history io.Writer) (_ *Report, err er
 	for i := range r.injections {
 		r.load.Record(r.injections[i].record())
 	}
+	var proven *ProvenReceipt
+	if r.changesValidators() {
+		if proven, err = r.proveAsNewcomer(ctx); err != nil {
+			return nil, fmt.Errorf("a client that knows only the genesis could not prove a receipt: %w", err)
+		}
+	}
 	fmt.Fprintln(r.Progress, "fetching the final chain")
 	if err := r.load.RecordChain(ctx, r.network.Genesis.Opening.Rows()); err != nil {
 		return nil, err
 	}
-	return r.report(results, usage), nil
+	report := r.report(results, usage)
+	report.Proven = proven
+	return report, nil
 }
 
 // offer runs the load and the faults until all has come to rest, and returns what each node spent on the load.

@@ -27,6 +27,8 @@ type Report struct {
 	Startup load.Millis   `json:"startup_ms"`
 	Faults  []FaultReport `json:"faults"`
 	Check   *check.Report `json:"check"`
+	// Proven is set if the run changed the validators.
+	Proven *ProvenReceipt `json:"proven,omitempty"`
 	// Unmet lists the scenario's expectations that the run did not meet.
 	Unmet []string `json:"unmet,omitempty"`
 }
@@ -136,6 +138,9 @@ func (r *Report) String() string {
 		if f.For != nil {
 			fmt.Fprintf(&text, "    undone after %s; then all ready again: %s; next final block: %s\n", f.For, f.Recovery, f.Finalizing)
 		}
+	}
+	if p := r.Proven; p != nil {
+		fmt.Fprintf(&text, "\na client that knew only the chain id proved a receipt of block %d, in epoch %d, which has %d keys of the genesis\n", p.Block, p.Epoch, p.GenesisKeys)
 	}
 	fmt.Fprintf(&text, "\n%s\n", r.Check)
 	return text.String()

@@ -21,6 +21,7 @@ type report struct {
 	Provisional struct{ P50, Max *float64 } `json:"provisional_ms"`
 	Verdict     struct{ Max *float64 }      `json:"verdict_ms"`
 	Seconds     []struct{ Offered, Finalized int }
+	Proven      *struct{ Epoch int }
 	Faults      []struct {
 		Nodes    []string
 		Cue      *struct{ Part int }

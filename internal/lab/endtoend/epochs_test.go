@@ -15,7 +15,7 @@ func TestKeysChangeUnderLoad(t *testing.T) {
 	scenario := write(t, t.TempDir(), "scenario.json", `{"validators": 5, "readers": 0, "accounts": 1000, "rate": 100, "duration": "6s", "faults": [
 		{"at": "1s", "do": "rekey", "target": "validators:1"}, {"at": "2s", "do": "rekey", "target": "validators:0-4"},
 		{"at": "2s", "do": "kill", "target": "validators:3", "for": "1s"}]}`)
-	if r := soundReport(t, run(t, "bench", "--json", "--seed", "1", "--scenario", scenario)); len(r.Faults) != 3 {
+	if r := soundReport(t, run(t, "bench", "--json", "--seed", "1", "--scenario", scenario)); len(r.Faults) != 3 || r.Proven == nil {
 		t.Errorf("got %+v", r)
 	}
 }
