@@ -82,6 +82,8 @@ func (n *Network) VerifyHeader(h *Header) error {
 		return err
 	case h.Hash != h.sum() || !c.Has(h.Proposer()) || !c.Key(h.Proposer()).Verify(h.digest(n.ID), h.Signature):
 		return fmt.Errorf("%w on partial block %d", ErrSignature, h.Seq)
+	case c.Epoch < n.Epoch && h.Slot > n.committees[slices.Index(n.committees, c)+1].Base.Slot:
+		return fmt.Errorf("partial block %d is dated after epoch %d: %w", h.Seq, c.Epoch, ErrEpochEnded)
 	case c.Epoch > 0 && h.Seq == c.Base.Seq+1 && h.Parent != c.Base.Hash:
 		return fmt.Errorf("%w: epoch %d begins after another partial block", ErrLink, c.Epoch)
 	}

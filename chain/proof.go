@@ -26,7 +26,10 @@ func (a *Anchor) Verify(n *Network) (Level, error) {
 	if err := n.VerifyHeader(&a.Headers[0]); err != nil {
 		return 0, err
 	}
-	if a.Certificate == nil {
+	if h := &a.Headers[0]; a.Certificate == nil {
+		if n.Key(h.Proposer()) != n.CommitteeOf(h.Term.Epoch()).Key(h.Proposer()) {
+			return 0, fmt.Errorf("only a retired key vouches for partial block %d: %w", h.Seq, ErrEpochEnded)
+		}
 		return Provisional, nil
 	}
 	last := &a.Headers[0]
@@ -66,6 +69,10 @@ func (p *ReceiptProof) Verify(n *Network, r *Receipt) (Level, error) {
 	root, ok := Climb(r.Leaf(), uint64(p.Index), uint64(header.Count), p.Path)
 	if !ok || root != header.Receipts || !r.Consistent(n.ID) {
 		return 0, fmt.Errorf("%w: the receipt is not in partial block %d", ErrProof, header.Seq)
+	}
+	// Otherwise retired keys could put a new purchase into their own epoch. A transfer's id does not cover its expiry.
+	if r.Outcome != Void && r.Transfer == nil && !r.Expiry.Allows(header.Slot) {
+		return 0, fmt.Errorf("%w: the purchase could not have executed in partial block %d", ErrProof, header.Seq)
 	}
 	return level, nil
 }

@@ -68,3 +68,35 @@ func TestKeysFromAnAbandonedActCannotRestart(t *testing.T) {
 	network.Reapprove(coup, []*chain.Act{abandoned}, candidate)
 	expectError(t, "learning", node.Learn(coup), chain.ErrActLate)
 }
+
+func TestRetiredKeysCannotProveALaterPurchase(t *testing.T) {
+	network, node := newNode(replica.Options{})
+	then, earlier := network.Slot, network.Purchase(0, 1, 5)
+	grow(network, node, 1)
+	node.ChangeValidators(network.Rekey(0))
+	network.Slot += 1_000_000
+	later := network.Purchase(0, 1, 5)
+	for name, c := range map[string]struct {
+		purchase  chain.Purchase
+		slot      chain.Slot
+		signer    chain.Validator
+		certified bool
+		want      error
+	}{
+		"one retired key":                       {earlier, then, 0, false, chain.ErrEpochEnded},
+		"a key that is still in use":            {earlier, then, 1, false, nil},
+		"a majority, with today's date":         {later, network.Slot, 0, true, chain.ErrEpochEnded},
+		"a majority, with a date of its epoch":  {later, then, 0, true, chain.ErrProof},
+		"a majority, on a purchase of its time": {earlier, then, 0, true, nil},
+	} {
+		receipt := chain.Receipt{ID: network.ID(c.purchase), Purchase: c.purchase, Outcome: chain.Paid}
+		header := chain.Header{Seq: 1, Block: 1, Part: 1, Slot: c.slot, Term: chain.Round(1).Term(c.signer), Count: 1, Receipts: receipt.Leaf()}
+		header.Sign(network.Network.ID, network.ValidatorKeys[c.signer])
+		proof := chain.ReceiptProof{Anchor: chain.Anchor{Headers: []chain.Header{header}}}
+		if c.certified {
+			proof.Certificate = network.CertifyAs(network.Network.Committee, &header)
+		}
+		_, err := proof.Verify(node.Network(), &receipt)
+		expectError(t, name, err, c.want)
+	}
+}

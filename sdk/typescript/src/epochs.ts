@@ -129,6 +129,7 @@ function nextCommittee(before: Network, proof: EpochProof): Committee {
     protocol,
     keys,
     base: { seq, block, part, hash },
+    baseSlot: base.slot,
     restart,
     act: proof.act.raw,
     succession,

@@ -12,8 +12,9 @@ export interface Committee {
   protocol: number;
   /** By validator. A seat whose validator was removed has none. */
   keys: readonly (Hex | undefined)[];
-  /** The last partial block before the epoch. */
+  /** The last partial block before the epoch, and its slot. */
   base: Position;
+  baseSlot: number;
   /** Set if the operators began the epoch without the chain's help. Whatever had followed its base was undone. */
   restart: boolean;
   /** The encoded act that began it, and each list of keys that had replaced the operators by then. */
@@ -49,7 +50,7 @@ export class Network {
     const operators = join(u32(genesis.operators?.length ?? 0), ...(genesis.operators ?? []).map(bytes32));
     this.chainId = toHex(hash(Tag.genesis, u32(name.length), name, keys, opening, money, operators));
     const base = { seq: 0, block: 0, part: 5, hash: this.chainId };
-    this.committees = [{ epoch: 0, protocol: 1, keys: validators, base, restart: false, succession: [] }];
+    this.committees = [{ epoch: 0, protocol: 1, keys: validators, base, baseSlot: 0, restart: false, succession: [] }];
   }
 
   /** That of the latest epoch. */
@@ -159,10 +160,15 @@ function verifyCertificate(network: Network, certificate: Certificate): void {
 export function verifyAnchor(network: Network, { headers, certificate }: Anchor): { header: Header; level: Level } {
   const [header, ...descendants] = headers;
   if (!header || headers.some((h) => h.hash !== headerHash(h))) throw new ProofError("a header is missing or altered");
-  if (
-    !signedBy(network.committeeFor(header), (header.term % 256) - 1, proposalDigest(network, header), header.signature)
-  ) {
+  const [committee, proposer] = [network.committeeFor(header), (header.term % 256) - 1];
+  if (!signedBy(committee, proposer, proposalDigest(network, header), header.signature)) {
     throw new ProofError(`its proposer did not sign partial block ${header.seq}`);
+  }
+  if (header.slot > (network.committees.find(({ epoch }) => epoch > committee.epoch)?.baseSlot ?? Infinity)) {
+    throw new ProofError(`partial block ${header.seq} is dated after epoch ${committee.epoch}`);
+  }
+  if (!certificate && committee.keys[proposer] !== network.committee.keys[proposer]) {
+    throw new ProofError(`only a retired key vouches for partial block ${header.seq}`);
   }
   if (!certificate) return { header, level: "provisional" };
   let last = header;

@@ -9,6 +9,7 @@ import { type Network, verifyAnchor } from "./network.js";
 import { purchaseId, refundTerms } from "./purchase.js";
 import { describes } from "./transfer.js";
 
+const LIFETIME_SLOTS = 120;
 const PAGE_SIZE = 16;
 const OUTCOMES = ["paid", "declined", "duplicate", "void"];
 
@@ -56,6 +57,11 @@ export function verifyReceipt(network: Network, receipt: Execution, proof: Recei
     const { header, level } = verifyAnchor(network, proof);
     if (climb(receiptLeaf(receipt), proof.index, header.count, proof.path) !== header.receipts) {
       throw new ProofError(`the receipt is not in partial block ${header.seq}`);
+    }
+    // Otherwise retired keys could put a new purchase into their own epoch. A transfer's id does not cover its expiry.
+    const slotsLeft = 2 * receipt.expiry - 1 - header.slot;
+    if (receipt.outcome !== "void" && !receipt.transfer && !(slotsLeft >= 0 && slotsLeft <= LIFETIME_SLOTS)) {
+      throw new ProofError(`the purchase could not have executed in partial block ${header.seq}`);
     }
     return level;
   });

@@ -123,6 +123,31 @@ test("no part of an epoch's proof can be changed", () => {
   }
 });
 
+test("retired keys cannot prove a later purchase", () => {
+  const [follower, base] = [new sdk.Network(network.genesis), vectors.epochs.change.proof.headers[0]];
+  const keys = vectors.keys.validators.map(({ seed }: { seed: string }) => sdk.Key.fromSeed(seed));
+  // Validator 1 has been given another key, and validator 2 has not. The epoch is made to leave room for a forgery.
+  sdk.followEpochs(follower, [vectors.epochs.change.proof]);
+  follower.committee.base.seq++;
+  const prove = (signer: number, slot: number, expiry: number, certified: boolean) => () => {
+    const receipt = { ...paid, expiry, id: sdk.purchaseId({ ...purchase(0), expiry }) };
+    const header = { ...base, slot, term: 257 + signer, count: 1, receipts: toHex(receiptLeaf(receipt)) };
+    header.hash = headerHash(header);
+    header.signature = toHex(keys[signer].sign(proposalDigest(network, header)));
+    const votes = [0, 1, 2].map((voter) => ({
+      voter,
+      signature: toHex(keys[voter].sign(voteDigest(network, header))),
+    }));
+    const certificate = { term: header.term, seq: header.seq, hash: header.hash, votes };
+    sdk.verifyReceipt(follower, receipt, { index: 0, path: [], headers: [header], ...(certified && { certificate }) });
+  };
+  assert.doesNotThrow(prove(2, base.slot, paid.expiry, false));
+  assert.doesNotThrow(prove(1, base.slot, paid.expiry, true));
+  assert.throws(prove(1, base.slot, paid.expiry, false), /only a retired key/);
+  assert.throws(prove(1, base.slot + 2000, paid.expiry + 1000, true), /dated after epoch 0/);
+  assert.throws(prove(1, base.slot, paid.expiry + 1000, true), /could not have executed/);
+});
+
 test("one validator's vote does not count thrice", () => {
   const proof = structuredClone(vectors.receipt_proofs.locked);
   proof.certificate.votes.fill(proof.certificate.votes[0]);
