@@ -222,12 +222,13 @@ func (e *NewEpoch) Touches(v Validator, kinds ...EditKind) bool {
 	return slices.ContainsFunc(e.Edits, func(edit Edit) bool { return edit.Validator == v && slices.Contains(kinds, edit.Kind) })
 }
 
-func (e *NewEpoch) describeEdits() string {
+// describeEdits ends with the sentence about the validators that no edit names.
+func (e *NewEpoch) describeEdits(others string) string {
 	text := fmt.Sprintf("\n  Run version %d of the protocol.", e.Protocol)
 	for i := range e.Edits {
 		text += "\n  " + e.Edits[i].describe()
 	}
-	text += "\n  Every other validator stays as it is."
+	text += "\n  " + others
 	if e.Succession != (Hash{}) {
 		text += fmt.Sprintf("\n  The operators have been replaced since the genesis. The hash of their succession is %v.", e.Succession)
 	}
@@ -264,7 +265,7 @@ func (*SetValidators) Subject() string { return "validators" }
 
 // Describe implements Change.
 func (c *SetValidators) Describe(string) string {
-	return fmt.Sprintf("Change the validators of the running chain, and so begin epoch %d:%s", c.Epoch, c.describeEdits())
+	return fmt.Sprintf("Change the validators of the running chain, and so begin epoch %d:%s", c.Epoch, c.describeEdits("Every other validator stays as it is."))
 }
 
 // Seats is like [NewEpoch.Seats], with the rules that keep a running chain going.
@@ -319,9 +320,10 @@ func (*Restart) Subject() string { return "restart" }
 // Describe implements Change.
 func (c *Restart) Describe(string) string {
 	return fmt.Sprintf("RESTART THE CHAIN after partial block %d (block %d, part %d), whose hash is %v.\n"+
-		"Every payment after it, or on another branch, is undone, even if it was final.\n"+
+		"Every payment and act after it, or on another branch, is undone, even if it was final.\n"+
 		"This act has no deadline: anyone who holds it can use it until the chain reaches epoch %d, which it begins:%s",
-		c.After.Seq, c.After.Block, c.After.Part, c.After.Hash, c.Epoch, c.describeEdits())
+		c.After.Seq, c.After.Block, c.After.Part, c.After.Hash, c.Epoch,
+		c.describeEdits("Every other validator is AS IT WAS AT THAT PARTIAL BLOCK. A key that was removed or replaced since then gets its seat back, unless that change is listed above."))
 }
 
 // Append implements Change.

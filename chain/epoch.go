@@ -253,6 +253,16 @@ func (n *Network) ProofsAfter(known Epoch) (proofs EpochProofs) {
 	return proofs
 }
 
+// EditsAfter returns the edits that lead from an epoch's committee to the latest, in order.
+func (n *Network) EditsAfter(epoch Epoch) (edits []Edit) {
+	for _, c := range n.committees {
+		if c.Epoch > epoch {
+			edits = append(edits, c.Proof.decision().Edits...)
+		}
+	}
+	return edits
+}
+
 // Follow returns the network that the proofs lead to, or n itself if they do not lead beyond it. They may
 // repeat epochs that n has. They may replace some only if they lead to a restart that is later than all of those.
 func (n *Network) Follow(proofs ...*EpochProof) (*Network, error) {

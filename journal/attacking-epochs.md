@@ -25,3 +25,10 @@ validators until the former operators had signed it again. But the runbook tells
 | **The epoch's first partial block copies the restart's succession into the state** | Chosen. It replaces the special case, and needs nothing of the operators. |
 
 The state root covers the succession's bytes, so every node must copy the same ones. The hash in the act therefore covers whole acts, where our first version covered only their lists of keys.
+
+## A second review, by someone else
+
+| finding | the fix |
+|---|---|
+| One retired key could prove 'provisional' for a purchase made days later, and a retired majority 'final'. A header only needed a seq inside the old epoch. | A retired key's signature alone proves nothing. A header may not be dated after its epoch's end, and a purchase must fit its header's slot. Genuine provisional proofs by that key stop verifying too; locked and final ones do not. |
+| A restart from before a removal gave the removed key its seat back, while the signers read that every other validator "stays as it is". That was the default draft if the new epoch had locked nothing. | The draft repeats the later changes, and the text says what happens to the rest. We did not make nodes carry the changes over themselves, as they do the operators: after a fork, two nodes know different ones. |

@@ -103,32 +103,40 @@ func (*draftRestartCommand) Help() string {
 		"Name every node in reach with --node, or after a fork only those of the side to keep. Read the runbook first: a restart can undo final payments."
 }
 
+var errDifferentSides = errors.New("these nodes are on different sides of a fork; name only those of the side to keep")
+
 func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
-	var network *chain.Network
+	var network *chain.Network // with the latest epoch that any node knows of
 	var base *client.RestartBase
-	latest := chain.Epoch(0)
 	for _, url := range c.Node {
-		known, header, err := c.offer(ctx, url)
+		known, offered, err := c.offer(ctx, url)
 		if err != nil {
 			fmt.Fprintf(out, "%s: %v\n", url, err)
 			continue
 		}
-		fmt.Fprintf(out, "%s: epoch %d, partial block %d, %v\n", url, known.Epoch, header.Seq, header.Hash)
-		if base != nil && header.Seq == base.Seq && header.Hash != base.Hash {
-			return errors.New("these nodes are on different sides of a fork; name only those of the side to keep")
+		fmt.Fprintf(out, "%s: epoch %d, partial block %d, %v\n", url, known.Epoch, offered.Seq, offered.Hash)
+		if base != nil && offered.Seq == base.Seq && offered.Hash != base.Hash {
+			return errDifferentSides
 		}
-		if latest = max(latest, known.Epoch); base == nil || header.Seq > base.Seq {
-			network, base = known, header
+		if network == nil || known.Epoch > network.Epoch {
+			network = known
+		}
+		if base == nil || offered.Seq > base.Seq {
+			base = offered
 		}
 	}
 	if base == nil {
 		return errors.New("no node has a certified partial block to restart from")
 	}
-	next, err := c.newEpoch(cmp.Or(c.Epoch, latest+1), network.CommitteeOf(base.Term.Epoch()))
+	if network.VerifyHeader(&base.Header) != nil {
+		return errDifferentSides
+	}
+	next, err := c.newEpoch(cmp.Or(c.Epoch, network.Epoch+1), network.Committee)
 	if err != nil {
 		return exitError{err, exitUsage}
 	}
-	next.Succession = base.Succession
+	// A restart's edits apply to the committee of its base. So it makes the later changes again, or removed keys would return.
+	next.Edits, next.Succession = append(network.EditsAfter(base.Term.Epoch()), next.Edits...), base.Succession
 	file := &actfile.File{Network: network, Act: &chain.Act{Chain: network.ID, Change: &chain.Restart{NewEpoch: next, After: base.Position()}}}
 	if err := file.Create(c.Out); err != nil {
 		return err
