@@ -35,7 +35,8 @@ func (a *Anchor) Verify(n *Network) (Level, error) {
 	last := &a.Headers[0]
 	for i := 1; i < len(a.Headers); i++ {
 		child := &a.Headers[i]
-		if child.Hash != child.sum() || child.Parent != last.Hash {
+		// Without the seq, a retired majority could certify a header of today through a child in its own epoch.
+		if child.Hash != child.sum() || child.Parent != last.Hash || child.Seq != last.Seq+1 {
 			return 0, fmt.Errorf("%w: the headers are not linked", ErrProof)
 		}
 		last = child

@@ -31,4 +31,5 @@ The state root covers the succession's bytes, so every node must copy the same o
 | finding | the fix |
 |---|---|
 | One retired key could prove 'provisional' for a purchase made days later, and a retired majority 'final'. A header only needed a seq inside the old epoch. | A retired key's signature alone proves nothing. A header may not be dated after its epoch's end, and a purchase must fit its header's slot. Genuine provisional proofs by that key stop verifying too; locked and final ones do not. |
+| That fix left a way round: an anchor's headers were linked by hash alone, so a retired majority could certify a header of today through a made-up child with seq 1. | Each header's seq must be one above its parent's. |
 | A restart from before a removal gave the removed key its seat back, while the signers read that every other validator "stays as it is". That was the default draft if the new epoch had locked nothing. | The draft repeats the later changes, and the text says what happens to the rest. We did not make nodes carry the changes over themselves, as they do the operators: after a fork, two nodes know different ones. |

@@ -100,3 +100,17 @@ func TestRetiredKeysCannotProveALaterPurchase(t *testing.T) {
 		expectError(t, name, err, c.want)
 	}
 }
+
+func TestRetiredKeysCannotCertifyAHeaderOfALaterEpoch(t *testing.T) {
+	network, node := newNode(replica.Options{})
+	grow(network, node, 1)
+	node.ChangeValidators(network.Rekey(0), network.Rekey(1), network.Rekey(2))
+	grow(network, node, 1)
+	// The made-up child has a seq within the retired committee's epoch.
+	present := node.LatestLock().Headers[0]
+	child := chain.Header{Seq: 1, Block: 1, Part: 1, Closes: true, Term: chain.Round(1).Term(0), Parent: present.Hash}
+	child.Sign(network.Network.ID, network.ValidatorKeys[0])
+	anchor := chain.Anchor{Headers: []chain.Header{present, child}, Certificate: network.CertifyAs(network.Network.Committee, &child)}
+	_, err := anchor.Verify(node.Network())
+	expectError(t, "the anchor", err, chain.ErrProof)
+}

@@ -173,7 +173,7 @@ export function verifyAnchor(network: Network, { headers, certificate }: Anchor)
   if (!certificate) return { header, level: "provisional" };
   let last = header;
   for (const child of descendants) {
-    if (child.parent !== last.hash) throw new ProofError("the headers are not linked");
+    if (child.parent !== last.hash || child.seq !== last.seq + 1) throw new ProofError("the headers are not linked");
     last = child;
   }
   if (certificate.hash !== last.hash || certificate.seq !== last.seq) {

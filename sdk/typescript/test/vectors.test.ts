@@ -148,6 +148,18 @@ test("retired keys cannot prove a later purchase", () => {
   assert.throws(prove(1, base.slot, paid.expiry + 1000, true), /could not have executed/);
 });
 
+test("an anchor's headers cannot go back to a seq of an earlier epoch", () => {
+  const proof = structuredClone(vectors.receipt_proofs.final);
+  const child = Object.assign(proof.headers[1], { seq: 1 });
+  child.hash = headerHash(child);
+  Object.assign(proof.certificate, { seq: child.seq, hash: child.hash });
+  for (const vote of proof.certificate.votes) {
+    const key = sdk.Key.fromSeed(vectors.keys.validators[vote.voter].seed);
+    vote.signature = toHex(key.sign(voteDigest(network, proof.certificate)));
+  }
+  assert.throws(() => sdk.verifyReceipt(network, paid, proof), /not linked/);
+});
+
 test("one validator's vote does not count thrice", () => {
   const proof = structuredClone(vectors.receipt_proofs.locked);
   proof.certificate.votes.fill(proof.certificate.votes[0]);
