@@ -176,19 +176,23 @@ func TestManagingAndVerifyingWebhooks(t *testing.T) {
 
 func TestAStatementFailsRatherThanLeavePaymentsOut(t *testing.T) {
 	w := newWallet(t)
-	noon := api.Timestamp(time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC).UnixMilli())
+	noon := api.Timestamp(time.Date(2127, 1, 5, 12, 0, 0, 0, time.UTC).UnixMilli())
+	midnight := api.Timestamp(time.Date(2020, 1, 2, 0, 0, 0, 0, time.UTC).UnixMilli())
 	for _, test := range []struct {
 		asOf api.IndexAsOf
 		days string
 		code int
 	}{
-		{api.IndexAsOf{FinalTime: noon, Stale: true}, "--to 2027-01-04", 0},
-		{api.IndexAsOf{FinalTime: noon, Stale: true}, "--to 2027-01-05", exitStale},
-		{api.IndexAsOf{FinalTime: noon, Stale: true}, "--from 2027-01-01", exitStale},
-		{api.IndexAsOf{FinalTime: noon}, "--to 2027-01-05", 0},
-		{api.IndexAsOf{Since: noon}, "--from 2027-01-05", exitFailure},
-		{api.IndexAsOf{Since: noon}, "--to 2027-01-06", exitFailure},
-		{api.IndexAsOf{Since: noon}, "--from 2027-01-06", 0},
+		{api.IndexAsOf{FinalTime: noon, Stale: true}, "--to 2127-01-04", 0},
+		{api.IndexAsOf{FinalTime: noon, Stale: true}, "--to 2127-01-05", exitStale},
+		{api.IndexAsOf{FinalTime: noon, Stale: true}, "--from 2127-01-01", exitStale},
+		{api.IndexAsOf{FinalTime: noon}, "--to 2127-01-05", 0},
+		// A job that runs at midnight finds a current index that still lacks the day's last block.
+		{api.IndexAsOf{FinalTime: midnight - 1000}, "--to 2020-01-01", exitStale},
+		{api.IndexAsOf{FinalTime: midnight}, "--to 2020-01-01", 0},
+		{api.IndexAsOf{Since: noon}, "--from 2127-01-05", exitFailure},
+		{api.IndexAsOf{Since: noon}, "--to 2127-01-06", exitFailure},
+		{api.IndexAsOf{Since: noon}, "--from 2127-01-06", 0},
 	} {
 		index := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			_ = json.NewEncoder(w).Encode(map[string]any{"as_of": test.asOf})

@@ -79,7 +79,9 @@ func (s *statementCommand) fromIndex(ctx context.Context, table *csv.Writer) err
 }
 
 // awaitCover returns once the index has all the payments of the period or, if that is not over, is current.
+// Even a current index is a second or two behind, which matters to a job that asks for yesterday at midnight.
 func (s *statementCommand) awaitCover(ctx context.Context, index *client.Index, days period) error {
+	open := days.end.IsZero() || time.Now().Before(days.end)
 	for deadline := time.Now().Add(s.Timeout); ; {
 		status, err := index.Status(ctx)
 		switch asOf := status.AsOf; {
@@ -89,7 +91,7 @@ func (s *statementCommand) awaitCover(ctx context.Context, index *client.Index, 
 			return fmt.Errorf("%w: the index follows %s", client.ErrWrongChain, status.ChainID)
 		case asOf.Since != 0 && days.start.Before(asOf.Since.Time()):
 			return fmt.Errorf("the statement would be incomplete: the index holds nothing before %s", asOf.Since.Time().Format(time.RFC3339))
-		case !asOf.Stale, !days.end.IsZero() && !asOf.FinalTime.Time().Before(days.end):
+		case open && !asOf.Stale, !days.end.IsZero() && !asOf.FinalTime.Time().Before(days.end):
 			return nil
 		case time.Now().After(deadline) || !wait.For(ctx, 200*time.Millisecond):
 			err := fmt.Errorf("the statement would be incomplete: the index is behind the chain, at %s", asOf.FinalTime.Time().Format(time.RFC3339))
