@@ -89,6 +89,7 @@ func Run(ctx context.Context, config Config) error {
 			}
 		}
 		group.Go(func() error { tidy(ctx, config, db, fresh); return nil })
+		group.Go(func() error { checkpoint(ctx, config, db); return nil })
 		webhooks.Run(ctx)
 		return nil
 	})
@@ -123,6 +124,15 @@ func tidy(ctx context.Context, config Config, db *database.DB, fresh *freshness)
 					break
 				}
 			}
+		}
+	}
+}
+
+// checkpoint is no part of tidy, whose chores can take seconds.
+func checkpoint(ctx context.Context, config Config, db *database.DB) {
+	for wait.For(ctx, 100*time.Millisecond) {
+		if err := db.Checkpoint(ctx); err != nil {
+			config.Log.Debug("cannot checkpoint the database", "error", err)
 		}
 	}
 }

@@ -32,7 +32,8 @@ func (s sqlite) open(writable bool) (*sql.DB, error) {
 	}
 	options, connections := url.Values{"_pragma": {"busy_timeout(10000)", "query_only(true)"}}, 8
 	if writable {
-		// The cache, of 256 MiB, holds the current segment's part of every index.
+		// The cache, of 256 MiB, holds the current segment's part of every index. Checkpoint does nearly all the copying
+		// from the log, but may never get to its end. The writer's own checkpoint then finishes that, so that the log can start again.
 		options, connections = url.Values{"_txlock": {"immediate"}, "_pragma": {
 			"busy_timeout(10000)", "journal_mode(WAL)", "synchronous(FULL)", "cache_size(-262144)", "wal_autocheckpoint(65536)",
 		}}, 1
@@ -47,6 +48,15 @@ func (s sqlite) open(writable bool) (*sql.DB, error) {
 
 func (sqlite) schema(migration string) string {
 	return strings.NewReplacer("BYTES", "BLOB", "ROWKEY", "INTEGER PRIMARY KEY").Replace(migration)
+}
+
+// Checkpoint copies what it can of SQLite's log into the database file, beside the Writer and without waiting for it.
+// Otherwise every few seconds a commit would copy the whole log, and hold up the webhooks meanwhile. It does nothing on PostgreSQL.
+func (db *DB) Checkpoint(ctx context.Context) (err error) {
+	if _, ok := db.dialect.(sqlite); ok {
+		_, err = db.reads.ExecContext(ctx, "PRAGMA wal_checkpoint(PASSIVE)")
+	}
+	return err
 }
 
 // lockSchema has nothing to do, since each writing transaction locks the whole file.

@@ -144,6 +144,7 @@ func (x *indexProcess) expectBalances(d *devnet) {
 			x.t.Errorf("the rows of %v add up to %v, and its balance is %v", account, sum, want.Balance)
 		}
 	}
+	x.t.Logf("checked %d accounts, with %d payments", len(opening), x.awaitCurrent().Payments)
 }
 
 // startTraffic starts a network, and the built-in mix on it. The mix runs until stop is called.
