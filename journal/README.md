@@ -54,6 +54,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [refunds](refunds.md) | Rival refunds share an id, so a retry or a race never gives back too much. |
 | [index-segments](index-segments.md) | The index's SQL keys start with a segment number, so writes stay in one place. Both designs were run for 30 minutes. |
 | [index-exactly-once](index-exactly-once.md) | One transaction holds the index's rows, its webhooks and its cursor, and every failure is handled as a crash. |
+| [sqlite-checkpoints](sqlite-checkpoints.md) | A second connection copies SQLite's log into the database, so that no commit holds up the webhooks. |
 | [explorer](explorer.md) | The index serves the explorer, and moving lists hold still under the pointer. |
 | [epochs](epochs.md) | The validators change without a pause, and an old disk cannot forget what it promised in the next epoch. |
 | **Speed** | |
