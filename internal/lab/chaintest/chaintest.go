@@ -56,6 +56,17 @@ func NewNetwork(validators, accounts int, slot chain.Slot) *Network {
 // Address returns account i's address.
 func (n *Network) Address(i int) chain.Address { return n.AccountKeys[i].Public().Address() }
 
+// Openings returns purchases by which an account opens so many new ones, with one millionth each.
+func (n *Network) Openings(payer, count int) []chain.Purchase {
+	purchases := make([]chain.Purchase, count)
+	for i := range purchases {
+		purchases[i] = n.Purchase(payer, payer, 1)
+		id := n.ID(purchases[i])
+		purchases[i].Payee = chain.Address(id[4:])
+	}
+	return purchases
+}
+
 // Purchase returns a new purchase between two accounts, with the default lifetime from Slot.
 func (n *Network) Purchase(payer, payee int, amount chain.Amount) chain.Purchase {
 	n.purchases++

@@ -155,11 +155,20 @@ func (n *Node) follow(source *Node, last uint64, adopted func(seq uint64)) {
 func (n *Node) RestoreFrom(source *Node) error {
 	seq, _, _ := source.Snapshot()
 	proof, _ := source.Ancestry().Prove(n.Locked().Header.Seq, seq)
-	return n.Restore(source.LatestSnapshot(), proof)
+	at, data := source.LatestSnapshot()
+	return n.Load(at, data, proof)
 }
 
-// LatestSnapshot returns the whole of the node's latest snapshot, or nil.
-func (n *Node) LatestSnapshot() []byte {
-	seq, size, _ := n.Snapshot()
-	return n.SnapshotChunk(seq, 0, size)
+// Load restores a snapshot that comes in one chunk.
+func (n *Node) Load(at replica.SnapshotCursor, data []byte, proof *chain.Ancestor) error {
+	if err := n.Download().Add(at, data); err != nil {
+		return err
+	}
+	return n.Restore(proof)
+}
+
+// LatestSnapshot returns the start and the whole of the node's latest snapshot, or nil.
+func (n *Node) LatestSnapshot() (replica.SnapshotCursor, []byte) {
+	offer, _ := n.OfferSnapshot(0, replica.SnapshotCursor{})
+	return offer.From, n.ReadSnapshot(offer.From, int(offer.Left))
 }

@@ -49,10 +49,15 @@ func newCast(size, spares int, transfers bool) *cast {
 	if accounts = accounts[:openingAccounts]; transfers {
 		accounts = append(accounts, c.addEthereum()...)
 	}
+	// Idle accounts leave one place in the ledger's first section. So the later accounts fill a section, and begin another.
+	for len(accounts) < 2*chain.PageSize-1 {
+		accounts = append(accounts, chain.Account{Address: chain.Address{byte(len(accounts))}})
+	}
 	var err error
 	if c.genesis, err = genesis.Build(chain.Genesis{Name: "simulated", Validators: validators[:size-spares], Operators: []chain.PublicKey{operatorKey.Public()}}, accounts); err != nil {
 		panic(err)
 	}
+	c.genesis.Opening = c.genesis.Opening.WithSmallSections()
 	return c
 }
 

@@ -94,11 +94,23 @@ func (r *reader) apply(step *replica.Step) error {
 	case step.Type == api.EventLocked && step.Certificate != nil:
 		return r.chooser.Certificate(step.Certificate)
 	case step.Type == api.EventReset:
-		seq, size, _ := r.feed.Snapshot()
-		snapshot := r.feed.SnapshotChunk(seq, 0, size)
-		if r.feed = nil; snapshot != nil {
-			r.w.say("%s loads the snapshot at #%d from %s", r.name, seq, r.upstream.name)
-			return r.replica.Restore(snapshot, r.w.proveAncestor(r.replica.Locked().Header.Seq, seq))
+		return r.download()
+	}
+	return nil
+}
+
+// download takes the upstream's snapshot in chunks. The link often breaks, and the next upstream goes on from there if it can.
+func (r *reader) download() error {
+	source, download := r.feed, r.replica.Download()
+	r.feed = nil
+	offer, ok := source.OfferSnapshot(r.replica.Locked().Header.Seq, download.Resume())
+	for at := offer.From; ok && (r.w.now >= r.w.healAt || !r.w.chance(0.1)); at = download.Cursor() {
+		if err := download.Add(at, source.ReadSnapshot(at, 1+r.w.IntN(int(offer.Left)))); err != nil {
+			return err
+		}
+		if download.Complete() {
+			r.w.say("%s loads the snapshot at #%d from %s", r.name, offer.Seq, r.upstream.name)
+			return r.replica.Restore(r.w.proveAncestor(r.replica.Locked().Header.Seq, offer.Seq))
 		}
 	}
 	return nil

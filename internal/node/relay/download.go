@@ -6,17 +6,20 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/tree"
+	"kestrel/internal/state/replica"
 )
 
-// A download gathers a snapshot from one upstream.
+// A node loads one snapshot at a time, from its upstream. To send another is no lie, but ends the link.
+var errOutOfTurn = errors.New("a snapshot came from the second of two streams, or not from where it had stopped")
+
+// A download is one upstream's share in the replica's Download, which outlasts it.
 type download struct {
 	from    tree.Link
-	size    uint64
-	data    []byte
 	started time.Duration
-	// awaited is the question that the upstream has yet to answer, if any, and proof its answer.
-	awaited *wantAncestor
-	proof   *chain.Ancestor
+	bytes   int
+	// question asks the upstream to prove that the snapshot extends our chain, and proof is its answer.
+	question *wantAncestor
+	proof    *chain.Ancestor
 }
 
 // A snapshot gets downloadGrace, and then must come at downloadRate bytes a second or more.
@@ -25,20 +28,59 @@ const (
 	downloadRate  = 256 << 10
 )
 
-// add appends a chunk. Memory follows what has arrived, not the size that is claimed.
-func (d *download) add(now time.Duration, from tree.Link, c *chunk) error {
-	if c.offset == 0 && d.from != from {
-		*d = download{from: from, size: c.size, started: now}
-	}
-	if from != d.from || c.size != d.size || c.offset != uint64(len(d.data)) {
-		return errors.New("a snapshot's chunk came out of turn")
-	}
-	d.data = append(d.data, c.data...)
-	return nil
+func (d *download) brisk(now time.Duration) bool {
+	return (now-d.started-downloadGrace).Seconds()*downloadRate <= float64(d.bytes)
 }
 
-func (d *download) complete() bool { return uint64(len(d.data)) == d.size && d.awaited == nil }
+// load takes a chunk of a snapshot. An upstream may begin only once, or it could keep us loading for ever.
+func (f *Follower) load(from *uplink, piece *chunk) error {
+	now, snapshot := f.server.now(), f.config.Replica.Download()
+	switch next, first := snapshot.Cursor(), f.download.from != from.id; {
+	case from.id != f.node.Upstream():
+		return errOutOfTurn
+	case first && (piece.at.Offset == 0 || piece.at == snapshot.Resume()):
+		f.download = download{from: from.id, started: now}
+	case first || piece.at != next:
+		return errOutOfTurn
+	}
+	if err := snapshot.Add(piece.at, piece.data); err != nil {
+		return err
+	}
+	if f.download.bytes += len(piece.data); f.download.brisk(now) {
+		f.node.Loading(now)
+	}
+	// The stream has ended, so our lock stays where it is until the snapshot is loaded.
+	locked := f.progress().Locked
+	if at, ok := snapshot.Position(); ok && f.download.question == nil && locked > 0 && at.Seq > locked {
+		f.download.question = &wantAncestor{seq: locked, descendant: at.Seq}
+		from.send(f.download.question.encode())
+	}
+	return f.restore(from)
+}
 
-func (d *download) brisk(now time.Duration) bool {
-	return (now-d.started-downloadGrace).Seconds()*downloadRate <= float64(len(d.data))
+// takeProof gives up a download as soon as the upstream says that it cannot prove it.
+func (f *Follower) takeProof(from *uplink, answer *ancestorAnswer) error {
+	if question := f.download.question; question == nil || *question != answer.wantAncestor || f.download.proof != nil {
+		return nil // it is for one of our followers
+	}
+	if f.download.proof = answer.proof; answer.proof == nil {
+		return replica.ErrUnprovenSnapshot
+	}
+	return f.restore(from)
+}
+
+// restore loads the snapshot once all of it has arrived, and its proof.
+func (f *Follower) restore(from *uplink) error {
+	d := f.download
+	if !f.config.Replica.Download().Complete() || d.question != nil && d.proof == nil {
+		return nil
+	}
+	f.download = download{}
+	if err := f.config.Replica.Restore(d.proof); err != nil {
+		return err
+	}
+	f.config.Log.Info("loaded a snapshot", "seq", f.progress().Locked, "bytes", d.bytes, "from", from.url)
+	f.node.Loading(f.server.now())
+	f.follow(from, true)
+	return nil
 }

@@ -26,6 +26,7 @@ import (
 	"kestrel/internal/transport/direct"
 	"kestrel/internal/transport/netem"
 	"kestrel/internal/transport/socket"
+	"kestrel/internal/wait"
 )
 
 const (
@@ -174,7 +175,7 @@ func (f *Follower) Run(ctx context.Context) error {
 			return nil
 		}
 		timer.Reset(f.step(ctx))
-		f.maintain()
+		f.maintain(ctx)
 	}
 	return f.config.Store.Err()
 }
@@ -230,7 +231,8 @@ func (f *Follower) perform(ctx context.Context, now time.Duration, action tree.A
 }
 
 func (f *Follower) follow(to *uplink, urgent bool) {
-	to.send((&follow{urgent: urgent, locked: f.progress().Locked, cursor: f.chooser.Cursor()}).encode())
+	order := &follow{urgent: urgent, locked: f.progress().Locked, snapshot: f.config.Replica.Download().Resume(), cursor: f.chooser.Cursor()}
+	to.send(order.encode())
 }
 
 func (f *Follower) release(u *uplink) {
@@ -260,7 +262,7 @@ func (f *Follower) progress() tree.Progress {
 
 // maintain does the replica's deferred work while no event waits, and always a
 // little of it, so that a long backfill cannot pile it up.
-func (f *Follower) maintain() {
+func (f *Follower) maintain(ctx context.Context) {
 	for more := true; more; more = f.config.Replica.Work() && len(f.events) == 0 {
 		if len(f.events) == 0 {
 			runtime.Gosched() // on one thread, followers and clients must hear first
@@ -279,7 +281,7 @@ func (f *Follower) maintain() {
 		f.saving.Store(true)
 		f.group.Go(func() {
 			defer f.saving.Store(false)
-			if err := checkpoint.Save(); err != nil {
+			if err := checkpoint.SaveSlowly(wait.Breather(ctx)); err != nil {
 				f.config.Log.Error("saving a checkpoint failed", "error", err)
 			}
 		})

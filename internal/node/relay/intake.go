@@ -11,9 +11,6 @@ import (
 	"kestrel/internal/state/replica"
 )
 
-// A node loads one snapshot at a time, from its upstream.
-var errRaceBySnapshot = errors.New("the second of two streams sent a snapshot")
-
 // handle takes one event from a link, and drops the link if the event is false.
 func (f *Follower) handle(e event) {
 	from := e.from
@@ -54,7 +51,7 @@ func (f *Follower) handle(e event) {
 	case errors.Is(err, branch.ErrFalseOutcome):
 		f.falseOutcomes.Inc()
 		f.refusals.Do(func() { f.config.Log.Warn("a proposer has signed a false outcome", "error", err, "url", from.url) })
-	case errors.Is(err, branch.ErrDetached) || errors.Is(err, replica.ErrOldSnapshot) || errors.Is(err, errRaceBySnapshot) || errors.Is(err, chain.ErrEpoch):
+	case errors.Is(err, branch.ErrDetached) || errors.Is(err, replica.ErrOldSnapshot) || errors.Is(err, errOutOfTurn) || errors.Is(err, chain.ErrEpoch):
 		f.closed(from, err)
 	case errors.Is(err, replica.ErrUnprovenSnapshot) || errors.Is(err, replica.ErrFork):
 		f.refusals.Do(func() {
@@ -106,55 +103,6 @@ func (f *Follower) takeFrame(message frame) error {
 		f.server.unexecuted.Store(nil) // the feed has it now, and knows if it is revoked
 	}
 	return err
-}
-
-func (f *Follower) load(from *uplink, piece *chunk) error {
-	if from.id != f.node.Upstream() {
-		return errRaceBySnapshot
-	}
-	now := f.server.now()
-	if err := f.download.add(now, from.id, piece); err != nil {
-		return err
-	}
-	if f.download.brisk(now) {
-		f.node.Loading(now)
-	}
-	if locked := f.progress().Locked; piece.offset == 0 && locked > 0 {
-		// The stream has ended, so our lock stays where it is until the snapshot is loaded.
-		if at, ok := replica.SnapshotPosition(piece.data); ok && at.Seq > locked {
-			f.download.awaited = &wantAncestor{seq: locked, descendant: at.Seq}
-			from.send(f.download.awaited.encode())
-		}
-	}
-	return f.restore(from)
-}
-
-// takeProof gives up a download as soon as the upstream says that it cannot prove it.
-func (f *Follower) takeProof(from *uplink, answer *ancestorAnswer) error {
-	if awaited := f.download.awaited; awaited == nil || *awaited != answer.wantAncestor {
-		return nil // it is for one of our followers
-	}
-	if answer.proof == nil {
-		return replica.ErrUnprovenSnapshot
-	}
-	f.download.awaited, f.download.proof = nil, answer.proof
-	return f.restore(from)
-}
-
-// restore loads the snapshot once all of it has arrived, and its proof.
-func (f *Follower) restore(from *uplink) error {
-	if !f.download.complete() {
-		return nil
-	}
-	snapshot, proof := f.download.data, f.download.proof
-	f.download = download{}
-	if err := f.config.Replica.Restore(snapshot, proof); err != nil {
-		return err
-	}
-	f.config.Log.Info("loaded a snapshot", "seq", f.progress().Locked, "bytes", len(snapshot), "from", from.url)
-	f.node.Loading(f.server.now())
-	f.follow(from, true)
-	return nil
 }
 
 func (f *Follower) closed(from *uplink, err error) {

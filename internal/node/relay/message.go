@@ -41,7 +41,6 @@ const (
 const (
 	maxReferrals = 12
 	maxURL       = 256
-	maxSnapshot  = 2 << 30
 	// maxError bounds what an upstream can make us pass on to a client. JSON may spell a byte with six.
 	maxError = 8 << 10
 	// maxMicroseconds keeps sums of a few times from overflowing.
@@ -51,11 +50,13 @@ const (
 // A ping carries the sender's clock, for a status to echo.
 type ping time.Duration
 
-// A follow asks for the stream. Locked lets the server judge whether a snapshot is quicker.
+// A follow asks for the stream. Locked lets the server judge whether a snapshot is quicker,
+// and snapshot says how much of one the follower has already.
 type follow struct {
-	urgent bool
-	locked uint64
-	cursor replica.Cursor
+	urgent   bool
+	locked   uint64
+	snapshot replica.SnapshotCursor
+	cursor   replica.Cursor
 }
 
 type unfollow struct{}
@@ -82,10 +83,10 @@ type frame struct {
 	encoded []byte
 }
 
-// A chunk is a piece of a snapshot of size bytes.
+// A chunk is a piece of a snapshot.
 type chunk struct {
-	size, offset uint64
-	data         []byte
+	at   replica.SnapshotCursor
+	data []byte
 }
 
 type referrals []string
@@ -100,7 +101,8 @@ type answer struct {
 func (p ping) encode() []byte { return appendTime([]byte{kindPing}, time.Duration(p)) }
 
 func (f *follow) encode() []byte {
-	return append(binary.AppendUvarint(chain.AppendBool([]byte{kindFollow}, f.urgent), f.locked), f.cursor.String()...)
+	b := binary.AppendUvarint(chain.AppendBool([]byte{kindFollow}, f.urgent), f.locked)
+	return append(f.snapshot.Append(b), f.cursor.String()...)
 }
 
 func (unfollow) encode() []byte { return []byte{kindUnfollow} }
@@ -126,6 +128,7 @@ func decodeUpward(data []byte) (message any, err error) {
 		message = ping(readTime(d))
 	case kindFollow:
 		f := &follow{urgent: d.Bool(), locked: d.Uvarint()}
+		f.snapshot.Read(d)
 		if f.cursor, err = replica.ParseCursor(string(d.Rest())); err != nil {
 			return nil, err
 		}
@@ -183,7 +186,7 @@ func (g grant) encode() []byte { return chain.AppendBool([]byte{kindGrant}, bool
 func encodeCertificate(c *chain.Certificate) []byte { return c.Append([]byte{kindCertificate}) }
 
 func (c *chunk) encode() []byte {
-	return append(binary.AppendUvarint(binary.AppendUvarint([]byte{kindChunk}, c.size), c.offset), c.data...)
+	return append(c.at.Append([]byte{kindChunk}), c.data...)
 }
 
 func (r referrals) encode() []byte {
@@ -248,8 +251,10 @@ func decodeDownward(data []byte, g *genesis.Genesis) (message any, err error) {
 		certificate.Read(d)
 		message = certificate
 	case kindChunk:
-		c := &chunk{size: d.Uvarint(), offset: d.Uvarint(), data: d.Rest()}
-		d.Require(c.size <= maxSnapshot && c.offset < c.size && uint64(len(c.data)) <= c.size-c.offset, "a chunk outside its snapshot")
+		c := new(chunk)
+		c.at.Read(d)
+		c.data = d.Rest()
+		d.Require(len(c.data) > 0, "an empty chunk")
 		message = c
 	case kindReferrals:
 		message = readReferrals(d)

@@ -24,7 +24,7 @@ func samples() (network *chaintest.Network, upward, downward []encoder, signed [
 		&submit{id: 7, payment: purchase.Sign(network.Network.ID, 2, 9, network.AccountKeys[0])},
 	}
 	downward = []encoder{
-		grant(true), referrals{"http://a:1", "https://b"}, &chunk{size: 9, offset: 3, data: []byte("abc")},
+		grant(true), referrals{"http://a:1", "https://b"}, &chunk{at: replica.SnapshotCursor{ID: 9, Held: 2, Offset: 3}, data: []byte("abc")},
 		&answer{id: 1, acceptance: api.Acceptance{Lane: 2, Mark: chain.Mark{Epoch: 3, Number: 4}, LastSlot: 5}},
 		&answer{id: 2, err: api.Refusef(api.CodeOverloaded, "busy").After(time.Second)},
 		&status{header: link.Header, Status: tree.Status{

@@ -22,6 +22,7 @@ const (
 
 	// A chunk is small, since on a thin link all else waits behind it.
 	chunkSize    = 8 << 10
+	snapshotRead = 512 << 10
 	catchUpBurst = 1 << 20
 	// An old partial block is read, decoded and encoded again, so it uses up more of the allowance than its size.
 	backfillWeight = 4
@@ -118,7 +119,8 @@ func (p *pump) takeOrder(ctx context.Context) error {
 	if order == nil {
 		return nil
 	}
-	if seq, _, ok := p.server.config.Replica.Snapshot(); ok && seq > snapshotGain && seq-snapshotGain > order.locked {
+	r := p.server.config.Replica
+	if offer, ok := r.OfferSnapshot(order.locked, order.snapshot); ok && r.BeatsHistory(offer, order.locked, snapshotGain) {
 		return p.sendSnapshot(ctx)
 	}
 	p.cursor = new(order.cursor)
@@ -173,25 +175,29 @@ func (p *pump) spares(seq uint64) bool {
 // sendSnapshot ends the stream. The follower asks again once it has loaded the snapshot.
 func (p *pump) sendSnapshot(ctx context.Context) error {
 	p.cursor = nil
-	seq, size, ok := p.server.config.Replica.Snapshot()
-	if !ok || seq <= p.serving.locked {
+	offer, ok := p.server.config.Replica.OfferSnapshot(p.serving.locked, p.serving.snapshot)
+	if !ok {
 		return errors.New("neither history nor a snapshot reaches the follower")
 	}
-	for offset := 0; offset < size && p.order.Load() == p.serving; {
-		data := p.server.config.Replica.SnapshotChunk(seq, offset, chunkSize)
-		if len(data) == 0 {
+	var read []byte
+	for at, end := offer.From, offer.From.Offset+offer.Left; at.Offset < end && p.order.Load() == p.serving; {
+		if len(read) == 0 {
+			read = p.server.config.Replica.ReadSnapshot(at, snapshotRead)
+		}
+		if len(read) == 0 {
 			return errors.New("the snapshot was replaced while it was being sent")
 		}
+		data := read[:min(len(read), chunkSize)]
 		p.giveWay()
 		if err := p.spendAllowance(ctx, len(data)); err != nil {
 			return err
 		}
-		message := (&chunk{size: uint64(size), offset: uint64(offset), data: data}).encode()
+		message := (&chunk{at: at, data: data}).encode()
 		p.sendUrgent(message)
 		if err := p.sent("snapshot", message); err != nil {
 			return err
 		}
-		offset += len(data)
+		read, at.Offset = read[len(data):], at.Offset+uint64(len(data))
 	}
 	return nil
 }

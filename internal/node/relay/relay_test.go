@@ -310,7 +310,7 @@ func TestALiarIsDroppedForAnHonestNode(t *testing.T) {
 		"a certificate without votes": func(_ *rig, link *replica.Executed) []byte {
 			return encodeCertificate(&chain.Certificate{Ballot: chain.Ballot{Seq: 1, Hash: link.Header.Hash}})
 		},
-		"a false snapshot": func(*rig, *replica.Executed) []byte { return (&chunk{size: 3, data: []byte("abc")}).encode() },
+		"a false snapshot": func(*rig, *replica.Executed) []byte { return (&chunk{data: []byte("\x00\x00\x00\x03abc")}).encode() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, replica.Options{})

@@ -8,6 +8,7 @@ import (
 
 	"kestrel/internal/protocol/consensus"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/wait"
 )
 
 // disk does the store's slow work beside the loop.
@@ -73,7 +74,7 @@ func (d *disk) checkpointLoop(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case checkpoint := <-d.checkpoints:
-			if err := checkpoint.Save(); err != nil {
+			if err := checkpoint.SaveSlowly(wait.Breather(ctx)); err != nil {
 				return fmt.Errorf("stopping, because a checkpoint could not be saved: %w", err)
 			}
 		}

@@ -132,6 +132,7 @@ func (n *node) load(ctx context.Context, d *daemon.Daemon) (err error) {
 	n.core, err = consensus.New(consensus.Config{
 		Self: n.self, Key: n.Key, SpareKeys: n.keys.keys[1:], Boot: n.boot, Predecessor: n.openMarker(),
 		ClockDrift: n.ClockDrift, MaxClockJump: n.MaxClockJump, Store: n.store, Replica: d.Replica, Host: n, Log: n.Log,
+		Beside: func(call func()) { go call() },
 	}, n.now())
 	if err != nil {
 		return err

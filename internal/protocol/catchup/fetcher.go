@@ -1,8 +1,6 @@
 package catchup
 
 import (
-	"errors"
-	"fmt"
 	"log/slog"
 	"math"
 	"slices"
@@ -27,8 +25,6 @@ const (
 	leastPace = 2
 	// maxUncertified bounds the partial blocks held while waiting for their certificate.
 	maxUncertified = 2 * MaxRun
-	// MaxSnapshotSize bounds the bytes of a snapshot.
-	MaxSnapshotSize = 1 << 31
 	// complaintInterval is the least time between two log lines about snapshots that we cannot load.
 	complaintInterval = 10 * time.Second
 
@@ -46,8 +42,20 @@ type Chain interface {
 	RaftTimeout() time.Duration
 	// Apply checks a run of partial blocks that ends at the certificate, and makes it the locked chain.
 	Apply(run []Fetched, certificate *chain.Certificate) error
-	// Restore checks a snapshot, and jumps to it. Its errors are those of replica.Writer.Restore.
-	Restore(snapshot []byte, proof *chain.Ancestor) error
+	// Download returns the snapshot that is on its way.
+	Download() Download
+	// Restore jumps to that snapshot once it is complete. Its errors are those of replica.Writer.Restore.
+	Restore(proof *chain.Ancestor) error
+}
+
+// A Download is a replica.Download.
+type Download interface {
+	Resume() replica.SnapshotCursor
+	Cursor() replica.SnapshotCursor
+	Add(at replica.SnapshotCursor, data []byte) error
+	Position() (at chain.Position, ok bool)
+	Complete() bool
+	Discard()
 }
 
 // A Fetched partial block comes either with its sub-blocks, or in Brief with its Receipts, as replica.StoredReceipts gives them.
@@ -93,10 +101,10 @@ type Fetcher struct {
 	from  uint64
 
 	// answers wait their turn. A whole window in one step would keep us silent until our peers took us for dead.
-	answers                   []*History
-	uncertified               []Fetched
-	snapshotSeq, snapshotSize uint64
-	snapshot                  []byte
+	answers     []*History
+	uncertified []Fetched
+	// loading says that the source has begun to send a snapshot.
+	loading bool
 	// complainAt is when we may next log that we refused a snapshot.
 	complainAt time.Duration
 }
@@ -155,7 +163,7 @@ func (f *Fetcher) Step(now time.Duration) {
 	}
 	if source, ok := f.nearestSource(now); ok {
 		f.source, f.since, f.from = source, now, f.chain.Locked()
-		f.ask(now, Request{Seq: f.from + 1})
+		f.ask(now, Request{Seq: f.from + 1, Snapshot: f.chain.Download().Resume()})
 	}
 }
 
@@ -168,7 +176,7 @@ func (f *Fetcher) watchSource(now time.Duration) {
 	// Its answers can fill our link so that its statuses are lost. Asking another would only fill it more.
 	case waited > timeout || !source.Live && (now-source.HeardAt > membership.EchoLimit || !f.roster.Congested()):
 		f.giveUpSource(now)
-	case f.snapshot == nil && spell > 2*timeout && gained < leastPace*spell:
+	case !f.loading && spell > 2*timeout && gained < leastPace*spell:
 		f.giveUpSource(now)
 	case waited > drySpell && f.offers[f.source].locked <= f.chain.Locked():
 		f.endRequest()
@@ -210,7 +218,7 @@ func (f *Fetcher) endRequest() {
 	if f.asking {
 		f.send(f.source, new(Request))
 	}
-	f.asking, f.answers, f.uncertified, f.snapshot = false, nil, nil, nil
+	f.asking, f.answers, f.uncertified, f.loading = false, nil, nil, false
 }
 
 // HearHistory queues an answer for TakeAnswer. It must have passed History.Check.
@@ -232,8 +240,8 @@ func (f *Fetcher) TakeAnswer(now time.Duration) (wake time.Duration) {
 }
 
 func (f *Fetcher) readAnswer(now time.Duration, h *History) {
-	if len(h.Wholes) > 0 && (h.Wholes[0].Seq != f.next || f.snapshot != nil) {
-		if h.Wholes[0].Seq > f.next && f.snapshot == nil && !f.rewound {
+	if len(h.Wholes) > 0 && (h.Wholes[0].Seq != f.next || f.loading) {
+		if h.Wholes[0].Seq > f.next && !f.loading && !f.rewound {
 			// An answer was lost or overtaken, and the feed runs on without it. This does not renew our timeout.
 			f.rewound = true
 			f.send(f.source, &Request{Seq: f.next, Locked: f.chain.Locked()})
@@ -271,45 +279,4 @@ func (f *Fetcher) takeHistory(now time.Duration, certificate *chain.Certificate)
 	} else if more || certificate.Seq > head+RaftReach/4 {
 		f.hurryUntil = now + AnswerTimeout
 	}
-}
-
-// HearChunk takes the next part of a snapshot, and loads the whole once it has come. It fails if the peer has lied.
-func (f *Fetcher) HearChunk(now time.Duration, from chain.Validator, chunk *SnapshotChunk) (lie error) {
-	if !f.asking || from != f.source || chunk.Offset != uint64(len(f.snapshot)) || chunk.Offset > 0 && chunk.Seq != f.snapshotSeq {
-		return nil
-	}
-	if chunk.Offset == 0 {
-		f.snapshotSeq, f.snapshotSize = chunk.Seq, chunk.Size
-	}
-	f.snapshot = append(f.snapshot, chunk.Data...)
-	var err error
-	switch at, ok := replica.SnapshotPosition(f.snapshot); {
-	case ok && f.chain.Holds(at.Seq, at.Hash):
-		// Loading it would drop the rest of our tail, which our votes may have helped to commit.
-		// We need only the history after it, and a source never prunes that.
-		f.snapshot, f.uncertified = nil, nil
-		f.ask(now, Request{Seq: at.Seq + 1})
-		return nil
-	case chunk.Proof == nil && f.chain.Locked() > 0:
-		err = replica.ErrUnprovenSnapshot
-	case uint64(len(f.snapshot)) >= f.snapshotSize:
-		err = f.chain.Restore(f.snapshot, chunk.Proof)
-	case len(chunk.Data) < ChunkSize:
-		err = fmt.Errorf("%w: it comes in crumbs", replica.ErrFalseSnapshot)
-	default:
-		f.ask(now, Request{Seq: f.snapshotSeq, Offset: uint64(len(f.snapshot))})
-		return nil
-	}
-	if errors.Is(err, replica.ErrFalseSnapshot) { // an old one is no lie: we may have moved on
-		lie = err
-	}
-	if (errors.Is(err, replica.ErrUnprovenSnapshot) || errors.Is(err, replica.ErrFork)) && now >= f.complainAt {
-		f.complainAt = now + complaintInterval
-		f.log.Warn("not loading a snapshot", "error", err, "peer", from, "snapshot", chunk.Seq, "locked", f.chain.Locked())
-	}
-	if err != nil {
-		f.giveUpSource(now)
-	}
-	f.endRequest()
-	return lie
 }

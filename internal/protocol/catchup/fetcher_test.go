@@ -53,23 +53,34 @@ type fetching struct {
 	locked      uint64
 	raftTimeout time.Duration
 	// refusal is what the chain answers to history and snapshots.
-	refusal error
+	refusal  error
+	download Download
 }
 
 // newFetching returns a validator that has locked seq 100, and whose peers have locked the given one.
 func newFetching(t *testing.T, theirs uint64) *fetching {
-	f := &fetching{stage: newStage(t), locked: 100}
+	f := &fetching{stage: newStage(t), locked: 100, download: wholeDownload{}}
 	f.Fetcher = NewFetcher(f, f.stage.roster, f.stage.send, slog.New(slog.DiscardHandler))
 	f.LockedByVotes(f.now)
 	f.offer(theirs)
 	return f
 }
 
-func (f *fetching) Locked() uint64                        { return f.locked }
-func (f *fetching) Head() uint64                          { return f.locked }
-func (f *fetching) Holds(uint64, chain.Hash) bool         { return false }
-func (f *fetching) RaftTimeout() time.Duration            { return f.raftTimeout }
-func (f *fetching) Restore([]byte, *chain.Ancestor) error { return f.refusal }
+func (f *fetching) Locked() uint64                { return f.locked }
+func (f *fetching) Head() uint64                  { return f.locked }
+func (f *fetching) Holds(uint64, chain.Hash) bool { return false }
+func (f *fetching) RaftTimeout() time.Duration    { return f.raftTimeout }
+func (f *fetching) Restore(*chain.Ancestor) error { return f.refusal }
+func (f *fetching) Download() Download            { return f.download }
+
+// A wholeDownload takes any chunk for a whole snapshot.
+type wholeDownload struct{ Download }
+
+func (wholeDownload) Resume() replica.SnapshotCursor           { return replica.SnapshotCursor{} }
+func (wholeDownload) Add(replica.SnapshotCursor, []byte) error { return nil }
+func (wholeDownload) Position() (chain.Position, bool)         { return chain.Position{}, false }
+func (wholeDownload) Discard()                                 {}
+func (wholeDownload) Complete() bool                           { return true }
 
 func (f *fetching) Apply(_ []Fetched, certificate *chain.Certificate) error {
 	if f.refusal == nil {
@@ -206,7 +217,7 @@ func TestOnlyAFalseSnapshotIsALie(t *testing.T) {
 		f := newFetching(t, 2000)
 		f.refusal = refusal
 		f.expectRequest(0, 1, 101)
-		if lie := f.HearChunk(f.now, 1, &SnapshotChunk{Seq: 1000, Size: 1, Proof: new(chain.Ancestor), Data: []byte{1}}); (lie != nil) != isLie {
+		if lie := f.HearChunk(f.now, 1, &SnapshotChunk{Proof: new(chain.Ancestor), Data: []byte{1}}); (lie != nil) != isLie {
 			t.Errorf("when the chain says %v, the lie is %v", refusal, lie)
 		}
 	}

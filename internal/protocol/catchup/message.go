@@ -14,6 +14,7 @@ import (
 	"slices"
 
 	"kestrel/chain"
+	"kestrel/internal/state/replica"
 )
 
 // A Message is a *Request, *StoredHistory, *SnapshotChunk, *TileRequest or *Tiles.
@@ -22,23 +23,26 @@ type Message interface{ Append([]byte) []byte }
 // Send carries a message to a peer, and returns it as it was encoded. It may lose it, and must not block.
 type Send func(to chain.Validator, m Message) []byte
 
-// A Request asks for locked partial blocks from a seq on, or with an offset
-// for more of the snapshot at that seq. A seq of 0 ends the feed.
+// A Request asks for locked partial blocks from a seq on, or for a snapshot that saves them. A seq of 0 ends the feed.
 type Request struct {
-	Seq, Offset uint64
+	Seq uint64
 	// Locked is the asker's latest lock, which a snapshot must be shown to extend.
 	Locked uint64
+	// Snapshot says how much of a snapshot the asker has already.
+	Snapshot replica.SnapshotCursor
 	// Onward says that the feed has arrived up to seq, and need not go back to it.
 	Onward bool
 }
 
 // Append appends the request.
 func (m *Request) Append(b []byte) []byte {
-	return chain.AppendBool(appendNumbers(b, m.Seq, m.Offset, m.Locked), m.Onward)
+	return chain.AppendBool(m.Snapshot.Append(appendNumbers(b, m.Seq, m.Locked)), m.Onward)
 }
 
 func (m *Request) Read(d *chain.Decoder) {
-	m.Seq, m.Offset, m.Locked, m.Onward = d.Uint64(), d.Uint64(), d.Uint64(), d.Bool()
+	m.Seq, m.Locked = d.Uint64(), d.Uint64()
+	m.Snapshot.Read(d)
+	m.Onward = d.Bool()
 }
 
 // A History is a run of locked partial blocks, with a certificate for the last if the sender has one.
@@ -117,9 +121,9 @@ func (m *History) Check(network *chain.Network) error {
 	return network.VerifyCertificate(m.Certificate)
 }
 
-// A SnapshotChunk is part of a snapshot. Only the whole can be checked.
+// A SnapshotChunk is part of a snapshot.
 type SnapshotChunk struct {
-	Seq, Size, Offset uint64
+	At replica.SnapshotCursor
 	// Proof shows what the snapshot's chain has at the asker's lock, or is nil if the sender cannot.
 	// Each chunk has its own, because the asker may lock more while it waits.
 	Proof *chain.Ancestor
@@ -128,7 +132,7 @@ type SnapshotChunk struct {
 
 // Append appends the chunk.
 func (m *SnapshotChunk) Append(b []byte) []byte {
-	b = chain.AppendBool(appendNumbers(b, m.Seq, m.Size, m.Offset), m.Proof != nil)
+	b = chain.AppendBool(m.At.Append(b), m.Proof != nil)
 	if m.Proof != nil {
 		b = m.Proof.Append(b)
 	}
@@ -136,13 +140,13 @@ func (m *SnapshotChunk) Append(b []byte) []byte {
 }
 
 func (m *SnapshotChunk) Read(d *chain.Decoder) {
-	m.Seq, m.Size, m.Offset = d.Uint64(), d.Uint64(), d.Uint64()
+	m.At.Read(d)
 	if d.Bool() {
 		m.Proof = new(chain.Ancestor)
 		m.Proof.Read(d)
 	}
 	m.Data = d.Rest()
-	d.Require(m.Size <= MaxSnapshotSize && m.Offset < m.Size && len(m.Data) > 0, "a chunk outside its snapshot")
+	d.Require(len(m.Data) > 0, "an empty chunk")
 }
 
 func appendNumbers(b []byte, numbers ...uint64) []byte {

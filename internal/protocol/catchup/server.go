@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// A peer that is more than snapshotGap partial blocks behind our snapshot is sent that instead.
+	// A peer that is more than snapshotGap partial blocks behind our snapshot is sent that instead, if it is shorter.
 	snapshotGap = 600
 	// One answer holds at most MaxRun partial blocks, and stops soon after ChunkSize bytes.
 	MaxRun    = 64
@@ -29,6 +29,9 @@ const (
 
 // A Server sends locked history, or a snapshot, to the peers that ask.
 type Server struct {
+	// Beside makes a call that reads a snapshot and sends it. Its owner may have it use another goroutine, if Send allows that.
+	Beside func(call func())
+
 	replica   *replica.Writer
 	store     *store.Store
 	roster    *membership.Roster
@@ -40,7 +43,10 @@ type Server struct {
 // NewServer returns a server of what the replica and its store hold. It only reads them.
 // A peer that lacks briefFrom payments gets them in brief. Zero means the default.
 func NewServer(r *replica.Writer, s *store.Store, roster *membership.Roster, send Send, briefFrom uint64) *Server {
-	return &Server{replica: r, store: s, roster: roster, send: send, feeds: make([]feed, len(roster.Peers)), briefFrom: cmp.Or(briefFrom, DefaultBriefFrom)}
+	return &Server{
+		Beside: func(call func()) { call() }, replica: r, store: s, roster: roster, send: send,
+		feeds: make([]feed, len(roster.Peers)), briefFrom: cmp.Or(briefFrom, DefaultBriefFrom),
+	}
 }
 
 // Hear takes a peer's request, for Step to answer. askerLateness is how late the peer says that
@@ -138,10 +144,10 @@ func (s *Server) serve(now time.Duration, to chain.Validator) {
 		if answer := s.nextAnswer(now, f, f.next); answer != nil {
 			asker.Charge(now, s.send(to, answer))
 		}
-	case want.Offset == 0 && s.turnsAway(now, f, want.Seq):
+	case want.Snapshot.Offset == 0 && s.turnsAway(now, f, want.Seq):
 		asker.Charge(now, s.send(to, new(StoredHistory)))
 	default:
-		asker.Charge(now, s.send(to, s.firstAnswer(now, f, want)))
+		asker.ChargeFor(now, s.sendFirst(now, to, want))
 	}
 }
 
@@ -163,35 +169,28 @@ func (s *Server) turnsAway(now time.Duration, asker *feed, from uint64) bool {
 	return now-asker.turnedAwayAt < AnswerTimeout
 }
 
-// firstAnswer opens a feed, or returns part of a snapshot if that is much nearer or all we have.
+// sendFirst opens a feed, or sends part of a snapshot if that is much nearer or all we have. It returns the answer's size.
 // A snapshot comes without a proof only if we have no history for the asker either. The asker then logs that.
-func (s *Server) firstAnswer(now time.Duration, f *feed, want *Request) Message {
-	seq, size, ok := s.replica.Snapshot()
-	chunk := SnapshotChunk{Seq: seq, Size: uint64(size), Offset: want.Offset}
-	if want.Offset > 0 && want.Seq != seq {
-		chunk.Seq, chunk.Size = want.Seq, MaxSnapshotSize // the one before; the asker knows its size
+func (s *Server) sendFirst(now time.Duration, to chain.Validator, want *Request) int {
+	offer, ok := s.replica.OfferSnapshot(want.Seq-1, want.Snapshot)
+	var proof *chain.Ancestor
+	if ok && want.Locked > 0 {
+		proof, _ = s.replica.Ancestry().Prove(want.Locked, offer.Seq)
 	}
-	if want.Locked > 0 {
-		chunk.Proof, _ = s.replica.Ancestry().Prove(want.Locked, chunk.Seq)
-	}
-	unproven := want.Locked > 0 && chunk.Proof == nil
-	if want.Offset == 0 && (!ok || seq < want.Seq || seq-want.Seq < snapshotGap || unproven) {
-		f.brief = s.paymentsFrom(want.Seq) >= s.briefFrom
+	unproven := want.Locked > 0 && proof == nil
+	if f := &s.feeds[to]; !ok || unproven || !s.replica.BeatsHistory(offer, want.Seq-1, snapshotGap) {
+		f.brief = s.replica.PaymentsBetween(want.Seq, s.locked()) >= s.briefFrom
 		if answer := s.nextAnswer(now, f, want.Seq); answer != nil {
-			return answer
+			return len(s.send(to, answer))
 		}
 	}
-	if ok && seq >= want.Seq && want.Offset < MaxSnapshotSize {
-		limit := ChunkSize
-		if unproven {
-			limit = 1 // the asker will not use it
-		}
-		chunk.Data = s.replica.SnapshotChunk(chunk.Seq, int(want.Offset), limit)
+	switch {
+	case !ok:
+		return len(s.send(to, new(StoredHistory)))
+	case unproven:
+		return s.serveSnapshot(to, offer, nil, 1) // the asker will not use it
 	}
-	if len(chunk.Data) == 0 {
-		return new(StoredHistory)
-	}
-	return &chunk
+	return s.serveSnapshot(to, offer, proof, ChunkSize)
 }
 
 // nextAnswer moves a feed on from a seq. If we lack that, it closes the feed and returns nil.
@@ -212,18 +211,6 @@ func (s *Server) nextAnswer(now time.Duration, f *feed, from uint64) *StoredHist
 	f.next = from + uint64(len(answer.Wholes))
 	f.unheard = append(f.unheard, sentAnswer{f.next - 1, size, now})
 	return answer
-}
-
-// paymentsFrom estimates how many payments we have locked from a seq on, by a few samples.
-func (s *Server) paymentsFrom(from uint64) (payments uint64) {
-	const samples = 8
-	count := s.locked() + 1 - min(from, s.locked()+1)
-	for i := range uint64(samples) {
-		if header, err := s.replica.Header(from + i*count/samples); err == nil {
-			payments += uint64(header.Count)
-		}
-	}
-	return payments * count / samples
 }
 
 // Read returns a run of locked partial blocks of about so many bytes, ending at a certificate if it can.

@@ -38,6 +38,8 @@ type Config struct {
 	MaxClockJump time.Duration
 	// BriefFrom is optional, as in catchup.NewServer.
 	BriefFrom uint64
+	// Beside, if not nil, makes a call on another goroutine, so that serving a snapshot delays no vote. Host.Send must allow that.
+	Beside func(call func())
 
 	Store   *store.Store
 	Replica *replica.Writer
@@ -144,6 +146,9 @@ func (c *Core) connectToRoster() {
 	c.exchange = newExchange(c.Host, c.pool, c.roster)
 	c.fetcher = catchup.NewFetcher(fetchTarget{c}, c.roster.Roster, c.sendCatchUp, c.Log)
 	c.server = catchup.NewServer(c.Replica, c.Store, c.roster.Roster, c.sendCatchUp, c.BriefFrom)
+	if c.Beside != nil {
+		c.server.Beside = c.Beside
+	}
 	c.tiles = catchup.NewTileExchange(c.Replica, c.roster.Roster, c.sendCatchUp)
 }
 

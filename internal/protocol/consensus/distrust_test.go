@@ -250,8 +250,8 @@ func TestOnlyATrueSnapshotIsLoaded(t *testing.T) {
 		"true":            func(*catchup.SnapshotChunk) {},
 		"changed ledger":  func(s *catchup.SnapshotChunk) { s.Data[len(s.Data)-1]++ },
 		"changed header":  func(s *catchup.SnapshotChunk) { s.Data[100]++ },
-		"cut short":       func(s *catchup.SnapshotChunk) { s.Size--; s.Data = s.Data[:s.Size] },
-		"endless trickle": func(s *catchup.SnapshotChunk) { s.Size, s.Data = catchup.MaxSnapshotSize, s.Data[:1] },
+		"cut short":       func(s *catchup.SnapshotChunk) { s.Data = s.Data[:len(s.Data)-1] },
+		"endless trickle": func(s *catchup.SnapshotChunk) { s.Data = s.Data[:1] },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -260,11 +260,11 @@ func TestOnlyATrueSnapshotIsLoaded(t *testing.T) {
 			c.run(3 * time.Second)
 			l := c.corruptFollower()
 			victim := l.catchUpThrough(func(want *catchup.Request) []byte {
-				seq, size, _ := l.Replica.Snapshot()
-				if want.Seq > seq {
+				offer, ok := l.Replica.OfferSnapshot(want.Seq-1, want.Snapshot)
+				if !ok {
 					return encodeHistory(l.readHistory(want.Seq, catchup.ChunkSize))
 				}
-				chunk := &catchup.SnapshotChunk{Seq: seq, Size: uint64(size), Offset: want.Offset, Data: l.Replica.SnapshotChunk(seq, 0, size)}
+				chunk := &catchup.SnapshotChunk{At: offer.From, Data: l.Replica.ReadSnapshot(offer.From, catchup.ChunkSize)}
 				edit(chunk)
 				return encodeCatchUp(chunk)
 			})

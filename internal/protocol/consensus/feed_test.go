@@ -8,6 +8,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/catchup"
+	"kestrel/internal/state/replica"
 )
 
 func TestManyWhoLagAreFedByEachOther(t *testing.T) {
@@ -210,8 +211,9 @@ func TestABegunSnapshotDoesNotExcuseSlowHistory(t *testing.T) {
 	c.run(5 * time.Second)
 	l := c.corruptFollower()
 	l.catchUpThrough(func(want *catchup.Request) []byte {
-		if !want.Onward && want.Offset == 0 {
-			return encodeCatchUp(&catchup.SnapshotChunk{Seq: want.Seq, Size: catchup.MaxSnapshotSize, Data: make([]byte, catchup.ChunkSize)})
+		if !want.Onward && want.Snapshot.Offset == 0 {
+			start := chain.AppendCount(nil, 2*catchup.ChunkSize) // of a head that is too long to be checked yet
+			return encodeCatchUp(&catchup.SnapshotChunk{At: replica.SnapshotCursor{ID: 1}, Data: append(start, make([]byte, catchup.ChunkSize)...)})
 		}
 		wholes, _ := l.readHistory(want.Seq, catchup.ChunkSize)
 		answer := encodeHistory(wholes[:1], c.Certify(c.header(l.node, want.Seq)))

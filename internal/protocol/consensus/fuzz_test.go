@@ -13,6 +13,7 @@ import (
 	"kestrel/internal/protocol/catchup"
 	"kestrel/internal/protocol/raftlog"
 	"kestrel/internal/state/ancestry"
+	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 )
 
@@ -35,7 +36,7 @@ func FuzzDecode(f *testing.F) {
 		f.Add(uint8(p.from), p.data)
 	}
 	f.Add(uint8(0), (&wantBodies{refs: []chain.Ref{{Lane: 100}}}).encode())
-	f.Add(uint8(0), encodeCatchUp(&catchup.SnapshotChunk{Seq: 1, Size: 2, Data: []byte{1}}))
+	f.Add(uint8(0), encodeCatchUp(&catchup.SnapshotChunk{Data: []byte{1}}))
 
 	f.Fuzz(func(t *testing.T, sender uint8, data []byte) {
 		from := chain.Validator(sender % 3)
@@ -182,13 +183,15 @@ func (h hostile) body(victim *node) {
 
 func (h hostile) request(victim *node) {
 	seq, offset := h.near(victim.locked().Seq, "seq"), h.near(0, "offset")
+	offer, _ := victim.Replica.OfferSnapshot(0, replica.SnapshotCursor{})
+	at := replica.SnapshotCursor{ID: offer.From.ID, Held: uint32(h.near(0, "held")), Offset: offset}
 	messages := [][]byte{
-		encodeCatchUp(&catchup.Request{Seq: seq, Offset: offset}),
-		encodeCatchUp(&catchup.Request{Seq: seq, Offset: offset, Onward: true}),
+		encodeCatchUp(&catchup.Request{Seq: seq, Snapshot: at}),
+		encodeCatchUp(&catchup.Request{Seq: seq, Snapshot: at, Onward: true}),
 		(&wantBodies{refs: []chain.Ref{{Lane: chain.Validator(seq % 128), Mark: chain.Mark{Epoch: 1, Number: offset}}}}).encode(),
-		encodeCatchUp(&catchup.SnapshotChunk{Seq: seq, Size: offset + 1, Offset: offset, Data: []byte{1}}),
+		encodeCatchUp(&catchup.SnapshotChunk{At: at, Data: []byte{1}}),
 		encodeHistory(victim.readHistory(seq, catchup.ChunkSize)),
-		encodeCatchUp(&catchup.Request{Seq: seq, Offset: offset, Locked: h.near(victim.locked().Seq, "locked")}),
+		encodeCatchUp(&catchup.Request{Seq: seq, Snapshot: at, Locked: h.near(victim.locked().Seq, "locked")}),
 		encodeCatchUp(&catchup.TileRequest{TileID: ancestry.TileID{Tier: uint8(offset % 8), Index: seq}}),
 	}
 	h.tell([]*node{victim}, messages[rapid.IntRange(0, len(messages)-1).Draw(h.t, "request")])

@@ -95,9 +95,9 @@ func (t fetchTarget) Apply(run []catchup.Fetched, certificate *chain.Certificate
 	return t.core.applyHistory(run, certificate)
 }
 
-func (t fetchTarget) Restore(snapshot []byte, proof *chain.Ancestor) error {
-	return t.core.restore(snapshot, proof)
-}
+func (t fetchTarget) Download() catchup.Download { return t.core.Replica.Download() }
+
+func (t fetchTarget) Restore(proof *chain.Ancestor) error { return t.core.restore(proof) }
 
 func (t fetchTarget) RaftTimeout() time.Duration {
 	switch {
@@ -191,9 +191,9 @@ func (c *Core) restartLog() {
 
 // restore jumps to a snapshot whose partial block we do not hold. So each
 // entry of our tail is either covered by the snapshot, or can never be committed.
-func (c *Core) restore(snapshot []byte, proof *chain.Ancestor) error {
+func (c *Core) restore(proof *chain.Ancestor) error {
 	locked, head := c.locked().Seq, c.head().Seq
-	if err := c.Replica.Restore(snapshot, proof); err != nil {
+	if err := c.Replica.Restore(proof); err != nil {
 		return err
 	}
 	for seq := locked + 1; seq <= head; seq++ {

@@ -21,6 +21,11 @@ func (c *Credit) Overdrawn(now time.Duration) bool { return c.PaidUpAt >= now+Se
 
 // Charge counts an answer against the peer that asked for it, and returns it.
 func (c *Credit) Charge(now time.Duration, answer []byte) []byte {
-	c.PaidUpAt = max(c.PaidUpAt, now) + time.Duration(len(answer)+leastCharge)*time.Second/ServedPerSecond
+	c.ChargeFor(now, len(answer))
 	return answer
+}
+
+// ChargeFor is Charge for an answer of which only the size is known yet.
+func (c *Credit) ChargeFor(now time.Duration, size int) {
+	c.PaidUpAt = max(c.PaidUpAt, now) + time.Duration(size+leastCharge)*time.Second/ServedPerSecond
 }

@@ -1,162 +1,135 @@
 package ledger
 
 import (
-	"bufio"
-	"io"
-	"math"
+	"slices"
+	"sync"
 
 	"kestrel/chain"
 )
 
-const (
-	// accountsPerStep keeps one call of Capture near a millisecond.
-	accountsPerStep = 1 << 16
-	encodingBuffer  = 64 << 10
-)
-
-// An Image is a copy of how a base differs from the opening accounts.
-// The zero value is ready for Capture.
+// An Image is the base as it was at one moment. Making one copies nothing, however many accounts there are.
+// Instead Merge notes what it overwrites in the sections that the image has yet to encode.
+//
+// One goroutine may encode the image while the ledger moves on.
 type Image struct {
-	// balances lists those that are not their opening ones, and nonces those above zero.
-	balances, nonces sparseList
-	scanned          int
-	added            []chain.Address
-	buckets          []Bucket
-	governance       []byte
+	live     *accounts
+	manifest Manifest
+	buckets  []Bucket
+	// overwritten lists each section's former values, the oldest first. It is nil once the image is closed.
+	overwritten [][]formerRow
+	// encoded counts the pieces that are done.
+	encoded int
 }
 
-// Capture copies a little more of the base, and reports whether the image is complete.
-// Nothing may be finalized until it is. From then on any goroutine may use the image.
-func (l *Ledger) Capture(image *Image) (done bool) {
-	end := min(image.scanned+accountsPerStep, len(l.balances))
-	l.captureBalances(&image.balances, image.scanned, end)
-	l.captureNonces(&image.nonces, image.scanned, end)
-	image.scanned = end
-	if end < len(l.balances) {
-		return false
+type formerRow struct {
+	row     int
+	balance chain.Amount
+	nonce   uint64
+}
+
+// Capture returns an image of the base, and closes the one before. Like Merge, it must not run beside any reader.
+// The image is cheaper to encode if Hash has just finished.
+func (l *Ledger) Capture() *Image {
+	a := &l.accounts
+	if a.image != nil {
+		a.image.overwritten = nil
 	}
-	image.added, image.buckets = l.added, l.Remembered()
-	image.governance = l.base.governance.Append(nil)
-	return true
+	a.image = &Image{live: a, buckets: l.Remembered(), overwritten: make([][]formerRow, len(a.sections))}
+	m := Manifest{Accounts: a.count, governance: l.base.governance, sections: len(a.sections)}
+	for i := range a.sections {
+		piece := Piece{Shared: a.opening.sharedSize(i, a.count)}
+		if root, ok := a.tree.leaf(i); ok {
+			piece.digest = root
+		}
+		m.Pieces = append(m.Pieces, piece)
+	}
+	for _, bucket := range a.image.buckets {
+		m.Pieces = append(m.Pieces, Piece{expiry: bucket.Expiry})
+	}
+	a.image.manifest = m
+	return a.image
 }
 
-func (l *Ledger) captureBalances(list *sparseList, first, end int) {
-	for number := range l.written.between(first, end) {
-		if balance := l.balances[number]; balance != l.openingBalance(number) {
-			list.add(number, uint64(balance))
+// preserve notes a row of section i that is about to change.
+func (m *Image) preserve(i int, s *section, row int) {
+	if i >= m.encoded && i < len(m.overwritten) && int(s.first)+row < m.manifest.Accounts {
+		m.overwritten[i] = append(m.overwritten[i], formerRow{row, s.balances[row], s.nonce(row)})
+	}
+}
+
+// Manifest returns the image's manifest. Its pieces have their Own sizes and their digests once they are encoded.
+func (m *Image) Manifest() *Manifest { return &m.manifest }
+
+// Shared returns the shared start of piece i, which must not be changed. The lock must keep Merge out.
+func (m *Image) Shared(i int, lock sync.Locker) []byte {
+	if m.manifest.Pieces[i].Shared == 0 {
+		return nil
+	}
+	lock.Lock()
+	defer lock.Unlock()
+	return m.live.sections[i].later
+}
+
+// AppendNext appends the next piece, without its shared start. It reports false if a later Capture has closed the image.
+// The lock must keep Merge and Capture out, and is held only while one section is copied.
+func (m *Image) AppendNext(b []byte, lock sync.Locker) (_ []byte, ok bool) {
+	i, start := m.encoded, len(b)
+	lock.Lock()
+	s, ok := m.takeNext()
+	lock.Unlock()
+	piece := &m.manifest.Pieces[i]
+	switch {
+	case !ok:
+		return b, false
+	case s == nil:
+		settled := m.buckets[i-m.manifest.sections].Settled
+		for j := range settled {
+			b = settled[j].append(b)
+		}
+		piece.digest, m.buckets[i-m.manifest.sections] = digestBucket(b[start:]), Bucket{} // The ledger may have forgotten it.
+	default:
+		b = s.appendValues(append(b, s.later[piece.Shared:]...), m.live.opening)
+		if piece.digest == (chain.Hash{}) {
+			piece.digest = s.root(m.live.opening)
 		}
 	}
-	list.endPiece()
+	piece.Own = len(b) - start
+	return b, true
 }
 
-// captureNonces goes by pages, and first starts one.
-func (l *Ledger) captureNonces(list *sparseList, first, end int) {
-	for start := first; start < end && len(l.nonces) > 0; start += chain.PageSize {
-		for i, nonce := range l.nonces.page(start / chain.PageSize) {
-			if nonce != 0 {
-				list.add(start+i, nonce)
-			}
+// takeNext moves on to the next piece. If that is a section, it returns a copy of it as it was.
+func (m *Image) takeNext() (s *section, ok bool) {
+	i := m.encoded
+	if m.encoded++; m.overwritten == nil || i >= m.manifest.sections {
+		return nil, m.overwritten != nil
+	}
+	live := &m.live.sections[i]
+	rows := min(m.manifest.Accounts-int(live.first), len(live.balances))
+	s = &section{
+		first: live.first, balances: slices.Clone(live.balances[:rows]), nonces: slices.Clone(live.nonces),
+		later: live.later[:(rows-int(live.firstLater-live.first))*addressSize], firstLater: live.firstLater,
+	}
+	for _, former := range slices.Backward(m.overwritten[i]) {
+		if s.balances[former.row] = former.balance; s.nonces != nil {
+			s.nonces[former.row] = former.nonce
 		}
 	}
-	list.endPiece()
+	m.overwritten[i] = nil
+	return s, true
 }
 
-func (l *Ledger) openingBalance(number int) chain.Amount {
-	if number < l.opening.Len() {
-		return l.opening.Balance(number)
-	}
-	return 0
-}
-
-// Size returns the number of bytes that Encode writes.
-func (m *Image) Size() int {
-	size := 4 + len(m.added)*addressSize + m.balances.size() + m.nonces.size() + 4 + len(m.governance)
-	for _, bucket := range m.buckets {
-		size += 4 + 4 + len(bucket.Settled)*settlementSize
-	}
-	return size
-}
-
-// Encode writes the image. Its tens of megabytes pass through one small buffer.
-func (m *Image) Encode(w io.Writer) error {
-	out := bufio.NewWriterSize(w, encodingBuffer)
-	put := func(b []byte) { _, _ = out.Write(b) } // Flush returns the first error.
-	put(chain.AppendCount(nil, len(m.added)))
-	for i := range m.added {
-		put(m.added[i][:])
-	}
-	m.balances.encode(put)
-	m.nonces.encode(put)
-	put(chain.AppendCount(nil, len(m.buckets)))
-	for _, bucket := range m.buckets {
-		put(chain.AppendCount(be.AppendUint32(nil, uint32(bucket.Expiry)), len(bucket.Settled)))
-		for i := range bucket.Settled {
-			put(bucket.Settled[i].append(out.AvailableBuffer()))
+// appendValues appends the balances that are not the opening ones, and the nonces above zero.
+func (s *section) appendValues(b []byte, opening *Opening) []byte {
+	b = appendSparseList(b, len(s.balances), func(row int) (uint64, bool) {
+		var was chain.Amount
+		if number := s.first + account(row); number < s.firstLater {
+			was = opening.Balance(int(number))
 		}
-	}
-	put(m.governance)
-	return out.Flush()
+		return uint64(s.balances[row]), s.balances[row] != was
+	})
+	return appendSparseList(b, min(len(s.nonces), len(s.balances)), func(row int) (uint64, bool) { return s.nonces[row], s.nonces[row] != 0 })
 }
 
-// Restore returns the ledger of an encoded image whose base has this closing header.
-// It checks only the form. The caller must compare Root with a certified root before any other use.
-func Restore(opening *Opening, closing *chain.Header, image []byte) (*Ledger, error) {
-	governance := new(chain.Governance)
-	l, d := New(opening, governance), chain.NewDecoder(image)
-	l.readAdded(d)
-	l.readBalances(d)
-	l.readNonces(d)
-	l.readBuckets(d)
-	governance.Read(d)
-	if err := d.Finish(); err != nil {
-		return nil, err
-	}
-	l.base = &Layer{seq: closing.Seq, slot: closing.Slot, accounts: len(l.balances), governance: governance}
-	return l, nil
-}
-
-func (l *Ledger) readAdded(d *chain.Decoder) {
-	l.added = make([]chain.Address, d.Count(math.MaxInt32, addressSize))
-	for i := range l.added {
-		d.Fill(l.added[i][:])
-		l.numbers[l.added[i]] = account(len(l.balances))
-		l.balances = append(l.balances, 0)
-	}
-}
-
-func (l *Ledger) readBalances(d *chain.Decoder) {
-	for number, balance := range readSparseList(d, len(l.balances)) {
-		d.Require(chain.Amount(balance) != l.balances[number], "an unchanged balance")
-		l.balances[number] = chain.Amount(balance)
-		l.written.add(number)
-	}
-}
-
-func (l *Ledger) readNonces(d *chain.Decoder) {
-	for number, nonce := range readSparseList(d, len(l.balances)) {
-		if nonce == 0 {
-			d.Require(false, "a nonce of zero")
-			return
-		}
-		l.nonces.set(number, nonce)
-	}
-}
-
-func (l *Ledger) readBuckets(d *chain.Decoder) {
-	const mostBuckets = int(chain.MaxLifetime/chain.SlotDuration) + 1
-	var previous chain.Expiry
-	for range d.Count(mostBuckets, 4+4+settlementSize) {
-		expiry, count := chain.Expiry(d.Uint32()), d.Count(math.MaxInt32, settlementSize)
-		d.Require(expiry > previous && count > 0, "a bucket that is empty or out of order")
-		for range count {
-			var settlement Settlement
-			settlement.read(d, expiry)
-			if l.replay.find(&settlement.ID, hashID(&settlement.ID)) != nil {
-				d.Require(false, "a purchase that is settled twice")
-				return
-			}
-			l.replay.remember(&settlement)
-		}
-		previous = expiry
-	}
+func digestBucket(entries []byte) chain.Hash {
+	return chain.TagReplay.Sum([]byte{digestOfBucket}, entries)
 }

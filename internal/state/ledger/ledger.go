@@ -10,37 +10,25 @@ package ledger
 
 import "kestrel/chain"
 
-// An account is a row's number. Accounts are numbered in the order of their opening.
-type account uint32
-
 // A Ledger is the state at the end of a final block.
 type Ledger struct {
 	opening  *Opening
-	balances []chain.Amount
-	// written marks the balances that may differ from their opening ones, so that Capture need not read them all.
-	written accountSet
-	nonces  nonces
-	// added lists the accounts that were opened after the genesis, and numbers finds them.
-	added   []chain.Address
-	numbers map[chain.Address]account
-	replay  replayMemory
-	base    *Layer
-	tree    pageTree
+	accounts accounts
+	replay   replayMemory
+	base     *Layer
 }
 
 // New returns the ledger of block 0.
 func New(opening *Opening, governance *chain.Governance) *Ledger {
-	// The spare room saves copying every balance when the first accounts are added.
-	balances := make([]chain.Amount, opening.Len(), opening.Len()+opening.Len()/16)
-	for i := range balances {
-		balances[i] = opening.Balance(i)
-	}
 	return &Ledger{
-		opening: opening, balances: balances, nonces: nonces{}, numbers: map[chain.Address]account{},
+		opening: opening, accounts: newAccounts(opening),
 		replay: replayMemory{seconds: map[chain.Expiry]*second{}},
-		base:   &Layer{accounts: len(balances), governance: governance},
+		base:   &Layer{accounts: opening.Len(), governance: governance},
 	}
 }
+
+// Len returns the number of accounts in the base.
+func (l *Ledger) Len() int { return l.accounts.count }
 
 // Base returns the layer that was finalized last.
 func (l *Ledger) Base() *Layer { return l.base }
@@ -75,8 +63,10 @@ func (l *Ledger) Forgot(expiry chain.Expiry) bool { return expiry.LastSlot() <= 
 
 // Total adds up the base's balances. It reads every account.
 func (l *Ledger) Total() (total chain.Amount) {
-	for _, balance := range l.balances {
-		total += balance
+	for i := range l.accounts.sections {
+		for _, balance := range l.accounts.sections[i].balances {
+			total += balance
+		}
 	}
 	return total
 }
@@ -111,22 +101,18 @@ func (l *Ledger) Merge(closing *Layer) (done bool) {
 func (l *Ledger) Forget() []Bucket { return l.replay.forget(l.base.slot) }
 
 func (l *Ledger) merge(layer *Layer) {
-	opened := layer.accounts - len(l.balances)
-	l.balances = append(l.balances, make([]chain.Amount, opened)...)
-	l.added = append(l.added, make([]chain.Address, opened)...)
+	opened := make([]chain.Address, len(layer.opened))
 	for address, number := range layer.opened {
-		l.added[int(number)-l.opening.Len()] = address
-		l.numbers[address] = number
+		opened[int(number)-l.accounts.count] = address
 	}
-	l.tree.resize(len(l.balances))
+	for i := range opened {
+		l.accounts.open(&opened[i])
+	}
 	for number, balance := range layer.balances {
-		l.balances[number] = balance
-		l.written.add(number)
-		l.tree.touch(number)
+		l.accounts.setBalance(number, balance)
 	}
 	for number, nonce := range layer.nonces {
-		l.nonces.set(number, nonce)
-		l.tree.touch(number)
+		l.accounts.setNonce(number, nonce)
 	}
 	for i := range layer.settled.list {
 		l.replay.remember(&layer.settled.list[i])
@@ -135,16 +121,15 @@ func (l *Ledger) merge(layer *Layer) {
 }
 
 func (l *Ledger) find(at *Layer, address chain.Address) (account, bool) {
-	if i, ok := l.opening.Find(address); ok {
-		return account(i), true
+	if number, ok := l.accounts.find(&address); ok {
+		return number, true
 	}
 	for layer := at; layer != l.base; layer = layer.below() {
 		if number, ok := layer.opened[address]; ok {
 			return number, true
 		}
 	}
-	number, ok := l.numbers[address]
-	return number, ok
+	return 0, false
 }
 
 func (l *Ledger) balance(at *Layer, number account) chain.Amount {
@@ -153,7 +138,7 @@ func (l *Ledger) balance(at *Layer, number account) chain.Amount {
 			return balance
 		}
 	}
-	return l.balances[number]
+	return l.accounts.balance(number)
 }
 
 func (l *Ledger) nonce(at *Layer, number account) uint64 {
@@ -162,7 +147,7 @@ func (l *Ledger) nonce(at *Layer, number account) uint64 {
 			return nonce
 		}
 	}
-	return l.nonces.get(number)
+	return l.accounts.nonce(number)
 }
 
 func (l *Ledger) settlement(at *Layer, id *chain.ID, hash uint32) (Settlement, bool) {
@@ -175,11 +160,4 @@ func (l *Ledger) settlement(at *Layer, id *chain.ID, hash uint32) (Settlement, b
 		return *found, true
 	}
 	return Settlement{}, false
-}
-
-func (l *Ledger) address(number int) chain.Address {
-	if number < l.opening.Len() {
-		return l.opening.Address(number)
-	}
-	return l.added[number-l.opening.Len()]
 }

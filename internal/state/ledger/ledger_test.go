@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"sync"
 	"testing"
 
 	"kestrel/chain"
@@ -96,30 +97,62 @@ func TestOpeningRejects(t *testing.T) {
 	}
 }
 
-func imageOf(l *ledger.Ledger) []byte {
-	var image ledger.Image
-	for done := false; !done; {
-		done = l.Capture(&image)
+// encode returns an image's manifest and its pieces, and calls between before each of them.
+func encode(image *ledger.Image, between func()) (manifest []byte, pieces [][]byte) {
+	var lock sync.Mutex
+	for i := range image.Manifest().Pieces {
+		between()
+		piece, ok := image.AppendNext(slices.Clone(image.Shared(i, &lock)), &lock)
+		if described := image.Manifest().Pieces[i]; !ok || len(piece) != described.Shared+described.Own {
+			panic("the piece is not of the size that the manifest states")
+		}
+		pieces = append(pieces, piece)
 	}
-	var data bytes.Buffer
-	if image.Encode(&data) != nil || data.Len() != image.Size() {
-		panic("the image is not of the size that it states")
-	}
-	return data.Bytes()
+	return image.Manifest().Append(nil), pieces
 }
 
-func FuzzRestore(f *testing.F) {
+func load(o *ledger.Opening, closing *chain.Header, manifest []byte, pieces [][]byte) (*ledger.Ledger, error) {
+	d := chain.NewDecoder(manifest)
+	m := ledger.ReadManifest(d, o)
+	if err := d.Finish(); err != nil {
+		return nil, err
+	}
+	loader := ledger.NewLoader(o, m)
+	for i, piece := range pieces {
+		if err := loader.Add(i, piece); err != nil {
+			return nil, err
+		}
+		loader.Index(i)
+	}
+	loaded := loader.Ledger(closing)
+	stated, _ := m.Root(chain.Hash{})
+	if root, _ := loaded.Root(chain.Hash{}); root != stated {
+		panic("the ledger does not have its manifest's root")
+	}
+	return loaded, nil
+}
+
+func TestACaptureClosesTheImageBefore(t *testing.T) {
+	l := ledger.New(opening(2), new(chain.Governance))
+	image := l.Capture()
+	l.Capture()
+	if _, ok := image.AppendNext(nil, new(sync.Mutex)); ok {
+		t.Error("it still encodes, though nothing keeps it as it was")
+	}
+}
+
+func FuzzPiece(f *testing.F) {
 	l := ledger.New(opening(20), new(chain.Governance))
 	l.Finalize(l.Execute(l.Base(), nil, now, []chain.Receipt{payment(1, 30, 5, 1010), payment(2, 3, 500, 1011)}, nil))
-	f.Add(imageOf(l))
-	f.Fuzz(func(t *testing.T, image []byte) {
-		restored, err := ledger.Restore(opening(20), &chain.Header{Seq: 1, Slot: now}, image)
-		if err != nil {
-			return
-		}
-		restored.Root(chain.Hash{})
-		if !bytes.Equal(imageOf(restored), image) {
-			t.Fatal("an image has two encodings")
+	manifest, pieces := encode(l.Capture(), func() {})
+	for i, piece := range pieces {
+		f.Add(uint8(i), piece)
+	}
+	f.Fuzz(func(t *testing.T, which uint8, piece []byte) {
+		altered, i := slices.Clone(pieces), int(which)%len(pieces)
+		altered[i] = piece
+		if _, err := load(opening(20), &chain.Header{Seq: 1, Slot: now}, manifest, altered); (err == nil) != bytes.Equal(piece, pieces[i]) {
+			t.Fatalf("loading returned %v", err)
 		}
 	})
 }

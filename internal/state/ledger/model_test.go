@@ -114,12 +114,21 @@ func (w *twins) finalize(t *rapid.T) {
 	w.layers, w.models = w.layers[i:], w.models[i:]
 }
 
+// restore goes back to an image, which is encoded while the ledger moves on.
 func (w *twins) restore(t *rapid.T) {
-	restored, err := ledger.Restore(w.opening, &chain.Header{Seq: w.models[0].seq, Slot: w.models[0].slot}, imageOf(w.ledger))
+	was := w.models[0]
+	manifest, pieces := encode(w.ledger.Capture(), func() {
+		if rapid.Bool().Draw(t, "meanwhile") {
+			w.execute(t)
+			w.finalize(t)
+		}
+	})
+	restored, err := load(w.opening, &chain.Header{Seq: was.seq, Slot: was.slot}, manifest, pieces)
 	if err != nil {
 		t.Fatal(err)
 	}
-	w.ledger, w.layers, w.models = restored, []*ledger.Layer{restored.Base()}, w.models[:1]
+	w.ledger, w.layers, w.models = restored, []*ledger.Layer{restored.Base()}, []model{was}
+	w.compareRoots(t)
 }
 
 func (w *twins) compareRoots(t *rapid.T) {
@@ -140,9 +149,10 @@ func (w *twins) compareLayers(t *rapid.T) {
 	for i, layer := range w.layers {
 		var total chain.Amount
 		for _, account := range w.models[i].accounts {
+			got, _ := w.ledger.Account(layer, account.Address)
 			balance, _ := w.ledger.Balance(layer, account.Address)
-			if total += balance; balance != account.Balance {
-				t.Fatalf("%v has %d in layer %d", account, balance, i)
+			if total += balance; got != account || balance != account.Balance {
+				t.Fatalf("%v is %v, and has %d, in layer %d", account, got, balance, i)
 			}
 		}
 		if total != w.opening.Supply() {
@@ -158,7 +168,7 @@ func (w *twins) compareLayers(t *rapid.T) {
 
 func TestLedgerAgreesWithTheModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		w := &twins{opening: opening(rapid.IntRange(0, 70).Draw(t, "accounts")), models: []model{{}}}
+		w := &twins{opening: opening(rapid.IntRange(0, 70).Draw(t, "accounts")).WithSmallSections(), models: []model{{}}}
 		w.ledger = ledger.New(w.opening, new(chain.Governance))
 		w.layers = []*ledger.Layer{w.ledger.Base()}
 		for i := range w.opening.Len() {
@@ -181,12 +191,30 @@ func TestWorkInManyStepsGivesTheSameRoot(t *testing.T) {
 	l := ledger.New(o, new(chain.Governance))
 	l.Hash() // leaves the tree half built
 	l.Finalize(l.Execute(l.Base(), nil, now, receipts, nil))
-	restored, err := ledger.Restore(o, &chain.Header{Seq: 1, Slot: now}, imageOf(l))
+	manifest, pieces := encode(l.Capture(), func() {})
+	restored, err := load(o, &chain.Header{Seq: 1, Slot: now}, manifest, pieces)
 	if err != nil {
 		t.Fatal(err)
 	}
 	got, _ := l.Root(chain.Hash{})
 	if want, _ := restored.Root(chain.Hash{}); got != want {
 		t.Fatal("the roots differ")
+	}
+}
+
+func TestEveryLaterAccountIsFoundAsTheIndexGrows(t *testing.T) {
+	const later = 60_000
+	l := ledger.New(opening(1), new(chain.Governance))
+	for first := 0; first < later; first += 1000 {
+		receipts := make([]chain.Receipt, 1000)
+		for i := range receipts {
+			receipts[i] = payment(first+i+1, first+i+2, 100, 1010) // each passes all the money on
+		}
+		l.Finalize(l.Execute(l.Base(), nil, now, receipts, nil))
+	}
+	for i := 1; i < 1<<16; i++ {
+		if balance, exists := l.Balance(l.Base(), address(i)); exists != (i <= later+1) || (balance == 100) != (i == later+1) {
+			t.Fatalf("account %d has %d, and exists is %v", i, balance, exists)
+		}
 	}
 }

@@ -27,7 +27,12 @@ type Opening struct {
 	// higher ones. Addresses are hashes, so a prefix has only a few rows.
 	starts []uint32
 	shift  int
+	// Every ledger on these accounts has sections of 1<<sectionBits accounts.
+	sectionBits uint8
 }
+
+// A section of 16,384 accounts takes under a millisecond to hash, and a snapshot of 100 million has 6,104.
+const defaultSectionBits = 14
 
 // NewOpening checks rows that are sorted by address, and keeps them.
 func NewOpening(rows []byte) (*Opening, error) {
@@ -36,7 +41,7 @@ func NewOpening(rows []byte) (*Opening, error) {
 		return nil, fmt.Errorf("%d bytes are not a list of opening accounts", len(rows))
 	}
 	prefixBits := bits.Len(uint(count) / 4)
-	o := &Opening{rows: rows, starts: make([]uint32, 1<<prefixBits+1), shift: 64 - prefixBits}
+	o := &Opening{rows: rows, starts: make([]uint32, 1<<prefixBits+1), shift: 64 - prefixBits, sectionBits: defaultSectionBits}
 	for i := range count {
 		if i > 0 && bytes.Compare(o.address(i-1), o.address(i)) >= 0 {
 			return nil, fmt.Errorf("opening account %s is repeated or out of order", o.Address(i))
@@ -50,6 +55,29 @@ func NewOpening(rows []byte) (*Opening, error) {
 		o.starts[p] += o.starts[p-1]
 	}
 	return o, nil
+}
+
+// WithSmallSections returns the same accounts for ledgers whose sections have two pages, so that a test with
+// few accounts has many sections. State roots are the same, but such a ledger cannot load another's snapshot.
+func (o *Opening) WithSmallSections() *Opening {
+	small := *o
+	small.sectionBits = uint8(bits.Len(chain.PageSize))
+	return &small
+}
+
+func (o *Opening) sectionSize() int { return 1 << o.sectionBits }
+
+func (o *Opening) sectionsFor(accounts int) int {
+	return (accounts + o.sectionSize() - 1) >> o.sectionBits
+}
+
+// sharedSize returns the size of the later accounts' addresses in section i of so many accounts, or 0 unless it is full.
+func (o *Opening) sharedSize(i, accounts int) int {
+	end := (i + 1) << o.sectionBits
+	if end > accounts {
+		return 0
+	}
+	return min(max(end-o.Len(), 0), o.sectionSize()) * addressSize
 }
 
 // AppendRow appends one opening account.

@@ -36,6 +36,12 @@ const (
 	digestOfMemory
 )
 
+func newSecond() *second {
+	s := &second{digest: sha256.New()}
+	s.digest.Write([]byte{byte(chain.TagReplay), digestOfBucket})
+	return s
+}
+
 func (m *replayMemory) find(id *chain.ID, hash uint32) *Settlement {
 	if s := m.seconds[id.Expiry()]; s != nil {
 		return s.find(id, hash)
@@ -47,8 +53,7 @@ func (m *replayMemory) remember(settlement *Settlement) {
 	expiry := settlement.ID.Expiry()
 	s := m.seconds[expiry]
 	if s == nil {
-		s = &second{digest: sha256.New()}
-		s.digest.Write([]byte{byte(chain.TagReplay), digestOfBucket})
+		s = newSecond()
 		m.seconds[expiry] = s
 	}
 	s.add(settlement, hashID(&settlement.ID))

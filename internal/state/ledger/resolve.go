@@ -21,7 +21,7 @@ func (h Hint) Number() (number int, known bool) { return int(h) - 1, h != 0 }
 // Resolve appends the receipts' Parties. Finding accounts is most of the work of executing
 // a payment, and unlike the rest it can be done early, in any order.
 func (l *Ledger) Resolve(parties []Parties, receipts []chain.Receipt) []Parties {
-	for i := range l.opening.warmed(receipts, nil) {
+	for i := range l.accounts.warmed(receipts) {
 		parties = append(parties, Parties{l.hint(receipts[i].Payer), l.hint(receipts[i].Payee)})
 	}
 	return parties
@@ -46,7 +46,7 @@ func (o *Opening) Resolve(receipts []chain.Receipt) []Parties {
 		return 0
 	}
 	parties := make([]Parties, len(receipts))
-	for i := range o.warmed(receipts, nil) {
+	for i := range o.Warmed(receipts) {
 		parties[i] = Parties{hint(receipts[i].Payer), hint(receipts[i].Payee)}
 	}
 	return parties
@@ -67,7 +67,7 @@ func (l *Ledger) findHinted(at *Layer, address chain.Address, hint Hint) (accoun
 	return l.find(at, address)
 }
 
-// withBalances yields the payments' indexes, having fetched their balances into the caches as Opening.warmed does.
+// withBalances yields the payments' indexes, having fetched their balances into the caches as Opening.Warmed does.
 func (l *Ledger) withBalances(parties []Parties) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		for i := range parties {
@@ -85,7 +85,7 @@ func (l *Ledger) warmBalances(parties []Parties) {
 	var sum chain.Amount
 	for _, p := range parties {
 		if p.Payer != 0 && p.Payee != 0 {
-			sum += l.balances[p.Payer-1] + l.balances[p.Payee-1]
+			sum += l.accounts.balance(account(p.Payer-1)) + l.accounts.balance(account(p.Payee-1))
 		}
 	}
 	runtime.KeepAlive(sum)

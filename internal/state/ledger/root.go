@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"math/bits"
 
 	"kestrel/chain"
@@ -19,29 +20,33 @@ func (l *Ledger) Hash() (done bool) {
 	if !l.replay.hash(settlementsPerStep) {
 		return false
 	}
-	if l.tree.levels == nil {
-		l.tree.plant(len(l.balances))
-	}
-	var page [chain.PageSize]chain.Account
-	return l.tree.refresh(func(i int) chain.Hash { return chain.PageLeaf(l.appendPage(page[:0], i)) })
+	a, budget := &l.accounts, branchesPerStep
+	// A section has a power of two of pages, so the tree over the sections' roots is the top of the tree over all pages.
+	_, done = a.tree.refresh(&budget, func(i int) (chain.Hash, bool) { return a.sections[i].hash(a.opening, &budget) })
+	return done
 }
 
 // Root returns the base's state root and what it commits to. Closing is the hash of the base's header.
 func (l *Ledger) Root(closing chain.Hash) (chain.Hash, chain.State) {
 	l.finishHashing()
-	state := chain.State{Closing: closing, Accounts: uint64(len(l.balances)), Replay: l.replay.sum(), Governance: l.base.governance.Hash()}
-	return state.Root(l.tree.levels.Root()), state
+	state := chain.State{Closing: closing, Accounts: uint64(l.accounts.count), Replay: l.replay.sum(), Governance: l.base.governance.Hash()}
+	return state.Root(l.accounts.tree.levels.Root()), state
 }
 
 // Prove returns an account's page in the base and its path. The caller adds the State and the Anchor.
 func (l *Ledger) Prove(address chain.Address) (chain.BalanceProof, bool) {
-	number, ok := l.find(l.base, address)
+	a := &l.accounts
+	number, ok := a.find(&address)
 	if !ok {
 		return chain.BalanceProof{}, false
 	}
 	l.finishHashing()
-	i := int(number) / chain.PageSize
-	return chain.BalanceProof{Page: l.appendPage(nil, i), PageIndex: uint64(i), Path: l.tree.levels.Path(i)}, true
+	s := a.sectionOf(number)
+	page := int(number-s.first) / chain.PageSize
+	return chain.BalanceProof{
+		Page: s.appendPage(nil, a.opening, page), PageIndex: uint64(number / chain.PageSize),
+		Path: append(s.tree.levels.Path(page), a.tree.levels.Path(int(number>>a.opening.sectionBits))...),
+	}, true
 }
 
 func (l *Ledger) finishHashing() {
@@ -50,34 +55,43 @@ func (l *Ledger) finishHashing() {
 	}
 }
 
-func (l *Ledger) appendPage(page []chain.Account, i int) []chain.Account {
-	nonces := l.nonces.page(i)
-	for number := i * chain.PageSize; number < min((i+1)*chain.PageSize, len(l.balances)); number++ {
-		page = append(page, chain.Account{Address: l.address(number), Balance: l.balances[number], Nonce: nonces[number%chain.PageSize]})
+// hash spends some of a budget on the section's tree, and returns its root once that is up to date.
+func (s *section) hash(opening *Opening, budget *int) (root chain.Hash, done bool) {
+	if s.tree.levels == nil {
+		s.tree.plant(s.pages())
 	}
-	return page
+	var page [chain.PageSize]chain.Account
+	return s.tree.refresh(budget, func(i int) (chain.Hash, bool) {
+		*budget -= branchesPerPage - 1
+		return chain.PageLeaf(s.appendPage(page[:0], opening, i)), true
+	})
 }
 
-// A pageTree is the Merkle tree over the pages of accounts. It takes no memory until it is planted.
-type pageTree struct {
+func (s *section) root(opening *Opening) chain.Hash {
+	root, _ := s.hash(opening, new(math.MaxInt))
+	return root
+}
+
+// A merkleTree remembers which of its nodes are out of date. Until it is planted, it ignores every call.
+type merkleTree struct {
 	levels chain.Tree
 	stale  [][]uint64 // for each level, a bit for each node that must be hashed again
 }
 
-func (t *pageTree) plant(accounts int) {
+func (t *merkleTree) plant(leaves int) {
 	t.levels = chain.Tree{}
-	t.resize(accounts)
-	for number := 0; number < accounts; number += chain.PageSize {
-		t.touch(account(number))
+	t.resize(leaves)
+	for i := range leaves {
+		t.touch(i)
 	}
 }
 
-// resize makes room for new accounts. Touching them reaches every node that this adds or changes.
-func (t *pageTree) resize(accounts int) {
+// resize makes room for new leaves. Touching them reaches every node that this adds or changes.
+func (t *merkleTree) resize(leaves int) {
 	if t.levels == nil {
 		return
 	}
-	for level, width := 0, (accounts+chain.PageSize-1)/chain.PageSize; ; level, width = level+1, (width+1)/2 {
+	for level, width := 0, leaves; ; level, width = level+1, (width+1)/2 {
 		if level == len(t.levels) {
 			t.levels, t.stale = append(t.levels, nil), append(t.stale, nil)
 		}
@@ -89,34 +103,38 @@ func (t *pageTree) resize(accounts int) {
 	}
 }
 
-func (t *pageTree) touch(number account) { t.mark(0, int(number)/chain.PageSize) }
+func (t *merkleTree) touch(leaf int) { t.mark(0, leaf) }
 
-func (t *pageTree) mark(level, i int) {
+func (t *merkleTree) mark(level, i int) {
 	if level < len(t.stale) {
 		t.stale[level][i/64] |= 1 << (i % 64)
 	}
 }
 
-// refresh hashes some stale nodes, from the leaves up, and reports whether none is left.
-func (t *pageTree) refresh(leaf func(i int) chain.Hash) (done bool) {
-	budget := branchesPerStep
+// leaf returns a leaf, unless it is out of date.
+func (t *merkleTree) leaf(i int) (hash chain.Hash, ok bool) {
+	return t.levels[0][i], t.stale[0][i/64]&(1<<(i%64)) == 0
+}
+
+// refresh hashes stale nodes from the leaves up, until the budget is spent or leaf cannot give one yet.
+// It returns the root once none is left.
+func (t *merkleTree) refresh(budget *int, leaf func(i int) (chain.Hash, bool)) (root chain.Hash, done bool) {
 	for level, words := range t.stale {
 		for w := range words {
 			for ; words[w] != 0; words[w] &= words[w] - 1 {
-				if budget <= 0 {
-					return false
-				}
-				i := w*64 + bits.TrailingZeros64(words[w])
-				if level == 0 {
-					t.levels[0][i] = leaf(i)
-					budget -= branchesPerPage
-				} else {
+				i, ok := w*64+bits.TrailingZeros64(words[w]), *budget > 0
+				if ok && level == 0 {
+					t.levels[0][i], ok = leaf(i)
+				} else if ok {
 					t.levels[level][i] = chain.Parent(t.levels[level-1], i)
-					budget--
 				}
+				if !ok {
+					return chain.Hash{}, false
+				}
+				*budget--
 				t.mark(level+1, i/2)
 			}
 		}
 	}
-	return true
+	return t.levels.Root(), true
 }

@@ -7,54 +7,39 @@ import (
 	"kestrel/chain"
 )
 
-// A sparseList gives a value for some of the accounts, by rising number. It is encoded
-// as their count, and for each the number of accounts skipped and the value.
-type sparseList struct {
-	// The encoding is in pieces, so that a long one is never moved as it grows.
-	pieces [][]byte
-	open   []byte
-	count  int
-	next   int // the account after the last one listed
-}
+// maxSparseEntry is the most bytes that one row takes in a sparse list.
+const maxSparseEntry = binary.MaxVarintLen16 + binary.MaxVarintLen64
 
-func (s *sparseList) add(number int, value uint64) {
-	s.open = binary.AppendUvarint(binary.AppendUvarint(s.open, uint64(number-s.next)), value)
-	s.count, s.next = s.count+1, number+1
-}
-
-// endPiece must follow the last add.
-func (s *sparseList) endPiece() { s.pieces, s.open = append(s.pieces, s.open), nil }
-
-func (s *sparseList) size() int {
-	size := 4
-	for _, piece := range s.pieces {
-		size += len(piece)
+// appendSparseList appends a value for those of a section's rows for which listed is true:
+// their count, and for each the number of rows skipped and the value.
+func appendSparseList(b []byte, rows int, value func(row int) (v uint64, listed bool)) []byte {
+	start, count, next := len(b), 0, 0
+	b = chain.AppendCount(b, 0)
+	for row := range rows {
+		if v, listed := value(row); listed {
+			b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(row-next)), v)
+			count, next = count+1, row+1
+		}
 	}
-	return size
+	be.PutUint32(b[start:], uint32(count))
+	return b
 }
 
-func (s *sparseList) encode(put func([]byte)) {
-	put(chain.AppendCount(nil, s.count))
-	for _, piece := range s.pieces {
-		put(piece)
-	}
-}
-
-// readSparseList yields the numbers and values of an encoded list, in a ledger of so many accounts.
-func readSparseList(d *chain.Decoder, accounts int) iter.Seq2[account, uint64] {
-	return func(yield func(account, uint64) bool) {
+// readSparseList yields the rows and values of an encoded list, in a section of so many rows.
+func readSparseList(d *chain.Decoder, rows int) iter.Seq2[int, uint64] {
+	return func(yield func(int, uint64) bool) {
 		next := 0
-		for range d.Count(accounts, 2) {
+		for range d.Count(rows, 2) {
 			skipped, value := d.Uvarint(), d.Uvarint()
-			if skipped >= uint64(accounts-next) {
+			if skipped >= uint64(rows-next) {
 				d.Require(false, "a value without an account")
 				return
 			}
-			number := next + int(skipped)
-			if !yield(account(number), value) {
+			row := next + int(skipped)
+			if !yield(row, value) {
 				return
 			}
-			next = number + 1
+			next = row + 1
 		}
 	}
 }

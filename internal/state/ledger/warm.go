@@ -14,14 +14,25 @@ const warmRun = 64
 //
 // Among millions of accounts each step of a look-up misses the caches, and the next
 // step depends on it. Taking one step for many payments lets the misses overlap.
-func (o *Opening) Warmed(receipts []chain.Receipt) iter.Seq[int] { return o.warmed(receipts, nil) }
+func (o *Opening) Warmed(receipts []chain.Receipt) iter.Seq[int] {
+	return inRuns(receipts, o.warm)
+}
 
-// warmed also fetches the accounts' balances, unless those are nil.
-func (o *Opening) warmed(receipts []chain.Receipt, balances []chain.Amount) iter.Seq[int] {
+// warmed is like Opening.Warmed, but covers the later accounts too.
+func (a *accounts) warmed(receipts []chain.Receipt) iter.Seq[int] {
+	return inRuns(receipts, func(run []chain.Receipt) {
+		a.opening.warm(run)
+		if a.index.shards != nil {
+			a.warmLater(run)
+		}
+	})
+}
+
+func inRuns(receipts []chain.Receipt, warm func(run []chain.Receipt)) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		for i := range receipts {
 			if i%warmRun == 0 {
-				o.warm(receipts[i:min(i+warmRun, len(receipts))], balances)
+				warm(receipts[i:min(i+warmRun, len(receipts))])
 			}
 			if !yield(i) {
 				return
@@ -31,7 +42,7 @@ func (o *Opening) warmed(receipts []chain.Receipt, balances []chain.Amount) iter
 }
 
 // warm only reads.
-func (o *Opening) warm(receipts []chain.Receipt, balances []chain.Amount) {
+func (o *Opening) warm(receipts []chain.Receipt) {
 	var firsts [2 * warmRun]uint32
 	for i := range receipts {
 		firsts[2*i], firsts[2*i+1] = o.starts[o.prefix(receipts[i].Payer[:])], o.starts[o.prefix(receipts[i].Payee[:])]
@@ -40,10 +51,29 @@ func (o *Opening) warm(receipts []chain.Receipt, balances []chain.Amount) {
 	for _, first := range firsts[:2*len(receipts)] {
 		// A prefix has two to four rows on average, and a cache line holds two.
 		for row := int(first); row < min(int(first)+6, o.Len()); row += 2 {
-			if sum += chain.Amount(o.rows[row*RowSize]); balances != nil {
-				sum += balances[row]
-			}
+			sum += chain.Amount(o.rows[row*RowSize])
 		}
+	}
+	runtime.KeepAlive(sum)
+}
+
+// warmLater only reads.
+func (a *accounts) warmLater(receipts []chain.Receipt) {
+	hashes, numbers := make([]uint64, 0, 2*warmRun), make([]account, 0, 2*warmRun)
+	for i := range receipts {
+		hashes = append(hashes, hashAddress(receipts[i].Payer[:]), hashAddress(receipts[i].Payee[:]))
+	}
+	var sum uint64
+	for _, hash := range hashes {
+		sum += a.index.peek(hash)
+	}
+	for _, hash := range hashes {
+		if number, ok := a.index.find(hash, func(account) bool { return true }); ok {
+			numbers = append(numbers, number)
+		}
+	}
+	for _, number := range numbers {
+		sum += uint64(a.sectionOf(number).laterAddress(number)[0])
 	}
 	runtime.KeepAlive(sum)
 }

@@ -2,7 +2,9 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,32 +14,81 @@ import (
 	"kestrel/internal/state/store"
 )
 
+const (
+	// A checkpoint costs in proportion to the accounts, and saves a restart the payments since the one before. So a large
+	// ledger skips checkpoints until it has seen one payment for every accountsPerPayment accounts, less freePayments,
+	// but never its first, and at most maxSkipped in a row. With lazy roots a checkpoint has to hash every account, and so waits longer.
+	accountsPerPayment, lazyAccountsPerPayment = 64, 16
+	freePayments                               = 1 << 15
+	maxSkipped                                 = 9
+
+	// A checkpoint that peers are reading outlives up to maxSpared later ones, and up to maxInUse are kept in all.
+	// The bounds keep a peer from filling our disk, since the history after a checkpoint is never pruned.
+	maxSpared, maxInUse = 120, 5
+)
+
 // checkpoints tracks the snapshots on the disk, and the one on its way there.
 type checkpoints struct {
-	// captured waits for its root to be certified. It and nextPrune are the writer's.
-	captured  *Checkpoint
-	nextPrune uint64
+	// These are the writer's. captured waits for its root to be certified.
+	// Since it was taken, so many checkpoints were skipped, and so many payments locked.
+	captured          *Checkpoint
+	skipped, payments int
+	nextPrune         uint64
 
 	// saveMu is held to change the files. saved lists those in use, by rising seq.
 	saveMu sync.Mutex
-	saved  atomic.Pointer[[]store.Checkpoint]
+	saved  atomic.Pointer[[]*savedSnapshot]
+	// saving is true during a Save, which gives up if it is below overtaken, the seq of a snapshot that we have loaded.
+	saving    atomic.Bool
+	overtaken atomic.Uint64
+	// held is how many sections' addresses are in store.Addresses, counting those that need no row.
+	held atomic.Uint32
 }
 
-func (c *checkpoints) list() []store.Checkpoint { return *c.saved.Load() }
+func (c *checkpoints) list() []*savedSnapshot { return *c.saved.Load() }
+
+func (c *checkpoints) latest() *savedSnapshot {
+	if saved := c.list(); len(saved) > 0 {
+		return saved[len(saved)-1]
+	}
+	return nil
+}
+
+func (c *checkpoints) find(id uint64) *savedSnapshot {
+	for _, s := range c.list() {
+		if s.id == id {
+			return s
+		}
+	}
+	return nil
+}
+
+// reliesOn reports whether a saved checkpoint shares the addresses of section i.
+func (c *checkpoints) reliesOn(i int) bool {
+	s := c.latest()
+	return s != nil && i < len(s.manifest.Pieces) && s.manifest.Pieces[i].Shared > 0
+}
 
 // A Checkpoint is the ledger at the end of a final block, ready to be saved.
 // Saved, it is where Open starts from, and the snapshot that other nodes load.
 type Checkpoint struct {
 	replica *Reader
 	closing chain.Header
-	root    chain.Hash // zero if lazy roots have saved computing it
 	image   *ledger.Image
 }
 
+// checkpointDue is called once for each final block.
 func (r *Writer) checkpointDue(block uint64) bool {
-	every, waiting := r.options.CheckpointEvery, r.checkpoints.captured
-	// One that still waits for its root is not replaced, or with late roots none would ever be saved.
-	return block%every == r.options.CheckpointPhase%every && (waiting == nil || r.certified(waiting))
+	c, every, ratio := &r.checkpoints, r.options.CheckpointEvery, accountsPerPayment
+	if r.options.LazyRoots {
+		ratio = lazyAccountsPerPayment
+	}
+	// A capture ends the one before. So that must have had its chance, or with late roots or a slow disk none would ever be saved.
+	if block%every != r.options.CheckpointPhase%every || c.captured != nil && !r.certified(c.captured) || c.saving.Load() {
+		return false
+	}
+	c.skipped++
+	return c.skipped > maxSkipped || c.latest() == nil || (c.payments+freePayments)*ratio >= r.ledger.Len()
 }
 
 func (r *Writer) certified(c *Checkpoint) bool {
@@ -45,10 +96,16 @@ func (r *Writer) certified(c *Checkpoint) bool {
 }
 
 func (r *Writer) captureBase() *Chore {
-	b, l, image := &r.backlog, r.ledger, r.backlog.image
-	return &Chore{step: func() bool { return l.Capture(image) }, finish: func() {
-		r.checkpoints.captured = &Checkpoint{replica: r.Reader, closing: b.base, root: b.roots[b.base.Block], image: image}
-		b.image = nil
+	captured := &Checkpoint{replica: r.Reader, closing: r.backlog.base}
+	step := func() (done bool) {
+		r.ledgerMu.Lock()
+		defer r.ledgerMu.Unlock()
+		captured.image = r.ledger.Capture()
+		return true
+	}
+	return &Chore{step: step, finish: func() {
+		c := &r.checkpoints
+		c.captured, c.skipped, c.payments, r.backlog.capture = captured, 0, 0, false
 	}}
 }
 
@@ -64,31 +121,84 @@ func (r *Writer) Checkpoint() *Checkpoint {
 
 // Save writes the checkpoint, and syncs the store. It is heavy, and may run on any goroutine.
 // After an error the node must stop.
-func (c *Checkpoint) Save() error {
-	r := c.replica
-	r.checkpoints.saveMu.Lock()
-	defer r.checkpoints.saveMu.Unlock()
-	if seq, _, _ := r.Snapshot(); seq >= c.closing.Seq {
+func (c *Checkpoint) Save() error { return c.SaveSlowly(func() bool { return true }) }
+
+// SaveSlowly is like Save, but calls rest after about each millisecond of work, and gives up if that returns false.
+func (c *Checkpoint) SaveSlowly(rest func() (goOn bool)) error {
+	all := &c.replica.checkpoints
+	all.saveMu.Lock()
+	defer all.saveMu.Unlock()
+	if latest := all.latest(); latest != nil && latest.seq() >= c.closing.Seq {
 		return nil // a later one got there first
 	}
-	v := r.published.Load()
-	signing, err := r.signingSeq(v, &c.closing, c.root)
+	all.saving.Store(true)
+	defer all.saving.Store(false)
+	err := c.save(func() bool { return all.overtaken.Load() < c.closing.Seq && rest() })
+	if errors.Is(err, store.ErrAbandoned) {
+		return nil
+	}
+	return err
+}
+
+func (c *Checkpoint) save(rest func() bool) error {
+	r, lock := c.replica, c.replica.ledgerMu.RLocker()
+	head, certified, err := c.head()
 	if err != nil {
 		return err
+	}
+	for i, piece := range head.manifest.Pieces {
+		if piece.Shared == 0 || r.checkpoints.reliesOn(i) {
+			continue
+		}
+		if !rest() {
+			return store.ErrAbandoned
+		}
+		if err := r.saveAddresses(i, c.image.Shared(i, lock)); err != nil {
+			return err
+		}
+	}
+	return r.saveSnapshot(c.closing.Seq, func(w io.Writer) (_ *savedSnapshot, err error) {
+		var piece []byte
+		for range head.manifest.Pieces {
+			ok := rest()
+			if ok {
+				piece, ok = c.image.AppendNext(piece[:0], lock)
+			}
+			if !ok {
+				return nil, store.ErrAbandoned
+			}
+			if _, err := w.Write(piece); err != nil {
+				return nil, err
+			}
+		}
+		if root, _ := head.manifest.Root(c.closing.Hash); root != certified {
+			return nil, r.divergedAt(&c.closing)
+		}
+		return newSavedSnapshot(head, head.encode()), nil
+	})
+}
+
+// head returns the checkpoint's head, whose manifest is yet to be filled in, and the root that the validators certified.
+func (c *Checkpoint) head() (*snapshotHead, chain.Hash, error) {
+	r := c.replica
+	v := r.published.Load()
+	signing, err := r.signingSeq(v, &c.closing, chain.Hash{})
+	if err != nil {
+		return nil, chain.Hash{}, err
 	}
 	anchor, err := r.anchor(v, c.closing.Seq, signing)
 	if err != nil {
-		return err
+		return nil, chain.Hash{}, err
 	}
 	ancestors, ok := v.ancestry.EdgeAt(c.closing.Seq)
 	if !ok {
-		return r.damaged(fmt.Errorf("the hashes before partial block %d are missing", c.closing.Seq))
+		return nil, chain.Hash{}, r.damaged(fmt.Errorf("the hashes before partial block %d are missing", c.closing.Seq))
 	}
-	content, size := encodeSnapshot(&anchor, &ancestors, c.image)
-	return r.saveSnapshot(c.closing.Seq, content, size)
+	return &snapshotHead{anchor, ancestors, c.image.Manifest()}, anchor.Headers[signing-c.closing.Seq].StateRoot, nil
 }
 
 // signingSeq returns the seq of the first header that signs a block's root, which must be certified.
+// It compares the signed root with ours, unless that is zero.
 func (r *Reader) signingSeq(v *view, closing *chain.Header, root chain.Hash) (uint64, error) {
 	var signed chain.Hash
 	seq, err := r.seek(v, closing.Seq+1, func(h *chain.Header) bool {
@@ -96,36 +206,69 @@ func (r *Reader) signingSeq(v *view, closing *chain.Header, root chain.Hash) (ui
 		return h.StateBlock >= closing.Block
 	})
 	if err == nil && root != (chain.Hash{}) && signed != root {
-		err = r.damaged(fmt.Errorf("this node's ledger at block %d is not the one that the validators certified", closing.Block))
+		err = r.divergedAt(closing)
 	}
 	return seq, err
 }
 
-// saveSnapshot writes a snapshot that is later than all in use, and removes those that are
-// no longer needed. The caller holds saveMu.
-func (r *Reader) saveSnapshot(seq uint64, content store.Content, size int) error {
-	// Open uses only a checkpoint that the rows have reached. The latest
-	// that is sure to be such a one stays, also for peers that are loading it.
+func (r *Reader) divergedAt(closing *chain.Header) error {
+	return r.damaged(fmt.Errorf("this node's ledger at block %d is not the one that the validators certified", closing.Block))
+}
+
+// saveAddresses stores the shared start of section i. Sections come in order, so the rows have no holes.
+// One that a checkpoint relies on is left alone: it could differ only in a snapshot that Restore will refuse.
+func (r *Reader) saveAddresses(i int, addresses []byte) (err error) {
+	c := &r.checkpoints
+	if !c.reliesOn(i) {
+		err = r.store.Write([]store.Change{{Key: store.Key{Table: store.Addresses, N: uint64(i)}, Value: addresses}})
+	}
+	if held := c.held.Load(); uint32(i) >= held {
+		c.held.CompareAndSwap(held, uint32(i)+1)
+	}
+	return err
+}
+
+// saveSnapshot saves a snapshot that is later than all in use, given a function that writes its pieces.
+// It removes those that are no longer needed. The caller holds saveMu, and has written the addresses.
+func (r *Reader) saveSnapshot(seq uint64, pieces func(io.Writer) (*savedSnapshot, error)) error {
 	durable, err := r.committedProgress()
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(r.store.Sync(), r.store.WriteCheckpoint(seq, content)); err != nil {
+	if err := r.store.Sync(); err != nil {
 		return err
 	}
-	keep := r.checkpoints.list()
-	for len(keep) > 1 && keep[1].Seq <= durable.indexed {
-		keep = keep[1:]
+	var saved *savedSnapshot
+	err = r.store.WriteCheckpoint(seq, func(w io.Writer) (err error) {
+		if saved, err = pieces(w); err == nil {
+			_, err = w.Write(saved.trailer())
+		}
+		return err
+	})
+	if err != nil {
+		return err
 	}
-	keep = append(slices.Clone(keep), store.Checkpoint{Seq: seq, Size: size})
-	r.checkpoints.saved.Store(&keep)
+	r.checkpoints.saved.Store(new(append(stillNeeded(r.checkpoints.list(), durable.indexed), saved)))
 	return r.removeUnused()
+}
+
+// stillNeeded returns the checkpoints to keep beside a new one. Open uses only one that the rows have
+// reached, so the latest that is sure to be such a one stays, and all after it. So do those that peers are reading.
+func stillNeeded(saved []*savedSnapshot, indexed uint64) (keep []*savedSnapshot) {
+	for i, s := range slices.Backward(saved) {
+		read := s.read.Swap(false)
+		if s.spared++; i == len(saved)-1 || saved[i+1].seq() > indexed || read && s.spared <= maxSpared && len(keep) < maxInUse-1 {
+			keep = append(keep, s)
+		}
+	}
+	slices.Reverse(keep)
+	return keep
 }
 
 func (r *Reader) removeUnused() error {
 	files, err := r.store.Checkpoints()
 	for _, file := range files {
-		if !slices.Contains(r.checkpoints.list(), file) {
+		if !slices.ContainsFunc(r.checkpoints.list(), func(s *savedSnapshot) bool { return s.seq() == file.Seq }) {
 			err = cmp.Or(err, r.store.RemoveCheckpoint(file.Seq))
 		}
 	}

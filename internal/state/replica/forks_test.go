@@ -20,8 +20,8 @@ func TestASnapshotNeedsProofThatItExtendsTheLastLock(t *testing.T) {
 	ofFinal, _ := source.Ancestry().Prove(node.Final().Header.Seq, seq)
 	bent, _ := source.Ancestry().Prove(locked.Seq, seq)
 	bent.Hash[0]++
-	snapshot := source.LatestSnapshot()
-	for i, got := range []error{node.Restore(snapshot, nil), node.Restore(snapshot, ofFinal), node.Restore(snapshot, bent)} {
+	at, snapshot := source.LatestSnapshot()
+	for i, got := range []error{node.Load(at, snapshot, nil), node.Load(at, snapshot, ofFinal), node.Load(at, snapshot, bent)} {
 		if want := []error{replica.ErrUnprovenSnapshot, replica.ErrUnprovenSnapshot, replica.ErrFalseSnapshot}[i]; !errors.Is(got, want) {
 			t.Errorf("case %d: got %v, want %v", i, got, want)
 		}

@@ -52,10 +52,11 @@ func FuzzRestore(f *testing.F) {
 	network, leader := newNode(replica.Options{CheckpointEvery: 2})
 	grow(network, leader, 3)
 	want, _ := leader.Header(4)
-	f.Add(leader.LatestSnapshot())
+	at, snapshot := leader.LatestSnapshot()
+	f.Add(snapshot)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		node := network.NewNode(replica.Options{})
-		if err := node.Restore(data, nil); (err == nil) != (node.Head().Header.Hash == want.Hash) {
+		if err := node.Load(renamed(at, data), data, nil); (err == nil) != (node.Head().Header.Hash == want.Hash) {
 			t.Fatalf("Restore returned %v at partial block %d", err, node.Head().Header.Seq)
 		}
 	})

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	"kestrel/chain"
 	"kestrel/internal/state/ancestry"
@@ -21,6 +20,7 @@ const framesAhead = 16
 func Open(g *genesis.Genesis, s *store.Store, o Options) (*Writer, error) {
 	o.CheckpointEvery = cmp.Or(o.CheckpointEvery, 60)
 	r := &Writer{Reader: &Reader{genesis: g, store: s, options: o}}
+	r.download.replica = r.Reader
 	stored, err := r.committedProgress()
 	if err != nil {
 		return nil, err
@@ -54,41 +54,8 @@ func (o *Options) hashesKept() uint64 {
 	return cmp.Or(o.RetainHashes, 90*PartialsPerDay)
 }
 
-// loadCheckpoint starts from the latest checkpoint that the rows have reached, or from the genesis.
-// A later one was saved just before a crash that lost the rows which go with it.
-func (r *Writer) loadCheckpoint() error {
-	saved, err := r.store.Checkpoints()
-	if err != nil {
-		return err
-	}
-	saved = slices.DeleteFunc(saved, func(c store.Checkpoint) bool { return c.Seq > r.indexed })
-	r.checkpoints.saved.Store(&saved)
-	if err := r.removeUnused(); err != nil {
-		return err
-	}
-	seq, size, ok := r.Snapshot()
-	if !ok {
-		r.startAt(r.genesis.NewLedger(), backlog{base: r.genesis.Network.Origin().Header, roots: map[uint64]chain.Hash{}}, new(snapshot))
-		return nil
-	}
-	data, err := r.store.ReadCheckpoint(seq, 0, size)
-	if err != nil {
-		return err
-	}
-	s, err := chain.Decode[snapshot](data)
-	if err != nil {
-		return r.damaged(err)
-	}
-	restored, backlog, err := s.verify(r.genesis, r.Network())
-	if err != nil {
-		return r.damaged(err)
-	}
-	r.startAt(restored, backlog, s)
-	return nil
-}
-
-// startAt makes a ledger's block the whole chain in memory. At the genesis, the snapshot is empty.
-func (r *Writer) startAt(l *ledger.Ledger, b backlog, from *snapshot) {
+// startAt makes a ledger's block the whole chain in memory. At the genesis, the head is empty.
+func (r *Writer) startAt(l *ledger.Ledger, b backlog, from *snapshotHead) {
 	v := &r.draft
 	r.ancestry.Start(from.ancestors)
 	r.ancestry.Append(b.base.Hash)
@@ -140,14 +107,7 @@ func (r *Writer) readAhead(from uint64) ([]*chain.Frame, error) {
 		headers = append(headers, header)
 	}
 	frames, failures := make([]*chain.Frame, len(headers)), make([]error, len(headers))
-	read := func(i int) { frames[i], failures[i] = r.loadFrame(headers[i]) }
-	if r.options.SideBySide != nil {
-		r.options.SideBySide(len(headers), read)
-	} else {
-		for i := range headers {
-			read(i)
-		}
-	}
+	r.sideBySide(len(headers), func(i int) { frames[i], failures[i] = r.loadFrame(headers[i]) })
 	return frames, r.damaged(cmp.Or(failures...))
 }
 

@@ -17,7 +17,7 @@ func (r *Writer) prune() {
 	}
 	c.nextPrune = final + stride
 	v := r.published.Load()
-	oldest, err := r.header(v, saved[0].Seq)
+	oldest, err := r.header(v, saved[0].seq())
 	if err != nil {
 		return
 	}

@@ -47,6 +47,8 @@ type Options struct {
 	ForksSettledThrough uint64
 	// LazyRoots computes a state root only when a proof or a checkpoint needs it.
 	LazyRoots bool
+	// Origin, if set, takes the place of the ledger of block 0. It lets the lab make a chain that begins with many later accounts.
+	Origin *ledger.Ledger
 	// Protocol, if set, takes the place of chain.LatestProtocol. It lets a test play an upgrade.
 	Protocol chain.Protocol
 }
@@ -109,6 +111,7 @@ type Writer struct {
 	draft    view
 	ancestry *ancestry.Log
 	backlog  backlog
+	download Download
 	indexed  uint64 // see progress
 	lists    transferLists
 	encoded  []byte // scratch space
@@ -283,12 +286,14 @@ func (r *Writer) lock(c *chain.Certificate) {
 	for seq := v.locked + 1; seq <= c.Seq; seq++ {
 		executed := r.At(seq)
 		r.ancestry.Append(executed.Header.Hash)
+		r.checkpoints.payments += int(executed.Header.Count)
 		if executed.Header.Closes {
 			v.final = seq
 			r.backlog.unmerged = append(r.backlog.unmerged, executed)
 		}
 	}
 	r.beginEpoch(c)
+	r.download.discardThrough(c.Seq)
 	v.locked, v.entry(c.Seq).certificate = c.Seq, c
 	v.lockAnchor = chain.Anchor{Headers: []chain.Header{v.entry(c.Seq).Header}, Certificate: c}
 	v.show(c.Seq)

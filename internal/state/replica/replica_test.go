@@ -178,19 +178,20 @@ func TestEveryAlteredSnapshotIsRejected(t *testing.T) {
 	opening.Payee = chain.Address{1}
 	leader.Finalize(opening, network.Purchase(2, 3, chaintest.Funds+1))
 	grow(network, leader, 2)
-	snapshot, node := leader.LatestSnapshot(), network.NewNode(replica.Options{})
+	at, snapshot := leader.LatestSnapshot()
+	node := network.NewNode(replica.Options{})
 	// Only the first header's signature counts. The certificate vouches for the others.
 	for i := range snapshot {
-		if headers := int(snapshot[4]); i >= chain.HeaderSize+5 && i < 5+headers*chain.HeaderSize && (i-5)%chain.HeaderSize >= chain.HeaderSize-64 {
+		if headers := int(snapshot[8]); i >= chain.HeaderSize+9 && i < 9+headers*chain.HeaderSize && (i-9)%chain.HeaderSize >= chain.HeaderSize-64 {
 			continue
 		}
 		altered := slices.Clone(snapshot)
 		altered[i] ^= 1
-		if err := node.Restore(altered, nil); !errors.Is(err, replica.ErrFalseSnapshot) || node.Head().Header.Seq != 0 {
+		if err := node.Load(renamed(at, altered), altered, nil); !errors.Is(err, replica.ErrFalseSnapshot) || node.Head().Header.Seq != 0 {
 			t.Fatalf("with byte %d of %d changed: %v", i, len(snapshot), err)
 		}
 	}
-	if err := node.Restore(snapshot, nil); err != nil {
+	if err := node.Load(at, snapshot, nil); err != nil {
 		t.Fatal(err)
 	}
 	node.Follow(leader)

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"io"
 
 	"kestrel/chain"
 	"kestrel/internal/state/store"
@@ -16,17 +17,18 @@ var (
 	ErrUnprovenSnapshot = errors.New("there is no proof that the snapshot extends this node's chain")
 )
 
-// Restore verifies another node's snapshot, saves it, and jumps to its block, which becomes
+// Restore saves the snapshot that the Download has completed, and jumps to its block, which becomes
 // Head. What was provisional is dropped, older history stays, and subscribers get a reset.
 // The jump is durable with the next Commit. It is heavy.
 //
 // The proof must show the replica's latest locked partial block as an ancestor of the
 // snapshot's block. It may be nil only if the replica has locked nothing.
-func (r *Writer) Restore(data []byte, proof *chain.Ancestor) error {
-	s, err := chain.Decode[snapshot](data)
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrFalseSnapshot, err)
+func (r *Writer) Restore(proof *chain.Ancestor) error {
+	d := r.download
+	if r.download.Discard(); !d.Complete() {
+		return fmt.Errorf("%w: it is cut short", ErrFalseSnapshot)
 	}
+	s := d.saved
 	closing := s.closing()
 	switch err := s.contradicts(&r.forks, proof); {
 	case errors.Is(err, ErrFork):
@@ -38,19 +40,28 @@ func (r *Writer) Restore(data []byte, proof *chain.Ancestor) error {
 	case r.draft.locked > 0 && (proof == nil || proof.Seq != r.draft.locked):
 		return ErrUnprovenSnapshot
 	}
-	restored, backlog, err := s.verify(r.genesis, r.Network())
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrFalseSnapshot, err)
+	// An epoch that we have learnt of since the head came may have left its certificate out.
+	if _, err := s.anchor.Verify(r.Network()); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnprovenSnapshot, err)
 	}
+	r.checkpoints.overtaken.Store(closing.Seq)
 	r.checkpoints.saveMu.Lock()
 	defer r.checkpoints.saveMu.Unlock()
-	if err := r.saveSnapshot(closing.Seq, store.Bytes(data), len(data)); err != nil {
+	err := r.saveSnapshot(closing.Seq, func(w io.Writer) (*savedSnapshot, error) {
+		for _, piece := range d.own {
+			if _, err := w.Write(piece); err != nil {
+				return nil, err
+			}
+		}
+		return s, nil
+	})
+	if err != nil {
 		return err
 	}
 	r.closeHistory(closing)
 	r.store.Put(store.Headers, closing.Seq, closing.Append(nil))
 	r.ancestry.Skip(closing.Seq)
-	r.startAt(restored, backlog, s)
+	r.startAt(d.loader.Ledger(closing), d.backlog, s.snapshotHead)
 	r.indexed = closing.Seq
 	r.saveProgress()
 	return nil
@@ -58,14 +69,14 @@ func (r *Writer) Restore(data []byte, proof *chain.Ancestor) error {
 
 // contradicts returns ErrFork if the snapshot's certified chain differs from
 // the locked one, at its own headers or at the proof's seq. It also fails if the proof is false.
-func (s *snapshot) contradicts(forks *Forks, proof *chain.Ancestor) error {
-	if err := forks.CheckAnchor(s.anchor); err != nil || proof == nil {
+func (h *snapshotHead) contradicts(forks *Forks, proof *chain.Ancestor) error {
+	if err := forks.CheckAnchor(h.anchor); err != nil || proof == nil {
 		return err
 	}
-	if !proof.Of(s.closing()) {
+	if !proof.Of(h.closing()) {
 		return fmt.Errorf("%w: partial block %d is not among its ancestors", chain.ErrProof, proof.Seq)
 	}
-	return forks.Check(&chain.LockProof{Ancestor: *proof, Anchor: s.anchor})
+	return forks.Check(&chain.LockProof{Ancestor: *proof, Anchor: h.anchor})
 }
 
 // closeHistory puts all that is final in the index, before a jump to a later block.

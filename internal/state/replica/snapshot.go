@@ -1,112 +1,247 @@
 package replica
 
 import (
+	"crypto/sha256"
 	"fmt"
-	"io"
+	"slices"
+	"sync/atomic"
 
 	"kestrel/chain"
 	"kestrel/internal/state/ancestry"
-	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/ledger"
 	"kestrel/internal/state/store"
 )
 
-const snapshotVersion = 3
+const (
+	snapshotVersion = 4
+	// maxHeadSize is three times what the manifest of the most accounts that can be numbered would take.
+	maxHeadSize = 32 << 20
+	lengthSize  = 4
 
-// A snapshot is the ledger at the end of a final block, with the proof that it is.
-type snapshot struct {
+	// A snapshot of up to smallSnapshot bytes is always worth sending. A larger one must be
+	// shorter than the receipts that it saves, each of which takes about receiptSize bytes.
+	smallSnapshot, receiptSize = 8 << 20, 50
+)
+
+// A snapshotHead describes the ledger at the end of a final block, and proves the description.
+// In a snapshot it is followed by the pieces that its manifest lists.
+type snapshotHead struct {
 	// The anchor starts with the block's closing header, and passes the one that signs its root.
 	anchor chain.Anchor
 	// ancestors is the edge of the tree whose root is the closing header's Ancestors.
 	ancestors ancestry.Edge
-	image     []byte
+	manifest  *ledger.Manifest
 }
 
-func encodeSnapshot(anchor *chain.Anchor, ancestors *ancestry.Edge, image *ledger.Image) (content store.Content, size int) {
-	b := chain.AppendCount([]byte{snapshotVersion}, len(anchor.Headers))
-	for i := range anchor.Headers {
-		b = anchor.Headers[i].Append(b)
+func (h *snapshotHead) encode() []byte {
+	b := chain.AppendCount([]byte{snapshotVersion}, len(h.anchor.Headers))
+	for i := range h.anchor.Headers {
+		b = h.anchor.Headers[i].Append(b)
 	}
-	b = ancestors.Append(anchor.Certificate.Append(b))
-	return func(w io.Writer) error {
-		if _, err := w.Write(b); err != nil {
-			return err
-		}
-		return image.Encode(w)
-	}, len(b) + image.Size()
+	return h.manifest.Append(h.ancestors.Append(h.anchor.Certificate.Append(b)))
 }
 
-// Read reads what encodeSnapshot wrote, except for the inside of the image.
-func (s *snapshot) Read(d *chain.Decoder) {
+func decodeSnapshotHead(data []byte, opening *ledger.Opening) (*snapshotHead, error) {
+	h, d := new(snapshotHead), chain.NewDecoder(data)
 	d.Require(d.Uint8() == snapshotVersion, "unknown version of snapshot")
-	s.anchor.Headers = make([]chain.Header, d.Count(chain.MaxAnchorHeaders, chain.HeaderSize))
-	for i := range s.anchor.Headers {
-		s.anchor.Headers[i].Read(d)
+	h.anchor.Headers = make([]chain.Header, d.Count(chain.MaxAnchorHeaders, chain.HeaderSize))
+	for i := range h.anchor.Headers {
+		h.anchor.Headers[i].Read(d)
 	}
-	d.Require(len(s.anchor.Headers) > 0 && s.closing().Closes, "a snapshot of no whole block")
-	s.anchor.Certificate = new(chain.Certificate)
-	s.anchor.Certificate.Read(d)
-	if len(s.anchor.Headers) > 0 {
-		s.ancestors = ancestry.ReadEdge(d, s.closing().Seq)
+	if d.Require(len(h.anchor.Headers) > 0 && h.closing().Closes, "a snapshot of no whole block"); d.Failed() {
+		return nil, d.Finish()
 	}
-	s.image = d.Rest()
+	h.anchor.Certificate = new(chain.Certificate)
+	h.anchor.Certificate.Read(d)
+	h.ancestors = ancestry.ReadEdge(d, h.closing().Seq)
+	h.manifest = ledger.ReadManifest(d, opening)
+	return h, d.Finish()
 }
 
-// SnapshotPosition returns the partial block at which a snapshot claims to be, given its first few hundred bytes or more.
-func SnapshotPosition(start []byte) (at chain.Position, ok bool) {
-	const header = 1 + 4 // after the version and the count
-	if len(start) < header+chain.HeaderSize {
-		return at, false
-	}
-	closing, err := chain.Decode[chain.Header](start[header:][:chain.HeaderSize])
-	if err != nil {
-		return at, false
-	}
-	return closing.Position(), true
-}
+func (h *snapshotHead) closing() *chain.Header { return &h.anchor.Headers[0] }
 
-func (s *snapshot) closing() *chain.Header { return &s.anchor.Headers[0] }
-
-// verify returns the snapshot's ledger, if a majority has certified it, and a backlog to go with it.
-func (s *snapshot) verify(g *genesis.Genesis, network *chain.Network) (*ledger.Ledger, backlog, error) {
-	if _, err := s.anchor.Verify(network); err != nil {
-		return nil, backlog{}, err
+// verify checks that a majority has certified the manifest, and returns a backlog to go with its ledger.
+func (h *snapshotHead) verify(network *chain.Network) (backlog, error) {
+	if _, err := h.anchor.Verify(network); err != nil {
+		return backlog{}, err
 	}
-	if s.ancestors.Accumulator().Root() != s.closing().Ancestors {
-		return nil, backlog{}, fmt.Errorf("%w: the ancestors are not the certified ones", chain.ErrProof)
+	if h.ancestors.Accumulator().Root() != h.closing().Ancestors {
+		return backlog{}, fmt.Errorf("%w: the ancestors are not the certified ones", chain.ErrProof)
 	}
 	// These headers also bring the roots of the blocks just before, which a validator
 	// needs to check the next headers, and can no longer compute.
-	closing, roots := s.closing(), map[uint64]chain.Hash{}
-	for i := range s.anchor.Headers {
-		if h := &s.anchor.Headers[i]; h.StateBlock <= closing.Block {
-			roots[h.StateBlock] = h.StateRoot
+	closing, roots := h.closing(), map[uint64]chain.Hash{}
+	for i := range h.anchor.Headers {
+		if header := &h.anchor.Headers[i]; header.StateBlock <= closing.Block {
+			roots[header.StateBlock] = header.StateRoot
 		}
 	}
-	l, err := ledger.Restore(g.Opening, closing, s.image)
-	if err != nil {
-		return nil, backlog{}, err
-	}
-	root, state := l.Root(closing.Hash)
+	root, state := h.manifest.Root(closing.Hash)
 	if root != roots[closing.Block] {
-		return nil, backlog{}, fmt.Errorf("%w: the ledger is not the certified one of block %d", chain.ErrProof, closing.Block)
+		return backlog{}, fmt.Errorf("%w: the ledger is not the certified one of block %d", chain.ErrProof, closing.Block)
 	}
-	return l, backlog{base: *closing, state: &state, roots: roots}, nil
+	return backlog{base: *closing, state: &state, roots: roots}, nil
 }
 
-// Snapshot returns the seq and size of the latest saved checkpoint.
-func (r *Reader) Snapshot() (seq uint64, size int, ok bool) {
-	saved := r.checkpoints.list()
-	if len(saved) == 0 {
+// A savedSnapshot is a checkpoint on the disk. Its file holds each piece's own part, the head, and the head's
+// length. The shared parts are rows of store.Addresses, written once for all checkpoints.
+type savedSnapshot struct {
+	*snapshotHead
+	id uint64
+	// start is how the snapshot begins on its way to another node: with the head's length, and the head.
+	start []byte
+	// read says that a peer has read from it since the last checkpoint, and spared how many it has outlived for that.
+	read   atomic.Bool
+	spared int
+}
+
+func newSavedSnapshot(head *snapshotHead, encoded []byte) *savedSnapshot {
+	return &savedSnapshot{snapshotHead: head, id: snapshotID(encoded), start: append(chain.AppendCount(nil, len(encoded)), encoded...)}
+}
+
+func snapshotID(head []byte) uint64 {
+	digest := sha256.Sum256(head)
+	return be.Uint64(digest[:]) | 1
+}
+
+func (s *savedSnapshot) seq() uint64 { return s.closing().Seq }
+
+// trailer returns what the file ends with.
+func (s *savedSnapshot) trailer() []byte {
+	return slices.Concat(s.start[lengthSize:], s.start[:lengthSize])
+}
+
+// size returns the snapshot's length for a node that holds the addresses of so many sections.
+func (s *savedSnapshot) size(held uint32) uint64 { return s.offsetOf(len(s.manifest.Pieces), held) }
+
+// offsetOf returns where a piece begins for such a node.
+func (s *savedSnapshot) offsetOf(piece int, held uint32) uint64 {
+	offset := len(s.start)
+	for i, before := range s.manifest.Pieces[:piece] {
+		offset += sentSize(i, before, held)
+	}
+	return uint64(offset)
+}
+
+func sentSize(i int, piece ledger.Piece, held uint32) int {
+	if i < int(held) {
+		return piece.Own
+	}
+	return piece.Shared + piece.Own
+}
+
+// A SnapshotCursor is a place in a snapshot. Any node that has the same snapshot can go on from it.
+type SnapshotCursor struct {
+	// ID names the snapshot, or is 0 before one has begun.
+	ID uint64
+	// Held is how many of the ledger's sections the receiver has the addresses of. They are left out.
+	Held   uint32
+	Offset uint64
+}
+
+// Append appends the cursor.
+func (c *SnapshotCursor) Append(b []byte) []byte {
+	return be.AppendUint64(be.AppendUint32(be.AppendUint64(b, c.ID), c.Held), c.Offset)
+}
+
+// Read reads what Append wrote.
+func (c *SnapshotCursor) Read(d *chain.Decoder) {
+	c.ID, c.Held, c.Offset = d.Uint64(), d.Uint32(), d.Uint64()
+}
+
+// A SnapshotOffer is the rest of a snapshot, as one node could send it to another.
+type SnapshotOffer struct {
+	// Seq closes the snapshot's block.
+	Seq  uint64
+	From SnapshotCursor
+	Left uint64 // bytes
+}
+
+// OfferSnapshot returns the rest of the snapshot that another node has begun, or if that is not here, all of the latest.
+// It reports false if there is none beyond the seq that the node has locked.
+func (r *Reader) OfferSnapshot(locked uint64, asked SnapshotCursor) (SnapshotOffer, bool) {
+	s, from := r.checkpoints.find(asked.ID), asked
+	if s == nil || s.seq() <= locked || asked.Offset >= s.size(asked.Held) {
+		if s = r.checkpoints.latest(); s == nil || s.seq() <= locked {
+			return SnapshotOffer{}, false
+		}
+		from = SnapshotCursor{ID: s.id, Held: asked.Held}
+	}
+	return SnapshotOffer{Seq: s.seq(), From: from, Left: s.size(from.Held) - from.Offset}, true
+}
+
+// BeatsHistory reports whether a node that has locked a seq is better served by the offer than by history:
+// if it has begun the snapshot, or that saves it more than leastGain partial blocks and some bytes.
+// Counting bytes keeps a node whose download was slow from being sent one snapshot after another.
+func (r *Reader) BeatsHistory(offer SnapshotOffer, locked, leastGain uint64) bool {
+	return offer.From.Offset > 0 ||
+		offer.Seq-locked > leastGain && offer.Left <= smallSnapshot+receiptSize*r.PaymentsBetween(locked+1, offer.Seq)
+}
+
+// PaymentsBetween estimates, by a few samples, how many payments the replica holds from one seq to another.
+func (r *Reader) PaymentsBetween(first, last uint64) (payments uint64) {
+	const samples = 8
+	count := last + 1 - min(first, last+1)
+	for i := range uint64(samples) {
+		if header, err := r.Header(first + i*count/samples); err == nil {
+			payments += uint64(header.Count)
+		}
+	}
+	return payments * count / samples
+}
+
+// Snapshot returns the seq of the latest saved checkpoint, and its size for a node that has nothing.
+func (r *Reader) Snapshot() (seq, size uint64, ok bool) {
+	s := r.checkpoints.latest()
+	if s == nil {
 		return 0, 0, false
 	}
-	return saved[len(saved)-1].Seq, saved[len(saved)-1].Size, true
+	return s.seq(), s.size(0), true
 }
 
-// SnapshotChunk reads at most limit bytes of the latest snapshot or the one before.
-// It returns nil past the end, or if that snapshot is gone.
-func (r *Reader) SnapshotChunk(seq uint64, offset, limit int) []byte {
+// ReadSnapshot reads at most limit bytes of a snapshot, which is then kept for a while longer.
+// It returns nil past the end, or if the snapshot is gone.
+func (r *Reader) ReadSnapshot(at SnapshotCursor, limit int) []byte {
+	s := r.checkpoints.find(at.ID)
+	if s == nil {
+		return nil
+	}
+	s.read.Store(true)
+	w := window{skip: at.Offset, room: limit}
+	w.take(len(s.start), func(from, n int) []byte { return s.start[from:][:n] })
+	inFile := 0
 	// A failure of the store stops the node by way of Store.Err.
-	chunk, _ := r.store.ReadCheckpoint(seq, offset, limit)
-	return chunk
+	for i, piece := range s.manifest.Pieces {
+		w.take(sentSize(i, piece, at.Held)-piece.Own, func(from, n int) []byte {
+			row, _ := r.store.Get(store.Addresses, uint64(i))
+			return row[min(from, len(row)):min(from+n, len(row))]
+		})
+		w.take(piece.Own, func(from, n int) []byte {
+			data, _ := r.store.ReadCheckpoint(s.seq(), inFile+from, n)
+			return data
+		})
+		inFile += piece.Own
+	}
+	return w.data
+}
+
+// A window cuts some bytes out of a sequence of parts, and reads only the parts that it needs.
+type window struct {
+	skip uint64
+	room int
+	data []byte
+}
+
+// take moves past the next part. If read comes up short, the window is left empty.
+func (w *window) take(size int, read func(from, n int) []byte) {
+	if w.skip >= uint64(size) || w.room <= 0 {
+		w.skip -= min(w.skip, uint64(size))
+		return
+	}
+	n := min(size-int(w.skip), w.room)
+	if part := read(int(w.skip), n); len(part) == n {
+		w.skip, w.room, w.data = 0, w.room-n, append(w.data, part...)
+	} else {
+		*w = window{}
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"maps"
 
 	"kestrel/chain"
-	"kestrel/internal/state/ledger"
 )
 
 // maxUnmerged is how many final blocks may wait for their chores before Lock does those itself.
@@ -24,8 +23,8 @@ type backlog struct {
 	roots map[uint64]chain.Hash
 	// signed is a block whose root is known to be certified, during a replay that has not got that far.
 	signed uint64
-	// image is the base's checkpoint while it is being captured.
-	image *ledger.Image
+	// capture says that the base is due for a checkpoint.
+	capture bool
 	// wanted is the block whose root StateRoot was last asked for.
 	wanted uint64
 	// chore is the one under way. Until it is finished, the ledger's base may be ahead of this one.
@@ -41,7 +40,7 @@ func (r *Writer) nextChore() *Chore {
 		return r.hashBase()
 	case proving:
 		return r.proveBalances()
-	case b.image != nil:
+	case b.capture:
 		return r.captureBase()
 	case len(b.unmerged) > 0:
 		return r.mergeBlock()
@@ -78,9 +77,7 @@ func (r *Writer) finishMerge() {
 	b := &r.backlog
 	b.base, b.unmerged, b.state = b.unmerged[0].Header, b.unmerged[1:], nil
 	maps.DeleteFunc(b.roots, func(block uint64, _ chain.Hash) bool { return block < r.Locked().Header.StateBlock })
-	if r.checkpointDue(b.base.Block) {
-		b.image = new(ledger.Image)
-	}
+	b.capture = r.checkpointDue(b.base.Block)
 	replayed := b.base.Seq <= r.indexed
 	if !replayed {
 		r.indexed = b.base.Seq

@@ -10,8 +10,13 @@ import (
 	"strconv"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"kestrel/internal/state/fsync"
 )
+
+// bytesPerSync keeps a large file from reaching the disk all at once, in the way of the syncs that votes wait for.
+const bytesPerSync = 1 << 20
 
 // Content writes a checkpoint's bytes, so that they need never be in memory all at once.
 type Content func(io.Writer) error
@@ -39,14 +44,16 @@ func (f *checkpointFolder) path(seq uint64) string {
 func (f *checkpointFolder) WriteCheckpoint(seq uint64, content Content) error {
 	f.draftMu.Lock()
 	defer f.draftMu.Unlock()
-	draft, err := os.Create(filepath.Join(f.dir, "draft"))
+	name := filepath.Join(f.dir, "draft")
+	file, err := vfs.Default.Create(name, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
+	draft := vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
 	if err := errors.Join(content(draft), draft.Sync(), draft.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(draft.Name(), f.path(seq)); err != nil {
+	if err := os.Rename(name, f.path(seq)); err != nil {
 		return err
 	}
 	return fsync.Folder(f.dir)

@@ -33,6 +33,8 @@ const (
 	Bodiless
 	// Epochs holds the proofs of the epochs after the first, in order.
 	Epochs
+	// Addresses holds, for each full section of the ledger, the addresses of the accounts that were opened after the genesis.
+	Addresses
 )
 
 // A Key names a row: by its number, or in a few tables by a name alone.

@@ -24,6 +24,8 @@ var (
 	ErrNewerFormat = errors.New("the data folder was written by a newer version")
 	ErrDiskFull    = errors.New("the disk is full")
 	ErrClosed      = errors.New("the store is closed")
+	// ErrAbandoned is what a Content returns to call off its checkpoint. The store has then not failed.
+	ErrAbandoned = errors.New("the checkpoint was abandoned")
 )
 
 // A Store gathers the writer's changes into batches for an Engine.
@@ -211,7 +213,9 @@ func (s *Store) use(action string, call func() error) error {
 	if err := s.Err(); err != nil {
 		return err
 	}
-	if err := call(); err != nil {
+	if err := call(); errors.Is(err, ErrAbandoned) {
+		return ErrAbandoned
+	} else if err != nil {
 		return s.Fail(fmt.Errorf("storage failed to %s: %w", action, nameFullDisk(err)))
 	}
 	return s.Err()

@@ -1,0 +1,80 @@
+package catchup
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/state/replica"
+)
+
+// HearChunk takes the next part of a snapshot, and loads the whole once it has come. It fails if the peer has lied.
+func (f *Fetcher) HearChunk(now time.Duration, from chain.Validator, chunk *SnapshotChunk) (lie error) {
+	if !f.asking || from != f.source {
+		return nil
+	}
+	// A source may begin only once, or it could stay our source for ever.
+	switch download := f.chain.Download(); {
+	case f.loading && chunk.At == download.Cursor():
+	case !f.loading && (chunk.At.Offset == 0 || chunk.At == download.Resume()):
+	case chunk.At.Offset == 0 && chunk.At.ID != download.Cursor().ID:
+		f.giveUpSource(now) // it no longer has the one that it began
+		return nil
+	default:
+		return nil // a repeat
+	}
+	f.loading = true
+	err := f.takeChunk(now, chunk)
+	if errors.Is(err, replica.ErrFalseSnapshot) { // an old one is no lie: we may have moved on
+		lie = err
+		f.chain.Download().Discard() // Its head may state false sizes.
+	}
+	if (errors.Is(err, replica.ErrUnprovenSnapshot) || errors.Is(err, replica.ErrFork)) && now >= f.complainAt {
+		f.complainAt = now + complaintInterval
+		f.log.Warn("not loading a snapshot", "error", err, "peer", from, "locked", f.chain.Locked())
+	}
+	if err != nil {
+		f.giveUpSource(now)
+	}
+	return lie
+}
+
+func (f *Fetcher) takeChunk(now time.Duration, chunk *SnapshotChunk) error {
+	download := f.chain.Download()
+	if err := download.Add(chunk.At, chunk.Data); err != nil {
+		return err
+	}
+	switch at, ok := download.Position(); {
+	case ok && f.chain.Holds(at.Seq, at.Hash):
+		// Loading it would drop the rest of our tail, which our votes may have helped to commit.
+		// We need only the history after it, and a source never prunes that.
+		download.Discard()
+		f.loading, f.uncertified = false, nil
+		f.ask(now, Request{Seq: at.Seq + 1, Snapshot: download.Resume()})
+	case chunk.Proof == nil && f.chain.Locked() > 0:
+		return replica.ErrUnprovenSnapshot
+	case download.Complete():
+		if err := f.chain.Restore(chunk.Proof); err != nil {
+			return err
+		}
+		f.endRequest()
+	case len(chunk.Data) < ChunkSize:
+		return fmt.Errorf("%w: it comes in crumbs", replica.ErrFalseSnapshot)
+	default:
+		f.ask(now, Request{Seq: f.chain.Locked() + 1, Snapshot: download.Cursor()})
+	}
+	return nil
+}
+
+// serveSnapshot sends a chunk of a snapshot, and returns its size. It reads the disk beside the caller.
+func (s *Server) serveSnapshot(to chain.Validator, offer replica.SnapshotOffer, proof *chain.Ancestor, limit int) int {
+	s.Beside(func() {
+		if data := s.replica.ReadSnapshot(offer.From, limit); data != nil {
+			s.send(to, &SnapshotChunk{At: offer.From, Proof: proof, Data: data})
+		} else {
+			s.send(to, new(StoredHistory))
+		}
+	})
+	return int(min(offer.Left, uint64(limit)))
+}

@@ -1,0 +1,159 @@
+package ledger
+
+import "kestrel/chain"
+
+// An account is a row's number. Accounts are numbered in the order of their opening.
+type account uint32
+
+// accounts is the table of the base's accounts: first the opening ones, and then the later ones.
+//
+// It is cut into sections of equal size. So it grows without ever being copied, and
+// a checkpoint can be written, sent and checked one section at a time.
+type accounts struct {
+	opening  *Opening
+	count    int
+	sections []section
+	// index finds the later accounts. The opening ones are sorted, and need none.
+	index addressIndex
+	// tree has the sections' roots as its leaves.
+	tree merkleTree
+	// image, if not nil, is told what each write is about to overwrite.
+	image *Image
+}
+
+// A section holds the accounts whose numbers differ only in their lowest Opening.sectionBits.
+type section struct {
+	first    account
+	balances []chain.Amount
+	// nonces is nil until one is above zero, so a chain without transfers spends nothing on them.
+	nonces []uint64
+	// later holds the addresses of its later accounts, the first of which is firstLater. It only grows.
+	later      []byte
+	firstLater account
+	// tree has the section's pages as its leaves. It takes no memory until a root is needed.
+	tree merkleTree
+}
+
+// newSection returns section i as it is at the genesis, with room for all its accounts.
+func newSection(opening *Opening, i int) section {
+	size := opening.sectionSize()
+	first := i * size
+	opened := min(max(opening.Len()-first, 0), size)
+	s := section{
+		first: account(first), balances: make([]chain.Amount, opened, size),
+		later: make([]byte, 0, (size-opened)*addressSize), firstLater: account(first + opened),
+	}
+	for row := range s.balances {
+		s.balances[row] = opening.Balance(first + row)
+	}
+	return s
+}
+
+func newAccounts(opening *Opening) accounts {
+	a := accounts{opening: opening, count: opening.Len(), sections: make([]section, opening.sectionsFor(opening.Len()))}
+	for i := range a.sections {
+		a.sections[i] = newSection(opening, i)
+	}
+	a.tree.plant(len(a.sections))
+	return a
+}
+
+func (a *accounts) sectionOf(number account) *section {
+	return &a.sections[number>>a.opening.sectionBits]
+}
+
+func (a *accounts) find(address *chain.Address) (account, bool) {
+	if i, ok := a.opening.Find(*address); ok {
+		return account(i), true
+	}
+	return a.index.find(hashAddress(address[:]), func(number account) bool {
+		return a.sectionOf(number).laterAddress(number) == *address
+	})
+}
+
+func (a *accounts) balance(number account) chain.Amount {
+	s := a.sectionOf(number)
+	return s.balances[number-s.first]
+}
+
+// nonce also takes an account that is open only in some layer.
+func (a *accounts) nonce(number account) uint64 {
+	if int(number) >= a.count {
+		return 0
+	}
+	s := a.sectionOf(number)
+	return s.nonce(int(number - s.first))
+}
+
+// open adds an account without money. It takes the next number.
+func (a *accounts) open(address *chain.Address) {
+	number := account(a.count)
+	if a.count++; a.opening.sectionsFor(a.count) > len(a.sections) {
+		a.sections = append(a.sections, newSection(a.opening, len(a.sections)))
+		a.tree.resize(len(a.sections))
+	}
+	s := a.sectionOf(number)
+	s.balances, s.later = append(s.balances, 0), append(s.later, address[:]...)
+	if len(s.balances)%chain.PageSize == 1 {
+		s.tree.resize(s.pages())
+	}
+	a.index.add(hashAddress(address[:]), number)
+	a.touch(number)
+}
+
+func (a *accounts) setBalance(number account, balance chain.Amount) {
+	s, row := a.touch(number)
+	s.balances[row] = balance
+}
+
+func (a *accounts) setNonce(number account, nonce uint64) {
+	s, row := a.touch(number)
+	s.setNonce(row, nonce)
+}
+
+// touch must come before each change to an account. It returns where the account lies.
+func (a *accounts) touch(number account) (s *section, row int) {
+	i := int(number >> a.opening.sectionBits)
+	s = &a.sections[i]
+	row = int(number - s.first)
+	if a.image != nil {
+		a.image.preserve(i, s, row)
+	}
+	s.tree.touch(row / chain.PageSize)
+	a.tree.touch(i)
+	return s, row
+}
+
+func (s *section) laterAddress(number account) chain.Address {
+	return chain.Address(s.later[int(number-s.firstLater)*addressSize:])
+}
+
+func (s *section) nonce(row int) uint64 {
+	if s.nonces == nil {
+		return 0
+	}
+	return s.nonces[row]
+}
+
+func (s *section) setNonce(row int, nonce uint64) {
+	if s.nonces == nil {
+		s.nonces = make([]uint64, cap(s.balances))
+	}
+	s.nonces[row] = nonce
+}
+
+func (s *section) pages() int { return (len(s.balances) + chain.PageSize - 1) / chain.PageSize }
+
+// appendPage appends the accounts of the section's page i.
+func (s *section) appendPage(page []chain.Account, opening *Opening, i int) []chain.Account {
+	for row := i * chain.PageSize; row < min((i+1)*chain.PageSize, len(s.balances)); row++ {
+		a := chain.Account{Balance: s.balances[row], Nonce: s.nonce(row)}
+		if number := s.first + account(row); number < s.firstLater {
+			a.Address = opening.Address(int(number))
+		} else {
+			a.Address = s.laterAddress(number)
+		}
+		page = append(page, a)
+	}
+	return page
+}

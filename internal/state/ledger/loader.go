@@ -1,0 +1,115 @@
+package ledger
+
+import (
+	"fmt"
+	"runtime"
+
+	"kestrel/chain"
+)
+
+// A Loader builds a ledger from the pieces of an image, and checks each against the manifest.
+type Loader struct {
+	manifest *Manifest
+	accounts accounts
+	buckets  []*second
+}
+
+// NewLoader returns a loader without pieces. The caller has compared the manifest's root with a certified one.
+func NewLoader(opening *Opening, m *Manifest) *Loader {
+	l := &Loader{manifest: m, buckets: make([]*second, len(m.Pieces)-m.sections)}
+	l.accounts = accounts{opening: opening, count: m.Accounts, sections: make([]section, m.sections)}
+	l.accounts.tree.plant(m.sections)
+	if m.Accounts > opening.Len() {
+		l.accounts.index = newAddressIndex(m.Accounts - opening.Len())
+	}
+	return l
+}
+
+// Add checks piece i, given with its shared start, and keeps none of the bytes.
+// Calls for different pieces may run side by side, and beside Index for earlier ones.
+func (l *Loader) Add(i int, data []byte) (err error) {
+	var digest chain.Hash
+	if i < l.manifest.sections {
+		digest, err = l.addSection(i, chain.NewDecoder(data))
+	} else {
+		digest, err = digestBucket(data), l.addBucket(i, data)
+	}
+	if err == nil && digest != l.manifest.Pieces[i].digest {
+		err = fmt.Errorf("%w: it is not the certified one", chain.ErrProof)
+	}
+	if err != nil {
+		return fmt.Errorf("piece %d of the ledger: %w", i, err)
+	}
+	return nil
+}
+
+func (l *Loader) addSection(i int, d *chain.Decoder) (root chain.Hash, err error) {
+	opening := l.accounts.opening
+	s := newSection(opening, i)
+	rows := min(l.manifest.Accounts-int(s.first), opening.sectionSize())
+	s.later = append(s.later, d.Take((rows-len(s.balances))*addressSize)...)
+	s.balances = s.balances[:rows]
+	for row, balance := range readSparseList(d, rows) {
+		d.Require(chain.Amount(balance) != s.balances[row], "an unchanged balance")
+		s.balances[row] = chain.Amount(balance)
+	}
+	for row, nonce := range readSparseList(d, rows) {
+		d.Require(nonce != 0, "a nonce of zero")
+		s.setNonce(row, nonce)
+	}
+	if err := d.Finish(); err != nil {
+		return root, err
+	}
+	l.accounts.sections[i] = s
+	return l.accounts.sections[i].root(opening), nil
+}
+
+func (l *Loader) addBucket(i int, data []byte) error {
+	bucket, d := newSecond(), chain.NewDecoder(data)
+	bucket.reserve(len(data) / settlementSize)
+	for d.More() {
+		var settlement Settlement
+		settlement.read(d, l.manifest.Pieces[i].expiry)
+		bucket.add(&settlement, hashID(&settlement.ID))
+	}
+	bucket.digest.Write(data)
+	bucket.hashed, l.buckets[i-l.manifest.sections] = len(bucket.list), bucket
+	return d.Finish()
+}
+
+// Index makes the accounts of a piece findable. It must follow the piece's Add, once, and calls of it must take turns.
+func (l *Loader) Index(i int) {
+	if i >= l.manifest.sections {
+		return
+	}
+	s, index := &l.accounts.sections[i], &l.accounts.index
+	hashes := make([]uint64, 0, 2*warmRun)
+	var sum uint64
+	for number := s.firstLater; int(number-s.first) < len(s.balances); hashes = hashes[:0] {
+		// As in Warmed, reading ahead lets the cache misses overlap.
+		for rest := s.later[int(number-s.firstLater)*addressSize:]; len(rest) > 0 && len(hashes) < cap(hashes); rest = rest[addressSize:] {
+			hashes = append(hashes, hashAddress(rest[:addressSize]))
+		}
+		for _, hash := range hashes {
+			sum += index.peek(hash)
+		}
+		for _, hash := range hashes {
+			index.add(hash, number)
+			number++
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
+// Ledger returns the ledger whose base has this closing header, once every piece has been added and indexed.
+func (l *Loader) Ledger(closing *chain.Header) *Ledger {
+	loaded := &Ledger{
+		opening: l.accounts.opening, accounts: l.accounts, replay: replayMemory{seconds: map[chain.Expiry]*second{}},
+		base: &Layer{seq: closing.Seq, slot: closing.Slot, accounts: l.manifest.Accounts, governance: l.manifest.governance},
+	}
+	for i, bucket := range l.buckets {
+		loaded.replay.seconds[l.manifest.Pieces[l.manifest.sections+i].expiry] = bucket
+	}
+	loaded.finishHashing()
+	return loaded
+}
