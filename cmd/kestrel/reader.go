@@ -4,8 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
-	"os"
-	"runtime/debug"
 	"time"
 
 	"kestrel/internal/node/daemon"
@@ -23,10 +21,7 @@ type readerCommand struct {
 func (*readerCommand) Help() string { return settingsHelp }
 
 func (c *readerCommand) Run(ctx context.Context) error {
-	if os.Getenv("GOGC") == "" {
-		// Most of the heap holds no pointers, so collecting often is cheap, and saves much memory.
-		debug.SetGCPercent(30)
-	}
+	go limitGarbage(ctx, 30) // Most of the heap holds no pointers, so collecting often is cheap, and saves much memory.
 	trust, err := c.trust()
 	if err != nil {
 		return err
