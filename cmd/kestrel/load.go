@@ -78,7 +78,7 @@ func (c *loadCommand) Run(ctx context.Context) (err error) {
 		wait.Until(ctx, l.Start().Add(config.Schedule.Duration+c.Patience+load.StopPatience))
 	}
 	fmt.Fprintln(os.Stderr, "fetching the final chain")
-	return l.RecordChain(ctx, opening)
+	return l.RecordChain(ctx, opening, nil)
 }
 
 // shared reports whether other hosts send the rest of the schedule.

@@ -66,7 +66,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	}
 	began := time.Now()
 	fmt.Fprintf(r.Progress, "seed %d; starting %d validators and %d read nodes with %d accounts\n",
-		r.Seed, r.Scenario.Validators, r.Scenario.Readers, r.Scenario.Accounts)
+		r.Seed, r.Scenario.Validators, r.Scenario.Readers, r.Scenario.Accounts+r.Scenario.LaterAccounts)
 	network, err := devnet.Start(ctx, r.shape())
 	if err != nil {
 		return nil, err
@@ -83,7 +83,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 func (r *run) shape() devnet.Config {
 	s := r.Scenario
 	return devnet.Config{
-		Validators: s.Validators, Readers: s.Readers, Accounts: s.Accounts, Balance: chain.Amount(s.Balance),
+		Validators: s.Validators, Readers: s.Readers, Accounts: s.Accounts, LaterAccounts: s.LaterAccounts, Balance: chain.Amount(s.Balance),
 		EthereumAccounts: r.ethereumAccounts, Regions: r.Regions, Dir: r.Dir, Program: r.Program,
 	}
 }
@@ -160,7 +160,8 @@ func (r *run) measure(ctx context.Context, history io.Writer) (_ *Report, err er
 	}
 	r.load, err = load.Prepare(ctx, load.Config{
 		Network: r.network.Genesis.Network, Validators: endpoints(r.network.Validators), Readers: endpoints(r.network.Readers),
-		Schedule: r.schedule, Balance: chain.Amount(r.Scenario.Balance), Clients: r.Clients, JSONSends: r.JSONSends, History: history, Progress: r.Progress,
+		LaterAccounts: r.Scenario.LaterAccounts,
+		Schedule:      r.schedule, Balance: chain.Amount(r.Scenario.Balance), Clients: r.Clients, JSONSends: r.JSONSends, History: history, Progress: r.Progress,
 	})
 	if err != nil {
 		return nil, err
@@ -182,7 +183,7 @@ func (r *run) measure(ctx context.Context, history io.Writer) (_ *Report, err er
 		}
 	}
 	fmt.Fprintln(r.Progress, "fetching the final chain")
-	if err := r.load.RecordChain(ctx, r.network.Genesis.Opening.Rows()); err != nil {
+	if err := r.load.RecordChain(ctx, r.network.Genesis.Opening.Rows(), r.network.Past); err != nil {
 		return nil, err
 	}
 	report := r.report(results, usage)

@@ -18,6 +18,8 @@ type Scenario struct {
 	Validators int `json:"validators"`
 	Readers    int `json:"readers"`
 	Accounts   int `json:"accounts"`
+	// LaterAccounts were opened after the genesis. Their indexes follow those of Accounts.
+	LaterAccounts int `json:"later_accounts,omitempty"`
 	// Balance is each account's opening balance, in millionths.
 	Balance uint64 `json:"balance"`
 
@@ -72,7 +74,7 @@ func ReadScenario(path string, defaults Scenario) (Scenario, error) {
 }
 
 func parseScenario(text []byte, defaults Scenario) (Scenario, error) {
-	s := Scenario{Validators: defaults.Validators, Readers: defaults.Readers, Accounts: defaults.Accounts, Balance: defaults.Balance}
+	s := Scenario{Validators: defaults.Validators, Readers: defaults.Readers, Accounts: defaults.Accounts, LaterAccounts: defaults.LaterAccounts, Balance: defaults.Balance}
 	if err := json.Unmarshal(text, &s); err != nil {
 		return s, err
 	}
@@ -98,7 +100,7 @@ func (s *Scenario) Check() error {
 // Schedule returns the scenario's load.
 func (s *Scenario) Schedule(seed uint64) (load.Schedule, error) {
 	if s.Trace == "" {
-		shape := load.Shape{Validators: s.Validators, Accounts: s.Accounts, Balance: chain.Amount(s.Balance)}
+		shape := load.Shape{Validators: s.Validators, Accounts: s.Accounts + s.LaterAccounts, Balance: chain.Amount(s.Balance)}
 		return load.Mix(seed, s.Rate, time.Duration(s.Duration), shape, s.Surges...), load.CheckSurges(s.Surges, time.Duration(s.Duration))
 	}
 	file, err := os.Open(s.Trace)

@@ -11,19 +11,21 @@ import (
 
 // A Setting is what someone needs to judge a run's figures, or to repeat it.
 type Setting struct {
-	Command    string    `json:"command"`
-	Machine    string    `json:"machine"`
-	Began      time.Time `json:"began"`
-	Validators int       `json:"validators"`
-	Readers    int       `json:"readers"`
-	Accounts   int       `json:"accounts"`
-	Regions    bool      `json:"regions"`
+	Command       string    `json:"command"`
+	Machine       string    `json:"machine"`
+	Began         time.Time `json:"began"`
+	Validators    int       `json:"validators"`
+	Readers       int       `json:"readers"`
+	Accounts      int       `json:"accounts"`
+	LaterAccounts int       `json:"later_accounts,omitempty"`
+	Regions       bool      `json:"regions"`
 }
 
 func (r *run) setting() Setting {
 	return Setting{
 		Command: r.Command, Machine: machine(), Began: r.load.Start().UTC().Truncate(time.Second),
 		Validators: r.Scenario.Validators, Readers: r.Scenario.Readers, Accounts: r.Scenario.Accounts, Regions: r.Regions,
+		LaterAccounts: r.Scenario.LaterAccounts,
 	}
 }
 

@@ -91,6 +91,7 @@ type checker struct {
 	clock   hostClock // of the first history
 	faults  []*history.Fault
 	opening []byte
+	later   []*history.Later
 	model   *model
 	money   moneyTally
 	settled replayMemory
@@ -121,7 +122,7 @@ func newChecker(limits Limits) *checker {
 // readChain is the first pass.
 func (c *checker) readChain(ctx context.Context, path string) error {
 	described, opened := false, len(c.opening) > 0
-	kinds := []history.Kind{history.KindRun, history.KindFault, history.KindOpening, history.KindEpochs, history.KindPartial}
+	kinds := []history.Kind{history.KindRun, history.KindFault, history.KindOpening, history.KindLater, history.KindEpochs, history.KindPartial}
 	return read(ctx, path, kinds, func(record history.Record) error {
 		if run, ok := record.(*history.Run); ok {
 			described = true
@@ -136,6 +137,10 @@ func (c *checker) readChain(ctx context.Context, path string) error {
 		case *history.Opening:
 			if !opened {
 				c.opening = append(c.opening, r.Rows...)
+			}
+		case *history.Later:
+			if !opened {
+				c.later = append(c.later, r)
 			}
 		case *history.Epochs:
 			return c.followEpochs(r)

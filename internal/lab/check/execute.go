@@ -25,7 +25,7 @@ func (c *checker) addPartial(p *history.Partial) (err error) {
 		return fmt.Errorf("%w: partial block %d lacks its sub-blocks", ErrIncomplete, h.Seq)
 	}
 	if c.model == nil {
-		if c.model, err = newModel(&c.network.Genesis, c.opening); err != nil {
+		if c.model, err = newModel(&c.network.Genesis, c.opening, c.later); err != nil {
 			return err
 		}
 	}
@@ -48,7 +48,7 @@ func (c *checker) finishChain() error {
 	if c.model == nil || c.anchored != c.tip().Seq {
 		return fmt.Errorf("%w: it needs the chain up to a final block and its anchor", ErrIncomplete)
 	}
-	c.opening = nil
+	c.opening, c.later = nil, nil
 	c.figures.Blocks, c.figures.Payments, c.figures.Faults = c.tip().Block, int(c.payments), len(c.faults)
 	return nil
 }

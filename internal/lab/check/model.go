@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/history"
 )
 
 // An account numbers an address that the genesis or any payment has named.
@@ -27,16 +28,17 @@ type model struct {
 	governance, first *chain.Governance
 
 	// The genesis's accounts come first, sorted. A map of millions would take seconds to fill,
-	// so starts says where those with each two-byte prefix begin, and others finds the rest.
+	// so starts says where those with each two-byte prefix begin, and later and others find the rest.
 	opening []chain.Amount
 	starts  [1<<16 + 1]account
+	later   laterAccounts
 	others  map[chain.Address]account
 }
 
 // A row of the accounts file is an address and a balance.
 const rowSize = 20 + 8
 
-func newModel(g *chain.Genesis, file []byte) (*model, error) {
+func newModel(g *chain.Genesis, file []byte, later []*history.Later) (*model, error) {
 	if sha256.Sum256(file) != g.AccountsHash || len(file)%rowSize != 0 || uint64(len(file)/rowSize) != g.Accounts {
 		return nil, fmt.Errorf("%w: the chain is not preceded by the opening accounts that the genesis names", ErrIncomplete)
 	}
@@ -55,7 +57,10 @@ func newModel(g *chain.Genesis, file []byte) (*model, error) {
 	for i := range m.starts[1:] {
 		m.starts[i+1] += m.starts[i]
 	}
-	m.balances, m.exists = make([]chain.Amount, g.Accounts), make([]bool, g.Accounts)
+	if err := m.addLater(later); err != nil {
+		return nil, err
+	}
+	m.balances, m.exists = make([]chain.Amount, len(m.addresses)), make([]bool, len(m.addresses))
 	m.rewind()
 	return m, nil
 }
@@ -69,6 +74,9 @@ func (m *model) number(address chain.Address) account {
 	start, end := m.starts[prefix(address)], m.starts[prefix(address)+1]
 	if i, found := slices.BinarySearchFunc(m.addresses[start:end], address, compareAddresses); found {
 		return start + account(i)
+	}
+	if number, found := m.findLater(address); found {
+		return number
 	}
 	number, known := m.others[address]
 	if !known {
@@ -142,4 +150,5 @@ func (m *model) rewind() {
 	for number := range m.opening {
 		m.open(account(number))
 	}
+	m.openLater()
 }

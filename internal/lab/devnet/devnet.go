@@ -9,8 +9,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"sync"
 
@@ -30,6 +32,8 @@ type Config struct {
 	Validators int
 	Readers    int
 	Accounts   int
+	// LaterAccounts are funded too, but not in the genesis: see Past. Their keys follow those of Accounts.
+	LaterAccounts int
 	// EthereumAccounts are funded as well, and have secp256k1 keys.
 	EthereumAccounts int
 	// Balance is each account's opening balance.
@@ -54,6 +58,8 @@ func (c *Config) Check() error {
 		return fmt.Errorf("a network cannot have %d read nodes", c.Readers)
 	case c.Accounts < 2:
 		return fmt.Errorf("a network needs at least 2 accounts, not %d", c.Accounts)
+	case c.LaterAccounts < 0 || c.LaterAccounts > 0 && (c.Balance == 0 || uint64(c.LaterAccounts) > math.MaxUint64/uint64(c.Balance)):
+		return fmt.Errorf("%d later accounts cannot be opened with %v each", c.LaterAccounts, c.Balance)
 	}
 	return nil
 }
@@ -65,6 +71,8 @@ type Network struct {
 	Readers    []*Node
 	// Index is set by StartIndex. It is a process like the nodes, but has no role and no faults.
 	Index *Node
+	// Past is set if the network began with later accounts.
+	Past *Past
 
 	config    Config
 	folder    *folder
@@ -109,6 +117,12 @@ func (n *Network) start(ctx context.Context) (err error) {
 	}
 	if err := n.layOut(); err != nil {
 		return err
+	}
+	if n.config.LaterAccounts > 0 && n.Fresh() {
+		if err := n.inventPast(ctx); err != nil {
+			return fmt.Errorf("opening the later accounts: %w", err)
+		}
+		debug.FreeOSMemory() // It has held two whole ledgers.
 	}
 	// Read nodes start second, so that they can choose among seeds that are all up.
 	for _, nodes := range [][]*Node{n.Validators, n.Readers} {

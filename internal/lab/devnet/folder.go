@@ -145,8 +145,8 @@ func (f *folder) prepare(ctx context.Context, config Config) (*genesis.Genesis, 
 		return f.create(ctx, config)
 	}
 	has, accounts := g.Network, config.Accounts+config.EthereumAccounts
-	if has.Size() != config.Validators || has.Accounts != uint64(accounts) ||
-		has.Supply != config.Balance*chain.Amount(accounts) || config.Name != "" && has.Name != config.Name {
+	if has.Size() != config.Validators || has.Accounts != uint64(accounts+min(config.LaterAccounts, 1)) ||
+		has.Supply != config.Balance*chain.Amount(accounts+config.LaterAccounts) || config.Name != "" && has.Name != config.Name {
 		return nil, fmt.Errorf("%s holds another network: %q, with %d validators, and %s in %d accounts",
 			f.path, has.Name, has.Size(), has.Supply, has.Accounts)
 	}

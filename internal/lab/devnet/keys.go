@@ -37,21 +37,30 @@ func deriveSecret(owner string, index int) [32]byte {
 
 // openingAccounts derives every address on all cores: one core takes a minute for three million.
 func openingAccounts(ctx context.Context, config Config) ([]chain.Account, error) {
-	count := config.Accounts + config.EthereumAccounts
-	accounts := make([]chain.Account, count)
+	accounts := make([]chain.Account, config.Accounts+config.EthereumAccounts)
+	onAllCores(ctx, len(accounts), func(i int) {
+		if accounts[i].Balance = config.Balance; i < config.Accounts {
+			accounts[i].Address = AccountKey(i).Public().Address()
+		} else {
+			accounts[i].Address = EthereumAddress(i - config.Accounts)
+		}
+	})
+	if config.LaterAccounts > 0 {
+		accounts = append(accounts, chain.Account{Address: treasuryAddress(), Balance: config.Balance * chain.Amount(config.LaterAccounts)})
+	}
+	return accounts, ctx.Err()
+}
+
+// onAllCores makes the calls for 0 to count-1, unless the context ends first.
+func onAllCores(ctx context.Context, count int, call func(i int)) {
 	workers := runtime.GOMAXPROCS(0)
 	var all sync.WaitGroup
 	for w := range workers {
 		all.Go(func() {
 			for i := w * count / workers; i < (w+1)*count/workers && ctx.Err() == nil; i++ {
-				if accounts[i].Balance = config.Balance; i < config.Accounts {
-					accounts[i].Address = AccountKey(i).Public().Address()
-				} else {
-					accounts[i].Address = EthereumAddress(i - config.Accounts)
-				}
+				call(i)
 			}
 		})
 	}
 	all.Wait()
-	return accounts, ctx.Err()
 }

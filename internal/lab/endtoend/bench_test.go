@@ -212,6 +212,19 @@ func TestAMinorityThatStaysDead(t *testing.T) {
 	}
 }
 
+// The accounts fill several sections, so the snapshots have shared addresses and take several chunks.
+func TestLaterAccountsOutlastRestartsAndLostDisks(t *testing.T) {
+	takeTurn(t)
+	faults := `{"at": "1s", "do": "wipe", "target": "validators:0", "for": "1s"}, {"at": "1s", "do": "wipe", "target": "readers:0", "for": "1s"},
+		{"at": "1s", "do": "kill", "target": "readers:1", "for": "1s"}`
+	output := run(t, "bench", "--json", "--seed", "3", "--later-accounts", "60000", "--scenario", scenarioWith(t, faults))
+	for _, fault := range soundReport(t, output).Faults {
+		if fault.Recovery == nil {
+			t.Errorf("%v did not come back: %s", fault.Nodes, output)
+		}
+	}
+}
+
 func TestRandomFaults(t *testing.T) {
 	takeTurn(t)
 	output := run(t, strings.Fields("bench --json --validators 5 --rate 100 --duration 12s --random-faults --seed 4")...)

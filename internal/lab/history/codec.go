@@ -33,6 +33,10 @@ func (c *codec) code(record Record) {
 		c.bytes(&r.Proofs)
 	case *Opening:
 		c.bytes(&r.Rows)
+	case *Later:
+		c.fixed(r.Treasury[:])
+		number(c, &r.Balance)
+		c.bytes(&r.Addresses)
 	case *Partial:
 		c.partial(r)
 	default:

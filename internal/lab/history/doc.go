@@ -17,7 +17,7 @@
 //     event that covers it, or kestrel_payment, asked with the acceptance's
 //     last slot, answered final, dropped or expired. Then it stops the
 //     subscribers, and records a [Tip] from every node that is up.
-//  4. Last comes the chain: [Writer.WriteOpening], then [Writer.WriteBlock] for
+//  4. Last comes the chain: [Writer.WriteOpening], perhaps [Writer.WriteLater], then [Writer.WriteBlock] for
 //     every block from 1, in order, up to a final block at or past every
 //     position that any host recorded. Of several hosts one is enough.
 //  5. [Writer.Close]. A history that was not closed counts as truncated.

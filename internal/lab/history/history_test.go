@@ -38,6 +38,7 @@ func samples() []Record {
 		&Tip{Exchange: utc, Result: api.Status{Final: position}},
 		&Fault{Do: "kill", Nodes: []string{"v1"}, From: at.UTC()},
 		&Opening{Rows: chain.Bytes{1, 2}},
+		&Later{Treasury: chain.Address{3}, Balance: 4, Addresses: chain.Bytes{5, 6}},
 		&Partial{
 			Header: header, Certificate: certificate, Marks: []chain.Mark{{Epoch: 1}}, SubBlocks: []chain.Bytes{{1}, {2}},
 			Outcomes: []chain.Outcome{chain.Void}, Anchor: &chain.Anchor{Headers: []chain.Header{header}, Certificate: certificate},

@@ -27,6 +27,7 @@ const (
 	KindOpening
 	KindPartial
 	KindEpochs
+	KindLater
 )
 
 var kinds = []struct {
@@ -44,6 +45,7 @@ var kinds = []struct {
 	KindOpening:    {"opening", func() Record { return new(Opening) }},
 	KindPartial:    {"partial", func() Record { return new(Partial) }},
 	KindEpochs:     {"epochs", func() Record { return new(Epochs) }},
+	KindLater:      {"later", func() Record { return new(Later) }},
 }
 
 // A Run describes the network, and the host whose clock gave the history's times.
@@ -149,6 +151,14 @@ type Opening struct {
 	Rows chain.Bytes `json:"rows"`
 }
 
+// A Later record lists some of the accounts that a devnet opened before its first block, in order.
+// The treasury paid each its balance. It comes before the partial blocks.
+type Later struct {
+	Treasury  chain.Address `json:"treasury"`
+	Balance   chain.Amount  `json:"balance"`
+	Addresses chain.Bytes   `json:"addresses"`
+}
+
 // Epochs holds the encoded chain.EpochProofs of every epoch after the first. It comes before the partial blocks.
 type Epochs struct {
 	Proofs chain.Bytes `json:"proofs"`
@@ -198,3 +208,6 @@ func (*Partial) Kind() Kind { return KindPartial }
 
 // Kind implements Record.
 func (*Epochs) Kind() Kind { return KindEpochs }
+
+// Kind implements Record.
+func (*Later) Kind() Kind { return KindLater }

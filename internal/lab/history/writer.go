@@ -68,6 +68,17 @@ func (w *Writer) WriteOpening(file []byte) {
 	}
 }
 
+// WriteLater records the accounts that a devnet's treasury opened before the first block.
+func (w *Writer) WriteLater(treasury chain.Address, balance chain.Amount, accounts []chain.Address) {
+	for piece := range slices.Chunk(accounts, bufferSize/len(treasury)) {
+		record := &Later{Treasury: treasury, Balance: balance}
+		for i := range piece {
+			record.Addresses = append(record.Addresses, piece[i][:]...)
+		}
+		w.Write(record)
+	}
+}
+
 // WriteBlock records a final block that was fetched with its sub-blocks.
 // Receipts may be left out, which halves the fetch: the checker derives them and
 // compares their root. With them it can also name a payment that went wrong.

@@ -11,6 +11,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/lab/devnet"
 	"kestrel/internal/lab/history"
 )
 
@@ -22,8 +23,8 @@ const (
 	finalPatience = 5 * time.Second
 )
 
-// RecordChain adds the opening accounts and the whole final chain to the history.
-func (l *Load) RecordChain(ctx context.Context, opening []byte) error {
+// RecordChain adds the opening accounts and the whole final chain to the history. Past is nil without later accounts.
+func (l *Load) RecordChain(ctx context.Context, opening []byte, past *devnet.Past) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	archives := reach(ctx, l.config.Validators)
@@ -39,6 +40,13 @@ func (l *Load) RecordChain(ctx context.Context, opening []byte) error {
 		return err
 	}
 
+	first := uint64(1)
+	if past != nil {
+		l.history.WriteLater(past.Treasury, l.config.Balance, past.Accounts)
+		l.history.WriteBlock(past.Block)
+		first++
+	}
+
 	type fetched struct {
 		block *api.Block
 		err   error
@@ -46,7 +54,7 @@ func (l *Load) RecordChain(ctx context.Context, opening []byte) error {
 	window := make(chan chan fetched, fetchWindow)
 	go func() {
 		defer close(window)
-		for number := uint64(1); number <= last; number++ {
+		for number := first; number <= last; number++ {
 			result := make(chan fetched, 1)
 			select {
 			case window <- result:

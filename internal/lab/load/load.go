@@ -42,6 +42,8 @@ type Config struct {
 	Schedule            Schedule
 	// Balance is each account's opening balance.
 	Balance chain.Amount
+	// LaterAccounts is how many funded accounts there are beside those of the genesis.
+	LaterAccounts int
 	// Clients is Plain unless it is set.
 	Clients Clients
 	// JSONSends makes the wallets send in JSON even to nodes that take the compact encoding.
@@ -143,7 +145,7 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 	run := history.Run{Host: host, Genesis: config.Network.Genesis, Start: time.Now(), ChainAhead: history.Offset(chainAhead)}
 	l := &Load{
 		config: config, network: config.Network, chainAhead: chainAhead, created: time.Now(), book: newBook(), keys: make(keyring, keptKeys),
-		survey:  config.Schedule.survey(Shape{Accounts: int(config.Network.Accounts), Balance: config.Balance}),
+		survey:  config.Schedule.survey(Shape{Accounts: config.fundedAccounts(), Balance: config.Balance}),
 		history: history.NewWriter(config.History, run),
 		tally:   tally{results: NewResults()}, talkers: newCrew(ctx), connections: newCrew(ctx),
 	}
@@ -277,4 +279,9 @@ func (c *crew) run(work func(context.Context)) { c.all.Go(func() { work(c.ctx) }
 func (c *crew) stop() {
 	c.cancel()
 	c.all.Wait()
+}
+
+// fundedAccounts leaves out the treasury, which has paid all its money to the later accounts.
+func (c *Config) fundedAccounts() int {
+	return int(c.Network.Accounts) + c.LaterAccounts - min(c.LaterAccounts, 1)
 }

@@ -1,0 +1,154 @@
+package devnet
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/state/genesis"
+	"kestrel/internal/state/ledger"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
+)
+
+// A Past is how a network came to have its later accounts.
+//
+// Opening 100 million accounts by signed payments would take an hour, and 20 GB on each validator. So the devnet
+// has the treasury pay them on a ledger of its own, and uses the validators' keys to certify the result as block 1.
+// Every node starts from a snapshot of that block. As on an old chain whose early history has been pruned,
+// no node has the block itself, and one that loses its disk needs a snapshot.
+type Past struct {
+	// Treasury is the opening account that paid each of Accounts its balance, in this order.
+	Treasury chain.Address
+	Accounts []chain.Address
+	// Block is block 1, which has no payments.
+	Block *api.Block
+}
+
+func treasuryAddress() chain.Address { return deriveKey("treasury", 0).Public().Address() }
+
+// inventPast gives every node a disk on which the later accounts exist.
+func (n *Network) inventPast(ctx context.Context) error {
+	n.Past = &Past{Treasury: treasuryAddress(), Accounts: make([]chain.Address, n.config.LaterAccounts)}
+	l, err := n.openLaterAccounts(ctx)
+	if err != nil {
+		return err
+	}
+	disk := store.New(new(store.Memory))
+	source, err := replica.Open(n.Genesis, disk, replica.Options{Origin: l, CheckpointEvery: 2, CheckpointPhase: 1})
+	if err != nil {
+		return err
+	}
+	// Block 2 signs the root of block 1.
+	slot := chain.SlotAt(time.Now())
+	first := n.finalizeEmpty(source, slot-3)
+	second := n.finalizeEmpty(source, slot-2)
+	disk.Commit()
+	if err := source.Checkpoint().Save(); err != nil {
+		return err
+	}
+	n.Past.Block = &api.Block{
+		Partials: []api.Partial{{Header: first.Header, Marks: first.Marks}},
+		Anchor:   &chain.Anchor{Headers: []chain.Header{first.Header}, Certificate: source.Certificate(first.Seq)},
+	}
+	nodes := n.Nodes()
+	if err := plant(n.Genesis, nodes[0].data, source.Reader, second); err != nil {
+		return err
+	}
+	return each(nodes[1:], func(node *Node) error { return replaceFolder(node.data, nodes[0].data) })
+}
+
+// openLaterAccounts returns a ledger on which the treasury has paid them. It derives the next addresses while it pays.
+func (n *Network) openLaterAccounts(ctx context.Context) (*ledger.Ledger, error) {
+	const batchSize = chain.MaxPartialPayments
+	batches := make(chan []chain.Address, 8)
+	go func() {
+		defer close(batches)
+		next := n.config.Accounts
+		for batch := range slices.Chunk(n.Past.Accounts, batchSize) {
+			if onAllCores(ctx, len(batch), func(i int) { batch[i] = AccountKey(next + i).Public().Address() }); ctx.Err() != nil {
+				return
+			}
+			next += len(batch)
+			batches <- batch
+		}
+	}()
+	l, receipts := n.Genesis.NewLedger(), make([]chain.Receipt, batchSize)
+	var expiry chain.Expiry
+	for batch := range batches {
+		expiry++ // Each batch executes in its last slot, so the ledger forgets it at once.
+		for i, address := range batch {
+			receipts[i] = chain.Receipt{Purchase: chain.Purchase{Payer: n.Past.Treasury, Payee: address, Amount: n.config.Balance, Expiry: expiry}}
+			binary.BigEndian.PutUint32(receipts[i].ID[:], uint32(expiry))
+			copy(receipts[i].ID[4:], address[:])
+		}
+		l.Finalize(l.Execute(l.Base(), nil, expiry.LastSlot(), receipts[:len(batch)], nil))
+	}
+	if l.Len() != n.Genesis.Opening.Len()+len(n.Past.Accounts) {
+		return nil, cmp.Or(ctx.Err(), errors.New("the treasury could not open the later accounts"))
+	}
+	return l, nil
+}
+
+// finalizeEmpty adds a block without payments, signed and certified as the validators would.
+func (n *Network) finalizeEmpty(w *replica.Writer, slot chain.Slot) *chain.Whole {
+	network, parent := n.Genesis.Network, w.Head()
+	executed := w.Execute(parent, 0, slot, nil)
+	whole := &chain.Whole{Partial: chain.Partial{Header: parent.Header.Child(), Marks: make([]chain.Mark, network.Size())}}
+	h := &whole.Header
+	h.Slot, h.Closes, h.Term, h.Index = slot, true, parent.Header.Term, parent.Header.Index+1
+	h.Ancestors, h.Receipts, h.Contents = executed.Header.Ancestors, executed.Header.Receipts, whole.ContentsHash()
+	if root, ok := w.StateRoot(parent.Header.Block); ok {
+		h.StateBlock, h.StateRoot = parent.Header.Block, root
+	}
+	h.Sign(network.ID, validatorKey(network.Name, int(h.Proposer())))
+	certificate := &chain.Certificate{Ballot: chain.Ballot{Term: h.Term, Seq: h.Seq, Hash: h.Hash}}
+	for v := range network.Quorum() {
+		vote := validatorKey(network.Name, v).Sign(certificate.Digest(network.ID))
+		certificate.Votes = append(certificate.Votes, chain.Vote{Voter: chain.Validator(v), Signature: vote})
+	}
+	executed.Header = *h
+	w.Adopt(executed)
+	w.Lock(certificate)
+	for more := true; more; {
+		more = w.Work()
+	}
+	return whole
+}
+
+// plant makes a data folder that has loaded the source's snapshot, and then the partial block after it.
+func plant(g *genesis.Genesis, dir string, source *replica.Reader, next *chain.Whole) (err error) {
+	disk, err := store.Open(dir, g.Network.ID)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, disk.Close()) }()
+	w, err := replica.Open(g, disk, replica.Options{LazyRoots: true})
+	if err != nil {
+		return err
+	}
+	download := w.Download()
+	offer, _ := source.OfferSnapshot(0, download.Resume())
+	for at := offer.From; at.Offset < offer.Left; at = download.Cursor() {
+		if err := download.Add(at, source.ReadSnapshot(at, 1<<20)); err != nil {
+			return err
+		}
+	}
+	if err := w.Restore(nil); err != nil {
+		return err
+	}
+	executed, err := w.Verify(w.Head(), &chain.Frame{Header: next.Header})
+	if err != nil {
+		return err
+	}
+	w.Adopt(executed)
+	w.Lock(source.Certificate(next.Seq))
+	disk.Put(store.Wholes, next.Seq, next.Append(nil))
+	disk.Commit()
+	return disk.Sync()
+}
