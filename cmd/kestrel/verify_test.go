@@ -96,7 +96,7 @@ func TestVerifyCallsADamagedFileDamage(t *testing.T) {
 		"flipped later": rewrite(func(b []byte) []byte { b[len(b)/4] ^= 1; return b }),
 		"flipped last":  rewrite(func(b []byte) []byte { b[len(b)-1] ^= 1; return b }),
 	}
-	for _, pattern := range []string{"rows/*.sst", "rows/*.blob", "rows/MANIFEST-*", "rows/marker.manifest.*", "checkpoints/0*"} {
+	for _, pattern := range []string{"rows/*.sst", "volumes/bodies-*", "volumes/receipts-*", "rows/MANIFEST-*", "rows/marker.manifest.*", "checkpoints/0*"} {
 		for name, damage := range damages {
 			if pattern == "rows/marker.manifest.*" && name != "removed" {
 				continue // The file is empty.

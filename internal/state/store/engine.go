@@ -35,6 +35,8 @@ const (
 	Epochs
 	// Addresses holds, for each full section of the ledger, the addresses of the accounts that were opened after the genesis.
 	Addresses
+	// volumeContents says, for each volume by number, which rows may lie in it.
+	volumeContents
 )
 
 // A Key names a row: by its number, or in a few tables by a name alone.

@@ -16,18 +16,19 @@ import (
 )
 
 // formatVersion rises with every change that an older version could misread.
-const formatVersion = 2
+const formatVersion = 3
 
 // What a data folder holds.
 const (
 	lockFile        = "lock"
 	rowsName        = "rows"
+	volumesName     = "volumes"
 	checkpointsName = "checkpoints"
 )
 
 // Open opens a data folder, or makes a new one, for this process alone.
 func Open(dir string, chainID chain.Hash) (*Store, error) {
-	s, err := open(dir, chainID, vfs.Default)
+	s, err := open(dir, chainID, vfs.Default, usualSizes)
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", dir, err)
 	}
@@ -40,7 +41,7 @@ func OpenReadOnly(dir string, chainID chain.Hash) (*Store, error) {
 	if err := checkDataFolder(dir); err != nil {
 		return nil, err
 	}
-	f, err := openFolder(dir, vfs.Default, true)
+	f, err := openFolder(dir, vfs.Default, usualSizes, true)
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", dir, err)
 	}
@@ -87,7 +88,7 @@ func SetAside(dir string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	for _, name := range []string{checkpointsName, rowsName} {
+	for _, name := range []string{checkpointsName, volumesName, rowsName} {
 		err := os.Rename(filepath.Join(dir, name), filepath.Join(aside, name))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return "", err
@@ -106,11 +107,11 @@ func lockFolder(dir string) (*flock.Flock, error) {
 	return lock, nil
 }
 
-func open(dir string, chainID chain.Hash, files vfs.FS) (*Store, error) {
+func open(dir string, chainID chain.Hash, files vfs.FS, sizes sizes) (*Store, error) {
 	if err := os.MkdirAll(filepath.Join(dir, checkpointsName), 0o755); err != nil {
 		return nil, nameFullDisk(err)
 	}
-	f, err := openFolder(dir, files, false)
+	f, err := openFolder(dir, files, sizes, false)
 	if err != nil {
 		return nil, err
 	}
@@ -121,14 +122,18 @@ func open(dir string, chainID chain.Hash, files vfs.FS) (*Store, error) {
 	return s, nil
 }
 
-func openFolder(dir string, files vfs.FS, readOnly bool) (*folder, error) {
+func openFolder(dir string, files vfs.FS, sizes sizes, readOnly bool) (*folder, error) {
 	lock, err := lockFolder(dir)
 	if err != nil {
 		return nil, nameFullDisk(err)
 	}
-	rows, err := openDatabase(filepath.Join(dir, rowsName), files, readOnly)
+	db, err := openDatabase(filepath.Join(dir, rowsName), files, sizes.memtable, readOnly)
 	if err != nil {
 		return nil, errors.Join(nameFullDisk(err), lock.Close())
+	}
+	rows, err := openMover(db, files, filepath.Join(dir, volumesName), sizes, readOnly)
+	if err != nil {
+		return nil, errors.Join(nameFullDisk(err), db.Close(), lock.Close())
 	}
 	return &folder{rows, &checkpointFolder{dir: filepath.Join(dir, checkpointsName)}, lock}, nil
 }
@@ -155,18 +160,20 @@ func checkIdentity(row []byte, chainID chain.Hash) error {
 		return fmt.Errorf("%w: it names no chain", ErrCorrupt)
 	case chain.Hash(row[1:]) != chainID:
 		return fmt.Errorf("%w: %s, not %s", ErrWrongChain, chain.Hash(row[1:]), chainID)
+	case row[0] < formatVersion:
+		return fmt.Errorf("the data folder has format %d, which this version cannot read; start on an empty folder", row[0])
 	}
 	return nil
 }
 
 // A folder is the Engine of a real node.
 type folder struct {
-	*database
+	*mover
 	*checkpointFolder
 	lock *flock.Flock
 }
 
-func (f *folder) Close() error { return errors.Join(f.database.Close(), f.lock.Close()) }
+func (f *folder) Close() error { return errors.Join(f.mover.Close(), f.lock.Close()) }
 
 // A readOnlyFolder keeps the checkpoints that a replica would tidy away when it opens.
 type readOnlyFolder struct{ *folder }

@@ -7,17 +7,14 @@ import (
 	"fmt"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Hundreds of nodes may share a machine, and the rows that are read most are in the replica's memory.
-const (
-	memtableSize = 8 << 20
-	cacheSize    = 2*memtableSize + 4<<20 // Pebble counts its memtables as cache
-)
+// cacheSize is beside the memtables, which Pebble counts as cache too. Hundreds of nodes
+// may share a machine, and the rows that are read most are in the replica's memory.
+const cacheSize = 4 << 20
 
 // A database keeps the rows in Pebble.
 //
@@ -30,11 +27,11 @@ type database struct {
 	fail   context.CancelCauseFunc
 }
 
-func openDatabase(dir string, files vfs.FS, readOnly bool) (*database, error) {
+func openDatabase(dir string, files vfs.FS, memtableSize uint64, readOnly bool) (*database, error) {
 	d := new(database)
 	d.failed, d.fail = context.WithCancelCause(context.Background())
 	err := d.guard(func() (err error) {
-		options := d.options(files)
+		options := d.options(files, memtableSize)
 		options.ReadOnly = readOnly
 		d.db, err = pebble.Open(dir, options)
 		return err
@@ -59,16 +56,22 @@ func nameDamage(err error) error {
 	return fmt.Errorf("%w: %w", ErrCorrupt, err)
 }
 
-func (d *database) options(files vfs.FS) *pebble.Options {
+func (d *database) options(files vfs.FS, memtableSize uint64) *pebble.Options {
 	options := &pebble.Options{
 		FS:                          files,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		MemTableSize:                memtableSize,
 		MemTableStopWritesThreshold: 8,
 		L0StopWritesThreshold:       1000,
-		CacheSize:                   cacheSize,
-		MaxOpenFiles:                256,
-		Logger:                      fatalLogger{d.fail},
+		CacheSize:                   cacheSize + 2*int64(memtableSize),
+		// Each flush spans all tables, and so rewrites the whole of the first level below it, which must stay small.
+		// The deeper levels have large files, so that months of pointers make few.
+		L0CompactionThreshold: 16,
+		LBaseMaxBytes:         2 << 20,
+		FlushSplitBytes:       64 << 20,
+		TargetFileSizes:       [...]int64{64 << 20, 8 << 20, 16 << 20, 64 << 20, 256 << 20, 512 << 20, 512 << 20},
+		MaxOpenFiles:          256,
+		Logger:                fatalLogger{d.fail},
 		EventListener: &pebble.EventListener{
 			BackgroundError: d.backgroundError,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.fail(fmt.Errorf("%w: %w", ErrCorrupt, info.Details)) },
@@ -76,13 +79,6 @@ func (d *database) options(files vfs.FS) *pebble.Options {
 	}
 	// Rows are mostly hashes and signatures, which do not compress.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	// Big rows go to files of their own, which compactions then leave alone.
-	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{
-			Enabled: true, MinimumSize: 1024, MaxBlobReferenceDepth: 1000,
-			RewriteMinimumAge: time.Hour, TargetGarbageRatio: 1,
-		}
-	}
 	return options
 }
 
@@ -115,16 +111,7 @@ func (d *database) guard(call func() error) error {
 	}
 }
 
-func (d *database) Get(key Key) (_ []byte, err error) {
-	// Pebble 2.1 panics while it reports that a blob file is missing or has a bad footer.
-	defer func() {
-		if value := recover(); value == "unknown metadata type: <nil>" {
-			err = fmt.Errorf("%w: a blob file is missing or cannot be opened", ErrCorrupt)
-			d.fail(err) // The panic left an iterator open, so the database cannot be closed.
-		} else if value != nil {
-			panic(value)
-		}
-	}()
+func (d *database) Get(key Key) ([]byte, error) {
 	value, closer, err := d.db.Get(key.encode())
 	switch {
 	case errors.Is(err, pebble.ErrNotFound):
@@ -133,7 +120,7 @@ func (d *database) Get(key Key) (_ []byte, err error) {
 		return nil, nameDamage(err)
 	}
 	value = append([]byte{}, value...)
-	if err := closer.Close(); err != nil { // A value that could not be read from its blob file shows only here.
+	if err := closer.Close(); err != nil {
 		return nil, nameDamage(err)
 	}
 	return value, nil

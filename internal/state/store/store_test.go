@@ -25,7 +25,7 @@ func check(t *testing.T, err error) {
 
 func mustOpen(t *testing.T, dir string, files vfs.FS) *Store {
 	t.Helper()
-	s, err := open(dir, chain.Hash{1}, files)
+	s, err := open(dir, chain.Hash{1}, files, usualSizes)
 	check(t, err)
 	t.Cleanup(func() { _ = s.Close() })
 	return s
@@ -160,7 +160,7 @@ func TestDamagedDataIsSetAsideAndKept(t *testing.T) {
 
 func TestAFullDiskIsALastingErrorNotAnExit(t *testing.T) {
 	// The disk fills up for every file, or only for those that Pebble writes in the background.
-	for _, pattern := range []string{"*", "*.log", "*.sst", "MANIFEST-*"} {
+	for _, pattern := range []string{"*", "*.log", "*.sst", "MANIFEST-*", "receipts-*"} {
 		var full atomic.Bool
 		files := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if match, _ := filepath.Match(pattern, filepath.Base(op.Path)); match && full.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {

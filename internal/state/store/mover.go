@@ -1,0 +1,311 @@
+package store
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrel/chain"
+)
+
+// sizes are those that a test makes smaller.
+type sizes struct {
+	// Rows are moved once they add up to move bytes. That is well below a memtable, so most are
+	// gone before Pebble would write them to a table.
+	move int
+	// A volume is closed at a sixteenth of its series' size, within these bounds. So a node that prunes has under
+	// twenty in a series, and one that keeps everything gains about eleven each time that its history doubles.
+	leastVolume, largestVolume int64
+	memtable                   uint64
+}
+
+var usualSizes = sizes{move: 1 << 20, leastVolume: 64 << 20, largestVolume: 1 << 40, memtable: 8 << 20}
+
+// maxUnmoved bounds the memory of the rows that wait to be moved. Beyond it, new rows stay in the database.
+const maxUnmoved = 256 << 20
+
+// A mover keeps the database small, by moving the bulk of the chain into a few large files, the volumes.
+// Pebble alone makes several files for each memtable, and must open them all when it starts.
+//
+// Every row is first written to the database, so a batch is still atomic and a vote waits for one sync. Soon after,
+// a goroutine appends the value to a volume, syncs that, and only then replaces the row with a pointer.
+// A crash can undo a move at any point, and leaves only some rows in the database and some unused bytes in a volume.
+type mover struct {
+	*database
+	files vfs.FS
+	dir   string
+	sizes sizes
+
+	// mu makes a change to unmoved and the batch that goes with it one step.
+	mu           sync.Mutex
+	unmoved      map[Key]*Change
+	unmovedBytes int
+	// pruned says that rows have been deleted since the last look for volumes to remove.
+	pruned bool
+
+	// volumes are in the order of their numbers, and belong to the goroutine.
+	volumes    []*volume
+	wake, done chan struct{}
+}
+
+func openMover(db *database, files vfs.FS, dir string, sizes sizes, readOnly bool) (*mover, error) {
+	m := &mover{database: db, files: files, dir: dir, sizes: sizes, unmoved: map[Key]*Change{}}
+	if readOnly {
+		return m, nil
+	}
+	if err := m.findVolumes(); err != nil {
+		return nil, err
+	}
+	m.pruned, m.wake, m.done = true, make(chan struct{}, 1), make(chan struct{})
+	go m.run()
+	return m, nil
+}
+
+func (m *mover) findVolumes() error {
+	if err := errors.Join(m.files.MkdirAll(m.dir, 0o755), m.syncFolder(m.files.PathDir(m.dir))); err != nil {
+		return err
+	}
+	names, err := m.files.List(m.dir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		v, ok := parseVolumeName(name)
+		if !ok {
+			continue
+		}
+		info, err := m.files.Stat(m.files.PathJoin(m.dir, name))
+		if err != nil {
+			return err
+		}
+		row, err := m.database.Get(v.key())
+		if err := cmp.Or(err, v.readContents(row)); err != nil {
+			return err
+		}
+		v.size, m.volumes = info.Size(), append(m.volumes, v)
+	}
+	slices.SortFunc(m.volumes, func(a, b *volume) int { return cmp.Compare(a.number, b.number) })
+	return m.syncFolder(m.dir) // After a kill, a new volume's name may be only in the kernel's cache.
+}
+
+func (m *mover) Get(key Key) ([]byte, error) {
+	row, err := m.database.Get(key)
+	for seriesOf[key.Table] != "" && row != nil {
+		if len(row) > 0 && row[0] == valueFollows {
+			return row[1:], nil
+		}
+		p, malformed := chain.Decode[pointer](row)
+		if malformed != nil {
+			return nil, nameDamage(malformed)
+		}
+		value, failure := p.follow(m.files, m.dir, key)
+		if failure == nil {
+			return value, nil
+		}
+		// The row may have been pruned meanwhile, and its volume removed.
+		before := row
+		if row, err = m.database.Get(key); bytes.Equal(row, before) {
+			return nil, failure
+		}
+	}
+	return row, err
+}
+
+func (m *mover) Apply(batch []Change) error {
+	batch = slices.Clone(batch)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for i, change := range batch {
+		if seriesOf[change.Table] == "" {
+			continue
+		}
+		m.note(change)
+		if change.Value != nil {
+			batch[i].Value = append([]byte{valueFollows}, change.Value...)
+		}
+	}
+	if m.unmovedBytes >= m.sizes.move || m.pruned {
+		select {
+		case m.wake <- struct{}{}:
+		default:
+		}
+	}
+	return m.database.Apply(batch)
+}
+
+// note keeps unmoved in step with a change.
+func (m *mover) note(change Change) {
+	if !change.Below {
+		m.forget(change.Key)
+		if change.Value != nil && m.unmovedBytes < maxUnmoved {
+			m.unmoved[change.Key], m.unmovedBytes = &change, m.unmovedBytes+len(change.Value)
+		}
+		return
+	}
+	m.pruned = true
+	for key := range m.unmoved {
+		if key.Table == change.Table && key.N < change.N {
+			m.forget(key)
+		}
+	}
+}
+
+func (m *mover) forget(key Key) {
+	if row := m.unmoved[key]; row != nil {
+		m.unmovedBytes -= len(row.Value)
+		delete(m.unmoved, key)
+	}
+}
+
+// Close moves what is left, unless the database has failed.
+func (m *mover) Close() error {
+	if m.wake != nil {
+		close(m.wake)
+		<-m.done
+	}
+	return m.database.Close()
+}
+
+func (m *mover) run() {
+	defer close(m.done)
+	for open := true; open && m.failed.Err() == nil; {
+		_, open = <-m.wake
+		err := m.moveRows()
+		if err == nil {
+			err = m.removeEmptied()
+		}
+		if err != nil {
+			m.fail(err)
+		}
+	}
+}
+
+func (m *mover) moveRows() error {
+	m.mu.Lock()
+	rows := slices.Collect(maps.Values(m.unmoved))
+	m.mu.Unlock()
+	slices.SortFunc(rows, func(a, b *Change) int { return cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(a.N, b.N)) })
+	bySeries := map[series][]*Change{}
+	for _, row := range rows {
+		bySeries[seriesOf[row.Table]] = append(bySeries[seriesOf[row.Table]], row)
+	}
+	for s, rows := range bySeries {
+		v := m.volumeFor(s)
+		pointers, err := m.write(v, rows)
+		if err == nil {
+			err = m.repoint(v, rows, pointers)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// volumeFor returns the volume that a series' next rows go to. It has no file yet if it is new.
+func (m *mover) volumeFor(s series) *volume {
+	var latest *volume
+	var total int64
+	for _, v := range m.volumes {
+		if v.series == s {
+			latest, total = v, total+v.size
+		}
+	}
+	if latest != nil && latest.size < min(max(total/16, m.sizes.leastVolume), m.sizes.largestVolume) {
+		return latest
+	}
+	next := &volume{series: s, number: 1, last: map[Table]uint64{}}
+	if len(m.volumes) > 0 {
+		next.number += m.volumes[len(m.volumes)-1].number
+	}
+	m.volumes = append(m.volumes, next)
+	return next
+}
+
+// write appends the rows' values to a volume, and makes them durable.
+func (m *mover) write(v *volume, rows []*Change) ([]pointer, error) {
+	file, err := m.files.OpenReadWrite(m.files.PathJoin(m.dir, v.name()), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	fresh, pointers := v.size == 0, make([]pointer, len(rows))
+	out := bufio.NewWriterSize(io.NewOffsetWriter(file, v.size), 64<<10)
+	for i, row := range rows {
+		pointers[i] = pointer{v.number, v.size, uint32(len(row.Value)), checksum(row.Key, row.Value)}
+		_, _ = out.Write(row.Value) // Flush returns the first error.
+		v.size, v.last[row.Table] = v.size+int64(len(row.Value)), max(v.last[row.Table], row.N)
+	}
+	if err = errors.Join(out.Flush(), file.SyncData(), file.Close()); err == nil && fresh {
+		err = m.syncFolder(m.dir)
+	}
+	return pointers, err
+}
+
+// repoint replaces the rows with their pointers, except for those that have changed since they were written.
+func (m *mover) repoint(v *volume, rows []*Change, pointers []pointer) error {
+	batch := []Change{v.contents()}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for i, row := range rows {
+		if m.unmoved[row.Key] == row {
+			m.forget(row.Key)
+			batch = append(batch, Change{Key: row.Key, Value: pointers[i].encode()})
+		}
+	}
+	return m.database.Apply(batch)
+}
+
+// removeEmptied removes the volumes whose rows have all been deleted. It keeps the last, so that no number is used twice.
+func (m *mover) removeEmptied() error {
+	m.mu.Lock()
+	pruned := m.pruned
+	m.pruned = false
+	m.mu.Unlock()
+	for i := len(m.volumes) - 2; pruned && i >= 0; i-- {
+		v := m.volumes[i]
+		emptied, err := m.emptied(v)
+		if emptied {
+			m.volumes = slices.Delete(m.volumes, i, i+1)
+			err = m.remove(v)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *mover) emptied(v *volume) (bool, error) {
+	for table, last := range v.last {
+		if first, _, ok, err := m.Bounds(table); err != nil || ok && first <= last {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func (m *mover) remove(v *volume) error {
+	// Until the deletions are durable, a crash could bring pointers into the volume back.
+	if err := m.Sync(); err != nil {
+		return err
+	}
+	if err := m.files.Remove(m.files.PathJoin(m.dir, v.name())); err != nil {
+		return err
+	}
+	return m.database.Apply([]Change{{Key: v.key()}})
+}
+
+func (m *mover) syncFolder(dir string) error {
+	folder, err := m.files.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
