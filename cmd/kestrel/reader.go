@@ -14,6 +14,7 @@ type readerCommand struct {
 	Seeds     []string      `required:"" placeholder:"URL" help:"A few validators or read nodes to start from."`
 	Advertise string        `placeholder:"URL" help:"Where other read nodes can reach this one (default: from --listen, if that names a host)."`
 	Retain    time.Duration `default:"1h" help:"How much history to keep; 0 keeps all."`
+	Archive   bool          `help:"Fetch all history from the seeds, with the signed payments, and keep it whatever --retain says."`
 	trustFlags
 	nodeFlags
 }
@@ -35,7 +36,7 @@ func (c *readerCommand) Run(ctx context.Context) error {
 	}
 	return c.run(ctx, c.Retain, func(ctx context.Context, s daemon.Settings) error {
 		trust.Time = s.Now // Certificates expire by the wall clock.
-		return reader.Run(ctx, reader.Config{Settings: s, Seeds: c.Seeds, Advertise: c.url(s.Listener), TLS: trust, Token: token})
+		return reader.Run(ctx, reader.Config{Settings: s, Seeds: c.Seeds, Archive: c.Archive, Advertise: c.url(s.Listener), TLS: trust, Token: token})
 	})
 }
 

@@ -22,6 +22,7 @@ type validatorCommand struct {
 	Peers        []string      `required:"" placeholder:"HOST:PORT" help:"The peer address of every validator of the genesis, in its order. An address on the chain takes precedence."`
 	Join         bool          `help:"If the key is not a validator's, wait until the operators add it, and do not give up after 5 s."`
 	Retain       time.Duration `default:"0" help:"How much history to keep; 0 keeps all."`
+	RetainBodies time.Duration `default:"0" help:"How long to keep the signed payments, which are three quarters of the history; 0 keeps them as long as their receipts."`
 	RuntimeDir   string        `placeholder:"DIR" help:"A folder in the host's memory, which outlives the process but not a reboot. It lets a restart prove that its disk is current, and must be in no backup (default on Linux: /dev/shm/kestrel-UID)."`
 	ClockDrift   uint32        `placeholder:"PPM" help:"How fast chain time may drift towards the wall clocks, in parts per million, up to 50000. The chain uses the highest that a majority sets. Raise it only to mend a wrong chain time (default: 500)."`
 	MaxClockJump time.Duration `placeholder:"DURATION" help:"How far beyond its last block the chain may resume, when all validators have stopped and only the wall clocks can tell the time (default: 24h)."`
@@ -47,6 +48,7 @@ func (c *validatorCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.run(ctx, c.Retain, func(ctx context.Context, s daemon.Settings) error {
+		s.RetainBodies = c.RetainBodies
 		return validator.Run(ctx, validator.Config{
 			Settings: s, Key: key, Join: c.Join, NextKey: nextKey(keyfile.Next(c.Key), s.Log), PeerListen: c.PeerListen, Peers: c.Peers, RuntimeDir: cmp.Or(c.RuntimeDir, validator.DefaultRuntimeDir()),
 			ClockDrift: membership.PPM(c.ClockDrift), MaxClockJump: c.MaxClockJump,

@@ -1,10 +1,11 @@
 // Package backfill brings back the history that a validator skipped when it loaded a
 // snapshot, and the sub-blocks of the partial blocks that it took in brief. Without it,
-// replacing disks one after another would lose final blocks.
+// replacing disks one after another would lose final blocks. An archive, which is a read
+// node that keeps everything, gets its old blocks and all its sub-blocks in the same way.
 //
-// It walks down from the validator's own certified chain by parent hashes, so it trusts
+// It walks down from the node's own certified chain by parent hashes, so it trusts
 // no peer. It owns two slow goroutines, one that asks and one that answers, which
-// stand still whenever the validator is busy. The writer only has to accept each block.
+// stand still whenever the node is busy. The writer only has to accept each block.
 package backfill
 
 import (
@@ -20,56 +21,81 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
+	"kestrel/internal/transport/socket"
 	"kestrel/internal/wait"
 )
 
 const (
 	// lookInterval is how often the history is looked at for a gap.
 	lookInterval = time.Second
+	// bodiesInterval is how often the filling of a gap, which may take days, makes way for newer sub-blocks.
+	bodiesInterval = 10 * time.Second
 	// answerPatience is long, because a busy peer answers late.
 	answerPatience = 5 * time.Second
 	// retryPause follows a peer that did not help.
 	retryPause = 200 * time.Millisecond
 )
 
-// A Host is the validator around a Backfill. Its methods may be called from any goroutine.
+// A Host is the node around a Backfill. Its methods may be called from any goroutine.
 type Host interface {
-	// SendBulk may lose the message, and does not block.
-	SendBulk(to chain.Validator, message []byte)
-	// Live reports whether another validator is in touch.
-	Live(peer chain.Validator) bool
-	// Idle reports whether the validator is current and has time to spare.
+	// Idle reports whether the node is current and has time to spare.
 	Idle() bool
 	// Mend has the replica's writer apply the mend, and returns what it says, or false if it has stopped.
 	Mend(*replica.Mend) bool
 }
 
-// Config is what a Backfill is made from.
+// A Mesh is a validator's links to the others. Its methods may be called from any goroutine.
+type Mesh interface {
+	// SendBulk may lose the message, and does not block.
+	SendBulk(to chain.Validator, message []byte)
+	// Live reports whether another validator is in touch.
+	Live(peer chain.Validator) bool
+}
+
+// Config is what a Backfill is made from. A validator has a Mesh, and an archive has Seeds instead.
 type Config struct {
 	Store   *store.Store
 	Replica *replica.Reader
 	Host    Host
-	Log     *slog.Logger
+	Mesh    Mesh
+	// Seeds are URLs of nodes that serve Path, and Credentials are for them.
+	Seeds       []string
+	Credentials socket.Credentials
+	Log         *slog.Logger
 }
 
-// A Backfill fetches its own validator's missing history, and serves that of others.
+// sources are the nodes that a Backfill fetches from.
+type sources interface {
+	count() int
+	// ask returns a source's name and its answer, which is empty if it gave none.
+	ask(ctx context.Context, w *want) (source any, answer []byte)
+	// passOver says that the answer was of no use, so that another source is asked next.
+	passOver()
+}
+
+// A Backfill fetches its own node's missing history, and serves that of others.
 type Backfill struct {
 	Config
-	// asked is the peer whose answer is awaited.
-	asked   atomic.Uint32
-	answers chan []byte
-	// wants holds the seq that each peer last asked for, or 0, and wanted wakes the server.
-	wants  []atomic.Uint64
+	sources sources
+	peers   *peers
+	// wants holds what each peer last asked for, or nil, and wanted wakes the server.
+	wants  []atomic.Pointer[want]
 	wanted chan struct{}
+	// requests are those of archives, of which so many are being served.
+	requests chan request
+	serving  atomic.Int32
 }
 
 // New returns a Backfill that has yet to Run.
 func New(config Config) *Backfill {
 	b := &Backfill{
-		Config: config, answers: make(chan []byte, 1),
-		wants: make([]atomic.Uint64, chain.MaxValidators), wanted: make(chan struct{}, 1),
+		Config: config, peers: &peers{replica: config.Replica, mesh: config.Mesh, answers: make(chan []byte, 1)},
+		wants: make([]atomic.Pointer[want], chain.MaxValidators), wanted: make(chan struct{}, 1), requests: make(chan request),
 	}
-	b.asked.Store(rand.Uint32N(uint32(config.Replica.Network().Size())))
+	b.peers.asked.Store(rand.Uint32N(uint32(b.peers.count())))
+	if b.sources = b.peers; config.Mesh == nil {
+		b.sources = newSeeds(config.Seeds, config.Credentials)
+	}
 	return b
 }
 
@@ -77,14 +103,14 @@ func New(config Config) *Backfill {
 // It returns an error about one that no honest validator sends.
 func (b *Backfill) Receive(from chain.Validator, message []byte) error {
 	if message[0] == kindAnswer {
-		if b.asked.Load() == uint32(from) {
-			offer(b.answers, message)
+		if b.peers.asked.Load() == uint32(from) {
+			offer(b.peers.answers, message)
 		}
 		return nil
 	}
-	seq, err := decodeWant(message)
+	w, err := chain.Decode[want](message)
 	if err == nil {
-		b.wants[from].Store(seq)
+		b.wants[from].Store(w)
 		offer(b.wanted, struct{}{})
 	}
 	return err
@@ -117,22 +143,31 @@ func (b *Backfill) fetch(ctx context.Context) {
 var errOvertaken = errors.New("the history has changed")
 
 func (b *Backfill) fill(ctx context.Context, gap *replica.Gap, pace *pacer) error {
-	for ctx.Err() == nil {
+	for looked := time.Now(); ctx.Err() == nil; {
+		if time.Since(looked) > bodiesInterval {
+			b.fetchBodies(ctx, pace)
+			looked = time.Now()
+		}
 		seq, hash, ok := gap.Want()
 		if !ok {
 			return nil
 		}
 		pace.rest(0)
-		peer, answer := b.ask(ctx, seq)
+		w := &want{seq: seq, detail: inBrief}
+		if gap.WantsBodies() {
+			w.detail = withBodiesIfHeld
+		}
+		peer, answer := b.sources.ask(ctx, w)
 		pace.start()
-		pieces, err := decodeAnswer(b.Replica.Network(), answer, seq, hash)
+		pieces, err := decodeAnswer(b.Replica, answer, seq, hash)
 		if other, ok := errors.AsType[otherChain](err); ok {
 			err = cmp.Or(other.checkAgainst(b.Replica.Forks()), err)
 		}
 		if err != nil {
-			b.Log.Warn("a validator sent history that is not ours", "peer", peer, "error", err)
+			b.Log.Warn("a node sent history that is not ours", "peer", peer, "error", err)
 		}
 		if len(pieces) == 0 {
+			b.sources.passOver()
 			wait.For(ctx, retryPause)
 			pace.start()
 		} else if err := b.add(gap, pieces); err != nil {
@@ -158,29 +193,41 @@ func (b *Backfill) add(gap *replica.Gap, pieces []*replica.Piece) error {
 	return nil
 }
 
-// ask returns the next live peer's answer, or an empty one. Taking peers in turn spreads
-// the work, and leaves one that holds back certificates only short stretches to do it in.
-func (b *Backfill) ask(ctx context.Context, seq uint64) (chain.Validator, []byte) {
-	seats := b.Replica.Network().Size()
+// peers are the other validators, as sources.
+type peers struct {
+	replica *replica.Reader
+	mesh    Mesh
+	// asked is the peer whose answer is awaited.
+	asked   atomic.Uint32
+	answers chan []byte
+}
+
+func (p *peers) count() int { return p.replica.Network().Size() }
+
+func (p *peers) passOver() {}
+
+// ask takes the live peers in turn. That spreads the work, and leaves one that holds back certificates only short stretches to do it in.
+func (p *peers) ask(ctx context.Context, w *want) (source any, answer []byte) {
+	seats := p.count()
 	for range seats {
-		peer := chain.Validator((int(b.asked.Load()) + 1) % seats)
-		if b.asked.Store(uint32(peer)); !b.Host.Live(peer) {
+		peer := chain.Validator((int(p.asked.Load()) + 1) % seats)
+		if p.asked.Store(uint32(peer)); !p.mesh.Live(peer) {
 			continue
 		}
 		select {
-		case <-b.answers: // one that came too late
+		case <-p.answers: // one that came too late
 		default:
 		}
-		b.Host.SendBulk(peer, encodeWant(seq))
+		p.mesh.SendBulk(peer, w.encode())
 		select {
-		case answer := <-b.answers:
+		case answer := <-p.answers:
 			return peer, answer
 		case <-time.After(answerPatience):
 		case <-ctx.Done():
 		}
 		break
 	}
-	return 0, beginAnswer(seq)
+	return nil, nil
 }
 
 func offer[T any](c chan T, value T) {

@@ -27,6 +27,8 @@ type world struct {
 	*chaintest.Network
 	source, skipper *chaintest.Node
 	ids             []chain.ID
+	// detail is that of the source's answers.
+	detail detail
 }
 
 func newWorld(retain uint64) *world {
@@ -61,7 +63,7 @@ func (w *world) skip(t rapid.TB, blocks int) {
 }
 
 func (w *world) answer(seq uint64) []byte {
-	return New(Config{Store: w.source.Store, Replica: w.source.Reader}).answer(seq)
+	return New(Config{Store: w.source.Store, Replica: w.source.Reader}).answer(&want{seq: seq, detail: w.detail})
 }
 
 func (w *world) gap(t rapid.TB) *replica.Gap {
@@ -80,7 +82,7 @@ func (w *world) add(t rapid.TB, gap *replica.Gap, partials int) bool {
 		if !ok {
 			return false
 		}
-		pieces, err := decodeAnswer(w.Network.Network, w.answer(seq), seq, hash)
+		pieces, err := decodeAnswer(w.skipper.Reader, w.answer(seq), seq, hash)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -188,23 +190,30 @@ func TestTransfersAreFoundAgain(t *testing.T) {
 	if answer, err := w.skipper.Payment(transfer.ID, 0, false); answer.State != api.StateFinal || answer.Receipt.Outcome != chain.Paid {
 		t.Errorf("got %+v and %v", answer, err)
 	}
-	if _, err := verify.Replica(t.Context(), w.Genesis, w.skipper.Reader); err != nil {
+	if _, err := verify.Replica(t.Context(), w.Genesis, w.skipper.Reader, verify.Range{}); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestEveryAlteredAnswerIsRejected(t *testing.T) {
+	t.Run("whole", func(t *testing.T) { testAlteredAnswers(t, withBodies) })
+	t.Run("in brief", func(t *testing.T) { testAlteredAnswers(t, inBrief) })
+}
+
+func testAlteredAnswers(t *testing.T, detail detail) {
+	t.Helper()
 	w := newWorld(0)
+	w.detail = detail
 	w.grow(2)
 	top, _ := w.source.Header(3)
 	honest := w.answer(3)
-	if pieces, err := decodeAnswer(w.Network.Network, honest, 3, top.Hash); len(pieces) != 3 {
+	if pieces, err := decodeAnswer(w.skipper.Reader, honest, 3, top.Hash); len(pieces) != 3 {
 		t.Fatalf("the honest answer gave %d pieces and %v", len(pieces), err)
 	}
 	for i := range honest {
 		altered := slices.Clone(honest)
 		altered[i] ^= 1
-		if pieces, _ := decodeAnswer(w.Network.Network, altered, 3, top.Hash); pieces != nil {
+		if pieces, _ := decodeAnswer(w.skipper.Reader, altered, 3, top.Hash); pieces != nil {
 			t.Errorf("byte %d of %d can be changed", i, len(honest))
 		}
 	}
@@ -215,12 +224,14 @@ func FuzzMessages(f *testing.F) {
 	w.grow(2)
 	top, _ := w.source.Header(4)
 	f.Add(w.answer(4))
-	f.Add(encodeWant(4))
+	w.detail = inBrief
+	f.Add(w.answer(4))
+	f.Add((&want{seq: 4}).encode())
 	f.Fuzz(func(t *testing.T, message []byte) {
-		if seq, err := decodeWant(message); err == nil {
-			w.answer(seq)
+		if wanted, err := chain.Decode[want](message); err == nil {
+			New(Config{Store: w.source.Store, Replica: w.source.Reader}).answer(wanted)
 		}
-		pieces, _ := decodeAnswer(w.Network.Network, message, 4, top.Hash)
+		pieces, _ := decodeAnswer(w.skipper.Reader, message, 4, top.Hash)
 		for _, piece := range pieces {
 			if frame, _ := w.source.Frame(piece.Seq); !reflect.DeepEqual(frame, &chain.Frame{Header: piece.Header, Receipts: piece.Receipts}) {
 				t.Fatalf("accepted %+v", piece)
@@ -277,7 +288,7 @@ func testFilling(t *testing.T, leaveOut func(*world)) {
 		hosts[1].busy.Store(true)
 		for v, h := range hosts {
 			h.self, h.peers = chain.Validator(v), &peers
-			peers[v] = New(Config{Store: h.Store, Replica: h.Reader, Host: h, Log: slog.New(slog.DiscardHandler)})
+			peers[v] = New(Config{Store: h.Store, Replica: h.Reader, Host: h, Mesh: h, Log: slog.New(slog.DiscardHandler)})
 		}
 		for _, peer := range peers {
 			running.Go(func() { peer.Run(ctx) })
@@ -291,8 +302,66 @@ func testFilling(t *testing.T, leaveOut func(*world)) {
 		time.Sleep(time.Minute)
 		stop()
 		running.Wait()
-		if _, err := verify.Replica(t.Context(), w.Genesis, w.skipper.Reader); err != nil || w.skipper.Missing() != 0 {
+		if _, err := verify.Replica(t.Context(), w.Genesis, w.skipper.Reader, verify.Range{}); err != nil || w.skipper.Missing() != 0 {
 			t.Errorf("%d blocks are missing: %v", w.skipper.Missing(), err)
 		}
 	})
+}
+
+// bodies returns how many of a node's blocks have their sub-blocks. All must have their receipts.
+func (w *world) bodies(t *testing.T, node *chaintest.Node) (count int) {
+	t.Helper()
+	for block := uint64(1); block <= w.source.Final().Header.Block; block++ {
+		want, _ := w.source.Block(api.BlockParams{Number: block, Receipts: true})
+		if got, err := node.Block(api.BlockParams{Number: block, Receipts: true}); !reflect.DeepEqual(got, want) {
+			t.Fatalf("block %d: got %+v and %v, want %+v", block, got, err, want)
+		}
+		if _, err := node.Block(api.BlockParams{Number: block, SubBlocks: true}); err == nil {
+			count++
+		} else if !errors.Is(err, replica.ErrNoBodies) {
+			t.Fatal(err)
+		}
+	}
+	return count
+}
+
+func TestOldBodiesAreDroppedAndTheirReceiptsKept(t *testing.T) {
+	w := newWorld(0)
+	w.skipper.Options.RetainBodies = 8
+	w.skipper.Restart()
+	for range 30 {
+		w.grow(1)
+		w.follow()
+	}
+	w.skipper.Restart()
+	if count := w.bodies(t, w.skipper); count != 8 || w.skipper.Missing() != 0 {
+		t.Errorf("%d blocks have their sub-blocks, and %d are missing", count, w.skipper.Missing())
+	}
+	w.compareReceipts(t)
+}
+
+func (w *world) compareReceipts(t *testing.T) {
+	t.Helper()
+	for i, id := range w.ids {
+		want, _ := w.source.Payment(id, 0, true)
+		if got, err := w.skipper.Payment(id, 0, true); !reflect.DeepEqual(got, want) {
+			t.Fatalf("purchase %d: got %+v and %v, want %+v", i, got, err, want)
+		}
+	}
+}
+
+// Without pieces in brief, replacing the disks one after another would lose the receipts with the sub-blocks.
+func TestReceiptsComeBackFromPeersThatHaveDroppedTheBodies(t *testing.T) {
+	for kept, missing := range map[uint64]bool{8: false, 0: true} {
+		w := newWorld(0)
+		w.source.Options.RetainBodies, w.skipper.Options.RetainBodies, w.detail = 8, kept, withBodiesIfHeld
+		w.source.Restart()
+		w.skipper.Restart()
+		w.skip(t, 26)
+		w.add(t, w.gap(t), 1000)
+		if count := w.bodies(t, w.skipper); count != 8 || (w.skipper.Missing() > 0) != missing {
+			t.Errorf("keeping %d, it has the sub-blocks of %d blocks, and %d are missing", kept, count, w.skipper.Missing())
+		}
+		w.compareReceipts(t)
+	}
 }

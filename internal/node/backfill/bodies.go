@@ -7,43 +7,54 @@ import (
 	"kestrel/internal/wait"
 )
 
-// fetchBodies gets the sub-blocks of the partial blocks that the validator took in brief, from the newest down.
-// It returns when none is left, or when every peer in turn has had nothing, so that the older gaps get their turn.
+// leastTries is how many useless answers in a row end a pass, where there are fewer sources than that.
+const leastTries = 8
+
+// fetchBodies gets the sub-blocks of the final partial blocks that the node has only in brief, from the newest down.
+// It returns when it has passed the oldest, or when every source in turn has had nothing, so that the gaps get their turn.
 func (b *Backfill) fetchBodies(ctx context.Context, pace *pacer) {
-	for failures := 0; failures < b.Replica.Network().Size() && ctx.Err() == nil; {
-		wanted, _ := b.Replica.LastBodiless()
+	for failures, top := 0, b.Replica.Tips().Final.Seq; failures < max(b.sources.count(), leastTries) && ctx.Err() == nil; {
+		wanted := b.Replica.LastBodiless(top)
 		if wanted == nil {
 			return
 		}
-		pace.rest(0)
-		peer, answer := b.ask(ctx, wanted.Seq)
-		pace.start()
-		pieces, err := decodeAnswer(b.Replica.Network(), answer, wanted.Seq, wanted.Hash)
-		if err != nil {
-			b.Log.Warn("a validator sent history that is not ours", "peer", peer, "error", err)
+		w := &want{seq: wanted.Seq, lowest: wanted.Seq, detail: withBodies}
+		for w.seq-w.lowest < maxPieces && b.Replica.LacksBodies(w.lowest-1) != nil {
+			w.lowest--
 		}
-		if len(pieces) == 0 {
-			failures++
+		pace.rest(0)
+		source, answer := b.sources.ask(ctx, w)
+		pace.start()
+		pieces, err := decodeAnswer(b.Replica, answer, wanted.Seq, wanted.Hash)
+		if err != nil {
+			b.Log.Warn("a node sent history that is not ours", "peer", source, "error", err)
+		}
+		filled, err := b.fillBodies(pieces)
+		if err != nil {
+			return
+		}
+		if filled == 0 {
+			// The source may itself be waiting for the newest, as another archive is. What is skipped is left to the next pass.
+			failures, top = failures+1, wanted.Seq-min(wanted.Seq, 8<<min(failures, leastTries))
+			b.sources.passOver()
 			wait.For(ctx, retryPause)
 			pace.start()
 			continue
 		}
-		if failures = 0; b.fillBodies(pieces) != nil {
-			return
-		}
+		failures, top = 0, wanted.Seq-filled
 		pace.rest(len(answer))
 	}
 }
 
-func (b *Backfill) fillBodies(pieces []*replica.Piece) error {
+// fillBodies returns how many of the first pieces have their sub-blocks.
+func (b *Backfill) fillBodies(pieces []*replica.Piece) (filled uint64, err error) {
 	for _, piece := range pieces {
-		lacking, err := b.Replica.Bodiless(piece.Seq)
-		if lacking != nil {
+		if piece.Brief || err != nil {
+			break
+		}
+		if filled++; b.Replica.LacksBodies(piece.Seq) != nil {
 			err = b.Replica.FillBodies(&piece.Whole)
 		}
-		if err != nil {
-			return err
-		}
 	}
-	return nil
+	return filled, err
 }

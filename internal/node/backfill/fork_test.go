@@ -41,7 +41,7 @@ func TestAGapThatLeadsToAnotherBranchIsNotJoined(t *testing.T) {
 	gap := w.gap(t)
 	var err error
 	for seq, hash, ok := gap.Want(); ok && err == nil; seq, hash, ok = gap.Want() {
-		pieces, _ := decodeAnswer(w.Network.Network, w.answer(seq), seq, hash)
+		pieces, _ := decodeAnswer(w.skipper.Reader, w.answer(seq), seq, hash)
 		var mend *replica.Mend
 		if mend, err = gap.Add(pieces[0]); mend != nil {
 			w.skipper.Mend(mend)
@@ -64,7 +64,7 @@ func TestHistoryFromTheOtherSideOfAForkHaltsTheValidator(t *testing.T) {
 		var peers [3]*Backfill
 		for v, node := range []*chaintest.Node{other.source, w.skipper, other.source} {
 			h := &host{Node: node, self: chain.Validator(v), peers: &peers}
-			peers[v] = New(Config{Store: h.Store, Replica: h.Reader, Host: h, Log: slog.New(slog.DiscardHandler)})
+			peers[v] = New(Config{Store: h.Store, Replica: h.Reader, Host: h, Mesh: h, Log: slog.New(slog.DiscardHandler)})
 		}
 		for _, peer := range peers {
 			running.Go(func() { peer.Run(ctx) })

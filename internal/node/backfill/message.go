@@ -10,10 +10,10 @@ import (
 
 // The first byte of a message, in the range that consensus leaves to its driver.
 //
-//	want   = kind ‖ seq
+//	want   = kind ‖ seq ‖ lowest seq ‖ detail
 //	answer = kind ‖ seq ‖ a piece for each partial block from seq down
-//	piece  = whole ‖ an outcome for each payment ‖ flag ‖ certificate, if the flag is set
-//	         ‖ the parent's header, if this opens any block but the first
+//	piece  = (0 ‖ whole ‖ an outcome for each payment, or in brief 1 ‖ header ‖ length ‖ stored receipts)
+//	         ‖ flag ‖ certificate, if the flag is set ‖ the parent's header, if this opens any block but the first
 const (
 	kindWant = 0xc0 + iota
 	kindAnswer
@@ -24,26 +24,52 @@ func Owns(message []byte) bool {
 	return len(message) > 0 && (message[0] == kindWant || message[0] == kindAnswer)
 }
 
-func encodeWant(seq uint64) []byte { return binary.BigEndian.AppendUint64([]byte{kindWant}, seq) }
+// A want asks for the partial blocks from seq down to lowest.
+type want struct {
+	seq, lowest uint64
+	detail      detail
+}
 
-func decodeWant(message []byte) (seq uint64, err error) {
-	d := chain.NewDecoder(message)
+// A detail says whether the pieces are to have their sub-blocks.
+type detail uint8
+
+const (
+	withBodies detail = iota
+	withBodiesIfHeld
+	inBrief
+)
+
+func (w *want) encode() []byte {
+	return append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{kindWant}, w.seq), w.lowest), byte(w.detail))
+}
+
+// Read reads what encode wrote.
+func (w *want) Read(d *chain.Decoder) {
 	d.Require(d.Uint8() == kindWant, "no request for history")
-	seq = d.Uint64()
-	return seq, d.Finish()
+	w.seq, w.lowest, w.detail = d.Uint64(), d.Uint64(), detail(d.Uint8())
+	d.Require(w.detail <= inBrief, "no such detail")
 }
 
 func beginAnswer(seq uint64) []byte { return binary.BigEndian.AppendUint64([]byte{kindAnswer}, seq) }
 
-func appendPiece(b, whole []byte, frame *chain.Frame, certificate *chain.Certificate, parent *chain.Header) []byte {
-	b = append(b, whole...)
+func appendWhole(b, whole []byte, frame *chain.Frame) []byte {
+	b = append(chain.AppendBool(b, false), whole...)
 	for i := range frame.Receipts {
 		b = append(b, byte(frame.Receipts[i].Outcome))
 	}
+	return b
+}
+
+func appendBrief(b []byte, header *chain.Header, receipts []byte) []byte {
+	return append(chain.AppendCount(header.Append(chain.AppendBool(b, true)), len(receipts)), receipts...)
+}
+
+// endPiece follows appendWhole or appendBrief.
+func endPiece(b []byte, certificate *chain.Certificate, parent *chain.Header) []byte {
 	if b = chain.AppendBool(b, certificate != nil); certificate != nil {
 		b = certificate.Append(b)
 	}
-	if frame.Header.Part == 1 && parent.Seq > 0 {
+	if parent.Closes && parent.Seq > 0 {
 		b = parent.Append(b)
 	}
 	return b
@@ -51,13 +77,13 @@ func appendPiece(b, whole []byte, frame *chain.Frame, certificate *chain.Certifi
 
 // decodeAnswer returns an answer's pieces, if they lead down from the partial
 // block with this seq and hash. An answer to an earlier question has none.
-func decodeAnswer(network *chain.Network, message []byte, seq uint64, hash chain.Hash) (pieces []*replica.Piece, err error) {
+func decodeAnswer(r *replica.Reader, message []byte, seq uint64, hash chain.Hash) (pieces []*replica.Piece, err error) {
 	d := chain.NewDecoder(message)
 	if d.Uint8() != kindAnswer || d.Uint64() != seq {
 		return nil, nil
 	}
 	for d.More() && len(pieces) < maxPieces {
-		pieces = append(pieces, readPiece(d, network))
+		pieces = append(pieces, readPiece(d, r))
 	}
 	if err := d.Finish(); err != nil {
 		return nil, err
@@ -66,7 +92,7 @@ func decodeAnswer(network *chain.Network, message []byte, seq uint64, hash chain
 		return nil, otherChain(pieces)
 	}
 	for i, piece := range pieces {
-		if err := check(network, piece, hash); err != nil {
+		if err := check(r.Network(), piece, hash); err != nil {
 			return nil, fmt.Errorf("partial block %d: %w", seq-uint64(i), err)
 		}
 		hash = piece.Parent
@@ -92,19 +118,27 @@ func (pieces otherChain) checkAgainst(forks *replica.Forks) error {
 	return nil
 }
 
-func readPiece(d *chain.Decoder, network *chain.Network) *replica.Piece {
-	p := new(replica.Piece)
-	p.Read(d)
-	p.Receipts = p.Unexecuted()
-	for i := range p.Receipts {
-		p.Receipts[i].Outcome = chain.Outcome(d.Uint8())
+func readPiece(d *chain.Decoder, r *replica.Reader) *replica.Piece {
+	p := &replica.Piece{Brief: d.Bool()}
+	if p.Brief {
+		p.Header.Read(d)
+		frame, err := r.DecodeReceipts(&p.Header, d.Take(int(d.Uint32())))
+		if d.Require(err == nil, "receipts that are not the header's"); err == nil {
+			p.Receipts = frame.Receipts
+		}
+	} else {
+		p.Read(d)
+		p.Receipts = p.Unexecuted()
+		for i := range p.Receipts {
+			p.Receipts[i].Outcome = chain.Outcome(d.Uint8())
+		}
 	}
 	if d.Bool() {
 		p.Certificate = new(chain.Certificate)
 		p.Certificate.Read(d)
 	}
 	if p.Seq == 1 {
-		p.Before = &network.Origin().Header
+		p.Before = &r.Network().Origin().Header
 	} else if p.Part == 1 {
 		p.Before = new(chain.Header)
 		p.Before.Read(d)
@@ -118,7 +152,7 @@ func check(network *chain.Network, p *replica.Piece, hash chain.Hash) error {
 	switch c := p.Certificate; {
 	case p.Hash != hash || p.Before != nil && p.Before.Hash != p.Parent:
 		return fmt.Errorf("%w: it is not on this chain", chain.ErrLink)
-	case chain.ReceiptsRoot(p.Receipts) != p.Header.Receipts:
+	case !p.Brief && chain.ReceiptsRoot(p.Receipts) != p.Header.Receipts:
 		return fmt.Errorf("%w: its outcomes are not those of its header", chain.ErrProof)
 	case c != nil && (c.Seq != p.Seq || c.Hash != p.Hash):
 		return fmt.Errorf("%w: its certificate is for another", chain.ErrProof)

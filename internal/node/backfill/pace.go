@@ -34,7 +34,7 @@ func newPacer(ctx context.Context, host Host) *pacer {
 // start says that the time until now was spent waiting, not working.
 func (p *pacer) start() { p.since = time.Now() }
 
-// rest pays for the work since the last start or rest, and then waits until the validator is idle.
+// rest pays for the work since the last start or rest, and then waits until the node is idle.
 func (p *pacer) rest(bytes int) {
 	p.owed += max(restFactor*time.Since(p.since), time.Duration(bytes)*time.Second/bytesPerSecond)
 	if p.owed >= shortestRest {

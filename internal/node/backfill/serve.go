@@ -13,43 +13,68 @@ const (
 	answerSize = 1 << 20
 )
 
-// serve answers the peers in turn. They share one pace, so asking more costs us nothing more.
+// serve answers the peers in turn, and the archives. They share one pace, so asking more costs us nothing more.
 func (b *Backfill) serve(ctx context.Context) {
 	pace := newPacer(ctx, b.Host)
 	for {
 		select {
 		case <-b.wanted:
+		case r := <-b.requests:
+			pace.start()
+			answer := b.answer(r.want)
+			r.answer <- answer
+			pace.rest(len(answer))
 		case <-ctx.Done():
 			return
 		}
 		for peer := range b.wants {
-			if seq := b.wants[peer].Swap(0); seq != 0 && ctx.Err() == nil {
+			if w := b.wants[peer].Swap(nil); w != nil && ctx.Err() == nil {
 				pace.start()
-				answer := b.answer(seq)
-				b.Host.SendBulk(chain.Validator(peer), answer)
+				answer := b.answer(w)
+				b.Mesh.SendBulk(chain.Validator(peer), answer)
 				pace.rest(len(answer))
 			}
 		}
 	}
 }
 
-// answer returns the final partial blocks from seq down, as far as we hold them.
-func (b *Backfill) answer(seq uint64) []byte {
-	answer := beginAnswer(seq)
-	if seq > b.Replica.Tips().Final.Seq {
+// answer returns the final partial blocks that are wanted, as far as we hold them.
+func (b *Backfill) answer(w *want) []byte {
+	answer := beginAnswer(w.seq)
+	if w.seq > b.Replica.Tips().Final.Seq {
 		return answer
 	}
-	for count := 0; seq > 0 && count < maxPieces && len(answer) < answerSize; seq, count = seq-1, count+1 {
-		frame, err := b.Replica.Frame(seq)
-		if err != nil {
+	for seq := w.seq; seq >= max(w.lowest, 1) && w.seq-seq < maxPieces && len(answer) < answerSize; seq-- {
+		longer, ok := b.appendPiece(answer, seq, w.detail)
+		if !ok {
 			break
 		}
-		parent, err := b.Replica.Header(seq - 1)
-		whole, _ := b.Store.Get(store.Wholes, seq)
-		if err != nil || whole == nil {
-			break
-		}
-		answer = appendPiece(answer, whole, frame, b.Replica.Certificate(seq), parent)
+		answer = longer
 	}
 	return answer
+}
+
+func (b *Backfill) appendPiece(answer []byte, seq uint64, detail detail) (_ []byte, ok bool) {
+	frame, err := b.Replica.Frame(seq)
+	if err != nil {
+		return nil, false
+	}
+	parent, err := b.Replica.Header(seq - 1)
+	if err != nil {
+		return nil, false
+	}
+	var whole []byte
+	if detail != inBrief {
+		whole, _ = b.Store.Get(store.Wholes, seq)
+	}
+	if whole != nil {
+		answer = appendWhole(answer, whole, frame)
+	} else if detail == withBodies {
+		return nil, false
+	} else if receipts, err := b.Replica.StoredReceipts(&frame.Header); err == nil {
+		answer = appendBrief(answer, &frame.Header, receipts)
+	} else {
+		return nil, false
+	}
+	return endPiece(answer, b.Replica.Certificate(seq), parent), true
 }

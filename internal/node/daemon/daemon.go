@@ -20,6 +20,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/node/backfill"
 	"kestrel/internal/node/relay"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/genesis"
@@ -28,7 +29,7 @@ import (
 	"kestrel/internal/transport/netem"
 )
 
-// Settings are those that every node has. Retain, ForksSettledThrough, RelayTo, Trusted, Access, Limits, Emulator and WallClock are optional.
+// Settings are those that every node has. Retain, RetainBodies, ForksSettledThrough, RelayTo, Trusted, Access, Limits, Emulator and WallClock are optional.
 type Settings struct {
 	Genesis *genesis.Genesis
 	// Data is the folder that the node keeps the chain in.
@@ -37,6 +38,8 @@ type Settings struct {
 	Listener net.Listener
 	// Retain is how much history to keep. Zero keeps all.
 	Retain time.Duration
+	// RetainBodies is how long signed sub-blocks are kept. Zero keeps them as long as the history.
+	RetainBodies time.Duration
 	// ForksSettledThrough is as in replica.Options.
 	ForksSettledThrough uint64
 	// RelayTo holds the only addresses whose read nodes may follow this node. Empty allows all.
@@ -70,12 +73,12 @@ type Daemon struct {
 
 // Open opens the data folder, and calls load, if there is one, for the role's own rows. Data
 // that any of them finds damaged is set aside, and the node catches up as if it had none.
-// The settings decide the options' Retain, ForksSettledThrough and SideBySide.
+// The settings decide the options' Retain, RetainBodies, ForksSettledThrough and SideBySide.
 func Open(s Settings, options replica.Options, load func(*Daemon) error) (*Daemon, error) {
-	if s.Retain < 0 {
-		return nil, fmt.Errorf("cannot retain %s of history", s.Retain)
+	if shortest := min(s.Retain, s.RetainBodies); shortest < 0 {
+		return nil, fmt.Errorf("cannot retain %s of history", shortest)
 	}
-	options.Retain = uint64((s.Retain + chain.SlotDuration - 1) / chain.SlotDuration)
+	options.Retain, options.RetainBodies = blocksIn(s.Retain), blocksIn(s.RetainBodies)
 	options.SideBySide, options.ForksSettledThrough = sideBySide, s.ForksSettledThrough
 	d, err := open(s, options, load)
 	if errors.Is(err, store.ErrCorrupt) {
@@ -91,6 +94,10 @@ func Open(s Settings, options replica.Options, load func(*Daemon) error) (*Daemo
 	}
 	d.Metrics = newMetrics(d)
 	return d, nil
+}
+
+func blocksIn(d time.Duration) uint64 {
+	return uint64((d + chain.SlotDuration - 1) / chain.SlotDuration)
 }
 
 func sideBySide(n int, call func(i int)) {
@@ -121,6 +128,8 @@ type Role struct {
 	Name  api.Role
 	Node  rpc.Node
 	Relay *relay.Server
+	// Backfill is nil unless the node has sub-blocks. It serves the archives that may follow the node.
+	Backfill *backfill.Backfill
 	// SubBlocks and NextNonce are optional, as in rpc.Config.
 	SubBlocks func(context.Context, api.BlockParams) (api.Block, error)
 	NextNonce func(context.Context, chain.Address) uint64
@@ -129,6 +138,13 @@ type Role struct {
 // Serve serves the API until the context ends.
 func (d *Daemon) Serve(ctx context.Context, role Role) error {
 	s, timed := &d.settings, newStopwatch(role.Node, d.Replica.Reader, d.Metrics)
+	mount := map[string]http.Handler{relay.Path: role.Relay}
+	if role.Backfill != nil {
+		mount[backfill.Path] = role.Relay.OnlyFollowers(role.Backfill)
+		d.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "kestrel_missing_blocks", Help: "At most so many old blocks are still to be fetched, after a snapshot or a long absence.",
+		}, func() float64 { return float64(d.Replica.Missing()) }))
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { d.reportFork(ctx); return nil })
 	group.Go(func() error { d.reportEpochs(ctx); return nil })
@@ -137,7 +153,7 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 		return rpc.Serve(ctx, s.Listener, rpc.Config{
 			Role: role.Name, Genesis: s.Genesis, Replica: d.Replica.Reader, Node: timed, Log: s.Log, Metrics: d.Metrics,
 			Limits: s.Limits, Access: s.Access,
-			SubBlocks: role.SubBlocks, NextNonce: role.NextNonce, Mount: map[string]http.Handler{relay.Path: role.Relay},
+			SubBlocks: role.SubBlocks, NextNonce: role.NextNonce, Mount: mount,
 		})
 	})
 	return group.Wait()

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrel/api"
+	"kestrel/internal/node/backfill"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/relay"
 	"kestrel/internal/state/replica"
@@ -20,11 +21,13 @@ import (
 // retainedHashes is a week's worth. For a follower that was away longer, the proof of a snapshot comes from upstream.
 const retainedHashes = 7 * replica.PartialsPerDay
 
-// Config describes a read node. Nothing in its data folder is irreplaceable.
+// Config describes a read node. Nothing in its data folder is irreplaceable, unless it is the last archive.
 type Config struct {
 	daemon.Settings
 	// Seeds are URLs of validators or read nodes. One that answers is enough to find the rest.
 	Seeds []string
+	// Archive makes the node fetch and keep all history, with the signed sub-blocks, from its seeds. Retain is then ignored.
+	Archive bool
 	// Advertise is this node's URL. Without it, no other read node is referred here.
 	Advertise string
 	// TLS, if not nil, replaces the default settings for upstreams with https URLs.
@@ -41,6 +44,9 @@ func Run(ctx context.Context, config Config) error {
 	}
 	// A random phase keeps the read nodes from all saving at the same moment.
 	options := replica.Options{CheckpointPhase: uint64(rand.Uint32()), LazyRoots: true, RetainHashes: retainedHashes}
+	if config.Archive {
+		config.Retain, options.WantBodies, options.KeepLedgers = 0, true, true
+	}
 	d, err := daemon.Open(config.Settings, options, nil)
 	if err != nil {
 		return err
@@ -54,11 +60,26 @@ func Run(ctx context.Context, config Config) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return follower.Run(ctx) })
-	group.Go(func() error {
-		return d.Serve(ctx, daemon.Role{Name: api.RoleReader, Node: node, Relay: follower.Server(), SubBlocks: node.subBlocks})
-	})
+	role := daemon.Role{Name: api.RoleReader, Node: node, Relay: follower.Server(), SubBlocks: node.subBlocks}
+	if config.Archive {
+		role.Backfill = backfill.New(backfill.Config{
+			Store: d.Store, Replica: d.Replica.Reader, Seeds: config.Seeds, Credentials: node.credentials, Log: config.Log,
+			Host: archiveHost{follower, func(mend *replica.Mend) bool { return follower.Mend(ctx, mend) }},
+		})
+		group.Go(func() error { role.Backfill.Run(ctx); return nil })
+	}
+	group.Go(func() error { return d.Serve(ctx, role) })
 	return errors.Join(group.Wait(), d.Close())
 }
+
+// An archiveHost is the backfill.Host of a read node.
+type archiveHost struct {
+	follower *relay.Follower
+	mend     func(*replica.Mend) bool
+}
+
+func (h archiveHost) Idle() bool                   { return !h.follower.Health().Stale }
+func (h archiveHost) Mend(mend *replica.Mend) bool { return h.mend(mend) }
 
 func (c *Config) check() error {
 	if len(c.Seeds) == 0 {

@@ -66,6 +66,7 @@ type Follower struct {
 	// outOfOrder is direct.OutOfOrder, except in tests.
 	outOfOrder func(net.Conn) uint32
 	events     chan event
+	calls      chan func()
 	group      sync.WaitGroup
 	moves      prometheus.Counter
 	lies       prometheus.Counter
@@ -100,6 +101,7 @@ func NewFollower(config FollowerConfig) *Follower {
 		},
 		outOfOrder: direct.OutOfOrder,
 		events:     make(chan event, eventQueue),
+		calls:      make(chan func()),
 		chooser:    branch.NewChooser(config.Replica),
 		uplinks:    map[tree.Link]*uplink{},
 		refusals:   rate.Sometimes{Interval: 10 * time.Second},
@@ -147,6 +149,17 @@ func (f *Follower) Submit(payment *chain.Payment, reply func(api.Acceptance, *ap
 	}
 }
 
+// Mend has Run apply a mend to the replica, and returns what that says, or false if the context ends first.
+func (f *Follower) Mend(ctx context.Context, mend *replica.Mend) bool {
+	applied := make(chan bool, 1)
+	select {
+	case f.calls <- func() { applied <- f.config.Replica.Mend(mend) }:
+		return <-applied
+	case <-ctx.Done():
+		return false
+	}
+}
+
 // askUpstream passes on a follower's question, and reports whether it did. If so, it calls reply once.
 func (f *Follower) askUpstream(want wantAncestor, reply func(*chain.Ancestor)) bool {
 	upstream := f.upstream.Load()
@@ -170,6 +183,8 @@ func (f *Follower) Run(ctx context.Context) error {
 		select {
 		case event := <-f.events:
 			work(event.history, func() { f.handle(event) })
+		case call := <-f.calls:
+			call()
 		case <-timer.C:
 		case <-ctx.Done():
 			return nil

@@ -139,6 +139,17 @@ func (s *Server) passOn(unexecuted *frame) {
 	}
 }
 
+// OnlyFollowers keeps a handler from the addresses that may not follow this node.
+func (s *Server) OnlyFollowers(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if s.allows(request.RemoteAddr) {
+			handler.ServeHTTP(w, request)
+		} else {
+			http.Error(w, "this address is outside the node's relay-to", http.StatusForbidden)
+		}
+	})
+}
+
 // advertised returns the address at which a caller says that it can be followed, unless the caller is a stranger.
 func (s *Server) advertised(request *http.Request) string {
 	address := request.Header.Get(headerAdvertise)

@@ -3,8 +3,6 @@ package validator
 import (
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"kestrel/chain"
 	"kestrel/internal/node/backfill"
 	"kestrel/internal/protocol/consensus"
@@ -15,16 +13,13 @@ import (
 const idleBacklog = 50 * time.Millisecond
 
 func (n *node) newBackfill() *backfill.Backfill {
-	n.daemon.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "kestrel_missing_blocks", Help: "At most so many old blocks are still to be fetched, after a snapshot or a long absence.",
-	}, func() float64 { return float64(n.replica.Missing()) }))
-	return backfill.New(backfill.Config{Store: n.store, Replica: n.replica, Host: n, Log: n.Log})
+	return backfill.New(backfill.Config{Store: n.store, Replica: n.replica, Host: n, Mesh: n, Log: n.Log})
 }
 
-// SendBulk implements backfill.Host.
+// SendBulk implements backfill.Mesh.
 func (n *node) SendBulk(to chain.Validator, message []byte) { n.Send(to, consensus.Bulk, message) }
 
-// Live implements backfill.Host.
+// Live implements backfill.Mesh.
 func (n *node) Live(peer chain.Validator) bool { return n.currentView().Live[peer] }
 
 // Idle implements backfill.Host.

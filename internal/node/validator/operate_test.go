@@ -52,7 +52,7 @@ func TestHistoryOutlivesEveryDiskThatHeldIt(t *testing.T) {
 		})
 	}
 	n.stop(0)
-	if summary, err := verify.Folder(t.Context(), n.Genesis, n.members[0].dir); err != nil || summary.Payments < 4 {
+	if summary, err := verify.Folder(t.Context(), n.Genesis, n.members[0].dir, verify.Range{}); err != nil || summary.Payments < 4 {
 		t.Errorf("got %+v and %v", summary, err)
 	}
 }

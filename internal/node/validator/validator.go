@@ -100,7 +100,7 @@ func Run(ctx context.Context, config Config) error {
 		}
 	}()
 	// The phase has the validators save their checkpoints one at a time.
-	options := replica.Options{CheckpointEvery: checkpointEvery, CheckpointPhase: checkpointPhase(network, config.Key.Public())}
+	options := replica.Options{KeepLedgers: true, CheckpointEvery: checkpointEvery, CheckpointPhase: checkpointPhase(network, config.Key.Public())}
 	if _, err := daemon.Open(config.Settings, options, func(d *daemon.Daemon) error { return n.load(ctx, d) }); errors.Is(err, context.Canceled) {
 		return nil // while it waited for a seat
 	} else if err != nil {
@@ -172,7 +172,7 @@ func (n *node) serve(stop context.Context) (err error) {
 		Emulator: n.Emulator, Log: n.Log, Metrics: n.daemon.Metrics,
 	})
 	group.Go(func() error {
-		return n.daemon.Serve(ctx, daemon.Role{Name: api.RoleValidator, Node: n, Relay: relays, NextNonce: n.nextNonce})
+		return n.daemon.Serve(ctx, daemon.Role{Name: api.RoleValidator, Node: n, Relay: relays, Backfill: n.backfill, NextNonce: n.nextNonce})
 	})
 	group.Go(func() error { n.bodies.run(ctx); return nil })
 	group.Go(func() error { n.chores.run(ctx); return nil })

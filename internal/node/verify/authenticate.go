@@ -3,6 +3,8 @@ package verify
 import (
 	"errors"
 	"fmt"
+	"reflect"
+	"slices"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -17,7 +19,7 @@ type block struct {
 
 type partial struct {
 	chain.Whole
-	// receipts are the source's word, until the payments are executed.
+	// receipts are those of the sub-blocks' payments, with the outcomes that the header signs.
 	receipts []chain.Receipt
 }
 
@@ -32,6 +34,9 @@ func authenticate(network *chain.Network, served *api.Block) (*block, error) {
 			return nil, errors.New("it is not one whole block")
 		}
 		whole, err := checkWhole(network, batch, p)
+		if err == nil {
+			err = checkReceipts(&whole, p.Receipts)
+		}
 		if err == nil && p.Certificate != nil {
 			anchor := chain.Anchor{Headers: []chain.Header{p.Header}, Certificate: p.Certificate}
 			_, err = anchor.Verify(network)
@@ -78,4 +83,18 @@ func checkWhole(network *chain.Network, batch *chain.Batch, p *api.Partial) (who
 		return whole, fmt.Errorf("%w in a sub-block of lane %d", chain.ErrSignature, bad[0].Lane)
 	}
 	return whole, nil
+}
+
+func checkReceipts(whole *chain.Whole, served []chain.Receipt) error {
+	if int(whole.Count) != len(served) || !slices.EqualFunc(served, whole.Unexecuted(), samePayment) || chain.ReceiptsRoot(served) != whole.Receipts {
+		return errors.New("the receipts are not those of its payments, or do not give its receipts root")
+	}
+	return nil
+}
+
+// samePayment compares all but the outcomes.
+func samePayment(a, b chain.Receipt) bool {
+	attachments := a.Transfer == b.Transfer && a.Act == b.Act || reflect.DeepEqual(a.Transfer, b.Transfer) && reflect.DeepEqual(a.Act, b.Act)
+	a.Transfer, b.Transfer, a.Act, b.Act, a.Outcome = nil, nil, nil, nil, b.Outcome
+	return attachments && a == b
 }

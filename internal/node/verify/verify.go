@@ -1,14 +1,14 @@
-// Package verify replays a chain from its genesis, and trusts nothing else. It checks every
+// Package verify replays a chain, or a range of its blocks, and trusts nothing but its genesis. It checks every
 // signature of a payer, lane, proposer and voter, every link, every outcome and every root.
 //
 // It only reads its source. It shares the ledger with the nodes, but none of their consensus code.
 package verify
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"runtime"
 	"slices"
 	"sync"
@@ -17,6 +17,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/ledger"
+	"kestrel/internal/state/replica"
 )
 
 // ErrFalse is wrapped by every error about the chain itself. Any other is the source's.
@@ -27,6 +28,10 @@ type Source func(ctx context.Context, params api.BlockParams) (api.Block, error)
 
 // A Summary says what has been checked.
 type Summary struct {
+	// First is the first block. Executed says that the outcomes and state roots were computed again, which takes
+	// the ledger from before it. Otherwise they have only a majority's word, and StateRoots and Supply are 0.
+	First    uint64 `json:"first"`
+	Executed bool   `json:"executed"`
 	// Last closes the last block.
 	Last         chain.Position `json:"last"`
 	SubBlocks    int            `json:"sub_blocks"`
@@ -40,11 +45,42 @@ type Summary struct {
 	Supply   chain.Amount `json:"supply"`
 }
 
-// maxAhead bounds the blocks that are fetched and checked at once. Each may take tens of megabytes.
-const maxAhead = 8
+// A Range is some blocks. A First of 0 means the first of the chain, and a Last of 0 the last that is final.
+type Range struct{ First, Last uint64 }
 
-// Run checks blocks 1 to last. The network is the genesis with the proofs of its epochs, which Run holds against the blocks. After an error, the summary covers the blocks that were good.
-func Run(ctx context.Context, g *genesis.Genesis, network *chain.Network, source Source, last uint64) (Summary, error) {
+// within fills in the range's defaults, for a chain that is final up to a block.
+func (r Range) within(final uint64) (Range, error) {
+	if r.First, r.Last = max(r.First, 1), cmp.Or(r.Last, final); r.Last > final || r.First > max(r.Last, 1) {
+		return r, fmt.Errorf("blocks %d to %d are no range of a chain that is final up to block %d", r.First, r.Last, final)
+	}
+	return r, nil
+}
+
+// Run checks a range of a chain that is final up to a block. The network is the genesis with the proofs of its epochs,
+// which Run holds against the blocks. After an error, the summary covers the blocks that were good.
+//
+// Outcomes and state roots are checked only if the range begins with block 1.
+func Run(ctx context.Context, g *genesis.Genesis, network *chain.Network, source Source, final uint64, blocks Range) (Summary, error) {
+	blocks, err := blocks.within(final)
+	if err != nil {
+		return Summary{}, err
+	}
+	r := &replay{network: network, summary: Summary{First: blocks.First}}
+	if blocks.First == 1 {
+		r.startFrom(&replica.Past{Ledger: g.NewLedger(), Closing: g.Network.Origin().Header, Roots: map[uint64]chain.Hash{}})
+		r.parent = g.Network.Origin()
+	}
+	return r.run(ctx, source, blocks.Last)
+}
+
+// startFrom makes a replay begin after a block whose ledger is known.
+func (r *replay) startFrom(past *replica.Past) {
+	r.ledger, r.parent, r.ancestors, r.roots = past.Ledger, &chain.Partial{Header: past.Closing}, past.Ancestors, past.Roots
+	r.summary = Summary{First: past.Closing.Block + 1, Executed: true, Supply: past.Ledger.Base().Governance().Supply}
+}
+
+// run fetches and authenticates a block on each core, which is nearly all of the work, and applies them in order.
+func (r *replay) run(ctx context.Context, source Source, last uint64) (Summary, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var ahead sync.WaitGroup
 	defer ahead.Wait()
@@ -55,14 +91,17 @@ func Run(ctx context.Context, g *genesis.Genesis, network *chain.Network, source
 		err   error
 	}
 	var results []chan result
-	r := &replay{network: network, ledger: g.NewLedger(), parent: g.Network.Origin(), roots: map[uint64]chain.Hash{}}
-	for number, fetched := uint64(1), uint64(0); number <= last; number++ {
-		for len(results) < min(runtime.GOMAXPROCS(0), maxAhead) && fetched < last {
+	var opening chain.Amount
+	if r.ledger != nil {
+		opening = r.ledger.Total()
+	}
+	for number, fetched := r.summary.First, r.summary.First-1; number <= last; number++ {
+		for len(results) < runtime.GOMAXPROCS(0) && fetched < last {
 			fetched++
 			next, done := fetched, make(chan result, 1)
 			results = append(results, done)
 			ahead.Go(func() {
-				b, err := fetch(ctx, network, source, next)
+				b, err := fetch(ctx, r.network, source, next)
 				done <- result{b, err}
 			})
 		}
@@ -74,14 +113,17 @@ func Run(ctx context.Context, g *genesis.Genesis, network *chain.Network, source
 			return r.summary, fmt.Errorf("block %d: %w", number, err)
 		}
 	}
-	return r.summary, falsehood(r.checkTotal(g.Network.Supply))
+	return r.summary, falsehood(r.checkTotal(opening))
 }
 
 // checkTotal holds the balances to the opening supply, plus what was issued, minus what was redeemed.
 func (r *replay) checkTotal(opening chain.Amount) error {
 	s := &r.summary
+	if r.ledger == nil {
+		return nil
+	}
 	if want := opening + s.Issued - s.Redeemed; r.ledger.Total() != want || r.ledger.Base().Governance().Supply != want {
-		return fmt.Errorf("the balances add up to %v, but the genesis plus issued minus redeemed is %v", r.ledger.Total(), want)
+		return fmt.Errorf("the balances add up to %v, but those at the start plus issued minus redeemed is %v", r.ledger.Total(), want)
 	}
 	return nil
 }
@@ -103,6 +145,9 @@ func fetch(ctx context.Context, network *chain.Network, source Source, number ui
 		return nil, err
 	}
 	b, err := authenticate(network, &served)
+	if err == nil && b.partials[0].Block != number {
+		err = fmt.Errorf("%w: the source gave block %d, which has another parent", chain.ErrLink, b.partials[0].Block)
+	}
 	return b, falsehood(err)
 }
 
@@ -116,50 +161,78 @@ func falsehood(err error) error {
 // A replay is the chain up to the end of some block.
 type replay struct {
 	network *chain.Network
-	ledger  *ledger.Ledger
+	// parent is nil before a first block whose parent is unknown. Its Marks are nil if only they are.
 	parent  *chain.Partial
+	summary Summary
+
+	// The rest is unset without the ledger from before the first block.
+	ledger *ledger.Ledger
 	// ancestors covers the partial blocks before the parent.
 	ancestors chain.Accumulator
 	// roots holds the state roots that no header has signed yet, by block.
-	roots   map[uint64]chain.Hash
-	summary Summary
+	roots map[uint64]chain.Hash
 }
 
-func (r *replay) apply(b *block) error {
-	layer, summary := r.ledger.Base(), r.summary
+func (r *replay) apply(b *block) (err error) {
+	var layer *ledger.Layer
+	if r.ledger != nil {
+		layer = r.ledger.Base()
+	}
+	summary := r.summary
 	for i := range b.partials {
 		p := &b.partials[i]
 		if err := r.checkPlace(&p.Whole); err != nil {
 			return err
 		}
-		if err := r.checkEpoch(layer.Governance(), &p.Header); err != nil {
-			return err
+		if layer != nil {
+			if layer, err = r.execute(layer, p, &summary); err != nil {
+				return err
+			}
 		}
-		receipts := p.Unexecuted()
-		layer = r.ledger.Execute(layer, r.network.CommitteeOf(p.Term.Epoch()), p.Slot, receipts, nil)
-		if int(p.Count) != len(receipts) || p.Header.Receipts != chain.ReceiptsRoot(receipts) {
-			return fmt.Errorf("executing partial block %d does not give its receipts root", p.Seq)
-		}
-		if !slices.EqualFunc(p.receipts, receipts, sameReceipt) {
-			return fmt.Errorf("the receipts of partial block %d are not those of its payments", p.Seq)
-		}
-		summary.SubBlocks, summary.Payments = summary.SubBlocks+len(p.SubBlocks), summary.Payments+len(receipts)
-		summary.countMoney(receipts)
+		summary.SubBlocks, summary.Payments = summary.SubBlocks+len(p.SubBlocks), summary.Payments+len(p.receipts)
+		summary.countMoney(p.receipts)
 		r.parent = new(p.Partial)
 	}
-	r.ledger.Finalize(layer)
-	r.roots[r.parent.Block], _ = r.ledger.Root(r.parent.Hash)
-	summary.Last, summary.StateRoots = r.parent.Position(), int(r.parent.StateBlock)
-	summary.Certificates += b.certificates
-	summary.Supply = layer.Governance().Supply
+	if layer != nil {
+		r.ledger.Finalize(layer)
+		r.ledger.HashSideBySide(runtime.GOMAXPROCS(0), sideBySide)
+		r.roots[r.parent.Block], _ = r.ledger.Root(r.parent.Hash)
+		summary.Supply = layer.Governance().Supply
+	}
+	summary.Last, summary.Certificates = r.parent.Position(), summary.Certificates+b.certificates
 	r.summary = summary
 	return nil
 }
 
-func sameReceipt(a, b chain.Receipt) bool {
-	attachments := reflect.DeepEqual(a.Transfer, b.Transfer) && reflect.DeepEqual(a.Act, b.Act)
-	a.Transfer, b.Transfer, a.Act, b.Act = nil, nil, nil, nil
-	return attachments && a == b
+func sideBySide(n int, call func(i int)) {
+	var calls sync.WaitGroup
+	for i := range n {
+		calls.Go(func() { call(i) })
+	}
+	calls.Wait()
+}
+
+// execute checks all that takes the state after a partial block's parent.
+func (r *replay) execute(parent *ledger.Layer, p *partial, summary *Summary) (*ledger.Layer, error) {
+	if r.ancestors = r.ancestors.With(r.parent.Hash); p.Ancestors != r.ancestors.Root() {
+		return nil, fmt.Errorf("partial block %d signs false ancestors", p.Seq)
+	}
+	if p.StateBlock > r.parent.StateBlock {
+		if p.StateRoot != r.roots[p.StateBlock] {
+			return nil, fmt.Errorf("partial block %d signs a false state root for block %d", p.Seq, p.StateBlock)
+		}
+		if delete(r.roots, p.StateBlock); p.StateBlock >= summary.First {
+			summary.StateRoots++
+		}
+	}
+	if err := r.checkEpoch(parent.Governance(), &p.Header); err != nil {
+		return nil, err
+	}
+	layer, err := r.ledger.Verify(parent, r.network.CommitteeOf(p.Term.Epoch()), p.Slot, p.receipts, nil)
+	if err != nil {
+		return nil, fmt.Errorf("executing partial block %d does not give its receipts root: %w", p.Seq, err)
+	}
+	return layer, nil
 }
 
 // checkEpoch makes sure that no epoch outlasts the block that ends it, given the state after the header's parent.
@@ -170,22 +243,18 @@ func (r *replay) checkEpoch(state *chain.Governance, h *chain.Header) error {
 	return nil
 }
 
-// checkPlace checks all that relates a partial block to those before it.
+// checkPlace checks how a partial block follows its parent, as far as that is known.
 func (r *replay) checkPlace(w *chain.Whole) error {
-	if err := w.Follows(&r.parent.Header); err != nil {
-		return err
-	}
-	if r.ancestors = r.ancestors.With(r.parent.Hash); w.Ancestors != r.ancestors.Root() {
-		return fmt.Errorf("partial block %d signs false ancestors", w.Seq)
-	}
-	if w.StateBlock > r.parent.StateBlock {
-		if w.StateRoot != r.roots[w.StateBlock] {
-			return fmt.Errorf("partial block %d signs a false state root for block %d", w.Seq, w.StateBlock)
-		}
-		delete(r.roots, w.StateBlock)
-	}
 	marks := make([]chain.Mark, r.network.CommitteeOf(w.Term.Epoch()).Size())
-	copy(marks, r.parent.Marks)
+	if r.parent == nil && w.Part != 1 {
+		return errors.New("it is not one whole block")
+	}
+	if r.parent != nil {
+		if err := w.Follows(&r.parent.Header); err != nil {
+			return err
+		}
+		copy(marks, r.parent.Marks)
+	}
 	for _, sub := range w.SubBlocks {
 		if !r.network.Admits(sub, w.Term.Epoch()) {
 			return fmt.Errorf("partial block %d has a sub-block that is signed with a key of another epoch", w.Seq)
@@ -195,7 +264,7 @@ func (r *replay) checkPlace(w *chain.Whole) error {
 		}
 		marks[sub.Lane] = sub.Mark
 	}
-	if !slices.Equal(marks, w.Marks) {
+	if r.parent != nil && r.parent.Marks != nil && !slices.Equal(marks, w.Marks) {
 		return fmt.Errorf("the marks of partial block %d are not those of its sub-blocks", w.Seq)
 	}
 	return nil

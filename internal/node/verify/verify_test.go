@@ -56,7 +56,7 @@ func TestItCatchesWhatEveryValidatorSigned(t *testing.T) {
 	} {
 		network := chaintest.NewNetwork(3, 2, 1000)
 		node := grow(network, network.NewNode(replica.Options{}), edit)
-		summary, err := Replica(t.Context(), network.Genesis, node.Reader)
+		summary, err := Replica(t.Context(), network.Genesis, node.Reader, Range{})
 		expectFalse(t, summary, err, want)
 	}
 }
@@ -99,7 +99,7 @@ func TestItCatchesWhatASourceChanges(t *testing.T) {
 				c.edit(&b, &b.Partials[0])
 			}
 			return b, nil
-		}, 5)
+		}, 5, Range{})
 		expectFalse(t, summary, err, c.want)
 	}
 }
@@ -110,8 +110,8 @@ func TestAFolderVerifiesUntilARowIsChangedOrLost(t *testing.T) {
 		// With checkpoints, a node that starts on this folder would never read the row.
 		node := grow(network, network.NewNodeIn(dir, replica.Options{CheckpointEvery: 2}), nil)
 		check(t, node.Store.Close())
-		summary, err := Folder(t.Context(), network.Genesis, dir)
-		if want := (Summary{Last: node.Final().Header.Position(), SubBlocks: 5, Payments: 10, Certificates: 10, StateRoots: 4, Supply: 2 * chaintest.Funds}); summary != want {
+		summary, err := Folder(t.Context(), network.Genesis, dir, Range{})
+		if want := (Summary{First: 1, Executed: true, Last: node.Final().Header.Position(), SubBlocks: 5, Payments: 10, Certificates: 10, StateRoots: 4, Supply: 2 * chaintest.Funds}); summary != want {
 			t.Fatalf("got %+v and %v, want %+v", summary, err, want)
 		}
 		edit := func(change func(*store.Store, []byte)) {
@@ -123,11 +123,11 @@ func TestAFolderVerifiesUntilARowIsChangedOrLost(t *testing.T) {
 			check(t, errors.Join(err, s.Close()))
 		}
 		edit(func(s *store.Store, row []byte) { row[len(row)-9] ^= 1; s.Put(table, 5, row) })
-		summary, err = Folder(t.Context(), network.Genesis, dir)
+		summary, err = Folder(t.Context(), network.Genesis, dir, Range{})
 		expectFalse(t, summary, err, "bad signature")
 		if table == store.Wholes {
 			edit(func(s *store.Store, _ []byte) { s.Delete(table, 5) })
-			if _, err := Folder(t.Context(), network.Genesis, dir); !errors.Is(err, replica.ErrNoBodies) {
+			if _, err := Folder(t.Context(), network.Genesis, dir, Range{}); !errors.Is(err, replica.ErrNoBodies) {
 				t.Errorf("without a body, got %v", err)
 			}
 		}
@@ -135,7 +135,7 @@ func TestAFolderVerifiesUntilARowIsChangedOrLost(t *testing.T) {
 }
 
 func TestAMissingFolderIsNotAnEmptyChain(t *testing.T) {
-	if _, err := Folder(t.Context(), chaintest.NewNetwork(1, 1, 0).Genesis, filepath.Join(t.TempDir(), "typo")); err == nil {
+	if _, err := Folder(t.Context(), chaintest.NewNetwork(1, 1, 0).Genesis, filepath.Join(t.TempDir(), "typo"), Range{}); err == nil {
 		t.Error("it verified")
 	}
 }

@@ -26,6 +26,22 @@ func (l *Ledger) Hash() (done bool) {
 	return done
 }
 
+// HashSideBySide does most of what Hash has left, in parts that sideBySide may run at once. It must make the calls for 0 to n-1.
+func (l *Ledger) HashSideBySide(parts int, sideBySide func(n int, call func(i int))) {
+	a := &l.accounts
+	sideBySide(parts+1, func(part int) {
+		if part == parts {
+			l.replay.hash(math.MaxInt)
+			return
+		}
+		for i := part; i < len(a.sections); i += parts {
+			if _, current := a.tree.leaf(i); !current {
+				a.sections[i].root(a.opening)
+			}
+		}
+	})
+}
+
 // Root returns the base's state root and what it commits to. Closing is the hash of the base's header.
 func (l *Ledger) Root(closing chain.Hash) (chain.Hash, chain.State) {
 	l.finishHashing()

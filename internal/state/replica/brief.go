@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
+	"math"
+	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/state/store"
@@ -9,7 +12,7 @@ import (
 
 // A validator that is far behind takes partial blocks in brief: with their receipts in place of their sub-blocks, which
 // is enough to execute them and takes about a fifth of the bytes. Until it has fetched the sub-blocks too, such a partial
-// block has a row in store.Bodiless and none in store.Wholes.
+// block has a row in store.Bodiless and none in store.Wholes. If it came without even the list of its sub-blocks, that row is only its header.
 
 // StoredReceipts returns a locked partial block's receipts as they lie on the disk, for another node's DecodeReceipts.
 func (r *Reader) StoredReceipts(h *chain.Header) ([]byte, error) {
@@ -43,18 +46,52 @@ func (r *Reader) DecodeReceipts(h *chain.Header, data []byte) (*chain.Frame, err
 	return f, identify(f, r.genesis.Network)
 }
 
-// Bodiless returns the partial block at a seq if the replica is still without its sub-blocks, and otherwise nil.
+// Bodiless returns the partial block at a seq if the replica is still without its sub-blocks but has their list, and otherwise nil.
 func (r *Reader) Bodiless(seq uint64) (*chain.Partial, error) {
-	return load[chain.Partial](r, store.Bodiless, seq)
+	row, err := r.store.Get(store.Bodiless, seq)
+	if len(row) <= chain.HeaderSize {
+		return nil, err
+	}
+	partial, err := chain.Decode[chain.Partial](row)
+	return partial, r.damaged(err)
 }
 
-// LastBodiless returns the latest partial block that is still without its sub-blocks, or nil.
-func (r *Reader) LastBodiless() (*chain.Partial, error) {
-	_, last, ok := r.store.Bounds(store.Bodiless)
-	if !ok {
-		return nil, r.store.Err()
+// LacksBodies returns the header at a seq if the replica has yet to fetch its sub-blocks, and otherwise nil.
+// A failure of the store stops the node by way of Store.Err.
+func (r *Reader) LacksBodies(seq uint64) *chain.Header {
+	row, _ := r.store.Get(store.Bodiless, seq)
+	if row == nil {
+		return nil
 	}
-	return r.Bodiless(last)
+	header, err := chain.Decode[chain.Header](row[:min(len(row), chain.HeaderSize)])
+	_ = r.damaged(err)
+	return header
+}
+
+// LastBodiless returns the latest header up to a seq whose sub-blocks are yet to be fetched, or nil.
+func (r *Reader) LastBodiless(atMost uint64) *chain.Header {
+	if _, last, ok := r.store.BoundsUpTo(store.Bodiless, atMost); ok {
+		return r.LacksBodies(last)
+	}
+	return nil
+}
+
+// checkArchive refuses to go on as an archive from partial blocks whose sub-blocks nobody has noted as missing.
+func (r *Writer) checkArchive() error {
+	seq := r.draft.locked
+	if !r.options.WantBodies || seq == r.draft.history.latest().after || r.LacksBodies(seq) != nil {
+		return nil
+	}
+	if whole, err := r.store.Get(store.Wholes, seq); whole != nil || err != nil {
+		return err
+	}
+	return errors.New("the data folder is that of a read node which was no archive; start an archive on an empty folder, or on a copy of a validator's")
+}
+
+// KeepsBodies reports whether a block is young enough for the replica to keep its sub-blocks.
+func (r *Reader) KeepsBodies(block uint64) bool {
+	kept := r.options.bodiesKept()
+	return kept == 0 || block+kept > r.Tips().Final.Block
 }
 
 // FillBodies stores the sub-blocks of a partial block that was without them. The caller has verified them. It need not be the writer.
@@ -67,12 +104,15 @@ func (r *Reader) FillBodies(whole *chain.Whole) error {
 
 // bodilessBlocks returns how many blocks lie from the first partial block without sub-blocks to the last.
 func (r *Reader) bodilessBlocks() uint64 {
-	first, last, ok := r.store.Bounds(store.Bodiless)
+	upTo := uint64(math.MaxUint64)
+	if locked := r.Tips().Locked.Seq; r.options.WantBodies { // An archive's always come a little after its stream.
+		upTo = locked - min(locked, uint64(time.Minute/chain.PartialInterval))
+	}
+	first, last, ok := r.store.BoundsUpTo(store.Bodiless, upTo)
 	if !ok {
 		return 0
 	}
-	oldest, _ := r.Bodiless(first)
-	newest, _ := r.Bodiless(last)
+	oldest, newest := r.LacksBodies(first), r.LacksBodies(last)
 	if oldest == nil || newest == nil {
 		return 1 // one has just been filled
 	}

@@ -133,7 +133,11 @@ func (c *Checkpoint) SaveSlowly(rest func() (goOn bool)) error {
 	}
 	all.saving.Store(true)
 	defer all.saving.Store(false)
-	err := c.save(func() bool { return all.overtaken.Load() < c.closing.Seq && rest() })
+	goOn := func() bool { return all.overtaken.Load() < c.closing.Seq && rest() }
+	err := c.save(goOn)
+	if err == nil && c.replica.options.KeepLedgers {
+		err = c.replica.keepLedger(all.latest(), goOn)
+	}
 	if errors.Is(err, store.ErrAbandoned) {
 		return nil
 	}

@@ -50,6 +50,8 @@ type Gap struct {
 // A Piece is all that a validator keeps of a final partial block.
 type Piece struct {
 	chain.Whole
+	// Brief says that of the Whole there is only the header.
+	Brief       bool
 	Receipts    []chain.Receipt
 	Certificate *chain.Certificate // if one names this very partial block
 	// Before is the parent's header, if this partial block opens a block.
@@ -103,6 +105,9 @@ func (g *Gap) Want() (seq uint64, hash chain.Hash, ok bool) {
 	return g.want.Seq, g.want.Hash, newest && g.want.Block > g.replica.lastUnwanted()
 }
 
+// WantsBodies reports whether the next partial block's sub-blocks would be kept.
+func (g *Gap) WantsBodies() bool { return g.replica.KeepsBodies(g.want.Block) }
+
 // Add stores the wanted partial block, which the caller has verified.
 // If that completes a block, it returns the Mend for the writer. It fails with ErrFork
 // if the gap has led down to the older history, and does not end in the same partial block.
@@ -119,7 +124,11 @@ func (g *Gap) Add(p *Piece) (*Mend, error) {
 		rows = append(rows, store.Change{Key: store.Key{Table: t, N: n}, Value: slices.Clone(value)})
 	}
 	g.replica.frameRows(frame, g.replica.genesis.Opening.Resolve(frame.Receipts), nil, put)
-	put(store.Wholes, p.Seq, p.Whole.Append(nil))
+	if !p.Brief {
+		put(store.Wholes, p.Seq, p.Whole.Append(nil))
+	} else if g.replica.KeepsBodies(p.Block) {
+		put(store.Bodiless, p.Seq, p.Header.Append(nil))
+	}
 	if p.Certificate != nil {
 		put(store.Certificates, p.Seq, p.Certificate.Append(nil))
 	}

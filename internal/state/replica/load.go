@@ -48,7 +48,7 @@ func (r *Writer) loadCheckpoint() error {
 	if err != nil {
 		return r.damaged(err)
 	}
-	loaded, err := r.loadLedger(s)
+	loaded, err := r.loadLedger(s.snapshotHead, r.ownParts(s))
 	if err != nil {
 		return r.damaged(err) // If the store has failed first, that is the error.
 	}
@@ -77,18 +77,37 @@ func (r *Reader) readHead(file store.Checkpoint) (*savedSnapshot, error) {
 	return newSavedSnapshot(head, encoded), nil
 }
 
-// loadLedger reads and checks every piece. Only indexing cannot be done side by side, so it runs beside the next pieces.
-func (r *Reader) loadLedger(s *savedSnapshot) (*ledger.Ledger, error) {
-	pieces, loader := s.manifest.Pieces, ledger.NewLoader(r.genesis.Opening, s.manifest)
-	offsets := make([]int, len(pieces)+1)
-	for i, piece := range pieces {
+// ownParts returns a function that reads a checkpoint's pieces, without their shared parts.
+func (r *Reader) ownParts(s *savedSnapshot) func(i int) ([]byte, error) {
+	offsets := make([]int, len(s.manifest.Pieces)+1)
+	for i, piece := range s.manifest.Pieces {
 		offsets[i+1] = offsets[i] + piece.Own
+	}
+	return func(i int) ([]byte, error) {
+		return r.store.ReadCheckpoint(s.seq(), offsets[i], offsets[i+1]-offsets[i])
+	}
+}
+
+// loadLedger reads and checks every piece. Only indexing cannot be done side by side, so it runs beside the next pieces.
+func (r *Reader) loadLedger(head *snapshotHead, own func(i int) ([]byte, error)) (*ledger.Ledger, error) {
+	pieces, loader := head.manifest.Pieces, ledger.NewLoader(r.genesis.Opening, head.manifest)
+	load := func(i int) error {
+		data, err := own(i)
+		if err == nil && pieces[i].Shared > 0 {
+			var addresses []byte
+			addresses, err = r.store.Get(store.Addresses, uint64(i))
+			data = slices.Concat(addresses, data)
+		}
+		if err != nil {
+			return err
+		}
+		return loader.Add(i, data)
 	}
 	for added, indexed := 0, 0; indexed < len(pieces); {
 		failures := make([]error, min(len(pieces)-added, piecesAtOnce))
 		r.sideBySide(len(failures)+1, func(j int) {
 			if j < len(failures) {
-				failures[j] = r.loadPiece(loader, s, added+j, offsets[added+j])
+				failures[j] = load(added + j)
 				return
 			}
 			for i := indexed; i < added; i++ {
@@ -96,25 +115,11 @@ func (r *Reader) loadLedger(s *savedSnapshot) (*ledger.Ledger, error) {
 			}
 		})
 		if err := cmp.Or(failures...); err != nil {
-			return nil, fmt.Errorf("checkpoint %d: %w", s.seq(), err)
+			return nil, fmt.Errorf("checkpoint %d: %w", head.closing().Seq, err)
 		}
 		added, indexed = added+len(failures), added
 	}
-	return loader.Ledger(s.closing()), nil
-}
-
-func (r *Reader) loadPiece(loader *ledger.Loader, s *savedSnapshot, i, offset int) error {
-	piece := s.manifest.Pieces[i]
-	data, err := r.store.ReadCheckpoint(s.seq(), offset, piece.Own)
-	if err == nil && piece.Shared > 0 {
-		var addresses []byte
-		addresses, err = r.store.Get(store.Addresses, uint64(i))
-		data = slices.Concat(addresses, data)
-	}
-	if err != nil {
-		return err
-	}
-	return loader.Add(i, data)
+	return loader.Ledger(head.closing()), nil
 }
 
 // sideBySide makes the calls for 0 to n-1, at once if the options allow.

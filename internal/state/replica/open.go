@@ -38,6 +38,9 @@ func Open(g *genesis.Genesis, s *store.Store, o Options) (*Writer, error) {
 	if err := r.replay(stored.locked); err != nil {
 		return nil, err
 	}
+	if err := r.checkArchive(); err != nil {
+		return nil, err
+	}
 	// The first root hashes every account. Left to Work, that would compete with the first payments.
 	for hashed := o.LazyRoots; !hashed; {
 		hashed = r.ledger.Hash()

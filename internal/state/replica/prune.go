@@ -5,27 +5,43 @@ import (
 	"kestrel/internal/state/store"
 )
 
-// prune deletes the blocks beyond the retention. It keeps all
+// prune deletes the blocks beyond the retention, and the sub-blocks beyond theirs. It keeps all
 // that follows a saved checkpoint: Open replays that, and so does a peer that loads it.
 func (r *Writer) prune() {
-	c, final, retain := &r.checkpoints, r.Final().Header.Block, r.options.Retain
+	c, o, final := &r.checkpoints, &r.options, r.Final().Header.Block
+	shortest, saved := o.bodiesKept(), c.list()
+	if shortest == 0 || final <= shortest || final < c.nextPrune || len(saved) == 0 {
+		return
+	}
 	// Each deletion of a range costs the engine a little for a long time, so they are spaced out.
-	stride := min(max(retain/8, 1), r.options.CheckpointEvery)
-	saved := c.list()
-	if retain == 0 || final <= retain || final < c.nextPrune || len(saved) == 0 {
-		return
+	c.nextPrune = final + min(max(shortest/8, 1), o.CheckpointEvery)
+	// firstKept returns nil if all is kept, if the block lies in a gap, or if the store has failed.
+	firstKept := func(retain uint64) *chain.Header {
+		if retain == 0 || final <= retain {
+			return nil
+		}
+		first, _ := r.firstPart(r.published.Load(), min(final-retain+1, saved[0].closing().Block))
+		return first
 	}
-	c.nextPrune = final + stride
-	v := r.published.Load()
-	oldest, err := r.header(v, saved[0].seq())
-	if err != nil {
-		return
+	if first := firstKept(o.Retain); first != nil && first.Seq > r.draft.history[0].after+1 {
+		r.deleteBefore(first)
 	}
-	first, err := r.firstPart(v, min(final-retain+1, oldest.Block))
-	if err != nil || first.Seq <= r.draft.history[0].after+1 {
-		return // the block lies in a gap or is already the oldest, or the store has failed
+	if first := firstKept(shortest); first != nil && shortest != o.Retain {
+		r.deleteBodiesBefore(first.Seq)
 	}
-	r.deleteBefore(first)
+}
+
+// bodiesKept returns for how many blocks the sub-blocks are kept, or 0 for all.
+func (o *Options) bodiesKept() uint64 {
+	if o.Retain == 0 || o.RetainBodies == 0 {
+		return max(o.Retain, o.RetainBodies)
+	}
+	return min(o.Retain, o.RetainBodies)
+}
+
+func (r *Writer) deleteBodiesBefore(seq uint64) {
+	r.store.DeleteBelow(store.Wholes, seq)
+	r.store.DeleteBelow(store.Bodiless, seq)
 }
 
 func (r *Writer) deleteBefore(first *chain.Header) {
@@ -37,8 +53,8 @@ func (r *Writer) deleteBefore(first *chain.Header) {
 	r.store.DeleteBelow(store.Headers, first.Seq-1)
 	r.store.DeleteBelow(store.Receipts, runKey(first.Seq, 0))
 	r.store.DeleteBelow(store.Purchases, uint64(secondOf(first.Slot))+1)
+	r.store.DeleteBelow(store.Ledgers, pieceKey(first.Seq-1, 0))
 	r.ancestry.Prune(first.Seq - 1)
-	for _, table := range []store.Table{store.Certificates, store.Wholes, store.Bodiless} {
-		r.store.DeleteBelow(table, first.Seq)
-	}
+	r.store.DeleteBelow(store.Certificates, first.Seq)
+	r.deleteBodiesBefore(first.Seq)
 }

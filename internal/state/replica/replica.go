@@ -40,6 +40,12 @@ type Options struct {
 	CheckpointEvery, CheckpointPhase uint64
 	// Retain is the least number of final blocks kept as history. 0 keeps all.
 	Retain uint64
+	// RetainBodies is the least number of final blocks whose sub-blocks are kept. 0 keeps them as long as the history.
+	RetainBodies uint64
+	// WantBodies lists each partial block that is locked as one whose sub-blocks are yet to be fetched. It is for an archive, whose stream has only receipts.
+	WantBodies bool
+	// KeepLedgers keeps a checkpoint now and then as long as the history, so that a range of that can be executed again.
+	KeepLedgers bool
 	// RetainHashes is how many of the latest partial blocks' hashes outlast the history (default: 90 days' worth).
 	// It is how long a peer can have been away for this node to prove a snapshot to it.
 	RetainHashes uint64
@@ -277,6 +283,9 @@ func (r *Writer) Lock(c *chain.Certificate) {
 		panic(fmt.Sprintf("replica: the certificate for partial block %d is not for this chain", c.Seq))
 	}
 	r.store.Put(store.Certificates, c.Seq, c.Append(nil))
+	for seq := r.draft.locked + 1; seq <= c.Seq && r.options.WantBodies; seq++ {
+		r.store.Put(store.Bodiless, seq, r.At(seq).Header.Append(nil))
+	}
 	r.lock(c)
 	r.saveProgress()
 }

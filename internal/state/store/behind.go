@@ -85,11 +85,11 @@ func (w *writeBehind) queued(key Key) (value []byte, ok bool) {
 	return nil, false
 }
 
-func (w *writeBehind) Bounds(table Table) (first, last uint64, ok bool, err error) {
+func (w *writeBehind) Bounds(table Table, atMost uint64) (first, last uint64, ok bool, err error) {
 	if err := w.await(); err != nil {
 		return 0, 0, false, err
 	}
-	return w.Engine.Bounds(table)
+	return w.Engine.Bounds(table, atMost)
 }
 
 func (w *writeBehind) Sync() error {

@@ -29,7 +29,7 @@ const (
 	Ancestry
 	// Forks holds conflicting certificates.
 	Forks
-	// Bodiless holds, by seq, the locked partial blocks whose sub-blocks a validator has yet to fetch.
+	// Bodiless holds, by seq, the locked partial blocks whose sub-blocks a node has yet to fetch, or only their headers.
 	Bodiless
 	// Epochs holds the proofs of the epochs after the first, in order.
 	Epochs
@@ -37,6 +37,8 @@ const (
 	Addresses
 	// volumeContents says, for each volume by number, which rows may lie in it.
 	volumeContents
+	// Ledgers holds copies of some old checkpoints, by seq and piece.
+	Ledgers
 )
 
 // A Key names a row: by its number, or in a few tables by a name alone.
@@ -64,8 +66,8 @@ type Checkpoint struct {
 type Engine interface {
 	// Get returns a row, or nil if there is none.
 	Get(key Key) ([]byte, error)
-	// Bounds returns the numbers of a table's first and last rows, if it has any.
-	Bounds(table Table) (first, last uint64, ok bool, err error)
+	// Bounds returns the numbers of a table's first and last rows up to atMost, if it has any.
+	Bounds(table Table, atMost uint64) (first, last uint64, ok bool, err error)
 	// Apply makes the changes, in order, as one batch. A crash may lose the
 	// latest batches, but never part of one, and never one without all after it.
 	Apply(batch []Change) error

@@ -51,11 +51,11 @@ func (m *Memory) Get(key Key) ([]byte, error) {
 }
 
 // Bounds implements Engine.
-func (m *Memory) Bounds(table Table) (first, last uint64, ok bool, err error) {
+func (m *Memory) Bounds(table Table, atMost uint64) (first, last uint64, ok bool, err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for key := range m.rows {
-		if key.Table != table {
+		if key.Table != table || key.N > atMost {
 			continue
 		}
 		if !ok || key.N < first {

@@ -284,7 +284,7 @@ func (m *mover) removeEmptied() error {
 
 func (m *mover) emptied(v *volume) (bool, error) {
 	for table, last := range v.last {
-		if first, _, ok, err := m.Bounds(table); err != nil || ok && first <= last {
+		if _, _, ok, err := m.Bounds(table, last); err != nil || ok {
 			return false, err
 		}
 	}

@@ -126,8 +126,8 @@ func (d *database) Get(key Key) ([]byte, error) {
 	return value, nil
 }
 
-func (d *database) Bounds(table Table) (first, last uint64, ok bool, err error) {
-	rows, err := d.db.NewIter(&pebble.IterOptions{LowerBound: []byte{byte(table)}, UpperBound: []byte{byte(table) + 1}})
+func (d *database) Bounds(table Table, atMost uint64) (first, last uint64, ok bool, err error) {
+	rows, err := d.db.NewIter(&pebble.IterOptions{LowerBound: []byte{byte(table)}, UpperBound: append(Key{Table: table, N: atMost}.encode(), 0)})
 	if err != nil {
 		return 0, 0, false, nameDamage(err)
 	}

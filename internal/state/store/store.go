@@ -10,6 +10,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -101,9 +102,12 @@ func (s *Store) GetCommitted(t Table, n uint64) ([]byte, error) {
 }
 
 // Bounds returns the numbers of a table's first and last committed rows. It reports false if there are none, or the store has failed.
-func (s *Store) Bounds(t Table) (first, last uint64, ok bool) {
+func (s *Store) Bounds(t Table) (first, last uint64, ok bool) { return s.BoundsUpTo(t, math.MaxUint64) }
+
+// BoundsUpTo is like Bounds, but leaves out the rows above atMost.
+func (s *Store) BoundsUpTo(t Table, atMost uint64) (first, last uint64, ok bool) {
 	err := s.use("read", func() (err error) {
-		first, last, ok, err = s.engine.Bounds(t)
+		first, last, ok, err = s.engine.Bounds(t, atMost)
 		return err
 	})
 	return first, last, ok && err == nil

@@ -57,6 +57,9 @@ func TestBothEnginesKeepRowsAndCheckpoints(t *testing.T) {
 			if first, last, ok := s.Bounds(Receipts); first != 1 || last != 2 || !ok {
 				t.Errorf("the rows go from %d to %d, %v", first, last, ok)
 			}
+			if _, last, ok := s.BoundsUpTo(Receipts, 1); last != 1 || !ok {
+				t.Errorf("up to row 1, the last is %d, %v", last, ok)
+			}
 			if _, _, ok := s.Bounds(Wholes); ok {
 				t.Error("an empty table has bounds")
 			}

@@ -22,7 +22,7 @@ type series string
 // seriesOf names the tables whose rows move to volumes.
 var seriesOf = map[Table]series{
 	Wholes:  "bodies",
-	Headers: "receipts", Certificates: "receipts", Receipts: "receipts", Purchases: "receipts",
+	Headers: "receipts", Certificates: "receipts", Receipts: "receipts", Purchases: "receipts", Ledgers: "receipts",
 	Addresses: "addresses",
 }
 

@@ -1,0 +1,140 @@
+package reader
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	neturl "net/url"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/node/backfill"
+	"kestrel/internal/node/daemon"
+	"kestrel/internal/node/relay"
+	"kestrel/internal/node/rpc"
+	"kestrel/internal/node/verify"
+	"kestrel/internal/state/replica"
+)
+
+// An archiving test has a chain with sub-blocks, behind a stand-in for a validator that serves the stream and history but no API.
+type archiving struct {
+	*testing.T
+	network   *chaintest.Network
+	source    *chaintest.Node
+	validator string
+}
+
+type idleHost struct{}
+
+func (idleHost) Idle() bool              { return true }
+func (idleHost) Mend(*replica.Mend) bool { return false }
+
+func newArchiving(t *testing.T) *archiving {
+	a, log := &archiving{T: t, network: chaintest.NewNetwork(3, 2, 1000)}, slog.New(slog.DiscardHandler)
+	a.source = a.network.NewNode(replica.Options{CheckpointEvery: 50})
+	history, mux := backfill.New(backfill.Config{Store: a.source.Store, Replica: a.source.Reader, Host: idleHost{}, Log: log}), http.NewServeMux()
+	mux.Handle(backfill.Path, history)
+	mux.Handle(relay.Path, relay.NewServer(relay.ServerConfig{
+		Genesis: a.network.Genesis, Replica: a.source.Reader, Log: log, Health: func() rpc.Health { return rpc.Health{CaughtUp: true} },
+	}))
+	var running sync.WaitGroup
+	running.Go(func() { history.Run(t.Context()) })
+	server := httptest.NewServer(mux)
+	t.Cleanup(func() { server.Close(); running.Wait() })
+	a.validator = server.URL
+	return a
+}
+
+func (a *archiving) grow(blocks int) {
+	for range blocks {
+		a.source.LockAt(a.source.Seal(true, nil, a.network.Signed(a.network.Purchase(0, 1, 1))...).Seq)
+	}
+}
+
+// start runs a read node until stop, which returns its error.
+func (a *archiving) start(data string, archive bool, seeds ...string) (url string, stop func() error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(a.T, err)
+	ctx, cancel := context.WithCancel(a.Context())
+	stopped := make(chan error, 1)
+	go func() {
+		settings := daemon.Settings{Genesis: a.network.Genesis, Data: data, Listener: listener, Retain: time.Second, Log: slog.New(slog.DiscardHandler)}
+		stopped <- Run(ctx, Config{Settings: settings, Seeds: seeds, Archive: archive})
+	}()
+	return "http://" + listener.Addr().String(), func() error { cancel(); return <-stopped }
+}
+
+// withoutAPI returns another URL of a node, at which a follower cannot ask for the sub-blocks that it lacks itself.
+func (a *archiving) withoutAPI(node string) string {
+	target, err := neturl.Parse(node)
+	check(a.T, err)
+	proxy, mux := httputil.NewSingleHostReverseProxy(target), http.NewServeMux()
+	proxy.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
+	mux.Handle(backfill.Path, proxy)
+	mux.Handle(relay.Path, proxy)
+	server := httptest.NewServer(mux)
+	a.Cleanup(server.Close)
+	return server.URL
+}
+
+// await keeps the chain going until a node gives every block that is final now.
+func (a *archiving) await(url string, subBlocks bool) (last uint64) {
+	a.Helper()
+	ctx, cancel := context.WithTimeout(a.Context(), 3*time.Minute)
+	defer cancel()
+	conn, err := client.Dial(ctx, url)
+	check(a.T, err)
+	defer conn.Close()
+	last = a.source.Final().Header.Block
+	for block := last; block > 0; {
+		if err := conn.Call(ctx, api.MethodBlock, api.BlockParams{Number: block, SubBlocks: subBlocks}, new(api.Block)); err == nil {
+			block--
+		} else if time.Sleep(chain.PartialInterval); ctx.Err() != nil {
+			a.Fatalf("block %d: %v", block, err)
+		} else {
+			a.grow(1)
+		}
+	}
+	return last
+}
+
+func TestAnArchiveGetsEverythingAndPassesItOn(t *testing.T) {
+	a, data := newArchiving(t), t.TempDir()
+	a.grow(400) // so that it starts from a snapshot
+	url, stop := a.start(data, true, "http://127.0.0.1:1", a.validator)
+	a.await(url, true)
+	check(t, stop())
+
+	a.grow(20)
+	url, stop = a.start(data, true, a.validator)
+	a.await(url, true)
+	second := t.TempDir()
+	secondURL, stopSecond := a.start(second, true, a.withoutAPI(url))
+	last := a.await(secondURL, true)
+	check(t, stopSecond())
+	check(t, stop())
+	if summary, err := verify.Folder(t.Context(), a.network.Genesis, second, verify.Range{}); err != nil || summary.Last.Block < last {
+		t.Errorf("the second archive verifies up to block %d of %d: %v", summary.Last.Block, last, err)
+	}
+}
+
+func TestAnOrdinaryReadNodesFolderCannotBecomeAnArchive(t *testing.T) {
+	a, data := newArchiving(t), t.TempDir()
+	a.grow(2)
+	url, stop := a.start(data, false, a.validator)
+	a.await(url, false)
+	check(t, stop())
+	_, stop = a.start(data, true, a.validator)
+	if err := stop(); err == nil || !strings.Contains(err.Error(), "no archive") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -1,0 +1,112 @@
+package verify
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
+)
+
+const longChain, paymentsPerBlock = 120, 100
+
+// growLong makes a chain with payments enough for several ledgers to be kept. The validators sign block 90 as edit leaves it.
+func growLong(options replica.Options, edit func(*chain.Whole)) (*chaintest.Network, *chaintest.Node) {
+	network := chaintest.NewNetwork(1, 2, 1000)
+	options.CheckpointEvery = 4
+	node := network.NewNode(options)
+	for block := 1; block <= longChain; block++ {
+		purchases := make([]chain.Purchase, paymentsPerBlock)
+		for i := range purchases {
+			purchases[i] = network.Purchase(i%2, 1-i%2, 1)
+		}
+		var now func(*chain.Whole)
+		if block == 90 {
+			now = edit
+		}
+		node.LockAt(node.Seal(true, now, network.Signed(purchases...)...).Seq)
+		network.Slot += 200 // The purchases expire, which keeps the ledger small.
+		if block%4 == 3 {
+			node.LockAt(node.Seal(true, nil).Seq)
+			block++
+		}
+	}
+	return network, node
+}
+
+func TestARangeIsExecutedFromTheLastLedgerBeforeIt(t *testing.T) {
+	network, node := growLong(replica.Options{KeepLedgers: true}, nil)
+	expect := func() (first uint64) {
+		t.Helper()
+		s, err := Replica(t.Context(), network.Genesis, node.Reader, Range{First: 85, Last: 100})
+		if err != nil || !s.Executed || s.First == 1 || s.First > 85 || s.Last.Block != 100 || s.StateRoots != int(100-s.First) || s.Supply != 2*chaintest.Funds {
+			t.Fatalf("got %+v and %v", s, err)
+		}
+		return s.First
+	}
+	first := expect()
+	// A crash can leave a kept ledger without its last row.
+	_, head, _ := node.Store.BoundsUpTo(store.Ledgers, first<<20)
+	node.Store.Delete(store.Ledgers, head)
+	node.Store.Commit()
+	if earlier := expect(); earlier >= first {
+		t.Errorf("without the ledger before block %d, it began at block %d", first, earlier)
+	}
+}
+
+func TestARangeWithoutALedgerSaysSo(t *testing.T) {
+	for name, options := range map[string]replica.Options{"none is kept": {}, "the sub-blocks after it are gone": {KeepLedgers: true, RetainBodies: 35}} {
+		network, node := growLong(options, nil)
+		s, err := Replica(t.Context(), network.Genesis, node.Reader, Range{First: 86, Last: 87})
+		if err != nil || s.Executed || s.First != 86 || s.Last.Block != 87 || s.Payments != 2*paymentsPerBlock || s.StateRoots != 0 {
+			t.Errorf("%s: got %+v and %v", name, s, err)
+		}
+	}
+}
+
+func TestAFalseBlockIsCaughtInAnyRangeThatCanTell(t *testing.T) {
+	for want, test := range map[string]struct {
+		edit        func(*chain.Whole)
+		needsLedger bool
+	}{
+		"bad signature in a sub-block": {edit: func(w *chain.Whole) { w.SubBlocks[0].Payments[1].Signature[0]++ }},
+		"its receipts root":            {edit: func(w *chain.Whole) { w.SubBlocks[0].Payments = w.SubBlocks[0].Payments[:1] }},
+		"false ancestors":              {func(w *chain.Whole) { w.Ancestors[0]++ }, true},
+		"false state root":             {func(w *chain.Whole) { w.StateRoot[0]++ }, true},
+	} {
+		network, node := growLong(replica.Options{KeepLedgers: true}, test.edit)
+		caught := func(_ Summary, err error) bool {
+			return errors.Is(err, ErrFalse) && strings.Contains(err.Error(), want)
+		}
+		source := func(_ context.Context, params api.BlockParams) (api.Block, error) { return node.Block(params) }
+		blocks := Range{First: 90, Last: 91}
+		withLedger := caught(Replica(t.Context(), network.Genesis, node.Reader, blocks))
+		without := caught(Run(t.Context(), network.Genesis, node.Network(), source, longChain, blocks))
+		if !withLedger || without == test.needsLedger {
+			t.Errorf("%s: caught with a ledger: %v; without: %v", want, withLedger, without)
+		}
+	}
+}
+
+func TestASourceCannotSwapTheFirstBlockOfARange(t *testing.T) {
+	network := chaintest.NewNetwork(3, 2, 1000)
+	node := grow(network, network.NewNode(replica.Options{}), nil)
+	for name, change := range map[string]func(api.BlockParams) (api.Block, error){
+		"for another": func(params api.BlockParams) (api.Block, error) { params.Number++; return node.Block(params) },
+		"for its end": func(params api.BlockParams) (api.Block, error) {
+			b, err := node.Block(params)
+			b.Partials = b.Partials[1:]
+			return b, err
+		},
+	} {
+		source := func(_ context.Context, params api.BlockParams) (api.Block, error) { return change(params) }
+		if _, err := Run(t.Context(), network.Genesis, node.Network(), source, 5, Range{First: 3, Last: 3}); !errors.Is(err, ErrFalse) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}

@@ -1,0 +1,31 @@
+# Dropping bodies, archives, and verifying a range
+
+At full load a validator writes 447 GB a day, three quarters of it signed payments that are read again only by `verify`. Yet only a validator
+could keep history, and `verify` could begin only at the genesis, which would take 275 core-days for a year.
+
+## Dropping bodies
+
+Deleting the rows was easy. The catch was backfill: it rebuilt receipts from bodies, so once every validator had dropped those, each replaced disk
+would have lost the old receipts too. A peer now answers with receipts alone where it lacks the bodies, or where the asker would not keep them.
+
+## Archives
+
+Two other ways to feed an archive were weighed. Putting the bodies in the relay stream would make it four times larger for all the nodes on the way.
+Fetching blocks through the public API would mean JSON of several times the size. So an archive runs the validators' backfill, over one HTTP path.
+It notes each partial block that it locks as lacking its bodies, which is the state of a validator that has caught up in brief, and the same code fills them in.
+
+The first version asked for the newest missing bodies and gave up when no source had them. An archive fed by another archive then starved, because its source
+is always a second behind too. A pass now steps down past what it cannot get.
+
+## A range
+
+Signatures, links, certificates and receipts can be checked from any block on. Outcomes and state roots need the ledger from before it.
+
+- *Replay the receipts from the genesis, without signatures.* About twenty times faster than a full check, but it still grows with the chain. Not built.
+- *Keep old checkpoints as files.* Their number would grow with the chain. Not built.
+- *Keep them as rows,* which go into the same volumes as the receipts. Built. They are spaced by size, so they add about 2% to the receipts.
+
+Where there is no such ledger, `verify` does the rest and says what it left out. It cannot yet fetch one over the API.
+
+Before, at most eight blocks were checked at once, and the receipts root and the state root were computed on one goroutine. Now each core takes a block, receipts
+root included, and the state root is hashed by sections side by side.
