@@ -236,6 +236,9 @@ func (n *node) receive(from chain.Validator, data []byte) {
 	if err == nil {
 		message, sub, err = consensus.Decode(network, from, data)
 	}
+	if err == nil {
+		err = consensus.Prepare(n.replica, message)
+	}
 	switch {
 	case err != nil:
 		n.post(func() { n.core.Reject(from, err) })

@@ -58,11 +58,10 @@ type Download interface {
 	Discard()
 }
 
-// A Fetched partial block comes either with its sub-blocks, or in Brief with its Receipts, as replica.StoredReceipts gives them.
+// A Fetched partial block comes either with its sub-blocks, or in brief with its Frame.
 type Fetched struct {
 	*chain.Whole
-	Brief    bool
-	Receipts []byte
+	Frame *chain.Frame
 }
 
 // A Fetcher fetches what is already locked. It trusts no peer: history counts
@@ -174,7 +173,7 @@ func (f *Fetcher) watchSource(now time.Duration) {
 	timeout := min(max(f.since-f.levelAt, AnswerTimeout), longestTimeout)
 	switch {
 	// Its answers can fill our link so that its statuses are lost. Asking another would only fill it more.
-	case waited > timeout || !source.Live && (now-source.HeardAt > membership.EchoLimit || !f.roster.Congested()):
+	case waited > timeout || f.roster.Gone(f.source, now) && (now-source.HeardAt > membership.EchoLimit || !f.roster.Congested()):
 		f.giveUpSource(now)
 	case !f.loading && spell > 2*timeout && gained < leastPace*spell:
 		f.giveUpSource(now)
@@ -221,7 +220,7 @@ func (f *Fetcher) endRequest() {
 	f.asking, f.answers, f.uncertified, f.loading = false, nil, nil, false
 }
 
-// HearHistory queues an answer for TakeAnswer. It must have passed History.Check.
+// HearHistory queues an answer for TakeAnswer. It must have passed History.Check and History.DecodeReceipts.
 func (f *Fetcher) HearHistory(from chain.Validator, h *History) {
 	if f.asking && from == f.source && len(f.answers) <= WindowAnswers {
 		f.answers = append(f.answers, h)
@@ -249,9 +248,9 @@ func (f *Fetcher) readAnswer(now time.Duration, h *History) {
 		return // an answer to another question would let its sender stay our source for ever
 	}
 	for i := range h.Wholes {
-		fetched := Fetched{Whole: &h.Wholes[i], Brief: h.Receipts != nil}
-		if fetched.Brief {
-			fetched.Receipts = h.Receipts[i]
+		fetched := Fetched{Whole: &h.Wholes[i]}
+		if h.Receipts != nil {
+			fetched.Frame = h.Frames[i]
 		}
 		f.uncertified = append(f.uncertified, fetched)
 	}

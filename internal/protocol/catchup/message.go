@@ -49,7 +49,9 @@ func (m *Request) Read(d *chain.Decoder) {
 type History struct {
 	Wholes []chain.Whole
 	// Receipts is nil, unless the run is in brief. It then has each partial block's receipts, and the Wholes have no sub-blocks.
-	Receipts    [][]byte
+	Receipts [][]byte
+	// Frames holds those receipts decoded. They need the genesis, so Read leaves them to DecodeReceipts.
+	Frames      []*chain.Frame
 	Certificate *chain.Certificate
 }
 
@@ -92,6 +94,15 @@ func (m *History) Read(d *chain.Decoder) {
 		m.Certificate = new(chain.Certificate)
 		m.Certificate.Read(d)
 	}
+}
+
+// DecodeReceipts fills Frames, and checks them against the headers. It is safe to call from any goroutine.
+func (m *History) DecodeReceipts(r *replica.Reader) (err error) {
+	m.Frames = make([]*chain.Frame, len(m.Receipts))
+	for i := 0; i < len(m.Receipts) && err == nil; i++ {
+		m.Frames[i], err = r.DecodeReceipts(&m.Wholes[i].Header, m.Receipts[i])
+	}
+	return err
 }
 
 // Check verifies the proposers' and the lane owners' signatures, which no hash

@@ -181,6 +181,7 @@ func (c *Core) Receive(from chain.Validator, message Message, arrived time.Durat
 	case *lists:
 		c.onLists(m)
 	case *catchUpMessage:
+		c.roster.HearOther(from, arrived)
 		c.onCatchUp(from, m)
 	case *wantEpochs:
 		c.onWantEpochs(from, m)

@@ -8,6 +8,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/protocol/catchup"
 	"kestrel/internal/protocol/raftlog"
+	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 )
 
@@ -36,6 +37,17 @@ func (m *catchUpMessage) Read(d *chain.Decoder) { m.body.Read(d) }
 func (m *catchUpMessage) check(network *chain.Network, _ chain.Validator) error {
 	if history, ok := m.body.(*catchup.History); ok {
 		return history.Check(network)
+	}
+	return nil
+}
+
+// Prepare does the decoding that needs the genesis, unless that is done already. The core would do it too, but it is a quarter
+// of the work of catching up, and safe on any goroutine. So a driver calls it after Decode, and rejects the message if it fails.
+func Prepare(r *replica.Reader, message Message) error {
+	if m, ok := message.(*catchUpMessage); ok {
+		if history, ok := m.body.(*catchup.History); ok && history.Frames == nil {
+			return history.DecodeReceipts(r)
+		}
 	}
 	return nil
 }
@@ -72,6 +84,10 @@ func (c *Core) onCatchUp(from chain.Validator, message *catchUpMessage) {
 	case *catchup.Request:
 		c.server.Hear(c.now.Steady, from, m, c.roster.peers[from].load.Lateness, c.now.Steady < c.lockDate()+lockFreshFor)
 	case *catchup.History:
+		if err := Prepare(c.Replica.Reader, message); err != nil {
+			c.Reject(from, err)
+			return
+		}
 		c.fetcher.HearHistory(from, m)
 	case *catchup.SnapshotChunk:
 		if lie := c.fetcher.HearChunk(c.now.Steady, from, m); lie != nil {
@@ -134,21 +150,17 @@ func (c *Core) applyHistory(run []catchup.Fetched, certificate *chain.Certificat
 	if !c.holds(run[0].Seq-1, run[0].Parent) {
 		return errors.New("the history does not join our chain")
 	}
-	frames, parent := make([]*chain.Frame, len(run)), &c.tip(run[0].Seq-1).whole.Header
-	for i, fetched := range run {
-		err := fetched.Follows(parent)
-		if err == nil && fetched.Brief {
-			frames[i], err = c.Replica.DecodeReceipts(&fetched.Header, fetched.Receipts)
-		}
-		if err != nil {
+	parent := &c.tip(run[0].Seq - 1).whole.Header
+	for _, fetched := range run {
+		if err := fetched.Follows(parent); err != nil {
 			return err
 		}
 		parent = &fetched.Header
 	}
 	c.compareHeaders([]*chain.Partial{&run[0].Partial})
 	c.revoke(run[0].Seq-1, certificate.Term)
-	for i, fetched := range run {
-		if !c.extendCertified(fetched.Whole, frames[i]) {
+	for _, fetched := range run {
+		if !c.extendCertified(fetched.Whole, fetched.Frame) {
 			panic(fmt.Sprintf("consensus: our chain disagrees with certified partial block %d", fetched.Seq))
 		}
 	}
