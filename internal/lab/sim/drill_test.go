@@ -20,3 +20,16 @@ func TestAProposerThatVanishesAmongFortyCostsOneShortFailover(t *testing.T) {
 		t.Errorf("got %+v", result)
 	}
 }
+
+func TestPaidIsSoonUnder300AgainWhenThirteenValidatorsBecomeSlower(t *testing.T) {
+	if testing.Short() || raceDetector {
+		t.Skip("it simulates 40 validators")
+	}
+	result := Drill("13-slower").Run(1, nil)
+	if result.Violation != nil {
+		t.Fatal(result.Violation)
+	}
+	if result.Failovers != 0 || slices.Max(result.Seconds) > 450*ms || slices.Max(result.Seconds[2:]) >= 300*ms {
+		t.Errorf("got %+v", result)
+	}
+}

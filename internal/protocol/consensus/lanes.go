@@ -152,7 +152,8 @@ func (c *Core) distanceToProposer(beat time.Time) time.Duration {
 	if !c.Network.Has(proposer) || !c.roster.peers[proposer].Live {
 		return 0
 	}
-	return c.roster.peers[proposer].RoundTrip() / 2
+	p := &c.roster.peers[proposer]
+	return min(max(c.steadyAt(beat)-p.SendBy(beat), 0), p.RoundTrip()) // whatever it claims about its clock
 }
 
 // cutLane sends the waiting payments if they are due, and returns when they will be.
@@ -207,7 +208,7 @@ func (c *Core) roles(total float64) []spread.Role {
 // canRelay reports whether a peer would pass a sub-block on in good time.
 func (c *Core) canRelay(v chain.Validator) bool {
 	p := &c.roster.peers[v]
-	if p.Queue > c.roster.Queue+membership.SlowMargin || !c.hasGoodLinks(v) {
+	if !c.hasGoodLinks(v) {
 		return false
 	}
 	if !c.linksAreFull() {

@@ -127,9 +127,11 @@ func (c *Core) keepsUp(v chain.Validator) bool {
 }
 
 // hasGoodLinks reports whether sub-blocks pass a peer's links, both ways, about as soon as they pass most validators'.
+// Its heartbeats show a new delay a few hundred milliseconds before its reports do.
 func (c *Core) hasGoodLinks(v chain.Validator) bool {
-	load := &c.roster.peers[v].load
-	return max(load.LaneDelay, load.Lateness) <= c.loads.chain.SharedLateness+membership.SlowMargin
+	p := &c.roster.peers[v]
+	return p.Queue <= c.roster.Queue+membership.SlowMargin &&
+		max(p.load.LaneDelay, p.load.Lateness) <= c.loads.chain.SharedLateness+membership.SlowMargin
 }
 
 // lateness returns the worst of the delays that a validator reports.

@@ -35,16 +35,24 @@ type Peer struct {
 }
 
 // A sample is one measurement of a peer. offset leads from its steady clock to ours.
-type sample struct{ roundTrip, offset time.Duration }
+// outbound leads from our steady clock, when we sent a heartbeat, to its chain time when that arrived.
+type sample struct{ roundTrip, offset, outbound time.Duration }
 
-func (p *Peer) measure(h Heartbeat, roundTrip, arrived time.Duration) {
+func (p *Peer) measure(h Heartbeat, echo Echo, roundTrip, arrived time.Duration) {
 	if !p.Live || h.Boot != p.last.Boot {
 		p.samples = nil // its steady clock has begun again, or may have stood still
 	}
 	p.roundTrips.add(arrived, distanceMemory, roundTrip)
 	p.transits.add(arrived, queueMemory, arrived-h.SentAt)
 	p.Queue = arrived - h.SentAt - p.transits.value()
-	p.samples = append(p.samples[max(len(p.samples)-samplesKept+1, 0):], sample{roundTrip, arrived - roundTrip/2 - h.SentAt})
+	latest := sample{roundTrip: roundTrip, offset: arrived - roundTrip/2 - h.SentAt, outbound: h.Clock.Chain - echo.Held - echo.SentAt}
+	p.samples = append(p.samples[max(len(p.samples)-samplesKept+1, 0):], latest)
+}
+
+// SendBy returns the steady time at which to send a message, for it to arrive when the peer's chain time shows t. Unlike
+// half the round trip, that holds where one direction is slower, or our chain times differ. The peer must have been measured.
+func (p *Peer) SendBy(t time.Time) time.Duration {
+	return time.Duration(t.UnixNano()) - p.quickest().outbound
 }
 
 // Lateness returns how much longer than its quickest heartbeats a message took, given its sending by the peer's clock and its arrival by ours.

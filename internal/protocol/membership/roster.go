@@ -111,7 +111,7 @@ func (r *Roster) Hear(from chain.Validator, h Heartbeat, echo Echo, arrived time
 	roundTrip := arrived - echo.SentAt - echo.Held
 	live := echo.Boot == r.boot && roundTrip >= 0 && arrived-echo.SentAt < EchoLimit
 	if live {
-		p.measure(h, roundTrip, arrived)
+		p.measure(h, echo, roundTrip, arrived)
 	}
 	r.changed = r.changed || live != p.Live || h.Clock.Running != p.last.Clock.Running
 	p.last, p.HeardAt, p.Live, p.SendQueue = h, arrived, live, echo.Queued

@@ -185,3 +185,13 @@ func TestOurOwnPauseMakesNobodyASuspect(t *testing.T) {
 		t.Error("the peer is a suspect before we have read its pulses")
 	}
 }
+
+func TestTheWayToAPeerIsMeasuredInThatDirectionAlone(t *testing.T) {
+	const there, back, held, chainAhead = 100 * time.Millisecond, 20 * time.Millisecond, 7 * time.Millisecond, time.Hour
+	l := newListener()
+	sentAt := l.now - back
+	l.Hear(1, Heartbeat{Boot: 1, SentAt: sentAt, Clock: ClockReport{Chain: sentAt + chainAhead}}, Echo{Boot: ourBoot, SentAt: sentAt - held - there, Held: held}, l.now)
+	if lead := l.now - l.Peers[1].SendBy(time.Unix(0, int64(l.now+chainAhead))); lead != there {
+		t.Errorf("it would send %v ahead", lead)
+	}
+}
