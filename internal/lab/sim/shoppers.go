@@ -3,7 +3,9 @@ package sim
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"kestrel/api"
@@ -17,6 +19,8 @@ const (
 	shopperGap = ms
 	// readNodeDelay stands for the way from a validator through the read nodes to a shop, beside the distance.
 	readNodeDelay = 10 * ms
+	// A transcript tells the story of each purchase that waits longer than slowPurchase.
+	slowPurchase = 400 * ms
 )
 
 // shoppers are the load of a drill. Like the crowd they sign nothing, but they hedge as the shipped clients do, and time their waits.
@@ -43,6 +47,8 @@ type shopping struct {
 	accepted        bool
 	// paidAt is when the shop first saw it, or 0.
 	paidAt time.Duration
+	// story tells of its sends, for a transcript.
+	story []string
 }
 
 func (p *shopping) paid() bool { return p.paidAt != 0 }
@@ -72,6 +78,7 @@ func (s *shoppers) send(p *shopping) {
 	w, lane := s.w, s.lists[p.home][p.Node]
 	s.sent++
 	p.tries, p.sentAt, p.accepted, p.Lane, p.Nonce = p.tries+1, w.now, false, lane.index, s.sent
+	s.note(p, "sent to %s", lane.name)
 	try, payment, way := p.tries, p.Payment, netem.RoundTrip(w.validators[p.home].region(), lane.region())/2
 	w.after(way, func() {
 		owner := lane.process
@@ -89,13 +96,21 @@ func (s *shoppers) send(p *shopping) {
 	s.review(p, try)
 }
 
+func (s *shoppers) note(p *shopping, format string, args ...any) {
+	if s.w.transcript != nil {
+		p.story = append(p.story, fmt.Sprintf("%d ms: ", (s.w.now-p.beganAt).Milliseconds())+fmt.Sprintf(format, args...))
+	}
+}
+
 func (s *shoppers) answered(p *shopping, try int, refusal *api.Error) {
 	switch w := s.w; {
 	case p.paid() || p.tries != try:
 	case refusal == nil:
 		p.accepted = true
+		s.note(p, "accepted")
 		p.Accepted(w.now-p.sentAt, w.now)
 	default:
+		s.note(p, "refused as %v", refusal.Code)
 		s.recover(p, refusal)
 	}
 }
@@ -146,6 +161,9 @@ func (s *shoppers) see(v *validator, p *partial) {
 			for _, send := range b.sends {
 				purchase := s.purchases[send.ID]
 				w.after(netem.RoundTrip(v.region(), purchase.shopRegion)/2+readNodeDelay, func() {
+					if wait := w.now - purchase.beganAt; !purchase.paid() && wait > slowPurchase {
+						w.say("a purchase is paid after %v. %s", wait.Round(ms), strings.Join(purchase.story, "; "))
+					}
 					purchase.paidAt = cmp.Or(purchase.paidAt, w.now)
 					purchase.Executed(w.now-purchase.sentAt, w.now)
 				})
