@@ -119,7 +119,7 @@ var loadPlants = map[Weather][]plant{
 			{"internal/protocol/admission/limiter.go", "fairLevel(demands, room), leastLimit)", "fairLevel(demands, leastOffer), leastLimit)"},
 		}},
 		{"overload answered with cut_off", "without a fault: cut_off", []edit{
-			{"internal/protocol/admission/limiter.go", "case now >= l.overloadedUntil:", "case true:"},
+			{"internal/protocol/admission/limiter.go", "case l.alone || now >= l.overloadedUntil:", "case true:"},
 		}},
 	},
 	diskOverloadWithSlack: {

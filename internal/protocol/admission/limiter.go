@@ -59,6 +59,10 @@ type Limiter struct {
 	held []heldPayment
 	// linksShort says that the lanes ask for more than the links have room for.
 	linksShort bool
+	// alone says that the lane's trouble is its own: it has been away, or is late although it carries less than an average lane.
+	// That cannot be known before sharedUntil, which is a little after most lanes were last in trouble.
+	alone       bool
+	sharedUntil time.Duration
 	// refusingUntil is a little after a payment was last refused for want of room.
 	refusingUntil time.Duration
 	// overloadedUntil is a little after there was last a sign that other lanes have no more room than ours.
@@ -125,7 +129,7 @@ func (l *Limiter) Hold(now time.Duration, payer chain.Address, resume func(*api.
 // one that is told "cut off" tries another lane. So the answer is "cut off" only if another lane is likely to do better.
 func (l *Limiter) refusal(now time.Duration, bulk bool) *api.Error {
 	switch {
-	case now >= l.overloadedUntil:
+	case l.alone || now >= l.overloadedUntil:
 		return CutOff()
 	case bulk:
 		return Overloaded(2 * chain.SlotDuration)
@@ -238,7 +242,8 @@ func (l *Limiter) chooseLimit(now, elapsed time.Duration, load Load, laneOpen bo
 		others += demand
 	}
 	// Other lanes do no better than ours if it is merely asked for far more than they are, and its validator is well.
-	hot := l.demand > hotFactor*others/float64(max(len(load.Demands), 1)) && laneOpen && load.Received.Lateness < FullLink
+	average := others / float64(max(len(load.Demands), 1))
+	hot := l.demand > hotFactor*average && laneOpen && load.Received.Lateness < FullLink
 	var slack time.Duration // once an ordinary lane refuses alone, its wallets are better off elsewhere than on a link that is nearly full
 	if hot {
 		slack = 2 * ownSlack
@@ -259,6 +264,10 @@ func (l *Limiter) chooseLimit(now, elapsed time.Duration, load Load, laneOpen bo
 	if load.OthersFull || short && now-l.openAt < memory {
 		l.overloadedUntil = now + memory
 	}
+	if total > room || max(load.SharedLateness, load.MedianLaneDelay) > BusyLink {
+		l.sharedUntil = now + memory
+	}
+	l.alone = now >= l.sharedUntil && (load.Recovering || load.Sent.Lateness > FullLink && load.Sent.Rate < average)
 	l.linksShort = total > room && room < machines
 	if total > room {
 		limit = min(limit, max(fairLevel(demands, room), leastLimit))
@@ -286,12 +295,14 @@ func fairLevel(demands []float64, room float64) float64 {
 
 // State returns what to tell the other validators about the lane.
 func (l *Limiter) State() LaneState {
-	state := LaneState{Demand: l.wanted, Admitting: l.wanted, Full: len(l.held) > 0 || l.observedAt < l.refusingUntil}
+	state := LaneState{Demand: l.wanted, Admitting: l.wanted, Full: l.lacksRoom() && !l.alone}
 	if l.limit != 0 {
 		state.Admitting = min(l.wanted, l.limit)
 	}
 	return state
 }
+
+func (l *Limiter) lacksRoom() bool { return len(l.held) > 0 || l.observedAt < l.refusingUntil }
 
 // LinksShort reports whether the lanes ask for more than the links have room for.
 func (l *Limiter) LinksShort() bool { return l.linksShort }
@@ -303,7 +314,7 @@ func (l *Limiter) LinksBind() bool {
 
 // Limit returns the lane's limit in payments a second, or 0 if there is room to spare.
 func (l *Limiter) Limit() float64 {
-	if !l.State().Full && l.machines.capacity == 0 && l.observedAt >= l.overloadedUntil {
+	if !l.lacksRoom() && l.machines.capacity == 0 && l.observedAt >= l.overloadedUntil {
 		return 0
 	}
 	return l.limit

@@ -454,3 +454,33 @@ func TestASuddenRushDoesNotFloodTheLinks(t *testing.T) {
 		t.Errorf("the links carry %.2f of their capacity, with a delay of up to %v", m.carried, m.longest)
 	}
 }
+
+// "Overloaded" would make its wallets wait for half a second, and then try the same lane again.
+func TestALaneWhoseTroubleIsItsOwnSendsWalletsElsewhere(t *testing.T) {
+	demands := slices.Repeat([]float64{100}, 39)
+	for name, test := range map[string]struct {
+		load Load
+		want api.Code
+	}{
+		"nobody hears it":                     {Load{Sent: Flow{0, 500 * ms}}, api.CodeCutOff},
+		"nobody hears a third of the lanes":   {Load{Sent: Flow{0, 500 * ms}, OthersFull: true}, api.CodeCutOff},
+		"it has been away":                    {Load{Sent: Flow{500, 200 * ms}, Recovering: true}, api.CodeCutOff},
+		"it carries more than any other lane": {Load{Sent: Flow{500, 200 * ms}}, api.CodeOverloaded},
+		"all links are full":                  {Load{Sent: Flow{0, 500 * ms}, SharedLateness: 500 * ms}, api.CodeOverloaded},
+	} {
+		var l Limiter
+		var last *api.Error
+		test.load.Demands = demands
+		for now := ms; now < time.Second; now += ms {
+			if refusal, hold := l.Decide(now, Request{LaneOpen: true}); hold {
+				l.Hold(now, chain.Address{}, func(*api.Error) {})
+			} else if refusal != nil {
+				last = refusal
+			}
+			l.Observe(now, test.load, true)
+		}
+		if last == nil || last.Code != test.want || l.State().Full != (test.want == api.CodeOverloaded) {
+			t.Errorf("%s: it answers %v, and tells the others %+v", name, last, l.State())
+		}
+	}
+}

@@ -34,6 +34,10 @@ type Load struct {
 	OthersAdmitting float64
 	// OthersFull says that at least a third of all lanes are short of room, not counting ours.
 	OthersFull bool
+	// MedianLaneDelay is how late the median lane says that its sub-blocks are.
+	MedianLaneDelay time.Duration
+	// Recovering is as in our own Report.
+	Recovering bool
 }
 
 // A Monitor measures the Load. It has no model of the bottleneck. It only asks how late the work is:
@@ -110,7 +114,8 @@ func (m *Monitor) Lateness(now time.Duration, lane chain.Validator) time.Duratio
 }
 
 // overallLateness returns the lateness that three quarters of the sending lanes stay within.
-// One lane alone, which may have a thin link or be lying, says nothing about our own link.
+// One lane alone, which may have a thin link or be lying, says nothing about our own link. Nor does any
+// minority of them, such as a region whose way here has become longer: a full link delays the median lane too.
 func (m *Monitor) overallLateness(now time.Duration) time.Duration {
 	late := make([]time.Duration, 0, chain.MaxValidators)
 	for _, a := range m.arrivals {
@@ -122,7 +127,7 @@ func (m *Monitor) overallLateness(now time.Duration) time.Duration {
 		return 0
 	}
 	slices.Sort(late)
-	return late[(len(late)-1)*3/4]
+	return min(late[(len(late)-1)*3/4], 3*late[len(late)/2]+jitter)
 }
 
 // withDrops adds to a lateness what a short queue hides. Such a queue drops packets when it is full, and so the sub-blocks that
@@ -176,7 +181,7 @@ func (m *Monitor) Measure(now time.Duration, slot chain.Slot, local Local, live 
 		LaneState: local.LaneState, Backlog: local.Backlog, Throughput: min(m.pooled.rate(now, throughputWindow), local.Speed),
 		Lateness: max(m.withDrops(now, m.overallLateness(now)), local.Queue), Recovering: local.Recovering,
 	}
-	var load Load
+	load := Load{Recovering: local.Recovering}
 	all, full := append(make([]peerLoad, 0, 1+len(live)), peerLoad{Report: own}), 0
 	for _, v := range live {
 		p := &m.peers[v]
@@ -190,10 +195,12 @@ func (m *Monitor) Measure(now time.Duration, slot chain.Slot, local Local, live 
 	}
 	m.needed = m.countNeeded(all)
 	m.countDelivered(all[1:])
-	own.LaneDelay = nth(all, m.needed-1, func(p *peerLoad) time.Duration { return p.ourDelay })
+	judges, rank := m.linkJudges(all)
+	own.LaneDelay = nth(judges, rank, func(p *peerLoad) time.Duration { return p.ourDelay })
 	load.Backlog = nth(all, m.needed-1, func(p *peerLoad) time.Duration { return p.Backlog })
 	load.Throughput = nth(all, len(all)/2, func(p *peerLoad) float64 { return p.Throughput })
-	load.SharedLateness = nth(all, m.needed-1, func(p *peerLoad) time.Duration { return p.Lateness })
+	load.SharedLateness = nth(judges, rank, func(p *peerLoad) time.Duration { return p.Lateness })
+	load.MedianLaneDelay = nth(all, len(all)/2, func(p *peerLoad) time.Duration { return p.LaneDelay })
 	load.Received = Flow{min(own.Throughput, load.Throughput), max(own.Lateness, load.SharedLateness)}
 	// Acknowledgements come in bunches, so they are averaged for longer, unless all links are late and each moment counts.
 	window := sampleLife
@@ -232,6 +239,16 @@ func (m *Monitor) countNeeded(live []peerLoad) int {
 		}
 	}
 	return max(m.quorum, settled*3/4)
+}
+
+// linkJudges returns the validators whose word on the links counts, and the rank among them that decides. One that
+// was away lacks sub-blocks because nobody sent it any. That is no sign of a full link, even if the majority needs it.
+func (m *Monitor) linkJudges(live []peerLoad) (judges []peerLoad, rank int) {
+	settled := slices.DeleteFunc(slices.Clone(live), func(p peerLoad) bool { return p.Recovering })
+	if len(settled) >= m.quorum || 3*len(settled) < m.quorum {
+		return live, m.needed - 1
+	}
+	return settled, (len(settled) - 1) * 3 / 4
 }
 
 // nth returns the value at index n, were the peers' values sorted.

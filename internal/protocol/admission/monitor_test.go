@@ -70,11 +70,11 @@ func TestLinksAreSharedTroubleOnlyWhenOverAQuarterOfValidatorsSaySo(t *testing.T
 	}
 }
 
-func TestOurLinkIsLateOnlyWhenOverAQuarterOfTheLanesArriveLate(t *testing.T) {
+func TestOurLinkIsLateOnlyWhenHalfOfTheLanesArriveLate(t *testing.T) {
 	for _, test := range []struct {
 		lanes, late int
 		want        time.Duration
-	}{{1, 1, 0}, {39, 10, 0}, {39, 11, time.Second}} {
+	}{{1, 1, 0}, {39, 10, 0}, {39, 19, jitter}, {39, 20, time.Second}} {
 		m := monitorOf()
 		for lane := range test.lanes {
 			m.Arrived(time.Second, chain.Validator(lane+1), map[bool]time.Duration{true: time.Second}[lane < test.late])
@@ -147,6 +147,15 @@ func TestRepairsAddToLatenessOnlyWhereThereIsAQueue(t *testing.T) {
 		}
 		if own, _ := m.Measure(time.Second, 7, Local{Repairs: test.repairs}, nil); own.Lateness < test.least-ms || own.Lateness > test.most {
 			t.Errorf("%s: the lateness is %v", name, own.Lateness)
+		}
+	}
+}
+
+func TestValidatorsThatWereAwayDoNotMakeTheLinksSeemFull(t *testing.T) {
+	for recovering, want := range map[bool]time.Duration{true: 0, false: 900 * ms} {
+		_, load := measure(monitorOf(), 24, 12, Report{Lateness: 900 * ms, Recovering: recovering}, 0)
+		if load.SharedLateness != want || load.Sent.Lateness != want {
+			t.Errorf("recovering is %v: %+v", recovering, load)
 		}
 	}
 }

@@ -24,7 +24,7 @@ type Report struct {
 type LaneState struct {
 	// Demand is how many payments a second the lane would like to admit, and Admitting how many it may.
 	Demand, Admitting float64
-	// Full says that it is holding payments, or has lately refused one for want of room.
+	// Full says that it is holding payments, or has lately refused one for want of room, and that other lanes may be no better off.
 	Full bool
 }
 
