@@ -23,6 +23,9 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [short-queues](short-queues.md) | A short queue drops instead of delaying, so repairs count as lateness, and full links get no parity. |
 | [nonce-table](nonce-table.md) | A lane looks a nonce up in one table, not in one for each expiry. The gain was not measured alone. |
 | [coming-back](coming-back.md) | When a node that was away may call itself current, and how fast it gets there. |
+| [pulses](pulses.md) | A silent proposer is missed by its pulses, not by its progress. The timers before and after. |
+| [catching-up-in-brief](catching-up-in-brief.md) | A validator that is far behind executes from receipts, and fetches the sub-blocks later. |
+| [failures-that-look-like-load](failures-that-look-like-load.md) | Muted, slowed and returning validators made lanes say `overloaded`. |
 | [lying-validators](lying-validators.md) | What one liar could do to the first core, and what it still can. |
 | [forks](forks.md) | Every header commits to all its ancestors, so that no snapshot can hide a fork; a node that finds one halts. |
 | **State** | |
