@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"syscall"
 	"time"
 
 	"kestrel/api"
@@ -60,6 +61,8 @@ func (n *Network) inventPast(ctx context.Context) error {
 	if err := plant(n.Genesis, nodes[0].data, source.Reader, second); err != nil {
 		return err
 	}
+	// Gigabytes that were still on their way to the disk would hold up the first votes.
+	defer syscall.Sync()
 	return each(nodes[1:], func(node *Node) error { return replaceFolder(node.data, nodes[0].data) })
 }
 
