@@ -22,7 +22,7 @@ const (
 
 	// A chunk is small, since on a thin link all else waits behind it.
 	chunkSize    = 8 << 10
-	snapshotRead = 512 << 10
+	snapshotRead = 64 << 10
 	catchUpBurst = 1 << 20
 	// An old partial block is read, decoded and encoded again, so it uses up more of the allowance than its size.
 	backfillWeight = 4
@@ -182,6 +182,10 @@ func (p *pump) sendSnapshot(ctx context.Context) error {
 	var read []byte
 	for at, end := offer.From, offer.From.Offset+offer.Left; at.Offset < end && p.order.Load() == p.serving; {
 		if len(read) == 0 {
+			// A whole read is paid for, or a follower could ask again after each first chunk.
+			if err := p.spendAllowance(ctx, snapshotRead); err != nil {
+				return err
+			}
 			read = p.server.config.Replica.ReadSnapshot(at, snapshotRead)
 		}
 		if len(read) == 0 {
@@ -189,9 +193,6 @@ func (p *pump) sendSnapshot(ctx context.Context) error {
 		}
 		data := read[:min(len(read), chunkSize)]
 		p.giveWay()
-		if err := p.spendAllowance(ctx, len(data)); err != nil {
-			return err
-		}
 		message := (&chunk{at: at, data: data}).encode()
 		p.sendUrgent(message)
 		if err := p.sent("snapshot", message); err != nil {

@@ -67,7 +67,10 @@ func (f *Fetcher) takeChunk(now time.Duration, chunk *SnapshotChunk) error {
 	return nil
 }
 
-// serveSnapshot sends a chunk of a snapshot, and returns its size. It reads the disk beside the caller.
+// leastChunkCharge is what even the shortest chunk counts as. Finding it takes a walk through the manifest, and a read.
+const leastChunkCharge = 64 << 10
+
+// serveSnapshot sends a chunk of a snapshot, and returns what to charge for it. It reads the disk beside the caller.
 func (s *Server) serveSnapshot(to chain.Validator, offer replica.SnapshotOffer, proof *chain.Ancestor, limit int) int {
 	s.Beside(func() {
 		if data := s.replica.ReadSnapshot(offer.From, limit); data != nil {
@@ -76,5 +79,5 @@ func (s *Server) serveSnapshot(to chain.Validator, offer replica.SnapshotOffer, 
 			s.send(to, new(StoredHistory))
 		}
 	})
-	return int(min(offer.Left, uint64(limit)))
+	return max(int(min(offer.Left, uint64(limit))), leastChunkCharge)
 }
