@@ -28,4 +28,12 @@ Signatures, links, certificates and receipts can be checked from any block on. O
 Where there is no such ledger, `verify` does the rest and says what it left out. It cannot yet fetch one over the API.
 
 Before, at most eight blocks were checked at once, and the receipts root and the state root were computed on one goroutine. Now each core takes a block, receipts
-root included, and the state root is hashed by sections side by side.
+root included, and the state root is hashed by sections side by side. In a profile, 1 µs of a payment's 18 is left on one goroutine.
+On a quiet 32-core machine the whole command took 5.8 s on eight cores and 4.4 s on all, for 1.5 million payments and 3 million accounts. That chain was too short to show more,
+since the time includes loading the genesis and opening the folder. No longer one was measured.
+
+## What is left
+
+- A validator cannot fetch from an archive, so bodies that only archives have cannot come back to a validator.
+- Raising `retain-bodies` does not fetch what was dropped.
+- An archive has been tested only at a few payments a second. Its source serves at most 16 MiB/s, about three times the chain's rate at full load.

@@ -34,6 +34,40 @@ would mean writing 2.7 GB for each checkpoint. It also makes a download resumabl
 - *The ledger outside Go's heap,* so that the collector's headroom does not double it. The pure packages would need system calls, and every
   owner would have to free it. The program lowers the collector's percentage as the heap grows instead, which is cheap because the ledger has no pointers.
 
+## Measurements
+
+`BenchmarkLaterAccounts` has only later accounts. One run, on four threads of a 32-core machine whose load average was about 50, with the files in the page cache:
+
+| accounts | live bytes for each | open | execute and hash receipts, each payment | merge and state root, each block |
+|---|---|---|---|---|
+| 3 million | 42.9 | 0.4 s | 1.5 µs | 41 ms |
+| 30 million | 43.0 | 2.2 s | 1.4 µs | 69 ms |
+| 100 million | 42.8 | 14 s | 1.8 µs | 118 ms |
+
+Whole networks ran on a quiet 32-core machine, in this order: five validators in five regions, one read node, 3 million opening accounts, 25,000 payments a second. No run had a violation.
+
+| later accounts | length | 'paid' p50 and p99 | longest silence | a validator's peak memory | its CPU for each payment |
+|---|---|---|---|---|---|
+| none | 60 s | 152 and 284 ms | 173 ms | 494 MiB | 47 µs |
+| 27 million | 90 s | 164 and **851** | **363** | 1,656 | 54 |
+| none | 60 s | 160 and 247 | 174 | 487 | 52 |
+| 97 million | 130 s | did not finish within the 8 minutes that it had | | | |
+| 27 million, with a kill and a lost disk | 85 s | 161 and 246 | 208 | 1,735 | 52 |
+
+That is 45 to 48 bytes for each further account. The killed validator voted again 5.6 s after its restart, and the one without a disk after 34 s, of which 28 were the download.
+
+The second run missed both targets for waits. Its first nine seconds were slow, with a p99 of up to 1.1 s in a second, and the next forty looked like the other runs. The devnet had
+just copied 3.5 GB of data folders without syncing them. It now syncs them first, but that this was the cause is a guess: the run was not repeated.
+
+## What is left
+
+- Waits at 100 million accounts have not been measured, and those at 30 million only twice. Nor has the run of two hours been made.
+  Preparing and checking a run of 100 million takes several minutes, much of it on one goroutine.
+- A frame still names a later account by its 20 bytes, and an opening one by about four. So a payment between two later accounts takes about 34 bytes more in the relay stream
+  and among the receipts on disk. Numbers for all would need the receiver to have the sender's accounts before it decodes, which it lacks while it catches up.
+- A validator asks for one MiB of a snapshot at a time. From a peer 20 ms away that is about 25 MB/s, so 100 million accounts would take about two minutes.
+- A node that loads a snapshot holds its old ledger until the new one is whole. It also writes the new checkpoint on its loop, but does not vote then.
+
 ## What went wrong
 
 Reading the nonce of an account that existed only in a layer ran past the last section. The model test did not read nonces. The simulator found it on its first seed, once its accounts were made to straddle a section.

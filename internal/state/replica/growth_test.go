@@ -1,0 +1,93 @@
+package replica_test
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/state/ledger"
+	"kestrel/internal/state/replica"
+)
+
+func laterAddress(i int) chain.Address {
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64(nil, uint64(i)))
+	return chain.Address(digest[:])
+}
+
+// crowdedLedger returns a ledger in which account 0 has opened so many accounts.
+func crowdedLedger(network *chaintest.Network, accounts int) *ledger.Ledger {
+	l, receipts, payer := network.NewLedger(), make([]chain.Receipt, 10_000), network.Address(0)
+	for expiry := chain.Expiry(1); l.Len() < accounts; expiry++ {
+		for i := range receipts {
+			r := &receipts[i]
+			r.Purchase = chain.Purchase{Payer: payer, Payee: laterAddress(l.Len() - network.Opening.Len() + i), Amount: 1, Expiry: expiry}
+			copy(r.ID[copy(r.ID[:], binary.BigEndian.AppendUint32(nil, uint32(expiry))):], r.Payee[:])
+		}
+		l.Finalize(l.Execute(l.Base(), nil, expiry.LastSlot(), receipts, nil))
+	}
+	return l
+}
+
+// BenchmarkLaterAccounts saves a ledger of later accounts, opens it again, and then executes blocks of
+// 12,500 payments between evenly drawn accounts. The largest needs 10 GB of memory. Run it with -benchtime 1x.
+func BenchmarkLaterAccounts(b *testing.B) {
+	for _, accounts := range []int{3_000_000, 30_000_000, 100_000_000} {
+		b.Run(fmt.Sprint(accounts), func(b *testing.B) {
+			network, dir := chaintest.NewNetwork(1, 1, 1_000_000), b.TempDir()
+			timed := func(unit string, work func()) {
+				began := time.Now()
+				work()
+				b.ReportMetric(time.Since(began).Seconds(), unit)
+			}
+			options := replica.Options{CheckpointEvery: 1000, CheckpointPhase: 1, Origin: crowdedLedger(network, accounts), SideBySide: sideBySide}
+			node := network.NewNodeIn(dir, options)
+			timed("s/first-save", func() { node.Finalize(); node.Finalize() })
+			if err := node.Store.Close(); err != nil {
+				b.Fatal(err)
+			}
+			node, options.Origin = nil, nil
+			before := liveHeap()
+			timed("s/open", func() { node = network.NewNodeIn(dir, options) })
+			defer node.Store.Close()
+			b.ReportMetric(float64(liveHeap()-before)/float64(accounts), "B/account")
+			runBlocks(b, network, node, accounts)
+		})
+	}
+}
+
+func sideBySide(n int, call func(i int)) {
+	var calls sync.WaitGroup
+	for i := range n {
+		calls.Go(func() { call(i) })
+	}
+	calls.Wait()
+}
+
+func runBlocks(b *testing.B, network *chaintest.Network, node *chaintest.Node, accounts int) {
+	b.Helper()
+	const blocks, perPartial = 20, 2500
+	var executing, chores time.Duration
+	purchases := make([]chain.Purchase, perPartial)
+	for range blocks * chain.PartialsPerBlock {
+		for i := range purchases {
+			purchases[i] = chain.Purchase{
+				Payer: laterAddress(rand.IntN(accounts)), Payee: laterAddress(rand.IntN(accounts)), Amount: 1, Expiry: chain.Expiry(network.Slot/2 + 10),
+			}
+		}
+		began := time.Now()
+		executed := node.Build(false, purchases...)
+		executing += time.Since(began)
+		node.Adopt(executed)
+		began = time.Now()
+		node.LockAt(executed.Header.Seq)
+		chores += time.Since(began)
+	}
+	b.ReportMetric(float64(executing)/(blocks*chain.PartialsPerBlock*perPartial), "ns/payment-built")
+	b.ReportMetric(float64(chores.Milliseconds())/blocks, "ms/merge-and-root")
+}
