@@ -45,12 +45,10 @@ So only evidence from the latest epoch counts. The price is that if one side of 
 
 ## Measured
 
-All on one machine that was busy with other work (load average 22 to 40), at 2,000 payments a second. The limit for a silence is 600 ms.
+[Performance](../docs/performance.md#changing-the-validators) has the runs with forty validators, and the comparison with the code before.
 
-| run | longest silence | provisional p99 | revoked | dropped | violations |
-|---|---|---|---|---|---|
-| 15 validators in five regions, the faults of `new-keys.json`, three times | 141, 178, 142 ms | 185, 189, 189 ms | 0 | 1, 8, 2 | 0 |
-| 7 validators, each replaced in turn (`replace-all.json`) | 133 ms | 175 ms | 0 | 0 | 0 |
+The first runs had 15 validators and the faults of `new-keys.json`, and dropped 1, 8 and 2 payments. We could not say whether the new keys or the killed proposer had done that, because both come in the same second.
+So in the later runs we looked up each dropped payment's acceptance, with `kestrel check --dump`. All eight had been accepted by the killed validator in the last 17 ms of its life.
+No other lane dropped anything, those with new keys included.
 
-The first run also kills a proposer, which may drop payments; we did not trace the dropped ones to it. Changing all seven keys in one act gave a silence of 116 ms.
-`new-keys.json` itself, with 40 validators, has not been run yet.
+Replacing validators one after another takes about 2.5 s each with 3 million accounts. Changing all keys of seven validators in one act gave a silence of 116 ms.
