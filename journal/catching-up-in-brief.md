@@ -27,3 +27,12 @@ We also tried a first window of 256 KiB instead of 16 for a halted chain, to sav
 
 With free processors and links, as in `kestrel sim --drill majority-needs-laggards`, the gap between final blocks is 1.2 s in the median of eight seeds, and 1.4 s at worst.
 That is the round trips, the tree of feeds, and the failover. The rest is moving and executing half a million payments. [Failures](../docs/failures.md) has the measurements on real processes.
+
+## Asking a validator that cannot hear
+
+On separate hosts, one-way cuts still left a gap of 2.8 s between final blocks. It began when 15 muted validators returned, a second behind, just as 15 others went deaf.
+The drill `one-way-cuts` showed 1.5 s once it was given the same sides and 20,000 purchases a second. A trace showed the returning validators asking for history, and getting nothing for 850 ms.
+
+My first guess was a herd: all ask the same nearest source, which feeds two and turns the rest away. Giving each asker its own order of sources changed nothing, so that is not kept.
+The true cause was that the nearest sources were deaf. A peer counts as live until its echo is a second old, and they were asked for all of that time. A peer that has not heard us for 300 ms is now
+passed over as a source, a relay and a successor. In three seeds the gap fell from 1,505, 1,503 and 1,180 ms to 767, 630 and 761.

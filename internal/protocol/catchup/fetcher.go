@@ -175,6 +175,8 @@ func (f *Fetcher) watchSource(now time.Duration) {
 	// Its answers can fill our link so that its statuses are lost. Asking another would only fill it more.
 	case waited > timeout || f.roster.Gone(f.source, now) && (now-source.HeardAt > membership.EchoLimit || !f.roster.Congested()):
 		f.giveUpSource(now)
+	case source.Deaf && f.chain.Locked() == f.from && f.hasHearingSource():
+		f.giveUpSource(now)
 	case !f.loading && spell > 2*timeout && gained < leastPace*spell:
 		f.giveUpSource(now)
 	case waited > drySpell && f.offers[f.source].locked <= f.chain.Locked():
@@ -192,6 +194,9 @@ func (f *Fetcher) nearestSource(now time.Duration) (source chain.Validator, ok b
 		if f.offers[v].locked < f.chain.Locked()+chain.PartialsPerBlock {
 			distance += chain.PartialInterval // it has little to give, and is probably behind too
 		}
+		if p.Deaf {
+			distance += AnswerTimeout
+		}
 		if failed && (since < 2*AnswerTimeout || failedAt > f.levelAt) {
 			distance = membership.Unreachable - since
 		}
@@ -200,6 +205,16 @@ func (f *Fetcher) nearestSource(now time.Duration) (source chain.Validator, ok b
 		}
 	}
 	return source, ok
+}
+
+// hasHearingSource reports whether any peer that is ahead hears us. If none does, the fault is with our own link.
+func (f *Fetcher) hasHearingSource() bool {
+	for v, p := range f.roster.Living() {
+		if !p.Deaf && f.offers[v].locked > f.chain.Locked() {
+			return true
+		}
+	}
+	return false
 }
 
 func (f *Fetcher) ask(now time.Duration, want Request) {

@@ -222,3 +222,23 @@ func TestOnlyAFalseSnapshotIsALie(t *testing.T) {
 		}
 	}
 }
+
+// After a one-way cut, a peer stays live for a second although no request reaches it.
+func TestASourceThatDoesNotHearUsIsLeftAndNotAskedWhileOthersDo(t *testing.T) {
+	f := newFetching(t, 200)
+	f.expectRequest(0, 1, 101)
+	deafen := func(peers ...chain.Validator) {
+		for _, v := range peers {
+			echo := membership.Echo{Boot: 1, SentAt: f.now - membership.SilenceLimit, Held: membership.SilenceLimit}
+			f.stage.roster.Hear(v, membership.Heartbeat{SentAt: f.now}, echo, f.now)
+		}
+		f.Step(f.now)
+		f.Step(f.now)
+	}
+	if deafen(1, 2); !f.asking || f.source != 3 {
+		t.Fatalf("its source is validator %d, and asking is %v", f.source, f.asking)
+	}
+	if deafen(3, 4, 5); !f.asking || f.source != 3 {
+		t.Errorf("it moved to validator %d, although nobody hears it", f.source)
+	}
+}

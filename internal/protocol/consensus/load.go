@@ -130,7 +130,7 @@ func (c *Core) keepsUp(v chain.Validator) bool {
 // Its heartbeats show a new delay a few hundred milliseconds before its reports do.
 func (c *Core) hasGoodLinks(v chain.Validator) bool {
 	p := &c.roster.peers[v]
-	return p.Queue <= c.roster.Queue+membership.SlowMargin &&
+	return !p.Deaf && p.Queue <= c.roster.Queue+membership.SlowMargin &&
 		max(p.load.LaneDelay, p.load.Lateness) <= c.loads.chain.SharedLateness+membership.SlowMargin
 }
 

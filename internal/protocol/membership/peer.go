@@ -18,6 +18,8 @@ const (
 type Peer struct {
 	Live    bool
 	HeardAt time.Duration
+	// Deaf says that it had not heard us for SilenceLimit when it last spoke. It stays Live until EchoLimit, but is a poor one to ask for anything.
+	Deaf bool
 	// Queue is how long its latest heartbeat waited in queues. SendQueue is what it says of ours.
 	Queue, SendQueue time.Duration
 	Credit

@@ -115,7 +115,7 @@ func (r *Roster) Hear(from chain.Validator, h Heartbeat, echo Echo, arrived time
 	}
 	r.changed = r.changed || live != p.Live || h.Clock.Running != p.last.Clock.Running
 	p.last, p.HeardAt, p.Live, p.SendQueue = h, arrived, live, echo.Queued
-	p.linked = live
+	p.linked, p.Deaf = live, echo.Held >= SilenceLimit
 	return true
 }
 
