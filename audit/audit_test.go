@@ -4,6 +4,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,12 +17,23 @@ import (
 // TestAudit records a small real network under faults. The record must hold no wrong answer; how long
 // anything took is not asserted. Then each planted lie, alone in a copy of that record, must be caught.
 func TestAudit(t *testing.T) {
-	if testing.Short() {
-		t.Skip("runs real processes")
-	}
-	e := experiment{
+	recordAndLie(t, lies, experiment{
 		dir: t.TempDir(), validators: 3, readers: 2, load: record.Config{Rate: 50, Seed: 1},
 		calm: 4 * time.Second, plan: []string{"partition", "wipe"},
+	})
+}
+
+// TestAuditOfAGovernedNetwork does the same with acts, refunds, balance proofs, datagrams and a change of keys.
+func TestAuditOfAGovernedNetwork(t *testing.T) {
+	recordAndLie(t, governedLies, experiment{
+		dir: t.TempDir(), validators: 3, readers: 1, load: record.Config{Rate: 30, Seed: 1},
+		calm: 4 * time.Second, plan: []string{"rekey"}, options: lab.Options{Governed: true, Datagrams: true},
+	})
+}
+
+func recordAndLie(t *testing.T, lies []lie, e experiment) {
+	if testing.Short() {
+		t.Skip("runs real processes")
 	}
 	e.binary = filepath.Join(e.dir, "kestrel")
 	if output, err := exec.Command("go", "build", "-o", e.binary, "../cmd/kestrel").CombinedOutput(); err != nil {
@@ -88,11 +100,13 @@ func refuse(reason, scope string) func(*entry) {
 	}
 }
 
-var lies = []struct {
+type lie struct {
 	rule  string
 	where func(entry) bool
 	tell  func(*entry)
-}{
+}
+
+var lies = []lie{
 	{"1 what was locked or final stays", state("final"), func(e *entry) { e.Result.Receipt.Seq++ }},
 	{"1 final blocks form one signed chain", answered("block"), eachPartial(func(p *wire.Partial) { p.Header.Next++ })},
 	{"1 a final block has a majority's certificate", answered("block"), func(e *entry) {
@@ -145,5 +159,23 @@ var lies = []struct {
 	{"9 a valid payment is not called invalid", state("accepted"), refuse("expired", "send")},
 	{"10 a node with an old or empty disk catches up before it answers", answered("balance"), func(e *entry) {
 		e.Result.AsOf = wire.Position{Stale: true}
+	}},
+}
+
+func hasBalanceProof(e entry) bool { return answered("balance")(e) && e.Result.Proof != nil }
+
+var governedLies = []lie{
+	{"1 what was locked or final stays", state("final"), func(e *entry) { e.Result.Receipt.Time += 500 }},
+	{"1 an epoch begins after the block of its act", answered("block"), eachPartial(func(p *wire.Partial) { p.Header.Term %= 1 << 40 })},
+	{"4 the supply and the issuers are the model's", answered("governance"), func(e *entry) { e.Result.Governance.Supply++ }},
+	{"4 the total changes only by issue and redemption", answered("network"), func(e *entry) { e.Result.Genesis.Supply++ }},
+	{"3 outcomes are the model's", answered("network"), func(e *entry) { // so that every act lacks its authority
+		e.Result.Genesis.Operators = append(e.Result.Genesis.Operators, "another", "and another")
+	}},
+	{"4 a balance's proof holds", hasBalanceProof, func(e *entry) { e.Result.Proof.State.Accounts++ }},
+	{"9 a valid payment is not called invalid", func(e entry) bool { return e.Kind == "send" && strings.Contains(e.Client, "act") }, func(e *entry) {
+		act := wire.Act{Kind: wire.Reserve, Version: 1 << 20}.Sign(e.Params.Payment[:32])
+		e.Params.Payment, e.Invalid = wire.Wrap(act, 0, 0), false
+		refuse("act_version_used", "send")(e)
 	}},
 }

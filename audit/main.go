@@ -22,6 +22,7 @@ import (
 
 const usage = `usage:
   audit run -kestrel BINARY -dir DIR [flags]       start a network, break it under load, record and check
+  audit build PACKAGE BINARY                       build the program so that its wall clock can be set wrong
   audit accounts                                   print the accounts.csv that an audited network needs
   audit record -validators URLS -out FILE [flags]  record against nodes that run elsewhere
   audit count                                      count the sends in a dump of a load's history, on standard input
@@ -51,6 +52,10 @@ func dispatch(ctx context.Context, args []string) error {
 	flags.IntVar(&load.Rate, "rate", 1000, "shoppers a second; each sends about 1.4 payments")
 	calm := flags.Duration("calm", 10*time.Second, "how long the load runs before the first fault")
 	switch args[0] {
+	case "build":
+		if len(args) == 3 {
+			return lab.Build(args[1], args[2])
+		}
 	case "accounts":
 		_, err := os.Stdout.Write(record.AccountsCSV())
 		return err
@@ -60,7 +65,11 @@ func dispatch(ctx context.Context, args []string) error {
 		flags.StringVar(&e.dir, "dir", "audit-run", "a new folder for the disks, the logs and the record")
 		flags.IntVar(&e.validators, "validators", 7, "how many validators, at least 3")
 		flags.IntVar(&e.readers, "readers", 4, "how many read nodes")
-		faults := flags.String("faults", "", "which of "+strings.Join(lab.Faults, ",")+" (default: all, shuffled)")
+		faults := flags.String("faults", "", "which of "+strings.Join(lab.Faults, ",")+" (default: those, shuffled), or "+strings.Join(lab.FurtherFaults, ","))
+		flags.BoolVar(&e.options.Governed, "governed", true, "name operators in the genesis, and send acts and refunds")
+		flags.IntVar(&e.options.Dormant, "dormant", 0, "how many accounts to add that are only ever paid")
+		flags.BoolVar(&e.options.Datagrams, "datagrams", true, "let UDP through between validators")
+		flags.DurationVar(&e.options.Delay, "delay", 0, "on every link, each way; from 4ms on, sub-blocks travel by datagram")
 		_ = flags.Parse(args[1:])
 		if e.load, e.calm, e.plan = load, *calm, list(*faults); len(e.plan) == 0 {
 			e.plan = lab.Plan(load.Seed)
@@ -69,7 +78,8 @@ func dispatch(ctx context.Context, args []string) error {
 			return err
 		}
 		err := e.run(ctx)
-		return errors.Join(err, judge(e.record(), record.Opening(), e.calm, check.Crowd{}))
+		opening, unread := e.opening()
+		return errors.Join(err, unread, judge(e.record(), opening, e.calm, check.Crowd{}))
 	case "record":
 		validators := flags.String("validators", "", "the validators' API URLs, in the order of the genesis")
 		readers := flags.String("readers", "", "the read nodes' URLs")
@@ -149,14 +159,19 @@ type experiment struct {
 	load                record.Config
 	calm                time.Duration
 	plan                []string
+	options             lab.Options
 }
 
 func (e experiment) record() string { return filepath.Join(e.dir, "record.jsonl") }
 
+func (e experiment) opening() (map[wire.Bytes]uint64, error) {
+	return readOpening(filepath.Join(e.dir, "genesis", "accounts.bin"))
+}
+
 func (e experiment) run(ctx context.Context) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	network, err := lab.Start(ctx, e.binary, e.dir, e.validators, e.readers)
+	network, err := lab.Start(ctx, e.binary, e.dir, e.validators, e.readers, e.options)
 	defer func() { err = errors.Join(err, network.Stop()) }()
 	if err != nil {
 		return err
@@ -166,6 +181,7 @@ func (e experiment) run(ctx context.Context) (err error) {
 		return err
 	}
 	e.load.Validators, e.load.Readers = network.URLs[:e.validators], network.URLs[e.validators:]
+	e.load.Governed, e.load.Dormant, e.load.Surge = e.options.Governed, e.options.Dormant, &network.Surge
 	err = record.Run(ctx, e.load, log, func() error {
 		lab.Sleep(ctx, e.calm)
 		return network.Inflict(ctx, log, e.load.Seed, e.plan)

@@ -35,6 +35,8 @@ func (c *checker) answers() {
 			c.block(line, r)
 		case "balance":
 			c.balance(line, e)
+		case "governance":
+			c.governanceAnswer(line, r)
 		case "evidence":
 			if len(r.Evidence) > 0 {
 				c.wrong("10 no validator signs conflicting things", line, "%.300v", r.Evidence[0])
@@ -72,6 +74,16 @@ func (c *checker) balance(line int, e record.Entry) {
 	c.Counts["balances compared"]++
 	if want := c.balanceAt(e.Params.Account, r.AsOf.Seq); r.Balance != want {
 		c.wrong("4 balances are the model's", line, "%d, not %d", r.Balance, want)
+	}
+	if p := r.Proof; p != nil {
+		c.Counts["balance proofs verified"]++
+		shown := false
+		for _, row := range p.Page {
+			shown = shown || row.Address == e.Params.Account && row.Balance == r.Balance
+		}
+		if !shown || !p.HoldsPage() || rank(c.network.Level(p.Anchor)) < rank("locked") {
+			c.wrong("4 a balance's proof holds", line, "%s", e.Params.Account)
+		}
 	}
 }
 

@@ -24,6 +24,9 @@ type model struct {
 	marks      []wire.Mark
 	slots      map[wire.Acceptance]uint64       // where each sub-block landed
 	inclusions map[wire.Bytes][]wire.Acceptance // the sub-blocks that hold each payment
+	voidActs   map[wire.Bytes]int               // how many of an act's inclusions had no effect
+	decisions  []decision
+	baseSlots  []uint64 // the last slot of each epoch that has ended
 }
 
 type balance struct{ since, amount uint64 }
@@ -47,6 +50,7 @@ func (c *checker) replay(opening map[wire.Bytes]uint64) bool {
 		settled: map[wire.Bytes]wire.Receipt{}, balances: map[wire.Bytes][]balance{},
 		slots: map[wire.Acceptance]uint64{}, inclusions: map[wire.Bytes][]wire.Acceptance{},
 		accounts: slices.Sorted(maps.Keys(opening)), used: wire.Replay{}, roots: map[uint64]wire.Bytes{},
+		voidActs: map[wire.Bytes]int{},
 	}
 	var blocks []int
 	for account, amount := range opening {
@@ -58,6 +62,8 @@ func (c *checker) replay(opening map[wire.Bytes]uint64) bool {
 		case e.Kind == "network" && c.headers == nil:
 			c.network = e.Result.Network
 			c.headers = []wire.Header{{Hash: c.network.ChainID, Part: 5, Closes: true, Term: 1, Index: 1}}
+			genesis := c.network.Genesis
+			c.decisions = []decision{{0, wire.Governance{Operators: genesis.Operators, Supply: genesis.Supply, Reserve: genesis.Reserve}}}
 			c.receipts, c.marks = [][]wire.Receipt{nil}, make([]wire.Mark, len(c.network.Genesis.Validators))
 			if c.network.Genesis.AccountsHash != wire.AccountsHash(opening) {
 				c.wrong("0 the genesis has the audit's accounts", line, "it has others")
@@ -74,7 +80,7 @@ func (c *checker) replay(opening map[wire.Bytes]uint64) bool {
 		}
 		// A root is signed a block or two later, so the last that can be compared is a little before the end.
 		if h := c.headers[len(c.headers)-1]; (len(blocks)-4-i)%stride == 0 {
-			c.roots[h.Block] = c.network.StateRoot(h, c.accounts, func(account wire.Bytes) uint64 { return c.balanceAt(account, h.Seq) }, c.used)
+			c.roots[h.Block] = wire.StateRoot(h, c.accounts, func(account wire.Bytes) uint64 { return c.balanceAt(account, h.Seq) }, c.used, c.governance())
 		}
 	}
 	var total uint64
@@ -85,8 +91,8 @@ func (c *checker) replay(opening map[wire.Bytes]uint64) bool {
 		c.Wrong["0 the record holds a chain with payments"] = []string{"it does not"}
 		return false
 	}
-	if total != c.network.Genesis.Supply {
-		c.wrong("4 the total never changes", 0, "it is %d", total)
+	if total != c.governance().Supply {
+		c.wrong("4 the total changes only by issue and redemption", 0, "it is %d", total)
 	}
 	return true
 }
@@ -102,6 +108,7 @@ func follows(h, parent wire.Header) bool {
 
 func (c *checker) extend(line int, partial wire.Partial) {
 	h := partial.Header
+	c.epochs(line, h)
 	if !c.network.Signed(h) || !follows(h, c.headers[len(c.headers)-1]) {
 		c.wrong("1 final blocks form one signed chain", line, "seq %d", h.Seq)
 	}
@@ -119,13 +126,21 @@ func (c *checker) extend(line int, partial wire.Partial) {
 			c.wrong("2 sub-blocks are as signed", line, "seq %d: %v", h.Seq, err)
 			continue
 		}
-		if !s.Mark.Above(c.marks[s.Lane]) || h.Slot > s.LastSlot {
+		if !s.Mark.Above(c.marks[s.Lane]) || h.Slot > s.LastSlot || c.outlivesItsKey(s) {
 			c.wrong("2 sub-blocks come once, in order and in time", line, "%+v in slot %d", s.Acceptance, h.Slot)
 		}
 		subBlocks, c.marks[s.Lane], c.slots[s.Acceptance] = append(subBlocks, s), s.Mark, h.Slot
 		for _, p := range s.Payments {
-			r := wire.Receipt{Purchase: p.Purchase, ID: p.IDOn(c.network.ChainID), Lane: s.Lane, Seq: h.Seq, Index: len(receipts)}
+			r := wire.Receipt{Purchase: p.Purchase, ID: p.IDOn(c.network.ChainID), Lane: s.Lane, Seq: h.Seq, Index: len(receipts), Time: h.Slot * slotMS}
 			c.inclusions[p.Encoded] = append(c.inclusions[p.Encoded], s.Acceptance)
+			if p.Decision != nil {
+				receipts = append(receipts, c.executeAct(r, *p.Decision, h))
+				c.Counts["executed: "+p.Act.Kind+" "+receipts[r.Index].Outcome]++
+				if receipts[r.Index].Outcome == "void" {
+					c.voidActs[p.Encoded]++
+				}
+				continue
+			}
 			receipts = append(receipts, c.execute(r, h.Slot))
 			c.Counts["executed: "+receipts[r.Index].Outcome]++
 		}
@@ -160,15 +175,27 @@ func (m *model) authentic(subBlocks []wire.SubBlock) bool {
 
 // breaksReserve says whether a payment would leave too little in an account that is not of the genesis.
 func (m *model) breaksReserve(r wire.Receipt, funds uint64) bool {
-	reserve := m.network.Genesis.Reserve
-	openedLater := m.balances[r.Payer] != nil && m.balances[r.Payer][0].since > 0
-	return openedLater && funds-r.Amount < reserve || m.balances[r.Payee] == nil && r.Amount < reserve
+	reserve := m.governance().Reserve
+	return m.openedLater(r.Payer) && funds-r.Amount < reserve || m.balances[r.Payee] == nil && r.Amount < reserve
 }
+
+func (m *model) openedLater(account wire.Bytes) bool {
+	return m.balances[account] != nil && m.balances[account][0].since > 0
+}
+
+func (m *model) credit(account wire.Bytes, amount, seq uint64) {
+	if m.balances[account] == nil {
+		m.accounts = append(m.accounts, account)
+	}
+	m.balances[account] = append(m.balances[account], balance{seq, m.balanceAt(account, seq) + amount})
+}
+
+func allows(expiry, slot uint64) bool { return slot < 2*expiry && 2*expiry-1-slot <= 120 }
 
 func (m *model) execute(r wire.Receipt, slot uint64) wire.Receipt {
 	_, used := m.settled[r.ID]
 	switch funds := m.balanceAt(r.Payer, r.Seq); {
-	case r.Amount == 0 || slot >= 2*r.Expiry || 2*r.Expiry-1-slot > 120:
+	case r.Amount == 0 || !allows(r.Expiry, slot):
 		r.Outcome = "void"
 	case used:
 		r.Outcome = "duplicate"
@@ -180,11 +207,8 @@ func (m *model) execute(r wire.Receipt, slot uint64) wire.Receipt {
 		r.Outcome = "paid"
 		m.settled[r.ID] = r
 		m.used.Add(r)
-		if m.balances[r.Payee] == nil {
-			m.accounts = append(m.accounts, r.Payee)
-		}
 		m.balances[r.Payer] = append(m.balances[r.Payer], balance{r.Seq, funds - r.Amount})
-		m.balances[r.Payee] = append(m.balances[r.Payee], balance{r.Seq, m.balanceAt(r.Payee, r.Seq) + r.Amount})
+		m.credit(r.Payee, r.Amount, r.Seq)
 	}
 	return r
 }

@@ -103,16 +103,32 @@ func (c *checker) together(passes ...func(*checker)) {
 }
 
 // calm says whether the time is so long before the first fault that a payment of then has had its 1.5 s.
-func (c *checker) calm(at int64) bool { return at+verdictMS < c.calmEnd }
+// The same holds within a harmless fault.
+func (c *checker) calm(at int64) bool {
+	return at+verdictMS < c.calmEnd || slices.ContainsFunc(c.faults, func(f record.Entry) bool {
+		return f.Harmless && f.Start <= at && at+verdictMS < f.End
+	})
+}
 
-func (c *checker) describe(line int, format string, args []any) string {
-	e, context := c.entries[line], "no fault"
+// overloaded says whether the lab was making an overload then, or had ended one less than a verdict's time before.
+func (c *checker) overloaded(at int64) bool {
+	return slices.ContainsFunc(c.faults, func(f record.Entry) bool { return f.Overload && f.Start <= at && at < f.End+verdictMS })
+}
+
+// context names the latest fault that had begun by then.
+func (c *checker) context(at int64) string {
+	context := "no fault"
 	for _, f := range c.faults {
-		if f.Start <= e.End {
-			context = fmt.Sprintf("%d ms into %q of %d ms", e.End-f.Start, f.Note, f.End-f.Start)
+		if f.Start <= at {
+			context = fmt.Sprintf("%d ms into %q of %d ms", at-f.Start, f.Note, f.End-f.Start)
 		}
 	}
-	return fmt.Sprintf("line %d, %s %s (%s): %s", line+1, e.Node, e.Client, context, fmt.Sprintf(format, args...))
+	return context
+}
+
+func (c *checker) describe(line int, format string, args []any) string {
+	e := c.entries[line]
+	return fmt.Sprintf("line %d, %s %s (%s): %s", line+1, e.Node, e.Client, c.context(e.End), fmt.Sprintf(format, args...))
 }
 
 func (c *checker) wrong(rule string, line int, format string, args ...any) {

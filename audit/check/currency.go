@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"sort"
@@ -50,15 +51,13 @@ func (c *checker) sightings(level string) sightings {
 // currency compares each answer with what other clients knew before it was asked for. So a slow recorder only makes it lenient.
 func (c *checker) currency() {
 	locked, final := c.sightings("locked"), c.sightings("final")
+	c.progress(final)
 	for line, e := range c.entries {
-		if e.Kind == record.Fault && e.Majority {
-			c.progress(line, final)
-		}
 		if e.Result == nil || e.Kind == "network" {
 			continue
 		}
 		asOf, known := e.Result.AsOf, locked
-		if e.Params.Level == "final" {
+		if e.Params.Level == "final" || e.Kind == "governance" {
 			known = final
 		}
 		if asOf.Stale {
@@ -88,12 +87,46 @@ func (c *checker) diskOf(call record.Entry) (record.Entry, bool) {
 	return record.Entry{}, false
 }
 
-func (c *checker) progress(line int, final sightings) {
-	fault := c.entries[line]
-	for at := fault.Start; at+haltMS <= fault.End; at += 100 {
-		if seq := final.by(at); final.by(at+haltMS) == seq {
-			c.late("1 a connected majority keeps finalizing", line, "nothing final after %d for %d ms", seq, haltMS)
-			return
+// progress finds every halt during the load, whichever faults it spans. Only time without a majority is left out.
+func (c *checker) progress(final sightings) {
+	end := c.load.End
+	for _, f := range c.faults {
+		end = max(end, f.End)
+	}
+	const longest = "ms without a final block, at the longest, while a majority was connected"
+	for at := c.load.Start; at < end; {
+		seq, until := final.by(at), end
+		if seq+1 < uint64(len(final)) {
+			until = min(end, final[seq+1])
+		}
+		from, length := c.longestWithMajority(at, until)
+		c.Counts[longest] = max(c.Counts[longest], int(length))
+		if length >= haltMS {
+			const rule = "1 a connected majority keeps finalizing"
+			c.Late[rule] = append(c.Late[rule], fmt.Sprintf("(%s): nothing final after %d for %d ms", c.context(from), seq, length))
+		}
+		at = until
+	}
+}
+
+// longestWithMajority returns the longest part of a period that no fault without a majority touches.
+func (c *checker) longestWithMajority(from, until int64) (start, length int64) {
+	starts := []int64{from}
+	for _, f := range c.faults {
+		if from < f.End && f.End < until {
+			starts = append(starts, f.End)
 		}
 	}
+	for _, at := range starts {
+		stop := until
+		for _, f := range c.faults {
+			if !f.Majority && f.End > at {
+				stop = min(stop, f.Start)
+			}
+		}
+		if stop-at > length {
+			start, length = at, stop-at
+		}
+	}
+	return start, length
 }

@@ -32,7 +32,7 @@ func (c *checker) sends() {
 		c.Counts["executed, of this record's sends"] += len(c.inclusions[payment])
 	}
 	for line, e := range c.entries {
-		if n := len(c.inclusions[e.Params.Payment]); e.Kind == "send" && n > chances[e.Params.Payment] {
+		if n := len(c.inclusions[e.Params.Payment]) - c.voidActs[e.Params.Payment]; e.Kind == "send" && n > chances[e.Params.Payment] {
 			c.wrong("8 what is refused or dropped never takes effect", line, "it is in the chain %d times", n)
 		}
 	}
@@ -62,6 +62,7 @@ func (c *checker) refusal(line int, e record.Entry) {
 	}
 	switch reason := e.Error.Data.Reason; {
 	case reason == "nonce_reused": // The audit sends some payments twice.
+	case p.Decision != nil && c.trueOfAct(e, *p.Decision):
 	case reason == "expired" && e.End+verdictMS >= int64(p.Expiry)*1000:
 	case !slices.Contains([]string{"overloaded", "cut_off", "outcome_unknown", "behind", "pruned"}, reason):
 		c.wrong("9 a valid payment is not called invalid", line, "%s: %s", reason, e.Error.Message)
@@ -71,6 +72,8 @@ func (c *checker) refusal(line int, e record.Entry) {
 		c.late("9 an overloaded validator refuses at once", line, "after %d ms", e.End-e.Start)
 	case reason == "overloaded" && c.beyondCapacity(e):
 		c.Counts[fmt.Sprintf("excused: overloaded while over %d a second were offered", c.crowd.Capacity)]++
+	case reason == "overloaded" && c.overloaded(e.End):
+		c.Counts["excused: overloaded while the lab made an overload"]++
 	case reason == "overloaded":
 		c.late("9 a fault does not make a light load an overload", line, "lane %d", p.Lane)
 	}
@@ -89,6 +92,12 @@ func (c *checker) acceptance(line int, e record.Entry, questions []int) bool {
 			c.late("5 a payment is in the very next block", line, "accepted in slot %d, included in %d", now, slot)
 		}
 	}
+	if c.overloaded(e.End) {
+		c.Counts["accepted under overload"]++
+		if !included {
+			c.late("9 under overload nothing is accepted and lost", line, "%+v", accepted)
+		}
+	}
 	decided, dropped := false, false
 	for _, at := range questions {
 		q := c.entries[at]
@@ -97,6 +106,9 @@ func (c *checker) acceptance(line int, e record.Entry, questions []int) bool {
 			decided, dropped = true, dropped || q.Result.State != "final"
 			if q.End-e.End > verdictMS && c.calm(e.End) {
 				c.late("8 the verdict takes at most 1.5 s without faults", at, "%d ms", q.End-e.End)
+			}
+			if q.End-e.End > verdictMS && c.overloaded(e.End) {
+				c.late("8 the verdict takes at most 1.5 s under overload", at, "%d ms", q.End-e.End)
 			}
 		default:
 			if q.Params.Wait == "final" && !q.Result.AsOf.Stale && (q.End-q.Start >= q.Params.TimeoutMS || q.Start-e.End > verdictMS) {

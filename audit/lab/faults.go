@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -13,7 +15,7 @@ import (
 	"kestrel/audit/wire"
 )
 
-// Faults names every fault.
+// Faults names the faults that any network can take.
 var Faults = []string{
 	"kill", "pause", "partition", "mute", "deafen", "bridge", "flap", "wipe", "rewind",
 	"amnesia", "readers", "no-majority", "restart-all", "damage", "crash-loop", "pause-all", "churn",
@@ -43,7 +45,9 @@ func (l *Lab) Inflict(ctx context.Context, log *record.Log, seed uint64, plan []
 		f.length = time.Duration(3000+dice.IntN(1500)) * time.Millisecond
 		at := slices.Index(f.order, l.proposer())
 		f.order[0], f.order[at] = f.order[at], f.order[0]
-		f.apply(ctx)
+		if f.apply(ctx).Overload {
+			Sleep(ctx, restTime)
+		}
 		l.wires.heal()
 		if err := l.settle(ctx); err != nil {
 			return fmt.Errorf("after %s: %w", name, err)
@@ -53,21 +57,23 @@ func (l *Lab) Inflict(ctx context.Context, log *record.Log, seed uint64, plan []
 	return nil
 }
 
+const statusRequest = `{"jsonrpc":"2.0","id":1,"method":"kestrel_status"}`
+
 func (l *Lab) proposer() int {
 	var answer struct{ Result wire.Result }
-	if json.Unmarshal(fetch("POST", l.URLs[0], `{"jsonrpc":"2.0","id":1,"method":"kestrel_status"}`), &answer) != nil {
+	if json.Unmarshal(fetch("POST", l.URLs[0], statusRequest), &answer) != nil {
 		return 0
 	}
 	return max(0, answer.Result.Proposer)
 }
 
-func (f fault) apply(ctx context.Context) {
+func (f fault) apply(ctx context.Context) (entry record.Entry) {
 	minority := f.order[:(f.validators-1)/2]
 	some := minority[:1+f.dice.IntN(len(minority))]
 	readers := f.all()[f.validators:]
 	someReaders := readers[:len(readers)/2]
-	entry := record.Entry{Kind: record.Fault, Start: record.Now(), Majority: true, Note: fmt.Sprint(f.name, " ", f.order, " ", len(some))}
-	defer func() { entry.End = record.Now(); f.log.Add(entry) }()
+	entry = record.Entry{Kind: record.Fault, Start: record.Now(), Majority: true, Note: fmt.Sprint(f.name, " ", f.order, " ", len(some))}
+	defer func() { entry.End, entry.Note = record.Now(), entry.Note+loadAverage(); f.log.Add(entry) }()
 	switch f.name {
 	case "copy-disks":
 		entry.Majority = false
@@ -158,8 +164,19 @@ func (f fault) apply(ctx context.Context) {
 			f.restart(ctx, "data", time.Duration(100+f.dice.IntN(900))*time.Millisecond, f.order[:f.dice.IntN(2)]...)
 		}
 	default:
-		f.note(fmt.Errorf("no fault is called %q", f.name))
+		f.applyFurther(ctx, &entry, minority)
 	}
+	return entry
+}
+
+// loadAverage helps to judge a late answer, where the system tells it.
+func loadAverage() string {
+	text, err := os.ReadFile("/proc/loadavg")
+	if err != nil {
+		return ""
+	}
+	lastMinute, _, _ := strings.Cut(string(text), " ")
+	return ", load average " + lastMinute
 }
 
 func (f fault) isolate(ctx context.Context, length time.Duration, side []int) {

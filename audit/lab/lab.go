@@ -16,14 +16,26 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"kestrel/audit/record"
 	"kestrel/audit/wire"
 )
 
+// Options are what a network may have besides its nodes. Without any, its links are TCP alone and its genesis has no operators.
+type Options struct {
+	Governed  bool
+	Dormant   int // accounts that are only ever paid
+	Datagrams bool
+	Delay     time.Duration // on every link, each way
+}
+
 // Lab is a network. Its nodes are numbered with the validators first.
 type Lab struct {
+	Options
+	Surge      atomic.Int64 // for the recorder: see record.Config
+	epoch      uint64
 	URLs       []string
 	binary     string
 	dir        string
@@ -35,9 +47,11 @@ type Lab struct {
 }
 
 // Start builds a network in dir and waits until it is ready. The caller must call Stop, also after an error.
-func Start(ctx context.Context, binary, dir string, validators, readers int) (*Lab, error) {
-	l := &Lab{binary: binary, dir: dir, validators: validators, processes: make([]*exec.Cmd, validators+readers)}
+func Start(ctx context.Context, binary, dir string, validators, readers int, options Options) (*Lab, error) {
+	l := &Lab{Options: options, binary: binary, dir: dir, validators: validators, processes: make([]*exec.Cmd, validators+readers)}
 	l.wires.heal()
+	l.wires.change(func(w *weather) { w.delay = l.Delay })
+	l.setClocks(0, l.all()...)
 	if err := l.genesis(); err != nil {
 		return l, err
 	}
@@ -78,9 +92,20 @@ func (l *Lab) genesis() error {
 		l.note(os.WriteFile(l.path(i, "key"), []byte(key.Seed().String()), 0o600))
 	}
 	accounts := filepath.Join(l.dir, "accounts.csv")
-	l.note(os.WriteFile(accounts, record.AccountsCSV(), 0o600))
-	output, err := exec.Command(l.binary, "genesis", filepath.Join(l.dir, "genesis"), "--name", "audit", "--reserve", "0",
-		"--accounts", accounts, "--validators", strings.Join(keys, ",")).CombinedOutput()
+	csv := record.AccountsCSV()
+	for i := range l.Dormant {
+		csv = fmt.Appendf(csv, "%s,%d\n", record.DormantAccount(i), 1+i%100)
+	}
+	l.note(os.WriteFile(accounts, csv, 0o600))
+	args := []string{"genesis", filepath.Join(l.dir, "genesis"), "--name", "audit", "--reserve", "0", "--accounts", accounts, "--validators", strings.Join(keys, ",")}
+	if l.Governed {
+		var operators []string
+		for _, key := range record.Operators() {
+			operators = append(operators, key.Public().String())
+		}
+		args = append(args, "--operators", strings.Join(operators, ","))
+	}
+	output, err := exec.Command(l.binary, args...).CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("kestrel genesis: %w: %s", err, output)
 	}
@@ -102,6 +127,7 @@ func privateHost() string {
 // connect chooses the nodes' addresses and flags, so that they reach each other only through proxies.
 func (l *Lab) connect(ctx context.Context) error {
 	host, relays := privateHost(), make([]string, len(l.processes))
+	l.wires.host = privateHost() // where UDP ports are as free as TCP ports
 	peer := func(i int) string { return fmt.Sprintf("%s:%d", host, 9500+i) }
 	listed := make(chan struct{}) // the proxies already listen while the list is being made
 	defer close(listed)
@@ -129,6 +155,12 @@ func (l *Lab) connect(ctx context.Context) error {
 			if peers[j], err = l.wires.proxy(ctx, j, peer(j), func([]byte) int { return i }); err != nil {
 				return err
 			}
+			if l.Datagrams {
+				l.note(l.wires.datagrams(ctx, i, j, peers[j], peer(j)))
+			}
+		}
+		if l.Governed { // An old disk may not know of the validator's present key.
+			l.args[i] = append(l.args[i], "--join", "--runtime-dir", l.path(i, "run"))
 		}
 		l.args[i] = append([]string{"validator", "--key", l.path(i, "key"), "--peer-listen", peer(i), "--peers", strings.Join(peers, ",")}, l.args[i]...)
 	}
@@ -143,7 +175,7 @@ func (l *Lab) start(nodes ...int) {
 			continue
 		}
 		process := exec.Command(l.binary, l.args[i]...)
-		process.Stderr, process.Env = output, append(os.Environ(), "GOMAXPROCS=2")
+		process.Stderr, process.Env = output, append(os.Environ(), "GOMAXPROCS=2", clockVariable+"="+l.path(i, "clock"))
 		if err := process.Start(); err != nil {
 			l.note(err)
 		} else {

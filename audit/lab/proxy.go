@@ -2,6 +2,7 @@ package lab
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"net"
@@ -11,7 +12,9 @@ import (
 
 // wires carries all traffic between nodes. A cut holds bytes back, as a silent network does.
 type wires struct {
-	cut atomic.Pointer[func(from, to int) bool]
+	links
+	host string // where the proxies listen
+	cut  atomic.Pointer[func(from, to int) bool]
 }
 
 func (w *wires) set(cut func(from, to int) bool) { w.cut.Store(&cut) }
@@ -20,7 +23,7 @@ func (w *wires) heal() { w.set(func(int, int) bool { return false }) }
 
 // proxy opens a way to node `to`, and returns its address. The caller function names the dialling node from its first bytes.
 func (w *wires) proxy(ctx context.Context, to int, target string, caller func([]byte) int) (string, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", cmp.Or(w.host, "127.0.0.1")+":0")
 	if err != nil {
 		return "", err
 	}
@@ -55,15 +58,24 @@ func (w *wires) serve(ctx context.Context, near net.Conn, to int, target string,
 }
 
 func (w *wires) pump(ctx context.Context, out net.Conn, in io.Reader, from, to int) {
-	defer out.Close()
-	buffer := make([]byte, 32<<10)
+	var broken atomic.Bool
+	delivered := make(chan struct{})
+	line := delayLine(func(chunk []byte) {
+		if _, err := out.Write(chunk); err != nil {
+			broken.Store(true)
+		}
+	}, func() { close(delivered) })
+	defer func() { close(line); <-delivered; _ = out.Close() }()
+	buffer := make([]byte, 8<<10)
 	for {
-		n, readErr := in.Read(buffer)
+		n, err := in.Read(buffer)
 		for (*w.cut.Load())(from, to) && ctx.Err() == nil {
 			time.Sleep(10 * time.Millisecond)
 		}
-		if _, err := out.Write(buffer[:n]); err != nil || readErr != nil {
+		left, arrival, _ := w.carry(from, n, false)
+		if line <- (parcel{arrival, bytes.Clone(buffer[:n])}); err != nil || broken.Load() {
 			return
 		}
+		time.Sleep(time.Until(left) - longestQueue/2)
 	}
 }

@@ -43,7 +43,7 @@ func (d *doorway) silence(spared int) {
 func recordAround(t *testing.T, binary string, fault func(*Lab, *doorway)) check.Report {
 	t.Parallel()
 	ctx, path := t.Context(), filepath.Join(t.TempDir(), "record")
-	l, err := Start(ctx, binary, t.TempDir(), 3, 1)
+	l, err := Start(ctx, binary, t.TempDir(), 3, 1, Options{})
 	defer func() { must(t, l.Stop()) }()
 	must(t, err)
 	var door doorway

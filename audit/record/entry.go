@@ -42,6 +42,8 @@ type Entry struct {
 
 	Invalid  bool `json:"invalid,omitzero"`  // a send that must not be accepted
 	Majority bool `json:"majority,omitzero"` // a fault that leaves a running, connected majority
+	Harmless bool `json:"harmless,omitzero"` // a fault that is promised to cost nothing, and is judged as if there were none
+	Overload bool `json:"overload,omitzero"` // a fault that leaves too few processors or too little bandwidth for the traffic
 
 	// These describe a fault of wrong clocks for whoever reads the record. They excuse nothing.
 	Clocks   []int `json:"clocks,omitzero"`    // the validators, by place in the genesis, whose clocks were wrong for the whole of a fault

@@ -20,6 +20,10 @@ type Config struct {
 	Rate       int // shoppers a second, of whom some send several payments
 	Seed       uint64
 	Thin       int // divides the subscribers' shares, for a chain that carries much other load
+
+	Governed bool          // adds acts, refunds and balance proofs; the genesis must name the Operators
+	Dormant  int           // how many dormant accounts the genesis has
+	Surge    *atomic.Int64 // if set, how many more shoppers come with each scheduled one
 }
 
 type recorder struct {
@@ -60,6 +64,9 @@ func Run(ctx context.Context, config Config, log *Log, during func() error) erro
 	r.watch(watching, &watchers)
 	shopping, stopShopping := context.WithCancel(ctx)
 	shoppers.Go(func() { r.traffic(ctx, shopping, &shoppers) })
+	if r.Governed {
+		shoppers.Go(func() { r.treasury(ctx, shopping, &shoppers) })
+	}
 	start := Now()
 	err := during()
 	stopShopping()

@@ -20,6 +20,10 @@ func (r *recorder) traffic(ctx, shopping context.Context, group *sync.WaitGroup)
 		for ; count < int(time.Since(start).Seconds()*float64(r.Rate)); count++ {
 			s := shopper{r, fmt.Sprintf("%d/%d", r.Seed, count), r.random(uint64(count))}
 			group.Go(func() { s.shop(ctx, shopping) })
+			for i := int64(0); r.Surge != nil && i < r.Surge.Load(); i++ {
+				extra := shopper{r, fmt.Sprintf("%s+%d", s.name, i), r.random(uint64(i+1)<<42 + uint64(count))}
+				group.Go(func() { extra.shop(ctx, shopping) })
+			}
 		}
 	}
 }
@@ -49,6 +53,9 @@ func (s shopper) shop(ctx, shopping context.Context) {
 		Payer: key.Address(), Payee: pick(s.dice, payees), Amount: 1 + s.dice.Uint64N(1_000_000),
 		Expiry: uint64(time.Now().Unix()) + 4 + s.dice.Uint64N(8), Reference: s.name,
 		Salt: wire.Bytes(binary.BigEndian.AppendUint64(nil, s.dice.Uint64())),
+	}
+	if s.Governed && s.widen(ctx, key, p) {
+		return
 	}
 	pay := func(s shopper) { s.pay(ctx, key, p) }
 	switch roll := s.dice.IntN(100); {

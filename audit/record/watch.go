@@ -46,6 +46,10 @@ func (r *recorder) probe(ctx context.Context, n *node, dice *rand.Rand, group *s
 		if dice.IntN(4) == 0 {
 			params.NotBefore = r.latest.Load().Seq
 		}
+		if r.Governed && dice.IntN(3) == 0 {
+			params.Account = DormantAccount(dice.IntN(2*r.Dormant + 1))
+		}
+		params.Proof = r.Governed && params.Level == "final" && dice.IntN(3) == 0
 		group.Go(func() { r.call(n, Entry{Kind: "status"}) })
 		group.Go(func() { r.call(n, Entry{Kind: "balance", Params: params}) })
 	}

@@ -10,6 +10,7 @@ type Network struct {
 		Operators    []Bytes `json:"operators,omitzero"`
 		AccountsHash Bytes   `json:"accounts_hash"`
 	} `json:"genesis,omitzero"`
+	Later [][]Bytes `json:"-"` // the committees from epoch 1 on, as the checker derives them from the acts
 }
 
 // Params has the parameters of every method.
@@ -56,6 +57,8 @@ type Result struct {
 	Anchor     *Anchor     `json:"anchor,omitzero"`
 	Evidence   []any       `json:"evidence,omitzero"`
 	Cursor     string      `json:"cursor,omitzero"`
+	Epoch      uint64      `json:"epoch,omitzero"`
+	Governance *Governance `json:"governance,omitzero"`
 }
 
 // Error is a node's error. One with a scope is a refusal.
@@ -101,6 +104,7 @@ type Receipt struct {
 	Outcome string `json:"outcome"`
 	Seq     uint64 `json:"seq"`
 	Index   int    `json:"index"`
+	Time    uint64 `json:"time"`
 }
 
 // Header is a partial block's signed header.
@@ -141,11 +145,24 @@ type Anchor struct {
 	Certificate *Certificate `json:"certificate,omitzero"`
 }
 
-// Proof proves a receipt.
+// Proof proves a receipt, or a page of balances.
 type Proof struct {
 	Anchor
 	Index uint64  `json:"index"`
 	Path  []Bytes `json:"path"`
+
+	Page []struct {
+		Address Bytes  `json:"address"`
+		Balance uint64 `json:"balance,string"`
+		Nonce   uint64 `json:"nonce"`
+	} `json:"page,omitzero"`
+	PageIndex uint64 `json:"page_index,omitzero"`
+	State     struct {
+		Closing    Bytes  `json:"closing"`
+		Accounts   uint64 `json:"accounts"`
+		Replay     Bytes  `json:"replay"`
+		Governance Bytes  `json:"governance"`
+	} `json:"state,omitzero"`
 }
 
 // Partial is one part of a block.

@@ -28,7 +28,9 @@ const (
 	tagPage
 	tagReplay
 	tagState
-	tagGovernance = 17
+	tagAct
+	tagActID
+	tagGovernance
 )
 
 // Bytes holds raw bytes, and is hexadecimal in JSON. It is a string so that it can be a map's key.
@@ -49,6 +51,13 @@ func (b *Bytes) UnmarshalText(text []byte) error {
 func u8(n int) Bytes     { return Bytes([]byte{byte(n)}) }
 func u32(n uint64) Bytes { return u64(n)[4:] }
 func u64(n uint64) Bytes { return Bytes(binary.BigEndian.AppendUint64(nil, n)) }
+
+func flag(set bool) Bytes {
+	if set {
+		return u8(1)
+	}
+	return u8(0)
+}
 
 func hash(tag byte, x Bytes) Bytes {
 	sum := sha256.Sum256(append([]byte{tag}, x...))
@@ -81,13 +90,14 @@ func address(public Bytes) Bytes { return hash(tagAddress, public)[12:] }
 
 // Purchase is what a payer agrees to.
 type Purchase struct {
-	Payer     Bytes  `json:"payer"`
-	Payee     Bytes  `json:"payee"`
-	Amount    uint64 `json:"amount,string"`
-	Expiry    uint64 `json:"expiry"`
-	Salt      Bytes  `json:"salt"`
-	Reference string `json:"reference"`
-	Refunds   Bytes  `json:"refunds,omitzero"`
+	Payer     Bytes     `json:"payer"`
+	Payee     Bytes     `json:"payee"`
+	Amount    uint64    `json:"amount,string"`
+	Expiry    uint64    `json:"expiry"`
+	Salt      Bytes     `json:"salt"`
+	Reference string    `json:"reference"`
+	Refunds   Bytes     `json:"refunds,omitzero"`
+	Act       SignedAct `json:"act,omitzero"`
 }
 
 func (p Purchase) terms() Bytes {
@@ -107,6 +117,9 @@ func (p Purchase) refundTerms() Bytes {
 
 // IDOn is the purchase's id on a chain.
 func (p Purchase) IDOn(chain Bytes) Bytes {
+	if p.Act.Raw != "" {
+		return u32(p.Expiry) + hash(tagActID, p.Payer+p.Payee+u64(p.Amount)+u32(p.Expiry)+text(p.Reference)+p.Act.Raw)[4:29] + "pay"
+	}
 	if p.Refunds != "" {
 		p.Amount, p.Reference = 0, ""
 	}
@@ -133,13 +146,17 @@ type Payment struct {
 	Purchase
 	Encoded   Bytes
 	Lane      int
+	Decision  *Act // set if the payment wraps an act
 	key       Bytes
 	nonce     uint64
 	signature Bytes
 }
 
-// Authentic says whether the payer signed the payment for this chain and its lane.
+// Authentic says whether the payer signed the payment for this chain and its lane. An act's signers are judged as it executes.
 func (p Payment) Authentic(chain Bytes) bool {
+	if p.Decision != nil {
+		return true
+	}
 	return signedBy(p.key, p.digest(chain, p.Lane, p.nonce), p.signature)
 }
 
@@ -174,7 +191,11 @@ func (d *decoder) number(size int) (n uint64) {
 
 func (d *decoder) body(chain Bytes, lane int) Payment {
 	start := d.rest
-	if d.number(1) != 1 { // The audit sends no Ethereum transfers.
+	switch d.number(1) {
+	case 1:
+	case actBody:
+		return d.wrappedAct(chain, lane)
+	default: // The audit sends no Ethereum transfers.
 		d.failed = true
 	}
 	p := Payment{Lane: lane, key: d.take(32), nonce: d.number(8)}
@@ -202,7 +223,7 @@ func (n Network) SubBlock(encoded Bytes) (SubBlock, error) {
 		s.Payments = append(s.Payments, d.body(chain, s.Lane))
 	}
 	s.ID = hash(tagSubBlock, encoded[:len(encoded)-len(d.rest)])
-	if d.failed || chain != n.ChainID || !signedBy(n.validator(s.Lane), s.ID, d.rest) {
+	if d.failed || chain != n.ChainID || !signedBy(n.validator(s.Mark.Epoch>>32, s.Lane), s.ID, d.rest) {
 		return s, errors.New("the sub-block is malformed, or not signed by its lane's owner")
 	}
 	return s, nil

@@ -2,22 +2,32 @@ package wire
 
 import "slices"
 
-func (n Network) validator(i int) Bytes {
-	if i < 0 || i >= len(n.Genesis.Validators) {
-		return ""
+// EpochOfTerm is the epoch to which a header or ballot belongs.
+func EpochOfTerm(term uint64) uint64 { return term >> 40 }
+
+// Committee returns an epoch's keys, or nil if it has not begun.
+func (n Network) Committee(epoch uint64) []Bytes {
+	switch {
+	case epoch == 0:
+		return n.Genesis.Validators
+	case epoch <= uint64(len(n.Later)):
+		return n.Later[epoch-1]
 	}
-	return n.Genesis.Validators[i]
+	return nil
+}
+
+func (n Network) validator(epoch uint64, i int) Bytes {
+	if committee := n.Committee(epoch); i >= 0 && i < len(committee) {
+		return committee[i]
+	}
+	return ""
 }
 
 // Signed says whether the header has the hash that it states, and its proposer's signature.
 func (n Network) Signed(h Header) bool {
-	closes := 0
-	if h.Closes {
-		closes = 1
-	}
-	sum := hash(tagHeader, u64(h.Seq)+u64(h.Block)+u8(h.Part)+u8(closes)+u64(h.Slot)+u64(h.Term)+u64(h.Index)+
+	sum := hash(tagHeader, u64(h.Seq)+u64(h.Block)+u8(h.Part)+flag(h.Closes)+u64(h.Slot)+u64(h.Term)+u64(h.Index)+
 		u8(h.Next)+h.Parent+h.Ancestors+h.Contents+u32(h.Count)+h.Receipts+u64(h.StateBlock)+h.StateRoot)
-	return sum == h.Hash && signedBy(n.validator(int(h.Term%256)-1), hash(tagProposal, n.ChainID+sum), h.Signature)
+	return sum == h.Hash && signedBy(n.validator(EpochOfTerm(h.Term), int(h.Term%256)-1), hash(tagProposal, n.ChainID+sum), h.Signature)
 }
 
 // Certified says whether a majority signed the certificate.
@@ -25,7 +35,7 @@ func (n Network) Certified(c Certificate) bool {
 	digest := hash(tagVote, n.ChainID+u64(c.Term)+u64(c.Seq)+c.Hash)
 	last := -1
 	for _, vote := range c.Votes {
-		if vote.Voter <= last || !signedBy(n.validator(vote.Voter), digest, vote.Signature) {
+		if vote.Voter <= last || !signedBy(n.validator(EpochOfTerm(c.Term), vote.Voter), digest, vote.Signature) {
 			return false
 		}
 		last = vote.Voter
@@ -104,16 +114,31 @@ func root(level []Bytes) Bytes {
 
 // Holds says whether the proof's path leads from the receipt to its first header.
 func (p Proof) Holds(r Receipt) bool {
-	if len(p.Headers) == 0 || p.Index >= p.Headers[0].Count {
-		return false
+	return len(p.Headers) > 0 && climb(r.leaf(), p.Index, p.Headers[0].Count, p.Path) == p.Headers[0].Receipts
+}
+
+// HoldsPage says whether a balance proof's path leads from its page to its first header.
+func (p Proof) HoldsPage() bool {
+	var rows Bytes
+	for _, row := range p.Page {
+		rows += row.Address + u64(row.Balance) + u64(row.Nonce)
 	}
-	node, path := r.leaf(), p.Path
-	for index, count := p.Index, p.Headers[0].Count; count > 1; index, count = index/2, (count+1)/2 {
+	s := p.State
+	pages := climb(hash(tagPage, rows), p.PageIndex, (s.Accounts+15)/16, p.Path)
+	return len(p.Headers) > 0 && hash(tagState, s.Closing+u64(s.Accounts)+pages+s.Replay+s.Governance) == p.Headers[0].StateRoot
+}
+
+// climb returns the root that a path leads to, or "" if it does not fit the tree.
+func climb(node Bytes, index, count uint64, path []Bytes) Bytes {
+	if index >= count {
+		return ""
+	}
+	for ; count > 1; index, count = index/2, (count+1)/2 {
 		switch {
 		case index%2 == 0 && index+1 == count:
 			continue
 		case len(path) == 0:
-			return false
+			return ""
 		case index%2 == 1:
 			node = hash(tagBranch, path[0]+node)
 		default:
@@ -121,5 +146,8 @@ func (p Proof) Holds(r Receipt) bool {
 		}
 		path = path[1:]
 	}
-	return len(path) == 0 && node == p.Headers[0].Receipts
+	if len(path) > 0 {
+		return ""
+	}
+	return node
 }

@@ -15,9 +15,8 @@ func (m Replay) Add(r Receipt) {
 	m[r.Expiry] = append(m[r.Expiry], r.ID[4:]+u64(r.Seq)+u64(uint64(r.Index))[6:]+r.outcome()...)
 }
 
-// StateRoot is the root after a closing header, of accounts in the order of their opening. None has a nonce,
-// and no act has executed.
-func (n Network) StateRoot(closing Header, accounts []Bytes, balance func(Bytes) uint64, replay Replay) Bytes {
+// StateRoot is the root after a closing header, of accounts in the order of their opening. None has a nonce.
+func StateRoot(closing Header, accounts []Bytes, balance func(Bytes) uint64, replay Replay, g Governance) Bytes {
 	var leaves []Bytes
 	for page := range slices.Chunk(accounts, 16) {
 		var rows []byte
@@ -32,15 +31,7 @@ func (n Network) StateRoot(closing Header, accounts []Bytes, balance func(Bytes)
 			buckets += u32(expiry) + hash(tagReplay, u8(0)+Bytes(replay[expiry]))
 		}
 	}
-	return hash(tagState, closing.Hash+u64(uint64(len(accounts)))+root(leaves)+hash(tagReplay, buckets)+n.openingGovernance())
-}
-
-func (n Network) openingGovernance() Bytes {
-	state := u32(uint64(len(n.Genesis.Operators)))
-	for _, key := range n.Genesis.Operators {
-		state += key
-	}
-	return hash(tagGovernance, state+u32(0)+u64(n.Genesis.Supply)+u64(n.Genesis.Reserve)+u32(0)+u32(0))
+	return hash(tagState, closing.Hash+u64(uint64(len(accounts)))+root(leaves)+hash(tagReplay, buckets)+g.Hash())
 }
 
 // Accounts decodes a genesis folder's accounts.bin.

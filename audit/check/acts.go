@@ -1,0 +1,138 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"kestrel/audit/record"
+	"kestrel/audit/wire"
+)
+
+// decision is the governance state from one partial block on.
+type decision struct {
+	since uint64
+	wire.Governance
+}
+
+func (m *model) governance() wire.Governance { return m.decisions[len(m.decisions)-1].Governance }
+
+func (m *model) governanceAt(seq uint64) wire.Governance {
+	return m.decisions[sort.Search(len(m.decisions), func(i int) bool { return m.decisions[i].since > seq })-1].Governance
+}
+
+// executeAct gives a wrapped act's outcome in the partial block with that header.
+func (m *model) executeAct(r wire.Receipt, a wire.Act, h wire.Header) wire.Receipt {
+	g := m.governance()
+	_, used := m.settled[r.ID]
+	switch {
+	case !allows(r.Expiry, h.Slot):
+		r.Outcome = "void"
+	case used:
+		r.Outcome = "duplicate"
+	case a.Version != g.Next(a.Subject()) || h.Slot >= 2*a.Deadline || !g.Authorizes(a):
+		r.Outcome = "void"
+	default:
+		g.Issuers, g.Versions = slices.Clone(g.Issuers), slices.Clone(g.Versions)
+		r.Outcome = "declined"
+		if m.enact(&g, r, a, h) {
+			r.Outcome = "paid"
+		}
+		g.Versions = slices.DeleteFunc(g.Versions, func(v wire.Version) bool { return v.Subject == a.Subject() })
+		g.Versions = append(g.Versions, wire.Version{Subject: a.Subject(), Version: a.Version + 1, Last: a.Digest, TookEffect: r.Outcome == "paid"})
+		slices.SortFunc(g.Versions, func(a, b wire.Version) int { return cmp.Compare(a.Subject, b.Subject) })
+		m.decisions = append(m.decisions, decision{r.Seq, g})
+		m.settled[r.ID] = r
+		m.used.Add(r)
+	}
+	return r
+}
+
+// enact makes an authorised act's change, unless the act is to be declined.
+func (m *model) enact(g *wire.Governance, r wire.Receipt, a wire.Act, h wire.Header) bool {
+	at, known := slices.BinarySearchFunc(g.Issuers, a.Issuer, func(i wire.Issuer, address wire.Bytes) int { return cmp.Compare(i.Address, address) })
+	switch a.Kind {
+	case wire.Issue:
+		if g.Issuers[at].Outstanding+a.Amount > g.Issuers[at].Cap || m.balances[a.Payee] == nil && a.Amount < g.Reserve {
+			return false
+		}
+		g.Issuers[at].Outstanding += a.Amount
+		g.Supply += a.Amount
+		m.credit(a.Payee, a.Amount, r.Seq)
+	case wire.Redeem:
+		funds := m.balanceAt(a.Issuer, r.Seq)
+		if a.Amount > g.Issuers[at].Outstanding || a.Amount > funds || m.openedLater(a.Issuer) && funds-a.Amount < g.Reserve {
+			return false
+		}
+		g.Issuers[at].Outstanding -= a.Amount
+		g.Supply -= a.Amount
+		m.balances[a.Issuer] = append(m.balances[a.Issuer], balance{r.Seq, funds - a.Amount})
+	case wire.Cap:
+		if !known {
+			g.Issuers = slices.Insert(g.Issuers, at, wire.Issuer{Address: a.Issuer})
+		}
+		g.Issuers[at].Cap = a.Amount
+	case wire.Reserve:
+		g.Reserve = a.Amount
+	case wire.Validators:
+		epoch := wire.EpochOfTerm(h.Term)
+		if a.Epoch != epoch+1 || uint64(len(m.network.Later)) != epoch {
+			return false
+		}
+		committee := slices.Clone(m.network.Committee(epoch))
+		for seat, key := range a.Keys {
+			committee[seat] = key
+		}
+		m.network.Later = append(m.network.Later, committee)
+	}
+	return true
+}
+
+// epochs checks that a header is of the epoch that the acts before its block have led to.
+func (c *checker) epochs(line int, h wire.Header) {
+	parent := c.headers[len(c.headers)-1]
+	if parent.Closes && len(c.baseSlots) < len(c.network.Later) {
+		c.baseSlots = append(c.baseSlots, parent.Slot)
+		c.Counts["changes of the validators"]++
+	}
+	if epoch := wire.EpochOfTerm(h.Term); epoch != uint64(len(c.baseSlots)) {
+		c.wrong("1 an epoch begins after the block of its act", line, "seq %d is of epoch %d", h.Seq, epoch)
+	}
+}
+
+// outlivesItsKey says whether a sub-block was signed for an epoch to come, or by a retired key for too late a slot.
+func (m *model) outlivesItsKey(s wire.SubBlock) bool {
+	const grace = 4
+	epoch := s.Mark.Epoch >> 32
+	for later := epoch; later < uint64(len(m.baseSlots)); later++ {
+		if m.network.Committee(later + 1)[s.Lane] != m.network.Committee(epoch)[s.Lane] {
+			return s.LastSlot > m.baseSlots[later]+grace
+		}
+	}
+	return epoch > uint64(len(m.baseSlots))
+}
+
+func (c *checker) governanceAnswer(line int, r *wire.Result) {
+	c.Counts["governance states compared"]++
+	if !c.has(r.AsOf) || r.Governance == nil || r.Governance.Hash() != c.governanceAt(r.AsOf.Seq).Hash() {
+		c.wrong("4 the supply and the issuers are the model's", line, "%+v as of %d", r.Governance, r.AsOf.Seq)
+	}
+}
+
+// trueOfAct says whether a refusal gives a reason that only acts can get, and is right to.
+func (c *checker) trueOfAct(e record.Entry, a wire.Act) bool {
+	switch e.Error.Data.Reason {
+	case "act_version_used": // It is for ever, so the end of the chain must bear it out.
+		return c.governance().Next(a.Subject()) > a.Version
+	case "act_too_early", "act_not_allowed": // These speak only of the state at one node and moment.
+		return true
+	case "act_unauthorized": // The node may not have seen the issuer's first cap yet.
+		return !c.governanceAt(c.finalBy(e.Start - staleMS)).Authorizes(a)
+	}
+	return false
+}
+
+// finalBy is the latest seq whose slot had ended by then.
+func (m *model) finalBy(at int64) uint64 {
+	return uint64(sort.Search(len(m.headers)-1, func(i int) bool { return int64(m.headers[i+1].Slot+1)*slotMS > at }))
+}
