@@ -183,13 +183,15 @@ func (f fault) rekey(ctx context.Context, seats []int, meanwhile func()) {
 		}
 	}
 	door := f.order[f.validators-1] // No fault stops this one.
-	signed := act.Sign(f.call(door, "network", wire.Params{}).ChainID, record.Operators()[1:]...)
 	for ; f.call(door, "status", wire.Params{}).Epoch < act.Epoch; meanwhile = func() {} {
 		if ctx.Err() != nil {
 			f.note(fmt.Errorf("epoch %d did not begin: %w", act.Epoch, ctx.Err()))
 			return
 		}
-		f.call(door, "send", wire.Params{Payment: wire.Wrap(signed, door, uint64(time.Now().Unix())+10)})
+		if chain := f.call(door, "network", wire.Params{}).ChainID; chain != "" {
+			signed := act.Sign(chain, record.Operators()[1:]...)
+			f.call(door, "send", wire.Params{Payment: wire.Wrap(signed, door, uint64(time.Now().Unix())+10)})
+		}
 		meanwhile()
 		Sleep(ctx, 300*time.Millisecond)
 	}
