@@ -181,7 +181,9 @@ func (x *exchange) serveDeferred(now time.Duration, sub *chain.SubBlock) {
 		if request.ref.Lane != sub.Lane || request.ref.Mark != sub.Mark {
 			return false
 		}
-		x.host.Send(request.from, Urgent, x.roster.peers[request.from].Charge(now, encodeSubBlock(sub)))
+		if p := &x.roster.peers[request.from]; !p.Overdrawn(now) {
+			x.host.Send(request.from, Urgent, p.Charge(now, encodeSubBlock(sub)))
+		}
 		return true
 	})
 }

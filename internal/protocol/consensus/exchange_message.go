@@ -40,7 +40,7 @@ func decodeSubBlock(network *chain.Network, d *chain.Decoder) (Message, *chain.S
 	if err != nil {
 		return nil, nil, err
 	}
-	if s.lane = sub.Lane; s.sentAt == 0 {
+	if s.lane = sub.Lane; s.sentAt == 0 || !network.Admits(sub, network.Epoch) { // a retired key says nothing about its successor's lane
 		return nil, sub, nil
 	}
 	return &s, sub, nil
@@ -77,8 +77,11 @@ func Relay(network *chain.Network, self, from chain.Validator, data []byte, host
 	if sub.Lane != from || network.VerifyOwner(sub) != nil {
 		return nil, fmt.Errorf("%w on a sub-block to be relayed", chain.ErrSignature)
 	}
-	for _, v := range onward {
-		if network.Has(chain.Validator(v)) { // the owner may be an epoch ahead of us, or behind
+	if !network.Admits(sub, network.Epoch) {
+		return message, nil // nobody would pool it, and any fault in it would be blamed on us
+	}
+	for i, v := range onward {
+		if network.Has(chain.Validator(v)) && slices.Index(onward, v) == i { // the owner may be an epoch ahead of us, or behind
 			host.Send(chain.Validator(v), Push, message)
 		}
 	}
@@ -86,9 +89,10 @@ func Relay(network *chain.Network, self, from chain.Validator, data []byte, host
 }
 
 // Culprit returns whom to blame for a sub-block with a bad signature in it: the owner if
-// that has signed it, since a relay does not check the payers. Otherwise it is the sender.
+// that has signed it, since a relay does not check the payers. Otherwise it is the sender,
+// also if the key is retired: whoever has that seat now knows nothing of the sub-block.
 func Culprit(network *chain.Network, from chain.Validator, sub *chain.SubBlock) chain.Validator {
-	if network.VerifyOwner(sub) == nil {
+	if network.Has(sub.Lane) && network.Key(sub.Lane).Verify(sub.ID, sub.Signature) {
 		return sub.Lane
 	}
 	return from

@@ -1,9 +1,11 @@
 package consensus
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/raftlog"
@@ -131,12 +133,21 @@ func (m *raftMessage) check(network *chain.Network, from chain.Validator) error 
 		if partial.Term != entry.Term || partial.Index != m.Place.Index+1+uint64(i) {
 			return errors.New("a partial block is not at the place that it names")
 		}
-		if err := network.VerifyHeader(&partial.Header); err != nil {
+		if err := cmp.Or(network.VerifyHeader(&partial.Header), checkLanes(network, partial)); err != nil {
 			return err
 		}
 		m.partials[i] = partial
 	}
 	return nil
+}
+
+// checkLanes lets the core use the lanes that a partial block names as indexes.
+func checkLanes(network *chain.Network, partial *chain.Partial) error {
+	committee, err := network.CommitteeFor(partial.Term, partial.Seq, partial.Hash)
+	if err == nil && slices.ContainsFunc(partial.Refs, func(ref chain.Ref) bool { return int(ref.Lane) >= committee.Size() }) {
+		return fmt.Errorf("partial block %d names a lane that does not exist", partial.Seq)
+	}
+	return err
 }
 
 // wantEntries asks the leader to repeat what follows our log.
@@ -161,9 +172,10 @@ type wantLists struct {
 func (m *wantLists) encode() []byte        { return appendNumbers([]byte{kindWantLists}, m.seq) }
 func (m *wantLists) Read(d *chain.Decoder) { m.seq = d.Uint64() }
 
-type lists struct {
-	unchecked
-	chain.Partial
+type lists struct{ chain.Partial }
+
+func (m *lists) check(network *chain.Network, _ chain.Validator) error {
+	return checkLanes(network, &m.Partial)
 }
 
 func (m *lists) encode() []byte { return m.Append([]byte{kindLists}) }

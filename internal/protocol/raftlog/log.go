@@ -153,7 +153,10 @@ func (l *Log) Resend(to chain.Validator, last Place, locked uint64) {
 	if l.Has(last) {
 		before = last.Index
 	}
-	if term, err := l.storage.Term(before); err == nil && l.Leading() && before < l.last.Index {
+	if !l.Leading() || before >= l.last.Index { // first, because Raft's storage panics on an index beyond the range of int
+		return
+	}
+	if term, err := l.storage.Term(before); err == nil {
 		l.send(to, Message{Kind: KindAppend, Term: l.Term(), Place: Place{chain.Term(term), before}, Entries: l.after(before)})
 	}
 }

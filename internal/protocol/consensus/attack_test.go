@@ -1,0 +1,118 @@
+package consensus
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/membership"
+	"kestrel/internal/protocol/raftlog"
+)
+
+func TestAPartialBlockThatNamesNoLaneStopsNobody(t *testing.T) {
+	for _, inLists := range []bool{false, true} {
+		c := newCluster(t, 4)
+		l := c.corruptProposer(2)
+		whole := l.draft()
+		whole.Refs = []chain.Ref{{Lane: 100, Mark: chain.Mark{Epoch: 1, Number: 1}}}
+		entry := l.entry(whole)
+		if inLists {
+			entry.Data = encodeEntry(&chain.Partial{Header: whole.Header})
+		}
+		l.tellAppend(l.honest, raftlog.Place{Term: whole.Term, Index: whole.Index - 1}, entry)
+		if inLists {
+			l.tell(l.honest, (&lists{Partial: whole.Partial}).encode())
+		}
+		c.run(5 * tick)
+		c.expect(l.honest[0].shuns(l.Self), "the liar is not shunned")
+		c.expectProgress(l.honest...)
+	}
+}
+
+func TestARetiredKeyCannotFrameItsSuccessor(t *testing.T) {
+	c := newCluster(t, 4)
+	framed, witness := c.nodes[1], c.nodes[2]
+	l, retired := &liar{node: c.nodes[0], c: c}, framed.Key
+	c.expect(c.propose(l.node, chain.FirstProtocol, c.rekey(framed)) == nil, "the act was refused")
+	c.untilEpoch(1)
+	for _, after := range []time.Duration{0, 5 * time.Second} { // while its last sub-blocks still count, and later
+		c.run(after)
+		sub := l.subBlock(func(s *chain.SubBlock) { s.Lane, s.Payments[0].Signature = framed.Self, chain.Signature{} })
+		sub.Sign(retired)
+		l.tell([]*node{witness}, encodeSubBlock(sub))
+		c.run(2 * tick)
+		c.expect(!witness.shuns(framed.Self), "after %v, the seat's new key is shunned for what the old one signed", after)
+	}
+}
+
+func TestARetiredKeyCannotMakeItsLaneLookLate(t *testing.T) {
+	c := newCluster(t, 4)
+	framed, witness := c.nodes[1], c.nodes[2]
+	l, retired := &liar{node: c.nodes[0], c: c}, framed.Key
+	c.expect(c.propose(l.node, chain.FirstProtocol, c.rekey(framed)) == nil, "the act was refused")
+	c.untilEpoch(1)
+	c.run(5 * time.Second)
+	sub := l.subBlock(func(s *chain.SubBlock) { s.Lane, s.Payments = framed.Self, []chain.Payment{c.payment(framed.Self)} })
+	sub.Sign(retired)
+	l.tell([]*node{witness}, encodeStamped(sub, time.Microsecond))
+	c.run(2 * tick)
+	late := witness.loads.Lateness(c.now, framed.Self)
+	c.expect(late == 0, "the lane seems %v late", late)
+}
+
+func TestRequestsThatWaitBuyLimitedWork(t *testing.T) {
+	c := newCluster(t, 4)
+	l := c.corruptFollower()
+	sub := l.subBlock(func(s *chain.SubBlock) { s.Payments = slices.Repeat(s.Payments, 512) })
+	served := 0
+	c.lose = func(p packet) bool {
+		if p.to == l.Self && p.data[0] == kindSubBlock {
+			served += len(p.data)
+			return true
+		}
+		return false
+	}
+	l.tell(l.honest[:1], (&wantBodies{refs: slices.Repeat([]chain.Ref{{Lane: sub.Lane, Mark: sub.Mark}}, maxDeferred), patient: true}).encode())
+	l.tell(l.honest[:1], encodeSubBlock(sub))
+	c.step()
+	limit := int(membership.ServedBurst*membership.ServedPerSecond/time.Second) + len(encodeSubBlock(sub))
+	c.expect(served > 0 && served <= limit, "served %d bytes, with a limit of %d", served, limit)
+}
+
+func TestARelaySendsEachValidatorOneCopy(t *testing.T) {
+	c := newCluster(t, 4)
+	l := c.corruptFollower()
+	relay, target, copies := l.honest[0], l.honest[1], 0
+	c.lose = func(p packet) bool {
+		if p.from == relay.Self && p.data[0] == kindSubBlock {
+			copies++
+		}
+		return false
+	}
+	l.tell([]*node{relay}, encodeRelayed(slices.Repeat([]chain.Validator{target.Self}, 7), encodeSubBlock(l.subBlock(nil))))
+	c.step()
+	c.expect(copies <= 1, "it sent %d copies", copies)
+}
+
+func TestARequestForEntriesFromAnAbsurdIndexStopsNobody(t *testing.T) {
+	c := newCluster(t, 4)
+	l := c.corruptFollower()
+	l.tell(l.honest, (&wantEntries{locked: math.MaxUint64}).encode())
+	c.expectProgress()
+}
+
+func TestARetiredKeyCannotFrameARelay(t *testing.T) {
+	c := newCluster(t, 4)
+	relay, witness := c.nodes[1], c.nodes[2]
+	l, retired := &liar{node: c.nodes[0], c: c}, c.nodes[0].Key
+	c.expect(c.propose(l.node, chain.FirstProtocol, c.rekey(l.node)) == nil, "the act was refused")
+	c.untilEpoch(1)
+	c.run(5 * time.Second)
+	sub := l.subBlock(func(s *chain.SubBlock) { s.Payments[0].Signature[0]++ })
+	sub.Sign(retired)
+	l.tell([]*node{relay}, encodeRelayed([]chain.Validator{witness.Self}, encodeSubBlock(sub)))
+	c.run(5 * tick)
+	c.expect(relay.shuns(l.Self) && !witness.shuns(relay.Self), "the wrong one is shunned")
+}
