@@ -198,3 +198,12 @@ func FuzzAct(f *testing.F) {
 		_, _, _ = c.state.Execute(p.Act, Place{})
 	})
 }
+
+func TestASuccessionHoldsOnlyChangesOfTheOperators(t *testing.T) {
+	for change, valid := range map[Change]bool{&SetOperators{Operators: make([]PublicKey, 1)}: true, new(SetValidators): false} {
+		state := Governance{Succession: []*Act{{Change: change, Approvals: make([]Approval, 1)}}}
+		if _, err := Decode[Governance](state.Append(nil)); (err == nil) != valid {
+			t.Errorf("with a %T: %v", change, err)
+		}
+	}
+}

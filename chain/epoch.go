@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 )
 
@@ -105,11 +104,7 @@ func (p *EpochProof) Append(b []byte) []byte {
 func (p *EpochProof) Read(d *Decoder) {
 	*p = EpochProof{Act: new(Act)}
 	p.Act.Read(d)
-	for range d.Count(math.MaxInt32, approvalSize) {
-		act := new(Act)
-		act.Read(d)
-		p.Succession = append(p.Succession, act)
-	}
+	p.Succession = readSuccession(d)
 	p.Lane, p.Expiry, p.Index = readValidator(d), Expiry(d.Uint32()), d.Uint32()
 	p.Path = make([]Hash, d.Count(maxPath, len(Hash{})))
 	for i := range p.Path {

@@ -195,12 +195,7 @@ func (g *Governance) Append(b []byte) []byte {
 
 // Read reads what Append wrote. It checks only the form: a certified state root vouches for the rest.
 func (g *Governance) Read(d *Decoder) {
-	*g = Governance{Operators: readKeys(d)}
-	for range d.Count(math.MaxInt32, approvalSize) {
-		act := new(Act)
-		act.Read(d)
-		g.Succession = append(g.Succession, act)
-	}
+	*g = Governance{Operators: readKeys(d), Succession: readSuccession(d)}
 	g.Supply, g.Reserve = Amount(d.Uint64()), Amount(d.Uint64())
 	for range d.Count(math.MaxInt32, len(Address{})+8+8) {
 		var issuer Issuer
@@ -214,6 +209,18 @@ func (g *Governance) Read(d *Decoder) {
 		v.TookEffect = d.Bool()
 		g.Versions = append(g.Versions, v)
 	}
+}
+
+// readSuccession stops at an act of another kind. Strangers can send proofs of epochs,
+// and a list of edits takes 28 times as much memory as it has bytes.
+func readSuccession(d *Decoder) (succession []*Act) {
+	for count := d.Count(math.MaxInt32, approvalSize); count > 0 && !d.Failed(); count-- {
+		act := new(Act)
+		act.Read(d)
+		d.Require(act.Kind() == "operators", "a succession with another kind of act")
+		succession = append(succession, act)
+	}
+	return succession
 }
 
 // SetOperators replaces the operators' keys, when a company joins or leaves or a key is lost.

@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"log/slog"
 	"net"
 	"testing"
@@ -131,5 +132,32 @@ func TestOnlyAKeyThatHasHadASeatIsToldTheAddresses(t *testing.T) {
 	eventually(t, "a retired key is told", func() bool { return ask(network.ValidatorKeys[0]) == 1 })
 	if ask(key(7)) != 0 {
 		t.Error("a stranger was told")
+	}
+}
+
+func TestAKeyThatHasHadASeatSendsProofsOnOneConnectionAtATime(t *testing.T) {
+	network := chaintest.NewNetwork(2, 1, 1000)
+	desk := newNewsDesk(network.NewNode(replica.Options{}))
+	id, err := newIdentityOf(Config{Network: network.Network}, network.ValidatorKeys[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	id.tls.NextProtos = []string{newsProtocol}
+	// A pipe has no buffer, so a write succeeds only if the desk reads it.
+	isRead := func() bool {
+		near, far := net.Pipe()
+		t.Cleanup(func() { _ = near.Close() })
+		go func() { _ = desk.exchange(t.Context(), tls.Server(far, id.tls), false) }()
+		conn, greeting := tls.Client(near, id.tls), chain.AppendCount(network.Network.ID[:], 1)
+		if _, err := io.ReadFull(conn, make([]byte, len(greeting))); err != nil {
+			t.Fatal(err)
+		}
+		go func() { _, _ = io.Copy(io.Discard, conn) }()
+		_, _ = conn.Write(greeting)
+		_, err := conn.Write([]byte{0})
+		return err == nil
+	}
+	if first, second := isRead(), isRead(); !first || second {
+		t.Errorf("the first connection is read: %v; the second: %v", first, second)
 	}
 }

@@ -40,6 +40,8 @@ type Epochs interface {
 type newsDesk struct {
 	epochs    Epochs
 	strangers chan struct{}
+	// senders holds the keys whose calls are bringing proofs just now. Each may have one, since even a key that has had a seat may be stolen.
+	senders sync.Map
 }
 
 func newNewsDesk(epochs Epochs) *newsDesk {
@@ -83,6 +85,12 @@ func (d *newsDesk) exchange(ctx context.Context, conn *tls.Conn, dialled bool) e
 		_, err := conn.Write(network.ProofsAfter(theirs).Append(nil))
 		return err
 	case theirs > network.Epoch:
+		if !dialled {
+			if _, busy := d.senders.LoadOrStore(key, nil); busy {
+				return errors.New("its key is already sending proofs of epochs")
+			}
+			defer d.senders.Delete(key)
+		}
 		return d.learn(conn, known)
 	}
 	return nil
