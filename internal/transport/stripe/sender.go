@@ -149,7 +149,14 @@ func (s *Sender) awaitsUrgent() bool {
 
 // stripe puts the pieces on the least busy subflows. It leaves out those that are repairing a loss, up to half of all.
 func (s *Sender) stripe(number uint64, message []byte) bool {
-	now := time.Now()
+	now, queued := time.Now(), 0
+	for _, flow := range s.subflows {
+		queued += flow.Queued()
+	}
+	// A Receiver can acknowledge what it has not read, so the undelivered bytes do not bound these. Parity at most triples them.
+	if queued+len(message) > 3*s.maxUndelivered {
+		return false
+	}
 	overdue := func(flow *subflow) time.Duration {
 		if len(flow.unacked) == 0 {
 			return 0

@@ -199,3 +199,28 @@ func TestBulkDataFillsAPathWithoutALongQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestAReceiverThatAcknowledgesWithoutReadingHoldsBoundedMemory(t *testing.T) {
+	t.Parallel()
+	const bound = 2 * maxMessage
+	main, _, _ := pipe()
+	sender := NewSender(main, bound)
+	var subflows []*link.Link
+	for range Subflows {
+		unread, _, _ := pipe()
+		subflows = append(subflows, unread)
+		sender.add(&subflow{Link: unread})
+	}
+	for sent := uint64(1); sent <= 200 && sender.Send(make([]byte, 100_000)); sent++ {
+		if err := sender.takeAck(nil, encodeAck(sent)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	queued := 0
+	for _, unread := range subflows {
+		queued += unread.Queued()
+	}
+	if queued > 4*bound {
+		t.Errorf("%d bytes wait in the subflows of a link that may keep %d", queued, bound)
+	}
+}
