@@ -10,7 +10,8 @@ import (
 
 const (
 	// maxPooled bounds the payments held for one lane, whatever its owner sends.
-	maxPooled = 1 << 18
+	// Every actBytesPerPayment of an act count as one more, since decoded they can take as much memory.
+	maxPooled, actBytesPerPayment = 1 << 18, 8
 	// gapPatience is how long a sub-block waits for a missing one before it, if their owner has gone.
 	// Including it sooner would drop the other.
 	gapPatience = 200 * time.Millisecond
@@ -31,13 +32,14 @@ type Pool struct {
 }
 
 type pooledLane struct {
-	subs     []pooled // by rising mark
-	payments int
+	subs   []pooled // by rising mark
+	weight int      // of them all
 }
 
 type pooled struct {
 	*chain.SubBlock
 	arrived time.Duration
+	weight  int // what it counts towards maxPooled
 }
 
 // NewPool returns an empty pool.
@@ -49,15 +51,16 @@ func NewPool(lanes int) *Pool {
 // another with the same mark, Add returns that one as well.
 func (p *Pool) Add(v Verified, now time.Duration) (conflict *chain.SubBlock) {
 	sub, lane := v.sub, &p.lanes[v.sub.Lane]
-	if p.byID[sub.ID].sub != nil || lane.payments+len(sub.Payments) > maxPooled {
+	weight := len(sub.Payments) + sub.ActBytes()/actBytesPerPayment
+	if p.byID[sub.ID].sub != nil || lane.weight+weight > maxPooled {
 		return nil
 	}
 	at := lane.after(sub.Mark)
 	if at > 0 && lane.subs[at-1].Mark == sub.Mark {
 		conflict = lane.subs[at-1].SubBlock
 	}
-	lane.subs = slices.Insert(lane.subs, at, pooled{sub, now})
-	lane.payments += len(sub.Payments)
+	lane.subs = slices.Insert(lane.subs, at, pooled{sub, now, weight})
+	lane.weight += weight
 	p.byID[sub.ID] = v
 	return conflict
 }
@@ -160,7 +163,7 @@ func (p *Pool) keep(wanted func(*chain.SubBlock) bool) {
 			if wanted(sub.SubBlock) {
 				return false
 			}
-			lane.payments -= len(sub.Payments)
+			lane.weight -= sub.weight
 			delete(p.byID, sub.ID)
 			return true
 		})

@@ -202,3 +202,23 @@ func TestAGapInALiveLaneIsWaitedForUntilTheLastChance(t *testing.T) {
 		}
 	}
 }
+
+func TestActsTakeRoomByTheirSize(t *testing.T) {
+	act := &chain.Act{Change: &chain.SetOperators{Operators: make([]chain.PublicKey, chain.MaxOperators)}}
+	pool, held := NewPool(1), 0
+	add := func(number uint64, lastSlot chain.Slot) bool {
+		v := subBlock(0, mark(1, number), lastSlot, 1)
+		v.sub.Payments = slices.Repeat([]chain.Payment{{Act: act}}, 7)
+		pool.Add(v, 0)
+		return pool.Get(v.sub.Ref()) != nil
+	}
+	for number := uint64(1); number < 2000 && add(number, now); number++ {
+		held += 7 * act.Size()
+	}
+	if held < 16*chain.MaxLaneActBytes || held > 4<<20 {
+		t.Errorf("the pool took %d bytes of one lane's acts", held)
+	}
+	if pool.Forget(now + 1); !add(2000, now+1) {
+		t.Error("the room did not come back")
+	}
+}
