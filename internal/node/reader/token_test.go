@@ -23,24 +23,34 @@ import (
 )
 
 func TestPaymentsThatAFollowerPassesOnCountAgainstItsToken(t *testing.T) {
-	network, log := chaintest.NewNetwork(3, 2, 1000), slog.New(slog.DiscardHandler)
-	source, file := network.NewNode(replica.Options{}), filepath.Join(t.TempDir(), "access.toml")
+	file := filepath.Join(t.TempDir(), "access.toml")
 	token, hash := access.NewToken()
 	entry, err := access.Entry{Name: "r0", Hash: hash, Follower: true, Rate: 1}.Text()
 	check(t, errors.Join(err, os.WriteFile(file, entry, 0o600)))
 	list, err := access.Open(file)
 	check(t, err)
+	expectLimitedFollower(t, rpc.Access{List: list}, rpc.Limits{}, token)
+}
+
+func TestWithoutATokenTheyCountAgainstItsAddress(t *testing.T) {
+	expectLimitedFollower(t, rpc.Access{}, rpc.Limits{SourceRate: 1}, "")
+}
+
+// expectLimitedFollower sends through a follower until its upstream has accepted one payment, and refused one for its rate.
+func expectLimitedFollower(t *testing.T, rules rpc.Access, limits rpc.Limits, token string) {
+	network, log := chaintest.NewNetwork(3, 2, 1000), slog.New(slog.DiscardHandler)
+	source, data := network.NewNode(replica.Options{}), t.TempDir()
 	upstream := serve(t, func(ctx context.Context, listener net.Listener) error {
 		relays := relay.NewServer(relay.ServerConfig{
 			Genesis: network.Genesis, Replica: source.Reader, Health: root{}.Health, Log: log,
 			Submit: func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) { reply(api.Acceptance{}, nil) },
 		})
 		return rpc.Serve(ctx, listener, rpc.Config{
-			Genesis: network.Genesis, Replica: source.Reader, Node: root{}, Access: rpc.Access{List: list}, Mount: map[string]http.Handler{relay.Path: relays},
+			Genesis: network.Genesis, Replica: source.Reader, Node: root{}, Access: rules, Limits: limits, Mount: map[string]http.Handler{relay.Path: relays},
 		})
 	})
 	conn, err := client.Dial(t.Context(), serve(t, func(ctx context.Context, listener net.Listener) error {
-		settings := daemon.Settings{Genesis: network.Genesis, Data: filepath.Join(filepath.Dir(file), "data"), Log: log, Listener: listener}
+		settings := daemon.Settings{Genesis: network.Genesis, Data: data, Log: log, Listener: listener}
 		return Run(ctx, Config{Settings: settings, Seeds: []string{upstream}, Token: token})
 	}))
 	check(t, err)

@@ -110,7 +110,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		return
 	}
 	session := newSession(s, request.Header.Get(headerLink), s.advertised(request))
-	session.charge = func() *api.Error { return rpc.ChargeHolder(request.Context()) }
+	session.charge = func(p *chain.Payment) *api.Error { return rpc.ChargeSend(request.Context(), p) }
 	known, _ := strconv.ParseUint(request.Header.Get(headerEpoch), 10, 32) // Without it, the follower gets every proof.
 	session.knownEpoch = chain.Epoch(known)
 	if !s.allows(request.RemoteAddr) || !s.enter(session) {

@@ -42,8 +42,8 @@ type session struct {
 	// knownEpoch is the latest that the follower has the proof of. headerMutex guards it too.
 	knownEpoch chain.Epoch
 
-	// charge counts a payment against the follower's token, and may refuse it.
-	charge   func() *api.Error
+	// charge counts a payment against the follower's token or address, and may refuse it.
+	charge   func(*chain.Payment) *api.Error
 	requests *rate.Limiter
 	pings    int
 	submits  atomic.Int32
@@ -60,7 +60,7 @@ func newSession(server *Server, name, advertised string) *session {
 	}
 	return &session{
 		server: server, name: name, advertised: advertised,
-		charge:   func() *api.Error { return nil },
+		charge:   func(*chain.Payment) *api.Error { return nil },
 		requests: rate.NewLimiter(requestRate, 2*requestRate), wake: make(chan struct{}, 1),
 	}
 }
@@ -140,7 +140,7 @@ func (s *session) submit(request *submit) {
 		refusal = api.Refusef(api.CodeCutOff, "the upstream has halted, because the chain has forked")
 	}
 	if refusal == nil {
-		refusal = s.charge()
+		refusal = s.charge(&request.payment)
 	}
 	if refusal == nil && s.server.forgeries.catches(&request.payment) {
 		refusal = api.Refusef(api.CodeBadSignature, "the payer's key did not sign this payment")

@@ -66,7 +66,7 @@ type Config struct {
 	Metrics *prometheus.Registry
 	Limits  Limits
 	Access  Access
-	// Mount adds handlers for followers, by path. They keep their own limits, and call ChargeHolder.
+	// Mount adds handlers for followers, by path. They keep their own limits, and call ChargeSend.
 	Mount map[string]http.Handler
 	// SubBlocks fetches a block whose sub-blocks the replica does not hold.
 	SubBlocks func(context.Context, api.BlockParams) (api.Block, error)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel/api"
+	"kestrel/chain"
 	"kestrel/internal/node/access"
 )
 
@@ -131,19 +132,20 @@ func (s *server) guarded(handler http.Handler, follower bool) http.HandlerFunc {
 			return
 		}
 		defer from.finish()
-		if from != callerOf(r) {
-			r = r.WithContext(context.WithValue(r.Context(), holderKey{}, from.source))
-		}
-		handler.ServeHTTP(w, r)
+		handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), sourceKey{}, from.source)))
 	}
 }
 
-type holderKey struct{}
+type sourceKey struct{}
 
-// ChargeHolder counts one call against the token of a mounted handler's request, if it came
-// with one. It returns a refusal if that is over the holder's rate.
-func ChargeHolder(request context.Context) *api.Error {
-	if s, ok := request.Value(holderKey{}).(*source); ok && !s.calls.AllowN(time.Now(), 1) {
+// ChargeSend counts a payment against the token of a mounted handler's request, or else against
+// its address, as kestrel_send would. It returns a refusal if that is over the rate.
+func ChargeSend(request context.Context, payment *chain.Payment) *api.Error {
+	cost := 1
+	if payment.Act != nil {
+		cost += actCost
+	}
+	if s, ok := request.Value(sourceKey{}).(*source); ok && !s.calls.AllowN(time.Now(), min(cost, s.limits.rate)) {
 		return refuse(s.rateLimited())
 	}
 	return nil
