@@ -11,7 +11,7 @@ func TestOnlyPublicOrAllowedAddressesPass(t *testing.T) {
 	for passes, addresses := range map[bool]string{
 		true: "8.8.8.8 2606:4700::1111 ::ffff:8.8.8.8 10.1.2.3 ::ffff:10.1.2.3",
 		false: `127.0.0.1 ::1 0.0.0.0 :: 0.1.2.3 10.2.0.1 172.16.0.1 192.168.1.1 169.254.169.254 100.100.100.200 224.0.0.1 255.255.255.255
-			fd00::1 fe80::1%eth0 ::ffff:127.0.0.1 ::127.0.0.1 64:ff9b::a00:1 64:ff9b::a00:1%eth0 2002:7f00:1::`,
+			fd00::1 fe80::1%eth0 ::ffff:127.0.0.1 ::127.0.0.1 ::ffff:0:a00:1 64:ff9b::a00:1 64:ff9b::a00:1%eth0 2002:7f00:1::`,
 	} {
 		for address := range strings.FieldsSeq(addresses) {
 			if err := guard.check(netip.MustParseAddr(address)); (err == nil) != passes {
