@@ -15,6 +15,7 @@ import (
 	"kestrel/client"
 	"kestrel/internal/node/relay"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/transport/direct"
 	"kestrel/internal/transport/socket"
 )
 
@@ -120,7 +121,7 @@ func (n *node) ask(ctx context.Context, method string, params, result any) *api.
 	}
 	ctx, cancel := context.WithTimeout(ctx, questionTimeout)
 	defer cancel()
-	conn, err := client.DialWithToken(ctx, upstream, n.credentials.TLS, n.credentials.Token)
+	conn, err := client.DialWithToken(direct.Using(ctx, n.DialerFor(upstream)), upstream, n.credentials.TLS, n.credentials.Token)
 	if err == nil {
 		defer conn.Close()
 		err = conn.Call(ctx, method, params, &bounded{result})

@@ -130,6 +130,9 @@ func NewFollower(config FollowerConfig) *Follower {
 // Server returns the Server for those who follow this read node.
 func (f *Follower) Server() *Server { return f.server }
 
+// DialerFor returns the dialer for a neighbour's URL. Every connection needs it, since a name may resolve elsewhere the next time.
+func (f *Follower) DialerFor(url string) *net.Dialer { return f.dialler.dialerFor(url) }
+
 // Health is as in rpc.Node.
 func (f *Follower) Health() rpc.Health {
 	outlook, now := f.server.outlook.Load(), f.server.now()

@@ -80,11 +80,15 @@ type dialler struct {
 	trusted Networks
 }
 
-func (d *dialler) client(address string) *http.Client {
-	dialer := new(net.Dialer)
-	if !slices.Contains(d.seeds, address) {
-		dialer.Control = d.trusted.checkDial
+func (d *dialler) dialerFor(address string) *net.Dialer {
+	if slices.Contains(d.seeds, address) {
+		return new(net.Dialer)
 	}
+	return &net.Dialer{Control: d.trusted.checkDial}
+}
+
+func (d *dialler) client(address string) *http.Client {
+	dialer := d.dialerFor(address)
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		return direct.DialWith(ctx, dialer, network, address)
 	}

@@ -26,7 +26,18 @@ func (l listener) Accept() (net.Conn, error) {
 
 // Dial is a net.Dialer's DialContext, for a direct connection.
 func Dial(ctx context.Context, network, address string) (net.Conn, error) {
-	return DialWith(ctx, new(net.Dialer), network, address)
+	dialer, given := ctx.Value(dialerKey{}).(*net.Dialer)
+	if !given {
+		dialer = new(net.Dialer)
+	}
+	return DialWith(ctx, dialer, network, address)
+}
+
+type dialerKey struct{}
+
+// Using returns a context in which Dial uses the dialer. It is for dialling through a package that takes none, such as the client.
+func Using(ctx context.Context, dialer *net.Dialer) context.Context {
+	return context.WithValue(ctx, dialerKey{}, dialer)
 }
 
 // DialWith is Dial with a dialer's settings.
