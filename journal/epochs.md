@@ -37,6 +37,8 @@ So only evidence from the latest epoch counts. The price is that if one side of 
 - The simulator does not run the real transport. The test that follows the runbook was the first to add a validator over it, and sending a datagram to the new number panicked.
 - We thought that a node on the losing side of a fork would know so from the restart's proof. If its chain is shorter than the kept one it cannot, and it later halted with
   "the operators must choose a side", although they had. The first test of that case with real validators found it. A conflict with the restarted chain now counts as being abandoned.
+- We thought that a validator which shows a lock also has it. It may show one that only the others have synced. In seed 22686 of `storm-changes` (commit 991ad11) those others were lost for good, the operators
+  restarted from the survivor's lock, and the survivor, whose disk was slow, then lost power. Nobody had the base, and the chain waited for a second restart. A stale node now syncs its lock before it offers it.
 - We compared the operators' histories by their length. Replaced operators could sign a rival history as long as the true one, and order a restart. A review found that; `chain.Succeeds` closes it.
 - A validator that was left behind counted peers in a later epoch as having reached its own round, and ran through a round every 4 ms. It now overlooks them.
 - Three bugs that we planted were not found in 3,000 storms. Two need a rare coincidence, and now have tests that tell their story: a candidate that lacks the base, and a fence that is kept

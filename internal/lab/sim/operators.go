@@ -251,7 +251,11 @@ func (w *world) loseMajority(first *validator, _ time.Duration) {
 }
 
 func (o *operators) restart(lost, rest []*validator, holder *validator) {
-	w, c, lock := o.w, o.newChange(), holder.replica.LatestLock()
+	lock, err := holder.replica.SyncedLock() // as kestrel_epochs does
+	if err != nil {
+		return
+	}
+	w, c := o.w, o.newChange()
 	decision := &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: c.next.epoch, Protocol: chain.FirstProtocol}, After: lock.Headers[0].Position()}
 	for _, v := range lost {
 		decision.Edits = append(decision.Edits, chain.Edit{Kind: chain.RemoveValidator, Validator: v.index})

@@ -6,9 +6,13 @@ import (
 )
 
 func (c *call) epochs(p *api.EpochsParams) *api.Error {
-	network := c.server.Replica.Network()
+	network, lock := c.server.Replica.Network(), c.server.Replica.LatestLock()
+	// Clients of a running chain should not wait for the disk, which soon has this lock anyway.
+	if !c.health.current() {
+		lock, _ = c.server.Replica.SyncedLock() // A node whose disk has failed offers none.
+	}
 	return c.reply(api.Epochs{
-		Lock: c.server.Replica.LatestLock(), Succession: append([]*chain.Act{}, c.server.Replica.Succession()...),
+		Lock: lock, Succession: append([]*chain.Act{}, c.server.Replica.Succession()...),
 		Epoch: network.Epoch, Protocol: network.Protocol, Validators: network.Seats,
 		Proofs: append([]*chain.EpochProof{}, network.ProofsAfter(p.After)...), AsOf: c.server.asOf(&c.health),
 	})

@@ -6,7 +6,11 @@ import (
 	"strings"
 	"testing"
 
+	"kestrel/api"
+	"kestrel/client"
+	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
+	"kestrel/internal/state/replica"
 )
 
 // In JSON, three bytes can stand for a whole header. This test is not parallel, because it counts the process's allocations.
@@ -20,5 +24,27 @@ func TestARestartRequestTakesLittleMoreMemoryThanItsSize(t *testing.T) {
 	equal(t, strings.Contains(answer, `"error"`), true)
 	if taken := after.TotalAlloc - before.TotalAlloc; taken > 32*uint64(len(request)) {
 		t.Errorf("a request of %d bytes made the node allocate %d", len(request), taken)
+	}
+}
+
+func TestAStaleNodeOffersOnlyALockThatItsDiskHas(t *testing.T) {
+	cluster := rpctest.Start(0, rpc.Limits{})
+	defer cluster.Close()
+	node := cluster.NewNode(replica.Options{})
+	node.Finalize()
+	node.Store.Commit()
+	served := cluster.Serve(node, rpc.Limits{})
+	served.SetHealth(true, true)
+	conn, err := client.Dial(t.Context(), served.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	var offered api.Epochs
+	if err := conn.Call(t.Context(), api.MethodEpochs, api.EpochsParams{}, &offered); err != nil || offered.Lock == nil {
+		t.Fatalf("no lock is offered: %v", err)
+	}
+	if unsynced := node.Disk.Unsynced(); unsynced > 0 {
+		t.Errorf("a loss of power could still take %d writes", unsynced)
 	}
 }

@@ -25,6 +25,8 @@ type epochs struct {
 	// mu is held to learn.
 	mu     sync.Mutex
 	latest atomic.Pointer[knownEpochs]
+	// syncedLock is the seq that SyncedLock last returned.
+	syncedLock atomic.Uint64
 }
 
 type knownEpochs struct {
@@ -103,6 +105,20 @@ func (r *Reader) checkRestarters(succession []*chain.Act) error {
 		}
 	}
 	return nil
+}
+
+// SyncedLock is LatestLock, for those who would restart the chain from it. A node shows a lock once a majority
+// has it on disk, perhaps without this node. If that majority is then lost, ours is the only copy, so it is synced first.
+func (r *Reader) SyncedLock() (*chain.Anchor, error) {
+	lock := r.LatestLock()
+	if lock == nil || r.epochs.syncedLock.Load() == lock.Headers[0].Seq {
+		return lock, nil
+	}
+	if err := r.store.Sync(); err != nil {
+		return nil, err
+	}
+	r.epochs.syncedLock.Store(lock.Headers[0].Seq)
+	return lock, nil
 }
 
 // Succession returns the acts that lead from the genesis to the operators who may restart the chain.
