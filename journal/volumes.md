@@ -34,4 +34,8 @@ The old design would have had about 230,000 files at the last row. The count of 
 With Pebble's default levels, every few flushes rewrote the whole database: 170 KB for each partial block after an hour, and rising. With a first level of 2 MiB and
 16 flushes to a compaction it is 11 KB after 22 hours.
 
+Real processes ran for only 12 minutes: three validators at 5,000 payments a second with 500,000 accounts, on a machine whose load average was about 50. A validator went from
+14 files to 31 as its history grew to 790 MB, where the first gigabyte of each kind is in volumes of the least size. Its memory went from 177 to 198 MiB.
+Another was ready again 1.7, 1.2 and 1.2 s after restarts at 1.5, 6.5 and 11.5 minutes. A run of hours has yet to be made.
+
 `TestRowsSurviveAPowerLossAtAnyStepOfAMove` cuts the power before every operation on a volume.
