@@ -12,6 +12,8 @@ const (
 	jitter = 10 * time.Millisecond
 	// leastRise is the share by which the load may always grow at once, while the links are not full. Slack adds to it in proportion.
 	leastRise = 0.25
+	// A flow of up to smallFlow times the least is sent only on the beat. A larger one may be smooth, and then shows no lateness until its link is full.
+	smallFlow = 40
 )
 
 // A Flow is a stream of sub-blocks, as it arrives.
@@ -52,6 +54,9 @@ func (e *linkEstimate) update(now, elapsed time.Duration, flow Flow, slack time.
 	if now < e.boundUntil {
 		// News of an excess takes a while, so the room grows gradually.
 		e.room = min(flow.scaledTo(BusyLink+slack), grown(max(e.room, flow.Rate), elapsed, flow.Lateness, FullLink+slack))
+		// But a small flow that is hardly late at all leaves room for a multiple of itself, even if all of that lateness is a queue.
+		// Without this, a limit that an outage has brought down to the least would take seconds to rise.
+		e.room = max(e.room, min(flow.Rate*float64(BusyLink/3)/float64(flow.Lateness+time.Millisecond), smallFlow*least))
 	} else {
 		e.room = max(flow.scaledTo(BusyLink), min(flow.scaledTo(FullLink+slack), (1+leastRise*float64(FullLink+slack)/float64(FullLink))*flow.Rate))
 	}

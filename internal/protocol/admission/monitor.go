@@ -145,13 +145,15 @@ type Acknowledgement struct {
 	Lateness time.Duration
 	// Due is a chain time. The peer should have had all that we sent before it, were there no queue on the way.
 	Due time.Time
+	// InTouchSince is the chain time at which the latest outage between us ended. Only the time since then counts as delay.
+	InTouchSince time.Time
 }
 
 // Hear takes a peer's status.
 func (m *Monitor) Hear(from chain.Validator, report Report, ack Acknowledgement) {
 	m.peers[from] = peerLoad{report, ack.Received, ack.Lateness}
 	if i := slices.IndexFunc(m.sent, func(s sentSubBlock) bool { return s.mark.Compare(ack.Received) > 0 }); i >= 0 {
-		m.peers[from].ourDelay = max(ack.Due.Sub(m.sent[i].at), ack.Lateness)
+		m.peers[from].ourDelay = max(min(ack.Due.Sub(m.sent[i].at), ack.Due.Sub(ack.InTouchSince)), ack.Lateness)
 	}
 }
 

@@ -159,3 +159,12 @@ func TestValidatorsThatWereAwayDoNotMakeTheLinksSeemFull(t *testing.T) {
 		}
 	}
 }
+
+func TestTheTimeOfAnOutageIsNoDelay(t *testing.T) {
+	m := monitorOf()
+	m.Hear(1, Report{}, Acknowledgement{Received: mark(1), Due: noon})
+	m.Hear(2, Report{}, Acknowledgement{Received: mark(1), Due: noon, InTouchSince: noon.Add(-30 * ms)})
+	if m.DelayAt(1) != 800*ms || m.DelayAt(2) != 30*ms {
+		t.Errorf("the lane is %v late at a peer that was always there, and %v at one that has just returned", m.DelayAt(1), m.DelayAt(2))
+	}
+}

@@ -57,8 +57,12 @@ func (c *Core) MeasureLoad(unchecked time.Duration, loop *admission.Meter, limit
 		Repairs: int(c.exchange.repaired),
 	}
 	var live []chain.Validator
-	for v := range c.roster.living() {
-		live = append(live, v)
+	for v, p := range c.roster.others() {
+		if p.Live {
+			live = append(live, v)
+		} else {
+			p.absentAt = c.now.Steady
+		}
 	}
 	l.own, l.chain = l.Measure(c.now.Steady, slot, local, live)
 	l.unchecked, l.speed, l.limited, l.measuredAt = unchecked, local.Speed, local.Full || l.chain.OthersFull, c.now.Steady
@@ -79,8 +83,10 @@ func (c *Core) onStamp(from chain.Validator, s *stamp, arrived time.Duration) {
 	if int(s.lane) >= len(c.roster.peers) || c.loads.own.Recovering {
 		return
 	}
-	if owner := &c.roster.peers[s.lane]; owner.Live && !owner.load.Recovering {
-		c.loads.Arrived(arrived, s.lane, owner.Lateness(s.sentAt+c.exchange.router.Detour(s.lane, from, c.Self), arrived))
+	owner := &c.roster.peers[s.lane]
+	lateness := owner.Lateness(s.sentAt+c.exchange.router.Detour(s.lane, from, c.Self), arrived)
+	if owner.Live && !owner.load.Recovering && arrived-lateness >= owner.absentAt {
+		c.loads.Arrived(arrived, s.lane, lateness)
 	}
 }
 

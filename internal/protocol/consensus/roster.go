@@ -24,6 +24,8 @@ type peer struct {
 	shunnedUntil time.Duration
 	// resentUntil is when the entries that we last repeated to it should have arrived.
 	resentUntil time.Duration
+	// absentAt is when we were last out of touch. What was sent before that, either way, is late because of the outage and not the load.
+	absentAt time.Duration
 }
 
 func newRoster(network *chain.Network, self chain.Validator, boot uint64) *roster {

@@ -205,9 +205,12 @@ func (c *Core) onStatus(from chain.Validator, s *status, arrived time.Duration) 
 	if silence > membership.SilenceLimit && silence < arrived {
 		c.Log.Info("heard from a validator again", "peer", from, "after", silence.Round(time.Millisecond))
 		c.gossip.news = true // it cannot count on us before it has our echo
+		c.roster.peers[from].absentAt = arrived
 	}
 	// Chain time is the same everywhere, so it tells how late our lane is in that one direction.
 	due := time.Unix(0, int64(s.Clock.Chain-c.roster.peers[from].Distance()/2))
-	c.loads.Hear(from, s.load, admission.Acknowledgement{Received: s.echo.received, Lateness: s.echo.lateness, Due: due})
+	c.loads.Hear(from, s.load, admission.Acknowledgement{
+		Received: s.echo.received, Lateness: s.echo.lateness, Due: due, InTouchSince: due.Add(c.roster.peers[from].absentAt - arrived),
+	})
 	c.joinRound(s.term)
 }
