@@ -63,6 +63,8 @@ type Limiter struct {
 	// That cannot be known before sharedUntil, which is a little after most lanes were last in trouble.
 	alone       bool
 	sharedUntil time.Duration
+	// cutUntil is a little after the lane was last late without any queue to explain it. That is a fault, even if most lanes share it.
+	cutUntil time.Duration
 	// refusingUntil is a little after a payment was last refused for want of room.
 	refusingUntil time.Duration
 	// overloadedUntil is a little after there was last a sign that other lanes have no more room than ours.
@@ -267,7 +269,12 @@ func (l *Limiter) chooseLimit(now, elapsed time.Duration, load Load, laneOpen bo
 	if total > room || max(load.SharedLateness, load.MedianLaneDelay) > BusyLink {
 		l.sharedUntil = now + memory
 	}
-	l.alone = now >= l.sharedUntil && (load.Recovering || load.Sent.Lateness > FullLink && load.Sent.Rate < average)
+	if total > room {
+		l.cutUntil = 0
+	} else if load.Cut {
+		l.cutUntil = now + memory
+	}
+	l.alone = now < l.cutUntil || now >= l.sharedUntil && (load.Recovering || load.Sent.Lateness > FullLink && load.Sent.Rate < average)
 	l.linksShort = total > room && room < machines
 	if total > room {
 		limit = min(limit, max(fairLevel(demands, room), leastLimit))

@@ -29,6 +29,8 @@ type Load struct {
 	Received Flow
 	// Sent describes our own lane's sub-blocks, as they reach the others.
 	Sent Flow
+	// Cut says that our lane is late because it does not reach some validators at all. Where it arrives, it has met no queue.
+	Cut bool
 	// Demands are those of the other live lanes, and OthersAdmitting is how many payments a second these admit in all.
 	Demands         []float64
 	OthersAdmitting float64
@@ -65,6 +67,8 @@ type peerLoad struct {
 	// received is how far our lane had arrived at the peer when it last reported, and ourDelay how late it was.
 	received chain.Mark
 	ourDelay time.Duration
+	// ourLateness is how late those of our sub-blocks were that did arrive.
+	ourLateness time.Duration
 }
 
 // An arrival is the recent lateness of a lane's sub-blocks, and the time of the latest.
@@ -151,7 +155,7 @@ type Acknowledgement struct {
 
 // Hear takes a peer's status.
 func (m *Monitor) Hear(from chain.Validator, report Report, ack Acknowledgement) {
-	m.peers[from] = peerLoad{report, ack.Received, ack.Lateness}
+	m.peers[from] = peerLoad{report, ack.Received, ack.Lateness, ack.Lateness}
 	if i := slices.IndexFunc(m.sent, func(s sentSubBlock) bool { return s.mark.Compare(ack.Received) > 0 }); i >= 0 {
 		m.peers[from].ourDelay = max(min(ack.Due.Sub(m.sent[i].at), ack.Due.Sub(ack.InTouchSince)), ack.Lateness)
 	}
@@ -199,6 +203,7 @@ func (m *Monitor) Measure(now time.Duration, slot chain.Slot, local Local, live 
 	m.countDelivered(all[1:])
 	judges, rank := m.linkJudges(all)
 	own.LaneDelay = nth(judges, rank, func(p *peerLoad) time.Duration { return p.ourDelay })
+	load.Cut = own.LaneDelay > FullLink && nth(judges, rank, func(p *peerLoad) time.Duration { return p.ourLateness }) <= jitter
 	load.Backlog = nth(all, m.needed-1, func(p *peerLoad) time.Duration { return p.Backlog })
 	load.Throughput = nth(all, len(all)/2, func(p *peerLoad) float64 { return p.Throughput })
 	load.SharedLateness = nth(judges, rank, func(p *peerLoad) time.Duration { return p.Lateness })

@@ -168,3 +168,16 @@ func TestTheTimeOfAnOutageIsNoDelay(t *testing.T) {
 		t.Errorf("the lane is %v late at a peer that was always there, and %v at one that has just returned", m.DelayAt(1), m.DelayAt(2))
 	}
 }
+
+func TestALaneIsCutOnlyIfWhatArrivesOfItIsOnTime(t *testing.T) {
+	for lateness, want := range map[time.Duration]bool{2 * ms: true, 40 * ms: false} {
+		m, live := monitorOf(), make([]chain.Validator, 39)
+		for i := range live {
+			live[i] = chain.Validator(i + 1)
+			m.Hear(live[i], Report{}, Acknowledgement{Received: mark(uint64(5 + i%2*5)), Lateness: lateness, Due: noon})
+		}
+		if _, load := m.Measure(time.Second, 7, Local{Speed: 1e6}, live); load.Cut != want {
+			t.Errorf("half of the peers lack the lane, and it arrives %v late: %+v", lateness, load)
+		}
+	}
+}
