@@ -122,7 +122,7 @@ var loadPlants = map[Weather][]plant{
 			{"internal/protocol/admission/limiter.go", "case l.alone || now >= l.overloadedUntil:", "case true:"},
 		}},
 	},
-	diskOverloadWithSlack: {
+	diskOverload: {
 		{"a monitor that ignores the disk's speed", lost, []edit{
 			{"internal/protocol/consensus/load.go", "max(loop.Time(unexecuted), unwritten)", "max(loop.Time(unexecuted), 0*unwritten)"},
 		}},

@@ -121,10 +121,6 @@ func (s *scenario) script(d dice, weather Weather, size int, capacity float64) {
 	case diskOverload:
 		s.limits.disks = capacity
 		s.overload(d, capacity, machineShare)
-	case diskOverloadWithSlack:
-		// A handover leaves the disks idle for up to a fifth of the time, so this asks less than diskOverload does.
-		s.limits.disks = capacity / 0.8
-		s.overload(d, capacity, machineShare)
 	case linkOverload:
 		s.limits.links = capacity
 		s.overload(d, capacity, linkShare)
@@ -150,8 +146,10 @@ func (s *scenario) script(d dice, weather Weather, size int, capacity float64) {
 		s.phases[1].demand, usual = demand{spread: capacity}, demand{spread: capacity}
 		left := max(capacity*pick(d, 0.3, 0.6), 700)
 		s.add(phase{name: "all links shrink", lasts: 5 * time.Second, demand: usual, shrunk: left, capacity: left, share: linkShare})
-	case thinLinks, thinUplinks:
-		s.thin, usual = someValidators(d, size, 1+d.IntN(size/4)), demand{spread: capacity}
+	case thinLinks, busyThinLinks, thinUplinks:
+		if s.thin = someValidators(d, size, 1+d.IntN(size/4)); weather != thinLinks {
+			usual = demand{spread: capacity}
+		}
 		s.phases[1].demand, s.uplinksOnly = usual, weather == thinUplinks
 		s.add(phase{name: "a few links shrink", lasts: 5 * time.Second, demand: usual, shrunk: usual.spread * pick(d, 0.2, 0.5)})
 	}

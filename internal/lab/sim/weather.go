@@ -35,7 +35,6 @@ const (
 	loopOverload          Weather = "overload-execution"
 	loopOverloadWithSlack Weather = "overload-execution-slack"
 	diskOverload          Weather = "overload-disks"
-	diskOverloadWithSlack Weather = "overload-disks-slack"
 	linkOverload          Weather = "overload-links"
 	siteOverload          Weather = "overload-sites"
 	regionOverload        Weather = "overload-regions"
@@ -44,6 +43,7 @@ const (
 	shrunkLinks           Weather = "shrink"
 	shrunkShortQueues     Weather = "shrink-short-queues"
 	thinLinks             Weather = "thin"
+	busyThinLinks         Weather = "thin-busy"
 	thinUplinks           Weather = "thin-uplinks"
 	largeHotLane          Weather = "hot-lane-large"
 )
@@ -57,11 +57,11 @@ const changesShare, backupsShare = 0.25, 0.08
 var (
 	lightWeathers = []Weather{fair, oneCrash, stormy, fairChanges, stormyChanges, stormyBackups, stormyMoney}
 	// loadedWeathers are those that a seed may choose.
-	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload, diskOverloadWithSlack, uplinkOverload, hotLane}
+	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload, diskOverload, uplinkOverload, hotLane}
 	// In unmetWeathers some seeds still break a promise, so they run only if asked for. journal/simulated-load.md says why.
 	unmetWeathers = []Weather{
-		loopOverload, loopOverloadWithSlack, diskOverload, linkOverload, siteOverload, regionOverload, shrunkLinks, shrunkShortQueues,
-		thinLinks, thinUplinks, largeHotLane,
+		loopOverload, loopOverloadWithSlack, linkOverload, siteOverload, regionOverload, shrunkLinks, shrunkShortQueues,
+		thinLinks, busyThinLinks, thinUplinks, largeHotLane,
 	}
 )
 
