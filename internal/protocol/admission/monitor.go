@@ -55,8 +55,8 @@ type Monitor struct {
 	// arrivals are by lane.
 	arrivals []arrival
 	// sent holds our sub-blocks that can still be included, oldest first.
-	sent              []sentSubBlock
-	pooled, delivered counter
+	sent                       []sentSubBlock
+	pooled, delivered, written counter
 	// arrived and repaired count sub-blocks: those that came unasked, and those that we asked for.
 	arrived, repaired counter
 	needed            int
@@ -174,17 +174,21 @@ type Local struct {
 	Queue time.Duration
 	// Speed is how many payments a second it can execute.
 	Speed float64
-	// Repairs counts the sub-blocks that it has had to ask for so far.
-	Repairs int
+	// Repairs counts the sub-blocks that it has had to ask for so far, and Written the payments that it has executed and synced.
+	Repairs, Written int
 }
 
 // Measure returns the report to send to our peers, and the chain's load. Sub-blocks whose last slot
 // is before this one are no longer waited for.
 func (m *Monitor) Measure(now time.Duration, slot chain.Slot, local Local, live []chain.Validator) (Report, Load) {
 	m.sent = slices.DeleteFunc(m.sent, func(s sentSubBlock) bool { return s.lastSlot < slot })
-	m.repaired.total = local.Repairs
+	m.written.total, m.repaired.total = local.Written, local.Repairs
+	// While a backlog is being worked off, fewer payments come in than are finished. Going by those that come in
+	// would take that for a fall in capacity, and lower the limit further.
+	arriving := m.pooled.rate(now, throughputWindow)
+	throughput := max(arriving, m.written.rate(now, sampleLife))
 	own := Report{
-		LaneState: local.LaneState, Backlog: local.Backlog, Throughput: min(m.pooled.rate(now, throughputWindow), local.Speed),
+		LaneState: local.LaneState, Backlog: local.Backlog, Throughput: min(throughput, local.Speed),
 		Lateness: max(m.withDrops(now, m.overallLateness(now)), local.Queue), Recovering: local.Recovering,
 	}
 	load := Load{Recovering: local.Recovering}
@@ -208,7 +212,7 @@ func (m *Monitor) Measure(now time.Duration, slot chain.Slot, local Local, live 
 	load.Throughput = nth(all, len(all)/2, func(p *peerLoad) float64 { return p.Throughput })
 	load.SharedLateness = nth(judges, rank, func(p *peerLoad) time.Duration { return p.Lateness })
 	load.MedianLaneDelay = nth(all, len(all)/2, func(p *peerLoad) time.Duration { return p.LaneDelay })
-	load.Received = Flow{min(own.Throughput, load.Throughput), max(own.Lateness, load.SharedLateness)}
+	load.Received = Flow{min(arriving, local.Speed, load.Throughput), max(own.Lateness, load.SharedLateness)}
 	// Acknowledgements come in bunches, so they are averaged for longer, unless all links are late and each moment counts.
 	window := sampleLife
 	if load.Received.Lateness > BusyLink {

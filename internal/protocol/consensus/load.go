@@ -54,7 +54,7 @@ func (c *Core) MeasureLoad(unchecked time.Duration, loop *admission.Meter, limit
 	local := admission.Local{
 		Backlog: max(unchecked, max(loop.Time(unexecuted), unwritten)-chain.PartialInterval, c.disk.waited(c.now.Steady)-ordinarySync, 0),
 		Queue:   c.roster.Queue, Speed: min(loop.Rate(), c.disk.pace.meter.Rate()), LaneState: limiter.State(), Recovering: c.recovering(),
-		Repairs: int(c.exchange.repaired),
+		Written: int(c.disk.pace.durable), Repairs: int(c.exchange.repaired),
 	}
 	var live []chain.Validator
 	for v, p := range c.roster.others() {
