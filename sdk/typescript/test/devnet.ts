@@ -107,9 +107,12 @@ export class Devnet {
     const v = BigInt(signature[0]!) + (legacy ? 35n + 2n * chain : 0n);
     const params = [toHex(encode(v, toBigInt(signature.slice(1, 33)), toBigInt(signature.slice(33))))];
     const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method: "eth_sendRawTransaction", params });
-    const { result, error } = await (await fetch(this.validators[0]!, { method: "POST", body })).json();
-    if (error) throw new Error(error.message);
-    return result;
+    // A starved validator may refuse, and an Ethereum wallet then sends the same transaction again.
+    for (; ; await sleep(100)) {
+      const { result, error } = await (await fetch(this.validators[0]!, { method: "POST", body })).json();
+      if (!error) return result;
+      if (!/working majority|txpool is full/.test(error.message)) throw new Error(error.message);
+    }
   }
 
   /** Isolates the proposer and the witness for three seconds. It returns once the cut is in force. */

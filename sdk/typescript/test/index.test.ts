@@ -108,14 +108,7 @@ test("this SDK and the Go program, refunding at once, stay within the payment", 
 
 test("a payment from an Ethereum wallet can be refunded", patient, async () => {
   const shop = sdk.Key.generate();
-  // A starved validator may refuse, and an Ethereum wallet then sends the same transaction again.
-  const send = (): Promise<sdk.Hex> =>
-    devnet
-      .transfer(0, shop.address, 7n)
-      .catch((error) =>
-        /working majority|overloaded/.test(error.message) ? sleep(100).then(send) : Promise.reject(error),
-      );
-  const sale = await client.wait(sdk.transferId(await send()));
+  const sale = await client.wait(sdk.transferId(await devnet.transfer(0, shop.address, 7n)));
   const refund = await client.refund(shop, index, { payment: sale.id });
   assert.deepEqual([refund.payee, refund.amount], [sale.payer, "7"]);
 });
