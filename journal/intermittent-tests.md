@@ -32,3 +32,24 @@ at up to three busy loops for each core.
 | a flood of forgeries, starved | The test sent one at a time, which on a slow machine is no flood. | It sends a hundred at once. |
 
 The Go client has neither of the first two faults. With 3.5 busy loops for each core, two relay tests still failed even at the normal priority, probably because their nodes need more processor time than is left.
+
+## A third hunt
+
+The suites were run again while pinned to between one and four cores of a busy machine, with up to six busy loops for each core. Some loops ran steadily, and some in bursts of 0.7 s, as when a virtual machine loses its processor.
+
+| suite | runs | failed |
+|---|---|---|
+| the SDK's, whole | 4 | 0 |
+| its tests with scripted nodes, and most of those with a devnet | 17, and 11 | 0 |
+| browser, tutorial, Ethereum | 13, 11, 18 | 0 |
+| the index on both databases | 12 | 0 |
+| the Go client, the nodes and the transports, with the race detector | 10 | 2 |
+| the other end-to-end tests, with the race detector | 2 | 0 |
+
+**Not cured.** Both failures were `TestManyReadersFormABoundedTreeFromOneSeedAndOutliveIt`, on two cores that it shared with three other packages and ten bursting loops.
+Under the race detector its twelve read nodes use about a whole core, and they must keep up with a real clock. With a fraction of one they rightly stay stale. It passed on two cores without the loops, and with four bursting loops for each core.
+The stopping validator's test failed once in about 190 runs, with 24 copies on five cores: a send ended with a closed connection and no refusal. Probably the validator had left before it read that send.
+Both test faults, so neither was eased.
+
+**Found by reading.** One SDK test sent an Ethereum transaction again if a starved validator refused it, and another did not. The first looked for the word "overloaded", but the Ethereum API calls that refusal
+"txpool is full". Both now use one helper that knows the right words.
