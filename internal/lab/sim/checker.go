@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"kestrel/chain"
-	"kestrel/internal/protocol/admission"
 )
 
 // hiccup is how much of the age of unchecked work the real driver does not count as a backlog.
@@ -23,9 +22,7 @@ type checker struct {
 }
 
 type check struct {
-	sub *chain.SubBlock // nil for a payment
-	// asked says that the core has asked for it.
-	asked bool
+	sub   *chain.SubBlock // nil for a payment
 	since time.Duration
 	done  func()
 }
@@ -35,38 +32,17 @@ func (c *checker) checkPayment(done func()) {
 		done()
 		return
 	}
-	c.payments = append(c.payments, check{since: c.p.w.now, done: done})
+	c.payments = append(c.payments, check{nil, c.p.w.now, done})
 	c.work()
 }
 
-// checkSubBlock checks a sub-block that has arrived. Its owner's signature alone takes no time to speak of.
-func (c *checker) checkSubBlock(sub *chain.SubBlock, payers bool, done func()) {
-	if w := c.p.w; !payers {
+func (c *checker) checkSubBlock(sub *chain.SubBlock, done func()) {
+	w := c.p.w
+	if c.perSignature == 0 {
 		w.after(w.between(0, 5*ms), done)
-	} else {
-		c.queue(check{sub: sub, since: w.now, done: done})
-	}
-}
-
-func (c *checker) checkPayers(sub *chain.SubBlock, done func()) {
-	c.queue(check{sub: sub, asked: true, since: c.p.w.now, done: done})
-}
-
-// speed returns what the real driver's meter would have measured.
-func (c *checker) speed() *admission.Meter {
-	meter := &admission.Meter{Memory: time.Second, Sample: 1}
-	if c.perSignature > 0 {
-		meter.Add(0, c.perSignature, 1)
-	}
-	return meter
-}
-
-func (c *checker) queue(job check) {
-	if w := c.p.w; c.perSignature == 0 {
-		w.after(w.between(0, 5*ms), job.done)
 		return
 	}
-	c.subBlocks = append(c.subBlocks, job)
+	c.subBlocks = append(c.subBlocks, check{sub, w.now, done})
 	c.work()
 }
 
@@ -84,7 +60,7 @@ func (c *checker) work() {
 }
 
 func (c *checker) take() (next check) {
-	i := slices.IndexFunc(c.subBlocks, func(waiting check) bool { return waiting.asked || c.urgent(waiting.sub) })
+	i := slices.IndexFunc(c.subBlocks, func(waiting check) bool { return c.urgent(waiting.sub) })
 	if len(c.payments) > 0 && (i < 0 || c.payments[0].since < c.subBlocks[i].since) {
 		next, c.payments = c.payments[0], c.payments[1:]
 		return next

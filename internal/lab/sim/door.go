@@ -66,7 +66,7 @@ func (d *door) observe() {
 		return
 	}
 	d.observedAt = p.steady()
-	for _, resume := range d.limiter.Observe(d.observedAt, p.core.MeasureLoad(p.checker.backlog(), &p.pace, p.checker.speed(), &d.limiter), d.laneOpen()) {
+	for _, resume := range d.limiter.Observe(d.observedAt, p.core.MeasureLoad(p.checker.backlog(), &p.pace, &d.limiter), d.laneOpen()) {
 		resume()
 	}
 	if t := w.network.transport; t != nil {

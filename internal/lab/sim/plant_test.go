@@ -103,24 +103,6 @@ var moneyPlants = []plant{
 	}},
 }
 
-// forgerPlants are bugs in sharing the checks of payers' signatures.
-var forgerPlants = []plant{
-	{"one checker too few", "is locked, with a forged", []edit{
-		{"internal/protocol/attest/share.go", "(members + 2) / 3", "(members - 1) / 3"},
-	}},
-	{"a vote that stops waiting when the next partial block comes", "is locked, with a forged", []edit{
-		{"internal/protocol/attest/book.go", "len(p.open) > 0 {", "len(p.open) > 0 && p == b.tail[len(b.tail)-1] && len(b.tail) == 1 {"},
-	}},
-	{"a proposer that counts twice for its own lane", "one validator alone", []edit{
-		{"internal/protocol/consensus/signatures.go", "sub).Len() < 2", "sub).Len() < 1"},
-		{"internal/protocol/consensus/signatures.go", "func (c *Core) fullyChecked() (lanes spread.Set) {", "func (c *Core) fullyChecked() (lanes spread.Set) { if !c.aboutToPropose() { return }"},
-	}},
-	{"a proposer that takes the owner's word", "one validator alone", []edit{
-		{"internal/protocol/consensus/selection.go", "case !c.checks.Require(sub):", "case false:"},
-		{"internal/protocol/consensus/signatures.go", "if lanes.Has(c.Self) || ", "if "},
-	}},
-}
-
 // lost matches the ways in which accepting too much shows.
 const lost = "was dropped|had no verdict|without a fault|revoked"
 
@@ -181,10 +163,6 @@ func TestPlantedBugsInTheChangeOfEpochAreFound(t *testing.T) {
 
 func TestPlantedBugsInMoneyAreFound(t *testing.T) { findPlants(t, stormyMoney, 200, moneyPlants) }
 
-func TestPlantedBugsInSharedChecksAreFound(t *testing.T) {
-	findPlants(t, stormyForgers, 500, forgerPlants)
-}
-
 func TestPlantedBugsAreFoundUnderLoad(t *testing.T) {
 	for weather, plants := range loadPlants {
 		findPlants(t, weather, 50, plants)
@@ -196,7 +174,7 @@ const root = "../../.."
 
 // This takes no time, and runs with -short too. So whoever moves planted code hears of it before any hunt begins.
 func TestEveryPlantStillApplies(t *testing.T) {
-	for _, plant := range slices.Concat(append(slices.Collect(maps.Values(loadPlants)), plants, epochPlants, moneyPlants, forgerPlants)...) {
+	for _, plant := range slices.Concat(append(slices.Collect(maps.Values(loadPlants)), plants, epochPlants, moneyPlants)...) {
 		if _, err := applyEdits(plant.edits); err != nil {
 			t.Errorf("%s: %v", plant.name, err)
 		}

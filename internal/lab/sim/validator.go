@@ -27,8 +27,6 @@ type validator struct {
 	formerKeys []chain.PublicKey
 	backups    []*disk
 	memory     memory
-	// forges says that it calls every signature good.
-	forges bool
 	// marker is in the host's memory, and nil after a loss of power.
 	marker *marker
 	// spoke is the latest round of each epoch in which any of its processes has sent a vote or a Raft message.

@@ -27,11 +27,10 @@ const (
 // A batcher gathers work until it is worth a batch of signature checks, and
 // runs the batches on all processors but one, which is left to the loop.
 type batcher[T any] struct {
-	workers    int
-	leastShare int
-	limit      int          // signatures that may wait
-	linger     atomic.Int64 // how long the first of a batch waits for company
-	check      func(*chain.Batch, []T)
+	workers int
+	limit   int          // signatures that may wait
+	linger  atomic.Int64 // how long the first of a batch waits for company
+	check   func(*chain.Batch, []T)
 	// urgent, if set, picks the items that may pass the others while there is no linger.
 	urgent  func(T) bool
 	wake    chan struct{}
@@ -60,7 +59,7 @@ type job[T any] struct {
 type stint struct{ takenAt, since time.Time }
 
 func newBatcher[T any](limit int, linger time.Duration, check func(*chain.Batch, []T)) *batcher[T] {
-	b := &batcher[T]{workers: max(runtime.GOMAXPROCS(0)-1, 1), leastShare: leastShare, limit: limit, check: check, wake: make(chan struct{}, 1), started: time.Now()}
+	b := &batcher[T]{workers: max(runtime.GOMAXPROCS(0)-1, 1), limit: limit, check: check, wake: make(chan struct{}, 1), started: time.Now()}
 	b.pace = admission.Meter{Memory: paceMemory, Sample: 2 * fullBatch}
 	b.linger.Store(int64(linger))
 	return b
@@ -78,16 +77,6 @@ func (b *batcher[T]) add(item T, signatures int) bool {
 		nudge(b.wake)
 	}
 	return true
-}
-
-// addAll queues items at once. The caller keeps to the limit.
-func (b *batcher[T]) addAll(items []T, signatures func(T) int) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for _, item := range items {
-		b.queue, b.signatures = append(b.queue, waiting[T]{item, signatures(item), time.Now()}), b.signatures+signatures(item)
-	}
-	nudge(b.wake)
 }
 
 func (b *batcher[T]) setLinger(linger time.Duration) {
@@ -229,7 +218,7 @@ func (b *batcher[T]) take(idle int, express bool) (next job[T], forExpress bool,
 		return next, false, wait
 	}
 	if linger == 0 { // someone waits for the answer
-		share = min(max(b.signatures/(idle+1), b.leastShare), fullBatch)
+		share = min(max(b.signatures/(idle+1), leastShare), fullBatch)
 	}
 	next.since, next.takenAt = b.queue[0].since, time.Now()
 	if b.urgent != nil && linger == 0 {

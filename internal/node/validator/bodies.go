@@ -16,12 +16,12 @@ import (
 const (
 	// bodyLinger is how long sub-blocks gather while nothing waits for them.
 	bodyLinger = 25 * time.Millisecond
-	// maxUnverified bounds the payments that wait. A sub-block beyond it is
+	// maxUnverified bounds the signatures that wait. A sub-block beyond it is
 	// dropped, and fetched again if a partial block names it.
 	maxUnverified = 1 << 17
 )
 
-// bodies checks other lanes' sub-blocks on their way to the core: the owners' signatures, and the payers' if the core is sure to want that.
+// bodies checks the signatures in other lanes' sub-blocks on their way to the core.
 type bodies struct {
 	*batcher[body]
 	node *node
@@ -29,9 +29,8 @@ type bodies struct {
 	awaited      *chain.Partial
 	awaitedMarks atomic.Pointer[[chain.MaxValidators]chain.Mark]
 
-	mu       sync.Mutex
-	queued   map[laneMark]int
-	payments int // in those
+	mu     sync.Mutex
+	queued map[laneMark]int
 	// seen holds the last slots of the sub-blocks that are queued or pooled, so that a second copy costs no check.
 	seen   map[signedID]chain.Slot
 	lapsed chain.Slot
@@ -73,27 +72,23 @@ func (b *bodies) isAwaited(sub body) bool {
 }
 
 func (b *bodies) add(sub body) {
-	view, signatures := b.node.currentView(), 1
-	if sub.LastSlot < view.Lapsed {
+	if sub.LastSlot < b.node.currentView().Lapsed {
 		return // it would count towards the pace without being checked
 	}
-	if view.FullyChecked.Has(sub.Lane) {
-		signatures += len(sub.Payments)
-	}
-	if b.enqueue(sub.SubBlock) && !b.batcher.add(sub, signatures) {
+	if b.enqueue(sub.SubBlock) && !b.batcher.add(sub, 1+len(sub.Payments)) {
 		b.dequeue(sub.SubBlock, false)
 	}
 }
 
-// enqueue notes that a sub-block waits for its check, unless it is a second copy or there is no room.
+// enqueue notes that a sub-block waits for its check, unless it is a second copy.
 func (b *bodies) enqueue(sub *chain.SubBlock) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	key := signedID{sub.ID, sub.Signature}
-	if _, seen := b.seen[key]; seen || b.payments+len(sub.Payments) > maxUnverified {
+	if _, seen := b.seen[key]; seen {
 		return false
 	}
-	b.seen[key], b.payments = sub.LastSlot, b.payments+len(sub.Payments)
+	b.seen[key] = sub.LastSlot
 	b.queued[laneMark{sub.Lane, sub.Mark}]++
 	return true
 }
@@ -105,7 +100,6 @@ func (b *bodies) dequeue(sub *chain.SubBlock, pooled bool) {
 	if !pooled {
 		delete(b.seen, signedID{sub.ID, sub.Signature})
 	}
-	b.payments -= len(sub.Payments)
 	key := laneMark{sub.Lane, sub.Mark}
 	if b.queued[key]--; b.queued[key] == 0 {
 		delete(b.queued, key)
@@ -152,8 +146,7 @@ func latestMarks(partial *chain.Partial) *[chain.MaxValidators]chain.Mark {
 
 func (b *bodies) verify(batch *chain.Batch, arrived []body) {
 	// A healed link delivers seconds of sub-blocks that the chain has long since passed.
-	view := b.node.currentView()
-	lapsed := view.Lapsed
+	lapsed := b.node.currentView().Lapsed
 	arrived = slices.DeleteFunc(arrived, func(sub body) bool {
 		if sub.LastSlot < lapsed {
 			b.dequeue(sub.SubBlock, false)
@@ -165,14 +158,12 @@ func (b *bodies) verify(batch *chain.Batch, arrived []body) {
 		subs[i] = arrived[i].SubBlock
 	}
 	network := b.node.replica.Network()
-	good, bad := lane.Verify(network, batch, subs, view.FullyChecked.Has)
+	good, bad := lane.VerifySubBlocks(network, batch, subs)
 	for i := range good {
 		good[i] = good[i].Prepare(b.node.replica)
 	}
-	// A relay checks the owner's signature, but not the payers'. So only a sub-block without that is its sender's fault.
-	forged, unsigned := lane.VerifyOwners(network, batch, bad)
-	for _, sub := range unsigned {
-		culprit := arrived[slices.Index(subs, sub)].from
+	for _, sub := range bad {
+		culprit := consensus.Culprit(network, arrived[slices.Index(subs, sub)].from, sub)
 		b.node.post(func() {
 			b.node.core.Reject(culprit, fmt.Errorf("%w in a sub-block of lane %d", chain.ErrSignature, sub.Lane))
 			b.dequeue(sub, false)
@@ -182,9 +173,6 @@ func (b *bodies) verify(batch *chain.Batch, arrived []body) {
 	b.node.post(func() {
 		for _, sub := range stamped {
 			b.node.core.Receive(sub.from, sub.stamp, sub.arrived)
-		}
-		for _, sub := range forged {
-			b.dequeue(sub.SubBlock(), b.node.core.AddForged(sub))
 		}
 		for _, sub := range good {
 			b.dequeue(sub.SubBlock(), b.node.core.AddSubBlock(sub))

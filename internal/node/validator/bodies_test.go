@@ -6,12 +6,11 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/protocol/consensus"
-	"kestrel/internal/protocol/spread"
 	"kestrel/internal/state/replica"
 )
 
 func TestTheSubBlocksThatTheCoreWaitsForPassABacklog(t *testing.T) {
-	b := newBodies(&node{view: consensus.View{FullyChecked: spread.Set{}.With(0).With(1)}})
+	b := newBodies(new(node))
 	awaited := chain.Mark{Epoch: 1, Number: 2}
 	full := make([]chain.Payment, fullBatch)
 	b.add(body{from: 0, SubBlock: &chain.SubBlock{ID: chain.Hash{1}, Lane: 0, Mark: awaited, Payments: full}})
@@ -59,15 +58,5 @@ func TestASecondCopyIsCheckedOnlyIfTheFirstWasNotPooled(t *testing.T) {
 		if b.add(body{SubBlock: sub, from: 2}); b.holds(sub.Lane, sub.Mark) == pooled {
 			t.Errorf("with pooled = %v, another copy waits is %v", pooled, pooled)
 		}
-	}
-}
-
-func TestSubBlocksThatCostOneSignatureEachStillFillTheQueue(t *testing.T) {
-	b, payments := newBodies(new(node)), make([]chain.Payment, chain.MaxSubBlockPayments)
-	for i := range 2 * maxUnverified / len(payments) {
-		b.add(body{SubBlock: &chain.SubBlock{ID: chain.Hash{byte(i)}, Payments: payments}})
-	}
-	if waiting := len(b.queue) * len(payments); waiting != maxUnverified {
-		t.Errorf("%d payments wait", waiting)
 	}
 }

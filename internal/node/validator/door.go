@@ -127,7 +127,7 @@ func (d *door) observe(core *consensus.Core, unchecked time.Duration, loop *admi
 	now := d.node.steady()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if resumes := d.limiter.Observe(now, core.MeasureLoad(unchecked, loop, d.node.payers.speed(), &d.limiter), now < d.node.currentView().AcceptUntil); resumes != nil {
+	if resumes := d.limiter.Observe(now, core.MeasureLoad(unchecked, loop, &d.limiter), now < d.node.currentView().AcceptUntil); resumes != nil {
 		go func() { // encoding the answers is no work for the loop
 			for _, resume := range resumes {
 				resume()

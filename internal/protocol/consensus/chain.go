@@ -75,7 +75,6 @@ func (c *Core) rebuild(parent built, signed *chain.Partial, subs []*chain.SubBlo
 // extend makes a built partial block the head.
 func (c *Core) extend(b built) {
 	c.adopt(&b.whole.Partial, b.executed)
-	c.shareChecks(b.whole)
 	c.Store.Put(store.Wholes, b.whole.Seq, b.whole.Append(make([]byte, 0, 1024+200*len(b.whole.Refs)+160*int(b.whole.Count))))
 }
 
@@ -99,7 +98,6 @@ func (c *Core) revoke(to uint64, term chain.Term) {
 	}
 	c.partials = c.partials[:to-c.locked().Seq+1]
 	c.Replica.Revoke(to, term)
-	c.checks.Keep(c.locked().Seq, to)
 	c.disk.dirty = true
 }
 
@@ -115,8 +113,6 @@ func (c *Core) lock(certificate *chain.Certificate) {
 	c.lockedAt, c.turn.failures = c.now.Steady, 0
 	c.log.Lock(c.locked().Index)
 	c.pool.Forget(c.lapsed())
-	c.checks.Keep(certificate.Seq, c.head().Seq)
-	c.checks.Forget(c.lapsed())
 	c.disk.dirty = true
 }
 

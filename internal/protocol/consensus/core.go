@@ -15,7 +15,6 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/admission"
-	"kestrel/internal/protocol/attest"
 	"kestrel/internal/protocol/catchup"
 	"kestrel/internal/protocol/lane"
 	"kestrel/internal/protocol/membership"
@@ -53,8 +52,6 @@ type Host interface {
 	Send(to chain.Validator, class Class, message []byte)
 	// Verifying reports whether the sub-block has arrived and waits for its signature check.
 	Verifying(lane chain.Validator, mark chain.Mark) bool
-	// Check starts checking the payers' signatures in a sub-block, and later calls Core.Checked. It reports false if it has no room now.
-	Check(sub *chain.SubBlock) bool
 }
 
 // A Class says what a message needs from the network.
@@ -100,22 +97,19 @@ type Core struct {
 	roster   *roster
 	clock    *membership.Clock
 	inbox    []parked
-	checks   *attest.Book
-	// heldBallots are durable, and wait for the checks of payers' signatures.
-	heldBallots []chain.Ballot
-	tally       tally
-	disk        disk
-	turn        turn
-	repeats     repeats
-	rejoin      rejoin
-	fetcher     *catchup.Fetcher
-	server      *catchup.Server
-	tiles       *catchup.TileExchange
-	gossip      gossip
-	loads       loads
-	evidence    evidence
-	forks       forkWatch
-	counts      Counts
+	tally    tally
+	disk     disk
+	turn     turn
+	repeats  repeats
+	rejoin   rejoin
+	fetcher  *catchup.Fetcher
+	server   *catchup.Server
+	tiles    *catchup.TileExchange
+	gossip   gossip
+	loads    loads
+	evidence evidence
+	forks    forkWatch
+	counts   Counts
 }
 
 // New returns a core that carries on from what the store and the replica hold.
@@ -126,7 +120,6 @@ func New(config Config, now Time) (*Core, error) {
 		seat:   seat{keys: append([]chain.PrivateKey{config.Key}, config.SpareKeys...)},
 		pool:   lane.NewPool(network.Size()),
 		roster: newRoster(network, config.Self, config.Boot),
-		checks: attest.NewBook(config.Self, config.Host.Check),
 		tally:  make(tally, network.Size()),
 		disk:   disk{pace: newDiskPace()},
 		rejoin: rejoin{bootedAt: now.Steady},
@@ -175,8 +168,6 @@ func (c *Core) Receive(from chain.Validator, message Message, arrived time.Durat
 	case *raftMessage:
 		c.roster.HearOther(from, arrived)
 		c.onRaft(from, m)
-	case *attestation:
-		c.onAttestation(from, m)
 	case *stamp:
 		c.onStamp(from, m, arrived)
 	case *wantBodies:
@@ -229,11 +220,9 @@ func (c *Core) Advance() (wake time.Duration) {
 	c.findFence()
 	c.drainInbox()
 	c.rotate()
-	c.checkAhead()
 	c.repeatRequests()
 	c.askForEpochs()
 	wake = min(wake, c.now.Steady+pollInterval, c.propose(), c.repairSubBlocks())
-	c.stepChecks()
 	c.fetcher.Step(c.now.Steady)
 	c.tiles.Ask(c.now.Steady)
 	wake = min(wake, c.server.Step(c.now.Steady))

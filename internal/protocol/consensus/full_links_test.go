@@ -75,7 +75,6 @@ func TestHowManyMustHoldASubBlockOnFullLinks(t *testing.T) {
 				p.echo.allReceived[sub.Lane] = uint16(test.number + uint64(v%2)) // some have the next one too
 			}
 		}
-		n.Checked(sub, true)
 		if got := n.selection(new(chain.Header)).Withhold(sub, test.lastChance); got != test.withheld {
 			t.Errorf("%s: withheld is %v", name, got)
 		}

@@ -37,8 +37,6 @@ type loads struct {
 	// fullUntil is a little after sub-blocks were last late all over the network,
 	// and shortUntil a little after the lanes last asked for more than the links could carry.
 	fullUntil, shortUntil time.Duration
-	// checksShortUntil is a little after the waiting payments were last more than a proposer can check in one beat.
-	checksShortUntil time.Duration
 	// speed is how many payments a second we can execute and write, or 0 if that is unknown.
 	speed      float64
 	measuredAt time.Duration
@@ -47,9 +45,9 @@ type loads struct {
 }
 
 // MeasureLoad takes what only the driver knows: how long its signature checks will take, how fast its loop executes
-// payments and its processors check them, and the state of the lane's limiter. It passes that on to our peers, and returns the load for that limiter.
+// payments, and the state of the lane's limiter. It passes that on to our peers, and returns the load for that limiter.
 // The driver calls it about every 20 ms.
-func (c *Core) MeasureLoad(unchecked time.Duration, loop, checks *admission.Meter, limiter *admission.Limiter) admission.Load {
+func (c *Core) MeasureLoad(unchecked time.Duration, loop *admission.Meter, limiter *admission.Limiter) admission.Load {
 	l, slot := &c.loads, chain.SlotAt(c.chainTime())
 	unexecuted := c.pool.Waiting(c.head().Marks, max(c.head().Slot, slot-rescueSlots), slot)
 	unwritten := c.disk.pace.backlog(c.now.Steady, c.disk.waiting, c.counts.Executed+uint64(unexecuted))
@@ -57,9 +55,6 @@ func (c *Core) MeasureLoad(unchecked time.Duration, loop, checks *admission.Mete
 		Backlog: max(unchecked, max(loop.Time(unexecuted), unwritten)-chain.PartialInterval, c.disk.waited(c.now.Steady)-ordinarySync, 0),
 		Queue:   c.roster.Queue, Speed: min(loop.Rate(), c.disk.pace.meter.Rate()), LaneState: limiter.State(), Recovering: c.recovering(),
 		Written: int(c.disk.pace.durable), Repairs: int(c.exchange.repaired),
-	}
-	if unchecked+checks.Time(unexecuted) > chain.PartialInterval {
-		l.checksShortUntil = c.now.Steady + 2*chain.SlotDuration
 	}
 	var live []chain.Validator
 	for v, p := range c.roster.others() {

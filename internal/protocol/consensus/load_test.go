@@ -14,7 +14,7 @@ import (
 
 // report tells a core how long its signature checks wait, and returns the chain's delay.
 func (n *node) report(backlog time.Duration) time.Duration {
-	return n.MeasureLoad(backlog, &admission.Meter{Sample: 1}, &admission.Meter{Sample: 1}, new(admission.Limiter)).Backlog
+	return n.MeasureLoad(backlog, &admission.Meter{Sample: 1}, new(admission.Limiter)).Backlog
 }
 
 func report(backlog time.Duration, nodes ...*node) {
@@ -109,7 +109,7 @@ func TestPaymentsThatWaitForASlowLoopAreABacklog(t *testing.T) {
 	c.pay(owner)
 	backlog := func() (longest time.Duration) {
 		for _, n := range c.nodes {
-			longest = max(longest, n.MeasureLoad(0, slow, &admission.Meter{Sample: 1}, new(admission.Limiter)).Backlog)
+			longest = max(longest, n.MeasureLoad(0, slow, new(admission.Limiter)).Backlog)
 		}
 		return longest
 	}

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -101,13 +100,6 @@ func TestARelayIsNotBlamedForItsOwnersLies(t *testing.T) {
 		relay, target := l.honest[1], l.honest[2]
 		l.tell([]*node{relay}, encodeRelayed([]chain.Validator{target.Self}, encodeSubBlock(forge(l))))
 		c.run(5 * tick)
-		if name == "a forged payment" { // only a proposer is sure to check the payers
-			c.within(chain.SlotDuration, "the owner is shunned", func() bool {
-				return slices.ContainsFunc(l.honest, func(n *node) bool { return n.shuns(l.Self) })
-			})
-			c.expect(!slices.ContainsFunc(l.honest, func(n *node) bool { return n.shuns(relay.Self) }), "%s: the relay is shunned", name)
-			continue
-		}
 		c.expect(relay.shuns(l.Self) && !target.shuns(relay.Self), "%s: the wrong one is shunned", name)
 	}
 }

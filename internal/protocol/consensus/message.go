@@ -32,7 +32,6 @@ const (
 	kindPulse
 	kindWantEpochs
 	kindEpochs
-	kindAttestation
 
 	FirstFreeKind = 0x80
 )
@@ -54,8 +53,6 @@ func Decode(network *chain.Network, from chain.Validator, data []byte) (Message,
 		return decodeSubBlock(network, d)
 	case kindStatus:
 		m = new(status)
-	case kindAttestation:
-		m = new(attestation)
 	case kindPulse:
 		m = new(pulse)
 	case kindRaft:

@@ -44,7 +44,7 @@ func (c *Core) propose() (wake time.Duration) {
 	if next := c.turn.progressAt + chain.PartialInterval/2; c.linksAreFull() && head.Term == c.log.Term() && next > c.now.Steady {
 		return next
 	}
-	if header.Closes && (c.awaitsDueSubBlocks(header.Slot) || c.awaitsChecks(header.Slot)) {
+	if header.Closes && c.awaitsDueSubBlocks(header.Slot) {
 		return c.now.Steady + pollInterval
 	}
 	c.cutPartial(header)

@@ -28,8 +28,6 @@ func (c *Core) selection(header *chain.Header) lane.Selection {
 	spare := leastRisk + int(c.loads.chain.Received.Rate*chain.PartialInterval.Seconds())
 	withhold := func(sub *chain.SubBlock, lastChance bool) bool {
 		switch {
-		case !c.checks.Require(sub):
-			return true
 		case !lastChance:
 			return c.isLate(sub.Lane) && c.countHolders(sub.Ref()) < c.loads.Needed()
 		case !c.linksAreFull() || c.countHolders(sub.Ref()) >= c.Network.Quorum():

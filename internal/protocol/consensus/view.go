@@ -5,7 +5,6 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/admission"
-	"kestrel/internal/protocol/spread"
 )
 
 // freshFor is how long after a partial block was due it still counts as current. A lock does for lockFreshFor:
@@ -36,8 +35,6 @@ type View struct {
 	AcceptUntil time.Duration
 	// Hurry says that the core is waiting for signature checks, or is about to propose.
 	Hurry bool
-	// FullyChecked holds the lanes whose payers' signatures the driver should check as their sub-blocks arrive.
-	FullyChecked spread.Set
 	// Pulsing says that the driver should be calling Pulse.
 	Pulsing bool
 	// Awaited is the next partial block, if it waits for sub-blocks. It may have no Marks.
@@ -70,8 +67,6 @@ type Counts struct {
 	Executed uint64
 	// Repairs counts the requests for a sub-block that had not arrived.
 	Repairs uint64
-	// Takeovers counts the sub-blocks that we checked because too few others had in time.
-	Takeovers uint64
 	// Epochs counts those that we have entered.
 	Epochs uint64
 }
@@ -86,7 +81,7 @@ func (c *Core) View() View {
 	view.Pulsing = c.seat.held && c.watched() && !c.forks.halted()
 	view.AwaitsRoot = view.Awaited != nil && view.Awaited.StateBlock > c.head().StateBlock && !c.Replica.RootReady(view.Awaited.StateBlock)
 	view.AcrossFork = c.forks.across(c.now.Steady)
-	view.Counts.Repairs, view.Counts.Takeovers, view.FullyChecked = c.exchange.repaired, c.checks.Takeovers, c.fullyChecked()
+	view.Counts.Repairs = c.exchange.repaired
 	for v, p := range c.roster.others() {
 		view.Live[v], view.Shunned[v] = p.Live && c.seat.held, c.shuns(v)
 	}

@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"iter"
 	"slices"
 	"time"
 
@@ -185,20 +184,6 @@ func (p *Pool) Waiting(marks []chain.Mark, first, last chain.Slot) (payments int
 		}
 	}
 	return payments
-}
-
-// Beyond yields the sub-blocks beyond the marks whose last slot is not before this one.
-func (p *Pool) Beyond(marks []chain.Mark, slot chain.Slot) iter.Seq[*chain.SubBlock] {
-	return func(yield func(*chain.SubBlock) bool) {
-		for i, mark := range marks {
-			lane := &p.lanes[i]
-			for _, sub := range lane.subs[lane.after(mark):] {
-				if sub.LastSlot >= slot && !yield(sub.SubBlock) {
-					return
-				}
-			}
-		}
-	}
 }
 
 func tooEarly(sub *chain.SubBlock, slot chain.Slot) bool { return sub.LastSlot > slot+1+earlyInclusion }
