@@ -27,7 +27,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [catching-up-in-brief](catching-up-in-brief.md) | A validator that is far behind executes from receipts, and fetches the sub-blocks later. |
 | [failures-that-look-like-load](failures-that-look-like-load.md) | Muted, slowed and returning validators made lanes say `overloaded`. |
 | [lying-validators](lying-validators.md) | What one liar could do to the first core, and what it still can. |
-| [shared-checks](shared-checks.md) | Having each payer's signature checked by only some validators beat having all check it. Both were built; the winner is not merged yet. |
+| [shared-checks](shared-checks.md) | Having each payer's signature checked by only some validators beat having all check it. Both were built; the winner is in the history, and not in use yet. |
 | [forks](forks.md) | Every header commits to all its ancestors, so that no snapshot can hide a fork; a node that finds one halts. |
 | **State** | |
 | [ledger-layers](ledger-layers.md) | Undo is dropping a layer, and heavy work lags behind finality. |

@@ -1,7 +1,7 @@
 # Who checks the payers' signatures
 
-**The design that won is not merged yet.** It was finished too late to be run on separate hosts and through the independent check of faults, so every validator still checks every signature.
-The rest of this entry describes it as it was built, with its tests and benchmark.
+**The design that won is not in use yet.** It is commit cfd5e35, with its tests, documents and benchmark, and the next commit reverts it. So every validator still checks
+every signature. This entry describes it as it was built, and [lists what remains](#before-it-is-switched-on).
 
 Every validator checked every payer's signature, which was 16 of its 34 µs for each payment ([the profile](serial-work.md)). A follower also showed nothing until
 it had checked all of it, so on a busy machine 'paid' waited for those checks.
@@ -82,6 +82,14 @@ its owner anew each time. A bare majority that needed that owner never resumed (
 `kestrel sim --weather storm-forgers` makes fewer than a third of the validators accept forged payments and call every signature good, among all the usual faults. They run the shipped core, so they
 propose, attest and vote for each other. The run fails if a forgery is locked, if an honest validator shows one while only one lies, or if the chain does not recover.
 Four planted bugs must each be found. These forgers attest only their own share; the package's tests have thirteen attest everything. The storm does not change the validators.
+
+## Before it is switched on
+
+1. Trace seed 14 of the weather `lossy`, in which a validator answered `cut_off` within capacity. It failed on the last run of the simulator's tests, which were otherwise clean, as was a sweep of 5,000 seeds.
+   That run was on a33821f plus this change, before the latest changes to admission. About one seed in a hundred of that weather fails without this change too, but later locks may make it likelier.
+2. Measure it again with the rule for overload, which came after the runs above.
+3. Run it on separate hosts, with the table of failures at peak, and through the independent check of faults. The later locks take 35 to 50 ms from every limit on freshness.
+4. Have the forgers' storm change the validators too, and have the two consensus tests that the commit adapts reviewed.
 
 ## What is left of the cost of a payment
 
