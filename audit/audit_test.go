@@ -25,10 +25,29 @@ func TestAudit(t *testing.T) {
 
 // TestAuditOfAGovernedNetwork does the same with acts, refunds, balance proofs, datagrams and a change of keys.
 func TestAuditOfAGovernedNetwork(t *testing.T) {
-	recordAndLie(t, governedLies, experiment{
+	e := experiment{
 		dir: t.TempDir(), validators: 3, readers: 1, load: record.Config{Rate: 30, Seed: 1},
 		calm: 4 * time.Second, plan: []string{"rekey"}, options: lab.Options{Governed: true, Datagrams: true},
-	})
+	}
+	recordAndLie(t, governedLies, e)
+
+	// These touch different rules, so one copy of the record serves for all of them.
+	entries, err := record.Read(e.record())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range entries {
+		if lie := sharedLies[i%len(sharedLies)]; lie.where(entries[i]) {
+			lie.tell(&entries[i])
+		}
+	}
+	entries = append(entries, entry{Kind: "evidence", Result: &wire.Result{Evidence: []any{"a conflict"}}})
+	report := check.Check(entries, record.Opening(), e.calm, check.Crowd{})
+	for _, lie := range append(sharedLies, lie{rule: "10 no validator signs conflicting things"}) {
+		if report.Wrong[lie.rule] == nil {
+			t.Errorf("not caught: %s", lie.rule)
+		}
+	}
 }
 
 func recordAndLie(t *testing.T, lies []lie, e experiment) {
@@ -167,6 +186,7 @@ func hasBalanceProof(e entry) bool { return answered("balance")(e) && e.Result.P
 var governedLies = []lie{
 	{"1 what was locked or final stays", state("final"), func(e *entry) { e.Result.Receipt.Time += 500 }},
 	{"1 an epoch begins after the block of its act", answered("block"), eachPartial(func(p *wire.Partial) { p.Header.Term %= 1 << 40 })},
+	{"2 sub-blocks come once, in order and in time", answered("block"), eachPartial(func(p *wire.Partial) { p.Header.Slot += 10 })},
 	{"4 the supply and the issuers are the model's", answered("governance"), func(e *entry) { e.Result.Governance.Supply++ }},
 	{"4 the total changes only by issue and redemption", answered("network"), func(e *entry) { e.Result.Genesis.Supply++ }},
 	{"3 outcomes are the model's", answered("network"), func(e *entry) { // so that every act lacks its authority
@@ -178,4 +198,17 @@ var governedLies = []lie{
 		e.Params.Payment, e.Invalid = wire.Wrap(act, 0, 0), false
 		refuse("act_version_used", "send")(e)
 	}},
+}
+
+var sharedLies = []lie{
+	{"1 proofs prove their level", func(e entry) bool { return e.Kind == "payment" && state("final")(e) }, func(e *entry) {
+		e.Result.Proof = &wire.Proof{}
+	}},
+	{"2 a sub-block holds all that it accepted", state("accepted"), func(e *entry) { e.Params.Payment += "more" }},
+	{"6 not_before is honoured", answered("balance"), func(e *entry) { e.Params.NotBefore = e.Result.AsOf.Seq + 1 }},
+	{"6 partial blocks are signed", event("partial"), func(e *entry) { e.Event.Header.Signature = e.Event.Header.Parent }},
+	{"7 a revocation lists what it takes back", event("locked"), func(e *entry) {
+		e.Event.Type, e.Event.Receipts = "revoked", []wire.Receipt{{ID: "never shown"}}
+	}},
+	{"8 a stale node answers unknown", state("final"), func(e *entry) { e.Result.State, e.Result.AsOf.Stale = "pending", true }},
 }

@@ -55,6 +55,21 @@ func TestWhatAFaultExcuses(t *testing.T) {
 	judge("dropped", 1000, "9 under overload nothing is accepted and lost")
 }
 
+func TestAVerdictIsDueAfterOneAndAHalfSeconds(t *testing.T) {
+	send := refused("", 100, 110, 10_000)
+	send.Error, send.Result = nil, &wire.Result{Acceptance: &wire.Acceptance{}}
+	answer := func(state string) record.Entry {
+		return record.Entry{Kind: "payment", Start: origin + 1700, End: origin + 1700, Params: wire.Params{Wait: "final", TimeoutMS: 1500}, Result: &wire.Result{State: state}}
+	}
+	var c checker
+	c.slots = map[wire.Acceptance]uint64{{}: 1}
+	c.inclusions = map[wire.Bytes][]wire.Acceptance{send.Params.Payment: {{}}}
+	c.entries = []record.Entry{answer("pending"), answer("final")}
+	expectBroken(t, c, send, "8 after 1.5 s a current node has the verdict")
+	c.entries, c.calmEnd = c.entries[1:], origin+10_000
+	expectBroken(t, c, send, "8 the verdict takes at most 1.5 s without faults")
+}
+
 func TestARetiredKeySignsOnlyForItsOwnEpochAndAMomentMore(t *testing.T) {
 	retired, chain := wire.TestKey("retired"), wire.Bytes(make([]byte, 32))
 	m := model{baseSlots: []uint64{100}}
