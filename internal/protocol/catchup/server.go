@@ -246,20 +246,33 @@ func (s *Server) readBrief(seq uint64) []byte {
 }
 
 // readRun ends the run where read returns nil. If that is because the store has failed, the node is about to stop.
+//
+// The receiver keeps only the certificate that ends a run. So a run that begins between two certificates ends at the next.
+// Otherwise the gaps between certificates would grow each time that history was passed on, until they were too long to fetch.
 func (s *Server) readRun(from uint64, limit int, read func(seq uint64) []byte) *StoredHistory {
-	run, certified := new(StoredHistory), 0
+	run, certified, inGap := new(StoredHistory), 0, from > 1 && s.certificateOf(from-1) == nil
 	for seq, size := from, 0; seq <= s.locked() && len(run.Wholes) < MaxRun && size < limit; seq++ {
 		encoded := read(seq)
 		if encoded == nil {
 			break
 		}
 		run.Wholes, size = append(run.Wholes, encoded), size+len(encoded)
-		if found := s.replica.Certificate(seq); found != nil && found.Seq == seq {
-			run.Certificate, certified = found, len(run.Wholes)
+		if found := s.certificateOf(seq); found != nil {
+			if run.Certificate, certified = found, len(run.Wholes); inGap {
+				break
+			}
 		}
 	}
 	if run.Certificate != nil {
 		run.Wholes = run.Wholes[:certified]
 	}
 	return run
+}
+
+// certificateOf returns the certificate of just this partial block, or nil.
+func (s *Server) certificateOf(seq uint64) *chain.Certificate {
+	if found := s.replica.Certificate(seq); found != nil && found.Seq == seq {
+		return found
+	}
+	return nil
 }

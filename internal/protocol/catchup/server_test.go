@@ -107,3 +107,18 @@ func TestQueuesShrinkTheWindowOnlyWhileTheChainRuns(t *testing.T) {
 		}
 	}
 }
+
+func TestARunThatBeginsBetweenCertificatesEndsAtTheFirst(t *testing.T) {
+	s := newServing(t, 0)
+	for seq := uint64(1); seq <= 5; seq++ {
+		if s.source.Propose(); seq >= 3 {
+			s.source.LockAt(seq)
+		}
+	}
+	s.node.FollowSealed(s.source)
+	for from, want := range map[uint64]uint64{1: 5, 2: 3, 4: 5} {
+		if got := s.server.Read(from, ChunkSize).Certificate.Seq; got != want {
+			t.Errorf("the run from %d ends at %d, want %d", from, got, want)
+		}
+	}
+}

@@ -267,7 +267,7 @@ func (c *Core) repairSubBlocks() (wake time.Duration) {
 	}
 	var needs []spread.Need
 	for from, partial := range c.parkedPartials() {
-		if partial.Seq > c.head().Seq+maxUnlocked {
+		if partial.Seq > c.head().Seq+maxUnlocked && c.fetcher.Furthest() > c.head().Seq {
 			continue // we will get there by history, whose sub-blocks come with it
 		}
 		for _, ref := range partial.Refs {
