@@ -54,7 +54,8 @@ func (c *call) prove(unproven api.Balance) *api.Error {
 		} else if err != nil {
 			return c.unreadable(err)
 		}
-		proven.AsOf.Stale = !c.health.current()
+		// The block was chosen before the wait. If the node has caught up since, that block is still an old one.
+		proven.AsOf.Stale = unproven.AsOf.Stale || !c.health.current()
 		return c.reply(proven)
 	})
 }

@@ -181,3 +181,18 @@ func TestAQuestionWithAMalformedCursorIsRefused(t *testing.T) {
 	f := start(t, rpc.Limits{})
 	wantError(t, f.ask(api.PaymentParams{ID: f.ID(f.Purchase(0, 1, 1)), Cursor: "nonsense"}).err, api.CodeInvalidParams, "")
 }
+
+func TestAProofThatWasAskedOfAStaleNodeStaysStale(t *testing.T) {
+	f := start(t, rpc.Limits{})
+	f.node.Finalize(f.Purchase(0, 1, 1))
+	f.node.SetHealth(true, true)
+	asked := f.begin(api.MethodBalance, api.BalanceParams{Account: f.Address(1), Proof: true})
+	f.node.SetHealth(true, false)
+	for range 3 { // the root that proves the balance is signed in a later block
+		f.node.Finalize(f.Purchase(0, 1, 1))
+	}
+	answer := receive(t, asked)
+	must(t, answer.err)
+	equal(t, answer.AsOf.Seq, 1)
+	equal(t, answer.AsOf.Stale, true)
+}
