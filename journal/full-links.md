@@ -22,3 +22,19 @@ Each figure is from one run. The last row is from separate hosts at 20 Mbit/s, a
 
 These rules were cases added to one mechanism, and they were not enough. A sudden shrink still stalled the chain for one or two seconds, and the simulator broke promises 8 and 9
 in most runs with thin links. [Measuring links by lateness](lateness.md) replaced most of them. Commit 0502bec is the last that has them all.
+
+## The runs on hosts
+
+These are of the design that this entry describes, on the machines of [real networks](../docs/real-networks.md). The three runs are on different commits, so they do not isolate the congestion control. Each cell gives them in this order: CUBIC at c457598, BBR at 72db9dd, and CUBIC at 1839109.
+
+| condition on every validator | aim for the p99 of 'paid' | p99, ms | refused | accepted, then dropped | slowest verdict, ms |
+|---|---|---|---|---|---|
+| none | 220 | **240 / 262 / 269** | 0 / 0 / 0 | 0 / 0 / 0 | 897 / 941 / 896 |
+| 0.1% loss | 240 | **251 / 272 / 254** | 0 / 0 / 0 | 0 / 0 / 0 | 999 / 911 / 899 |
+| 1% loss | under 300 | 243 / 267 / 267 | 0 / 0 / 0 | 0 / 0 / 0 | 899 / 949 / 998 |
+| 3% loss | | never / 279 / 284 | 21,049 / 0 / 0 | **10,399** / 0 / 0 | **1,509** / 888 / 938 |
+| 100 Mbit/s | under 300 | **3,722 / never / 372** | **4,244 / 26,328 / 830** | **10,071** / 0 / **733** | **2,379** / 966 / 1,141 |
+| four validators on 20 Mbit/s | 240 for the other lanes | **256 / 269 / 250** | 7,566 / 0 / 19,587 | 0 / 0 / 0 | 906 / 1,004 / 929 |
+| 20 Mbit/s | | never | the excess | **19 / 49 / 17** | 1,027 / **1,519** / 1,089 |
+
+Nothing was revoked or left unanswered. At 20 Mbit/s the aim is to finalize 5,000 a second, and the runs finalized 5,057 / 5,606 / **4,725**.

@@ -49,3 +49,16 @@ Failing runs in the simulator, in the order of the changes. The weathers are des
 - Slowing the whole chain for its slowest validator, while links were busy everywhere, changed nothing either (42 against 42 of 64 in `overload-sites`).
 - A window for repairs that halved on each timeout starved urgent repairs behind requests to a thin validator. The window now follows our own lateness only.
 - Sending through relays whenever links were busy, to spare the links between sites, made `overload-regions` worse (37 against 28 of 64). It adds a second queue.
+
+## An outage is not lateness
+
+An independent review was refused as `overloaded` at 700 sends a second, around pauses and partitions. One run of four of its faults gave 786 such refusals.
+
+| change | refusals in one run |
+|---|---|
+| Count no delay from before the end of an outage. Let a small limit rise by a multiple while its link shows no queue: it had taken 1.5 s to rise from 5 a second. | 352 |
+| Answer `cut_off` when a lane is late although what arrives of it is on time. | 11 |
+
+Letting any limit rise that fast made a lane on a thin link swing between shut and flooded, because a large flow is smooth and shows no lateness until its link is full.
+The second rule has a cost: when [links between regions shrink](../docs/real-networks.md#thin-links-between-regions), it can send wallets from lane to lane over the very links that are full.
+With links that were thin from the start, one run each with the rule, without it, and with it bounded to a second finalized 9,500, 9,001 and 9,357 a second. So we left it as it is.

@@ -27,24 +27,32 @@ A seed costs 75 ms of one core on average, measured over 6,000 seeds of the defa
 
 ## Where the promises stand
 
-| weather | what happens | seeds that fail |
-|---|---|---|
-| `lossy` | 0.1% or 1% loss, within capacity | 0 of 100 |
-| `relays` | a hot lane among 12 to 20 validators | 0 of 200 |
-| `overload-checks`, `overload-disks` | up to four times the capacity, at once or gradually | 0 of 100 each |
-| `hot-lane` | a bulk payer, among at most 9 validators | 0 of 100 |
-| **Not in the default draw:** | | |
-| `relays-tight` | the hot lane's link fits only with relays | about 1 in 200 |
-| `hot-lane-large` | a bulk payer, among 12 to 20 validators | 3 of 32 |
-| `overload-uplink` | one lane outgrows its own link | 7 of 32 |
-| `overload-execution` | the loop is the bottleneck | 11 of 32 |
-| `overload-links`, `overload-sites` | validators' links, or those between sites, are | 20 and 30 of 32 |
-| `shrink` | all links shrink, and return | 23 of 32 |
-| `thin`, `thin-uplinks` | a few links shrink, both ways or one | 32 of 32 each |
+Of 100 seeds of each weather, at d2c63f2. A run ends at its first violation, so one kind can hide another.
 
-At 24ecfb9, after the work on [full links](full-links.md), the failing seeds of 32 were: `hot-lane-large` 1, `overload-uplink` 6, `overload-execution` 16, `overload-links` 26,
-`overload-sites` 30, `shrink` 28, `thin` 26 and `thin-uplinks` 23. So that work helped real processes far more than these scaled-down networks. It includes the first three remedies below,
-except for shutting a lane. `overload-disks` seed 82 also answered `cut_off` without a fault, when last tried at 72db9dd.
+| weather | what happens | seeds that fail | of those, by a drop |
+|---|---|---|---|
+| `lossy` | 0.1% or 1% loss, within capacity | 1 | 0 |
+| `relays` | a hot lane among 12 to 20 validators, whose link fits only with relays | 0 | 0 |
+| `overload-checks`, `overload-disks` | up to four times the capacity, at once or gradually | 0, 0 | 0 |
+| `overload-uplink` | one lane outgrows its own link | 0 | 0 |
+| `hot-lane` | a bulk payer | 1 | 1 |
+| **Not in the default draw:** | | | |
+| `hot-lane-large` | a bulk payer, among 12 to 20 validators | 4 | 2 |
+| `overload-execution`, `overload-execution-slack` | the loop is the bottleneck; the second asks for half as much | 100, 27 | 0 |
+| `overload-links` | validators' links are | 4 | 1 |
+| `overload-regions`, `overload-sites` | links between sites are, of equal or unequal size | 34, 46 | 4, 3 |
+| `shrink`, `shrink-short-queues` | all links shrink, and return | 31, 86 | 0, 1 |
+| `thin`, `thin-busy`, `thin-uplinks` | a few links shrink, both ways or one | 52, 51, 17 | 3, 3, 2 |
+
+Of 100,000 seeds of the default draw at 7bce607, **17 fail**. Eight carry 75 to 80% of an overloaded disk's speed, where 80% is asked. Seven refuse within capacity on tight links.
+In two, a crashed proposer is replaced by two candidates at once. None loses a payment, gives a wrong answer or halts. The simulator has no rule on how long a refusal takes.
+
+Two remedies for those refusals changed nothing in 800 seeds each of `relays` and `lossy`: cutting smaller sub-blocks while a lane is late (6 or 7 failures of `relays`, against 7),
+and discounting a gap when later sub-blocks have arrived (6 of `lossy`, against 7).
+
+### What we saw before admission was redesigned
+
+This was before [lateness](lateness.md), when most of these weathers failed in most seeds.
 
 The causes that we saw in transcripts, and what we would try. None of these remedies has been shown to work.
 
@@ -84,6 +92,10 @@ Several scenarios were changed after they had failed, because we had misjudged t
 
 An independent review judged these replacements **weaker** than the originals, which should come back as weathers of their own. The original `overload-disks` fails
 9 of 150 seeds and its replacement 1. The original `lossy` fails 1 of 40. And `relays` now passes even with relays turned off, so only `relays-tight` tests them.
+
+The originals have since been restored, and `relays-tight` is `relays` again. We then made the same mistake once more: 680a6a0 drew a weather with faster disks in place of
+`overload-disks`, which a second review caught. With the original back, 11 of 120 seeds carried too little. Four changes of constants did not cure that, nor a higher target for the disk alone,
+nor keeping late blocks open. The cause was in the estimate: while a validator worked off a backlog, it took the rate that it admitted for its capacity. Going by the rate that it finishes gave 0 of 120.
 
 ## Planted bugs
 

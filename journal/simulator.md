@@ -103,3 +103,12 @@ They pass on 280feee too, with one more rule: a validator that calls itself curr
 A third sweep, at f90f54a, failed on one seed. **Seed 34276: a partial block was dated 3 s ahead,** though at most two of five clocks were wrong at once. A validator that had just started
 combined an old reading of one wrong clock with a new reading of another, took the three for a majority, and then defended that time. No voter would have taken the block.
 An agreement that lasts under 600 ms is now forgotten (ee34c84). That code had not changed since the sweep before; other changes had shifted the seeds' timing. With the fix all 100,000 pass.
+
+## Two halts, after pulses, epochs and history in brief
+
+A sweep at d2c63f2 found two seeds in which a connected majority never finalized again. Both are fixed in 7bce607.
+
+- **Seed 22800: a tail that nobody could follow.** A follower did not ask for the sub-blocks of partial blocks far beyond its head, since history would bring them. But the leader's
+  tail was nine partial blocks long, and nobody had locked any of it, so there was no history. It now asks unless some peer has locked further.
+- **Seed 54568: history that nobody could fetch.** A validator keeps only the certificate that ends each answer, and an answer ended at the last certificate that fitted. So gaps between
+  certificates grew each time that history was passed on, here to 161 partial blocks, and a fetcher holds at most 128. An answer that begins in a gap now ends at the first certificate.
