@@ -44,7 +44,7 @@ Of 100 seeds of each weather, at d2c63f2. A run ends at its first violation, so 
 | `shrink`, `shrink-short-queues` | all links shrink, and return | 31, 86 | 0, 1 |
 | `thin`, `thin-busy`, `thin-uplinks` | a few links shrink, both ways or one | 52, 51, 17 | 3, 3, 2 |
 
-Of 100,000 seeds of the default draw at 7bce607, **17 fail**. Eight carry 75 to 80% of an overloaded disk's speed, where 80% is asked. Seven refuse within capacity on tight links.
+Of 100,000 seeds of the default draw at 7bce607, **17 fail**. Eight carry between 74 and 80% of an overloaded disk's speed, where 80% is asked. Seven refuse within capacity on tight links.
 In two, a crashed proposer is replaced by two candidates at once. None loses a payment, gives a wrong answer or halts. The simulator has no rule on how long a refusal takes.
 
 Two remedies for those refusals changed nothing in 800 seeds each of `relays` and `lossy`: cutting smaller sub-blocks while a lane is late (6 or 7 failures of `relays`, against 7),
