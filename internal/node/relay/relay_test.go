@@ -39,6 +39,8 @@ type rig struct {
 	purchases int
 	// outOfOrder, if set, stands in for the kernel's count.
 	outOfOrder func(net.Conn) uint32
+	// trusted is that of each read node that is started from now on.
+	trusted Networks
 }
 
 func newRig(t *testing.T, options replica.Options) *rig {
@@ -110,7 +112,7 @@ func (r *rig) readerOn(node *chaintest.Node, seeds ...string) *reader {
 	server := r.server()
 	follower := NewFollower(FollowerConfig{
 		Genesis: r.network.Genesis, Store: node.Store, Replica: node.Writer, Seeds: seeds,
-		Advertise: "http://" + server.Listener.Addr().String(), Log: quiet,
+		Advertise: "http://" + server.Listener.Addr().String(), Trusted: r.trusted, Log: quiet,
 	})
 	if r.outOfOrder != nil {
 		follower.outOfOrder = r.outOfOrder
@@ -124,6 +126,14 @@ func (r *rig) readerOn(node *chaintest.Node, seeds ...string) *reader {
 	})
 	r.Cleanup(running.Wait)
 	return &reader{Follower: follower, node: node, url: url}
+}
+
+// line starts a validator, a read node that follows it, and another that follows that one. Each may dial only
+// its seed. Otherwise whichever is first takes the validator's one place, and the tree may form the other way up.
+func (r *rig) line() (middle, leaf *reader) {
+	r.trusted = elsewhere
+	middle = r.reader(r.validator().url)
+	return middle, r.reader(middle.url)
 }
 
 func (r *rig) grow() {
@@ -219,8 +229,7 @@ func TestASilentLinkIsLeftAndTheChainResumesWithoutAGap(t *testing.T) {
 
 func TestARevocationReachesTheLeaves(t *testing.T) {
 	r := newRig(t, replica.Options{})
-	middle := r.reader(r.validator().url)
-	leaf := r.reader(middle.url)
+	middle, leaf := r.line()
 	r.awaitCurrent(middle, leaf)
 	shows := func(link *replica.Executed) func() bool {
 		return func() bool { return leaf.node.Tips().Shown == link.Header }
@@ -326,8 +335,7 @@ func TestALiarIsDroppedForAnHonestNode(t *testing.T) {
 // The false outcome reaches the leaf only because the middle passes it on unexecuted.
 func TestAProposersFalseOutcomeIsShownByNobodyAndCostsNoRelayItsFollowers(t *testing.T) {
 	r := newRig(t, replica.Options{})
-	middle := r.reader(r.validator().url)
-	leaf := r.reader(middle.url)
+	middle, leaf := r.line()
 	r.awaitCurrent(middle, leaf)
 	r.await("a false outcome at the leaf", false, func() bool {
 		r.awaitCurrent(middle, leaf)
