@@ -317,6 +317,9 @@ func (p *pursuit) setBack(ctx context.Context, err error) error {
 		return p.findRoom(ctx, room)
 	}
 	node := p.Node
+	if now, known := p.client.clock.now(); known {
+		p.Expires = uptime() + p.id.Expiry().Time().Sub(now)
+	}
 	if err := p.recover(ctx, err); err != nil {
 		return err
 	}

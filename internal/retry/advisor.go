@@ -7,6 +7,7 @@
 package retry
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"time"
@@ -55,22 +56,31 @@ type Advisor struct {
 	spentAt, quietUntil time.Duration
 }
 
+// A failure says how a node has failed. Its value is how long the node is then taken to accept nothing.
+type failure time.Duration
+
+const (
+	// slow is a node that accepts payments, or says that the chain is full.
+	slow failure = 0
+	// cutOff is one that sends them elsewhere. Asking it again costs only a round trip.
+	cutOff = failure(500 * time.Millisecond)
+	// silent is one that gave no useful answer.
+	silent = failure(2 * time.Second)
+)
+
 // A suspicion is zero for a node that has not failed since it last served a payment in time.
 type suspicion struct {
 	failedAt, probeAt, interval time.Duration
-	// refused says that its latest failure was a refusal as cut off, so that at least it answers.
-	refused bool
+	// shutUntil is when the node is worth asking again, or zero if it has accepted a payment since it was last cut off or silent.
+	shutUntil time.Duration
 }
 
 func (s suspicion) held() bool { return s.interval > 0 }
 
-// milder reports whether its node is a better bet than the other's. After a halt of the
-// whole chain every node is suspected, and those that refused are then the ones that are alive.
+// milder reports whether its node is a better bet than the other's. When the whole chain has
+// been slow every node is suspected, and those that still accept payments must then come first.
 func (s suspicion) milder(other suspicion) bool {
-	if s.refused != other.refused {
-		return s.refused
-	}
-	return s.failedAt < other.failedAt
+	return cmp.Or(s.shutUntil-other.shutUntil, s.failedAt-other.failedAt) < 0
 }
 
 // NewAdvisor returns the advisor of a client with so many nodes. Until it has
@@ -90,14 +100,29 @@ func NewAdvisor(nodes int, roundTrip time.Duration) *Advisor {
 func (a *Advisor) Suspect(node int, now time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.suspect(node, now)
+	a.suspect(node, silent, now)
 }
 
-func (a *Advisor) suspect(node int, now time.Duration) {
+func (a *Advisor) suspect(node int, how failure, now time.Duration) {
 	s := &a.nodes[node]
-	if s.failedAt, s.refused = now, false; !s.held() {
+	if s.failedAt = now; how != slow {
+		s.shutUntil = now + time.Duration(how)
+	}
+	if !s.held() {
 		s.probeAt, s.interval = now+firstProbe, firstProbe
 	}
+}
+
+func (a *Advisor) shut(node int, now time.Duration) bool { return now < a.nodes[node].shutUntil }
+
+// nextOpen returns the next node in turn that is not shut, or else the best.
+func (a *Advisor) nextOpen(after int, now time.Duration) int {
+	for step := 1; step < len(a.nodes); step++ {
+		if node := (after + step) % len(a.nodes); !a.shut(node, now) {
+			return node
+		}
+	}
+	return a.best(after)
 }
 
 // best returns the nearest node that is not suspected, or else the one

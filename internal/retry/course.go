@@ -14,6 +14,8 @@ const (
 	// Pauses after refusals double up to longestPause. A node's own hint is obeyed up to longestHint.
 	longestPause = 2 * time.Second
 	longestHint  = 10 * time.Second
+	// A pause after "later" takes at most the purchase's remaining life divided by lifeShare, unless the hint is longer.
+	lifeShare = 3
 	// refusalsPerNode is how often a node may say "later" before the next is tried. It may be the only one with a problem.
 	refusalsPerNode = 3
 )
@@ -29,10 +31,13 @@ type Course struct {
 	Failures int
 	// Waited is the time spent waiting at stale nodes since the last pause. It counts towards the next.
 	Waited time.Duration
+	// Expires is when the purchase can no longer be sent, or zero if that is unknown.
+	Expires time.Duration
 
 	advisor    *Advisor
 	refusals   int
 	backedUp   int
+	shutOut    int
 	hedges     int
 	hedgesLeft int
 	// resent says that a receipt may be owed to an earlier send, so that it tells nothing about the latest.
@@ -68,26 +73,52 @@ func (c *Course) Recover(refusal *api.Error, now time.Duration, jitter float64) 
 	if refusal != nil && (refusal.Data.Retry == api.RetryNever || refusal.Code == api.CodePruned && c.Laps() > 0) {
 		return 0, false
 	}
-	later := refusal != nil && refusal.Data.Retry == api.RetryLater
-	if later {
-		hint := time.Duration(min(refusal.Data.RetryAfterMS, longestHint.Milliseconds())) * time.Millisecond
-		pause = max(hint, min(max(hint, leastPause)<<min(c.refusals, 8), longestPause))
-		c.refusals++
-		a.quietUntil = now + QuietAfterRefusal
-	} else if c.resent = true; c.Failures%len(a.nodes) == 0 {
-		pause, c.Waited = max(leastPause<<min(c.Laps(), 4)-c.Waited, 0), 0
+	switch {
+	case refusal != nil && refusal.Data.Retry == api.RetryLater:
+		return c.comeBackLater(refusal, now, jitter), true
+	case refusal != nil && refusal.Code == api.CodeCutOff:
+		pause = c.findOpenLane(now)
+	default: // It visits every node in turn, so that none can hide a receipt.
+		a.suspect(c.Node, silent, now)
+		c.Node = (c.Node + 1) % len(a.nodes)
 	}
-	if !later || c.refusals%refusalsPerNode == 0 {
-		a.suspect(c.Node, now)
-		// Only a send is refused as cut off. Anything else visits every node in turn, so that none can hide a receipt.
-		cutOff := refusal != nil && refusal.Code == api.CodeCutOff
-		if a.nodes[c.Node].refused = cutOff; cutOff && c.Laps() == 0 {
-			c.Node = a.hedgeTarget(c.Node, now)
-		} else {
-			c.Node = (c.Node + 1) % len(a.nodes)
-		}
+	if c.resent = true; c.Failures%len(a.nodes) == 0 {
+		pause, c.Waited = max(pause, leastPause<<min(c.Laps(), 4)-c.Waited), 0
 	}
 	return spread(pause, jitter), true
+}
+
+// comeBackLater returns the pause after a refusal that says "later". The pauses double, and then shrink again as the
+// purchase's life runs out. Otherwise one that had waited out a halt would sleep through its last chances.
+func (c *Course) comeBackLater(refusal *api.Error, now time.Duration, jitter float64) time.Duration {
+	a := c.advisor
+	hint := time.Duration(min(refusal.Data.RetryAfterMS, longestHint.Milliseconds())) * time.Millisecond
+	pause := min(max(hint, leastPause)<<min(c.refusals, 8), longestPause)
+	if c.Expires > now {
+		pause = min(pause, (c.Expires-now)/lifeShare)
+	}
+	a.quietUntil, a.nodes[c.Node].shutUntil = now+QuietAfterRefusal, 0
+	if c.refusals++; c.refusals%refusalsPerNode == 0 {
+		a.suspect(c.Node, slow, now)
+		c.Node = a.nextOpen(c.Node, now)
+	}
+	return spread(max(pause, hint, leastPause), jitter)
+}
+
+// findOpenLane moves on from a node that is cut off, and returns how long to pause first. While
+// the chain stands still every node is, and each waiting purchase would otherwise run through them all.
+func (c *Course) findOpenLane(now time.Duration) (pause time.Duration) {
+	a := c.advisor
+	if a.suspect(c.Node, cutOff, now); c.Laps() == 0 {
+		c.Node = a.hedgeTarget(c.Node, now)
+	} else {
+		c.Node = a.nextOpen(c.Node, now) // or two nodes that serve others could pass this purchase back and forth
+	}
+	if a.shut(c.Node, now) {
+		pause = leastPause << min(c.shutOut, 4)
+		c.shutOut++
+	}
+	return pause
 }
 
 func spread(pause time.Duration, jitter float64) time.Duration {
@@ -109,7 +140,7 @@ func (c *Course) NoRoom(room Room, now time.Duration, jitter float64) (pause tim
 	if now < a.quietUntil {
 		return spread(leastPause<<min(c.backedUp, 4), jitter)
 	}
-	a.suspect(c.Node, now)
+	a.suspect(c.Node, slow, now)
 	if c.Node = a.best(c.Node); c.backedUp%len(a.nodes) == 0 {
 		pause = leastPause << min(c.backedUp/len(a.nodes), 4)
 	}
@@ -143,7 +174,11 @@ func (c *Course) Hedge(stage Stage, now time.Duration) bool {
 	a := c.advisor
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.suspect(c.Node, now)
+	if stage == Receipt {
+		a.suspect(c.Node, slow, now)
+	} else {
+		a.suspect(c.Node, silent, now)
+	}
 	// Passing on a hedge that was not accepted is free, or a run of dead nodes would use up the budget.
 	if free := c.hedges > 0 && stage != Receipt; !free && !a.spend(stage, now) {
 		c.hedgesLeft = 0
@@ -164,6 +199,7 @@ func (c *Course) Accepted(wait, now time.Duration) {
 	defer c.advisor.mu.Unlock()
 	c.advisor.observe(Acceptance, wait, now)
 	c.advisor.aliveUntil[c.Node] = now + c.advisor.acceptance.limit()
+	c.advisor.nodes[c.Node].shutUntil = 0
 }
 
 // Executed notes how long after the latest send a receipt came. Only the first counts, and it ends the hedging.

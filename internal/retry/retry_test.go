@@ -124,6 +124,59 @@ func TestAfterAHaltPaymentsKeepToTheNodesThatAnswered(t *testing.T) {
 	}
 }
 
+// Each node is suspected here, as they are after any halt.
+func TestNodesThatAreOnlySlowComeBeforeThoseThatAreCutOff(t *testing.T) {
+	advisor := NewAdvisor(4, 0)
+	for node := range 4 {
+		course := advisor.BeginPayment(0)
+		if course.Node = node; node == 3 {
+			course.Hedge(Receipt, ms)
+		} else {
+			course.Recover(api.Refusef(api.CodeCutOff, "alone"), 0, 0)
+		}
+	}
+	course := advisor.BeginPayment(2 * ms)
+	first := course.Node
+	course.Node = 1
+	if pause, _ := course.Recover(api.Refusef(api.CodeCutOff, "alone"), 2*ms, 0); first != 3 || course.Node != 3 || pause != 0 {
+		t.Errorf("a new purchase goes to node %d, and a refused one to %d after %s", first, course.Node, pause)
+	}
+}
+
+func TestPurchasesWaitOutAHaltAndThenFindTheNodeThatAccepts(t *testing.T) {
+	advisor, now := NewAdvisor(40, 0), time.Duration(0)
+	var course Course
+	sends := 0
+	for range 2 { // The first purchase finds out that every node is cut off.
+		course, sends = advisor.BeginPayment(0), 0
+		for now = 0; now < 400*ms; sends++ {
+			pause, _ := course.Recover(api.Refusef(api.CodeCutOff, "halted"), now, 0)
+			now += pause
+		}
+	}
+	other := advisor.BeginPayment(now)
+	other.Node = 30
+	other.Accepted(ms, now)
+	if pause, _ := course.Recover(api.Refusef(api.CodeCutOff, "alone"), now, 0); sends > 5 || course.Node != 30 || pause != 0 {
+		t.Errorf("it was sent %d times in 400 ms, and then went to node %d after %s", sends, course.Node, pause)
+	}
+}
+
+func TestPausesShrinkAsAPurchaseNearsItsExpiry(t *testing.T) {
+	course := NewAdvisor(2, 0).Begin()
+	course.Expires = 10 * time.Second
+	var last time.Duration
+	for now := 4 * time.Second; now < course.Expires; {
+		pause, _ := course.Recover(api.Refusef(api.CodeOverloaded, "full").After(300*ms), now, 1)
+		if last, now = now, now+pause; pause < 300*ms {
+			t.Errorf("a pause of %s is shorter than the node's hint", pause)
+		}
+	}
+	if last < course.Expires-450*ms {
+		t.Errorf("its last try was at %s", last)
+	}
+}
+
 func TestAFailedNodeGetsEverFewerPaymentsUntilItServesOne(t *testing.T) {
 	advisor := NewAdvisor(2, 0)
 	advisor.Suspect(0, 0)

@@ -37,6 +37,7 @@ func (l *Load) offer(row *signedRow) {
 	// Transfers come from Ethereum wallets, and the schedule's repeats go where it says.
 	if l.wallets != nil && p.rowsSent == 0 && !row.Transfer {
 		p.pursuit = l.wallets[row.Validator].begin(now)
+		p.pursuit.Expires = l.expiry(p)
 		s = p.pursuit.nextSend(p, now)
 	} else if !row.Transfer { // A transfer must follow its payer's earlier ones through their lane.
 		s.lane = l.avoidBacklog(row.Validator)

@@ -67,6 +67,7 @@ func (s *shoppers) buy() {
 	w := s.w
 	p := &shopping{home: w.IntN(w.size), shopRegion: w.IntN(netem.Regions), beganAt: w.now}
 	p.Course, p.Chain = s.advisors[p.home].BeginPayment(w.now), w.genesis.Network.ID
+	p.Expires = w.now + chain.DefaultLifetime
 	binary.BigEndian.PutUint64(p.Key[:], uint64(len(s.purchases)))
 	p.Purchase = chain.Purchase{Payer: p.Key.Address(), Payee: w.addresses[0], Amount: 1, Expiry: chain.ExpiryAt(w.chainClock.now().Add(chain.DefaultLifetime))}
 	p.Payment.ID = p.Purchase.ID(p.Chain)

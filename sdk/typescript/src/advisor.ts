@@ -61,18 +61,24 @@ class Estimate {
   }
 }
 
+/**
+ * How a node has failed, and for how long it is then taken to accept nothing. A slow one accepts payments, or says that the
+ * chain is full. One that is cut off sends them elsewhere, and a silent one gave no useful answer.
+ */
+const SHUT_MS = { slow: 0, cutOff: 500, silent: 2000 };
+
 /** A node has failed since it last served a payment in time. */
 interface Suspicion {
   failedAt: number;
   probeAt: number;
   interval: number;
-  /** Its latest failure was a refusal as cut off, so at least it answers. */
-  refused: boolean;
+  /** When the node is worth asking again, or zero if it has accepted a payment since it was last cut off or silent. */
+  shutUntil: number;
 }
 
-/** After a halt of the whole chain every node is suspected, and those that refused are then the ones that are alive. */
+/** When the whole chain has been slow every node is suspected, and those that still accept payments must then come first. */
 function milder(a: Suspicion, b: Suspicion): boolean {
-  return a.refused === b.refused ? a.failedAt < b.failedAt : a.refused;
+  return (a.shutUntil - b.shutUntil || a.failedAt - b.failedAt) < 0;
 }
 
 /** Remembers which of a client's nodes have failed, how long payments usually take, and how many hedges it can afford. */
@@ -99,9 +105,29 @@ export class Advisor {
   }
 
   /** Spares later operations a node that has failed. */
-  suspect(node: number, now: number, refused = false): void {
-    const earlier = this.#suspicions.get(node) ?? { probeAt: now + FIRST_PROBE_MS, interval: FIRST_PROBE_MS };
-    this.#suspicions.set(node, { ...earlier, failedAt: now, refused });
+  suspect(node: number, now: number, how: keyof typeof SHUT_MS = "silent"): void {
+    const first = { probeAt: now + FIRST_PROBE_MS, interval: FIRST_PROBE_MS, shutUntil: 0 };
+    const earlier = this.#suspicions.get(node) ?? first;
+    const shutUntil = how === "slow" ? earlier.shutUntil : now + SHUT_MS[how];
+    this.#suspicions.set(node, { ...earlier, failedAt: now, shutUntil });
+  }
+
+  isShut(node: number, now: number): boolean {
+    return now < (this.#suspicions.get(node)?.shutUntil ?? 0);
+  }
+
+  /** The next node in turn that is not shut, or else the best. */
+  nextOpen(after: number, now: number): number {
+    for (let step = 1; step < this.count; step++) {
+      const node = (after + step) % this.count;
+      if (!this.isShut(node, now)) return node;
+    }
+    return this.best(after);
+  }
+
+  #reopen(node: number): void {
+    const suspicion = this.#suspicions.get(node);
+    if (suspicion) suspicion.shutUntil = 0;
   }
 
   /** The nearest node that is not suspected, or else the one with the mildest failure. It is `except` only if there is no other. */
@@ -149,6 +175,7 @@ export class Advisor {
   accepted(node: number, wait: number, now: number): void {
     this.observe("acceptance", wait, now);
     this.#aliveUntil[node] = now + this.usualLimit("acceptance");
+    this.#reopen(node);
   }
 
   usualLimit(stage: Stage): number {
@@ -166,7 +193,8 @@ export class Advisor {
   }
 
   /** Notes that a node said "later". */
-  refused(now: number): void {
+  refused(node: number, now: number): void {
+    this.#reopen(node);
     this.#quietUntil = now + QUIET_AFTER_REFUSAL_MS;
   }
 

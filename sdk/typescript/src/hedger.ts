@@ -91,7 +91,7 @@ export class Hedger {
   #hedge(stage: Stage): boolean {
     const [{ advisor }, now] = [this.tour.nodes, performance.now()];
     // With or without a hedge, later payments avoid the slow node, which costs the chain nothing.
-    advisor.suspect(this.tour.node, now);
+    advisor.suspect(this.tour.node, now, stage === "receipt" ? "slow" : "silent");
     // Passing on a hedge that was not accepted is free, or a run of dead nodes would use up the budget.
     const free = this.hedges > 0 && stage !== "receipt";
     if (!free && !advisor.spend(stage, now)) {

@@ -212,6 +212,12 @@ export class Pursuit {
     return undefined;
   }
 
+  /** How much longer the purchase can be sent, or zero if that is unknown. */
+  get #lifeMs(): number {
+    const now = this.tour.nodes.clock.now();
+    return this.wallet && now !== undefined ? this.wallet.purchase.expiry * 1000 - now : 0;
+  }
+
   get #locked(): boolean {
     return this.#executed === "locked" || this.#executed === "final";
   }
@@ -237,7 +243,7 @@ export class Pursuit {
     const node = this.tour.node;
     try {
       if (failure instanceof NoRoom) return void (await this.tour.findRoom(failure.room));
-      if (!(failure instanceof Hedged)) await this.tour.recover(failure);
+      if (!(failure instanceof Hedged)) await this.tour.recover(failure, this.#lifeMs);
     } catch (cause) {
       throw new UndecidedError(this.id, cause);
     }

@@ -8,6 +8,8 @@ const LEAST_PAUSE_MS = 25;
 /** Pauses after refusals double up to this. A node's own hint is obeyed up to LONGEST_HINT_MS. */
 const LONGEST_PAUSE_MS = 2000;
 const LONGEST_HINT_MS = 10_000;
+/** A pause after "later" takes at most the purchase's remaining life divided by this, unless the hint is longer. */
+const LIFE_SHARE = 3;
 /** How often a node may say "later" before the next is tried. It may be the only one with a problem. */
 const REFUSALS_PER_NODE = 3;
 
@@ -20,6 +22,7 @@ export class Tour {
   waitedMs = 0;
   #refusals = 0;
   #backedUp = 0;
+  #shutOut = 0;
 
   constructor(
     readonly nodes: Nodes,
@@ -49,31 +52,60 @@ export class Tour {
     return answer;
   }
 
-  /** Does what a failure asks for: waits, or moves to the next node. It throws if there is no point in going on. */
-  async recover(failure: unknown): Promise<void> {
+  /**
+   * Does what a failure asks for: waits, or moves to the next node. It throws if there is no point in going on.
+   * `lifeMs` is how much longer the purchase can be sent, if that is known.
+   */
+  async recover(failure: unknown, lifeMs = 0): Promise<void> {
     this.signal?.throwIfAborted();
     if (this.nodes.closed) throw new ClosedError();
     this.failures++;
     const refusal = failure instanceof RpcError ? failure : undefined;
     // Waiting does not bring pruned history back, so one lap is enough.
     if (refusal?.retry === "never" || (refusal?.reason === "pruned" && this.laps > 0)) throw failure;
-    const later = refusal?.retry === "later";
+    const [{ advisor, count }, now] = [this.nodes, performance.now()];
+    if (refusal?.retry === "later") return this.#pause(this.#comeBackLater(refusal, now, lifeMs));
     let pause = 0;
-    if (later) {
-      const hint = Math.min(refusal.retryAfterMs, LONGEST_HINT_MS);
-      pause = Math.max(hint, Math.min(Math.max(hint, LEAST_PAUSE_MS) * 2 ** this.#refusals++, LONGEST_PAUSE_MS));
-      this.nodes.advisor.refused(performance.now());
-    } else if (this.failures % this.nodes.count === 0) {
-      pause = (LEAST_PAUSE_MS << Math.min(this.laps, 4)) - this.waitedMs;
+    if (refusal?.reason === "cut_off") {
+      pause = this.#findOpenLane(now);
+    } else {
+      // It visits every node in turn, so that none can hide a receipt.
+      advisor.suspect(this.node, now);
+      this.node = (this.node + 1) % count;
+    }
+    if (this.failures % count === 0) {
+      pause = Math.max(pause, (LEAST_PAUSE_MS << Math.min(this.laps, 4)) - this.waitedMs);
       this.waitedMs = 0;
     }
-    if (!later || this.#refusals % REFUSALS_PER_NODE === 0) {
-      // Only a send is refused as cut off. Anything else visits every node in turn, so that none can hide a receipt.
-      const [{ advisor, count }, now, cutOff] = [this.nodes, performance.now(), refusal?.reason === "cut_off"];
-      advisor.suspect(this.node, now, cutOff);
-      this.node = cutOff && this.laps === 0 ? advisor.hedgeTarget(this.node, now) : (this.node + 1) % count;
-    }
     await this.#pause(pause);
+  }
+
+  /**
+   * Returns the pause after a refusal that says "later". The pauses double, and then shrink again as the purchase's
+   * life runs out. Otherwise one that had waited out a halt would sleep through its last chances.
+   */
+  #comeBackLater(refusal: RpcError, now: number, lifeMs: number): number {
+    const [{ advisor }, hint] = [this.nodes, Math.min(refusal.retryAfterMs, LONGEST_HINT_MS)];
+    let pause = Math.min(Math.max(hint, LEAST_PAUSE_MS) * 2 ** this.#refusals++, LONGEST_PAUSE_MS);
+    if (lifeMs > 0) pause = Math.min(pause, lifeMs / LIFE_SHARE);
+    advisor.refused(this.node, now);
+    if (this.#refusals % REFUSALS_PER_NODE === 0) {
+      advisor.suspect(this.node, now, "slow");
+      this.node = advisor.nextOpen(this.node, now);
+    }
+    return Math.max(pause, hint, LEAST_PAUSE_MS);
+  }
+
+  /**
+   * Moves on from a node that is cut off, and returns how long to pause first. While the chain stands
+   * still every node is, and each waiting purchase would otherwise run through them all.
+   */
+  #findOpenLane(now: number): number {
+    const { advisor } = this.nodes;
+    advisor.suspect(this.node, now, "cutOff");
+    // Later laps go in turn, or two nodes that serve others could pass this purchase back and forth.
+    this.node = this.laps === 0 ? advisor.hedgeTarget(this.node, now) : advisor.nextOpen(this.node, now);
+    return advisor.isShut(this.node, now) ? LEAST_PAUSE_MS << Math.min(this.#shutOut++, 4) : 0;
   }
 
   /**
@@ -86,7 +118,7 @@ export class Tour {
     if (room === "busy") return this.#pause(LEAST_PAUSE_MS);
     const [{ advisor, count }, now, times] = [this.nodes, performance.now(), ++this.#backedUp];
     if (advisor.isQuiet(now)) return this.#pause(LEAST_PAUSE_MS << Math.min(times, 4));
-    advisor.suspect(this.node, now);
+    advisor.suspect(this.node, now, "slow");
     this.node = advisor.best(this.node);
     if (times % count === 0) await this.#pause(LEAST_PAUSE_MS << Math.min(times / count, 4));
   }

@@ -84,7 +84,7 @@ test("the budget holds a second's receipts, grows by a tenth of each, and is clo
   for (let now = 0; now < 60_000; now += 10) advisor.served(0, 100, now);
   assert.ok(Math.abs(spendAll(60_000) - 100) <= 1);
   for (let i = 0; i < 200; i++) advisor.earn();
-  advisor.refused(60_000);
+  advisor.refused(0, 60_000);
   assert.equal(spendAll(60_000), 0);
   for (let now = 60_000; now < 61_000; now += 10) advisor.served(0, 100, now);
   assert.ok(Math.abs(spendAll(61_000) - 20) <= 1);
@@ -97,6 +97,17 @@ test("the limit follows the measured waits", () => {
     const limit = advisor.usualLimit("receipt");
     assert.ok(limit > usual + 100 && limit < usual + 200, `${limit} for waits from ${usual}`);
   }
+});
+
+test("when every node is suspected, those that still accept payments come first", () => {
+  const advisor = new Advisor(4, 0);
+  advisor.suspect(0, 0, "silent");
+  advisor.suspect(1, 1, "cutOff");
+  advisor.suspect(2, 2, "cutOff");
+  advisor.suspect(3, 3, "slow");
+  assert.deepEqual([advisor.best(), advisor.best(3), advisor.nextOpen(0, 4)], [3, 1, 3]);
+  advisor.accepted(2, 1, 4);
+  assert.deepEqual([advisor.best(3), advisor.isShut(2, 4), advisor.isShut(1, 4)], [2, false, true]);
 });
 
 test("a failed node gets ever fewer payments, until it serves one", () => {
