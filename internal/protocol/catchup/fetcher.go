@@ -61,7 +61,7 @@ type Download interface {
 // A Fetched partial block comes either with its sub-blocks, or in brief with its Frame.
 type Fetched struct {
 	*chain.Whole
-	Frame *chain.Frame
+	Frame replica.Decoded
 }
 
 // A Fetcher fetches what is already locked. It trusts no peer: history counts
@@ -83,6 +83,9 @@ type Fetcher struct {
 	hurryUntil time.Duration
 	// levelAt is when we last locked by votes, or heard of nobody ahead.
 	levelAt time.Duration
+
+	// strandedAt is when history last brought us on, or else when we first needed it. It is 0 while we are level.
+	strandedAt time.Duration
 
 	// farBehind says that Raft cannot bring what we lack.
 	farBehind bool
@@ -127,7 +130,7 @@ func (f *Fetcher) HearStatus(from chain.Validator, locked uint64, backlog time.D
 }
 
 // LockedByVotes notes that the validator has locked a partial block without our help.
-func (f *Fetcher) LockedByVotes(now time.Duration) { f.levelAt = now }
+func (f *Fetcher) LockedByVotes(now time.Duration) { f.levelAt, f.strandedAt = now, 0 }
 
 // Busy reports whether the validator is fetching history, or is so far behind that it will have to.
 func (f *Fetcher) Busy() bool { return f.asking || f.farBehind }
@@ -144,7 +147,7 @@ func (f *Fetcher) Furthest() (seq uint64) {
 func (f *Fetcher) Step(now time.Duration) {
 	furthest := f.Furthest()
 	if furthest <= f.chain.Locked() {
-		f.levelAt = now
+		f.levelAt, f.strandedAt = now, 0
 	}
 	f.farBehind = furthest > f.chain.Head()+RaftReach
 	if f.asking {
@@ -160,7 +163,7 @@ func (f *Fetcher) Step(now time.Duration) {
 	if f.goal <= f.chain.Locked() || raftMay && waited < f.chain.RaftTimeout() {
 		return
 	}
-	if source, ok := f.nearestSource(now); ok {
+	if source, ok := f.chooseSource(now); ok {
 		f.source, f.since, f.from = source, now, f.chain.Locked()
 		f.ask(now, Request{Seq: f.from + 1, Snapshot: f.chain.Download().Resume()})
 	}
@@ -168,53 +171,23 @@ func (f *Fetcher) Step(now time.Duration) {
 
 // watchSource stays with a source while it serves us well: each new one begins with a cold connection.
 func (f *Fetcher) watchSource(now time.Duration) {
+	if f.roster.Congested() { // Then a slow pace is not the source's fault, and another would use the same links.
+		f.since, f.from = now, f.chain.Locked()
+	}
 	source, waited, spell := &f.roster.Peers[f.source], now-f.askedAt, now-f.since
 	gained := time.Duration(f.chain.Locked()-f.from) * chain.PartialInterval
 	timeout := min(max(f.since-f.levelAt, AnswerTimeout), longestTimeout)
 	switch {
 	// Its answers can fill our link so that its statuses are lost. Asking another would only fill it more.
 	case waited > timeout || f.roster.Gone(f.source, now) && (now-source.HeardAt > membership.EchoLimit || !f.roster.Congested()):
-		f.giveUpSource(now)
+		f.turnToNeighbours(now)
 	case source.Deaf && f.chain.Locked() == f.from && f.hasHearingSource():
 		f.giveUpSource(now)
 	case !f.loading && spell > 2*timeout && gained < leastPace*spell:
-		f.giveUpSource(now)
+		f.turnToNeighbours(now)
 	case waited > drySpell && f.offers[f.source].locked <= f.chain.Locked():
 		f.endRequest()
 	}
-}
-
-// nearestSource returns the nearest peer that is ahead of us. One that has failed us lately, or since we
-// fell behind, comes last. But it may be the only one, and the chain may be waiting for us.
-func (f *Fetcher) nearestSource(now time.Duration) (source chain.Validator, ok bool) {
-	nearest := never
-	for v, p := range f.roster.Living() {
-		failedAt, failed := f.failedAt[v]
-		since, distance := now-failedAt, p.RoundTrip()+f.offers[v].backlog
-		if f.offers[v].locked < f.chain.Locked()+chain.PartialsPerBlock {
-			distance += chain.PartialInterval // it has little to give, and is probably behind too
-		}
-		if p.Deaf {
-			distance += AnswerTimeout
-		}
-		if failed && (since < 2*AnswerTimeout || failedAt > f.levelAt) {
-			distance = membership.Unreachable - since
-		}
-		if f.offers[v].locked > f.chain.Locked() && distance < nearest && (!failed || since > retryInterval) {
-			source, nearest, ok = v, distance, true
-		}
-	}
-	return source, ok
-}
-
-// hasHearingSource reports whether any peer that is ahead hears us. If none does, the fault is with our own link.
-func (f *Fetcher) hasHearingSource() bool {
-	for v, p := range f.roster.Living() {
-		if !p.Deaf && f.offers[v].locked > f.chain.Locked() {
-			return true
-		}
-	}
-	return false
 }
 
 func (f *Fetcher) ask(now time.Duration, want Request) {
@@ -282,6 +255,7 @@ func (f *Fetcher) readAnswer(now time.Duration, h *History) {
 // takeHistory applies the run that a certificate has completed. If there is more, it keeps the feed going.
 func (f *Fetcher) takeHistory(now time.Duration, certificate *chain.Certificate) {
 	run, head := f.uncertified, f.chain.Head()
+	f.strandedAt = now
 	more := certificate.Seq > head && max(f.offers[f.source].locked, f.goal) > certificate.Seq
 	if f.uncertified = nil; more {
 		f.ask(now, Request{Seq: certificate.Seq + 1, Onward: true})

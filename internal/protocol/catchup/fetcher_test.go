@@ -151,6 +151,33 @@ func TestTheSourceIsTheNearestThatIsAheadAndNotBusy(t *testing.T) {
 	f.expectRequest(0, 3, 101)
 }
 
+// behindWithNeighbours returns a validator whose peers 1 to 4 have locked no more than it has. Only 1 and 2 are less than half as far as 5.
+func behindWithNeighbours(t *testing.T, self chain.Validator) *fetching {
+	f := newFetching(t, 100)
+	f.stage.roster.Self = self
+	f.HearStatus(5, 300, 0)
+	return f
+}
+
+func TestOnlyTheFirstOfSomeNeighboursFetchesFromAfar(t *testing.T) {
+	behindWithNeighbours(t, 0).expectRequest(0, 5, 101)
+
+	f := behindWithNeighbours(t, 9)
+	f.expectSilence(0)
+	f.HearStatus(2, 101, 0)
+	f.expectRequest(drySpell, 2, 101)
+	f.HearHistory(2, new(History)) // It feeds enough others, who will soon have something to give.
+	f.expectSilence(0)
+	f.HearStatus(1, 101, 0)
+	f.expectRequest(0, 1, 101)
+}
+
+func TestANeighbourThatFetchesNothingIsNotWaitedForLong(t *testing.T) {
+	f := behindWithNeighbours(t, 9)
+	f.expectSilence(0)
+	f.expectRequest(drySpell+4*50*time.Millisecond, 5, 101)
+}
+
 func TestAFeedIsKeptGoingUntilWeAreLevel(t *testing.T) {
 	f := newFetching(t, 200)
 	f.expectRequest(0, 1, 101)

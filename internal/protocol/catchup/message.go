@@ -51,7 +51,7 @@ type History struct {
 	// Receipts is nil, unless the run is in brief. It then has each partial block's receipts, and the Wholes have no sub-blocks.
 	Receipts [][]byte
 	// Frames holds those receipts decoded. They need the genesis, so Read leaves them to DecodeReceipts.
-	Frames      []*chain.Frame
+	Frames      []replica.Decoded
 	Certificate *chain.Certificate
 }
 
@@ -98,7 +98,7 @@ func (m *History) Read(d *chain.Decoder) {
 
 // DecodeReceipts fills Frames, and checks them against the headers. It is safe to call from any goroutine.
 func (m *History) DecodeReceipts(r *replica.Reader) (err error) {
-	m.Frames = make([]*chain.Frame, len(m.Receipts))
+	m.Frames = make([]replica.Decoded, len(m.Receipts))
 	for i := 0; i < len(m.Receipts) && err == nil; i++ {
 		m.Frames[i], err = r.DecodeReceipts(&m.Wholes[i].Header, m.Receipts[i])
 	}

@@ -2,7 +2,6 @@ package catchup
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"kestrel/chain"
@@ -23,8 +22,10 @@ const (
 	slowAnswer = 200 * time.Millisecond
 	// A validator feeds FanOut peers at once. It turns others away, but none for longer than AnswerTimeout.
 	FanOut = 2
-	// DefaultBriefFrom is how many payments a peer must lack to be sent them in brief. Their sub-blocks would take about 4 MB.
-	DefaultBriefFrom = 25_000
+	// DefaultBriefFrom is how many payments a peer must lack to be sent them in brief. Their sub-blocks would take about 800 KB.
+	DefaultBriefFrom = 5_000
+	// briefRun is the size of an answer in brief. Its receiver passes on nothing, and hears nothing, until it has executed all of it.
+	briefRun = ChunkSize / 4
 )
 
 // A Server sends locked history, or a snapshot, to the peers that ask.
@@ -52,13 +53,13 @@ func NewServer(r *replica.Writer, s *store.Store, roster *membership.Roster, sen
 // Hear takes a peer's request, for Step to answer. askerLateness is how late the peer says that
 // sub-blocks reach it. running says that we are keeping up with a chain that runs, whose messages history must not delay.
 func (s *Server) Hear(now time.Duration, from chain.Validator, want *Request, askerLateness time.Duration, running bool) {
-	growth := 4.0
-	if running && max(s.roster.SendQueue, askerLateness/2) > membership.CongestedQueue {
-		growth = 0.5
+	asker, gain := &s.roster.Peers[from], 3
+	if running && max(s.roster.SendQueue, asker.SendQueue, askerLateness/2) > membership.CongestedQueue {
+		gain = 0
 	} else if running {
-		growth = 2
+		gain = 1
 	}
-	s.feeds[from].hear(now, want, s.roster.Peers[from].Distance(), growth)
+	s.feeds[from].hear(now, want, asker.Distance(), gain)
 }
 
 // A feed is the history that we are sending to one peer.
@@ -72,11 +73,12 @@ type feed struct {
 	next    uint64
 	unheard []sentAnswer
 	askedAt time.Duration
-	// window is how many bytes may be unheard. It doubles with each answer that arrives promptly, and halves while
-	// either link has a queue. So history takes only what the links can spare, and never crowds out the running chain.
+	// window is how many bytes may be unheard. It doubles in each round trip while answers arrive promptly, and halves
+	// while there is a queue on the way. So history takes only what the links can spare, and never crowds out the running chain.
 	// A chain that stands still may be waiting for this very history, and then only slow answers hold the window back.
-	window int
-	// brief says that the peer was far enough behind to be sent receipts in place of sub-blocks.
+	window   int
+	halvedAt time.Duration
+	// brief says that the peer has been far enough behind to be sent receipts in place of sub-blocks.
 	brief bool
 	// turnedAwayAt is when we first had no room to send the peer the history up to denied.
 	turnedAwayAt time.Duration
@@ -89,20 +91,22 @@ type sentAnswer struct {
 	at   time.Duration
 }
 
-func (f *feed) hear(now time.Duration, want *Request, distance time.Duration, growth float64) {
-	switch {
-	case !want.Onward || !f.open(now):
+// hear takes a request. The window grows by gain bytes for each that it acknowledges. A gain of 0 means that there is a queue.
+func (f *feed) hear(now time.Duration, want *Request, distance time.Duration, gain int) {
+	if !want.Onward || !f.open(now) {
 		f.window = leastWindow
-	case len(f.unheard) > 0 && now-f.unheard[0].at > distance+slowAnswer:
-		f.window = max(f.window/2, leastWindow)
-	default:
-		f.window = min(max(int(float64(f.window)*growth), leastWindow), windowBytes)
 	}
 	switch f.askedAt = now; {
 	case want.Seq == 0:
 		f.wants, f.next = nil, 0
 	case want.Onward && f.next != 0:
-		f.unheard = slices.DeleteFunc(f.unheard, func(a sentAnswer) bool { return a.last < want.Seq })
+		for ; len(f.unheard) > 0 && f.unheard[0].last < want.Seq; f.unheard = f.unheard[1:] {
+			if answer := f.unheard[0]; gain > 0 && now-answer.at <= distance+slowAnswer {
+				f.window = min(f.window+gain*answer.size, windowBytes)
+			} else if answer.at >= f.halvedAt { // Those sent before that have met the same queue.
+				f.window, f.halvedAt = max(f.window/2, leastWindow), now
+			}
+		}
 	default:
 		f.wants, f.next, f.unheard = want, 0, nil
 	}
@@ -179,7 +183,7 @@ func (s *Server) sendFirst(now time.Duration, to chain.Validator, want *Request)
 	}
 	unproven := want.Locked > 0 && proof == nil
 	if f := &s.feeds[to]; !ok || unproven || !s.replica.BeatsHistory(offer, want.Seq-1, snapshotGap) {
-		f.brief = s.replica.PaymentsBetween(want.Seq, s.locked()) >= s.briefFrom
+		f.brief = false
 		if answer := s.nextAnswer(now, f, want.Seq); answer != nil {
 			return len(s.send(to, answer))
 		}
@@ -196,11 +200,11 @@ func (s *Server) sendFirst(now time.Duration, to chain.Validator, want *Request)
 // nextAnswer moves a feed on from a seq. If we lack that, it closes the feed and returns nil.
 func (s *Server) nextAnswer(now time.Duration, f *feed, from uint64) *StoredHistory {
 	answer, size := new(StoredHistory), 0
-	if !f.brief {
+	if f.brief = f.brief || s.replica.PaymentsBetween(from, s.locked()) >= s.briefFrom; !f.brief {
 		answer = s.Read(from, min(f.window, ChunkSize))
 	}
 	if len(answer.Wholes) == 0 { // we may lack the sub-blocks ourselves
-		answer = s.ReadBrief(from, min(f.window, ChunkSize/2))
+		answer = s.ReadBrief(from, min(f.window, briefRun))
 	}
 	if f.next = 0; len(answer.Wholes) == 0 {
 		return nil

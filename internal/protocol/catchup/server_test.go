@@ -28,7 +28,7 @@ func newServing(t *testing.T, blocks int) *serving {
 // grow adds blocks of one partial block each.
 func (s *serving) grow(blocks int) {
 	for range blocks {
-		s.source.Finalize()
+		s.source.LockAt(s.source.Seal(true, nil).Seq)
 		s.node.FollowSealed(s.source)
 	}
 }
@@ -91,20 +91,34 @@ func TestAFullServerTurnsAnAskerAwayButNotForEver(t *testing.T) {
 }
 
 func TestQueuesShrinkTheWindowOnlyWhileTheChainRuns(t *testing.T) {
-	for running, want := range map[bool]int{true: leastWindow, false: windowBytes} {
-		s := newServing(t, 5)
+	for _, running := range []bool{true, false} {
+		s := newServing(t, 1)
 		s.server.Hear(s.now, 1, &Request{Seq: 1}, 0, running)
-		s.served()
-		for range 10 {
-			s.server.Hear(s.now, 1, &Request{Seq: 6, Onward: true}, 0, running)
+		exchange := func(lateness time.Duration) (window int) {
+			for range 10 {
+				s.served()
+				s.grow(1)
+				s.server.Hear(s.now, 1, &Request{Seq: s.server.locked(), Onward: true}, lateness, running)
+			}
+			return s.server.feeds[1].window
 		}
-		widest := s.server.feeds[1].window
-		for range 10 {
-			s.server.Hear(s.now, 1, &Request{Seq: 6, Onward: true}, time.Second, running)
-		}
-		if window := s.server.feeds[1].window; widest != windowBytes || window != want {
+		widest, window := exchange(0), exchange(time.Second)
+		if widest <= leastWindow || running && window != leastWindow || !running && window <= widest {
 			t.Errorf("running is %v: the window grew to %d, and then was %d", running, widest, window)
 		}
+	}
+}
+
+func TestOneQueueHalvesTheWindowOnce(t *testing.T) {
+	f := feed{next: 9, window: windowBytes, askedAt: time.Second}
+	for seq := range uint64(8) {
+		f.unheard = append(f.unheard, sentAnswer{last: seq + 1, size: ChunkSize, at: time.Second})
+	}
+	for seq := range uint64(8) {
+		f.hear(time.Second+2*slowAnswer, &Request{Seq: seq + 2, Onward: true}, 0, 1)
+	}
+	if f.window != windowBytes/2 || len(f.unheard) != 0 {
+		t.Errorf("the window is %d, with %d answers unheard", f.window, len(f.unheard))
 	}
 }
 

@@ -168,6 +168,7 @@ func (c *Core) applyHistory(run []catchup.Fetched, certificate *chain.Certificat
 	c.gossip.news = true // others may be waiting to fetch the same from us
 	c.restartLog()
 	c.lock(certificate)
+	c.Replica.MergeOld()
 	if c.turn.newest == c.log.Last() && c.fetcher.Furthest() <= certificate.Seq {
 		c.turn.progressAt = c.lockDate() // if that is long ago, the others are waiting for us to join a failover
 	}
@@ -175,9 +176,9 @@ func (c *Core) applyHistory(run []catchup.Fetched, certificate *chain.Certificat
 }
 
 // extendCertified executes a partial block on the head, from its frame if it came in brief. It reports whether we got the same outcomes.
-func (c *Core) extendCertified(whole *chain.Whole, frame *chain.Frame) bool {
-	if frame != nil {
-		executed, err := c.Replica.Verify(c.Replica.Head(), frame)
+func (c *Core) extendCertified(whole *chain.Whole, frame replica.Decoded) bool {
+	if frame.Frame != nil {
+		executed, err := c.Replica.VerifyDecoded(c.Replica.Head(), frame)
 		if err == nil {
 			c.adopt(&whole.Partial, executed)
 			c.Store.Put(store.Bodiless, whole.Seq, whole.Partial.Append(nil))

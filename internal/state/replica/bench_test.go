@@ -76,6 +76,31 @@ func BenchmarkFollow(b *testing.B) {
 	}
 }
 
+// BenchmarkCatchUp measures the Writer's part in taking history in brief, with no chores done beside it.
+func BenchmarkCatchUp(b *testing.B) {
+	g, encoded, certificates := benchChain(b)
+	var busy time.Duration
+	for b.Loop() {
+		node := (&chaintest.Network{Genesis: g}).NewNode(replica.Options{})
+		for i, data := range encoded {
+			frame, err := replica.DecodeFrame(data, g)
+			if err != nil {
+				b.Fatal(err)
+			}
+			start := time.Now()
+			executed, err := node.VerifyDecoded(node.Head(), frame)
+			if err != nil {
+				b.Fatal(err)
+			}
+			node.Adopt(executed)
+			node.Lock(certificates[i])
+			node.MergeOld()
+			busy += time.Since(start)
+		}
+	}
+	b.ReportMetric(float64(busy)/float64(b.N*len(encoded)*benchPayments), "writer-ns/payment")
+}
+
 func benchFollow(b *testing.B, g *genesis.Genesis, frames [][]byte, certificates []*chain.Certificate, options replica.Options) {
 	check := func(err error) {
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/state/ledger"
 	"kestrel/internal/state/store"
 )
 
@@ -30,20 +31,21 @@ func (r *Reader) StoredReceipts(h *chain.Header) ([]byte, error) {
 	return receipts, nil
 }
 
-// DecodeReceipts reads what StoredReceipts returned, and checks it against the header. The result is for Verify.
-func (r *Reader) DecodeReceipts(h *chain.Header, data []byte) (*chain.Frame, error) {
+// DecodeReceipts reads what StoredReceipts returned, and checks it against the header. The result is for VerifyDecoded.
+func (r *Reader) DecodeReceipts(h *chain.Header, data []byte) (Decoded, error) {
 	count := int(h.Count)
 	if count > chain.MaxPartialPayments || count*minReceiptSize > len(data) {
-		return nil, fmt.Errorf("%w: too many receipts", chain.ErrMalformed)
+		return Decoded{}, fmt.Errorf("%w: too many receipts", chain.ErrMalformed)
 	}
 	f, d := &chain.Frame{Header: *h, Receipts: make([]chain.Receipt, count)}, chain.NewDecoder(data)
+	parties := make([]ledger.Parties, 0, count)
 	for first := 0; first < count; first += runLength {
-		readReceipts(d, f.Receipts[first:min(first+runLength, count)], h.Slot, r.genesis)
+		parties = append(parties, readReceipts(d, f.Receipts[first:min(first+runLength, count)], h.Slot, r.genesis)...)
 	}
 	if err := d.Finish(); err != nil {
-		return nil, err
+		return Decoded{}, err
 	}
-	return f, identify(f, r.genesis.Network)
+	return Decoded{f, parties}, identify(f, r.genesis.Network)
 }
 
 // Bodiless returns the partial block at a seq if the replica is still without its sub-blocks but has their list, and otherwise nil.

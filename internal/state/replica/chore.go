@@ -15,6 +15,8 @@ type Chore struct {
 	done atomic.Bool
 	// finish runs on the Writer's goroutine, after the last step.
 	finish func()
+	// wanted, if not nil, runs there too. Once it is false the chore is dropped where it stands, without its finish.
+	wanted func() bool
 }
 
 // Step does about a millisecond of the work, and reports whether all is done.
@@ -41,9 +43,16 @@ func (r *Writer) Chore() *Chore {
 }
 
 func (r *Writer) finishChore() {
-	if chore := r.backlog.chore; chore != nil && chore.done.Load() {
+	switch chore := r.backlog.chore; {
+	case chore == nil:
+	case chore.done.Load():
 		r.backlog.chore = nil
 		chore.finish()
+	case chore.wanted != nil && !chore.wanted():
+		chore.mu.Lock() // A step may be under way.
+		defer chore.mu.Unlock()
+		chore.done.Store(true)
+		r.backlog.chore = nil
 	}
 }
 

@@ -54,7 +54,8 @@ func (r *Writer) owesRoot() bool {
 }
 
 func (r *Writer) hashBase() *Chore {
-	return &Chore{step: r.ledger.Hash, finish: func() {
+	wanted := func() bool { return r.owesRoot() || r.proofs.waitFor(r.backlog.base.Block) }
+	return &Chore{step: r.ledger.Hash, wanted: wanted, finish: func() {
 		b := &r.backlog
 		root, state := r.ledger.Root(b.base.Hash)
 		b.roots[b.base.Block], b.state = root, &state
@@ -93,6 +94,14 @@ func (r *Writer) finishMerge() {
 		} else if !replayed {
 			r.indexTransfers(bucket.Settled)
 		}
+	}
+}
+
+// MergeOld merges all final blocks but the latest at once. A node that takes history
+// faster than its chores are done calls it, because each unmerged block slows execution.
+func (r *Writer) MergeOld() {
+	for len(r.backlog.unmerged) > 1 {
+		r.Work()
 	}
 }
 

@@ -1,0 +1,96 @@
+package catchup
+
+import (
+	"cmp"
+	"iter"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/membership"
+)
+
+// neighbourMargin keeps the peers of one site, whose round trips differ only by chance, from counting as nearer than each other.
+const neighbourMargin = 5 * time.Millisecond
+
+// chooseSource returns whom to ask, or false if it is better to wait.
+//
+// Neighbours tend to fall behind together, and share the links that lead to everyone else. So one of them
+// fetches across the distance, and the others take it from that one and from each other, as it arrives.
+// The one is whoever has the most, or of those the first. The others wait for it only as long as it should need.
+func (f *Fetcher) chooseSource(now time.Duration) (source chain.Validator, ok bool) {
+	locked := f.chain.Locked()
+	if source, ok = f.nearestSource(now); !ok || f.offers[source].locked < locked+chain.PartialsPerBlock {
+		return source, ok
+	}
+	f.strandedAt = cmp.Or(f.strandedAt, now)
+	patient := now-f.strandedAt < drySpell+4*f.roster.Peers[source].RoundTrip()
+	nearest := never
+	for v, p := range f.neighbours(source) {
+		switch theirs, distance := f.offers[v].locked, p.RoundTrip()+f.offers[v].backlog; {
+		case theirs > locked && !f.failedLately(v, now):
+			if distance < nearest {
+				source, nearest = v, distance
+			}
+		case patient && (theirs > locked || theirs == locked && v < f.roster.Self):
+			ok = false
+		}
+	}
+	return source, ok || nearest < never
+}
+
+// neighbours yields the peers that hear us, and are less than half as far away as the given one.
+func (f *Fetcher) neighbours(far chain.Validator) iter.Seq2[chain.Validator, *membership.Peer] {
+	return func(yield func(chain.Validator, *membership.Peer) bool) {
+		for v, p := range f.roster.Living() {
+			if !p.Deaf && 2*p.Distance()+neighbourMargin < f.roster.Peers[far].Distance() && !yield(v, p) {
+				return
+			}
+		}
+	}
+}
+
+// turnToNeighbours gives up a source that was too slow. The way there may be to blame, so those nearer get another chance.
+func (f *Fetcher) turnToNeighbours(now time.Duration) {
+	for v := range f.neighbours(f.source) {
+		delete(f.failedAt, v)
+	}
+	f.giveUpSource(now)
+}
+
+func (f *Fetcher) failedLately(v chain.Validator, now time.Duration) bool {
+	failedAt, failed := f.failedAt[v]
+	return failed && (now-failedAt < 2*AnswerTimeout || failedAt > f.levelAt)
+}
+
+// nearestSource returns the nearest peer that is ahead of us. One that has failed us lately, or since we
+// fell behind, comes last. But it may be the only one, and the chain may be waiting for us.
+func (f *Fetcher) nearestSource(now time.Duration) (source chain.Validator, ok bool) {
+	nearest := never
+	for v, p := range f.roster.Living() {
+		failedAt, failed := f.failedAt[v]
+		since, distance := now-failedAt, p.RoundTrip()+f.offers[v].backlog
+		if f.offers[v].locked < f.chain.Locked()+chain.PartialsPerBlock {
+			distance += chain.PartialInterval // it has little to give, and is probably behind too
+		}
+		if p.Deaf {
+			distance += AnswerTimeout
+		}
+		if f.failedLately(v, now) {
+			distance = membership.Unreachable - since
+		}
+		if f.offers[v].locked > f.chain.Locked() && distance < nearest && (!failed || since > retryInterval) {
+			source, nearest, ok = v, distance, true
+		}
+	}
+	return source, ok
+}
+
+// hasHearingSource reports whether any peer that is ahead hears us. If none does, the fault is with our own link.
+func (f *Fetcher) hasHearingSource() bool {
+	for v, p := range f.roster.Living() {
+		if !p.Deaf && f.offers[v].locked > f.chain.Locked() {
+			return true
+		}
+	}
+	return false
+}
