@@ -181,8 +181,8 @@ func (m *Mesh) Close() {
 func (m *Mesh) keepDialling(ctx context.Context, r *remote, purpose purpose) {
 	complaint := ""
 	for ctx.Err() == nil {
-		// One probe of a dead validator is enough.
-		if id := m.identity.Load(); id.leases[r.index] != nil && (purpose == live || m.Connected(r.index)) {
+		// Both purposes dial side by side, because a validator that returns needs history at once.
+		if id := m.identity.Load(); id.leases[r.index] != nil {
 			conn, err := id.dial(ctx, m.address(id, r.index), r.index, purpose)
 			if err == nil {
 				if complaint = ""; m.serve(id, conn) {

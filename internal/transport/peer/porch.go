@@ -11,8 +11,8 @@ import (
 // holdFor is how long a porch keeps what it is given.
 const holdFor = time.Second
 
-// A porch holds bulk messages while there is no link for them. That link comes up just
-// after the live one, over which a peer that has been away asks for history at once.
+// A porch holds bulk messages while there is no link for them. After a cut, datagrams
+// get through before that link is back, and a peer that has been away asks for history at once.
 type porch struct {
 	mutex    sync.Mutex
 	messages [][]byte
