@@ -50,6 +50,8 @@ type Mesh interface {
 	SendBulk(to chain.Validator, message []byte)
 	// Live reports whether another validator is in touch.
 	Live(peer chain.Validator) bool
+	// Distance returns the round trip to it.
+	Distance(peer chain.Validator) time.Duration
 }
 
 // Config is what a Backfill is made from. A validator has a Mesh, and an archive has Seeds instead.
@@ -191,43 +193,6 @@ func (b *Backfill) add(gap *replica.Gap, pieces []*replica.Piece) error {
 		}
 	}
 	return nil
-}
-
-// peers are the other validators, as sources.
-type peers struct {
-	replica *replica.Reader
-	mesh    Mesh
-	// asked is the peer whose answer is awaited.
-	asked   atomic.Uint32
-	answers chan []byte
-}
-
-func (p *peers) count() int { return p.replica.Network().Size() }
-
-func (p *peers) passOver() {}
-
-// ask takes the live peers in turn. That spreads the work, and leaves one that holds back certificates only short stretches to do it in.
-func (p *peers) ask(ctx context.Context, w *want) (source any, answer []byte) {
-	seats := p.count()
-	for range seats {
-		peer := chain.Validator((int(p.asked.Load()) + 1) % seats)
-		if p.asked.Store(uint32(peer)); !p.mesh.Live(peer) {
-			continue
-		}
-		select {
-		case <-p.answers: // one that came too late
-		default:
-		}
-		p.mesh.SendBulk(peer, w.encode())
-		select {
-		case answer := <-p.answers:
-			return peer, answer
-		case <-time.After(answerPatience):
-		case <-ctx.Done():
-		}
-		break
-	}
-	return nil, nil
 }
 
 func offer[T any](c chan T, value T) {

@@ -255,8 +255,42 @@ func (h *host) SendBulk(to chain.Validator, message []byte) {
 	_ = h.peers[to].Receive(h.self, message)
 }
 
+// Distance makes the liar the nearest.
+func (h *host) Distance(peer chain.Validator) time.Duration {
+	return time.Duration(3-peer) * time.Millisecond
+}
+
 func (h *host) Live(peer chain.Validator) bool { return peer != h.self }
 func (h *host) Idle() bool                     { return !h.busy.Load() }
+
+// A region has peers at 1 ms for each index. Only those from 3 on have anything to give.
+type region struct {
+	*peers
+	asked []chain.Validator
+}
+
+func (r *region) Live(peer chain.Validator) bool { return peer != 0 }
+
+func (r *region) Distance(peer chain.Validator) time.Duration {
+	return time.Duration(peer) * time.Millisecond
+}
+
+func (r *region) SendBulk(to chain.Validator, _ []byte) {
+	r.asked = append(r.asked, to)
+	r.answers <- append(beginAnswer(1), make([]byte, to/3)...)
+}
+
+func TestSubBlocksComeFromTheNearestPeerThatHasThem(t *testing.T) {
+	r := new(region)
+	r.peers = &peers{replica: chaintest.NewNetwork(6, 1, 0).NewNode(replica.Options{}).Reader, mesh: r, answers: make(chan []byte, 1)}
+	for range 2 {
+		r.ask(t.Context(), &want{seq: 1, detail: withBodies})
+		r.passOver()
+	}
+	if want := []chain.Validator{1, 2, 3, 1, 2, 4}; !slices.Equal(r.asked, want) {
+		t.Errorf("it asked %v, want %v", r.asked, want)
+	}
+}
 
 func TestItWaitsWhileBusyAndGetsPastALiar(t *testing.T) {
 	t.Run("after a snapshot", func(t *testing.T) { testFilling(t, func(w *world) { w.skip(t, 3*maxPieces/2) }) })

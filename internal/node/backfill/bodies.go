@@ -24,7 +24,11 @@ func (b *Backfill) fetchBodies(ctx context.Context, pace *pacer) {
 		}
 		pace.rest(0)
 		source, answer := b.sources.ask(ctx, w)
-		pace.start()
+		// A validator counts the wait for the answer as work, so that it takes at most a fifth of any link on the way.
+		// An archive cannot afford that: it has to keep up with the chain.
+		if b.Mesh == nil {
+			pace.start()
+		}
 		pieces, err := decodeAnswer(b.Replica, answer, wanted.Seq, wanted.Hash)
 		if err != nil {
 			b.Log.Warn("a node sent history that is not ours", "peer", source, "error", err)

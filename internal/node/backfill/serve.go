@@ -55,6 +55,13 @@ func (b *Backfill) answer(w *want) []byte {
 }
 
 func (b *Backfill) appendPiece(answer []byte, seq uint64, detail detail) (_ []byte, ok bool) {
+	var whole []byte
+	if detail != inBrief {
+		whole, _ = b.Store.Get(store.Wholes, seq)
+	}
+	if whole == nil && detail == withBodies {
+		return nil, false
+	}
 	frame, err := b.Replica.Frame(seq)
 	if err != nil {
 		return nil, false
@@ -63,14 +70,8 @@ func (b *Backfill) appendPiece(answer []byte, seq uint64, detail detail) (_ []by
 	if err != nil {
 		return nil, false
 	}
-	var whole []byte
-	if detail != inBrief {
-		whole, _ = b.Store.Get(store.Wholes, seq)
-	}
 	if whole != nil {
 		answer = appendWhole(answer, whole, frame)
-	} else if detail == withBodies {
-		return nil, false
 	} else if receipts, err := b.Replica.StoredReceipts(&frame.Header); err == nil {
 		answer = appendBrief(answer, &frame.Header, receipts)
 	} else {

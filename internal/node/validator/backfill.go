@@ -22,6 +22,9 @@ func (n *node) SendBulk(to chain.Validator, message []byte) { n.Send(to, consens
 // Live implements backfill.Mesh.
 func (n *node) Live(peer chain.Validator) bool { return n.currentView().Live[peer] }
 
+// Distance implements backfill.Mesh.
+func (n *node) Distance(peer chain.Validator) time.Duration { return n.mesh.Stats(peer).MinRoundTrip }
+
 // Idle implements backfill.Host.
 func (n *node) Idle() bool {
 	view := n.currentView()
