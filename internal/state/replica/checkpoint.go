@@ -17,8 +17,9 @@ import (
 const (
 	// A checkpoint costs in proportion to the accounts, and saves a restart the payments since the one before. So a large
 	// ledger skips checkpoints until it has seen one payment for every accountsPerPayment accounts, less freePayments,
-	// but never its first, and at most maxSkipped in a row. With lazy roots a checkpoint has to hash every account, and so waits longer.
-	accountsPerPayment, lazyAccountsPerPayment = 64, 16
+	// but at most maxSkipped in a row. With lazy roots a checkpoint has to hash every account, and so waits longer.
+	// Without them the first is never skipped, since it is the snapshot that other nodes depend on.
+	accountsPerPayment, lazyAccountsPerPayment = 64, 4
 	freePayments                               = 1 << 15
 	maxSkipped                                 = 9
 
@@ -88,7 +89,7 @@ func (r *Writer) checkpointDue(block uint64) bool {
 		return false
 	}
 	c.skipped++
-	return c.skipped > maxSkipped || c.latest() == nil || (c.payments+freePayments)*ratio >= r.ledger.Len()
+	return c.skipped > maxSkipped || c.latest() == nil && !r.options.LazyRoots || (c.payments+freePayments)*ratio >= r.ledger.Len()
 }
 
 func (r *Writer) certified(c *Checkpoint) bool {
