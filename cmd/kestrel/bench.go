@@ -22,8 +22,6 @@ const benchValidators = 4
 type benchCommand struct {
 	Network networkFlags `embed:""`
 
-	LaterAccounts int `placeholder:"N" help:"Add so many funded accounts that were opened after the genesis."`
-
 	Rate         float64        `default:"1000" help:"Purchases a second, in the built-in mix."`
 	Duration     time.Duration  `default:"10s" help:"How long the built-in mix runs."`
 	EthShare     float64        `help:"The share of purchases, from 0 to 1, that are sent as Ethereum transfers."`
@@ -47,7 +45,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	config := bench.Config{
 		Scenario: bench.Scenario{
 			Validators: shape.Validators, Readers: shape.Readers, Accounts: shape.Accounts, Balance: uint64(shape.Balance),
-			LaterAccounts: c.LaterAccounts, Rate: c.Rate, Duration: bench.Duration(c.Duration),
+			LaterAccounts: shape.LaterAccounts, Rate: c.Rate, Duration: bench.Duration(c.Duration),
 		},
 		Seed: seedOrNew(c.Seed), EthShare: c.EthShare, RandomFaults: c.RandomFaults, Regions: shape.Regions, Dir: shape.Dir,
 		History: c.History, Clients: c.Clients, JSONSends: c.JSONSends, Spans: c.Spans, Limits: check.Limits{Strict: c.Strict}, Progress: os.Stderr,

@@ -26,24 +26,26 @@ type networkFlags struct {
 	Validators *int    `placeholder:"N" help:"How many validators (default: 5 in a devnet, 4 in a bench run)."`
 	Readers    int     `default:"2" help:"How many read nodes."`
 	Accounts   *int    `placeholder:"10000" help:"How many funded accounts."`
+	Later      *int    `name:"later-accounts" placeholder:"N" help:"Add so many funded accounts that were opened after the genesis."`
 	Balance    *uint64 `placeholder:"1000000000" help:"Each account's opening balance, in millionths."`
 	Regions    bool    `help:"Spread the nodes over five regions, with round trips of 2 to 80 ms."`
 	Dir        string  `type:"path" help:"Keep the genesis, keys, logs and disks here (default: a temporary folder)."`
 }
 
 func (f *networkFlags) config(validators int) (devnet.Config, error) {
-	accounts, ethereum, balance := 10_000, 1, uint64(1000*chain.Unit)
+	accounts, later, ethereum, balance := 10_000, 0, 1, uint64(1000*chain.Unit)
 	existing, err := devnet.Existing(f.Dir)
 	if err != nil {
 		return devnet.Config{}, err
 	}
 	if existing != nil && existing.Opening.Len() > 0 {
-		ethereum = devnet.EthereumAccounts(existing)
-		validators, accounts, balance = existing.Network.Size(), existing.Opening.Len()-ethereum, uint64(existing.Opening.Balance(0))
+		ethereum, later = devnet.EthereumAccounts(existing), devnet.LaterAccounts(existing)
+		validators, accounts = existing.Network.Size(), existing.Opening.Len()-ethereum-min(later, 1)
+		balance = uint64(existing.Network.Supply) / uint64(accounts+ethereum+later)
 	}
 	return devnet.Config{
 		Validators: *cmp.Or(f.Validators, &validators), Readers: f.Readers, Accounts: *cmp.Or(f.Accounts, &accounts),
-		Balance: chain.Amount(*cmp.Or(f.Balance, &balance)), EthereumAccounts: ethereum, Regions: f.Regions, Dir: f.Dir,
+		LaterAccounts: *cmp.Or(f.Later, &later), Balance: chain.Amount(*cmp.Or(f.Balance, &balance)), EthereumAccounts: ethereum, Regions: f.Regions, Dir: f.Dir,
 	}, nil
 }
 

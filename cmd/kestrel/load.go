@@ -32,6 +32,7 @@ type loadCommand struct {
 	Trace     string        `type:"existingfile" help:"Send this trace instead of the mix."`
 	Clients   load.Clients  `default:"plain" enum:"plain,shipped" help:"plain wallets and shops have fixed timeouts; shipped ones retry, hedge and move as the Go client does."`
 	JSONSends bool          `name:"json-sends" help:"Send payments in JSON, and not in the compact binary encoding."`
+	Later     int           `name:"later-accounts" placeholder:"N" help:"How many funded accounts the devnet opened after its genesis."`
 	Balance   uint64        `help:"Each account's opening balance, in millionths (default: the genesis's mean)."`
 
 	Part     string        `default:"0/1" placeholder:"I/N" help:"Send only part I of N, counted from 0."`
@@ -108,7 +109,8 @@ func (c *loadCommand) config(ctx context.Context) (config load.Config, err error
 	if config.Network, err = load.Describe(ctx, config.Validators); err != nil {
 		return config, err
 	}
-	accounts := config.Network.Accounts
+	config.LaterAccounts = c.Later
+	accounts := config.FundedAccounts()
 	if accounts < 2 {
 		return config, errors.New("a load needs a devnet's genesis, with at least two accounts")
 	}
@@ -116,7 +118,7 @@ func (c *loadCommand) config(ctx context.Context) (config load.Config, err error
 		config.Balance = config.Network.Supply / chain.Amount(accounts)
 	}
 	scenario := bench.Scenario{
-		Validators: config.Network.Size(), Accounts: int(accounts), Balance: uint64(config.Balance),
+		Validators: config.Network.Size(), Accounts: accounts, Balance: uint64(config.Balance),
 		Trace: c.Trace, Rate: c.Rate, Duration: bench.Duration(c.Duration), Surges: c.Surges,
 	}
 	seed := seedOrNew(c.Seed)

@@ -33,6 +33,17 @@ type Past struct {
 
 func treasuryAddress() chain.Address { return deriveKey("treasury", 0).Public().Address() }
 
+// LaterAccounts returns how many accounts a devnet opened after its genesis, which is how many its treasury could fund.
+func LaterAccounts(g *genesis.Genesis) int {
+	treasury, ok := g.Opening.Find(treasuryAddress())
+	if !ok {
+		return 0
+	}
+	funds := g.Opening.Balance(treasury)
+	balance := (g.Network.Supply - funds) / chain.Amount(g.Opening.Len()-1)
+	return int(funds / balance)
+}
+
 // inventPast gives every node a disk on which the later accounts exist.
 func (n *Network) inventPast(ctx context.Context) error {
 	n.Past = &Past{Treasury: treasuryAddress(), Accounts: make([]chain.Address, n.config.LaterAccounts)}

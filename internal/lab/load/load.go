@@ -145,7 +145,7 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 	run := history.Run{Host: host, Genesis: config.Network.Genesis, Start: time.Now(), ChainAhead: history.Offset(chainAhead)}
 	l := &Load{
 		config: config, network: config.Network, chainAhead: chainAhead, created: time.Now(), book: newBook(), keys: make(keyring, keptKeys),
-		survey:  config.Schedule.survey(Shape{Accounts: config.fundedAccounts(), Balance: config.Balance}),
+		survey:  config.Schedule.survey(Shape{Accounts: config.FundedAccounts(), Balance: config.Balance}),
 		history: history.NewWriter(config.History, run),
 		tally:   tally{results: NewResults()}, talkers: newCrew(ctx), connections: newCrew(ctx),
 	}
@@ -281,7 +281,7 @@ func (c *crew) stop() {
 	c.all.Wait()
 }
 
-// fundedAccounts leaves out the treasury, which has paid all its money to the later accounts.
-func (c *Config) fundedAccounts() int {
+// FundedAccounts returns how many accounts the mix may draw from. It leaves out the treasury, which has paid all its money to the later accounts.
+func (c *Config) FundedAccounts() int {
 	return int(c.Network.Accounts) + c.LaterAccounts - min(c.LaterAccounts, 1)
 }
