@@ -86,7 +86,7 @@ func (w *world) proveAncestor(seq, descendant uint64) *chain.Ancestor {
 func (r *reader) apply(step *replica.Step) error {
 	switch {
 	case step.Type == api.EventPartial:
-		frame, err := replica.DecodeFrame(replica.AppendFrame(nil, step.Frame, r.w.genesis), r.w.genesis)
+		frame, err := r.replica.DecodeFrame(r.feed.AppendFrame(nil, step.Frame))
 		if err != nil {
 			return err
 		}

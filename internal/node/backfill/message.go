@@ -123,7 +123,8 @@ func readPiece(d *chain.Decoder, r *replica.Reader) *replica.Piece {
 	if p.Brief {
 		p.Header.Read(d)
 		frame, err := r.DecodeReceipts(&p.Header, d.Take(int(d.Uint32())))
-		if d.Require(err == nil, "receipts that are not the header's"); err == nil {
+		// Our ledger is ahead of the history that we lack, so it has every account that true receipts can name.
+		if d.Require(err == nil && !frame.Postponed(), "receipts that are not the header's"); err == nil {
 			p.Receipts = frame.Receipts
 		}
 	} else {

@@ -92,9 +92,9 @@ func (f *Follower) apply(from *uplink, message any) error {
 // takeFrame passes a new partial block on before it executes it, so that the executions down a path of the tree overlap.
 // The followers check the outcomes for themselves, as we are about to, before they show any.
 func (f *Follower) takeFrame(message frame) error {
-	// The cache is only consulted for a header that the replica shows, so it passes on nothing unverified.
-	f.server.frames.message(&message.Header, func() []byte { return message.encoded })
 	f.chooser.PassOn = func() {
+		// Only now is it certain that our followers can decode the message, and that its receipts are true.
+		f.server.frames.message(&message.Header, func() []byte { return message.encoded })
 		f.server.passOn(&message)
 		runtime.Gosched() // on one thread, the pumps would otherwise wait for the execution after all
 	}

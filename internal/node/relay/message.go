@@ -10,7 +10,6 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/protocol/fork"
 	"kestrel/internal/protocol/tree"
-	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/replica"
 )
 
@@ -233,7 +232,7 @@ func readAnswer(d *chain.Decoder) *answer {
 
 // decodeDownward returns a *status, grant, frame, *chain.Certificate, *chunk, referrals, *answer,
 // *fork.Message, *ancestorAnswer or *chain.EpochProofs.
-func decodeDownward(data []byte, g *genesis.Genesis) (message any, err error) {
+func decodeDownward(data []byte, r *replica.Reader) (message any, err error) {
 	d := chain.NewDecoder(data)
 	switch d.Uint8() {
 	case kindStatus:
@@ -241,7 +240,7 @@ func decodeDownward(data []byte, g *genesis.Genesis) (message any, err error) {
 	case kindGrant:
 		message = grant(d.Bool())
 	case kindFrame:
-		decoded, err := replica.DecodeFrame(d.Rest(), g)
+		decoded, err := r.DecodeFrame(d.Rest())
 		if err != nil {
 			return nil, fmt.Errorf("a partial block: %w", err)
 		}

@@ -33,7 +33,7 @@ func samples() (network *chaintest.Network, upward, downward []encoder, signed [
 		}},
 		&status{sameHead: true, Status: tree.Status{Path: []tree.ID{8}}},
 	}
-	return network, upward, downward, [][]byte{encodeFrame(&link.Frame, network.Genesis), encodeCertificate(node.Certificate(1))}
+	return network, upward, downward, [][]byte{encodeFrame(&link.Frame, network), encodeCertificate(node.Certificate(1))}
 }
 
 func TestMessagesSurviveTheWire(t *testing.T) {
@@ -44,7 +44,7 @@ func TestMessagesSurviveTheWire(t *testing.T) {
 		}
 	}
 	for _, message := range downward {
-		if got, err := decodeDownward(message.encode(), network.Genesis); err != nil || !reflect.DeepEqual(got, message) {
+		if got, err := decodeDownward(message.encode(), network.NewNode(replica.Options{}).Reader); err != nil || !reflect.DeepEqual(got, message) {
 			t.Errorf("%+v came back as %+v, %v", message, got, err)
 		}
 	}
@@ -66,8 +66,9 @@ func FuzzDecode(f *testing.F) {
 	for _, data := range signed {
 		f.Add(data)
 	}
+	node := network.NewNode(replica.Options{})
 	decoders := []func([]byte) (any, error){
-		decodeUpward, func(data []byte) (any, error) { return decodeDownward(data, network.Genesis) },
+		decodeUpward, func(data []byte) (any, error) { return decodeDownward(data, node.Reader) },
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for _, decode := range decoders {

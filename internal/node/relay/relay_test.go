@@ -22,7 +22,6 @@ import (
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/protocol/tree"
-	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/replica"
 )
 
@@ -172,8 +171,8 @@ func (r *rig) awaitCurrent(readers ...*reader) {
 	}
 }
 
-func encodeFrame(f *chain.Frame, g *genesis.Genesis) []byte {
-	return replica.AppendFrame([]byte{kindFrame}, f, g)
+func encodeFrame(f *chain.Frame, network *chaintest.Network) []byte {
+	return network.NewNode(replica.Options{}).AppendFrame([]byte{kindFrame}, f)
 }
 
 func count(counter prometheus.Counter) float64 {
@@ -306,11 +305,11 @@ func TestALiarIsDroppedForAnHonestNode(t *testing.T) {
 		"garbage": func(*rig, *replica.Executed) []byte { return []byte{0xff} },
 		"an altered receipt": func(r *rig, link *replica.Executed) []byte {
 			link.Receipts[0].Amount++
-			return encodeFrame(&link.Frame, r.network.Genesis)
+			return encodeFrame(&link.Frame, r.network)
 		},
 		"a spoilt signature": func(r *rig, link *replica.Executed) []byte {
 			link.Header.Signature[0]++
-			return encodeFrame(&link.Frame, r.network.Genesis)
+			return encodeFrame(&link.Frame, r.network)
 		},
 		"an unsigned head": func(_ *rig, link *replica.Executed) []byte {
 			link.Header.Seq += 1000
@@ -344,7 +343,7 @@ func TestAProposersFalseOutcomeIsShownByNobodyAndCostsNoRelayItsFollowers(t *tes
 		lie.Header.Receipts = chain.ReceiptsRoot(lie.Receipts)
 		lie.Header.Sign(r.network.Network.ID, r.network.ValidatorKeys[lie.Header.Proposer()])
 		if from := middle.upstream.Load(); from != nil {
-			middle.events <- event{from: from, message: frame{replica.Decoded{Frame: &lie.Frame}, encodeFrame(&lie.Frame, r.network.Genesis)}}
+			middle.events <- event{from: from, message: frame{replica.Decoded{Frame: &lie.Frame}, encodeFrame(&lie.Frame, r.network)}}
 		}
 		time.Sleep(chain.PartialInterval)
 		return count(leaf.falseOutcomes) > 0

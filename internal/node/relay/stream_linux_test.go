@@ -88,7 +88,7 @@ func BenchmarkStream(b *testing.B) {
 	for name, rank := range map[string]int{"p50-ms": len(waits) / 2, "p99-ms": len(waits) * 99 / 100, "worst-ms": len(waits) - 1} {
 		b.ReportMetric(waits[rank].Seconds()*1000, name)
 	}
-	b.ReportMetric(float64(len(encodeFrame(&source.Head().Frame, network.Genesis))), "bytes")
+	b.ReportMetric(float64(len(encodeFrame(&source.Head().Frame, network))), "bytes")
 	b.ReportMetric(100*float64(stale)/float64(len(waits)), "%stale")
 	b.ReportMetric(0, "ns/op")
 }

@@ -122,7 +122,7 @@ func (d *downstream) take(ctx context.Context, data []byte) error {
 	var message any
 	var err error
 	history := d.history && (data[0] == kindFrame || data[0] == kindCertificate)
-	work(history, func() { message, err = decodeDownward(data, d.follower.config.Genesis) })
+	work(history, func() { message, err = decodeDownward(data, d.follower.config.Replica.Reader) })
 	if err != nil {
 		return garbled{err}
 	}

@@ -53,7 +53,7 @@ func (c *Chooser) Cursor() replica.Cursor {
 	return c.replica.End()
 }
 
-// Frame takes a partial block from replica.DecodeFrame, and keeps it. One that the
+// Frame takes a partial block from Reader.DecodeFrame, and keeps it. One that the
 // chain already has, or that lies at or below the lock, is ignored.
 func (c *Chooser) Frame(frame replica.Decoded) error {
 	header := &frame.Header
@@ -65,6 +65,10 @@ func (c *Chooser) Frame(frame replica.Decoded) error {
 	}
 	head := c.replica.Head()
 	if header.Parent == head.Header.Hash {
+		frame, err := c.replica.Complete(head, frame)
+		if err != nil {
+			return err
+		}
 		if c.PassOn != nil && header.Parent != c.passedParent && c.replica.CheckLink(head, header) == nil {
 			c.passedParent = header.Parent
 			c.PassOn()
@@ -122,7 +126,10 @@ func (c *Chooser) adopt(fork *replica.Executed, frames []replica.Decoded, term c
 	branch, parent := make([]*replica.Executed, len(frames)), fork
 	for i, frame := range frames {
 		executed, err := c.replica.VerifyDecoded(parent, frame)
-		if err != nil {
+		if frame.Postponed() && errors.Is(err, chain.ErrMalformed) {
+			// The false receipts waited in the rival branch, and may have come from another relay than the present one.
+			return fmt.Errorf("%w: %w", ErrDetached, err)
+		} else if err != nil {
 			return err
 		}
 		branch[i], parent = executed, executed

@@ -38,7 +38,7 @@ func (s *scene) purchase() chain.Purchase { return s.network.Purchase(0, 1, chai
 
 // frame returns a copy, as it would come off the wire.
 func (s *scene) frame(executed *replica.Executed) replica.Decoded {
-	frame, err := replica.DecodeFrame(replica.AppendFrame(nil, &executed.Frame, s.network.Genesis), s.network.Genesis)
+	frame, err := s.reader.DecodeFrame(s.old.AppendFrame(nil, &executed.Frame))
 	s.must(err)
 	return frame
 }
@@ -207,4 +207,50 @@ func TestAChildOfTheHeadIsPassedOnBeforeItIsShownButOnlyIfSignedAndLinked(t *tes
 	if want := []uint64{s.lastInCommon, s.lastInCommon + 1}; !slices.Equal(shownThen, want) {
 		t.Errorf("passed on while showing %v, want %v: one child of each head", shownThen, want)
 	}
+}
+
+// postponed returns a partial block that opens an account, and the next, which pays it, as decoded before the first
+// was executed: once as it is, and once with a false receipt.
+func (s *scene) postponed(proposer *chaintest.Node) (opens *replica.Executed, honest, forged replica.Decoded) {
+	opens = proposer.Finalize(s.network.Fund(0, 1))
+	encoded := proposer.AppendFrame(nil, &proposer.Propose(s.network.Fund(0, 2)).Frame)
+	honest, err := s.reader.DecodeFrame(encoded)
+	s.must(err)
+	encoded[len(encoded)-1] ^= 1
+	forged, err = s.reader.DecodeFrame(encoded)
+	s.must(err)
+	return opens, honest, forged
+}
+
+func TestPostponedReceiptsAreCheckedBeforeTheyArePassedOn(t *testing.T) {
+	s := newScene(t)
+	opens, honest, forged := s.postponed(s.old)
+	s.give(opens)
+	passedOn := 0
+	s.chooser.PassOn = func() { passedOn++ }
+	if err := s.chooser.Frame(forged); !errors.Is(err, chain.ErrMalformed) || errors.Is(err, branch.ErrDetached) || passedOn > 0 {
+		t.Fatalf("false receipts gave %v, and were passed on %d times", err, passedOn)
+	}
+	s.must(s.chooser.Frame(honest))
+	if s.requireShown(s.old.Head()); passedOn != 1 {
+		t.Errorf("the true ones were passed on %d times", passedOn)
+	}
+}
+
+func TestFalseReceiptsThatWaitedInARivalBranchRevokeNothingAndBlameNobody(t *testing.T) {
+	s := newScene(t)
+	shown := s.old.Propose(s.purchase())
+	opens, honest, forged := s.postponed(s.new)
+	certificate := s.network.Certify(&honest.Header)
+	s.give(shown, opens)
+	s.must(s.chooser.Frame(forged))
+	if err := s.chooser.Certificate(certificate); !errors.Is(err, branch.ErrDetached) {
+		t.Fatalf("the sender of a true certificate got %v", err)
+	}
+	s.requireShown(shown)
+
+	s.give(opens)
+	s.must(s.chooser.Frame(honest))
+	s.must(s.chooser.Certificate(certificate))
+	s.requireShown(s.new.Head())
 }

@@ -50,7 +50,7 @@ type History struct {
 	Wholes []chain.Whole
 	// Receipts is nil, unless the run is in brief. It then has each partial block's receipts, and the Wholes have no sub-blocks.
 	Receipts [][]byte
-	// Frames holds those receipts decoded. They need the genesis, so Read leaves them to DecodeReceipts.
+	// Frames holds those receipts decoded. They need the ledger, so Read leaves them to DecodeReceipts.
 	Frames      []replica.Decoded
 	Certificate *chain.Certificate
 }
@@ -96,7 +96,7 @@ func (m *History) Read(d *chain.Decoder) {
 	}
 }
 
-// DecodeReceipts fills Frames, and checks them against the headers. It is safe to call from any goroutine.
+// DecodeReceipts fills Frames, and checks them against the headers as far as it can yet. It is safe to call from any goroutine.
 func (m *History) DecodeReceipts(r *replica.Reader) (err error) {
 	m.Frames = make([]replica.Decoded, len(m.Receipts))
 	for i := 0; i < len(m.Receipts) && err == nil; i++ {

@@ -125,3 +125,26 @@ func TestFalseReceiptsInBriefAreNotTaken(t *testing.T) {
 	c.expect(spoiled == 2, "it took false receipts")
 	c.expectFinal(away, ids)
 }
+
+// Receipts that name an account which the validator has yet to open can be checked only when their turn comes.
+func TestFalseReceiptsInBriefThatCannotBeCheckedAtOnceAreNotTaken(t *testing.T) {
+	c, away, ids := briefCluster(t)
+	spoiled := 0
+	c.lose = func(p packet) bool {
+		m, _, _ := Decode(away.Network, p.from, p.data)
+		if m, ok := m.(*catchUpMessage); ok && spoiled < 2 {
+			if history, ok := m.body.(*catchup.History); ok {
+				if i := slices.IndexFunc(history.Receipts, func(b []byte) bool { return len(b) > 0 }); i >= 0 {
+					history.Receipts[i][2] = 127 // the payer's number
+					frame, err := away.Replica.DecodeReceipts(&history.Wholes[i].Header, history.Receipts[i])
+					c.expect(err == nil && frame.Postponed(), "the receipts are not postponed: %v", err)
+					spoiled++
+				}
+			}
+		}
+		return false
+	}
+	c.expectProgress()
+	c.expect(spoiled == 2, "it took false receipts")
+	c.expectFinal(away, ids)
+}

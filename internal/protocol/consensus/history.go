@@ -41,7 +41,7 @@ func (m *catchUpMessage) check(network *chain.Network, _ chain.Validator) error 
 	return nil
 }
 
-// Prepare does the decoding that needs the genesis, unless that is done already. The core would do it too, but it is a quarter
+// Prepare does the decoding that needs the ledger, unless that is done already. The core would do it too, but it is a quarter
 // of the work of catching up, and safe on any goroutine. So a driver calls it after Decode, and rejects the message if it fails.
 func Prepare(r *replica.Reader, message Message) error {
 	if m, ok := message.(*catchUpMessage); ok {
@@ -157,11 +157,18 @@ func (c *Core) applyHistory(run []catchup.Fetched, certificate *chain.Certificat
 		}
 		parent = &fetched.Header
 	}
+	executed, err := c.executeCertified(run)
+	if err != nil {
+		return err
+	}
 	c.compareHeaders([]*chain.Partial{&run[0].Partial})
 	c.revoke(run[0].Seq-1, certificate.Term)
-	for _, fetched := range run {
-		if !c.extendCertified(fetched.Whole, fetched.Frame) {
-			panic(fmt.Sprintf("consensus: our chain disagrees with certified partial block %d", fetched.Seq))
+	for i, fetched := range run {
+		if fetched.Frame.Frame == nil {
+			c.extend(built{fetched.Whole, executed[i]})
+		} else {
+			c.adopt(&fetched.Partial, executed[i])
+			c.Store.Put(store.Bodiless, fetched.Seq, fetched.Partial.Append(nil))
 		}
 	}
 	c.counts.Fetched += uint64(len(run))
@@ -175,23 +182,28 @@ func (c *Core) applyHistory(run []catchup.Fetched, certificate *chain.Certificat
 	return nil
 }
 
-// extendCertified executes a partial block on the head, from its frame if it came in brief. It reports whether we got the same outcomes.
-func (c *Core) extendCertified(whole *chain.Whole, frame replica.Decoded) bool {
-	if frame.Frame != nil {
-		executed, err := c.Replica.VerifyDecoded(c.Replica.Head(), frame)
-		if err == nil {
-			c.adopt(&whole.Partial, executed)
-			c.Store.Put(store.Bodiless, whole.Seq, whole.Partial.Append(nil))
+// executeCertified executes a run that joins our chain, and changes nothing. It fails if receipts that
+// came in brief, and could not be checked any sooner, are not those of their header.
+func (c *Core) executeCertified(run []catchup.Fetched) (_ []*replica.Executed, err error) {
+	executed, parent := make([]*replica.Executed, len(run)), c.Replica.At(run[0].Seq-1)
+	for i, fetched := range run {
+		var agrees bool
+		if fetched.Frame.Frame != nil {
+			if fetched.Frame, err = c.Replica.Complete(parent, fetched.Frame); err != nil {
+				return nil, err
+			}
+			parent, err = c.Replica.VerifyDecoded(parent, fetched.Frame)
+			agrees = err == nil
+		} else {
+			parent = c.Replica.Execute(parent, fetched.Term.Epoch(), fetched.Slot, fetched.Unexecuted())
+			agrees = parent.Header.Receipts == fetched.Receipts && parent.Header.Ancestors == fetched.Ancestors
+			parent.Header = fetched.Header
 		}
-		return err == nil
+		if executed[i] = parent; !agrees {
+			panic(fmt.Sprintf("consensus: our chain disagrees with certified partial block %d", fetched.Seq))
+		}
 	}
-	executed := c.Replica.Execute(c.Replica.Head(), whole.Term.Epoch(), whole.Slot, whole.Unexecuted())
-	if executed.Header.Receipts != whole.Receipts || executed.Header.Ancestors != whole.Ancestors {
-		return false
-	}
-	executed.Header = whole.Header
-	c.extend(built{whole, executed})
-	return true
+	return executed, nil
 }
 
 // restartLog replaces the log with one that ends at the head, which is certified.

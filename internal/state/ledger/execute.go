@@ -23,7 +23,9 @@ type Layer struct {
 	written []uint64
 	nonces  map[account]uint64
 	opened  map[chain.Address]account
-	settled settlements
+	// addresses lists the opened accounts by number.
+	addresses []chain.Address
+	settled   settlements
 	// governance is shared with the parent, unless an act has changed it.
 	governance *chain.Governance
 	// committee is that of the partial block's epoch, which an act may change.
@@ -176,7 +178,7 @@ func (y *Layer) open(address chain.Address, balance chain.Amount) {
 	if y.opened == nil {
 		y.opened = map[chain.Address]account{}
 	}
-	y.opened[address] = account(y.accounts)
+	y.opened[address], y.addresses = account(y.accounts), append(y.addresses, address)
 	y.setBalance(account(y.accounts), balance)
 	y.accounts++
 }

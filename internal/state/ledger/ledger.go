@@ -101,12 +101,8 @@ func (l *Ledger) Merge(closing *Layer) (done bool) {
 func (l *Ledger) Forget() []Bucket { return l.replay.forget(l.base.slot) }
 
 func (l *Ledger) merge(layer *Layer) {
-	opened := make([]chain.Address, len(layer.opened))
-	for address, number := range layer.opened {
-		opened[int(number)-l.accounts.count] = address
-	}
-	for i := range opened {
-		l.accounts.open(&opened[i])
+	for i := range layer.addresses {
+		l.accounts.open(&layer.addresses[i])
 	}
 	for number, balance := range layer.balances {
 		l.accounts.setBalance(number, balance)
@@ -117,7 +113,8 @@ func (l *Ledger) merge(layer *Layer) {
 	for i := range layer.settled.list {
 		l.replay.remember(&layer.settled.list[i])
 	}
-	layer.parent, layer.balances, layer.written, layer.nonces, layer.opened, layer.settled = nil, nil, nil, nil, nil, settlements{}
+	layer.parent, layer.balances, layer.written, layer.nonces, layer.settled = nil, nil, nil, nil, settlements{}
+	layer.opened, layer.addresses = nil, nil
 }
 
 func (l *Ledger) find(at *Layer, address chain.Address) (account, bool) {

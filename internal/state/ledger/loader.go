@@ -86,7 +86,7 @@ func (l *Loader) Index(i int) {
 	hashes := make([]uint64, 0, 2*warmRun)
 	var sum uint64
 	for number := s.firstLater; int(number-s.first) < len(s.balances); hashes = hashes[:0] {
-		// As in Warmed, reading ahead lets the cache misses overlap.
+		// As in warmed, reading ahead lets the cache misses overlap.
 		for rest := s.later[int(number-s.firstLater)*addressSize:]; len(rest) > 0 && len(hashes) < cap(hashes); rest = rest[addressSize:] {
 			hashes = append(hashes, hashAddress(rest[:addressSize]))
 		}

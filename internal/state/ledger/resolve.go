@@ -37,19 +37,69 @@ func (l *Ledger) Complete(parties []Parties, receipts []chain.Receipt) {
 	}
 }
 
-// Resolve is like Ledger.Resolve, but knows only the opening accounts.
-func (o *Opening) Resolve(receipts []chain.Receipt) []Parties {
-	hint := func(address chain.Address) Hint {
-		if number, ok := o.Find(address); ok {
-			return Hint(number + 1)
+// ResolvePast is like Resolve for a partial block that may lie far below the base. It leaves out
+// every account that the receipts do not show to be older than that partial block.
+//
+// An account that paid, and that these receipts had not credited, is older. So are all with lower numbers.
+// Of a full partial block that leaves out hardly any.
+func (l *Ledger) ResolvePast(receipts []chain.Receipt) []Parties {
+	parties := l.Resolve(make([]Parties, 0, len(receipts)), receipts)
+	newest, credited := Hint(l.opening.Len()), map[Hint]bool{}
+	for i, p := range parties {
+		if p.Payer > newest && receipts[i].Debits() && !credited[p.Payer] {
+			newest = p.Payer
 		}
-		return 0
+		if p.Payee > newest {
+			credited[p.Payee] = true
+		}
 	}
-	parties := make([]Parties, len(receipts))
-	for i := range o.Warmed(receipts) {
-		parties[i] = Parties{hint(receipts[i].Payer), hint(receipts[i].Payee)}
+	for i := range parties {
+		parties[i].KeepFirst(int(newest))
 	}
 	return parties
+}
+
+// KeepFirst forgets the numbers of all but the first so many accounts.
+func (p *Parties) KeepFirst(accounts int) {
+	if int(p.Payer) > accounts {
+		p.Payer = 0
+	}
+	if int(p.Payee) > accounts {
+		p.Payee = 0
+	}
+}
+
+// Name is the reverse of Resolve: it sets the addresses of the accounts that the parties give by number, and reports whether
+// all of those exist after a layer. It then clears the numbers that are not the base's, so that the parties are fit for Execute.
+func (l *Ledger) Name(at *Layer, receipts []chain.Receipt, parties []Parties) (exist bool) {
+	for i := range parties { // Each of these misses the caches, and in so short a loop the misses overlap.
+		p := &parties[i]
+		if int(max(p.Payer, p.Payee)) > at.accounts {
+			return false
+		}
+		if p.Payer != 0 {
+			receipts[i].Payer = l.address(at, account(p.Payer-1))
+		}
+		if p.Payee != 0 {
+			receipts[i].Payee = l.address(at, account(p.Payee-1))
+		}
+		p.KeepFirst(l.accounts.count)
+	}
+	return true
+}
+
+func (l *Ledger) address(at *Layer, number account) chain.Address {
+	switch n := int(number); {
+	case n < l.opening.Len():
+		return l.opening.Address(n)
+	case n < l.accounts.count:
+		return l.accounts.sectionOf(number).laterAddress(number)
+	}
+	for layer := at; ; layer = layer.below() {
+		if first := layer.accounts - len(layer.addresses); int(number) >= first {
+			return layer.addresses[int(number)-first]
+		}
+	}
 }
 
 func (l *Ledger) hint(address chain.Address) Hint {
@@ -67,7 +117,7 @@ func (l *Ledger) findHinted(at *Layer, address chain.Address, hint Hint) (accoun
 	return l.find(at, address)
 }
 
-// withBalances yields the payments' indexes, having fetched their balances into the caches as Opening.Warmed does.
+// withBalances yields the payments' indexes, having fetched their balances into the caches as warmed does for addresses.
 func (l *Ledger) withBalances(parties []Parties) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		for i := range parties {

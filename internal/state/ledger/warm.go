@@ -10,29 +10,18 @@ import (
 // warmRun is how many payments' memory is fetched at once. It stays in the nearest caches until it is used.
 const warmRun = 64
 
-// Warmed yields the receipts' indexes, and makes it quicker to Find their payers and payees in that order.
+// warmed yields the receipts' indexes, and makes it quicker to find their payers and payees in that order.
 //
 // Among millions of accounts each step of a look-up misses the caches, and the next
 // step depends on it. Taking one step for many payments lets the misses overlap.
-func (o *Opening) Warmed(receipts []chain.Receipt) iter.Seq[int] {
-	return inRuns(receipts, o.warm)
-}
-
-// warmed is like Opening.Warmed, but covers the later accounts too.
 func (a *accounts) warmed(receipts []chain.Receipt) iter.Seq[int] {
-	return inRuns(receipts, func(run []chain.Receipt) {
-		a.opening.warm(run)
-		if a.index.shards != nil {
-			a.warmLater(run)
-		}
-	})
-}
-
-func inRuns(receipts []chain.Receipt, warm func(run []chain.Receipt)) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		for i := range receipts {
 			if i%warmRun == 0 {
-				warm(receipts[i:min(i+warmRun, len(receipts))])
+				run := receipts[i:min(i+warmRun, len(receipts))]
+				if a.opening.warm(run); a.index.shards != nil {
+					a.warmLater(run)
+				}
 			}
 			if !yield(i) {
 				return

@@ -57,7 +57,7 @@ func benchChain(b *testing.B) (*genesis.Genesis, [][]byte, []*chain.Certificate)
 		}
 		executed := leader.Propose(purchases...)
 		leader.LockAt(executed.Header.Seq)
-		frames = append(frames, replica.AppendFrame(nil, &executed.Frame, network.Genesis))
+		frames = append(frames, leader.AppendFrame(nil, &executed.Frame))
 		certificates = append(certificates, leader.Certificate(executed.Header.Seq))
 	}
 	return network.Genesis, frames, certificates
@@ -83,7 +83,7 @@ func BenchmarkCatchUp(b *testing.B) {
 	for b.Loop() {
 		node := (&chaintest.Network{Genesis: g}).NewNode(replica.Options{})
 		for i, data := range encoded {
-			frame, err := replica.DecodeFrame(data, g)
+			frame, err := node.DecodeFrame(data)
 			if err != nil {
 				b.Fatal(err)
 			}
@@ -122,7 +122,7 @@ func benchFollow(b *testing.B, g *genesis.Genesis, frames [][]byte, certificates
 	for i, data := range frames {
 		var frame replica.Decoded
 		var executed *replica.Executed
-		timed("decode", func() { frame, err = replica.DecodeFrame(data, g) })
+		timed("decode", func() { frame, err = r.DecodeFrame(data) })
 		check(err)
 		timed("verify", func() { executed, err = r.VerifyDecoded(r.Head(), frame) })
 		check(err)

@@ -2,12 +2,10 @@ package replica
 
 import (
 	"errors"
-	"fmt"
 	"math"
 	"time"
 
 	"kestrel/chain"
-	"kestrel/internal/state/ledger"
 	"kestrel/internal/state/store"
 )
 
@@ -19,33 +17,18 @@ import (
 func (r *Reader) StoredReceipts(h *chain.Header) ([]byte, error) {
 	var receipts []byte
 	for run := range runCount(h) {
-		row, err := r.store.Get(store.Receipts, runKey(h.Seq, run))
+		row, err := r.storedRun(h, run)
 		if err != nil {
 			return nil, err
-		}
-		if row == nil {
-			return nil, fmt.Errorf("partial block %d is %w", h.Seq, ErrPruned)
 		}
 		receipts = append(receipts, row...)
 	}
 	return receipts, nil
 }
 
-// DecodeReceipts reads what StoredReceipts returned, and checks it against the header. The result is for VerifyDecoded.
+// DecodeReceipts is like DecodeFrame, for what StoredReceipts returned.
 func (r *Reader) DecodeReceipts(h *chain.Header, data []byte) (Decoded, error) {
-	count := int(h.Count)
-	if count > chain.MaxPartialPayments || count*minReceiptSize > len(data) {
-		return Decoded{}, fmt.Errorf("%w: too many receipts", chain.ErrMalformed)
-	}
-	f, d := &chain.Frame{Header: *h, Receipts: make([]chain.Receipt, count)}, chain.NewDecoder(data)
-	parties := make([]ledger.Parties, 0, count)
-	for first := 0; first < count; first += runLength {
-		parties = append(parties, readReceipts(d, f.Receipts[first:min(first+runLength, count)], h.Slot, r.genesis)...)
-	}
-	if err := d.Finish(); err != nil {
-		return Decoded{}, err
-	}
-	return Decoded{f, parties}, identify(f, r.genesis.Network)
+	return r.decode(nil, h, data, runLength)
 }
 
 // Bodiless returns the partial block at a seq if the replica is still without its sub-blocks but has their list, and otherwise nil.

@@ -3,9 +3,10 @@ package replica
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
+	"slices"
 
 	"kestrel/chain"
-	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/ledger"
 )
 
@@ -23,23 +24,35 @@ const (
 	formRefund   = formPurchase + chain.MaxReference + 1
 )
 
-// AppendFrame appends a frame in the compact form that disks and relays use.
-// It leaves out what the reader can work out: ids, and the addresses of opening accounts.
-func AppendFrame(b []byte, f *chain.Frame, g *genesis.Genesis) []byte {
-	return appendReceipts(f.Header.Append(b), f.Receipts, g.Opening.Resolve(f.Receipts), f.Header.Slot, g.Opening)
+// AppendFrame appends a frame of this chain in the compact form that disks and relays use. It leaves out what the
+// reader can work out: ids, and the addresses of accounts that existed before the frame, which it gives by number.
+func (r *Reader) AppendFrame(b []byte, f *chain.Frame) []byte {
+	return appendReceipts(f.Header.Append(b), f.Receipts, r.partiesOf(f), f.Header.Slot)
 }
 
-// AppendFrame is like the function of that name, but quicker for a recent frame of this replica.
-func (r *Reader) AppendFrame(b []byte, f *chain.Frame) []byte {
+func (r *Reader) partiesOf(f *chain.Frame) []ledger.Parties {
 	for _, e := range r.published.Load().entries {
 		if &e.Frame == f {
-			return appendReceipts(f.Header.Append(b), f.Receipts, e.parties, f.Header.Slot, r.genesis.Opening)
+			return e.parties
 		}
 	}
-	return AppendFrame(b, f, r.genesis)
+	parties := r.resolvePast(f)
+	// A frame that has just been revoked may have accounts which this chain has since opened under other numbers.
+	if shown, err := r.Header(f.Header.Seq); err != nil || shown.Hash != f.Header.Hash {
+		for i := range parties {
+			parties[i].KeepFirst(r.genesis.Opening.Len())
+		}
+	}
+	return parties
 }
 
-func appendReceipts(b []byte, receipts []chain.Receipt, parties []ledger.Parties, slot chain.Slot, opening *ledger.Opening) []byte {
+func (r *Reader) resolvePast(f *chain.Frame) []ledger.Parties {
+	r.ledgerMu.RLock()
+	defer r.ledgerMu.RUnlock()
+	return r.ledger.ResolvePast(f.Receipts)
+}
+
+func appendReceipts(b []byte, receipts []chain.Receipt, parties []ledger.Parties, slot chain.Slot) []byte {
 	for i := range receipts {
 		r := &receipts[i]
 		if r.Act != nil {
@@ -48,16 +61,16 @@ func appendReceipts(b []byte, receipts []chain.Receipt, parties []ledger.Parties
 		}
 		if r.Transfer != nil {
 			b = appendForm(b, formTransfer, r)
-			b = r.Transfer.Append(appendAccount(b, r.Payer, parties[i].Payer, opening))
+			b = r.Transfer.Append(appendAccount(b, r.Payer, parties[i].Payer))
 			continue
 		}
 		if r.IsRefund() {
-			b = appendAccount(appendForm(b, formRefund+len(r.Reference), r), r.Payer, parties[i].Payer, opening)
+			b = appendAccount(appendForm(b, formRefund+len(r.Reference), r), r.Payer, parties[i].Payer)
 			b = append(b, r.Refunds[:]...)
 		} else {
-			b = appendAccount(appendForm(b, formPurchase+len(r.Reference), r), r.Payer, parties[i].Payer, opening)
+			b = appendAccount(appendForm(b, formPurchase+len(r.Reference), r), r.Payer, parties[i].Payer)
 		}
-		b = appendAccount(b, r.Payee, parties[i].Payee, opening)
+		b = appendAccount(b, r.Payee, parties[i].Payee)
 		b = binary.AppendUvarint(b, uint64(r.Amount))
 		b = binary.AppendUvarint(b, uint64(r.Expiry-secondOf(slot)))
 		b = append(b, r.Salt[:]...)
@@ -76,29 +89,68 @@ func appendForm(b []byte, form int, r *chain.Receipt) []byte {
 }
 
 // A Decoded is a frame with the numbers by which its encoding named the accounts, so that execution need not look for them.
+//
+// A node that is catching up decodes frames before it has executed their parents, and so may meet the number of an account
+// that it has yet to open. Such a frame has no receipts until Writer.Complete, and nothing but their form has been checked.
 type Decoded struct {
 	*chain.Frame
 	parties []ledger.Parties
+	// postponed is the encoding of the receipts that Complete has yet to read, in runs of so many.
+	postponed []byte
+	runLength int
 }
 
-// DecodeFrame reads what AppendFrame wrote, and checks the receipts against the header.
+// Postponed reports whether the frame is still without its receipts.
+func (d Decoded) Postponed() bool { return d.postponed != nil }
+
+// DecodeFrame reads what AppendFrame wrote, and checks the receipts against the header unless that has to be postponed.
 // It checks neither the signature nor the outcomes, and does not keep data.
-func DecodeFrame(data []byte, g *genesis.Genesis) (Decoded, error) {
-	f, d := new(chain.Frame), chain.NewDecoder(data)
-	f.Header.Read(d)
-	count := int(f.Header.Count)
-	if count > chain.MaxPartialPayments || count*minReceiptSize > len(data) {
-		return Decoded{}, fmt.Errorf("%w: too many receipts", chain.ErrMalformed)
-	}
-	f.Receipts = make([]chain.Receipt, count)
-	parties := readReceipts(d, f.Receipts, f.Header.Slot, g)
+func (r *Reader) DecodeFrame(data []byte) (Decoded, error) {
+	header, d := new(chain.Header), chain.NewDecoder(data)
+	header.Read(d)
+	receipts := d.Rest()
 	if err := d.Finish(); err != nil {
 		return Decoded{}, err
 	}
-	if err := identify(f, g.Network); err != nil {
+	return r.decode(nil, header, receipts, chain.MaxPartialPayments)
+}
+
+// Complete returns a child of parent with receipts that are known to be those of its header, or an error that wraps chain.ErrMalformed.
+func (r *Writer) Complete(parent *Executed, frame Decoded) (Decoded, error) {
+	if !frame.Postponed() {
+		return frame, nil
+	}
+	frame, err := r.decode(parent, &frame.Header, frame.postponed, frame.runLength)
+	if err == nil && frame.Postponed() {
+		return Decoded{}, errNoSuchAccount
+	}
+	return frame, err
+}
+
+var errNoSuchAccount = fmt.Errorf("%w: a receipt has the number of no account", chain.ErrMalformed)
+
+// decode reads a header's receipts, which lie in runs of so many. It knows the accounts of parent, or if that is nil of the final block.
+func (r *Reader) decode(parent *Executed, h *chain.Header, data []byte, runLength int) (Decoded, error) {
+	count := int(h.Count)
+	if count > chain.MaxPartialPayments || count*minReceiptSize > len(data) {
+		return Decoded{}, fmt.Errorf("%w: too many receipts", chain.ErrMalformed)
+	}
+	f, d := &chain.Frame{Header: *h, Receipts: make([]chain.Receipt, count)}, chain.NewDecoder(data)
+	parties, named := make([]ledger.Parties, count), true
+	for first := 0; first < count; first += runLength {
+		end := min(first+runLength, count)
+		named = r.readReceipts(d, parent, f.Receipts[first:end], parties[first:end], h.Slot) && named
+	}
+	if err := d.Finish(); err != nil {
 		return Decoded{}, err
 	}
-	return Decoded{f, parties}, nil
+	if !named {
+		return Decoded{Frame: &chain.Frame{Header: *h}, postponed: slices.Clone(data), runLength: runLength}, nil
+	}
+	if err := identify(f, r.genesis.Network); err != nil {
+		return Decoded{}, err
+	}
+	return Decoded{Frame: f, parties: parties}, nil
 }
 
 // identify sets the receipts' ids, and checks the receipts against the header.
@@ -118,9 +170,12 @@ func setID(r *chain.Receipt, network *chain.Network) {
 	}
 }
 
-// readReceipts fills the receipts from what appendReceipts wrote, but leaves the ids of purchases unset.
-func readReceipts(d *chain.Decoder, receipts []chain.Receipt, slot chain.Slot, g *genesis.Genesis) []ledger.Parties {
-	lengths, parties := make([]uint8, len(receipts)), make([]ledger.Parties, len(receipts))
+// readReceipts fills the receipts and their parties from what appendReceipts wrote, but leaves the ids of purchases unset.
+// It reports whether it knew every account's number.
+func (r *Reader) readReceipts(d *chain.Decoder, parent *Executed, receipts []chain.Receipt, parties []ledger.Parties, slot chain.Slot) (named bool) {
+	g, lengths := r.genesis, make([]uint8, len(receipts))
+	name := func(from, to int) bool { return r.name(parent, receipts[from:to], parties[from:to]) }
+	named = true
 	for i := range receipts {
 		r, packed := &receipts[i], d.Uvarint()
 		r.Outcome, r.Lane = chain.Paid+chain.Outcome(packed&3), chain.Validator(d.Uint8())
@@ -132,7 +187,7 @@ func readReceipts(d *chain.Decoder, receipts []chain.Receipt, slot chain.Slot, g
 			continue
 		}
 		if r.Payer, parties[i].Payer = readAccount(d, g.Opening); form == formTransfer {
-			fillAddress(&r.Payer, parties[i].Payer, g.Opening)
+			named = name(i, i+1) && named // Its id depends on the payer.
 			r.Transfer, r.Purchase, r.ID = chain.ReadTransfer(d, g.Network.ID, r.Payer)
 			continue
 		}
@@ -148,11 +203,17 @@ func readReceipts(d *chain.Decoder, receipts []chain.Receipt, slot chain.Slot, g
 		d.Fill(r.Salt[:])
 	}
 	readReferences(d, receipts, lengths)
-	for i := range receipts { // each of these misses the caches, and in a loop of their own the misses overlap
-		fillAddress(&receipts[i].Payer, parties[i].Payer, g.Opening)
-		fillAddress(&receipts[i].Payee, parties[i].Payee, g.Opening)
+	return named && name(0, len(receipts))
+}
+
+// name is ledger.Name after parent, or if that is nil after the final block.
+func (r *Reader) name(parent *Executed, receipts []chain.Receipt, parties []ledger.Parties) bool {
+	r.ledgerMu.RLock()
+	defer r.ledgerMu.RUnlock()
+	if parent == nil {
+		parent = r.published.Load().tip(chain.Final)
 	}
-	return parties
+	return r.ledger.Name(parent.layer, receipts, parties)
 }
 
 func readReferences(d *chain.Decoder, receipts []chain.Receipt, lengths []uint8) {
@@ -176,30 +237,20 @@ func readReferences(d *chain.Decoder, receipts []chain.Receipt, lengths []uint8)
 // secondOf is the origin of a frame's expiries. Their distance from it wraps around at 32 bits.
 func secondOf(slot chain.Slot) chain.Expiry { return chain.Expiry(slot / 2) }
 
-func appendAccount(b []byte, address chain.Address, hint ledger.Hint, opening *ledger.Opening) []byte {
-	if i, known := hint.Number(); known && i < opening.Len() {
-		return binary.AppendUvarint(b, uint64(i)+1)
+func appendAccount(b []byte, address chain.Address, hint ledger.Hint) []byte {
+	if b = binary.AppendUvarint(b, uint64(hint)); hint == 0 {
+		b = append(b, address[:]...)
 	}
-	return append(append(b, 0), address[:]...)
+	return b
 }
 
-func fillAddress(address *chain.Address, hint ledger.Hint, opening *ledger.Opening) {
-	if number, known := hint.Number(); known {
-		*address = opening.Address(number)
-	}
-}
-
-// readAccount returns either an address or an opening account's number.
+// readAccount returns either an address or an account's number.
 func readAccount(d *chain.Decoder, opening *ledger.Opening) (address chain.Address, hint ledger.Hint) {
-	switch n := d.Uvarint(); {
-	case n > uint64(opening.Len()):
-		d.Require(false, "no such opening account")
-	case n > 0:
-		hint = ledger.Hint(n)
-	default:
+	n := d.Uvarint()
+	if d.Require(n <= math.MaxUint32, "no such account"); n == 0 {
 		d.Fill(address[:])
 		_, found := opening.Find(address)
 		d.Require(!found, "an opening account given by its address")
 	}
-	return address, hint
+	return address, ledger.Hint(n)
 }

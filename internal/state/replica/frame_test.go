@@ -21,7 +21,7 @@ func TestAFrameCarriesRefundsAndReferencesOfEveryLength(t *testing.T) {
 		purchases = append(purchases, purchase, refund)
 	}
 	sent := &node.Propose(purchases...).Frame
-	got, err := replica.DecodeFrame(replica.AppendFrame(nil, sent, network.Genesis), network.Genesis)
+	got, err := node.DecodeFrame(node.AppendFrame(nil, sent))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -12,15 +12,15 @@ func FuzzDecodeFrame(f *testing.F) {
 	network, node := newNode(replica.Options{})
 	stranger := chain.Purchase{Payer: chain.Address{1}, Payee: chain.Address{2}, Amount: 1 << 63, Expiry: 1}
 	for _, executed := range []*replica.Executed{node.Propose(), node.Propose(network.Purchase(0, 1, 5), stranger)} {
-		data := replica.AppendFrame(nil, &executed.Frame, network.Genesis)
-		if _, err := replica.DecodeFrame(data, network.Genesis); err != nil {
+		data := node.AppendFrame(nil, &executed.Frame)
+		if _, err := node.DecodeFrame(data); err != nil {
 			f.Fatal(err)
 		}
 		f.Add(data)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		frame, err := replica.DecodeFrame(data, network.Genesis)
-		if err == nil && !bytes.Equal(replica.AppendFrame(nil, frame.Frame, network.Genesis), data) {
+		frame, err := node.DecodeFrame(data)
+		if err == nil && !bytes.Equal(node.AppendFrame(nil, frame.Frame), data) {
 			t.Fatal("a frame has two encodings")
 		}
 	})

@@ -123,7 +123,7 @@ func (g *Gap) Add(p *Piece) (*Mend, error) {
 	put := func(t store.Table, n uint64, value []byte) {
 		rows = append(rows, store.Change{Key: store.Key{Table: t, N: n}, Value: slices.Clone(value)})
 	}
-	g.replica.frameRows(frame, g.replica.genesis.Opening.Resolve(frame.Receipts), nil, put)
+	g.replica.frameRows(frame, g.replica.resolvePast(frame), nil, put)
 	if !p.Brief {
 		put(store.Wholes, p.Seq, p.Whole.Append(nil))
 	} else if g.replica.KeepsBodies(p.Block) {

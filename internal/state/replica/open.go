@@ -97,7 +97,7 @@ func (r *Writer) replay(locked uint64) error {
 
 // readAhead returns the next few stored frames. Reading and hashing them is most of a replay,
 // above all from a cold disk, and unlike executing them it can be done side by side.
-func (r *Writer) readAhead(from uint64) ([]*chain.Frame, error) {
+func (r *Writer) readAhead(from uint64) ([]Decoded, error) {
 	var headers []*chain.Header
 	for seq := from; len(headers) < framesAhead; seq++ {
 		header, err := load[chain.Header](r.Reader, store.Headers, seq)
@@ -109,13 +109,13 @@ func (r *Writer) readAhead(from uint64) ([]*chain.Frame, error) {
 		}
 		headers = append(headers, header)
 	}
-	frames, failures := make([]*chain.Frame, len(headers)), make([]error, len(headers))
-	r.sideBySide(len(headers), func(i int) { frames[i], failures[i] = r.loadFrame(headers[i]) })
+	frames, failures := make([]Decoded, len(headers)), make([]error, len(headers))
+	r.sideBySide(len(headers), func(i int) { frames[i], failures[i] = r.loadDecoded(headers[i]) })
 	return frames, r.damaged(cmp.Or(failures...))
 }
 
-func (r *Writer) replayFrame(frame *chain.Frame) error {
-	executed, err := r.Verify(r.Head(), frame)
+func (r *Writer) replayFrame(frame Decoded) error {
+	executed, err := r.VerifyDecoded(r.Head(), frame)
 	if errors.Is(err, ErrOutdated) {
 		return r.Obstacle() // a later build wrote the data, which is not damaged
 	} else if err != nil {

@@ -90,7 +90,7 @@ func (r *Reader) receiptAt(v *view, at place) (*api.Receipt, error) {
 		receipt.Receipt = v.entry(seq).Receipts[index]
 		return receipt, nil
 	}
-	run, err := r.loadRun(nil, header, index/runLength)
+	run, err := r.loadRun(header, index/runLength)
 	if err != nil {
 		return nil, err
 	}

@@ -192,9 +192,13 @@ func (r *Writer) Verify(parent *Executed, frame *chain.Frame) (*Executed, error)
 	return r.VerifyDecoded(parent, Decoded{Frame: frame})
 }
 
-// VerifyDecoded is Verify for what DecodeFrame returned.
+// VerifyDecoded is Verify for what DecodeFrame returned. It also fails if Complete does.
 func (r *Writer) VerifyDecoded(parent *Executed, frame Decoded) (*Executed, error) {
 	if err := r.CheckLink(parent, &frame.Header); err != nil {
+		return nil, err
+	}
+	frame, err := r.Complete(parent, frame)
+	if err != nil {
 		return nil, err
 	}
 	r.executing.Lock()

@@ -24,7 +24,7 @@ func (r *Reader) frameRows(f *chain.Frame, parties []ledger.Parties, scratch []b
 	put(store.Headers, f.Header.Seq, f.Header.Append(scratch[:0]))
 	for run := range runCount(&f.Header) {
 		first, end := run*runLength, min((run+1)*runLength, len(f.Receipts))
-		scratch = appendReceipts(scratch[:0], f.Receipts[first:end], parties[first:end], f.Header.Slot, r.genesis.Opening)
+		scratch = appendReceipts(scratch[:0], f.Receipts[first:end], parties[first:end], f.Header.Slot)
 		put(store.Receipts, runKey(f.Header.Seq, run), scratch)
 	}
 	return scratch
@@ -37,28 +37,41 @@ func (r *Writer) deleteFrame(h *chain.Header) {
 	}
 }
 
-// loadRun appends one run of a stored frame's receipts, with their ids unset.
-func (r *Reader) loadRun(receipts []chain.Receipt, h *chain.Header, run int) ([]chain.Receipt, error) {
-	row, err := r.store.Get(store.Receipts, runKey(h.Seq, run))
+// loadRun returns one run of a stored frame's receipts, with their ids unset.
+func (r *Reader) loadRun(h *chain.Header, run int) ([]chain.Receipt, error) {
+	row, err := r.storedRun(h, run)
 	if err != nil {
 		return nil, err
 	}
-	if row == nil {
-		return nil, fmt.Errorf("partial block %d is %w", h.Seq, ErrPruned)
-	}
-	d, start := chain.NewDecoder(row), len(receipts)
-	receipts = append(receipts, make([]chain.Receipt, min(int(h.Count)-run*runLength, runLength))...)
-	readReceipts(d, receipts[start:], h.Slot, r.genesis)
+	d, count := chain.NewDecoder(row), min(int(h.Count)-run*runLength, runLength)
+	receipts := make([]chain.Receipt, count)
+	d.Require(r.readReceipts(d, nil, receipts, make([]ledger.Parties, count), h.Slot), "no such account")
 	return receipts, r.damaged(d.Finish())
 }
 
-// loadFrame reads a stored header's receipts, and checks them against it.
-func (r *Reader) loadFrame(h *chain.Header) (f *chain.Frame, err error) {
-	f = &chain.Frame{Header: *h, Receipts: make([]chain.Receipt, 0, h.Count)}
-	for run := range runCount(h) {
-		if f.Receipts, err = r.loadRun(f.Receipts, h, run); err != nil {
-			return nil, err
-		}
+func (r *Reader) storedRun(h *chain.Header, run int) ([]byte, error) {
+	row, err := r.store.Get(store.Receipts, runKey(h.Seq, run))
+	if err == nil && row == nil {
+		err = fmt.Errorf("partial block %d is %w", h.Seq, ErrPruned)
 	}
-	return f, r.damaged(identify(f, r.genesis.Network))
+	return row, err
+}
+
+// loadDecoded reads a stored header's receipts, which during a replay may be ahead of the ledger.
+func (r *Reader) loadDecoded(h *chain.Header) (Decoded, error) {
+	data, err := r.StoredReceipts(h)
+	if err != nil {
+		return Decoded{}, err
+	}
+	frame, err := r.DecodeReceipts(h, data)
+	return frame, r.damaged(err)
+}
+
+// loadFrame reads a final header's receipts, and checks them against it.
+func (r *Reader) loadFrame(h *chain.Header) (*chain.Frame, error) {
+	frame, err := r.loadDecoded(h)
+	if frame.Postponed() {
+		return nil, r.damaged(errNoSuchAccount)
+	}
+	return frame.Frame, err
 }

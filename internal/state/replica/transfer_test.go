@@ -53,7 +53,7 @@ func TestOnlyTheNextNonceExecutes(t *testing.T) {
 	}
 	expectAccount(t, node, 0, 7, 3, true)
 	expectAccount(t, node, 2, 0, 0, false)
-	if frame, err := replica.DecodeFrame(replica.AppendFrame(nil, &executed.Frame, network.Genesis), network.Genesis); !reflect.DeepEqual(frame.Frame, &executed.Frame) {
+	if frame, err := node.DecodeFrame(node.AppendFrame(nil, &executed.Frame)); !reflect.DeepEqual(frame.Frame, &executed.Frame) {
 		t.Errorf("the frame came back as %+v, %v", frame, err)
 	}
 
