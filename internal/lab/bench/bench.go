@@ -67,7 +67,11 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	began := time.Now()
 	fmt.Fprintf(r.Progress, "seed %d; starting %d validators and %d read nodes with %d accounts\n",
 		r.Seed, r.Scenario.Validators, r.Scenario.Readers, r.Scenario.Accounts+r.Scenario.LaterAccounts)
-	network, err := devnet.Start(ctx, r.shape())
+	shape := r.shape()
+	if shape.LaterAccounts > 0 {
+		shape.InUse = r.schedule.InUse(shape.Accounts + shape.LaterAccounts)
+	}
+	network, err := devnet.Start(ctx, shape)
 	if err != nil {
 		return nil, err
 	}

@@ -34,6 +34,8 @@ type Config struct {
 	Accounts   int
 	// LaterAccounts are funded too, but not in the genesis: see Past. Their keys follow those of Accounts.
 	LaterAccounts int
+	// InUse, if set, says which of those the load will name, by index. The others get an address without a key, which is a hundred times quicker.
+	InUse func(account int) bool
 	// EthereumAccounts are funded as well, and have secp256k1 keys.
 	EthereumAccounts int
 	// Balance is each account's opening balance.

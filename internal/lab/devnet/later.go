@@ -1,11 +1,8 @@
 package devnet
 
 import (
-	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
-	"slices"
 	"syscall"
 	"time"
 
@@ -77,36 +74,21 @@ func (n *Network) inventPast(ctx context.Context) error {
 	return each(nodes[1:], func(node *Node) error { return replaceFolder(node.data, nodes[0].data) })
 }
 
-// openLaterAccounts returns a ledger on which the treasury has paid them. It derives the next addresses while it pays.
+// openLaterAccounts returns a ledger on which the treasury has paid them.
 func (n *Network) openLaterAccounts(ctx context.Context) (*ledger.Ledger, error) {
-	const batchSize = chain.MaxPartialPayments
-	batches := make(chan []chain.Address, 8)
-	go func() {
-		defer close(batches)
-		next := n.config.Accounts
-		for batch := range slices.Chunk(n.Past.Accounts, batchSize) {
-			if onAllCores(ctx, len(batch), func(i int) { batch[i] = AccountKey(next + i).Public().Address() }); ctx.Err() != nil {
-				return
-			}
-			next += len(batch)
-			batches <- batch
+	onAllCores(ctx, len(n.Past.Accounts), func(i int) {
+		if index := n.config.Accounts + i; n.config.InUse == nil || n.config.InUse(index) {
+			n.Past.Accounts[i] = AccountKey(index).Public().Address()
+		} else {
+			digest := deriveSecret("idle account", index)
+			n.Past.Accounts[i] = chain.Address(digest[:])
 		}
-	}()
-	l, receipts := n.Genesis.NewLedger(), make([]chain.Receipt, batchSize)
-	var expiry chain.Expiry
-	for batch := range batches {
-		expiry++ // Each batch executes in its last slot, so the ledger forgets it at once.
-		for i, address := range batch {
-			receipts[i] = chain.Receipt{Purchase: chain.Purchase{Payer: n.Past.Treasury, Payee: address, Amount: n.config.Balance, Expiry: expiry}}
-			binary.BigEndian.PutUint32(receipts[i].ID[:], uint32(expiry))
-			copy(receipts[i].ID[4:], address[:])
-		}
-		l.Finalize(l.Execute(l.Base(), nil, expiry.LastSlot(), receipts[:len(batch)], nil))
+	})
+	l := n.Genesis.NewLedger()
+	if ctx.Err() == nil {
+		l.OpenAccounts(n.Past.Treasury, n.Past.Accounts, n.config.Balance)
 	}
-	if l.Len() != n.Genesis.Opening.Len()+len(n.Past.Accounts) {
-		return nil, cmp.Or(ctx.Err(), errors.New("the treasury could not open the later accounts"))
-	}
-	return l, nil
+	return l, ctx.Err()
 }
 
 // finalizeEmpty adds a block without payments, signed and certified as the validators would.

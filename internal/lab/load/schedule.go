@@ -46,6 +46,19 @@ type Shape struct {
 	Balance chain.Amount
 }
 
+// InUse returns a function that reports whether any row names an account, of the first so many.
+func (s Schedule) InUse(accounts int) func(account int) bool {
+	named := make([]bool, accounts)
+	for row := range s.Rows {
+		for _, account := range []uint32{row.Payer, row.Payee} {
+			if int(account) < accounts {
+				named[account] = true
+			}
+		}
+	}
+	return func(account int) bool { return named[account] }
+}
+
 // A survey is what can only be known from the whole of a schedule.
 type survey struct {
 	rows int

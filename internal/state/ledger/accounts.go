@@ -86,7 +86,10 @@ func (a *accounts) nonce(number account) uint64 {
 }
 
 // open adds an account without money. It takes the next number.
-func (a *accounts) open(address *chain.Address) {
+func (a *accounts) open(address *chain.Address) { a.index.add(hashAddress(address[:]), a.add(address)) }
+
+// add is open, except that it leaves the account out of the index.
+func (a *accounts) add(address *chain.Address) account {
 	number := account(a.count)
 	if a.count++; a.opening.sectionsFor(a.count) > len(a.sections) {
 		a.sections = append(a.sections, newSection(a.opening, len(a.sections)))
@@ -97,8 +100,8 @@ func (a *accounts) open(address *chain.Address) {
 	if len(s.balances)%chain.PageSize == 1 {
 		s.tree.resize(s.pages())
 	}
-	a.index.add(hashAddress(address[:]), number)
 	a.touch(number)
+	return number
 }
 
 func (a *accounts) setBalance(number account, balance chain.Amount) {

@@ -79,10 +79,12 @@ func (l *Loader) addBucket(i int, data []byte) error {
 
 // Index makes the accounts of a piece findable. It must follow the piece's Add, once, and calls of it must take turns.
 func (l *Loader) Index(i int) {
-	if i >= l.manifest.sections {
-		return
+	if i < l.manifest.sections {
+		l.accounts.index.addSection(&l.accounts.sections[i])
 	}
-	s, index := &l.accounts.sections[i], &l.accounts.index
+}
+
+func (x *addressIndex) addSection(s *section) {
 	hashes := make([]uint64, 0, 2*warmRun)
 	var sum uint64
 	for number := s.firstLater; int(number-s.first) < len(s.balances); hashes = hashes[:0] {
@@ -91,10 +93,10 @@ func (l *Loader) Index(i int) {
 			hashes = append(hashes, hashAddress(rest[:addressSize]))
 		}
 		for _, hash := range hashes {
-			sum += index.peek(hash)
+			sum += x.peek(hash)
 		}
 		for _, hash := range hashes {
-			index.add(hash, number)
+			x.add(hash, number)
 			number++
 		}
 	}
@@ -112,4 +114,20 @@ func (l *Loader) Ledger(closing *chain.Header) *Ledger {
 	}
 	loaded.finishHashing()
 	return loaded
+}
+
+// OpenAccounts has an opening account give the same balance to each of many new addresses, without any payments.
+// It is for the lab, which thus gets 100 million accounts in seconds. The ledger must be as New returned it.
+func (l *Ledger) OpenAccounts(funder chain.Address, addresses []chain.Address, balance chain.Amount) {
+	a := &l.accounts
+	for i := range addresses {
+		a.setBalance(a.add(&addresses[i]), balance)
+	}
+	a.index = newAddressIndex(len(addresses))
+	for i := range a.sections {
+		a.index.addSection(&a.sections[i])
+	}
+	number, _ := a.find(&funder)
+	a.setBalance(number, a.balance(number)-balance*chain.Amount(len(addresses)))
+	l.base.accounts = a.count
 }
