@@ -27,14 +27,24 @@ const (
 )
 
 type request struct {
-	want   *want
+	read   func() []byte
 	answer chan []byte
 }
 
-// ServeHTTP answers an archive, at the pace that it shares with all others who ask.
+// parse returns the function that reads the answer to a want or a wantLedger.
+func (b *Backfill) parse(body []byte) (read func() []byte, err error) {
+	if len(body) > 0 && body[0] == kindWantLedger {
+		w, err := chain.Decode[wantLedger](body)
+		return func() []byte { return b.answerLedger(w) }, err
+	}
+	w, err := chain.Decode[want](body)
+	return func() []byte { return b.answer(w) }, err
+}
+
+// ServeHTTP answers an archive or FetchLedger, at the pace that it shares with all others who ask.
 func (b *Backfill) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body, err := io.ReadAll(io.LimitReader(r.Body, maxWantSize))
-	wanted, malformed := chain.Decode[want](body)
+	read, malformed := b.parse(body)
 	if err := errors.Join(err, malformed); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
@@ -47,7 +57,7 @@ func (b *Backfill) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), transferPatience)
 	defer cancel()
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferPatience)) // Not every writer has one.
-	asked := request{wanted, make(chan []byte, 1)}
+	asked := request{read, make(chan []byte, 1)}
 	select {
 	case b.requests <- asked:
 		_, _ = w.Write(<-asked.answer) // The archive asks again.
@@ -76,7 +86,7 @@ func (s *seeds) count() int { return len(s.urls) }
 // ask stays with a seed for as long as it has something. Seeds are few, and one that is down may cost a long wait.
 func (s *seeds) ask(ctx context.Context, w *want) (source any, answer []byte) {
 	url := s.urls[s.next]
-	answer, err := s.post(ctx, strings.TrimSuffix(url, "/")+Path, w.encode())
+	answer, err := s.post(ctx, url, w.encode())
 	if err != nil {
 		answer = nil
 	}
@@ -86,7 +96,7 @@ func (s *seeds) ask(ctx context.Context, w *want) (source any, answer []byte) {
 func (s *seeds) passOver() { s.next = (s.next + 1) % len(s.urls) }
 
 func (s *seeds) post(ctx context.Context, url string, body []byte) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(url, "/")+Path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}

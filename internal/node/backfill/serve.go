@@ -21,7 +21,7 @@ func (b *Backfill) serve(ctx context.Context) {
 		case <-b.wanted:
 		case r := <-b.requests:
 			pace.start()
-			answer := b.answer(r.want)
+			answer := r.read()
 			r.answer <- answer
 			pace.rest(len(answer))
 		case <-ctx.Done():

@@ -75,7 +75,7 @@ func TestActsOnARunningChain(t *testing.T) {
 	last := must(clients[1].Submit(ctx, n.Act(2, &chain.Redeem{Issuer: issuer, Amount: 199 * chain.Unit}, key)))
 
 	n.eventually(func() error {
-		summary, err := verify.Run(ctx, n.Genesis, n.Genesis.Network, clients[1].Block, last.Block, verify.Range{})
+		summary, err := verify.Run(ctx, n.Genesis, verify.Source{Network: n.Genesis.Network, Block: clients[1].Block, Final: last.Block}, verify.Range{})
 		if err == nil && (summary.Issued != 500*chain.Unit || summary.Redeemed != 199*chain.Unit || summary.Supply != 501*chain.Unit) {
 			t.Errorf("the chain adds up to %+v", summary)
 		}

@@ -23,7 +23,8 @@ type partial struct {
 	receipts []chain.Receipt
 }
 
-func authenticate(network *chain.Network, served *api.Block) (*block, error) {
+// authenticate without bodies leaves each partial block's Whole with only its header.
+func authenticate(network *chain.Network, served *api.Block, bodies bool) (*block, error) {
 	if err := checkFinal(network, served); err != nil {
 		return nil, err
 	}
@@ -33,9 +34,12 @@ func authenticate(network *chain.Network, served *api.Block) (*block, error) {
 		if p.Header.Closes != (i == len(served.Partials)-1) {
 			return nil, errors.New("it is not one whole block")
 		}
-		whole, err := checkWhole(network, batch, p)
+		whole, err := chain.Whole{Partial: chain.Partial{Header: p.Header}}, network.VerifyHeader(&p.Header)
+		if err == nil && bodies {
+			err = addBodies(network, batch, &whole, p)
+		}
 		if err == nil {
-			err = checkReceipts(&whole, p.Receipts)
+			err = checkReceipts(network, &whole, p.Receipts, bodies)
 		}
 		if err == nil && p.Certificate != nil {
 			anchor := chain.Anchor{Headers: []chain.Header{p.Header}, Certificate: p.Certificate}
@@ -61,32 +65,31 @@ func checkFinal(network *chain.Network, served *api.Block) error {
 	return err
 }
 
-func checkWhole(network *chain.Network, batch *chain.Batch, p *api.Partial) (whole chain.Whole, err error) {
-	if err := network.VerifyHeader(&p.Header); err != nil {
-		return whole, err
-	}
-	whole.Header, whole.Marks = p.Header, p.Marks
+func addBodies(network *chain.Network, batch *chain.Batch, whole *chain.Whole, p *api.Partial) error {
+	whole.Marks = p.Marks
 	for _, encoded := range p.SubBlocks {
 		sub, err := chain.Decode[chain.SubBlock](encoded)
 		if err != nil {
-			return whole, err
+			return err
 		}
 		if sub.Chain != network.ID {
-			return whole, errors.New("a sub-block is for another chain")
+			return errors.New("a sub-block is for another chain")
 		}
 		whole.SubBlocks, whole.Refs = append(whole.SubBlocks, sub), append(whole.Refs, sub.Ref())
 	}
 	if whole.ContentsHash() != whole.Contents {
-		return whole, errors.New("its sub-blocks are not those of its header")
+		return errors.New("its sub-blocks are not those of its header")
 	}
 	if _, bad := lane.VerifySubBlocks(network, batch, whole.SubBlocks); len(bad) > 0 {
-		return whole, fmt.Errorf("%w in a sub-block of lane %d", chain.ErrSignature, bad[0].Lane)
+		return fmt.Errorf("%w in a sub-block of lane %d", chain.ErrSignature, bad[0].Lane)
 	}
-	return whole, nil
+	return nil
 }
 
-func checkReceipts(whole *chain.Whole, served []chain.Receipt) error {
-	if int(whole.Count) != len(served) || !slices.EqualFunc(served, whole.Unexecuted(), samePayment) || chain.ReceiptsRoot(served) != whole.Receipts {
+func checkReceipts(network *chain.Network, whole *chain.Whole, served []chain.Receipt, bodies bool) error {
+	described := bodies && slices.EqualFunc(served, whole.Unexecuted(), samePayment) ||
+		!bodies && !slices.ContainsFunc(served, func(r chain.Receipt) bool { return !r.Consistent(network.ID) })
+	if int(whole.Count) != len(served) || !described || chain.ReceiptsRoot(served) != whole.Receipts {
 		return errors.New("the receipts are not those of its payments, or do not give its receipts root")
 	}
 	return nil

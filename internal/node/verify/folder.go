@@ -44,31 +44,20 @@ func isLostRow(r *replica.Reader, err error) bool {
 	return errors.Is(err, replica.ErrPruned) && tips.Oldest == 1
 }
 
-// Replica checks a range of a replica's blocks. If the replica has kept a ledger from before
-// the range, and the blocks in between, it begins there, so that it can execute the payments.
+// Replica checks a range of a replica's blocks.
 func Replica(ctx context.Context, g *genesis.Genesis, r *replica.Reader, blocks Range) (Summary, error) {
-	source := func(_ context.Context, params api.BlockParams) (api.Block, error) { return r.Block(params) }
 	final := r.Tips().Final.Block
 	// An archive's sub-blocks come a little after its stream, so it stops without some of the latest.
-	for block := final - min(final, archiveLag) + 1; blocks.Last == 0 && block <= final; block++ {
+	for block := final - min(final, archiveLag) + 1; blocks.Last == 0 && !blocks.SkipBodies && block <= final; block++ {
 		if block > 1 && awaitsBodies(r, block) {
 			final = block - 1
 		}
 	}
-	blocks, err := blocks.within(final)
-	var past *replica.Past
-	if err == nil && blocks.First > 1 {
-		past, err = r.PastBefore(blocks.First)
-	}
-	if err != nil {
-		return Summary{}, err
-	}
-	if past == nil || !hasBodies(r, past.Closing.Block+1) {
-		return Run(ctx, g, r.Network(), source, final, blocks)
-	}
-	replay := &replay{network: r.Network()}
-	replay.startFrom(past)
-	return replay.run(ctx, source, blocks.Last)
+	return Run(ctx, g, Source{
+		Network: r.Network(), Final: final,
+		Block:  func(_ context.Context, params api.BlockParams) (api.Block, error) { return r.Block(params) },
+		Ledger: func(_ context.Context, before uint64) (*replica.Past, error) { return r.PastBefore(before) },
+	}, blocks)
 }
 
 func hasBodies(r *replica.Reader, block uint64) bool {

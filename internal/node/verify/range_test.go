@@ -3,6 +3,7 @@ package verify
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -39,15 +40,23 @@ func growLong(options replica.Options, edit func(*chain.Whole)) (*chaintest.Netw
 	return network, node
 }
 
+// sourceOf gives a node's blocks, and no ledger.
+func sourceOf(node *chaintest.Node) Source {
+	return Source{
+		Network: node.Network(), Final: node.Final().Header.Block,
+		Block: func(_ context.Context, params api.BlockParams) (api.Block, error) { return node.Block(params) },
+	}
+}
+
 func TestARangeIsExecutedFromTheLastLedgerBeforeIt(t *testing.T) {
 	network, node := growLong(replica.Options{KeepLedgers: true}, nil)
 	expect := func() (first uint64) {
 		t.Helper()
 		s, err := Replica(t.Context(), network.Genesis, node.Reader, Range{First: 85, Last: 100})
-		if err != nil || !s.Executed || s.First == 1 || s.First > 85 || s.Last.Block != 100 || s.StateRoots != int(100-s.First) || s.Supply != 2*chaintest.Funds {
+		if err != nil || s.ExecutedFrom <= 1 || s.First != 85 || s.Last.Block != 100 || s.StateRoots != 100-85 || s.Supply != 2*chaintest.Funds {
 			t.Fatalf("got %+v and %v", s, err)
 		}
-		return s.First
+		return s.ExecutedFrom
 	}
 	first := expect()
 	// A crash can leave a kept ledger without its last row.
@@ -59,13 +68,44 @@ func TestARangeIsExecutedFromTheLastLedgerBeforeIt(t *testing.T) {
 	}
 }
 
-func TestARangeWithoutALedgerSaysSo(t *testing.T) {
-	for name, options := range map[string]replica.Options{"none is kept": {}, "the sub-blocks after it are gone": {KeepLedgers: true, RetainBodies: 35}} {
-		network, node := growLong(options, nil)
+func TestARangeIsReachedThroughReceiptsOrSaysThatItWasNotExecuted(t *testing.T) {
+	for name, test := range map[string]struct {
+		replica.Options
+		executed bool
+	}{
+		"no ledger is kept":                {executed: true},
+		"the sub-blocks after it are gone": {replica.Options{KeepLedgers: true, RetainBodies: 35}, true},
+		"the receipts after it are gone":   {replica.Options{KeepLedgers: true, Retain: 35}, false},
+	} {
+		network, node := growLong(test.Options, nil)
 		s, err := Replica(t.Context(), network.Genesis, node.Reader, Range{First: 86, Last: 87})
-		if err != nil || s.Executed || s.First != 86 || s.Last.Block != 87 || s.Payments != 2*paymentsPerBlock || s.StateRoots != 0 {
+		if err != nil || s.First != 86 || s.Last.Block != 87 || s.Payments != 2*paymentsPerBlock || !s.Bodies ||
+			(s.ExecutedFrom > 0) != test.executed || (s.StateRoots > 0) != test.executed {
 			t.Errorf("%s: got %+v and %v", name, s, err)
 		}
+	}
+}
+
+func TestHistoryWithoutItsSubBlocksIsCheckedOnlyIfThatIsAskedFor(t *testing.T) {
+	network, node := growLong(replica.Options{RetainBodies: 35}, nil)
+	if _, err := Replica(t.Context(), network.Genesis, node.Reader, Range{}); !errors.Is(err, ErrOnlyReceipts) {
+		t.Errorf("got %v", err)
+	}
+	s, err := Replica(t.Context(), network.Genesis, node.Reader, Range{SkipBodies: true})
+	if err != nil || s.Bodies || s.ExecutedFrom != 1 || s.Last.Block != longChain || s.StateRoots != longChain-1 {
+		t.Errorf("got %+v and %v", s, err)
+	}
+
+	// The receipts root covers the id, and only the id covers the amount.
+	source := sourceOf(node)
+	source.Block = func(_ context.Context, params api.BlockParams) (api.Block, error) {
+		b, err := node.Block(params)
+		b.Partials[0].Receipts = slices.Clone(b.Partials[0].Receipts)
+		b.Partials[0].Receipts[0].Amount++
+		return b, err
+	}
+	if _, err := Run(t.Context(), network.Genesis, source, Range{First: 2, Last: 2, SkipBodies: true, SkipExecution: true}); !errors.Is(err, ErrFalse) {
+		t.Errorf("an altered amount gave %v", err)
 	}
 }
 
@@ -83,12 +123,13 @@ func TestAFalseBlockIsCaughtInAnyRangeThatCanTell(t *testing.T) {
 		caught := func(_ Summary, err error) bool {
 			return errors.Is(err, ErrFalse) && strings.Contains(err.Error(), want)
 		}
-		source := func(_ context.Context, params api.BlockParams) (api.Block, error) { return node.Block(params) }
 		blocks := Range{First: 90, Last: 91}
 		withLedger := caught(Replica(t.Context(), network.Genesis, node.Reader, blocks))
-		without := caught(Run(t.Context(), network.Genesis, node.Network(), source, longChain, blocks))
-		if !withLedger || without == test.needsLedger {
-			t.Errorf("%s: caught with a ledger: %v; without: %v", want, withLedger, without)
+		fromGenesis := caught(Run(t.Context(), network.Genesis, sourceOf(node), blocks))
+		blocks.SkipExecution = true
+		without := caught(Replica(t.Context(), network.Genesis, node.Reader, blocks))
+		if !withLedger || !fromGenesis || without == test.needsLedger {
+			t.Errorf("%s: caught with a ledger: %v; from the genesis: %v; without: %v", want, withLedger, fromGenesis, without)
 		}
 	}
 }
@@ -104,8 +145,9 @@ func TestASourceCannotSwapTheFirstBlockOfARange(t *testing.T) {
 			return b, err
 		},
 	} {
-		source := func(_ context.Context, params api.BlockParams) (api.Block, error) { return change(params) }
-		if _, err := Run(t.Context(), network.Genesis, node.Network(), source, 5, Range{First: 3, Last: 3}); !errors.Is(err, ErrFalse) {
+		source := sourceOf(node)
+		source.Block = func(_ context.Context, params api.BlockParams) (api.Block, error) { return change(params) }
+		if _, err := Run(t.Context(), network.Genesis, source, Range{First: 3, Last: 3, SkipExecution: true}); !errors.Is(err, ErrFalse) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}

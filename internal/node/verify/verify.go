@@ -23,15 +23,29 @@ import (
 // ErrFalse is wrapped by every error about the chain itself. Any other is the source's.
 var ErrFalse = errors.New("the chain does not verify")
 
-// A Source returns a final block with its receipts and sub-blocks. It is called concurrently.
-type Source func(ctx context.Context, params api.BlockParams) (api.Block, error)
+// ErrOnlyReceipts is wrapped by the error about a block that could be checked with SkipBodies.
+var ErrOnlyReceipts = errors.New("the source has only its receipts")
+
+// A Source gives a chain. Nothing that it says is trusted.
+type Source struct {
+	// Network is the genesis with the proofs of its epochs, which are held against the blocks.
+	Network *chain.Network
+	// Final is the last block that is final.
+	Final uint64
+	// Block is called concurrently.
+	Block func(ctx context.Context, params api.BlockParams) (api.Block, error)
+	// Ledger, if set, returns the latest certified ledger from before a block, or nil if there is none.
+	Ledger func(ctx context.Context, before uint64) (*replica.Past, error)
+}
 
 // A Summary says what has been checked.
 type Summary struct {
-	// First is the first block. Executed says that the outcomes and state roots were computed again, which takes
-	// the ledger from before it. Otherwise they have only a majority's word, and StateRoots and Supply are 0.
-	First    uint64 `json:"first"`
-	Executed bool   `json:"executed"`
+	First uint64 `json:"first"`
+	// ExecutedFrom is the block from which on the outcomes and state roots were computed again, which is at most First.
+	// If it is 0, they have only a majority's word, and StateRoots and Supply are 0.
+	ExecutedFrom uint64 `json:"executed_from"`
+	// Bodies says that the signed sub-blocks were checked. Otherwise the payers' signatures have only a majority's word.
+	Bodies bool `json:"bodies"`
 	// Last closes the last block.
 	Last         chain.Position `json:"last"`
 	SubBlocks    int            `json:"sub_blocks"`
@@ -45,8 +59,13 @@ type Summary struct {
 	Supply   chain.Amount `json:"supply"`
 }
 
-// A Range is some blocks. A First of 0 means the first of the chain, and a Last of 0 the last that is final.
-type Range struct{ First, Last uint64 }
+// A Range is some blocks, and what to check of them.
+type Range struct {
+	// A First of 0 means the first of the chain, and a Last of 0 the last that is final.
+	First, Last uint64
+	// SkipBodies leaves out the signed sub-blocks, and SkipExecution all that takes the ledger.
+	SkipBodies, SkipExecution bool
+}
 
 // within fills in the range's defaults, for a chain that is final up to a block.
 func (r Range) within(final uint64) (Range, error) {
@@ -56,31 +75,73 @@ func (r Range) within(final uint64) (Range, error) {
 	return r, nil
 }
 
-// Run checks a range of a chain that is final up to a block. The network is the genesis with the proofs of its epochs,
-// which Run holds against the blocks. After an error, the summary covers the blocks that were good.
+// Run checks a range of a chain. After an error, the summary covers the blocks that were good.
 //
-// Outcomes and state roots are checked only if the range begins with block 1.
-func Run(ctx context.Context, g *genesis.Genesis, network *chain.Network, source Source, final uint64, blocks Range) (Summary, error) {
-	blocks, err := blocks.within(final)
+// Executing the range takes the ledger from just before it. Run gets there from the source's last ledger before the
+// range, or else from the genesis, by executing the receipts in between. If the source lacks those, it checks all else.
+func Run(ctx context.Context, g *genesis.Genesis, source Source, blocks Range) (Summary, error) {
+	blocks, err := blocks.within(source.Final)
 	if err != nil {
 		return Summary{}, err
 	}
-	r := &replay{network: network, summary: Summary{First: blocks.First}}
+	r := &replay{Source: source}
 	if blocks.First == 1 {
-		r.startFrom(&replica.Past{Ledger: g.NewLedger(), Closing: g.Network.Origin().Header, Roots: map[uint64]chain.Hash{}})
 		r.parent = g.Network.Origin()
 	}
-	return r.run(ctx, source, blocks.Last)
+	if !blocks.SkipExecution {
+		if err := r.reach(ctx, g, blocks.First); err != nil {
+			return Summary{}, err
+		}
+	}
+	r.summary = Summary{First: blocks.First, ExecutedFrom: r.summary.ExecutedFrom, Bodies: !blocks.SkipBodies}
+	if r.ledger != nil {
+		r.summary.Supply = r.ledger.Base().Governance().Supply
+	}
+	err = r.run(ctx, blocks.Last)
+	return r.summary, err
 }
 
-// startFrom makes a replay begin after a block whose ledger is known.
-func (r *replay) startFrom(past *replica.Past) {
-	r.ledger, r.parent, r.ancestors, r.roots = past.Ledger, &chain.Partial{Header: past.Closing}, past.Ancestors, past.Roots
-	r.summary = Summary{First: past.Closing.Block + 1, Executed: true, Supply: past.Ledger.Base().Governance().Supply}
+// reach brings the replay to the end of the block before first, with its ledger, if the source has what that takes.
+func (r *replay) reach(ctx context.Context, g *genesis.Genesis, first uint64) (err error) {
+	var past *replica.Past
+	if first > 1 && r.Ledger != nil {
+		if past, err = r.Ledger(ctx, first); errors.Is(err, replica.ErrFalseSnapshot) {
+			return falsehood(err)
+		} else if err != nil {
+			return err
+		}
+	}
+	from := uint64(1)
+	if past != nil {
+		from = past.Closing.Block + 1
+	}
+	if from < first {
+		if _, err := r.Block(ctx, api.BlockParams{Number: from}); isPruned(err) {
+			return nil
+		}
+	}
+	if past == nil {
+		r.ledger, r.parent, r.roots = g.NewLedger(), g.Network.Origin(), map[uint64]chain.Hash{}
+	} else {
+		r.ledger, r.parent, r.ancestors, r.roots = past.Ledger, &chain.Partial{Header: past.Closing}, past.Ancestors, past.Roots
+	}
+	if r.summary = (Summary{First: from, ExecutedFrom: from}); from == first {
+		return nil
+	}
+	if err := r.run(ctx, first-1); err != nil {
+		return fmt.Errorf("executing the receipts from block %d up to the range: %w", from, err)
+	}
+	return nil
 }
 
-// run fetches and authenticates a block on each core, which is nearly all of the work, and applies them in order.
-func (r *replay) run(ctx context.Context, source Source, last uint64) (Summary, error) {
+// isPruned reports whether an error says that the source does not hold a block, or its sub-blocks.
+func isPruned(err error) bool {
+	answer, ok := errors.AsType[*api.Error](err)
+	return ok && answer.Code == api.CodePruned || errors.Is(err, replica.ErrPruned) || errors.Is(err, replica.ErrNoBodies)
+}
+
+// run checks the blocks from the summary's first to last. It fetches and authenticates them on all cores, which is nearly all of the work, and applies them in order.
+func (r *replay) run(ctx context.Context, last uint64) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var ahead sync.WaitGroup
 	defer ahead.Wait()
@@ -95,13 +156,14 @@ func (r *replay) run(ctx context.Context, source Source, last uint64) (Summary, 
 	if r.ledger != nil {
 		opening = r.ledger.Total()
 	}
+	bodies := r.summary.Bodies
 	for number, fetched := r.summary.First, r.summary.First-1; number <= last; number++ {
 		for len(results) < runtime.GOMAXPROCS(0) && fetched < last {
 			fetched++
 			next, done := fetched, make(chan result, 1)
 			results = append(results, done)
 			ahead.Go(func() {
-				b, err := fetch(ctx, r.network, source, next)
+				b, err := r.fetch(ctx, next, bodies)
 				done <- result{b, err}
 			})
 		}
@@ -110,10 +172,10 @@ func (r *replay) run(ctx context.Context, source Source, last uint64) (Summary, 
 			next.err = falsehood(r.apply(next.block))
 		}
 		if err := errors.Join(next.err, ctx.Err()); err != nil {
-			return r.summary, fmt.Errorf("block %d: %w", number, err)
+			return fmt.Errorf("block %d: %w", number, err)
 		}
 	}
-	return r.summary, falsehood(r.checkTotal(opening))
+	return falsehood(r.checkTotal(opening))
 }
 
 // checkTotal holds the balances to the opening supply, plus what was issued, minus what was redeemed.
@@ -139,12 +201,17 @@ func (s *Summary) countMoney(receipts []chain.Receipt) {
 	}
 }
 
-func fetch(ctx context.Context, network *chain.Network, source Source, number uint64) (*block, error) {
-	served, err := source(ctx, api.BlockParams{Number: number, Receipts: true, SubBlocks: true})
+func (s *Source) fetch(ctx context.Context, number uint64, bodies bool) (*block, error) {
+	served, err := s.Block(ctx, api.BlockParams{Number: number, Receipts: true, SubBlocks: bodies})
+	if bodies && isPruned(err) {
+		if _, headers := s.Block(ctx, api.BlockParams{Number: number}); headers == nil {
+			err = fmt.Errorf("%w: %w", ErrOnlyReceipts, err)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
-	b, err := authenticate(network, &served)
+	b, err := authenticate(s.Network, &served, bodies)
 	if err == nil && b.partials[0].Block != number {
 		err = fmt.Errorf("%w: the source gave block %d, which has another parent", chain.ErrLink, b.partials[0].Block)
 	}
@@ -160,7 +227,7 @@ func falsehood(err error) error {
 
 // A replay is the chain up to the end of some block.
 type replay struct {
-	network *chain.Network
+	Source
 	// parent is nil before a first block whose parent is unknown. Its Marks are nil if only they are.
 	parent  *chain.Partial
 	summary Summary
@@ -228,7 +295,7 @@ func (r *replay) execute(parent *ledger.Layer, p *partial, summary *Summary) (*l
 	if err := r.checkEpoch(parent.Governance(), &p.Header); err != nil {
 		return nil, err
 	}
-	layer, err := r.ledger.Verify(parent, r.network.CommitteeOf(p.Term.Epoch()), p.Slot, p.receipts, nil)
+	layer, err := r.ledger.Verify(parent, r.Network.CommitteeOf(p.Term.Epoch()), p.Slot, p.receipts, nil)
 	if err != nil {
 		return nil, fmt.Errorf("executing partial block %d does not give its receipts root: %w", p.Seq, err)
 	}
@@ -245,7 +312,7 @@ func (r *replay) checkEpoch(state *chain.Governance, h *chain.Header) error {
 
 // checkPlace checks how a partial block follows its parent, as far as that is known.
 func (r *replay) checkPlace(w *chain.Whole) error {
-	marks := make([]chain.Mark, r.network.CommitteeOf(w.Term.Epoch()).Size())
+	marks := make([]chain.Mark, r.Network.CommitteeOf(w.Term.Epoch()).Size())
 	if r.parent == nil && w.Part != 1 {
 		return errors.New("it is not one whole block")
 	}
@@ -256,7 +323,7 @@ func (r *replay) checkPlace(w *chain.Whole) error {
 		copy(marks, r.parent.Marks)
 	}
 	for _, sub := range w.SubBlocks {
-		if !r.network.Admits(sub, w.Term.Epoch()) {
+		if !r.Network.Admits(sub, w.Term.Epoch()) {
 			return fmt.Errorf("partial block %d has a sub-block that is signed with a key of another epoch", w.Seq)
 		}
 		if sub.Mark.Compare(marks[sub.Lane]) <= 0 || sub.LastSlot < w.Slot {
@@ -264,7 +331,7 @@ func (r *replay) checkPlace(w *chain.Whole) error {
 		}
 		marks[sub.Lane] = sub.Mark
 	}
-	if r.parent != nil && r.parent.Marks != nil && !slices.Equal(marks, w.Marks) {
+	if r.parent != nil && r.parent.Marks != nil && r.summary.Bodies && !slices.Equal(marks, w.Marks) {
 		return fmt.Errorf("the marks of partial block %d are not those of its sub-blocks", w.Seq)
 	}
 	return nil

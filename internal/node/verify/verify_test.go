@@ -93,13 +93,15 @@ func TestItCatchesWhatASourceChanges(t *testing.T) {
 			b.Partials = append(block(3).Partials, b.Partials...)
 		}},
 	} {
-		summary, err := Run(t.Context(), network.Genesis, network.Genesis.Network, func(_ context.Context, params api.BlockParams) (api.Block, error) {
+		source := sourceOf(node)
+		source.Block = func(_ context.Context, params api.BlockParams) (api.Block, error) {
 			b := block(params.Number)
 			if params.Number == 3 {
 				c.edit(&b, &b.Partials[0])
 			}
 			return b, nil
-		}, 5, Range{})
+		}
+		summary, err := Run(t.Context(), network.Genesis, source, Range{Last: 5})
 		expectFalse(t, summary, err, c.want)
 	}
 }
@@ -111,7 +113,7 @@ func TestAFolderVerifiesUntilARowIsChangedOrLost(t *testing.T) {
 		node := grow(network, network.NewNodeIn(dir, replica.Options{CheckpointEvery: 2}), nil)
 		check(t, node.Store.Close())
 		summary, err := Folder(t.Context(), network.Genesis, dir, Range{})
-		if want := (Summary{First: 1, Executed: true, Last: node.Final().Header.Position(), SubBlocks: 5, Payments: 10, Certificates: 10, StateRoots: 4, Supply: 2 * chaintest.Funds}); summary != want {
+		if want := (Summary{First: 1, ExecutedFrom: 1, Bodies: true, Last: node.Final().Header.Position(), SubBlocks: 5, Payments: 10, Certificates: 10, StateRoots: 4, Supply: 2 * chaintest.Funds}); summary != want {
 			t.Fatalf("got %+v and %v, want %+v", summary, err, want)
 		}
 		edit := func(change func(*store.Store, []byte)) {

@@ -88,16 +88,21 @@ func (r *Reader) ownParts(s *savedSnapshot) func(i int) ([]byte, error) {
 	}
 }
 
+// wholePiece reads piece i with its shared start.
+func (r *Reader) wholePiece(i int, piece ledger.Piece, own func(i int) ([]byte, error)) ([]byte, error) {
+	data, err := own(i)
+	if err != nil || piece.Shared == 0 {
+		return data, err
+	}
+	addresses, err := r.store.Get(store.Addresses, uint64(i))
+	return slices.Concat(addresses, data), err
+}
+
 // loadLedger reads and checks every piece. Only indexing cannot be done side by side, so it runs beside the next pieces.
 func (r *Reader) loadLedger(head *snapshotHead, own func(i int) ([]byte, error)) (*ledger.Ledger, error) {
 	pieces, loader := head.manifest.Pieces, ledger.NewLoader(r.genesis.Opening, head.manifest)
 	load := func(i int) error {
-		data, err := own(i)
-		if err == nil && pieces[i].Shared > 0 {
-			var addresses []byte
-			addresses, err = r.store.Get(store.Addresses, uint64(i))
-			data = slices.Concat(addresses, data)
-		}
+		data, err := r.wholePiece(i, pieces[i], own)
 		if err != nil {
 			return err
 		}

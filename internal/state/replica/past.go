@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"fmt"
 	"math"
+	"slices"
 
 	"kestrel/chain"
+	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/ledger"
 	"kestrel/internal/state/store"
 )
@@ -64,36 +67,99 @@ type Past struct {
 	Roots map[uint64]chain.Hash
 }
 
-// PastBefore loads the latest ledger that the replica has from before a block, or returns nil if it has none. It is heavy.
-func (r *Reader) PastBefore(block uint64) (*Past, error) {
+// A storedLedger is a checkpoint, or a copy of one in store.Ledgers.
+type storedLedger struct {
+	*snapshotHead
+	// own reads a piece without its shared part.
+	own func(i int) ([]byte, error)
+}
+
+// ledgerBefore returns the latest ledger that the replica has from before a block, or nil.
+func (r *Reader) ledgerBefore(block uint64) (*storedLedger, error) {
 	first, err := r.firstPart(r.published.Load(), block)
 	if err != nil {
 		return nil, err
 	}
-	var head *snapshotHead
 	seq := r.lastKept(first.Seq - 1)
-	own := func(i int) ([]byte, error) { return r.store.Get(store.Ledgers, pieceKey(seq, i)) }
-	if seq > 0 {
-		row, err := own(headPiece)
-		if err == nil {
-			head, err = decodeSnapshotHead(row, r.genesis.Opening)
-		}
-		if err != nil {
-			return nil, r.damaged(err)
-		}
-	}
-	for _, s := range r.checkpoints.list() {
+	for _, s := range slices.Backward(r.checkpoints.list()) {
 		if seq <= s.seq() && s.seq() < first.Seq {
-			head, own = s.snapshotHead, r.ownParts(s)
+			s.read.Store(true)
+			return &storedLedger{s.snapshotHead, r.ownParts(s)}, nil
 		}
 	}
-	if head == nil {
-		return nil, nil
+	own := func(i int) ([]byte, error) { return r.store.Get(store.Ledgers, pieceKey(seq, i)) }
+	row, err := own(headPiece)
+	if row == nil {
+		return nil, err
 	}
-	certified, err := head.verify(r.Network())
+	head, err := decodeSnapshotHead(row, r.genesis.Opening)
+	return &storedLedger{head, own}, r.damaged(err)
+}
+
+// PastBefore loads the latest ledger that the replica has from before a block, or returns nil if it has none. It is heavy.
+func (r *Reader) PastBefore(block uint64) (*Past, error) {
+	stored, err := r.ledgerBefore(block)
+	if stored == nil || err != nil {
+		return nil, err
+	}
+	certified, err := stored.verify(r.Network())
 	if err != nil {
 		return nil, r.damaged(err)
 	}
-	loaded, err := r.loadLedger(head, own)
-	return &Past{loaded, *head.closing(), head.ancestors.Accumulator(), certified.roots}, r.damaged(err)
+	loaded, err := r.loadLedger(stored.snapshotHead, stored.own)
+	return stored.past(loaded, &certified), r.damaged(err)
+}
+
+func (h *snapshotHead) past(l *ledger.Ledger, certified *backlog) *Past {
+	return &Past{l, *h.closing(), h.ancestors.Accumulator(), certified.roots}
+}
+
+// PastParts returns about so many bytes of the ledger that PastBefore would load, from one part on, and that ledger's block.
+// Part 0 is its head, and the pieces follow. It returns no parts if there is no such ledger, or it has just been removed.
+func (r *Reader) PastParts(before uint64, from, limit int) (block uint64, parts [][]byte) {
+	// A failure of the store stops the node by way of Store.Err.
+	stored, err := r.ledgerBefore(before)
+	if stored == nil || err != nil {
+		return 0, nil
+	}
+	if from == 0 {
+		return stored.closing().Block, [][]byte{stored.encode()}
+	}
+	for i := from - 1; i < len(stored.manifest.Pieces) && limit > 0; i++ {
+		piece := stored.manifest.Pieces[i]
+		data, _ := r.wholePiece(i, piece, stored.own)
+		if len(data) != piece.Shared+piece.Own {
+			break
+		}
+		parts, limit = append(parts, data), limit-len(data)
+	}
+	return stored.closing().Block, parts
+}
+
+// LoadPast builds a ledger from the parts that another node's PastParts gave, which next returns one at a time.
+// It trusts none of them, and fails with ErrFalseSnapshot or with an error of next.
+func LoadPast(g *genesis.Genesis, network *chain.Network, next func() ([]byte, error)) (*Past, error) {
+	part, err := next()
+	if err != nil {
+		return nil, err
+	}
+	var certified backlog
+	head, err := decodeSnapshotHead(part, g.Opening)
+	if err == nil {
+		certified, err = head.verify(network)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrFalseSnapshot, err)
+	}
+	loader := ledger.NewLoader(g.Opening, head.manifest)
+	for i := range head.manifest.Pieces {
+		if part, err = next(); err != nil {
+			return nil, err
+		}
+		if err := loader.Add(i, part); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrFalseSnapshot, err)
+		}
+		loader.Index(i)
+	}
+	return head.past(loader.Ledger(head.closing()), &certified), nil
 }
