@@ -106,11 +106,11 @@ func (t *testimony) missing(network *chain.Network, countUnproven bool) int {
 // testimony sums up the witnesses that have reached a round and pass a test, ourselves included.
 // A live peer's stance echoes our boot number, so it was made after our earlier runs had ended.
 func (c *Core) testimony(since chain.Round, counts func(*stance) bool) (t testimony, missing int) {
-	c.eachStance(c.credible(), func(_ chain.Validator, witness *stance) {
+	for witness := range c.stances(c.credible()) {
 		if witness.term.Round() >= max(since, c.Network.Epoch.FirstRound()) && counts(witness) {
 			t.add(witness)
 		}
-	})
+	}
 	return t, t.missing(c.Network, c.now.Steady-c.rejoin.bootedAt > stragglerGrace)
 }
 

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"iter"
 	"time"
 
@@ -154,38 +153,32 @@ func (c *Core) openRound(round chain.Round) {
 	c.log.Raise(round.Start())
 }
 
-// roundHasFailed reports whether a majority has reached the round and has no hope of it:
-// they have stalled, or need validators that have restarted and may not take part in it.
+// roundHasFailed reports whether a majority has reached the round and has no hope of it.
 func (c *Core) roundHasFailed(round chain.Round) bool {
 	if c.disk.durable.term.Round() < round {
 		return false
 	}
-	stalled, present, voters, fenced := 0, 0, 0, 0
+	poll := roundPoll{round: round}
 	// Even a peer whose term is implausible counts. A liar may have led it there, and we may need it.
-	c.eachStance(c.roster.living(), func(_ chain.Validator, r *stance) {
-		if r.term.Round() < round || r.term.Epoch() > round.Epoch() {
-			return
-		}
-		if present++; r.stalled {
-			stalled++
-		}
-		if r.fence > round {
-			fenced++
-		} else if r.trust == diskRejoined {
-			voters++
-		}
-	})
-	quorum := c.Network.Quorum()
+	for s := range c.stances(c.roster.living()) {
+		poll.add(s)
+	}
 	// Just after a start, the voters that seem to be missing may only not have been heard yet.
-	heardAll := present == c.Network.Members() || present == c.roster.Alive && c.now.Steady-c.rejoin.bootedAt > 2*membership.SilenceLimit
-	return stalled >= quorum || present >= quorum && fenced > 0 && voters < quorum && heardAll
+	heardAll := poll.present == c.Network.Members() || poll.present == c.roster.Alive && c.now.Steady-c.rejoin.bootedAt > 2*membership.SilenceLimit
+	return poll.hopeless(c.Network.Quorum(), heardAll)
 }
 
-// eachStance visits our own stance, and those of the peers.
-func (c *Core) eachStance(peers iter.Seq2[chain.Validator, *peer], visit func(chain.Validator, *stance)) {
-	visit(c.Self, new(c.stance()))
-	for v, p := range peers {
-		visit(v, &p.stance)
+// stances yields our own stance, and those of the peers.
+func (c *Core) stances(peers iter.Seq2[chain.Validator, *peer]) iter.Seq[*stance] {
+	return func(yield func(*stance) bool) {
+		if !yield(new(c.stance())) {
+			return
+		}
+		for _, p := range peers {
+			if !yield(&p.stance) {
+				return
+			}
+		}
 	}
 }
 
@@ -208,50 +201,20 @@ func (c *Core) chosen(round chain.Round) bool {
 	if c.disk.durable.term < round.Start() || !c.mayJoin(round) || !c.maySupport(c.log.Last()) || c.head().Marks == nil {
 		return false
 	}
-	able, wait, shortest := 1, time.Duration(0), c.log.Last()
-	own, ahead := new(c.stance()), 0
+	e := election{round: round, seats: c.Network.Size(), self: c.Self, own: c.stance(), shortest: c.log.Last()}
+	var wait time.Duration
 	for v, p := range c.credible() {
 		switch {
 		case p.term > round.Start():
 			return false // someone is campaigning already
-		case p.term < round.Start():
-			if !c.silent(v) {
-				wait = max(wait, c.roster.AnswerTime(v)+c.disk.syncTime) // it must hear of the round, sync it, and answer
-			}
-		case p.fence != 0 && p.fence <= round:
-			if able++; p.last.Compare(shortest) < 0 {
-				shortest = p.last
-			}
-			if p.Reach < membership.Unreachable && !c.silent(v) && c.outranks(v, &p.stance, c.Self, own) {
-				ahead++
-			}
+		case p.term == round.Start():
+			e.add(v, &p.stance, p.Reach < membership.Unreachable && !c.silent(v))
+		case !c.silent(v):
+			wait = max(wait, c.roster.AnswerTime(v)+c.disk.syncTime) // it must hear of the round, sync it, and answer
 		}
 	}
-	c.turn.holding = c.log.Last().Index - min(shortest.Index, c.log.Last().Index)
-	return ahead == c.passedOver(round) && able >= c.Network.Quorum() && (wait == 0 || c.now.Steady-c.turn.progressAt > wait)
-}
-
-// passedOver returns how many of the best candidates sit the round out. One that wins and then
-// reaches nobody has the longest log again, so after some tries every other round goes to the runner-up.
-func (c *Core) passedOver(round chain.Round) int {
-	if round < max(c.locked().Term.Round(), c.firstRound())+triesForTheBest {
-		return 0
-	}
-	return int(round % 2)
-}
-
-// outranks orders the candidates of a failover: the longest log, then the fit, then the rotation.
-// The round turns the rotation too, so that one bad candidate cannot fail for ever.
-func (c *Core) outranks(v chain.Validator, r *stance, other chain.Validator, otherStance *stance) bool {
-	size := c.Network.Size()
-	first := int(r.last.Term.Proposer()) + int((c.log.Term().Round()-r.last.Term.Round())%chain.Round(size))
-	rank := func(v chain.Validator, r *stance) int {
-		if r.fit {
-			return (int(v) + size - first%size) % size
-		}
-		return (int(v)+size-first%size)%size + size
-	}
-	return cmp.Or(r.last.Compare(otherStance.last), rank(other, otherStance)-rank(v, r)) > 0
+	c.turn.holding = c.log.Last().Index - min(e.shortest.Index, c.log.Last().Index)
+	return e.isOurs(c.Network.Quorum(), max(c.locked().Term.Round(), c.firstRound())) && (wait == 0 || c.now.Steady-c.turn.progressAt > wait)
 }
 
 // answerCanvass lets Raft answer a candidate that could win. Others never reach
