@@ -96,7 +96,7 @@ type Core struct {
 	exchange *exchange
 	roster   *roster
 	clock    *membership.Clock
-	inbox    []parked
+	inbox    inbox
 	tally    tally
 	disk     disk
 	turn     turn

@@ -17,8 +17,6 @@ const (
 	listsInterval = 100 * time.Millisecond
 	// parkLimit is when an append that still cannot be checked is given up.
 	parkLimit = time.Second
-	// maxParked bounds the messages that wait from one sender.
-	maxParked = 16
 	// maxSlotLead is how far a block's slot may be ahead of our chain time.
 	maxSlotLead = 2
 )
@@ -29,16 +27,6 @@ var errNotYet = errors.New("not yet")
 // errOtherPast means that an append matches our log by its place, but not by its hash.
 // The liar may be an earlier proposer, and not the sender.
 var errOtherPast = errors.New("another past")
-
-// A parked message is an append or a canvass that waits its turn. Raft sees an
-// entry only once we hold its bodies and have checked and executed all of it.
-type parked struct {
-	raftMessage
-	from  chain.Validator
-	since time.Duration
-	// askAt is when we may next ask for the lists of one of its partial blocks.
-	askAt time.Duration
-}
 
 // parkedPartials yields the partial blocks that wait to join our chain, and who sent each.
 func (c *Core) parkedPartials() iter.Seq2[chain.Validator, *chain.Partial] {
@@ -77,22 +65,8 @@ func (c *Core) onRaft(from chain.Validator, m *raftMessage) {
 	if m.Kind == raftlog.KindAppend && m.Last().Index <= c.log.Last().Index+2*maxUnlocked {
 		c.noteProgress(m.Last())
 	}
-	waiting := 0
-	for _, p := range c.inbox {
-		if p.from != from {
-			continue
-		}
-		if p.Kind == m.Kind && p.Term == m.Term && p.Place == m.Place && len(p.Entries) == len(m.Entries) {
-			return // a repeat
-		}
-		waiting++
-	}
-	if waiting < maxParked && c.mayJoin(m.Term.Round()) {
-		c.inbox = append(c.inbox, parked{raftMessage: raftMessage{m.Message, slices.Clone(m.partials)}, from: from, since: c.now.Steady})
+	if c.mayJoin(m.Term.Round()) && c.inbox.park(c.now.Steady, from, m) {
 		c.exchange.repairAt = 0
-		slices.SortStableFunc(c.inbox, func(a, b parked) int {
-			return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Place.Index, b.Place.Index))
-		})
 	}
 }
 
@@ -282,13 +256,8 @@ func (c *Core) onWantLists(from chain.Validator, want *wantLists) {
 
 // onLists completes the parked partial blocks that have this hash. Decoding has checked the lists against it.
 func (c *Core) onLists(full *lists) {
-	for _, p := range c.inbox {
-		for i, partial := range p.partials {
-			if partial != nil && partial.Hash == full.Hash {
-				p.partials[i] = &chain.Partial{Header: partial.Header, Refs: full.Refs, Marks: full.Marks}
-				c.exchange.repairAt = 0
-			}
-		}
+	if c.inbox.complete(&full.Partial) {
+		c.exchange.repairAt = 0
 	}
 }
 

@@ -45,14 +45,7 @@ func (c *Core) repeatRequests() {
 // lacksEntries reports whether others have entries that are neither in our log nor waiting to join it.
 // If we are far behind, history must bring us closer first.
 func (c *Core) lacksEntries() bool {
-	reach := c.log.Last()
-	for i := range c.inbox {
-		if p := &c.inbox[i]; p.Kind == raftlog.KindAppend && (c.log.Has(p.Place) || p.Place.Index > c.log.Last().Index && p.Place.Index <= reach.Index) {
-			if p.Last().Compare(reach) > 0 {
-				reach = p.Last()
-			}
-		}
-	}
+	reach := c.inbox.reach(c.log)
 	ahead := func(p raftlog.Place) bool { return p.Compare(reach) > 0 && p.Index <= reach.Index+maxUnlocked }
 	for _, p := range c.roster.living() {
 		if ahead(p.last) {
