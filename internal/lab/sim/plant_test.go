@@ -54,7 +54,7 @@ var plants = []plant{
 		{"internal/protocol/consensus/rejoin.go", "witnesses.round + 2", "witnesses.round + 1"},
 	}},
 	{"support for a short log", forgot, []edit{
-		{"internal/protocol/consensus/rejoin.go", "if c.rejoin.trust >= diskProven {", "if true {"},
+		{"internal/protocol/consensus/rejoin.go", "if r.trust >= diskProven {", "if true {"},
 	}},
 	{"old disks taken on trust", forgot, []edit{
 		{"internal/protocol/consensus/rejoin.go", "t.count[diskUnproven]-minority", "t.count[diskUnproven]"},
@@ -77,7 +77,7 @@ var plants = []plant{
 // epochPlants are bugs in the change of epoch.
 var epochPlants = []plant{
 	{"rejoining that ends although the next epoch may have begun", forgot, []edit{
-		{"internal/protocol/consensus/rejoin.go", "if c.epochIsOver() && !c.mayJoin(c.head().Term.Round()) {", "if false {"},
+		{"internal/protocol/consensus/rejoin.go", "if c.epochIsOver() && !c.rejoin.mayJoin(c.head().Term.Round()) {", "if false {"},
 	}},
 	{"a proposer that streams beyond its epoch", "is not of epoch", []edit{
 		{"internal/protocol/consensus/propose.go", " && !c.epochIsOver()", ""},

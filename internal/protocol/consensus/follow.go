@@ -65,7 +65,7 @@ func (c *Core) onRaft(from chain.Validator, m *raftMessage) {
 	if m.Kind == raftlog.KindAppend && m.Last().Index <= c.log.Last().Index+2*maxUnlocked {
 		c.noteProgress(m.Last())
 	}
-	if c.mayJoin(m.Term.Round()) && c.inbox.park(c.now.Steady, from, m) {
+	if c.rejoin.mayJoin(m.Term.Round()) && c.inbox.park(c.now.Steady, from, m) {
 		c.exchange.repairAt = 0
 	}
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"iter"
 	"time"
 
 	"kestrel/chain"
@@ -103,43 +104,58 @@ func (t *testimony) missing(network *chain.Network, countUnproven bool) int {
 	return min(max(minority+1-remember, 0), absent)
 }
 
-// testimony sums up the witnesses that have reached a round and pass a test, ourselves included.
+// witnesses are the validators whose word counts just now, ourselves included.
 // A live peer's stance echoes our boot number, so it was made after our earlier runs had ended.
-func (c *Core) testimony(since chain.Round, counts func(*stance) bool) (t testimony, missing int) {
-	for witness := range c.stances(c.credible()) {
-		if witness.term.Round() >= max(since, c.Network.Epoch.FirstRound()) && counts(witness) {
+type witnesses struct {
+	network *chain.Network
+	stances iter.Seq[*stance]
+	now     time.Duration
+}
+
+// testimony sums up the witnesses that have reached a round and pass a test.
+func (r *rejoin) testimony(w witnesses, since chain.Round, counts func(*stance) bool) (t testimony, missing int) {
+	for witness := range w.stances {
+		if witness.term.Round() >= max(since, w.network.Epoch.FirstRound()) && counts(witness) {
 			t.add(witness)
 		}
 	}
-	return t, t.missing(c.Network, c.now.Steady-c.rejoin.bootedAt > stragglerGrace)
+	return t, t.missing(w.network, w.now-r.bootedAt > stragglerGrace)
 }
 
 func anyWitness(*stance) bool { return true }
 
-// findFence sets the fence. No round opens until a majority has synced the one before,
-// so none can be open that is more than one above the witnesses' highest.
-func (c *Core) findFence() {
-	if c.rejoin.fence != 0 {
-		return
+// findFence sets the fence, and reports whether it could. No round opens until a majority has
+// synced the one before, so none can be open that is more than one above the witnesses' highest.
+func (r *rejoin) findFence(w witnesses) bool {
+	witnesses, missing := r.testimony(w, 0, anyWitness)
+	if missing == 0 {
+		r.fence = witnesses.round + 2
 	}
-	if witnesses, missing := c.testimony(0, anyWitness); missing == 0 {
-		c.rejoin.fence = witnesses.round + 2
-		c.Log.Info("catching up before voting", "from_round", c.rejoin.fence, "locked", c.locked().Seq)
-	}
+	return missing == 0
 }
 
 // mayJoin reports whether we may answer a leader or a candidate of the round.
-func (c *Core) mayJoin(round chain.Round) bool { return c.rejoin.fence != 0 && round >= c.rejoin.fence }
+func (r *rejoin) mayJoin(round chain.Round) bool { return r.fence != 0 && round >= r.fence }
 
 // maySupport reports whether a candidate's log covers all that we may have forgotten: that is,
 // whether it covers the logs of enough witnesses. They must have passed our fence, so that they
 // can no longer add to a majority of an older round. One witness with a longer log cannot keep us out.
-func (c *Core) maySupport(candidate raftlog.Place) bool {
-	if c.rejoin.trust >= diskProven {
+func (r *rejoin) maySupport(w witnesses, candidate raftlog.Place) bool {
+	if r.trust >= diskProven {
 		return true
 	}
-	_, missing := c.testimony(c.rejoin.fence, func(witness *stance) bool { return candidate.Compare(witness.last) >= 0 })
+	_, missing := r.testimony(w, r.fence, func(witness *stance) bool { return candidate.Compare(witness.last) >= 0 })
 	return missing == 0
+}
+
+func (c *Core) witnesses() witnesses {
+	return witnesses{c.Network, c.stances(c.credible()), c.now.Steady}
+}
+
+func (c *Core) findFence() {
+	if c.rejoin.fence == 0 && c.rejoin.findFence(c.witnesses()) {
+		c.Log.Info("catching up before voting", "from_round", c.rejoin.fence, "locked", c.locked().Seq)
+	}
 }
 
 // finishRejoining ends the wait once we hold an entry from above the fence, and know the chain's time.
@@ -148,11 +164,11 @@ func (c *Core) maySupport(candidate raftlog.Place) bool {
 // If our epoch's last block is from below the fence, the next epoch may have begun before we started, and an earlier run
 // of us may have spoken in it. We then help to lock that block, but rejoin only in the next epoch.
 func (c *Core) finishRejoining() {
-	if c.epochIsOver() && !c.mayJoin(c.head().Term.Round()) {
+	if c.epochIsOver() && !c.rejoin.mayJoin(c.head().Term.Round()) {
 		return
 	}
 	knowsTime := !c.clock.Guessing() || c.log.Leading()
-	if round := c.log.Last().Term.Round(); !c.rejoin.done() && c.mayJoin(round) && knowsTime {
+	if round := c.log.Last().Term.Round(); !c.rejoin.done() && c.rejoin.mayJoin(round) && knowsTime {
 		c.rejoin.trust = diskRejoined
 		c.clock.Start()
 		c.gossip.news = true // the others may be waiting for the time
@@ -184,7 +200,7 @@ func (c *Core) waitingFor() (wait Wait) {
 	if !c.seat.held || c.rejoin.done() || c.rejoin.trust == diskProven && c.rejoin.fence != 0 {
 		return Wait{}
 	}
-	if _, wait.Missing = c.testimony(0, anyWitness); wait.Missing == 0 {
+	if _, wait.Missing = c.rejoin.testimony(c.witnesses(), 0, anyWitness); wait.Missing == 0 {
 		return Wait{}
 	}
 	for _, v := range c.Network.Voters() {

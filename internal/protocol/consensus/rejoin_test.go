@@ -8,6 +8,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/protocol/raftlog"
 	"kestrel/internal/state/store"
 )
 
@@ -104,6 +105,24 @@ func TestOperatorsCanVouchForTheirDisks(t *testing.T) {
 	c.nodes[3].TrustDisk()
 	c.expectProgress()
 	c.expectVerdict(c.running(), id, acceptance, api.StateFinal)
+}
+
+func TestARejoiningValidatorSupportsOnlyLogsThatCoverItsWitnesses(t *testing.T) {
+	network, r := chaintest.NewNetwork(3, 1, 0).Genesis.Network, rejoin{trust: diskEmpty}
+	testify := func(round chain.Round, lasts ...uint64) witnesses {
+		var stances []*stance
+		for _, last := range lasts {
+			stances = append(stances, &stance{promises: promises{round.Start(), raftlog.Place{Index: last}, diskRejoined}})
+		}
+		return witnesses{network: network, stances: slices.Values(stances)}
+	}
+	if r.findFence(testify(7, 5)) || !r.findFence(testify(7, 5, 6)) || r.mayJoin(8) || !r.mayJoin(9) {
+		t.Fatalf("its fence is %d, want 9 once there are two witnesses", r.fence)
+	}
+	short, long := raftlog.Place{Index: 5}, raftlog.Place{Index: 6}
+	if r.maySupport(testify(8, 5, 6), long) || r.maySupport(testify(9, 5, 6), short) || !r.maySupport(testify(9, 5, 6), long) {
+		t.Error("it should support only the longer log, and only once its witnesses have passed the fence")
+	}
 }
 
 func TestHowManyWitnessesFortyValidatorsNeed(t *testing.T) {

@@ -32,7 +32,7 @@ func (c *Core) repeatRequests() {
 	leaderTerm := max(term, c.turn.newest.Term)
 	leader := leaderTerm.Proposer()
 	switch {
-	case leader == c.Self || !c.Network.Has(leader) || !c.mayJoin(leaderTerm.Round()) || !c.lacksEntries():
+	case leader == c.Self || !c.Network.Has(leader) || !c.rejoin.mayJoin(leaderTerm.Round()) || !c.lacksEntries():
 		c.repeats.entriesAt = 0
 	case c.repeats.entriesAt == 0:
 		c.repeats.entriesAt = now + reorderTime + max(c.roster.Queue, c.roster.peers[leader].Queue)

@@ -142,7 +142,7 @@ func (c *Core) campaign(round chain.Round) {
 
 // failOver opens a round in which nobody leads yet.
 func (c *Core) failOver(round chain.Round) {
-	if c.mayJoin(c.log.Term().Round()) {
+	if c.rejoin.mayJoin(c.log.Term().Round()) {
 		c.turn.failures = min(c.turn.failures+1, maxFailures)
 	}
 	c.openRound(round)
@@ -198,7 +198,7 @@ func (c *Core) joinRound(term chain.Term) {
 
 // chosen reports whether we are the one to campaign in a failover's round.
 func (c *Core) chosen(round chain.Round) bool {
-	if c.disk.durable.term < round.Start() || !c.mayJoin(round) || !c.maySupport(c.log.Last()) || c.head().Marks == nil {
+	if c.disk.durable.term < round.Start() || !c.rejoin.mayJoin(round) || !c.rejoin.maySupport(c.witnesses(), c.log.Last()) || c.head().Marks == nil {
 		return false
 	}
 	e := election{round: round, seats: c.Network.Size(), self: c.Self, own: c.stance(), shortest: c.log.Last()}
@@ -230,7 +230,7 @@ func (c *Core) answerCanvass(p *parked, behind bool) error {
 		return nil
 	case handover && (waited < reorderTime+2*c.roster.Queue || behind && waited < progressTimeout || c.awaitsBodies()):
 		return errNotYet // once we answer, we can no longer take the closing partial block from its proposer
-	case !c.maySupport(p.Place):
+	case !c.rejoin.maySupport(c.witnesses(), p.Place):
 		return errNotYet
 	}
 	c.turn.supported, c.turn.progressAt = round, c.now.Steady

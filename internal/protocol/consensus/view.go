@@ -118,4 +118,4 @@ func (c *Core) resuming() bool {
 
 // caughtUp reports whether we hold a lock from after our start. Until then, our final
 // block may be older than one that an earlier run has shown: locks are not synced.
-func (c *Core) caughtUp() bool { return c.rejoin.done() && c.mayJoin(c.locked().Term.Round()) }
+func (c *Core) caughtUp() bool { return c.rejoin.done() && c.rejoin.mayJoin(c.locked().Term.Round()) }
