@@ -1,7 +1,7 @@
 // Package catchup brings a validator what the others have locked while it was away, and serves the same to them.
 //
 // A Fetcher decides when to ask and whom. A Server answers, with runs of certified partial blocks or with a
-// snapshot. A TileExchange fetches the hashes that a snapshot skipped. None of them changes the chain itself:
+// snapshot. A TileExchange fetches the hashes that a snapshot skipped, and an EpochAsker the later epochs. None of them changes the chain itself:
 // the Fetcher hands what it got to a Chain, which checks and applies it.
 //
 // The package is pure: its caller tells it the time and carries the messages.

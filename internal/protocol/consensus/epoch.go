@@ -2,17 +2,11 @@ package consensus
 
 import (
 	"slices"
-	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/protocol/catchup"
 	"kestrel/internal/protocol/raftlog"
-)
-
-const (
-	// epochPatience is how long we wait for the votes that ended our epoch, once a peer has
-	// left it, before we ask for the proof. epochInterval is how often we then ask.
-	epochPatience, epochInterval = 30 * time.Millisecond, 100 * time.Millisecond
 )
 
 // A seat is the validator's place in the latest committee.
@@ -24,10 +18,8 @@ type seat struct {
 	// keys are all that the operator has given us.
 	keys []chain.PrivateKey
 	// held says that one of them is the seat's, and that the replica can follow the epoch. Otherwise we do nothing.
-	held bool
-	// askAt is when to ask for later epochs, or 0 if no peer is in one. asked is whom we asked last.
-	askAt time.Duration
-	asked chain.Validator
+	held  bool
+	asker catchup.EpochAsker
 }
 
 // AddKey gives the validator a key, which it uses whenever the committee names that for its seat.
@@ -181,15 +173,8 @@ func (c *Core) askForEpochs() {
 			ahead = append(ahead, v)
 		}
 	}
-	switch s := &c.seat; {
-	case len(ahead) == 0:
-		s.askAt = 0
-	case s.askAt == 0:
-		s.askAt = c.now.Steady + epochPatience
-	case c.now.Steady >= s.askAt:
-		next, _ := slices.BinarySearch(ahead, s.asked+1)
-		s.asked, s.askAt = ahead[next%len(ahead)], c.now.Steady+epochInterval
-		c.Host.Send(s.asked, Urgent, appendNumbers([]byte{kindWantEpochs}, uint64(c.Network.Epoch)))
+	if peer, ok := c.seat.asker.Next(c.now.Steady, ahead); ok {
+		c.Host.Send(peer, Urgent, appendNumbers([]byte{kindWantEpochs}, uint64(c.Network.Epoch)))
 	}
 }
 
