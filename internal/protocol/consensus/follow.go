@@ -55,7 +55,7 @@ func (c *Core) onRaft(from chain.Validator, m *raftMessage) {
 	if m.Term < c.log.Term() || !c.plausible(m.Term) {
 		return
 	}
-	if m.Kind == raftlog.KindAppendReply || m.Kind == raftlog.KindCanvassReply {
+	if m.Kind == raftlog.KindAppendReply || m.Kind == raftlog.KindVoteReply {
 		if m.Term == c.log.Term() {
 			c.log.Step(from, m.Message)
 		}
@@ -78,8 +78,8 @@ func (c *Core) drainInbox() {
 		switch {
 		case p.Term < c.log.Term() || c.now.Steady-p.since > parkLimit || c.shuns(p.from):
 		case len(c.disk.waiting) >= maxUnsynced:
-		case p.Kind == raftlog.KindCanvass:
-			err = c.answerCanvass(&p, len(waiting) > 0)
+		case p.Kind == raftlog.KindVoteRequest:
+			err = c.answerVoteRequest(&p, len(waiting) > 0)
 		default:
 			err = c.follow(&p, len(waiting) > 0)
 		}

@@ -157,7 +157,7 @@ func (h hostile) reply(victim *node) {
 		Kind: raftlog.Kind(rapid.IntRange(1, 3).Draw(h.t, "kind")), Term: victim.log.Term(), Place: h.place(victim.log.Last()),
 		Refused: rapid.Bool().Draw(h.t, "refused"), Hint: h.near(victim.locked().Index, "hint"),
 	}
-	if m.Kind == raftlog.KindCanvass {
+	if m.Kind == raftlog.KindVoteRequest {
 		m.Term = h.term(victim)
 	}
 	h.tell([]*node{victim}, encodeRaft(&m))

@@ -12,7 +12,7 @@ import (
 // maxParked bounds the messages that wait from one sender.
 const maxParked = 16
 
-// A parked message is an append or a canvass that waits its turn. Raft sees an
+// A parked message is an append or a vote request that waits its turn. Raft sees an
 // entry only once we hold its bodies and have checked and executed all of it.
 type parked struct {
 	raftMessage

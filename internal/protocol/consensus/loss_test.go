@@ -27,8 +27,8 @@ func (c *cluster) loseFirst(matches func(packet) bool) {
 func TestNoProgressDependsOnOneDelivery(t *testing.T) {
 	for name, matches := range map[string]func(packet) bool{
 		"appends":        func(p packet) bool { return p.isRaft(raftlog.KindAppend) },
-		"vote requests":  func(p packet) bool { return p.isRaft(raftlog.KindCanvass) },
-		"their answers":  func(p packet) bool { return p.isRaft(raftlog.KindCanvassReply) },
+		"vote requests":  func(p packet) bool { return p.isRaft(raftlog.KindVoteRequest) },
+		"their answers":  func(p packet) bool { return p.isRaft(raftlog.KindVoteReply) },
 		"sub-blocks":     func(p packet) bool { return p.data[0] == kindSubBlock },
 		"asking for one": func(p packet) bool { return p.data[0] == kindSubBlock || p.data[0] == kindWantBodies },
 	} {

@@ -114,7 +114,7 @@ type raftMessage struct {
 func encodeRaft(m *raftlog.Message) []byte { return m.Append([]byte{kindRaft}) }
 
 func (m *raftMessage) check(network *chain.Network, from chain.Validator) error {
-	if (m.Kind == raftlog.KindAppend || m.Kind == raftlog.KindCanvass) && m.Term.Proposer() != from {
+	if (m.Kind == raftlog.KindAppend || m.Kind == raftlog.KindVoteRequest) && m.Term.Proposer() != from {
 		return fmt.Errorf("term %d is not validator %d's to lead", m.Term, from)
 	}
 	m.partials = make([]*chain.Partial, len(m.Entries))

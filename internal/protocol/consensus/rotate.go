@@ -183,7 +183,7 @@ func (c *Core) stances(peers iter.Seq2[chain.Validator, *peer]) iter.Seq[*stance
 }
 
 // joinRound follows a peer into a later round. A handover's round is left to its
-// canvass, which waits for the closing partial block.
+// vote request, which waits for the closing partial block.
 func (c *Core) joinRound(term chain.Term) {
 	round := term.Round()
 	missed := (c.stalled() || round > c.log.Term().Round()+1) && len(c.inbox) == 0
@@ -217,9 +217,9 @@ func (c *Core) chosen(round chain.Round) bool {
 	return e.isOurs(c.Network.Quorum(), max(c.locked().Term.Round(), c.firstRound())) && (wait == 0 || c.now.Steady-c.turn.progressAt > wait)
 }
 
-// answerCanvass lets Raft answer a candidate that could win. Others never reach
+// answerVoteRequest lets Raft answer a candidate that could win. Others never reach
 // Raft, which would give up a healthy proposer for their higher term.
-func (c *Core) answerCanvass(p *parked, behind bool) error {
+func (c *Core) answerVoteRequest(p *parked, behind bool) error {
 	round, waited := p.Term.Round(), c.now.Steady-p.since
 	handover := round > c.log.Term().Round() && p.Place.Compare(c.log.Last()) > 0
 	switch {

@@ -70,11 +70,11 @@ func TestNoCandidateIsSupportedBeforeTheSync(t *testing.T) {
 		n.diskHangs = true
 	}
 	c.lose = func(p packet) bool {
-		c.expect(!p.isRaft(raftlog.KindCanvassReply), "validator %d answered a canvass before its sync", p.from)
+		c.expect(!p.isRaft(raftlog.KindVoteReply), "validator %d answered a vote request before its sync", p.from)
 		return false
 	}
 	c.run(200 * time.Millisecond)
-	c.expect(proposer.log.Term().Proposer() == next.Self, "the successor did not canvass")
+	c.expect(proposer.log.Term().Proposer() == next.Self, "the successor did not ask for votes")
 }
 
 func TestTheHolderFinishesADeadProposersBlock(t *testing.T) {

@@ -115,7 +115,7 @@ func (l *Log) Raise(term chain.Term) {
 	}
 }
 
-// Campaign canvasses for our own term of the round, which must be above the current term.
+// Campaign vote requests for our own term of the round, which must be above the current term.
 func (l *Log) Campaign(round chain.Round) {
 	l.Raise(round.Term(l.self) - 1)
 	must(l.node.Campaign())
@@ -167,7 +167,7 @@ func (l *Log) Campaigning() bool { return l.status.RaftState == raft.StateCandid
 // RepeatCampaign asks a validator for its vote again.
 func (l *Log) RepeatCampaign(to chain.Validator) {
 	if l.Campaigning() {
-		l.send(to, Message{Kind: KindCanvass, Term: l.Term(), Place: l.last})
+		l.send(to, Message{Kind: KindVoteRequest, Term: l.Term(), Place: l.last})
 	}
 }
 
@@ -237,7 +237,7 @@ func (l *Log) settle() {
 }
 
 var types = []pb.MessageType{
-	KindAppend: pb.MsgApp, KindAppendReply: pb.MsgAppResp, KindCanvass: pb.MsgVote, KindCanvassReply: pb.MsgVoteResp,
+	KindAppend: pb.MsgApp, KindAppendReply: pb.MsgAppResp, KindVoteRequest: pb.MsgVote, KindVoteReply: pb.MsgVoteResp,
 }
 
 func (l *Log) post(m *pb.Message) {

@@ -126,7 +126,7 @@ func TestLockedEntriesAreLetGo(t *testing.T) {
 func TestAFalseAcknowledgementDoesNotBindTheLog(t *testing.T) {
 	g := newGroup(3)
 	g[0].Campaign(1)
-	g[0].Step(2, Message{Kind: KindCanvassReply, Term: g[0].Term()})
+	g[0].Step(2, Message{Kind: KindVoteReply, Term: g[0].Term()})
 	g[0].Step(2, Message{Kind: KindAppendReply, Term: g[0].Term(), Place: g[0].Last()})
 	g[0].Drain()
 
@@ -164,7 +164,7 @@ func hostileSteps(t *rapid.T) {
 		},
 		"lead": func(*rapid.T) {
 			l.Campaign(l.Term().Round() + 1)
-			l.Step(1, Message{Kind: KindCanvassReply, Term: l.Term()})
+			l.Step(1, Message{Kind: KindVoteReply, Term: l.Term()})
 			l.Propose([]byte{1})
 		},
 		"lock": func(*rapid.T) { locked = l.Last(); l.Lock(locked.Index) },
@@ -179,7 +179,7 @@ func hostileSteps(t *rapid.T) {
 func FuzzMessage(f *testing.F) {
 	f.Add((&Message{Kind: KindAppend, Term: 9, Place: origin, Entries: []Entry{{Term: 9}, {9, []byte("data")}}}).Append(nil))
 	f.Add((&Message{Kind: KindAppendReply, Term: 9, Place: origin, Refused: true, Hint: 3}).Append(nil))
-	f.Add((&Message{Kind: KindCanvass, Term: 9, Place: origin}).Append(nil))
+	f.Add((&Message{Kind: KindVoteRequest, Term: 9, Place: origin}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		m, err := chain.Decode[Message](data)
 		if err != nil {

@@ -42,12 +42,12 @@ type Entry struct {
 // A Kind is one of the four Raft messages that validators exchange.
 type Kind uint8
 
-// The kinds. Raft calls a canvass a vote request; here a vote is always a signed ballot.
+// The kinds. A vote request and its reply elect a leader. Everywhere else a vote is a signed ballot.
 const (
 	KindAppend Kind = iota
 	KindAppendReply
-	KindCanvass
-	KindCanvassReply
+	KindVoteRequest
+	KindVoteReply
 )
 
 // maxEntries is the most entries in one message.
@@ -59,7 +59,7 @@ type Message struct {
 	Kind Kind
 	Term chain.Term
 	// Place is the entry before Entries in an append, and the end of the log in a
-	// canvass. In an append's reply it has the index accepted or refused.
+	// vote request. In an append's reply it has the index accepted or refused.
 	Place   Place
 	Entries []Entry
 	Refused bool
@@ -90,7 +90,7 @@ func (m *Message) Read(d *chain.Decoder) {
 		d.Require(m.Entries[i].Term >= term, "terms fall")
 		term = m.Entries[i].Term
 	}
-	d.Require(m.Kind <= KindCanvassReply, "unknown kind of Raft message")
+	d.Require(m.Kind <= KindVoteReply, "unknown kind of Raft message")
 	d.Require(m.Term > 0 && m.Term >= term, "an entry from a later term")
 	d.Require(m.Kind == KindAppend == (len(m.Entries) > 0), "entries out of place")
 }
