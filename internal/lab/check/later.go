@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/bits"
+	"runtime"
 	"slices"
+	"sync"
 
 	"kestrel/chain"
 	"kestrel/internal/lab/history"
@@ -46,17 +48,32 @@ func (m *model) addLater(records []*history.Later) error {
 	}
 	prefixBits := bits.Len(uint(len(later)) / 4)
 	*l = laterAccounts{account(treasury), first.Balance, make([]account, len(later)), make([]uint32, 1<<prefixBits+1), 64 - prefixBits}
-	for _, address := range later {
-		l.starts[l.prefix(address)]++
-	}
+	l.visit(later, func(_ int, prefix uint64) { l.starts[prefix]++ })
 	for i := range l.starts[1:] {
 		l.starts[i+1] += l.starts[i]
 	}
-	for i, address := range later { // Each prefix's end counts down to its start.
-		l.starts[l.prefix(address)]--
-		l.byPrefix[l.starts[l.prefix(address)]] = account(len(m.opening) + i)
-	}
+	l.visit(later, func(i int, prefix uint64) { // Each prefix's end counts down to its start.
+		l.starts[prefix]--
+		l.byPrefix[l.starts[prefix]] = account(len(m.opening) + i)
+	})
 	return nil
+}
+
+// visit makes a call for each address. Each call misses the caches, which for 100 million
+// would take one core a minute. So every core takes those with its own range of prefixes.
+func (l *laterAccounts) visit(addresses []chain.Address, call func(i int, prefix uint64)) {
+	var all sync.WaitGroup
+	share := uint64(len(l.starts)/runtime.GOMAXPROCS(0) + 1)
+	for first := uint64(0); first < uint64(len(l.starts)); first += share {
+		all.Go(func() {
+			for i := range addresses {
+				if prefix := l.prefix(addresses[i]); prefix-first < share {
+					call(i, prefix)
+				}
+			}
+		})
+	}
+	all.Wait()
 }
 
 func (m *model) findLater(address chain.Address) (account, bool) {
