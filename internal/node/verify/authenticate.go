@@ -9,6 +9,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/protocol/lane"
+	"kestrel/internal/state/ledger"
 )
 
 // A block has passed every check that needs no other block.
@@ -21,6 +22,8 @@ type partial struct {
 	chain.Whole
 	// receipts are those of the sub-blocks' payments, with the outcomes that the header signs.
 	receipts []chain.Receipt
+	// parties are found just before the block is executed.
+	parties []ledger.Parties
 }
 
 // authenticate without bodies leaves each partial block's Whole with only its header.
@@ -49,7 +52,7 @@ func authenticate(network *chain.Network, served *api.Block, bodies bool) (*bloc
 		if err != nil {
 			return nil, fmt.Errorf("partial block %d: %w", p.Header.Seq, err)
 		}
-		b.partials = append(b.partials, partial{whole, p.Receipts})
+		b.partials = append(b.partials, partial{Whole: whole, receipts: p.Receipts})
 	}
 	return b, nil
 }

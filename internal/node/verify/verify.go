@@ -244,6 +244,7 @@ func (r *replay) apply(b *block) (err error) {
 	var layer *ledger.Layer
 	if r.ledger != nil {
 		layer = r.ledger.Base()
+		sideBySide(len(b.partials), func(i int) { b.partials[i].parties = r.ledger.Resolve(nil, b.partials[i].receipts) })
 	}
 	summary := r.summary
 	for i := range b.partials {
@@ -295,7 +296,7 @@ func (r *replay) execute(parent *ledger.Layer, p *partial, summary *Summary) (*l
 	if err := r.checkEpoch(parent.Governance(), &p.Header); err != nil {
 		return nil, err
 	}
-	layer, err := r.ledger.Verify(parent, r.Network.CommitteeOf(p.Term.Epoch()), p.Slot, p.receipts, nil)
+	layer, err := r.ledger.Verify(parent, r.Network.CommitteeOf(p.Term.Epoch()), p.Slot, p.receipts, p.parties)
 	if err != nil {
 		return nil, fmt.Errorf("executing partial block %d does not give its receipts root: %w", p.Seq, err)
 	}
