@@ -29,7 +29,9 @@ func newAddressIndex(accounts int) addressIndex {
 	return x
 }
 
-func (x *addressIndex) shardOf(hash uint64) *shard { return &x.shards[hash>>(64-shardBits)] }
+func shardNumber(hash uint64) int { return int(hash >> (64 - shardBits)) }
+
+func (x *addressIndex) shardOf(hash uint64) *shard { return &x.shards[shardNumber(hash)] }
 
 // find returns the first account with this hash for which matches is true.
 func (x *addressIndex) find(hash uint64, matches func(account) bool) (account, bool) {

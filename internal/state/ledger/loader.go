@@ -78,26 +78,31 @@ func (l *Loader) addBucket(i int, data []byte) error {
 }
 
 // Index makes the accounts of a piece findable. It must follow the piece's Add, once, and calls of it must take turns.
-func (l *Loader) Index(i int) {
+func (l *Loader) Index(i int) { l.IndexShare(i, 0, 1) }
+
+// IndexShare does one of so many shares of Index. Calls for different shares may run side by side.
+func (l *Loader) IndexShare(i, share, shares int) {
 	if i < l.manifest.sections {
-		l.accounts.index.addSection(&l.accounts.sections[i])
+		l.accounts.index.addSection(&l.accounts.sections[i], share, shares)
 	}
 }
 
-func (x *addressIndex) addSection(s *section) {
-	hashes := make([]uint64, 0, 2*warmRun)
+// addSection adds those of a section's later accounts that fall into one share of the shards.
+func (x *addressIndex) addSection(s *section, share, shares int) {
+	hashes, numbers := make([]uint64, 0, 2*warmRun), make([]account, 0, 2*warmRun)
 	var sum uint64
-	for number := s.firstLater; int(number-s.first) < len(s.balances); hashes = hashes[:0] {
-		// As in warmed, reading ahead lets the cache misses overlap.
-		for rest := s.later[int(number-s.firstLater)*addressSize:]; len(rest) > 0 && len(hashes) < cap(hashes); rest = rest[addressSize:] {
-			hashes = append(hashes, hashAddress(rest[:addressSize]))
+	for next, end := s.firstLater, s.first+account(len(s.balances)); next < end; hashes, numbers = hashes[:0], numbers[:0] {
+		for ; next < end && len(hashes) < cap(hashes); next++ {
+			address := s.laterAddress(next)
+			if hash := hashAddress(address[:]); shardNumber(hash)*shares>>shardBits == share {
+				hashes, numbers = append(hashes, hash), append(numbers, next)
+			}
 		}
-		for _, hash := range hashes {
+		for _, hash := range hashes { // As in warmed, reading ahead lets the cache misses overlap.
 			sum += x.peek(hash)
 		}
-		for _, hash := range hashes {
-			x.add(hash, number)
-			number++
+		for i, hash := range hashes {
+			x.add(hash, numbers[i])
 		}
 	}
 	runtime.KeepAlive(sum)
@@ -125,7 +130,7 @@ func (l *Ledger) OpenAccounts(funder chain.Address, addresses []chain.Address, b
 	}
 	a.index = newAddressIndex(len(addresses))
 	for i := range a.sections {
-		a.index.addSection(&a.sections[i])
+		a.index.addSection(&a.sections[i], 0, 1)
 	}
 	number, _ := a.find(&funder)
 	a.setBalance(number, a.balance(number)-balance*chain.Amount(len(addresses)))

@@ -10,8 +10,12 @@ import (
 	"kestrel/internal/state/store"
 )
 
-// piecesAtOnce is how many of a checkpoint's pieces are read and checked side by side.
-const piecesAtOnce = 32
+const (
+	// piecesAtOnce is how many of a checkpoint's pieces are read and checked side by side.
+	piecesAtOnce = 64
+	// indexShares is how many goroutines index them. Each hashes every address, so more would waste processor time.
+	indexShares = 4
+)
 
 // loadCheckpoint starts from the latest checkpoint that the rows have reached, or from the genesis.
 // A later one was saved just before a crash that lost the rows which go with it.
@@ -98,7 +102,7 @@ func (r *Reader) wholePiece(i int, piece ledger.Piece, own func(i int) ([]byte, 
 	return slices.Concat(addresses, data), err
 }
 
-// loadLedger reads and checks every piece. Only indexing cannot be done side by side, so it runs beside the next pieces.
+// loadLedger reads and checks every piece. It indexes some pieces while it checks the next.
 func (r *Reader) loadLedger(head *snapshotHead, own func(i int) ([]byte, error)) (*ledger.Ledger, error) {
 	pieces, loader := head.manifest.Pieces, ledger.NewLoader(r.genesis.Opening, head.manifest)
 	load := func(i int) error {
@@ -110,13 +114,13 @@ func (r *Reader) loadLedger(head *snapshotHead, own func(i int) ([]byte, error))
 	}
 	for added, indexed := 0, 0; indexed < len(pieces); {
 		failures := make([]error, min(len(pieces)-added, piecesAtOnce))
-		r.sideBySide(len(failures)+1, func(j int) {
-			if j < len(failures) {
-				failures[j] = load(added + j)
+		r.sideBySide(indexShares+len(failures), func(j int) {
+			if j >= indexShares {
+				failures[j-indexShares] = load(added + j - indexShares)
 				return
 			}
 			for i := indexed; i < added; i++ {
-				loader.Index(i)
+				loader.IndexShare(i, j, indexShares)
 			}
 		})
 		if err := cmp.Or(failures...); err != nil {
