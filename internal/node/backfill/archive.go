@@ -71,11 +71,15 @@ type seeds struct {
 	urls        []string
 	credentials socket.Credentials
 	client      *http.Client
-	next        int
+	// asked is the latest seed, and askedAt when.
+	asked   int
+	askedAt time.Time
+	// shunned holds for each seed the time until which the others are asked first.
+	shunned []time.Time
 }
 
 func newSeeds(urls []string, credentials socket.Credentials) *seeds {
-	return &seeds{urls: urls, credentials: credentials, client: &http.Client{
+	return &seeds{urls: urls, credentials: credentials, asked: len(urls) - 1, shunned: make([]time.Time, len(urls)), client: &http.Client{
 		Transport: &http.Transport{TLSClientConfig: credentials.TLS, IdleConnTimeout: transferPatience}, Timeout: transferPatience,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
@@ -83,9 +87,9 @@ func newSeeds(urls []string, credentials socket.Credentials) *seeds {
 
 func (s *seeds) count() int { return len(s.urls) }
 
-// ask stays with a seed for as long as it has something. Seeds are few, and one that is down may cost a long wait.
+// ask takes the seeds in turn. Each rests after an answer, so together they give more than one would.
 func (s *seeds) ask(ctx context.Context, w *want) (source any, answer []byte) {
-	url := s.urls[s.next]
+	url := s.choose(time.Now())
 	answer, err := s.post(ctx, url, w.encode())
 	if err != nil {
 		answer = nil
@@ -93,7 +97,23 @@ func (s *seeds) ask(ctx context.Context, w *want) (source any, answer []byte) {
 	return url, answer
 }
 
-func (s *seeds) passOver() { s.next = (s.next + 1) % len(s.urls) }
+// choose returns the next seed that is not shunned, or if all are, the one that is so for the shortest time.
+func (s *seeds) choose(now time.Time) (url string) {
+	left := func(i int) time.Duration { return max(s.shunned[i].Sub(now), 0) }
+	first := s.asked + 1
+	s.asked, s.askedAt = first%len(s.urls), now
+	for turn := range s.urls {
+		if i := (first + turn) % len(s.urls); left(i) < left(s.asked) {
+			s.asked = i
+		}
+	}
+	return s.urls[s.asked]
+}
+
+// passOver shuns a seed for so long that asking it again takes at most a twentieth of our time.
+func (s *seeds) passOver() {
+	s.shunned[s.asked] = time.Now().Add(20 * (time.Since(s.askedAt) + retryPause))
+}
 
 func (s *seeds) post(ctx context.Context, url string, body []byte) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(url, "/")+Path, bytes.NewReader(body))

@@ -129,6 +129,7 @@ func (b *Backfill) Run(ctx context.Context) {
 func (b *Backfill) fetch(ctx context.Context) {
 	for wait.For(ctx, lookInterval) {
 		pace := newPacer(ctx, b.Host)
+		pace.tireless = b.Mesh == nil // An archive has to keep up with the chain, and has no votes to make way for.
 		b.fetchBodies(ctx, pace)
 		if gap, _ := b.Replica.Gap(pace.rest); gap != nil {
 			b.Log.Info("fetching missing history", "blocks", b.Replica.Missing())

@@ -21,10 +21,12 @@ const (
 
 // A pacer keeps one goroutine slow.
 type pacer struct {
-	ctx   context.Context
-	host  Host
-	since time.Time
-	owed  time.Duration
+	ctx  context.Context
+	host Host
+	// tireless rests only while the node is busy.
+	tireless bool
+	since    time.Time
+	owed     time.Duration
 }
 
 func newPacer(ctx context.Context, host Host) *pacer {
@@ -37,7 +39,7 @@ func (p *pacer) start() { p.since = time.Now() }
 // rest pays for the work since the last start or rest, and then waits until the node is idle.
 func (p *pacer) rest(bytes int) {
 	p.owed += max(restFactor*time.Since(p.since), time.Duration(bytes)*time.Second/bytesPerSecond)
-	if p.owed >= shortestRest {
+	if p.owed >= shortestRest && !p.tireless {
 		wait.For(p.ctx, min(p.owed, longestRest))
 		p.owed = 0
 	}
