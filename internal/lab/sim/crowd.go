@@ -37,7 +37,7 @@ func (c *crowd) act() {
 	}
 	demand := s.demandAt(w.now)
 	for range c.arrivals(demand.spread) {
-		c.send(chain.Validator(w.IntN(w.size)), false)
+		c.send(c.anyLane(), false)
 	}
 	for range c.arrivals(demand.hotShoppers) {
 		c.send(s.hot, false)
@@ -45,6 +45,15 @@ func (c *crowd) act() {
 	for range c.arrivals(demand.bulkPayer) {
 		c.send(s.hot, true)
 	}
+}
+
+func (c *crowd) anyLane() chain.Validator {
+	weights := c.w.scenario.laneWeights
+	if weights == nil {
+		return chain.Validator(c.w.IntN(c.w.size))
+	}
+	lane, _ := slices.BinarySearch(weights, c.w.Float64()*weights[len(weights)-1])
+	return chain.Validator(lane)
 }
 
 // arrivals returns how many payments come in one tick, if they come at random at this rate.

@@ -29,6 +29,11 @@ type scenario struct {
 	thin []chain.Validator
 	// uplinksOnly says that thin validators can still receive as much as before.
 	uplinksOnly bool
+	// betweenSites says that it is the links between the sites that shrink, and not the validators' own.
+	betweenSites bool
+	// atPeak puts the validators in the five regions, and laneWeights are then the running totals of their lanes' shares.
+	atPeak      bool
+	laneWeights []float64
 	phases      []phase
 }
 
@@ -72,6 +77,9 @@ const (
 
 // drawLoadedPlan draws the plan of a loaded weather.
 func drawLoadedPlan(d dice, weather Weather) plan {
+	if slices.Contains(peakWeathers, weather) {
+		return drawPeakPlan(d, weather)
+	}
 	p := plan{
 		weather: weather, size: pick(d, 4, 5, 5, 6, 7, 8, 9), readerCount: pick(d, 0, 0, 1), latency: pick(d, 10*ms, 25*ms, 40*ms),
 		syncTime: pick(d, ms, 4*ms, 10*ms), skew: pick(d, 0, 5*ms, 20*ms), sendGap: 100 * ms, checkpointEvery: 60,

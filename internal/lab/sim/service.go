@@ -59,11 +59,7 @@ func (s *service) start() {
 	for _, p := range script.phases {
 		w.after(p.start, func() {
 			w.say("PHASE: %s, %.0f payments a second", p.name, p.total())
-			for _, v := range script.thin {
-				if w.network.transport.resize(v, script.limits.links); p.shrunk != 0 {
-					w.network.transport.resize(v, p.shrunk)
-				}
-			}
+			w.network.transport.shrink(p.shrunk)
 		})
 	}
 	w.every(crowdTick, crowdTick, (&crowd{w: w}).act)
@@ -175,7 +171,8 @@ func (s *service) narrate() {
 			received, sent = append(received, int(p.view.Load.Received.Lateness/ms)), append(sent, int(p.view.Load.Sent.Lateness/ms))
 		}
 	}
-	s.w.say("LOAD: %d asked, %d refused, %d locked; limits %v, backlogs %v, lateness received %v and sent %v",
-		s.recent.asked[0], s.recent.refused[0], s.recent.finalized, limits, backlogs, received, sent)
+	s.w.say("LOAD: %d asked, %d refused, %d locked; limits %v, backlogs %v, lateness received %v and sent %v; bytes by class %v",
+		s.recent.asked[0], s.recent.refused[0], s.recent.finalized, limits, backlogs, received, sent, s.w.network.transport.recentBytes)
 	s.recent = tally{}
+	clear(s.w.network.transport.recentBytes[:])
 }

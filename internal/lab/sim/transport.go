@@ -28,6 +28,8 @@ type transport struct {
 	streams [][]streamPair
 	// scarce says, by sender, that sub-blocks get no parity.
 	scarce []bool
+	// recentBytes counts the messages of each class, for the transcript.
+	recentBytes [consensus.Bulk + 1]int
 }
 
 type streamPair struct{ live, bulk *stream }
@@ -44,6 +46,7 @@ func newTransport(w *world) *transport {
 
 // carry calls deliver when a message of this size has arrived whole, unless it is lost.
 func (t *transport) carry(from, to chain.Validator, class consensus.Class, size int, deliver func()) {
+	t.recentBytes[class] += size
 	streams, near := t.streams[from][to], 2*t.latency[from][to] < nearRoundTrip
 	switch blocked := t.w.scenario.udpBlocked; {
 	case class == consensus.Bulk:

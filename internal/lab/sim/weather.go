@@ -48,6 +48,14 @@ const (
 	largeHotLane          Weather = "hot-lane-large"
 )
 
+// These are loaded weathers at full size. See peak.go.
+const (
+	peakOnTightLinks  Weather = "peak-tight"
+	peakShrink        Weather = "peak-shrink"
+	peakRegionsShrink Weather = "peak-shrink-regions"
+	peakThin          Weather = "peak-thin"
+)
+
 // loadedShare is the share of seeds that get a loaded weather. Each costs as much as ten or twenty storms.
 const loadedShare = 0.02
 
@@ -63,10 +71,14 @@ var (
 		loopOverload, loopOverloadWithSlack, linkOverload, siteOverload, regionOverload, shrunkLinks, shrunkShortQueues,
 		thinLinks, busyThinLinks, thinUplinks, largeHotLane,
 	}
+	// peakWeathers are too slow to be drawn.
+	peakWeathers = []Weather{peakOnTightLinks, peakShrink, peakRegionsShrink, peakThin}
 )
 
 // Weathers returns all that can be chosen.
-func Weathers() []Weather { return slices.Concat(lightWeathers, loadedWeathers, unmetWeathers) }
+func Weathers() []Weather {
+	return slices.Concat(lightWeathers, loadedWeathers, unmetWeathers, peakWeathers)
+}
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (w *Weather) UnmarshalText(text []byte) error {

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"cmp"
 	"math"
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/transport/netem"
 )
 
 const (
@@ -54,19 +56,25 @@ type wires struct {
 
 func newWires(w *world) *wires {
 	n := &wires{w: w, up: make([]pipe, w.size), down: make([]pipe, w.size), between: map[[2]int]*pipe{}, firstLoss: make([]time.Duration, w.size)}
-	n.place()
-	for a := range w.size {
-		n.resize(chain.Validator(a), w.scenario.limits.links)
-		for b := range w.size {
-			if sites := [2]int{n.site[a], n.site[b]}; sites[0] != sites[1] {
-				if n.between[sites] == nil {
-					n.between[sites] = new(pipe)
-				}
-				n.between[sites].bytesPerSecond += n.pairTraffic(w.scenario.limits.siteLinks)
-			}
+	if w.scenario.atPeak {
+		n.placeInRegions()
+	} else {
+		n.place()
+	}
+	for v := range chain.Validator(w.size) {
+		n.resize(v, w.scenario.limits.links)
+	}
+	n.resizeSiteLinks(w.scenario.limits.siteLinks)
+	return n
+}
+
+func (n *wires) placeInRegions() {
+	for a := range n.w.size {
+		n.site, n.latency = append(n.site, a%netem.Regions), append(n.latency, nil)
+		for b := range n.w.size {
+			n.latency[a] = append(n.latency[a], netem.RoundTrip(a%netem.Regions, b%netem.Regions)/2)
 		}
 	}
-	return n
 }
 
 // place puts the sites on a map, and the validators in them. Low sites get more validators than high ones.
@@ -106,6 +114,35 @@ func (n *wires) resize(v chain.Validator, payments float64) {
 	bandwidth := float64(n.w.size-1) * n.pairTraffic(payments)
 	if n.up[v].bytesPerSecond = bandwidth; !n.w.scenario.uplinksOnly || payments == n.w.scenario.limits.links {
 		n.down[v].bytesPerSecond = bandwidth
+	}
+}
+
+// resizeSiteLinks makes the links between the sites full when every lane sends to everyone directly, and all share so many payments a second.
+func (n *wires) resizeSiteLinks(payments float64) {
+	for _, shared := range n.between {
+		shared.bytesPerSecond = 0
+	}
+	for _, a := range n.site {
+		for _, b := range n.site {
+			if sites := [2]int{a, b}; a != b {
+				n.between[sites] = cmp.Or(n.between[sites], new(pipe))
+				n.between[sites].bytesPerSecond += n.pairTraffic(payments)
+			}
+		}
+	}
+}
+
+// shrink makes the scenario's thin links carry so many payments a second, or as many as usual if that is 0.
+func (n *wires) shrink(payments float64) {
+	s := n.w.scenario
+	if s.betweenSites {
+		n.resizeSiteLinks(cmp.Or(payments, s.limits.siteLinks))
+		return
+	}
+	for _, v := range s.thin {
+		if n.resize(v, s.limits.links); payments != 0 {
+			n.resize(v, payments)
+		}
 	}
 }
 
