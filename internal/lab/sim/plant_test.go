@@ -110,16 +110,16 @@ const lost = "was dropped|had no verdict|without a fault|revoked"
 var loadPlants = map[Weather][]plant{
 	checkOverload: {
 		{"a limiter that never limits", lost, []edit{
-			{"internal/protocol/admission/limiter.go", "	if l.limit == 0 {\n		return true", "	if true {\n		return true"},
+			{"internal/protocol/admission/limiter.go", "	if limit == 0 || math.IsInf(limit, 1) {\n		return true", "	if math.IsInf(limit, 1) || true {\n		return true"},
 		}},
 		{"a limiter that never reopens", "within capacity.*usual load again", []edit{
-			{"internal/protocol/admission/limiter.go", "	if total > room {\n		limit", "	if total > room || l.overloadedUntil > 0 { if total <= room { room = 0 }\n		limit"},
+			{"internal/protocol/admission/limiter.go", "	if now < l.refusingUntil && (", "	if !l.share.chainShort && l.crowdedUntil > 0 { l.share.limit = leastLimit }\n	if now < l.refusingUntil && ("},
 		}},
 		{"a limiter that falls back to its floor", "were carried", []edit{
-			{"internal/protocol/admission/limiter.go", "fairLevel(demands, room), leastLimit)", "fairLevel(demands, leastOffer), leastLimit)"},
+			{"internal/protocol/admission/share.go", "s.wanted), room), leastLimit)", "s.wanted), leastOffer), leastLimit)"},
 		}},
 		{"overload answered with cut_off", "without a fault: cut_off", []edit{
-			{"internal/protocol/admission/limiter.go", "case l.alone || now >= l.overloadedUntil:", "case true:"},
+			{"internal/protocol/admission/limiter.go", "case now >= l.crowdedUntil:", "case true:"},
 		}},
 	},
 	diskOverload: {
@@ -129,10 +129,10 @@ var loadPlants = map[Weather][]plant{
 	},
 	hotLane: {
 		{"a bulk payer that does not give way", "shoppers got only", []edit{
-			{"internal/protocol/admission/limiter.go", "return sent > bulkLeast &&", "return false && sent > bulkLeast &&"},
+			{"internal/protocol/admission/payers.go", "return sent > bulkLeast &&", "return false && sent > bulkLeast &&"},
 		}},
 		{"lanes that are all cut by the same share", "quiet lanes got only", []edit{
-			{"internal/protocol/admission/limiter.go", "fairLevel(demands, room)", "l.wanted*room/total+0*demands[0]"},
+			{"internal/protocol/admission/share.go", "fairLevel(append(slices.Clip(load.Demands), s.wanted), room)", "s.wanted*room/total"},
 		}},
 	},
 	lossyLinks: {
@@ -147,10 +147,11 @@ var loadPlants = map[Weather][]plant{
 	},
 	relayedLane: {
 		{"a hot lane that uses no relays", lost + "|within capacity", []edit{
-			{"internal/protocol/spread/routes.go", "return min(int(float64(peers)*", "return min(peers+int(float64(peers)*"},
+			{"internal/protocol/spread/routes.go", "Copies: min(int(float64(peers)*", "Copies: min(peers+int(float64(peers)*"},
+			{"internal/protocol/spread/routes.go", "if needed || budget.OnePerRegion &&", "if needed || false &&"},
 		}},
 		{"a limiter that takes any delay for overload", "within capacity", []edit{
-			{"internal/protocol/admission/link.go", "= 60 * time.Millisecond, 90 *", "= 11 * time.Millisecond, 12 *"},
+			{"internal/protocol/admission/estimate.go", "= 60 * time.Millisecond, 90 *", "= 11 * time.Millisecond, 12 *"},
 		}},
 	},
 }

@@ -408,7 +408,7 @@ func TestTheLimitIsLiftedSoonAfterTheLinksQueueHasGone(t *testing.T) {
 
 func TestAFalseAlarmHoldsPaymentsAndRefusesNone(t *testing.T) {
 	var l Limiter
-	alarm, admitted := Load{Received: Flow{1000, time.Second}}, 0
+	alarm, admitted := Load{Received: Flow{1000, time.Second}, SharedLateness: time.Second}, 0
 	for now := ms; now < maxHold+100*ms; now += ms {
 		if now > maxHold-50*ms {
 			alarm = Load{}

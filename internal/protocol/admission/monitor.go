@@ -36,10 +36,19 @@ type Load struct {
 	OthersAdmitting float64
 	// OthersFull says that at least a third of all lanes are short of room, not counting ours.
 	OthersFull bool
-	// MedianLaneDelay is how late the median lane says that its sub-blocks are.
-	MedianLaneDelay time.Duration
 	// Recovering is as in our own Report.
 	Recovering bool
+}
+
+// hasBusyLinks reports whether the load is making sub-blocks late all over the network.
+func (l *Load) hasBusyLinks() bool { return l.SharedLateness > BusyLink/2 }
+
+// A Flow is a stream of sub-blocks, as it arrives.
+type Flow struct {
+	// Rate is in payments a second.
+	Rate float64
+	// Lateness is how much longer they take than the distance explains.
+	Lateness time.Duration
 }
 
 // A Monitor measures the Load. It has no model of the bottleneck. It only asks how late the work is:
@@ -211,7 +220,6 @@ func (m *Monitor) Measure(now time.Duration, slot chain.Slot, local Local, live 
 	load.Backlog = nth(all, m.needed-1, func(p *peerLoad) time.Duration { return p.Backlog })
 	load.Throughput = nth(all, len(all)/2, func(p *peerLoad) float64 { return p.Throughput })
 	load.SharedLateness = nth(judges, rank, func(p *peerLoad) time.Duration { return p.Lateness })
-	load.MedianLaneDelay = nth(all, len(all)/2, func(p *peerLoad) time.Duration { return p.LaneDelay })
 	load.Received = Flow{min(arriving, local.Speed, load.Throughput), max(own.Lateness, load.SharedLateness)}
 	// Acknowledgements come in bunches, so they are averaged for longer, unless all links are late and each moment counts.
 	window := sampleLife

@@ -50,9 +50,9 @@ func newExchange(host Host, pool *lane.Pool, roster *roster) *exchange {
 }
 
 // push sends one of our sub-blocks to the validators that have a role. It returns the longest detour that a relay will add.
-func (x *exchange) push(now time.Duration, sub *chain.SubBlock, roles []spread.Role, copies int) (detour time.Duration) {
+func (x *exchange) push(now time.Duration, sub *chain.SubBlock, roles []spread.Role, budget spread.Budget) (detour time.Duration) {
 	plain := encodeStamped(sub, now)
-	for _, route := range x.router.Routes(now, roles, copies) {
+	for _, route := range x.router.Routes(now, roles, budget) {
 		message := plain
 		if len(route.Onward) > 0 {
 			message = encodeRelayed(route.Onward, plain)
@@ -107,10 +107,10 @@ func (x *exchange) gaps(included []chain.Mark, slot chain.Slot) (needs []spread.
 	return needs
 }
 
-// holders returns the peers that are known to have a sub-block: its owner, and those that have told us as a proposer.
+// holders returns the peers that are known to have a sub-block: its owner, and those that have told us so.
 func (x *exchange) holders(ref chain.Ref) (holders spread.Set) {
 	for v, p := range x.roster.living() {
-		if ahead, told := p.echo.ahead(ref.Lane, ref.Mark); told && ahead >= 0 || v == ref.Lane {
+		if p.echo.has(ref) || v == ref.Lane {
 			holders = holders.With(v)
 		}
 	}
@@ -131,7 +131,7 @@ func (x *exchange) repair(now time.Duration, needs []spread.Need, sources []spre
 	requests, wake := x.repairer.Step(now, needs, sources, lateness)
 	x.deferred = slices.DeleteFunc(x.deferred, func(request deferredRequest) bool { return request.until < now })
 	for _, request := range requests {
-		x.host.Send(request.To, Urgent, (&wantBodies{refs: request.Refs, patient: true}).encode())
+		x.host.Send(request.To, Urgent, (&wantBodies{refs: request.Refs, patient: true, reliably: request.Reliably}).encode())
 		x.repaired += uint64(len(request.Refs))
 	}
 	x.repairAt = min(wake, now+membership.ReviewInterval)
@@ -162,13 +162,16 @@ func (x *exchange) guess(now time.Duration, included []chain.Mark) {
 
 // serve answers a request, as far as the asker's credit goes.
 func (x *exchange) serve(now time.Duration, from chain.Validator, want *wantBodies) {
-	p := &x.roster.peers[from]
+	p, class := &x.roster.peers[from], Urgent
+	if want.reliably {
+		class = Reliable
+	}
 	for _, ref := range want.refs {
 		switch sub := x.pool.Get(ref); {
 		case p.Overdrawn(now):
 			return
 		case sub != nil:
-			x.host.Send(from, Urgent, p.Charge(now, encodeSubBlock(sub)))
+			x.host.Send(from, class, p.Charge(now, encodeSubBlock(sub)))
 		case want.patient:
 			x.deferred = append(x.deferred[max(len(x.deferred)-maxDeferred+1, 0):], deferredRequest{from, ref, now + deferTime + 4*x.roster.Queue})
 		}

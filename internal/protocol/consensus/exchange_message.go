@@ -104,12 +104,14 @@ type wantBodies struct {
 	refs []chain.Ref
 	// patient asks the addressee to send also those that it gets in the next moment.
 	patient bool
+	// reliably asks for the answers to be sent as Reliable.
+	reliably bool
 }
 
 // encode writes the ids only if there are any, which is rare.
 func (m *wantBodies) encode() []byte {
 	hasIDs := slices.ContainsFunc(m.refs, func(ref chain.Ref) bool { return ref.ID != chain.Hash{} })
-	b := chain.AppendBool(spread.AppendNames(chain.AppendBool([]byte{kindWantBodies}, m.patient), m.refs), hasIDs)
+	b := chain.AppendBool(spread.AppendNames(chain.AppendBool(chain.AppendBool([]byte{kindWantBodies}, m.patient), m.reliably), m.refs), hasIDs)
 	for i := 0; hasIDs && i < len(m.refs); i++ {
 		b = append(b, m.refs[i].ID[:]...)
 	}
@@ -117,7 +119,7 @@ func (m *wantBodies) encode() []byte {
 }
 
 func (m *wantBodies) Read(d *chain.Decoder) {
-	if m.patient, m.refs = d.Bool(), spread.ReadNames(d); d.Bool() {
+	if m.patient, m.reliably, m.refs = d.Bool(), d.Bool(), spread.ReadNames(d); d.Bool() {
 		for i := range m.refs {
 			d.Fill(m.refs[i].ID[:])
 		}

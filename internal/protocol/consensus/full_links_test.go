@@ -9,6 +9,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/protocol/admission"
 	"kestrel/internal/protocol/membership"
+	"kestrel/internal/protocol/spread"
 )
 
 // fillLinks makes every validator take the links for full.
@@ -70,9 +71,9 @@ func TestHowManyMustHoldASubBlockOnFullLinks(t *testing.T) {
 	} {
 		sub := &chain.SubBlock{Lane: 3, Mark: chain.Mark{Number: test.number}, Payments: make([]chain.Payment, test.payments)}
 		for v, p := range n.roster.others() {
-			p.echo.allReceived = make([]uint16, len(c.nodes))
-			if p.echo.allReceived[sub.Lane] = uint16(test.number - 1); int(v) < test.holders {
-				p.echo.allReceived[sub.Lane] = uint16(test.number + uint64(v%2)) // some have the next one too
+			p.echo.allReceived = make([]holding, len(c.nodes))
+			if p.echo.allReceived[sub.Lane].number = uint16(test.number - 1); int(v) < test.holders {
+				p.echo.allReceived[sub.Lane].number = uint16(test.number + uint64(v%2)) // some have the next one too
 			}
 		}
 		if got := n.selection(new(chain.Header)).Withhold(sub, test.lastChance); got != test.withheld {
@@ -81,13 +82,55 @@ func TestHowManyMustHoldASubBlockOnFullLinks(t *testing.T) {
 	}
 }
 
+// Each of two sub-blocks is at a majority, but only a minority has both, so a partial block with both could not be locked.
+func TestAPartialBlockMustBeWholeAtOneMajority(t *testing.T) {
+	first, second := spread.Set{}.With(0).With(1).With(2), spread.Set{}.With(0).With(3).With(4)
+	for spare, fits := range map[int]bool{9: false, 10: true} {
+		lacking := make(shortfalls, 5)
+		if !lacking.add(first, 10, spare, 3) || lacking.add(second, 10, spare, 3) != fits || !fits && !lacking.add(first, 10, spare, 3) {
+			t.Errorf("with %d payments to spare, the validators lack %v", spare, lacking)
+		}
+	}
+}
+
+func TestOnFullLinksEveryoneIsToldWhatHasArrivedAfterAGap(t *testing.T) {
+	c := newCluster(t, 5)
+	c.fillLinks()
+	proposer := c.proposerAfter(1)
+	owner, holder, asker := c.nodes[(int(proposer.Self)+4)%5], c.nodes[(int(proposer.Self)+3)%5], c.nodes[(int(proposer.Self)+2)%5]
+	c.pay(owner)
+	c.run(chain.PartialInterval)
+	c.lose = func(p packet) bool { return p.data[0] == kindSubBlock || p.data[0] == kindWantBodies }
+	_, lost := c.pay(owner)
+	c.run(chain.PartialInterval)
+	c.lose = func(p packet) bool { return p.data[0] == kindWantBodies }
+	_, next := c.pay(owner)
+	told := &asker.roster.peers[holder.Self].echo
+	c.until("it is told of the second", func() bool { return told.has(chain.Ref{Lane: owner.Self, Mark: next.Mark}) })
+	c.expect(!told.has(chain.Ref{Lane: owner.Self, Mark: lost.Mark}), "it is told of the lost one too")
+}
+
+func TestAValidatorThatFallsBehindReportsABacklog(t *testing.T) {
+	c := newCluster(t, 5)
+	c.run(time.Second)
+	n := c.nodes[0]
+	for ahead, want := range []time.Duration{0, 0, 0, 3 * chain.PartialInterval, 3 * chain.PartialInterval} {
+		for v, p := range n.roster.others() {
+			if p.locked = n.locked().Seq; int(v) <= ahead {
+				p.locked += maxUnlocked + 3
+			}
+		}
+		c.expect(n.lag() == want, "with %d peers ahead, its lag is %v", ahead, n.lag())
+	}
+}
+
 func TestOnlyProposersAreToldHowFarEveryLaneHasArrived(t *testing.T) {
 	c := newCluster(t, 5)
-	want := make([]uint16, len(c.nodes))
+	want := make([]holding, len(c.nodes))
 	for _, n := range c.nodes {
 		for range n.Self + 1 {
 			_, acceptance := c.pay(n)
-			want[n.Self] = uint16(acceptance.Mark.Number)
+			want[n.Self].number = uint16(acceptance.Mark.Number)
 			c.run(chain.PartialInterval)
 		}
 	}

@@ -174,12 +174,12 @@ func (c *Core) flushLane() {
 		return
 	}
 	own, others := c.loads.own.Admitting, c.loads.chain.OthersAdmitting
-	roles, copies := c.roles(own+others), spread.Copies(c.Network.Size(), own, others, c.loads.limited || c.linksAreFull())
+	roles, budget := c.roles(own+others), spread.BudgetFor(c.Network.Size(), own, others, c.loads.limited || c.linksAreFull())
 	for _, cut := range c.own.lane.Cut(c.head().Hash) {
 		sub := cut.SubBlock()
 		c.own.sent.add(sub)
 		c.loads.Pooled(len(sub.Payments))
-		detour := c.exchange.push(c.now.Steady, sub, roles, copies)
+		detour := c.exchange.push(c.now.Steady, sub, roles, budget)
 		c.loads.Sent(sub, c.chainTime().Add(detour))
 		c.pool.Add(cut.Prepare(c.Replica.Reader), c.now.Steady)
 	}
@@ -188,21 +188,27 @@ func (c *Core) flushLane() {
 // roles says what each validator can do for the sub-block that we are about to send, given all lanes' payments a second.
 func (c *Core) roles(total float64) []spread.Role {
 	roles := make([]spread.Role, c.Network.Size())
+	usualExcess := c.roster.usualExcess()
 	for v, p := range c.roster.others() {
 		switch silence := c.now.Steady - p.HeardAt; {
-		case !c.Network.Has(v) || silence > membership.EchoLimit || p.locked+2*maxUnlocked < c.locked().Seq:
+		case !c.Network.Has(v) || c.isAbsent(p):
 			roles[v] = spread.Absent
 		case v == c.log.Term().Proposer() || v == c.head().Next:
 			roles[v] = spread.Proposer
 		case p.load.Admitting > busyLane*total/float64(c.Network.Size()):
 			roles[v] = spread.Listener // its own sub-blocks are enough for it to send
-		case p.Live && silence < quietLimit && !p.load.Recovering && c.canRelay(v):
+		case p.Live && silence < quietLimit && !p.load.Recovering && p.excess() <= usualExcess+membership.SlowMargin && c.canRelay(v):
 			roles[v] = spread.Relay
 		default:
 			roles[v] = spread.Listener
 		}
 	}
 	return roles
+}
+
+// isAbsent reports whether a peer is so long silent or so far behind that it will need history, and not our sub-blocks.
+func (c *Core) isAbsent(p *peer) bool {
+	return c.now.Steady-p.HeardAt > membership.EchoLimit || p.locked+2*maxUnlocked < c.locked().Seq
 }
 
 // canRelay reports whether a peer would pass a sub-block on in good time.
@@ -277,7 +283,9 @@ func (c *Core) repairSubBlocks() (wake time.Duration) {
 		}
 	}
 	proposing := c.mayPropose() || c.head().Next == c.Self
-	if marks != nil && (proposing || !c.fetcher.Busy()) { // history brings its own sub-blocks
+	// On full links, what a partial block waits for must not queue behind other repairs, ours or our neighbours'.
+	yield := c.linksAreFull() && len(needs) > 0
+	if marks != nil && (proposing || !c.fetcher.Busy() && !yield) { // history brings its own sub-blocks
 		needs = append(needs, c.exchange.gaps(marks, max(c.head().Slot, chain.SlotAt(c.chainTime())-rescueSlots))...)
 	}
 	if marks != nil && proposing {
@@ -291,11 +299,12 @@ func (c *Core) repairSubBlocks() (wake time.Duration) {
 	for v, p := range c.roster.living() {
 		if len(needs) > 0 {
 			sources = append(sources, spread.Source{
-				Validator: v, RoundTrip: p.Distance(), Queue: p.Queue + p.SendQueue + p.load.LaneDelay/2,
+				Validator: v, RoundTrip: p.Distance(), Queue: p.Queue + p.SendQueue,
 				Behind: p.load.Recovering || !c.hasGoodLinks(v) || p.last.Index+maxUnlocked < c.log.Last().Index,
 			})
 		}
 	}
-	c.exchange.repair(now, needs, sources, c.loads.own.Lateness)
+	// Sub-blocks' lateness is old news once the lanes have braked. Statuses show how much of the queue is left.
+	c.exchange.repair(now, needs, sources, min(c.loads.own.Lateness, congestedLateness+2*c.roster.Queue))
 	return c.exchange.repairAt
 }

@@ -56,11 +56,16 @@ func (c *Core) MeasureLoad(unchecked time.Duration, loop *admission.Meter, limit
 		Queue:   c.roster.Queue, Speed: min(loop.Rate(), c.disk.pace.meter.Rate()), LaneState: limiter.State(), Recovering: c.recovering(),
 		Written: int(c.disk.pace.durable), Repairs: int(c.exchange.repaired),
 	}
+	if !local.Recovering {
+		local.Backlog = max(local.Backlog, c.lag())
+	}
 	var live []chain.Validator
 	for v, p := range c.roster.others() {
 		if p.Live {
 			live = append(live, v)
-		} else {
+		}
+		// On full links a short silence is loss, and not an outage. A peer that is far behind is sent nothing.
+		if !p.Live && !c.linksAreFull() || c.isAbsent(p) {
 			p.absentAt = c.now.Steady
 		}
 	}
@@ -74,8 +79,16 @@ func (c *Core) MeasureLoad(unchecked time.Duration, loop *admission.Meter, limit
 	}
 	told := &c.gossip.toldLoad
 	c.gossip.news = c.gossip.news || l.own.Backlog > told.Backlog+urgentRise ||
-		l.own.Lateness > max(told.Lateness+urgentRise, admission.TargetDelay)
+		l.own.Lateness > admission.TargetDelay && told.Lateness <= admission.TargetDelay
 	return l.chain
+}
+
+// lag returns how much further behind the others' locks we are than a proposer may be ahead of them.
+// That is a backlog too, whatever caused it. If many validators have one, the chain must wait for them.
+func (c *Core) lag() time.Duration {
+	own := c.locked().Seq
+	usual := median(c.roster, own, func(p *peer) uint64 { return p.locked })
+	return time.Duration(min(usual-min(usual, own+maxUnlocked), 100)) * chain.PartialInterval
 }
 
 // onStamp notes how late a sub-block was. One that waited out an absence, ours or its owner's, says nothing about the load.
@@ -85,6 +98,9 @@ func (c *Core) onStamp(from chain.Validator, s *stamp, arrived time.Duration) {
 	}
 	owner := &c.roster.peers[s.lane]
 	lateness := owner.Lateness(s.sentAt+c.exchange.router.Detour(s.lane, from, c.Self), arrived)
+	if from != s.lane { // a relay that has become slower than the others says nothing about the lane's link, nor about ours
+		lateness = max(lateness-max(c.roster.peers[from].Queue-c.roster.Queue, 0), 0)
+	}
 	if owner.Live && !owner.load.Recovering && arrived-lateness >= owner.absentAt {
 		c.loads.Arrived(arrived, s.lane, lateness)
 	}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -75,6 +76,24 @@ func (r *roster) hasMajorityUpTo(round chain.Round) bool {
 		}
 	}
 	return count >= r.quorum
+}
+
+// excess returns how much longer a live peer's round trip has become in the last few seconds.
+func (p *peer) excess() time.Duration { return p.RoundTrip() - p.Distance() }
+
+// usualExcess returns the median excess of the live peers.
+func (r *roster) usualExcess() time.Duration {
+	return median(r, 0, (*peer).excess)
+}
+
+// median returns the median of a figure of ours and of the live peers, which no minority of them can move.
+func median[T cmp.Ordered](r *roster, own T, figure func(*peer) T) T {
+	figures := append(make([]T, 0, chain.MaxValidators), own)
+	for _, p := range r.living() {
+		figures = append(figures, figure(p))
+	}
+	slices.Sort(figures)
+	return figures[len(figures)/2]
 }
 
 func (r *roster) review(now, syncTime time.Duration) {

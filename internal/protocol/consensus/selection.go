@@ -1,11 +1,13 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/admission"
 	"kestrel/internal/protocol/lane"
+	"kestrel/internal/protocol/spread"
 )
 
 const (
@@ -24,17 +26,16 @@ const (
 // lane is always late somewhere, and each partial block would wait for the latest. The chain would then lose
 // its beat, and every lane would suffer for one. So a late lane's sub-blocks are named only once they have been acknowledged.
 func (c *Core) selection(header *chain.Header) lane.Selection {
-	// At their last chance, as many others may enter as the links carry in about a beat.
-	spare := leastRisk + int(c.loads.chain.Received.Rate*chain.PartialInterval.Seconds())
+	// At their last chance, validators may lack as many payments as the links carry in about a beat.
+	spare, lacking := leastRisk+int(c.loads.chain.Received.Rate*chain.PartialInterval.Seconds()), make(shortfalls, c.Network.Size())
 	withhold := func(sub *chain.SubBlock, lastChance bool) bool {
 		switch {
-		case !lastChance:
-			return c.isLate(sub.Lane) && c.countHolders(sub.Ref()) < c.loads.Needed()
-		case !c.linksAreFull() || c.countHolders(sub.Ref()) >= c.Network.Quorum():
-			return false
+		case lastChance && c.linksAreFull():
+			return !lacking.add(c.holders(sub.Ref()), len(sub.Payments), spare, c.Network.Quorum())
+		case !lastChance && c.isLate(sub.Lane):
+			return !lacking.add(c.holders(sub.Ref()), len(sub.Payments), 0, c.loads.Needed())
 		}
-		spare -= len(sub.Payments)
-		return spare < 0
+		return false
 	}
 	mayCome := func(owner chain.Validator) bool { return c.roster.peers[owner].Live || c.linksAreFull() }
 	return lane.Selection{Slot: header.Slot, Closes: header.Closes, Enough: c.partialRoom(), Withhold: withhold, MayCome: mayCome}
@@ -49,8 +50,29 @@ func (c *Core) isLate(owner chain.Validator) bool {
 	return c.now.Steady < l.shortUntil || max(l.chain.Received.Lateness, l.Lateness(c.now.Steady, owner), reported) > admission.FullLink
 }
 
-// countHolders returns how many validators are known to have a sub-block that we have.
-func (c *Core) countHolders(ref chain.Ref) int { return 1 + c.exchange.holders(ref).Len() }
+// holders returns the validators that are known to have a sub-block that we have.
+func (c *Core) holders(ref chain.Ref) spread.Set { return c.exchange.holders(ref).With(c.Self) }
+
+// shortfalls counts, for each validator, the payments of a partial block that it is not known to have.
+// A validator votes only once it has them all, so it is not enough that each sub-block is at some majority.
+type shortfalls []int
+
+// add counts a sub-block in, unless fewer than needed validators would then be at most spare payments short.
+func (s shortfalls) add(holders spread.Set, payments, spare, needed int) bool {
+	after := slices.Clone(s)
+	for v := range after {
+		if !holders.Has(chain.Validator(v)) {
+			after[v] += max(payments, 1)
+		}
+		if after[v] <= spare {
+			needed--
+		}
+	}
+	if needed <= 0 {
+		copy(s, after)
+	}
+	return needed <= 0
+}
 
 // partialRoom returns how many payments to put in a partial block, if more are waiting. A validator hears and says nothing
 // while it executes one, and the proposer does that before anyone else can start. So a large one would silence all in turn.
@@ -76,7 +98,7 @@ func (c *Core) awaitsDueSubBlocks(slot chain.Slot) bool {
 		if due.Mark.Number == 0 || due.Mark.Compare(included) <= 0 {
 			continue
 		}
-		if len(c.pool.Missing(owner, c.pool.Lapsed(owner, included, slot), due.Mark)) > 0 || c.countHolders(due) < c.Network.Quorum() {
+		if len(c.pool.Missing(owner, c.pool.Lapsed(owner, included, slot), due.Mark)) > 0 || c.holders(due).Len() < c.Network.Quorum() {
 			return true
 		}
 	}

@@ -55,8 +55,22 @@ type echo struct {
 	received chain.Mark
 	// lateness is how late that lane's sub-blocks are arriving.
 	lateness time.Duration
-	// allReceived is the same for every lane, as the low bits of the marks' numbers. Only a proposer is told.
-	allReceived []uint16
+	// allReceived is the same for every lane.
+	// A proposer is always told. On full links everyone is, so that a lost sub-block can be fetched from the nearest validator that has it.
+	allReceived []holding
+}
+
+// A holding says which of a lane's sub-blocks a validator has.
+type holding struct {
+	// number is the low bits of the mark up to which it has them all, and beyond is as in lane.Pool.Beyond.
+	number uint16
+	beyond uint64
+}
+
+// has reports whether the sender has told us that it has a sub-block.
+func (e *echo) has(ref chain.Ref) bool {
+	ahead, told := e.ahead(ref.Lane, ref.Mark)
+	return told && (ahead >= 0 || e.allReceived[ref.Lane].beyond>>(-ahead-1)&1 == 1)
 }
 
 // ahead returns by how many sub-blocks the sender's copy of a lane reaches beyond a mark, if it has told us.
@@ -64,7 +78,7 @@ func (e *echo) ahead(lane chain.Validator, mark chain.Mark) (subBlocks int, told
 	if int(lane) >= len(e.allReceived) {
 		return 0, false
 	}
-	return int(int16(e.allReceived[lane] - uint16(mark.Number))), true
+	return int(int16(e.allReceived[lane].number - uint16(mark.Number))), true
 }
 
 // encode leaves out the echo. Every validator sends about 400 statuses a second, so the numbers are packed.
@@ -82,8 +96,8 @@ func (s *status) encode() []byte {
 func (e echo) append(b []byte) []byte {
 	b = spread.AppendMark(appendVarints(appendNumbers(b, e.Boot), micros(e.SentAt), micros(e.Held), micros(e.Queued), micros(e.lateness)), e.received)
 	b = append(b, byte(len(e.allReceived)))
-	for _, number := range e.allReceived {
-		b = binary.BigEndian.AppendUint16(b, number)
+	for _, h := range e.allReceived {
+		b = binary.AppendUvarint(binary.BigEndian.AppendUint16(b, h.number), h.beyond)
 	}
 	return b
 }
@@ -105,8 +119,8 @@ func (s *status) Read(d *chain.Decoder) {
 		d.Fill(vote.signature[:])
 	}
 	s.echo = echo{Echo: membership.Echo{Boot: d.Uint64(), SentAt: readMicros(d), Held: readMicros(d), Queued: readMicros(d)}, lateness: readMicros(d), received: spread.ReadMark(d)}
-	for numbers := d.Take(2 * int(d.Uint8())); len(numbers) > 0; numbers = numbers[2:] {
-		s.echo.allReceived = append(s.echo.allReceived, binary.BigEndian.Uint16(numbers))
+	for range d.Uint8() {
+		s.echo.allReceived = append(s.echo.allReceived, holding{uint16(d.Uint8())<<8 | uint16(d.Uint8()), d.Uvarint()})
 	}
 	d.Require(s.trust <= diskRejoined, "unknown trust in a disk")
 	d.Require(s.last.Term <= s.term, "an entry from a later term")
@@ -181,12 +195,14 @@ func (c *Core) tellPeers() {
 	}).encode())
 	c.gossip.untoldVotes = 0
 	received := c.received()
+	holdings := make([]holding, len(received))
+	for v, mark := range received {
+		holdings[v] = holding{uint16(mark.Number), c.pool.Beyond(chain.Validator(v), mark)}
+	}
 	for v, peer := range c.roster.others() {
 		echo := echo{Echo: peer.EchoAt(c.now.Steady), received: received[v], lateness: c.loads.Lateness(c.now.Steady, v)}
-		if v == c.log.Term().Proposer() || v == c.head().Next {
-			for _, mark := range received {
-				echo.allReceived = append(echo.allReceived, uint16(mark.Number))
-			}
+		if v == c.log.Term().Proposer() || v == c.head().Next || c.linksAreFull() {
+			echo.allReceived = holdings
 		}
 		c.Host.Send(v, Heartbeat, echo.append(body))
 	}
@@ -204,8 +220,10 @@ func (c *Core) onStatus(from chain.Validator, s *status, arrived time.Duration) 
 	c.fetcher.HearStatus(from, s.locked, s.load.Backlog)
 	if silence > membership.SilenceLimit && silence < arrived {
 		c.Log.Info("heard from a validator again", "peer", from, "after", silence.Round(time.Millisecond))
-		c.gossip.news = true // it cannot count on us before it has our echo
-		c.roster.peers[from].absentAt = arrived
+		if silence > membership.EchoLimit || !c.linksAreFull() {
+			c.gossip.news = true // it cannot count on us before it has our echo
+			c.roster.peers[from].absentAt = arrived
+		}
 	}
 	// Chain time is the same everywhere, so it tells how late our lane is in that one direction.
 	due := time.Unix(0, int64(s.Clock.Chain-c.roster.peers[from].Distance()/2))

@@ -126,6 +126,17 @@ func (p *Pool) Received(owner chain.Validator, included chain.Mark) chain.Mark {
 	}
 }
 
+// Beyond returns a bit for each of the next 64 sub-blocks after a mark, which is set if the pool has it. The lowest bit is for the first.
+func (p *Pool) Beyond(owner chain.Validator, mark chain.Mark) (bits uint64) {
+	lane := &p.lanes[owner]
+	for _, sub := range lane.subs[lane.after(mark):] {
+		if sub.Mark.Epoch == mark.Epoch {
+			bits |= 1 << (sub.Mark.Number - mark.Number - 1)
+		}
+	}
+	return bits
+}
+
 // Lapsed returns a mark up to which a lane's sub-blocks are either included or too old for a block of the slot.
 func (p *Pool) Lapsed(owner chain.Validator, included chain.Mark, slot chain.Slot) chain.Mark {
 	lane := &p.lanes[owner]

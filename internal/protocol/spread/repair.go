@@ -17,8 +17,8 @@ const (
 	answerTime = 20 * time.Millisecond
 	// longestQueue bounds how long to wait for queues. What takes longer has probably been dropped.
 	longestQueue = 150 * time.Millisecond
-	// The sub-blocks that are asked for at once are as many as would queue for repairQueue, within these bounds.
-	repairQueue, leastUnanswered, maxUnanswered = 40 * time.Millisecond, 2, 128
+	// The sub-blocks that are asked for at once are as many as would queue for repairQueue, but at least leastUnanswered.
+	repairQueue, leastUnanswered = 40 * time.Millisecond, 2
 	// nearMargin is how much farther than the nearest peer a neighbour may be.
 	nearMargin = 5 * time.Millisecond
 )
@@ -70,6 +70,8 @@ type Source struct {
 type Request struct {
 	To   chain.Validator
 	Refs []chain.Ref
+	// Reliably asks for an answer that survives loss. A sub-block that is larger than a link's queue never arrives as one burst of datagrams.
+	Reliably bool
 }
 
 // A Repairer fetches the sub-blocks that were lost on the way.
@@ -107,8 +109,8 @@ func (r *Repairer) Step(now time.Duration, needs []Need, sources []Source, laten
 	})
 	around := newSurroundings(r.self, sources)
 	repairs, unanswered := make(map[chain.Ref]repair, len(needs)), 0
-	// One sub-block from each lane makes the lateness that we see.
-	window := min(max(int(time.Duration(1+len(sources))*repairQueue/(lateness+1)), leastUnanswered), maxUnanswered)
+	// One sub-block from each lane makes the lateness that we see. Two from each are a whole beat, which a thin link cannot take at once.
+	window := min(max(int(time.Duration(1+len(sources))*repairQueue/(lateness+1)), leastUnanswered), 2*(1+len(sources)))
 	for _, need := range needs {
 		if _, repeated := repairs[need.Ref]; repeated {
 			continue
@@ -123,8 +125,8 @@ func (r *Repairer) Step(now time.Duration, needs []Need, sources []Source, laten
 		if now >= state.due(need) && unanswered < window {
 			source, hops := around.source(need, state.tries)
 			state.at = now + source.RoundTrip + time.Duration(hops)*(answerTime+min(source.Queue, longestQueue))<<min(state.tries/3, 4)
+			requests = addRequest(requests, source.Validator, need.Ref, state.tries > 3 && state.tries%3 == 1)
 			state.tries++
-			requests = addRequest(requests, source.Validator, need.Ref)
 		}
 		if due := state.due(need); due > now {
 			wake = min(wake, due)
@@ -198,13 +200,21 @@ func (s *surroundings) quickestHolder(need Need, try int) (holder Source, known 
 		return Source{}, false
 	}
 	slices.SortStableFunc(holders, func(a, b Source) int { return cmp.Compare(a.RoundTrip+a.Queue, b.RoundTrip+b.Queue) })
+	// If all asked the quickest, it would be the slowest before they heard so.
+	equals := 1
+	for equals < len(holders) && holders[equals].RoundTrip < holders[0].RoundTrip+nearMargin && holders[equals].Queue < holders[0].Queue+repairQueue {
+		equals++
+	}
+	if equals > 1 {
+		return holders[(int(need.Mark.Number)+int(need.Lane)+int(s.self)+try)%equals], true
+	}
 	return holders[try/2%len(holders)], true
 }
 
-func addRequest(requests []Request, to chain.Validator, ref chain.Ref) []Request {
-	i := slices.IndexFunc(requests, func(r Request) bool { return r.To == to })
+func addRequest(requests []Request, to chain.Validator, ref chain.Ref, reliably bool) []Request {
+	i := slices.IndexFunc(requests, func(r Request) bool { return r.To == to && r.Reliably == reliably })
 	if i < 0 {
-		return append(requests, Request{to, []chain.Ref{ref}})
+		return append(requests, Request{to, []chain.Ref{ref}, reliably})
 	}
 	requests[i].Refs = append(requests[i].Refs, ref)
 	return requests

@@ -20,6 +20,10 @@ const (
 	unknown      = 255
 	// detourSlack is how much longer than the best a way through a relay may be, and still take its turn.
 	detourSlack = int(10 * time.Millisecond / distanceUnit)
+	// regionWidth is the longest round trip between validators that count as being in one region.
+	regionWidth = int(4 * time.Millisecond / distanceUnit)
+	// A lane with up to quietLane payments a second costs little, however many copies it sends. Without relays, none can fail it.
+	quietLane = 100
 	// regroupInterval is the least time between two calculations of the groups.
 	regroupInterval = time.Second
 )
@@ -73,7 +77,7 @@ type Router struct {
 	merges    []merge
 	mergedAt  time.Duration
 	groups    [][]chain.Validator
-	groupsFor int // the number of copies that groups was made for
+	groupsFor Budget
 	turn      int
 }
 
@@ -112,25 +116,33 @@ func (r *Router) Detour(from, relay, to chain.Validator) time.Duration {
 	return time.Duration(max(first+second-r.between(int(from), int(to)), 0)) * distanceUnit / 2
 }
 
-// Copies returns how many copies of each sub-block a lane can afford to send, given its own payments a second and the other lanes'.
-// Sending to everyone is quickest, and costs an average lane no more than it receives. A clearly busier lane sends fewer.
-func Copies(validators int, own, others float64, linksAreFull bool) int {
-	affordable, peers := (own+others)/float64(validators), validators-1
-	if linksAreFull {
-		affordable *= 1.25 // lanes that are limited to one level differ only by chance, and a relay would add a second queue
-	} else {
-		affordable = max(affordable, 100) // so few payments a second cost little, however many copies are sent
-	}
-	return min(int(float64(peers)*affordable/max(own, 1)), peers)
+// A Budget says how sparingly an owner must send its sub-blocks.
+type Budget struct {
+	// Copies is how many of each its own link can afford, apart from the proposers'.
+	Copies int
+	// OnePerRegion spares the links between regions: distant validators that are close together share a copy, even if the owner can afford more.
+	OnePerRegion bool
 }
 
-// Routes returns where to send the next sub-block, in so many copies apart from the proposers', or as few as the groups allow.
-func (r *Router) Routes(now time.Duration, roles []Role, copies int) (routes []Route) {
+// BudgetFor returns a lane's budget, given its own payments a second and the other lanes'.
+// Sending to everyone costs an average lane no more than it receives. A clearly busier lane sends fewer copies.
+func BudgetFor(validators int, own, others float64, linksAreFull bool) Budget {
+	affordable, peers := (own+others)/float64(validators), validators-1
+	if linksAreFull {
+		affordable *= 1.25 // lanes that are limited to one level differ only by chance
+	} else {
+		affordable = max(affordable, quietLane)
+	}
+	return Budget{Copies: min(int(float64(peers)*affordable/max(own, 1)), peers), OnePerRegion: (linksAreFull || own > quietLane)}
+}
+
+// Routes returns where to send the next sub-block, within the budget, or in as few copies as the groups allow.
+func (r *Router) Routes(now time.Duration, roles []Role, budget Budget) (routes []Route) {
 	if r.changed && now-r.mergedAt >= regroupInterval {
 		r.merges, r.mergedAt, r.changed, r.groups = r.findMerges(), now, false, nil
 	}
-	if r.groups == nil || r.groupsFor != copies {
-		r.groups, r.groupsFor = r.groupInto(copies), copies
+	if r.groups == nil || r.groupsFor != budget {
+		r.groups, r.groupsFor = r.groupFor(budget), budget
 	}
 	for v, role := range roles {
 		if role == Proposer {
@@ -212,7 +224,18 @@ func (r *Router) findMerges() (merges []merge) {
 	}
 }
 
-func (r *Router) groupInto(count int) [][]chain.Validator {
+// inDistantRegion reports whether a validator is far from us, and has enough close neighbours for a shared copy to be worth a relay.
+func (r *Router) inDistantRegion(v int) bool {
+	neighbours := 0
+	for other := range r.distances {
+		if r.between(v, other) <= regionWidth {
+			neighbours++
+		}
+	}
+	return neighbours >= MaxGroup/2 && r.between(int(r.self), v) > detourSlack
+}
+
+func (r *Router) groupFor(budget Budget) [][]chain.Validator {
 	groups := make([][]chain.Validator, len(r.distances))
 	for v := range groups {
 		if v != int(r.self) {
@@ -222,10 +245,11 @@ func (r *Router) groupInto(count int) [][]chain.Validator {
 	peers := len(groups) - 1
 	for i, m := range r.merges {
 		// The last few merges would save little, and join validators that are far apart.
-		if left := peers - i; left <= count || left <= (peers+4)/5 && m.width > detourSlack {
-			break
+		left := peers - i
+		needed := left > budget.Copies && (left > (peers+4)/5 || m.width <= detourSlack)
+		if needed || budget.OnePerRegion && m.width <= regionWidth && r.inDistantRegion(m.a) {
+			groups[m.a], groups[m.b] = append(groups[m.a], groups[m.b]...), nil
 		}
-		groups[m.a], groups[m.b] = append(groups[m.a], groups[m.b]...), nil
 	}
 	return slices.DeleteFunc(groups, func(group []chain.Validator) bool { return group == nil })
 }

@@ -1,6 +1,7 @@
 package spread
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -43,7 +44,7 @@ func TestEveryValidatorThatIsThereGetsExactlyOneCopy(t *testing.T) {
 		roles := rapid.SliceOfN(rapid.SampledFrom([]Role{Absent, Listener, Relay, Relay, Proposer}), len(places), len(places)).Draw(t, "roles")
 		roles[0] = Absent
 		got := make([]int, len(places))
-		for _, route := range routerAt(places).Routes(0, roles, rapid.IntRange(0, 50).Draw(t, "copies")) {
+		for _, route := range routerAt(places).Routes(0, roles, Budget{rapid.IntRange(0, 50).Draw(t, "copies"), rapid.Bool().Draw(t, "one per region")}) {
 			if got[route.To]++; len(route.Onward) >= MaxGroup {
 				t.Fatalf("%v is too large a group", route)
 			}
@@ -65,7 +66,7 @@ func TestABusyLaneSendsFewCopiesAndTheRelaysTakeTurns(t *testing.T) {
 	places := unevenRegions()
 	r, sent := routerAt(places), map[chain.Validator]int{}
 	for range 100 {
-		routes := r.Routes(0, allRelays(40), Copies(40, 3000, 22_000, false))
+		routes := r.Routes(0, allRelays(40), BudgetFor(40, 3000, 22_000, false))
 		for _, route := range routes {
 			sent[route.To]++
 			for _, v := range route.Onward {
@@ -85,16 +86,28 @@ func TestABusyLaneSendsFewCopiesAndTheRelaysTakeTurns(t *testing.T) {
 	}
 }
 
-func TestAnAverageOrQuietLaneSendsToEveryone(t *testing.T) {
+func TestAnAverageOrQuietLaneCanAffordToSendToEveryone(t *testing.T) {
 	for _, demands := range [][2]float64{{625, 24_375}, {50, 0}, {0, 0}} {
-		if copies := Copies(40, demands[0], demands[1], false); copies != 39 {
+		if copies := BudgetFor(40, demands[0], demands[1], false).Copies; copies != 39 {
 			t.Errorf("with demands of %v it sends %d copies", demands, copies)
 		}
 	}
 }
 
+func TestADistantRegionGetsOneCopyFromAnyLaneThatIsNotQuiet(t *testing.T) {
+	var places []int
+	for v := range 40 {
+		places = append(places, v%5*20)
+	}
+	for own, want := range map[float64]int{625: 7 + 4, quietLane: 39} {
+		if routes := routerAt(places).Routes(0, allRelays(40), BudgetFor(40, own, 39*own, false)); len(routes) != want {
+			t.Errorf("at %v a second it sends %v", own, routes)
+		}
+	}
+}
+
 func TestWithoutDistancesNobodyRelays(t *testing.T) {
-	if routes := NewRouter(0, 40).Routes(0, allRelays(40), 8); len(routes) != 39 {
+	if routes := NewRouter(0, 40).Routes(0, allRelays(40), Budget{8, true}); len(routes) != 39 {
 		t.Errorf("there are %d routes", len(routes))
 	}
 }
@@ -200,11 +213,38 @@ func TestRepairsFollowThePaceOfTheirAnswers(t *testing.T) {
 	for number := range uint64(1000) {
 		needs = append(needs, need(number, true))
 	}
-	for answered, want := range []int{maxUnanswered, 1, 1} {
+	for answered, want := range []int{2 * (1 + len(sources)), 1, 1} {
 		requests, _ := r.Step(time.Duration(answered)*ms, needs[answered:], slices.Clone(sources), 0)
 		if len(requests) != 1 || len(requests[0].Refs) != want {
 			t.Fatalf("after %d answers it asks %v", answered, requests)
 		}
+	}
+}
+
+func TestASubBlockThatNeverArrivesIsSometimesAskedForReliably(t *testing.T) {
+	r, reliably := NewRepairer(0), []bool{}
+	for now := time.Duration(0); len(reliably) < 8; now += ms {
+		if requests, _ := r.Step(now, []Need{need(1, true)}, slices.Clone(sources), 0); requests != nil {
+			reliably = append(reliably, requests[0].Reliably)
+		}
+	}
+	if !slices.Equal(reliably, []bool{false, false, false, false, true, false, false, true}) {
+		t.Errorf("its tries are reliable: %v", reliably)
+	}
+}
+
+func TestRepairsAreSpreadOverEquallyNearHolders(t *testing.T) {
+	near, asked := []Source{source(1, 2*ms), source(2, 2*ms), source(3, 3*ms), source(9, 80*ms)}, map[chain.Validator]int{}
+	var needs []Need
+	for number := range uint64(9) {
+		needs = append(needs, Need{Ref: need(number, true).Ref, Holders: Set{}.With(1).With(2).With(3).With(9)})
+	}
+	requests, _ := NewRepairer(0).Step(0, needs, near, 0)
+	for _, request := range requests {
+		asked[request.To] = len(request.Refs)
+	}
+	if !maps.Equal(asked, map[chain.Validator]int{1: 3, 2: 3, 3: 3}) {
+		t.Errorf("it asks %v", asked)
 	}
 }
 
