@@ -29,6 +29,9 @@ func (w *world) brewStorm() {
 	case oneCrash:
 		w.after(w.between(warmUp, w.healAt-500*ms), func() { w.traps = []trap{{Proposal, (*world).crash}} })
 	case stormy:
+		if len(w.faults) == 0 {
+			return
+		}
 		w.after(pick(w.dice, 0, time.Second, time.Second), func() { w.every(0, 2*w.faultGap, w.drawFault) })
 		w.every(100*ms, time.Second, func() {
 			v := pick(w.dice, w.validators...)

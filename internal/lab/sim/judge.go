@@ -110,10 +110,12 @@ func (p *process) checkStep(view consensus.View) {
 	}
 	wasLocked := p.locked
 	p.checkChain()
+	p.checkShowsNoForgery()
+	p.checkBlame(view)
 	switch {
 	case len(p.core.Evidence()) > 0:
 		w.fail("%s holds evidence against honest v%d: %s", p.name, p.core.Evidence()[0].Validator, p.core.Evidence()[0].Kind)
-	case view.Counts.Rejected > 0:
+	case view.Counts.Rejected > 0 && w.forgers == 0:
 		w.fail("%s rejected an honest peer's message", p.name)
 	case view.Counts.Revoked > 0 && !w.mayRevoke() && p.owed.Seq == 0:
 		w.fail("%s, which never failed, revoked a partial block", p.name)

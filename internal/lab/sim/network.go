@@ -171,8 +171,8 @@ func (n *network) verify(from *process, sub *chain.SubBlock) lane.Verified {
 	if slices.ContainsFunc(sub.Payments, fromCrowd) {
 		signed.Payments = slices.DeleteFunc(slices.Clone(sub.Payments), fromCrowd)
 	}
-	if _, bad := lane.VerifySubBlocks(from.core.Network, &n.batch, []*chain.SubBlock{&signed}); len(bad) > 0 {
-		n.w.fail("%s sent a sub-block with a bad signature", from.name)
+	if _, bad := lane.VerifySubBlocks(from.core.Network, &n.batch, []*chain.SubBlock{&signed}); len(bad) > 0 != n.w.holdsForgery(sub) {
+		n.w.fail("%s sent a sub-block with a bad signature, or a forgery that passes its check", from.name)
 	}
 	return lane.Recalled(sub)
 }

@@ -30,6 +30,8 @@ type plan struct {
 	checkpointEvery, retain uint64
 
 	hasIssuer bool
+	// forgers is how many validators lie about signatures, and doomed how many of the others then die at one moment.
+	forgers, doomed int
 	// scenario is nil unless the weather is a loaded one.
 	scenario *scenario
 }
@@ -47,6 +49,12 @@ func drawPlan(d dice, weather Weather) plan {
 		p := drawPlan(d, stormy)
 		p.size, p.wrongClocks, p.faults, p.faultGap, p.backupShare = 5+d.IntN(5), 0, []fault{(*world).ambush}, 1500*ms, 1
 		return p
+	}
+	if weather == fortyForgers {
+		return fortyWithForgers(d)
+	}
+	if weather == stormyForgers {
+		return drawPlan(d, stormy).withForgers(d)
 	}
 	if plain, changes := map[Weather]Weather{fairChanges: fair, stormyChanges: stormy}[weather]; changes {
 		return drawPlan(d, plain).withChanges(d)

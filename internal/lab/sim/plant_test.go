@@ -103,6 +103,36 @@ var moneyPlants = []plant{
 	}},
 }
 
+// forgerPlants are bugs in sharing the checks of payers' signatures.
+var forgerPlants = []plant{
+	{"one checker too few", "is locked, with a forged", []edit{
+		{"internal/protocol/attest/share.go", "(members + 2) / 3", "(members - 1) / 3"},
+	}},
+	{"a vote that stops waiting when the next partial block comes", "is locked, with a forged", []edit{
+		{"internal/protocol/attest/book.go", "len(p.open) > 0 {", "len(p.open) > 0 && p == b.tail[len(b.tail)-1] && len(b.tail) == 1 {"},
+	}},
+	{"a proposer that counts twice for its own lane", "one validator alone", []edit{
+		{"internal/protocol/consensus/signatures.go", "sub).Len() < 2", "sub).Len() < 1"},
+		{"internal/protocol/consensus/signatures.go", "if v != proposer && v != next {", "if v != c.Self {"},
+	}},
+	{"a proposer that takes the owner's word", "one validator alone", []edit{
+		{"internal/protocol/consensus/propose.go", "selection.Good = c.checks.Require", ""},
+		{"internal/protocol/consensus/signatures.go", "proposer == c.Self || next == c.Self || ", ""},
+	}},
+	{"a vote for what nobody has attested in time", "is locked, with a forged", []edit{
+		{"internal/protocol/attest/book.go", "if open.checkers.Len() >= p.needed {", "if open.checkers.Len() >= p.needed || now >= p.sharedAt+p.patience {"},
+	}},
+}
+
+// fortyPlants show only when many of forty validators are dead.
+var fortyPlants = []plant{
+	{"with too few alive to share the checks, nobody makes them", "is locked, with a forged", []edit{
+		{"internal/protocol/attest/policy.go", "if c.Alive < 2*Needed(c.Members) {", "if false {"},
+		{"internal/protocol/attest/policy.go", "if c.Failover {", "if false {"},
+		{"internal/protocol/consensus/signatures.go", "	c.checks.Extend(c.Network, whole, able,", "	if c.roster.Alive == c.Network.Quorum() { whole = &chain.Whole{Partial: whole.Partial} }\n	c.checks.Extend(c.Network, whole, able,"},
+	}},
+}
+
 // lost matches the ways in which accepting too much shows.
 const lost = "was dropped|had no verdict|without a fault|revoked"
 
@@ -164,6 +194,11 @@ func TestPlantedBugsInTheChangeOfEpochAreFound(t *testing.T) {
 
 func TestPlantedBugsInMoneyAreFound(t *testing.T) { findPlants(t, stormyMoney, 200, moneyPlants) }
 
+func TestPlantedBugsInSharedChecksAreFound(t *testing.T) {
+	findPlants(t, stormyForgers, 500, forgerPlants)
+	findPlants(t, fortyForgers, 60, fortyPlants)
+}
+
 func TestPlantedBugsAreFoundUnderLoad(t *testing.T) {
 	for weather, plants := range loadPlants {
 		findPlants(t, weather, 50, plants)
@@ -175,7 +210,7 @@ const root = "../../.."
 
 // This takes no time, and runs with -short too. So whoever moves planted code hears of it before any hunt begins.
 func TestEveryPlantStillApplies(t *testing.T) {
-	for _, plant := range slices.Concat(append(slices.Collect(maps.Values(loadPlants)), plants, epochPlants, moneyPlants)...) {
+	for _, plant := range slices.Concat(append(slices.Collect(maps.Values(loadPlants)), plants, epochPlants, moneyPlants, forgerPlants, fortyPlants)...) {
 		if _, err := applyEdits(plant.edits); err != nil {
 			t.Errorf("%s: %v", plant.name, err)
 		}

@@ -143,14 +143,41 @@ func (p *process) checkSubBlock(verified lane.Verified, hearStamp func()) {
 	key := laneMark{sub.Lane, sub.Mark}
 	p.seen[sub.ID] = true
 	p.verifying[key]++
-	p.checker.checkSubBlock(sub, func() {
+	payers := !p.view.Deferred.Has(sub.Lane) || p.forges // so that it attests all
+	p.checker.checkSubBlock(sub, payers, func() {
 		if p.dead {
 			return
 		}
+		if payers && p.findsForged(sub) {
+			p.post(func() { p.verifying[key]--; p.seen[sub.ID] = p.core.AddForged(verified) })
+			return
+		}
 		prepared := verified.Prepare(p.replica.Reader)
-		p.post(func() { hearStamp(); p.verifying[key]--; p.seen[sub.ID] = p.core.AddSubBlock(prepared) })
+		p.post(func() {
+			hearStamp()
+			p.verifying[key]--
+			if p.seen[sub.ID] = p.core.AddSubBlock(prepared); payers {
+				p.core.Checked(sub, true)
+			}
+		})
 	})
 }
+
+// Check implements consensus.Host.
+func (p *process) Check(sub *chain.SubBlock) bool {
+	if p.w.weather == stormy && p.w.now < p.w.healAt && p.w.chance(0.02) {
+		return false
+	}
+	p.checker.checkPayers(sub, func() { p.post(func() { p.core.Checked(sub, !p.findsForged(sub)) }) })
+	return true
+}
+
+// CheckTime implements consensus.Host.
+func (p *process) CheckTime(payments int) time.Duration {
+	return p.checker.perSignature * time.Duration(payments)
+}
+
+func (p *process) findsForged(sub *chain.SubBlock) bool { return p.w.holdsForgery(sub) && !p.forges }
 
 func (p *process) post(call func()) {
 	p.inbox = append(p.inbox, call)

@@ -37,6 +37,8 @@ type partial struct {
 	marks     []chain.Mark
 	accounts
 	money money
+	// forged says that it or an ancestor holds a payment that its payer did not sign.
+	forged bool
 	// committee is that of its epoch. next is set once an act has changed the validators in its block.
 	committee, next *committee
 	// changes counts those acts, since the genesis.
@@ -152,6 +154,9 @@ func (r *record) learn(row []byte) *partial {
 	r.checkNumbering(p)
 	r.checkEpoch(p)
 	r.execute(p, whole.SubBlocks)
+	if p.forged = parent.forged || slices.ContainsFunc(whole.SubBlocks, r.w.holdsForgery); p.forged {
+		r.w.reached[Forgery]++
+	}
 	if w := r.w; p.successors() != p.committee {
 		if w.reach(EndOfEpoch, w.validators[p.Proposer()]); w.weather == stormy && w.chance(0.15) {
 			w.hideEpoch(p)
@@ -189,6 +194,9 @@ func (r *record) lock(p *partial, in chain.Term) {
 	w := r.w
 	if !p.extends(r.tip()) {
 		w.fail("both %v and %v are locked", r.tip(), p)
+	}
+	if p.forged {
+		w.fail("%v is locked, with a forged payment in its chain", p)
 	}
 	if p.parent != r.tip() {
 		r.lock(p.parent, in)

@@ -59,6 +59,8 @@ const (
 	Redemption Moment = "redemption"
 	StaleAct   Moment = "act on a version that is not current"
 
+	Forgery Moment = "proposal with a forged payment"
+
 	Relayed        Moment = "relayed sub-block"
 	Refusal        Moment = "refusal under load"
 	FullQueue      Moment = "packet dropped by a full link"

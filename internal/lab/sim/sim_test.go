@@ -58,6 +58,35 @@ func TestTheTotalHoldsWhileMoneyIsIssued(t *testing.T) {
 	}
 }
 
+func TestForgersGetNothingLocked(t *testing.T) {
+	seeds := uint64(150)
+	if testing.Short() || raceDetector {
+		seeds = 3
+	}
+	summary := Sweep(t.Context(), stormyForgers, 1, seeds, 10)
+	for _, failure := range summary.Failures {
+		t.Errorf("%v\nreplay it: go run ./cmd/kestrel sim --verbose --weather %s --first %d", failure.Violation, stormyForgers, failure.Seed)
+	}
+	for _, moment := range []Moment{Forgery, Failover, Revocation} {
+		if runs := summary.Reached[moment]; seeds > 3 && runs < 10 {
+			t.Errorf("only %d runs reached %q", runs, moment)
+		}
+	}
+}
+
+func TestThirteenForgersOfFortyGetNothingLockedHoweverManyDie(t *testing.T) {
+	if testing.Short() || raceDetector {
+		t.Skip("it simulates 40 validators")
+	}
+	summary := Sweep(t.Context(), fortyForgers, 1, 12, 10)
+	for _, failure := range summary.Failures {
+		t.Errorf("%v\nreplay it: go run ./cmd/kestrel sim --verbose --weather %s --first %d", failure.Violation, fortyForgers, failure.Seed)
+	}
+	if runs := summary.Reached[Forgery]; runs < 4 {
+		t.Errorf("only %d runs reached %q", runs, Forgery)
+	}
+}
+
 func TestPromisesHoldUnderLoad(t *testing.T) {
 	seeds := uint64(20)
 	if testing.Short() || raceDetector {

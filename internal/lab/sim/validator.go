@@ -27,6 +27,8 @@ type validator struct {
 	formerKeys []chain.PublicKey
 	backups    []*disk
 	memory     memory
+	// forges says that it calls every signature good, and hasForged that it does or did.
+	forges, hasForged bool
 	// marker is in the host's memory, and nil after a loss of power.
 	marker *marker
 	// spoke is the latest round of each epoch in which any of its processes has sent a vote or a Raft message.
@@ -103,6 +105,7 @@ func (v *validator) takeSeat() {
 		Self: v.index, Key: v.keys[0], SpareKeys: v.keys[1:], Boot: w.Uint64(), Predecessor: v.predecessor(),
 		Store: v.store, Replica: v.replica, Host: p, Log: w.logger(v.name),
 		BriefFrom: uint64(v.index % 2), // a storm has few payments, so every other validator serves in brief as soon as there is one
+		ShareFrom: 1,                   // and checks are shared as they would be at the peak
 	}, p.clock())
 	proven := v.freshMarker() != nil && v.marker.provesDisk
 	if !v.survives(err) {

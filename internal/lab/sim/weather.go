@@ -25,6 +25,10 @@ const (
 	stormyBackups Weather = "storm-backups"
 	// This is either kind of storm, while an issuer issues and redeems. It runs only if asked for.
 	stormyMoney Weather = "storm-money"
+	// This is a storm in which fewer than a third of the validators forge payments. It runs only if asked for.
+	stormyForgers Weather = "storm-forgers"
+	// Here up to 13 of 40 validators forge payments, and up to 19 others die. It runs only if asked for.
+	fortyForgers Weather = "forty-forgers"
 )
 
 // In these weathers no process fails, but a crowd sends payments and every resource has a limit. See scenario.go.
@@ -63,7 +67,7 @@ const loadedShare = 0.02
 const changesShare, backupsShare = 0.25, 0.08
 
 var (
-	lightWeathers = []Weather{fair, oneCrash, stormy, fairChanges, stormyChanges, stormyBackups, stormyMoney}
+	lightWeathers = []Weather{fair, oneCrash, stormy, fairChanges, stormyChanges, stormyBackups, stormyMoney, stormyForgers, fortyForgers}
 	// loadedWeathers are those that a seed may choose.
 	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload, diskOverload, uplinkOverload, hotLane}
 	// In unmetWeathers some seeds still break a promise, so they run only if asked for. journal/simulated-load.md says why.

@@ -36,6 +36,8 @@ type world struct {
 	operators   operators
 	traps       []trap
 	calm        calm
+	// forgeries are the signatures that no payer made.
+	forgeries map[chain.Signature]bool
 
 	// failovers counts those after the warm-up.
 	failovers  int
@@ -50,7 +52,7 @@ func newWorld(seed uint64, weather Weather, transcript io.Writer) *world {
 }
 
 func newPlannedWorld(d dice, p plan, transfers bool, transcript io.Writer) *world {
-	w := &world{dice: d, plan: p, reached: map[Moment]int{}, transcript: transcript}
+	w := &world{dice: d, plan: p, reached: map[Moment]int{}, forgeries: map[chain.Signature]bool{}, transcript: transcript}
 	w.say("%v", w.plan)
 	w.cast = newCast(w.size, w.spares, transfers)
 	founders := &committee{keys: make([]chain.PublicKey, w.size)}
@@ -89,6 +91,9 @@ func (w *world) run() {
 	w.brewStorm()
 	if w.spares > 0 {
 		w.operators.start()
+	}
+	if w.forgers > 0 {
+		w.startForgers()
 	}
 	if w.hasIssuer {
 		w.every(0, 2*w.sendGap, (&issuer{w: w}).act)

@@ -27,12 +27,15 @@ const (
 // A batcher gathers work until it is worth a batch of signature checks, and
 // runs the batches on all processors but one, which is left to the loop.
 type batcher[T any] struct {
-	workers int
-	limit   int          // signatures that may wait
-	linger  atomic.Int64 // how long the first of a batch waits for company
-	check   func(*chain.Batch, []T)
+	workers               int
+	leastShare, fullBatch int
+	limit                 int          // signatures that may wait
+	linger                atomic.Int64 // how long the first of a batch waits for company
+	check                 func(*chain.Batch, []T)
 	// urgent, if set, picks the items that may pass the others while there is no linger.
-	urgent  func(T) bool
+	urgent func(T) bool
+	// prompt keeps all work at the normal priority.
+	prompt  atomic.Bool
 	wake    chan struct{}
 	started time.Time
 
@@ -55,11 +58,22 @@ type job[T any] struct {
 	stint
 }
 
+// A worker does one job at a time. It has two goroutines, since a thread cannot raise its priority again.
+type worker[T any] struct{ jobs, promptJobs chan job[T] }
+
+func (w *worker[T]) give(next job[T], prompt bool) {
+	if prompt {
+		w.promptJobs <- next
+	} else {
+		w.jobs <- next
+	}
+}
+
 // A stint is when a batch was taken, and when the oldest work then waiting had arrived.
 type stint struct{ takenAt, since time.Time }
 
 func newBatcher[T any](limit int, linger time.Duration, check func(*chain.Batch, []T)) *batcher[T] {
-	b := &batcher[T]{workers: max(runtime.GOMAXPROCS(0)-1, 1), limit: limit, check: check, wake: make(chan struct{}, 1), started: time.Now()}
+	b := &batcher[T]{workers: max(runtime.GOMAXPROCS(0)-1, 1), leastShare: leastShare, fullBatch: fullBatch, limit: limit, check: check, wake: make(chan struct{}, 1), started: time.Now()}
 	b.pace = admission.Meter{Memory: paceMemory, Sample: 2 * fullBatch}
 	b.linger.Store(int64(linger))
 	return b
@@ -77,6 +91,16 @@ func (b *batcher[T]) add(item T, signatures int) bool {
 		nudge(b.wake)
 	}
 	return true
+}
+
+// addAll queues items at once. The caller keeps to the limit.
+func (b *batcher[T]) addAll(items []T, signatures func(T) int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, item := range items {
+		b.queue, b.signatures = append(b.queue, waiting[T]{item, signatures(item), time.Now()}), b.signatures+signatures(item)
+	}
+	nudge(b.wake)
 }
 
 func (b *batcher[T]) setLinger(linger time.Duration) {
@@ -134,19 +158,21 @@ func (b *batcher[T]) charge(pace *admission.Meter, s stint, signatures int) {
 func (b *batcher[T]) run(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	finished := make(chan chan job[T], b.workers)
-	start := func(lowly bool) chan job[T] {
-		jobs := make(chan job[T], 1)
-		workers.Go(func() { b.work(ctx, lowly, jobs, finished) })
-		return jobs
+	finished := make(chan *worker[T], b.workers)
+	start := func(lowly bool) *worker[T] {
+		w := &worker[T]{jobs: make(chan job[T], 1), promptJobs: make(chan job[T], 1)}
+		workers.Go(func() { b.work(ctx, lowly, w.jobs, func() { finished <- w }) })
+		workers.Go(func() { b.work(ctx, false, w.promptJobs, func() { finished <- w }) })
+		return w
 	}
 	// A worker that has finished is used before one that has slept, whose caches are cold.
-	var idle []chan job[T]
-	var express chan job[T]
+	var idle []*worker[T]
+	var express *worker[T]
+	others := b.workers
 	if b.urgent != nil && b.workers > 1 {
-		express = start(false)
+		express, others = start(false), others-1
 	}
-	for len(idle)+cap(express) < b.workers {
+	for range others {
 		idle = append(idle, start(b.urgent != nil))
 	}
 	timer := time.NewTimer(time.Hour)
@@ -155,21 +181,21 @@ func (b *batcher[T]) run(ctx context.Context) {
 		next, forExpress, wait := b.take(len(idle), expressIdle)
 		switch {
 		case forExpress:
-			express <- next
+			express.jobs <- next
 			expressIdle = false
 			continue
 		case next.items != nil:
-			idle[len(idle)-1] <- next
+			idle[len(idle)-1].give(next, b.prompt.Load())
 			idle = idle[:len(idle)-1]
 			continue
 		}
 		timer.Reset(wait)
 		select {
-		case jobs := <-finished:
-			if jobs == express {
+		case w := <-finished:
+			if w == express {
 				expressIdle = true
 			} else {
-				idle = append(idle, jobs)
+				idle = append(idle, w)
 			}
 		case <-b.wake:
 		case <-timer.C:
@@ -179,7 +205,7 @@ func (b *batcher[T]) run(ctx context.Context) {
 	}
 }
 
-func (b *batcher[T]) work(ctx context.Context, lowly bool, jobs chan job[T], finished chan<- chan job[T]) {
+func (b *batcher[T]) work(ctx context.Context, lowly bool, jobs chan job[T], finished func()) {
 	if lowly {
 		// Signature checks are most of a validator's work, and the part that can wait. When processors
 		// run short, votes, refusals and the stream stay prompt, and the backlog gathers here.
@@ -191,7 +217,7 @@ func (b *batcher[T]) work(ctx context.Context, lowly bool, jobs chan job[T], fin
 		case job := <-jobs:
 			b.check(&batch, job.items)
 			b.finish(job)
-			finished <- jobs
+			finished()
 		case <-ctx.Done():
 			return
 		}
@@ -218,7 +244,7 @@ func (b *batcher[T]) take(idle int, express bool) (next job[T], forExpress bool,
 		return next, false, wait
 	}
 	if linger == 0 { // someone waits for the answer
-		share = min(max(b.signatures/(idle+1), leastShare), fullBatch)
+		share = min(max(b.signatures/(idle+1), b.leastShare), b.fullBatch)
 	}
 	next.since, next.takenAt = b.queue[0].since, time.Now()
 	if b.urgent != nil && linger == 0 {

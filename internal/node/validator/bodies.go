@@ -16,12 +16,12 @@ import (
 const (
 	// bodyLinger is how long sub-blocks gather while nothing waits for them.
 	bodyLinger = 25 * time.Millisecond
-	// maxUnverified bounds the signatures that wait. A sub-block beyond it is
+	// maxUnverified bounds the payments that wait. A sub-block beyond it is
 	// dropped, and fetched again if a partial block names it.
 	maxUnverified = 1 << 17
 )
 
-// bodies checks the signatures in other lanes' sub-blocks on their way to the core.
+// bodies checks other lanes' sub-blocks on their way to the core: the owners' signatures, and the payers' if the core is sure to want that.
 type bodies struct {
 	*batcher[body]
 	node *node
@@ -29,8 +29,9 @@ type bodies struct {
 	awaited      *chain.Partial
 	awaitedMarks atomic.Pointer[[chain.MaxValidators]chain.Mark]
 
-	mu     sync.Mutex
-	queued map[laneMark]int
+	mu       sync.Mutex
+	queued   map[laneMark]int
+	payments int // in those
 	// seen holds the last slots of the sub-blocks that are queued or pooled, so that a second copy costs no check.
 	seen   map[signedID]chain.Slot
 	lapsed chain.Slot
@@ -72,23 +73,27 @@ func (b *bodies) isAwaited(sub body) bool {
 }
 
 func (b *bodies) add(sub body) {
-	if sub.LastSlot < b.node.currentView().Lapsed {
+	view, signatures := b.node.currentView(), 1
+	if sub.LastSlot < view.Lapsed {
 		return // it would count towards the pace without being checked
 	}
-	if b.enqueue(sub.SubBlock) && !b.batcher.add(sub, 1+len(sub.Payments)) {
+	if !view.Deferred.Has(sub.Lane) {
+		signatures += len(sub.Payments)
+	}
+	if b.enqueue(sub.SubBlock) && !b.batcher.add(sub, signatures) {
 		b.dequeue(sub.SubBlock, false)
 	}
 }
 
-// enqueue notes that a sub-block waits for its check, unless it is a second copy.
+// enqueue notes that a sub-block waits for its check, unless it is a second copy or there is no room.
 func (b *bodies) enqueue(sub *chain.SubBlock) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	key := signedID{sub.ID, sub.Signature}
-	if _, seen := b.seen[key]; seen {
+	if _, seen := b.seen[key]; seen || b.payments+len(sub.Payments) > maxUnverified {
 		return false
 	}
-	b.seen[key] = sub.LastSlot
+	b.seen[key], b.payments = sub.LastSlot, b.payments+len(sub.Payments)
 	b.queued[laneMark{sub.Lane, sub.Mark}]++
 	return true
 }
@@ -100,6 +105,7 @@ func (b *bodies) dequeue(sub *chain.SubBlock, pooled bool) {
 	if !pooled {
 		delete(b.seen, signedID{sub.ID, sub.Signature})
 	}
+	b.payments -= len(sub.Payments)
 	key := laneMark{sub.Lane, sub.Mark}
 	if b.queued[key]--; b.queued[key] == 0 {
 		delete(b.queued, key)
@@ -126,6 +132,7 @@ func (b *bodies) follow(view *consensus.View) {
 		maps.DeleteFunc(b.seen, func(_ signedID, lastSlot chain.Slot) bool { return lastSlot < view.Lapsed })
 		b.mu.Unlock()
 	}
+	b.prompt.Store(view.Sharing) // then only a proposer has much to check, and everyone waits for it
 	if view.Hurry {
 		b.setLinger(0)
 	} else {
@@ -146,7 +153,8 @@ func latestMarks(partial *chain.Partial) *[chain.MaxValidators]chain.Mark {
 
 func (b *bodies) verify(batch *chain.Batch, arrived []body) {
 	// A healed link delivers seconds of sub-blocks that the chain has long since passed.
-	lapsed := b.node.currentView().Lapsed
+	view := b.node.currentView()
+	lapsed := view.Lapsed
 	arrived = slices.DeleteFunc(arrived, func(sub body) bool {
 		if sub.LastSlot < lapsed {
 			b.dequeue(sub.SubBlock, false)
@@ -158,12 +166,14 @@ func (b *bodies) verify(batch *chain.Batch, arrived []body) {
 		subs[i] = arrived[i].SubBlock
 	}
 	network := b.node.replica.Network()
-	good, bad := lane.VerifySubBlocks(network, batch, subs)
+	good, bad := lane.Verify(network, batch, subs, view.Deferred.Has)
 	for i := range good {
 		good[i] = good[i].Prepare(b.node.replica)
 	}
-	for _, sub := range bad {
-		culprit := consensus.Culprit(network, arrived[slices.Index(subs, sub)].from, sub)
+	// A relay checks the owner's signature, but not the payers'. So only a sub-block without that is its sender's fault.
+	forged, unsigned := lane.VerifyOwners(network, batch, bad)
+	for _, sub := range unsigned {
+		culprit := arrived[slices.Index(subs, sub)].from
 		b.node.post(func() {
 			b.node.core.Reject(culprit, fmt.Errorf("%w in a sub-block of lane %d", chain.ErrSignature, sub.Lane))
 			b.dequeue(sub, false)
@@ -173,6 +183,9 @@ func (b *bodies) verify(batch *chain.Batch, arrived []body) {
 	b.node.post(func() {
 		for _, sub := range stamped {
 			b.node.core.Receive(sub.from, sub.stamp, sub.arrived)
+		}
+		for _, sub := range forged {
+			b.dequeue(sub.SubBlock(), b.node.core.AddForged(sub))
 		}
 		for _, sub := range good {
 			b.dequeue(sub.SubBlock(), b.node.core.AddSubBlock(sub))

@@ -6,6 +6,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/protocol/consensus"
+	"kestrel/internal/protocol/spread"
 	"kestrel/internal/state/replica"
 )
 
@@ -58,5 +59,15 @@ func TestASecondCopyIsCheckedOnlyIfTheFirstWasNotPooled(t *testing.T) {
 		if b.add(body{SubBlock: sub, from: 2}); b.holds(sub.Lane, sub.Mark) == pooled {
 			t.Errorf("with pooled = %v, another copy waits is %v", pooled, pooled)
 		}
+	}
+}
+
+func TestSubBlocksThatCostOneSignatureEachStillFillTheQueue(t *testing.T) {
+	b, payments := newBodies(&node{view: consensus.View{Deferred: spread.Set{}.With(0)}}), make([]chain.Payment, chain.MaxSubBlockPayments)
+	for i := range 2 * maxUnverified / len(payments) {
+		b.add(body{SubBlock: &chain.SubBlock{ID: chain.Hash{byte(i)}, Payments: payments}})
+	}
+	if waiting := len(b.queue) * len(payments); waiting != maxUnverified {
+		t.Errorf("%d payments wait", waiting)
 	}
 }

@@ -50,7 +50,7 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 		began, executed := n.steady(), n.currentView().Counts.Executed
 		n.handle(first)
 		if now := n.steady(); now-observedAt >= observeInterval {
-			n.door.observe(n.core, n.bodies.backlog(), &pace)
+			n.door.observe(n.core, max(n.bodies.backlog(), n.payers.backlog()), &pace)
 			observedAt = now
 		}
 		n.chores.assign(n.core.Replica.Chore())
@@ -59,6 +59,7 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 			return fmt.Errorf("stopping, because the disk failed: %w", err)
 		}
 		disk.request(n.core)
+		n.payers.flush()
 		n.publish()
 		disk.save(n.core.Replica.Checkpoint())
 		now := n.steady()
@@ -85,6 +86,7 @@ func (n *node) publish() {
 	n.view, n.evidence = view, n.core.Evidence()
 	n.mu.Unlock()
 	n.bodies.follow(&view)
+	n.payers.prompt.Store(view.Sharing && view.Hurry)
 	n.chores.urgent.Store(view.AwaitsRoot)
 }
 

@@ -47,6 +47,8 @@ func (n *node) register(registry *prometheus.Registry) {
 		func(c consensus.Counts) uint64 { return c.Fetched })
 	counter("repairs_total", "Requests for a sub-block that had not arrived.",
 		func(c consensus.Counts) uint64 { return c.Repairs })
+	counter("checks_taken_over_total", "Sub-blocks whose payers this validator checked because too few others had in time.",
+		func(c consensus.Counts) uint64 { return c.Takeovers })
 	counter("rejected_messages_total", "Messages from peers that no honest validator sends.",
 		func(c consensus.Counts) uint64 { return c.Rejected })
 }

@@ -74,6 +74,7 @@ type node struct {
 	marker *markerFile
 
 	bodies   *bodies
+	payers   *payers
 	chores   *chores
 	door     *door
 	forward  *forwarder
@@ -126,6 +127,7 @@ func (n *node) load(ctx context.Context, d *daemon.Daemon) (err error) {
 	if err := n.awaitSeat(ctx); err != nil {
 		return err
 	}
+	n.payers = newPayers(n)
 	var boot [8]byte
 	rand.Read(boot[:])
 	n.boot = binary.BigEndian.Uint64(boot[:])
@@ -175,6 +177,7 @@ func (n *node) serve(stop context.Context) (err error) {
 		return n.daemon.Serve(ctx, daemon.Role{Name: api.RoleValidator, Node: n, Relay: relays, Backfill: n.backfill, NextNonce: n.nextNonce})
 	})
 	group.Go(func() error { n.bodies.run(ctx); return nil })
+	group.Go(func() error { n.payers.run(ctx); return nil })
 	group.Go(func() error { n.chores.run(ctx); return nil })
 	group.Go(func() error { n.door.run(ctx); return nil })
 	group.Go(func() error { n.pulse(ctx); return nil })

@@ -75,6 +75,7 @@ func (c *Core) rebuild(parent built, signed *chain.Partial, subs []*chain.SubBlo
 // extend makes a built partial block the head.
 func (c *Core) extend(b built) {
 	c.adopt(&b.whole.Partial, b.executed)
+	c.shareChecks(b.whole)
 	c.Store.Put(store.Wholes, b.whole.Seq, b.whole.Append(make([]byte, 0, 1024+200*len(b.whole.Refs)+160*int(b.whole.Count))))
 }
 
@@ -98,6 +99,10 @@ func (c *Core) revoke(to uint64, term chain.Term) {
 	}
 	c.partials = c.partials[:to-c.locked().Seq+1]
 	c.Replica.Revoke(to, term)
+	c.checks.Keep(c.locked().Seq, to)
+	for v := range c.sharing.unchecked { // their sub-blocks wait for a partial block again
+		c.sharing.unchecked[v] = true
+	}
 	c.disk.dirty = true
 }
 
@@ -113,6 +118,8 @@ func (c *Core) lock(certificate *chain.Certificate) {
 	c.lockedAt, c.turn.failures = c.now.Steady, 0
 	c.log.Lock(c.locked().Index)
 	c.pool.Forget(c.lapsed())
+	c.checks.Keep(certificate.Seq, c.head().Seq)
+	c.checks.Forget(c.lapsed())
 	c.disk.dirty = true
 }
 

@@ -10,11 +10,13 @@
 package consensus
 
 import (
+	"cmp"
 	"log/slog"
 	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/admission"
+	"kestrel/internal/protocol/attest"
 	"kestrel/internal/protocol/catchup"
 	"kestrel/internal/protocol/lane"
 	"kestrel/internal/protocol/membership"
@@ -38,6 +40,8 @@ type Config struct {
 	MaxClockJump time.Duration
 	// BriefFrom is optional, as in catchup.NewServer.
 	BriefFrom uint64
+	// ShareFrom is optional, as in attest.Policy.
+	ShareFrom int
 	// Beside, if not nil, makes a call on another goroutine, so that serving a snapshot delays no vote. Host.Send must allow that.
 	Beside func(call func())
 
@@ -52,6 +56,10 @@ type Host interface {
 	Send(to chain.Validator, class Class, message []byte)
 	// Verifying reports whether the sub-block has arrived and waits for its signature check.
 	Verifying(lane chain.Validator, mark chain.Mark) bool
+	// Check starts checking the payers' signatures in a sub-block, and later calls Core.Checked. It reports false if it has no room now.
+	Check(sub *chain.SubBlock) bool
+	// CheckTime returns how long the checks of so many payers would take, if nothing else used the processors.
+	CheckTime(payments int) time.Duration
 }
 
 // A Class says what a message needs from the network.
@@ -97,6 +105,8 @@ type Core struct {
 	roster   *roster
 	clock    *membership.Clock
 	inbox    inbox
+	checks   *attest.Book
+	sharing  sharing
 	tally    tally
 	disk     disk
 	turn     turn
@@ -120,12 +130,14 @@ func New(config Config, now Time) (*Core, error) {
 		seat:   seat{keys: append([]chain.PrivateKey{config.Key}, config.SpareKeys...)},
 		pool:   lane.NewPool(network.Size()),
 		roster: newRoster(network, config.Self, config.Boot),
+		checks: attest.NewBook(config.Self, config.Host.Check),
 		tally:  make(tally, network.Size()),
 		disk:   disk{pace: newDiskPace()},
 		rejoin: rejoin{bootedAt: now.Steady},
 		turn:   turn{progressAt: now.Steady},
 		forks:  forkWatch{replica: config.Replica.Reader, host: config.Host},
 	}
+	c.sharing.ShareFrom = cmp.Or(config.ShareFrom, attest.DefaultShareFrom)
 	c.pool.Coming = config.Host.Verifying
 	c.connectToRoster()
 	c.loads = loads{Monitor: admission.NewMonitor(network.Size(), network.Quorum()), measuredAt: now.Steady}
@@ -168,6 +180,8 @@ func (c *Core) Receive(from chain.Validator, message Message, arrived time.Durat
 	case *raftMessage:
 		c.roster.HearOther(from, arrived)
 		c.onRaft(from, m)
+	case *attestation:
+		c.onAttestation(from, m)
 	case *stamp:
 		c.onStamp(from, m, arrived)
 	case *wantBodies:
@@ -220,9 +234,11 @@ func (c *Core) Advance() (wake time.Duration) {
 	c.findFence()
 	c.drainInbox()
 	c.rotate()
+	c.checkAhead()
 	c.repeatRequests()
 	c.askForEpochs()
 	wake = min(wake, c.now.Steady+pollInterval, c.propose(), c.repairSubBlocks())
+	c.stepChecks()
 	c.fetcher.Step(c.now.Steady)
 	c.tiles.Ask(c.now.Steady)
 	wake = min(wake, c.server.Step(c.now.Steady))

@@ -7,6 +7,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/protocol/lane"
 	"kestrel/internal/protocol/raftlog"
+	"kestrel/internal/protocol/spread"
 	"kestrel/internal/state/store"
 )
 
@@ -61,9 +62,7 @@ func (c *Core) Synced(ticket Ticket) {
 		c.disk.durable = done.promises
 		c.disk.syncTime += (c.now.Steady - done.committedAt - c.disk.syncTime) / 8
 		c.sendHeld(done.messages)
-		for _, ballot := range done.ballots {
-			c.vote(ballot)
-		}
+		c.sharing.ballots = append(c.sharing.ballots, done.ballots...)
 	}
 }
 
@@ -233,6 +232,9 @@ func (c *Core) loadPartial(seq uint64) (*chain.Partial, error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if seq > c.Replica.Locked().Header.Seq { // we do not remember what we had checked
+		c.checks.Extend(c.Network, whole, spread.Set{}, c.now.Steady, 0)
 	}
 	for _, sub := range whole.SubBlocks {
 		if c.Network.Admits(sub, c.Network.Epoch) {

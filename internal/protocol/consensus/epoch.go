@@ -70,6 +70,7 @@ func (c *Core) fitCommittee() {
 	size, quorum, resizing := c.Network.Size(), c.Network.Quorum(), c.Network.Size() != len(c.roster.peers)
 	c.roster.fit(c.Network)
 	c.loads.Fit(size, quorum)
+	c.checks.ForgetAttestations()
 	c.pool.Fit(size, func(sub *chain.SubBlock) bool { return c.Network.Admits(sub, c.Network.Epoch) })
 	c.clock.Quorum, c.tally = quorum, resized(c.tally, size)
 	for i, partial := range c.partials {

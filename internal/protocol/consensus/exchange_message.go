@@ -88,16 +88,6 @@ func Relay(network *chain.Network, self, from chain.Validator, data []byte, host
 	return message, nil
 }
 
-// Culprit returns whom to blame for a sub-block with a bad signature in it: the owner if
-// that has signed it, since a relay does not check the payers. Otherwise it is the sender,
-// also if the key is retired: whoever has that seat now knows nothing of the sub-block.
-func Culprit(network *chain.Network, from chain.Validator, sub *chain.SubBlock) chain.Validator {
-	if network.Has(sub.Lane) && network.Key(sub.Lane).Verify(sub.ID, sub.Signature) {
-		return sub.Lane
-	}
-	return from
-}
-
 // wantBodies asks for sub-blocks.
 type wantBodies struct {
 	unchecked

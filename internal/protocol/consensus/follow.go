@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/attest"
 	"kestrel/internal/protocol/raftlog"
 )
 
@@ -46,7 +47,10 @@ func (c *Core) parkedPartials() iter.Seq2[chain.Validator, *chain.Partial] {
 func (c *Core) awaitsBodies() bool {
 	for from, partial := range c.parkedPartials() {
 		return c.roster.peers[from].Live && c.holds(partial.Seq-1, partial.Parent) &&
-			slices.ContainsFunc(partial.Refs, func(ref chain.Ref) bool { return c.pool.Get(ref) == nil })
+			slices.ContainsFunc(partial.Refs, func(ref chain.Ref) bool {
+				sub := c.pool.Get(ref)
+				return sub == nil || c.checks.Verdict(sub) == attest.Checking
+			})
 	}
 	return false
 }
@@ -216,7 +220,7 @@ func (c *Core) checkBranch(p *parked, parent built, partials []*chain.Partial) (
 	return branch, nil
 }
 
-// gatherBodies returns each partial block's sub-blocks, if all have arrived.
+// gatherBodies returns each partial block's sub-blocks, if all have arrived and may be shown.
 //
 // An append names them only by lane and mark. If those that we hold under these names do not give the signed hash, then
 // an owner has signed two with one mark, or the sender lies. We then ask it for the full lists, which have the ids.
@@ -238,6 +242,9 @@ func (c *Core) gatherBodies(p *parked, marks []chain.Mark, partials []*chain.Par
 				p.askAt = c.now.Steady + listsInterval
 				c.Host.Send(p.from, Urgent, (&wantLists{seq: partial.Seq}).encode())
 			}
+			return nil, false
+		}
+		if !c.mayShow(&partial.Header, subs) {
 			return nil, false
 		}
 		bodies, marks = append(bodies, subs), found.Marks

@@ -225,6 +225,7 @@ func (c *Core) restore(proof *chain.Ancestor) error {
 		c.Store.Delete(store.Wholes, seq)
 	}
 	c.partials = []*chain.Partial{{Header: c.Replica.Locked().Header}}
+	c.checks.Keep(c.locked().Seq, c.locked().Seq)
 	c.restartLog()
 	c.counts.Restored++
 	c.Log.Info("loaded a snapshot", "block", c.locked().Block)

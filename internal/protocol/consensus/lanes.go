@@ -7,6 +7,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/protocol/admission"
+	"kestrel/internal/protocol/attest"
 	"kestrel/internal/protocol/lane"
 	"kestrel/internal/protocol/membership"
 	"kestrel/internal/protocol/spread"
@@ -178,6 +179,7 @@ func (c *Core) flushLane() {
 	for _, cut := range c.own.lane.Cut(c.head().Hash) {
 		sub := cut.SubBlock()
 		c.own.sent.add(sub)
+		c.checks.Note(sub, attest.Good)
 		c.loads.Pooled(len(sub.Payments))
 		detour := c.exchange.push(c.now.Steady, sub, roles, budget)
 		c.loads.Sent(sub, c.chainTime().Add(detour))
@@ -250,6 +252,7 @@ func (c *Core) AddSubBlock(v lane.Verified) (pooled bool) {
 	if conflict := c.pool.Add(v, c.now.Steady); conflict != nil {
 		c.accuse(sub.Lane, "sub_block", conflict.Append(nil), sub.Append(nil))
 	}
+	c.notePooled(v)
 	c.exchange.repairAt = 0
 	c.exchange.serveDeferred(c.now.Steady, sub)
 	return c.pool.Get(sub.Ref()) != nil

@@ -32,6 +32,7 @@ const (
 	kindPulse
 	kindWantEpochs
 	kindEpochs
+	kindAttestation
 
 	FirstFreeKind = 0x80
 )
@@ -53,6 +54,8 @@ func Decode(network *chain.Network, from chain.Validator, data []byte) (Message,
 		return decodeSubBlock(network, d)
 	case kindStatus:
 		m = new(status)
+	case kindAttestation:
+		m = new(attestation)
 	case kindPulse:
 		m = new(pulse)
 	case kindRaft:

@@ -44,7 +44,7 @@ func (c *Core) propose() (wake time.Duration) {
 	if next := c.turn.progressAt + chain.PartialInterval/2; c.linksAreFull() && head.Term == c.log.Term() && next > c.now.Steady {
 		return next
 	}
-	if header.Closes && c.awaitsDueSubBlocks(header.Slot) {
+	if header.Closes && (c.awaitsDueSubBlocks(header.Slot) || c.awaitsChecks(header.Slot)) {
 		return c.now.Steady + pollInterval
 	}
 	c.cutPartial(header)
@@ -71,7 +71,9 @@ func (c *Core) cutPartial(header chain.Header) {
 			header.StateBlock, header.StateRoot = block, root
 		}
 	}
-	b, err := c.build(c.tip(head.Seq), header, c.pool.Select(head.Marks, c.selection(&header), c.now.Steady))
+	selection := c.selection(&header)
+	selection.Good = c.checks.Require
+	b, err := c.build(c.tip(head.Seq), header, c.pool.Select(head.Marks, selection, c.now.Steady))
 	if err != nil {
 		panic(fmt.Errorf("consensus: the pool selected what no block may hold: %w", err))
 	}

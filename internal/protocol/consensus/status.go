@@ -160,6 +160,7 @@ type gossip struct {
 func (c *Core) review() {
 	if c.roster.ReviewDue(c.now.Steady) {
 		c.reviewPeers()
+		c.reviewSharing()
 		c.exchange.tellDistances(c.now.Steady)
 	}
 }

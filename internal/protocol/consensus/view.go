@@ -5,6 +5,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/admission"
+	"kestrel/internal/protocol/spread"
 )
 
 // freshFor is how long after a partial block was due it still counts as current. A lock does for lockFreshFor:
@@ -35,6 +36,10 @@ type View struct {
 	AcceptUntil time.Duration
 	// Hurry says that the core is waiting for signature checks, or is about to propose.
 	Hurry bool
+	// Deferred holds the lanes whose payers' signatures the driver need not check as their sub-blocks arrive.
+	Deferred spread.Set
+	// Sharing says that the validator leaves checks to the others, except around its own turn.
+	Sharing bool
 	// Pulsing says that the driver should be calling Pulse.
 	Pulsing bool
 	// Awaited is the next partial block, if it waits for sub-blocks. It may have no Marks.
@@ -67,6 +72,8 @@ type Counts struct {
 	Executed uint64
 	// Repairs counts the requests for a sub-block that had not arrived.
 	Repairs uint64
+	// Takeovers counts the sub-blocks that we checked because too few others had in time.
+	Takeovers uint64
 	// Epochs counts those that we have entered.
 	Epochs uint64
 }
@@ -81,7 +88,8 @@ func (c *Core) View() View {
 	view.Pulsing = c.seat.held && c.watched() && !c.forks.halted()
 	view.AwaitsRoot = view.Awaited != nil && view.Awaited.StateBlock > c.head().StateBlock && !c.Replica.RootReady(view.Awaited.StateBlock)
 	view.AcrossFork = c.forks.across(c.now.Steady)
-	view.Counts.Repairs = c.exchange.repaired
+	view.Counts.Repairs, view.Counts.Takeovers, view.Deferred = c.exchange.repaired, c.checks.Takeovers, c.deferredLanes()
+	view.Sharing = c.sharing.Defers(c.now.Steady)
 	for v, p := range c.roster.others() {
 		view.Live[v], view.Shunned[v] = p.Live && c.seat.held, c.shuns(v)
 	}
