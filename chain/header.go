@@ -5,8 +5,8 @@ import (
 	"fmt"
 )
 
-// MaxPartialPayments is the most payments in one partial block.
-const MaxPartialPayments = 32768
+// MaxPartialPayments is the most payments in one partial block. A receipt's index in it has 16 bits.
+const MaxPartialPayments = 1 << 16
 
 // A Position names one partial block.
 type Position struct {

@@ -59,7 +59,7 @@ func newProcess(v *validator) *process {
 	w := v.w
 	p := &process{
 		validator: v, bootedAt: w.now, owed: w.record.tip(), barred: maps.Clone(v.spoke), verifying: map[laneMark]int{}, seen: map[chain.Hash]bool{},
-		pace: admission.Meter{Memory: chain.SlotDuration, Sample: chain.MaxPartialPayments / 2},
+		pace: admission.Meter{Memory: chain.SlotDuration, Sample: chain.MaxPartialPayments / 4},
 	}
 	p.door.p, p.checker.p = p, p
 	if s := w.scenario; s != nil {

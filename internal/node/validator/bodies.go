@@ -18,7 +18,7 @@ const (
 	bodyLinger = 25 * time.Millisecond
 	// maxUnverified bounds the payments that wait. A sub-block beyond it is
 	// dropped, and fetched again if a partial block names it.
-	maxUnverified = 1 << 17
+	maxUnverified = 4 * chain.MaxPartialPayments
 )
 
 // bodies checks other lanes' sub-blocks on their way to the core: the owners' signatures, and the payers' if the core is sure to want that.

@@ -31,7 +31,7 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 	defer timer.Stop()
 	var leaveBy <-chan time.Time
 	var observedAt time.Duration
-	pace := admission.Meter{Memory: chain.SlotDuration, Sample: chain.MaxPartialPayments / 2}
+	pace := admission.Meter{Memory: chain.SlotDuration, Sample: chain.MaxPartialPayments / 4}
 	for !n.core.Left() || n.door.inside.Load() > 0 {
 		first := func() {}
 		select {

@@ -12,7 +12,7 @@ import (
 const (
 	// maxPooled bounds the payments held for one lane, whatever its owner sends.
 	// Every actBytesPerPayment of an act count as one more, since decoded they can take as much memory.
-	maxPooled, actBytesPerPayment = 1 << 18, 8
+	maxPooled, actBytesPerPayment = 8 * chain.MaxPartialPayments, 8
 	// gapPatience is how long a sub-block waits for a missing one before it, if their owner has gone.
 	// Including it sooner would drop the other.
 	gapPatience = 200 * time.Millisecond

@@ -381,3 +381,20 @@ func TestALostFinalEventIsAGap(t *testing.T) {
 		t.Errorf("a subscriber that is owed the final events of blocks 1 and 2 got %q at block %d", step.Type, step.Position.Block)
 	}
 }
+
+func TestTheLastPaymentOfAFullPartialBlockIsFoundAfterARestart(t *testing.T) {
+	network, node := newNode(replica.Options{})
+	purchases := make([]chain.Purchase, chain.MaxPartialPayments)
+	for i := range purchases {
+		purchases[i] = network.Purchase(0, 1, 1)
+	}
+	node.Finalize(purchases...)
+	network.Slot += 100 // so that only the index remembers them
+	grow(network, node, 2)
+	node.Settle()
+	node.Restart()
+	id := network.ID(purchases[len(purchases)-1])
+	if payment, err := node.Payment(id, 0, false); payment.State != api.StateFinal || payment.Receipt.ID != id || int(payment.Receipt.Index) != len(purchases)-1 {
+		t.Fatalf("got %+v, %v", payment, err)
+	}
+}

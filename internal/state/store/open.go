@@ -16,7 +16,7 @@ import (
 )
 
 // formatVersion rises with every change that an older version could misread.
-const formatVersion = 3
+const formatVersion = 4
 
 // What a data folder holds.
 const (

@@ -27,8 +27,8 @@ import (
 	"kestrel/internal/wait"
 )
 
-// MaxMessage is the largest message, in bytes.
-const MaxMessage = 16 << 20
+// MaxMessage is the largest message, in bytes. It holds the largest partial block with its sub-blocks.
+const MaxMessage = 32 << 20
 
 const (
 	redialPause      = 80 * time.Millisecond
@@ -38,7 +38,7 @@ const (
 
 // TCP waits about as long to try a stalled connection again as it has been stalled. So
 // a link is given up early: a new one is there as soon as the way is open.
-var limits = link.Limits{Message: MaxMessage, Queue: 2 * MaxMessage, Silence: 1500 * time.Millisecond}
+var limits = link.Limits{Message: MaxMessage, Queue: MaxMessage + MaxMessage/4, Silence: 1500 * time.Millisecond}
 
 // Config describes one validator's place in the mesh.
 type Config struct {
