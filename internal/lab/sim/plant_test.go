@@ -28,6 +28,9 @@ type plant struct {
 }
 
 var plants = []plant{
+	{"the result of a preview is taken for any partial block on its parent", "rejected an honest|not the model's", []edit{
+		{"internal/protocol/consensus/preview.go", "e.slot != header.Slot || !slices.Equal(e.subs, subs)", "!slices.Equal(subs, subs)"},
+	}},
 	{"a vote before sync", "before it is synced", []edit{
 		{"internal/protocol/consensus/disk.go", "switch waiting := c.disk.waiting; {", "for _, ballot := range c.disk.ballots { c.vote(ballot) }; switch waiting := c.disk.waiting; {"},
 	}},
@@ -116,7 +119,7 @@ var forgerPlants = []plant{
 		{"internal/protocol/consensus/signatures.go", "if v != proposer && v != next {", "if v != c.Self {"},
 	}},
 	{"a proposer that takes the owner's word", "one validator alone", []edit{
-		{"internal/protocol/consensus/propose.go", "selection.Good = c.checks.Require", ""},
+		{"internal/protocol/consensus/preview.go", "selection.Good = c.checks.Require", ""},
 		{"internal/protocol/consensus/signatures.go", "proposer == c.Self || next == c.Self || ", ""},
 	}},
 	{"a vote for what nobody has attested in time", "is locked, with a forged", []edit{

@@ -217,7 +217,7 @@ func (p *process) step() {
 		p.stop(p.downtime, true)
 		return
 	}
-	p.spend(int(p.core.View().Counts.Executed - p.view.Counts.Executed))
+	p.spend(int(p.core.View().Counts.Work - p.view.Counts.Work))
 	p.saveCheckpoint()
 	p.rebind()
 	p.checkStep(p.core.View())

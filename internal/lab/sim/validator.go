@@ -104,8 +104,9 @@ func (v *validator) takeSeat() {
 	p.core, err = consensus.New(consensus.Config{
 		Self: v.index, Key: v.keys[0], SpareKeys: v.keys[1:], Boot: w.Uint64(), Predecessor: v.predecessor(),
 		Store: v.store, Replica: v.replica, Host: p, Log: w.logger(v.name),
-		BriefFrom: uint64(v.index % 2), // a storm has few payments, so every other validator serves in brief as soon as there is one
-		ShareFrom: 1,                   // and checks are shared as they would be at the peak
+		BriefFrom:   uint64(v.index % 2), // a storm has few payments, so every other validator serves in brief as soon as there is one
+		PreviewFrom: w.previewFrom(v),
+		ShareFrom:   1, // and checks are shared as they would be at the peak
 	}, p.clock())
 	proven := v.freshMarker() != nil && v.marker.provesDisk
 	if !v.survives(err) {
@@ -123,6 +124,14 @@ func (v *validator) takeSeat() {
 	p.wakeIn(0)
 	p.pulse()
 	w.reach(Boot, v)
+}
+
+// previewFrom has every other validator of a storm send previews, which its few payments would never call for.
+func (w *world) previewFrom(v *validator) time.Duration {
+	if len(w.faults) > 0 && v.index%2 == 0 {
+		return time.Nanosecond
+	}
+	return 0
 }
 
 // stop ends the process at once, and starts another after the downtime, unless the storm is over by then.

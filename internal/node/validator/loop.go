@@ -47,7 +47,7 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 		case <-n.done:
 			return nil
 		}
-		began, executed := n.steady(), n.currentView().Counts.Executed
+		began, executed := n.steady(), n.currentView().Counts.Work
 		n.handle(first)
 		if now := n.steady(); now-observedAt >= observeInterval {
 			n.door.observe(n.core, max(n.bodies.backlog(), n.payers.backlog()), &pace)
@@ -63,7 +63,7 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 		n.publish()
 		disk.save(n.core.Replica.Checkpoint())
 		now := n.steady()
-		pace.Add(now, now-began, int(n.currentView().Counts.Executed-executed))
+		pace.Add(now, now-began, int(n.currentView().Counts.Work-executed))
 		timer.Reset(wake - now)
 	}
 	return nil

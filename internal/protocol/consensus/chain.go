@@ -50,7 +50,11 @@ func (c *Core) build(parent built, header chain.Header, subs []*chain.SubBlock) 
 	if count > chain.MaxPartialPayments {
 		return built{}, errors.New("too many payments")
 	}
-	executed := c.Replica.Execute(parent.executed, header.Term.Epoch(), header.Slot, whole.Unexecuted(), prepared...)
+	executed := c.previews.take(parent.executed, &header, subs)
+	if executed == nil {
+		executed = c.Replica.Execute(parent.executed, header.Term.Epoch(), header.Slot, whole.Unexecuted(), prepared...)
+		c.counts.Work += uint64(count)
+	}
 	whole.Contents, whole.Count, whole.Receipts = whole.ContentsHash(), executed.Header.Count, executed.Header.Receipts
 	whole.Ancestors = executed.Header.Ancestors
 	executed.Header = whole.Header

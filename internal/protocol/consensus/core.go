@@ -42,6 +42,8 @@ type Config struct {
 	BriefFrom uint64
 	// ShareFrom is optional, as in attest.Policy.
 	ShareFrom int
+	// PreviewFrom, if not 0, replaces defaultPreviewFrom.
+	PreviewFrom time.Duration
 	// Beside, if not nil, makes a call on another goroutine, so that serving a snapshot delays no vote. Host.Send must allow that.
 	Beside func(call func())
 
@@ -107,6 +109,7 @@ type Core struct {
 	inbox    inbox
 	checks   *attest.Book
 	sharing  sharing
+	previews previews
 	tally    tally
 	disk     disk
 	turn     turn
@@ -182,6 +185,8 @@ func (c *Core) Receive(from chain.Validator, message Message, arrived time.Durat
 		c.onRaft(from, m)
 	case *attestation:
 		c.onAttestation(from, m)
+	case *preview:
+		c.previews.heard[from] = m
 	case *stamp:
 		c.onStamp(from, m, arrived)
 	case *wantBodies:
@@ -239,6 +244,7 @@ func (c *Core) Advance() (wake time.Duration) {
 	c.askForEpochs()
 	wake = min(wake, c.now.Steady+pollInterval, c.propose(), c.repairSubBlocks())
 	c.stepChecks()
+	c.executePreview()
 	c.fetcher.Step(c.now.Steady)
 	c.tiles.Ask(c.now.Steady)
 	wake = min(wake, c.server.Step(c.now.Steady))

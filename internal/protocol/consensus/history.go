@@ -187,6 +187,7 @@ func (c *Core) applyHistory(run []catchup.Fetched, certificate *chain.Certificat
 func (c *Core) executeCertified(run []catchup.Fetched) (_ []*replica.Executed, err error) {
 	executed, parent := make([]*replica.Executed, len(run)), c.Replica.At(run[0].Seq-1)
 	for i, fetched := range run {
+		c.counts.Work += uint64(fetched.Count)
 		var agrees bool
 		if fetched.Frame.Frame != nil {
 			if fetched.Frame, err = c.Replica.Complete(parent, fetched.Frame); err != nil {

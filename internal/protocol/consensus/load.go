@@ -38,7 +38,9 @@ type loads struct {
 	// and shortUntil a little after the lanes last asked for more than the links could carry.
 	fullUntil, shortUntil time.Duration
 	// speed is how many payments a second we can execute and write, or 0 if that is unknown.
-	speed      float64
+	speed float64
+	// loopSpeed leaves out the writing.
+	loopSpeed  float64
 	measuredAt time.Duration
 	// recoveringUntil is when our latest absence no longer explains why we are late.
 	recoveringUntil time.Duration
@@ -71,6 +73,7 @@ func (c *Core) MeasureLoad(unchecked time.Duration, loop *admission.Meter, limit
 	}
 	l.own, l.chain = l.Measure(c.now.Steady, slot, local, live)
 	l.unchecked, l.speed, l.limited, l.measuredAt = unchecked, local.Speed, local.Full || l.chain.OthersFull, c.now.Steady
+	l.loopSpeed = loop.Rate()
 	if l.chain.Received.Lateness > congestedLateness {
 		l.fullUntil = c.now.Steady + chain.SlotDuration
 	}

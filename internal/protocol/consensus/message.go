@@ -33,6 +33,7 @@ const (
 	kindWantEpochs
 	kindEpochs
 	kindAttestation
+	kindPreview
 
 	FirstFreeKind = 0x80
 )
@@ -56,6 +57,8 @@ func Decode(network *chain.Network, from chain.Validator, data []byte) (Message,
 		m = new(status)
 	case kindAttestation:
 		m = new(attestation)
+	case kindPreview:
+		m = new(preview)
 	case kindPulse:
 		m = new(pulse)
 	case kindRaft:

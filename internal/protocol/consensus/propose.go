@@ -47,7 +47,9 @@ func (c *Core) propose() (wake time.Duration) {
 	if header.Closes && (c.awaitsDueSubBlocks(header.Slot) || c.awaitsChecks(header.Slot)) {
 		return c.now.Steady + pollInterval
 	}
-	c.cutPartial(header)
+	if subs, ok := c.chooseSubBlocks(header); ok {
+		c.cutPartial(header, subs)
+	}
 	return c.now.Steady
 }
 
@@ -62,7 +64,7 @@ func (c *Core) nextHeader() chain.Header {
 	return header
 }
 
-func (c *Core) cutPartial(header chain.Header) {
+func (c *Core) cutPartial(header chain.Header, subs []*chain.SubBlock) {
 	head := c.head()
 	header.Term, header.Index = c.log.Term(), c.log.Last().Index+1
 	// After a failure several roots may be owed, and all but the newest are old enough.
@@ -71,9 +73,7 @@ func (c *Core) cutPartial(header chain.Header) {
 			header.StateBlock, header.StateRoot = block, root
 		}
 	}
-	selection := c.selection(&header)
-	selection.Good = c.checks.Require
-	b, err := c.build(c.tip(head.Seq), header, c.pool.Select(head.Marks, selection, c.now.Steady))
+	b, err := c.build(c.tip(head.Seq), header, subs)
 	if err != nil {
 		panic(fmt.Errorf("consensus: the pool selected what no block may hold: %w", err))
 	}

@@ -70,6 +70,8 @@ type Counts struct {
 	Fetched, Restored uint64
 	// Executed counts the payments of all partial blocks that have joined our chain.
 	Executed uint64
+	// Work counts the payments that the loop has executed, whether or not they joined the chain.
+	Work uint64
 	// Repairs counts the requests for a sub-block that had not arrived.
 	Repairs uint64
 	// Takeovers counts the sub-blocks that we checked because too few others had in time.
