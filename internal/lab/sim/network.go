@@ -28,6 +28,8 @@ type network struct {
 	orderedBulk   bool
 	// transport takes the place of the links in a loaded weather.
 	transport *transport
+	// sent counts all messages, by class.
+	sent [consensus.Bulk + 1]struct{ messages, bytes int }
 }
 
 // A link is one direction between two validators. Each of its faults lasts until a time.
@@ -72,6 +74,8 @@ func (n *network) dispatch(from *process, to chain.Validator, class consensus.Cl
 	w := n.w
 	w.trace = crc32.Update(w.trace, crc32.IEEETable, binary.BigEndian.AppendUint64([]byte{byte(to)}, uint64(w.now)))
 	w.trace = crc32.Update(w.trace, crc32.IEEETable, data)
+	n.sent[class].messages++
+	n.sent[class].bytes += len(data)
 	if n.transport == nil {
 		n.sendOverLink(from, to, class, parcel)
 		return
