@@ -256,7 +256,7 @@ func (f *Fetcher) readAnswer(now time.Duration, h *History) {
 func (f *Fetcher) takeHistory(now time.Duration, certificate *chain.Certificate) {
 	run, head := f.uncertified, f.chain.Head()
 	f.strandedAt = now
-	more := certificate.Seq > head && max(f.offers[f.source].locked, f.goal) > certificate.Seq
+	more := (certificate.Seq > head || f.farBehind) && max(f.offers[f.source].locked, f.goal) > certificate.Seq
 	if f.uncertified = nil; more {
 		f.ask(now, Request{Seq: certificate.Seq + 1, Onward: true})
 	} else {

@@ -51,6 +51,7 @@ type fetching struct {
 	*stage
 	*Fetcher
 	locked      uint64
+	tail        uint64 // how many partial blocks follow the locked one
 	raftTimeout time.Duration
 	// refusal is what the chain answers to history and snapshots.
 	refusal  error
@@ -67,7 +68,7 @@ func newFetching(t *testing.T, theirs uint64) *fetching {
 }
 
 func (f *fetching) Locked() uint64                { return f.locked }
-func (f *fetching) Head() uint64                  { return f.locked }
+func (f *fetching) Head() uint64                  { return f.locked + f.tail }
 func (f *fetching) Holds(uint64, chain.Hash) bool { return false }
 func (f *fetching) RaftTimeout() time.Duration    { return f.raftTimeout }
 func (f *fetching) Restore(*chain.Ancestor) error { return f.refusal }
@@ -186,6 +187,17 @@ func TestAFeedIsKeptGoingUntilWeAreLevel(t *testing.T) {
 	f.answer(1, 151, 200)
 	if f.expectSilence(0); f.locked != 200 || f.Busy() {
 		t.Errorf("it has locked %d, and busy is %v", f.locked, f.Busy())
+	}
+}
+
+// A validator that was cut off usually has such a tail.
+func TestAFeedGoesOnPastAnUnlockedTail(t *testing.T) {
+	f := newFetching(t, 200)
+	f.tail = 4
+	f.expectRequest(0, 1, 101)
+	f.answer(1, 101, 101)
+	if _, want := f.after(0); !want.Onward {
+		t.Errorf("it began again with %+v", want)
 	}
 }
 
