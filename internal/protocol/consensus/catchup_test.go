@@ -106,6 +106,18 @@ func TestAChainThatWaitsForAValidatorGoesOnFromABriefHeadAfterARestart(t *testin
 	c.expectFinal(away, ids)
 }
 
+func TestAChainThatWaitedForAValidatorDoesNotWaitForItsStateRootToo(t *testing.T) {
+	c, away, _ := briefCluster(t)
+	c.until("a block has begun", func() bool { return c.nodes[1].locked().Part == 2 })
+	c.nodes[3].dead, c.nodes[4].dead = true, true
+	c.run(2 * time.Second)
+	signed, final := c.nodes[1].head().StateBlock, c.nodes[1].finalBlock()
+	c.lose = nil
+	c.until("two more blocks are final", func() bool { return away.finalBlock() >= final+2 })
+	c.expect(away.locked().StateBlock == signed, "they needed the root of block %d", away.locked().StateBlock)
+	c.until("no root is owed", func() bool { return away.locked().StateBlock == away.finalBlock() })
+}
+
 func TestFalseReceiptsInBriefAreNotTaken(t *testing.T) {
 	c, away, ids := briefCluster(t)
 	spoiled := 0

@@ -117,6 +117,9 @@ func (c *Core) holds(seq uint64, hash chain.Hash) bool {
 
 // lock applies a verified certificate for a partial block in the tail.
 func (c *Core) lock(certificate *chain.Certificate) {
+	if c.lockIsStale() {
+		c.turn.resumedAt = c.now.Steady
+	}
 	c.partials = c.partials[certificate.Seq-c.locked().Seq:]
 	c.Replica.Lock(certificate)
 	c.lockedAt, c.turn.failures = c.now.Steady, 0

@@ -82,7 +82,7 @@ func (c *Core) sendCatchUp(to chain.Validator, m catchup.Message) []byte {
 func (c *Core) onCatchUp(from chain.Validator, message *catchUpMessage) {
 	switch m := message.body.(type) {
 	case *catchup.Request:
-		c.server.Hear(c.now.Steady, from, m, c.roster.peers[from].load.Lateness, c.now.Steady < c.lockDate()+lockFreshFor)
+		c.server.Hear(c.now.Steady, from, m, c.roster.peers[from].load.Lateness, !c.lockIsStale())
 	case *catchup.History:
 		if err := Prepare(c.Replica.Reader, message); err != nil {
 			c.Reject(from, err)

@@ -18,6 +18,8 @@ const (
 	// rootPart is the part that signs the last block's state root. By then every
 	// voter has had time to finalize that block and compute its root.
 	rootPart = 4
+	// After a halt, roots are put off for rootRespite, or until so many blocks have closed without one.
+	rootRespite, mostOwedRoots = 2 * chain.SlotDuration, 3
 
 	never = time.Duration(math.MaxInt64)
 )
@@ -67,8 +69,7 @@ func (c *Core) nextHeader() chain.Header {
 func (c *Core) cutPartial(header chain.Header, subs []*chain.SubBlock) {
 	head := c.head()
 	header.Term, header.Index = c.log.Term(), c.log.Last().Index+1
-	// After a failure several roots may be owed, and all but the newest are old enough.
-	if block := header.StateBlock + 1; (header.Part >= rootPart || block+1 < header.Block) && c.Replica.RootReady(block) {
+	if block := header.StateBlock + 1; c.rootIsDue(&header) && c.Replica.RootReady(block) {
 		if root, ok := c.Replica.StateRoot(block); ok {
 			header.StateBlock, header.StateRoot = block, root
 		}
@@ -86,4 +87,14 @@ func (c *Core) cutPartial(header chain.Header, subs []*chain.SubBlock) {
 	c.earnBallot(header.Term)
 	c.noteProgress(c.log.Last())
 	c.counts.Proposed++
+}
+
+// rootIsDue reports whether the voters have had time to compute the next state root. After a failure several may be owed, and all
+// but the newest are old enough. But a halt may have ended because validators caught up, and those have most accounts to hash again.
+func (c *Core) rootIsDue(header *chain.Header) bool {
+	owed := header.Block - header.StateBlock - 1
+	if (c.lockIsStale() || c.now.Steady < c.turn.resumedAt+rootRespite) && owed <= mostOwedRoots {
+		return false
+	}
+	return header.Part >= rootPart || owed > 1
 }

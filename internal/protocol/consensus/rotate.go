@@ -29,6 +29,7 @@ const (
 // So Raft itself keeps all that any live validator was shown.
 type turn struct {
 	progressAt time.Duration
+	resumedAt  time.Duration // when we last locked something after a halt
 	newest     raftlog.Place // the furthest that any proposer has announced
 	supported  chain.Round   // the last round in which we backed a candidate
 	// failures counts the failovers that we have taken part in since our last lock. The timeout grows with

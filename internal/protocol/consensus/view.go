@@ -107,6 +107,8 @@ func (c *Core) View() View {
 // ahead of ours, so the answer is never later than when we locked it.
 func (c *Core) lockDate() time.Duration { return min(c.steadyAt(c.locked().Due()), c.lockedAt) }
 
+func (c *Core) lockIsStale() bool { return c.now.Steady >= c.lockDate()+lockFreshFor }
+
 func (c *Core) nextParked() *chain.Partial {
 	for _, partial := range c.parkedPartials() {
 		return partial

@@ -97,10 +97,10 @@ func (r *Writer) finishMerge() {
 	}
 }
 
-// MergeOld merges all final blocks but the latest at once. A node that takes history
+// MergeOld merges all final blocks but the latest at once, as far as that needs no state root. A node that takes history
 // faster than its chores are done calls it, because each unmerged block slows execution.
 func (r *Writer) MergeOld() {
-	for len(r.backlog.unmerged) > 1 {
+	for len(r.backlog.unmerged) > 1 && !r.owesRoot() {
 		r.Work()
 	}
 }
