@@ -150,12 +150,12 @@ func (f *Fetcher) Step(now time.Duration) {
 		f.levelAt, f.strandedAt = now, 0
 	}
 	f.farBehind = furthest > f.chain.Head()+RaftReach
+	if f.farBehind || !f.asking && (f.goal <= f.chain.Locked() || now-f.goalAt > AnswerTimeout) {
+		f.goal, f.goalAt = furthest, now
+	}
 	if f.asking {
 		f.watchSource(now)
 		return
-	}
-	if f.farBehind || f.goal <= f.chain.Locked() || now-f.goalAt > AnswerTimeout {
-		f.goal, f.goalAt = furthest, now
 	}
 	raftMay := !f.farBehind && now >= f.hurryUntil
 	// If the goal is several partial blocks beyond our head, then Raft has already had that long to bring the first of them.
@@ -227,7 +227,8 @@ func (f *Fetcher) TakeAnswer(now time.Duration) (wake time.Duration) {
 }
 
 func (f *Fetcher) readAnswer(now time.Duration, h *History) {
-	if len(h.Wholes) > 0 && (h.Wholes[0].Seq != f.next || f.loading) {
+	// An answer may begin with what we have, if an earlier feed of the same source was still arriving when this one began.
+	if n := len(h.Wholes); n > 0 && (h.Wholes[0].Seq > f.next || h.Wholes[n-1].Seq < f.next || f.loading) {
 		if h.Wholes[0].Seq > f.next && !f.loading && !f.rewound {
 			// An answer was lost or overtaken, and the feed runs on without it. This does not renew our timeout.
 			f.rewound = true
@@ -240,7 +241,9 @@ func (f *Fetcher) readAnswer(now time.Duration, h *History) {
 		if h.Receipts != nil {
 			fetched.Frame = h.Frames[i]
 		}
-		f.uncertified = append(f.uncertified, fetched)
+		if fetched.Seq >= f.next {
+			f.uncertified = append(f.uncertified, fetched)
+		}
 	}
 	switch {
 	case len(h.Wholes) == 0 || len(f.uncertified) > maxUncertified:

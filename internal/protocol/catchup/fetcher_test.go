@@ -201,6 +201,27 @@ func TestAFeedGoesOnPastAnUnlockedTail(t *testing.T) {
 	}
 }
 
+func TestAnAnswerThatOverlapsWhatWeHaveIsTaken(t *testing.T) {
+	f := newFetching(t, 200)
+	f.expectRequest(0, 1, 101)
+	f.answer(1, 101, 110)
+	f.expectRequest(0, 1, 111)
+	f.answer(1, 107, 114)
+	f.expectRequest(0, 1, 115)
+}
+
+// After a cut, the neighbours are heard before those who have gone on.
+func TestAFeedFromANeighbourStaysOpenOnceWeLearnHowFarBehindWeBothAre(t *testing.T) {
+	f := newFetching(t, 104)
+	f.expectRequest(0, 1, 101)
+	f.HearStatus(5, 300, 0)
+	f.expectSilence(0)
+	f.answer(1, 101, 104)
+	if to, want := f.after(0); to != 1 || !want.Onward {
+		t.Errorf("it asked validator %d for %+v", to, want)
+	}
+}
+
 func TestALostAnswerIsAskedForOnce(t *testing.T) {
 	f := newFetching(t, 200)
 	f.expectRequest(0, 1, 101)
