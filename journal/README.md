@@ -25,6 +25,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [coming-back](coming-back.md) | When a node that was away may call itself current, and how fast it gets there. |
 | [pulses](pulses.md) | A silent proposer is missed by its pulses, not by its progress. The timers before and after. |
 | [catching-up-in-brief](catching-up-in-brief.md) | A validator that is far behind executes from receipts, and fetches the sub-blocks later. |
+| [returning-validators](returning-validators.md) | Seven delays in a return, and neighbours that fetch across a distance only once. |
 | [failures-that-look-like-load](failures-that-look-like-load.md) | Muted, slowed and returning validators made lanes say `overloaded`. |
 | [lying-validators](lying-validators.md) | What one liar could do to the first core, and what it still can. |
 | [shared-checks](shared-checks.md) | Having each payer's signature checked by only some validators beat having all check it. Both were built; the winner is in the history, and not in use yet. |

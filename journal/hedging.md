@@ -56,3 +56,16 @@ separate phones either. Cheaper refusals, or longer `retry_after_ms` hints, migh
 
 **The load's shipped clients are busy ones.** Each stands for all the wallets of one validator, and learns from all their purchases. A phone that pays once a day
 learns nothing in advance, starts from a limit of 250 ms, and must open its second connection. That case was not measured.
+
+## Purchases that were lost after a halt
+
+On separate hosts the shipped clients lost up to 386 purchases when the chain halted for 3 s, although a purchase lives for 10. They were refused as cut off 4.8 million times in that run.
+A history from one machine showed the path of each lost purchase, and the rules explained it:
+
+1. In a halt every node becomes suspected. Version 4 above then prefers a node that refused to one that did not. But a node whose receipt was merely slow had not refused,
+   so the nodes that were cut off ranked above those that were accepting payments. Failures now have three grades: slow, cut off and silent.
+2. A purchase that was refused as cut off went to the next node at once, for a whole lap of up to 40. It now pauses if that node has just refused too.
+3. When the lanes reopened, the crowd was an overload. The oldest purchases had the longest pauses, of up to 3 s, and slept through the end of their lives. A pause is now at most a third of the life that is left.
+
+In three alternating runs of `majority-needs-laggards`, together with [a shorter halt](returning-validators.md), no purchase was lost, against 0, 0 and 285. Refusals as cut off fell from 700,000 to 860,000 to between 330,000 and 410,000.
+No client can save a purchase if the halt and the overload after it outlast its life. In the history, the lanes took 2.6 s after the halt to accept their usual rate again, which is [admission's](admission.md) part.

@@ -17,6 +17,9 @@ The timeout for progress had to answer two questions at once: is the proposer al
 so no value suited both. Pulses answer the first, and the 230 ms remain only for the second. The wait for a pulse follows the lateness that pulses have lately had,
 so it needs no tuning for a lossy network. [Consensus](../docs/consensus.md#failover) has the rules.
 
+Later drills showed a median of 286 ms, which I took for a regression. It was chance. A seed gives either about 215 or about 290 ms, and the median of eight falls on either side.
+Over 40 seeds it is 217 at 1a360c3 and 231 at 6280efd, and the worst is 295 and 291.
+
 A silent death still costs about 90 ms more than a closed connection (231 against 140 ms of silence). That is the price of letting three pulses in a row be lost.
 
 ## What went wrong
@@ -40,4 +43,5 @@ These are the fixed waits that decide a change of proposer, or a request for mis
 So five became three. The first version of the repeats had added three more (`voteRepeat`, `appendLag` and `closingPatience`), which are gone too.
 The limits for a parked append (1 s) and for liveness (300 ms and 1 s) are as they were.
 
-`Core` gave up catching up, liveness and time to the packages `catchup` and `membership`, which have their own tests. It has not become small: repair, epochs and forks were added meanwhile.
+`Core` gave up catching up, liveness and time to the packages `catchup` and `membership`, which have their own tests. The election, the poll of a round, the inbox and the rules of rejoining are types that are tested without a `Core`.
+It has not become small: it had 121 methods, and has over 150, because repair, epochs and forks were added meanwhile.
