@@ -41,7 +41,13 @@ func (f *Fetcher) HearChunk(now time.Duration, from chain.Validator, chunk *Snap
 }
 
 func (f *Fetcher) takeChunk(now time.Duration, chunk *SnapshotChunk) error {
-	download := f.chain.Download()
+	download, next := f.chain.Download(), chunk.At
+	next.Offset += uint64(len(chunk.Data))
+	// Checking a chunk takes about as long as fetching one, so the two overlap. Not for the first, which may show that we need no more.
+	early := chunk.At.Offset > 0 && len(chunk.Data) == ChunkSize
+	if early {
+		f.ask(now, Request{Seq: f.chain.Locked() + 1, Snapshot: next})
+	}
 	if err := download.Add(chunk.At, chunk.Data); err != nil {
 		return err
 	}
@@ -61,8 +67,8 @@ func (f *Fetcher) takeChunk(now time.Duration, chunk *SnapshotChunk) error {
 		f.endRequest()
 	case len(chunk.Data) < ChunkSize:
 		return fmt.Errorf("%w: it comes in crumbs", replica.ErrFalseSnapshot)
-	default:
-		f.ask(now, Request{Seq: f.chain.Locked() + 1, Snapshot: download.Cursor()})
+	case !early:
+		f.ask(now, Request{Seq: f.chain.Locked() + 1, Snapshot: next})
 	}
 	return nil
 }
