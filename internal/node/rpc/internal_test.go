@@ -10,6 +10,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"kestrel/api"
@@ -68,6 +69,38 @@ func (staleNode) Health() Health           { return Health{CaughtUp: true, Stale
 func (staleNode) Evidence() []api.Evidence { return nil }
 func (staleNode) Submit(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) {
 	reply(api.Acceptance{}, nil)
+}
+
+type currentNode struct{ staleNode }
+
+func (currentNode) Health() Health { return Health{CaughtUp: true} }
+
+// The test seats the call itself, so that the room reads its feed only when the receipt's branch has come and gone.
+func TestAWaitHearsOfARevocationOfWhatTheRoomsFeedNeverShowed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := chaintest.NewNetwork(4, 2, 1000)
+		node, purchase := network.NewNode(replica.Options{}), network.Purchase(0, 1, 1)
+		s := newServer(t.Context(), Config{Genesis: network.Genesis, Replica: node.Reader, Node: currentNode{}})
+		node.Propose()
+		node.Propose(purchase)
+		params := api.PaymentParams{ID: network.ID(purchase), LastSlot: network.Slot + 1, Wait: chain.Final}
+		responses := make(chan string, 1)
+		s.handle(fmt.Appendf(nil, `{"jsonrpc":"2.0","id":1,"method":%q,"params":%s}`, api.MethodPayment, encode.Value(nil, params)),
+			&origin{caller: &caller{source: s.lobby.sourceOf(&net.TCPAddr{})}, deliver: func(response []byte) { responses <- string(response) }})
+		s.room.seatArrivals()
+		s.room.answerWoken()
+
+		node.Fork(0)
+		network.Slot++
+		node.Finalize()
+		go s.room.run(t.Context())
+		if synctest.Wait(); len(responses) == 0 {
+			t.Fatal("the call still waits")
+		}
+		if response := <-responses; !strings.Contains(response, `"state":"dropped"`) {
+			t.Errorf("got %s", response)
+		}
+	})
 }
 
 // FuzzMessage holds the server to one well-formed response for any bytes, and to forgetting them afterwards.

@@ -209,7 +209,7 @@ func (r *waitingRoom) answerWoken() {
 		answer, settled, err := w.answer(&w.question, r.ticks(0) >= w.deadline)
 		if err == nil && !settled {
 			r.schedule(w, answer.Receipt)
-			r.watch(w, &tips)
+			r.watch(w, answer.Receipt, &tips)
 			continue
 		}
 		r.byID.remove(w.id, w)
@@ -242,10 +242,16 @@ func (r *waitingRoom) schedule(w *waiter, receipt *api.Receipt) {
 }
 
 // watch files a waiter among the watchers, unless the node has locked its receipt's place: then that receipt stands for good.
-func (r *waitingRoom) watch(w *waiter, tips *replica.Tips) {
-	if w.shown.Head() > tips.Locked.Seq {
+func (r *waitingRoom) watch(w *waiter, receipt *api.Receipt, tips *replica.Tips) {
+	switch {
+	case receipt != nil && receipt.Seq > r.cursor.Head():
+		// The replica is ahead of the feed, which will say nothing of this partial block if it is revoked first.
+		w.watchFrom = r.cursor.Locked()
+	case w.shown.Head() > tips.Locked.Seq:
 		// As with slots, made-up cursors must not swell the agenda.
 		w.watchFrom = min(w.shown.Locked(), tips.Shown.Seq+uint64(2*longestWait/chain.PartialInterval))
-		r.watchers.add(w.watchFrom, w)
+	default:
+		return
 	}
+	r.watchers.add(w.watchFrom, w)
 }
