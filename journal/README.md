@@ -28,7 +28,8 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [returning-validators](returning-validators.md) | Seven delays in a return, and neighbours that fetch across a distance only once. |
 | [failures-that-look-like-load](failures-that-look-like-load.md) | Muted, slowed and returning validators made lanes say `overloaded`. |
 | [lying-validators](lying-validators.md) | What one liar could do to the first core, and what it still can. |
-| [shared-checks](shared-checks.md) | Having each payer's signature checked by only some validators beat having all check it. Both were built; the winner is in the history, and not in use yet. |
+| [shared-checks](shared-checks.md) | On a busy chain each payer's signature is checked by only some validators. Both designs were built and measured, and a rule for overload turned out to be a trap. |
+| [previews](previews.md) | A proposer names the sub-blocks of a long execution ahead, so that all validators execute side by side. |
 | [forks](forks.md) | Every header commits to all its ancestors, so that no snapshot can hide a fork; a node that finds one halts. |
 | **State** | |
 | [ledger-layers](ledger-layers.md) | Undo is dropping a layer, and heavy work lags behind finality. |

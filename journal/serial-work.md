@@ -51,6 +51,6 @@ now nobody's lie but the proposer's. Everything else is still checked before the
 
 ## What is left
 
-- Execution itself is still on the loop, at about 1 µs a payment with its receipts tree. A validator sends no statuses meanwhile.
+- Execution itself is still on the loop, at about 1 µs a payment with its receipts tree. A validator sends no statuses meanwhile. [Previews](previews.md) have since let the validators execute side by side.
 - Decoding is now most of a read node's time, and nearly all of it is three hashes for each payment. It could be spread over cores.
 - A read node does its own chores between messages, on the goroutine that executes. It has no root to compute, and its steps are now one partial block long.

@@ -1,7 +1,7 @@
 # Who checks the payers' signatures
 
-**The design that won is not in use yet.** It is commit cfd5e35, with its tests, documents and benchmark, and the next commit reverts it. So every validator still checks
-every signature. This entry describes it as it was built, and [lists what remains](#before-it-is-switched-on).
+On a busy chain each payer's signature is checked by only some validators. That design was built as cfd5e35, taken out again by 185cc01 because it had not been tested under faults,
+and [brought back](#bringing-it-back) by bedaa73 with a policy for when to share. [Consensus](../docs/consensus.md#who-checks-the-payers) describes what runs now.
 
 Every validator checked every payer's signature, which was 16 of its 34 µs for each payment ([the profile](serial-work.md)). A follower also showed nothing until
 it had checked all of it, so on a busy machine 'paid' waited for those checks.
@@ -49,7 +49,7 @@ The first run of all refused 8,124 purchases, while the host was withholding pro
 Most of the gain in 'paid' comes from the 40 validators sharing one machine: with 8 dead there is room for either design.
 
 Offered 22,000 a second without the regions, which is too much for both, 'everyone' finalized 15,155 / 15,971 / 15,912 a second and 'some' 18,540 / 19,583 / 16,353.
-All these runs were made before the rule for overload that is described below.
+All these runs were made at cfd5e35, before any rule for overload. [Performance](../docs/performance.md#shared-checks-of-signatures) has those of the version in use.
 
 In the simulator's drills, which have no limit on processors, the worst second after a failure was about the same. With 19 cut off its median over 16 seeds was 366 ms
 for 'everyone' and 371 for 'some', and the longest gap between final blocks 764 and 829.
@@ -77,25 +77,59 @@ been restarted as honest validators. We did not trace it; that design trusted wh
 **A forgery that was fetched for ever.** A validator that found a sub-block forged on arrival threw it away. But others had pooled it unchecked, so it saw a gap, fetched it again, and shunned
 its owner anew each time. A bare majority that needed that owner never resumed (seed 15 of the storm, at the time). Such a sub-block is now kept, marked as forged.
 
+## Bringing it back
+
+cfd5e35 shared every partial block's checks, whatever the load. Three tests had to be adapted to it, and locks were later even when nothing was saved.
+So sharing became each validator's own choice, on top of one safety rule that always holds. Under a light load, with over 12 of 40 dead, during a failover and on full links,
+a validator checks everything as it arrives. The three tests are as they were. Validators need not agree on the choice, because each attests any partial block of 400 payments or more.
+
+**The rule for overload was a trap.** It ended the sharing when the measured speed of checks was too low for the waiting payments. With 40 validators on one machine, any hiccup set it off.
+Checking everything then kept the machine busy, and so kept the rule in force. These are single runs of 10 s at 20,000 a second, on a quiet 32-core AMD EPYC:
+
+| sharing ends when | µs a payment | refused, of 200,000 |
+|---|---|---|
+| (2e989bc, which never shares) | 52.7 | 80,626 |
+| the measured speed is too low | 51.7 | 73,374 |
+| the best recent speed is too low, or the proposer has a backlog | 39.3 | 23,141 |
+
+The second version still spent most of its time checking everything. So now the speed is measured once, at the start. A proposer's backlog counts only beyond the others', and never prolongs the
+time without sharing. And a proposer checks at the normal priority: its threads had given way to those of 39 other validators. We did not measure these changes one by one.
+
+**Seed 14 of `lossy`** passes now. We did not trace its failure at cfd5e35: any change of timing gives other runs, and the same refusal showed in seed 30 without sharing. So we compared rates instead.
+
+| seeds that fail | without | with | |
+|---|---|---|---|
+| `overload-disks`, of 900 | 13 | 14 | before admission was redesigned; all carried a little under 80% |
+| the five other loaded weathers of the default draw, of 50 each | 0 | 0 | this row and those below: 3b6b219, and that with sharing and [previews](previews.md) |
+| `overload-disks`, `overload-links`, of 50 each | 1, 7 | 0, 7 | |
+| `overload-regions`, `shrink`, `thin`, of 50 each | 14, 20, 23 | **20**, 18, 13 | |
+
+One intermediate version failed seed 13 of `overload-disks`, which the tests run, by carrying 79.8%. Its transcript showed that a backlog of the disks ended the sharing, which we corrected. That was
+not why it carried too little, though: the disks are idle at each handover, with or without sharing. Sweeps of 3,000, 4,000 and 1,500 default seeds, on three successive versions, had no failure.
+
+**In the drills** 'paid' and the silences are about as before, except when 13 validators become slower. The longest gap between final blocks is mostly longer: locks come sooner
+while everything is checked, and later again when the sharing resumes. These are medians of 18 seeds in ms, without and with sharing, before admission was redesigned:
+
+| drill | 'paid' p99 of the worst second | longest silence | longest gap between finals |
+|---|---|---|---|
+| `proposer-killed` | 218, 197 | 140, 140 | 510, **548** |
+| `proposer-vanishes` | 278, 278 | 233, 230 | 513, **546** |
+| `successor-freezes` | 243, 238 | 194, 207 | 510, **545** |
+| `region-vanishes` | 332, 321 | 282, 265 | 581, 553 |
+| `19-cut-off` | 372, 364 | 294, 291 | 770, 722 |
+| `13-slower` | 330, **345** | 182, 183 | 585, **658** |
+
 ## How it is tested
 
-`kestrel sim --weather storm-forgers` makes fewer than a third of the validators accept forged payments and call every signature good, among all the usual faults. They run the shipped core, so they
-propose, attest and vote for each other. The run fails if a forgery is locked, if an honest validator shows one while only one lies, or if the chain does not recover.
-Four planted bugs must each be found. These forgers attest only their own share; the package's tests have thirteen attest everything. The storm does not change the validators.
+`kestrel sim --weather storm-forgers` makes fewer than a third of the validators accept forged payments and attest everything, among all the usual faults. They run the shipped core, so they
+propose and vote for each other. `forty-forgers` has 1 or 13 such among 40, while 0, 1, 8 or 19 others die. A run fails if a forgery is locked, if an honest validator shows one while only one lies,
+if anyone shuns an honest validator, or if the chain does not recover. Six planted bugs must each be found.
 
-## Before it is switched on
+The plant for 19 dead was not found at first, in 60 seeds. The forgers had been caught and shunned before the deaths, so that no majority was left to lock anything. They now wait for the deaths and for their own turn.
 
-1. Trace seed 14 of the weather `lossy`, in which a validator answered `cut_off` within capacity. It failed on the last run of the simulator's tests, which were otherwise clean, as was a sweep of 5,000 seeds.
-   That run was on a33821f plus this change, before the latest changes to admission. About one seed in a hundred of that weather fails without this change too, but later locks may make it likelier.
-2. Measure it again with the rule for overload, which came after the runs above.
-3. Run it on separate hosts, with the table of failures at peak, and through the independent check of faults. The later locks take 35 to 50 ms from every limit on freshness.
-4. Have the forgers' storm change the validators too, and have the two consensus tests that the commit adapts reviewed.
+No weather has forgers and a change of the validators together, and no run of real processes has had a forger.
 
 ## What is left of the cost of a payment
 
-- The aim of 18 µs for a validator at 25,000 a second has not been measured on separate hosts, and these figures suggest that it is still missed. The next largest parts are the state root,
-  at about 3 µs, and the messages that go from everyone to everyone.
-- Admission has had no fixed ceiling of 163,840 a second since 39c3f89. The next is the protocol's: a partial block holds 32,768 payments, which is 327,680 a second. Doubling it needs a new key for the
-  stored runs of receipts, and twice the largest message between validators (16 MiB) and to a read node (8 MiB). Beyond 65,536 a receipt's index needs more than 16 bits, which changes the state root.
-  We left it, because no run has come near it.
-- Execution still silences a validator's loop, so the weathers `overload-execution` and `overload-execution-slack` still fail: 32 and 3 seeds of 32, against 32 and 2 just before this change.
+The profile is flat beyond the signatures and the state root, which is 3 to 4 µs. We tried fetching a section's stale pages before hashing them. That gave 1,777 / 1,731 / 1,720 ns for each changed account
+against 1,892 / 1,785 / 1,781, too little to keep: the time is in SHA-256 itself. [Limits of scale](../docs/scale.md) says what would have to change next.
