@@ -30,6 +30,9 @@ func drawPeakPlan(d dice, weather Weather) plan {
 	switch weather {
 	case peakOnTightLinks:
 		s.limits.links, s.loss, shrink.name = 2*peakRate, pick(d, 0, 0.01), "still peak load"
+	case peakOverload:
+		s.limits.checks, s.phases[1].name, s.phases[1].demand = peakRate/4, "a lull", demand{spread: pick(d, 0.0, 1000)}
+		shrink.name, shrink.capacity, shrink.share = "four times the capacity", s.limits.checks, machineShare
 	case peakShrink:
 		s.thin, shrink.shrunk = someValidators(d, p.size, p.size), pick(d, 6000.0, 10_000)
 		shrink.capacity, shrink.share = shrink.shrunk, linkShare

@@ -58,6 +58,7 @@ const (
 	peakShrink        Weather = "peak-shrink"
 	peakRegionsShrink Weather = "peak-shrink-regions"
 	peakThin          Weather = "peak-thin"
+	peakOverload      Weather = "peak-overload"
 )
 
 // loadedShare is the share of seeds that get a loaded weather. Each costs as much as ten or twenty storms.
@@ -76,7 +77,7 @@ var (
 		thinLinks, busyThinLinks, thinUplinks, largeHotLane,
 	}
 	// peakWeathers are too slow to be drawn.
-	peakWeathers = []Weather{peakOnTightLinks, peakShrink, peakRegionsShrink, peakThin}
+	peakWeathers = []Weather{peakOnTightLinks, peakShrink, peakRegionsShrink, peakThin, peakOverload}
 )
 
 // Weathers returns all that can be chosen.
