@@ -77,7 +77,7 @@ func (e *estimate) update(elapsed time.Duration, r reading, cautious bool) float
 	}
 	e.admitted = approach(e.admitted, min(r.demand, e.room), elapsed, (r.delay+newsTime)/2)
 	if r.delay > r.alarm() {
-		e.wary = memory
+		e.wary = memory / 2
 	} else {
 		e.usual, e.wary = approach(e.usual, r.carried, elapsed, memory), max(e.wary-elapsed, 0)
 	}
@@ -107,7 +107,8 @@ func (e *estimate) learn(elapsed time.Duration, r *reading, cautious bool) float
 		}
 		// News of an excess takes a while, so the nearer the delay is to the alarm, the more slowly the capacity rises.
 		rate := growth * math.Pow(1-float64(r.delay)/float64(r.alarm()), 3)
-		return max(e.capacity, min(max(e.capacity, r.carried)*math.Exp(rate*min(elapsed, smoothing).Seconds()), implied))
+		base := max(e.capacity, r.carried)
+		return max(e.capacity, min(base+max(base, leastOffer)*math.Expm1(rate*min(elapsed, smoothing).Seconds()), implied))
 	}
 	return e.capacity
 }
