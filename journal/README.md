@@ -20,6 +20,8 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [spreading](spreading.md) | Quiet lanes send directly, and busy ones through relays. Three designs were run on separate hosts. |
 | [full-links](full-links.md) | Why thin links collapsed the chain, and the rules that we first added, one for each cause. |
 | [lateness](lateness.md) | Links are measured by how late sub-blocks arrive. That replaced those rules. |
+| [remembering-capacity](remembering-capacity.md) | One estimator keeps a capacity apart from a brake, so that idle links after a flood are not taken for room. |
+| [one-copy-per-region](one-copy-per-region.md) | Every lane that is not quiet sends through a relay in each distant region. |
 | [short-queues](short-queues.md) | A short queue drops instead of delaying, so repairs count as lateness, and full links get no parity. |
 | [nonce-table](nonce-table.md) | A lane looks a nonce up in one table, not in one for each expiry. The gain was not measured alone. |
 | [coming-back](coming-back.md) | When a node that was away may call itself current, and how fast it gets there. |

@@ -21,7 +21,7 @@ The figures are the p99 of 'paid' in milliseconds, over 12 to 23 s.
 | **mixed** | 224 | 239 | 284 |
 | twice, over TCP | 219 | 896, and 418 dropped | never: 72,075 refused, 1,618 dropped |
 
-**We kept the mixed design.** Sending twice doubles what everyone receives, and both copies often stall under loss. Always relaying puts a second hop, and a second
+**We kept the mixed design,** until [thin links between regions](one-copy-per-region.md) changed our minds. Sending twice doubles what everyone receives, and both copies often stall under loss. Always relaying puts a second hop, and a second
 chance of loss, in the way of lanes that could afford to avoid it.
 
 The busiest owner still sent 85 Mbit/s in those runs. It was relaying for others, and its groups were smaller than they had to be. With both changed it sent 58, and
