@@ -36,7 +36,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | **State** | |
 | [ledger-layers](ledger-layers.md) | Undo is dropping a layer, and heavy work lags behind finality. |
 | [serial-work](serial-work.md) | Sub-blocks are prepared as they arrive, roots and merges run beside the loop, and read nodes relay before they execute. |
-| [sections](sections.md) | Accounts and snapshots come in sections that are checked alone. Addresses are stored and sent once, and a checkpoint copies nothing. |
+| [sections](sections.md) | Accounts and snapshots come in sections that are checked alone. Addresses are stored and sent once, a checkpoint copies nothing, and frames name every account by number. |
 | [volumes](volumes.md) | History moves out of Pebble into a few large files, so their number hardly grows. |
 | [archives](archives.md) | Validators may drop signed payments, a read node can keep them, and `verify` starts from ledgers that are kept along the way. |
 | [history-index](history-index.md) | An id starts with its expiry, so history is indexed without random writes. |

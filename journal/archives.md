@@ -21,19 +21,26 @@ is always a second behind too. A pass now steps down past what it cannot get.
 
 Signatures, links, certificates and receipts can be checked from any block on. Outcomes and state roots need the ledger from before it.
 
-- *Replay the receipts from the genesis, without signatures.* About twenty times faster than a full check, but it still grows with the chain. Not built.
+- *Replay the receipts from the genesis, without signatures.* It grows with the chain, so it is only the fallback.
 - *Keep old checkpoints as files.* Their number would grow with the chain. Not built.
 - *Keep them as rows,* which go into the same volumes as the receipts. Built. They are spaced by size, so they add about 2% to the receipts.
 
-Where there is no such ledger, `verify` does the rest and says what it left out. It cannot yet fetch one over the API.
+At first `verify` used these only with `--data`, and checked every signature from the ledger on. So it could not execute a range of a running node, nor one just after
+the dropped bodies. Now nodes serve the ledgers at the archives' path, in pieces that are checked against the certified root, and `verify` gets from there to the range by receipts alone.
+The same code checks history that has only receipts. That takes `--skip-bodies`, because a weaker check should not succeed unasked.
 
 Before, at most eight blocks were checked at once, and the receipts root and the state root were computed on one goroutine. Now each core takes a block, receipts
 root included, and the state root is hashed by sections side by side. In a profile, 1 µs of a payment's 18 is left on one goroutine.
 On a quiet 32-core machine the whole command took 5.8 s on eight cores and 4.4 s on all, for 1.5 million payments and 3 million accounts. That chain was too short to show more,
 since the time includes loading the genesis and opening the folder. No longer one was measured.
 
+## An archive under load
+
+At 25,000 payments a second an archive [kept up](../docs/growth.md#archives), but fetched old blocks only about twice as fast as the chain made them. It stayed with one seed, which gives 16 MiB/s,
+and rested for four fifths of its time, as a validator does. At a few times that rate it would have fallen behind for good, while the validators dropped what it lacked.
+It now takes its seeds in turn and does not rest. That has not been measured at a higher rate.
+
 ## What is left
 
 - A validator cannot fetch from an archive, so bodies that only archives have cannot come back to a validator.
 - Raising `retain-bodies` does not fetch what was dropped.
-- An archive has been tested only at a few payments a second. Its source serves at most 16 MiB/s, about three times the chain's rate at full load.

@@ -56,17 +56,54 @@ Whole networks ran on a quiet 32-core machine, in this order: five validators in
 
 That is 45 to 48 bytes for each further account. The killed validator voted again 5.6 s after its restart, and the one without a disk after 34 s, of which 28 were the download.
 
-The second run missed both targets for waits. Its first nine seconds were slow, with a p99 of up to 1.1 s in a second, and the next forty looked like the other runs. The devnet had
-just copied 3.5 GB of data folders without syncing them. It now syncs them first, but that this was the cause is a guess: the run was not repeated.
+The second run missed both targets for waits, in its first nine seconds. [Later runs](../docs/growth.md#accounts) include 100 million accounts.
+
+## Why 100 million timed out
+
+The nodes were not at fault. The lab derived a key for each account (15 µs), paid each through the ledger on one goroutine, and the checker then built its
+index on one core, at 600 ns an account. A bench run now derives only the keys that its schedule uses, opens the accounts in one call, and indexes on all cores.
+A run of 100 million still takes 150 s to start and 80 s to check. One more run was lost to a time limit before the checker's share was found.
+
+Loading a checkpoint now fills the index on four goroutines. In three alternating pairs at 30 million, on a busy machine, opening took 2.0, 3.3 and 2.6 s before, and 1.9, 2.3 and 1.9 s after.
+
+A validator now asks for a snapshot's next mebibyte before it checks the last. Side by side, one that had lost its disk at 30 million voted again after 31.1 s before, and 23.5 s after.
+More chunks in flight were not built: this is already over the 200 Mbit/s that the runbook asks of a link.
+
+## The slow start
+
+Three runs began with 8 to 19 slow seconds, at 3, 30 and 100 million accounts, and then looked like all others. The first guess was that the devnet's copies
+of the data folders were still being written. That was wrong: it happened again with the copies synced, and at 3 million, where there are none.
+
+The validators were not late: they refused nothing, and blocks became final at most 0.8 s apart while shops were 2 s behind. With one read node, the shops of all five regions share one
+connection, and each takes every receipt. In a profile, the load's one goroutine for that connection needs 19 µs a purchase, which is half a core at 25,000 a second.
+And each of the three runs was the first on its virtual machine to use so much memory, where the first touch of a page is slow. The load's heap grows until its first collection, which comes later with more accounts.
+So the present guess is that the load fell behind its own stream. Use `--readers 5` with `--regions`.
+
+## On a starved machine
+
+Four runs with a kill and a lost disk, at 30 million accounts and 25,000 payments a second, were made while other work kept the load average at 74 to 113 on 24 cores. Shops were 17 to 44 s behind.
+Two failed their check. In one, the validator without a disk took 62 s, and the checker excuses its refusals for only 30. That led to the faster download.
+In the other, 70,488 acceptances had no verdict when the load gave up, 30 s after its last send, with its shops further behind than that. Neither shows a wrong answer, and neither was rerun as it was.
+
+## Later accounts by number
+
+A frame named an opening account by its number, and a later one by its 20 bytes. On a chain of later accounts that is 34 more bytes for each receipt, in the stream and on disk.
+Numbers are the same on every node, but a node that is catching up decodes frames on other goroutines, well ahead of its ledger.
+
+- *Number only accounts that are older than any node can decode ahead,* which is a few minutes. Every node would have to remember how many accounts there were at each block, also for history that it fetches. Not built.
+- *Decode on the writer's goroutine.* That would put a quarter of the work of catching up back on the loop. Not built.
+- *Postpone a frame that has an unknown number* until its parent is executed. Built. All other frames are decoded and checked where they were.
+
+A postponed frame may be false, so three things had to change. A validator executes a fetched run before it revokes anything, where a mismatch used to be a panic.
+A read node caches a frame for its followers only once it has checked it. And false receipts that waited in a rival branch blame nobody, since another relay may have sent them.
+
+Encoding an old frame has the opposite problem: today's ledger knows accounts that the frame itself opens. The receipts are enough to tell. An account that
+paid, and had not been credited in that frame, is older than the frame, and so are all with lower numbers.
 
 ## What is left
 
-- Waits at 100 million accounts have not been measured, and those at 30 million only twice. Nor has the run of two hours been made.
-  Preparing and checking a run of 100 million takes several minutes, much of it on one goroutine.
-- A frame still names a later account by its 20 bytes, and an opening one by about four. So a payment between two later accounts takes about 34 bytes more in the relay stream
-  and among the receipts on disk. Numbers for all would need the receiver to have the sender's accounts before it decodes, which it lacks while it catches up.
-- A validator asks for one MiB of a snapshot at a time. From a peer 20 ms away that is about 25 MB/s, so 100 million accounts would take about two minutes.
 - A node that loads a snapshot holds its old ledger until the new one is whole. It also writes the new checkpoint on its loop, but does not vote then.
+- The checker excuses a fault for 30 s after its end. A lost disk takes longer than that at much over 30 million accounts, so such a run fails its check.
 
 ## What went wrong
 
