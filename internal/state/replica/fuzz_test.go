@@ -20,6 +20,9 @@ func FuzzDecodeFrame(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		frame, err := node.DecodeFrame(data)
+		if err == nil { // A frame that names an unknown account has no receipts yet, and is accepted or refused only here.
+			frame, err = node.Complete(node.Head(), frame)
+		}
 		if err == nil && !bytes.Equal(node.AppendFrame(nil, frame.Frame), data) {
 			t.Fatal("a frame has two encodings")
 		}
