@@ -53,3 +53,34 @@ Both test faults, so neither was eased.
 
 **Found by reading.** One SDK test sent an Ethereum transaction again if a starved validator refused it, and another did not. The first looked for the word "overloaded", but the Ethereum API calls that refusal
 "txpool is full". Both now use one helper that knows the right words.
+
+## A fourth hunt
+
+A relay test then failed on a fast and idle machine. Run alone, with the process paused at random, it passed 572 times. It failed only when **its whole package ran at once on busy cores**,
+because what mattered was which of two read nodes got to the validator first. So this time whole packages were repeated, shuffled, with 4 to 32 threads, several copies on seven or eight cores.
+
+| what was repeated | runs | failed |
+|---|---|---|
+| the relay package, before its cure and after | 66, and over 150 | 14, and 0 |
+| the other packages but the simulations, with the race detector | over 600 | 1 |
+| those that use sockets or a real clock, with the process paused for up to 300 ms at random | about 130 | 0 |
+| single tests that take under 0.7 s | about 44,000 | 0 |
+| the end-to-end package, on cores that it shared with the above | 4 | 2 |
+| the SDK, browser, tutorial, Ethereum and index steps | 5 each | 0 |
+| the 44 fuzz targets, for 25 to 40 s each, and the slow ones for 60,000 to 150,000 inputs | | 1 |
+
+| test | cause | cure |
+|---|---|---|
+| a false outcome at the leaf | The leaf was referred to the validator, and could take its one place first. The tree then formed the other way up, and the lie that the test hands to the middle had nobody to reach. | Each of the two may dial only its seed. |
+| a wait that outlasts a revocation | **The waiting room answers from the replica, but learns of revocations from its feed, which may be behind.** A receipt that was read and revoked in between woke nobody, so the verdict came only when the new branch was final at that seq. | Such a call is woken at the next change. A new test makes this order of events by hand. |
+| `FuzzDecodeFrame` | Since frames name later accounts by number, one may be decoded without its receipts. The target took that for a second encoding. It had passed on its seeds, and failed after a second of fuzzing. | It completes the frame first. |
+
+Two fuzz runs with a time limit ended in "context deadline exceeded", with no failing input. That is the go command's own fault, and the reason why `scripts/test` gives a count.
+
+**Explained, and made rarer, but not cured.** Both end-to-end failures were a few `cut_off` refusals without a fault, like the first hunt's in `pause_readers`.
+With bursts of up to 13 busy loops for each core, one bench of 15 failed in the same way, and a build that logged the reason for each refusal showed why.
+A peer counts as silent after 300 ms, and its last heartbeat may already be 120 ms old. So validators that get no processor for 200 ms can find that they have no majority, and close their lanes until the next heartbeats.
+The checker excuses a stall only if a reply took 400 ms or a block was cut short. A stall between the two is reported. Without the bursts, 18 benches refused nothing.
+
+The checker was not eased, since the refusals are real. But the end-to-end tests allow for four cores a network, which did not hold while sixty other packages were compiled and run beside them. They now run afterwards.
+A cure would be for the door to hold payments for one heartbeat when the majority has only just gone. That was not built: it delays the refusals of a validator that is really cut off, which needs measuring.
