@@ -99,7 +99,7 @@ starved test a read node was not current after two minutes. So a node now gives 
 `reader-burst` later gave 1,058 to 1,205 ms, where 1839109 had met the limit. I suspected the bound of 1.5 s above, because the worst seconds begin just as it ends. That was wrong:
 with a bound of 5 s the silence was 1,511 / 747 / 1,835 ms, against 1,226 / 1,251 / 1,395 in alternating runs, so the bound stays.
 
-The machine is nearly full before any fault. In those runs a validator used 125 µs of processor time a payment and a read node 17, which at 2,500 a second is 12.5 cores for each kind, without the load generator.
+The machine is nearly full. In those runs a validator used 125 µs of processor time a payment and a read node 17, which at 2,500 a second is 12.5 cores for each kind, without the load generator.
 A wiped read node needs about 0.4 s of processor time to be current, and fifty of them want it at once.
 
 A profile did find one new cost. A read node hashes every account for a checkpoint, and always made its first within 30 s. That was a third of ten seconds' profile. It now waits until there has been a payment for every four accounts.
