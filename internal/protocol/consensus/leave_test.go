@@ -47,7 +47,8 @@ func TestALeavingValidatorFirstTakesTheTurnThatItWasHanded(t *testing.T) {
 	proposer := c.proposerAfter(1)
 	leaver := c.nodes[(int(proposer.Self)+1)%len(c.nodes)]
 	// The proposer does not hear of the leave in time, and names the leaver as its successor.
-	c.proposerAfter(2)
+	c.proposerAfter(4)
+	c.run(chain.PartialInterval / 2)
 	c.lose = func(p packet) bool { return p.from == leaver.Self && p.data[0] == kindStatus }
 	leaver.Leave()
 	c.until("it is named", func() bool { return leaver.head().Closes })
@@ -73,10 +74,12 @@ func TestALeavingProposerStaysUntilItsSuccessorHasTakenOver(t *testing.T) {
 // This test stops in between, so that Left does not come to depend on that.
 func TestALeavingValidatorHasNotLeftOnceItIsNamed(t *testing.T) {
 	c := newCluster(t, 5)
-	proposer := c.proposerAfter(2)
+	proposer := c.proposerAfter(4)
 	leaver := c.nodes[(int(proposer.Self)+1)%len(c.nodes)]
+	c.run(chain.PartialInterval / 2)
 	c.lose = func(p packet) bool { return p.from == leaver.Self && p.data[0] == kindStatus }
 	leaver.Leave()
+	leaver.turn.leavingAt -= 2 * chain.PartialInterval // had it really been silent so long, it would not be named
 	c.until("the block is closed", func() bool { return proposer.head().Closes })
 	c.expect(leaver.Left(), "it could not leave even before it was named, so this test shows nothing")
 	for _, p := range c.wire {

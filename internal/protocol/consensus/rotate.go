@@ -96,7 +96,7 @@ func (c *Core) successor(ending *chain.SetValidators) chain.Validator {
 		switch p := &c.roster.peers[v]; {
 		case ending != nil && ending.Touches(v, chain.RemoveValidator, chain.RekeyValidator):
 		case !p.Live || c.silent(v) || !p.fit || p.last.Index+maxSuccessorLag < c.log.Last().Index:
-		case c.keepsUp(v) && c.hasGoodLinks(v):
+		case c.keepsUp(v) && c.hasGoodLinks(v) && c.now.Steady-p.HeardAt < quietLimit:
 			return v
 		case lateness(&p.load)+membership.SlowMargin < least:
 			best, least = v, lateness(&p.load)+membership.SlowMargin
