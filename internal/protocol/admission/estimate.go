@@ -102,7 +102,8 @@ func (e *estimate) learn(elapsed time.Duration, r *reading, cautious bool) float
 		capacity := min(e.capacity, headroom*e.usual+r.least)
 		return approach(capacity, implied, time.Duration(float64(elapsed)*min(e.admitted/capacity, 1)), throughputWindow)
 	case r.demand > e.room:
-		if e.wary > 0 {
+		// An idle resource proves little. It may be idle only because another one is braking.
+		if implied = min(implied, growth*(r.carried+leastOffer)); e.wary > 0 {
 			implied = min(implied, headroom*r.carried+r.least)
 		}
 		// News of an excess takes a while, so the nearer the delay is to the alarm, the more slowly the capacity rises.

@@ -40,9 +40,19 @@ func TestAnOutageDoesNotLowerTheCapacity(t *testing.T) {
 	}
 }
 
+func TestACapacityDoesNotRiseWhileItIsNotUsed(t *testing.T) {
+	if room := hold(&estimate{capacity: 8000}, 5*time.Second, link(leastOffer, ms)); room != 8000 {
+		t.Errorf("the room is %.0f", room)
+	}
+}
+
 func TestASmallCapacityRisesQuicklyOnlyIfTheLinkShowsNoQueue(t *testing.T) {
 	roomAfter := func(lateness time.Duration) float64 {
-		return hold(&estimate{capacity: leastOffer}, time.Second, link(leastOffer, lateness))
+		e := estimate{capacity: leastOffer}
+		for range 50 {
+			hold(&e, 20*ms, link(e.room, lateness))
+		}
+		return e.room
 	}
 	if idle, busy := roomAfter(ms), roomAfter(50*ms); idle < 10*leastOffer || busy > 2*leastOffer {
 		t.Errorf("the room is %.0f on an idle link, and %.0f on a busy one", idle, busy)
