@@ -94,6 +94,7 @@ Checking everything then kept the machine busy, and so kept the rule in force. T
 
 The second version still spent most of its time checking everything. So now the speed is measured once, at the start. A proposer's backlog counts only beyond the others', and never prolongs the
 time without sharing. And a proposer checks at the normal priority: its threads had given way to those of 39 other validators. We did not measure these changes one by one.
+With them the sharing stayed on at 15,000 a second, but at 17,000 proposers' backlogs still ended it twice in 10 s, and purchases were refused. That rule may still be what limits one machine.
 
 **Seed 14 of `lossy`** passes now. We did not trace its failure at cfd5e35: any change of timing gives other runs, and the same refusal showed in seed 30 without sharing. So we compared rates instead.
 
