@@ -106,7 +106,7 @@ func (v *validator) takeSeat() {
 		Store: v.store, Replica: v.replica, Host: p, Log: w.logger(v.name),
 		BriefFrom:   uint64(v.index % 2), // a storm has few payments, so every other validator serves in brief as soon as there is one
 		PreviewFrom: w.previewFrom(v),
-		ShareFrom:   1, // and checks are shared as they would be at the peak
+		ShareFrom:   w.shareFrom(),
 	}, p.clock())
 	proven := v.freshMarker() != nil && v.marker.provesDisk
 	if !v.survives(err) {
@@ -124,6 +124,15 @@ func (v *validator) takeSeat() {
 	p.wakeIn(0)
 	p.pulse()
 	w.reach(Boot, v)
+}
+
+// shareFrom has checks shared as they would be at the peak, except in half of the light runs, which keep the shipped threshold.
+// It goes by the plan, so that it draws no dice.
+func (w *world) shareFrom() int {
+	if w.forgers == 0 && w.scenario == nil && w.healAt%2 == 1 {
+		return 0
+	}
+	return 1
 }
 
 // previewFrom has every other validator of a storm send previews, which its few payments would never call for.

@@ -58,3 +58,13 @@ func TestASmallCapacityRisesQuicklyOnlyIfTheLinkShowsNoQueue(t *testing.T) {
 		t.Errorf("the room is %.0f on an idle link, and %.0f on a busy one", idle, busy)
 	}
 }
+
+func TestASmallLimitRisesQuicklyOnlyIfTheLinkShowsNoQueue(t *testing.T) {
+	roomAfter := func(lateness time.Duration) float64 {
+		r := reading{delay: lateness, target: BusyLink, carried: leastLimit, demand: 1000, least: leastLimit, isLink: true}
+		return hold(&estimate{capacity: leastLimit}, 300*ms, r)
+	}
+	if idle, busy := roomAfter(ms), roomAfter(40*ms); idle < 100 || busy > 20 {
+		t.Errorf("the room is %.0f on an idle link, and %.0f on a busy one", idle, busy)
+	}
+}

@@ -407,8 +407,14 @@ func TestTheLimitIsLiftedSoonAfterTheLinksQueueHasGone(t *testing.T) {
 }
 
 func TestAFalseAlarmHoldsPaymentsAndRefusesNone(t *testing.T) {
+	t.Run("on all links", func(t *testing.T) { testFalseAlarm(t, time.Second) })
+	t.Run("on our link alone", func(t *testing.T) { testFalseAlarm(t, 0) })
+}
+
+// The others are told that the lane is full only if they are late too.
+func testFalseAlarm(t *testing.T, shared time.Duration) {
 	var l Limiter
-	alarm, admitted := Load{Received: Flow{1000, time.Second}, SharedLateness: time.Second}, 0
+	alarm, admitted := Load{Received: Flow{1000, time.Second}, SharedLateness: shared}, 0
 	for now := ms; now < maxHold+100*ms; now += ms {
 		if now > maxHold-50*ms {
 			alarm = Load{}
@@ -426,7 +432,7 @@ func TestAFalseAlarmHoldsPaymentsAndRefusesNone(t *testing.T) {
 		} else {
 			count(refusal)
 		}
-		if now == maxHold-50*ms && (admitted > 150 || !l.State().Full) {
+		if now == maxHold-50*ms && (admitted > 150 || l.State().Full != (shared > 0)) {
 			t.Errorf("during the alarm %d of 200 were admitted", admitted)
 		}
 	}

@@ -136,3 +136,19 @@ func TestARunThatBeginsBetweenCertificatesEndsAtTheFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestPromptAnswersWidenTheWindowToItsBoundAndNoFurther(t *testing.T) {
+	for _, running := range []bool{true, false} {
+		s := newServing(t, 1)
+		s.server.Hear(s.now, 1, &Request{Seq: 1}, 0, running)
+		s.served()
+		f := &s.server.feeds[1]
+		for range 10 { // In each round trip a whole window is sent and heard.
+			f.unheard = []sentAnswer{{last: 1, size: f.window, at: s.now}}
+			s.server.Hear(s.now, 1, &Request{Seq: 2, Onward: true}, 0, running)
+		}
+		if f.window != windowBytes {
+			t.Errorf("running is %v: the window grew to %d", running, f.window)
+		}
+	}
+}
