@@ -77,7 +77,8 @@ of the data folders were still being written. That was wrong: it happened again 
 The validators were not late: they refused nothing, and blocks became final at most 0.8 s apart while shops were 2 s behind. With one read node, the shops of all five regions share one
 connection, and each takes every receipt. In a profile, the load's one goroutine for that connection needs 19 µs a purchase, which is half a core at 25,000 a second.
 And each of the three runs was the first on its virtual machine to use so much memory, where the first touch of a page is slow. The load's heap grows until its first collection, which comes later with more accounts.
-So the present guess is that the load fell behind its own stream. Use `--readers 5` with `--regions`.
+So the load probably fell behind its own stream. With a read node for each region, the same two sizes on another new machine had no second over 225 ms.
+That pair also had three validators in place of five, and a later commit, so it is not proof. With `--regions`, give each region a read node.
 
 ## On a starved machine
 
