@@ -11,6 +11,8 @@ passed, which is the quietest moment of the beat. So the signal was near zero un
 takes about 50 ms to pass, whatever the link's speed. Lateness is thus proportional to the load, and `rate × target / lateness` is a direct estimate of the room. That one
 formula limits a sudden rush before it happens, brakes when a link shrinks, and reopens when it returns. [The network](../docs/network.md#admission) has the details.
 
+The estimate that we made from it has since been [given a memory](remembering-capacity.md).
+
 A signal this early gives false alarms, so a payment above the limit now waits for up to 250 ms before anything is refused. It is not accepted meanwhile, so it cannot be lost.
 
 ## Options that we did not build

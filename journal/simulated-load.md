@@ -25,6 +25,20 @@ processors, disks and links had no limits. Now every simulated validator runs th
 
 A seed costs 75 ms of one core on average, measured over 6,000 seeds of the default draw. All of those passed.
 
+## At full size
+
+In the weathers above, one sub-block can fill a queue, and a site has one or two validators. Twice they led us to a wrong design. So five more have 40 validators in the five regions, 25,000 payments a second, and a busiest lane with a seventh of them.
+A run takes about half a minute and several GB, so they run only when asked for. They have no read nodes, and wallets use no bandwidth.
+
+| weather | what happens |
+|---|---|
+| `peak-tight` | every link carries only twice the load, with no loss or 1% |
+| `peak-shrink`, `peak-thin` | all validators' links shrink to about 20 Mbit/s or less, or four of them do |
+| `peak-shrink-regions` | the links between regions shrink to about 25 or 10 Mbit/s |
+| `peak-overload` | after a lull, four times what the processors can check |
+
+[Remembering the capacity](remembering-capacity.md) has their results. After a shrink to a quarter of the load, verdicts still take up to 1.85 s.
+
 ## Where the promises stand
 
 Of 100 seeds of each weather, at d2c63f2. A run ends at its first violation, so one kind can hide another.
