@@ -31,7 +31,7 @@ func (d *door) enter(payment *chain.Payment, reply func(api.Acceptance, *api.Err
 		p.w.after(pause, func() { d.enter(payment, reply) })
 		return
 	}
-	request := admission.Request{Payer: payment.Payer, LaneOpen: d.laneOpen(), Stopping: d.stopping, CheckWait: p.checker.paymentWait()}
+	request := admission.Request{Payer: payment.Payer, LaneOpen: d.laneOpen(), Patient: true, Stopping: d.stopping, CheckWait: p.checker.paymentWait()}
 	proceed := func(refusal *api.Error) {
 		if refusal != nil {
 			reply(api.Acceptance{}, refusal)

@@ -54,7 +54,7 @@ func newDoor(n *node) *door {
 
 func (d *door) enter(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
 	now := d.node.steady()
-	request := admission.Request{Payer: payment.Payer, LaneOpen: now < d.node.currentView().AcceptUntil, Stopping: d.closed.Load(), CheckWait: d.wait()}
+	request := admission.Request{Payer: payment.Payer, LaneOpen: now < d.node.currentView().AcceptUntil, Patient: true, Stopping: d.closed.Load(), CheckWait: d.wait()}
 	d.inside.Add(1)
 	d.mu.Lock()
 	refusal, hold := d.limiter.Decide(now, request)

@@ -45,6 +45,11 @@ type Limiter struct {
 	// because of the links, the load was seen to be the cause of a shortage, and the lane was closed.
 	refusingUntil, linksBindUntil, crowdedUntil, reopeningUntil time.Duration
 
+	// A validator that was briefly short of processor time takes its peers for silent until their next statuses.
+	// So payments are held until graceUntil, a little after the lane closed. wasOpen is as of the last observation.
+	graceUntil time.Duration
+	wasOpen    bool
+
 	// demand is how many payments a second ask for room.
 	demand     float64
 	asked      int // since the last observation
@@ -62,6 +67,8 @@ type Request struct {
 	Payer chain.Address
 	// LaneOpen says that the validator is in touch with a majority that is locking blocks.
 	LaneOpen bool
+	// Patient says that the caller can hold the payment for a moment, if the lane has only just closed.
+	Patient bool
 	// Stopping says that it is shutting down.
 	Stopping bool
 	// CheckWait is how long the payment would wait for its signature check.
@@ -74,6 +81,8 @@ func (l *Limiter) Decide(now time.Duration, r Request) (refusal *api.Error, hold
 	switch {
 	case r.Stopping:
 		return CutOff(), false
+	case !r.LaneOpen && r.Patient && (l.wasOpen || now < l.graceUntil):
+		return nil, true
 	case !r.LaneOpen:
 		return l.refusal(now, false), false
 	}
@@ -189,7 +198,12 @@ func (l *Limiter) Observe(now time.Duration, load Load, laneOpen bool) (resumes 
 	if now < l.refusingUntil && (l.share.linksShort || l.share.wanted < l.demand) {
 		l.linksBindUntil = now + memory
 	}
-	l.asked, l.observedAt = 0, now
+	if l.wasOpen && !laneOpen {
+		l.graceUntil = now + newsTime
+	}
+	if l.asked, l.observedAt, l.wasOpen = 0, now, laneOpen; !laneOpen && now < l.graceUntil {
+		return nil
+	}
 	return l.release(now)
 }
 

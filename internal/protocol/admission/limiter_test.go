@@ -309,6 +309,32 @@ func TestWhichRefusalAClosedLaneGives(t *testing.T) {
 	}
 }
 
+func TestALaneThatClosesForAMomentHoldsPaymentsAndRefusesNone(t *testing.T) {
+	var l Limiter
+	request, resumed := Request{Patient: true}, 0
+	l.Observe(time.Second, Load{}, true)
+	for _, now := range []time.Duration{1400 * ms, 1500 * ms} {
+		if refusal, hold := l.Decide(now, request); refusal != nil || !hold {
+			t.Fatalf("at %v: %v", now, refusal)
+		}
+		l.Hold(now, chain.Address{}, func(refusal *api.Error) {
+			if resumed++; refusal != nil {
+				t.Error(refusal)
+			}
+		})
+		if resumes := l.Observe(now, Load{}, false); resumes != nil {
+			t.Fatalf("at %v it lets payments into a closed lane", now)
+		}
+	}
+	for _, resume := range l.Observe(1520*ms, Load{}, true) {
+		resume()
+	}
+	l.Observe(2*time.Second, Load{}, false)
+	if refusal, _ := l.Decide(2*time.Second+newsTime, request); resumed != 2 || refusal == nil || refusal.Code != api.CodeCutOff {
+		t.Errorf("%d went on, and a lane that stays closed answers %v", resumed, refusal)
+	}
+}
+
 // A validator that wakes to seconds of requests must not tell the others of a flood.
 func TestWhatIsSentToAClosedLaneIsNoDemand(t *testing.T) {
 	var l Limiter
