@@ -27,6 +27,10 @@ const (
 // costs less processor time than datagrams, and slows down when the link is full.
 const nearRoundTrip = 8 * time.Millisecond
 
+// slowRoundTrip is the recent round trip from which a near peer counts as far. Its minimum takes seconds to
+// follow a longer way, and meanwhile a congestion window that was made for the short one holds sub-blocks up.
+const slowRoundTrip = 5 * nearRoundTrip
+
 // route chooses how a message of any class but Bulk travels, given whether the live TCP link is up.
 // While it is unclear which way works, small and urgent messages take both.
 func route(class Class, size int, linked bool, path datagram.Status) (udp, tcp bool) {
@@ -40,7 +44,7 @@ func route(class Class, size int, linked bool, path datagram.Status) (udp, tcp b
 		return path.State != datagram.Unproven, linked && !working
 	case !linked:
 		return path.State >= datagram.Hearing, false
-	case class == Push && working && path.RoundTrip.Min() >= nearRoundTrip:
+	case class == Push && working && (path.RoundTrip.Min() >= nearRoundTrip || path.RoundTrip.Smoothed() >= slowRoundTrip):
 		return true, false
 	}
 	return false, true
