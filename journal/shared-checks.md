@@ -1,5 +1,7 @@
 # Who checks the payers' signatures
 
+**Every validator still checks every signature.** Sharing won the first comparison, and was then [switched off](#switched-off).
+
 On a busy chain each payer's signature is checked by only some validators. That design was built as cfd5e35, taken out again by 185cc01 because it had not been tested under faults,
 and [brought back](#bringing-it-back) by bedaa73 with a policy for when to share. [Consensus](../docs/consensus.md#who-checks-the-payers) describes what runs now.
 
@@ -134,3 +136,19 @@ No weather has forgers and a change of the validators together, and no run of re
 
 The profile is flat beyond the signatures and the state root, which is 3 to 4 µs. We tried fetching a section's stale pages before hashing them. That gave 1,777 / 1,731 / 1,720 ns for each changed account
 against 1,892 / 1,785 / 1,781, too little to keep: the time is in SHA-256 itself. [Limits of scale](../docs/scale.md) says what would have to change next.
+
+## Switched off
+
+Nobody had overloaded real processes with sharing on. On a 32-core machine, 40 validators were offered 56,000 payments a second for 15 s, alternately with and without it, at 9a28832.
+The machine's host withheld 19 to 68 processor-seconds in each run.
+
+| | finalized a second, while the load lasted | slowest verdict, ms | `cut_off` |
+|---|---|---|---|
+| shared | 5,908 / 6,993 / 9,494 | 11,982 / 12,276 / 6,844 | 292 / 262 / 0 |
+| everyone checks everything | 11,738 / 8,960 / 9,541 | 2,138 / 2,404 / 2,525 | none |
+
+Three more runs with sharing, in an earlier sitting, dropped 0 / 2,015 / 149 accepted payments and gave verdicts after up to 11,115 / 6,128 / 9,882 ms. We have not traced why.
+Our guess is that admission no longer sees the work: deferred checks are no backlog, so the processors run out where nothing measures it.
+
+On four-core hosts with 1,500-byte packets, one validator used 34 µs a payment with sharing, against 33 at 2e989bc with large packets. So what it saves is small beside what it breaks,
+and promises 8 and 9 come before speed. `consensus.Config.ShareFrom` is now 0 in a validator. The simulator still runs both ways. The sharing should be either mended or removed.

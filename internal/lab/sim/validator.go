@@ -126,7 +126,7 @@ func (v *validator) takeSeat() {
 	w.reach(Boot, v)
 }
 
-// shareFrom has checks shared as they would be at the peak, except in half of the light runs, which keep the shipped threshold.
+// shareFrom has checks shared as they would be at the peak, except in half of the light runs, which share none, as validators do.
 // It goes by the plan, so that it draws no dice.
 func (w *world) shareFrom() int {
 	if w.forgers == 0 && w.scenario == nil && w.healAt%2 == 1 {

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// DefaultShareFrom is the number of payments from which a partial block's checks are shared. Sharing those
+	// WorthSharing is the number of payments from which sharing a partial block's checks pays. Sharing those
 	// of a smaller one would save under 3% of a core, and cost a message from everyone to everyone and a later lock.
-	DefaultShareFrom = 400
+	WorthSharing = 400
 	// A proposer with a longBacklog is about to leave sub-blocks out.
 	longBacklog = 2 * chain.PartialInterval
 	// settleTime is how long a reason for or against sharing counts, after it was last seen.
@@ -19,7 +19,7 @@ const (
 // A Policy decides whether one validator leaves checks to the others, or checks every sub-block as it arrives.
 // Validators need not agree on that, because each attests a large partial block in either case.
 type Policy struct {
-	// ShareFrom is as DefaultShareFrom.
+	// ShareFrom is as WorthSharing.
 	ShareFrom int
 
 	busyUntil, troubleUntil, shortUntil time.Duration

@@ -9,7 +9,7 @@ import (
 )
 
 func TestChecksAreLeftToOthersOnlyWhileAllIsWell(t *testing.T) {
-	const large, now = attest.DefaultShareFrom, time.Minute
+	const large, now = attest.WorthSharing, time.Minute
 	for name, test := range map[string]struct {
 		payments      uint32
 		conditions    attest.Conditions

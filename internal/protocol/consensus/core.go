@@ -12,6 +12,7 @@ package consensus
 import (
 	"cmp"
 	"log/slog"
+	"math"
 	"time"
 
 	"kestrel/chain"
@@ -40,7 +41,7 @@ type Config struct {
 	MaxClockJump time.Duration
 	// BriefFrom is optional, as in catchup.NewServer.
 	BriefFrom uint64
-	// ShareFrom is optional, as in attest.Policy.
+	// ShareFrom is as in attest.Policy. At 0 no checks are shared, which is how validators run: journal/shared-checks.md says why.
 	ShareFrom int
 	// PreviewFrom, if not 0, replaces defaultPreviewFrom.
 	PreviewFrom time.Duration
@@ -140,7 +141,7 @@ func New(config Config, now Time) (*Core, error) {
 		turn:   turn{progressAt: now.Steady},
 		forks:  forkWatch{replica: config.Replica.Reader, host: config.Host},
 	}
-	c.sharing.ShareFrom = cmp.Or(config.ShareFrom, attest.DefaultShareFrom)
+	c.sharing.ShareFrom = cmp.Or(config.ShareFrom, math.MaxInt32)
 	c.pool.Coming = config.Host.Verifying
 	c.connectToRoster()
 	c.loads = loads{Monitor: admission.NewMonitor(network.Size(), network.Quorum()), measuredAt: now.Steady}
