@@ -84,3 +84,6 @@ The checker excuses a stall only if a reply took 400 ms or a block was cut short
 
 The checker was not eased, since the refusals are real. But the end-to-end tests allow for four cores a network, which did not hold while sixty other packages were compiled and run beside them. They now run afterwards.
 A cure would be for the door to hold payments for one heartbeat when the majority has only just gone. That was not built: it delays the refusals of a validator that is really cut off, which needs measuring.
+
+**Afterwards** the refusal under starvation did fail a run of the whole suite, on cores that it shared with a sweep of the simulator. A lane now holds payments for 150 ms after it closes. We have not measured how much rarer that makes the failure.
+In the same run `TestEachKindOfFault/kill_proposer` failed, because no proposer streamed at the moment of its fault. The chain had stood still for about a second, and we have not found why.

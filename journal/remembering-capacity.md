@@ -47,12 +47,12 @@ On a quiet 32-core machine, alternately, 40 validators were offered 56,000 payme
 | before | 8,114 / 11,746 / 12,328 | 9,846 / 1,577 / 1,902 | 0 / 0 / 0 | 12 / 0 / 0 |
 | after | 9,204 / 12,393 / 12,998 | 2,318 / 1,436 / 2,202 | 0 / 0 / 9 | none |
 
-[Real networks](../docs/real-networks.md) has the runs on hosts. In the small weathers the two designs are about equal.
+[Real networks](../docs/real-networks.md) has the runs on hosts. The [small weathers](simulated-load.md#where-the-promises-stand) are mixed: some are better, and one is clearly worse.
 
 ## Wrong guesses
 
 - **That constants would decide it.** Three other settings of the brake's slope, the learning time and the growth all gave the same failures in the small weathers, within the noise.
 - **That a lane's own delay should count only beyond the shared one.** Overloaded links then dropped more. The lane's own brake is what lets repairs finish.
 - **That a capacity may rise whenever there is demand and no delay.** On hosts, the chain waited for validators that had fallen behind, and the capacity of the idle links grew to the whole demand meanwhile.
-  It now rises only as far as it is being used (5932081). That has not been run on hosts with thin links between regions.
+  It now rises only as far as it is being used (5932081). One run after that dropped nothing, but regions still fell behind.
 - **That growth in proportion is enough.** A lane whose capacity had fallen to five payments a second needed over 2 s to recover.

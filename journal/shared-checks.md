@@ -139,7 +139,7 @@ against 1,892 / 1,785 / 1,781, too little to keep: the time is in SHA-256 itself
 
 ## Switched off
 
-Nobody had overloaded real processes with sharing on. On a 32-core machine, 40 validators were offered 56,000 payments a second for 15 s, alternately with and without it, at 9a28832.
+Nobody had overloaded real processes with sharing on. On a 32-core machine, 40 validators were offered 56,000 payments a second for 15 s, alternately with and without it, at 871c0a3.
 The machine's host withheld 19 to 68 processor-seconds in each run.
 
 | | finalized a second, while the load lasted | slowest verdict, ms | `cut_off` |

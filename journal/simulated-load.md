@@ -58,6 +58,17 @@ Of 100 seeds of each weather, at d2c63f2. A run ends at its first violation, so 
 | `shrink`, `shrink-short-queues` | all links shrink, and return | 31, 86 | 0, 1 |
 | `thin`, `thin-busy`, `thin-uplinks` | a few links shrink, both ways or one | 52, 51, 17 | 3, 3, 2 |
 
+With [the present admission](remembering-capacity.md), at 81c0b7d, 100 seeds of each weather with full links gave the figures below. Here a run went on after a late, dropped or refused payment, so one kind hides no other.
+
+| weather | seeds that fail | with a drop | with a late verdict |
+|---|---|---|---|
+| `overload-links` | 17 | 9 | 3 |
+| `overload-regions`, `overload-sites` | 39, 49 | 10, 6 | 6, 11 |
+| `shrink`, `shrink-short-queues` | 31, 93 | 6, 15 | 29, 42 |
+| `thin`, `thin-busy`, `thin-uplinks` | 32, 35, 12 | 1, 2, 3 | 0, 2, 4 |
+
+So the thin weathers are better, and `overload-links` is worse. In seeds 45 and 90 of `overload-regions` and `overload-sites`, one validator's lane was still closed 12 s after the overload.
+
 Of 100,000 seeds of the default draw at 7bce607, **17 fail**. Eight carry between 74 and 80% of an overloaded disk's speed, where 80% is asked. Seven refuse within capacity on tight links.
 In two, a crashed proposer is replaced by two candidates at once. None loses a payment, gives a wrong answer or halts. The simulator has no rule on how long a refusal takes.
 
