@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrel/api"
+	"kestrel/chain"
 	"kestrel/client"
 )
 
@@ -50,5 +51,42 @@ func TestAPlainWalletSendsOnceEvenIfNoValidatorIsWell(t *testing.T) {
 	}
 	if till.sendsAt(2 * time.Hour); till.counts() != (Counts{Refused: 1}) {
 		t.Errorf("after its expiry: %+v", till.counts())
+	}
+}
+
+func TestAShippedWalletSendsAgainAfterARevocation(t *testing.T) {
+	cutOff := api.Refusef(api.CodeCutOff, "no majority")
+	show := func(t *till) { t.shop.show(&api.Receipt{Receipt: chain.Receipt{ID: t.purchase.id, Outcome: chain.Paid}, Seq: 5}, 0) }
+	for name, story := range map[string]func(t *till, latest *send){
+		"its hedge is refused while the purchase is on show": func(t *till, latest *send) {
+			show(t)
+			t.failed(t.purchase, latest, cutOff)
+		},
+		"the purchase is shown while it pauses after a refusal": func(t *till, latest *send) {
+			t.failed(t.purchase, latest, cutOff)
+			show(t)
+		},
+		"its sends are dropped before the shop hears of the revocation": func(t *till, latest *send) {
+			latest.state, latest.lastSlot = sendAccepted, 1
+			show(t)
+			t.purchase.learn(&api.Payment{State: api.StateDropped}, 1, 0, &t.tally)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			till := newConnectedTill()
+			p := till.purchase
+			p.pursuit = newShippedClient(till.validators[0], till.lanesFrom[0]).begin(0)
+			first, latest := &send{state: sendAccepted, lastSlot: 1}, p.pursuit.nextSend(p, 0)
+			p.rowsSent, p.accepted, p.sends = 1, true, []*send{first, latest}
+
+			story(till, latest)
+			if till.sendsAt(500*ms) != nil || till.sendsAt(900*ms) != nil {
+				t.Fatal("it sent again while the shop had the purchase")
+			}
+			p.reached = 0 // The showing is revoked.
+			if till.sendsAt(950*ms) == nil {
+				t.Errorf("it did not send again: %+v", till.counts())
+			}
+		})
 	}
 }
