@@ -132,6 +132,8 @@ func TestAnyPaymentSurvivesTheWire(t *testing.T) {
 		size := MaxPaymentSize - MaxReference + len(purchase.Reference)
 		if purchase.Refunds = purchase.ID(Hash{}); rapid.Bool().Draw(t, "ordinary") {
 			purchase.Refunds, size = ID{}, 179+len(purchase.Reference)
+		} else {
+			clear(purchase.Salt[:4])
 		}
 		lane, key := Validator(rapid.IntRange(0, MaxValidators-1).Draw(t, "lane")), NewKey(rapid.Make[[32]byte]().Draw(t, "seed"))
 		payment := purchase.Sign(rapid.Make[Hash]().Draw(t, "chain"), lane, rapid.Uint64().Draw(t, "nonce"), key)

@@ -19,6 +19,10 @@ type Purchase struct {
 // that agree in everything else, such as two coffees bought in the same second.
 type Salt [8]byte
 
+// Reserved reports whether the salt begins with four zero bytes. Every refund has such a salt, and no
+// [Request] does. So whatever has a request's salt is no refund, and its id stands for all its terms.
+func (s Salt) Reserved() bool { return be.Uint32(s[:]) == 0 }
+
 func (s Salt) String() string { return string(appendHex(nil, s[:])) }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -76,6 +80,7 @@ func (p *Purchase) readTerms(d *Decoder) {
 	p.Reference, p.Refunds = readReference(d, int(length&^refundFlag)), ID{}
 	if length&refundFlag != 0 {
 		p.Refunds = ReadID(d)
+		d.Require(p.Salt.Reserved(), "a refund's salt must begin with four zero bytes")
 	}
 }
 

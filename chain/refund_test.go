@@ -66,3 +66,20 @@ func TestOnlyARefundFromThePayeeToThePayerReversesAPayment(t *testing.T) {
 		}
 	}
 }
+
+// A refund's id does not fix its amount. If one could have a request's terms, its payer could
+// have it revoked, and then get a proven receipt under the same id for a millionth.
+func TestNoRefundCanHaveTheTermsOfARequest(t *testing.T) {
+	s := newSample()
+	for _, salt := range []Salt{{}, {7: 1}, {4: 0xff}, {3: 1}, {0: 1}, s.requests()[0].Salt} {
+		request := s.requests()[0]
+		request.Salt = salt
+		disguised := request.Purchase(Address{})
+		disguised.Refunds = s.receipts[1].ID
+		payment := disguised.Sign(s.network.ID, 0, 0, s.payer)
+		_, noRequest := ParseRequest(request.String())
+		if _, noRefund := Decode[Payment](payment.Append(nil)); (noRequest == nil) == (noRefund == nil) {
+			t.Errorf("the salt %v must suit either a request or a refund, but they gave %v and %v", salt, noRequest, noRefund)
+		}
+	}
+}

@@ -56,7 +56,7 @@ func ParseRequest(uri string) (Request, error) {
 	_ = parseHex(r.Payee[:], []byte(fields[1]))
 	_ = parseHex(r.Salt[:], []byte(fields[5]))
 	_ = parseHex(r.ChainID[:], []byte(fields[6]))
-	if r.String() != uri || r.Amount == 0 {
+	if r.String() != uri || r.Amount == 0 || r.Salt.Reserved() {
 		return Request{}, errNoRequest
 	}
 	if err := CheckReference(r.Reference); err != nil {

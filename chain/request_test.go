@@ -16,8 +16,8 @@ func (s *sample) requests() (requests []Request) {
 		requests = append(requests, Request{ChainID: s.network.ID, Payee: r.Payee, Amount: r.Amount, Reference: r.Reference, Expiry: r.Expiry, Salt: r.Salt})
 	}
 	return append(requests,
-		Request{ChainID: s.network.ID, Amount: 1},
-		Request{ChainID: s.network.ID, Payee: s.payer.Public().Address(), Amount: math.MaxUint64, Reference: strings.Repeat("!'()*+%/", 8), Expiry: math.MaxUint32},
+		Request{ChainID: s.network.ID, Amount: 1, Salt: Salt{3: 1}},
+		Request{ChainID: s.network.ID, Payee: s.payer.Public().Address(), Amount: math.MaxUint64, Reference: strings.Repeat("!'()*+%/", 8), Expiry: math.MaxUint32, Salt: Salt{0: 0xff}},
 	)
 }
 
@@ -32,6 +32,7 @@ func (s *sample) invalidRequests() (uris []string) {
 		{"%20", "+"}, {"%20", "%"}, {"%20", "%0A"}, {"%20", "%E2%80%AE"}, {"%26", "&"}, {"caf", strings.Repeat("x", 64)},
 		{"=1800000010", "=01800000010"}, {"=1800000010", "=4294967296"},
 		{"salt=0xf0", "salt=0xF0"}, {"salt=0xf0", "salt=0x"}, {"salt=0x", "salt="},
+		{s.requests()[1].Salt.String(), Salt{4: 0xff}.String()},
 	} {
 		uris = append(uris, strings.Replace(valid, change[0], change[1], 1))
 	}
@@ -77,6 +78,7 @@ func TestAnyRequestSurvivesItsURI(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		request := rapid.Make[Request]().Draw(t, "request")
 		request.Amount, request.Reference = max(request.Amount, 1), rapid.StringMatching(`[ -~]{0,64}|[ -~é注🍰]{0,16}`).Draw(t, "reference")
+		request.Salt[0] |= 1
 		// A system that passes the URI on to a wallet may well take it apart and put it together again.
 		passed, err := url.Parse(request.String())
 		if err != nil || passed.Query().Get("reference") != request.Reference {

@@ -34,6 +34,9 @@ func (c *Client) NewRequest(ctx context.Context, sale Sale) (chain.Request, erro
 		return chain.Request{}, fmt.Errorf("a purchase's lifetime is under %v", chain.MaxLifetime)
 	}
 	request := chain.Request{ChainID: c.network.ID, Payee: sale.Payee, Amount: sale.Amount, Reference: cmp.Or(sale.Reference, rand.Text()[:16])}
+	for request.Salt.Reserved() {
+		_, _ = rand.Read(request.Salt[:]) // It never fails.
+	}
 	if err := c.checkRequest(request); err != nil {
 		return chain.Request{}, err
 	}
@@ -42,7 +45,6 @@ func (c *Client) NewRequest(ctx context.Context, sale Sale) (chain.Request, erro
 		return chain.Request{}, err
 	}
 	request.Expiry = chain.ExpiryAt(now.Add(cmp.Or(sale.Lifetime, DefaultRequestLifetime)))
-	_, _ = rand.Read(request.Salt[:]) // It never fails.
 	return request, nil
 }
 
@@ -73,6 +75,9 @@ func (c *Client) checkRequest(request chain.Request) error {
 	}
 	if request.Amount == 0 {
 		return errors.New("an amount is above zero")
+	}
+	if request.Salt.Reserved() {
+		return errors.New("a request's salt must not begin with four zero bytes")
 	}
 	return chain.CheckReference(request.Reference)
 }

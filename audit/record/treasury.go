@@ -83,7 +83,7 @@ func (s shopper) widen(ctx context.Context, key wire.Key, p wire.Purchase) bool 
 		p.Payee = DormantAccount(s.dice.IntN(2*s.Dormant + 1))
 		s.pay(ctx, key, p)
 	case roll < 23:
-		p.Refunds = p.IDOn(s.chain)
+		p.Refunds, p.Salt = p.IDOn(s.chain), "\x00\x00\x00\x00"+p.Salt[4:]
 		rival := p
 		rival.Amount++
 		s.together(func(s shopper) { s.pay(ctx, key, p) }, func(s shopper) { s.pay(ctx, key, rival) })

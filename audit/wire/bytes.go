@@ -204,6 +204,7 @@ func (d *decoder) body(chain Bytes, lane int) Payment {
 	p.Reference = string(d.take(length % 128))
 	if length >= 128 {
 		p.Refunds = d.take(32)
+		d.failed = d.failed || p.Salt[:4] != u32(0)
 	}
 	p.signature = d.take(64)
 	p.Encoded = chain + u8(lane) + start[:len(start)-len(d.rest)]

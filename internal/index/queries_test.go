@@ -1,6 +1,7 @@
 package index_test
 
 import (
+	"encoding/binary"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -143,7 +144,7 @@ func (f *fixture) totalsOf(account chain.Address, date string, zone *time.Locati
 
 func (f *fixture) refund(original chain.Purchase, payer, payee int, amount chain.Amount) chain.Purchase {
 	refund := f.Purchase(payer, payee, amount)
-	refund.Refunds, refund.Salt = f.ID(original), chain.Salt(fmt.Appendf(nil, "%08x", uint32(amount)))
+	refund.Refunds, refund.Salt = f.ID(original), chain.Salt(binary.BigEndian.AppendUint64(nil, uint64(uint32(amount))))
 	return refund
 }
 

@@ -17,7 +17,7 @@ func TestAFrameCarriesRefundsAndReferencesOfEveryLength(t *testing.T) {
 		purchase := network.Purchase(0, 1, chain.Amount(length%3))
 		purchase.Reference, purchase.Salt = strings.Repeat("é", length/2)+strings.Repeat("x", length%2), chain.Salt{1, 7: byte(length)}
 		refund := purchase
-		refund.Refunds = network.ID(purchase)
+		refund.Refunds, refund.Salt[0] = network.ID(purchase), 0
 		purchases = append(purchases, purchase, refund)
 	}
 	sent := &node.Propose(purchases...).Frame

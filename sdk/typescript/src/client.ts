@@ -28,7 +28,7 @@ import { parseAddress } from "./money.js";
 import type { Network } from "./network.js";
 import { type Link, Nodes } from "./nodes.js";
 import { verifyBalance } from "./proof.js";
-import { LONGEST_LIFETIME_MS, checkPayer, purchaseId } from "./purchase.js";
+import { LONGEST_LIFETIME_MS, checkPayer, purchaseId, randomSalt } from "./purchase.js";
 import { Pursuit } from "./pursuit.js";
 import { type Refund, Refunder } from "./refund.js";
 import { checkRequest, purchaseOf } from "./request.js";
@@ -154,7 +154,7 @@ export class Client {
       amount: typeof amount === "bigint" ? `${amount}` : amount,
       reference: reference || bytesToHex(randomBytes(10)),
       expiry: Math.ceil((this.#timekeeper.now() + lifetimeMs) / 1000),
-      salt: toHex(randomBytes(8)),
+      salt: randomSalt(),
     };
     this.#checkRequest(request);
     return request;

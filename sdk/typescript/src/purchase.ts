@@ -32,10 +32,23 @@ export function encodeReference(reference: string, flags: number): Uint8Array {
   return join(u8(bytes.length + flags), bytes);
 }
 
+/**
+ * Whether a salt begins with four zero bytes. Every refund has such a salt, and no request does.
+ * So whatever has a request's salt is no refund, and its id stands for all its terms.
+ */
+export const isReserved = (salt: Hex): boolean => salt.startsWith("0x00000000");
+
+/** Draws the salt of a new request. */
+export function randomSalt(): Hex {
+  const salt = toHex(randomBytes(8));
+  return isReserved(salt) ? randomSalt() : salt;
+}
+
 /** Encodes every field but the payer, and so checks each. */
 export function encodeTerms({ payee, amount, expiry, salt, reference, refunds }: Omit<Terms, "payer">): Uint8Array {
   const fixed = join(bytes20(payee), millionths(amount), u32(expiry), bytes8(salt));
   if (refunds === undefined) return join(fixed, encodeReference(reference, 0));
+  if (!isReserved(salt)) throw new MalformedError("a refund's salt must begin with four zero bytes");
   return join(fixed, encodeReference(reference, REFUND_FLAG), bytes32(refunds));
 }
 
