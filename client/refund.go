@@ -17,11 +17,23 @@ import (
 type Refund struct {
 	// Payment is the id of the payment to give back.
 	Payment chain.ID
-	// Amount is how much to give back. Zero means all that has not been refunded yet.
+	// Amount is how much to give back. It must be above zero, unless All is set.
 	Amount chain.Amount
+	// All, in place of an Amount, gives back all that has not been refunded yet.
+	All bool
 	// Reference is the shop's name for this refund, and its idempotency key: a payment gets one refund under each name.
 	// A refund with an Amount needs one. Otherwise the default is "refund".
 	Reference string
+}
+
+func (r Refund) check() error {
+	switch {
+	case r.All == (r.Amount != 0):
+		return errors.New("a refund needs either an Amount above zero, or All to give back all that is left")
+	case !r.All && r.Reference == "":
+		return errors.New("a refund with an amount needs a reference, which tells a retry from a second refund")
+	}
+	return chain.CheckReference(r.Reference)
 }
 
 // The reasons for which [Client.Refund] refuses.
@@ -50,13 +62,10 @@ const (
 //
 // The error is one of the three refusals above, one of [Client.Pay]'s, or the index's.
 func (c *Client) Refund(ctx context.Context, key Signer, index *Index, refund Refund, level chain.Level) (Receipt, error) {
-	if refund.Amount != 0 && refund.Reference == "" {
-		return Receipt{}, errors.New("a refund with an amount needs a reference, which tells a retry from a second refund")
-	}
-	refund.Reference = cmp.Or(refund.Reference, "refund")
-	if err := cmp.Or(checkLevel(level), chain.CheckReference(refund.Reference)); err != nil {
+	if err := cmp.Or(refund.check(), checkLevel(level)); err != nil {
 		return Receipt{}, err
 	}
+	refund.Reference = cmp.Or(refund.Reference, "refund")
 	began, err := c.Time(ctx)
 	r := refunder{client: c, key: key, index: index, refund: refund, level: level, began: began}
 	if err == nil {
@@ -193,7 +202,7 @@ func (r *refunder) settledRefunds(ctx context.Context) (settled refunds, finalTi
 // repeat answers a call whose refund has been made already. If that was for all the rest, nothing can be left.
 func (r *refunder) repeat(ctx context.Context, earlier Receipt, left chain.Amount) (Receipt, error) {
 	switch {
-	case r.refund.Amount == 0 && left > 0, r.refund.Amount != 0 && r.refund.Amount != earlier.Amount:
+	case r.refund.All && left > 0, !r.refund.All && r.refund.Amount != earlier.Amount:
 		return Receipt{}, fmt.Errorf("%w: %q gave back %v", ErrReferenceUsed, earlier.Reference, earlier.Amount)
 	case earlier.Level < r.level:
 		return r.client.Await(ctx, earlier.ID, r.level)
@@ -206,7 +215,10 @@ func (r *refunder) amount(settled refunds) (chain.Amount, error) {
 	if left == 0 || r.refund.Amount > left {
 		return 0, fmt.Errorf("%w: %v of %v", ErrExceedsPayment, left, r.original.Amount)
 	}
-	return cmp.Or(r.refund.Amount, left), nil
+	if r.refund.All {
+		return left, nil
+	}
+	return r.refund.Amount, nil
 }
 
 // pay fails with a *SupersededError if another call had the purchase's number.

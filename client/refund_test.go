@@ -23,7 +23,7 @@ func TestPayNeverPassesOffARivalRefundAsItsOwn(t *testing.T) {
 	f := start(t, 1)
 	f.Run()
 	first := f.prepare(5, 50*time.Second)
-	first.Refunds = f.prepare(8, 0).ID()
+	first.Refunds, first.Salt = f.prepare(8, 0).ID(), chain.Salt{}
 	rival := first
 	rival.Amount = 6
 	_, err := f.pay(first, chain.Locked)
@@ -145,14 +145,14 @@ func (s *shop) afterQueries(n int, act func()) {
 	}
 }
 
-// refund uses a client of its own, as another till or a restarted one would.
+// refund uses a client of its own, as another till or a restarted one would. An amount of 0 asks for all that is left.
 func (s *shop) refund(amount chain.Amount, reference string) (client.Receipt, error) {
 	till, err := client.Connect(s.ctx, client.Config{URLs: s.URLs()})
 	if err != nil {
 		return client.Receipt{}, err
 	}
 	defer till.Close()
-	return till.Refund(s.ctx, s.AccountKeys[1], s.index, client.Refund{Payment: s.sale, Amount: amount, Reference: reference}, chain.Final)
+	return till.Refund(s.ctx, s.AccountKeys[1], s.index, client.Refund{Payment: s.sale, Amount: amount, All: amount == 0, Reference: reference}, chain.Final)
 }
 
 func (s *shop) expect(amount chain.Amount, reference string, want error) client.Receipt {
@@ -312,8 +312,22 @@ func TestARefundGivesUpOnAnIndexThatStaysBehind(t *testing.T) {
 	defer till.Close()
 	ctx, cancel := context.WithCancel(s.ctx)
 	s.afterQueries(2, cancel)
-	if _, err := till.Refund(ctx, s.AccountKeys[1], s.index, client.Refund{Payment: s.sale}, chain.Final); !errors.Is(err, context.Canceled) {
+	if _, err := till.Refund(ctx, s.AccountKeys[1], s.index, client.Refund{Payment: s.sale, All: true}, chain.Final); !errors.Is(err, context.Canceled) {
 		t.Fatal(err)
+	}
+	s.expectRefunded(0)
+}
+
+func TestARefundOfNothingDoesNotGiveBackEverything(t *testing.T) {
+	s := openShop(t)
+	for _, refund := range []client.Refund{
+		{Payment: s.sale},
+		{Payment: s.sale, Amount: 0, Reference: "price adjustment"},
+		{Payment: s.sale, Amount: 3, All: true, Reference: "both"},
+	} {
+		if _, err := s.Refund(s.ctx, s.AccountKeys[1], s.index, refund, chain.Final); err == nil {
+			t.Errorf("%+v was accepted", refund)
+		}
 	}
 	s.expectRefunded(0)
 }

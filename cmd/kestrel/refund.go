@@ -15,7 +15,8 @@ import (
 type refundCommand struct {
 	Payment   chain.ID      `arg:"" help:"The id of the payment to give back."`
 	Key       string        `required:"" env:"KESTREL_KEY_FILE" placeholder:"FILE" help:"The key file of the payment's payee."`
-	Amount    *units        `placeholder:"UNITS" help:"How much, such as 1.50 (default: all that has not been refunded yet)."`
+	Amount    *units        `placeholder:"UNITS" help:"How much, such as 1.50."`
+	All       bool          `help:"In place of --amount: give back all that has not been refunded yet."`
 	Reference string        `placeholder:"TEXT" help:"Your name for this refund. A payment gets one refund under each name. --amount needs it."`
 	Wait      level         `default:"final" placeholder:"LEVEL" help:"Return once the refund is paid (provisional), locked or final (default: ${default})."`
 	Timeout   time.Duration `default:"60s" help:"How long to keep trying."`
@@ -32,8 +33,10 @@ Exit codes: 0 refunded, now or earlier; 2 refused; 3 declined, because the accou
 
 func (r *refundCommand) Validate() error {
 	switch {
+	case r.All == (r.Amount != nil):
+		return errors.New("give either --amount, or --all to give back all that is left")
 	case r.Amount != nil && *r.Amount == 0:
-		return errors.New("--amount is above zero")
+		return errors.New("--amount must be above zero")
 	case r.Amount != nil && r.Reference == "":
 		return errors.New("--amount needs a --reference, which tells a retry from a second refund")
 	}
@@ -56,7 +59,7 @@ func (r *refundCommand) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	defer c.Close()
-	refund := client.Refund{Payment: r.Payment, Reference: r.Reference}
+	refund := client.Refund{Payment: r.Payment, All: r.All, Reference: r.Reference}
 	if r.Amount != nil {
 		refund.Amount = chain.Amount(*r.Amount)
 	}

@@ -97,7 +97,10 @@ func TestAShopsDay(t *testing.T) {
 	s.expect(refund+" --amount 7.01 --reference tea", exitUsage, `^$`)
 	s.expect(refund+" --amount 1", exitUsage, `^$`)
 	s.expect(refund+" --amount 0 --reference tea", exitUsage, `^$`)
-	last := decode[client.Receipt](t, s.expect(refund+" --json", 0, `"amount":"7000000"`))
+	s.expect(refund, exitUsage, `^$`)
+	s.expect(refund+" --reference tea", exitUsage, `^$`)
+	s.expect(refund+" --all --amount 1 --reference tea", exitUsage, `^$`)
+	last := decode[client.Receipt](t, s.expect(refund+" --all --json", 0, `"amount":"7000000"`))
 	s.awaitFinal(last.Seq)
 
 	s.expect("refunds INDEX "+first.ID.String(), 0, `^10.00 of 10.00 has been refunded.*-3.00 +final refund +"cake".*-7.00 `)

@@ -27,18 +27,15 @@ const WINDOW_SECONDS = 30;
 /** The pause before asking an index again that is behind. */
 const INDEX_POLL_MS = 100;
 
-/** Gives back all or part of a payment. */
-export interface Refund {
-  /** The id of the payment to give back. */
-  payment: Hex;
-  /** How much. The default is all that has not been refunded yet. */
-  amount?: Amount | bigint;
-  /**
-   * The shop's name for this refund, and its idempotency key: a payment gets one refund under each name.
-   * A refund with an amount needs one. Otherwise the default is "refund".
-   */
-  reference?: string;
-}
+/**
+ * Gives back an `amount` of a payment, or with `all: true` all that has not been refunded yet.
+ *
+ * The `reference` is the shop's name for this refund, and its idempotency key: a payment gets one refund under each name.
+ * With `all`, the default is "refund".
+ */
+export type Refund =
+  | { payment: Hex; amount: Amount | bigint; all?: undefined; reference: string }
+  | { payment: Hex; all: true; amount?: undefined; reference?: string };
 
 /** One payment's refunds by their ids. All are locked or final, and paid or declined. */
 type Settled = Map<Hex, IndexedPayment>;
@@ -52,6 +49,7 @@ type Settled = Map<Hex, IndexedPayment>;
  */
 export class Refunder {
   readonly #payment: Hex;
+  /** It is undefined for all that is left. */
   readonly #amount: bigint | undefined;
   readonly #reference: string;
   readonly #options: LevelOptions & { level: Level };
@@ -60,14 +58,20 @@ export class Refunder {
     private readonly client: Pick<Client, "network" | "time" | "pay" | "wait">,
     private readonly key: Signer,
     private readonly index: Pick<Index, "status" | "payment" | "refunds">,
-    { payment, amount, reference }: Refund,
+    { payment, amount, all, reference, ...unknown }: Refund,
     { level = "final", signal }: LevelOptions,
   ) {
     checkLevel(level);
+    // A refund cannot be undone, and plain JavaScript has no compiler to notice a missing or misspelt member.
+    const [misspelt] = Object.keys(unknown);
+    if (misspelt) throw new MalformedError(`a refund has no member "${misspelt}"`);
+    if (amount === undefined ? all !== true : all !== undefined) {
+      throw new MalformedError("a refund needs either an amount, or `all: true` to give back all that is left");
+    }
     if (amount !== undefined) {
       millionths(typeof amount === "bigint" ? `${amount}` : amount);
       this.#amount = BigInt(amount);
-      if (this.#amount === 0n) throw new MalformedError("an amount is above zero");
+      if (this.#amount === 0n) throw new MalformedError("an amount must be above zero");
       if (!reference)
         throw new MalformedError("a refund with an amount needs a reference, which tells a retry from a second refund");
     }

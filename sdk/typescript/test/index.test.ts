@@ -109,7 +109,7 @@ test("this SDK and the Go program, refunding at once, stay within the payment", 
 test("a payment from an Ethereum wallet can be refunded", patient, async () => {
   const shop = sdk.Key.generate();
   const sale = await client.wait(sdk.transferId(await devnet.transfer(0, shop.address, 7n)));
-  const refund = await client.refund(shop, index, { payment: sale.id });
+  const refund = await client.refund(shop, index, { payment: sale.id, all: true });
   assert.deepEqual([refund.payee, refund.amount], [sale.payer, "7"]);
 });
 

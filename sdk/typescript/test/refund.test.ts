@@ -54,9 +54,14 @@ class Shop {
       .reduce((sum, { amount }) => sum + Number(amount), 0);
   }
 
-  async refund(amount?: bigint, reference?: string): Promise<sdk.IndexedPayment> {
+  /** Without an amount, it asks for all that is left. */
+  refund(amount?: bigint, reference?: string): Promise<sdk.IndexedPayment> {
+    return this.ask(amount === undefined ? { all: true, reference } : { amount, reference });
+  }
+
+  async ask(what: object): Promise<sdk.IndexedPayment> {
     const client = { network, time: async () => this.now, pay: this.#pay, wait: () => assert.fail("all is final") };
-    return new Refunder(client, this.key, this.#index as any, { payment: this.sale, amount, reference }, {}).run();
+    return new Refunder(client, this.key, this.#index as any, { payment: this.sale, ...what } as sdk.Refund, {}).run();
   }
 
   readonly #pay = async (_: sdk.Signer, purchase: sdk.Purchase) => {
@@ -175,4 +180,22 @@ test("an index cannot send a refund to somebody else", async () => {
 test("an amount must be above zero, and needs a reference", async () => {
   await assert.rejects(new Shop().refund(0n, "nothing"), sdk.MalformedError);
   await assert.rejects(new Shop().refund(1n), sdk.MalformedError);
+});
+
+test("everything is given back only to a caller who asks for that", async () => {
+  const shop = new Shop();
+  for (const unclear of [
+    {},
+    { amount: undefined, reference: "cake" },
+    { amount: null, reference: "cake" },
+    { amount: "", reference: "cake" },
+    { ammount: 3n, reference: "cake" },
+    { all: false },
+    { all: "false" },
+    { all: true, amount: 3n, reference: "cake" },
+    { all: true, ammount: 3n, reference: "cake" },
+  ]) {
+    await assert.rejects(shop.ask(unclear), sdk.MalformedError, Object.keys(unclear).join());
+  }
+  assert.equal(shop.refunded, 0);
 });
