@@ -91,7 +91,7 @@ func (s *sample) addRest() {
 		bucket = append(be.AppendUint16(be.AppendUint64(append(bucket, r.ID[4:]...), 1), uint16(i)), byte(r.Outcome))
 	}
 	digest := TagReplay.Sum(bucket)
-	s.state = State{Closing: closing.Hash, Accounts: uint64(len(s.accounts)), Replay: TagReplay.Sum([]byte{1}, s.receipts[0].ID[:4], digest[:])}
+	s.state = State{Closing: closing.Hash, Accounts: uint64(len(s.accounts)), Replay: TagReplay.Sum([]byte{1}, s.receipts[0].ID[:4], AppendCount(nil, 2), digest[:])}
 	s.state.Governance = s.network.OpeningGovernance().Hash()
 
 	rooted := closing.Child()

@@ -10,6 +10,8 @@ import (
 // Replay is the replay memory of docs/state.md: for each expiry, the entries of its settled purchases.
 type Replay map[uint64][]byte
 
+const entrySize = 28 + 8 + 2 + 1
+
 // Add remembers a receipt that settled its purchase.
 func (m Replay) Add(r Receipt) {
 	m[r.Expiry] = append(m[r.Expiry], r.ID[4:]+u64(r.Seq)+u64(uint64(r.Index))[6:]+r.outcome()...)
@@ -28,7 +30,7 @@ func StateRoot(closing Header, accounts []Bytes, balance func(Bytes) uint64, rep
 	buckets := u8(1)
 	for _, expiry := range slices.Sorted(maps.Keys(replay)) {
 		if 2*expiry-1 > closing.Slot {
-			buckets += u32(expiry) + hash(tagReplay, u8(0)+Bytes(replay[expiry]))
+			buckets += u32(expiry) + u32(uint64(len(replay[expiry])/entrySize)) + hash(tagReplay, u8(0)+Bytes(replay[expiry]))
 		}
 	}
 	return hash(tagState, closing.Hash+u64(uint64(len(accounts)))+root(leaves)+hash(tagReplay, buckets)+g.Hash())

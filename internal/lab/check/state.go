@@ -12,28 +12,34 @@ import (
 )
 
 // replayMemory hashes the settled purchases of each expiry, as docs/state.md lays down.
-type replayMemory map[chain.Expiry]hash.Hash
+type replayMemory map[chain.Expiry]*replayBucket
+
+type replayBucket struct {
+	digest hash.Hash
+	count  int
+}
 
 func (m replayMemory) add(id chain.ID, seq uint64, index int, outcome chain.Outcome) {
 	if !outcome.Settles() || id.Expiry() == chain.Never {
 		return
 	}
-	digest := m[id.Expiry()]
-	if digest == nil {
-		digest = sha256.New()
-		digest.Write([]byte{byte(chain.TagReplay), 0})
-		m[id.Expiry()] = digest
+	bucket := m[id.Expiry()]
+	if bucket == nil {
+		bucket = &replayBucket{digest: sha256.New()}
+		bucket.digest.Write([]byte{byte(chain.TagReplay), 0})
+		m[id.Expiry()] = bucket
 	}
+	bucket.count++
 	row := binary.BigEndian.AppendUint64(append(make([]byte, 0, 39), id[4:]...), seq)
-	digest.Write(append(binary.BigEndian.AppendUint16(row, uint16(index)), byte(outcome)))
+	bucket.digest.Write(append(binary.BigEndian.AppendUint16(row, uint16(index)), byte(outcome)))
 }
 
 // close forgets what no later slot allows, and returns the hash of the rest.
 func (m replayMemory) close(slot chain.Slot) chain.Hash {
-	maps.DeleteFunc(m, func(expiry chain.Expiry, _ hash.Hash) bool { return expiry.LastSlot() <= slot })
+	maps.DeleteFunc(m, func(expiry chain.Expiry, _ *replayBucket) bool { return expiry.LastSlot() <= slot })
 	rows := []byte{1}
 	for _, expiry := range slices.Sorted(maps.Keys(m)) {
-		rows = m[expiry].Sum(binary.BigEndian.AppendUint32(rows, uint32(expiry)))
+		rows = m[expiry].digest.Sum(chain.AppendCount(binary.BigEndian.AppendUint32(rows, uint32(expiry)), m[expiry].count))
 	}
 	return chain.TagReplay.Sum(rows)
 }

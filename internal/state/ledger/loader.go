@@ -25,26 +25,24 @@ func NewLoader(opening *Opening, m *Manifest) *Loader {
 	return l
 }
 
+var errFalsePiece = fmt.Errorf("%w: it is not the certified one", chain.ErrProof)
+
 // Add checks piece i, given with its shared start, and keeps none of the bytes.
 // Calls for different pieces may run side by side, and beside Index for earlier ones.
-func (l *Loader) Add(i int, data []byte) (err error) {
-	var digest chain.Hash
+func (l *Loader) Add(i int, data []byte) error {
+	add := l.addBucket
 	if i < l.manifest.sections {
-		digest, err = l.addSection(i, chain.NewDecoder(data))
-	} else {
-		digest, err = digestBucket(data), l.addBucket(i, data)
+		add = l.addSection
 	}
-	if err == nil && digest != l.manifest.Pieces[i].digest {
-		err = fmt.Errorf("%w: it is not the certified one", chain.ErrProof)
-	}
-	if err != nil {
+	if err := add(i, data); err != nil {
 		return fmt.Errorf("piece %d of the ledger: %w", i, err)
 	}
 	return nil
 }
 
-func (l *Loader) addSection(i int, d *chain.Decoder) (root chain.Hash, err error) {
-	opening := l.accounts.opening
+// addSection has to decode a section to hash it. The work is bounded by its number of accounts, whatever the bytes are.
+func (l *Loader) addSection(i int, data []byte) error {
+	opening, d := l.accounts.opening, chain.NewDecoder(data)
 	s := newSection(opening, i)
 	rows := min(l.manifest.Accounts-int(s.first), opening.sectionSize())
 	s.later = append(s.later, d.Take((rows-len(s.balances))*addressSize)...)
@@ -58,21 +56,26 @@ func (l *Loader) addSection(i int, d *chain.Decoder) (root chain.Hash, err error
 		s.setNonce(row, nonce)
 	}
 	if err := d.Finish(); err != nil {
-		return root, err
+		return err
 	}
-	l.accounts.sections[i] = s
-	return l.accounts.sections[i].root(opening), nil
+	if l.accounts.sections[i] = s; l.accounts.sections[i].root(opening) != l.manifest.Pieces[i].digest {
+		return errFalsePiece
+	}
+	return nil
 }
 
+// addBucket compares the digest first. A liar could repeat one id, and the hash table would take quadratic time.
 func (l *Loader) addBucket(i int, data []byte) error {
 	bucket, d := newSecond(), chain.NewDecoder(data)
+	if bucket.digest.Write(data); chain.Hash(bucket.digest.Sum(nil)) != l.manifest.Pieces[i].digest {
+		return errFalsePiece
+	}
 	bucket.reserve(len(data) / settlementSize)
 	for d.More() {
 		var settlement Settlement
 		settlement.read(d, l.manifest.Pieces[i].expiry)
 		bucket.add(&settlement, hashID(&settlement.ID))
 	}
-	bucket.digest.Write(data)
 	bucket.hashed, l.buckets[i-l.manifest.sections] = len(bucket.list), bucket
 	return d.Finish()
 }

@@ -8,7 +8,8 @@ import (
 
 // A Manifest lists the pieces of a ledger's image: each section of the accounts, and then each bucket of the
 // replay memory. The state root follows from the manifest alone. So once that root is known to be
-// certified, each piece can be checked by itself, and no size has to be taken on trust.
+// certified, each piece can be checked by itself. No size has to be taken on trust: the root
+// commits to that of each bucket, and to the number of accounts, which bounds that of each section.
 //
 // A section's piece begins with the addresses of its later accounts. Those of a full section
 // never change again, and so are shared by all later images, on every node.
@@ -58,6 +59,7 @@ func ReadManifest(d *chain.Decoder, opening *Opening) *Manifest {
 			piece.Shared, most = opening.sharedSize(i, m.Accounts), 8+opening.sectionSize()*(addressSize+2*maxSparseEntry)
 		} else {
 			piece.expiry = chain.Expiry(d.Uint32())
+			d.Require(own%settlementSize == 0, "a bucket with part of an entry")
 		}
 		d.Require(own > 0 && own <= uint64(most), "a piece of impossible size")
 		piece.Own = int(own)
@@ -73,7 +75,7 @@ func (m *Manifest) Root(closing chain.Hash) (chain.Hash, chain.State) {
 		if i < m.sections {
 			roots[i] = piece.digest
 		} else {
-			replay = append(be.AppendUint32(replay, uint32(piece.expiry)), piece.digest[:]...)
+			replay = append(appendBucketName(replay, piece.expiry, piece.Own/settlementSize), piece.digest[:]...)
 		}
 	}
 	state := chain.State{Closing: closing, Accounts: uint64(m.Accounts), Replay: chain.TagReplay.Sum(replay), Governance: m.governance.Hash()}

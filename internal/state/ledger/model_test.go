@@ -60,7 +60,7 @@ func (m *model) root() chain.Hash {
 	all := []byte{1}
 	for _, expiry := range slices.Sorted(maps.Keys(buckets)) {
 		digest := chain.TagReplay.Sum([]byte{0}, buckets[expiry])
-		all = append(be.AppendUint32(all, uint32(expiry)), digest[:]...)
+		all = append(be.AppendUint32(be.AppendUint32(all, uint32(expiry)), uint32(len(buckets[expiry])/39)), digest[:]...)
 	}
 	var leaves []chain.Hash
 	for page := range slices.Chunk(m.accounts, chain.PageSize) {

@@ -98,7 +98,14 @@ func (m *replayMemory) hash(limit int) (done bool) {
 func (m *replayMemory) sum() chain.Hash {
 	b := []byte{digestOfMemory}
 	for _, expiry := range m.expiries() {
-		b = m.seconds[expiry].digest.Sum(be.AppendUint32(b, uint32(expiry)))
+		s := m.seconds[expiry]
+		b = s.digest.Sum(appendBucketName(b, expiry, len(s.list)))
 	}
 	return chain.TagReplay.Sum(b)
+}
+
+// appendBucketName appends what precedes a bucket's digest in chain.State.Replay. With
+// the count there, the receiver of a snapshot knows each bucket's size before it takes in any of it.
+func appendBucketName(b []byte, expiry chain.Expiry, count int) []byte {
+	return chain.AppendCount(be.AppendUint32(b, uint32(expiry)), count)
 }

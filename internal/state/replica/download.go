@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,7 +12,7 @@ import (
 )
 
 // A Download gathers another node's snapshot. It checks the head against its certificate and each piece against
-// the head, as they arrive. So a liar is found out at its first false piece, and no size needs a limit.
+// the head, as they arrive. So a liar is found out at its first false piece, which is no larger than a true one can be.
 //
 // It outlasts its source. Another can go on with the same snapshot, or begin a different one. Even then,
 // and after a restart, the addresses that have arrived are not sent again, and they are most of the bytes.
@@ -64,7 +65,7 @@ func (d *Download) Complete() bool {
 }
 
 // Add takes the bytes at Cursor or at Resume, or the first of any snapshot. It takes a few milliseconds for each megabyte.
-// It fails with ErrFalseSnapshot if their sender has lied, and otherwise with ErrOldSnapshot, ErrUnprovenSnapshot or
+// It fails with ErrFalseSnapshot if their sender has lied, and otherwise with ErrOldSnapshot, ErrUnprovenSnapshot, ErrFork or
 // an error of the store. It has then discarded the snapshot.
 func (d *Download) Add(at SnapshotCursor, data []byte) (err error) {
 	switch {
@@ -123,6 +124,9 @@ func (d *Download) takeHead() error {
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrFalseSnapshot, err)
+	}
+	if head.closing().Seq <= r.published.Load().locked {
+		return cmp.Or(r.forks.CheckAnchor(head.anchor), ErrOldSnapshot)
 	}
 	d.saved, d.loader, d.unchecked = newSavedSnapshot(head, encoded), ledger.NewLoader(r.genesis.Opening, head.manifest), rest[size:]
 	return nil

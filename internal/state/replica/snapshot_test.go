@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -208,4 +209,71 @@ func followWithoutSaving(node, source *chaintest.Node) (last *replica.Checkpoint
 		}
 	}
 	return last
+}
+
+// A replaySnapshot is a genuine snapshot whose last piece is a bucket of the replay memory, and a node that has nothing.
+type replaySnapshot struct {
+	source, victim *chaintest.Node
+	at             replica.SnapshotCursor
+	head, pieces   []byte
+	// lastSize is where the head states the size of the last piece.
+	lastSize []byte
+}
+
+func newReplaySnapshot(purchases int) *replaySnapshot {
+	network := chaintest.NewNetwork(3, 40, firstSlot)
+	s := &replaySnapshot{source: network.NewNode(replica.Options{CheckpointEvery: 2}), victim: network.NewNode(replica.Options{})}
+	settled := make([]chain.Purchase, purchases)
+	for i := range settled {
+		settled[i] = network.Purchase(0, 1, 1)
+	}
+	s.source.Finalize(settled...)
+	for range 4 {
+		s.source.Finalize()
+	}
+	at, whole := s.source.LatestSnapshot()
+	end := 4 + int(binary.BigEndian.Uint32(whole))
+	governance, _ := s.source.Governance(chain.Final)
+	s.at, s.head, s.pieces = at, whole[:end], whole[end:]
+	s.lastSize = s.head[end-len(governance.Append(nil))-4-32-8:][:8]
+	return s
+}
+
+func TestAFalseSizeOfTheReplayMemoryIsRefusedWithTheHead(t *testing.T) {
+	const entry = 39
+	for _, size := range []uint64{1, 2*entry + 1, 3 * entry, 1_000_000 * entry, 121 * 5 * 65536 * entry, (2 + 1<<32) * entry} {
+		s := newReplaySnapshot(2)
+		if genuine := binary.BigEndian.Uint64(s.lastSize); genuine != 2*entry {
+			t.Fatalf("the last piece has %d bytes", genuine)
+		}
+		binary.BigEndian.PutUint64(s.lastSize, size)
+		if err := s.victim.Download().Add(renamed(s.at, s.head), s.head); !errors.Is(err, replica.ErrFalseSnapshot) {
+			t.Errorf("a head that claims %d bytes gave %v", size, err)
+		}
+	}
+}
+
+// Equal entries would make the bucket's hash table take quadratic time.
+func TestNothingIsBuiltFromAPieceBeforeItsDigestHasBeenCompared(t *testing.T) {
+	s := newReplaySnapshot(3000)
+	size := int(binary.BigEndian.Uint64(s.lastSize))
+	download, zeros := s.victim.Download(), make([]byte, size)
+	if err := download.Add(s.at, slices.Concat(s.head, s.pieces[:len(s.pieces)-size])); err != nil {
+		t.Fatal(err)
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	err := download.Add(download.Cursor(), zeros)
+	runtime.ReadMemStats(&after)
+	if taken := int(after.TotalAlloc - before.TotalAlloc); !errors.Is(err, replica.ErrFalseSnapshot) || taken > 2*size {
+		t.Errorf("%d false bytes took %d of memory, and gave %v", size, taken, err)
+	}
+}
+
+func TestASnapshotThatIsNotAheadIsRefusedWithTheHead(t *testing.T) {
+	s := newReplaySnapshot(2)
+	s.victim.Follow(s.source)
+	if err := s.victim.Download().Add(s.at, s.head); !errors.Is(err, replica.ErrOldSnapshot) {
+		t.Errorf("the head gave %v", err)
+	}
 }

@@ -16,7 +16,7 @@ import (
 )
 
 // formatVersion rises with every change that an older version could misread.
-const formatVersion = 4
+const formatVersion = 5
 
 // What a data folder holds.
 const (
