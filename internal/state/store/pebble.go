@@ -58,7 +58,7 @@ func nameDamage(err error) error {
 
 func (d *database) options(files vfs.FS, memtableSize uint64) *pebble.Options {
 	options := &pebble.Options{
-		FS:                          files,
+		FS:                          haltingFS{files, d.halt},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		MemTableSize:                memtableSize,
 		MemTableStopWritesThreshold: 8,
@@ -71,7 +71,7 @@ func (d *database) options(files vfs.FS, memtableSize uint64) *pebble.Options {
 		FlushSplitBytes:       64 << 20,
 		TargetFileSizes:       [...]int64{64 << 20, 8 << 20, 16 << 20, 64 << 20, 256 << 20, 512 << 20, 512 << 20},
 		MaxOpenFiles:          256,
-		Logger:                fatalLogger{d.fail},
+		Logger:                fatalLogger{d.halt},
 		EventListener: &pebble.EventListener{
 			BackgroundError: d.backgroundError,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.fail(fmt.Errorf("%w: %w", ErrCorrupt, info.Details)) },
@@ -87,6 +87,12 @@ func (d *database) backgroundError(err error) {
 	if _, system := errors.AsType[syscall.Errno](err); system {
 		d.fail(err)
 	}
+}
+
+// halt fails the database, and stops one of Pebble's goroutines for good.
+func (d *database) halt(err error) {
+	d.fail(err)
+	select {}
 }
 
 // guard makes a call into Pebble that may panic or never return.
@@ -175,16 +181,13 @@ func (k Key) encode() []byte {
 }
 
 // fatalLogger keeps only what Pebble would exit with.
-type fatalLogger struct{ fail context.CancelCauseFunc }
+type fatalLogger struct{ halt func(error) }
 
 func (fatalLogger) Infof(string, ...any)  {}
 func (fatalLogger) Errorf(string, ...any) {}
 
 // Fatalf must not return: Pebble would carry on as if the write had worked.
-func (l fatalLogger) Fatalf(format string, args ...any) {
-	l.fail(causeOf(format, args...))
-	select {}
-}
+func (l fatalLogger) Fatalf(format string, args ...any) { l.halt(causeOf(format, args...)) }
 
 // causeOf prefers an error among the arguments, which can be told from others, to the text.
 func causeOf(format string, args ...any) error {

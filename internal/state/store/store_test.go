@@ -193,3 +193,28 @@ func TestACheckpointThatFailsHalfwayLeavesNothing(t *testing.T) {
 		}
 	}
 }
+
+// Opening flushes the log, which starts work in the background: a compaction once there
+// are enough tables, and a scan of a table that deletes a range. Neither may outlive what it uses.
+func TestADiskThatFillsUpWhileTheStoreOpensIsAnErrorNotAPanic(t *testing.T) {
+	disk, dir := vfs.NewCrashableMem(), t.TempDir()
+	for n := range uint64(20) {
+		s := mustOpen(t, dir, disk)
+		s.Put(Progress, 0, []byte{byte(n)})
+		s.Commit()
+		check(t, errors.Join(s.Write([]Change{{Key: Key{Table: Progress + 1, N: n + 1}, Below: true}}), s.Sync(), s.Close()))
+
+		for _, full := range []error{syscall.ENOSPC, syscall.EDQUOT} {
+			files := disk.CrashClone(vfs.CrashCloneCfg{})
+			_, err := open(dir, chain.Hash{1}, errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if filepath.Ext(op.Path) == ".dbtmp" && op.Kind == errorfs.OpFileWrite { // the last file that opening writes
+					return full
+				}
+				return nil
+			})), usualSizes)
+			if !errors.Is(err, ErrDiskFull) {
+				t.Fatalf("start %d gave %v", n, err)
+			}
+		}
+	}
+}
