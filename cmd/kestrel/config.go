@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/alecthomas/kong"
 	"github.com/pelletier/go-toml/v2"
@@ -57,10 +58,25 @@ func readSettings(path string, flags []*kong.Flag) (values map[string]any, err e
 	return values, err
 }
 
-// nameVariables gives each flag of a command with a configuration file its environment variable.
+// isService reports whether a command is one that a supervisor keeps running. Only those have a configuration file.
+func isService(command *kong.Node) bool {
+	return slices.ContainsFunc(command.Flags, func(f *kong.Flag) bool { return f.Name == "config" })
+}
+
+// wrongSettings gives exitSettings to an error about a service's settings, or about a file that they name. If
+// that file exists and may be read, any other error of the system is the machine's trouble, and a restart may cure it.
+func wrongSettings(err error) error {
+	errno, system := errors.AsType[syscall.Errno](err)
+	if system && !slices.Contains([]syscall.Errno{syscall.ENOENT, syscall.ENOTDIR, syscall.EISDIR, syscall.EACCES}, errno) {
+		return err
+	}
+	return exitError{err, exitSettings}
+}
+
+// nameVariables gives each flag of a service its environment variable.
 func nameVariables(parser *kong.Kong) error {
 	for _, command := range parser.Model.Children {
-		if slices.ContainsFunc(command.Flags, func(f *kong.Flag) bool { return f.Name == "config" }) {
+		if isService(command) {
 			for _, flag := range command.Flags {
 				flag.Envs = []string{variableOf(flag)}
 				flag.Tag.Envs = flag.Envs

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"net"
 	"net/netip"
 	"os"
 	"slices"
@@ -48,17 +47,17 @@ func (*indexCommand) Help() string { return settingsHelp }
 func (c *indexCommand) Run(ctx context.Context) error {
 	nodeToken, err := c.token()
 	if err != nil {
-		return err
+		return wrongSettings(err)
 	}
 	trust, err := c.trust()
 	if err != nil {
-		return err
+		return wrongSettings(err)
 	}
 	token, err := loadToken(c.TokenFile)
 	if err != nil {
-		return fmt.Errorf("--token-file: %w", err)
+		return wrongSettings(fmt.Errorf("--token-file: %w", err))
 	}
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", c.Listen)
+	listener, err := listenOn(ctx, c.Listen)
 	if err != nil {
 		return err
 	}
@@ -72,7 +71,7 @@ func (c *indexCommand) Run(ctx context.Context) error {
 		Guard: webhook.Guard{Allowed: c.WebhooksAllow}, Backoff: c.WebhooksBackoff, KeepMessages: c.WebhooksKeep,
 	})
 	if errors.Is(err, database.ErrIncompatible) {
-		return exitError{err, exitUsage} // so that systemd does not restart it for ever
+		return exitError{err, exitSettings}
 	}
 	return err
 }

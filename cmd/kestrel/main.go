@@ -61,6 +61,9 @@ const (
 	exitUndecided  = 5
 	exitStale      = 6
 	exitFalseChain = 7
+	// exitSettings takes the place of exitUsage for the commands that run as services. Go exits with 2
+	// after a panic, and a supervisor must tell that from a mistake which no restart cures. It is EX_CONFIG of sysexits.h.
+	exitSettings = 78
 )
 
 // An exitError ends the program with a particular code.
@@ -102,7 +105,11 @@ func run(ctx context.Context, args []string, stdout io.Writer) error {
 	}
 	command, err := parser.Parse(args)
 	if err != nil {
-		return exitError{fmt.Errorf("%w (see --help)", err), exitUsage}
+		err = fmt.Errorf("%w (see --help)", err)
+		if slices.ContainsFunc(parser.Model.Children, func(c *kong.Node) bool { return c.Name == args[0] && isService(c) }) {
+			return wrongSettings(err)
+		}
+		return exitError{err, exitUsage}
 	}
 	return command.Run()
 }

@@ -20,6 +20,7 @@ import (
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/keyfile"
+	"kestrel/internal/state/store"
 	"kestrel/internal/transport/direct"
 	"kestrel/internal/transport/netem"
 )
@@ -48,15 +49,15 @@ type nodeFlags struct {
 func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(context.Context, daemon.Settings) error) (err error) {
 	s := daemon.Settings{Data: f.Data, Retain: retain, ForksSettledThrough: f.Settled, RelayTo: f.RelayTo, Limits: f.Limits, Log: f.logger()}
 	if err := f.Limits.Check(); err != nil {
-		return err
+		return wrongSettings(err)
 	}
 	s.Trusted = f.Trusted
 	if s.Access, err = f.access(); err != nil {
-		return err
+		return wrongSettings(err)
 	}
 	// Checking millions of accounts must not slow the running nodes on the same machine.
 	if priority.Run(func() { s.Genesis, err = genesis.Load(f.Genesis) }); err != nil {
-		return err
+		return wrongSettings(err)
 	}
 	if s.Emulator, err = netem.Open(f.Emulate, f.EmulateAs); err != nil {
 		return err
@@ -70,6 +71,9 @@ func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(con
 	group.Go(func() error { return node(ctx, s) })
 	if err := group.Wait(); err != nil {
 		s.Log.Error("stopped", "error", err)
+		if errors.Is(err, daemon.ErrSettings) || errors.Is(err, store.ErrWrongChain) || errors.Is(err, store.ErrNewerFormat) {
+			return exitError{err, exitSettings}
+		}
 		return err
 	}
 	s.Log.Info("stopped")
@@ -103,17 +107,26 @@ func (f *nodeFlags) listen(ctx context.Context, emulator *netem.Emulator) (net.L
 	if f.secure() {
 		certificate, err := loadCertificate(f.TLSCert, f.TLSKey)
 		if err != nil {
-			return nil, fmt.Errorf("--tls-cert and --tls-key: %w", err)
+			return nil, wrongSettings(fmt.Errorf("--tls-cert and --tls-key: %w", err))
 		}
 		secure = func(plain net.Listener) net.Listener {
 			return tls.NewListener(plain, &tls.Config{Certificates: []tls.Certificate{certificate}})
 		}
 	}
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", f.Listen)
+	listener, err := listenOn(ctx, f.Listen)
 	if err != nil {
 		return nil, err
 	}
 	return secure(emulator.Listener(direct.Listener(listener))), nil
+}
+
+// listenOn takes only a malformed address for a mistake. One that is in use, or that the host does not have yet, may soon be free.
+func listenOn(ctx context.Context, address string) (net.Listener, error) {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	if _, malformed := errors.AsType[*net.AddrError](err); malformed {
+		return nil, wrongSettings(err)
+	}
+	return listener, err
 }
 
 func loadCertificate(chainFile, keyFile string) (tls.Certificate, error) {

@@ -5,8 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -103,6 +107,51 @@ func TestAWrongSetUpIsExplainedAndLosesNothing(t *testing.T) {
 	err := run(t.Context(), strings.Fields("verify --genesis genesis --data data"), io.Discard)
 	if exit, _ := errors.AsType[exitError](err); exit.code != exitFalseChain {
 		t.Errorf("a false chain gave %v", err)
+	}
+}
+
+// Go exits with 2 after a panic or a fatal error.
+func TestTheUnitRestartsAServiceAfterAnythingButAMistakeInItsSettings(t *testing.T) {
+	unit, err := os.ReadFile("../../deploy/kestrel@.service")
+	if err != nil {
+		t.Fatal(err)
+	}
+	givesUp := strings.Fields(regexp.MustCompile(`(?m)^RestartPreventExitStatus=(.*)$`).FindStringSubmatch(string(unit))[1])
+	if slices.Contains(givesUp, "2") {
+		t.Error("the unit gives up after a panic")
+	}
+	o := newOperator(t)
+	o.write("accounts.csv", fmt.Sprintf("address,balance\n%v,1\n", o.Address(0)))
+	o.expect(fmt.Sprintf("genesis other --name other --accounts accounts.csv --validators %#x", o.ValidatorKeys[0].Public()), "chain id")
+	taken, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer taken.Close()
+	const validator, reader = "validator --config node.toml ", "reader --genesis genesis --data data --listen 127.0.0.1:0 --seeds http://127.0.0.1:1 "
+	for line, mistake := range map[string]bool{
+		"validator --config missing.toml":               true,
+		"index --no-such-flag":                          true,
+		validator + "--key missing":                     true,
+		validator + "--key node.toml":                   true,
+		validator + "--genesis missing":                 true,
+		validator + "--genesis other":                   true,
+		validator + "--peers 127.0.0.1:1,127.0.0.1:2":   true,
+		validator + "--listen 7400":                     true,
+		reader + "--seeds nowhere":                      true,
+		reader + "--retain=-1h":                         true,
+		reader + "--limit-waits=-1":                     true,
+		reader + "--tls-cert missing --tls-key key":     true,
+		reader + "--listen " + taken.Addr().String():    false,
+		validator + "--listen " + taken.Addr().String(): false,
+	} {
+		err, status := run(t.Context(), strings.Fields(line), io.Discard), exitFailure
+		if exit, ok := errors.AsType[exitError](err); ok {
+			status = exit.code
+		}
+		if slices.Contains(givesUp, strconv.Itoa(status)) != mistake {
+			t.Errorf("kestrel %s exits with %d: %v", line, status, err)
+		}
 	}
 }
 

@@ -25,11 +25,11 @@ func (c *readerCommand) Run(ctx context.Context) error {
 	go limitGarbage(ctx, 30) // Most of the heap holds no pointers, so collecting often is cheap, and saves much memory.
 	trust, err := c.trust()
 	if err != nil {
-		return err
+		return wrongSettings(err)
 	}
 	token, err := c.token()
 	if err != nil {
-		return err
+		return wrongSettings(err)
 	}
 	if trust == nil {
 		trust = new(tls.Config)

@@ -45,7 +45,7 @@ func (c *validatorCommand) Run(ctx context.Context) error {
 	go limitGarbage(ctx, 100)
 	key, err := keyfile.Load(c.Key)
 	if err != nil {
-		return err
+		return wrongSettings(err)
 	}
 	return c.run(ctx, c.Retain, func(ctx context.Context, s daemon.Settings) error {
 		s.RetainBodies = c.RetainBodies

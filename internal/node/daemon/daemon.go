@@ -29,6 +29,9 @@ import (
 	"kestrel/internal/transport/netem"
 )
 
+// ErrSettings is wrapped by an error that only other settings can cure.
+var ErrSettings = errors.New("wrong settings")
+
 // Settings are those that every node has. Retain, RetainBodies, ForksSettledThrough, RelayTo, Trusted, Access, Limits, Emulator and WallClock are optional.
 type Settings struct {
 	Genesis *genesis.Genesis
@@ -76,7 +79,7 @@ type Daemon struct {
 // The settings decide the options' Retain, RetainBodies, ForksSettledThrough and SideBySide.
 func Open(s Settings, options replica.Options, load func(*Daemon) error) (*Daemon, error) {
 	if shortest := min(s.Retain, s.RetainBodies); shortest < 0 {
-		return nil, fmt.Errorf("cannot retain %s of history", shortest)
+		return nil, fmt.Errorf("%w: cannot retain %s of history", ErrSettings, shortest)
 	}
 	options.Retain, options.RetainBodies = blocksIn(s.Retain), blocksIn(s.RetainBodies)
 	options.SideBySide, options.ForksSettledThrough = sideBySide, s.ForksSettledThrough

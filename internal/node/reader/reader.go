@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 
 	"golang.org/x/sync/errgroup"
@@ -40,7 +41,7 @@ type Config struct {
 func Run(ctx context.Context, config Config) error {
 	defer config.Listener.Close()
 	if err := config.check(); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", daemon.ErrSettings, err)
 	}
 	// A random phase keeps the read nodes from all saving at the same moment.
 	options := replica.Options{CheckpointPhase: uint64(rand.Uint32()), LazyRoots: true, RetainHashes: retainedHashes}

@@ -91,7 +91,7 @@ func Run(ctx context.Context, config Config) error {
 	defer config.Listener.Close()
 	network := config.Genesis.Network
 	if len(config.Peers) != network.Size() {
-		return fmt.Errorf("the genesis has %d validators, but %d peer addresses are given", network.Size(), len(config.Peers))
+		return fmt.Errorf("%w: the genesis has %d validators, but %d peer addresses are given", daemon.ErrSettings, network.Size(), len(config.Peers))
 	}
 	n := &node{Config: config, steady: newSteadyClock(), startedAt: uptime(), events: make(chan func(), maxEvents)}
 	n.keys.keys, n.keys.load = []chain.PrivateKey{config.Key}, config.NextKey
