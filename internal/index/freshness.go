@@ -10,6 +10,7 @@ import (
 	"kestrel/client"
 	"kestrel/internal/index/database"
 	"kestrel/internal/index/httpapi"
+	"kestrel/internal/suspend"
 	"kestrel/internal/wait"
 )
 
@@ -49,7 +50,10 @@ type freshness struct {
 }
 
 // Health implements httpapi.Follower.
-func (f *freshness) Health() httpapi.Health { return f.healthAt(time.Now()) }
+func (f *freshness) Health() httpapi.Health { return f.healthAt(steadyNow()) }
+
+// steadyNow is time.Now on a clock that runs on while the host is suspended.
+func steadyNow() time.Time { return time.Now().Add(suspend.Total()) }
 
 func (f *freshness) healthAt(now time.Time) httpapi.Health {
 	f.mu.Lock()
@@ -133,7 +137,7 @@ func (f *freshness) watch(ctx context.Context, config client.Config) {
 			continue
 		}
 		for ; ctx.Err() == nil; wait.For(ctx, pollInterval) {
-			asked := time.Now()
+			asked := steadyNow()
 			if status, err := node.Status(ctx); err == nil && !status.AsOf.Stale {
 				f.see(sighting{asked, status.AsOf.Seq, status.Locked.Seq})
 			}

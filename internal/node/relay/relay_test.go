@@ -40,6 +40,8 @@ type rig struct {
 	outOfOrder func(net.Conn) uint32
 	// trusted is that of each read node that is started from now on.
 	trusted Networks
+	// suspended is how long the read nodes' host is said to have been suspended.
+	suspended atomic.Int64
 }
 
 func newRig(t *testing.T, options replica.Options) *rig {
@@ -113,6 +115,7 @@ func (r *rig) readerOn(node *chaintest.Node, seeds ...string) *reader {
 		Genesis: r.network.Genesis, Store: node.Store, Replica: node.Writer, Seeds: seeds,
 		Advertise: "http://" + server.Listener.Addr().String(), Trusted: r.trusted, Log: quiet,
 	})
+	follower.server.suspended = func() time.Duration { return time.Duration(r.suspended.Load()) }
 	if r.outOfOrder != nil {
 		follower.outOfOrder = r.outOfOrder
 	}
@@ -272,6 +275,18 @@ func TestStalenessComesFromAboveAndFromSilence(t *testing.T) {
 	v.stale.Store(false)
 	r.awaitCurrent(reader)
 	r.await("staleness on a halted chain", false, func() bool { return reader.Health().Stale })
+}
+
+func TestAReadNodeWhoseHostWakesIsStaleUntilItHasNews(t *testing.T) {
+	r := newRig(t, replica.Options{})
+	reader := r.reader(r.validator().url)
+	r.awaitCurrent(reader)
+	r.suspended.Add(int64(10 * time.Minute))
+	if health := reader.Health(); !health.Stale {
+		t.Errorf("on waking, its health is %+v", health)
+	}
+	r.network.Slot += chain.Slot(10 * time.Minute / chain.SlotDuration)
+	r.awaitCurrent(reader)
 }
 
 // liar passes for the best upstream there is, and then sends the given message.

@@ -20,6 +20,7 @@ import (
 	"kestrel/internal/protocol/tree"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/suspend"
 	"kestrel/internal/transport/netem"
 	"kestrel/internal/transport/stripe"
 )
@@ -52,6 +53,7 @@ type Server struct {
 	config    ServerConfig
 	id        tree.ID
 	started   time.Time
+	suspended func() time.Duration // suspend.Total, except in tests
 	catchUp   *rate.Limiter
 	forgeries *forgeries
 	frames    frameCache
@@ -83,7 +85,7 @@ func NewServer(config ServerConfig) *Server {
 
 func newServer(config ServerConfig, capacity tree.Capacity, catchUp rate.Limit) *Server {
 	s := &Server{
-		config: config, id: tree.ID(rand.Uint64()), seats: tree.Seats{Capacity: capacity}, started: time.Now(),
+		config: config, id: tree.ID(rand.Uint64()), seats: tree.Seats{Capacity: capacity}, started: time.Now(), suspended: suspend.Total,
 		catchUp: rate.NewLimiter(catchUp, catchUpBurst), forgeries: newForgeries(), sessions: map[*session]struct{}{},
 		ignored: rate.Sometimes{Interval: time.Minute},
 		sent: prometheus.NewCounterVec(prometheus.CounterOpts{
@@ -195,8 +197,8 @@ func (s *Server) proveAncestor(want wantAncestor, reply func(*chain.Ancestor)) {
 	}
 }
 
-// now reads the node's monotonic clock. It is never zero, which would mean no echo.
-func (s *Server) now() time.Duration { return time.Since(s.started) + time.Second }
+// now reads the node's monotonic clock, and adds the time for which that stood still. It is never zero, which would mean no echo.
+func (s *Server) now() time.Duration { return time.Since(s.started) + s.suspended() + time.Second }
 
 // status reads the clock first, so that a pause in the middle makes it look older, not newer.
 func (s *Server) status() *status {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,6 +38,8 @@ type member struct {
 	dir, runtimeDir, url string
 	cancel               context.CancelFunc
 	ended                chan error
+	// suspended is how long its host is said to have been suspended.
+	suspended atomic.Int64
 }
 
 func must[T any](value T, err error) T {
@@ -78,6 +81,7 @@ func (n *network) config(v int) Config {
 			Log: slog.New(slog.NewTextHandler(n.t.Output(), nil)).With("validator", v),
 		},
 		Key: n.ValidatorKeys[v], PeerListen: n.peers[v], Peers: n.peers, RuntimeDir: n.members[v].runtimeDir,
+		suspended: func() time.Duration { return time.Duration(n.members[v].suspended.Load()) },
 	}
 }
 

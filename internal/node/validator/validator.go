@@ -24,6 +24,7 @@ import (
 	"kestrel/internal/protocol/membership"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
+	"kestrel/internal/suspend"
 	"kestrel/internal/transport/peer"
 )
 
@@ -45,6 +46,9 @@ type Config struct {
 	// RuntimeDir is a folder in the host's memory: it outlives the process, but not a reboot,
 	// and is in no backup. It is empty if the validator has none.
 	RuntimeDir string
+
+	// suspended replaces suspend.Total in tests.
+	suspended func() time.Duration
 }
 
 // checkpointEvery is the number of blocks between checkpoints, and so bounds the replay after a restart.
@@ -93,7 +97,7 @@ func Run(ctx context.Context, config Config) error {
 	if len(config.Peers) != network.Size() {
 		return fmt.Errorf("%w: the genesis has %d validators, but %d peer addresses are given", daemon.ErrSettings, network.Size(), len(config.Peers))
 	}
-	n := &node{Config: config, steady: newSteadyClock(), startedAt: uptime(), events: make(chan func(), maxEvents)}
+	n := &node{Config: config, steady: newSteadyClock(config.suspended), startedAt: uptime(), events: make(chan func(), maxEvents)}
 	n.keys.keys, n.keys.load = []chain.PrivateKey{config.Key}, config.NextKey
 	defer func() {
 		if n.marker != nil {
@@ -196,9 +200,13 @@ func (n *node) now() consensus.Time {
 	return consensus.Time{Steady: n.steady(), Wall: time.Duration(n.Now().UnixNano())}
 }
 
-func newSteadyClock() func() time.Duration {
-	start := elapsed()
-	return func() time.Duration { return elapsed() - start }
+// newSteadyClock returns a clock that runs on while the host is suspended, so that to the core a suspension is a pause like any other.
+func newSteadyClock(suspended func() time.Duration) func() time.Duration {
+	if suspended == nil {
+		suspended = suspend.Total
+	}
+	start := elapsed() + suspended()
+	return func() time.Duration { return elapsed() + suspended() - start }
 }
 
 var peerClasses = [...]peer.Class{

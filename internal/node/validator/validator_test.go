@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -31,6 +32,26 @@ func TestAPaymentIsForwardedToItsLaneAndItsRefusalBack(t *testing.T) {
 		return errors.New("a validator on its own passes for current")
 	})
 	n.expectRefusal(0, 0, api.CodeCutOff, func(*chain.Payment) {})
+}
+
+func TestAValidatorWhoseHostWakesDoesNotPassOldStateOffAsCurrent(t *testing.T) {
+	const slept = 10 * time.Minute
+	n := newNetwork(t, 1)
+	var status api.Status
+	current := func() error {
+		status = api.Status{}
+		err := n.members[0].Call(t.Context(), api.MethodStatus, nil, &status)
+		if err == nil && (status.AsOf.Stale || status.Slot == 0) {
+			return errors.New("the validator is stale")
+		}
+		return err
+	}
+	n.eventually(current)
+	before := status.Slot
+	n.members[0].suspended.Add(int64(slept))
+	if n.eventually(current); status.Slot < before+chain.Slot(slept/chain.SlotDuration)-4 {
+		t.Errorf("%v after slot %d, slot %d passes for current", slept, before, status.Slot)
+	}
 }
 
 func TestStoppedValidatorsCarryOn(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 
 // Time is one reading of a host's two clocks.
 type Time struct {
-	// Steady measures elapsed time. It never jumps, and runs on while the process is paused.
+	// Steady measures elapsed time. It never jumps, and runs on while the process is paused or its host suspended.
 	Steady time.Duration
 	// Wall counts from 1970, and may be wrong.
 	Wall time.Duration

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package suspend
+
+import "time"
+
+func sinceBoot() time.Duration { return monotonic() }

@@ -1,0 +1,32 @@
+package suspend
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOnlyASuspensionCountsHoweverSlowlyTheClocksAreRead(t *testing.T) {
+	var awake, asleep, delay time.Duration
+	tick := func() time.Duration { awake += delay; return awake }
+	m := newMeter(tick, func() time.Duration { return tick() + asleep + 24*time.Hour })
+	for _, step := range []struct{ sleep, delay, want time.Duration }{
+		{0, 0, 0}, {0, time.Second, 0}, {time.Hour, 0, time.Hour}, {0, time.Second, time.Hour}, {time.Minute, 0, time.Hour + time.Minute},
+	} {
+		if asleep, delay = asleep+step.sleep, step.delay; m.total() != step.want {
+			t.Errorf("after %+v, the total is %v", step, m.total())
+		}
+	}
+}
+
+func TestAHostThatIsAwakeHasNotBeenSuspended(t *testing.T) {
+	time.Sleep(time.Millisecond)
+	if total := Total(); total != 0 {
+		t.Errorf("the total is %v", total)
+	}
+}
+
+func BenchmarkTotal(b *testing.B) {
+	for b.Loop() {
+		Total()
+	}
+}
