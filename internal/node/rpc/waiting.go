@@ -62,6 +62,8 @@ type waitingRoom struct {
 	locked, final, slot agenda
 	// These two are by deadline. The waiters in patient stay when the node goes stale.
 	time, patient agenda
+	// stale says that the node was so at the last look, and may have kept a receipt from those waiters.
+	stale bool
 	// watchers hold a receipt that may yet be revoked, perhaps on a branch that the feed never shows. They are woken
 	// at every change once the node has reached the lock that their cursor starts from, which is their key.
 	watchers agenda
@@ -165,11 +167,12 @@ func (r *waitingRoom) wakeAffected() {
 		}
 	}
 	tips, now := r.server.Replica.Tips(), r.ticks(0)
-	if everyone {
+	health := r.server.Node.Health()
+	if everyone || r.stale && health.current() {
 		now = ^uint64(0)
 	}
 	r.wakeUpTo(r.patient, now)
-	if health := r.server.Node.Health(); !health.current() {
+	if r.stale = !health.current(); r.stale {
 		now = ^uint64(0)
 	}
 	r.wakeUpTo(r.time, now)
@@ -206,6 +209,7 @@ func (r *waitingRoom) answerWoken() {
 		w.agenda.remove(w.milestone, w)
 		r.watchers.remove(w.watchFrom, w)
 		w.health = r.server.Node.Health()
+		r.stale = r.stale || !w.health.current()
 		answer, settled, err := w.answer(&w.question, r.ticks(0) >= w.deadline)
 		if err == nil && !settled {
 			r.schedule(w, answer.Receipt)

@@ -177,6 +177,20 @@ func TestAWaitThatOutlastsStalenessHearsOfTheRevocation(t *testing.T) {
 	equal(t, answer.Revoked, true)
 }
 
+// The first partial blocks after a halt are late, so the node is still stale when they come.
+func TestAWaitThatOutlastsStalenessGetsTheReceiptOnceTheNodeIsCurrent(t *testing.T) {
+	f := start(t, rpc.Limits{})
+	purchase := f.Purchase(0, 1, 1)
+	f.node.SetHealth(true, true)
+	f.node.Propose(purchase)
+	question := api.PaymentParams{ID: f.ID(purchase), Wait: chain.Provisional, WhileStale: true, TimeoutMS: 30_000}
+	patient := f.begin(api.MethodPayment, question)
+	question.TimeoutMS = 1
+	wantState(t, f.ask(question), api.StateUnknown)
+	f.node.SetHealth(true, false)
+	wantState(t, receive(t, patient), api.StateProvisional)
+}
+
 func TestAQuestionWithAMalformedCursorIsRefused(t *testing.T) {
 	f := start(t, rpc.Limits{})
 	wantError(t, f.ask(api.PaymentParams{ID: f.ID(f.Purchase(0, 1, 1)), Cursor: "nonsense"}).err, api.CodeInvalidParams, "")
