@@ -89,3 +89,35 @@ func TestFollowMovesToANodeThatIsAheadOfItsSilentOne(t *testing.T) {
 	f.Nodes[1].Propose(f.Purchase(0, 1, 3))
 	expect("partial 2 [2], partial 3 [3]")
 }
+
+// In a short halt every node is stale, while every lane still accepts. Each further send would be checked, spread and executed.
+func TestAHaltDoesNotMultiplyAnAcceptedPayment(t *testing.T) {
+	f := start(t, 4).withoutHedging()
+	sentAt := make(chan time.Time, 100)
+	for _, node := range f.Nodes {
+		node.SetHealth(true, true)
+		node.Intercept(func(p *chain.Payment, r reply) {
+			sentAt <- time.Now()
+			r(api.Acceptance{Lane: p.Lane, LastSlot: p.Expiry.LastSlot()}, nil)
+		})
+	}
+	ctx, cancel := context.WithCancel(f.ctx)
+	began, ended := time.Now(), make(chan error)
+	go func() {
+		_, err := f.Pay(ctx, f.AccountKeys[0], f.prepare(1, 50*time.Second), chain.Provisional)
+		ended <- err
+	}()
+	// A new client's limit for a receipt is over 350 ms. It must not wait for good either: the lane may be cut off.
+	for send := range time.Duration(2) {
+		select {
+		case at := <-sentAt:
+			if at.Sub(began) < send*700*time.Millisecond {
+				t.Errorf("it was sent again after %s", at.Sub(began))
+			}
+		case err := <-ended:
+			t.Fatal(err)
+		}
+	}
+	cancel()
+	equal(t, errors.Is(<-ended, context.Canceled), true)
+}

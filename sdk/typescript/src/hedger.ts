@@ -56,6 +56,14 @@ export class Hedger {
     if (!this.resent) advisor.served(this.tour.node, now - this.#sentAt, now);
   }
 
+  /**
+   * How much longer the latest send, once accepted, is left to work if its node is stale. In a short halt every
+   * node is, while every lane still accepts. Sending again at once would put a copy into each of them.
+   */
+  get staleGraceMs(): number {
+    return Math.max(2 * this.tour.nodes.advisor.usualLimit("receipt") - (performance.now() - this.#sentAt!), 0);
+  }
+
   /** Settles as the promise does, unless that takes unusually long and the budget allows a hedge. Then it throws Hedged. */
   async wait<T>(stage: Stage, promise: Promise<T>): Promise<T> {
     if (!this.active) return promise;

@@ -130,6 +130,7 @@ export class Pursuit {
       return { level: "revoked", id: this.id, revoked: this.#shown.receipt };
     }
     this.#cursor = answer.cursor;
+    if (answer.state === "unknown" && this.#staleGraceMs > 0) return void this.#hedger.stillPending();
     const receipt = await this.#judge(link, answer);
     // A stale node answers at once, so asking it again would only spin.
     if (answer.as_of.stale && (!receipt || rank(receipt.level) < rank(level))) throw new StaleError();
@@ -142,8 +143,10 @@ export class Pursuit {
   async #ask(link: Link, wait: Level): Promise<Payment> {
     const { tour } = this;
     // If no node is current, waiting at them, in place of pausing between laps, brings a revocation sooner.
-    const while_stale = this.#shown && tour.laps > 0 ? true : undefined;
-    const timeout_ms = while_stale ? Math.ceil(HOLD_MS / tour.nodes.count) : HOLD_MS;
+    const touring = this.#shown !== undefined && tour.laps > 0;
+    const graceMs = this.#staleGraceMs;
+    const while_stale = graceMs > 0 || touring || undefined;
+    const timeout_ms = Math.ceil(Math.min(graceMs || HOLD_MS, touring ? HOLD_MS / tour.nodes.count : HOLD_MS));
     const about = { id: this.id, last_slot: this.#sent?.last_slot, cursor: this.#shown?.cursor };
     const began = performance.now();
     const answer = await tour.call<Payment>(
@@ -152,7 +155,7 @@ export class Pursuit {
       { ...about, wait, timeout_ms, while_stale, proof: true },
       timeout_ms,
     );
-    if (while_stale) tour.waitedMs += performance.now() - began;
+    if (touring) tour.waitedMs += performance.now() - began;
     return answer;
   }
 
@@ -216,6 +219,11 @@ export class Pursuit {
   get #lifeMs(): number {
     const now = this.tour.nodes.clock.now();
     return this.wallet && now !== undefined ? this.wallet.purchase.expiry * 1000 - now : 0;
+  }
+
+  /** How much longer the pursuit stays at a stale node, to wait for the receipt of an accepted send. */
+  get #staleGraceMs(): number {
+    return this.#sent && !this.#executed ? this.#hedger.staleGraceMs : 0;
   }
 
   get #locked(): boolean {

@@ -3,7 +3,7 @@ import { describe, test, type TestContext } from "node:test";
 import { Advisor } from "../src/advisor.js";
 import { Client, purchaseId } from "../src/index.js";
 import { Lookout } from "../src/lookout.js";
-import { type Script, accepted, as_of, refusal, serve, settled } from "./scripted.js";
+import { type Script, accepted, as_of, connectWithoutHedging, refusal, serve, settled } from "./scripted.js";
 import { payer, purchase } from "./vectors.js";
 
 /** Its patience outlasts the test, so only a hedge or a look at other nodes gets it past a silence. */
@@ -134,4 +134,22 @@ test("hedges try nodes side by side until one accepts", () => {
   const targets = [0, 0, 0].map((from) => advisor.hedgeTarget(from, 1000));
   advisor.accepted(2, 1, 1000);
   assert.deepEqual([...targets, advisor.hedgeTarget(0, 1000)], [1, 2, 3, 2]);
+});
+
+// In a short halt every node is stale, while every lane still accepts.
+test("a halt does not multiply an accepted payment", async (t) => {
+  let now = performance.now();
+  t.mock.method(performance, "now", () => now);
+  const sends: number[] = [];
+  const halted: Script = {
+    kestrel_send: () => (sends.push(now), accepted),
+    kestrel_payment: ({ id, while_stale, timeout_ms }) => {
+      if (sends.length === 2) return settled("final");
+      if (while_stale) now += timeout_ms;
+      return { id, state: "unknown", as_of: { ...as_of, stale: true } };
+    },
+  };
+  await (await connectWithoutHedging(t, halted, halted, halted, halted)).pay(payer, purchase(0), soon());
+  const gap = sends[1]! - sends[0]!;
+  assert.ok(Math.abs(gap - 700) <= 1, `it was sent again after ${gap} ms, and not twice the limit for a receipt`);
 });
