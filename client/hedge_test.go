@@ -121,3 +121,13 @@ func TestAHaltDoesNotMultiplyAnAcceptedPayment(t *testing.T) {
 	cancel()
 	equal(t, errors.Is(<-ended, context.Canceled), true)
 }
+
+func TestOneRefusalAsOverloadedCostsNoPause(t *testing.T) {
+	f := start(t, 2).withoutHedging()
+	f.Nodes[0].Intercept(func(_ *chain.Payment, r reply) {
+		r(api.Acceptance{}, api.Refusef(api.CodeOverloaded, "").After(time.Hour))
+	})
+	f.Run()
+	_, err := f.pay(f.prepare(1, 8*time.Second), chain.Provisional) // It would expire during the pause.
+	must(t, err)
+}

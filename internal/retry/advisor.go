@@ -60,10 +60,10 @@ type Advisor struct {
 type failure time.Duration
 
 const (
-	// slow is a node that accepts payments, or says that the chain is full.
+	// slow is a node that accepts payments.
 	slow failure = 0
-	// cutOff is one that sends them elsewhere. Asking it again costs only a round trip.
-	cutOff = failure(500 * time.Millisecond)
+	// refusing is one that is cut off or overloaded. Asking it again costs only a round trip.
+	refusing = failure(500 * time.Millisecond)
 	// silent is one that gave no useful answer.
 	silent = failure(2 * time.Second)
 )
@@ -71,7 +71,7 @@ const (
 // A suspicion is zero for a node that has not failed since it last served a payment in time.
 type suspicion struct {
 	failedAt, probeAt, interval time.Duration
-	// shutUntil is when the node is worth asking again, or zero if it has accepted a payment since it was last cut off or silent.
+	// shutUntil is when the node is worth asking again, or zero if it has accepted a payment since it last refused one or was silent.
 	shutUntil time.Duration
 }
 

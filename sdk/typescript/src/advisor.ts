@@ -62,17 +62,17 @@ class Estimate {
 }
 
 /**
- * How a node has failed, and for how long it is then taken to accept nothing. A slow one accepts payments, or says that the
- * chain is full. One that is cut off sends them elsewhere, and a silent one gave no useful answer.
+ * How a node has failed, and for how long it is then taken to accept nothing. A slow one accepts payments.
+ * A refusing one is cut off or overloaded, and a silent one gave no useful answer.
  */
-const SHUT_MS = { slow: 0, cutOff: 500, silent: 2000 };
+const SHUT_MS = { slow: 0, refusing: 500, silent: 2000 };
 
 /** A node has failed since it last served a payment in time. */
 interface Suspicion {
   failedAt: number;
   probeAt: number;
   interval: number;
-  /** When the node is worth asking again, or zero if it has accepted a payment since it was last cut off or silent. */
+  /** When the node is worth asking again, or zero if it has accepted a payment since it last refused one or was silent. */
   shutUntil: number;
 }
 
@@ -125,11 +125,6 @@ export class Advisor {
     return this.best(after);
   }
 
-  #reopen(node: number): void {
-    const suspicion = this.#suspicions.get(node);
-    if (suspicion) suspicion.shutUntil = 0;
-  }
-
   /** The nearest node that is not suspected, or else the one with the mildest failure. It is `except` only if there is no other. */
   best(except?: number): number {
     let best: { node: number; suspicion: Suspicion } | undefined;
@@ -175,7 +170,8 @@ export class Advisor {
   accepted(node: number, wait: number, now: number): void {
     this.observe("acceptance", wait, now);
     this.#aliveUntil[node] = now + this.usualLimit("acceptance");
-    this.#reopen(node);
+    const suspicion = this.#suspicions.get(node);
+    if (suspicion) suspicion.shutUntil = 0;
   }
 
   usualLimit(stage: Stage): number {
@@ -193,8 +189,7 @@ export class Advisor {
   }
 
   /** Notes that a node said "later". */
-  refused(node: number, now: number): void {
-    this.#reopen(node);
+  refused(now: number): void {
     this.#quietUntil = now + QUIET_AFTER_REFUSAL_MS;
   }
 

@@ -256,7 +256,8 @@ export class Pursuit {
       throw new UndecidedError(this.id, cause);
     }
     if (!saysLater(failure)) this.#hedger.resent = true;
-    if (!saysLater(failure) || this.tour.node !== node) {
+    // A node that puts off a question says nothing against a send that was accepted.
+    if (!saysLater(failure) || (this.tour.node !== node && !this.#sent)) {
       this.#sent = undefined;
       this.#leftLane = this.#lane;
       this.#detours++;

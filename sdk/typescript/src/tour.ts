@@ -10,8 +10,6 @@ const LONGEST_PAUSE_MS = 2000;
 const LONGEST_HINT_MS = 10_000;
 /** A pause after "later" takes at most the purchase's remaining life divided by this, unless the hint is longer. */
 const LIFE_SHARE = 3;
-/** How often a node may say "later" before the next is tried. It may be the only one with a problem. */
-const REFUSALS_PER_NODE = 3;
 
 /** Takes one operation from node to node until one of them serves it. */
 export class Tour {
@@ -23,6 +21,8 @@ export class Tour {
   #refusals = 0;
   #backedUp = 0;
   #shutOut = 0;
+  /** It has asked a second node at once, because one lane's "overloaded" is not enough to make a shopper wait. */
+  #doubted = false;
 
   constructor(
     readonly nodes: Nodes,
@@ -81,18 +81,22 @@ export class Tour {
   }
 
   /**
-   * Returns the pause after a refusal that says "later". The pauses double, and then shrink again as the purchase's
-   * life runs out. Otherwise one that had waited out a halt would sleep through its last chances.
+   * Moves on from a node that says "later", since it may be the only one with a problem, and returns how long to pause first.
+   * The pauses double, and then shrink again as the purchase's life runs out. Otherwise one that had waited out a halt
+   * would sleep through its last chances.
    */
   #comeBackLater(refusal: RpcError, now: number, lifeMs: number): number {
-    const [{ advisor }, hint] = [this.nodes, Math.min(refusal.retryAfterMs, LONGEST_HINT_MS)];
+    const [{ advisor }, overloaded] = [this.nodes, refusal.reason === "overloaded"];
+    if (overloaded) advisor.suspect(this.node, now, "refusing");
+    advisor.refused(now);
+    this.node = advisor.nextOpen(this.node, now);
+    if (overloaded && !this.#doubted && !advisor.isShut(this.node, now)) {
+      this.#doubted = true;
+      return 0;
+    }
+    const hint = Math.min(refusal.retryAfterMs, LONGEST_HINT_MS);
     let pause = Math.min(Math.max(hint, LEAST_PAUSE_MS) * 2 ** this.#refusals++, LONGEST_PAUSE_MS);
     if (lifeMs > 0) pause = Math.min(pause, lifeMs / LIFE_SHARE);
-    advisor.refused(this.node, now);
-    if (this.#refusals % REFUSALS_PER_NODE === 0) {
-      advisor.suspect(this.node, now, "slow");
-      this.node = advisor.nextOpen(this.node, now);
-    }
     return Math.max(pause, hint, LEAST_PAUSE_MS);
   }
 
@@ -102,7 +106,7 @@ export class Tour {
    */
   #findOpenLane(now: number): number {
     const { advisor } = this.nodes;
-    advisor.suspect(this.node, now, "cutOff");
+    advisor.suspect(this.node, now, "refusing");
     // Later laps go in turn, or two nodes that serve others could pass this purchase back and forth.
     this.node = this.laps === 0 ? advisor.hedgeTarget(this.node, now) : advisor.nextOpen(this.node, now);
     return advisor.isShut(this.node, now) ? LEAST_PAUSE_MS << Math.min(this.#shutOut++, 4) : 0;

@@ -84,7 +84,7 @@ test("the budget holds a second's receipts, grows by a tenth of each, and is clo
   for (let now = 0; now < 60_000; now += 10) advisor.served(0, 100, now);
   assert.ok(Math.abs(spendAll(60_000) - 100) <= 1);
   for (let i = 0; i < 200; i++) advisor.earn();
-  advisor.refused(0, 60_000);
+  advisor.refused(60_000);
   assert.equal(spendAll(60_000), 0);
   for (let now = 60_000; now < 61_000; now += 10) advisor.served(0, 100, now);
   assert.ok(Math.abs(spendAll(61_000) - 20) <= 1);
@@ -102,8 +102,8 @@ test("the limit follows the measured waits", () => {
 test("when every node is suspected, those that still accept payments come first", () => {
   const advisor = new Advisor(4, 0);
   advisor.suspect(0, 0, "silent");
-  advisor.suspect(1, 1, "cutOff");
-  advisor.suspect(2, 2, "cutOff");
+  advisor.suspect(1, 1, "refusing");
+  advisor.suspect(2, 2, "refusing");
   advisor.suspect(3, 3, "slow");
   assert.deepEqual([advisor.best(), advisor.best(3), advisor.nextOpen(0, 4)], [3, 1, 3]);
   advisor.accepted(2, 1, 4);
@@ -152,4 +152,20 @@ test("a halt does not multiply an accepted payment", async (t) => {
   await (await connectWithoutHedging(t, halted, halted, halted, halted)).pay(payer, purchase(0), soon());
   const gap = sends[1]! - sends[0]!;
   assert.ok(Math.abs(gap - 700) <= 1, `it was sent again after ${gap} ms, and not twice the limit for a receipt`);
+});
+
+test("one refusal as overloaded costs no pause", async (t) => {
+  const full = { kestrel_send: refusal("overloaded", "later", 10_000) };
+  const well = { kestrel_send: () => accepted, kestrel_payment: () => settled("final") };
+  await (await connectWithoutHedging(t, full, well)).pay(payer, purchase(0), { signal: AbortSignal.timeout(9000) });
+});
+
+test("a refused question does not make pay send again", async (t) => {
+  let [sends, questions] = [0, 0];
+  const busy: Script = {
+    kestrel_send: () => (sends++, accepted),
+    kestrel_payment: (...call) => (questions++ < 3 ? refusal("rate_limited", "later", 1)(...call) : settled("final")),
+  };
+  await (await connectWithoutHedging(t, busy, busy)).pay(payer, purchase(0), soon());
+  assert.equal(sends, 1);
 });
