@@ -28,9 +28,25 @@ const (
 	maxAnswer = 1024
 )
 
+// A forwardHost is the validator, as its forwarder sees it.
+type forwardHost interface {
+	Send(to chain.Validator, class consensus.Class, message []byte)
+	// hears reports whether a validator is in touch.
+	hears(chain.Validator) bool
+	// mayTake reports whether a payment is well formed, and for our lane.
+	mayTake(*chain.Payment) bool
+	Submit(*chain.Payment, func(api.Acceptance, *api.Error))
+}
+
+func (n *node) hears(v chain.Validator) bool { return n.currentView().Live[v] }
+
+func (n *node) mayTake(payment *chain.Payment) bool {
+	return payment.Lane == n.self && rpc.CheckPayment(n.replica.Network(), payment) == nil
+}
+
 // A forwarder carries payments for other lanes to their owners, and the answers back.
 type forwarder struct {
-	node    *node
+	host    forwardHost
 	lastID  atomic.Uint64
 	pending *transit.Table[forwarded]
 }
@@ -46,14 +62,14 @@ type forwardReply struct {
 	Error      *api.Error     `json:"error"`
 }
 
-func newForwarder(n *node) *forwarder {
-	f := &forwarder{node: n, pending: transit.NewTable[forwarded](maxForwarded, forwardTimeout)}
+func newForwarder(host forwardHost) *forwarder {
+	f := &forwarder{host: host, pending: transit.NewTable[forwarded](maxForwarded, forwardTimeout)}
 	f.lastID.Store(rand.Uint64()) // A late answer to our previous run must not match a request of this one.
 	return f
 }
 
 func (f *forwarder) send(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
-	if !f.node.currentView().Live[payment.Lane] {
+	if !f.host.hears(payment.Lane) {
 		reply(api.Acceptance{}, api.Refusef(api.CodeCutOff, "lane %d's validator is out of reach; sign for another lane", payment.Lane))
 		return
 	}
@@ -62,7 +78,7 @@ func (f *forwarder) send(payment *chain.Payment, reply func(api.Acceptance, *api
 		reply(api.Acceptance{}, admission.Overloaded(chain.SlotDuration))
 		return
 	}
-	f.node.Send(payment.Lane, consensus.Reliable, payment.Append(binary.BigEndian.AppendUint64([]byte{kindForward}, id)))
+	f.host.Send(payment.Lane, consensus.Reliable, payment.Append(binary.BigEndian.AppendUint64([]byte{kindForward}, id)))
 }
 
 func (f *forwarder) receive(from chain.Validator, data []byte) error {
@@ -74,12 +90,12 @@ func (f *forwarder) receive(from chain.Validator, data []byte) error {
 		f.pending.Answer(forwarded{from, id}, answer.Acceptance, answer.Error)
 		return nil
 	}
-	if payment.Lane != f.node.self || rpc.CheckPayment(f.node.replica.Network(), payment) != nil {
+	if !f.host.mayTake(payment) {
 		return errors.New("a forwarded payment that its sender should have refused")
 	}
-	f.node.door.enter(payment, func(acceptance api.Acceptance, refusal *api.Error) {
+	f.host.Submit(payment, func(acceptance api.Acceptance, refusal *api.Error) {
 		if answer, err := json.Marshal(forwardReply{acceptance, refusal}); err == nil {
-			f.node.Send(from, consensus.Reliable, append(binary.BigEndian.AppendUint64([]byte{kindForwardReply}, id), answer...))
+			f.host.Send(from, consensus.Reliable, append(binary.BigEndian.AppendUint64([]byte{kindForwardReply}, id), answer...))
 		}
 	})
 	return nil
