@@ -109,6 +109,8 @@ func (s *splitter) find(message []byte) *split {
 type assembler struct {
 	slots [assemblySlots]assembly
 	next  int
+	// oldest is the lowest id that may still take a slot. A message before it may have been delivered and forgotten.
+	oldest uint64
 }
 
 type assembly struct {
@@ -125,7 +127,7 @@ func (a *assembler) add(p *packet) []byte {
 		return nil
 	}
 	slot := a.find(p.sequence-uint64(p.index), p.length)
-	if slot.missing == 0 || len(slot.shards[p.index]) > 0 {
+	if slot == nil || slot.missing == 0 || len(slot.shards[p.index]) > 0 {
 		return nil
 	}
 	slot.shards[p.index] = append(slot.shards[p.index], p.shard...)
@@ -141,7 +143,13 @@ func (a *assembler) find(id uint64, length int) *assembly {
 			return slot
 		}
 	}
+	if id < a.oldest {
+		return nil
+	}
 	slot := &a.slots[a.next]
+	if slot.length > 0 {
+		a.oldest = max(a.oldest, slot.id+1)
+	}
 	a.next = (a.next + 1) % len(a.slots)
 	count, size := layout(length)
 	clear(slot.shards)
