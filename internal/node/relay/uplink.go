@@ -181,7 +181,7 @@ func (u *uplink) sendFork(m *fork.Message) {
 func (u *uplink) submit(payment *chain.Payment, reply transit.Reply) {
 	id := u.lastID.Add(1)
 	// Half of the queue stays free for pings.
-	if u.link.Queued() > followerLimits.Queue/2 || !u.pending.Add(id, reply) {
+	if u.link.Queued() > followerLimits.Queue/2 || !u.pending.Add(id, payment, reply) {
 		reply(api.Acceptance{}, errCrowded())
 	} else if !u.link.Send((&submit{id: id, payment: *payment}).encode()) {
 		u.pending.Answer(id, api.Acceptance{}, errNoUpstream())

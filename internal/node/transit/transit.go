@@ -1,5 +1,6 @@
 // Package transit keeps the payments that a node has passed on towards their lane's owner,
 // until the answer comes back. Each gets exactly one reply, whatever becomes of the link.
+// At the owner, it remembers what was decided, so that a request which arrives twice is decided once.
 //
 // It touches only the clock. Sending is its caller's.
 package transit
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"kestrel/api"
+	"kestrel/chain"
 )
 
 // A Reply takes a lane's acceptance, or an error. It does not block.
@@ -24,8 +26,9 @@ type Table[Key comparable] struct {
 }
 
 type entry struct {
-	reply Reply
-	since time.Time
+	payment *chain.Payment
+	reply   Reply
+	since   time.Time
 }
 
 // NewTable returns a table in which at most limit payments wait, each for the patience and until the next Expire.
@@ -34,14 +37,27 @@ func NewTable[Key comparable](limit int, patience time.Duration) *Table[Key] {
 }
 
 // Add takes on the reply to a payment that is about to be sent, under a new key. It reports false if the table is full.
-func (t *Table[Key]) Add(key Key, reply Reply) bool {
+func (t *Table[Key]) Add(key Key, payment *chain.Payment, reply Reply) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if len(t.waiting) >= t.limit {
 		return false
 	}
-	t.waiting[key] = entry{reply, time.Now()}
+	t.waiting[key] = entry{payment, reply, time.Now()}
 	return true
+}
+
+// Open returns the payments that have had no reply, among those with a wanted key.
+func (t *Table[Key]) Open(wanted func(Key) bool) map[Key]*chain.Payment {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	open := map[Key]*chain.Payment{}
+	for key, e := range t.waiting {
+		if wanted(key) {
+			open[key] = e.payment
+		}
+	}
+	return open
 }
 
 // Answer replies for a payment. It ignores a key that is unknown, or has had its reply.

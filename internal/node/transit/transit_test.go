@@ -16,7 +16,7 @@ func TestEachPaymentGetsOneReplyAndSilenceIsNoRefusal(t *testing.T) {
 		table := transit.NewTable[string](3, time.Second)
 		var replies []string
 		add := func(key string) bool {
-			return table.Add(key, func(acceptance api.Acceptance, err *api.Error) {
+			return table.Add(key, nil, func(acceptance api.Acceptance, err *api.Error) {
 				if err == nil {
 					replies = append(replies, fmt.Sprintf("%s: lane %d", key, acceptance.Lane))
 				} else {

@@ -1,12 +1,15 @@
 package validator
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"maps"
 	"math/rand/v2"
-	"sync/atomic"
+	"slices"
+	"sync"
 	"time"
 
 	"kestrel/api"
@@ -45,10 +48,27 @@ func (n *node) mayTake(payment *chain.Payment) bool {
 }
 
 // A forwarder carries payments for other lanes to their owners, and the answers back.
+//
+// A connection that is replaced, as at a change of key, loses what it held, and a datagram may arrive twice. So this is a
+// remote call with at-most-once semantics: the sender repeats its open requests on each new connection, and the
+// owner puts each request to its lane only once, and answers any repeat as it did the first.
 type forwarder struct {
-	host    forwardHost
-	lastID  atomic.Uint64
+	host forwardHost
+	// boot tells this process's requests from those of the validator's earlier runs.
+	boot    uint64
 	pending *transit.Table[forwarded]
+	owners  [chain.MaxValidators]laneOwner
+	senders [chain.MaxValidators]transit.Decisions
+}
+
+// A laneOwner is a validator that we forward to.
+type laneOwner struct {
+	// mu keeps a request from being sent again while its answer is being taken.
+	mu sync.Mutex
+	// lastID numbers our requests to it, and connections counts those that we have had with it.
+	lastID, connections uint64
+	// The requests up to repeatedUpTo that are still open have been sent more than once.
+	repeatedUpTo uint64
 }
 
 // A forwarded payment is known by its lane too, so that only the lane's owner can answer for it.
@@ -63,9 +83,7 @@ type forwardReply struct {
 }
 
 func newForwarder(host forwardHost) *forwarder {
-	f := &forwarder{host: host, pending: transit.NewTable[forwarded](maxForwarded, forwardTimeout)}
-	f.lastID.Store(rand.Uint64()) // A late answer to our previous run must not match a request of this one.
-	return f
+	return &forwarder{host: host, boot: rand.Uint64(), pending: transit.NewTable[forwarded](maxForwarded, forwardTimeout)}
 }
 
 func (f *forwarder) send(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
@@ -73,38 +91,81 @@ func (f *forwarder) send(payment *chain.Payment, reply func(api.Acceptance, *api
 		reply(api.Acceptance{}, api.Refusef(api.CodeCutOff, "lane %d's validator is out of reach; sign for another lane", payment.Lane))
 		return
 	}
-	id := f.lastID.Add(1)
-	if !f.pending.Add(forwarded{payment.Lane, id}, reply) {
+	owner := &f.owners[payment.Lane]
+	owner.mu.Lock()
+	defer owner.mu.Unlock()
+	if owner.lastID++; f.pending.Add(forwarded{payment.Lane, owner.lastID}, payment, reply) {
+		f.request(owner.lastID, payment)
+	} else {
 		reply(api.Acceptance{}, admission.Overloaded(chain.SlotDuration))
-		return
 	}
-	f.host.Send(payment.Lane, consensus.Reliable, payment.Append(binary.BigEndian.AppendUint64([]byte{kindForward}, id)))
+}
+
+// request sends one copy. The caller holds the owner's mutex.
+func (f *forwarder) request(id uint64, payment *chain.Payment) {
+	request := transit.Request{Boot: f.boot, ID: id, Connection: f.owners[payment.Lane].connections}
+	f.host.Send(payment.Lane, consensus.Reliable, payment.Append(forwardHeader(kindForward, request)))
+}
+
+// reconnected repeats the open requests to a validator. They keep their order, which a payer's transfers need.
+func (f *forwarder) reconnected(to chain.Validator) {
+	owner := &f.owners[to]
+	owner.mu.Lock()
+	defer owner.mu.Unlock()
+	owner.connections++
+	owner.repeatedUpTo = owner.lastID
+	open := f.pending.Open(func(key forwarded) bool { return key.owner == to })
+	for _, key := range slices.SortedFunc(maps.Keys(open), func(a, b forwarded) int { return cmp.Compare(a.id, b.id) }) {
+		f.request(key.id, open[key])
+	}
 }
 
 func (f *forwarder) receive(from chain.Validator, data []byte) error {
-	id, payment, answer, err := decodeForward(data)
+	request, payment, answer, err := decodeForward(data)
 	switch {
 	case err != nil:
 		return err
 	case payment == nil:
-		f.pending.Answer(forwarded{from, id}, answer.Acceptance, answer.Error)
+		f.takeAnswer(from, request, answer)
 		return nil
-	}
-	if !f.host.mayTake(payment) {
+	case !f.host.mayTake(payment):
 		return errors.New("a forwarded payment that its sender should have refused")
 	}
-	f.host.Submit(payment, func(acceptance api.Acceptance, refusal *api.Error) {
+	decide := func(reply transit.Reply) { f.host.Submit(payment, reply) }
+	f.senders[from].Once(request, decide, func(latest transit.Request, acceptance api.Acceptance, refusal *api.Error) {
 		if answer, err := json.Marshal(forwardReply{acceptance, refusal}); err == nil {
-			f.host.Send(from, consensus.Reliable, append(binary.BigEndian.AppendUint64([]byte{kindForwardReply}, id), answer...))
+			f.host.Send(from, consensus.Reliable, append(forwardHeader(kindForwardReply, latest), answer...))
 		}
 	})
 	return nil
 }
 
+// takeAnswer allows for an owner that has restarted between two copies of a request, and so has decided twice.
+// It takes only the answer to the last copy, whose last slot is the later, and does not pass a refusal of that off as certain.
+func (f *forwarder) takeAnswer(from chain.Validator, request transit.Request, answer forwardReply) {
+	owner := &f.owners[from]
+	owner.mu.Lock()
+	defer owner.mu.Unlock()
+	if request.Boot != f.boot || request.Connection != owner.connections {
+		return
+	}
+	if answer.Error != nil && request.ID <= owner.repeatedUpTo {
+		answer.Error = api.Errorf(api.CodeOutcomeUnknown, "the payment was passed on twice, and only the second answer came back: %s", answer.Error.Message)
+	}
+	f.pending.Answer(forwarded{from, request.ID}, answer.Acceptance, answer.Error)
+}
+
+// forwardHeader begins a request, or the answer to it.
+func forwardHeader(kind byte, request transit.Request) []byte {
+	header := binary.BigEndian.AppendUint64([]byte{kind}, request.Boot)
+	return binary.AppendUvarint(binary.AppendUvarint(header, request.ID), request.Connection)
+}
+
 // decodeForward returns a request's payment, or a reply's answer.
-func decodeForward(data []byte) (id uint64, payment *chain.Payment, answer forwardReply, err error) {
+func decodeForward(data []byte) (request transit.Request, payment *chain.Payment, answer forwardReply, err error) {
 	d := chain.NewDecoder(data)
-	kind, id := d.Uint8(), d.Uint64()
+	kind := d.Uint8()
+	request = transit.Request{Boot: d.Uint64(), ID: d.Uvarint(), Connection: d.Uvarint()}
 	if kind == kindForward {
 		payment = new(chain.Payment)
 		payment.Read(d)
@@ -113,7 +174,7 @@ func decodeForward(data []byte) (id uint64, payment *chain.Payment, answer forwa
 		d.Require(json.Unmarshal(d.Rest(), &answer) == nil, "bad answer to a forwarded payment")
 		answer.Error.Hearsay()
 	}
-	return id, payment, answer, d.Finish()
+	return request, payment, answer, d.Finish()
 }
 
 // run gives up on the payments whose owners stay silent.

@@ -31,6 +31,8 @@ type network struct {
 	nonce   uint64
 	// forksSettled is the setting of the validators that start from now on.
 	forksSettled uint64
+	// adjust changes each validator's settings before it starts.
+	adjust []func(v int, config *Config)
 }
 
 type member struct {
@@ -53,10 +55,10 @@ func listen() net.Listener { return must(net.Listen("tcp", "127.0.0.1:0")) }
 
 func newNetwork(t *testing.T, size int) *network { return newNetworkIn(t, t.TempDir(), size) }
 
-func newNetworkIn(t *testing.T, dir string, size int) *network {
+func newNetworkIn(t *testing.T, dir string, size int, adjust ...func(v int, config *Config)) *network {
 	claims := ports.From(0)
 	t.Cleanup(claims.Release)
-	n := &network{Network: chaintest.NewNetwork(size, 2, 0), t: t, peers: must(claims.Addresses(size))}
+	n := &network{Network: chaintest.NewNetwork(size, 2, 0), t: t, peers: must(claims.Addresses(size)), adjust: adjust}
 	for v := range size {
 		n.members = append(n.members, &member{dir: filepath.Join(dir, fmt.Sprint(v)), runtimeDir: t.TempDir()})
 	}
@@ -87,6 +89,9 @@ func (n *network) config(v int) Config {
 
 func (n *network) start(v int) {
 	m, config := n.members[v], n.config(v)
+	for _, adjust := range n.adjust {
+		adjust(v, &config)
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error, 1)
 	go func() {

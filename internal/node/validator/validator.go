@@ -164,6 +164,7 @@ func (n *node) serve(stop context.Context) (err error) {
 		Network: network, Self: n.self, Key: key, Listen: n.PeerListen, Addresses: n.Peers, Epochs: n.replica,
 		Emulator: n.Emulator, Log: n.Log,
 		Receive: func(from chain.Validator, message []byte) { <-linked; n.receive(from, message) },
+		Up:      func(to chain.Validator) { <-linked; n.forward.reconnected(to) },
 		Down:    func(from chain.Validator) { n.post(func() { n.core.Disconnected(from) }) },
 	})
 	if err != nil {

@@ -8,7 +8,7 @@ import (
 )
 
 // leaseGrace is how long a link outlasts the keys that it was made with. The link
-// with the new keys takes its place meanwhile, so a change of key loses no messages.
+// with the new keys takes its place meanwhile, so a change of key cuts nobody off.
 const leaseGrace = time.Second
 
 // A lease is the right of one pair of keys, ours and a peer's, to have links.

@@ -133,6 +133,9 @@ func (r *remote) serveLive(ctx context.Context, conn connection, current *link.L
 	if err := r.path.Open(&conn.secret, address, current.Close); err != nil {
 		r.config.Log.Error("cannot use datagrams", "peer", r.index, "error", err)
 	}
+	if r.config.Up != nil {
+		r.config.Up(r.index)
+	}
 	err := r.run(ctx, &r.live, current)
 	r.config.Log.Debug("lost the link to a validator", "peer", r.index, "error", err)
 
