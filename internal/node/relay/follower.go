@@ -244,18 +244,14 @@ func (f *Follower) perform(ctx context.Context, now time.Duration, action tree.A
 		to.send(unfollow{}.encode())
 	case tree.Close:
 		f.config.Log.Debug("closing a link", "url", action.URL, "reason", action.Reason)
-		f.release(to)
+		delete(f.uplinks, to.id)
+		f.group.Go(func() { to.drain(ctx) })
 	}
 }
 
 func (f *Follower) follow(to *uplink, urgent bool) {
 	order := &follow{urgent: urgent, locked: f.progress().Locked, snapshot: f.config.Replica.Download().Resume(), cursor: f.chooser.Cursor()}
 	to.send(order.encode())
-}
-
-func (f *Follower) release(u *uplink) {
-	u.cancel()
-	delete(f.uplinks, u.id)
 }
 
 func (f *Follower) publish(now time.Duration) {

@@ -118,11 +118,13 @@ func (f *Follower) closed(from *uplink, err error) {
 		f.config.Log.Warn("cannot follow a node", "url", from.url, "error", err)
 	}
 	f.node.Closed(f.server.now(), from.id)
-	f.release(from)
+	from.cancel()
+	delete(f.uplinks, from.id)
 }
 
 func (f *Follower) lied(from *uplink, err error) {
 	f.config.Log.Warn("a neighbour sent false data", "url", from.url, "error", err)
 	f.lies.Inc()
 	f.node.Lied(f.server.now(), from.id)
+	from.cancel() // A liar's answers are not worth waiting for.
 }

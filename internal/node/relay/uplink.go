@@ -17,6 +17,7 @@ import (
 	"kestrel/internal/protocol/tree"
 	"kestrel/internal/transport/link"
 	"kestrel/internal/transport/stripe"
+	"kestrel/internal/wait"
 )
 
 const (
@@ -174,6 +175,22 @@ func (u *uplink) send(message []byte) {
 func (u *uplink) sendFork(m *fork.Message) {
 	if message := encodeFork(m); len(message) <= maxUpward {
 		u.send(message)
+	}
+}
+
+// drain ends the link once every payment that went through it has had its answer, or its time. The tree gives up
+// an upstream after a stall as short as one retransmission, and the answers that were held up then still arrive.
+// Sending those payments again through the next upstream would let the lane decide twice.
+func (u *uplink) drain(ctx context.Context) {
+	defer u.cancel()
+	if u.lastID.Load() == 0 {
+		return // It has carried no payment, and may not even be connected.
+	}
+	u.send(unfollow{}.encode())
+	for wait.For(ctx, expirySweep) {
+		if u.pending.Expire() == 0 {
+			return
+		}
 	}
 }
 

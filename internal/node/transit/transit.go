@@ -71,17 +71,17 @@ func (t *Table[Key]) Answer(key Key, acceptance api.Acceptance, err *api.Error) 
 	}
 }
 
-// Expire gives up on the payments that have waited too long.
-func (t *Table[Key]) Expire() {
+// Expire gives up on the payments that have waited too long, and returns how many are left.
+func (t *Table[Key]) Expire() (left int) {
 	now := time.Now()
-	t.giveUp(func(e entry) bool { return now.Sub(e.since) > t.patience })
+	return t.giveUp(func(e entry) bool { return now.Sub(e.since) > t.patience })
 }
 
 // Abandon gives up on all of them, because no answer can come any more.
 func (t *Table[Key]) Abandon() { t.giveUp(func(entry) bool { return true }) }
 
 // giveUp never refuses: the lane may have the payment.
-func (t *Table[Key]) giveUp(lost func(entry) bool) {
+func (t *Table[Key]) giveUp(lost func(entry) bool) (left int) {
 	var replies []Reply
 	t.mu.Lock()
 	for key, e := range t.waiting {
@@ -90,8 +90,10 @@ func (t *Table[Key]) giveUp(lost func(entry) bool) {
 			delete(t.waiting, key)
 		}
 	}
+	left = len(t.waiting)
 	t.mu.Unlock()
 	for _, reply := range replies {
 		reply(api.Acceptance{}, api.Errorf(api.CodeOutcomeUnknown, "the payment was passed on, but no answer came back"))
 	}
+	return left
 }

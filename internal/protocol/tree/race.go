@@ -39,7 +39,7 @@ func (n *Node) endRace(now time.Duration) {
 	}
 	n.race = race{}
 	if loser.silent(now) {
-		n.drop(now, loser, faultRest, "it fell silent") // so that payments that were sent through it get an answer
+		n.drop(now, loser, faultRest, "it fell silent")
 	} else {
 		n.unfollow(now, loser)
 	}

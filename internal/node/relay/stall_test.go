@@ -1,0 +1,59 @@
+package relay
+
+import (
+	"net"
+	"sync"
+	"testing"
+
+	"kestrel/api"
+	"kestrel/internal/state/replica"
+)
+
+// A stallable listener's connections write nothing while it is locked, as if a packet had to be sent again.
+type stallable struct {
+	net.Listener
+	sync.RWMutex
+}
+
+type stallableConn struct {
+	net.Conn
+	stall *stallable
+}
+
+func (s *stallable) Accept() (net.Conn, error) {
+	conn, err := s.Listener.Accept()
+	return stallableConn{conn, s}, err
+}
+
+func (c stallableConn) Write(data []byte) (int, error) {
+	c.stall.RLock()
+	defer c.stall.RUnlock()
+	return c.Conn.Write(data)
+}
+
+func TestAReadNodeThatLeavesAStalledUpstreamStillHearsItsAnswers(t *testing.T) {
+	r := newRig(t, replica.Options{})
+	v, server := r.validator(), r.server()
+	stall := &stallable{Listener: server.Listener}
+	server.Listener = stall
+	url, _ := r.serve(server, v.Server)
+	reader := r.reader(url)
+	r.awaitCurrent(reader)
+	left, other := reader.upstream.Load(), r.validator()
+	reader.calls <- func() { reader.Follower.node.Referred(reader.server.now(), []string{other.url}) }
+
+	stall.Lock()
+	payment, answers := r.network.Purchase(0, 1, 1).Sign(r.network.Network.ID, 0, 1, r.network.AccountKeys[0]), make(chan *api.Error, 1)
+	left.submit(&payment, func(_ api.Acceptance, err *api.Error) { answers <- err })
+	(<-v.submitted)(api.Acceptance{}, nil)
+	r.await("the read node give up its link", true, func() bool {
+		gone := make(chan bool)
+		reader.calls <- func() { gone <- reader.uplinks[left.id] == nil }
+		return <-gone
+	})
+	stall.Unlock()
+	if err := <-answers; err != nil {
+		t.Errorf("the lane accepted the payment, and the client was told: %v", err)
+	}
+	r.await("the old link end", true, func() bool { return !left.link.Send(nil) })
+}
