@@ -4,4 +4,6 @@ package suspend
 
 import "time"
 
-func sinceBoot() time.Duration { return monotonic() }
+func monotonic() time.Duration { return 0 }
+
+func sinceBoot() time.Duration { return 0 }

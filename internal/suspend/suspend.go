@@ -12,12 +12,8 @@ import (
 var host = newMeter(monotonic, sinceBoot)
 
 // Total returns how long the host has been suspended since the program began. It never falls.
-// It costs one system call. Only Linux tells, so elsewhere it is 0.
+// It costs two system calls. Only Linux tells, so elsewhere it is 0.
 func Total() time.Duration { return host.total() }
-
-var began = time.Now()
-
-func monotonic() time.Duration { return time.Since(began) }
 
 // A meter compares two clocks that differ only in that boot runs on during a suspension.
 type meter struct {

@@ -2,6 +2,7 @@ package suspend
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -19,10 +20,11 @@ func TestOnlyASuspensionCountsHoweverSlowlyTheClocksAreRead(t *testing.T) {
 }
 
 func TestAHostThatIsAwakeHasNotBeenSuspended(t *testing.T) {
-	time.Sleep(time.Millisecond)
-	if total := Total(); total != 0 {
-		t.Errorf("the total is %v", total)
-	}
+	synctest.Test(t, func(t *testing.T) { // whose false clock must not count
+		if total := Total(); total != 0 {
+			t.Errorf("the total is %v", total)
+		}
+	})
 }
 
 func BenchmarkTotal(b *testing.B) {
