@@ -258,11 +258,16 @@ func (n *Network) EditsAfter(epoch Epoch) (edits []Edit) {
 	return edits
 }
 
-// Follow returns the network that the proofs lead to, or n itself if they do not lead beyond it. They may
+// Follow returns the network that the proofs lead to, or n itself if they do not lead beyond it. Their epochs must rise. They may
 // repeat epochs that n has. They may replace some only if they lead to a restart that is later than all of those.
 func (n *Network) Follow(proofs ...*EpochProof) (*Network, error) {
 	if slices.ContainsFunc(proofs, func(p *EpochProof) bool { return p.decision() == nil }) {
 		return nil, fmt.Errorf("%w: it is not the proof of an epoch", ErrProof)
+	}
+	for i := 1; i < len(proofs); i++ {
+		if proofs[i].decision().Epoch <= proofs[i-1].decision().Epoch {
+			return nil, fmt.Errorf("%w: the epochs do not rise", ErrProof)
+		}
 	}
 	if len(proofs) == 0 || proofs[len(proofs)-1].decision().Epoch <= n.Epoch {
 		return n, nil

@@ -381,3 +381,11 @@ func FuzzEpochProofs(f *testing.F) {
 		}
 	})
 }
+
+// Rival proofs could otherwise undo each other in turn, and be verified thousands of times in one list.
+func TestProofsOfEpochsMustRise(t *testing.T) {
+	network, node := newNode(replica.Options{})
+	node.ChangeValidators(network.Rekey(0))
+	proof := node.Network().ProofsAfter(0)[0]
+	expectError(t, "one proof twice", network.NewNode(replica.Options{}).Learn(proof, proof), chain.ErrProof)
+}

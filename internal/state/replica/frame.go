@@ -135,6 +135,9 @@ func (r *Reader) decode(parent *Executed, h *chain.Header, data []byte, runLengt
 	if count > chain.MaxPartialPayments || count*minReceiptSize > len(data) {
 		return Decoded{}, fmt.Errorf("%w: too many receipts", chain.ErrMalformed)
 	}
+	if len(data) > count*chain.MaxPaymentSize+min(count*chain.MaxActPaymentSize, chain.MaxValidators*chain.MaxLaneActBytes) {
+		return Decoded{}, fmt.Errorf("%w: more bytes than so many receipts can have", chain.ErrMalformed)
+	}
 	f, d := &chain.Frame{Header: *h, Receipts: make([]chain.Receipt, count)}, chain.NewDecoder(data)
 	parties, named := make([]ledger.Parties, count), true
 	for first := 0; first < count; first += runLength {

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -42,5 +43,26 @@ func TestOnlyOneOfTwoRivalRefundsExecutes(t *testing.T) {
 	}
 	if answer, err := node.Payment(network.ID(rival), 0, false); err != nil || answer.Receipt.Purchase != first {
 		t.Fatalf("the loser is told %+v, %v, and not of the refund that executed", answer.Receipt, err)
+	}
+}
+
+// A frame that names an account which the node has yet to open is kept as it came, unchecked.
+func TestAFrameIsNoLongerThanItsHeaderAllows(t *testing.T) {
+	network, node := newNode(replica.Options{})
+	act := network.Act(0, &chain.SetReserve{})
+	for act.Size() < chain.MaxOperators*96 {
+		act.Approvals = append(act.Approvals, chain.Approval{Key: chain.PublicKey{0xff, 0xff, byte(len(act.Approvals))}})
+	}
+	slices.SortFunc(act.Approvals, func(a, b chain.Approval) int { return slices.Compare(a.Key[:], b.Key[:]) })
+	frame := node.Build(false).Frame
+	frame.Receipts = slices.Repeat([]chain.Receipt{act.Payment(0, 1).Unexecuted()}, 1000)
+	frame.Header.Count = uint32(len(frame.Receipts))
+	for i := range frame.Receipts {
+		frame.Receipts[i].Outcome = chain.Paid
+	}
+	frame.Header.Receipts = chain.ReceiptsRoot(frame.Receipts)
+	data := node.AppendFrame(nil, &frame)
+	if _, err := node.DecodeFrame(data); !errors.Is(err, chain.ErrMalformed) {
+		t.Errorf("%d bytes for %d receipts gave %v", len(data), len(frame.Receipts), err)
 	}
 }
