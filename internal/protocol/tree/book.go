@@ -94,6 +94,16 @@ func (b *book) pick(now, patience time.Duration, nearest bool) (best *candidate)
 	return best
 }
 
+// pickSeed returns the seed that was tried longest ago, of those that can be dialled now, or nil.
+func (b *book) pickSeed(now time.Duration) (best *candidate) {
+	for _, c := range b.candidates {
+		if c.seed && !c.linked && now >= c.resting && (best == nil || c.tried < best.tried) {
+			best = c
+		}
+	}
+	return best
+}
+
 func (c *candidate) fail(now time.Duration) {
 	c.resting = max(c.resting, now+min(firstRest<<min(c.failures, 8), longestRest))
 	c.failures++

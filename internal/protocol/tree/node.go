@@ -76,6 +76,7 @@ type Node struct {
 	sightings     sightings
 	watch         watch
 	search        search
+	turns         turns
 	forced, dials debt
 
 	stepped, calmUntil time.Duration
@@ -87,7 +88,7 @@ func NewNode(id ID, seeds []string, progress Progress) *Node {
 	random := rand.New(rand.NewPCG(uint64(id), 0))
 	n := &Node{
 		id: id, random: random, book: book{random: random}, progress: progress,
-		path: []ID{id}, vouched: never, advanced: never, due: never, stepped: never,
+		path: []ID{id}, vouched: never, advanced: never, due: never, stepped: never, turns: turns{spent: map[string]time.Duration{}},
 	}
 	for _, url := range slices.Compact(slices.Sorted(slices.Values(seeds))) {
 		n.book.candidates = append(n.book.candidates, newCandidate(url, true))
@@ -159,7 +160,7 @@ func (n *Node) Answered(now time.Duration, link Link, granted bool) {
 	}
 	n.search.renew(now)
 	// The first partial block takes a few round trips, while TCP's window grows.
-	n.watch = watch{since: now + 2*from.best().roundTrip}
+	n.watch = watch{since: now + 2*n.watch.roundTrip}
 }
 
 func (n *Node) takeUpstream(other *neighbour) {
@@ -199,8 +200,13 @@ func (n *Node) Advanced(now time.Duration, link Link, progress Progress) {
 	}
 }
 
-// Loading reports that a snapshot is arriving at a fair rate, which excuses a head that stands still.
-func (n *Node) Loading(now time.Duration) { n.watch = watch{since: now + loadingGrace} }
+// Loading reports that a snapshot is arriving at a fair rate. That excuses a head
+// that stands still, if the node is so far behind that a snapshot is worth having.
+func (n *Node) Loading(now time.Duration) {
+	if n.deficit() > SnapshotGain {
+		n.watch.since = now + loadingGrace
+	}
+}
 
 // Closed reports that a link or a dial has ended.
 func (n *Node) Closed(now time.Duration, link Link) {
@@ -222,6 +228,7 @@ func (n *Node) Step(now time.Duration) (actions []Action, again time.Duration) {
 	if n.stepped != never && now-n.stepped > pausedAfter {
 		n.calmUntil = now + wakingGrace
 	}
+	n.chargeTurns(now)
 	n.stepped = now
 	if now >= n.calmUntil {
 		n.judgeRace(now)

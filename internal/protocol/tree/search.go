@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -92,7 +93,7 @@ func (n *Node) need(now time.Duration) need {
 		return abandoned
 	case usable == 0 && !served:
 		return starved
-	case n.due != never && now-n.due > staleIdle && now > n.watch.since:
+	case now > n.watch.since && (n.due != never && now-n.due > staleIdle || n.turns.overdue(now)):
 		return starved // whatever the neighbours claim
 	case served && n.search.displaced(now, n.upstream.delay()):
 		return displaced
@@ -132,7 +133,11 @@ func (n *Node) explore(now time.Duration) {
 	}
 	for i := range min(dials, maxNeighbours-len(n.neighbours)) {
 		// The nearest candidates sit at the top of the tree, and may have failed together.
-		if c := n.book.pick(now, tempo.patience, i == 0 && (need != regional || s.rounds%2 == 1)); c != nil {
+		c := n.book.pick(now, tempo.patience, i == 0 && (need != regional || s.rounds%2 == 1))
+		if i == 0 && n.turns.overdue(now) && n.random.IntN(2) == 0 {
+			c = cmp.Or(n.book.pickSeed(now), c) // Liars may have filled the book.
+		}
+		if c != nil {
 			n.dial(now, c)
 		}
 	}
@@ -164,13 +169,13 @@ func (n *Node) dial(now time.Duration, c *candidate) {
 // prune gives up one dial that hangs, or the worst standby that has had its trial if there are too many.
 func (n *Node) prune(now time.Duration) {
 	var worst *neighbour
-	spare, timeout, remote := 0, dialTimeout, n.remoteStandby(now)
+	spare, timeout, remote, next := 0, dialTimeout, n.remoteStandby(now), n.nextInTurn(now)
 	if len(n.neighbours) > maxNeighbours-eagerDials {
 		timeout = dialHurry
 	}
 	for _, other := range n.neighbours {
 		switch {
-		case n.Follows(other.link) || other == n.asked || other == remote:
+		case n.Follows(other.link) || other == n.asked || other == remote || other == next:
 		case !other.measured() && now-other.dialled > timeout:
 			other.candidate.fail(now)
 			n.drop(now, other, 0, "it did not answer")

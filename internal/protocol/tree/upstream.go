@@ -1,6 +1,13 @@
 package tree
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
+
+// SnapshotGain is how many partial blocks a snapshot must save. Short of
+// that, replaying is quick enough and spares the node's clients a reset.
+const SnapshotGain = 300
 
 const (
 	// lateAfter is how long another neighbour may be ahead, beyond what is usual, while the upstream delivers nothing.
@@ -23,6 +30,7 @@ const (
 	moveDamping  = 40
 
 	answerTimeout = 250 * time.Millisecond
+	maxRoundTrip  = time.Second
 	refusalRest   = 500 * time.Millisecond
 	faultRest     = 3 * time.Second
 	// For this long, an upstream that failed us or was late costs faultPenalty more, however near it says it is.
@@ -66,11 +74,13 @@ type watch struct {
 	// asked is when the last Follow was sent, and toRace whether the upstream was to stay.
 	asked  time.Duration
 	toRace bool
+	// roundTrip is that to whom it was sent, as it was then. By its echoes a neighbour can claim any, and so any patience.
+	roundTrip time.Duration
 }
 
 func (n *Node) chooseUpstream(now time.Duration) {
 	if n.asked != nil {
-		if now-n.watch.asked <= answerTimeout+2*n.asked.best().roundTrip {
+		if now-n.watch.asked <= answerTimeout+2*n.watch.roundTrip {
 			return
 		}
 		n.drop(now, n.asked, faultRest, "it did not answer")
@@ -79,6 +89,10 @@ func (n *Node) chooseUpstream(now time.Duration) {
 		if best := n.bestOffer(now, true, false); best != nil {
 			n.ask(now, best, true, "no upstream")
 		}
+		return
+	}
+	if next := n.nextInTurn(now); next != nil && now >= n.watch.since {
+		n.ask(now, next, true, "the last one has had its turn, and this node is still behind")
 		return
 	}
 	if n.late(now) {
@@ -153,7 +167,7 @@ func (n *Node) improve(now time.Duration) {
 	best := n.bestOffer(now, false, false)
 	switch {
 	case best == nil || !best.sound(now) || now < w.since || n.race.second != nil || n.deficit() > catchingUp ||
-		n.forced.excess(now, freeMoves*moveCost) > 0 ||
+		n.forced.excess(now, freeMoves*moveCost) > 0 || n.turns.taken(best) > n.turns.taken(up) ||
 		!n.worthMoving(n.offer(now, best)):
 		w.moveAt = 0
 	case w.moveAt == 0:
@@ -190,7 +204,7 @@ func (n *Node) bestOffer(now time.Duration, urgent, mustBeAhead bool) (best *nei
 		if !other.ahead() && (mustBeAhead || !other.sound(now)) {
 			continue
 		}
-		if best == nil || n.offer(now, other) < n.offer(now, best) {
+		if best == nil || cmp.Or(n.turns.taken(other)-n.turns.taken(best), cmp.Compare(n.offer(now, other), n.offer(now, best))) < 0 {
 			best = other
 		}
 	}
@@ -214,5 +228,6 @@ func (n *Node) offer(now time.Duration, other *neighbour) time.Duration {
 
 func (n *Node) ask(now time.Duration, other *neighbour, urgent bool, reason string) {
 	n.asked, n.watch.asked, n.watch.toRace = other, now, false
+	n.watch.roundTrip = min(other.best().roundTrip, maxRoundTrip)
 	n.actions = append(n.actions, Action{Verb: Follow, Link: other.link, URL: other.candidate.url, Urgent: urgent, Reason: reason})
 }
