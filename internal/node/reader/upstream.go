@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"kestrel/api"
@@ -15,7 +18,6 @@ import (
 	"kestrel/client"
 	"kestrel/internal/node/relay"
 	"kestrel/internal/state/replica"
-	"kestrel/internal/transport/direct"
 	"kestrel/internal/transport/socket"
 )
 
@@ -28,6 +30,8 @@ const (
 	// maxTokens allows for a block of the most sub-blocks. Without it, a short
 	// list of empty objects would decode into gigabytes of structures.
 	maxTokens = 1 << 16
+	// maxAnswerSize holds the sub-blocks of a block of about 200,000 payments.
+	maxAnswerSize = 64 << 20
 )
 
 // A node is the read node as the API sees it.
@@ -96,6 +100,9 @@ func (n *node) subBlocks(ctx context.Context, params api.BlockParams) (api.Block
 }
 
 func commitsTo(network *chain.Network, header *chain.Header, theirs *api.Partial) bool {
+	if len(theirs.SubBlocks) > chain.MaxPartialSubBlocks {
+		return false
+	}
 	partial := chain.Partial{Marks: theirs.Marks}
 	for _, encoded := range theirs.SubBlocks {
 		sub, err := chain.Decode[chain.SubBlock](encoded)
@@ -121,15 +128,46 @@ func (n *node) ask(ctx context.Context, method string, params, result any) *api.
 	}
 	ctx, cancel := context.WithTimeout(ctx, questionTimeout)
 	defer cancel()
-	conn, err := client.DialWithToken(direct.Using(ctx, n.DialerFor(upstream)), upstream, n.credentials.TLS, n.credentials.Token)
+	return n.call(ctx, upstream, method, params, result)
+}
+
+// call makes one call over HTTP. A client.Conn would not do: it trusts its node not to send what takes gigabytes to decode.
+func (n *node) call(ctx context.Context, upstream, method string, params, result any) *api.Error {
+	answer := struct {
+		Result any        `json:"result"`
+		Error  *api.Error `json:"error"`
+	}{Result: result}
+	text, err := n.post(ctx, upstream, method, params)
 	if err == nil {
-		defer conn.Close()
-		err = conn.Call(ctx, method, params, &bounded{result})
+		err = client.Decode(text, &bounded{&answer})
 	}
-	if answer, ok := errors.AsType[*api.Error](err); ok || err == nil {
-		return answer
+	if err != nil {
+		return api.Errorf(api.CodeCutOff, "asking the upstream: %.500v", err)
 	}
-	return api.Errorf(api.CodeCutOff, "asking the upstream: %v", err)
+	return answer.Error
+}
+
+func (n *node) post(ctx context.Context, upstream, method string, params any) ([]byte, error) {
+	body, err := json.Marshal(struct {
+		Version string `json:"jsonrpc"`
+		ID      int    `json:"id"`
+		Method  string `json:"method"`
+		Params  any    `json:"params,omitzero"`
+	}{"2.0", 1, method, params})
+	if err != nil {
+		return nil, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, upstream, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	n.credentials.Authorize(request.Header).Set("Content-Type", "application/json")
+	response, err := n.ClientFor(upstream).Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	return io.ReadAll(http.MaxBytesReader(nil, response.Body, maxAnswerSize))
 }
 
 // bounded decodes an answer of at most maxTokens.

@@ -1,11 +1,14 @@
 package reader
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"reflect"
 	"slices"
 	"strings"
@@ -21,6 +24,7 @@ import (
 	"kestrel/internal/node/relay"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/transport/socket"
 )
 
 // A root stands in for a validator that holds some evidence.
@@ -124,5 +128,28 @@ func TestAShortAnswerCannotDecodeIntoAHugeOne(t *testing.T) {
 		if (err == nil) != fits || (len(block.Partials) > 0) != fits {
 			t.Errorf("%d partial blocks: %d decoded, %v", count, len(block.Partials), err)
 		}
+	}
+}
+
+func TestNoPartOfAnUpstreamsAnswerIsUnbounded(t *testing.T) {
+	network := chaintest.NewNetwork(3, 2, 1000)
+	own := network.NewNode(replica.Options{})
+	follower := relay.NewFollower(relay.FollowerConfig{Genesis: network.Genesis, Store: own.Store, Replica: own.Writer, Log: slog.New(slog.DiscardHandler)})
+	n := newNode(follower, own.Reader, socket.Credentials{})
+	for want, answer := range map[string]http.HandlerFunc{
+		"too many parts": func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprint(w, `{"params":{"event":{"receipts":[{}`+strings.Repeat(",{}", maxTokens)+`]}}}`)
+		},
+		"too large": func(w http.ResponseWriter, _ *http.Request) {
+			for spaces, err := bytes.Repeat([]byte{' '}, 1<<20), error(nil); err == nil; {
+				_, err = w.Write(spaces)
+			}
+		},
+	} {
+		upstream := httptest.NewServer(answer)
+		if err := n.call(t.Context(), upstream.URL, api.MethodEvidence, nil, new(api.EvidenceList)); err == nil || !strings.Contains(err.Message, want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+		upstream.Close()
 	}
 }

@@ -16,7 +16,10 @@ var errOutOfTurn = errors.New("a snapshot came from the second of two streams, o
 type download struct {
 	from    tree.Link
 	started time.Duration
-	bytes   int
+	// bytes counts all that has come, and certified what has come under a head that was found true.
+	bytes, certified int
+	// loaded says that this upstream has already brought a whole snapshot.
+	loaded bool
 	// question asks the upstream to prove that the snapshot extends our chain, and proof is its answer.
 	question *wantAncestor
 	proof    *chain.Ancestor
@@ -28,8 +31,10 @@ const (
 	downloadRate  = 256 << 10
 )
 
-func (d *download) brisk(now time.Duration) bool {
-	return (now-d.started-downloadGrace).Seconds()*downloadRate <= float64(d.bytes)
+// excuses reports whether the download is a reason for our head to stand still. An upstream's
+// second is none: every block has a true snapshot, so it could send one after another for ever.
+func (d *download) excuses(now time.Duration) bool {
+	return !d.loaded && (now-d.started-downloadGrace).Seconds()*downloadRate <= float64(d.certified)
 }
 
 // load takes a chunk of a snapshot. An upstream may begin only once, or it could keep us loading for ever.
@@ -39,19 +44,23 @@ func (f *Follower) load(from *uplink, piece *chunk) error {
 	case from.id != f.node.Upstream():
 		return errOutOfTurn
 	case first && (piece.at.Offset == 0 || piece.at == snapshot.Resume()):
-		f.download = download{from: from.id, started: now}
+		f.download = download{from: from.id, started: now, loaded: f.download.loaded}
 	case first || piece.at != next:
 		return errOutOfTurn
 	}
 	if err := snapshot.Add(piece.at, piece.data); err != nil {
 		return err
 	}
-	if f.download.bytes += len(piece.data); f.download.brisk(now) {
+	at, certified := snapshot.Position()
+	if f.download.bytes += len(piece.data); certified {
+		f.download.certified += len(piece.data)
+	}
+	if f.download.excuses(now) {
 		f.node.Loading(now)
 	}
 	// The stream has ended, so our lock stays where it is until the snapshot is loaded.
 	locked := f.progress().Locked
-	if at, ok := snapshot.Position(); ok && f.download.question == nil && locked > 0 && at.Seq > locked {
+	if certified && f.download.question == nil && locked > 0 && at.Seq > locked {
 		f.download.question = &wantAncestor{seq: locked, descendant: at.Seq}
 		from.send(f.download.question.encode())
 	}
@@ -75,12 +84,14 @@ func (f *Follower) restore(from *uplink) error {
 	if !f.config.Replica.Download().Complete() || d.question != nil && d.proof == nil {
 		return nil
 	}
-	f.download = download{}
+	f.download = download{loaded: true}
 	if err := f.config.Replica.Restore(d.proof); err != nil {
 		return err
 	}
 	f.config.Log.Info("loaded a snapshot", "seq", f.progress().Locked, "bytes", d.bytes, "from", from.url)
-	f.node.Loading(f.server.now())
+	if !d.loaded {
+		f.node.Loading(f.server.now())
+	}
 	f.follow(from, true)
 	return nil
 }

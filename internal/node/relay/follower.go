@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
+	"net/http"
 	"net/netip"
 	"runtime"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"kestrel/api"
@@ -68,6 +70,7 @@ type Follower struct {
 	events     chan event
 	calls      chan func()
 	group      sync.WaitGroup
+	learning   *semaphore.Weighted // is held by the link that is reading proofs of epochs
 	moves      prometheus.Counter
 	lies       prometheus.Counter
 	stripings  prometheus.Counter
@@ -102,6 +105,7 @@ func NewFollower(config FollowerConfig) *Follower {
 		outOfOrder: direct.OutOfOrder,
 		events:     make(chan event, eventQueue),
 		calls:      make(chan func()),
+		learning:   semaphore.NewWeighted(1),
 		chooser:    branch.NewChooser(config.Replica),
 		uplinks:    map[tree.Link]*uplink{},
 		refusals:   rate.Sometimes{Interval: 10 * time.Second},
@@ -130,8 +134,8 @@ func NewFollower(config FollowerConfig) *Follower {
 // Server returns the Server for those who follow this read node.
 func (f *Follower) Server() *Server { return f.server }
 
-// DialerFor returns the dialer for a neighbour's URL. Every connection needs it, since a name may resolve elsewhere the next time.
-func (f *Follower) DialerFor(url string) *net.Dialer { return f.dialler.dialerFor(url) }
+// ClientFor returns the client for a neighbour's URL. Every request needs it, since a name may resolve elsewhere the next time.
+func (f *Follower) ClientFor(url string) *http.Client { return f.dialler.client(url) }
 
 // Health is as in rpc.Node.
 func (f *Follower) Health() rpc.Health {
@@ -241,6 +245,7 @@ func (f *Follower) perform(ctx context.Context, now time.Duration, action tree.A
 		f.config.Log.Info("asking to follow", "url", action.URL, "reason", action.Reason)
 		f.follow(to, action.Urgent)
 	case tree.Unfollow:
+		to.followed.Store(false)
 		to.send(unfollow{}.encode())
 	case tree.Close:
 		f.config.Log.Debug("closing a link", "url", action.URL, "reason", action.Reason)
@@ -251,6 +256,7 @@ func (f *Follower) perform(ctx context.Context, now time.Duration, action tree.A
 
 func (f *Follower) follow(to *uplink, urgent bool) {
 	order := &follow{urgent: urgent, locked: f.progress().Locked, snapshot: f.config.Replica.Download().Resume(), cursor: f.chooser.Cursor()}
+	to.followed.Store(true)
 	to.send(order.encode())
 }
 

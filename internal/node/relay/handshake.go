@@ -53,9 +53,9 @@ const (
 var (
 	serverLimits   = link.Limits{Message: maxUpward, Queue: 2 * maxDownward, Silence: silence}
 	followerLimits = link.Limits{Message: maxDownward, Queue: 4 << 20, Silence: silence}
-	// A subflow carries pieces of messages down, and only acknowledgements up.
+	// A subflow carries pieces of messages down, and only acknowledgements up. The largest message makes at least nine pieces.
 	serverSubflowLimits   = link.Limits{Message: 16, Queue: maxDownward, Silence: subflowSilence}
-	followerSubflowLimits = link.Limits{Message: maxDownward / 4, Queue: 1 << 20, Silence: subflowSilence}
+	followerSubflowLimits = link.Limits{Message: maxDownward / 8, Queue: 1 << 20, Silence: subflowSilence}
 )
 
 // CheckURL reports whether a URL can name a node: a scheme and a host, and
@@ -93,7 +93,9 @@ func (d *dialler) client(address string) *http.Client {
 		return direct.DialWith(ctx, dialer, network, address)
 	}
 	return &http.Client{
-		Transport:     &http.Transport{DialContext: dial, TLSClientConfig: d.credentials.TLS, DisableKeepAlives: true, MaxResponseHeaderBytes: 16 << 10},
+		Transport: &http.Transport{
+			DialContext: dial, TLSClientConfig: d.credentials.TLS, DisableKeepAlives: true, DisableCompression: true, MaxResponseHeaderBytes: 16 << 10,
+		},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 }

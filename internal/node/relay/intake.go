@@ -7,7 +7,6 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/branch"
-	"kestrel/internal/protocol/fork"
 	"kestrel/internal/state/replica"
 )
 
@@ -22,20 +21,18 @@ func (f *Follower) handle(e event) {
 	case connected:
 		f.node.Connected(from.id)
 	case closed:
-		f.closed(from, message.err)
+		if refusal, ok := errors.AsType[rejected](message.err); ok {
+			err = refusal.error
+		} else {
+			f.closed(from, message.err)
+		}
 	case referrals:
 		f.node.Referred(f.server.now(), message)
 	case grant:
 		f.node.Answered(f.server.now(), from.id, bool(message))
+		from.followed.Store(f.node.Follows(from.id))
 	case *status:
 		err = f.hear(from, message)
-	case *chain.EpochProofs:
-		err = f.config.Replica.Learn(*message...)
-	case *fork.Message:
-		var reply *fork.Message
-		if reply, err = fork.Receive(f.config.Replica.Reader, message); reply != nil {
-			from.sendFork(reply)
-		}
 	default:
 		if answer, ok := message.(*ancestorAnswer); ok {
 			from.questions.answer(answer)
@@ -51,7 +48,8 @@ func (f *Follower) handle(e event) {
 	case errors.Is(err, branch.ErrFalseOutcome):
 		f.falseOutcomes.Inc()
 		f.refusals.Do(func() { f.config.Log.Warn("a proposer has signed a false outcome", "error", err, "url", from.url) })
-	case errors.Is(err, branch.ErrDetached) || errors.Is(err, replica.ErrOldSnapshot) || errors.Is(err, errOutOfTurn) || errors.Is(err, chain.ErrEpoch):
+	case errors.Is(err, branch.ErrDetached) || errors.Is(err, branch.ErrUncertified) ||
+		errors.Is(err, replica.ErrOldSnapshot) || errors.Is(err, errOutOfTurn) || errors.Is(err, chain.ErrEpoch):
 		f.closed(from, err)
 	case errors.Is(err, replica.ErrUnprovenSnapshot) || errors.Is(err, replica.ErrFork):
 		f.refusals.Do(func() {
@@ -106,16 +104,13 @@ func (f *Follower) takeFrame(message frame) error {
 }
 
 func (f *Follower) closed(from *uplink, err error) {
-	if _, ok := errors.AsType[garbled](err); ok {
-		f.lied(from, err)
-		return
+	text := fmt.Sprintf("%.500v", err) // It may quote the neighbour, who could otherwise fill the log.
+	if f.node.Follows(from.id) {
+		f.config.Log.Info("lost the upstream", "url", from.url, "error", text)
 	}
-	if from.id == f.node.Upstream() {
-		f.config.Log.Info("lost the upstream", "url", from.url, "error", err)
-	}
-	if _, ok := errors.AsType[mismatch](err); ok && err.Error() != f.complaint {
-		f.complaint = err.Error()
-		f.config.Log.Warn("cannot follow a node", "url", from.url, "error", err)
+	if _, ok := errors.AsType[mismatch](err); ok && text != f.complaint {
+		f.complaint = text
+		f.config.Log.Warn("cannot follow a node", "url", from.url, "error", text)
 	}
 	f.node.Closed(f.server.now(), from.id)
 	from.cancel()

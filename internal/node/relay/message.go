@@ -40,6 +40,8 @@ const (
 const (
 	maxReferrals = 12
 	maxURL       = 256
+	// maxChunk bounds the work that one message of a snapshot can give the replica's writer.
+	maxChunk = 64 << 10
 	// maxError bounds what an upstream can make us pass on to a client. JSON may spell a byte with six.
 	maxError = 8 << 10
 	// maxMicroseconds keeps sums of a few times from overflowing.
@@ -253,7 +255,7 @@ func decodeDownward(data []byte, r *replica.Reader) (message any, err error) {
 		c := new(chunk)
 		c.at.Read(d)
 		c.data = d.Rest()
-		d.Require(len(c.data) > 0, "an empty chunk")
+		d.Require(len(c.data) > 0 && len(c.data) <= maxChunk, "a chunk that is empty or too long")
 		message = c
 	case kindReferrals:
 		message = readReferrals(d)

@@ -15,10 +15,8 @@ import (
 
 const (
 	// A partial block within liveWindow of the head is live. Older ones are catching up.
-	liveWindow = 16
-	// snapshotGain is how many partial blocks a snapshot must save. Short of
-	// that, replaying is quick enough and spares the follower's clients a reset.
-	snapshotGain = 300
+	liveWindow   = 16
+	snapshotGain = tree.SnapshotGain
 
 	// A chunk is small, since on a thin link all else waits behind it.
 	chunkSize    = 8 << 10

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
@@ -42,6 +43,8 @@ type rig struct {
 	trusted Networks
 	// suspended is how long the read nodes' host is said to have been suspended.
 	suspended atomic.Int64
+	// log, if set, is that of the read nodes.
+	log *slog.Logger
 }
 
 func newRig(t *testing.T, options replica.Options) *rig {
@@ -113,7 +116,7 @@ func (r *rig) readerOn(node *chaintest.Node, seeds ...string) *reader {
 	server := r.server()
 	follower := NewFollower(FollowerConfig{
 		Genesis: r.network.Genesis, Store: node.Store, Replica: node.Writer, Seeds: seeds,
-		Advertise: "http://" + server.Listener.Addr().String(), Trusted: r.trusted, Log: quiet,
+		Advertise: "http://" + server.Listener.Addr().String(), Trusted: r.trusted, Log: cmp.Or(r.log, quiet),
 	})
 	follower.server.suspended = func() time.Duration { return time.Duration(r.suspended.Load()) }
 	if r.outOfOrder != nil {

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/node/priority"
@@ -24,6 +26,12 @@ const (
 	// submitTimeout is as long as a verdict from the chain itself may take.
 	submitTimeout = 1500 * time.Millisecond
 	retryHint     = 100 * time.Millisecond
+
+	// What is not the stream, nor the answer to a payment, is read at no more than chatterRate units a second, after a burst.
+	// A message is one unit, and another for each chatterUnit bytes. An honest neighbour needs about a tenth of that.
+	chatterRate  = 256
+	chatterBurst = 4 * chatterRate
+	chatterUnit  = 4 << 10
 )
 
 // An uplink is the Follower's end of one link.
@@ -34,6 +42,10 @@ type uplink struct {
 	// link is set before the connected event.
 	link *link.Link
 
+	// followed says that we have asked for the stream, and still want it.
+	followed atomic.Bool
+	chatter  *rate.Limiter
+
 	lastID  atomic.Uint64
 	pending *transit.Table[uint64]
 	// questions are those of our own followers.
@@ -41,7 +53,10 @@ type uplink struct {
 }
 
 func newUplink(id tree.Link, url string, cancel context.CancelFunc) *uplink {
-	return &uplink{id: id, url: url, cancel: cancel, pending: transit.NewTable[uint64](maxSubmits, submitTimeout), questions: newForwarded()}
+	return &uplink{
+		id: id, url: url, cancel: cancel, chatter: rate.NewLimiter(chatterRate, chatterBurst),
+		pending: transit.NewTable[uint64](maxSubmits, submitTimeout), questions: newForwarded(),
+	}
 }
 
 // An event is a downward message, or one of the following, for the Follower's goroutine.
@@ -65,8 +80,8 @@ func work(history bool, do func()) {
 type (
 	connected struct{}
 	closed    struct{ err error }
-	// garbled wraps the error about a message that did not decode.
-	garbled struct{ error }
+	// rejected wraps the error about a message that was refused before it reached the Follower's goroutine.
+	rejected struct{ error }
 )
 
 // A downstream reads what comes down one uplink, off the Follower's goroutine.
@@ -119,20 +134,77 @@ func (d *downstream) postEvent(ctx context.Context, e event) {
 	}
 }
 
-func (d *downstream) take(ctx context.Context, data []byte) error {
+// take checks all that it can on the link's own goroutine. So a neighbour's flood slows only
+// its own link, and nothing waits in the Follower's queue that could be larger than a true partial block.
+func (d *downstream) take(ctx context.Context, data []byte) (err error) {
+	switch data[0] {
+	case kindFrame, kindCertificate, kindChunk:
+		return d.takeStream(ctx, data)
+	case kindEpochs:
+		err = d.takeEpochs(ctx, data)
+	default:
+		err = d.takeMessage(ctx, data, false)
+	}
+	if data[0] == kindAnswer {
+		return err
+	}
+	// Paying afterwards lets the proofs of a long history of epochs through at once.
+	for units := 1 + len(data)/chatterUnit; units > 0 && err == nil; units -= chatterBurst {
+		err = d.chatter.WaitN(ctx, min(units, chatterBurst))
+	}
+	return err
+}
+
+// takeStream decodes a partial block only if it is wanted, and its signed header says how large it is.
+func (d *downstream) takeStream(ctx context.Context, data []byte) error {
+	wanted, r := d.followed.Load(), d.follower.config.Replica.Reader
+	if data[0] == kindFrame {
+		header := chain.NewDecoder(data[1:])
+		if d.lastHeader.Read(header); header.Failed() {
+			return rejected{header.Finish()}
+		}
+		if wanted = wanted && d.lastHeader.Seq > r.Tips().Locked.Seq; wanted {
+			if err := r.Network().VerifyHeader(&d.lastHeader); err != nil {
+				return rejected{err}
+			}
+		}
+	}
+	if !wanted {
+		return nil // An honest node may have sent it before it heard from us.
+	}
+	return d.takeMessage(ctx, data, d.history && data[0] != kindChunk)
+}
+
+// takeEpochs waits for its turn among the links, because false proofs can decode into thirty times their size.
+func (d *downstream) takeEpochs(ctx context.Context, data []byte) error {
+	if err := d.follower.learning.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer d.follower.learning.Release(1)
+	return d.takeMessage(ctx, data, false)
+}
+
+func (d *downstream) takeMessage(ctx context.Context, data []byte, history bool) error {
 	var message any
 	var err error
-	history := d.history && (data[0] == kindFrame || data[0] == kindCertificate)
-	work(history, func() { message, err = decodeDownward(data, d.follower.config.Replica.Reader) })
+	r := d.follower.config.Replica.Reader
+	work(history, func() { message, err = decodeDownward(data, r) })
 	if err != nil {
-		return garbled{err}
+		return rejected{err}
 	}
 	switch message := message.(type) {
 	case *answer:
 		d.pending.Answer(message.id, message.acceptance, message.err)
 		return nil
+	case *chain.EpochProofs:
+		return reject(r.Learn(*message...))
+	case *fork.Message:
+		reply, err := fork.Receive(r, message)
+		if reply != nil {
+			d.sendFork(reply)
+		}
+		return reject(err)
 	case frame:
-		d.lastHeader = message.Header
 		d.history = d.follower.yielding.note(d.follower.server.now(), message.Header.Seq+liveWindow < d.head)
 		d.watchForLoss(ctx)
 	case *chunk:
@@ -145,6 +217,13 @@ func (d *downstream) take(ctx context.Context, data []byte) error {
 	}
 	d.postEvent(ctx, event{from: d.uplink, message: message, history: history})
 	return nil
+}
+
+func reject(err error) error {
+	if err == nil {
+		return nil
+	}
+	return rejected{err}
 }
 
 // watchForLoss opens subflows once the link proves lossy. It carries on with however many

@@ -18,8 +18,12 @@ import (
 
 // ErrDetached means that a partial block or certificate does not connect to the
 // chain. An honest relay can cause it; the cure is to follow again from Cursor.
-// Every other error of this package but ErrFalseOutcome, replica.ErrFork and chain.ErrEpoch means that the sender lied.
+// Every other error of this package but ErrUncertified, ErrFalseOutcome, replica.ErrFork and chain.ErrEpoch means that the sender lied.
 var ErrDetached = errors.New("it does not connect to this chain")
+
+// ErrUncertified means that a partial block lies too far beyond the last lock. The certificates
+// may have been withheld further up, so the cure is to follow another relay.
+var ErrUncertified = errors.New("too many partial blocks have come without a certificate")
 
 // ErrFalseOutcome means that a proposer has signed a receipt which execution does not give.
 // An honest relay can have passed that on, since it does so before it executes.
@@ -28,6 +32,10 @@ var ErrFalseOutcome = ledger.ErrFalseReceipt
 // maxRival bounds a rival branch. Real ones are a few partial blocks long, since
 // proposers stop when nothing locks.
 const maxRival = 64
+
+// maxUnlocked bounds the partial blocks beyond the last lock, which all stay in memory. A proposer makes
+// fewer than ten, but a validator that has caught up may lack the certificates for up to 192 in a row.
+const maxUnlocked = 256
 
 // A Chooser keeps a replica on the best branch that it has been shown. The caller commits the store.
 type Chooser struct {
@@ -65,6 +73,9 @@ func (c *Chooser) Frame(frame replica.Decoded) error {
 	}
 	head := c.replica.Head()
 	if header.Parent == head.Header.Hash {
+		if header.Seq > c.replica.Locked().Header.Seq+maxUnlocked {
+			return fmt.Errorf("partial block %d: %w", header.Seq, ErrUncertified)
+		}
 		frame, err := c.replica.Complete(head, frame)
 		if err != nil {
 			return err

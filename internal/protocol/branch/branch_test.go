@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/protocol/branch"
@@ -253,4 +254,27 @@ func TestFalseReceiptsThatWaitedInARivalBranchRevokeNothingAndBlameNobody(t *tes
 	s.must(s.chooser.Frame(honest))
 	s.must(s.chooser.Certificate(certificate))
 	s.requireShown(s.new.Head())
+}
+
+func TestARelayThatWithholdsCertificatesCannotGrowTheTailForEver(t *testing.T) {
+	s := newScene(t)
+	var refused *replica.Executed
+	for i := 0; refused == nil; i++ {
+		if i == 1000 {
+			t.Fatal("the reader holds a thousand partial blocks that are not locked")
+		}
+		next := s.old.Propose()
+		if s.old.LockAt(next.Header.Seq); errors.Is(s.chooser.Frame(s.frame(next)), branch.ErrUncertified) {
+			refused = next
+		}
+	}
+	// The next relay starts from the same cursor, and brings the locks first.
+	for step, ok := s.old.Next(s.chooser.Cursor()); ok; step, ok = s.old.Next(step.Cursor) {
+		if step.Certificate != nil {
+			s.must(s.chooser.Certificate(step.Certificate))
+		} else if step.Type == api.EventPartial {
+			s.give(&replica.Executed{Frame: *step.Frame})
+		}
+	}
+	s.requireShown(refused)
 }

@@ -26,18 +26,7 @@ func (l listener) Accept() (net.Conn, error) {
 
 // Dial is a net.Dialer's DialContext, for a direct connection.
 func Dial(ctx context.Context, network, address string) (net.Conn, error) {
-	dialer, given := ctx.Value(dialerKey{}).(*net.Dialer)
-	if !given {
-		dialer = new(net.Dialer)
-	}
-	return DialWith(ctx, dialer, network, address)
-}
-
-type dialerKey struct{}
-
-// Using returns a context in which Dial uses the dialer. It is for dialling through a package that takes none, such as the client.
-func Using(ctx context.Context, dialer *net.Dialer) context.Context {
-	return context.WithValue(ctx, dialerKey{}, dialer)
+	return DialWith(ctx, new(net.Dialer), network, address)
 }
 
 // DialWith is Dial with a dialer's settings.
