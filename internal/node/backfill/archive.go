@@ -80,7 +80,8 @@ type seeds struct {
 
 func newSeeds(urls []string, credentials socket.Credentials) *seeds {
 	return &seeds{urls: urls, credentials: credentials, asked: len(urls) - 1, shunned: make([]time.Time, len(urls)), client: &http.Client{
-		Transport: &http.Transport{TLSClientConfig: credentials.TLS, IdleConnTimeout: transferPatience}, Timeout: transferPatience,
+		Transport:     &http.Transport{TLSClientConfig: credentials.TLS, IdleConnTimeout: transferPatience, DisableCompression: true, MaxResponseHeaderBytes: 16 << 10},
+		Timeout:       transferPatience,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
 }
@@ -91,6 +92,8 @@ func (s *seeds) count() int { return len(s.urls) }
 func (s *seeds) ask(ctx context.Context, w *want) (source any, answer []byte) {
 	url := s.choose(time.Now())
 	answer, err := s.post(ctx, url, w.encode())
+	// However true its answers are, a seed that sends them slowly gets no more than its share of our time.
+	s.shunned[s.asked] = time.Now().Add(time.Duration(len(s.urls)) * time.Since(s.askedAt))
 	if err != nil {
 		answer = nil
 	}

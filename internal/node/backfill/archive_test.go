@@ -1,11 +1,15 @@
 package backfill
 
 import (
+	"bytes"
+	"net/http"
+	"runtime"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"kestrel/chain"
 	"kestrel/internal/transport/socket"
 )
 
@@ -32,4 +36,50 @@ func TestAnArchiveAsksItsSeedsInTurnAndWastesLittleTimeOnOneThatIsDown(t *testin
 			t.Errorf("it spent %v of ten hours on the seed that is down", down)
 		}
 	})
+}
+
+// The slow seed's answers are true, so it is never passed over.
+func TestASeedThatTricklesCannotTakeMostOfAnArchivesTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, spent := newSeeds([]string{"http://slow", "http://honest"}, socket.Credentials{}), map[string]time.Duration{}
+		s.client.Transport = roundTripper(func(r *http.Request) (*http.Response, error) {
+			took := map[string]time.Duration{"slow": transferPatience - time.Second, "honest": 100 * time.Millisecond}[r.Host]
+			time.Sleep(took)
+			spent[r.Host] += took
+			return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+		})
+		for began := time.Now(); time.Since(began) < 10*time.Minute; {
+			s.ask(t.Context(), new(want))
+		}
+		if spent["honest"] < spent["slow"] {
+			t.Errorf("its time went to %v", spent)
+		}
+	})
+}
+
+type roundTripper func(*http.Request) (*http.Response, error)
+
+func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
+func TestTheReceiptsOfPartialBlocksThatWereNotAskedForAreNotDecoded(t *testing.T) {
+	w := newWorld(0)
+	w.grow(1)
+	purchases := make([]chain.Purchase, 1000)
+	for i := range purchases {
+		purchases[i] = w.Purchase(0, 1, 1)
+	}
+	large := w.source.Finalize(purchases...).Header
+	w.source.Settle()
+	w.detail = inBrief
+	piece := New(Config{Store: w.source.Store, Replica: w.source.Reader}).answer(&want{seq: large.Seq, lowest: large.Seq, detail: inBrief})[9:]
+	answer := append(beginAnswer(large.Seq), bytes.Repeat(piece, maxPieces)...)
+	for name, wanted := range map[string]chain.Hash{"after a true one": large.Hash, "from the start": {1}} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := decodeAnswer(w.source.Reader, answer, large.Seq, wanted)
+		runtime.ReadMemStats(&after)
+		if taken := int(after.TotalAlloc - before.TotalAlloc); err == nil || taken > len(answer) {
+			t.Errorf("%s: %d bytes took %d of memory, and gave %v", name, len(answer), taken, err)
+		}
+	}
 }

@@ -82,57 +82,78 @@ func decodeAnswer(r *replica.Reader, message []byte, seq uint64, hash chain.Hash
 	if d.Uint8() != kindAnswer || d.Uint64() != seq {
 		return nil, nil
 	}
-	for d.More() && len(pieces) < maxPieces {
-		pieces = append(pieces, readPiece(d, r))
+	var other otherChain
+	for n := uint64(0); d.More() && n < maxPieces && len(message)-unread(*d) < answerSize; n++ {
+		piece := readPiece(d, r, hash)
+		switch {
+		case d.Failed():
+		case n == 0 && piece.Hash != hash || other != nil:
+			other = append(other, piece.Certificate)
+		default:
+			if err := check(r.Network(), piece, hash); err != nil {
+				return nil, fmt.Errorf("partial block %d: %w", seq-n, err)
+			}
+			pieces, hash = append(pieces, piece), piece.Parent
+		}
 	}
 	if err := d.Finish(); err != nil {
 		return nil, err
 	}
-	if len(pieces) > 0 && pieces[0].Hash != hash {
-		return nil, otherChain(pieces)
-	}
-	for i, piece := range pieces {
-		if err := check(r.Network(), piece, hash); err != nil {
-			return nil, fmt.Errorf("partial block %d: %w", seq-uint64(i), err)
-		}
-		hash = piece.Parent
+	if other != nil {
+		return nil, other
 	}
 	return pieces, nil
 }
 
-// otherChain is the error about an answer that starts with another partial block than ours. Nothing in it is verified.
-type otherChain []*replica.Piece
+// otherChain is the error about an answer that starts with another partial block than ours.
+// It holds each piece's certificate, or nil. None is verified.
+type otherChain []*chain.Certificate
 
 func (otherChain) Error() string { return "it is not on this chain" }
 
 // checkAgainst looks for a certificate in the answer that proves a fork, and returns what Forks.Check does.
-func (pieces otherChain) checkAgainst(forks *replica.Forks) error {
-	for _, p := range pieces {
-		if p.Certificate == nil {
+func (certificates otherChain) checkAgainst(forks *replica.Forks) error {
+	for _, c := range certificates {
+		if c == nil {
 			continue
 		}
-		if err := forks.CheckAnchor(chain.Anchor{Certificate: p.Certificate}); err != nil {
+		if err := forks.CheckAnchor(chain.Anchor{Certificate: c}); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func readPiece(d *chain.Decoder, r *replica.Reader) *replica.Piece {
+// unread returns how many bytes a decoder has left.
+func unread(d chain.Decoder) int { return len(d.Rest()) }
+
+// readPiece keeps payments only of the partial block with the wanted hash, whose header vouches for their number.
+// Those of any other could take thirty times as much memory as they have bytes.
+func readPiece(d *chain.Decoder, r *replica.Reader, wanted chain.Hash) *replica.Piece {
 	p := &replica.Piece{Brief: d.Bool()}
-	if p.Brief {
+	p.Header.Read(new(*d)) // from a copy, so the header is still to come
+	switch {
+	case p.Brief:
 		p.Header.Read(d)
-		frame, err := r.DecodeReceipts(&p.Header, d.Take(int(d.Uint32())))
-		// Our ledger is ahead of the history that we lack, so it has every account that true receipts can name.
-		if d.Require(err == nil && !frame.Postponed(), "receipts that are not the header's"); err == nil {
-			p.Receipts = frame.Receipts
+		if stored := d.Take(int(d.Uint32())); p.Hash == wanted {
+			frame, err := r.DecodeReceipts(&p.Header, stored)
+			// Our ledger is ahead of the history that we lack, so it has every account that true receipts can name.
+			if d.Require(err == nil && !frame.Postponed(), "receipts that are not the header's"); err == nil {
+				p.Receipts = frame.Receipts
+			}
 		}
-	} else {
+	case p.Hash == wanted:
 		p.Read(d)
 		p.Receipts = p.Unexecuted()
 		for i := range p.Receipts {
 			p.Receipts[i].Outcome = chain.Outcome(d.Uint8())
 		}
+	default:
+		p.Partial.Read(d)
+		for range p.Refs {
+			new(chain.SubBlock).Read(d)
+		}
+		d.Take(int(p.Count))
 	}
 	if d.Bool() {
 		p.Certificate = new(chain.Certificate)
