@@ -33,8 +33,9 @@ type Governance struct {
 	Succession []*Act `json:"succession"`
 	// Supply is the sum of all balances: that of the genesis, plus what was issued, minus what was redeemed.
 	Supply Amount `json:"supply"`
-	// Reserve is the least balance of an account that was opened after the genesis.
-	Reserve Amount `json:"reserve"`
+	// Reserve is the least balance of an account that is neither in the genesis nor among the [Governance.FreeAccounts].
+	Reserve            Amount `json:"reserve"`
+	FreeAccountsPerDay uint32 `json:"free_accounts_per_day"`
 	// Issuers are in rising order of address, and Versions of subject.
 	Issuers  []Issuer         `json:"issuers"`
 	Versions []SubjectVersion `json:"versions"`
@@ -55,7 +56,20 @@ type SubjectVersion struct {
 
 // OpeningGovernance returns the state before any act.
 func (g *Genesis) OpeningGovernance() *Governance {
-	return &Governance{Operators: g.Operators, Supply: g.Supply, Reserve: g.Reserve}
+	return &Governance{Operators: g.Operators, Supply: g.Supply, Reserve: g.Reserve, FreeAccountsPerDay: g.FreeAccountsPerDay}
+}
+
+// partialsPerDay is how many partial blocks a chain makes in a day, if it never falters.
+const partialsPerDay = uint64(24*time.Hour/SlotDuration) * PartialsPerBlock
+
+// FreeAccounts returns how many of the accounts that are opened after the genesis need no reserve in partial block seq.
+// They are the earliest. The number starts at one day's worth, and grows evenly.
+//
+// Every node holds every account in memory for ever, and if all could be emptied, one coin could open any number.
+// So accounts beyond this number must keep the reserve, until it has grown to include them.
+func (g *Governance) FreeAccounts(seq uint64) uint64 {
+	perDay := uint64(g.FreeAccountsPerDay)
+	return perDay*(1+seq/partialsPerDay) + perDay*(seq%partialsPerDay)/partialsPerDay
 }
 
 // Threshold returns how many operators must approve an act: more than two thirds.
@@ -181,7 +195,8 @@ func (g *Governance) Append(b []byte) []byte {
 	for _, act := range g.Succession {
 		b = act.Append(b)
 	}
-	b = AppendCount(be.AppendUint64(be.AppendUint64(b, uint64(g.Supply)), uint64(g.Reserve)), len(g.Issuers))
+	b = be.AppendUint32(be.AppendUint64(be.AppendUint64(b, uint64(g.Supply)), uint64(g.Reserve)), g.FreeAccountsPerDay)
+	b = AppendCount(b, len(g.Issuers))
 	for _, issuer := range g.Issuers {
 		b = be.AppendUint64(be.AppendUint64(append(b, issuer.Address[:]...), uint64(issuer.Cap)), uint64(issuer.Outstanding))
 	}
@@ -196,7 +211,7 @@ func (g *Governance) Append(b []byte) []byte {
 // Read reads what Append wrote. It checks only the form: a certified state root vouches for the rest.
 func (g *Governance) Read(d *Decoder) {
 	*g = Governance{Operators: readKeys(d), Succession: readSuccession(d)}
-	g.Supply, g.Reserve = Amount(d.Uint64()), Amount(d.Uint64())
+	g.Supply, g.Reserve, g.FreeAccountsPerDay = Amount(d.Uint64()), Amount(d.Uint64()), d.Uint32()
 	for range d.Count(math.MaxInt32, len(Address{})+8+8) {
 		var issuer Issuer
 		d.Fill(issuer.Address[:])

@@ -61,11 +61,30 @@ func (g *Governance) authorizeIssuer(a *Act) error {
 // MoneySubject returns the subject of an issuer's issues and redemptions, which share one sequence of versions.
 func MoneySubject(issuer Address) string { return fmt.Sprintf("money of %#x", issuer[:]) }
 
+// Salted returns a copy of an issue or a redemption with this salt, and any other change as it is.
+// Draw the salt at random for each draft. Two equal issues that are drafted at the same time would
+// otherwise be one act, and both of its signers would be told that it took effect.
+func Salted(change Change, salt Salt) Change {
+	switch c := change.(type) {
+	case *Issue:
+		salted := *c
+		salted.Salt = salt
+		return &salted
+	case *Redeem:
+		salted := *c
+		salted.Salt = salt
+		return &salted
+	}
+	return change
+}
+
 // Issue makes new money, and pays it into an account.
 type Issue struct {
 	Issuer, To Address
 	Amount     Amount
 	Reference  string
+	// Salt keeps two issues apart that agree in everything else. See [Salted].
+	Salt Salt
 }
 
 func (c *Issue) issuer() Address { return c.Issuer }
@@ -75,12 +94,13 @@ func (c *Issue) Subject() string { return MoneySubject(c.Issuer) }
 
 // Describe implements Change.
 func (c *Issue) Describe(currency string) string {
-	return fmt.Sprintf("Issuer %v creates %v %s and pays it to %v, with the reference %q.", c.Issuer, c.Amount, currency, c.To, c.Reference)
+	return fmt.Sprintf("Issuer %v creates %v %s and pays it to %v, with the reference %q and the salt %v.", c.Issuer, c.Amount, currency, c.To, c.Reference, c.Salt)
 }
 
 // Append implements Change.
 func (c *Issue) Append(b []byte) []byte {
-	return appendReference(be.AppendUint64(append(append(b, c.Issuer[:]...), c.To[:]...), uint64(c.Amount)), c.Reference)
+	b = be.AppendUint64(append(append(b, c.Issuer[:]...), c.To[:]...), uint64(c.Amount))
+	return append(appendReference(b, c.Reference), c.Salt[:]...)
 }
 
 // Read implements Change.
@@ -88,16 +108,17 @@ func (c *Issue) Read(d *Decoder) {
 	d.Fill(c.Issuer[:])
 	d.Fill(c.To[:])
 	c.Amount, c.Reference = Amount(d.Uint64()), readReference(d, int(d.Uint8()))
+	d.Fill(c.Salt[:])
 	d.Require(c.Amount > 0, "an issue of nothing")
 }
 
 func (c *Issue) apply(g *Governance, _ Place) error {
 	issuer, _ := g.Issuer(c.Issuer)
 	if c.Amount > issuer.Cap-min(issuer.Outstanding, issuer.Cap) {
-		return fmt.Errorf("issuing %v would exceed the cap of %v, of which %v is outstanding", c.Amount, issuer.Cap, issuer.Outstanding)
+		return reasonError{fmt.Errorf("issuing %v would exceed the cap of %v, of which %v is outstanding", c.Amount, issuer.Cap, issuer.Outstanding), OverCap}
 	}
 	if c.Amount > math.MaxUint64-g.Supply {
-		return errors.New("the supply would not fit in 64 bits")
+		return reasonError{errors.New("the supply would not fit in 64 bits"), OverCap}
 	}
 	issuer.Outstanding += c.Amount
 	g.Supply += c.Amount
@@ -110,6 +131,7 @@ type Redeem struct {
 	Issuer    Address
 	Amount    Amount
 	Reference string
+	Salt      Salt
 }
 
 func (c *Redeem) issuer() Address { return c.Issuer }
@@ -119,25 +141,27 @@ func (c *Redeem) Subject() string { return MoneySubject(c.Issuer) }
 
 // Describe implements Change.
 func (c *Redeem) Describe(currency string) string {
-	return fmt.Sprintf("Issuer %v destroys %v %s from its own account, with the reference %q.", c.Issuer, c.Amount, currency, c.Reference)
+	return fmt.Sprintf("Issuer %v destroys %v %s from its own account, with the reference %q and the salt %v.", c.Issuer, c.Amount, currency, c.Reference, c.Salt)
 }
 
 // Append implements Change.
 func (c *Redeem) Append(b []byte) []byte {
-	return appendReference(be.AppendUint64(append(b, c.Issuer[:]...), uint64(c.Amount)), c.Reference)
+	b = be.AppendUint64(append(b, c.Issuer[:]...), uint64(c.Amount))
+	return append(appendReference(b, c.Reference), c.Salt[:]...)
 }
 
 // Read implements Change.
 func (c *Redeem) Read(d *Decoder) {
 	d.Fill(c.Issuer[:])
 	c.Amount, c.Reference = Amount(d.Uint64()), readReference(d, int(d.Uint8()))
+	d.Fill(c.Salt[:])
 	d.Require(c.Amount > 0, "a redemption of nothing")
 }
 
 func (c *Redeem) apply(g *Governance, _ Place) error {
 	issuer, _ := g.Issuer(c.Issuer)
 	if c.Amount > issuer.Outstanding {
-		return fmt.Errorf("redeeming %v is more than the %v that the issuer has outstanding", c.Amount, issuer.Outstanding)
+		return reasonError{fmt.Errorf("redeeming %v is more than the %v that the issuer has outstanding", c.Amount, issuer.Outstanding), OverOutstanding}
 	}
 	issuer.Outstanding -= c.Amount
 	g.Supply -= c.Amount
@@ -177,24 +201,32 @@ func (c *SetCap) apply(g *Governance, _ Place) error {
 	return nil
 }
 
-// SetReserve changes [Governance.Reserve].
-type SetReserve struct{ Reserve Amount }
+// SetReserve changes [Governance.Reserve], and how fast the [Governance.FreeAccounts] grow.
+type SetReserve struct {
+	Reserve            Amount
+	FreeAccountsPerDay uint32
+}
 
 // Subject implements Change.
 func (*SetReserve) Subject() string { return "reserve" }
 
 // Describe implements Change.
 func (c *SetReserve) Describe(currency string) string {
-	return fmt.Sprintf("Decline every payment that would leave less than %v %s in an account that was opened after the genesis.", c.Reserve, currency)
+	return fmt.Sprintf("Allow %d new accounts for each day since the genesis, and as many again to start with. "+
+		"Decline every payment that would leave less than %v %s in an account beyond those.", c.FreeAccountsPerDay, c.Reserve, currency)
 }
 
 // Append implements Change.
-func (c *SetReserve) Append(b []byte) []byte { return be.AppendUint64(b, uint64(c.Reserve)) }
+func (c *SetReserve) Append(b []byte) []byte {
+	return be.AppendUint32(be.AppendUint64(b, uint64(c.Reserve)), c.FreeAccountsPerDay)
+}
 
 // Read implements Change.
-func (c *SetReserve) Read(d *Decoder) { c.Reserve = Amount(d.Uint64()) }
+func (c *SetReserve) Read(d *Decoder) {
+	c.Reserve, c.FreeAccountsPerDay = Amount(d.Uint64()), d.Uint32()
+}
 
 func (c *SetReserve) apply(g *Governance, _ Place) error {
-	g.Reserve = c.Reserve
+	g.Reserve, g.FreeAccountsPerDay = c.Reserve, c.FreeAccountsPerDay
 	return nil
 }

@@ -18,9 +18,10 @@ type Genesis struct {
 	AccountsHash Hash   `json:"accounts_hash"`
 	// Currency is the code of the money, such as EUR. It is only a label.
 	Currency string `json:"currency"`
-	// Reserve and Operators are the first values of those in [Governance].
-	Reserve   Amount      `json:"reserve"`
-	Operators []PublicKey `json:"operators,omitempty"`
+	// Reserve, FreeAccountsPerDay and Operators are the first values of those in [Governance].
+	Reserve            Amount      `json:"reserve"`
+	FreeAccountsPerDay uint32      `json:"free_accounts_per_day"`
+	Operators          []PublicKey `json:"operators,omitempty"`
 }
 
 var currencyCode = regexp.MustCompile(`^[A-Z0-9]{0,12}$`)
@@ -58,7 +59,7 @@ func NewNetwork(g Genesis) (*Network, error) {
 	}
 	b = be.AppendUint64(be.AppendUint64(b, g.Accounts), uint64(g.Supply))
 	b = append(append(append(b, g.AccountsHash[:]...), byte(len(g.Currency))), g.Currency...)
-	b = appendKeys(be.AppendUint64(b, uint64(g.Reserve)), g.Operators)
+	b = appendKeys(be.AppendUint32(be.AppendUint64(b, uint64(g.Reserve)), g.FreeAccountsPerDay), g.Operators)
 	n := &Network{Genesis: g, ID: TagGenesis.Sum(b)}
 	first.Base = n.Origin().Header
 	first.prepare(nil)

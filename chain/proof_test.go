@@ -67,6 +67,7 @@ func TestAFalseReceiptProofFails(t *testing.T) {
 		"reference": func(_ *ReceiptProof, r *Receipt) { r.Reference += "0" },
 		"expiry":    func(_ *ReceiptProof, r *Receipt) { r.Expiry++ },
 		"lane":      func(_ *ReceiptProof, r *Receipt) { r.Lane++ },
+		"reason":    func(_ *ReceiptProof, r *Receipt) { r.Reason = PayerReserve },
 		"outcome":   func(_ *ReceiptProof, r *Receipt) { r.Outcome = Declined },
 		"index":     func(p *ReceiptProof, _ *Receipt) { p.Index = 2 },
 		"no header": func(p *ReceiptProof, _ *Receipt) { p.Headers = nil },

@@ -11,7 +11,7 @@ type Outcome uint8
 // The outcomes. Paid and Declined settle a purchase; the others change nothing.
 const (
 	Paid Outcome = iota + 1
-	// Declined means that the payer had too little. It uses up the purchase's id.
+	// Declined means that no money moved, for the receipt's [Reason]. It uses up the purchase's id.
 	Declined
 	// Duplicate means that an earlier payment had settled the purchase.
 	Duplicate
@@ -51,6 +51,8 @@ type Receipt struct {
 	Purchase
 	Lane    Validator `json:"lane"`
 	Outcome Outcome   `json:"outcome"`
+	// Reason is set if the outcome is Declined.
+	Reason Reason `json:"reason,omitzero"`
 	// Transfer is set if the payment was an Ethereum transaction.
 	Transfer *Transfer `json:"transfer,omitempty"`
 	// Act is set if the payment was an administrative act, which took effect if the outcome is Paid.
@@ -80,9 +82,15 @@ func (r *Receipt) Consistent(chain Hash) bool {
 	return CheckReference(r.Reference) == nil && r.ID == r.Purchase.ID(chain)
 }
 
+// Result returns the outcome and the reason in one byte.
+func (r *Receipt) Result() byte { return byte(r.Reason)<<4 | byte(r.Outcome) }
+
+// SetResult undoes Result.
+func (r *Receipt) SetResult(result byte) { r.Outcome, r.Reason = Outcome(result&15), Reason(result>>4) }
+
 // Leaf returns the receipt's leaf in the receipts tree. The id stands for the purchase, or for most of a refund.
 func (r *Receipt) Leaf() Hash {
-	return TagReceipt.Sum(r.ID[:], r.Payer[:], []byte{byte(r.Lane), byte(r.Outcome)}, r.refundTerms())
+	return TagReceipt.Sum(r.ID[:], r.Payer[:], []byte{byte(r.Lane), r.Result()}, r.refundTerms())
 }
 
 // Leaves returns the leaves of a partial block's receipts tree.

@@ -29,7 +29,7 @@ func seed(b byte) [32]byte { return [32]byte(bytes.Repeat([]byte{b}, 32)) }
 
 func newSample() *sample {
 	s := &sample{payer: NewKey(seed(0xa1))}
-	g := Genesis{Name: "vectors", Accounts: PageSize + 2, Currency: "XTS", Reserve: Unit, Operators: []PublicKey{sampleOperator.Public()}}
+	g := Genesis{Name: "vectors", Accounts: PageSize + 2, Currency: "XTS", Reserve: Unit, FreeAccountsPerDay: 100_000, Operators: []PublicKey{sampleOperator.Public()}}
 	for v := range byte(4) {
 		s.validators = append(s.validators, NewKey(seed(v+1)))
 		g.Validators = append(g.Validators, s.validators[v].Public())
@@ -69,6 +69,7 @@ func (s *sample) addFirst() {
 	w.Marks[sub.Lane] = sub.Mark
 	s.whole, s.receipts = w, w.Unexecuted()
 	s.receipts[0].Outcome, s.receipts[1].Outcome, s.receipts[2].Outcome = Paid, Declined, Duplicate
+	s.receipts[1].Reason = InsufficientFunds
 	s.accounts[0].Balance += purchase.Amount
 	s.accounts[PageSize+1].Balance -= purchase.Amount
 

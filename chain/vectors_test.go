@@ -48,8 +48,8 @@ func (s *sample) actVectors() (acts []object) {
 	issuer, state := s.payer.Public().Address(), s.network.OpeningGovernance()
 	for i, change := range []Change{
 		&SetCap{Issuer: issuer, Cap: 1000 * Unit},
-		&Issue{Issuer: issuer, To: s.accounts[0].Address, Amount: 250 * Unit, Reference: "wire 1"},
-		&Redeem{Issuer: issuer, Amount: 5 * Unit, Reference: "wire 2"},
+		&Issue{Issuer: issuer, To: s.accounts[0].Address, Amount: 250 * Unit, Reference: "wire 1", Salt: Salt{1, 2, 3, 4, 5, 6, 7, 8}},
+		&Redeem{Issuer: issuer, Amount: 5 * Unit, Reference: "wire 2", Salt: Salt{0xf0, 7: 0x0f}},
 	} {
 		act := &Act{Chain: s.network.ID, Version: state.Version(change.Subject()), Deadline: 1_800_003_600, Change: change}
 		act.Approve([]PrivateKey{sampleOperator, s.payer, s.payer}[i])

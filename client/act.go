@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
@@ -31,6 +32,7 @@ func (c *Client) governanceAt(ctx context.Context, l *link) (answer api.Governan
 }
 
 // Draft returns an unsigned act that names the current version of what it changes, and can execute for so long.
+// An issue or a redemption gets a random salt, so two drafts are two acts, even of one change at one moment.
 // A change of the validators also gets the hash of the operators' present succession.
 //
 // Save the act before submitting it, and after any failure submit that same act again.
@@ -51,9 +53,14 @@ func (c *Client) Draft(ctx context.Context, change chain.Change, lifetime time.D
 		bound := *validators
 		bound.Succession, change = chain.SuccessionHash(state.Governance.Succession), &bound
 	}
-	return &chain.Act{
-		Chain: c.Network().ID, Version: state.Governance.Version(change.Subject()), Deadline: chain.ExpiryAt(now.Add(lifetime)), Change: change,
-	}, nil
+	return NewAct(c.Network().ID, state.Governance.Version(change.Subject()), now.Add(lifetime), change), nil
+}
+
+// NewAct is [Client.Draft] for a machine without a network, whose user knows the version.
+func NewAct(chainID chain.Hash, version uint64, deadline time.Time, change chain.Change) *chain.Act {
+	var salt chain.Salt
+	_, _ = rand.Read(salt[:]) // It never fails.
+	return &chain.Act{Chain: chainID, Version: version, Deadline: chain.ExpiryAt(deadline), Change: chain.Salted(change, salt)}
 }
 
 // Submit sends a signed act until it is final, and returns its proven receipt. It is safe to call
@@ -179,7 +186,7 @@ func (s *submission) conclude(id chain.ID, answer *api.Payment) (Receipt, error)
 	}
 	s.client.saw(chain.Final, receipt.Seq)
 	if receipt.Outcome != chain.Paid {
-		return Receipt{}, fmt.Errorf("%w in block %d, and its version is used up: a cap, a balance or the reserve did not allow it", chain.ErrActDeclined, receipt.Block)
+		return Receipt{}, fmt.Errorf("%w in block %d, and its version is used up: %s", chain.ErrActDeclined, receipt.Block, receipt.Reason.Explain())
 	}
 	return receipt, nil
 }

@@ -62,9 +62,22 @@ type Receipt struct {
 
 // The two ends of a purchase that was not paid. Both are final.
 var (
-	ErrDeclined = errors.New("declined: the payer has too little, or a new account would be left below the reserve")
+	// ErrDeclined is wrapped by every [DeclinedError].
+	ErrDeclined = errors.New("declined")
 	ErrExpired  = errors.New("expired without executing")
 )
+
+// A DeclinedError means that no money moved. Receipt.Reason says why, and is proven like the rest of it.
+type DeclinedError struct {
+	// Receipt is final.
+	Receipt Receipt
+}
+
+func (e *DeclinedError) Error() string {
+	return fmt.Sprintf("%v: %s", ErrDeclined, e.Receipt.Reason.Explain())
+}
+
+func (e *DeclinedError) Unwrap() error { return ErrDeclined }
 
 // A SupersededError means that a refund will never execute, because a rival with the same id did:
 // one that differs only in its amount or its reference. No other kind of purchase can end so.

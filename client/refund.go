@@ -230,11 +230,10 @@ func (r *refunder) pay(ctx context.Context, purchase Purchase) (Receipt, error) 
 	if !now.Before(purchase.Expiry.Time()) {
 		return Receipt{}, ErrExpired
 	}
-	p := r.client.paying(r.key, purchase)
-	receipt, err := p.reach(ctx, r.level)
-	if errors.Is(err, ErrDeclined) && p.decline.Time.Time().Before(r.began) {
+	receipt, err := r.client.paying(r.key, purchase).reach(ctx, r.level)
+	if decline, ok := errors.AsType[*DeclinedError](err); ok && decline.Receipt.Time.Time().Before(r.began) {
 		// An earlier call may have sent the same terms. Since then the account may have been topped up, or the refund made.
-		return Receipt{}, &SupersededError{By: p.decline}
+		return Receipt{}, &SupersededError{By: decline.Receipt}
 	}
 	return receipt, err
 }

@@ -82,7 +82,7 @@ func TestTrackReportsEachRevocationAndWhatFollows(t *testing.T) {
 func TestTrackReportsARevocationBeforeEveryEnding(t *testing.T) {
 	for ending, write := range map[string]func(*fixture, chain.Purchase){
 		"final 1": func(f *fixture, p chain.Purchase) { f.Nodes[0].Finalize(p) },
-		client.ErrDeclined.Error(): func(f *fixture, p chain.Purchase) {
+		"declined: the payer has too little": func(f *fixture, p chain.Purchase) {
 			f.Nodes[0].Finalize(f.Purchase(0, 2, chaintest.Funds), p)
 		},
 		client.ErrExpired.Error(): func(f *fixture, p chain.Purchase) {

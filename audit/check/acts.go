@@ -35,7 +35,7 @@ func (m *model) executeAct(r wire.Receipt, a wire.Act, h wire.Header) wire.Recei
 	default:
 		g.Issuers, g.Versions = slices.Clone(g.Issuers), slices.Clone(g.Versions)
 		r.Outcome = "declined"
-		if m.enact(&g, r, a, h) {
+		if r.Reason = m.enact(&g, r, a, h); r.Reason == "" {
 			r.Outcome = "paid"
 		}
 		g.Versions = slices.DeleteFunc(g.Versions, func(v wire.Version) bool { return v.Subject == a.Subject() })
@@ -48,21 +48,27 @@ func (m *model) executeAct(r wire.Receipt, a wire.Act, h wire.Header) wire.Recei
 	return r
 }
 
-// enact makes an authorised act's change, unless the act is to be declined.
-func (m *model) enact(g *wire.Governance, r wire.Receipt, a wire.Act, h wire.Header) bool {
+// enact makes an authorised act's change, or gives the reason why the act is declined.
+func (m *model) enact(g *wire.Governance, r wire.Receipt, a wire.Act, h wire.Header) string {
 	at, known := slices.BinarySearchFunc(g.Issuers, a.Issuer, func(i wire.Issuer, address wire.Bytes) int { return cmp.Compare(i.Address, address) })
 	switch a.Kind {
 	case wire.Issue:
-		if g.Issuers[at].Outstanding+a.Amount > g.Issuers[at].Cap || m.balances[a.Payee] == nil && a.Amount < g.Reserve {
-			return false
+		if g.Issuers[at].Outstanding+a.Amount > g.Issuers[at].Cap {
+			return "over_cap"
+		}
+		if reason := m.cannotReceive(a.Payee, a.Amount, r.Seq); reason != "" {
+			return reason
 		}
 		g.Issuers[at].Outstanding += a.Amount
 		g.Supply += a.Amount
 		m.credit(a.Payee, a.Amount, r.Seq)
 	case wire.Redeem:
 		funds := m.balanceAt(a.Issuer, r.Seq)
-		if a.Amount > g.Issuers[at].Outstanding || a.Amount > funds || m.openedLater(a.Issuer) && funds-a.Amount < g.Reserve {
-			return false
+		if a.Amount > g.Issuers[at].Outstanding {
+			return "over_outstanding"
+		}
+		if reason := m.cannotPay(a.Issuer, a.Amount, r.Seq); reason != "" {
+			return reason
 		}
 		g.Issuers[at].Outstanding -= a.Amount
 		g.Supply -= a.Amount
@@ -73,11 +79,11 @@ func (m *model) enact(g *wire.Governance, r wire.Receipt, a wire.Act, h wire.Hea
 		}
 		g.Issuers[at].Cap = a.Amount
 	case wire.Reserve:
-		g.Reserve = a.Amount
+		g.Reserve, g.FreePerDay = a.Amount, a.FreePerDay
 	case wire.Validators:
 		epoch := wire.EpochOfTerm(h.Term)
 		if a.Epoch != epoch+1 || uint64(len(m.network.Later)) != epoch {
-			return false
+			return "not_allowed"
 		}
 		committee := slices.Clone(m.network.Committee(epoch))
 		for seat, key := range a.Keys {
@@ -85,7 +91,7 @@ func (m *model) enact(g *wire.Governance, r wire.Receipt, a wire.Act, h wire.Hea
 		}
 		m.network.Later = append(m.network.Later, committee)
 	}
-	return true
+	return ""
 }
 
 // epochs checks that a header is of the epoch that the acts before its block have led to.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sort"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -14,8 +15,9 @@ import (
 // model is the final chain, executed afresh from its signed sub-blocks.
 type model struct {
 	network    wire.Network
-	headers    []wire.Header    // by seq, from the origin
-	receipts   [][]wire.Receipt // by seq
+	headers    []wire.Header         // by seq, from the origin
+	receipts   [][]wire.Receipt      // by seq
+	later      map[wire.Bytes]uint64 // for each account that is not of the genesis, how many such were opened before it
 	settled    map[wire.Bytes]wire.Receipt
 	balances   map[wire.Bytes][]balance
 	accounts   []wire.Bytes // in the order of their opening
@@ -47,7 +49,7 @@ func (m *model) has(p wire.Position) bool {
 // replay builds the model, and reports whether there is one to judge by.
 func (c *checker) replay(opening map[wire.Bytes]uint64) bool {
 	c.model = model{
-		settled: map[wire.Bytes]wire.Receipt{}, balances: map[wire.Bytes][]balance{},
+		settled: map[wire.Bytes]wire.Receipt{}, later: map[wire.Bytes]uint64{}, balances: map[wire.Bytes][]balance{},
 		slots: map[wire.Acceptance]uint64{}, inclusions: map[wire.Bytes][]wire.Acceptance{},
 		accounts: slices.Sorted(maps.Keys(opening)), used: wire.Replay{}, roots: map[uint64]wire.Bytes{},
 		voidActs: map[wire.Bytes]int{},
@@ -63,7 +65,7 @@ func (c *checker) replay(opening map[wire.Bytes]uint64) bool {
 			c.network = e.Result.Network
 			c.headers = []wire.Header{{Hash: c.network.ChainID, Part: 5, Closes: true, Term: 1, Index: 1}}
 			genesis := c.network.Genesis
-			c.decisions = []decision{{0, wire.Governance{Operators: genesis.Operators, Supply: genesis.Supply, Reserve: genesis.Reserve}}}
+			c.decisions = []decision{{0, wire.Governance{Operators: genesis.Operators, Supply: genesis.Supply, Reserve: genesis.Reserve, FreePerDay: genesis.FreePerDay}}}
 			c.receipts, c.marks = [][]wire.Receipt{nil}, make([]wire.Mark, len(c.network.Genesis.Validators))
 			if c.network.Genesis.AccountsHash != wire.AccountsHash(opening) {
 				c.wrong("0 the genesis has the audit's accounts", line, "it has others")
@@ -135,14 +137,14 @@ func (c *checker) extend(line int, partial wire.Partial) {
 			c.inclusions[p.Encoded] = append(c.inclusions[p.Encoded], s.Acceptance)
 			if p.Decision != nil {
 				receipts = append(receipts, c.executeAct(r, *p.Decision, h))
-				c.Counts["executed: "+p.Act.Kind+" "+receipts[r.Index].Outcome]++
+				c.Counts[strings.TrimSpace("executed: "+p.Act.Kind+" "+receipts[r.Index].Outcome+" "+receipts[r.Index].Reason)]++
 				if receipts[r.Index].Outcome == "void" {
 					c.voidActs[p.Encoded]++
 				}
 				continue
 			}
 			receipts = append(receipts, c.execute(r, h.Slot))
-			c.Counts["executed: "+receipts[r.Index].Outcome]++
+			c.Counts[strings.TrimSpace("executed: "+receipts[r.Index].Outcome+" "+receipts[r.Index].Reason)]++
 		}
 	}
 	if !c.authentic(subBlocks) {
@@ -173,18 +175,32 @@ func (m *model) authentic(subBlocks []wire.SubBlock) bool {
 	return !forged.Load()
 }
 
-// breaksReserve says whether a payment would leave too little in an account that is not of the genesis.
-func (m *model) breaksReserve(r wire.Receipt, funds uint64) bool {
-	reserve := m.governance().Reserve
-	return m.openedLater(r.Payer) && funds-r.Amount < reserve || m.balances[r.Payee] == nil && r.Amount < reserve
+// free is how many accounts that are not of the genesis need no reserve in a partial block.
+func (m *model) free(seq uint64) uint64 { return m.governance().FreePerDay * (864_000 + seq) / 864_000 }
+
+// cannotPay gives the reason why an account cannot part with an amount, if there is one.
+func (m *model) cannotPay(account wire.Bytes, amount, seq uint64) string {
+	earlier, later := m.later[account]
+	switch funds := m.balanceAt(account, seq); {
+	case funds < amount:
+		return "insufficient_funds"
+	case later && earlier >= m.free(seq) && funds-amount < m.governance().Reserve:
+		return "payer_reserve"
+	}
+	return ""
 }
 
-func (m *model) openedLater(account wire.Bytes) bool {
-	return m.balances[account] != nil && m.balances[account][0].since > 0
+// cannotReceive gives the reason why an account cannot be opened with an amount, if there is one.
+func (m *model) cannotReceive(account wire.Bytes, amount, seq uint64) string {
+	if m.balances[account] == nil && uint64(len(m.later)) >= m.free(seq) && amount < m.governance().Reserve {
+		return "payee_reserve"
+	}
+	return ""
 }
 
 func (m *model) credit(account wire.Bytes, amount, seq uint64) {
 	if m.balances[account] == nil {
+		m.later[account] = uint64(len(m.later))
 		m.accounts = append(m.accounts, account)
 	}
 	m.balances[account] = append(m.balances[account], balance{seq, m.balanceAt(account, seq) + amount})
@@ -194,13 +210,14 @@ func allows(expiry, slot uint64) bool { return slot < 2*expiry && 2*expiry-1-slo
 
 func (m *model) execute(r wire.Receipt, slot uint64) wire.Receipt {
 	_, used := m.settled[r.ID]
+	reason := cmp.Or(m.cannotPay(r.Payer, r.Amount, r.Seq), m.cannotReceive(r.Payee, r.Amount, r.Seq))
 	switch funds := m.balanceAt(r.Payer, r.Seq); {
 	case r.Amount == 0 || !allows(r.Expiry, slot):
 		r.Outcome = "void"
 	case used:
 		r.Outcome = "duplicate"
-	case funds < r.Amount || m.breaksReserve(r, funds):
-		r.Outcome = "declined"
+	case reason != "":
+		r.Outcome, r.Reason = "declined", reason
 		m.settled[r.ID] = r
 		m.used.Add(r)
 	default:

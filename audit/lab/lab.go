@@ -97,7 +97,7 @@ func (l *Lab) genesis() error {
 		csv = fmt.Appendf(csv, "%s,%d\n", record.DormantAccount(i), 1+i%100)
 	}
 	l.note(os.WriteFile(accounts, csv, 0o600))
-	args := []string{"genesis", filepath.Join(l.dir, "genesis"), "--name", "audit", "--reserve", "0", "--accounts", accounts, "--validators", strings.Join(keys, ",")}
+	args := []string{"genesis", filepath.Join(l.dir, "genesis"), "--name", "audit", "--reserve", "0", "--free-accounts-per-day", "0", "--accounts", accounts, "--validators", strings.Join(keys, ",")}
 	if l.Governed {
 		var operators []string
 		for _, key := range record.Operators() {

@@ -39,13 +39,14 @@ func (r *recorder) treasury(ctx, shopping context.Context, group *sync.WaitGroup
 // govern drafts one act, sends it through two lanes at once, and sends it again much later.
 func (s shopper) govern(ctx, shopping context.Context, g wire.Governance) {
 	issuer := s.payers[0]
-	a := wire.Act{Issuer: issuer.Address(), Deadline: uint64(time.Now().Unix()) + 3600}
+	a := wire.Act{Issuer: issuer.Address(), Salt: wire.TestKey(s.name).Seed()[:8], Deadline: uint64(time.Now().Unix()) + 3600}
 	signers := []wire.Key{issuer}
 	switch roll := s.dice.IntN(10); {
 	case roll == 0 || len(g.Issuers) == 0:
 		a.Kind, a.Amount, signers = wire.Cap, 10_000_000+s.dice.Uint64N(40_000_000), Operators()[1:]
 	case roll == 1:
 		a.Kind, a.Issuer, a.Amount, signers = wire.Reserve, "", s.dice.Uint64N(2)*s.dice.Uint64N(50_000), Operators()[:3]
+		a.FreePerDay = a.Amount % 300 // Some of the accounts that a run opens are then free, and some are not.
 	case roll < 5:
 		a.Kind, a.Amount, a.Reference = wire.Redeem, 1+s.dice.Uint64N(10_000_000), s.name
 	default:

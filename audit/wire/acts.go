@@ -36,6 +36,8 @@ type Act struct {
 	Issuer, Payee     Bytes
 	Amount            uint64
 	Reference         string
+	Salt              Bytes
+	FreePerDay        uint64 // of a reserve
 	Epoch             uint64
 	Keys              map[int]Bytes // the seats that get new keys
 
@@ -62,9 +64,11 @@ func zeros(n int) Bytes { return Bytes(make([]byte, n)) }
 func (a Act) change() Bytes {
 	switch a.Kind {
 	case Issue, Redeem:
-		return a.Issuer + a.Payee + u64(a.Amount) + text(a.Reference)
-	case Cap, Reserve:
+		return a.Issuer + a.Payee + u64(a.Amount) + text(a.Reference) + a.Salt
+	case Cap:
 		return a.Issuer + u64(a.Amount)
+	case Reserve:
+		return u64(a.Amount) + u32(a.FreePerDay)
 	}
 	change := u32(a.Epoch) + u32(1) + zeros(32) + u32(uint64(len(a.Keys)))
 	for _, seat := range slices.Sorted(maps.Keys(a.Keys)) {
@@ -99,12 +103,14 @@ func (d *decoder) act(chain Bytes) Act {
 	switch a.Kind {
 	case Issue:
 		a.Issuer, a.Payee, a.Amount, a.Reference = d.take(20), d.take(20), d.number(8), string(d.take(int(d.number(1))))
+		a.Salt = d.take(8)
 	case Redeem:
 		a.Issuer, a.Amount, a.Reference = d.take(20), d.number(8), string(d.take(int(d.number(1))))
+		a.Salt = d.take(8)
 	case Cap:
 		a.Issuer, a.Amount = d.take(20), d.number(8)
 	case Reserve:
-		a.Amount = d.number(8)
+		a.Amount, a.FreePerDay = d.number(8), d.number(4)
 	case Validators:
 		a.Epoch, a.Keys = d.number(4), map[int]Bytes{}
 		d.take(4 + 32)
@@ -145,11 +151,12 @@ func (d *decoder) wrappedAct(chain Bytes, lane int) Payment {
 
 // Governance is what acts have decided. Its lists are in the order in which the state root takes them.
 type Governance struct {
-	Operators []Bytes   `json:"operators"`
-	Supply    uint64    `json:"supply,string"`
-	Reserve   uint64    `json:"reserve,string"`
-	Issuers   []Issuer  `json:"issuers"`
-	Versions  []Version `json:"versions"`
+	Operators  []Bytes   `json:"operators"`
+	Supply     uint64    `json:"supply,string"`
+	Reserve    uint64    `json:"reserve,string"`
+	FreePerDay uint64    `json:"free_accounts_per_day"`
+	Issuers    []Issuer  `json:"issuers"`
+	Versions   []Version `json:"versions"`
 }
 
 // Issuer is an account that may issue money.
@@ -193,7 +200,7 @@ func (g Governance) Hash() Bytes {
 	for _, key := range g.Operators {
 		state += key
 	}
-	state += u32(0) + u64(g.Supply) + u64(g.Reserve) + u32(uint64(len(g.Issuers)))
+	state += u32(0) + u64(g.Supply) + u64(g.Reserve) + u32(g.FreePerDay) + u32(uint64(len(g.Issuers)))
 	for _, i := range g.Issuers {
 		state += i.Address + u64(i.Cap) + u64(i.Outstanding)
 	}

@@ -7,6 +7,7 @@ type Network struct {
 		Validators   []Bytes `json:"validators"`
 		Supply       uint64  `json:"supply,string"`
 		Reserve      uint64  `json:"reserve,string"`
+		FreePerDay   uint64  `json:"free_accounts_per_day"`
 		Operators    []Bytes `json:"operators,omitzero"`
 		AccountsHash Bytes   `json:"accounts_hash"`
 	} `json:"genesis,omitzero"`
@@ -102,6 +103,7 @@ type Receipt struct {
 	ID      Bytes  `json:"id"`
 	Lane    int    `json:"lane"`
 	Outcome string `json:"outcome"`
+	Reason  string `json:"reason,omitzero"`
 	Seq     uint64 `json:"seq"`
 	Index   int    `json:"index"`
 	Time    uint64 `json:"time"`

@@ -77,12 +77,17 @@ func Contents(subBlocks []SubBlock, marks []Mark) Bytes {
 	return hash(tagContents, lists)
 }
 
-func (r Receipt) outcome() Bytes {
-	return u8(slices.Index([]string{"", "paid", "declined", "duplicate", "void"}, r.Outcome))
+func (r Receipt) outcome() int {
+	return slices.Index([]string{"", "paid", "declined", "duplicate", "void"}, r.Outcome)
+}
+
+func (r Receipt) result() Bytes {
+	reasons := []string{"", "insufficient_funds", "payer_reserve", "payee_reserve", "over_cap", "over_outstanding", "not_allowed"}
+	return u8(r.outcome() + 16*slices.Index(reasons, r.Reason))
 }
 
 func (r Receipt) leaf() Bytes {
-	return hash(tagReceipt, r.ID+r.Payer+u8(r.Lane)+r.outcome()+r.refundTerms())
+	return hash(tagReceipt, r.ID+r.Payer+u8(r.Lane)+r.result()+r.refundTerms())
 }
 
 // ReceiptsRoot is the root of the receipts' Merkle tree.

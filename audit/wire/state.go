@@ -14,7 +14,7 @@ const entrySize = 28 + 8 + 2 + 1
 
 // Add remembers a receipt that settled its purchase.
 func (m Replay) Add(r Receipt) {
-	m[r.Expiry] = append(m[r.Expiry], r.ID[4:]+u64(r.Seq)+u64(uint64(r.Index))[6:]+r.outcome()...)
+	m[r.Expiry] = append(m[r.Expiry], r.ID[4:]+u64(r.Seq)+u64(uint64(r.Index))[6:]+u8(r.outcome())...)
 }
 
 // StateRoot is the root after a closing header, of accounts in the order of their opening. None has a nonce.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/client"
 	"kestrel/internal/state/actfile"
 	"kestrel/internal/state/genesis"
 )
@@ -17,7 +18,7 @@ type actDraftCommand struct {
 	Issue      draftIssueCommand      `cmd:"" help:"Create money. The issuer signs it."`
 	Redeem     draftRedeemCommand     `cmd:"" help:"Destroy money from the issuer's own account. The issuer signs it."`
 	Cap        draftCapCommand        `cmd:"" help:"Make an account an issuer, or change its cap."`
-	Reserve    draftReserveCommand    `cmd:"" help:"Change what each account that was opened after the genesis must keep."`
+	Reserve    draftReserveCommand    `cmd:"" help:"Change how many new accounts a day are free, and what those beyond them must keep."`
 	Operators  draftOperatorsCommand  `cmd:"" help:"Replace the operators' keys."`
 	Validators draftValidatorsCommand `cmd:"" help:"Add, remove, re-key or move validators, or switch the protocol's version, on the running chain."`
 	Restart    draftRestartCommand    `cmd:"" help:"Restart a chain that cannot help itself, from a certified partial block."`
@@ -73,7 +74,7 @@ func (f *draftFlags) composeOffline(_ context.Context, change chain.Change) (*ac
 	if err != nil {
 		return nil, err
 	}
-	act := &chain.Act{Chain: g.Network.ID, Deadline: chain.ExpiryAt(time.Now().Add(f.ValidFor)), Change: change}
+	act := client.NewAct(g.Network.ID, *f.FromVersion, time.Now().Add(f.ValidFor), change)
 	return &actfile.File{Network: g.Network, Act: act}, nil
 }
 
@@ -115,12 +116,13 @@ func (c *draftCapCommand) Run(ctx context.Context, out io.Writer) error {
 }
 
 type draftReserveCommand struct {
-	Reserve units `arg:"" help:"The least balance, such as 1.00."`
+	Reserve            units  `arg:"" help:"The least balance, such as 1.00."`
+	FreeAccountsPerDay uint32 `required:"" placeholder:"N" help:"How many new accounts need no reserve, for each day since the genesis. 'kestrel governance' shows the present number."`
 	draftFlags
 }
 
 func (c *draftReserveCommand) Run(ctx context.Context, out io.Writer) error {
-	return c.draft(ctx, out, &chain.SetReserve{Reserve: chain.Amount(c.Reserve)})
+	return c.draft(ctx, out, &chain.SetReserve{Reserve: chain.Amount(c.Reserve), FreeAccountsPerDay: c.FreeAccountsPerDay})
 }
 
 type draftOperatorsCommand struct {

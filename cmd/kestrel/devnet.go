@@ -51,6 +51,7 @@ func (f *networkFlags) config(validators int) (devnet.Config, error) {
 
 type devnetCommand struct {
 	Network networkFlags `embed:""`
+	Terms   reserveFlags `embed:"" group:"For a new network"`
 
 	Name     string `help:"The network's name. With one name and shape, every host makes the same genesis (default: a new one)."`
 	InitOnly bool   `help:"Only write the genesis and keys into --dir, for nodes that run elsewhere."`
@@ -64,6 +65,7 @@ func (c *devnetCommand) Run(ctx context.Context) error {
 		return err
 	}
 	config.Name, ctx = c.Name, devnet.WhileGoRuns(ctx)
+	config.Reserve, config.FreeAccountsPerDay = chain.Amount(c.Terms.Reserve), c.Terms.FreeAccountsPerDay
 	if c.InitOnly {
 		g, err := devnet.Init(ctx, config)
 		if err == nil {

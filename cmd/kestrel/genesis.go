@@ -16,8 +16,14 @@ type genesisCommand struct {
 	Accounts   string            `required:"" placeholder:"FILE" help:"The opening accounts: CSV with the header address,balance and balances in units."`
 	Operators  []chain.PublicKey `placeholder:"KEY" help:"The operators' offline public keys. More than two thirds of them approve each change. Without any, nothing can ever be changed."`
 	Currency   string            `default:"XXX" placeholder:"CODE" help:"The currency's code, such as EUR (default: ${default}, which is none)."`
-	Reserve    units             `default:"1.00" placeholder:"AMOUNT" help:"What each account that is opened later must keep, so that nobody can open millions (default: ${default})."`
-	JSON       bool              `help:"Print JSON."`
+	reserveFlags
+	JSON bool `help:"Print JSON."`
+}
+
+// reserveFlags are shared with the devnet, so that it declines what a real network would.
+type reserveFlags struct {
+	FreeAccountsPerDay uint32 `default:"100000" placeholder:"N" help:"How many new accounts a day need no reserve. Unused ones carry over (default: ${default})."`
+	Reserve            units  `default:"1.00" placeholder:"AMOUNT" help:"What a new account beyond those must keep until its turn comes, so that nobody can open millions (default: ${default})."`
 }
 
 func (*genesisCommand) Help() string {
@@ -34,7 +40,10 @@ func (c *genesisCommand) Run(out io.Writer) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Accounts, err)
 	}
-	terms := chain.Genesis{Name: c.Name, Currency: c.Currency, Reserve: chain.Amount(c.Reserve), Validators: c.Validators, Operators: c.Operators}
+	terms := chain.Genesis{
+		Name: c.Name, Currency: c.Currency, Reserve: chain.Amount(c.Reserve), FreeAccountsPerDay: c.FreeAccountsPerDay,
+		Validators: c.Validators, Operators: c.Operators,
+	}
 	g, err := genesis.Build(terms, accounts)
 	if err != nil {
 		return err
@@ -47,6 +56,6 @@ func (c *genesisCommand) Run(out io.Writer) error {
 	}
 	n := g.Network
 	return show(out, c.JSON, map[string]any{"chain_id": n.ID, "genesis": n.Genesis},
-		fmt.Sprintf("chain id    %v\nvalidators  %d\noperators   %d\naccounts    %d\nsupply      %v %s\nreserve     %v\n",
-			n.ID, n.Size(), len(n.Operators), n.Accounts, n.Supply, n.Currency, n.Reserve))
+		fmt.Sprintf("chain id    %v\nvalidators  %d\noperators   %d\naccounts    %d\nsupply      %v %s\nreserve     %v, beyond %d new accounts a day\n",
+			n.ID, n.Size(), len(n.Operators), n.Accounts, n.Supply, n.Currency, n.Reserve, n.FreeAccountsPerDay))
 }

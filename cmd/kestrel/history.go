@@ -146,6 +146,9 @@ func describePage(page *api.PaymentPage, own chain.Address, zone *time.Location)
 		if p.IsRefund() {
 			state += " refund"
 		}
+		if p.Reason != 0 {
+			state += fmt.Sprintf(" (%v)", p.Reason)
+		}
 		if other == own {
 			other = p.Payee
 		}

@@ -198,7 +198,7 @@ func TestAFlagWinsOverTheEnvironmentAndThatOverTheFile(t *testing.T) {
 func TestAGenesisIsAssembledFromPublicFacts(t *testing.T) {
 	o := newOperator(t)
 	line := fmt.Sprintf("genesis again --name test --accounts accounts.csv --validators %#x", o.ValidatorKeys[0].Public())
-	line += " --currency XTS --reserve 0"
+	line += " --currency XTS --reserve 0 --free-accounts-per-day 0"
 	for _, key := range o.OperatorKeys {
 		line += fmt.Sprintf(" --operators %#x", key.Public())
 	}

@@ -52,6 +52,8 @@ type payReport struct {
 	ID chain.ID `json:"id,omitzero"`
 	// Outcome is paid, declined, expired or undecided.
 	Outcome string `json:"outcome"`
+	// Reason says why it was declined.
+	Reason chain.Reason `json:"reason,omitzero"`
 	// Milliseconds says when each level was seen.
 	Milliseconds map[chain.Level]int64 `json:"ms,omitempty"`
 	// Revocations counts the times that 'paid' was taken back on the way.
@@ -83,22 +85,26 @@ func (p *payCommand) Run(ctx context.Context, out io.Writer) error {
 	// From here on the exit code speaks of the money, so a failure to print must not change it.
 	_, _ = fmt.Fprintf(progress, "Paying %v to %v\nPurchase %v\n", purchase.Amount, purchase.Payee, purchase.ID())
 	report, err := p.track(ctx, c, key, purchase, progress)
-	report.Outcome, err = conclude(err)
+	err = report.conclude(err)
 	_ = show(out, p.JSON, report, "")
 	return err
 }
 
-// conclude names how a purchase ended, and gives the error its exit code.
-func conclude(err error) (outcome string, exit error) {
-	switch {
+// conclude notes how a purchase ended, and gives the error its exit code.
+func (r *payReport) conclude(err error) error {
+	switch decline, declined := errors.AsType[*client.DeclinedError](err); {
 	case err == nil:
-		return "paid", nil
-	case errors.Is(err, client.ErrDeclined):
-		return "declined", exitError{err, exitDeclined}
+		r.Outcome = "paid"
+		return nil
+	case declined:
+		r.Outcome, r.Reason = "declined", decline.Receipt.Reason
+		return exitError{err, exitDeclined}
 	case errors.Is(err, client.ErrExpired), errors.Is(err, client.ErrRequestExpired):
-		return "expired", exitError{err, exitExpired}
+		r.Outcome = "expired"
+		return exitError{err, exitExpired}
 	}
-	return "undecided", exitError{fmt.Errorf("%w\nThe money may have moved: do not pay afresh until 'kestrel receipt' with this id has said no", err), exitUndecided}
+	r.Outcome = "undecided"
+	return exitError{fmt.Errorf("%w\nThe money may have moved: do not pay afresh until 'kestrel receipt' with this id has said no", err), exitUndecided}
 }
 
 func (p *payCommand) track(ctx context.Context, c *client.Client, key chain.PrivateKey, purchase client.Purchase, progress io.Writer) (payReport, error) {

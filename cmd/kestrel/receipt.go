@@ -57,7 +57,7 @@ func (r *receiptCommand) Run(ctx context.Context, out io.Writer) error {
 	defer c.Close()
 	receipt, err := r.Subject.await(ctx, c, chain.Level(r.Wait))
 	report, text := payReport{ID: cmp.Or(receipt.ID, r.Subject.id)}, ""
-	if report.Outcome, err = conclude(err); err == nil {
+	if err = report.conclude(err); err == nil {
 		report.Receipt = &receipt
 		text = fmt.Sprintf("%s: %v from %v to %v for %q, in block %d, part %d\n",
 			levelWords[receipt.Level], receipt.Amount, receipt.Payer, receipt.Payee, receipt.Reference, receipt.Block, receipt.Part)

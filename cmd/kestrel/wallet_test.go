@@ -72,7 +72,7 @@ func TestPayingAndReconciling(t *testing.T) {
 	w.expect(pay+"1.50", 0, `Paying 1.50 .*paid +\d+ ms.*locked +\d+ ms.*final +\d+ ms`)
 	w.expect(pay+"1.50 --json", 0, `^\{.*"outcome":"paid".*"proof".*\}\n$`)
 	w.expect(pay+"2.50", exitUsage, `^$`)
-	w.expect("pay --key KEY --to SHOP --amount 100 --json", exitDeclined, `"outcome":"declined"`)
+	w.expect("pay --key KEY --to SHOP --amount 100 --json", exitDeclined, `"outcome":"declined","reason":"insufficient_funds"`)
 	w.expect("pay --key KEY --to SHOP --amount 0.0000001", exitUsage, `^$`)
 	w.expect("pay --key KEY --to 0xABcdef0000000000000000000000000000000000 --amount 1", exitUsage, `^$`)
 
@@ -119,7 +119,7 @@ func TestReceiptTellsHowAPurchaseEnded(t *testing.T) {
 	paid, declined, unsent := w.Purchase(0, 1, 1_500_000), w.Purchase(2, 1, chaintest.Funds+1), w.Purchase(0, 1, 1)
 	w.Nodes[0].Finalize(paid, declined)
 	w.expect("receipt "+w.ID(paid).String(), 0, `^final: 1.50 from 0x\w+ to `+w.Address(1).String())
-	w.expect("receipt --json "+w.ID(declined).String(), exitDeclined, `"outcome":"declined"`)
+	w.expect("receipt --json "+w.ID(declined).String(), exitDeclined, `"outcome":"declined","reason":"insufficient_funds"`)
 	w.expect("receipt --timeout 3s "+w.ID(unsent).String(), exitUndecided, `^$`)
 	w.Slot = unsent.Expiry.LastSlot()
 	w.Nodes[0].Finalize()

@@ -96,11 +96,15 @@ func (c *commentator) describe(event *api.Event) string {
 
 func (c *commentator) describePayments(event *api.Event, say func(word, format string, args ...any)) {
 	mention := func(word string, r *api.Receipt) {
+		why := ""
+		if r.Reason != 0 {
+			why = ": " + r.Reason.Explain()
+		}
 		if r.Act != nil {
-			say(word, "%12v  %s, version %d of %q", r.Amount, r.Act.Kind(), r.Act.Version, r.Act.Change.Subject())
+			say(word, "%12v  %s, version %d of %q%s", r.Amount, r.Act.Kind(), r.Act.Version, r.Act.Change.Subject(), why)
 			return
 		}
-		say(word, "%12v  %v → %v  %q", r.Amount, r.Payer, r.Payee, r.Reference)
+		say(word, "%12v  %v → %v  %q%s", r.Amount, r.Payer, r.Payee, r.Reference, why)
 	}
 	if event.Incomplete {
 		say("revoked", "everything shown after this")

@@ -1,6 +1,7 @@
 // The explorer's views. Each returns a title and its content. It is live if asking again may
 // give something else, and it moves if its rows would then shift under the pointer.
 import { count, element, formatAmount, link, plural, short } from "../js/dom.js";
+import { whyDeclined } from "../js/protocol.js";
 import { account } from "./account.js";
 import { ask } from "./api.js";
 import { badge, blockTable, card, facts, faint, headline, isAccount, kindOf, mono, pager, paymentTable, reference, time } from "./parts.js";
@@ -97,7 +98,7 @@ async function payment({ page }, id) {
     element("section", { className: "card" },
       element("p", { className: "sum" }, element(found.outcome === "paid" ? "span" : "s", {}, formatAmount(found.amount))),
       facts({
-        Outcome: found.outcome !== "paid" && "No money moved.",
+        Outcome: found.outcome !== "paid" && `No money moved. ${whyDeclined(found)}`,
         Level: element("span", {}, badge(found.level), " ", faint(levels[found.level])),
         Time: time(found.time),
         From: party(found.payer),

@@ -1,7 +1,7 @@
 // The till: a wallet that lives in this page, and a shop that it pays.
 import { byId, formatAmount, isBusy, link, millis, setBusy, setText, short } from "./dom.js";
 import { finalAfter, pay, presentSlot, watch } from "./pay.js";
-import { newRequest, parseAmount, purchaseFor, randomHex } from "./protocol.js";
+import { newRequest, parseAmount, purchaseFor, randomHex, whyDeclined } from "./protocol.js";
 import { qrCode } from "./qr.js";
 import { connectionTo } from "./rpc.js";
 import { openWallet } from "./wallet.js";
@@ -115,7 +115,7 @@ class Till {
     this.#settled = receipt.id;
     mark("final", receipt, performance.now() - began);
     note(
-      receipt.outcome === "paid" ? "Payment " : "The wallet has too little. Payment ",
+      receipt.outcome === "paid" ? "Payment " : `${whyDeclined(receipt)} Payment `,
       link("payment", receipt.id, short(receipt.id)),
       `${revoked ? " was revoked, and then" : ""} went through v${receipt.lane} into `,
       link("block", receipt.block, `block ${receipt.block}`), ".",

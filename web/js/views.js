@@ -1,6 +1,6 @@
 // What a search shows of a payment, an account or a block.
 import { count, element, formatAmount, laneChip, link, plural, short } from "./dom.js";
-import { proposerOf, slotMillis } from "./protocol.js";
+import { proposerOf, slotMillis, whyDeclined } from "./protocol.js";
 
 export const views = { payment, account, block };
 
@@ -20,6 +20,7 @@ async function payment(feed, id) {
   const { state, receipt, as_of } = transfer?.receipt ? transfer : await feed.call("payment", { id });
   const details = receipt && {
     Outcome: outcome(receipt),
+    ...(receipt.reason && { Reason: whyDeclined(receipt) }),
     Amount: formatAmount(receipt.amount),
     From: mono(link("account", receipt.payer)),
     To: mono(link("account", receipt.payee)),

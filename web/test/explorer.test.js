@@ -73,7 +73,7 @@ test("search finds a payment, with its parties, time, level and refunds", async 
 
 test("a declined payment is not shown as paid", async () => {
   await search(declined.id);
-  await shows("main", /declined.*No money moved/);
+  await shows("main", /declined.*No money moved\. The payer has too little/);
 });
 
 test("a block lists its payments, and leads to its neighbours", async () => {

@@ -19,10 +19,13 @@ func (into bytesInto) Scan(value any) error {
 	return fmt.Errorf("the column does not hold %d bytes", len(into))
 }
 
-// textInto scans a column of text into a level or an outcome.
+// textInto scans a column of text into a level, an outcome or a reason. NULL leaves it as it is.
 type textInto struct{ encoding.TextUnmarshaler }
 
 func (into textInto) Scan(value any) error {
+	if value == nil {
+		return nil
+	}
 	text, _ := value.(string)
 	return into.UnmarshalText([]byte(text))
 }

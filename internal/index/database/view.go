@@ -160,12 +160,12 @@ func (v *View) payments(ctx context.Context, s *statement, where, key string, pa
 func (v *View) scanPayments(ctx context.Context, where string, args ...any) ([]api.IndexedPayment, error) {
 	found, err := collect(ctx, v.tx, func(p *api.IndexedPayment) []any {
 		return []any{
-			&p.Seq, &p.Index, &p.Block, &p.Part, &p.Time, amountInto{&p.Amount}, &p.Lane, textInto{&p.Outcome}, bytesInto(p.ID[:]),
+			&p.Seq, &p.Index, &p.Block, &p.Part, &p.Time, amountInto{&p.Amount}, &p.Lane, textInto{&p.Outcome}, textInto{&p.Reason}, bytesInto(p.ID[:]),
 			bytesInto(p.Payer[:]), bytesInto(p.Payee[:]), bytesInto(p.Salt[:]), &p.Reference, bytesInto(p.Refunds[:]), actInto{&p.Act},
 		}
 	}, `SELECT position / 65536, position % 65536,
 		(SELECT block FROM partials WHERE seq = position / 65536), (SELECT part FROM partials WHERE seq = position / 65536),
-		time_ms, amount, lane, outcome, id, payer, payee, salt, reference, refunds, act FROM payments WHERE `+where, args...)
+		time_ms, amount, lane, outcome, reason, id, payer, payee, salt, reference, refunds, act FROM payments WHERE `+where, args...)
 	for i := range found {
 		found[i].Expiry, found[i].Level = found[i].ID.Expiry(), v.levelOf(found[i].Seq)
 	}

@@ -130,7 +130,7 @@ var (
 	partialColumns = []string{"seq", "block", "time_ms", "payments", "part", "proposer", "hash"}
 	paymentColumns = []string{
 		"position", "time_ms", "amount", "payer_key", "payee_key", "reference_key",
-		"lane", "outcome", "id", "payer", "payee", "salt", "reference", "refunds", "act",
+		"lane", "outcome", "reason", "id", "payer", "payee", "salt", "reference", "refunds", "act",
 	}
 )
 
@@ -163,7 +163,10 @@ func (w *Writer) extend(ctx context.Context, tx transaction, event *api.Event) e
 }
 
 func paymentRow(r *api.Receipt, in segment) []any {
-	var refunds, act any
+	var reason, refunds, act any
+	if r.Reason != 0 {
+		reason = r.Reason.String()
+	}
 	if r.IsRefund() {
 		refunds = r.Refunds[:]
 	}
@@ -179,7 +182,7 @@ func paymentRow(r *api.Receipt, in segment) []any {
 	return []any{
 		int64(PositionOf(r.Seq, r.Index)), int64(r.Time), int64(r.Amount),
 		in.key(payer), in.key(payee), in.key(reference),
-		int64(r.Lane), r.Outcome.String(), r.ID[:], r.Payer[:], r.Payee[:], r.Salt[:], r.Reference, refunds, act,
+		int64(r.Lane), r.Outcome.String(), reason, r.ID[:], r.Payer[:], r.Payee[:], r.Salt[:], r.Reference, refunds, act,
 	}
 }
 

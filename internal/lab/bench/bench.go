@@ -84,6 +84,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	return report, nil
 }
 
+// shape leaves the reserve at zero. The load opens accounts far faster than people do, and counts on spending whole balances.
 func (r *run) shape() devnet.Config {
 	s := r.Scenario
 	return devnet.Config{

@@ -72,7 +72,7 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 		},
 		"a chain without receipts": func(r *run) {
 			for seq := range r.wholes[1:] {
-				r.partial(uint64(seq + 1)).Outcomes = nil
+				r.partial(uint64(seq+1)).Outcomes, r.partial(uint64(seq+1)).Reasons = nil, nil
 			}
 		},
 	} {

@@ -125,7 +125,7 @@ func (r *run) spoil(sign bool, change func(sub *chain.SubBlock)) {
 func (r *run) misexecute(index int, outcome chain.Outcome) {
 	r.beforeSigning = func(h *chain.Header, receipts []chain.Receipt) {
 		if h.Seq == 33 {
-			receipts[index].Outcome = outcome
+			receipts[index].Outcome, receipts[index].Reason = outcome, 0
 		}
 	}
 }

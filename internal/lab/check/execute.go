@@ -100,7 +100,7 @@ func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 			if signed.Act != nil {
 				entry.act = &executedAct{Act: signed.Act}
 			}
-			entry.outcome = c.model.decide(&entry, at, c.settlement(signed.ID) != nil)
+			entry.outcome, entry.reason = c.model.decide(&entry, at, c.settlement(signed.ID) != nil)
 			if entry.transfer && entry.nonce > c.model.nonces[entry.payer] {
 				c.early = append(c.early, early{signed.ID, h.Slot})
 			}
@@ -110,7 +110,7 @@ func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 			c.model.apply(&entry)
 			c.add(entry)
 			c.settled.add(signed.ID, h.Seq, len(receipts), entry.outcome)
-			receipts = append(receipts, chain.Receipt{ID: signed.ID, Purchase: signed.Purchase, Lane: sub.Lane, Outcome: entry.outcome})
+			receipts = append(receipts, chain.Receipt{ID: signed.ID, Purchase: signed.Purchase, Lane: sub.Lane, Outcome: entry.outcome, Reason: entry.reason})
 		}
 	}
 	executed := partial{header: *h, before: before, count: c.payments - before}
@@ -129,6 +129,8 @@ func statedOutcome(p *history.Partial, index int, modelled chain.Outcome) chain.
 	return modelled
 }
 
+const falseReason = "the reason for a decline differs from the model's"
+
 func (c *checker) compareReceipts(p *history.Partial, want []chain.Receipt) {
 	h := &p.Header
 	if int(h.Count) != len(want) || len(p.Outcomes) > 0 && len(p.Outcomes) != len(want) {
@@ -138,6 +140,13 @@ func (c *checker) compareReceipts(p *history.Partial, want []chain.Receipt) {
 	}
 	for i, outcome := range p.Outcomes {
 		c.compareOutcome("the chain", want[i].ID, h.Seq, outcome, want[i].Outcome)
+	}
+	var modelled history.Partial
+	for i := range p.Outcomes {
+		modelled.AddReceipt(&want[i])
+	}
+	if slices.Equal(p.Outcomes, modelled.Outcomes) && !slices.Equal(p.Reasons, modelled.Reasons) {
+		c.violate(SoundLedger, falseReason, "the chain has %v in partial block %d, and the model %v", p.Reasons, h.Seq, modelled.Reasons)
 	}
 	if chain.ReceiptsRoot(want) != h.Receipts {
 		c.violate(SoundLedger, "a receipts root differs from the model's", "partial block %d", h.Seq)

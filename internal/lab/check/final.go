@@ -56,6 +56,7 @@ type payment struct {
 	// In the payment that settled a purchase: its first acceptance, and its first verdict.
 	accepted, told moment
 	outcome        chain.Outcome
+	reason         chain.Reason
 	sends          sendFlags
 	transfer       bool
 	act            *executedAct // nil for all but a few

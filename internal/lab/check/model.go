@@ -24,6 +24,8 @@ type model struct {
 	// opened lists the accounts that exist, in the order of their opening.
 	opened []account
 	exists []bool
+	// ranks holds each account's place in opened, unless that is its number.
+	ranks map[account]account
 	// governance is what acts have left, and first what the genesis gives.
 	governance, first *chain.Governance
 
@@ -88,31 +90,48 @@ func (m *model) number(address chain.Address) account {
 }
 
 // decide returns what a payment must do at a place. For an act, it also notes the state that follows.
-func (m *model) decide(p *payment, at chain.Place, settled bool) chain.Outcome {
+func (m *model) decide(p *payment, at chain.Place, settled bool) (outcome chain.Outcome, reason chain.Reason) {
 	switch {
 	case p.transfer && (!m.exists[p.payer] || p.nonce != m.nonces[p.payer]):
-		return chain.Void
+		return chain.Void, 0
 	case !p.transfer && (p.amount == 0 && p.act == nil || !p.expiry.Allows(at.Slot)):
-		return chain.Void
+		return chain.Void, 0
 	case settled:
-		return chain.Duplicate
+		return chain.Duplicate, 0
 	case p.act != nil:
-		var outcome chain.Outcome
-		p.act.after, outcome = m.governanceAfter(p, at)
-		return outcome
-	case p.amount > 0 && !(m.affords(p.payer, p.amount) && m.accepts(p.payee, p.amount)):
-		return chain.Declined
+		p.act.after, outcome, reason = m.governanceAfter(p, at)
+		return outcome, reason
 	}
-	return chain.Paid
+	if reason := m.obstacle(p, at.Seq); reason != 0 {
+		return chain.Declined, reason
+	}
+	return chain.Paid, 0
 }
 
-// affords reports whether an account can pay an amount. One that is not of the genesis must keep the reserve.
-func (m *model) affords(payer account, amount chain.Amount) bool {
-	return amount <= m.balances[payer] && (int(payer) < len(m.opening) || m.balances[payer]-amount >= m.governance.Reserve)
+// obstacle returns why the accounts do not let a payment's amount move in partial block seq, or zero.
+func (m *model) obstacle(p *payment, seq uint64) chain.Reason {
+	const partialsPerDay = 864_000
+	reserve := m.governance.Reserve
+	// The accounts of the genesis need no reserve, and nor do this many of those that were opened first.
+	free := uint64(len(m.opening)) + uint64(m.governance.FreeAccountsPerDay)*(partialsPerDay+seq)/partialsPerDay
+	switch {
+	case p.amount == 0:
+	case p.debits() && p.amount > m.balances[p.payer]:
+		return chain.InsufficientFunds
+	case p.debits() && m.balances[p.payer]-p.amount < reserve && m.rank(p.payer) >= free:
+		return chain.PayerReserve
+	case p.credits() && !m.exists[p.payee] && p.amount < reserve && uint64(len(m.opened)) >= free:
+		return chain.PayeeReserve
+	}
+	return 0
 }
 
-func (m *model) accepts(payee account, amount chain.Amount) bool {
-	return m.exists[payee] || amount >= m.governance.Reserve
+// rank returns how many accounts were opened before one that exists.
+func (m *model) rank(number account) uint64 {
+	if rank, moved := m.ranks[number]; moved {
+		return uint64(rank)
+	}
+	return uint64(number)
 }
 
 func (m *model) apply(p *payment) {
@@ -136,6 +155,9 @@ func (m *model) apply(p *payment) {
 
 func (m *model) open(number account) {
 	if !m.exists[number] {
+		if rank := account(len(m.opened)); rank != number {
+			m.ranks[number] = rank
+		}
 		m.opened, m.exists[number] = append(m.opened, number), true
 	}
 }
@@ -145,7 +167,7 @@ func (m *model) rewind() {
 	clear(m.balances)
 	copy(m.balances, m.opening)
 	clear(m.exists)
-	m.nonces, m.governance = map[account]uint64{}, m.first
+	m.nonces, m.ranks, m.governance = map[account]uint64{}, map[account]account{}, m.first
 	m.opened = m.opened[:0]
 	for number := range m.opening {
 		m.open(account(number))

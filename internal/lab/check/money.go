@@ -8,12 +8,12 @@ import (
 
 // governanceAfter returns the state after an act, with the outcome that the accounts allow.
 // The rules of versions, signatures and caps are package chain's; moneyTally holds them to the promises.
-func (m *model) governanceAfter(p *payment, at chain.Place) (*chain.Governance, chain.Outcome) {
-	next, outcome, _ := m.governance.Execute(p.act.Act, at)
-	if outcome == chain.Paid && (p.debits() && !m.affords(p.payer, p.amount) || p.credits() && !m.accepts(p.payee, p.amount)) {
-		return m.governance.Decline(p.act.Act), chain.Declined
+func (m *model) governanceAfter(p *payment, at chain.Place) (*chain.Governance, chain.Outcome, chain.Reason) {
+	next, outcome, err := m.governance.Execute(p.act.Act, at)
+	if reason := m.obstacle(p, at.Seq); outcome == chain.Paid && reason != 0 {
+		return m.governance.Decline(p.act.Act), chain.Declined, reason
 	}
-	return next, outcome
+	return next, outcome, chain.ReasonFor(outcome, err)
 }
 
 // An executedAct is an act with the state that it left.

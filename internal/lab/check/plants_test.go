@@ -90,8 +90,21 @@ var chainPlants = []plant{
 	}},
 	{
 		name: "overdraft paid, without receipts", promise: SoundLedger, rule: "a receipts root differs from the model's",
-		inChain: func(r *run) { r.misexecute(overdraft, chain.Paid) }, inRecords: func(r *run) { r.partial(33).Outcomes = nil },
+		inChain: func(r *run) { r.misexecute(overdraft, chain.Paid) }, inRecords: func(r *run) { r.partial(33).Outcomes, r.partial(33).Reasons = nil, nil },
 	},
+	{name: "false reason", promise: SoundLedger, rule: falseReason, inChain: func(r *run) {
+		r.beforeSigning = func(h *chain.Header, receipts []chain.Receipt) {
+			if h.Seq == 33 {
+				receipts[overdraft].Reason = chain.PayerReserve
+			}
+		}
+	}},
+	{name: "false reason in an event", promise: SoundLedger, rule: falseReason, inRecords: func(r *run) {
+		r.event(2, api.EventPartial, 33).Receipts[overdraft].Reason = chain.PayerReserve
+	}},
+	{name: "false reason in a block", promise: SoundLedger, rule: falseReason, inRecords: func(r *run) {
+		r.partial(33).Reasons[0] = chain.PayerReserve
+	}},
 	{name: "false state", promise: SoundLedger, rule: "a state root differs from the model's", inChain: func(r *run) {
 		r.beforeSigning = func(h *chain.Header, _ []chain.Receipt) { h.StateRoot[0] += byte(h.Block / runBlocks) }
 	}},

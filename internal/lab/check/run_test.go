@@ -231,7 +231,7 @@ func (r *run) recordChain() {
 			p.SubBlocks = append(p.SubBlocks, sub.Append(nil))
 		}
 		for _, receipt := range r.receipts[seq+1] {
-			p.Outcomes = append(p.Outcomes, receipt.Outcome)
+			p.AddReceipt(&receipt)
 		}
 		if w.Closes {
 			p.Anchor = &chain.Anchor{Headers: []chain.Header{w.Header}, Certificate: r.certificate(&w.Header)}

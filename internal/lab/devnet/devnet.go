@@ -40,6 +40,9 @@ type Config struct {
 	EthereumAccounts int
 	// Balance is each account's opening balance.
 	Balance chain.Amount
+	// Reserve and FreeAccountsPerDay go into a new genesis.
+	Reserve            chain.Amount
+	FreeAccountsPerDay uint32
 	// Regions spreads the nodes over five regions and delays the traffic between them.
 	Regions bool
 	// Dir is kept, and a network started in it again carries on from its disks.

@@ -176,7 +176,9 @@ func (f *folder) create(ctx context.Context, config Config) (*genesis.Genesis, e
 		key := OperatorKey(config.Name, i)
 		keys[f.operatorKey(i)], operators[i] = key, key.Public()
 	}
-	g, err := genesis.Build(chain.Genesis{Name: config.Name, Currency: currency, Validators: validators, Operators: operators}, accounts)
+	g, err := genesis.Build(chain.Genesis{
+		Name: config.Name, Currency: currency, Reserve: config.Reserve, FreeAccountsPerDay: config.FreeAccountsPerDay, Validators: validators, Operators: operators,
+	}, accounts)
 	if err != nil {
 		return nil, err
 	}

@@ -17,13 +17,14 @@ type Receipt struct {
 	Index   uint32          `json:"index"`
 	Lane    chain.Validator `json:"lane"`
 	Outcome chain.Outcome   `json:"outcome"`
+	Reason  chain.Reason    `json:"reason,omitzero"`
 	// Rest is the Checksum of the fields left out.
 	Rest uint32 `json:"rest"`
 }
 
 // NewReceipt abridges a receipt.
 func NewReceipt(r *api.Receipt) Receipt {
-	return Receipt{ID: r.ID, Seq: r.Seq, Index: r.Index, Lane: r.Lane, Outcome: r.Outcome, Rest: Checksum(&r.Purchase, r.Block, r.Part, r.Time)}
+	return Receipt{ID: r.ID, Seq: r.Seq, Index: r.Index, Lane: r.Lane, Outcome: r.Outcome, Reason: r.Reason, Rest: Checksum(&r.Purchase, r.Block, r.Part, r.Time)}
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

@@ -72,6 +72,7 @@ func (c *codec) partial(p *Partial) {
 	list(c, &p.Marks, c.mark)
 	list(c, &p.SubBlocks, c.bytes)
 	list(c, &p.Outcomes, func(o *chain.Outcome) { number(c, o) })
+	list(c, &p.Reasons, func(r *chain.Reason) { number(c, r) })
 	optional(c, &p.Anchor, func(a *chain.Anchor) {
 		list(c, &a.Headers, c.header)
 		optional(c, &a.Certificate, c.certificate)
@@ -104,6 +105,7 @@ func (c *codec) receipt(r *Receipt) {
 	number(c, &r.Index)
 	number(c, &r.Lane)
 	number(c, &r.Outcome)
+	number(c, &r.Reason)
 	number(c, &r.Rest)
 }
 

@@ -172,8 +172,17 @@ type Partial struct {
 	SubBlocks   []chain.Bytes      `json:"sub_blocks,omitempty"`
 	// Outcomes is empty if the block was fetched without receipts.
 	Outcomes []chain.Outcome `json:"outcomes,omitempty"`
+	// Reasons has one entry for each of the Outcomes that is a decline.
+	Reasons []chain.Reason `json:"reasons,omitempty"`
 	// Anchor is set in the partial block that closes a block.
 	Anchor *chain.Anchor `json:"anchor,omitempty"`
+}
+
+// AddReceipt notes the next receipt's outcome, and its reason if it has one.
+func (p *Partial) AddReceipt(r *chain.Receipt) {
+	if p.Outcomes = append(p.Outcomes, r.Outcome); r.Reason != 0 {
+		p.Reasons = append(p.Reasons, r.Reason)
+	}
 }
 
 // Kind implements Record.

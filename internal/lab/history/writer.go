@@ -16,7 +16,7 @@ import (
 // A file is the magic line and then records: a kind, a four-byte length and
 // that many bytes. The last, of kindEnd, holds the CRC-32C of the records before it.
 const (
-	magic      = "kestrel history 1\n"
+	magic      = "kestrel history 2\n"
 	prefixSize = 1 + 4
 	maxRecord  = 32 << 20
 	bufferSize = 1 << 20
@@ -85,9 +85,8 @@ func (w *Writer) WriteLater(treasury chain.Address, balance chain.Amount, accoun
 func (w *Writer) WriteBlock(block *api.Block) {
 	for _, p := range block.Partials {
 		record := &Partial{Header: p.Header, Certificate: p.Certificate, Marks: p.Marks, SubBlocks: p.SubBlocks}
-		record.Outcomes = make([]chain.Outcome, len(p.Receipts))
 		for i := range p.Receipts {
-			record.Outcomes[i] = p.Receipts[i].Outcome
+			record.AddReceipt(&p.Receipts[i])
 		}
 		if p.Header.Closes {
 			record.Anchor = block.Anchor

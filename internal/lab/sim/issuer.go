@@ -43,7 +43,7 @@ func (i *issuer) draft(state *chain.Governance) *chain.Act {
 	case kind < 2 || len(state.Issuers) == 0:
 		act.Change, key = &chain.SetCap{Issuer: address, Cap: 4 * amount}, operatorKey
 	case kind < 3:
-		act.Change, key = &chain.SetReserve{Reserve: amount / 4}, operatorKey
+		act.Change, key = &chain.SetReserve{Reserve: amount / 4, FreeAccountsPerDay: uint32(amount % 3)}, operatorKey
 	case kind < 7:
 		act.Change = &chain.Issue{Issuer: address, To: pick(w.dice, w.addresses...), Amount: amount}
 	default:
@@ -59,6 +59,8 @@ type money struct {
 	versions         map[string]uint64 // shared with the parent until it changes
 	cap, reserve     chain.Amount
 	issued, redeemed chain.Amount
+	// free is how many later accounts need no reserve. No run is long enough for that to grow.
+	free int
 }
 
 // movesMoney reports whether an act is one of an issuer's run, as opposed to a change of the validators.
@@ -67,12 +69,12 @@ func movesMoney(act *chain.Act) bool {
 }
 
 // decide executes an act on the model.
-func (r *record) decide(p *partial, act *chain.Act) chain.Outcome {
+func (r *record) decide(p *partial, act *chain.Act) (chain.Outcome, chain.Reason) {
 	subject, m := act.Change.Subject(), &p.money
 	if _, mayIssue := m.versions[(&chain.SetCap{Issuer: r.w.addresses[issuerAccount]}).Subject()]; act.Version != m.versions[subject] ||
 		subject == chain.MoneySubject(r.w.addresses[issuerAccount]) && !mayIssue {
 		r.w.reached[StaleAct]++
-		return chain.Void
+		return chain.Void, 0
 	}
 	versions := map[string]uint64{}
 	maps.Copy(versions, m.versions)
@@ -82,27 +84,45 @@ func (r *record) decide(p *partial, act *chain.Act) chain.Outcome {
 	case *chain.SetCap:
 		m.cap = c.Cap
 	case *chain.SetReserve:
-		m.reserve = c.Reserve
+		m.reserve, m.free = c.Reserve, int(c.FreeAccountsPerDay)
 	case *chain.Issue:
 		payee := slices.Index(r.w.addresses, c.To)
-		if outstanding+c.Amount > m.cap || !p.opened[payee] && c.Amount < m.reserve {
-			return chain.Declined
+		if outstanding+c.Amount > m.cap {
+			return chain.Declined, chain.OverCap
 		}
-		m.issued, p.balances[payee], p.opened[payee] = m.issued+c.Amount, p.balances[payee]+c.Amount, true
+		if !p.accepts(payee, c.Amount) {
+			return chain.Declined, chain.PayeeReserve
+		}
+		m.issued += c.Amount
+		p.credit(payee, c.Amount)
 		r.w.reached[Issue]++
 	case *chain.Redeem:
-		if c.Amount > outstanding || c.Amount > p.balances[issuerAccount] {
-			return chain.Declined
+		if c.Amount > outstanding {
+			return chain.Declined, chain.OverOutstanding
+		}
+		if c.Amount > p.balances[issuerAccount] {
+			return chain.Declined, chain.InsufficientFunds
 		}
 		m.redeemed, p.balances[issuerAccount] = m.redeemed+c.Amount, p.balances[issuerAccount]-c.Amount
 		r.w.reached[Redemption]++
 	}
-	return chain.Paid
+	return chain.Paid, 0
 }
 
-// breaksReserve reports whether an affordable payment would leave too little in an account that is not of the genesis.
-func (r *record) breaksReserve(p *partial, payer, payee int, amount chain.Amount) bool {
-	return amount > 0 && (!r.origin().opened[payer] && p.balances[payer]-amount < p.money.reserve || !p.opened[payee] && amount < p.money.reserve)
+// keepsReserve reports whether an account that can afford an amount may part with it.
+func (p *partial) keepsReserve(payer int, amount chain.Amount) bool {
+	return amount == 0 || p.ranks[payer] <= p.money.free || p.balances[payer]-amount >= p.money.reserve
+}
+
+// accepts reports whether an account exists, or may be opened with an amount.
+func (p *partial) accepts(payee int, amount chain.Amount) bool {
+	return amount == 0 || p.opened[payee] || slices.Max(p.ranks[:]) < p.money.free || amount >= p.money.reserve
+}
+
+func (p *partial) credit(payee int, amount chain.Amount) {
+	if p.balances[payee] += amount; !p.opened[payee] && amount > 0 {
+		p.opened[payee], p.ranks[payee] = true, slices.Max(p.ranks[:])+1
+	}
 }
 
 // checkTotal holds a node's balances, and the supply that it states, to the genesis plus issued minus redeemed.

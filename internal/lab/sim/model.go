@@ -42,7 +42,8 @@ func (r *record) execute(p *partial, subs []*chain.SubBlock) {
 	var receipts []chain.Receipt
 	for _, sub := range subs {
 		for _, s := range r.include(p, sub).sends {
-			receipt := chain.Receipt{ID: s.ID, Purchase: s.Purchase, Lane: sub.Lane, Outcome: r.pay(p, s), Transfer: s.Transfer, Act: s.Act}
+			receipt := chain.Receipt{ID: s.ID, Purchase: s.Purchase, Lane: sub.Lane, Transfer: s.Transfer, Act: s.Act}
+			receipt.Outcome, receipt.Reason = r.pay(p, s)
 			if receipt.Outcome.Settles() {
 				placed := api.Receipt{Receipt: receipt, Seq: p.Seq, Block: p.Block, Part: p.Part, Index: uint32(len(receipts)), Time: api.TimeOf(p.Slot)}
 				r.settlements[s.ID] = append(r.settlements[s.ID], settlement{p, placed})
@@ -70,33 +71,37 @@ func (r *record) include(p *partial, sub *chain.SubBlock) *subBlock {
 	return b
 }
 
-func (r *record) pay(p *partial, s *send) chain.Outcome {
+func (r *record) pay(p *partial, s *send) (chain.Outcome, chain.Reason) {
 	payer, payee := slices.Index(r.w.addresses, s.Payer), slices.Index(r.w.addresses, s.Payee)
 	switch left := s.Expiry.Time().Sub(p.Slot.Start()); {
 	case s.Transfer != nil:
 		if !r.takeTurn(p, payer, s.Nonce) {
-			return chain.Void
+			return chain.Void, 0
 		}
 	case left <= 0 || left > chain.MaxLifetime+chain.SlotDuration:
-		return chain.Void
+		return chain.Void, 0
 	case r.settlement(s.ID, p) != nil:
 		r.w.reached[Duplicate]++
-		return chain.Duplicate
+		return chain.Duplicate, 0
 	case s.Act != nil && movesMoney(s.Act):
 		return r.decide(p, s.Act)
 	case s.Act != nil && s.Act.Version != p.changes:
-		return chain.Void
+		return chain.Void, 0
 	case s.Act != nil:
 		p.changes, p.next = p.changes+1, r.w.operators.committees[s.Act.Change.(*chain.SetValidators).Epoch]
-		return chain.Paid
+		return chain.Paid, 0
 	}
-	if fromCrowd(s.Payment) || p.balances[payer] < s.Amount || r.breaksReserve(p, payer, payee, s.Amount) {
-		return chain.Declined
+	switch {
+	case fromCrowd(s.Payment) || p.balances[payer] < s.Amount:
+		return chain.Declined, chain.InsufficientFunds
+	case !p.keepsReserve(payer, s.Amount):
+		return chain.Declined, chain.PayerReserve
+	case !p.accepts(payee, s.Amount):
+		return chain.Declined, chain.PayeeReserve
 	}
 	p.balances[payer] -= s.Amount
-	p.balances[payee] += s.Amount
-	p.opened[payee] = p.opened[payee] || s.Amount > 0
-	return chain.Paid
+	p.credit(payee, s.Amount)
+	return chain.Paid, 0
 }
 
 // takeTurn uses up a transfer's nonce in the model, if it is the payer's next.

@@ -54,6 +54,8 @@ type accounts struct {
 	balances [allAccounts]chain.Amount
 	nonces   [allAccounts]uint64
 	opened   [allAccounts]bool
+	// ranks numbers the accounts that were opened after the genesis, from 1.
+	ranks [allAccounts]int
 }
 
 func (p *partial) String() string {

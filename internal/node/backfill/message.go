@@ -55,7 +55,7 @@ func beginAnswer(seq uint64) []byte { return binary.BigEndian.AppendUint64([]byt
 func appendWhole(b, whole []byte, frame *chain.Frame) []byte {
 	b = append(chain.AppendBool(b, false), whole...)
 	for i := range frame.Receipts {
-		b = append(b, byte(frame.Receipts[i].Outcome))
+		b = append(b, frame.Receipts[i].Result())
 	}
 	return b
 }
@@ -146,7 +146,7 @@ func readPiece(d *chain.Decoder, r *replica.Reader, wanted chain.Hash) *replica.
 		p.Read(d)
 		p.Receipts = p.Unexecuted()
 		for i := range p.Receipts {
-			p.Receipts[i].Outcome = chain.Outcome(d.Uint8())
+			p.Receipts[i].SetResult(d.Uint8())
 		}
 	default:
 		p.Partial.Read(d)

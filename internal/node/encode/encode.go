@@ -78,6 +78,9 @@ func Receipt(b []byte, frame *chain.Frame, index int) []byte {
 	}
 	b = appendNumber(b, `,"lane":`, uint64(r.Lane))
 	b = append(append(b, `,"outcome":"`...), r.Outcome.String()...)
+	if r.Reason != 0 {
+		b = append(append(b, `","reason":"`...), r.Reason.String()...)
+	}
 	b = append(b, '"')
 	if r.Transfer != nil {
 		b = appendHex(b, `,"transfer":{"hash":`, r.Transfer.Hash[:])

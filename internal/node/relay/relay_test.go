@@ -357,7 +357,7 @@ func TestAProposersFalseOutcomeIsShownByNobodyAndCostsNoRelayItsFollowers(t *tes
 	r.await("a false outcome at the leaf", false, func() bool {
 		r.awaitCurrent(middle, leaf)
 		lie := r.source.Build(false, r.network.Purchase(2, 3, chaintest.Funds+1))
-		lie.Receipts[0].Outcome = chain.Paid
+		lie.Receipts[0].Outcome, lie.Receipts[0].Reason = chain.Paid, 0
 		lie.Header.Receipts = chain.ReceiptsRoot(lie.Receipts)
 		lie.Header.Sign(r.network.Network.ID, r.network.ValidatorKeys[lie.Header.Proposer()])
 		if from := middle.upstream.Load(); from != nil {

@@ -98,9 +98,9 @@ func checkReceipts(network *chain.Network, whole *chain.Whole, served []chain.Re
 	return nil
 }
 
-// samePayment compares all but the outcomes.
+// samePayment compares all but the outcomes and reasons.
 func samePayment(a, b chain.Receipt) bool {
 	attachments := a.Transfer == b.Transfer && a.Act == b.Act || reflect.DeepEqual(a.Transfer, b.Transfer) && reflect.DeepEqual(a.Act, b.Act)
-	a.Transfer, b.Transfer, a.Act, b.Act, a.Outcome = nil, nil, nil, nil, b.Outcome
+	a.Transfer, b.Transfer, a.Act, b.Act, a.Outcome, a.Reason = nil, nil, nil, nil, b.Outcome, b.Reason
 	return attachments && a == b
 }

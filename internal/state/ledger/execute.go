@@ -57,27 +57,31 @@ func (y *Layer) balance(number account) (balance chain.Amount, changed bool) {
 func (y *Layer) Follows(parent *Layer) bool { return y.parent == parent }
 
 // Execute runs one partial block's payments in order on top of parent, and sets
-// each receipt's Outcome. It changes neither the ledger nor the parent. The parties are Resolve's, or nil.
+// each receipt's Outcome and Reason. It changes neither the ledger nor the parent. The parties are Resolve's, or nil.
 func (l *Ledger) Execute(parent *Layer, committee *chain.Committee, slot chain.Slot, receipts []chain.Receipt, parties []Parties) *Layer {
 	layer := parent.child(committee, slot, len(receipts))
 	if parties == nil {
 		parties = l.Resolve(nil, receipts)
 	}
 	for i := range l.withBalances(parties) {
-		receipts[i].Outcome = l.execute(layer, &receipts[i], parties[i], uint16(i))
+		receipts[i].Outcome, receipts[i].Reason = l.execute(layer, &receipts[i], parties[i], uint16(i))
 	}
 	return layer
 }
 
-// Verify is like Execute, but compares the outcomes instead of setting them.
+// Verify is like Execute, but compares the outcomes and reasons instead of setting them.
 func (l *Ledger) Verify(parent *Layer, committee *chain.Committee, slot chain.Slot, receipts []chain.Receipt, parties []Parties) (*Layer, error) {
 	layer := parent.child(committee, slot, len(receipts))
 	if parties == nil {
 		parties = l.Resolve(nil, receipts)
 	}
 	for i := range l.withBalances(parties) {
-		if outcome := l.execute(layer, &receipts[i], parties[i], uint16(i)); outcome != receipts[i].Outcome {
-			return nil, fmt.Errorf("%w: payment %d is %s, not %s", ErrFalseReceipt, i, outcome, receipts[i].Outcome)
+		r := &receipts[i]
+		switch outcome, reason := l.execute(layer, r, parties[i], uint16(i)); {
+		case outcome != r.Outcome:
+			return nil, fmt.Errorf("%w: payment %d is %s, not %s", ErrFalseReceipt, i, outcome, r.Outcome)
+		case reason != r.Reason:
+			return nil, fmt.Errorf("%w: payment %d is %s for %s, not %s", ErrFalseReceipt, i, outcome, reason, r.Reason)
 		}
 	}
 	return layer, nil
@@ -92,86 +96,94 @@ func (y *Layer) child(committee *chain.Committee, slot chain.Slot, payments int)
 	return child
 }
 
-func (l *Ledger) execute(layer *Layer, r *chain.Receipt, parties Parties, index uint16) chain.Outcome {
+func (l *Ledger) execute(layer *Layer, r *chain.Receipt, parties Parties, index uint16) (outcome chain.Outcome, reason chain.Reason) {
 	if r.Transfer != nil {
 		return l.executeTransfer(layer, r, parties, index)
 	}
 	// Expiry comes first, so that no outcome depends on how much has been forgotten yet.
 	if r.Amount == 0 && r.Act == nil || !r.Expiry.Allows(layer.slot) {
-		return chain.Void
+		return chain.Void, 0
 	}
 	hash := hashID(&r.ID)
 	if _, settled := l.settlement(layer, &r.ID, hash); settled {
-		return chain.Duplicate
+		return chain.Duplicate, 0
 	}
-	var outcome chain.Outcome
 	if r.Act == nil {
-		outcome = l.pay(layer, &r.Purchase, parties)
-	} else if outcome = l.executeAct(layer, r); !outcome.Settles() {
-		return outcome
+		outcome, reason = l.pay(layer, &r.Purchase, parties)
+	} else if outcome, reason = l.executeAct(layer, r); !outcome.Settles() {
+		return outcome, 0
 	}
 	layer.settled.add(&Settlement{ID: r.ID, Seq: layer.seq, Index: index, Outcome: outcome}, hash)
-	return outcome
+	return outcome, reason
 }
 
 // executeTransfer settles a transfer only if it has its payer's next nonce. One from an
 // account that does not exist is void: there is no row to count it in, and none is free.
-func (l *Ledger) executeTransfer(layer *Layer, r *chain.Receipt, parties Parties, index uint16) chain.Outcome {
+func (l *Ledger) executeTransfer(layer *Layer, r *chain.Receipt, parties Parties, index uint16) (outcome chain.Outcome, reason chain.Reason) {
 	payer, ok := l.findHinted(layer, r.Payer, parties.Payer)
 	if !ok || l.nonce(layer, payer) != r.Transfer.Nonce {
-		return chain.Void
+		return chain.Void, 0
 	}
 	if layer.nonces == nil {
 		layer.nonces = map[account]uint64{}
 	}
 	layer.nonces[payer] = r.Transfer.Nonce + 1
-	outcome := chain.Paid // Wallets send nothing to use up a nonce. That opens no account.
+	outcome = chain.Paid // Wallets send nothing to use up a nonce. That opens no account.
 	if r.Amount > 0 {
-		outcome = l.pay(layer, &r.Purchase, parties)
+		outcome, reason = l.pay(layer, &r.Purchase, parties)
 	}
 	layer.settled.add(&Settlement{ID: r.ID, Seq: layer.seq, Index: index, Outcome: outcome}, hashID(&r.ID))
-	return outcome
+	return outcome, reason
 }
 
-func (l *Ledger) pay(layer *Layer, p *chain.Purchase, parties Parties) chain.Outcome {
-	payer, left, ok := l.afford(layer, p.Payer, parties.Payer, p.Amount)
-	if !ok {
-		return chain.Declined
+func (l *Ledger) pay(layer *Layer, p *chain.Purchase, parties Parties) (chain.Outcome, chain.Reason) {
+	payer, left, reason := l.afford(layer, p.Payer, parties.Payer, p.Amount)
+	if reason != 0 {
+		return chain.Declined, reason
 	}
 	if p.Payee == p.Payer {
-		return chain.Paid
+		return chain.Paid, 0
 	}
-	if !l.credit(layer, p.Payee, parties.Payee, p.Amount) {
-		return chain.Declined
+	if reason := l.credit(layer, p.Payee, parties.Payee, p.Amount); reason != 0 {
+		return chain.Declined, reason
 	}
 	layer.setBalance(payer, left)
-	return chain.Paid
+	return chain.Paid, 0
 }
 
-// afford returns what an account would have left after paying an amount, if it can.
-//
-// An account that was opened after the genesis must keep the reserve. Every node holds every
-// account in memory, and without that rule the same coin could open one account after another.
-func (l *Ledger) afford(layer *Layer, address chain.Address, hint Hint, amount chain.Amount) (payer account, left chain.Amount, ok bool) {
-	if payer, ok = l.findHinted(layer, address, hint); !ok {
-		return 0, 0, false
+// afford returns what an account would have left after paying an amount, or why it cannot.
+func (l *Ledger) afford(layer *Layer, address chain.Address, hint Hint, amount chain.Amount) (payer account, left chain.Amount, _ chain.Reason) {
+	payer, ok := l.findHinted(layer, address, hint)
+	if !ok {
+		return 0, 0, chain.InsufficientFunds
 	}
-	funds := l.balance(layer, payer)
-	return payer, funds - amount, funds >= amount && (int(payer) < l.opening.Len() || funds-amount >= layer.governance.Reserve)
+	switch funds := l.balance(layer, payer); {
+	case funds < amount:
+		return 0, 0, chain.InsufficientFunds
+	case l.belowReserve(layer, payer, funds-amount):
+		return 0, 0, chain.PayerReserve
+	default:
+		return payer, funds - amount, 0
+	}
 }
 
-// credit adds to an account, and reports whether it could: opening one takes at least the reserve.
-func (l *Ledger) credit(layer *Layer, address chain.Address, hint Hint, amount chain.Amount) bool {
+// credit adds to an account, which it opens if need be, or returns why it cannot.
+func (l *Ledger) credit(layer *Layer, address chain.Address, hint Hint, amount chain.Amount) chain.Reason {
 	switch payee, exists := l.findHinted(layer, address, hint); {
 	case exists:
 		// This cannot overflow, because the whole supply fits in an Amount.
 		layer.setBalance(payee, l.balance(layer, payee)+amount)
-	case amount >= layer.governance.Reserve:
-		layer.open(address, amount)
+	case l.belowReserve(layer, account(layer.accounts), amount):
+		return chain.PayeeReserve
 	default:
-		return false
+		layer.open(address, amount)
 	}
-	return true
+	return 0
+}
+
+// belowReserve reports whether a balance is too low for the account with this number. See [chain.Governance.FreeAccounts].
+func (l *Ledger) belowReserve(layer *Layer, number account, balance chain.Amount) bool {
+	return balance < layer.governance.Reserve && uint64(number) >= uint64(l.opening.Len())+layer.governance.FreeAccounts(layer.seq)
 }
 
 func (y *Layer) open(address chain.Address, balance chain.Amount) {

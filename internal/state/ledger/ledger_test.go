@@ -37,7 +37,9 @@ func payment(payer, payee int, amount chain.Amount, expiry chain.Expiry) chain.R
 func TestExecute(t *testing.T) {
 	pay := func(payer, payee int, amount chain.Amount, want chain.Outcome) chain.Receipt {
 		r := payment(payer, payee, amount, 1010)
-		r.Outcome = want
+		if r.Outcome = want; want == chain.Declined {
+			r.Reason = chain.InsufficientFunds
+		}
 		return r
 	}
 	expiring := func(expiry chain.Expiry, want chain.Outcome) chain.Receipt {

@@ -28,6 +28,9 @@ func TestAnIssueIsNeverRepeatedByANodeThatGotItsStateAnyWay(t *testing.T) {
 		n.Act(2, &chain.Redeem{Issuer: issuer, Amount: 40 * chain.Unit}, key),
 	)
 	expectOutcomes(t, executed, chain.Paid, chain.Paid, chain.Duplicate, chain.Declined, chain.Paid)
+	if reason := executed.Receipts[3].Reason; reason != chain.InsufficientFunds {
+		t.Errorf("the redemption was declined for %v", reason)
+	}
 	frame, err := source.DecodeFrame(source.AppendFrame(nil, &executed.Frame))
 	if err != nil || !reflect.DeepEqual(frame.Receipts, executed.Receipts) {
 		t.Fatalf("the acts do not survive a frame: %v", err)

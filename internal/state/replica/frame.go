@@ -85,7 +85,11 @@ func appendReceipts(b []byte, receipts []chain.Receipt, parties []ledger.Parties
 }
 
 func appendForm(b []byte, form int, r *chain.Receipt) []byte {
-	return append(binary.AppendUvarint(b, uint64(form)<<2|uint64(r.Outcome-chain.Paid)), byte(r.Lane))
+	b = append(binary.AppendUvarint(b, uint64(form)<<2|uint64(r.Outcome-chain.Paid)), byte(r.Lane))
+	if r.Outcome == chain.Declined {
+		b = append(b, byte(r.Reason))
+	}
+	return b
 }
 
 // A Decoded is a frame with the numbers by which its encoding named the accounts, so that execution need not look for them.
@@ -183,6 +187,10 @@ func (r *Reader) readReceipts(d *chain.Decoder, parent *Executed, receipts []cha
 		r, packed := &receipts[i], d.Uvarint()
 		r.Outcome, r.Lane = chain.Paid+chain.Outcome(packed&3), chain.Validator(d.Uint8())
 		d.Require(r.Lane < chain.MaxValidators, "no such lane")
+		if r.Outcome == chain.Declined {
+			r.Reason = chain.Reason(d.Uint8())
+			d.Require(r.Reason <= chain.LastReason, "no such reason")
+		}
 		form := packed >> 2
 		d.Require(form <= formRefund+chain.MaxReference, "bad reference")
 		if form == formAct {

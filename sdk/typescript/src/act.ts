@@ -1,5 +1,6 @@
 // Administrative acts, as docs/protocol.md defines them. Issuers sign theirs here; operators use the command line.
 
+import { randomBytes } from "@noble/hashes/utils.js";
 import type { Act, Amount, Execution, Hex } from "./api.js";
 import { Tag, bytes20, bytes32, fromHex, hash, join, millionths, toBigInt, toHex, u32, u64, u8 } from "./bytes.js";
 import { MalformedError } from "./errors.js";
@@ -10,6 +11,7 @@ import { type Signer, addressOf } from "./signer.js";
 const KIND_ACT = 3;
 const CODES: Record<string, number> = { issue: 1, redeem: 2 };
 const NOBODY = "0x0000000000000000000000000000000000000000";
+const SALT_SIZE = 8;
 const NO_SALT = "0x0000000000000000";
 // Where an encoded act's fields begin.
 const [VERSION_AT, DEADLINE_AT, CODE_AT, CHANGE_AT] = [32, 40, 44, 45];
@@ -30,6 +32,8 @@ export interface ActFrame {
   version: number;
   /** In seconds since 1970. */
   deadline: number;
+  /** Eight bytes that keep equal orders apart. Leave it out, and it is drawn at random. */
+  salt?: Hex;
 }
 
 /** Returns the subject whose versions an issuer's issues and redemptions share. */
@@ -42,7 +46,8 @@ export async function signMoney(key: Signer, order: MoneyOrder, frame: ActFrame)
   const [{ kind, amount, to, reference = "" }, issuer] = [order, addressOf(key.publicKey)];
   if (!CODES[kind] || amount === "0") throw new MalformedError("want an issue or a redemption of more than nothing");
   const payee = kind === "issue" ? bytes20(parseAddress(to ?? issuer)) : new Uint8Array();
-  const change = join(u8(CODES[kind]), bytes20(issuer), payee, millionths(amount), encodeReference(reference, 0));
+  const salt = frame.salt === undefined ? randomBytes(SALT_SIZE) : fromHex(frame.salt, SALT_SIZE);
+  const change = join(u8(CODES[kind]), bytes20(issuer), payee, millionths(amount), encodeReference(reference, 0), salt);
   const unsigned = join(bytes32(frame.chainId), u64(frame.version), u32(frame.deadline), change);
   const raw = join(unsigned, u32(1), bytes32(key.publicKey), await key.sign(hash(Tag.act, unsigned)));
   return { kind, version: frame.version, raw: toHex(raw) };
@@ -71,7 +76,7 @@ export class MoneyAct {
       payer: issues ? NOBODY : issuer,
       payee: issues ? toHex(raw.slice(CHANGE_AT + 20, amountAt)) : NOBODY,
       amount: `${toBigInt(raw.slice(amountAt, amountAt + 8))}`,
-      reference: raw.slice(amountAt + 8, -ONE_APPROVAL),
+      reference: raw.slice(amountAt + 8, -SALT_SIZE - ONE_APPROVAL),
     };
   }
 

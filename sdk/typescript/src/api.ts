@@ -15,6 +15,10 @@ export type Level = "provisional" | "locked" | "final";
 /** What a payment did when it executed. Only `paid` moved money. */
 export type Outcome = "paid" | "declined" | "duplicate" | "void";
 
+/** Why a payment was declined. The last three occur only for administrative acts. */
+export type Reason =
+  "insufficient_funds" | "payer_reserve" | "payee_reserve" | "over_cap" | "over_outstanding" | "not_allowed";
+
 /** What a no covers: one send, or the whole purchase. */
 export type Scope = "send" | "purchase";
 
@@ -41,6 +45,7 @@ export interface Genesis {
   currency: string;
   /** The first values of those in `Governance`. */
   reserve: Amount;
+  free_accounts_per_day: number;
   operators?: Hex[];
 }
 
@@ -57,8 +62,9 @@ export interface Governance {
   succession: Act[];
   /** The sum of all balances: that of the genesis, plus what was issued, minus what was redeemed. */
   supply: Amount;
-  /** The least balance of an account that was opened after the genesis. */
+  /** The least balance of an account that was opened beyond the free ones, until their number has grown to include it. */
   reserve: Amount;
+  free_accounts_per_day: number;
   issuers: { address: Address; cap: Amount; outstanding: Amount }[];
   /** The version that the next act on each subject must name, and the digest and fate of the last. */
   versions: { subject: string; version: number; last: Hex; took_effect: boolean }[];
@@ -130,6 +136,8 @@ export interface Execution extends Terms {
   id: Hex;
   lane: number;
   outcome: Outcome;
+  /** Set if the outcome is `declined`. A proof of the receipt covers it. */
+  reason?: Reason;
   /** Set if an Ethereum wallet paid. Such a payment has no reference. */
   transfer?: Transfer;
   /** Set for an administrative act. The payer of an issue and the payee of a redemption are zeros, and no account. */

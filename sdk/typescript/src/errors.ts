@@ -1,4 +1,5 @@
-import type { ErrorObject, Hex, NodeEvent, Position, ProvenReceipt, Receipt, Retry, Scope } from "./api.js";
+import type { ErrorObject, Hex, NodeEvent, Position, ProvenReceipt, Reason, Receipt, Retry, Scope } from "./api.js";
+import { REASONS } from "./reason.js";
 
 /** The base of every error that this library makes. */
 export class KestrelError extends Error {
@@ -104,13 +105,14 @@ export class RefundError extends KestrelError {
   }
 }
 
-/** The payer had too little, or a new account would have been left below the reserve. This is final, and proven. */
+/** No money moved. This is final, and proven, and so is the reason. */
 export class DeclinedError extends KestrelError {
   override name = "DeclinedError";
+  readonly reason: Reason;
 
   constructor(readonly receipt: ProvenReceipt) {
-    const why = receipt.act ? "a cap, a balance or the reserve forbids it" : "the payer has too little";
-    super(`purchase ${receipt.id} was declined: ${why}`);
+    super(`${receipt.act ? "act" : "purchase"} ${receipt.id} was declined: ${REASONS[receipt.reason!]}`);
+    this.reason = receipt.reason!;
   }
 }
 

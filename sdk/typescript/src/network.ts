@@ -46,7 +46,7 @@ export class Network {
     const keys = join(u32(validators.length), ...validators.map(bytes32));
     const opening = join(u64(accounts), millionths(supply), bytes32(accounts_hash));
     const currency = utf8ToBytes(genesis.currency);
-    const money = join(u8(currency.length), currency, millionths(genesis.reserve));
+    const money = join(u8(currency.length), currency, millionths(genesis.reserve), u32(genesis.free_accounts_per_day));
     const operators = join(u32(genesis.operators?.length ?? 0), ...(genesis.operators ?? []).map(bytes32));
     this.chainId = toHex(hash(Tag.genesis, u32(name.length), name, keys, opening, money, operators));
     const base = { seq: 0, block: 0, part: 5, hash: this.chainId };

@@ -7,6 +7,7 @@ import { ProofError } from "./errors.js";
 import { parseAddress } from "./money.js";
 import { type Network, verifyAnchor } from "./network.js";
 import { purchaseId, refundTerms } from "./purchase.js";
+import { REASONS } from "./reason.js";
 import { describes } from "./transfer.js";
 
 const LIFETIME_SLOTS = 120;
@@ -31,14 +32,16 @@ export function climb(node: Uint8Array, index: number, count: number, path: Hex[
 }
 
 export function receiptLeaf(receipt: Execution): Uint8Array {
-  const { id, payer, lane, outcome } = receipt;
+  const { id, payer, lane, outcome, reason } = receipt;
   if (!OUTCOMES.includes(outcome)) throw new ProofError(`no outcome is called ${outcome}`);
+  const why = reason === undefined ? 0 : Object.keys(REASONS).indexOf(reason) + 1;
+  if (reason !== undefined && why === 0) throw new ProofError(`no reason is called ${reason}`);
   return hash(
     Tag.receipt,
     bytes32(id),
     bytes20(payer),
     u8(lane),
-    u8(OUTCOMES.indexOf(outcome) + 1),
+    u8(OUTCOMES.indexOf(outcome) + 1 + 16 * why),
     refundTerms(receipt),
   );
 }

@@ -48,6 +48,7 @@ CREATE TABLE payments (
     reference_key BIGINT   NOT NULL,
     lane          SMALLINT NOT NULL,
     outcome       TEXT     NOT NULL,
+    reason        TEXT,
     id            BYTES    NOT NULL,
     payer         BYTES    NOT NULL,
     payee         BYTES    NOT NULL,

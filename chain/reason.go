@@ -1,0 +1,83 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+)
+
+// A Reason says why a payment or an act was declined. It is zero for every other outcome.
+// A receipt's leaf covers it, so whatever proves the outcome proves the reason too.
+type Reason uint8
+
+// The reasons. Their numbers are part of the protocol.
+const (
+	InsufficientFunds Reason = iota + 1
+	// PayerReserve and PayeeReserve occur only when accounts are opened faster than [Governance.FreeAccounts] grows.
+	PayerReserve
+	PayeeReserve
+	// The rest occur only for acts.
+	OverCap
+	OverOutstanding
+	NotAllowed
+
+	// LastReason is the highest that there is.
+	LastReason = NotAllowed
+)
+
+var reasons = [...]struct{ name, explanation string }{
+	InsufficientFunds: {"insufficient_funds", "the payer has too little"},
+	PayerReserve:      {"payer_reserve", "the payer's account is new, and must keep the reserve for now"},
+	PayeeReserve:      {"payee_reserve", "the payee has no account, and for now opening one takes at least the reserve"},
+	OverCap:           {"over_cap", "the issue would exceed the issuer's cap, or the largest possible supply"},
+	OverOutstanding:   {"over_outstanding", "the redemption is more than the issuer has outstanding"},
+	NotAllowed:        {"not_allowed", "the change cannot follow the present validators or operators"},
+}
+
+func (r Reason) known() bool { return r >= InsufficientFunds && r <= LastReason }
+
+// String returns the reason's name in JSON, such as "insufficient_funds".
+func (r Reason) String() string {
+	if !r.known() {
+		return fmt.Sprintf("reason %d", r)
+	}
+	return reasons[r].name
+}
+
+// Explain returns the reason in plain words.
+func (r Reason) Explain() string {
+	if !r.known() {
+		return r.String()
+	}
+	return reasons[r].explanation
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (r Reason) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (r *Reason) UnmarshalText(text []byte) error {
+	for reason := InsufficientFunds; reason <= LastReason; reason++ {
+		if reasons[reason].name == string(text) {
+			*r = reason
+			return nil
+		}
+	}
+	return fmt.Errorf("%w: no reason for a decline is called %q", ErrMalformed, text)
+}
+
+// A reasonError is a change's account of why it is declined, with the reason that its receipt gets.
+type reasonError struct {
+	error
+	reason Reason
+}
+
+// ReasonFor returns the reason that goes with an outcome and an error from [Governance.Execute].
+func ReasonFor(outcome Outcome, err error) Reason {
+	if outcome != Declined {
+		return 0
+	}
+	if stated, ok := errors.AsType[reasonError](err); ok {
+		return stated.reason
+	}
+	return NotAllowed
+}
