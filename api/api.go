@@ -21,6 +21,7 @@ const (
 	MethodBlock       = "kestrel_block"       // BlockParams → Block
 	MethodEvidence    = "kestrel_evidence"    // no parameters → EvidenceList
 	MethodGovernance  = "kestrel_governance"  // no parameters → Governance
+	MethodAct         = "kestrel_act"         // ActParams → Payment
 	MethodEpochs      = "kestrel_epochs"      // EpochsParams → Epochs
 	MethodRestart     = "kestrel_restart"     // RestartParams → Epochs
 	MethodSubscribe   = "kestrel_subscribe"   // SubscribeParams → Subscription; WebSocket only
@@ -214,6 +215,12 @@ type Balance struct {
 type Governance struct {
 	Governance *chain.Governance `json:"governance"`
 	AsOf       AsOf              `json:"as_of"`
+}
+
+// ActParams asks which act used up a version of a subject. The answer is that act's final receipt, with its proof.
+type ActParams struct {
+	Subject string `json:"subject"`
+	Version uint64 `json:"version"`
 }
 
 // BlockParams asks for a block: the latest final one unless Number is given.

@@ -100,7 +100,7 @@ func TestAnActTakesEffectOnce(t *testing.T) {
 	c.expect(reserve(0, 5), Void, ErrActRepeated)
 	c.expect(reserve(0, 7), Void, ErrActSuperseded)
 	c.expect(reserve(1, 6), Paid, nil)
-	c.expect(reserve(0, 5), Void, ErrActSuperseded)
+	c.expect(reserve(0, 5), Void, ErrActVersionUsed)
 
 	late := &Act{Chain: c.network.ID, Version: 2, Deadline: 99, Change: &SetReserve{}}
 	late.Approve(c.operators[0])

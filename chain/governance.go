@@ -16,12 +16,13 @@ const MaxOperators = 128
 // The reasons why an act cannot execute, beside [ErrSignature].
 var (
 	ErrUnauthorized = errors.New("the act is not authorised")
-	ErrActRepeated  = errors.New("the act has already taken effect")
-	ErrActDeclined  = errors.New("the act is declined")
-	// ErrActSuperseded means that the act can never take effect from now on.
-	ErrActSuperseded = errors.New("the act's version has been used")
-	ErrActEarly      = errors.New("the act's version has not been reached")
-	ErrActLate       = errors.New("the act's deadline has passed")
+	// ErrActVersionUsed means that the act can do nothing from now on. By itself it does not say whether the act ever did.
+	ErrActVersionUsed = errors.New("the act's version has been used")
+	ErrActRepeated    = fmt.Errorf("%w: the act has already taken effect", ErrActVersionUsed)
+	ErrActSuperseded  = fmt.Errorf("%w by another act, so this one never took effect and never will", ErrActVersionUsed)
+	ErrActDeclined    = errors.New("the act is declined")
+	ErrActEarly       = errors.New("the act's version has not been reached")
+	ErrActLate        = errors.New("the act's deadline has passed")
 )
 
 // Governance is the part of the ledger that acts change. It is under the state root.
@@ -132,13 +133,13 @@ func (g *Governance) CheckVersion(a *Act) error {
 	at, _ := g.findSubject(subject)
 	switch last := g.Versions[at]; {
 	case a.Version+1 < current:
-		return fmt.Errorf("%w, by this act or another: it names version %d of %q, which is now at %d", ErrActSuperseded, a.Version, subject, current)
+		return fmt.Errorf("%w: it names version %d of %q, which is now at %d", ErrActVersionUsed, a.Version, subject, current)
 	case last.Last != a.Digest():
-		return fmt.Errorf("%w by another act, %v: %q is now at version %d", ErrActSuperseded, last.Last, subject, current)
+		return fmt.Errorf("%w: %v used version %d of %q", ErrActSuperseded, last.Last, a.Version, subject)
 	case last.TookEffect:
 		return ErrActRepeated
 	}
-	return fmt.Errorf("%w: it has used up version %d of %q without effect", ErrActDeclined, a.Version, subject)
+	return fmt.Errorf("%w: %w, and used it up without effect", ErrActVersionUsed, ErrActDeclined)
 }
 
 // Execute returns the state after an act, and its outcome. The error explains any outcome but Paid.
@@ -148,11 +149,12 @@ func (g *Governance) CheckVersion(a *Act) error {
 //     is used up, so nobody can send the act again when it would be allowed.
 //   - Paid: the act took effect. The caller moves the money of an issue or a redemption.
 func (g *Governance) Execute(a *Act, at Place) (*Governance, Outcome, error) {
-	if err := g.CheckVersion(a); err != nil {
-		return g, Void, err
+	err := g.CheckVersion(a)
+	if at.Slot > a.Deadline.LastSlot() && !errors.Is(err, ErrActVersionUsed) {
+		err = fmt.Errorf("%w: it was %s", ErrActLate, a.Deadline.Time().UTC().Format(time.RFC3339))
 	}
-	if at.Slot > a.Deadline.LastSlot() {
-		return g, Void, fmt.Errorf("%w: it was %s", ErrActLate, a.Deadline.Time().UTC().Format(time.RFC3339))
+	if err != nil {
+		return g, Void, err
 	}
 	if err := g.Authorize(a); err != nil {
 		return g, Void, err

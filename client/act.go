@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"kestrel/api"
@@ -36,7 +37,7 @@ func (c *Client) governanceAt(ctx context.Context, l *link) (answer api.Governan
 // A change of the validators also gets the hash of the operators' present succession.
 //
 // Save the act before submitting it, and after any failure submit that same act again.
-// A second draft names the next version if the first took effect, and would issue the money twice.
+// Draft another in its place only if [SafeToDraftAfresh] says so: otherwise both may issue the money.
 func (c *Client) Draft(ctx context.Context, change chain.Change, lifetime time.Duration) (*chain.Act, error) {
 	state, err := c.Governance(ctx)
 	if err != nil {
@@ -63,12 +64,14 @@ func NewAct(chainID chain.Hash, version uint64, deadline time.Time, change chain
 	return &chain.Act{Chain: chainID, Version: version, Deadline: chain.ExpiryAt(deadline), Change: chain.Salted(change, salt)}
 }
 
-// Submit sends a signed act until it is final, and returns its proven receipt. It is safe to call
-// again at any later time: the error is then [chain.ErrActRepeated] if this is the latest act on
-// its subject and took effect, and [chain.ErrActSuperseded] if others have followed or taken its place.
+// Submit sends a signed act until it is final, and returns its proven receipt. It is safe to call again at any later time.
+// The error says what to do:
 //
-// [chain.ErrActDeclined] means that the act used up its version without effect. An *api.Error is a lane's
-// refusal, and says what is wrong. Such an act stays valid until its deadline, or until its version is used.
+//   - [chain.ErrActRepeated]: the act took effect before this call. It is done.
+//   - One for which [SafeToDraftAfresh] holds: the act never took effect, and never will. That is a [*DeclinedError],
+//     [chain.ErrActSuperseded] if another act used its version, or [chain.ErrActLate] if its deadline came first.
+//   - Any other: the act may have taken effect, or may yet, so submit the same one again. An *api.Error says
+//     why a lane refuses it for now, or with [api.CodePruned] that no node in reach remembers so far back.
 func (c *Client) Submit(ctx context.Context, act *chain.Act) (Receipt, error) {
 	if act.Chain != c.Network().ID {
 		return Receipt{}, fmt.Errorf("%w: the act is for %s", ErrWrongChain, act.Chain)
@@ -83,6 +86,12 @@ func (c *Client) Submit(ctx context.Context, act *chain.Act) (Receipt, error) {
 			return Receipt{}, err
 		}
 	}
+}
+
+// SafeToDraftAfresh reports whether an error from [Client.Submit] means that the act
+// never took effect and never will, so that another may take its place.
+func SafeToDraftAfresh(err error) bool {
+	return errors.Is(err, ErrDeclined) || errors.Is(err, chain.ErrActSuperseded) || errors.Is(err, chain.ErrActLate)
 }
 
 const (
@@ -101,6 +110,8 @@ type submission struct {
 	// ids are those of all the wrappings that have been sent.
 	ids             []chain.ID
 	attempts, early int
+	// suspected says that one node has reported the version unused after the deadline.
+	suspected bool
 }
 
 func (s *submission) decided(err error) bool {
@@ -108,7 +119,7 @@ func (s *submission) decided(err error) bool {
 		s.early++
 		return s.early == earlyTries
 	}
-	return errors.Is(err, chain.ErrActRepeated) || errors.Is(err, chain.ErrActSuperseded) || errors.Is(err, chain.ErrActDeclined)
+	return errors.Is(err, chain.ErrActRepeated) || SafeToDraftAfresh(err)
 }
 
 func (s *submission) attempt(ctx context.Context) (Receipt, error) {
@@ -127,6 +138,8 @@ func (s *submission) attempt(ctx context.Context) (Receipt, error) {
 	switch {
 	case refused && refusal.Code == api.CodeActVersionUsed:
 		return s.fate(ctx, l)
+	case refused && refusal.Code == api.CodeActTooLate:
+		return s.doubtLateness(ctx, l)
 	case refused && refusal.Code == api.CodeExpired:
 		s.expiry = 0
 		return Receipt{}, errLaneClock
@@ -139,7 +152,7 @@ func (s *submission) attempt(ctx context.Context) (Receipt, error) {
 		s.ids = nil
 		return s.fate(ctx, l)
 	}
-	return s.conclude(payment.ID, &answer)
+	return s.conclude(&answer)
 }
 
 func (s *submission) wrap(ctx context.Context, l *link) (*chain.Payment, error) {
@@ -157,36 +170,63 @@ func (s *submission) wrap(ctx context.Context, l *link) (*chain.Payment, error) 
 	return s.act.Payment(lane, s.expiry), nil
 }
 
-// fate finds out what used up the act's version. A lane goes by provisional blocks, so only a final one settles it.
+// fate finds out what used up the act's version. A lane goes by provisional blocks, so the node may have no final answer yet.
 func (s *submission) fate(ctx context.Context, l *link) (Receipt, error) {
-	state, err := s.client.governanceAt(ctx, l)
+	var answer api.Payment
+	err := s.client.call(ctx, l, 0, api.MethodAct, api.ActParams{Subject: s.act.Change.Subject(), Version: s.act.Version}, &answer)
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodePruned {
+		// The state still knows each subject's latest act. That is only the node's word, so it cannot justify another act.
+		if state, err := s.client.governanceAt(ctx, l); err == nil && errors.Is(state.Governance.CheckVersion(s.act), chain.ErrActRepeated) {
+			return Receipt{}, chain.ErrActRepeated
+		}
+	}
 	if err != nil {
 		return Receipt{}, err
 	}
-	fate := state.Governance.CheckVersion(s.act)
-	if fate == nil || errors.Is(fate, chain.ErrActEarly) {
-		return Receipt{}, api.Errorf(api.CodeOverloaded, "the act's version is used in a block that is not final yet").After(chain.SlotDuration / 2)
-	}
-	for _, id := range s.ids {
-		var answer api.Payment
-		if err := s.client.call(ctx, l, 0, api.MethodPayment, api.PaymentParams{ID: id, Proof: true}, &answer); err != nil {
-			return Receipt{}, err
-		}
-		if answer.State == api.StateFinal {
-			return s.conclude(id, &answer)
-		}
-	}
-	return Receipt{}, fate
+	return s.conclude(&answer)
 }
 
-func (s *submission) conclude(id chain.ID, answer *api.Payment) (Receipt, error) {
-	receipt, err := s.client.checkReceipt(id, answer)
+// doubtLateness checks a lane's claim that the deadline has passed, because an earlier send may still be on its way into a block.
+// A certificate can show that the time is up, but not that the version is unused. So, as with a purchase, it takes two such answers.
+func (s *submission) doubtLateness(ctx context.Context, l *link) (Receipt, error) {
+	var latest api.Block
+	if err := s.client.call(ctx, l, 0, api.MethodBlock, api.BlockParams{}, &latest); err != nil {
+		return Receipt{}, err
+	}
+	if err := s.client.checkTimeIsUp(s.act.Deadline, latest.Anchor); err != nil {
+		return Receipt{}, err
+	}
+	s.client.saw(chain.Final, latest.Anchor.Headers[0].Seq)
+	switch state, err := s.client.governanceAt(ctx, l); {
+	case err != nil:
+		return Receipt{}, err
+	case errors.Is(state.Governance.CheckVersion(s.act), chain.ErrActVersionUsed):
+		return s.fate(ctx, l)
+	case s.suspected:
+		return Receipt{}, fmt.Errorf("%w, so it never took effect and never will", chain.ErrActLate)
+	}
+	s.suspected = true
+	return Receipt{}, errors.New("one node says that the act's deadline passed before it executed")
+}
+
+// conclude reads the act's fate from the receipt of whichever act used its version.
+func (s *submission) conclude(answer *api.Payment) (Receipt, error) {
+	receipt, err := s.client.checkReceipt(answer.ID, answer)
 	if err != nil {
 		return Receipt{}, err
 	}
+	used := receipt.Act
+	if receipt.Level != chain.Final || used == nil || used.Version != s.act.Version || used.Change.Subject() != s.act.Change.Subject() {
+		return Receipt{}, fmt.Errorf("%w: it is not the final receipt for the act's version", chain.ErrProof)
+	}
 	s.client.saw(chain.Final, receipt.Seq)
-	if receipt.Outcome != chain.Paid {
-		return Receipt{}, fmt.Errorf("%w in block %d, and its version is used up: %s", chain.ErrActDeclined, receipt.Block, receipt.Reason.Explain())
+	switch {
+	case used.Digest() != s.act.Digest():
+		return Receipt{}, fmt.Errorf("%w: the other was %v, in block %d", chain.ErrActSuperseded, used.Digest(), receipt.Block)
+	case receipt.Outcome != chain.Paid:
+		return Receipt{}, &DeclinedError{Receipt: receipt}
+	case !slices.Contains(s.ids, receipt.ID):
+		return Receipt{}, chain.ErrActRepeated
 	}
 	return receipt, nil
 }

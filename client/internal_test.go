@@ -99,11 +99,11 @@ func TestOnlyAFinalBlockPastTheExpiryShowsThatTimeIsUp(t *testing.T) {
 	}
 	expiry := chain.ExpiryAt(block.Slot.Start())
 	past, open := network.ID(chain.Purchase{Expiry: expiry - 1}), network.ID(chain.Purchase{Expiry: expiry + 1})
-	if err := c.checkTimeIsUp(past, block.Anchor); err != nil {
+	if err := c.checkTimeIsUp(past.Expiry(), block.Anchor); err != nil {
 		t.Error(err)
 	}
 	uncertified := &chain.Anchor{Headers: block.Anchor.Headers}
-	if c.checkTimeIsUp(open, block.Anchor) == nil || c.checkTimeIsUp(past, uncertified) == nil || c.checkTimeIsUp(past, nil) == nil {
+	if c.checkTimeIsUp(open.Expiry(), block.Anchor) == nil || c.checkTimeIsUp(past.Expiry(), uncertified) == nil || c.checkTimeIsUp(past.Expiry(), nil) == nil {
 		t.Error("a purchase that may still execute passed as expired")
 	}
 }

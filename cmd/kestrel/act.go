@@ -13,6 +13,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/client"
 	"kestrel/internal/state/actfile"
 	"kestrel/internal/state/keyfile"
 )
@@ -118,7 +119,7 @@ type actSubmitCommand struct {
 }
 
 func (*actSubmitCommand) Help() string {
-	return `Exit codes: 0 the act has taken effect, now or earlier; 3 it was refused or declined; 4 its version has been used, so it can never take effect from now on; 5 it is undecided, so submit the same file again.`
+	return `Exit codes: 0 the act has taken effect, now or earlier; 3 it is refused for now, but stays valid; 4 it never took effect and never will; 5 it is not known, so submit the same file again. Only after 4 is it safe to draft another in its place.`
 }
 
 func (s *actSubmitCommand) Run(ctx context.Context, out io.Writer) error {
@@ -137,19 +138,21 @@ func (s *actSubmitCommand) Run(ctx context.Context, out io.Writer) error {
 		return submitRestart(ctx, out, s.JSON, c, file.Act)
 	}
 	receipt, err := c.Submit(ctx, file.Act)
-	_, refused := errors.AsType[*api.Error](err)
+	refusal, refused := errors.AsType[*api.Error](err)
 	switch digest := file.Act.Digest(); {
 	case err == nil:
 		return show(out, s.JSON, map[string]any{"digest": digest, "repeat": false, "receipt": receipt},
 			fmt.Sprintf("the act took effect in block %d, which is final\n", receipt.Block))
 	case errors.Is(err, chain.ErrActRepeated):
 		return show(out, s.JSON, map[string]any{"digest": digest, "repeat": true}, "the act had already taken effect, so nothing was done again\n")
-	case errors.Is(err, chain.ErrActSuperseded):
-		return exitError{err, exitExpired}
+	case client.SafeToDraftAfresh(err):
+		return exitError{fmt.Errorf("%w\nIt is safe to draft another act in its place", err), exitExpired}
+	case refused && refusal.Code == api.CodePruned:
+		return exitError{fmt.Errorf("%w\nThe act may have taken effect: submit the same file to a validator or an archive that has that history", err), exitUndecided}
+	case refused && ctx.Err() == nil:
+		return exitError{fmt.Errorf("%w\nThe act stays valid until its deadline. To replace it safely, draft another with --from-version %d", err, file.Act.Version), exitDeclined}
 	case ctx.Err() != nil:
 		return exitError{fmt.Errorf("the act may yet take effect; submit the same file again: %w", err), exitUndecided}
-	case refused, errors.Is(err, chain.ErrActDeclined):
-		return exitError{err, exitDeclined}
 	}
 	return err
 }

@@ -34,7 +34,7 @@ func manageMoney(t *testing.T, book *runbook, operators []*host, issuer *host) {
 	expectExit(t, book, issuer, "cp approved.act first-cap.act; "+submit+"first-cap.act", "0", "had already taken effect")
 
 	book.follow("Issue and redeem", issuer)
-	expectExit(t, book, issuer, submit+"wire-1001.act", "4", "version has been used")
+	expectExit(t, book, issuer, submit+"wire-1001.act", "0", "had already taken effect")
 	expectExit(t, book, issuer, `kestrel act draft issue 1 --issuer /etc/kestrel/issuer.key --out wire-1001.act --node "$VALIDATORS"`, "1", "exists")
 
 	book.follow("Replace the operators", issuer)
@@ -45,7 +45,7 @@ func manageMoney(t *testing.T, book *runbook, operators []*host, issuer *host) {
 	if state := approve(book, operators[:3]...); !strings.Contains(state, "4800.50 EUR, of which 1000.50") || !strings.Contains(state, "3800.00 outstanding, under a cap of 0.00") {
 		t.Errorf("the state is %s", state)
 	}
-	expectExit(t, book, issuer, submit+"first-cap.act", "4", "version has been used")
+	expectExit(t, book, issuer, submit+"first-cap.act", "0", "had already taken effect")
 	issuer.run(book.steps[variables] + `kestrel act draft issue 1 --issuer /etc/kestrel/issuer.key --out theft.act --node "$VALIDATORS"
 		kestrel act sign theft.act --key /etc/kestrel/issuer.key --yes`)
 	expectExit(t, book, issuer, submit+"theft.act", "3", "exceed the cap")

@@ -183,6 +183,7 @@ func TestANodesAnswersMatchItsDescription(t *testing.T) {
 	balance := d.provenBalance()
 	equal(t, bytes.Contains(balance, []byte(`"proof"`)), true)
 	d.node.ChangeValidators(d.Rekey(0))
+	answered(api.MethodAct, api.ActParams{Subject: "validators"})
 	answered(api.MethodRestart, api.RestartParams{Proofs: chain.EpochProofs{d.RestartProof(d.node.LatestLock(), 2)}.Append(nil)})
 	answered(api.MethodEpochs, api.EpochsParams{})
 	answered(api.MethodStatus, struct{}{})

@@ -32,6 +32,7 @@ var methods = map[string]method{
 	api.MethodBlock:       {serve: named((*call).block), cost: 20, forensic: true},
 	api.MethodEvidence:    {serve: named((*call).evidence), cost: 20, forensic: true},
 	api.MethodGovernance:  {serve: named((*call).governance), cost: 20, forensic: true},
+	api.MethodAct:         {serve: named((*call).act), cost: historyCost + proofCost},
 	api.MethodEpochs:      {serve: named((*call).epochs), cost: 50, early: true},
 	api.MethodRestart:     {serve: named((*call).restart), cost: 500, early: true},
 	api.MethodSubscribe:   {serve: named((*call).subscribe), cost: 20},
@@ -71,6 +72,19 @@ func (c *call) status(*struct{}) *api.Error {
 func (c *call) governance(*struct{}) *api.Error {
 	state, at := c.server.Replica.Governance(chain.Final)
 	return c.reply(api.Governance{Governance: state, AsOf: api.AsOf{Position: at, Stale: !c.health.current()}})
+}
+
+func (c *call) act(p *api.ActParams) *api.Error {
+	// The chain has no such subject, so it would seem that the version is still unused.
+	if p.Subject == "" {
+		return api.Errorf(api.CodeInvalidParams, "params: give a subject")
+	}
+	answer, err := c.server.Replica.Act(p.Subject, p.Version)
+	if err != nil {
+		return c.unreadable(err)
+	}
+	answer.AsOf.Stale = !c.health.current()
+	return c.reply(&answer)
 }
 
 func (c *call) evidence(*struct{}) *api.Error {

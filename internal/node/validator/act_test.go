@@ -69,8 +69,11 @@ func TestActsOnARunningChain(t *testing.T) {
 		}
 		return err
 	})
-	if _, err := clients[1].Submit(ctx, n.Act(1, &chain.Redeem{Issuer: issuer, Amount: 200 * chain.Unit}, key)); !errors.Is(err, chain.ErrActDeclined) {
-		t.Errorf("redeeming more than the balance: %v", err)
+	for _, c := range clients[1:] { // The second is told by a lane that the version has been used.
+		_, err := c.Submit(ctx, n.Act(1, &chain.Redeem{Issuer: issuer, Amount: 200 * chain.Unit}, key))
+		if decline, ok := errors.AsType[*client.DeclinedError](err); !ok || decline.Receipt.Reason != chain.InsufficientFunds {
+			t.Errorf("redeeming more than the balance: %v", err)
+		}
 	}
 	last := must(clients[1].Submit(ctx, n.Act(2, &chain.Redeem{Issuer: issuer, Amount: 199 * chain.Unit}, key)))
 

@@ -53,7 +53,7 @@ func refuseAct(err error) *api.Error {
 		code = api.CodeBadSignature
 	case errors.Is(err, chain.ErrUnauthorized):
 		code = api.CodeActUnauthorized
-	case errors.Is(err, chain.ErrActRepeated), errors.Is(err, chain.ErrActSuperseded):
+	case errors.Is(err, chain.ErrActVersionUsed):
 		code = api.CodeActVersionUsed
 	case errors.Is(err, chain.ErrActEarly):
 		return api.Refusef(api.CodeActTooEarly, "%v", err).After(chain.SlotDuration)

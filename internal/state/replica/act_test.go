@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"errors"
 	"reflect"
 	"testing"
 
@@ -76,4 +77,40 @@ func TestOneFundedKeyOpensOnlyAsManyAccountsAsItHasReserves(t *testing.T) {
 		pay(first, 2, 20*chain.Unit+1),
 		pay(first, 2, 20*chain.Unit),
 	), chain.Declined, chain.Paid, chain.Declined, chain.Paid, chain.Paid, chain.Declined, chain.Paid)
+}
+
+func TestANodeNamesOnlyTheFinalActOnAVersion(t *testing.T) {
+	n := chaintest.NewNetwork(3, 2, firstSlot)
+	node := n.NewNode(replica.Options{CheckpointEvery: 2})
+	revoked, first, second := n.Act(0, &chain.SetReserve{Reserve: 1}), n.Act(0, &chain.SetReserve{Reserve: 2}), n.Act(1, &chain.SetReserve{})
+	node.LockAt(node.Seal(true, nil).Seq)
+	node.Seal(false, nil, *n.Wrap(revoked))
+	restored := n.NewNode(replica.Options{})
+	restored.Follow(node)
+	if _, err := node.Act("reserve", 0); !errors.Is(err, replica.ErrNotFound) {
+		t.Errorf("while the act is provisional: %v", err)
+	}
+	node.Fork(node.Tips().Locked.Seq)
+	node.Finalize()
+	node.FinalizeActs(first, revoked) // The second of these is void.
+	node.FinalizeActs(second)
+	for range 6 {
+		node.Finalize()
+	}
+	node.Restart()
+	for version, want := range []*chain.Act{first, second} {
+		answer, err := node.Act("reserve", uint64(version))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if level, err := answer.Proof.Verify(n.Network, &answer.Receipt.Receipt); level != chain.Final || answer.Receipt.Act.Digest() != want.Digest() {
+			t.Errorf("version %d was used by %+v, at %v: %v", version, answer.Receipt.Act, level, err)
+		}
+	}
+	if err := restored.RestoreFrom(node); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := restored.Act("reserve", 0); !errors.Is(err, replica.ErrPruned) {
+		t.Errorf("a node that saw the revoked act, and then jumped to a snapshot: %v", err)
+	}
 }

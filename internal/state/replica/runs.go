@@ -27,6 +27,7 @@ func (r *Reader) frameRows(f *chain.Frame, parties []ledger.Parties, scratch []b
 		scratch = appendReceipts(scratch[:0], f.Receipts[first:end], parties[first:end], f.Header.Slot)
 		put(store.Receipts, runKey(f.Header.Seq, run), scratch)
 	}
+	actRows(f, put)
 	return scratch
 }
 

@@ -39,6 +39,8 @@ const (
 	volumeContents
 	// Ledgers holds copies of some old checkpoints, by seq and piece.
 	Ledgers
+	// Acts says where an act used up a version, by a hash of the subject and the version.
+	Acts
 )
 
 // A Key names a row: by its number, or in a few tables by a name alone.

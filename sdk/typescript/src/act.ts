@@ -58,6 +58,7 @@ export class MoneyAct {
   readonly raw: Uint8Array;
   readonly chainId: Hex;
   readonly version: number;
+  readonly deadline: number;
   readonly subject: string;
   readonly digest: Hex;
   readonly #money: Pick<Execution, "payer" | "payee" | "amount"> & { reference: Uint8Array };
@@ -70,6 +71,7 @@ export class MoneyAct {
     const amountAt = CHANGE_AT + (issues ? 40 : 20);
     this.chainId = toHex(raw.slice(0, VERSION_AT));
     this.version = Number(toBigInt(raw.slice(VERSION_AT, DEADLINE_AT)));
+    this.deadline = Number(toBigInt(raw.slice(DEADLINE_AT, CODE_AT)));
     this.subject = moneySubject(issuer);
     this.digest = toHex(hash(Tag.act, raw.slice(0, -ONE_APPROVAL)));
     this.#money = {

@@ -295,7 +295,8 @@ export class Client {
 
   /**
    * Signs an issue or a redemption for the issuer's current version. It can execute for an hour.
-   * Store the act before you submit it, and after any failure submit that same act: signing again could issue twice.
+   * Every call makes a different act, even of an equal order. Store it before you submit it, and after a failure submit
+   * that same act again. Sign another in its place only if `safeToSignAfresh` says so.
    */
   async signMoney(issuer: Signer, order: MoneyOrder, options: Options = {}): Promise<Act> {
     const { versions } = await this.governance(options);
@@ -305,8 +306,9 @@ export class Client {
   }
 
   /**
-   * Sends an issuer's act until it is final. It is safe to call again at any later time. It throws an RpcError if a lane
-   * refuses the act, a DeclinedError, or an ActSupersededError if later acts have followed it or taken its place.
+   * Sends an issuer's act until it is final. It is safe to call again at any later time. It resolves if the act has taken
+   * effect, now or earlier. A DeclinedError, an ActSupersededError or an ActExpiredError means that it never did and never
+   * will; see `safeToSignAfresh`. After any other error, such as a lane's refusal, it may have taken effect or may yet.
    */
   async submit(signed: Act, { signal }: Options = {}): Promise<Submitted> {
     const act = new MoneyAct(signed);

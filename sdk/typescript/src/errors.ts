@@ -205,14 +205,25 @@ export function safeToPayAfresh(error: unknown): error is DeclinedError | Expire
   return error instanceof DeclinedError || error instanceof ExpiredError;
 }
 
-/** The act's version has been used, by it or by another act, so it can never take effect from now on. */
+/** Another act used this one's version, so this one never took effect and never will. That is final, and proven. */
 export class ActSupersededError extends KestrelError {
   override name = "ActSupersededError";
 
-  constructor(
-    readonly version: number,
-    readonly current: number,
-  ) {
-    super(`version ${version} has been used, by this act or another; the issuer is now at ${current}`);
+  /** `by` is the other act's receipt. */
+  constructor(readonly by: ProvenReceipt) {
+    super(
+      `another act used version ${by.act?.version} in block ${by.block}, so this one never took effect and never will`,
+    );
   }
+}
+
+/** The act's deadline passed before it executed. This is final. */
+export class ActExpiredError extends KestrelError {
+  override name = "ActExpiredError";
+  override message = "the act's deadline has passed, so it never took effect and never will";
+}
+
+/** Whether an error from `submit` means that the act never took effect and never will, so that another may take its place. */
+export function safeToSignAfresh(error: unknown): error is DeclinedError | ActSupersededError | ActExpiredError {
+  return error instanceof DeclinedError || error instanceof ActSupersededError || error instanceof ActExpiredError;
 }

@@ -1,8 +1,18 @@
 // Sends an issuer's signed act until it is final. client/act.go is its twin.
 
-import type { MoneyAct } from "./act.js";
-import type { AsOf, Governance, Hex, Payment, ProvenReceipt } from "./api.js";
-import { ActSupersededError, DeclinedError, KestrelError, RpcError, StaleError } from "./errors.js";
+import { MoneyAct } from "./act.js";
+import type { AsOf, Block, Governance, Hex, Payment, ProvenReceipt } from "./api.js";
+import {
+  ActExpiredError,
+  ActSupersededError,
+  DeclinedError,
+  KestrelError,
+  ProofError,
+  RpcError,
+  StaleError,
+  safeToSignAfresh,
+} from "./errors.js";
+import { verifyAnchor } from "./network.js";
 import type { Link } from "./nodes.js";
 import { checkReceipt } from "./pursuit.js";
 import type { Tour } from "./tour.js";
@@ -30,6 +40,8 @@ export class Submission {
   readonly #ids: Hex[] = [];
   #attempts = 0;
   #early = 0;
+  /** One node has reported the version unused after the deadline. */
+  #suspected = false;
 
   constructor(
     readonly tour: Tour,
@@ -43,8 +55,7 @@ export class Submission {
         return await this.#attempt(await this.tour.link());
       } catch (failure) {
         const early = failure instanceof RpcError && failure.reason === "act_too_early";
-        const decided = failure instanceof DeclinedError || failure instanceof ActSupersededError;
-        if (decided || (early && ++this.#early === EARLY_TRIES)) throw failure;
+        if (safeToSignAfresh(failure) || (early && ++this.#early === EARLY_TRIES)) throw failure;
         await this.tour.recover(failure);
       }
     }
@@ -64,6 +75,7 @@ export class Submission {
       answer = await this.tour.call<Payment>(link, "kestrel_send", params, HOLD_MS);
     } catch (failure) {
       if (failure instanceof RpcError && failure.reason === "act_version_used") return this.#fate(link);
+      if (failure instanceof RpcError && failure.reason === "act_too_late") return this.#doubtLateness(link);
       if (!(failure instanceof RpcError && failure.reason === "expired")) throw failure;
       this.#expiry = 0;
       throw new KestrelError("the lane's clock is ahead of the chain's");
@@ -73,24 +85,52 @@ export class Submission {
       this.#ids.length = 0; // Another call wrapped the act in the same second, and the receipt is that one's.
       return this.#fate(link);
     }
-    return this.#conclude(link, this.act.id(this.#expiry), answer);
+    return this.#conclude(link, answer);
   }
 
-  /** Finds out what used up the act's version. A lane goes by provisional blocks, so only a final one settles it. */
+  /** Finds out what used up the act's version. A lane goes by provisional blocks, so there may be no final answer yet. */
   async #fate(link: Link): Promise<Submitted> {
-    const latest = (await askGovernance(this.tour, link, 0)).versions.find((v) => v.subject === this.act.subject);
-    if (!latest || latest.version <= this.act.version) throw new KestrelError("the version's use is not final yet");
-    for (const id of this.#ids) {
-      const answer = await this.tour.call<Payment>(link, "kestrel_payment", { id, proof: true });
-      if (answer.state === "final") return this.#conclude(link, id, answer);
+    const { subject, version } = this.act;
+    try {
+      return this.#conclude(link, await this.tour.call<Payment>(link, "kestrel_act", { subject, version }));
+    } catch (failure) {
+      if (!(failure instanceof RpcError && failure.reason === "pruned")) throw failure;
+      // The state still knows each subject's latest act. That is only the node's word, so it cannot justify another act.
+      const latest = await this.#latest(link, 0);
+      if (latest?.last === this.act.digest && latest.took_effect) return { repeat: true };
+      throw failure;
     }
-    if (latest.last === this.act.digest && latest.took_effect) return { repeat: true };
-    throw new ActSupersededError(this.act.version, latest.version);
   }
 
-  #conclude(link: Link, id: Hex, answer: Payment): Submitted {
-    const receipt = checkReceipt(link.network, id, answer);
+  /**
+   * Checks a lane's claim that the deadline has passed, because an earlier send may still be on its way into a block.
+   * A certificate can show that the time is up, but not that the version is unused. So it takes two such answers.
+   */
+  async #doubtLateness(link: Link): Promise<Submitted> {
+    const { anchor } = await this.tour.call<Block>(link, "kestrel_block", {});
+    const { header, level } = verifyAnchor(link.network, anchor ?? { headers: [] });
+    if (level !== "final" || header.slot < 2 * this.act.deadline - 1) {
+      throw new ProofError("no final block is past the act's deadline");
+    }
+    if (((await this.#latest(link, header.seq))?.version ?? 0) > this.act.version) return this.#fate(link);
+    if (this.#suspected) throw new ActExpiredError();
+    this.#suspected = true;
+    throw new KestrelError("one node says that the act's deadline passed before it executed");
+  }
+
+  async #latest(link: Link, seq: number) {
+    return (await askGovernance(this.tour, link, seq)).versions.find((v) => v.subject === this.act.subject);
+  }
+
+  /** Reads the act's fate from the receipt of whichever act used its version. */
+  #conclude(link: Link, answer: Payment): Submitted {
+    const receipt = checkReceipt(link.network, answer.id, answer);
+    const used = receipt.act && new MoneyAct(receipt.act);
+    if (receipt.level !== "final" || used?.version !== this.act.version || used.subject !== this.act.subject) {
+      throw new ProofError("it is not the final receipt for the act's version");
+    }
+    if (used.digest !== this.act.digest) throw new ActSupersededError(receipt);
     if (receipt.outcome !== "paid") throw new DeclinedError(receipt);
-    return { repeat: false, receipt };
+    return this.#ids.includes(receipt.id) ? { repeat: false, receipt } : { repeat: true };
   }
 }

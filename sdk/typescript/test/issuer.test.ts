@@ -65,11 +65,40 @@ test("an issuer issues once, however often it submits", patient, async (t) => {
   await assert.rejects(client.submit(tooMuch), /exceed the cap/);
   await client.submit(await sign({ kind: "redeem", amount: "2000000" }));
   await assert.rejects(client.submit(tooMuch), sdk.ActSupersededError);
-  await assert.rejects(client.submit(issue), sdk.ActSupersededError);
+  assert.deepEqual(await client.submit(issue), { repeat: true });
+
+  // Two equal issues are two acts, and each learns its own fate, also after later acts.
+  const [twin, order] = [sdk.Key.generate().address, { kind: "issue", amount: "100000" }] as const;
+  const twins = await Promise.all([sign({ ...order, to: twin }), sign({ ...order, to: twin })]);
+  const fates = () =>
+    Promise.all(
+      twins.map((act) =>
+        client.submit(act).then(
+          () => "issued",
+          (error) => sdk.safeToSignAfresh(error) && error.name,
+        ),
+      ),
+    );
+  const first = await fates();
+  assert.deepEqual([...first].sort(), ["ActSupersededError", "issued"]);
+  await client.submit(await sign({ ...order, to: twin }));
+  assert.deepEqual(await fates(), first);
+  assert.equal((await whenCurrent(() => client.provenBalance(twin))).balance, "200000");
+
+  const late = await sdk.signMoney(issuer, order, { chainId: client.network.chainId, version: 4, deadline: 1 });
+  await assert.rejects(
+    client.submit(late),
+    (error) => error instanceof sdk.ActExpiredError && sdk.safeToSignAfresh(error),
+  );
+  await client.pay(issuer, await client.prepare({ payer: issuer.address, payee: twin, amount: "997000000" }));
+  const unfunded = await sign({ kind: "redeem", amount: "2000000" });
+  for (const _ of ["now", "later"]) {
+    await assert.rejects(client.submit(unfunded), { name: "DeclinedError", reason: "insufficient_funds" });
+  }
 
   assert.equal((await whenCurrent(() => client.provenBalance(customer))).balance, "7000000");
   const { supply } = await whenCurrent(() => client.governance());
-  assert.equal(BigInt(supply), BigInt(client.network.genesis.supply) + 5_000_000n);
+  assert.equal(BigInt(supply), BigInt(client.network.genesis.supply) + 5_200_000n);
 });
 
 test("a node that keeps strangers out lets in a token", patient, async (t) => {

@@ -1,0 +1,75 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+)
+
+// refuseActs has every lane refuse whatever it is sent.
+func (f *fixture) refuseActs(code api.Code) {
+	for _, node := range f.Nodes {
+		node.Intercept(func(_ *chain.Payment, r reply) { r(api.Acceptance{}, api.Refusef(code, "refused")) })
+	}
+}
+
+// startIssuing makes account 0 an issuer, and returns how to draft and sign one and the same issue.
+func (f *fixture) startIssuing() (sign func() *chain.Act) {
+	f.Nodes[0].FinalizeActs(f.Act(0, &chain.SetCap{Issuer: f.Address(0), Cap: 10}))
+	issue := &chain.Issue{Issuer: f.Address(0), To: f.Address(1), Amount: 4}
+	return func() *chain.Act {
+		act, err := f.Draft(f.ctx, issue, time.Hour)
+		must(f.t, err)
+		act.Approve(f.AccountKeys[0])
+		return act
+	}
+}
+
+func TestEachOfTwoEqualIssuesLearnsItsOwnFate(t *testing.T) {
+	f := start(t, 1)
+	sign, node := f.startIssuing(), f.Nodes[0]
+	winner, loser := sign(), sign()
+	if winner.Digest() == loser.Digest() {
+		t.Fatal("two issues are one act")
+	}
+	node.FinalizeActs(winner, loser)
+	node.FinalizeActs(sign())
+	overCap := sign()
+	node.FinalizeActs(overCap)
+	node.FinalizeActs(sign())
+	f.refuseActs(api.CodeActVersionUsed)
+
+	_, err := f.Submit(f.ctx, winner)
+	equal(t, errors.Is(err, chain.ErrActRepeated) && !client.SafeToDraftAfresh(err), true)
+	_, err = f.Submit(f.ctx, loser)
+	equal(t, errors.Is(err, chain.ErrActSuperseded) && client.SafeToDraftAfresh(err), true)
+	_, err = f.Submit(f.ctx, overCap)
+	decline, declined := errors.AsType[*client.DeclinedError](err)
+	equal(t, declined && decline.Receipt.Reason == chain.OverCap && client.SafeToDraftAfresh(err), true)
+}
+
+// A lane goes by its own clock, and an earlier send may be about to execute in another.
+func TestAnActIsLateOnlyOnceAFinalBlockIsPastItsDeadline(t *testing.T) {
+	f := start(t, 1)
+	sign := f.startIssuing()
+	executed := sign()
+	f.refuseActs(api.CodeActTooLate)
+	brief, cancel := context.WithTimeout(f.ctx, 200*time.Millisecond)
+	defer cancel()
+	_, err := f.Submit(brief, executed)
+	equal(t, errors.Is(err, context.DeadlineExceeded) && !client.SafeToDraftAfresh(err), true)
+
+	f.Nodes[0].FinalizeActs(executed)
+	unsent := sign()
+	f.Slot = unsent.Deadline.LastSlot()
+	f.Nodes[0].Finalize()
+	_, err = f.Submit(f.ctx, executed)
+	equal(t, errors.Is(err, chain.ErrActRepeated), true)
+	_, err = f.Submit(f.ctx, unsent)
+	equal(t, errors.Is(err, chain.ErrActLate) && client.SafeToDraftAfresh(err), true)
+}

@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/state/store"
+)
+
+func actKey(subject string, version uint64) uint64 {
+	sum := sha256.Sum256(be.AppendUint64([]byte(subject), version))
+	return be.Uint64(sum[:])
+}
+
+// actRows notes where a frame used up versions. The frame may yet be revoked or pruned, so a row is only a hint.
+func actRows(f *chain.Frame, put func(store.Table, uint64, []byte)) {
+	for i := range f.Receipts {
+		if r := &f.Receipts[i]; r.Act != nil && r.Outcome.Settles() {
+			put(store.Acts, actKey(r.Act.Change.Subject(), r.Act.Version), placeOf(f.Header.Seq, uint16(i)).append(nil))
+		}
+	}
+}
+
+// Act returns the final receipt of the act that used a version of a subject, with its proof. It fails with
+// ErrNotFound if no final block has used that version, and with ErrPruned if the history lacks the one that did.
+func (r *Reader) Act(subject string, version uint64) (api.Payment, error) {
+	v := r.published.Load()
+	final := v.tip(chain.Final)
+	if final.Governance().Version(subject) <= version {
+		return api.Payment{}, fmt.Errorf("a final act on version %d of %q: %w", version, subject, ErrNotFound)
+	}
+	missing := fmt.Errorf("version %d of %q was used %w", version, subject, ErrPruned)
+	row, err := r.store.Get(store.Acts, actKey(subject, version))
+	if err != nil {
+		return api.Payment{}, err
+	}
+	if len(row) != placeSize || readPlace(row).seq() > final.Header.Seq {
+		return api.Payment{}, missing
+	}
+	at := readPlace(row)
+	frame, err := r.frame(v, at.seq())
+	if errors.Is(err, ErrPruned) || err == nil && !usesVersion(frame, at.index(), subject, version) {
+		return api.Payment{}, missing
+	} else if err != nil {
+		return api.Payment{}, err
+	}
+	receipt, err := r.receiptAt(v, at)
+	if err != nil {
+		return api.Payment{}, err
+	}
+	proof, err := r.proveReceipt(v, receipt)
+	return api.Payment{ID: receipt.ID, State: api.StateFinal, Receipt: receipt, Proof: proof, AsOf: api.AsOf{Position: final.Header.Position()}}, err
+}
+
+func usesVersion(f *chain.Frame, index int, subject string, version uint64) bool {
+	if index >= len(f.Receipts) {
+		return false
+	}
+	r := &f.Receipts[index]
+	return r.Act != nil && r.Outcome.Settles() && r.Act.Version == version && r.Act.Change.Subject() == subject
+}
