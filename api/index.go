@@ -3,7 +3,6 @@ package api
 import (
 	"fmt"
 	"math/big"
-	"time"
 
 	"kestrel/chain"
 )
@@ -50,6 +49,25 @@ type IndexStatus struct {
 type IndexedPayment struct {
 	Receipt
 	Level chain.Level `json:"level"`
+	// IsRefund says that the member Refunds names an earlier, paid payment, and that this one goes from its payee
+	// back to its payer. Anybody can name any payment, so without IsRefund this is a payment like any other.
+	IsRefund bool `json:"is_refund,omitzero"`
+}
+
+// The states of a payment request.
+const (
+	RequestPaid    = "paid"    // somebody has paid it, at the level that was asked for
+	RequestOpen    = "open"    // not yet; it may still be paid, so make no other for the order
+	RequestExpired = "expired" // nobody paid it, and nobody can any more
+)
+
+// RequestStatus says whether a payment request is paid. An index that cannot know answers with an error instead.
+type RequestStatus struct {
+	State string `json:"state"`
+	// Payment is the first that paid the request, and Refunded how much of that has been given back. Only a paid request has them.
+	Payment  *IndexedPayment `json:"payment,omitempty"`
+	Refunded *Sum            `json:"refunded,omitzero"`
+	AsOf     IndexAsOf       `json:"as_of"`
 }
 
 // PaymentAnswer holds the payment that was asked for by its id.
@@ -100,7 +118,7 @@ type DayTotals struct {
 	Date string `json:"date"`
 	In   Total  `json:"in"`
 	Out  Total  `json:"out"`
-	// RefundsIn and RefundsOut are the parts of In and Out that name a payment which they refund.
+	// RefundsIn and RefundsOut are the parts of In and Out that are refunds, as IndexedPayment.IsRefund defines them.
 	RefundsIn  Total `json:"refunds_in"`
 	RefundsOut Total `json:"refunds_out"`
 	// Complete says that the index holds the whole day, so that these totals will not change.
@@ -152,8 +170,9 @@ const (
 	IndexInvalid      = "invalid_request" // 400
 	IndexUnauthorized = "unauthorized"    // 401
 	IndexNotFound     = "not_found"       // 404
-	IndexNotHeld      = "not_held"        // 404: the account is outside this index's scope
-	IndexBehind       = "behind"          // 503: the index has not reached not_before
+	IndexNotHeld      = "not_held"        // 404: the account, or the time, is outside this index's scope
+	IndexWrongChain   = "wrong_chain"     // 409: the index follows another chain than the question is about
+	IndexBehind       = "behind"          // 503: the index has not reached not_before, or is too far behind to say no
 	IndexUnavailable  = "unavailable"     // 503: the database did not answer
 )
 
@@ -183,23 +202,6 @@ type WebhookEndpoint struct {
 	Level chain.Level `json:"level,omitzero"`
 	// Secret is the key of the signatures. Only the answer that creates the endpoint has it.
 	Secret string `json:"secret,omitempty"`
-}
-
-// The types of webhook.
-const (
-	WebhookReceived = "payment.received" // the account was paid
-	WebhookSent     = "payment.sent"     // the account paid another, for example a refund
-	WebhookRevoked  = "payment.revoked"  // a provisional payment that may have been announced is taken back
-)
-
-// A Webhook is the body of a request to an endpoint.
-type Webhook struct {
-	Type string `json:"type"`
-	// Timestamp is the time of the payment's block, in the form that Standard Webhooks specifies.
-	Timestamp time.Time `json:"timestamp"`
-	// Sequence rises with each message. Of two messages about one payment, the higher one holds.
-	Sequence uint64         `json:"sequence"`
-	Data     IndexedPayment `json:"data"`
 }
 
 // WebhookEndpoints lists an index's endpoints, without their secrets.

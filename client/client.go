@@ -48,7 +48,7 @@ type Config struct {
 	NoHedging bool
 }
 
-// ErrWrongChain means that a node, or a saved purchase, belongs to another chain.
+// ErrWrongChain means that a node, an index or a saved purchase belongs to another chain.
 var ErrWrongChain = errors.New("wrong chain")
 
 // ErrStale means that the nodes in reach have reason to think that the chain has moved on without them.

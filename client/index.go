@@ -25,6 +25,8 @@ import (
 // An error that the index itself gave is an [*api.IndexError].
 type Index struct {
 	URL string
+	// ChainID, unless it is zero, makes every call fail with [ErrWrongChain] if the index follows another chain.
+	ChainID chain.Hash
 	// Token is the text of the index's token file. Only managing webhooks needs it.
 	Token string
 	// HTTP, if not nil, replaces [http.DefaultClient].
@@ -58,9 +60,9 @@ type HistoryQuery struct {
 	From, To time.Time
 	// Direction is "in" or "out". Both are listed by default.
 	Direction string
-	// Reference keeps only the payments to the account that carry it. Any payer can write any reference,
-	// so check the amount before you take an order for paid.
-	Reference string
+	// Reference, unless it is nil, keeps only the payments to the account that carry exactly this text, even if it is empty.
+	// Any payer can write any reference, so this cannot tell whether an order is paid: [Index.RequestStatus] does.
+	Reference *string
 	// OldestFirst reverses the order.
 	OldestFirst bool
 }
@@ -68,6 +70,21 @@ type HistoryQuery struct {
 // Status returns the index's chain, the accounts that it holds, and how current it is.
 func (x *Index) Status(ctx context.Context) (api.IndexStatus, error) {
 	return ask[api.IndexStatus](ctx, x, http.MethodGet, "/v1/status", nil)
+}
+
+// RequestStatus says whether a payment request is paid at the level or higher, still open, or expired unpaid. It answers
+// at once, however old the request is. Other payments to the shop change neither the answer nor the time that it takes.
+//
+// An index that cannot know, because it is stale, began too late, or holds other accounts or another chain, gives an error.
+// So make a new request for the order only if the state is [api.RequestExpired].
+func (x *Index) RequestStatus(ctx context.Context, request chain.Request, level chain.Level) (api.RequestStatus, error) {
+	p := Query{Level: level}.parameters()
+	p.add("uri", true, request.String())
+	status, err := ask[api.RequestStatus](ctx, x, http.MethodGet, "/v1/request"+p.String(), nil)
+	if err == nil && status.State == api.RequestPaid && (status.Payment == nil || !request.PaidBy(&status.Payment.Receipt.Receipt)) {
+		return api.RequestStatus{}, fmt.Errorf("%w: the index gave a payment that does not pay the request", chain.ErrProof)
+	}
+	return status, err
 }
 
 // Payment returns a payment, paid or declined, if it has reached the level.
@@ -81,7 +98,9 @@ func (x *Index) History(ctx context.Context, account chain.Address, query Histor
 	p.add("from", !query.From.IsZero(), query.From.UTC().Format(time.RFC3339Nano))
 	p.add("to", !query.To.IsZero(), query.To.UTC().Format(time.RFC3339Nano))
 	p.add("direction", query.Direction != "", query.Direction)
-	p.add("reference", query.Reference != "", query.Reference)
+	if query.Reference != nil {
+		p.add("reference", true, *query.Reference)
+	}
 	p.add("order", query.OldestFirst, "asc")
 	return ask[api.PaymentPage](ctx, x, http.MethodGet, "/v1/accounts/"+account.String()+"/payments"+p.String(), nil)
 }
@@ -163,6 +182,9 @@ func ask[Answer any](ctx context.Context, x *Index, method, path string, body an
 		if json.UnmarshalRead(text, &failure) != nil || failure.Error == nil {
 			return answer, fmt.Errorf("%s answered %s, and not as an index does", x.URL, response.Status)
 		}
+		if failure.Error.Reason == api.IndexWrongChain {
+			return answer, fmt.Errorf("%w: %w", ErrWrongChain, failure.Error)
+		}
 		return answer, failure.Error
 	}
 	if err := json.UnmarshalRead(text, &answer); err != nil {
@@ -181,6 +203,11 @@ func (x *Index) newRequest(ctx context.Context, method, path string, body any) (
 	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(x.URL, "/")+path, &text)
 	if err != nil {
 		return nil, err
+	}
+	if x.ChainID != (chain.Hash{}) {
+		query := request.URL.Query()
+		query.Set("chain_id", x.ChainID.String())
+		request.URL.RawQuery = query.Encode()
 	}
 	if body != nil {
 		request.Header.Set("Content-Type", "application/json")

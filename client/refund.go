@@ -111,7 +111,7 @@ func (r *refunder) awaitOriginal(ctx context.Context) error {
 		found, err := r.index.Payment(ctx, r.refund.Payment, chain.Locked)
 		if err == nil {
 			r.original = found.Payment.Receipt.Receipt
-			return r.checkOriginal()
+			return r.checkOriginal(found.Payment.IsRefund)
 		}
 		if failure, ok := errors.AsType[*api.IndexError](err); !ok || failure.Reason != api.IndexNotFound {
 			return err
@@ -125,7 +125,7 @@ func (r *refunder) awaitOriginal(ctx context.Context) error {
 	}
 }
 
-func (r *refunder) checkOriginal() error {
+func (r *refunder) checkOriginal(isRefund bool) error {
 	o := &r.original
 	switch {
 	case o.Payer == chain.Address{}:
@@ -135,7 +135,7 @@ func (r *refunder) checkOriginal() error {
 		return fmt.Errorf("%w: the index gave terms that do not belong to the payment's id", chain.ErrProof)
 	case o.Outcome != chain.Paid:
 		return fmt.Errorf("%w: it was %v", ErrNotRefundable, o.Outcome)
-	case o.IsRefund():
+	case isRefund:
 		return fmt.Errorf("%w: it is a refund itself", ErrNotRefundable)
 	case o.Payee != r.key.Public().Address():
 		return fmt.Errorf("%w: the key is not that of its payee, %s", ErrNotRefundable, o.Payee)

@@ -76,7 +76,8 @@ func (s *shop) finalize(purchases ...chain.Purchase) chain.Slot {
 	block := s.Nodes[0].Finalize(purchases...)
 	for _, receipt := range block.Receipts {
 		if receipt.Outcome.Settles() {
-			s.settled = append(s.settled, api.IndexedPayment{Receipt: api.Receipt{Receipt: receipt}, Level: chain.Final})
+			isRefund := slices.ContainsFunc(s.settled, func(p api.IndexedPayment) bool { return receipt.Reverses(&p.Receipt.Receipt) })
+			s.settled = append(s.settled, api.IndexedPayment{Receipt: api.Receipt{Receipt: receipt}, Level: chain.Final, IsRefund: isRefund})
 		}
 	}
 	if !s.lagging {
@@ -247,6 +248,17 @@ func TestAStrangersRefundDoesNotCount(t *testing.T) {
 	s.finalize(claim)
 	s.expect(0, "", nil)
 	s.expectRefunded(10)
+}
+
+func TestAPaymentThatOnlyClaimsToBeARefundCanBeRefunded(t *testing.T) {
+	s := openShop(t)
+	claim := s.Purchase(2, 1, 7)
+	claim.Refunds = s.sale
+	s.finalize(claim)
+	s.sale = s.ID(claim)
+	refund := s.expect(0, "", nil)
+	equal(t, refund.Payee, s.Address(2))
+	equal(t, refund.Amount, 7)
 }
 
 func TestADeclinedRefundCanBeTriedAgain(t *testing.T) {

@@ -28,7 +28,7 @@ type Sale struct {
 
 // NewRequest makes the payment request for one order, and starts its lifetime by [Client.Time].
 // Every call makes a different request, so save this one with the order before you show it, and
-// make no other for that order until [Client.AwaitRequest] has returned [ErrRequestExpired].
+// make no other for that order until [Index.RequestStatus] or [Client.AwaitRequest] has said that this one expired.
 func (c *Client) NewRequest(ctx context.Context, sale Sale) (chain.Request, error) {
 	if sale.Lifetime < 0 || sale.Lifetime >= chain.MaxLifetime {
 		return chain.Request{}, fmt.Errorf("a purchase's lifetime is under %v", chain.MaxLifetime)
@@ -90,8 +90,8 @@ var ErrRequestExpired = errors.New("the request expired unpaid")
 // such receipt, checked against the validators' keys. Any error but [ErrRequestExpired] leaves open
 // whether the request was paid.
 //
-// The node reads the chain from a minute before the request's expiry. A shop with many orders
-// at a time does better to follow its account, and to call this only before it replaces a request.
+// It is for a till whose customer is waiting: the node reads the shop's payments from a minute before the request's expiry.
+// To ask without waiting, for many orders, or after the nodes have pruned that minute, use [Index.RequestStatus].
 func (c *Client) AwaitRequest(ctx context.Context, request chain.Request, level chain.Level) (Receipt, error) {
 	if err := cmp.Or(c.checkRequest(request), checkLevel(level)); err != nil {
 		return Receipt{}, err

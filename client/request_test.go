@@ -3,9 +3,14 @@ package client_test
 import (
 	"context"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
@@ -121,5 +126,22 @@ func TestAWalletRefusesARequestThatItCannotPayNow(t *testing.T) {
 	}
 	if _, err := f.PurchaseFor(f.ctx, distant, f.Address(0)); err == nil || client.SafeToPayAfresh(err) {
 		t.Error(err)
+	}
+}
+
+func TestAnIndexCannotPassAnotherPaymentOffAsARequests(t *testing.T) {
+	f := startWithABlock(t)
+	request := f.request(chain.Unit)
+	cheap := request.Purchase(f.Address(0))
+	cheap.Amount = 1
+	payment := &api.IndexedPayment{Receipt: api.Receipt{Receipt: f.Nodes[0].Finalize(cheap).Receipts[0]}, Level: chain.Final}
+	for _, payment := range []*api.IndexedPayment{payment, nil} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			_ = json.MarshalWrite(w, api.RequestStatus{State: api.RequestPaid, Payment: payment})
+		}))
+		if _, err := (&client.Index{URL: server.URL}).RequestStatus(f.ctx, request, chain.Locked); !errors.Is(err, chain.ErrProof) {
+			t.Errorf("got %v", err)
+		}
+		server.Close()
 	}
 }

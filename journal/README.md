@@ -63,6 +63,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [ids-and-hashes](ids-and-hashes.md) | An id ends with a fixed suffix, so that a transaction's hash is never called expired. |
 | [devnet-page](devnet-page.md) | Letting a person see a revocation. |
 | [refunds](refunds.md) | Rival refunds share an id, so a retry or a race never gives back too much. |
+| [shop-mistakes](shop-mistakes.md) | One call says whether a request is paid, refunds and requests have different salts, and the largest payments' webhooks go first. |
 | [index-segments](index-segments.md) | The index's SQL keys start with a segment number, so writes stay in one place. Both designs were run for 30 minutes. |
 | [index-exactly-once](index-exactly-once.md) | One transaction holds the index's rows, its webhooks and its cursor, and every failure is handled as a crash. |
 | [sqlite-checkpoints](sqlite-checkpoints.md) | A second connection copies SQLite's log into the database, so that no commit holds up the webhooks. |

@@ -20,9 +20,14 @@ import (
 
 // clientFlags say which nodes a client command talks to.
 type clientFlags struct {
-	Node    []string   `env:"KESTREL_NODE" default:"http://127.0.0.1:7400" placeholder:"URL" help:"Nodes to use, the nearest first (default: ${default})."`
-	ChainID chain.Hash `name:"chain-id" env:"KESTREL_CHAIN_ID" placeholder:"ID" help:"Refuse nodes that serve any other chain."`
+	Node []string `env:"KESTREL_NODE" default:"http://127.0.0.1:7400" placeholder:"URL" help:"Nodes to use, the nearest first (default: ${default})."`
+	chainFlags
 	trustFlags
+}
+
+// chainFlags say which chain a command is about.
+type chainFlags struct {
+	ChainID chain.Hash `name:"chain-id" env:"KESTREL_CHAIN_ID" placeholder:"ID" help:"Refuse a node or an index that serves any other chain."`
 }
 
 // caFlags say whose TLS certificates to accept.

@@ -26,10 +26,10 @@ type indexFlags struct {
 	Index string `env:"KESTREL_INDEX" placeholder:"URL" help:"The index to ask (default: http://127.0.0.1:7600)."`
 }
 
-func (f *indexFlags) openIndex(trust *caFlags) (*client.Index, error) {
+func (f *indexFlags) openIndex(chainID chain.Hash, trust *caFlags) (*client.Index, error) {
 	config, err := trust.trust()
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: config, IdleConnTimeout: time.Minute}
-	return &client.Index{URL: cmp.Or(f.Index, fmt.Sprint("http://127.0.0.1:", indexPort)), HTTP: &http.Client{Transport: transport}}, err
+	return &client.Index{URL: cmp.Or(f.Index, fmt.Sprint("http://127.0.0.1:", indexPort)), ChainID: chainID, HTTP: &http.Client{Transport: transport}}, err
 }
 
 // explainIndex adds advice, or an exit code, to the error of a question to an index.
@@ -100,19 +100,29 @@ func dayAfter(date string, days int, zone *time.Location) (time.Time, error) {
 type historyCommand struct {
 	Account account `arg:"" help:"An address, or a key file."`
 	periodFlags
-	Reference string `placeholder:"TEXT" help:"Show only the payments to the account that carry this reference."`
-	Direction string `enum:"in,out," default:"" placeholder:"in|out" help:"Show only what came in, or what went out."`
-	Declined  bool   `help:"Also show declined payments."`
-	Level     level  `default:"locked" placeholder:"LEVEL" help:"Show payments that are at least paid (provisional), locked or final (default: ${default})."`
-	Limit     int    `default:"50" help:"How many payments make a page, at most 1,000 (default: ${default})."`
-	Page      string `placeholder:"TOKEN" help:"Carry on where an earlier page ended."`
-	JSON      bool   `help:"Print JSON, with amounts in millionths."`
+	Reference *string `placeholder:"TEXT" help:"Show only the payments to the account that carry this reference."`
+	Direction string  `enum:"in,out," default:"" placeholder:"in|out" help:"Show only what came in, or what went out."`
+	Declined  bool    `help:"Also show declined payments."`
+	Level     level   `default:"locked" placeholder:"LEVEL" help:"Show payments that are at least paid (provisional), locked or final (default: ${default})."`
+	Limit     int     `default:"50" help:"How many payments make a page, at most 1,000 (default: ${default})."`
+	Page      string  `placeholder:"TOKEN" help:"Carry on where an earlier page ended."`
+	JSON      bool    `help:"Print JSON, with amounts in millionths."`
 	indexFlags
+	chainFlags
 	caFlags
 }
 
 func (*historyCommand) Help() string {
-	return `The newest come first, and money that left the account is negative. To see whether an order is paid, give its --reference, and check the amount: any payer can write any reference.`
+	return `The newest come first, and money that left the account is negative. Any payer can write any reference, so this list cannot tell whether an order is paid: 'kestrel paid' does.
+
+If --reference finds no payment, the exit code is 1, or 6 if the index is behind the chain.`
+}
+
+func (h *historyCommand) Validate() error {
+	if h.Reference != nil && *h.Reference == "" {
+		return errors.New("--reference is empty")
+	}
+	return nil
 }
 
 func (h *historyCommand) Run(ctx context.Context, out io.Writer) error {
@@ -120,7 +130,7 @@ func (h *historyCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	index, err := h.openIndex(&h.caFlags)
+	index, err := h.openIndex(h.ChainID, &h.caFlags)
 	if err != nil {
 		return err
 	}
@@ -132,7 +142,13 @@ func (h *historyCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return explainIndex(err)
 	}
-	return show(out, h.JSON, page, describePage(&page, own, days.zone))
+	if err := show(out, h.JSON, page, describePage(&page, own, days.zone)); err != nil || h.Reference == nil || len(page.Payments) > 0 {
+		return err
+	}
+	if page.AsOf.Stale {
+		return exitError{fmt.Errorf("the index has no payment with the reference %q, but it is behind the chain", *h.Reference), exitStale}
+	}
+	return fmt.Errorf("the index has no payment with the reference %q", *h.Reference)
 }
 
 func describePage(page *api.PaymentPage, own chain.Address, zone *time.Location) string {
@@ -143,7 +159,7 @@ func describePage(page *api.PaymentPage, own chain.Address, zone *time.Location)
 		if p.Outcome != chain.Paid {
 			state = p.Outcome.String()
 		}
-		if p.IsRefund() {
+		if p.IsRefund {
 			state += " refund"
 		}
 		if p.Reason != 0 {
@@ -202,6 +218,7 @@ type totalsCommand struct {
 	periodFlags
 	JSON bool `help:"Print JSON, with amounts in millionths."`
 	indexFlags
+	chainFlags
 	caFlags
 }
 
@@ -216,7 +233,7 @@ func (t *totalsCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	index, err := t.openIndex(&t.caFlags)
+	index, err := t.openIndex(t.ChainID, &t.caFlags)
 	if err != nil {
 		return err
 	}

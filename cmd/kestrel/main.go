@@ -20,7 +20,8 @@ type commands struct {
 	Devnet     devnetCommand     `cmd:"" help:"Run a whole network on this machine."`
 	Pay        payCommand        `cmd:"" group:"Wallets and shops" help:"Pay, and see the payment become paid, locked and final."`
 	Request    requestCommand    `cmd:"" group:"Wallets and shops" help:"Make the payment request for an order."`
-	Receipt    receiptCommand    `cmd:"" group:"Wallets and shops" help:"Find out what became of a purchase or a request, with proof."`
+	Paid       paidCommand       `cmd:"" group:"Wallets and shops" help:"Say whether a payment request is paid."`
+	Receipt    receiptCommand    `cmd:"" group:"Wallets and shops" help:"Wait for a purchase or a request to be paid, and get the proof."`
 	Balance    balanceCommand    `cmd:"" group:"Wallets and shops" help:"Show an account's balance."`
 	Watch      watchCommand      `cmd:"" group:"Wallets and shops" help:"Follow payments as they happen."`
 	History    historyCommand    `cmd:"" group:"Wallets and shops" help:"List an account's payments, by date or by reference."`

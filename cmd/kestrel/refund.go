@@ -48,7 +48,7 @@ func (r *refundCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	index, err := r.openIndex(&r.caFlags)
+	index, err := r.openIndex(r.ChainID, &r.caFlags)
 	if err != nil {
 		return err
 	}
@@ -91,11 +91,12 @@ type refundsCommand struct {
 	Page    string   `placeholder:"TOKEN" help:"Carry on where an earlier page ended."`
 	JSON    bool     `help:"Print JSON, with amounts in millionths."`
 	indexFlags
+	chainFlags
 	caFlags
 }
 
 func (r *refundsCommand) Run(ctx context.Context, out io.Writer) error {
-	index, err := r.openIndex(&r.caFlags)
+	index, err := r.openIndex(r.ChainID, &r.caFlags)
 	if err != nil {
 		return err
 	}

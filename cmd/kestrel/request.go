@@ -23,7 +23,7 @@ type requestCommand struct {
 func (*requestCommand) Help() string {
 	return `It prints a URI for one order, to show as a QR code or hand to 'kestrel pay'. A payer who pays it twice is charged once.
 
-Each run makes a different request. Make another for the same order only once 'kestrel receipt URI' has said that this one expired.`
+Each run makes a different request. Make another for the same order only once 'kestrel paid URI' has said that this one expired.`
 }
 
 func (r *requestCommand) Run(ctx context.Context, out io.Writer) error {

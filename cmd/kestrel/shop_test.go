@@ -105,7 +105,7 @@ func TestAShopsDay(t *testing.T) {
 
 	s.expect("refunds INDEX "+first.ID.String(), 0, `^10.00 of 10.00 has been refunded.*-3.00 +final refund +"cake".*-7.00 `)
 	s.expect("history TILL INDEX --reference order-2", 0, `ID\n[^\n]* 2.50 +final +"order-2" [^\n]*`+second.ID.String()+`\nAs of block`)
-	s.expect("history TILL INDEX --reference order-3", 0, `^No payments`)
+	s.expect("history TILL INDEX --reference order-3", exitFailure, `^No payments`)
 	s.expect("history TILL INDEX --direction out", 0, `ID\n[^\n]*-7.00[^\n]*\n[^\n]*-3.00[^\n]*\nAs of`)
 	s.expect("history TILL INDEX --limit 5000", exitUsage, `^$`)
 	page := decode[api.PaymentPage](t, s.expect("history TILL INDEX --limit 3 --json", 0, ""))
@@ -136,6 +136,59 @@ func TestAShopsDay(t *testing.T) {
 	if got := strings.Join(all, " "); got != "refund cake order-2 order-1" {
 		t.Errorf("pages of one gave %q", got)
 	}
+}
+
+func TestAnEmptyReferenceOrAnotherChainShowsNoPayments(t *testing.T) {
+	s := newShop(t)
+	sale := s.sell("--amount 10 --reference order-1")
+	s.expect("history TILL INDEX --reference=", exitUsage, `^$`)
+	if page, err := s.index.History(t.Context(), s.Address(1), client.HistoryQuery{Reference: new("")}); err != nil || len(page.Payments) > 0 {
+		t.Errorf("an empty reference found %v, %v", page.Payments, err)
+	}
+	for _, command := range []string{"history TILL", "totals TILL", "statement TILL", "refunds " + sale.ID.String(), "webhook list TOKEN"} {
+		s.expect(command+" INDEX --chain-id "+s.Genesis.Network.ID.String(), 0, "")
+		s.expect(command+" INDEX --chain-id "+chain.Hash{1}.String(), exitFailure, `^$`)
+	}
+}
+
+func TestTheCommandSaysWhetherARequestIsPaid(t *testing.T) {
+	s := newShop(t)
+	request := func(flags string) string {
+		return strings.TrimSpace(s.expect("request NODE --to TILL --amount 2.50 --reference order-1 "+flags, 0, ""))
+	}
+	uri, brief := request(""), request("--lifetime 1ms")
+	s.sell("--amount 2.50 --reference order-1")
+	s.expect("paid INDEX "+uri, exitUndecided, `^$`)
+	sale := decode[payReport](t, s.expectOf(s.args("pay --key KEY --json "+uri), 0, "")).Receipt
+	s.awaitFinal(sale.Seq)
+	s.expect("paid INDEX "+uri, 0, `^Paid 2.50 for "order-1".*`+sale.ID.String())
+	s.expect("receipt NODE "+brief, exitExpired, "")
+	s.awaitFinal(s.Nodes[0].Tips().Final.Seq)
+	s.expect("paid INDEX --json "+brief, exitExpired, `"state":"expired"`)
+}
+
+func TestAStatementMarksOnlyTrueRefunds(t *testing.T) {
+	s := newShop(t)
+	sale := s.sell("--amount 10 --reference order-1")
+	kestrel, err := client.Connect(t.Context(), client.Config{URLs: s.URLs()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer kestrel.Close()
+	for _, payer := range []int{2, 1} { // a stranger to the shop, and then the shop to its customer
+		claim := client.Purchase{ChainID: s.Genesis.Network.ID, Purchase: chain.Purchase{
+			Payer: s.Address(payer), Payee: s.Address(payer - 1), Amount: chain.Unit, Reference: "claim", Expiry: sale.Expiry + 30, Refunds: sale.ID,
+		}}
+		receipt, err := kestrel.Pay(t.Context(), s.AccountKeys[payer], claim, chain.Final)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.awaitFinal(receipt.Seq)
+	}
+	for _, source := range []string{"INDEX", "NODE"} {
+		s.expect("statement TILL "+source, 0, `,1.00,claim,\n[^\n]*,-1.00,claim,`+sale.ID.String())
+	}
+	s.expect("history TILL INDEX", 0, ` -1.00 +final refund +"claim".* 1.00 +final +"claim"`)
 }
 
 func TestManagingAndVerifyingWebhooks(t *testing.T) {

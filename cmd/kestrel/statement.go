@@ -31,7 +31,7 @@ type statementCommand struct {
 func (*statementCommand) Help() string {
 	return `Each row is a final, paid purchase, the oldest first. Money that left the account is negative, so the amounts add up to the change in its balance. The command fails rather than leave anything out. A period that is not over yet is covered up to the index's latest final block.
 
-With --from, --to or --index, the rows come from an index. Otherwise, and with --from-block or --to-block, a node reads every block in the range, which is slow on a busy chain.`
+With --from, --to or --index, the rows come from an index. Otherwise, and with --from-block or --to-block, a node reads every block in the range, which is slow on a busy chain, and a refund is marked as one only if its original is in the range too.`
 }
 
 func (s *statementCommand) byBlocks() bool { return s.FromBlock != nil || s.ToBlock != 0 }
@@ -57,7 +57,7 @@ func (s *statementCommand) fromIndex(ctx context.Context, table *csv.Writer) err
 	if err != nil {
 		return err
 	}
-	index, err := s.openIndex(&s.caFlags)
+	index, err := s.openIndex(s.ChainID, &s.caFlags)
 	if err != nil {
 		return err
 	}
@@ -68,7 +68,7 @@ func (s *statementCommand) fromIndex(ctx context.Context, table *csv.Writer) err
 	query := client.HistoryQuery{Query: client.Query{Level: chain.Final, Limit: 1000}, From: days.start, To: days.end, OldestFirst: true}
 	for payment, err := range index.AllHistory(ctx, chain.Address(s.Account), query) {
 		if err == nil {
-			err = table.Write(s.row(&payment.Receipt))
+			err = table.Write(s.row(&payment.Receipt, payment.IsRefund))
 		}
 		if err != nil {
 			return err
@@ -87,8 +87,6 @@ func (s *statementCommand) awaitCover(ctx context.Context, index *client.Index, 
 		switch asOf := status.AsOf; {
 		case err != nil:
 			return err
-		case s.ChainID != chain.Hash{} && status.ChainID != s.ChainID:
-			return fmt.Errorf("%w: the index follows %s", client.ErrWrongChain, status.ChainID)
 		case asOf.Since != 0 && days.start.Before(asOf.Since.Time()):
 			return fmt.Errorf("the statement would be incomplete: the index holds nothing before %s", asOf.Since.Time().Format(time.RFC3339))
 		case open && !asOf.Stale, !days.end.IsZero() && !asOf.FinalTime.Time().Before(days.end):
@@ -113,6 +111,7 @@ func (s *statementCommand) fromNode(ctx context.Context, table *csv.Writer) erro
 	_ = table.Write(statementColumns) // Error reports it.
 	params := api.SubscribeParams{FromSeq: first, Accounts: []chain.Address{chain.Address(s.Account)}}
 	var unfinished [][]string // rows of the block being read
+	earlier := map[chain.ID]*chain.Receipt{}
 	for event, err := range c.Follow(ctx, params) {
 		switch {
 		case err != nil:
@@ -120,7 +119,7 @@ func (s *statementCommand) fromNode(ctx context.Context, table *csv.Writer) erro
 		case event.Type == api.EventRevoked || event.Type == api.EventHeartbeat && event.Stale:
 			return exitError{errors.New("the statement is incomplete: no current node is in reach"), exitStale}
 		case event.Type == api.EventPartial && event.Position.Block <= last:
-			unfinished = append(unfinished, s.rows(&event)...)
+			unfinished = append(unfinished, s.rows(&event, earlier)...)
 		case event.Type == api.EventFinal:
 			if err := table.WriteAll(unfinished); err != nil || event.Position.Block >= last {
 				return err
@@ -156,18 +155,21 @@ func (s *statementCommand) span(ctx context.Context, c *client.Client) (first, l
 	return block.Partials[0].Header.Seq, last, nil
 }
 
-func (s *statementCommand) rows(event *api.Event) (rows [][]string) {
+// rows also adds the event's payments to the earlier ones, by which it tells true refunds from false.
+func (s *statementCommand) rows(event *api.Event, earlier map[chain.ID]*chain.Receipt) (rows [][]string) {
 	for i := range event.Receipts {
 		if r := &event.Receipts[i]; r.Outcome == chain.Paid {
-			rows = append(rows, s.row(r))
+			original := earlier[r.Refunds]
+			rows = append(rows, s.row(r, original != nil && r.Reverses(original)))
+			earlier[r.ID] = &chain.Receipt{ID: r.ID, Purchase: chain.Purchase{Payer: r.Payer, Payee: r.Payee}}
 		}
 	}
 	return rows
 }
 
-func (s *statementCommand) row(r *api.Receipt) []string {
+func (s *statementCommand) row(r *api.Receipt, isRefund bool) []string {
 	refunds := ""
-	if r.IsRefund() {
+	if isRefund {
 		refunds = r.Refunds.String()
 	}
 	return []string{

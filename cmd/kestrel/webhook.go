@@ -28,12 +28,13 @@ type webhookFlags struct {
 	TokenFile string `name:"index-token-file" required:"" env:"KESTREL_INDEX_TOKEN_FILE" placeholder:"FILE" help:"The index's token file."`
 	JSON      bool   `help:"Print JSON."`
 	indexFlags
+	chainFlags
 	caFlags
 }
 
 // manage runs one request, and prints its result as JSON or as the text that it returns.
 func (f *webhookFlags) manage(out io.Writer, request func(*client.Index) (result any, text string, err error)) error {
-	index, err := f.openIndex(&f.caFlags)
+	index, err := f.openIndex(f.ChainID, &f.caFlags)
 	if err != nil {
 		return err
 	}
@@ -145,6 +146,10 @@ func (w *webhookVerifyCommand) Run(out io.Writer) error {
 	} else if err != nil {
 		return exitError{err, exitUsage}
 	}
-	_, err = fmt.Fprintf(out, "Authentic: %s of %v for %q\n", webhook.Type, webhook.Data.Amount, webhook.Data.Reference)
+	about := webhook.PaymentID().String()
+	if p := webhook.Payment; p != nil {
+		about = fmt.Sprintf("%v for %q", p.Amount, p.Reference)
+	}
+	_, err = fmt.Fprintf(out, "Authentic: %s of %s\n", webhook.Type, about)
 	return err
 }

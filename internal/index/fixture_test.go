@@ -79,7 +79,7 @@ func (f *fixture) sql() *sql.DB {
 
 // payments returns what an index of all accounts should hold, the oldest first.
 func (f *fixture) payments() (all []api.IndexedPayment) {
-	tips := f.node.Tips()
+	tips, paid := f.node.Tips(), map[chain.ID]*chain.Receipt{}
 	for seq := uint64(1); seq <= tips.Shown.Seq; seq++ {
 		frame, level := must(f.node.Frame(seq)), chain.Provisional
 		if seq <= tips.Final.Seq {
@@ -90,7 +90,11 @@ func (f *fixture) payments() (all []api.IndexedPayment) {
 		for i, r := range frame.Receipts {
 			if h := &frame.Header; r.Outcome.Settles() {
 				r.Transfer = nil
-				all = append(all, api.IndexedPayment{Level: level, Receipt: api.Receipt{
+				isRefund := paid[r.Refunds] != nil && r.Reverses(paid[r.Refunds])
+				if r.Outcome == chain.Paid {
+					paid[r.ID] = &r
+				}
+				all = append(all, api.IndexedPayment{Level: level, IsRefund: isRefund, Receipt: api.Receipt{
 					Receipt: r, Seq: seq, Block: h.Block, Part: h.Part, Index: uint32(i), Time: api.TimeOf(h.Slot),
 				}})
 			}

@@ -133,7 +133,7 @@ func (f *fixture) totalsOf(account chain.Address, date string, zone *time.Locati
 	totals := make([]uint64, 8)
 	for _, p := range f.payments() {
 		in, out := p.Payee == account, p.Payer == account
-		for i, counts := range []bool{in, out, in && p.IsRefund(), out && p.IsRefund()} {
+		for i, counts := range []bool{in, out, in && p.IsRefund, out && p.IsRefund} {
 			if counts && p.Outcome == chain.Paid && p.Level == chain.Final && p.Time.Time().In(zone).Format(time.DateOnly) == date {
 				totals[2*i], totals[2*i+1] = totals[2*i]+1, totals[2*i+1]+uint64(p.Amount)
 			}
@@ -320,6 +320,30 @@ func TestIssuedAndRedeemedMoneyAddsUp(t *testing.T) {
 		expect(t, "the zero address", s.list("/v1/accounts/%v/payments", chain.Address{}), all[4:])
 		for i := range 3 {
 			s.expectBalance(f.Address(i))
+		}
+	})
+}
+
+func TestOnlyTrueRefundsAreCountedAndTagged(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		const shop, customer, stranger = 0, 1, 2
+		sale, quick, declined := f.Purchase(customer, shop, 1000), f.Purchase(customer, shop, 900), f.Purchase(customer, shop, 1<<60)
+		anothers := f.Purchase(3, 4, 5)
+		f.node.Finalize(sale, declined, anothers)
+		// Each amount is a bit of its own, so a sum says which payments it counts.
+		f.node.Finalize(f.refund(sale, shop, customer, 1), quick, f.refund(quick, shop, customer, 2),
+			f.refund(anothers, stranger, shop, 4), f.refund(sale, stranger, shop, 8), f.refund(sale, customer, shop, 16),
+			f.refund(f.Purchase(shop, stranger, 1), stranger, shop, 32), f.refund(declined, shop, customer, 64), f.refund(sale, shop, stranger, 128))
+		s := f.start().catchUp()
+		date := f.payments()[3].Time.Time().Format(time.DateOnly)
+		day := get[api.DailyTotals](s, "/v1/accounts/%v/totals?from=%s&to=%[2]s", f.Address(shop), date).Days[0]
+		if in, out := day.RefundsIn.Amount.String(), day.RefundsOut.Amount.String(); in != "0" || out != "3" {
+			t.Errorf("refunds of %s came in and of %s went out", in, out)
+		}
+		for _, p := range get[map[string]any](s, "/v1/payments")["payments"].([]any) {
+			if p := p.(map[string]any); (p["is_refund"] == true) != (p["amount"] == "1" || p["amount"] == "2") {
+				t.Errorf("the payment of %v has is_refund %v", p["amount"], p["is_refund"])
+			}
 		}
 	})
 }

@@ -120,7 +120,7 @@ func (r *receiver) expectOnly(s *service, want []api.IndexedPayment) {
 	slices.SortFunc(messages, func(a, b request) int { return int(a.Sequence) - int(b.Sequence) })
 	var got []api.IndexedPayment
 	for i, message := range messages {
-		if got = append(got, message.Data); i < len(want) {
+		if got = append(got, *message.Payment); i < len(want) {
 			want[i].Level = r.endpoint.Level
 		}
 	}
@@ -343,7 +343,7 @@ func TestEndpointsAreListedAndRemovedAndOldMessagesForgotten(t *testing.T) {
 		eventually(t, "the old message is forgotten", func() bool { return len(s.messages(kept, api.MessageDelivered)) == 0 })
 		kept.answer(http.StatusOK)
 		eventually(t, "the one that was still owed arrives", func() bool {
-			return slices.ContainsFunc(kept.all(), func(r request) bool { return r.Data.Amount == 2 && r.status == http.StatusOK })
+			return slices.ContainsFunc(kept.all(), func(r request) bool { return r.Payment.Amount == 2 && r.status == http.StatusOK })
 		})
 		if got := removed.messages(); len(got) != 1 {
 			t.Errorf("the removed endpoint got %d messages", len(got))
@@ -379,4 +379,36 @@ func TestAnIndexOfOneAccountReplaysARevocation(t *testing.T) {
 			t.Errorf("%d messages were replayed", count)
 		}
 	})
+}
+
+// The handler here ignores the type, reads whatever it finds in data, and skips an id that it has seen.
+func TestARevocationDoesNotLookLikeAPayment(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "sqlite")
+	s, shop := f.start().catchUp(), newReceiver(t)
+	s.addEndpoint(shop, f.Address(1), chain.Provisional)
+	sale := f.Purchase(0, 1, 2)
+	for range 2 {
+		f.node.Propose(sale)
+		s.drain(shop)
+		f.node.Fork(0)
+		f.node.Propose()
+		s.drain(shop)
+	}
+	seen := map[any]bool{f.ID(sale).String(): true}
+	for _, message := range shop.messages() {
+		var body struct {
+			Data map[string]any `json:"data"`
+		}
+		if must(0, json.Unmarshal([]byte(message.body), &body)); message.Type != api.WebhookRevoked {
+			continue
+		}
+		if len(body.Data) != 2 || body.Data["payment_id"] != f.ID(sale).String() || seen[body.Data["id"]] {
+			t.Errorf("a revocation should have a new id, the payment's id and nothing else, but has %v", body.Data)
+		}
+		seen[body.Data["id"]] = true
+	}
+	if len(seen) != 3 {
+		t.Errorf("%d revocations were news, not 2", len(seen)-1)
+	}
 }

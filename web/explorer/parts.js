@@ -27,10 +27,10 @@ export function shortLink(kind, hex) {
 // Issuing money, redeeming it and other administrative acts have the zero address in place of an account.
 export const isAccount = (address) => BigInt(address) !== 0n;
 
-export function kindOf({ payer, payee, refunds }) {
+export function kindOf({ payer, payee, is_refund }) {
   if (!isAccount(payer)) return isAccount(payee) ? "issue" : "act";
   if (!isAccount(payee)) return "redemption";
-  return refunds ? "refund" : "payment";
+  return is_refund ? "refund" : "payment";
 }
 
 export function card(title, aside, ...body) {

@@ -15,6 +15,7 @@ const routes = [
   [/^\/block\/(\d+)$/, block],
   [/^\/payment\/(0x[0-9a-f]{64})$/i, payment],
   [/^\/account\/(0x[0-9a-f]{40})$/i, account],
+  [/^\/request\/(.*)$/, request],
   [/^\/search\/(.*)$/, search],
 ];
 
@@ -92,9 +93,9 @@ async function payment({ page }, id) {
   const { payment: found, refunded, payments: refunds, next } = await ask(`payments/${id}/refunds`, { page, limit: pageSize });
   const party = (address) => isAccount(address) && mono(link("account", address));
   const title = { payment: "Payment", refund: "Refund", issue: "Issue of money", redemption: "Redemption", act: "Administrative act" }[kindOf(found)];
-  const original = found.refunds && (await describeOriginal(found));
+  const original = found.refunds && describeOriginal(found);
   const content = [
-    headline(title, badge(found.outcome)),
+    headline(title, badge(found.outcome), ...(refunded === "0" ? [] : [badge(BigInt(refunded) < BigInt(found.amount) ? "partly refunded" : "refunded")])),
     element("section", { className: "card" },
       element("p", { className: "sum" }, element(found.outcome === "paid" ? "span" : "s", {}, formatAmount(found.amount))),
       facts({
@@ -118,17 +119,20 @@ async function payment({ page }, id) {
 }
 
 // Anybody can call a payment a refund of any other, so the page says when that claim does not hold.
-async function describeOriginal({ refunds, payer, payee }) {
-  const original = await ask(`payments/${refunds}`).then(({ payment: found }) => found, (error) => {
-    if (error.reason !== "not_found") throw error;
-  });
-  let doubt = "";
-  if (!original) doubt = "This index holds no such payment.";
-  else if (original.payee !== payer || original.payer !== payee) doubt = "It does not go from that payment's payee to its payer, so it does not count as its refund.";
-  return element("span", {}, mono(link("payment", refunds)), doubt && element("p", { className: "warn" }, doubt));
+function describeOriginal({ refunds, is_refund }) {
+  const doubt = "This is only its payer's claim, and does not count: the index holds no such payment from this one's payee to its payer.";
+  return element("span", {}, mono(link("payment", refunds)), is_refund ? "" : element("p", { className: "warn" }, doubt));
+}
+
+async function request(_, encoded) {
+  const { state, payment: found } = await ask("request", { uri: decodeURIComponent(encoded), level: "locked" });
+  if (found) return { redirect: `#/payment/${found.id}` };
+  if (state === "expired") return notice("Expired unpaid", "Nobody paid this request, and nobody can any more.");
+  return { ...notice("Not paid yet", "This request can still be paid. This page will show the payment once it is locked."), live: true };
 }
 
 async function search(_, encoded) {
+  if (decodeURIComponent(encoded).startsWith("kestrel:")) return { redirect: `#/request/${encoded}` };
   const text = decodeURIComponent(encoded).replace(/^#|,/g, "");
   try {
     const { block: number, payment: found, account: address } = await ask("search", { q: text });
@@ -136,7 +140,7 @@ async function search(_, encoded) {
   } catch (error) {
     if (error.reason !== "invalid_request") throw error;
     return notice("Nothing looks like that",
-      "Give a block's number, an account (0x and 40 digits), or a payment's id or Ethereum hash (0x and 64 digits). To find an order by its reference, open the shop's account.");
+      "Give a block's number, an account (0x and 40 digits), or a payment's id or Ethereum hash (0x and 64 digits). To see whether an order is paid, give its payment request (kestrel:0x…).");
   }
 }
 
@@ -146,7 +150,9 @@ export function failure({ reason, message }) {
     case "not_found":
       return { ...notice("Not found", "The index does not hold this. It may be too new, or it may have been revoked. This page will show it if it arrives."), live: true };
     case "not_held":
-      return notice("Not in this index", "This index holds only some accounts, and this is not one of them.");
+      return notice("Not in this index", `It cannot know: ${message}.`);
+    case "wrong_chain":
+      return notice("Another chain", `This index cannot know: ${message}.`);
     case "unreachable": case "unavailable": case "behind":
       return { ...notice("No answer", "The index cannot answer just now. This page keeps trying."), live: true, outage: true };
     default:

@@ -26,7 +26,7 @@ async function payment(feed, id) {
     To: mono(link("account", receipt.payee)),
     // A reference in a right-to-left script must not reorder the text around it.
     Reference: receipt.reference ? element("bdi", {}, receipt.reference) : "none",
-    ...(receipt.refunds && { Refunds: mono(link("payment", receipt.refunds)) }),
+    ...(receipt.refunds && { "Claims to refund": mono(link("payment", receipt.refunds)) }),
     Time: utc(receipt.time),
     Lane: laneChip(receipt.lane),
     In: link("block", receipt.block, `block ${receipt.block}, part ${receipt.part}`),

@@ -71,6 +71,29 @@ test("search finds a payment, with its parties, time, level and refunds", async 
   await shows(".facts div", `Refunds${sale.id}`);
 });
 
+test("search says whether a request is paid", async () => {
+  const { chain_id } = await (await fetch(`${devnet.index}/v1/status`)).json();
+  const reference = encodeURIComponent(sale.reference).replaceAll("(", "%28").replaceAll(")", "%29");
+  const uri = (changes) => {
+    const { payee, amount, expiry, salt, chain } = { ...sale, chain: chain_id, ...changes };
+    return `kestrel:${payee}?amount=${amount}&reference=${reference}&expiry=${expiry}&salt=${salt}&chain=${chain}`;
+  };
+  for (const [changes, answer] of [[{ expiry: sale.expiry + 3600 }, "Not paid yet"], [{ expiry: sale.expiry - 3600 }, "Expired unpaid"], [{ chain: sale.id }, "Another chain"], [{}, /paidpartly refunded/]]) {
+    await search(uri(changes));
+    await shows("main", answer);
+  }
+  assert.equal(page.url(), `${devnet.index}/#/payment/${sale.id}`);
+});
+
+test("a payment that only claims to be a refund is not tagged as one", async () => {
+  const path = /v1\/payments\?/;
+  await page.route(path, (route) => route.fulfill({ json: { payments: [{ ...sale, reference: "a claim", refunds: refund.id }] } }));
+  await page.goto(`${devnet.index}/#/payments`);
+  await shows("td.reference", "a claim");
+  assert.deepEqual(await column(".reference"), ["a claim"]);
+  await page.unroute(path);
+});
+
 test("a declined payment is not shown as paid", async () => {
   await search(declined.id);
   await shows("main", /declined.*No money moved\. The payer has too little/);

@@ -16,6 +16,8 @@ import (
 type Message struct {
 	api.WebhookMessage
 	Body string
+	// Priority is at least 1. Higher ones are sent first.
+	Priority int
 }
 
 // Sendable says which of an endpoint's pending messages may go now.
@@ -23,6 +25,8 @@ type Sendable struct {
 	Endpoint string
 	// Level is the one that their payments must have reached.
 	Level chain.Level
+	// Above leaves out the messages of this priority and lower.
+	Above int
 	Now   time.Time
 	Limit int
 }
@@ -33,27 +37,56 @@ func fieldsOfMessage(m *api.WebhookMessage) []any {
 	return []any{&m.ID, &m.Sequence, &m.Type, bytesInto(m.Payment[:]), &m.State, &m.Attempts, &m.Due, &m.Problem}
 }
 
-// DueMessages returns the messages to send now, those that were never tried first. It holds a message back while an
-// earlier one about the same payment is pending, so that a revocation and a new receipt cannot overtake each other.
-func (db *DB) DueMessages(ctx context.Context, s Sendable) ([]Message, error) {
-	reached := [...]string{chain.Provisional: "seq", chain.Locked: "locked_seq", chain.Final: "final_seq"}[s.Level]
-	return collect(ctx, db.reads, func(m *Message) []any { return append(fieldsOfMessage(&m.WebhookMessage), &m.Body) },
-		`SELECT `+messageFields+`, body FROM messages m
-		WHERE endpoint = $1 AND state = 'pending' AND due_ms <= $2 AND (seq <= (SELECT p.`+reached+` FROM progress p) OR type = '`+api.WebhookRevoked+`')
-		AND (SELECT COUNT(*) FROM messages e WHERE e.payment = m.payment AND e.state = 'pending'
-			AND e.sequence < m.sequence AND e.endpoint || '' = m.endpoint) = 0
-		ORDER BY due_ms, sequence LIMIT $3`, s.Endpoint, s.Now.UnixMilli(), s.Limit)
+// DueMessages returns the messages to send now: those of the highest priority first, and among equals those that were never
+// tried. It also returns when the next of the endpoint's messages falls due, which is zero if none will.
+func (db *DB) DueMessages(ctx context.Context, s Sendable) (due []Message, next time.Time, err error) {
+	queues, err := db.queues(ctx, s.Endpoint, s.Now)
+	if err != nil {
+		return nil, next, err
+	}
+	for _, q := range queues {
+		if at := time.UnixMilli(q.next.Int64); q.next.Valid && (next.IsZero() || at.Before(next)) {
+			next = at
+		}
+		if q.priority > s.Above && len(due) < s.Limit {
+			more, err := db.dueAt(ctx, s, q.priority, s.Limit-len(due))
+			if err != nil {
+				return nil, next, err
+			}
+			due = append(due, more...)
+		}
+	}
+	return due, next, nil
 }
 
-// NextRetry returns when the first of an endpoint's messages falls due after now. It is zero if none will.
-func (db *DB) NextRetry(ctx context.Context, endpoint string, now time.Time) (time.Time, error) {
-	var due sql.NullInt64
-	err := db.reads.QueryRowContext(ctx, "SELECT MIN(due_ms) FROM messages WHERE endpoint = $1 AND state = 'pending' AND due_ms > $2",
-		endpoint, now.UnixMilli()).Scan(&due)
-	if !due.Valid {
-		return time.Time{}, err
-	}
-	return time.UnixMilli(due.Int64), err
+// A queue is an endpoint's pending messages of one priority. next is when the first falls due that is not due yet.
+type queue struct {
+	priority int
+	next     sql.NullInt64
+}
+
+// queues returns those that are not empty, the highest priority first. It jumps from one to the next in
+// the index messages_due (a loose index scan), so that its cost does not grow with the number of messages.
+func (db *DB) queues(ctx context.Context, endpoint string, now time.Time) ([]queue, error) {
+	const pending = " FROM messages WHERE endpoint = $1 AND state = 'pending'"
+	return collect(ctx, db.reads, func(q *queue) []any { return []any{&q.priority, &q.next} },
+		`WITH RECURSIVE queues (rank) AS (
+			SELECT (SELECT MAX(priority)`+pending+`)
+			UNION ALL SELECT (SELECT MAX(priority)`+pending+` AND priority < rank) FROM queues WHERE rank IS NOT NULL)
+		SELECT rank, (SELECT MIN(due_ms)`+pending+` AND priority = rank AND due_ms > $2) FROM queues WHERE rank IS NOT NULL`,
+		endpoint, now.UnixMilli())
+}
+
+// dueAt holds a message back while an earlier one about the same payment is pending, so that a revocation and a new receipt cannot overtake each other.
+func (db *DB) dueAt(ctx context.Context, s Sendable, priority, limit int) ([]Message, error) {
+	reached := [...]string{chain.Provisional: "seq", chain.Locked: "locked_seq", chain.Final: "final_seq"}[s.Level]
+	return collect(ctx, db.reads, func(m *Message) []any { return append(fieldsOfMessage(&m.WebhookMessage), &m.Body, &m.Priority) },
+		`SELECT `+messageFields+`, body, priority FROM messages m
+		WHERE endpoint = $1 AND state = 'pending' AND priority = $2 AND due_ms <= $3
+		AND (seq <= (SELECT p.`+reached+` FROM progress p) OR type = '`+api.WebhookRevoked+`')
+		AND (SELECT COUNT(*) FROM messages e WHERE e.payment = m.payment AND e.state = 'pending'
+			AND e.sequence < m.sequence AND e.endpoint || '' = m.endpoint) = 0
+		ORDER BY due_ms, sequence LIMIT $4`, s.Endpoint, priority, s.Now.UnixMilli(), limit)
 }
 
 // An Attempt is the result of sending a message once.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"strconv"
 
 	"github.com/go-json-experiment/json"
 
@@ -22,7 +23,7 @@ type outbox struct {
 	notified map[string]uint64
 }
 
-var messageColumns = []string{"endpoint", "sequence", "id", "type", "seq", "time_ms", "payment", "body"}
+var messageColumns = []string{"endpoint", "sequence", "id", "type", "seq", "time_ms", "payment", "body", "priority"}
 
 func (o *outbox) refresh(ctx context.Context, tx transaction, version uint64) error {
 	if o.endpoints != nil && version == o.endpointsVersion {
@@ -37,16 +38,16 @@ func (o *outbox) refresh(ctx context.Context, tx transaction, version uint64) er
 }
 
 // announce adds a message for each endpoint that a receipt concerns. count is the number of messages so far.
-func (o *outbox) announce(r *api.Receipt, count *uint64) {
+func (o *outbox) announce(r *api.Receipt, isRefund bool, count *uint64) {
 	if r.Outcome != chain.Paid {
 		return
 	}
 	tell := func(account chain.Address, kind string) {
 		for _, e := range o.endpoints[account] {
 			if r.Seq > e.AfterSeq {
-				payment := api.IndexedPayment{Receipt: *r, Level: e.Level}
+				payment := api.IndexedPayment{Receipt: *r, Level: e.Level, IsRefund: isRefund}
 				payment.Transfer = nil
-				o.add(e.ID, r.Seq, api.Webhook{Type: kind, Timestamp: r.Time.Time(), Data: payment}, count)
+				o.add(e.ID, r.Seq, api.Webhook{Type: kind, Timestamp: r.Time.Time(), Payment: &payment}, count)
 			}
 		}
 	}
@@ -58,18 +59,35 @@ func (o *outbox) announce(r *api.Receipt, count *uint64) {
 func (o *outbox) add(endpoint string, seq uint64, message api.Webhook, count *uint64) {
 	*count++
 	message.Sequence = *count
+	id, payment := messageID(endpoint, &message), message.PaymentID()
+	if message.Revocation != nil {
+		message.Revocation.ID = id
+	}
 	body, _ := json.Marshal(&message) // It came from JSON, so it can be encoded.
 	o.rows = append(o.rows, []any{
-		endpoint, int64(*count), messageID(endpoint, &message), message.Type, int64(seq), int64(message.Data.Time), message.Data.ID[:], string(body),
+		endpoint, int64(*count), id, message.Type, int64(seq), message.Timestamp.UnixMilli(), payment[:], string(body), priorityOf(&message),
 	})
 	o.notified[endpoint] = max(o.notified[endpoint], seq)
+}
+
+// revocationPriority is above that of any amount.
+const revocationPriority = 21
+
+// priorityOf decides which of an endpoint's messages go first when it cannot keep up. A payment's priority is the number
+// of digits in its amount. So whoever wants to delay a sale's message must pay the shop over a tenth of its price for each
+// message of their own, while sales of about one size keep their order. Revocations go before all that may contradict them.
+func priorityOf(message *api.Webhook) int64 {
+	if message.Revocation != nil {
+		return revocationPriority
+	}
+	return int64(len(strconv.FormatUint(uint64(message.Payment.Amount), 10)))
 }
 
 // messageID is the same if a database that was restored from a backup makes a locked or final payment's message again.
 // A provisional payment can be announced, revoked and announced again, and each of those needs its own id.
 func messageID(endpoint string, message *api.Webhook) string {
-	name := fmt.Sprint(endpoint, " ", message.Type, " ", message.Data.ID)
-	if message.Data.Level == chain.Provisional {
+	name := fmt.Sprint(endpoint, " ", message.Type, " ", message.PaymentID())
+	if message.Revocation != nil || message.Payment.Level == chain.Provisional {
 		name += fmt.Sprint(" ", message.Sequence)
 	}
 	sum := sha256.Sum256([]byte(name))
@@ -80,22 +98,21 @@ func messageID(endpoint string, message *api.Webhook) string {
 // deleted. Provisional ones may have been sent: each is cancelled, so that it is not sent again, and is followed by a revocation.
 func (o *outbox) revoke(ctx context.Context, tx transaction, seq uint64, count *uint64) error {
 	const affected = " WHERE seq > $1 AND type <> '" + api.WebhookRevoked + "' AND state <> 'cancelled'"
-	type row struct{ endpoint, body string }
+	type row struct {
+		endpoint string
+		payment  chain.ID
+		time     api.Timestamp
+	}
 	if _, err := tx.ExecContext(ctx, "DELETE FROM messages"+affected+" AND endpoint NOT IN (SELECT id FROM endpoints WHERE level = 'provisional')", seq); err != nil {
 		return err
 	}
-	cancelled, err := collect(ctx, tx, func(r *row) []any { return []any{&r.endpoint, &r.body} },
-		"UPDATE messages SET state = 'cancelled'"+affected+" RETURNING endpoint, body", seq)
+	cancelled, err := collect(ctx, tx, func(r *row) []any { return []any{&r.endpoint, bytesInto(r.payment[:]), &r.time} },
+		"UPDATE messages SET state = 'cancelled'"+affected+" RETURNING endpoint, payment, time_ms", seq)
 	if err != nil {
 		return err
 	}
 	for _, r := range cancelled {
-		var message api.Webhook
-		if err := json.Unmarshal([]byte(r.body), &message); err != nil {
-			return err
-		}
-		message.Type = api.WebhookRevoked
-		o.add(r.endpoint, seq, message, count)
+		o.add(r.endpoint, seq, api.Webhook{Type: api.WebhookRevoked, Timestamp: r.time.Time(), Revocation: &api.Revocation{PaymentID: r.payment}}, count)
 	}
 	return nil
 }

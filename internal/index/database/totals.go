@@ -46,7 +46,7 @@ func fieldsOfSubtotal(s *subtotal) []any {
 // addUp computes the subtotals of the paid payments that have one of the keys on a side, and lie in the span.
 func addUp(ctx context.Context, from querier, s *statement, side Side, keys []int64, within Span) ([]subtotal, error) {
 	key := string(side) + "_key"
-	text := "SELECT " + key + ", " + string(side) + ", time_ms / 900000, CASE WHEN refunds IS NULL THEN 0 ELSE 1 END, " + tallyColumns +
+	text := "SELECT " + key + ", " + string(side) + ", time_ms / 900000, is_refund, " + tallyColumns +
 		" FROM payments WHERE outcome = 'paid' AND " + s.oneOf(key, keys) +
 		" AND position >= " + s.arg(int64(within.From)) + " AND position < " + s.arg(int64(within.To)) + " GROUP BY 1, 2, 3, 4"
 	return collect(ctx, from, fieldsOfSubtotal, text, s.args...)

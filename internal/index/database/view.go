@@ -117,9 +117,9 @@ func (v *View) Payment(ctx context.Context, id chain.ID, within Span) (api.Index
 	return payment, err
 }
 
-// refundsOf is the condition for a payment's refunds. Anybody can name any payment, so only money that goes back counts.
+// refundsOf is the condition for a payment's true refunds, which are all that the index payments_by_refunds holds.
 func refundsOf(s *statement, original *api.IndexedPayment) string {
-	return "refunds = " + s.arg(original.ID[:]) + " AND payer = " + s.arg(original.Payee[:]) + " AND payee = " + s.arg(original.Payer[:])
+	return "refunds = " + s.arg(original.ID[:]) + " AND is_refund = 1"
 }
 
 // Refunds lists the refunds of a payment.
@@ -161,11 +161,11 @@ func (v *View) scanPayments(ctx context.Context, where string, args ...any) ([]a
 	found, err := collect(ctx, v.tx, func(p *api.IndexedPayment) []any {
 		return []any{
 			&p.Seq, &p.Index, &p.Block, &p.Part, &p.Time, amountInto{&p.Amount}, &p.Lane, textInto{&p.Outcome}, textInto{&p.Reason}, bytesInto(p.ID[:]),
-			bytesInto(p.Payer[:]), bytesInto(p.Payee[:]), bytesInto(p.Salt[:]), &p.Reference, bytesInto(p.Refunds[:]), actInto{&p.Act},
+			bytesInto(p.Payer[:]), bytesInto(p.Payee[:]), bytesInto(p.Salt[:]), &p.Reference, bytesInto(p.Refunds[:]), actInto{&p.Act}, &p.IsRefund,
 		}
 	}, `SELECT position / 65536, position % 65536,
 		(SELECT block FROM partials WHERE seq = position / 65536), (SELECT part FROM partials WHERE seq = position / 65536),
-		time_ms, amount, lane, outcome, reason, id, payer, payee, salt, reference, refunds, act FROM payments WHERE `+where, args...)
+		time_ms, amount, lane, outcome, reason, id, payer, payee, salt, reference, refunds, act, is_refund FROM payments WHERE `+where, args...)
 	for i := range found {
 		found[i].Expiry, found[i].Level = found[i].ID.Expiry(), v.levelOf(found[i].Seq)
 	}

@@ -130,7 +130,7 @@ var (
 	partialColumns = []string{"seq", "block", "time_ms", "payments", "part", "proposer", "hash"}
 	paymentColumns = []string{
 		"position", "time_ms", "amount", "payer_key", "payee_key", "reference_key",
-		"lane", "outcome", "reason", "id", "payer", "payee", "salt", "reference", "refunds", "act",
+		"lane", "is_refund", "outcome", "reason", "id", "payer", "payee", "salt", "reference", "refunds", "act", "request_key",
 	}
 )
 
@@ -149,12 +149,16 @@ func (w *Writer) extend(ctx context.Context, tx transaction, event *api.Event) e
 	if err != nil {
 		return err
 	}
+	refunds, err := w.findRefunds(ctx, tx, event.Receipts)
+	if err != nil {
+		return err
+	}
 	var kept int64
 	for i := range event.Receipts {
 		if r := &event.Receipts[i]; w.scope.keeps(r) {
 			kept++
-			w.payments = append(w.payments, paymentRow(r, in))
-			w.outbox.announce(r, &p.messages)
+			w.payments = append(w.payments, paymentRow(r, refunds[i], in))
+			w.outbox.announce(r, refunds[i], &p.messages)
 		}
 	}
 	w.partials = append(w.partials, []any{int64(at.Seq), int64(at.Block), int64(time), kept, int64(at.Part), int64(event.Header.Proposer()), at.Hash[:]})
@@ -162,13 +166,20 @@ func (w *Writer) extend(ctx context.Context, tx transaction, event *api.Event) e
 	return nil
 }
 
-func paymentRow(r *api.Receipt, in segment) []any {
-	var reason, refunds, act any
+func paymentRow(r *api.Receipt, trueRefund bool, in segment) []any {
+	var reason, refunds, act, request any
+	var isRefund int64
 	if r.Reason != 0 {
 		reason = r.Reason.String()
 	}
 	if r.IsRefund() {
 		refunds = r.Refunds[:]
+	}
+	if trueRefund {
+		isRefund = 1
+	}
+	if r.Outcome == chain.Paid && !r.Salt.Reserved() {
+		request = requestKey(&r.Purchase)
 	}
 	payer, payee, reference := hashOf(&r.Payer, ""), hashOf(&r.Payee, ""), hashOf(&r.Payee, r.Reference)
 	if r.Act != nil {
@@ -182,7 +193,7 @@ func paymentRow(r *api.Receipt, in segment) []any {
 	return []any{
 		int64(PositionOf(r.Seq, r.Index)), int64(r.Time), int64(r.Amount),
 		in.key(payer), in.key(payee), in.key(reference),
-		int64(r.Lane), r.Outcome.String(), reason, r.ID[:], r.Payer[:], r.Payee[:], r.Salt[:], r.Reference, refunds, act,
+		int64(r.Lane), isRefund, r.Outcome.String(), reason, r.ID[:], r.Payer[:], r.Payee[:], r.Salt[:], r.Reference, refunds, act, request,
 	}
 }
 

@@ -99,6 +99,12 @@ func (p *params) choice(name, fallback string, choices ...string) string {
 	return text
 }
 
+// chainID returns the chain that the client expects, or zero if it names none.
+func (p *params) chainID() (id chain.Hash) {
+	p.decode("chain_id", &id)
+	return id
+}
+
 func (p *params) limit() int { return int(p.number("limit", defaultLimit, 1, mostLimit)) }
 
 // page returns the number that an earlier answer gave as "next".

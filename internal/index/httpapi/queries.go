@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -43,7 +44,7 @@ func (q *queries) answer(plan planner) handler {
 	return func(r *http.Request) (answer any, err error) {
 		ctx, p, level := r.Context(), newParams(r), chain.Locked
 		p.decode("level", &level)
-		notBefore, run := uint64(p.number("not_before", 0, 0, mostNumber)), plan(p)
+		chainID, notBefore, run := p.chainID(), uint64(p.number("not_before", 0, 0, mostNumber)), plan(p)
 		if err := p.finish(); err != nil {
 			return nil, err
 		}
@@ -52,6 +53,9 @@ func (q *queries) answer(plan planner) handler {
 			return nil, failure(api.IndexUnavailable, "the index has not opened its database yet. %s", health.Problem)
 		}
 		err = q.DB.View(ctx, func(v *database.View) error {
+			if err := checkChain(v, chainID); err != nil {
+				return err
+			}
 			s := newSnapshot(v, health, level)
 			if reached := v.Reached(s.level); reached < notBefore {
 				return failure(api.IndexBehind, "the index has %v partial blocks only up to seq %d", s.level, reached)
@@ -119,6 +123,17 @@ func (c *Config) checkHeld(account chain.Address) error {
 	return nil
 }
 
+// checkChain refuses a question about another chain. A zero id stands for whichever the index follows.
+func checkChain(v *database.View, id chain.Hash) error {
+	switch {
+	case id == chain.Hash{} || id == v.ChainID:
+		return nil
+	case v.ChainID == chain.Hash{}:
+		return failure(api.IndexBehind, "the index has not heard from a node yet, so it does not know its chain")
+	}
+	return failure(api.IndexWrongChain, "the index follows the chain %v, and not %v", v.ChainID, id)
+}
+
 func (q *queries) status(*params) query {
 	return func(_ context.Context, s *snapshot) (any, error) {
 		return api.IndexStatus{ChainID: s.ChainID, Scope: q.Described, Payments: s.Progress.Payments, Problem: s.problem, AsOf: s.asOf}, nil
@@ -139,6 +154,43 @@ func (q *queries) payment(p *params) query {
 		payment, err := s.Payment(ctx, id, s.visible)
 		return api.PaymentAnswer{Payment: payment, AsOf: s.asOf}, err
 	}
+}
+
+func (q *queries) request(p *params) query {
+	uri, _ := p.text("uri")
+	request, err := chain.ParseRequest(uri)
+	if err != nil {
+		p.refuse("uri", "%v", err)
+	}
+	return func(ctx context.Context, s *snapshot) (any, error) {
+		if request.ChainID == (chain.Hash{}) {
+			return nil, badParameter("uri", "the request names no chain")
+		}
+		if err := cmp.Or(checkChain(s.View, request.ChainID), q.checkHeld(request.Payee)); err != nil {
+			return nil, err
+		}
+		payment, err := s.PaymentOf(ctx, request, s.visible)
+		if errors.Is(err, database.ErrNotFound) {
+			return s.unpaid(request)
+		} else if err != nil {
+			return nil, err
+		}
+		refunded, err := s.Refunded(ctx, &payment, s.visible.To)
+		return api.RequestStatus{State: api.RequestPaid, Payment: &payment, Refunded: &refunded, AsOf: s.asOf}, err
+	}
+}
+
+// unpaid answers for a request whose payment the snapshot lacks. That means no only if the index would have had it.
+func (s *snapshot) unpaid(request chain.Request) (any, error) {
+	switch {
+	case s.asOf.Stale || s.Head.Seq == 0:
+		return nil, failure(api.IndexBehind, "the index is not current, so it cannot tell whether the request was paid. %s", s.problem)
+	case s.Since > api.TimeOf(request.Expiry.FirstSlot()):
+		return nil, failure(api.IndexNotHeld, "the request may have been paid before %s, where this index begins", s.Since.Time().Format(time.RFC3339))
+	case s.FinalTime >= api.TimeOf(request.Expiry.LastSlot()):
+		return api.RequestStatus{State: api.RequestExpired, AsOf: s.asOf}, nil
+	}
+	return api.RequestStatus{State: api.RequestOpen, AsOf: s.asOf}, nil
 }
 
 func (q *queries) refunds(p *params) query {

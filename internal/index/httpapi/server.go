@@ -68,6 +68,7 @@ func New(config Config) http.Handler {
 	for path, plan := range map[string]planner{
 		"/v1/status":                      q.status,
 		"/v1/search":                      q.search,
+		"/v1/request":                     q.request,
 		"/v1/payments":                    q.payments,
 		"/v1/payments/{id}":               q.payment,
 		"/v1/payments/{id}/refunds":       q.refunds,
@@ -127,7 +128,7 @@ func badParameter(name, format string, args ...any) error {
 
 var statuses = map[string]int{
 	api.IndexInvalid: http.StatusBadRequest, api.IndexUnauthorized: http.StatusUnauthorized,
-	api.IndexNotFound: http.StatusNotFound, api.IndexNotHeld: http.StatusNotFound,
+	api.IndexNotFound: http.StatusNotFound, api.IndexNotHeld: http.StatusNotFound, api.IndexWrongChain: http.StatusConflict,
 	api.IndexBehind: http.StatusServiceUnavailable, api.IndexUnavailable: http.StatusServiceUnavailable,
 }
 

@@ -31,12 +31,24 @@ func (w *webhooks) guarded(handle handler) handler {
 		if health := w.Follower.Health(); !health.Ready {
 			return nil, failure(api.IndexUnavailable, "the index has not opened its database yet. %s", health.Problem)
 		}
+		if err := w.checkChain(r); err != nil {
+			return nil, err
+		}
 		answer, err := handle(r)
 		if errors.Is(err, database.ErrNotFound) {
 			return nil, failure(api.IndexNotFound, "there is no endpoint %q", r.PathValue("id"))
 		}
 		return answer, err
 	}
+}
+
+func (w *webhooks) checkChain(r *http.Request) error {
+	p := newParams(r)
+	id := p.chainID()
+	if p.err != nil || id == (chain.Hash{}) {
+		return p.err
+	}
+	return w.DB.View(r.Context(), func(v *database.View) error { return checkChain(v, id) })
 }
 
 func readBody(r *http.Request, into any) error {
@@ -102,6 +114,7 @@ func (w *webhooks) remove(r *http.Request) (any, error) {
 
 func (w *webhooks) messages(r *http.Request) (any, error) {
 	p := newParams(r)
+	p.chainID() // guarded has checked it.
 	state := p.choice("state", "", api.MessagePending, api.MessageDelivered, api.MessageFailed, api.MessageCancelled)
 	before, limit := p.page(math.MaxInt64), p.limit()
 	if err := p.finish(); err != nil {

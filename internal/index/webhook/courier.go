@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -37,7 +38,9 @@ type courier struct {
 	owed, fetched atomic.Uint64
 
 	// The rest belongs to run's goroutine.
-	queue []database.Message
+	// queue is in the order of priority. partial says that the last fetch left out the priorities at the queue's end.
+	queue   []database.Message
+	partial bool
 	// queuedIn is what the chain looked like before the queue was fetched.
 	queuedIn outlook
 	// busy holds the payments of the messages that have been sent and whose results are not yet recorded.
@@ -59,7 +62,7 @@ func (c *courier) run(ctx context.Context) {
 	var recordDue <-chan time.Time
 	rest, wanted := time.NewTimer(longestRest), true
 	for ctx.Err() == nil {
-		if c.launch(ctx); wanted && len(c.queue) == 0 && len(c.finished) < fetchSize {
+		if c.launch(ctx); (wanted || c.partial && len(c.queue) == 0) && len(c.finished) < fetchSize {
 			wanted = false
 			rest.Reset(c.fetch(ctx))
 			continue
@@ -89,27 +92,29 @@ func (c *courier) run(ctx context.Context) {
 }
 
 // fetch fills the queue, and returns how long it is until the next fetch, if nothing else asks for one.
+// If messages are queued already, it reads only those that may have to go before some of them.
 func (c *courier) fetch(ctx context.Context) time.Duration {
 	ctx, cancel := context.WithTimeout(ctx, databasePatience)
 	defer cancel()
 	endpoint, now := &c.sender.endpoint, time.Now()
 	progress := c.progress.Load()
-	c.queuedIn = c.outlook(endpoint.Level)
-	due, err := c.config.DB.DueMessages(ctx, database.Sendable{Endpoint: endpoint.ID, Level: c.queuedIn.level, Now: now, Limit: fetchSize + len(c.busy)})
-	var retry time.Time
-	if err == nil {
-		retry, err = c.config.DB.NextRetry(ctx, endpoint.ID, now)
+	if outlook := c.outlook(endpoint.Level); outlook != c.queuedIn {
+		c.queue, c.queuedIn = nil, outlook
 	}
+	wanted := database.Sendable{Endpoint: endpoint.ID, Level: c.queuedIn.level, Now: now, Limit: fetchSize + len(c.busy)}
+	if c.partial = len(c.queue) > 0; c.partial {
+		wanted.Above = c.queue[len(c.queue)-1].Priority
+	}
+	due, retry, err := c.config.DB.DueMessages(ctx, wanted)
 	if err != nil {
 		c.config.Log.Debug("cannot read webhook messages", "endpoint", endpoint.ID, "error", err)
 		return databasePause
 	}
 	c.fetched.Store(progress.Reached(c.queuedIn.level))
-	for _, message := range due {
-		if !c.busy[message.Payment] {
-			c.queue = append(c.queue, message)
-		}
-	}
+	c.queue = slices.Concat(
+		slices.DeleteFunc(due, func(m database.Message) bool { return c.busy[m.Payment] }),
+		slices.DeleteFunc(c.queue, func(m database.Message) bool { return m.Priority > wanted.Above }),
+	)
 	rest := longestRest
 	if c.queuedIn.level != endpoint.Level && c.owed.Load() > c.fetched.Load() {
 		rest = 2 * recordAfter // No alarm says when the index is current again.

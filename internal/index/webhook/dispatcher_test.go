@@ -5,10 +5,12 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -34,6 +36,11 @@ type rig struct {
 	current   atomic.Bool
 	open      func()
 	announced atomic.Int64
+	// answer lets one held request go.
+	answer chan struct{}
+
+	mu     sync.Mutex
+	bodies []string
 }
 
 func newRig(t *testing.T) *rig {
@@ -41,13 +48,21 @@ func newRig(t *testing.T) *rig {
 	t.Cleanup(func() { r.db.Close() })
 	must(0, r.db.Migrate(t.Context()))
 	r.writer = must(r.db.NewWriter(t.Context(), chain.Hash{1}, database.Scope{}))
+	r.answer = make(chan struct{})
 	var opened context.Context
 	opened, r.open = context.WithCancel(t.Context())
 	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-		if body, _ := io.ReadAll(request.Body); strings.Contains(string(body), api.WebhookReceived) {
+		body, _ := io.ReadAll(request.Body)
+		r.mu.Lock()
+		r.bodies = append(r.bodies, string(body))
+		r.mu.Unlock()
+		if strings.Contains(string(body), api.WebhookReceived) {
 			r.announced.Add(1)
 		}
-		<-opened.Done()
+		select {
+		case <-r.answer:
+		case <-opened.Done():
+		}
 	}))
 	t.Cleanup(server.Close)
 	r.url = server.URL
@@ -128,6 +143,68 @@ func TestPaymentsThatAreRevokedWhileTheyQueueAreNotAnnounced(t *testing.T) {
 	if r.await(endpoint, 300, 0); r.announced.Load() >= 300 {
 		t.Error("all the revoked payments were announced")
 	}
+}
+
+// placeOf answers the held requests one at a time, and returns how many it took until a request had the text.
+func (r *rig) placeOf(text string) (answered int) {
+	for {
+		var bodies []string
+		r.until(func() bool {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			bodies = slices.Clone(r.bodies)
+			return len(bodies) >= mostInFlight+answered
+		})
+		if slices.ContainsFunc(bodies, func(body string) bool { return strings.Contains(body, text) }) {
+			return answered
+		}
+		if answered == 5*mostInFlight {
+			r.t.Fatalf("%d other messages went before the one with %s", len(bodies), text)
+		}
+		r.answer <- struct{}{}
+		answered++
+	}
+}
+
+func sale(seq uint64, amount chain.Amount) api.Event {
+	e := sales(seq, 1)
+	e.Receipts[0].Amount = amount
+	return e
+}
+
+func TestASaleOvertakesAFloodOfTinyPaymentsAndNoneIsLost(t *testing.T) {
+	const flood = fetchSize + 500
+	r := newRig(t)
+	endpoint := r.add(chain.Final, 0)
+	r.apply(sales(1, flood), event(api.EventFinal, 1))
+	r.until(func() bool { return r.announced.Load() >= mostInFlight })
+	r.apply(sale(2, 3_500_000), event(api.EventFinal, 2))
+	r.placeOf(`"3500000"`)
+	r.open()
+	r.await(endpoint, flood+1, 0)
+}
+
+func TestTheRetryOfASaleOvertakesAFloodToo(t *testing.T) {
+	r := newRig(t)
+	endpoint := r.add(chain.Final, 0)
+	r.apply(sale(1, 3_500_000), sales(2, 500))
+	must(0, r.db.RecordAttempts(t.Context(), endpoint, []database.Attempt{{Sequence: 1, State: api.MessagePending, Due: 1}}))
+	r.apply(event(api.EventFinal, 2))
+	r.placeOf(`"3500000"`)
+	r.open()
+}
+
+// A rollback is announced before anything that may contradict it, however small the revoked payment was.
+func TestARevocationOvertakesEverySale(t *testing.T) {
+	r := newRig(t)
+	r.add(chain.Provisional, 0)
+	large := sales(1, 500)
+	for i := range large.Receipts {
+		large.Receipts[i].Amount = math.MaxUint64
+	}
+	r.apply(large, sales(2, 1), event(api.EventRevoked, 1))
+	r.placeOf(api.WebhookRevoked)
+	r.open()
 }
 
 func TestAReplayIsNotLostToAnAttemptThatIsInFlight(t *testing.T) {

@@ -193,14 +193,14 @@ func (r *stockReceiver) record(x *indexProcess) (record receiverRecord) {
 func (r receiverRecord) standing(after, through uint64) map[chain.ID]uint64 {
 	latest := map[chain.ID]api.Webhook{}
 	for _, accepted := range r.Accepted {
-		if m := accepted.Message; m.Sequence > latest[m.Data.ID].Sequence {
-			latest[m.Data.ID] = m
+		if m := accepted.Message; m.Sequence > latest[m.PaymentID()].Sequence {
+			latest[m.PaymentID()] = m
 		}
 	}
 	seqs := map[chain.ID]uint64{}
 	for id, m := range latest {
-		if m.Type != api.WebhookRevoked && after < m.Data.Seq && m.Data.Seq <= through {
-			seqs[id] = m.Data.Seq
+		if m.Type != api.WebhookRevoked && after < m.Payment.Seq && m.Payment.Seq <= through {
+			seqs[id] = m.Payment.Seq
 		}
 	}
 	return seqs

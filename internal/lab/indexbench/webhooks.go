@@ -59,7 +59,7 @@ func (x Index) TimeWebhooks(ctx context.Context, run WebhookRun) (Webhooks, erro
 		body, _ := io.ReadAll(r.Body)
 		var message api.Webhook
 		if now := time.Now(); json.Unmarshal(body, &message) == nil {
-			arrivals.LoadOrStore(delivery{message.Data.ID, message.Type}, now)
+			arrivals.LoadOrStore(delivery{message.PaymentID(), message.Type}, now)
 		}
 	})}
 	go func() { _ = server.Serve(run.Listener) }()

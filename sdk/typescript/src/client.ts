@@ -139,7 +139,7 @@ export class Client {
   /**
    * Makes the payment request for one order, and starts its lifetime. It sends nothing. Every call makes a different
    * request, so save this one with the order before you show it, and make no other for that order until
-   * `waitForRequest` has thrown a RequestExpiredError.
+   * `Index.requestStatus` or `waitForRequest` has said that this one expired.
    *
    * The expiry follows the chain's time, which the client keeps in the background. It throws a NoTimeError if no
    * current node has ever answered. A browser cannot tell how long it has slept, so there, await `time` first.
@@ -236,8 +236,8 @@ export class Client {
    * Waits until somebody has paid a request at the level or higher, and returns the first such receipt.
    * Any error but a RequestExpiredError leaves open whether the request was paid.
    *
-   * The node reads the chain from a minute before the request's expiry. A shop with many orders at a time does
-   * better to follow its account, and to call this only before it replaces a request.
+   * It is for a till whose customer is waiting: the node reads the shop's payments from a minute before the request's expiry.
+   * To ask without waiting, for many orders, or after the nodes have pruned that minute, use `Index.requestStatus`.
    */
   async waitForRequest(
     request: PaymentRequest,

@@ -21,7 +21,7 @@ export class ProofError extends KestrelError {
   override name = "ProofError";
 }
 
-/** A node, or a saved purchase, belongs to another chain. */
+/** A node, an index or a saved purchase belongs to another chain. */
 export class WrongChainError extends KestrelError {
   override name = "WrongChainError";
 }

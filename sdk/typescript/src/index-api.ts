@@ -31,7 +31,19 @@ export interface IndexStatus {
 /** A receipt, paid or declined, with the level that it has reached. */
 export interface IndexedPayment extends Receipt {
   level: Level;
+  /**
+   * Set if `refunds` names an earlier, paid payment, and this one goes from its payee back to its payer.
+   * Anybody can name any payment, so without `is_refund` this is a payment like any other.
+   */
+  is_refund?: true;
 }
+
+/** Whether a payment request is paid. An index that cannot know answers with an error instead. */
+export type RequestStatus =
+  /** `payment` is the first that paid it, and `refunded` how much of that has been given back. */
+  | { state: "paid"; payment: IndexedPayment; refunded: Amount; as_of: IndexAsOf }
+  /** An open request may still be paid, so make no other for its order. Nobody paid an expired one, and nobody can. */
+  | { state: "open" | "expired"; payment?: undefined; refunded?: undefined; as_of: IndexAsOf };
 
 export interface PaymentPage {
   payments: IndexedPayment[];
@@ -66,7 +78,10 @@ export interface HistoryQuery extends Query {
   /** Says where midnight falls, such as "Europe/Berlin". The default is UTC. */
   tz?: string;
   direction?: "in" | "out";
-  /** Keeps the payments to the account that carry it. Any payer can write any reference, so check the amount. */
+  /**
+   * Keeps the payments to the account that carry exactly this text. Any payer can write any reference,
+   * so this cannot tell whether an order is paid: `requestStatus` does.
+   */
   reference?: string;
   /** The default is "desc": the newest first. */
   order?: "asc" | "desc";
@@ -89,7 +104,7 @@ export interface DayTotals {
   date: string;
   in: Total;
   out: Total;
-  /** The parts of `in` and `out` that name a payment which they refund. */
+  /** The parts of `in` and `out` that have `is_refund`. */
   refunds_in: Total;
   refunds_out: Total;
   /** The index holds the whole day, so these totals will not change. */
@@ -105,13 +120,23 @@ export interface WebhookEndpoint {
 }
 
 /** The body of a request to an endpoint. */
-export interface Webhook {
-  type: "payment.received" | "payment.sent" | "payment.revoked";
+export type Webhook = {
   /** The time of the payment's block, in ISO 8601. */
   timestamp: string;
   /** Of two messages about one payment, the one with the higher sequence holds. */
   sequence: number;
-  data: IndexedPayment;
+} & (
+  | { type: "payment.received" | "payment.sent"; data: IndexedPayment }
+  | { type: "payment.revoked"; data: WebhookRevocation }
+);
+
+/**
+ * Takes a provisional payment back. It has none of the payment's terms, and an id of its own,
+ * so that a handler can take it neither for a payment nor for a repeat of the announcement.
+ */
+export interface WebhookRevocation {
+  id: string;
+  payment_id: Hex;
 }
 
 /** What became of one webhook. */

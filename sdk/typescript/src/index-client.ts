@@ -1,7 +1,7 @@
-import type { Hex, Level } from "./api.js";
+import type { Hex, Level, PaymentRequest } from "./api.js";
 import { bytes32, toHex } from "./bytes.js";
 import type { Options } from "./client.js";
-import { ConnectionError, IndexError } from "./errors.js";
+import { ConnectionError, IndexError, MalformedError, ProofError, WrongChainError } from "./errors.js";
 import type {
   DayTotals,
   Days,
@@ -12,11 +12,13 @@ import type {
   PaymentPage,
   Query,
   RefundPage,
+  RequestStatus,
   WebhookEndpoint,
   WebhookMessage,
   WebhookReplay,
 } from "./index-api.js";
 import { parseAddress } from "./money.js";
+import { formatRequest, paysRequest } from "./request.js";
 
 /** This is longer than an index waits for its database, so that its own error arrives first. */
 const PATIENCE_MS = 15_000;
@@ -29,10 +31,15 @@ const PATIENCE_MS = 15_000;
  */
 export class Index {
   readonly url: string;
+  readonly #chainId: Hex | undefined;
   readonly #token: string | undefined;
 
-  /** The token is the text of the index's token file. Only managing webhooks needs it, so keep it out of browsers. */
-  constructor({ url, token }: { url: string; token?: string }) {
+  /**
+   * With a `chainId`, every call throws a WrongChainError if the index follows another chain.
+   * The token is the text of the index's token file. Only managing webhooks needs it, so keep it out of browsers.
+   */
+  constructor({ url, chainId, token }: { url: string; chainId?: string; token?: string }) {
+    this.#chainId = chainId === undefined ? undefined : toHex(bytes32(chainId));
     this.url = url.replace(/\/$/, "");
     this.#token = token?.trim();
   }
@@ -40,6 +47,25 @@ export class Index {
   /** Returns the index's chain, the accounts that it holds, and how current it is. */
   status(options?: Options): Promise<IndexStatus> {
     return this.#get("status", {}, options);
+  }
+
+  /**
+   * Says whether a payment request is paid at the level or higher, still open, or expired unpaid. The default level is locked.
+   * It answers at once, however old the request is. Other payments to the shop change neither the answer nor the time that it takes.
+   *
+   * It throws if the index cannot know, because it is stale, began too late, or holds other accounts or another chain.
+   * So make a new request for the order only if the state is "expired".
+   */
+  async requestStatus(
+    request: PaymentRequest,
+    query: Pick<Query, "level" | "not_before"> = {},
+    options?: Options,
+  ): Promise<RequestStatus> {
+    const status = await this.#get<RequestStatus>("request", { ...query, uri: formatRequest(request) }, options);
+    if (status.state === "paid" && !(status.payment && paysRequest(status.payment, request))) {
+      throw new ProofError("the index gave a payment that does not pay the request");
+    }
+    return status;
   }
 
   /** Returns a payment, paid or declined, if it has reached the level. */
@@ -53,6 +79,9 @@ export class Index {
 
   /** Returns one page of an account's payments, the newest first. */
   async history(account: string, query: HistoryQuery = {}, options?: Options): Promise<PaymentPage> {
+    // Leaving the filter out would pass other orders' payments off as this one's.
+    if ("reference" in query && typeof query.reference !== "string")
+      throw new MalformedError("the reference to look for is not a string");
     return this.#get(`accounts/${parseAddress(account)}/payments`, query, options);
   }
 
@@ -123,6 +152,7 @@ export class Index {
   async #ask<T>(method: string, path: string, body: object | undefined, { signal }: Options = {}): Promise<T> {
     const headers: Record<string, string> = body ? { "Content-Type": "application/json" } : {};
     if (this.#token && path.startsWith("webhooks")) headers.Authorization = `Bearer ${this.#token}`;
+    if (this.#chainId) path += `${path.includes("?") ? "&" : "?"}chain_id=${this.#chainId}`;
     const stop = new AbortController();
     const abort = () => stop.abort();
     const timer = setTimeout(abort, PATIENCE_MS);
@@ -145,6 +175,7 @@ export class Index {
       signal?.removeEventListener("abort", abort);
     }
     if (response.ok) return answer;
+    if (answer?.error?.reason === "wrong_chain") throw new WrongChainError(answer.error.message);
     if (answer?.error?.reason) throw new IndexError(answer.error);
     throw new ConnectionError(`${this.url} answered ${response.status}, and not as an index does`);
   }

@@ -120,7 +120,7 @@ export class Refunder {
       throw new ProofError("the index gave terms that do not belong to the payment's id");
     }
     if (original.outcome !== "paid") throw new RefundError("not_refundable", `the payment was ${original.outcome}`);
-    if (original.refunds) throw new RefundError("not_refundable", "the payment is a refund itself");
+    if (original.is_refund) throw new RefundError("not_refundable", "the payment is a refund itself");
     if (original.payee !== addressOf(this.key.publicKey)) {
       throw new RefundError("not_refundable", `the key is not that of the payee, ${original.payee}`);
     }

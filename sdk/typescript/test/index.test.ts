@@ -22,7 +22,11 @@ let index: sdk.Index;
 before(async () => {
   await devnet.start(5); // A revocation takes five validators.
   client = await sdk.Client.connect({ urls: devnet.validators });
-  index = new sdk.Index({ url: devnet.index, token: readFileSync(devnet.indexTokenFile, "utf8") });
+  index = new sdk.Index({
+    url: devnet.index,
+    chainId: client.network.chainId,
+    token: readFileSync(devnet.indexTokenFile, "utf8"),
+  });
 });
 after(() => (client?.close(), devnet.stop()));
 
@@ -58,6 +62,34 @@ test("history, references, refunds and totals, for a shop whose key cannot be ex
   const { days } = await index.dailyTotals(shop.address, { from: day(first), to: day(refund) });
   const sum = (side: "in" | "refunds_out") => days.reduce((total, one) => total + Number(one[side].amount), 0);
   assert.deepEqual([sum("in"), sum("refunds_out")], [15, 4]);
+});
+
+test("strangers cannot change whether a request is paid, and a false refund can be given back", patient, async () => {
+  const [shop, customer, stranger] = [sdk.Key.generate(), devnet.key(0), devnet.key(1)];
+  await sell(shop.address, 5_000_000n, "so that the balance is no limit");
+  const sale = { payee: shop.address, amount: 1_250_000n, reference: "order 17" };
+  const [paid, unpaid] = [client.newRequest(sale), client.newRequest({ ...sale, lifetimeMs: 1 })];
+  assert.equal((await index.requestStatus(paid)).state, "open");
+  const receipt = await client.pay(customer, client.purchaseFor(paid, customer.address));
+  const dust = () => client.prepare({ ...sale, payer: stranger.address, amount: 1n, lifetimeMs: 55_000 });
+  await Promise.all(Array.from({ length: 60 }, () => client.pay(stranger, dust())));
+  const claim = await client.pay(stranger, { ...dust(), salt: `0x${"00".repeat(8)}`, refunds: receipt.id });
+  const refund = await client.refund(shop, index, { payment: claim.id, all: true });
+  await indexed(refund);
+  while ((await index.status()).as_of.final_time! < unpaid.expiry * 1000) await sleep(20);
+
+  const { state, payment, refunded } = await index.requestStatus(paid);
+  assert.deepEqual([state, payment?.id, refunded], ["paid", receipt.id, "0"]);
+  assert.equal((await index.requestStatus(unpaid)).state, "expired");
+  assert.deepEqual([refund.payee, refund.amount], [stranger.address, "1"]);
+  await assert.rejects(client.refund(stranger, index, { payment: refund.id, all: true }), { reason: "not_refundable" });
+
+  await assert.rejects(index.requestStatus({ ...paid, chain_id: receipt.id }), sdk.WrongChainError);
+  await assert.rejects(
+    new sdk.Index({ url: devnet.index, chainId: receipt.id }).history(shop.address),
+    sdk.WrongChainError,
+  );
+  await assert.rejects(index.history(shop.address, { reference: undefined }), sdk.MalformedError);
 });
 
 test("an index's refusal says what is wrong, and its absence is another error", patient, async () => {
@@ -130,7 +162,8 @@ test("a webhook is created, arrives, verifies, is replayed and is deleted", pati
     sdk.verifyWebhook(secret, headers, body),
     sdk.verifyWebhook(secret, new Headers(headers), `${body}`),
   ]) {
-    assert.deepEqual([webhook.type, webhook.data.id, webhook.data.reference], ["payment.received", sale.id, "café"]);
+    assert.ok(webhook.type === "payment.received");
+    assert.deepEqual([webhook.data.id, webhook.data.reference], [sale.id, "café"]);
   }
   assert.throws(() => sdk.verifyWebhook(secret, headers, `${body}`.replace('"5"', '"6"')), sdk.WebhookError);
   assert.throws(() => sdk.verifyWebhook(secret, {}, body), sdk.WebhookError);

@@ -47,6 +47,7 @@ CREATE TABLE payments (
     payee_key     BIGINT   NOT NULL,
     reference_key BIGINT   NOT NULL,
     lane          SMALLINT NOT NULL,
+    is_refund     SMALLINT NOT NULL,
     outcome       TEXT     NOT NULL,
     reason        TEXT,
     id            BYTES    NOT NULL,
@@ -55,13 +56,15 @@ CREATE TABLE payments (
     salt          BYTES    NOT NULL,
     reference     TEXT     NOT NULL,
     refunds       BYTES,
-    act           BYTES
+    act           BYTES,
+    request_key   BYTES
 );
 CREATE INDEX payments_by_payer ON payments (payer_key, position);
 CREATE INDEX payments_by_payee ON payments (payee_key, position);
 CREATE INDEX payments_by_reference ON payments (reference_key, position);
 CREATE INDEX payments_by_id ON payments (substr(id, 1, 12));
-CREATE INDEX payments_by_refunds ON payments (refunds, position) WHERE refunds IS NOT NULL;
+CREATE INDEX payments_by_refunds ON payments (refunds, position) WHERE is_refund = 1;
+CREATE INDEX payments_by_request ON payments (request_key, position) WHERE request_key IS NOT NULL;
 
 CREATE TABLE totals (
     account_key BIGINT NOT NULL,

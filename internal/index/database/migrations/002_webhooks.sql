@@ -19,6 +19,7 @@ CREATE TABLE messages (
     time_ms  BIGINT  NOT NULL,
     payment  BYTES   NOT NULL,
     body     TEXT    NOT NULL,
+    priority INTEGER NOT NULL,
     state    TEXT    NOT NULL DEFAULT 'pending',
     attempts INTEGER NOT NULL DEFAULT 0,
     due_ms   BIGINT  NOT NULL DEFAULT 0,
@@ -28,7 +29,7 @@ CREATE TABLE messages (
 CREATE INDEX messages_by_id ON messages (id);
 CREATE INDEX messages_by_seq ON messages (seq);
 CREATE INDEX messages_by_time ON messages (time_ms);
-CREATE INDEX messages_due ON messages (endpoint, due_ms, sequence) WHERE state = 'pending';
+CREATE INDEX messages_due ON messages (endpoint, priority, due_ms, sequence) WHERE state = 'pending';
 CREATE INDEX messages_by_payment ON messages (payment, sequence) WHERE state = 'pending';
 
 -- Each fetch steps over the entries that delivered messages have left in messages_due since the last vacuum.

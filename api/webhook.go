@@ -1,0 +1,76 @@
+package api
+
+import (
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"kestrel/chain"
+)
+
+// The types of webhook.
+const (
+	WebhookReceived = "payment.received" // the account was paid
+	WebhookSent     = "payment.sent"     // the account paid another, for example a refund
+	WebhookRevoked  = "payment.revoked"  // a provisional payment that may have been announced is taken back
+)
+
+// A Webhook is the body of a request to an endpoint.
+type Webhook struct {
+	Type string
+	// Timestamp is the time of the payment's block.
+	Timestamp time.Time
+	// Sequence rises with each message. Of two messages about one payment, the higher one holds.
+	Sequence uint64
+	// Revocation is set if the type is WebhookRevoked, and otherwise Payment is. JSON has either as the member "data".
+	Payment    *IndexedPayment
+	Revocation *Revocation
+}
+
+// A Revocation takes a provisional payment back. It has none of the payment's terms, and an id of its
+// own, so that a handler can take it neither for a payment nor for a repeat of the announcement.
+type Revocation struct {
+	ID        string   `json:"id"`
+	PaymentID chain.ID `json:"payment_id"`
+}
+
+// PaymentID returns the id of the payment that the webhook announces or takes back.
+func (w *Webhook) PaymentID() chain.ID {
+	if w.Revocation != nil {
+		return w.Revocation.PaymentID
+	}
+	return w.Payment.ID
+}
+
+// webhookBody is the form that Standard Webhooks specifies.
+type webhookBody[Data any] struct {
+	Type      string    `json:"type"`
+	Timestamp time.Time `json:"timestamp"`
+	Sequence  uint64    `json:"sequence"`
+	Data      Data      `json:"data"`
+}
+
+// MarshalJSON implements json.Marshaler.
+func (w Webhook) MarshalJSON() ([]byte, error) {
+	body := webhookBody[any]{w.Type, w.Timestamp, w.Sequence, w.Payment}
+	if w.Revocation != nil {
+		body.Data = w.Revocation
+	}
+	return json.Marshal(&body)
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (w *Webhook) UnmarshalJSON(text []byte) error {
+	var body webhookBody[jsontext.Value]
+	if err := json.Unmarshal(text, &body); err != nil {
+		return err
+	}
+	*w = Webhook{Type: body.Type, Timestamp: body.Timestamp, Sequence: body.Sequence}
+	if w.Type == WebhookRevoked {
+		w.Revocation = new(Revocation)
+		return json.Unmarshal(body.Data, w.Revocation)
+	}
+	w.Payment = new(IndexedPayment)
+	return json.Unmarshal(body.Data, w.Payment)
+}

@@ -1,0 +1,134 @@
+package index_test
+
+import (
+	"errors"
+	"testing"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/index"
+	"kestrel/internal/lab/chaintest"
+)
+
+// request returns one of account 0 that can be paid now.
+func (f *fixture) request(salt byte) chain.Request {
+	terms := f.Purchase(1, 0, 1000)
+	return chain.Request{ChainID: f.Genesis.Network.ID, Payee: terms.Payee, Amount: terms.Amount, Reference: "order 17", Expiry: terms.Expiry, Salt: chain.Salt{salt}}
+}
+
+// imitations returns payments to the shop that come as close to a request as they can without paying it.
+func (f *fixture) imitations(request chain.Request) (all []chain.Purchase) {
+	add := func(payer int, change func(*chain.Purchase)) {
+		p := request.Purchase(f.Address(payer))
+		change(&p)
+		all = append(all, p)
+	}
+	for i := range 60 {
+		add(2, func(p *chain.Purchase) { p.Amount = chain.Amount(1 + i) })
+	}
+	add(2, func(p *chain.Purchase) { p.Salt[7]++ })
+	add(2, func(p *chain.Purchase) { p.Expiry++ })
+	add(2, func(p *chain.Purchase) { p.Reference += " " })
+	add(2, func(p *chain.Purchase) { p.Payee = f.Address(3) })
+	add(2, func(p *chain.Purchase) { p.Salt, p.Refunds = chain.Salt{}, f.ID(request.Purchase(f.Address(1))) })
+	add(4, func(*chain.Purchase) {}) // The test has emptied this account, so that this is declined.
+	return all
+}
+
+// expectState waits out the moments in which a starved index calls itself stale.
+func (s *service) expectState(request chain.Request, level chain.Level, want string) (status api.RequestStatus) {
+	s.f.t.Helper()
+	var err error
+	eventually(s.f.t, "the index is current", func() bool {
+		status, err = (&client.Index{URL: s.catchUp().url}).RequestStatus(s.f.t.Context(), request, level)
+		return reasonOf(err) != api.IndexBehind
+	})
+	if err != nil || status.State != want {
+		s.f.t.Fatalf("at the level %v the request is %q (%v), not %q", level, status.State, err, want)
+	}
+	return status
+}
+
+func reasonOf(err error) string {
+	if failure, ok := errors.AsType[*api.IndexError](err); ok {
+		return failure.Reason
+	}
+	return ""
+}
+
+func TestStrangersCannotChangeWhetherARequestIsPaid(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		f.node.Finalize(f.Purchase(4, 5, chaintest.Funds))
+		s, paid, unpaid := f.start(), f.request(1), f.request(2)
+		f.node.Finalize(f.imitations(paid)...)
+		s.expectState(paid, chain.Provisional, api.RequestOpen)
+
+		sale := paid.Purchase(f.Address(1))
+		f.node.Propose(sale)
+		s.expectState(paid, chain.Provisional, api.RequestPaid)
+		s.expectState(paid, chain.Locked, api.RequestOpen)
+		f.node.Fork(f.node.Tips().Final.Seq)
+		f.node.Propose()
+		s.expectState(paid, chain.Provisional, api.RequestOpen)
+
+		f.node.Finalize(sale, paid.Purchase(f.Address(3)), f.refund(sale, 0, 1, 200))
+		f.node.Finalize(f.imitations(unpaid)...)
+		if got := s.expectState(paid, chain.Final, api.RequestPaid); got.Payment.ID != f.ID(sale) || got.Refunded.String() != "200" {
+			t.Errorf("it was paid by %+v, of which %v was refunded", got.Payment, got.Refunded)
+		}
+
+		f.Slot = unpaid.Expiry.LastSlot() - 1
+		f.node.Finalize()
+		f.node.CloseBlock()
+		s.expectState(unpaid, chain.Provisional, api.RequestOpen)
+		f.node.LockAt(f.node.Head().Header.Seq)
+		s.expectState(unpaid, chain.Provisional, api.RequestExpired)
+	})
+}
+
+func TestAnIndexThatCannotKnowDoesNotSayUnpaid(t *testing.T) {
+	for name, test := range map[string]struct {
+		config func(*fixture, *index.Config)
+		spoil  func(*service, *chain.Request)
+		want   string
+	}{
+		"another chain":  {spoil: func(_ *service, r *chain.Request) { r.ChainID[0]++ }, want: api.IndexWrongChain},
+		"other accounts": {config: func(f *fixture, c *index.Config) { c.Scope.Accounts = []chain.Address{f.Address(5)} }, want: api.IndexNotHeld},
+		"began too late": {config: func(_ *fixture, c *index.Config) { c.SkipPast = true }, want: api.IndexNotHeld},
+		"stale": {want: api.IndexBehind, spoil: func(s *service, r *chain.Request) {
+			s.f.node.Stop()
+			s.awaitStatus("the index is stale", func(status api.IndexStatus) bool { return status.AsOf.Stale })
+			*r = s.f.request(2)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, "sqlite")
+			f.node.Finalize()
+			request := f.request(1)
+			f.node.Finalize(request.Purchase(f.Address(1)))
+			s := f.start(func(c *index.Config) {
+				if test.config != nil {
+					test.config(f, c)
+				}
+			})
+			f.Slot = request.Expiry.LastSlot()
+			eventually(t, "the index has a final block past the expiry", func() bool {
+				f.node.Finalize()
+				status, _ := try[api.IndexStatus](s, "/v1/status")
+				return status.AsOf.FinalTime >= api.TimeOf(request.Expiry.LastSlot())
+			})
+			if s.catchUp(); test.spoil != nil {
+				test.spoil(s, &request)
+			}
+			eventually(t, "the index refuses with "+test.want, func() bool {
+				status, err := (&client.Index{URL: s.url}).RequestStatus(t.Context(), request, chain.Locked)
+				if err == nil {
+					t.Fatalf("it said %q", status.State)
+				}
+				return reasonOf(err) == test.want
+			})
+		})
+	}
+}
