@@ -84,6 +84,9 @@ type Status struct {
 	// Epoch is the latest that the node knows of. Restart is set if the operators have ever restarted the chain.
 	Epoch   chain.Epoch `json:"epoch"`
 	Restart *Restart    `json:"restart,omitempty"`
+	// Key is the one with which a validator holds its seat. It is absent while it has none. A new key appears
+	// only once the disk has the proof of its epoch, so the validator will never need the old one again.
+	Key *chain.PublicKey `json:"key,omitempty"`
 	// NextKey is set if a validator has loaded a new key, until the chain names it.
 	NextKey *chain.PublicKey `json:"next_key,omitempty"`
 	AsOf    AsOf             `json:"as_of"`

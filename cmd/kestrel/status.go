@@ -30,12 +30,7 @@ type nodeReport struct {
 }
 
 func (s *statusCommand) Run(ctx context.Context, out io.Writer) error {
-	reports := make([]nodeReport, len(s.Node))
-	var asking sync.WaitGroup
-	for i, url := range s.Node {
-		asking.Go(func() { reports[i] = s.ask(ctx, url) })
-	}
-	asking.Wait()
+	reports := s.askAll(ctx)
 	table, unwell := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0), 0
 	if !s.JSON {
 		_, _ = fmt.Fprintln(table, "NODE\tROLE\tHEAD\tFINAL\tPROPOSER\tSTATE") // Flush reports it.
@@ -54,8 +49,19 @@ func (s *statusCommand) Run(ctx context.Context, out io.Writer) error {
 	return exitError{fmt.Errorf("not current: %d of %d nodes", unwell, len(reports)), exitStale}
 }
 
-func (s *statusCommand) ask(ctx context.Context, url string) nodeReport {
-	c, err := s.dial(ctx, url)
+// askAll returns the status of every node that is named.
+func (f *clientFlags) askAll(ctx context.Context) []nodeReport {
+	reports := make([]nodeReport, len(f.Node))
+	var asking sync.WaitGroup
+	for i, url := range f.Node {
+		asking.Go(func() { reports[i] = f.ask(ctx, url) })
+	}
+	asking.Wait()
+	return reports
+}
+
+func (f *clientFlags) ask(ctx context.Context, url string) nodeReport {
+	c, err := f.dial(ctx, url)
 	if err != nil {
 		return nodeReport{URL: url, Error: err.Error()}
 	}
@@ -76,7 +82,10 @@ func (r *nodeReport) row() string {
 		state[0] = "stale: " + r.Reason
 	}
 	if r.Role == api.RoleValidator {
-		if role = fmt.Sprint("validator ", r.Lane); !r.Voting {
+		if role = "validator"; r.Key != nil {
+			role = fmt.Sprint("validator ", r.Lane)
+		}
+		if !r.Voting {
 			state = append(state, "not voting")
 		}
 	} else if r.Upstream != "" {

@@ -20,7 +20,7 @@ type validatorCommand struct {
 	Key          string        `required:"" placeholder:"FILE" help:"The validator's key file. A key that is saved beside it as FILE.next is loaded at once, and used when the chain names it."`
 	PeerListen   string        `required:"" placeholder:"HOST:PORT" help:"Where the other validators connect."`
 	Peers        []string      `required:"" placeholder:"HOST:PORT" help:"The peer address of every validator of the genesis, in its order. An address on the chain takes precedence."`
-	Join         bool          `help:"If the key is not a validator's, wait until the operators add it, and do not give up after 5 s."`
+	Join         bool          `help:"The operators are about to add this validator. Without a seat it then reports 'waiting to be added', and not a wrong key. It waits either way."`
 	Retain       time.Duration `default:"0" help:"How much history to keep; 0 keeps all."`
 	RetainBodies time.Duration `default:"0" help:"How long to keep the signed payments, which are three quarters of the history; 0 keeps them as long as their receipts."`
 	RuntimeDir   string        `placeholder:"DIR" help:"A folder in the host's memory, which outlives the process but not a reboot. It lets a restart prove that its disk is current, and must be in no backup (default on Linux: /dev/shm/kestrel-UID)."`

@@ -18,6 +18,7 @@ func changeValidators(t *testing.T, book *runbook, validators []*host, joiner, r
 	if shown := book.follow("Replace a validator's key", validators[1])[0]; !strings.Contains(shown, "Replace the key of validator 1 with 0x") {
 		t.Errorf("the draft says %q", shown)
 	}
+	expectExit(t, book, validators[1], `kestrel key retire /etc/kestrel/validator.key --node "$SELF"`, "6", "nothing was changed")
 	approve(book, operators...)
 	book.follow("Retire the old key", validators[1])
 	expectValidators(book, reader, "$(cat next-v1.example.com.pub)")
@@ -26,6 +27,7 @@ func changeValidators(t *testing.T, book *runbook, validators []*host, joiner, r
 	book.follow("Make a key", joiner)
 	book.follow("Assemble the genesis", joiner)
 	book.follow("Add a validator", joiner)
+	joiner.run(book.steps[variables] + `until grep "waiting to be added" <(kestrel status --node "$SELF"); do sleep 0.2; done`)
 	approve(book, operators...)
 	book.follow("Wait for the new validator", joiner)
 	expectValidators(book, reader, "5 validators")

@@ -35,8 +35,8 @@ type Health struct {
 	Voting     bool
 	WaitingFor []int
 	Upstream   string
-	// NextKey is as in api.Status.
-	NextKey *chain.PublicKey
+	// Key and NextKey are as in api.Status.
+	Key, NextKey *chain.PublicKey
 	// Fork is as in api.Status. The server sets it, from the replica.
 	Fork uint64
 }

@@ -18,11 +18,11 @@ type haltingNode struct {
 func (n haltingNode) Health() Health {
 	health := n.Node.Health()
 	if obstacle := n.replica.Obstacle(); obstacle != nil {
-		return Health{Stale: true, Lane: health.Lane, Upstream: health.Upstream, Reason: obstacle.Error()}
+		return Health{Stale: true, Lane: health.Lane, Key: health.Key, Upstream: health.Upstream, Reason: obstacle.Error()}
 	}
 	if fork := n.replica.Forks().Open(); fork != nil {
 		return Health{
-			Stale: true, Lane: health.Lane, Upstream: health.Upstream, Fork: fork.Seq(),
+			Stale: true, Lane: health.Lane, Key: health.Key, Upstream: health.Upstream, Fork: fork.Seq(),
 			Reason: fmt.Sprintf("halted by a fork: two certificates conflict at partial block %d, and the operators must choose a side", fork.Seq()),
 		}
 	}

@@ -20,7 +20,7 @@ import (
 func (n *network) open(v int) *node {
 	opened := &node{Config: n.config(v), self: chain.Validator(v), steady: newSteadyClock(nil), events: make(chan func(), maxEvents)}
 	opened.keys.keys = []chain.PrivateKey{opened.Key}
-	must(daemon.Open(opened.Settings, replica.Options{}, func(d *daemon.Daemon) error { return opened.load(n.t.Context(), d) }))
+	must(daemon.Open(opened.Settings, replica.Options{}, opened.load))
 	return opened
 }
 

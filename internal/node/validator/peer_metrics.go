@@ -27,7 +27,7 @@ func peerMetric(name, help string, labels ...string) *prometheus.Desc {
 type peerMetrics struct {
 	mesh   *peer.Mesh
 	self   chain.Validator
-	epochs peer.Epochs
+	epochs interface{ Network() *chain.Network }
 }
 
 func (m peerMetrics) Describe(out chan<- *prometheus.Desc) { prometheus.DescribeByCollect(m, out) }

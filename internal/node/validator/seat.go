@@ -5,24 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"kestrel/chain"
+	"kestrel/internal/node/epochsync"
+	"kestrel/internal/protocol/catchup"
 	"kestrel/internal/transport/peer"
 )
 
-// seatPatience is how long a validator that was not told to join waits to hear that it has a seat.
-const seatPatience = 5 * time.Second
-
-// A keyring holds the keys that the operator has given the validator. One goroutine at a time refreshes it.
+// A keyring holds the keys that the operator has given the validator, in order. One goroutine at a time uses it.
 type keyring struct {
 	keys []chain.PrivateKey
-	// load is Config.NextKey, and next the public half of what it last gave.
+	// load is Config.NextKey.
 	load func() (chain.PrivateKey, bool)
-	next atomic.Pointer[chain.PublicKey]
 }
 
 // refresh returns the next key, if it is new.
@@ -31,11 +26,15 @@ func (k *keyring) refresh() (key chain.PrivateKey, added bool) {
 		return key, false
 	}
 	key, ok := k.load()
-	if !ok || slices.ContainsFunc(k.keys, func(held chain.PrivateKey) bool { return held.Public() == key.Public() }) {
+	if !ok || k.holds(key.Public()) {
 		return key, false
 	}
 	k.keys = append(k.keys, key)
 	return key, true
+}
+
+func (k *keyring) holds(public chain.PublicKey) bool {
+	return slices.ContainsFunc(k.keys, func(key chain.PrivateKey) bool { return key.Public() == public })
 }
 
 // seatIn returns the seat that a committee gives to one of the keys, and that key.
@@ -48,41 +47,75 @@ func (k *keyring) seatIn(committee *chain.Committee) (seat chain.Validator, key 
 	return 0, key, false
 }
 
-// awaitSeat returns once the latest epoch has a seat for one of our keys. Until then we only listen for news of epochs.
-// If we have had a seat since before our disk was written, the other validators soon call to say so.
-func (n *node) awaitSeat(ctx context.Context) error {
-	seated := func() (ok bool) {
-		if key, added := n.keys.refresh(); added {
-			n.keys.next.Store(new(key.Public()))
-		}
-		n.self, _, ok = n.keys.seatIn(n.replica.Network().Committee)
-		return ok
+// A seatReport is what the API says about the validator's keys.
+type seatReport struct {
+	// key and next are as in api.Status.
+	key, next *chain.PublicKey
+	// whyNone is set if the latest committee has none of them.
+	whyNone string
+}
+
+// report describes the keys in the latest epoch. Its proof must be on the disk, since operators destroy the old key on this word.
+func (k *keyring) report(network *chain.Network, whyNone string) *seatReport {
+	report := &seatReport{whyNone: whyNone}
+	if _, key, ok := k.seatIn(network.Committee); ok {
+		report.key, report.whyNone = new(key.Public()), ""
 	}
-	if seated() {
-		return nil
+	if last := k.keys[len(k.keys)-1].Public(); len(k.keys) > 1 && (report.key == nil || *report.key != last) {
+		report.next = &last
 	}
-	listening, stop := context.WithCancel(ctx)
-	if !n.Join {
-		defer time.AfterFunc(seatPatience, stop).Stop()
+	return report
+}
+
+// findSeat reports whether the latest epoch has a seat for one of our keys. Only until the core exists may it be called.
+func (n *node) findSeat() bool {
+	n.keys.refresh()
+	network := n.replica.Network()
+	seat, _, ok := n.keys.seatIn(network.Committee)
+	if ok {
+		n.self = seat
+	} else {
+		n.seat.Store(n.keys.report(network, n.keys.describeNoSeat(network, n.daemon.Replica.Head().Ending(), n.Join)))
 	}
-	group, listening := errgroup.WithContext(listening)
-	group.Go(func() error { return peer.ServeEpochs(listening, n.PeerListen, n.Key, n.replica) })
-	for warning := (reminder{}); listening.Err() == nil && !seated(); {
+	return ok
+}
+
+// awaitSeat waits until findSeat succeeds, or the node stops. Meanwhile the node takes and makes calls: it
+// learns of later epochs that way, and gives what its disk holds to validators that need it.
+func (n *node) awaitSeat(stop context.Context) (seated bool, err error) {
+	known := n.replica.Network()
+	calls, err := peer.Start(peer.Config{
+		Network: known, Key: n.Key, Listen: n.PeerListen, Addresses: n.Peers, Desk: n.newDesk(), Emulator: n.Emulator, Log: n.Log,
+		Self: chain.MaxValidators, // no seat, so it never links
+	})
+	if err != nil {
+		return false, err
+	}
+	defer calls.Close()
+	for warning := (reminder{}); ; {
 		network, superseded := n.replica.WatchNetwork()
+		if n.findSeat() {
+			n.startedAt = uptime() // another machine may have had the seat while we waited
+			return true, nil
+		}
 		if warning.due(n.steady(), true) {
-			n.Log.Warn(describeNoSeat(network, n.Key.Public()) + "; waiting for news of a later one, and serving nothing until then")
+			n.Log.Warn(n.seat.Load().whyNone)
+		}
+		if network != known {
+			if err := calls.Update(network, nil); err != nil {
+				return false, err
+			}
+			known = network
 		}
 		select {
 		case <-superseded:
 		case <-time.After(operatorPoll):
-		case <-listening.Done():
+		case <-stop.Done():
+			return false, nil
+		case <-n.done:
+			return false, nil
 		}
 	}
-	stop()
-	if err := errors.Join(group.Wait(), ctx.Err()); err != nil || seated() {
-		return err
-	}
-	return errors.New(describeNoSeat(n.replica.Network(), n.Key.Public()) + ". If it is about to be added, start it with --join")
 }
 
 // followSeat passes new epochs and keys on to the mesh and the core.
@@ -94,7 +127,7 @@ func (n *node) followSeat(ctx context.Context, linked *chain.Network) error {
 		key, added := n.keys.refresh()
 		if added {
 			n.Log.Info("loaded the next key", "key", key.Public())
-			n.post(func() { n.core.AddKey(key); n.keys.next.Store(new(key.Public())) })
+			n.post(func() { n.core.AddKey(key) })
 		}
 		if added || network != linked {
 			if err := n.relink(network); err != nil {
@@ -112,23 +145,63 @@ func (n *node) followSeat(ctx context.Context, linked *chain.Network) error {
 }
 
 func (n *node) relink(network *chain.Network) error {
-	held := slices.ContainsFunc(n.keys.keys, func(key chain.PrivateKey) bool { return key.Public() == network.Key(n.self) })
-	if seat, _, ok := n.keys.seatIn(network.Committee); ok && !held {
-		return fmt.Errorf("this was validator %d, and epoch %d makes it validator %d: start it again to take that seat", n.self, network.Epoch, seat)
+	whyNone := ""
+	if !n.keys.holds(network.Key(n.self)) {
+		if seat, _, ok := n.keys.seatIn(network.Committee); ok {
+			return fmt.Errorf("this was validator %d, and epoch %d makes it validator %d: start it again to take that seat", n.self, network.Epoch, seat)
+		}
+		whyNone = n.keys.describeNoSeat(network, nil, n.Join)
+		n.Log.Warn(whyNone)
 	}
-	if !held {
-		n.Log.Warn(describeLostSeat(network, n.self))
+	if err := errors.Join(n.mesh.Update(network, n.keys.keys), n.store.Sync()); err != nil {
+		return err
 	}
-	return n.mesh.Update(network, n.keys.keys)
+	n.seat.Store(n.keys.report(network, whyNone))
+	return nil
 }
 
-func describeNoSeat(network *chain.Network, key chain.PublicKey) string {
-	return fmt.Sprintf("this key is not among the validators of %q in epoch %d, the latest that this node knows of (%#x)", network.Name, network.Epoch, key[:])
-}
-
-func describeLostSeat(network *chain.Network, seat chain.Validator) string {
-	if key := network.Key(seat); network.Has(seat) {
+// describeNoSeat says why the latest committee has none of the keys, and what to do. ending is the change in the node's last block, if any.
+func (k *keyring) describeNoSeat(network *chain.Network, ending *chain.SetValidators, joining bool) string {
+	for _, past := range slices.Backward(network.Committees()) {
+		seat, _, had := k.seatIn(past)
+		if !had {
+			continue
+		}
+		if slices.Contains(network.EditsAfter(past.Epoch), chain.Edit{Kind: chain.RemoveValidator, Validator: seat}) {
+			return fmt.Sprintf("validator %d has been removed, as of epoch %d, so this node takes no part. It still gives its history to validators that lack it", seat, network.Epoch)
+		}
+		key := network.Key(seat)
 		return fmt.Sprintf("in epoch %d, validator %d has the key %#x, which this node does not hold. If it should, save that as its next key", network.Epoch, seat, key[:])
 	}
-	return fmt.Sprintf("validator %d has been removed, as of epoch %d, so this node takes no part", seat, network.Epoch)
+	if ending != nil && ending.Epoch > network.Epoch {
+		if i := slices.IndexFunc(ending.Edits, func(e chain.Edit) bool { return e.Kind == chain.RekeyValidator && k.holds(e.Key) }); i >= 0 {
+			return fmt.Sprintf("the old key of validator %d was retired too early: this disk holds the act that replaces it, but no proof that epoch %d has begun. "+
+				"Any validator that knows of that epoch will soon say so. If none does, they may be waiting for this one: put the old key back, and this one beside it as the next key. "+
+				"If no copy is left, keep this node running, and see 'A key that was retired too early' in the runbook", ending.Edits[i].Validator, ending.Epoch)
+		}
+	}
+	key := k.keys[0].Public()
+	text := fmt.Sprintf("this key is not among the validators of %q in epoch %d, the latest that this node knows of (%#x)", network.Name, network.Epoch, key[:])
+	if joining {
+		return "waiting to be added: " + text
+	}
+	return text + ". If it has a seat in a later one, the validators will soon say so. Otherwise check the key and the genesis, " +
+		"and if the key has replaced another, put the old key back, and this one beside it as the next key"
+}
+
+func (n *node) newDesk() *epochsync.Desk { return epochsync.New(n.replica, n.store, n, n.Log) }
+
+// Stranded implements epochsync.Chain.
+func (n *node) Stranded() bool { return n.currentView().Stranded }
+
+// TakeHistory implements epochsync.Chain.
+func (n *node) TakeHistory(run []catchup.Fetched, certificate *chain.Certificate) error {
+	taken := make(chan error, 1)
+	n.post(func() { taken <- n.core.TakeHistory(run, certificate) })
+	select {
+	case err := <-taken:
+		return err
+	case <-n.done:
+		return context.Canceled
+	}
 }

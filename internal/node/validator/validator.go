@@ -4,12 +4,14 @@
 package validator
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,6 +22,7 @@ import (
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/relay"
 	"kestrel/internal/node/rpc"
+	"kestrel/internal/protocol/admission"
 	"kestrel/internal/protocol/consensus"
 	"kestrel/internal/protocol/membership"
 	"kestrel/internal/state/replica"
@@ -34,7 +37,7 @@ type Config struct {
 	Key chain.PrivateKey
 	// NextKey, if not nil, is asked several times a second for a key to use once the chain names it.
 	NextKey func() (key chain.PrivateKey, ok bool)
-	// Join makes a validator whose keys have no seat wait for one, however long that takes.
+	// Join says that the validator is about to be added, so that a key without a seat is no sign of a mistake.
 	Join bool
 	// PeerListen is where the other validators connect, and Peers is where each validator
 	// of the genesis listens, in its order. An address on the chain takes precedence.
@@ -59,10 +62,13 @@ type node struct {
 	Config
 	self chain.Validator
 	keys keyring
-	// boot tells this process from all others, and startedAt is the host's uptime when it began.
+	seat atomic.Pointer[seatReport]
+	// running is set once the node has had a seat. Until then the API must not touch self, the core or the mesh.
+	running atomic.Bool
+	// boot tells this process from all others. startedAt is the host's uptime when it began, or ended its wait for a seat.
 	boot      uint64
 	startedAt time.Duration
-	// steady returns the time since then.
+	// steady returns the time since the process began.
 	steady  func() time.Duration
 	daemon  *daemon.Daemon
 	store   *store.Store
@@ -106,15 +112,12 @@ func Run(ctx context.Context, config Config) error {
 	}()
 	// The phase has the validators save their checkpoints one at a time.
 	options := replica.Options{KeepLedgers: true, CheckpointEvery: checkpointEvery, CheckpointPhase: checkpointPhase(network, config.Key.Public())}
-	if _, err := daemon.Open(config.Settings, options, func(d *daemon.Daemon) error { return n.load(ctx, d) }); errors.Is(err, context.Canceled) {
-		return nil // while it waited for a seat
-	} else if err != nil {
+	if _, err := daemon.Open(config.Settings, options, n.load); err != nil {
 		return err
 	}
 	if config.ClockDrift > membership.DefaultDrift {
 		n.Log.Warn("clock-drift is raised, which lets wrong clocks move chain time faster; remove the setting once chain time is right")
 	}
-	n.Log.Info("validator started", "index", n.self, "chain", network.ID, "block", n.replica.Tips().Final.Block)
 	return errors.Join(n.serve(ctx), n.daemon.Close())
 }
 
@@ -126,42 +129,78 @@ func checkpointPhase(genesis *chain.Network, key chain.PublicKey) uint64 {
 	return binary.BigEndian.Uint64(key[:])
 }
 
-func (n *node) load(ctx context.Context, d *daemon.Daemon) (err error) {
+func (n *node) load(d *daemon.Daemon) error {
 	n.daemon, n.store, n.replica = d, d.Store, d.Replica.Reader
-	if err := n.awaitSeat(ctx); err != nil {
-		return err
+	if !n.findSeat() {
+		return nil
 	}
+	return n.makeCore()
+}
+
+// makeCore also syncs the store.
+func (n *node) makeCore() (err error) {
 	n.payers = newPayers(n)
 	var boot [8]byte
 	rand.Read(boot[:])
 	n.boot = binary.BigEndian.Uint64(boot[:])
 	n.core, err = consensus.New(consensus.Config{
 		Self: n.self, Key: n.Key, SpareKeys: n.keys.keys[1:], Boot: n.boot, Predecessor: n.openMarker(),
-		ClockDrift: n.ClockDrift, MaxClockJump: n.MaxClockJump, Store: n.store, Replica: d.Replica, Host: n, Log: n.Log,
+		ClockDrift: n.ClockDrift, MaxClockJump: n.MaxClockJump, Store: n.store, Replica: n.daemon.Replica, Host: n, Log: n.Log,
 		Beside: func(call func()) { go call() },
 	}, n.now())
 	if err != nil {
 		return err
 	}
+	n.seat.Store(n.keys.report(n.core.Network, ""))
+	n.mu.Lock()
 	n.view = n.core.View()
+	n.mu.Unlock()
 	if err := n.saveMarker(0); err != nil {
 		return err
 	}
 	return n.clearOrders()
 }
 
-// serve runs every goroutine. They outlive stop, so that the turn can be handed over.
-func (n *node) serve(stop context.Context) (err error) {
+// serve answers the API from the start, and runs the validator as soon as it has a seat. Its goroutines outlive stop, so that the turn can be handed over.
+func (n *node) serve(stop context.Context) error {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	n.done, n.bodies, n.door, n.forward = ctx.Done(), newBodies(n), newDoor(n), newForwarder(n)
-	n.backfill, n.chores = n.newBackfill(), newChores(func() { n.post(func() {}) })
+	n.done, n.backfill = ctx.Done(), n.newBackfill()
+	relays := relay.NewServer(relay.ServerConfig{
+		Genesis: n.Genesis, Replica: n.replica, Health: n.Health, Submit: n.Submit, Allowed: n.RelayTo, Trusted: n.Trusted,
+		Emulator: n.Emulator, Log: n.Log, Metrics: n.daemon.Metrics,
+	})
+	group.Go(func() error {
+		return n.daemon.Serve(ctx, daemon.Role{Name: api.RoleValidator, Node: n, Relay: relays, Backfill: n.backfill, NextNonce: n.nextNonce})
+	})
+	group.Go(func() error {
+		defer cancel()
+		if n.core == nil {
+			if seated, err := n.awaitSeat(stop); !seated {
+				return err
+			}
+			if err := n.makeCore(); err != nil {
+				return err
+			}
+		}
+		return n.run(ctx, stop, group)
+	})
+	err := group.Wait()
+	if n.mesh != nil {
+		n.mesh.Close()
+	}
+	return err
+}
 
+// run starts the goroutines of a validator that has a seat, and is its loop.
+func (n *node) run(ctx, stop context.Context, group *errgroup.Group) (err error) {
+	n.Log.Info("validator started", "index", n.self, "chain", n.Genesis.Network.ID, "block", n.replica.Tips().Final.Block)
+	n.bodies, n.door, n.forward, n.chores = newBodies(n), newDoor(n), newForwarder(n), newChores(func() { n.post(func() {}) })
 	linked, network := make(chan struct{}), n.core.Network
 	_, key, _ := n.keys.seatIn(network.Committee)
 	n.mesh, err = peer.Start(peer.Config{
-		Network: network, Self: n.self, Key: key, Listen: n.PeerListen, Addresses: n.Peers, Epochs: n.replica,
+		Network: network, Self: n.self, Key: key, Listen: n.PeerListen, Addresses: n.Peers, Desk: n.newDesk(),
 		Emulator: n.Emulator, Log: n.Log,
 		Receive: func(from chain.Validator, message []byte) { <-linked; n.receive(from, message) },
 		Up:      func(to chain.Validator) { <-linked; n.forward.reconnected(to) },
@@ -171,16 +210,9 @@ func (n *node) serve(stop context.Context) (err error) {
 		return err
 	}
 	close(linked)
-	defer n.mesh.Close()
-
 	n.register(n.daemon.Metrics)
-	relays := relay.NewServer(relay.ServerConfig{
-		Genesis: n.Genesis, Replica: n.replica, Health: n.Health, Submit: n.Submit, Allowed: n.RelayTo, Trusted: n.Trusted,
-		Emulator: n.Emulator, Log: n.Log, Metrics: n.daemon.Metrics,
-	})
-	group.Go(func() error {
-		return n.daemon.Serve(ctx, daemon.Role{Name: api.RoleValidator, Node: n, Relay: relays, Backfill: n.backfill, NextNonce: n.nextNonce})
-	})
+	n.running.Store(true)
+
 	group.Go(func() error { n.bodies.run(ctx); return nil })
 	group.Go(func() error { n.payers.run(ctx); return nil })
 	group.Go(func() error { n.chores.run(ctx); return nil })
@@ -193,8 +225,7 @@ func (n *node) serve(stop context.Context) (err error) {
 	disk := newDisk(n)
 	group.Go(func() error { return disk.syncLoop(ctx) })
 	group.Go(func() error { return disk.checkpointLoop(ctx) })
-	group.Go(func() error { defer cancel(); return n.loop(stop.Done(), disk) })
-	return group.Wait()
+	return n.loop(stop.Done(), disk)
 }
 
 func (n *node) now() consensus.Time {
@@ -269,15 +300,16 @@ func (n *node) currentView() consensus.View {
 
 // Health implements rpc.Node.
 func (n *node) Health() rpc.Health {
-	view, network := n.currentView(), n.replica.Network()
-	health := rpc.Health{CaughtUp: view.Voting, Voting: view.Voting, Lane: n.self, Stale: n.steady() >= view.FreshUntil}
-	if next := n.keys.next.Load(); next != nil && *next != network.Key(n.self) {
-		health.NextKey = next
+	seat := n.seat.Load()
+	if !n.running.Load() {
+		return rpc.Health{Stale: true, Reason: cmp.Or(seat.whyNone, "starting"), NextKey: seat.next}
 	}
+	view, network := n.currentView(), n.replica.Network()
+	health := rpc.Health{CaughtUp: view.Voting, Voting: view.Voting, Lane: n.self, Stale: n.steady() >= view.FreshUntil, Key: seat.key, NextKey: seat.next}
 	switch {
 	case !health.Stale:
-	case !view.Seated:
-		health.Reason = describeLostSeat(network, n.self)
+	case seat.whyNone != "":
+		health.Reason = seat.whyNone
 	case len(view.AcrossFork) > 0:
 		health.Reason = describeSettledFork(view.AcrossFork)
 	case view.Wait.Missing > 0:
@@ -297,9 +329,12 @@ func (n *node) Health() rpc.Health {
 
 // Submit implements rpc.Node.
 func (n *node) Submit(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
-	if payment.Lane == n.self {
+	switch {
+	case !n.running.Load():
+		reply(api.Acceptance{}, admission.CutOff())
+	case payment.Lane == n.self:
 		n.door.enter(payment, reply)
-	} else {
+	default:
 		n.forward.send(payment, reply)
 	}
 }

@@ -109,9 +109,8 @@ func TestADamagedFolderIsSetAsideAndTheValidatorCatchesUp(t *testing.T) {
 func TestAWrongSetUpIsExplained(t *testing.T) {
 	n := newNetwork(t, 1)
 	for want, edit := range map[string]func(*Config){
-		"not among the validators": func(c *Config) { c.Key, c.Data, c.PeerListen = n.AccountKeys[0], t.TempDir(), "127.0.0.1:0" },
-		"peer addresses":           func(c *Config) { c.Peers = nil },
-		store.ErrInUse.Error():     func(*Config) {},
+		"peer addresses":       func(c *Config) { c.Peers = nil },
+		store.ErrInUse.Error(): func(*Config) {},
 	} {
 		config := n.config(0)
 		edit(&config)

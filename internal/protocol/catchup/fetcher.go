@@ -236,11 +236,7 @@ func (f *Fetcher) readAnswer(now time.Duration, h *History) {
 		}
 		return // an answer to another question would let its sender stay our source for ever
 	}
-	for i := range h.Wholes {
-		fetched := Fetched{Whole: &h.Wholes[i]}
-		if h.Receipts != nil {
-			fetched.Frame = h.Frames[i]
-		}
+	for _, fetched := range h.fetched() {
 		if fetched.Seq >= f.next {
 			f.uncertified = append(f.uncertified, fetched)
 		}

@@ -33,8 +33,8 @@ type Server struct {
 	// Beside makes a call that reads a snapshot and sends it. Its owner may have it use another goroutine, if Send allows that.
 	Beside func(call func())
 
+	*Source
 	replica   *replica.Writer
-	store     *store.Store
 	roster    *membership.Roster
 	send      Send
 	feeds     []feed
@@ -45,7 +45,8 @@ type Server struct {
 // A peer that lacks briefFrom payments gets them in brief. Zero means the default.
 func NewServer(r *replica.Writer, s *store.Store, roster *membership.Roster, send Send, briefFrom uint64) *Server {
 	return &Server{
-		Beside: func(call func()) { call() }, replica: r, store: s, roster: roster, send: send,
+		Source: &Source{replica: r.Reader, store: s, Last: func() uint64 { return r.Locked().Header.Seq }},
+		Beside: func(call func()) { call() }, replica: r, roster: roster, send: send,
 		feeds: make([]feed, len(roster.Peers)), briefFrom: cmp.Or(briefFrom, DefaultBriefFrom),
 	}
 }
@@ -199,13 +200,8 @@ func (s *Server) sendFirst(now time.Duration, to chain.Validator, want *Request)
 
 // nextAnswer moves a feed on from a seq. If we lack that, it closes the feed and returns nil.
 func (s *Server) nextAnswer(now time.Duration, f *feed, from uint64) *StoredHistory {
-	answer, size := new(StoredHistory), 0
-	if f.brief = f.brief || s.replica.PaymentsBetween(from, s.locked()) >= s.briefFrom; !f.brief {
-		answer = s.Read(from, min(f.window, ChunkSize))
-	}
-	if len(answer.Wholes) == 0 { // we may lack the sub-blocks ourselves
-		answer = s.ReadBrief(from, min(f.window, briefRun))
-	}
+	f.brief = f.brief || s.replica.PaymentsBetween(from, s.locked()) >= s.briefFrom
+	answer, size := s.next(from, f.window, f.brief), 0
 	if f.next = 0; len(answer.Wholes) == 0 {
 		return nil
 	}
@@ -215,68 +211,4 @@ func (s *Server) nextAnswer(now time.Duration, f *feed, from uint64) *StoredHist
 	f.next = from + uint64(len(answer.Wholes))
 	f.unheard = append(f.unheard, sentAnswer{f.next - 1, size, now})
 	return answer
-}
-
-// Read returns a run of locked partial blocks of about so many bytes, ending at a certificate if it can.
-func (s *Server) Read(from uint64, limit int) *StoredHistory {
-	return s.readRun(from, limit, func(seq uint64) []byte {
-		whole, _ := s.store.Get(store.Wholes, seq)
-		return whole
-	})
-}
-
-// ReadBrief is like Read, but gives receipts in place of sub-blocks.
-func (s *Server) ReadBrief(from uint64, limit int) *StoredHistory {
-	run := s.readRun(from, limit, s.readBrief)
-	run.Brief = true
-	return run
-}
-
-func (s *Server) readBrief(seq uint64) []byte {
-	partial, _ := s.replica.Bodiless(seq)
-	if partial == nil {
-		whole, _ := s.store.Get(store.Wholes, seq)
-		if whole == nil {
-			return nil
-		}
-		partial = new(chain.Partial)
-		partial.Read(chain.NewDecoder(whole)) // a whole begins with its partial block
-	}
-	receipts, err := s.replica.StoredReceipts(&partial.Header)
-	if err != nil {
-		return nil
-	}
-	return append(chain.AppendCount(partial.Append(nil), len(receipts)), receipts...)
-}
-
-// readRun ends the run where read returns nil. If that is because the store has failed, the node is about to stop.
-//
-// The receiver keeps only the certificate that ends a run. So a run that begins between two certificates ends at the next.
-// Otherwise the gaps between certificates would grow each time that history was passed on, until they were too long to fetch.
-func (s *Server) readRun(from uint64, limit int, read func(seq uint64) []byte) *StoredHistory {
-	run, certified, inGap := new(StoredHistory), 0, from > 1 && s.certificateOf(from-1) == nil
-	for seq, size := from, 0; seq <= s.locked() && len(run.Wholes) < MaxRun && size < limit; seq++ {
-		encoded := read(seq)
-		if encoded == nil {
-			break
-		}
-		run.Wholes, size = append(run.Wholes, encoded), size+len(encoded)
-		if found := s.certificateOf(seq); found != nil {
-			if run.Certificate, certified = found, len(run.Wholes); inGap {
-				break
-			}
-		}
-	}
-	if run.Certificate != nil {
-		run.Wholes = run.Wholes[:certified]
-	}
-	return run
-}
-
-// certificateOf returns the certificate of just this partial block, or nil.
-func (s *Server) certificateOf(seq uint64) *chain.Certificate {
-	if found := s.replica.Certificate(seq); found != nil && found.Seq == seq {
-		return found
-	}
-	return nil
 }

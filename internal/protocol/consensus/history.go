@@ -126,6 +126,18 @@ func (t fetchTarget) RaftTimeout() time.Duration {
 	}
 }
 
+// TakeHistory applies a run that has passed History.Check, from a node that has no link to us. It fails unless View.Stranded holds.
+func (c *Core) TakeHistory(run []catchup.Fetched, certificate *chain.Certificate) error {
+	if c.followEpoch(); !c.stranded() {
+		return errors.New("the history is no longer needed")
+	}
+	return c.applyHistory(run, certificate)
+}
+
+func (c *Core) stranded() bool {
+	return c.seat.held && !c.forks.halted() && (c.lockIsStale() || !c.hasBase()) && c.fetcher.Furthest() <= c.locked().Seq
+}
+
 // applyHistory makes a run of partial blocks, the last of them certified, our locked chain.
 func (c *Core) applyHistory(run []catchup.Fetched, certificate *chain.Certificate) error {
 	if _, err := c.Network.CommitteeFor(certificate.Term, certificate.Seq, certificate.Hash); err != nil {

@@ -23,6 +23,8 @@ type View struct {
 	Voting bool
 	// Seated says that the latest committee has one of the validator's keys in its seat, and builds on its chain.
 	Seated bool
+	// Stranded says that it stands still, and that no live peer has locked more. A node without a seat may have.
+	Stranded bool
 	// Wait says whom the validator must hear from before it may vote.
 	Wait Wait
 	// AcrossFork lists the validators that are known to be on another side of a settled fork.
@@ -85,7 +87,7 @@ func (c *Core) View() View {
 	view := View{
 		Voting: c.caughtUp() && !c.forks.halted(), AcceptUntil: c.acceptUntil(), Hurry: len(c.inbox) > 0 || c.aboutToPropose(),
 		Awaited: c.nextParked(), Load: c.loads.chain, Queue: c.roster.Queue, Lapsed: c.lapsed(), Term: c.log.Term(), Peers: c.roster.Alive - 1, Counts: c.counts,
-		Seated: c.seat.held, Wait: c.waitingFor(), ChainOffset: time.Duration(c.clock.At(0).UnixNano()), ClockRunning: c.clock.Running(),
+		Seated: c.seat.held, Stranded: c.stranded(), Wait: c.waitingFor(), ChainOffset: time.Duration(c.clock.At(0).UnixNano()), ClockRunning: c.clock.Running(),
 	}
 	view.Pulsing = c.seat.held && c.watched() && !c.forks.halted()
 	view.AwaitsRoot = view.Awaited != nil && view.Awaited.StateBlock > c.head().StateBlock && !c.Replica.RootReady(view.Awaited.StateBlock)

@@ -81,3 +81,11 @@ var tokenForm = regexp.MustCompile(`^kestrel_\w+$`)
 
 // Next returns the path at which a running validator looks for the key that is to replace the one at path.
 func Next(path string) string { return path + ".next" }
+
+// Retire puts the next key in place of the one at path, which is then gone.
+func Retire(path string) error {
+	if err := os.Rename(Next(path), path); err != nil {
+		return err
+	}
+	return fsync.Folder(filepath.Dir(path))
+}

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"context"
 	"crypto/tls"
 	"io"
 	"log/slog"
@@ -11,6 +10,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/node/epochsync"
 	"kestrel/internal/state/replica"
 )
 
@@ -25,7 +25,7 @@ func startMember(t *testing.T, network *chaintest.Network, self chain.Validator,
 	var err error
 	m.Mesh, err = Start(Config{
 		Network: network.Network, Self: self, Key: network.ValidatorKeys[self], Listen: addresses[self], Addresses: addresses,
-		Epochs: m.chain, Log: slog.New(slog.DiscardHandler), Down: func(chain.Validator) {},
+		Desk: deskOf(m.chain), Log: slog.New(slog.DiscardHandler), Down: func(chain.Validator) {},
 		Receive: func(_ chain.Validator, message []byte) {
 			select {
 			case m.inbox <- message:
@@ -39,6 +39,15 @@ func startMember(t *testing.T, network *chaintest.Network, self chain.Validator,
 	t.Cleanup(m.Close)
 	return m
 }
+
+// deskOf returns the desk of a node that wants no history.
+func deskOf(n *chaintest.Node) Desk {
+	return epochsync.New(n.Reader, n.Store, current{}, slog.New(slog.DiscardHandler))
+}
+
+type current struct{ epochsync.Chain }
+
+func (current) Stranded() bool { return false }
 
 func (m *member) update(t *testing.T, keys ...chain.PrivateKey) {
 	t.Helper()
@@ -96,18 +105,20 @@ func TestARetiredKeyLosesItsLinksAndTheNewOneGetsThem(t *testing.T) {
 func TestAJoinerThatKnowsOnlyTheGenesisIsToldOfItsSeat(t *testing.T) {
 	network, addresses := chaintest.NewNetwork(1, 1, 1000), addresses(t)
 	founder, joiner, joinersKey := startMember(t, network, 0, addresses[:1]), network.NewNode(replica.Options{}), network.NewValidatorKey()
-	ctx, stop := context.WithCancel(t.Context())
-	ended := make(chan error)
-	go func() { ended <- ServeEpochs(ctx, addresses[1], joinersKey, joiner) }()
+	waiting, err := Start(Config{
+		Network: network.Network, Self: chain.MaxValidators, Key: joinersKey, Listen: addresses[1], Addresses: addresses[:1],
+		Desk: deskOf(joiner), Log: slog.New(slog.DiscardHandler),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer waiting.Close()
 
 	edit := network.Rekey(0)
 	founder.chain.ChangeValidators(edit)
 	founder.chain.ChangeValidators(chain.Edit{Kind: chain.AddValidator, Validator: 1, Key: joinersKey.Public(), Address: addresses[1]})
 	founder.update(t, network.KeyOf(edit.Key))
 	eventually(t, "the joiner knows of its seat", func() bool { return joiner.Network().Has(1) })
-	if stop(); next(t, ended) != nil {
-		t.Error("the joiner's listener failed")
-	}
 }
 
 func TestOnlyAKeyThatHasHadASeatIsToldTheAddresses(t *testing.T) {
@@ -117,7 +128,7 @@ func TestOnlyAKeyThatHasHadASeatIsToldTheAddresses(t *testing.T) {
 	informed.update(t)
 	ask := func(key chain.PrivateKey) chain.Epoch {
 		asker := network.NewNode(replica.Options{})
-		id, err := newIdentityOf(Config{Network: network.Network}, key)
+		id, err := newIdentity(Config{Network: network.Network, Key: key})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -125,8 +136,8 @@ func TestOnlyAKeyThatHasHadASeatIsToldTheAddresses(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		id.tls.NextProtos = []string{newsProtocol}
-		_ = newNewsDesk(asker).exchange(t.Context(), tls.Client(conn, id.tls), true) // What it has learned is what counts.
+		id.tls.NextProtos = []string{callProtocol}
+		_ = deskOf(asker).Exchange(t.Context(), tls.Client(conn, id.tls), network.Network.Key(1), true) // What it has learned is what counts.
 		return asker.Network().Epoch
 	}
 	eventually(t, "a retired key is told", func() bool { return ask(network.ValidatorKeys[0]) == 1 })
@@ -137,18 +148,18 @@ func TestOnlyAKeyThatHasHadASeatIsToldTheAddresses(t *testing.T) {
 
 func TestAKeyThatHasHadASeatSendsProofsOnOneConnectionAtATime(t *testing.T) {
 	network := chaintest.NewNetwork(2, 1, 1000)
-	desk := newNewsDesk(network.NewNode(replica.Options{}))
-	id, err := newIdentityOf(Config{Network: network.Network}, network.ValidatorKeys[0])
+	desk := deskOf(network.NewNode(replica.Options{}))
+	id, err := newIdentity(Config{Network: network.Network, Key: network.ValidatorKeys[0]})
 	if err != nil {
 		t.Fatal(err)
 	}
-	id.tls.NextProtos = []string{newsProtocol}
+	id.tls.NextProtos = []string{callProtocol}
 	// A pipe has no buffer, so a write succeeds only if the desk reads it.
 	isRead := func() bool {
 		near, far := net.Pipe()
 		t.Cleanup(func() { _ = near.Close() })
-		go func() { _ = desk.exchange(t.Context(), tls.Server(far, id.tls), false) }()
-		conn, greeting := tls.Client(near, id.tls), chain.AppendCount(network.Network.ID[:], 1)
+		go func() { _ = desk.Exchange(t.Context(), tls.Server(far, id.tls), network.Network.Key(0), false) }()
+		conn, greeting := tls.Client(near, id.tls), append(chain.AppendCount(network.Network.ID[:], 1), make([]byte, 16)...)
 		if _, err := io.ReadFull(conn, make([]byte, len(greeting))); err != nil {
 			t.Fatal(err)
 		}

@@ -52,16 +52,8 @@ type identity struct {
 }
 
 func newIdentity(config Config) (*identity, error) {
-	if config.Network.Key(config.Self) != config.Key.Public() {
-		return nil, fmt.Errorf("the key is not that of validator %d in epoch %d", config.Self, config.Network.Epoch)
-	}
-	return newIdentityOf(config, config.Key)
-}
-
-// newIdentityOf also takes a key that has no seat, which is good for exchanging epochs.
-func newIdentityOf(config Config, own chain.PrivateKey) (*identity, error) {
 	// What TLS and X.509 sign is longer than 32 bytes, so it can never pass for a chain digest.
-	seed := own.Seed()
+	seed := config.Key.Seed()
 	key := ed25519.NewKeyFromSeed(seed[:])
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
@@ -69,7 +61,7 @@ func newIdentityOf(config Config, own chain.PrivateKey) (*identity, error) {
 		return nil, fmt.Errorf("making a TLS certificate: %w", err)
 	}
 	id := &identity{network: config.Network, self: config.Self, emulator: config.Emulator, replaced: make(chan struct{})}
-	id.seated = config.Network.Key(config.Self) == own.Public()
+	id.seated = config.Network.Key(config.Self) == config.Key.Public()
 	id.tls = &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
@@ -77,7 +69,7 @@ func newIdentityOf(config Config, own chain.PrivateKey) (*identity, error) {
 		// The chain is the only authority. TLS still proves that the peer holds the key.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if state.NegotiatedProtocol == newsProtocol {
+			if state.NegotiatedProtocol == callProtocol {
 				return nil
 			}
 			_, err := id.validatorOf(state)
@@ -131,23 +123,24 @@ func (id *identity) dial(ctx context.Context, address string, to chain.Validator
 	return reached, err
 }
 
-// errNoLink means that a caller came only to compare epochs.
+// errNoLink means that a connection was only a call.
 var errNoLink = errors.New("it wanted no link")
 
-func (id *identity) accept(ctx context.Context, conn net.Conn, news *newsDesk) (from connection, err error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+func (id *identity) accept(ctx context.Context, conn net.Conn, desk Desk) (from connection, err error) {
+	greeting, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	config := id.tls.Clone()
-	if news != nil {
-		config.NextProtos = []string{newsProtocol}
+	if desk != nil {
+		config.NextProtos = []string{callProtocol}
 	}
 	secure := tls.Server(conn, config)
-	switch err = secure.HandshakeContext(ctx); {
+	switch err = secure.HandshakeContext(greeting); {
 	case err != nil:
-	case secure.ConnectionState().NegotiatedProtocol == newsProtocol:
-		err = cmp.Or(news.exchange(ctx, secure, false), errNoLink)
+	case secure.ConnectionState().NegotiatedProtocol == callProtocol:
+		key, _ := keyOf(secure.ConnectionState())
+		err = cmp.Or(desk.Exchange(ctx, secure, key, false), errNoLink)
 	default:
-		from, err = id.greet(ctx, secure, live)
+		from, err = id.greet(greeting, secure, live)
 	}
 	if err == nil && from.peer >= id.self {
 		err = fmt.Errorf("validator %d should wait to be dialled", from.peer)

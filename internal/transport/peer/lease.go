@@ -39,7 +39,7 @@ func (m *Mesh) Update(network *chain.Network, keys []chain.PrivateKey) error {
 			config.Key = key
 		}
 	}
-	next, err := newIdentityOf(config, config.Key)
+	next, err := newIdentity(config)
 	if err == nil {
 		m.adopt(next)
 	}
@@ -93,8 +93,8 @@ func (m *Mesh) tend(r *remote) {
 			m.group.Go(func() { m.keepDialling(m.running, r, purpose) })
 		}
 	}
-	if m.news != nil {
-		m.group.Go(func() { m.keepInformed(m.running, r.index) })
+	if m.config.Desk != nil {
+		m.group.Go(func() { m.keepCalling(m.running, r.index) })
 	}
 }
 

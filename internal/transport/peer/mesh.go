@@ -42,7 +42,7 @@ var limits = link.Limits{Message: MaxMessage, Queue: MaxMessage + MaxMessage/4, 
 
 // Config describes one validator's place in the mesh.
 type Config struct {
-	// Network, Self and Key are as of the start. See Update.
+	// Network, Self and Key are as of the start. See Update. Unless the key is that of the seat, the mesh makes only calls.
 	Network *chain.Network
 	Self    chain.Validator
 	Key     chain.PrivateKey
@@ -50,8 +50,8 @@ type Config struct {
 	Listen string
 	// Addresses has those of the genesis's validators, in its order. An address on the chain takes precedence.
 	Addresses []string
-	// Epochs, if not nil, is compared with those of the validators that we have no link to.
-	Epochs   Epochs
+	// Desk, if not nil, conducts the calls to and from the nodes that we have no link to.
+	Desk     Desk
 	Emulator *netem.Emulator
 	Log      *slog.Logger
 	// Receive owns the message. It is called concurrently, also for one sender, whose two connections
@@ -77,7 +77,6 @@ const (
 type Mesh struct {
 	config    Config
 	identity  atomic.Pointer[identity]
-	news      *newsDesk // nil without Config.Epochs
 	datagrams *datagram.Endpoint
 	scarce    atomic.Bool
 	// remotes has one for every seat that there can be. The first tended of them have goroutines.
@@ -108,9 +107,6 @@ func startWith(config Config, listen listenUDP) (*Mesh, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	m := &Mesh{config: config, running: ctx, stop: stop}
-	if config.Epochs != nil {
-		m.news = newNewsDesk(config.Epochs)
-	}
 	socket := m.openSocket(listen, addressOf(listener.Addr()))
 	m.datagrams = datagram.Start(socket, int(config.Self), chain.MaxValidators, func(from int, message []byte) {
 		config.Receive(chain.Validator(from), message)
@@ -229,7 +225,7 @@ func (m *Mesh) accept(ctx context.Context, listener net.Listener) {
 		handshakes.enter(conn)
 		m.group.Go(func() {
 			id := m.identity.Load()
-			from, err := id.accept(ctx, conn, m.news)
+			from, err := id.accept(ctx, conn, m.config.Desk)
 			handshakes.leave(conn)
 			if _, genuine := errors.AsType[mismatch](err); genuine {
 				warnings.Do(func() { m.config.Log.Warn("cannot link to a validator", "peer", from.peer, "error", err) })

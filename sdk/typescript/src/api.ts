@@ -86,6 +86,8 @@ export interface Status {
   fork?: number;
   /** The latest epoch that the node knows of. */
   epoch?: number;
+  /** The key with which a validator holds its seat. It is absent while it has none. */
+  key?: Hex;
   /** Set if the operators have ever restarted the chain. Whatever had followed `after` was undone. */
   restart?: { epoch: number; after: Position };
   as_of: AsOf;

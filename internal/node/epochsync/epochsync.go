@@ -1,0 +1,199 @@
+// Package epochsync is how validators help each other when they cannot link.
+//
+// Two validators link only if each has a seat and knows the other's key. One that is new, has an old disk, has been
+// removed or has lost a key cannot, and yet it may lack or hold what the chain is waiting for. Proofs of epochs and
+// certified history need no link, because they certify themselves. So such nodes call each other, and in each call:
+//
+//  1. Both send a greeting.
+//  2. If their epochs differ, the later one sends its proofs.
+//  3. Otherwise, if one is stranded and the other holds more of the chain, that one sends it, in runs.
+package epochsync
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/catchup"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
+)
+
+const (
+	// callPatience bounds the greeting and the proofs, and runPatience each run of history.
+	callPatience, runPatience = 3 * time.Second, 30 * time.Second
+	// maxMessage bounds the proofs, and each run. It holds the largest partial block with its sub-blocks.
+	maxMessage = 32 << 20
+	// maxStrangers bounds the proofs that are being read from unknown keys at once.
+	maxStrangers = 4
+)
+
+// A Chain is the validator's own. Its methods may be called from any goroutine.
+type Chain interface {
+	// Stranded reports whether the validator has a seat, stands still, and has no peer that could bring it on.
+	Stranded() bool
+	// TakeHistory makes a certified run the validator's locked chain, or says why not.
+	TakeHistory(run []catchup.Fetched, certificate *chain.Certificate) error
+}
+
+// A Desk is one node's end of its calls. It implements peer.Desk.
+type Desk struct {
+	replica   *replica.Reader
+	store     *store.Store
+	chain     Chain
+	log       *slog.Logger
+	strangers chan struct{}
+	// callers holds the keys whose calls are bringing or taking something just now.
+	// Each may have one, since even a key that has had a seat may be stolen.
+	callers sync.Map
+}
+
+// New returns the desk of the node with this replica and store.
+func New(r *replica.Reader, s *store.Store, own Chain, log *slog.Logger) *Desk {
+	return &Desk{replica: r, store: s, chain: own, log: log, strangers: make(chan struct{}, maxStrangers)}
+}
+
+type greeting struct {
+	Chain chain.Hash
+	Epoch chain.Epoch
+	// Holds is the last seq that the sender can give. Wants is the first that it lacks, or 0 unless it is stranded.
+	Holds, Wants uint64
+}
+
+func (g *greeting) needs(other *greeting) bool { return g.Wants != 0 && g.Wants <= other.Holds }
+
+// Urgent reports whether the validator cannot begin its epoch for want of the base.
+// A node that takes no part in the epoch may hold that, and still have its links.
+func (d *Desk) Urgent() bool {
+	return d.chain.Stranded() && d.replica.Tips().Locked.Seq < d.replica.Network().Base.Seq
+}
+
+// Exchange conducts one call with the holder of a key, and closes the connection.
+func (d *Desk) Exchange(ctx context.Context, conn net.Conn, key chain.PublicKey, dialled bool) error {
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	network, held := d.replica.Network(), catchup.Certified(d.replica, d.store)
+	ours, theirs := greeting{Chain: network.ID, Epoch: network.Epoch, Holds: held.Last()}, greeting{}
+	if d.chain.Stranded() {
+		ours.Wants = d.replica.Tips().Locked.Seq + 1
+	}
+	if err := errors.Join(conn.SetDeadline(time.Now().Add(callPatience)), binary.Write(conn, binary.BigEndian, &ours)); err != nil {
+		return err
+	}
+	if err := binary.Read(conn, binary.BigEndian, &theirs); err != nil {
+		return err
+	}
+	if theirs.Chain != ours.Chain {
+		return errors.New("it is on another chain")
+	}
+	if !dialled {
+		if _, busy := d.callers.LoadOrStore(key, nil); busy {
+			return errors.New("its key has another call under way")
+		}
+		defer d.callers.Delete(key)
+	}
+	// seatedIn reports whether the key has a seat in one of the latest so many committees.
+	seatedIn := func(latest int) bool {
+		all := network.Committees()
+		return slices.ContainsFunc(all[max(len(all)-latest, 0):], func(c *chain.Committee) bool { _, ok := c.SeatOf(key); return ok })
+	}
+	switch known := dialled || seatedIn(len(network.Committees())); {
+	case theirs.Epoch > ours.Epoch:
+		return d.learn(conn, known)
+	case theirs.Epoch < ours.Epoch:
+		if known { // the proofs hold the validators' addresses
+			_, err := conn.Write(network.ProofsAfter(theirs.Epoch).Append(nil))
+			return err
+		}
+	case theirs.needs(&ours) && seatedIn(1): // the network may be closed, so a retired key reads nothing
+		return giveHistory(conn, held, theirs.Wants)
+	case ours.needs(&theirs) && (dialled || seatedIn(2)): // older keys are not needed, and enough of them can sign a false past
+		return d.takeHistory(conn, theirs.Holds)
+	}
+	return nil
+}
+
+func (d *Desk) learn(from io.Reader, known bool) error {
+	if !known {
+		select {
+		case d.strangers <- struct{}{}:
+			defer func() { <-d.strangers }()
+		default:
+			return errors.New("too many strangers are sending proofs of epochs")
+		}
+	}
+	data, err := io.ReadAll(io.LimitReader(from, maxMessage))
+	if err != nil {
+		return err
+	}
+	proofs, err := chain.Decode[chain.EpochProofs](data)
+	if err != nil {
+		return err
+	}
+	return d.replica.Learn(*proofs...)
+}
+
+// giveHistory sends each run after its length.
+func giveHistory(conn net.Conn, held *catchup.Source, from uint64) error {
+	for run := range held.Runs(from) {
+		data := run.Append(nil)
+		if err := conn.SetDeadline(time.Now().Add(runPatience)); err != nil {
+			return err
+		}
+		if _, err := conn.Write(append(chain.AppendCount(nil, len(data)), data...)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Desk) takeHistory(conn net.Conn, last uint64) error {
+	var assembler catchup.Assembler
+	for {
+		history, err := d.readRun(conn)
+		if err != nil {
+			return err
+		}
+		run, err := assembler.Add(history)
+		if err == nil && run != nil {
+			err = d.chain.TakeHistory(run, history.Certificate)
+		}
+		if err != nil {
+			return err
+		}
+		if run != nil && history.Certificate.Seq >= last {
+			d.log.Info("took certified history from a node that has no link to this one", "from", conn.RemoteAddr(), "up_to", history.Certificate.Seq)
+			return nil
+		}
+	}
+}
+
+func (d *Desk) readRun(conn net.Conn) (*catchup.History, error) {
+	var size uint32
+	if err := errors.Join(conn.SetDeadline(time.Now().Add(runPatience)), binary.Read(conn, binary.BigEndian, &size)); err != nil {
+		return nil, err
+	}
+	if size > maxMessage {
+		return nil, fmt.Errorf("a run of %d bytes is too long", size)
+	}
+	data, err := io.ReadAll(io.LimitReader(conn, int64(size)))
+	if err != nil {
+		return nil, err
+	}
+	history, err := chain.Decode[catchup.History](data)
+	if err == nil {
+		err = history.Check(d.replica.Network())
+	}
+	if err == nil {
+		err = history.DecodeReceipts(d.replica)
+	}
+	return history, err
+}

@@ -1,0 +1,104 @@
+package epochsync
+
+import (
+	"log/slog"
+	"net"
+	"testing"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/protocol/catchup"
+	"kestrel/internal/state/replica"
+)
+
+// A taker notes how far the history that it is given goes.
+type taker struct {
+	stranded bool
+	upTo     uint64
+}
+
+func (t *taker) Stranded() bool { return t.stranded }
+
+func (t *taker) TakeHistory(run []catchup.Fetched, certificate *chain.Certificate) error {
+	if run[0].Seq == t.upTo+1 {
+		t.upTo = certificate.Seq
+	}
+	return nil
+}
+
+// offer has a node call one that knows its epochs but has no blocks, and returns how far that one gets.
+func offer(t *testing.T, network *chaintest.Network, giver *chaintest.Node, giverKey, takerKey chain.PublicKey, stranded bool) uint64 {
+	empty, taken, log := network.NewNode(replica.Options{}), &taker{stranded: stranded}, slog.New(slog.DiscardHandler)
+	if err := empty.Learn(giver.Network().ProofsAfter(0)...); err != nil {
+		t.Fatal(err)
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	given := make(chan error)
+	go func() {
+		conn, err := net.Dial("tcp", listener.Addr().String())
+		if err == nil {
+			err = New(giver.Reader, giver.Store, new(taker), log).Exchange(t.Context(), conn, takerKey, true)
+		}
+		given <- err
+	}()
+	conn, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Log(New(empty.Reader, empty.Store, taken, log).Exchange(t.Context(), conn, giverKey, false), <-given)
+	return taken.upTo
+}
+
+// finalize adds a block, with the sub-blocks that history is made of.
+func finalize(network *chaintest.Network, node *chaintest.Node, payments ...chain.Payment) {
+	node.LockAt(node.Seal(true, nil, payments...).Seq)
+	node.Settle()
+}
+
+func TestHistoryGoesOnlyToAStrandedValidatorAndComesOnlyFromRecentKeys(t *testing.T) {
+	network := chaintest.NewNetwork(3, 2, 1000)
+	node := network.NewNode(replica.Options{})
+	for range 2 * catchup.MaxRun {
+		finalize(network, node)
+	}
+	var retired []chain.PublicKey
+	for range 2 {
+		retired = append(retired, node.Network().Key(2))
+		finalize(network, node, *network.Wrap(node.ValidatorsAct(network.Rekey(2))))
+		node.EnterEpoch()
+	}
+	member, all := node.Network().Key(0), node.Network().Base.Seq
+	for name, c := range map[string]struct {
+		giver, taker chain.PublicKey
+		stranded     bool
+		want         uint64
+	}{
+		"from the key that has just been retired": {retired[1], member, true, all},
+		"from an older key":                       {retired[0], member, true, 0},
+		"from a stranger":                         {network.AccountKeys[0].Public(), member, true, 0},
+		"to a retired key":                        {member, retired[1], true, 0},
+		"to a validator that has other help":      {retired[1], member, false, 0},
+	} {
+		if got := offer(t, network, node, c.giver, c.taker, c.stranded); got != c.want {
+			t.Errorf("%s: the history went up to %d, want %d", name, got, c.want)
+		}
+	}
+}
+
+func TestANodeBeyondARestartGivesItsHistoryUpToTheBase(t *testing.T) {
+	network := chaintest.NewNetwork(3, 2, 1000)
+	node := network.NewNode(replica.Options{})
+	finalize(network, node)
+	base := node.LatestLock()
+	finalize(network, node)
+	if err := node.Learn(network.RestartProof(base, 1)); err != nil {
+		t.Fatal(err)
+	}
+	if got, want := offer(t, network, node, network.Network.Key(0), network.Network.Key(1), true), base.Headers[0].Seq; got != want {
+		t.Errorf("the history went up to %d, want %d", got, want)
+	}
+}

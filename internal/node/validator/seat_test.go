@@ -1,0 +1,166 @@
+package validator
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/ports"
+	"kestrel/internal/node/daemon"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/transport/peer"
+)
+
+// expectStatus waits until a validator's status passes a test.
+func (n *network) expectStatus(v int, what string, holds func(api.Status) bool) (status api.Status) {
+	n.t.Helper()
+	n.eventually(func() error {
+		select {
+		case err := <-n.members[v].ended:
+			n.t.Fatalf("validator %d has exited: %v", v, err)
+		default:
+		}
+		status = api.Status{}
+		err := n.members[v].Call(n.t.Context(), api.MethodStatus, nil, &status)
+		if err == nil && !holds(status) {
+			err = fmt.Errorf("still waiting until validator %d %s: %+v", v, what, status)
+		}
+		return err
+	})
+	return status
+}
+
+func (n *network) expectReason(v int, words string) {
+	n.t.Helper()
+	n.expectStatus(v, "says "+words, func(s api.Status) bool { return strings.Contains(s.Reason, words) })
+}
+
+// changeValidators has a validator's lane take the act that begins epoch 1, and waits until it knows of that epoch.
+func (n *network) changeValidators(via int, edits ...chain.Edit) {
+	n.t.Helper()
+	ctx, cancel := context.WithTimeout(n.t.Context(), patience)
+	defer cancel()
+	n.Slot = chain.SlotAt(time.Now())
+	act := n.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: chain.FirstProtocol, Edits: edits}})
+	c := must(client.Connect(ctx, client.Config{URLs: []string{n.members[via].url}, Patience: patience}))
+	defer c.Close()
+	go func() { _, _ = c.Submit(ctx, act) }() // The chain may stop before it has answered.
+	n.expectStatus(via, "is in epoch 1", func(s api.Status) bool { return s.Epoch == 1 })
+}
+
+// Validators 1 and 2 are away while 3 and 4 are removed. Then 0 loses its disk and 4 stops, so only 3 has the last blocks.
+func TestARemovedValidatorHandsOverItsHistory(t *testing.T) {
+	for _, restarted := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarted ", restarted), func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t, 5)
+			n.pay(1, 1)
+			n.stop(1)
+			n.stop(2)
+			n.pay(0, 0)
+			n.changeValidators(3, chain.Edit{Kind: chain.RemoveValidator, Validator: 3}, chain.Edit{Kind: chain.RemoveValidator, Validator: 4})
+			n.stop(0)
+			if err := os.RemoveAll(n.members[0].dir); err != nil {
+				t.Fatal(err)
+			}
+			n.stop(4)
+			if restarted {
+				n.stop(3)
+				n.start(3)
+			}
+			for v := range 3 {
+				n.start(v)
+			}
+			n.expectReason(3, "has been removed")
+			n.expectPaid(1, 2)
+			n.pay(0, 2)
+		})
+	}
+}
+
+// Validator 2 has the only copy of a final payment, a disk from before its new key, and no other key.
+func TestAValidatorWithoutItsOldKeyHandsOverItsHistoryAndSaysWhatToDo(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 3)
+	n.pay(0, 0)
+	n.stop(0)
+	n.pay(2, 2)
+	final := n.expectStatus(2, "answers", func(api.Status) bool { return true }).Final.Seq
+	n.stop(1)
+	n.stop(2)
+	if err := os.RemoveAll(n.members[1].dir); err != nil {
+		t.Fatal(err)
+	}
+	putBack := false
+	n.adjust = append(n.adjust, func(v int, config *Config) {
+		if v == 2 && !putBack {
+			config.Key = n.NewValidatorKey()
+		}
+	})
+	for v := range 3 {
+		n.start(v)
+	}
+	n.expectReason(2, "not among the validators")
+	n.expectReason(2, "put the old key back")
+	if status := n.expectStatus(0, "has the final blocks", func(s api.Status) bool { return s.Final.Seq >= final }); status.Voting {
+		t.Error("validator 0 votes, although validator 2 may know of more than it can prove")
+	}
+	n.stop(2)
+	putBack = true
+	n.start(2)
+	n.expectPaid(0, 2)
+	n.pay(2, 2)
+}
+
+func TestANewcomerSaysThatItWaitsAndThenTakesTheSeatOfAReplacedValidator(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 3)
+	claims := ports.From(0)
+	t.Cleanup(claims.Release)
+	key, address, founders := n.NewValidatorKey(), must(claims.Addresses(1))[0], n.peers
+	n.members, n.peers, n.ValidatorKeys = append(n.members, &member{dir: t.TempDir()}), append(founders[:3:3], address), append(n.ValidatorKeys, key)
+	n.adjust = append(n.adjust, func(_ int, config *Config) { config.Join, config.Peers = true, founders })
+	n.start(3)
+	defer n.stop(3)
+	n.expectReason(3, "waiting to be added")
+
+	n.pay(0, 0)
+	n.changeValidators(0, chain.Edit{Kind: chain.RemoveValidator, Validator: 1}, chain.Edit{Kind: chain.AddValidator, Validator: 1, Key: key.Public(), Address: address})
+	n.expectReason(1, "validator 1 has been removed")
+	n.pay(3, 1)
+}
+
+// The operator destroys the old key as soon as the status has the new one.
+func TestANewKeyIsReportedOnlyOnceItsEpochWouldSurviveAPowerLoss(t *testing.T) {
+	network := chaintest.NewNetwork(1, 2, 1000)
+	disk, edit := network.NewNode(replica.Options{}), network.Rekey(0)
+	n := &node{store: disk.Store, keys: keyring{keys: []chain.PrivateKey{network.ValidatorKeys[0], network.KeyOf(edit.Key)}}}
+	n.mesh = must(peer.Start(peer.Config{Network: network.Network, Key: network.ValidatorKeys[0], Listen: "127.0.0.1:0", Addresses: []string{""}}))
+	defer n.mesh.Close()
+	disk.FinalizeActs(disk.ValidatorsAct(edit))
+	if err := n.relink(disk.Network()); err != nil {
+		t.Fatal(err)
+	}
+	disk.Disk.Crash(0)
+	disk.Restart()
+	if reported := n.seat.Load(); *reported.key != edit.Key || reported.next != nil || disk.Network().Epoch != 1 {
+		t.Errorf("the status has %+v, and the disk epoch %d", reported, disk.Network().Epoch)
+	}
+}
+
+func TestAValidatorWhoseDiskEndsWithItsNewKeyAsksForTheOldOne(t *testing.T) {
+	network := chaintest.NewNetwork(3, 2, 1000)
+	disk, edit := network.NewNode(replica.Options{}), network.Rekey(2)
+	disk.Seal(true, nil, *network.Wrap(disk.ValidatorsAct(edit)))
+	n := &node{replica: disk.Reader, daemon: &daemon.Daemon{Replica: disk.Writer}, keys: keyring{keys: []chain.PrivateKey{network.KeyOf(edit.Key)}}}
+	if n.findSeat() || !strings.Contains(n.Health().Reason, "the old key of validator 2 was retired too early") {
+		t.Errorf("it says %q", n.Health().Reason)
+	}
+}

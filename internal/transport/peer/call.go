@@ -1,0 +1,64 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/transport/direct"
+	"kestrel/internal/transport/netem"
+)
+
+const (
+	// callProtocol is the name by which TLS tells a call from a link.
+	callProtocol = "kestrel-epochs"
+	// callInterval is how often a node calls a validator that it has no link to.
+	callInterval = time.Second
+)
+
+// A Desk conducts calls: short connections that, unlike links, need no seat and no agreement on the committee.
+type Desk interface {
+	// Exchange talks to whoever has proved to hold the key, and closes the connection.
+	Exchange(ctx context.Context, conn net.Conn, key chain.PublicKey, dialled bool) error
+	// Urgent reports whether to call the validators that we have links to as well.
+	Urgent() bool
+}
+
+// keepCalling calls a validator whenever there is no link to it.
+func (m *Mesh) keepCalling(ctx context.Context, v chain.Validator) {
+	for id := m.identity.Load(); ctx.Err() == nil; {
+		select {
+		case <-id.replaced:
+		case <-time.After(callInterval):
+		case <-ctx.Done():
+		}
+		if id = m.identity.Load(); id.network.Has(v) && (v != id.self || !id.seated) && (!m.Connected(v) || m.config.Desk.Urgent()) {
+			if err := m.call(ctx, id, v); err != nil && !unreachable(err) {
+				m.config.Log.Debug("a call to a validator failed", "peer", v, "error", err)
+			}
+		}
+	}
+}
+
+func (m *Mesh) call(ctx context.Context, id *identity, to chain.Validator) error {
+	dialling, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	if err := id.emulator.Handshake(dialling, netem.Validator(int(to)), dialRoundTrips); err != nil {
+		return err
+	}
+	conn, err := direct.Dial(dialling, "tcp", m.address(id, to))
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	config := id.tls.Clone()
+	config.NextProtos = []string{callProtocol}
+	secure := tls.Client(conn, config)
+	if err := secure.HandshakeContext(dialling); err != nil {
+		return err
+	}
+	key, _ := keyOf(secure.ConnectionState())
+	return m.config.Desk.Exchange(ctx, secure, key, true)
+}
