@@ -50,6 +50,9 @@ func (c *Committee) Members() int { return c.members }
 // Quorum returns the smallest majority.
 func (c *Committee) Quorum() int { return c.members/2 + 1 }
 
+// Minority returns the most validators that a majority can leave out. Any larger set shares a member with every majority.
+func (c *Committee) Minority() int { return c.members - c.Quorum() }
+
 // Has reports whether v is one of the validators.
 func (c *Committee) Has(v Validator) bool { return c.Key(v) != PublicKey{} }
 
@@ -283,7 +286,18 @@ func (c *SetValidators) Seats(previous *Committee) ([]Seat, error) {
 	if removed >= previous.Quorum() {
 		return nil, fmt.Errorf("it would remove %d of %d validators at once; remove fewer than %d in each step", removed, previous.Members(), previous.Quorum())
 	}
-	return c.NewEpoch.Seats(previous)
+	seats, err := c.NewEpoch.Seats(previous)
+	next := 0
+	for _, seat := range seats {
+		if seat.Key != (PublicKey{}) {
+			next++
+		}
+	}
+	// A newcomer's disk is empty, and it votes only on the word of more than a minority who have theirs.
+	if staying := previous.Members() - removed; next > 2*staying {
+		return nil, fmt.Errorf("only %d of the next %d validators would have the chain on their disks, and at least half must; add fewer in each step", staying, next)
+	}
+	return seats, err
 }
 
 func (c *SetValidators) apply(g *Governance, at Place) error {

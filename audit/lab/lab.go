@@ -109,6 +109,11 @@ func (l *Lab) genesis() error {
 	if err != nil {
 		return fmt.Errorf("kestrel genesis: %w: %s", err, output)
 	}
+	for i := range l.validators {
+		if output, err := exec.Command(l.binary, "disk", "init", "--genesis", filepath.Join(l.dir, "genesis"), "--data", l.path(i, "data")).CombinedOutput(); err != nil {
+			return fmt.Errorf("kestrel disk init: %w: %s", err, output)
+		}
+	}
 	return nil
 }
 

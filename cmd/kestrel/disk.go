@@ -6,11 +6,36 @@ import (
 	"io"
 
 	"kestrel/internal/node/validator"
+	"kestrel/internal/state/genesis"
 )
 
 type diskCommand struct {
+	Init   diskInitCommand   `cmd:"" help:"Prepare a validator's folder for a network's first start."`
 	Trust  diskTrustCommand  `cmd:"" help:"Tell a waiting validator that its disk is current. This can undo final payments."`
 	Retire diskRetireCommand `cmd:"" help:"Mark a stopped validator's disk as old, before its key moves to another host."`
+}
+
+type diskInitCommand struct {
+	Genesis string `required:"" placeholder:"DIR" help:"The network's genesis folder."`
+	Data    string `required:"" placeholder:"DIR" help:"The validator's data folder, which need not exist."`
+}
+
+func (*diskInitCommand) Help() string {
+	return "A chain begins only when every validator of the genesis has been prepared. Run this once in a network's life, and never from a script that " +
+		"runs at boot or after a failure. A replaced disk and a validator that is added later need no preparation. " +
+		"If all validators of the genesis are prepared again while they are cut off from the others, they begin a second chain."
+}
+
+func (c *diskInitCommand) Run(out io.Writer) error {
+	g, err := genesis.Load(c.Genesis)
+	if err != nil {
+		return err
+	}
+	if err := validator.InitDisk(c.Data, g.Network.ID); err != nil {
+		return fmt.Errorf("%s cannot be prepared for a first start: %w", c.Data, err)
+	}
+	_, err = fmt.Fprintf(out, "The folder is ready for the first start of %q. The chain begins when every validator of the genesis is running on such a folder.\n", g.Network.Name)
+	return err
 }
 
 type diskTrustCommand struct {
@@ -20,7 +45,7 @@ type diskTrustCommand struct {
 
 const trustRisk = `A validator that restarts after its host rebooted cannot tell its own disk from an old copy. It therefore waits until ` +
 	`it has heard from enough validators to be sure of every final block. Trusting the disk ends that wait. If the disk was restored from a backup, ` +
-	`is empty, or lost synced writes, final payments may be undone and the chain may fork. Bringing the absent validators back has no such risk.`
+	`was replaced, or lost synced writes, final payments may be undone and the chain may fork. Bringing the absent validators back has no such risk.`
 
 func (*diskTrustCommand) Help() string { return trustRisk + " The order applies to this start only." }
 

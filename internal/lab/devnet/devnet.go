@@ -20,6 +20,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/lab/ports"
 	"kestrel/internal/protocol/membership"
+	"kestrel/internal/node/validator"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/transport/netem"
 )
@@ -123,11 +124,10 @@ func (n *Network) start(ctx context.Context) (err error) {
 	if err := n.layOut(); err != nil {
 		return err
 	}
-	if n.config.LaterAccounts > 0 && n.Fresh() {
-		if err := n.inventPast(ctx); err != nil {
-			return fmt.Errorf("opening the later accounts: %w", err)
+	if n.Fresh() {
+		if err := n.prepareDisks(ctx); err != nil {
+			return err
 		}
-		debug.FreeOSMemory() // It has held two whole ledgers.
 	}
 	// Read nodes start second, so that they can choose among seeds that are all up.
 	for _, nodes := range [][]*Node{n.Validators, n.Readers} {
@@ -139,6 +139,20 @@ func (n *Network) start(ctx context.Context) (err error) {
 		}
 	}
 	return n.AwaitReady(ctx, n.Nodes()...)
+}
+
+// prepareDisks lets the chain begin, once in the folder's life. A disk that is emptied later stays empty, as on a real network.
+func (n *Network) prepareDisks(ctx context.Context) (err error) {
+	if n.config.LaterAccounts > 0 {
+		err = n.inventPast(ctx)
+		debug.FreeOSMemory() // It has held two whole ledgers.
+	} else {
+		err = each(n.Validators, func(v *Node) error { return validator.InitDisk(v.data, n.Genesis.Network.ID) })
+	}
+	if err != nil {
+		return fmt.Errorf("preparing the first start: %w", err)
+	}
+	return os.WriteFile(n.Path(begunMark), nil, 0o600)
 }
 
 // Nodes returns the validators and then the read nodes.

@@ -22,6 +22,8 @@ const (
 	lockName         = "devnet.lock"
 	// temporaryMark is in a folder that nobody asked to keep.
 	temporaryMark = "temporary"
+	// begunMark is in a folder whose validators have been prepared for their first start.
+	begunMark = "begun"
 	// walletCount is how many accounts get a key file.
 	walletCount = 5
 	// currency is the code that ISO 4217 sets aside for testing.
@@ -132,11 +134,8 @@ func (f *folder) close() error {
 
 // prepare returns the folder's genesis, which it first makes if there is none.
 func (f *folder) prepare(ctx context.Context, config Config) (*genesis.Genesis, error) {
-	disks, err := os.ReadDir(filepath.Join(f.path, "data"))
-	if err != nil {
-		return nil, err
-	}
-	f.fresh = len(disks) == 0
+	_, err := os.Stat(filepath.Join(f.path, begunMark))
+	f.fresh = errors.Is(err, fs.ErrNotExist)
 	g, err := Existing(f.path)
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package endtoend
 
 import (
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -50,18 +51,34 @@ func TestOnlyARebootEmptiesTheRuntimeFolder(t *testing.T) {
 	}
 }
 
-// A chain that starts from nothing has only the wall clock to go by, so its slots show what the process read.
+// After a reboot a lone validator has only the wall clock to go by, so its slots show what the process read.
 func TestAWrongClockOutlivesAReboot(t *testing.T) {
 	takeTurn(t)
 	network, validator := startLoneValidator(t)
-	succeed(t, network.ShiftClock(-time.Hour, validator))
-	for _, step := range []func(...*lab.Node) error{network.Reboot, network.Wipe, network.Restart, network.Restart} {
-		succeed(t, step(validator))
-	}
+	succeed(t, network.ShiftClock(time.Hour, validator))
+	succeed(t, network.Reboot(validator))
+	succeed(t, network.Restart(validator))
 	succeed(t, network.AwaitReady(t.Context(), validator))
 	status, err := validator.Status(t.Context())
 	succeed(t, err)
-	if behind := time.Since(status.Slot.Start()); behind.Round(10*time.Minute) != time.Hour {
-		t.Errorf("the chain is %s behind, want an hour", behind)
+	if ahead := time.Until(status.Slot.Start()); ahead.Round(10*time.Minute) != time.Hour {
+		t.Errorf("the chain is %s ahead, want an hour", ahead)
+	}
+}
+
+func TestAWipedFounderWaitsAndSaysWhy(t *testing.T) {
+	takeTurn(t)
+	network, validator := startLoneValidator(t)
+	succeed(t, network.Wipe(validator))
+	succeed(t, network.Restart(validator))
+	for {
+		status, err := validator.Status(t.Context())
+		if err == nil && (status.Voting || strings.Contains(status.Reason, "no permission to begin a chain")) {
+			if status.Voting {
+				t.Error("it has begun the chain again")
+			}
+			return
+		}
+		time.Sleep(50 * time.Millisecond)
 	}
 }

@@ -79,6 +79,7 @@ func TestRunbook(t *testing.T) {
 	if printed := slices.Compact(book.follow("Assemble the genesis", hosts...)); len(printed) != 1 {
 		t.Fatalf("the hosts disagree on the genesis: %q", printed)
 	}
+	book.follow("Prepare the first start", validators...)
 	book.follow("Start the validators", validators...)
 	book.follow("Start a read node", reader)
 	book.follow("Wait for the network", reader)

@@ -5,6 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/internal/protocol/consensus"
+	"kestrel/internal/state/store"
+
 	"kestrel/chain"
 )
 
@@ -41,6 +44,32 @@ func (w *world) heal() {
 		}
 	}
 	w.every(100*ms, 100*ms, w.checkConvergence)
+	w.every(time.Second, time.Second, w.answerWaits)
+}
+
+// answerWaits does what the runbook asks of an operator, in the two cases in which validators must not go on by themselves
+// although all are in touch. It acts only if the simulator's own books show that case, and the validator says so too.
+func (w *world) answerWaits() {
+	members := w.members()
+	empty := slices.DeleteFunc(slices.Clone(members), func(v *validator) bool { return !v.disk.virgin })
+	for _, v := range empty {
+		if v.process == nil {
+			continue
+		}
+		p, wait := v.process, v.process.core.View().Wait
+		switch {
+		case len(wait.Absent) > 0 || !slices.Contains(wait.Empty, v.index):
+		case wait.NoChain && w.record.tip().Seq == 0:
+			w.say("OPERATOR: %s lost its disk before the first block, and is prepared again", v.name)
+			v.stop(0, false)
+			v.disk = newDisk(w)
+			v.survives(consensus.PermitFirstStart(store.New(v.disk)))
+			v.start()
+		case !wait.NoChain && len(empty) >= w.majority():
+			w.say("OPERATOR: most disks are new or lost, so %s is told to go on", v.name)
+			p.post(p.core.TrustDisk)
+		}
+	}
 }
 
 // canRecover reports whether these validators are a majority, with enough

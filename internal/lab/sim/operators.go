@@ -124,7 +124,7 @@ func (o *operators) draft() {
 	for _, v := range w.group(pick(w.dice, w.validators...), edits) {
 		set.Edits = append(set.Edits, o.edit(c, v)...)
 	}
-	if forgetful := w.countMemories(nil); len(set.Edits) > 0 && forgetful.within(c.next, len(c.leaving)) && forgetful.within(o.smallest(), len(c.leaving)) {
+	if forgetful := w.countMemories(nil); len(set.Edits) > 0 && 2*len(c.arriving) <= c.next.size() && forgetful.within(c.next, len(c.leaving)) && forgetful.within(o.smallest(), len(c.leaving)) {
 		o.begin(c, set)
 		o.pursue()
 	}

@@ -60,10 +60,10 @@ var plants = []plant{
 		{"internal/protocol/consensus/rejoin.go", "if r.trust >= diskProven {", "if true {"},
 	}},
 	{"old disks taken on trust", forgot, []edit{
-		{"internal/protocol/consensus/rejoin.go", "t.count[diskUnproven]-minority", "t.count[diskUnproven]"},
+		{"internal/protocol/consensus/rejoin.go", "max(unproven-minority", "max(unproven"},
 	}},
 	{"only an eighth of the disks may be old", forgot, []edit{
-		{"internal/protocol/consensus/rejoin.go", "t.count[diskUnproven]-minority", "t.count[diskUnproven]-(network.Size()+7)/8"},
+		{"internal/protocol/consensus/rejoin.go", "max(unproven-minority", "max(unproven-(network.Size()+7)/8"},
 	}},
 	{"a marker that vouches for an older disk", forgot, []edit{
 		{"internal/protocol/consensus/rejoin.go", " && m.Ticket >= other.Ticket", ""},

@@ -26,6 +26,7 @@ func (n *network) open(v int) *node {
 
 func TestAReplayDoesNotCountAgainstItsPayer(t *testing.T) {
 	alone := &network{Network: chaintest.NewNetwork(1, 2, 0), t: t, peers: []string{"127.0.0.1:0"}, members: []*member{{dir: t.TempDir()}}}
+	must(0, InitDisk(alone.members[0].dir, alone.Genesis.Network.ID))
 	n := alone.open(0)
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan error)

@@ -17,6 +17,7 @@ import (
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/ports"
 	"kestrel/internal/node/daemon"
+	"kestrel/internal/protocol/consensus"
 )
 
 // patience is long, because these tests are about what happens and not how soon.
@@ -71,6 +72,9 @@ func newNetworkIn(t *testing.T, dir string, size int, adjust ...func(v int, conf
 		}
 	})
 	for v := range size {
+		if err := InitDisk(n.members[v].dir, n.Genesis.Network.ID); err != nil && !errors.Is(err, consensus.ErrDiskUsed) {
+			t.Fatal(err)
+		}
 		n.start(v)
 	}
 	return n

@@ -52,7 +52,19 @@ func TrustDisk(ctx context.Context, data string) error {
 		return nil
 	}
 	return fmt.Errorf("nothing was changed: no validator on %s is in a wait that trusting its disk can help to end. "+
-		"That takes a majority in touch, and a disk that is in doubt; 'kestrel status' says what the validator waits for", data)
+		"That takes a majority in touch, and a disk that holds blocks but is in doubt; 'kestrel status' says what the validator waits for", data)
+}
+
+// InitDisk prepares a data folder for a network's first start. It refuses one that has been used, with consensus.ErrDiskUsed.
+func InitDisk(data string, chainID chain.Hash) error {
+	if store.HasSetAside(data) {
+		return consensus.ErrDiskUsed
+	}
+	s, err := store.Open(data, chainID)
+	if err != nil {
+		return err
+	}
+	return errors.Join(consensus.PermitFirstStart(s), s.Close())
 }
 
 // RetireDisk marks a stopped validator's data folder as no longer current, before its key moves to another host.
@@ -83,7 +95,7 @@ func (n *node) serveOperator(ctx context.Context) {
 		if forkWarning.due(now, len(view.AcrossFork) > 0) {
 			n.Log.Warn(describeSettledFork(view.AcrossFork))
 		}
-		trustHelps := slices.Contains(view.Wait.Unsure, n.self) && !view.Wait.LacksMajority(n.replica.Network())
+		trustHelps := slices.Contains(view.Wait.Unsure, n.self) && !view.Wait.LacksMajority(n.replica.Network()) && n.replica.Tips().Locked.Seq > 0
 		if trustHelps && os.Rename(filepath.Join(n.Data, trustFile), filepath.Join(n.Data, trustedFile)) == nil {
 			n.Log.Warn("trusting this disk on the operator's word; if it is old or empty, final payments may be undone")
 			n.post(n.core.TrustDisk)
@@ -124,6 +136,9 @@ func (n *node) clockError(view consensus.View) time.Duration {
 
 // describeWait says whom the validator waits for, and how to override that if it can be.
 func describeWait(w consensus.Wait, network *chain.Network) string {
+	if w.NoChain {
+		return describeFirstStart(w)
+	}
 	if w.LacksMajority(network) {
 		return fmt.Sprintf("a majority is missing: in touch with only %d of %d validators, and the chain needs %d. Bring back validators [%s]",
 			network.Members()-len(w.Absent), network.Members(), network.Quorum(), listValidators(w.Absent))
@@ -131,9 +146,26 @@ func describeWait(w consensus.Wait, network *chain.Network) string {
 	if len(w.Unsure) == 0 {
 		return fmt.Sprintf("waiting to hear from at least %d more validators before voting", w.Missing)
 	}
+	if len(w.Absent) == 0 {
+		return fmt.Sprintf("validators [%s] have no data, and are a majority: final blocks may have been lost with their disks. "+
+			"Put the disks back if they exist. Otherwise see 'Most disks are lost' in the runbook", listValidators(w.Empty))
+	}
 	return fmt.Sprintf("waiting for at least %d more of validators [%s] before voting: they may hold final blocks that nobody in touch remembers, "+
 		"since validators [%s] have restarted and cannot show that their disks are current. If the absent ones cannot be brought back, "+
 		"the operators of the restarted ones can run 'kestrel disk trust', which may undo final payments if a disk is old or empty", w.Missing, listValidators(w.Absent), listValidators(w.Unsure))
+}
+
+// describeFirstStart is for a validator that cannot tell a new network from one whose other validators are out of reach.
+func describeFirstStart(w consensus.Wait) string {
+	text := "nobody in touch knows of any block."
+	if len(w.Absent) > 0 {
+		text += fmt.Sprintf(" Waiting for validators [%s] of the genesis.", listValidators(w.Absent))
+	}
+	if len(w.Empty) > 0 {
+		text += fmt.Sprintf(" Validators [%s] have empty disks and no permission to begin a chain. If this network has run before, wait until its present "+
+			"validators are in reach. Only if it has never run, stop these, run 'kestrel disk init' for each, and start them again.", listValidators(w.Empty))
+	}
+	return strings.TrimSuffix(text, ".")
 }
 
 // describeSettledFork says that the validator cannot catch up with the others, and what to do.

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -144,41 +145,76 @@ func (c *Core) sendAppends() {
 // encodeLog returns the store's Raft row: who wrote it, the term, and the terms of the tail.
 // The tail's partial blocks have rows of their own.
 func (c *Core) encodeLog() []byte {
-	tail := c.log.Tail()
-	b := append(appendNumbers(nil, c.Boot, uint64(c.disk.ticket), uint64(c.log.Term()), c.locked().Index), byte(c.rejoin.trust))
-	b = chain.AppendCount(b, len(tail))
-	for _, entry := range tail {
+	saved := savedLog{SyncMarker{c.Boot, c.disk.ticket}, c.log.Term(), c.locked().Index, c.rejoin.trust, c.rejoin.confirmed, c.log.Tail()}
+	return saved.encode()
+}
+
+type savedLog struct {
+	marker    SyncMarker
+	term      chain.Term
+	locked    uint64 // index
+	trust     diskTrust
+	confirmed bool
+	tail      []raftlog.Entry
+}
+
+func (s *savedLog) encode() []byte {
+	b := append(appendNumbers(nil, s.marker.Boot, uint64(s.marker.Ticket), uint64(s.term), s.locked), byte(s.trust))
+	b = chain.AppendCount(chain.AppendBool(b, s.confirmed), len(s.tail))
+	for _, entry := range s.tail {
 		b = appendNumbers(b, uint64(entry.Term))
 	}
 	return b
 }
 
-type savedLog struct {
-	marker SyncMarker
-	term   chain.Term
-	locked uint64 // index
-	trust  diskTrust
-	tail   []raftlog.Entry
-}
-
 func (s *savedLog) Read(d *chain.Decoder) {
 	s.marker = SyncMarker{d.Uint64(), Ticket(d.Uint64())}
-	s.term, s.locked, s.trust = chain.ReadTerm(d), d.Uint64(), diskTrust(d.Uint8())
+	s.term, s.locked, s.trust, s.confirmed = chain.ReadTerm(d), d.Uint64(), diskTrust(d.Uint8()), d.Bool()
 	s.tail = make([]raftlog.Entry, d.Count(1<<20, 8))
 	for i := range s.tail {
 		s.tail[i].Term = chain.ReadTerm(d)
 	}
 }
 
-// load rebuilds the log from the store, to match the replica.
-func (c *Core) load() error {
+// readLog returns the store's Raft row. Blocks without one were copied from a read node, and are like any old copy.
+func readLog(s *store.Store) (*savedLog, error) {
 	saved := new(savedLog)
-	row, err := c.Store.Get(store.Raft, 0)
+	row, err := s.Get(store.Raft, 0)
 	if row != nil {
 		saved, err = chain.Decode[savedLog](row)
+	} else if s.HasRows(store.Headers) {
+		saved.trust = diskUnproven
 	}
 	if err != nil {
-		return fmt.Errorf("%w: the Raft log: %w", store.ErrCorrupt, err)
+		return nil, fmt.Errorf("%w: the Raft log: %w", store.ErrCorrupt, err)
+	}
+	return saved, nil
+}
+
+// ErrDiskUsed is PermitFirstStart's refusal.
+var ErrDiskUsed = errors.New("it has been used on a chain already")
+
+// PermitFirstStart records an operator's word that the network has never run. A validator cannot
+// know that by itself, since a disk that was lost looks the same. It refuses a store that shows otherwise.
+func PermitFirstStart(s *store.Store) error {
+	saved, err := readLog(s)
+	if err != nil {
+		return err
+	}
+	if saved.trust > diskNew || len(saved.tail) > 0 || s.HasRows(store.Headers) || s.HasRows(store.Epochs) {
+		return ErrDiskUsed
+	}
+	saved.trust = diskNew
+	s.Put(store.Raft, 0, saved.encode())
+	s.Commit()
+	return s.Sync()
+}
+
+// load rebuilds the log from the store, to match the replica.
+func (c *Core) load() error {
+	saved, err := readLog(c.Store)
+	if err != nil {
+		return err
 	}
 	locked := &c.Replica.Locked().Header
 	if saved.locked != locked.Index {
@@ -200,7 +236,7 @@ func (c *Core) load() error {
 	}
 	c.log = raftlog.New(c.Network.Voters(), c.Self, saved.term, raftlog.PlaceOf(locked), saved.tail)
 	if c.rejoin.trust = min(saved.trust, diskUnproven); c.Predecessor != nil && saved.marker.covers(c.Predecessor.SyncMarker) {
-		c.rejoin.trust = min(saved.trust, diskProven)
+		c.rejoin.trust, c.rejoin.confirmed = min(saved.trust, diskProven), saved.confirmed
 	}
 	c.disk.written = c.promises()
 	c.disk.durable = c.disk.written

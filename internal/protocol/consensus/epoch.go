@@ -12,8 +12,8 @@ import (
 // A seat is the validator's place in the latest committee.
 //
 // Each epoch has a Raft group of its own, which starts from the epoch's base. A validator enters it as soon as it
-// has the epoch's proof, and never speaks in an earlier one again. It may vote before it has caught up, as any
-// Raft follower may, but it campaigns only with the base locked. So every leader's log extends the base.
+// has the epoch's proof, and never speaks in an earlier one again. It takes part only once it has locked the base.
+// So every leader's log extends the base, and a validator that has been on another chain is never a voter or a witness.
 type seat struct {
 	// keys are all that the operator has given us.
 	keys []chain.PrivateKey
@@ -62,7 +62,7 @@ func (c *Core) takeSeat() {
 
 // distrustDisk makes the validator rejoin, as if it had started on a disk that may be old.
 func (c *Core) distrustDisk() {
-	c.rejoin.trust, c.rejoin.fence, c.own.lane = min(c.rejoin.trust, diskUnproven), 0, nil
+	c.rejoin, c.own.lane = rejoin{bootedAt: c.rejoin.bootedAt, trust: min(c.rejoin.trust, diskUnproven)}, nil
 }
 
 // fitCommittee tells all that counts validators about the latest committee.
@@ -103,16 +103,20 @@ func resized[S ~[]T, T any](list S, length int) S {
 //
 // A validator that has rejoined stays so, and the chain does not pause: finishRejoining has made sure that no
 // later epoch had begun when this process started. That says nothing of a restart, which needs no block.
+// And it took the word of witnesses, who may all have forgotten the same later epochs. So the chain
+// itself must bear it out: we hold the base, or have confirmed a partial block that the base has to descend from.
 func (c *Core) enterEpoch() {
 	committee, start := c.Network.Committee, c.Network.Epoch.FirstRound().Start()
-	if restart := c.Network.LastRestart(); restart != nil && restart.Epoch > c.log.Term().Epoch() {
+	base, restart := &committee.Base, c.Network.LastRestart()
+	holdsBase := c.holds(base.Seq, base.Hash)
+	if restart != nil && restart.Epoch > c.log.Term().Epoch() || !holdsBase && !c.rejoin.confirmed {
 		c.distrustDisk()
 	}
 	if !c.rejoin.done() {
 		c.rejoin.fence = 0
 	}
 	tail := c.log.Tail()
-	if base := &committee.Base; c.holds(base.Seq, base.Hash) {
+	if holdsBase {
 		if base.Seq > c.locked().Seq {
 			c.lock(committee.Proof.Certificate)
 		}

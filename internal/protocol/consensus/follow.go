@@ -69,7 +69,7 @@ func (c *Core) onRaft(from chain.Validator, m *raftMessage) {
 	if m.Kind == raftlog.KindAppend && m.Last().Index <= c.log.Last().Index+2*maxUnlocked {
 		c.noteProgress(m.Last())
 	}
-	if c.rejoin.mayJoin(m.Term.Round()) && c.inbox.park(c.now.Steady, from, m) {
+	if c.hasBase() && c.rejoin.mayJoin(m.Term.Round()) && c.inbox.park(c.now.Steady, from, m) {
 		c.exchange.repairAt = 0
 	}
 }

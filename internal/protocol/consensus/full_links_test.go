@@ -100,7 +100,9 @@ func TestOnFullLinksEveryoneIsToldWhatHasArrivedAfterAGap(t *testing.T) {
 	owner, holder, asker := c.nodes[(int(proposer.Self)+4)%5], c.nodes[(int(proposer.Self)+3)%5], c.nodes[(int(proposer.Self)+2)%5]
 	c.pay(owner)
 	c.run(chain.PartialInterval)
-	c.lose = func(p packet) bool { return p.data[0] == kindSubBlock || p.data[0] == kindWantBodies }
+	c.lose = func(p packet) bool {
+		return p.data[0] == kindSubBlock || p.data[0] == kindRelayed || p.data[0] == kindWantBodies
+	}
 	_, lost := c.pay(owner)
 	c.run(chain.PartialInterval)
 	c.lose = func(p packet) bool { return p.data[0] == kindWantBodies }

@@ -19,6 +19,8 @@ type diskTrust uint8
 const (
 	// diskEmpty means that the validator started without data, and has not caught up since.
 	diskEmpty diskTrust = iota
+	// diskNew means that it is empty, but holds an operator's unused permission for the network's first start.
+	diskNew
 	// diskUnproven means that it started on a disk that may be an old copy, and has not caught up since.
 	diskUnproven
 	// diskProven means that it started on a disk that has forgotten nothing, and has not caught up since.
@@ -66,6 +68,9 @@ type rejoin struct {
 	bootedAt time.Duration
 	trust    diskTrust
 	fence    chain.Round // 0 until enough witnesses have answered
+	// confirmed says that we have counted the votes for a partial block from above the fence, and have forgotten
+	// nothing since. Any epoch that descends from that partial block began within our memory.
+	confirmed bool
 }
 
 func (r *rejoin) done() bool { return r.trust == diskRejoined }
@@ -74,6 +79,7 @@ func (r *rejoin) done() bool { return r.trust == diskRejoined }
 type testimony struct {
 	// count says how many of them have each kind of disk.
 	count [diskRejoined + 1]int
+	total int
 	// round is the highest of their rounds, and last the end of the longest of their logs.
 	round chain.Round
 	last  raftlog.Place
@@ -81,6 +87,7 @@ type testimony struct {
 
 func (t *testimony) add(witness *stance) {
 	t.count[witness.trust]++
+	t.total++
 	t.round = max(t.round, witness.term.Round())
 	if witness.last.Compare(t.last) > 0 {
 		t.last = witness.last
@@ -93,13 +100,17 @@ func (t *testimony) add(witness *stance) {
 // Every majority shares a member with any set that is larger than a minority. But a whole
 // minority of disks may be old, so unproven disks count only beyond that number.
 // With 40 validators, that makes 20 witnesses who are sure, or 39 of any but the empty kind.
-// If everyone answers there is nothing more to learn, which is also how a new network starts.
+// If everyone answers, then so do all who remember, and any disk that is not empty counts.
+// Empty disks never add up to anything: they may be all that is left of a committee which has since grown.
 func (t *testimony) missing(network *chain.Network, countUnproven bool) int {
-	minority := network.Members() - network.Quorum()
-	remember := t.count[diskProven] + t.count[diskRejoined]
-	absent := network.Members() - remember - t.count[diskUnproven] - t.count[diskEmpty]
+	minority := network.Minority()
+	remember, unproven := t.count[diskProven]+t.count[diskRejoined], t.count[diskUnproven]
+	absent := network.Members() - t.total
+	if absent == 0 {
+		return max(minority+1-remember-unproven, 0)
+	}
 	if countUnproven {
-		remember += max(t.count[diskUnproven]-minority, 0)
+		remember += max(unproven-minority, 0)
 	}
 	return min(max(minority+1-remember, 0), absent)
 }
@@ -152,7 +163,33 @@ func (c *Core) witnesses() witnesses {
 	return witnesses{c.Network, c.stances(c.credible()), c.now.Steady}
 }
 
+// knowsOfChain reports whether there is any sign that the chain has begun: an entry in anyone's log, or a later epoch.
+func (c *Core) knowsOfChain() bool {
+	for s := range c.stances(c.roster.others()) {
+		if s.last.Term.Round() > 0 || s.term.Epoch() > 0 { // the origin is of round 0
+			return true
+		}
+	}
+	return c.Network.Epoch > 0
+}
+
+// usePermission settles what a permission for the first start is worth. If every validator of the genesis
+// has one, or has only just used it, there is nothing to forget. If the chain exists, the disk is simply empty.
+func (c *Core) usePermission() {
+	founders, _ := c.rejoin.testimony(c.witnesses(), 0, func(s *stance) bool { return s.trust != diskEmpty })
+	if c.knowsOfChain() {
+		c.rejoin.trust = diskEmpty
+		c.Log.Info("the chain has begun already, so the permission for a first start is void")
+	} else if founders.total == c.Network.Members() {
+		c.rejoin.trust = diskProven
+		c.Log.Info("every validator of the genesis is ready for the first start")
+	}
+}
+
 func (c *Core) findFence() {
+	if c.rejoin.trust == diskNew {
+		c.usePermission()
+	}
 	if c.rejoin.fence == 0 && c.rejoin.findFence(c.witnesses()) {
 		c.Log.Info("catching up before voting", "from_round", c.rejoin.fence, "locked", c.locked().Seq)
 	}
@@ -179,7 +216,15 @@ func (c *Core) finishRejoining() {
 }
 
 // TrustDisk takes an operator's word that the disk has forgotten nothing. If it has, final blocks may be undone.
-func (c *Core) TrustDisk() { c.rejoin.trust = max(c.rejoin.trust, diskProven) }
+func (c *Core) TrustDisk() {
+	switch {
+	case c.locked().Seq == 0: // that word could begin a second chain
+	case len(c.waitingFor().Absent) == 0: // this is enough, and the chain then goes on from the longest log of all
+		c.rejoin.trust = max(c.rejoin.trust, diskUnproven)
+	default:
+		c.rejoin.trust = max(c.rejoin.trust, diskProven)
+	}
+}
 
 // A Wait describes what keeps a validator that has started from voting.
 type Wait struct {
@@ -188,6 +233,10 @@ type Wait struct {
 	// Absent are the validators that are not in touch. Unsure are those,
 	// perhaps with this one, that have restarted and cannot show that their disks are current.
 	Absent, Unsure []chain.Validator
+	// Empty are those of Unsure that have no data at all, nor a permission for the first start.
+	Empty []chain.Validator
+	// NoChain says that nobody in touch knows of any block.
+	NoChain bool
 }
 
 // LacksMajority reports whether too few validators are in touch for the chain to run, whatever their disks hold.
@@ -203,11 +252,19 @@ func (c *Core) waitingFor() (wait Wait) {
 	if _, wait.Missing = c.rejoin.testimony(c.witnesses(), 0, anyWitness); wait.Missing == 0 {
 		return Wait{}
 	}
+	wait.NoChain = !c.knowsOfChain()
 	for _, v := range c.Network.Voters() {
-		switch p := &c.roster.peers[v]; {
-		case v != c.Self && !p.Live:
+		trust := c.roster.peers[v].trust
+		if v == c.Self {
+			trust = c.rejoin.trust
+		}
+		switch {
+		case v != c.Self && !c.roster.peers[v].Live:
 			wait.Absent = append(wait.Absent, v)
-		case v != c.Self && p.trust < diskProven, v == c.Self && c.rejoin.trust < diskProven:
+		case trust == diskEmpty:
+			wait.Empty = append(wait.Empty, v)
+			fallthrough
+		case trust < diskProven:
 			wait.Unsure = append(wait.Unsure, v)
 		}
 	}

@@ -132,14 +132,18 @@ func TestHowManyWitnessesFortyValidatorsNeed(t *testing.T) {
 		{proven: 20},
 		{proven: 2, rejoined: 19},
 		{unproven: 39},
-		{empty: 40},
+		{empty: 19, unproven: 21},
+		{empty: 20, unproven: 20},
+		{empty: 21, unproven: 19, missing: 1},
+		{empty: 40, missing: 20},
 		{unproven: 38, missing: 1},
 		{unproven: 6, rejoined: 19, missing: 1},
 		{unproven: 19, rejoined: 19, missing: 1},
 		{unproven: 21, missing: 18},
 		{empty: 30, unproven: 5, missing: 5},
 	} {
-		witnesses := testimony{count: [...]int{test.empty, test.unproven, test.proven, test.rejoined}}
+		witnesses := testimony{count: [...]int{diskEmpty: test.empty, diskUnproven: test.unproven, diskProven: test.proven, diskRejoined: test.rejoined}}
+		witnesses.total = test.empty + test.unproven + test.proven + test.rejoined
 		if missing := witnesses.missing(network, true); missing != test.missing {
 			t.Errorf("%+v: %d are missing", test, missing)
 		}

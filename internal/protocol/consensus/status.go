@@ -171,7 +171,11 @@ func (c *Core) reviewPeers() {
 }
 
 func (c *Core) stance() stance {
-	return stance{promises: c.disk.durable, fence: c.rejoin.fence, stalled: c.stalled(), fit: c.fit()}
+	s := stance{promises: c.disk.durable, fence: c.rejoin.fence, stalled: c.stalled(), fit: c.fit()}
+	if !c.hasBase() { // what we remember may be of another chain
+		s.trust, s.fence, s.fit = diskEmpty, 0, false
+	}
+	return s
 }
 
 // statusInterval is short during a failover, which waits for statuses and has no votes to repeat them.

@@ -113,6 +113,7 @@ func (c *Core) certify(ballot chain.Ballot) {
 	if err == nil {
 		c.lock(certificate)
 		c.fetcher.LockedByVotes(c.now.Steady)
+		c.rejoin.confirmed = c.rejoin.confirmed || c.caughtUp()
 		return
 	}
 	digest := ballot.Digest(c.Network.ID)

@@ -24,6 +24,7 @@ const (
 	rowsName        = "rows"
 	volumesName     = "volumes"
 	checkpointsName = "checkpoints"
+	asidePattern    = "damaged-*"
 )
 
 // Open opens a data folder, or makes a new one, for this process alone.
@@ -84,7 +85,7 @@ func SetAside(dir string) (string, error) {
 		return "", err
 	}
 	defer lock.Close()
-	aside, err := os.MkdirTemp(dir, "damaged-")
+	aside, err := os.MkdirTemp(dir, asidePattern)
 	if err != nil {
 		return "", err
 	}
@@ -95,6 +96,12 @@ func SetAside(dir string) (string, error) {
 		}
 	}
 	return aside, fsync.Folder(dir)
+}
+
+// HasSetAside reports whether a data folder holds anything that SetAside has moved.
+func HasSetAside(dir string) bool {
+	found, _ := fs.Glob(os.DirFS(dir), asidePattern)
+	return len(found) > 0
 }
 
 func lockFolder(dir string) (*flock.Flock, error) {

@@ -113,6 +113,12 @@ func (s *Store) BoundsUpTo(t Table, atMost uint64) (first, last uint64, ok bool)
 	return first, last, ok && err == nil
 }
 
+// HasRows reports whether a table has any committed row.
+func (s *Store) HasRows(t Table) bool {
+	_, _, ok := s.Bounds(t)
+	return ok
+}
+
 func (s *Store) committed(key Key) (value []byte, err error) {
 	err = s.use("read", func() error {
 		value, err = s.engine.Get(key)

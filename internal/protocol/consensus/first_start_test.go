@@ -1,0 +1,190 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/state/store"
+)
+
+// grow adds validators by one act each, and waits until each votes.
+func (c *cluster) grow(size int) {
+	c.t.Helper()
+	for len(c.nodes) < size {
+		v, key, epoch := chain.Validator(len(c.nodes)), c.NewValidatorKey(), c.nodes[0].Network.Epoch+1
+		c.expect(c.propose(c.nodes[0], 1, chain.Edit{Kind: chain.AddValidator, Validator: v, Key: key.Public(), Address: "h:1"}) == nil, "the act was refused")
+		c.lose = func(p packet) bool { return p.to >= v }
+		c.untilEpoch(epoch)
+		memory := new(store.Memory)
+		c.check(c.open(store.New(memory)).Learn(c.nodes[0].Network.ProofsAfter(0)...))
+		c.ValidatorKeys, c.nodes, c.lose = append(c.ValidatorKeys[:v:v], key), append(c.nodes, nil), nil
+		c.start(v, memory)
+		c.expectProgress()
+	}
+}
+
+func (c *cluster) expectNoChain(nodes ...*node) {
+	c.t.Helper()
+	c.run(5 * time.Second)
+	for _, n := range nodes {
+		c.expect(n.log.Last().Term.Round() == 0 && !n.rejoin.done(), "validator %d has begun a chain", n.Self)
+	}
+}
+
+func TestAChainBeginsOnlyWhenEveryFounderHasPermission(t *testing.T) {
+	for _, size := range []int{1, 2, 4, 5} {
+		c := unstartedCluster(t, size)
+		last := chain.Validator(size - 1)
+		for v := range last {
+			c.start(v, c.preparedDisk())
+		}
+		forgotten := c.start(last, new(store.Memory))
+		forgotten.TrustDisk()
+		c.expectNoChain(c.nodes...)
+		for _, n := range c.nodes {
+			wait := n.View().Wait
+			c.expect(wait.Missing > 0 && wait.NoChain && slices.Equal(wait.Empty, []chain.Validator{last}), "of %d, validator %d waits for %+v", size, n.Self, wait)
+		}
+
+		c.check(PermitFirstStart(forgotten.Store))
+		prepared := c.restart(forgotten)
+		prepared.paused = true
+		c.expectNoChain(c.nodes...)
+		prepared.paused = false
+		c.expectProgress()
+		for _, n := range c.nodes {
+			c.expect(errors.Is(PermitFirstStart(n.Store), ErrDiskUsed), "a disk that has been used was prepared again")
+		}
+	}
+}
+
+// The founders use their permissions at different moments, and any of them may stop in between.
+func TestAFirstStartSurvivesARebootAtAnyMoment(t *testing.T) {
+	for after := time.Duration(0); after < time.Second; after += after/4 + tick {
+		for _, rebooted := range []int{1, 2, 3} {
+			c := unstartedCluster(t, 3)
+			for v := range chain.Validator(3) {
+				c.start(v, c.preparedDisk()).delay = time.Duration(v) * 10 * time.Millisecond
+			}
+			c.run(after)
+			for _, n := range c.nodes[:rebooted] {
+				c.restart(n)
+			}
+			c.expectProgress()
+		}
+	}
+}
+
+func TestASignOfTheChainVoidsThePermissionForGood(t *testing.T) {
+	c := newCluster(t, 3)
+	c.lose = func(p packet) bool { return p.from == 0 || p.to == 0 && p.data[0] != kindStatus }
+	mistaken := c.start(0, c.preparedDisk())
+	c.run(time.Second)
+
+	c.lose = nil
+	c.restart(mistaken)
+	c.start(1, c.preparedDisk())
+	c.start(2, c.preparedDisk())
+	c.wire = nil
+	c.expectNoChain(c.nodes...)
+}
+
+func TestAMajorityOfEmptyDisksNeverGoesOnByItself(t *testing.T) {
+	c := newCluster(t, 3)
+	c.isolate(c.nodes[2])
+	c.expectProgress(c.nodes[:2]...)
+	c.start(0, new(store.Memory))
+	c.start(1, new(store.Memory))
+	c.lose, c.wire = nil, nil
+	c.expectHalt(c.nodes[:2]...)
+	wait := c.nodes[0].View().Wait
+	c.expect(wait.Missing == 1 && !wait.NoChain && slices.Equal(wait.Empty, []chain.Validator{0, 1}), "it waits for %+v", wait)
+
+	c.allowForks = true // the operator accepts the loss of what only those disks held
+	c.nodes[0].TrustDisk()
+	c.expectProgress()
+}
+
+// The validators of the genesis have become a minority. With one more they finalize a payment, and then forget everything while cut off.
+// Whatever they do among themselves, they must not help those who never saw the payment to go on without it.
+func TestFoundersThatForgetUndoNothing(t *testing.T) {
+	prepared := func(c *cluster, _ *store.Memory) *store.Memory { return c.preparedDisk() }
+	backup := func(_ *cluster, backup *store.Memory) *store.Memory { return backup }
+	rejoined := func(n *node) bool { return n.rejoin.done() }
+	voting := func(n *node) bool { return n.View().Voting }
+	for name, test := range map[string]struct {
+		disk func(*cluster, *store.Memory) *store.Memory
+		// They hear of the present epoch once they have all come this far, or else have stood still for a while.
+		reached        func(*node) bool
+		restartProcess bool
+	}{
+		"empty disks":                               {disk: func(*cluster, *store.Memory) *store.Memory { return new(store.Memory) }},
+		"prepared again, before a lock":             {disk: prepared, reached: rejoined},
+		"prepared again, and restarted":             {disk: prepared, reached: rejoined, restartProcess: true},
+		"prepared again, with a chain of their own": {disk: prepared, reached: voting},
+		"backups, before a lock":                    {disk: backup, reached: rejoined},
+		"backups, with a chain of their own":        {disk: backup, reached: voting},
+	} {
+		for _, size := range []int{1, 2, 3} {
+			t.Run(fmt.Sprint(name, "/", size), func(t *testing.T) {
+				t.Parallel()
+				c := newCluster(t, size)
+				var backups []*store.Memory
+				for _, n := range c.nodes {
+					backups = append(backups, n.memory.Clone())
+				}
+				c.run(3 * time.Second) // so that a chain of their own is shorter than epoch 0
+				c.grow(2*size + 1)
+				founders, knower, unaware := c.nodes[:size], c.nodes[size], c.nodes[size+1:]
+				c.isolate(unaware...)
+				c.run(2 * time.Second)
+				id, acceptance := c.pay(knower)
+				c.expectVerdict([]*node{knower}, id, acceptance, api.StateFinal)
+
+				knower.paused, c.allowForks, c.wire = true, true, nil
+				for v := range founders {
+					c.start(chain.Validator(v), test.disk(c, backups[v]))
+				}
+				if c.isolate(founders...); test.reached == nil {
+					c.expectNoChain(founders...)
+				} else {
+					c.until("the founders have found each other", func() bool {
+						return !slices.ContainsFunc(founders, func(n *node) bool { return !test.reached(n) })
+					})
+				}
+				for _, n := range founders {
+					if test.restartProcess {
+						c.advance(n)
+						n = c.restartProcess(n)
+					}
+					c.check(n.Replica.Learn(knower.Network.ProofsAfter(0)...))
+				}
+				c.lose = nil
+				c.run(5 * time.Second)
+				for _, n := range unaware {
+					c.expect(n.locked().Seq < knower.locked().Seq, "validator %d went on without the only one that remembers", n.Self)
+				}
+
+				knower.paused = false
+				c.expectProgress(c.nodes[size:]...)
+				c.expectVerdict(c.nodes[size:], id, acceptance, api.StateFinal)
+			})
+		}
+	}
+}
+
+func TestAnActCannotAddAMajorityOfEmptyDisks(t *testing.T) {
+	c := newCluster(t, 2)
+	var edits []chain.Edit
+	for v := range chain.Validator(3) {
+		edits = append(edits, chain.Edit{Kind: chain.AddValidator, Validator: 2 + v, Key: c.NewValidatorKey().Public(), Address: "h:1"})
+		change := chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: 1, Edits: edits}}
+		_, err := change.Seats(c.nodes[0].Network.Committee)
+		c.expect((err == nil) == (len(edits) <= 2), "adding %d to 2 gives %v", len(edits), err)
+	}
+}
