@@ -152,7 +152,7 @@ class Customers {
         break;
       case 4: // Payments that only look right, and then the customer leaves.
         await this.#pay(this.unasked, key, { ...request, amount: "1" });
-        await this.#pay(this.unasked, key, { ...request, salt: "0x0000000000000001" });
+        await this.#pay(this.unasked, key, { ...request, salt: "0x0100000000000001" });
         return this.#pay(this.unasked, key, { ...request, reference: `no order ${number}` });
     }
     await this.#payUntilTold(order, key);
