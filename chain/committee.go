@@ -261,14 +261,31 @@ func (e *NewEpoch) Read(d *Decoder) {
 }
 
 // SetValidators is the Change that ends an epoch, with the block that it executes in.
-type SetValidators struct{ NewEpoch }
+type SetValidators struct {
+	NewEpoch
+	// AllowHalt has a lane take the act whatever its [Readiness]. Execution ignores it.
+	AllowHalt bool
+}
+
+// Append implements Change.
+func (c *SetValidators) Append(b []byte) []byte { return AppendBool(c.NewEpoch.Append(b), c.AllowHalt) }
+
+// Read implements Change.
+func (c *SetValidators) Read(d *Decoder) {
+	c.NewEpoch.Read(d)
+	c.AllowHalt = d.Bool()
+}
 
 // Subject implements Change.
 func (*SetValidators) Subject() string { return "validators" }
 
 // Describe implements Change.
 func (c *SetValidators) Describe(string) string {
-	return fmt.Sprintf("Change the validators of the running chain, and so begin epoch %d:%s", c.Epoch, c.describeEdits("Every other validator stays as it is."))
+	text := fmt.Sprintf("Change the validators of the running chain, and so begin epoch %d:%s", c.Epoch, c.describeEdits("Every other validator stays as it is."))
+	if c.AllowHalt {
+		text += "\n  DO THIS EVEN IF NO MAJORITY OF THE NEW VALIDATORS IS READY. The chain then halts until one is."
+	}
+	return text
 }
 
 // Seats is like [NewEpoch.Seats], with the rules that keep a running chain going.

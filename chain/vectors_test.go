@@ -74,7 +74,7 @@ func (s *sample) epochVectors() object {
 		return act
 	}
 	succession := []*Act{approved(&SetOperators{Operators: []PublicKey{successor.Public()}}, sampleOperator)}
-	change := approved(&SetValidators{NewEpoch{Epoch: 1, Protocol: FirstProtocol, Succession: SuccessionHash(succession), Edits: []Edit{
+	change := approved(&SetValidators{NewEpoch: NewEpoch{Epoch: 1, Protocol: FirstProtocol, Succession: SuccessionHash(succession), Edits: []Edit{
 		{Kind: RemoveValidator, Validator: 0},
 		{Kind: RekeyValidator, Validator: 1, Key: NewKey(seed(5)).Public()},
 		{Kind: MoveValidator, Validator: 2, Address: "v2.example.com:7500"},

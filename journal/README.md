@@ -69,6 +69,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [sqlite-checkpoints](sqlite-checkpoints.md) | A second connection copies SQLite's log into the database, so that no commit holds up the webhooks. |
 | [explorer](explorer.md) | The index serves the explorer, and moving lists hold still under the pointer. |
 | [epochs](epochs.md) | The validators change without a pause, and an old disk cannot forget what it promised in the next epoch. |
+| [retired-keys](retired-keys.md) | A validator without a seat still hands over history, and a change that would halt the chain is refused. |
 | **Speed** | |
 | [one-machine](one-machine.md) | Forty validators on 32 cores. |
 | [datagrams](datagrams.md) | Validators exchange SRTP datagrams with adaptive parity beside TCP, and not QUIC's. |

@@ -74,7 +74,7 @@ func (a Act) change() Bytes {
 	for _, seat := range slices.Sorted(maps.Keys(a.Keys)) {
 		change += u8(changeKey) + u8(seat) + a.Keys[seat]
 	}
-	return change
+	return change + u8(0) // it allows no halt
 }
 
 // Sign encodes the act with the keys' signatures.
@@ -119,6 +119,7 @@ func (d *decoder) act(chain Bytes) Act {
 			seat := int(d.number(1))
 			a.Keys[seat] = d.take(32)
 		}
+		d.take(1)
 	default:
 		d.failed = true
 	}

@@ -63,11 +63,13 @@ func (f *editFlags) newEpoch(number chain.Epoch, previous *chain.Committee) (cha
 
 type draftValidatorsCommand struct {
 	editFlags
+	AllowHalt bool `help:"Make the change even if no majority of the new validators is ready, so that the chain halts until one is. Every signer is shown this."`
 	draftFlags
 }
 
 func (*draftValidatorsCommand) Help() string {
-	return "A validator that gets a new key must hold it before the act is submitted: save it beside the old one as KEYFILE.next. 'kestrel validators' lists the present ones."
+	return "A validator that gets a new key must hold it before the act is submitted: save it beside the old one as KEYFILE.next. 'kestrel validators' lists the present ones. " +
+		"Name every validator with --node, to be warned of those that are not ready. The act is refused while no majority is."
 }
 
 func (c *draftValidatorsCommand) Run(ctx context.Context, out io.Writer) error {
@@ -77,7 +79,7 @@ func (c *draftValidatorsCommand) Run(ctx context.Context, out io.Writer) error {
 	}
 	defer connected.Close()
 	committee := connected.Network().Committee
-	change := new(chain.SetValidators)
+	change := &chain.SetValidators{AllowHalt: c.AllowHalt}
 	if change.NewEpoch, err = c.newEpoch(committee.Epoch+1, committee); err == nil {
 		_, err = change.Seats(committee)
 	}
@@ -87,7 +89,29 @@ func (c *draftValidatorsCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return exitError{err, exitUsage}
 	}
-	return c.draft(ctx, out, change)
+	if err := c.draft(ctx, out, change); err != nil {
+		return err
+	}
+	return warnOfUnready(out, change, committee, c.askAll(ctx))
+}
+
+// warnOfUnready goes by the nodes' own statuses. It only warns, because validators may get ready while the act is being signed.
+func warnOfUnready(out io.Writer, change *chain.SetValidators, committee *chain.Committee, reports []nodeReport) error {
+	readiness, err := change.Readiness(committee, func(v chain.Validator, key chain.PublicKey) bool {
+		return slices.ContainsFunc(reports, func(r nodeReport) bool {
+			runs := r.Status != nil && r.Voting && !r.AsOf.Stale && r.Key != nil && *r.Key == committee.Key(v)
+			return runs && (*r.Key == key || r.NextKey != nil && *r.NextKey == key)
+		})
+	})
+	if err != nil || readiness.Majority() {
+		return err
+	}
+	consequence := "The act will be refused unless enough are ready when it is submitted."
+	if change.AllowHalt || readiness.Acceptable() {
+		consequence = "The chain will halt until enough are ready, and for good if a key or an address is wrong."
+	}
+	_, err = fmt.Fprintf(out, "\nWARNING: among the nodes that --node names, %v.\n%s\n", readiness, consequence)
+	return err
 }
 
 type draftRestartCommand struct {

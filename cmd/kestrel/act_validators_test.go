@@ -1,14 +1,17 @@
 package main
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/actfile"
+	"kestrel/internal/state/keyfile"
 	"kestrel/internal/state/replica"
 )
 
@@ -36,4 +39,45 @@ func TestADraftedRestartDoesNotGiveRemovedKeysTheirSeatsBack(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestADraftWarnsWhenNoMajorityIsReadyAndShowsAnOverride(t *testing.T) {
+	w := newWallet(t)
+	for len(w.Nodes) < rpctest.Lanes {
+		w.Serve(w.NewNode(replica.Options{}), rpc.Limits{})
+	}
+	w.Run()
+	for v, node := range w.Nodes {
+		node.SetKeys(w.ValidatorKeys[v].Public(), nil)
+	}
+	one, two := w.Rekey(1).Key, w.Rekey(2).Key
+	draft := func(flags, pattern string) string {
+		line := fmt.Sprintf("act draft validators --rekey 1=%#x --rekey 2=%#x --out %s/act --node %s %s", one[:], two[:], t.TempDir(), strings.Join(w.URLs(), ","), flags)
+		return w.expectOf(strings.Fields(line), 0, pattern)
+	}
+	draft("", "WARNING.*only 2 of the next 4.*validator 1 has not loaded its new key.*will be refused")
+	draft("--allow-halt", "EVEN IF NO MAJORITY.*WARNING.*will halt")
+	w.Nodes[1].SetKeys(w.ValidatorKeys[1].Public(), &one)
+	if text := draft("", ""); strings.Contains(text, "WARNING") || strings.Contains(text, "EVEN IF") {
+		t.Errorf("with a majority ready, the draft says:\n%s", text)
+	}
+}
+
+func TestAKeyIsRetiredOnlyOnceItsValidatorUsesTheNext(t *testing.T) {
+	w := newWallet(t)
+	next := w.NewValidatorKey()
+	if err := keyfile.Save(keyfile.Next(w.key), next); err != nil {
+		t.Fatal(err)
+	}
+	expectKey := func(want chain.PrivateKey) {
+		if got, err := keyfile.Load(w.key); err != nil || got.Public() != want.Public() {
+			t.Fatalf("the key file has another key: %v", err)
+		}
+	}
+	w.Nodes[0].SetKeys(w.AccountKeys[0].Public(), new(next.Public()))
+	w.expect("key retire KEY", exitStale, "^$")
+	expectKey(w.AccountKeys[0])
+	w.Nodes[0].SetKeys(next.Public(), nil)
+	w.expect("key retire KEY", 0, "now holds")
+	expectKey(next)
 }

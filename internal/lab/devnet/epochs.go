@@ -106,7 +106,8 @@ func (n *Network) nextKey(c *client.Client, node *Node) chain.PrivateKey {
 
 func (n *Network) changeValidators(ctx context.Context, c *client.Client, edits []chain.Edit) error {
 	network := c.Network()
-	act, err := c.Draft(ctx, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: network.Epoch + 1, Protocol: network.Protocol, Edits: edits}}, time.Hour)
+	// A scenario's change happens when it is due, whatever other faults are under way.
+	act, err := c.Draft(ctx, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: network.Epoch + 1, Protocol: network.Protocol, Edits: edits}, AllowHalt: true}, time.Hour)
 	if err != nil {
 		return err
 	}

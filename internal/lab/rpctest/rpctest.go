@@ -180,6 +180,13 @@ func (n *Node) SetHealth(caughtUp, stale bool) {
 	n.health.CaughtUp, n.health.Stale = caughtUp, stale
 }
 
+// SetKeys makes the node report that it votes with one key, and has loaded another unless that is nil.
+func (n *Node) SetKeys(key chain.PublicKey, next *chain.PublicKey) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.health.Voting, n.health.Key, n.health.NextKey = true, &key, next
+}
+
 // Health implements rpc.Node.
 func (n *Node) Health() rpc.Health {
 	n.mu.Lock()

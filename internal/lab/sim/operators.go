@@ -120,7 +120,7 @@ func (o *operators) draft() {
 	if w.weather == stormy {
 		edits = pick(w.dice, 1, 1, 2, w.size)
 	}
-	set := &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: c.next.epoch, Protocol: chain.FirstProtocol}}
+	set := &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: c.next.epoch, Protocol: chain.FirstProtocol}, AllowHalt: true} // keys and machines may come late
 	for _, v := range w.group(pick(w.dice, w.validators...), edits) {
 		set.Edits = append(set.Edits, o.edit(c, v)...)
 	}

@@ -48,7 +48,7 @@ func (n *network) changeValidators(via int, edits ...chain.Edit) {
 	ctx, cancel := context.WithTimeout(n.t.Context(), patience)
 	defer cancel()
 	n.Slot = chain.SlotAt(time.Now())
-	act := n.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: chain.FirstProtocol, Edits: edits}})
+	act := n.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: chain.FirstProtocol, Edits: edits}, AllowHalt: true})
 	c := must(client.Connect(ctx, client.Config{URLs: []string{n.members[via].url}, Patience: patience}))
 	defer c.Close()
 	go func() { _, _ = c.Submit(ctx, act) }() // The chain may stop before it has answered.

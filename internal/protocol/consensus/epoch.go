@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"kestrel/api"
@@ -22,9 +23,25 @@ type seat struct {
 	asker catchup.EpochAsker
 }
 
+// A fingerprint is the start of a key, and never 0. It is enough to catch a mistake, and keeps statuses short.
+type fingerprint uint32
+
+func fingerprintOf(key chain.PublicKey) fingerprint {
+	return fingerprint(binary.BigEndian.Uint32(key[:])) | 1
+}
+
+// nextKey returns the fingerprint of the key that we were given last, or 0 if that is the one in use.
+// Only the last counts, because a process that is started again finds no other.
+func (s *seat) nextKey(inUse chain.PrivateKey) fingerprint {
+	if last := s.keys[len(s.keys)-1].Public(); last != inUse.Public() {
+		return fingerprintOf(last)
+	}
+	return 0
+}
+
 // AddKey gives the validator a key, which it uses whenever the committee names that for its seat.
 func (c *Core) AddKey(key chain.PrivateKey) {
-	c.seat.keys = append(c.seat.keys, key)
+	c.seat.keys, c.gossip.news = append(c.seat.keys, key), true
 	c.followEpoch()
 	c.takeSeat()
 }
@@ -151,11 +168,32 @@ func (c *Core) losesSeat() bool {
 	return ending != nil && ending.Epoch > c.Network.Epoch && ending.Touches(c.Self, chain.RemoveValidator)
 }
 
-// refuseEarlyProtocol refuses an act that would switch the protocol before enough validators can follow.
-// Execution cannot know that, so a lane whose owner ignores this rule could still stop the chain, with the operators' signatures.
-func (c *Core) refuseEarlyProtocol(act *chain.Act) *api.Error {
+// refuseChange refuses an act that the validators are not ready for, as far as their statuses show.
+// Execution cannot know that, so a lane whose owner ignores these rules could still stop the chain, with the operators' signatures.
+func (c *Core) refuseChange(act *chain.Act) *api.Error {
 	change, ok := act.Change.(*chain.SetValidators)
-	if !ok || change.Protocol <= c.Network.Protocol {
+	if !ok || c.Replica.Head().Governance().Ending(c.Network.Epoch) != nil {
+		return nil // if the epoch is ending, the lane says what is wrong
+	}
+	if refusal := c.refuseEarlyProtocol(change); refusal != nil || change.AllowHalt {
+		return refusal
+	}
+	readiness, err := change.Readiness(c.Network.Committee, func(v chain.Validator, key chain.PublicKey) bool {
+		p := &c.roster.peers[v]
+		runs, next := p.Live && p.trust == diskRejoined && p.locked+catchup.RaftReach >= c.locked().Seq, p.nextKey
+		if v == c.Self {
+			runs, next = true, c.seat.nextKey(c.Key)
+		}
+		return runs && (key == c.Network.Key(v) || fingerprintOf(key) == next)
+	})
+	if err != nil || readiness.Acceptable() {
+		return nil
+	}
+	return api.Refusef(api.CodeActNotAllowed, "it would halt the chain: %v. Submit it again once they are ready, or draft it with --allow-halt", readiness)
+}
+
+func (c *Core) refuseEarlyProtocol(change *chain.SetValidators) *api.Error {
+	if change.Protocol <= c.Network.Protocol {
 		return nil
 	}
 	var lacking []int

@@ -12,10 +12,13 @@ import (
 	"kestrel/internal/state/store"
 )
 
-// propose has a validator's lane take the operators' decision on the next epoch.
+// propose has a validator's lane take the operators' decision on the next epoch, whether or not its validators are ready.
 func (c *cluster) propose(n *node, protocol chain.Protocol, edits ...chain.Edit) *api.Error {
+	return c.offer(n, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: n.Network.Epoch + 1, Protocol: protocol, Edits: edits}, AllowHalt: true})
+}
+
+func (c *cluster) offer(n *node, change *chain.SetValidators) *api.Error {
 	c.Slot = c.slot()
-	change := &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: n.Network.Epoch + 1, Protocol: protocol, Edits: edits}}
 	payment := c.Wrap(c.Act(n.Replica.Head().Governance().Version(change.Subject()), change))
 	payment.Lane = n.Self
 	_, refusal := n.Admit(payment)

@@ -26,6 +26,8 @@ type status struct {
 	echo   echo
 	// protocol is the highest version that the sender's build implements.
 	protocol chain.Protocol
+	// nextKey is that of a key which the sender has loaded and does not use yet, or 0.
+	nextKey fingerprint
 }
 
 // A stance is the part of a status that others act on.
@@ -84,7 +86,7 @@ func (e *echo) ahead(lane chain.Validator, mark chain.Mark) (subBlocks int, told
 // encode leaves out the echo. Every validator sends about 400 statuses a second, so the numbers are packed.
 func (s *status) encode() []byte {
 	b := appendVarints(appendNumbers([]byte{kindStatus}, s.Boot), micros(s.SentAt), micros(s.Reach),
-		uint64(s.term), uint64(s.last.Term), s.last.Index, uint64(s.fence), s.locked, uint64(s.protocol))
+		uint64(s.term), uint64(s.last.Term), s.last.Index, uint64(s.fence), s.locked, uint64(s.protocol), uint64(s.nextKey))
 	b = chain.AppendBool(chain.AppendBool(append(s.lane.append(b), byte(s.trust)), s.stalled), s.fit)
 	b = append(s.load.Append(s.Clock.Append(b)), byte(len(s.votes)))
 	for _, vote := range s.votes {
@@ -105,7 +107,8 @@ func (e echo) append(b []byte) []byte {
 func (s *status) Read(d *chain.Decoder) {
 	s.Boot, s.SentAt, s.Reach = d.Uint64(), readMicros(d), readMicros(d)
 	s.term, s.last = readTerm(d), raftlog.Place{Term: readTerm(d), Index: d.Uvarint()}
-	s.fence, s.locked, s.protocol, s.lane = chain.Round(d.Uvarint()), d.Uvarint(), chain.Protocol(d.Uvarint()), readLaneEnd(d)
+	s.fence, s.locked, s.protocol = chain.Round(d.Uvarint()), d.Uvarint(), chain.Protocol(d.Uvarint())
+	s.nextKey, s.lane = fingerprint(d.Uvarint()), readLaneEnd(d)
 	s.trust, s.stalled, s.fit = diskTrust(d.Uint8()), d.Bool(), d.Bool()
 	s.Clock.Read(d)
 	s.load.Read(d)
@@ -195,7 +198,7 @@ func (c *Core) tellPeers() {
 	c.gossip.toldLoad = c.loads.own
 	body := slices.Clip((&status{
 		Heartbeat: membership.Heartbeat{Boot: c.Boot, SentAt: c.now.Steady, Clock: c.clock.Report(c.now, c.timeFloor()), Reach: c.roster.Reach},
-		stance:    stance, locked: c.locked().Seq, protocol: c.Replica.Protocol(),
+		stance:    stance, locked: c.locked().Seq, protocol: c.Replica.Protocol(), nextKey: c.seat.nextKey(c.Key),
 		lane: c.own.announced(chain.SlotAt(c.chainTime())), load: c.loads.own, votes: c.ownVotes(),
 	}).encode())
 	c.gossip.untoldVotes = 0

@@ -21,7 +21,7 @@ import (
 )
 
 // version changes whenever validators of two builds could misread each other.
-const version = 6
+const version = 7
 
 // dialRoundTrips counts those of TCP, TLS and the hello.
 const dialRoundTrips = 3

@@ -116,6 +116,7 @@ function nextCommittee(before: Network, proof: EpochProof): Committee {
     holds = verifyAnchor(before, proof).level !== "provisional" && after.hash === base.hash && epoch > previous.epoch;
     holds &&= bare && proof.headers.length === 1;
   } else {
+    reader.number(1); // Whether it allows a halt was for the lane to check.
     const receipt: Execution = plainActReceipt(proof.act, proof.lane, proof.expiry);
     const endsBlock = base.closes && base.block === proof.headers[0]!.block;
     holds = reader.code === Code.validators && verifyReceipt(before, receipt, proof) === "final";
