@@ -1,5 +1,6 @@
 /*
- * Rejoining on an old disk, together with one change of epoch. README.md says what is left out.
+ * The first start, and rejoining on an old or an empty disk, together with one change of epoch.
+ * README.md says what is left out.
  *
  * Each validator is a process. Messages are never lost or withdrawn, but nobody has to act on one,
  * which covers every delay and partition. The one property is asserted in lock(): all locked blocks
@@ -10,13 +11,24 @@
  *   OLD_ROUNDS         the first epoch has rounds 0 to this
  *   NEW_ROUNDS         how many rounds the second has
  *   CHANGE_BY          the last round whose leader may propose the change
- *   FAULTY, FAULTS     whose disks may be restored, as a bit mask, and how often in all
+ *   FAULTY, FAULTS     whose disks may be lost, as a bit mask, and how often in all
+ *   DISK               what takes a lost disk's place: OLD, EMPTY, or PREPARED for an empty one that is wrongly
+ *                      prepared for a first start. With OLD the chain is running already, and otherwise it has yet to start.
  * and any of these to put a known mistake back:
  *   FIRST_RULE         assume that only an eighth of the disks are old, as commit 2e989bc did
  *   NO_LOG_CHECK       let a restarted validator support a candidate by its own log alone
  *   FINISH_AFTER_BASE  finish rejoining in an epoch that may have ended before the restart
  *   KEEP_FENCE         carry the fence of an unfinished rejoining into the next epoch
+ *   ALL_ANSWER         go on if everyone answers, whatever their disks hold, as commit 7961096 did
+ *   PERMIT_PROVES      take a disk for proven once it has used its permission for a first start
+ *   ALWAYS_CARRY       stay rejoined in the next epoch without having confirmed anything
+ *   BASE_CARRIES       stay rejoined in the next epoch if one holds its base, however that came
+ *   NO_BASE_NEEDED     be a witness and a voter in an epoch without having locked its base
  */
+
+#define OLD      0
+#define EMPTY    1
+#define PREPARED 2
 
 #define N      5
 #define FIRST  (OLD_ROUNDS + 1) /* the second epoch's first round */
@@ -38,28 +50,58 @@
 byte round[N], tip[N];
 /* In its memory: its fence, or 0 while it has none. Those in the set have rejoined. */
 byte fence[N], rejoined;
+/* Of those that have not: whose disks are empty, which of these hold the permission for a first start, and whose are proven. */
+byte blank, prepared, proven;
+/* Who has seen a lock form by votes from above its fence. */
+byte confirmed;
 
 /* What has been said. Signed messages outlive their sender's disk. */
-byte opened[2];      /* each epoch's latest open round */
-byte blocks[ROUNDS]; /* the blocks in each round's leader's log, each named by the round that made it; 0 if it had no leader */
+byte opened[2];       /* each epoch's latest open round */
+short blocks[ROUNDS]; /* the blocks in each round's leader's log, each named by the round that made it; 0 if it had no leader */
 byte voters[ROUNDS];
-byte bases;          /* the blocks that carry the change of epoch */
-byte locked;         /* the longest locked chain */
+short bases;          /* the blocks that carry the change of epoch */
+short locked;         /* the longest locked chain */
 
-byte old;            /* the validators whose disks have forgotten something, until they have rejoined */
+byte old;             /* the validators whose disks have forgotten something, until they have rejoined */
+byte again;           /* the founders who were all prepared again, and so may run a second chain in the first epoch */
+short second;         /* that chain's blocks */
+byte strayed;         /* who has locked one of them */
 byte faults;
 
-hidden byte i, set, sure, unsure, enough, supporters, w;
+hidden byte i, set, counted, sure, unsure, enough, supporters, w;
 
 #define MINE          round[me]
 #define MY_EPOCH      EPOCH(MINE)
 #define BASE_IN(r)    (blocks[r] & bases)
 #define HOLDS_BASE    (BASE_IN(tip[me]) & locked)
+#define ON_SECOND     (MY_EPOCH == 0 && HAS(again, me))
+#define HAS_ENTRY(v)  (tip[v] != 0 || EPOCH(round[v]))
+#define GROWN         (DISK != OLD && locked >> FIRST != 0)
 #define IN_EPOCH(v)   (EPOCH(round[v]) == MY_EPOCH && HAS(MEMBERS(MY_EPOCH), v))
-#define MAY_JOIN(v)   (IN_EPOCH(v) && fence[v] != 0 && round[v] >= fence[v])
+#define MAY_JOIN(v)   (IN_EPOCH(v) && TAKES_PART(v) && fence[v] != 0 && round[v] >= fence[v])
 #define SYNCED(v)     (IN_EPOCH(v) && round[v] >= MINE)
 #define UP_TO_I(v)    (IN_EPOCH(v) && round[v] <= i)
 #define COVERED(v)    (IN_EPOCH(v) && round[v] >= fence[w] && tip[v] <= tip[me])
+
+#ifdef NO_BASE_NEEDED
+#define TAKES_PART(v) true
+#else
+#define TAKES_PART(v) (!EPOCH(round[v]) || (BASE_IN(tip[v]) & locked) != 0)
+#endif
+
+#ifdef ALL_ANSWER
+#define ENOUGH_OF_ALL true
+#else
+#define ENOUGH_OF_ALL (sure + unsure > MINORITY(MY_EPOCH))
+#endif
+
+#if defined(ALWAYS_CARRY) || DISK == OLD
+#define CARRIES true
+#elif defined(BASE_CARRIES)
+#define CARRIES (HAS(confirmed, me) || HOLDS_BASE)
+#else
+#define CARRIES HAS(confirmed, me)
+#endif
 
 #ifdef FIRST_RULE
 #define MAYBE_OLD ((COUNT(MY_EPOCH) + 7) / 8)
@@ -75,9 +117,10 @@ hidden byte i, set, sure, unsure, enough, supporters, w;
 
 /* testimony.missing: does every majority that ever was include a witness in the set who remembers? */
 inline weigh() {
-	sure = SIZE(set & rejoined);
-	unsure = SIZE(set & ~rejoined);
-	enough = set == MEMBERS(MY_EPOCH) || sure + (unsure > MAYBE_OLD -> unsure - MAYBE_OLD : 0) > MINORITY(MY_EPOCH)
+	counted = set & THOSE(TAKES_PART) & ~blank;
+	sure = SIZE(counted & (rejoined | proven));
+	unsure = SIZE(counted) - sure;
+	enough = set == MEMBERS(MY_EPOCH) && ENOUGH_OF_ALL || sure + (unsure > MAYBE_OLD -> unsure - MAYBE_OLD : 0) > MINORITY(MY_EPOCH)
 }
 
 /* Round r + 1 opens only after a majority has synced round r. Those with old disks may have, and forgotten. */
@@ -105,14 +148,14 @@ inline findFence() {
 	printf("validator %d has the fence %d\n", me, fence[me])
 }
 
-/* Raft's rule, and maySupport: unless w has rejoined, our log must also cover those of enough witnesses past its fence. */
+/* Raft's rule, and maySupport: unless w is sure of its disk, our log must also cover those of enough witnesses past its fence. */
 inline askForSupport() {
 	set = THOSE(COVERED);
 	weigh();
 #ifdef NO_LOG_CHECK
 	enough = true;
 #endif
-	supporters = supporters + (MAY_JOIN(w) && round[w] == MINE && tip[w] <= tip[me] && (HAS(rejoined, w) || enough))
+	supporters = supporters + (MAY_JOIN(w) && round[w] == MINE && tip[w] <= tip[me] && (HAS(rejoined | proven, w) || enough))
 }
 
 /* No block follows a base in its own epoch: a later leader there only locks it. */
@@ -124,6 +167,7 @@ inline campaign(changesEpoch) {
 	if
 	:: supporters >= QUORUM(MY_EPOCH) ->
 		blocks[MINE] = blocks[tip[me]] | (MY_EPOCH == 0 && BASE_IN(tip[me]) -> 0 : BIT(MINE));
+		second = second | (ON_SECOND -> BIT(MINE) : 0);
 		bases = bases | (changesEpoch -> BIT(MINE) : 0);
 		follow()
 	:: else
@@ -132,11 +176,29 @@ inline campaign(changesEpoch) {
 }
 
 inline lock(chain) {
-	assert((chain & locked) == chain || (chain & locked) == locked); /* otherwise the chain has forked */
-	locked = locked | chain
+	if
+	:: ON_SECOND /* nobody can prevent that chain, so it does not count */
+	:: else ->
+		assert((chain & locked) == chain || (chain & locked) == locked); /* otherwise the chain has forked */
+		locked = locked | chain
+	fi;
+	skip
 }
 
-/* Takes the leader's log, votes for it, and then does finishRejoining. */
+inline finishRejoining() {
+	if
+	:: !MAY_HAVE_ENDED ->
+		rejoined = rejoined | BIT(me);
+		fence[me] = 1;
+		blank = blank & ~BIT(me);
+		proven = proven & ~BIT(me);
+		old = old & ~(ON_SECOND -> 0 : BIT(me))
+	:: else
+	fi;
+	skip
+}
+
+/* Takes the leader's log, and votes for it. */
 inline follow() {
 	printf("validator %d votes in round %d for the blocks %d, as a bit mask\n", me, MINE, blocks[MINE]);
 	tip[me] = MINE;
@@ -145,11 +207,24 @@ inline follow() {
 	:: SIZE(voters[MINE]) >= QUORUM(MY_EPOCH) -> lock(blocks[MINE]); voters[MINE] = ALL /* who voted no longer matters */
 	:: else
 	fi;
-	if
-	:: !MAY_HAVE_ENDED -> rejoined = rejoined | BIT(me); fence[me] = 1; old = old & ~BIT(me)
-	:: else
-	fi;
-	skip
+	finishRejoining()
+}
+
+/* certify: it counts the votes for the block that it last voted for. */
+inline confirm() {
+	printf("validator %d sees the lock of round %d form\n", me, tip[me]);
+	confirmed = confirmed | BIT(me);
+	strayed = strayed | (blocks[tip[me]] & second -> BIT(me) : 0)
+}
+
+/* usePermission: every founder answers, and none has an empty disk without a permission, or holds an entry. */
+inline usePermission() {
+	printf("validator %d uses its permission for a first start\n", me);
+	prepared = prepared & ~BIT(me);
+#ifdef PERMIT_PROVES
+	proven = proven | BIT(me);
+#endif
+	blank = blank & ~BIT(me)
 }
 
 /* Drops what follows the base in the old epoch's log, or fetches the base. */
@@ -162,9 +237,15 @@ inline startFromBase() {
 	skip
 }
 
-/* enterEpoch: a rejoined validator stays so, and any other looks for a fence again. */
+/* enterEpoch: a rejoined validator stays so if the chain has borne that out, and any other looks for a fence again. */
 inline enter() {
 	printf("validator %d enters the second epoch\n", me);
+	if
+	:: !CARRIES -> rejoined = rejoined & ~BIT(me); proven = proven & ~BIT(me)
+	:: else
+	fi;
+	prepared = prepared & ~BIT(me);
+	confirmed = confirmed & ~BIT(me); /* there is no third epoch for it to matter in */
 	sync(FIRST);
 #ifndef KEEP_FENCE
 	fence[me] = HAS(rejoined, me);
@@ -176,37 +257,57 @@ inline enter() {
 	skip
 }
 
-/* The validator starts on a copy of its disk from round 0. */
-inline restore() {
-	printf("validator %d restarts on an old disk\n", me);
+/* The validator starts on a copy of its disk from round 0, or on an empty one. */
+inline forget() {
+	printf("validator %d loses its disk\n", me);
 	faults++;
 	MINE = 0;
 	tip[me] = 0;
 	fence[me] = 0;
 	rejoined = rejoined & ~BIT(me);
-	old = old | BIT(me)
+	old = old | BIT(me);
+#if DISK != OLD
+	blank = blank | BIT(me);
+	prepared = prepared & ~BIT(me) | (DISK == PREPARED && HAS(OLD_SET, me) -> BIT(me) : 0);
+	proven = proven & ~BIT(me);
+	confirmed = confirmed & ~BIT(me);
+	strayed = strayed & ~BIT(me);
+	again = (GROWN && (prepared & OLD_SET) == OLD_SET -> OLD_SET : again)
+#endif
 }
 
-/* The promise: a majority of each epoch survives with its disks. */
-#define MAY_FORGET (HAS(FAULTY, me) && faults < FAULTS && SIZE((old | BIT(me)) & OLD_SET) <= MINORITY(0) \
-                    && (NEW_SET == 0 || SIZE((old | BIT(me)) & NEW_SET) <= MINORITY(1)))
+/*
+ * The promise: a majority of each epoch survives with its disks. But once the second epoch has locked
+ * a block, any number of the first epoch's validators may come back with empty ones.
+ */
+#define MAY_FORGET   (HAS(FAULTY, me) && faults < FAULTS && (GROWN || SIZE((old | BIT(me)) & OLD_SET) <= MINORITY(0)) \
+                      && (NEW_SET == 0 || SIZE((old | BIT(me)) & NEW_SET) <= MINORITY(1)))
+#define MAY_START    (HAS(prepared, me) && (blank & ~prepared & OLD_SET) == 0 && (THOSE(HAS_ENTRY) & OLD_SET) == 0)
 #define MAY_CAMPAIGN (blocks[MINE] == 0 && MAY_JOIN(me))
+/* The leaders of the first chain died with their disks, before a second could begin. */
+#define MAY_FOLLOW   (blocks[MINE] != 0 && tip[me] < MINE && MAY_JOIN(me) && (!ON_SECOND || HAS(second, MINE)))
+#define MAY_CONFIRM  (DISK != OLD && NEW_SET != 0 && MY_EPOCH == 0 && HAS(rejoined & ~confirmed, me) && voters[tip[me]] == ALL \
+                      && (!ON_SECOND || HAS(second, tip[me])))
+#define MAY_FETCH    ((locked & bases) && !HOLDS_BASE && !HAS(strayed, me))
 
 proctype validator(byte me) {
 end:
 	do
-	:: d_step { MAY_FORGET -> restore() }
+	:: d_step { MAY_FORGET -> forget() }
+	:: d_step { MAY_START -> usePermission() }
 	:: d_step { MY_EPOCH == 0 && HAS(NEW_SET, me) && (locked & bases) -> enter() }
-	:: d_step { MY_EPOCH == 1 && !HOLDS_BASE -> startFromBase() }
-	:: d_step { blocks[MINE] != 0 && tip[me] < MINE && MAY_JOIN(me) -> follow() }
-	:: d_step { MAY_CAMPAIGN && MINE <= CHANGE_BY && !BASE_IN(tip[me]) -> campaign(true) }
+	:: d_step { MY_EPOCH == 1 && MAY_FETCH -> startFromBase() }
+	:: d_step { ON_SECOND && MAY_FETCH -> startFromBase(); enter() } /* it hears of the epoch only by being sent the history */
+	:: d_step { MAY_FOLLOW -> follow() }
+	:: d_step { MAY_CONFIRM -> confirm() }
+	:: d_step { MAY_CAMPAIGN && MINE <= CHANGE_BY && !BASE_IN(tip[me]) && !ON_SECOND -> campaign(true) }
 	:: d_step { MAY_CAMPAIGN && (MY_EPOCH == 0 || HOLDS_BASE) -> campaign(false) }
 	:: d_step { fence[me] == 0 && IN_EPOCH(me) -> findFence() }
 	:: d_step { MINE < opened[MY_EPOCH] && IN_EPOCH(me) -> sync(MINE + 1) }
 	od
 }
 
-/* The old set is running, with block 0 locked. A joiner has not rejoined. */
+/* Block 0 is the genesis. The first epoch's validators are either running, or prepared for their first start. A joiner has not rejoined. */
 init {
 	byte v;
 	atomic {
@@ -214,9 +315,11 @@ init {
 		locked = BIT(0);
 		opened[0] = 1;
 		opened[1] = FIRST;
-		rejoined = OLD_SET;
+		rejoined = (DISK == OLD -> OLD_SET : 0);
+		prepared = OLD_SET & ~rejoined;
+		blank = prepared;
 		for (v : 0 .. N - 1) {
-			fence[v] = HAS(OLD_SET, v);
+			fence[v] = HAS(rejoined, v);
 			if
 			:: HAS(OLD_SET | NEW_SET, v) -> run validator(v)
 			:: else
