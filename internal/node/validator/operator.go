@@ -52,7 +52,7 @@ func TrustDisk(ctx context.Context, data string) error {
 		return nil
 	}
 	return fmt.Errorf("nothing was changed: no validator on %s is in a wait that trusting its disk can help to end. "+
-		"That takes a majority in touch, and a disk that holds blocks but is in doubt; 'kestrel status' says what the validator waits for", data)
+		"That takes a majority in touch, a chain that has begun, and a disk that is in doubt; 'kestrel status' says what the validator waits for", data)
 }
 
 // InitDisk prepares a data folder for a network's first start. It refuses one that has been used, with consensus.ErrDiskUsed.
@@ -95,7 +95,7 @@ func (n *node) serveOperator(ctx context.Context) {
 		if forkWarning.due(now, len(view.AcrossFork) > 0) {
 			n.Log.Warn(describeSettledFork(view.AcrossFork))
 		}
-		trustHelps := slices.Contains(view.Wait.Unsure, n.self) && !view.Wait.LacksMajority(n.replica.Network()) && n.replica.Tips().Locked.Seq > 0
+		trustHelps := slices.Contains(view.Wait.Unsure, n.self) && !view.Wait.LacksMajority(n.replica.Network()) && !view.Wait.NoChain
 		if trustHelps && os.Rename(filepath.Join(n.Data, trustFile), filepath.Join(n.Data, trustedFile)) == nil {
 			n.Log.Warn("trusting this disk on the operator's word; if it is old or empty, final payments may be undone")
 			n.post(n.core.TrustDisk)

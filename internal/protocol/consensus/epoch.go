@@ -121,19 +121,18 @@ func resized[S ~[]T, T any](list S, length int) S {
 // A validator that has rejoined stays so, and the chain does not pause: finishRejoining has made sure that no
 // later epoch had begun when this process started. That says nothing of a restart, which needs no block.
 // And it took the word of witnesses, who may all have forgotten the same later epochs. So the chain
-// itself must bear it out: we hold the base, or have confirmed a partial block that the base has to descend from.
+// itself must bear it out: we have confirmed a partial block that the base has to descend from.
+// To hold the base is not enough, since anyone can be sent that as history.
 func (c *Core) enterEpoch() {
 	committee, start := c.Network.Committee, c.Network.Epoch.FirstRound().Start()
-	base, restart := &committee.Base, c.Network.LastRestart()
-	holdsBase := c.holds(base.Seq, base.Hash)
-	if restart != nil && restart.Epoch > c.log.Term().Epoch() || !holdsBase && !c.rejoin.confirmed {
+	if restart := c.Network.LastRestart(); restart != nil && restart.Epoch > c.log.Term().Epoch() || !c.rejoin.confirmed {
 		c.distrustDisk()
 	}
 	if !c.rejoin.done() {
 		c.rejoin.fence = 0
 	}
 	tail := c.log.Tail()
-	if holdsBase {
+	if base := &committee.Base; c.holds(base.Seq, base.Hash) {
 		if base.Seq > c.locked().Seq {
 			c.lock(committee.Proof.Certificate)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/protocol/raftlog"
 	"kestrel/internal/state/store"
 )
 
@@ -78,6 +79,64 @@ func TestAFirstStartSurvivesARebootAtAnyMoment(t *testing.T) {
 			c.expectProgress()
 		}
 	}
+}
+
+// The first leader loses its disk while its entries are on their way. Nobody shows any, so it is prepared again.
+// Its vote for them still counts, so it must not help to elect a leader who lacks them.
+func TestAFounderPreparedAgainHasNoProvenDisk(t *testing.T) {
+	c := unstartedCluster(t, 3)
+	for v := range chain.Validator(3) {
+		c.start(v, c.preparedDisk())
+	}
+	var leader *node
+	c.lose = func(p packet) bool {
+		if leader == nil && p.isRaft(raftlog.KindAppend) {
+			leader = c.nodes[p.from]
+		}
+		return leader != nil && p.from == leader.Self
+	}
+	c.until("there is a leader", func() bool { return leader != nil })
+	holder, other := c.others(leader)[0], c.others(leader)[1]
+	c.lose = func(p packet) bool {
+		return p.from == leader.Self && (p.to == other.Self || !p.isRaft(raftlog.KindAppend))
+	}
+	holder.diskHangs = true
+	c.until("one follower has an entry", func() bool { return holder.log.Last().Term.Round() > 0 })
+
+	again := c.start(leader.Self, c.preparedDisk())
+	c.lose, c.wire = nil, nil
+	c.until("it has used its permission", func() bool { return again.rejoin.trust > diskNew })
+	holder.paused = true
+	c.run(5 * time.Second)
+	c.expect(other.locked().Seq == 0, "two founders went on without the one that holds the first entries")
+
+	holder.paused, holder.diskHangs = false, false
+	c.expectProgress()
+}
+
+// The first entry voids the permission of a founder that has not used it. If another disk is then lost, only one is not empty.
+func TestOperatorsCanEndAWaitBeforeTheFirstLock(t *testing.T) {
+	c := unstartedCluster(t, 3)
+	for v := range chain.Validator(3) {
+		c.start(v, c.preparedDisk())
+	}
+	late := c.nodes[2]
+	c.lose = func(p packet) bool {
+		return p.to == late.Self && p.from == 1 && c.now > tick || p.isRaft(raftlog.KindAppend)
+	}
+	c.until("there is a leader", func() bool { return c.nodes[0].log.Leading() || c.nodes[1].log.Leading() })
+	lost := c.nodes[0]
+	if lost.log.Leading() {
+		lost = c.nodes[1]
+	}
+	c.start(lost.Self, new(store.Memory))
+	c.lose, c.wire = nil, nil
+	c.run(5 * time.Second)
+	wait := late.View().Wait
+	c.expect(late.locked().Seq == 0 && wait.Missing > 0 && !wait.NoChain, "it waits for %+v", wait)
+
+	late.TrustDisk()
+	c.expectProgress()
 }
 
 func TestASignOfTheChainVoidsThePermissionForGood(t *testing.T) {
@@ -176,6 +235,27 @@ func TestFoundersThatForgetUndoNothing(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A founder that has rejoined on a second chain can be sent the real history before it hears of the next epoch.
+// It then holds that epoch's base, but remembers nothing of what it has said there.
+func TestHoldingTheBaseCarriesNothingIntoAnEpoch(t *testing.T) {
+	c := newCluster(t, 2)
+	c.noSnapshots = true
+	c.expect(c.propose(c.nodes[0], 1, chain.Edit{Kind: chain.MoveValidator, Validator: 1, Address: "h:1"}) == nil, "the act was refused")
+	c.until("validator 1 has locked the base", func() bool { return c.nodes[1].Network.Epoch == 1 })
+	c.check(c.nodes[1].Store.Sync())
+	atBase := c.nodes[1].memory.Clone()
+	c.expectProgress()
+
+	c.allowForks, c.wire = true, nil
+	forgetful := c.start(0, c.preparedDisk())
+	c.start(1, c.preparedDisk())
+	c.until("validator 0 has rejoined", forgetful.rejoin.done)
+	c.start(1, atBase)
+	c.wire, c.lose = nil, func(p packet) bool { return p.data[0] == kindEpochs }
+	c.until("it is in epoch 1", func() bool { return forgetful.Network.Epoch == 1 })
+	c.expect(forgetful.rejoin.trust < diskProven, "it is a sure witness of epoch 1")
 }
 
 func TestAnActCannotAddAMajorityOfEmptyDisks(t *testing.T) {

@@ -174,14 +174,15 @@ func (c *Core) knowsOfChain() bool {
 }
 
 // usePermission settles what a permission for the first start is worth. If every validator of the genesis
-// has one, or has only just used it, there is nothing to forget. If the chain exists, the disk is simply empty.
+// has one, or has only just used it, the disk no longer counts as empty. It is not proven either: it may replace
+// one that voted for a first entry which nobody shows yet. If the chain exists, the disk is simply empty.
 func (c *Core) usePermission() {
 	founders, _ := c.rejoin.testimony(c.witnesses(), 0, func(s *stance) bool { return s.trust != diskEmpty })
 	if c.knowsOfChain() {
 		c.rejoin.trust = diskEmpty
 		c.Log.Info("the chain has begun already, so the permission for a first start is void")
 	} else if founders.total == c.Network.Members() {
-		c.rejoin.trust = diskProven
+		c.rejoin.trust = diskUnproven
 		c.Log.Info("every validator of the genesis is ready for the first start")
 	}
 }
@@ -218,7 +219,7 @@ func (c *Core) finishRejoining() {
 // TrustDisk takes an operator's word that the disk has forgotten nothing. If it has, final blocks may be undone.
 func (c *Core) TrustDisk() {
 	switch {
-	case c.locked().Seq == 0: // that word could begin a second chain
+	case !c.knowsOfChain(): // that word could begin a second chain
 	case len(c.waitingFor().Absent) == 0: // this is enough, and the chain then goes on from the longest log of all
 		c.rejoin.trust = max(c.rejoin.trust, diskUnproven)
 	default:
