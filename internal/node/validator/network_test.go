@@ -81,13 +81,14 @@ func newNetworkIn(t *testing.T, dir string, size int, adjust ...func(v int, conf
 }
 
 func (n *network) config(v int) Config {
+	m := n.members[v]
 	return Config{
 		Settings: daemon.Settings{
-			Genesis: n.Genesis, Data: n.members[v].dir, Listener: listen(), ForksSettledThrough: n.forksSettled,
+			Genesis: n.Genesis, Data: m.dir, Listener: listen(), ForksSettledThrough: n.forksSettled,
 			Log: slog.New(slog.NewTextHandler(n.t.Output(), nil)).With("validator", v),
 		},
-		Key: n.ValidatorKeys[v], PeerListen: n.peers[v], Peers: n.peers, RuntimeDir: n.members[v].runtimeDir,
-		suspended: func() time.Duration { return time.Duration(n.members[v].suspended.Load()) },
+		Key: n.ValidatorKeys[v], PeerListen: n.peers[v], Peers: n.peers, RuntimeDir: m.runtimeDir,
+		suspended: func() time.Duration { return time.Duration(m.suspended.Load()) },
 	}
 }
 
