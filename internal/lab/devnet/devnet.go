@@ -19,8 +19,8 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/ports"
-	"kestrel/internal/protocol/membership"
 	"kestrel/internal/node/validator"
+	"kestrel/internal/protocol/membership"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/transport/netem"
 )
