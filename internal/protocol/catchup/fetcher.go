@@ -90,25 +90,34 @@ type Fetcher struct {
 	// farBehind says that Raft cannot bring what we lack.
 	farBehind bool
 
-	// While asking, we expect the source to send the partial blocks from next on.
-	asking   bool
-	next     uint64
-	source   chain.Validator
-	askedAt  time.Duration
+	asking bool
+	attempt
 	failedAt map[chain.Validator]time.Duration
+	// overdue holds the attempts that we have given up on sources that seemed dead, since any source last answered.
+	overdue map[chain.Validator]attempt
+	// patience is how long a request waits even for a source that seems dead. It is 0 unless an overdue answer has come after all.
+	patience time.Duration
+
+	// answers wait their turn. A whole window in one step would keep us silent until our peers took us for dead.
+	answers []*History
+	// complainAt is when we may next log that we refused a snapshot.
+	complainAt time.Duration
+}
+
+// An attempt is a fetch from one source, which we expect to send the partial blocks from next on.
+type attempt struct {
+	source  chain.Validator
+	next    uint64
+	askedAt time.Duration
 	// rewound says that we have told the source to go back to next.
 	rewound bool
 	// We have had this source since a time at which we had locked the seq from.
 	since time.Duration
 	from  uint64
 
-	// answers wait their turn. A whole window in one step would keep us silent until our peers took us for dead.
-	answers     []*History
 	uncertified []Fetched
 	// loading says that the source has begun to send a snapshot.
 	loading bool
-	// complainAt is when we may next log that we refused a snapshot.
-	complainAt time.Duration
 }
 
 type offer struct {
@@ -121,6 +130,7 @@ func NewFetcher(own Chain, roster *membership.Roster, send Send, log *slog.Logge
 	return &Fetcher{
 		chain: own, roster: roster, send: send, log: log,
 		offers: make([]offer, len(roster.Peers)), failedAt: map[chain.Validator]time.Duration{},
+		overdue: map[chain.Validator]attempt{},
 	}
 }
 
@@ -130,7 +140,10 @@ func (f *Fetcher) HearStatus(from chain.Validator, locked uint64, backlog time.D
 }
 
 // LockedByVotes notes that the validator has locked a partial block without our help.
-func (f *Fetcher) LockedByVotes(now time.Duration) { f.levelAt, f.strandedAt = now, 0 }
+func (f *Fetcher) LockedByVotes(now time.Duration) {
+	f.levelAt, f.strandedAt, f.patience = now, 0, 0
+	clear(f.overdue)
+}
 
 // Busy reports whether the validator is fetching history, or is so far behind that it will have to.
 func (f *Fetcher) Busy() bool { return f.asking || f.farBehind }
@@ -176,10 +189,13 @@ func (f *Fetcher) watchSource(now time.Duration) {
 	}
 	source, waited, spell := &f.roster.Peers[f.source], now-f.askedAt, now-f.since
 	gained := time.Duration(f.chain.Locked()-f.from) * chain.PartialInterval
-	timeout := min(max(f.since-f.levelAt, AnswerTimeout), longestTimeout)
-	switch {
+	timeout := min(max(f.since-f.levelAt, AnswerTimeout, f.patience), longestTimeout)
+	switch gone := f.roster.Gone(f.source, now); {
 	// Its answers can fill our link so that its statuses are lost. Asking another would only fill it more.
-	case waited > timeout || f.roster.Gone(f.source, now) && (now-source.HeardAt > membership.EchoLimit || !f.roster.Congested()):
+	case waited > timeout || gone && waited >= f.patience && (now-source.HeardAt > membership.EchoLimit || !f.roster.Congested()):
+		if gone {
+			f.overdue[f.source] = f.attempt
+		}
 		f.turnToNeighbours(now)
 	case source.Deaf && f.chain.Locked() == f.from && f.hasHearingSource():
 		f.giveUpSource(now)
@@ -208,9 +224,29 @@ func (f *Fetcher) endRequest() {
 	f.asking, f.answers, f.uncertified, f.loading = false, nil, nil, false
 }
 
+// heeds notes an answer, and reports whether its sender is our source.
+//
+// On a thin link an answer holds up its sender's statuses, so that every source seems dead until just before its answer arrives.
+// So if one that we gave up answers before any other has, we return to it, and from then on wait twice as long as it took.
+// That is how TCP responds to a spurious timeout (RFC 4015). Quicker answers shorten the wait again.
+func (f *Fetcher) heeds(now time.Duration, from chain.Validator) bool {
+	late, overdue := f.overdue[from]
+	switch {
+	case f.asking && from == f.source:
+		f.patience = min(f.patience, 2*(now-f.askedAt))
+	case overdue && now-late.askedAt < longestTimeout:
+		f.endRequest()
+		f.asking, f.attempt, f.patience = true, late, 2*(now-late.askedAt)
+	default:
+		return false
+	}
+	clear(f.overdue)
+	return true
+}
+
 // HearHistory queues an answer for TakeAnswer. It must have passed History.Check and History.DecodeReceipts.
-func (f *Fetcher) HearHistory(from chain.Validator, h *History) {
-	if f.asking && from == f.source && len(f.answers) <= WindowAnswers {
+func (f *Fetcher) HearHistory(now time.Duration, from chain.Validator, h *History) {
+	if f.heeds(now, from) && len(f.answers) <= WindowAnswers {
 		f.answers = append(f.answers, h)
 	}
 }

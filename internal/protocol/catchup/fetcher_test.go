@@ -125,7 +125,7 @@ func (f *fetching) answer(from chain.Validator, first, last uint64) {
 	for i := range h.Wholes {
 		h.Wholes[i].Seq = first + uint64(i)
 	}
-	f.HearHistory(from, h)
+	f.HearHistory(f.now, from, h)
 }
 
 func TestRaftGetsItsTimeFromWhenWeBeganToFallBehind(t *testing.T) {
@@ -167,7 +167,7 @@ func TestOnlyTheFirstOfSomeNeighboursFetchesFromAfar(t *testing.T) {
 	f.expectSilence(0)
 	f.HearStatus(2, 101, 0)
 	f.expectRequest(drySpell, 2, 101)
-	f.HearHistory(2, new(History)) // It feeds enough others, who will soon have something to give.
+	f.HearHistory(f.now, 2, new(History)) // It feeds enough others, who will soon have something to give.
 	f.expectSilence(0)
 	f.HearStatus(1, 101, 0)
 	f.expectRequest(0, 1, 101)
@@ -258,7 +258,7 @@ func TestRewindingAFeedGivesItsSourceNoMoreTime(t *testing.T) {
 func TestASourceThatFailsIsReplaced(t *testing.T) {
 	for name, fail := range map[string]func(*fetching){
 		"it never answers":     func(f *fetching) { f.pass(AnswerTimeout + time.Millisecond) },
-		"it turns us away":     func(f *fetching) { f.HearHistory(1, new(History)) },
+		"it turns us away":     func(f *fetching) { f.HearHistory(f.now, 1, new(History)) },
 		"its history is false": func(f *fetching) { f.refusal = errors.New("false"); f.answer(1, 101, 110) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -300,5 +300,80 @@ func TestASourceThatDoesNotHearUsIsLeftAndNotAskedWhileOthersDo(t *testing.T) {
 	}
 	if deafen(3, 4, 5); !f.asking || f.source != 3 {
 		t.Errorf("it moved to validator %d, although nobody hears it", f.source)
+	}
+}
+
+// fallSilent lets time pass in which one peer is not heard, and takes the steps in which it could be replaced.
+func (f *fetching) fallSilent(v chain.Validator, d time.Duration) {
+	peer := f.stage.roster.Peers[v]
+	f.pass(d)
+	f.stage.roster.Peers[v] = peer
+	f.stage.roster.Review(f.now, 0)
+	f.Step(f.now)
+	f.Step(f.now)
+}
+
+// leftForDead returns a validator that asked peer 1 400 ms ago, and peer 2 100 ms ago because peer 1 had fallen silent.
+func leftForDead(t *testing.T) *fetching {
+	f := newFetching(t, 200)
+	f.expectRequest(0, 1, 101)
+	f.fallSilent(1, membership.SilenceLimit)
+	f.expectRequest(100*time.Millisecond, 2, 101)
+	return f
+}
+
+func TestASourceThatAnswersLateIsKeptAndGivenTwiceAsLong(t *testing.T) {
+	f := leftForDead(t)
+	f.answer(1, 101, 110)
+	f.expectRequest(0, 1, 111)
+	if f.fallSilent(1, 799*time.Millisecond); f.locked != 110 || f.source != 1 {
+		t.Fatalf("it has locked %d, and its source is validator %d", f.locked, f.source)
+	}
+	f.fallSilent(1, time.Millisecond)
+	f.expectRequest(0, 2, 111)
+}
+
+func TestQuickAnswersEndThePatienceWithASilentSource(t *testing.T) {
+	f := leftForDead(t)
+	f.answer(1, 101, 110)
+	f.expectRequest(0, 1, 111)
+	f.answer(1, 111, 120)
+	f.expectRequest(0, 1, 121)
+	f.fallSilent(1, membership.SilenceLimit)
+	f.expectRequest(0, 2, 121)
+}
+
+func TestALateAnswerIsIgnoredOnceAnotherSourceHasAnswered(t *testing.T) {
+	f := leftForDead(t)
+	f.answer(2, 101, 110)
+	f.answer(1, 101, 150)
+	f.expectRequest(0, 2, 111)
+	f.expectSilence(0)
+}
+
+func TestALatePartOfASnapshotIsTaken(t *testing.T) {
+	f := leftForDead(t)
+	f.refusal = replica.ErrFalseSnapshot // That shows that it was loaded.
+	if f.HearChunk(f.now, 1, &SnapshotChunk{Proof: new(chain.Ancestor), Data: []byte{1}}) == nil {
+		t.Error("it was ignored")
+	}
+}
+
+func TestLateAnswersCannotKeepAUselessSourceForEver(t *testing.T) {
+	for name, seq := range map[string]func(*fetching) uint64{
+		"nothing new":       func(*fetching) uint64 { return 1 },
+		"one partial block": func(f *fetching) uint64 { return f.locked + 1 },
+	} {
+		f := newFetching(t, 10_000)
+		f.expectRequest(0, 1, 101)
+		for began := f.now; f.source == 1; {
+			if f.now-began > 3*longestTimeout {
+				t.Fatalf("it still asks a source that is silent until another is asked, and then sends %s", name)
+			}
+			if f.fallSilent(1, 100*time.Millisecond); f.source != 1 {
+				f.answer(1, seq(f), seq(f))
+				f.TakeAnswer(f.now)
+			}
+		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 
 // HearChunk takes the next part of a snapshot, and loads the whole once it has come. It fails if the peer has lied.
 func (f *Fetcher) HearChunk(now time.Duration, from chain.Validator, chunk *SnapshotChunk) (lie error) {
-	if !f.asking || from != f.source {
+	if !f.heeds(now, from) {
 		return nil
 	}
 	// A source may begin only once, or it could stay our source for ever.

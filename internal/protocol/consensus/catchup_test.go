@@ -160,3 +160,63 @@ func TestFalseReceiptsInBriefThatCannotBeCheckedAtOnceAreNotTaken(t *testing.T) 
 	c.expect(spoiled == 2, "it took false receipts")
 	c.expectFinal(away, ids)
 }
+
+// needsHistory returns five validators of which the last is cut off, and lacks 3,600 payments in so many partial blocks.
+func needsHistory(t *testing.T, partials int) (c *cluster, behind *node) {
+	t.Helper()
+	c = newCluster(t, 5)
+	c.noSnapshots, behind = true, c.nodes[4]
+	c.isolate(behind)
+	c.expectProgress(c.nodes[:4]...)
+	for range partials {
+		for range 3600 / partials {
+			c.pay(c.nodes[0])
+		}
+		c.run(chain.PartialInterval)
+	}
+	c.run(time.Second)
+	return c, behind
+}
+
+// Each link is first in, first out. So an answer holds up its sender's statuses, and the sender seems dead until the answer has arrived.
+func TestAValidatorCatchesUpOverLinksThatOneAnswerFills(t *testing.T) {
+	const history, bytesPerSecond = 600_000, 50_000
+	for name, partials := range map[string]int{"for 0.4 s": 30, "for 2 s": 6, "for 6 s": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, behind := needsHistory(t, partials)
+			c.nodes[2].dead, c.nodes[3].dead = true, true // Now the majority needs it.
+			var busyUntil [5]time.Duration
+			c.lose = func(p packet) bool {
+				if p.to == behind.Self {
+					busyUntil[p.from] = max(busyUntil[p.from], c.now) + time.Duration(len(p.data))*time.Second/bytesPerSecond
+					p.due = busyUntil[p.from] + tick
+					c.wire = append(c.wire, p)
+				}
+				return p.to == behind.Self
+			}
+			began, block := c.now, c.nodes[0].head().Block
+			c.within(10*time.Minute, "the majority finalizes again", func() bool { return c.nodes[0].finalBlock() > block })
+			least := history * time.Second / bytesPerSecond
+			c.expect(c.now-began < 2*least, "the chain stood still for %v, although one link carries the history in %v", c.now-began, least)
+		})
+	}
+}
+
+func TestASourceThatVanishesIsSoonReplaced(t *testing.T) {
+	c, behind := needsHistory(t, 30)
+	c.nodes[3].dead = true
+	var source *node
+	var diedAt time.Duration
+	c.lose = func(p packet) bool {
+		if source == nil && p.data[0] == kindWantHistory {
+			source, diedAt = c.nodes[p.to], c.now
+			source.dead = true // Now the majority needs the one that is behind.
+		}
+		return false
+	}
+	locked := behind.locked().Seq
+	c.until("history has come", func() bool { return behind.locked().Seq > locked })
+	c.expect(c.now-diedAt < 400*time.Millisecond, "history came %v after the source had died", c.now-diedAt)
+	c.expectProgress()
+}

@@ -88,7 +88,7 @@ func (c *Core) onCatchUp(from chain.Validator, message *catchUpMessage) {
 			c.Reject(from, err)
 			return
 		}
-		c.fetcher.HearHistory(from, m)
+		c.fetcher.HearHistory(c.now.Steady, from, m)
 	case *catchup.SnapshotChunk:
 		if lie := c.fetcher.HearChunk(c.now.Steady, from, m); lie != nil {
 			c.Reject(from, lie)
