@@ -9,8 +9,10 @@ import (
 
 // A roundPoll sums up what the validators that have reached a round say about it.
 type roundPoll struct {
-	round                            chain.Round
-	present, stalled, voters, fenced int
+	round            chain.Round
+	present, stalled int
+	// Of those present, needLater can take part only in a later round, and unfenced in none until more witnesses answer them.
+	voters, needLater, unfenced int
 }
 
 func (p *roundPoll) add(s *stance) {
@@ -20,17 +22,26 @@ func (p *roundPoll) add(s *stance) {
 	if p.present++; s.stalled {
 		p.stalled++
 	}
-	if s.fence > p.round {
-		p.fenced++
-	} else if s.trust == diskRejoined {
+	switch {
+	case s.fence > p.round || s.term.Round() > p.round+maxRoundLead: // We do not jump to such a round, but may need its validator.
+		p.needLater++
+	case s.trust == diskRejoined:
 		p.voters++
+	case s.fence == 0:
+		p.unfenced++
 	}
 }
 
-// hopeless reports whether a majority has stalled, or needs validators that have restarted and may not take part in the round.
+// hopeless reports whether a majority has stalled, or needs validators that can take part only in a later round.
 // heardAll says that no more voters can be expected to turn up.
+//
+// While too few know their fence to hold an election, the next round would be no better. Opening one
+// after another would only take these validators far ahead of the absent ones whom they wait for.
 func (p *roundPoll) hopeless(quorum int, heardAll bool) bool {
-	return p.stalled >= quorum || p.present >= quorum && p.fenced > 0 && p.voters < quorum && heardAll
+	if p.needLater == 0 {
+		return p.stalled >= quorum && p.present-p.unfenced >= quorum
+	}
+	return p.stalled >= quorum || p.present >= quorum && p.voters < quorum && heardAll
 }
 
 // An election finds one validator's place among the candidates of a failover's round.

@@ -115,3 +115,16 @@ func TestAProposerWhosePartialBlocksArriveIsNotTakenForDead(t *testing.T) {
 	c.expectProgress()
 	c.expect(c.total(failovers) == before, "it was deposed")
 }
+
+// Validators 0, 1 and 2 fail one election after another, so their rounds rise with no lock to show for it.
+func TestAMajorityClimbsToAFarRoundWithoutTimeouts(t *testing.T) {
+	c := newCluster(t, 5)
+	c.lose = func(p packet) bool { return (p.from < 3) != (p.to < 3) || p.data[0] == kindRaft }
+	c.run(time.Minute)
+	c.expect(!c.nodes[3].plausible(c.nodes[0].log.Term()), "the round is within reach")
+
+	c.nodes[1].dead, c.nodes[2].dead, c.lose = true, true, nil
+	healed, block := c.now, c.nodes[0].head().Block
+	c.within(time.Hour, "a block is final", func() bool { return c.nodes[0].finalBlock() > block })
+	c.expect(c.now-healed < 5*time.Second, "a connected majority finalized nothing for %v", c.now-healed)
+}

@@ -149,3 +149,24 @@ func TestHowManyWitnessesFortyValidatorsNeed(t *testing.T) {
 		}
 	}
 }
+
+// Validators 1 and 2 reboot while 3 and 4 are cut off, so the chain must wait. Later 1 and 2 fail, and the cut heals.
+func TestAMajorityResumesAtOnceAfterALongWaitForWitnesses(t *testing.T) {
+	c := newCluster(t, 5)
+	c.isolate(c.nodes[3:]...)
+	c.expectProgress(c.nodes[:3]...)
+	c.restart(c.nodes[1])
+	c.restart(c.nodes[2])
+	c.isolate(c.nodes[3:]...)
+	c.run(5 * time.Second)
+	round := c.nodes[0].log.Term().Round()
+	c.run(time.Minute)
+	risen := c.nodes[0].log.Term().Round() - round
+
+	c.nodes[1].dead, c.nodes[2].dead, c.lose = true, true, nil
+	healed := c.now
+	c.within(time.Hour, "someone proposes", func() bool { return c.nodes[0].head().Term.Round() > round })
+	c.expectProgress()
+	c.expect(c.now-healed < 5*time.Second, "a connected majority with sound disks finalized nothing for %v", c.now-healed)
+	c.expect(risen == 0, "%d rounds were opened in which no election could be held", risen)
+}
