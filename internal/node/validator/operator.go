@@ -130,8 +130,7 @@ func (n *node) clockError(view consensus.View) time.Duration {
 	if !view.ClockRunning {
 		return 0
 	}
-	now := n.now()
-	return now.Wall - now.Steady - view.ChainOffset
+	return n.Now().Sub(time.Unix(0, int64(n.steady()+view.ChainOffset)))
 }
 
 // describeWait says whom the validator waits for, and how to override that if it can be.

@@ -229,7 +229,8 @@ func (n *node) run(ctx, stop context.Context, group *errgroup.Group) (err error)
 }
 
 func (n *node) now() consensus.Time {
-	return consensus.Time{Steady: n.steady(), Wall: time.Duration(n.Now().UnixNano())}
+	// Sub stops at the limits of a Duration, where UnixNano would wrap round.
+	return consensus.Time{Steady: n.steady(), Wall: n.Now().Sub(time.Unix(0, 0))}
 }
 
 // newSteadyClock returns a clock that runs on while the host is suspended, so that to the core a suspension is a pause like any other.

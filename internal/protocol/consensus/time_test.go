@@ -1,13 +1,15 @@
 package consensus
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"kestrel/api"
-
+	"kestrel/chain"
 	"kestrel/internal/protocol/membership"
+	"kestrel/internal/state/store"
 )
 
 // expectTrueTime runs for a while, in which every validator must stay current and the slots must keep to the true time.
@@ -93,5 +95,74 @@ func TestAColdStartTakesTheFirstLeadersTimeEvenIfTheWallClocksJump(t *testing.T)
 			c.lose = nil
 			c.expectProgress()
 		})
+	}
+}
+
+// absurdSkews put the wall clocks where a sum of two times no longer fits in 64 bits, or before 1970.
+func absurdSkews() map[string]time.Duration {
+	const year = 365 * 24 * time.Hour
+	return map[string]time.Duration{
+		"one NTP era ahead":  (1 << 32) * time.Second,
+		"one NTP era behind": -(1 << 32) * time.Second,
+		"in the year 2262":   math.MaxInt64 - time.Duration(firstSlot.Start().UnixNano()) - time.Hour,
+		"in the year 1735":   -292 * year,
+	}
+}
+
+func TestClocksThatAreWrongByCenturiesDisturbNeitherTheChainNorAReboot(t *testing.T) {
+	for name, skew := range absurdSkews() {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3)
+			c.run(time.Second)
+			c.skew = skew
+			c.expectTrueTime(2 * time.Second)
+			c.restart(c.nodes[1])
+			c.expectProgress()
+			c.start(2, new(store.Memory))
+			c.expectProgress()
+			c.expectTrueTime(time.Second)
+			id, acceptance := c.pay(c.nodes[0])
+			c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
+		})
+	}
+}
+
+// Blocks then carry wrong dates, but a wallet that takes its time from them can pay.
+func TestAColdStartWithClocksThatAreWrongByCenturiesCanSettlePayments(t *testing.T) {
+	for name, skew := range absurdSkews() {
+		for kind, start := range map[string]func(*testing.T) *cluster{
+			"of a new network": func(t *testing.T) *cluster {
+				c := unstartedCluster(t, 3)
+				c.skew = skew
+				for v := range chain.Validator(3) {
+					c.start(v, c.preparedDisk())
+				}
+				c.expectProgress()
+				return c
+			},
+			"after a reboot of all": func(t *testing.T) *cluster {
+				c := newCluster(t, 3)
+				c.skew = skew
+				for _, n := range c.nodes {
+					c.restart(n)
+				}
+				c.expectProgress()
+				return c
+			},
+		} {
+			t.Run(kind+", "+name, func(t *testing.T) {
+				t.Parallel()
+				c := start(t)
+				c.run(time.Second)
+				n := c.nodes[0]
+				c.Slot = n.head().Slot
+				purchase := c.Purchase(0, 1, chain.Unit)
+				payment := purchase.Sign(c.Genesis.Network.ID, n.Self, 1, c.AccountKeys[0])
+				acceptance, refusal := n.Admit(&payment)
+				c.expect(refusal == nil, "at %v by chain time, a payment was refused: %v", n.chainTime().UTC(), refusal)
+				c.expectVerdict(c.nodes, payment.ID, acceptance, api.StateFinal)
+			})
+		}
 	}
 }

@@ -17,9 +17,15 @@ import (
 type Time struct {
 	// Steady measures elapsed time. It never jumps, and runs on while the process is paused or its host suspended.
 	Steady time.Duration
-	// Wall counts from 1970, and may be wrong.
+	// Wall counts from 1970, and may be wrong by any amount.
 	Wall time.Duration
 }
+
+// latestWall is the start of the year 2100, which leaves a chain six years before expiries cease to fit in their 32 bits.
+const latestWall = 4_102_444_800 * time.Second
+
+// wall is how a Clock reads Wall. Outside 1970 to 2100 that is certainly wrong, and all that counts is in which direction.
+func (t Time) wall() time.Duration { return clamp(t.Wall, 0, latestWall) }
 
 // PPM is a rate in parts per million.
 type PPM uint32
@@ -83,7 +89,7 @@ type Clock struct {
 func NewClock(config ClockConfig, now Time) *Clock {
 	config.Drift = min(cmp.Or(config.Drift, DefaultDrift), MaxDrift)
 	config.MaxJump = min(cmp.Or(config.MaxJump, DefaultMaxJump), NoJumpLimit)
-	return &Clock{ClockConfig: config, offset: now.Wall - now.Steady, updatedAt: now.Steady}
+	return &Clock{ClockConfig: config, offset: now.wall() - now.Steady, updatedAt: now.Steady}
 }
 
 // Resume starts the clock at a time that the previous process on this host has handed on.
@@ -120,7 +126,7 @@ type ClockReport struct {
 
 // Report returns what to tell the peers now.
 func (c *Clock) Report(now Time, floor time.Duration) ClockReport {
-	return ClockReport{Wall: max(now.Wall, 0), Chain: max(now.Steady+c.offset, 0), Running: c.running, Floor: floor, Drift: c.Drift}
+	return ClockReport{Wall: now.wall(), Chain: max(now.Steady+c.offset, 0), Running: c.running, Floor: floor, Drift: c.Drift}
 }
 
 // Append appends the report.
@@ -162,7 +168,7 @@ func (r *ClockReading) wallOffset() time.Duration  { return r.Wall - r.SentAt }
 // a later block than we do, which we must be able to accept. So the peers' floors then count as well.
 func (c *Clock) Update(now Time, floor time.Duration, peers []ClockReading, resuming bool) {
 	// One dishonest validator must not be able to send the chain far into the future.
-	horizon := max(now.Wall, floor) + c.MaxJump
+	horizon := max(now.wall(), floor) + c.MaxJump
 	all := append(slices.Clip(peers), ClockReading{ClockReport: c.Report(now, floor), SentAt: now.Steady})
 	for _, r := range peers {
 		if resuming && r.Floor <= horizon {
