@@ -11,6 +11,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [forgetful-disks](forgetful-disks.md) | No start trusts its disk: it sits out every round that an earlier run can have touched. |
 | [old-disks](old-disks.md) | A whole minority of disks may be old. A marker in the host's memory lets most restarts prove that theirs is not. |
 | [chain-time](chain-time.md) | Chain time runs on monotonic clocks, and wall clocks can only make it drift. |
+| [suspended-hosts](suspended-hosts.md) | The clocks count a suspension, so a node that wakes knows that it is stale. |
 | [paid-when-streamed](paid-when-streamed.md) | 'Paid' shows when it is streamed, not only once it is locked. Both were built. |
 | [bodies-by-owner](bodies-by-owner.md) | Sub-blocks go from their owner to everyone, not through the proposer. Both were built. |
 | [when-a-lane-cuts](when-a-lane-cuts.md) | Lanes cut on the proposer's beat, not on a timer. Both were built. |
@@ -38,6 +39,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [serial-work](serial-work.md) | Sub-blocks are prepared as they arrive, roots and merges run beside the loop, and read nodes relay before they execute. |
 | [sections](sections.md) | Accounts and snapshots come in sections that are checked alone. Addresses are stored and sent once, a checkpoint copies nothing, and frames name every account by number. |
 | [volumes](volumes.md) | History moves out of Pebble into a few large files, so their number hardly grows. |
+| [panics-on-full-disks](panics-on-full-disks.md) | Why Pebble panicked at a start on a full disk, and which exit status stops the unit. |
 | [archives](archives.md) | Validators may drop signed payments, a read node can keep them, and `verify` starts from ledgers that are kept along the way. |
 | [history-index](history-index.md) | An id starts with its expiry, so history is indexed without random writes. |
 | [feed-cursors](feed-cursors.md) | The feed keeps nothing for a subscriber; the cursor says it all. |
@@ -46,6 +48,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | **Read nodes and clients** | |
 | [keeping-strangers-out](keeping-strangers-out.md) | Bearer tokens with their own limits, and gossip only within trusted networks. |
 | [relay-tree](relay-tree.md) | How the tree forms, repairs itself, and knows that it is stale. |
+| [hostile-upstreams](hostile-upstreams.md) | Whatever sizes a read node's work is signed or bounded, and no upstream can keep it from its seeds. |
 | [racing-upstreams](racing-upstreams.md) | A late upstream is raced, not waited for, and a validator feeds one read node. |
 | [lossy-stream](lossy-stream.md) | The stream crosses a lossy link as pieces with parity, on 48 TCP connections. |
 | [read-node-cost](read-node-cost.md) | A read node's cost was its wake-ups. |
