@@ -23,6 +23,7 @@ const (
 	MethodGovernance  = "kestrel_governance"  // no parameters → Governance
 	MethodAct         = "kestrel_act"         // ActParams → Payment
 	MethodEpochs      = "kestrel_epochs"      // EpochsParams → Epochs
+	MethodConsent     = "kestrel_consent"     // ConsentParams → Consent
 	MethodRestart     = "kestrel_restart"     // RestartParams → Epochs
 	MethodSubscribe   = "kestrel_subscribe"   // SubscribeParams → Subscription; WebSocket only
 	MethodUnsubscribe = "kestrel_unsubscribe" // UnsubscribeParams → true

@@ -18,7 +18,27 @@ type Epochs struct {
 	// locked header with its certificate, if it has one, and the acts that have replaced operators.
 	Lock       *chain.Anchor `json:"lock,omitempty"`
 	Succession []*chain.Act  `json:"succession"`
-	AsOf       AsOf          `json:"as_of"`
+	// RestartEpoch is the lowest epoch that a new restart may name, as far as this node knows.
+	RestartEpoch chain.Epoch `json:"restart_epoch"`
+	AsOf         AsOf        `json:"as_of"`
+}
+
+// ConsentParams asks a validator to consent to a restart. It then stops until the restart's epoch, or a later one, begins.
+type ConsentParams struct {
+	// Proof is an encoded [chain.EpochProof], which needs no consents yet.
+	Proof chain.Bytes `json:"proof"`
+	// DryRun only asks whether it would.
+	DryRun bool `json:"dry_run,omitzero"`
+}
+
+// Consent is a validator's consent to a restart.
+type Consent struct {
+	// Validator is its number in the restart's committee. Signature is left out in a dry run.
+	Validator chain.Validator  `json:"validator"`
+	Signature *chain.Signature `json:"signature,omitempty"`
+	// HasBase says that it has locked the partial block which the restart names, and is not merely behind it.
+	HasBase bool `json:"has_base"`
+	AsOf    AsOf `json:"as_of"`
 }
 
 // RestartParams gives a node the proof of a restart, after those of any earlier epochs that it may lack.

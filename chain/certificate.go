@@ -38,9 +38,11 @@ type Certificate struct {
 }
 
 // Append appends the certificate.
-func (c *Certificate) Append(b []byte) []byte {
-	b = AppendCount(c.Ballot.Append(b), len(c.Votes))
-	for _, vote := range c.Votes {
+func (c *Certificate) Append(b []byte) []byte { return appendVotes(c.Ballot.Append(b), c.Votes) }
+
+func appendVotes(b []byte, votes []Vote) []byte {
+	b = AppendCount(b, len(votes))
+	for _, vote := range votes {
 		b = append(append(b, byte(vote.Voter)), vote.Signature[:]...)
 	}
 	return b
@@ -49,9 +51,14 @@ func (c *Certificate) Append(b []byte) []byte {
 // Read reads what Append wrote. It does not check the votes.
 func (c *Certificate) Read(d *Decoder) {
 	c.Ballot.Read(d)
-	c.Votes = make([]Vote, d.Count(MaxValidators, 1+64))
-	for i := range c.Votes {
-		c.Votes[i].Voter = readValidator(d)
-		d.Fill(c.Votes[i].Signature[:])
+	c.Votes = readVotes(d)
+}
+
+func readVotes(d *Decoder) []Vote {
+	votes := make([]Vote, d.Count(MaxValidators, 1+64))
+	for i := range votes {
+		votes[i].Voter = readValidator(d)
+		d.Fill(votes[i].Signature[:])
 	}
+	return votes
 }

@@ -352,7 +352,7 @@ func (*Restart) Subject() string { return "restart" }
 func (c *Restart) Describe(string) string {
 	return fmt.Sprintf("RESTART THE CHAIN after partial block %d (block %d, part %d), whose hash is %v.\n"+
 		"Every payment and act after it, or on another branch, is undone, even if it was final.\n"+
-		"This act has no deadline: anyone who holds it can use it until the chain reaches epoch %d, which it begins:%s",
+		"Anyone who holds this act can use it for as long as half of its validators have not gone beyond that partial block. It begins epoch %d:%s",
 		c.After.Seq, c.After.Block, c.After.Part, c.After.Hash, c.Epoch,
 		c.describeEdits("Every other validator is AS IT WAS AT THAT PARTIAL BLOCK. A key that was removed or replaced since then gets its seat back, unless that change is listed above."))
 }

@@ -51,9 +51,18 @@ type EpochProof struct {
 	Lane   Validator `json:"lane"`
 	Expiry Expiry    `json:"expiry"`
 	ReceiptProof
+	// Consents belong to a restart, by rising voter. With each, a validator of the new committee says that it has not gone beyond
+	// the base, and has stopped there. The operators sign hours earlier, so only these show that the chain can still go on from it.
+	Consents []Vote `json:"consents,omitempty"`
 }
 
-// RestartProof puts the act of a restart together with the certified header that it names.
+// ConsentDigest returns what a validator signs to consent to the proof's restart.
+func (p *EpochProof) ConsentDigest() Hash {
+	digest := p.Act.Digest()
+	return TagConsent.Sum(digest[:])
+}
+
+// RestartProof puts the act of a restart together with the certified header that it names. It still lacks the consents.
 func RestartProof(act *Act, succession []*Act, base Anchor) *EpochProof {
 	return &EpochProof{Act: act, Succession: succession, ReceiptProof: ReceiptProof{Path: []Hash{}, Anchor: base}}
 }
@@ -65,7 +74,9 @@ func (p *EpochProof) decision() *NewEpoch {
 	}
 	switch change := p.Act.Change.(type) {
 	case *SetValidators:
-		return &change.NewEpoch
+		if len(p.Consents) == 0 {
+			return &change.NewEpoch
+		}
 	case *Restart:
 		// Nothing signs these fields, and a node could not read the proof back from its disk if they were out of range.
 		if p.Lane == 0 && p.Expiry == 0 && p.Index == 0 && len(p.Path) == 0 {
@@ -97,7 +108,7 @@ func (p *EpochProof) Append(b []byte) []byte {
 	for i := range p.Headers {
 		b = p.Headers[i].Append(b)
 	}
-	return p.Certificate.Append(b)
+	return appendVotes(p.Certificate.Append(b), p.Consents)
 }
 
 // Read reads what Append wrote. It checks no signature.
@@ -116,6 +127,9 @@ func (p *EpochProof) Read(d *Decoder) {
 	}
 	p.Certificate = new(Certificate)
 	p.Certificate.Read(d)
+	if consents := readVotes(d); len(consents) > 0 {
+		p.Consents = consents
+	}
 }
 
 // EpochProofs are the proofs of consecutive epochs, as one node sends them to another.
@@ -260,7 +274,21 @@ func (n *Network) EditsAfter(epoch Epoch) (edits []Edit) {
 
 // Follow returns the network that the proofs lead to, or n itself if they do not lead beyond it. Their epochs must rise. They may
 // repeat epochs that n has. They may replace some only if they lead to a restart that is later than all of those.
-func (n *Network) Follow(proofs ...*EpochProof) (*Network, error) {
+func (n *Network) Follow(proofs ...*EpochProof) (*Network, error) { return n.follow(proofs, nil) }
+
+// AfterRestart returns the network that a restart would lead to, if it had its consents. Nothing may be verified with that.
+func (n *Network) AfterRestart(p *EpochProof) (*Network, error) {
+	if p.decision() == nil || !p.isRestart() {
+		return nil, fmt.Errorf("%w: it is not the proof of a restart", ErrProof)
+	}
+	if epoch := p.decision().Epoch; epoch <= n.Epoch {
+		return nil, fmt.Errorf("%w: the restart would begin epoch %d, but the chain has reached epoch %d", ErrEpochEnded, epoch, n.Epoch)
+	}
+	return n.follow([]*EpochProof{p}, p)
+}
+
+// follow requires consents of every restart but the pending one.
+func (n *Network) follow(proofs []*EpochProof, pending *EpochProof) (*Network, error) {
 	if slices.ContainsFunc(proofs, func(p *EpochProof) bool { return p.decision() == nil }) {
 		return nil, fmt.Errorf("%w: it is not the proof of an epoch", ErrProof)
 	}
@@ -279,7 +307,10 @@ func (n *Network) Follow(proofs ...*EpochProof) (*Network, error) {
 			continue
 		}
 		var err error
-		if next, err = next.with(p); err != nil {
+		if next, err = next.with(p); err == nil && p.isRestart() && p != pending {
+			err = next.checkConsents()
+		}
+		if err != nil {
 			return nil, fmt.Errorf("the proof of epoch %d: %w", epoch, err)
 		}
 	}
@@ -310,6 +341,14 @@ func (n *Network) with(p *EpochProof) (*Network, error) {
 	c := &Committee{Epoch: p.decision().Epoch, Protocol: p.decision().Protocol, Seats: seats, Base: *p.base(), Proof: p}
 	c.prepare(before.Committee)
 	return n.endingWith(append(slices.Clip(before.committees), c)), nil
+}
+
+// checkConsents wants as many as it takes to bring the rest of the committee on: every majority then includes one who has stopped.
+func (c *Committee) checkConsents() error {
+	if consents := len(c.Proof.Consents); consents <= c.Minority() {
+		return fmt.Errorf("%w: %d of the restart's %d validators have consented, and it needs %d", ErrUnauthorized, consents, c.Members(), c.Minority()+1)
+	}
+	return c.verifyVotes(c.Proof.ConsentDigest(), c.Proof.Consents)
 }
 
 // checkApproval makes sure that validators alone can never choose their successors.

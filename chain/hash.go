@@ -34,6 +34,7 @@ const (
 	TagActID
 	TagGovernance
 	TagSuccession
+	TagConsent
 )
 
 // Sum hashes the tag followed by the parts.

@@ -100,16 +100,23 @@ func (n *Network) VerifyCertificate(c *Certificate) error {
 	if len(c.Votes) < committee.Quorum() {
 		return fmt.Errorf("%w: %d votes are no majority of %d", ErrSignature, len(c.Votes), committee.Members())
 	}
+	if err := committee.verifyVotes(c.Digest(n.ID), c.Votes); err != nil {
+		return fmt.Errorf("%w in the certificate for partial block %d", err, c.Seq)
+	}
+	return nil
+}
+
+// verifyVotes checks that distinct validators, in rising order, have signed the digest.
+func (c *Committee) verifyVotes(digest Hash, votes []Vote) error {
 	var batch Batch
-	digest := c.Digest(n.ID)
-	for i, vote := range c.Votes {
-		if !committee.Has(vote.Voter) || i > 0 && vote.Voter <= c.Votes[i-1].Voter {
+	for i, vote := range votes {
+		if !c.Has(vote.Voter) || i > 0 && vote.Voter <= votes[i-1].Voter {
 			return fmt.Errorf("%w: unknown or repeated voter %d", ErrSignature, vote.Voter)
 		}
-		batch.addPrepared(committee.voters[vote.Voter], digest, vote.Signature)
+		batch.addPrepared(c.voters[vote.Voter], digest, vote.Signature)
 	}
 	if !batch.Verify() {
-		return fmt.Errorf("%w in the certificate for partial block %d", ErrSignature, c.Seq)
+		return ErrSignature
 	}
 	return nil
 }

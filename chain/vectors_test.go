@@ -92,6 +92,11 @@ func (s *sample) epochVectors() object {
 		NewEpoch{Epoch: 2, Protocol: FirstProtocol, Succession: SuccessionHash(succession), Edits: []Edit{{Kind: RemoveValidator, Validator: 3}}}, base.Position(),
 	}, successor)
 
+	restarted := RestartProof(restart, succession, anchor)
+	for v := range Validator(2) {
+		restarted.Consents = append(restarted.Consents, Vote{v, s.validators[v].Sign(restarted.ConsentDigest())})
+	}
+
 	describe := func(proof *EpochProof) object {
 		return object{"proof": proof, "encoded": Bytes(proof.Append(nil)), "seats": must(s.network.Follow(proof)).Seats}
 	}
@@ -101,7 +106,7 @@ func (s *sample) epochVectors() object {
 			Act: change, Succession: succession, Lane: lane, Expiry: expiry,
 			ReceiptProof: ReceiptProof{Index: 1, Path: NewTree(Leaves(receipts)).Path(1), Anchor: anchor},
 		}),
-		"restart": describe(RestartProof(restart, succession, anchor)),
+		"restart": describe(restarted), "consent_digest": restarted.ConsentDigest(),
 	}
 }
 

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"strings"
 	"testing"
 
 	"kestrel/chain"
@@ -11,24 +12,80 @@ import (
 	"kestrel/internal/state/replica"
 )
 
-// restartAt has the keys restart a node's chain after its latest lock, as the commands do.
+// operate serves the node and a copy of it, which are half of the validators, and connects to both.
+func operate(t *testing.T, cluster *rpctest.Cluster, node *chaintest.Node, limits rpc.Limits) *client.Client {
+	t.Helper()
+	twin := cluster.NewNode(replica.Options{})
+	twin.Follow(node)
+	c, err := client.Connect(t.Context(), client.Config{URLs: []string{cluster.Serve(node, limits).URL, cluster.Serve(twin, limits).URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
+// draftRestart returns a signed restart after the first node's latest lock, as the commands do.
+func draftRestart(t *testing.T, cluster *rpctest.Cluster, c *client.Client, keys ...chain.PrivateKey) *chain.Act {
+	t.Helper()
+	base, err := c.RestartBase(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	next := chain.NewEpoch{Epoch: base.Epoch, Protocol: chain.FirstProtocol, Succession: base.Succession}
+	return cluster.Act(0, &chain.Restart{NewEpoch: next, After: base.Position()}, keys...)
+}
+
+// restartAt has the keys restart a node's chain after its latest lock.
 func restartAt(t *testing.T, cluster *rpctest.Cluster, node *chaintest.Node, limits rpc.Limits, keys ...chain.PrivateKey) {
 	t.Helper()
-	c, err := client.Connect(t.Context(), client.Config{URLs: []string{cluster.Serve(node, limits).URL}})
-	if err != nil {
-		t.Fatal(err)
+	c, want := operate(t, cluster, node, limits), node.Network().Epoch+1
+	act := draftRestart(t, cluster, c, keys...)
+	for range 2 { // Submitting it again does no harm.
+		if _, err := c.Restart(t.Context(), act); err != nil {
+			t.Fatal(err)
+		}
 	}
-	defer c.Close()
-	base, err := c.RestartBase(t.Context(), 0)
-	if err != nil {
-		t.Fatal(err)
+	if node.Network().Epoch != want {
+		t.Errorf("the node is in epoch %d, and not %d", node.Network().Epoch, want)
 	}
-	next := chain.NewEpoch{Epoch: node.Network().Epoch + 1, Protocol: chain.FirstProtocol, Succession: base.Succession}
-	if _, err := c.Restart(t.Context(), cluster.Act(0, &chain.Restart{NewEpoch: next, After: base.Position()}, keys...)); err != nil {
-		t.Fatal(err)
+}
+
+func TestALateRestartIsRefusedAndStopsNobody(t *testing.T) {
+	cluster := rpctest.Start(0, rpc.Limits{})
+	defer cluster.Close()
+	node := cluster.NewNode(replica.Options{})
+	node.Finalize()
+	c := operate(t, cluster, node, rpc.Limits{})
+	act := draftRestart(t, cluster, c)
+	for _, moving := range cluster.Nodes {
+		moving.Finalize()
+		if _, err := c.Restart(t.Context(), act); err == nil || !strings.Contains(err.Error(), "chain has moved on") {
+			t.Errorf("the answer is %v", err)
+		}
+		for _, n := range cluster.Nodes {
+			if n.Obstacle() != nil || n.Network().Epoch != 0 {
+				t.Errorf("a node is in epoch %d: %v", n.Network().Epoch, n.Obstacle())
+			}
+		}
 	}
-	if node.Network().Epoch != next.Epoch {
-		t.Errorf("the node is in epoch %d, and not %d", node.Network().Epoch, next.Epoch)
+}
+
+func TestARestartCanNameALockThatAnEarlierOneUndid(t *testing.T) {
+	cluster := rpctest.Start(0, rpc.Limits{})
+	defer cluster.Close()
+	node := cluster.NewNode(replica.Options{})
+	node.Finalize()
+	first := cluster.RestartProof(node.LatestLock(), 1)
+	node.Finalize()
+	c := operate(t, cluster, node, rpc.Limits{})
+	for _, n := range cluster.Nodes {
+		if err := n.Learn(first); err != nil || n.Obstacle() == nil {
+			t.Fatalf("it is not abandoned: %v", err)
+		}
+	}
+	if _, err := c.Restart(t.Context(), draftRestart(t, cluster, c)); err != nil || node.Obstacle() != nil {
+		t.Errorf("the second restart gives %v, and the node says %v", err, node.Obstacle())
 	}
 }
 

@@ -115,9 +115,8 @@ func warnOfUnready(out io.Writer, change *chain.SetValidators, committee *chain.
 }
 
 type draftRestartCommand struct {
-	Out        string      `required:"" placeholder:"FILE" help:"The file to make. It must not exist."`
-	AfterBlock uint64      `placeholder:"N" help:"Keep the chain up to the end of this block (default: up to the latest lock of any node that is asked, which undoes nothing that those nodes have)."`
-	Epoch      chain.Epoch `placeholder:"N" help:"The epoch to begin. It must be above that of every node, on either side of a fork (default: one above that of the nodes that are asked)."`
+	Out   string      `required:"" placeholder:"FILE" help:"The file to make. It must not exist."`
+	Epoch chain.Epoch `placeholder:"N" help:"The epoch to begin. It must be above that of every node, on either side of a fork (default: one above that of the nodes that are asked)."`
 	editFlags
 	clientFlags
 }
@@ -131,7 +130,8 @@ var errDifferentSides = errors.New("these nodes are on different sides of a fork
 
 func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 	var network *chain.Network // with the latest epoch that any node knows of
-	var base *client.RestartBase
+	var offers []*client.RestartBase
+	var epoch chain.Epoch
 	for _, url := range c.Node {
 		known, offered, err := c.offer(ctx, url)
 		if err != nil {
@@ -139,23 +139,16 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 			continue
 		}
 		fmt.Fprintf(out, "%s: epoch %d, partial block %d, %v\n", url, known.Epoch, offered.Seq, offered.Hash)
-		if base != nil && offered.Seq == base.Seq && offered.Hash != base.Hash {
-			return errDifferentSides
-		}
 		if network == nil || known.Epoch > network.Epoch {
 			network = known
 		}
-		if base == nil || offered.Seq > base.Seq {
-			base = offered
-		}
+		offers, epoch = append(offers, offered), max(epoch, offered.Epoch)
 	}
-	if base == nil {
-		return errors.New("no node has a certified partial block to restart from")
+	base, err := chooseBase(network, offers)
+	if err != nil {
+		return err
 	}
-	if network.VerifyHeader(&base.Header) != nil {
-		return errDifferentSides
-	}
-	next, err := c.newEpoch(cmp.Or(c.Epoch, network.Epoch+1), network.Committee)
+	next, err := c.newEpoch(cmp.Or(c.Epoch, epoch), network.Committee)
 	if err != nil {
 		return exitError{err, exitUsage}
 	}
@@ -169,6 +162,31 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 	return err
 }
 
+// chooseBase returns the latest of the nodes' locks. One that an earlier restart has undone counts only if there is no other.
+func chooseBase(network *chain.Network, offers []*client.RestartBase) (*client.RestartBase, error) {
+	if len(offers) == 0 {
+		return nil, errors.New("no node has a certified partial block to restart from")
+	}
+	undone := func(o *client.RestartBase) bool {
+		return network.LastRestart() != nil && o.Term.Epoch() < network.LastRestart().Epoch && network.VerifyHeader(&o.Header) != nil
+	}
+	if kept := slices.DeleteFunc(slices.Clone(offers), undone); len(kept) > 0 {
+		offers = kept
+	} else {
+		network = network.Until(offers[0].Term.Epoch())
+	}
+	base := slices.MaxFunc(offers, func(a, b *client.RestartBase) int { return cmp.Compare(a.Seq, b.Seq) })
+	for i, o := range offers {
+		if slices.ContainsFunc(offers[:i], func(other *client.RestartBase) bool { return other.Seq == o.Seq && other.Hash != o.Hash }) {
+			return nil, errDifferentSides
+		}
+	}
+	if network.VerifyHeader(&base.Header) != nil {
+		return nil, errDifferentSides
+	}
+	return base, nil
+}
+
 // offer returns the certified header after which one node would let the chain restart.
 func (c *draftRestartCommand) offer(ctx context.Context, url string) (*chain.Network, *client.RestartBase, error) {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
@@ -178,7 +196,7 @@ func (c *draftRestartCommand) offer(ctx context.Context, url string) (*chain.Net
 		return nil, nil, err
 	}
 	defer node.Close()
-	base, err := node.RestartBase(ctx, c.AfterBlock)
+	base, err := node.RestartBase(ctx)
 	return node.Network(), base, err
 }
 

@@ -20,6 +20,7 @@ import (
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/keyfile"
+	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 	"kestrel/internal/transport/direct"
 	"kestrel/internal/transport/netem"
@@ -71,7 +72,7 @@ func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(con
 	group.Go(func() error { return node(ctx, s) })
 	if err := group.Wait(); err != nil {
 		s.Log.Error("stopped", "error", err)
-		if errors.Is(err, daemon.ErrSettings) || errors.Is(err, store.ErrWrongChain) || errors.Is(err, store.ErrNewerFormat) {
+		if errors.Is(err, daemon.ErrSettings) || errors.Is(err, store.ErrWrongChain) || errors.Is(err, store.ErrNewerFormat) || errors.Is(err, replica.ErrAbandoned) {
 			return exitError{err, exitSettings}
 		}
 		return err

@@ -29,11 +29,13 @@ type Network struct {
 
 	laterKeys         []chain.PrivateKey
 	purchases, signed uint64
+	// laterCommittees says who certified each header after epoch 0.
+	laterCommittees map[chain.Hash]*chain.Committee
 }
 
 // NewNetwork returns a network, the same for the same numbers, whose first block has this slot.
 func NewNetwork(validators, accounts int, slot chain.Slot) *Network {
-	n := &Network{Slot: slot}
+	n := &Network{Slot: slot, laterCommittees: map[chain.Hash]*chain.Committee{}}
 	var keys []chain.PublicKey
 	for i := range validators {
 		n.ValidatorKeys = append(n.ValidatorKeys, chain.NewKey(sha256.Sum256(fmt.Append(nil, "validator ", i))))

@@ -1,6 +1,7 @@
 package chaintest
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -29,6 +30,9 @@ func (n *Network) KeyOf(public chain.PublicKey) chain.PrivateKey {
 // CertifyAs returns a certificate for a header by a bare majority of a committee, whether or not that has a say on it.
 func (n *Network) CertifyAs(committee *chain.Committee, h *chain.Header) *chain.Certificate {
 	c := &chain.Certificate{Ballot: chain.Ballot{Term: h.Term, Seq: h.Seq, Hash: h.Hash}}
+	if committee.Epoch > 0 {
+		n.laterCommittees[h.Hash] = committee
+	}
 	for _, voter := range committee.Voters()[:committee.Quorum()] {
 		c.Votes = append(c.Votes, chain.Vote{Voter: voter, Signature: n.KeyOf(committee.Key(voter)).Sign(c.Digest(n.Network.ID))})
 	}
@@ -58,10 +62,22 @@ func (n *Node) ChangeValidators(edits ...chain.Edit) {
 // EnterEpoch makes the node propose as the first validator of the latest epoch that it knows.
 func (n *Node) EnterEpoch() { n.Term = n.Network().Epoch.FirstRound().Term(n.Network().Voters()[0]) }
 
-// RestartProof returns the operators' order to begin an epoch after a certified header.
+// RestartProof returns the operators' order to begin an epoch after a certified header, with the consent of all its validators.
 func (n *Network) RestartProof(after *chain.Anchor, epoch chain.Epoch, edits ...chain.Edit) *chain.EpochProof {
 	restart := &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: epoch, Protocol: chain.FirstProtocol, Edits: edits}, After: after.Headers[0].Position()}
-	return chain.RestartProof(n.Act(0, restart), nil, *after)
+	return n.consent(chain.RestartProof(n.Act(0, restart), nil, *after))
+}
+
+// consent signs for every seat of a restart's committee, whatever its validator has locked.
+func (n *Network) consent(proof *chain.EpochProof) *chain.EpochProof {
+	seats, _ := proof.Act.Change.(*chain.Restart).Seats(cmp.Or(n.laterCommittees[proof.Certificate.Hash], n.Network.Committee))
+	proof.Consents = nil
+	for v, seat := range seats {
+		if seat.Key != (chain.PublicKey{}) {
+			proof.Consents = append(proof.Consents, chain.Vote{Voter: chain.Validator(v), Signature: n.KeyOf(seat.Key).Sign(proof.ConsentDigest())})
+		}
+	}
+	return proof
 }
 
 // Reapprove makes a restart the order of other operators: those whom the succession leads to, and who have these keys.
@@ -69,4 +85,5 @@ func (n *Network) Reapprove(proof *chain.EpochProof, succession []*chain.Act, ke
 	restart := *proof.Act.Change.(*chain.Restart)
 	restart.Succession = chain.SuccessionHash(succession)
 	proof.Act, proof.Succession = n.Act(0, &restart, keys...), succession
+	n.consent(proof)
 }

@@ -82,6 +82,9 @@ func (c *Cluster) Serve(prepared *chaintest.Node, limits rpc.Limits) *Node {
 		health: rpc.Health{CaughtUp: true, Lane: chain.Validator(len(c.Nodes) % Lanes)},
 	}
 	config := rpc.Config{Role: api.RoleReader, Genesis: c.Genesis, Replica: n.Reader, Node: n, Limits: limits, Access: c.Access}
+	config.Consent = func(_ context.Context, restart *chain.EpochProof, dryRun bool) (api.Consent, error) {
+		return prepared.Consent(restart, []chain.PrivateKey{c.KeyOf(n.Network().Key(n.health.Lane)), c.ValidatorKeys[n.health.Lane]}, dryRun)
+	}
 	c.running.Go(func() {
 		defer close(stopped)
 		if err := rpc.Serve(ctx, listener, config); err != nil {

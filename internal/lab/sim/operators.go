@@ -264,7 +264,13 @@ func (o *operators) restart(lost, rest []*validator, holder *validator) {
 	}
 	earlier := holder.replica.Network().ProofsAfter(0)
 	o.begin(c, decision)
-	c.restart, o.restarted = append(earlier, chain.RestartProof(c.act, nil, *lock)), true
+	proof := chain.RestartProof(c.act, nil, *lock)
+	for _, v := range w.validators { // The simulator signs for them, and kills them below.
+		if i := slices.IndexFunc(v.keys, func(key chain.PrivateKey) bool { return key.Public() == c.next.keys[v.index] }); i >= 0 {
+			proof.Consents = append(proof.Consents, chain.Vote{Voter: v.index, Signature: v.keys[i].Sign(proof.ConsentDigest())})
+		}
+	}
+	c.restart, o.restarted = append(earlier, proof), true
 	w.reached[Restart]++
 	w.chainClock.noteWallClocks()
 	for _, v := range rest { // Votes that they hold could still lock more, and the record follows only one chain.

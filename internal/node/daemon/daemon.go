@@ -133,9 +133,10 @@ type Role struct {
 	Relay *relay.Server
 	// Backfill is nil unless the node has sub-blocks. It serves the archives that may follow the node.
 	Backfill *backfill.Backfill
-	// SubBlocks and NextNonce are optional, as in rpc.Config.
+	// SubBlocks, NextNonce and Consent are optional, as in rpc.Config.
 	SubBlocks func(context.Context, api.BlockParams) (api.Block, error)
 	NextNonce func(context.Context, chain.Address) uint64
+	Consent   func(context.Context, *chain.EpochProof, bool) (api.Consent, error)
 }
 
 // Serve serves the API until the context ends.
@@ -156,7 +157,7 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 		return rpc.Serve(ctx, s.Listener, rpc.Config{
 			Role: role.Name, Genesis: s.Genesis, Replica: d.Replica.Reader, Node: timed, Log: s.Log, Metrics: d.Metrics,
 			Limits: s.Limits, Access: s.Access,
-			SubBlocks: role.SubBlocks, NextNonce: role.NextNonce, Mount: mount,
+			SubBlocks: role.SubBlocks, NextNonce: role.NextNonce, Consent: role.Consent, Mount: mount,
 		})
 	})
 	return group.Wait()

@@ -72,8 +72,9 @@ func (g *greeting) needs(other *greeting) bool { return g.Wants != 0 && g.Wants 
 
 // Urgent reports whether the validator cannot begin its epoch for want of the base.
 // A node that takes no part in the epoch may hold that, and still have its links.
+// It is urgent too while the validator has stopped for a restart, and hears nothing on its links.
 func (d *Desk) Urgent() bool {
-	return d.chain.Stranded() && d.replica.Tips().Locked.Seq < d.replica.Network().Base.Seq
+	return d.chain.Stranded() && d.replica.Tips().Locked.Seq < d.replica.Network().Base.Seq || d.replica.Consented() != 0
 }
 
 // Exchange conducts one call with the holder of a key, and closes the connection.

@@ -55,7 +55,7 @@ type Node interface {
 	Evidence() []api.Evidence
 }
 
-// Config is what Serve needs. Log, Metrics, Limits, Access, Mount, SubBlocks and NextNonce are optional.
+// Config is what Serve needs. Log, Metrics, Limits, Access, Mount, SubBlocks, NextNonce and Consent are optional.
 type Config struct {
 	Role    api.Role
 	Genesis *genesis.Genesis
@@ -72,6 +72,8 @@ type Config struct {
 	SubBlocks func(context.Context, api.BlockParams) (api.Block, error)
 	// NextNonce returns the nonce that follows an account's transfers in the node's own lane.
 	NextNonce func(context.Context, chain.Address) uint64
+	// Consent is a validator's, as in replica.Writer.
+	Consent func(ctx context.Context, restart *chain.EpochProof, dryRun bool) (api.Consent, error)
 }
 
 // The API's timing.

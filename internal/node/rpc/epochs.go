@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"context"
+
 	"kestrel/api"
 	"kestrel/chain"
 )
@@ -13,12 +15,34 @@ func (c *call) epochs(p *api.EpochsParams) *api.Error {
 	}
 	return c.reply(api.Epochs{
 		Lock: lock, Succession: append([]*chain.Act{}, c.server.Replica.Succession()...),
-		Epoch: network.Epoch, Protocol: network.Protocol, Validators: network.Seats,
+		RestartEpoch: c.server.Replica.RestartEpoch(), Epoch: network.Epoch, Protocol: network.Protocol, Validators: network.Seats,
 		Proofs: append([]*chain.EpochProof{}, network.ProofsAfter(p.After)...), AsOf: c.server.asOf(&c.health),
 	})
 }
 
-// restart needs no permission of its own, because the proof carries the operators' signatures.
+// consent needs no permission of its own, because the proof carries the operators' signatures.
+func (c *call) consent(p *api.ConsentParams) *api.Error {
+	if c.server.Consent == nil {
+		return api.Errorf(api.CodeActNotAllowed, "only a validator can consent to a restart")
+	}
+	proof, err := chain.Decode[chain.EpochProof](p.Proof)
+	if err == nil { // here, so that a stranger cannot keep the validator's loop busy
+		_, err = c.server.Replica.Network().AfterRestart(proof)
+	}
+	if err != nil {
+		return api.Errorf(api.CodeFalseEpoch, "%v", err)
+	}
+	return c.detach(defaultWait, func(ctx context.Context) *api.Error {
+		consent, err := c.server.Consent(ctx, proof, p.DryRun)
+		if err != nil {
+			return api.Errorf(api.CodeActNotAllowed, "%v", err)
+		}
+		consent.AsOf = c.server.asOf(&c.health)
+		return c.reply(consent)
+	})
+}
+
+// restart needs none either.
 func (c *call) restart(p *api.RestartParams) *api.Error {
 	proofs, err := chain.Decode[chain.EpochProofs](p.Proofs)
 	if err == nil {

@@ -139,7 +139,7 @@ func TestARestartByTheOperatorsEndsAFork(t *testing.T) {
 	ahead := slices.Index(locks, max(locks[0], locks[1]))
 	operators := must(client.Connect(t.Context(), client.Config{URLs: []string{n.members[ahead].url, n.members[1-ahead].url, n.members[2].url}}))
 	defer operators.Close()
-	base := must(operators.RestartBase(t.Context(), 0))
+	base := must(operators.RestartBase(t.Context()))
 	act := n.Act(0, &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: chain.FirstProtocol}, After: base.Position()})
 	if took, err := operators.Restart(t.Context(), act); len(took) != 3 {
 		t.Fatalf("the restart was taken by %v: %v", took, err)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/node/epochsync"
 	"kestrel/internal/protocol/catchup"
@@ -109,6 +110,8 @@ func (n *node) awaitSeat(stop context.Context) (seated bool, err error) {
 		}
 		select {
 		case <-superseded:
+		case event := <-n.events:
+			event()
 		case <-time.After(operatorPoll):
 		case <-stop.Done():
 			return false, nil
@@ -187,6 +190,30 @@ func (k *keyring) describeNoSeat(network *chain.Network, ending *chain.SetValida
 	}
 	return text + ". If it has a seat in a later one, the validators will soon say so. Otherwise check the key and the genesis, " +
 		"and if the key has replaced another, put the old key back, and this one beside it as the next key"
+}
+
+// consent answers a request to consent to a restart. A validator that waits for a seat can, since the restart may give it one.
+func (n *node) consent(ctx context.Context, restart *chain.EpochProof, dryRun bool) (api.Consent, error) {
+	var consent api.Consent
+	decided := make(chan error, 1)
+	n.post(func() {
+		var err error
+		if n.core != nil {
+			consent, err = n.core.Consent(restart, dryRun)
+		} else {
+			consent, err = n.daemon.Replica.Consent(restart, n.keys.keys, dryRun)
+		}
+		if err == nil && !dryRun {
+			n.Log.Warn("consented to a restart of the chain, and stopped until it begins", "epoch", n.replica.Consented(), "act", restart.Act.Digest())
+		}
+		decided <- err
+	})
+	select {
+	case err := <-decided:
+		return consent, err
+	case <-ctx.Done():
+		return api.Consent{}, ctx.Err()
+	}
 }
 
 func (n *node) newDesk() *epochsync.Desk { return epochsync.New(n.replica, n.store, n, n.Log) }

@@ -172,7 +172,7 @@ func (n *node) serve(stop context.Context) error {
 		Emulator: n.Emulator, Log: n.Log, Metrics: n.daemon.Metrics,
 	})
 	group.Go(func() error {
-		return n.daemon.Serve(ctx, daemon.Role{Name: api.RoleValidator, Node: n, Relay: relays, Backfill: n.backfill, NextNonce: n.nextNonce})
+		return n.daemon.Serve(ctx, daemon.Role{Name: api.RoleValidator, Node: n, Relay: relays, Backfill: n.backfill, NextNonce: n.nextNonce, Consent: n.consent})
 	})
 	group.Go(func() error {
 		defer cancel()

@@ -144,6 +144,20 @@ func (c *Core) enterEpoch() {
 	c.counts.Epochs++
 }
 
+// Consent is as in replica.Writer. It must not be called in the middle of a step.
+func (c *Core) Consent(restart *chain.EpochProof, dryRun bool) (api.Consent, error) {
+	c.followEpoch()
+	// The base may have been locked by a node that is gone. Once we have locked it too, the others can catch up with us.
+	if base := restart.Certificate; c.seat.held && !c.forks.halted() && base.Seq > c.locked().Seq && c.holds(base.Seq, base.Hash) && c.Network.VerifyCertificate(base) == nil {
+		c.lock(base)
+	}
+	c.commit()
+	consent, err := c.Replica.Consent(restart, c.seat.keys, dryRun)
+	c.followEpoch()
+	c.takeSeat()
+	return consent, err
+}
+
 // hasBase reports whether we have locked all that came before our epoch.
 func (c *Core) hasBase() bool { return c.locked().Seq >= c.Network.Base.Seq }
 

@@ -17,6 +17,7 @@ var (
 	// ErrAbandoned follows a restart by the operators, or a fork.
 	ErrAbandoned = errors.New("this node is on an abandoned branch of the chain")
 	ErrOutdated  = errors.New("this node's program is too old")
+	ErrConsented = errors.New("this validator has consented to a restart of the chain")
 )
 
 // epochs holds the committees that the node knows of. Their proofs certify
@@ -27,6 +28,7 @@ type epochs struct {
 	latest atomic.Pointer[knownEpochs]
 	// syncedLock is the seq that SyncedLock last returned.
 	syncedLock atomic.Uint64
+	consent    atomic.Pointer[consent]
 }
 
 type knownEpochs struct {
@@ -62,6 +64,11 @@ func (r *Reader) loadEpochs() error {
 		}
 		proofs = append(proofs, proof)
 	}
+	given, err := load[consent](r, store.Consent, 0)
+	if err != nil {
+		return err
+	}
+	r.epochs.consent.Store(given)
 	network, err := r.genesis.Network.Follow(proofs...)
 	r.epochs.latest.Store(&knownEpochs{network, make(chan struct{})})
 	return r.damaged(err)
@@ -189,11 +196,15 @@ func successionBefore(e *Executed, index int) []*chain.Act {
 // Protocol returns the highest version of the protocol that the node implements.
 func (r *Reader) Protocol() chain.Protocol { return cmp.Or(r.options.Protocol, chain.LatestProtocol) }
 
-// Obstacle returns nil if the node can follow the latest epoch, and otherwise an ErrAbandoned or ErrOutdated that tells its operator what to do.
+// Obstacle returns nil if the node can follow the latest epoch, and otherwise an ErrAbandoned, ErrOutdated or ErrConsented that tells its operator what to do.
 func (r *Reader) Obstacle() error {
 	network, locked := r.Network(), &r.published.Load().tip(chain.Locked).Header
 	if network.Protocol > r.Protocol() {
 		return fmt.Errorf("%w: epoch %d runs version %d of the protocol, and this build implements only up to %d. Upgrade it", ErrOutdated, network.Epoch, network.Protocol, r.Protocol())
+	}
+	if epoch := r.Consented(); epoch != 0 {
+		return fmt.Errorf("%w, and has stopped until epoch %d begins. Submit that restart again. If it is refused, "+
+			"draft another, or if the chain is running, change the validators", ErrConsented, epoch)
 	}
 	if locked.Term.Epoch() == network.Epoch {
 		return nil

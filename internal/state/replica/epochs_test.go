@@ -8,6 +8,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
 )
 
 func expectError(t *testing.T, what string, got, want error) {
@@ -266,6 +267,56 @@ func TestARestartBeforeANodesLockAbandonsIt(t *testing.T) {
 	expectError(t, "learning", node.Learn(restart), nil)
 	node.Restart()
 	expectError(t, "the obstacle", node.Obstacle(), replica.ErrAbandoned)
+}
+
+func TestAnAbandonedNodeKeepsItsData(t *testing.T) {
+	for epochs := range 3 {
+		for _, checkpointEvery := range []uint64{2, 1000} {
+			network, node := newNode(replica.Options{CheckpointEvery: checkpointEvery})
+			grow(network, node, 1)
+			restart := network.RestartProof(node.LatestLock(), 9)
+			for range epochs {
+				node.ChangeValidators(network.Rekey(0))
+			}
+			grow(network, node, 8)
+			expectError(t, "learning", node.Learn(restart), nil)
+			node.Store.Commit()
+
+			reopened, err := replica.Open(network.Genesis, node.Store, replica.Options{})
+			if err == nil {
+				err = reopened.Obstacle()
+			} else if epochs == 0 {
+				t.Errorf("it cannot start, and offer its lock for another restart: %v", err)
+			}
+			if !errors.Is(err, replica.ErrAbandoned) || errors.Is(err, store.ErrCorrupt) {
+				t.Errorf("after %d undone epochs, with a checkpoint every %d blocks: %v", epochs, checkpointEvery, err)
+			}
+		}
+	}
+}
+
+func TestARestartCountsOnlyWithTheConsentOfHalfItsValidators(t *testing.T) {
+	network, node := newNode(replica.Options{})
+	grow(network, node, 1)
+	other, base := network.RestartProof(node.LatestLock(), 2), node.LatestLock()
+	node.ChangeValidators(network.Rekey(0))
+	for name, forge := range map[string]func([]chain.Vote) []chain.Vote{
+		"none":             func([]chain.Vote) []chain.Vote { return nil },
+		"too few":          func(votes []chain.Vote) []chain.Vote { return votes[:(len(votes)-1)/2] },
+		"one repeated":     func(votes []chain.Vote) []chain.Vote { return slices.Repeat(votes[:1], len(votes)) },
+		"another act's":    func([]chain.Vote) []chain.Vote { return other.Consents },
+		"a lock's instead": func([]chain.Vote) []chain.Vote { return base.Certificate.Votes },
+	} {
+		unused, newcomer := network.RestartProof(base, 1), network.NewNode(replica.Options{})
+		if unused.Consents = forge(unused.Consents); newcomer.Learn(unused) == nil {
+			t.Errorf("%s: a new node took the restart", name)
+		}
+		if newcomer.Follow(node); newcomer.Tips().Final != node.Tips().Final {
+			t.Errorf("%s: it does not follow the real epoch afterwards", name)
+		}
+	}
+	other.Consents = other.Consents[:(len(other.Consents)+1)/2]
+	expectError(t, "half", node.Learn(other), nil)
 }
 
 func TestAChangeThatWasSignedBeforeARestartIsDeclinedAfterIt(t *testing.T) {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -49,6 +50,9 @@ func (r *Writer) loadCheckpoint() error {
 		return nil
 	}
 	backlog, err := s.verify(r.Network())
+	if errors.Is(err, chain.ErrEpoch) { // a restart has undone it since, which Obstacle will report
+		backlog, err = s.backlog()
+	}
 	if err != nil {
 		return r.damaged(err)
 	}

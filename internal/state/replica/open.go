@@ -32,11 +32,16 @@ func Open(g *genesis.Genesis, s *store.Store, o Options) (*Writer, error) {
 	if err := r.loadEpochs(); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(r.forks.load(r.Reader), r.loadTransferLists(), r.loadCheckpoint()); err != nil {
+	locked, err := load[chain.Header](r.Reader, store.Headers, stored.locked)
+	if err != nil {
 		return nil, err
 	}
-	if err := r.replay(stored.locked); err != nil {
-		return nil, err
+	locked = cmp.Or(locked, &g.Network.Origin().Header)
+	if err = cmp.Or(r.forks.load(r.Reader), r.loadTransferLists(), r.loadCheckpoint()); err == nil {
+		err = r.replay(stored.locked, locked.StateBlock)
+	}
+	if err != nil {
+		return nil, r.keepRecord(err, locked.Term)
 	}
 	if err := r.checkArchive(); err != nil {
 		return nil, err
@@ -72,13 +77,9 @@ func (r *Writer) startAt(l *ledger.Ledger, b backlog, from *snapshotHead) {
 	r.publish()
 }
 
-func (r *Writer) replay(locked uint64) error {
-	// Roots that are already certified need not be computed again.
-	if row, err := r.store.Get(store.Headers, locked); err != nil {
-		return err
-	} else if header, err := chain.Decode[chain.Header](row); err == nil {
-		r.backlog.signed = header.StateBlock
-	}
+// replay executes the stored partial blocks. The roots up to the signed block are certified, and need not be computed again.
+func (r *Writer) replay(locked, signed uint64) error {
+	r.backlog.signed = signed
 	for more := true; more; {
 		frames, err := r.readAhead(r.Head().Header.Seq + 1)
 		for i := 0; i < len(frames) && err == nil; i++ {

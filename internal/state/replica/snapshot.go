@@ -65,6 +65,11 @@ func (h *snapshotHead) verify(network *chain.Network) (backlog, error) {
 	if _, err := h.anchor.Verify(network); err != nil {
 		return backlog{}, err
 	}
+	return h.backlog()
+}
+
+// backlog is verify, but takes the headers on trust.
+func (h *snapshotHead) backlog() (backlog, error) {
 	if h.ancestors.Accumulator().Root() != h.closing().Ancestors {
 		return backlog{}, fmt.Errorf("%w: the ancestors are not the certified ones", chain.ErrProof)
 	}

@@ -41,6 +41,8 @@ const (
 	Ledgers
 	// Acts says where an act used up a version, by a hash of the subject and the version.
 	Acts
+	// Consent has one row: the latest restart of the chain that a validator has consented to.
+	Consent
 )
 
 // A Key names a row: by its number, or in a few tables by a name alone.

@@ -99,6 +99,8 @@ export interface EpochProof extends ReceiptProof {
   succession?: Act[];
   lane: number;
   expiry: number;
+  /** In a restart, the signatures of validators that had stopped at its base. */
+  consents?: Certificate["votes"];
 }
 
 /** What a payer agrees to. */

@@ -23,6 +23,7 @@ export const Tag = {
   act: 15,
   actId: 16,
   succession: 18,
+  consent: 19,
 } as const;
 
 export function hash(tag: (typeof Tag)[keyof typeof Tag], ...parts: Uint8Array[]): Uint8Array {

@@ -4,7 +4,7 @@ import { plainActReceipt } from "./act.js";
 import type { Act, EpochProof, Execution, Hex, Position } from "./api.js";
 import { Tag, fromHex, hash, toBigInt, toHex } from "./bytes.js";
 import { ProofError } from "./errors.js";
-import { type Committee, type Network, epochOf, signed, verifyAnchor } from "./network.js";
+import { type Committee, type Network, epochOf, signed, verifyAnchor, verifyVotes } from "./network.js";
 import { strictly, verifyReceipt } from "./proof.js";
 
 const Code = { operators: 5, validators: 6, restart: 7 } as const;
@@ -104,6 +104,7 @@ function nextCommittee(before: Network, proof: EpochProof): Committee {
   const { operators, succession, successionHash } = operatorsAfter(before, proof.succession ?? []);
   if (successionHash !== draftedUnder) throw new ProofError(`the act of epoch ${epoch} names another succession`);
   const restart = reader.code === Code.restart;
+  const consents = proof.consents ?? [];
   let holds: boolean;
   if (restart) {
     const after: Position = {
@@ -114,27 +115,28 @@ function nextCommittee(before: Network, proof: EpochProof): Committee {
     };
     const bare = proof.lane === 0 && proof.expiry === 0 && proof.index === 0 && proof.path.length === 0;
     holds = verifyAnchor(before, proof).level !== "provisional" && after.hash === base.hash && epoch > previous.epoch;
-    holds &&= bare && proof.headers.length === 1;
+    holds &&= bare && proof.headers.length === 1 && 2 * consents.length >= Math.max(keys.filter(Boolean).length, 1);
   } else {
     reader.number(1); // Whether it allows a halt was for the lane to check.
     const receipt: Execution = plainActReceipt(proof.act, proof.lane, proof.expiry);
     const endsBlock = base.closes && base.block === proof.headers[0]!.block;
     holds = reader.code === Code.validators && verifyReceipt(before, receipt, proof) === "final";
-    holds &&= endsBlock && epoch === previous.epoch + 1;
+    holds &&= endsBlock && epoch === previous.epoch + 1 && consents.length === 0;
   }
-  reader.approvedBy(before, operators);
+  const digest = reader.approvedBy(before, operators);
   if (!holds || !succeeds(succession, previous)) throw new ProofError(`epoch ${epoch} did not begin so`);
-  const { seq, block, part, hash } = base;
-  return {
+  const committee = {
     epoch,
     protocol,
     keys,
-    base: { seq, block, part, hash },
+    base: { seq: base.seq, block: base.block, part: base.part, hash: base.hash },
     baseSlot: base.slot,
     restart,
     act: proof.act.raw,
     succession,
   };
+  verifyVotes(committee, hash(Tag.consent, fromHex(digest)), consents);
+  return committee;
 }
 
 /**

@@ -146,9 +146,13 @@ function verifyCertificate(network: Network, certificate: Certificate): void {
   const committee = network.committeeFor(certificate);
   if (!(certificate.votes.length > committee.keys.filter(Boolean).length / 2))
     throw new ProofError("the votes are no majority");
-  const digest = voteDigest(network, certificate);
+  verifyVotes(committee, voteDigest(network, certificate), certificate.votes);
+}
+
+/** Throws a ProofError unless distinct validators, in rising order, have signed the digest. */
+export function verifyVotes(committee: Committee, digest: Uint8Array, votes: Certificate["votes"]): void {
   let previous = -1;
-  for (const { voter, signature } of certificate.votes) {
+  for (const { voter, signature } of votes) {
     if (voter <= previous || !signedBy(committee, voter, digest, signature)) {
       throw new ProofError(`the vote of validator ${voter} is repeated or forged`);
     }

@@ -52,8 +52,13 @@ async function ask<T>(method: string): Promise<T> {
   }
 }
 
-/** Signs a restart into epoch 9, with no edits, after an anchor's certified header. */
-function restartProof(network: Network, { headers, certificate }: Anchor, operators: string[]): EpochProof {
+/** Signs a restart into epoch 9, with no edits, after an anchor's certified header. The first validators consent. */
+function restartProof(
+  network: Network,
+  { headers, certificate }: Anchor,
+  operators: string[],
+  consenting: number,
+): EpochProof {
   const base = headers.at(-1)!;
   const after = [u64(base.seq), u64(base.block), u8(base.part), bytes32(base.hash)];
   const newEpoch = [u32(9), u32(1), new Uint8Array(32), u32(0)];
@@ -62,7 +67,11 @@ function restartProof(network: Network, { headers, certificate }: Anchor, operat
   keys.sort((a, b) => (a.publicKey < b.publicKey ? -1 : 1));
   const approvals = keys.map((key) => concat(bytes32(key.publicKey), key.sign(hash(Tag.act, unsigned))));
   const act = { kind: "restart", version: 0, raw: toHex(concat(unsigned, u32(keys.length), ...approvals)) };
-  return { act, lane: 0, expiry: 0, index: 0, path: [], headers: [base], certificate: certificate! };
+  const consents = Array.from({ length: consenting }, (_, voter) => {
+    const key = Key.fromSeed(readFileSync(keyFile(`validator-${voter}.key`), "utf8"));
+    return { voter, signature: toHex(key.sign(hash(Tag.consent, hash(Tag.act, unsigned)))) };
+  });
+  return { act, lane: 0, expiry: 0, index: 0, path: [], headers: [base], certificate: certificate!, consents };
 }
 
 test("a client follows new keys, new operators and a removal from the genesis", async (t) => {
@@ -108,7 +117,10 @@ test("a client follows new keys, new operators and a removal from the genesis", 
   }
 
   // The founders' keys sign a restart from the time when they were in charge.
-  const coup = restartProof(network, first.proof, founders);
+  const coup = restartProof(network, first.proof, founders, 2);
+  const [unused, borrowed] = [restartProof(network, first.proof, founders, 1), { ...coup }];
+  borrowed.consents = coup.certificate!.votes;
+  for (const proof of [unused, borrowed]) assert.throws(() => followEpochs(fresh(), [proof]), ProofError);
   followEpochs(fresh(), [coup]); // That deceives only one who knows of nothing later.
   assert.throws(() => followEpochs(network, [coup]), /operators who have been replaced/);
 

@@ -1,0 +1,178 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// A RestartBase is what the act of a restart must name.
+type RestartBase struct {
+	chain.Header
+	// Succession is for [chain.NewEpoch], and Epoch is the lowest that the node would accept there.
+	Succession chain.Hash
+	Epoch      chain.Epoch
+}
+
+// RestartBase returns the latest lock of the first node, which need not be current. An earlier restart may have undone that lock.
+func (c *Client) RestartBase(ctx context.Context) (*RestartBase, error) {
+	l, err := c.link(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	var epochs api.Epochs
+	if err = c.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch}, &epochs); err != nil {
+		return nil, err
+	}
+	if epochs.Lock == nil || epochs.Lock.Certificate == nil {
+		return nil, errors.New("it holds no certificate for its latest lock")
+	}
+	if err = c.reachEpoch(ctx, l, epochs.Epoch); err != nil {
+		return nil, err
+	}
+	network := c.Network()
+	if _, err := epochs.Lock.Verify(network.Until(epochs.Lock.Certificate.Term.Epoch())); err != nil {
+		return nil, err
+	}
+	if _, err := network.OperatorsAfter(epochs.Succession); err != nil {
+		return nil, err
+	}
+	return &RestartBase{epochs.Lock.Headers[0], chain.SuccessionHash(epochs.Succession), epochs.RestartEpoch}, nil
+}
+
+// Restart carries out a signed act of the kind "restart", and returns the URLs of the nodes that took it. They pass it on.
+//
+// At least half of the restart's validators must be among the client's nodes, and consent. They refuse if the chain has
+// moved on from the partial block that the act names. Restart asks first, so that a refusal changes nothing. It is safe to repeat.
+func (c *Client) Restart(ctx context.Context, act *chain.Act) (took []string, err error) {
+	restart, ok := act.Change.(*chain.Restart)
+	if !ok {
+		return nil, fmt.Errorf("the act is of the kind %q, and not a restart", act.Kind())
+	}
+	proofs, err := c.proveRestart(ctx, act, restart)
+	if err != nil {
+		return nil, err
+	}
+	urls, err := askAll(ctx, c, func(node int, l *link) (string, error) {
+		return c.config.URLs[node], c.giveRestart(ctx, l, proofs, restart.Epoch)
+	})
+	if len(urls) == 0 {
+		return nil, err
+	}
+	return urls, nil
+}
+
+// askAll puts a question to all nodes at once. It returns the answers that it got, and the other nodes' errors.
+func askAll[T any](ctx context.Context, c *Client, ask func(node int, l *link) (T, error)) (answers []T, err error) {
+	results, failures := make([]T, len(c.config.URLs)), make([]error, len(c.config.URLs))
+	var all sync.WaitGroup
+	for node, url := range c.config.URLs {
+		all.Go(func() {
+			l, err := c.link(ctx, node)
+			if err == nil {
+				results[node], err = ask(node, l)
+			}
+			if err != nil {
+				failures[node] = fmt.Errorf("%s: %w", url, err)
+			}
+		})
+	}
+	all.Wait()
+	for node, result := range results {
+		if failures[node] == nil {
+			answers = append(answers, result)
+		}
+	}
+	return answers, errors.Join(failures...)
+}
+
+// proveRestart returns the verified proofs from the genesis to the restart.
+func (c *Client) proveRestart(ctx context.Context, act *chain.Act, restart *chain.Restart) (chain.EpochProofs, error) {
+	drafts, failures := askAll(ctx, c, func(_ int, l *link) (*chain.Network, error) { return c.draftProof(ctx, l, act, restart.After) })
+	if known := c.Network(); known.Epoch >= restart.Epoch {
+		if begun := known.CommitteeOf(restart.Epoch); begun != nil && begun.Proof != nil && begun.Proof.Act.Digest() == act.Digest() {
+			return known.Until(restart.Epoch).ProofsAfter(0), nil
+		}
+		return nil, fmt.Errorf("the restart is refused, and nothing was changed: it would begin epoch %d, but the chain has reached epoch %d", restart.Epoch, known.Epoch)
+	}
+	if len(drafts) == 0 {
+		return nil, fmt.Errorf("the restart is refused, and nothing was changed. If the chain has moved on and still needs one, draft it again.\n%w", failures)
+	}
+	next := drafts[0]
+	if _, err := c.gatherConsents(ctx, next.Committee, true); err != nil {
+		return nil, fmt.Errorf("the restart is refused, and nothing was changed: %w", err)
+	}
+	proof := *next.Proof
+	if proof.Consents, failures = c.gatherConsents(ctx, next.Committee, false); failures != nil {
+		return nil, fmt.Errorf("some validators may have stopped for the restart, so submit it again, or else draft another: %w", failures)
+	}
+	proofs := next.ProofsAfter(0)
+	proofs[len(proofs)-1] = &proof
+	return proofs, nil
+}
+
+// draftProof returns the network that the restart would lead to, if the node's latest lock is the one that it names.
+func (c *Client) draftProof(ctx context.Context, l *link, act *chain.Act, after chain.Position) (*chain.Network, error) {
+	var epochs api.Epochs
+	if err := c.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{}, &epochs); err != nil {
+		return nil, err
+	}
+	network, err := l.network.Follow(epochs.Proofs...)
+	if err != nil {
+		return nil, err
+	}
+	_ = c.learn(epochs.Proofs) // It fails for a node on another side of a fork.
+	if epochs.Lock == nil || len(epochs.Lock.Headers) != 1 {
+		return nil, errors.New("it holds no certificate for its latest lock")
+	}
+	if lock := &epochs.Lock.Headers[0]; lock.Position() != after {
+		return nil, fmt.Errorf("its latest lock is partial block %d, %v, and the restart names %d", lock.Seq, lock.Hash, after.Seq)
+	}
+	return network.AfterRestart(chain.RestartProof(act, epochs.Succession, *epochs.Lock))
+}
+
+// gatherConsents fails unless enough validators consent, and one of them has the base to give to the others.
+func (c *Client) gatherConsents(ctx context.Context, next *chain.Committee, dryRun bool) (votes []chain.Vote, err error) {
+	params := api.ConsentParams{Proof: next.Proof.Append(nil), DryRun: dryRun}
+	consents, refusals := askAll(ctx, c, func(_ int, l *link) (consent api.Consent, err error) {
+		err = c.call(ctx, l, briefly, api.MethodConsent, params, &consent)
+		if err == nil && !dryRun && (consent.Signature == nil || !next.Key(consent.Validator).Verify(next.Proof.ConsentDigest(), *consent.Signature)) {
+			err = chain.ErrSignature
+		}
+		return consent, err
+	})
+	hasBase := slices.ContainsFunc(consents, func(c api.Consent) bool { return c.HasBase })
+	slices.SortFunc(consents, func(a, b api.Consent) int { return cmp.Compare(a.Validator, b.Validator) })
+	for _, consent := range slices.CompactFunc(consents, func(a, b api.Consent) bool { return a.Validator == b.Validator }) {
+		votes = append(votes, chain.Vote{Voter: consent.Validator, Signature: *cmp.Or(consent.Signature, new(chain.Signature))})
+	}
+	if len(votes) <= next.Minority() {
+		err = fmt.Errorf("it needs the consent of %d of its %d validators, and %d of those in reach give it", next.Minority()+1, next.Members(), len(votes))
+	} else if !hasBase {
+		err = errors.New("none of its validators in reach has locked the partial block that it names")
+	} else {
+		return votes, nil
+	}
+	return nil, errors.Join(err, refusals)
+}
+
+// giveRestart sends a node the last of the proofs, and twice as many each time that
+// it cannot follow them. Most nodes need one, and all of a long history would not fit a request.
+func (c *Client) giveRestart(ctx context.Context, l *link, proofs chain.EpochProofs, epoch chain.Epoch) error {
+	for count := 1; ; count = min(2*count, len(proofs)) {
+		var answer api.Epochs
+		err := c.call(ctx, l, briefly, api.MethodRestart, api.RestartParams{Proofs: proofs[len(proofs)-count:].Append(nil)}, &answer)
+		if err == nil && answer.Epoch != epoch {
+			return fmt.Errorf("it has reached epoch %d, so a restart must name a later one", answer.Epoch)
+		}
+		if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code != api.CodeFalseEpoch || count == len(proofs) {
+			return err
+		}
+	}
+}
