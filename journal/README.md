@@ -29,6 +29,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [pulses](pulses.md) | A silent proposer is missed by its pulses, not by its progress. The timers before and after. |
 | [catching-up-in-brief](catching-up-in-brief.md) | A validator that is far behind executes from receipts, and fetches the sub-blocks later. |
 | [returning-validators](returning-validators.md) | Seven delays in a return, and neighbours that fetch across a distance only once. |
+| [needless-halts](needless-halts.md) | A late answer with history is used, rounds do not rise during a wait for witnesses, and wall clocks may be centuries wrong. |
 | [failures-that-look-like-load](failures-that-look-like-load.md) | Muted, slowed and returning validators made lanes say `overloaded`. |
 | [lying-validators](lying-validators.md) | What one liar could do to the first core, and what it still can. |
 | [shared-checks](shared-checks.md) | On a busy chain each payer's signature is checked by only some validators. Both designs were built and measured, and a rule for overload turned out to be a trap. |
@@ -90,6 +91,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [attacking-epochs](attacking-epochs.md) | What a stranger could do with the unsigned parts of an epoch's proof, and who is in office after a restart. |
 | [measuring-waits](measuring-waits.md) | What a wait is, and on whose clock. |
 | [load-under-overload](load-under-overload.md) | A load generator that does not feed the overload. |
+| [lost-purchases](lost-purchases.md) | The purchases that ended unanswered or dropped were lost by the load generators, and not by the nodes. |
 | [hedging](hedging.md) | Clients that hedge, and leave silent nodes early. |
 | [emulated-distance](emulated-distance.md) | Regions on one machine. |
 | [devnet-processes](devnet-processes.md) | Ports and processes that leave nothing behind. |

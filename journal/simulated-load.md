@@ -67,7 +67,7 @@ With [the present admission](remembering-capacity.md), at 81c0b7d, 100 seeds of 
 | `shrink`, `shrink-short-queues` | 31, 93 | 6, 15 | 29, 42 |
 | `thin`, `thin-busy`, `thin-uplinks` | 32, 35, 12 | 1, 2, 3 | 0, 2, 4 |
 
-So the thin weathers are better, and `overload-links` is worse. In seeds 45 and 90 of `overload-regions` and `overload-sites`, one validator's lane was still closed 12 s after the overload.
+So the thin weathers are better, and `overload-links` is worse. In seeds 45 and 90 of `overload-regions` and `overload-sites`, one validator's lane was still closed 12 s after the overload. The cause was [in catching up](needless-halts.md), and not in admission.
 
 Of 100,000 seeds of the default draw at 7bce607, **17 fail**. Eight carry between 74 and 80% of an overloaded disk's speed, where 80% is asked. Seven refuse within capacity on tight links.
 In two, a crashed proposer is replaced by two candidates at once. None loses a payment, gives a wrong answer or halts. The simulator has no rule on how long a refusal takes.
