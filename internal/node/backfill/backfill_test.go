@@ -399,3 +399,17 @@ func TestReceiptsComeBackFromPeersThatHaveDroppedTheBodies(t *testing.T) {
 		w.compareReceipts(t)
 	}
 }
+
+func TestAFilledGapSaysWhichActUsedAVersion(t *testing.T) {
+	w := newWorld(0)
+	w.source.LockAt(w.source.Seal(true, nil, *w.Wrap(w.Act(0, &chain.SetReserve{}))).Seq)
+	w.skip(t, 2)
+	if _, err := w.skipper.Act("reserve", 0); !errors.Is(err, replica.ErrPruned) {
+		t.Fatalf("before the gap is filled: %v", err)
+	}
+	w.add(t, w.gap(t), 1000)
+	want, _ := w.source.Act("reserve", 0)
+	if got, err := w.skipper.Act("reserve", 0); err != nil || !reflect.DeepEqual(got, want) {
+		t.Fatalf("got %+v and %v, want %+v", got, err, want)
+	}
+}
