@@ -1,7 +1,6 @@
 // The explorer's views. Each returns a title and its content. It is live if asking again may
 // give something else, and it moves if its rows would then shift under the pointer.
-import { count, element, formatAmount, link, plural, short } from "../js/dom.js";
-import { whyDeclined } from "../js/protocol.js";
+import { count, element, formatAmount, link, plural, short, whyDeclined } from "../js/dom.js";
 import { account } from "./account.js";
 import { ask } from "./api.js";
 import { badge, blockTable, card, facts, faint, headline, isAccount, kindOf, mono, pager, paymentTable, reference, time } from "./parts.js";

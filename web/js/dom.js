@@ -46,3 +46,13 @@ export function laneChip(lane) {
   chip.style.setProperty("--lane", laneColour(lane));
   return chip;
 }
+
+const reasons = {
+  insufficient_funds: "The payer has too little.",
+  payer_reserve: "The payer's account is new, and must keep the reserve for now.",
+  payee_reserve: "The payee has no account, and for now opening one takes at least the reserve.",
+  over_cap: "The issue would exceed the issuer's cap, or the largest possible supply.",
+  over_outstanding: "The redemption is more than the issuer has outstanding.",
+  not_allowed: "The change cannot follow the present validators or operators.",
+};
+export const whyDeclined = (receipt) => reasons[receipt.reason];

@@ -8,16 +8,6 @@ export const slotMillis = 500;
 export const proposerOf = (header) => (header.term % 256) - 1;
 export const settles = (receipt) => receipt.outcome === "paid" || receipt.outcome === "declined";
 
-const reasons = {
-  insufficient_funds: "The payer has too little.",
-  payer_reserve: "The payer's account is new, and must keep the reserve for now.",
-  payee_reserve: "The payee has no account, and for now opening one takes at least the reserve.",
-  over_cap: "The issue would exceed the issuer's cap, or the largest possible supply.",
-  over_outstanding: "The redemption is more than the issuer has outstanding.",
-  not_allowed: "The change cannot follow the present validators or operators.",
-};
-export const whyDeclined = (receipt) => reasons[receipt.reason];
-
 const toHex = (bytes) => `0x${Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("")}`;
 const fromHex = (hex) => hex.slice(2).match(/../g).map((pair) => parseInt(pair, 16));
 const bigEndian = (value, size) => fromHex(`0x${value.toString(16).padStart(2 * size, "0")}`);

@@ -1,7 +1,7 @@
 // The till: a wallet that lives in this page, and a shop that it pays.
-import { byId, formatAmount, isBusy, link, millis, setBusy, setText, short } from "./dom.js";
+import { byId, formatAmount, isBusy, link, millis, setBusy, setText, short, whyDeclined } from "./dom.js";
 import { finalAfter, pay, presentSlot, watch } from "./pay.js";
-import { newRequest, parseAmount, purchaseFor, randomHex, whyDeclined } from "./protocol.js";
+import { newRequest, parseAmount, purchaseFor, randomHex } from "./protocol.js";
 import { qrCode } from "./qr.js";
 import { connectionTo } from "./rpc.js";
 import { openWallet } from "./wallet.js";

@@ -1,6 +1,6 @@
 // What a search shows of a payment, an account or a block.
-import { count, element, formatAmount, laneChip, link, plural, short } from "./dom.js";
-import { proposerOf, slotMillis, whyDeclined } from "./protocol.js";
+import { count, element, formatAmount, laneChip, link, plural, short, whyDeclined } from "./dom.js";
+import { proposerOf, slotMillis } from "./protocol.js";
 
 export const views = { payment, account, block };
 
