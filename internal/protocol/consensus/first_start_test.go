@@ -223,9 +223,17 @@ func TestFoundersThatForgetUndoNothing(t *testing.T) {
 					}
 					c.check(n.Replica.Learn(knower.Network.ProofsAfter(0)...))
 				}
-				c.lose = nil
+				c.step()
+				c.lose = func(p packet) bool {
+					c.expect(int(p.from) >= size || p.data[0] != kindRaft, "founder %d takes part in the real epoch", p.from)
+					return false
+				}
 				c.run(5 * time.Second)
+				c.lose = nil
 				for _, n := range unaware {
+					for v, p := range n.roster.peers[:size] {
+						c.expect(p.trust < diskProven, "founder %d would count as a witness that remembers", v)
+					}
 					c.expect(n.locked().Seq < knower.locked().Seq, "validator %d went on without the only one that remembers", n.Self)
 				}
 
