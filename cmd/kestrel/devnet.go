@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"kestrel/chain"
+	"kestrel/internal/cli"
 	"kestrel/internal/lab/dashboard"
 	"kestrel/internal/lab/devnet"
 )
@@ -50,8 +51,8 @@ func (f *networkFlags) config(validators int) (devnet.Config, error) {
 }
 
 type devnetCommand struct {
-	Network networkFlags `embed:""`
-	Terms   reserveFlags `embed:"" group:"For a new network"`
+	Network networkFlags     `embed:""`
+	Terms   cli.ReserveFlags `embed:"" group:"For a new network"`
 
 	Name     string `help:"The network's name. With one name and shape, every host makes the same genesis (default: a new one)."`
 	InitOnly bool   `help:"Only write the genesis and keys into --dir, for nodes that run elsewhere."`
@@ -88,7 +89,7 @@ func (c *devnetCommand) Run(ctx context.Context) error {
 
 // serve adds the index, and keeps the web page up for as long as the network runs.
 func (c *devnetCommand) serve(ctx context.Context, network *devnet.Network) error {
-	pageAt, indexAt := dashboardPort, indexPort
+	pageAt, indexAt := dashboardPort, cli.IndexPort
 	if c.JSON {
 		pageAt, indexAt = 0, 0
 	}

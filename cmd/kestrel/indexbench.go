@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/cli"
 	"kestrel/internal/lab/indexbench"
 )
 
@@ -56,10 +57,10 @@ type indexWebhooksCommand struct {
 	benchedIndex
 	TokenFile string        `default:"kestrel-index.token" placeholder:"FILE" help:"The index's token."`
 	Listen    string        `default:"127.0.0.1:0" placeholder:"HOST:PORT" help:"Where to receive the webhooks. The index must allow this address."`
-	Level     level         `default:"locked" help:"provisional, locked or final."`
+	Level     cli.Level     `default:"locked" help:"provisional, locked or final."`
 	Rate      float64       `default:"1000" help:"About how many deliveries a second to ask for."`
 	Duration  time.Duration `default:"1m" help:"How long to measure."`
-	clientFlags
+	cli.ClientFlags
 }
 
 func (c *indexWebhooksCommand) Run(ctx context.Context, out io.Writer) error {
@@ -67,7 +68,7 @@ func (c *indexWebhooksCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	node, err := c.connect(ctx)
+	node, err := c.Connect(ctx)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/cli"
 	"kestrel/internal/lab/bench"
 	"kestrel/internal/lab/load"
 	"kestrel/internal/state/genesis"
@@ -23,7 +24,7 @@ type loadCommand struct {
 	Validators []string `required:"" placeholder:"URL" help:"Every validator, in the genesis's order. URL@2 puts one in region 2."`
 	Readers    []string `placeholder:"URL" help:"The read nodes, likewise."`
 	Regions    bool     `help:"Put validator i and read node i in region i mod 5, unless their URLs say otherwise."`
-	trustFlags
+	cli.TrustFlags
 
 	Rate      float64       `default:"1000" help:"Purchases a second in the built-in mix, from all hosts together."`
 	Duration  time.Duration `default:"10s" help:"How long the built-in mix runs."`
@@ -87,10 +88,7 @@ func (c *loadCommand) shared() bool { return c.Part != "0/1" || c.Region != nil 
 
 func (c *loadCommand) config(ctx context.Context) (config load.Config, err error) {
 	var access load.Endpoint
-	if access.TLS, err = c.trust(); err != nil {
-		return config, err
-	}
-	if access.Token, err = c.token(); err != nil {
+	if access.TLS, access.Token, err = c.Load(); err != nil {
 		return config, err
 	}
 	config = load.Config{
@@ -98,10 +96,10 @@ func (c *loadCommand) config(ctx context.Context) (config load.Config, err error
 		Balance: chain.Amount(c.Balance), Clients: c.Clients, JSONSends: c.JSONSends, Region: c.Region, Progress: os.Stderr,
 	}
 	if _, err := fmt.Sscanf(c.Part, "%d/%d", &config.Part, &config.Parts); err != nil {
-		return config, exitError{fmt.Errorf("--part is like 0/3, not %q", c.Part), exitUsage}
+		return config, cli.UsageError(fmt.Errorf("--part is like 0/3, not %q", c.Part))
 	}
 	if c.shared() && (c.Start == 0 || c.Seed == nil && c.Trace == "") {
-		return config, exitError{errors.New("hosts that share a schedule need the same --start, and --seed or --trace"), exitUsage}
+		return config, cli.UsageError(errors.New("hosts that share a schedule need the same --start, and --seed or --trace"))
 	}
 	if c.Start != 0 {
 		config.Start = time.Unix(c.Start, 0)

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"kestrel/internal/cli"
 	"kestrel/internal/lab/bench"
 	"kestrel/internal/lab/load"
 	"kestrel/internal/lab/report"
@@ -40,7 +41,7 @@ func (c *reportCommand) Run(context.Context) (err error) {
 		}
 		runs = append(runs, report.Run{Name: "load", Report: bench.Report{Summary: summary}})
 	} else if c.HTML == "" && c.SVG == "" {
-		return exitError{errors.New("these are finished reports: ask for --html or --svg"), exitUsage}
+		return cli.UsageError(errors.New("these are finished reports: ask for --html or --svg"))
 	}
 	if c.HTML != "" {
 		err = report.WriteHTML(c.HTML, runs)

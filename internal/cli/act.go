@@ -1,0 +1,158 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/state/actfile"
+	"kestrel/internal/state/keyfile"
+)
+
+type actCommand struct {
+	Draft   actDraftCommand   `cmd:"" help:"Write an unsigned act into a new file."`
+	Show    actShowCommand    `cmd:"" help:"Say in plain words what an act does, and who has signed it. It needs no network."`
+	Sign    actSignCommand    `cmd:"" help:"Show an act, and add a key's signature to its file. It needs no network."`
+	Combine actCombineCommand `cmd:"" help:"Gather the signatures from several copies of one act. It needs no network."`
+	Submit  actSubmitCommand  `cmd:"" help:"Send a signed act, and wait until it is final. It is safe to run again."`
+}
+
+type actShowCommand struct {
+	File string `arg:"" help:"The act's file."`
+	JSON bool   `help:"Print JSON."`
+}
+
+func (c *actShowCommand) Run(out io.Writer) error {
+	file, err := actfile.Load(c.File)
+	if err != nil {
+		return err
+	}
+	act, signers := file.Act, []chain.PublicKey{}
+	for _, approval := range act.Approvals {
+		signers = append(signers, approval.Key)
+	}
+	return show(out, c.JSON, map[string]any{
+		"chain_id": act.Chain, "digest": act.Digest(), "kind": act.Kind(), "subject": act.Change.Subject(), "version": act.Version,
+		"deadline": act.Deadline, "description": act.Change.Describe(file.Network.Currency), "signers": signers,
+	}, file.Describe())
+}
+
+type actSignCommand struct {
+	File    string     `arg:"" help:"The act's file."`
+	Key     string     `required:"" placeholder:"FILE" help:"The operator's or issuer's key."`
+	Out     string     `placeholder:"FILE" help:"Write the signed act here, and leave the first file as it is."`
+	ChainID chain.Hash `name:"chain-id" env:"KESTREL_CHAIN_ID" placeholder:"ID" help:"Refuse an act for any other chain."`
+	Yes     bool       `help:"Sign without asking."`
+}
+
+func (c *actSignCommand) Run(out io.Writer) error {
+	file, err := actfile.Load(c.File)
+	if err != nil {
+		return err
+	}
+	if c.ChainID != (chain.Hash{}) && c.ChainID != file.Act.Chain {
+		return fmt.Errorf("the act is for chain %v, not %v", file.Act.Chain, c.ChainID)
+	}
+	key, err := keyfile.Load(c.Key)
+	if err != nil {
+		return err
+	}
+	public := key.Public()
+	fmt.Fprintln(out, file.Describe())
+	if !c.Yes && !confirm(out, fmt.Sprintf("Sign this with key %#x?", public[:])) {
+		return errors.New("nothing was signed")
+	}
+	file.Act.Approve(key)
+	return saveSigned(out, file, cmp.Or(c.Out, c.File))
+}
+
+func confirm(out io.Writer, question string) bool {
+	fmt.Fprintf(out, "%s Type yes: ", question)
+	answer, _ := bufio.NewReader(os.Stdin).ReadString('\n') // No answer is a no.
+	return strings.TrimSpace(answer) == "yes"
+}
+
+func saveSigned(out io.Writer, file *actfile.File, path string) error {
+	if err := file.Save(path); err != nil {
+		return err
+	}
+	_, err := fmt.Fprintf(out, "signatures in %s: %d\n", path, len(file.Act.Approvals))
+	return err
+}
+
+type actCombineCommand struct {
+	Files []string `arg:"" help:"Copies of one act, each with some signatures."`
+	Out   string   `required:"" placeholder:"FILE" help:"Where to write the act with all of them."`
+}
+
+func (c *actCombineCommand) Run(out io.Writer) error {
+	combined, err := actfile.Load(c.Files[0])
+	if err != nil {
+		return err
+	}
+	for _, path := range c.Files[1:] {
+		file, err := actfile.Load(path)
+		if err != nil {
+			return err
+		}
+		if err := combined.Act.Combine(file.Act); err != nil {
+			return fmt.Errorf("%s and %s: %w", c.Files[0], path, err)
+		}
+	}
+	return saveSigned(out, combined, c.Out)
+}
+
+type actSubmitCommand struct {
+	File    string        `arg:"" help:"The signed act's file."`
+	Timeout time.Duration `default:"1m" help:"When to stop trying (default: ${default})."`
+	JSON    bool          `help:"Print JSON, with the proof."`
+	clientFlags
+}
+
+func (*actSubmitCommand) Help() string {
+	return `Exit codes: 0 the act has taken effect, now or earlier; 3 it is refused for now, but stays valid; 4 it never took effect and never will; 5 it is not known, so submit the same file again. Only after 4 is it safe to draft another in its place.`
+}
+
+func (s *actSubmitCommand) Run(ctx context.Context, out io.Writer) error {
+	file, err := actfile.Load(s.File)
+	if err != nil {
+		return err
+	}
+	c, err := s.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	if _, ok := file.Act.Change.(*chain.Restart); ok {
+		return submitRestart(ctx, out, s.JSON, c, file.Act)
+	}
+	receipt, err := c.Submit(ctx, file.Act)
+	refusal, refused := errors.AsType[*api.Error](err)
+	switch digest := file.Act.Digest(); {
+	case err == nil:
+		return show(out, s.JSON, map[string]any{"digest": digest, "repeat": false, "receipt": receipt},
+			fmt.Sprintf("the act took effect in block %d, which is final\n", receipt.Block))
+	case errors.Is(err, chain.ErrActRepeated):
+		return show(out, s.JSON, map[string]any{"digest": digest, "repeat": true}, "the act had already taken effect, so nothing was done again\n")
+	case client.SafeToDraftAfresh(err):
+		return exitError{fmt.Errorf("%w\nIt is safe to draft another act in its place", err), exitExpired}
+	case refused && refusal.Code == api.CodePruned:
+		return exitError{fmt.Errorf("%w\nThe act may have taken effect: submit the same file to a validator or an archive that has that history", err), exitUndecided}
+	case refused && ctx.Err() == nil:
+		return exitError{fmt.Errorf("%w\nThe act stays valid until its deadline. To replace it safely, draft another with --from-version %d", err, file.Act.Version), exitDeclined}
+	case ctx.Err() != nil:
+		return exitError{fmt.Errorf("the act may yet take effect; submit the same file again: %w", err), exitUndecided}
+	}
+	return err
+}

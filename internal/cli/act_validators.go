@@ -1,0 +1,241 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/state/actfile"
+)
+
+// editFlags say how the next committee differs from the last.
+type editFlags struct {
+	Remove   []chain.Validator                   `placeholder:"N" help:"Remove a validator."`
+	Add      []string                            `placeholder:"KEY@HOST:PORT" help:"Add a validator, with its public key and peer address. It gets the lowest vacant number, counting those that this act removes."`
+	Rekey    map[chain.Validator]chain.PublicKey `placeholder:"N=KEY" help:"Give a validator a new public key."`
+	Move     map[chain.Validator]string          `placeholder:"N=HOST:PORT" help:"Give a validator a new peer address."`
+	Protocol chain.Protocol                      `placeholder:"VERSION" help:"Switch to this version of the protocol (default: keep the present one)."`
+}
+
+// newEpoch returns the epoch that the flags describe, if it can follow the committee.
+func (f *editFlags) newEpoch(number chain.Epoch, previous *chain.Committee) (chain.NewEpoch, error) {
+	next := chain.NewEpoch{Epoch: number, Protocol: cmp.Or(f.Protocol, previous.Protocol)}
+	for _, v := range f.Remove {
+		next.Edits = append(next.Edits, chain.Edit{Kind: chain.RemoveValidator, Validator: v})
+	}
+	for _, v := range slices.Sorted(maps.Keys(f.Rekey)) {
+		next.Edits = append(next.Edits, chain.Edit{Kind: chain.RekeyValidator, Validator: v, Key: f.Rekey[v]})
+	}
+	for _, v := range slices.Sorted(maps.Keys(f.Move)) {
+		next.Edits = append(next.Edits, chain.Edit{Kind: chain.MoveValidator, Validator: v, Address: f.Move[v]})
+	}
+	var seat chain.Validator
+	for _, joiner := range f.Add {
+		for previous.Has(seat) && !slices.Contains(f.Remove, seat) {
+			seat++
+		}
+		key, address, _ := strings.Cut(joiner, "@")
+		edit := chain.Edit{Kind: chain.AddValidator, Validator: seat, Address: address}
+		if err := edit.Key.UnmarshalText([]byte(key)); err != nil {
+			return next, fmt.Errorf("--add takes KEY@HOST:PORT: %w", err)
+		}
+		next.Edits, seat = append(next.Edits, edit), seat+1
+	}
+	for _, edit := range next.Edits {
+		if host, port, _ := net.SplitHostPort(edit.Address); (host == "" || port == "") && (edit.Kind == chain.AddValidator || edit.Kind == chain.MoveValidator) {
+			return next, fmt.Errorf("the address of validator %d must be HOST:PORT, and not %q", edit.Validator, edit.Address)
+		}
+	}
+	_, err := next.Seats(previous)
+	return next, err
+}
+
+type draftValidatorsCommand struct {
+	editFlags
+	AllowHalt bool `help:"Make the change even if no majority of the new validators is ready, so that the chain halts until one is. Every signer is shown this."`
+	draftFlags
+}
+
+func (*draftValidatorsCommand) Help() string {
+	return "A validator that gets a new key must hold it before the act is submitted: save it beside the old one as KEYFILE.next. 'kestrel validators' lists the present ones. " +
+		"Name every validator with --node, to be warned of those that are not ready. The act is refused while no majority is."
+}
+
+func (c *draftValidatorsCommand) Run(ctx context.Context, out io.Writer) error {
+	connected, err := c.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer connected.Close()
+	committee := connected.Network().Committee
+	change := &chain.SetValidators{AllowHalt: c.AllowHalt}
+	if change.NewEpoch, err = c.newEpoch(committee.Epoch+1, committee); err == nil {
+		_, err = change.Seats(committee)
+	}
+	if err == nil && len(change.Edits) == 0 && change.Protocol == committee.Protocol {
+		err = errors.New("name a change, with --add, --remove, --rekey, --move or --protocol")
+	}
+	if err != nil {
+		return exitError{err, exitUsage}
+	}
+	if err := c.draft(ctx, out, change); err != nil {
+		return err
+	}
+	return warnOfUnready(out, change, committee, c.askAll(ctx))
+}
+
+// warnOfUnready goes by the nodes' own statuses. It only warns, because validators may get ready while the act is being signed.
+func warnOfUnready(out io.Writer, change *chain.SetValidators, committee *chain.Committee, reports []nodeReport) error {
+	readiness, err := change.Readiness(committee, func(v chain.Validator, key chain.PublicKey) bool {
+		return slices.ContainsFunc(reports, func(r nodeReport) bool {
+			runs := r.Status != nil && r.Voting && !r.AsOf.Stale && r.Key != nil && *r.Key == committee.Key(v)
+			return runs && (*r.Key == key || r.NextKey != nil && *r.NextKey == key)
+		})
+	})
+	if err != nil || readiness.Majority() {
+		return err
+	}
+	consequence := "The act will be refused unless enough are ready when it is submitted."
+	if change.AllowHalt || readiness.Acceptable() {
+		consequence = "The chain will halt until enough are ready, and for good if a key or an address is wrong."
+	}
+	_, err = fmt.Fprintf(out, "\nWARNING: among the nodes that --node names, %v.\n%s\n", readiness, consequence)
+	return err
+}
+
+type draftRestartCommand struct {
+	Out   string      `required:"" placeholder:"FILE" help:"The file to make. It must not exist."`
+	Epoch chain.Epoch `placeholder:"N" help:"The epoch to begin. It must be above that of every node, on either side of a fork (default: one above that of the nodes that are asked)."`
+	editFlags
+	clientFlags
+}
+
+func (*draftRestartCommand) Help() string {
+	return "A restart is for a chain that cannot help itself: a stolen key stalls it, it has forked, or a majority is lost for good. " +
+		"Name every node in reach with --node, or after a fork only those of the side to keep. Read the runbook first: a restart can undo final payments."
+}
+
+var errDifferentSides = errors.New("these nodes are on different sides of a fork; name only those of the side to keep")
+
+func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
+	var network *chain.Network // with the latest epoch that any node knows of
+	var offers []*client.RestartBase
+	var epoch chain.Epoch
+	for _, url := range c.Node {
+		known, offered, err := c.offer(ctx, url)
+		if err != nil {
+			fmt.Fprintf(out, "%s: %v\n", url, err)
+			continue
+		}
+		fmt.Fprintf(out, "%s: epoch %d, partial block %d, %v\n", url, known.Epoch, offered.Seq, offered.Hash)
+		if network == nil || known.Epoch > network.Epoch {
+			network = known
+		}
+		offers, epoch = append(offers, offered), max(epoch, offered.Epoch)
+	}
+	base, err := chooseBase(network, offers)
+	if err != nil {
+		return err
+	}
+	next, err := c.newEpoch(cmp.Or(c.Epoch, epoch), network.Committee)
+	if err != nil {
+		return exitError{err, exitUsage}
+	}
+	// A restart's edits apply to the committee of its base. So it makes the later changes again, or removed keys would return.
+	next.Edits, next.Succession = append(network.EditsAfter(base.Term.Epoch()), next.Edits...), base.Succession
+	file := &actfile.File{Network: network, Act: &chain.Act{Chain: network.ID, Change: &chain.Restart{NewEpoch: next, After: base.Position()}}}
+	if err := file.Create(c.Out); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(out, "\n%s\nWritten to %s. Next: kestrel act sign %[2]s --key FILE\n", file.Describe(), c.Out)
+	return err
+}
+
+// chooseBase returns the latest of the nodes' locks. One that an earlier restart has undone counts only if there is no other.
+func chooseBase(network *chain.Network, offers []*client.RestartBase) (*client.RestartBase, error) {
+	if len(offers) == 0 {
+		return nil, errors.New("no node has a certified partial block to restart from")
+	}
+	undone := func(o *client.RestartBase) bool {
+		return network.LastRestart() != nil && o.Term.Epoch() < network.LastRestart().Epoch && network.VerifyHeader(&o.Header) != nil
+	}
+	if kept := slices.DeleteFunc(slices.Clone(offers), undone); len(kept) > 0 {
+		offers = kept
+	} else {
+		network = network.Until(offers[0].Term.Epoch())
+	}
+	base := slices.MaxFunc(offers, func(a, b *client.RestartBase) int { return cmp.Compare(a.Seq, b.Seq) })
+	for i, o := range offers {
+		if slices.ContainsFunc(offers[:i], func(other *client.RestartBase) bool { return other.Seq == o.Seq && other.Hash != o.Hash }) {
+			return nil, errDifferentSides
+		}
+	}
+	if network.VerifyHeader(&base.Header) != nil {
+		return nil, errDifferentSides
+	}
+	return base, nil
+}
+
+// offer returns the certified header after which one node would let the chain restart.
+func (c *draftRestartCommand) offer(ctx context.Context, url string) (*chain.Network, *client.RestartBase, error) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	node, err := c.dial(ctx, url)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer node.Close()
+	base, err := node.RestartBase(ctx)
+	return node.Network(), base, err
+}
+
+func submitRestart(ctx context.Context, out io.Writer, asJSON bool, c *client.Client, act *chain.Act) error {
+	took, err := c.Restart(ctx, act)
+	if err != nil {
+		return exitError{err, exitDeclined}
+	}
+	return show(out, asJSON, map[string]any{"digest": act.Digest(), "nodes": took}, fmt.Sprintf(
+		"these nodes have taken the restart, and pass it on: %s\n'kestrel status' shows when the chain runs again, and which nodes need their operators\n", strings.Join(took, ", ")))
+}
+
+type validatorsCommand struct {
+	JSON bool `help:"Print JSON."`
+	clientFlags
+}
+
+func (v *validatorsCommand) Run(ctx context.Context, out io.Writer) error {
+	c, err := v.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	network, text := c.Network(), new(strings.Builder)
+	fmt.Fprintf(text, "epoch %d, protocol version %d: %d validators, of whom %d are a majority\n", network.Epoch, network.Protocol, network.Members(), network.Quorum())
+	var restart *api.Restart
+	if last := network.LastRestart(); last != nil {
+		restart = &api.Restart{Epoch: last.Epoch, After: last.Base.Position()}
+		fmt.Fprintln(text, describeRestart(restart))
+	}
+	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)
+	for _, seat := range network.Voters() {
+		key := network.Key(seat)
+		fmt.Fprintf(table, "%d\t%#x\t%s\n", seat, key[:], cmp.Or(network.Seats[seat].Address, "(as configured)"))
+	}
+	_ = table.Flush() // It writes to memory.
+	return show(out, v.JSON, map[string]any{"epoch": network.Epoch, "protocol": network.Protocol, "validators": network.Seats, "restart": restart}, text.String())
+}
+
+func describeRestart(r *api.Restart) string {
+	return fmt.Sprintf("the operators restarted the chain in epoch %d, after partial block %d of block %d", r.Epoch, r.After.Seq, r.After.Block)
+}

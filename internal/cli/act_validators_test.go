@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/rpctest"
+	"kestrel/internal/node/rpc"
+	"kestrel/internal/state/actfile"
+	"kestrel/internal/state/keyfile"
+	"kestrel/internal/state/replica"
+)
+
+func TestADraftedRestartDoesNotGiveRemovedKeysTheirSeatsBack(t *testing.T) {
+	// The base is the end of epoch 1, because epoch 2 has locked nothing. Or the node has heard of both, and is still in epoch 0.
+	for base := range chain.Epoch(2) {
+		t.Run(fmt.Sprint("after epoch ", base), func(t *testing.T) {
+			w := newWallet(t)
+			node, path := w.NewNode(replica.Options{}), filepath.Join(t.TempDir(), "restart.act")
+			node.Finalize()
+			behind := w.NewNode(replica.Options{})
+			behind.Follow(node)
+			node.ChangeValidators(w.Rekey(0))
+			node.ChangeValidators(chain.Edit{Kind: chain.RemoveValidator, Validator: 3})
+			want := slices.Clone(node.Network().Seats)
+			want[1].Address = "v1.example.com:7500"
+			if err := behind.Learn(node.Network().ProofsAfter(0)...); err != nil {
+				t.Fatal(err)
+			} else if base == 0 {
+				node = behind
+			}
+
+			draft := "act draft restart --move 1=v1.example.com:7500 --out " + path + " --node " + w.Serve(node, rpc.Limits{}).URL
+			w.expectOf(strings.Fields(draft), 0, "Remove validator 3.*AS IT WAS AT THAT PARTIAL BLOCK")
+			file, err := actfile.Load(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if seats, err := file.Act.Change.(*chain.Restart).Seats(node.Network().CommitteeOf(base)); !slices.Equal(seats, want) {
+				t.Errorf("the restart leads to the seats %v, and not %v: %v", seats, want, err)
+			}
+		})
+	}
+}
+
+func TestADraftWarnsWhenNoMajorityIsReadyAndShowsAnOverride(t *testing.T) {
+	w := newWallet(t)
+	for len(w.Nodes) < rpctest.Lanes {
+		w.Serve(w.NewNode(replica.Options{}), rpc.Limits{})
+	}
+	w.Run()
+	for v, node := range w.Nodes {
+		node.SetKeys(w.ValidatorKeys[v].Public(), nil)
+	}
+	one, two := w.Rekey(1).Key, w.Rekey(2).Key
+	draft := func(flags, pattern string) string {
+		line := fmt.Sprintf("act draft validators --rekey 1=%#x --rekey 2=%#x --out %s/act --node %s %s", one[:], two[:], t.TempDir(), strings.Join(w.URLs(), ","), flags)
+		return w.expectOf(strings.Fields(line), 0, pattern)
+	}
+	draft("", "WARNING.*only 2 of the next 4.*validator 1 has not loaded its new key.*will be refused")
+	draft("--allow-halt", "EVEN IF NO MAJORITY.*WARNING.*will halt")
+	w.Nodes[1].SetKeys(w.ValidatorKeys[1].Public(), &one)
+	if text := draft("", ""); strings.Contains(text, "WARNING") || strings.Contains(text, "EVEN IF") {
+		t.Errorf("with a majority ready, the draft says:\n%s", text)
+	}
+}
+
+func TestAKeyIsRetiredOnlyOnceItsValidatorUsesTheNext(t *testing.T) {
+	w := newWallet(t)
+	next := w.NewValidatorKey()
+	if err := keyfile.Save(keyfile.Next(w.key), next); err != nil {
+		t.Fatal(err)
+	}
+	expectKey := func(want chain.PrivateKey) {
+		if got, err := keyfile.Load(w.key); err != nil || got.Public() != want.Public() {
+			t.Fatalf("the key file has another key: %v", err)
+		}
+	}
+	w.Nodes[0].SetKeys(w.AccountKeys[0].Public(), new(next.Public()))
+	w.expect("key retire KEY", exitStale, "^$")
+	expectKey(w.AccountKeys[0])
+	w.Nodes[0].SetKeys(next.Public(), nil)
+	w.expect("key retire KEY", 0, "now holds")
+	expectKey(next)
+}

@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+)
+
+type balanceCommand struct {
+	Account account `arg:"" help:"An address, or a key file."`
+	Level   level   `default:"final" placeholder:"LEVEL" help:"Count payments that are paid (provisional), locked or final (default: ${default})."`
+	Prove   bool    `help:"Check the final balance against the validators' keys."`
+	JSON    bool    `help:"Print JSON, with the amount in millionths."`
+	clientFlags
+}
+
+func (b *balanceCommand) Validate() error {
+	if b.Prove && b.Level != level(chain.Final) {
+		return errors.New("only a final balance has a proof")
+	}
+	return nil
+}
+
+func (b *balanceCommand) Run(ctx context.Context, out io.Writer) error {
+	c, err := b.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	var balance api.Balance
+	trust := chain.Level(b.Level).String()
+	if b.Prove {
+		balance, err = c.ProvenBalance(ctx, chain.Address(b.Account))
+		trust += " and proven"
+	} else {
+		balance, err = c.Balance(ctx, chain.Address(b.Account), chain.Level(b.Level))
+	}
+	if errors.Is(err, client.ErrStale) {
+		return exitError{err, exitStale}
+	} else if err != nil {
+		return err
+	}
+	return show(out, b.JSON, balance, fmt.Sprintf("%v (%s, as of block %d, part %d)\n", balance.Balance, trust, balance.AsOf.Block, balance.AsOf.Part))
+}

@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+	"github.com/pelletier/go-toml/v2"
+)
+
+const settingsHelp = `Each flag can also be set in the environment, or in the TOML file that --config names, under the flag's own name. A flag wins over the environment, and the environment over the file.`
+
+// configFile is a flag that names a TOML file with the values of the command's other flags.
+type configFile string
+
+// BeforeResolve is kong's hook. It is called if the flag is given, or set in the environment.
+func (configFile) BeforeResolve(parsed *kong.Context, at *kong.Path) error {
+	command := parsed.Selected()
+	if command == nil || !slices.Contains(command.Flags, at.Flag) {
+		return nil
+	}
+	path := fmt.Sprint(parsed.FlagValue(at.Flag))
+	values, err := readSettings(path, command.Flags)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	parsed.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
+		if _, set := os.LookupEnv(variableOf(flag)); set {
+			return nil, nil
+		}
+		return values[flag.Name], nil
+	}))
+	return nil
+}
+
+func readSettings(path string, flags []*kong.Flag) (values map[string]any, err error) {
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = toml.Unmarshal(text, &values)
+	}
+	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
+		// The parser's own message quotes the file, which may be a key that was named by mistake.
+		line, column := syntax.Position()
+		return nil, fmt.Errorf("line %d is not TOML, from column %d", line, column)
+	}
+	for name, value := range values {
+		if !slices.ContainsFunc(flags, func(f *kong.Flag) bool { return f.Name == name }) {
+			return nil, fmt.Errorf("there is no setting %q", name)
+		}
+		if number, ok := value.(int64); ok {
+			values[name] = fmt.Sprint(number) // or retain = 24 would pass for 24 nanoseconds
+		}
+	}
+	return values, err
+}
+
+// isService reports whether a command is one that a supervisor keeps running. Only those have a configuration file.
+func isService(command *kong.Node) bool {
+	return slices.ContainsFunc(command.Flags, func(f *kong.Flag) bool { return f.Name == "config" })
+}
+
+// wrongSettings gives exitSettings to an error about a service's settings, or about a file that they name. If
+// that file exists and may be read, any other error of the system is the machine's trouble, and a restart may cure it.
+func wrongSettings(err error) error {
+	errno, system := errors.AsType[syscall.Errno](err)
+	if system && !slices.Contains([]syscall.Errno{syscall.ENOENT, syscall.ENOTDIR, syscall.EISDIR, syscall.EACCES}, errno) {
+		return err
+	}
+	return exitError{err, exitSettings}
+}
+
+// nameVariables gives each flag of a service its environment variable.
+func nameVariables(parser *kong.Kong) error {
+	for _, command := range parser.Model.Children {
+		if isService(command) {
+			for _, flag := range command.Flags {
+				flag.Envs = []string{variableOf(flag)}
+				flag.Tag.Envs = flag.Envs
+			}
+		}
+	}
+	return nil
+}
+
+func variableOf(flag *kong.Flag) string {
+	return "KESTREL_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+}

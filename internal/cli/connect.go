@@ -1,0 +1,133 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"syscall"
+
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/state/keyfile"
+)
+
+// clientFlags say which nodes a client command talks to.
+type clientFlags struct {
+	Node []string `env:"KESTREL_NODE" default:"http://127.0.0.1:7400" placeholder:"URL" help:"Nodes to use, the nearest first (default: ${default})."`
+	chainFlags
+	trustFlags
+}
+
+// chainFlags say which chain a command is about.
+type chainFlags struct {
+	ChainID chain.Hash `name:"chain-id" env:"KESTREL_CHAIN_ID" placeholder:"ID" help:"Refuse a node or an index that serves any other chain."`
+}
+
+// caFlags say whose TLS certificates to accept.
+type caFlags struct {
+	CA string `name:"ca" env:"KESTREL_CA" placeholder:"FILE" help:"Trust these PEM certificates for https URLs, in place of the system's."`
+}
+
+// trustFlags say whose TLS certificates to accept, and what to show a node that keeps strangers out.
+type trustFlags struct {
+	caFlags
+	NodeToken string `env:"KESTREL_NODE_TOKEN" placeholder:"FILE" help:"Show the token in this file to the nodes, for those that keep strangers out."`
+}
+
+func (f *trustFlags) token() (string, error) {
+	if f.NodeToken == "" {
+		return "", nil
+	}
+	return keyfile.LoadToken(f.NodeToken)
+}
+
+// trust returns nil for the system's settings.
+func (f *caFlags) trust() (*tls.Config, error) {
+	if f.CA == "" {
+		return nil, nil
+	}
+	text, err := os.ReadFile(f.CA)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(text) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", f.CA)
+	}
+	return &tls.Config{RootCAs: roots}, nil
+}
+
+func (f *clientFlags) dial(ctx context.Context, urls ...string) (*client.Client, error) {
+	trust, err := f.trust()
+	if err != nil {
+		return nil, err
+	}
+	token, err := f.token()
+	if err != nil {
+		return nil, err
+	}
+	return client.Connect(ctx, client.Config{URLs: urls, ChainID: f.ChainID, TLS: trust, Token: token})
+}
+
+func (f *clientFlags) connect(ctx context.Context) (*client.Client, error) {
+	c, err := f.dial(ctx, f.Node...)
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		err = fmt.Errorf("%w\nStart a network with 'kestrel devnet', or name a node with --node", err)
+	}
+	return c, err
+}
+
+// units is an amount as people write it, such as 1.50.
+type units chain.Amount
+
+func (u *units) UnmarshalText(text []byte) error {
+	amount, err := chain.ParseAmount(string(text))
+	*u = units(amount)
+	return err
+}
+
+// An account is named by its address, or by its key file.
+type account chain.Address
+
+func (a *account) UnmarshalText(text []byte) error {
+	if bytes.HasPrefix(text, []byte("0x")) {
+		return (*chain.Address)(a).UnmarshalText(text)
+	}
+	key, err := keyfile.Load(string(text))
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%q is neither an address (0x and 40 hexadecimal digits) nor a key file", text)
+	} else if err != nil {
+		return err
+	}
+	*a = account(key.Public().Address())
+	return nil
+}
+
+// A level may also be called by the word that the commands print for it.
+type level chain.Level
+
+var levelWords = map[chain.Level]string{chain.Provisional: "paid", chain.Locked: "locked", chain.Final: "final"}
+
+func (l *level) UnmarshalText(text []byte) error {
+	if string(text) == levelWords[chain.Provisional] {
+		*l = level(chain.Provisional)
+		return nil
+	}
+	return (*chain.Level)(l).UnmarshalText(text)
+}
+
+// show prints one result: as a line of JSON if so asked, and else as the text.
+func show(out io.Writer, asJSON bool, value any, text string) error {
+	if asJSON {
+		return json.NewEncoder(out).Encode(value)
+	}
+	_, err := io.WriteString(out, text)
+	return err
+}

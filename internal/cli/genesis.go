@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+
+	"kestrel/chain"
+	"kestrel/internal/state/genesis"
+)
+
+type genesisCommand struct {
+	Dir        string            `arg:"" help:"The folder to make. It must not exist."`
+	Name       string            `required:"" help:"The network's name. It goes into the chain id, so never use one twice."`
+	Validators []chain.PublicKey `required:"" placeholder:"KEY" help:"The validators' public keys, in order."`
+	Accounts   string            `required:"" placeholder:"FILE" help:"The opening accounts: CSV with the header address,balance and balances in units."`
+	Operators  []chain.PublicKey `placeholder:"KEY" help:"The operators' offline public keys. More than two thirds of them approve each change. Without any, nothing can ever be changed."`
+	Currency   string            `default:"XXX" placeholder:"CODE" help:"The currency's code, such as EUR (default: ${default}, which is none)."`
+	reserveFlags
+	JSON bool `help:"Print JSON."`
+}
+
+// reserveFlags are shared with the devnet, so that it declines what a real network would.
+type reserveFlags struct {
+	FreeAccountsPerDay uint32 `default:"100000" placeholder:"N" help:"How many new accounts a day need no reserve. Unused ones carry over (default: ${default})."`
+	Reserve            units  `default:"1.00" placeholder:"AMOUNT" help:"What a new account beyond those must keep until its turn comes, so that nobody can open millions (default: ${default})."`
+}
+
+func (*genesisCommand) Help() string {
+	return "It takes no secrets. The same inputs always give the same chain id, so every operator can build the genesis and compare."
+}
+
+func (c *genesisCommand) Run(out io.Writer) error {
+	file, err := os.Open(c.Accounts)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	accounts, err := genesis.ReadAccounts(file)
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.Accounts, err)
+	}
+	terms := chain.Genesis{
+		Name: c.Name, Currency: c.Currency, Reserve: chain.Amount(c.Reserve), FreeAccountsPerDay: c.FreeAccountsPerDay,
+		Validators: c.Validators, Operators: c.Operators,
+	}
+	g, err := genesis.Build(terms, accounts)
+	if err != nil {
+		return err
+	}
+	if err := os.Mkdir(c.Dir, 0o755); err != nil {
+		return err
+	}
+	if err := g.Save(c.Dir); err != nil {
+		return err
+	}
+	n := g.Network
+	return show(out, c.JSON, map[string]any{"chain_id": n.ID, "genesis": n.Genesis},
+		fmt.Sprintf("chain id    %v\nvalidators  %d\noperators   %d\naccounts    %d\nsupply      %v %s\nreserve     %v, beyond %d new accounts a day\n",
+			n.ID, n.Size(), len(n.Operators), n.Accounts, n.Supply, n.Currency, n.Reserve, n.FreeAccountsPerDay))
+}

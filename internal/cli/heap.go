@@ -1,0 +1,40 @@
+package cli
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"kestrel/internal/wait"
+)
+
+// leastGarbage is how much garbage a node with a large heap may always gather between two collections.
+const leastGarbage = 192 << 20
+
+// limitGarbage acts like GOGC=percent on a small heap, and lowers the percentage on a large one, until the context ends.
+// It does nothing if GOGC is set.
+//
+// By default the collector lets the heap double, which would double the memory for each account.
+// But the ledger holds no pointers, so a collection costs the same however large it is.
+func limitGarbage(ctx context.Context, percent int) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	for current := 0; ctx.Err() == nil; wait.For(ctx, 250*time.Millisecond) {
+		metrics.Read(samples)
+		wanted := garbagePercent(percent, samples[0].Value.Uint64(), samples[1].Value.Uint64())
+		// Each change stops the world for a moment, so small ones are left out.
+		if 10*max(wanted-current, current-wanted) > current {
+			current = wanted
+			debug.SetGCPercent(current)
+		}
+	}
+}
+
+// garbagePercent allows as much garbage as twice the memory that a collection has to scan, which bounds its cost.
+func garbagePercent(most int, live, scanned uint64) int {
+	return int(min(max(100*max(leastGarbage, 2*scanned)/max(live, 1), 1), uint64(most)))
+}

@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net/netip"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/index"
+	"kestrel/internal/index/database"
+	"kestrel/internal/index/webhook"
+	"kestrel/internal/state/keyfile"
+	"kestrel/web"
+)
+
+type indexCommand struct {
+	Config   configFile      `placeholder:"FILE" help:"Read settings from this TOML file."`
+	Database string          `default:"kestrel-index.db" placeholder:"FILE|URL" help:"An SQLite file, or a postgres:// URL (default: ${default})."`
+	Listen   string          `default:"127.0.0.1:7600" placeholder:"HOST:PORT" help:"Where to serve the API and the explorer (default: ${default})."`
+	Archive  []string        `placeholder:"URL" help:"Nodes that keep the whole chain, for the history that the read nodes lack."`
+	SkipPast bool            `help:"Start a new database at the present, and not at the genesis."`
+	Accounts []chain.Address `xor:"scope" placeholder:"ADDRESS" help:"Hold only these accounts' payments (default: all)."`
+	Share    *share          `xor:"scope" placeholder:"I/N" help:"Hold only share I of N of all accounts, counted from 0."`
+	clientFlags
+
+	TokenFile       string          `default:"kestrel-index.token" placeholder:"FILE" help:"The secret that allows managing webhooks. It is made if it is missing (default: ${default})."`
+	WebhooksAllow   []netip.Prefix  `placeholder:"CIDR" help:"Private networks that webhooks may be sent to (default: none)."`
+	WebhooksBackoff []time.Duration `placeholder:"PAUSE" help:"The pauses between attempts to deliver a webhook (default: twelve, from 1s to 24h)."`
+	WebhooksKeep    time.Duration   `default:"720h" help:"How long webhooks can be replayed; 0 keeps them all."`
+
+	LogFormat string     `default:"text" enum:"text,json" help:"text or json."`
+	LogLevel  slog.Level `default:"info" help:"debug, info, warn or error."`
+}
+
+func (*indexCommand) Help() string { return settingsHelp }
+
+func (c *indexCommand) Run(ctx context.Context) error {
+	nodeToken, err := c.token()
+	if err != nil {
+		return wrongSettings(err)
+	}
+	trust, err := c.trust()
+	if err != nil {
+		return wrongSettings(err)
+	}
+	token, err := loadToken(c.TokenFile)
+	if err != nil {
+		return wrongSettings(fmt.Errorf("--token-file: %w", err))
+	}
+	listener, err := listenOn(ctx, c.Listen)
+	if err != nil {
+		return err
+	}
+	log := (&nodeFlags{LogFormat: c.LogFormat, LogLevel: c.LogLevel}).logger()
+	log.Info("serving", "url", "http://"+listener.Addr().String())
+	err = index.Run(ctx, index.Config{
+		Nodes:    client.Config{URLs: slices.Concat(c.Node, c.Archive), ChainID: c.ChainID, TLS: trust, Token: nodeToken},
+		Database: database.Config{Source: c.Database},
+		Scope:    api.IndexScope{Accounts: c.Accounts, Share: (*api.Share)(c.Share)}, SkipPast: c.SkipPast,
+		Listener: listener, Token: token, Explorer: web.Explorer, Log: log,
+		Guard: webhook.Guard{Allowed: c.WebhooksAllow}, Backoff: c.WebhooksBackoff, KeepMessages: c.WebhooksKeep,
+	})
+	if errors.Is(err, database.ErrIncompatible) {
+		return exitError{err, exitSettings}
+	}
+	return err
+}
+
+// loadToken reads the token, after making one if there is none.
+func loadToken(path string) (string, error) {
+	text, err := os.ReadFile(path)
+	token := strings.TrimSpace(string(text))
+	// An empty file is what a kill during the first start leaves.
+	if errors.Is(err, fs.ErrNotExist) || err == nil && token == "" {
+		token = rand.Text()
+		err = os.WriteFile(path, []byte(token+"\n"), 0o600)
+	}
+	if err != nil {
+		return "", err
+	}
+	return token, keyfile.CheckPrivate(path)
+}
+
+// A share is written I/N.
+type share api.Share
+
+func (s *share) UnmarshalText(text []byte) error {
+	if _, err := fmt.Sscanf(string(text)+"\n", "%d/%d\n", &s.Index, &s.Of); err != nil {
+		return fmt.Errorf("%q is not a share such as 0/4", text)
+	}
+	return nil
+}

@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"slices"
+
+	"kestrel/chain"
+	"kestrel/internal/state/keyfile"
+)
+
+type keyCommand struct {
+	New    keyNewCommand    `cmd:"" help:"Make a key in a new file that only you can read."`
+	Show   keyShowCommand   `cmd:"" help:"Show a key's address and public half."`
+	Retire keyRetireCommand `cmd:"" help:"Put a validator's next key in place of its old one, once the validator will never need that again."`
+}
+
+type keyShowCommand struct {
+	File string `arg:"" help:"The key file."`
+	JSON bool   `help:"Print JSON."`
+}
+
+type keyNewCommand keyShowCommand
+
+func (k *keyNewCommand) Run(out io.Writer) error {
+	var seed [32]byte
+	_, _ = rand.Read(seed[:]) // It never fails.
+	if err := keyfile.Save(k.File, chain.NewKey(seed)); err != nil {
+		return err
+	}
+	return (*keyShowCommand)(k).Run(out)
+}
+
+func (k *keyShowCommand) Run(out io.Writer) error {
+	key, err := keyfile.Load(k.File)
+	if err != nil {
+		return err
+	}
+	public := key.Public()
+	return show(out, k.JSON, map[string]any{"address": public.Address(), "public_key": public},
+		fmt.Sprintf("address     %v\npublic key  %#x\n", public.Address(), public[:]))
+}
+
+type keyRetireCommand struct {
+	File string `arg:"" help:"The validator's key file. The new key is beside it, as FILE.next."`
+	clientFlags
+}
+
+func (*keyRetireCommand) Help() string {
+	return "Name the running validator with --node. Until its disk has the proof of the new key's epoch, the chain may need the old key to go on. " +
+		"So this changes nothing, and exits with 6, unless the validator says that it has."
+}
+
+func (k *keyRetireCommand) Run(ctx context.Context, out io.Writer) error {
+	next, err := keyfile.Load(keyfile.Next(k.File))
+	if err != nil {
+		return err
+	}
+	public := next.Public()
+	if !slices.ContainsFunc(k.askAll(ctx), func(r nodeReport) bool { return r.Status != nil && r.Key != nil && *r.Key == public }) {
+		return exitError{fmt.Errorf("nothing was changed: no validator that was asked holds its seat with the key %#x yet. It must be running, and the act must be final", public[:]), exitStale}
+	}
+	if err := keyfile.Retire(k.File); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(out, "%s now holds the key %#x. Destroy every copy of the old one.\n", k.File, public[:])
+	return err
+}

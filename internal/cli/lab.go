@@ -1,0 +1,36 @@
+package cli
+
+import (
+	"context"
+	"crypto/tls"
+
+	"kestrel/client"
+)
+
+// What follows is shared with the lab's commands, in cmd/kestrel, so that a flag means the same everywhere.
+
+// IndexPort is where the commands look for an index by default.
+const IndexPort = indexPort
+
+// Level is a flag's value: provisional (or paid), locked or final.
+type Level = level
+
+// ReserveFlags set a new network's terms for new accounts.
+type ReserveFlags = reserveFlags
+
+// TrustFlags say whose TLS certificates to accept, and which token to show.
+type TrustFlags struct{ trustFlags }
+
+// Load reads the files that the flags name. A nil configuration stands for the system's.
+func (f *TrustFlags) Load() (trust *tls.Config, token string, err error) {
+	if trust, err = f.trust(); err == nil {
+		token, err = f.token()
+	}
+	return trust, token, err
+}
+
+// ClientFlags say which nodes to talk to.
+type ClientFlags struct{ clientFlags }
+
+// Connect returns a client of those nodes.
+func (f *ClientFlags) Connect(ctx context.Context) (*client.Client, error) { return f.connect(ctx) }

@@ -1,0 +1,138 @@
+package cli
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrel/internal/node/access"
+	"kestrel/internal/node/daemon"
+	"kestrel/internal/node/priority"
+	"kestrel/internal/node/rpc"
+	"kestrel/internal/state/genesis"
+	"kestrel/internal/state/keyfile"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
+	"kestrel/internal/transport/direct"
+	"kestrel/internal/transport/netem"
+)
+
+// nodeFlags are those that validators and read nodes share.
+type nodeFlags struct {
+	Config      configFile     `placeholder:"FILE" help:"Read settings from this TOML file."`
+	Genesis     string         `required:"" placeholder:"DIR" help:"The network's genesis folder."`
+	Data        string         `required:"" placeholder:"DIR" help:"Where to keep the chain."`
+	Listen      string         `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Where to serve the API and read nodes (default: ${default})."`
+	RelayTo     []netip.Prefix `placeholder:"CIDR" help:"Let only read nodes in these networks follow this node (default: any)."`
+	Trusted     []netip.Prefix `name:"trusted-networks" placeholder:"CIDR" help:"Where your validators and read nodes run. Apart from its seeds, a node dials no other address, and refers nobody to one (default: the loopback and private networks)."`
+	Access      string         `placeholder:"FILE" help:"Serve only the holders of the tokens that this file lists; see 'kestrel token new'. It is read again when it changes."`
+	OpenTo      []string       `enum:"clients,followers" placeholder:"WHOM" help:"With --access, also let in clients, or followers, that have no token."`
+	Settled     uint64         `name:"forks-settled-through" placeholder:"SEQ" help:"Carry on despite forks up to this partial block, once the operators have chosen a side (see the runbook)."`
+	TLSCert     string         `name:"tls-cert" placeholder:"FILE" help:"Serve over TLS, with this PEM certificate chain."`
+	TLSKey      string         `name:"tls-key" placeholder:"FILE" help:"The certificate's private key."`
+	LogFormat   string         `default:"text" enum:"text,json" help:"text or json."`
+	LogLevel    slog.Level     `default:"info" help:"debug, info, warn or error."`
+	DebugListen string         `placeholder:"HOST:PORT" help:"Serve Go's profiles on this private address."`
+	Emulate     string         `placeholder:"FILE" and:"emulate" help:"Join a devnet's emulated network."`
+	EmulateAs   string         `placeholder:"NAME" and:"emulate" help:"This node's name there, such as v3 or r17."`
+	Limits      rpc.Limits     `embed:"" prefix:"limit-" group:"Limits on clients (0 is the default)"`
+}
+
+func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(context.Context, daemon.Settings) error) (err error) {
+	s := daemon.Settings{Data: f.Data, Retain: retain, ForksSettledThrough: f.Settled, RelayTo: f.RelayTo, Limits: f.Limits, Log: f.logger()}
+	if err := f.Limits.Check(); err != nil {
+		return wrongSettings(err)
+	}
+	s.Trusted = f.Trusted
+	if s.Access, err = f.access(); err != nil {
+		return wrongSettings(err)
+	}
+	// Checking millions of accounts must not slow the running nodes on the same machine.
+	if priority.Run(func() { s.Genesis, err = genesis.Load(f.Genesis) }); err != nil {
+		return wrongSettings(err)
+	}
+	if s.Emulator, err = netem.Open(f.Emulate, f.EmulateAs); err != nil {
+		return err
+	}
+	s.WallClock = s.Emulator.WallClock
+	if s.Listener, err = f.listen(ctx, s.Emulator); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return daemon.ServeDebug(ctx, f.DebugListen) })
+	group.Go(func() error { return node(ctx, s) })
+	if err := group.Wait(); err != nil {
+		s.Log.Error("stopped", "error", err)
+		if errors.Is(err, daemon.ErrSettings) || errors.Is(err, store.ErrWrongChain) || errors.Is(err, store.ErrNewerFormat) || errors.Is(err, replica.ErrAbandoned) {
+			return exitError{err, exitSettings}
+		}
+		return err
+	}
+	s.Log.Info("stopped")
+	return nil
+}
+
+func (f *nodeFlags) access() (rpc.Access, error) {
+	if f.Access == "" {
+		if len(f.OpenTo) > 0 {
+			// The operator expects the others to be kept out.
+			return rpc.Access{}, errors.New("--open-to needs --access")
+		}
+		return rpc.Access{}, nil
+	}
+	list, err := access.Open(f.Access)
+	return rpc.Access{List: list, OpenToClients: slices.Contains(f.OpenTo, "clients"), OpenToFollowers: slices.Contains(f.OpenTo, "followers")}, err
+}
+
+func (f *nodeFlags) logger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: f.LogLevel}
+	if f.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}
+
+func (f *nodeFlags) secure() bool { return f.TLSCert != "" || f.TLSKey != "" }
+
+func (f *nodeFlags) listen(ctx context.Context, emulator *netem.Emulator) (net.Listener, error) {
+	secure := func(plain net.Listener) net.Listener { return plain }
+	if f.secure() {
+		certificate, err := loadCertificate(f.TLSCert, f.TLSKey)
+		if err != nil {
+			return nil, wrongSettings(fmt.Errorf("--tls-cert and --tls-key: %w", err))
+		}
+		secure = func(plain net.Listener) net.Listener {
+			return tls.NewListener(plain, &tls.Config{Certificates: []tls.Certificate{certificate}})
+		}
+	}
+	listener, err := listenOn(ctx, f.Listen)
+	if err != nil {
+		return nil, err
+	}
+	return secure(emulator.Listener(direct.Listener(listener))), nil
+}
+
+// listenOn takes only a malformed address for a mistake. One that is in use, or that the host does not have yet, may soon be free.
+func listenOn(ctx context.Context, address string) (net.Listener, error) {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	if _, malformed := errors.AsType[*net.AddrError](err); malformed {
+		return nil, wrongSettings(err)
+	}
+	return listener, err
+}
+
+func loadCertificate(chainFile, keyFile string) (tls.Certificate, error) {
+	if err := keyfile.CheckPrivate(keyFile); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.LoadX509KeyPair(chainFile, keyFile)
+}

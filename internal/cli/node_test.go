@@ -1,0 +1,219 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/state/keyfile"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
+)
+
+// An operator runs commands in a folder with a genesis, a validator's key and settings, and a chain of one block.
+type operator struct {
+	*chaintest.Network
+	t *testing.T
+}
+
+func newOperator(t *testing.T) *operator {
+	t.Chdir(t.TempDir())
+	o := &operator{Network: chaintest.NewNetwork(1, 2, 1000), t: t}
+	node := o.NewNodeIn("data", replica.Options{})
+	node.LockAt(node.Seal(true, nil, o.Signed(o.Purchase(0, 1, 1))...).Seq)
+	if err := errors.Join(node.Store.Close(), o.Save("genesis"), keyfile.Save("key", o.ValidatorKeys[0])); err != nil {
+		t.Fatal(err)
+	}
+	o.write("node.toml", `genesis = "genesis"
+		key = "key"
+		data = "data"
+		listen = "127.0.0.1:0"
+		peer-listen = "127.0.0.1:0"
+		peers = ["127.0.0.1:1"]
+		relay-to = ["127.0.0.0/8", "::1/128"]
+		log-level = "error"`)
+	return o
+}
+
+func (o *operator) write(name, text string) {
+	if err := os.WriteFile(name, []byte(text), 0o644); err != nil {
+		o.t.Fatal(err)
+	}
+}
+
+// expect runs a command line, and returns its output and error, in which it expects some text.
+func (o *operator) expect(line, want string) string {
+	o.t.Helper()
+	ctx, cancel := context.WithTimeout(o.t.Context(), time.Minute) // in case a node does start
+	defer cancel()
+	var out strings.Builder
+	if err := run(ctx, strings.Fields(line), &out); err != nil {
+		fmt.Fprint(&out, err)
+	}
+	if !strings.Contains(out.String(), want) {
+		o.t.Errorf("kestrel %s gave %q, want %q", line, &out, want)
+	}
+	return out.String()
+}
+
+// editRow changes a row of the data folder, which is in use meanwhile.
+func (o *operator) editRow(table store.Table, n uint64, edit func(row []byte)) {
+	s, err := store.Open("data", o.Genesis.Network.ID)
+	if err != nil {
+		o.t.Fatal(err)
+	}
+	row, err := s.Get(table, n)
+	edit(row)
+	s.Put(table, n, row)
+	s.Commit()
+	if err := errors.Join(err, s.Close()); err != nil {
+		o.t.Fatal(err)
+	}
+}
+
+func TestAWrongSetUpIsExplainedAndLosesNothing(t *testing.T) {
+	o := newOperator(t)
+	o.write("accounts.csv", fmt.Sprintf("address,balance\n%v,1\n", o.Address(0)))
+	o.expect(fmt.Sprintf("genesis other --name other --accounts accounts.csv --validators %#x", o.ValidatorKeys[0].Public()), "chain id")
+	for _, node := range []string{"validator --config node.toml", "reader --genesis genesis --data data --listen 127.0.0.1:0 --seeds http://127.0.0.1:1"} {
+		o.expect(node+" --genesis other", "belongs to another chain")
+		o.editRow(store.Headers, 1, func([]byte) { o.expect(node, "another node is using the data folder") })
+		marker := filepath.Join("data", "rows", "marker.format-version.999999.999")
+		o.write(marker, "")
+		o.expect(node, "written by a newer version")
+		if err := os.Remove(marker); err != nil {
+			t.Fatal(err)
+		}
+		o.expect(node+" --tls-cert node.toml --tls-key node.toml", "open to other users")
+		o.expect(node+" --limit-waits=-1", "negative")
+	}
+	o.expect("verify --genesis genesis --data data", "verified 1 blocks: 1 payments")
+
+	o.editRow(store.Wholes, 1, func(row []byte) { row[len(row)-1] ^= 1 })
+	err := run(t.Context(), strings.Fields("verify --genesis genesis --data data"), io.Discard)
+	if exit, _ := errors.AsType[exitError](err); exit.code != exitFalseChain {
+		t.Errorf("a false chain gave %v", err)
+	}
+}
+
+// Go exits with 2 after a panic or a fatal error.
+func TestTheUnitRestartsAServiceAfterAnythingButAMistakeInItsSettings(t *testing.T) {
+	unit, err := os.ReadFile("../../deploy/kestrel@.service")
+	if err != nil {
+		t.Fatal(err)
+	}
+	givesUp := strings.Fields(regexp.MustCompile(`(?m)^RestartPreventExitStatus=(.*)$`).FindStringSubmatch(string(unit))[1])
+	if slices.Contains(givesUp, "2") {
+		t.Error("the unit gives up after a panic")
+	}
+	o := newOperator(t)
+	o.write("accounts.csv", fmt.Sprintf("address,balance\n%v,1\n", o.Address(0)))
+	o.expect(fmt.Sprintf("genesis other --name other --accounts accounts.csv --validators %#x", o.ValidatorKeys[0].Public()), "chain id")
+	taken, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer taken.Close()
+	const validator, reader = "validator --config node.toml ", "reader --genesis genesis --data data --listen 127.0.0.1:0 --seeds http://127.0.0.1:1 "
+	for line, mistake := range map[string]bool{
+		"validator --config missing.toml":               true,
+		"index --no-such-flag":                          true,
+		validator + "--key missing":                     true,
+		validator + "--key node.toml":                   true,
+		validator + "--genesis missing":                 true,
+		validator + "--genesis other":                   true,
+		validator + "--peers 127.0.0.1:1,127.0.0.1:2":   true,
+		validator + "--listen 7400":                     true,
+		reader + "--seeds nowhere":                      true,
+		reader + "--retain=-1h":                         true,
+		reader + "--limit-waits=-1":                     true,
+		reader + "--tls-cert missing --tls-key key":     true,
+		reader + "--listen " + taken.Addr().String():    false,
+		validator + "--listen " + taken.Addr().String(): false,
+	} {
+		err, status := run(t.Context(), strings.Fields(line), io.Discard), exitFailure
+		if exit, ok := errors.AsType[exitError](err); ok {
+			status = exit.code
+		}
+		if slices.Contains(givesUp, strconv.Itoa(status)) != mistake {
+			t.Errorf("kestrel %s exits with %d: %v", line, status, err)
+		}
+	}
+}
+
+func TestAMisplacedKeyIsNotRepeated(t *testing.T) {
+	o := newOperator(t)
+	secret := chain.Hash(o.ValidatorKeys[0].Seed()).String()
+	for line, want := range map[string]string{
+		"validator --config node.toml --key " + secret: "never as itself",
+		"validator --config key":                       "not TOML",
+	} {
+		if out := o.expect(line, want); strings.Contains(out, secret[2:10]) {
+			t.Errorf("got %q", out)
+		}
+	}
+}
+
+func TestAFlagWinsOverTheEnvironmentAndThatOverTheFile(t *testing.T) {
+	o := newOperator(t)
+	o.write("reader.toml", `genesis = "file"
+		data = "file"
+		advertise = "file"
+		seeds = ["a", "b"]
+		limit-source-rate = 7
+		limit-read-patience = "3s"`)
+	t.Setenv("KESTREL_CONFIG", "reader.toml")
+	t.Setenv("KESTREL_GENESIS", "environment")
+	t.Setenv("KESTREL_DATA", "environment")
+	t.Setenv("KESTREL_LIMIT_WAITS", "9")
+	var parsed commands
+	if _, err := kong.Must(&parsed, kong.PostBuild(nameVariables)).Parse([]string{"reader", "--genesis", "flag"}); err != nil {
+		t.Fatal(err)
+	}
+	r := parsed.Reader
+	got := fmt.Sprintln(r.Genesis, r.Data, r.Advertise, r.Seeds, r.Limits.SourceRate, r.Limits.ReadPatience, r.Limits.Waits, r.Retain)
+	if want := "flag environment file [a b] 7 3s 9 1h0m0s\n"; got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+	for text, want := range map[string]string{`sedes = ["a"]`: `no setting "sedes"`, "retain = 24": "missing unit"} {
+		o.write("reader.toml", text)
+		o.expect("reader", want)
+	}
+}
+
+func TestAGenesisIsAssembledFromPublicFacts(t *testing.T) {
+	o := newOperator(t)
+	line := fmt.Sprintf("genesis again --name test --accounts accounts.csv --validators %#x", o.ValidatorKeys[0].Public())
+	line += " --currency XTS --reserve 0 --free-accounts-per-day 0"
+	for _, key := range o.OperatorKeys {
+		line += fmt.Sprintf(" --operators %#x", key.Public())
+	}
+	accounts := strings.NewReplacer("A", o.Address(0).String(), "B", o.Address(1).String()).Replace
+	for text, want := range map[string]string{
+		"A,100\n":                        "the first line",
+		"address,balance\n":              "no accounts",
+		"address,balance\nA,1\nB,-1\n":   "line 3",
+		"address,balance\nA,1\nA,2\n":    "repeated",
+		"address,balance\nA,1\n0x12,2\n": "line 3",
+	} {
+		o.write("accounts.csv", accounts(text))
+		o.expect(line, want)
+	}
+	o.write("accounts.csv", accounts("address,balance\nB, 100\nA,100.00\n"))
+	o.expect(line, o.Genesis.Network.ID.String())
+	o.expect(line, "exists")
+}

@@ -1,0 +1,196 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/state/keyfile"
+)
+
+type payCommand struct {
+	Request   requestArgument `arg:"" optional:"" help:"A shop's payment request: a URI that starts with kestrel:. Put it in quotes."`
+	Key       string          `required:"" env:"KESTREL_KEY_FILE" placeholder:"FILE" help:"The payer's key file."`
+	To        *account        `placeholder:"ADDRESS" help:"Whom to pay: an address, or a key file."`
+	Amount    *units          `placeholder:"UNITS" help:"How much, such as 1.50."`
+	Reference string          `placeholder:"TEXT" help:"The shop's name for the purchase, at most 64 bytes of UTF-8."`
+	Wait      level           `default:"final" placeholder:"LEVEL" help:"Return once the payment is paid (provisional), locked or final (default: ${default})."`
+	Purchase  string          `placeholder:"FILE" help:"Save the purchase here before sending it. If the file exists, pay that purchase instead of a new one."`
+	Timeout   time.Duration   `default:"30s" help:"How long to keep trying."`
+	JSON      bool            `help:"Print the outcome, with its proof, as JSON."`
+	clientFlags
+}
+
+func (*payCommand) Help() string {
+	return `Give a shop's request, or else --to and --amount. With a request, or with --purchase, the same command can be run again at any time and never pays twice. Without either, each run is a new payment.
+
+Exit codes: 0 paid; 3 declined and 4 expired, after which it is safe to pay afresh; 5 undecided, after which it is not; 1 and 2, this run sent nothing.`
+}
+
+func (p *payCommand) Validate() error {
+	switch {
+	case p.Request.given && (p.To != nil || p.Amount != nil || p.Reference != "" || p.Purchase != ""):
+		return errors.New("a request fixes the whole purchase, so it takes no --to, --amount, --reference or --purchase")
+	case !p.Request.given && (p.To == nil || p.Amount == nil):
+		return errors.New("give a payment request, or both --to and --amount")
+	}
+	return nil
+}
+
+// payReport is the output of --json.
+type payReport struct {
+	// ID is left out for a request that nobody is known to have paid.
+	ID chain.ID `json:"id,omitzero"`
+	// Outcome is paid, declined, expired or undecided.
+	Outcome string `json:"outcome"`
+	// Reason says why it was declined.
+	Reason chain.Reason `json:"reason,omitzero"`
+	// Milliseconds says when each level was seen.
+	Milliseconds map[chain.Level]int64 `json:"ms,omitempty"`
+	// Revocations counts the times that 'paid' was taken back on the way.
+	Revocations int             `json:"revocations,omitzero"`
+	Receipt     *client.Receipt `json:"receipt,omitempty"`
+}
+
+func (p *payCommand) Run(ctx context.Context, out io.Writer) error {
+	key, err := keyfile.Load(p.Key)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, p.Timeout)
+	defer cancel()
+	p.ChainID = cmp.Or(p.ChainID, p.Request.ChainID)
+	c, err := p.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	purchase, err := p.prepare(ctx, c, key.Public().Address())
+	if err != nil {
+		return err
+	}
+	progress := out
+	if p.JSON {
+		progress = io.Discard
+	}
+	// From here on the exit code speaks of the money, so a failure to print must not change it.
+	_, _ = fmt.Fprintf(progress, "Paying %v to %v\nPurchase %v\n", purchase.Amount, purchase.Payee, purchase.ID())
+	report, err := p.track(ctx, c, key, purchase, progress)
+	err = report.conclude(err)
+	_ = show(out, p.JSON, report, "")
+	return err
+}
+
+// conclude notes how a purchase ended, and gives the error its exit code.
+func (r *payReport) conclude(err error) error {
+	switch decline, declined := errors.AsType[*client.DeclinedError](err); {
+	case err == nil:
+		r.Outcome = "paid"
+		return nil
+	case declined:
+		r.Outcome, r.Reason = "declined", decline.Receipt.Reason
+		return exitError{err, exitDeclined}
+	case errors.Is(err, client.ErrExpired), errors.Is(err, client.ErrRequestExpired):
+		r.Outcome = "expired"
+		return exitError{err, exitExpired}
+	}
+	r.Outcome = "undecided"
+	return exitError{fmt.Errorf("%w\nThe money may have moved: do not pay afresh until 'kestrel receipt' with this id has said no", err), exitUndecided}
+}
+
+func (p *payCommand) track(ctx context.Context, c *client.Client, key chain.PrivateKey, purchase client.Purchase, progress io.Writer) (payReport, error) {
+	report := payReport{ID: purchase.ID(), Milliseconds: map[chain.Level]int64{}}
+	began, next := time.Now(), chain.Provisional
+	for step, err := range c.Track(ctx, key, purchase) {
+		if err != nil {
+			report.Receipt = nil
+			return report, err
+		}
+		if step.Revoked != nil {
+			report.Revocations++
+			clear(report.Milliseconds)
+			next = chain.Provisional
+			_, _ = fmt.Fprintf(progress, "  revoked %4d ms   not paid after all; still trying\n", time.Since(began).Milliseconds())
+			continue
+		}
+		receipt := step.Receipt
+		report.Receipt = &receipt
+		for ms := time.Since(began).Milliseconds(); next <= receipt.Level; next++ {
+			report.Milliseconds[next] = ms
+			_, _ = fmt.Fprintf(progress, "  %-6s %5d ms   block %d, part %d\n", levelWords[next], ms, receipt.Block, receipt.Part)
+		}
+		if receipt.Level >= chain.Level(p.Wait) {
+			break
+		}
+	}
+	return report, nil
+}
+
+func (p *payCommand) prepare(ctx context.Context, c *client.Client, payer chain.Address) (client.Purchase, error) {
+	if p.Request.given {
+		return c.PurchaseFor(ctx, p.Request.Request, payer)
+	}
+	// A saved purchase has its expiry, so it can be paid before any node has told the time.
+	if saved, err := p.loadPurchase(c, payer); !errors.Is(err, fs.ErrNotExist) {
+		return saved, err
+	}
+	if _, err := c.Time(ctx); err != nil {
+		return client.Purchase{}, err
+	}
+	purchase, err := c.Prepare(client.Order{Payer: payer, Payee: chain.Address(*p.To), Amount: chain.Amount(*p.Amount), Reference: p.Reference})
+	if err != nil {
+		return purchase, exitError{err, exitUsage}
+	}
+	if p.Purchase == "" {
+		return purchase, nil
+	}
+	if err := savePurchase(p.Purchase, purchase); !errors.Is(err, fs.ErrExist) {
+		return purchase, err
+	}
+	return p.loadPurchase(c, payer) // Another run has just saved one.
+}
+
+// loadPurchase fails with fs.ErrNotExist if no purchase has been saved.
+func (p *payCommand) loadPurchase(c *client.Client, payer chain.Address) (client.Purchase, error) {
+	if p.Purchase == "" {
+		return client.Purchase{}, fs.ErrNotExist
+	}
+	var saved client.Purchase
+	text, err := os.ReadFile(p.Purchase)
+	if err == nil {
+		err = json.Unmarshal(text, &saved)
+	}
+	if err != nil {
+		return saved, fmt.Errorf("reading the purchase in %s: %w", p.Purchase, err)
+	}
+	if saved.ChainID != c.Network().ID || saved.Payer != payer || saved.Payee != chain.Address(*p.To) || saved.Amount != chain.Amount(*p.Amount) ||
+		p.Reference != "" && saved.Reference != p.Reference {
+		return saved, exitError{fmt.Errorf("%s holds another purchase: %v to %v", p.Purchase, saved.Amount, saved.Payee), exitUsage}
+	}
+	return saved, nil
+}
+
+// savePurchase never replaces a file, and has the new one on disk before the money can move.
+func savePurchase(path string, purchase client.Purchase) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(json.NewEncoder(file).Encode(purchase), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	folder, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}

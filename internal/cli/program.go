@@ -1,0 +1,123 @@
+// Package cli holds the commands of the programs kestrel and kestreld, except those of the lab.
+// It has flags and wiring only, and each command has a file of its own.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"slices"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// WalletCommands are for payers and shops. Only kestrel has them.
+type WalletCommands struct {
+	Pay       payCommand       `cmd:"" group:"Wallets and shops" help:"Pay, and see the payment become paid, locked and final."`
+	Request   requestCommand   `cmd:"" group:"Wallets and shops" help:"Make the payment request for an order."`
+	Paid      paidCommand      `cmd:"" group:"Wallets and shops" help:"Say whether a payment request is paid."`
+	Receipt   receiptCommand   `cmd:"" group:"Wallets and shops" help:"Wait for a purchase or a request to be paid, and get the proof."`
+	Balance   balanceCommand   `cmd:"" group:"Wallets and shops" help:"Show an account's balance."`
+	Watch     watchCommand     `cmd:"" group:"Wallets and shops" help:"Follow payments as they happen."`
+	History   historyCommand   `cmd:"" group:"Wallets and shops" help:"List an account's payments, by date or by reference."`
+	Totals    totalsCommand    `cmd:"" group:"Wallets and shops" help:"Add up an account's payments for each day."`
+	Refund    refundCommand    `cmd:"" group:"Wallets and shops" help:"Give back all or part of a payment."`
+	Refunds   refundsCommand   `cmd:"" group:"Wallets and shops" help:"List the refunds of a payment."`
+	Webhook   webhookCommand   `cmd:"" group:"Wallets and shops" help:"Manage an index's webhooks."`
+	Statement statementCommand `cmd:"" group:"Wallets and shops" help:"Write an account's final payments as CSV."`
+}
+
+// OperatorCommands run and administer a network. Both programs have them.
+type OperatorCommands struct {
+	Key        keyCommand        `cmd:"" group:"Everyone" help:"Make or inspect a key file."`
+	Validators validatorsCommand `cmd:"" group:"Everyone" help:"List the present validators, verified from the genesis."`
+	Status     statusCommand     `cmd:"" group:"Everyone" help:"Show whether nodes are current, and where they stand."`
+	Completion completionCommand `cmd:"" group:"Everyone" help:"Print a completion script for a shell."`
+
+	Genesis    genesisCommand    `cmd:"" group:"Operators" help:"Assemble a network's genesis from public keys and opening accounts."`
+	Act        actCommand        `cmd:"" group:"Operators" help:"Draft, read, sign and submit an administrative act."`
+	Governance governanceCommand `cmd:"" group:"Operators" help:"Show the operators, the supply of money and the issuers."`
+	Token      tokenCommand      `cmd:"" group:"Operators" help:"Make a token for nodes that keep strangers out."`
+	Validator  validatorCommand  `cmd:"" group:"Operators" help:"Run a validator."`
+	Reader     readerCommand     `cmd:"" group:"Operators" help:"Run a read node."`
+	Disk       diskCommand       `cmd:"" group:"Operators" help:"Say whether a validator's disk is current."`
+	Verify     verifyCommand     `cmd:"" group:"Operators" help:"Replay the chain from its genesis, and check all of it."`
+	Index      indexCommand      `cmd:"" group:"Operators" help:"Run an index: payment history in an SQL database, with an HTTP API and webhooks."`
+}
+
+// Exit codes. Scripts rely on them.
+const (
+	exitFailure    = 1
+	exitUsage      = 2
+	exitDeclined   = 3
+	exitExpired    = 4
+	exitUndecided  = 5
+	exitStale      = 6
+	exitFalseChain = 7
+	// exitSettings takes the place of exitUsage for the commands that run as services. Go exits with 2
+	// after a panic, and a supervisor must tell that from a mistake which no restart cures. It is EX_CONFIG of sysexits.h.
+	exitSettings = 78
+)
+
+// An exitError ends the program with a particular code.
+type exitError struct {
+	error
+	code int
+}
+
+func (e exitError) Unwrap() error { return e.error }
+
+// UsageError marks a mistake on the command line, for which the program exits with 2.
+func UsageError(err error) error { return exitError{err, exitUsage} }
+
+// A Program is a set of commands under a name.
+type Program struct {
+	Name, Description string
+	// Commands points to a struct in the form that the parser, kong, reads.
+	Commands any
+}
+
+// Main runs the command that the process's arguments name, and exits if it fails.
+func (p Program) Main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// The first signal asks for a clean stop, and a second one kills.
+	context.AfterFunc(ctx, stop)
+	err := p.run(ctx, os.Args[1:], os.Stdout)
+	if err == nil {
+		return
+	}
+	fmt.Fprintln(os.Stderr, p.Name+":", err)
+	if exit, ok := errors.AsType[exitError](err); ok {
+		os.Exit(exit.code)
+	}
+	os.Exit(exitFailure)
+}
+
+func (p Program) run(ctx context.Context, args []string, stdout io.Writer) error {
+	parser := kong.Must(p.Commands,
+		kong.Name(p.Name),
+		kong.Description(p.Description),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.PostBuild(nameVariables),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.BindTo(stdout, (*io.Writer)(nil)),
+	)
+	if len(args) == 0 {
+		args = []string{"--help"}
+	} else if args[0] == "help" {
+		args = slices.Concat(args[1:], []string{"--help"})
+	}
+	command, err := parser.Parse(args)
+	if err != nil {
+		err = fmt.Errorf("%w (see --help)", err)
+		if slices.ContainsFunc(parser.Model.Children, func(c *kong.Node) bool { return c.Name == args[0] && isService(c) }) {
+			return wrongSettings(err)
+		}
+		return exitError{err, exitUsage}
+	}
+	return command.Run()
+}

@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"time"
+
+	"kestrel/internal/node/daemon"
+	"kestrel/internal/node/reader"
+)
+
+type readerCommand struct {
+	Seeds     []string      `required:"" placeholder:"URL" help:"A few validators or read nodes to start from."`
+	Advertise string        `placeholder:"URL" help:"Where other read nodes can reach this one (default: from --listen, if that names a host)."`
+	Retain    time.Duration `default:"1h" help:"How much history to keep; 0 keeps all."`
+	Archive   bool          `help:"Fetch all history from the seeds, with the signed payments, and keep it whatever --retain says."`
+	trustFlags
+	nodeFlags
+}
+
+func (*readerCommand) Help() string { return settingsHelp }
+
+func (c *readerCommand) Run(ctx context.Context) error {
+	go limitGarbage(ctx, 30) // Most of the heap holds no pointers, so collecting often is cheap, and saves much memory.
+	trust, err := c.trust()
+	if err != nil {
+		return wrongSettings(err)
+	}
+	token, err := c.token()
+	if err != nil {
+		return wrongSettings(err)
+	}
+	if trust == nil {
+		trust = new(tls.Config)
+	}
+	return c.run(ctx, c.Retain, func(ctx context.Context, s daemon.Settings) error {
+		trust.Time = s.Now // Certificates expire by the wall clock.
+		return reader.Run(ctx, reader.Config{Settings: s, Seeds: c.Seeds, Archive: c.Archive, Advertise: c.url(s.Listener), TLS: trust, Token: token})
+	})
+}
+
+func (c *readerCommand) url(listener net.Listener) string {
+	switch address, ok := listener.Addr().(*net.TCPAddr); {
+	case c.Advertise != "" || !ok || address.IP.IsUnspecified():
+		return c.Advertise
+	case c.secure():
+		return "https://" + address.String()
+	default:
+		return "http://" + address.String()
+	}
+}

@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/client"
+)
+
+type receiptCommand struct {
+	Subject subject       `arg:"" name:"id-or-request" help:"A purchase's id, as 'kestrel pay' prints it, or a request's URI."`
+	Wait    level         `default:"final" placeholder:"LEVEL" help:"Return once the payment is paid (provisional), locked or final (default: ${default})."`
+	Timeout time.Duration `default:"70s" help:"How long to wait. A purchase lives for at most a minute."`
+	JSON    bool          `help:"Print the outcome, with its proof, as JSON."`
+	clientFlags
+}
+
+// A subject is what 'kestrel receipt' asks about: one purchase, or a request.
+type subject struct {
+	id      chain.ID
+	request requestArgument
+}
+
+func (s *subject) UnmarshalText(text []byte) error {
+	if bytes.HasPrefix(text, []byte("0x")) {
+		return s.id.UnmarshalText(text)
+	}
+	return s.request.UnmarshalText(text)
+}
+
+func (s *subject) await(ctx context.Context, c *client.Client, level chain.Level) (client.Receipt, error) {
+	if s.request.given {
+		return c.AwaitRequest(ctx, s.request.Request, level)
+	}
+	return c.Await(ctx, s.id, level)
+}
+
+func (*receiptCommand) Help() string {
+	return `It sends nothing, and checks a receipt against the validators' keys. For a request it shows the first payment by anybody; that nobody paid it is the word of one node.
+
+Exit codes: 0 paid; 3 declined and 4 expired, after which it is safe to pay afresh; any other says nothing about the money.`
+}
+
+func (r *receiptCommand) Run(ctx context.Context, out io.Writer) error {
+	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
+	defer cancel()
+	r.ChainID = cmp.Or(r.ChainID, r.Subject.request.ChainID)
+	c, err := r.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	receipt, err := r.Subject.await(ctx, c, chain.Level(r.Wait))
+	report, text := payReport{ID: cmp.Or(receipt.ID, r.Subject.id)}, ""
+	if err = report.conclude(err); err == nil {
+		report.Receipt = &receipt
+		text = fmt.Sprintf("%s: %v from %v to %v for %q, in block %d, part %d\n",
+			levelWords[receipt.Level], receipt.Amount, receipt.Payer, receipt.Payee, receipt.Reference, receipt.Block, receipt.Part)
+	}
+	_ = show(out, r.JSON, report, text) // The exit code speaks of the money, so a failure to print must not change it.
+	return err
+}

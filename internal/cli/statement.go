@@ -1,0 +1,189 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/wait"
+)
+
+type statementCommand struct {
+	Account account `arg:"" help:"An address, or a key file."`
+	periodFlags
+	indexFlags
+	FromBlock *uint64       `placeholder:"N" help:"Read a node's blocks in place of an index, from this one on."`
+	ToBlock   uint64        `placeholder:"N" help:"The last of those blocks (default: the latest final one)."`
+	Timeout   time.Duration `default:"30s" help:"How long to wait for an index that is behind the chain."`
+	clientFlags
+}
+
+func (*statementCommand) Help() string {
+	return `Each row is a final, paid purchase, the oldest first. Money that left the account is negative, so the amounts add up to the change in its balance. The command fails rather than leave anything out. A period that is not over yet is covered up to the index's latest final block.
+
+With --from, --to or --index, the rows come from an index. Otherwise, and with --from-block or --to-block, a node reads every block in the range, which is slow on a busy chain, and a refund is marked as one only if its original is in the range too.`
+}
+
+func (s *statementCommand) byBlocks() bool { return s.FromBlock != nil || s.ToBlock != 0 }
+
+func (s *statementCommand) Validate() error {
+	if s.byBlocks() && s.From+s.To != "" {
+		return errors.New("give dates or blocks, not both")
+	}
+	return nil
+}
+
+var statementColumns = []string{"time", "block", "id", "payer", "payee", "amount", "reference", "refunds"}
+
+func (s *statementCommand) Run(ctx context.Context, out io.Writer) error {
+	if s.byBlocks() || s.From+s.To+s.Index == "" {
+		return s.fromNode(ctx, csv.NewWriter(out))
+	}
+	return explainIndex(s.fromIndex(ctx, csv.NewWriter(out)))
+}
+
+func (s *statementCommand) fromIndex(ctx context.Context, table *csv.Writer) error {
+	days, err := s.period()
+	if err != nil {
+		return err
+	}
+	index, err := s.openIndex(s.ChainID, &s.caFlags)
+	if err != nil {
+		return err
+	}
+	if err := s.awaitCover(ctx, index, days); err != nil {
+		return err
+	}
+	_ = table.Write(statementColumns) // Error reports it.
+	query := client.HistoryQuery{Query: client.Query{Level: chain.Final, Limit: 1000}, From: days.start, To: days.end, OldestFirst: true}
+	for payment, err := range index.AllHistory(ctx, chain.Address(s.Account), query) {
+		if err == nil {
+			err = table.Write(s.row(&payment.Receipt, payment.IsRefund))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	table.Flush()
+	return table.Error()
+}
+
+// awaitCover returns once the index has all the payments of the period or, if that is not over, is current.
+// Even a current index is a second or two behind, which matters to a job that asks for yesterday at midnight.
+func (s *statementCommand) awaitCover(ctx context.Context, index *client.Index, days period) error {
+	open := days.end.IsZero() || time.Now().Before(days.end)
+	for deadline := time.Now().Add(s.Timeout); ; {
+		status, err := index.Status(ctx)
+		switch asOf := status.AsOf; {
+		case err != nil:
+			return err
+		case asOf.Since != 0 && days.start.Before(asOf.Since.Time()):
+			return fmt.Errorf("the statement would be incomplete: the index holds nothing before %s", asOf.Since.Time().Format(time.RFC3339))
+		case open && !asOf.Stale, !days.end.IsZero() && !asOf.FinalTime.Time().Before(days.end):
+			return nil
+		case time.Now().After(deadline) || !wait.For(ctx, 200*time.Millisecond):
+			err := fmt.Errorf("the statement would be incomplete: the index is behind the chain, at %s", asOf.FinalTime.Time().Format(time.RFC3339))
+			return exitError{err, exitStale}
+		}
+	}
+}
+
+func (s *statementCommand) fromNode(ctx context.Context, table *csv.Writer) error {
+	c, err := s.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	first, last, err := s.span(ctx, c)
+	if err != nil {
+		return err
+	}
+	_ = table.Write(statementColumns) // Error reports it.
+	params := api.SubscribeParams{FromSeq: first, Accounts: []chain.Address{chain.Address(s.Account)}}
+	var unfinished [][]string // rows of the block being read
+	earlier := map[chain.ID]*chain.Receipt{}
+	for event, err := range c.Follow(ctx, params) {
+		switch {
+		case err != nil:
+			return err
+		case event.Type == api.EventRevoked || event.Type == api.EventHeartbeat && event.Stale:
+			return exitError{errors.New("the statement is incomplete: no current node is in reach"), exitStale}
+		case event.Type == api.EventPartial && event.Position.Block <= last:
+			unfinished = append(unfinished, s.rows(&event, earlier)...)
+		case event.Type == api.EventFinal:
+			if err := table.WriteAll(unfinished); err != nil || event.Position.Block >= last {
+				return err
+			}
+			unfinished = nil
+		}
+	}
+	return table.Error()
+}
+
+// span returns the seq of the first partial block to cover, and the number of the last block.
+func (s *statementCommand) span(ctx context.Context, c *client.Client) (first, last uint64, err error) {
+	status, err := c.Status(ctx)
+	if err != nil {
+		return 0, 0, err
+	}
+	if last = s.ToBlock; last == 0 {
+		if last = status.Final.Block; status.AsOf.Stale {
+			return 0, 0, exitError{fmt.Errorf("the node is not current: %s", status.Reason), exitStale}
+		}
+	}
+	from := *cmp.Or(s.FromBlock, new(uint64(1)))
+	if from == 0 || from > last || last > status.Final.Block {
+		return 0, 0, exitError{fmt.Errorf("the final blocks are 1 to %d", status.Final.Block), exitUsage}
+	}
+	block, err := c.Block(ctx, api.BlockParams{Number: from})
+	if err == nil && len(block.Partials) == 0 {
+		err = errors.New("the node gave an empty block")
+	}
+	if err != nil {
+		return 0, 0, fmt.Errorf("block %d: %w", from, err)
+	}
+	return block.Partials[0].Header.Seq, last, nil
+}
+
+// rows also adds the event's payments to the earlier ones, by which it tells true refunds from false.
+func (s *statementCommand) rows(event *api.Event, earlier map[chain.ID]*chain.Receipt) (rows [][]string) {
+	for i := range event.Receipts {
+		if r := &event.Receipts[i]; r.Outcome == chain.Paid {
+			original := earlier[r.Refunds]
+			rows = append(rows, s.row(r, original != nil && r.Reverses(original)))
+			earlier[r.ID] = &chain.Receipt{ID: r.ID, Purchase: chain.Purchase{Payer: r.Payer, Payee: r.Payee}}
+		}
+	}
+	return rows
+}
+
+func (s *statementCommand) row(r *api.Receipt, isRefund bool) []string {
+	refunds := ""
+	if isRefund {
+		refunds = r.Refunds.String()
+	}
+	return []string{
+		r.Time.Time().Format("2006-01-02T15:04:05.000Z"), strconv.FormatUint(r.Block, 10), r.ID.String(),
+		r.Payer.String(), r.Payee.String(), change(&r.Purchase, chain.Address(s.Account)), defuse(r.Reference), refunds,
+	}
+}
+
+// defuse keeps a spreadsheet from running a reference, which any payer can choose, as a formula.
+// A spreadsheet may skip what is invisible, and may take the full-width signs for the plain ones.
+func defuse(reference string) string {
+	visible := strings.TrimLeftFunc(reference, func(r rune) bool { return unicode.IsSpace(r) || !unicode.IsGraphic(r) })
+	if strings.IndexAny(visible, "=+-@'＝＋－＠") == 0 {
+		return "'" + reference
+	}
+	return reference
+}

@@ -1,0 +1,16 @@
+package cli
+
+import "testing"
+
+func TestAStatementHoldsNoFormula(t *testing.T) {
+	for _, harmless := range []string{"", "café", "#17", "1+1", "注文 17"} {
+		if got := defuse(harmless); got != harmless {
+			t.Errorf("%q became %q", harmless, got)
+		}
+	}
+	for _, formula := range []string{"=1+1", " -1", "'=1", "\u3000@SUM(A1)", "＝1+1", "\ufeff=1+1", "\u200b +1"} {
+		if got := defuse(formula); got != "'"+formula {
+			t.Errorf("%+q became %+q", formula, got)
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"text/tabwriter"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+type statusCommand struct {
+	JSON bool `help:"Print a line of JSON for each node."`
+	clientFlags
+}
+
+func (*statusCommand) Help() string {
+	return "It asks every node named by --node, and exits with 6 unless all of them are current."
+}
+
+// A nodeReport has either an Error or all the rest.
+type nodeReport struct {
+	URL     string     `json:"url"`
+	Error   string     `json:"error,omitempty"`
+	ChainID chain.Hash `json:"chain_id,omitzero"`
+	*api.Status
+}
+
+func (s *statusCommand) Run(ctx context.Context, out io.Writer) error {
+	reports := s.askAll(ctx)
+	table, unwell := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0), 0
+	if !s.JSON {
+		_, _ = fmt.Fprintln(table, "NODE\tROLE\tHEAD\tFINAL\tPROPOSER\tSTATE") // Flush reports it.
+	}
+	for _, r := range reports {
+		if r.Status == nil || r.AsOf.Stale {
+			unwell++
+		}
+		if err := show(table, s.JSON, r, r.row()); err != nil {
+			return err
+		}
+	}
+	if err := table.Flush(); err != nil || unwell == 0 {
+		return err
+	}
+	return exitError{fmt.Errorf("not current: %d of %d nodes", unwell, len(reports)), exitStale}
+}
+
+// askAll returns the status of every node that is named.
+func (f *clientFlags) askAll(ctx context.Context) []nodeReport {
+	reports := make([]nodeReport, len(f.Node))
+	var asking sync.WaitGroup
+	for i, url := range f.Node {
+		asking.Go(func() { reports[i] = f.ask(ctx, url) })
+	}
+	asking.Wait()
+	return reports
+}
+
+func (f *clientFlags) ask(ctx context.Context, url string) nodeReport {
+	c, err := f.dial(ctx, url)
+	if err != nil {
+		return nodeReport{URL: url, Error: err.Error()}
+	}
+	defer c.Close()
+	status, err := c.Status(ctx)
+	if err != nil {
+		return nodeReport{URL: url, Error: err.Error()}
+	}
+	return nodeReport{URL: url, ChainID: c.Network().ID, Status: &status}
+}
+
+func (r *nodeReport) row() string {
+	if r.Status == nil {
+		return fmt.Sprintf("%s\t-\t-\t-\t-\t%s\n", r.URL, r.Error)
+	}
+	role, state := "read node", []string{"current"}
+	if r.AsOf.Stale {
+		state[0] = "stale: " + r.Reason
+	}
+	if r.Role == api.RoleValidator {
+		if role = "validator"; r.Key != nil {
+			role = fmt.Sprint("validator ", r.Lane)
+		}
+		if !r.Voting {
+			state = append(state, "not voting")
+		}
+	} else if r.Upstream != "" {
+		state = append(state, "follows "+r.Upstream)
+	}
+	if r.NextKey != nil {
+		state = append(state, fmt.Sprintf("has loaded the next key, %#x", r.NextKey[:]))
+	}
+	if r.Restart != nil {
+		state = append(state, describeRestart(r.Restart))
+	}
+	return fmt.Sprintf("%s\t%s\t%d.%d\t%d\t%d\t%s\n", r.URL, role, r.AsOf.Block, r.AsOf.Part, r.Final.Block, r.Proposer, strings.Join(state, ", "))
+}

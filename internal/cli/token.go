@@ -1,0 +1,33 @@
+package cli
+
+import (
+	"io"
+
+	"kestrel/internal/node/access"
+	"kestrel/internal/state/keyfile"
+)
+
+type tokenCommand struct {
+	New tokenNewCommand `cmd:"" help:"Make a token in a new private file, and print its entry for the nodes' access files."`
+}
+
+type tokenNewCommand struct {
+	File        string `arg:"" help:"The token's file, which goes to its holder."`
+	Name        string `required:"" help:"Whose token it is."`
+	Follower    bool   `help:"Let the holder follow a node as a read node, as well as call it."`
+	Rate        int    `help:"Its calls a second at each node (default: as for one address)."`
+	Connections int    `help:"Its connections to each node (default: as for one address)."`
+}
+
+func (c *tokenNewCommand) Run(out io.Writer) error {
+	token, hash := access.NewToken()
+	entry, err := access.Entry{Name: c.Name, Hash: hash, Follower: c.Follower, Rate: c.Rate, Connections: c.Connections}.Text()
+	if err != nil {
+		return err
+	}
+	if err := keyfile.SaveToken(c.File, token); err != nil {
+		return err
+	}
+	_, err = out.Write(append(entry, '\n'))
+	return err
+}

@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/node/daemon"
+	"kestrel/internal/node/validator"
+	"kestrel/internal/protocol/membership"
+	"kestrel/internal/state/keyfile"
+)
+
+type validatorCommand struct {
+	Key          string        `required:"" placeholder:"FILE" help:"The validator's key file. A key that is saved beside it as FILE.next is loaded at once, and used when the chain names it."`
+	PeerListen   string        `required:"" placeholder:"HOST:PORT" help:"Where the other validators connect."`
+	Peers        []string      `required:"" placeholder:"HOST:PORT" help:"The peer address of every validator of the genesis, in its order. An address on the chain takes precedence."`
+	Join         bool          `help:"The operators are about to add this validator. Without a seat it then reports 'waiting to be added', and not a wrong key. It waits either way."`
+	Retain       time.Duration `default:"0" help:"How much history to keep; 0 keeps all."`
+	RetainBodies time.Duration `default:"0" help:"How long to keep the signed payments, which are three quarters of the history; 0 keeps them as long as their receipts."`
+	RuntimeDir   string        `placeholder:"DIR" help:"A folder in the host's memory, which outlives the process but not a reboot. It lets a restart prove that its disk is current, and must be in no backup (default on Linux: /dev/shm/kestrel-UID)."`
+	ClockDrift   uint32        `placeholder:"PPM" help:"How fast chain time may drift towards the wall clocks, in parts per million, up to 50000. The chain uses the highest that a majority sets. Raise it only to mend a wrong chain time (default: 500)."`
+	MaxClockJump time.Duration `placeholder:"DURATION" help:"How far beyond its last block the chain may resume, when all validators have stopped and only the wall clocks can tell the time (default: 24h)."`
+	nodeFlags
+}
+
+func (*validatorCommand) Help() string { return settingsHelp }
+
+func (c *validatorCommand) Validate() error {
+	if membership.PPM(c.ClockDrift) > membership.MaxDrift {
+		return fmt.Errorf("--clock-drift is at most %d", membership.MaxDrift)
+	}
+	if c.MaxClockJump < 0 {
+		return fmt.Errorf("--max-clock-jump cannot be %s", c.MaxClockJump)
+	}
+	return nil
+}
+
+func (c *validatorCommand) Run(ctx context.Context) error {
+	go limitGarbage(ctx, 100)
+	key, err := keyfile.Load(c.Key)
+	if err != nil {
+		return wrongSettings(err)
+	}
+	return c.run(ctx, c.Retain, func(ctx context.Context, s daemon.Settings) error {
+		s.RetainBodies = c.RetainBodies
+		return validator.Run(ctx, validator.Config{
+			Settings: s, Key: key, Join: c.Join, NextKey: nextKey(keyfile.Next(c.Key), s.Log), PeerListen: c.PeerListen, Peers: c.Peers, RuntimeDir: cmp.Or(c.RuntimeDir, validator.DefaultRuntimeDir()),
+			ClockDrift: membership.PPM(c.ClockDrift), MaxClockJump: c.MaxClockJump,
+		})
+	})
+}
+
+// nextKey returns a validator.Config.NextKey that reads a file. It logs each new reason why a file that exists is of no use.
+func nextKey(path string, log *slog.Logger) func() (chain.PrivateKey, bool) {
+	complaint := ""
+	return func() (chain.PrivateKey, bool) {
+		key, err := keyfile.Load(path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && err.Error() != complaint {
+			complaint = err.Error()
+			log.Warn("cannot load the next key", "error", err)
+		}
+		return key, err == nil
+	}
+}
