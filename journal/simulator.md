@@ -84,7 +84,7 @@ for 3 s against any majority. The same 12,000 seeds pass with no excuse.
 The slowest return to finalizing after a storm was 5.1 s. After a long outage a round lasts up to 2.2 s, and one can
 be lost to a split vote or to the runner-up's turn.
 
-[Overload, limited links and packet loss](simulated-load.md) have an entry of their own. Not simulated: liars, the relay tree, RPC, and snapshots of more than one chunk. Other tests cover those.
+[Overload, limited links and packet loss](simulated-load.md) have an entry of their own, and so have [growth, first starts and restarts](simulating-growth.md), which widened these limits for empty disks. Not simulated: liars, the relay tree, RPC, and snapshots of more than one chunk. Other tests cover those.
 
 ## 100,000 seeds
 

@@ -5,14 +5,14 @@ import (
 	"slices"
 	"time"
 
-	"kestrel/internal/protocol/consensus"
-	"kestrel/internal/state/store"
-
 	"kestrel/chain"
 )
 
 // convergeLimit is how long after the last fault everything must be well again.
 const convergeLimit = 12 * time.Second
+
+// helpAfter is how long the operators let validators wait for witnesses in the calm, before they step in.
+const helpAfter = 2 * time.Second
 
 // calm is the end of a run. Faults have stopped, but a minority may stay dead.
 type calm struct {
@@ -30,7 +30,7 @@ func (w *world) heal() {
 		}
 	}
 	w.calm.survivors = w.validators
-	if members := w.members(); w.weather == stormy && w.operators.underWay == nil && !w.operators.restarted {
+	if members := w.members(); w.weather == stormy && w.operators.underWay == nil && w.restarts.asked == 0 {
 		if chosen := w.group(pick(w.dice, members...), pick(w.dice, w.majority(), len(members)-1, len(members))); w.canRecover(chosen) {
 			w.calm.survivors = chosen
 		}
@@ -44,32 +44,7 @@ func (w *world) heal() {
 		}
 	}
 	w.every(100*ms, 100*ms, w.checkConvergence)
-	w.every(time.Second, time.Second, w.answerWaits)
-}
-
-// answerWaits does what the runbook asks of an operator, in the two cases in which validators must not go on by themselves
-// although all are in touch. It acts only if the simulator's own books show that case, and the validator says so too.
-func (w *world) answerWaits() {
-	members := w.members()
-	empty := slices.DeleteFunc(slices.Clone(members), func(v *validator) bool { return !v.disk.virgin })
-	for _, v := range empty {
-		if v.process == nil {
-			continue
-		}
-		p, wait := v.process, v.process.core.View().Wait
-		switch {
-		case len(wait.Absent) > 0 || !slices.Contains(wait.Empty, v.index):
-		case wait.NoChain && w.record.tip().Seq == 0:
-			w.say("OPERATOR: %s lost its disk before the first block, and is prepared again", v.name)
-			v.stop(0, false)
-			v.disk = newDisk(w)
-			v.survives(consensus.PermitFirstStart(store.New(v.disk)))
-			v.start()
-		case !wait.NoChain && len(empty) >= w.majority():
-			w.say("OPERATOR: most disks are new or lost, so %s is told to go on", v.name)
-			p.post(p.core.TrustDisk)
-		}
-	}
+	w.every(helpAfter, helpAfter, w.assist)
 }
 
 // canRecover reports whether these validators are a majority, with enough
@@ -102,6 +77,9 @@ func (w *world) lacking() string {
 	c := &w.calm
 	if w.operators.underWay != nil {
 		return fmt.Sprintf("epoch %d has locked nothing", w.operators.underWay.next.epoch)
+	}
+	if w.restarts.unsettled() {
+		return fmt.Sprintf("no restart can follow that of epoch %d", w.restarts.asked)
 	}
 	if c.goal == nil {
 		if idle := w.probeLanes(); c.recovery == 0 {

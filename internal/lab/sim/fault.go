@@ -32,11 +32,13 @@ func (w *world) brewStorm() {
 		if len(w.faults) == 0 {
 			return
 		}
-		w.after(pick(w.dice, 0, time.Second, time.Second), func() { w.every(0, 2*w.faultGap, w.drawFault) })
+		w.after(w.firstFault, func() { w.every(0, 2*w.faultGap, w.drawFault) })
 		w.every(100*ms, time.Second, func() {
-			v := pick(w.dice, w.validators...)
-			v.backups = append(v.backups, v.disk.backUp())
+			pick(w.dice, w.validators...).backUp()
 		})
+		if w.grows {
+			w.every(time.Second, 4*time.Second, func() { w.strike((*world).wipeFounders, nil) })
+		}
 	}
 }
 
@@ -84,46 +86,6 @@ func (w *world) reboot(v *validator, lasts time.Duration) {
 	v.stop(lasts, w.chance(0.2))
 	v.marker = nil
 	w.chainClock.noteLoss()
-}
-
-// forget restarts a validator on an empty or an old disk, right up to the limits
-// of what is promised: every majority keeps a member who remembers, and at most a
-// minority of the disks are old. A loss counts until its validator has rejoined.
-func (w *world) forget(v *validator, lasts time.Duration) {
-	w.crash(v, lasts)
-	others, smallest := w.countMemories(v), w.operators.smallest()
-	switch {
-	case others[rewound]+others[wiped]+w.operators.leaving()+1 >= smallest.majority():
-		return
-	case others[rewound] < smallest.minority() && len(v.backups) > 0 && w.chance(w.backupShare):
-		i := pick(w.dice, len(v.backups)-1, w.IntN(len(v.backups)))
-		w.say("FAULT: %s gets an old disk", v.name)
-		v.disk, v.memory = v.backups[i].backUp(), rewound
-	default:
-		w.say("FAULT: %s gets an empty disk", v.name)
-		v.disk, v.memory = newDisk(w), wiped
-	}
-	if v.marker != nil {
-		v.marker.provesDisk = false
-	}
-	w.reached[Amnesia]++
-}
-
-// memories counts validators by what their disks have kept.
-type memories [wiped + 1]int
-
-func (w *world) countMemories(except *validator) (count memories) {
-	for _, v := range w.validators {
-		if v != except {
-			count[v.memory]++
-		}
-	}
-	return count
-}
-
-// within reports whether the forgetful disks, and so many lost ones, are within the limits that forget keeps to for a committee.
-func (m memories) within(c *committee, lost int) bool {
-	return m[rewound]+m[wiped]+lost < c.majority() && m[rewound] <= c.minority()
 }
 
 // blackOut crashes all validators at once, or all but one. Some come back late, and some forgetful.

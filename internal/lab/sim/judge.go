@@ -93,15 +93,37 @@ func (n *node) trueVerdict(s *send) (api.State, *api.Receipt) {
 // speakIn checks the fence: a process cannot know what earlier ones promised, so it must keep out of their rounds.
 // Each epoch is a Raft group of its own, so what it promised in one says nothing of another.
 func (p *process) speakIn(t chain.Term) {
+	if p.disk.onSecondChain(t) {
+		return
+	}
+	if p.locked.outside && t.Epoch() >= max(p.w.record.restartedIn, 1) {
+		p.w.fail("%s takes part in term %v, though it has locked %v, which is not in the chain", p.name, term(t), p.locked)
+	}
 	if barred, ok := p.barred[t.Epoch()]; ok && t.Round() <= barred || t.Round() == 0 {
 		p.w.fail("%s takes part in term %v, though it had reached round %d before it restarted", p.name, term(t), barred)
 	}
 	p.spoke[t.Epoch()] = max(p.spoke[t.Epoch()], t.Round())
 }
 
+// strays reports whether the validator is outside the chain, through the operators' doing. Clients are then kept away from it,
+// and the only promise is the one that speakIn checks: that it has no say in the chain's present epochs.
+func (p *process) strays(view consensus.View) bool {
+	locked := p.w.record.find(p.replica.Tips().Locked.Hash)
+	if !p.disk.onSecondChain(view.Term) && !locked.undone && !(locked.outside && p.disk.secondStart) {
+		return false
+	}
+	p.locked = locked
+	return true
+}
+
 // checkStep checks what a step has changed.
 func (p *process) checkStep(view consensus.View) {
 	w, before := p.w, p.view
+	if p.strays(view) {
+		view.Voting, view.FreshUntil = false, 0
+		p.view, p.serving = view, false
+		return
+	}
 	p.view, p.serving = view, view.Voting
 	p.marker.provesDisk = p.marker.provesDisk && view.Seated
 	locked := p.replica.Locked().Header
@@ -113,7 +135,7 @@ func (p *process) checkStep(view consensus.View) {
 	p.checkShowsNoForgery()
 	p.checkBlame(view)
 	switch {
-	case len(p.core.Evidence()) > 0:
+	case len(p.core.Evidence()) > 0 && !p.disk.heldSecondChain:
 		w.fail("%s holds evidence against honest v%d: %s", p.name, p.core.Evidence()[0].Validator, p.core.Evidence()[0].Kind)
 	case view.Counts.Rejected > 0 && w.forgers == 0:
 		w.fail("%s rejected an honest peer's message", p.name)

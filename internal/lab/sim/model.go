@@ -23,13 +23,15 @@ func (r *record) checkEpoch(p *partial) {
 	if p.committee, p.changes = parent.successors(), parent.changes; !parent.Closes {
 		p.next = parent.next
 	}
-	if c := r.w.operators.underWay; c != nil && c.restart != nil && c.next.epoch == p.Term.Epoch() && c.act.Change.(*chain.Restart).After.Hash == parent.Hash {
-		p.committee = c.next
+	for _, restart := range r.w.restarts.drafted {
+		if restart.proven() && restart.next.epoch == p.Term.Epoch() && restart.base == parent {
+			p.committee = restart.next
+		}
 	}
 	switch {
 	case p.Term.Epoch() != p.committee.epoch:
 		r.w.fail("%v follows %v, but is not of epoch %d", p, parent, p.committee.epoch)
-	case p.committee != parent.committee && !r.isLocked(parent):
+	case p.committee != parent.committee && !r.isLocked(parent) && !parent.undone:
 		r.w.fail("%v begins an epoch before the end of the last is locked", p)
 	case !p.committee.has(p.Proposer()):
 		r.w.fail("%v is proposed from a vacant seat", p)
@@ -88,7 +90,7 @@ func (r *record) pay(p *partial, s *send) (chain.Outcome, chain.Reason) {
 	case s.Act != nil && s.Act.Version != p.changes:
 		return chain.Void, 0
 	case s.Act != nil:
-		p.changes, p.next = p.changes+1, r.w.operators.committees[s.Act.Change.(*chain.SetValidators).Epoch]
+		p.changes, p.next = p.changes+1, r.w.operators.drafted(s.Act.Change.(*chain.SetValidators).Epoch)
 		return chain.Paid, 0
 	}
 	switch {

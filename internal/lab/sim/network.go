@@ -2,6 +2,7 @@ package sim
 
 import (
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 	"slices"
 	"time"
@@ -72,6 +73,9 @@ func (n *network) send(from *process, to chain.Validator, class consensus.Class,
 // dispatch sends a message that has been opened.
 func (n *network) dispatch(from *process, to chain.Validator, class consensus.Class, data []byte, parcel parcel) {
 	w := n.w
+	if parcel.data == nil {
+		return
+	}
 	w.trace = crc32.Update(w.trace, crc32.IEEETable, binary.BigEndian.AppendUint64([]byte{byte(to)}, uint64(w.now)))
 	w.trace = crc32.Update(w.trace, crc32.IEEETable, data)
 	n.sent[class].messages++
@@ -148,7 +152,9 @@ func (n *network) open(from *process, data []byte) parcel {
 		return p
 	}
 	message, sub, err := consensus.Decode(from.core.Network, from.index, data)
-	if err != nil {
+	if errors.Is(err, chain.ErrEpoch) && from.locked.outside {
+		return parcel{} // its peers drop what it says of a branch that they know to be dead
+	} else if err != nil {
 		w.fail("%s sent a message that its peers reject: %v", from.name, err)
 	}
 	p := parcel{message: message, data: data, epoch: from.core.Network.Epoch}

@@ -53,11 +53,9 @@ type change struct {
 // operators change the validators, one act at a time.
 type operators struct {
 	w *world
-	// committees holds every one that has been drafted, by epoch. version counts the acts that have executed.
+	// committees holds every one that has been under way, by rising epoch.
 	committees []*committee
-	version    uint64
 	underWay   *change
-	restarted  bool
 	keysMade   int
 }
 
@@ -85,24 +83,26 @@ func (v *validator) holds(key chain.PublicKey) bool {
 	return slices.ContainsFunc(v.keys, func(held chain.PrivateKey) bool { return held.Public() == key })
 }
 
-// smallest returns the committee that the fewest old or empty disks would defeat. An old disk may be of any epoch.
-func (o *operators) smallest() *committee {
-	return slices.MinFunc(o.committees, func(a, b *committee) int { return a.size() - b.size() })
-}
+// changing reports whether an act is under way that needs a block.
+func (o *operators) changing() bool { return o.underWay != nil && o.underWay.restart == nil }
 
-// leaving returns how many machines are losing their seats. Until the new epoch has locked
-// something, they may be among the few that hold its base, so they count as disks that are lost.
-func (o *operators) leaving() int {
-	if o.underWay == nil {
-		return 0
-	}
-	return len(o.underWay.leaving)
+// drafted returns the committee that an epoch has, or will have.
+func (o *operators) drafted(epoch chain.Epoch) *committee {
+	return o.committees[slices.IndexFunc(o.committees, func(c *committee) bool { return c.epoch == epoch })]
 }
 
 func (o *operators) start() {
-	o.w.after(pick(o.w.dice, 500*ms, warmUp), func() { o.w.every(100*ms, 2*time.Second, o.draft) })
-	o.w.every(resubmitAfter, resubmitAfter, o.pursue)
-	o.w.every(300*ms, 1500*ms, o.w.network.exchangeNews)
+	w := o.w
+	if w.grows {
+		w.every(50*ms, 300*ms, o.grow)
+	}
+	w.after(pick(w.dice, 500*ms, warmUp), func() { w.every(100*ms, w.changeGap, o.draft) })
+	w.every(resubmitAfter, resubmitAfter, o.pursue)
+	w.every(resubmitAfter, resubmitAfter, w.restarts.pursue)
+	w.every(300*ms, 1500*ms, w.network.exchangeNews)
+	for _, v := range w.validators {
+		w.every(100*ms, time.Second, v.setAside)
+	}
 }
 
 func (o *operators) newKey() chain.PrivateKey {
@@ -113,21 +113,62 @@ func (o *operators) newKey() chain.PrivateKey {
 // draft begins a change, unless one is under way. In fair weather the operators also wait until every validator votes.
 func (o *operators) draft() {
 	w := o.w
-	if o.underWay != nil || w.now >= w.healAt || w.weather != stormy && slices.ContainsFunc(w.members(), func(v *validator) bool { return !v.serving }) {
+	if !o.mayDraft() || o.mustGrow() || w.weather != stormy && slices.ContainsFunc(w.members(), func(v *validator) bool { return !v.serving }) {
 		return
 	}
 	c, edits := o.newChange(), 1
 	if w.weather == stormy {
 		edits = pick(w.dice, 1, 1, 2, w.size)
 	}
-	set := &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: c.next.epoch, Protocol: chain.FirstProtocol}, AllowHalt: true} // keys and machines may come late
+	set := c.newDecision()
 	for _, v := range w.group(pick(w.dice, w.validators...), edits) {
 		set.Edits = append(set.Edits, o.edit(c, v)...)
 	}
-	if forgetful := w.countMemories(nil); len(set.Edits) > 0 && 2*len(c.arriving) <= c.next.size() && forgetful.within(c.next, len(c.leaving)) && forgetful.within(o.smallest(), len(c.leaving)) {
-		o.begin(c, set)
+	o.propose(c, set)
+}
+
+func (o *operators) mayDraft() bool {
+	return o.underWay == nil && o.w.now < o.w.healAt && !o.w.restarts.unsettled()
+}
+
+// mustGrow reports whether the network still has machines that never had a seat, in a run that is about growth.
+func (o *operators) mustGrow() bool { return o.w.grows && o.seatsUsed() < o.w.size }
+
+func (o *operators) seatsUsed() (n int) {
+	for n < o.w.size && slices.ContainsFunc(o.committees, func(c *committee) bool { return c.has(chain.Validator(n)) }) {
+		n++
+	}
+	return n
+}
+
+// grow adds one validator, or up to as many as there are.
+func (o *operators) grow() {
+	w := o.w
+	if !o.mayDraft() || !o.mustGrow() || w.record.tip().Seq == 0 {
+		return
+	}
+	c, present := o.newChange(), w.committee().size()
+	set, joiners := c.newDecision(), w.validators[o.seatsUsed():]
+	for _, v := range joiners[:min(pick(w.dice, 1+w.IntN(present), present), len(joiners))] {
+		set.Edits = append(set.Edits, o.add(c, v))
+	}
+	o.propose(c, set)
+}
+
+// propose begins a change, unless the ledger would refuse it, or the disks that are lost already would be too many for it.
+func (o *operators) propose(c *change, set *chain.SetValidators) {
+	staying := o.w.committee().size() - len(c.leaving)
+	if len(set.Edits) > 0 && staying > c.next.minority() && o.tolerates(o.w.losses(), c) {
+		o.sign(c, set)
+		o.begin(c)
 		o.pursue()
 	}
+}
+
+func (o *operators) add(c *change, v *validator) chain.Edit {
+	key := o.newKey()
+	c.next.keys[v.index], c.arriving[v] = key.Public(), key
+	return chain.Edit{Kind: chain.AddValidator, Validator: v.index, Key: key.Public(), Address: v.name}
 }
 
 func (o *operators) newChange() *change {
@@ -135,35 +176,43 @@ func (o *operators) newChange() *change {
 	return &change{next: &committee{present.epoch + 1, slices.Clone(present.keys)}, arriving: map[*validator]chain.PrivateKey{}, rekeyed: map[*validator]chain.PrivateKey{}}
 }
 
+// newDecision allows a halt, because keys and machines may come late.
+func (c *change) newDecision() *chain.SetValidators {
+	return &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: c.next.epoch, Protocol: chain.FirstProtocol}, AllowHalt: true}
+}
+
 // edit draws what happens to one seat.
 func (o *operators) edit(c *change, v *validator) []chain.Edit {
-	w, key := o.w, o.newKey()
-	add := chain.Edit{Kind: chain.AddValidator, Validator: v.index, Key: key.Public(), Address: v.name}
+	w := o.w
 	remove := chain.Edit{Kind: chain.RemoveValidator, Validator: v.index}
 	mayLeave := len(c.leaving)+1 < w.majority() && (w.weather == stormy || c.next.size() > 3)
 	switch kind := w.IntN(4); {
 	case !w.committee().has(v.index):
-		if v.index > 0 && !slices.ContainsFunc(o.committees, func(c *committee) bool { return c.has(v.index - 1) }) {
+		if int(v.index) > o.seatsUsed() {
 			return nil // seats are added in order
 		}
-		c.next.keys[v.index], c.arriving[v] = key.Public(), key
-		return []chain.Edit{add}
+		return []chain.Edit{o.add(c, v)}
 	case kind == 0 && mayLeave:
 		c.next.keys[v.index], c.leaving = chain.PublicKey{}, append(c.leaving, v)
 		return []chain.Edit{remove}
 	case kind == 1 && mayLeave:
-		c.next.keys[v.index], c.leaving, c.arriving[v] = key.Public(), append(c.leaving, v), key
-		return []chain.Edit{remove, add}
+		c.leaving = append(c.leaving, v)
+		return []chain.Edit{remove, o.add(c, v)}
 	}
+	key := o.newKey()
 	c.next.keys[v.index], c.rekeyed[v] = key.Public(), key
 	return []chain.Edit{{Kind: chain.RekeyValidator, Validator: v.index, Key: key.Public()}}
 }
 
-func (o *operators) begin(c *change, decision chain.Change) {
+func (o *operators) sign(c *change, decision chain.Change) {
 	w := o.w
-	c.act = &chain.Act{Chain: w.genesis.Network.ID, Version: o.version, Deadline: chain.Never - 1, Change: decision}
+	c.act = &chain.Act{Chain: w.genesis.Network.ID, Version: w.record.tip().changes, Deadline: chain.Never - 1, Change: decision}
 	c.act.Approve(operatorKey)
 	w.say("OPERATORS: %s", decision.Describe(""))
+}
+
+func (o *operators) begin(c *change) {
+	w := o.w
 	o.underWay, o.committees = c, append(o.committees, c.next)
 	for _, v := range w.validators {
 		if key, ok := c.arriving[v]; ok && !slices.Contains(c.leaving, v) && w.chance(0.7) {
@@ -191,6 +240,7 @@ func (o *operators) pursue() {
 	}
 	switch {
 	case c.restart != nil && w.record.tip().committee != c.next:
+		pick(w.dice, w.validators...).learn(c.restart)
 		pick(w.dice, w.members()...).learn(c.restart)
 	case w.committee() != c.next:
 		expiry := chain.ExpiryAt(w.chainClock.now().Add(chain.DefaultLifetime))
@@ -202,7 +252,9 @@ func (o *operators) pursue() {
 		}
 	case w.record.tip().committee == c.next:
 		o.seatJoiners(c)
-		o.underWay = nil
+		if o.underWay = nil; c.restart != nil && !w.restarts.unsettled() {
+			w.restarts.lost = nil
+		}
 		for _, v := range w.members() {
 			if len(v.keys) > 1 && w.chance(0.5) {
 				v.keepOnly(c.next.keys[v.index])
@@ -223,58 +275,7 @@ func (o *operators) seatJoiners(c *change) {
 // locked notes a partial block that the record has locked.
 func (o *operators) locked(p *partial) {
 	if p.successors() != p.committee {
-		o.version++
 		o.w.chainClock.noteWallClocks()
-	}
-}
-
-// loseMajority takes a majority of the machines away. If one of the rest has the
-// latest lock, they are lost for good, and the operators restart the chain without them.
-func (w *world) loseMajority(first *validator, _ time.Duration) {
-	o, members := &w.operators, w.members()
-	if o.underWay != nil || len(members) < 3 || !first.isMember() || w.now+2*time.Second > w.healAt {
-		return
-	}
-	lost, during := w.group(first, w.majority()), w.committee()
-	for _, v := range lost {
-		w.reboot(v, time.Second)
-	}
-	w.after(time.Second-ms, func() {
-		rest := slices.DeleteFunc(members, func(v *validator) bool { return slices.Contains(lost, v) })
-		holder := slices.IndexFunc(rest, func(v *validator) bool {
-			return v.process != nil && v.replica.LatestLock() != nil && v.replica.Tips().Locked.Hash == w.record.tip().Hash
-		})
-		if holder >= 0 && o.underWay == nil && w.record.tip().committee == during && w.committee() == during && w.countMemories(nil) == (memories{intact: w.size}) {
-			o.restart(lost, rest, rest[holder])
-		}
-	})
-}
-
-func (o *operators) restart(lost, rest []*validator, holder *validator) {
-	lock, err := holder.replica.SyncedLock() // as kestrel_epochs does
-	if err != nil {
-		return
-	}
-	w, c := o.w, o.newChange()
-	decision := &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: c.next.epoch, Protocol: chain.FirstProtocol}, After: lock.Headers[0].Position()}
-	for _, v := range lost {
-		decision.Edits = append(decision.Edits, chain.Edit{Kind: chain.RemoveValidator, Validator: v.index})
-		c.next.keys[v.index], c.leaving = chain.PublicKey{}, append(c.leaving, v)
-		v.replaceMachine(o.newKey())
-	}
-	earlier := holder.replica.Network().ProofsAfter(0)
-	o.begin(c, decision)
-	proof := chain.RestartProof(c.act, nil, *lock)
-	for _, v := range w.validators { // The simulator signs for them, and kills them below.
-		if i := slices.IndexFunc(v.keys, func(key chain.PrivateKey) bool { return key.Public() == c.next.keys[v.index] }); i >= 0 {
-			proof.Consents = append(proof.Consents, chain.Vote{Voter: v.index, Signature: v.keys[i].Sign(proof.ConsentDigest())})
-		}
-	}
-	c.restart, o.restarted = append(earlier, proof), true
-	w.reached[Restart]++
-	w.chainClock.noteWallClocks()
-	for _, v := range rest { // Votes that they hold could still lock more, and the record follows only one chain.
-		w.kill(v, w.between(0, 300*ms))
 	}
 }
 
@@ -286,7 +287,7 @@ func (w *world) hideEpoch(last *partial) {
 		return
 	}
 	w.say("FAULT: only %s hears the votes on %v", successor.name, last)
-	successor.backups = append(successor.backups, successor.disk.backUp())
+	successor.backUp()
 	w.eachLink(func(from, to *validator) bool {
 		return to != successor && from.index != last.Proposer() || from == successor
 	},

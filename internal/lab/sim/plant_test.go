@@ -93,6 +93,28 @@ var epochPlants = []plant{
 	}},
 }
 
+// growthPlants show once the founders have become a minority. All were real bugs, and so was that of restartPlants.
+var growthPlants = []plant{
+	{"empty disks that go on if everyone answers", forgot, []edit{
+		{"internal/protocol/consensus/rejoin.go", "return max(minority+1-remember-unproven, 0)", "return 0"},
+	}},
+	{"a say in an epoch for founders who come from another chain", "which is not in the chain|" + forgot, []edit{
+		{"internal/protocol/consensus/epoch.go", " || !c.rejoin.confirmed", ""},
+		{"internal/protocol/consensus/follow.go", "c.hasBase() && c.rejoin.mayJoin", "c.rejoin.mayJoin"},
+		{"internal/protocol/consensus/status.go", "if !c.hasBase() {", "if false {"},
+	}},
+	{"an abandoned checkpoint that is taken for damage", "is damaged", []edit{
+		{"internal/state/replica/load.go", "if errors.Is(err, chain.ErrEpoch) {", "if errors.Is(err, chain.ErrEpoch) && false {"},
+	}},
+}
+
+// restartPlants are bugs in restarts by the operators.
+var restartPlants = []plant{
+	{"a restart that counts although the chain has moved on", "came late", []edit{
+		{"internal/state/replica/restart.go", "case locked.Hash == base.Hash:", "case locked.Seq >= base.Seq:"},
+	}},
+}
+
 // moneyPlants are bugs in issuing and redeeming.
 var moneyPlants = []plant{
 	{"an issue that executes again with another id", "are not the model's", []edit{
@@ -195,6 +217,11 @@ func TestPlantedBugsInTheChangeOfEpochAreFound(t *testing.T) {
 	findPlants(t, stormyChanges, 3000, epochPlants)
 }
 
+func TestPlantedBugsInGrowthAndRestartsAreFound(t *testing.T) {
+	findPlants(t, stormyGrowth, 500, growthPlants)
+	findPlants(t, stormyRestarts, 200, restartPlants)
+}
+
 func TestPlantedBugsInMoneyAreFound(t *testing.T) { findPlants(t, stormyMoney, 200, moneyPlants) }
 
 func TestPlantedBugsInSharedChecksAreFound(t *testing.T) {
@@ -213,7 +240,7 @@ const root = "../../.."
 
 // This takes no time, and runs with -short too. So whoever moves planted code hears of it before any hunt begins.
 func TestEveryPlantStillApplies(t *testing.T) {
-	for _, plant := range slices.Concat(append(slices.Collect(maps.Values(loadPlants)), plants, epochPlants, moneyPlants, forgerPlants, fortyPlants)...) {
+	for _, plant := range slices.Concat(append(slices.Collect(maps.Values(loadPlants)), plants, epochPlants, growthPlants, restartPlants, moneyPlants, forgerPlants, fortyPlants)...) {
 		if _, err := applyEdits(plant.edits); err != nil {
 			t.Errorf("%s: %v", plant.name, err)
 		}

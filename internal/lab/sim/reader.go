@@ -29,7 +29,7 @@ func (r *reader) act() {
 	if r.replica == nil && (w.now < r.downUntil || !r.start()) {
 		return
 	}
-	if r.feed == nil || r.feed != r.upstream.replica || w.chance(0.05) || w.now-r.fedAt > readerPatience {
+	if r.feed == nil || r.feed != r.upstream.replica || r.upstream.locked.outside || w.chance(0.05) || w.now-r.fedAt > readerPatience {
 		r.upstream = w.anyServer()
 		r.feed, r.cursor, r.fedAt = r.upstream.replica, r.chooser.Cursor(), w.now
 	}

@@ -22,6 +22,8 @@ type record struct {
 	settlements map[chain.ID][]settlement
 	// outage says that no validator has been left to vouch for the others since the last lock.
 	outage bool
+	// restartedIn is the epoch of the latest restart by the operators, or 0.
+	restartedIn chain.Epoch
 }
 
 type settlement struct {
@@ -39,6 +41,9 @@ type partial struct {
 	money money
 	// forged says that it or an ancestor holds a payment that its payer did not sign.
 	forged bool
+	// outside says that a node may lock it, though it is not in the chain. It is then either of a second
+	// chain from the genesis, or undone: a majority has signed it, and the operators have restarted the chain before it.
+	outside, undone bool
 	// committee is that of its epoch. next is set once an act has changed the validators in its block.
 	committee, next *committee
 	// changes counts those acts, since the genesis.
@@ -127,18 +132,26 @@ func (r *record) find(hash chain.Hash) *partial {
 	return p
 }
 
-// learn takes an encoded chain.Whole.
-func (r *record) learn(row []byte) *partial {
+// learn takes an encoded chain.Whole that is being stored on a disk.
+func (r *record) learn(row []byte, on *disk) *partial {
 	var header chain.Header
 	header.Read(chain.NewDecoder(row))
 	if known := r.partials[header.Hash]; known != nil {
 		return known
+	}
+	if on.onSecondChain(header.Term) {
+		r.w.reached[SecondChain]++
+		r.partials[header.Hash] = &partial{Header: header, parent: r.find(header.Parent), outside: true}
+		return r.partials[header.Hash]
 	}
 	whole, err := chain.Decode[chain.Whole](row)
 	if err != nil {
 		r.w.fail("a stored partial block does not decode: %v", err)
 	}
 	parent := r.find(header.Parent)
+	if parent.outside && !parent.undone {
+		r.w.fail("v%d builds on %v, which is of a second chain", header.Proposer(), parent)
+	}
 	p := &partial{Header: header, parent: parent, marks: slices.Clone(parent.marks), accounts: parent.accounts, money: parent.money, proposedAt: r.w.now}
 	r.w.say("v%d proposes %v on %x with %d payments", p.Proposer(), p, p.Parent[:2], p.Count)
 	for _, other := range r.proposals {
@@ -168,6 +181,9 @@ func (r *record) learn(row []byte) *partial {
 }
 
 func (r *record) vote(voter *process, ballot chain.Ballot) {
+	if voter.disk.onSecondChain(ballot.Term) {
+		return
+	}
 	w, voters := r.w, r.voters[ballot]
 	if voters == nil {
 		voters = map[chain.Validator]bool{}
@@ -178,6 +194,8 @@ func (r *record) vote(voter *process, ballot chain.Ballot) {
 	}
 	p := r.find(ballot.Hash)
 	switch {
+	case p.committee == nil:
+		w.fail("%s votes for %v, which is of a second chain", voter.name, p)
 	case ballot.Term.Epoch() != p.committee.epoch || !slices.Contains(voter.publicKeys(), p.committee.keys[voter.index]):
 		w.fail("%s votes for %v, in term %v, without a seat in its epoch", voter.name, p, term(ballot.Term))
 	case voter.disk.stored[p.Hash] > voter.disk.durable:
@@ -194,6 +212,12 @@ func (r *record) vote(voter *process, ballot chain.Ballot) {
 
 func (r *record) lock(p *partial, in chain.Term) {
 	w := r.w
+	if in.Epoch() < r.restartedIn { // the last votes of an epoch that the operators have ended
+		for ; !r.isLocked(p); p = p.parent {
+			p.outside, p.undone = true, true
+		}
+		return
+	}
 	if !p.extends(r.tip()) {
 		w.fail("both %v and %v are locked", r.tip(), p)
 	}
@@ -221,7 +245,7 @@ func (r *record) lock(p *partial, in chain.Term) {
 
 // checkKept finds a lost lock as soon as a later proposer signs anything without it, whether or not anyone follows.
 func (r *record) checkKept(locked, proposal *partial) {
-	if proposal.Term > locked.lockedIn && !proposal.extends(locked) {
+	if proposal.Term > locked.lockedIn && proposal.Term.Epoch() >= r.restartedIn && !proposal.extends(locked) {
 		r.w.fail("%v leaves out %v, which was locked in term %v", proposal, locked, term(locked.lockedIn))
 	}
 }

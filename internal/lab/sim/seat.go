@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/catchup"
 	"kestrel/internal/protocol/consensus"
 )
 
@@ -124,26 +125,55 @@ func (n *network) admits(from, to *process, p parcel) bool {
 	return true
 }
 
-// exchangeNews has each validator compare epochs with the members of its committee that it cannot link to.
+// exchangeNews makes the calls of package epochsync. Each validator calls the members of its committee that it
+// cannot link to, or all of them if that is urgent. They compare epochs, and if those are equal, a stranded one is given history.
 func (n *network) exchangeNews() {
 	w := n.w
 	for _, caller := range w.validators {
 		for _, called := range w.validators {
 			p := caller.process
-			if p == nil || !p.view.Seated || called == caller || called.replica == nil || !n.isOpen(caller, called) || !n.isOpen(called, caller) {
+			if p == nil || called == caller || called.replica == nil || !n.isOpen(caller, called) || !n.isOpen(called, caller) {
 				continue
 			}
 			ours, theirs := caller.replica.Network(), called.replica.Network()
-			if !called.hasHeld(ours.Key(called.index)) || called.process != nil && links(p, called.process, leaseGrace) {
+			urgent := p.replica.Consented() != 0 || p.view.Stranded && p.locked.Seq < ours.Base.Seq
+			if !called.hasHeld(ours.Key(called.index)) || !urgent && (!p.view.Seated || called.process != nil && links(p, called.process, leaseGrace)) {
 				continue
 			}
-			if ours.Epoch > theirs.Epoch {
+			switch {
+			case ours.Epoch > theirs.Epoch:
 				called.learn(ours.ProofsAfter(theirs.Epoch))
-			} else if theirs.Epoch > ours.Epoch {
+			case theirs.Epoch > ours.Epoch:
 				caller.learn(theirs.ProofsAfter(ours.Epoch))
+			default:
+				caller.giveHistory(called.process)
+				called.giveHistory(p)
 			}
 		}
 	}
+}
+
+// giveHistory sends a stranded process the certified history that it lacks. The call ends at the first run that it cannot take.
+func (v *validator) giveHistory(to *process) {
+	if to == nil || !to.view.Stranded {
+		return
+	}
+	var runs [][]byte
+	for run := range catchup.Certified(v.replica.Reader, v.store).Runs(to.locked.Seq + 1) {
+		runs = append(runs, run.Append(nil))
+	}
+	to.post(func() {
+		var assembler catchup.Assembler
+		for _, data := range runs {
+			history, err := chain.Decode[catchup.History](data)
+			if err != nil || history.Check(to.replica.Network()) != nil || history.DecodeReceipts(to.replica.Reader) != nil {
+				return
+			}
+			if run, err := assembler.Add(history); err != nil || run != nil && to.core.TakeHistory(run, history.Certificate) != nil {
+				return
+			}
+		}
+	})
 }
 
 // hasHeld reports whether a key's address leads to this machine. A new key keeps the address, and a new machine has another.

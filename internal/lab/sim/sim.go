@@ -53,7 +53,15 @@ const (
 
 	EndOfEpoch Moment = "proposal that ends an epoch"
 	NewEpoch   Moment = "new epoch"
-	Restart    Moment = "restart by the operators"
+
+	FoundersWiped Moment = "empty disks on all founders"
+	SecondChain   Moment = "second chain of founders who were prepared again"
+	Vouched       Moment = "disk that its operator had to vouch for"
+
+	Restart       Moment = "restart by the operators"
+	LateRestart   Moment = "restart submitted after the chain had moved on"
+	SecondRestart Moment = "restart that follows another"
+	Undone        Moment = "lock undone by a restart"
 
 	Issue      Moment = "issue of money"
 	Redemption Moment = "redemption"

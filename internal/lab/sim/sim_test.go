@@ -19,7 +19,10 @@ func TestPromisesHold(t *testing.T) {
 	if few {
 		return
 	}
-	for _, moment := range []Moment{Adoption, Revocation, CatchUp, Brief, Restore, Amnesia, ProvenDisk, WrongClocks, ColdRestart, Drop, Duplicate, Transfer, VoidTransfer, Rollback, Reset, NewEpoch} {
+	for _, moment := range []Moment{
+		Adoption, Revocation, CatchUp, Brief, Restore, Amnesia, ProvenDisk, WrongClocks, ColdRestart, Drop, Duplicate, Transfer, VoidTransfer, Rollback, Reset, NewEpoch,
+		FoundersWiped, SecondChain, Restart, LateRestart, SecondRestart,
+	} {
 		if runs := summary.Reached[moment]; runs < 10 {
 			t.Errorf("only %d runs reached %q", runs, moment)
 		}

@@ -23,6 +23,12 @@ const (
 	fairChanges, stormyChanges Weather = "fair-changes", "storm-changes"
 	// This storm has nothing but the worst case for rejoining, on old disks. Several of those at once are too rare in other storms.
 	stormyBackups Weather = "storm-backups"
+	// Here a genesis of one, two or three validators grows until they are a minority, and then all of them lose their disks.
+	stormyGrowth Weather = "storm-growth"
+	// This short storm strikes while the network starts for the first time.
+	stormyFirstStart Weather = "storm-first-start"
+	// Here the operators sign restarts at any moment, and submit them at once, late, to some validators only, or never.
+	stormyRestarts Weather = "storm-restarts"
 	// This is either kind of storm, while an issuer issues and redeems. It runs only if asked for.
 	stormyMoney Weather = "storm-money"
 	// This is a storm in which fewer than a third of the validators forge payments. It runs only if asked for.
@@ -67,8 +73,11 @@ const loadedShare = 0.02
 // changesShare is the share of the other seeds in which the validators change, and backupsShare the share of the rest that restore backups.
 const changesShare, backupsShare = 0.25, 0.08
 
+// beginningsShare is the share of the rest that are about growth, first starts and restarts.
+const beginningsShare = 0.24
+
 var (
-	lightWeathers = []Weather{fair, oneCrash, stormy, fairChanges, stormyChanges, stormyBackups, stormyMoney, stormyForgers, fortyForgers}
+	lightWeathers = []Weather{fair, oneCrash, stormy, fairChanges, stormyChanges, stormyBackups, stormyGrowth, stormyFirstStart, stormyRestarts, stormyMoney, stormyForgers, fortyForgers}
 	// loadedWeathers are those that a seed may choose.
 	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload, diskOverload, uplinkOverload, hotLane}
 	// In unmetWeathers some seeds still break a promise, so they run only if asked for. journal/simulated-load.md says why.
@@ -95,7 +104,7 @@ func (w *Weather) UnmarshalText(text []byte) error {
 
 func (w Weather) loaded() bool { return w != AnyWeather && !slices.Contains(lightWeathers, w) }
 
-// forSeed replaces AnyWeather by a loaded one for a few seeds, and by one with changes or backups for some. It has dice of
+// forSeed replaces AnyWeather by a loaded one for a few seeds, and by one of the special storms for some. It has dice of
 // its own, so that a seed gives the same run when its weather is asked for by name.
 func (w Weather) forSeed(seed uint64) Weather {
 	switch d := (dice{rand.New(rand.NewPCG(seed, 1))}); {
@@ -106,6 +115,8 @@ func (w Weather) forSeed(seed uint64) Weather {
 		return pick(d, fairChanges, stormyChanges, stormyChanges, stormyChanges, stormyChanges, stormyChanges)
 	case d.chance(backupsShare):
 		return stormyBackups
+	case d.chance(beginningsShare):
+		return pick(d, stormyGrowth, stormyFirstStart, stormyRestarts)
 	}
 	return w
 }

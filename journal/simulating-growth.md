@@ -1,0 +1,60 @@
+# Simulating growth, first starts and restarts
+
+An independent review undid a final payment with lost disks on a minority, and killed a chain with a restart that was submitted late. 100,000 seeds of
+the [simulator](simulator.md) and the [model checker](../model/README.md) had passed. Neither could have failed:
+
+- A simulated network began with nearly all its validators, and lost disks were kept to a minority of the *smallest* committee that it had ever had. That was stricter than the promise, which speaks of the present one.
+- The model began with a running chain, and had no empty disks.
+- The simulator's only restart named the latest lock, took effect at once, and killed every survivor so that nothing could follow its base.
+
+Each was a simplification that made the checker easier to write, and each removed exactly the case that was broken.
+
+## What the simulator does now
+
+[epochs.md](../docs/epochs.md#how-it-is-tested) lists the three new kinds of run. Each gets about one seed in nineteen.
+
+**The limit on lost disks is now the promise's.** Fewer than a majority of the present committee may have old or empty disks. A past committee may lose all of its disks, if they come back empty.
+If one comes back old, that committee is held to the old limit. I first thought that only old disks on a majority were outside the promise. But take three founders of a larger network:
+one has a backup, one an empty disk, and the third has been cut off since epoch 0. They look exactly like a network of three that has lost one disk, and that must go on.
+
+**The record can now hold locks that are not in the chain.** There are two kinds. Founders who are all prepared again may run a second chain from the genesis, which nothing can prevent.
+And a restart undoes whatever was locked after its base. Clients are kept away from a node that has locked either kind. It must have no say in the real chain's epochs,
+and must start again without taking its folder for damaged. Then its operator empties it. Every other node is judged as before.
+
+**The operators follow the runbook.** If any validator has stopped for a restart that did not take effect, they draft another, until one does. If nobody consented they do nothing, and the chain must go on by itself.
+If all validators are up and no more than a minority have ever rejoined on their disks, they vouch for the disks that were never lost. That is a cost of the new rule that empty disks never add up to anything,
+because a newcomer's disk looks like a lost one. It takes as little as a change from four validators to seven, and two lost disks before two of the newcomers have rejoined.
+At first most growth runs ended in that wait, and so tested little else. Now 85% of them lose disks only while the chain can go on by itself.
+
+## The old code fails
+
+These are runs of commit 7961096 with the new simulator. That code has no permissions and no consents, so preparing a disk did nothing, and a restart took effect once a majority had been handed it.
+
+| kind of run | seeds that fail | how |
+|---|---|---|
+| `storm-growth` | 190 of 300 | Founders with empty disks sign or vote again in epoch 0, or take part in the real epoch from another chain. Six take their data for damaged. |
+| `storm-restarts` | 90 of 300 | In 80 a majority ends up on an abandoned branch, and in 9 a node takes its data for damaged. |
+| `storm-first-start` | 0 of 300 | The old rule was sound until the network grew. |
+| the default mix | 60 of 1,000 | |
+
+Another 18 restart seeds failed on a check that also fired when the simulator signed the same act twice, so I do not count them.
+`plant_test.go` puts four of the old faults back. A fifth plant, a consent that does not stop its validator, was found at seed 8, and is left out to keep the tests short.
+
+## What the checks found in the fixes
+
+The model forked twice under the first version of the new rules. Both forks need operators to prepare a founder again, and the simulator had found neither in 1,600 seeds.
+
+1. **Holding the base carried "rejoined" into the next epoch.** But a founder on a second chain can be sent the real history, by another founder, before it hears of the epoch. Now only a lock that it has seen form does.
+2. **A used permission made a disk proven.** But the first leader may lose its disk while no status shows its entries yet, and be prepared again. Its old vote still counts. Now that disk is unproven.
+
+The simulator found a wait that nobody could end, in 2 of 2,000 first starts. The first entry voided the permissions that had not been used yet, other disks were lost, and `kestrel disk trust`
+refused because nothing was locked. It now refuses only where there is no sign of a chain. `first_start_test.go` has a test for each of the three.
+
+Some failures were the simulator's own. It lacked the calls in which a validator that has stopped learns of an epoch or hands over its history, and it let a founder with a new disk join a second chain without knowing that it had.
+
+## Left out
+
+- A restart that is submitted while an ordinary change is under way, one that undoes a change, and one after a fork. Tests of `consensus` and `replica` cover those.
+- A disk that is lost between a consent and the restart's first lock.
+- Wrong clocks in growth runs. A second chain would take its time from them.
+- The client's side of a restart. The simulator asks for consents without the dry run, as an impatient or hostile holder of the act could.
