@@ -48,6 +48,8 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [feed-cursors](feed-cursors.md) | The feed keeps nothing for a subscriber; the cursor says it all. |
 | [backfill](backfill.md) | A validator gets its history back after a snapshot. |
 | [administrative-acts](administrative-acts.md) | An act travels as a payment and names the version that it changes; a reserve bounds new accounts. |
+| [free-accounts](free-accounts.md) | Only accounts that are opened faster than a daily allowance keep the reserve, and a decline carries a proven reason. |
+| [fate-of-an-act](fate-of-an-act.md) | Each issue has a salt, and a node proves which act used a version. |
 | **Read nodes and clients** | |
 | [keeping-strangers-out](keeping-strangers-out.md) | Bearer tokens with their own limits, and gossip only within trusted networks. |
 | [relay-tree](relay-tree.md) | How the tree forms, repairs itself, and knows that it is stale. |

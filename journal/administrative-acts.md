@@ -1,5 +1,7 @@
 # Administrative acts travel as payments
 
+Partly superseded: [free-accounts](free-accounts.md) changed who keeps the reserve, and [fate-of-an-act](fate-of-an-act.md) how a client learns what became of an act.
+
 **The problem.** Nothing about a network could change after its genesis: not its validators, and not the amount of money. Forty companies need one way to decide
 such things, with keys that stay offline. A decision may wait days for its signatures and be sent again at any time, and must still take effect only once.
 The replay memory that guards purchases lasts a minute.
