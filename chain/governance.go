@@ -20,7 +20,7 @@ var (
 	ErrActVersionUsed = errors.New("the act's version has been used")
 	ErrActRepeated    = fmt.Errorf("%w: the act has already taken effect", ErrActVersionUsed)
 	ErrActSuperseded  = fmt.Errorf("%w by another act, so this one never took effect and never will", ErrActVersionUsed)
-	ErrActDeclined    = errors.New("the act is declined")
+	ErrActDeclined    = errors.New("the ledger does not allow the act")
 	ErrActEarly       = errors.New("the act's version has not been reached")
 	ErrActLate        = errors.New("the act's deadline has passed")
 )
@@ -139,7 +139,7 @@ func (g *Governance) CheckVersion(a *Act) error {
 	case last.TookEffect:
 		return ErrActRepeated
 	}
-	return fmt.Errorf("%w: %w, and used it up without effect", ErrActVersionUsed, ErrActDeclined)
+	return fmt.Errorf("%w by this act, without effect: %w", ErrActVersionUsed, ErrActDeclined)
 }
 
 // Execute returns the state after an act, and its outcome. The error explains any outcome but Paid.
