@@ -6,6 +6,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/state/store"
 )
 
 func TestEveryLaneReachesTheVeryNextBlock(t *testing.T) {
@@ -46,6 +47,33 @@ func TestALateSubBlockGoesInUntilItsLastSlot(t *testing.T) {
 		c.run(time.Second)
 		c.expectVerdict(c.nodes, id, acceptance, want)
 	}
+}
+
+// The lane's last sub-block before the cut has expired, and nobody holds it any more.
+func TestALaneThatReturnsIsNotKeptWaitingForWhatItDropped(t *testing.T) {
+	c := newCluster(t, 5)
+	owner := c.nodes[(c.proposerAfter(1).Self+4)%5]
+	c.pay(owner)
+	c.run(time.Second)
+	c.isolate(owner)
+	lost, lostAcceptance := c.pay(owner)
+	c.run(5 * time.Second)
+	c.lose = nil
+	c.expectProgress()
+	c.expectVerdict(c.nodes, lost, lostAcceptance, api.StateDropped)
+
+	proposer, repairs := c.proposerAfter(1), func(c Counts) uint64 { return c.Repairs }
+	before := c.total(repairs)
+	id, acceptance := c.pay(owner)
+	c.within(2*chain.PartialInterval, "the payment is in a partial block", func() bool { return proposer.head().Marks[owner.Self] == acceptance.Mark })
+	c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
+	c.expect(c.total(repairs) == before, "%d repairs", c.total(repairs)-before)
+
+	// A later run of the validator must not sign anything else under that mark.
+	owner = c.start(owner.Self, new(store.Memory))
+	c.expectProgress()
+	_, later := c.pay(owner)
+	c.expect(later.Mark.Compare(acceptance.Mark) > 0, "mark %v follows %v", later.Mark, acceptance.Mark)
 }
 
 func TestBodiesAreFetchedFromWhoeverNamedThem(t *testing.T) {

@@ -15,12 +15,13 @@ const earlyInclusion = 2
 
 // A Lane is one validator's own lane, for one run of its process.
 type Lane struct {
-	chain  chain.Hash
-	owner  chain.Validator
-	key    chain.PrivateKey
-	mark   chain.Mark        // of the newest sub-block, signed or not
-	unsent []*chain.SubBlock // only the last can take more payments
-	sends  map[nonce]send
+	chain    chain.Hash
+	owner    chain.Validator
+	key      chain.PrivateKey
+	mark     chain.Mark        // of the newest sub-block, signed or not
+	lastSlot chain.Slot        // the latest of any sub-block so far
+	unsent   []*chain.SubBlock // only the last can take more payments
+	sends    map[nonce]send
 	// expiring lists the keys of the sends by their expiry.
 	expiring map[chain.Expiry][]nonce
 	slot     chain.Slot // in which expired sends were last forgotten
@@ -54,6 +55,16 @@ func New(chainID chain.Hash, owner chain.Validator, key chain.PrivateKey, epoch 
 // Rekey makes the lane sign with another key from now on. No payment may be waiting, and the epoch is as for New.
 func (l *Lane) Rekey(key chain.PrivateKey, epoch uint64) {
 	l.key, l.mark = key, chain.Mark{Epoch: epoch}
+}
+
+// SkipDropped numbers the lane afresh if a locked partial block shows that its newest sub-block was dropped, as when the owner
+// has been cut off. The next would otherwise follow a gap that nobody can fill, and proposers would hold it until its last chance.
+// A majority has synced the round of a lock, so any later run of the owner opens its lane above that round. No payment may be waiting.
+func (l *Lane) SkipDropped(locked *chain.Partial) {
+	dropped := l.mark.Number > 0 && l.lastSlot < locked.Slot && locked.Marks != nil && locked.Marks[l.owner].Compare(l.mark) < 0
+	if round := uint64(locked.Term.Round()); dropped && round > l.mark.Epoch {
+		l.mark = chain.Mark{Epoch: round}
+	}
 }
 
 // Admit gives a place to a payment for this lane whose signature has been checked.
@@ -115,6 +126,7 @@ func (l *Lane) open(lastSlot chain.Slot) *chain.SubBlock {
 		}
 	}
 	l.mark.Number++
+	l.lastSlot = max(l.lastSlot, lastSlot)
 	sub := &chain.SubBlock{Chain: l.chain, Lane: l.owner, Mark: l.mark, LastSlot: lastSlot}
 	l.unsent = append(l.unsent, sub)
 	return sub
