@@ -265,6 +265,7 @@ func (u *uplink) drain(ctx context.Context) {
 	if u.lastID.Load() == 0 {
 		return // It has carried no payment, and may not even be connected.
 	}
+	u.followed.Store(false)
 	u.send(unfollow{}.encode())
 	for wait.For(ctx, expirySweep) {
 		if u.pending.Expire() == 0 {
