@@ -61,6 +61,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [api-cost](api-cost.md) | What a send costs, and which libraries parse it. |
 | [compact-sends](compact-sends.md) | A binary encoding cuts a send to a third, and its answer to a few bytes. |
 | [backed-up-connections](backed-up-connections.md) | A client bounds the sends that queue on one connection, and takes the rest to another validator. |
+| [forwarding](forwarding.md) | A forwarded payment is decided once, and its answer survives a change of key or of upstream. |
 | [client-trust](client-trust.md) | What a client proves, and what it takes on trust. |
 | [tracking-revocations](tracking-revocations.md) | A question about a payment carries a cursor, so a wallet hears of a revocation. |
 | [client-clock](client-clock.md) | Expiries follow the chain's time, whatever the device's clocks do. |
@@ -98,6 +99,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [load-under-overload](load-under-overload.md) | A load generator that does not feed the overload. |
 | [lost-purchases](lost-purchases.md) | The purchases that ended unanswered or dropped were lost by the load generators, and not by the nodes. |
 | [hedging](hedging.md) | Clients that hedge, and leave silent nodes early. |
+| [multiplied-sends](multiplied-sends.md) | A client waits out a short halt, and leaves a node at its first refusal. A lane that returns numbers afresh. |
 | [emulated-distance](emulated-distance.md) | Regions on one machine. |
 | [devnet-processes](devnet-processes.md) | Ports and processes that leave nothing behind. |
 | [structure](structure.md) | Layers, words, and the test that holds them. |

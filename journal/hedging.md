@@ -1,5 +1,7 @@
 # Clients that hedge, and leave silent nodes early
 
+The rules for stale answers and for refusals have [changed since](multiplied-sends.md).
+
 ## The problem
 
 A node that freezes or loses power says nothing. The Go client and the SDK waited 1.5 s for it, and the load's own wallets 300 ms for
