@@ -22,6 +22,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,6 +43,8 @@ type Config struct {
 	TLS *tls.Config
 	// Token is shown to every node, for those that keep strangers out. Use it only with https URLs.
 	Token string
+	// DialContext, if not nil, opens the TCP connections: through a proxy, for example, or on a test's network in memory.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Patience is how long a node may keep silent before the client gives up its connection. The default is 1.5 s.
 	Patience time.Duration
 	// NoHedging makes Pay and Track send a purchase again only after a failure, and never because a node is slow.
@@ -134,7 +137,7 @@ func (c *Client) dial(ctx context.Context, node int) (*link, error) {
 	// Setting up takes up to five round trips.
 	ctx, cancel := context.WithTimeout(ctx, 2*c.config.Patience)
 	defer cancel()
-	conn, err := DialWithToken(ctx, c.config.URLs[node], c.config.TLS, c.config.Token)
+	conn, err := DialWith(ctx, c.config.URLs[node], c.config)
 	if err != nil {
 		return nil, err
 	}

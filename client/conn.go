@@ -16,6 +16,7 @@ import (
 	"kestrel/api"
 	"kestrel/api/compact"
 	"kestrel/internal/retry"
+	"kestrel/internal/transport"
 	"kestrel/internal/transport/socket"
 )
 
@@ -62,19 +63,27 @@ func DialTLS(ctx context.Context, url string, config *tls.Config) (*Conn, error)
 
 // DialWithToken is DialTLS for a node that needs a token: see [Config.Token].
 func DialWithToken(ctx context.Context, url string, config *tls.Config, token string) (*Conn, error) {
-	return dial(ctx, url, socket.Credentials{TLS: config, Token: token}, compact.Subprotocol)
+	return DialWith(ctx, url, Config{TLS: config, Token: token})
+}
+
+// DialWith is Dial with the TLS, Token and DialContext of a Config.
+func DialWith(ctx context.Context, url string, config Config) (*Conn, error) {
+	return dial(ctx, url, config, compact.Subprotocol)
 }
 
 // DialJSON is DialWithToken for a connection whose sends stay in JSON, to compare the encodings or to read the traffic.
 func DialJSON(ctx context.Context, url string, config *tls.Config, token string) (*Conn, error) {
-	return dial(ctx, url, socket.Credentials{TLS: config, Token: token})
+	return dial(ctx, url, Config{TLS: config, Token: token})
 }
 
-func dial(ctx context.Context, url string, credentials socket.Credentials, subprotocols ...string) (*Conn, error) {
+func dial(ctx context.Context, url string, config Config, subprotocols ...string) (*Conn, error) {
 	if !strings.Contains(url, "://") {
 		return nil, fmt.Errorf("a node's URL starts with http:// or https://, as in http://%s", url)
 	}
-	s, err := socket.Dial(ctx, url, credentials, connLimits, subprotocols...)
+	if config.DialContext == nil {
+		config.DialContext = transport.OS{}.Dialer(nil)
+	}
+	s, err := socket.Dial(ctx, config.DialContext, url, socket.Credentials{TLS: config.TLS, Token: config.Token}, connLimits, subprotocols...)
 	if refused, ok := errors.AsType[*socket.RefusedError](err); ok {
 		if answer := new(incoming); json.Unmarshal(refused.Body, answer) == nil && answer.Error != nil {
 			err = answer.Error

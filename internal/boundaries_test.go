@@ -32,7 +32,7 @@ var layers = map[string][]string{
 	"internal/node":      {"chain", "api", "internal/state", "internal/protocol", "internal/wait", "internal/suspend", "internal/transport", "client"},
 	"internal/index":     {"chain", "api", "internal/wait", "internal/suspend", "client"},
 	"internal/lab":       {"chain", "api", "internal/state", "internal/protocol", "internal/wait", "internal/transport", "internal/retry", "client", "internal/node", "internal/index", "web"},
-	"internal/cli":       {"chain", "api", "internal/state", "internal/protocol", "internal/wait", "internal/transport", "client", "internal/node", "internal/index", "web"},
+	"internal/cli":       {"chain", "api", "internal/state", "internal/protocol", "internal/wait", "internal/transport", "client", "internal/node", "internal/index", "internal/lab/netem", "web"},
 	"cmd":                {"chain", "api", "internal", "client", "web"},
 	"examples":           {"chain", "api", "client"},
 	"web":                {},

@@ -15,8 +15,8 @@ import (
 	"kestrel/internal/cli"
 	"kestrel/internal/lab/bench"
 	"kestrel/internal/lab/load"
+	"kestrel/internal/lab/netem"
 	"kestrel/internal/state/genesis"
-	"kestrel/internal/transport/netem"
 	"kestrel/internal/wait"
 )
 

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrel/internal/lab/netem"
 	"kestrel/internal/node/access"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/priority"
@@ -22,8 +23,8 @@ import (
 	"kestrel/internal/state/keyfile"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
+	"kestrel/internal/transport"
 	"kestrel/internal/transport/direct"
-	"kestrel/internal/transport/netem"
 )
 
 // nodeFlags are those that validators and read nodes share.
@@ -60,11 +61,15 @@ func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(con
 	if priority.Run(func() { s.Genesis, err = genesis.Load(f.Genesis) }); err != nil {
 		return wrongSettings(err)
 	}
-	if s.Emulator, err = netem.Open(f.Emulate, f.EmulateAs); err != nil {
-		return err
+	wrap := func(plain net.Listener) net.Listener { return plain }
+	if f.Emulate != "" {
+		emulator, err := netem.Open(transport.OS{}, f.Emulate, f.EmulateAs)
+		if err != nil {
+			return err
+		}
+		s.Net, s.WallClock, wrap = emulator, emulator.WallClock, emulator.Listener
 	}
-	s.WallClock = s.Emulator.WallClock
-	if s.Listener, err = f.listen(ctx, s.Emulator); err != nil {
+	if s.Listener, err = f.listen(ctx, wrap); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -103,7 +108,7 @@ func (f *nodeFlags) logger() *slog.Logger {
 
 func (f *nodeFlags) secure() bool { return f.TLSCert != "" || f.TLSKey != "" }
 
-func (f *nodeFlags) listen(ctx context.Context, emulator *netem.Emulator) (net.Listener, error) {
+func (f *nodeFlags) listen(ctx context.Context, wrap func(net.Listener) net.Listener) (net.Listener, error) {
 	secure := func(plain net.Listener) net.Listener { return plain }
 	if f.secure() {
 		certificate, err := loadCertificate(f.TLSCert, f.TLSKey)
@@ -118,7 +123,7 @@ func (f *nodeFlags) listen(ctx context.Context, emulator *netem.Emulator) (net.L
 	if err != nil {
 		return nil, err
 	}
-	return secure(emulator.Listener(direct.Listener(listener))), nil
+	return secure(wrap(direct.Listener(listener))), nil
 }
 
 // listenOn takes only a malformed address for a mistake. One that is in use, or that the host does not have yet, may soon be free.

@@ -12,7 +12,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/lab/devnet"
 	"kestrel/internal/lab/history"
-	"kestrel/internal/transport/netem"
+	"kestrel/internal/lab/netem"
 )
 
 // A Fault is something done to some nodes during a run.

@@ -18,11 +18,11 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/lab/netem"
 	"kestrel/internal/lab/ports"
 	"kestrel/internal/node/validator"
 	"kestrel/internal/protocol/membership"
 	"kestrel/internal/state/genesis"
-	"kestrel/internal/transport/netem"
 )
 
 // Config describes a network.

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"kestrel/api"
-	"kestrel/internal/transport/netem"
+	"kestrel/internal/lab/netem"
 )
 
 // seeds returns whom a read node first asks for the stream: three of the nearest

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"kestrel/api"
-	"kestrel/internal/transport/netem"
+	"kestrel/internal/lab/netem"
 )
 
 const (

@@ -21,7 +21,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/history"
-	"kestrel/internal/transport/netem"
+	"kestrel/internal/lab/netem"
 	"kestrel/internal/wait"
 )
 

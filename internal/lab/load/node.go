@@ -13,8 +13,8 @@ import (
 	"kestrel/api"
 	"kestrel/client"
 	"kestrel/internal/lab/history"
+	"kestrel/internal/lab/netem"
 	"kestrel/internal/retry"
-	"kestrel/internal/transport/netem"
 	"kestrel/internal/wait"
 )
 

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"kestrel/internal/transport/netem"
+	"kestrel/internal/lab/netem"
 )
 
 // peakRate is the load of the main job, in payments a second.

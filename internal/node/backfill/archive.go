@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/transport"
 	"kestrel/internal/transport/socket"
 )
 
@@ -78,9 +79,12 @@ type seeds struct {
 	shunned []time.Time
 }
 
-func newSeeds(urls []string, credentials socket.Credentials) *seeds {
+func newSeeds(network transport.Net, urls []string, credentials socket.Credentials) *seeds {
 	return &seeds{urls: urls, credentials: credentials, asked: len(urls) - 1, shunned: make([]time.Time, len(urls)), client: &http.Client{
-		Transport:     &http.Transport{TLSClientConfig: credentials.TLS, IdleConnTimeout: transferPatience, DisableCompression: true, MaxResponseHeaderBytes: 16 << 10},
+		Transport: &http.Transport{
+			DialContext: network.Dialer(nil), TLSClientConfig: credentials.TLS, ForceAttemptHTTP2: credentials.TLS == nil,
+			IdleConnTimeout: transferPatience, DisableCompression: true, MaxResponseHeaderBytes: 16 << 10,
+		},
 		Timeout:       transferPatience,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}

@@ -10,12 +10,13 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/transport"
 	"kestrel/internal/transport/socket"
 )
 
 func TestAnArchiveAsksItsSeedsInTurnAndWastesLittleTimeOnOneThatIsDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, asked := newSeeds([]string{"a", "down", "b"}, socket.Credentials{}), map[string]time.Duration{}
+		s, asked := newSeeds(transport.OS{}, []string{"a", "down", "b"}, socket.Credentials{}), map[string]time.Duration{}
 		var first []string
 		for began := time.Now(); time.Since(began) < 10*time.Hour; {
 			url, took := s.choose(time.Now()), time.Second
@@ -41,7 +42,7 @@ func TestAnArchiveAsksItsSeedsInTurnAndWastesLittleTimeOnOneThatIsDown(t *testin
 // The slow seed's answers are true, so it is never passed over.
 func TestASeedThatTricklesCannotTakeMostOfAnArchivesTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, spent := newSeeds([]string{"http://slow", "http://honest"}, socket.Credentials{}), map[string]time.Duration{}
+		s, spent := newSeeds(transport.OS{}, []string{"http://slow", "http://honest"}, socket.Credentials{}), map[string]time.Duration{}
 		s.client.Transport = roundTripper(func(r *http.Request) (*http.Response, error) {
 			took := map[string]time.Duration{"slow": transferPatience - time.Second, "honest": 100 * time.Millisecond}[r.Host]
 			time.Sleep(took)

@@ -21,6 +21,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
+	"kestrel/internal/transport"
 	"kestrel/internal/transport/socket"
 	"kestrel/internal/wait"
 )
@@ -63,7 +64,9 @@ type Config struct {
 	// Seeds are URLs of nodes that serve Path, and Credentials are for them.
 	Seeds       []string
 	Credentials socket.Credentials
-	Log         *slog.Logger
+	// Net reaches the seeds. It is the operating system's if it is nil.
+	Net transport.Net
+	Log *slog.Logger
 }
 
 // sources are the nodes that a Backfill fetches from.
@@ -96,7 +99,7 @@ func New(config Config) *Backfill {
 	}
 	b.peers.asked.Store(rand.Uint32N(uint32(b.peers.count())))
 	if b.sources = b.peers; config.Mesh == nil {
-		b.sources = newSeeds(config.Seeds, config.Credentials)
+		b.sources = newSeeds(transport.OrOS(config.Net), config.Seeds, config.Credentials)
 	}
 	return b
 }

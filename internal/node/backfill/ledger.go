@@ -10,6 +10,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/transport"
 	"kestrel/internal/transport/socket"
 )
 
@@ -48,7 +49,7 @@ var errNoLedger = errors.New("it has no such ledger")
 
 // FetchLedger returns the latest ledger from before a block that the node at a URL has. It checks it against the validators' signatures.
 func FetchLedger(ctx context.Context, url string, credentials socket.Credentials, g *genesis.Genesis, network *chain.Network, before uint64) (*replica.Past, error) {
-	node, w, d := newSeeds([]string{url}, credentials), wantLedger{before: before}, chain.NewDecoder(nil)
+	node, w, d := newSeeds(transport.OS{}, []string{url}, credentials), wantLedger{before: before}, chain.NewDecoder(nil)
 	defer node.client.CloseIdleConnections()
 	past, err := replica.LoadPast(g, network, func() ([]byte, error) {
 		if !d.More() {

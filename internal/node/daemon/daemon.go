@@ -26,13 +26,13 @@ import (
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
-	"kestrel/internal/transport/netem"
+	"kestrel/internal/transport"
 )
 
 // ErrSettings is wrapped by an error that only other settings can cure.
 var ErrSettings = errors.New("wrong settings")
 
-// Settings are those that every node has. Retain, RetainBodies, ForksSettledThrough, RelayTo, Trusted, Access, Limits, Emulator and WallClock are optional.
+// Settings are those that every node has. Retain, RetainBodies, ForksSettledThrough, RelayTo, Trusted, Access, Limits, Net and WallClock are optional.
 type Settings struct {
 	Genesis *genesis.Genesis
 	// Data is the folder that the node keeps the chain in.
@@ -46,11 +46,12 @@ type Settings struct {
 	// ForksSettledThrough is as in replica.Options.
 	ForksSettledThrough uint64
 	// RelayTo holds the only addresses whose read nodes may follow this node. Empty allows all.
-	RelayTo  []netip.Prefix
-	Trusted  relay.Networks
-	Access   rpc.Access
-	Limits   rpc.Limits
-	Emulator *netem.Emulator
+	RelayTo []netip.Prefix
+	Trusted relay.Networks
+	Access  rpc.Access
+	Limits  rpc.Limits
+	// Net carries all that the node dials, and a validator's links. It is the operating system's if it is nil.
+	Net transport.Net
 	// WallClock replaces the host's wall clock, so that a devnet can set it wrong. Read it through Now.
 	WallClock func() time.Time
 	Log       *slog.Logger

@@ -54,7 +54,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	follower := relay.NewFollower(relay.FollowerConfig{
 		Genesis: config.Genesis, Store: d.Store, Replica: d.Replica, Seeds: config.Seeds, Advertise: config.Advertise,
-		Allowed: config.RelayTo, Trusted: config.Trusted, Token: config.Token, TLS: config.TLS, Emulator: config.Emulator, Log: config.Log, Metrics: d.Metrics,
+		Allowed: config.RelayTo, Trusted: config.Trusted, Token: config.Token, TLS: config.TLS, Net: config.Net, Log: config.Log, Metrics: d.Metrics,
 	})
 	node := newNode(follower, d.Replica.Reader, socket.Credentials{TLS: config.TLS, Token: config.Token})
 	config.Log.Info("read node started", "listen", config.Listener.Addr().String(), "seq", d.Replica.Head().Header.Seq)
@@ -64,7 +64,7 @@ func Run(ctx context.Context, config Config) error {
 	role := daemon.Role{Name: api.RoleReader, Node: node, Relay: follower.Server(), SubBlocks: node.subBlocks}
 	if config.Archive {
 		role.Backfill = backfill.New(backfill.Config{
-			Store: d.Store, Replica: d.Replica.Reader, Seeds: config.Seeds, Credentials: node.credentials, Log: config.Log,
+			Store: d.Store, Replica: d.Replica.Reader, Seeds: config.Seeds, Credentials: node.credentials, Net: config.Net, Log: config.Log,
 			Host: archiveHost{follower, func(mend *replica.Mend) bool { return follower.Mend(ctx, mend) }},
 		})
 		group.Go(func() error { role.Backfill.Run(ctx); return nil })

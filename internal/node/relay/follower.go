@@ -25,8 +25,8 @@ import (
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
+	"kestrel/internal/transport"
 	"kestrel/internal/transport/direct"
-	"kestrel/internal/transport/netem"
 	"kestrel/internal/transport/socket"
 	"kestrel/internal/wait"
 )
@@ -39,7 +39,7 @@ const (
 	commitEvery = time.Second
 )
 
-// FollowerConfig is what a Follower needs. Advertise, Allowed, Trusted, TLS, Token, Emulator and Metrics are optional.
+// FollowerConfig is what a Follower needs. Advertise, Allowed, Trusted, TLS, Token, Net and Metrics are optional.
 type FollowerConfig struct {
 	Genesis *genesis.Genesis
 	Store   *store.Store
@@ -54,10 +54,10 @@ type FollowerConfig struct {
 	// Token is shown to every node that it dials.
 	Token string
 	// TLS replaces the default settings for https URLs.
-	TLS      *tls.Config
-	Emulator *netem.Emulator
-	Log      *slog.Logger
-	Metrics  *prometheus.Registry
+	TLS     *tls.Config
+	Net     transport.Net
+	Log     *slog.Logger
+	Metrics *prometheus.Registry
 }
 
 // A Follower keeps a read node's replica current from the tree.
@@ -99,7 +99,7 @@ func NewFollower(config FollowerConfig) *Follower {
 	f := &Follower{
 		config: config,
 		dialler: dialler{
-			chain: config.Genesis.Network.ID, advertise: config.Advertise, emulator: config.Emulator,
+			chain: config.Genesis.Network.ID, advertise: config.Advertise, net: transport.OrOS(config.Net),
 			credentials: socket.Credentials{TLS: config.TLS, Token: config.Token}, seeds: config.Seeds, trusted: config.Trusted,
 		},
 		outOfOrder: direct.OutOfOrder,
@@ -118,7 +118,7 @@ func NewFollower(config FollowerConfig) *Follower {
 	}
 	f.server = newServer(ServerConfig{
 		Genesis: config.Genesis, Replica: config.Replica.Reader, Submit: f.Submit, Allowed: config.Allowed, Trusted: config.Trusted,
-		Emulator: config.Emulator, Log: config.Log, Metrics: config.Metrics,
+		Net: config.Net, Log: config.Log, Metrics: config.Metrics,
 	}, tree.ReaderCapacity, readerCatchUp)
 	f.server.askUpstream = f.askUpstream
 	f.node = tree.NewNode(f.server.id, config.Seeds, f.progress())

@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/protocol/fork"
 	"kestrel/internal/state/ancestry"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/transport"
 )
 
 // branchOff returns a node that shares the source's chain so far, and has then finalized so many blocks of its own.
@@ -127,7 +128,7 @@ func (r *rig) withoutReferrals(to string) string {
 	url, _ := r.serve(r.server(), http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		ctx, cancel := context.WithCancel(request.Context())
 		defer cancel()
-		up, _, err := (&dialler{chain: r.network.Network.ID}).dial(ctx, to, "", 0)
+		up, _, err := (&dialler{net: transport.OS{}, chain: r.network.Network.ID}).dial(ctx, to, "", 0)
 		if err != nil {
 			return
 		}
@@ -136,7 +137,7 @@ func (r *rig) withoutReferrals(to string) string {
 			up.Close()
 			return
 		}
-		down, _ := open(socket, nil, "", serverLimits)
+		down, _ := open(socket, transport.OS{}, "", serverLimits)
 		go func() {
 			defer cancel()
 			_ = down.Run(ctx, func(data []byte) error { up.Send(data); return nil })

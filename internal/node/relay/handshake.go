@@ -16,9 +16,8 @@ import (
 	"github.com/coder/websocket"
 
 	"kestrel/chain"
-	"kestrel/internal/transport/direct"
+	"kestrel/internal/transport"
 	"kestrel/internal/transport/link"
-	"kestrel/internal/transport/netem"
 	"kestrel/internal/transport/socket"
 )
 
@@ -73,24 +72,17 @@ func CheckURL(address string) error {
 type dialler struct {
 	chain       chain.Hash
 	advertise   string
-	emulator    *netem.Emulator
+	net         transport.Net
 	credentials socket.Credentials
 	// seeds may be dialled wherever they are, and other addresses only inside trusted.
 	seeds   []string
 	trusted Networks
 }
 
-func (d *dialler) dialerFor(address string) *net.Dialer {
-	if slices.Contains(d.seeds, address) {
-		return new(net.Dialer)
-	}
-	return &net.Dialer{Control: d.trusted.checkDial}
-}
-
 func (d *dialler) client(address string) *http.Client {
-	dialer := d.dialerFor(address)
-	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
-		return direct.DialWith(ctx, dialer, network, address)
+	dial := d.net.Dialer(d.trusted.checkDial)
+	if slices.Contains(d.seeds, address) {
+		dial = d.net.Dialer(nil)
 	}
 	return &http.Client{
 		Transport: &http.Transport{
@@ -116,7 +108,7 @@ func (d *dialler) join(ctx context.Context, address, name string) (*link.Link, e
 
 func (d *dialler) connect(ctx context.Context, address string, header http.Header, limits link.Limits) (*link.Link, referrals, error) {
 	header.Set(headerChain, d.chain.String())
-	header.Set(headerEmulated, d.emulator.Name())
+	header.Set(headerEmulated, d.net.Name())
 	//nolint:bodyclose // The library closes it.
 	socket, response, err := websocket.Dial(ctx, address+Path, &websocket.DialOptions{
 		HTTPClient: d.client(address), HTTPHeader: d.credentials.Authorize(header), Subprotocols: []string{protocol},
@@ -127,7 +119,7 @@ func (d *dialler) connect(ctx context.Context, address string, header http.Heade
 		return nil, nil, err
 	}
 	remote := response.Header.Get(headerEmulated)
-	delayed := d.emulator.Handshake(ctx, remote, dialRoundTrips)
+	delayed := d.net.Handshake(ctx, remote, dialRoundTrips)
 	switch {
 	case err == nil:
 	case delayed != nil:
@@ -143,7 +135,7 @@ func (d *dialler) connect(ctx context.Context, address string, header http.Heade
 		_ = socket.CloseNow()
 		return nil, nil, delayed
 	}
-	opened, err := open(socket, d.emulator, remote, limits)
+	opened, err := open(socket, d.net, remote, limits)
 	return opened, nil, err
 }
 
@@ -159,17 +151,17 @@ func checkRequest(request *http.Request, chainID chain.Hash) error {
 }
 
 // accept upgrades a request. If it fails, it has answered the request.
-func accept(w http.ResponseWriter, request *http.Request, emulator *netem.Emulator, limits link.Limits) (*link.Link, error) {
+func accept(w http.ResponseWriter, request *http.Request, network transport.Net, limits link.Limits) (*link.Link, error) {
 	socket, err := websocket.Accept(w, request, &websocket.AcceptOptions{Subprotocols: []string{protocol}})
 	if err != nil {
 		return nil, err
 	}
-	return open(socket, emulator, request.Header.Get(headerEmulated), limits)
+	return open(socket, network, request.Header.Get(headerEmulated), limits)
 }
 
 // open uses a WebSocket as a plain stream, so that one write can carry several messages.
-func open(socket *websocket.Conn, emulator *netem.Emulator, remote string, limits link.Limits) (*link.Link, error) {
-	stream, err := emulator.Wrap(abrupt{websocket.NetConn(context.Background(), socket, websocket.MessageBinary), socket}, remote)
+func open(socket *websocket.Conn, network transport.Net, remote string, limits link.Limits) (*link.Link, error) {
+	stream, err := network.Wrap(abrupt{websocket.NetConn(context.Background(), socket, websocket.MessageBinary), socket}, remote)
 	if err != nil {
 		_ = socket.CloseNow()
 		return nil, err

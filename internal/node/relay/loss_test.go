@@ -13,6 +13,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/transport"
 	"kestrel/internal/transport/stripe"
 )
 
@@ -66,7 +67,7 @@ func TestAReaderStaysCurrentWhereOneConnectionCannotCarryTheStream(t *testing.T)
 
 func TestOnlyAFollowerGetsSubflowsAndOnlySoMany(t *testing.T) {
 	r := newRig(t, replica.Options{})
-	v, d := r.validator(), &dialler{chain: r.network.Network.ID}
+	v, d := r.validator(), &dialler{net: transport.OS{}, chain: r.network.Network.ID}
 	main, _, err := d.dial(t.Context(), v.url, "name", 0)
 	if err != nil {
 		t.Fatal(err)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
-	"syscall"
 )
 
 // Networks are the addresses at which the tree's nodes run. They keep strangers from choosing whom a
@@ -25,8 +24,8 @@ func (n Networks) contain(hostPort string) bool {
 	return slices.ContainsFunc(n, func(p netip.Prefix) bool { return p.Contains(address) })
 }
 
-// checkDial is a net.Dialer's Control. It sees the address that a name resolved to, so DNS cannot get around it.
-func (n Networks) checkDial(_, hostPort string, _ syscall.RawConn) error {
+// checkDial sees the address that a name resolved to, so DNS cannot get around it.
+func (n Networks) checkDial(hostPort string) error {
 	if !n.contain(hostPort) {
 		return errUntrusted
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"kestrel/internal/state/replica"
+	"kestrel/internal/transport"
 )
 
 // elsewhere makes every address of this machine a stranger's.
@@ -40,7 +41,7 @@ func TestAStrangersAddressIsNotPassedOn(t *testing.T) {
 		server := NewServer(ServerConfig{Genesis: r.network.Genesis, Replica: r.source.Reader, Health: r.validator().config.Health, Trusted: trusted, Log: quiet})
 		url, _ := r.serve(r.server(), server)
 		// The address that it names is a trusted one, such as that of a database.
-		stranger := dialler{chain: r.network.Network.ID, advertise: "http://192.0.2.7:5432"}
+		stranger := dialler{net: transport.OS{}, chain: r.network.Network.ID, advertise: "http://192.0.2.7:5432"}
 		opened, _, err := stranger.dial(t.Context(), url, "link", 0)
 		if err != nil {
 			t.Fatal(err)

@@ -24,6 +24,7 @@ import (
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/protocol/tree"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/transport"
 )
 
 const patience = 60 * time.Second
@@ -300,7 +301,7 @@ func (r *rig) liar(lie []byte) string {
 		if err != nil {
 			return
 		}
-		link, _ := open(socket, nil, "", serverLimits)
+		link, _ := open(socket, transport.OS{}, "", serverLimits)
 		_ = link.Run(request.Context(), func(data []byte) error {
 			switch message, _ := decodeUpward(data); message := message.(type) {
 			case ping:

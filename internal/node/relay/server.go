@@ -21,7 +21,7 @@ import (
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/suspend"
-	"kestrel/internal/transport/netem"
+	"kestrel/internal/transport"
 	"kestrel/internal/transport/stripe"
 )
 
@@ -31,7 +31,7 @@ const (
 	readerCatchUp    = 64 << 20
 )
 
-// ServerConfig is what a Server needs. Allowed, Trusted, Emulator and Metrics are optional.
+// ServerConfig is what a Server needs. Allowed, Trusted, Net and Metrics are optional.
 type ServerConfig struct {
 	Genesis *genesis.Genesis
 	Replica *replica.Reader
@@ -41,10 +41,10 @@ type ServerConfig struct {
 	// Allowed, unless it is empty, holds the only addresses that may link. Others are referred onwards.
 	Allowed []netip.Prefix
 	// Trusted holds the callers whose advertised addresses are passed on.
-	Trusted  Networks
-	Emulator *netem.Emulator
-	Log      *slog.Logger
-	Metrics  *prometheus.Registry
+	Trusted Networks
+	Net     transport.Net
+	Log     *slog.Logger
+	Metrics *prometheus.Registry
 }
 
 // A Server feeds a bounded number of read nodes. It is the handler of Path, and
@@ -84,6 +84,7 @@ func NewServer(config ServerConfig) *Server {
 }
 
 func newServer(config ServerConfig, capacity tree.Capacity, catchUp rate.Limit) *Server {
+	config.Net = transport.OrOS(config.Net)
 	s := &Server{
 		config: config, id: tree.ID(rand.Uint64()), seats: tree.Seats{Capacity: capacity}, started: time.Now(), suspended: suspend.Total,
 		catchUp: rate.NewLimiter(catchUp, catchUpBurst), forgeries: newForgeries(), sessions: map[*session]struct{}{},
@@ -106,7 +107,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	w.Header().Set(headerEmulated, s.config.Emulator.Name())
+	w.Header().Set(headerEmulated, s.config.Net.Name())
 	if name := request.Header.Get(headerJoin); name != "" {
 		s.serveSubflow(w, request, name)
 		return
@@ -121,7 +122,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		return
 	}
 	defer s.leave(session)
-	opened, err := accept(w, request, s.config.Emulator, serverLimits)
+	opened, err := accept(w, request, s.config.Net, serverLimits)
 	if err == nil {
 		session.link = stripe.NewSender(opened, serverLimits.Queue)
 		err = session.run(request.Context())
@@ -168,7 +169,7 @@ func (s *Server) serveSubflow(w http.ResponseWriter, request *http.Request, name
 	sender := s.admitSubflow(name)
 	if sender == nil {
 		http.Error(w, "no follower's link of that name has room for a subflow", http.StatusNotFound)
-	} else if subflow, err := accept(w, request, s.config.Emulator, serverSubflowLimits); err == nil {
+	} else if subflow, err := accept(w, request, s.config.Net, serverSubflowLimits); err == nil {
 		sender.Join(request.Context(), subflow)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/transport"
 )
 
 func TestAFloodOfForgeriesStopsShortOfTheLane(t *testing.T) {
@@ -69,7 +70,7 @@ func TestOnlyAllowedAddressesMayLink(t *testing.T) {
 		config := r.validator().config
 		config.Allowed = []netip.Prefix{netip.MustParsePrefix(allowed)}
 		url, _ := r.serve(r.server(), NewServer(config))
-		link, _, err := (&dialler{chain: r.network.Network.ID}).dial(t.Context(), url, "", 0)
+		link, _, err := (&dialler{net: transport.OS{}, chain: r.network.Network.ID}).dial(t.Context(), url, "", 0)
 		if (link != nil) != links {
 			t.Errorf("with %s allowed: linked is %v, %v", allowed, link != nil, err)
 		}

@@ -88,7 +88,7 @@ func TestActsOnARunningChain(t *testing.T) {
 
 // Anyone can sign an act with a hundred keys of their own.
 func TestAnActWaitsForItsCheckAsAllItsSignatures(t *testing.T) {
-	n, d := chaintest.NewNetwork(1, chain.MaxOperators, 0), newDoor(&node{steady: newSteadyClock(nil)})
+	n, d := chaintest.NewNetwork(1, chain.MaxOperators, 0), newDoor(&node{steady: newSteadyClock(osClock{})})
 	payment, refused := n.Wrap(n.Act(0, &chain.SetReserve{}, n.AccountKeys...)), 0
 	for range maxAtDoor/chain.MaxOperators + 1 {
 		d.proceed(caller{payment, func(api.Acceptance, *api.Error) { refused++ }}, nil)

@@ -18,7 +18,7 @@ import (
 
 // open returns a validator that has yet to serve, for a test to reach into.
 func (n *network) open(v int) *node {
-	opened := &node{Config: n.config(v), self: chain.Validator(v), steady: newSteadyClock(nil), events: make(chan func(), maxEvents)}
+	opened := &node{Config: n.config(v), self: chain.Validator(v), steady: newSteadyClock(osClock{}), events: make(chan func(), maxEvents)}
 	opened.keys.keys = []chain.PrivateKey{opened.Key}
 	must(daemon.Open(opened.Settings, replica.Options{}, opened.load))
 	return opened
@@ -52,7 +52,7 @@ func TestOnlyPaymentsThatTakeAPlaceUseUpTheLanesRoom(t *testing.T) {
 	for name, a := range map[string]laneAnswer{
 		"forged": {refusal: api.Refusef(api.CodeBadSignature, "no")}, "replayed": {}, "placed": {placed: true},
 	} {
-		d := newDoor(&node{steady: newSteadyClock(nil)})
+		d := newDoor(&node{steady: newSteadyClock(osClock{})})
 		d.limiter.Observe(time.Second, admission.Load{Backlog: time.Second, Demands: slices.Repeat([]float64{5000}, 39)}, true)
 		const sent = 1000
 		passed := 0

@@ -11,12 +11,11 @@ import (
 // DefaultRuntimeDir returns a folder in the host's memory that any user can make.
 func DefaultRuntimeDir() string { return fmt.Sprint("/dev/shm/kestrel-", os.Getuid()) }
 
-// elapsed reads a clock that only counts. Go's own monotonic clock would not do: a time
+// Elapsed reads a clock that only counts. Go's own monotonic clock would not do: a time
 // service that is correcting a wrong wall clock speeds that up or slows it down, by up to 8%.
-func elapsed() time.Duration { return readClock(unix.CLOCK_MONOTONIC_RAW) }
+func (osClock) Elapsed() time.Duration { return readClock(unix.CLOCK_MONOTONIC_RAW) }
 
-// uptime returns how long ago the host booted, including any time that it was suspended.
-func uptime() time.Duration { return readClock(unix.CLOCK_BOOTTIME) }
+func (osClock) Uptime() time.Duration { return readClock(unix.CLOCK_BOOTTIME) }
 
 func readClock(id int32) time.Duration {
 	var t unix.Timespec

@@ -12,9 +12,9 @@ func DefaultRuntimeDir() string { return "" }
 
 var processStart = time.Now()
 
-func elapsed() time.Duration { return time.Since(processStart) }
+func (osClock) Elapsed() time.Duration { return time.Since(processStart) }
 
-func uptime() time.Duration { return elapsed() }
+func (c osClock) Uptime() time.Duration { return c.Elapsed() }
 
 func hostBootID() ([]byte, error) { return nil, errors.ErrUnsupported }
 

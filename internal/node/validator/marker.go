@@ -46,7 +46,8 @@ func openMarkerFile(dir string, chainID chain.Hash, seat chain.Validator) (*mark
 
 // read returns what the previous process left, or nil if that is missing, damaged, or was last
 // written too long before this process started. Loading a large ledger does not count against it.
-func (m *markerFile) read(startedAt time.Duration) *consensus.Predecessor {
+// Both times are uptimes of the host.
+func (m *markerFile) read(startedAt, now time.Duration) *consensus.Predecessor {
 	var record markerRecord
 	data, err := io.ReadAll(io.NewSectionReader(m.file, 0, 1024))
 	if err == nil {
@@ -57,7 +58,7 @@ func (m *markerFile) read(startedAt time.Duration) *consensus.Predecessor {
 	}
 	predecessor := &consensus.Predecessor{SyncMarker: record.SyncMarker}
 	if record.ChainTime != 0 {
-		predecessor.ChainTime = time.Unix(0, int64(record.ChainTime+uptime()-record.Uptime))
+		predecessor.ChainTime = time.Unix(0, int64(record.ChainTime+now-record.Uptime))
 	}
 	return predecessor
 }
@@ -93,7 +94,7 @@ func (n *node) openMarker() *consensus.Predecessor {
 	if _, err := os.Stat(filepath.Join(n.Data, retiredFile)); !errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
-	return n.marker.read(n.startedAt)
+	return n.marker.read(n.startedAt, n.Clock.Uptime())
 }
 
 // saveMarker records that the disk is synced up to the ticket. Until it has returned, nothing that the ticket covers may be sent.
@@ -101,7 +102,7 @@ func (n *node) saveMarker(ticket consensus.Ticket) error {
 	if n.marker == nil {
 		return nil
 	}
-	record := markerRecord{SyncMarker: consensus.SyncMarker{Boot: n.boot, Ticket: ticket}, Uptime: uptime()}
+	record := markerRecord{SyncMarker: consensus.SyncMarker{Boot: n.boot, Ticket: ticket}, Uptime: n.Clock.Uptime()}
 	if view := n.currentView(); view.ClockRunning {
 		record.ChainTime = n.steady() + view.ChainOffset
 	}

@@ -16,27 +16,28 @@ import (
 )
 
 func TestAMarkerCountsOnlyIfItIsWholeRecentAndFromThisBoot(t *testing.T) {
+	uptime := osClock{}.Uptime
 	marker := must(openMarkerFile(t.TempDir(), chain.Hash{1}, 2))
 	defer marker.file.Close()
-	if marker.read(uptime()) != nil {
+	if marker.read(uptime(), uptime()) != nil {
 		t.Error("an empty file counts")
 	}
 	record := markerRecord{SyncMarker: consensus.SyncMarker{Boot: 3, Ticket: 4}, Uptime: uptime() - time.Second, ChainTime: time.Hour}
 	if err := marker.write(record); err != nil {
 		t.Fatal(err)
 	}
-	got := marker.read(record.Uptime + consensus.MarkerLifetime)
+	got := marker.read(record.Uptime+consensus.MarkerLifetime, uptime())
 	if got == nil || got.SyncMarker != record.SyncMarker || got.ChainTime.Before(time.Unix(3601, 0)) {
 		t.Errorf("a good marker reads as %+v", got)
 	}
-	if marker.read(record.Uptime+consensus.MarkerLifetime+1) != nil {
+	if marker.read(record.Uptime+consensus.MarkerLifetime+1, uptime()) != nil {
 		t.Error("an old marker counts")
 	}
-	if rebooted := (markerFile{marker.file, []byte("another boot")}); rebooted.read(record.Uptime) != nil {
+	if rebooted := (markerFile{marker.file, []byte("another boot")}); rebooted.read(record.Uptime, uptime()) != nil {
 		t.Error("a marker from another boot counts")
 	}
 	must(marker.file.WriteAt([]byte{0xff}, 15))
-	if marker.read(record.Uptime) != nil {
+	if marker.read(record.Uptime, uptime()) != nil {
 		t.Error("a damaged marker counts")
 	}
 }

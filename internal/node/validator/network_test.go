@@ -38,12 +38,15 @@ type network struct {
 
 type member struct {
 	*client.Conn
+	osClock
 	dir, runtimeDir, url string
 	cancel               context.CancelFunc
 	ended                chan error
 	// suspended is how long its host is said to have been suspended.
 	suspended atomic.Int64
 }
+
+func (m *member) Suspended() time.Duration { return time.Duration(m.suspended.Load()) }
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -88,7 +91,7 @@ func (n *network) config(v int) Config {
 			Log: slog.New(slog.NewTextHandler(n.t.Output(), nil)).With("validator", v),
 		},
 		Key: n.ValidatorKeys[v], PeerListen: n.peers[v], Peers: n.peers, RuntimeDir: m.runtimeDir,
-		suspended: func() time.Duration { return time.Duration(m.suspended.Load()) },
+		Clock: m,
 	}
 }
 

@@ -11,7 +11,8 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
-	"kestrel/internal/transport/netem"
+	"kestrel/internal/lab/netem"
+	"kestrel/internal/transport"
 )
 
 // The new key gets new connections, and whatever was on its way in the old ones is lost.
@@ -22,7 +23,7 @@ func TestAChangeOfKeyLosesNoForwardedSend(t *testing.T) {
 	must(netem.Create(regions, 3, 0, true))
 	var nextKey atomic.Pointer[chain.PrivateKey]
 	n := newNetworkIn(t, t.TempDir(), 3, func(v int, config *Config) {
-		config.Emulator = must(netem.Open(regions, netem.Validator(v)))
+		config.Net = must(netem.Open(transport.OS{}, regions, netem.Validator(v)))
 		config.NextKey = func() (chain.PrivateKey, bool) {
 			if key := nextKey.Load(); key != nil && v == lane {
 				return *key, true

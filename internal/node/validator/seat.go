@@ -86,7 +86,7 @@ func (n *node) findSeat() bool {
 func (n *node) awaitSeat(stop context.Context) (seated bool, err error) {
 	known := n.replica.Network()
 	calls, err := peer.Start(peer.Config{
-		Network: known, Key: n.Key, Listen: n.PeerListen, Addresses: n.Peers, Desk: n.newDesk(), Emulator: n.Emulator, Log: n.Log,
+		Network: known, Key: n.Key, Listen: n.PeerListen, Addresses: n.Peers, Desk: n.newDesk(), Net: n.Net, Log: n.Log,
 		Self: chain.MaxValidators, // no seat, so it never links
 	})
 	if err != nil {
@@ -96,7 +96,7 @@ func (n *node) awaitSeat(stop context.Context) (seated bool, err error) {
 	for warning := (reminder{}); ; {
 		network, superseded := n.replica.WatchNetwork()
 		if n.findSeat() {
-			n.startedAt = uptime() // another machine may have had the seat while we waited
+			n.startedAt = n.Clock.Uptime() // another machine may have had the seat while we waited
 			return true, nil
 		}
 		if warning.due(n.steady(), true) {

@@ -49,10 +49,23 @@ type Config struct {
 	// RuntimeDir is a folder in the host's memory: it outlives the process, but not a reboot,
 	// and is in no backup. It is empty if the validator has none.
 	RuntimeDir string
-
-	// suspended replaces suspend.Total in tests.
-	suspended func() time.Duration
+	// Clock is the operating system's if it is nil.
+	Clock HostClock
 }
+
+// A HostClock has the readings that package time does not offer. The wall clock is daemon.Settings.WallClock.
+type HostClock interface {
+	// Elapsed only counts, from any origin, and stands still while the host is suspended.
+	Elapsed() time.Duration
+	// Uptime is how long ago the host booted, including any time that it was suspended.
+	Uptime() time.Duration
+	// Suspended is how long the host has been suspended since the program began.
+	Suspended() time.Duration
+}
+
+type osClock struct{}
+
+func (osClock) Suspended() time.Duration { return suspend.Total() }
 
 // checkpointEvery is the number of blocks between checkpoints, and so bounds the replay after a restart.
 const checkpointEvery = 60
@@ -103,7 +116,8 @@ func Run(ctx context.Context, config Config) error {
 	if len(config.Peers) != network.Size() {
 		return fmt.Errorf("%w: the genesis has %d validators, but %d peer addresses are given", daemon.ErrSettings, network.Size(), len(config.Peers))
 	}
-	n := &node{Config: config, steady: newSteadyClock(config.suspended), startedAt: uptime(), events: make(chan func(), maxEvents)}
+	config.Clock = cmp.Or[HostClock](config.Clock, osClock{})
+	n := &node{Config: config, steady: newSteadyClock(config.Clock), startedAt: config.Clock.Uptime(), events: make(chan func(), maxEvents)}
 	n.keys.keys, n.keys.load = []chain.PrivateKey{config.Key}, config.NextKey
 	defer func() {
 		if n.marker != nil {
@@ -169,7 +183,7 @@ func (n *node) serve(stop context.Context) error {
 	n.done, n.backfill = ctx.Done(), n.newBackfill()
 	relays := relay.NewServer(relay.ServerConfig{
 		Genesis: n.Genesis, Replica: n.replica, Health: n.Health, Submit: n.Submit, Allowed: n.RelayTo, Trusted: n.Trusted,
-		Emulator: n.Emulator, Log: n.Log, Metrics: n.daemon.Metrics,
+		Net: n.Net, Log: n.Log, Metrics: n.daemon.Metrics,
 	})
 	group.Go(func() error {
 		return n.daemon.Serve(ctx, daemon.Role{Name: api.RoleValidator, Node: n, Relay: relays, Backfill: n.backfill, NextNonce: n.nextNonce, Consent: n.consent})
@@ -201,7 +215,7 @@ func (n *node) run(ctx, stop context.Context, group *errgroup.Group) (err error)
 	_, key, _ := n.keys.seatIn(network.Committee)
 	n.mesh, err = peer.Start(peer.Config{
 		Network: network, Self: n.self, Key: key, Listen: n.PeerListen, Addresses: n.Peers, Desk: n.newDesk(),
-		Emulator: n.Emulator, Log: n.Log,
+		Net: n.Net, Log: n.Log,
 		Receive: func(from chain.Validator, message []byte) { <-linked; n.receive(from, message) },
 		Up:      func(to chain.Validator) { <-linked; n.forward.reconnected(to) },
 		Down:    func(from chain.Validator) { n.post(func() { n.core.Disconnected(from) }) },
@@ -234,12 +248,9 @@ func (n *node) now() consensus.Time {
 }
 
 // newSteadyClock returns a clock that runs on while the host is suspended, so that to the core a suspension is a pause like any other.
-func newSteadyClock(suspended func() time.Duration) func() time.Duration {
-	if suspended == nil {
-		suspended = suspend.Total
-	}
-	start := elapsed() + suspended()
-	return func() time.Duration { return elapsed() + suspended() - start }
+func newSteadyClock(host HostClock) func() time.Duration {
+	start := host.Elapsed() + host.Suspended()
+	return func() time.Duration { return host.Elapsed() + host.Suspended() - start }
 }
 
 var peerClasses = [...]peer.Class{

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/lab/netem"
 	"kestrel/internal/protocol/tree"
-	"kestrel/internal/transport/netem"
 )
 
 var (

@@ -5,8 +5,8 @@ import (
 	"strconv"
 	"time"
 
+	"kestrel/internal/lab/netem"
 	"kestrel/internal/protocol/tree"
-	"kestrel/internal/transport/netem"
 )
 
 // A wire is one link, with the server's side of the protocol.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/netem"
 	"kestrel/internal/protocol/tree"
-	"kestrel/internal/transport/netem"
 )
 
 const (

@@ -68,26 +68,6 @@ func TestSocketsKeepABurstsPacketsApart(t *testing.T) {
 	}
 }
 
-func TestAnEmulatedSocketDelaysAndDropsEachPacket(t *testing.T) {
-	delays, started := []time.Duration{200 * time.Millisecond, -1, 0}, time.Now()
-	listen := func(address netip.AddrPort) (Socket, error) {
-		inner, err := listenNative(address)
-		return Emulate(inner, func(int, int) (time.Time, bool) {
-			delay := delays[0]
-			delays = delays[1:]
-			return started.Add(delay), delay >= 0
-		}), err
-	}
-	socket, address, arrivals := serve(t, "127.0.0.1", listen)
-	socket.Write(Burst{To: address, Data: []byte("slowlostfast"), Size: 4})
-	for seen := map[string]bool{}; !seen["slow"] || !seen["fast"]; {
-		got := string((<-arrivals).data)
-		if seen[got] = true; got == "lost" || got == "slow" && time.Since(started) < 200*time.Millisecond {
-			t.Fatalf("%q arrived after %v", got, time.Since(started))
-		}
-	}
-}
-
 func TestASocketReachesANodeThatJoinedAfterItWasOpened(t *testing.T) {
 	sender, from, _ := serve(t, "127.0.0.1", listenNative)
 	_, to, arrivals := serve(t, "127.0.0.1", listenNative)

@@ -6,10 +6,7 @@
 // need no monitor. Waiting, deadlines and closing are still the net package's.
 package direct
 
-import (
-	"context"
-	"net"
-)
+import "net"
 
 // Listener returns a listener whose connections are direct.
 func Listener(inner net.Listener) net.Listener { return listener{inner} }
@@ -18,20 +15,6 @@ type listener struct{ net.Listener }
 
 func (l listener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return Conn(conn), nil
-}
-
-// Dial is a net.Dialer's DialContext, for a direct connection.
-func Dial(ctx context.Context, network, address string) (net.Conn, error) {
-	return DialWith(ctx, new(net.Dialer), network, address)
-}
-
-// DialWith is Dial with a dialer's settings.
-func DialWith(ctx context.Context, dialer *net.Dialer, network, address string) (net.Conn, error) {
-	conn, err := dialer.DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/transport"
 	"kestrel/internal/transport/direct"
 )
 
@@ -20,7 +21,7 @@ func pair(t *testing.T) (near, far net.Conn) {
 		t.Fatal(err)
 	}
 	defer inner.Close()
-	if near, err = direct.Dial(t.Context(), "tcp", inner.Addr().String()); err != nil {
+	if near, err = (transport.OS{}).Dialer(nil)(t.Context(), "tcp", inner.Addr().String()); err != nil {
 		t.Fatal(err)
 	}
 	if far, err = direct.Listener(inner).Accept(); err != nil {

@@ -7,8 +7,7 @@ import (
 	"time"
 
 	"kestrel/chain"
-	"kestrel/internal/transport/direct"
-	"kestrel/internal/transport/netem"
+	"kestrel/internal/transport"
 )
 
 const (
@@ -45,10 +44,10 @@ func (m *Mesh) keepCalling(ctx context.Context, v chain.Validator) {
 func (m *Mesh) call(ctx context.Context, id *identity, to chain.Validator) error {
 	dialling, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	if err := id.emulator.Handshake(dialling, netem.Validator(int(to)), dialRoundTrips); err != nil {
+	if err := id.net.Handshake(dialling, transport.ValidatorName(int(to)), dialRoundTrips); err != nil {
 		return err
 	}
-	conn, err := direct.Dial(dialling, "tcp", m.address(id, to))
+	conn, err := id.net.Dialer(nil)(dialling, "tcp", m.address(id, to))
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/node/epochsync"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/transport"
 )
 
 // A member is a mesh with the replica whose epochs it goes by.
@@ -128,7 +129,7 @@ func TestOnlyAKeyThatHasHadASeatIsToldTheAddresses(t *testing.T) {
 	informed.update(t)
 	ask := func(key chain.PrivateKey) chain.Epoch {
 		asker := network.NewNode(replica.Options{})
-		id, err := newIdentity(Config{Network: network.Network, Key: key})
+		id, err := newIdentity(Config{Net: transport.OS{}, Network: network.Network, Key: key})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -149,7 +150,7 @@ func TestOnlyAKeyThatHasHadASeatIsToldTheAddresses(t *testing.T) {
 func TestAKeyThatHasHadASeatSendsProofsOnOneConnectionAtATime(t *testing.T) {
 	network := chaintest.NewNetwork(2, 1, 1000)
 	desk := deskOf(network.NewNode(replica.Options{}))
-	id, err := newIdentity(Config{Network: network.Network, Key: network.ValidatorKeys[0]})
+	id, err := newIdentity(Config{Net: transport.OS{}, Network: network.Network, Key: network.ValidatorKeys[0]})
 	if err != nil {
 		t.Fatal(err)
 	}

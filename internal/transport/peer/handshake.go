@@ -15,9 +15,8 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/transport"
 	"kestrel/internal/transport/datagram"
-	"kestrel/internal/transport/direct"
-	"kestrel/internal/transport/netem"
 )
 
 // version changes whenever validators of two builds could misread each other.
@@ -41,10 +40,10 @@ type connection struct {
 
 // An identity proves to other validators who this one is, and checks who they are. There is one for each epoch.
 type identity struct {
-	network  *chain.Network
-	self     chain.Validator
-	emulator *netem.Emulator
-	tls      *tls.Config
+	network *chain.Network
+	self    chain.Validator
+	net     transport.Net
+	tls     *tls.Config
 	// seated says that the key is that of our seat. There is then a lease for each other validator.
 	seated   bool
 	leases   [chain.MaxValidators]*lease
@@ -60,7 +59,7 @@ func newIdentity(config Config) (*identity, error) {
 	if err != nil {
 		return nil, fmt.Errorf("making a TLS certificate: %w", err)
 	}
-	id := &identity{network: config.Network, self: config.Self, emulator: config.Emulator, replaced: make(chan struct{})}
+	id := &identity{network: config.Network, self: config.Self, net: config.Net, replaced: make(chan struct{})}
 	id.seated = config.Network.Key(config.Self) == config.Key.Public()
 	id.tls = &tls.Config{
 		MinVersion:   tls.VersionTLS13,
@@ -102,15 +101,15 @@ func (id *identity) validatorOf(state tls.ConnectionState) (chain.Validator, err
 func (id *identity) dial(ctx context.Context, address string, to chain.Validator, c purpose) (connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	if err := id.emulator.Handshake(ctx, netem.Validator(int(to)), 1); err != nil {
+	if err := id.net.Handshake(ctx, transport.ValidatorName(int(to)), 1); err != nil {
 		return connection{}, err
 	}
-	conn, err := knock(ctx, address, direct.Dial)
+	conn, err := knock(ctx, address, id.net.Dialer(nil))
 	if err != nil {
 		return connection{}, err
 	}
 	var reached connection
-	if err = id.emulator.Handshake(ctx, netem.Validator(int(to)), dialRoundTrips-1); err == nil {
+	if err = id.net.Handshake(ctx, transport.ValidatorName(int(to)), dialRoundTrips-1); err == nil {
 		reached, err = id.greet(ctx, tls.Client(conn, id.tls), c)
 	}
 	if err == nil && reached.peer != to {
@@ -155,7 +154,7 @@ func (id *identity) accept(ctx context.Context, conn net.Conn, desk Desk) (from 
 // named. With a mismatch, it still says who that is.
 func (id *identity) greet(ctx context.Context, conn *tls.Conn, c purpose) (result connection, err error) {
 	defer context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })()
-	ours := hello{version: version, chain: id.network.ID, purpose: c, emulated: id.emulator != nil}
+	ours := hello{version: version, chain: id.network.ID, purpose: c, emulated: id.net.Name() != ""}
 	data := ours.append(nil)
 	if _, err := conn.Write(data); err != nil {
 		return result, err
@@ -177,7 +176,7 @@ func (id *identity) greet(ctx context.Context, conn *tls.Conn, c purpose) (resul
 	}
 	copy(result.secret[:], secret)
 	result.purpose, result.socket = theirs.purpose, conn.NetConn()
-	result.stream, err = id.emulator.Wrap(interruptible{conn}, netem.Validator(int(result.peer)))
+	result.stream, err = id.net.Wrap(interruptible{conn}, transport.ValidatorName(int(result.peer)))
 	return result, err
 }
 

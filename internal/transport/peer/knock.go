@@ -4,17 +4,17 @@ import (
 	"context"
 	"net"
 	"time"
+
+	"kestrel/internal/transport"
 )
 
 // knockInterval is how long an attempt to connect goes unanswered before another joins it.
 const knockInterval = 150 * time.Millisecond
 
-type dialFunc func(ctx context.Context, network, address string) (net.Conn, error)
-
 // knock connects to an address, and returns the first answer to any of its attempts.
 // The kernel repeats a lost attempt only after one second and then two more,
 // which is how long a healed network would go unused.
-func knock(ctx context.Context, address string, dial dialFunc) (net.Conn, error) {
+func knock(ctx context.Context, address string, dial transport.DialFunc) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {

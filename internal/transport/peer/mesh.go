@@ -20,10 +20,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"kestrel/chain"
+	"kestrel/internal/transport"
 	"kestrel/internal/transport/datagram"
-	"kestrel/internal/transport/direct"
 	"kestrel/internal/transport/link"
-	"kestrel/internal/transport/netem"
 	"kestrel/internal/wait"
 )
 
@@ -51,9 +50,10 @@ type Config struct {
 	// Addresses has those of the genesis's validators, in its order. An address on the chain takes precedence.
 	Addresses []string
 	// Desk, if not nil, conducts the calls to and from the nodes that we have no link to.
-	Desk     Desk
-	Emulator *netem.Emulator
-	Log      *slog.Logger
+	Desk Desk
+	// Net is the operating system's if it is nil.
+	Net transport.Net
+	Log *slog.Logger
 	// Receive owns the message. It is called concurrently, also for one sender, whose two connections
 	// and datagrams each make one call at a time. It may block, which holds up that one alone, and Close.
 	Receive func(from chain.Validator, message []byte)
@@ -88,11 +88,8 @@ type Mesh struct {
 }
 
 // Start listens, and keeps dialling the validators with higher indexes until Close.
-func Start(config Config) (*Mesh, error) { return startWith(config, datagram.Listen) }
-
-type listenUDP func(address netip.AddrPort, nodes int) (datagram.Socket, error)
-
-func startWith(config Config, listen listenUDP) (*Mesh, error) {
+func Start(config Config) (*Mesh, error) {
+	config.Net = transport.OrOS(config.Net)
 	if founders := len(config.Network.Genesis.Validators); len(config.Addresses) != founders {
 		return nil, fmt.Errorf("%d peer addresses for %d validators", len(config.Addresses), founders)
 	}
@@ -100,14 +97,14 @@ func startWith(config Config, listen listenUDP) (*Mesh, error) {
 	if err != nil {
 		return nil, err
 	}
-	listener, err := net.Listen("tcp", config.Listen)
+	listener, err := config.Net.Listen(config.Listen)
 	if err != nil {
 		return nil, fmt.Errorf("listening for validators: %w", err)
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	m := &Mesh{config: config, running: ctx, stop: stop}
-	socket := m.openSocket(listen, addressOf(listener.Addr()))
+	socket := m.openSocket(addressOf(listener.Addr()))
 	m.datagrams = datagram.Start(socket, int(config.Self), chain.MaxValidators, func(from int, message []byte) {
 		config.Receive(chain.Validator(from), message)
 	})
@@ -115,7 +112,7 @@ func startWith(config Config, listen listenUDP) (*Mesh, error) {
 		m.remotes = append(m.remotes, &remote{config: &m.config, index: chain.Validator(i), path: m.datagrams.Path(i)})
 	}
 	m.adopt(identity)
-	m.group.Go(func() { m.accept(ctx, direct.Listener(listener)) })
+	m.group.Go(func() { m.accept(ctx, listener) })
 	m.group.Go(func() {
 		for wait.For(ctx, reviewInterval) {
 			for _, r := range m.remotes[:m.identity.Load().network.Size()] {
@@ -127,18 +124,11 @@ func startWith(config Config, listen listenUDP) (*Mesh, error) {
 }
 
 // openSocket never fails, because the mesh works without UDP.
-func (m *Mesh) openSocket(listen listenUDP, address netip.AddrPort) datagram.Socket {
-	socket, err := listen(address, m.config.Network.Size())
+func (m *Mesh) openSocket(address netip.AddrPort) datagram.Socket {
+	socket, err := m.config.Net.ListenUDP(address, m.config.Network.Size())
 	if err != nil {
 		m.config.Log.Warn("cannot listen for datagrams: using TCP alone", "error", err)
 		return datagram.NoSocket()
-	}
-	if emulator := m.config.Emulator; emulator != nil {
-		names := make([]string, chain.MaxValidators)
-		for i := range names {
-			names[i] = netem.Validator(i)
-		}
-		return datagram.Emulate(socket, func(peer, size int) (time.Time, bool) { return emulator.Datagram(names[peer], size) })
 	}
 	return socket
 }

@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/netem"
 	"kestrel/internal/lab/ports"
-	"kestrel/internal/transport/datagram"
+	"kestrel/internal/transport"
 	"kestrel/internal/transport/link"
-	"kestrel/internal/transport/netem"
 )
 
 const patience = 30 * time.Second
@@ -63,19 +63,15 @@ func addresses(t *testing.T) []string {
 	return free
 }
 
-func start(t *testing.T, self int, addresses []string, emulator *netem.Emulator) *node {
-	return startListening(t, self, addresses, emulator, datagram.Listen)
-}
-
-func startListening(t *testing.T, self int, addresses []string, emulator *netem.Emulator, listen listenUDP) *node {
+func start(t *testing.T, self int, addresses []string, on transport.Net) *node {
 	n := &node{inbox: make(chan []byte, 2000), downs: make(chan chain.Validator, 100), log: make(lines, 1)}
 	var err error
-	n.Mesh, err = startWith(Config{
+	n.Mesh, err = Start(Config{
 		Network: network(t, "test", 0, 1), Self: chain.Validator(self), Key: key(self), Listen: addresses[self],
-		Addresses: addresses, Emulator: emulator, Log: slog.New(slog.NewTextHandler(n.log, nil)),
+		Addresses: addresses, Net: on, Log: slog.New(slog.NewTextHandler(n.log, nil)),
 		Receive: func(_ chain.Validator, message []byte) { n.inbox <- message },
 		Down:    func(from chain.Validator) { n.downs <- from },
-	}, listen)
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -163,7 +159,7 @@ func TestACutIsNoticedAndHeals(t *testing.T) {
 	}
 	var nodes [2]*node
 	for i := range nodes {
-		emulator, err := netem.Open(path, netem.Validator(i))
+		emulator, err := netem.Open(transport.OS{}, path, netem.Validator(i))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -194,6 +190,7 @@ func TestOnlyThisChainsValidatorsLink(t *testing.T) {
 		"not a validator's": {Network: network(t, "test", 0, 7), Key: key(0)},
 		"is on chain":       {Network: network(t, "another", 0, 1), Key: key(0)},
 	} {
+		config.Net = transport.OS{}
 		stranger, err := newIdentity(config)
 		if err != nil {
 			t.Fatal(err)

@@ -19,7 +19,7 @@ import (
 
 	"github.com/coder/websocket"
 
-	"kestrel/internal/transport/direct"
+	"kestrel/internal/transport"
 )
 
 // Limits bound what the other end can cost us.
@@ -111,12 +111,12 @@ func (c Credentials) Authorize(header http.Header) http.Header {
 }
 
 // Dial connects to an http, https, ws or wss URL, and offers the subprotocols. The context only bounds the handshake.
-func Dial(ctx context.Context, url string, credentials Credentials, limits Limits, subprotocols ...string) (*Socket, error) {
+func Dial(ctx context.Context, dial transport.DialFunc, url string, credentials Credentials, limits Limits, subprotocols ...string) (*Socket, error) {
 	wire := &corkable{patience: limits.WritePatience}
-	transport := &http.Transport{
+	once := &http.Transport{
 		TLSClientConfig: credentials.TLS,
 		DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
-			conn, err := direct.Dial(ctx, network, address)
+			conn, err := dial(ctx, network, address)
 			if err != nil {
 				return nil, err
 			}
@@ -124,9 +124,9 @@ func Dial(ctx context.Context, url string, credentials Credentials, limits Limit
 			return wire, nil
 		},
 	}
-	defer transport.CloseIdleConnections()
+	defer once.CloseIdleConnections()
 	direct := &http.Client{
-		Transport:     transport,
+		Transport:     once,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	options := &websocket.DialOptions{HTTPClient: direct, HTTPHeader: credentials.Authorize(http.Header{}), Subprotocols: subprotocols}

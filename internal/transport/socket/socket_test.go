@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"kestrel/internal/transport"
 )
 
 var roomy = Limits{Message: 64 << 20, Backlog: 1 << 30, ReadPatience: time.Minute, WritePatience: time.Minute}
@@ -21,7 +23,7 @@ func pair(t *testing.T, limits Limits) (server, client *Socket) {
 		}
 	}))
 	t.Cleanup(web.Close)
-	client, err := Dial(t.Context(), web.URL, Credentials{TLS: web.Client().Transport.(*http.Transport).TLSClientConfig}, roomy)
+	client, err := Dial(t.Context(), transport.OS{}.Dialer(nil), web.URL, Credentials{TLS: web.Client().Transport.(*http.Transport).TLSClientConfig}, roomy)
 	if err != nil {
 		t.Fatal(err)
 	}

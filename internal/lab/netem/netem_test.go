@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"kestrel/internal/transport"
 )
 
 func must[T any](value T, err error) T {
@@ -23,7 +25,7 @@ func check(err error) {
 // crossing returns how long a byte takes from v0 to r4, while meanwhile runs.
 func crossing(path string, meanwhile func()) time.Duration {
 	near, far := net.Pipe()
-	sender, receiver := must(must(Open(path, "v0")).Wrap(near, "r4")), must(must(Open(path, "r4")).Wrap(far, "v0"))
+	sender, receiver := must(must(Open(transport.OS{}, path, "v0")).Wrap(near, "r4")), must(must(Open(transport.OS{}, path, "r4")).Wrap(far, "v0"))
 	start := time.Now()
 	go func() {
 		must(sender.Write([]byte{1}))
@@ -66,11 +68,11 @@ func TestClockShiftsAddUpAndHoldForNodesThatJoinLater(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "network")
 	control := must(Create(path, 2, 5, true))
 	synctest.Test(t, func(t *testing.T) {
-		running := must(Open(path, "v0"))
+		running := must(Open(transport.OS{}, path, "v0"))
 		check(control.ShiftClock([]string{"v0", "r4"}, 2*time.Minute))
 		check(control.ShiftClock([]string{"v0"}, -3*time.Minute))
 		for node, want := range map[*Emulator]time.Duration{
-			running: -time.Minute, must(Open(path, "r4")): 2 * time.Minute, must(Open(path, "v1")): 0, nil: 0,
+			running: -time.Minute, must(Open(transport.OS{}, path, "r4")): 2 * time.Minute, must(Open(transport.OS{}, path, "v1")): 0,
 		} {
 			if got := time.Until(node.WallClock()); got != want {
 				t.Errorf("the clock of %q is off by %s, want %s", node.Name(), got, want)
@@ -86,7 +88,7 @@ func TestUnknownNodesAreErrors(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "network")
 	must(Create(path, 2, 1, false))
 	for _, name := range []string{"", "v", "v2", "r1", "r-1", "x0"} {
-		if _, err := Open(path, name); err == nil {
+		if _, err := Open(transport.OS{}, path, name); err == nil {
 			t.Errorf("%q joined", name)
 		}
 	}
@@ -96,7 +98,7 @@ func TestDatagramsAreDelayedByDistanceAndLostAcrossACut(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "network")
 	control := must(Create(path, 2, 5, true))
 	synctest.Test(t, func(t *testing.T) {
-		sender := must(Open(path, "v0"))
+		sender := must(Open(transport.OS{}, path, "v0"))
 		check(control.Delay([]string{"v0"}, 80*time.Millisecond))
 		if due, ok := sender.Datagram("r4", 1200); !ok || time.Until(due) != 120*time.Millisecond {
 			t.Errorf("due in %s (%t), want 120ms", time.Until(due), ok)
@@ -105,8 +107,8 @@ func TestDatagramsAreDelayedByDistanceAndLostAcrossACut(t *testing.T) {
 		if _, ok := sender.Datagram("r4", 1200); ok {
 			t.Error("a datagram crossed a cut")
 		}
-		if due, ok := (*Emulator)(nil).Datagram("r4", 1200); !ok || time.Until(due) != 0 {
-			t.Errorf("on the real network it is due in %s (%t)", time.Until(due), ok)
+		if due, ok := sender.Datagram("", 1200); !ok || time.Until(due) != 0 {
+			t.Errorf("to a node without a name it is due in %s (%t)", time.Until(due), ok)
 		}
 	})
 }

@@ -12,9 +12,6 @@ import (
 // has vanished. It is for the port that clients use, which no other fault touches.
 // The kernel still completes TCP's handshake, but nothing is read, written or closed.
 func (e *Emulator) Listener(inner net.Listener) net.Listener {
-	if e == nil {
-		return inner
-	}
 	return &vanishingListener{Listener: inner, presence: newPresence(e.self)}
 }
 

@@ -3,26 +3,27 @@ package netem
 import (
 	"context"
 	"io"
+	"net/netip"
 	"time"
 
+	"kestrel/internal/transport"
+	"kestrel/internal/transport/datagram"
 	"kestrel/internal/wait"
 )
 
 // healPoll is how often a cut link looks whether it has healed.
 const healPoll = 10 * time.Millisecond
 
-// An Emulator is one node's view of an emulated network. A nil Emulator is the real network.
+// An Emulator is one node's view of an emulated network. It is a transport.Net on top of another.
 type Emulator struct {
+	transport.Net
 	table *table
 	name  string
 	self  *row
 }
 
-// Open joins the emulated network in the file. Without a path it returns nil.
-func Open(path, self string) (*Emulator, error) {
-	if path == "" {
-		return nil, nil
-	}
+// Open joins the emulated network in the file, and carries its traffic over inner.
+func Open(inner transport.Net, path, self string) (*Emulator, error) {
 	table, err := mapTable(path)
 	if err != nil {
 		return nil, err
@@ -31,30 +32,30 @@ func Open(path, self string) (*Emulator, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Emulator{table: table, name: self, self: row}, nil
+	return &Emulator{Net: inner, table: table, name: self, self: row}, nil
 }
 
-// Name returns this node's name, which is empty on the real network.
-func (e *Emulator) Name() string {
-	if e == nil {
-		return ""
-	}
-	return e.name
-}
+// Name returns this node's name.
+func (e *Emulator) Name() string { return e.name }
 
 // WallClock returns the time on this node's wall clock. The result has no monotonic reading.
 func (e *Emulator) WallClock() time.Time {
-	now := time.Now().Round(0)
-	if e == nil {
-		return now
+	return time.Now().Round(0).Add(time.Duration(e.self.clockOffset.Load()))
+}
+
+// ListenUDP opens a port whose packets cross the emulated network.
+func (e *Emulator) ListenUDP(address netip.AddrPort, validators int) (datagram.Socket, error) {
+	socket, err := e.Net.ListenUDP(address, validators)
+	if err != nil {
+		return nil, err
 	}
-	return now.Add(time.Duration(e.self.clockOffset.Load()))
+	return emulate(socket, func(peer, size int) (time.Time, bool) { return e.Datagram(Validator(peer), size) }), nil
 }
 
 // Handshake waits as long as a dial of so many round trips to the named node
 // would have taken, which across a cut in either direction is until it heals.
 func (e *Emulator) Handshake(ctx context.Context, remote string, roundTrips int) error {
-	if e == nil || remote == "" {
+	if remote == "" {
 		return nil
 	}
 	other, err := e.table.row(remote)
@@ -74,9 +75,9 @@ func (e *Emulator) Handshake(ctx context.Context, remote string, roundTrips int)
 // The sender calls it once for each packet and carries the time to the receiver, which
 // holds the packet until then. It never blocks, and is safe for concurrent use.
 //
-// With either name empty the packet is due at once. A packet to an unknown node is lost.
+// With an empty name the packet is due at once. A packet to an unknown node is lost.
 func (e *Emulator) Datagram(remote string, size int) (due time.Time, ok bool) {
-	if e == nil || remote == "" {
+	if remote == "" {
 		return time.Now(), true
 	}
 	other, err := e.table.row(remote)
@@ -89,10 +90,10 @@ func (e *Emulator) Datagram(remote string, size int) (due time.Time, ok bool) {
 }
 
 // Wrap puts the distance to the named node into a stream. Both ends must wrap
-// it, or neither: with either name empty it is returned as it is. The result
+// it, or neither: with an empty name it is returned as it is. The result
 // takes one reader and one writer at a time.
 func (e *Emulator) Wrap(stream io.ReadWriteCloser, remote string) (io.ReadWriteCloser, error) {
-	if e == nil || remote == "" {
+	if remote == "" {
 		return stream, nil
 	}
 	other, err := e.table.row(remote)

@@ -1,4 +1,4 @@
-package datagram
+package netem
 
 import (
 	"container/heap"
@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"kestrel/internal/transport/datagram"
 )
 
 const (
@@ -15,19 +17,19 @@ const (
 	maxHeld = 1 << 16
 )
 
-// A Schedule says when a packet of so many bytes, sent now, reaches a peer, or that it is lost.
-type Schedule func(peer, size int) (due time.Time, ok bool)
+// A schedule says when a packet of so many bytes, sent now, reaches a peer, or that it is lost.
+type schedule func(peer, size int) (due time.Time, ok bool)
 
-// Emulate puts an emulated network under a socket. Every node must do so, or none, and all must
+// emulate puts an emulated network under a socket. Every node must do so, or none, and all must
 // share one clock. The sender writes the due time before each packet, and the receiver holds the
 // packet until then, so that packets in flight outlive a sender that is killed.
-func Emulate(inner Socket, schedule Schedule) Socket {
+func emulate(inner datagram.Socket, schedule schedule) datagram.Socket {
 	return &emulated{Socket: inner, schedule: schedule, timer: time.NewTimer(0)}
 }
 
 type emulated struct {
-	Socket
-	schedule Schedule
+	datagram.Socket
+	schedule schedule
 	buffer   []byte
 
 	mutex sync.Mutex
@@ -36,7 +38,7 @@ type emulated struct {
 	timer *time.Timer // set for the first of held
 }
 
-func (e *emulated) Write(burst Burst) {
+func (e *emulated) Write(burst datagram.Burst) {
 	e.buffer = e.buffer[:0]
 	for packet := range slices.Chunk(burst.Data, burst.Size) {
 		if due, ok := e.schedule(burst.Peer, len(packet)); ok {
@@ -66,15 +68,15 @@ func (e *emulated) Serve(handle func([]byte, netip.AddrPort)) {
 	}
 }
 
-func (e *emulated) hold(datagram []byte, from netip.AddrPort) {
+func (e *emulated) hold(stamped []byte, from netip.AddrPort) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if len(datagram) < dueSize || len(datagram) > dueSize+MaxPacket || len(e.held) == maxHeld {
+	if len(stamped) < dueSize || len(stamped) > dueSize+datagram.MaxPacket || len(e.held) == maxHeld {
 		return
 	}
 	packet := sparePackets.Get().(*heldPacket)
-	packet.due, packet.order, packet.from = int64(binary.BigEndian.Uint64(datagram)), e.count, from
-	packet.size = copy(packet.buffer[:], datagram[dueSize:])
+	packet.due, packet.order, packet.from = int64(binary.BigEndian.Uint64(stamped)), e.count, from
+	packet.size = copy(packet.buffer[:], stamped[dueSize:])
 	e.count++
 	if heap.Push(&e.held, packet); e.held[0] == packet {
 		e.timer.Reset(packet.wait())
@@ -100,7 +102,7 @@ type heldPacket struct {
 	order  uint64 // of arrival, which breaks ties
 	from   netip.AddrPort
 	size   int
-	buffer [MaxPacket]byte
+	buffer [datagram.MaxPacket]byte
 }
 
 var sparePackets = sync.Pool{New: func() any { return new(heldPacket) }}

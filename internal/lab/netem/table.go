@@ -17,6 +17,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"kestrel/internal/transport"
 )
 
 // Regions is the number of regions. Validator i and read node i are in region i mod Regions.
@@ -34,7 +36,7 @@ var roundTripsMS = [Regions][Regions]int{
 func RoundTrip(a, b int) time.Duration { return time.Duration(roundTripsMS[a][b]) * time.Millisecond }
 
 // Validator returns the name of validator i.
-func Validator(i int) string { return "v" + strconv.Itoa(i) }
+func Validator(i int) string { return transport.ValidatorName(i) }
 
 // Reader returns the name of read node i.
 func Reader(i int) string { return "r" + strconv.Itoa(i) }

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"kestrel/internal/transport"
 )
 
 // A testNetwork has five validators, one in each region. Its time is synctest's.
@@ -28,7 +30,7 @@ func inNetwork(t *testing.T, test func(n *testNetwork)) {
 	synctest.Test(t, func(t *testing.T) { test(&testNetwork{control, t, path}) })
 }
 
-func (n *testNetwork) node(name string) *Emulator { return must(Open(n.path, name)) }
+func (n *testNetwork) node(name string) *Emulator { return must(Open(transport.OS{}, n.path, name)) }
 
 // A pipe is a one-way socket that, like a real one, has room for what is in flight.
 type pipe struct {
@@ -245,7 +247,7 @@ func TestMuteCutsOneWayAndVanishBoth(t *testing.T) {
 func TestAVanishedNodeTellsItsClientsNothing(t *testing.T) {
 	path, v0 := filepath.Join(t.TempDir(), "network"), []string{"v0"}
 	control := must(Create(path, 1, 0, false))
-	listener := must(Open(path, "v0")).Listener(must(net.Listen("tcp", "127.0.0.1:0")))
+	listener := must(Open(transport.OS{}, path, "v0")).Listener(must(net.Listen("tcp", "127.0.0.1:0")))
 	defer listener.Close()
 	dial := func() net.Conn {
 		conn := must(net.Dial("tcp", listener.Addr().String()))
