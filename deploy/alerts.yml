@@ -72,6 +72,36 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} does not answer."}
+      # Each validator judges every other. One that is cut off blames them all, so it takes
+      # most of those that are current. During a halt none is, and then any one's word counts.
+      - alert: KestrelValidatorUnhealthy
+        expr: |
+          count by (peer, address, state) (kestrel_peer_state{state!="healthy"} and on (instance) kestrel_rpc_ready == 1)
+            > scalar(count(kestrel_rpc_ready{job="kestrel-validator"} == 1)) / 2
+          or count by (peer, address, state) (kestrel_peer_state{state!="healthy"}) unless on () kestrel_rpc_ready{job="kestrel-validator"} == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "Validator {{ $labels.peer }} at {{ $labels.address }} is {{ $labels.state }}, according to {{ $value }} others."}
+      - alert: KestrelLinkBroken
+        expr: |
+          (kestrel_peer_up == 0 and on (instance) kestrel_rpc_ready == 1)
+          and on (peer) avg by (peer) (kestrel_peer_up) >= 0.5
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is out of touch with validator {{ $labels.peer }}, which most others can reach."}
+      - alert: KestrelReaderCutOff
+        expr: kestrel_relay_links == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has no link to any node. Its log says why each seed failed."}
+      - alert: KestrelProcessPaused
+        expr: increase(kestrel_paused_seconds_total[10m]) > 2
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has been standing still. Its host may be short of CPU or memory."}
+      - alert: KestrelDiskHung
+        expr: kestrel_disk_latest_sync_seconds > 10
+        labels: {severity: page}
+        annotations: {summary: "A sync on {{ $labels.instance }} has taken over 10 s. It cannot vote meanwhile."}
       - alert: KestrelNodeStale
         expr: avg_over_time(kestrel_rpc_ready[5m]) < 0.9
         for: 5m

@@ -298,3 +298,81 @@ tests:
           - exp_labels: {severity: page, instance: v1}
             exp_annotations: {summary: "v1 has restarted, and may not vote until it hears from 3 more validators. Its log names them."}
       - {eval_time: 5m, alertname: KestrelRejoinBlocked}
+
+  - name: a muted validator is named, and those that it blames are not
+    interval: 15s
+    input_series:
+      - {series: 'kestrel_rpc_ready{job="kestrel-validator", instance="v0"}', values: 1x40}
+      - {series: 'kestrel_rpc_ready{job="kestrel-validator", instance="v1"}', values: 1x40}
+      - {series: 'kestrel_rpc_ready{job="kestrel-validator", instance="v2"}', values: 0x40}
+      - {series: 'kestrel_peer_state{instance="v0", peer="2", address="v2:7500", state="silent"}', values: 1x40}
+      - {series: 'kestrel_peer_state{instance="v1", peer="2", address="v2:7500", state="silent"}', values: 1x40}
+      - {series: 'kestrel_peer_state{instance="v2", peer="0", address="v0:7500", state="deaf"}', values: 1x40}
+      - {series: 'kestrel_peer_state{instance="v0", peer="1", address="v1:7500", state="healthy"}', values: 1x40}
+      - {series: 'kestrel_peer_up{instance="v0", peer="2"}', values: 0x40}
+      - {series: 'kestrel_peer_up{instance="v1", peer="2"}', values: 0x40}
+      - {series: 'kestrel_peer_up{instance="v2", peer="0"}', values: 0x40}
+      - {series: 'kestrel_peer_up{instance="v1", peer="0"}', values: 1x40}
+    alert_rule_test:
+      - {eval_time: 45s, alertname: KestrelValidatorUnhealthy}
+      - {eval_time: 6m, alertname: KestrelLinkBroken}
+      - eval_time: 2m
+        alertname: KestrelValidatorUnhealthy
+        exp_alerts:
+          - exp_labels: {severity: ticket, peer: "2", address: "v2:7500", state: silent}
+            exp_annotations: {summary: "Validator 2 at v2:7500 is silent, according to 2 others."}
+
+  - name: during a halt, one validator's word names another
+    interval: 15s
+    input_series:
+      - {series: 'kestrel_rpc_ready{job="kestrel-validator", instance="v0"}', values: 0x10}
+      - {series: 'kestrel_peer_state{instance="v0", peer="1", address="v1:7500", state="frozen"}', values: 1x10}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: KestrelValidatorUnhealthy
+        exp_alerts:
+          - exp_labels: {severity: ticket, peer: "1", address: "v1:7500", state: frozen}
+            exp_annotations: {summary: "Validator 1 at v1:7500 is frozen, according to 1 others."}
+
+  - name: one broken link is not blamed on a validator
+    interval: 15s
+    input_series:
+      - {series: 'kestrel_rpc_ready{job="kestrel-validator", instance="v0"}', values: 1x40}
+      - {series: 'kestrel_rpc_ready{job="kestrel-validator", instance="v1"}', values: 1x40}
+      - {series: 'kestrel_rpc_ready{job="kestrel-validator", instance="v2"}', values: 1x40}
+      - {series: 'kestrel_peer_state{instance="v0", peer="2", address="v2:7500", state="silent"}', values: 1x40}
+      - {series: 'kestrel_peer_up{instance="v0", peer="2"}', values: 0x40}
+      - {series: 'kestrel_peer_up{instance="v1", peer="2"}', values: 1x40}
+    alert_rule_test:
+      - {eval_time: 6m, alertname: KestrelValidatorUnhealthy}
+      - eval_time: 6m
+        alertname: KestrelLinkBroken
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: v0, peer: "2"}
+            exp_annotations: {summary: "v0 is out of touch with validator 2, which most others can reach."}
+
+  - name: a read node without links, a paused process and a hung disk
+    interval: 15s
+    input_series:
+      - {series: 'kestrel_relay_links{instance="r0"}', values: 3 0 3x6 0x10}
+      - {series: 'kestrel_paused_seconds_total{instance="v0"}', values: 0x3 1x4 9x10}
+      - {series: 'kestrel_disk_latest_sync_seconds{instance="v0"}', values: 0.002 3 0.002x6 5+15x10}
+    alert_rule_test:
+      - {eval_time: 1m45s, alertname: KestrelReaderCutOff}
+      - {eval_time: 1m45s, alertname: KestrelProcessPaused}
+      - {eval_time: 15s, alertname: KestrelDiskHung}
+      - eval_time: 4m
+        alertname: KestrelReaderCutOff
+        exp_alerts:
+          - exp_labels: {severity: page, instance: r0}
+            exp_annotations: {summary: "r0 has no link to any node. Its log says why each seed failed."}
+      - eval_time: 4m
+        alertname: KestrelProcessPaused
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: v0}
+            exp_annotations: {summary: "v0 has been standing still. Its host may be short of CPU or memory."}
+      - eval_time: 4m
+        alertname: KestrelDiskHung
+        exp_alerts:
+          - exp_labels: {severity: page, instance: v0}
+            exp_annotations: {summary: "A sync on v0 has taken over 10 s. It cannot vote meanwhile."}

@@ -17,6 +17,7 @@ import (
 	"kestrel/internal/lab/netem"
 	"kestrel/internal/node/access"
 	"kestrel/internal/node/daemon"
+	"kestrel/internal/node/monitor"
 	"kestrel/internal/node/priority"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/genesis"
@@ -99,11 +100,7 @@ func (f *nodeFlags) access() (rpc.Access, error) {
 }
 
 func (f *nodeFlags) logger() *slog.Logger {
-	options := &slog.HandlerOptions{Level: f.LogLevel}
-	if f.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
-	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
+	return monitor.NewLogger(os.Stderr, f.LogFormat == "json", f.LogLevel)
 }
 
 func (f *nodeFlags) secure() bool { return f.TLSCert != "" || f.TLSKey != "" }

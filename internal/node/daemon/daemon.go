@@ -134,6 +134,8 @@ type Role struct {
 	Relay *relay.Server
 	// Backfill is nil unless the node has sub-blocks. It serves the archives that may follow the node.
 	Backfill *backfill.Backfill
+	// Explain returns attributes for a line in the log that says that the node is not current.
+	Explain func() []any
 	// SubBlocks, NextNonce and Consent are optional, as in rpc.Config.
 	SubBlocks func(context.Context, api.BlockParams) (api.Block, error)
 	NextNonce func(context.Context, chain.Address) uint64
@@ -153,6 +155,8 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { d.reportFork(ctx); return nil })
 	group.Go(func() error { d.reportEpochs(ctx); return nil })
+	progress := newProgress(s.Log, role.Explain, d.Metrics)
+	group.Go(func() error { d.reportProgress(ctx, progress, role.Node); return nil })
 	group.Go(func() error { timed.run(ctx); return nil })
 	group.Go(func() error {
 		return rpc.Serve(ctx, s.Listener, rpc.Config{

@@ -61,7 +61,7 @@ func Run(ctx context.Context, config Config) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return follower.Run(ctx) })
-	role := daemon.Role{Name: api.RoleReader, Node: node, Relay: follower.Server(), SubBlocks: node.subBlocks}
+	role := daemon.Role{Name: api.RoleReader, Node: node, Relay: follower.Server(), SubBlocks: node.subBlocks, Explain: follower.Explain}
 	if config.Archive {
 		role.Backfill = backfill.New(backfill.Config{
 			Store: d.Store, Replica: d.Replica.Reader, Seeds: config.Seeds, Credentials: node.credentials, Net: config.Net, Log: config.Log,

@@ -81,6 +81,7 @@ type Follower struct {
 	caughtUp atomic.Bool
 	saving   atomic.Bool
 	yielding yielding
+	contacts *contacts
 
 	// The rest belongs to the goroutine of Run.
 	node      *tree.Node
@@ -102,6 +103,7 @@ func NewFollower(config FollowerConfig) *Follower {
 			chain: config.Genesis.Network.ID, advertise: config.Advertise, net: transport.OrOS(config.Net),
 			credentials: socket.Credentials{TLS: config.TLS, Token: config.Token}, seeds: config.Seeds, trusted: config.Trusted,
 		},
+		contacts:   newContacts(config.Seeds),
 		outOfOrder: direct.OutOfOrder,
 		events:     make(chan event, eventQueue),
 		calls:      make(chan func()),
@@ -126,7 +128,7 @@ func NewFollower(config FollowerConfig) *Follower {
 	if config.Metrics != nil {
 		config.Metrics.MustRegister(f.moves, f.lies, f.stripings, f.falseOutcomes, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "kestrel_relay_depth", Help: "Hops from the root of this node's tree.",
-		}, func() float64 { return float64(len(f.server.outlook.Load().Path) - 1) }))
+		}, func() float64 { return float64(len(f.server.outlook.Load().Path) - 1) }), contactMetrics{f})
 	}
 	return f
 }
@@ -249,6 +251,7 @@ func (f *Follower) perform(ctx context.Context, now time.Duration, action tree.A
 		to.send(unfollow{}.encode())
 	case tree.Close:
 		f.config.Log.Debug("closing a link", "url", action.URL, "reason", action.Reason)
+		f.contacts.dropped(to, action.Reason)
 		delete(f.uplinks, to.id)
 		f.group.Go(func() { to.drain(ctx) })
 	}

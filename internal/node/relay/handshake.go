@@ -126,10 +126,9 @@ func (d *dialler) connect(ctx context.Context, address string, header http.Heade
 		return nil, nil, delayed
 	case response.StatusCode == http.StatusServiceUnavailable:
 		urls := slices.DeleteFunc(response.Header.Values(headerReferral), func(url string) bool { return CheckURL(url) != nil })
-		return nil, urls[:min(len(urls), maxReferrals)], err
+		return nil, urls[:min(len(urls), maxReferrals)], refusal(response)
 	default:
-		text, _ := io.ReadAll(io.LimitReader(response.Body, 200)) // only for the log
-		return nil, nil, mismatch{fmt.Errorf("%s: %q", response.Status, strings.TrimSpace(string(text)))}
+		return nil, nil, mismatch{refusal(response)}
 	}
 	if delayed != nil {
 		_ = socket.CloseNow()
@@ -137,6 +136,11 @@ func (d *dialler) connect(ctx context.Context, address string, header http.Heade
 	}
 	opened, err := open(socket, d.net, remote, limits)
 	return opened, nil, err
+}
+
+func refusal(response *http.Response) error {
+	text, _ := io.ReadAll(io.LimitReader(response.Body, 200)) // only for the log
+	return fmt.Errorf("%s: %q", response.Status, strings.TrimSpace(string(text)))
 }
 
 // checkRequest says why the dialling node could never follow this one.

@@ -20,6 +20,7 @@ func (f *Follower) handle(e event) {
 	switch message := e.message.(type) {
 	case connected:
 		f.node.Connected(from.id)
+		f.contacts.opened(from)
 	case closed:
 		if refusal, ok := errors.AsType[rejected](message.err); ok {
 			err = refusal.error
@@ -112,6 +113,7 @@ func (f *Follower) closed(from *uplink, err error) {
 		f.complaint = text
 		f.config.Log.Warn("cannot follow a node", "url", from.url, "error", text)
 	}
+	f.contacts.ended(from, text)
 	f.node.Closed(f.server.now(), from.id)
 	from.cancel()
 	delete(f.uplinks, from.id)
@@ -120,6 +122,7 @@ func (f *Follower) closed(from *uplink, err error) {
 func (f *Follower) lied(from *uplink, err error) {
 	f.config.Log.Warn("a neighbour sent false data", "url", from.url, "error", err)
 	f.lies.Inc()
+	f.contacts.ended(from, "it sent false data")
 	f.node.Lied(f.server.now(), from.id)
 	from.cancel() // A liar's answers are not worth waiting for.
 }

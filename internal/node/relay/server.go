@@ -57,8 +57,9 @@ type Server struct {
 	catchUp   *rate.Limiter
 	forgeries *forgeries
 	frames    frameCache
-	ignored   rate.Sometimes // keeps strangers from filling the log
-	sent      *prometheus.CounterVec
+	// These keep strangers from filling the log.
+	ignored, turnedAway rate.Sometimes
+	sent                *prometheus.CounterVec
 	// outlook is what a read node's Follower last published. A validator has none.
 	outlook atomic.Pointer[outlook]
 	// unexecuted is the child of the head that a read node is executing, or has found false.
@@ -88,7 +89,7 @@ func newServer(config ServerConfig, capacity tree.Capacity, catchUp rate.Limit) 
 	s := &Server{
 		config: config, id: tree.ID(rand.Uint64()), seats: tree.Seats{Capacity: capacity}, started: time.Now(), suspended: suspend.Total,
 		catchUp: rate.NewLimiter(catchUp, catchUpBurst), forgeries: newForgeries(), sessions: map[*session]struct{}{},
-		ignored: rate.Sometimes{Interval: time.Minute},
+		ignored: rate.Sometimes{Interval: time.Minute}, turnedAway: rate.Sometimes{Interval: time.Minute},
 		sent: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "kestrel_relay_sent_bytes_total", Help: "Bytes of the chain sent to followers.",
 		}, []string{"kind"}),
@@ -100,6 +101,8 @@ func newServer(config ServerConfig, capacity tree.Capacity, catchUp rate.Limit) 
 	}
 	return s
 }
+
+const outsideRelayTo = "this address is outside the node's relay-to"
 
 // ServeHTTP serves one read node until its link ends.
 func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
@@ -116,9 +119,16 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	session.charge = func(p *chain.Payment) *api.Error { return rpc.ChargeSend(request.Context(), p) }
 	known, _ := strconv.ParseUint(request.Header.Get(headerEpoch), 10, 32) // Without it, the follower gets every proof.
 	session.knownEpoch = chain.Epoch(known)
-	if !s.allows(request.RemoteAddr) || !s.enter(session) {
+	if allowed := s.allows(request.RemoteAddr); !allowed || !s.enter(session) {
+		why := "this node has no room for another link"
+		if !allowed {
+			why = outsideRelayTo
+			s.turnedAway.Do(func() {
+				s.config.Log.Info("turned away a read node that is outside --relay-to, and referred it to others", "from", request.RemoteAddr)
+			})
+		}
 		w.Header()[headerReferral] = s.referrals()
-		http.Error(w, "this node has no room for another link", http.StatusServiceUnavailable)
+		http.Error(w, why, http.StatusServiceUnavailable)
 		return
 	}
 	defer s.leave(session)
@@ -148,7 +158,7 @@ func (s *Server) OnlyFollowers(handler http.Handler) http.Handler {
 		if s.allows(request.RemoteAddr) {
 			handler.ServeHTTP(w, request)
 		} else {
-			http.Error(w, "this address is outside the node's relay-to", http.StatusForbidden)
+			http.Error(w, outsideRelayTo, http.StatusForbidden)
 		}
 	})
 }

@@ -44,7 +44,7 @@ func (d *disk) syncLoop(ctx context.Context) error {
 		}
 		ticket := consensus.Ticket(d.ticket.Load())
 		if ticket != synced {
-			if err := d.node.store.Sync(); err != nil {
+			if err := d.node.syncs.time(d.node.store.Sync); err != nil {
 				return fmt.Errorf("stopping, because a sync failed: %w", err)
 			}
 		}

@@ -2,14 +2,21 @@ package validator
 
 import (
 	"strconv"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"kestrel/chain"
+	"kestrel/internal/protocol/membership"
 	"kestrel/internal/transport/peer"
 )
 
 var (
+	peerStateMetric  = peerMetric("state", "1, with a validator's address and what this one makes of it: healthy, or what is wrong.", "address", "state")
+	peerUp           = peerMetric("up", "1 if a validator and this one hear each other, or else 0.")
+	peerSilence      = peerMetric("silence_seconds", "Time since a validator's last heartbeat, or since this one started.")
+	peerLosses       = peerMetric("losses_total", "Times that this validator has lost touch with another.")
+	peerReach        = peerMetric("reach_seconds", "How long a validator says that it takes to sync its disk and hear back from a majority.")
+	peerBacklog      = peerMetric("backlog_seconds", "How long a validator says that its waiting work will take.")
 	peerRoundTrip    = peerMetric("round_trip_seconds", "The recent round trip to a validator, queues included.")
 	peerMinRoundTrip = peerMetric("min_round_trip_seconds", "The round trip to a validator without any queue.")
 	peerLoss         = peerMetric("loss_ratio", "The share of the datagrams to a validator that were lost lately.")
@@ -23,37 +30,54 @@ func peerMetric(name, help string, labels ...string) *prometheus.Desc {
 	return prometheus.NewDesc("kestrel_peer_"+name, help, append([]string{"peer"}, labels...), nil)
 }
 
-// peerMetrics is a prometheus.Collector of the path to each other validator.
+// peerMetrics is a prometheus.Collector of each other validator, and the path to it.
+// What can be measured only while the two are in touch is left out while they are not.
 type peerMetrics struct {
-	mesh   *peer.Mesh
-	self   chain.Validator
-	epochs interface{ Network() *chain.Network }
+	mesh  *peer.Mesh
+	watch *peerWatch
 }
 
-func (m peerMetrics) Describe(out chan<- *prometheus.Desc) { prometheus.DescribeByCollect(m, out) }
+// Describe describes nothing, since the series come and go.
+func (peerMetrics) Describe(chan<- *prometheus.Desc) {}
 
 func (m peerMetrics) Collect(out chan<- prometheus.Metric) {
-	for _, other := range m.epochs.Network().Voters() {
-		if other != m.self {
-			m.collect(out, other)
-		}
+	for _, p := range m.watch.latest().peers {
+		m.collect(out, &p)
 	}
 }
 
-func (m peerMetrics) collect(out chan<- prometheus.Metric, other chain.Validator) {
-	label, stats, datagrams := strconv.Itoa(int(other)), m.mesh.Stats(other), 0.0
-	if stats.Datagrams {
-		datagrams = 1
+func (m peerMetrics) collect(out chan<- prometheus.Metric, p *peerSample) {
+	emit := func(kind prometheus.ValueType, metric *prometheus.Desc, value float64, labels ...string) {
+		out <- prometheus.MustNewConstMetric(metric, kind, value, append([]string{strconv.Itoa(int(p.Validator))}, labels...)...)
 	}
-	for metric, value := range map[*prometheus.Desc]float64{
-		peerRoundTrip: stats.RoundTrip.Seconds(), peerMinRoundTrip: stats.MinRoundTrip.Seconds(),
-		peerLoss: stats.Loss, peerQueued: float64(stats.QueuedBytes), peerDatagrams: datagrams,
-	} {
-		out <- prometheus.MustNewConstMetric(metric, prometheus.GaugeValue, value, label)
-	}
-	tcp, udp := m.mesh.Traffic(other)
+	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
+	stats := m.mesh.Stats(p.Validator)
+	emit(gauge, peerStateMetric, 1, strings.ToValidUTF8(p.address, "?"), peerStates[p.state].label)
+	emit(gauge, peerUp, oneIf(p.Live))
+	emit(gauge, peerSilence, p.Silence.Seconds())
+	emit(gauge, peerQueued, float64(stats.QueuedBytes))
+	emit(gauge, peerDatagrams, oneIf(stats.Datagrams))
+	emit(counter, peerLosses, float64(p.losses))
+	tcp, udp := m.mesh.Traffic(p.Validator)
 	for transport, traffic := range map[string]peer.Traffic{"tcp": tcp, "udp": udp} {
-		out <- prometheus.MustNewConstMetric(peerSent, prometheus.CounterValue, float64(traffic.Sent), label, transport)
-		out <- prometheus.MustNewConstMetric(peerReceived, prometheus.CounterValue, float64(traffic.Received), label, transport)
+		emit(counter, peerSent, float64(traffic.Sent), transport)
+		emit(counter, peerReceived, float64(traffic.Received), transport)
 	}
+	if !p.Live {
+		return
+	}
+	emit(gauge, peerRoundTrip, stats.RoundTrip.Seconds())
+	emit(gauge, peerMinRoundTrip, stats.MinRoundTrip.Seconds())
+	emit(gauge, peerLoss, stats.Loss)
+	emit(gauge, peerBacklog, p.Backlog.Seconds())
+	if p.Reach != membership.Unreachable {
+		emit(gauge, peerReach, p.Reach.Seconds())
+	}
+}
+
+func oneIf(condition bool) float64 {
+	if condition {
+		return 1
+	}
+	return 0
 }

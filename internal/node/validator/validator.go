@@ -102,6 +102,8 @@ type node struct {
 	door     *door
 	forward  *forwarder
 	backfill *backfill.Backfill
+	peers    peerWatch
+	syncs    syncTimer
 
 	mu       sync.RWMutex
 	view     consensus.View
@@ -186,7 +188,10 @@ func (n *node) serve(stop context.Context) error {
 		Net: n.Net, Log: n.Log, Metrics: n.daemon.Metrics,
 	})
 	group.Go(func() error {
-		return n.daemon.Serve(ctx, daemon.Role{Name: api.RoleValidator, Node: n, Relay: relays, Backfill: n.backfill, NextNonce: n.nextNonce, Consent: n.consent})
+		return n.daemon.Serve(ctx, daemon.Role{
+			Name: api.RoleValidator, Node: n, Relay: relays, Backfill: n.backfill, NextNonce: n.nextNonce, Consent: n.consent,
+			Explain: func() []any { return []any{"round", n.currentView().Term.Round()} },
+		})
 	})
 	group.Go(func() error {
 		defer cancel()
@@ -235,6 +240,7 @@ func (n *node) run(ctx, stop context.Context, group *errgroup.Group) (err error)
 	group.Go(func() error { n.forward.run(ctx); return nil })
 	group.Go(func() error { n.backfill.Run(ctx); return nil })
 	group.Go(func() error { n.serveOperator(ctx); return nil })
+	group.Go(func() error { n.watch(ctx); return nil })
 	group.Go(func() error { return n.followSeat(ctx, network) })
 	disk := newDisk(n)
 	group.Go(func() error { return disk.syncLoop(ctx) })
@@ -330,11 +336,11 @@ func (n *node) Health() rpc.Health {
 			health.WaitingFor = append(health.WaitingFor, int(v))
 		}
 	case view.Peers+1 < network.Quorum():
-		health.Reason = fmt.Sprintf("in touch with only %d of %d validators", view.Peers+1, network.Members())
+		health.Reason = fmt.Sprintf("in touch with only %d of %d validators, and the chain needs %d%s", view.Peers+1, network.Members(), network.Quorum(), n.peers.latest().faults)
 	case !view.Voting:
 		health.Reason = "catching up"
 	default:
-		health.Reason = "the next partial block, or its lock, is overdue"
+		health.Reason = n.peers.latest().overdue
 	}
 	return health
 }

@@ -226,12 +226,9 @@ func (c *Core) onStatus(from chain.Validator, s *status, arrived time.Duration) 
 	}
 	c.roster.peers[from].status = *s
 	c.fetcher.HearStatus(from, s.locked, s.load.Backlog)
-	if silence > membership.SilenceLimit && silence < arrived {
-		c.Log.Info("heard from a validator again", "peer", from, "after", silence.Round(time.Millisecond))
-		if silence > membership.EchoLimit || !c.linksAreFull() {
-			c.gossip.news = true // it cannot count on us before it has our echo
-			c.roster.peers[from].absentAt = arrived
-		}
+	if silence > membership.SilenceLimit && silence < arrived && (silence > membership.EchoLimit || !c.linksAreFull()) {
+		c.gossip.news = true // it cannot count on us before it has our echo
+		c.roster.peers[from].absentAt = arrived
 	}
 	// Chain time is the same everywhere, so it tells how late our lane is in that one direction.
 	due := time.Unix(0, int64(s.Clock.Chain-c.roster.peers[from].Distance()/2))

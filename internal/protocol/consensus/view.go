@@ -105,6 +105,27 @@ func (c *Core) View() View {
 	return view
 }
 
+// A PeerView is what a core has last heard from one validator. It is for the log and the metrics.
+type PeerView struct {
+	Validator    chain.Validator
+	Live, Voting bool
+	// Silence is the time since its last heartbeat. Reach and Backlog are by its own word.
+	Silence, RoundTrip, Reach, Backlog time.Duration
+}
+
+// Peers returns an entry for every seat. Our own has only Voting, Reach and Backlog.
+func (c *Core) Peers() []PeerView {
+	views := make([]PeerView, len(c.roster.peers))
+	for v, p := range c.roster.others() {
+		views[v] = PeerView{v, p.Live, p.trust == diskRejoined, c.now.Steady - p.HeardAt, 0, p.Reach, p.load.Backlog}
+		if p.Measured() {
+			views[v].RoundTrip = p.RoundTrip()
+		}
+	}
+	views[c.Self] = PeerView{Validator: c.Self, Voting: c.caughtUp(), Reach: c.roster.Reach, Backlog: c.loads.own.Backlog}
+	return views
+}
+
 // lockDate returns when the locked partial block was due. Its proposer's clock may be
 // ahead of ours, so the answer is never later than when we locked it.
 func (c *Core) lockDate() time.Duration { return min(c.steadyAt(c.locked().Due()), c.lockedAt) }

@@ -1,8 +1,10 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"time"
 
@@ -34,11 +36,19 @@ func (m *Mesh) keepCalling(ctx context.Context, v chain.Validator) {
 		case <-ctx.Done():
 		}
 		if id = m.identity.Load(); id.network.Has(v) && (v != id.self || !id.seated) && (!m.Connected(v) || m.config.Desk.Urgent()) {
-			if err := m.call(ctx, id, v); err != nil && !unreachable(err) {
-				m.config.Log.Debug("a call to a validator failed", "peer", v, "error", err)
+			if err := m.call(ctx, id, v); !m.Connected(v) {
+				m.remotes[v].unreached.Store(&err)
 			}
 		}
 	}
+}
+
+// ErrNoAnswer means that a validator's host accepted a connection, and its process did not answer.
+var ErrNoAnswer = errors.New("it accepts connections, but does not answer")
+
+// Unreached returns why the last call to a validator failed, if there has been no link to it since.
+func (m *Mesh) Unreached(v chain.Validator) error {
+	return *cmp.Or(m.remotes[v].unreached.Load(), new(error))
 }
 
 func (m *Mesh) call(ctx context.Context, id *identity, to chain.Validator) error {
@@ -47,7 +57,7 @@ func (m *Mesh) call(ctx context.Context, id *identity, to chain.Validator) error
 	if err := id.net.Handshake(dialling, transport.ValidatorName(int(to)), dialRoundTrips); err != nil {
 		return err
 	}
-	conn, err := id.net.Dialer(nil)(dialling, "tcp", m.address(id, to))
+	conn, err := id.net.Dialer(nil)(dialling, "tcp", m.Address(id.network, to))
 	if err != nil {
 		return err
 	}
@@ -55,7 +65,9 @@ func (m *Mesh) call(ctx context.Context, id *identity, to chain.Validator) error
 	config := id.tls.Clone()
 	config.NextProtos = []string{callProtocol}
 	secure := tls.Client(conn, config)
-	if err := secure.HandshakeContext(dialling); err != nil {
+	if err := secure.HandshakeContext(dialling); errors.Is(err, context.DeadlineExceeded) {
+		return ErrNoAnswer
+	} else if err != nil {
 		return err
 	}
 	key, _ := keyOf(secure.ConnectionState())

@@ -98,9 +98,9 @@ func (m *Mesh) tend(r *remote) {
 	}
 }
 
-// address prefers what the chain says to the configuration.
-func (m *Mesh) address(id *identity, v chain.Validator) string {
-	if address := id.network.Seats[v].Address; address != "" {
+// Address returns where one of a network's validators listens. It prefers what the chain says to the configuration.
+func (m *Mesh) Address(network *chain.Network, v chain.Validator) string {
+	if address := network.Seats[v].Address; address != "" {
 		return address
 	}
 	return m.config.Addresses[v]

@@ -171,7 +171,7 @@ func (m *Mesh) keepDialling(ctx context.Context, r *remote, purpose purpose) {
 	for ctx.Err() == nil {
 		// Both purposes dial side by side, because a validator that returns needs history at once.
 		if id := m.identity.Load(); id.leases[r.index] != nil {
-			conn, err := id.dial(ctx, m.address(id, r.index), r.index, purpose)
+			conn, err := id.dial(ctx, m.Address(id.network, r.index), r.index, purpose)
 			if err == nil {
 				if complaint = ""; m.serve(id, conn) {
 					continue

@@ -35,6 +35,7 @@ type remote struct {
 	porch          porch
 	path           *datagram.Path
 	sent, received atomic.Uint64 // bytes, over TCP
+	unreached      atomic.Pointer[error]
 
 	// Only review touches these.
 	blockedReviews int
@@ -124,6 +125,7 @@ func (r *remote) serve(ctx context.Context, conn connection, group *sync.WaitGro
 func (r *remote) serveLive(ctx context.Context, conn connection, current *link.Link, group *sync.WaitGroup) {
 	limitUnsent(conn.socket)
 	turn := r.live.replace(current)
+	r.unreached.Store(nil)
 	r.live.serving.Lock()
 	defer r.live.serving.Unlock()
 	var address netip.AddrPort
