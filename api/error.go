@@ -33,6 +33,8 @@ const (
 	CodeNonceTooLow
 	CodeNonceTooHigh
 	CodeInsufficientFunds
+
+	CodeZeroPayee
 )
 
 // Something is wrong with the act that a payment carries.
@@ -105,6 +107,7 @@ var Kinds = map[Code]Kind{
 	CodeNonceTooLow:          {"nonce_too_low", RetryNever},
 	CodeNonceTooHigh:         {"nonce_too_high", RetryLater},
 	CodeInsufficientFunds:    {"insufficient_funds", RetryLater},
+	CodeZeroPayee:            {"zero_payee", RetryNever},
 	CodeActUnauthorized:      {"act_unauthorized", RetryNever},
 	CodeActVersionUsed:       {"act_version_used", RetryNever},
 	CodeActTooEarly:          {"act_too_early", RetryLater},

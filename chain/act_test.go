@@ -110,7 +110,7 @@ func TestAnActTakesEffectOnce(t *testing.T) {
 func TestAnIssuerStaysWithinItsCap(t *testing.T) {
 	c := newCouncil(t, 1)
 	issue := func(version uint64, amount Amount, keys ...PrivateKey) *Act {
-		return c.act(version, &Issue{Issuer: c.address(), Amount: amount}, keys...)
+		return c.act(version, &Issue{Issuer: c.address(), To: Address{1}, Amount: amount}, keys...)
 	}
 	redeem := func(version uint64, amount Amount) *Act {
 		return c.act(version, &Redeem{Issuer: c.address(), Amount: amount}, c.issuer)

@@ -110,6 +110,7 @@ func (c *Issue) Read(d *Decoder) {
 	c.Amount, c.Reference = Amount(d.Uint64()), readReference(d, int(d.Uint8()))
 	d.Fill(c.Salt[:])
 	d.Require(c.Amount > 0, "an issue of nothing")
+	d.Require(CheckPayee(c.To, c.Amount) == nil, "an issue to the zero address")
 }
 
 func (c *Issue) apply(g *Governance, _ Place) error {

@@ -13,6 +13,18 @@ import (
 // people see it with the mixed-case checksum of EIP-55.
 type Address [20]byte
 
+// ErrZeroPayee is the error about money that is sent to the zero address.
+var ErrZeroPayee = fmt.Errorf("%w: the payee is the zero address, which nobody owns, so the money would be lost", ErrMalformed)
+
+// CheckPayee refuses to send money to the zero address. That is what an address is when a program has forgotten
+// to set it, and in receipts it stands for no account. Sending nothing there is allowed: Ethereum wallets do, to use up a nonce.
+func CheckPayee(payee Address, amount Amount) error {
+	if payee == (Address{}) && amount > 0 {
+		return ErrZeroPayee
+	}
+	return nil
+}
+
 // String returns the address with its checksum.
 func (a Address) String() string {
 	digits := hex.AppendEncode(nil, a[:])

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"regexp"
@@ -59,7 +60,7 @@ func ParseRequest(uri string) (Request, error) {
 	if r.String() != uri || r.Amount == 0 || r.Salt.Reserved() {
 		return Request{}, errNoRequest
 	}
-	if err := CheckReference(r.Reference); err != nil {
+	if err := cmp.Or(CheckPayee(r.Payee, r.Amount), CheckReference(r.Reference)); err != nil {
 		return Request{}, err
 	}
 	return r, nil

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"net/url"
 	"strings"
@@ -16,7 +17,7 @@ func (s *sample) requests() (requests []Request) {
 		requests = append(requests, Request{ChainID: s.network.ID, Payee: r.Payee, Amount: r.Amount, Reference: r.Reference, Expiry: r.Expiry, Salt: r.Salt})
 	}
 	return append(requests,
-		Request{ChainID: s.network.ID, Amount: 1, Salt: Salt{3: 1}},
+		Request{ChainID: s.network.ID, Payee: Address{19: 1}, Amount: 1, Salt: Salt{3: 1}},
 		Request{ChainID: s.network.ID, Payee: s.payer.Public().Address(), Amount: math.MaxUint64, Reference: strings.Repeat("!'()*+%/", 8), Expiry: math.MaxUint32, Salt: Salt{0: 0xff}},
 	)
 }
@@ -33,6 +34,7 @@ func (s *sample) invalidRequests() (uris []string) {
 		{"=1800000010", "=01800000010"}, {"=1800000010", "=4294967296"},
 		{"salt=0xf0", "salt=0xF0"}, {"salt=0xf0", "salt=0x"}, {"salt=0x", "salt="},
 		{s.requests()[1].Salt.String(), Salt{4: 0xff}.String()},
+		{fmt.Sprintf("%#x", s.requests()[1].Payee[:]), Address{}.String()},
 	} {
 		uris = append(uris, strings.Replace(valid, change[0], change[1], 1))
 	}

@@ -103,6 +103,9 @@ func parseTransfer(chain Hash, raw []byte) (*Transfer, Purchase, error) {
 	if err != nil {
 		return nil, Purchase{}, err
 	}
+	if err := CheckPayee(Address(*tx.To()), amount); err != nil {
+		return nil, Purchase{}, err
+	}
 	transfer := &Transfer{Hash: Hash(crypto.Keccak256Hash(raw)), Nonce: tx.Nonce(), Raw: slices.Clone(raw)}
 	return transfer, Purchase{Payee: Address(*tx.To()), Amount: amount, Expiry: Never}, nil
 }

@@ -50,7 +50,7 @@ func (f *fixture) passTime(node int, by time.Duration) {
 // wantFullLifetime checks that a new purchase has its default lifetime from the given slot, rounded up.
 func (f *fixture) wantFullLifetime(now chain.Slot) {
 	f.t.Helper()
-	purchase, err := f.Prepare(client.Order{Amount: 1})
+	purchase, err := f.Prepare(client.Order{Payee: chain.Address{1}, Amount: 1})
 	must(f.t, err)
 	if left := purchase.Expiry.Time().Sub(now.Start()); left < chain.DefaultLifetime || left > chain.DefaultLifetime+2*time.Second {
 		f.t.Fatalf("the purchase has %v to live", left)
@@ -106,7 +106,7 @@ func TestAPurchaseThatExpiredDuringAnUnnoticedSleepEndsAndSetsTheClock(t *testin
 	f := start(t, 1)
 	f.passTime(0, 0)
 	f.connectDevice()
-	purchase, err := f.Prepare(client.Order{Payer: f.Address(0), Amount: 1})
+	purchase, err := f.Prepare(client.Order{Payer: f.Address(0), Payee: chain.Address{1}, Amount: 1})
 	must(t, err)
 	f.passTime(0, time.Hour)
 	_, err = f.pay(purchase, chain.Final)
@@ -118,7 +118,7 @@ func TestARefusalAsTooFarOffSetsTheClock(t *testing.T) {
 	f := start(t, 1)
 	f.passTime(0, 0)
 	f.connectDevice()
-	purchase, err := f.Prepare(client.Order{Payer: f.Address(0), Amount: 1})
+	purchase, err := f.Prepare(client.Order{Payer: f.Address(0), Payee: chain.Address{1}, Amount: 1})
 	must(t, err)
 	f.passTime(0, 5*time.Second)
 	var refused sync.Once

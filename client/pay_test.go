@@ -224,7 +224,7 @@ func TestAWalletWithAWrongClockUsesTheChains(t *testing.T) {
 	late, err := client.Connect(f.ctx, client.Config{URLs: f.URLs()})
 	must(t, err)
 	defer late.Close()
-	purchase, err := late.Prepare(client.Order{Amount: 1})
+	purchase, err := late.Prepare(client.Order{Payee: chain.Address{1}, Amount: 1})
 	must(t, err)
 	equal(t, purchase.Expiry.Allows(f.Slot), true)
 }

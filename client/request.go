@@ -79,7 +79,7 @@ func (c *Client) checkRequest(request chain.Request) error {
 	if request.Salt.Reserved() {
 		return errors.New("a request's salt must not begin with four zero bytes")
 	}
-	return chain.CheckReference(request.Reference)
+	return cmp.Or(chain.CheckPayee(request.Payee, request.Amount), chain.CheckReference(request.Reference))
 }
 
 // ErrRequestExpired means that nobody paid a request and nobody can any more, so the shop may make

@@ -212,7 +212,7 @@ func (m *model) execute(r wire.Receipt, slot uint64) wire.Receipt {
 	_, used := m.settled[r.ID]
 	reason := cmp.Or(m.cannotPay(r.Payer, r.Amount, r.Seq), m.cannotReceive(r.Payee, r.Amount, r.Seq))
 	switch funds := m.balanceAt(r.Payer, r.Seq); {
-	case r.Amount == 0 || !allows(r.Expiry, slot):
+	case r.Amount == 0 || r.Payee == wire.ZeroAddress || !allows(r.Expiry, slot):
 		r.Outcome = "void"
 	case used:
 		r.Outcome = "duplicate"

@@ -105,7 +105,7 @@ func (s shopper) passOn(ctx context.Context, from wire.Key, p wire.Purchase, dep
 
 // cheat sends a payment with one bit changed after signing, or one that is signed but not valid.
 func (s shopper) cheat(key wire.Key, p wire.Purchase) {
-	kind := s.dice.IntN(6)
+	kind := s.dice.IntN(7)
 	switch kind {
 	case 0:
 		p.Amount = 0
@@ -113,6 +113,8 @@ func (s shopper) cheat(key wire.Key, p wire.Purchase) {
 		p.Expiry -= 30
 	case 2:
 		p.Expiry += 600
+	case 6:
+		p.Payee = wire.ZeroAddress
 	}
 	signed, _ := s.sign(key, p)
 	payment := []byte(signed)

@@ -104,6 +104,7 @@ func (d *decoder) act(chain Bytes) Act {
 	case Issue:
 		a.Issuer, a.Payee, a.Amount, a.Reference = d.take(20), d.take(20), d.number(8), string(d.take(int(d.number(1))))
 		a.Salt = d.take(8)
+		d.failed = d.failed || a.Payee == ZeroAddress
 	case Redeem:
 		a.Issuer, a.Amount, a.Reference = d.take(20), d.number(8), string(d.take(int(d.number(1))))
 		a.Salt = d.take(8)

@@ -36,6 +36,9 @@ const (
 // Bytes holds raw bytes, and is hexadecimal in JSON. It is a string so that it can be a map's key.
 type Bytes string
 
+// ZeroAddress is nobody's, and cannot be paid.
+var ZeroAddress = zeros(20)
+
 func (b Bytes) String() string { return "0x" + hex.EncodeToString([]byte(b)) }
 
 // MarshalText implements encoding.TextMarshaler.

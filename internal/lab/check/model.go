@@ -92,6 +92,8 @@ func (m *model) number(address chain.Address) account {
 // decide returns what a payment must do at a place. For an act, it also notes the state that follows.
 func (m *model) decide(p *payment, at chain.Place, settled bool) (outcome chain.Outcome, reason chain.Reason) {
 	switch {
+	case p.act == nil && p.amount > 0 && m.addresses[p.payee] == chain.Address{}:
+		return chain.Void, 0
 	case p.transfer && (!m.exists[p.payer] || p.nonce != m.nonces[p.payer]):
 		return chain.Void, 0
 	case !p.transfer && (p.amount == 0 && p.act == nil || !p.expiry.Allows(at.Slot)):

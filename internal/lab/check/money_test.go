@@ -29,6 +29,14 @@ func issue(amount chain.Amount, version uint64, key chain.PrivateKey) func(chain
 }
 
 var moneyPlants = []plant{
+	{name: "payment to the zero address paid", promise: SoundLedger, rule: "an outcome differs from the model's", also: Verdicts, inChain: func(r *run) {
+		r.spoil(true, func(sub *chain.SubBlock) {
+			lost := sub.Payments[ordinary].Purchase
+			lost.Payee = chain.Address{}
+			sub.Payments = []chain.Payment{lost.Sign(sub.Chain, sub.Lane, 0, r.payers[1])}
+		})
+		r.misexecute(0, chain.Paid)
+	}},
 	{name: "issue repeated", promise: AtMostOnce, rule: "two acts took effect on one version", also: SoundLedger, inChain: func(r *run) {
 		r.acts(issue(4, 0, r.payers[1]), issue(4, 0, r.payers[1]))
 		r.misexecute(2, chain.Paid)

@@ -79,7 +79,7 @@ func timeOf(seq uint64) time.Time { return runStart.Add(time.Duration(seq) * cha
 
 func (r *run) pay(seq uint64, lane chain.Validator, amount chain.Amount) chain.Payment {
 	purchase := chain.Purchase{
-		Payee: chain.Address{19: byte(seq % 7)}, Amount: amount, Reference: fmt.Sprint(seq),
+		Payee: chain.Address{0: 1, 19: byte(seq % 7)}, Amount: amount, Reference: fmt.Sprint(seq),
 		Expiry: chain.ExpiryAt(timeOf(seq).Add(2 * time.Second)),
 	}
 	return purchase.Sign(r.network.ID, lane, seq<<16+uint64(amount), r.payers[seq%runPayers])

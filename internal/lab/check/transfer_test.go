@@ -20,7 +20,7 @@ func (r *run) transfers(change func(*chain.Payment), nonces ...uint64) {
 		funding.Payee = chain.Address(crypto.PubkeyToAddress(ethereumKey.PublicKey))
 		sub.Payments = []chain.Payment{funding.Sign(sub.Chain, sub.Lane, 0, r.payers[1])}
 		for _, nonce := range nonces {
-			terms := &types.LegacyTx{Nonce: nonce, To: &common.Address{}, Value: chain.Amount(2).Wei(), Gas: chain.TransferGas}
+			terms := &types.LegacyTx{Nonce: nonce, To: &common.Address{7}, Value: chain.Amount(2).Wei(), Gas: chain.TransferGas}
 			raw := must(types.MustSignNewTx(ethereumKey, chain.EthereumSigner(sub.Chain), terms).MarshalBinary())
 			payment := must(chain.NewTransfer(sub.Chain, sub.Lane, raw))
 			if change != nil {

@@ -63,7 +63,7 @@ func trackOne(ctx context.Context, wallet *client.Client) (revocations int, err 
 	if _, err := wallet.Time(ctx); err != nil {
 		return 0, err
 	}
-	purchase, err := wallet.Prepare(client.Order{Payer: key.Public().Address(), Amount: 1, Lifetime: 55 * time.Second})
+	purchase, err := wallet.Prepare(client.Order{Payer: key.Public().Address(), Payee: chain.Address{1}, Amount: 1, Lifetime: 55 * time.Second})
 	if err != nil {
 		return 0, err
 	}

@@ -32,7 +32,7 @@ func newJam(t *testing.T, clients Clients, jsonSends bool) *jam {
 	cluster.Run()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
-	j, filler := &jam{ctx: ctx}, chain.Purchase{Amount: 777, Expiry: chain.ExpiryAt(time.Now().Add(time.Minute))}
+	j, filler := &jam{ctx: ctx}, chain.Purchase{Payee: chain.Address{1}, Amount: 777, Expiry: chain.ExpiryAt(time.Now().Add(time.Minute))}
 	cluster.Nodes[0].Intercept(func(p *chain.Payment, _ func(api.Acceptance, *api.Error)) {
 		if p.Amount == 1 && p.Payee != j.keys.key(1).Public().Address() { // Hostile payments go to account 1.
 			j.arrived.Add(1)

@@ -14,7 +14,7 @@ func TestTheFastEncodersAgreeWithTheLibrary(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		id, acceptance, asOf := rapid.Make[chain.ID]().Draw(t, "id"), rapid.Make[api.Acceptance]().Draw(t, "acceptance"), rapid.Make[api.AsOf]().Draw(t, "as of")
 		receipt := rapid.MakeCustom[api.Receipt](rapid.MakeConfig{Types: map[reflect.Type]*rapid.Generator[any]{
-			reflect.TypeFor[*chain.Act](): rapid.SampledFrom([]*chain.Act{nil, {Version: 7, Change: &chain.Issue{Amount: 1}}}).AsAny(),
+			reflect.TypeFor[*chain.Act](): rapid.SampledFrom([]*chain.Act{nil, {Version: 7, Change: &chain.Issue{To: chain.Address{1}, Amount: 1}}}).AsAny(),
 		}}).Draw(t, "receipt")
 		receipt.Index, receipt.Reference = 0, rapid.StringMatching(`[ -~]{0,64}|[ -~é注🍰\x{feff}]{0,16}`).Draw(t, "reference")
 		slot := chain.Slot(rapid.Uint32().Draw(t, "slot"))

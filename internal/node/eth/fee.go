@@ -62,6 +62,9 @@ func (s *Service) estimateGas(ctx context.Context, args arguments) (any, error) 
 		return nil, err
 	}
 	amount, err := chain.AmountOfWei((*big.Int)(&call.Value))
+	if err == nil {
+		err = chain.CheckPayee(chain.Address(*call.To), amount)
+	}
 	if err != nil || call.From == nil {
 		return hexutil.Uint64(chain.TransferGas), err
 	}

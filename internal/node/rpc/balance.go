@@ -10,7 +10,7 @@ import (
 	"kestrel/internal/state/replica"
 )
 
-// balanceParams tells a missing account from the zero address, which can hold money.
+// balanceParams tells a missing account from the zero address.
 type balanceParams struct {
 	api.BalanceParams
 	Account *chain.Address `json:"account"`

@@ -79,6 +79,8 @@ func CheckPayment(network *chain.Network, payment *chain.Payment) *api.Error {
 	case payment.Act != nil: // Most move no money.
 	case payment.Amount == 0:
 		return api.Refusef(api.CodeZeroAmount, "the amount is zero")
+	case chain.CheckPayee(payment.Payee, payment.Amount) != nil: // A transfer or an issue like this does not even decode.
+		return api.Refusef(api.CodeZeroPayee, "%v", chain.ErrZeroPayee)
 	}
 	return nil
 }

@@ -28,6 +28,8 @@ func TestBadPaymentsAreRefusedBeforeTheLane(t *testing.T) {
 	submitted := f.countSubmissions()
 	good := f.sign(f.Purchase(0, 1, 1)).Append(nil)
 	otherChain := f.Purchase(0, 1, 1).Sign(chain.Hash{1}, 0, 1, f.AccountKeys[0])
+	toNobody := f.Purchase(0, 1, 1)
+	toNobody.Payee = chain.Address{}
 	otherLane := f.Purchase(0, 1, 1).Sign(f.Genesis.Network.ID, rpctest.Lanes, 1, f.AccountKeys[0])
 	for _, c := range []struct {
 		payment any
@@ -40,6 +42,7 @@ func TestBadPaymentsAreRefusedBeforeTheLane(t *testing.T) {
 		{chain.Bytes(otherChain.Append(nil)), api.CodeWrongChain},
 		{chain.Bytes(otherLane.Append(nil)), api.CodeNoSuchLane},
 		{chain.Bytes(f.sign(f.Purchase(0, 1, 0)).Append(nil)), api.CodeZeroAmount},
+		{chain.Bytes(f.sign(toNobody).Append(nil)), api.CodeZeroPayee},
 		{chain.Bytes(f.sign(f.Purchase(0, 1, f.Genesis.Network.Supply+1)).Append(nil)), api.CodeOverflow},
 	} {
 		wantError(t, f.conn.Call(t.Context(), api.MethodSend, map[string]any{"payment": c.payment}, nil), c.code, api.ScopeSend)

@@ -45,6 +45,9 @@ func Build(terms chain.Genesis, accounts []chain.Account) (*Genesis, error) {
 		if account.Nonce != 0 {
 			return nil, fmt.Errorf("opening account %s has a nonce", account.Address)
 		}
+		if err := chain.CheckPayee(account.Address, account.Balance); err != nil {
+			return nil, fmt.Errorf("an opening balance: %w", err)
+		}
 		rows = ledger.AppendRow(rows, account.Address, account.Balance)
 	}
 	return assemble(terms, rows)

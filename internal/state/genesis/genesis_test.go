@@ -37,9 +37,10 @@ func TestGenesisSurvivesTheDiskAndNoticesAChange(t *testing.T) {
 
 func TestBuildRejects(t *testing.T) {
 	for name, accounts := range map[string][]chain.Account{
-		"a repeat":    {{Balance: 1}, {Balance: 2}},
-		"an overflow": {{Balance: 1 << 63}, {Address: chain.Address{1}, Balance: 1 << 63}},
-		"a nonce":     {{Nonce: 1}},
+		"a repeat":         {{Address: chain.Address{1}, Balance: 1}, {Address: chain.Address{1}, Balance: 2}},
+		"the zero address": {{Balance: 1}},
+		"an overflow":      {{Address: chain.Address{2}, Balance: 1 << 63}, {Address: chain.Address{1}, Balance: 1 << 63}},
+		"a nonce":          {{Address: chain.Address{1}, Nonce: 1}},
 	} {
 		if _, err := genesis.Build(chain.Genesis{Name: "test", Validators: validators}, accounts); err == nil {
 			t.Errorf("%s was accepted", name)

@@ -97,6 +97,9 @@ func (y *Layer) child(committee *chain.Committee, slot chain.Slot, payments int)
 }
 
 func (l *Ledger) execute(layer *Layer, r *chain.Receipt, parties Parties, index uint16) (outcome chain.Outcome, reason chain.Reason) {
+	if r.Act == nil && chain.CheckPayee(r.Payee, r.Amount) != nil {
+		return chain.Void, 0
+	}
 	if r.Transfer != nil {
 		return l.executeTransfer(layer, r, parties, index)
 	}

@@ -47,6 +47,10 @@ func TestExecute(t *testing.T) {
 		r.Outcome = want
 		return r
 	}
+	transfer := func(r chain.Receipt) chain.Receipt {
+		r.Transfer = new(chain.Transfer)
+		return r
+	}
 	const paid, declined, duplicate, void = chain.Paid, chain.Declined, chain.Duplicate, chain.Void
 	for _, c := range []struct {
 		name     string
@@ -64,6 +68,7 @@ func TestExecute(t *testing.T) {
 		{"a repeat", []chain.Receipt{pay(1, 2, 30, paid), pay(1, 2, 30, duplicate)}, []chain.Amount{70, 130}},
 		{"a decline uses up the id", []chain.Receipt{pay(1, 2, 150, declined), pay(2, 1, 99, paid), pay(1, 2, 150, duplicate)}, []chain.Amount{199, 1}},
 		{"a zero amount", []chain.Receipt{pay(1, 3, 0, void), pay(1, 3, 0, void)}, []chain.Amount{100, 100}},
+		{"the zero address", []chain.Receipt{pay(1, 0, 30, void), transfer(pay(1, 0, 30, void)), transfer(pay(1, 0, 0, paid))}, []chain.Amount{100, 100}},
 		{"the edges of a lifetime", []chain.Receipt{expiring(1000, void), expiring(1001, paid), expiring(1060, paid), expiring(1061, void)}, []chain.Amount{98, 102}},
 	} {
 		t.Run(c.name, func(t *testing.T) {

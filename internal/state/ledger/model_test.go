@@ -30,7 +30,7 @@ func (m *model) find(address chain.Address) int {
 }
 
 func (m *model) execute(r *chain.Receipt, index int) chain.Outcome {
-	if r.Amount == 0 || !r.Expiry.Allows(m.slot) {
+	if r.Amount == 0 || r.Payee == (chain.Address{}) || !r.Expiry.Allows(m.slot) {
 		return chain.Void
 	}
 	if slices.ContainsFunc(m.settled, func(s ledger.Settlement) bool { return s.ID == r.ID }) {
@@ -87,7 +87,7 @@ func (w *twins) execute(t *rapid.T) {
 	receipts := make([]chain.Receipt, rapid.IntRange(0, 30).Draw(t, "payments"))
 	for i := range receipts {
 		w.sent = append(w.sent, payment(
-			rapid.IntRange(1, someAccounts).Draw(t, "payer"), rapid.IntRange(1, someAccounts).Draw(t, "payee"),
+			rapid.IntRange(1, someAccounts).Draw(t, "payer"), rapid.IntRange(0, someAccounts).Draw(t, "payee"),
 			chain.Amount(rapid.IntRange(0, 120).Draw(t, "amount")), chain.Expiry(m.slot/2)+chain.Expiry(rapid.IntRange(0, 62).Draw(t, "life")),
 		))
 		if receipts[i] = w.sent[len(w.sent)-1]; rapid.IntRange(0, 3).Draw(t, "fresh") == 0 {

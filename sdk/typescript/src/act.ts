@@ -5,7 +5,7 @@ import type { Act, Amount, Execution, Hex } from "./api.js";
 import { Tag, bytes20, bytes32, fromHex, hash, join, millionths, toBigInt, toHex, u32, u64, u8 } from "./bytes.js";
 import { MalformedError } from "./errors.js";
 import { parseAddress } from "./money.js";
-import { encodeReference, idOf } from "./purchase.js";
+import { checkPayee, encodeReference, idOf } from "./purchase.js";
 import { type Signer, addressOf } from "./signer.js";
 
 const KIND_ACT = 3;
@@ -45,7 +45,7 @@ export function moneySubject(issuer: Hex): string {
 export async function signMoney(key: Signer, order: MoneyOrder, frame: ActFrame): Promise<Act> {
   const [{ kind, amount, to, reference = "" }, issuer] = [order, addressOf(key.publicKey)];
   if (!CODES[kind] || amount === "0") throw new MalformedError("want an issue or a redemption of more than nothing");
-  const payee = kind === "issue" ? bytes20(parseAddress(to ?? issuer)) : new Uint8Array();
+  const payee = kind === "issue" ? bytes20(checkPayee(parseAddress(to ?? issuer))) : new Uint8Array();
   const salt = frame.salt === undefined ? randomBytes(SALT_SIZE) : fromHex(frame.salt, SALT_SIZE);
   const change = join(u8(CODES[kind]), bytes20(issuer), payee, millionths(amount), encodeReference(reference, 0), salt);
   const unsigned = join(bytes32(frame.chainId), u64(frame.version), u32(frame.deadline), change);

@@ -44,6 +44,14 @@ export function randomSalt(): Hex {
   return isReserved(salt) ? randomSalt() : salt;
 }
 
+/** Returns the address, unless it is the zero address, which the chain does not let anybody pay. */
+export function checkPayee(payee: Hex): Hex {
+  if (/^0x0+$/.test(payee)) {
+    throw new MalformedError("the payee is the zero address, which nobody owns, so the money would be lost");
+  }
+  return payee;
+}
+
 /** Encodes every field but the payer, and so checks each. */
 export function encodeTerms({ payee, amount, expiry, salt, reference, refunds }: Omit<Terms, "payer">): Uint8Array {
   const fixed = join(bytes20(payee), millionths(amount), u32(expiry), bytes8(salt));

@@ -3,7 +3,7 @@
 import type { Amount, Execution, Hex, PaymentRequest, Purchase } from "./api.js";
 import { bytes32 } from "./bytes.js";
 import { MalformedError } from "./errors.js";
-import { encodeTerms, isReserved, purchaseId } from "./purchase.js";
+import { checkPayee, encodeTerms, isReserved, purchaseId } from "./purchase.js";
 
 const URI = /^kestrel:(\w+)\?amount=(\d+)&reference=([^&]*)&expiry=(\d+)&salt=(\w+)&chain=(\w+)$/;
 
@@ -11,6 +11,7 @@ export function checkRequest(request: PaymentRequest): void {
   bytes32(request.chain_id);
   encodeTerms(request);
   if (request.amount === "0") throw new MalformedError("an amount is above zero");
+  checkPayee(request.payee);
   if (isReserved(request.salt)) throw new MalformedError("a request's salt must not begin with four zero bytes");
 }
 

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { signMoney } from "../src/act.js";
 import * as sdk from "../src/index.js";
 import { type Script, as_of, connect, finalBlock, settled } from "./scripted.js";
 import { payer, vectors } from "./vectors.js";
@@ -16,6 +17,13 @@ test("a request has one spelling", () => {
     for (let length = 0; length < uri.length; length++) refused.push(uri.slice(0, length));
   }
   for (const uri of refused) assert.throws(() => sdk.parseRequest(uri), sdk.MalformedError, uri);
+});
+
+test("nothing that pays the zero address is made", async () => {
+  const payee = `0x${"0".repeat(40)}` as const;
+  assert.throws(() => sdk.formatRequest({ ...request, payee }), /zero address/);
+  const frame = { chainId: request.chain_id, version: 0, deadline: request.expiry };
+  await assert.rejects(signMoney(payer, { kind: "issue", amount: "1", to: payee }, frame), /zero address/);
 });
 
 test("a URI with any character changed is refused, or is exactly another request", () => {
