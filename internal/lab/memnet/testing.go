@@ -1,0 +1,58 @@
+package memnet
+
+import (
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// Test is synctest.Test for a test of nodes, which it runs in parallel with others.
+//
+// The virtual clock starts at the next midnight, UTC, and not in 2000: chain time must be after
+// the chain's first slot, and the client's uptime after the start of the process.
+// When the test has cleaned up, the clock runs on until timeouts have ended what was left.
+// A goroutine that is still there then has leaked, and fails the test.
+func Test(t *testing.T, test func(t *testing.T)) {
+	t.Helper()
+	t.Parallel()
+	const day = 24 * time.Hour
+	midnight := time.Now().Truncate(day).Add(day)
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(midnight))
+		t.Cleanup(func() { time.Sleep(2 * time.Minute) })
+		test(t)
+	})
+}
+
+// Run is t.Run for a subtest under Test. A test that is itself under Test can have no subtests.
+func Run(t *testing.T, name string, test func(t *testing.T)) {
+	t.Helper()
+	t.Run(name, func(t *testing.T) { Test(t, test) })
+}
+
+// Listener listens on a new port.
+func (n *Net) Listener() net.Listener {
+	listener, err := n.Listen("127.0.0.1:0")
+	if err != nil {
+		panic(err)
+	}
+	return listener
+}
+
+// UnstartedServer is httptest.NewUnstartedServer on this network.
+func (n *Net) UnstartedServer(handler http.Handler) *httptest.Server {
+	return &httptest.Server{Listener: n.Listener(), Config: &http.Server{Handler: handler}}
+}
+
+// Server is httptest.NewServer on this network. Reach it with Client, and not with the server's own.
+func (n *Net) Server(handler http.Handler) *httptest.Server {
+	server := n.UnstartedServer(handler)
+	server.Start()
+	return server
+}
+
+// Client returns the HTTP client for this network. It reuses connections, as http.DefaultClient does.
+func (n *Net) Client() *http.Client { return n.client }
