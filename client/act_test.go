@@ -9,6 +9,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/lab/memnet"
 )
 
 // refuseActs has every lane refuse whatever it is sent.
@@ -31,45 +32,49 @@ func (f *fixture) startIssuing() (sign func() *chain.Act) {
 }
 
 func TestEachOfTwoEqualIssuesLearnsItsOwnFate(t *testing.T) {
-	f := start(t, 1)
-	sign, node := f.startIssuing(), f.Nodes[0]
-	winner, loser := sign(), sign()
-	if winner.Digest() == loser.Digest() {
-		t.Fatal("two issues are one act")
-	}
-	node.FinalizeActs(winner, loser)
-	node.FinalizeActs(sign())
-	overCap := sign()
-	node.FinalizeActs(overCap)
-	node.FinalizeActs(sign())
-	f.refuseActs(api.CodeActVersionUsed)
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 1)
+		sign, node := f.startIssuing(), f.Nodes[0]
+		winner, loser := sign(), sign()
+		if winner.Digest() == loser.Digest() {
+			t.Fatal("two issues are one act")
+		}
+		node.FinalizeActs(winner, loser)
+		node.FinalizeActs(sign())
+		overCap := sign()
+		node.FinalizeActs(overCap)
+		node.FinalizeActs(sign())
+		f.refuseActs(api.CodeActVersionUsed)
 
-	_, err := f.Submit(f.ctx, winner)
-	equal(t, errors.Is(err, chain.ErrActRepeated) && !client.SafeToDraftAfresh(err), true)
-	_, err = f.Submit(f.ctx, loser)
-	equal(t, errors.Is(err, chain.ErrActSuperseded) && client.SafeToDraftAfresh(err), true)
-	_, err = f.Submit(f.ctx, overCap)
-	decline, declined := errors.AsType[*client.DeclinedError](err)
-	equal(t, declined && decline.Receipt.Reason == chain.OverCap && client.SafeToDraftAfresh(err), true)
+		_, err := f.Submit(f.ctx, winner)
+		equal(t, errors.Is(err, chain.ErrActRepeated) && !client.SafeToDraftAfresh(err), true)
+		_, err = f.Submit(f.ctx, loser)
+		equal(t, errors.Is(err, chain.ErrActSuperseded) && client.SafeToDraftAfresh(err), true)
+		_, err = f.Submit(f.ctx, overCap)
+		decline, declined := errors.AsType[*client.DeclinedError](err)
+		equal(t, declined && decline.Receipt.Reason == chain.OverCap && client.SafeToDraftAfresh(err), true)
+	})
 }
 
 // A lane goes by its own clock, and an earlier send may be about to execute in another.
 func TestAnActIsLateOnlyOnceAFinalBlockIsPastItsDeadline(t *testing.T) {
-	f := start(t, 1)
-	sign := f.startIssuing()
-	executed := sign()
-	f.refuseActs(api.CodeActTooLate)
-	brief, cancel := context.WithTimeout(f.ctx, 200*time.Millisecond)
-	defer cancel()
-	_, err := f.Submit(brief, executed)
-	equal(t, errors.Is(err, context.DeadlineExceeded) && !client.SafeToDraftAfresh(err), true)
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 1)
+		sign := f.startIssuing()
+		executed := sign()
+		f.refuseActs(api.CodeActTooLate)
+		brief, cancel := context.WithTimeout(f.ctx, 200*time.Millisecond)
+		defer cancel()
+		_, err := f.Submit(brief, executed)
+		equal(t, errors.Is(err, context.DeadlineExceeded) && !client.SafeToDraftAfresh(err), true)
 
-	f.Nodes[0].FinalizeActs(executed)
-	unsent := sign()
-	f.Slot = unsent.Deadline.LastSlot()
-	f.Nodes[0].Finalize()
-	_, err = f.Submit(f.ctx, executed)
-	equal(t, errors.Is(err, chain.ErrActRepeated), true)
-	_, err = f.Submit(f.ctx, unsent)
-	equal(t, errors.Is(err, chain.ErrActLate) && client.SafeToDraftAfresh(err), true)
+		f.Nodes[0].FinalizeActs(executed)
+		unsent := sign()
+		f.Slot = unsent.Deadline.LastSlot()
+		f.Nodes[0].Finalize()
+		_, err = f.Submit(f.ctx, executed)
+		equal(t, errors.Is(err, chain.ErrActRepeated), true)
+		_, err = f.Submit(f.ctx, unsent)
+		equal(t, errors.Is(err, chain.ErrActLate) && client.SafeToDraftAfresh(err), true)
+	})
 }

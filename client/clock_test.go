@@ -10,6 +10,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/lab/memnet"
 )
 
 // A device has clocks that stand still until the test moves them, like the chain's.
@@ -35,7 +36,7 @@ func (d *device) move(wall, monotonic time.Duration) {
 func (f *fixture) connectDevice() *device {
 	d := &device{wall: time.Now().Round(0)}
 	var err error
-	f.Client, err = client.ConnectWithClocks(f.ctx, client.Config{URLs: f.URLs()}, d.read)
+	f.Client, err = client.ConnectWithClocks(f.ctx, client.Config{DialContext: f.DialContext, URLs: f.URLs()}, d.read)
 	must(f.t, err)
 	f.t.Cleanup(f.Client.Close)
 	return d
@@ -64,7 +65,7 @@ func TestExpiriesFollowTheChainWhateverTheDevicesClocksDo(t *testing.T) {
 		"asleep":                 {wall: time.Hour, chain: time.Hour},
 		"drifting for some days": {wall: 100 * time.Hour, monotonic: 100 * time.Hour, chain: 100*time.Hour - 6*time.Minute},
 	} {
-		t.Run(name, func(t *testing.T) {
+		memnet.Run(t, name, func(t *testing.T) {
 			f := start(t, 1)
 			f.passTime(0, 7*time.Minute) // The chain's time is far from every wall clock.
 			d := f.connectDevice()
@@ -77,6 +78,7 @@ func TestExpiriesFollowTheChainWhateverTheDevicesClocksDo(t *testing.T) {
 }
 
 func TestTheTimeComesOnlyFromACurrentNode(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 	f := start(t, 2)
 	f.passTime(0, time.Minute)
 	f.passTime(1, 7*time.Minute)
@@ -90,19 +92,23 @@ func TestTheTimeComesOnlyFromACurrentNode(t *testing.T) {
 
 	f.Nodes[1].SetHealth(true, false)
 	f.wantFullLifetime(f.Slot)
+	})
 }
 
 func TestWithoutACurrentNodeTheTimeRunsOnTheMonotonicClock(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 	f := start(t, 1)
 	f.passTime(0, 7*time.Minute)
 	d := f.connectDevice()
 	f.Nodes[0].SetHealth(true, true)
 	d.move(-time.Hour, time.Minute)
 	f.wantFullLifetime(chain.SlotAt(f.Slot.Start().Add(time.Minute)))
+	})
 }
 
 // A virtual machine that is paused has both its clocks stopped, so only the chain can tell it.
 func TestAPurchaseThatExpiredDuringAnUnnoticedSleepEndsAndSetsTheClock(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 	f := start(t, 1)
 	f.passTime(0, 0)
 	f.connectDevice()
@@ -112,9 +118,11 @@ func TestAPurchaseThatExpiredDuringAnUnnoticedSleepEndsAndSetsTheClock(t *testin
 	_, err = f.pay(purchase, chain.Final)
 	equal(t, errors.Is(err, client.ErrExpired), true)
 	f.wantFullLifetime(f.Slot)
+	})
 }
 
 func TestARefusalAsTooFarOffSetsTheClock(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 	f := start(t, 1)
 	f.passTime(0, 0)
 	f.connectDevice()
@@ -130,4 +138,5 @@ func TestARefusalAsTooFarOffSetsTheClock(t *testing.T) {
 	_, err = f.pay(purchase, chain.Final)
 	equal(t, err != nil, true)
 	f.wantFullLifetime(f.Slot)
+	})
 }

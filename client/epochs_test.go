@@ -7,6 +7,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/replica"
@@ -17,7 +18,7 @@ func operate(t *testing.T, cluster *rpctest.Cluster, node *chaintest.Node, limit
 	t.Helper()
 	twin := cluster.NewNode(replica.Options{})
 	twin.Follow(node)
-	c, err := client.Connect(t.Context(), client.Config{URLs: []string{cluster.Serve(node, limits).URL, cluster.Serve(twin, limits).URL}})
+	c, err := client.Connect(t.Context(), client.Config{DialContext: cluster.DialContext, URLs: []string{cluster.Serve(node, limits).URL, cluster.Serve(twin, limits).URL}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -52,65 +53,73 @@ func restartAt(t *testing.T, cluster *rpctest.Cluster, node *chaintest.Node, lim
 }
 
 func TestALateRestartIsRefusedAndStopsNobody(t *testing.T) {
-	cluster := rpctest.Start(0, rpc.Limits{})
-	defer cluster.Close()
-	node := cluster.NewNode(replica.Options{})
-	node.Finalize()
-	c := operate(t, cluster, node, rpc.Limits{})
-	act := draftRestart(t, cluster, c)
-	for _, moving := range cluster.Nodes {
-		moving.Finalize()
-		if _, err := c.Restart(t.Context(), act); err == nil || !strings.Contains(err.Error(), "chain has moved on") {
-			t.Errorf("the answer is %v", err)
-		}
-		for _, n := range cluster.Nodes {
-			if n.Obstacle() != nil || n.Network().Epoch != 0 {
-				t.Errorf("a node is in epoch %d: %v", n.Network().Epoch, n.Obstacle())
+	memnet.Test(t, func(t *testing.T) {
+		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+		defer cluster.Close()
+		node := cluster.NewNode(replica.Options{})
+		node.Finalize()
+		c := operate(t, cluster, node, rpc.Limits{})
+		act := draftRestart(t, cluster, c)
+		for _, moving := range cluster.Nodes {
+			moving.Finalize()
+			if _, err := c.Restart(t.Context(), act); err == nil || !strings.Contains(err.Error(), "chain has moved on") {
+				t.Errorf("the answer is %v", err)
+			}
+			for _, n := range cluster.Nodes {
+				if n.Obstacle() != nil || n.Network().Epoch != 0 {
+					t.Errorf("a node is in epoch %d: %v", n.Network().Epoch, n.Obstacle())
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestARestartCanNameALockThatAnEarlierOneUndid(t *testing.T) {
-	cluster := rpctest.Start(0, rpc.Limits{})
-	defer cluster.Close()
-	node := cluster.NewNode(replica.Options{})
-	node.Finalize()
-	first := cluster.RestartProof(node.LatestLock(), 1)
-	node.Finalize()
-	c := operate(t, cluster, node, rpc.Limits{})
-	for _, n := range cluster.Nodes {
-		if err := n.Learn(first); err != nil || n.Obstacle() == nil {
-			t.Fatalf("it is not abandoned: %v", err)
+	memnet.Test(t, func(t *testing.T) {
+		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+		defer cluster.Close()
+		node := cluster.NewNode(replica.Options{})
+		node.Finalize()
+		first := cluster.RestartProof(node.LatestLock(), 1)
+		node.Finalize()
+		c := operate(t, cluster, node, rpc.Limits{})
+		for _, n := range cluster.Nodes {
+			if err := n.Learn(first); err != nil || n.Obstacle() == nil {
+				t.Fatalf("it is not abandoned: %v", err)
+			}
 		}
-	}
-	if _, err := c.Restart(t.Context(), draftRestart(t, cluster, c)); err != nil || node.Obstacle() != nil {
-		t.Errorf("the second restart gives %v, and the node says %v", err, node.Obstacle())
-	}
+		if _, err := c.Restart(t.Context(), draftRestart(t, cluster, c)); err != nil || node.Obstacle() != nil {
+			t.Errorf("the second restart gives %v, and the node says %v", err, node.Obstacle())
+		}
+	})
 }
 
 func TestARestartFitsARequestHoweverManyEpochsCameBefore(t *testing.T) {
-	cluster := rpctest.Start(0, rpc.Limits{})
-	defer cluster.Close()
-	node := cluster.NewNode(replica.Options{})
-	for range 20 {
-		node.ChangeValidators(cluster.Rekey(0))
-	}
-	node.Finalize()
-	restartAt(t, cluster, node, rpc.Limits{RequestBytes: 8 << 10})
+	memnet.Test(t, func(t *testing.T) {
+		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+		defer cluster.Close()
+		node := cluster.NewNode(replica.Options{})
+		for range 20 {
+			node.ChangeValidators(cluster.Rekey(0))
+		}
+		node.Finalize()
+		restartAt(t, cluster, node, rpc.Limits{RequestBytes: 8 << 10})
+	})
 }
 
 func TestASecondRestartCanFollowOneThatUndidAChangeOfOperators(t *testing.T) {
-	cluster := rpctest.Start(0, rpc.Limits{})
-	defer cluster.Close()
-	node, successor := cluster.NewNode(replica.Options{}), chain.NewKey([32]byte{'o'})
-	node.Finalize()
-	undone := cluster.Act(0, &chain.SetOperators{Operators: []chain.PublicKey{successor.Public()}})
-	first := cluster.RestartProof(node.LatestLock(), 1)
-	cluster.Reapprove(first, []*chain.Act{undone}, successor)
-	if err := node.Learn(first); err != nil {
-		t.Fatal(err)
-	}
-	// The chain does not get going, so the state still has the former operators.
-	restartAt(t, cluster, node, rpc.Limits{}, successor)
+	memnet.Test(t, func(t *testing.T) {
+		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+		defer cluster.Close()
+		node, successor := cluster.NewNode(replica.Options{}), chain.NewKey([32]byte{'o'})
+		node.Finalize()
+		undone := cluster.Act(0, &chain.SetOperators{Operators: []chain.PublicKey{successor.Public()}})
+		first := cluster.RestartProof(node.LatestLock(), 1)
+		cluster.Reapprove(first, []*chain.Act{undone}, successor)
+		if err := node.Learn(first); err != nil {
+			t.Fatal(err)
+		}
+		// The chain does not get going, so the state still has the former operators.
+		restartAt(t, cluster, node, rpc.Limits{}, successor)
+	})
 }

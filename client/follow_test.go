@@ -10,6 +10,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/replica"
 )
@@ -51,90 +52,100 @@ func describe(event api.Event) string {
 }
 
 func TestFollowCarriesOnAcrossDeadAndStaleNodesAndRestarts(t *testing.T) {
-	f := start(t, 3)
-	shop := api.SubscribeParams{Accounts: []chain.Address{f.Address(1)}}
-	expect := f.follow(shop)
-	f.Nodes[0].Propose(f.Purchase(0, 1, 1), f.Purchase(0, 2, 9))
-	expect("partial 1 [1]")
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 3)
+		shop := api.SubscribeParams{Accounts: []chain.Address{f.Address(1)}}
+		expect := f.follow(shop)
+		f.Nodes[0].Propose(f.Purchase(0, 1, 1), f.Purchase(0, 2, 9))
+		expect("partial 1 [1]")
 
-	f.Nodes[1].Follow(f.Nodes[0].Node)
-	f.Nodes[1].Propose(f.Purchase(0, 1, 2))
-	f.Nodes[0].Stop()
-	shop.Cursor = expect("partial 2 [2]").Cursor
+		f.Nodes[1].Follow(f.Nodes[0].Node)
+		f.Nodes[1].Propose(f.Purchase(0, 1, 2))
+		f.Nodes[0].Stop()
+		shop.Cursor = expect("partial 2 [2]").Cursor
 
-	f.Nodes[2].Follow(f.Nodes[1].Node)
-	f.Nodes[2].Finalize(f.Purchase(0, 1, 3))
-	f.Nodes[1].SetHealth(true, true)
-	expect("partial 3 [3], locked 3, final 3")
-	f.follow(shop)("partial 3 [3], locked 3, final 3")
+		f.Nodes[2].Follow(f.Nodes[1].Node)
+		f.Nodes[2].Finalize(f.Purchase(0, 1, 3))
+		f.Nodes[1].SetHealth(true, true)
+		expect("partial 3 [3], locked 3, final 3")
+		f.follow(shop)("partial 3 [3], locked 3, final 3")
 
-	f.Nodes[2].Stop()
-	expect("stale")
+		f.Nodes[2].Stop()
+		expect("stale")
+	})
 }
 
 func TestFollowFillsInARevocationThatTheNodeCannotList(t *testing.T) {
-	f := start(t, 2)
-	shop := api.SubscribeParams{Accounts: []chain.Address{f.Address(1)}}
-	expect := f.follow(shop)
-	f.Nodes[0].Propose(f.Purchase(0, 1, 1))
-	f.Nodes[1].Follow(f.Nodes[0].Node)
-	f.Nodes[0].Propose(f.Purchase(0, 1, 2))
-	f.Nodes[0].Propose(f.Purchase(0, 1, 3))
-	shop.Cursor = expect("partial 1 [1], partial 2 [2], partial 3 [3]").Cursor
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 2)
+		shop := api.SubscribeParams{Accounts: []chain.Address{f.Address(1)}}
+		expect := f.follow(shop)
+		f.Nodes[0].Propose(f.Purchase(0, 1, 1))
+		f.Nodes[1].Follow(f.Nodes[0].Node)
+		f.Nodes[0].Propose(f.Purchase(0, 1, 2))
+		f.Nodes[0].Propose(f.Purchase(0, 1, 3))
+		shop.Cursor = expect("partial 1 [1], partial 2 [2], partial 3 [3]").Cursor
 
-	f.Nodes[1].Fork(1)
-	f.Nodes[1].Propose(f.Purchase(0, 1, 3))
-	f.Nodes[0].Stop()
-	equal(t, expect("revoked 1 [2 3]").Incomplete, false)
-	expect("partial 2 [3]")
-	// A loop that did not deliver them cannot know them either.
-	equal(t, f.follow(shop)("revoked 1").Incomplete, true)
+		f.Nodes[1].Fork(1)
+		f.Nodes[1].Propose(f.Purchase(0, 1, 3))
+		f.Nodes[0].Stop()
+		equal(t, expect("revoked 1 [2 3]").Incomplete, false)
+		expect("partial 2 [3]")
+		// A loop that did not deliver them cannot know them either.
+		equal(t, f.follow(shop)("revoked 1").Incomplete, true)
+	})
 }
 
 func TestFollowOnlyAcceptsAResetIfNoNodeHasTheEvents(t *testing.T) {
-	f := start(t, 1)
-	full := f.Nodes[0]
-	full.Finalize()
-	cursor := f.follow(api.SubscribeParams{FromSeq: 1})("partial 1, locked 1, final 1").Cursor
-	pruned := f.NewNode(replica.Options{Retain: 2, CheckpointEvery: 2})
-	for range 20 {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 1)
+		full := f.Nodes[0]
 		full.Finalize()
-		pruned.Follow(full.Node)
-	}
-	var err error
-	f.Client, err = client.Connect(f.ctx, client.Config{URLs: []string{f.Serve(pruned, rpc.Limits{}).URL, full.URL}})
-	must(t, err)
-	defer f.Client.Close()
-	f.follow(api.SubscribeParams{Cursor: cursor})("partial 2")
-	full.Stop()
-	f.follow(api.SubscribeParams{Cursor: cursor})(fmt.Sprint("reset ", pruned.Tips().Oldest-1))
+		cursor := f.follow(api.SubscribeParams{FromSeq: 1})("partial 1, locked 1, final 1").Cursor
+		pruned := f.NewNode(replica.Options{Retain: 2, CheckpointEvery: 2})
+		for range 20 {
+			full.Finalize()
+			pruned.Follow(full.Node)
+		}
+		var err error
+		f.Client, err = client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: []string{f.Serve(pruned, rpc.Limits{}).URL, full.URL}})
+		must(t, err)
+		defer f.Client.Close()
+		f.follow(api.SubscribeParams{Cursor: cursor})("partial 2")
+		full.Stop()
+		f.follow(api.SubscribeParams{Cursor: cursor})(fmt.Sprint("reset ", pruned.Tips().Oldest-1))
+	})
 }
 
 func TestAResetListsTheReceiptsThatItLeavesInDoubt(t *testing.T) {
-	f := start(t, 1)
-	full, pruned := f.Nodes[0], f.NewNode(replica.Options{Retain: 2, CheckpointEvery: 2})
-	full.Finalize(f.Purchase(0, 1, 1))
-	pruned.Follow(full.Node)
-	full.Propose(f.Purchase(0, 1, 2))
-	pruned.Fork(1)
-	for range 20 {
-		pruned.Finalize()
-	}
-	var err error
-	f.Client, err = client.Connect(f.ctx, client.Config{URLs: []string{full.URL, f.Serve(pruned, rpc.Limits{}).URL}})
-	must(t, err)
-	defer f.Client.Close()
-	expect := f.follow(api.SubscribeParams{FromSeq: 1})
-	expect("partial 1 [1], locked 1, final 1, partial 2 [2]")
-	full.Stop()
-	equal(t, expect(fmt.Sprint("reset ", pruned.Tips().Oldest-1, " [2]")).Incomplete, false)
-	expect(fmt.Sprint("partial ", pruned.Tips().Oldest))
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 1)
+		full, pruned := f.Nodes[0], f.NewNode(replica.Options{Retain: 2, CheckpointEvery: 2})
+		full.Finalize(f.Purchase(0, 1, 1))
+		pruned.Follow(full.Node)
+		full.Propose(f.Purchase(0, 1, 2))
+		pruned.Fork(1)
+		for range 20 {
+			pruned.Finalize()
+		}
+		var err error
+		f.Client, err = client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: []string{full.URL, f.Serve(pruned, rpc.Limits{}).URL}})
+		must(t, err)
+		defer f.Client.Close()
+		expect := f.follow(api.SubscribeParams{FromSeq: 1})
+		expect("partial 1 [1], locked 1, final 1, partial 2 [2]")
+		full.Stop()
+		equal(t, expect(fmt.Sprint("reset ", pruned.Tips().Oldest-1, " [2]")).Incomplete, false)
+		expect(fmt.Sprint("partial ", pruned.Tips().Oldest))
+	})
 }
 
 func TestFollowingNoAccountsShowsNobodysReceipts(t *testing.T) {
-	f := start(t, 1)
-	f.Nodes[0].Finalize(f.Purchase(0, 1, 1))
-	f.follow(api.SubscribeParams{Accounts: []chain.Address{}, FromSeq: 1})("partial 1, locked 1, final 1")
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 1)
+		f.Nodes[0].Finalize(f.Purchase(0, 1, 1))
+		f.follow(api.SubscribeParams{Accounts: []chain.Address{}, FromSeq: 1})("partial 1, locked 1, final 1")
+	})
 }
 
 func TestFollowSaysWhenTheChainContradictsWhatWasFinal(t *testing.T) {
@@ -147,7 +158,7 @@ func TestFollowSaysWhenTheChainContradictsWhatWasFinal(t *testing.T) {
 		"only locked":       {told: "partial 1 [1], locked 1"},
 		"final, and pruned": {told: "partial 1 [1], locked 1, final 1", options: replica.Options{Retain: 2, CheckpointEvery: 2}},
 	} {
-		t.Run(name, func(t *testing.T) {
+		memnet.Run(t, name, func(t *testing.T) {
 			f := start(t, 1)
 			abandoned, chosen := f.Nodes[0], f.NewNode(test.options)
 			abandoned.Finalize(f.Purchase(0, 1, 1))
@@ -156,7 +167,7 @@ func TestFollowSaysWhenTheChainContradictsWhatWasFinal(t *testing.T) {
 				chosen.Finalize()
 			}
 			var err error
-			f.Client, err = client.Connect(f.ctx, client.Config{URLs: []string{f.Serve(chosen, rpc.Limits{}).URL, abandoned.URL}})
+			f.Client, err = client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: []string{f.Serve(chosen, rpc.Limits{}).URL, abandoned.URL}})
 			must(t, err)
 			defer f.Client.Close()
 			abandoned.Stop()
@@ -173,15 +184,17 @@ func TestFollowSaysWhenTheChainContradictsWhatWasFinal(t *testing.T) {
 }
 
 func TestFollowDoesNotBelieveAStaleNodeThatContradictsIt(t *testing.T) {
-	f := start(t, 1)
-	f.Nodes[0].Finalize(f.Purchase(0, 1, 1))
-	cursor := f.follow(api.SubscribeParams{FromSeq: 1})("partial 1 [1], locked 1, final 1").Cursor
-	abandoned := f.Serve(f.NewNode(replica.Options{}), rpc.Limits{})
-	abandoned.Finalize()
-	abandoned.SetHealth(true, true)
-	var err error
-	f.Client, err = client.Connect(f.ctx, client.Config{URLs: []string{abandoned.URL}})
-	must(t, err)
-	defer f.Client.Close()
-	f.follow(api.SubscribeParams{Cursor: cursor})("stale")
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 1)
+		f.Nodes[0].Finalize(f.Purchase(0, 1, 1))
+		cursor := f.follow(api.SubscribeParams{FromSeq: 1})("partial 1 [1], locked 1, final 1").Cursor
+		abandoned := f.Serve(f.NewNode(replica.Options{}), rpc.Limits{})
+		abandoned.Finalize()
+		abandoned.SetHealth(true, true)
+		var err error
+		f.Client, err = client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: []string{abandoned.URL}})
+		must(t, err)
+		defer f.Client.Close()
+		f.follow(api.SubscribeParams{Cursor: cursor})("stale")
+	})
 }

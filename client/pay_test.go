@@ -13,6 +13,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
 )
@@ -20,19 +21,20 @@ import (
 type fixture struct {
 	*rpctest.Cluster
 	*client.Client
+	net *memnet.Net
 	t   *testing.T
 	ctx context.Context
 }
 
 func start(t *testing.T, nodes int) *fixture {
-	t.Parallel()
-	f := &fixture{Cluster: rpctest.Start(nodes, rpc.Limits{}), t: t}
+	memory := memnet.New()
+	f := &fixture{Cluster: rpctest.StartOn(memory, nodes, rpc.Limits{}), net: memory, t: t}
 	t.Cleanup(f.Cluster.Close)
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	t.Cleanup(cancel)
 	var err error
 	f.ctx = ctx
-	f.Client, err = client.Connect(ctx, client.Config{URLs: f.URLs()})
+	f.Client, err = client.Connect(ctx, client.Config{DialContext: f.DialContext, URLs: f.URLs()})
 	must(t, err)
 	t.Cleanup(f.Client.Close)
 	return f
@@ -41,7 +43,7 @@ func start(t *testing.T, nodes int) *fixture {
 // withoutHedging is for tests that depend on which sends are made. A slow machine would otherwise add some.
 func (f *fixture) withoutHedging() *fixture {
 	var err error
-	f.Client, err = client.Connect(f.ctx, client.Config{URLs: f.URLs(), NoHedging: true})
+	f.Client, err = client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: f.URLs(), NoHedging: true})
 	must(f.t, err)
 	f.t.Cleanup(f.Client.Close)
 	return f
@@ -96,7 +98,7 @@ func TestPayGetsPastAnyFailureAndPaysOnce(t *testing.T) {
 			go f.Nodes[0].Stop()
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		memnet.Run(t, name, func(t *testing.T) {
 			f := start(t, 2)
 			f.Nodes[0].Intercept(func(p *chain.Payment, r reply) { fail(f, p, r) })
 			f.Run()
@@ -115,6 +117,7 @@ func TestPayGetsPastAnyFailureAndPaysOnce(t *testing.T) {
 }
 
 func TestOneNodeIsEnoughToLeaveABadLane(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 	f := start(t, 1)
 	f.Nodes[0].Intercept(func(p *chain.Payment, r reply) {
 		if p.Lane == 0 {
@@ -126,9 +129,11 @@ func TestOneNodeIsEnoughToLeaveABadLane(t *testing.T) {
 	f.Run()
 	_, err := f.pay(f.prepare(1, 30*time.Second), chain.Provisional)
 	must(t, err)
+	})
 }
 
 func TestPayObeysTheRetryHint(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 	f := start(t, 1).withoutHedging()
 	sends := make(chan time.Time, 100)
 	var refused atomic.Bool
@@ -144,9 +149,11 @@ func TestPayObeysTheRetryHint(t *testing.T) {
 	must(t, err)
 	first, second := <-sends, <-sends
 	equal(t, second.Sub(first) >= 400*time.Millisecond, true)
+	})
 }
 
 func TestOnlyAFinalNoMakesItSafeToPayAfresh(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 	f := start(t, 1)
 	// The chain stands still, so a provisional decline stays provisional.
 	declined := f.prepare(chaintest.Funds+1, 30*time.Second)
@@ -160,17 +167,21 @@ func TestOnlyAFinalNoMakesItSafeToPayAfresh(t *testing.T) {
 	f.Nodes[0].Finalize()
 	_, err = f.pay(declined, chain.Provisional)
 	equal(t, errors.Is(err, client.ErrDeclined) && client.SafeToPayAfresh(err), true)
+	})
 }
 
 func TestAPurchaseThatNeverGetsInExpires(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 	f := start(t, 1)
 	f.Nodes[0].Intercept(rpctest.Lose)
 	f.Run()
 	_, err := f.pay(f.prepare(1, time.Second), chain.Provisional)
 	equal(t, errors.Is(err, client.ErrExpired) && client.SafeToPayAfresh(err), true)
+	})
 }
 
 func TestOneNodeCannotPassAPaidPurchaseOffAsExpired(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 	f := start(t, 2)
 	purchase := f.prepare(1, time.Second)
 	f.Nodes[1].Finalize(purchase.Purchase)
@@ -183,9 +194,11 @@ func TestOneNodeCannotPassAPaidPurchaseOffAsExpired(t *testing.T) {
 	f.Nodes[1].Stop()
 	_, err = f.Await(f.ctx, purchase.ID(), chain.Final)
 	equal(t, errors.Is(err, client.ErrExpired), true)
+	})
 }
 
 func TestTrackSendsAgainAfterARevocation(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 	f := start(t, 1).withoutHedging()
 	node, purchase := f.Nodes[0], f.prepare(1, 30*time.Second)
 	sends := 0
@@ -215,24 +228,28 @@ func TestTrackSendsAgainAfterARevocation(t *testing.T) {
 		}
 	}
 	equal(t, [2]uint64(blocks), [2]uint64{1, 2})
+	})
 }
 
 func TestAWalletWithAWrongClockUsesTheChains(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 	f := start(t, 1)
 	f.Slot += chain.Slot(time.Hour / chain.SlotDuration)
 	f.Nodes[0].Finalize()
-	late, err := client.Connect(f.ctx, client.Config{URLs: f.URLs()})
+		late, err := client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: f.URLs()})
 	must(t, err)
 	defer late.Close()
 	purchase, err := late.Prepare(client.Order{Payee: chain.Address{1}, Amount: 1})
 	must(t, err)
 	equal(t, purchase.Expiry.Allows(f.Slot), true)
+	})
 }
 
 func TestAnotherChainOrKeySendsNothing(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 	f := start(t, 1)
 	f.Nodes[0].Intercept(func(*chain.Payment, reply) { t.Error("a payment was sent") })
-	_, err := client.Connect(f.ctx, client.Config{URLs: f.URLs(), ChainID: chain.Hash{1}})
+		_, err := client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: f.URLs(), ChainID: chain.Hash{1}})
 	equal(t, errors.Is(err, client.ErrWrongChain), true)
 
 	purchase := f.prepare(1, 0)
@@ -241,9 +258,11 @@ func TestAnotherChainOrKeySendsNothing(t *testing.T) {
 	purchase.ChainID[0]++
 	_, err = f.pay(purchase, chain.Final)
 	equal(t, errors.Is(err, client.ErrWrongChain), true)
+	})
 }
 
 func TestABalanceComesFromANodeThatHasSeenWhatTheClientHas(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 	f := start(t, 3)
 	purchase := f.prepare(5, 0)
 	f.Nodes[0].Finalize(purchase.Purchase)
@@ -256,4 +275,5 @@ func TestABalanceComesFromANodeThatHasSeenWhatTheClientHas(t *testing.T) {
 	equal(t, balance.Balance == chaintest.Funds+5 && !balance.AsOf.Stale, true)
 	_, err = f.ProvenBalance(f.ctx, cafe)
 	equal(t, errors.Is(err, client.ErrNoAccount), true)
+	})
 }

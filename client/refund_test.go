@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"sync"
 	"testing"
@@ -17,21 +16,24 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/memnet"
 )
 
 func TestPayNeverPassesOffARivalRefundAsItsOwn(t *testing.T) {
-	f := start(t, 1)
-	f.Run()
-	first := f.prepare(5, 50*time.Second)
-	first.Refunds, first.Salt = f.prepare(8, 0).ID(), chain.Salt{}
-	rival := first
-	rival.Amount = 6
-	_, err := f.pay(first, chain.Locked)
-	must(t, err)
-	_, err = f.pay(rival, chain.Provisional)
-	if lost, ok := errors.AsType[*client.SupersededError](err); !ok || lost.By.Purchase != first.Purchase {
-		t.Fatalf("got %v, want word of the first refund", err)
-	}
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 1)
+		f.Run()
+		first := f.prepare(5, 50*time.Second)
+		first.Refunds, first.Salt = f.prepare(8, 0).ID(), chain.Salt{}
+		rival := first
+		rival.Amount = 6
+		_, err := f.pay(first, chain.Locked)
+		must(t, err)
+		_, err = f.pay(rival, chain.Provisional)
+		if lost, ok := errors.AsType[*client.SupersededError](err); !ok || lost.By.Purchase != first.Purchase {
+			t.Fatalf("got %v, want word of the first refund", err)
+		}
+	})
 }
 
 // A shop is account 1, which account 0 has paid 10. Its chain makes a final block of each payment, and otherwise
@@ -64,9 +66,9 @@ func openShop(t *testing.T) *shop {
 	mux.HandleFunc("/v1/status", s.serveIndex)
 	mux.HandleFunc("/v1/payments/{id}", s.serveIndex)
 	mux.HandleFunc("/v1/payments/{id}/refunds", s.serveIndex)
-	server := httptest.NewServer(mux)
+	server := s.net.Server(mux)
 	t.Cleanup(server.Close)
-	s.index = &client.Index{URL: server.URL}
+	s.index = &client.Index{URL: server.URL, HTTP: s.net.Client()}
 	return s
 }
 
@@ -148,7 +150,7 @@ func (s *shop) afterQueries(n int, act func()) {
 
 // refund uses a client of its own, as another till or a restarted one would. An amount of 0 asks for all that is left.
 func (s *shop) refund(amount chain.Amount, reference string) (client.Receipt, error) {
-	till, err := client.Connect(s.ctx, client.Config{URLs: s.URLs()})
+	till, err := client.Connect(s.ctx, client.Config{DialContext: s.DialContext, URLs: s.URLs()})
 	if err != nil {
 		return client.Receipt{}, err
 	}
@@ -175,7 +177,7 @@ func (s *shop) expectRefunded(amount chain.Amount) {
 
 func TestRefundsStayWithinThePaymentWhetherOrNotTheIndexHasSeenThem(t *testing.T) {
 	for _, lagging := range []bool{false, true} {
-		t.Run(fmt.Sprint("lagging=", lagging), func(t *testing.T) {
+		memnet.Run(t, fmt.Sprint("lagging=", lagging), func(t *testing.T) {
 			s := openShop(t)
 			s.lag(lagging)
 			first := s.expect(3, "cake", nil)
@@ -194,152 +196,180 @@ func TestRefundsStayWithinThePaymentWhetherOrNotTheIndexHasSeenThem(t *testing.T
 }
 
 func TestARefundIsSafeToRetryAfterTheLedgerHasForgottenIt(t *testing.T) {
-	s := openShop(t)
-	first := s.expect(3, "cake", nil)
-	s.skip(24 * time.Hour)
-	equal(t, s.expect(3, "cake", nil).ID, first.ID)
-	s.expectRefunded(3)
+	memnet.Test(t, func(t *testing.T) {
+		s := openShop(t)
+		first := s.expect(3, "cake", nil)
+		s.skip(24 * time.Hour)
+		equal(t, s.expect(3, "cake", nil).ID, first.ID)
+		s.expectRefunded(3)
+	})
 }
 
 func TestALateRetryWaitsForAnIndexThatHasNotSeenTheFirstTry(t *testing.T) {
-	s := openShop(t)
-	s.lag(true)
-	first := s.expect(3, "cake", nil)
-	s.skip(time.Hour)
-	s.afterQueries(3, func() { s.lag(false) })
-	equal(t, s.expect(3, "cake", nil).ID, first.ID)
-	s.expectRefunded(3)
+	memnet.Test(t, func(t *testing.T) {
+		s := openShop(t)
+		s.lag(true)
+		first := s.expect(3, "cake", nil)
+		s.skip(time.Hour)
+		s.afterQueries(3, func() { s.lag(false) })
+		equal(t, s.expect(3, "cake", nil).ID, first.ID)
+		s.expectRefunded(3)
+	})
 }
 
 func TestARefundWhoseWindowClosesGoesOnInTheNext(t *testing.T) {
-	s := openShop(t)
-	s.afterQueries(1, func() { s.skip(time.Minute) })
-	s.expect(3, "cake", nil)
-	s.expectRefunded(3)
+	memnet.Test(t, func(t *testing.T) {
+		s := openShop(t)
+		s.afterQueries(1, func() { s.skip(time.Minute) })
+		s.expect(3, "cake", nil)
+		s.expectRefunded(3)
+	})
 }
 
 func TestTillsThatRefundAtOnceStayWithinThePayment(t *testing.T) {
-	s := openShop(t)
-	s.lag(true)
-	var tills sync.WaitGroup
-	errs := make([]error, 10)
-	for i := range errs {
-		tills.Go(func() { _, errs[i] = s.refund(3, fmt.Sprint("item ", i/2)) })
-	}
-	tills.Wait()
-	s.expectRefunded(9)
-	// Two tills ask for each item, and must get the same answer.
-	refused := 0
-	for i, err := range errs {
-		if errors.Is(err, client.ErrExceedsPayment) {
-			refused++
-		} else {
-			must(t, err)
+	memnet.Test(t, func(t *testing.T) {
+		s := openShop(t)
+		s.lag(true)
+		var tills sync.WaitGroup
+		errs := make([]error, 10)
+		for i := range errs {
+			tills.Go(func() { _, errs[i] = s.refund(3, fmt.Sprint("item ", i/2)) })
 		}
-		equal(t, err == nil, errs[i^1] == nil)
-	}
-	equal(t, refused, 4)
+		tills.Wait()
+		s.expectRefunded(9)
+		// Two tills ask for each item, and must get the same answer.
+		refused := 0
+		for i, err := range errs {
+			if errors.Is(err, client.ErrExceedsPayment) {
+				refused++
+			} else {
+				must(t, err)
+			}
+			equal(t, err == nil, errs[i^1] == nil)
+		}
+		equal(t, refused, 4)
+	})
 }
 
 func TestAStrangersRefundDoesNotCount(t *testing.T) {
-	s := openShop(t)
-	claim := s.Purchase(2, 1, 10)
-	claim.Refunds, claim.Reference = s.sale, "refund"
-	s.finalize(claim)
-	s.expect(0, "", nil)
-	s.expectRefunded(10)
+	memnet.Test(t, func(t *testing.T) {
+		s := openShop(t)
+		claim := s.Purchase(2, 1, 10)
+		claim.Refunds, claim.Reference = s.sale, "refund"
+		s.finalize(claim)
+		s.expect(0, "", nil)
+		s.expectRefunded(10)
+	})
 }
 
 func TestAPaymentThatOnlyClaimsToBeARefundCanBeRefunded(t *testing.T) {
-	s := openShop(t)
-	claim := s.Purchase(2, 1, 7)
-	claim.Refunds = s.sale
-	s.finalize(claim)
-	s.sale = s.ID(claim)
-	refund := s.expect(0, "", nil)
-	equal(t, refund.Payee, s.Address(2))
-	equal(t, refund.Amount, 7)
+	memnet.Test(t, func(t *testing.T) {
+		s := openShop(t)
+		claim := s.Purchase(2, 1, 7)
+		claim.Refunds = s.sale
+		s.finalize(claim)
+		s.sale = s.ID(claim)
+		refund := s.expect(0, "", nil)
+		equal(t, refund.Payee, s.Address(2))
+		equal(t, refund.Amount, 7)
+	})
 }
 
 func TestADeclinedRefundCanBeTriedAgain(t *testing.T) {
-	s := openShop(t)
-	s.finalize(s.Purchase(1, 2, chaintest.Funds+10))
-	s.expect(0, "", client.ErrDeclined)
-	s.finalize(s.Purchase(2, 1, 10))
-	s.expect(0, "", nil)
-	s.expectRefunded(10)
+	memnet.Test(t, func(t *testing.T) {
+		s := openShop(t)
+		s.finalize(s.Purchase(1, 2, chaintest.Funds+10))
+		s.expect(0, "", client.ErrDeclined)
+		s.finalize(s.Purchase(2, 1, 10))
+		s.expect(0, "", nil)
+		s.expectRefunded(10)
+	})
 }
 
 // Each call starts at number 0, whose receipt is still the first call's decline.
 func TestAnOldDeclineIsNotTheAnswerToANewCall(t *testing.T) {
-	s := openShop(t)
-	s.finalize(s.Purchase(1, 2, chaintest.Funds+10))
-	s.lag(true)
-	s.expect(3, "cake", client.ErrDeclined)
-	s.finalize(s.Purchase(2, 1, 10))
-	made := s.expect(3, "cake", nil)
-	equal(t, s.expect(3, "cake", nil).ID, made.ID)
-	s.expectRefunded(3)
+	memnet.Test(t, func(t *testing.T) {
+		s := openShop(t)
+		s.finalize(s.Purchase(1, 2, chaintest.Funds+10))
+		s.lag(true)
+		s.expect(3, "cake", client.ErrDeclined)
+		s.finalize(s.Purchase(2, 1, 10))
+		made := s.expect(3, "cake", nil)
+		equal(t, s.expect(3, "cake", nil).ID, made.ID)
+		s.expectRefunded(3)
+	})
 }
 
 func TestARefundWaitsForTheIndexToGetThePayment(t *testing.T) {
-	s := openShop(t)
-	s.lag(true)
-	sale := s.Purchase(0, 1, 7)
-	s.sale = s.ID(sale)
-	s.finalize(sale)
-	s.afterQueries(2, func() { s.lag(false) })
-	equal(t, s.expect(0, "", nil).Amount, 7)
+	memnet.Test(t, func(t *testing.T) {
+		s := openShop(t)
+		s.lag(true)
+		sale := s.Purchase(0, 1, 7)
+		s.sale = s.ID(sale)
+		s.finalize(sale)
+		s.afterQueries(2, func() { s.lag(false) })
+		equal(t, s.expect(0, "", nil).Amount, 7)
+	})
 }
 
 func TestWhatCannotBeRefunded(t *testing.T) {
-	s := openShop(t)
-	refund := s.expect(1, "cake", nil)
-	declined, anothers, unsent := s.Purchase(0, 1, 2*chaintest.Funds), s.Purchase(0, 2, 1), s.Purchase(0, 1, 1)
-	s.finalize(declined, anothers)
-	s.afterQueries(1, func() { s.skip(time.Hour) })
-	for _, s.sale = range []chain.ID{s.ID(unsent), s.ID(declined), s.ID(anothers), refund.ID} {
-		s.expect(0, "", client.ErrNotRefundable)
-	}
+	memnet.Test(t, func(t *testing.T) {
+		s := openShop(t)
+		refund := s.expect(1, "cake", nil)
+		declined, anothers, unsent := s.Purchase(0, 1, 2*chaintest.Funds), s.Purchase(0, 2, 1), s.Purchase(0, 1, 1)
+		s.finalize(declined, anothers)
+		s.afterQueries(1, func() { s.skip(time.Hour) })
+		for _, s.sale = range []chain.ID{s.ID(unsent), s.ID(declined), s.ID(anothers), refund.ID} {
+			s.expect(0, "", client.ErrNotRefundable)
+		}
+	})
 }
 
 func TestAnIssueOfMoneyHasNoPayerToRefund(t *testing.T) {
-	s := openShop(t)
-	s.settled[0].Payer = chain.Address{}
-	s.expect(0, "", client.ErrNotRefundable)
+	memnet.Test(t, func(t *testing.T) {
+		s := openShop(t)
+		s.settled[0].Payer = chain.Address{}
+		s.expect(0, "", client.ErrNotRefundable)
+	})
 }
 
 func TestAnIndexCannotSendARefundToSomebodyElse(t *testing.T) {
-	s := openShop(t)
-	s.settled[0].Payer = s.Address(2)
-	s.expect(0, "", chain.ErrProof)
+	memnet.Test(t, func(t *testing.T) {
+		s := openShop(t)
+		s.settled[0].Payer = s.Address(2)
+		s.expect(0, "", chain.ErrProof)
+	})
 }
 
 func TestARefundGivesUpOnAnIndexThatStaysBehind(t *testing.T) {
-	s := openShop(t)
-	s.lag(true)
-	s.skip(time.Minute)
-	till, err := client.Connect(s.ctx, client.Config{URLs: s.URLs()})
-	must(t, err)
-	defer till.Close()
-	ctx, cancel := context.WithCancel(s.ctx)
-	s.afterQueries(2, cancel)
-	if _, err := till.Refund(ctx, s.AccountKeys[1], s.index, client.Refund{Payment: s.sale, All: true}, chain.Final); !errors.Is(err, context.Canceled) {
-		t.Fatal(err)
-	}
-	s.expectRefunded(0)
+	memnet.Test(t, func(t *testing.T) {
+		s := openShop(t)
+		s.lag(true)
+		s.skip(time.Minute)
+		till, err := client.Connect(s.ctx, client.Config{DialContext: s.DialContext, URLs: s.URLs()})
+		must(t, err)
+		defer till.Close()
+		ctx, cancel := context.WithCancel(s.ctx)
+		s.afterQueries(2, cancel)
+		if _, err := till.Refund(ctx, s.AccountKeys[1], s.index, client.Refund{Payment: s.sale, All: true}, chain.Final); !errors.Is(err, context.Canceled) {
+			t.Fatal(err)
+		}
+		s.expectRefunded(0)
+	})
 }
 
 func TestARefundOfNothingDoesNotGiveBackEverything(t *testing.T) {
-	s := openShop(t)
-	for _, refund := range []client.Refund{
-		{Payment: s.sale},
-		{Payment: s.sale, Amount: 0, Reference: "price adjustment"},
-		{Payment: s.sale, Amount: 3, All: true, Reference: "both"},
-	} {
-		if _, err := s.Refund(s.ctx, s.AccountKeys[1], s.index, refund, chain.Final); err == nil {
-			t.Errorf("%+v was accepted", refund)
+	memnet.Test(t, func(t *testing.T) {
+		s := openShop(t)
+		for _, refund := range []client.Refund{
+			{Payment: s.sale},
+			{Payment: s.sale, Amount: 0, Reference: "price adjustment"},
+			{Payment: s.sale, Amount: 3, All: true, Reference: "both"},
+		} {
+			if _, err := s.Refund(s.ctx, s.AccountKeys[1], s.index, refund, chain.Final); err == nil {
+				t.Errorf("%+v was accepted", refund)
+			}
 		}
-	}
-	s.expectRefunded(0)
+		s.expectRefunded(0)
+	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/memnet"
 )
 
 // startWithABlock returns one node that stands still, after the block that gives its chain a time.
@@ -31,7 +31,7 @@ func (f *fixture) request(amount chain.Amount) chain.Request {
 
 // tap pays a URI as a wallet does that has just been started, and remembers nothing.
 func (f *fixture) tap(uri string, payer int) (client.Receipt, error) {
-	wallet, err := client.Connect(f.ctx, client.Config{URLs: f.URLs()})
+	wallet, err := client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: f.URLs()})
 	must(f.t, err)
 	defer wallet.Close()
 	request, err := chain.ParseRequest(uri)
@@ -42,106 +42,118 @@ func (f *fixture) tap(uri string, payer int) (client.Receipt, error) {
 }
 
 func TestEachRequestChargesEachPayerOnce(t *testing.T) {
-	f := start(t, 2)
-	f.Run()
-	first, second := f.request(chain.Unit).String(), f.request(chain.Unit).String()
-	for _, tap := range []struct {
-		uri   string
-		payer int
-		total chain.Amount
-	}{{first, 0, 1}, {first, 0, 1}, {second, 0, 2}, {first, 1, 3}, {second, 0, 3}} {
-		_, err := f.tap(tap.uri, tap.payer)
-		must(t, err)
-		balance, err := f.Balance(f.ctx, cafe, chain.Provisional)
-		must(t, err)
-		equal(t, balance.Balance, tap.total*chain.Unit)
-	}
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 2)
+		f.Run()
+		first, second := f.request(chain.Unit).String(), f.request(chain.Unit).String()
+		for _, tap := range []struct {
+			uri   string
+			payer int
+			total chain.Amount
+		}{{first, 0, 1}, {first, 0, 1}, {second, 0, 2}, {first, 1, 3}, {second, 0, 3}} {
+			_, err := f.tap(tap.uri, tap.payer)
+			must(t, err)
+			balance, err := f.Balance(f.ctx, cafe, chain.Provisional)
+			must(t, err)
+			equal(t, balance.Balance, tap.total*chain.Unit)
+		}
+	})
 }
 
 func TestLongAfterItsExpiryARequestGivesItsOneAnswer(t *testing.T) {
-	f := startWithABlock(t)
-	node, paid, unpaid := f.Nodes[0], f.request(1), f.request(1)
-	seq := node.Finalize(paid.Purchase(f.Address(0))).Header.Seq
-	f.Slot += chain.Slot(24 * time.Hour / chain.SlotDuration)
-	node.Finalize()
+	memnet.Test(t, func(t *testing.T) {
+		f := startWithABlock(t)
+		node, paid, unpaid := f.Nodes[0], f.request(1), f.request(1)
+		seq := node.Finalize(paid.Purchase(f.Address(0))).Header.Seq
+		f.Slot += chain.Slot(24 * time.Hour / chain.SlotDuration)
+		node.Finalize()
 
-	receipt, err := f.tap(paid.String(), 0)
-	must(t, err)
-	equal(t, receipt.Seq, seq)
-	receipt, err = f.AwaitRequest(f.ctx, paid, chain.Final)
-	must(t, err)
-	equal(t, receipt.Seq, seq)
+		receipt, err := f.tap(paid.String(), 0)
+		must(t, err)
+		equal(t, receipt.Seq, seq)
+		receipt, err = f.AwaitRequest(f.ctx, paid, chain.Final)
+		must(t, err)
+		equal(t, receipt.Seq, seq)
 
-	_, err = f.tap(unpaid.String(), 0)
-	equal(t, err, client.ErrExpired)
-	_, err = f.AwaitRequest(f.ctx, unpaid, chain.Final)
-	equal(t, err, client.ErrRequestExpired)
+		_, err = f.tap(unpaid.String(), 0)
+		equal(t, err, client.ErrExpired)
+		_, err = f.AwaitRequest(f.ctx, unpaid, chain.Final)
+		equal(t, err, client.ErrRequestExpired)
+	})
 }
 
 func TestAwaitRequestFindsAPaymentAnywhereInItsLifetime(t *testing.T) {
-	f := startWithABlock(t)
-	node, early, late := f.Nodes[0], f.request(1), f.request(1)
-	early.Expiry += 20 // so that its first slot is still to come
-	late.Expiry = early.Expiry
-	for f.Slot = early.Expiry.FirstSlot() - 10; f.Slot < late.Expiry.LastSlot()+10; f.Slot++ {
-		switch f.Slot {
-		case early.Expiry.FirstSlot():
-			node.Finalize(early.Purchase(f.Address(0)))
-		case late.Expiry.LastSlot():
-			node.Finalize(late.Purchase(f.Address(0)))
-		default:
-			node.Finalize()
+	memnet.Test(t, func(t *testing.T) {
+		f := startWithABlock(t)
+		node, early, late := f.Nodes[0], f.request(1), f.request(1)
+		early.Expiry += 20 // so that its first slot is still to come
+		late.Expiry = early.Expiry
+		for f.Slot = early.Expiry.FirstSlot() - 10; f.Slot < late.Expiry.LastSlot()+10; f.Slot++ {
+			switch f.Slot {
+			case early.Expiry.FirstSlot():
+				node.Finalize(early.Purchase(f.Address(0)))
+			case late.Expiry.LastSlot():
+				node.Finalize(late.Purchase(f.Address(0)))
+			default:
+				node.Finalize()
+			}
 		}
-	}
-	for _, request := range []chain.Request{early, late} {
-		receipt, err := f.AwaitRequest(f.ctx, request, chain.Final)
-		must(t, err)
-		equal(t, receipt.Salt, request.Salt)
-	}
+		for _, request := range []chain.Request{early, late} {
+			receipt, err := f.AwaitRequest(f.ctx, request, chain.Final)
+			must(t, err)
+			equal(t, receipt.Salt, request.Salt)
+		}
+	})
 }
 
 func TestARequestIsNotExpiredUntilItsLastSlotIsFinal(t *testing.T) {
-	f := startWithABlock(t)
-	node, request := f.Nodes[0], f.request(chaintest.Funds+1)
-	f.Slot = request.Expiry.LastSlot() - 1
-	node.Finalize(request.Purchase(f.Address(0))) // declined
-	node.CloseBlock()
-	ctx, cancel := context.WithTimeout(f.ctx, time.Second)
-	defer cancel()
-	if _, err := f.AwaitRequest(ctx, request, chain.Provisional); !errors.Is(err, context.DeadlineExceeded) {
-		t.Fatal(err)
-	}
-	node.LockAt(node.Head().Header.Seq)
-	_, err := f.AwaitRequest(f.ctx, request, chain.Provisional)
-	equal(t, err, client.ErrRequestExpired)
+	memnet.Test(t, func(t *testing.T) {
+		f := startWithABlock(t)
+		node, request := f.Nodes[0], f.request(chaintest.Funds+1)
+		f.Slot = request.Expiry.LastSlot() - 1
+		node.Finalize(request.Purchase(f.Address(0))) // declined
+		node.CloseBlock()
+		ctx, cancel := context.WithTimeout(f.ctx, time.Second)
+		defer cancel()
+		if _, err := f.AwaitRequest(ctx, request, chain.Provisional); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatal(err)
+		}
+		node.LockAt(node.Head().Header.Seq)
+		_, err := f.AwaitRequest(f.ctx, request, chain.Provisional)
+		equal(t, err, client.ErrRequestExpired)
+	})
 }
 
 func TestAWalletRefusesARequestThatItCannotPayNow(t *testing.T) {
-	f := startWithABlock(t)
-	foreign, distant := f.request(1), f.request(1)
-	foreign.ChainID[0]++
-	distant.Expiry += 3600
-	if _, err := f.PurchaseFor(f.ctx, foreign, f.Address(0)); !errors.Is(err, client.ErrWrongChain) {
-		t.Error(err)
-	}
-	if _, err := f.PurchaseFor(f.ctx, distant, f.Address(0)); err == nil || client.SafeToPayAfresh(err) {
-		t.Error(err)
-	}
+	memnet.Test(t, func(t *testing.T) {
+		f := startWithABlock(t)
+		foreign, distant := f.request(1), f.request(1)
+		foreign.ChainID[0]++
+		distant.Expiry += 3600
+		if _, err := f.PurchaseFor(f.ctx, foreign, f.Address(0)); !errors.Is(err, client.ErrWrongChain) {
+			t.Error(err)
+		}
+		if _, err := f.PurchaseFor(f.ctx, distant, f.Address(0)); err == nil || client.SafeToPayAfresh(err) {
+			t.Error(err)
+		}
+	})
 }
 
 func TestAnIndexCannotPassAnotherPaymentOffAsARequests(t *testing.T) {
-	f := startWithABlock(t)
-	request := f.request(chain.Unit)
-	cheap := request.Purchase(f.Address(0))
-	cheap.Amount = 1
-	payment := &api.IndexedPayment{Receipt: api.Receipt{Receipt: f.Nodes[0].Finalize(cheap).Receipts[0]}, Level: chain.Final}
-	for _, payment := range []*api.IndexedPayment{payment, nil} {
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			_ = json.MarshalWrite(w, api.RequestStatus{State: api.RequestPaid, Payment: payment})
-		}))
-		if _, err := (&client.Index{URL: server.URL}).RequestStatus(f.ctx, request, chain.Locked); !errors.Is(err, chain.ErrProof) {
-			t.Errorf("got %v", err)
+	memnet.Test(t, func(t *testing.T) {
+		f := startWithABlock(t)
+		request := f.request(chain.Unit)
+		cheap := request.Purchase(f.Address(0))
+		cheap.Amount = 1
+		payment := &api.IndexedPayment{Receipt: api.Receipt{Receipt: f.Nodes[0].Finalize(cheap).Receipts[0]}, Level: chain.Final}
+		for _, payment := range []*api.IndexedPayment{payment, nil} {
+			server := f.net.Server(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				_ = json.MarshalWrite(w, api.RequestStatus{State: api.RequestPaid, Payment: payment})
+			}))
+			if _, err := (&client.Index{URL: server.URL, HTTP: f.net.Client()}).RequestStatus(f.ctx, request, chain.Locked); !errors.Is(err, chain.ErrProof) {
+				t.Errorf("got %v", err)
+			}
+			server.Close()
 		}
-		server.Close()
-	}
+	})
 }

@@ -8,37 +8,42 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 )
 
 // startOnACord gives the client a single node, so only a new connection to that node gets it past a silence.
 func startOnACord(t *testing.T) (*fixture, *rpctest.Cord) {
 	f := start(t, 1)
-	cord := rpctest.NewCord(f.ctx, f.Nodes[0].URL)
+	cord := rpctest.NewCord(f.ctx, f.net, f.Nodes[0].URL)
 	var err error
-	f.Client, err = client.Connect(f.ctx, client.Config{URLs: []string{cord.URL}})
+	f.Client, err = client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: []string{cord.URL}})
 	must(t, err)
 	t.Cleanup(f.Client.Close)
 	return f, cord
 }
 
 func TestFollowLeavesASilentConnectionAndResumesAtItsCursor(t *testing.T) {
-	f, cord := startOnACord(t)
-	expect := f.follow(api.SubscribeParams{FromSeq: 1})
-	f.Nodes[0].Propose(f.Purchase(0, 1, 1))
-	expect("partial 1 [1]")
-	cord.Silence()
-	f.Nodes[0].Propose(f.Purchase(0, 1, 2))
-	f.Nodes[0].Finalize(f.Purchase(0, 1, 3))
-	expect("partial 2 [2], partial 3 [3], locked 3, final 3")
+	memnet.Test(t, func(t *testing.T) {
+		f, cord := startOnACord(t)
+		expect := f.follow(api.SubscribeParams{FromSeq: 1})
+		f.Nodes[0].Propose(f.Purchase(0, 1, 1))
+		expect("partial 1 [1]")
+		cord.Silence()
+		f.Nodes[0].Propose(f.Purchase(0, 1, 2))
+		f.Nodes[0].Finalize(f.Purchase(0, 1, 3))
+		expect("partial 2 [2], partial 3 [3], locked 3, final 3")
+	})
 }
 
 func TestPayLeavesASilentConnection(t *testing.T) {
-	f, cord := startOnACord(t)
-	f.Run()
-	cord.Silence()
-	_, err := f.pay(f.prepare(7, 30*time.Second), chain.Final)
-	must(t, err)
+	memnet.Test(t, func(t *testing.T) {
+		f, cord := startOnACord(t)
+		f.Run()
+		cord.Silence()
+		_, err := f.pay(f.prepare(7, 30*time.Second), chain.Final)
+		must(t, err)
+	})
 }
 
 // askInAHurry asks until it has an answer, and gives up each time before the client would.
@@ -53,21 +58,25 @@ func askInAHurry(t *testing.T, f *fixture, kestrel *client.Client) {
 }
 
 func TestASilentConnectionIsLeftEvenIfEveryCallerGivesUpFirst(t *testing.T) {
-	f, cord := startOnACord(t)
-	cord.Silence()
-	askInAHurry(t, f, f.Client)
+	memnet.Test(t, func(t *testing.T) {
+		f, cord := startOnACord(t)
+		cord.Silence()
+		askInAHurry(t, f, f.Client)
+	})
 }
 
 func TestASilentHostIsLeftEvenIfEveryCallerGivesUpFirst(t *testing.T) {
-	f := start(t, 1)
-	cord := rpctest.NewCord(f.ctx, f.Nodes[0].URL)
-	kestrel, err := client.Connect(f.ctx, client.Config{URLs: []string{cord.URL, f.Nodes[0].URL}})
-	must(t, err)
-	defer kestrel.Close()
-	cord.Cut()
-	early, cancel := context.WithTimeout(f.ctx, 100*time.Millisecond)
-	defer cancel()
-	_, _ = kestrel.Status(early)
-	time.Sleep(2 * time.Second) // The connection is given up while nobody waits on it.
-	askInAHurry(t, f, kestrel)
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 1)
+		cord := rpctest.NewCord(f.ctx, f.net, f.Nodes[0].URL)
+		kestrel, err := client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: []string{cord.URL, f.Nodes[0].URL}})
+		must(t, err)
+		defer kestrel.Close()
+		cord.Cut()
+		early, cancel := context.WithTimeout(f.ctx, 100*time.Millisecond)
+		defer cancel()
+		_, _ = kestrel.Status(early)
+		time.Sleep(2 * time.Second) // The connection is given up while nobody waits on it.
+		askInAHurry(t, f, kestrel)
+	})
 }

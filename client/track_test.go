@@ -11,14 +11,15 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/memnet"
 )
 
 // inBothModes runs a test with a client that hedges, as it does by default, and with one that does not.
 // A slow machine can cause a hedge at any time before the first receipt, so the test must allow for extra sends.
 func inBothModes(t *testing.T, nodes int, test func(*fixture)) {
 	t.Parallel()
-	t.Run("hedging", func(t *testing.T) { test(start(t, nodes)) })
-	t.Run("not hedging", func(t *testing.T) { test(start(t, nodes).withoutHedging()) })
+	memnet.Run(t, "hedging", func(t *testing.T) { test(start(t, nodes)) })
+	memnet.Run(t, "not hedging", func(t *testing.T) { test(start(t, nodes).withoutHedging()) })
 }
 
 // track tracks a purchase on a chain that only the test writes. The function that it

@@ -14,6 +14,7 @@ import (
 	"kestrel/internal/lab/history"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
+	"kestrel/internal/transport"
 )
 
 // burst is a schedule so dense that each validator gets two connections.
@@ -37,7 +38,7 @@ func TestWalletsAndSubscribersLeaveSilentConnections(t *testing.T) {
 	config := Config{Network: cluster.Network.Network, Schedule: burst(), History: &record, Progress: io.Discard}
 	var cords []*rpctest.Cord
 	for i, url := range cluster.URLs() {
-		cords = append(cords, rpctest.NewCord(ctx, url))
+		cords = append(cords, rpctest.NewCord(ctx, transport.OS{}, url))
 		config.Validators = append(config.Validators, Endpoint{Name: fmt.Sprint("v", i), URL: cords[i].URL})
 	}
 	l, err := Prepare(ctx, config)

@@ -6,6 +6,8 @@ import (
 	"net"
 	"strings"
 	"sync/atomic"
+
+	"kestrel/internal/transport"
 )
 
 // A Cord is a way to a node on which connections can die as in a power loss: without being closed.
@@ -16,8 +18,8 @@ type Cord struct {
 }
 
 // NewCord opens a way to an http URL, until the context ends.
-func NewCord(ctx context.Context, url string) *Cord {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
+func NewCord(ctx context.Context, on transport.Net, url string) *Cord {
+	listener, err := on.Listen("127.0.0.1:0")
 	if err != nil {
 		panic(err)
 	}
@@ -29,7 +31,7 @@ func NewCord(ctx context.Context, url string) *Cord {
 			if err != nil {
 				return
 			}
-			go c.carry(ctx, near, strings.TrimPrefix(url, "http://"), c.silences.Load())
+			go c.carry(ctx, on, near, strings.TrimPrefix(url, "http://"), c.silences.Load())
 		}
 	}()
 	return c
@@ -41,9 +43,9 @@ func (c *Cord) Silence() { c.silences.Add(1) }
 // Cut is Silence for later connections too.
 func (c *Cord) Cut() { c.cut.Store(true) }
 
-func (c *Cord) carry(ctx context.Context, near net.Conn, address string, silences int64) {
+func (c *Cord) carry(ctx context.Context, on transport.Net, near net.Conn, address string, silences int64) {
 	defer near.Close()
-	far, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	far, err := on.Dialer(nil)(ctx, "tcp", address)
 	if err != nil {
 		return
 	}

@@ -1,10 +1,11 @@
-// Package rpctest serves the real API over real replicas, on loopback, with a
-// make-believe network behind them that a test can stall, fork and break.
+// Package rpctest serves the real API over real replicas, on loopback or in memory, with a
+// make-believe chain behind them that a test can stall, fork and break.
 // It panics if it cannot start.
 package rpctest
 
 import (
 	"context"
+	"net"
 	"sync"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"kestrel/internal/lab/ports"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/transport"
 )
 
 // Lanes is the number of validators in a Cluster's genesis, and Accounts that of its funded accounts.
@@ -32,7 +34,9 @@ type Cluster struct {
 	// Access applies to the nodes that are added from now on.
 	Access rpc.Access
 
-	ports    *ports.Claims
+	net      transport.Net
+	listen   func() (net.Listener, error)
+	release  func()
 	stopping context.Context
 	stop     context.CancelFunc
 	running  sync.WaitGroup
@@ -58,9 +62,20 @@ type Node struct {
 // An Interceptor takes the place of a node's Submit.
 type Interceptor func(payment *chain.Payment, reply func(api.Acceptance, *api.Error))
 
-// Start starts so many nodes, at most Lanes.
+// Start starts so many nodes, at most Lanes, on loopback. No other process can take the port of one that is stopped.
 func Start(nodes int, limits rpc.Limits) *Cluster {
-	c := &Cluster{Network: chaintest.NewNetwork(Lanes, Accounts, chain.SlotAt(time.Now())), ports: ports.From(0)}
+	claims := ports.From(0)
+	return start(&Cluster{net: transport.OS{}, listen: claims.Listen, release: claims.Release}, nodes, limits)
+}
+
+// StartOn is Start on a network in memory. Clients reach the nodes through DialContext.
+func StartOn(on transport.Net, nodes int, limits rpc.Limits) *Cluster {
+	listen := func() (net.Listener, error) { return on.Listen("127.0.0.1:0") }
+	return start(&Cluster{net: on, listen: listen, release: func() {}}, nodes, limits)
+}
+
+func start(c *Cluster, nodes int, limits rpc.Limits) *Cluster {
+	c.Network = chaintest.NewNetwork(Lanes, Accounts, chain.SlotAt(time.Now()))
 	c.stopping, c.stop = context.WithCancel(context.Background())
 	for range nodes {
 		c.Serve(c.NewNode(replica.Options{}), limits)
@@ -70,7 +85,7 @@ func Start(nodes int, limits rpc.Limits) *Cluster {
 
 // Serve adds a node for a replica that the test has prepared.
 func (c *Cluster) Serve(prepared *chaintest.Node, limits rpc.Limits) *Node {
-	listener, err := c.ports.Listen()
+	listener, err := c.listen()
 	if err != nil {
 		panic(err)
 	}
@@ -95,6 +110,11 @@ func (c *Cluster) Serve(prepared *chaintest.Node, limits rpc.Limits) *Node {
 	return n
 }
 
+// DialContext connects on the nodes' network.
+func (c *Cluster) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	return c.net.Dialer(nil)(ctx, network, address)
+}
+
 // URLs returns the nodes' URLs.
 func (c *Cluster) URLs() (urls []string) {
 	for _, n := range c.Nodes {
@@ -107,10 +127,10 @@ func (c *Cluster) URLs() (urls []string) {
 func (c *Cluster) Close() {
 	c.stop()
 	c.running.Wait()
-	c.ports.Release()
+	c.release()
 }
 
-// Run grows the chain in real time from the accepted sends. Every node that is not stale follows it.
+// Run grows the chain by the clock from the accepted sends. Every node that is not stale follows it.
 func (c *Cluster) Run() {
 	proposer := c.NewNode(replica.Options{})
 	c.Slot = chain.SlotAt(time.Now().Add(c.Ahead))

@@ -3,9 +3,7 @@ package reader
 import (
 	"context"
 	"log/slog"
-	"net"
 	"net/http"
-	"net/http/httptest"
 	"net/http/httputil"
 	neturl "net/url"
 	"strings"
@@ -17,6 +15,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/backfill"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/relay"
@@ -28,6 +27,7 @@ import (
 // An archiving test has a chain with sub-blocks, behind a stand-in for a validator that serves the stream and history but no API.
 type archiving struct {
 	*testing.T
+	net       *memnet.Net
 	network   *chaintest.Network
 	source    *chaintest.Node
 	validator string
@@ -39,7 +39,7 @@ func (idleHost) Idle() bool              { return true }
 func (idleHost) Mend(*replica.Mend) bool { return false }
 
 func newArchiving(t *testing.T) *archiving {
-	a, log := &archiving{T: t, network: chaintest.NewNetwork(3, 2, 1000)}, slog.New(slog.DiscardHandler)
+	a, log := &archiving{T: t, net: memnet.New(), network: chaintest.NewNetwork(3, 2, 1000)}, slog.New(slog.DiscardHandler)
 	a.source = a.network.NewNode(replica.Options{CheckpointEvery: 50})
 	history, mux := backfill.New(backfill.Config{Store: a.source.Store, Replica: a.source.Reader, Host: idleHost{}, Log: log}), http.NewServeMux()
 	mux.Handle(backfill.Path, history)
@@ -48,7 +48,7 @@ func newArchiving(t *testing.T) *archiving {
 	}))
 	var running sync.WaitGroup
 	running.Go(func() { history.Run(t.Context()) })
-	server := httptest.NewServer(mux)
+	server := a.net.Server(mux)
 	t.Cleanup(func() { server.Close(); running.Wait() })
 	a.validator = server.URL
 	return a
@@ -62,12 +62,11 @@ func (a *archiving) grow(blocks int) {
 
 // start runs a read node until stop, which returns its error.
 func (a *archiving) start(data string, archive bool, seeds ...string) (url string, stop func() error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	check(a.T, err)
+	listener := a.net.Listener()
 	ctx, cancel := context.WithCancel(a.Context())
 	stopped := make(chan error, 1)
 	go func() {
-		settings := daemon.Settings{Genesis: a.network.Genesis, Data: data, Listener: listener, Retain: time.Second, Log: slog.New(slog.DiscardHandler)}
+		settings := daemon.Settings{Genesis: a.network.Genesis, Data: data, Net: a.net, Listener: listener, Retain: time.Second, Log: slog.New(slog.DiscardHandler)}
 		stopped <- Run(ctx, Config{Settings: settings, Seeds: seeds, Archive: archive})
 	}()
 	return "http://" + listener.Addr().String(), func() error { cancel(); return <-stopped }
@@ -78,10 +77,11 @@ func (a *archiving) withoutAPI(node string) string {
 	target, err := neturl.Parse(node)
 	check(a.T, err)
 	proxy, mux := httputil.NewSingleHostReverseProxy(target), http.NewServeMux()
+	proxy.Transport = a.net.Client().Transport
 	proxy.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
 	mux.Handle(backfill.Path, proxy)
 	mux.Handle(relay.Path, proxy)
-	server := httptest.NewServer(mux)
+	server := a.net.Server(mux)
 	a.Cleanup(server.Close)
 	return server.URL
 }
@@ -91,7 +91,7 @@ func (a *archiving) await(url string, subBlocks bool) (last uint64) {
 	a.Helper()
 	ctx, cancel := context.WithTimeout(a.Context(), 3*time.Minute)
 	defer cancel()
-	conn, err := client.Dial(ctx, url)
+	conn, err := client.DialWith(ctx, url, client.Config{DialContext: a.net.DialContext})
 	check(a.T, err)
 	defer conn.Close()
 	last = a.source.Final().Header.Block
@@ -108,33 +108,37 @@ func (a *archiving) await(url string, subBlocks bool) (last uint64) {
 }
 
 func TestAnArchiveGetsEverythingAndPassesItOn(t *testing.T) {
-	a, data := newArchiving(t), t.TempDir()
-	a.grow(400) // so that it starts from a snapshot
-	url, stop := a.start(data, true, "http://127.0.0.1:1", a.validator)
-	a.await(url, true)
-	check(t, stop())
+	memnet.Test(t, func(t *testing.T) {
+		a, data := newArchiving(t), t.TempDir()
+		a.grow(400) // so that it starts from a snapshot
+		url, stop := a.start(data, true, "http://127.0.0.1:1", a.validator)
+		a.await(url, true)
+		check(t, stop())
 
-	a.grow(20)
-	url, stop = a.start(data, true, a.validator)
-	a.await(url, true)
-	second := t.TempDir()
-	secondURL, stopSecond := a.start(second, true, a.withoutAPI(url))
-	last := a.await(secondURL, true)
-	check(t, stopSecond())
-	check(t, stop())
-	if summary, err := verify.Folder(t.Context(), a.network.Genesis, second, verify.Range{}); err != nil || summary.Last.Block < last {
-		t.Errorf("the second archive verifies up to block %d of %d: %v", summary.Last.Block, last, err)
-	}
+		a.grow(20)
+		url, stop = a.start(data, true, a.validator)
+		a.await(url, true)
+		second := t.TempDir()
+		secondURL, stopSecond := a.start(second, true, a.withoutAPI(url))
+		last := a.await(secondURL, true)
+		check(t, stopSecond())
+		check(t, stop())
+		if summary, err := verify.Folder(t.Context(), a.network.Genesis, second, verify.Range{}); err != nil || summary.Last.Block < last {
+			t.Errorf("the second archive verifies up to block %d of %d: %v", summary.Last.Block, last, err)
+		}
+	})
 }
 
 func TestAnOrdinaryReadNodesFolderCannotBecomeAnArchive(t *testing.T) {
-	a, data := newArchiving(t), t.TempDir()
-	a.grow(2)
-	url, stop := a.start(data, false, a.validator)
-	a.await(url, false)
-	check(t, stop())
-	_, stop = a.start(data, true, a.validator)
-	if err := stop(); err == nil || !strings.Contains(err.Error(), "no archive") {
-		t.Errorf("got %v", err)
-	}
+	memnet.Test(t, func(t *testing.T) {
+		a, data := newArchiving(t), t.TempDir()
+		a.grow(2)
+		url, stop := a.start(data, false, a.validator)
+		a.await(url, false)
+		check(t, stop())
+		_, stop = a.start(data, true, a.validator)
+		if err := stop(); err == nil || !strings.Contains(err.Error(), "no archive") {
+			t.Errorf("got %v", err)
+		}
+	})
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"io/fs"
 	"log/slog"
-	"net"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
@@ -15,6 +13,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/relay"
 	"kestrel/internal/node/rpc"
@@ -29,47 +28,48 @@ func check(t *testing.T, err error) {
 }
 
 func TestAReadNodeRecoversFromAnyDisk(t *testing.T) {
-	network, log, data := chaintest.NewNetwork(3, 2, 1000), slog.New(slog.DiscardHandler), t.TempDir()
-	source := network.NewNode(replica.Options{})
-	validator := httptest.NewServer(relay.NewServer(relay.ServerConfig{
-		Genesis: network.Genesis, Replica: source.Reader, Log: log,
-		Health: func() rpc.Health { return rpc.Health{CaughtUp: true} },
-	}))
-	defer validator.Close()
+	memnet.Test(t, func(t *testing.T) {
+		network, log, data := chaintest.NewNetwork(3, 2, 1000), slog.New(slog.DiscardHandler), t.TempDir()
+		source, memory := network.NewNode(replica.Options{}), memnet.New()
+		validator := memory.Server(relay.NewServer(relay.ServerConfig{
+			Genesis: network.Genesis, Replica: source.Reader, Log: log,
+			Health: func() rpc.Health { return rpc.Health{CaughtUp: true} },
+		}))
+		defer validator.Close()
 
-	// Each block pays one millionth, so any balance can be checked against its block.
-	runUntilItAnswers := func() {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		check(t, err)
-		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
-		stopped := make(chan error, 1)
-		go func() {
-			settings := daemon.Settings{Genesis: network.Genesis, Data: data, Listener: listener, Log: log}
-			stopped <- Run(ctx, Config{Settings: settings, Seeds: []string{validator.URL}})
-		}()
-		defer func() { stop(); check(t, <-stopped) }()
-		conn, err := client.Dial(ctx, "http://"+listener.Addr().String())
-		check(t, err)
-		defer conn.Close()
-		var got api.Balance
-		for before := source.Final().Header.Block; got.AsOf.Block <= before; time.Sleep(chain.PartialInterval) {
-			check(t, ctx.Err())
-			source.Finalize(network.Purchase(0, 1, 1))
-			err := conn.Call(ctx, api.MethodBalance, api.BalanceParams{Account: network.Address(1)}, &got)
-			if err == nil && got.Balance != chaintest.Funds+chain.Amount(got.AsOf.Block) {
-				t.Fatalf("got %+v", got)
+		// Each block pays one millionth, so any balance can be checked against its block.
+		runUntilItAnswers := func() {
+			listener := memory.Listener()
+			ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+			stopped := make(chan error, 1)
+			go func() {
+				settings := daemon.Settings{Genesis: network.Genesis, Data: data, Net: memory, Listener: listener, Log: log}
+				stopped <- Run(ctx, Config{Settings: settings, Seeds: []string{validator.URL}})
+			}()
+			defer func() { stop(); check(t, <-stopped) }()
+			conn, err := client.DialWith(ctx, "http://"+listener.Addr().String(), client.Config{DialContext: memory.DialContext})
+			check(t, err)
+			defer conn.Close()
+			var got api.Balance
+			for before := source.Final().Header.Block; got.AsOf.Block <= before; time.Sleep(chain.PartialInterval) {
+				check(t, ctx.Err())
+				source.Finalize(network.Purchase(0, 1, 1))
+				err := conn.Call(ctx, api.MethodBalance, api.BalanceParams{Account: network.Address(1)}, &got)
+				if err == nil && got.Balance != chaintest.Funds+chain.Amount(got.AsOf.Block) {
+					t.Fatalf("got %+v", got)
+				}
 			}
 		}
-	}
-	runUntilItAnswers() // empty
-	runUntilItAnswers() // intact
-	check(t, filepath.WalkDir(data, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
-		}
-		return os.WriteFile(path, []byte("not what was written here, and long enough to be read"), 0o600)
-	}))
-	runUntilItAnswers()
+		runUntilItAnswers() // empty
+		runUntilItAnswers() // intact
+		check(t, filepath.WalkDir(data, func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.IsDir() {
+				return err
+			}
+			return os.WriteFile(path, []byte("not what was written here, and long enough to be read"), 0o600)
+		}))
+		runUntilItAnswers()
+	})
 }
 
 func TestBodiesMustBeTheHeadersOwn(t *testing.T) {

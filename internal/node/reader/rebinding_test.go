@@ -22,6 +22,7 @@ import (
 	"kestrel/internal/node/relay"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/transport"
 )
 
 // In this package's tests every name stands for 127.0.0.host.
@@ -52,13 +53,14 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+// This is on real sockets, because only the operating system's network resolves names.
 func TestAnUpstreamsNameCannotLeadQuestionsOutsideTheTrustedNetworks(t *testing.T) {
 	var reached atomic.Uint32
 	host.Store(1)
 	network, log := chaintest.NewNetwork(3, 2, 1000), slog.New(slog.DiscardHandler)
 	source := network.NewNode(replica.Options{})
 	whole := source.Seal(true, nil, network.Signed(network.Purchase(0, 1, 5))...)
-	upstream := serve(t, func(ctx context.Context, listener net.Listener) error {
+	upstream := serve(t, transport.OS{}, func(ctx context.Context, listener net.Listener) error {
 		relays := relay.NewServer(relay.ServerConfig{Genesis: network.Genesis, Replica: source.Reader, Health: root{}.Health, Log: log})
 		return rpc.Serve(ctx, listener, rpc.Config{Genesis: network.Genesis, Replica: source.Reader, Node: root{}, Mount: map[string]http.Handler{relay.Path: relays}})
 	})
@@ -77,7 +79,7 @@ func TestAnUpstreamsNameCannotLeadQuestionsOutsideTheTrustedNetworks(t *testing.
 	}))
 	defer seed.Close()
 	settings := daemon.Settings{Genesis: network.Genesis, Data: t.TempDir(), Log: log, Trusted: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}}
-	conn, err := client.Dial(t.Context(), serve(t, func(ctx context.Context, listener net.Listener) error {
+	conn, err := client.Dial(t.Context(), serve(t, transport.OS{}, func(ctx context.Context, listener net.Listener) error {
 		settings.Listener = listener
 		return Run(ctx, Config{Settings: settings, Seeds: []string{seed.URL}})
 	}))

@@ -15,6 +15,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/access"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/relay"
@@ -23,24 +24,29 @@ import (
 )
 
 func TestPaymentsThatAFollowerPassesOnCountAgainstItsToken(t *testing.T) {
-	file := filepath.Join(t.TempDir(), "access.toml")
-	token, hash := access.NewToken()
-	entry, err := access.Entry{Name: "r0", Hash: hash, Follower: true, Rate: 1}.Text()
-	check(t, errors.Join(err, os.WriteFile(file, entry, 0o600)))
-	list, err := access.Open(file)
-	check(t, err)
-	expectLimitedFollower(t, rpc.Access{List: list}, rpc.Limits{}, token)
+	memnet.Test(t, func(t *testing.T) {
+		file := filepath.Join(t.TempDir(), "access.toml")
+		token, hash := access.NewToken()
+		entry, err := access.Entry{Name: "r0", Hash: hash, Follower: true, Rate: 1}.Text()
+		check(t, errors.Join(err, os.WriteFile(file, entry, 0o600)))
+		list, err := access.Open(file)
+		check(t, err)
+		expectLimitedFollower(t, rpc.Access{List: list}, rpc.Limits{}, token)
+	})
 }
 
 func TestWithoutATokenTheyCountAgainstItsAddress(t *testing.T) {
-	expectLimitedFollower(t, rpc.Access{}, rpc.Limits{SourceRate: 1}, "")
+	memnet.Test(t, func(t *testing.T) {
+		expectLimitedFollower(t, rpc.Access{}, rpc.Limits{SourceRate: 1}, "")
+	})
 }
 
 // expectLimitedFollower sends through a follower until its upstream has accepted one payment, and refused one for its rate.
 func expectLimitedFollower(t *testing.T, rules rpc.Access, limits rpc.Limits, token string) {
 	network, log := chaintest.NewNetwork(3, 2, 1000), slog.New(slog.DiscardHandler)
 	source, data := network.NewNode(replica.Options{}), t.TempDir()
-	upstream := serve(t, func(ctx context.Context, listener net.Listener) error {
+	memory := memnet.New()
+	upstream := serve(t, memory, func(ctx context.Context, listener net.Listener) error {
 		relays := relay.NewServer(relay.ServerConfig{
 			Genesis: network.Genesis, Replica: source.Reader, Health: root{}.Health, Log: log,
 			Submit: func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) { reply(api.Acceptance{}, nil) },
@@ -49,10 +55,10 @@ func expectLimitedFollower(t *testing.T, rules rpc.Access, limits rpc.Limits, to
 			Genesis: network.Genesis, Replica: source.Reader, Node: root{}, Access: rules, Limits: limits, Mount: map[string]http.Handler{relay.Path: relays},
 		})
 	})
-	conn, err := client.Dial(t.Context(), serve(t, func(ctx context.Context, listener net.Listener) error {
-		settings := daemon.Settings{Genesis: network.Genesis, Data: data, Log: log, Listener: listener}
+	conn, err := client.DialWith(t.Context(), serve(t, memory, func(ctx context.Context, listener net.Listener) error {
+		settings := daemon.Settings{Genesis: network.Genesis, Net: memory, Data: data, Log: log, Listener: listener}
 		return Run(ctx, Config{Settings: settings, Seeds: []string{upstream}, Token: token})
-	}))
+	}), client.Config{DialContext: memory.DialContext})
 	check(t, err)
 	defer conn.Close()
 

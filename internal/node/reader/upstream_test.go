@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"reflect"
 	"slices"
 	"strings"
@@ -20,10 +19,12 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/relay"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/transport"
 	"kestrel/internal/transport/socket"
 )
 
@@ -37,8 +38,8 @@ func (root) Health() rpc.Health         { return rpc.Health{CaughtUp: true} }
 func (r root) Evidence() []api.Evidence { return r.evidence }
 
 // serve runs a node until the test ends, and returns its URL.
-func serve(t *testing.T, run func(context.Context, net.Listener) error) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+func serve(t *testing.T, on transport.Net, run func(context.Context, net.Listener) error) string {
+	listener, err := on.Listen("127.0.0.1:0")
 	check(t, err)
 	var running sync.WaitGroup
 	running.Go(func() {
@@ -61,41 +62,44 @@ func twoSubBlocks(network *chaintest.Network, chainID chain.Hash) api.Evidence {
 }
 
 func TestSubBlocksAndEvidenceComeThroughAReadNode(t *testing.T) {
-	network, log := chaintest.NewNetwork(3, 2, 1000), slog.New(slog.DiscardHandler)
-	source, genuine := network.NewNode(replica.Options{}), twoSubBlocks(network, network.Network.ID)
-	whole := source.Seal(true, nil, network.Signed(network.Purchase(0, 1, 5))...)
-	invented := genuine
-	invented.Validator = 1
-	upstream := serve(t, func(ctx context.Context, listener net.Listener) error {
-		node := root{evidence: []api.Evidence{genuine, invented}}
-		relays := relay.NewServer(relay.ServerConfig{Genesis: network.Genesis, Replica: source.Reader, Health: node.Health, Log: log})
-		return rpc.Serve(ctx, listener, rpc.Config{Genesis: network.Genesis, Replica: source.Reader, Node: node, Mount: map[string]http.Handler{relay.Path: relays}})
-	})
-	settings := daemon.Settings{Genesis: network.Genesis, Data: t.TempDir(), Log: log}
-	conn, err := client.Dial(t.Context(), serve(t, func(ctx context.Context, listener net.Listener) error {
-		settings.Listener = listener
-		return Run(ctx, Config{Settings: settings, Seeds: []string{upstream}})
-	}))
-	check(t, err)
-	defer conn.Close()
+	memnet.Test(t, func(t *testing.T) {
+		network, log := chaintest.NewNetwork(3, 2, 1000), slog.New(slog.DiscardHandler)
+		source, genuine := network.NewNode(replica.Options{}), twoSubBlocks(network, network.Network.ID)
+		whole := source.Seal(true, nil, network.Signed(network.Purchase(0, 1, 5))...)
+		invented := genuine
+		invented.Validator = 1
+		memory := memnet.New()
+		upstream := serve(t, memory, func(ctx context.Context, listener net.Listener) error {
+			node := root{evidence: []api.Evidence{genuine, invented}}
+			relays := relay.NewServer(relay.ServerConfig{Genesis: network.Genesis, Replica: source.Reader, Health: node.Health, Log: log})
+			return rpc.Serve(ctx, listener, rpc.Config{Genesis: network.Genesis, Replica: source.Reader, Node: node, Mount: map[string]http.Handler{relay.Path: relays}})
+		})
+		settings := daemon.Settings{Genesis: network.Genesis, Net: memory, Data: t.TempDir(), Log: log}
+		conn, err := client.DialWith(t.Context(), serve(t, memory, func(ctx context.Context, listener net.Listener) error {
+			settings.Listener = listener
+			return Run(ctx, Config{Settings: settings, Seeds: []string{upstream}})
+		}), client.Config{DialContext: memory.DialContext})
+		check(t, err)
+		defer conn.Close()
 
-	var block api.Block
-	var list api.EvidenceList
-	for deadline := time.Now().Add(time.Minute); block.Partials == nil || len(list.Evidence) == 0; time.Sleep(chain.PartialInterval) {
-		if time.Now().After(deadline) {
-			t.Fatalf("got %+v and %+v: %v", block, list, err)
+		var block api.Block
+		var list api.EvidenceList
+		for deadline := time.Now().Add(time.Minute); block.Partials == nil || len(list.Evidence) == 0; time.Sleep(chain.PartialInterval) {
+			if time.Now().After(deadline) {
+				t.Fatalf("got %+v and %+v: %v", block, list, err)
+			}
+			source.LockAt(source.Seal(false, nil).Seq)
+			err = errors.Join(
+				conn.Call(t.Context(), api.MethodBlock, api.BlockParams{Number: whole.Block, SubBlocks: true}, &block),
+				conn.Call(t.Context(), api.MethodEvidence, nil, &list))
 		}
-		source.LockAt(source.Seal(false, nil).Seq)
-		err = errors.Join(
-			conn.Call(t.Context(), api.MethodBlock, api.BlockParams{Number: whole.Block, SubBlocks: true}, &block),
-			conn.Call(t.Context(), api.MethodEvidence, nil, &list))
-	}
-	if got, want := block.Partials[0].SubBlocks, []chain.Bytes{whole.SubBlocks[0].Append(nil)}; !reflect.DeepEqual(got, want) {
-		t.Errorf("the sub-blocks are %x, want %x", got, want)
-	}
-	if !reflect.DeepEqual(list.Evidence, []api.Evidence{genuine}) {
-		t.Errorf("the evidence is %+v", list.Evidence)
-	}
+		if got, want := block.Partials[0].SubBlocks, []chain.Bytes{whole.SubBlocks[0].Append(nil)}; !reflect.DeepEqual(got, want) {
+			t.Errorf("the sub-blocks are %x, want %x", got, want)
+		}
+		if !reflect.DeepEqual(list.Evidence, []api.Evidence{genuine}) {
+			t.Errorf("the evidence is %+v", list.Evidence)
+		}
+	})
 }
 
 func TestAnUpstreamCanNeitherInventNorWithdrawEvidence(t *testing.T) {
@@ -132,24 +136,26 @@ func TestAShortAnswerCannotDecodeIntoAHugeOne(t *testing.T) {
 }
 
 func TestNoPartOfAnUpstreamsAnswerIsUnbounded(t *testing.T) {
-	network := chaintest.NewNetwork(3, 2, 1000)
-	own := network.NewNode(replica.Options{})
-	follower := relay.NewFollower(relay.FollowerConfig{Genesis: network.Genesis, Store: own.Store, Replica: own.Writer, Log: slog.New(slog.DiscardHandler)})
-	n := newNode(follower, own.Reader, socket.Credentials{})
-	for want, answer := range map[string]http.HandlerFunc{
-		"too many parts": func(w http.ResponseWriter, _ *http.Request) {
-			fmt.Fprint(w, `{"params":{"event":{"receipts":[{}`+strings.Repeat(",{}", maxTokens)+`]}}}`)
-		},
-		"too large": func(w http.ResponseWriter, _ *http.Request) {
-			for spaces, err := bytes.Repeat([]byte{' '}, 1<<20), error(nil); err == nil; {
-				_, err = w.Write(spaces)
+	memnet.Test(t, func(t *testing.T) {
+		network := chaintest.NewNetwork(3, 2, 1000)
+		own, memory := network.NewNode(replica.Options{}), memnet.New()
+		follower := relay.NewFollower(relay.FollowerConfig{Genesis: network.Genesis, Store: own.Store, Replica: own.Writer, Net: memory, Log: slog.New(slog.DiscardHandler)})
+		n := newNode(follower, own.Reader, socket.Credentials{})
+		for want, answer := range map[string]http.HandlerFunc{
+			"too many parts": func(w http.ResponseWriter, _ *http.Request) {
+				fmt.Fprint(w, `{"params":{"event":{"receipts":[{}`+strings.Repeat(",{}", maxTokens)+`]}}}`)
+			},
+			"too large": func(w http.ResponseWriter, _ *http.Request) {
+				for spaces, err := bytes.Repeat([]byte{' '}, 1<<20), error(nil); err == nil; {
+					_, err = w.Write(spaces)
+				}
+			},
+		} {
+			upstream := memory.Server(answer)
+			if err := n.call(t.Context(), upstream.URL, api.MethodEvidence, nil, new(api.EvidenceList)); err == nil || !strings.Contains(err.Message, want) {
+				t.Errorf("got %v, want %q", err, want)
 			}
-		},
-	} {
-		upstream := httptest.NewServer(answer)
-		if err := n.call(t.Context(), upstream.URL, api.MethodEvidence, nil, new(api.EvidenceList)); err == nil || !strings.Contains(err.Message, want) {
-			t.Errorf("got %v, want %q", err, want)
+			upstream.Close()
 		}
-		upstream.Close()
-	}
+	})
 }

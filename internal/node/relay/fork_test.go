@@ -9,10 +9,10 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/protocol/fork"
 	"kestrel/internal/state/ancestry"
 	"kestrel/internal/state/replica"
-	"kestrel/internal/transport"
 )
 
 // branchOff returns a node that shares the source's chain so far, and has then finalized so many blocks of its own.
@@ -45,7 +45,7 @@ func TestAReaderOnAnotherBranchHaltsItselfAndTheTree(t *testing.T) {
 	for name, lengths := range map[string]struct{ own, source int }{
 		"level": {3, 3}, "behind": {1, 20}, "a snapshot behind": {1, 2 * snapshotGain}, "far ahead": {2 * ancestry.Width, 3},
 	} {
-		t.Run(name, func(t *testing.T) {
+		memnet.Run(t, name, func(t *testing.T) {
 			r := newRig(t, replica.Options{CheckpointEvery: 4})
 			r.grow()
 			node := r.branchOff(lengths.own)
@@ -64,63 +64,71 @@ func TestAReaderOnAnotherBranchHaltsItselfAndTheTree(t *testing.T) {
 
 // The upstream here never compares locks, so the certificate alone must reveal the fork.
 func TestAReaderHaltsOnAConflictingCertificateInItsStream(t *testing.T) {
-	r := newRig(t, replica.Options{})
-	r.grow()
-	node := r.branchOff(3)
-	r.growBy(10)
-	r.readerOn(node, r.withoutReferrals(r.liar(encodeCertificate(r.source.Certificate(2)))))
-	r.awaitHalt(node)
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{})
+		r.grow()
+		node := r.branchOff(3)
+		r.growBy(10)
+		r.readerOn(node, r.withoutReferrals(r.liar(encodeCertificate(r.source.Certificate(2)))))
+		r.awaitHalt(node)
+	})
 }
 
 func TestAReaderThatStartedFromASnapshotBringsOnOneThatStoppedBefore(t *testing.T) {
-	r := newRig(t, replica.Options{CheckpointEvery: 4, Retain: 4})
-	r.grow()
-	absent := r.branchOff(0)
-	r.growBy(3 * ancestry.Width)
-	middle := r.reader(r.validator().url)
-	r.awaitCurrent(middle)
-	seq, _, _ := middle.node.Snapshot()
-	if _, ok := middle.node.Ancestry().Prove(1, seq); ok {
-		t.Fatal("the read node in the middle needs no help")
-	}
-	leaf := r.readerOn(absent, r.withoutReferrals(middle.url))
-	r.awaitCurrent(leaf)
-	if lies := count(leaf.lies); lies > 0 {
-		t.Errorf("%v lies", lies)
-	}
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{CheckpointEvery: 4, Retain: 4})
+		r.grow()
+		absent := r.branchOff(0)
+		r.growBy(3 * ancestry.Width)
+		middle := r.reader(r.validator().url)
+		r.awaitCurrent(middle)
+		seq, _, _ := middle.node.Snapshot()
+		if _, ok := middle.node.Ancestry().Prove(1, seq); ok {
+			t.Fatal("the read node in the middle needs no help")
+		}
+		leaf := r.readerOn(absent, r.withoutReferrals(middle.url))
+		r.awaitCurrent(leaf)
+		if lies := count(leaf.lies); lies > 0 {
+			t.Errorf("%v lies", lies)
+		}
+	})
 }
 
 func TestAReaderLoadsNoSnapshotThatNobodyCanProve(t *testing.T) {
-	r := newRig(t, replica.Options{CheckpointEvery: 4, Retain: 4, RetainHashes: 1})
-	r.grow()
-	absent := r.branchOff(0)
-	r.growBy(3 * ancestry.Width)
-	reader := r.readerOn(absent, r.validator().url)
-	r.await("a third try", false, func() bool { return count(reader.moves) >= 3 })
-	if locked := absent.Tips().Locked.Seq; locked != 1 || count(reader.lies) > 0 || absent.Forks().Open() != nil {
-		t.Errorf("it is at %d, with %v lies and the fork %v", locked, count(reader.lies), absent.Forks().Open())
-	}
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{CheckpointEvery: 4, Retain: 4, RetainHashes: 1})
+		r.grow()
+		absent := r.branchOff(0)
+		r.growBy(3 * ancestry.Width)
+		reader := r.readerOn(absent, r.validator().url)
+		r.await("a third try", false, func() bool { return count(reader.moves) >= 3 })
+		if locked := absent.Tips().Locked.Seq; locked != 1 || count(reader.lies) > 0 || absent.Forks().Open() != nil {
+			t.Errorf("it is at %d, with %v lies and the fork %v", locked, count(reader.lies), absent.Forks().Open())
+		}
+	})
 }
 
 func TestFalseEvidenceOnlyCostsItsSenderTheLink(t *testing.T) {
-	r := newRig(t, replica.Options{})
-	r.growBy(3)
-	ours, _ := r.source.Forks().Prove(2)
-	theirs := *ours
-	theirs.Hash[0]++
-	const kindEvidence = 3
-	lie := (&chain.Fork{First: *ours, Second: theirs}).Append([]byte{kindFork, kindEvidence})
-	if _, err := chain.Decode[fork.Message](lie[1:]); err != nil {
-		t.Fatal(err)
-	}
-	if err := newSession(r.validator().Server, "", "").receive(lie); err == nil || r.source.Forks().Open() != nil {
-		t.Errorf("from a follower: got %v, and the fork %v", err, r.source.Forks().Open())
-	}
-	reader := r.reader(r.liar(lie))
-	r.awaitCurrent(reader)
-	if count(reader.lies) != 1 || reader.node.Forks().Open() != nil {
-		t.Errorf("from an upstream: %v lies, and the fork %v", count(reader.lies), reader.node.Forks().Open())
-	}
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{})
+		r.growBy(3)
+		ours, _ := r.source.Forks().Prove(2)
+		theirs := *ours
+		theirs.Hash[0]++
+		const kindEvidence = 3
+		lie := (&chain.Fork{First: *ours, Second: theirs}).Append([]byte{kindFork, kindEvidence})
+		if _, err := chain.Decode[fork.Message](lie[1:]); err != nil {
+			t.Fatal(err)
+		}
+		if err := newSession(r.validator().Server, "", "").receive(lie); err == nil || r.source.Forks().Open() != nil {
+			t.Errorf("from a follower: got %v, and the fork %v", err, r.source.Forks().Open())
+		}
+		reader := r.reader(r.liar(lie))
+		r.awaitCurrent(reader)
+		if count(reader.lies) != 1 || reader.node.Forks().Open() != nil {
+			t.Errorf("from an upstream: %v lies, and the fork %v", count(reader.lies), reader.node.Forks().Open())
+		}
+	})
 }
 
 // withoutReferrals returns the URL of a proxy to a node. It empties the referrals, so that a follower finds no other node.
@@ -128,7 +136,7 @@ func (r *rig) withoutReferrals(to string) string {
 	url, _ := r.serve(r.server(), http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		ctx, cancel := context.WithCancel(request.Context())
 		defer cancel()
-		up, _, err := (&dialler{net: transport.OS{}, chain: r.network.Network.ID}).dial(ctx, to, "", 0)
+		up, _, err := (&dialler{net: r.net, chain: r.network.Network.ID}).dial(ctx, to, "", 0)
 		if err != nil {
 			return
 		}
@@ -137,7 +145,7 @@ func (r *rig) withoutReferrals(to string) string {
 			up.Close()
 			return
 		}
-		down, _ := open(socket, transport.OS{}, "", serverLimits)
+		down, _ := open(socket, r.net, "", serverLimits)
 		go func() {
 			defer cancel()
 			_ = down.Run(ctx, func(data []byte) error { up.Send(data); return nil })

@@ -15,6 +15,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/protocol/tree"
 	"kestrel/internal/state/replica"
 )
@@ -31,21 +32,23 @@ func (w *logWatch) Write(line []byte) (int, error) {
 }
 
 func TestARelayThatInflatesAGenuineSnapshotIsNamedAndLeft(t *testing.T) {
-	r := newRig(t, replica.Options{CheckpointEvery: 2})
-	r.growBy(5 * chain.PartialsPerBlock)
-	at, snapshot := r.source.LatestSnapshot()
-	end := 4 + int(binary.BigEndian.Uint32(snapshot))
-	governance, _ := r.source.Governance(chain.Final)
-	binary.BigEndian.PutUint64(snapshot[end-len(governance.Append(nil))-4-32-8:], 39*1_000_000) // the size of the last bucket
-	digest := sha256.Sum256(snapshot[4:end])
-	at.ID = binary.BigEndian.Uint64(digest[:]) | 1
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{CheckpointEvery: 2})
+		r.growBy(5 * chain.PartialsPerBlock)
+		at, snapshot := r.source.LatestSnapshot()
+		end := 4 + int(binary.BigEndian.Uint32(snapshot))
+		governance, _ := r.source.Governance(chain.Final)
+		binary.BigEndian.PutUint64(snapshot[end-len(governance.Append(nil))-4-32-8:], 39*1_000_000) // the size of the last bucket
+		digest := sha256.Sum256(snapshot[4:end])
+		at.ID = binary.BigEndian.Uint64(digest[:]) | 1
 
-	log := &logWatch{text: "false snapshot"}
-	r.log = slog.New(slog.NewTextHandler(log, nil))
-	reader := r.reader(r.liar((&chunk{at: at, data: snapshot[:end]}).encode()))
-	if r.awaitCurrent(reader); count(reader.lies) != 1 || !log.seen.Load() {
-		t.Errorf("%v lies noticed, and logged: %v", count(reader.lies), log.seen.Load())
-	}
+		log := &logWatch{text: "false snapshot"}
+		r.log = slog.New(slog.NewTextHandler(log, nil))
+		reader := r.reader(r.liar((&chunk{at: at, data: snapshot[:end]}).encode()))
+		if r.awaitCurrent(reader); count(reader.lies) != 1 || !log.seen.Load() {
+			t.Errorf("%v lies noticed, and logged: %v", count(reader.lies), log.seen.Load())
+		}
+	})
 }
 
 // A hostile is the far end of one link of a Follower that is not running, so what would reach its goroutine stays in its queue.

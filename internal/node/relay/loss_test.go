@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/state/replica"
-	"kestrel/internal/transport"
 	"kestrel/internal/transport/stripe"
 )
 
@@ -36,7 +36,7 @@ func (r *rig) narrowProxy(to string) string {
 	target, _ := url.Parse(to)
 	proxy := httputil.NewSingleHostReverseProxy(target)
 	proxy.Transport = &http.Transport{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		conn, err := r.net.DialContext(ctx, network, address)
 		return narrow{conn}, err
 	}}
 	address, _ := r.serve(r.server(), proxy)
@@ -52,50 +52,54 @@ func (n narrow) Read(data []byte) (int, error) {
 }
 
 func TestAReaderStaysCurrentWhereOneConnectionCannotCarryTheStream(t *testing.T) {
-	r := newRig(t, replica.Options{})
-	r.purchases = 300 // 6 KB in each partial block
-	var outOfOrder atomic.Uint32
-	r.outOfOrder = func(net.Conn) uint32 { return outOfOrder.Add(1) }
-	v := r.validator()
-	reader := r.reader(r.narrowProxy(v.url))
-	r.await("three seconds of the chain", true, func() bool { return r.source.Tips().Shown.Seq > 30 })
-	r.awaitCurrent(reader)
-	if count(reader.stripings) == 0 || count(reader.lies) > 0 {
-		t.Errorf("%v links were striped, and %v lies noticed", count(reader.stripings), count(reader.lies))
-	}
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{})
+		r.purchases = 300 // 6 KB in each partial block
+		var outOfOrder atomic.Uint32
+		r.outOfOrder = func(net.Conn) uint32 { return outOfOrder.Add(1) }
+		v := r.validator()
+		reader := r.reader(r.narrowProxy(v.url))
+		r.await("three seconds of the chain", true, func() bool { return r.source.Tips().Shown.Seq > 30 })
+		r.awaitCurrent(reader)
+		if count(reader.stripings) == 0 || count(reader.lies) > 0 {
+			t.Errorf("%v links were striped, and %v lies noticed", count(reader.stripings), count(reader.lies))
+		}
+	})
 }
 
 func TestOnlyAFollowerGetsSubflowsAndOnlySoMany(t *testing.T) {
-	r := newRig(t, replica.Options{})
-	v, d := r.validator(), &dialler{net: transport.OS{}, chain: r.network.Network.ID}
-	main, _, err := d.dial(t.Context(), v.url, "name", 0)
-	if err != nil {
-		t.Fatal(err)
-	}
-	var open atomic.Int32
-	ignore := func([]byte) error { return nil }
-	go func() { _ = main.Run(t.Context(), ignore) }()
-	join := func(name string) bool {
-		subflow, err := d.join(t.Context(), v.url, name)
-		if err == nil {
-			open.Add(1)
-			go func() { _ = subflow.Run(t.Context(), ignore); open.Add(-1) }()
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{})
+		v, d := r.validator(), &dialler{net: r.net, chain: r.network.Network.ID}
+		main, _, err := d.dial(t.Context(), v.url, "name", 0)
+		if err != nil {
+			t.Fatal(err)
 		}
-		return err == nil
-	}
-	if join("name") {
-		t.Fatal("a standby got a subflow")
-	}
-	main.Send((&follow{cursor: r.source.End()}).encode())
-	r.await("a follower", false, func() bool { return v.followerCount() == 1 })
-	if join("another name") {
-		t.Fatal("a stranger got a subflow")
-	}
-	for i := range stripe.Subflows + 1 {
-		if joined := join("name"); joined != (i < stripe.Subflows) {
-			t.Fatalf("subflow %d: joined is %v", i, joined)
+		var open atomic.Int32
+		ignore := func([]byte) error { return nil }
+		go func() { _ = main.Run(t.Context(), ignore) }()
+		join := func(name string) bool {
+			subflow, err := d.join(t.Context(), v.url, name)
+			if err == nil {
+				open.Add(1)
+				go func() { _ = subflow.Run(t.Context(), ignore); open.Add(-1) }()
+			}
+			return err == nil
 		}
-	}
-	main.Send(unfollow{}.encode())
-	r.await("the subflows end", false, func() bool { return open.Load() == 0 })
+		if join("name") {
+			t.Fatal("a standby got a subflow")
+		}
+		main.Send((&follow{cursor: r.source.End()}).encode())
+		r.await("a follower", false, func() bool { return v.followerCount() == 1 })
+		if join("another name") {
+			t.Fatal("a stranger got a subflow")
+		}
+		for i := range stripe.Subflows + 1 {
+			if joined := join("name"); joined != (i < stripe.Subflows) {
+				t.Fatalf("subflow %d: joined is %v", i, joined)
+			}
+		}
+		main.Send(unfollow{}.encode())
+		r.await("the subflows end", false, func() bool { return open.Load() == 0 })
+	})
 }

@@ -3,32 +3,35 @@ package relay
 import (
 	"errors"
 	"net/http"
+	"net/http/httptest"
 	"net/netip"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/state/replica"
-	"kestrel/internal/transport"
 )
 
 // elsewhere makes every address of this machine a stranger's.
 var elsewhere = Networks{netip.MustParsePrefix("192.0.2.0/24")}
 
+// This is on real sockets, because only the operating system's network resolves names.
 func TestANodeDialsOnlyItsSeedsAndTheTrustedNetworks(t *testing.T) {
 	r := newRig(t, replica.Options{})
 	var requests atomic.Int32
-	victim, _ := r.serve(r.server(), http.HandlerFunc(func(http.ResponseWriter, *http.Request) { requests.Add(1) }))
-	seed, node := r.validator(), r.network.NewNode(replica.Options{})
+	victim, _ := r.serve(httptest.NewUnstartedServer(nil), http.HandlerFunc(func(http.ResponseWriter, *http.Request) { requests.Add(1) }))
+	seed, _ := r.serve(httptest.NewUnstartedServer(nil), r.validator().Server)
+	node := r.network.NewNode(replica.Options{})
 	follower := NewFollower(FollowerConfig{
-		Genesis: r.network.Genesis, Store: node.Store, Replica: node.Writer, Seeds: []string{seed.url}, Trusted: elsewhere, Log: quiet,
+		Genesis: r.network.Genesis, Store: node.Store, Replica: node.Writer, Seeds: []string{seed}, Trusted: elsewhere, Log: quiet,
 	})
 	for _, url := range []string{victim, strings.Replace(victim, "127.0.0.1", "localhost", 1)} {
 		if _, _, err := follower.dialler.dial(t.Context(), url, "link", 0); requests.Load() > 0 || !errors.As(err, new(mismatch)) {
 			t.Errorf("%s got %d requests (%v)", url, requests.Load(), err)
 		}
 	}
-	opened, _, err := follower.dialler.dial(t.Context(), seed.url, "link", 0)
+	opened, _, err := follower.dialler.dial(t.Context(), seed, "link", 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -36,21 +39,23 @@ func TestANodeDialsOnlyItsSeedsAndTheTrustedNetworks(t *testing.T) {
 }
 
 func TestAStrangersAddressIsNotPassedOn(t *testing.T) {
-	r := newRig(t, replica.Options{})
-	for want, trusted := range []Networks{elsewhere, nil} {
-		server := NewServer(ServerConfig{Genesis: r.network.Genesis, Replica: r.source.Reader, Health: r.validator().config.Health, Trusted: trusted, Log: quiet})
-		url, _ := r.serve(r.server(), server)
-		// The address that it names is a trusted one, such as that of a database.
-		stranger := dialler{net: transport.OS{}, chain: r.network.Network.ID, advertise: "http://192.0.2.7:5432"}
-		opened, _, err := stranger.dial(t.Context(), url, "link", 0)
-		if err != nil {
-			t.Fatal(err)
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{})
+		for want, trusted := range []Networks{elsewhere, nil} {
+			server := NewServer(ServerConfig{Genesis: r.network.Genesis, Replica: r.source.Reader, Health: r.validator().config.Health, Trusted: trusted, Log: quiet})
+			url, _ := r.serve(r.server(), server)
+			// The address that it names is a trusted one, such as that of a database.
+			stranger := dialler{net: r.net, chain: r.network.Network.ID, advertise: "http://192.0.2.7:5432"}
+			opened, _, err := stranger.dial(t.Context(), url, "link", 0)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if got := server.referrals(); len(got) != want {
+				t.Errorf("trusting %v, the node refers to %v", trusted, got)
+			}
+			opened.Close()
 		}
-		if got := server.referrals(); len(got) != want {
-			t.Errorf("trusting %v, the node refers to %v", trusted, got)
-		}
-		opened.Close()
-	}
+	})
 }
 
 func TestByDefaultOnlyLoopbackAndPrivateAddressesAreTrusted(t *testing.T) {

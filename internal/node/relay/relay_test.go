@@ -19,21 +19,21 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
-	"kestrel/internal/lab/ports"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/protocol/tree"
 	"kestrel/internal/state/replica"
-	"kestrel/internal/transport"
 )
 
 const patience = 60 * time.Second
 
 var quiet = slog.New(slog.DiscardHandler)
 
-// A rig has a chain that grows while the test waits, and real sockets.
+// A rig has a chain that grows while the test waits, and a network in memory.
 type rig struct {
 	*testing.T
+	net     *memnet.Net
 	network *chaintest.Network
 	source  *chaintest.Node
 	// purchases is how many each partial block holds.
@@ -49,21 +49,11 @@ type rig struct {
 }
 
 func newRig(t *testing.T, options replica.Options) *rig {
-	t.Parallel()
 	network := chaintest.NewNetwork(3, 4, 1000)
-	return &rig{T: t, network: network, source: network.NewNode(options), purchases: 1}
+	return &rig{T: t, net: memnet.New(), network: network, source: network.NewNode(options), purchases: 1}
 }
 
-// server returns one whose port no other test can take once it is killed.
-func (r *rig) server() *httptest.Server {
-	claims := ports.From(0)
-	r.Cleanup(claims.Release)
-	listener, err := claims.Listen()
-	if err != nil {
-		r.Fatal(err)
-	}
-	return &httptest.Server{Listener: listener, Config: new(http.Server)}
-}
+func (r *rig) server() *httptest.Server { return r.net.UnstartedServer(nil) }
 
 // serve returns the URL of a handler, and how to kill it.
 func (r *rig) serve(server *httptest.Server, handler http.Handler) (url string, kill func()) {
@@ -117,7 +107,7 @@ func (r *rig) readerOn(node *chaintest.Node, seeds ...string) *reader {
 	server := r.server()
 	follower := NewFollower(FollowerConfig{
 		Genesis: r.network.Genesis, Store: node.Store, Replica: node.Writer, Seeds: seeds,
-		Advertise: "http://" + server.Listener.Addr().String(), Trusted: r.trusted, Log: cmp.Or(r.log, quiet),
+		Advertise: "http://" + server.Listener.Addr().String(), Trusted: r.trusted, Net: r.net, Log: cmp.Or(r.log, quiet),
 	})
 	follower.server.suspended = func() time.Duration { return time.Duration(r.suspended.Load()) }
 	if r.outOfOrder != nil {
@@ -189,70 +179,78 @@ func count(counter prometheus.Counter) float64 {
 }
 
 func TestManyReadersFormABoundedTreeFromOneSeedAndOutliveIt(t *testing.T) {
-	r := newRig(t, replica.Options{})
-	for range 3 * liveWindow {
-		r.grow()
-	}
-	seed, other := r.validator(), r.validator()
-	readers := []*reader{r.reader(seed.url, other.url)}
-	for range 11 {
-		readers = append(readers, r.reader(seed.url))
-	}
-	r.awaitCurrent(readers...)
-	if followers := seed.followerCount(); followers > tree.ValidatorCapacity.Followers+tree.ValidatorCapacity.Reserve {
-		t.Errorf("the validator has %d followers", followers)
-	}
-	seed.kill()
-	r.awaitCurrent(readers...)
-	for _, reader := range readers {
-		if oldest := reader.node.Tips().Oldest; oldest > 1 || count(reader.lies) > 0 || reader.Health().Lane != 2 {
-			t.Errorf("history from %d, %v lies, health %+v", oldest, count(reader.lies), reader.Health())
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{})
+		for range 3 * liveWindow {
+			r.grow()
 		}
-	}
+		seed, other := r.validator(), r.validator()
+		readers := []*reader{r.reader(seed.url, other.url)}
+		for range 11 {
+			readers = append(readers, r.reader(seed.url))
+		}
+		r.awaitCurrent(readers...)
+		if followers := seed.followerCount(); followers > tree.ValidatorCapacity.Followers+tree.ValidatorCapacity.Reserve {
+			t.Errorf("the validator has %d followers", followers)
+		}
+		seed.kill()
+		r.awaitCurrent(readers...)
+		for _, reader := range readers {
+			if oldest := reader.node.Tips().Oldest; oldest > 1 || count(reader.lies) > 0 || reader.Health().Lane != 2 {
+				t.Errorf("history from %d, %v lies, health %+v", oldest, count(reader.lies), reader.Health())
+			}
+		}
+	})
 }
 
 func TestAReaderThatKnowsNobodyFollowsOneWhoLinksToIt(t *testing.T) {
-	r := newRig(t, replica.Options{})
-	dead := r.validator()
-	dead.kill()
-	orphan := r.reader(dead.url)
-	r.awaitCurrent(r.reader(r.validator().url, orphan.url), orphan)
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{})
+		dead := r.validator()
+		dead.kill()
+		orphan := r.reader(dead.url)
+		r.awaitCurrent(r.reader(r.validator().url, orphan.url), orphan)
+	})
 }
 
 func TestASilentLinkIsLeftAndTheChainResumesWithoutAGap(t *testing.T) {
-	r := newRig(t, replica.Options{})
-	cord := rpctest.NewCord(t.Context(), r.validator().url)
-	reader := r.reader(cord.URL)
-	r.awaitCurrent(reader)
-	cord.Silence()
-	r.await("the read node go stale", true, func() bool { return reader.Health().Stale })
-	r.awaitCurrent(reader)
-	balance, at := reader.node.Balance(r.network.Address(1), chain.Locked)
-	if oldest := reader.node.Tips().Oldest; oldest > 1 || balance != chaintest.Funds+chain.Amount(at.Seq) || reader.Health().Upstream != cord.URL {
-		t.Errorf("history from %d, a balance of %v at %d, health %+v", oldest, balance, at.Seq, reader.Health())
-	}
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{})
+		cord := rpctest.NewCord(t.Context(), r.net, r.validator().url)
+		reader := r.reader(cord.URL)
+		r.awaitCurrent(reader)
+		cord.Silence()
+		r.await("the read node go stale", true, func() bool { return reader.Health().Stale })
+		r.awaitCurrent(reader)
+		balance, at := reader.node.Balance(r.network.Address(1), chain.Locked)
+		if oldest := reader.node.Tips().Oldest; oldest > 1 || balance != chaintest.Funds+chain.Amount(at.Seq) || reader.Health().Upstream != cord.URL {
+			t.Errorf("history from %d, a balance of %v at %d, health %+v", oldest, balance, at.Seq, reader.Health())
+		}
+	})
 }
 
 func TestARevocationReachesTheLeaves(t *testing.T) {
-	r := newRig(t, replica.Options{})
-	middle, leaf := r.line()
-	r.awaitCurrent(middle, leaf)
-	shows := func(link *replica.Executed) func() bool {
-		return func() bool { return leaf.node.Tips().Shown == link.Header }
-	}
-	locked := r.source.Locked().Header.Seq
-	r.source.Propose(r.network.Purchase(2, 3, 7))
-	r.await("the doomed branch", false, shows(r.source.Propose()))
-	r.source.Fork(locked)
-	r.await("its replacement", false, shows(r.source.Propose()))
-	if balance, _ := leaf.node.Balance(r.network.Address(3), chain.Provisional); balance != chaintest.Funds {
-		t.Errorf("the revoked payment left a balance of %v", balance)
-	}
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{})
+		middle, leaf := r.line()
+		r.awaitCurrent(middle, leaf)
+		shows := func(link *replica.Executed) func() bool {
+			return func() bool { return leaf.node.Tips().Shown == link.Header }
+		}
+		locked := r.source.Locked().Header.Seq
+		r.source.Propose(r.network.Purchase(2, 3, 7))
+		r.await("the doomed branch", false, shows(r.source.Propose()))
+		r.source.Fork(locked)
+		r.await("its replacement", false, shows(r.source.Propose()))
+		if balance, _ := leaf.node.Balance(r.network.Address(3), chain.Provisional); balance != chaintest.Funds {
+			t.Errorf("the revoked payment left a balance of %v", balance)
+		}
+	})
 }
 
 func TestASnapshotReplacesHistoryThatIsGoneOrLong(t *testing.T) {
 	for name, retain := range map[string]uint64{"gone": 3, "long": 0} {
-		t.Run(name, func(t *testing.T) {
+		memnet.Run(t, name, func(t *testing.T) {
 			r := newRig(t, replica.Options{CheckpointEvery: 4, Retain: retain})
 			for range map[string]int{"gone": snapshotGain / 2, "long": 2 * snapshotGain}[name] {
 				r.grow()
@@ -268,29 +266,33 @@ func TestASnapshotReplacesHistoryThatIsGoneOrLong(t *testing.T) {
 }
 
 func TestStalenessComesFromAboveAndFromSilence(t *testing.T) {
-	r := newRig(t, replica.Options{})
-	v := r.validator()
-	reader := r.reader(v.url)
-	r.awaitCurrent(reader)
-	v.stale.Store(true)
-	r.await("a stale validator's follower go stale", true, func() bool {
-		return reader.Health().Reason == "no recent word from a current validator"
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{})
+		v := r.validator()
+		reader := r.reader(v.url)
+		r.awaitCurrent(reader)
+		v.stale.Store(true)
+		r.await("a stale validator's follower go stale", true, func() bool {
+			return reader.Health().Reason == "no recent word from a current validator"
+		})
+		v.stale.Store(false)
+		r.awaitCurrent(reader)
+		r.await("staleness on a halted chain", false, func() bool { return reader.Health().Stale })
 	})
-	v.stale.Store(false)
-	r.awaitCurrent(reader)
-	r.await("staleness on a halted chain", false, func() bool { return reader.Health().Stale })
 }
 
 func TestAReadNodeWhoseHostWakesIsStaleUntilItHasNews(t *testing.T) {
-	r := newRig(t, replica.Options{})
-	reader := r.reader(r.validator().url)
-	r.awaitCurrent(reader)
-	r.suspended.Add(int64(10 * time.Minute))
-	if health := reader.Health(); !health.Stale {
-		t.Errorf("on waking, its health is %+v", health)
-	}
-	r.network.Slot += chain.Slot(10 * time.Minute / chain.SlotDuration)
-	r.awaitCurrent(reader)
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{})
+		reader := r.reader(r.validator().url)
+		r.awaitCurrent(reader)
+		r.suspended.Add(int64(10 * time.Minute))
+		if health := reader.Health(); !health.Stale {
+			t.Errorf("on waking, its health is %+v", health)
+		}
+		r.network.Slot += chain.Slot(10 * time.Minute / chain.SlotDuration)
+		r.awaitCurrent(reader)
+	})
 }
 
 // liar passes for the best upstream there is, and then sends the given message.
@@ -301,7 +303,7 @@ func (r *rig) liar(lie []byte) string {
 		if err != nil {
 			return
 		}
-		link, _ := open(socket, transport.OS{}, "", serverLimits)
+		link, _ := open(socket, r.net, "", serverLimits)
 		_ = link.Run(request.Context(), func(data []byte) error {
 			switch message, _ := decodeUpward(data); message := message.(type) {
 			case ping:
@@ -339,7 +341,7 @@ func TestALiarIsDroppedForAnHonestNode(t *testing.T) {
 		},
 		"a false snapshot": func(*rig, *replica.Executed) []byte { return (&chunk{data: []byte("\x00\x00\x00\x03abc")}).encode() },
 	} {
-		t.Run(name, func(t *testing.T) {
+		memnet.Run(t, name, func(t *testing.T) {
 			r := newRig(t, replica.Options{})
 			reader := r.reader(r.liar(lie(r, r.source.Build(false, r.network.Purchase(2, 3, 1)))))
 			r.awaitCurrent(reader)
@@ -352,83 +354,89 @@ func TestALiarIsDroppedForAnHonestNode(t *testing.T) {
 
 // The false outcome reaches the leaf only because the middle passes it on unexecuted.
 func TestAProposersFalseOutcomeIsShownByNobodyAndCostsNoRelayItsFollowers(t *testing.T) {
-	r := newRig(t, replica.Options{})
-	middle, leaf := r.line()
-	r.awaitCurrent(middle, leaf)
-	r.await("a false outcome at the leaf", false, func() bool {
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{})
+		middle, leaf := r.line()
 		r.awaitCurrent(middle, leaf)
-		lie := r.source.Build(false, r.network.Purchase(2, 3, chaintest.Funds+1))
-		lie.Receipts[0].Outcome, lie.Receipts[0].Reason = chain.Paid, 0
-		lie.Header.Receipts = chain.ReceiptsRoot(lie.Receipts)
-		lie.Header.Sign(r.network.Network.ID, r.network.ValidatorKeys[lie.Header.Proposer()])
-		if from := middle.upstream.Load(); from != nil {
-			middle.events <- event{from: from, message: frame{replica.Decoded{Frame: &lie.Frame}, encodeFrame(&lie.Frame, r.network)}}
+		r.await("a false outcome at the leaf", false, func() bool {
+			r.awaitCurrent(middle, leaf)
+			lie := r.source.Build(false, r.network.Purchase(2, 3, chaintest.Funds+1))
+			lie.Receipts[0].Outcome, lie.Receipts[0].Reason = chain.Paid, 0
+			lie.Header.Receipts = chain.ReceiptsRoot(lie.Receipts)
+			lie.Header.Sign(r.network.Network.ID, r.network.ValidatorKeys[lie.Header.Proposer()])
+			if from := middle.upstream.Load(); from != nil {
+				middle.events <- event{from: from, message: frame{replica.Decoded{Frame: &lie.Frame}, encodeFrame(&lie.Frame, r.network)}}
+			}
+			time.Sleep(chain.PartialInterval)
+			return count(leaf.falseOutcomes) > 0
+		})
+		for _, reader := range []*reader{middle, leaf} {
+			if balance, _ := reader.node.Balance(r.network.Address(3), chain.Provisional); count(reader.lies) > 0 || balance != chaintest.Funds {
+				t.Errorf("%v neighbours were blamed, and the balance is %v", count(reader.lies), balance)
+			}
 		}
-		time.Sleep(chain.PartialInterval)
-		return count(leaf.falseOutcomes) > 0
+		r.awaitCurrent(middle, leaf)
 	})
-	for _, reader := range []*reader{middle, leaf} {
-		if balance, _ := reader.node.Balance(r.network.Address(3), chain.Provisional); count(reader.lies) > 0 || balance != chaintest.Funds {
-			t.Errorf("%v neighbours were blamed, and the balance is %v", count(reader.lies), balance)
-		}
-	}
-	r.awaitCurrent(middle, leaf)
 }
 
 func TestASendIsRefusedOnlyIfItCannotTakeEffect(t *testing.T) {
-	r := newRig(t, replica.Options{})
-	v := r.validator()
-	reader := r.reader(v.url)
-	r.awaitCurrent(reader)
-	payment := r.network.Purchase(0, 1, 1).Sign(r.network.Network.ID, 0, 1, r.network.AccountKeys[0])
-	answers := make(chan answer, 1)
-	send := func() {
-		reader.Submit(&payment, func(acceptance api.Acceptance, err *api.Error) { answers <- answer{acceptance: acceptance, err: err} })
-	}
-	expect := func(code api.Code, scope api.Scope) {
-		t.Helper()
-		if got := (<-answers).err; got == nil || got.Code != code || got.Data.Scope != scope {
-			t.Fatalf("got %+v, want code %d with scope %q", got, code, scope)
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{})
+		v := r.validator()
+		reader := r.reader(v.url)
+		r.awaitCurrent(reader)
+		payment := r.network.Purchase(0, 1, 1).Sign(r.network.Network.ID, 0, 1, r.network.AccountKeys[0])
+		answers := make(chan answer, 1)
+		send := func() {
+			reader.Submit(&payment, func(acceptance api.Acceptance, err *api.Error) { answers <- answer{acceptance: acceptance, err: err} })
 		}
-	}
+		expect := func(code api.Code, scope api.Scope) {
+			t.Helper()
+			if got := (<-answers).err; got == nil || got.Code != code || got.Data.Scope != scope {
+				t.Fatalf("got %+v, want code %d with scope %q", got, code, scope)
+			}
+		}
 
-	send()
-	(<-v.submitted)(api.Acceptance{LastSlot: 7}, nil)
-	if got := <-answers; got.err != nil || got.acceptance.LastSlot != 7 {
-		t.Fatalf("got %+v", got)
-	}
-	send()
-	(<-v.submitted)(api.Acceptance{}, api.Refusef(api.CodeBadSignature, "no"))
-	expect(api.CodeBadSignature, api.ScopeSend)
-	send()
-	<-v.submitted // and never answered
-	expect(api.CodeOutcomeUnknown, "")
-	send()
-	<-v.submitted
-	v.kill()
-	expect(api.CodeOutcomeUnknown, "")
-	r.await("the upstream go", false, func() bool { return reader.Health().Upstream == "" })
-	send()
-	expect(api.CodeCutOff, api.ScopeSend)
+		send()
+		(<-v.submitted)(api.Acceptance{LastSlot: 7}, nil)
+		if got := <-answers; got.err != nil || got.acceptance.LastSlot != 7 {
+			t.Fatalf("got %+v", got)
+		}
+		send()
+		(<-v.submitted)(api.Acceptance{}, api.Refusef(api.CodeBadSignature, "no"))
+		expect(api.CodeBadSignature, api.ScopeSend)
+		send()
+		<-v.submitted // and never answered
+		expect(api.CodeOutcomeUnknown, "")
+		send()
+		<-v.submitted
+		v.kill()
+		expect(api.CodeOutcomeUnknown, "")
+		r.await("the upstream go", false, func() bool { return reader.Health().Upstream == "" })
+		send()
+		expect(api.CodeCutOff, api.ScopeSend)
+	})
 }
 
 func TestABackfillBringsACertificateForEachBlockAndTheLatestLock(t *testing.T) {
-	const length = snapshotGain / 2
-	r := newRig(t, replica.Options{})
-	for range length {
-		r.grow()
-	}
-	reader := r.reader(r.validator().url)
-	r.await("the latest lock", false, func() bool { return reader.node.Tips().Locked.Seq == length })
-	var held, last uint64
-	for seq := uint64(1); seq <= length; seq++ {
-		if reader.node.Certificate(seq) != nil {
-			held, last = held+1, seq
-		} else if seq-last >= chain.PartialsPerBlock {
-			t.Fatalf("no certificate from %d to %d", last+1, seq)
+	memnet.Test(t, func(t *testing.T) {
+		const length = snapshotGain / 2
+		r := newRig(t, replica.Options{})
+		for range length {
+			r.grow()
 		}
-	}
-	if held > length/2 {
-		t.Errorf("%d certificates for %d partial blocks", held, length)
-	}
+		reader := r.reader(r.validator().url)
+		r.await("the latest lock", false, func() bool { return reader.node.Tips().Locked.Seq == length })
+		var held, last uint64
+		for seq := uint64(1); seq <= length; seq++ {
+			if reader.node.Certificate(seq) != nil {
+				held, last = held+1, seq
+			} else if seq-last >= chain.PartialsPerBlock {
+				t.Fatalf("no certificate from %d to %d", last+1, seq)
+			}
+		}
+		if held > length/2 {
+			t.Errorf("%d certificates for %d partial blocks", held, length)
+		}
+	})
 }

@@ -2,17 +2,19 @@ package relay
 
 import (
 	"net"
-	"sync"
+	"sync/atomic"
 	"testing"
 
 	"kestrel/api"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/state/replica"
 )
 
-// A stallable listener's connections write nothing while it is locked, as if a packet had to be sent again.
+// A stallable listener's connections write nothing while it is stalled, as if a packet had to be sent again.
 type stallable struct {
 	net.Listener
-	sync.RWMutex
+	// ended is nil until the stall, and closed after it. Waiting for a mutex would stop synctest's clock.
+	ended atomic.Pointer[chan struct{}]
 }
 
 type stallableConn struct {
@@ -26,34 +28,38 @@ func (s *stallable) Accept() (net.Conn, error) {
 }
 
 func (c stallableConn) Write(data []byte) (int, error) {
-	c.stall.RLock()
-	defer c.stall.RUnlock()
+	if ended := c.stall.ended.Load(); ended != nil {
+		<-*ended
+	}
 	return c.Conn.Write(data)
 }
 
 func TestAReadNodeThatLeavesAStalledUpstreamStillHearsItsAnswers(t *testing.T) {
-	r := newRig(t, replica.Options{})
-	v, server := r.validator(), r.server()
-	stall := &stallable{Listener: server.Listener}
-	server.Listener = stall
-	url, _ := r.serve(server, v.Server)
-	reader := r.reader(url)
-	r.awaitCurrent(reader)
-	left, other := reader.upstream.Load(), r.validator()
-	reader.calls <- func() { reader.Follower.node.Referred(reader.server.now(), []string{other.url}) }
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{})
+		v, server := r.validator(), r.server()
+		stall := &stallable{Listener: server.Listener}
+		server.Listener = stall
+		url, _ := r.serve(server, v.Server)
+		reader := r.reader(url)
+		r.awaitCurrent(reader)
+		left, other := reader.upstream.Load(), r.validator()
+		reader.calls <- func() { reader.Follower.node.Referred(reader.server.now(), []string{other.url}) }
 
-	stall.Lock()
-	payment, answers := r.network.Purchase(0, 1, 1).Sign(r.network.Network.ID, 0, 1, r.network.AccountKeys[0]), make(chan *api.Error, 1)
-	left.submit(&payment, func(_ api.Acceptance, err *api.Error) { answers <- err })
-	(<-v.submitted)(api.Acceptance{}, nil)
-	r.await("the read node give up its link", true, func() bool {
-		gone := make(chan bool)
-		reader.calls <- func() { gone <- reader.uplinks[left.id] == nil }
-		return <-gone
+		ended := make(chan struct{})
+		stall.ended.Store(&ended)
+		payment, answers := r.network.Purchase(0, 1, 1).Sign(r.network.Network.ID, 0, 1, r.network.AccountKeys[0]), make(chan *api.Error, 1)
+		left.submit(&payment, func(_ api.Acceptance, err *api.Error) { answers <- err })
+		(<-v.submitted)(api.Acceptance{}, nil)
+		r.await("the read node give up its link", true, func() bool {
+			gone := make(chan bool)
+			reader.calls <- func() { gone <- reader.uplinks[left.id] == nil }
+			return <-gone
+		})
+		close(ended)
+		if err := <-answers; err != nil {
+			t.Errorf("the lane accepted the payment, and the client was told: %v", err)
+		}
+		r.await("the old link end", true, func() bool { return !left.link.Send(nil) })
 	})
-	stall.Unlock()
-	if err := <-answers; err != nil {
-		t.Errorf("the lane accepted the payment, and the client was told: %v", err)
-	}
-	r.await("the old link end", true, func() bool { return !left.link.Send(nil) })
 }

@@ -102,7 +102,7 @@ type sendCost struct {
 }
 
 func benchmarkSend(b *testing.B, e errand, refusal *api.Error) {
-	f, began := newFixture(b, rpc.Limits{}), time.Now()
+	f, began := startOnLoopback(b, rpc.Limits{}), time.Now()
 	f.node.Intercept(func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) {
 		// As in a busy lane, a new sub-block begins every few milliseconds.
 		mark := chain.Mark{Epoch: 1, Number: 100_000 + uint64(time.Since(began)/(5*time.Millisecond))}
@@ -164,7 +164,7 @@ func BenchmarkShops(b *testing.B) {
 	for _, quiet := range []bool{false, true} {
 		b.Run(fmt.Sprint("quiet=", quiet), func(b *testing.B) {
 			const shops, partials = 10_000, 80
-			f := newFixture(b, rpc.Limits{})
+			f := startOnLoopback(b, rpc.Limits{})
 			in, out := errand{URL: f.node.URL, Shops: shops, Quiet: quiet}.start(b)
 			var ms [3]float64
 			must(b, out.Decode(&ms))
@@ -234,7 +234,7 @@ func (e errand) follow() {
 // are current within 15 s while the chain moves on, and how long the last of those took.
 func BenchmarkReturningShops(b *testing.B) {
 	const shops = 10_000
-	f := newFixture(b, rpc.Limits{})
+	f := startOnLoopback(b, rpc.Limits{})
 	in, out := errand{URL: f.node.URL, Shops: shops, Returning: true}.start(b)
 	var report [2]float64
 	must(b, out.Decode(&report))

@@ -17,6 +17,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/rpc"
 )
 
@@ -54,7 +55,7 @@ func discover(f *fixture) *description {
 	document, err := jsonschema.UnmarshalJSON(strings.NewReader(closed))
 	must(f.t, err)
 	must(f.t, d.compiler.AddResource("openrpc.json", document))
-	d.socket, _, err = websocket.Dial(f.t.Context(), f.node.URL, nil)
+	d.socket, _, err = websocket.Dial(f.t.Context(), f.node.URL, &websocket.DialOptions{HTTPClient: f.web})
 	must(f.t, err)
 	d.socket.SetReadLimit(-1)
 	f.t.Cleanup(func() { _ = d.socket.CloseNow() })
@@ -139,62 +140,66 @@ func (d *description) provenBalance() json.RawMessage {
 }
 
 func TestTheDescriptionListsEveryMethod(t *testing.T) {
-	var listed []string
-	for _, method := range discover(start(t, rpc.Limits{})).Methods {
-		listed = append(listed, method.Name)
-		for _, param := range method.Params {
-			if param.Description == "" {
-				t.Errorf("%s does not describe %s", method.Name, param.Name)
+	memnet.Test(t, func(t *testing.T) {
+		var listed []string
+		for _, method := range discover(start(t, rpc.Limits{})).Methods {
+			listed = append(listed, method.Name)
+			for _, param := range method.Params {
+				if param.Description == "" {
+					t.Errorf("%s does not describe %s", method.Name, param.Name)
+				}
 			}
 		}
-	}
-	slices.Sort(listed)
-	equal(t, strings.Join(listed, " "), strings.Join(rpc.KestrelMethods(), " "))
+		slices.Sort(listed)
+		equal(t, strings.Join(listed, " "), strings.Join(rpc.KestrelMethods(), " "))
+	})
 }
 
 func TestANodesAnswersMatchItsDescription(t *testing.T) {
-	d := discover(start(t, rpc.Limits{}))
-	answered := func(method string, params any) []byte {
-		t.Helper()
-		result := d.call(method, params)
-		equal(t, result != nil, true)
-		return result
-	}
-	var opened api.Subscription
-	must(t, json.Unmarshal(answered(api.MethodSubscribe, api.SubscribeParams{Accounts: []chain.Address{d.Address(1)}, Signed: true}), &opened))
-	d.node.Propose(d.Purchase(0, 1, 1))
-	d.hear(api.EventPartial)
-	d.node.Fork(0)
-	d.hear(api.EventRevoked)
-	paid := d.Purchase(0, 1, 2)
-	answered(api.MethodSend, api.SendParams{Payment: d.sign(paid).Append(nil)})
-	d.node.Finalize(paid)
-	d.hear(api.EventFinal)
-	d.hear(api.EventHeartbeat)
-	answered(api.MethodUnsubscribe, api.UnsubscribeParams{Subscription: opened.Subscription})
+	memnet.Test(t, func(t *testing.T) {
+		d := discover(start(t, rpc.Limits{}))
+		answered := func(method string, params any) []byte {
+			t.Helper()
+			result := d.call(method, params)
+			equal(t, result != nil, true)
+			return result
+		}
+		var opened api.Subscription
+		must(t, json.Unmarshal(answered(api.MethodSubscribe, api.SubscribeParams{Accounts: []chain.Address{d.Address(1)}, Signed: true}), &opened))
+		d.node.Propose(d.Purchase(0, 1, 1))
+		d.hear(api.EventPartial)
+		d.node.Fork(0)
+		d.hear(api.EventRevoked)
+		paid := d.Purchase(0, 1, 2)
+		answered(api.MethodSend, api.SendParams{Payment: d.sign(paid).Append(nil)})
+		d.node.Finalize(paid)
+		d.hear(api.EventFinal)
+		d.hear(api.EventHeartbeat)
+		answered(api.MethodUnsubscribe, api.UnsubscribeParams{Subscription: opened.Subscription})
 
-	answered(api.MethodPayment, api.PaymentParams{ID: d.ID(paid), Wait: chain.Final, Proof: true})
-	answered(api.MethodBlock, api.BlockParams{Receipts: true})
-	for _, method := range []string{api.MethodNetwork, api.MethodStatus, api.MethodEvidence, api.MethodGovernance} {
-		answered(method, struct{}{})
-	}
-	equal(t, d.call(api.MethodSend, api.SendParams{Payment: forge(d.sign(d.Purchase(0, 1, 3))).Append(nil)}) == nil, true)
+		answered(api.MethodPayment, api.PaymentParams{ID: d.ID(paid), Wait: chain.Final, Proof: true})
+		answered(api.MethodBlock, api.BlockParams{Receipts: true})
+		for _, method := range []string{api.MethodNetwork, api.MethodStatus, api.MethodEvidence, api.MethodGovernance} {
+			answered(method, struct{}{})
+		}
+		equal(t, d.call(api.MethodSend, api.SendParams{Payment: forge(d.sign(d.Purchase(0, 1, 3))).Append(nil)}) == nil, true)
 
-	balance := d.provenBalance()
-	equal(t, bytes.Contains(balance, []byte(`"proof"`)), true)
-	d.node.ChangeValidators(d.Rekey(0))
-	answered(api.MethodAct, api.ActParams{Subject: "validators"})
-	restart := d.RestartProof(d.node.LatestLock(), 2)
-	answered(api.MethodConsent, api.ConsentParams{Proof: restart.Append(nil)})
-	answered(api.MethodEpochs, api.EpochsParams{})
-	answered(api.MethodRestart, api.RestartParams{Proofs: chain.EpochProofs{restart}.Append(nil)})
-	answered(api.MethodEpochs, api.EpochsParams{})
-	answered(api.MethodStatus, struct{}{})
-	equal(t, strings.Join(slices.Sorted(maps.Keys(d.called)), " "), strings.Join(rpc.KestrelMethods(), " "))
+		balance := d.provenBalance()
+		equal(t, bytes.Contains(balance, []byte(`"proof"`)), true)
+		d.node.ChangeValidators(d.Rekey(0))
+		answered(api.MethodAct, api.ActParams{Subject: "validators"})
+		restart := d.RestartProof(d.node.LatestLock(), 2)
+		answered(api.MethodConsent, api.ConsentParams{Proof: restart.Append(nil)})
+		answered(api.MethodEpochs, api.EpochsParams{})
+		answered(api.MethodRestart, api.RestartParams{Proofs: chain.EpochProofs{restart}.Append(nil)})
+		answered(api.MethodEpochs, api.EpochsParams{})
+		answered(api.MethodStatus, struct{}{})
+		equal(t, strings.Join(slices.Sorted(maps.Keys(d.called)), " "), strings.Join(rpc.KestrelMethods(), " "))
 
-	must(t, d.validate("/components/schemas/Balance", balance))
-	for _, wrong := range []string{`"surplus":1,"level":"final"`, `"level":"sure"`, `"level":3`} {
-		altered := bytes.Replace(balance, []byte(`"level":"final"`), []byte(wrong), 1)
-		equal(t, d.validate("/components/schemas/Balance", altered) != nil, true)
-	}
+		must(t, d.validate("/components/schemas/Balance", balance))
+		for _, wrong := range []string{`"surplus":1,"level":"final"`, `"level":"sure"`, `"level":3`} {
+			altered := bytes.Replace(balance, []byte(`"level":"final"`), []byte(wrong), 1)
+			equal(t, d.validate("/components/schemas/Balance", altered) != nil, true)
+		}
+	})
 }

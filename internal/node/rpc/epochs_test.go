@@ -8,6 +8,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/client"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/replica"
@@ -15,7 +16,7 @@ import (
 
 // In JSON, three bytes can stand for a whole header. This test is not parallel, because it counts the process's allocations.
 func TestARestartRequestTakesLittleMoreMemoryThanItsSize(t *testing.T) {
-	f := newFixture(t, rpc.Limits{})
+	f := startOnLoopback(t, rpc.Limits{})
 	request := `{"jsonrpc":"2.0","id":1,"method":"kestrel_restart","params":{"proofs":[{"headers":[{}` + strings.Repeat(",{}", 340_000) + `]}]}}`
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
@@ -28,23 +29,25 @@ func TestARestartRequestTakesLittleMoreMemoryThanItsSize(t *testing.T) {
 }
 
 func TestAStaleNodeOffersOnlyALockThatItsDiskHas(t *testing.T) {
-	cluster := rpctest.Start(0, rpc.Limits{})
-	defer cluster.Close()
-	node := cluster.NewNode(replica.Options{})
-	node.Finalize()
-	node.Store.Commit()
-	served := cluster.Serve(node, rpc.Limits{})
-	served.SetHealth(true, true)
-	conn, err := client.Dial(t.Context(), served.URL)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer conn.Close()
-	var offered api.Epochs
-	if err := conn.Call(t.Context(), api.MethodEpochs, api.EpochsParams{}, &offered); err != nil || offered.Lock == nil {
-		t.Fatalf("no lock is offered: %v", err)
-	}
-	if unsynced := node.Disk.Unsynced(); unsynced > 0 {
-		t.Errorf("a loss of power could still take %d writes", unsynced)
-	}
+	memnet.Test(t, func(t *testing.T) {
+		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+		defer cluster.Close()
+		node := cluster.NewNode(replica.Options{})
+		node.Finalize()
+		node.Store.Commit()
+		served := cluster.Serve(node, rpc.Limits{})
+		served.SetHealth(true, true)
+		conn, err := client.DialWith(t.Context(), served.URL, client.Config{DialContext: cluster.DialContext})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		var offered api.Epochs
+		if err := conn.Call(t.Context(), api.MethodEpochs, api.EpochsParams{}, &offered); err != nil || offered.Lock == nil {
+			t.Fatalf("no lock is offered: %v", err)
+		}
+		if unsynced := node.Disk.Unsynced(); unsynced > 0 {
+			t.Errorf("a loss of power could still take %d writes", unsynced)
+		}
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
 )
@@ -25,23 +26,31 @@ type fixture struct {
 	t    testing.TB
 	node *rpctest.Node
 	conn *client.Conn
+	web  *http.Client
 }
 
 func start(t *testing.T, limits rpc.Limits) *fixture {
-	t.Parallel()
-	return newFixture(t, limits)
+	return onCluster(t, rpctest.StartOn(memnet.New(), 1, limits)).connected()
 }
 
-func newFixture(t testing.TB, limits rpc.Limits) *fixture {
-	f := &fixture{Cluster: rpctest.Start(1, limits), t: t}
-	t.Cleanup(f.Close)
+// startOnLoopback is for what cannot run under synctest: benchmarks, fuzzing, and a test that must be alone in its process.
+func startOnLoopback(t testing.TB, limits rpc.Limits) *fixture {
+	return onCluster(t, rpctest.Start(1, limits)).connected()
+}
+
+func onCluster(t testing.TB, cluster *rpctest.Cluster) *fixture {
+	t.Cleanup(cluster.Close)
+	return &fixture{Cluster: cluster, t: t, web: &http.Client{Transport: &http.Transport{DialContext: cluster.DialContext}}}
+}
+
+func (f *fixture) connected() *fixture {
 	f.node = f.Nodes[0]
 	f.conn = f.dial(f.node)
 	return f
 }
 
 func (f *fixture) dial(node *rpctest.Node) *client.Conn {
-	conn, err := client.Dial(f.t.Context(), node.URL)
+	conn, err := client.DialWith(f.t.Context(), node.URL, client.Config{DialContext: f.DialContext})
 	must(f.t, err)
 	f.t.Cleanup(conn.Close)
 	return conn
@@ -89,7 +98,7 @@ func (f *fixture) http(method, path, body string) (*http.Response, string) {
 	request, err := http.NewRequestWithContext(f.t.Context(), method, f.node.URL+path, strings.NewReader(body))
 	must(f.t, err)
 	request.Close = true
-	response, err := http.DefaultClient.Do(request)
+	response, err := f.web.Do(request)
 	must(f.t, err)
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -14,6 +13,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/client"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/access"
 	"kestrel/internal/node/rpc"
@@ -27,9 +27,7 @@ type guarded struct {
 }
 
 func startGuarded(t *testing.T, rules rpc.Access, limits rpc.Limits, holders ...access.Entry) *guarded {
-	t.Parallel()
-	g := &guarded{fixture: &fixture{Cluster: rpctest.Start(0, limits), t: t}, file: filepath.Join(t.TempDir(), "access.toml")}
-	t.Cleanup(g.Close)
+	g := &guarded{fixture: onCluster(t, rpctest.StartOn(memnet.New(), 0, limits)), file: filepath.Join(t.TempDir(), "access.toml")}
 	g.list(holders...)
 	var err error
 	rules.List, err = access.Open(g.file)
@@ -51,7 +49,7 @@ func (g *guarded) list(holders ...access.Entry) {
 }
 
 func (g *guarded) dialAs(name string) (*client.Conn, error) {
-	conn, err := client.DialWithToken(g.t.Context(), g.node.URL, nil, "kestrel_"+name)
+	conn, err := client.DialWith(g.t.Context(), g.node.URL, client.Config{DialContext: g.DialContext, Token: "kestrel_" + name})
 	if err == nil {
 		g.t.Cleanup(conn.Close)
 	}
@@ -71,7 +69,7 @@ func (g *guarded) statusOf(path, header string) int {
 	if name, value, ok := strings.Cut(header, ": "); ok {
 		request.Header.Set(name, value)
 	}
-	response, err := http.DefaultClient.Do(request) // It reuses connections, as a proxy would.
+	response, err := g.web.Do(request) // It reuses connections, as a proxy would.
 	must(g.t, err)
 	defer response.Body.Close()
 	_, _ = io.Copy(io.Discard, response.Body)
@@ -79,85 +77,95 @@ func (g *guarded) statusOf(path, header string) int {
 }
 
 func TestOnlyHoldersOfTokensGetIn(t *testing.T) {
-	g := startGuarded(t, rpc.Access{}, rpc.Limits{}, access.Entry{Name: "shop"})
-	for _, c := range []struct {
-		path, header string
-		want         int
-	}{
-		{"/", "Authorization: Bearer kestrel_shop", http.StatusOK},
-		{"/", "", http.StatusUnauthorized}, // on the connection that has just shown a token
-		{"/", "Authorization: Bearer kestrel_guess", http.StatusUnauthorized},
-		{"/", "Authorization: Bearer " + access.HashOf("kestrel_shop").String(), http.StatusUnauthorized},
-		{"/", "Authorization: Basic eDprZXN0cmVsX3Nob3A=", http.StatusOK},
-		{"/", "Sec-WebSocket-Protocol: kestrel.json, kestrel.token.kestrel_shop", http.StatusOK},
-		{"/metrics", "", http.StatusUnauthorized},
-		{"/metrics", "Authorization: Bearer kestrel_shop", http.StatusOK},
-		{"/readyz", "", http.StatusOK},
-	} {
-		if got := g.statusOf(c.path, c.header); got != c.want {
-			t.Errorf("%s with %q: %d, want %d", c.path, c.header, got, c.want)
+	memnet.Test(t, func(t *testing.T) {
+		g := startGuarded(t, rpc.Access{}, rpc.Limits{}, access.Entry{Name: "shop"})
+		for _, c := range []struct {
+			path, header string
+			want         int
+		}{
+			{"/", "Authorization: Bearer kestrel_shop", http.StatusOK},
+			{"/", "", http.StatusUnauthorized}, // on the connection that has just shown a token
+			{"/", "Authorization: Bearer kestrel_guess", http.StatusUnauthorized},
+			{"/", "Authorization: Bearer " + access.HashOf("kestrel_shop").String(), http.StatusUnauthorized},
+			{"/", "Authorization: Basic eDprZXN0cmVsX3Nob3A=", http.StatusOK},
+			{"/", "Sec-WebSocket-Protocol: kestrel.json, kestrel.token.kestrel_shop", http.StatusOK},
+			{"/metrics", "", http.StatusUnauthorized},
+			{"/metrics", "Authorization: Bearer kestrel_shop", http.StatusOK},
+			{"/readyz", "", http.StatusOK},
+		} {
+			if got := g.statusOf(c.path, c.header); got != c.want {
+				t.Errorf("%s with %q: %d, want %d", c.path, c.header, got, c.want)
+			}
 		}
-	}
-	_, err := client.Dial(t.Context(), g.node.URL)
-	wantError(t, err, api.CodeUnauthorized, "")
-	must(t, g.connect("shop").Call(t.Context(), api.MethodStatus, nil, nil))
+		_, err := client.DialWith(t.Context(), g.node.URL, client.Config{DialContext: g.DialContext})
+		wantError(t, err, api.CodeUnauthorized, "")
+		must(t, g.connect("shop").Call(t.Context(), api.MethodStatus, nil, nil))
+	})
 }
 
 func TestANodeCanStayOpenToClients(t *testing.T) {
-	g := startGuarded(t, rpc.Access{OpenToClients: true}, rpc.Limits{})
-	equal(t, g.statusOf("/", ""), http.StatusOK)
-	equal(t, g.statusOf("/", "Authorization: Bearer kestrel_for_another_node"), http.StatusOK)
+	memnet.Test(t, func(t *testing.T) {
+		g := startGuarded(t, rpc.Access{OpenToClients: true}, rpc.Limits{})
+		equal(t, g.statusOf("/", ""), http.StatusOK)
+		equal(t, g.statusOf("/", "Authorization: Bearer kestrel_for_another_node"), http.StatusOK)
+	})
 }
 
 func TestEachHolderHasItsOwnLimits(t *testing.T) {
-	g := startGuarded(t, rpc.Access{}, rpc.Limits{SourceRate: 1}, access.Entry{Name: "till", Rate: 2, Connections: 1}, access.Entry{Name: "gateway", Rate: 1e6})
-	till, gateway := g.connect("till"), g.connect("gateway")
-	_, err := g.dialAs("till")
-	wantError(t, err, api.CodeTooManyConnections, "")
+	memnet.Test(t, func(t *testing.T) {
+		g := startGuarded(t, rpc.Access{}, rpc.Limits{SourceRate: 1}, access.Entry{Name: "till", Rate: 2, Connections: 1}, access.Entry{Name: "gateway", Rate: 1e6})
+		till, gateway := g.connect("till"), g.connect("gateway")
+		_, err := g.dialAs("till")
+		wantError(t, err, api.CodeTooManyConnections, "")
 
-	// These are compact sends, which are no JSON-RPC requests.
-	limited := func(conn *client.Conn) (count int) {
-		const sends = 500
-		answers := make(chan error, sends)
-		for range sends {
-			payment := g.sign(g.Purchase(0, 1, 1))
-			conn.Send(payment.ID, payment.Append(nil), func(_ *api.Payment, err error) { answers <- err })
-		}
-		for range sends {
-			if refusal, ok := errors.AsType[*api.Error](receive(t, answers)); ok && refusal.Code == api.CodeRateLimited {
-				count++
+		// These are compact sends, which are no JSON-RPC requests.
+		limited := func(conn *client.Conn) (count int) {
+			const sends = 500
+			answers := make(chan error, sends)
+			for range sends {
+				payment := g.sign(g.Purchase(0, 1, 1))
+				conn.Send(payment.ID, payment.Append(nil), func(_ *api.Payment, err error) { answers <- err })
 			}
+			for range sends {
+				if refusal, ok := errors.AsType[*api.Error](receive(t, answers)); ok && refusal.Code == api.CodeRateLimited {
+					count++
+				}
+			}
+			return count
 		}
-		return count
-	}
-	if byTill, byGateway := limited(till), limited(gateway); byTill == 0 || byGateway > 0 {
-		t.Errorf("%d of the till's sends were limited, and %d of the gateway's", byTill, byGateway)
-	}
-	till.Close()
-	until(t, "the till's place was free again", func() bool { _, err := g.dialAs("till"); return err == nil })
+		if byTill, byGateway := limited(till), limited(gateway); byTill == 0 || byGateway > 0 {
+			t.Errorf("%d of the till's sends were limited, and %d of the gateway's", byTill, byGateway)
+		}
+		till.Close()
+		until(t, "the till's place was free again", func() bool { _, err := g.dialAs("till"); return err == nil })
+	})
 }
 
 func TestWithdrawingATokenClosesItsConnections(t *testing.T) {
-	g := startGuarded(t, rpc.Access{}, rpc.Limits{}, access.Entry{Name: "stolen"}, access.Entry{Name: "shop"})
-	stolen, shop := g.connect("stolen"), g.connect("shop")
-	g.list(access.Entry{Name: "shop"}, access.Entry{Name: "new"})
-	receive(t, stolen.Done())
-	_, err := g.dialAs("stolen")
-	wantError(t, err, api.CodeUnauthorized, "")
-	must(t, shop.Call(t.Context(), api.MethodStatus, nil, nil))
-	g.connect("new")
+	memnet.Test(t, func(t *testing.T) {
+		g := startGuarded(t, rpc.Access{}, rpc.Limits{}, access.Entry{Name: "stolen"}, access.Entry{Name: "shop"})
+		stolen, shop := g.connect("stolen"), g.connect("shop")
+		g.list(access.Entry{Name: "shop"}, access.Entry{Name: "new"})
+		receive(t, stolen.Done())
+		_, err := g.dialAs("stolen")
+		wantError(t, err, api.CodeUnauthorized, "")
+		must(t, shop.Call(t.Context(), api.MethodStatus, nil, nil))
+		g.connect("new")
+	})
 }
 
 func TestIdleStrangersCannotKeepAHolderOut(t *testing.T) {
-	const places = 4
-	g := startGuarded(t, rpc.Access{}, rpc.Limits{Connections: places, SourceConnections: 100, ReadPatience: time.Hour}, access.Entry{Name: "shop"})
-	first := g.connect("shop")
-	for range 3 * places {
-		conn, err := net.Dial("tcp", strings.TrimPrefix(g.node.URL, "http://"))
-		must(t, err)
-		defer conn.Close()
-		_, _ = fmt.Fprint(conn, "POST / HTTP/1.1\r\n") // It may have been closed already.
-	}
-	must(t, g.connect("shop").Call(t.Context(), api.MethodStatus, nil, nil))
-	must(t, first.Call(t.Context(), api.MethodStatus, nil, nil))
+	memnet.Test(t, func(t *testing.T) {
+		const places = 4
+		g := startGuarded(t, rpc.Access{}, rpc.Limits{Connections: places, SourceConnections: 100, ReadPatience: time.Hour}, access.Entry{Name: "shop"})
+		first := g.connect("shop")
+		for range 3 * places {
+			conn, err := g.DialContext(t.Context(), "tcp", strings.TrimPrefix(g.node.URL, "http://"))
+			must(t, err)
+			defer conn.Close()
+			_, _ = fmt.Fprint(conn, "POST / HTTP/1.1\r\n") // It may have been closed already.
+		}
+		must(t, g.connect("shop").Call(t.Context(), api.MethodStatus, nil, nil))
+		must(t, first.Call(t.Context(), api.MethodStatus, nil, nil))
+	})
 }

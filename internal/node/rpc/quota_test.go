@@ -4,13 +4,14 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/rpc"
 )
 
@@ -22,91 +23,100 @@ func batchOf(call string, count int) string {
 const feeHistory = `{"jsonrpc":"2.0","id":1,"method":"eth_feeHistory","params":["0x400","latest",[1,2,3]]}`
 
 func TestOneConnectionCannotTakeEverySeat(t *testing.T) {
-	f := start(t, rpc.Limits{Waits: 100})
-	unsent := f.Purchase(0, 1, 2)
-	var last <-chan outcome
-	for range 100 {
-		last = f.begin(api.MethodPayment, api.PaymentParams{ID: unsent.ID(f.Genesis.Network.ID), Wait: chain.Final, TimeoutMS: 30_000})
-	}
-	wantError(t, receive(t, last).err, api.CodeRateLimited, "")
-	f.conn = f.dial(f.node)
-	tap := f.Purchase(0, 1, 1)
-	wait := f.sendAndWait(tap, chain.Provisional)
-	f.node.Propose(tap)
-	wantState(t, receive(t, wait), api.StateProvisional)
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{Waits: 100})
+		unsent := f.Purchase(0, 1, 2)
+		var last <-chan outcome
+		for range 100 {
+			last = f.begin(api.MethodPayment, api.PaymentParams{ID: unsent.ID(f.Genesis.Network.ID), Wait: chain.Final, TimeoutMS: 30_000})
+		}
+		wantError(t, receive(t, last).err, api.CodeRateLimited, "")
+		f.conn = f.dial(f.node)
+		tap := f.Purchase(0, 1, 1)
+		wait := f.sendAndWait(tap, chain.Provisional)
+		f.node.Propose(tap)
+		wantState(t, receive(t, wait), api.StateProvisional)
+	})
 }
 
 func TestLateAnswersCountAgainstABatchsSize(t *testing.T) {
-	f := start(t, rpc.Limits{})
-	for range 210 {
-		f.node.Finalize(f.Purchase(0, 1, 1))
-		for range 4 {
-			f.node.Propose()
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{})
+		for range 210 {
+			f.node.Finalize(f.Purchase(0, 1, 1))
+			for range 4 {
+				f.node.Propose()
+			}
 		}
-	}
-	if _, body := f.http("POST", "/", batchOf(feeHistory, 1000)); len(body) > 12<<20 || !strings.Contains(body, "oversized") {
-		t.Errorf("a batch got %d bytes", len(body))
-	}
-	if _, body := f.http("POST", "/", strings.Replace(feeHistory, "1,2,3", strings.Repeat("1,", 99)+"1", 1)); len(body) > 32<<10 {
-		t.Errorf("one call got %d bytes", len(body))
-	}
-	_, body := f.http("POST", "/", strings.Replace(feeHistory, "1,2,3", strings.Repeat(" ", 100<<10), 1))
-	equal(t, summarize(t, body), "1=oversized")
+		if _, body := f.http("POST", "/", batchOf(feeHistory, 1000)); len(body) > 12<<20 || !strings.Contains(body, "oversized") {
+			t.Errorf("a batch got %d bytes", len(body))
+		}
+		time.Sleep(time.Second) // The batch has used up the source's rate.
+		if _, body := f.http("POST", "/", strings.Replace(feeHistory, "1,2,3", strings.Repeat("1,", 99)+"1", 1)); len(body) > 32<<10 {
+			t.Errorf("one call got %d bytes", len(body))
+		}
+		_, body := f.http("POST", "/", strings.Replace(feeHistory, "1,2,3", strings.Repeat(" ", 100<<10), 1))
+		equal(t, summarize(t, body), "1=oversized")
+	})
 }
 
 // An error in place of an acceptance would tell a wallet that its payment was turned down, when it was not.
 func TestASmallAnswerIsGivenEvenWhenThereIsNoRoomForLargeOnes(t *testing.T) {
-	f := start(t, rpc.Limits{})
-	accept, answer := make(chan func(), 1), make(chan string, 1)
-	f.node.Intercept(func(p *chain.Payment, reply func(api.Acceptance, *api.Error)) {
-		accept <- func() { f.Accept(p, reply) }
-	})
-	send := fmt.Sprintf(`{"jsonrpc":"2.0","id":"send","method":"kestrel_send","params":{"payment":"%#x"}}`, f.sign(f.Purchase(0, 1, 1)).Append(nil))
-	go func() {
-		defer close(answer)
-		batch := "[" + send + strings.Repeat(`,{"jsonrpc":"2.0","id":1,"method":"rpc.discover"}`, 999) + "]"
-		if response, err := http.Post(f.node.URL, "application/json", strings.NewReader(batch)); err == nil {
-			defer response.Body.Close()
-			body, _ := io.ReadAll(response.Body)
-			answer <- string(body)
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{})
+		accept, answer := make(chan func(), 1), make(chan string, 1)
+		f.node.Intercept(func(p *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+			accept <- func() { f.Accept(p, reply) }
+		})
+		send := fmt.Sprintf(`{"jsonrpc":"2.0","id":"send","method":"kestrel_send","params":{"payment":"%#x"}}`, f.sign(f.Purchase(0, 1, 1)).Append(nil))
+		go func() {
+			defer close(answer)
+			batch := "[" + send + strings.Repeat(`,{"jsonrpc":"2.0","id":1,"method":"rpc.discover"}`, 999) + "]"
+			if response, err := f.web.Post(f.node.URL, "application/json", strings.NewReader(batch)); err == nil {
+				defer response.Body.Close()
+				body, _ := io.ReadAll(response.Body)
+				answer <- string(body)
+			}
+		}()
+		until(t, "the batch is full", func() bool {
+			_, metrics := f.http("GET", "/metrics", "")
+			return regexp.MustCompile(`reason="oversized"} [1-9]`).MatchString(metrics)
+		})
+		receive(t, accept)()
+		if _, rest, _ := strings.Cut(receive(t, answer), `"id":"send",`); !strings.HasPrefix(rest, `"result"`) {
+			t.Errorf("the send was accepted, but its answer is %.200q", rest)
 		}
-	}()
-	until(t, "the batch is full", func() bool {
-		_, metrics := f.http("GET", "/metrics", "")
-		return regexp.MustCompile(`reason="oversized"} [1-9]`).MatchString(metrics)
 	})
-	receive(t, accept)()
-	if _, rest, _ := strings.Cut(receive(t, answer), `"id":"send",`); !strings.HasPrefix(rest, `"result"`) {
-		t.Errorf("the send was accepted, but its answer is %.200q", rest)
-	}
 }
 
 func TestUnreadAnswersOverHTTPShareTheBudget(t *testing.T) {
-	// An answer has up to 8 MiB. The rest of the budget is more than the system's buffers can take off the node.
-	f := start(t, rpc.Limits{TotalBacklogBytes: 15 << 20})
-	request := batchOf(`{"jsonrpc":"2.0","id":1,"method":"rpc.discover"}`, 1000)
-	refused := func() bool {
-		_, body := f.http("POST", "/", batchOf(`{"jsonrpc":"2.0","id":1,"method":"rpc.discover"}`, 20))
-		return strings.Contains(body, "waiting to be read")
-	}
-	var deaf []net.Conn
-	for range 2 {
-		until(t, "there is room for large answers", func() bool { return !refused() })
-		conn, err := net.Dial("tcp", strings.TrimPrefix(f.node.URL, "http://"))
-		must(t, err)
-		deaf = append(deaf, conn)
-		_, err = fmt.Fprintf(conn, "POST / HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n%s", len(request), request)
-		must(t, err)
-		_, err = conn.Read(make([]byte, 1))
-		must(t, err)
-	}
-	equal(t, refused(), true)
-	wantState(t, f.send(f.sign(f.Purchase(0, 1, 1))), api.StateAccepted)
-	// An answer that fits a connection's own allowance needs none of the budget.
-	_, body := f.http("POST", "/", `{"jsonrpc":"2.0","id":1,"method":"rpc.discover"}`)
-	equal(t, strings.Contains(body, "waiting to be read"), false)
-	for _, conn := range deaf {
-		conn.Close()
-	}
-	until(t, "the budget is given back", func() bool { return !refused() })
+	memnet.Test(t, func(t *testing.T) {
+		// An answer has up to 8 MiB. The rest of the budget is more than the system's buffers can take off the node.
+		f := start(t, rpc.Limits{TotalBacklogBytes: 15 << 20})
+		request := batchOf(`{"jsonrpc":"2.0","id":1,"method":"rpc.discover"}`, 1000)
+		refused := func() bool {
+			_, body := f.http("POST", "/", batchOf(`{"jsonrpc":"2.0","id":1,"method":"rpc.discover"}`, 20))
+			return strings.Contains(body, "waiting to be read")
+		}
+		var deaf []net.Conn
+		for range 2 {
+			until(t, "there is room for large answers", func() bool { return !refused() })
+			conn, err := f.DialContext(t.Context(), "tcp", strings.TrimPrefix(f.node.URL, "http://"))
+			must(t, err)
+			deaf = append(deaf, conn)
+			_, err = fmt.Fprintf(conn, "POST / HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n%s", len(request), request)
+			must(t, err)
+			_, err = conn.Read(make([]byte, 1))
+			must(t, err)
+		}
+		equal(t, refused(), true)
+		wantState(t, f.send(f.sign(f.Purchase(0, 1, 1))), api.StateAccepted)
+		// An answer that fits a connection's own allowance needs none of the budget.
+		_, body := f.http("POST", "/", `{"jsonrpc":"2.0","id":1,"method":"rpc.discover"}`)
+		equal(t, strings.Contains(body, "waiting to be read"), false)
+		for _, conn := range deaf {
+			conn.Close()
+		}
+		until(t, "the budget is given back", func() bool { return !refused() })
+	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
 )
@@ -24,6 +25,7 @@ func (f *fixture) countSubmissions() *atomic.Int64 {
 }
 
 func TestBadPaymentsAreRefusedBeforeTheLane(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 	f := start(t, rpc.Limits{})
 	submitted := f.countSubmissions()
 	good := f.sign(f.Purchase(0, 1, 1)).Append(nil)
@@ -54,9 +56,11 @@ func TestBadPaymentsAreRefusedBeforeTheLane(t *testing.T) {
 	accepted := f.send(f.sign(f.Purchase(0, 1, f.Genesis.Network.Supply)))
 	wantState(t, accepted, api.StateAccepted)
 	equal(t, accepted.Acceptance.LastSlot, f.Slot+1)
+	})
 }
 
 func TestASettledPurchaseSentAgainGetsItsReceiptEvenAfterExpiry(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 	f := start(t, rpc.Limits{})
 	submitted := f.countSubmissions()
 	paid, unsent := f.Purchase(0, 1, 1), f.Purchase(0, 1, 1)
@@ -72,17 +76,21 @@ func TestASettledPurchaseSentAgainGetsItsReceiptEvenAfterExpiry(t *testing.T) {
 	wantError(t, f.send(forge(f.sign(paid))).err, api.CodeBadSignature, api.ScopeSend)
 	wantError(t, f.send(f.sign(unsent)).err, api.CodeExpired, api.ScopePurchase)
 	equal(t, submitted.Load(), 0)
+	})
 }
 
 func TestALanesClockAloneDoesNotEndAPurchase(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 	f := start(t, rpc.Limits{})
 	purchase := f.Purchase(0, 1, 1)
 	f.Slot += 200
 	f.node.CloseBlock()
 	wantError(t, f.send(f.sign(purchase)).err, api.CodeExpired, api.ScopeSend)
+	})
 }
 
 func TestAConnectionThatSendsBadSignaturesIsCheckedSingly(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 	f := start(t, rpc.Limits{})
 	submitted := f.countSubmissions()
 	for range 3 {
@@ -102,9 +110,11 @@ func TestAConnectionThatSendsBadSignaturesIsCheckedSingly(t *testing.T) {
 	}
 	wantError(t, f.send(forge(good)).err, api.CodeBadSignature, api.ScopeSend)
 	equal(t, submitted.Load(), 2+512+1)
+	})
 }
 
 func TestAFloodOfBadSignaturesIsRateLimitedAndItsNeighboursAreNot(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 	f := start(t, rpc.Limits{BadSignatureRate: 2})
 	bad := forge(f.sign(f.Purchase(0, 1, 1)))
 	until(t, "the flood is limited", func() bool {
@@ -113,9 +123,11 @@ func TestAFloodOfBadSignaturesIsRateLimitedAndItsNeighboursAreNot(t *testing.T) 
 	})
 	f.conn = f.dial(f.node)
 	wantState(t, f.send(f.sign(f.Purchase(0, 1, 1))), api.StateAccepted)
+	})
 }
 
 func TestAFloodPutsItsSourcesOlderConnectionsOnProbation(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 	f := start(t, rpc.Limits{BadSignatureRate: 2})
 	submitted, sleeper, bad := f.countSubmissions(), f.dial(f.node), forge(f.sign(f.Purchase(0, 1, 1)))
 	until(t, "the flood is limited", func() bool {
@@ -125,9 +137,11 @@ func TestAFloodPutsItsSourcesOlderConnectionsOnProbation(t *testing.T) {
 	f.conn = sleeper
 	wantError(t, f.send(bad).err, api.CodeBadSignature, api.ScopeSend)
 	equal(t, submitted.Load(), 1)
+	})
 }
 
 func TestAnAnswerIsAboutTheIDThatWasAsked(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 	f := start(t, rpc.Limits{})
 	f.node.Finalize()
 	const day = 24 * time.Hour
@@ -140,11 +154,13 @@ func TestAnAnswerIsAboutTheIDThatWasAsked(t *testing.T) {
 		equal(t, answer.ID, id)
 		wantState(t, answer, want)
 	}
+	})
 }
 
 // A transfer never expires, so no reading of its hash's first bytes may give a verdict. That includes
 // times since the chain's first block, which the ids of real purchases have too.
 func TestAnUnknownTransactionsHashIsNotTakenForAnExpiredPurchase(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 	f := start(t, rpc.Limits{})
 	f.node.Finalize()
 	f.Slot += chain.Slot(time.Hour / chain.SlotDuration)
@@ -155,4 +171,5 @@ func TestAnUnknownTransactionsHashIsNotTakenForAnExpiredPurchase(t *testing.T) {
 		wantError(t, f.ask(api.PaymentParams{ID: hash}).err, api.CodeInvalidParams, "")
 		wantState(t, f.ask(api.PaymentParams{Transaction: chain.Hash(hash)}), api.StatePending)
 	}
+	})
 }

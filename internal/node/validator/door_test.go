@@ -11,6 +11,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/protocol/admission"
 	"kestrel/internal/state/replica"
@@ -18,33 +19,35 @@ import (
 
 // open returns a validator that has yet to serve, for a test to reach into.
 func (n *network) open(v int) *node {
-	opened := &node{Config: n.config(v), self: chain.Validator(v), steady: newSteadyClock(osClock{}), events: make(chan func(), maxEvents)}
+	opened := &node{Config: n.config(v), self: chain.Validator(v), steady: newSteadyClock(n.members[v]), events: make(chan func(), maxEvents)}
 	opened.keys.keys = []chain.PrivateKey{opened.Key}
 	must(daemon.Open(opened.Settings, replica.Options{}, opened.load))
 	return opened
 }
 
 func TestAReplayDoesNotCountAgainstItsPayer(t *testing.T) {
-	alone := &network{Network: chaintest.NewNetwork(1, 2, 0), t: t, peers: []string{"127.0.0.1:0"}, members: []*member{{dir: t.TempDir()}}}
-	must(0, InitDisk(alone.members[0].dir, alone.Genesis.Network.ID))
-	n := alone.open(0)
-	ctx, cancel := context.WithCancel(t.Context())
-	ended := make(chan error)
-	go func() { ended <- errors.Join(n.serve(ctx), n.daemon.Close()) }()
-	defer func() { cancel(); must(0, <-ended) }()
+	memnet.Test(t, func(t *testing.T) {
+		alone := &network{Network: chaintest.NewNetwork(1, 2, 0), t: t, net: memnet.New(), peers: []string{"127.0.0.1:0"}, members: []*member{{dir: t.TempDir()}}}
+		must(0, InitDisk(alone.members[0].dir, alone.Genesis.Network.ID))
+		n := alone.open(0)
+		ctx, cancel := context.WithCancel(t.Context())
+		ended := make(chan error)
+		go func() { ended <- errors.Join(n.serve(ctx), n.daemon.Close()) }()
+		defer func() { cancel(); must(0, <-ended) }()
 
-	var first, replay laneAnswer
-	alone.eventually(func() error {
-		payment, done := alone.sign(alone.purchase(), 0), make(chan struct{})
-		n.events <- func() { first, replay = admit(n.core, payment), admit(n.core, payment); close(done) }
-		if <-done; first.refusal != nil {
-			return fmt.Errorf("refused: %w", first.refusal)
+		var first, replay laneAnswer
+		alone.eventually(func() error {
+			payment, done := alone.sign(alone.purchase(), 0), make(chan struct{})
+			n.events <- func() { first, replay = admit(n.core, payment), admit(n.core, payment); close(done) }
+			if <-done; first.refusal != nil {
+				return fmt.Errorf("refused: %w", first.refusal)
+			}
+			return nil
+		})
+		if !first.placed || replay.placed || replay.refusal != nil || replay.acceptance != first.acceptance {
+			t.Errorf("the payment got %+v, and its replay %+v", first, replay)
 		}
-		return nil
 	})
-	if !first.placed || replay.placed || replay.refusal != nil || replay.acceptance != first.acceptance {
-		t.Errorf("the payment got %+v, and its replay %+v", first, replay)
-	}
 }
 
 // Each payment that passes the limiter takes some of the lane's room. One that then takes no place must give it back.
@@ -69,26 +72,28 @@ func TestOnlyPaymentsThatTakeAPlaceUseUpTheLanesRoom(t *testing.T) {
 }
 
 func TestAValidatorStaysUntilItHasAnsweredThoseInsideItsDoor(t *testing.T) {
-	others := newNetwork(t, 3)
-	others.stop(0)
-	n := others.open(0)
-	ctx, stop := context.WithCancel(t.Context())
-	defer stop()
-	ended, serving := make(chan error, 1), make(chan struct{})
-	go func() { ended <- errors.Join(n.serve(ctx), n.daemon.Close()) }()
-	others.pay(1, 0)
-	n.events <- func() { close(serving) }
-	<-serving
+	memnet.Test(t, func(t *testing.T) {
+		others := newNetwork(t, 3)
+		others.stop(0)
+		n := others.open(0)
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		ended, serving := make(chan error, 1), make(chan struct{})
+		go func() { ended <- errors.Join(n.serve(ctx), n.daemon.Close()) }()
+		others.pay(1, 0)
+		n.events <- func() { close(serving) }
+		<-serving
 
-	answered := make(chan struct{}, 1)
-	n.door.setLinger(leaveLimit / 2) // as if the checks lagged
-	n.door.inside.Add(1)
-	n.door.proceed(caller{others.sign(others.purchase(), 0), func(api.Acceptance, *api.Error) { answered <- struct{}{} }}, nil)
-	stop()
-	must(0, <-ended)
-	if len(answered) == 0 {
-		t.Error("the caller got no answer")
-	}
+		answered := make(chan struct{}, 1)
+		n.door.setLinger(leaveLimit / 2) // as if the checks lagged
+		n.door.inside.Add(1)
+		n.door.proceed(caller{others.sign(others.purchase(), 0), func(api.Acceptance, *api.Error) { answered <- struct{}{} }}, nil)
+		stop()
+		must(0, <-ended)
+		if len(answered) == 0 {
+			t.Error("the caller got no answer")
+		}
+	})
 }
 
 // stoppedDoor returns a door whose clock the test sets, and whose workers do not run. Its lane is open until the given time.

@@ -15,6 +15,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/reader"
 )
@@ -23,7 +24,7 @@ import (
 func (n *network) startReader() (url string, stop func() string) {
 	var log strings.Builder
 	config := reader.Config{Seeds: []string{n.members[0].url}, Settings: daemon.Settings{
-		Genesis: n.Genesis, Data: n.t.TempDir(), Listener: listen(), Log: slog.New(slog.NewTextHandler(&log, nil)),
+		Genesis: n.Genesis, Data: n.t.TempDir(), Net: n.net, Listener: n.listen(), Log: slog.New(slog.NewTextHandler(&log, nil)),
 	}}
 	ctx, cancel := context.WithCancel(n.t.Context())
 	var running sync.WaitGroup
@@ -39,8 +40,9 @@ func (n *network) startReader() (url string, stop func() string) {
 
 func (n *network) expectPage(url string, status int, text string) {
 	n.t.Helper()
+	web := &http.Client{Transport: &http.Transport{DialContext: n.net.Dialer(nil), DisableKeepAlives: true}}
 	n.eventually(func() error {
-		response := must(http.Get(url))
+		response := must(web.Get(url))
 		defer response.Body.Close()
 		if body := must(io.ReadAll(response.Body)); response.StatusCode != status || !strings.Contains(string(body), text) {
 			return fmt.Errorf("%s gave %d: %.200s", url, response.StatusCode, body)
@@ -55,7 +57,7 @@ func (n *network) expectHalted(url string) (locked uint64) {
 	n.expectPage(url+"/readyz", http.StatusServiceUnavailable, "halted by a fork")
 	n.expectPage(url+"/metrics", http.StatusOK, "\nkestrel_forked 1\n")
 	ctx := n.t.Context()
-	conn := must(client.Dial(ctx, url))
+	conn := must(client.DialWith(ctx, url, client.Config{DialContext: n.net.Dialer(nil)}))
 	defer conn.Close()
 	var status api.Status
 	var list api.EvidenceList
@@ -79,109 +81,112 @@ func (n *network) expectHalted(url string) (locked uint64) {
 
 // The same three keys run twice, and then one validator of the first network gets its twin's disk.
 func TestAForkHaltsEveryNodeUntilTheOperatorsChooseASide(t *testing.T) {
-	t.Parallel()
-	n, twins := newNetwork(t, 3), newNetwork(t, 3)
-	n.pay(0, 0)
-	twins.pay(2, 2)
-	for v := range 3 {
-		twins.stop(v)
-	}
-	readerURL, stopReader := n.startReader()
-	n.expectPage(readerURL+"/readyz", http.StatusOK, "ready")
+	memnet.Test(t, func(t *testing.T) {
+		n, twins := newNetwork(t, 3), newNetwork(t, 3)
+		n.pay(0, 0)
+		twins.pay(2, 2)
+		for v := range 3 {
+			twins.stop(v)
+		}
+		readerURL, stopReader := n.startReader()
+		n.expectPage(readerURL+"/readyz", http.StatusOK, "ready")
 
-	n.stop(2)
-	n.members[2].dir = twins.members[2].dir
-	n.start(2)
-	highest := n.expectHalted(readerURL)
-	if log := stopReader(); !strings.Contains(log, "the chain has forked") {
-		t.Errorf("the read node's log is:\n%s", log)
-	}
-	for _, m := range n.members {
-		highest = max(highest, n.expectHalted(m.url))
-	}
-	for v := range 3 {
-		n.stop(v)
-	}
-	n.start(0)
-	n.expectHalted(n.members[0].url)
-	n.stop(0)
+		n.stop(2)
+		n.members[2].dir = twins.members[2].dir
+		n.start(2)
+		highest := n.expectHalted(readerURL)
+		if log := stopReader(); !strings.Contains(log, "the chain has forked") {
+			t.Errorf("the read node's log is:\n%s", log)
+		}
+		for _, m := range n.members {
+			highest = max(highest, n.expectHalted(m.url))
+		}
+		for v := range 3 {
+			n.stop(v)
+		}
+		n.start(0)
+		n.expectHalted(n.members[0].url)
+		n.stop(0)
 
-	n.forksSettled, n.members[2].dir = highest+100, t.TempDir()
-	for v := range 3 {
-		n.start(v)
-	}
-	n.pay(2, 2)
-	n.expectPaid(2, 2)
-	n.expectPage(n.members[0].url+"/metrics", http.StatusOK, "\nkestrel_forked 0\n")
-	for v := range 3 {
-		n.stop(v) // before the folders of this test are removed
-	}
+		n.forksSettled, n.members[2].dir = highest+100, t.TempDir()
+		for v := range 3 {
+			n.start(v)
+		}
+		n.pay(2, 2)
+		n.expectPaid(2, 2)
+		n.expectPage(n.members[0].url+"/metrics", http.StatusOK, "\nkestrel_forked 0\n")
+		for v := range 3 {
+			n.stop(v) // before the folders of this test are removed
+		}
+	})
 }
 
 // The fork is made in the same way, and the operators end it with their offline keys and no setting.
 func TestARestartByTheOperatorsEndsAFork(t *testing.T) {
-	t.Parallel()
-	n, twins := newNetwork(t, 3), newNetwork(t, 3)
-	n.pay(0, 0)
-	twins.pay(2, 2)
-	twins.pay(2, 2)
-	for v := range 3 {
-		twins.stop(v)
-	}
-	n.stop(2)
-	n.members[2].dir = twins.members[2].dir
-	n.start(2)
-	var locks []uint64
-	for _, m := range n.members {
-		locks = append(locks, n.expectHalted(m.url))
-	}
+	memnet.Test(t, func(t *testing.T) {
+		n, twins := newNetwork(t, 3), newNetwork(t, 3)
+		n.pay(0, 0)
+		twins.pay(2, 2)
+		twins.pay(2, 2)
+		for v := range 3 {
+			twins.stop(v)
+		}
+		n.stop(2)
+		n.members[2].dir = twins.members[2].dir
+		n.start(2)
+		var locks []uint64
+		for _, m := range n.members {
+			locks = append(locks, n.expectHalted(m.url))
+		}
 
-	ahead := slices.Index(locks, max(locks[0], locks[1]))
-	operators := must(client.Connect(t.Context(), client.Config{URLs: []string{n.members[ahead].url, n.members[1-ahead].url, n.members[2].url}}))
-	defer operators.Close()
-	base := must(operators.RestartBase(t.Context()))
-	act := n.Act(0, &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: chain.FirstProtocol}, After: base.Position()})
-	if took, err := operators.Restart(t.Context(), act); len(took) != 3 {
-		t.Fatalf("the restart was taken by %v: %v", took, err)
-	}
-	for v := range 3 {
-		n.stop(v)
-		n.start(v)
-	}
-	n.expectPage(n.members[2].url+"/readyz", http.StatusServiceUnavailable, "on an abandoned branch")
-	n.stop(2)
-	n.members[2].dir = t.TempDir()
-	n.start(2)
-	n.pay(2, 2)
-	for v, m := range n.members {
-		n.expectPaid(v, 2) // one from before the fork's end, and none of the twins'
-		n.expectPage(m.url+"/metrics", http.StatusOK, "\nkestrel_forked 0\n")
-	}
-	for v := range 3 {
-		n.stop(v) // before the folders of this test are removed
-	}
+		ahead := slices.Index(locks, max(locks[0], locks[1]))
+		operators := must(client.Connect(t.Context(), client.Config{DialContext: n.net.Dialer(nil), URLs: []string{n.members[ahead].url, n.members[1-ahead].url, n.members[2].url}}))
+		defer operators.Close()
+		base := must(operators.RestartBase(t.Context()))
+		act := n.Act(0, &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: chain.FirstProtocol}, After: base.Position()})
+		if took, err := operators.Restart(t.Context(), act); len(took) != 3 {
+			t.Fatalf("the restart was taken by %v: %v", took, err)
+		}
+		for v := range 3 {
+			n.stop(v)
+			n.start(v)
+		}
+		n.expectPage(n.members[2].url+"/readyz", http.StatusServiceUnavailable, "on an abandoned branch")
+		n.stop(2)
+		n.members[2].dir = t.TempDir()
+		n.start(2)
+		n.pay(2, 2)
+		for v, m := range n.members {
+			n.expectPaid(v, 2) // one from before the fork's end, and none of the twins'
+			n.expectPage(m.url+"/metrics", http.StatusOK, "\nkestrel_forked 0\n")
+		}
+		for v := range 3 {
+			n.stop(v) // before the folders of this test are removed
+		}
+	})
 }
 
 func TestAValidatorOnTheAbandonedSideOfASettledForkSaysSo(t *testing.T) {
-	t.Parallel()
-	n, twins := newNetwork(t, 3), newNetwork(t, 3)
-	n.pay(0, 0)
-	twins.pay(2, 2)
-	for v := range 3 {
-		twins.stop(v)
-		n.stop(v)
-	}
-	n.forksSettled = 1 << 20
-	for v := range 3 {
-		n.start(v)
-	}
-	n.pay(0, 0)
-	n.pay(1, 1)
-	n.stop(2)
-	n.members[2].dir = twins.members[2].dir
-	n.start(2)
-	n.expectPage(n.members[2].url+"/readyz", http.StatusServiceUnavailable, "on another side of a settled fork than validators [0-1]")
-	for v := range 3 {
-		n.stop(v) // before the folders of this test are removed
-	}
+	memnet.Test(t, func(t *testing.T) {
+		n, twins := newNetwork(t, 3), newNetwork(t, 3)
+		n.pay(0, 0)
+		twins.pay(2, 2)
+		for v := range 3 {
+			twins.stop(v)
+			n.stop(v)
+		}
+		n.forksSettled = 1 << 20
+		for v := range 3 {
+			n.start(v)
+		}
+		n.pay(0, 0)
+		n.pay(1, 1)
+		n.stop(2)
+		n.members[2].dir = twins.members[2].dir
+		n.start(2)
+		n.expectPage(n.members[2].url+"/readyz", http.StatusServiceUnavailable, "on another side of a settled fork than validators [0-1]")
+		for v := range 3 {
+			n.stop(v) // before the folders of this test are removed
+		}
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/transit"
 	"kestrel/internal/protocol/admission"
 	"kestrel/internal/protocol/consensus"
@@ -201,15 +202,17 @@ func TestOnlyALanesOwnerAnswersForItAndOnlyOnce(t *testing.T) {
 }
 
 func TestASilentOwnerIsNoRefusal(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
-	f := newForwarder(nil)
-	var answer *api.Error
-	f.pending.Add(forwarded{owner: 1, id: 7}, nil, func(_ api.Acceptance, err *api.Error) { answer = err; cancel() })
-	f.run(ctx)
-	f.pending.Answer(forwarded{owner: 1, id: 7}, api.Acceptance{}, nil) // It is forgotten, so this comes too late.
-	if answer == nil || answer.Code != api.CodeOutcomeUnknown || answer.Data.Scope != "" {
-		t.Errorf("the answer is %+v", answer)
-	}
+	memnet.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		f := newForwarder(nil)
+		var answer *api.Error
+		f.pending.Add(forwarded{owner: 1, id: 7}, nil, func(_ api.Acceptance, err *api.Error) { answer = err; cancel() })
+		f.run(ctx)
+		f.pending.Answer(forwarded{owner: 1, id: 7}, api.Acceptance{}, nil) // It is forgotten, so this comes too late.
+		if answer == nil || answer.Code != api.CodeOutcomeUnknown || answer.Data.Scope != "" {
+			t.Errorf("the answer is %+v", answer)
+		}
+	})
 }
 
 func TestALanesOwnerCannotEndAPurchase(t *testing.T) {

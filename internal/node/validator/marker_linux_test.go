@@ -11,6 +11,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/protocol/consensus"
 	"kestrel/internal/state/store"
 )
@@ -66,83 +67,86 @@ func (n *network) expectWait(v int, absent ...int) {
 }
 
 func TestRestartsOfABareMajority(t *testing.T) {
-	n := newNetwork(t, 3)
-	n.pay(2, 2)
-	n.pay(0, 0)
-	n.pay(1, 1)
-	n.stop(2)
-	restartBoth := func(meanwhile func(m *member) error) {
-		t.Helper()
-		for v := range 2 {
-			n.stop(v)
-		}
-		for v := range 2 {
-			if err := meanwhile(n.members[v]); err != nil {
-				t.Fatal(err)
+	memnet.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 3)
+		n.pay(2, 2)
+		n.pay(0, 0)
+		n.pay(1, 1)
+		n.stop(2)
+		restartBoth := func(meanwhile func(m *member) error) {
+			t.Helper()
+			for v := range 2 {
+				n.stop(v)
 			}
-			n.start(v)
-		}
-	}
-	payThroughBoth := func() { n.pay(0, 0); n.pay(1, 1) }
-
-	t.Log("the processes restart, and their markers prove their disks")
-	restartBoth(func(*member) error { return nil })
-	payThroughBoth()
-	if err := RetireDisk(n.members[0].dir); !errors.Is(err, store.ErrInUse) {
-		t.Errorf("retiring the disk of a running validator gave %v", err)
-	}
-	if TrustDisk(t.Context(), n.members[0].dir) == nil {
-		t.Error("a validator that does not wait took the order to trust its disk")
-	}
-
-	for name, loseProof := range map[string]func(*member) error{
-		"the hosts reboot":      func(m *member) error { return os.RemoveAll(m.runtimeDir) },
-		"the disks are retired": func(m *member) error { return RetireDisk(m.dir) },
-	} {
-		t.Log(name)
-		restartBoth(loseProof)
-		time.Sleep(3 * time.Second) // long enough to have rejoined, if they were going to
-		for v := range 2 {
-			n.expectWait(v, 2)
-		}
-		for v := range 2 {
-			if err := TrustDisk(t.Context(), n.members[v].dir); err != nil {
-				t.Fatal(err)
+			for v := range 2 {
+				if err := meanwhile(n.members[v]); err != nil {
+					t.Fatal(err)
+				}
+				n.start(v)
 			}
 		}
+		payThroughBoth := func() { n.pay(0, 0); n.pay(1, 1) }
+
+		t.Log("the processes restart, and their markers prove their disks")
+		restartBoth(func(*member) error { return nil })
 		payThroughBoth()
-	}
-	n.start(2)
-	n.expectPaid(2, 9)
+		if err := RetireDisk(n.members[0].dir); !errors.Is(err, store.ErrInUse) {
+			t.Errorf("retiring the disk of a running validator gave %v", err)
+		}
+		if TrustDisk(t.Context(), n.members[0].dir) == nil {
+			t.Error("a validator that does not wait took the order to trust its disk")
+		}
+
+		for name, loseProof := range map[string]func(*member) error{
+			"the hosts reboot":      func(m *member) error { return os.RemoveAll(m.runtimeDir) },
+			"the disks are retired": func(m *member) error { return RetireDisk(m.dir) },
+		} {
+			t.Log(name)
+			restartBoth(loseProof)
+			time.Sleep(3 * time.Second) // long enough to have rejoined, if they were going to
+			for v := range 2 {
+				n.expectWait(v, 2)
+			}
+			for v := range 2 {
+				if err := TrustDisk(t.Context(), n.members[v].dir); err != nil {
+					t.Fatal(err)
+				}
+			}
+			payThroughBoth()
+		}
+		n.start(2)
+		n.expectPaid(2, 9)
+	})
 }
 
 func TestTrustingADiskIsNeitherAdvisedNorAcceptedWithoutAMajority(t *testing.T) {
-	t.Parallel()
-	n := newNetwork(t, 3)
-	n.pay(0, 0)
-	for v := range 3 {
-		n.stop(v)
-	}
-	for _, proven := range []bool{true, false} {
-		if !proven {
-			if err := os.RemoveAll(n.members[0].runtimeDir); err != nil {
-				t.Fatal(err)
-			}
+	memnet.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 3)
+		n.pay(0, 0)
+		for v := range 3 {
+			n.stop(v)
 		}
-		n.start(0)
-		if TrustDisk(t.Context(), n.members[0].dir) == nil {
-			t.Errorf("proven %v: the order was accepted", proven)
-		}
-		n.eventually(func() error {
-			var status api.Status
-			err := n.members[0].Call(t.Context(), api.MethodStatus, nil, &status)
-			if err == nil && (!strings.Contains(status.Reason, "a majority is missing") || strings.Contains(status.Reason, "disk trust")) {
-				err = fmt.Errorf("proven %v: the reason is %q", proven, status.Reason)
+		for _, proven := range []bool{true, false} {
+			if !proven {
+				if err := os.RemoveAll(n.members[0].runtimeDir); err != nil {
+					t.Fatal(err)
+				}
 			}
-			return err
-		})
-		n.stop(0)
-	}
+			n.start(0)
+			if TrustDisk(t.Context(), n.members[0].dir) == nil {
+				t.Errorf("proven %v: the order was accepted", proven)
+			}
+			n.eventually(func() error {
+				var status api.Status
+				err := n.members[0].Call(t.Context(), api.MethodStatus, nil, &status)
+				if err == nil && (!strings.Contains(status.Reason, "a majority is missing") || strings.Contains(status.Reason, "disk trust")) {
+					err = fmt.Errorf("proven %v: the reason is %q", proven, status.Reason)
+				}
+				return err
+			})
+			n.stop(0)
+		}
+	})
 }
 
 func TestListsOfValidatorsAreShortened(t *testing.T) {

@@ -15,18 +15,20 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
-	"kestrel/internal/lab/ports"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/protocol/consensus"
+	"kestrel/internal/transport"
 )
 
 // patience is long, because these tests are about what happens and not how soon.
 const patience = time.Minute
 
-// A network is validators in this process, with real sockets and disks.
+// A network is validators in this process, with real disks.
 type network struct {
 	*chaintest.Network
 	t       *testing.T
+	net     transport.Net
 	members []*member
 	peers   []string
 	nonce   uint64
@@ -38,7 +40,6 @@ type network struct {
 
 type member struct {
 	*client.Conn
-	osClock
 	dir, runtimeDir, url string
 	cancel               context.CancelFunc
 	ended                chan error
@@ -46,6 +47,9 @@ type member struct {
 	suspended atomic.Int64
 }
 
+// A member's clocks go by package time, which synctest replaces.
+func (m *member) Elapsed() time.Duration   { return time.Duration(time.Now().UnixNano()) }
+func (m *member) Uptime() time.Duration    { return m.Elapsed() }
 func (m *member) Suspended() time.Duration { return time.Duration(m.suspended.Load()) }
 
 func must[T any](value T, err error) T {
@@ -55,14 +59,16 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func listen() net.Listener { return must(net.Listen("tcp", "127.0.0.1:0")) }
-
 func newNetwork(t *testing.T, size int) *network { return newNetworkIn(t, t.TempDir(), size) }
 
 func newNetworkIn(t *testing.T, dir string, size int, adjust ...func(v int, config *Config)) *network {
-	claims := ports.From(0)
-	t.Cleanup(claims.Release)
-	n := &network{Network: chaintest.NewNetwork(size, 2, 0), t: t, peers: must(claims.Addresses(size)), adjust: adjust}
+	memory := memnet.New()
+	return startNetwork(t, memory, memory.Addresses(size), dir, adjust...)
+}
+
+func startNetwork(t *testing.T, on transport.Net, peers []string, dir string, adjust ...func(v int, config *Config)) *network {
+	size := len(peers)
+	n := &network{Network: chaintest.NewNetwork(size, 2, 0), t: t, net: on, peers: peers, adjust: adjust}
 	for v := range size {
 		n.members = append(n.members, &member{dir: filepath.Join(dir, fmt.Sprint(v)), runtimeDir: t.TempDir()})
 	}
@@ -83,11 +89,13 @@ func newNetworkIn(t *testing.T, dir string, size int, adjust ...func(v int, conf
 	return n
 }
 
+func (n *network) listen() net.Listener { return must(n.net.Listen("127.0.0.1:0")) }
+
 func (n *network) config(v int) Config {
 	m := n.members[v]
 	return Config{
 		Settings: daemon.Settings{
-			Genesis: n.Genesis, Data: m.dir, Listener: listen(), ForksSettledThrough: n.forksSettled,
+			Genesis: n.Genesis, Data: m.dir, Net: n.net, Listener: n.listen(), ForksSettledThrough: n.forksSettled,
 			Log: slog.New(slog.NewTextHandler(n.t.Output(), nil)).With("validator", v),
 		},
 		Key: n.ValidatorKeys[v], PeerListen: n.peers[v], Peers: n.peers, RuntimeDir: m.runtimeDir,
@@ -107,7 +115,7 @@ func (n *network) start(v int) {
 		close(ended)
 	}()
 	m.cancel, m.ended, m.url = cancel, ended, "http://"+config.Listener.Addr().String()
-	m.Conn = must(client.Dial(n.t.Context(), "ws://"+config.Listener.Addr().String()))
+	m.Conn = must(client.DialWith(n.t.Context(), "ws://"+config.Listener.Addr().String(), client.Config{DialContext: n.net.Dialer(nil)}))
 }
 
 func (n *network) stop(v int) {

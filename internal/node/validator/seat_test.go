@@ -12,7 +12,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
-	"kestrel/internal/lab/ports"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/transport/peer"
@@ -49,7 +49,7 @@ func (n *network) changeValidators(via int, edits ...chain.Edit) {
 	defer cancel()
 	n.Slot = chain.SlotAt(time.Now())
 	act := n.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: chain.FirstProtocol, Edits: edits}, AllowHalt: true})
-	c := must(client.Connect(ctx, client.Config{URLs: []string{n.members[via].url}, Patience: patience}))
+	c := must(client.Connect(ctx, client.Config{DialContext: n.net.Dialer(nil), URLs: []string{n.members[via].url}, Patience: patience}))
 	defer c.Close()
 	go func() { _, _ = c.Submit(ctx, act) }() // The chain may stop before it has answered.
 	n.expectStatus(via, "is in epoch 1", func(s api.Status) bool { return s.Epoch == 1 })
@@ -58,8 +58,7 @@ func (n *network) changeValidators(via int, edits ...chain.Edit) {
 // Validators 1 and 2 are away while 3 and 4 are removed. Then 0 loses its disk and 4 stops, so only 3 has the last blocks.
 func TestARemovedValidatorHandsOverItsHistory(t *testing.T) {
 	for _, restarted := range []bool{false, true} {
-		t.Run(fmt.Sprint("restarted ", restarted), func(t *testing.T) {
-			t.Parallel()
+		memnet.Run(t, fmt.Sprint("restarted ", restarted), func(t *testing.T) {
 			n := newNetwork(t, 5)
 			n.pay(1, 1)
 			n.stop(1)
@@ -87,54 +86,54 @@ func TestARemovedValidatorHandsOverItsHistory(t *testing.T) {
 
 // Validator 2 has the only copy of a final payment, a disk from before its new key, and no other key.
 func TestAValidatorWithoutItsOldKeyHandsOverItsHistoryAndSaysWhatToDo(t *testing.T) {
-	t.Parallel()
-	n := newNetwork(t, 3)
-	n.pay(0, 0)
-	n.stop(0)
-	n.pay(2, 2)
-	final := n.expectStatus(2, "answers", func(api.Status) bool { return true }).Final.Seq
-	n.stop(1)
-	n.stop(2)
-	if err := os.RemoveAll(n.members[1].dir); err != nil {
-		t.Fatal(err)
-	}
-	putBack := false
-	n.adjust = append(n.adjust, func(v int, config *Config) {
-		if v == 2 && !putBack {
-			config.Key = n.NewValidatorKey()
+	memnet.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 3)
+		n.pay(0, 0)
+		n.stop(0)
+		n.pay(2, 2)
+		final := n.expectStatus(2, "answers", func(api.Status) bool { return true }).Final.Seq
+		n.stop(1)
+		n.stop(2)
+		if err := os.RemoveAll(n.members[1].dir); err != nil {
+			t.Fatal(err)
 		}
+		putBack := false
+		n.adjust = append(n.adjust, func(v int, config *Config) {
+			if v == 2 && !putBack {
+				config.Key = n.NewValidatorKey()
+			}
+		})
+		for v := range 3 {
+			n.start(v)
+		}
+		n.expectReason(2, "not among the validators")
+		n.expectReason(2, "put the old key back")
+		if status := n.expectStatus(0, "has the final blocks", func(s api.Status) bool { return s.Final.Seq >= final }); status.Voting {
+			t.Error("validator 0 votes, although validator 2 may know of more than it can prove")
+		}
+		n.stop(2)
+		putBack = true
+		n.start(2)
+		n.expectPaid(0, 2)
+		n.pay(2, 2)
 	})
-	for v := range 3 {
-		n.start(v)
-	}
-	n.expectReason(2, "not among the validators")
-	n.expectReason(2, "put the old key back")
-	if status := n.expectStatus(0, "has the final blocks", func(s api.Status) bool { return s.Final.Seq >= final }); status.Voting {
-		t.Error("validator 0 votes, although validator 2 may know of more than it can prove")
-	}
-	n.stop(2)
-	putBack = true
-	n.start(2)
-	n.expectPaid(0, 2)
-	n.pay(2, 2)
 }
 
 func TestANewcomerSaysThatItWaitsAndThenTakesTheSeatOfAReplacedValidator(t *testing.T) {
-	t.Parallel()
-	n := newNetwork(t, 3)
-	claims := ports.From(0)
-	t.Cleanup(claims.Release)
-	key, address, founders := n.NewValidatorKey(), must(claims.Addresses(1))[0], n.peers
-	n.members, n.peers, n.ValidatorKeys = append(n.members, &member{dir: t.TempDir()}), append(founders[:3:3], address), append(n.ValidatorKeys, key)
-	n.adjust = append(n.adjust, func(_ int, config *Config) { config.Join, config.Peers = true, founders })
-	n.start(3)
-	defer n.stop(3)
-	n.expectReason(3, "waiting to be added")
+	memnet.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 3)
+		key, address, founders := n.NewValidatorKey(), "127.0.0.2:7401", n.peers
+		n.members, n.peers, n.ValidatorKeys = append(n.members, &member{dir: t.TempDir()}), append(founders[:3:3], address), append(n.ValidatorKeys, key)
+		n.adjust = append(n.adjust, func(_ int, config *Config) { config.Join, config.Peers = true, founders })
+		n.start(3)
+		defer n.stop(3)
+		n.expectReason(3, "waiting to be added")
 
-	n.pay(0, 0)
-	n.changeValidators(0, chain.Edit{Kind: chain.RemoveValidator, Validator: 1}, chain.Edit{Kind: chain.AddValidator, Validator: 1, Key: key.Public(), Address: address})
-	n.expectReason(1, "validator 1 has been removed")
-	n.pay(3, 1)
+		n.pay(0, 0)
+		n.changeValidators(0, chain.Edit{Kind: chain.RemoveValidator, Validator: 1}, chain.Edit{Kind: chain.AddValidator, Validator: 1, Key: key.Public(), Address: address})
+		n.expectReason(1, "validator 1 has been removed")
+		n.pay(3, 1)
+	})
 }
 
 // The operator destroys the old key as soon as the status has the new one.

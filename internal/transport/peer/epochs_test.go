@@ -10,9 +10,9 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/epochsync"
 	"kestrel/internal/state/replica"
-	"kestrel/internal/transport"
 )
 
 // A member is a mesh with the replica whose epochs it goes by.
@@ -21,11 +21,11 @@ type member struct {
 	chain *chaintest.Node
 }
 
-func startMember(t *testing.T, network *chaintest.Network, self chain.Validator, addresses []string) *member {
+func startMember(t *testing.T, network *chaintest.Network, self chain.Validator, on lan) *member {
 	m := &member{&node{inbox: make(chan []byte, 1)}, network.NewNode(replica.Options{})}
 	var err error
 	m.Mesh, err = Start(Config{
-		Network: network.Network, Self: self, Key: network.ValidatorKeys[self], Listen: addresses[self], Addresses: addresses,
+		Network: network.Network, Self: self, Key: network.ValidatorKeys[self], Net: on.Net, Listen: on.addresses[self], Addresses: on.addresses[:network.Network.Size()],
 		Desk: deskOf(m.chain), Log: slog.New(slog.DiscardHandler), Down: func(chain.Validator) {},
 		Receive: func(_ chain.Validator, message []byte) {
 			select {
@@ -83,74 +83,80 @@ func reaches(from, to *member, text string) bool {
 }
 
 func TestARetiredKeyLosesItsLinksAndTheNewOneGetsThem(t *testing.T) {
-	for seat := range chain.Validator(2) { // as the one that dials, and as the one that is dialled
-		network, addresses := chaintest.NewNetwork(2, 1, 1000), addresses(t)
-		members := []*member{startMember(t, network, 0, addresses), startMember(t, network, 1, addresses)}
-		rekeyed, other := members[seat], members[1-seat]
-		eventually(t, "they link", func() bool { return reaches(rekeyed, other, "first") })
+	memnet.Test(t, func(t *testing.T) {
+		for seat := range chain.Validator(2) { // as the one that dials, and as the one that is dialled
+			network, lan := chaintest.NewNetwork(2, 1, 1000), newLAN()
+			members := []*member{startMember(t, network, 0, lan), startMember(t, network, 1, lan)}
+			rekeyed, other := members[seat], members[1-seat]
+			eventually(t, "they link", func() bool { return reaches(rekeyed, other, "first") })
 
-		edit := network.Rekey(seat)
-		other.chain.ChangeValidators(edit)
-		other.update(t)
-		// The thief's mesh is never updated, so it holds on to its links and their secrets.
-		eventually(t, "the old key is cut off", func() bool { return !other.Connected(seat) && !reaches(rekeyed, other, "stolen") })
-		eventually(t, "the node hears of the epoch", func() bool { return rekeyed.chain.Network().Epoch == 1 })
-		if reaches(rekeyed, other, "stolen again") {
-			t.Error("the old key linked again")
+			edit := network.Rekey(seat)
+			other.chain.ChangeValidators(edit)
+			other.update(t)
+			// The thief's mesh is never updated, so it holds on to its links and their secrets.
+			eventually(t, "the old key is cut off", func() bool { return !other.Connected(seat) && !reaches(rekeyed, other, "stolen") })
+			eventually(t, "the node hears of the epoch", func() bool { return rekeyed.chain.Network().Epoch == 1 })
+			if reaches(rekeyed, other, "stolen again") {
+				t.Error("the old key linked again")
+			}
+			rekeyed.update(t, network.KeyOf(edit.Key))
+			eventually(t, "the new key links", func() bool { return reaches(rekeyed, other, "rekeyed") && reaches(other, rekeyed, "answer") })
 		}
-		rekeyed.update(t, network.KeyOf(edit.Key))
-		eventually(t, "the new key links", func() bool { return reaches(rekeyed, other, "rekeyed") && reaches(other, rekeyed, "answer") })
-	}
+	})
 }
 
 func TestAJoinerThatKnowsOnlyTheGenesisIsToldOfItsSeat(t *testing.T) {
-	network, addresses := chaintest.NewNetwork(1, 1, 1000), addresses(t)
-	founder, joiner, joinersKey := startMember(t, network, 0, addresses[:1]), network.NewNode(replica.Options{}), network.NewValidatorKey()
-	waiting, err := Start(Config{
-		Network: network.Network, Self: chain.MaxValidators, Key: joinersKey, Listen: addresses[1], Addresses: addresses[:1],
-		Desk: deskOf(joiner), Log: slog.New(slog.DiscardHandler),
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer waiting.Close()
+	memnet.Test(t, func(t *testing.T) {
+		network, lan := chaintest.NewNetwork(1, 1, 1000), newLAN()
+		founder, joiner, joinersKey := startMember(t, network, 0, lan), network.NewNode(replica.Options{}), network.NewValidatorKey()
+		waiting, err := Start(Config{
+			Network: network.Network, Self: chain.MaxValidators, Key: joinersKey, Net: lan.Net, Listen: lan.addresses[1], Addresses: lan.addresses[:1],
+			Desk: deskOf(joiner), Log: slog.New(slog.DiscardHandler),
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer waiting.Close()
 
-	edit := network.Rekey(0)
-	founder.chain.ChangeValidators(edit)
-	founder.chain.ChangeValidators(chain.Edit{Kind: chain.AddValidator, Validator: 1, Key: joinersKey.Public(), Address: addresses[1]})
-	founder.update(t, network.KeyOf(edit.Key))
-	eventually(t, "the joiner knows of its seat", func() bool { return joiner.Network().Has(1) })
+		edit := network.Rekey(0)
+		founder.chain.ChangeValidators(edit)
+		founder.chain.ChangeValidators(chain.Edit{Kind: chain.AddValidator, Validator: 1, Key: joinersKey.Public(), Address: lan.addresses[1]})
+		founder.update(t, network.KeyOf(edit.Key))
+		eventually(t, "the joiner knows of its seat", func() bool { return joiner.Network().Has(1) })
+	})
 }
 
 func TestOnlyAKeyThatHasHadASeatIsToldTheAddresses(t *testing.T) {
-	network, addresses := chaintest.NewNetwork(2, 1, 1000), addresses(t)
-	informed := startMember(t, network, 1, addresses)
-	informed.chain.ChangeValidators(network.Rekey(0))
-	informed.update(t)
-	ask := func(key chain.PrivateKey) chain.Epoch {
-		asker := network.NewNode(replica.Options{})
-		id, err := newIdentity(Config{Net: transport.OS{}, Network: network.Network, Key: key})
-		if err != nil {
-			t.Fatal(err)
+	memnet.Test(t, func(t *testing.T) {
+		network, lan := chaintest.NewNetwork(2, 1, 1000), newLAN()
+		informed := startMember(t, network, 1, lan)
+		informed.chain.ChangeValidators(network.Rekey(0))
+		informed.update(t)
+		ask := func(key chain.PrivateKey) chain.Epoch {
+			asker := network.NewNode(replica.Options{})
+			id, err := newIdentity(Config{Network: network.Network, Key: key})
+			if err != nil {
+				t.Fatal(err)
+			}
+			conn, err := lan.dial(t, lan.addresses[1])
+			if err != nil {
+				t.Fatal(err)
+			}
+			id.tls.NextProtos = []string{callProtocol}
+			_ = deskOf(asker).Exchange(t.Context(), tls.Client(conn, id.tls), network.Network.Key(1), true) // What it has learned is what counts.
+			return asker.Network().Epoch
 		}
-		conn, err := net.Dial("tcp", addresses[1])
-		if err != nil {
-			t.Fatal(err)
+		eventually(t, "a retired key is told", func() bool { return ask(network.ValidatorKeys[0]) == 1 })
+		if ask(key(7)) != 0 {
+			t.Error("a stranger was told")
 		}
-		id.tls.NextProtos = []string{callProtocol}
-		_ = deskOf(asker).Exchange(t.Context(), tls.Client(conn, id.tls), network.Network.Key(1), true) // What it has learned is what counts.
-		return asker.Network().Epoch
-	}
-	eventually(t, "a retired key is told", func() bool { return ask(network.ValidatorKeys[0]) == 1 })
-	if ask(key(7)) != 0 {
-		t.Error("a stranger was told")
-	}
+	})
 }
 
 func TestAKeyThatHasHadASeatSendsProofsOnOneConnectionAtATime(t *testing.T) {
 	network := chaintest.NewNetwork(2, 1, 1000)
 	desk := deskOf(network.NewNode(replica.Options{}))
-	id, err := newIdentity(Config{Net: transport.OS{}, Network: network.Network, Key: network.ValidatorKeys[0]})
+	id, err := newIdentity(Config{Network: network.Network, Key: network.ValidatorKeys[0]})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -4,6 +4,7 @@ import (
 	"net"
 	"testing"
 
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/wait"
 )
 
@@ -31,18 +32,20 @@ func TestAFloodPushesOutOnlyItsOwnConnections(t *testing.T) {
 }
 
 func TestIdleStrangersDoNotKeepValidatorsApart(t *testing.T) {
-	free := addresses(t)
-	listening := start(t, 1, free, nil)
-	for range 3 * maxHandshakes {
-		go func() {
-			for t.Context().Err() == nil {
-				if conn, err := net.Dial("tcp", free[1]); err == nil {
-					_, _ = conn.Read(make([]byte, 1))
-					conn.Close()
+	memnet.Test(t, func(t *testing.T) {
+		lan := newLAN()
+		listening := start(t, 1, lan)
+		for range 3 * maxHandshakes {
+			go func() {
+				for t.Context().Err() == nil {
+					if conn, err := lan.dial(t, lan.addresses[1]); err == nil {
+						_, _ = conn.Read(make([]byte, 1))
+						conn.Close()
+					}
+					wait.For(t.Context(), handshakeTimeout/3)
 				}
-				wait.For(t.Context(), handshakeTimeout/3)
-			}
-		}()
-	}
-	awaitLinks(t, start(t, 0, free, nil), listening)
+			}()
+		}
+		awaitLinks(t, start(t, 0, lan), listening)
+	})
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/netem"
 	"kestrel/internal/lab/ports"
 	"kestrel/internal/transport"
@@ -53,22 +54,27 @@ func (l lines) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-func addresses(t *testing.T) []string {
-	claims := ports.From(0)
-	t.Cleanup(claims.Release)
-	free, err := claims.Addresses(2)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return free
+// A lan is a network with an address for each of two validators.
+type lan struct {
+	transport.Net
+	addresses []string
 }
 
-func start(t *testing.T, self int, addresses []string, on transport.Net) *node {
+func newLAN() lan {
+	memory := memnet.New()
+	return lan{memory, memory.Addresses(2)}
+}
+
+func (l lan) dial(t *testing.T, address string) (net.Conn, error) {
+	return l.Dialer(nil)(t.Context(), "tcp", address)
+}
+
+func start(t *testing.T, self int, on lan) *node {
 	n := &node{inbox: make(chan []byte, 2000), downs: make(chan chain.Validator, 100), log: make(lines, 1)}
 	var err error
 	n.Mesh, err = Start(Config{
-		Network: network(t, "test", 0, 1), Self: chain.Validator(self), Key: key(self), Listen: addresses[self],
-		Addresses: addresses, Net: on, Log: slog.New(slog.NewTextHandler(n.log, nil)),
+		Network: network(t, "test", 0, 1), Self: chain.Validator(self), Key: key(self), Listen: on.addresses[self],
+		Addresses: on.addresses, Net: on.Net, Log: slog.New(slog.NewTextHandler(n.log, nil)),
 		Receive: func(_ chain.Validator, message []byte) { n.inbox <- message },
 		Down:    func(from chain.Validator) { n.downs <- from },
 	})
@@ -101,8 +107,22 @@ func next[T any](t *testing.T, from chan T) T {
 }
 
 func TestMessagesArriveWholeAndInOrder(t *testing.T) {
-	addresses := addresses(t)
-	a, b := start(t, 0, addresses, nil), start(t, 1, addresses, nil)
+	memnet.Test(t, func(t *testing.T) { expectWholeAndInOrder(t, newLAN()) })
+}
+
+func TestRealSocketsCarryMessagesAndDatagrams(t *testing.T) {
+	claims := ports.From(0)
+	t.Cleanup(claims.Release)
+	addresses, err := claims.Addresses(2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	a, b := expectWholeAndInOrder(t, lan{transport.OS{}, addresses})
+	awaitDatagrams(t, a, b)
+}
+
+func expectWholeAndInOrder(t *testing.T, lan lan) (a, b *node) {
+	a, b = start(t, 0, lan), start(t, 1, lan)
 	awaitLinks(t, a, b)
 	for i := range 1000 {
 		b.Send(0, Reliable, bytes.Repeat([]byte{byte(i)}, i+1))
@@ -116,6 +136,7 @@ func TestMessagesArriveWholeAndInOrder(t *testing.T) {
 	if got := next(t, b.inbox); len(got) != MaxMessage {
 		t.Fatalf("the largest message arrived with %d bytes", len(got))
 	}
+	return a, b
 }
 
 func TestBulkMessagesWaitBrieflyForTheirLink(t *testing.T) {
@@ -138,102 +159,114 @@ func TestBulkMessagesWaitBrieflyForTheirLink(t *testing.T) {
 }
 
 func TestARestartedValidatorIsReportedAndRedialled(t *testing.T) {
-	addresses := addresses(t)
-	a, b := start(t, 0, addresses, nil), start(t, 1, addresses, nil)
-	awaitLinks(t, a, b)
-	b.Close()
-	if down := next(t, a.downs); down != 1 {
-		t.Fatalf("validator %d was reported down", down)
-	}
-	b = start(t, 1, addresses, nil)
-	awaitLinks(t, a, b)
-	a.Send(1, Reliable, []byte("again"))
-	next(t, b.inbox)
+	memnet.Test(t, func(t *testing.T) {
+		lan := newLAN()
+		a, b := start(t, 0, lan), start(t, 1, lan)
+		awaitLinks(t, a, b)
+		b.Close()
+		if down := next(t, a.downs); down != 1 {
+			t.Fatalf("validator %d was reported down", down)
+		}
+		b = start(t, 1, lan)
+		awaitLinks(t, a, b)
+		a.Send(1, Reliable, []byte("again"))
+		next(t, b.inbox)
+	})
 }
 
 func TestACutIsNoticedAndHeals(t *testing.T) {
-	path, addresses := filepath.Join(t.TempDir(), "network"), addresses(t)
-	control, err := netem.Create(path, 2, 0, true)
-	if err != nil {
-		t.Fatal(err)
-	}
-	var nodes [2]*node
-	for i := range nodes {
-		emulator, err := netem.Open(transport.OS{}, path, netem.Validator(i))
+	memnet.Test(t, func(t *testing.T) {
+		path, direct := filepath.Join(t.TempDir(), "network"), newLAN()
+		control, err := netem.Create(path, 2, 0, true)
 		if err != nil {
 			t.Fatal(err)
 		}
-		nodes[i] = start(t, i, addresses, emulator)
-	}
-	awaitLinks(t, nodes[0], nodes[1])
-	if err := control.Isolate([]string{"v1"}); err != nil {
-		t.Fatal(err)
-	}
-	nodes[0].Send(1, Reliable, []byte("lost"))
-	next(t, nodes[0].downs)
-	next(t, nodes[1].downs)
-	if err := control.Heal([]string{"v1"}); err != nil {
-		t.Fatal(err)
-	}
-	awaitLinks(t, nodes[0], nodes[1])
-	nodes[0].Send(1, Reliable, []byte("healed"))
-	if got := next(t, nodes[1].inbox); string(got) != "healed" {
-		t.Fatalf("%q crossed the cut", got)
-	}
+		var nodes [2]*node
+		for i := range nodes {
+			emulator, err := netem.Open(direct.Net, path, netem.Validator(i))
+			if err != nil {
+				t.Fatal(err)
+			}
+			nodes[i] = start(t, i, lan{emulator, direct.addresses})
+		}
+		awaitLinks(t, nodes[0], nodes[1])
+		if err := control.Isolate([]string{"v1"}); err != nil {
+			t.Fatal(err)
+		}
+		nodes[0].Send(1, Reliable, []byte("lost"))
+		next(t, nodes[0].downs)
+		next(t, nodes[1].downs)
+		if err := control.Heal([]string{"v1"}); err != nil {
+			t.Fatal(err)
+		}
+		awaitLinks(t, nodes[0], nodes[1])
+		nodes[0].Send(1, Reliable, []byte("healed"))
+		if got := next(t, nodes[1].inbox); string(got) != "healed" {
+			t.Fatalf("%q crossed the cut", got)
+		}
+	})
 }
 
 func TestOnlyThisChainsValidatorsLink(t *testing.T) {
-	addresses := addresses(t)
-	honest := start(t, 1, addresses, nil)
-	for want, config := range map[string]Config{
-		"bad certificate":   {Network: network(t, "test", 7, 1), Key: key(7)},
-		"not a validator's": {Network: network(t, "test", 0, 7), Key: key(0)},
-		"is on chain":       {Network: network(t, "another", 0, 1), Key: key(0)},
-	} {
-		config.Net = transport.OS{}
-		stranger, err := newIdentity(config)
-		if err != nil {
-			t.Fatal(err)
+	memnet.Test(t, func(t *testing.T) {
+		lan := newLAN()
+		honest := start(t, 1, lan)
+		for want, config := range map[string]Config{
+			"bad certificate":   {Network: network(t, "test", 7, 1), Key: key(7)},
+			"not a validator's": {Network: network(t, "test", 0, 7), Key: key(0)},
+			"is on chain":       {Network: network(t, "another", 0, 1), Key: key(0)},
+		} {
+			config.Net = lan.Net
+			stranger, err := newIdentity(config)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if _, err := stranger.dial(context.Background(), lan.addresses[1], 1, live); err == nil {
+				t.Errorf("linked, instead of failing with %q", want)
+			} else if !strings.Contains(err.Error(), want) && !unreachable(err) {
+				t.Errorf("got %q, want %q", err, want)
+			}
 		}
-		if _, err := stranger.dial(context.Background(), addresses[1], 1, live); err == nil {
-			t.Errorf("linked, instead of failing with %q", want)
-		} else if !strings.Contains(err.Error(), want) && !unreachable(err) {
-			t.Errorf("got %q, want %q", err, want)
+		if honest.Connected(0) {
+			t.Error("a stranger has a validator's link")
 		}
-	}
-	if honest.Connected(0) {
-		t.Error("a stranger has a validator's link")
-	}
+	})
 }
 
 func TestAnotherVersionIsReportedAtEitherEnd(t *testing.T) {
-	for self := range 2 {
-		addresses, other := addresses(t), 1-self
-		newer, err := newIdentity(Config{Network: network(t, "test", 0, 1), Self: chain.Validator(other), Key: key(other)})
-		if err != nil {
-			t.Fatal(err)
+	memnet.Test(t, func(t *testing.T) {
+		for self := range 2 {
+			lan, other := newLAN(), 1-self
+			newer, err := newIdentity(Config{Network: network(t, "test", 0, 1), Self: chain.Validator(other), Key: key(other)})
+			if err != nil {
+				t.Fatal(err)
+			}
+			listener, err := lan.Listen(lan.addresses[other])
+			if err != nil {
+				t.Fatal(err)
+			}
+			listener = tls.NewListener(listener, newer.tls)
+			defer listener.Close()
+			ours, connect := start(t, self, lan), listener.Accept
+			if other < self {
+				connect = func() (net.Conn, error) {
+					conn, err := lan.dial(t, lan.addresses[self])
+					return tls.Client(conn, newer.tls), err
+				}
+			}
+			conn, err := connect()
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer conn.Close()
+			if _, err := conn.Write((&hello{version: version + 1, chain: newer.network.ID}).append(nil)); err != nil {
+				t.Fatal(err)
+			}
+			if line := next(t, ours.log); !strings.Contains(line, "it speaks protocol version") || ours.Connected(chain.Validator(other)) {
+				t.Errorf("validator %d logged %s", self, line)
+			}
 		}
-		listener, err := tls.Listen("tcp", addresses[other], newer.tls)
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer listener.Close()
-		ours, connect := start(t, self, addresses, nil), listener.Accept
-		if other < self {
-			connect = func() (net.Conn, error) { return tls.Dial("tcp", addresses[self], newer.tls) }
-		}
-		conn, err := connect()
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer conn.Close()
-		if _, err := conn.Write((&hello{version: version + 1, chain: newer.network.ID}).append(nil)); err != nil {
-			t.Fatal(err)
-		}
-		if line := next(t, ours.log); !strings.Contains(line, "it speaks protocol version") || ours.Connected(chain.Validator(other)) {
-			t.Errorf("validator %d logged %s", self, line)
-		}
-	}
+	})
 }
 
 func FuzzHello(f *testing.F) {
