@@ -79,64 +79,64 @@ func TestExpiriesFollowTheChainWhateverTheDevicesClocksDo(t *testing.T) {
 
 func TestTheTimeComesOnlyFromACurrentNode(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-	f := start(t, 2)
-	f.passTime(0, time.Minute)
-	f.passTime(1, 7*time.Minute)
-	f.Nodes[0].SetHealth(true, true)
-	f.Nodes[1].SetHealth(true, true)
-	f.connectDevice()
-	brief, cancel := context.WithTimeout(f.ctx, 300*time.Millisecond)
-	defer cancel()
-	_, err := f.Time(brief)
-	equal(t, errors.Is(err, client.ErrNoTime), true)
+		f := start(t, 2)
+		f.passTime(0, time.Minute)
+		f.passTime(1, 7*time.Minute)
+		f.Nodes[0].SetHealth(true, true)
+		f.Nodes[1].SetHealth(true, true)
+		f.connectDevice()
+		brief, cancel := context.WithTimeout(f.ctx, 300*time.Millisecond)
+		defer cancel()
+		_, err := f.Time(brief)
+		equal(t, errors.Is(err, client.ErrNoTime), true)
 
-	f.Nodes[1].SetHealth(true, false)
-	f.wantFullLifetime(f.Slot)
+		f.Nodes[1].SetHealth(true, false)
+		f.wantFullLifetime(f.Slot)
 	})
 }
 
 func TestWithoutACurrentNodeTheTimeRunsOnTheMonotonicClock(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-	f := start(t, 1)
-	f.passTime(0, 7*time.Minute)
-	d := f.connectDevice()
-	f.Nodes[0].SetHealth(true, true)
-	d.move(-time.Hour, time.Minute)
-	f.wantFullLifetime(chain.SlotAt(f.Slot.Start().Add(time.Minute)))
+		f := start(t, 1)
+		f.passTime(0, 7*time.Minute)
+		d := f.connectDevice()
+		f.Nodes[0].SetHealth(true, true)
+		d.move(-time.Hour, time.Minute)
+		f.wantFullLifetime(chain.SlotAt(f.Slot.Start().Add(time.Minute)))
 	})
 }
 
 // A virtual machine that is paused has both its clocks stopped, so only the chain can tell it.
 func TestAPurchaseThatExpiredDuringAnUnnoticedSleepEndsAndSetsTheClock(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-	f := start(t, 1)
-	f.passTime(0, 0)
-	f.connectDevice()
-	purchase, err := f.Prepare(client.Order{Payer: f.Address(0), Payee: chain.Address{1}, Amount: 1})
-	must(t, err)
-	f.passTime(0, time.Hour)
-	_, err = f.pay(purchase, chain.Final)
-	equal(t, errors.Is(err, client.ErrExpired), true)
-	f.wantFullLifetime(f.Slot)
+		f := start(t, 1)
+		f.passTime(0, 0)
+		f.connectDevice()
+		purchase, err := f.Prepare(client.Order{Payer: f.Address(0), Payee: chain.Address{1}, Amount: 1})
+		must(t, err)
+		f.passTime(0, time.Hour)
+		_, err = f.pay(purchase, chain.Final)
+		equal(t, errors.Is(err, client.ErrExpired), true)
+		f.wantFullLifetime(f.Slot)
 	})
 }
 
 func TestARefusalAsTooFarOffSetsTheClock(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-	f := start(t, 1)
-	f.passTime(0, 0)
-	f.connectDevice()
-	purchase, err := f.Prepare(client.Order{Payer: f.Address(0), Payee: chain.Address{1}, Amount: 1})
-	must(t, err)
-	f.passTime(0, 5*time.Second)
-	var refused sync.Once
-	f.Nodes[0].Intercept(func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) {
-		refusal := api.Refusef(api.CodeMalformed, "this ends the payment")
-		refused.Do(func() { refusal = api.Refusef(api.CodeExpiryTooFar, "too far").After(time.Millisecond) })
-		reply(api.Acceptance{}, refusal)
-	})
-	_, err = f.pay(purchase, chain.Final)
-	equal(t, err != nil, true)
-	f.wantFullLifetime(f.Slot)
+		f := start(t, 1)
+		f.passTime(0, 0)
+		f.connectDevice()
+		purchase, err := f.Prepare(client.Order{Payer: f.Address(0), Payee: chain.Address{1}, Amount: 1})
+		must(t, err)
+		f.passTime(0, 5*time.Second)
+		var refused sync.Once
+		f.Nodes[0].Intercept(func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+			refusal := api.Refusef(api.CodeMalformed, "this ends the payment")
+			refused.Do(func() { refusal = api.Refusef(api.CodeExpiryTooFar, "too far").After(time.Millisecond) })
+			reply(api.Acceptance{}, refusal)
+		})
+		_, err = f.pay(purchase, chain.Final)
+		equal(t, err != nil, true)
+		f.wantFullLifetime(f.Slot)
 	})
 }

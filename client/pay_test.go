@@ -118,162 +118,162 @@ func TestPayGetsPastAnyFailureAndPaysOnce(t *testing.T) {
 
 func TestOneNodeIsEnoughToLeaveABadLane(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-	f := start(t, 1)
-	f.Nodes[0].Intercept(func(p *chain.Payment, r reply) {
-		if p.Lane == 0 {
-			rpctest.Lose(p, r)
-		} else {
-			f.Accept(p, r)
-		}
-	})
-	f.Run()
-	_, err := f.pay(f.prepare(1, 30*time.Second), chain.Provisional)
-	must(t, err)
+		f := start(t, 1)
+		f.Nodes[0].Intercept(func(p *chain.Payment, r reply) {
+			if p.Lane == 0 {
+				rpctest.Lose(p, r)
+			} else {
+				f.Accept(p, r)
+			}
+		})
+		f.Run()
+		_, err := f.pay(f.prepare(1, 30*time.Second), chain.Provisional)
+		must(t, err)
 	})
 }
 
 func TestPayObeysTheRetryHint(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-	f := start(t, 1).withoutHedging()
-	sends := make(chan time.Time, 100)
-	var refused atomic.Bool
-	f.Nodes[0].Intercept(func(p *chain.Payment, r reply) {
-		if sends <- time.Now(); refused.Swap(true) {
-			f.Accept(p, r)
-		} else {
-			r(api.Acceptance{}, api.Refusef(api.CodeOverloaded, "").After(400*time.Millisecond))
-		}
-	})
-	f.Run()
-	_, err := f.pay(f.prepare(1, 30*time.Second), chain.Provisional)
-	must(t, err)
-	first, second := <-sends, <-sends
-	equal(t, second.Sub(first) >= 400*time.Millisecond, true)
+		f := start(t, 1).withoutHedging()
+		sends := make(chan time.Time, 100)
+		var refused atomic.Bool
+		f.Nodes[0].Intercept(func(p *chain.Payment, r reply) {
+			if sends <- time.Now(); refused.Swap(true) {
+				f.Accept(p, r)
+			} else {
+				r(api.Acceptance{}, api.Refusef(api.CodeOverloaded, "").After(400*time.Millisecond))
+			}
+		})
+		f.Run()
+		_, err := f.pay(f.prepare(1, 30*time.Second), chain.Provisional)
+		must(t, err)
+		first, second := <-sends, <-sends
+		equal(t, second.Sub(first) >= 400*time.Millisecond, true)
 	})
 }
 
 func TestOnlyAFinalNoMakesItSafeToPayAfresh(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-	f := start(t, 1)
-	// The chain stands still, so a provisional decline stays provisional.
-	declined := f.prepare(chaintest.Funds+1, 30*time.Second)
-	f.Nodes[0].Propose(declined.Purchase)
-	brief, cancel := context.WithTimeout(f.ctx, 300*time.Millisecond)
-	defer cancel()
-	_, err := f.Await(brief, declined.ID(), chain.Provisional)
-	_, undecided := errors.AsType[*client.UndecidedError](err)
-	equal(t, undecided && errors.Is(err, context.DeadlineExceeded) && !client.SafeToPayAfresh(err), true)
+		f := start(t, 1)
+		// The chain stands still, so a provisional decline stays provisional.
+		declined := f.prepare(chaintest.Funds+1, 30*time.Second)
+		f.Nodes[0].Propose(declined.Purchase)
+		brief, cancel := context.WithTimeout(f.ctx, 300*time.Millisecond)
+		defer cancel()
+		_, err := f.Await(brief, declined.ID(), chain.Provisional)
+		_, undecided := errors.AsType[*client.UndecidedError](err)
+		equal(t, undecided && errors.Is(err, context.DeadlineExceeded) && !client.SafeToPayAfresh(err), true)
 
-	f.Nodes[0].Finalize()
-	_, err = f.pay(declined, chain.Provisional)
-	equal(t, errors.Is(err, client.ErrDeclined) && client.SafeToPayAfresh(err), true)
+		f.Nodes[0].Finalize()
+		_, err = f.pay(declined, chain.Provisional)
+		equal(t, errors.Is(err, client.ErrDeclined) && client.SafeToPayAfresh(err), true)
 	})
 }
 
 func TestAPurchaseThatNeverGetsInExpires(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-	f := start(t, 1)
-	f.Nodes[0].Intercept(rpctest.Lose)
-	f.Run()
-	_, err := f.pay(f.prepare(1, time.Second), chain.Provisional)
-	equal(t, errors.Is(err, client.ErrExpired) && client.SafeToPayAfresh(err), true)
+		f := start(t, 1)
+		f.Nodes[0].Intercept(rpctest.Lose)
+		f.Run()
+		_, err := f.pay(f.prepare(1, time.Second), chain.Provisional)
+		equal(t, errors.Is(err, client.ErrExpired) && client.SafeToPayAfresh(err), true)
 	})
 }
 
 func TestOneNodeCannotPassAPaidPurchaseOffAsExpired(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-	f := start(t, 2)
-	purchase := f.prepare(1, time.Second)
-	f.Nodes[1].Finalize(purchase.Purchase)
-	// Node 0 hides it: to a client, that looks like a certified chain without the purchase.
-	f.Slot = purchase.Expiry.LastSlot() + 1
-	f.Nodes[0].Finalize()
-	_, err := f.Await(f.ctx, purchase.ID(), chain.Final)
-	must(t, err)
+		f := start(t, 2)
+		purchase := f.prepare(1, time.Second)
+		f.Nodes[1].Finalize(purchase.Purchase)
+		// Node 0 hides it: to a client, that looks like a certified chain without the purchase.
+		f.Slot = purchase.Expiry.LastSlot() + 1
+		f.Nodes[0].Finalize()
+		_, err := f.Await(f.ctx, purchase.ID(), chain.Final)
+		must(t, err)
 
-	f.Nodes[1].Stop()
-	_, err = f.Await(f.ctx, purchase.ID(), chain.Final)
-	equal(t, errors.Is(err, client.ErrExpired), true)
+		f.Nodes[1].Stop()
+		_, err = f.Await(f.ctx, purchase.ID(), chain.Final)
+		equal(t, errors.Is(err, client.ErrExpired), true)
 	})
 }
 
 func TestTrackSendsAgainAfterARevocation(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-	f := start(t, 1).withoutHedging()
-	node, purchase := f.Nodes[0], f.prepare(1, 30*time.Second)
-	sends := 0
-	// The connection's goroutine writes the chain here, while the loop below waits for it.
-	writing := make(chan struct{}, 1)
-	node.Intercept(func(p *chain.Payment, r reply) {
-		writing <- struct{}{}
-		defer func() { <-writing }()
-		if sends++; sends == 1 {
-			node.Propose(p.Purchase)
-		} else {
-			node.Finalize(p.Purchase)
-		}
-		r(api.Acceptance{LastSlot: f.Slot}, nil)
-	})
-	var blocks []uint64
-	for receipt, err := range f.Track(f.ctx, f.AccountKeys[0], purchase) {
-		must(t, err)
-		if receipt.Revoked != nil {
-			continue
-		}
-		if blocks = append(blocks, receipt.Block); receipt.Level == chain.Provisional {
+		f := start(t, 1).withoutHedging()
+		node, purchase := f.Nodes[0], f.prepare(1, 30*time.Second)
+		sends := 0
+		// The connection's goroutine writes the chain here, while the loop below waits for it.
+		writing := make(chan struct{}, 1)
+		node.Intercept(func(p *chain.Payment, r reply) {
 			writing <- struct{}{}
-			node.Fork(0)
-			node.Finalize()
-			<-writing
+			defer func() { <-writing }()
+			if sends++; sends == 1 {
+				node.Propose(p.Purchase)
+			} else {
+				node.Finalize(p.Purchase)
+			}
+			r(api.Acceptance{LastSlot: f.Slot}, nil)
+		})
+		var blocks []uint64
+		for receipt, err := range f.Track(f.ctx, f.AccountKeys[0], purchase) {
+			must(t, err)
+			if receipt.Revoked != nil {
+				continue
+			}
+			if blocks = append(blocks, receipt.Block); receipt.Level == chain.Provisional {
+				writing <- struct{}{}
+				node.Fork(0)
+				node.Finalize()
+				<-writing
+			}
 		}
-	}
-	equal(t, [2]uint64(blocks), [2]uint64{1, 2})
+		equal(t, [2]uint64(blocks), [2]uint64{1, 2})
 	})
 }
 
 func TestAWalletWithAWrongClockUsesTheChains(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-	f := start(t, 1)
-	f.Slot += chain.Slot(time.Hour / chain.SlotDuration)
-	f.Nodes[0].Finalize()
+		f := start(t, 1)
+		f.Slot += chain.Slot(time.Hour / chain.SlotDuration)
+		f.Nodes[0].Finalize()
 		late, err := client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: f.URLs()})
-	must(t, err)
-	defer late.Close()
-	purchase, err := late.Prepare(client.Order{Payee: chain.Address{1}, Amount: 1})
-	must(t, err)
-	equal(t, purchase.Expiry.Allows(f.Slot), true)
+		must(t, err)
+		defer late.Close()
+		purchase, err := late.Prepare(client.Order{Payee: chain.Address{1}, Amount: 1})
+		must(t, err)
+		equal(t, purchase.Expiry.Allows(f.Slot), true)
 	})
 }
 
 func TestAnotherChainOrKeySendsNothing(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-	f := start(t, 1)
-	f.Nodes[0].Intercept(func(*chain.Payment, reply) { t.Error("a payment was sent") })
+		f := start(t, 1)
+		f.Nodes[0].Intercept(func(*chain.Payment, reply) { t.Error("a payment was sent") })
 		_, err := client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: f.URLs(), ChainID: chain.Hash{1}})
-	equal(t, errors.Is(err, client.ErrWrongChain), true)
+		equal(t, errors.Is(err, client.ErrWrongChain), true)
 
-	purchase := f.prepare(1, 0)
-	_, err = f.Pay(f.ctx, f.AccountKeys[1], purchase, chain.Final)
-	equal(t, err != nil && !client.SafeToPayAfresh(err), true)
-	purchase.ChainID[0]++
-	_, err = f.pay(purchase, chain.Final)
-	equal(t, errors.Is(err, client.ErrWrongChain), true)
+		purchase := f.prepare(1, 0)
+		_, err = f.Pay(f.ctx, f.AccountKeys[1], purchase, chain.Final)
+		equal(t, err != nil && !client.SafeToPayAfresh(err), true)
+		purchase.ChainID[0]++
+		_, err = f.pay(purchase, chain.Final)
+		equal(t, errors.Is(err, client.ErrWrongChain), true)
 	})
 }
 
 func TestABalanceComesFromANodeThatHasSeenWhatTheClientHas(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-	f := start(t, 3)
-	purchase := f.prepare(5, 0)
-	f.Nodes[0].Finalize(purchase.Purchase)
-	f.Nodes[2].Follow(f.Nodes[0].Node)
-	_, err := f.Await(f.ctx, purchase.ID(), chain.Final)
-	must(t, err)
-	f.Nodes[0].SetHealth(true, true) // and node 1 is behind without knowing it
-	balance, err := f.Balance(f.ctx, f.Address(1), chain.Final)
-	must(t, err)
-	equal(t, balance.Balance == chaintest.Funds+5 && !balance.AsOf.Stale, true)
-	_, err = f.ProvenBalance(f.ctx, cafe)
-	equal(t, errors.Is(err, client.ErrNoAccount), true)
+		f := start(t, 3)
+		purchase := f.prepare(5, 0)
+		f.Nodes[0].Finalize(purchase.Purchase)
+		f.Nodes[2].Follow(f.Nodes[0].Node)
+		_, err := f.Await(f.ctx, purchase.ID(), chain.Final)
+		must(t, err)
+		f.Nodes[0].SetHealth(true, true) // and node 1 is behind without knowing it
+		balance, err := f.Balance(f.ctx, f.Address(1), chain.Final)
+		must(t, err)
+		equal(t, balance.Balance == chaintest.Funds+5 && !balance.AsOf.Stale, true)
+		_, err = f.ProvenBalance(f.ctx, cafe)
+		equal(t, errors.Is(err, client.ErrNoAccount), true)
 	})
 }

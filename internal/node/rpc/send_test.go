@@ -26,134 +26,134 @@ func (f *fixture) countSubmissions() *atomic.Int64 {
 
 func TestBadPaymentsAreRefusedBeforeTheLane(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-	f := start(t, rpc.Limits{})
-	submitted := f.countSubmissions()
-	good := f.sign(f.Purchase(0, 1, 1)).Append(nil)
-	otherChain := f.Purchase(0, 1, 1).Sign(chain.Hash{1}, 0, 1, f.AccountKeys[0])
-	toNobody := f.Purchase(0, 1, 1)
-	toNobody.Payee = chain.Address{}
-	otherLane := f.Purchase(0, 1, 1).Sign(f.Genesis.Network.ID, rpctest.Lanes, 1, f.AccountKeys[0])
-	for _, c := range []struct {
-		payment any
-		code    api.Code
-	}{
-		{"0xzz", api.CodeMalformed},
-		{7, api.CodeMalformed},
-		{chain.Bytes(good[:len(good)-1]), api.CodeMalformed},
-		{make(chain.Bytes, chain.MaxPaymentSize+1), api.CodeOversized},
-		{chain.Bytes(otherChain.Append(nil)), api.CodeWrongChain},
-		{chain.Bytes(otherLane.Append(nil)), api.CodeNoSuchLane},
-		{chain.Bytes(f.sign(f.Purchase(0, 1, 0)).Append(nil)), api.CodeZeroAmount},
-		{chain.Bytes(f.sign(toNobody).Append(nil)), api.CodeZeroPayee},
-		{chain.Bytes(f.sign(f.Purchase(0, 1, f.Genesis.Network.Supply+1)).Append(nil)), api.CodeOverflow},
-	} {
-		wantError(t, f.conn.Call(t.Context(), api.MethodSend, map[string]any{"payment": c.payment}, nil), c.code, api.ScopeSend)
-	}
-	misspelt := map[string]any{"payment": chain.Bytes(good), "wiat": "final"}
-	wantError(t, f.conn.Call(t.Context(), api.MethodSend, misspelt, nil), api.CodeInvalidParams, api.ScopeSend)
-	equal(t, submitted.Load(), 0)
+		f := start(t, rpc.Limits{})
+		submitted := f.countSubmissions()
+		good := f.sign(f.Purchase(0, 1, 1)).Append(nil)
+		otherChain := f.Purchase(0, 1, 1).Sign(chain.Hash{1}, 0, 1, f.AccountKeys[0])
+		toNobody := f.Purchase(0, 1, 1)
+		toNobody.Payee = chain.Address{}
+		otherLane := f.Purchase(0, 1, 1).Sign(f.Genesis.Network.ID, rpctest.Lanes, 1, f.AccountKeys[0])
+		for _, c := range []struct {
+			payment any
+			code    api.Code
+		}{
+			{"0xzz", api.CodeMalformed},
+			{7, api.CodeMalformed},
+			{chain.Bytes(good[:len(good)-1]), api.CodeMalformed},
+			{make(chain.Bytes, chain.MaxPaymentSize+1), api.CodeOversized},
+			{chain.Bytes(otherChain.Append(nil)), api.CodeWrongChain},
+			{chain.Bytes(otherLane.Append(nil)), api.CodeNoSuchLane},
+			{chain.Bytes(f.sign(f.Purchase(0, 1, 0)).Append(nil)), api.CodeZeroAmount},
+			{chain.Bytes(f.sign(toNobody).Append(nil)), api.CodeZeroPayee},
+			{chain.Bytes(f.sign(f.Purchase(0, 1, f.Genesis.Network.Supply+1)).Append(nil)), api.CodeOverflow},
+		} {
+			wantError(t, f.conn.Call(t.Context(), api.MethodSend, map[string]any{"payment": c.payment}, nil), c.code, api.ScopeSend)
+		}
+		misspelt := map[string]any{"payment": chain.Bytes(good), "wiat": "final"}
+		wantError(t, f.conn.Call(t.Context(), api.MethodSend, misspelt, nil), api.CodeInvalidParams, api.ScopeSend)
+		equal(t, submitted.Load(), 0)
 
-	accepted := f.send(f.sign(f.Purchase(0, 1, f.Genesis.Network.Supply)))
-	wantState(t, accepted, api.StateAccepted)
-	equal(t, accepted.Acceptance.LastSlot, f.Slot+1)
+		accepted := f.send(f.sign(f.Purchase(0, 1, f.Genesis.Network.Supply)))
+		wantState(t, accepted, api.StateAccepted)
+		equal(t, accepted.Acceptance.LastSlot, f.Slot+1)
 	})
 }
 
 func TestASettledPurchaseSentAgainGetsItsReceiptEvenAfterExpiry(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-	f := start(t, rpc.Limits{})
-	submitted := f.countSubmissions()
-	paid, unsent := f.Purchase(0, 1, 1), f.Purchase(0, 1, 1)
-	f.node.LockAt(f.node.Propose(paid).Header.Seq)
-	wantState(t, f.send(f.sign(paid)), api.StateLocked)
-	for range 4 {
-		f.Slot += 200
-		f.node.Finalize()
-	}
-	again := f.send(f.sign(paid))
-	wantState(t, again, api.StateFinal)
-	equal(t, again.Receipt.Purchase, paid)
-	wantError(t, f.send(forge(f.sign(paid))).err, api.CodeBadSignature, api.ScopeSend)
-	wantError(t, f.send(f.sign(unsent)).err, api.CodeExpired, api.ScopePurchase)
-	equal(t, submitted.Load(), 0)
+		f := start(t, rpc.Limits{})
+		submitted := f.countSubmissions()
+		paid, unsent := f.Purchase(0, 1, 1), f.Purchase(0, 1, 1)
+		f.node.LockAt(f.node.Propose(paid).Header.Seq)
+		wantState(t, f.send(f.sign(paid)), api.StateLocked)
+		for range 4 {
+			f.Slot += 200
+			f.node.Finalize()
+		}
+		again := f.send(f.sign(paid))
+		wantState(t, again, api.StateFinal)
+		equal(t, again.Receipt.Purchase, paid)
+		wantError(t, f.send(forge(f.sign(paid))).err, api.CodeBadSignature, api.ScopeSend)
+		wantError(t, f.send(f.sign(unsent)).err, api.CodeExpired, api.ScopePurchase)
+		equal(t, submitted.Load(), 0)
 	})
 }
 
 func TestALanesClockAloneDoesNotEndAPurchase(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-	f := start(t, rpc.Limits{})
-	purchase := f.Purchase(0, 1, 1)
-	f.Slot += 200
-	f.node.CloseBlock()
-	wantError(t, f.send(f.sign(purchase)).err, api.CodeExpired, api.ScopeSend)
+		f := start(t, rpc.Limits{})
+		purchase := f.Purchase(0, 1, 1)
+		f.Slot += 200
+		f.node.CloseBlock()
+		wantError(t, f.send(f.sign(purchase)).err, api.CodeExpired, api.ScopeSend)
 	})
 }
 
 func TestAConnectionThatSendsBadSignaturesIsCheckedSingly(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-	f := start(t, rpc.Limits{})
-	submitted := f.countSubmissions()
-	for range 3 {
+		f := start(t, rpc.Limits{})
+		submitted := f.countSubmissions()
+		for range 3 {
+			wantError(t, f.send(forge(f.sign(f.Purchase(0, 1, 1)))).err, api.CodeBadSignature, api.ScopeSend)
+		}
+		wantState(t, f.send(f.sign(f.Purchase(0, 1, 1))), api.StateAccepted)
+		equal(t, submitted.Load(), 2) // the first bad one, and the good one
+
+		f.conn = f.dial(f.node)
 		wantError(t, f.send(forge(f.sign(f.Purchase(0, 1, 1)))).err, api.CodeBadSignature, api.ScopeSend)
-	}
-	wantState(t, f.send(f.sign(f.Purchase(0, 1, 1))), api.StateAccepted)
-	equal(t, submitted.Load(), 2) // the first bad one, and the good one
+		equal(t, submitted.Load(), 2)
 
-	f.conn = f.dial(f.node)
-	wantError(t, f.send(forge(f.sign(f.Purchase(0, 1, 1)))).err, api.CodeBadSignature, api.ScopeSend)
-	equal(t, submitted.Load(), 2)
-
-	// Good payments work the probation off.
-	good := f.sign(f.Purchase(0, 1, 1))
-	for range 512 {
-		wantState(t, f.send(good), api.StateAccepted)
-	}
-	wantError(t, f.send(forge(good)).err, api.CodeBadSignature, api.ScopeSend)
-	equal(t, submitted.Load(), 2+512+1)
+		// Good payments work the probation off.
+		good := f.sign(f.Purchase(0, 1, 1))
+		for range 512 {
+			wantState(t, f.send(good), api.StateAccepted)
+		}
+		wantError(t, f.send(forge(good)).err, api.CodeBadSignature, api.ScopeSend)
+		equal(t, submitted.Load(), 2+512+1)
 	})
 }
 
 func TestAFloodOfBadSignaturesIsRateLimitedAndItsNeighboursAreNot(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-	f := start(t, rpc.Limits{BadSignatureRate: 2})
-	bad := forge(f.sign(f.Purchase(0, 1, 1)))
-	until(t, "the flood is limited", func() bool {
-		refusal, _ := errors.AsType[*api.Error](f.send(bad).err)
-		return refusal.Code == api.CodeRateLimited && refusal.Data.Scope == api.ScopeSend && refusal.Data.RetryAfterMS > 0
-	})
-	f.conn = f.dial(f.node)
-	wantState(t, f.send(f.sign(f.Purchase(0, 1, 1))), api.StateAccepted)
+		f := start(t, rpc.Limits{BadSignatureRate: 2})
+		bad := forge(f.sign(f.Purchase(0, 1, 1)))
+		until(t, "the flood is limited", func() bool {
+			refusal, _ := errors.AsType[*api.Error](f.send(bad).err)
+			return refusal.Code == api.CodeRateLimited && refusal.Data.Scope == api.ScopeSend && refusal.Data.RetryAfterMS > 0
+		})
+		f.conn = f.dial(f.node)
+		wantState(t, f.send(f.sign(f.Purchase(0, 1, 1))), api.StateAccepted)
 	})
 }
 
 func TestAFloodPutsItsSourcesOlderConnectionsOnProbation(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-	f := start(t, rpc.Limits{BadSignatureRate: 2})
-	submitted, sleeper, bad := f.countSubmissions(), f.dial(f.node), forge(f.sign(f.Purchase(0, 1, 1)))
-	until(t, "the flood is limited", func() bool {
-		refusal, _ := errors.AsType[*api.Error](f.send(bad).err)
-		return refusal.Code == api.CodeRateLimited
-	})
-	f.conn = sleeper
-	wantError(t, f.send(bad).err, api.CodeBadSignature, api.ScopeSend)
-	equal(t, submitted.Load(), 1)
+		f := start(t, rpc.Limits{BadSignatureRate: 2})
+		submitted, sleeper, bad := f.countSubmissions(), f.dial(f.node), forge(f.sign(f.Purchase(0, 1, 1)))
+		until(t, "the flood is limited", func() bool {
+			refusal, _ := errors.AsType[*api.Error](f.send(bad).err)
+			return refusal.Code == api.CodeRateLimited
+		})
+		f.conn = sleeper
+		wantError(t, f.send(bad).err, api.CodeBadSignature, api.ScopeSend)
+		equal(t, submitted.Load(), 1)
 	})
 }
 
 func TestAnAnswerIsAboutTheIDThatWasAsked(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-	f := start(t, rpc.Limits{})
-	f.node.Finalize()
-	const day = 24 * time.Hour
-	for expiresIn, want := range map[time.Duration]api.State{
-		-10 * 365 * day: api.StateExpired, -2 * day: api.StateExpired, -time.Hour: api.StateExpired,
-		time.Hour: api.StatePending, 2 * day: api.StatePending,
-	} {
-		id := f.ID(chain.Purchase{Amount: 1, Expiry: chain.ExpiryAt(f.Slot.Start().Add(expiresIn))})
-		answer := f.ask(api.PaymentParams{ID: id})
-		equal(t, answer.ID, id)
-		wantState(t, answer, want)
-	}
+		f := start(t, rpc.Limits{})
+		f.node.Finalize()
+		const day = 24 * time.Hour
+		for expiresIn, want := range map[time.Duration]api.State{
+			-10 * 365 * day: api.StateExpired, -2 * day: api.StateExpired, -time.Hour: api.StateExpired,
+			time.Hour: api.StatePending, 2 * day: api.StatePending,
+		} {
+			id := f.ID(chain.Purchase{Amount: 1, Expiry: chain.ExpiryAt(f.Slot.Start().Add(expiresIn))})
+			answer := f.ask(api.PaymentParams{ID: id})
+			equal(t, answer.ID, id)
+			wantState(t, answer, want)
+		}
 	})
 }
 
@@ -161,15 +161,15 @@ func TestAnAnswerIsAboutTheIDThatWasAsked(t *testing.T) {
 // times since the chain's first block, which the ids of real purchases have too.
 func TestAnUnknownTransactionsHashIsNotTakenForAnExpiredPurchase(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-	f := start(t, rpc.Limits{})
-	f.node.Finalize()
-	f.Slot += chain.Slot(time.Hour / chain.SlotDuration)
-	f.node.Finalize()
-	for _, age := range []time.Duration{-48 * time.Hour, -5 * time.Second, 30 * time.Minute, 48 * time.Hour, 10 * 365 * 24 * time.Hour} {
-		hash := chain.ID{31: 1}
-		binary.BigEndian.PutUint32(hash[:], uint32(chain.ExpiryAt(f.Slot.Start().Add(-age))))
-		wantError(t, f.ask(api.PaymentParams{ID: hash}).err, api.CodeInvalidParams, "")
-		wantState(t, f.ask(api.PaymentParams{Transaction: chain.Hash(hash)}), api.StatePending)
-	}
+		f := start(t, rpc.Limits{})
+		f.node.Finalize()
+		f.Slot += chain.Slot(time.Hour / chain.SlotDuration)
+		f.node.Finalize()
+		for _, age := range []time.Duration{-48 * time.Hour, -5 * time.Second, 30 * time.Minute, 48 * time.Hour, 10 * 365 * 24 * time.Hour} {
+			hash := chain.ID{31: 1}
+			binary.BigEndian.PutUint32(hash[:], uint32(chain.ExpiryAt(f.Slot.Start().Add(-age))))
+			wantError(t, f.ask(api.PaymentParams{ID: hash}).err, api.CodeInvalidParams, "")
+			wantState(t, f.ask(api.PaymentParams{Transaction: chain.Hash(hash)}), api.StatePending)
+		}
 	})
 }
