@@ -6,9 +6,6 @@ import (
 	"math"
 	"math/big"
 	"slices"
-
-	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/crypto"
 )
 
 const (
@@ -43,11 +40,6 @@ type Transfer struct {
 // EthereumID returns the number by which transactions name the chain (EIP-155).
 // It lies above the ids that people pick, and below the 2^52 that wallets accept.
 func EthereumID(chain Hash) uint64 { return 1<<50 | be.Uint64(chain[:])>>14 }
-
-// EthereumSigner returns what signs and checks the chain's transactions.
-func EthereumSigner(chain Hash) types.Signer {
-	return types.NewLondonSigner(new(big.Int).SetUint64(EthereumID(chain)))
-}
 
 // TransferID returns the id of the transfer with this transaction hash.
 // Like every id it starts with its expiry, so no node can take it for a purchase that has expired.
@@ -89,25 +81,27 @@ func NewTransfer(chain Hash, lane Validator, raw []byte) (*Payment, error) {
 
 // parseTransfer checks all but the signature, and leaves the payer unset. It does not keep raw.
 func parseTransfer(chain Hash, raw []byte) (*Transfer, Purchase, error) {
-	tx := new(types.Transaction)
-	if len(raw) > 0 && raw[0] < 0x80 && raw[0] != types.DynamicFeeTxType {
-		return nil, Purchase{}, types.ErrTxTypeNotSupported
-	}
-	if err := tx.UnmarshalBinary(raw); err != nil {
-		return nil, Purchase{}, err
-	}
-	if err := checkTransaction(chain, tx, len(raw)); err != nil {
-		return nil, Purchase{}, err
-	}
-	amount, err := AmountOfWei(tx.Value())
+	tx, err := checkedTransaction(chain, raw)
 	if err != nil {
 		return nil, Purchase{}, err
 	}
-	if err := CheckPayee(Address(*tx.To()), amount); err != nil {
+	amount, err := AmountOfWei(tx.value)
+	if err != nil {
 		return nil, Purchase{}, err
 	}
-	transfer := &Transfer{Hash: Hash(crypto.Keccak256Hash(raw)), Nonce: tx.Nonce(), Raw: slices.Clone(raw)}
-	return transfer, Purchase{Payee: Address(*tx.To()), Amount: amount, Expiry: Never}, nil
+	if err := CheckPayee(Address(tx.to), amount); err != nil {
+		return nil, Purchase{}, err
+	}
+	transfer := &Transfer{Hash: keccak(raw), Nonce: tx.nonce, Raw: slices.Clone(raw)}
+	return transfer, Purchase{Payee: Address(tx.to), Amount: amount, Expiry: Never}, nil
+}
+
+func checkedTransaction(chain Hash, raw []byte) (transaction, error) {
+	tx, err := decodeTransaction(raw)
+	if err != nil {
+		return tx, err
+	}
+	return tx, checkTransaction(chain, &tx, len(raw))
 }
 
 // CheckCall refuses what only an EVM could do.
@@ -121,43 +115,35 @@ func CheckCall(hasPayee bool, data []byte) error {
 	return nil
 }
 
-func checkTransaction(chain Hash, tx *types.Transaction, size int) error {
-	if err := CheckCall(tx.To() != nil, tx.Data()); err != nil {
+func checkTransaction(chain Hash, tx *transaction, size int) error {
+	if err := CheckCall(len(tx.to) > 0, tx.data); err != nil {
 		return err
 	}
-	switch id := tx.ChainId(); {
-	case len(tx.AccessList()) > 0:
+	switch id := tx.chainID; {
+	case len(tx.accessList) > 0:
 		return errors.New("access lists are not supported: this chain has no EVM")
 	case size > MaxTransferSize:
 		return fmt.Errorf("oversized data: transaction size %d, limit %d", size, MaxTransferSize)
-	case !tx.Protected():
+	case id == nil:
 		return errors.New("only replay-protected (EIP-155) transactions allowed over RPC")
 	case !id.IsUint64() || id.Uint64() != EthereumID(chain):
-		return fmt.Errorf("invalid sender: %w: have %d want %d", types.ErrInvalidChainId, id, EthereumID(chain))
-	case tx.Nonce() >= maxNonce:
+		return fmt.Errorf("invalid sender: invalid chain id for signer: have %d want %d", id, EthereumID(chain))
+	case tx.nonce >= maxNonce:
 		return errors.New("nonce has max value")
-	case tx.Gas() < TransferGas:
-		return fmt.Errorf("intrinsic gas too low: gas %d, minimum needed %d", tx.Gas(), TransferGas)
-	case tx.GasFeeCapIntCmp(tx.GasTipCap()) < 0:
+	case tx.gas < TransferGas:
+		return fmt.Errorf("intrinsic gas too low: gas %d, minimum needed %d", tx.gas, TransferGas)
+	case tx.feeCap.Cmp(tx.tipCap) < 0:
 		return errors.New("max priority fee per gas higher than max fee per gas")
 	}
 	return nil
 }
 
-// Transaction decodes Raw.
-func (t *Transfer) Transaction() (*types.Transaction, error) {
-	tx := new(types.Transaction)
-	return tx, tx.UnmarshalBinary(t.Raw)
-}
-
-// signer rejects a high S, so nobody but the payer can give a transfer a second hash.
 func (t *Transfer) signer(chain Hash) (Address, error) {
-	tx, err := t.Transaction()
+	tx, err := checkedTransaction(chain, t.Raw)
 	if err != nil {
 		return Address{}, err
 	}
-	signer, err := EthereumSigner(chain).Sender(tx)
-	return Address(signer), err
+	return tx.signer()
 }
 
 // Append appends the transaction after its length.

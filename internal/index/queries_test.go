@@ -19,6 +19,7 @@ import (
 	"kestrel/internal/index"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/rpctest"
+	"kestrel/internal/state/ethtx"
 )
 
 var references = []string{"", "order 17", "café 注 & co", "'; DROP TABLE payments; --"}
@@ -196,7 +197,7 @@ func TestBlocksAndSearch(t *testing.T) {
 		}
 
 		search := func(text any) api.SearchAnswer { return get[api.SearchAnswer](s, "/v1/search?q=%v", text) }
-		hash := chain.Hash(must(transfer.Transfer.Transaction()).Hash())
+		hash := chain.Hash(must(ethtx.Of(transfer.Transfer)).Hash())
 		if *search(62).Block != want || *search(f.Address(3)).Account != f.Address(3) {
 			t.Error("a search for a block or an account found something else")
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"kestrel/chain"
+	"kestrel/internal/state/ethtx"
 	"kestrel/internal/state/replica"
 )
 
@@ -33,7 +34,7 @@ func (n *Network) Fund(payee int, amount chain.Amount) chain.Purchase {
 // Transfer returns a transfer between two Ethereum accounts.
 func (n *Network) Transfer(payer int, nonce uint64, payee int, amount chain.Amount) *chain.Payment {
 	terms := &types.DynamicFeeTx{Nonce: nonce, To: new(common.Address(EthereumAddress(payee))), Value: amount.Wei(), Gas: chain.TransferGas}
-	raw := must(types.MustSignNewTx(ethereumKey(payer), chain.EthereumSigner(n.Network.ID), terms).MarshalBinary())
+	raw := must(types.MustSignNewTx(ethereumKey(payer), ethtx.Signer(n.Network.ID), terms).MarshalBinary())
 	return must(chain.NewTransfer(n.Network.ID, 0, raw))
 }
 

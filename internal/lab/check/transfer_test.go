@@ -8,6 +8,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/history"
+	"kestrel/internal/state/ethtx"
 )
 
 var ethereumKey = crypto.ToECDSAUnsafe([]byte{31: 1})
@@ -21,7 +22,7 @@ func (r *run) transfers(change func(*chain.Payment), nonces ...uint64) {
 		sub.Payments = []chain.Payment{funding.Sign(sub.Chain, sub.Lane, 0, r.payers[1])}
 		for _, nonce := range nonces {
 			terms := &types.LegacyTx{Nonce: nonce, To: &common.Address{7}, Value: chain.Amount(2).Wei(), Gas: chain.TransferGas}
-			raw := must(types.MustSignNewTx(ethereumKey, chain.EthereumSigner(sub.Chain), terms).MarshalBinary())
+			raw := must(types.MustSignNewTx(ethereumKey, ethtx.Signer(sub.Chain), terms).MarshalBinary())
 			payment := must(chain.NewTransfer(sub.Chain, sub.Lane, raw))
 			if change != nil {
 				change(payment)

@@ -12,6 +12,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/lab/devnet"
+	"kestrel/internal/state/ethtx"
 )
 
 const (
@@ -66,7 +67,7 @@ func (l *Load) signTransfer(order *Order, lane chain.Validator) chain.Payment {
 	if order.Payer%2 == 1 {
 		terms = &types.LegacyTx{Nonce: order.Nonce, To: &to, Value: value, Gas: chain.TransferGas, GasPrice: fee}
 	}
-	raw, err := types.MustSignNewTx(devnet.EthereumKey(int(order.Payer)), chain.EthereumSigner(l.network.ID), terms).MarshalBinary()
+	raw, err := types.MustSignNewTx(devnet.EthereumKey(int(order.Payer)), ethtx.Signer(l.network.ID), terms).MarshalBinary()
 	var payment *chain.Payment
 	if err == nil {
 		payment, err = chain.NewTransfer(l.network.ID, lane, raw)

@@ -9,6 +9,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/state/ethtx"
 )
 
 // transfer sends a few transfers in a row, through one lane or several, or an old one again. It takes
@@ -41,7 +42,7 @@ func (ws *wallets) signTransfer(key *ecdsa.PrivateKey, nonce uint64, lane chain.
 	w := ws.w
 	to, amount := common.Address(pick(w.dice, w.addresses...)), chain.Amount(w.IntN(pick(w.dice, 2, 10, openingBalance)))
 	terms := &types.DynamicFeeTx{Nonce: nonce, To: &to, Value: amount.Wei(), Gas: chain.TransferGas}
-	raw, _ := types.MustSignNewTx(key, chain.EthereumSigner(w.genesis.Network.ID), terms).MarshalBinary() // NewTransfer would tell.
+	raw, _ := types.MustSignNewTx(key, ethtx.Signer(w.genesis.Network.ID), terms).MarshalBinary() // NewTransfer would tell.
 	payment, err := chain.NewTransfer(w.genesis.Network.ID, lane, raw)
 	if err != nil {
 		w.fail("a transfer does not decode: %v", err)

@@ -12,6 +12,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/state/ethtx"
 	"kestrel/internal/state/replica"
 )
 
@@ -85,7 +86,7 @@ func (s *Service) describe(receipt *api.Receipt, as func(*block, int) (any, erro
 }
 
 func describePending(transfer *chain.Transfer, payer chain.Address) (object, error) {
-	tx, err := transfer.Transaction()
+	tx, err := ethtx.Of(transfer)
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +117,7 @@ func (b *block) describeReceipt(i int) (any, error) {
 	if r.Outcome == chain.Paid {
 		status = types.ReceiptStatusSuccessful
 	}
-	tx, err := r.Transfer.Transaction()
+	tx, err := ethtx.Of(r.Transfer)
 	if err != nil {
 		return nil, err
 	}
