@@ -85,7 +85,7 @@ func dial(ctx context.Context, url string, config Config, subprotocols ...string
 	}
 	s, err := socket.Dial(ctx, config.DialContext, url, socket.Credentials{TLS: config.TLS, Token: config.Token}, connLimits, subprotocols...)
 	if refused, ok := errors.AsType[*socket.RefusedError](err); ok {
-		if answer := new(incoming); json.Unmarshal(refused.Body, answer) == nil && answer.Error != nil {
+		if answer := new(incoming); Decode(refused.Body, answer) == nil && answer.Error != nil {
 			err = answer.Error
 		}
 	}
@@ -162,14 +162,6 @@ func (c *Conn) call(ctx context.Context, method string, params, result any, ende
 		}
 		return Decode(answer, result)
 	}
-}
-
-// Decode decodes a result that Go delivered. It is several times as fast as encoding/json.
-func Decode(result []byte, into any) error {
-	if err := json.Unmarshal(result, into); err != nil {
-		return fmt.Errorf("decoding the node's answer: %w", err)
-	}
-	return nil
 }
 
 // Subscribe opens a subscription, and passes its events to handle until an

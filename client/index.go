@@ -176,10 +176,13 @@ func ask[Answer any](ctx context.Context, x *Index, method, path string, body an
 		return answer, err
 	}
 	defer response.Body.Close()
-	text := io.LimitReader(response.Body, largestIndexAnswer)
+	text, err := io.ReadAll(io.LimitReader(response.Body, largestIndexAnswer))
+	if err != nil {
+		return answer, fmt.Errorf("reading the answer of %s: %w", x.URL, err)
+	}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		var failure api.IndexFailure
-		if json.UnmarshalRead(text, &failure) != nil || failure.Error == nil {
+		if Decode(text, &failure) != nil || failure.Error == nil {
 			return answer, fmt.Errorf("%s answered %s, and not as an index does", x.URL, response.Status)
 		}
 		if failure.Error.Reason == api.IndexWrongChain {
@@ -187,7 +190,7 @@ func ask[Answer any](ctx context.Context, x *Index, method, path string, body an
 		}
 		return answer, failure.Error
 	}
-	if err := json.UnmarshalRead(text, &answer); err != nil {
+	if err := Decode(text, &answer); err != nil {
 		return answer, fmt.Errorf("reading the answer of %s: %w", x.URL, err)
 	}
 	return answer, nil

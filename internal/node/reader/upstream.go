@@ -131,7 +131,7 @@ func (n *node) ask(ctx context.Context, method string, params, result any) *api.
 	return n.call(ctx, upstream, method, params, result)
 }
 
-// call makes one call over HTTP. A client.Conn would not do: it trusts its node not to send what takes gigabytes to decode.
+// call makes one call over HTTP. A client.Conn would not do: its limits allow for a block's receipts, which are far more than these answers need.
 func (n *node) call(ctx context.Context, upstream, method string, params, result any) *api.Error {
 	answer := struct {
 		Result any        `json:"result"`
@@ -139,7 +139,7 @@ func (n *node) call(ctx context.Context, upstream, method string, params, result
 	}{Result: result}
 	text, err := n.post(ctx, upstream, method, params)
 	if err == nil {
-		err = client.Decode(text, &bounded{&answer})
+		err = json.Unmarshal(text, &bounded{&answer})
 	}
 	if err != nil {
 		return api.Errorf(api.CodeCutOff, "asking the upstream: %.500v", err)
