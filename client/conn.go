@@ -16,7 +16,7 @@ import (
 	"kestrel/api"
 	"kestrel/api/compact"
 	"kestrel/internal/retry"
-	"kestrel/internal/transport"
+	"kestrel/internal/transport/direct"
 	"kestrel/internal/transport/socket"
 )
 
@@ -81,7 +81,7 @@ func dial(ctx context.Context, url string, config Config, subprotocols ...string
 		return nil, fmt.Errorf("a node's URL starts with http:// or https://, as in http://%s", url)
 	}
 	if config.DialContext == nil {
-		config.DialContext = transport.OS{}.Dialer(nil)
+		config.DialContext = direct.Dialer(nil)
 	}
 	s, err := socket.Dial(ctx, config.DialContext, url, socket.Credentials{TLS: config.TLS, Token: config.Token}, connLimits, subprotocols...)
 	if refused, ok := errors.AsType[*socket.RefusedError](err); ok {

@@ -8,14 +8,13 @@ import (
 	"net"
 	"net/netip"
 	"strconv"
-	"syscall"
 
 	"kestrel/internal/transport/datagram"
 	"kestrel/internal/transport/direct"
 )
 
 // A DialFunc opens a TCP connection, as a net.Dialer's DialContext does.
-type DialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+type DialFunc = direct.DialFunc
 
 // A Net is how a node reaches other nodes. OS is the real one. A test gives
 // its nodes a network in memory, and a devnet one that emulates distance and faults.
@@ -66,19 +65,7 @@ func (OS) ListenUDP(address netip.AddrPort, validators int) (datagram.Socket, er
 }
 
 // Dialer implements Net.
-func (OS) Dialer(allow func(address string) error) DialFunc {
-	dialer := new(net.Dialer)
-	if allow != nil {
-		dialer.Control = func(_, address string, _ syscall.RawConn) error { return allow(address) }
-	}
-	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dialer.DialContext(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		return direct.Conn(conn), nil
-	}
-}
+func (OS) Dialer(allow func(address string) error) DialFunc { return direct.Dialer(allow) }
 
 // Nameless is the part of a Net that treats all nodes alike.
 type Nameless struct{}

@@ -19,7 +19,7 @@ import (
 
 	"github.com/coder/websocket"
 
-	"kestrel/internal/transport"
+	"kestrel/internal/transport/direct"
 )
 
 // Limits bound what the other end can cost us.
@@ -111,7 +111,7 @@ func (c Credentials) Authorize(header http.Header) http.Header {
 }
 
 // Dial connects to an http, https, ws or wss URL, and offers the subprotocols. The context only bounds the handshake.
-func Dial(ctx context.Context, dial transport.DialFunc, url string, credentials Credentials, limits Limits, subprotocols ...string) (*Socket, error) {
+func Dial(ctx context.Context, dial direct.DialFunc, url string, credentials Credentials, limits Limits, subprotocols ...string) (*Socket, error) {
 	wire := &corkable{patience: limits.WritePatience}
 	once := &http.Transport{
 		TLSClientConfig: credentials.TLS,
