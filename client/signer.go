@@ -9,6 +9,7 @@ import (
 	"fmt"
 
 	"kestrel/chain"
+	"kestrel/internal/state/keyfile"
 )
 
 // A Signer signs payments for one account. A [chain.PrivateKey] is one. Another may keep its key
@@ -22,6 +23,9 @@ type Signer interface {
 	// the payment's context ends, the client stops waiting and never sends the result.
 	SignDigest(digest chain.Hash) (chain.Signature, error)
 }
+
+// LoadKey reads a key file, as 'kestrel key new' writes one. It refuses a file that other users can read.
+func LoadKey(path string) (chain.PrivateKey, error) { return keyfile.Load(path) }
 
 // ErrSigner is wrapped by the error about a [Signer] that failed, or gave a signature that does not verify.
 var ErrSigner = errors.New("the signer failed")

@@ -20,6 +20,7 @@ import (
 	"kestrel/internal/index/database"
 	"kestrel/internal/index/webhook"
 	"kestrel/internal/state/keyfile"
+	"kestrel/internal/version"
 	"kestrel/web"
 )
 
@@ -62,7 +63,7 @@ func (c *indexCommand) Run(ctx context.Context) error {
 		return err
 	}
 	log := (&nodeFlags{LogFormat: c.LogFormat, LogLevel: c.LogLevel}).logger()
-	log.Info("serving", "url", "http://"+listener.Addr().String())
+	log.Info("serving", "url", "http://"+listener.Addr().String(), "build", version.Current().String())
 	err = index.Run(ctx, index.Config{
 		Nodes:    client.Config{URLs: slices.Concat(c.Node, c.Archive), ChainID: c.ChainID, TLS: trust, Token: nodeToken},
 		Database: database.Config{Source: c.Database},

@@ -3,8 +3,10 @@ package cli
 import (
 	"context"
 	"crypto/tls"
+	"net"
 
 	"kestrel/client"
+	"kestrel/internal/node/daemon"
 )
 
 // What follows is shared with the lab's commands, in cmd/kestrel, so that a flag means the same everywhere.
@@ -34,3 +36,15 @@ type ClientFlags struct{ clientFlags }
 
 // Connect returns a client of those nodes.
 func (f *ClientFlags) Connect(ctx context.Context) (*client.Client, error) { return f.connect(ctx) }
+
+// A NodePlugin is a struct of further flags for the commands validator and reader. So kestrel has the network's emulation, and kestreld does not link it.
+type NodePlugin interface {
+	// Apply may change the node's settings. It returns the listener to serve the API on, beneath TLS.
+	Apply(s *daemon.Settings, api net.Listener) (net.Listener, error)
+}
+
+// Extend gives a plugin to each of the two commands.
+func (c *OperatorCommands) Extend(validator, reader NodePlugin) {
+	c.Validator.Plugins = append(c.Validator.Plugins, validator)
+	c.Reader.Plugins = append(c.Reader.Plugins, reader)
+}

@@ -12,9 +12,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"golang.org/x/sync/errgroup"
 
-	"kestrel/internal/lab/netem"
 	"kestrel/internal/node/access"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/monitor"
@@ -24,8 +24,8 @@ import (
 	"kestrel/internal/state/keyfile"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
-	"kestrel/internal/transport"
 	"kestrel/internal/transport/direct"
+	"kestrel/internal/version"
 )
 
 // nodeFlags are those that validators and read nodes share.
@@ -44,9 +44,9 @@ type nodeFlags struct {
 	LogFormat   string         `default:"text" enum:"text,json" help:"text or json."`
 	LogLevel    slog.Level     `default:"info" help:"debug, info, warn or error."`
 	DebugListen string         `placeholder:"HOST:PORT" help:"Serve Go's profiles on this private address."`
-	Emulate     string         `placeholder:"FILE" and:"emulate" help:"Join a devnet's emulated network."`
-	EmulateAs   string         `placeholder:"NAME" and:"emulate" help:"This node's name there, such as v3 or r17."`
 	Limits      rpc.Limits     `embed:"" prefix:"limit-" group:"Limits on clients (0 is the default)"`
+	// Each plugin is a NodePlugin.
+	kong.Plugins
 }
 
 func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(context.Context, daemon.Settings) error) (err error) {
@@ -62,17 +62,10 @@ func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(con
 	if priority.Run(func() { s.Genesis, err = genesis.Load(f.Genesis) }); err != nil {
 		return wrongSettings(err)
 	}
-	wrap := func(plain net.Listener) net.Listener { return plain }
-	if f.Emulate != "" {
-		emulator, err := netem.Open(transport.OS{}, f.Emulate, f.EmulateAs)
-		if err != nil {
-			return err
-		}
-		s.Net, s.WallClock, wrap = emulator, emulator.WallClock, emulator.Listener
-	}
-	if s.Listener, err = f.listen(ctx, wrap); err != nil {
+	if s.Listener, err = f.listen(ctx, &s); err != nil {
 		return err
 	}
+	s.Log.Info("starting", "build", version.Current().String())
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return daemon.ServeDebug(ctx, f.DebugListen) })
 	group.Go(func() error { return node(ctx, s) })
@@ -105,7 +98,7 @@ func (f *nodeFlags) logger() *slog.Logger {
 
 func (f *nodeFlags) secure() bool { return f.TLSCert != "" || f.TLSKey != "" }
 
-func (f *nodeFlags) listen(ctx context.Context, wrap func(net.Listener) net.Listener) (net.Listener, error) {
+func (f *nodeFlags) listen(ctx context.Context, s *daemon.Settings) (net.Listener, error) {
 	secure := func(plain net.Listener) net.Listener { return plain }
 	if f.secure() {
 		certificate, err := loadCertificate(f.TLSCert, f.TLSKey)
@@ -120,7 +113,13 @@ func (f *nodeFlags) listen(ctx context.Context, wrap func(net.Listener) net.List
 	if err != nil {
 		return nil, err
 	}
-	return secure(wrap(direct.Listener(listener))), nil
+	api := direct.Listener(listener)
+	for _, plugin := range f.Plugins {
+		if api, err = plugin.(NodePlugin).Apply(s, api); err != nil {
+			return nil, errors.Join(err, listener.Close())
+		}
+	}
+	return secure(api), nil
 }
 
 // listenOn takes only a malformed address for a mistake. One that is in use, or that the host does not have yet, may soon be free.

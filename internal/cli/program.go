@@ -13,6 +13,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"kestrel/internal/version"
 )
 
 // WalletCommands are for payers and shops. Only kestrel has them.
@@ -98,7 +100,12 @@ func (p Program) Main() {
 }
 
 func (p Program) run(ctx context.Context, args []string, stdout io.Writer) error {
+	var everywhere struct {
+		Version kong.VersionFlag `help:"Print the program's version."`
+	}
 	parser := kong.Must(p.Commands,
+		kong.Embed(&everywhere),
+		kong.Vars{"version": p.Name + " " + version.Current().String()},
 		kong.Name(p.Name),
 		kong.Description(p.Description),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),

@@ -25,6 +25,7 @@ import (
 	"kestrel/internal/index/database"
 	"kestrel/internal/index/httpapi"
 	"kestrel/internal/index/webhook"
+	"kestrel/internal/version"
 	"kestrel/internal/wait"
 )
 
@@ -139,7 +140,7 @@ func checkpoint(ctx context.Context, config Config, db *database.DB) {
 
 func newMetrics(fresh *freshness) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(version.Collector(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	gauge := func(name, help string, read func(httpapi.Health) float64) {
 		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return read(fresh.Health()) })
 	}

@@ -59,7 +59,7 @@ func newHosts(t *testing.T, clone string, names ...string) (hosts []*host, roots
 		h := &host{t: t, name: name, dir: t.TempDir(), clone: clone, url: "https://" + addresses[3*i], debug: addresses[3*i+2]}
 		h.move = strings.NewReplacer(append([]string{
 			"0.0.0.0:7400", addresses[3*i], "0.0.0.0:7500", addresses[3*i+1], "127.0.0.1:7600", h.debug, "192.0.2.0/24", "127.0.0.0/8",
-			"/mnt/offline", h.dir, "/etc/kestrel", h.dir + "/etc", "/var/lib/kestrel", h.dir, "/run/kestrel", h.dir + "/run", "/usr/local/bin/kestrel", program,
+			"/mnt/offline", h.dir, "/etc/kestrel", h.dir + "/etc", "/var/lib/kestrel", h.dir, "/run/kestrel", h.dir + "/run", "/usr/local/bin", filepath.Dir(program),
 			"deploy/", h.dir + "/", "$(hostname):7400", addresses[3*i], "$(hostname)", name,
 		}, known...)...)
 		if err := os.Mkdir(h.dir+"/etc", 0o700); err != nil {

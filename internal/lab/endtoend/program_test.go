@@ -16,14 +16,14 @@ import (
 	"testing"
 )
 
-// program is the path of the kestrel that the tests built.
+// program is the path of the kestrel that the tests built. kestreld is beside it.
 var program string
 
 func TestMain(m *testing.M) {
 	dir, err := os.MkdirTemp("", "kestrel-test-*")
 	if err == nil {
 		program = filepath.Join(dir, "kestrel")
-		err = build(program)
+		err = build(dir, "kestrel/cmd/kestrel", "kestrel/cmd/kestreld")
 	}
 	code := 1
 	if err != nil {
@@ -36,12 +36,12 @@ func TestMain(m *testing.M) {
 }
 
 // build passes the race detector on to the nodes, which then end at their first race.
-func build(path string, flags ...string) error {
-	arguments := append([]string{"build", "-o", path}, flags...)
+func build(dir string, flagsAndPackages ...string) error {
+	arguments := []string{"build", "-o", dir}
 	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		arguments = append(arguments, "-race")
 	}
-	if output, err := exec.Command("go", append(arguments, "kestrel/cmd/kestrel")...).CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", append(arguments, flagsAndPackages...)...).CombinedOutput(); err != nil {
 		return fmt.Errorf("building kestrel: %w\n%s", err, output)
 	}
 	return nil

@@ -50,8 +50,8 @@ func buildVersionTwo(t *testing.T) string {
 	dir := t.TempDir()
 	edited := write(t, dir, "committee.go", strings.Replace(repositoryFile(file), versions+"1", versions+"2", 1))
 	overlay := must(json.Marshal(map[string]any{"Replace": map[string]string{must(filepath.Abs("../../../" + file)): edited}}))
-	succeed(t, build(dir+"/kestrel", "-overlay", write(t, dir, "overlay.json", string(overlay))))
-	return dir + "/kestrel"
+	succeed(t, build(dir, "-overlay", write(t, dir, "overlay.json", string(overlay)), "kestrel/cmd/kestreld"))
+	return dir + "/kestreld"
 }
 
 // upgradeProtocol installs a new build one validator at a time, and switches its version on. The read node is forgotten at first.

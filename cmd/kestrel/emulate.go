@@ -1,0 +1,28 @@
+package main
+
+import (
+	"net"
+
+	"kestrel/internal/lab/netem"
+	"kestrel/internal/node/daemon"
+	"kestrel/internal/transport"
+)
+
+// emulationFlags are how a devnet puts its validators and read nodes on an emulated network.
+type emulationFlags struct {
+	Emulate   string `placeholder:"FILE" and:"emulate" help:"Join a devnet's emulated network."`
+	EmulateAs string `placeholder:"NAME" and:"emulate" help:"This node's name there, such as v3 or r17."`
+}
+
+// Apply implements cli.NodePlugin.
+func (f *emulationFlags) Apply(s *daemon.Settings, api net.Listener) (net.Listener, error) {
+	if f.Emulate == "" {
+		return api, nil
+	}
+	emulator, err := netem.Open(transport.OS{}, f.Emulate, f.EmulateAs)
+	if err != nil {
+		return nil, err
+	}
+	s.Net, s.WallClock = emulator, emulator.WallClock
+	return emulator.Listener(api), nil
+}
