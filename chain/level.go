@@ -35,7 +35,7 @@ func (l Level) MarshalText() ([]byte, error) { return []byte(l.String()), nil }
 func (l *Level) UnmarshalText(text []byte) error {
 	i := slices.Index(levelNames, string(text))
 	if i < int(Provisional) {
-		return fmt.Errorf("%w: a level is provisional, locked or final, not %q", ErrMalformed, text)
+		return fmt.Errorf("%w: a level must be provisional, locked or final, not %q", ErrMalformed, text)
 	}
 	*l = Level(i)
 	return nil

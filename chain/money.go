@@ -84,7 +84,7 @@ func (a Amount) MarshalText() ([]byte, error) { return strconv.AppendUint(nil, u
 func (a *Amount) UnmarshalText(text []byte) error {
 	n, err := strconv.ParseUint(string(text), 10, 64)
 	if err != nil {
-		return fmt.Errorf("%w: an amount is a count of millionths below 2^64", ErrMalformed)
+		return fmt.Errorf("%w: an amount must be a count of millionths below 2^64", ErrMalformed)
 	}
 	*a = Amount(n)
 	return nil

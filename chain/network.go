@@ -44,7 +44,7 @@ func NewNetwork(g Genesis) (*Network, error) {
 		return nil, fmt.Errorf("a genesis needs 1 to %d validators, not %d", MaxValidators, len(g.Validators))
 	}
 	if !currencyCode.MatchString(g.Currency) {
-		return nil, fmt.Errorf("a currency's code is at most 12 capital letters and digits, such as EUR, not %q", g.Currency)
+		return nil, fmt.Errorf("a currency's code must be at most 12 capital letters and digits, such as EUR, not %q", g.Currency)
 	}
 	if err := checkOperators(g.Operators); err != nil {
 		return nil, err

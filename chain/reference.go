@@ -13,7 +13,7 @@ const MaxReference = 64
 func CheckReference(reference string) error {
 	switch {
 	case len(reference) > MaxReference:
-		return fmt.Errorf("%w: a reference is at most %d bytes of UTF-8", ErrMalformed, MaxReference)
+		return fmt.Errorf("%w: a reference must be at most %d bytes of UTF-8", ErrMalformed, MaxReference)
 	case !utf8.ValidString(reference):
 		return fmt.Errorf("%w: a reference must be valid UTF-8", ErrMalformed)
 	case strings.ContainsFunc(reference, controlsDisplay):

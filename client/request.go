@@ -31,7 +31,7 @@ type Sale struct {
 // make no other for that order until [Index.RequestStatus] or [Client.AwaitRequest] has said that this one expired.
 func (c *Client) NewRequest(ctx context.Context, sale Sale) (chain.Request, error) {
 	if sale.Lifetime < 0 || sale.Lifetime >= chain.MaxLifetime {
-		return chain.Request{}, fmt.Errorf("a purchase's lifetime is under %v", chain.MaxLifetime)
+		return chain.Request{}, fmt.Errorf("a purchase's lifetime must be under %v", chain.MaxLifetime)
 	}
 	request := chain.Request{ChainID: c.network.ID, Payee: sale.Payee, Amount: sale.Amount, Reference: cmp.Or(sale.Reference, rand.Text()[:16])}
 	for request.Salt.Reserved() {
@@ -74,7 +74,7 @@ func (c *Client) checkRequest(request chain.Request) error {
 		return fmt.Errorf("%w: the request is for %s", ErrWrongChain, request.ChainID)
 	}
 	if request.Amount == 0 {
-		return errors.New("an amount is above zero")
+		return errors.New("the amount must be above zero")
 	}
 	if request.Salt.Reserved() {
 		return errors.New("a request's salt must not begin with four zero bytes")

@@ -96,7 +96,7 @@ func (c *loadCommand) config(ctx context.Context) (config load.Config, err error
 		Balance: chain.Amount(c.Balance), Clients: c.Clients, JSONSends: c.JSONSends, Region: c.Region, Progress: os.Stderr,
 	}
 	if _, err := fmt.Sscanf(c.Part, "%d/%d", &config.Part, &config.Parts); err != nil {
-		return config, cli.UsageError(fmt.Errorf("--part is like 0/3, not %q", c.Part))
+		return config, cli.UsageError(fmt.Errorf("--part must be like 0/3, not %q", c.Part))
 	}
 	if c.shared() && (c.Start == 0 || c.Seed == nil && c.Trace == "") {
 		return config, cli.UsageError(errors.New("hosts that share a schedule need the same --start, and --seed or --trace"))

@@ -36,7 +36,7 @@ type draftFlags struct {
 // draft writes an act for a change, and shows it.
 func (f *draftFlags) draft(ctx context.Context, out io.Writer, change chain.Change) error {
 	if f.ValidFor <= 0 || f.ValidFor > 366*24*time.Hour {
-		return exitError{errors.New("--valid-for is above zero and at most a year"), exitUsage}
+		return exitError{errors.New("--valid-for must be above zero and at most a year"), exitUsage}
 	}
 	compose := f.composeOnline
 	if f.Genesis != "" {

@@ -3,15 +3,19 @@ package cli
 import (
 	"cmp"
 	"context"
+	"encoding"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"net"
 	"slices"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -21,11 +25,44 @@ import (
 
 // editFlags say how the next committee differs from the last.
 type editFlags struct {
-	Remove   []chain.Validator                   `placeholder:"N" help:"Remove a validator."`
-	Add      []string                            `placeholder:"KEY@HOST:PORT" help:"Add a validator, with its public key and peer address. It gets the lowest vacant number, counting those that this act removes."`
-	Rekey    map[chain.Validator]chain.PublicKey `placeholder:"N=KEY" help:"Give a validator a new public key."`
-	Move     map[chain.Validator]string          `placeholder:"N=HOST:PORT" help:"Give a validator a new peer address."`
-	Protocol chain.Protocol                      `placeholder:"VERSION" help:"Switch to this version of the protocol (default: keep the present one)."`
+	Remove   []chain.Validator            `placeholder:"N" help:"Remove a validator."`
+	Add      []string                     `placeholder:"KEY@HOST:PORT" help:"Add a validator, with its public key and peer address. It gets the lowest vacant number, counting those that this act removes."`
+	Rekey    byValidator[chain.PublicKey] `placeholder:"N=KEY" help:"Give a validator a new public key."`
+	Move     byValidator[string]          `placeholder:"N=HOST:PORT" help:"Give a validator a new peer address."`
+	Protocol chain.Protocol               `placeholder:"VERSION" help:"Switch to this version of the protocol (default: keep the present one)."`
+}
+
+// A byValidator is a flag that takes N=VALUE, once for each validator.
+type byValidator[Value any] map[chain.Validator]Value
+
+// Decode implements kong.MapperValue.
+func (m *byValidator[Value]) Decode(ctx *kong.DecodeContext) error {
+	var text string
+	if err := ctx.Scan.PopValueInto("value", &text); err != nil {
+		return err
+	}
+	number, rest, found := strings.Cut(text, "=")
+	v, err := strconv.ParseUint(number, 10, 8)
+	if err != nil || !found {
+		return fmt.Errorf("%q must be %s, where N is a validator's number", text, ctx.Value.Tag.PlaceHolder)
+	}
+	if _, repeated := (*m)[chain.Validator(v)]; repeated {
+		return fmt.Errorf("validator %d is named twice", v)
+	}
+	var value Value
+	if parsed, ok := any(&value).(encoding.TextUnmarshaler); ok {
+		err = parsed.UnmarshalText([]byte(rest))
+	} else {
+		value = any(rest).(Value)
+	}
+	if err != nil {
+		return fmt.Errorf("validator %d: %w", v, err)
+	}
+	if *m == nil {
+		*m = byValidator[Value]{}
+	}
+	(*m)[chain.Validator(v)] = value
+	return nil
 }
 
 // newEpoch returns the epoch that the flags describe, if it can follow the committee.

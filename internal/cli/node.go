@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -21,7 +22,6 @@ import (
 	"kestrel/internal/node/priority"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/genesis"
-	"kestrel/internal/state/keyfile"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 	"kestrel/internal/transport/direct"
@@ -30,28 +30,29 @@ import (
 
 // nodeFlags are those that validators and read nodes share.
 type nodeFlags struct {
-	Config      configFile     `placeholder:"FILE" help:"Read settings from this TOML file."`
-	Genesis     string         `required:"" placeholder:"DIR" help:"The network's genesis folder."`
-	Data        string         `required:"" placeholder:"DIR" help:"Where to keep the chain."`
-	Listen      string         `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Where to serve the API and read nodes (default: ${default})."`
-	RelayTo     []netip.Prefix `placeholder:"CIDR" help:"Let only read nodes in these networks follow this node (default: any)."`
-	Trusted     []netip.Prefix `name:"trusted-networks" placeholder:"CIDR" help:"Where your validators and read nodes run. Apart from its seeds, a node dials no other address, and refers nobody to one (default: the loopback and private networks)."`
-	Access      string         `placeholder:"FILE" help:"Serve only the holders of the tokens that this file lists; see 'kestrel token new'. It is read again when it changes."`
-	OpenTo      []string       `enum:"clients,followers" placeholder:"WHOM" help:"With --access, also let in clients, or followers, that have no token."`
-	Settled     uint64         `name:"forks-settled-through" placeholder:"SEQ" help:"Carry on despite forks up to this partial block, once the operators have chosen a side (see the runbook)."`
-	TLSCert     string         `name:"tls-cert" placeholder:"FILE" help:"Serve over TLS, with this PEM certificate chain."`
-	TLSKey      string         `name:"tls-key" placeholder:"FILE" help:"The certificate's private key."`
-	LogFormat   string         `default:"text" enum:"text,json" help:"text or json."`
-	LogLevel    slog.Level     `default:"info" help:"debug, info, warn or error."`
-	DebugListen string         `placeholder:"HOST:PORT" help:"Serve Go's profiles on this private address."`
-	Limits      rpc.Limits     `embed:"" prefix:"limit-" group:"Limits on clients (0 is the default)"`
+	Config        configFile     `placeholder:"FILE" help:"Read settings from this TOML file."`
+	Genesis       string         `required:"" placeholder:"DIR" help:"The network's genesis folder."`
+	Data          string         `required:"" placeholder:"DIR" help:"Where to keep the chain."`
+	Listen        string         `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Where to serve the API and read nodes (default: ${default})."`
+	RelayTo       []netip.Prefix `placeholder:"CIDR" help:"Let only read nodes in these networks follow this node (default: any)."`
+	Trusted       []netip.Prefix `name:"trusted-networks" placeholder:"CIDR" help:"Where your validators and read nodes run. Apart from its seeds, a node dials no other address, and refers nobody to one (default: the loopback and private networks)."`
+	Access        string         `placeholder:"FILE" help:"Serve only the holders of the tokens that this file lists; see 'kestrel token new'. It is read again when it changes."`
+	OpenTo        []string       `enum:"clients,followers" placeholder:"WHOM" help:"With --access, also let in clients, or followers, that have no token."`
+	Settled       uint64         `name:"forks-settled-through" placeholder:"SEQ" help:"Carry on despite forks up to this partial block, once the operators have chosen a side (see the runbook)."`
+	TLSCert       string         `name:"tls-cert" placeholder:"FILE" help:"Serve over TLS, with this PEM certificate chain. SIGHUP loads it and its key again."`
+	TLSKey        string         `name:"tls-key" placeholder:"FILE" help:"The certificate's private key."`
+	LogFormat     string         `default:"text" enum:"text,json" help:"text or json."`
+	LogLevel      slog.Level     `default:"info" help:"debug, info, warn or error."`
+	MetricsListen string         `placeholder:"HOST:PORT" help:"Serve /metrics on this private address, without TLS or tokens, and not beside the API."`
+	DebugListen   string         `placeholder:"HOST:PORT" help:"Serve Go's profiles on this private address."`
+	Limits        rpc.Limits     `embed:"" prefix:"limit-" group:"Limits on clients (0 is the default)"`
 	// Each plugin is a NodePlugin.
 	kong.Plugins
 }
 
 func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(context.Context, daemon.Settings) error) (err error) {
 	s := daemon.Settings{Data: f.Data, Retain: retain, ForksSettledThrough: f.Settled, RelayTo: f.RelayTo, Limits: f.Limits, Log: f.logger()}
-	if err := f.Limits.Check(); err != nil {
+	if err := errors.Join(f.Limits.Check(), checkAddresses("--metrics-listen", f.MetricsListen), checkAddresses("--debug-listen", f.DebugListen)); err != nil {
 		return wrongSettings(err)
 	}
 	s.Trusted = f.Trusted
@@ -62,11 +63,17 @@ func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(con
 	if priority.Run(func() { s.Genesis, err = genesis.Load(f.Genesis) }); err != nil {
 		return wrongSettings(err)
 	}
-	if s.Listener, err = f.listen(ctx, &s); err != nil {
-		return err
+	if f.MetricsListen != "" {
+		if s.MetricsListener, err = listenOn(ctx, f.MetricsListen); err != nil {
+			return err
+		}
+		defer s.MetricsListener.Close()
 	}
 	s.Log.Info("starting", "build", version.Current().String())
 	group, ctx := errgroup.WithContext(ctx)
+	if s.Listener, err = f.listen(ctx, &s); err != nil {
+		return err
+	}
 	group.Go(func() error { return daemon.ServeDebug(ctx, f.DebugListen) })
 	group.Go(func() error { return node(ctx, s) })
 	if err := group.Wait(); err != nil {
@@ -101,13 +108,11 @@ func (f *nodeFlags) secure() bool { return f.TLSCert != "" || f.TLSKey != "" }
 func (f *nodeFlags) listen(ctx context.Context, s *daemon.Settings) (net.Listener, error) {
 	secure := func(plain net.Listener) net.Listener { return plain }
 	if f.secure() {
-		certificate, err := loadCertificate(f.TLSCert, f.TLSKey)
+		config, err := renewableCertificate(ctx, f.TLSCert, f.TLSKey, s.Log)
 		if err != nil {
 			return nil, wrongSettings(fmt.Errorf("--tls-cert and --tls-key: %w", err))
 		}
-		secure = func(plain net.Listener) net.Listener {
-			return tls.NewListener(plain, &tls.Config{Certificates: []tls.Certificate{certificate}})
-		}
+		secure = func(plain net.Listener) net.Listener { return tls.NewListener(plain, config) }
 	}
 	listener, err := listenOn(ctx, f.Listen)
 	if err != nil {
@@ -124,16 +129,19 @@ func (f *nodeFlags) listen(ctx context.Context, s *daemon.Settings) (net.Listene
 
 // listenOn takes only a malformed address for a mistake. One that is in use, or that the host does not have yet, may soon be free.
 func listenOn(ctx context.Context, address string) (net.Listener, error) {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
-	if _, malformed := errors.AsType[*net.AddrError](err); malformed {
+	if err := checkAddresses("--listen", address); err != nil {
 		return nil, wrongSettings(err)
 	}
-	return listener, err
+	return new(net.ListenConfig).Listen(ctx, "tcp", address)
 }
 
-func loadCertificate(chainFile, keyFile string) (tls.Certificate, error) {
-	if err := keyfile.CheckPrivate(keyFile); err != nil {
-		return tls.Certificate{}, err
+// checkAddresses checks the form of those that are given.
+func checkAddresses(flag string, addresses ...string) error {
+	for _, address := range addresses {
+		_, port, _ := net.SplitHostPort(address) // An error leaves no port.
+		if _, err := strconv.ParseUint(port, 10, 16); err != nil && address != "" {
+			return fmt.Errorf("%s must be HOST:PORT, and not %q", flag, address)
+		}
 	}
-	return tls.LoadX509KeyPair(chainFile, keyFile)
+	return nil
 }

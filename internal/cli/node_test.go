@@ -130,22 +130,30 @@ func TestTheUnitRestartsAServiceAfterAnythingButAMistakeInItsSettings(t *testing
 	defer taken.Close()
 	const validator, reader = "validator --config node.toml ", "reader --genesis genesis --data data --listen 127.0.0.1:0 --seeds http://127.0.0.1:1 "
 	for line, mistake := range map[string]bool{
-		"validator --config missing.toml":               true,
-		"index --no-such-flag":                          true,
-		validator + "--key missing":                     true,
-		validator + "--key node.toml":                   true,
-		validator + "--genesis missing":                 true,
-		validator + "--genesis other":                   true,
-		validator + "--peers 127.0.0.1:1,127.0.0.1:2":   true,
-		validator + "--listen 7400":                     true,
-		reader + "--seeds nowhere":                      true,
-		reader + "--retain=-1h":                         true,
-		reader + "--limit-waits=-1":                     true,
-		reader + "--tls-cert missing --tls-key key":     true,
-		reader + "--listen " + taken.Addr().String():    false,
-		validator + "--listen " + taken.Addr().String(): false,
+		"validator --config missing.toml":                    true,
+		"index --no-such-flag":                               true,
+		validator + "--key missing":                          true,
+		validator + "--key node.toml":                        true,
+		validator + "--genesis missing":                      true,
+		validator + "--genesis other":                        true,
+		validator + "--peers 127.0.0.1:1,127.0.0.1:2":        true,
+		validator + "--peer-listen 7500":                     true,
+		validator + "--peer-listen 127.0.0.1:port":           true,
+		validator + "--peers v0.example.com":                 true,
+		validator + "--debug-listen 6060":                    true,
+		validator + "--metrics-listen 9740":                  true,
+		validator + "--peer-listen " + taken.Addr().String(): false,
+		validator + "--listen 7400":                          true,
+		reader + "--seeds nowhere":                           true,
+		reader + "--retain=-1h":                              true,
+		reader + "--limit-waits=-1":                          true,
+		reader + "--tls-cert missing --tls-key key":          true,
+		reader + "--listen " + taken.Addr().String():         false,
+		validator + "--listen " + taken.Addr().String():      false,
 	} {
-		err, status := run(t.Context(), strings.Fields(line), io.Discard), exitFailure
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second) // in case a node does start
+		err, status := run(ctx, strings.Fields(line), io.Discard), exitFailure
+		cancel()
 		if exit, ok := errors.AsType[exitError](err); ok {
 			status = exit.code
 		}
@@ -155,11 +163,25 @@ func TestTheUnitRestartsAServiceAfterAnythingButAMistakeInItsSettings(t *testing
 	}
 }
 
+func TestAMistakeIsToldWhatToDoInstead(t *testing.T) {
+	o := newOperator(t)
+	for line, want := range map[string]string{
+		"act draft validators --out a.act --rekey 0x12":              `--rekey: "0x12" must be N=KEY, where N is a validator's number`,
+		"act draft validators --out a.act --rekey 1=0x12":            "--rekey: validator 1: ",
+		"act draft validators --out a.act --move one=host:7500":      `--move: "one=host:7500" must be N=HOST:PORT`,
+		"act draft validators --out a.act --move 1=a:1 --move 1=b:1": "--move: validator 1 is named twice",
+		"validator --config node.toml --clock-drift 50001":           "--clock-drift must be at most",
+		"status --node-token kestrel_" + strings.Repeat("A", 26):     "name the file that holds the key or token",
+	} {
+		o.expect(line, want)
+	}
+}
+
 func TestAMisplacedKeyIsNotRepeated(t *testing.T) {
 	o := newOperator(t)
 	secret := chain.Hash(o.ValidatorKeys[0].Seed()).String()
 	for line, want := range map[string]string{
-		"validator --config node.toml --key " + secret: "never as itself",
+		"validator --config node.toml --key " + secret: "never the secret itself",
 		"validator --config key":                       "not TOML",
 	} {
 		if out := o.expect(line, want); strings.Contains(out, secret[2:10]) {

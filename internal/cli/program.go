@@ -126,5 +126,11 @@ func (p Program) run(ctx context.Context, args []string, stdout io.Writer) error
 		}
 		return exitError{err, exitUsage}
 	}
+	if isService(command.Selected()) {
+		// SIGHUP asks a service to reload, and must not end one that has nothing to reload.
+		hangups := make(chan os.Signal, 1)
+		signal.Notify(hangups, syscall.SIGHUP)
+		defer signal.Stop(hangups)
+	}
 	return command.Run()
 }

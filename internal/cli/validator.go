@@ -33,12 +33,12 @@ func (*validatorCommand) Help() string { return settingsHelp }
 
 func (c *validatorCommand) Validate() error {
 	if membership.PPM(c.ClockDrift) > membership.MaxDrift {
-		return fmt.Errorf("--clock-drift is at most %d", membership.MaxDrift)
+		return fmt.Errorf("--clock-drift must be at most %d", membership.MaxDrift)
 	}
 	if c.MaxClockJump < 0 {
 		return fmt.Errorf("--max-clock-jump cannot be %s", c.MaxClockJump)
 	}
-	return nil
+	return errors.Join(checkAddresses("--peer-listen", c.PeerListen), checkAddresses("each of --peers", c.Peers...))
 }
 
 func (c *validatorCommand) Run(ctx context.Context) error {

@@ -35,7 +35,7 @@ type host struct {
 	t                *testing.T
 	name, dir, clone string
 	url              string
-	debug            string
+	debug, metrics   string
 	move             *strings.Replacer
 	service          *exec.Cmd
 	// upgrade, once it is set, is the program that the service runs.
@@ -46,21 +46,21 @@ type host struct {
 func newHosts(t *testing.T, clone string, names ...string) (hosts []*host, roots *x509.CertPool) {
 	claims := ports.From(0)
 	t.Cleanup(claims.Release)
-	addresses, err := claims.Addresses(3 * len(names))
+	addresses, err := claims.Addresses(4 * len(names))
 	if err != nil {
 		t.Fatal(err)
 	}
 	var known []string
 	for i, name := range names {
-		known = append(known, name+":7400", addresses[3*i], name+":7500", addresses[3*i+1])
+		known = append(known, name+":7400", addresses[4*i], name+":7500", addresses[4*i+1])
 	}
 	certificate, key := selfSigned()
 	for i, name := range names {
-		h := &host{t: t, name: name, dir: t.TempDir(), clone: clone, url: "https://" + addresses[3*i], debug: addresses[3*i+2]}
+		h := &host{t: t, name: name, dir: t.TempDir(), clone: clone, url: "https://" + addresses[4*i], debug: addresses[4*i+2], metrics: addresses[4*i+3]}
 		h.move = strings.NewReplacer(append([]string{
-			"0.0.0.0:7400", addresses[3*i], "0.0.0.0:7500", addresses[3*i+1], "127.0.0.1:7600", h.debug, "192.0.2.0/24", "127.0.0.0/8",
+			"0.0.0.0:7400", addresses[4*i], "0.0.0.0:7500", addresses[4*i+1], "127.0.0.1:6060", h.debug, "127.0.0.1:9740", h.metrics, "192.0.2.0/24", "127.0.0.0/8",
 			"/mnt/offline", h.dir, "/etc/kestrel", h.dir + "/etc", "/var/lib/kestrel", h.dir, "/run/kestrel", h.dir + "/run", "/usr/local/bin", filepath.Dir(program),
-			"deploy/", h.dir + "/", "$(hostname):7400", addresses[3*i], "$(hostname)", name,
+			"deploy/", h.dir + "/", "$(hostname):7400", addresses[4*i], "$(hostname)", name,
 		}, known...)...)
 		if err := os.Mkdir(h.dir+"/etc", 0o700); err != nil {
 			t.Fatal(err)
@@ -128,6 +128,10 @@ func (h *host) systemctl(request string) {
 		h.start(role)
 	case "stop":
 		h.stop()
+	case "reload":
+		if !strings.Contains(repositoryFile("deploy/kestrel@.service"), "\nExecReload=kill -HUP $MAINPID\n") || h.service.Process.Signal(syscall.SIGHUP) != nil {
+			h.t.Fatal("the unit cannot be reloaded")
+		}
 	case "restart":
 		h.stop()
 		h.start(role)

@@ -3,6 +3,7 @@ package endtoend
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -92,6 +93,11 @@ func TestRunbook(t *testing.T) {
 	book.follow("Retire a disk", validators[3])
 	archiveTwice(t, book, validators[2])
 	changeValidators(t, book, validators, joiner, reader)
+	for _, h := range validators {
+		if log := h.log(); strings.Contains(log, "cannot link") || !strings.Contains(log, `"new_addresses":"3 at `) {
+			t.Errorf("%s complained of ordinary changes, or did not log a new address:\n%s", h.name, log)
+		}
+	}
 	upgradeProtocol(t, book, versionTwo, validators, reader)
 	paid := stopPaying()
 	restartAfterTheft(t, book, validators, reader)
@@ -101,8 +107,12 @@ func TestRunbook(t *testing.T) {
 		t.Errorf("the shop has %s, after %d payments of a millionth", balance, paid)
 	}
 	web := &http.Client{Transport: &http.Transport{TLSClientConfig: trust, DisableKeepAlives: true}}
-	checkAlerts(t, get(t, web, validators[0].url+"/metrics"), get(t, web, reader.url+"/metrics"))
+	checkAlerts(t, get(t, web, "http://"+validators[0].metrics+"/metrics"), get(t, web, "http://"+reader.metrics+"/metrics"))
+	if status := reader.run(book.steps[variables] + `curl -s -o /dev/null -w '%{http_code}' --cacert "$KESTREL_CA" "$SELF/metrics"`); status != "404\n" {
+		t.Errorf("the public port answers %s about the metrics", status)
+	}
 	keepStrangersOut(t, book, validators, reader)
+	renewCertificate(t, book, reader, roots)
 	for step := range book.steps {
 		if !book.followed[step] {
 			t.Errorf("nothing tests the commands under %q", step)
@@ -116,6 +126,25 @@ func TestRunbook(t *testing.T) {
 	}
 }
 
+// renewCertificate first gives the node a key that does not match, which it must survive.
+func renewCertificate(t *testing.T, book *runbook, h *host, roots *x509.CertPool) {
+	awaitLog := func(text string) {
+		h.run(fmt.Sprintf("until grep -q '%s' /var/lib/kestrel/log; do sleep 0.1; done", text))
+	}
+	certificate, key := selfSigned()
+	write(t, h.dir, "etc/tls.key", key)
+	book.follow("Renew a certificate", h)
+	awaitLog("cannot load the TLS certificate")
+	get(t, &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}}, h.url+"/livez")
+	write(t, h.dir, "etc/tls.crt", certificate)
+	book.follow("Renew a certificate", h)
+	awaitLog("loaded the TLS certificate again")
+	renewed := x509.NewCertPool()
+	renewed.AppendCertsFromPEM([]byte(certificate))
+	roots.AppendCertsFromPEM([]byte(certificate))
+	get(t, &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: renewed}, DisableKeepAlives: true}}, h.url+"/livez")
+}
+
 // archiveTwice takes two archives of a validator. Each must be a data folder of its own, and the one that was verified.
 func archiveTwice(t *testing.T, book *runbook, h *host) {
 	summary := regexp.MustCompile(`verified (\d+) blocks.*\n.*\n.*\n`)
@@ -123,7 +152,7 @@ func archiveTwice(t *testing.T, book *runbook, h *host) {
 	var blocks uint64
 	for range 2 {
 		book.follow("Wait for the network", h)
-		h.run(fmt.Sprintf(`%suntil curl -sf --cacert "$KESTREL_CA" "$SELF/metrics" | awk '$1 == "kestrel_final_block" { n = $2 } END { exit n <= %d }'; do sleep 0.2; done`,
+		h.run(fmt.Sprintf(`%suntil curl -sf http://127.0.0.1:9740/metrics | awk '$1 == "kestrel_final_block" { n = $2 } END { exit n <= %d }'; do sleep 0.2; done`,
 			book.steps[variables], blocks))
 		match := summary.FindStringSubmatch(book.follow("Archive a validator", h)[0])
 		if match == nil {

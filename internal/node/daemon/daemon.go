@@ -39,6 +39,8 @@ type Settings struct {
 	Data string
 	// Listener serves the API and the relay stream. The node closes it.
 	Listener net.Listener
+	// MetricsListener, if not nil, serves the metrics, and Listener then does not.
+	MetricsListener net.Listener
 	// Retain is how much history to keep. Zero keeps all.
 	Retain time.Duration
 	// RetainBodies is how long signed sub-blocks are kept. Zero keeps them as long as the history.
@@ -158,10 +160,15 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 	progress := newProgress(s.Log, role.Explain, d.Metrics)
 	group.Go(func() error { d.reportProgress(ctx, progress, role.Node); return nil })
 	group.Go(func() error { timed.run(ctx); return nil })
+	if s.MetricsListener != nil {
+		mux := http.NewServeMux()
+		mux.Handle("/metrics", rpc.MetricsHandler(d.Metrics))
+		group.Go(func() error { return servePrivately(ctx, s.MetricsListener, mux) })
+	}
 	group.Go(func() error {
 		return rpc.Serve(ctx, s.Listener, rpc.Config{
 			Role: role.Name, Genesis: s.Genesis, Replica: d.Replica.Reader, Node: timed, Log: s.Log, Metrics: d.Metrics,
-			Limits: s.Limits, Access: s.Access,
+			Limits: s.Limits, Access: s.Access, PrivateMetrics: s.MetricsListener != nil,
 			SubBlocks: role.SubBlocks, NextNonce: role.NextNonce, Consent: role.Consent, Mount: mount,
 		})
 	})

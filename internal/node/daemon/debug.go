@@ -23,7 +23,12 @@ func ServeDebug(ctx context.Context, address string) error {
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	web := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+	return servePrivately(ctx, listener, mux)
+}
+
+// servePrivately serves until the context ends, without the limits of the API.
+func servePrivately(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	web := &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second}
 	defer context.AfterFunc(ctx, func() { _ = web.Close() })()
 	if err := web.Serve(listener); ctx.Err() == nil {
 		return fmt.Errorf("serving on %s: %w", listener.Addr(), err)

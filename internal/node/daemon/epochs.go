@@ -2,6 +2,8 @@ package daemon
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"time"
 
 	"kestrel/chain"
@@ -16,7 +18,8 @@ func (d *Daemon) reportEpochs(ctx context.Context) {
 				"epoch", restart.Epoch, "seq", restart.Base.Seq, "block", restart.Base.Block, "hash", restart.Base.Hash)
 		}
 		if network.Epoch > reported {
-			d.settings.Log.Info("an epoch has begun", "epoch", network.Epoch, "validators", network.Members(), "protocol", network.Protocol, "after_block", network.Base.Block)
+			facts := []any{"epoch", network.Epoch, "validators", network.Members(), "protocol", network.Protocol, "after_block", network.Base.Block}
+			d.settings.Log.Info("an epoch has begun", append(facts, describeEdits(network.EditsAfter(reported))...)...)
 		}
 		if obstacle := d.Replica.Obstacle(); obstacle != nil {
 			d.settings.Log.Error(obstacle.Error())
@@ -28,4 +31,23 @@ func (d *Daemon) reportEpochs(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// describeEdits returns a log's attribute for each kind of edit that there is.
+func describeEdits(edits []chain.Edit) (facts []any) {
+	for _, kind := range []struct {
+		chain.EditKind
+		name string
+	}{{chain.RemoveValidator, "removed"}, {chain.AddValidator, "added"}, {chain.RekeyValidator, "new_keys"}, {chain.MoveValidator, "new_addresses"}} {
+		var list []string
+		for _, e := range edits {
+			if e.Kind == kind.EditKind {
+				list = append(list, strings.TrimSuffix(fmt.Sprintf("%d at %s", e.Validator, e.Address), " at "))
+			}
+		}
+		if len(list) > 0 {
+			facts = append(facts, kind.name, strings.Join(list, "; "))
+		}
+	}
+	return facts
 }

@@ -63,7 +63,7 @@ func CheckURL(address string) error {
 	parsed, err := url.Parse(address)
 	if err != nil || len(address) > maxURL || parsed.Host == "" || address != parsed.Scheme+"://"+parsed.Host ||
 		parsed.Scheme != "http" && parsed.Scheme != "https" {
-		return fmt.Errorf("a node's URL is http://HOST:PORT or https://HOST:PORT, not %q", address)
+		return fmt.Errorf("a node's URL must be http://HOST:PORT or https://HOST:PORT, not %q", address)
 	}
 	return nil
 }

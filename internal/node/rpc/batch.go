@@ -34,7 +34,7 @@ func (s *server) handleBatch(message []byte, from *origin) {
 	case len(requests) == 0:
 		problem = api.Errorf(api.CodeInvalidRequest, "the batch is empty")
 	case len(requests) > s.Limits.BatchCalls:
-		problem = api.Refusef(api.CodeOversized, "a batch is at most %d calls", s.Limits.BatchCalls)
+		problem = api.Refusef(api.CodeOversized, "a batch may have at most %d calls", s.Limits.BatchCalls)
 	}
 	if problem != nil {
 		from.deliver(s.rejection(problem))

@@ -106,7 +106,7 @@ func (r *request) parse(message []byte) *api.Error {
 		return api.Errorf(api.CodeParse, "the request is not valid JSON")
 	}
 	return api.Errorf(api.CodeInvalidRequest,
-		`a request is an object with "jsonrpc": "2.0", a method, and an id that is a number or a string of at most %d bytes`, longestID)
+		`a request must be an object with "jsonrpc": "2.0", a method, and an id that is a number or a string of at most %d bytes`, longestID)
 }
 
 func (c *call) admit(inFlight int64) (method, *api.Error) {

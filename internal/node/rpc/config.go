@@ -62,10 +62,11 @@ type Config struct {
 	Replica *replica.Reader
 	Node    Node
 	Log     *slog.Logger
-	// Metrics gains the API's own metrics, and is served at /metrics.
-	Metrics *prometheus.Registry
-	Limits  Limits
-	Access  Access
+	// Metrics gains the API's own metrics, and is served at /metrics unless PrivateMetrics is set.
+	Metrics        *prometheus.Registry
+	PrivateMetrics bool
+	Limits         Limits
+	Access         Access
 	// Mount adds handlers for followers, by path. They keep their own limits, and call ChargeSend.
 	Mount map[string]http.Handler
 	// SubBlocks fetches a block whose sub-blocks the replica does not hold.

@@ -7,7 +7,9 @@ import (
 	"testing"
 
 	"kestrel/api"
+	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
@@ -25,6 +27,15 @@ func TestARestartRequestTakesLittleMoreMemoryThanItsSize(t *testing.T) {
 	equal(t, strings.Contains(answer, `"error"`), true)
 	if taken := after.TotalAlloc - before.TotalAlloc; taken > 32*uint64(len(request)) {
 		t.Errorf("a request of %d bytes made the node allocate %d", len(request), taken)
+	}
+}
+
+func TestANodeNeverOffersAVacantLane(t *testing.T) {
+	network := chaintest.NewNetwork(3, 2, 1000)
+	node := network.NewNode(replica.Options{})
+	node.ChangeValidators(chain.Edit{Kind: chain.RemoveValidator, Validator: 0})
+	for nearest, want := range []chain.Validator{1, 1, 2} {
+		equal(t, rpc.OfferedLane(node.Reader.Network(), chain.Validator(nearest)), want)
 	}
 }
 

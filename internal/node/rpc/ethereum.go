@@ -55,7 +55,7 @@ func newEthereum(s *server) *ethereum {
 func (c *call) ethereum() *api.Error {
 	e := c.server.ethereum
 	if len(c.Params) > longestEthereumParams {
-		return api.Errorf(api.CodeOversized, "this method's parameters are at most %d bytes", longestEthereumParams)
+		return api.Errorf(api.CodeOversized, "this method's parameters must be at most %d bytes", longestEthereumParams)
 	}
 	if !c.takePlace(e.calls) {
 		c.finishEthereum("error", eth.ErrBusy)

@@ -10,3 +10,5 @@ import (
 func KestrelMethods() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(methods)), func(name string) bool { return !strings.HasPrefix(name, "kestrel_") })
 }
+
+var OfferedLane = offeredLane

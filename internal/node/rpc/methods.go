@@ -62,12 +62,20 @@ func (c *call) network(*struct{}) *api.Error {
 func (c *call) status(*struct{}) *api.Error {
 	tips, health, network := c.server.Replica.Tips(), &c.health, c.server.Replica.Network()
 	return c.reply(api.Status{
-		Role: c.server.Role, Lane: health.Lane, Voting: health.Voting, Upstream: health.Upstream, Reason: health.Reason,
+		Role: c.server.Role, Lane: offeredLane(network, health.Lane), Voting: health.Voting, Upstream: health.Upstream, Reason: health.Reason,
 		Proposer: tips.Shown.Proposer(), NextProposer: tips.Shown.Next, Slot: tips.Shown.Slot,
 		Locked: tips.Locked.Position(), Final: tips.Final.Position(), Oldest: tips.Oldest, Fork: health.Fork, WaitingFor: health.WaitingFor,
 		Epoch: network.Epoch, Restart: lastRestart(network), Key: health.Key, NextKey: health.NextKey,
 		AsOf: api.AsOf{Position: tips.Shown.Position(), Stale: !health.current()},
 	})
+}
+
+// offeredLane returns the node's nearest lane, or another if that one's validator has been removed.
+func offeredLane(network *chain.Network, nearest chain.Validator) chain.Validator {
+	if network.Has(nearest) {
+		return nearest
+	}
+	return network.Voters()[0]
 }
 
 func (c *call) governance(*struct{}) *api.Error {

@@ -48,7 +48,7 @@ func refuse(err *api.Error) *api.Error {
 
 func (s *server) decodePayment(encoded []byte) (*chain.Payment, *api.Error) {
 	if limit := chain.SizeLimit(encoded); len(encoded) > limit {
-		return nil, api.Refusef(api.CodeOversized, "a payment is at most %d bytes", limit)
+		return nil, api.Refusef(api.CodeOversized, "a payment must be at most %d bytes", limit)
 	}
 	payment, err := chain.Decode[chain.Payment](encoded)
 	if err != nil {

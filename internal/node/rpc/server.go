@@ -101,10 +101,17 @@ func serveUntil(ctx context.Context, listener net.Listener, web *http.Server) er
 	return nil
 }
 
+// MetricsHandler serves a registry to Prometheus.
+func MetricsHandler(registry *prometheus.Registry) http.Handler {
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8})
+}
+
 func (s *server) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/{$}", s.serveAPI)
-	mux.Handle("/metrics", s.guarded(promhttp.HandlerFor(s.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 8}), false))
+	if !s.PrivateMetrics {
+		mux.Handle("/metrics", s.guarded(MetricsHandler(s.Metrics), false))
+	}
 	mux.HandleFunc("/livez", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(w, "alive") })
 	mux.HandleFunc("/readyz", s.serveReadiness)
 	for path, handler := range s.Mount {

@@ -77,7 +77,7 @@ func (s *server) respond(w http.ResponseWriter, status int, response []byte) {
 }
 
 func (s *server) oversized() *api.Error {
-	return api.Refusef(api.CodeOversized, "a request is at most %d bytes", s.Limits.RequestBytes)
+	return api.Refusef(api.CodeOversized, "a request must be at most %d bytes", s.Limits.RequestBytes)
 }
 
 // A session is one WebSocket connection.

@@ -35,11 +35,11 @@ func CheckPrivate(path string) error {
 	info, err := os.Stat(path)
 	switch {
 	case err != nil && looksSecret.MatchString(path):
-		return errors.New("a key is given as the name of its file, never as itself")
+		return errors.New("name the file that holds the key or token, and never the secret itself")
 	case err != nil:
 		return err
 	case info.Mode().Perm()&0o077 != 0:
-		return fmt.Errorf("the key file is open to other users: run chmod 600 %s", path)
+		return fmt.Errorf("the file of a secret is open to other users: run chmod 600 %s", path)
 	}
 	return nil
 }

@@ -32,7 +32,9 @@ const MaxMessage = 32 << 20
 const (
 	redialPause      = 80 * time.Millisecond
 	handshakeTimeout = 3 * time.Second
-	maxHandshakes    = 4 * chain.MaxValidators
+	// usualRefusals outlasts the time in which only one of two validators knows of a new key.
+	usualRefusals = int(5 * time.Second / redialPause)
+	maxHandshakes = 4 * chain.MaxValidators
 )
 
 // TCP waits about as long to try a stalled connection again as it has been stalled. So
@@ -167,18 +169,21 @@ func (m *Mesh) Close() {
 }
 
 func (m *Mesh) keepDialling(ctx context.Context, r *remote, purpose purpose) {
-	complaint := ""
+	complaint, refusals := "", 0
 	for ctx.Err() == nil {
 		// Both purposes dial side by side, because a validator that returns needs history at once.
 		if id := m.identity.Load(); id.leases[r.index] != nil {
 			conn, err := id.dial(ctx, m.Address(id.network, r.index), r.index, purpose)
 			if err == nil {
-				if complaint = ""; m.serve(id, conn) {
+				if complaint, refusals = "", 0; m.serve(id, conn) {
 					continue
 				}
 			} else if !unreachable(err) && err.Error() != complaint {
-				complaint = err.Error()
-				m.config.Log.Warn("cannot link to a validator", "peer", r.index, "error", err)
+				_, lasting := errors.AsType[mismatch](err)
+				if refusals++; lasting || refusals > usualRefusals {
+					complaint = err.Error()
+					m.config.Log.Warn("cannot link to a validator", "peer", r.index, "error", err)
+				}
 			}
 		}
 		wait.For(ctx, redialPause)

@@ -279,3 +279,21 @@ func FuzzHello(f *testing.F) {
 		}
 	})
 }
+
+func TestARefusedKeyIsReportedOnlyOnceThatLasts(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		lan := newLAN()
+		// To this validator, the other's seat has another key.
+		theirs, err := Start(Config{
+			Network: network(t, "test", 2, 1), Self: 1, Key: key(1), Listen: lan.addresses[1], Addresses: lan.addresses, Net: lan.Net, Log: slog.New(slog.DiscardHandler),
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer theirs.Close()
+		began, ours := time.Now(), start(t, 0, lan)
+		if line := next(t, ours.log); !strings.Contains(line, "cannot link to a validator") || time.Since(began) < 4*time.Second {
+			t.Errorf("after %v: %s", time.Since(began), line)
+		}
+	})
+}

@@ -146,7 +146,7 @@ export class Client {
    */
   newRequest({ payee, amount, reference, lifetimeMs = 50_000 }: Sale): PaymentRequest {
     if (!(lifetimeMs > 0 && lifetimeMs < LONGEST_LIFETIME_MS)) {
-      throw new MalformedError(`a purchase's lifetime is under ${LONGEST_LIFETIME_MS} ms`);
+      throw new MalformedError(`a purchase's lifetime must be under ${LONGEST_LIFETIME_MS} ms`);
     }
     const request: PaymentRequest = {
       chain_id: this.network.chainId,

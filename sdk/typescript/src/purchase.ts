@@ -27,7 +27,7 @@ export function encodeReference(reference: string, flags: number): Uint8Array {
   }
   const bytes = utf8ToBytes(reference);
   if (bytes.length > MAX_REFERENCE_BYTES) {
-    throw new MalformedError(`a reference is at most ${MAX_REFERENCE_BYTES} bytes of UTF-8`);
+    throw new MalformedError(`a reference must be at most ${MAX_REFERENCE_BYTES} bytes of UTF-8`);
   }
   return join(u8(bytes.length + flags), bytes);
 }

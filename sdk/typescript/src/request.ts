@@ -10,7 +10,7 @@ const URI = /^kestrel:(\w+)\?amount=(\d+)&reference=([^&]*)&expiry=(\d+)&salt=(\
 export function checkRequest(request: PaymentRequest): void {
   bytes32(request.chain_id);
   encodeTerms(request);
-  if (request.amount === "0") throw new MalformedError("an amount is above zero");
+  if (request.amount === "0") throw new MalformedError("the amount must be above zero");
   checkPayee(request.payee);
   if (isReserved(request.salt)) throw new MalformedError("a request's salt must not begin with four zero bytes");
 }
