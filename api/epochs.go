@@ -18,6 +18,8 @@ type Epochs struct {
 	// locked header with its certificate, if it has one, and the acts that have replaced operators.
 	Lock       *chain.Anchor `json:"lock,omitempty"`
 	Succession []*chain.Act  `json:"succession"`
+	// Ending is an encoded [chain.NewEpoch], if Lock is within a block that changes the validators. A restart there must repeat its edits.
+	Ending chain.Bytes `json:"ending,omitempty"`
 	// RestartEpoch is the lowest epoch that a new restart may name, as far as this node knows.
 	RestartEpoch chain.Epoch `json:"restart_epoch"`
 	AsOf         AsOf        `json:"as_of"`

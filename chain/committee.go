@@ -290,9 +290,6 @@ func (c *SetValidators) Describe(string) string {
 
 // Seats is like [NewEpoch.Seats], with the rules that keep a running chain going.
 func (c *SetValidators) Seats(previous *Committee) ([]Seat, error) {
-	if c.Epoch > previous.Epoch+1 {
-		return nil, fmt.Errorf("it would begin epoch %d, but the next is %d", c.Epoch, previous.Epoch+1)
-	}
 	removed := 0
 	for _, v := range previous.Voters() {
 		if c.Touches(v, RemoveValidator) {
@@ -352,7 +349,7 @@ func (*Restart) Subject() string { return "restart" }
 func (c *Restart) Describe(string) string {
 	return fmt.Sprintf("RESTART THE CHAIN after partial block %d (block %d, part %d), whose hash is %v.\n"+
 		"Every payment and act after it, or on another branch, is undone, even if it was final.\n"+
-		"Anyone who holds this act can use it for as long as half of its validators have not gone beyond that partial block. It begins epoch %d:%s",
+		"Anyone who holds this act can use it for as long as the validators that it keeps have not gone beyond that partial block. It begins epoch %d:%s",
 		c.After.Seq, c.After.Block, c.After.Part, c.After.Hash, c.Epoch,
 		c.describeEdits("Every other validator is AS IT WAS AT THAT PARTIAL BLOCK. A key that was removed or replaced since then gets its seat back, unless that change is listed above."))
 }

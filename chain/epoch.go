@@ -343,12 +343,29 @@ func (n *Network) with(p *EpochProof) (*Network, error) {
 	return n.endingWith(append(slices.Clip(before.committees), c)), nil
 }
 
-// checkConsents wants as many as it takes to bring the rest of the committee on: every majority then includes one who has stopped.
-func (c *Committee) checkConsents() error {
-	if consents := len(c.Proof.Consents); consents <= c.Minority() {
-		return fmt.Errorf("%w: %d of the restart's %d validators have consented, and it needs %d", ErrUnauthorized, consents, c.Members(), c.Minority()+1)
+// MissingConsents says why the consents of these validators are not enough for the latest epoch's restart, or returns nil.
+//
+// Each validator that keeps its key must consent, or it might be part of a chain that has moved on, or be gone.
+// Those with new keys may still be rebuilding their hosts, so long as enough have their disks to bring them on.
+func (n *Network) MissingConsents(consents []Vote) error {
+	previous := n.committees[len(n.committees)-2]
+	missing := slices.DeleteFunc(n.Voters(), func(v Validator) bool {
+		return n.Key(v) != previous.Key(v) || slices.ContainsFunc(consents, func(c Vote) bool { return c.Voter == v })
+	})
+	if len(missing) > 0 {
+		return fmt.Errorf("the restart keeps validators %d, and needs their consent", missing)
 	}
-	return c.verifyVotes(c.Proof.ConsentDigest(), c.Proof.Consents)
+	if len(consents) <= n.Minority() {
+		return fmt.Errorf("the restart needs the consent of %d of its %d validators, and has %d", n.Minority()+1, n.Members(), len(consents))
+	}
+	return nil
+}
+
+func (n *Network) checkConsents() error {
+	if err := n.MissingConsents(n.Proof.Consents); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnauthorized, err)
+	}
+	return n.verifyVotes(n.Proof.ConsentDigest(), n.Proof.Consents)
 }
 
 // checkApproval makes sure that validators alone can never choose their successors.

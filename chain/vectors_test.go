@@ -93,7 +93,7 @@ func (s *sample) epochVectors() object {
 	}, successor)
 
 	restarted := RestartProof(restart, succession, anchor)
-	for v := range Validator(2) {
+	for v := range Validator(3) {
 		restarted.Consents = append(restarted.Consents, Vote{v, s.validators[v].Sign(restarted.ConsentDigest())})
 	}
 

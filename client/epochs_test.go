@@ -13,12 +13,16 @@ import (
 	"kestrel/internal/state/replica"
 )
 
-// operate serves the node and a copy of it, which are half of the validators, and connects to both.
+// operate serves the node and a copy of it for each other validator, and connects to them all.
 func operate(t *testing.T, cluster *rpctest.Cluster, node *chaintest.Node, limits rpc.Limits) *client.Client {
 	t.Helper()
-	twin := cluster.NewNode(replica.Options{})
-	twin.Follow(node)
-	c, err := client.Connect(t.Context(), client.Config{DialContext: cluster.DialContext, URLs: []string{cluster.Serve(node, limits).URL, cluster.Serve(twin, limits).URL}})
+	cluster.Serve(node, limits)
+	for range rpctest.Lanes - 1 {
+		twin := cluster.NewNode(replica.Options{})
+		twin.Follow(node)
+		cluster.Serve(twin, limits)
+	}
+	c, err := client.Connect(t.Context(), client.Config{DialContext: cluster.DialContext, URLs: cluster.URLs()})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -60,6 +64,10 @@ func TestALateRestartIsRefusedAndStopsNobody(t *testing.T) {
 		node.Finalize()
 		c := operate(t, cluster, node, rpc.Limits{})
 		act := draftRestart(t, cluster, c)
+		// The first to move on is one that the restart removes, and whose consent it does not need.
+		restart := *act.Change.(*chain.Restart)
+		restart.Edits = []chain.Edit{{Kind: chain.RemoveValidator, Validator: 0}}
+		act = cluster.Act(0, &restart)
 		for _, moving := range cluster.Nodes {
 			moving.Finalize()
 			if _, err := c.Restart(t.Context(), act); err == nil || !strings.Contains(err.Error(), "chain has moved on") {

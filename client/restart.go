@@ -18,6 +18,9 @@ type RestartBase struct {
 	// Succession is for [chain.NewEpoch], and Epoch is the lowest that the node would accept there.
 	Succession chain.Hash
 	Epoch      chain.Epoch
+	// Ending is set if a change of the validators has executed in the header's block, which has not closed.
+	// The restart must repeat its edits, or they are lost although the act has taken effect.
+	Ending *chain.NewEpoch
 }
 
 // RestartBase returns the latest lock of the first node, which need not be current. An earlier restart may have undone that lock.
@@ -43,13 +46,18 @@ func (c *Client) RestartBase(ctx context.Context) (*RestartBase, error) {
 	if _, err := network.OperatorsAfter(epochs.Succession); err != nil {
 		return nil, err
 	}
-	return &RestartBase{epochs.Lock.Headers[0], chain.SuccessionHash(epochs.Succession), epochs.RestartEpoch}, nil
+	base := &RestartBase{Header: epochs.Lock.Headers[0], Succession: chain.SuccessionHash(epochs.Succession), Epoch: epochs.RestartEpoch}
+	if len(epochs.Ending) > 0 {
+		base.Ending, err = chain.Decode[chain.NewEpoch](epochs.Ending)
+	}
+	return base, err
 }
 
 // Restart carries out a signed act of the kind "restart", and returns the URLs of the nodes that took it. They pass it on.
+// If there are any, the restart has begun, and an error only says why the other nodes did not take it.
 //
-// At least half of the restart's validators must be among the client's nodes, and consent. They refuse if the chain has
-// moved on from the partial block that the act names. Restart asks first, so that a refusal changes nothing. It is safe to repeat.
+// Every validator that the restart keeps must be among the client's nodes, and consent. It is refused if any of those nodes
+// has gone beyond the partial block that the act names, unless that has halted on a fork. Restart asks first, so that a refusal changes nothing. It is safe to repeat.
 func (c *Client) Restart(ctx context.Context, act *chain.Act) (took []string, err error) {
 	restart, ok := act.Change.(*chain.Restart)
 	if !ok {
@@ -59,13 +67,9 @@ func (c *Client) Restart(ctx context.Context, act *chain.Act) (took []string, er
 	if err != nil {
 		return nil, err
 	}
-	urls, err := askAll(ctx, c, func(node int, l *link) (string, error) {
-		return c.config.URLs[node], c.giveRestart(ctx, l, proofs, restart.Epoch)
+	return askAll(ctx, c, func(node int, l *link) (string, error) {
+		return c.config.URLs[node], c.giveRestart(ctx, l, proofs)
 	})
-	if len(urls) == 0 {
-		return nil, err
-	}
-	return urls, nil
 }
 
 // askAll puts a question to all nodes at once. It returns the answers that it got, and the other nodes' errors.
@@ -101,21 +105,23 @@ func (c *Client) proveRestart(ctx context.Context, act *chain.Act, restart *chai
 		}
 		return nil, fmt.Errorf("the restart is refused, and nothing was changed: it would begin epoch %d, but the chain has reached epoch %d", restart.Epoch, known.Epoch)
 	}
-	if len(drafts) == 0 {
+	if len(drafts) == 0 || errors.Is(failures, errMovedOn) {
 		return nil, fmt.Errorf("the restart is refused, and nothing was changed. If the chain has moved on and still needs one, draft it again.\n%w", failures)
 	}
 	next := drafts[0]
-	if _, err := c.gatherConsents(ctx, next.Committee, true); err != nil {
+	if _, err := c.gatherConsents(ctx, next, true); err != nil {
 		return nil, fmt.Errorf("the restart is refused, and nothing was changed: %w", err)
 	}
 	proof := *next.Proof
-	if proof.Consents, failures = c.gatherConsents(ctx, next.Committee, false); failures != nil {
+	if proof.Consents, failures = c.gatherConsents(ctx, next, false); failures != nil {
 		return nil, fmt.Errorf("some validators may have stopped for the restart, so submit it again, or else draft another: %w", failures)
 	}
 	proofs := next.ProofsAfter(0)
 	proofs[len(proofs)-1] = &proof
 	return proofs, nil
 }
+
+var errMovedOn = errors.New("the chain has moved on")
 
 // draftProof returns the network that the restart would lead to, if the node's latest lock is the one that it names.
 func (c *Client) draftProof(ctx context.Context, l *link, act *chain.Act, after chain.Position) (*chain.Network, error) {
@@ -131,17 +137,24 @@ func (c *Client) draftProof(ctx context.Context, l *link, act *chain.Act, after 
 	if epochs.Lock == nil || len(epochs.Lock.Headers) != 1 {
 		return nil, errors.New("it holds no certificate for its latest lock")
 	}
-	if lock := &epochs.Lock.Headers[0]; lock.Position() != after {
+	lock := &epochs.Lock.Headers[0]
+	if _, undone := epochs.Lock.Verify(network); lock.Seq > after.Seq && undone == nil {
+		var status api.Status
+		if err := c.call(ctx, l, 0, api.MethodStatus, struct{}{}, &status); err != nil || status.Fork == 0 {
+			return nil, fmt.Errorf("%w: it has locked partial block %d, and the restart goes back to %d", errMovedOn, lock.Seq, after.Seq)
+		}
+	}
+	if lock.Position() != after {
 		return nil, fmt.Errorf("its latest lock is partial block %d, %v, and the restart names %d", lock.Seq, lock.Hash, after.Seq)
 	}
 	return network.AfterRestart(chain.RestartProof(act, epochs.Succession, *epochs.Lock))
 }
 
 // gatherConsents fails unless enough validators consent, and one of them has the base to give to the others.
-func (c *Client) gatherConsents(ctx context.Context, next *chain.Committee, dryRun bool) (votes []chain.Vote, err error) {
+func (c *Client) gatherConsents(ctx context.Context, next *chain.Network, dryRun bool) (votes []chain.Vote, err error) {
 	params := api.ConsentParams{Proof: next.Proof.Append(nil), DryRun: dryRun}
 	consents, refusals := askAll(ctx, c, func(_ int, l *link) (consent api.Consent, err error) {
-		err = c.call(ctx, l, briefly, api.MethodConsent, params, &consent)
+		err = c.call(ctx, l, 2*briefly, api.MethodConsent, params, &consent)
 		if err == nil && !dryRun && (consent.Signature == nil || !next.Key(consent.Validator).Verify(next.Proof.ConsentDigest(), *consent.Signature)) {
 			err = chain.ErrSignature
 		}
@@ -152,27 +165,34 @@ func (c *Client) gatherConsents(ctx context.Context, next *chain.Committee, dryR
 	for _, consent := range slices.CompactFunc(consents, func(a, b api.Consent) bool { return a.Validator == b.Validator }) {
 		votes = append(votes, chain.Vote{Voter: consent.Validator, Signature: *cmp.Or(consent.Signature, new(chain.Signature))})
 	}
-	if len(votes) <= next.Minority() {
-		err = fmt.Errorf("it needs the consent of %d of its %d validators, and %d of those in reach give it", next.Minority()+1, next.Members(), len(votes))
-	} else if !hasBase {
+	if err = next.MissingConsents(votes); err == nil && !hasBase {
 		err = errors.New("none of its validators in reach has locked the partial block that it names")
-	} else {
-		return votes, nil
 	}
-	return nil, errors.Join(err, refusals)
+	if err != nil {
+		return nil, errors.Join(err, refusals)
+	}
+	return votes, nil
 }
 
 // giveRestart sends a node the last of the proofs, and twice as many each time that
 // it cannot follow them. Most nodes need one, and all of a long history would not fit a request.
-func (c *Client) giveRestart(ctx context.Context, l *link, proofs chain.EpochProofs, epoch chain.Epoch) error {
+func (c *Client) giveRestart(ctx context.Context, l *link, proofs chain.EpochProofs) error {
+	var answer api.Epochs
 	for count := 1; ; count = min(2*count, len(proofs)) {
-		var answer api.Epochs
 		err := c.call(ctx, l, briefly, api.MethodRestart, api.RestartParams{Proofs: proofs[len(proofs)-count:].Append(nil)}, &answer)
-		if err == nil && answer.Epoch != epoch {
-			return fmt.Errorf("it has reached epoch %d, so a restart must name a later one", answer.Epoch)
+		if err == nil {
+			break
 		}
 		if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code != api.CodeFalseEpoch || count == len(proofs) {
 			return err
 		}
 	}
+	act := proofs[len(proofs)-1].Act
+	if err := c.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{}, &answer); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(answer.Proofs, func(p *chain.EpochProof) bool { return p != nil && p.Act != nil && p.Act.Digest() == act.Digest() }) {
+		return fmt.Errorf("it has reached epoch %d on another branch, and only a restart into a later one can stop it", answer.Epoch)
+	}
+	return nil
 }

@@ -11,7 +11,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [forgetful-disks](forgetful-disks.md) | No start trusts its disk: it sits out every round that an earlier run can have touched. |
 | [old-disks](old-disks.md) | A whole minority of disks may be old. A marker in the host's memory lets most restarts prove that theirs is not. |
 | [first-start](first-start.md) | A chain begins only on an operator's permission, and empty disks never add up to a quorum. |
-| [restart-consent](restart-consent.md) | A restart by the operators' keys counts only once half of its validators have stopped at its base. |
+| [restart-consent](restart-consent.md) | A restart by the operators' keys counts only once the validators that it keeps have stopped at its base. |
 | [chain-time](chain-time.md) | Chain time runs on monotonic clocks, and wall clocks can only make it drift. |
 | [suspended-hosts](suspended-hosts.md) | The clocks count a suspension, so a node that wakes knows that it is stale. |
 | [paid-when-streamed](paid-when-streamed.md) | 'Paid' shows when it is streamed, not only once it is locked. Both were built. |

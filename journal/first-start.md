@@ -50,6 +50,9 @@ The model checker found two mistakes in our first version, within minutes of bei
 - We let a validator keep its standing if it *held* the base. But anybody can be sent the base as history.
 - We made a used permission a *proven* disk, as there was nothing to forget. But a founder can vote for the first block, lose its disk and be prepared again, before any other shows that entry. It is now merely unproven.
 
+A second review then showed that a lone founder on a backup did not even need to be cut off. It was its own witness within 5 ms, and the others call once a second; it finalized a double spend in 6 of about 300 starts.
+Committees of up to three now wait two seconds for that call. We left larger ones alone, where it takes that many bad disks at once, and where the wait would slow every recovery from a loss of power.
+
 ## What remains
 
 - If operators prepare all founders again while those are cut off, they begin a second chain. Nothing can tell them that it is not the first.

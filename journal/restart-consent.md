@@ -24,13 +24,32 @@ We reasoned these through, and built only the last.
 
 ## Why this one
 
-A complete proof now says something about the present: half of the new committee is waiting at the base. So it can always work, however late it is delivered, and an act that was not used in time is no proof at all.
+A complete proof says something about the present: the validators that the restart keeps are waiting at the base. So it can work, however late it is delivered, and an act that was not used in time is no proof at all.
 Nodes, clients and `verify` all get that from one check in `Network.Follow`.
 
-Half is the number that [rejoining](first-start.md) needs to bring the rest on. A majority would have been easier to explain, but the runbook's own example has only two of four validators left with their disks.
-
 The price is that an attempt which is interrupted leaves some validators stopped. The command therefore asks everybody first, which shrinks that window to one round trip. And there is always a way on:
-if the chain runs, any ordinary change of validators frees them, and if it stands still, a second restart can follow.
+if the chain runs, an ordinary act into the restart's epoch frees them, and if it stands still, a second restart can follow.
+
+## Half was not enough
+
+Our first version (70f1fb2) asked for half of the new committee, the number that [rejoining](first-start.md) needs. It passed the old reproductions. A second independent review broke it in three ways, with real processes.
+A restart usually *removes* validators, and half of those who are left may be one. So a single laggard, or a validator caught booting from an archive, completed a stale restart and stopped a healthy majority.
+The simulator missed it, because its restarts remove only machines that are gone for good.
+
+Now every validator that keeps its key must consent. That costs little, since nearly all had to be up for the chain to resume anyway, and it refuses a restart that could not get going.
+An act that keeps just one validator gains nothing from that rule. So a validator also runs for two seconds before it consents, and refuses while it hears a majority beyond the base, and the command refuses if any node that it reaches has moved on.
+What is left is the case that the operators' order describes: everybody whom they keep is at the base, and cannot reach the rest.
+
+The same review found these, all mended:
+
+| fault | cure |
+|---|---|
+| The lost side executed a routine act, and reached the same epoch number as the restart. Neither noticed. | A restart skips seven numbers. An ordinary act may now skip too, which is how a restart is cancelled. Equal numbers with different bases are logged. |
+| Validators that were added on the undone side were strangers, and were never told. | A caller that names an epoch which a restart has left out gets the proofs, whatever its key. That shows it the validators' addresses. |
+| A restart within an epoch's last block lost that block's change of validators, though the act had "taken effect". | The draft repeats it. |
+| `--epoch 4095` used up all epochs. | The commands skip at most 100. |
+
+The simulator found one more: a validator that had stopped served no snapshots, so others that needed one never reached the base. It now goes on serving them.
 
 ## Details that we first got wrong
 

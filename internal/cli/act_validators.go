@@ -65,9 +65,20 @@ func (m *byValidator[Value]) Decode(ctx *kong.DecodeContext) error {
 	return nil
 }
 
+const (
+	// restartSkips is how many epochs a restart leaves out. Validators that are out of reach may go on with acts
+	// that were signed earlier, and a restart stops them only if its epoch is above theirs.
+	restartSkips = 7
+	// maxEpochJump keeps a slip of the finger from using up the epochs, of which there are only 4,095.
+	maxEpochJump = 100
+)
+
 // newEpoch returns the epoch that the flags describe, if it can follow the committee.
 func (f *editFlags) newEpoch(number chain.Epoch, previous *chain.Committee) (chain.NewEpoch, error) {
 	next := chain.NewEpoch{Epoch: number, Protocol: cmp.Or(f.Protocol, previous.Protocol)}
+	if number > previous.Epoch+maxEpochJump {
+		return next, fmt.Errorf("epoch %d is too far beyond %d; skip at most %d", number, previous.Epoch, maxEpochJump)
+	}
 	for _, v := range f.Remove {
 		next.Edits = append(next.Edits, chain.Edit{Kind: chain.RemoveValidator, Validator: v})
 	}
@@ -100,7 +111,8 @@ func (f *editFlags) newEpoch(number chain.Epoch, previous *chain.Committee) (cha
 
 type draftValidatorsCommand struct {
 	editFlags
-	AllowHalt bool `help:"Make the change even if no majority of the new validators is ready, so that the chain halts until one is. Every signer is shown this."`
+	Epoch     chain.Epoch `placeholder:"N" help:"The epoch to begin (default: the next). Naming that of a signed restart makes the restart void, and frees the validators that have stopped for it."`
+	AllowHalt bool        `help:"Make the change even if no majority of the new validators is ready, so that the chain halts until one is. Every signer is shown this."`
 	draftFlags
 }
 
@@ -117,11 +129,11 @@ func (c *draftValidatorsCommand) Run(ctx context.Context, out io.Writer) error {
 	defer connected.Close()
 	committee := connected.Network().Committee
 	change := &chain.SetValidators{AllowHalt: c.AllowHalt}
-	if change.NewEpoch, err = c.newEpoch(committee.Epoch+1, committee); err == nil {
+	if change.NewEpoch, err = c.newEpoch(cmp.Or(c.Epoch, committee.Epoch+1), committee); err == nil {
 		_, err = change.Seats(committee)
 	}
-	if err == nil && len(change.Edits) == 0 && change.Protocol == committee.Protocol {
-		err = errors.New("name a change, with --add, --remove, --rekey, --move or --protocol")
+	if err == nil && len(change.Edits) == 0 && change.Protocol == committee.Protocol && c.Epoch == 0 {
+		err = errors.New("name a change, with --add, --remove, --rekey, --move, --protocol or --epoch")
 	}
 	if err != nil {
 		return exitError{err, exitUsage}
@@ -153,7 +165,7 @@ func warnOfUnready(out io.Writer, change *chain.SetValidators, committee *chain.
 
 type draftRestartCommand struct {
 	Out   string      `required:"" placeholder:"FILE" help:"The file to make. It must not exist."`
-	Epoch chain.Epoch `placeholder:"N" help:"The epoch to begin. It must be above that of every node, on either side of a fork (default: one above that of the nodes that are asked)."`
+	Epoch chain.Epoch `placeholder:"N" help:"The epoch to begin. It must be above that of every node, on either side of a fork (default: eight above that of the nodes that are asked)."`
 	editFlags
 	clientFlags
 }
@@ -185,12 +197,20 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	next, err := c.newEpoch(cmp.Or(c.Epoch, epoch), network.Committee)
+	// A restart's edits apply to the committee of its base. So it makes the later changes again, or removed keys would return.
+	previous, repeated := network.Committee, network.EditsAfter(base.Term.Epoch())
+	if base.Ending != nil && network.Epoch == base.Term.Epoch() {
+		seats, err := base.Ending.Seats(previous)
+		if err != nil {
+			return err
+		}
+		previous, repeated = &chain.Committee{Epoch: previous.Epoch, Protocol: base.Ending.Protocol, Seats: seats}, base.Ending.Edits
+	}
+	next, err := c.newEpoch(cmp.Or(c.Epoch, epoch+restartSkips), previous)
 	if err != nil {
 		return exitError{err, exitUsage}
 	}
-	// A restart's edits apply to the committee of its base. So it makes the later changes again, or removed keys would return.
-	next.Edits, next.Succession = append(network.EditsAfter(base.Term.Epoch()), next.Edits...), base.Succession
+	next.Edits, next.Succession = append(repeated, next.Edits...), base.Succession
 	file := &actfile.File{Network: network, Act: &chain.Act{Chain: network.ID, Change: &chain.Restart{NewEpoch: next, After: base.Position()}}}
 	if err := file.Create(c.Out); err != nil {
 		return err
@@ -239,11 +259,16 @@ func (c *draftRestartCommand) offer(ctx context.Context, url string) (*chain.Net
 
 func submitRestart(ctx context.Context, out io.Writer, asJSON bool, c *client.Client, act *chain.Act) error {
 	took, err := c.Restart(ctx, act)
-	if err != nil {
+	if len(took) == 0 {
 		return exitError{err, exitDeclined}
 	}
-	return show(out, asJSON, map[string]any{"digest": act.Digest(), "nodes": took}, fmt.Sprintf(
-		"these nodes have taken the restart, and pass it on: %s\n'kestrel status' shows when the chain runs again, and which nodes need their operators\n", strings.Join(took, ", ")))
+	text, others := fmt.Sprintf("these nodes have taken the restart, and pass it on: %s\n", strings.Join(took, ", ")), ""
+	if err != nil {
+		others = err.Error()
+		text += "these have not:\n" + others + "\n"
+	}
+	text += "'kestrel status' shows when the chain runs again, and which nodes need their operators\n"
+	return show(out, asJSON, map[string]any{"digest": act.Digest(), "nodes": took, "failures": others}, text)
 }
 
 type validatorsCommand struct {

@@ -87,3 +87,12 @@ func TestAKeyIsRetiredOnlyOnceItsValidatorUsesTheNext(t *testing.T) {
 	w.expect("key retire KEY", 0, "now holds")
 	expectKey(next)
 }
+
+func TestADraftedRestartRepeatsAChangeWhoseBlockHasNotClosed(t *testing.T) {
+	w := newWallet(t)
+	node, path, edit := w.NewNode(replica.Options{}), filepath.Join(t.TempDir(), "restart.act"), w.Rekey(0)
+	node.LockAt(node.Seal(false, nil, *w.Wrap(node.ValidatorsAct(edit))).Seq)
+
+	w.expectOf([]string{"act", "draft", "restart", "--remove", "3", "--out", path, "--node", w.Serve(node, rpc.Limits{}).URL}, 0, "epoch 9:.*Replace the key of validator 0.*Remove validator 3")
+	w.expectOf([]string{"act", "draft", "restart", "--epoch", "4095", "--out", path + "2", "--node", w.Nodes[len(w.Nodes)-1].URL}, exitUsage, "")
+}

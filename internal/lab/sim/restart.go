@@ -17,8 +17,8 @@ type restart struct {
 	proof   *chain.EpochProof
 }
 
-// proven reports whether its submitters have collected enough consents: so many that every majority has one of them.
-func (r *restart) proven() bool { return len(r.proof.Consents) > r.next.minority() }
+// proven reports whether its submitters have collected enough consents: that of every validator, since these restarts change no key.
+func (r *restart) proven() bool { return len(r.proof.Consents) == r.next.size() }
 
 // restarts are all that the operators have signed.
 type restarts struct {

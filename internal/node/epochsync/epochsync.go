@@ -19,6 +19,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel/chain"
@@ -54,6 +55,7 @@ type Desk struct {
 	// callers holds the keys whose calls are bringing or taking something just now.
 	// Each may have one, since even a key that has had a seat may be stolen.
 	callers sync.Map
+	warned  atomic.Bool
 }
 
 // New returns the desk of the node with this replica and store.
@@ -64,6 +66,8 @@ func New(r *replica.Reader, s *store.Store, own Chain, log *slog.Logger) *Desk {
 type greeting struct {
 	Chain chain.Hash
 	Epoch chain.Epoch
+	// Base is the hash of that epoch's base.
+	Base chain.Hash
 	// Holds is the last seq that the sender can give. Wants is the first that it lacks, or 0 unless it is stranded.
 	Holds, Wants uint64
 }
@@ -82,7 +86,7 @@ func (d *Desk) Exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	network, held := d.replica.Network(), catchup.Certified(d.replica, d.store)
-	ours, theirs := greeting{Chain: network.ID, Epoch: network.Epoch, Holds: held.Last()}, greeting{}
+	ours, theirs := greeting{Chain: network.ID, Epoch: network.Epoch, Base: network.Base.Hash, Holds: held.Last()}, greeting{}
 	if d.chain.Stranded() {
 		ours.Wants = d.replica.Tips().Locked.Seq + 1
 	}
@@ -110,9 +114,15 @@ func (d *Desk) Exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 	case theirs.Epoch > ours.Epoch:
 		return d.learn(conn, known)
 	case theirs.Epoch < ours.Epoch:
-		if known { // the proofs hold the validators' addresses
+		// The proofs hold the validators' addresses. But we know no key that was added in an epoch which a restart has undone.
+		if known || network.LastRestart() != nil && network.CommitteeOf(theirs.Epoch) == nil {
 			_, err := conn.Write(network.ProofsAfter(theirs.Epoch).Append(nil))
 			return err
+		}
+	case theirs.Base != ours.Base:
+		if known && !d.warned.Swap(true) {
+			d.log.Error("a validator says that it began this epoch on another branch; if so the chain has forked, and only a restart with a higher epoch settles that",
+				"key", key, "epoch", ours.Epoch, "our_base", ours.Base, "its_base", theirs.Base)
 		}
 	case theirs.needs(&ours) && seatedIn(1): // the network may be closed, so a retired key reads nothing
 		return giveHistory(conn, held, theirs.Wants)

@@ -28,10 +28,17 @@ func (t *taker) TakeHistory(run []catchup.Fetched, certificate *chain.Certificat
 
 // offer has a node call one that knows its epochs but has no blocks, and returns how far that one gets.
 func offer(t *testing.T, network *chaintest.Network, giver *chaintest.Node, giverKey, takerKey chain.PublicKey, stranded bool) uint64 {
-	empty, taken, log := network.NewNode(replica.Options{}), &taker{stranded: stranded}, slog.New(slog.DiscardHandler)
+	empty, taken := network.NewNode(replica.Options{}), &taker{stranded: stranded}
 	if err := empty.Learn(giver.Network().ProofsAfter(0)...); err != nil {
 		t.Fatal(err)
 	}
+	call(t, giver, empty, giverKey, takerKey, taken)
+	return taken.upTo
+}
+
+// call has one node dial another, whose chain is the taker.
+func call(t *testing.T, from, to *chaintest.Node, fromKey, toKey chain.PublicKey, taken *taker) {
+	log := slog.New(slog.DiscardHandler)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -41,7 +48,7 @@ func offer(t *testing.T, network *chaintest.Network, giver *chaintest.Node, give
 	go func() {
 		conn, err := net.Dial("tcp", listener.Addr().String())
 		if err == nil {
-			err = New(giver.Reader, giver.Store, new(taker), log).Exchange(t.Context(), conn, takerKey, true)
+			err = New(from.Reader, from.Store, new(taker), log).Exchange(t.Context(), conn, toKey, true)
 		}
 		given <- err
 	}()
@@ -49,8 +56,7 @@ func offer(t *testing.T, network *chaintest.Network, giver *chaintest.Node, give
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Log(New(empty.Reader, empty.Store, taken, log).Exchange(t.Context(), conn, giverKey, false), <-given)
-	return taken.upTo
+	t.Log(New(to.Reader, to.Store, taken, log).Exchange(t.Context(), conn, fromKey, false), <-given)
 }
 
 // finalize adds a block, with the sub-blocks that history is made of.
@@ -100,5 +106,20 @@ func TestANodeBeyondARestartGivesItsHistoryUpToTheBase(t *testing.T) {
 	}
 	if got, want := offer(t, network, node, network.Network.Key(0), network.Network.Key(1), true), base.Headers[0].Seq; got != want {
 		t.Errorf("the history went up to %d, want %d", got, want)
+	}
+}
+
+func TestAValidatorThatWasAddedOnAnUndoneBranchHearsOfTheRestart(t *testing.T) {
+	network := chaintest.NewNetwork(3, 2, 1000)
+	kept, undone := network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
+	kept.Finalize()
+	undone.Follow(kept)
+	newcomer := network.NewValidatorKey().Public()
+	undone.ChangeValidators(chain.Edit{Kind: chain.AddValidator, Validator: 3, Key: newcomer, Address: "h:1"})
+	if err := kept.Learn(network.RestartProof(kept.LatestLock(), 8)); err != nil {
+		t.Fatal(err)
+	}
+	if call(t, undone, kept, newcomer, network.Network.Key(0), new(taker)); undone.Obstacle() == nil {
+		t.Errorf("it carries on in epoch %d", undone.Network().Epoch)
 	}
 }

@@ -13,8 +13,13 @@ func (c *call) epochs(p *api.EpochsParams) *api.Error {
 	if !c.health.current() {
 		lock, _ = c.server.Replica.SyncedLock() // A node whose disk has failed offers none.
 	}
+	var ending chain.Bytes
+	if change := c.server.Replica.LockedEnding(); change != nil {
+		ending = change.NewEpoch.Append(nil)
+	}
 	return c.reply(api.Epochs{
-		Lock: lock, Succession: append([]*chain.Act{}, c.server.Replica.Succession()...),
+		Ending: ending,
+		Lock:   lock, Succession: append([]*chain.Act{}, c.server.Replica.Succession()...),
 		RestartEpoch: c.server.Replica.RestartEpoch(), Epoch: network.Epoch, Protocol: network.Protocol, Validators: network.Seats,
 		Proofs: append([]*chain.EpochProof{}, network.ProofsAfter(p.After)...), AsOf: c.server.asOf(&c.health),
 	})

@@ -146,8 +146,8 @@ func describeWait(w consensus.Wait, network *chain.Network) string {
 		return fmt.Sprintf("waiting to hear from at least %d more validators before voting", w.Missing)
 	}
 	if len(w.Absent) == 0 {
-		return fmt.Sprintf("validators [%s] have no data, and are a majority: final blocks may have been lost with their disks. "+
-			"Put the disks back if they exist. Otherwise see 'Most disks are lost' in the runbook", listValidators(w.Empty))
+		return fmt.Sprintf("validators [%s] have no data, and are a majority of epoch %d, the latest that this node knows of. If the validators have been changed since, "+
+			"wait until the present ones are in reach. If not, final blocks may have been lost with those disks: see 'Most disks are lost' in the runbook", listValidators(w.Empty), network.Epoch)
 	}
 	return fmt.Sprintf("waiting for at least %d more of validators [%s] before voting: they may hold final blocks that nobody in touch remembers, "+
 		"since validators [%s] have restarted and cannot show that their disks are current. If the absent ones cannot be brought back, "+

@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/node/epochsync"
 	"kestrel/internal/protocol/catchup"
 	"kestrel/internal/transport/peer"
+	"kestrel/internal/wait"
 )
 
 // A keyring holds the keys that the operator has given the validator, in order. One goroutine at a time uses it.
@@ -192,8 +193,14 @@ func (k *keyring) describeNoSeat(network *chain.Network, ending *chain.SetValida
 		"and if the key has replaced another, put the old key back, and this one beside it as the next key"
 }
 
+// callTime is how long a validator that has started allows for the others to reach it. They try at least once a second.
+const callTime = 2 * time.Second
+
 // consent answers a request to consent to a restart. A validator that waits for a seat can, since the restart may give it one.
 func (n *node) consent(ctx context.Context, restart *chain.EpochProof, dryRun bool) (api.Consent, error) {
+	if !wait.For(ctx, callTime-n.steady()) { // if its disk is old, it hears of the running chain meanwhile
+		return api.Consent{}, ctx.Err()
+	}
 	var consent api.Consent
 	decided := make(chan error, 1)
 	n.post(func() {

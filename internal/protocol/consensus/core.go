@@ -39,6 +39,8 @@ type Config struct {
 	// ClockDrift and MaxClockJump are optional, as in membership.ClockConfig.
 	ClockDrift   membership.PPM
 	MaxClockJump time.Duration
+	// CallTime is how long it can take a validator of a later epoch, if it is in reach, to tell us of that epoch.
+	CallTime time.Duration
 	// BriefFrom is optional, as in catchup.NewServer.
 	BriefFrom uint64
 	// ShareFrom is as in attest.Policy. At 0 no checks are shared, which is how validators run: journal/shared-checks.md says why.
@@ -173,7 +175,7 @@ func (c *Core) SetTime(now Time) { c.now = now }
 
 // Receive handles a peer's message, which arrived at the given steady time.
 func (c *Core) Receive(from chain.Validator, message Message, arrived time.Duration) {
-	if c.followEpoch(); !c.hears(from) || c.shuns(from) || c.forks.halted() {
+	if c.followEpoch(); !c.hears(from) || c.shuns(from) || c.forks.halted() || c.seat.stopped && !servesCatchUp(message) {
 		return
 	}
 	switch m := message.(type) {
@@ -222,14 +224,20 @@ func (c *Core) Disconnected(peer chain.Validator) {
 }
 
 // hears reports whether both we and the peer are in the committee.
-func (c *Core) hears(peer chain.Validator) bool { return c.seat.held && c.Network.Has(peer) }
+func (c *Core) hears(peer chain.Validator) bool {
+	return (c.seat.held || c.seat.stopped) && c.Network.Has(peer)
+}
 
 // Advance does all that is due, and commits its writes to the store as one batch.
 // The driver calls it after each batch of other calls, and by the steady time that it returns.
 func (c *Core) Advance() (wake time.Duration) {
 	if c.followEpoch(); !c.seat.held {
-		c.commit()
-		return c.now.Steady + membership.HeartbeatInterval
+		if c.commit(); !c.seat.stopped || c.forks.halted() {
+			return c.now.Steady + membership.HeartbeatInterval
+		}
+		c.review()
+		c.tellPeers()
+		return min(c.now.Steady+pollInterval, c.server.Step(c.now.Steady))
 	}
 	c.review()
 	if next := c.forks.announce(c.now.Steady, c.roster); c.forks.halted() {

@@ -2,12 +2,15 @@ package consensus
 
 import (
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"slices"
 
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/protocol/catchup"
 	"kestrel/internal/protocol/raftlog"
+	"kestrel/internal/state/replica"
 )
 
 // A seat is the validator's place in the latest committee.
@@ -19,8 +22,10 @@ type seat struct {
 	// keys are all that the operator has given us.
 	keys []chain.PrivateKey
 	// held says that one of them is the seat's, and that the replica can follow the epoch. Otherwise we do nothing.
-	held  bool
-	asker catchup.EpochAsker
+	held bool
+	// stopped says that we have consented to a restart of the chain. We then only help others to catch up with us.
+	stopped bool
+	asker   catchup.EpochAsker
 }
 
 // A fingerprint is the start of a key, and never 0. It is enough to catch a mistake, and keeps statuses short.
@@ -61,7 +66,9 @@ func (c *Core) followEpoch() {
 
 func (c *Core) takeSeat() {
 	i := slices.IndexFunc(c.seat.keys, func(key chain.PrivateKey) bool { return key.Public() == c.Network.Key(c.Self) })
-	if i < 0 || c.Replica.Obstacle() != nil {
+	obstacle := c.Replica.Obstacle()
+	c.seat.stopped = i >= 0 && errors.Is(obstacle, replica.ErrConsented) && c.log.Term().Epoch() == c.Network.Epoch
+	if i < 0 || obstacle != nil {
 		c.seat.held = false
 		c.distrustDisk() // another machine may now speak for the seat, with a key that is later moved here
 		return
@@ -152,6 +159,15 @@ func (c *Core) Consent(restart *chain.EpochProof, dryRun bool) (api.Consent, err
 		c.lock(base)
 	}
 	c.commit()
+	ahead := 0
+	for _, p := range c.roster.living() {
+		if p.locked > restart.Certificate.Seq {
+			ahead++
+		}
+	}
+	if ahead >= c.Network.Quorum() && c.hears(c.Self) && !c.forks.halted() {
+		return api.Consent{}, fmt.Errorf("%w: the chain has moved on, and a majority of the validators is in touch", replica.ErrNoConsent)
+	}
 	consent, err := c.Replica.Consent(restart, c.seat.keys, dryRun)
 	c.followEpoch()
 	c.takeSeat()

@@ -266,6 +266,20 @@ func TestHoldingTheBaseCarriesNothingIntoAnEpoch(t *testing.T) {
 	c.expect(forgetful.rejoin.trust < diskProven, "it is a sure witness of epoch 1")
 }
 
+func TestALoneFounderOnABackupWaitsForACallBeforeItGoesOn(t *testing.T) {
+	c := newCluster(t, 1)
+	backup := c.nodes[0].memory.Clone()
+	c.grow(3)
+	founder := c.start(0, backup)
+	founder.CallTime = 2 * time.Second
+	c.isolate(founder)
+	c.run(1900 * time.Millisecond)
+	c.expect(!founder.rejoin.done(), "it carries on epoch 0")
+	c.check(founder.Replica.Learn(c.nodes[1].Network.ProofsAfter(0)...))
+	c.lose = nil
+	c.expectProgress()
+}
+
 func TestAnActCannotAddAMajorityOfEmptyDisks(t *testing.T) {
 	c := newCluster(t, 2)
 	var edits []chain.Edit

@@ -79,6 +79,17 @@ func (c *Core) sendCatchUp(to chain.Validator, m catchup.Message) []byte {
 	return data
 }
 
+// servesCatchUp reports whether a source of history needs the message.
+func servesCatchUp(message Message) bool {
+	if m, ok := message.(*catchUpMessage); ok {
+		_, wantsHistory := m.body.(*catchup.Request)
+		_, wantsTiles := m.body.(*catchup.TileRequest)
+		return wantsHistory || wantsTiles
+	}
+	_, ok := message.(*status)
+	return ok
+}
+
 func (c *Core) onCatchUp(from chain.Validator, message *catchUpMessage) {
 	switch m := message.body.(type) {
 	case *catchup.Request:

@@ -13,6 +13,10 @@ import (
 // all the other validators, in case even more than a minority of the disks are old.
 const stragglerGrace = 1500 * time.Millisecond
 
+// smallCommittee is the most validators that may well all get old disks at once, after the network has outgrown them.
+// They would be each other's witnesses within milliseconds, so they first give the later validators time to call.
+const smallCommittee = 3
+
 // diskTrust says how far a validator can rely on its disk for what it has promised.
 type diskTrust uint8
 
@@ -188,6 +192,9 @@ func (c *Core) usePermission() {
 }
 
 func (c *Core) findFence() {
+	if c.rejoin.trust < diskProven && c.Network.Members() <= smallCommittee && c.now.Steady-c.rejoin.bootedAt < c.CallTime {
+		return
+	}
 	if c.rejoin.trust == diskNew {
 		c.usePermission()
 	}

@@ -40,7 +40,7 @@ func (c *cluster) stall() {
 func TestARestartIsRefusedOnceTheChainHasMovedOn(t *testing.T) {
 	c := newCluster(t, 5)
 	c.stall()
-	restart := c.draftRestart(c.nodes[0], 1)
+	restart := c.draftRestart(c.nodes[0], 8)
 	c.isolate(c.nodes[4])
 	c.expectProgress(c.nodes[:4]...)
 	id, acceptance := c.pay(c.nodes[0])
@@ -55,22 +55,63 @@ func TestARestartIsRefusedOnceTheChainHasMovedOn(t *testing.T) {
 	c.expectProgress(c.nodes[:4]...)
 	c.expectVerdict(c.nodes[:4], id, acceptance, api.StateFinal)
 
-	// Any new epoch frees the one that has stopped, and nobody who was shown the restart first refuses it.
-	c.expect(c.propose(c.nodes[0], 1, c.rekey(c.nodes[0])) == nil, "the act was refused")
-	c.until("the epoch begins", func() bool { return c.nodes[0].Network.Epoch == 1 })
+	// An ordinary change into that epoch frees the one that has stopped, and nobody who was shown the restart first refuses it.
+	c.Slot = c.slot()
+	payment := c.Wrap(c.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 8, Protocol: 1}}))
+	_, refusal := c.nodes[payment.Lane].Admit(payment)
+	c.expect(refusal == nil, "the act was refused: %v", refusal)
+	c.until("the epoch begins", func() bool { return c.nodes[0].Network.Epoch == 8 })
 	c.check(c.nodes[4].Replica.Learn(c.nodes[0].Network.Proof))
 	c.expectProgress()
+}
+
+// The restart would remove two of four, so one that is still at the base is half of what is left.
+func TestOneLaggardCannotCompleteALateRestart(t *testing.T) {
+	c := newCluster(t, 4)
+	c.stall()
+	restart := c.draftRestart(c.nodes[0], 1, chain.Edit{Kind: chain.RemoveValidator, Validator: 2}, chain.Edit{Kind: chain.RemoveValidator, Validator: 3})
+	c.isolate(c.nodes[1])
+	c.expectProgress(c.others(c.nodes[1])...)
+	c.expect(c.gatherConsents(restart, c.nodes...) == 1, "the consents are %v", restart.Consents)
+	for _, n := range c.nodes {
+		c.expect(errors.Is(n.Replica.Learn(restart), chain.ErrUnauthorized), "validator %d took the restart", n.Self)
+	}
+}
+
+func TestAValidatorAtTheBaseRefusesWhileItHearsAMajorityBeyondIt(t *testing.T) {
+	c := newCluster(t, 3)
+	c.stall()
+	restart := c.draftRestart(c.nodes[0], 1, chain.Edit{Kind: chain.RemoveValidator, Validator: 1}, chain.Edit{Kind: chain.RemoveValidator, Validator: 2})
+	backup := c.nodes[0].memory.Clone()
+	c.lose = nil
+	c.expectProgress()
+	c.lose, c.wire = func(p packet) bool { return p.to == 0 && p.data[0] != kindStatus }, nil // its history is slow to come
+	restored := c.start(0, backup)
+	c.run(time.Second)
+	c.expect(restored.locked().Seq == restart.Certificate.Seq && c.gatherConsents(restart, restored) == 0, "it has consented, or left the base")
+}
+
+func TestAValidatorThatHasStoppedStillBringsOthersToTheBase(t *testing.T) {
+	c := newCluster(t, 3)
+	c.run(3 * time.Second)
+	c.stall()
+	restart := c.draftRestart(c.nodes[0], 1, chain.Edit{Kind: chain.RemoveValidator, Validator: 2})
+	c.gatherConsents(restart, c.nodes[0])
+	c.nodes[2].dead, c.lose = true, nil
+	emptied := c.start(1, new(store.Memory))
+	c.until("it has the base", func() bool { return emptied.locked().Hash == restart.Certificate.Hash })
+	c.expect(c.gatherConsents(restart, emptied) == 2, "it does not consent")
 }
 
 func TestConsentsStayGoodHoweverLongTheyAreKept(t *testing.T) {
 	c := newCluster(t, 5)
 	c.stall()
 	restart := c.draftRestart(c.nodes[0], 1)
-	c.expect(c.gatherConsents(restart, c.nodes[:3]...) == 3, "too few consent")
+	c.expect(c.gatherConsents(restart, c.nodes...) == 5, "too few consent")
 	c.restart(c.nodes[0])
 	c.restartProcess(c.nodes[1])
 	c.lose = nil
-	c.expectHalt(c.nodes[:3]...)
+	c.expectHalt(c.nodes...)
 	c.expect(errors.Is(c.nodes[0].Replica.Obstacle(), replica.ErrConsented), "it does not say why it has stopped")
 
 	for _, n := range c.nodes {
@@ -117,7 +158,7 @@ func TestASecondRestartFollowsOneThatNeverGotGoing(t *testing.T) {
 	c := newCluster(t, 5)
 	c.stall()
 	c.nodes[3].dead, c.nodes[4].dead, c.lose = true, true, nil
-	var edits []chain.Edit
+	edits := []chain.Edit{c.Rekey(3), c.Rekey(4)}
 	for epoch := range chain.Epoch(2) {
 		restart := c.draftRestart(c.nodes[0], 1+epoch, edits...)
 		c.gatherConsents(restart, c.running()...)
@@ -125,7 +166,7 @@ func TestASecondRestartFollowsOneThatNeverGotGoing(t *testing.T) {
 			c.check(n.Replica.Learn(restart))
 		}
 		if epoch == 0 {
-			c.expectHalt(c.running()...) // it waits for the two that are gone
+			c.expectHalt(c.running()...) // it waits for the two that were to be rebuilt
 			edits = []chain.Edit{{Kind: chain.RemoveValidator, Validator: 3}, {Kind: chain.RemoveValidator, Validator: 4}}
 		}
 	}
@@ -150,7 +191,7 @@ func TestValidatorsCatchUpWithABaseThatOnlyALostNodeHadLocked(t *testing.T) {
 	c.until("one has locked more", func() bool { return lost.locked().Part == 3 })
 	restart := c.draftRestart(lost, 1, chain.Edit{Kind: chain.RemoveValidator, Validator: lost.Self})
 	lost.dead = true
-	c.expect(c.gatherConsents(restart, c.running()...) >= 2, "too few consent")
+	c.expect(c.gatherConsents(restart, c.running()...) == 4, "too few consent")
 	for _, n := range c.running() {
 		c.check(n.Replica.Learn(restart))
 	}

@@ -75,7 +75,7 @@ func (c *Core) onVote(voter chain.Validator, vote signedBallot) {
 	if vote.Term.Epoch() != c.Network.Epoch || vote.Seq <= c.Network.Base.Seq {
 		return // the epoch's proof settles all that came before it
 	}
-	if c.shuns(voter) || !c.tally.add(voter, vote) {
+	if c.seat.stopped || c.shuns(voter) || !c.tally.add(voter, vote) {
 		return
 	}
 	c.compareVotes(voter, vote)

@@ -84,13 +84,20 @@ func (r *Reader) Learn(proofs ...*chain.EpochProof) error {
 	if err != nil || next == known.network {
 		return err
 	}
-	if restart := next.LastRestart(); restart != nil && restart.Epoch > known.network.Epoch {
+	restart := next.LastRestart()
+	restarts := restart != nil && restart.Epoch > known.network.Epoch
+	if restarts {
 		if err := r.checkRestarters(restart.Proof.Succession); err != nil {
 			return err
 		}
 	}
 	if err := r.store.Write(epochRows(known.network.Committees()[1:], next.Committees()[1:])); err != nil {
 		return err
+	}
+	if restarts { // its operators may stop the node next, and expect it to come back past a fork
+		if err := r.store.Sync(); err != nil {
+			return err
+		}
 	}
 	r.epochs.latest.Store(&knownEpochs{next, make(chan struct{})})
 	close(known.superseded)
@@ -202,16 +209,15 @@ func (r *Reader) Obstacle() error {
 	if network.Protocol > r.Protocol() {
 		return fmt.Errorf("%w: epoch %d runs version %d of the protocol, and this build implements only up to %d. Upgrade it", ErrOutdated, network.Epoch, network.Protocol, r.Protocol())
 	}
+	if locked.Term.Epoch() != network.Epoch {
+		if _, err := network.CommitteeFor(locked.Term, locked.Seq, locked.Hash); err != nil || r.forks.Contradicts(network.Base.Seq, network.Base.Hash) || r.forks.lostToRestart() {
+			return fmt.Errorf("%w: epoch %d goes on from partial block %d, %v, and leaves out some that this node has locked. Its data folder is the record "+
+				"of the payments that were undone. See 'An abandoned node' in the runbook before you replace it", ErrAbandoned, network.Epoch, network.Base.Seq, network.Base.Hash)
+		}
+	}
 	if epoch := r.Consented(); epoch != 0 {
-		return fmt.Errorf("%w, and has stopped until epoch %d begins. Submit that restart again. If it is refused, "+
-			"draft another, or if the chain is running, change the validators", ErrConsented, epoch)
+		return fmt.Errorf("%w, and has stopped until epoch %d begins. If the chain is running, free it with 'kestrel act draft validators --epoch %[2]d'. "+
+			"Otherwise submit that restart again, or draft another", ErrConsented, epoch)
 	}
-	if locked.Term.Epoch() == network.Epoch {
-		return nil
-	}
-	if _, err := network.CommitteeFor(locked.Term, locked.Seq, locked.Hash); err == nil && !r.forks.Contradicts(network.Base.Seq, network.Base.Hash) && !r.forks.lostToRestart() {
-		return nil
-	}
-	return fmt.Errorf("%w: epoch %d goes on from partial block %d, %v, and leaves out some that this node has locked. "+
-		"Keep its data folder as a record of the payments that were undone, and start it with an empty one", ErrAbandoned, network.Epoch, network.Base.Seq, network.Base.Hash)
+	return nil
 }

@@ -114,6 +114,20 @@ func TestARetiredKeysSubBlocksCountOnlyForAMoment(t *testing.T) {
 	}
 }
 
+func TestAChangeThatSkipsToARestartsEpochCancelsIt(t *testing.T) {
+	network, node := newNode(replica.Options{})
+	grow(network, node, 1)
+	restart := network.RestartProof(node.LatestLock(), 8)
+	expectOutcomes(t, node.FinalizeActs(network.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 8, Protocol: 1}})), chain.Paid)
+	node.EnterEpoch()
+	grow(network, node, 1)
+	expectError(t, "learning", errors.Join(node.Learn(restart), node.Obstacle()), nil)
+	follower := network.NewNode(replica.Options{})
+	if follower.Follow(node); follower.Network().Epoch != 8 || follower.Tips().Final != node.Tips().Final {
+		t.Errorf("a new node ends in epoch %d", follower.Network().Epoch)
+	}
+}
+
 func TestChangesThatWouldBreakTheChainAreDeclined(t *testing.T) {
 	network := chaintest.NewNetwork(5, 2, 1000)
 	remove := func(v chain.Validator) chain.Edit { return chain.Edit{Kind: chain.RemoveValidator, Validator: v} }
@@ -128,7 +142,6 @@ func TestChangesThatWouldBreakTheChainAreDeclined(t *testing.T) {
 		"a seat that is filled": {Epoch: 1, Protocol: 1, Edits: []chain.Edit{add(4)}},
 		"a gap in the seats":    {Epoch: 1, Protocol: 1, Edits: []chain.Edit{add(6)}},
 		"no such validator":     {Epoch: 1, Protocol: 1, Edits: []chain.Edit{remove(5)}},
-		"an epoch too early":    {Epoch: 2, Protocol: 1},
 		"an epoch too late":     {Epoch: 0, Protocol: 1},
 		"an older protocol":     {Epoch: 1},
 	} {
@@ -295,14 +308,14 @@ func TestAnAbandonedNodeKeepsItsData(t *testing.T) {
 	}
 }
 
-func TestARestartCountsOnlyWithTheConsentOfHalfItsValidators(t *testing.T) {
+func TestARestartCountsOnlyWithTheConsentOfItsValidators(t *testing.T) {
 	network, node := newNode(replica.Options{})
 	grow(network, node, 1)
 	other, base := network.RestartProof(node.LatestLock(), 2), node.LatestLock()
 	node.ChangeValidators(network.Rekey(0))
 	for name, forge := range map[string]func([]chain.Vote) []chain.Vote{
 		"none":             func([]chain.Vote) []chain.Vote { return nil },
-		"too few":          func(votes []chain.Vote) []chain.Vote { return votes[:(len(votes)-1)/2] },
+		"all but one":      func(votes []chain.Vote) []chain.Vote { return votes[1:] },
 		"one repeated":     func(votes []chain.Vote) []chain.Vote { return slices.Repeat(votes[:1], len(votes)) },
 		"another act's":    func([]chain.Vote) []chain.Vote { return other.Consents },
 		"a lock's instead": func([]chain.Vote) []chain.Vote { return base.Certificate.Votes },
@@ -315,8 +328,13 @@ func TestARestartCountsOnlyWithTheConsentOfHalfItsValidators(t *testing.T) {
 			t.Errorf("%s: it does not follow the real epoch afterwards", name)
 		}
 	}
-	other.Consents = other.Consents[:(len(other.Consents)+1)/2]
-	expectError(t, "half", node.Learn(other), nil)
+	// Those with new keys need not consent, as long as half do.
+	for rekeyed, want := range map[int]error{2: chain.ErrUnauthorized, 1: nil} {
+		restart := network.RestartProof(base, 2, []chain.Edit{network.Rekey(0), network.Rekey(1)}[:rekeyed]...)
+		restart.Consents = restart.Consents[rekeyed:]
+		_, err := node.Network().Follow(restart)
+		expectError(t, "with new keys", err, want)
+	}
 }
 
 func TestAChangeThatWasSignedBeforeARestartIsDeclinedAfterIt(t *testing.T) {

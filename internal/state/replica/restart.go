@@ -78,27 +78,31 @@ func (r *Writer) Consent(proof *chain.EpochProof, keys []chain.PrivateKey, dryRu
 	return answer, nil
 }
 
-// objection says why the validator cannot go on from a restart's base, or returns nil.
+// objection says why the validator does not consent, or returns nil.
 //
-// One that is behind the base could, but it may be behind a chain that has long moved on. So it consents
+// One that has not locked the base may be behind a chain that has long moved on. So it consents
 // only if it has stopped anyway, and cannot find that out by catching up.
 func (r *Writer) objection(next *chain.Network, promise *consent) error {
-	locked, base := &r.Locked().Header, &next.Base
-	given := r.epochs.consent.Load()
-	_, offBranch := next.CommitteeFor(locked.Term, locked.Seq, locked.Hash)
+	locked, base, given := &r.Locked().Header, &next.Base, r.epochs.consent.Load()
 	switch {
 	case next.Protocol > r.Protocol():
 		return ErrOutdated
+	case locked.Seq > base.Seq && !r.forks.Contradicts(base.Seq, base.Hash):
+		return fmt.Errorf("the chain has moved on: it has locked partial block %d, and the restart goes back to %d", locked.Seq, base.Seq)
 	case promise.epoch < r.RestartEpoch() && (given == nil || *given != *promise):
 		return fmt.Errorf("epoch %d may have begun in another way, so the restart must name epoch %d or later", promise.epoch, r.RestartEpoch())
-	case locked.Hash == base.Hash:
+	case locked.Hash == base.Hash, r.forks.Open() != nil, r.Obstacle() != nil:
 		return nil
-	case r.forks.Contradicts(base.Seq, base.Hash) || locked.Seq < base.Seq && offBranch != nil:
-		return errors.New("it is on another branch than the restart names")
 	case locked.Seq >= base.Seq:
-		return fmt.Errorf("the chain has moved on: it has locked partial block %d, and the restart goes back to %d", locked.Seq, base.Seq)
-	case locked.Seq == 0 || r.forks.Open() == nil && r.Consented() == 0:
-		return fmt.Errorf("it has locked only partial block %d, and must first catch up with %d", locked.Seq, base.Seq)
+		return errors.New("it is on another branch than the restart names")
+	}
+	return fmt.Errorf("it has locked only partial block %d, and must first catch up with %d", locked.Seq, base.Seq)
+}
+
+// LockedEnding returns the change of validators that has been locked, if its block has not.
+func (r *Reader) LockedEnding() *chain.SetValidators {
+	if locked := r.published.Load().tip(chain.Locked); !locked.Header.Closes {
+		return locked.Ending()
 	}
 	return nil
 }

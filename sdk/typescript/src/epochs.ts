@@ -116,12 +116,14 @@ function nextCommittee(before: Network, proof: EpochProof): Committee {
     const bare = proof.lane === 0 && proof.expiry === 0 && proof.index === 0 && proof.path.length === 0;
     holds = verifyAnchor(before, proof).level !== "provisional" && after.hash === base.hash && epoch > previous.epoch;
     holds &&= bare && proof.headers.length === 1 && 2 * consents.length >= Math.max(keys.filter(Boolean).length, 1);
+    // Each validator that keeps its key must have consented.
+    holds &&= keys.every((key, v) => !key || key !== previous.keys[v] || consents.some(({ voter }) => voter === v));
   } else {
     reader.number(1); // Whether it allows a halt was for the lane to check.
     const receipt: Execution = plainActReceipt(proof.act, proof.lane, proof.expiry);
     const endsBlock = base.closes && base.block === proof.headers[0]!.block;
     holds = reader.code === Code.validators && verifyReceipt(before, receipt, proof) === "final";
-    holds &&= endsBlock && epoch === previous.epoch + 1 && consents.length === 0;
+    holds &&= endsBlock && epoch > previous.epoch && consents.length === 0;
   }
   const digest = reader.approvedBy(before, operators);
   if (!holds || !succeeds(succession, previous)) throw new ProofError(`epoch ${epoch} did not begin so`);

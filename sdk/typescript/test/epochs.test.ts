@@ -117,8 +117,8 @@ test("a client follows new keys, new operators and a removal from the genesis", 
   }
 
   // The founders' keys sign a restart from the time when they were in charge.
-  const coup = restartProof(network, first.proof, founders, 2);
-  const [unused, borrowed] = [restartProof(network, first.proof, founders, 1), { ...coup }];
+  const coup = restartProof(network, first.proof, founders, 4);
+  const [unused, borrowed] = [restartProof(network, first.proof, founders, 3), { ...coup }];
   borrowed.consents = coup.certificate!.votes;
   for (const proof of [unused, borrowed]) assert.throws(() => followEpochs(fresh(), [proof]), ProofError);
   followEpochs(fresh(), [coup]); // That deceives only one who knows of nothing later.
@@ -129,6 +129,6 @@ test("a client follows new keys, new operators and a removal from the genesis", 
   while (!(await ask<Status>("kestrel_status")).reason?.includes("in touch with only 1")) await sleep(100);
   decide("restart", ["successor.key"], "restart", "--remove=1", "--remove=2");
   await pay();
-  assert.equal(client.network.lastRestart?.epoch, 3);
+  assert.equal(client.network.lastRestart?.epoch, 10);
   assert.equal(verifyReceipt(client.network, first, first.proof), "final");
 });
