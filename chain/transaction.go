@@ -118,4 +118,6 @@ func recoverKeyInGo(digest, signature []byte) ([]byte, error) {
 // RegisterKeyRecovery replaces this package's recovery of secp256k1 keys, which is in pure Go, with a faster one.
 // The function gets a digest and the 65 bytes of r, s and the parity, and returns the uncompressed public key.
 // Nodes register libsecp256k1, and a client has no need to. Call it only from an init function.
-func RegisterKeyRecovery(recovery func(digest, signature []byte) ([]byte, error)) { recoverKey = recovery }
+func RegisterKeyRecovery(recovery func(digest, signature []byte) ([]byte, error)) {
+	recoverKey = recovery
+}
