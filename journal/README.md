@@ -103,3 +103,4 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [emulated-distance](emulated-distance.md) | Regions on one machine. |
 | [devnet-processes](devnet-processes.md) | Ports and processes that leave nothing behind. |
 | [structure](structure.md) | Layers, words, and the test that holds them. |
+| [releasing](releasing.md) | Two programs, a client without go-ethereum, reproducible builds with C, and what an answer may cost a client. |
