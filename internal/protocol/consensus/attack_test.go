@@ -12,6 +12,7 @@ import (
 )
 
 func TestAPartialBlockThatNamesNoLaneStopsNobody(t *testing.T) {
+	t.Parallel()
 	for _, inLists := range []bool{false, true} {
 		c := newCluster(t, 4)
 		l := c.corruptProposer(2)
@@ -32,6 +33,7 @@ func TestAPartialBlockThatNamesNoLaneStopsNobody(t *testing.T) {
 }
 
 func TestARetiredKeyCannotFrameItsSuccessor(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	framed, witness := c.nodes[1], c.nodes[2]
 	l, retired := &liar{node: c.nodes[0], c: c}, framed.Key
@@ -48,6 +50,7 @@ func TestARetiredKeyCannotFrameItsSuccessor(t *testing.T) {
 }
 
 func TestARetiredKeyCannotMakeItsLaneLookLate(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	framed, witness := c.nodes[1], c.nodes[2]
 	l, retired := &liar{node: c.nodes[0], c: c}, framed.Key
@@ -63,6 +66,7 @@ func TestARetiredKeyCannotMakeItsLaneLookLate(t *testing.T) {
 }
 
 func TestRequestsThatWaitBuyLimitedWork(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	l := c.corruptFollower()
 	sub := l.subBlock(func(s *chain.SubBlock) { s.Payments = slices.Repeat(s.Payments, 512) })
@@ -82,6 +86,7 @@ func TestRequestsThatWaitBuyLimitedWork(t *testing.T) {
 }
 
 func TestARelaySendsEachValidatorOneCopy(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	l := c.corruptFollower()
 	relay, target, copies := l.honest[0], l.honest[1], 0
@@ -97,6 +102,7 @@ func TestARelaySendsEachValidatorOneCopy(t *testing.T) {
 }
 
 func TestARequestForEntriesFromAnAbsurdIndexStopsNobody(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	l := c.corruptFollower()
 	l.tell(l.honest, (&wantEntries{locked: math.MaxUint64}).encode())
@@ -104,6 +110,7 @@ func TestARequestForEntriesFromAnAbsurdIndexStopsNobody(t *testing.T) {
 }
 
 func TestARetiredKeyCannotFrameARelay(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	relay, witness := c.nodes[1], c.nodes[2]
 	l, retired := &liar{node: c.nodes[0], c: c}, c.nodes[0].Key

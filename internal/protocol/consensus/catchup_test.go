@@ -14,6 +14,7 @@ import (
 // The peers have pruned all before their snapshot, and that snapshot lies within the unlocked tail of a validator that returns.
 // No later snapshot comes to its rescue, as none would if the chain were waiting for it.
 func TestAValidatorCatchesUpFromASnapshotWithinItsTail(t *testing.T) {
+	t.Parallel()
 	for name, getTail := range map[string]func(*cluster, *node) *node{
 		"the tail was kept": func(c *cluster, proposer *node) *node {
 			n := c.nodes[(int(proposer.Self)+4)%5]
@@ -79,6 +80,7 @@ func (c *cluster) expectFinal(n *node, ids []chain.ID) {
 }
 
 func TestAValidatorThatCaughtUpInBriefAnswersVotesAndPassesItOn(t *testing.T) {
+	t.Parallel()
 	c, away, ids := briefCluster(t)
 	c.lose = nil
 	c.expectProgress()
@@ -93,6 +95,7 @@ func TestAValidatorThatCaughtUpInBriefAnswersVotesAndPassesItOn(t *testing.T) {
 
 // Its head then came in brief, and only that partial block's marks let it follow or propose the next.
 func TestAChainThatWaitsForAValidatorGoesOnFromABriefHeadAfterARestart(t *testing.T) {
+	t.Parallel()
 	c, away, ids := briefCluster(t)
 	c.nodes[3].dead, c.nodes[4].dead = true, true
 	c.lose = func(p packet) bool { return p.data[0] == kindRaft }
@@ -107,6 +110,7 @@ func TestAChainThatWaitsForAValidatorGoesOnFromABriefHeadAfterARestart(t *testin
 }
 
 func TestAChainThatWaitedForAValidatorDoesNotWaitForItsStateRootToo(t *testing.T) {
+	t.Parallel()
 	c, away, _ := briefCluster(t)
 	c.until("a block has begun", func() bool { return c.nodes[1].locked().Part == 2 })
 	c.nodes[3].dead, c.nodes[4].dead = true, true
@@ -119,6 +123,7 @@ func TestAChainThatWaitedForAValidatorDoesNotWaitForItsStateRootToo(t *testing.T
 }
 
 func TestFalseReceiptsInBriefAreNotTaken(t *testing.T) {
+	t.Parallel()
 	c, away, ids := briefCluster(t)
 	spoiled := 0
 	c.lose = func(p packet) bool {
@@ -140,6 +145,7 @@ func TestFalseReceiptsInBriefAreNotTaken(t *testing.T) {
 
 // Receipts that name an account which the validator has yet to open can be checked only when their turn comes.
 func TestFalseReceiptsInBriefThatCannotBeCheckedAtOnceAreNotTaken(t *testing.T) {
+	t.Parallel()
 	c, away, ids := briefCluster(t)
 	spoiled := 0
 	c.lose = func(p packet) bool {
@@ -180,6 +186,7 @@ func needsHistory(t *testing.T, partials int) (c *cluster, behind *node) {
 
 // Each link is first in, first out. So an answer holds up its sender's statuses, and the sender seems dead until the answer has arrived.
 func TestAValidatorCatchesUpOverLinksThatOneAnswerFills(t *testing.T) {
+	t.Parallel()
 	const history, bytesPerSecond = 600_000, 50_000
 	for name, partials := range map[string]int{"for 0.4 s": 30, "for 2 s": 6, "for 6 s": 2} {
 		t.Run(name, func(t *testing.T) {
@@ -204,6 +211,7 @@ func TestAValidatorCatchesUpOverLinksThatOneAnswerFills(t *testing.T) {
 }
 
 func TestASourceThatVanishesIsSoonReplaced(t *testing.T) {
+	t.Parallel()
 	c, behind := needsHistory(t, 30)
 	c.nodes[3].dead = true
 	var source *node

@@ -5,6 +5,7 @@ import "testing"
 // A killed process leaves its last writes in the kernel's cache. The next process reads them, and
 // tells its peers of them as if they were durable, so they must be before it says anything.
 func TestWhatAValidatorReadsAtItsStartSurvivesAPowerCut(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	follower := c.others(c.proposerAfter(1))[0]
 	follower.diskHangs = true

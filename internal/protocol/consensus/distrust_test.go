@@ -14,6 +14,7 @@ import (
 
 // The wire has no commit index to falsify. Acknowledgements are all that is left to lie about.
 func TestFalseAcknowledgementsLockNothing(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3)
 	l := c.corruptFollower()
 	proposer := c.nodes[l.head().Proposer()]
@@ -36,6 +37,7 @@ func TestFalseAcknowledgementsLockNothing(t *testing.T) {
 }
 
 func TestForgedVotesLockNothing(t *testing.T) {
+	t.Parallel()
 	for name, forge := range map[string]func(l *liar, proposers signedBallot) signedBallot{
 		"unsigned":       func(_ *liar, v signedBallot) signedBallot { return signedBallot{Ballot: v.Ballot} },
 		"another's vote": func(_ *liar, v signedBallot) signedBallot { return v },
@@ -80,6 +82,7 @@ var absurdStatuses = map[string]func(*status){
 
 // A restart needs witnesses, and that of a proposer needs a failover too. Both go by statuses.
 func TestAbsurdStatusesStopNeitherFailoverNorRejoining(t *testing.T) {
+	t.Parallel()
 	for name, edit := range absurdStatuses {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -105,6 +108,7 @@ func TestAbsurdStatusesStopNeitherFailoverNorRejoining(t *testing.T) {
 }
 
 func TestALiarCannotWalkValidatorsApart(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	l := c.corruptFollower()
 	l.dead = true
@@ -122,6 +126,7 @@ func TestALiarCannotWalkValidatorsApart(t *testing.T) {
 }
 
 func TestAMajorityReachesAValidatorThatALiarLedFarAhead(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	l := c.corruptProposer(1)
 	l.dead = true
@@ -137,6 +142,7 @@ func TestAMajorityReachesAValidatorThatALiarLedFarAhead(t *testing.T) {
 }
 
 func TestSmallRequestsBuyLimitedWork(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	l := c.corruptFollower()
 	sub := l.subBlock(func(s *chain.SubBlock) { s.Payments = slices.Repeat(s.Payments, 128) })
@@ -219,6 +225,7 @@ var falseHistories = map[string]func(*liar, *catchup.History){
 }
 
 func TestFalseHistoryIsPassedOver(t *testing.T) {
+	t.Parallel()
 	for name, edit := range falseHistories {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -246,6 +253,7 @@ func TestFalseHistoryIsPassedOver(t *testing.T) {
 }
 
 func TestOnlyATrueSnapshotIsLoaded(t *testing.T) {
+	t.Parallel()
 	for name, edit := range map[string]func(*catchup.SnapshotChunk){
 		"true":            func(*catchup.SnapshotChunk) {},
 		"changed ledger":  func(s *catchup.SnapshotChunk) { s.Data[len(s.Data)-1]++ },

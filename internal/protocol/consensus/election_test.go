@@ -25,6 +25,7 @@ func campaigners(round, lastGood chain.Round, stances []stance) (chosen []chain.
 }
 
 func TestExactlyOneValidatorFindsThatAnElectionIsItsOwn(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		round  chain.Round
 		change func(s []stance)
@@ -47,6 +48,7 @@ func TestExactlyOneValidatorFindsThatAnElectionIsItsOwn(t *testing.T) {
 }
 
 func TestARoundIsHopelessOnlyOnAMajoritysWord(t *testing.T) {
+	t.Parallel()
 	const round chain.Round = 10
 	voter := stance{promises: promises{term: round.Start(), trust: diskRejoined}}
 	stalled, fenced, late := voter, voter, voter

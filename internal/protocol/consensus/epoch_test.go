@@ -39,6 +39,7 @@ func (c *cluster) rekey(n *node) chain.Edit {
 }
 
 func TestEveryKeyChangesWithoutAPauseOrADrop(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	var edits []chain.Edit
 	for _, n := range c.nodes {
@@ -62,6 +63,7 @@ func TestEveryKeyChangesWithoutAPauseOrADrop(t *testing.T) {
 }
 
 func TestARemovedValidatorFallsSilentAndNoLongerCounts(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	removed := c.nodes[1]
 	c.expect(c.propose(removed, 1, chain.Edit{Kind: chain.RemoveValidator, Validator: 1}) == nil, "the act was refused")
@@ -79,6 +81,7 @@ func TestARemovedValidatorFallsSilentAndNoLongerCounts(t *testing.T) {
 }
 
 func TestAValidatorThatMissedTheVotesAsksForTheProof(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	away := c.nodes[4]
 	c.isolate(away)
@@ -92,6 +95,7 @@ func TestAValidatorThatMissedTheVotesAsksForTheProof(t *testing.T) {
 }
 
 func TestAMajorityThatLacksTheBaseWaitsForIt(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	holder, behind := c.nodes[0], c.nodes[3:]
 	c.isolate(behind...)
@@ -111,6 +115,7 @@ func TestAMajorityThatLacksTheBaseWaitsForIt(t *testing.T) {
 }
 
 func TestAFenceHoldsOnlyInItsOwnEpoch(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	c.proposerAfter(1)
 	c.expect(c.propose(c.nodes[0], 1, c.rekey(c.nodes[0])) == nil, "the act was refused")
@@ -123,6 +128,7 @@ func TestAFenceHoldsOnlyInItsOwnEpoch(t *testing.T) {
 }
 
 func TestAKeyThatIsInstalledLateMakesItsValidatorRejoin(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3)
 	late, edit := c.nodes[1], c.Rekey(1)
 	c.expect(c.propose(c.nodes[0], 1, edit) == nil, "the act was refused")
@@ -134,6 +140,7 @@ func TestAKeyThatIsInstalledLateMakesItsValidatorRejoin(t *testing.T) {
 }
 
 func TestAProposerCannotStreamBeyondTheEndOfItsEpoch(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	c.proposerAfter(1)
 	c.expect(c.propose(c.nodes[0], 1, c.rekey(c.nodes[0])) == nil, "the act was refused")
@@ -151,6 +158,7 @@ func TestAProposerCannotStreamBeyondTheEndOfItsEpoch(t *testing.T) {
 }
 
 func TestARestartGoesOnWithAMinorityAndStopsThoseBeyondIt(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	c.allowForks = true
 	c.proposerAfter(2)
@@ -174,6 +182,7 @@ func TestARestartGoesOnWithAMinorityAndStopsThoseBeyondIt(t *testing.T) {
 }
 
 func TestAProtocolIsSwitchedOnOnlyAfterMostHaveUpgraded(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	c.protocol = 2
 	for v := range 3 {

@@ -45,6 +45,7 @@ func (l *liar) expectOnlyTheLiarAccused() {
 }
 
 func TestConflictingSignaturesAreKeptAcrossARestart(t *testing.T) {
+	t.Parallel()
 	for kind, equivocate := range map[string]func(*liar){
 		"header": func(l *liar) {
 			l.stream(l.honest, l.draft())
@@ -76,6 +77,7 @@ func TestConflictingSignaturesAreKeptAcrossARestart(t *testing.T) {
 }
 
 func TestAnUnsignedVoteIsNoEvidence(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	l := c.corruptFollower()
 	vote := signedBallot{Ballot: chain.Ballot{Term: l.log.Term(), Seq: l.head().Seq, Hash: chain.Hash{1}}}
@@ -85,6 +87,7 @@ func TestAnUnsignedVoteIsNoEvidence(t *testing.T) {
 }
 
 func TestTheChainOutlivesAProposerThatToldEachValidatorAnotherStory(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	l := c.corruptProposer(2)
 	l.dead = true
@@ -97,6 +100,7 @@ func TestTheChainOutlivesAProposerThatToldEachValidatorAnotherStory(t *testing.T
 }
 
 func TestALeaderCannotMakeAnHonestValidatorVoteTwice(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	l := c.corruptProposer(2)
 	l.dead = true

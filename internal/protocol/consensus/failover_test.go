@@ -20,6 +20,7 @@ func (c *cluster) untilLockedBeyond(witness *node) time.Duration {
 }
 
 func TestASilentDeathCostsLittleMoreThanAClosedConnection(t *testing.T) {
+	t.Parallel()
 	silence := func(closes bool, victims int) time.Duration {
 		c := newCluster(t, 7)
 		proposer := c.proposerAfter(3)
@@ -42,6 +43,7 @@ func TestASilentDeathCostsLittleMoreThanAClosedConnection(t *testing.T) {
 }
 
 func TestASuccessorThatFallsSilentIsPassedOver(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	proposer, before := c.proposerAfter(3), c.total(failovers)
 	c.nodes[proposer.head().Next].paused = true
@@ -50,6 +52,7 @@ func TestASuccessorThatFallsSilentIsPassedOver(t *testing.T) {
 }
 
 func TestLossAndJitterDeposeNobody(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{3, 7} {
 		c, random := newCluster(t, size), rand.New(rand.NewPCG(1, 0))
 		before := c.total(failovers)
@@ -65,6 +68,7 @@ func TestLossAndJitterDeposeNobody(t *testing.T) {
 }
 
 func TestAProposerThatIsOnlyBusyIsNotTakenForDead(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	proposer, before := c.proposerAfter(1), c.total(failovers)
 	proposer.paused = true
@@ -78,6 +82,7 @@ func TestAProposerThatIsOnlyBusyIsNotTakenForDead(t *testing.T) {
 }
 
 func TestRoundsThatAValidatorMissedDoNotLengthenItsTimeout(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	away := c.nodes[0]
 	c.isolate(away)
@@ -89,6 +94,7 @@ func TestRoundsThatAValidatorMissedDoNotLengthenItsTimeout(t *testing.T) {
 }
 
 func TestAValidatorThatHasCaughtUpWithAHaltedChainJoinsTheFailoverAtOnce(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3)
 	away := c.nodes[0]
 	c.isolate(away)
@@ -104,6 +110,7 @@ func TestAValidatorThatHasCaughtUpWithAHaltedChainJoinsTheFailoverAtOnce(t *test
 
 // A full link drops heartbeats and pulses, which have no parity, while appends still get through.
 func TestAProposerWhosePartialBlocksArriveIsNotTakenForDead(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	c.until("a block closes", func() bool { return c.nodes[0].head().Closes })
 	proposer, before := c.nodes[c.nodes[0].head().Next], c.total(failovers)
@@ -118,6 +125,7 @@ func TestAProposerWhosePartialBlocksArriveIsNotTakenForDead(t *testing.T) {
 
 // Validators 0, 1 and 2 fail one election after another, so their rounds rise with no lock to show for it.
 func TestAMajorityClimbsToAFarRoundWithoutTimeouts(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	c.lose = func(p packet) bool { return (p.from < 3) != (p.to < 3) || p.data[0] == kindRaft }
 	c.run(time.Minute)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestManyWhoLagAreFedByEachOther(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 13)
 	away, source := c.nodes[:6], c.nodes[6]
 	c.isolate(away...)
@@ -35,6 +36,7 @@ func TestManyWhoLagAreFedByEachOther(t *testing.T) {
 }
 
 func TestAFeedStopsAWindowAheadOfItsReceiver(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	l, answers := c.corruptFollower(), 0
 	c.lose = func(p packet) bool {
@@ -51,6 +53,7 @@ func TestAFeedStopsAWindowAheadOfItsReceiver(t *testing.T) {
 }
 
 func TestASourceThatKeepsUsBehindIsLeft(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	away, slow := c.nodes[0], c.nodes[1]
 	c.isolate(away)
@@ -123,6 +126,7 @@ func (l *narrowLink) tick() (arrived []packet) {
 
 // These are the times that an answer of 1 MiB takes at 10, 3 and 1 Mbit/s.
 func TestAChainResumesThatWaitsForAValidatorOnASlowLink(t *testing.T) {
+	t.Parallel()
 	for _, perAnswer := range []time.Duration{840 * time.Millisecond, 2800 * time.Millisecond, 8400 * time.Millisecond} {
 		for _, size := range []int{3, 7} {
 			t.Run(fmt.Sprint(perAnswer, " ", size), func(t *testing.T) {
@@ -150,6 +154,7 @@ func TestAChainResumesThatWaitsForAValidatorOnASlowLink(t *testing.T) {
 }
 
 func TestARunThatTakesLongToReachItsCertificateArrives(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3)
 	away, source := c.nodes[0], c.nodes[1]
 	c.isolate(away)
@@ -172,6 +177,7 @@ func TestARunThatTakesLongToReachItsCertificateArrives(t *testing.T) {
 }
 
 func TestLiarsWhoHoldEveryFeedKeepNobodyOut(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 12)
 	away, liars := c.nodes[0], c.nodes[1:1+catchup.FanOut]
 	c.isolate(away)
@@ -194,6 +200,7 @@ func TestLiarsWhoHoldEveryFeedKeepNobodyOut(t *testing.T) {
 }
 
 func TestNearSourcesThatNeverAnswerCannotTakeTurns(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	away, honest := c.nodes[0], c.nodes[4]
 	c.isolate(away)
@@ -207,6 +214,7 @@ func TestNearSourcesThatNeverAnswerCannotTakeTurns(t *testing.T) {
 }
 
 func TestABegunSnapshotDoesNotExcuseSlowHistory(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	c.run(5 * time.Second)
 	l := c.corruptFollower()
@@ -223,6 +231,7 @@ func TestABegunSnapshotDoesNotExcuseSlowHistory(t *testing.T) {
 }
 
 func TestAWindowOfHistoryIsTakenOneAnswerAtAStep(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3)
 	away := c.nodes[0]
 	c.isolate(away)

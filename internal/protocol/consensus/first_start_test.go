@@ -38,6 +38,7 @@ func (c *cluster) expectNoChain(nodes ...*node) {
 }
 
 func TestAChainBeginsOnlyWhenEveryFounderHasPermission(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{1, 2, 4, 5} {
 		c := unstartedCluster(t, size)
 		last := chain.Validator(size - 1)
@@ -66,6 +67,7 @@ func TestAChainBeginsOnlyWhenEveryFounderHasPermission(t *testing.T) {
 
 // The founders use their permissions at different moments, and any of them may stop in between.
 func TestAFirstStartSurvivesARebootAtAnyMoment(t *testing.T) {
+	t.Parallel()
 	for after := time.Duration(0); after < time.Second; after += after/4 + tick {
 		for _, rebooted := range []int{1, 2, 3} {
 			c := unstartedCluster(t, 3)
@@ -84,6 +86,7 @@ func TestAFirstStartSurvivesARebootAtAnyMoment(t *testing.T) {
 // The first leader loses its disk while its entries are on their way. Nobody shows any, so it is prepared again.
 // Its vote for them still counts, so it must not help to elect a leader who lacks them.
 func TestAFounderPreparedAgainHasNoProvenDisk(t *testing.T) {
+	t.Parallel()
 	c := unstartedCluster(t, 3)
 	for v := range chain.Validator(3) {
 		c.start(v, c.preparedDisk())
@@ -116,6 +119,7 @@ func TestAFounderPreparedAgainHasNoProvenDisk(t *testing.T) {
 
 // The first entry voids the permission of a founder that has not used it. If another disk is then lost, only one is not empty.
 func TestOperatorsCanEndAWaitBeforeTheFirstLock(t *testing.T) {
+	t.Parallel()
 	c := unstartedCluster(t, 3)
 	for v := range chain.Validator(3) {
 		c.start(v, c.preparedDisk())
@@ -140,6 +144,7 @@ func TestOperatorsCanEndAWaitBeforeTheFirstLock(t *testing.T) {
 }
 
 func TestASignOfTheChainVoidsThePermissionForGood(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3)
 	c.lose = func(p packet) bool { return p.from == 0 || p.to == 0 && p.data[0] != kindStatus }
 	mistaken := c.start(0, c.preparedDisk())
@@ -154,6 +159,7 @@ func TestASignOfTheChainVoidsThePermissionForGood(t *testing.T) {
 }
 
 func TestAMajorityOfEmptyDisksNeverGoesOnByItself(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3)
 	c.isolate(c.nodes[2])
 	c.expectProgress(c.nodes[:2]...)
@@ -172,6 +178,7 @@ func TestAMajorityOfEmptyDisksNeverGoesOnByItself(t *testing.T) {
 // The validators of the genesis have become a minority. With one more they finalize a payment, and then forget everything while cut off.
 // Whatever they do among themselves, they must not help those who never saw the payment to go on without it.
 func TestFoundersThatForgetUndoNothing(t *testing.T) {
+	t.Parallel()
 	prepared := func(c *cluster, _ *store.Memory) *store.Memory { return c.preparedDisk() }
 	backup := func(_ *cluster, backup *store.Memory) *store.Memory { return backup }
 	rejoined := func(n *node) bool { return n.rejoin.done() }
@@ -248,6 +255,7 @@ func TestFoundersThatForgetUndoNothing(t *testing.T) {
 // A founder that has rejoined on a second chain can be sent the real history before it hears of the next epoch.
 // It then holds that epoch's base, but remembers nothing of what it has said there.
 func TestHoldingTheBaseCarriesNothingIntoAnEpoch(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 2)
 	c.noSnapshots = true
 	c.expect(c.propose(c.nodes[0], 1, chain.Edit{Kind: chain.MoveValidator, Validator: 1, Address: "h:1"}) == nil, "the act was refused")
@@ -281,6 +289,7 @@ func TestALoneFounderOnABackupWaitsForACallBeforeItGoesOn(t *testing.T) {
 }
 
 func TestAnActCannotAddAMajorityOfEmptyDisks(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 2)
 	var edits []chain.Edit
 	for v := range chain.Validator(3) {

@@ -42,6 +42,7 @@ func reconnect(left, right *cluster) {
 }
 
 func TestBothSidesOfAForkHaltWhenTheyMeet(t *testing.T) {
+	t.Parallel()
 	for name, runs := range map[string][2]time.Duration{
 		"level":                       {0, 0},
 		"the majority is a bit ahead": {3 * time.Second, 0},
@@ -94,6 +95,7 @@ func (c *cluster) expectHalted(nodes ...*node) {
 
 // Each case loses the announcements that would otherwise reveal the fork first.
 func TestEveryRouteRevealsAConflictingCertificate(t *testing.T) {
+	t.Parallel()
 	for name, lead := range map[string]time.Duration{"history": 3 * time.Second, "a snapshot": 80 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -120,6 +122,7 @@ func TestEveryRouteRevealsAConflictingCertificate(t *testing.T) {
 }
 
 func TestTheChainResumesOnceTheOperatorsHaveChosenASide(t *testing.T) {
+	t.Parallel()
 	c, right := splitWithTwin(t)
 	right.run(5 * time.Second)
 	reconnect(c, right)
@@ -143,6 +146,7 @@ func TestTheChainResumesOnceTheOperatorsHaveChosenASide(t *testing.T) {
 }
 
 func TestALiarCannotFakeAFork(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	l := c.corruptFollower()
 	own, _ := l.Replica.Forks().Prove(l.locked().Seq - 1)

@@ -32,6 +32,7 @@ func (c *cluster) payToProposerAlone() (proposer *node, id chain.ID, acceptance 
 func (n *node) hasNamed(a api.Acceptance) bool { return n.head().Marks[a.Lane].Compare(a.Mark) >= 0 }
 
 func TestOnlyOnFullLinksDoesAProposerWaitForAcknowledgements(t *testing.T) {
+	t.Parallel()
 	for _, full := range []bool{false, true} {
 		c := newCluster(t, 5)
 		if full {
@@ -50,6 +51,7 @@ func TestOnlyOnFullLinksDoesAProposerWaitForAcknowledgements(t *testing.T) {
 }
 
 func TestHowManyMustHoldASubBlockOnFullLinks(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 8) // five are a majority, and six must keep up
 	c.settleLoad()
 	c.fillLinks()
@@ -84,6 +86,7 @@ func TestHowManyMustHoldASubBlockOnFullLinks(t *testing.T) {
 
 // Each of two sub-blocks is at a majority, but only a minority has both, so a partial block with both could not be locked.
 func TestAPartialBlockMustBeWholeAtOneMajority(t *testing.T) {
+	t.Parallel()
 	first, second := spread.Set{}.With(0).With(1).With(2), spread.Set{}.With(0).With(3).With(4)
 	for spare, fits := range map[int]bool{9: false, 10: true} {
 		lacking := make(shortfalls, 5)
@@ -94,6 +97,7 @@ func TestAPartialBlockMustBeWholeAtOneMajority(t *testing.T) {
 }
 
 func TestOnFullLinksEveryoneIsToldWhatHasArrivedAfterAGap(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	c.fillLinks()
 	proposer := c.proposerAfter(1)
@@ -113,6 +117,7 @@ func TestOnFullLinksEveryoneIsToldWhatHasArrivedAfterAGap(t *testing.T) {
 }
 
 func TestAValidatorThatFallsBehindReportsABacklog(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	c.run(time.Second)
 	n := c.nodes[0]
@@ -127,6 +132,7 @@ func TestAValidatorThatFallsBehindReportsABacklog(t *testing.T) {
 }
 
 func TestOnlyProposersAreToldHowFarEveryLaneHasArrived(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	want := make([]holding, len(c.nodes))
 	for _, n := range c.nodes {
@@ -150,6 +156,7 @@ func TestOnlyProposersAreToldHowFarEveryLaneHasArrived(t *testing.T) {
 }
 
 func TestWhoCanRelay(t *testing.T) {
+	t.Parallel()
 	const slow = 3 * membership.SlowMargin
 	for name, test := range map[string]struct {
 		change            func(n *node, p *peer)
@@ -183,6 +190,7 @@ func TestWhoCanRelay(t *testing.T) {
 }
 
 func TestOnFullLinksABlockStaysOpenForSubBlocksThatAreDueButNotForEver(t *testing.T) {
+	t.Parallel()
 	for _, arrives := range []bool{true, false} {
 		c := newCluster(t, 5)
 		c.fillLinks()

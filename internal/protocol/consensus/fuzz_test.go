@@ -64,7 +64,10 @@ func FuzzDecode(f *testing.F) {
 // TestHostileMessages has one validator send well-formed nonsense, close enough to the
 // truth to get past the first checks. A liar can delay the chain, but must not crash a
 // validator, grow its memory, frame it, or leave damage that outlasts the lies.
-func TestHostileMessages(t *testing.T) { rapid.Check(t, hostileMessages) }
+func TestHostileMessages(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, hostileMessages)
+}
 
 func FuzzHostileMessages(f *testing.F) { f.Fuzz(rapid.MakeFuzz(hostileMessages)) }
 

@@ -15,6 +15,7 @@ func appendAfter(index uint64) *raftMessage {
 }
 
 func TestAnInboxReachesAsFarAsItsFirstGap(t *testing.T) {
+	t.Parallel()
 	var in inbox
 	log := raftlog.New([]chain.Validator{0, 1, 2}, 0, 0, raftlog.Place{}, nil)
 	for _, step := range []struct{ after, want uint64 }{{3, 0}, {1, 0}, {0, 2}, {2, 4}} {
@@ -25,6 +26,7 @@ func TestAnInboxReachesAsFarAsItsFirstGap(t *testing.T) {
 }
 
 func TestOneSenderCannotFillAnInbox(t *testing.T) {
+	t.Parallel()
 	var in inbox
 	for index := range uint64(4 * maxParked) {
 		in.park(0, 1, appendAfter(index/2))

@@ -10,6 +10,7 @@ import (
 )
 
 func TestEveryLaneReachesTheVeryNextBlock(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	sent := map[chain.ID]api.Acceptance{}
 	for range 12 {
@@ -26,6 +27,7 @@ func TestEveryLaneReachesTheVeryNextBlock(t *testing.T) {
 }
 
 func TestALateSubBlockGoesInUntilItsLastSlot(t *testing.T) {
+	t.Parallel()
 	for late, want := range map[time.Duration]api.State{
 		450 * time.Millisecond:  api.StateFinal, // though its parent is stale by then
 		1100 * time.Millisecond: api.StateDropped,
@@ -77,6 +79,7 @@ func TestALaneThatReturnsIsNotKeptWaitingForWhatItDropped(t *testing.T) {
 }
 
 func TestBodiesAreFetchedFromWhoeverNamedThem(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	proposer, before := c.proposerAfter(1), c.total(failovers)
 	owner := c.nodes[(proposer.Self+4)%5]
@@ -90,6 +93,7 @@ func TestBodiesAreFetchedFromWhoeverNamedThem(t *testing.T) {
 }
 
 func TestAProposerAsksForALostSubBlock(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	owner := c.nodes[(c.proposerAfter(1).Self+4)%5]
 	c.lose = func(p packet) bool { return p.data[0] == kindSubBlock }
@@ -103,6 +107,7 @@ func TestAProposerAsksForALostSubBlock(t *testing.T) {
 }
 
 func TestOnePurchaseThroughTwoLanesIsPaidOnce(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	purchase := c.payment(0).Purchase
 	for _, n := range c.nodes[:2] {
@@ -116,6 +121,7 @@ func TestOnePurchaseThroughTwoLanesIsPaidOnce(t *testing.T) {
 }
 
 func TestAProposerGetsFromOthersWhatAStalledLinkHolds(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	for _, n := range c.nodes {
 		c.pay(n) // only a lane that has sent something can be guessed at
@@ -132,6 +138,7 @@ func TestAProposerGetsFromOthersWhatAStalledLinkHolds(t *testing.T) {
 }
 
 func TestALastingCutBetweenAnOwnerAndSomeProposersDropsNothing(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 7)
 	owner := c.nodes[0]
 	c.pay(owner)

@@ -16,12 +16,14 @@ func (c *cluster) bystander() *node {
 }
 
 func TestOnlyAValidatorThatWasAskedToLeaveHasLeft(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	c.expect(!c.bystander().Left(), "it left unasked")
 }
 
 // A proposer that has not yet heard of the leave may still hand it the next turn.
 func TestALeavingValidatorGivesItsPeersTimeToHearOfIt(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	leaver := c.bystander()
 	leaver.Leave()
@@ -31,6 +33,7 @@ func TestALeavingValidatorGivesItsPeersTimeToHearOfIt(t *testing.T) {
 }
 
 func TestALeavingValidatorStaysUntilItsPaymentsAreLocked(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	leaver := c.bystander()
 	leaver.delay = 250 * time.Millisecond // so that its sub-block is still on its way when it could otherwise go
@@ -43,6 +46,7 @@ func TestALeavingValidatorStaysUntilItsPaymentsAreLocked(t *testing.T) {
 }
 
 func TestALeavingValidatorFirstTakesTheTurnThatItWasHanded(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	proposer := c.proposerAfter(1)
 	leaver := c.nodes[(int(proposer.Self)+1)%len(c.nodes)]
@@ -63,6 +67,7 @@ func TestALeavingValidatorFirstTakesTheTurnThatItWasHanded(t *testing.T) {
 
 // Its successor may need its copy of the closing partial block, and its vote.
 func TestALeavingProposerStaysUntilItsSuccessorHasTakenOver(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	leaver := c.proposerAfter(1)
 	leaver.Leave()
@@ -73,6 +78,7 @@ func TestALeavingProposerStaysUntilItsSuccessorHasTakenOver(t *testing.T) {
 // Advance normally starts a validator's turn as soon as it has read that it was named.
 // This test stops in between, so that Left does not come to depend on that.
 func TestALeavingValidatorHasNotLeftOnceItIsNamed(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	proposer := c.proposerAfter(4)
 	leaver := c.nodes[(int(proposer.Self)+1)%len(c.nodes)]

@@ -110,6 +110,7 @@ func (l *liar) signed(ballot chain.Ballot) signedBallot {
 
 // If this fails, the tests of false partial blocks prove nothing.
 func TestALiarsTruePartialBlockIsLocked(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	l := c.corruptProposer(3)
 	whole := l.draft(l.subBlock(nil), l.subBlock(nil))
@@ -216,6 +217,7 @@ func (l *liar) misreport(edit func([]chain.Receipt) []chain.Receipt) *chain.Whol
 }
 
 func TestAFalsePartialBlockIsNeverShown(t *testing.T) {
+	t.Parallel()
 	for name, forge := range falsePartials {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -232,6 +234,7 @@ func TestAFalsePartialBlockIsNeverShown(t *testing.T) {
 }
 
 func TestASlotFromTheFutureIsNeverShown(t *testing.T) {
+	t.Parallel()
 	for lead, want := range map[chain.Slot]bool{0: true, 20: false, 1 << 62: false} {
 		c := newCluster(t, 4)
 		next := c.nodes[c.proposerAfter(4).head().Next]
@@ -248,6 +251,7 @@ func TestASlotFromTheFutureIsNeverShown(t *testing.T) {
 }
 
 func TestAProposerCannotHoldItsTurnWithEndlessAnnouncements(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	l := c.corruptProposer(1)
 	whole, block := l.draft(), l.head().Block
@@ -261,6 +265,7 @@ func TestAProposerCannotHoldItsTurnWithEndlessAnnouncements(t *testing.T) {
 }
 
 func TestAnAppendCannotSmuggleEntriesBeforeOneThatIsHeld(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	l := c.corruptProposer(2)
 	victim, term := l.honest[0], l.log.Term()
@@ -279,6 +284,7 @@ func TestAnAppendCannotSmuggleEntriesBeforeOneThatIsHeld(t *testing.T) {
 }
 
 func TestALongRunOfEmptyTermsDoesNotStopTheChain(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	l := c.corruptFollower()
 	victim := l.honest[0]

@@ -31,6 +31,7 @@ func (c *cluster) settleLoad() {
 }
 
 func TestTheChainHasABacklogOnlyIfItNeedsThoseWhoHaveOne(t *testing.T) {
+	t.Parallel()
 	for busy, want := range []time.Duration{0, 0, 0, time.Second} {
 		c := newCluster(t, 8)
 		c.settleLoad()
@@ -42,6 +43,7 @@ func TestTheChainHasABacklogOnlyIfItNeedsThoseWhoHaveOne(t *testing.T) {
 }
 
 func TestAValidatorThatReturnsFromAPartitionSeesNoOverload(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	away := c.others(c.proposerAfter(1))[0]
 	report(0, c.nodes...)
@@ -56,6 +58,7 @@ func TestAValidatorThatReturnsFromAPartitionSeesNoOverload(t *testing.T) {
 }
 
 func TestValidatorsThatReturnFromAPartitionCauseNoOverload(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 7)
 	others := c.others(c.proposerAfter(1))
 	away, stayed := others[:3], others[3]
@@ -78,6 +81,7 @@ func TestValidatorsThatReturnFromAPartitionCauseNoOverload(t *testing.T) {
 
 // Without its delay a proposer would drop the payment, and without their leeway the others would replace it.
 func TestABacklogOfSignatureChecksDelaysPaymentsAndLosesNone(t *testing.T) {
+	t.Parallel()
 	const backlog = 700 * time.Millisecond
 	c := newCluster(t, 5)
 	before := c.total(failovers)
@@ -101,6 +105,7 @@ func TestABacklogOfSignatureChecksDelaysPaymentsAndLosesNone(t *testing.T) {
 }
 
 func TestPaymentsThatWaitForASlowLoopAreABacklog(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	slow := &admission.Meter{Memory: time.Second, Sample: 1}
 	slow.Add(0, 900*time.Millisecond, 1)
@@ -119,6 +124,7 @@ func TestPaymentsThatWaitForASlowLoopAreABacklog(t *testing.T) {
 }
 
 func TestTheViewSaysWhichSubBlocksTheCoreWaitsFor(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	others := c.others(c.proposerAfter(1))
 	owner, waiting := others[0], others[1]
@@ -133,6 +139,7 @@ func TestTheViewSaysWhichSubBlocksTheCoreWaitsFor(t *testing.T) {
 }
 
 func TestASubBlockWhoseCheckIsOvertakenIsNotSkipped(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	owner := c.nodes[(c.proposerAfter(1).Self+4)%5]
 	slow, acceptance := c.pay(owner)

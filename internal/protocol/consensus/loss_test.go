@@ -25,6 +25,7 @@ func (c *cluster) loseFirst(matches func(packet) bool) {
 }
 
 func TestNoProgressDependsOnOneDelivery(t *testing.T) {
+	t.Parallel()
 	for name, matches := range map[string]func(packet) bool{
 		"appends":        func(p packet) bool { return p.isRaft(raftlog.KindAppend) },
 		"vote requests":  func(p packet) bool { return p.isRaft(raftlog.KindVoteRequest) },
@@ -55,6 +56,7 @@ func busyOwner(c *cluster) *node {
 }
 
 func TestABusyLaneReachesEveryoneThroughRelays(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 16)
 	owner, copies := busyOwner(c), 0
 	c.lose = func(p packet) bool {
@@ -73,6 +75,7 @@ func TestABusyLaneReachesEveryoneThroughRelays(t *testing.T) {
 }
 
 func TestRelaysThatPassNothingOnCostOnlyTime(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 16)
 	owner, before := busyOwner(c), c.total(failovers)
 	c.lose = func(p packet) bool { return p.data[0] == kindRelayed }
@@ -82,6 +85,7 @@ func TestRelaysThatPassNothingOnCostOnlyTime(t *testing.T) {
 }
 
 func TestARelayIsNotBlamedForItsOwnersLies(t *testing.T) {
+	t.Parallel()
 	for name, forge := range map[string]func(*liar) *chain.SubBlock{
 		"a forged payment": func(l *liar) *chain.SubBlock {
 			return l.subBlock(func(s *chain.SubBlock) { s.Payments[0].Signature[0]++ })
@@ -105,6 +109,7 @@ func TestARelayIsNotBlamedForItsOwnersLies(t *testing.T) {
 }
 
 func TestAnOwnerWhoSignsTwoSubBlocksWithOneMarkStopsNobody(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	l, before := c.corruptFollower(), c.total(failovers)
 	proposer := c.nodes[l.head().Proposer()]
@@ -119,6 +124,7 @@ func TestAnOwnerWhoSignsTwoSubBlocksWithOneMarkStopsNobody(t *testing.T) {
 }
 
 func TestAValidatorThatIsFarBehindIsSentNoSubBlocks(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	behind, owner, pushed := c.nodes[0], c.nodes[1], 0
 	c.lose = func(p packet) bool { return p.to == behind.Self && p.data[0] != kindStatus }
@@ -138,6 +144,7 @@ func TestAValidatorThatIsFarBehindIsSentNoSubBlocks(t *testing.T) {
 
 // One append then holds both the end of a block and the partial block that signs its state root.
 func TestAFollowerThatMissedTheEndOfABlockCatchesUpFromOneAppend(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	c.run(time.Second)
 	proposer := c.proposerAfter(chain.PartialsPerBlock - 1)

@@ -13,6 +13,7 @@ import (
 // One validator sends damaged copies of its true messages, amid loss, absences and changes of keys. That reaches
 // fields and kinds of message that TestHostileMessages has no action for. A seed is too slow for a fuzz target.
 func TestMutatedMessages(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { mutatedMessages(t, seed) })
 	}

@@ -8,6 +8,7 @@ import (
 )
 
 func TestFollowersExecuteAPreviewOnceAndBeforeItIsSigned(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	for _, n := range c.nodes {
 		n.loads.loopSpeed = 10
@@ -28,6 +29,7 @@ func TestFollowersExecuteAPreviewOnceAndBeforeItIsSigned(t *testing.T) {
 }
 
 func TestFalsePreviewsCostOneExecutionAndChangeNothing(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	l := c.corruptProposer(2)
 	l.dead = true

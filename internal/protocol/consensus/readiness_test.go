@@ -11,6 +11,7 @@ import (
 )
 
 func TestAChangeThatLeavesNoMajorityReadyIsRefused(t *testing.T) {
+	t.Parallel()
 	addition := func(c *cluster, v chain.Validator) chain.Edit {
 		return chain.Edit{Kind: chain.AddValidator, Validator: v, Key: c.NewValidatorKey().Public(), Address: "h:1"}
 	}
@@ -80,6 +81,7 @@ func TestAChangeThatLeavesNoMajorityReadyIsRefused(t *testing.T) {
 
 // Whoever submits an act again must hear that it has executed, and not that it never can.
 func TestAChangeThatHasExecutedIsNotRefusedAsUnready(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3)
 	c.proposerAfter(1)
 	n, change := c.nodes[0], &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: 1, Edits: []chain.Edit{removal(2)}}}

@@ -27,6 +27,7 @@ func (c *cluster) expectHalt(nodes ...*node) {
 // A bare majority finalizes a purchase alone. As many of them as the promise allows then restart
 // from a backup, and can reach only those that never saw it.
 func TestOldDisksOfAMinorityUndoNothing(t *testing.T) {
+	t.Parallel()
 	for name, keepsMarker := range map[string]bool{"after a reboot": false, "with the host's memory intact": true} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 7)
@@ -67,6 +68,7 @@ func bareMajority(t *testing.T) *cluster {
 }
 
 func TestABareMajorityCarriesOnWhenItsProcessesRestart(t *testing.T) {
+	t.Parallel()
 	for _, restarts := range []int{2, 4} {
 		c := bareMajority(t)
 		for range 2 { // the second time, they have not yet rejoined
@@ -80,6 +82,7 @@ func TestABareMajorityCarriesOnWhenItsProcessesRestart(t *testing.T) {
 }
 
 func TestARestartDoesNotMakeAnUnprovenDiskProven(t *testing.T) {
+	t.Parallel()
 	c := bareMajority(t)
 	for _, n := range c.nodes[:2] {
 		c.restart(n)
@@ -92,6 +95,7 @@ func TestARestartDoesNotMakeAnUnprovenDiskProven(t *testing.T) {
 }
 
 func TestOperatorsCanVouchForTheirDisks(t *testing.T) {
+	t.Parallel()
 	c := bareMajority(t)
 	id, acceptance := c.pay(c.nodes[0])
 	c.expectVerdict(c.running(), id, acceptance, api.StateFinal)
@@ -108,6 +112,7 @@ func TestOperatorsCanVouchForTheirDisks(t *testing.T) {
 }
 
 func TestARejoiningValidatorSupportsOnlyLogsThatCoverItsWitnesses(t *testing.T) {
+	t.Parallel()
 	network, r := chaintest.NewNetwork(3, 1, 0).Genesis.Network, rejoin{trust: diskEmpty}
 	testify := func(round chain.Round, lasts ...uint64) witnesses {
 		var stances []*stance
@@ -126,6 +131,7 @@ func TestARejoiningValidatorSupportsOnlyLogsThatCoverItsWitnesses(t *testing.T) 
 }
 
 func TestHowManyWitnessesFortyValidatorsNeed(t *testing.T) {
+	t.Parallel()
 	network := chaintest.NewNetwork(40, 1, 0).Network
 	for _, test := range []struct{ empty, unproven, proven, rejoined, missing int }{
 		{unproven: 8, rejoined: 20},
@@ -152,6 +158,7 @@ func TestHowManyWitnessesFortyValidatorsNeed(t *testing.T) {
 
 // Validators 1 and 2 reboot while 3 and 4 are cut off, so the chain must wait. Later 1 and 2 fail, and the cut heals.
 func TestAMajorityResumesAtOnceAfterALongWaitForWitnesses(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	c.isolate(c.nodes[3:]...)
 	c.expectProgress(c.nodes[:3]...)

@@ -38,6 +38,7 @@ func (c *cluster) stall() {
 }
 
 func TestARestartIsRefusedOnceTheChainHasMovedOn(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	c.stall()
 	restart := c.draftRestart(c.nodes[0], 8)
@@ -104,6 +105,7 @@ func TestAValidatorThatHasStoppedStillBringsOthersToTheBase(t *testing.T) {
 }
 
 func TestConsentsStayGoodHoweverLongTheyAreKept(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	c.stall()
 	restart := c.draftRestart(c.nodes[0], 1)
@@ -121,6 +123,7 @@ func TestConsentsStayGoodHoweverLongTheyAreKept(t *testing.T) {
 }
 
 func TestADryRunStopsNobody(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3)
 	c.stall()
 	restart := c.draftRestart(c.nodes[0], 1)
@@ -133,6 +136,7 @@ func TestADryRunStopsNobody(t *testing.T) {
 }
 
 func TestASecondRestartFollowsOneThatStoppedOnlySome(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	c.stall()
 	c.gatherConsents(c.draftRestart(c.nodes[0], 1), c.nodes[:2]...)
@@ -155,6 +159,7 @@ func TestASecondRestartFollowsOneThatStoppedOnlySome(t *testing.T) {
 }
 
 func TestASecondRestartFollowsOneThatNeverGotGoing(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	c.stall()
 	c.nodes[3].dead, c.nodes[4].dead, c.lose = true, true, nil
@@ -174,6 +179,7 @@ func TestASecondRestartFollowsOneThatNeverGotGoing(t *testing.T) {
 }
 
 func TestARestartCannotTakeTheNumberOfAnEpochThatItsValidatorsVotedFor(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3)
 	c.proposerAfter(1)
 	c.expect(c.propose(c.nodes[0], 1, c.rekey(c.nodes[0])) == nil, "the act was refused")
@@ -185,6 +191,7 @@ func TestARestartCannotTakeTheNumberOfAnEpochThatItsValidatorsVotedFor(t *testin
 }
 
 func TestValidatorsCatchUpWithABaseThatOnlyALostNodeHadLocked(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	lost := c.proposerAfter(2)
 	c.lose = func(p packet) bool { return p.data[0] == kindStatus && p.to != lost.Self }

@@ -62,6 +62,7 @@ func removal(v chain.Validator) chain.Edit {
 
 // Two of five are removed. They and validator 0 hold the epoch's last block, and validator 0 then loses its disk.
 func TestRemovedValidatorsHandOverTheLastBlock(t *testing.T) {
+	t.Parallel()
 	for name, locks := range map[string]bool{"that it has locked": true, "that it has only voted for": false} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 5)
@@ -95,6 +96,7 @@ func TestRemovedValidatorsHandOverTheLastBlock(t *testing.T) {
 // Four of seven finalize a new key for validator 5, which dies with the last block but not its lock. The other three go back to
 // old disks, and its old key is destroyed. Only the old key can say that nothing else was locked, so the chain must wait for it.
 func TestAKeyThatIsRetiredBeforeItsEpochIsKnownLosesNothing(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 7)
 	rekeyed, restored := c.nodes[5], []*node{c.nodes[3], c.nodes[4], c.nodes[6]}
 	var backups []*store.Memory
@@ -129,6 +131,7 @@ func TestAKeyThatIsRetiredBeforeItsEpochIsKnownLosesNothing(t *testing.T) {
 }
 
 func TestAValidatorWhosePeersCanHelpTakesNoHistoryFromOutside(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3)
 	c.expect(!c.nodes[0].View().Stranded, "a current validator asks for history")
 	n := c.start(0, new(store.Memory))

@@ -12,6 +12,7 @@ import (
 )
 
 func TestIdleChainRotatesAndStreamsFivePartsABlock(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	witness, before := c.nodes[0], c.total(failovers)
 	start := witness.Replica.Tips().Final
@@ -28,12 +29,14 @@ func TestIdleChainRotatesAndStreamsFivePartsABlock(t *testing.T) {
 }
 
 func TestOneValidatorIsItsOwnMajority(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1)
 	id, acceptance := c.pay(c.nodes[0])
 	c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
 }
 
 func TestNothingIsPromisedBeforeTheSync(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3)
 	proposer := c.proposerAfter(1)
 	follower, seq := c.others(proposer)[0], proposer.head().Seq
@@ -63,6 +66,7 @@ func TestNothingIsPromisedBeforeTheSync(t *testing.T) {
 }
 
 func TestNoCandidateIsSupportedBeforeTheSync(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3)
 	proposer := c.proposerAfter(4)
 	next := c.nodes[proposer.head().Next]
@@ -78,6 +82,7 @@ func TestNoCandidateIsSupportedBeforeTheSync(t *testing.T) {
 }
 
 func TestTheHolderFinishesADeadProposersBlock(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	proposer := c.proposerAfter(2)
 	holder := c.nodes[(proposer.Self+3)%5] // not the next in the rotation
@@ -100,6 +105,7 @@ func TestTheHolderFinishesADeadProposersBlock(t *testing.T) {
 }
 
 func TestACutOffProposerShowsNothing(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	proposer := c.proposerAfter(2)
 	shown := proposer.shown()
@@ -118,6 +124,7 @@ func TestACutOffProposerShowsNothing(t *testing.T) {
 }
 
 func TestAPausedProposerWakesAndShowsNothingOfItsOwn(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	proposer := c.proposerAfter(2)
 	proposer.paused = true
@@ -136,6 +143,7 @@ func TestAPausedProposerWakesAndShowsNothingOfItsOwn(t *testing.T) {
 }
 
 func TestACutOffMinorityRevokesWhatItShowed(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	proposer := c.proposerAfter(1)
 	companion := c.others(proposer)[0]
@@ -152,6 +160,7 @@ func TestACutOffMinorityRevokesWhatItShowed(t *testing.T) {
 }
 
 func TestACutOffValidatorDeposesNobody(t *testing.T) {
+	t.Parallel()
 	for name, lose := range map[string]func(packet, chain.Validator) bool{
 		"both ways":   func(p packet, v chain.Validator) bool { return p.from == v || p.to == v },
 		"deaf only":   func(p packet, v chain.Validator) bool { return p.to == v },
@@ -174,6 +183,7 @@ func TestACutOffValidatorDeposesNobody(t *testing.T) {
 }
 
 func TestASlowValidatorLosesItsTurnAndRegainsIt(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	slow := c.nodes[2]
 	slow.delay = 80 * time.Millisecond
@@ -188,6 +198,7 @@ func TestASlowValidatorLosesItsTurnAndRegainsIt(t *testing.T) {
 }
 
 func TestAProposerLeavesWithoutAFailover(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	proposer, before := c.proposerAfter(1), c.total(failovers)
 	id, acceptance := c.pay(proposer)
@@ -202,6 +213,7 @@ func TestAProposerLeavesWithoutAFailover(t *testing.T) {
 }
 
 func TestAValidatorOnAnEmptyDiskCatchesUpBeforeItVotes(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	id, acceptance := c.pay(c.nodes[1])
 	c.run(2 * time.Second)
@@ -216,6 +228,7 @@ func TestAValidatorOnAnEmptyDiskCatchesUpBeforeItVotes(t *testing.T) {
 }
 
 func TestAPowerCutEverywhereLosesNothingFinal(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	id, acceptance := c.pay(c.nodes[1])
 	c.expectVerdict(c.nodes[:1], id, acceptance, api.StateFinal)
@@ -227,6 +240,7 @@ func TestAPowerCutEverywhereLosesNothingFinal(t *testing.T) {
 }
 
 func TestALoneValidatorPassesNoRoundThatItHasNotSynced(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1)
 	lone := c.nodes[0]
 	lone.diskHangs = true
@@ -239,6 +253,7 @@ func TestALoneValidatorPassesNoRoundThatItHasNotSynced(t *testing.T) {
 }
 
 func TestADeposedProposerCutsNothingWhenThePartitionHeals(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	proposer := c.proposerAfter(1)
 	c.isolate(proposer, c.others(proposer)[0])

@@ -37,6 +37,7 @@ func forgeTogether(c *cluster) (honest []*node, forged *chain.Whole) {
 }
 
 func TestTwoLiarsOfSevenGetAForgeryShownButNoVoteForIt(t *testing.T) {
+	t.Parallel()
 	for _, restart := range []bool{false, true} {
 		c := newSharingCluster(t, 7)
 		honest, forged := forgeTogether(c)
@@ -58,6 +59,7 @@ func TestTwoLiarsOfSevenGetAForgeryShownButNoVoteForIt(t *testing.T) {
 }
 
 func TestValidatorsCheckForThemselvesOnlyWhenAttestationsFail(t *testing.T) {
+	t.Parallel()
 	for _, lost := range []bool{false, true} {
 		c := newSharingCluster(t, 19)
 		before := c.total(failovers)
@@ -75,6 +77,7 @@ func TestValidatorsCheckForThemselvesOnlyWhenAttestationsFail(t *testing.T) {
 }
 
 func TestARelayIsNotBlamedForAForgeryThatItDidNotCheck(t *testing.T) {
+	t.Parallel()
 	c := newSharingCluster(t, 7)
 	proposer := c.nodes[0].log.Term().Proposer()
 	owner, relay := &liar{node: c.nodes[(proposer+3)%7], c: c}, c.nodes[(proposer+4)%7]

@@ -24,6 +24,7 @@ func (c *cluster) expectTrueTime(d time.Duration) {
 }
 
 func TestWrongClocksNeitherHaltTheChainNorExpirePurchases(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	c.run(time.Second)
 	for _, skew := range []time.Duration{2 * time.Minute, 0, -4 * time.Second, -time.Hour, 0} {
@@ -35,6 +36,7 @@ func TestWrongClocksNeitherHaltTheChainNorExpirePurchases(t *testing.T) {
 }
 
 func TestARollingRebootKeepsChainTimeUnderWrongClocks(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	c.skew = 90 * time.Second
 	for _, n := range c.nodes {
@@ -45,6 +47,7 @@ func TestARollingRebootKeepsChainTimeUnderWrongClocks(t *testing.T) {
 }
 
 func TestACrashOfEveryProcessKeepsChainTimeUnderWrongClocks(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	c.skew = 90 * time.Second
 	for _, n := range c.nodes {
@@ -56,6 +59,7 @@ func TestACrashOfEveryProcessKeepsChainTimeUnderWrongClocks(t *testing.T) {
 }
 
 func TestAColdStartDoesNotWaitForClocksThatAreBehind(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 5)
 	c.skew = -time.Hour
 	for _, n := range c.nodes {
@@ -67,6 +71,7 @@ func TestAColdStartDoesNotWaitForClocksThatAreBehind(t *testing.T) {
 // The first leader of a cold start fixes chain time. Its entries can overtake the
 // status that says so, and by then the others' guesses may have changed.
 func TestAColdStartTakesTheFirstLeadersTimeEvenIfTheWallClocksJump(t *testing.T) {
+	t.Parallel()
 	for name, jump := range map[string]time.Duration{"ahead": 20 * time.Minute, "back": -5 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 3)
@@ -110,6 +115,7 @@ func absurdSkews() map[string]time.Duration {
 }
 
 func TestClocksThatAreWrongByCenturiesDisturbNeitherTheChainNorAReboot(t *testing.T) {
+	t.Parallel()
 	for name, skew := range absurdSkews() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -130,6 +136,7 @@ func TestClocksThatAreWrongByCenturiesDisturbNeitherTheChainNorAReboot(t *testin
 
 // Blocks then carry wrong dates, but a wallet that takes its time from them can pay.
 func TestAColdStartWithClocksThatAreWrongByCenturiesCanSettlePayments(t *testing.T) {
+	t.Parallel()
 	for name, skew := range absurdSkews() {
 		for kind, start := range map[string]func(*testing.T) *cluster{
 			"of a new network": func(t *testing.T) *cluster {

@@ -9,6 +9,7 @@ import (
 
 // The validator cannot know whether the votes that it missed before the outage made a block final.
 func TestAfterAnOutageAValidatorIsStaleUntilItHasANewLock(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	c.proposerAfter(4)
 	c.isolate(c.nodes[:2]...)
@@ -30,6 +31,7 @@ func TestAfterAnOutageAValidatorIsStaleUntilItHasANewLock(t *testing.T) {
 }
 
 func TestAValidatorThatOwesAVerdictIsStale(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	n := c.nodes[(c.proposerAfter(4).Self+3)%4]
 	// It goes on getting partial blocks, and statuses without their votes.
