@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -211,25 +210,35 @@ var loadPlants = map[Weather][]plant{
 	},
 }
 
-func TestPlantedBugsAreFound(t *testing.T) { findPlants(t, AnyWeather, 5000, plants) }
+func TestPlantedBugsAreFound(t *testing.T) {
+	t.Parallel()
+	findPlants(t, AnyWeather, 5000, plants)
+}
 
 func TestPlantedBugsInTheChangeOfEpochAreFound(t *testing.T) {
+	t.Parallel()
 	findPlants(t, stormyChanges, 3000, epochPlants)
 }
 
 func TestPlantedBugsInGrowthAndRestartsAreFound(t *testing.T) {
+	t.Parallel()
 	findPlants(t, stormyGrowth, 500, growthPlants)
 	findPlants(t, stormyRestarts, 200, restartPlants)
 }
 
-func TestPlantedBugsInMoneyAreFound(t *testing.T) { findPlants(t, stormyMoney, 200, moneyPlants) }
+func TestPlantedBugsInMoneyAreFound(t *testing.T) {
+	t.Parallel()
+	findPlants(t, stormyMoney, 200, moneyPlants)
+}
 
 func TestPlantedBugsInSharedChecksAreFound(t *testing.T) {
+	t.Parallel()
 	findPlants(t, stormyForgers, 500, forgerPlants)
 	findPlants(t, fortyForgers, 60, fortyPlants)
 }
 
 func TestPlantedBugsAreFoundUnderLoad(t *testing.T) {
+	t.Parallel()
 	for weather, plants := range loadPlants {
 		findPlants(t, weather, 50, plants)
 	}
@@ -261,31 +270,53 @@ func findPlants(t *testing.T, weather Weather, seeds int, plants []plant) {
 	}
 	for _, plant := range plants {
 		t.Run(plant.name, func(t *testing.T) {
-			program := filepath.Join(t.TempDir(), "kestrel")
-			build := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay(t, plant.edits), "-o", program, "./cmd/kestrel")
-			build.Dir = root
-			if output, err := build.CombinedOutput(); err != nil {
-				t.Fatalf("%v: %s", err, output)
-			}
+			t.Parallel()
+			program := buildWith(t, plant.edits, "./internal/lab/sim/testdata/sweep")
 			t.Log(hunt(t, program, weather, seeds, regexp.MustCompile(plant.found)))
 		})
 	}
+}
+
+// The hunts use a smaller program, so this tries the one that people run.
+func TestPlantedBugsFailTheSimCommand(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it builds the program")
+	}
+	t.Parallel()
+	plant := moneyPlants[0]
+	run := exec.CommandContext(t.Context(), buildWith(t, plant.edits, "./cmd/kestrel"),
+		"sim", "--weather="+string(stormyMoney), "--failures", "20", "--first", "1", "--seeds", "20")
+	output, err := run.CombinedOutput()
+	if err == nil || !slices.ContainsFunc(violationLine.FindAll(output, -1), regexp.MustCompile(plant.found).Match) {
+		t.Fatalf("got %v, and no violation like %q in: %.2000s", err, plant.found, output)
+	}
+}
+
+// buildWith returns the path of a program that was built with the edits. Leaving out the debugger's tables halves the time to link it.
+func buildWith(t *testing.T, edits []edit, main string) string {
+	t.Helper()
+	program := filepath.Join(t.TempDir(), "planted")
+	build := exec.CommandContext(t.Context(), "go", "build", "-ldflags=-w", "-overlay", overlay(t, edits), "-o", program, main)
+	build.Dir = root
+	if output, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	return program
 }
 
 var violationLine = regexp.MustCompile(`(?m)^seed (\d+) at .*`)
 
 // hunt returns the first violation that matches, in a seed that passes without the bug. A bug may show in other ways before that.
 //
-// It runs each seed once, in batches that keep every core busy. So a bug that is never found costs one sweep, even if it breaks
-// every seed in some other way. The batches start small, because most bugs show at once.
+// It runs each seed once, so a bug that is never found costs one sweep, even if it breaks every seed in some other way.
+// The batches start with one seed and grow, because most bugs show at once, and the other hunts keep the cores busy.
 func hunt(t *testing.T, program string, weather Weather, seeds int, found *regexp.Regexp) string {
 	t.Helper()
-	cores, other := runtime.GOMAXPROCS(0), "none"
+	other := "none"
 	for done := 0; done < seeds; {
-		batch := min(max(done/2, cores), seeds-done)
-		run := exec.CommandContext(t.Context(), program, "sim", "--weather="+string(weather), "--failures", fmt.Sprint(batch),
-			"--first", fmt.Sprint(done+1), "--seeds", fmt.Sprint(batch))
-		output, err := run.CombinedOutput() // it fails if it finds a violation
+		batch := min(max(done/2, 1), seeds-done)
+		run := exec.CommandContext(t.Context(), program, "--weather="+string(weather), "--first", fmt.Sprint(done+1), "--seeds", fmt.Sprint(batch))
+		output, err := run.CombinedOutput()
 		violations := violationLine.FindAllStringSubmatch(string(output), -1)
 		if err != nil && len(violations) == 0 {
 			t.Fatalf("seeds %d to %d: %v: %.2000s", done+1, done+batch, err, output)
