@@ -52,11 +52,11 @@ func TestADraftWarnsWhenNoMajorityIsReadyAndShowsAnOverride(t *testing.T) {
 	for len(w.Nodes) < rpctest.Lanes {
 		w.Serve(w.NewNode(replica.Options{}), rpc.Limits{})
 	}
+	one, two := w.Rekey(1).Key, w.Rekey(2).Key // A running chain reads the list of keys.
 	w.Run()
 	for v, node := range w.Nodes {
 		node.SetKeys(w.ValidatorKeys[v].Public(), nil)
 	}
-	one, two := w.Rekey(1).Key, w.Rekey(2).Key
 	draft := func(flags, pattern string) string {
 		line := fmt.Sprintf("act draft validators --rekey 1=%#x --rekey 2=%#x --out %s/act --node %s %s", one[:], two[:], t.TempDir(), strings.Join(w.URLs(), ","), flags)
 		return w.expectOf(strings.Fields(line), 0, pattern)
