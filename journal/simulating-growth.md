@@ -52,6 +52,15 @@ refused because nothing was locked. It now refuses only where there is no sign o
 
 Some failures were the simulator's own. It lacked the calls in which a validator that has stopped learns of an epoch or hands over its history, and it let a founder with a new disk join a second chain without knowing that it had.
 
+## Sweeps, and one fault that is open
+
+With these fixes, 6,000 seeds of `storm-growth` pass. Of 20,000 seeds of the default mix, seven fail. All seven are
+[loaded runs](simulated-load.md), which have none of the new faults, and fail without them too: 2144, 5499, 8900, 12533, 19148, 19485 and 19601. A seed of the default mix takes 0.14 s of one core.
+
+Four of 8,000 seeds of `storm-restarts` fail, all in one way: 2360, 2918, 6604 and 8695. The only validator that holds the base consents to a restart which the others refuse, since they are empty or far behind.
+It has now stopped, and hands over history only in calls, which carry no snapshots. If it has pruned what the others lack, they never catch up, and so refuse every later restart too.
+`kestrel act submit` asks with a dry run first, and would have stopped nobody. The cure is to send snapshots in calls, or to let a stopped validator go on serving its links. Neither is done.
+
 ## Left out
 
 - A restart that is submitted while an ordinary change is under way, one that undoes a change, and one after a fork. Tests of `consensus` and `replica` cover those.
