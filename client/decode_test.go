@@ -28,7 +28,7 @@ func hostileNode(t *testing.T, text []byte) string {
 		if err != nil {
 			return
 		}
-		defer socket.CloseNow()
+		defer func() { _ = socket.CloseNow() }()
 		_, _, _ = socket.Read(t.Context())
 		_ = socket.Write(t.Context(), websocket.MessageText, text)
 	}))
