@@ -25,7 +25,6 @@ import (
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 	"kestrel/internal/transport/direct"
-	"kestrel/internal/version"
 )
 
 // nodeFlags are those that validators and read nodes share.
@@ -69,7 +68,6 @@ func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(con
 		}
 		defer s.MetricsListener.Close()
 	}
-	s.Log.Info("starting", "build", version.Current().String())
 	group, ctx := errgroup.WithContext(ctx)
 	if s.Listener, err = f.listen(ctx, &s); err != nil {
 		return err

@@ -17,6 +17,7 @@ import (
 	"kestrel/internal/node/relay"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/transport/socket"
+	"kestrel/internal/version"
 )
 
 // retainedHashes is a week's worth. For a follower that was away longer, the proof of a snapshot comes from upstream.
@@ -57,7 +58,7 @@ func Run(ctx context.Context, config Config) error {
 		Allowed: config.RelayTo, Trusted: config.Trusted, Token: config.Token, TLS: config.TLS, Net: config.Net, Log: config.Log, Metrics: d.Metrics,
 	})
 	node := newNode(follower, d.Replica.Reader, socket.Credentials{TLS: config.TLS, Token: config.Token})
-	config.Log.Info("read node started", "listen", config.Listener.Addr().String(), "seq", d.Replica.Head().Header.Seq)
+	config.Log.Info("read node started", "build", version.Current().String(), "listen", config.Listener.Addr().String(), "seq", d.Replica.Head().Header.Seq)
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return follower.Run(ctx) })

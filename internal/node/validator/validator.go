@@ -29,6 +29,7 @@ import (
 	"kestrel/internal/state/store"
 	"kestrel/internal/suspend"
 	"kestrel/internal/transport/peer"
+	"kestrel/internal/version"
 )
 
 // Config describes one validator.
@@ -214,7 +215,7 @@ func (n *node) serve(stop context.Context) error {
 
 // run starts the goroutines of a validator that has a seat, and is its loop.
 func (n *node) run(ctx, stop context.Context, group *errgroup.Group) (err error) {
-	n.Log.Info("validator started", "index", n.self, "chain", n.Genesis.Network.ID, "block", n.replica.Tips().Final.Block)
+	n.Log.Info("validator started", "build", version.Current().String(), "index", n.self, "chain", n.Genesis.Network.ID, "block", n.replica.Tips().Final.Block)
 	n.bodies, n.door, n.forward, n.chores = newBodies(n), newDoor(n), newForwarder(n), newChores(func() { n.post(func() {}) })
 	linked, network := make(chan struct{}), n.core.Network
 	_, key, _ := n.keys.seatIn(network.Committee)
