@@ -11,17 +11,16 @@ import (
 
 // Test is synctest.Test for a test of nodes, which it runs in parallel with others.
 //
-// The virtual clock starts at the next midnight, UTC, and not in 2000: chain time must be after
-// the chain's first slot, and the client's uptime after the start of the process.
+// The virtual clock starts at the real time, and not in 2000. The client's uptime is then not
+// negative, and a test begins at any point of a slot, as it would on the real clock.
 // When the test has cleaned up, the clock runs on until timeouts have ended what was left.
 // A goroutine that is still there then has leaked, and fails the test.
 func Test(t *testing.T, test func(t *testing.T)) {
 	t.Helper()
 	t.Parallel()
-	const day = 24 * time.Hour
-	midnight := time.Now().Truncate(day).Add(day)
+	now := time.Now().Round(0)
 	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(time.Until(midnight))
+		time.Sleep(time.Until(now))
 		t.Cleanup(func() { time.Sleep(2 * time.Minute) })
 		test(t)
 	})
