@@ -10,15 +10,14 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"kestrel/internal/transport"
 )
 
-// A limit on the size of files binds a whole process, so the disk fails in a child.
+// A limit on the size of files binds a whole process, so the disk fails in a child. That leaves
+// goroutines blocked until the process ends, which synctest would not allow, so the clock is real.
 func TestADiskThatTakesNoMoreStopsTheValidatorAndLosesNothing(t *testing.T) {
 	const childsFolder = "KESTREL_TEST_FOLDER"
 	if dir := os.Getenv(childsFolder); dir != "" {
-		runOutOfDisk(startAlone(t, dir))
+		runOutOfDisk(newRealNetwork(t, dir, 1))
 		return
 	}
 	dir := t.TempDir()
@@ -27,14 +26,8 @@ func TestADiskThatTakesNoMoreStopsTheValidatorAndLosesNothing(t *testing.T) {
 	if output, err := child.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
-	n := startAlone(t, dir)
+	n := newRealNetwork(t, dir, 1)
 	n.expectPaid(0, 1)
-}
-
-// startAlone starts a validator on the operating system's own network and clocks. A disk that
-// has failed leaves goroutines blocked until the process ends, which synctest would not allow.
-func startAlone(t *testing.T, dir string) *network {
-	return startNetwork(t, transport.OS{}, []string{"127.0.0.1:0"}, dir, func(_ int, config *Config) { config.Clock = nil })
 }
 
 func runOutOfDisk(n *network) {

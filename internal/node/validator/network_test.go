@@ -16,6 +16,7 @@ import (
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/lab/ports"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/protocol/consensus"
 	"kestrel/internal/transport"
@@ -64,6 +65,13 @@ func newNetwork(t *testing.T, size int) *network { return newNetworkIn(t, t.Temp
 func newNetworkIn(t *testing.T, dir string, size int, adjust ...func(v int, config *Config)) *network {
 	memory := memnet.New()
 	return startNetwork(t, memory, memory.Addresses(size), dir, adjust...)
+}
+
+// newRealNetwork starts validators on the operating system's own sockets and clocks.
+func newRealNetwork(t *testing.T, dir string, size int) *network {
+	claims := ports.From(0)
+	t.Cleanup(claims.Release)
+	return startNetwork(t, transport.OS{}, must(claims.Addresses(size)), dir, func(_ int, config *Config) { config.Clock = nil })
 }
 
 func startNetwork(t *testing.T, on transport.Net, peers []string, dir string, adjust ...func(v int, config *Config)) *network {

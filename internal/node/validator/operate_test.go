@@ -61,61 +61,67 @@ func TestHistoryOutlivesEveryDiskThatHeldIt(t *testing.T) {
 }
 
 func TestAStoppingValidatorAnswersThoseAtItsDoor(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		n := newNetwork(t, 3)
-		for v := range 3 {
-			n.pay(v, v)
+	memnet.Test(t, func(t *testing.T) { stopWithACrowdAtTheDoor(t, newNetwork(t, 3)) })
+}
+
+// Only on the real clock can the stop fall in the middle of the work, and only a real socket is reset if it is closed unread.
+func TestAStoppingValidatorAnswersThoseAtItsDoorOnTheRealClock(t *testing.T) {
+	stopWithACrowdAtTheDoor(t, newRealNetwork(t, t.TempDir(), 3))
+}
+
+func stopWithACrowdAtTheDoor(t *testing.T, n *network) {
+	for v := range 3 {
+		n.pay(v, v)
+	}
+	type outcome struct {
+		id     chain.ID
+		result []byte
+		err    error
+	}
+	const inFlight = 64
+	outcomes := make(chan outcome, inFlight)
+	var stopping, closed atomic.Bool
+	send := func() {
+		payment := n.sign(n.Purchase(0, 1, 1), 1)
+		n.members[1].Go(api.MethodSend, api.SendParams{Payment: payment.Append(nil)}, func(result []byte, err error) {
+			// Noted on arrival: signing is slow, and the loop below may get here after the validator has gone.
+			if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeCutOff && stopping.Load() {
+				closed.Store(true)
+			}
+			outcomes <- outcome{payment.ID, result, err}
+		})
+	}
+	n.Slot = chain.SlotAt(time.Now().Add(chain.MaxLifetime - chain.DefaultLifetime - 5*time.Second))
+	for range inFlight {
+		send()
+	}
+	// The door stays crowded from before the stop until it has closed.
+	var accepted []chain.ID
+	for waiting := inFlight; waiting > 0; waiting-- {
+		o := <-outcomes
+		if refusal, ok := errors.AsType[*api.Error](o.err); !ok || refusal.Data.Scope != api.ScopeSend {
+			if err := client.Decode(o.result, new(api.Payment)); err != nil {
+				t.Fatalf("a payment was neither accepted nor refused: %v", errors.Join(o.err, err))
+			}
+			if accepted = append(accepted, o.id); len(accepted) == 4*inFlight {
+				stopping.Store(true)
+				n.members[1].cancel()
+			}
 		}
-		type outcome struct {
-			id     chain.ID
-			result []byte
-			err    error
-		}
-		const inFlight = 64
-		outcomes := make(chan outcome, inFlight)
-		var stopping, closed atomic.Bool
-		send := func() {
-			payment := n.sign(n.Purchase(0, 1, 1), 1)
-			n.members[1].Go(api.MethodSend, api.SendParams{Payment: payment.Append(nil)}, func(result []byte, err error) {
-				// Noted on arrival: signing is slow, and the loop below may get here after the validator has gone.
-				if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeCutOff && stopping.Load() {
-					closed.Store(true)
-				}
-				outcomes <- outcome{payment.ID, result, err}
-			})
-		}
-		n.Slot = chain.SlotAt(time.Now().Add(chain.MaxLifetime - chain.DefaultLifetime - 5*time.Second))
-		for range inFlight {
+		if !closed.Load() {
 			send()
+			waiting++
 		}
-		// The door stays crowded from before the stop until it has closed.
-		var accepted []chain.ID
-		for waiting := inFlight; waiting > 0; waiting-- {
-			o := <-outcomes
-			if refusal, ok := errors.AsType[*api.Error](o.err); !ok || refusal.Data.Scope != api.ScopeSend {
-				if err := client.Decode(o.result, new(api.Payment)); err != nil {
-					t.Fatalf("a payment was neither accepted nor refused: %v", errors.Join(o.err, err))
-				}
-				if accepted = append(accepted, o.id); len(accepted) == 4*inFlight {
-					stopping.Store(true)
-					n.members[1].cancel()
-				}
+	}
+	n.stop(1)
+	for _, id := range accepted {
+		n.eventually(func() error {
+			var answer api.Payment
+			err := n.members[0].Call(t.Context(), api.MethodPayment, api.PaymentParams{ID: id}, &answer)
+			if err == nil && answer.State != api.StateFinal {
+				err = fmt.Errorf("an accepted payment is %s", answer.State)
 			}
-			if !closed.Load() {
-				send()
-				waiting++
-			}
-		}
-		n.stop(1)
-		for _, id := range accepted {
-			n.eventually(func() error {
-				var answer api.Payment
-				err := n.members[0].Call(t.Context(), api.MethodPayment, api.PaymentParams{ID: id}, &answer)
-				if err == nil && answer.State != api.StateFinal {
-					err = fmt.Errorf("an accepted payment is %s", answer.State)
-				}
-				return err
-			})
-		}
-	})
+			return err
+		})
+	}
 }
