@@ -101,6 +101,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [hedging](hedging.md) | Clients that hedge, and leave silent nodes early. |
 | [multiplied-sends](multiplied-sends.md) | A client waits out a short halt, and leaves a node at its first refusal. A lane that returns numbers afresh. |
 | [emulated-distance](emulated-distance.md) | Regions on one machine. |
+| [diagnosing-halts](diagnosing-halts.md) | Each node samples itself and its peers, names what is wrong with each, and damps what it logs. |
 | [devnet-processes](devnet-processes.md) | Ports and processes that leave nothing behind. |
 | [structure](structure.md) | Layers, words, and the test that holds them. |
 | [releasing](releasing.md) | Two programs, a client without go-ethereum, reproducible builds with C, and what an answer may cost a client. |

@@ -36,6 +36,8 @@ func TestTracker(t *testing.T) {
 		"a start is no part": {seconds(1, "a") + seconds(1, ".") + seconds(2, "a"), []string{"a at 4s after 2s"}},
 		"a start that lasts": {seconds(3, "a"), []string{"a at 2s after 2s"}},
 		"another trouble":    {seconds(3, "a") + "b" + seconds(1, "a") + seconds(1, "b"), []string{"a at 2s after 2s", "b at 5.2s after 5.2s"}},
+		"a passing state":    {"." + seconds(1, "a") + ".aaaab.aa", []string{"a at 2.8s after 2.6s"}},
+		"never one state":    {strings.Repeat("ab", 20), []string{"b at 4s after 4s"}},
 		"brief but frequent": {strings.Repeat("...a", 100), []string{"a at 8s after 7.4s"}},
 		"forgiveness": {
 			seconds(3, "a") + seconds(60, ".") + seconds(3, "a") + seconds(1, "."),

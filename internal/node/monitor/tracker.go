@@ -35,6 +35,7 @@ type Tracker[State comparable] struct {
 	started   bool
 	latest    State
 	streak    int    // samples in a row that were latest
+	shifted   bool   // the state before latest was not healthy
 	unhealthy uint64 // a bit for each sample of the window
 	doublings int
 }
@@ -56,7 +57,7 @@ func (t *Tracker[State]) Observe(now time.Time, state State) bool {
 		t.started, t.unhealthy = true, 0 // Nothing is healthy at its start, and that is no part of later trouble.
 	}
 	if state != t.latest {
-		t.latest, t.streak = state, 0
+		t.latest, t.streak, t.shifted = state, 0, t.latest != healthy
 	}
 	t.streak++
 	if state == healthy && t.streak%forgiveness == 0 {
@@ -66,7 +67,9 @@ func (t *Tracker[State]) Observe(now time.Time, state State) bool {
 	case state == t.Reported:
 		return false
 	case t.Reported == healthy:
-		if bits.OnesCount64(t.unhealthy) < onset {
+		// One trouble can pass through another for a moment as it ends, and must not be named after that.
+		passing := t.shifted && t.streak <= perSecond/2
+		if count := bits.OnesCount64(t.unhealthy); count < onset || passing && count < 2*onset {
 			return false
 		}
 	case t.streak < perSecond<<t.doublings:
