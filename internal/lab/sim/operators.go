@@ -247,7 +247,10 @@ func (o *operators) pursue() {
 		w.wallets.submit(*c.act.Payment(pick(w.dice, w.members()...).index, expiry))
 	case w.record.tip().committee != c.next && len(c.arriving) > 0 && (w.now >= w.healAt || w.chance(0.5)):
 		// The new epoch may need the joiners. A seat has only one machine here, so all who stay must know of the epoch before the old ones go.
-		if !slices.ContainsFunc(w.members(), func(v *validator) bool { return w.record.tip().committee.has(v.index) && !v.hasSynced(c.next.epoch) }) {
+		stays := func(v *validator) bool {
+			return w.record.tip().committee.has(v.index) && !slices.Contains(c.leaving, v)
+		}
+		if !slices.ContainsFunc(w.validators, func(v *validator) bool { return stays(v) && !v.hasSynced(c.next.epoch) }) {
 			o.seatJoiners(c)
 		}
 	case w.record.tip().committee == c.next:
