@@ -67,7 +67,7 @@ func (s *Service) send(ctx context.Context, raw []byte) (*chain.Payment, error) 
 		return nil, fmt.Errorf("nonce too low: next nonce %d, tx nonce %d", locked.Nonce, payment.Nonce)
 	}
 	switch earlier := s.outbox.holding(turnOf(payment)); {
-	case s.Replica.JustSettled(payment.ID), earlier != nil && earlier.ID == payment.ID:
+	case s.Replica.JustSettled(payment.ID, 0), earlier != nil && earlier.ID == payment.ID:
 		return nil, errAlreadyKnown
 	case s.outbox.full():
 		return nil, &Error{Code: codeLimit, Message: "txpool is full"}

@@ -47,12 +47,18 @@ func (r *Reader) PaymentSince(shown Cursor, id chain.ID, lastSlot chain.Slot, pr
 	return answer, err
 }
 
-// JustSettled reports whether the shown chain has settled a transfer so lately that it is still in memory.
-func (r *Reader) JustSettled(id chain.ID) bool {
+// JustSettled reports whether the shown chain has settled a transfer so lately that it is still in memory, and that a lane
+// may accept it again with this last slot. Memory goes by blocks, which during a halt are far apart.
+func (r *Reader) JustSettled(id chain.ID, lastSlot chain.Slot) bool {
 	r.ledgerMu.RLock()
-	defer r.ledgerMu.RUnlock()
-	_, settled := r.ledger.Settlement(r.published.Load().tip(chain.Provisional).layer, id)
-	return settled
+	v := r.published.Load()
+	settlement, settled := r.ledger.Settlement(v.tip(chain.Provisional).layer, id)
+	r.ledgerMu.RUnlock()
+	if !settled {
+		return false
+	}
+	header, err := r.header(v, settlement.Seq)
+	return err == nil && lastSlot < header.Slot+sendWindow
 }
 
 // findReceipt returns the receipt that settles a purchase, or nil if it is certain that the view has none.

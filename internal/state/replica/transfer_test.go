@@ -130,3 +130,35 @@ func TestTheIndexOfTransfersIsPruned(t *testing.T) {
 		}
 	}
 }
+
+// A node without the old blocks calls a send dropped, because no lane would have accepted a transfer that was settled so long before it.
+// After a halt, though, a transfer can be both old and still in the lane's memory.
+func TestALaneTakesASettledTransferAgainOnlyWhileNoNodeWouldCallItDropped(t *testing.T) {
+	network, node := fundedNode(replica.Options{CheckpointEvery: 2})
+	transfer := network.Transfer(0, 0, 0, 1)
+	settled := node.ProposeTransfers(false, transfer).Header
+	node.LockAt(settled.Seq)
+	var taken []chain.Slot
+	for lastSlot := settled.Slot + 1; lastSlot < settled.Slot+30; lastSlot++ {
+		if node.JustSettled(transfer.ID, lastSlot) {
+			taken = append(taken, lastSlot)
+		}
+	}
+	for range 6 {
+		node.Finalize()
+	}
+	restored := network.NewNode(replica.Options{})
+	expectError(t, "restoring", restored.RestoreFrom(node), nil)
+	network.Slot = settled.Slot + 30
+	node.Finalize()
+	restored.Follow(node)
+
+	if len(taken) < 3 {
+		t.Errorf("it is taken again only for the last slots %v", taken)
+	}
+	for _, lastSlot := range taken {
+		if answer, _ := restored.Payment(transfer.ID, lastSlot, false); answer.State == api.StateDropped {
+			t.Fatalf("a send %d slots after it is accepted, and called dropped although it is final", lastSlot-settled.Slot)
+		}
+	}
+}
