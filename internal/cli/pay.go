@@ -24,7 +24,7 @@ type payCommand struct {
 	Amount    *units          `placeholder:"UNITS" help:"How much, such as 1.50."`
 	Reference string          `placeholder:"TEXT" help:"The shop's name for the purchase, at most 64 bytes of UTF-8."`
 	Wait      level           `default:"final" placeholder:"LEVEL" help:"Return once the payment is paid (provisional), locked or final (default: ${default})."`
-	Purchase  string          `placeholder:"FILE" help:"Save the purchase here before sending it. If the file exists, pay that purchase instead of a new one."`
+	Purchase  string          `placeholder:"FILE" help:"Save the purchase here before sending it. If the file exists, pay that purchase instead of a new one; --to and --amount may then be left out."`
 	Timeout   time.Duration   `default:"30s" help:"How long to keep trying."`
 	JSON      bool            `help:"Print the outcome, with its proof, as JSON."`
 	clientFlags
@@ -40,8 +40,8 @@ func (p *payCommand) Validate() error {
 	switch {
 	case p.Request.given && (p.To != nil || p.Amount != nil || p.Reference != "" || p.Purchase != ""):
 		return errors.New("a request fixes the whole purchase, so it takes no --to, --amount, --reference or --purchase")
-	case !p.Request.given && (p.To == nil || p.Amount == nil):
-		return errors.New("give a payment request, or both --to and --amount")
+	case !p.Request.given && p.Purchase == "" && (p.To == nil || p.Amount == nil):
+		return errors.New("give a payment request, both --to and --amount, or a saved --purchase")
 	}
 	return nil
 }
@@ -143,6 +143,9 @@ func (p *payCommand) prepare(ctx context.Context, c *client.Client, payer chain.
 	if saved, err := p.loadPurchase(c, payer); !errors.Is(err, fs.ErrNotExist) {
 		return saved, err
 	}
+	if p.To == nil || p.Amount == nil {
+		return client.Purchase{}, exitError{fmt.Errorf("%s does not exist, and a new purchase needs both --to and --amount", p.Purchase), exitUsage}
+	}
 	if _, err := c.Time(ctx); err != nil {
 		return client.Purchase{}, err
 	}
@@ -172,8 +175,8 @@ func (p *payCommand) loadPurchase(c *client.Client, payer chain.Address) (client
 	if err != nil {
 		return saved, fmt.Errorf("reading the purchase in %s: %w", p.Purchase, err)
 	}
-	if saved.ChainID != c.Network().ID || saved.Payer != payer || saved.Payee != chain.Address(*p.To) || saved.Amount != chain.Amount(*p.Amount) ||
-		p.Reference != "" && saved.Reference != p.Reference {
+	if saved.ChainID != c.Network().ID || saved.Payer != payer || p.To != nil && saved.Payee != chain.Address(*p.To) ||
+		p.Amount != nil && saved.Amount != chain.Amount(*p.Amount) || p.Reference != "" && saved.Reference != p.Reference {
 		return saved, exitError{fmt.Errorf("%s holds another purchase: %v to %v", p.Purchase, saved.Amount, saved.Payee), exitUsage}
 	}
 	return saved, nil
