@@ -36,8 +36,12 @@ type IndexScope struct {
 // IndexStatus describes an index.
 type IndexStatus struct {
 	ChainID chain.Hash `json:"chain_id"`
-	Scope   IndexScope `json:"scope"`
-	// Payments counts the payments that the index holds, paid or declined.
+	// Currency is the chain's, such as EUR. It is empty if the genesis names none, or no node has answered yet.
+	Currency string     `json:"currency,omitempty"`
+	Scope    IndexScope `json:"scope"`
+	// Limited says that the caller's token is for some accounts only. Scope then lists those of them that the index holds.
+	Limited bool `json:"limited,omitzero"`
+	// Payments counts the payments that the index holds, paid or declined. It is 0 if Limited is set.
 	Payments uint64 `json:"payments"`
 	// Problem says why the index is not following the chain, if it is not.
 	Problem string    `json:"problem,omitempty"`
@@ -45,13 +49,14 @@ type IndexStatus struct {
 }
 
 // An IndexedPayment is a receipt, paid or declined, with the level that it has reached.
-// The receipt of an Ethereum transfer comes without the signed transaction.
 type IndexedPayment struct {
 	Receipt
 	Level chain.Level `json:"level"`
 	// IsRefund says that the member Refunds names an earlier, paid payment, and that this one goes from its payee
 	// back to its payer. Anybody can name any payment, so without IsRefund this is a payment like any other.
 	IsRefund bool `json:"is_refund,omitzero"`
+	// Refunded, unless it is nil, is how much of this payment has been given back, by refunds of the level that was asked for.
+	Refunded *Sum `json:"refunded,omitzero"`
 }
 
 // The states of a payment request.
@@ -169,6 +174,7 @@ type SearchAnswer struct {
 const (
 	IndexInvalid      = "invalid_request" // 400
 	IndexUnauthorized = "unauthorized"    // 401
+	IndexForbidden    = "forbidden"       // 403: the token is for other accounts
 	IndexNotFound     = "not_found"       // 404
 	IndexNotHeld      = "not_held"        // 404: the account, or the time, is outside this index's scope
 	IndexWrongChain   = "wrong_chain"     // 409: the index follows another chain than the question is about

@@ -47,6 +47,9 @@ type Config struct {
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Patience is how long a node may keep silent before the client gives up its connection. The default is 1.5 s.
 	Patience time.Duration
+	// OnFollow, if not nil, is told when [Client.Follow] has subscribed at a node, with a nil error, and why it left
+	// or could not reach one. Follow itself only says that it is stale, so this is what a program can log.
+	OnFollow func(url string, err error)
 	// NoHedging makes Pay and Track send a purchase again only after a failure, and never because a node is slow.
 	NoHedging bool
 }

@@ -37,6 +37,9 @@ func (c *Client) Follow(ctx context.Context, params api.SubscribeParams) iter.Se
 			if errors.Is(err, errMoved) {
 				continue
 			}
+			if ctx.Err() == nil && !errors.Is(err, errLoopEnded) {
+				f.report(err)
+			}
 			if errors.Is(err, ErrConflict) {
 				yield(api.Event{}, err)
 				return
@@ -95,7 +98,17 @@ func (f *follower) visit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	f.report(nil)
 	return f.listen(ctx, l, events, retry.NewLookout(f.Node, len(f.client.links), opened.AsOf.Seq, uptime()))
+}
+
+func (f *follower) report(err error) {
+	if errors.Is(err, errNoSequel) {
+		err = ErrReset
+	}
+	if config := &f.client.config; config.OnFollow != nil {
+		config.OnFollow(config.URLs[f.Node], err)
+	}
 }
 
 // A sighting is how far another node has got.

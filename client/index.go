@@ -27,7 +27,7 @@ type Index struct {
 	URL string
 	// ChainID, unless it is zero, makes every call fail with [ErrWrongChain] if the index follows another chain.
 	ChainID chain.Hash
-	// Token is the text of the index's token file. Only managing webhooks needs it.
+	// Token is shown with every call. Managing webhooks needs one, and so does everything at an index that keeps strangers out.
 	Token string
 	// HTTP, if not nil, replaces [http.DefaultClient].
 	HTTP *http.Client
@@ -87,7 +87,7 @@ func (x *Index) RequestStatus(ctx context.Context, request chain.Request, level 
 	return status, err
 }
 
-// Payment returns a payment, paid or declined, if it has reached the level.
+// Payment returns a payment, paid or declined, if it has reached the level. The id may be an Ethereum transaction's hash.
 func (x *Index) Payment(ctx context.Context, id chain.ID, level chain.Level) (api.PaymentAnswer, error) {
 	return ask[api.PaymentAnswer](ctx, x, http.MethodGet, "/v1/payments/"+id.String()+Query{Level: level}.parameters().String(), nil)
 }

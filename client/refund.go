@@ -15,7 +15,7 @@ import (
 
 // A Refund gives back all or part of a payment.
 type Refund struct {
-	// Payment is the id of the payment to give back.
+	// Payment is the id of the payment to give back, or its Ethereum transaction's hash.
 	Payment chain.ID
 	// Amount is how much to give back. It must be above zero, unless All is set.
 	Amount chain.Amount
@@ -66,6 +66,9 @@ func (c *Client) Refund(ctx context.Context, key Signer, index *Index, refund Re
 		return Receipt{}, err
 	}
 	refund.Reference = cmp.Or(refund.Reference, "refund")
+	if !refund.Payment.WellFormed() {
+		refund.Payment = chain.TransferID(chain.Hash(refund.Payment))
+	}
 	began, err := c.Time(ctx)
 	r := refunder{client: c, key: key, index: index, refund: refund, level: level, began: began}
 	if err == nil {
@@ -130,7 +133,7 @@ func (r *refunder) checkOriginal(isRefund bool) error {
 	switch {
 	case o.Payer == chain.Address{}:
 		return fmt.Errorf("%w: it issued new money, and has no payer", ErrNotRefundable)
-	// An index keeps no transactions, so only a purchase can be checked against its id.
+	// A transfer's id does not cover its payer, so only a purchase can be checked against its id.
 	case o.ID != r.refund.Payment || o.ID.Expiry() != chain.Never && !o.Consistent(r.client.network.ID):
 		return fmt.Errorf("%w: the index gave terms that do not belong to the payment's id", chain.ErrProof)
 	case o.Outcome != chain.Paid:

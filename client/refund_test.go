@@ -325,6 +325,15 @@ func TestWhatCannotBeRefunded(t *testing.T) {
 	})
 }
 
+func TestATransferIsRefundedByItsTransactionsHash(t *testing.T) {
+	s := openShop(t)
+	hash := chain.Hash{1, 2, 3, 4, 5, 6}
+	s.settled[0].ID, s.sale = chain.TransferID(hash), chain.ID(hash)
+	if refund := s.expect(1, "cake", nil); refund.Refunds != chain.TransferID(hash) {
+		t.Errorf("it refunds %v", refund.Refunds)
+	}
+}
+
 func TestAnIssueOfMoneyHasNoPayerToRefund(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		s := openShop(t)

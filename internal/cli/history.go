@@ -16,6 +16,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/state/keyfile"
 )
 
 // indexPort is where an index listens by default, and a devnet's if it can.
@@ -23,13 +24,18 @@ const indexPort = 7600
 
 // indexFlags say which index a command asks.
 type indexFlags struct {
-	Index string `env:"KESTREL_INDEX" placeholder:"URL" help:"The index to ask (default: http://127.0.0.1:7600)."`
+	Index          string `env:"KESTREL_INDEX" placeholder:"URL" help:"The index to ask (default: http://127.0.0.1:7600)."`
+	IndexTokenFile string `env:"KESTREL_INDEX_TOKEN_FILE" placeholder:"FILE" help:"Show the token in this file to the index. Webhooks need one, and so does everything at an index that keeps strangers out."`
 }
 
 func (f *indexFlags) openIndex(chainID chain.Hash, trust *caFlags) (*client.Index, error) {
 	config, err := trust.trust()
+	var token string
+	if err == nil && f.IndexTokenFile != "" {
+		token, err = keyfile.LoadToken(f.IndexTokenFile)
+	}
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: config, IdleConnTimeout: time.Minute}
-	return &client.Index{URL: cmp.Or(f.Index, fmt.Sprint("http://127.0.0.1:", indexPort)), ChainID: chainID, HTTP: &http.Client{Transport: transport}}, err
+	return &client.Index{URL: cmp.Or(f.Index, fmt.Sprint("http://127.0.0.1:", indexPort)), ChainID: chainID, Token: token, HTTP: &http.Client{Transport: transport}}, err
 }
 
 // explainIndex adds advice, or an exit code, to the error of a question to an index.
@@ -38,6 +44,8 @@ func explainIndex(err error) error {
 	switch {
 	case errors.Is(err, syscall.ECONNREFUSED):
 		return fmt.Errorf("%w\nStart an index with 'kestrel devnet' or 'kestrel index', or name one with --index", err)
+	case refused && failure.Reason == api.IndexUnauthorized:
+		return fmt.Errorf("%w\nName your token's file with --index-token-file", err)
 	case refused && failure.Reason == api.IndexInvalid:
 		return exitError{err, exitUsage}
 	case refused && failure.Reason == api.IndexBehind:

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,6 +18,7 @@ import (
 	"kestrel/internal/index"
 	"kestrel/internal/index/database"
 	"kestrel/internal/index/webhook"
+	"kestrel/internal/node/access"
 	"kestrel/internal/state/keyfile"
 	"kestrel/internal/version"
 	"kestrel/web"
@@ -26,7 +26,7 @@ import (
 
 type indexCommand struct {
 	Config   configFile      `placeholder:"FILE" help:"Read settings from this TOML file."`
-	Database string          `default:"kestrel-index.db" placeholder:"FILE|URL" help:"An SQLite file, or a postgres:// URL (default: ${default})."`
+	Database string          `default:"kestrel-index.db" placeholder:"FILE|URL" help:"An SQLite file, a postgres:// URL, or PostgreSQL's settings such as 'host=db dbname=kestrel' (default: ${default})."`
 	Listen   string          `default:"127.0.0.1:7600" placeholder:"HOST:PORT" help:"Where to serve the API and the explorer (default: ${default})."`
 	Archive  []string        `placeholder:"URL" help:"Nodes that keep the whole chain, for the history that the read nodes lack."`
 	SkipPast bool            `help:"Start a new database at the present, and not at the genesis."`
@@ -34,7 +34,8 @@ type indexCommand struct {
 	Share    *share          `xor:"scope" placeholder:"I/N" help:"Hold only share I of N of all accounts, counted from 0."`
 	clientFlags
 
-	TokenFile       string          `default:"kestrel-index.token" placeholder:"FILE" help:"The secret that allows managing webhooks. It is made if it is missing (default: ${default})."`
+	TokenFile       string          `default:"kestrel-index.token" placeholder:"FILE" help:"The operator's token, which may read every account and manage every webhook. It is made if it is missing (default: ${default})."`
+	Access          string          `placeholder:"FILE" help:"Serve only the operator and the holders of the tokens that this file lists, each for its own accounts; see 'kestrel token new'. It is read again when it changes."`
 	WebhooksAllow   []netip.Prefix  `placeholder:"CIDR" help:"Private networks that webhooks may be sent to (default: none)."`
 	WebhooksBackoff []time.Duration `placeholder:"PAUSE" help:"The pauses between attempts to deliver a webhook (default: twelve, from 1s to 24h)."`
 	WebhooksKeep    time.Duration   `default:"720h" help:"How long webhooks can be replayed; 0 keeps them all."`
@@ -58,17 +59,23 @@ func (c *indexCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return wrongSettings(fmt.Errorf("--token-file: %w", err))
 	}
+	var holders *access.List
+	if c.Access != "" {
+		if holders, err = access.Open(c.Access); err != nil {
+			return wrongSettings(fmt.Errorf("--access: %w", err))
+		}
+	}
 	listener, err := listenOn(ctx, c.Listen)
 	if err != nil {
 		return err
 	}
 	log := (&nodeFlags{LogFormat: c.LogFormat, LogLevel: c.LogLevel}).logger()
-	log.Info("serving", "url", "http://"+listener.Addr().String(), "build", version.Current().String())
+	log.Info("serving", "url", "http://"+listener.Addr().String(), "build", version.Current().String(), "queries_need_a_token", holders != nil)
 	err = index.Run(ctx, index.Config{
 		Nodes:    client.Config{URLs: slices.Concat(c.Node, c.Archive), ChainID: c.ChainID, TLS: trust, Token: nodeToken},
 		Database: database.Config{Source: c.Database},
 		Scope:    api.IndexScope{Accounts: c.Accounts, Share: (*api.Share)(c.Share)}, SkipPast: c.SkipPast,
-		Listener: listener, Token: token, Explorer: web.Explorer, Log: log,
+		Listener: listener, Token: token, Access: holders, Explorer: web.Explorer, Log: log,
 		Guard: webhook.Guard{Allowed: c.WebhooksAllow}, Backoff: c.WebhooksBackoff, KeepMessages: c.WebhooksKeep,
 	})
 	if errors.Is(err, database.ErrIncompatible) {
@@ -83,7 +90,7 @@ func loadToken(path string) (string, error) {
 	token := strings.TrimSpace(string(text))
 	// An empty file is what a kill during the first start leaves.
 	if errors.Is(err, fs.ErrNotExist) || err == nil && token == "" {
-		token = rand.Text()
+		token, _ = access.NewToken()
 		err = os.WriteFile(path, []byte(token+"\n"), 0o600)
 	}
 	if err != nil {

@@ -13,7 +13,7 @@ import (
 )
 
 type refundCommand struct {
-	Payment   chain.ID      `arg:"" help:"The id of the payment to give back."`
+	Payment   chain.ID      `arg:"" help:"The id of the payment to give back, or its Ethereum transaction's hash."`
 	Key       string        `required:"" env:"KESTREL_KEY_FILE" placeholder:"FILE" help:"The key file of the payment's payee."`
 	Amount    *units        `placeholder:"UNITS" help:"How much, such as 1.50."`
 	All       bool          `help:"In place of --amount: give back all that has not been refunded yet."`

@@ -3,25 +3,32 @@ package cli
 import (
 	"io"
 
+	"kestrel/chain"
 	"kestrel/internal/node/access"
 	"kestrel/internal/state/keyfile"
 )
 
 type tokenCommand struct {
-	New tokenNewCommand `cmd:"" help:"Make a token in a new private file, and print its entry for the nodes' access files."`
+	New tokenNewCommand `cmd:"" help:"Make a token in a new private file, and print its entry for the access file of a node or an index."`
 }
 
 type tokenNewCommand struct {
-	File        string `arg:"" help:"The token's file, which goes to its holder."`
-	Name        string `required:"" help:"Whose token it is."`
-	Follower    bool   `help:"Let the holder follow a node as a read node, as well as call it."`
-	Rate        int    `help:"Its calls a second at each node (default: as for one address)."`
-	Connections int    `help:"Its connections to each node (default: as for one address)."`
+	File        string    `arg:"" help:"The token's file, which goes to its holder."`
+	Name        string    `required:"" help:"Whose token it is."`
+	Follower    bool      `help:"Let the holder follow a node as a read node, as well as call it."`
+	Rate        int       `help:"Its calls a second at each node (default: as for one address)."`
+	Connections int       `help:"Its connections to each node (default: as for one address)."`
+	Accounts    []account `xor:"accounts" placeholder:"ADDRESS" help:"At an index, let it read only these accounts and manage their webhooks. Nodes refuse such a token."`
+	AllAccounts bool      `xor:"accounts" help:"At an index, let it read and manage everything."`
 }
 
 func (c *tokenNewCommand) Run(out io.Writer) error {
 	token, hash := access.NewToken()
-	entry, err := access.Entry{Name: c.Name, Hash: hash, Follower: c.Follower, Rate: c.Rate, Connections: c.Connections}.Text()
+	holder := access.Entry{Name: c.Name, Hash: hash, Follower: c.Follower, Rate: c.Rate, Connections: c.Connections, AllAccounts: c.AllAccounts}
+	for _, account := range c.Accounts {
+		holder.Accounts = append(holder.Accounts, chain.Address(account))
+	}
+	entry, err := holder.Text()
 	if err != nil {
 		return err
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"time"
 
 	"kestrel/api"
@@ -23,10 +22,9 @@ type webhookCommand struct {
 	Verify   webhookVerifyCommand   `cmd:"" help:"Check the signature of a webhook that arrived in the last five minutes."`
 }
 
-// webhookFlags say at which index to manage webhooks, and with what authority.
+// webhookFlags say at which index to manage webhooks.
 type webhookFlags struct {
-	TokenFile string `name:"index-token-file" required:"" env:"KESTREL_INDEX_TOKEN_FILE" placeholder:"FILE" help:"The index's token file."`
-	JSON      bool   `help:"Print JSON."`
+	JSON bool `help:"Print JSON."`
 	indexFlags
 	chainFlags
 	caFlags
@@ -38,11 +36,6 @@ func (f *webhookFlags) manage(out io.Writer, request func(*client.Index) (result
 	if err != nil {
 		return err
 	}
-	token, err := os.ReadFile(f.TokenFile)
-	if err != nil {
-		return err
-	}
-	index.Token = string(token)
 	result, text, err := request(index)
 	if err != nil {
 		return explainIndex(err)

@@ -1,11 +1,13 @@
 package index_test
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"fmt"
 	"io"
 	"log/slog"
+	"math/big"
 	"net"
 	"net/http"
 	"net/netip"
@@ -89,7 +91,6 @@ func (f *fixture) payments() (all []api.IndexedPayment) {
 		}
 		for i, r := range frame.Receipts {
 			if h := &frame.Header; r.Outcome.Settles() {
-				r.Transfer = nil
 				isRefund := paid[r.Refunds] != nil && r.Reverses(paid[r.Refunds])
 				if r.Outcome == chain.Paid {
 					paid[r.ID] = &r
@@ -98,6 +99,13 @@ func (f *fixture) payments() (all []api.IndexedPayment) {
 					Receipt: r, Seq: seq, Block: h.Block, Part: h.Part, Index: uint32(i), Time: api.TimeOf(h.Slot),
 				}})
 			}
+		}
+	}
+	for _, refund := range all {
+		if refund.IsRefund && refund.Outcome == chain.Paid {
+			original := &all[slices.IndexFunc(all, func(p api.IndexedPayment) bool { return p.ID == refund.Refunds })]
+			original.Refunded = cmp.Or(original.Refunded, new(api.Sum))
+			original.Refunded.Add(&original.Refunded.Int, new(big.Int).SetUint64(uint64(refund.Amount)))
 		}
 	}
 	return all

@@ -5,13 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"kestrel/api"
+	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/index/database"
+	"kestrel/internal/index/httpapi"
 	"kestrel/internal/index/webhook"
 	"kestrel/internal/wait"
 )
@@ -35,6 +38,26 @@ type follower struct {
 	scope     database.Scope
 	freshness *freshness
 	webhooks  *webhook.Dispatcher
+	// nodes is nil until one of them has answered.
+	nodes atomic.Pointer[client.Client]
+}
+
+// Health implements httpapi.Follower.
+func (f *follower) Health() httpapi.Health {
+	health := f.freshness.Health()
+	if nodes := f.nodes.Load(); nodes != nil {
+		health.Currency = nodes.Network().Currency
+	}
+	return health
+}
+
+// Balance implements httpapi.Follower.
+func (f *follower) Balance(ctx context.Context, account chain.Address, level chain.Level) (api.Balance, error) {
+	nodes := f.nodes.Load()
+	if nodes == nil {
+		return api.Balance{}, client.ErrStale
+	}
+	return nodes.Balance(ctx, account, level)
 }
 
 // run returns an error only if there is no point in trying again.
@@ -44,13 +67,16 @@ func (f *follower) run(ctx context.Context) error {
 	}
 	var nodes *client.Client
 	_ = f.persist(ctx, func(ctx context.Context) (err error) {
-		nodes, err = client.Connect(ctx, f.config.Nodes)
+		config := f.config.Nodes
+		config.OnFollow = f.freshness.noteNode
+		nodes, err = client.Connect(ctx, config)
 		return err
 	})
 	if nodes == nil {
 		return nil
 	}
 	defer nodes.Close()
+	f.nodes.Store(nodes)
 
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
@@ -71,8 +97,8 @@ func (f *follower) persist(ctx context.Context, step func(context.Context) error
 		if err == nil || errors.Is(err, database.ErrIncompatible) {
 			return err
 		}
-		if ctx.Err() == nil && f.freshness.fail(err.Error()) {
-			f.config.Log.Warn("not following the chain; trying again", "error", err)
+		if ctx.Err() == nil {
+			f.freshness.fail(err)
 		}
 	}
 	return nil
@@ -107,7 +133,7 @@ func (f *follower) follow(ctx context.Context, nodes *client.Client) error {
 	group.Go(func() error {
 		for event, err := range nodes.Follow(ctx, f.subscription(progress.Cursor)) {
 			if errors.Is(err, client.ErrReset) {
-				return fmt.Errorf("no node has the history that the index needs next, so name an archive with --archive: %w", err)
+				return fmt.Errorf("no node in reach has the history that the index needs next: %w", err)
 			} else if err != nil {
 				return err
 			}
@@ -150,9 +176,7 @@ func (f *follower) write(ctx context.Context, writer *database.Writer, events <-
 			}
 			f.webhooks.Advance(writer.Progress(), notified)
 		}
-		if f.freshness.advance(writer.Progress()) {
-			f.config.Log.Info("following the chain", "seq", writer.Progress().Head.Seq)
-		}
+		f.freshness.advance(writer.Progress())
 	}
 }
 

@@ -1,8 +1,15 @@
 package index
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -47,9 +54,13 @@ type freshness struct {
 	problem     string
 	doubt       bool
 	revocations uint64
+	// failures says, by URL, why each node was last left. It is nil for one that has been subscribed to since.
+	failures map[string]error
+	// unheard is why the latest question about how far a node has got had no answer.
+	unheard error
 }
 
-// Health implements httpapi.Follower.
+// Health says how well the index is following the chain.
 func (f *freshness) Health() httpapi.Health { return f.healthAt(steadyNow()) }
 
 // steadyNow is time.Now on a clock that runs on while the host is suspended.
@@ -64,10 +75,56 @@ func (f *freshness) healthAt(now time.Time) httpapi.Health {
 		health.BehindMS = new(behind.Milliseconds())
 		health.Stale = behind > staleAfter || f.problem != "" || f.doubt || f.progress.Revocations < f.revocations
 	}
-	if f.doubt && f.problem == "" {
-		health.Problem = "no node in reach is current and has the history that the index needs next; for the past, name an archive with --archive"
+	if health.Stale && f.problem == "" {
+		health.Problem = f.blameNodes()
 	}
 	return health
+}
+
+// blameNodes says what keeps a stale index from following. It is empty if the index is merely catching up.
+func (f *freshness) blameNodes() string {
+	if !f.doubt {
+		if len(f.ahead) > 0 || f.unheard == nil {
+			return ""
+		}
+		return "no node says how far the chain has got: " + describe(f.unheard)
+	}
+	var reasons []string
+	for _, url := range slices.Sorted(maps.Keys(f.failures)) {
+		// A node that serves the subscription leaves the index in doubt only by saying that it is stale.
+		err := cmp.Or(f.failures[url], client.ErrStale)
+		if !strings.Contains(err.Error(), url) {
+			err = fmt.Errorf("%s: %w", url, err)
+		}
+		reasons = append(reasons, describe(err))
+	}
+	return "no node can be followed: " + strings.Join(reasons, "; ")
+}
+
+var passwordInURL = regexp.MustCompile(`//[^/@\s]*@`)
+
+// describe adds to an error what an operator can do about it, and removes any token that a node's URL carries.
+func describe(err error) string {
+	text := passwordInURL.ReplaceAllString(err.Error(), "//")
+	switch refusal, refused := errors.AsType[*api.Error](err); {
+	case refused && refusal.Code == api.CodeUnauthorized:
+		return text + " (give the index a token with --node-token)"
+	case errors.Is(err, client.ErrReset):
+		return text + " (name a node that keeps the whole chain with --archive)"
+	case errors.Is(err, client.ErrStale):
+		return text + " (it is cut off or catching up, or the chain has halted)"
+	}
+	return text
+}
+
+// noteNode is the client's OnFollow.
+func (f *freshness) noteNode(url string, err error) {
+	f.update(func() {
+		if f.failures == nil {
+			f.failures = map[string]error{}
+		}
+		f.failures[url] = err
+	})
 }
 
 // update makes a change, and then works out which sightings the database has reached.
@@ -117,16 +174,30 @@ func (f *freshness) hear(event *api.Event) {
 	})
 }
 
-// advance notes what the database holds now that the index is following, and reports whether that ends a problem.
-func (f *freshness) advance(progress database.Progress) (recovered bool) {
-	f.update(func() { f.progress, f.problem, recovered = progress, "", f.problem != "" })
-	return recovered
+// advance notes what the database holds now that the index is following.
+func (f *freshness) advance(progress database.Progress) {
+	f.update(func() { f.progress, f.problem = progress, "" })
 }
 
-// fail notes why the index is not following, and reports whether that is news.
-func (f *freshness) fail(problem string) (news bool) {
-	f.update(func() { news, f.problem = f.problem != problem, problem })
-	return news
+// fail notes why the index is not following.
+func (f *freshness) fail(err error) {
+	f.update(func() { f.problem = describe(err) })
+}
+
+// report logs each change of the problem that the status gives, until the context ends.
+func (f *freshness) report(ctx context.Context, log *slog.Logger) {
+	var logged string
+	for wait.For(ctx, retryPause) {
+		health := f.Health()
+		switch {
+		case health.Problem == logged:
+		case health.Problem == "":
+			log.Info("following the chain", "seq", health.Progress.Head.Seq)
+		default:
+			log.Warn("not following the chain; trying again", "reason", health.Problem)
+		}
+		logged = health.Problem
+	}
 }
 
 // watch asks one node how far it has got, until the context ends.
@@ -134,13 +205,18 @@ func (f *freshness) watch(ctx context.Context, config client.Config) {
 	for ; ctx.Err() == nil; wait.For(ctx, retryPause) {
 		node, err := client.Connect(ctx, config)
 		if err != nil {
+			f.update(func() { f.unheard = err })
 			continue
 		}
 		for ; ctx.Err() == nil; wait.For(ctx, pollInterval) {
 			asked := steadyNow()
-			if status, err := node.Status(ctx); err == nil && !status.AsOf.Stale {
+			status, err := node.Status(ctx)
+			if err == nil && status.AsOf.Stale {
+				err = fmt.Errorf("%s: %w", config.URLs[0], client.ErrStale)
+			} else if err == nil {
 				f.see(sighting{asked, status.AsOf.Seq, status.Locked.Seq})
 			}
+			f.update(func() { f.unheard = err })
 		}
 		node.Close()
 	}

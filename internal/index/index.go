@@ -25,6 +25,7 @@ import (
 	"kestrel/internal/index/database"
 	"kestrel/internal/index/httpapi"
 	"kestrel/internal/index/webhook"
+	"kestrel/internal/node/access"
 	"kestrel/internal/version"
 	"kestrel/internal/wait"
 )
@@ -39,8 +40,10 @@ type Config struct {
 	SkipPast bool
 
 	Listener net.Listener
-	// Token lets its bearer manage webhooks.
+	// Token is the operator's: its bearer may read every account, and manage every webhook.
 	Token string
+	// Access, unless it is nil, lists the other tokens and their accounts. Queries then need a token too.
+	Access *access.List
 	// Explorer, if not nil, is served at "/".
 	Explorer fs.FS
 
@@ -75,13 +78,18 @@ func Run(ctx context.Context, config Config) error {
 		DB: db, Guard: config.Guard, Backoff: config.Backoff, Log: config.Log, Metrics: metrics,
 		Current: func() bool { return !fresh.Health().Stale },
 	})
+	follow := &follower{config: config, db: db, scope: scope, freshness: fresh, webhooks: webhooks}
 	handler := httpapi.New(httpapi.Config{
-		DB: db, Scope: scope, Described: config.Scope, Follower: fresh, Webhooks: webhooks,
-		Token: config.Token, Explorer: config.Explorer, Log: config.Log, Metrics: metrics,
+		DB: db, Scope: scope, Described: config.Scope, Follower: follow, Webhooks: webhooks,
+		Token: config.Token, Access: config.Access, Explorer: config.Explorer, Log: config.Log, Metrics: metrics,
 	})
 
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return (&follower{config, db, scope, fresh, webhooks}).run(ctx) })
+	group.Go(func() error { return follow.run(ctx) })
+	group.Go(func() error { fresh.report(ctx, config.Log); return nil })
+	if config.Access != nil {
+		group.Go(func() error { config.Access.Watch(ctx, config.Log); return nil })
+	}
 	group.Go(func() error { return serve(ctx, config.Listener, handler) })
 	group.Go(func() error {
 		for !fresh.Health().Ready {

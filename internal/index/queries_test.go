@@ -202,6 +202,9 @@ func TestBlocksAndSearch(t *testing.T) {
 			t.Error("a search for a block or an account found something else")
 		}
 		expect(t, "searches", []api.IndexedPayment{*search(all[9].ID).Payment, *search(hash).Payment}, []api.IndexedPayment{all[9], all[len(all)-1]})
+		if got := get[api.PaymentAnswer](s, "/v1/payments/%v", hash).Payment; got.Transfer == nil || got.Transfer.Hash != hash {
+			t.Errorf("the transaction's hash gave %+v", got)
+		}
 	})
 }
 

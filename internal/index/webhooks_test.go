@@ -165,6 +165,7 @@ func TestEachEndpointIsToldAtItsLevel(t *testing.T) {
 		sale := f.Purchase(0, 1, 2)
 		seq := f.node.Propose(sale, f.Purchase(0, 2, 3), f.Purchase(0, 1, 500*chain.Unit), f.refund(sale, 1, 0, 1)).Header.Seq
 		all := f.payments()
+		all[1].Refunded = nil // A webhook tells of the payment as it was made.
 		for level, reach := range []func(){chain.Provisional: func() {}, chain.Locked: func() { f.node.LockAt(seq) }, chain.Final: func() { f.node.Finalize() }} {
 			if level := chain.Level(level); level > 0 {
 				reach()

@@ -3,7 +3,10 @@ package database
 import (
 	"bytes"
 	"encoding"
+	"encoding/binary"
+	"errors"
 	"fmt"
+	"slices"
 
 	"kestrel/chain"
 )
@@ -50,6 +53,25 @@ func (into actInto) Scan(value any) (err error) {
 		*into.act, err = chain.Decode[chain.Act](bytes.Clone(encoded))
 	}
 	return err
+}
+
+// transferColumn encodes an Ethereum transaction after its hash and its nonce, so that reading need not parse it.
+func transferColumn(t *chain.Transfer) []byte {
+	return slices.Concat(t.Hash[:], binary.BigEndian.AppendUint64(nil, t.Nonce), t.Raw)
+}
+
+// transferInto scans what transferColumn wrote, or NULL.
+type transferInto struct{ transfer **chain.Transfer }
+
+func (into transferInto) Scan(value any) error {
+	const nonceAt, rawAt = len(chain.Hash{}), len(chain.Hash{}) + 8
+	b, _ := value.([]byte)
+	if len(b) > rawAt {
+		*into.transfer = &chain.Transfer{Hash: chain.Hash(b), Nonce: binary.BigEndian.Uint64(b[nonceAt:]), Raw: bytes.Clone(b[rawAt:])}
+	} else if value != nil {
+		return errors.New("the column does not hold a transaction")
+	}
+	return nil
 }
 
 // A statement collects a query's arguments while its text is put together.

@@ -10,12 +10,13 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"regexp"
 	"strings"
 )
 
 // Config says which database to use.
 type Config struct {
-	// Source is a postgres:// or postgresql:// URL, or else the path of an SQLite file.
+	// Source is a postgres:// or postgresql:// URL, PostgreSQL's settings such as "host=db dbname=kestrel", or else the path of an SQLite file.
 	Source string
 	// SegmentRows is how many payments make a segment. The default is about a million, and only tests change it.
 	SegmentRows uint64
@@ -56,11 +57,16 @@ var ErrIncompatible = errors.New("the database does not suit this index")
 // ErrNotFound means that the database has no such payment, block or endpoint.
 var ErrNotFound = errors.New("not found")
 
+// forPostgres matches the start of PostgreSQL's two forms of connection string. Neither may become a file's name, since it may hold a password.
+var forPostgres = regexp.MustCompile(`^(postgres(ql)?://|\s*\w+\s*=)`)
+
 // Open does not connect, so it succeeds while the database is down. Call Migrate before anything else.
 func Open(config Config) (*DB, error) {
 	db := &DB{dialect: sqlite{config.Source}, segmentRows: cmp.Or(config.SegmentRows, defaultSegmentRows)}
-	if strings.HasPrefix(config.Source, "postgres://") || strings.HasPrefix(config.Source, "postgresql://") {
+	if forPostgres.MatchString(config.Source) {
 		db.dialect = postgres{config.Source}
+	} else if strings.Contains(config.Source, "://") {
+		return nil, errors.New("a database's URL must start with postgres:// or postgresql://")
 	}
 	for _, pool := range []**sql.DB{&db.queries, &db.reads, &db.writes} {
 		var err error

@@ -3,6 +3,7 @@ package database
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -21,7 +22,8 @@ var plannerSettings = map[string]string{
 func (p postgres) open(bool) (*sql.DB, error) {
 	config, err := pgx.ParseConfig(p.url)
 	if err != nil {
-		return nil, err
+		// The parser's error quotes the text, and does not hide every spelling of a password.
+		return nil, errors.New("the connection string for PostgreSQL is malformed, or names a file that cannot be read")
 	}
 	for name, value := range plannerSettings {
 		config.RuntimeParams[name] = value

@@ -2,8 +2,10 @@ package database
 
 import (
 	"cmp"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -26,5 +28,26 @@ func TestACheckpointCopiesTheLogBesideAWriter(t *testing.T) {
 	}
 	if after.Size() <= before.Size() {
 		t.Errorf("the file had %d bytes, and now has %d", before.Size(), after.Size())
+	}
+}
+
+func TestWhatIsMeantForPostgreSQLNeverNamesAnSQLiteFile(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for source, want := range map[string]string{
+		"index.db": "sqlite", "./a=b c.db": "sqlite",
+		"postgresql://db/kestrel": "postgres", "host=db password=hunter2 dbname=kestrel": "postgres", " dbname = kestrel": "postgres",
+		"mysql://kestrel:hunter2@db/kestrel": "refused", "POSTGRES://kestrel:hunter2@db": "refused", "host=db port=x password=hunter2": "refused",
+		"host=db port=x password = 'hunter2 hunter2'": "refused",
+	} {
+		got := "refused"
+		if db, err := Open(Config{Source: source}); err == nil {
+			got = strings.TrimPrefix(fmt.Sprintf("%T", db.dialect), "database.")
+			_ = db.Close()
+		} else if strings.Contains(err.Error(), "hunter2") {
+			t.Errorf("an error shows the password: %v", err)
+		}
+		if got != want {
+			t.Errorf("%q: %s, not %s", source, got, want)
+		}
 	}
 }

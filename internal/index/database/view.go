@@ -5,6 +5,7 @@ import (
 	"context"
 	"database/sql"
 	"slices"
+	"strings"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -117,26 +118,36 @@ func (v *View) Payment(ctx context.Context, id chain.ID, within Span) (api.Index
 	return payment, err
 }
 
-// refundsOf is the condition for a payment's true refunds, which are all that the index payments_by_refunds holds.
-func refundsOf(s *statement, original *api.IndexedPayment) string {
-	return "refunds = " + s.arg(original.ID[:]) + " AND is_refund = 1"
-}
-
-// Refunds lists the refunds of a payment.
+// Refunds lists a payment's true refunds, which are all that the index payments_by_refunds holds.
 func (v *View) Refunds(ctx context.Context, original *api.IndexedPayment, page Selection) ([]api.IndexedPayment, error) {
 	s := &statement{dialect: v.dialect}
-	return v.payments(ctx, s, refundsOf(s, original), "refunds", page)
+	return v.payments(ctx, s, "refunds = "+s.arg(original.ID[:])+" AND is_refund = 1", "refunds", page)
 }
 
-// Refunded adds up the paid refunds of a payment that come before a position.
-func (v *View) Refunded(ctx context.Context, original *api.IndexedPayment, before Position) (api.Sum, error) {
-	s := &statement{dialect: v.dialect}
-	text := "SELECT " + tallyColumns + " FROM payments WHERE outcome = 'paid' AND " + refundsOf(s, original) + " AND position + 0 < " + s.arg(int64(before))
-	var sum tally
-	err := v.tx.QueryRowContext(ctx, text, s.args...).Scan(&sum.count, &sum.high, &sum.low)
-	var total api.Total
-	sum.addTo(&total)
-	return total.Amount, err
+// AddRefunded sets Refunded in each payment that has paid refunds before a position.
+func (v *View) AddRefunded(ctx context.Context, payments []api.IndexedPayment, before Position) error {
+	type refunded struct {
+		id chain.ID
+		tally
+	}
+	for some := range slices.Chunk(payments, originalsPerQuery) {
+		s, ids := &statement{dialect: v.dialect}, make([]string, len(some))
+		for i := range some {
+			ids[i] = s.arg(some[i].ID[:])
+		}
+		text := "SELECT refunds, " + tallyColumns + " FROM payments WHERE refunds IN (" + strings.Join(ids, ", ") + ") AND is_refund = 1" +
+			" AND outcome = 'paid' AND position + 0 < " + s.arg(int64(before)) + " GROUP BY refunds"
+		sums, err := collect(ctx, v.tx, func(r *refunded) []any { return []any{bytesInto(r.id[:]), &r.count, &r.high, &r.low} }, text, s.args...)
+		if err != nil {
+			return err
+		}
+		for _, sum := range sums {
+			var total api.Total
+			sum.addTo(&total)
+			some[slices.IndexFunc(some, func(p api.IndexedPayment) bool { return p.ID == sum.id })].Refunded = &total.Amount
+		}
+	}
+	return nil
 }
 
 // payments lists a page in the order of the index that starts with the column key. Keys rise with the segment, so that is the chain's order.
@@ -161,11 +172,12 @@ func (v *View) scanPayments(ctx context.Context, where string, args ...any) ([]a
 	found, err := collect(ctx, v.tx, func(p *api.IndexedPayment) []any {
 		return []any{
 			&p.Seq, &p.Index, &p.Block, &p.Part, &p.Time, amountInto{&p.Amount}, &p.Lane, textInto{&p.Outcome}, textInto{&p.Reason}, bytesInto(p.ID[:]),
-			bytesInto(p.Payer[:]), bytesInto(p.Payee[:]), bytesInto(p.Salt[:]), &p.Reference, bytesInto(p.Refunds[:]), actInto{&p.Act}, &p.IsRefund,
+			bytesInto(p.Payer[:]), bytesInto(p.Payee[:]), bytesInto(p.Salt[:]), &p.Reference, bytesInto(p.Refunds[:]), actInto{&p.Act},
+			transferInto{&p.Transfer}, &p.IsRefund,
 		}
 	}, `SELECT position / 65536, position % 65536,
 		(SELECT block FROM partials WHERE seq = position / 65536), (SELECT part FROM partials WHERE seq = position / 65536),
-		time_ms, amount, lane, outcome, reason, id, payer, payee, salt, reference, refunds, act, is_refund FROM payments WHERE `+where, args...)
+		time_ms, amount, lane, outcome, reason, id, payer, payee, salt, reference, refunds, act, transfer, is_refund FROM payments WHERE `+where, args...)
 	for i := range found {
 		found[i].Expiry, found[i].Level = found[i].ID.Expiry(), v.levelOf(found[i].Seq)
 	}

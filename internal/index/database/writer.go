@@ -130,7 +130,7 @@ var (
 	partialColumns = []string{"seq", "block", "time_ms", "payments", "part", "proposer", "hash"}
 	paymentColumns = []string{
 		"position", "time_ms", "amount", "payer_key", "payee_key", "reference_key",
-		"lane", "is_refund", "outcome", "reason", "id", "payer", "payee", "salt", "reference", "refunds", "act", "request_key",
+		"lane", "is_refund", "outcome", "reason", "id", "payer", "payee", "salt", "reference", "refunds", "act", "transfer", "request_key",
 	}
 )
 
@@ -167,7 +167,7 @@ func (w *Writer) extend(ctx context.Context, tx transaction, event *api.Event) e
 }
 
 func paymentRow(r *api.Receipt, trueRefund bool, in segment) []any {
-	var reason, refunds, act, request any
+	var reason, refunds, act, transfer, request any
 	var isRefund int64
 	if r.Reason != 0 {
 		reason = r.Reason.String()
@@ -177,6 +177,9 @@ func paymentRow(r *api.Receipt, trueRefund bool, in segment) []any {
 	}
 	if trueRefund {
 		isRefund = 1
+	}
+	if r.Transfer != nil {
+		transfer = transferColumn(r.Transfer)
 	}
 	if r.Outcome == chain.Paid && !r.Salt.Reserved() {
 		request = requestKey(&r.Purchase)
@@ -193,7 +196,7 @@ func paymentRow(r *api.Receipt, trueRefund bool, in segment) []any {
 	return []any{
 		int64(PositionOf(r.Seq, r.Index)), int64(r.Time), int64(r.Amount),
 		in.key(payer), in.key(payee), in.key(reference),
-		int64(r.Lane), isRefund, r.Outcome.String(), reason, r.ID[:], r.Payer[:], r.Payee[:], r.Salt[:], r.Reference, refunds, act, request,
+		int64(r.Lane), isRefund, r.Outcome.String(), reason, r.ID[:], r.Payer[:], r.Payee[:], r.Salt[:], r.Reference, refunds, act, transfer, request,
 	}
 }
 

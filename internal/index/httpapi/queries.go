@@ -6,9 +6,12 @@ import (
 	"errors"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -17,7 +20,10 @@ import (
 )
 
 // queries answers the questions about payments and blocks.
-type queries struct{ Config }
+type queries struct {
+	Config
+	balances *rate.Limiter
+}
 
 // A planner reads a request's parameters, and returns the query that answers it. The query only runs if they are right.
 type planner func(*params) query
@@ -28,16 +34,19 @@ type query func(context.Context, *snapshot) (any, error)
 type snapshot struct {
 	*database.View
 	// level is the least that the request may be shown, and visible the payments that have reached it.
-	level   chain.Level
-	visible database.Span
-	asOf    api.IndexAsOf
-	problem string
+	level    chain.Level
+	visible  database.Span
+	asOf     api.IndexAsOf
+	problem  string
+	currency string
 }
 
 const (
 	// notBeforePatience is how long a request waits for the index to reach not_before.
 	notBeforePatience = 1500 * time.Millisecond
 	mostDays          = 366
+	// balancesPerSecond keeps callers from using up the calls that the nodes allow the index.
+	balancesPerSecond = 50
 )
 
 func (q *queries) answer(plan planner) handler {
@@ -49,6 +58,7 @@ func (q *queries) answer(plan planner) handler {
 			return nil, err
 		}
 		health := q.await(ctx, level, notBefore)
+		health.Problem = grantOf(ctx).problem(health)
 		if !health.Ready {
 			return nil, failure(api.IndexUnavailable, "the index has not opened its database yet. %s", health.Problem)
 		}
@@ -93,17 +103,20 @@ func shownLevel(health Health, asked chain.Level) chain.Level {
 
 func newSnapshot(v *database.View, health Health, asked chain.Level) *snapshot {
 	level := shownLevel(health, asked)
-	return &snapshot{View: v, level: level, visible: v.AtLevel(level), problem: health.Problem, asOf: api.IndexAsOf{
+	return &snapshot{View: v, level: level, visible: v.AtLevel(level), problem: health.Problem, currency: health.Currency, asOf: api.IndexAsOf{
 		Position: v.Head, Time: v.Time, Locked: v.Locked, Final: v.Final, FinalTime: v.FinalTime, Since: v.Since,
 		BehindMS: health.BehindMS, Stale: health.Stale,
 	}}
 }
 
 // page asks list for one payment more than the selection's limit, to learn whether another page follows.
-func (s *snapshot) page(selection database.Selection, list func(database.Selection) ([]api.IndexedPayment, error)) (api.PaymentPage, error) {
+func (s *snapshot) page(ctx context.Context, selection database.Selection, list func(database.Selection) ([]api.IndexedPayment, error)) (api.PaymentPage, error) {
 	limit := selection.Limit
 	selection.Span, selection.Limit = selection.Within(s.visible), limit+1
 	found, err := list(selection)
+	if err == nil {
+		err = s.AddRefunded(ctx, found, s.visible.To)
+	}
 	page := api.PaymentPage{Payments: found, AsOf: s.asOf}
 	if len(found) > limit {
 		boundary := database.PositionOf(found[limit-1].Seq, found[limit-1].Index)
@@ -115,12 +128,26 @@ func (s *snapshot) page(selection database.Selection, list func(database.Selecti
 	return page, err
 }
 
-// checkHeld refuses a question that this index could answer only in part.
-func (c *Config) checkHeld(account chain.Address) error {
-	if !c.Scope.Holds(account) {
-		return failure(api.IndexNotHeld, "this index does not hold the account %v; /v1/status says which it holds", account)
+// find returns the payment with an id or an Ethereum transaction's hash. One between other people's accounts
+// is not found, so that a token cannot even learn that it exists.
+func (s *snapshot) find(ctx context.Context, id chain.ID) (api.IndexedPayment, error) {
+	payment, err := s.Payment(ctx, id, s.visible)
+	if errors.Is(err, database.ErrNotFound) {
+		payment, err = s.Payment(ctx, chain.TransferID(chain.Hash(id)), s.visible)
 	}
-	return nil
+	if err != nil {
+		return api.IndexedPayment{}, err
+	}
+	if g := grantOf(ctx); !g.covers(payment.Payer) && !g.covers(payment.Payee) {
+		return api.IndexedPayment{}, database.ErrNotFound
+	}
+	return s.withRefunded(ctx, payment)
+}
+
+func (s *snapshot) withRefunded(ctx context.Context, payment api.IndexedPayment) (api.IndexedPayment, error) {
+	one := []api.IndexedPayment{payment}
+	err := s.AddRefunded(ctx, one, s.visible.To)
+	return one[0], err
 }
 
 // checkChain refuses a question about another chain. A zero id stands for whichever the index follows.
@@ -134,16 +161,56 @@ func checkChain(v *database.View, id chain.Hash) error {
 	return failure(api.IndexWrongChain, "the index follows the chain %v, and not %v", v.ChainID, id)
 }
 
-func (q *queries) status(*params) query {
-	return func(_ context.Context, s *snapshot) (any, error) {
-		return api.IndexStatus{ChainID: s.ChainID, Scope: q.Described, Payments: s.Progress.Payments, Problem: s.problem, AsOf: s.asOf}, nil
+// checkChainID is checkChain for a request that needs no snapshot otherwise.
+func (c *Config) checkChainID(ctx context.Context, id chain.Hash) error {
+	if id == (chain.Hash{}) {
+		return nil
 	}
+	return c.DB.View(ctx, func(v *database.View) error { return checkChain(v, id) })
+}
+
+func (q *queries) status(*params) query {
+	return func(ctx context.Context, s *snapshot) (any, error) {
+		status := api.IndexStatus{ChainID: s.ChainID, Currency: s.currency, Problem: s.problem, AsOf: s.asOf}
+		if g := grantOf(ctx); g.all {
+			status.Scope, status.Payments = q.Described, s.Progress.Payments
+		} else {
+			status.Limited = true
+			status.Scope.Accounts = slices.DeleteFunc(slices.Clone(g.accounts), func(a chain.Address) bool { return !q.Scope.Holds(a) })
+		}
+		return status, nil
+	}
+}
+
+// balance is no planner, so that it does not hold a connection to the database while it waits for a node.
+func (q *queries) balance(r *http.Request) (any, error) {
+	var account chain.Address
+	ctx, p, level := r.Context(), newParams(r), chain.Locked
+	p.decode("account", &account)
+	p.decode("level", &level)
+	chainID := p.chainID()
+	if err := cmp.Or(p.finish(), q.checkAccount(ctx, account)); err != nil {
+		return nil, err
+	}
+	if err := q.checkChainID(ctx, chainID); err != nil {
+		return nil, err
+	}
+	if !q.balances.Allow() {
+		return nil, failure(api.IndexUnavailable, "the index asks its nodes for at most %d balances a second", balancesPerSecond)
+	}
+	ctx, cancel := context.WithTimeout(ctx, notBeforePatience)
+	defer cancel()
+	balance, err := q.Follower.Balance(ctx, account, level)
+	if err != nil {
+		return nil, failure(api.IndexBehind, "no current node told the index the balance. %s", grantOf(ctx).problem(q.Follower.Health()))
+	}
+	return balance, nil
 }
 
 func (q *queries) payments(p *params) query {
 	selection := p.selection("paid", "desc")
 	return func(ctx context.Context, s *snapshot) (any, error) {
-		return s.page(selection, func(page database.Selection) ([]api.IndexedPayment, error) { return s.View.Payments(ctx, page) })
+		return s.page(ctx, selection, func(page database.Selection) ([]api.IndexedPayment, error) { return s.View.Payments(ctx, page) })
 	}
 }
 
@@ -151,7 +218,7 @@ func (q *queries) payment(p *params) query {
 	var id chain.ID
 	p.decode("id", &id)
 	return func(ctx context.Context, s *snapshot) (any, error) {
-		payment, err := s.Payment(ctx, id, s.visible)
+		payment, err := s.find(ctx, id)
 		return api.PaymentAnswer{Payment: payment, AsOf: s.asOf}, err
 	}
 }
@@ -166,7 +233,7 @@ func (q *queries) request(p *params) query {
 		if request.ChainID == (chain.Hash{}) {
 			return nil, badParameter("uri", "the request names no chain")
 		}
-		if err := cmp.Or(checkChain(s.View, request.ChainID), q.checkHeld(request.Payee)); err != nil {
+		if err := cmp.Or(checkChain(s.View, request.ChainID), q.checkAccount(ctx, request.Payee)); err != nil {
 			return nil, err
 		}
 		payment, err := s.PaymentOf(ctx, request, s.visible)
@@ -175,8 +242,8 @@ func (q *queries) request(p *params) query {
 		} else if err != nil {
 			return nil, err
 		}
-		refunded, err := s.Refunded(ctx, &payment, s.visible.To)
-		return api.RequestStatus{State: api.RequestPaid, Payment: &payment, Refunded: &refunded, AsOf: s.asOf}, err
+		payment, err = s.withRefunded(ctx, payment)
+		return api.RequestStatus{State: api.RequestPaid, Payment: &payment, Refunded: cmp.Or(payment.Refunded, new(api.Sum)), AsOf: s.asOf}, err
 	}
 }
 
@@ -200,13 +267,11 @@ func (q *queries) refunds(p *params) query {
 	return func(ctx context.Context, s *snapshot) (_ any, err error) {
 		// Every refund is between the original's two accounts, so an index that holds the original holds them all.
 		var answer api.RefundPage
-		if answer.Payment, err = s.Payment(ctx, id, s.visible); err != nil {
+		if answer.Payment, err = s.find(ctx, id); err != nil {
 			return nil, err
 		}
-		if answer.Refunded, err = s.Refunded(ctx, &answer.Payment, s.visible.To); err != nil {
-			return nil, err
-		}
-		answer.PaymentPage, err = s.page(selection, func(page database.Selection) ([]api.IndexedPayment, error) {
+		answer.Refunded = *cmp.Or(answer.Payment.Refunded, new(api.Sum))
+		answer.PaymentPage, err = s.page(ctx, selection, func(page database.Selection) ([]api.IndexedPayment, error) {
 			return s.Refunds(ctx, &answer.Payment, page)
 		})
 		return answer, err
@@ -226,7 +291,7 @@ func (q *queries) history(p *params) query {
 		p.refuse("direction", "a reference finds only the payments to the account")
 	}
 	return func(ctx context.Context, s *snapshot) (any, error) {
-		if err := q.checkHeld(account); err != nil {
+		if err := q.checkAccount(ctx, account); err != nil {
 			return nil, err
 		}
 		period, err := s.Between(ctx, from, to)
@@ -234,7 +299,7 @@ func (q *queries) history(p *params) query {
 			return nil, err
 		}
 		selection.Span = selection.Within(period)
-		return s.page(selection, func(page database.Selection) ([]api.IndexedPayment, error) {
+		return s.page(ctx, selection, func(page database.Selection) ([]api.IndexedPayment, error) {
 			if byReference {
 				return s.ByReference(ctx, account, reference, page)
 			}
@@ -251,7 +316,7 @@ func (q *queries) totals(p *params) query {
 		p.refuse("to", "the period must have from 1 to %d days", mostDays)
 	}
 	return func(ctx context.Context, s *snapshot) (any, error) {
-		if err := q.checkHeld(account); err != nil {
+		if err := q.checkAccount(ctx, account); err != nil {
 			return nil, err
 		}
 		var midnights []time.Time
@@ -294,7 +359,7 @@ func (q *queries) blockPayments(p *params) query {
 			return nil, err
 		}
 		selection.Span = selection.Within(block.Span)
-		return s.page(selection, func(page database.Selection) ([]api.IndexedPayment, error) { return s.View.Payments(ctx, page) })
+		return s.page(ctx, selection, func(page database.Selection) ([]api.IndexedPayment, error) { return s.View.Payments(ctx, page) })
 	}
 }
 
@@ -306,19 +371,19 @@ func (q *queries) search(p *params) query {
 	switch number, err := strconv.ParseInt(text, 10, 64); {
 	case err == nil:
 		return func(ctx context.Context, s *snapshot) (any, error) {
+			if err := grantOf(ctx).checkAll(); err != nil {
+				return nil, err
+			}
 			block, err := s.Block(ctx, number, s.level)
 			return api.SearchAnswer{Block: &block.IndexedBlock, AsOf: s.asOf}, err
 		}
 	case account.UnmarshalText([]byte(text)) == nil:
-		return func(_ context.Context, s *snapshot) (any, error) {
-			return api.SearchAnswer{Account: &account, AsOf: s.asOf}, q.checkHeld(account)
+		return func(ctx context.Context, s *snapshot) (any, error) {
+			return api.SearchAnswer{Account: &account, AsOf: s.asOf}, q.checkAccount(ctx, account)
 		}
 	case id.UnmarshalText([]byte(text)) == nil:
 		return func(ctx context.Context, s *snapshot) (any, error) {
-			payment, err := s.Payment(ctx, id, s.visible)
-			if errors.Is(err, database.ErrNotFound) {
-				payment, err = s.Payment(ctx, chain.TransferID(chain.Hash(id)), s.visible)
-			}
+			payment, err := s.find(ctx, id)
 			return api.SearchAnswer{Payment: &payment, AsOf: s.asOf}, err
 		}
 	}

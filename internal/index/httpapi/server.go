@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -18,8 +20,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"kestrel/api"
+	"kestrel/chain"
 	"kestrel/internal/index/database"
 	"kestrel/internal/index/webhook"
+	"kestrel/internal/node/access"
 )
 
 // Health is how well the index is following the chain.
@@ -33,10 +37,15 @@ type Health struct {
 	BehindMS *int64
 	Stale    bool
 	Problem  string
+	Currency string
 }
 
 // A Follower is what fills the database.
-type Follower interface{ Health() Health }
+type Follower interface {
+	Health() Health
+	// Balance asks a current node, because the database has no balances.
+	Balance(context.Context, chain.Address, chain.Level) (api.Balance, error)
+}
 
 // Config is what the handler needs.
 type Config struct {
@@ -45,10 +54,12 @@ type Config struct {
 	Described api.IndexScope
 	Follower  Follower
 	Webhooks  *webhook.Dispatcher
-	Token     string
-	Explorer  fs.FS
-	Log       *slog.Logger
-	Metrics   prometheus.Gatherer
+	// Token is the operator's, for all accounts. Access, unless it is nil, lists the other holders, and keeps everybody else out.
+	Token    string
+	Access   *access.List
+	Explorer fs.FS
+	Log      *slog.Logger
+	Metrics  prometheus.Gatherer
 }
 
 // requestTimeout is how long a request may wait for the database.
@@ -57,55 +68,86 @@ const requestTimeout = 10 * time.Second
 // New returns the handler of all paths.
 func New(config Config) http.Handler {
 	mux := http.NewServeMux()
+	for pattern, route := range routes(config) {
+		mux.Handle(pattern, config.gate(route))
+	}
+	return mux
+}
+
+// Patterns lists the routes, so that a test can be sure to try each.
+func Patterns() []string { return slices.Sorted(maps.Keys(routes(Config{}))) }
+
+type route struct {
+	handler http.Handler
+	who     audience
+}
+
+func routes(config Config) map[string]route {
 	warnings := rate.Sometimes{Interval: 10 * time.Second}
 	warn := func(r *http.Request, err error) {
 		warnings.Do(func() { config.Log.Warn("requests are failing", "path", r.URL.Path, "error", err) })
 	}
-	route := func(pattern string, status int, handle handler) {
-		mux.Handle(pattern, respond(warn, status, handle))
-	}
-	q, w := &queries{config}, &webhooks{config}
-	for path, plan := range map[string]planner{
-		"/v1/status":                      q.status,
-		"/v1/search":                      q.search,
-		"/v1/request":                     q.request,
-		"/v1/payments":                    q.payments,
-		"/v1/payments/{id}":               q.payment,
-		"/v1/payments/{id}/refunds":       q.refunds,
-		"/v1/accounts/{account}/payments": q.history,
-		"/v1/accounts/{account}/totals":   q.totals,
-		"/v1/blocks":                      q.blocks,
-		"/v1/blocks/{number}":             q.block,
-		"/v1/blocks/{number}/payments":    q.blockPayments,
-	} {
-		route("GET "+path, http.StatusOK, q.answer(plan))
-	}
-	route("POST /v1/webhooks", http.StatusCreated, w.guarded(w.add))
-	route("GET /v1/webhooks", http.StatusOK, w.guarded(w.list))
-	route("DELETE /v1/webhooks/{id}", http.StatusOK, w.guarded(w.remove))
-	route("GET /v1/webhooks/{id}/messages", http.StatusOK, w.guarded(w.messages))
-	route("POST /v1/webhooks/{id}/replay", http.StatusOK, w.guarded(w.replay))
-	route("/v1/", http.StatusOK, func(r *http.Request) (any, error) {
-		return nil, failure(api.IndexInvalid, "there is no %s %s", r.Method, r.URL.Path)
-	})
+	q, w := &queries{config, rate.NewLimiter(balancesPerSecond, balancesPerSecond)}, &webhooks{config}
+	plain := func(handle handler) http.Handler { return respond(warn, http.StatusOK, handle) }
+	ask := func(plan planner) http.Handler { return plain(q.answer(plan)) }
+	manage := func(handle handler) http.Handler { return plain(w.checked(handle)) }
+	return map[string]route{
+		"GET /v1/status":                      {ask(q.status), public | tenants},
+		"GET /v1/search":                      {ask(q.search), public | tenants},
+		"GET /v1/request":                     {ask(q.request), public | tenants},
+		"GET /v1/payments/{id}":               {ask(q.payment), public | tenants},
+		"GET /v1/payments/{id}/refunds":       {ask(q.refunds), public | tenants},
+		"GET /v1/accounts/{account}/payments": {ask(q.history), public | tenants},
+		"GET /v1/accounts/{account}/totals":   {ask(q.totals), public | tenants},
+		"GET /v1/accounts/{account}/balance":  {plain(q.balance), public | tenants},
 
-	route("GET /livez", http.StatusOK, func(*http.Request) (any, error) { return "ok", nil })
-	route("GET /readyz", http.StatusOK, func(*http.Request) (any, error) {
-		if health := config.Follower.Health(); health.Stale {
-			return nil, failure(api.IndexBehind, "the index is not current. %s", health.Problem)
-		}
-		return "ok", nil
-	})
-	mux.Handle("GET /metrics", promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{}))
-	if config.Explorer != nil {
-		files := http.FileServerFS(config.Explorer)
-		mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-			w.Header().Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; frame-ancestors 'none'")
-			w.Header().Set("X-Content-Type-Options", "nosniff")
-			files.ServeHTTP(w, r)
-		})
+		"GET /v1/payments":                 {ask(q.payments), public},
+		"GET /v1/blocks":                   {ask(q.blocks), public},
+		"GET /v1/blocks/{number}":          {ask(q.block), public},
+		"GET /v1/blocks/{number}/payments": {ask(q.blockPayments), public},
+		"GET /metrics":                     {promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{}), public},
+
+		"POST /v1/webhooks":              {respond(warn, http.StatusCreated, w.checked(w.add)), tenants},
+		"GET /v1/webhooks":               {manage(w.list), tenants},
+		"DELETE /v1/webhooks/{id}":       {manage(w.remove), tenants},
+		"GET /v1/webhooks/{id}/messages": {manage(w.messages), tenants},
+		"POST /v1/webhooks/{id}/replay":  {manage(w.replay), tenants},
+
+		"GET /livez":   {plain(func(*http.Request) (any, error) { return "ok", nil }), anyone},
+		"GET /readyz":  {plain(config.ready), anyone},
+		"OPTIONS /v1/": {http.HandlerFunc(preflight), anyone},
+		"/v1/":         {plain(noSuchPath), anyone},
+		"/":            {http.HandlerFunc(config.explorer), anyone},
 	}
-	return mux
+}
+
+func (c *Config) ready(r *http.Request) (any, error) {
+	if health := c.Follower.Health(); health.Stale {
+		return nil, failure(api.IndexBehind, "the index is not current. %s", grantOf(r.Context()).problem(health))
+	}
+	return "ok", nil
+}
+
+// preflight lets a page of any origin send a token with its queries. A browser never adds one by itself.
+func preflight(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Access-Control-Allow-Origin", "*")
+	w.Header().Set("Access-Control-Allow-Headers", "Authorization")
+	w.Header().Set("Access-Control-Max-Age", "7200")
+	w.WriteHeader(http.StatusNoContent)
+}
+
+func noSuchPath(r *http.Request) (any, error) {
+	return nil, failure(api.IndexInvalid, "there is no %s %s", r.Method, r.URL.Path)
+}
+
+func (c *Config) explorer(w http.ResponseWriter, r *http.Request) {
+	if c.Explorer == nil {
+		http.NotFound(w, r)
+		return
+	}
+	w.Header().Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; frame-ancestors 'none'")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	http.FileServerFS(c.Explorer).ServeHTTP(w, r)
 }
 
 // A handler returns what to send as JSON. An error that is not a refusal is taken for a failure of the database.
@@ -127,7 +169,7 @@ func badParameter(name, format string, args ...any) error {
 }
 
 var statuses = map[string]int{
-	api.IndexInvalid: http.StatusBadRequest, api.IndexUnauthorized: http.StatusUnauthorized,
+	api.IndexInvalid: http.StatusBadRequest, api.IndexUnauthorized: http.StatusUnauthorized, api.IndexForbidden: http.StatusForbidden,
 	api.IndexNotFound: http.StatusNotFound, api.IndexNotHeld: http.StatusNotFound, api.IndexWrongChain: http.StatusConflict,
 	api.IndexBehind: http.StatusServiceUnavailable, api.IndexUnavailable: http.StatusServiceUnavailable,
 }

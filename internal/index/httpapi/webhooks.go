@@ -2,13 +2,11 @@ package httpapi
 
 import (
 	"cmp"
-	"crypto/subtle"
 	"errors"
 	"io"
 	"math"
 	"net/http"
 	"strconv"
-	"strings"
 
 	"github.com/go-json-experiment/json"
 
@@ -17,21 +15,23 @@ import (
 	"kestrel/internal/index/database"
 )
 
-// webhooks manages the endpoints, for whoever has the token.
+// webhooks manages the endpoints, each for whoever has a token for its account.
 type webhooks struct{ Config }
 
 const mostBody = 8 << 10
 
-func (w *webhooks) guarded(handle handler) handler {
+// checked runs a handler only if the database is open and has the chain that the client expects.
+func (w *webhooks) checked(handle handler) handler {
 	return func(r *http.Request) (any, error) {
-		token, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
-		if token == "" || subtle.ConstantTimeCompare([]byte(token), []byte(w.Token)) != 1 {
-			return nil, failure(api.IndexUnauthorized, "send the text of the index's token file in the header 'Authorization: Bearer TOKEN'")
-		}
 		if health := w.Follower.Health(); !health.Ready {
-			return nil, failure(api.IndexUnavailable, "the index has not opened its database yet. %s", health.Problem)
+			return nil, failure(api.IndexUnavailable, "the index has not opened its database yet. %s", grantOf(r.Context()).problem(health))
 		}
-		if err := w.checkChain(r); err != nil {
+		p := newParams(r)
+		id := p.chainID()
+		if p.err != nil {
+			return nil, p.err
+		}
+		if err := w.checkChainID(r.Context(), id); err != nil {
 			return nil, err
 		}
 		answer, err := handle(r)
@@ -40,15 +40,6 @@ func (w *webhooks) guarded(handle handler) handler {
 		}
 		return answer, err
 	}
-}
-
-func (w *webhooks) checkChain(r *http.Request) error {
-	p := newParams(r)
-	id := p.chainID()
-	if p.err != nil || id == (chain.Hash{}) {
-		return p.err
-	}
-	return w.DB.View(r.Context(), func(v *database.View) error { return checkChain(v, id) })
 }
 
 func readBody(r *http.Request, into any) error {
@@ -69,7 +60,7 @@ func (w *webhooks) add(r *http.Request) (any, error) {
 	if endpoint.Account == (chain.Address{}) {
 		return nil, badParameter("account", "must name the account whose payments the endpoint is told of")
 	}
-	if err := w.checkHeld(endpoint.Account); err != nil {
+	if err := w.checkAccount(r.Context(), endpoint.Account); err != nil {
 		return nil, err
 	}
 	if err := w.Webhooks.CheckURL(r.Context(), endpoint.URL); err != nil {
@@ -88,19 +79,24 @@ func (w *webhooks) list(r *http.Request) (any, error) {
 	var answer api.WebhookEndpoints
 	all, err := w.DB.Endpoints(r.Context())
 	for _, endpoint := range all {
-		endpoint.Secret = ""
-		answer.Endpoints = append(answer.Endpoints, endpoint.WebhookEndpoint)
+		if grantOf(r.Context()).covers(endpoint.Account) {
+			endpoint.Secret = ""
+			answer.Endpoints = append(answer.Endpoints, endpoint.WebhookEndpoint)
+		}
 	}
 	return answer, err
 }
 
-// endpoint returns the id in the path, if there is such an endpoint.
+// endpoint returns the id in the path, if there is such an endpoint and it is the caller's.
 func (w *webhooks) endpoint(r *http.Request) (string, error) {
 	id := r.PathValue("id")
 	if chain.CheckReference(id) != nil { // PostgreSQL takes some bytes for an error, and no id has them.
 		return "", database.ErrNotFound
 	}
-	_, err := w.DB.Endpoint(r.Context(), id)
+	endpoint, err := w.DB.Endpoint(r.Context(), id)
+	if err == nil && !grantOf(r.Context()).covers(endpoint.Account) {
+		return "", database.ErrNotFound
+	}
 	return id, err
 }
 
@@ -114,7 +110,7 @@ func (w *webhooks) remove(r *http.Request) (any, error) {
 
 func (w *webhooks) messages(r *http.Request) (any, error) {
 	p := newParams(r)
-	p.chainID() // guarded has checked it.
+	p.chainID() // It has been checked.
 	state := p.choice("state", "", api.MessagePending, api.MessageDelivered, api.MessageFailed, api.MessageCancelled)
 	before, limit := p.page(math.MaxInt64), p.limit()
 	if err := p.finish(); err != nil {

@@ -60,6 +60,7 @@ func NewDispatcher(config Config) *Dispatcher {
 	d.attempts = promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "kestrel_index_webhook_attempts_total", Help: "Attempts to deliver a webhook, by the state in which they left the message.",
 	}, []string{"state"})
+	d.attempts.WithLabelValues(api.MessageFailed) // An alert can only see a counter rise if it has seen it at zero.
 	return d
 }
 

@@ -1,4 +1,4 @@
-// Package access owns the list of those who may use a node: their tokens and their limits.
+// Package access owns the list of those who may use a node or an index: their tokens and their limits.
 //
 // The list is a TOML file that holds only hashes, so reading it lets nobody in. It is read again
 // whenever it changes, so a token can be given or withdrawn without a restart.
@@ -14,6 +14,8 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"reflect"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -39,6 +41,11 @@ type Entry struct {
 	Rate int `toml:"rate,omitempty"`
 	// Connections bounds its WebSockets, its links as a follower, and its HTTP requests in progress.
 	Connections int `toml:"connections,omitempty"`
+	// Accounts are those whose payments an index shows the holder, and whose webhooks it may manage.
+	// A node cannot keep a caller to some accounts, so it refuses such a token.
+	Accounts []chain.Address `toml:"accounts,omitempty"`
+	// AllAccounts gives it the whole of an index. With neither, an index shows it no account.
+	AllAccounts bool `toml:"all-accounts,omitempty"`
 }
 
 type file struct {
@@ -65,6 +72,12 @@ func (e Entry) Text() ([]byte, error) {
 func (e Entry) check() error {
 	if e.Name == "" || e.Hash == (chain.Hash{}) || e.Rate < 0 || e.Connections < 0 {
 		return fmt.Errorf("holder %q needs a name, a sha256, and limits that are not negative", e.Name)
+	}
+	if e.AllAccounts && len(e.Accounts) > 0 {
+		return fmt.Errorf("holder %q may have accounts or all-accounts, but not both", e.Name)
+	}
+	if slices.Contains(e.Accounts, chain.Address{}) {
+		return fmt.Errorf("holder %q has the zero address among its accounts", e.Name)
 	}
 	return nil
 }
@@ -105,7 +118,7 @@ func (l *List) Reload() (changed bool, err error) {
 	before, after := *l.holders.Load(), map[chain.Hash]*Holder{}
 	for _, entry := range entries {
 		holder := before[entry.Hash]
-		if holder == nil || holder.Entry != entry {
+		if holder == nil || !reflect.DeepEqual(holder.Entry, entry) {
 			holder = &Holder{Entry: entry}
 			holder.Valid, holder.revoke = context.WithCancel(context.Background())
 		}
@@ -127,7 +140,7 @@ func parse(text []byte) ([]Entry, error) {
 	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
 		// The parser's own message may quote a token that was pasted in by mistake.
 		line, _ := syntax.Position()
-		return nil, fmt.Errorf("line %d is not a holder's name, sha256, follower, rate or connections", line)
+		return nil, fmt.Errorf("line %d is not a holder's name, sha256, follower, rate, connections, accounts or all-accounts", line)
 	} else if err != nil {
 		return nil, err
 	}

@@ -25,6 +25,8 @@ func TestAMistakeInTheFileKeepsTheEarlierTokens(t *testing.T) {
 		string(entry) + string(entry),
 		string(entry) + "rates = 5\n",
 		string(entry) + "rate = -5\n",
+		string(entry) + "accounts = ['0x" + strings.Repeat("0", 40) + "']\n",
+		string(entry) + "accounts = ['0x" + strings.Repeat("1", 40) + "']\nall-accounts = true\n",
 		"[[holder]]\nname = 'shop'\n",
 		"[[holder]]\nname = 'shop'\nsha256 = '" + token + "'\n",
 	} {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"kestrel/api"
+	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
@@ -78,7 +79,7 @@ func (g *guarded) statusOf(path, header string) int {
 
 func TestOnlyHoldersOfTokensGetIn(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		g := startGuarded(t, rpc.Access{}, rpc.Limits{}, access.Entry{Name: "shop"})
+		g := startGuarded(t, rpc.Access{}, rpc.Limits{}, access.Entry{Name: "shop"}, access.Entry{Name: "tenant", Accounts: []chain.Address{{1}}})
 		for _, c := range []struct {
 			path, header string
 			want         int
@@ -86,6 +87,7 @@ func TestOnlyHoldersOfTokensGetIn(t *testing.T) {
 			{"/", "Authorization: Bearer kestrel_shop", http.StatusOK},
 			{"/", "", http.StatusUnauthorized}, // on the connection that has just shown a token
 			{"/", "Authorization: Bearer kestrel_guess", http.StatusUnauthorized},
+			{"/", "Authorization: Bearer kestrel_tenant", http.StatusUnauthorized}, // A node cannot keep it to its accounts.
 			{"/", "Authorization: Bearer " + access.HashOf("kestrel_shop").String(), http.StatusUnauthorized},
 			{"/", "Authorization: Basic eDprZXN0cmVsX3Nob3A=", http.StatusOK},
 			{"/", "Sec-WebSocket-Protocol: kestrel.json, kestrel.token.kestrel_shop", http.StatusOK},

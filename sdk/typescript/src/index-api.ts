@@ -22,6 +22,10 @@ export interface IndexStatus {
   chain_id: Hex;
   /** The accounts that it holds. If this is empty, it holds all. */
   scope: { accounts?: Address[]; share?: { index: number; of: number } };
+  /** Set if the token is for some accounts only. `scope` then lists those of them that the index holds, and `payments` is 0. */
+  limited?: true;
+  /** The chain's, such as "EUR". It is missing if the genesis names none, or no node has answered yet. */
+  currency?: string;
   payments: number;
   /** Why the index is not following the chain, if it is not. */
   problem?: string;
@@ -36,6 +40,8 @@ export interface IndexedPayment extends Receipt {
    * Anybody can name any payment, so without `is_refund` this is a payment like any other.
    */
   is_refund?: true;
+  /** How much of this payment has been given back, if any has, by refunds of the level that was asked for. */
+  refunded?: Amount;
 }
 
 /** Whether a payment request is paid. An index that cannot know answers with an error instead. */

@@ -36,7 +36,8 @@ export class Index {
 
   /**
    * With a `chainId`, every call throws a WrongChainError if the index follows another chain.
-   * The token is the text of the index's token file. Only managing webhooks needs it, so keep it out of browsers.
+   * The token is shown with every call. Managing webhooks needs one, and so does everything at an index that keeps strangers out.
+   * Whoever has it can manage its accounts' webhooks, so keep it out of pages that customers load.
    */
   constructor({ url, chainId, token }: { url: string; chainId?: string; token?: string }) {
     this.#chainId = chainId === undefined ? undefined : toHex(bytes32(chainId));
@@ -151,7 +152,7 @@ export class Index {
 
   async #ask<T>(method: string, path: string, body: object | undefined, { signal }: Options = {}): Promise<T> {
     const headers: Record<string, string> = body ? { "Content-Type": "application/json" } : {};
-    if (this.#token && path.startsWith("webhooks")) headers.Authorization = `Bearer ${this.#token}`;
+    if (this.#token) headers.Authorization = `Bearer ${this.#token}`;
     if (this.#chainId) path += `${path.includes("?") ? "&" : "?"}chain_id=${this.#chainId}`;
     const stop = new AbortController();
     const abort = () => stop.abort();

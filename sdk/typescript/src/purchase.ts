@@ -73,6 +73,9 @@ export function purchaseId(purchase: Purchase): Hex {
   return idOf(purchase.expiry, sum);
 }
 
+/** Whether a value ends as a purchase's id does, and so is no transaction's hash. */
+export const isPurchaseId = (id: Hex): boolean => toHex(bytes32(id).slice(-ID_SUFFIX.length)) === toHex(ID_SUFFIX);
+
 /** Makes an id out of an expiry and a hash. */
 export function idOf(expiry: number, sum: Uint8Array): Hex {
   return toHex(join(u32(expiry), sum.slice(4, -ID_SUFFIX.length), ID_SUFFIX));

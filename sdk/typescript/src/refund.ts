@@ -17,9 +17,9 @@ import type { IndexedPayment } from "./index-api.js";
 import type { Index } from "./index-client.js";
 import { checkLevel, rank } from "./level.js";
 import { formatAmount } from "./money.js";
-import { SLOT_MS, purchaseId } from "./purchase.js";
+import { SLOT_MS, isPurchaseId, purchaseId } from "./purchase.js";
 import { type Signer, addressOf } from "./signer.js";
-import { isTransferId } from "./transfer.js";
+import { isTransferId, transferId } from "./transfer.js";
 import { sleep } from "./wait.js";
 
 /** All refunds expire at a multiple of this, in every client. */
@@ -30,6 +30,7 @@ const INDEX_POLL_MS = 100;
 /**
  * Gives back an `amount` of a payment, or with `all: true` all that has not been refunded yet.
  *
+ * The `payment` is its id, or the hash of an Ethereum transaction.
  * The `reference` is the shop's name for this refund, and its idempotency key: a payment gets one refund under each name.
  * With `all`, the default is "refund".
  */
@@ -75,7 +76,7 @@ export class Refunder {
       if (!reference)
         throw new MalformedError("a refund with an amount needs a reference, which tells a retry from a second refund");
     }
-    this.#payment = payment;
+    this.#payment = isPurchaseId(payment) ? payment : transferId(payment);
     this.#reference = reference || "refund";
     this.#options = { level, signal };
   }
@@ -112,7 +113,7 @@ export class Refunder {
   #checkOriginal(original: IndexedPayment): void {
     if (BigInt(original.payer) === 0n)
       throw new RefundError("not_refundable", "the payment issued new money, and has no payer");
-    // An index keeps no transactions, so only a purchase can be checked against its id.
+    // A transfer's id does not cover its payer, so only a purchase can be checked against its id.
     const id = isTransferId(original.id)
       ? original.id
       : purchaseId({ ...original, chain_id: this.client.network.chainId });

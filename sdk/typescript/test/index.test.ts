@@ -140,9 +140,12 @@ test("this SDK and the Go program, refunding at once, stay within the payment", 
 
 test("a payment from an Ethereum wallet can be refunded", patient, async () => {
   const shop = sdk.Key.generate();
-  const sale = await client.wait(sdk.transferId(await devnet.transfer(0, shop.address, 7n)));
-  const refund = await client.refund(shop, index, { payment: sale.id, all: true });
+  const hash = await devnet.transfer(0, shop.address, 7n);
+  const sale = await client.wait(sdk.transferId(hash));
+  const refund = await client.refund(shop, index, { payment: hash, all: true });
   assert.deepEqual([refund.payee, refund.amount], [sale.payer, "7"]);
+  assert.equal((await client.refund(shop, index, { payment: sale.id, all: true })).id, refund.id);
+  assert.equal((await index.payment(hash)).payment.transfer?.hash, hash);
 });
 
 test("a webhook is created, arrives, verifies, is replayed and is deleted", patient, async (t) => {

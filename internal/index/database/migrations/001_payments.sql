@@ -57,6 +57,7 @@ CREATE TABLE payments (
     reference     TEXT     NOT NULL,
     refunds       BYTES,
     act           BYTES,
+    transfer      BYTES,
     request_key   BYTES
 );
 CREATE INDEX payments_by_payer ON payments (payer_key, position);

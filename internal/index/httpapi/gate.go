@@ -1,0 +1,106 @@
+package httpapi
+
+import (
+	"context"
+	"crypto/subtle"
+	"net/http"
+	"slices"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/node/access"
+)
+
+// An audience says who may call a route besides the holders of a token for all accounts.
+// The zero value is nobody else, so a route is closed until it says otherwise.
+type audience uint8
+
+const (
+	// tenants hold a token for some accounts. The route's handler must keep to its grant.
+	tenants audience = 1 << iota
+	// public is everybody, but only at an index without an access file.
+	public
+	// anyone may call it at any index. The route must tell nothing of the chain or of the set-up.
+	anyone
+)
+
+// A grant is the set of accounts that a request may see and manage. The zero value has none.
+type grant struct {
+	all      bool
+	accounts []chain.Address
+}
+
+type grantKey struct{}
+
+// grantOf returns the grant that the gate gave a request.
+func grantOf(ctx context.Context) grant {
+	g, _ := ctx.Value(grantKey{}).(grant)
+	return g
+}
+
+func (g grant) covers(account chain.Address) bool {
+	return g.all || slices.Contains(g.accounts, account)
+}
+
+func (g grant) checkAll() error {
+	if !g.all {
+		return failure(api.IndexForbidden, "this shows every account, and the token is not for all accounts")
+	}
+	return nil
+}
+
+// problem returns why the index is not following the chain. The text may name hosts, so not everybody is told.
+func (g grant) problem(health Health) string {
+	if health.Problem != "" && !g.all {
+		return "the index is not following the chain, and its operator can see why"
+	}
+	return health.Problem
+}
+
+// checkAccount refuses a question about an account that is another's, or that this index could answer only in part.
+func (c *Config) checkAccount(ctx context.Context, account chain.Address) error {
+	switch {
+	case !grantOf(ctx).covers(account):
+		return failure(api.IndexForbidden, "the token is not for the account %v", account)
+	case !c.Scope.Holds(account):
+		return failure(api.IndexNotHeld, "this index does not hold the account %v; /v1/status says which it holds", account)
+	}
+	return nil
+}
+
+// admit returns the grant of a request to a route, or why it is refused.
+func (c *Config) admit(r *http.Request, who audience) (grant, error) {
+	token := access.Token(r)
+	if c.Access == nil && who&(public|anyone) != 0 || token != "" && subtle.ConstantTimeCompare([]byte(token), []byte(c.Token)) == 1 {
+		return grant{all: true}, nil
+	}
+	var holder *access.Holder
+	if c.Access != nil {
+		holder = c.Access.Find(token)
+	}
+	switch {
+	case holder != nil:
+		g := grant{all: holder.AllAccounts, accounts: holder.Accounts}
+		if who&(tenants|anyone) == 0 {
+			return g, g.checkAll()
+		}
+		return g, nil
+	case who&anyone != 0:
+		return grant{}, nil
+	case token == "":
+		return grant{}, failure(api.IndexUnauthorized, "this needs a token from the index's operator, in the header 'Authorization: Bearer TOKEN'")
+	}
+	return grant{}, failure(api.IndexUnauthorized, "this index does not know the token")
+}
+
+// gate lets through only the route's audience, each with its grant.
+func (c *Config) gate(to route) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		g, err := c.admit(r, to.who)
+		if err != nil {
+			respond(nil, 0, func(*http.Request) (any, error) { return nil, err })(w, r)
+			return
+		}
+		to.handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), grantKey{}, g)))
+	}
+}

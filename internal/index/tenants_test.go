@@ -1,0 +1,174 @@
+package index_test
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/fstest"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/index"
+	"kestrel/internal/index/httpapi"
+	"kestrel/internal/node/access"
+)
+
+// writeAccess gives each holder its name as its token.
+func writeAccess(t *testing.T, path string, holders ...access.Entry) {
+	var text []byte
+	for _, holder := range holders {
+		holder.Hash = access.HashOf(holder.Name)
+		text = append(text, must(holder.Text())...)
+	}
+	if err := os.WriteFile(path, append(text, '\n'), 0o600); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// raw returns an answer as it is.
+func (s *service) raw(call, bearer string) (status int, text string) {
+	words := append(strings.SplitN(call, " ", 3), "")
+	request := must(http.NewRequest(words[0], s.url+words[1], strings.NewReader(words[2])))
+	if bearer != "" {
+		request.Header.Set("Authorization", "Bearer "+bearer)
+	}
+	response := must(http.DefaultClient.Do(request))
+	defer response.Body.Close()
+	return response.StatusCode, string(must(io.ReadAll(response.Body)))
+}
+
+func TestEveryRouteWithAnotherShopsToken(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		const customer, shop, rival = 0, 1, 2
+		file := filepath.Join(t.TempDir(), "access.toml")
+		writeAccess(t, file,
+			access.Entry{Name: "shop", Accounts: []chain.Address{f.Address(shop)}}, access.Entry{Name: "rival", Accounts: []chain.Address{f.Address(rival)}},
+			access.Entry{Name: "for nodes"}, access.Entry{Name: "staff", AllAccounts: true})
+		f.node.Finalize(f.Purchase(customer, rival, 1))
+		s := f.start(func(c *index.Config) {
+			c.Access, c.Explorer = must(access.Open(file)), fstest.MapFS{"index.html": {}}
+			c.Scope.Accounts = []chain.Address{f.Address(shop), f.Address(rival)}
+		}).catchUp()
+		newHook := func(account int, bearer string) string {
+			return must((&client.Index{URL: s.url, Token: bearer}).CreateWebhook(t.Context(), api.WebhookEndpoint{URL: "http://127.0.0.1:1/hook", Account: f.Address(account)})).ID
+		}
+		hook, spare, rivalsHook := newHook(shop, "shop"), []string{newHook(shop, "shop"), newHook(shop, token)}, newHook(rival, "rival")
+		request := chain.Request{ChainID: f.Genesis.Network.ID, Payee: f.Address(shop), Amount: 777_123, Reference: "a secret order", Expiry: f.Purchase(0, 1, 1).Expiry, Salt: chain.Salt{1}}
+		f.node.Finalize(request.Purchase(f.Address(customer)))
+		s.catchUp()
+		sale, account := f.payments()[1], f.Address(shop).String()
+		message := get[api.WebhookMessagePage](s, "/v1/webhooks/%s/messages", hook).Messages[0].ID
+
+		// Each call is about the shop. Its statuses are those for a stranger, for the rival and for the shop itself.
+		type trial struct {
+			call                  string
+			stranger, rival, shop int
+		}
+		trials := map[string][]trial{
+			"GET /v1/status": {{"GET /v1/status", 401, 200, 200}},
+			"GET /v1/search": {
+				{"GET /v1/search?q=" + account, 401, 403, 200}, {"GET /v1/search?q=" + sale.ID.String(), 401, 404, 200}, {"GET /v1/search?q=2", 401, 403, 403},
+			},
+			"GET /v1/request":               {{"GET /v1/request?uri=" + url.QueryEscape(request.String()), 401, 403, 200}},
+			"GET /v1/payments/{id}":         {{"GET /v1/payments/" + sale.ID.String(), 401, 404, 200}},
+			"GET /v1/payments/{id}/refunds": {{"GET /v1/payments/" + sale.ID.String() + "/refunds", 401, 404, 200}},
+			"GET /v1/accounts/{account}/payments": {
+				{"GET /v1/accounts/" + account + "/payments", 401, 403, 200},
+				{"GET /v1/accounts/" + account + "/payments?reference=a+secret+order", 401, 403, 200},
+				{"GET /v1/accounts/" + f.Address(rival).String() + "/payments", 401, 200, 403},
+			},
+			"GET /v1/accounts/{account}/totals":  {{"GET /v1/accounts/" + account + "/totals?from=2027-01-01&to=2027-01-02", 401, 403, 200}},
+			"GET /v1/accounts/{account}/balance": {{"GET /v1/accounts/" + account + "/balance", 401, 403, 200}},
+			"GET /v1/payments":                   {{"GET /v1/payments", 401, 403, 403}},
+			"GET /v1/blocks":                     {{"GET /v1/blocks", 401, 403, 403}},
+			"GET /v1/blocks/{number}":            {{"GET /v1/blocks/2", 401, 403, 403}},
+			"GET /v1/blocks/{number}/payments":   {{"GET /v1/blocks/2/payments", 401, 403, 403}},
+			"GET /metrics":                       {{"GET /metrics", 401, 403, 403}, {"HEAD /metrics", 401, 403, 403}},
+			"POST /v1/webhooks":                  {{`POST /v1/webhooks {"url": "http://127.0.0.1:1/new", "account": "` + account + `"}`, 401, 403, 201}},
+			"GET /v1/webhooks":                   {{"GET /v1/webhooks", 401, 200, 200}},
+			"DELETE /v1/webhooks/{id}":           {{"DELETE /v1/webhooks/" + spare[0], 401, 404, 200}, {"DELETE /v1/webhooks/" + spare[1], 401, 404, 200}},
+			"GET /v1/webhooks/{id}/messages":     {{"GET /v1/webhooks/" + hook + "/messages", 401, 404, 200}},
+			"POST /v1/webhooks/{id}/replay":      {{"POST /v1/webhooks/" + hook + `/replay {"from": 0}`, 401, 404, 200}},
+			"GET /livez":                         {{"GET /livez", 200, 200, 200}},
+			"GET /readyz":                        {{"GET /readyz", 200, 200, 200}},
+			"OPTIONS /v1/":                       {{"OPTIONS /v1/status", 204, 204, 204}},
+			"/v1/":                               {{"GET /v1/nothing", 400, 400, 400}},
+			"/":                                  {{"GET /", 200, 200, 200}},
+		}
+		if tried := slices.Sorted(maps.Keys(trials)); !slices.Equal(tried, httpapi.Patterns()) {
+			t.Fatalf("every route needs a trial: there are trials of\n%q, but the routes are\n%q", tried, httpapi.Patterns())
+		}
+		secrets := []string{account, sale.ID.String(), sale.Reference, "777123", hook, message}
+		for _, trial := range slices.Concat(slices.Collect(maps.Values(trials))...) {
+			// A token that names no accounts gets no more than the rival, and not even the rival's own.
+			noAccounts := trial.rival
+			if trial.shop == http.StatusForbidden {
+				noAccounts = http.StatusForbidden
+			}
+			for bearer, want := range map[string]int{"": trial.stranger, "unknown": trial.stranger, "rival": trial.rival, "for nodes": noAccounts} {
+				status, text := s.raw(trial.call, bearer)
+				if status != want {
+					t.Errorf("%s with the token %q: %d, not %d: %s", trial.call, bearer, status, want, text)
+				}
+				for _, secret := range secrets {
+					if known := strings.ToLower(trial.call); strings.Contains(strings.ToLower(text), strings.ToLower(secret)) && !strings.Contains(known, strings.ToLower(secret)) {
+						t.Errorf("%s with the token %q tells of %s: %s", trial.call, bearer, secret, text)
+					}
+				}
+			}
+			if status, text := s.raw(trial.call, "shop"); status != trial.shop {
+				t.Errorf("%s with the shop's token: %d, not %d: %s", trial.call, status, trial.shop, text)
+			}
+			for _, bearer := range []string{"staff", token} {
+				if status, text := s.raw(trial.call, bearer); status >= 300 && trial.shop == http.StatusForbidden {
+					t.Errorf("%s with the token %q: %d: %s", trial.call, bearer, status, text)
+				}
+			}
+		}
+
+		rivals := &client.Index{URL: s.url, Token: "rival"}
+		if status := must(rivals.Status(t.Context())); !status.Limited || status.Payments != 0 || !slices.Equal(status.Scope.Accounts, []chain.Address{f.Address(rival)}) {
+			t.Errorf("the rival's status is %+v", status)
+		}
+		if _, text := s.raw(fmt.Sprintf(`POST /v1/webhooks/%s/replay {"message": %q}`, rivalsHook, message), "rival"); !strings.Contains(text, `"messages":0`) {
+			t.Errorf("the rival replayed the shop's message through an endpoint of its own: %s", text)
+		}
+
+		writeAccess(t, file)
+		eventually(t, "the shop's token is withdrawn", func() bool {
+			status, _ := s.raw("GET /v1/status", "shop")
+			return status == http.StatusUnauthorized
+		})
+		f.node.Stop()
+		eventually(t, "the operator is told which node is gone", func() bool {
+			_, text := s.raw("GET /readyz", token)
+			return strings.Contains(text, f.node.URL)
+		})
+		if _, text := s.raw("GET /readyz", ""); strings.Contains(text, "127.0.0.1") {
+			t.Errorf("a stranger is told of the nodes: %s", text)
+		}
+	})
+}
+
+func TestABalanceComesFromACurrentNode(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "sqlite")
+	f.node.Finalize(f.Purchase(0, 1, 250))
+	s := f.start().catchUp()
+	want, _ := f.node.Balance(f.Address(1), chain.Locked)
+	if got := get[api.Balance](s, "/v1/accounts/%v/balance", f.Address(1)); got.Balance != want || got.Level != chain.Locked {
+		t.Errorf("got %+v, not %v", got, want)
+	}
+	f.node.SetHealth(true, true)
+	if got, failure := try[api.Balance](s, "/v1/accounts/"+f.Address(1).String()+"/balance"); failure == nil || failure.Reason != api.IndexBehind {
+		t.Errorf("with a stale node: %+v, %v", got, failure)
+	}
+}
