@@ -1,5 +1,5 @@
 # Prometheus alert rules. They expect each node's /metrics to be scraped every 15 s or less,
-# under the jobs kestrel-validator and kestrel-reader. The first must list every validator,
+# under the jobs kestrel-validator, kestrel-reader and kestrel-index. The first must list every validator,
 # since the rules count its targets. docs/runbook.md says what to do, and alerts_test.yml tests each rule.
 groups:
   - name: kestrel-chain
@@ -141,3 +141,22 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} is running out of file descriptors."}
+
+  # Shops cannot refund, and hear of no payments by webhook, while their index is down or behind.
+  - name: kestrel-index
+    rules:
+      - alert: KestrelIndexDown
+        expr: up{job="kestrel-index"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The index {{ $labels.instance }} does not answer, or refuses the token of Prometheus."}
+      # The value is +Inf until the index has caught up once, so this also sees one that starts and cannot follow.
+      - alert: KestrelIndexBehind
+        expr: kestrel_index_behind_seconds > 10
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The index {{ $labels.instance }} is behind the chain. Its log and its status say why."}
+      - alert: KestrelWebhooksAbandoned
+        expr: increase(kestrel_index_webhook_attempts_total{state="failed"}[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "The index {{ $labels.instance }} has given up on some webhooks. Only a replay sends them again."}

@@ -376,3 +376,41 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, instance: v0}
             exp_annotations: {summary: "A sync on v0 has taken over 10 s. It cannot vote meanwhile."}
+
+  - name: an index that restarts is quiet, but one that stays down or behind pages
+    interval: 15s
+    input_series:
+      - {series: 'up{job="kestrel-index", instance="i0"}', values: 1x3 0x1 1x20}
+      - {series: 'up{job="kestrel-index", instance="i1"}', values: 1x7 0x20}
+      - {series: 'up{job="kestrel-reader", instance="r0"}', values: 0x30}
+      - {series: 'kestrel_index_behind_seconds{instance="i0"}', values: 0.1x3 Inf 20 0.1x20}
+      - {series: 'kestrel_index_behind_seconds{instance="i2"}', values: 0.1x7 15+15x20}
+      - {series: 'kestrel_index_behind_seconds{instance="i3"}', values: 0.1x7 Inf Inf Inf Inf Inf Inf Inf Inf}
+    alert_rule_test:
+      - {eval_time: 1m15s, alertname: KestrelIndexDown}
+      - {eval_time: 1m15s, alertname: KestrelIndexBehind}
+      - eval_time: 3m
+        alertname: KestrelIndexDown
+        exp_alerts:
+          - exp_labels: {severity: page, job: kestrel-index, instance: i1}
+            exp_annotations: {summary: "The index i1 does not answer, or refuses the token of Prometheus."}
+      - eval_time: 3m
+        alertname: KestrelIndexBehind
+        exp_alerts:
+          - exp_labels: {severity: page, instance: i2}
+            exp_annotations: {summary: "The index i2 is behind the chain. Its log and its status say why."}
+          - exp_labels: {severity: page, instance: i3}
+            exp_annotations: {summary: "The index i3 is behind the chain. Its log and its status say why."}
+
+  - name: a webhook that is tried again is quiet, but one that is given up is a ticket
+    interval: 15s
+    input_series:
+      - {series: 'kestrel_index_webhook_attempts_total{instance="i0", state="pending"}', values: 0+5x20}
+      - {series: 'kestrel_index_webhook_attempts_total{instance="i0", state="failed"}', values: 0x11 1x8}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: KestrelWebhooksAbandoned}
+      - eval_time: 4m
+        alertname: KestrelWebhooksAbandoned
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: i0, state: failed}
+            exp_annotations: {summary: "The index i0 has given up on some webhooks. Only a replay sends them again."}

@@ -107,7 +107,9 @@ func TestRunbook(t *testing.T) {
 		t.Errorf("the shop has %s, after %d payments of a millionth", balance, paid)
 	}
 	web := &http.Client{Transport: &http.Transport{TLSClientConfig: trust, DisableKeepAlives: true}}
-	checkAlerts(t, get(t, web, "http://"+validators[0].metrics+"/metrics"), get(t, web, "http://"+reader.metrics+"/metrics"))
+	index := startRunbookIndex(t, book, reader, shop)
+	checkAlerts(t, get(t, web, "http://"+validators[0].metrics+"/metrics"), get(t, web, "http://"+reader.metrics+"/metrics"), index.scrape())
+	index.close(shop, payer.Public().Address())
 	if status := reader.run(book.steps[variables] + `curl -s -o /dev/null -w '%{http_code}' --cacert "$KESTREL_CA" "$SELF/metrics"`); status != "404\n" {
 		t.Errorf("the public port answers %s about the metrics", status)
 	}
@@ -224,7 +226,7 @@ func get(t *testing.T, web *http.Client, url string) string {
 }
 
 // checkAlerts checks that some node has each series that the rules name, with its label if they give one.
-func checkAlerts(t *testing.T, validator, reader string) {
+func checkAlerts(t *testing.T, validator, reader, index string) {
 	var file struct {
 		Groups []struct {
 			Rules []struct{ Alert, Expr string }
@@ -233,7 +235,7 @@ func checkAlerts(t *testing.T, validator, reader string) {
 	if err := yaml.Unmarshal([]byte(repositoryFile("deploy/alerts.yml")), &file); err != nil || len(file.Groups) == 0 {
 		t.Fatalf("no rules: %v", err)
 	}
-	series := regexp.MustCompile(`\b(?:(?:kestrel|process|go)_\w+|up)\b(?:\{(?:level|reason)="\w+")?`)
+	series := regexp.MustCompile(`\b(?:(?:kestrel|process|go)_\w+|up)\b(?:\{(?:level|reason|state)="\w+")?`)
 	for _, group := range file.Groups {
 		for _, rule := range group.Rules {
 			names := series.FindAllString(rule.Expr, -1)
@@ -241,7 +243,7 @@ func checkAlerts(t *testing.T, validator, reader string) {
 				t.Errorf("%s names no metric", rule.Alert)
 			}
 			for _, name := range names {
-				if name != "up" && !regexp.MustCompile(`(?m)^`+regexp.QuoteMeta(name)+`[ {,}]`).MatchString(validator+reader) {
+				if name != "up" && !regexp.MustCompile(`(?m)^`+regexp.QuoteMeta(name)+`[ {,}]`).MatchString(validator+reader+index) {
 					t.Errorf("%s names %s, which no node has", rule.Alert, name)
 				}
 			}
