@@ -2,6 +2,7 @@
 import { drawParts } from "./blocks.js";
 import { byId, count, element, isBusy, link, plural, setBusy } from "./dom.js";
 
+const visitMillis = 20_000;
 const verbs = { kill: "killed", pause: "paused", "cut-off": "cut off" };
 const list = (items) => new Intl.ListFormat("en-GB").format(items.map(String));
 
@@ -38,6 +39,11 @@ export function showControls(devnet, feed, chain) {
     };
   }
   devnet.addEventListener("change", refresh);
+
+  // Until somebody chooses a rate, some traffic runs for as long as a page keeps saying that it is open.
+  const visit = () => devnet.control("visit", {}).catch(() => {});
+  setInterval(visit, visitMillis);
+  visit();
 }
 
 function story(fault, block, chain, canRevoke) {

@@ -1,13 +1,14 @@
 // One visit to the default devnet's page, in order. Run it with scripts/test browser.
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
+import { readdirSync } from "node:fs";
 import { after, before, test } from "node:test";
 import { promisify } from "node:util";
 import jsQR from "jsqr";
 import { PNG } from "pngjs";
 import { kestrel, startBrowser, startDevnet } from "./harness.js";
 
-let devnet, browser, page;
+let devnet, browser, page, unvisited;
 const problems = [];
 const hosts = new Set();
 
@@ -18,6 +19,8 @@ before(async () => {
   page.on("pageerror", (error) => problems.push(error.message));
   page.on("console", (message) => /Content Security Policy/.test(message.text()) && problems.push(message.text()));
   page.on("request", (request) => hosts.add(new URL(request.url()).origin));
+  await fetch(devnet.dashboard);
+  unvisited = await state();
   await page.goto(devnet.dashboard);
 });
 after(() => Promise.all([browser?.close(), devnet?.stop()]));
@@ -54,6 +57,19 @@ test("it shows a live chain and every node", async () => {
   await shows("#blocks .number.final", /\d/);
   await shows("#proposer", /v[0-4]/);
   await shows("#health", "7 of 7 current");
+});
+
+test("traffic starts with the page, and leaves alone the accounts that scripts are given", async () => {
+  assert.equal(unvisited.rate, 0);
+  await shows("#throughput", /^[1-9]\d\d$/);
+  await shows("#rates [aria-pressed=true]", "200");
+  for (const file of readdirSync(`${devnet.dir}/keys`).filter((name) => name.startsWith("account-"))) {
+    const { balance } = await kestrel("balance", `${devnet.dir}/keys/${file}`, "--json", "--node", devnet.readers[0]);
+    assert.equal(balance, "1000000000", file);
+  }
+  await page.click("#rates [value='0']");
+  await page.reload();
+  await shows("#rates [aria-pressed=true]", "Off");
 });
 
 test("the blocks stand in order, and hold still under the pointer", async () => {

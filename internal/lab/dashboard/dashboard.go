@@ -45,7 +45,8 @@ func Start(network *devnet.Network, port int) (*Server, error) {
 		URL: "http://" + listener.Addr().String(), network: network, crowd: gather(network),
 		faults: &faults{network: network, running: ctx}, stop: stop, served: make(chan error, 1),
 	}
-	s.traffic = &traffic{network: network, crowd: s.crowd, running: ctx}
+	first, _ := crowdAccounts(network)
+	s.traffic = &traffic{network: network, crowd: s.crowd, running: ctx, apart: first >= len(network.Wallets())}
 	s.http = &http.Server{
 		Handler: guard(s.routes()), ReadTimeout: 10 * time.Second,
 		BaseContext: func(net.Listener) context.Context { return ctx },
@@ -69,6 +70,7 @@ func (s *Server) routes() http.Handler {
 	mux.Handle("GET /", http.FileServerFS(web.Files))
 	mux.HandleFunc("GET /devnet/state", func(w http.ResponseWriter, r *http.Request) { answer(w, s.state(r.Context())) })
 	mux.Handle("POST /devnet/traffic", control(s.traffic.set))
+	mux.Handle("POST /devnet/visit", control(s.traffic.visit))
 	mux.Handle("POST /devnet/fault", control(s.faults.strike))
 	mux.Handle("POST /devnet/faucet", control(s.pour))
 	return mux

@@ -24,13 +24,17 @@ type crowd []chain.PrivateKey
 // accounts, and if it can, none of those whose key files a person is given.
 func gather(network *devnet.Network) func() crowd {
 	return sync.OnceValue(func() (keys crowd) {
-		accounts := network.Genesis.Opening.Len() - devnet.EthereumAccounts(network.Genesis)
-		size := min(max(accounts-len(network.Wallets()), 2), crowdSize)
-		for i := accounts - size; i < accounts; i++ {
+		for i, end := crowdAccounts(network); i < end; i++ {
 			keys = append(keys, devnet.AccountKey(i))
 		}
 		return keys
 	})
+}
+
+// crowdAccounts returns the number of the crowd's first account, and the one after its last.
+func crowdAccounts(network *devnet.Network) (first, end int) {
+	end = network.Genesis.Opening.Len() - devnet.EthereumAccounts(network.Genesis)
+	return end - min(max(end-len(network.Wallets()), 2), crowdSize), end
 }
 
 func (c crowd) anyone() chain.PrivateKey { return c[mathrand.IntN(len(c))] }

@@ -20,6 +20,10 @@ const (
 	// highestRate is what a page can follow receipt by receipt. For more there is 'kestrel load'.
 	highestRate  = 5000
 	sendInterval = 5 * time.Millisecond
+	// openingRate runs while a page is open, until somebody chooses a rate.
+	openingRate = 200
+	// visitLasts is longer than the minute between the timers of a browser's hidden tab.
+	visitLasts = 90 * time.Second
 )
 
 // traffic is the crowd paying each other through every lane, timed at a read node.
@@ -27,11 +31,16 @@ type traffic struct {
 	network *devnet.Network
 	crowd   func() crowd
 	running context.Context
+	// apart says that the crowd has none of the accounts whose keys people and scripts are given.
+	apart bool
 
-	mu    sync.Mutex
-	rate  int
-	stop  context.CancelFunc // nil while there is no traffic
-	watch stopwatch
+	mu   sync.Mutex
+	rate int
+	stop context.CancelFunc // nil while there is no traffic
+	// chosen says that somebody has set the rate. Until then, left fires when the last page has gone.
+	chosen bool
+	left   *time.Timer
+	watch  stopwatch
 	// slot is the chain's time, by the latest partial block that the shop was shown.
 	slot chain.Slot
 	// refused is when a lane last said that it was overloaded.
@@ -49,7 +58,37 @@ func (t *traffic) set(_ context.Context, request trafficRequest) (trafficRequest
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	switch t.rate = request.Rate; {
+	t.chosen = true
+	t.setRate(request.Rate)
+	return request, nil
+}
+
+// visit is called by each open page, again and again. So a devnet that only scripts use has no traffic.
+func (t *traffic) visit(context.Context, struct{}) (struct{}, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.chosen || !t.apart {
+		return struct{}{}, nil
+	}
+	if t.left == nil {
+		t.left = time.AfterFunc(visitLasts, t.leave)
+	}
+	t.left.Reset(visitLasts)
+	t.setRate(openingRate)
+	return struct{}{}, nil
+}
+
+func (t *traffic) leave() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.chosen {
+		t.setRate(0)
+	}
+}
+
+// setRate needs the lock.
+func (t *traffic) setRate(rate int) {
+	switch t.rate = rate; {
 	case t.rate > 0 && t.stop == nil:
 		ctx, stop := context.WithCancel(t.running)
 		t.stop = stop
@@ -58,7 +97,6 @@ func (t *traffic) set(_ context.Context, request trafficRequest) (trafficRequest
 		t.stop()
 		t.stop, t.watch.open = nil, nil
 	}
-	return request, nil
 }
 
 type trafficState struct {
