@@ -1,7 +1,7 @@
-// An account's view: its totals for the last days, and its history with filters.
+// An account's view: its balance, its totals for the last days, and its history with filters.
 import { count, element, formatAmount, short } from "../js/dom.js";
-import { ask } from "./api.js";
-import { card, faint, formatTime, fragment, headline, mono, pager, paymentTable, table, zone } from "./parts.js";
+import { ask, known } from "./api.js";
+import { card, faint, formatTime, fragment, headline, money, mono, pager, paymentTable, table, zone } from "./parts.js";
 
 const daysShown = 7;
 const dayMillis = 24 * 60 * 60 * 1000;
@@ -15,7 +15,7 @@ export async function account({ from, to, direction, reference, page }, key) {
     title: `Account ${short(address)}`,
     content: [
       headline("Account", mono(address)),
-      await totals(address, history.as_of.time ?? Date.now()),
+      ...(await Promise.all([balance(address), totals(address, history.as_of.time ?? Date.now())])),
       card("History", faint(`As of block ${count(history.as_of.block)}`), filterForm(address, filters, filtered),
         paymentTable(history.payments, filtered ? "No payments match." : "This account has no payments.", address),
         pager(`account/${address}`, { ...filters, page }, history.next)),
@@ -23,12 +23,19 @@ export async function account({ from, to, direction, reference, page }, key) {
   };
 }
 
+// The balance comes from a node, so it can be missing while the history is not.
+async function balance(address) {
+  const found = await ask(`accounts/${address}/balance`, { level: "locked" }).catch(() => null);
+  if (!found) return card("Balance", "", element("p", { className: "warn" }, "Not known just now: the index could not ask a current node."));
+  return card("Balance", faint(`Locked, as of block ${count(found.as_of.block)}`), element("p", { className: "sum" }, money(formatAmount(found.balance))));
+}
+
 async function totals(address, now) {
   const today = formatTime(now).slice(0, 10);
   const first = new Date(Date.parse(today) - (daysShown - 1) * dayMillis).toISOString().slice(0, 10);
   const { days } = await ask(`accounts/${address}/totals`, { from: first, to: today, tz: zone });
   const net = (day) => BigInt(day.in.amount) - BigInt(day.out.amount);
-  return card("Daily totals", faint(`Final payments of the last ${daysShown} days`), table("totals", [
+  return card("Daily totals", faint(`Final payments of the last ${daysShown} days${known.currency && `, in ${known.currency}`}`), table("totals", [
     ["Day", "day", ({ date }) => element("a", { href: fragment(`account/${address}`, { from: date, to: date }) }, date)],
     ["Payments", "amount spare", (day) => count(day.in.count + day.out.count)],
     ["In", "amount", (day) => formatAmount(day.in.amount)],

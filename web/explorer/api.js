@@ -3,11 +3,32 @@
 // This is longer than an index waits for its database, so that its own error arrives first.
 const patienceMillis = 15_000;
 
+// The token lasts as long as the tab, and never enters a URL. The path keeps apart the indexes behind one proxy.
+const tokenKey = `token for ${location.pathname}`;
+export const hasToken = () => sessionStorage.getItem(tokenKey) !== null;
+
+// useToken starts the page afresh, so that nothing stays of what another token was shown.
+export function useToken(token) {
+  if (token) sessionStorage.setItem(tokenKey, token);
+  else sessionStorage.removeItem(tokenKey);
+  location.reload();
+}
+
+// What the latest status said of the index and of the token.
+export const known = { currency: "", limited: false };
+
+export async function askStatus() {
+  const status = await ask("status");
+  Object.assign(known, { currency: status.currency ?? "", limited: status.limited ?? false });
+  return status;
+}
+
 // ask returns an answer that includes provisional payments. It throws an error with the
 // index's reason, such as "not_found", or with "unreachable" if there was no answer.
 export async function ask(path, parameters = {}) {
   const given = Object.entries({ level: "provisional", ...parameters }).filter(([, value]) => value);
-  const answer = await fetch(`v1/${path}?${new URLSearchParams(given)}`, { signal: AbortSignal.timeout(patienceMillis) })
+  const headers = hasToken() ? { Authorization: `Bearer ${sessionStorage.getItem(tokenKey)}` } : {};
+  const answer = await fetch(`v1/${path}?${new URLSearchParams(given)}`, { headers, signal: AbortSignal.timeout(patienceMillis) })
     .then((response) => response.json())
     .catch(() => ({ error: { reason: "unreachable", message: "the index did not answer" } }));
   if (answer.error) throw Object.assign(new Error(answer.error.message), { reason: answer.error.reason });

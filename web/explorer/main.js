@@ -1,6 +1,6 @@
 // Wires the explorer together. What it shows follows from the URL's fragment alone, so every view is a link.
 import { byId, count, isInUse, plural, setText } from "../js/dom.js";
-import { ask } from "./api.js";
+import { askStatus, hasToken, known, useToken } from "./api.js";
 import { formatTime, zone } from "./parts.js";
 import { failure, viewOf } from "./views.js";
 
@@ -52,9 +52,12 @@ async function refresh() {
 }
 
 async function showStatus() {
-  const status = await ask("status").catch(() => null);
+  let reason;
+  const status = await askStatus().catch((error) => void (reason = error.reason));
   let [text, tone, alarm] = [shown.live && isHeld() ? "Paused" : "Live", "good", ""];
-  if (!status) {
+  if (reason === "unauthorized") {
+    [text, tone] = ["No access", "warn"];
+  } else if (!status) {
     [text, tone, alarm] = ["Disconnected", "bad", "The index does not answer. What you see may be out of date. Trying again…"];
   } else if (status.as_of.stale) {
     const reached = status.as_of.final_time ? ` It has the payments up to ${formatTime(status.as_of.final_time)}.` : "";
@@ -64,11 +67,13 @@ async function showStatus() {
   byId("connection").className = `state ${tone}`;
   setText(byId("banner"), alarm);
   byId("banner").className = tone;
-  document.body.classList.toggle("disconnected", !status);
+  document.body.classList.toggle("disconnected", tone === "bad");
+  byId("lists").hidden = known.limited || reason === "unauthorized";
   if (status) setText(byId("coverage"), describeCoverage(status));
 }
 
-function describeCoverage({ chain_id, scope: { accounts, share }, as_of: { since } }) {
+function describeCoverage({ chain_id, limited, scope: { accounts, share }, as_of: { since } }) {
+  if (limited) return `Your token shows the payments of ${plural(accounts?.length ?? 0, "account")}${since ? ` since ${formatTime(since)}` : ""}, on chain ${chain_id}.`;
   let whose = "all accounts";
   if (accounts) whose = `only ${plural(accounts.length, "account")}`;
   if (share) whose = `only share ${share.index} of ${count(share.of)} of the accounts`;
@@ -80,9 +85,11 @@ byId("search").onsubmit = (event) => {
   location.hash = `/search/${encodeURIComponent(event.target.query.value.trim())}`;
 };
 setText(byId("zone"), `Times are those of the blocks, in your time zone, ${zone}.`);
+Object.assign(byId("forget"), { hidden: !hasToken(), onclick: () => useToken("") });
+await showStatus(); // The views need to know the currency, and what the token may see.
 addEventListener("hashchange", navigate);
 navigate();
 for (;;) {
-  if (!document.hidden) await Promise.all([showStatus(), refresh()]);
   await new Promise((resolve) => setTimeout(resolve, refreshMillis));
+  if (!document.hidden) await Promise.all([showStatus(), refresh()]);
 }

@@ -1,5 +1,6 @@
 // The pieces that the explorer's views are made of.
-import { count, element, formatAmount, link, short } from "../js/dom.js";
+import { count, element, formatAmount, link, short, whyDeclined } from "../js/dom.js";
+import { known } from "./api.js";
 
 export const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
 
@@ -20,6 +21,12 @@ export const badge = (word) => element("span", { className: `badge ${word}` }, w
 // A reference in a right-to-left script must not reorder the text around it.
 export const reference = (text) => element("bdi", { title: text }, text);
 
+// money shows a formatted amount with the chain's currency.
+export const money = (...amount) => element("span", {}, ...amount, ...(known.currency ? [" ", element("span", { className: "currency" }, known.currency)] : []));
+
+// refundState is "refunded", "partly refunded", or undefined if nothing of the payment has been given back.
+export const refundState = ({ amount, refunded }) => refunded && (BigInt(refunded) < BigInt(amount) ? "partly refunded" : "refunded");
+
 export function shortLink(kind, hex) {
   return Object.assign(link(kind, hex, short(hex)), { className: "mono", title: hex });
 }
@@ -27,9 +34,8 @@ export function shortLink(kind, hex) {
 // Issuing money, redeeming it and other administrative acts have the zero address in place of an account.
 export const isAccount = (address) => BigInt(address) !== 0n;
 
-export function kindOf({ payer, payee, is_refund }) {
-  if (!isAccount(payer)) return isAccount(payee) ? "issue" : "act";
-  if (!isAccount(payee)) return "redemption";
+export function kindOf({ act, is_refund }) {
+  if (act) return { issue: "issue", redeem: "redemption" }[act.kind] ?? "act";
   return is_refund ? "refund" : "payment";
 }
 
@@ -68,15 +74,19 @@ export function blockTable(blocks) {
 // With an account, amounts are signed from its side.
 export function paymentTable(payments, ifEmpty, account) {
   const party = (address) => (address === account ? faint("this account") : isAccount(address) ? shortLink("account", address) : faint("none"));
-  const purpose = (payment) =>
-    element("span", {}, ...(kindOf(payment) === "payment" ? [] : [badge(kindOf(payment)), " "]), reference(payment.reference));
+  // The tags come first, so that a long reference cannot push them out of sight.
+  const purpose = (payment) => {
+    const tags = [kindOf(payment), refundState(payment)].filter((tag) => tag && tag !== "payment");
+    const why = payment.outcome === "declined" ? [element("span", { className: "why" }, whyDeclined(payment))] : [];
+    return element("span", {}, ...tags.flatMap((tag) => [badge(tag), " "]), reference(payment.reference), ...why);
+  };
   return table("payments", [
     ["Payment", "id", ({ id }) => shortLink("payment", id)],
     ["Time", "time", (payment) => time(payment.time)],
     ["From", "from", ({ payer }) => party(payer)],
     ["To", "to", ({ payee }) => party(payee)],
     ["Reference", "reference", purpose],
-    ["Amount", "amount", (payment) => amountOf(payment, account)],
+    ["Amount", "amount", (payment) => money(amountOf(payment, account))],
     ["Level", "level", ({ outcome, level }) => badge(outcome === "paid" ? level : outcome)],
   ], payments, ifEmpty);
 }

@@ -2,8 +2,8 @@
 // give something else, and it moves if its rows would then shift under the pointer.
 import { count, element, formatAmount, link, plural, short, whyDeclined } from "../js/dom.js";
 import { account } from "./account.js";
-import { ask } from "./api.js";
-import { badge, blockTable, card, facts, faint, headline, isAccount, kindOf, mono, pager, paymentTable, reference, time } from "./parts.js";
+import { ask, hasToken, known, useToken } from "./api.js";
+import { badge, blockTable, card, facts, faint, headline, isAccount, kindOf, money, mono, pager, paymentTable, reference, refundState, table, time } from "./parts.js";
 
 const pageSize = 25;
 
@@ -27,6 +27,7 @@ export function viewOf(fragment) {
 }
 
 async function overview() {
+  if (known.limited) return ownAccounts();
   const [status, latest, recent] = await Promise.all([ask("status"), ask("blocks", { limit: 20 }), ask("payments", { limit: 8, outcome: "any" })]);
   const final = latest.blocks.filter(({ level }) => level === "final");
   const seconds = (final[0]?.time - final.at(-1)?.time) / 1000;
@@ -44,6 +45,14 @@ async function overview() {
       card("Latest blocks", element("a", { href: "#/blocks" }, "All blocks"), blockTable(latest.blocks.slice(0, 8))),
     ],
   };
+}
+
+// ownAccounts is the first view for a token that is limited to some accounts.
+async function ownAccounts() {
+  const { accounts = [] } = (await ask("status")).scope;
+  if (accounts.length === 1) return { redirect: `#/account/${accounts[0]}` };
+  const list = table("accounts", [["Account", "address", (address) => mono(link("account", address))]], accounts, "Your token is for no account that this index holds.");
+  return { title: "Your accounts", content: [headline("Your accounts"), element("section", { className: "card" }, list)] };
 }
 
 async function blocks({ page }) {
@@ -94,9 +103,9 @@ async function payment({ page }, id) {
   const title = { payment: "Payment", refund: "Refund", issue: "Issue of money", redemption: "Redemption", act: "Administrative act" }[kindOf(found)];
   const original = found.refunds && describeOriginal(found);
   const content = [
-    headline(title, badge(found.outcome), ...(refunded === "0" ? [] : [badge(BigInt(refunded) < BigInt(found.amount) ? "partly refunded" : "refunded")])),
+    headline(title, badge(refundState(found) ?? found.outcome)),
     element("section", { className: "card" },
-      element("p", { className: "sum" }, element(found.outcome === "paid" ? "span" : "s", {}, formatAmount(found.amount))),
+      element("p", { className: "sum" }, money(element(found.outcome === "paid" ? "span" : "s", {}, formatAmount(found.amount)))),
       facts({
         Outcome: found.outcome !== "paid" && `No money moved. ${whyDeclined(found)}`,
         Level: element("span", {}, badge(found.level), " ", faint(levels[found.level])),
@@ -148,6 +157,10 @@ export function failure({ reason, message }) {
   switch (reason) {
     case "not_found":
       return { ...notice("Not found", "The index does not hold this. It may be too new, or it may have been revoked. This page will show it if it arrives."), live: true };
+    case "unauthorized":
+      return askForToken();
+    case "forbidden":
+      return notice("Not yours to see", "Your token is limited to some accounts. It shows neither other accounts nor whole blocks.");
     case "not_held":
       return notice("Not in this index", `It cannot know: ${message}.`);
     case "wrong_chain":
@@ -159,6 +172,18 @@ export function failure({ reason, message }) {
   }
 }
 
-function notice(title, text) {
-  return { title, content: [element("section", { className: "card notice" }, element("h1", {}, title), element("p", {}, text))] };
+function askForToken() {
+  // A header can hold only some characters, and the pattern keeps out the others.
+  const token = element("input", { type: "password", required: true, autocomplete: "off", ariaLabel: "Token", placeholder: "kestrel_…", pattern: "\\s*[!-~]+\\s*" });
+  const form = element("form", {}, token, element("button", {}, "Open"));
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    useToken(token.value.trim());
+  };
+  const text = hasToken() ? "The index does not know the token that you gave. It may have been withdrawn." : "Its operator gives them out. This tab keeps yours until you close it.";
+  return notice("This index needs a token", text, form);
+}
+
+function notice(title, text, ...more) {
+  return { title, content: [element("section", { className: "card notice" }, element("h1", {}, title), element("p", {}, text), ...more)] };
 }

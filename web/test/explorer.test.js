@@ -1,5 +1,9 @@
 // One visit to a devnet's explorer, in order. Run it with scripts/test browser.
 import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync, writeFileSync } from "node:fs";
+import { createInterface } from "node:readline";
 import { after, before, test } from "node:test";
 import { kestrel, startBrowser, startDevnet } from "./harness.js";
 
@@ -15,7 +19,7 @@ const pay = (payer, ...flags) => kestrel("pay", "--json", "--timeout=2m", "--nod
 before(async () => {
   [devnet, browser] = [await startDevnet("--validators", "1", "--readers", "0"), await startBrowser()];
   sale = (await pay(0, "--amount", "12.50", "--reference", hostile)).receipt;
-  declined = await pay(2, "--amount", "5000");
+  declined = await pay(2, "--amount", "5000", "--reference", "too dear");
   await Promise.all(Array.from({ length: 25 }, (_, i) => pay(3, "--amount", "1", "--reference", `order ${i}`)));
   refund = await kestrel("refund", sale.id, "--json", "--timeout=2m", "--amount", "2", "--reference", "cold coffee",
     "--key", key(1), "--node", devnet.validators.join(), "--index", devnet.index);
@@ -44,7 +48,7 @@ async function search(text) {
 
 test("the overview shows the latest payments, and blocks in order as they come", async () => {
   await page.goto(devnet.index);
-  await shows(".payments tr", new RegExp(`${inKolkata(refund.time)}.*refund cold coffee2.00final`));
+  await shows(".payments tr", new RegExp(`${inKolkata(refund.time)}.*refund cold coffee2.00 XTSfinal`));
   const numbers = (await column(".number")).map(Number);
   assert.deepEqual(numbers, numbers.map((_, i) => numbers[0] - i));
   await page.waitForFunction((seen) => Number(document.querySelector("td.number").textContent) > seen, numbers[0]);
@@ -78,7 +82,7 @@ test("search says whether a request is paid", async () => {
     const { payee, amount, expiry, salt, chain } = { ...sale, chain: chain_id, ...changes };
     return `kestrel:${payee}?amount=${amount}&reference=${reference}&expiry=${expiry}&salt=${salt}&chain=${chain}`;
   };
-  for (const [changes, answer] of [[{ expiry: sale.expiry + 3600 }, "Not paid yet"], [{ expiry: sale.expiry - 3600 }, "Expired unpaid"], [{ chain: sale.id }, "Another chain"], [{}, /paidpartly refunded/]]) {
+  for (const [changes, answer] of [[{ expiry: sale.expiry + 3600 }, "Not paid yet"], [{ expiry: sale.expiry - 3600 }, "Expired unpaid"], [{ chain: sale.id }, "Another chain"], [{}, /^Paymentpartly refunded12.50 XTS/]]) {
     await search(uri(changes));
     await shows("main", answer);
   }
@@ -111,10 +115,12 @@ test("a block lists its payments, and leads to its neighbours", async () => {
 test("an account's history comes in pages, and can be narrowed", async () => {
   await search(sale.payee);
   await rowCount(25);
-  assert.equal((await column(".amount:not(.totals *)"))[0], "−2.00");
+  assert.equal((await column(".amount:not(.totals *)"))[0], "−2.00 XTS");
   await page.click("text=Older →");
   await rowCount(3);
-  assert.deepEqual(await column(".amount:not(.totals *)"), ["+1.00", "5,000.00", "+12.50"]);
+  assert.deepEqual(await column(".amount:not(.totals *)"), ["+1.00 XTS", "5,000.00 XTS", "+12.50 XTS"]);
+  assert.deepEqual((await column(".reference")).slice(1), ["too dearThe payer has too little.", `partly refunded ${hostile}`]);
+  await shows(".sum", "1,035.50 XTS");
 
   await page.getByLabel("Reference").fill("order 17");
   await page.keyboard.press("Enter");
@@ -124,6 +130,44 @@ test("an account's history comes in pages, and can be narrowed", async () => {
   await page.getByLabel("To", { exact: true }).fill("2020-01-01");
   await page.click("text=Show");
   await shows("main", "No payments match");
+});
+
+test("an order that was given back in full does not look paid, alone or in a list", async () => {
+  await kestrel("refund", sale.id, "--json", "--timeout=2m", "--all", "--key", key(1), "--node", devnet.validators.join(), "--index", devnet.index);
+  await page.goto(`${devnet.index}/#/payment/${sale.id}`);
+  for (; !(await (await fetch(`${devnet.index}/v1/payments/${sale.id}`)).text()).includes('"refunded":"12500000"'); ) await page.waitForTimeout(100);
+  await page.reload();
+  await shows(".headline", /^Paymentrefunded$/);
+  await page.goto(`${devnet.index}/#/account/${sale.payee}?reference=${encodeURIComponent(hostile)}`);
+  await rowCount(1);
+  assert.deepEqual(await column(".reference"), [`refunded ${hostile}`]);
+});
+
+test("an index that keeps strangers out asks for a token, and shows only its accounts", async (t) => {
+  const [file, access] = [`${devnet.dir}/shop.token`, `${devnet.dir}/access.toml`];
+  writeFileSync(access, execFileSync(process.env.KESTREL, ["token", "new", file, "--name", "shop", "--accounts", sale.payee]));
+  const index = spawn(process.env.KESTREL, ["index", "--listen", "127.0.0.1:0", "--node", devnet.validators[0], "--access", access, "--log-format", "json"], { cwd: devnet.dir });
+  t.after(() => (index.kill(), once(index, "exit")));
+  const { url } = JSON.parse((await once(createInterface(index.stderr), "line"))[0]);
+  const shop = await browser.newPage();
+  const sees = (text) => shop.locator("main", { hasText: text }).waitFor();
+  const give = async (token) => (await shop.getByLabel("Token").fill(token), shop.keyboard.press("Enter"));
+  const token = readFileSync(file, "utf8").trim();
+  const status = async () => (await fetch(`${url}/v1/status`, { headers: { Authorization: `Bearer ${token}` } })).json();
+  while ((await status()).as_of?.stale !== false) await shop.waitForTimeout(100);
+
+  await shop.goto(url);
+  await give("kestrel_guess");
+  await sees("does not know the token");
+  await give(token);
+  await sees("Balance");
+  assert.equal(shop.url(), `${url}/#/account/${sale.payee}`);
+  assert.ok(await shop.locator("#lists").isHidden());
+  await shop.goto(`${url}/#/account/${sale.payer}`);
+  await sees("Not yours to see");
+  await shop.click("#forget");
+  await sees("needs a token");
+  await shop.close();
 });
 
 test("it explains what it cannot find", async () => {
