@@ -76,6 +76,8 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [index-segments](index-segments.md) | The index's SQL keys start with a segment number, so writes stay in one place. Both designs were run for 30 minutes. |
 | [index-exactly-once](index-exactly-once.md) | One transaction holds the index's rows, its webhooks and its cursor, and every failure is handled as a crash. |
 | [sqlite-checkpoints](sqlite-checkpoints.md) | A second connection copies SQLite's log into the database, so that no commit holds up the webhooks. |
+| [shops-at-one-index](shops-at-one-index.md) | Tokens keep each shop to its own accounts, a new route is closed by default, and the index says why it does not follow. |
+| [zero-address](zero-address.md) | The door refuses a payment to the zero address, and the ledger voids it. |
 | [explorer](explorer.md) | The index serves the explorer, and moving lists hold still under the pointer. |
 | [epochs](epochs.md) | The validators change without a pause, and an old disk cannot forget what it promised in the next epoch. |
 | [retired-keys](retired-keys.md) | A validator without a seat still hands over history, and a change that would halt the chain is refused. |
