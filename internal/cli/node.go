@@ -16,7 +16,7 @@ import (
 	"github.com/alecthomas/kong"
 	"golang.org/x/sync/errgroup"
 
-	"kestrel/internal/node/access"
+	"kestrel/internal/access"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/monitor"
 	"kestrel/internal/node/priority"

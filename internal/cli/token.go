@@ -4,7 +4,7 @@ import (
 	"io"
 
 	"kestrel/chain"
-	"kestrel/internal/node/access"
+	"kestrel/internal/access"
 	"kestrel/internal/state/keyfile"
 )
 

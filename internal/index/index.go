@@ -22,10 +22,10 @@ import (
 
 	"kestrel/api"
 	"kestrel/client"
+	"kestrel/internal/access"
 	"kestrel/internal/index/database"
 	"kestrel/internal/index/httpapi"
 	"kestrel/internal/index/webhook"
-	"kestrel/internal/node/access"
 	"kestrel/internal/version"
 	"kestrel/internal/wait"
 )

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"kestrel/api"
+	"kestrel/internal/access"
 	"kestrel/internal/index"
-	"kestrel/internal/node/access"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/replica"
 )

@@ -16,9 +16,9 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/access"
 	"kestrel/internal/index"
 	"kestrel/internal/index/httpapi"
-	"kestrel/internal/node/access"
 )
 
 // writeAccess gives each holder its name as its token.

@@ -8,7 +8,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/node/access"
+	"kestrel/internal/access"
 )
 
 // An audience says who may call a route besides the holders of a token for all accounts.

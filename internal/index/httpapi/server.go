@@ -21,9 +21,9 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/access"
 	"kestrel/internal/index/database"
 	"kestrel/internal/index/webhook"
-	"kestrel/internal/node/access"
 )
 
 // Health is how well the index is following the chain.

@@ -8,7 +8,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/node/access"
+	"kestrel/internal/access"
 )
 
 // Access says who may use a node. The zero value lets everybody in.

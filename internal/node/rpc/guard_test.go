@@ -14,9 +14,9 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/access"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
-	"kestrel/internal/node/access"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/replica"
 )
