@@ -49,7 +49,7 @@ The suites were run again while pinned to between one and four cores of a busy m
 **Not cured.** Both failures were `TestManyReadersFormABoundedTreeFromOneSeedAndOutliveIt`, on two cores that it shared with three other packages and ten bursting loops.
 Under the race detector its twelve read nodes use about a whole core, and they must keep up with a real clock. With a fraction of one they rightly stay stale. It passed on two cores without the loops, and with four bursting loops for each core.
 The stopping validator's test failed once in about 190 runs, with 24 copies on five cores: a send ended with a closed connection and no refusal. Probably the validator had left before it read that send.
-Both test faults, so neither was eased.
+Both test faults, so neither was eased. The first has since moved to [a virtual clock](virtual-time.md), where it passes on a starved core.
 
 **Found by reading.** One SDK test sent an Ethereum transaction again if a starved validator refused it, and another did not. The first looked for the word "overloaded", but the Ethereum API calls that refusal
 "txpool is full". Both now use one helper that knows the right words.
