@@ -40,7 +40,7 @@ a typical sub-block fits in one or two packets.
 
 ## What 100,000 seeds found
 
-The first two sweeps after these changes each had a few failing seeds. Two were [about chain time](chain-time.md). `TestSeedsThatOnceFailed` runs the others.
+The first two sweeps after these changes each had a few failing seeds. Two were [about chain time](chain-time.md). The others are in this table, and [each now has a test of its own](recorded-cases.md#seeds-that-guarded-nothing).
 
 | seed | failure | cause |
 |---|---|---|

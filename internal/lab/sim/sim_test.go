@@ -112,15 +112,6 @@ func TestPromisesHoldUnderLoad(t *testing.T) {
 	}
 }
 
-// A seed tells another story once the protocol changes, so these guard their bugs only until then.
-func TestSeedsThatOnceFailed(t *testing.T) {
-	for _, seed := range []uint64{21576, 22800, 35988, 46020, 54568, 62312, 71992, 93052} {
-		for _, failure := range Sweep(t.Context(), AnyWeather, seed, 1, 1).Failures {
-			t.Errorf("seed %d: %v", seed, failure.Violation)
-		}
-	}
-}
-
 func TestOneSeedGivesOneRun(t *testing.T) {
 	traces := map[uint32]bool{}
 	for i, weather := range []Weather{AnyWeather, AnyWeather, AnyWeather, AnyWeather, lossyLinks, linkOverload} {

@@ -377,3 +377,13 @@ func TestLateAnswersCannotKeepAUselessSourceForEver(t *testing.T) {
 		}
 	}
 }
+
+// A feed runs on after an answer is lost. All later answers were once ignored until the source timed out.
+func TestASourceIsToldOnceToGoBackToAnAnswerThatWasLost(t *testing.T) {
+	f := newFetching(t, 200)
+	f.expectRequest(0, 1, 101)
+	f.answer(1, 111, 120)
+	f.expectRequest(0, 1, 101)
+	f.answer(1, 121, 130)
+	f.expectSilence(0)
+}
