@@ -54,4 +54,6 @@ type RestartParams struct {
 type Restart struct {
 	Epoch chain.Epoch    `json:"epoch"`
 	After chain.Position `json:"after"`
+	// Act is the digest of its act.
+	Act chain.Hash `json:"act"`
 }

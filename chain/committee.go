@@ -283,7 +283,7 @@ func (*SetValidators) Subject() string { return "validators" }
 func (c *SetValidators) Describe(string) string {
 	text := fmt.Sprintf("Change the validators of the running chain, and so begin epoch %d:%s", c.Epoch, c.describeEdits("Every other validator stays as it is."))
 	if c.AllowHalt {
-		text += "\n  DO THIS EVEN IF NO MAJORITY OF THE NEW VALIDATORS IS READY. The chain then halts until one is."
+		text += "\n  DO THIS EVEN IF NO MAJORITY OF THE NEW VALIDATORS IS READY. The chain then halts until one is, and if newcomers and lost disks are then a majority, until operators vouch for them."
 	}
 	return text
 }
@@ -340,6 +340,8 @@ type Restart struct {
 	NewEpoch
 	// After is the last partial block that is kept. The edits apply to the committee that certified it.
 	After Position
+	// Submitter is the key without which the act cannot be used. It passes through many hands while it is signed, and has no deadline.
+	Submitter PublicKey
 }
 
 // Subject implements Change.
@@ -349,15 +351,15 @@ func (*Restart) Subject() string { return "restart" }
 func (c *Restart) Describe(string) string {
 	return fmt.Sprintf("RESTART THE CHAIN after partial block %d (block %d, part %d), whose hash is %v.\n"+
 		"Every payment and act after it, or on another branch, is undone, even if it was final.\n"+
-		"Anyone who holds this act can use it for as long as the validators that it keeps have not gone beyond that partial block. It begins epoch %d:%s",
-		c.After.Seq, c.After.Block, c.After.Part, c.After.Hash, c.Epoch,
+		"Only the holder of the key %#x can submit it, and only while the validators that it keeps have not gone beyond that partial block. It begins epoch %d:%s",
+		c.After.Seq, c.After.Block, c.After.Part, c.After.Hash, c.Submitter[:], c.Epoch,
 		c.describeEdits("Every other validator is AS IT WAS AT THAT PARTIAL BLOCK. A key that was removed or replaced since then gets its seat back, unless that change is listed above."))
 }
 
 // Append implements Change.
 func (c *Restart) Append(b []byte) []byte {
 	b = be.AppendUint64(be.AppendUint64(c.NewEpoch.Append(b), c.After.Seq), c.After.Block)
-	return append(append(b, c.After.Part), c.After.Hash[:]...)
+	return append(append(append(b, c.After.Part), c.After.Hash[:]...), c.Submitter[:]...)
 }
 
 // Read implements Change.
@@ -365,6 +367,7 @@ func (c *Restart) Read(d *Decoder) {
 	c.NewEpoch.Read(d)
 	c.After.Seq, c.After.Block, c.After.Part = d.Uint64(), d.Uint64(), d.Uint8()
 	d.Fill(c.After.Hash[:])
+	d.Fill(c.Submitter[:])
 }
 
 func (*Restart) apply(*Governance, Place) error {

@@ -54,6 +54,18 @@ type EpochProof struct {
 	// Consents belong to a restart, by rising voter. With each, a validator of the new committee says that it has not gone beyond
 	// the base, and has stopped there. The operators sign hours earlier, so only these show that the chain can still go on from it.
 	Consents []Vote `json:"consents,omitempty"`
+	// Submission is the signature of a restart's submitter, on the act and those consents.
+	Submission Signature `json:"submission,omitzero"`
+}
+
+// Submit signs a restart with the consents that it has. With none, that asks for them, and with all it begins the epoch.
+func (p *EpochProof) Submit(submitter PrivateKey) {
+	p.Submission = submitter.Sign(p.submissionDigest())
+}
+
+func (p *EpochProof) submissionDigest() Hash {
+	digest := p.Act.Digest()
+	return TagSubmission.Sum(digest[:], appendVotes(nil, p.Consents))
 }
 
 // ConsentDigest returns what a validator signs to consent to the proof's restart.
@@ -62,7 +74,7 @@ func (p *EpochProof) ConsentDigest() Hash {
 	return TagConsent.Sum(digest[:])
 }
 
-// RestartProof puts the act of a restart together with the certified header that it names. It still lacks the consents.
+// RestartProof puts the act of a restart together with the certified header that it names. It has yet to be submitted.
 func RestartProof(act *Act, succession []*Act, base Anchor) *EpochProof {
 	return &EpochProof{Act: act, Succession: succession, ReceiptProof: ReceiptProof{Path: []Hash{}, Anchor: base}}
 }
@@ -74,7 +86,7 @@ func (p *EpochProof) decision() *NewEpoch {
 	}
 	switch change := p.Act.Change.(type) {
 	case *SetValidators:
-		if len(p.Consents) == 0 {
+		if len(p.Consents) == 0 && p.Submission == (Signature{}) {
 			return &change.NewEpoch
 		}
 	case *Restart:
@@ -108,7 +120,10 @@ func (p *EpochProof) Append(b []byte) []byte {
 	for i := range p.Headers {
 		b = p.Headers[i].Append(b)
 	}
-	return appendVotes(p.Certificate.Append(b), p.Consents)
+	if b = p.Certificate.Append(b); p.isRestart() {
+		b = append(appendVotes(b, p.Consents), p.Submission[:]...)
+	}
+	return b
 }
 
 // Read reads what Append wrote. It checks no signature.
@@ -127,8 +142,9 @@ func (p *EpochProof) Read(d *Decoder) {
 	}
 	p.Certificate = new(Certificate)
 	p.Certificate.Read(d)
-	if consents := readVotes(d); len(consents) > 0 {
-		p.Consents = consents
+	if p.isRestart() {
+		p.Consents = readVotes(d)
+		d.Fill(p.Submission[:])
 	}
 }
 
@@ -324,6 +340,25 @@ func (n *Network) follow(proofs []*EpochProof, pending *EpochProof) (*Network, e
 	return next, nil
 }
 
+// Rival returns the epoch of a restart among the proofs that n neither has, nor can follow, nor has overruled by a later one, or else 0.
+// The operators have then ended n's branch, or have begun two. The proofs must start from the genesis.
+func (n *Network) Rival(proofs ...*EpochProof) Epoch {
+	for i, p := range slices.Backward(proofs) {
+		if p.decision() == nil || !p.isRestart() {
+			continue
+		}
+		epoch, ours := p.decision().Epoch, n.LastRestart()
+		if epoch > n.Epoch || ours != nil && (ours.Epoch > epoch || ours.Proof.Act.Digest() == p.Act.Digest()) {
+			return 0
+		}
+		if _, err := n.Until(0).Follow(proofs[:i+1]...); err != nil || n.Proof != nil && !Succeeds(p.Succession, n.Proof.Succession) {
+			return 0
+		}
+		return epoch
+	}
+	return 0
+}
+
 // with returns the network in which the proof's epoch directly follows that of its base.
 func (n *Network) with(p *EpochProof) (*Network, error) {
 	at, err := n.find(p.base().Term.Epoch())
@@ -389,6 +424,9 @@ func (n *Network) checkBase(p *EpochProof) (seats []Seat, err error) {
 	case *Restart:
 		if _, err = p.Anchor.Verify(n); err == nil && (len(p.Headers) > 1 || p.base().Position() != change.After) {
 			err = fmt.Errorf("%w: it has another header than the act names", ErrProof)
+		}
+		if err == nil && !change.Submitter.Verify(p.submissionDigest(), p.Submission) {
+			err = fmt.Errorf("%w: the restart is not submitted with the key that it names", ErrUnauthorized)
 		}
 		if err == nil {
 			seats, err = change.Seats(n.Committee)

@@ -35,6 +35,7 @@ const (
 	TagGovernance
 	TagSuccession
 	TagConsent
+	TagSubmission
 )
 
 // Sum hashes the tag followed by the parts.

@@ -88,8 +88,9 @@ func (s *sample) epochVectors() object {
 	base.Closes, base.Count, base.Receipts = true, 2, ReceiptsRoot(receipts)
 	base.Sign(id, s.validators[1])
 	anchor := Anchor{Headers: []Header{base}, Certificate: s.certificate(base)}
+	sampleSubmitter := NewKey(seed(0xb3))
 	restart := approved(&Restart{
-		NewEpoch{Epoch: 2, Protocol: FirstProtocol, Succession: SuccessionHash(succession), Edits: []Edit{{Kind: RemoveValidator, Validator: 3}}}, base.Position(),
+		NewEpoch{Epoch: 2, Protocol: FirstProtocol, Succession: SuccessionHash(succession), Edits: []Edit{{Kind: RemoveValidator, Validator: 3}}}, base.Position(), sampleSubmitter.Public(),
 	}, successor)
 
 	restarted := RestartProof(restart, succession, anchor)
@@ -97,11 +98,13 @@ func (s *sample) epochVectors() object {
 		restarted.Consents = append(restarted.Consents, Vote{v, s.validators[v].Sign(restarted.ConsentDigest())})
 	}
 
+	restarted.Submit(sampleSubmitter)
+
 	describe := func(proof *EpochProof) object {
 		return object{"proof": proof, "encoded": Bytes(proof.Append(nil)), "seats": must(s.network.Follow(proof)).Seats}
 	}
 	return object{
-		"successor": keyVector(successor), "succession_hash": SuccessionHash(succession),
+		"successor": keyVector(successor), "submitter": keyVector(sampleSubmitter), "succession_hash": SuccessionHash(succession),
 		"change": describe(&EpochProof{
 			Act: change, Succession: succession, Lane: lane, Expiry: expiry,
 			ReceiptProof: ReceiptProof{Index: 1, Path: NewTree(Leaves(receipts)).Path(1), Anchor: anchor},

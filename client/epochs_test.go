@@ -37,8 +37,8 @@ func draftRestart(t *testing.T, cluster *rpctest.Cluster, c *client.Client, keys
 	if err != nil {
 		t.Fatal(err)
 	}
-	next := chain.NewEpoch{Epoch: base.Epoch, Protocol: chain.FirstProtocol, Succession: base.Succession}
-	return cluster.Act(0, &chain.Restart{NewEpoch: next, After: base.Position()}, keys...)
+	next := chain.NewEpoch{Epoch: base.Epoch, Protocol: chain.FirstProtocol, Succession: base.Appoint()}
+	return cluster.Act(0, &chain.Restart{NewEpoch: next, After: base.Position(), Submitter: chaintest.Submitter.Public()}, keys...)
 }
 
 // restartAt has the keys restart a node's chain after its latest lock.
@@ -47,7 +47,7 @@ func restartAt(t *testing.T, cluster *rpctest.Cluster, node *chaintest.Node, lim
 	c, want := operate(t, cluster, node, limits), node.Network().Epoch+1
 	act := draftRestart(t, cluster, c, keys...)
 	for range 2 { // Submitting it again does no harm.
-		if _, err := c.Restart(t.Context(), act); err != nil {
+		if _, err := c.Restart(t.Context(), act, chaintest.Submitter); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -70,7 +70,7 @@ func TestALateRestartIsRefusedAndStopsNobody(t *testing.T) {
 		act = cluster.Act(0, &restart)
 		for _, moving := range cluster.Nodes {
 			moving.Finalize()
-			if _, err := c.Restart(t.Context(), act); err == nil || !strings.Contains(err.Error(), "chain has moved on") {
+			if _, err := c.Restart(t.Context(), act, chaintest.Submitter); err == nil || !strings.Contains(err.Error(), "chain has moved on") {
 				t.Errorf("the answer is %v", err)
 			}
 			for _, n := range cluster.Nodes {
@@ -96,7 +96,7 @@ func TestARestartCanNameALockThatAnEarlierOneUndid(t *testing.T) {
 				t.Fatalf("it is not abandoned: %v", err)
 			}
 		}
-		if _, err := c.Restart(t.Context(), draftRestart(t, cluster, c)); err != nil || node.Obstacle() != nil {
+		if _, err := c.Restart(t.Context(), draftRestart(t, cluster, c), chaintest.Submitter); err != nil || node.Obstacle() != nil {
 			t.Errorf("the second restart gives %v, and the node says %v", err, node.Obstacle())
 		}
 	})
@@ -129,5 +129,38 @@ func TestASecondRestartCanFollowOneThatUndidAChangeOfOperators(t *testing.T) {
 		}
 		// The chain does not get going, so the state still has the former operators.
 		restartAt(t, cluster, node, rpc.Limits{}, successor)
+	})
+}
+
+func TestNewOperatorsCanRestartNodesThatMissedTheirAppointment(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+		defer cluster.Close()
+		node, successor := cluster.NewNode(replica.Options{}), chain.NewKey([32]byte{'o'})
+		node.Finalize()
+		appointment := cluster.Act(0, &chain.SetOperators{Operators: []chain.PublicKey{successor.Public()}})
+		c := operate(t, cluster, node, rpc.Limits{})
+		restart := *draftRestart(t, cluster, c).Change.(*chain.Restart)
+		restart.Succession = new(client.RestartBase).Appoint(appointment)
+		if _, err := c.Restart(t.Context(), cluster.Act(0, &restart, successor), chaintest.Submitter, appointment); err != nil || !node.Network().Restarted() {
+			t.Errorf("the restart gives %v", err)
+		}
+	})
+}
+
+// The restart's base is the end of an epoch, so it repeats the edit that gave validator 3 its key.
+func TestARestartNeedsAValidatorWhoseKeyIsNewerThanItsBase(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+		defer cluster.Close()
+		node, edit := cluster.NewNode(replica.Options{}), cluster.Rekey(3)
+		node.ChangeValidators(edit)
+		c := operate(t, cluster, node, rpc.Limits{})
+		restart := *draftRestart(t, cluster, c).Change.(*chain.Restart)
+		restart.Edits = []chain.Edit{edit}
+		cluster.Nodes[3].Stop()
+		if _, err := c.Restart(t.Context(), cluster.Act(0, &restart), chaintest.Submitter); err == nil || !strings.Contains(err.Error(), "keeps validator 3") {
+			t.Errorf("the restart gives %v", err)
+		}
 	})
 }

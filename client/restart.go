@@ -15,12 +15,27 @@ import (
 // A RestartBase is what the act of a restart must name.
 type RestartBase struct {
 	chain.Header
-	// Succession is for [chain.NewEpoch], and Epoch is the lowest that the node would accept there.
-	Succession chain.Hash
+	// Epoch is the lowest that the node would accept.
 	Epoch      chain.Epoch
+	succession []*chain.Act
 	// Ending is set if a change of the validators has executed in the header's block, which has not closed.
 	// The restart must repeat its edits, or they are lost although the act has taken effect.
 	Ending *chain.NewEpoch
+}
+
+// Appoint returns the hash of the succession, for [chain.NewEpoch]. The appointments are the signed acts that have replaced the operators,
+// in order. Only those are needed that the node never saw, because it was away and those who had them are lost.
+func (b *RestartBase) Appoint(appointments ...*chain.Act) chain.Hash {
+	return chain.SuccessionHash(appointed(b.succession, appointments))
+}
+
+func appointed(succession, appointments []*chain.Act) []*chain.Act {
+	for _, act := range appointments {
+		if act.Version == uint64(len(succession)) {
+			succession = append(slices.Clip(succession), act)
+		}
+	}
+	return succession
 }
 
 // RestartBase returns the latest lock of the first node, which need not be current. An earlier restart may have undone that lock.
@@ -46,7 +61,7 @@ func (c *Client) RestartBase(ctx context.Context) (*RestartBase, error) {
 	if _, err := network.OperatorsAfter(epochs.Succession); err != nil {
 		return nil, err
 	}
-	base := &RestartBase{Header: epochs.Lock.Headers[0], Succession: chain.SuccessionHash(epochs.Succession), Epoch: epochs.RestartEpoch}
+	base := &RestartBase{Header: epochs.Lock.Headers[0], succession: epochs.Succession, Epoch: epochs.RestartEpoch}
 	if len(epochs.Ending) > 0 {
 		base.Ending, err = chain.Decode[chain.NewEpoch](epochs.Ending)
 	}
@@ -58,12 +73,17 @@ func (c *Client) RestartBase(ctx context.Context) (*RestartBase, error) {
 //
 // Every validator that the restart keeps must be among the client's nodes, and consent. It is refused if any of those nodes
 // has gone beyond the partial block that the act names, unless that has halted on a fork. Restart asks first, so that a refusal changes nothing. It is safe to repeat.
-func (c *Client) Restart(ctx context.Context, act *chain.Act) (took []string, err error) {
+//
+// submitter is the key that the act names. appointments are as in [RestartBase.Appoint].
+func (c *Client) Restart(ctx context.Context, act *chain.Act, submitter chain.PrivateKey, appointments ...*chain.Act) (took []string, err error) {
 	restart, ok := act.Change.(*chain.Restart)
 	if !ok {
 		return nil, fmt.Errorf("the act is of the kind %q, and not a restart", act.Kind())
 	}
-	proofs, err := c.proveRestart(ctx, act, restart)
+	if submitter.Public() != restart.Submitter {
+		return nil, errors.New("the restart names another submitter's key")
+	}
+	proofs, err := c.proveRestart(ctx, &restartOrder{act, restart, submitter, appointments})
 	if err != nil {
 		return nil, err
 	}
@@ -96,17 +116,25 @@ func askAll[T any](ctx context.Context, c *Client, ask func(node int, l *link) (
 	return answers, errors.Join(failures...)
 }
 
+// A restartOrder is all that the operators bring to a restart.
+type restartOrder struct {
+	act *chain.Act
+	*chain.Restart
+	key          chain.PrivateKey
+	appointments []*chain.Act
+}
+
 // proveRestart returns the verified proofs from the genesis to the restart.
-func (c *Client) proveRestart(ctx context.Context, act *chain.Act, restart *chain.Restart) (chain.EpochProofs, error) {
-	drafts, failures := askAll(ctx, c, func(_ int, l *link) (*chain.Network, error) { return c.draftProof(ctx, l, act, restart.After) })
+func (c *Client) proveRestart(ctx context.Context, restart *restartOrder) (chain.EpochProofs, error) {
+	drafts, failures := askAll(ctx, c, func(_ int, l *link) (*chain.Network, error) { return c.draftProof(ctx, l, restart) })
+	if i := slices.IndexFunc(drafts, func(n *chain.Network) bool { return len(n.Proof.Consents) > 0 }); i >= 0 {
+		return drafts[i].ProofsAfter(0), nil
+	}
 	if known := c.Network(); known.Epoch >= restart.Epoch {
-		if begun := known.CommitteeOf(restart.Epoch); begun != nil && begun.Proof != nil && begun.Proof.Act.Digest() == act.Digest() {
-			return known.Until(restart.Epoch).ProofsAfter(0), nil
-		}
 		return nil, fmt.Errorf("the restart is refused, and nothing was changed: it would begin epoch %d, but the chain has reached epoch %d", restart.Epoch, known.Epoch)
 	}
 	if len(drafts) == 0 || errors.Is(failures, errMovedOn) {
-		return nil, fmt.Errorf("the restart is refused, and nothing was changed. If the chain has moved on and still needs one, draft it again.\n%w", failures)
+		return nil, fmt.Errorf("the restart is refused, and nothing was changed:\n%w", failures)
 	}
 	next := drafts[0]
 	if _, err := c.gatherConsents(ctx, next, true); err != nil {
@@ -116,6 +144,7 @@ func (c *Client) proveRestart(ctx context.Context, act *chain.Act, restart *chai
 	if proof.Consents, failures = c.gatherConsents(ctx, next, false); failures != nil {
 		return nil, fmt.Errorf("some validators may have stopped for the restart, so submit it again, or else draft another: %w", failures)
 	}
+	proof.Submit(restart.key)
 	proofs := next.ProofsAfter(0)
 	proofs[len(proofs)-1] = &proof
 	return proofs, nil
@@ -123,8 +152,8 @@ func (c *Client) proveRestart(ctx context.Context, act *chain.Act, restart *chai
 
 var errMovedOn = errors.New("the chain has moved on")
 
-// draftProof returns the network that the restart would lead to, if the node's latest lock is the one that it names.
-func (c *Client) draftProof(ctx context.Context, l *link, act *chain.Act, after chain.Position) (*chain.Network, error) {
+// draftProof returns the network that the restart has led to at this node, or would lead to if the node's latest lock is the one that it names.
+func (c *Client) draftProof(ctx context.Context, l *link, restart *restartOrder) (*chain.Network, error) {
 	var epochs api.Epochs
 	if err := c.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{}, &epochs); err != nil {
 		return nil, err
@@ -134,10 +163,13 @@ func (c *Client) draftProof(ctx context.Context, l *link, act *chain.Act, after 
 		return nil, err
 	}
 	_ = c.learn(epochs.Proofs) // It fails for a node on another side of a fork.
+	if begun := network.CommitteeOf(restart.Epoch); begun != nil && begun.Proof != nil && begun.Proof.Act.Digest() == restart.act.Digest() {
+		return network.Until(restart.Epoch), nil
+	}
 	if epochs.Lock == nil || len(epochs.Lock.Headers) != 1 {
 		return nil, errors.New("it holds no certificate for its latest lock")
 	}
-	lock := &epochs.Lock.Headers[0]
+	lock, after := &epochs.Lock.Headers[0], restart.After
 	if _, undone := epochs.Lock.Verify(network); lock.Seq > after.Seq && undone == nil {
 		var status api.Status
 		if err := c.call(ctx, l, 0, api.MethodStatus, struct{}{}, &status); err != nil || status.Fork == 0 {
@@ -147,7 +179,9 @@ func (c *Client) draftProof(ctx context.Context, l *link, act *chain.Act, after 
 	if lock.Position() != after {
 		return nil, fmt.Errorf("its latest lock is partial block %d, %v, and the restart names %d", lock.Seq, lock.Hash, after.Seq)
 	}
-	return network.AfterRestart(chain.RestartProof(act, epochs.Succession, *epochs.Lock))
+	proof := chain.RestartProof(restart.act, appointed(epochs.Succession, restart.appointments), *epochs.Lock)
+	proof.Submit(restart.key)
+	return network.AfterRestart(proof)
 }
 
 // gatherConsents fails unless enough validators consent, and one of them has the base to give to the others.
@@ -168,6 +202,12 @@ func (c *Client) gatherConsents(ctx context.Context, next *chain.Network, dryRun
 	if err = next.MissingConsents(votes); err == nil && !hasBase {
 		err = errors.New("none of its validators in reach has locked the partial block that it names")
 	}
+	// To the proof, a validator whose key dates from after the base is a new one. But it may have been running since.
+	for _, v := range next.Voters() {
+		if err == nil && c.Network().Key(v) == next.Key(v) && !slices.ContainsFunc(votes, func(vote chain.Vote) bool { return vote.Voter == v }) {
+			err = fmt.Errorf("the restart keeps validator %d, and needs its consent", v)
+		}
+	}
 	if err != nil {
 		return nil, errors.Join(err, refusals)
 	}
@@ -178,21 +218,21 @@ func (c *Client) gatherConsents(ctx context.Context, next *chain.Network, dryRun
 // it cannot follow them. Most nodes need one, and all of a long history would not fit a request.
 func (c *Client) giveRestart(ctx context.Context, l *link, proofs chain.EpochProofs) error {
 	var answer api.Epochs
+	isOurs := func(p *chain.EpochProof) bool {
+		return p != nil && p.Act != nil && p.Act.Digest() == proofs[len(proofs)-1].Act.Digest()
+	}
 	for count := 1; ; count = min(2*count, len(proofs)) {
 		err := c.call(ctx, l, briefly, api.MethodRestart, api.RestartParams{Proofs: proofs[len(proofs)-count:].Append(nil)}, &answer)
 		if err == nil {
-			break
+			if err = c.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{}, &answer); err != nil || slices.ContainsFunc(answer.Proofs, isOurs) {
+				return err
+			}
+			err = fmt.Errorf("it has reached epoch %d on another branch; see 'An abandoned node' in the runbook", answer.Epoch)
+		} else if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code != api.CodeFalseEpoch {
+			return err
 		}
-		if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code != api.CodeFalseEpoch || count == len(proofs) {
+		if count == len(proofs) {
 			return err
 		}
 	}
-	act := proofs[len(proofs)-1].Act
-	if err := c.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{}, &answer); err != nil {
-		return err
-	}
-	if !slices.ContainsFunc(answer.Proofs, func(p *chain.EpochProof) bool { return p != nil && p.Act != nil && p.Act.Digest() == act.Digest() }) {
-		return fmt.Errorf("it has reached epoch %d on another branch, and only a restart into a later one can stop it", answer.Epoch)
-	}
-	return nil
 }

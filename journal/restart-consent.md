@@ -44,12 +44,29 @@ The same review found these, all mended:
 
 | fault | cure |
 |---|---|
-| The lost side executed a routine act, and reached the same epoch number as the restart. Neither noticed. | A restart skips seven numbers. An ordinary act may now skip too, which is how a restart is cancelled. Equal numbers with different bases are logged. |
+| The lost side executed a routine act, and reached the same epoch number as the restart. Neither noticed. | A restart skips seven numbers. An ordinary act may now skip too, to free validators that have stopped. |
 | Validators that were added on the undone side were strangers, and were never told. | A caller that names an epoch which a restart has left out gets the proofs, whatever its key. That shows it the validators' addresses. |
 | A restart within an epoch's last block lost that block's change of validators, though the act had "taken effect". | The draft repeats it. |
 | `--epoch 4095` used up all epochs. | The commands skip at most 100. |
 
 The simulator found one more: a validator that had stopped served no snapshots, so others that needed one never reached the base. It now goes on serving them.
+
+## The act was still a bearer token
+
+A third review (of 741f051) got round that too. A stranger who held the unused act gathered the consents during the stall, and kept them. One validator then lost its disk, and its promise with it, and the chain went on
+with its help. The stranger delivered the proof, and the running chain was abandoned. Our way to cancel an act did not reach nodes with new disks either.
+
+Each of our rules had made the consents harder to get, and none touched the cause: whoever had seen the act could act for the operators, for ever. So the act now names a key that is made with the draft, and that key signs both the request
+and the finished proof. A proof exists only if the drafter completed it, and the command delivers it at once. Cancelling is deleting a file. The consents still guard against the drafter's own lateness, which was the original fault.
+
+With that, a valid restart is always a real order, so a node may stop on one that it cannot follow. That ends the silent forks between two epochs with one number. The same review led to these:
+
+- The command also wants the consent of a validator whose key is newer than the base. To the proof it looks like a newcomer, but it may have been voting.
+- Operators who were appointed while the survivors were down can show their appointment, with `--appointments`.
+- An abandoned node answers `kestrel_block`. We had called its folder the only record, and offered no way to read it.
+- Idle calls from strangers no longer keep the present validators from calling an old disk.
+
+Still open: nodes do not call validators that a restart has removed, so two sides with nothing in common meet only through their operators. And there is no way back to an abandoned branch that had changed its validators, whose proofs are forgotten.
 
 ## Details that we first got wrong
 

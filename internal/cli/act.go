@@ -112,9 +112,11 @@ func (c *actCombineCommand) Run(out io.Writer) error {
 }
 
 type actSubmitCommand struct {
-	File    string        `arg:"" help:"The signed act's file."`
-	Timeout time.Duration `default:"1m" help:"When to stop trying (default: ${default})."`
-	JSON    bool          `help:"Print JSON, with the proof."`
+	File      string        `arg:"" help:"The signed act's file."`
+	Timeout   time.Duration `default:"1m" help:"When to stop trying (default: ${default})."`
+	JSON      bool          `help:"Print JSON, with the proof."`
+	Submitter string        `placeholder:"FILE" help:"For a restart: the key that was made with its draft (default: the act's file with .key added)."`
+	appointmentFlags
 	clientFlags
 }
 
@@ -135,7 +137,7 @@ func (s *actSubmitCommand) Run(ctx context.Context, out io.Writer) error {
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
 	if _, ok := file.Act.Change.(*chain.Restart); ok {
-		return submitRestart(ctx, out, s.JSON, c, file.Act)
+		return s.submitRestart(ctx, out, c, file.Act)
 	}
 	receipt, err := c.Submit(ctx, file.Act)
 	refusal, refused := errors.AsType[*api.Error](err)

@@ -3,12 +3,14 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"net"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,6 +23,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/state/actfile"
+	"kestrel/internal/state/keyfile"
 )
 
 // editFlags say how the next committee differs from the last.
@@ -74,10 +77,10 @@ const (
 )
 
 // newEpoch returns the epoch that the flags describe, if it can follow the committee.
-func (f *editFlags) newEpoch(number chain.Epoch, previous *chain.Committee) (chain.NewEpoch, error) {
+func (f *editFlags) newEpoch(number, lowest chain.Epoch, previous *chain.Committee) (chain.NewEpoch, error) {
 	next := chain.NewEpoch{Epoch: number, Protocol: cmp.Or(f.Protocol, previous.Protocol)}
-	if number > previous.Epoch+maxEpochJump {
-		return next, fmt.Errorf("epoch %d is too far beyond %d; skip at most %d", number, previous.Epoch, maxEpochJump)
+	if number > lowest+maxEpochJump {
+		return next, fmt.Errorf("epoch %d is too far beyond %d, the next that is free", number, lowest)
 	}
 	for _, v := range f.Remove {
 		next.Edits = append(next.Edits, chain.Edit{Kind: chain.RemoveValidator, Validator: v})
@@ -111,7 +114,7 @@ func (f *editFlags) newEpoch(number chain.Epoch, previous *chain.Committee) (cha
 
 type draftValidatorsCommand struct {
 	editFlags
-	Epoch     chain.Epoch `placeholder:"N" help:"The epoch to begin (default: the next). Naming that of a signed restart makes the restart void, and frees the validators that have stopped for it."`
+	Epoch     chain.Epoch `placeholder:"N" help:"The epoch to begin (default: the next). Naming that of an interrupted restart frees the validators that have stopped for it."`
 	AllowHalt bool        `help:"Make the change even if no majority of the new validators is ready, so that the chain halts until one is. Every signer is shown this."`
 	draftFlags
 }
@@ -129,7 +132,7 @@ func (c *draftValidatorsCommand) Run(ctx context.Context, out io.Writer) error {
 	defer connected.Close()
 	committee := connected.Network().Committee
 	change := &chain.SetValidators{AllowHalt: c.AllowHalt}
-	if change.NewEpoch, err = c.newEpoch(cmp.Or(c.Epoch, committee.Epoch+1), committee); err == nil {
+	if change.NewEpoch, err = c.newEpoch(cmp.Or(c.Epoch, committee.Epoch+1), committee.Epoch+1, committee); err == nil {
 		_, err = change.Seats(committee)
 	}
 	if err == nil && len(change.Edits) == 0 && change.Protocol == committee.Protocol && c.Epoch == 0 {
@@ -167,7 +170,25 @@ type draftRestartCommand struct {
 	Out   string      `required:"" placeholder:"FILE" help:"The file to make. It must not exist."`
 	Epoch chain.Epoch `placeholder:"N" help:"The epoch to begin. It must be above that of every node, on either side of a fork (default: eight above that of the nodes that are asked)."`
 	editFlags
+	appointmentFlags
 	clientFlags
+}
+
+func submitterFile(act string) string { return act + ".key" }
+
+type appointmentFlags struct {
+	Appointments []string `placeholder:"FILE" help:"For a restart: the signed acts that have replaced the operators, in order, if the nodes that are left never saw them."`
+}
+
+func (f *appointmentFlags) load() (acts []*chain.Act, err error) {
+	for _, path := range f.Appointments {
+		file, err := actfile.Load(path)
+		if err != nil {
+			return nil, err
+		}
+		acts = append(acts, file.Act)
+	}
+	return acts, nil
 }
 
 func (*draftRestartCommand) Help() string {
@@ -193,7 +214,11 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 		}
 		offers, epoch = append(offers, offered), max(epoch, offered.Epoch)
 	}
-	base, err := chooseBase(network, offers)
+	base, network, err := chooseBase(network, offers)
+	if err != nil {
+		return err
+	}
+	appointments, err := c.load()
 	if err != nil {
 		return err
 	}
@@ -206,23 +231,31 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 		}
 		previous, repeated = &chain.Committee{Epoch: previous.Epoch, Protocol: base.Ending.Protocol, Seats: seats}, base.Ending.Edits
 	}
-	next, err := c.newEpoch(cmp.Or(c.Epoch, epoch+restartSkips), previous)
+	next, err := c.newEpoch(cmp.Or(c.Epoch, epoch+restartSkips), epoch, previous)
 	if err != nil {
 		return exitError{err, exitUsage}
 	}
-	next.Edits, next.Succession = append(repeated, next.Edits...), base.Succession
-	file := &actfile.File{Network: network, Act: &chain.Act{Chain: network.ID, Change: &chain.Restart{NewEpoch: next, After: base.Position()}}}
+	next.Edits, next.Succession = append(repeated, next.Edits...), base.Appoint(appointments...)
+	var seed [32]byte
+	rand.Read(seed[:])
+	submitter := chain.NewKey(seed)
+	file := &actfile.File{Network: network, Act: &chain.Act{Chain: network.ID, Change: &chain.Restart{NewEpoch: next, After: base.Position(), Submitter: submitter.Public()}}}
 	if err := file.Create(c.Out); err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(out, "\n%s\nWritten to %s. Next: kestrel act sign %[2]s --key FILE\n", file.Describe(), c.Out)
+	if err := keyfile.Save(submitterFile(c.Out), submitter); err != nil {
+		return errors.Join(fmt.Errorf("the submitter's key: %w", err), os.Remove(c.Out))
+	}
+	_, err = fmt.Fprintf(out, "\n%s\nWritten to %s. Next: kestrel act sign %[2]s --key FILE\n"+
+		"Keep %s to yourself: submitting the restart takes that key, and deleting it cancels the restart.\n", file.Describe(), c.Out, submitterFile(c.Out))
 	return err
 }
 
-// chooseBase returns the latest of the nodes' locks. One that an earlier restart has undone counts only if there is no other.
-func chooseBase(network *chain.Network, offers []*client.RestartBase) (*client.RestartBase, error) {
+// chooseBase returns the latest of the nodes' locks. One that an earlier restart has undone counts
+// only if there is no other. It also returns the epochs as they are on that lock's branch.
+func chooseBase(network *chain.Network, offers []*client.RestartBase) (*client.RestartBase, *chain.Network, error) {
 	if len(offers) == 0 {
-		return nil, errors.New("no node has a certified partial block to restart from")
+		return nil, nil, errors.New("no node has a certified partial block to restart from")
 	}
 	undone := func(o *client.RestartBase) bool {
 		return network.LastRestart() != nil && o.Term.Epoch() < network.LastRestart().Epoch && network.VerifyHeader(&o.Header) != nil
@@ -235,13 +268,13 @@ func chooseBase(network *chain.Network, offers []*client.RestartBase) (*client.R
 	base := slices.MaxFunc(offers, func(a, b *client.RestartBase) int { return cmp.Compare(a.Seq, b.Seq) })
 	for i, o := range offers {
 		if slices.ContainsFunc(offers[:i], func(other *client.RestartBase) bool { return other.Seq == o.Seq && other.Hash != o.Hash }) {
-			return nil, errDifferentSides
+			return nil, nil, errDifferentSides
 		}
 	}
 	if network.VerifyHeader(&base.Header) != nil {
-		return nil, errDifferentSides
+		return nil, nil, errDifferentSides
 	}
-	return base, nil
+	return base, network, nil
 }
 
 // offer returns the certified header after which one node would let the chain restart.
@@ -257,8 +290,16 @@ func (c *draftRestartCommand) offer(ctx context.Context, url string) (*chain.Net
 	return node.Network(), base, err
 }
 
-func submitRestart(ctx context.Context, out io.Writer, asJSON bool, c *client.Client, act *chain.Act) error {
-	took, err := c.Restart(ctx, act)
+func (s *actSubmitCommand) submitRestart(ctx context.Context, out io.Writer, c *client.Client, act *chain.Act) error {
+	submitter, err := keyfile.Load(cmp.Or(s.Submitter, submitterFile(s.File)))
+	if err != nil {
+		return exitError{fmt.Errorf("a restart takes the key that was made with its draft; name that with --submitter: %w", err), exitUsage}
+	}
+	appointments, err := s.load()
+	if err != nil {
+		return err
+	}
+	took, err := c.Restart(ctx, act, submitter, appointments...)
 	if len(took) == 0 {
 		return exitError{err, exitDeclined}
 	}
@@ -268,7 +309,7 @@ func submitRestart(ctx context.Context, out io.Writer, asJSON bool, c *client.Cl
 		text += "these have not:\n" + others + "\n"
 	}
 	text += "'kestrel status' shows when the chain runs again, and which nodes need their operators\n"
-	return show(out, asJSON, map[string]any{"digest": act.Digest(), "nodes": took, "failures": others}, text)
+	return show(out, s.JSON, map[string]any{"digest": act.Digest(), "nodes": took, "failures": others}, text)
 }
 
 type validatorsCommand struct {
@@ -286,7 +327,7 @@ func (v *validatorsCommand) Run(ctx context.Context, out io.Writer) error {
 	fmt.Fprintf(text, "epoch %d, protocol version %d: %d validators, of whom %d are a majority\n", network.Epoch, network.Protocol, network.Members(), network.Quorum())
 	var restart *api.Restart
 	if last := network.LastRestart(); last != nil {
-		restart = &api.Restart{Epoch: last.Epoch, After: last.Base.Position()}
+		restart = &api.Restart{Epoch: last.Epoch, After: last.Base.Position(), Act: last.Proof.Act.Digest()}
 		fmt.Fprintln(text, describeRestart(restart))
 	}
 	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)

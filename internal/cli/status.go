@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -31,19 +33,24 @@ type nodeReport struct {
 
 func (s *statusCommand) Run(ctx context.Context, out io.Writer) error {
 	reports := s.askAll(ctx)
-	table, unwell := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0), 0
+	table, unwell, restarts := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0), 0, map[api.Restart]bool{}
 	if !s.JSON {
 		_, _ = fmt.Fprintln(table, "NODE\tROLE\tHEAD\tFINAL\tPROPOSER\tSTATE") // Flush reports it.
 	}
 	for _, r := range reports {
 		if r.Status == nil || r.AsOf.Stale {
 			unwell++
+		} else {
+			restarts[*cmp.Or(r.Restart, new(api.Restart))] = true
 		}
 		if err := show(table, s.JSON, r, r.row()); err != nil {
 			return err
 		}
 	}
-	if err := table.Flush(); err != nil || unwell == 0 {
+	switch err := table.Flush(); {
+	case len(restarts) > 1:
+		return exitError{errors.New("these nodes disagree on how the chain was restarted, so it has forked; see 'An abandoned node' in the runbook"), exitStale}
+	case err != nil || unwell == 0:
 		return err
 	}
 	return exitError{fmt.Errorf("not current: %d of %d nodes", unwell, len(reports)), exitStale}

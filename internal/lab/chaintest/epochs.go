@@ -62,9 +62,12 @@ func (n *Node) ChangeValidators(edits ...chain.Edit) {
 // EnterEpoch makes the node propose as the first validator of the latest epoch that it knows.
 func (n *Node) EnterEpoch() { n.Term = n.Network().Epoch.FirstRound().Term(n.Network().Voters()[0]) }
 
+// Submitter is the key that the tests' restarts name.
+var Submitter = chain.NewKey(sha256.Sum256([]byte("submitter")))
+
 // RestartProof returns the operators' order to begin an epoch after a certified header, with the consent of all its validators.
 func (n *Network) RestartProof(after *chain.Anchor, epoch chain.Epoch, edits ...chain.Edit) *chain.EpochProof {
-	restart := &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: epoch, Protocol: chain.FirstProtocol, Edits: edits}, After: after.Headers[0].Position()}
+	restart := &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: epoch, Protocol: chain.FirstProtocol, Edits: edits}, After: after.Headers[0].Position(), Submitter: Submitter.Public()}
 	return n.consent(chain.RestartProof(n.Act(0, restart), nil, *after))
 }
 
@@ -77,6 +80,7 @@ func (n *Network) consent(proof *chain.EpochProof) *chain.EpochProof {
 			proof.Consents = append(proof.Consents, chain.Vote{Voter: chain.Validator(v), Signature: n.KeyOf(seat.Key).Sign(proof.ConsentDigest())})
 		}
 	}
+	proof.Submit(Submitter)
 	return proof
 }
 

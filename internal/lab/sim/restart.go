@@ -116,7 +116,7 @@ func (rs *restarts) draft(reach []*validator) *restart {
 	}
 	r := &restart{change: w.operators.newChange(), base: w.record.find(lock.Headers[0].Hash)}
 	r.next.epoch = max(r.next.epoch, rs.asked+1)
-	decision := &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: r.next.epoch, Protocol: chain.FirstProtocol}, After: lock.Headers[0].Position()}
+	decision := &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: r.next.epoch, Protocol: chain.FirstProtocol}, After: lock.Headers[0].Position(), Submitter: operatorKey.Public()}
 	for _, v := range rs.lost {
 		r.next.keys[v.index] = chain.PublicKey{}
 	}
@@ -158,6 +158,7 @@ func (rs *restarts) ask(p *process, r *restart) {
 	if unsigned.Consents = nil; !rs.mayUse(r) || w.now >= w.healAt && rs.asked == 0 { // the calm begins no new trouble
 		return
 	}
+	unsigned.Submit(operatorKey)
 	consent, err := p.core.Consent(&unsigned, false)
 	if epoch := p.replica.Consented(); epoch > rs.asked { // it may have stopped, even if its disk failed before it could answer
 		if !rs.unsettled() {
@@ -196,6 +197,7 @@ func (rs *restarts) mayUse(r *restart) bool {
 // use gives a restart that has its consents to a node. From here on, whatever followed its base is undone.
 func (rs *restarts) use(r *restart) {
 	w := rs.w
+	r.proof.Submit(operatorKey)
 	proofs := append(slices.Clip(r.earlier), r.proof)
 	switch {
 	case !rs.mayUse(r):

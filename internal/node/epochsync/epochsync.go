@@ -5,7 +5,7 @@
 // certified history need no link, because they certify themselves. So such nodes call each other, and in each call:
 //
 //  1. Both send a greeting.
-//  2. If their epochs differ, the later one sends its proofs.
+//  2. If their restarts or epochs differ, the later one sends its proofs.
 //  3. Otherwise, if one is stranded and the other holds more of the chain, that one sends it, in runs.
 package epochsync
 
@@ -19,7 +19,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"kestrel/chain"
@@ -47,29 +46,40 @@ type Chain interface {
 
 // A Desk is one node's end of its calls. It implements peer.Desk.
 type Desk struct {
-	replica   *replica.Reader
-	store     *store.Store
-	chain     Chain
-	log       *slog.Logger
-	strangers chan struct{}
+	replica *replica.Reader
+	store   *store.Store
+	chain   Chain
+	log     *slog.Logger
+	// strangers are the calls of unknown keys whose proofs are being read, the oldest first.
+	mu        sync.Mutex
+	strangers []net.Conn
 	// callers holds the keys whose calls are bringing or taking something just now.
 	// Each may have one, since even a key that has had a seat may be stolen.
 	callers sync.Map
-	warned  atomic.Bool
 }
 
 // New returns the desk of the node with this replica and store.
 func New(r *replica.Reader, s *store.Store, own Chain, log *slog.Logger) *Desk {
-	return &Desk{replica: r, store: s, chain: own, log: log, strangers: make(chan struct{}, maxStrangers)}
+	return &Desk{replica: r, store: s, chain: own, log: log}
 }
 
 type greeting struct {
 	Chain chain.Hash
 	Epoch chain.Epoch
-	// Base is the hash of that epoch's base.
-	Base chain.Hash
+	// Restarted is the epoch of the sender's last restart of the chain, and Restart the digest of its act.
+	Restarted chain.Epoch
+	Restart   chain.Hash
 	// Holds is the last seq that the sender can give. Wants is the first that it lacks, or 0 unless it is stranded.
 	Holds, Wants uint64
+}
+
+// teaches reports whether the sender of g is the one to send its proofs. The later restart counts for more than the later epoch.
+// If two restarts have one number, the one that dialled sends, and learns the other's when it is called.
+func (g *greeting) teaches(other *greeting, dialled bool) bool {
+	if g.Restart != other.Restart {
+		return g.Restarted > other.Restarted || g.Restarted == other.Restarted && dialled
+	}
+	return g.Epoch > other.Epoch
 }
 
 func (g *greeting) needs(other *greeting) bool { return g.Wants != 0 && g.Wants <= other.Holds }
@@ -86,7 +96,10 @@ func (d *Desk) Exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	network, held := d.replica.Network(), catchup.Certified(d.replica, d.store)
-	ours, theirs := greeting{Chain: network.ID, Epoch: network.Epoch, Base: network.Base.Hash, Holds: held.Last()}, greeting{}
+	ours, theirs := greeting{Chain: network.ID, Epoch: network.Epoch, Holds: held.Last()}, greeting{}
+	if restart := network.LastRestart(); restart != nil {
+		ours.Restarted, ours.Restart = restart.Epoch, restart.Proof.Act.Digest()
+	}
 	if d.chain.Stranded() {
 		ours.Wants = d.replica.Tips().Locked.Seq + 1
 	}
@@ -111,18 +124,15 @@ func (d *Desk) Exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 		return slices.ContainsFunc(all[max(len(all)-latest, 0):], func(c *chain.Committee) bool { _, ok := c.SeatOf(key); return ok })
 	}
 	switch known := dialled || seatedIn(len(network.Committees())); {
-	case theirs.Epoch > ours.Epoch:
+	case theirs.teaches(&ours, !dialled):
 		return d.learn(conn, known)
+	case ours.Restart != theirs.Restart: // we know no key that was added on another branch, so a stranger is told too
+		_, err := conn.Write(network.ProofsAfter(0).Append(nil))
+		return err
 	case theirs.Epoch < ours.Epoch:
-		// The proofs hold the validators' addresses. But we know no key that was added in an epoch which a restart has undone.
-		if known || network.LastRestart() != nil && network.CommitteeOf(theirs.Epoch) == nil {
+		if known { // the proofs hold the validators' addresses
 			_, err := conn.Write(network.ProofsAfter(theirs.Epoch).Append(nil))
 			return err
-		}
-	case theirs.Base != ours.Base:
-		if known && !d.warned.Swap(true) {
-			d.log.Error("a validator says that it began this epoch on another branch; if so the chain has forked, and only a restart with a higher epoch settles that",
-				"key", key, "epoch", ours.Epoch, "our_base", ours.Base, "its_base", theirs.Base)
 		}
 	case theirs.needs(&ours) && seatedIn(1): // the network may be closed, so a retired key reads nothing
 		return giveHistory(conn, held, theirs.Wants)
@@ -132,14 +142,25 @@ func (d *Desk) Exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 	return nil
 }
 
-func (d *Desk) learn(from io.Reader, known bool) error {
+// makeRoom ends the oldest stranger's call, if there are too many. To an old disk the present validators
+// are strangers too, and idle calls must not keep them out. Theirs take only a moment.
+func (d *Desk) makeRoom(conn net.Conn) (leave func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.strangers = append(d.strangers, conn); len(d.strangers) > maxStrangers {
+		_ = d.strangers[0].SetDeadline(time.Now())
+		d.strangers = d.strangers[1:]
+	}
+	return func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.strangers = slices.DeleteFunc(d.strangers, func(c net.Conn) bool { return c == conn })
+	}
+}
+
+func (d *Desk) learn(from net.Conn, known bool) error {
 	if !known {
-		select {
-		case d.strangers <- struct{}{}:
-			defer func() { <-d.strangers }()
-		default:
-			return errors.New("too many strangers are sending proofs of epochs")
-		}
+		defer d.makeRoom(from)()
 	}
 	data, err := io.ReadAll(io.LimitReader(from, maxMessage))
 	if err != nil {

@@ -121,6 +121,7 @@ func (c *call) admit(inFlight int64) (method, *api.Error) {
 		return m, api.Errorf(api.CodeRateLimited, "a connection may have %d calls in flight", limits.ConnectionCalls).After(retryHint)
 	case c.batch != nil && c.batch.full():
 		return m, errLargeBatch()
+	case m.forensic && c.health.abandoned:
 	case c.health.Fork != 0 && !m.early && !m.forensic:
 		return m, api.Errorf(api.CodeBehind, "this node is %s", c.health.Reason).After(retryHint)
 	case c.health.Fork == 0 && !c.health.CaughtUp && !m.early:

@@ -39,6 +39,8 @@ type Health struct {
 	Key, NextKey *chain.PublicKey
 	// Fork is as in api.Status. The server sets it, from the replica.
 	Fork uint64
+	// abandoned says that the operators have left the node's branch.
+	abandoned bool
 }
 
 func (h *Health) current() bool { return h.CaughtUp && !h.Stale }

@@ -62,7 +62,7 @@ func (c *call) restart(p *api.RestartParams) *api.Error {
 // lastRestart returns nil if the operators have never restarted the chain.
 func lastRestart(network *chain.Network) *api.Restart {
 	if restart := network.LastRestart(); restart != nil {
-		return &api.Restart{Epoch: restart.Epoch, After: restart.Base.Position()}
+		return &api.Restart{Epoch: restart.Epoch, After: restart.Base.Position(), Act: restart.Proof.Act.Digest()}
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"errors"
 	"fmt"
 
 	"kestrel/internal/state/replica"
@@ -18,7 +19,7 @@ type haltingNode struct {
 func (n haltingNode) Health() Health {
 	health := n.Node.Health()
 	if obstacle := n.replica.Obstacle(); obstacle != nil {
-		return Health{Stale: true, Lane: health.Lane, Key: health.Key, Upstream: health.Upstream, Reason: obstacle.Error()}
+		return Health{Stale: true, Lane: health.Lane, Key: health.Key, Upstream: health.Upstream, Reason: obstacle.Error(), abandoned: errors.Is(obstacle, replica.ErrAbandoned)}
 	}
 	if fork := n.replica.Forks().Open(); fork != nil {
 		return Health{

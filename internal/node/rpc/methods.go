@@ -19,7 +19,7 @@ type method struct {
 	cost int
 	// early says that it is answered before the node has caught up.
 	early bool
-	// forensic says that it is also answered while a fork halts the node, because the operators need it to choose a side.
+	// forensic says that it is also answered while a fork halts the node, or its branch is abandoned: the operators need to see what is undone.
 	forensic bool
 }
 

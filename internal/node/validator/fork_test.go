@@ -15,6 +15,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/reader"
@@ -143,8 +144,8 @@ func TestARestartByTheOperatorsEndsAFork(t *testing.T) {
 		operators := must(client.Connect(t.Context(), client.Config{DialContext: n.net.Dialer(nil), URLs: []string{n.members[ahead].url, n.members[1-ahead].url, n.members[2].url}}))
 		defer operators.Close()
 		base := must(operators.RestartBase(t.Context()))
-		act := n.Act(0, &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: chain.FirstProtocol}, After: base.Position()})
-		if took, err := operators.Restart(t.Context(), act); len(took) != 3 {
+		act := n.Act(0, &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: chain.FirstProtocol}, After: base.Position(), Submitter: chaintest.Submitter.Public()})
+		if took, err := operators.Restart(t.Context(), act, chaintest.Submitter); len(took) != 3 {
 			t.Fatalf("the restart was taken by %v: %v", took, err)
 		}
 		for v := range 3 {

@@ -149,9 +149,13 @@ func describeWait(w consensus.Wait, network *chain.Network) string {
 		return fmt.Sprintf("validators [%s] have no data, and are a majority of epoch %d, the latest that this node knows of. If the validators have been changed since, "+
 			"wait until the present ones are in reach. If not, final blocks may have been lost with those disks: see 'Most disks are lost' in the runbook", listValidators(w.Empty), network.Epoch)
 	}
+	empty := ""
+	if len(w.Empty) > 0 {
+		empty = fmt.Sprintf(". Those of validators [%s] are empty, or far behind", listValidators(w.Empty))
+	}
 	return fmt.Sprintf("waiting for at least %d more of validators [%s] before voting: they may hold final blocks that nobody in touch remembers, "+
 		"since validators [%s] have restarted and cannot show that their disks are current. If the absent ones cannot be brought back, "+
-		"the operators of the restarted ones can run 'kestrel disk trust', which may undo final payments if a disk is old or empty", w.Missing, listValidators(w.Absent), listValidators(w.Unsure))
+		"the operators of the restarted ones can run 'kestrel disk trust', which may undo final payments if a disk is old or empty%s", w.Missing, listValidators(w.Absent), listValidators(w.Unsure), empty)
 }
 
 // describeFirstStart is for a validator that cannot tell a new network from one whose other validators are out of reach.

@@ -7,6 +7,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 )
@@ -15,6 +16,7 @@ import (
 func (c *cluster) draftRestart(after *node, epoch chain.Epoch, edits ...chain.Edit) *chain.EpochProof {
 	proof := c.RestartProof(after.Replica.LatestLock(), epoch, edits...)
 	proof.Consents = nil
+	proof.Submit(chaintest.Submitter)
 	return proof
 }
 
@@ -23,6 +25,7 @@ func (c *cluster) gatherConsents(restart *chain.EpochProof, nodes ...*node) int 
 	for _, n := range nodes {
 		if consent, err := n.Consent(restart, false); err == nil {
 			restart.Consents = append(restart.Consents, chain.Vote{Voter: consent.Validator, Signature: *consent.Signature})
+			restart.Submit(chaintest.Submitter)
 		} else {
 			c.expect(errors.Is(err, replica.ErrNoConsent), "validator %d refuses with: %v", n.Self, err)
 		}

@@ -29,6 +29,8 @@ type epochs struct {
 	// syncedLock is the seq that SyncedLock last returned.
 	syncedLock atomic.Uint64
 	consent    atomic.Pointer[consent]
+	// rival is the highest epoch that chain.Network.Rival has returned.
+	rival atomic.Uint32
 }
 
 type knownEpochs struct {
@@ -69,6 +71,11 @@ func (r *Reader) loadEpochs() error {
 		return err
 	}
 	r.epochs.consent.Store(given)
+	row, err := r.store.Get(store.Rival, 0)
+	if err != nil {
+		return err
+	}
+	r.epochs.rival.Store(chain.NewDecoder(row).Uint32())
 	network, err := r.genesis.Network.Follow(proofs...)
 	r.epochs.latest.Store(&knownEpochs{network, make(chan struct{})})
 	return r.damaged(err)
@@ -82,6 +89,9 @@ func (r *Reader) Learn(proofs ...*chain.EpochProof) error {
 	known := r.epochs.latest.Load()
 	next, err := known.network.Follow(proofs...)
 	if err != nil || next == known.network {
+		if rival := known.network.Rival(proofs...); uint32(rival) > r.epochs.rival.Load() {
+			return r.stopForRival(known, rival)
+		}
 		return err
 	}
 	restart := next.LastRestart()
@@ -208,6 +218,10 @@ func (r *Reader) Obstacle() error {
 	network, locked := r.Network(), &r.published.Load().tip(chain.Locked).Header
 	if network.Protocol > r.Protocol() {
 		return fmt.Errorf("%w: epoch %d runs version %d of the protocol, and this build implements only up to %d. Upgrade it", ErrOutdated, network.Epoch, network.Protocol, r.Protocol())
+	}
+	if rival, restart := chain.Epoch(r.epochs.rival.Load()), network.LastRestart(); rival > 0 && (restart == nil || restart.Epoch <= rival) {
+		return fmt.Errorf("%w, or the chain has forked: the operators began epoch %d by a restart on another branch, and this one has reached epoch %d without it. "+
+			"Only a restart into a later epoch than both can settle that. See 'An abandoned node' in the runbook", ErrAbandoned, rival, network.Epoch)
 	}
 	if locked.Term.Epoch() != network.Epoch {
 		if _, err := network.CommitteeFor(locked.Term, locked.Seq, locked.Hash); err != nil || r.forks.Contradicts(network.Base.Seq, network.Base.Hash) || r.forks.lostToRestart() {

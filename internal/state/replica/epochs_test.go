@@ -114,14 +114,11 @@ func TestARetiredKeysSubBlocksCountOnlyForAMoment(t *testing.T) {
 	}
 }
 
-func TestAChangeThatSkipsToARestartsEpochCancelsIt(t *testing.T) {
+func TestAChangeCanSkipEpochs(t *testing.T) {
 	network, node := newNode(replica.Options{})
-	grow(network, node, 1)
-	restart := network.RestartProof(node.LatestLock(), 8)
 	expectOutcomes(t, node.FinalizeActs(network.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 8, Protocol: 1}})), chain.Paid)
 	node.EnterEpoch()
 	grow(network, node, 1)
-	expectError(t, "learning", errors.Join(node.Learn(restart), node.Obstacle()), nil)
 	follower := network.NewNode(replica.Options{})
 	if follower.Follow(node); follower.Network().Epoch != 8 || follower.Tips().Final != node.Tips().Final {
 		t.Errorf("a new node ends in epoch %d", follower.Network().Epoch)
@@ -321,7 +318,8 @@ func TestARestartCountsOnlyWithTheConsentOfItsValidators(t *testing.T) {
 		"a lock's instead": func([]chain.Vote) []chain.Vote { return base.Certificate.Votes },
 	} {
 		unused, newcomer := network.RestartProof(base, 1), network.NewNode(replica.Options{})
-		if unused.Consents = forge(unused.Consents); newcomer.Learn(unused) == nil {
+		unused.Consents = forge(unused.Consents)
+		if unused.Submit(chaintest.Submitter); newcomer.Learn(unused) == nil {
 			t.Errorf("%s: a new node took the restart", name)
 		}
 		if newcomer.Follow(node); newcomer.Tips().Final != node.Tips().Final {
@@ -332,8 +330,55 @@ func TestARestartCountsOnlyWithTheConsentOfItsValidators(t *testing.T) {
 	for rekeyed, want := range map[int]error{2: chain.ErrUnauthorized, 1: nil} {
 		restart := network.RestartProof(base, 2, []chain.Edit{network.Rekey(0), network.Rekey(1)}[:rekeyed]...)
 		restart.Consents = restart.Consents[rekeyed:]
+		restart.Submit(chaintest.Submitter)
 		_, err := node.Network().Follow(restart)
 		expectError(t, "with new keys", err, want)
+	}
+}
+
+func TestOnlyItsSubmitterCanUseARestart(t *testing.T) {
+	network, node := newNode(replica.Options{})
+	grow(network, node, 1)
+	restart := network.RestartProof(node.LatestLock(), 8)
+	request := *restart
+	request.Consents = nil
+	request.Submit(network.AccountKeys[0])
+	_, err := node.Consent(&request, network.ValidatorKeys[:1], false)
+	expectError(t, "a stranger asks for a consent", err, chain.ErrUnauthorized)
+
+	// A stranger who overhears the submitter's request can gather the consents, but that signature does not cover them.
+	request.Submit(chaintest.Submitter)
+	restart.Submission = request.Submission
+	expectError(t, "a stranger completes it", node.Learn(restart), chain.ErrUnauthorized)
+	expectError(t, "the obstacle", node.Obstacle(), nil)
+}
+
+func TestARestartThatCannotBeFollowedStopsTheOtherBranch(t *testing.T) {
+	for name, goOn := range map[string]func(*chaintest.Network, *chaintest.Node){
+		"the same number": func(n *chaintest.Network, node *chaintest.Node) { node.ChangeValidators(n.Rekey(0)) },
+		"a later number": func(n *chaintest.Network, node *chaintest.Node) {
+			node.ChangeValidators(n.Rekey(0))
+			node.ChangeValidators(n.Rekey(1))
+		},
+		"a rival restart": func(n *chaintest.Network, node *chaintest.Node) {
+			_ = node.Learn(n.RestartProof(node.LatestLock(), 1, n.Rekey(0)))
+		},
+	} {
+		network, node := newNode(replica.Options{})
+		grow(network, node, 1)
+		restart := network.RestartProof(node.LatestLock(), 1)
+		goOn(network, node)
+		forged := *restart
+		forged.Submission[0]++
+		_ = node.Learn(&forged)
+		expectError(t, name+", forged", node.Obstacle(), nil)
+		_ = node.Learn(restart)
+		node.Restart()
+		expectError(t, name, node.Obstacle(), replica.ErrAbandoned)
+
+		expectError(t, name+", settling", node.Learn(network.RestartProof(node.LatestLock(), 9)), nil)
+		_ = node.Learn(restart)
+		expectError(t, name+", settled", node.Obstacle(), nil)
 	}
 }
 

@@ -107,6 +107,15 @@ func (r *Reader) LockedEnding() *chain.SetValidators {
 	return nil
 }
 
+// stopForRival makes Obstacle stop the node. The caller holds epochs.mu.
+func (r *Reader) stopForRival(known *knownEpochs, rival chain.Epoch) error {
+	r.epochs.rival.Store(uint32(rival))
+	r.epochs.latest.Store(&knownEpochs{new(*known.network), make(chan struct{})}) // a copy, so that all who watch it look again
+	close(known.superseded)
+	row := store.Change{Key: store.Key{Table: store.Rival}, Value: be.AppendUint32(nil, uint32(rival))}
+	return errors.Join(r.store.Write([]store.Change{row}), r.store.Sync())
+}
+
 // keepRecord turns damage into an ErrAbandoned if a restart of the chain may be all that is wrong. What the node had executed may
 // no longer fit the epochs that it knows. A node sets damaged data aside by itself, but this may be the only record of what was undone.
 func (r *Reader) keepRecord(err error, locked chain.Term) error {

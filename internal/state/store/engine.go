@@ -43,6 +43,8 @@ const (
 	Acts
 	// Consent has one row: the latest restart of the chain that a validator has consented to.
 	Consent
+	// Rival has one row: the epoch of a restart on another branch, which the node could not follow.
+	Rival
 )
 
 // A Key names a row: by its number, or in a few tables by a name alone.

@@ -89,7 +89,7 @@ export interface Status {
   /** The key with which a validator holds its seat. It is absent while it has none. */
   key?: Hex;
   /** Set if the operators have ever restarted the chain. Whatever had followed `after` was undone. */
-  restart?: { epoch: number; after: Position };
+  restart?: { epoch: number; after: Position; act: Hex };
   as_of: AsOf;
 }
 
@@ -101,6 +101,8 @@ export interface EpochProof extends ReceiptProof {
   expiry: number;
   /** In a restart, the signatures of validators that had stopped at its base. */
   consents?: Certificate["votes"];
+  /** In a restart, its submitter's signature on the act and the consents. */
+  submission?: Hex;
 }
 
 /** What a payer agrees to. */

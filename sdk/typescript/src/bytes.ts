@@ -24,6 +24,7 @@ export const Tag = {
   actId: 16,
   succession: 18,
   consent: 19,
+  submission: 20,
 } as const;
 
 export function hash(tag: (typeof Tag)[keyof typeof Tag], ...parts: Uint8Array[]): Uint8Array {

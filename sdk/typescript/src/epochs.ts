@@ -2,7 +2,7 @@
 
 import { plainActReceipt } from "./act.js";
 import type { Act, EpochProof, Execution, Hex, Position } from "./api.js";
-import { Tag, fromHex, hash, toBigInt, toHex } from "./bytes.js";
+import { Tag, bytes64, fromHex, hash, toBigInt, toHex, u32, u8 } from "./bytes.js";
 import { ProofError } from "./errors.js";
 import { type Committee, type Network, epochOf, signed, verifyAnchor, verifyVotes } from "./network.js";
 import { strictly, verifyReceipt } from "./proof.js";
@@ -106,6 +106,7 @@ function nextCommittee(before: Network, proof: EpochProof): Committee {
   const restart = reader.code === Code.restart;
   const consents = proof.consents ?? [];
   let holds: boolean;
+  let submitter: Hex | undefined;
   if (restart) {
     const after: Position = {
       seq: reader.number(8),
@@ -113,6 +114,7 @@ function nextCommittee(before: Network, proof: EpochProof): Committee {
       part: reader.number(1),
       hash: reader.hex(32),
     };
+    submitter = reader.hex(32);
     const bare = proof.lane === 0 && proof.expiry === 0 && proof.index === 0 && proof.path.length === 0;
     holds = verifyAnchor(before, proof).level !== "provisional" && after.hash === base.hash && epoch > previous.epoch;
     holds &&= bare && proof.headers.length === 1 && 2 * consents.length >= Math.max(keys.filter(Boolean).length, 1);
@@ -123,7 +125,7 @@ function nextCommittee(before: Network, proof: EpochProof): Committee {
     const receipt: Execution = plainActReceipt(proof.act, proof.lane, proof.expiry);
     const endsBlock = base.closes && base.block === proof.headers[0]!.block;
     holds = reader.code === Code.validators && verifyReceipt(before, receipt, proof) === "final";
-    holds &&= endsBlock && epoch > previous.epoch && consents.length === 0;
+    holds &&= endsBlock && epoch > previous.epoch && consents.length === 0 && !proof.submission;
   }
   const digest = reader.approvedBy(before, operators);
   if (!holds || !succeeds(succession, previous)) throw new ProofError(`epoch ${epoch} did not begin so`);
@@ -138,6 +140,12 @@ function nextCommittee(before: Network, proof: EpochProof): Committee {
     succession,
   };
   verifyVotes(committee, hash(Tag.consent, fromHex(digest)), consents);
+  if (submitter) {
+    const list = consents.flatMap(({ voter, signature }) => [u8(voter), bytes64(signature)]);
+    if (!signed(submitter, hash(Tag.submission, fromHex(digest), u32(consents.length), ...list), proof.submission!)) {
+      throw new ProofError("the restart is not submitted with the key that it names");
+    }
+  }
   return committee;
 }
 

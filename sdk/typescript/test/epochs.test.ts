@@ -60,9 +60,10 @@ function restartProof(
   consenting: number,
 ): EpochProof {
   const base = headers.at(-1)!;
+  const submitter = devnet.key(0);
   const after = [u64(base.seq), u64(base.block), u8(base.part), bytes32(base.hash)];
   const newEpoch = [u32(9), u32(1), new Uint8Array(32), u32(0)];
-  const unsigned = concat(bytes32(network.chainId), u64(0), u32(0), u8(7), ...newEpoch, ...after);
+  const unsigned = concat(bytes32(network.chainId), u64(0), u32(0), u8(7), ...newEpoch, ...after, bytes32(submitter.publicKey));
   const keys = operators.map((name) => Key.fromSeed(readFileSync(keyFile(name), "utf8")));
   keys.sort((a, b) => (a.publicKey < b.publicKey ? -1 : 1));
   const approvals = keys.map((key) => concat(bytes32(key.publicKey), key.sign(hash(Tag.act, unsigned))));
@@ -71,7 +72,9 @@ function restartProof(
     const key = Key.fromSeed(readFileSync(keyFile(`validator-${voter}.key`), "utf8"));
     return { voter, signature: toHex(key.sign(hash(Tag.consent, hash(Tag.act, unsigned)))) };
   });
-  return { act, lane: 0, expiry: 0, index: 0, path: [], headers: [base], certificate: certificate!, consents };
+  const list = consents.flatMap(({ voter, signature }) => [u8(voter), fromHex(signature)]);
+  const submission = toHex(submitter.sign(hash(Tag.submission, hash(Tag.act, unsigned), u32(consenting), ...list)));
+  return { act, lane: 0, expiry: 0, index: 0, path: [], headers: [base], certificate: certificate!, consents, submission };
 }
 
 test("a client follows new keys, new operators and a removal from the genesis", async (t) => {
@@ -120,7 +123,8 @@ test("a client follows new keys, new operators and a removal from the genesis", 
   const coup = restartProof(network, first.proof, founders, 4);
   const [unused, borrowed] = [restartProof(network, first.proof, founders, 3), { ...coup }];
   borrowed.consents = coup.certificate!.votes;
-  for (const proof of [unused, borrowed]) assert.throws(() => followEpochs(fresh(), [proof]), ProofError);
+  const unsubmitted = { ...coup, submission: unused.submission! };
+  for (const proof of [unused, borrowed, unsubmitted]) assert.throws(() => followEpochs(fresh(), [proof]), ProofError);
   followEpochs(fresh(), [coup]); // That deceives only one who knows of nothing later.
   assert.throws(() => followEpochs(network, [coup]), /operators who have been replaced/);
 
