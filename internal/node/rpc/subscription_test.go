@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -101,13 +103,19 @@ func TestSubscribersThatJoinAMovingChainGetEachEventOnce(t *testing.T) {
 		f := start(t, rpc.Limits{})
 		const blocks = 120
 		joined := make(chan *feed, blocks)
+		var joining sync.WaitGroup
 		for block := range blocks {
 			f.node.LockAt(f.node.Propose(f.Purchase(0, 1, chain.Amount(block+1))).Header.Seq)
 			f.node.Finalize()
 			if block%10 == 0 {
-				joined <- f.subscribe(f.conn, api.SubscribeParams{FromSeq: 1, Accounts: []chain.Address{f.Address(1)}})
+				joining.Go(func() {
+					joined <- f.subscribe(f.conn, api.SubscribeParams{FromSeq: 1, Accounts: []chain.Address{f.Address(1)}})
+				})
+				// The chain moves on as the request arrives. By the time of the answer, the node would have sent the whole backlog.
+				time.Sleep(memnet.Latency)
 			}
 		}
+		joining.Wait()
 		close(joined)
 		for feed := range joined {
 			for block := 1; block <= blocks; block++ {
