@@ -173,8 +173,11 @@ func (v *validator) setAside() {
 // assist does what the runbook asks of operators when every validator is up, and too few have disks that ever
 // rejoined. If the chain never began, they prepare the lost disks again. If it has, they vouch for those that were never lost,
 // or for all in a restart's epoch that has locked nothing, since no disk is lost while a restart is under way.
-// Founders who have lost nothing get no help.
+// Founders who have lost nothing get no help. Nor does a change that a lane has checked, unless a disk was lost.
 func (w *world) assist() {
+	if c := w.operators.underWay; c != nil && c.checked && w.reached[Amnesia] == 0 {
+		return
+	}
 	members := w.members()
 	lost := func(v *validator) bool { return v.memory != intact }
 	if w.count(func(v *validator) bool { return v.isMember() && !v.disk.virgin }) > w.minority() || w.committee().epoch == 0 && !slices.ContainsFunc(members, lost) {

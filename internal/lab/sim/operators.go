@@ -46,6 +46,8 @@ type change struct {
 	// leaving are the machines that lose their seats. A new key is in arriving or rekeyed, until its machine has it.
 	leaving           []*validator
 	arriving, rekeyed map[*validator]chain.PrivateKey
+	// checked says that the act does not allow a halt.
+	checked bool
 	// restart is set if the act needs no block.
 	restart []*chain.EpochProof
 }
@@ -159,6 +161,8 @@ func (o *operators) grow() {
 func (o *operators) propose(c *change, set *chain.SetValidators) {
 	staying := o.w.committee().size() - len(c.leaving)
 	if len(set.Edits) > 0 && staying > c.next.minority() && o.tolerates(o.w.losses(), c) {
+		c.checked = o.w.checked && staying >= c.next.majority()
+		set.AllowHalt = !c.checked // keys and machines may come late
 		o.sign(c, set)
 		o.begin(c)
 		o.pursue()
@@ -176,9 +180,8 @@ func (o *operators) newChange() *change {
 	return &change{next: &committee{present.epoch + 1, slices.Clone(present.keys)}, arriving: map[*validator]chain.PrivateKey{}, rekeyed: map[*validator]chain.PrivateKey{}}
 }
 
-// newDecision allows a halt, because keys and machines may come late.
 func (c *change) newDecision() *chain.SetValidators {
-	return &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: c.next.epoch, Protocol: chain.FirstProtocol}, AllowHalt: true}
+	return &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: c.next.epoch, Protocol: chain.FirstProtocol}}
 }
 
 // edit draws what happens to one seat.

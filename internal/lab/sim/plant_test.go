@@ -92,6 +92,13 @@ var epochPlants = []plant{
 	}},
 }
 
+// readinessPlants show only where no act overrides the check.
+var readinessPlants = []plant{
+	{"a change for which no majority is ready", "has locked nothing", []edit{
+		{"internal/protocol/consensus/epoch.go", "err != nil || readiness.Acceptable()", "err != nil || readiness.Acceptable() || true"},
+	}},
+}
+
 // growthPlants show once the founders have become a minority. All were real bugs, and so was that of restartPlants.
 var growthPlants = []plant{
 	{"empty disks that go on if everyone answers", forgot, []edit{
@@ -218,6 +225,7 @@ func TestPlantedBugsAreFound(t *testing.T) {
 func TestPlantedBugsInTheChangeOfEpochAreFound(t *testing.T) {
 	t.Parallel()
 	findPlants(t, stormyChanges, 3000, epochPlants)
+	findPlants(t, stormyCheckedChanges, 1000, readinessPlants)
 }
 
 func TestPlantedBugsInGrowthAndRestartsAreFound(t *testing.T) {
@@ -249,7 +257,7 @@ const root = "../../.."
 
 // This takes no time, and runs with -short too. So whoever moves planted code hears of it before any hunt begins.
 func TestEveryPlantStillApplies(t *testing.T) {
-	for _, plant := range slices.Concat(append(slices.Collect(maps.Values(loadPlants)), plants, epochPlants, growthPlants, restartPlants, moneyPlants, forgerPlants, fortyPlants)...) {
+	for _, plant := range slices.Concat(append(slices.Collect(maps.Values(loadPlants)), plants, epochPlants, readinessPlants, growthPlants, restartPlants, moneyPlants, forgerPlants, fortyPlants)...) {
 		if _, err := applyEdits(plant.edits); err != nil {
 			t.Errorf("%s: %v", plant.name, err)
 		}

@@ -30,13 +30,19 @@ func TestPromisesHold(t *testing.T) {
 }
 
 func TestPromisesHoldWhileTheValidatorsChange(t *testing.T) {
+	for _, weather := range []Weather{stormyChanges, stormyCheckedChanges} {
+		t.Run(string(weather), func(t *testing.T) { sweepChanges(t, weather) })
+	}
+}
+
+func sweepChanges(t *testing.T, weather Weather) {
 	seeds := uint64(300)
 	if testing.Short() || raceDetector {
 		seeds = 5
 	}
-	summary := Sweep(t.Context(), stormyChanges, 1, seeds, 10)
+	summary := Sweep(t.Context(), weather, 1, seeds, 10)
 	for _, failure := range summary.Failures {
-		t.Errorf("%v\nreplay it: go run ./cmd/kestrel sim --verbose --weather %s --first %d", failure.Violation, stormyChanges, failure.Seed)
+		t.Errorf("%v\nreplay it: go run ./cmd/kestrel sim --verbose --weather %s --first %d", failure.Violation, weather, failure.Seed)
 	}
 	for _, moment := range []Moment{NewEpoch, Restart, Amnesia, Restore, Revocation} {
 		if seeds > 5 && summary.Reached[moment] == 0 {

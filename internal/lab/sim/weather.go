@@ -21,6 +21,8 @@ const (
 	stormy   Weather = "storm"
 	// These are fair and stormy, while the operators change the validators. A seed chooses them for a share of those runs.
 	fairChanges, stormyChanges Weather = "fair-changes", "storm-changes"
+	// This is stormyChanges, but an act allows a halt only if no majority could ever be ready for it. It runs only if asked for.
+	stormyCheckedChanges Weather = "storm-checked-changes"
 	// This storm has nothing but the worst case for rejoining, on old disks. Several of those at once are too rare in other storms.
 	stormyBackups Weather = "storm-backups"
 	// Here a genesis of one, two or three validators grows until they are a minority, and then all of them lose their disks.
@@ -77,7 +79,7 @@ const changesShare, backupsShare = 0.25, 0.08
 const beginningsShare = 0.24
 
 var (
-	lightWeathers = []Weather{fair, oneCrash, stormy, fairChanges, stormyChanges, stormyBackups, stormyGrowth, stormyFirstStart, stormyRestarts, stormyMoney, stormyForgers, fortyForgers}
+	lightWeathers = []Weather{fair, oneCrash, stormy, fairChanges, stormyChanges, stormyCheckedChanges, stormyBackups, stormyGrowth, stormyFirstStart, stormyRestarts, stormyMoney, stormyForgers, fortyForgers}
 	// loadedWeathers are those that a seed may choose.
 	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload, diskOverload, uplinkOverload, hotLane}
 	// In unmetWeathers some seeds still break a promise, so they run only if asked for. journal/simulated-load.md says why.
