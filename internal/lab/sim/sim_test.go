@@ -8,7 +8,7 @@ import (
 
 func TestPromisesHold(t *testing.T) {
 	few := testing.Short() || raceDetector
-	seeds := uint64(1000)
+	seeds := uint64(1360) // 1,000 before beginningsShare took its part of the ordinary runs
 	if few {
 		seeds = 10
 	}
