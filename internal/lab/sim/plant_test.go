@@ -117,7 +117,11 @@ var growthPlants = []plant{
 // restartPlants are bugs in restarts by the operators.
 var restartPlants = []plant{
 	{"a restart that counts although the chain has moved on", "came late", []edit{
-		{"internal/state/replica/restart.go", "case locked.Hash == base.Hash:", "case locked.Seq >= base.Seq:"},
+		{"internal/state/replica/restart.go", "case locked.Seq > base.Seq && ", "case false && "},
+		{"internal/state/replica/restart.go", "case locked.Hash == base.Hash,", "case locked.Seq >= base.Seq,"},
+	}},
+	{"a consent that does not stop its validator", "came late", []edit{
+		{"internal/state/replica/epochs.go", "r.Consented(); epoch != 0 {", "r.Consented(); epoch != 0 && false {"},
 	}},
 }
 
