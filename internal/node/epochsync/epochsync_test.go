@@ -1,6 +1,7 @@
 package epochsync
 
 import (
+	"encoding/binary"
 	"log/slog"
 	"net"
 	"testing"
@@ -121,5 +122,32 @@ func TestAValidatorThatWasAddedOnAnUndoneBranchHearsOfTheRestart(t *testing.T) {
 	}
 	if call(t, undone, kept, newcomer, network.Network.Key(0), new(taker)); undone.Obstacle() == nil {
 		t.Errorf("it carries on in epoch %d", undone.Network().Epoch)
+	}
+}
+
+func TestIdleStrangersDoNotKeepTheLaterValidatorsFromAnOldDisk(t *testing.T) {
+	network := chaintest.NewNetwork(1, 2, 1000)
+	old, present := network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
+	present.ChangeValidators(network.Rekey(0))
+	desk := New(old.Reader, old.Store, new(taker), slog.New(slog.DiscardHandler))
+	// greet calls the old node with a key that it does not know, and claims a later epoch.
+	greet := func() (conn net.Conn, ended chan error) {
+		conn, far := net.Pipe()
+		t.Cleanup(func() { _ = conn.Close() })
+		ended, key := make(chan error, 1), network.NewValidatorKey().Public()
+		go func() { ended <- desk.Exchange(t.Context(), far, key, false) }()
+		_ = binary.Read(conn, binary.BigEndian, new(greeting))
+		_ = binary.Write(conn, binary.BigEndian, &greeting{Chain: network.Network.ID, Epoch: 1})
+		return conn, ended
+	}
+	for range 2 * maxStrangers {
+		conn, _ := greet()
+		_, _ = conn.Write([]byte{0}) // This returns once the call has a place, or has been ended.
+	}
+	conn, ended := greet()
+	_, _ = conn.Write(present.Network().ProofsAfter(0).Append(nil))
+	_ = conn.Close()
+	if err := <-ended; err != nil || old.Network().Epoch != 1 {
+		t.Errorf("it is in epoch %d: %v", old.Network().Epoch, err)
 	}
 }

@@ -62,3 +62,23 @@ func TestAStaleNodeOffersOnlyALockThatItsDiskHas(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAbandonedNodeShowsTheBlocksThatWereUndone(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+		defer cluster.Close()
+		node := cluster.NewNode(replica.Options{})
+		node.Finalize()
+		restart, undone := cluster.RestartProof(node.LatestLock(), 8), cluster.Purchase(0, 1, 5)
+		node.Finalize(undone)
+		must(t, node.Learn(restart))
+		conn, err := client.DialWith(t.Context(), cluster.Serve(node, rpc.Limits{}).URL, client.Config{DialContext: cluster.DialContext})
+		must(t, err)
+		defer conn.Close()
+
+		var block api.Block
+		must(t, conn.Call(t.Context(), api.MethodBlock, api.BlockParams{Number: 2, Receipts: true}, &block))
+		equal(t, block.AsOf.Stale && len(block.Partials[0].Receipts) == 1, true)
+		equal(t, conn.Call(t.Context(), api.MethodPayment, api.PaymentParams{ID: cluster.ID(undone)}, new(api.Payment)) != nil, true)
+	})
+}

@@ -6,7 +6,7 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Tag, bytes32, hash, join as concat, toHex, u32, u64, u8 } from "../src/bytes.js";
+import { Tag, bytes32, fromHex, hash, join as concat, toHex, u32, u64, u8 } from "../src/bytes.js";
 import { Connection } from "../src/connection.js";
 import {
   type Anchor,
@@ -63,7 +63,15 @@ function restartProof(
   const submitter = devnet.key(0);
   const after = [u64(base.seq), u64(base.block), u8(base.part), bytes32(base.hash)];
   const newEpoch = [u32(9), u32(1), new Uint8Array(32), u32(0)];
-  const unsigned = concat(bytes32(network.chainId), u64(0), u32(0), u8(7), ...newEpoch, ...after, bytes32(submitter.publicKey));
+  const unsigned = concat(
+    bytes32(network.chainId),
+    u64(0),
+    u32(0),
+    u8(7),
+    ...newEpoch,
+    ...after,
+    bytes32(submitter.publicKey),
+  );
   const keys = operators.map((name) => Key.fromSeed(readFileSync(keyFile(name), "utf8")));
   keys.sort((a, b) => (a.publicKey < b.publicKey ? -1 : 1));
   const approvals = keys.map((key) => concat(bytes32(key.publicKey), key.sign(hash(Tag.act, unsigned))));
@@ -74,7 +82,17 @@ function restartProof(
   });
   const list = consents.flatMap(({ voter, signature }) => [u8(voter), fromHex(signature)]);
   const submission = toHex(submitter.sign(hash(Tag.submission, hash(Tag.act, unsigned), u32(consenting), ...list)));
-  return { act, lane: 0, expiry: 0, index: 0, path: [], headers: [base], certificate: certificate!, consents, submission };
+  return {
+    act,
+    lane: 0,
+    expiry: 0,
+    index: 0,
+    path: [],
+    headers: [base],
+    certificate: certificate!,
+    consents,
+    submission,
+  };
 }
 
 test("a client follows new keys, new operators and a removal from the genesis", async (t) => {
