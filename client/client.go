@@ -29,6 +29,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/clienttrace"
 	"kestrel/internal/retry"
 )
 
@@ -81,6 +82,7 @@ type Client struct {
 // A link is a connection to a node that serves our chain.
 type link struct {
 	*Conn
+	node    int // its place among the URLs
 	network *chain.Network
 	status  api.Status // as of connecting
 	// roundTrip is how long that status took.
@@ -144,7 +146,7 @@ func (c *Client) dial(ctx context.Context, node int) (*link, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &link{Conn: conn, askingEpochs: make(chan struct{}, 1)}
+	l := &link{Conn: conn, node: node, askingEpochs: make(chan struct{}, 1)}
 	if err = l.identify(ctx, c.config.ChainID, c.clock); err == nil {
 		c.latest.CompareAndSwap(nil, l.network)
 		err = c.reachEpoch(ctx, l, l.status.Epoch)
@@ -217,8 +219,10 @@ func (c *Client) call(ctx context.Context, l *link, held time.Duration, method s
 func (c *Client) send(ctx context.Context, l *link, payment *chain.Payment, queued func()) (*api.Payment, error) {
 	var answer *api.Payment
 	silence, replied := c.dropAfterSilence(l, 0, api.MethodSend), make(chan error, 1)
+	report := clienttrace.Send(ctx, l.node, payment)
 	l.Send(payment.ID, payment.Append(nil), func(result *api.Payment, err error) {
 		silence.Stop()
+		report(result, err)
 		answer = result
 		replied <- err
 	})

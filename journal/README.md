@@ -103,7 +103,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [lost-purchases](lost-purchases.md) | The purchases that ended unanswered or dropped were lost by the load generators, and not by the nodes. |
 | [hedging](hedging.md) | Clients that hedge, and leave silent nodes early. |
 | [multiplied-sends](multiplied-sends.md) | A client waits out a short halt, and leaves a node at its first refusal. A lane that returns numbers afresh. |
-| [recorded-cases](recorded-cases.md) | One set of cases for four copies of the client, and readable tests in place of the simulator's seed numbers. |
+| [recorded-cases](recorded-cases.md) | One set of cases for four copies of the client, the Go client in the load, and readable tests in place of the simulator's seed numbers. |
 | [emulated-distance](emulated-distance.md) | Regions on one machine. |
 | [diagnosing-halts](diagnosing-halts.md) | Each node samples itself and its peers, names what is wrong with each, and damps what it logs. |
 | [devnet-processes](devnet-processes.md) | Ports and processes that leave nothing behind. |

@@ -61,6 +61,28 @@ Under the race detector, our first player crashed the test program within some d
 on the goroutine that sets it, but with one context of the detector for the whole bubble. So two goroutines that call `time.AfterFunc(0, f)` at once can share that context.
 The player now waits at least a nanosecond, and 200 runs each of the client's and the load's cases passed.
 
+## The Go client in the load
+
+Scripted nodes show only the differences that somebody thought of. So `--go-client-percent` hands a share of a shipped load's purchases to `Client.Pay`. Its default is 0, so that runs stay comparable.
+
+The checker must know of every send, also of one that the client has stopped waiting for. Reading them off the connection would have meant decoding TLS, WebSocket frames and the compact encoding a second time.
+A field in `client.Config` would have been a public promise made for our own benchmark. So two hooks travel in the context, and their package, `internal/clienttrace`, is internal.
+
+The first runs showed a difference that no case has. These are 600 purchases on five validators, of which the first two vanish after a second, with one run for each seed on a busy machine.
+
+| wait for 'paid', ms | seed | p50 | p99 | longest |
+|---|---|---|---|---|
+| shipped wallets | 3 | 117 | 276 | 2,325 |
+| | 4 | 117 | 1,626 | 1,662 |
+| | 5 | 113 | 1,600 | 3,120 |
+| all by the Go client | 3 | 120 | 728 | 4,602 |
+| | 4 | 119 | 3,146 | 3,506 |
+| | 5 | 115 | 3,146 | 4,778 |
+
+No run lost a purchase or had a violation. In the histories, a shipped wallet that does not hedge moves on after 1.5 s at each vanished node. The Go client's slowest purchases have about 4.5 s between two sends.
+That fits 1.5 s of patience with the first node, and then the 3 s that it allows for connecting to the second. We inferred that from the times, and did not trace it. The load's connections are already open, so it never pays that price.
+**Figures for shipped clients may therefore understate a real client's longest waits when several of its nodes vanish together.** These clients each make only 20 purchases a second, so their budget for hedges is small. We have not changed the client.
+
 ## Seeds that guarded nothing
 
 The test's own comment warned that a seed tells another story once the protocol changes. We took out each of the fixes below, one at a time, and **all eight seeds still passed every time**.

@@ -26,15 +26,16 @@ type loadCommand struct {
 	Regions    bool     `help:"Put validator i and read node i in region i mod 5, unless their URLs say otherwise."`
 	cli.TrustFlags
 
-	Rate      float64       `default:"1000" help:"Purchases a second in the built-in mix, from all hosts together."`
-	Duration  time.Duration `default:"10s" help:"How long the built-in mix runs."`
-	Surges    []load.Surge  `placeholder:"10s-20s=60000" help:"Spans of the built-in mix that have another rate."`
-	Seed      *uint64       `help:"The seed of the mix, the same on every host (default: a new one)."`
-	Trace     string        `type:"existingfile" help:"Send this trace instead of the mix."`
-	Clients   load.Clients  `default:"plain" enum:"plain,shipped" help:"plain wallets and shops have fixed timeouts; shipped ones retry, hedge and move as the Go client does."`
-	JSONSends bool          `name:"json-sends" help:"Send payments in JSON, and not in the compact binary encoding."`
-	Later     int           `name:"later-accounts" placeholder:"N" help:"How many funded accounts the devnet opened after its genesis."`
-	Balance   uint64        `help:"Each account's opening balance, in millionths (default: the genesis's mean)."`
+	Rate            float64       `default:"1000" help:"Purchases a second in the built-in mix, from all hosts together."`
+	Duration        time.Duration `default:"10s" help:"How long the built-in mix runs."`
+	Surges          []load.Surge  `placeholder:"10s-20s=60000" help:"Spans of the built-in mix that have another rate."`
+	Seed            *uint64       `help:"The seed of the mix, the same on every host (default: a new one)."`
+	Trace           string        `type:"existingfile" help:"Send this trace instead of the mix."`
+	Clients         load.Clients  `default:"plain" enum:"plain,shipped" help:"plain wallets and shops have fixed timeouts; shipped ones retry, hedge and move as the Go client does."`
+	GoClientPercent int           `placeholder:"N" help:"With shipped clients, have the Go client itself pay so many percent of the purchases."`
+	JSONSends       bool          `name:"json-sends" help:"Send payments in JSON, and not in the compact binary encoding."`
+	Later           int           `name:"later-accounts" placeholder:"N" help:"How many funded accounts the devnet opened after its genesis."`
+	Balance         uint64        `help:"Each account's opening balance, in millionths (default: the genesis's mean)."`
 
 	Part     string        `default:"0/1" placeholder:"I/N" help:"Send only part I of N, counted from 0."`
 	Region   *int          `help:"Send only for the wallets of this region. --part then divides those."`
@@ -93,7 +94,7 @@ func (c *loadCommand) config(ctx context.Context) (config load.Config, err error
 	}
 	config = load.Config{
 		Validators: c.endpoints(c.Validators, netem.Validator, access), Readers: c.endpoints(c.Readers, netem.Reader, access),
-		Balance: chain.Amount(c.Balance), Clients: c.Clients, JSONSends: c.JSONSends, Region: c.Region, Progress: os.Stderr,
+		Balance: chain.Amount(c.Balance), Clients: c.Clients, GoClientPercent: c.GoClientPercent, JSONSends: c.JSONSends, Region: c.Region, Progress: os.Stderr,
 	}
 	if _, err := fmt.Sscanf(c.Part, "%d/%d", &config.Part, &config.Parts); err != nil {
 		return config, cli.UsageError(fmt.Errorf("--part must be like 0/3, not %q", c.Part))

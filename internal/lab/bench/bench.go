@@ -31,8 +31,9 @@ type Config struct {
 	// EthShare is the share of purchases that are sent as Ethereum transfers.
 	EthShare float64
 	Clients  load.Clients
-	// JSONSends is as in load.Config.
-	JSONSends bool
+	// GoClientPercent and JSONSends are as in load.Config.
+	GoClientPercent int
+	JSONSends       bool
 	// RandomFaults adds faults drawn from the seed.
 	RandomFaults bool
 	Regions      bool
@@ -166,7 +167,7 @@ func (r *run) measure(ctx context.Context, history io.Writer) (_ *Report, err er
 	r.load, err = load.Prepare(ctx, load.Config{
 		Network: r.network.Genesis.Network, Validators: endpoints(r.network.Validators), Readers: endpoints(r.network.Readers),
 		LaterAccounts: r.Scenario.LaterAccounts,
-		Schedule:      r.schedule, Balance: chain.Amount(r.Scenario.Balance), Clients: r.Clients, JSONSends: r.JSONSends, History: history, Progress: r.Progress,
+		Schedule:      r.schedule, Balance: chain.Amount(r.Scenario.Balance), Clients: r.Clients, GoClientPercent: r.GoClientPercent, JSONSends: r.JSONSends, History: history, Progress: r.Progress,
 	})
 	if err != nil {
 		return nil, err

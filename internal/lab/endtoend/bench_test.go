@@ -17,6 +17,7 @@ import (
 type report struct {
 	Offered, Accepted, Refused, Paid, Declined, Dropped, Unanswered, Revoked, Violations int
 
+	ByGoClient  int                         `json:"by_go_client"`
 	SentTwice   int                         `json:"sent_twice"`
 	Provisional struct{ P50, Max *float64 } `json:"provisional_ms"`
 	Verdict     struct{ Max *float64 }      `json:"verdict_ms"`
@@ -172,6 +173,16 @@ func TestShippedClientsGetPastNodesThatVanishForGood(t *testing.T) {
 	faults := `{"at": "1s", "do": "vanish", "target": "validators:0-1"}, {"at": "2s", "do": "vanish", "target": "readers:0"}`
 	output := run(t, "bench", "--json", "--regions", "--seed", "3", "--clients", "shipped", "--scenario", scenarioWith(t, faults))
 	if r := soundReport(t, output); r.SentTwice == 0 || r.Paid+r.Declined != r.Offered || r.Provisional.P50 == nil {
+		t.Errorf("got %s", output)
+	}
+}
+
+// The checker finds any payment in the chain that no recorded send accounts for.
+func TestTheGoClientPaysItsShareOfALoadWhileNodesVanish(t *testing.T) {
+	takeTurn(t)
+	faults := `{"at": "1s", "do": "vanish", "target": "validators:0-1"}`
+	output := run(t, "bench", "--json", "--regions", "--seed", "3", "--clients", "shipped", "--go-client-percent", "20", "--scenario", scenarioWith(t, faults))
+	if r := soundReport(t, output); r.ByGoClient < r.Offered/10 || r.ByGoClient > r.Offered/3 || r.Paid+r.Declined != r.Offered {
 		t.Errorf("got %s", output)
 	}
 }

@@ -46,6 +46,8 @@ type Config struct {
 	LaterAccounts int
 	// Clients is Plain unless it is set.
 	Clients Clients
+	// GoClientPercent is the share of Shipped wallets' purchases that the Go client itself pays.
+	GoClientPercent int
 	// JSONSends makes the wallets send in JSON even to nodes that take the compact encoding.
 	JSONSends bool
 
@@ -77,6 +79,7 @@ type Load struct {
 	nodes       []*node
 	lanesFrom   [][][]*node      // for each validator, the others by distance
 	wallets     []*shippedClient // for each validator, if the clients are Shipped
+	goClients   goClients
 	markets     [netem.Regions]market
 	shops       []*shop
 	witnesses   []*witness
@@ -128,6 +131,8 @@ func (c *Config) check() error {
 		return fmt.Errorf("there is no part %d of %d: they count from 0", c.Part, c.Parts)
 	case slices.ContainsFunc(slices.Concat(c.Validators, c.Readers), outside), c.Region != nil && outside(Endpoint{Region: *c.Region}):
 		return fmt.Errorf("regions are 0 to %d", netem.Regions-1)
+	case c.GoClientPercent < 0 || c.GoClientPercent > 100 || c.GoClientPercent > 0 && c.Clients != Shipped:
+		return errors.New("the Go client's share is from 0 to 100 percent, and only for shipped clients")
 	case c.Schedule.Duration <= 0:
 		return errors.New("the load has no duration")
 	}
@@ -169,6 +174,9 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 	}
 	l.talkers.run(l.sweep)
 	await(ctx, attachPatience, l.attached)
+	if err := l.connectGoClients(ctx); err != nil {
+		return nil, errors.Join(err, l.Close())
+	}
 
 	lead := time.Until(config.Start)
 	if config.Start.IsZero() {
@@ -216,6 +224,7 @@ func (l *Load) Drain(ctx context.Context, patience time.Duration) {
 func (l *Load) Stop(ctx context.Context) *Results {
 	end := l.now()
 	l.talkers.stop()
+	l.goClients.close()
 	asking, cancel := context.WithTimeout(ctx, replyPatience)
 	defer cancel()
 	var all sync.WaitGroup
@@ -239,6 +248,7 @@ func (l *Load) Stop(ctx context.Context) *Results {
 // Close ends the history.
 func (l *Load) Close() error {
 	l.talkers.stop()
+	l.goClients.close()
 	l.connections.stop()
 	return l.history.Close()
 }

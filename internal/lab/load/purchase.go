@@ -21,6 +21,8 @@ type purchase struct {
 	accepted bool
 	// pursuit is nil unless the wallet is a shipped one.
 	pursuit *pursuit
+	// byGoClient says that a real Go client decides on its sends, and paying that the client has not yet returned.
+	byGoClient, paying bool
 	// sentTwice is set once the wallet itself has sent it through a second lane.
 	sentTwice bool
 	// moving is set while the wallet looks for another lane, which it next does at moveAt.
@@ -83,6 +85,12 @@ func (s *send) open() bool { return s.state <= sendAccepted }
 // closed reports whether nothing can change what became of the purchase.
 func (p *purchase) closed() bool { return p.outcome.Settles() || p.expired }
 
+// addSend notes a send that the wallet itself has decided on.
+func (p *purchase) addSend(s *send) {
+	p.sentTwice = p.sentTwice || len(p.sends) > 0 && p.sends[len(p.sends)-1].lane != s.lane
+	p.moving, p.sends = false, append(p.sends, s)
+}
+
 // reach notes that the shop has been shown a level, and so every lower one.
 func (p *purchase) reach(level chain.Level, now time.Duration) {
 	for p.reached < level {
@@ -134,7 +142,7 @@ func (p *purchase) learn(answer *api.Payment, lastSlot chain.Slot, now time.Dura
 
 // ending says how the purchase has ended. With giveUp, it has.
 func (p *purchase) ending(giveUp bool) ending {
-	unresolved := !p.expired && (p.moving || slices.ContainsFunc(p.sends, (*send).open))
+	unresolved := !p.expired && (p.moving || p.paying || slices.ContainsFunc(p.sends, (*send).open))
 	switch {
 	case !giveUp && p.rowsSent < p.Rows:
 		return notEnded

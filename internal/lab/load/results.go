@@ -43,6 +43,8 @@ type Counts struct {
 	SentTwice int `json:"sent_twice"`
 	// SentElsewhere counts the schedule's rows that left through another lane than their own, because that was backed up or had failed.
 	SentElsewhere int `json:"sent_elsewhere"`
+	// ByGoClient counts those that the Go client itself was given to pay.
+	ByGoClient int `json:"by_go_client,omitzero"`
 	// Revoked counts those that had a 'paid' taken back at any shop, and RevokedValue sums them.
 	Revoked      int          `json:"revoked"`
 	RevokedValue chain.Amount `json:"revoked_value"`
@@ -155,6 +157,7 @@ func (c *Counts) add(other Counts) {
 	c.Dropped += other.Dropped
 	c.Unanswered += other.Unanswered
 	c.SentTwice += other.SentTwice
+	c.ByGoClient += other.ByGoClient
 	c.SentElsewhere += other.SentElsewhere
 	c.Revoked += other.Revoked
 	c.RevokedValue += other.RevokedValue

@@ -74,11 +74,15 @@ func (l *Load) nextVerdict(p *purchase, expiry time.Duration) (lastSlot chain.Sl
 func (l *Load) askPayment(n *node, question api.PaymentParams, reply func(*api.Payment, error)) {
 	n.request(n.conn(0), api.MethodPayment, question, func(exchange history.Exchange, answer *api.Payment, err error) {
 		if err == nil {
-			l.history.Write(&history.Answer{Exchange: exchange, LastSlot: question.LastSlot, Reply: history.NewReply(answer)})
-			if answer.State == api.StateFinal && answer.Receipt != nil {
-				l.tally.final(answer.Receipt.Block, l.since(exchange.Answered))
-			}
+			l.recordAnswer(exchange, question, answer)
 		}
 		reply(answer, err)
 	})
+}
+
+func (l *Load) recordAnswer(exchange history.Exchange, question api.PaymentParams, answer *api.Payment) {
+	l.history.Write(&history.Answer{Exchange: exchange, LastSlot: question.LastSlot, Reply: history.NewReply(answer)})
+	if answer.State == api.StateFinal && answer.Receipt != nil {
+		l.tally.final(answer.Receipt.Block, l.since(exchange.Answered))
+	}
 }

@@ -1,0 +1,112 @@
+package load
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/clienttrace"
+	"kestrel/internal/lab/history"
+)
+
+// goClients are the real Go clients that pay a share of the purchases, in place of the shipped wallets' copy of their rules.
+// The load only watches such a purchase: it records the client's sends and answers, and times it at its shop like any other.
+type goClients struct {
+	// byHome has one for each validator whose wallets are on this host. It lists the same nodes as that validator's shipped wallets.
+	byHome []*client.Client
+	// unrecorded counts their sends that are not yet in the history.
+	unrecorded sync.WaitGroup
+}
+
+func (l *Load) connectGoClients(ctx context.Context) error {
+	if l.config.GoClientPercent == 0 {
+		return nil
+	}
+	l.goClients.byHome = make([]*client.Client, len(l.validators))
+	errs := make([]error, len(l.validators))
+	var all sync.WaitGroup
+	for i, home := range l.validators {
+		config := client.Config{ChainID: l.network.ID, TLS: home.TLS, Token: home.Token}
+		for _, n := range l.wallets[i].nodes {
+			config.URLs = append(config.URLs, n.URL)
+		}
+		if l.markets[home.Region].homes > 0 {
+			all.Go(func() { l.goClients.byHome[i], errs[i] = client.Connect(ctx, config) })
+		}
+	}
+	all.Wait()
+	if err := errors.Join(errs...); err != nil {
+		return fmt.Errorf("connecting the Go clients: %w", err)
+	}
+	return nil
+}
+
+// close returns once every send is in the history. No client may be paying any more.
+func (g *goClients) close() {
+	for _, c := range g.byHome {
+		if c != nil {
+			c.Close()
+		}
+	}
+	g.unrecorded.Wait()
+}
+
+// forGoClient reports whether a Go client pays the row. It sends no Ethereum transfers, and the schedule's repeats go where that says.
+func (l *Load) forGoClient(row *signedRow) bool {
+	draw := binary.BigEndian.Uint32(row.id[8:]) % 100 // That part of the id is a hash.
+	return int(draw) < l.config.GoClientPercent && !row.Transfer && row.Rows == 1
+}
+
+// payByGoClient returns when the client has an answer, or the load gives up.
+func (l *Load) payByGoClient(ctx context.Context, p *purchase, home chain.Validator) {
+	l.tally.update(func(r *Results) { r.ByGoClient++ })
+	ctx, cancel := context.WithTimeout(ctx, l.expiry(p)+abandonAfter-l.now())
+	defer cancel()
+	nodes := l.wallets[home].nodes
+	ctx = clienttrace.With(ctx, &clienttrace.Hooks{
+		Send: func(node int, payment *chain.Payment) func(*api.Payment, error) {
+			return l.watchSend(p, nodes[node], payment)
+		},
+		Ask: func(node int, question api.PaymentParams) func(*api.Payment, error) {
+			return l.watchQuestion(p, nodes[node], question)
+		},
+	})
+	key, terms := l.keys.key(p.Payer), l.terms(&p.Order)
+	terms.Payer = key.Public().Address()
+	// Its result comes from the answers that the hooks have seen.
+	_, _ = l.goClients.byHome[home].Pay(ctx, key, client.Purchase{ChainID: l.network.ID, Purchase: terms}, chain.Final)
+	l.change(p, func(time.Duration) { p.paying, p.moving = false, false })
+}
+
+func (l *Load) watchSend(p *purchase, n *node, payment *chain.Payment) func(*api.Payment, error) {
+	s := &send{lane: payment.Lane}
+	l.change(p, func(now time.Duration) {
+		if len(p.sends) == 0 && s.lane != p.Entry {
+			l.tally.update(func(r *Results) { r.SentElsewhere++ })
+		}
+		s.since = now
+		p.addSend(s)
+	})
+	l.goClients.unrecorded.Add(1)
+	record := &history.Send{ID: payment.ID, Lane: payment.Lane, Nonce: payment.Nonce, Invalid: l.invalid(p)}
+	return l.recordSend(n, record, func(answer *api.Payment, err error) {
+		defer l.goClients.unrecorded.Done()
+		l.hearOfSend(p, s, answer, err)
+	})
+}
+
+func (l *Load) watchQuestion(p *purchase, n *node, question api.PaymentParams) func(*api.Payment, error) {
+	asked := time.Now()
+	return func(answer *api.Payment, err error) {
+		if err == nil {
+			l.recordAnswer(history.Exchange{Node: n.Name, Asked: asked, Answered: time.Now()}, question, answer)
+			l.change(p, func(now time.Duration) { p.learn(answer, question.LastSlot, now, &l.tally) })
+		}
+	}
+}
