@@ -49,7 +49,8 @@ func (p *pipe) wake() {
 func (p *pipe) wait(times ...time.Time) {
 	for _, t := range times {
 		if !t.IsZero() {
-			defer time.AfterFunc(time.Until(t), p.wake).Stop()
+			// In a bubble, a timer that is due already runs at once, and two at once can crash the race detector.
+			defer time.AfterFunc(max(time.Until(t), time.Nanosecond), p.wake).Stop()
 		}
 	}
 	p.changed.Wait()
