@@ -125,6 +125,14 @@ func (*draftValidatorsCommand) Help() string {
 }
 
 func (c *draftValidatorsCommand) Run(ctx context.Context, out io.Writer) error {
+	// The client takes its committee from the first node, which must not be one that is behind.
+	reports := c.askAll(ctx)
+	slices.SortStableFunc(reports, func(a, b nodeReport) int {
+		return cmp.Compare(cmp.Or(b.Status, new(api.Status)).Epoch, cmp.Or(a.Status, new(api.Status)).Epoch)
+	})
+	for i, report := range reports {
+		c.Node[i] = report.URL
+	}
 	connected, err := c.connect(ctx)
 	if err != nil {
 		return err
@@ -144,7 +152,7 @@ func (c *draftValidatorsCommand) Run(ctx context.Context, out io.Writer) error {
 	if err := c.draft(ctx, out, change); err != nil {
 		return err
 	}
-	return warnOfUnready(out, change, committee, c.askAll(ctx))
+	return warnOfUnready(out, change, committee, reports)
 }
 
 // warnOfUnready goes by the nodes' own statuses. It only warns, because validators may get ready while the act is being signed.

@@ -96,3 +96,13 @@ func TestADraftedRestartRepeatsAChangeWhoseBlockHasNotClosed(t *testing.T) {
 	w.expectOf([]string{"act", "draft", "restart", "--remove", "3", "--out", path, "--node", w.Serve(node, rpc.Limits{}).URL}, 0, "epoch 9:.*Replace the key of validator 0.*Remove validator 3")
 	w.expectOf([]string{"act", "draft", "restart", "--epoch", "4095", "--out", path + "2", "--node", w.Nodes[len(w.Nodes)-1].URL}, exitUsage, "")
 }
+
+func TestAChangeIsDraftedFromTheLatestEpochThatAnyNodeKnows(t *testing.T) {
+	w := newWallet(t)
+	behind, ahead := w.NewNode(replica.Options{}), w.NewNode(replica.Options{})
+	behind.Finalize()
+	ahead.Follow(behind)
+	ahead.ChangeValidators(w.Rekey(0))
+	nodes := w.Serve(behind, rpc.Limits{}).URL + "," + w.Serve(ahead, rpc.Limits{}).URL
+	w.expectOf([]string{"act", "draft", "validators", "--remove", "3", "--out", filepath.Join(t.TempDir(), "change.act"), "--node", nodes}, 0, "begin epoch 2")
+}
