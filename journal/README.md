@@ -95,6 +95,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [damaged-archives](damaged-archives.md) | What `verify` did with each kind of damage to a data folder. |
 | [audit-excuses](audit-excuses.md) | When the audit accepts `overloaded` and an early `expired`. |
 | [intermittent-tests](intermittent-tests.md) | Sixty thousand runs of the tests, and the bugs behind their rare failures. |
+| [test-time](test-time.md) | Running the tests side by side without starving those on the real clock. |
 | [virtual-time](virtual-time.md) | Whole nodes under `testing/synctest`, on a network in memory, and whether any test became weaker. |
 | [attack-review](attack-review.md) | An independent attack on the API, the relay, the peer port and the page. |
 | [attacking-epochs](attacking-epochs.md) | What a stranger could do with the unsigned parts of an epoch's proof, and who is in office after a restart. |
