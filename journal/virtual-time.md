@@ -58,3 +58,9 @@ Another test catches that bug every time, but this one found it, and may find it
 - Tests of what only the kernel or a resolver does: the sockets of `datagram` and `direct`, one link between two validators, names that resolve outside the trusted networks, and a full disk.
 - A test that counts the process's allocations, the benchmarks, the fuzz targets, and the client's examples.
 - The index's tests. Half of them talk to PostgreSQL, and several stop the index at random moments in the middle of its work, which the virtual clock cannot do. On SQLite they take 4 s, and passed 3 of 3 on the busy core.
+
+## A crash in the race detector
+
+Repeating the relay's tests under the race detector crashed the test program in 1 run of 48, inside ThreadSanitizer. It is the fault that [recorded-cases](recorded-cases.md#a-crash-in-the-race-detector) describes:
+all timers of a bubble share one context of the detector, and two goroutines can run due timers at once. Nodes set such timers all the time, so avoiding them is no cure.
+`scripts/test` therefore runs these packages twice: with the detector on one core, where that cannot happen, and without it on all cores, for the interleavings.
