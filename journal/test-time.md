@@ -29,7 +29,7 @@ One bug is still built into all of `kestrel`, to show that `kestrel sim` reports
 
 ## Measured
 
-These are single runs, on 32 cores unless the row says otherwise. None passed, so they show only the time.
+These are single runs, on 32 cores unless the row says otherwise. Only the last passed, so the others show only the time.
 
 | run | s | failed |
 |---|---|---|
@@ -39,7 +39,9 @@ These are single runs, on 32 cores unless the row says otherwise. None passed, s
 | quick, that machine | 144 | `short`, `race` |
 | quick, eight cores of a shared machine, six runs | 264, then 172 to 192 | the same |
 | quick, two cores of a shared machine | 1,028 | the same |
+| quick, sixteen cores of a shared machine, a later commit | 166 | nothing |
 
-All but the first ran a commit at which one planted bug no longer applied, and a test of `peer` always failed. That does not explain `sdk`, or a failure of the validator's tests in the run of 144 s.
+All but the first and the last ran a commit at which one planted bug no longer applied, a test of `peer` always failed, and the `sdk` step failed even alone.
+All three pass at the later commit. That does not explain one failure of the validator's tests in the run of 144 s.
 The warm run spent 27 s on set-ups, and 201, 78 and 233 s on the stages. The steps for the release were added afterwards.
 The last stage waits for the end-to-end tests (228 s) and the audit (222 s), so they are the next to shorten.
