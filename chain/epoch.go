@@ -63,6 +63,14 @@ func (p *EpochProof) Submit(submitter PrivateKey) {
 	p.Submission = submitter.Sign(p.submissionDigest())
 }
 
+// CheckSubmission verifies that signature. The proof must be that of a restart.
+func (p *EpochProof) CheckSubmission() error {
+	if !p.Act.Change.(*Restart).Submitter.Verify(p.submissionDigest(), p.Submission) {
+		return fmt.Errorf("%w: the restart is not submitted with the key that it names", ErrUnauthorized)
+	}
+	return nil
+}
+
 func (p *EpochProof) submissionDigest() Hash {
 	digest := p.Act.Digest()
 	return TagSubmission.Sum(digest[:], appendVotes(nil, p.Consents))
@@ -292,7 +300,7 @@ func (n *Network) EditsAfter(epoch Epoch) (edits []Edit) {
 // repeat epochs that n has. They may replace some only if they lead to a restart that is later than all of those.
 func (n *Network) Follow(proofs ...*EpochProof) (*Network, error) { return n.follow(proofs, nil) }
 
-// AfterRestart returns the network that a restart would lead to, if it had its consents. Nothing may be verified with that.
+// AfterRestart returns the network that a restart would lead to, if it had its consents and were submitted. Nothing may be verified with that.
 func (n *Network) AfterRestart(p *EpochProof) (*Network, error) {
 	if p.decision() == nil || !p.isRestart() {
 		return nil, fmt.Errorf("%w: it is not the proof of a restart", ErrProof)
@@ -340,23 +348,35 @@ func (n *Network) follow(proofs []*EpochProof, pending *EpochProof) (*Network, e
 	return next, nil
 }
 
-// Rival returns the epoch of a restart among the proofs that n neither has, nor can follow, nor has overruled by a later one, or else 0.
-// The operators have then ended n's branch, or have begun two. The proofs must start from the genesis.
-func (n *Network) Rival(proofs ...*EpochProof) Epoch {
+// Rival returns the last restart among the proofs, if n neither has it, nor can follow it, nor has overruled it. The operators
+// have then ended n's branch, or have begun two. The proofs must reach back to an epoch that n has.
+func (n *Network) Rival(proofs ...*EpochProof) *Committee {
 	for i, p := range slices.Backward(proofs) {
 		if p.decision() == nil || !p.isRestart() {
 			continue
 		}
-		epoch, ours := p.decision().Epoch, n.LastRestart()
-		if epoch > n.Epoch || ours != nil && (ours.Epoch > epoch || ours.Proof.Act.Digest() == p.Act.Digest()) {
-			return 0
+		epoch := p.decision().Epoch
+		if ours := n.CommitteeOf(epoch); epoch > n.Epoch || n.Overrules(epoch) || ours != nil && ours.Restarted() && ours.Proof.Act.Digest() == p.Act.Digest() {
+			return nil
 		}
-		if _, err := n.Until(0).Follow(proofs[:i+1]...); err != nil || n.Proof != nil && !Succeeds(p.Succession, n.Proof.Succession) {
-			return 0
+		// Anyone can send this, so it must not cost a check of the epochs that we have.
+		if theirs, err := n.Until(p.base().Term.Epoch()).Follow(proofs[:i+1]...); err == nil && theirs.Proof == p {
+			return theirs.Committee
 		}
-		return epoch
+		return nil
 	}
-	return 0
+	return nil
+}
+
+// Overrules reports whether the operators have chosen this branch over any restart into the epoch on another. They do
+// so by a later restart, or by an ordinary act that skips to that epoch or beyond it, as no routine one does.
+func (n *Network) Overrules(epoch Epoch) bool {
+	for i, c := range n.committees[1:] {
+		if c.Restarted() && c.Epoch > epoch || !c.Restarted() && c.Epoch >= epoch && c.Epoch > n.committees[i].Epoch+1 {
+			return true
+		}
+	}
+	return false
 }
 
 // with returns the network in which the proof's epoch directly follows that of its base.
@@ -400,7 +420,7 @@ func (n *Network) checkConsents() error {
 	if err := n.MissingConsents(n.Proof.Consents); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnauthorized, err)
 	}
-	return n.verifyVotes(n.Proof.ConsentDigest(), n.Proof.Consents)
+	return cmp.Or(n.Proof.CheckSubmission(), n.verifyVotes(n.Proof.ConsentDigest(), n.Proof.Consents))
 }
 
 // checkApproval makes sure that validators alone can never choose their successors.
@@ -424,9 +444,6 @@ func (n *Network) checkBase(p *EpochProof) (seats []Seat, err error) {
 	case *Restart:
 		if _, err = p.Anchor.Verify(n); err == nil && (len(p.Headers) > 1 || p.base().Position() != change.After) {
 			err = fmt.Errorf("%w: it has another header than the act names", ErrProof)
-		}
-		if err == nil && !change.Submitter.Verify(p.submissionDigest(), p.Submission) {
-			err = fmt.Errorf("%w: the restart is not submitted with the key that it names", ErrUnauthorized)
 		}
 		if err == nil {
 			seats, err = change.Seats(n.Committee)

@@ -41,13 +41,21 @@ func draftRestart(t *testing.T, cluster *rpctest.Cluster, c *client.Client, keys
 	return cluster.Act(0, &chain.Restart{NewEpoch: next, After: base.Position(), Submitter: chaintest.Submitter.Public()}, keys...)
 }
 
+func carryOut(t *testing.T, c *client.Client, act *chain.Act, appointments ...*chain.Act) ([]string, error) {
+	proofs, err := c.ProveRestart(t.Context(), act, chaintest.Submitter, appointments...)
+	if err != nil {
+		return nil, err
+	}
+	return c.DeliverRestart(t.Context(), proofs)
+}
+
 // restartAt has the keys restart a node's chain after its latest lock.
 func restartAt(t *testing.T, cluster *rpctest.Cluster, node *chaintest.Node, limits rpc.Limits, keys ...chain.PrivateKey) {
 	t.Helper()
 	c, want := operate(t, cluster, node, limits), node.Network().Epoch+1
 	act := draftRestart(t, cluster, c, keys...)
 	for range 2 { // Submitting it again does no harm.
-		if _, err := c.Restart(t.Context(), act, chaintest.Submitter); err != nil {
+		if _, err := carryOut(t, c, act); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -70,7 +78,7 @@ func TestALateRestartIsRefusedAndStopsNobody(t *testing.T) {
 		act = cluster.Act(0, &restart)
 		for _, moving := range cluster.Nodes {
 			moving.Finalize()
-			if _, err := c.Restart(t.Context(), act, chaintest.Submitter); err == nil || !strings.Contains(err.Error(), "chain has moved on") {
+			if _, err := carryOut(t, c, act); err == nil || !strings.Contains(err.Error(), "chain has moved on") {
 				t.Errorf("the answer is %v", err)
 			}
 			for _, n := range cluster.Nodes {
@@ -96,7 +104,7 @@ func TestARestartCanNameALockThatAnEarlierOneUndid(t *testing.T) {
 				t.Fatalf("it is not abandoned: %v", err)
 			}
 		}
-		if _, err := c.Restart(t.Context(), draftRestart(t, cluster, c), chaintest.Submitter); err != nil || node.Obstacle() != nil {
+		if _, err := carryOut(t, c, draftRestart(t, cluster, c)); err != nil || node.Obstacle() != nil {
 			t.Errorf("the second restart gives %v, and the node says %v", err, node.Obstacle())
 		}
 	})
@@ -142,7 +150,7 @@ func TestNewOperatorsCanRestartNodesThatMissedTheirAppointment(t *testing.T) {
 		c := operate(t, cluster, node, rpc.Limits{})
 		restart := *draftRestart(t, cluster, c).Change.(*chain.Restart)
 		restart.Succession = new(client.RestartBase).Appoint(appointment)
-		if _, err := c.Restart(t.Context(), cluster.Act(0, &restart, successor), chaintest.Submitter, appointment); err != nil || !node.Network().Restarted() {
+		if _, err := carryOut(t, c, cluster.Act(0, &restart, successor), appointment); err != nil || !node.Network().Restarted() {
 			t.Errorf("the restart gives %v", err)
 		}
 	})
@@ -159,7 +167,7 @@ func TestARestartNeedsAValidatorWhoseKeyIsNewerThanItsBase(t *testing.T) {
 		restart := *draftRestart(t, cluster, c).Change.(*chain.Restart)
 		restart.Edits = []chain.Edit{edit}
 		cluster.Nodes[3].Stop()
-		if _, err := c.Restart(t.Context(), cluster.Act(0, &restart), chaintest.Submitter); err == nil || !strings.Contains(err.Error(), "keeps validator 3") {
+		if _, err := carryOut(t, c, cluster.Act(0, &restart)); err == nil || !strings.Contains(err.Error(), "keeps validator 3") {
 			t.Errorf("the restart gives %v", err)
 		}
 	})

@@ -68,14 +68,13 @@ func (c *Client) RestartBase(ctx context.Context) (*RestartBase, error) {
 	return base, err
 }
 
-// Restart carries out a signed act of the kind "restart", and returns the URLs of the nodes that took it. They pass it on.
-// If there are any, the restart has begun, and an error only says why the other nodes did not take it.
+// ProveRestart has validators stop for a signed act of the kind "restart", and returns the proofs for DeliverRestart. It is safe to repeat.
 //
-// Every validator that the restart keeps must be among the client's nodes, and consent. It is refused if any of those nodes
-// has gone beyond the partial block that the act names, unless that has halted on a fork. Restart asks first, so that a refusal changes nothing. It is safe to repeat.
+// Every validator that the restart keeps must be among the client's nodes, and consent. It is refused if any of those nodes has gone
+// beyond the partial block that the act names, unless that has halted on a fork. ProveRestart asks first, so that a refusal changes nothing.
 //
 // submitter is the key that the act names. appointments are as in [RestartBase.Appoint].
-func (c *Client) Restart(ctx context.Context, act *chain.Act, submitter chain.PrivateKey, appointments ...*chain.Act) (took []string, err error) {
+func (c *Client) ProveRestart(ctx context.Context, act *chain.Act, submitter chain.PrivateKey, appointments ...*chain.Act) (chain.EpochProofs, error) {
 	restart, ok := act.Change.(*chain.Restart)
 	if !ok {
 		return nil, fmt.Errorf("the act is of the kind %q, and not a restart", act.Kind())
@@ -83,10 +82,12 @@ func (c *Client) Restart(ctx context.Context, act *chain.Act, submitter chain.Pr
 	if submitter.Public() != restart.Submitter {
 		return nil, errors.New("the restart names another submitter's key")
 	}
-	proofs, err := c.proveRestart(ctx, &restartOrder{act, restart, submitter, appointments})
-	if err != nil {
-		return nil, err
-	}
+	return c.proveRestart(ctx, &restartOrder{act, restart, submitter, appointments})
+}
+
+// DeliverRestart gives the proofs to every node. It returns the URLs of those that took them and will pass them on, and why the others did not.
+// From this call on the restart cannot be taken back, even if every node fails: one may have saved it first. So note that down beforehand.
+func (c *Client) DeliverRestart(ctx context.Context, proofs chain.EpochProofs) (took []string, err error) {
 	return askAll(ctx, c, func(node int, l *link) (string, error) {
 		return c.config.URLs[node], c.giveRestart(ctx, l, proofs)
 	})
@@ -140,14 +141,13 @@ func (c *Client) proveRestart(ctx context.Context, restart *restartOrder) (chain
 	if _, err := c.gatherConsents(ctx, next, true); err != nil {
 		return nil, fmt.Errorf("the restart is refused, and nothing was changed: %w", err)
 	}
-	proof := *next.Proof
+	proof := next.Proof
+	proof.Submit(restart.key)
 	if proof.Consents, failures = c.gatherConsents(ctx, next, false); failures != nil {
 		return nil, fmt.Errorf("some validators may have stopped for the restart, so submit it again, or else draft another: %w", failures)
 	}
 	proof.Submit(restart.key)
-	proofs := next.ProofsAfter(0)
-	proofs[len(proofs)-1] = &proof
-	return proofs, nil
+	return next.ProofsAfter(0), nil
 }
 
 var errMovedOn = errors.New("the chain has moved on")
@@ -179,9 +179,7 @@ func (c *Client) draftProof(ctx context.Context, l *link, restart *restartOrder)
 	if lock.Position() != after {
 		return nil, fmt.Errorf("its latest lock is partial block %d, %v, and the restart names %d", lock.Seq, lock.Hash, after.Seq)
 	}
-	proof := chain.RestartProof(restart.act, appointed(epochs.Succession, restart.appointments), *epochs.Lock)
-	proof.Submit(restart.key)
-	return network.AfterRestart(proof)
+	return network.AfterRestart(chain.RestartProof(restart.act, appointed(epochs.Succession, restart.appointments), *epochs.Lock))
 }
 
 // gatherConsents fails unless enough validators consent, and one of them has the base to give to the others.

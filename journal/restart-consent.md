@@ -66,7 +66,19 @@ With that, a valid restart is always a real order, so a node may stop on one tha
 - An abandoned node answers `kestrel_block`. We had called its folder the only record, and offered no way to read it.
 - Idle calls from strangers no longer keep the present validators from calling an old disk.
 
-Still open: nodes do not call validators that a restart has removed, so two sides with nothing in common meet only through their operators. And there is no way back to an abandoned branch that had changed its validators, whose proofs are forgotten.
+A fourth review (of ec656a8) attacked what was left, and what we had just added:
+
+| fault | what we did |
+|---|---|
+| `submit` failed in its last step, when one node had saved the proof and gone down. A second try said "nothing was changed", and the node's return undid the chain. | The command notes that it has sent the proof, and never again calls the restart refused. An act that skips to its epoch now overrules it for good. |
+| The check for a rival restart verified every epoch again, under a lock that the consensus loop needs. A stranger's flood halted a change of epoch for 12 s. | It skips the epochs that it has, and strangers' calls cannot queue for it. |
+| Ending the oldest stranger's call still shut the real validators out, at a round trip of 40 ms. | The call that is ended is from the host that has most. |
+| A dry run could be replayed as a real request. | It is no longer signed. |
+
+Two of its findings are met only by the runbook, and the program does not make them impossible. A proof that has been sent undoes the chain if its holder returns before the operators have overruled it.
+And a kept validator with an empty disk can rejoin the removed ones, until its key is replaced. A restart that had to give every kept validator a new key would close the second, and probably part of the first.
+
+Also open: nodes do not call validators that a restart has removed, so two sides with nothing in common meet only through their operators. And there is no way back to an abandoned branch that had changed its validators, whose proofs are forgotten.
 
 ## Details that we first got wrong
 

@@ -8,9 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,6 +25,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/state/actfile"
+	"kestrel/internal/state/fsync"
 	"kestrel/internal/state/keyfile"
 )
 
@@ -255,7 +258,7 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 		return errors.Join(fmt.Errorf("the submitter's key: %w", err), os.Remove(c.Out))
 	}
 	_, err = fmt.Fprintf(out, "\n%s\nWritten to %s. Next: kestrel act sign %[2]s --key FILE\n"+
-		"Keep %s to yourself: submitting the restart takes that key, and deleting it cancels the restart.\n", file.Describe(), c.Out, submitterFile(c.Out))
+		"Keep %s to yourself: submitting the restart takes that key, and deleting it before then cancels the restart.\n", file.Describe(), c.Out, submitterFile(c.Out))
 	return err
 }
 
@@ -299,7 +302,8 @@ func (c *draftRestartCommand) offer(ctx context.Context, url string) (*chain.Net
 }
 
 func (s *actSubmitCommand) submitRestart(ctx context.Context, out io.Writer, c *client.Client, act *chain.Act) error {
-	submitter, err := keyfile.Load(cmp.Or(s.Submitter, submitterFile(s.File)))
+	keyFile := cmp.Or(s.Submitter, submitterFile(s.File))
+	submitter, err := keyfile.Load(keyFile)
 	if err != nil {
 		return exitError{fmt.Errorf("a restart takes the key that was made with its draft; name that with --submitter: %w", err), exitUsage}
 	}
@@ -307,9 +311,22 @@ func (s *actSubmitCommand) submitRestart(ctx context.Context, out io.Writer, c *
 	if err != nil {
 		return err
 	}
-	took, err := c.Restart(ctx, act, submitter, appointments...)
-	if len(took) == 0 {
+	sentFile := keyFile + ".sent"
+	proofs, err := c.ProveRestart(ctx, act, submitter, appointments...)
+	if _, unsent := os.Stat(sentFile); err != nil && errors.Is(unsent, fs.ErrNotExist) {
 		return exitError{err, exitDeclined}
+	}
+	var took []string
+	if err == nil {
+		if err := errors.Join(os.WriteFile(sentFile, nil, 0o600), fsync.Folder(filepath.Dir(sentFile))); err != nil {
+			return err
+		}
+		took, err = c.DeliverRestart(ctx, proofs)
+	}
+	if len(took) == 0 {
+		return exitError{fmt.Errorf("THE RESTART HAS BEEN SENT, now or earlier, and may have begun on a node that is down. Deleting its key no longer cancels it. "+
+			"If the chain stands still, submit it again, or draft another. If it runs, overrule it at once with 'kestrel act draft validators --epoch %d'. This attempt ended with:\n%w",
+			act.Change.(*chain.Restart).Epoch, err), exitUndecided}
 	}
 	text, others := fmt.Sprintf("these nodes have taken the restart, and pass it on: %s\n", strings.Join(took, ", ")), ""
 	if err != nil {

@@ -106,3 +106,32 @@ func TestAChangeIsDraftedFromTheLatestEpochThatAnyNodeKnows(t *testing.T) {
 	nodes := w.Serve(behind, rpc.Limits{}).URL + "," + w.Serve(ahead, rpc.Limits{}).URL
 	w.expectOf([]string{"act", "draft", "validators", "--remove", "3", "--out", filepath.Join(t.TempDir(), "change.act"), "--node", nodes}, 0, "begin epoch 2")
 }
+
+func TestSubmitNeverCallsARestartRefusedOnceItHasBeenSent(t *testing.T) {
+	w := newWallet(t)
+	node, path := w.NewNode(replica.Options{}), filepath.Join(t.TempDir(), "restart.act")
+	node.Finalize()
+	// The first node gets the restart, and is then lost. The second has gone on without it.
+	ahead := w.NewNode(replica.Options{})
+	ahead.Follow(node)
+	ahead.Finalize()
+	lost := w.Serve(node, rpc.Limits{})
+	draft := []string{"act", "draft", "restart", "--out", path, "--node", lost.URL}
+	for v := range chain.Validator(rpctest.Lanes) {
+		if v != lost.Health().Lane {
+			draft = append(draft, "--remove", fmt.Sprint(v))
+		}
+	}
+	w.expectOf(draft, 0, "RESTART")
+	file, err := actfile.Load(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if file.Act = w.Act(0, file.Act.Change); file.Save(path) != nil {
+		t.Fatal("the act was not saved")
+	}
+	late := []string{"act", "submit", path, "--node", w.Serve(ahead, rpc.Limits{}).URL}
+	w.expectOf(late, exitDeclined, "")
+	w.expectOf([]string{"act", "submit", path, "--node", lost.URL}, 0, "have taken the restart")
+	w.expectOf(late, exitUndecided, "")
+}

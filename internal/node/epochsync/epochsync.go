@@ -19,6 +19,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel/chain"
@@ -53,6 +54,8 @@ type Desk struct {
 	// strangers are the calls of unknown keys whose proofs are being read, the oldest first.
 	mu        sync.Mutex
 	strangers []net.Conn
+	// checking counts those whose proofs have been read, and are being checked.
+	checking atomic.Int32
 	// callers holds the keys whose calls are bringing or taking something just now.
 	// Each may have one, since even a key that has had a seat may be stolen.
 	callers sync.Map
@@ -142,20 +145,30 @@ func (d *Desk) Exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 	return nil
 }
 
-// makeRoom ends the oldest stranger's call, if there are too many. To an old disk the present validators
-// are strangers too, and idle calls must not keep them out. Theirs take only a moment.
+// makeRoom ends a stranger's call if there are too many: the oldest from whichever host has most. To an old
+// disk the present validators are strangers too, and idle calls from elsewhere must not keep them out.
 func (d *Desk) makeRoom(conn net.Conn) (leave func()) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.strangers = append(d.strangers, conn); len(d.strangers) > maxStrangers {
-		_ = d.strangers[0].SetDeadline(time.Now())
-		d.strangers = d.strangers[1:]
+		calls := map[string]int{}
+		for _, c := range d.strangers {
+			calls[hostOf(c)]++
+		}
+		ended := slices.MaxFunc(d.strangers, func(a, b net.Conn) int { return calls[hostOf(a)] - calls[hostOf(b)] })
+		_ = ended.SetDeadline(time.Now())
+		d.strangers = slices.DeleteFunc(d.strangers, func(c net.Conn) bool { return c == ended })
 	}
 	return func() {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		d.strangers = slices.DeleteFunc(d.strangers, func(c net.Conn) bool { return c == conn })
 	}
+}
+
+func hostOf(conn net.Conn) string {
+	host, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
+	return host
 }
 
 func (d *Desk) learn(from net.Conn, known bool) error {
@@ -165,6 +178,12 @@ func (d *Desk) learn(from net.Conn, known bool) error {
 	data, err := io.ReadAll(io.LimitReader(from, maxMessage))
 	if err != nil {
 		return err
+	}
+	if !known { // Checks cannot be cut short, so calls must not queue for them.
+		defer d.checking.Add(-1)
+		if d.checking.Add(1) > maxStrangers {
+			return errors.New("too many strangers' proofs are being checked")
+		}
 	}
 	proofs, err := chain.Decode[chain.EpochProofs](data)
 	if err != nil {

@@ -125,27 +125,40 @@ func TestAValidatorThatWasAddedOnAnUndoneBranchHearsOfTheRestart(t *testing.T) {
 	}
 }
 
+type callFrom struct {
+	net.Conn
+	host byte
+}
+
+func (c callFrom) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(127, 0, 0, c.host)} }
+
 func TestIdleStrangersDoNotKeepTheLaterValidatorsFromAnOldDisk(t *testing.T) {
 	network := chaintest.NewNetwork(1, 2, 1000)
 	old, present := network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
 	present.ChangeValidators(network.Rekey(0))
 	desk := New(old.Reader, old.Store, new(taker), slog.New(slog.DiscardHandler))
 	// greet calls the old node with a key that it does not know, and claims a later epoch.
-	greet := func() (conn net.Conn, ended chan error) {
+	greet := func(host byte) (conn net.Conn, ended chan error) {
 		conn, far := net.Pipe()
 		t.Cleanup(func() { _ = conn.Close() })
 		ended, key := make(chan error, 1), network.NewValidatorKey().Public()
-		go func() { ended <- desk.Exchange(t.Context(), far, key, false) }()
+		go func() { ended <- desk.Exchange(t.Context(), callFrom{far, host}, key, false) }()
 		_ = binary.Read(conn, binary.BigEndian, new(greeting))
 		_ = binary.Write(conn, binary.BigEndian, &greeting{Chain: network.Network.ID, Epoch: 1})
 		return conn, ended
 	}
-	for range 2 * maxStrangers {
-		conn, _ := greet()
-		_, _ = conn.Write([]byte{0}) // This returns once the call has a place, or has been ended.
+	flood := func() {
+		for range 2 * maxStrangers {
+			conn, _ := greet(1)
+			_, _ = conn.Write([]byte{0}) // This returns once the call has a place, or has been ended.
+		}
 	}
-	conn, ended := greet()
-	_, _ = conn.Write(present.Network().ProofsAfter(0).Append(nil))
+	flood()
+	conn, ended := greet(2)
+	proofs := present.Network().ProofsAfter(0).Append(nil)
+	_, _ = conn.Write(proofs[:1])
+	flood()
+	_, _ = conn.Write(proofs[1:])
 	_ = conn.Close()
 	if err := <-ended; err != nil || old.Network().Epoch != 1 {
 		t.Errorf("it is in epoch %d: %v", old.Network().Epoch, err)

@@ -145,7 +145,7 @@ func TestARestartByTheOperatorsEndsAFork(t *testing.T) {
 		defer operators.Close()
 		base := must(operators.RestartBase(t.Context()))
 		act := n.Act(0, &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: chain.FirstProtocol}, After: base.Position(), Submitter: chaintest.Submitter.Public()})
-		if took, err := operators.Restart(t.Context(), act, chaintest.Submitter); len(took) != 3 {
+		if took, err := operators.DeliverRestart(t.Context(), must(operators.ProveRestart(t.Context(), act, chaintest.Submitter))); len(took) != 3 {
 			t.Fatalf("the restart was taken by %v: %v", took, err)
 		}
 		for v := range 3 {

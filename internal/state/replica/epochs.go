@@ -29,7 +29,7 @@ type epochs struct {
 	// syncedLock is the seq that SyncedLock last returned.
 	syncedLock atomic.Uint64
 	consent    atomic.Pointer[consent]
-	// rival is the highest epoch that chain.Network.Rival has returned.
+	// rival is the highest epoch of a restart that chain.Network.Rival has returned.
 	rival atomic.Uint32
 }
 
@@ -89,8 +89,8 @@ func (r *Reader) Learn(proofs ...*chain.EpochProof) error {
 	known := r.epochs.latest.Load()
 	next, err := known.network.Follow(proofs...)
 	if err != nil || next == known.network {
-		if rival := known.network.Rival(proofs...); uint32(rival) > r.epochs.rival.Load() {
-			return r.stopForRival(known, rival)
+		if rival := known.network.Rival(proofs...); rival != nil && uint32(rival.Epoch) > r.epochs.rival.Load() && r.checkRestarters(rival.Proof.Succession) == nil {
+			return r.stopForRival(known, rival.Epoch)
 		}
 		return err
 	}
@@ -219,7 +219,7 @@ func (r *Reader) Obstacle() error {
 	if network.Protocol > r.Protocol() {
 		return fmt.Errorf("%w: epoch %d runs version %d of the protocol, and this build implements only up to %d. Upgrade it", ErrOutdated, network.Epoch, network.Protocol, r.Protocol())
 	}
-	if rival, restart := chain.Epoch(r.epochs.rival.Load()), network.LastRestart(); rival > 0 && (restart == nil || restart.Epoch <= rival) {
+	if rival := chain.Epoch(r.epochs.rival.Load()); rival > 0 && !network.Overrules(rival) {
 		return fmt.Errorf("%w, or the chain has forked: the operators began epoch %d by a restart on another branch, and this one has reached epoch %d without it. "+
 			"Only a restart into a later epoch than both can settle that. See 'An abandoned node' in the runbook", ErrAbandoned, rival, network.Epoch)
 	}

@@ -382,6 +382,19 @@ func TestARestartThatCannotBeFollowedStopsTheOtherBranch(t *testing.T) {
 	}
 }
 
+func TestAnActThatSkipsToItsEpochOverrulesARestartForGood(t *testing.T) {
+	network, node := newNode(replica.Options{})
+	grow(network, node, 1)
+	restart := network.RestartProof(node.LatestLock(), 8)
+	node.FinalizeActs(network.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 8, Protocol: 1}}))
+	node.EnterEpoch()
+	for range 2 {
+		_ = node.Learn(restart)
+		expectError(t, "the obstacle", node.Obstacle(), nil)
+		node.ChangeValidators(network.Rekey(0))
+	}
+}
+
 func TestAChangeThatWasSignedBeforeARestartIsDeclinedAfterIt(t *testing.T) {
 	network, node := newNode(replica.Options{})
 	grow(network, node, 1)

@@ -54,6 +54,9 @@ func (r *Writer) Consent(proof *chain.EpochProof, keys []chain.PrivateKey, dryRu
 	if err == nil {
 		err = r.checkRestarters(proof.Succession)
 	}
+	if err == nil && !dryRun { // A dry run is not signed, so whoever sees one cannot turn it into a request.
+		err = proof.CheckSubmission()
+	}
 	if err != nil {
 		return api.Consent{}, err
 	}
