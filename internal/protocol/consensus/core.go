@@ -39,8 +39,8 @@ type Config struct {
 	// ClockDrift and MaxClockJump are optional, as in membership.ClockConfig.
 	ClockDrift   membership.PPM
 	MaxClockJump time.Duration
-	// CallTime is how long it can take a validator of a later epoch, if it is in reach, to tell us of that epoch.
-	CallTime time.Duration
+	// CalledBy is the steady time by which any validator of a later epoch that is in reach will have told this process of it.
+	CalledBy time.Duration
 	// BriefFrom is optional, as in catchup.NewServer.
 	BriefFrom uint64
 	// ShareFrom is as in attest.Policy. At 0 no checks are shared, which is how validators run: journal/shared-checks.md says why.

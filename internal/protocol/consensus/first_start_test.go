@@ -279,7 +279,7 @@ func TestALoneFounderOnABackupWaitsForACallBeforeItGoesOn(t *testing.T) {
 	backup := c.nodes[0].memory.Clone()
 	c.grow(3)
 	founder := c.start(0, backup)
-	founder.CallTime = 2 * time.Second
+	founder.CalledBy = c.now + 2*time.Second
 	c.isolate(founder)
 	c.run(1900 * time.Millisecond)
 	c.expect(!founder.rejoin.done(), "it carries on epoch 0")

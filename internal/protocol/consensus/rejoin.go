@@ -192,7 +192,7 @@ func (c *Core) usePermission() {
 }
 
 func (c *Core) findFence() {
-	if c.rejoin.trust < diskProven && c.Network.Members() <= smallCommittee && c.now.Steady-c.rejoin.bootedAt < c.CallTime {
+	if c.rejoin.trust < diskProven && c.Network.Members() <= smallCommittee && c.now.Steady < c.CalledBy {
 		return
 	}
 	if c.rejoin.trust == diskNew {
