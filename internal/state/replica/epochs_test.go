@@ -388,9 +388,14 @@ func TestAnActThatSkipsToItsEpochOverrulesARestartForGood(t *testing.T) {
 	restart := network.RestartProof(node.LatestLock(), 8)
 	node.FinalizeActs(network.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 8, Protocol: 1}}))
 	node.EnterEpoch()
+	grow(network, node, 1)
 	for range 2 {
-		_ = node.Learn(restart)
-		expectError(t, "the obstacle", node.Obstacle(), nil)
+		before := node.Tips().Final
+		expectError(t, "learning", errors.Join(node.Learn(restart), node.Obstacle()), nil)
+		follower := network.NewNode(replica.Options{})
+		if follower.Follow(node); follower.Network().LastRestart() != nil || follower.Tips().Final != before {
+			t.Errorf("a new node ends at %v in epoch %d", follower.Tips().Final, follower.Network().Epoch)
+		}
 		node.ChangeValidators(network.Rekey(0))
 	}
 }
