@@ -198,7 +198,7 @@ const callTime = 2 * time.Second
 
 // consent answers a request to consent to a restart. A validator that waits for a seat can, since the restart may give it one.
 func (n *node) consent(ctx context.Context, restart *chain.EpochProof, dryRun bool) (api.Consent, error) {
-	if !wait.For(ctx, callTime-n.steady()) { // if its disk is old, it hears of the running chain meanwhile
+	if !wait.For(ctx, n.calledBy-n.steady()) { // if its disk is old, it hears of the running chain meanwhile
 		return api.Consent{}, ctx.Err()
 	}
 	var consent api.Consent

@@ -82,6 +82,8 @@ type node struct {
 	// boot tells this process from all others. startedAt is the host's uptime when it began, or ended its wait for a seat.
 	boot      uint64
 	startedAt time.Duration
+	// calledBy is callTime after the disk was loaded, by the steady clock. Nobody can call while it loads.
+	calledBy time.Duration
 	// steady returns the time since the process began.
 	steady  func() time.Duration
 	daemon  *daemon.Daemon
@@ -148,6 +150,7 @@ func checkpointPhase(genesis *chain.Network, key chain.PublicKey) uint64 {
 
 func (n *node) load(d *daemon.Daemon) error {
 	n.daemon, n.store, n.replica = d, d.Store, d.Replica.Reader
+	n.calledBy = n.steady() + callTime
 	if !n.findSeat() {
 		return nil
 	}
@@ -162,7 +165,7 @@ func (n *node) makeCore() (err error) {
 	n.boot = binary.BigEndian.Uint64(boot[:])
 	n.core, err = consensus.New(consensus.Config{
 		Self: n.self, Key: n.Key, SpareKeys: n.keys.keys[1:], Boot: n.boot, Predecessor: n.openMarker(),
-		CalledBy: callTime, ClockDrift: n.ClockDrift, MaxClockJump: n.MaxClockJump, Store: n.store, Replica: n.daemon.Replica, Host: n, Log: n.Log,
+		CalledBy: n.calledBy, ClockDrift: n.ClockDrift, MaxClockJump: n.MaxClockJump, Store: n.store, Replica: n.daemon.Replica, Host: n, Log: n.Log,
 		Beside: func(call func()) { go call() },
 	}, n.now())
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -127,6 +128,37 @@ func TestAWrongSetUpIsExplained(t *testing.T) {
 			if err := Run(t.Context(), config); err == nil || !strings.Contains(err.Error(), want) {
 				t.Errorf("got %v, want %q", err, want)
 			}
+		}
+	})
+}
+
+// slowStart is a host on which the disk takes long to load. Run reads the uptime just before it does that.
+type slowStart struct {
+	HostClock
+	load func()
+}
+
+func (s slowStart) Uptime() time.Duration {
+	s.load()
+	return s.HostClock.Uptime()
+}
+
+// Its disk may be a backup from before the chain grew, and nobody can tell it so until it listens.
+func TestALoneValidatorWaitsForCallsHoweverLongItsDiskTookToLoad(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		const loading = 2 * callTime
+		n := newNetwork(t, 1)
+		n.pay(0, 0)
+		n.stop(0)
+		n.members[0].runtimeDir = t.TempDir() // The host has booted again.
+		n.adjust = append(n.adjust, func(_ int, config *Config) {
+			config.Clock = slowStart{config.Clock, sync.OnceFunc(func() { time.Sleep(loading) })}
+		})
+		loaded := time.Now().Add(loading)
+		n.start(0)
+		n.pay(0, 0)
+		if waited := time.Since(loaded); waited < callTime {
+			t.Errorf("a payment was final only %v after it began to listen", waited)
 		}
 	})
 }
