@@ -77,7 +77,9 @@ func (s shopper) shop(ctx, shopping context.Context) {
 	case roll < 25:
 		s.passOn(ctx, key, p, 3)
 	case roll < 26:
-		s.cheat(key, p)
+		s.cheat(key, p, s.dice.IntN(6))
+	case roll < 27 && s.dice.IntN(6) == 0: // as often as each other kind
+		s.cheat(key, p, 6)
 	default:
 		pay(s)
 	}
@@ -104,8 +106,7 @@ func (s shopper) passOn(ctx context.Context, from wire.Key, p wire.Purchase, dep
 }
 
 // cheat sends a payment with one bit changed after signing, or one that is signed but not valid.
-func (s shopper) cheat(key wire.Key, p wire.Purchase) {
-	kind := s.dice.IntN(7)
+func (s shopper) cheat(key wire.Key, p wire.Purchase, kind int) {
 	switch kind {
 	case 0:
 		p.Amount = 0
