@@ -12,6 +12,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [old-disks](old-disks.md) | A whole minority of disks may be old. A marker in the host's memory lets most restarts prove that theirs is not. |
 | [first-start](first-start.md) | A chain begins only on an operator's permission, and empty disks never add up to a quorum. |
 | [restart-consent](restart-consent.md) | A restart by the operators' keys counts only once the validators that it keeps have stopped at its base. |
+| [checking-growth](checking-growth.md) | An independent check of growing networks under load: no wrong answer, but a slow minority makes the rest refuse. |
 | [chain-time](chain-time.md) | Chain time runs on monotonic clocks, and wall clocks can only make it drift. |
 | [suspended-hosts](suspended-hosts.md) | The clocks count a suspension, so a node that wakes knows that it is stale. |
 | [paid-when-streamed](paid-when-streamed.md) | 'Paid' shows when it is streamed, not only once it is locked. Both were built. |

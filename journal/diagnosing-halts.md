@@ -50,3 +50,9 @@ The thresholds were chosen by judgement, and have not been tried on real network
 **The metrics' port.** `/metrics` names every peer's address, and was on the public port. Test networks need it there, so `--metrics-listen` is an option, which the files in `deploy/` set.
 
 **Renewing a certificate.** Watching the files would need no signal, but would see the new key beside the old certificate. With SIGHUP the operator says when both are in place, and renewal tools already have a hook for that.
+
+## A blind test
+
+An independent reviewer was given only the logs, one scrape of the metrics and the runbook, for three halts of five validators: one killed and two frozen; one killed, one rebooted and one emptied; and one with wrong addresses, one frozen and one stopped.
+They named every validator at fault, and the cause, in all three. One healthy validator's files named the culprits, but cannot tell a deliberate stop from a wrong address.
+They nearly missed the empty disk, which the message now names. A validator with wrong addresses still tells its operator to bring the healthy ones back.

@@ -52,14 +52,27 @@ refused because nothing was locked. It now refuses only where there is no sign o
 
 Some failures were the simulator's own. It lacked the calls in which a validator that has stopped learns of an epoch or hands over its history, and it let a founder with a new disk join a second chain without knowing that it had.
 
-## Sweeps, and one fault that is open
+## Sweeps
 
-With these fixes, 6,000 seeds of `storm-growth` pass. Of 20,000 seeds of the default mix, seven fail. All seven are
-[loaded runs](simulated-load.md), which have none of the new faults, and fail without them too: 2144, 5499, 8900, 12533, 19148, 19485 and 19601. A seed of the default mix takes 0.14 s of one core.
+Four of the first 8,000 seeds of `storm-restarts` failed in one way: the only validator that held the base had consented, and then served no snapshots to those that were far behind. It now does.
 
-Four of 8,000 seeds of `storm-restarts` fail, all in one way: 2360, 2918, 6604 and 8695. The only validator that holds the base consents to a restart which the others refuse, since they are empty or far behind.
-It has now stopped, and hands over history only in calls, which carry no snapshots. If it has pruned what the others lack, they never catch up, and so refuse every later restart too.
-`kestrel act submit` asks with a dry run first, and would have stopped nobody. The cure is to send snapshots in calls, or to let a stopped validator go on serving its links. Neither is done.
+The first sweep of 100,000 default seeds (c55324d) found two more things:
+
+- **A wrong answer, older than these changes** (seed 81584). A node without the old blocks called a final Ethereum transfer dropped. It assumes that a lane takes a settled transfer again for ten slots at most.
+  The lane went by what was still in memory, which after a halt is longer. It now goes by slots.
+- **A fault of the simulator's operators** (seed 25180), who destroyed a removed validator's disk before the only other one knew of the new epoch. An independent review confirmed that the runbook forbids this.
+
+At f4cdc57, 8,000 seeds each of `storm-growth`, `storm-restarts` and `storm-first-start` pass. Of 100,000 default seeds, none loses a payment or gives a wrong answer, but 28 fail:
+
+| failure | seeds | for example |
+|---|---|---|
+| A [loaded run](simulated-load.md) carries under four fifths of its capacity. | 14 | 12533 |
+| A loaded run refuses within capacity. | 10 | 2144 |
+| A validator takes over from a healthy proposer. | 2 | 34295 |
+| A verdict takes 1.512 s. | 1 | 91936 |
+| Founders were prepared again, and a removed one kept feeding their second chain to those that had been emptied. The real chain took over 12 s to resume. | 1 | 39208 |
+
+Only the last was traced. The sweep takes about five core-hours.
 
 ## Left out
 
