@@ -24,6 +24,7 @@ const (
 	MethodAct         = "kestrel_act"         // ActParams → Payment
 	MethodEpochs      = "kestrel_epochs"      // EpochsParams → Epochs
 	MethodConsent     = "kestrel_consent"     // ConsentParams → Consent
+	MethodWithdraw    = "kestrel_withdraw"    // WithdrawParams → Withdrawn
 	MethodRestart     = "kestrel_restart"     // RestartParams → Epochs
 	MethodSubscribe   = "kestrel_subscribe"   // SubscribeParams → Subscription; WebSocket only
 	MethodUnsubscribe = "kestrel_unsubscribe" // UnsubscribeParams → true

@@ -20,6 +20,8 @@ type Epochs struct {
 	Succession []*chain.Act  `json:"succession"`
 	// Ending is an encoded [chain.NewEpoch], if Lock is within a block that changes the validators. A restart there must repeat its edits.
 	Ending chain.Bytes `json:"ending,omitempty"`
+	// Unlocked counts the partial blocks that the node holds beyond Lock. Others may have locked them.
+	Unlocked uint64 `json:"unlocked,omitzero"`
 	// RestartEpoch is the lowest epoch that a new restart may name, as far as this node knows.
 	RestartEpoch chain.Epoch `json:"restart_epoch"`
 	AsOf         AsOf        `json:"as_of"`
@@ -31,6 +33,9 @@ type ConsentParams struct {
 	Proof chain.Bytes `json:"proof"`
 	// DryRun only asks whether it would.
 	DryRun bool `json:"dry_run,omitzero"`
+	// Round is the highest in the answers to a dry run, and is signed with [chain.EpochProof.Request]. For an ordinary restart all must
+	// have answered that before any is asked to sign, and a proof must hold only consents that were given after it.
+	Round chain.Round `json:"round,omitzero"`
 }
 
 // Consent is a validator's consent to a restart.
@@ -38,9 +43,30 @@ type Consent struct {
 	// Validator is its number in the restart's committee. Signature is left out in a dry run.
 	Validator chain.Validator  `json:"validator"`
 	Signature *chain.Signature `json:"signature,omitempty"`
-	// HasBase says that it has locked the partial block which the restart names, and is not merely behind it.
+	// HasBase says that it holds the partial block which the restart names, locked or not, and is not merely behind it.
 	HasBase bool `json:"has_base"`
-	AsOf    AsOf `json:"as_of"`
+	// Round is the one that it has reached.
+	Round chain.Round `json:"round"`
+	// RoundSignature is of [chain.EpochProof.DryRunDigest] in a dry run, and otherwise of [chain.EpochProof.RequestDigest].
+	// Without it any node could name a round, or repeat an old consent.
+	RoundSignature *chain.Signature `json:"round_signature,omitempty"`
+	AsOf           AsOf             `json:"as_of"`
+}
+
+// WithdrawParams tells a validator that a restart will never be completed, so that it need not stop for it, or stay stopped.
+type WithdrawParams struct {
+	// Act is the restart's encoded [chain.Act], with its approvals. Signature is its submitter's, of [chain.WithdrawalDigest].
+	Act       chain.Bytes     `json:"act"`
+	Signature chain.Signature `json:"signature"`
+	// Appointments are encoded acts, as in [chain.Appoint]. They are needed only if the node has not seen the act's operators appointed.
+	Appointments []chain.Bytes `json:"appointments,omitempty"`
+}
+
+// Withdrawn is the answer to a withdrawal.
+type Withdrawn struct {
+	// StoppedFor is the epoch of another restart for which the validator is still stopped, or 0.
+	StoppedFor chain.Epoch `json:"stopped_for"`
+	AsOf       AsOf        `json:"as_of"`
 }
 
 // RestartParams gives a node the proof of a restart, after those of any earlier epochs that it may lack.

@@ -44,8 +44,10 @@ type IndexStatus struct {
 	// Payments counts the payments that the index holds, paid or declined. It is 0 if Limited is set.
 	Payments uint64 `json:"payments"`
 	// Problem says why the index is not following the chain, if it is not.
-	Problem string    `json:"problem,omitempty"`
-	AsOf    IndexAsOf `json:"as_of"`
+	Problem string `json:"problem,omitempty"`
+	// Conflict says that the nodes' chain contradicts what the index holds as locked or final. It then answers with IndexConflict.
+	Conflict bool      `json:"conflict,omitzero"`
+	AsOf     IndexAsOf `json:"as_of"`
 }
 
 // An IndexedPayment is a receipt, paid or declined, with the level that it has reached.
@@ -178,6 +180,7 @@ const (
 	IndexNotFound     = "not_found"       // 404
 	IndexNotHeld      = "not_held"        // 404: the account, or the time, is outside this index's scope
 	IndexWrongChain   = "wrong_chain"     // 409: the index follows another chain than the question is about
+	IndexConflict     = "conflict"        // 409: payments that the index holds as final may have been undone
 	IndexBehind       = "behind"          // 503: the index has not reached not_before, or is too far behind to say no
 	IndexUnavailable  = "unavailable"     // 503: the database did not answer
 )

@@ -80,8 +80,21 @@ func (c *Committee) SeatOf(key PublicKey) (v Validator, ok bool) {
 	return Validator(i), i >= 0 && key != PublicKey{}
 }
 
+// KeysKept counts the validators that have the same key in other seats.
+func (c *Committee) KeysKept(next []Seat) (kept int) {
+	for v, seat := range next {
+		if c.Has(Validator(v)) && c.Key(Validator(v)) == seat.Key {
+			kept++
+		}
+	}
+	return kept
+}
+
 // Restarted reports whether the operators began the epoch without the chain's help.
 func (c *Committee) Restarted() bool { return c.Proof != nil && c.Proof.isRestart() }
+
+// Forced reports whether they did so by a restart that accepts a loss.
+func (c *Committee) Forced() bool { return c.Restarted() && c.Proof.Act.Change.(*Restart).AcceptLoss }
 
 // prepare derives the unexported fields. It shares the tables of the keys that the previous committee, if any, has too.
 func (c *Committee) prepare(previous *Committee) {
@@ -342,6 +355,18 @@ type Restart struct {
 	After Position
 	// Submitter is the key without which the act cannot be used. It passes through many hands while it is signed, and has no deadline.
 	Submitter PublicKey
+	// AcceptLoss makes it a forced restart, which may undo final payments. Without it the restart is an ordinary one: it must keep
+	// a majority of that committee's keys, and their validators consent only if nothing beyond After can have been locked.
+	AcceptLoss bool
+}
+
+// Seats is like [NewEpoch.Seats], but an ordinary restart must keep a majority.
+func (c *Restart) Seats(previous *Committee) ([]Seat, error) {
+	seats, err := c.NewEpoch.Seats(previous)
+	if kept := previous.KeysKept(seats); err == nil && kept < previous.Quorum() && !c.AcceptLoss {
+		return nil, fmt.Errorf("it keeps the keys of only %d of %d validators, which is no majority, and does not say that it accepts a loss", kept, previous.Members())
+	}
+	return seats, err
 }
 
 // Subject implements Change.
@@ -349,17 +374,21 @@ func (*Restart) Subject() string { return "restart" }
 
 // Describe implements Change.
 func (c *Restart) Describe(string) string {
-	return fmt.Sprintf("RESTART THE CHAIN after partial block %d (block %d, part %d), whose hash is %v.\n"+
-		"Every payment and act after it, or on another branch, is undone, even if it was final.\n"+
+	risk := "It is an ordinary restart: its validators refuse it if they may have voted beyond that partial block, and so does every node that has locked more."
+	if c.AcceptLoss {
+		risk = "IT IS FORCED, AND ACCEPTS A LOSS. Every payment and act after it, or on another branch, is undone, even if it was final.\n" +
+			"The validators that it removes or gives new keys MUST NEVER RUN AGAIN with their old keys: they could finalize other payments."
+	}
+	return fmt.Sprintf("RESTART THE CHAIN after partial block %d (block %d, part %d), whose hash is %v.\n%s\n"+
 		"Only the holder of the key %#x can submit it, and only while the validators that it keeps have not gone beyond that partial block. It begins epoch %d:%s",
-		c.After.Seq, c.After.Block, c.After.Part, c.After.Hash, c.Submitter[:], c.Epoch,
+		c.After.Seq, c.After.Block, c.After.Part, c.After.Hash, risk, c.Submitter[:], c.Epoch,
 		c.describeEdits("Every other validator is AS IT WAS AT THAT PARTIAL BLOCK. A key that was removed or replaced since then gets its seat back, unless that change is listed above."))
 }
 
 // Append implements Change.
 func (c *Restart) Append(b []byte) []byte {
 	b = be.AppendUint64(be.AppendUint64(c.NewEpoch.Append(b), c.After.Seq), c.After.Block)
-	return append(append(append(b, c.After.Part), c.After.Hash[:]...), c.Submitter[:]...)
+	return AppendBool(append(append(append(b, c.After.Part), c.After.Hash[:]...), c.Submitter[:]...), c.AcceptLoss)
 }
 
 // Read implements Change.
@@ -368,6 +397,7 @@ func (c *Restart) Read(d *Decoder) {
 	c.After.Seq, c.After.Block, c.After.Part = d.Uint64(), d.Uint64(), d.Uint8()
 	d.Fill(c.After.Hash[:])
 	d.Fill(c.Submitter[:])
+	c.AcceptLoss = d.Bool()
 }
 
 func (*Restart) apply(*Governance, Place) error {

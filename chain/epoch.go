@@ -58,14 +58,21 @@ type EpochProof struct {
 	Submission Signature `json:"submission,omitzero"`
 }
 
-// Submit signs a restart with the consents that it has. With none, that asks for them, and with all it begins the epoch.
+// Request signs a restart, to ask for the consents of validators that have not passed a round.
+func (p *EpochProof) Request(submitter PrivateKey, round Round) {
+	p.Submission = submitter.Sign(p.RequestDigest(round))
+}
+
+// CheckRequest verifies that signature. The proof must be that of a restart.
+func (p *EpochProof) CheckRequest(round Round) error { return p.checkSubmitter(p.RequestDigest(round)) }
+
+// Submit signs a restart with its consents, which makes it the proof of an epoch.
 func (p *EpochProof) Submit(submitter PrivateKey) {
 	p.Submission = submitter.Sign(p.submissionDigest())
 }
 
-// CheckSubmission verifies that signature. The proof must be that of a restart.
-func (p *EpochProof) CheckSubmission() error {
-	if !p.Act.Change.(*Restart).Submitter.Verify(p.submissionDigest(), p.Submission) {
+func (p *EpochProof) checkSubmitter(digest Hash) error {
+	if !p.Act.Change.(*Restart).Submitter.Verify(digest, p.Submission) {
 		return fmt.Errorf("%w: the restart is not submitted with the key that it names", ErrUnauthorized)
 	}
 	return nil
@@ -81,6 +88,21 @@ func (p *EpochProof) ConsentDigest() Hash {
 	digest := p.Act.Digest()
 	return TagConsent.Sum(digest[:])
 }
+
+// RequestDigest returns what the submitter signs to ask for consents. A validator signs it too, to say which request it is answering.
+func (p *EpochProof) RequestDigest(round Round) Hash {
+	digest := p.Act.Digest()
+	return TagSubmission.Sum(digest[:], be.AppendUint64(appendVotes(nil, nil), uint64(round)))
+}
+
+// DryRunDigest returns what a validator signs to say that it would consent, and has reached a round.
+func (p *EpochProof) DryRunDigest(round Round) Hash {
+	digest := p.Act.Digest()
+	return TagConsent.Sum(digest[:], be.AppendUint64(nil, uint64(round)))
+}
+
+// WithdrawalDigest returns what a submitter signs to say that it has not sent the proof of a restart, and never will. It takes the act's digest.
+func WithdrawalDigest(act Hash) Hash { return TagSubmission.Sum(act[:]) }
 
 // RestartProof puts the act of a restart together with the certified header that it names. It has yet to be submitted.
 func RestartProof(act *Act, succession []*Act, base Anchor) *EpochProof {
@@ -297,8 +319,33 @@ func (n *Network) EditsAfter(epoch Epoch) (edits []Edit) {
 }
 
 // Follow returns the network that the proofs lead to, or n itself if they do not lead beyond it. Their epochs must rise. They may
-// repeat epochs that n has. They may replace some only if they lead to a restart that is later than all of those.
-func (n *Network) Follow(proofs ...*EpochProof) (*Network, error) { return n.follow(proofs, nil) }
+// repeat epochs that n has. They may replace some only if they lead to a forced restart that is later than all of those.
+func (n *Network) Follow(proofs ...*EpochProof) (*Network, error) {
+	return n.FollowFrom(Ballot{}, proofs...)
+}
+
+// FollowFrom is Follow for someone who has verified a lock.
+//
+// An ordinary restart claims that nothing was locked beyond its base. A later lock or epoch disproves that: its validators
+// had forgotten those, and have begun a fork. So only a forced restart makes anyone give up what they know.
+func (n *Network) FollowFrom(lock Ballot, proofs ...*EpochProof) (*Network, error) {
+	next, err := n.follow(proofs, nil)
+	if err != nil || next == n || next.forcedAfter(n.Epoch) {
+		return next, err
+	}
+	at := len(n.committees)
+	if len(next.committees) <= at || next.committees[at-1] != n.Committee {
+		return nil, fmt.Errorf("%w: the restart accepts no loss, but would undo our epoch %d", ErrEpochEnded, n.Epoch)
+	}
+	if c := next.committees[at]; c.Restarted() && lock.Term.Epoch() == n.Epoch && lock.Seq >= c.Base.Seq && lock.Hash != c.Base.Hash {
+		return nil, fmt.Errorf("%w: the restart accepts no loss, but would undo partial block %d", ErrEpochEnded, lock.Seq)
+	}
+	return next, nil
+}
+
+func (n *Network) forcedAfter(epoch Epoch) bool {
+	return slices.ContainsFunc(n.committees, func(c *Committee) bool { return c.Epoch > epoch && c.Forced() })
+}
 
 // AfterRestart returns the network that a restart would lead to, if it had its consents and were submitted. Nothing may be verified with that.
 func (n *Network) AfterRestart(p *EpochProof) (*Network, error) {
@@ -348,19 +395,21 @@ func (n *Network) follow(proofs []*EpochProof, pending *EpochProof) (*Network, e
 	return next, nil
 }
 
-// Rival returns the last restart among the proofs, if n neither has it, nor can follow it, nor has overruled it. The operators
+// Rival returns the last forced restart among the proofs, if n neither has it, nor can follow it, nor has overruled it. The operators
 // have then ended n's branch, or have begun two. The proofs must reach back to an epoch that n has.
 func (n *Network) Rival(proofs ...*EpochProof) *Committee {
 	for i, p := range slices.Backward(proofs) {
-		if p.decision() == nil || !p.isRestart() {
+		if p.decision() == nil || !p.isRestart() || !p.Act.Change.(*Restart).AcceptLoss {
 			continue
 		}
 		epoch := p.decision().Epoch
 		if ours := n.CommitteeOf(epoch); epoch > n.Epoch || n.Overrules(epoch) || ours != nil && ours.Restarted() && ours.Proof.Act.Digest() == p.Act.Digest() {
 			return nil
 		}
-		// Anyone can send this, so it must not cost a check of the epochs that we have.
-		if theirs, err := n.Until(p.base().Term.Epoch()).Follow(proofs[:i+1]...); err == nil && theirs.Proof == p {
+		// Anyone can send this, so it must not cost a check of the epochs that we have. Those after its base play no part.
+		base := p.base().Term.Epoch()
+		earlier := slices.DeleteFunc(slices.Clone(proofs[:i]), func(q *EpochProof) bool { return q.decision() == nil || q.decision().Epoch > base })
+		if theirs, err := n.Until(base).Follow(append(earlier, p)...); err == nil && theirs.Proof == p {
 			return theirs.Committee
 		}
 		return nil
@@ -369,10 +418,10 @@ func (n *Network) Rival(proofs ...*EpochProof) *Committee {
 }
 
 // Overrules reports whether the operators have chosen this branch over any restart into the epoch on another. They do
-// so by a later restart, or by an ordinary act that skips to that epoch or beyond it, as no routine one does.
+// so by a later forced restart, or by an ordinary act that skips to that epoch or beyond it, as no routine one does.
 func (n *Network) Overrules(epoch Epoch) bool {
 	for i, c := range n.committees[1:] {
-		if c.Restarted() && c.Epoch > epoch || !c.Restarted() && c.Epoch >= epoch && c.Epoch > n.committees[i].Epoch+1 {
+		if c.Forced() && c.Epoch > epoch || !c.Restarted() && c.Epoch >= epoch && c.Epoch > n.committees[i].Epoch+1 {
 			return true
 		}
 	}
@@ -386,7 +435,7 @@ func (n *Network) with(p *EpochProof) (*Network, error) {
 		return nil, err
 	}
 	before := n.Until(n.committees[at].Epoch)
-	if err := before.checkApproval(p); err != nil {
+	if err := before.CheckApproval(p.Act, p.decision(), p.Succession); err != nil {
 		return nil, err
 	}
 	seats, err := before.checkBase(p)
@@ -401,7 +450,7 @@ func (n *Network) with(p *EpochProof) (*Network, error) {
 // MissingConsents says why the consents of these validators are not enough for the latest epoch's restart, or returns nil.
 //
 // Each validator that keeps its key must consent, or it might be part of a chain that has moved on, or be gone.
-// Those with new keys may still be rebuilding their hosts, so long as enough have their disks to bring them on.
+// Those with new keys may still be rebuilding their hosts, so long as the others are a majority, and so can run without them.
 func (n *Network) MissingConsents(consents []Vote) error {
 	previous := n.committees[len(n.committees)-2]
 	missing := slices.DeleteFunc(n.Voters(), func(v Validator) bool {
@@ -410,8 +459,8 @@ func (n *Network) MissingConsents(consents []Vote) error {
 	if len(missing) > 0 {
 		return fmt.Errorf("the restart keeps validators %d, and needs their consent", missing)
 	}
-	if len(consents) <= n.Minority() {
-		return fmt.Errorf("the restart needs the consent of %d of its %d validators, and has %d", n.Minority()+1, n.Members(), len(consents))
+	if len(consents) < n.Quorum() {
+		return fmt.Errorf("the restart needs the consent of %d of its %d validators, and has %d. Add validators once the chain runs", n.Quorum(), n.Members(), len(consents))
 	}
 	return nil
 }
@@ -420,22 +469,22 @@ func (n *Network) checkConsents() error {
 	if err := n.MissingConsents(n.Proof.Consents); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnauthorized, err)
 	}
-	return cmp.Or(n.Proof.CheckSubmission(), n.verifyVotes(n.Proof.ConsentDigest(), n.Proof.Consents))
+	return cmp.Or(n.Proof.checkSubmitter(n.Proof.submissionDigest()), n.verifyVotes(n.Proof.ConsentDigest(), n.Proof.Consents))
 }
 
-// checkApproval makes sure that validators alone can never choose their successors.
-func (n *Network) checkApproval(p *EpochProof) error {
-	if p.Act.Chain != n.ID || n.Proof != nil && !Succeeds(p.Succession, n.Proof.Succession) {
+// CheckApproval checks that the operators have signed an act that begins an epoch. So validators alone can never choose their successors.
+func (n *Network) CheckApproval(act *Act, decision *NewEpoch, succession []*Act) error {
+	if act.Chain != n.ID || n.Proof != nil && !Succeeds(succession, n.Proof.Succession) {
 		return fmt.Errorf("%w: it is for another chain, or by operators who had been replaced", ErrUnauthorized)
 	}
-	operators, err := n.OperatorsAfter(p.Succession)
+	operators, err := n.OperatorsAfter(succession)
 	if err != nil {
 		return err
 	}
-	if SuccessionHash(p.Succession) != p.decision().Succession {
+	if SuccessionHash(succession) != decision.Succession {
 		return fmt.Errorf("%w: it was drafted under other operators than those that the proof leads to", ErrUnauthorized)
 	}
-	return (&Governance{Operators: operators}).Authorize(p.Act)
+	return (&Governance{Operators: operators}).Authorize(act)
 }
 
 // checkBase checks that the latest epoch ended where the proof says, and returns the seats of the next.

@@ -295,6 +295,16 @@ func Succeeds(succession, known []*Act) bool {
 	})
 }
 
+// Appoint extends a succession by those of the appointments that follow it. They are signed acts that have replaced the operators, in order.
+func Appoint(succession, appointments []*Act) []*Act {
+	for _, act := range appointments {
+		if act.Version == uint64(len(succession)) {
+			succession = append(slices.Clip(succession), act)
+		}
+	}
+	return succession
+}
+
 // SuccessionHash names a succession, byte for byte. That of an empty one is zero.
 func SuccessionHash(succession []*Act) (sum Hash) {
 	for _, act := range succession {

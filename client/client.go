@@ -75,6 +75,8 @@ type Client struct {
 	mu     sync.Mutex
 	links  []*link // by URL; nil until used
 	closed bool
+	// lock is the latest that the client has verified.
+	lock chain.Ballot
 	// seen holds the latest seq that the client has reported at each level.
 	seen [chain.Final + 1]uint64
 }
@@ -89,6 +91,8 @@ type link struct {
 	roundTrip time.Duration
 	// askingEpochs is held by the one caller that is asking this node for proofs of epochs.
 	askingEpochs chan struct{}
+	// compared is the last restart that this node was asked about, because it did not have it.
+	compared atomic.Pointer[chain.Committee]
 }
 
 // Connect returns a client once one of the nodes has answered.

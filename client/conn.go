@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"strconv"
 	"strings"
 	"sync"
@@ -16,7 +17,6 @@ import (
 	"kestrel/api"
 	"kestrel/api/compact"
 	"kestrel/internal/retry"
-	"kestrel/internal/transport/direct"
 	"kestrel/internal/transport/socket"
 )
 
@@ -71,9 +71,9 @@ func DialWith(ctx context.Context, url string, config Config) (*Conn, error) {
 	return dial(ctx, url, config, compact.Subprotocol)
 }
 
-// DialJSON is DialWithToken for a connection whose sends stay in JSON, to compare the encodings or to read the traffic.
-func DialJSON(ctx context.Context, url string, config *tls.Config, token string) (*Conn, error) {
-	return dial(ctx, url, Config{TLS: config, Token: token})
+// DialJSON is DialWith for a connection whose sends stay in JSON, to compare the encodings or to read the traffic.
+func DialJSON(ctx context.Context, url string, config Config) (*Conn, error) {
+	return dial(ctx, url, config)
 }
 
 func dial(ctx context.Context, url string, config Config, subprotocols ...string) (*Conn, error) {
@@ -81,7 +81,7 @@ func dial(ctx context.Context, url string, config Config, subprotocols ...string
 		return nil, fmt.Errorf("a node's URL starts with http:// or https://, as in http://%s", url)
 	}
 	if config.DialContext == nil {
-		config.DialContext = direct.Dialer(nil)
+		config.DialContext = new(net.Dialer).DialContext
 	}
 	s, err := socket.Dial(ctx, config.DialContext, url, socket.Credentials{TLS: config.TLS, Token: config.Token}, connLimits, subprotocols...)
 	if refused, ok := errors.AsType[*socket.RefusedError](err); ok {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -39,7 +40,7 @@ func epochOf(answer any) chain.Epoch {
 
 // reachEpoch verifies a node's proofs of the epochs up to one, unless the client knows that far.
 func (c *Client) reachEpoch(ctx context.Context, l *link, epoch chain.Epoch) error {
-	if epoch <= c.Network().Epoch {
+	if epoch <= c.Network().Epoch && !l.mayOverrule(c.Network(), epoch) {
 		return nil
 	}
 	select { // Many calls meet a new epoch at once, and one of them asks.
@@ -49,6 +50,16 @@ func (c *Client) reachEpoch(ctx context.Context, l *link, epoch chain.Epoch) err
 		return ctx.Err()
 	}
 	var answer api.Epochs
+	if known := c.Network(); l.mayOverrule(known, epoch) {
+		base := known.Base.Term.Epoch()
+		if err := c.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{After: base}, &answer); err != nil {
+			return err
+		}
+		l.compared.Store(known.Committee)
+		if theirs, err := known.Until(base).Follow(answer.Proofs...); err == nil && overrules(theirs, known) {
+			c.latest.CompareAndSwap(known, theirs)
+		}
+	}
 	if known := c.Network().Epoch; epoch > known {
 		if err := c.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{After: known}, &answer); err != nil {
 			return err
@@ -57,10 +68,21 @@ func (c *Client) reachEpoch(ctx context.Context, l *link, epoch chain.Epoch) err
 	return c.learn(answer.Proofs)
 }
 
+// mayOverrule reports whether the client's latest epoch is a restart which a node seems to have passed by. A node that
+// was down may hold one that the operators have since overruled, and the client must not hold that against the running chain.
+func (l *link) mayOverrule(known *chain.Network, epoch chain.Epoch) bool {
+	return known.Restarted() && epoch >= known.Epoch && l.compared.Load() != known.Committee &&
+		(l.status.Restart == nil || l.status.Restart.Act != known.Proof.Act.Digest())
+}
+
+func overrules(theirs, restarted *chain.Network) bool {
+	return theirs.Overrules(restarted.Epoch) && chain.Succeeds(theirs.Proof.Succession, restarted.Proof.Succession)
+}
+
 func (c *Client) learn(proofs []*chain.EpochProof) error {
 	for {
 		known := c.latest.Load()
-		next, err := known.Follow(proofs...)
+		next, err := known.FollowFrom(c.latestLock(), proofs...)
 		if err != nil {
 			return fmt.Errorf("%w: %w", chain.ErrProof, err)
 		}
@@ -68,6 +90,35 @@ func (c *Client) learn(proofs []*chain.EpochProof) error {
 			return nil
 		}
 	}
+}
+
+// noteLock takes an anchor that has been verified. No ordinary restart can then take the client back before it.
+func (c *Client) noteLock(anchor *chain.Anchor) {
+	if anchor.Certificate == nil {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if lock := anchor.Certificate.Ballot; cmp.Or(cmp.Compare(lock.Term.Epoch(), c.lock.Term.Epoch()), cmp.Compare(lock.Seq, c.lock.Seq)) > 0 {
+		c.lock = lock
+	}
+}
+
+// fetchLock notes the lock of a node's latest final block, if the node proves one.
+func (c *Client) fetchLock(ctx context.Context, node int) {
+	var latest api.Block
+	if l, err := c.link(ctx, node); err != nil || c.call(ctx, l, briefly, api.MethodBlock, api.BlockParams{}, &latest) != nil || latest.Anchor == nil {
+		return
+	}
+	if _, err := latest.Anchor.Verify(c.Network()); err == nil {
+		c.noteLock(latest.Anchor)
+	}
+}
+
+func (c *Client) latestLock() chain.Ballot {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.lock
 }
 
 // laneFrom returns the lane that lies so many validators after one, which may have been removed.

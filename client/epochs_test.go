@@ -1,9 +1,12 @@
 package client_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
+	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
@@ -30,7 +33,7 @@ func operate(t *testing.T, cluster *rpctest.Cluster, node *chaintest.Node, limit
 	return c
 }
 
-// draftRestart returns a signed restart after the first node's latest lock, as the commands do.
+// draftRestart returns a signed restart after the first node's latest lock, as the commands do. It is forced if an epoch has begun since.
 func draftRestart(t *testing.T, cluster *rpctest.Cluster, c *client.Client, keys ...chain.PrivateKey) *chain.Act {
 	t.Helper()
 	base, err := c.RestartBase(t.Context())
@@ -38,7 +41,7 @@ func draftRestart(t *testing.T, cluster *rpctest.Cluster, c *client.Client, keys
 		t.Fatal(err)
 	}
 	next := chain.NewEpoch{Epoch: base.Epoch, Protocol: chain.FirstProtocol, Succession: base.Appoint()}
-	return cluster.Act(0, &chain.Restart{NewEpoch: next, After: base.Position(), Submitter: chaintest.Submitter.Public()}, keys...)
+	return cluster.Act(0, &chain.Restart{NewEpoch: next, After: base.Position(), Submitter: chaintest.Submitter.Public(), AcceptLoss: base.Term.Epoch() < c.Network().Epoch}, keys...)
 }
 
 func carryOut(t *testing.T, c *client.Client, act *chain.Act, appointments ...*chain.Act) ([]string, error) {
@@ -169,6 +172,164 @@ func TestARestartNeedsAValidatorWhoseKeyIsNewerThanItsBase(t *testing.T) {
 		cluster.Nodes[3].Stop()
 		if _, err := carryOut(t, c, cluster.Act(0, &restart)); err == nil || !strings.Contains(err.Error(), "keeps validator 3") {
 			t.Errorf("the restart gives %v", err)
+		}
+	})
+}
+
+func TestAClientGivesUpARestartThatTheOperatorsHaveOverruled(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		for _, overruled := range []bool{true, false} {
+			cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+			t.Cleanup(cluster.Close)
+			healthy, holder := cluster.NewNode(replica.Options{}), cluster.NewNode(replica.Options{})
+			healthy.Finalize()
+			holder.Follow(healthy)
+			if err := holder.Learn(cluster.RestartProof(holder.LatestLock(), 2)); err != nil {
+				t.Fatal(err)
+			}
+			if overruled {
+				healthy.FinalizeActs(cluster.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 2, Protocol: chain.FirstProtocol}}))
+				healthy.EnterEpoch()
+			} else { // Routine changes reach the same number.
+				healthy.ChangeValidators(cluster.Rekey(0))
+				healthy.ChangeValidators(cluster.Rekey(0))
+			}
+			healthy.Finalize()
+			cluster.Serve(holder, rpc.Limits{}).SetHealth(false, true)
+			cluster.Serve(healthy, rpc.Limits{})
+			c, err := client.Connect(t.Context(), client.Config{DialContext: cluster.DialContext, URLs: cluster.URLs()})
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Cleanup(c.Close)
+			if _, err := c.Balance(t.Context(), cluster.AccountKeys[0].Public().Address(), chain.Final); err != nil || c.Network().Restarted() == overruled {
+				t.Errorf("overruled is %v, and a balance gives %v, in epoch %d, restarted: %v", overruled, err, c.Network().Epoch, c.Network().Restarted())
+			}
+		}
+	})
+}
+
+func TestAClientRefusesAnOrdinaryRestartFromBeforeWhatItHasVerified(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		for _, restarted := range []bool{false, true} {
+			cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+			t.Cleanup(cluster.Close)
+			healthy, forked := cluster.NewNode(replica.Options{}), cluster.NewNode(replica.Options{})
+			healthy.Finalize()
+			forked.Follow(healthy)
+			if restarted { // so the other restart looks like one that overrules this
+				_ = healthy.Learn(cluster.RestartProof(healthy.LatestLock(), 2))
+				healthy.EnterEpoch()
+			}
+			purchase := cluster.Purchase(0, 1, 1)
+			healthy.Finalize(purchase)
+			c := connectBesideFork(t, cluster, healthy, forked)
+			if _, err := c.Await(t.Context(), cluster.ID(purchase), chain.Final); err != nil {
+				t.Fatal(err)
+			}
+			restart := cluster.OrdinaryRestartProof(forked.LatestLock(), 8)
+			if err := forked.Learn(restart); err != nil {
+				t.Fatal(err)
+			}
+			if _, _ = c.ProveRestart(t.Context(), restart.Act, chaintest.Submitter); c.Network().Epoch != healthy.Network().Epoch { // which asks every node for its epochs
+				t.Errorf("the client is in epoch %d, and the chain in %d", c.Network().Epoch, healthy.Network().Epoch)
+			}
+		}
+	})
+}
+
+// connectBesideFork serves both nodes, of which the forked one is not current, and connects a client to them.
+func connectBesideFork(t *testing.T, cluster *rpctest.Cluster, healthy, forked *chaintest.Node) *client.Client {
+	t.Helper()
+	cluster.Serve(healthy, rpc.Limits{})
+	cluster.Serve(forked, rpc.Limits{}).SetHealth(false, true)
+	c, err := client.Connect(t.Context(), client.Config{DialContext: cluster.DialContext, URLs: cluster.URLs()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	return c
+}
+
+// Events have no proofs, so such a client once had no lock to hold against the restart. It then refused the real chain's receipts.
+func TestAClientThatOnlyFollowsRefusesAnOrdinaryRestartFromBeforeItsEvents(t *testing.T) {
+	for name, backedUpLater := range map[string]bool{"from before it connected": false, "from a minute ago": true} {
+		t.Run(name, func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) {
+				cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+				t.Cleanup(cluster.Close)
+				healthy, forked := cluster.NewNode(replica.Options{}), cluster.NewNode(replica.Options{})
+				healthy.Finalize()
+				forked.Follow(healthy)
+				healthy.Finalize()
+				c := connectBesideFork(t, cluster, healthy, forked)
+				go func() {
+					for _, err := range c.Follow(t.Context(), api.SubscribeParams{Quiet: true}) {
+						if err != nil && t.Context().Err() == nil {
+							t.Error(err)
+						}
+					}
+				}()
+				if time.Sleep(3 * time.Second); backedUpLater {
+					forked.Follow(healthy)
+					healthy.Finalize()
+					time.Sleep(time.Minute)
+				}
+				restart := cluster.OrdinaryRestartProof(forked.LatestLock(), 8)
+				if err := forked.Learn(restart); err != nil {
+					t.Fatal(err)
+				}
+				if _, _ = c.ProveRestart(t.Context(), restart.Act, chaintest.Submitter); c.Network().Restarted() { // which asks every node for its epochs
+					t.Error("the client has followed the restart")
+				}
+			})
+		})
+	}
+}
+
+// A node that holds no key of the restart's validators, such as a thief's, may answer the dry run in the name of one.
+func TestOnlyAValidatorsOwnRoundCountsInARestart(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+		defer cluster.Close()
+		node, thief := cluster.NewNode(replica.Options{}), cluster.NewNode(replica.Options{})
+		node.Finalize()
+		thief.Follow(node)
+		var asked chain.Round
+		cluster.Serve(thief, rpc.Limits{}).Consent = func(request replica.ConsentRequest) (api.Consent, error) {
+			asked = request.Round
+			return api.Consent{Validator: 0, Round: 1 << 30, RoundSignature: new(chain.Signature)}, nil
+		}
+		c := operate(t, cluster, node, rpc.Limits{})
+		if _, err := carryOut(t, c, draftRestart(t, cluster, c)); err != nil || asked >= rpctest.Lanes {
+			t.Errorf("the request names round %d, and the restart gives %v", asked, err)
+		}
+	})
+}
+
+// The validator may have lost its disk since the first attempt, and helped the chain on. Any node that was named then can repeat its answers.
+func TestAConsentFromAnEarlierAttemptDoesNotCount(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+		defer cluster.Close()
+		node := cluster.NewNode(replica.Options{})
+		node.Finalize()
+		c := operate(t, cluster, node, rpc.Limits{})
+		act := draftRestart(t, cluster, c)
+		for _, n := range cluster.Nodes {
+			if n.Health().Lane != 0 {
+				continue
+			}
+			disk := cluster.NewNode(replica.Options{})
+			disk.Follow(node)
+			n.Consent = func(request replica.ConsentRequest) (api.Consent, error) {
+				request.Round = 0 // the others have reached later rounds since
+				request.Request(chaintest.Submitter, request.Round)
+				return disk.Consent(request, cluster.ValidatorKeys[:1], replica.Standing{Sure: true})
+			}
+		}
+		if _, err := c.ProveRestart(t.Context(), act, chaintest.Submitter); !errors.Is(err, chain.ErrSignature) {
+			t.Errorf("the answer is %v", err)
 		}
 	})
 }

@@ -17,7 +17,8 @@ import (
 // event's Cursor together with what the event caused, and pass it in params.
 //
 // A silence of two partial blocks is enough to make it move, if another node has them. It returns
-// to the first node when that is well again. A Quiet subscription moves only after a failure.
+// to the first node when that is well again. It returns sooner if its link cannot carry the events from
+// another node, and then yields events with Stale set. A Quiet subscription moves only after a failure.
 //
 // Events have no proofs: confirm a payment with Await before handing over goods.
 // While no current node is in reach it yields heartbeats with Stale set. A revocation lists
@@ -31,7 +32,7 @@ import (
 // It also ends with an error when the context does, or if the parameters are wrong.
 func (c *Client) Follow(ctx context.Context, params api.SubscribeParams) iter.Seq2[api.Event, error] {
 	return func(yield func(api.Event, error) bool) {
-		f := &follower{tour: c.tour(), params: params, yield: yield}
+		f := &follower{tour: c.tour(), params: params, yield: yield, lookout: retry.NewLookout(len(c.links))}
 		for {
 			err := f.visit(ctx)
 			if errors.Is(err, errMoved) {
@@ -75,12 +76,15 @@ var (
 type follower struct {
 	tour
 	// params.Cursor is always that of the last event yielded.
-	params api.SubscribeParams
-	yield  func(api.Event, error) bool
-	trail  trail
-	stale  bool // as last yielded
+	params  api.SubscribeParams
+	yield   func(api.Event, error) bool
+	trail   trail
+	lookout *retry.Lookout
+	stale   bool // as last yielded
 	// contradicted says that a current node's chain contradicts the cursor, and that none has carried on from it since.
 	contradicted bool
+	// lockDue is the uptime at which to verify another lock.
+	lockDue time.Duration
 }
 
 // visit follows one node for as long as it serves. The connection is its own,
@@ -99,7 +103,8 @@ func (f *follower) visit(ctx context.Context) error {
 		return err
 	}
 	f.report(nil)
-	return f.listen(ctx, l, events, retry.NewLookout(f.Node, len(f.client.links), opened.AsOf.Seq, uptime()))
+	f.lookout.Opened(f.Node, opened.AsOf.Seq, uptime())
+	return f.listen(ctx, l, events)
 }
 
 func (f *follower) report(err error) {
@@ -118,8 +123,8 @@ type sighting struct {
 }
 
 // listen takes events until the node fails or another is better.
-func (f *follower) listen(ctx context.Context, l *link, events chan api.Event, lookout *retry.Lookout) (err error) {
-	patience := f.client.config.Patience
+func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (err error) {
+	lookout, patience := f.lookout, f.client.config.Patience
 	if f.params.Quiet {
 		patience += time.Second // the time between its heartbeats
 	}
@@ -131,6 +136,7 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event, l
 		}
 		select {
 		case event := <-events:
+			f.refreshLock(ctx, &event)
 			err = f.take(event)
 			lookout.Heard(&event, uptime())
 			silence.Reset(patience)
@@ -151,6 +157,19 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event, l
 		}
 	}
 	return err
+}
+
+// lockInterval is far less than it takes operators to sign a restart.
+const lockInterval = time.Minute
+
+// refreshLock verifies the node's latest final block now and then, beside the stream. Events have no
+// proofs, so a client that only follows would otherwise hold nothing that disproves an ordinary restart.
+func (f *follower) refreshLock(ctx context.Context, event *api.Event) {
+	if event.Stale || uptime() < f.lockDue {
+		return
+	}
+	f.lockDue = uptime() + lockInterval
+	go f.client.fetchLock(context.WithoutCancel(ctx), f.Node) // it may outlast this visit, and ends within the client's patience
 }
 
 // scout reports how far a node has got, if it answers before the context ends.
@@ -191,7 +210,7 @@ func (f *follower) take(event api.Event) error {
 		return errNoSequel
 	case event.Type == api.EventReset && f.contradicted:
 		return ErrConflict
-	case f.LeavesStale(&event):
+	case f.LeavesStale(&event) && !f.lookout.Stays(uptime()):
 		return ErrStale
 	}
 	if err := f.trail.extend(&event); err != nil {

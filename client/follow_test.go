@@ -6,6 +6,7 @@ import (
 	"iter"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -196,5 +197,28 @@ func TestFollowDoesNotBelieveAStaleNodeThatContradictsIt(t *testing.T) {
 		must(t, err)
 		defer f.Client.Close()
 		f.follow(api.SubscribeParams{Cursor: cursor})("stale")
+	})
+}
+
+// The second node stands for one behind a thin link: it is current, but few of its events arrive.
+func TestFollowReturnsToAStaleFirstNodeThatHasOvertakenItAndHearsOfARevocationThere(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 2)
+		home, far := f.Nodes[0], f.Nodes[1]
+		expect := f.follow(api.SubscribeParams{Accounts: []chain.Address{f.Address(1)}})
+		home.Propose(f.Purchase(0, 1, 1))
+		expect("partial 1 [1]")
+		far.Follow(home.Node)
+		far.Propose(f.Purchase(0, 1, 2))
+		home.SetHealth(true, true)
+		expect("partial 2 [2]")
+
+		home.Fork(1)
+		for range 6 {
+			home.Propose()
+		}
+		began := time.Now()
+		expect("revoked 1 [2], partial 2, partial 3, partial 4, partial 5, partial 6, partial 7, stale, stale")
+		equal(t, time.Since(began) < 3*time.Second, true)
 	})
 }

@@ -23,6 +23,7 @@ import (
 //
 // Its answers have no proofs, so use an index that you run or trust. Each says how current it is in its AsOf.
 // An error that the index itself gave is an [*api.IndexError].
+// While it knows that its chain was undone, every question about payments fails with [ErrConflict].
 type Index struct {
 	URL string
 	// ChainID, unless it is zero, makes every call fail with [ErrWrongChain] if the index follows another chain.
@@ -185,8 +186,11 @@ func ask[Answer any](ctx context.Context, x *Index, method, path string, body an
 		if Decode(text, &failure) != nil || failure.Error == nil {
 			return answer, fmt.Errorf("%s answered %s, and not as an index does", x.URL, response.Status)
 		}
-		if failure.Error.Reason == api.IndexWrongChain {
+		switch failure.Error.Reason {
+		case api.IndexWrongChain:
 			return answer, fmt.Errorf("%w: %w", ErrWrongChain, failure.Error)
+		case api.IndexConflict:
+			return answer, fmt.Errorf("%w: %w", ErrConflict, failure.Error)
 		}
 		return answer, failure.Error
 	}

@@ -74,10 +74,13 @@ func (c *Client) checkBalance(account chain.Address, claim *api.Balance) error {
 		return fmt.Errorf("%w: the node gave none", chain.ErrProof)
 	}
 	amount, block, err := claim.Proof.Verify(c.Network(), account)
-	if err == nil && (amount != claim.Balance || block != claim.AsOf.Block || claim.Proof.State.Closing != claim.AsOf.Hash) {
+	if err != nil {
+		return err
+	}
+	if c.noteLock(&claim.Proof.Anchor); amount != claim.Balance || block != claim.AsOf.Block || claim.Proof.State.Closing != claim.AsOf.Hash {
 		return fmt.Errorf("%w: it is for another balance or block", chain.ErrProof)
 	}
-	return err
+	return nil
 }
 
 func checkLevel(level chain.Level) error {

@@ -18,6 +18,8 @@ type RestartBase struct {
 	// Epoch is the lowest that the node would accept.
 	Epoch      chain.Epoch
 	succession []*chain.Act
+	// Unlocked counts the partial blocks that the node holds beyond the header.
+	Unlocked uint64
 	// Ending is set if a change of the validators has executed in the header's block, which has not closed.
 	// The restart must repeat its edits, or they are lost although the act has taken effect.
 	Ending *chain.NewEpoch
@@ -26,16 +28,7 @@ type RestartBase struct {
 // Appoint returns the hash of the succession, for [chain.NewEpoch]. The appointments are the signed acts that have replaced the operators,
 // in order. Only those are needed that the node never saw, because it was away and those who had them are lost.
 func (b *RestartBase) Appoint(appointments ...*chain.Act) chain.Hash {
-	return chain.SuccessionHash(appointed(b.succession, appointments))
-}
-
-func appointed(succession, appointments []*chain.Act) []*chain.Act {
-	for _, act := range appointments {
-		if act.Version == uint64(len(succession)) {
-			succession = append(slices.Clip(succession), act)
-		}
-	}
-	return succession
+	return chain.SuccessionHash(chain.Appoint(b.succession, appointments))
 }
 
 // RestartBase returns the latest lock of the first node, which need not be current. An earlier restart may have undone that lock.
@@ -61,7 +54,7 @@ func (c *Client) RestartBase(ctx context.Context) (*RestartBase, error) {
 	if _, err := network.OperatorsAfter(epochs.Succession); err != nil {
 		return nil, err
 	}
-	base := &RestartBase{Header: epochs.Lock.Headers[0], succession: epochs.Succession, Epoch: epochs.RestartEpoch}
+	base := &RestartBase{Header: epochs.Lock.Headers[0], succession: epochs.Succession, Epoch: epochs.RestartEpoch, Unlocked: epochs.Unlocked}
 	if len(epochs.Ending) > 0 {
 		base.Ending, err = chain.Decode[chain.NewEpoch](epochs.Ending)
 	}
@@ -90,6 +83,42 @@ func (c *Client) ProveRestart(ctx context.Context, act *chain.Act, submitter cha
 func (c *Client) DeliverRestart(ctx context.Context, proofs chain.EpochProofs) (took []string, err error) {
 	return askAll(ctx, c, func(node int, l *link) (string, error) {
 		return c.config.URLs[node], c.giveRestart(ctx, l, proofs)
+	})
+}
+
+// RestartHasBegun reports whether any node in reach knows of the epoch that a restart has begun.
+func (c *Client) RestartHasBegun(ctx context.Context, act *chain.Act) bool {
+	begun, _ := askAll(ctx, c, func(_ int, l *link) (bool, error) {
+		var epochs api.Epochs
+		if err := c.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{}, &epochs); err != nil {
+			return false, err
+		}
+		network, err := l.network.Follow(epochs.Proofs...)
+		return err == nil && slices.ContainsFunc(network.ProofsAfter(0), func(p *chain.EpochProof) bool { return p.Act.Digest() == act.Digest() }), err
+	})
+	return slices.Contains(begun, true)
+}
+
+// Withdrawn is one node's answer to a withdrawal.
+type Withdrawn struct {
+	URL string
+	api.Withdrawn
+}
+
+// WithdrawRestart frees the validators that have stopped for a restart, and keeps the others from doing so. It returns the nodes' answers, and why the others gave none.
+//
+// withdrawal is the submitter's signature of [chain.WithdrawalDigest]. Never sign that for a restart that [Client.DeliverRestart]
+// has been given, nor deliver one afterwards: the freed validators could finalize blocks that the restart then undoes.
+// The act and the appointments are those that [Client.ProveRestart] was given.
+func (c *Client) WithdrawRestart(ctx context.Context, act *chain.Act, withdrawal chain.Signature, appointments ...*chain.Act) ([]Withdrawn, error) {
+	params := api.WithdrawParams{Act: act.Append(nil), Signature: withdrawal}
+	for _, appointment := range appointments {
+		params.Appointments = append(params.Appointments, appointment.Append(nil))
+	}
+	return askAll(ctx, c, func(node int, l *link) (Withdrawn, error) {
+		answer := Withdrawn{URL: c.config.URLs[node]}
+		err := c.call(ctx, l, briefly, api.MethodWithdraw, params, &answer.Withdrawn)
+		return answer, err
 	})
 }
 
@@ -138,13 +167,14 @@ func (c *Client) proveRestart(ctx context.Context, restart *restartOrder) (chain
 		return nil, fmt.Errorf("the restart is refused, and nothing was changed:\n%w", failures)
 	}
 	next := drafts[0]
-	if _, err := c.gatherConsents(ctx, next, true); err != nil {
+	_, round, err := c.gatherConsents(ctx, next, api.ConsentParams{DryRun: true})
+	if err != nil {
 		return nil, fmt.Errorf("the restart is refused, and nothing was changed: %w", err)
 	}
 	proof := next.Proof
-	proof.Submit(restart.key)
-	if proof.Consents, failures = c.gatherConsents(ctx, next, false); failures != nil {
-		return nil, fmt.Errorf("some validators may have stopped for the restart, so submit it again, or else draft another: %w", failures)
+	proof.Request(restart.key, round)
+	if proof.Consents, _, failures = c.gatherConsents(ctx, next, api.ConsentParams{Round: round}); failures != nil {
+		return nil, fmt.Errorf("some validators may have stopped for the restart, so submit it again, or else cancel it: %w", failures)
 	}
 	proof.Submit(restart.key)
 	return next.ProofsAfter(0), nil
@@ -179,15 +209,22 @@ func (c *Client) draftProof(ctx context.Context, l *link, restart *restartOrder)
 	if lock.Position() != after {
 		return nil, fmt.Errorf("its latest lock is partial block %d, %v, and the restart names %d", lock.Seq, lock.Hash, after.Seq)
 	}
-	return network.AfterRestart(chain.RestartProof(restart.act, appointed(epochs.Succession, restart.appointments), *epochs.Lock))
+	return network.AfterRestart(chain.RestartProof(restart.act, chain.Appoint(epochs.Succession, restart.appointments), *epochs.Lock))
 }
 
-// gatherConsents fails unless enough validators consent, and one of them has the base to give to the others.
-func (c *Client) gatherConsents(ctx context.Context, next *chain.Network, dryRun bool) (votes []chain.Vote, err error) {
-	params := api.ConsentParams{Proof: next.Proof.Append(nil), DryRun: dryRun}
+// gatherConsents fails unless enough validators consent, and one of them has the base to give to the others. It also returns the highest of their rounds.
+func (c *Client) gatherConsents(ctx context.Context, next *chain.Network, params api.ConsentParams) (votes []chain.Vote, round chain.Round, err error) {
+	params.Proof = next.Proof.Append(nil)
 	consents, refusals := askAll(ctx, c, func(_ int, l *link) (consent api.Consent, err error) {
 		err = c.call(ctx, l, 2*briefly, api.MethodConsent, params, &consent)
-		if err == nil && !dryRun && (consent.Signature == nil || !next.Key(consent.Validator).Verify(next.Proof.ConsentDigest(), *consent.Signature)) {
+		signed := func(digest chain.Hash, signature *chain.Signature) bool {
+			return signature != nil && next.Has(consent.Validator) && next.Key(consent.Validator).Verify(digest, *signature)
+		}
+		genuine := signed(next.Proof.DryRunDigest(consent.Round), consent.RoundSignature)
+		if !params.DryRun { // It must answer this very request: one who consented to an earlier one may have forgotten that since.
+			genuine = signed(next.Proof.ConsentDigest(), consent.Signature) && signed(next.Proof.RequestDigest(params.Round), consent.RoundSignature)
+		}
+		if err == nil && !genuine {
 			err = chain.ErrSignature
 		}
 		return consent, err
@@ -196,9 +233,10 @@ func (c *Client) gatherConsents(ctx context.Context, next *chain.Network, dryRun
 	slices.SortFunc(consents, func(a, b api.Consent) int { return cmp.Compare(a.Validator, b.Validator) })
 	for _, consent := range slices.CompactFunc(consents, func(a, b api.Consent) bool { return a.Validator == b.Validator }) {
 		votes = append(votes, chain.Vote{Voter: consent.Validator, Signature: *cmp.Or(consent.Signature, new(chain.Signature))})
+		round = max(round, consent.Round)
 	}
 	if err = next.MissingConsents(votes); err == nil && !hasBase {
-		err = errors.New("none of its validators in reach has locked the partial block that it names")
+		err = errors.New("none of its validators in reach holds the partial block that it names")
 	}
 	// To the proof, a validator whose key dates from after the base is a new one. But it may have been running since.
 	for _, v := range next.Voters() {
@@ -207,9 +245,9 @@ func (c *Client) gatherConsents(ctx context.Context, next *chain.Network, dryRun
 		}
 	}
 	if err != nil {
-		return nil, errors.Join(err, refusals)
+		return nil, 0, errors.Join(err, refusals)
 	}
-	return votes, nil
+	return votes, round, nil
 }
 
 // giveRestart sends a node the last of the proofs, and twice as many each time that

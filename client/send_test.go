@@ -1,9 +1,12 @@
 package client_test
 
 import (
+	"context"
+	"errors"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -84,5 +87,30 @@ func TestABurstLargerThanAConnectionsBoundIsAllPaidThroughItsOwnLane(t *testing.
 		for range purchases {
 			must(t, <-results)
 		}
+	})
+}
+
+func TestAPurchaseThatNeverFindsRoomEndsAsExpired(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 1)
+		f.Run()
+		time.Sleep(time.Second) // The chain has no time before its first block.
+		f.reconnect(client.Config{URLs: f.URLs(), NoHedging: true})
+		f.Nodes[0].Intercept(func(p *chain.Payment, _ reply) {
+			if p.Amount != 1 {
+				t.Error("the purchase found room")
+			}
+		})
+		var fillers sync.WaitGroup
+		filling, stop := context.WithCancel(f.ctx)
+		for range 20 {
+			fillers.Go(func() { _, _ = f.Pay(filling, f.AccountKeys[0], f.prepare(1, 50*time.Second), chain.Provisional) })
+		}
+		time.Sleep(time.Second)
+		if _, err := f.pay(f.prepare(2, 2*time.Second), chain.Provisional); !errors.Is(err, client.ErrExpired) {
+			t.Errorf("got %v", err)
+		}
+		stop()
+		fillers.Wait()
 	})
 }

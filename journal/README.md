@@ -26,17 +26,19 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [lateness](lateness.md) | Links are measured by how late sub-blocks arrive. That replaced those rules. |
 | [remembering-capacity](remembering-capacity.md) | One estimator keeps a capacity apart from a brake, so that idle links after a flood are not taken for room. |
 | [one-copy-per-region](one-copy-per-region.md) | Every lane that is not quiet sends through a relay in each distant region. |
-| [short-queues](short-queues.md) | A short queue drops instead of delaying, so repairs count as lateness, and full links get no parity. |
+| [short-queues](short-queues.md) | A short queue drops instead of delaying, so repairs counted as lateness, and full links got no parity. Superseded. |
+| [congestion-window](congestion-window.md) | Sub-blocks wait at their sender for a delay-based window, and a full link no longer makes owners send more copies. |
 | [nonce-table](nonce-table.md) | A lane looks a nonce up in one table, not in one for each expiry. The gain was not measured alone. |
 | [coming-back](coming-back.md) | When a node that was away may call itself current, and how fast it gets there. |
 | [pulses](pulses.md) | A silent proposer is missed by its pulses, not by its progress. The timers before and after. |
 | [catching-up-in-brief](catching-up-in-brief.md) | A validator that is far behind executes from receipts, and fetches the sub-blocks later. |
 | [returning-validators](returning-validators.md) | Seven delays in a return, and neighbours that fetch across a distance only once. |
+| [a-region-comes-back](a-region-comes-back.md) | History and the read nodes' stream cross a thin link once. What fills the link after that is the region's shops. |
 | [needless-halts](needless-halts.md) | A late answer with history is used, rounds do not rise during a wait for witnesses, and wall clocks may be centuries wrong. |
 | [failures-that-look-like-load](failures-that-look-like-load.md) | Muted, slowed and returning validators made lanes say `overloaded`. |
 | [lying-validators](lying-validators.md) | What one liar could do to the first core, and what it still can. |
-| [shared-checks](shared-checks.md) | On a busy chain each payer's signature is checked by only some validators. Both designs were built and measured, and a rule for overload turned out to be a trap. |
-| [previews](previews.md) | A proposer names the sub-blocks of a long execution ahead, so that all validators execute side by side. |
+| [shared-checks](shared-checks.md) | Superseded. On a busy chain each payer's signature was checked by only some validators. Both designs were built and measured, and a rule for overload turned out to be a trap. |
+| [previews](previews.md) | Superseded. A proposer named the sub-blocks of a long execution ahead, so that all validators executed side by side. |
 | [forks](forks.md) | Every header commits to all its ancestors, so that no snapshot can hide a fork; a node that finds one halts. |
 | **State** | |
 | [ledger-layers](ledger-layers.md) | Undo is dropping a layer, and heavy work lags behind finality. |
@@ -85,15 +87,20 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | **Speed** | |
 | [one-machine](one-machine.md) | Forty validators on 32 cores. |
 | [datagrams](datagrams.md) | Validators exchange SRTP datagrams with adaptive parity beside TCP, and not QUIC's. |
+| [taking-the-core-apart](taking-the-core-apart.md) | A log, an election, a mempool and one reader of delays in place of one type, and what each deletion cost. |
+| [unproven-mechanisms](unproven-mechanisms.md) | One experiment for each mechanism of the transport that had none. Raw system calls, offload, TCP for near peers and read nodes' lower priority went. |
 | [past-100000](past-100000.md) | Following the bottleneck on separate hosts. |
 | **Knowing that it works** | |
 | [simulator](simulator.md) | The seeded simulator, and the bugs that it found. |
 | [model-checking](model-checking.md) | Rejoining and the change of epoch in spin, and what had to be left out for it to finish. |
 | [simulating-growth](simulating-growth.md) | Why neither checker saw founders outgrown or restarts come late, and what they find now. |
 | [simulated-load](simulated-load.md) | Overload, thin links and packet loss in the simulator, and where promises 8 and 9 still break. |
+| [one-simulated-run](one-simulated-run.md) | The benchmark's scenario files in the simulator, with load, limits, failures and clients together, and how near that comes to hosts. |
+| [simulator-beside-hosts](simulator-beside-hosts.md) | A script for separate hosts that needs no coordinator, and why the simulator was more hopeful than they in six events. |
 | [checking](checking.md) | A checker that neither flakes nor flatters. |
 | [clock-and-reboot-faults](clock-and-reboot-faults.md) | Wrong clocks and rebooted hosts in `bench`, and why a wrong clock excuses nothing. |
 | [damaged-archives](damaged-archives.md) | What `verify` did with each kind of damage to a data folder. |
+| [scorecard](scorecard.md) | A simulator's judge that counts every kind of miss and times verdicts at current nodes, and a table that knows its noise. |
 | [audit-excuses](audit-excuses.md) | When the audit accepts `overloaded` and an early `expired`. |
 | [intermittent-tests](intermittent-tests.md) | Sixty thousand runs of the tests, and the bugs behind their rare failures. |
 | [test-time](test-time.md) | Running the tests side by side without starving those on the real clock. |
@@ -107,6 +114,7 @@ Figures here are from the day of the decision, often on a busy machine, and path
 | [multiplied-sends](multiplied-sends.md) | A client waits out a short halt, and leaves a node at its first refusal. A lane that returns numbers afresh. |
 | [recorded-cases](recorded-cases.md) | One set of cases for four copies of the client, the Go client in the load, and readable tests in place of the simulator's seed numbers. |
 | [emulated-distance](emulated-distance.md) | Regions on one machine. |
+| [maps-and-squeezed-links](maps-and-squeezed-links.md) | Uneven maps, one thin link for a whole region, and clients that pay for their distance. |
 | [diagnosing-halts](diagnosing-halts.md) | Each node samples itself and its peers, names what is wrong with each, and damps what it logs. |
 | [devnet-processes](devnet-processes.md) | Ports and processes that leave nothing behind. |
 | [structure](structure.md) | Layers, words, and the test that holds them. |

@@ -42,6 +42,6 @@ traffic between validators was not limited. One run for each row, of 160,000 pur
 
 - The purchases that stay on a thin link still wait about 300 ms in its queue, so their 'paid' misses 300 ms. A shorter limit would also move purchases whenever a healthy node hesitates.
 - When every connection is backed up, a plain wallet sends to its own validator all the same, and the queue has no bound. Holding purchases back would make the load closed-loop, and overload tests easier to pass.
-- Shipped wallets then hold their purchases, in no particular order, so some expire unsent.
+- Shipped wallets then hold their purchases, in no particular order, so some expire unsent. They now [ask the nodes](a-region-comes-back.md#purchases-without-an-answer) for the verdict on those.
 
 **What failed first.** In the TypeScript SDK, 520 concurrent payments all found room, because signing is asynchronous and none had been sent yet. Both clients now reserve a place before they sign.

@@ -51,3 +51,66 @@ Afterwards both seeds passed, and seeds 1 to 10,000 showed no failure of chain t
 
 **How it was checked.** In half of its storms the simulator sets any number of clocks wrong, by up to an hour, and compares every voter's chain time with the true elapsed time at every step.
 It finds a clock that follows the wall clocks, and a restart that believes them, when these are planted as bugs.
+
+## A cold start must not go back before an acceptance
+
+In seed 210147, at commit 6bfce03, all three validators lost power, and their wall clocks were 31 minutes behind as they resumed. Chain time began again at the earliest time that fitted the last block, 3.0 s behind what it had been.
+A payment's last slot then lay in the future once more, and a validator called itself current with no verdict on it, 3.3 s after the acceptance.
+
+This was the case that [the judge excused](scorecard.md). It failed to here, because a removed validator still had the old time, and so the judge had not yet adopted the new one. We cured the system, and deleted the excuse.
+
+| option | verdict |
+|---|---|
+| Teach the judge this case too | Promise 8 would stay broken. |
+| Resume as before, and stay stale until the old acceptances have run out | Every node would have to learn of the cold start, and remember it through its own restarts. |
+| Resume no earlier than the moment when all their verdicts are due | After a short outage with right clocks, that puts chain time ahead, by 2.4 s in a test. An error ahead cannot be undone. |
+| **The same, but first wait until so much time has passed** | Chosen. The wall clocks may show that, or else the age of the process does. |
+
+So an outage that loses chain time now lasts at least 2.4 s, and with clocks that are behind, the validators wait 3.9 s after they start. One that is longer anyway, with right clocks, costs nothing more.
+In seeds 1 to 1,000 of `storm`, no run now has this miss, and the slowest to finalize again took 3.8 s, against 3.2 s before.
+
+## A clock cannot vouch for the blocks that it was set by
+
+An independent review of that cure, and of [the withdrawal of restarts](restart-consent.md#a-review-of-the-withdrawal), ran 600 stories of three cold starts each, with staggered returns, wiped disks, and clocks from before 1970 to 48 hours ahead. Those held.
+In them, all validators started again. It found a fault when one did not.
+
+Validator 3 of four is paused. The others reboot with clocks an hour ahead, finalize a payment, and reboot again with right clocks. Then 3 returns, with the only running clock, which is an hour behind the chain.
+It gave the payer's spent balance as final and current, at block 53, six seconds after block 88. A read node that followed it did the same, on its word. There were two causes.
+
+**Freshness went in a circle.** A validator was current if its blocks were recent by chain time, and chain time is raised to fit the blocks that it holds. So each old block that it fetched looked new.
+
+| option | verdict |
+|---|---|
+| Distrust a clock that has been raised | A clock can be behind by just the length of the outage. Nothing raises it then, and old blocks still look new. |
+| Be stale while any peer has locked more | One liar could make everybody stale, and honest peers are a little ahead all the time. |
+| **Require recent word from a majority that it has nothing which we lack** | Chosen. It is Raft's ReadIndex, and needs no new message, and no clock but the validator's own monotonic one. |
+
+Read nodes needed no change. They already require a current validator's word, and time it by their own clocks. With real processes, one run each, neither kind of node now gives the old balance.
+
+**A borrowed time skipped the wait for verdicts.** The rebooted validators took 3's time, so theirs was no cold start, and a payment's last slot lay in the future again. The wait now applies whenever a majority could leave out every running clock,
+since those may all have missed a cold start. A borrowed time is usually right, so it does not jump: the validators wait for it to get there.
+
+That has a price when most hosts reboot within three seconds. In the tests' cluster of five, after three rebooted at once, the next block was final in 2.5 s, against 0.5 s before, and after four in 3.0 s. After an outage of five seconds it takes 0.5 s, as it did.
+
+A borrowed time may be behind the last block, so a validator also counts the time since it first saw that block. Our first version counted without limit. In seed 1441 one that had waited longer than the first leader then voted with a clock 1.1 s ahead. It now counts only as far as a cold start skips.
+
+The simulator's sweeps had not found the review's fault, so `internal/protocol/consensus/current_test.go` stages it. We have not tried running clocks that disagree with each other and are enough to need no wait, which takes `disk trust` to arrange.
+
+## A guess must not skip ahead
+
+A sweep at commit 4042185 found partial blocks that were dated over 2 s ahead, in seeds 311889, 323185, 327066, 329695, 331557, 336427, 339659, 341710 and 349016. The wait for verdicts had caused that.
+
+A validator's guess skipped at once to the earliest time at which the chain might resume, and the wait was to make that true before anyone used it. But the wait was checked only once, before the validator found its fence.
+If a newer block turned up after that, the guess skipped again, and nothing waited. In seed 329695 the first leader of a new network sent one partial block, and lost power before anyone had heard its time. The next leader put chain time ahead within 0.2 s.
+
+| option | verdict |
+|---|---|
+| Drop the fence when a newer block turns up | A first leader's entry can overtake its status, so ordinary cold starts would wait again too. |
+| Keep the skip, and make the leader wait until its process is old enough | A process that was cut off can be older than the block. |
+| **Never skip, and let the leader wait until its guess is late enough for its own log** | Chosen. |
+
+A guess is now the later of the wall clocks' time and what the validator has counted since it first saw the block, so the age of the process no longer matters. A leader proposes nothing on a guess.
+It goes by its own log, which holds every locked block, and not by the peers' floors, which a liar could raise for ever. The wait before the fence remains, so that rounds do not pass idly in the usual case.
+
+The price is a second wait of up to 3.9 s, if the first leader of a cold start fails before anyone has heard its time. `TestAColdStartWaitsAgainIfItFindsANewerBlock` stages that. Before the change it found chain time 2.8 s ahead.
+Afterwards those seeds passed, and so did seeds 1 to 3,000. The judge is unchanged.

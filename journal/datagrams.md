@@ -1,5 +1,7 @@
 # Datagrams between validators
 
+*Partly superseded: sub-blocks now have [a congestion window](congestion-window.md), and go by datagram to near peers too.*
+
 **The problem.** Each pair of validators had only TCP. With 1,500-byte packets and 1% loss the chain collapsed at 25,000 payments a second:
 a lost packet holds up the votes behind it, and the congestion window of a long path shrinks below what a busy lane needs.
 The protocol above tolerates lost and reordered messages, so it needs neither TCP's order nor its window.
@@ -46,7 +48,7 @@ is slow to repair them. **The protocol above has to repair quickly: parity does 
 
 These come from reasoning, not from measurements.
 
-- **Offload only on a clean path.** A queue on the sending host may drop an offloaded burst as a whole, which no parity survives.
+- **Offload only on a clean path.** A queue on the sending host may drop an offloaded burst as a whole, which no parity survives. Offload was [later removed](unproven-mechanisms.md).
 - **The receiver judges the cause of a loss.** The first plan was for the sender to ignore loss while the round trip is high. But a queue can fill and drain between two
   samples, and may be in the other direction. The receiver sees the one-way delay of the very packets beside the gap.
 - **A socket for each peer.** The default receive buffer is too small for everyone's bursts during a 30 ms pause. Also, packets that wait for a dead

@@ -61,3 +61,12 @@ Committees of up to three now wait two seconds for that call. We left larger one
 In both cases the real chain is safe, which `TestFoundersThatForgetUndoNothing` checks. Removing any one of the rules above makes a test fail.
 
 The same review showed that the cure for a first start with wrong clocks, emptying every folder, left the discarded blocks as evidence of a fork. Emptied folders now begin nothing, and the runbook says to make a new genesis under another name.
+
+## Votes from a second chain
+
+In seed 325735, at commit 4042185, both founders were wrongly prepared again. One voted for three partial blocks of their second chain, locked none, and then joined the real chain in epoch 5.
+A status always carried its sender's latest vote, so this one went on repeating a vote of epoch 0. The simulator excuses the second chain only until the founder has rejoined the real one, and then objected. Seed 343406 was alike.
+
+It did no harm in that run. A validator ignores votes from any epoch but its own, and one that is still in epoch 0 could as well have got the same vote late.
+But there it can only help the second chain to a lock, or count as evidence against its sender. And nobody needs it: a validator sends its last votes just before it leaves an epoch, and whoever misses them asks for the epoch's proof.
+So statuses now carry only votes of the present epoch, which `TestStatusesRepeatNoVoteOfAnEarlierEpoch` checks. The simulator's rule is unchanged.

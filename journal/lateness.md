@@ -1,5 +1,7 @@
 # Links measured by lateness
 
+*Partly superseded: the controller under the datagrams that this entry rejects has since [been built](congestion-window.md).*
+
 **The problem.** [Admission by delay](admission.md) coped with slow processors, but [full links](full-links.md) had needed a new rule for each finding: back off to 60%,
 remember the full link, creep, overshoot, move to TCP, rest from catching up. With all of them, the simulator still broke promise 8 or 9 in 26 of 32 runs with overloaded links.
 On 40 virtual machines with links of 100 Mbit/s, three runs refused purchases and two dropped some. So we looked for a design that needs no such rules.

@@ -93,6 +93,7 @@ which I did not trace. I had suspected the thread that is started for each old p
 
 The fuller the machine, the more a lower priority costs, and nothing bounded that. Beside busy loops on two cores, a wiped read node needed 11.4 s, and in one
 starved test a read node was not current after two minutes. So a node now gives way only for the first 1.5 s. The run of 11.4 s then took 4.5 s (one run each).
+The lower priority was [later removed](unproven-mechanisms.md#a-lower-priority-for-catching-up).
 
 ## The burst again
 

@@ -18,7 +18,7 @@ A node made only 250 reads and writes a second, so most switches were not its ow
 thread: any system call wakes it, and it then naps 20 µs at a time. Another tenth was futexes between the node's two threads.
 These changes went in together, and I did not measure them apart:
 
-- Sockets are read and written with raw system calls (`internal/transport/direct`), which leave the monitor asleep.
+- Sockets are read and written with raw system calls, which leave the monitor asleep. [Measured alone, they saved little](unproven-mechanisms.md), and are gone.
 - A devnet with many read nodes gives each one thread. Deferred work and backfill therefore yield to the live stream.
 - The store is committed once a second, not for each message. It was never synced, so no promise changes.
 - Two 50 ms polls are gone. The waiting room has a clock only while someone waits, and the hub rests after a

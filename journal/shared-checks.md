@@ -1,6 +1,6 @@
 # Who checks the payers' signatures
 
-**Every validator still checks every signature.** Sharing won the first comparison, and was then [switched off](#switched-off).
+**Superseded: the sharing has been deleted.** It won the first comparison, was then [switched off](#switched-off), and was last in 010fa04. Every validator checks every signature.
 
 On a busy chain each payer's signature is checked by only some validators. That design was built as cfd5e35, taken out again by 185cc01 because it had not been tested under faults,
 and [brought back](#bringing-it-back) by bedaa73 with a policy for when to share. [Consensus](../docs/consensus.md#who-checks-the-payers) describes what runs now.
@@ -51,7 +51,7 @@ The first run of all refused 8,124 purchases, while the host was withholding pro
 Most of the gain in 'paid' comes from the 40 validators sharing one machine: with 8 dead there is room for either design.
 
 Offered 22,000 a second without the regions, which is too much for both, 'everyone' finalized 15,155 / 15,971 / 15,912 a second and 'some' 18,540 / 19,583 / 16,353.
-All these runs were made at cfd5e35, before any rule for overload. [Performance](../docs/performance.md#shared-checks-of-signatures) has those of the version in use.
+All these runs were made at cfd5e35, before any rule for overload.
 
 In the simulator's drills, which have no limit on processors, the worst second after a failure was about the same. With 19 cut off its median over 16 seeds was 366 ms
 for 'everyone' and 371 for 'some', and the longest gap between final blocks 764 and 829.

@@ -1,5 +1,7 @@
 # Links with short queues
 
+*Superseded by [a congestion window](congestion-window.md), which made its rules about repairs and parity needless.*
+
 **The problem.** [Admission by lateness](lateness.md) was built in the simulator. On 40 four-core virtual machines it held with 3% loss and on links of 100 Mbit/s, which the
 design before it had not. But on links of 20 Mbit/s it finalized only 4,836 payments a second, dropped 131 accepted sends in 27 s, and gave verdicts after up to 2.1 s.
 

@@ -74,6 +74,54 @@ At f4cdc57, 8,000 seeds each of `storm-growth`, `storm-restarts` and `storm-firs
 
 Only the last was traced. The sweep takes about five core-hours.
 
+## 25,000 more seeds
+
+At 6bfce03, 25,000 new seeds lost nothing, but ten failed:
+
+| failure | seeds | cause |
+|---|---|---|
+| A loaded run carries too little. | 5 | Not traced. |
+| A loaded run refuses needlessly. | 1 | Not traced. |
+| The simulator itself panics (200539 and 218312). | 2 | A sole validator's new key was late, so no machine had a seat, and a restart's draft chose whom to remove from an empty list. |
+| A current validator has no verdict after 3.3 s (210147). | 1 | [A cold start set chain time back](chain-time.md#a-cold-start-must-not-go-back-before-an-acceptance). |
+| The network does not recover, and `disk trust` does not help (205434). | 1 | The simulator's operators used the wrong command. |
+
+**A wrong guess.** The last one ends with "epoch 1 has locked nothing". So we took it for a halt after a change of validators, and blamed a fault that [a review had found](restart-consent.md#a-consent-must-answer-this-request): a linked peer in an older epoch was not listed as absent.
+That fault was real, and is mended, but this seed never left epoch 0. Its change was only drafted, because the chain had never begun.
+
+Three of seven founders lost their disks during the first start. One was the first proposer, whose proposals had reached nobody, and a fourth founder had not yet used its permission. So only three disks counted, and no validator knew of any block.
+All seven said so, and asked for `disk init` on the empty ones. The simulated operators looked at the simulator's own record, saw a proposal there, and vouched for disks instead. A validator refuses that while it knows of no chain, because it could begin a second one.
+The operators now do what the validators ask, and only if nothing was ever locked. The runbook said never to prepare a disk again, and now names this case.
+
+We considered letting the fourth founder use its permission because the others had used theirs. But one founder that was cut off just after using its own could then begin a second chain with one that was wrongly prepared again. Today that takes all of them.
+
+After these mends, 13,500 new seeds from 300001 on all passed: 5,000 of `storm`, 3,000 of `storm-first-start`, 2,000 of `storm-changes`, 1,500 of `storm-restarts`, and 1,000 each of `storm-checked-changes` and `storm-growth`.
+
+## Two more sweeps of 100,000
+
+A sweep that we stopped after 72,500 seeds (4042185) found two faults in that day's own mends: [a cold start that put chain time ahead](chain-time.md), and [a vote of an earlier epoch that was repeated](first-start.md). Both were mended before these two, which had new seeds.
+
+| | seeds from 400001, at 53da8c9 | from 500001, at 18b5a72 |
+|---|---|---|
+| a lost lock, or a wrong answer to a client | 0 | 0 |
+| any other failure of safety | 0 | 1 |
+| no recovery within 12 s | 6 | 1 |
+| too little carried under overload | 13 | 15 |
+| a drop under load | 4 | 4 |
+| other misses under load | 5 | 3 |
+
+The misses under load were not traced. The others were:
+
+| seed | cause | now |
+|---|---|---|
+| 452563 | History arrived out of order, and the fetcher threw away the window's last answer. It then waited out a timeout of 8 s. | Mended. An answer that is really lost still waits for that timeout. |
+| 453850, 409348 | The simulator's operators did not draft a second restart, or vouch for disks, where the runbook says to. | Mended, and confirmed by an independent review. |
+| 420017 | The judge counted on two validators that had to rejoin in a new epoch, and so killed two others that were needed. | Still fails. Our excuse for it hid a planted bug, so we took it back. The judge should excuse that only for a validator that has counted no votes since it rejoined, and fail any other. |
+| 487725 | It recovered after about 12.25 s, of which 3.8 were the wait after a cold start, and 3.6 the operators' slowness. | Still fails. |
+| 498739 | All founders were wrongly prepared again. The operators empty them one at a time, so each fetches the second chain from the next. The runbook says to empty them together. | Still fails. |
+| 594352 | A founder was wrongly prepared again, and found the real chain only after 11 s. It fails at 6bfce03 too. | Not traced further. |
+| 558940 | All founders were wrongly prepared again, and began a second chain. One of them then lost that disk too, and reported a fork. The judge says that nobody lied. | From the transcript the fork is real, since one founder still ran the second chain. We have not confirmed which certificates it held. |
+
 ## Left out
 
 - A restart that is submitted while an ordinary change is under way, one that undoes a change, and one after a fork. Tests of `consensus` and `replica` cover those.

@@ -27,7 +27,42 @@ Go's cache of test results is now off, since it does not know of the programs th
 A bug is now built into a program that holds only the simulator, without the debugger's tables. Leaving out only the tables gave 71 and 22 s for the first two rows.
 One bug is still built into all of `kestrel`, to show that `kestrel sim` reports it. The hunts, the consensus tests and the SDK's files run side by side.
 
-## Measured
+## Measured on 32 cores
+
+At 4e16650, with warm caches, both aims were met:
+
+| run | passed | s |
+|---|---|---|
+| everything, from a fresh clone | 3 in a row | 402, 379 and 386 |
+| quick | 20 of 20 | 126 to 138 on a quiet machine, and 121 to 135 on a busy one |
+
+## Measured on two cores
+
+On two cores the script runs one step at a time, and the end-to-end tests start one network at a time. That was enough: no failure came from the lack of cores, and the scheduling did not change.
+The runs were pinned with `taskset` to two cores of a machine that others kept busy, and which they could use too.
+
+`scripts/test quick` passed from a fresh clone in 689 s at 010fa04, and in 739 s at c8e8239. At 63fbf7c every step of the full run passed once, in 3,817 s together.
+To save time the steps were shared among three runs, each on its own pair of cores. **No single full run on two cores has been seen to its end.**
+
+| step | s | step | s |
+|---|---|---|---|
+| `endtoend` | 1,165 | `race` | 181 |
+| `plants` | 719 | `pure` | 175 |
+| `simulate` | 370 | `bubbles` | 146 |
+| `fuzz` | 304 | `index` | 102 |
+| `sdk` | 214 | the other eleven | 441 |
+
+Two full runs were begun before that, and stopped once a step was known to fail. Each cause would have failed on any machine, and none shows in the quick tier:
+
+- **`endtoend`.** A new rule for restarts refused the runbook's own example.
+- **`reproducible`.** The second build's copy of the source lacked two folders that the simulator had begun to embed.
+- **`plants`.** Changes to the simulator hid three planted bugs. Two are found again since 2134624. The third lets a validator finish rejoining although the next epoch may have begun.
+  At 010fa04 only one of 1,400 seeds that we ran showed it (1195), so each change of the traces was a new throw of the dice, and now none of the hunt's 3,000 did.
+  More seeds would only have put off the next miss. We first guessed that it needs an old disk, but a storm that gave one at the end of every epoch showed it in 0 of 600 seeds.
+  The transcript of seed 1195 had the cause: a lone validator gets a new key, accepts a payment in the new epoch, and stops before its disk knows of that epoch.
+  The weather `storm-epoch-ends` stages that. It shows the bug in 34 of 600 seeds, and 3,000 pass without the bug.
+
+## Earlier measurements
 
 These are single runs, on 32 cores unless the row says otherwise. Only the last passed, so the others show only the time.
 

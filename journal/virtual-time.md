@@ -57,7 +57,17 @@ Another test catches that bug every time, but this one found it, and may find it
 
 - Tests of what only the kernel or a resolver does: the sockets of `datagram` and `direct`, one link between two validators, names that resolve outside the trusted networks, and a full disk.
 - A test that counts the process's allocations, the benchmarks, the fuzz targets, and the client's examples.
-- The index's tests. Half of them talk to PostgreSQL, and several stop the index at random moments in the middle of its work, which the virtual clock cannot do. On SQLite they take 4 s, and passed 3 of 3 on the busy core.
+- The index's tests on PostgreSQL, and two on SQLite: one stops the index in the middle of its work, and in one two indexes race for a database.
+
+## The index runs on both clocks
+
+The index's other tests on SQLite, and those of its webhooks, run on the virtual clock by default, and so in the quick tier. No assertion changed.
+The step `index` needs the real clock for PostgreSQL anyway, so it still runs all of them there, with the race detector on all cores. The full run therefore lost nothing.
+
+In single runs on four cores, the tests of package `index` took 5.6 s on the real clock and 1.2 s on the virtual one, where they passed 60 times of 60.
+The real clock reached 957 blocks of the index's code and the virtual one 952. It missed the operating system's dialer, and a few paths that depend on the moment of a stop or a call.
+Six planted bugs were each caught on both clocks: a halved pause between attempts, an index that never turns stale, no check of private addresses,
+a queue that outlives a revocation, a sale that waits behind a flood, and provisional webhooks from an index that is not current.
 
 ## A crash in the race detector
 

@@ -85,7 +85,7 @@ func TestTwoBuildsAreIdentical(t *testing.T) {
 	if os.Getenv("KESTREL_TEST_COLD") != "" {
 		t.Setenv("GOCACHE", t.TempDir())
 	}
-	source, out := copyOf(t, "go.mod go.sum LICENSE api chain client cmd internal web"), t.TempDir()+"/dist"
+	source, out := copyOf(t, "go.mod go.sum LICENSE api chain client cmd internal maps scenarios web"), t.TempDir()+"/dist"
 	defer syscall.Umask(syscall.Umask(0o077))
 	if second := must(build(source, commit, out)); second != first {
 		t.Errorf("one build gave\n%sand another\n%s", first, second)

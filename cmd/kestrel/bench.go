@@ -15,6 +15,7 @@ import (
 	"kestrel/internal/lab/check"
 	"kestrel/internal/lab/load"
 	"kestrel/internal/lab/report"
+	"kestrel/internal/lab/scenario"
 )
 
 const benchValidators = 4
@@ -44,16 +45,16 @@ func (c *benchCommand) Run(ctx context.Context) error {
 		return err
 	}
 	config := bench.Config{
-		Scenario: bench.Scenario{
+		Scenario: scenario.Scenario{
 			Validators: shape.Validators, Readers: shape.Readers, Accounts: shape.Accounts, Balance: uint64(shape.Balance),
-			LaterAccounts: shape.LaterAccounts, Rate: c.Rate, Duration: bench.Duration(c.Duration),
+			LaterAccounts: shape.LaterAccounts, Map: shape.Map, Rate: c.Rate, Duration: scenario.Duration(c.Duration),
 		},
-		Seed: seedOrNew(c.Seed), EthShare: c.EthShare, RandomFaults: c.RandomFaults, Regions: shape.Regions, Dir: shape.Dir,
+		Seed: seedOrNew(c.Seed), EthShare: c.EthShare, RandomFaults: c.RandomFaults, Dir: shape.Dir,
 		History: c.History, Clients: c.Clients, GoClientPercent: c.GoClientPercent, JSONSends: c.JSONSends, Spans: c.Spans, Limits: check.Limits{Strict: c.Strict}, Progress: os.Stderr,
 		Command: "kestrel " + strings.Join(os.Args[1:], " "),
 	}
 	if c.Scenario != "" {
-		if config.Scenario, err = bench.ReadScenario(c.Scenario, config.Scenario); err != nil {
+		if config.Scenario, err = scenario.Read(c.Scenario, config.Scenario); err != nil {
 			return err
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"kestrel/internal/cli"
 	"kestrel/internal/lab/dashboard"
 	"kestrel/internal/lab/devnet"
+	"kestrel/internal/lab/geo"
 )
 
 // firstPort is where a devnet's first validator listens if it can, and where the client commands look.
@@ -22,19 +23,42 @@ const firstPort = 7400
 // dashboardPort is where its web page is, if the port is free.
 const dashboardPort = 7300
 
+// mapFlags say where a network's nodes and clients are.
+type mapFlags struct {
+	Regions bool   `xor:"map" help:"Use the built-in map: validator i and read node i are in region i mod 5, with round trips of 2 to 80 ms."`
+	Map     string `xor:"map" type:"existingfile" placeholder:"FILE" help:"Take the sites, their round trips and who is at each from this file, such as maps/north-america.json."`
+}
+
+// read returns nil without either flag.
+func (f *mapFlags) read() (m *geo.Map, err error) {
+	if f.Map != "" {
+		m, err = geo.Read(f.Map)
+	} else if f.Regions {
+		m = geo.Regions()
+	}
+	return m, err
+}
+
 // networkFlags give a devnet's shape. They are pointers because a folder that holds a network overrides their defaults.
 type networkFlags struct {
-	Validators *int    `placeholder:"N" help:"How many validators (default: 5 in a devnet, 4 in a bench run)."`
-	Readers    int     `default:"2" help:"How many read nodes."`
-	Accounts   *int    `placeholder:"10000" help:"How many funded accounts."`
-	Later      *int    `name:"later-accounts" placeholder:"N" help:"Add so many funded accounts that were opened after the genesis."`
-	Balance    *uint64 `placeholder:"1000000000" help:"Each account's opening balance, in millionths."`
-	Regions    bool    `help:"Spread the nodes over five regions, with round trips of 2 to 80 ms."`
-	Dir        string  `type:"path" help:"Keep the genesis, keys, logs and disks here (default: a temporary folder)."`
+	Validators *int     `placeholder:"N" help:"How many validators (default: as the map says, or else 5 in a devnet and 4 in a bench run)."`
+	Readers    int      `default:"2" help:"How many read nodes."`
+	Accounts   *int     `placeholder:"10000" help:"How many funded accounts."`
+	Later      *int     `name:"later-accounts" placeholder:"N" help:"Add so many funded accounts that were opened after the genesis."`
+	Balance    *uint64  `placeholder:"1000000000" help:"Each account's opening balance, in millionths."`
+	Places     mapFlags `embed:""`
+	Dir        string   `type:"path" help:"Keep the genesis, keys, logs and disks here (default: a temporary folder)."`
 }
 
 func (f *networkFlags) config(validators int) (devnet.Config, error) {
 	accounts, later, ethereum, balance := 10_000, 0, 1, uint64(1000*chain.Unit)
+	places, err := f.Places.read()
+	if err != nil {
+		return devnet.Config{}, err
+	}
+	if places != nil {
+		validators = cmp.Or(len(places.Validators), validators)
+	}
 	existing, err := devnet.Existing(f.Dir)
 	if err != nil {
 		return devnet.Config{}, err
@@ -46,7 +70,7 @@ func (f *networkFlags) config(validators int) (devnet.Config, error) {
 	}
 	return devnet.Config{
 		Validators: *cmp.Or(f.Validators, &validators), Readers: f.Readers, Accounts: *cmp.Or(f.Accounts, &accounts),
-		LaterAccounts: *cmp.Or(f.Later, &later), Balance: chain.Amount(*cmp.Or(f.Balance, &balance)), EthereumAccounts: ethereum, Regions: f.Regions, Dir: f.Dir,
+		LaterAccounts: *cmp.Or(f.Later, &later), Balance: chain.Amount(*cmp.Or(f.Balance, &balance)), EthereumAccounts: ethereum, Map: places, Dir: f.Dir,
 	}, nil
 }
 

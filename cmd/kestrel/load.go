@@ -13,32 +13,33 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/cli"
-	"kestrel/internal/lab/bench"
+	"kestrel/internal/lab/geo"
 	"kestrel/internal/lab/load"
 	"kestrel/internal/lab/netem"
+	"kestrel/internal/lab/scenario"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/wait"
 )
 
 type loadCommand struct {
-	Validators []string `required:"" placeholder:"URL" help:"Every validator, in the genesis's order. URL@2 puts one in region 2."`
+	Validators []string `required:"" placeholder:"URL" help:"Every validator, in the genesis's order. URL@2 puts one at site 2, whatever the map says."`
 	Readers    []string `placeholder:"URL" help:"The read nodes, likewise."`
-	Regions    bool     `help:"Put validator i and read node i in region i mod 5, unless their URLs say otherwise."`
+	Places     mapFlags `embed:""`
 	cli.TrustFlags
 
-	Rate            float64       `default:"1000" help:"Purchases a second in the built-in mix, from all hosts together."`
-	Duration        time.Duration `default:"10s" help:"How long the built-in mix runs."`
-	Surges          []load.Surge  `placeholder:"10s-20s=60000" help:"Spans of the built-in mix that have another rate."`
-	Seed            *uint64       `help:"The seed of the mix, the same on every host (default: a new one)."`
-	Trace           string        `type:"existingfile" help:"Send this trace instead of the mix."`
-	Clients         load.Clients  `default:"plain" enum:"plain,shipped" help:"plain wallets and shops have fixed timeouts; shipped ones retry, hedge and move as the Go client does."`
-	GoClientPercent int           `placeholder:"N" help:"With shipped clients, have the Go client itself pay so many percent of the purchases."`
-	JSONSends       bool          `name:"json-sends" help:"Send payments in JSON, and not in the compact binary encoding."`
-	Later           int           `name:"later-accounts" placeholder:"N" help:"How many funded accounts the devnet opened after its genesis."`
-	Balance         uint64        `help:"Each account's opening balance, in millionths (default: the genesis's mean)."`
+	Rate            float64          `default:"1000" help:"Purchases a second in the built-in mix, from all hosts together."`
+	Duration        time.Duration    `default:"10s" help:"How long the built-in mix runs."`
+	Surges          []scenario.Surge `placeholder:"10s-20s=60000" help:"Spans of the built-in mix that have another rate."`
+	Seed            *uint64          `help:"The seed of the mix, the same on every host (default: a new one)."`
+	Trace           string           `type:"existingfile" help:"Send this trace instead of the mix."`
+	Clients         load.Clients     `default:"plain" enum:"plain,shipped" help:"plain wallets and shops have fixed timeouts; shipped ones retry, hedge and move as the Go client does."`
+	GoClientPercent int              `placeholder:"N" help:"With shipped clients, have the Go client itself pay so many percent of the purchases."`
+	JSONSends       bool             `name:"json-sends" help:"Send payments in JSON, and not in the compact binary encoding."`
+	Later           int              `name:"later-accounts" placeholder:"N" help:"How many funded accounts the devnet opened after its genesis."`
+	Balance         uint64           `help:"Each account's opening balance, in millionths (default: the genesis's mean)."`
 
 	Part     string        `default:"0/1" placeholder:"I/N" help:"Send only part I of N, counted from 0."`
-	Region   *int          `help:"Send only for the wallets of this region. --part then divides those."`
+	Region   *int          `help:"Send only for the wallets at this site. --part then divides those."`
 	Start    int64         `placeholder:"UNIX" help:"When to start, in seconds since 1970, the same on every host."`
 	Patience time.Duration `default:"30s" help:"How long to wait for verdicts after the last send."`
 
@@ -93,8 +94,10 @@ func (c *loadCommand) config(ctx context.Context) (config load.Config, err error
 		return config, err
 	}
 	config = load.Config{
-		Validators: c.endpoints(c.Validators, netem.Validator, access), Readers: c.endpoints(c.Readers, netem.Reader, access),
 		Balance: chain.Amount(c.Balance), Clients: c.Clients, GoClientPercent: c.GoClientPercent, JSONSends: c.JSONSends, Region: c.Region, Progress: os.Stderr,
+	}
+	if err := c.place(&config, access); err != nil {
+		return config, err
 	}
 	if _, err := fmt.Sscanf(c.Part, "%d/%d", &config.Part, &config.Parts); err != nil {
 		return config, cli.UsageError(fmt.Errorf("--part must be like 0/3, not %q", c.Part))
@@ -116,28 +119,39 @@ func (c *loadCommand) config(ctx context.Context) (config load.Config, err error
 	if config.Balance == 0 {
 		config.Balance = config.Network.Supply / chain.Amount(accounts)
 	}
-	scenario := bench.Scenario{
+	mix := scenario.Scenario{
 		Validators: config.Network.Size(), Accounts: accounts, Balance: uint64(config.Balance),
-		Trace: c.Trace, Rate: c.Rate, Duration: bench.Duration(c.Duration), Surges: c.Surges,
+		Trace: c.Trace, Rate: c.Rate, Duration: scenario.Duration(c.Duration), Surges: c.Surges,
 	}
 	seed := seedOrNew(c.Seed)
 	fmt.Fprintf(os.Stderr, "seed %d; chain %s\n", seed, config.Network.ID)
-	config.Schedule, err = scenario.Schedule(seed)
+	config.Schedule, err = load.ScheduleOf(&mix, seed)
 	return config, err
 }
 
-func (c *loadCommand) endpoints(urls []string, name func(int) string, access load.Endpoint) []load.Endpoint {
-	endpoints := make([]load.Endpoint, len(urls))
-	for i, url := range urls {
-		endpoints[i] = load.Endpoint{Name: name(i), URL: url, TLS: access.TLS, Token: access.Token}
-		at := strings.LastIndex(url, "@")
-		if region, err := strconv.Atoi(url[at+1:]); at >= 0 && err == nil {
-			endpoints[i].URL, endpoints[i].Region = url[:at], region
-		} else if c.Regions {
-			endpoints[i].Region = i % netem.Regions
-		}
+// place gives the load its map, and the nodes with their sites.
+func (c *loadCommand) place(config *load.Config, access load.Endpoint) (err error) {
+	if config.Map, err = c.Places.read(); err != nil {
+		return err
 	}
-	return endpoints
+	sites := cmp.Or(config.Map, geo.OneSite())
+	if err := sites.CheckValidators(len(c.Validators)); err != nil {
+		return err
+	}
+	endpoints := func(urls []string, name func(int) string, siteOf func(int) int) (list []load.Endpoint) {
+		for i, url := range urls {
+			endpoint := load.Endpoint{Name: name(i), URL: url, Region: siteOf(i), TLS: access.TLS, Token: access.Token}
+			at := strings.LastIndex(url, "@")
+			if site, err := strconv.Atoi(url[at+1:]); at >= 0 && err == nil {
+				endpoint.URL, endpoint.Region = url[:at], site
+				config.Map = cmp.Or(config.Map, geo.Regions())
+			}
+			list = append(list, endpoint)
+		}
+		return list
+	}
+	config.Validators, config.Readers = endpoints(c.Validators, netem.Validator, sites.ValidatorSite), endpoints(c.Readers, netem.Reader, sites.ReaderSite)
+	return nil
 }
 
 // opening returns the opening accounts, if this host is to record the chain.

@@ -24,6 +24,7 @@ type actCommand struct {
 	Sign    actSignCommand    `cmd:"" help:"Show an act, and add a key's signature to its file. It needs no network."`
 	Combine actCombineCommand `cmd:"" help:"Gather the signatures from several copies of one act. It needs no network."`
 	Submit  actSubmitCommand  `cmd:"" help:"Send a signed act, and wait until it is final. It is safe to run again."`
+	Cancel  actCancelCommand  `cmd:"" help:"Cancel a restart that has not been sent, and free the validators that have stopped for it. It is safe to run again."`
 }
 
 type actShowCommand struct {

@@ -8,11 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"maps"
 	"net"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,7 +23,6 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/state/actfile"
-	"kestrel/internal/state/fsync"
 	"kestrel/internal/state/keyfile"
 )
 
@@ -117,7 +114,7 @@ func (f *editFlags) newEpoch(number, lowest chain.Epoch, previous *chain.Committ
 
 type draftValidatorsCommand struct {
 	editFlags
-	Epoch     chain.Epoch `placeholder:"N" help:"The epoch to begin (default: the next). Naming that of an interrupted restart frees the validators that have stopped for it."`
+	Epoch     chain.Epoch `placeholder:"N" help:"The epoch to begin (default: the next). It overrules any restart up to that number, and frees the validators that have stopped for one. That takes a skip, so it is raised to at least two above the present epoch."`
 	AllowHalt bool        `help:"Make the change even if no majority of the new validators is ready, so that the chain halts until one is. Every signer is shown this."`
 	draftFlags
 }
@@ -143,7 +140,11 @@ func (c *draftValidatorsCommand) Run(ctx context.Context, out io.Writer) error {
 	defer connected.Close()
 	committee := connected.Network().Committee
 	change := &chain.SetValidators{AllowHalt: c.AllowHalt}
-	if change.NewEpoch, err = c.newEpoch(cmp.Or(c.Epoch, committee.Epoch+1), committee.Epoch+1, committee); err == nil {
+	epoch := committee.Epoch + 1
+	if c.Epoch != 0 {
+		epoch = max(c.Epoch, epoch+1)
+	}
+	if change.NewEpoch, err = c.newEpoch(epoch, committee.Epoch+1, committee); err == nil {
 		_, err = change.Seats(committee)
 	}
 	if err == nil && len(change.Edits) == 0 && change.Protocol == committee.Protocol && c.Epoch == 0 {
@@ -178,8 +179,9 @@ func warnOfUnready(out io.Writer, change *chain.SetValidators, committee *chain.
 }
 
 type draftRestartCommand struct {
-	Out   string      `required:"" placeholder:"FILE" help:"The file to make. It must not exist."`
-	Epoch chain.Epoch `placeholder:"N" help:"The epoch to begin. It must be above that of every node, on either side of a fork (default: eight above that of the nodes that are asked)."`
+	Out        string      `required:"" placeholder:"FILE" help:"The file to make. It must not exist."`
+	Epoch      chain.Epoch `placeholder:"N" help:"The epoch to begin. It must be above that of every node, on either side of a fork (default: eight above that of the nodes that are asked)."`
+	AcceptLoss bool        `help:"Force the restart, although it may undo final payments: after a fork, when half of the validators or more are lost, or when an ordinary restart is refused. Every signer is shown this."`
 	editFlags
 	appointmentFlags
 	clientFlags
@@ -204,7 +206,7 @@ func (f *appointmentFlags) load() (acts []*chain.Act, err error) {
 
 func (*draftRestartCommand) Help() string {
 	return "A restart is for a chain that cannot help itself: a stolen key stalls it, it has forked, or a majority is lost for good. " +
-		"Name every node in reach with --node, or after a fork only those of the side to keep. Read the runbook first: a restart can undo final payments."
+		"Name every node in reach with --node, or after a fork only those of the side to keep. Read the runbook first: there are often safer ways, and with --accept-loss a restart can undo final payments."
 }
 
 var errDifferentSides = errors.New("these nodes are on different sides of a fork; name only those of the side to keep")
@@ -250,7 +252,11 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 	var seed [32]byte
 	rand.Read(seed[:])
 	submitter := chain.NewKey(seed)
-	file := &actfile.File{Network: network, Act: &chain.Act{Chain: network.ID, Change: &chain.Restart{NewEpoch: next, After: base.Position(), Submitter: submitter.Public()}}}
+	restart := &chain.Restart{NewEpoch: next, After: base.Position(), Submitter: submitter.Public(), AcceptLoss: c.AcceptLoss}
+	if _, err := restart.Seats(network.CommitteeOf(base.Term.Epoch())); err != nil {
+		return exitError{fmt.Errorf("%w. Read 'Force a restart' in the runbook before you add --accept-loss", err), exitUsage}
+	}
+	file := &actfile.File{Network: network, Act: &chain.Act{Chain: network.ID, Change: restart}}
 	if err := file.Create(c.Out); err != nil {
 		return err
 	}
@@ -258,8 +264,27 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 		return errors.Join(fmt.Errorf("the submitter's key: %w", err), os.Remove(c.Out))
 	}
 	_, err = fmt.Fprintf(out, "\n%s\nWritten to %s. Next: kestrel act sign %[2]s --key FILE\n"+
-		"Keep %s to yourself: submitting the restart takes that key, and deleting it before then cancels the restart.\n", file.Describe(), c.Out, submitterFile(c.Out))
+		"Keep %s to yourself: submitting the restart takes that key, and so does 'kestrel act cancel'.\n%s", file.Describe(), c.Out, submitterFile(c.Out), c.warnOfUnlocked(base, offers))
 	return err
+}
+
+// warnOfUnlocked returns a warning if any node holds partial blocks beyond the base. A node that is lost may have seen them become final.
+func (c *draftRestartCommand) warnOfUnlocked(base *client.RestartBase, offers []*client.RestartBase) string {
+	last := base.Seq
+	for _, o := range offers {
+		if o.Term.Epoch() >= base.Term.Epoch() {
+			last = max(last, o.Seq+o.Unlocked)
+		}
+	}
+	if last == base.Seq {
+		return ""
+	}
+	consequence := "A validator that holds them refuses an ordinary restart."
+	if c.AcceptLoss {
+		consequence = "This restart drops them."
+	}
+	return fmt.Sprintf("\nWARNING: these nodes hold partial blocks up to %d that they have not seen locked, and that others may have called final. %s\n"+
+		"If a majority is left, 'kestrel disk trust' and an ordinary change keep them.\n", last, consequence)
 }
 
 // chooseBase returns the latest of the nodes' locks. One that an earlier restart has undone counts
@@ -303,29 +328,30 @@ func (c *draftRestartCommand) offer(ctx context.Context, url string) (*chain.Net
 
 func (s *actSubmitCommand) submitRestart(ctx context.Context, out io.Writer, c *client.Client, act *chain.Act) error {
 	keyFile := cmp.Or(s.Submitter, submitterFile(s.File))
-	submitter, err := keyfile.Load(keyFile)
-	if err != nil {
-		return exitError{fmt.Errorf("a restart takes the key that was made with its draft; name that with --submitter: %w", err), exitUsage}
+	submitter, err := loadSubmitter(keyFile, act)
+	if err != nil || submitter.Withdrawal != nil {
+		return cmp.Or[error](err, errCancelled)
 	}
 	appointments, err := s.load()
 	if err != nil {
 		return err
 	}
-	sentFile := keyFile + ".sent"
-	proofs, err := c.ProveRestart(ctx, act, submitter, appointments...)
-	if _, unsent := os.Stat(sentFile); err != nil && errors.Is(unsent, fs.ErrNotExist) {
-		return exitError{err, exitDeclined}
+	proofs, err := c.ProveRestart(ctx, act, submitter.Key, appointments...)
+	if err != nil {
+		if now, unread := actfile.LoadSubmitter(keyFile, act); unread == nil && !now.Sent { // another command may have sent it meanwhile
+			return exitError{err, exitDeclined}
+		}
 	}
 	var took []string
 	if err == nil {
-		if err := errors.Join(os.WriteFile(sentFile, nil, 0o600), fsync.Folder(filepath.Dir(sentFile))); err != nil {
-			return err
+		if now, err := actfile.MarkSent(keyFile, act); err != nil || !now.Sent {
+			return cmp.Or[error](err, errCancelled)
 		}
 		took, err = c.DeliverRestart(ctx, proofs)
 	}
 	if len(took) == 0 {
-		return exitError{fmt.Errorf("THE RESTART HAS BEEN SENT, now or earlier, and may have begun on a node that is down. Deleting its key no longer cancels it. "+
-			"If the chain stands still, submit it again, or draft another. If it runs, overrule it at once with 'kestrel act draft validators --epoch %d'. This attempt ended with:\n%w",
+		return exitError{fmt.Errorf("THE RESTART HAS BEEN SENT, now or earlier, and may have begun on a node that is down. It can no longer be cancelled. "+
+			"If the chain stands still, submit it again, or force another. If it runs, overrule it at once with 'kestrel act draft validators --epoch %d'. This attempt ended with:\n%w",
 			act.Change.(*chain.Restart).Epoch, err), exitUndecided}
 	}
 	text, others := fmt.Sprintf("these nodes have taken the restart, and pass it on: %s\n", strings.Join(took, ", ")), ""

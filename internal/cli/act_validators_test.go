@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -34,7 +36,7 @@ func TestADraftedRestartDoesNotGiveRemovedKeysTheirSeatsBack(t *testing.T) {
 				node = behind
 			}
 
-			draft := "act draft restart --move 1=v1.example.com:7500 --out " + path + " --node " + w.Serve(node, rpc.Limits{}).URL
+			draft := "act draft restart --accept-loss --move 1=v1.example.com:7500 --out " + path + " --node " + w.Serve(node, rpc.Limits{}).URL
 			w.expectOf(strings.Fields(draft), 0, "Remove validator 3.*AS IT WAS AT THAT PARTIAL BLOCK")
 			file, err := actfile.Load(path)
 			if err != nil {
@@ -93,8 +95,31 @@ func TestADraftedRestartRepeatsAChangeWhoseBlockHasNotClosed(t *testing.T) {
 	node, path, edit := w.NewNode(replica.Options{}), filepath.Join(t.TempDir(), "restart.act"), w.Rekey(0)
 	node.LockAt(node.Seal(false, nil, *w.Wrap(node.ValidatorsAct(edit))).Seq)
 
-	w.expectOf([]string{"act", "draft", "restart", "--remove", "3", "--out", path, "--node", w.Serve(node, rpc.Limits{}).URL}, 0, "epoch 9:.*Replace the key of validator 0.*Remove validator 3")
+	w.expectOf([]string{"act", "draft", "restart", "--accept-loss", "--remove", "3", "--out", path, "--node", w.Serve(node, rpc.Limits{}).URL}, 0, "epoch 9:.*Replace the key of validator 0.*Remove validator 3")
 	w.expectOf([]string{"act", "draft", "restart", "--epoch", "4095", "--out", path + "2", "--node", w.Nodes[len(w.Nodes)-1].URL}, exitUsage, "")
+}
+
+func TestADraftedRestartWarnsOfPartialBlocksThatItWouldDrop(t *testing.T) {
+	w := newWallet(t)
+	node := w.NewNode(replica.Options{})
+	node.LockAt(node.Seal(false, nil).Seq)
+	draft := func(pattern string) string {
+		return w.expectOf([]string{"act", "draft", "restart", "--accept-loss", "--out", filepath.Join(t.TempDir(), "restart.act"), "--node", w.Serve(node, rpc.Limits{}).URL}, 0, pattern)
+	}
+	if text := draft(""); strings.Contains(text, "WARNING") {
+		t.Errorf("with all locked, the draft says:\n%s", text)
+	}
+	node.Seal(false, nil)
+	draft("WARNING.*may have called final. This restart drops them")
+}
+
+// Only an act that skips an epoch overrules a restart.
+func TestAChangeThatNamesAnEpochAlwaysSkipsOne(t *testing.T) {
+	w := newWallet(t)
+	w.Run()
+	for named, begun := range map[string]string{"1": "2", "8": "8"} {
+		w.expectOf([]string{"act", "draft", "validators", "--epoch", named, "--out", filepath.Join(t.TempDir(), "change.act"), "--node", w.Nodes[0].URL}, 0, "begin epoch "+begun)
+	}
 }
 
 func TestAChangeIsDraftedFromTheLatestEpochThatAnyNodeKnows(t *testing.T) {
@@ -122,16 +147,110 @@ func TestSubmitNeverCallsARestartRefusedOnceItHasBeenSent(t *testing.T) {
 			draft = append(draft, "--remove", fmt.Sprint(v))
 		}
 	}
-	w.expectOf(draft, 0, "RESTART")
-	file, err := actfile.Load(path)
-	if err != nil {
-		t.Fatal(err)
+	w.expectOf(draft, exitUsage, "")
+	w.expectOf(append(draft, "--accept-loss"), 0, "RESTART.*ACCEPTS A LOSS.*MUST NEVER RUN AGAIN")
+	approve := func() {
+		file, err := actfile.Load(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if file.Act = w.Act(0, file.Act.Change); file.Save(path) != nil {
+			t.Fatal("the act was not saved")
+		}
 	}
-	if file.Act = w.Act(0, file.Act.Change); file.Save(path) != nil {
-		t.Fatal("the act was not saved")
-	}
+	approve()
 	late := []string{"act", "submit", path, "--node", w.Serve(ahead, rpc.Limits{}).URL}
 	w.expectOf(late, exitDeclined, "")
 	w.expectOf([]string{"act", "submit", path, "--node", lost.URL}, 0, "have taken the restart")
 	w.expectOf(late, exitUndecided, "")
+
+	// The runbook uses the same name for the next act.
+	if err := errors.Join(os.Remove(path), os.Remove(submitterFile(path))); err != nil {
+		t.Fatal(err)
+	}
+	w.expectOf([]string{"act", "draft", "restart", "--out", path, "--node", late[len(late)-1]}, 0, "")
+	approve()
+	w.expectOf(late, exitDeclined, "")
+}
+
+// draftForcedRestart drafts a restart that removes every validator but the node's own.
+// It returns the file with the operators' signatures, which the caller must save.
+func (w *wallet) draftForcedRestart(t *testing.T, node *rpctest.Node, path string) *actfile.File {
+	t.Helper()
+	draft := []string{"act", "draft", "restart", "--accept-loss", "--out", path, "--node", node.URL}
+	for v := range chain.Validator(rpctest.Lanes) {
+		if v != node.Health().Lane {
+			draft = append(draft, "--remove", fmt.Sprint(v))
+		}
+	}
+	w.expectOf(draft, 0, "")
+	file, err := actfile.Load(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	file.Act = w.Act(0, file.Act.Change)
+	return file
+}
+
+func TestARestartIsEitherCancelledOrSent(t *testing.T) {
+	w := newWallet(t)
+	node := w.Serve(w.NewNode(replica.Options{}), rpc.Limits{})
+	node.Finalize()
+	// interrupt returns the file of a restart for which the validator has stopped, and a copy of its key.
+	interrupt := func() (path string, key chain.PrivateKey) {
+		path = filepath.Join(t.TempDir(), "restart.act")
+		file := w.draftForcedRestart(t, node, path)
+		key, err := keyfile.Load(submitterFile(path))
+		proof := chain.RestartProof(file.Act, nil, *node.LatestLock())
+		proof.Request(key, 0)
+		_, refusal := node.Writer.Consent(replica.ConsentRequest{EpochProof: proof}, w.ValidatorKeys, replica.Standing{})
+		if err := errors.Join(err, refusal, file.Save(path)); err != nil {
+			t.Fatal(err)
+		}
+		return path, key
+	}
+
+	path, key := interrupt()
+	for range 2 {
+		w.expectOf([]string{"act", "cancel", path, "--node", node.URL}, 0, "not stopped")
+	}
+	w.expectOf([]string{"act", "submit", path, "--node", node.URL}, exitDeclined, "")
+	// An earlier copy of the key does not say that the restart is cancelled, but the validator knows.
+	if err := errors.Join(node.Obstacle(), os.Remove(submitterFile(path)), keyfile.Save(submitterFile(path), key)); err != nil {
+		t.Fatal(err)
+	}
+	if w.expectOf([]string{"act", "submit", path, "--node", node.URL}, exitDeclined, ""); node.Consented() != 0 || node.Network().Epoch != 0 {
+		t.Fatal("a cancelled restart was submitted")
+	}
+
+	path, key = interrupt()
+	w.expectOf([]string{"act", "submit", path, "--node", node.URL}, 0, "have taken the restart")
+	unaware := w.Serve(w.NewNode(replica.Options{}), rpc.Limits{})
+	w.expectOf([]string{"act", "cancel", path, "--node", unaware.URL}, exitDeclined, "")
+	// An earlier copy of the key does not say that it was sent, but a node in reach knows.
+	elsewhere := filepath.Join(t.TempDir(), "copy.key")
+	if err := keyfile.Save(elsewhere, key); err != nil {
+		t.Fatal(err)
+	}
+	w.expectOf([]string{"act", "cancel", path, "--submitter", elsewhere, "--node", unaware.URL + "," + node.URL}, exitDeclined, "")
+}
+
+func TestASentRestartCannotBeCancelledWithItsKeyUnderAnotherName(t *testing.T) {
+	w := newWallet(t)
+	node, unaware := w.Serve(w.NewNode(replica.Options{}), rpc.Limits{}), w.Serve(w.NewNode(replica.Options{}), rpc.Limits{})
+	node.Finalize()
+	path := filepath.Join(t.TempDir(), "restart.act")
+	file := w.draftForcedRestart(t, node, path)
+	key := submitterFile(path)
+	if err := errors.Join(file.Save(path), os.Symlink(key, key+".symlink"), os.Link(key, key+".link")); err != nil {
+		t.Fatal(err)
+	}
+	w.expectOf([]string{"act", "submit", path, "--submitter", key + ".symlink", "--node", node.URL}, 0, "have taken the restart")
+	text, err := os.ReadFile(key)
+	if err := errors.Join(err, os.WriteFile(key+".copy", text, 0o600), os.Rename(key, key+".moved")); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{".link", ".copy", ".moved"} {
+		w.expectOf([]string{"act", "cancel", path, "--submitter", key + name, "--node", unaware.URL}, exitDeclined, "")
+	}
 }

@@ -19,12 +19,10 @@ import (
 	"kestrel/internal/access"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/monitor"
-	"kestrel/internal/node/priority"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
-	"kestrel/internal/transport/direct"
 )
 
 // nodeFlags are those that validators and read nodes share.
@@ -58,8 +56,7 @@ func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(con
 	if s.Access, err = f.access(); err != nil {
 		return wrongSettings(err)
 	}
-	// Checking millions of accounts must not slow the running nodes on the same machine.
-	if priority.Run(func() { s.Genesis, err = genesis.Load(f.Genesis) }); err != nil {
+	if s.Genesis, err = genesis.Load(f.Genesis); err != nil {
 		return wrongSettings(err)
 	}
 	if f.MetricsListen != "" {
@@ -116,7 +113,7 @@ func (f *nodeFlags) listen(ctx context.Context, s *daemon.Settings) (net.Listene
 	if err != nil {
 		return nil, err
 	}
-	api := direct.Listener(listener)
+	api := listener
 	for _, plugin := range f.Plugins {
 		if api, err = plugin.(NodePlugin).Apply(s, api); err != nil {
 			return nil, errors.Join(err, listener.Close())

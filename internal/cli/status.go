@@ -6,12 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"text/tabwriter"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/wait"
 )
 
 type statusCommand struct {
@@ -38,7 +41,7 @@ func (s *statusCommand) Run(ctx context.Context, out io.Writer) error {
 		_, _ = fmt.Fprintln(table, "NODE\tROLE\tHEAD\tFINAL\tPROPOSER\tSTATE") // Flush reports it.
 	}
 	for _, r := range reports {
-		if r.Status == nil || r.AsOf.Stale {
+		if !r.current() {
 			unwell++
 		} else {
 			restarts[*cmp.Or(r.Restart, new(api.Restart))] = true
@@ -50,11 +53,27 @@ func (s *statusCommand) Run(ctx context.Context, out io.Writer) error {
 	switch err := table.Flush(); {
 	case len(restarts) > 1:
 		return exitError{errors.New("these nodes disagree on how the chain was restarted, so it has forked; see 'An abandoned node' in the runbook"), exitStale}
+	case err == nil && s.staysBehind(ctx, reports):
+		return exitError{errors.New("some of these nodes are current, but stay in different epochs, so the chain has forked. Stop those in the earlier epoch: they may run on old backups"), exitStale}
 	case err != nil || unwell == 0:
 		return err
 	}
 	return exitError{fmt.Errorf("not current: %d of %d nodes", unwell, len(reports)), exitStale}
 }
+
+// staysBehind reports whether a current node lacks an epoch that another has, even after the time in which it would hear of it or become stale.
+func (s *statusCommand) staysBehind(ctx context.Context, reports []nodeReport) bool {
+	var latest chain.Epoch
+	for _, r := range reports {
+		if r.current() {
+			latest = max(latest, r.Epoch)
+		}
+	}
+	behind := func(r nodeReport) bool { return r.current() && r.Epoch < latest }
+	return slices.ContainsFunc(reports, behind) && wait.For(ctx, time.Second) && slices.ContainsFunc(s.askAll(ctx), behind)
+}
+
+func (r nodeReport) current() bool { return r.Status != nil && !r.AsOf.Stale }
 
 // askAll returns the status of every node that is named.
 func (f *clientFlags) askAll(ctx context.Context) []nodeReport {

@@ -12,7 +12,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/validator"
-	"kestrel/internal/protocol/membership"
+	"kestrel/internal/protocol/chaintime"
 	"kestrel/internal/state/keyfile"
 )
 
@@ -32,8 +32,8 @@ type validatorCommand struct {
 func (*validatorCommand) Help() string { return settingsHelp }
 
 func (c *validatorCommand) Validate() error {
-	if membership.PPM(c.ClockDrift) > membership.MaxDrift {
-		return fmt.Errorf("--clock-drift must be at most %d", membership.MaxDrift)
+	if chaintime.PPM(c.ClockDrift) > chaintime.MaxDrift {
+		return fmt.Errorf("--clock-drift must be at most %d", chaintime.MaxDrift)
 	}
 	if c.MaxClockJump < 0 {
 		return fmt.Errorf("--max-clock-jump cannot be %s", c.MaxClockJump)
@@ -51,7 +51,7 @@ func (c *validatorCommand) Run(ctx context.Context) error {
 		s.RetainBodies = c.RetainBodies
 		return validator.Run(ctx, validator.Config{
 			Settings: s, Key: key, Join: c.Join, NextKey: nextKey(keyfile.Next(c.Key), s.Log), PeerListen: c.PeerListen, Peers: c.Peers, RuntimeDir: cmp.Or(c.RuntimeDir, validator.DefaultRuntimeDir()),
-			ClockDrift: membership.PPM(c.ClockDrift), MaxClockJump: c.MaxClockJump,
+			ClockDrift: chaintime.PPM(c.ClockDrift), MaxClockJump: c.MaxClockJump,
 		})
 	})
 }

@@ -19,6 +19,7 @@ import (
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/keyfile"
+	"kestrel/internal/state/replica"
 )
 
 // A wallet runs commands against a make-believe network, with account 0's key.
@@ -143,6 +144,13 @@ func TestAStaleNodeLeavesThingsUndecided(t *testing.T) {
 	// A new purchase needs the chain's time, which a stale node cannot tell.
 	w.expect("pay --key KEY --to SHOP --amount 1 --timeout 3s --json", exitFailure, `^$`)
 	w.expect("balance SHOP", exitStale, `^$`)
+}
+
+func TestStatusFailsIfCurrentNodesStayInDifferentEpochs(t *testing.T) {
+	w := newWallet(t)
+	node := w.NewNode(replica.Options{})
+	node.ChangeValidators(w.Rekey(0))
+	w.expectOf([]string{"status", "--node", w.Nodes[0].URL + "," + w.Serve(node, rpc.Limits{}).URL}, exitStale, "current.*current")
 }
 
 func TestPaySaysWhenPaidIsTakenBack(t *testing.T) {

@@ -84,7 +84,7 @@ func TestAnIndexThatIsNotCurrentShowsNothingProvisional(t *testing.T) {
 
 // The second node only ever holds locked partial blocks, so it cannot list what it revokes.
 func TestRestartsMovesAndRevocationsLoseAndRepeatNothing(t *testing.T) {
-	onBothDatabases(t, func(t *testing.T, f *fixture) {
+	onBothDatabasesInRealTime(t, func(t *testing.T, f *fixture) {
 		dice, s := rand.New(rand.NewPCG(3, 4)), f.start()
 		for round := range 24 {
 			base := f.node.Head().Header.Seq
@@ -199,7 +199,7 @@ func (f *fixture) refuseWrites() (allow func()) {
 
 func TestAFullDatabaseLosesNothing(t *testing.T) {
 	onBothDatabases(t, func(t *testing.T, f *fixture) {
-		s, shop := f.start().catchUp(), newReceiver(t)
+		s, shop := f.start().catchUp(), f.newReceiver()
 		s.addEndpoint(shop, f.Address(7), chain.Final)
 		safe, doomed := f.Purchase(0, 1, 1), f.Purchase(0, 7, 2)
 		f.node.Finalize(safe)
@@ -219,7 +219,7 @@ func TestAFullDatabaseLosesNothing(t *testing.T) {
 
 func TestADatabaseThatIsDownLosesNothing(t *testing.T) {
 	t.Parallel()
-	f, dice := newFixture(t, "postgres"), rand.New(rand.NewPCG(5, 6))
+	f, dice := newFixture(t, "postgres", nil), rand.New(rand.NewPCG(5, 6))
 	f.postgres.Crash()
 	s := f.start()
 	for range 4 {
@@ -239,7 +239,7 @@ func TestADatabaseThatIsDownLosesNothing(t *testing.T) {
 }
 
 func TestTwoIndexesOnOneDatabaseRepeatNothing(t *testing.T) {
-	onBothDatabases(t, func(t *testing.T, f *fixture) {
+	onBothDatabasesInRealTime(t, func(t *testing.T, f *fixture) {
 		first, second := f.start().catchUp(), f.start().catchUp()
 		f.tradeForDays()
 		first.awaitStatus("one of them has written it all", func(status api.IndexStatus) bool { return status.AsOf.Final == f.node.Tips().Final.Seq })
@@ -261,7 +261,7 @@ func TestADatabaseOfAnotherChainScopeOrVersionIsRefused(t *testing.T) {
 		}
 		refused("all accounts", func(c *index.Config) { c.Scope.Share = &api.Share{Of: 2} })
 
-		other := rpctest.Start(0, rpc.Limits{})
+		other := f.startNodes(0)
 		defer other.Close()
 		other.Network = chaintest.NewNetwork(rpctest.Lanes, 3, f.Slot)
 		refused("holds chain", following(other.Serve(other.NewNode(replica.Options{}), rpc.Limits{})))
@@ -272,17 +272,18 @@ func TestADatabaseOfAnotherChainScopeOrVersionIsRefused(t *testing.T) {
 }
 
 func TestWebhooksNeedTheToken(t *testing.T) {
-	t.Parallel()
-	s := newFixture(t, "sqlite").start().catchUp()
-	for _, route := range []string{"POST ", "GET ", "DELETE /a", "GET /a/messages", "POST /a/replay"} {
-		method, path, _ := strings.Cut(route, " ")
-		for _, bearer := range []string{"", "the toke"} {
-			if _, failure := call[any](s, method, "/v1/webhooks"+path, "{}", bearer); failure == nil || failure.Reason != api.IndexUnauthorized {
-				t.Errorf("%s with %q: %v", route, bearer, failure)
+	onSQLite(t, func(t *testing.T, f *fixture) {
+		s := f.start().catchUp()
+		for _, route := range []string{"POST ", "GET ", "DELETE /a", "GET /a/messages", "POST /a/replay"} {
+			method, path, _ := strings.Cut(route, " ")
+			for _, bearer := range []string{"", "the toke"} {
+				if _, failure := call[any](s, method, "/v1/webhooks"+path, "{}", bearer); failure == nil || failure.Reason != api.IndexUnauthorized {
+					t.Errorf("%s with %q: %v", route, bearer, failure)
+				}
 			}
 		}
-	}
-	if _, failure := call[any](s, http.MethodGet, "/v1/status", "", ""); failure != nil {
-		t.Errorf("a query without the token: %v", failure)
-	}
+		if _, failure := call[any](s, http.MethodGet, "/v1/status", "", ""); failure != nil {
+			t.Errorf("a query without the token: %v", failure)
+		}
+	})
 }

@@ -27,6 +27,7 @@ import (
 	"kestrel/internal/index"
 	"kestrel/internal/index/database"
 	"kestrel/internal/index/webhook"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/pgtest"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
@@ -43,29 +44,62 @@ type fixture struct {
 	source string
 	// postgres is nil for SQLite.
 	postgres *pgtest.Server
+	// memory is nil on the real clock. http reaches servers on whichever network the test uses.
+	memory *memnet.Net
+	http   *http.Client
 }
 
 // onBothDatabases runs a test on SQLite and on PostgreSQL.
 func onBothDatabases(t *testing.T, test func(*testing.T, *fixture)) {
 	t.Parallel()
+	t.Run("sqlite", func(t *testing.T) { onSQLite(t, test) })
+	t.Run("postgres", func(t *testing.T) { onTheRealClock(t, "postgres", test) })
+}
+
+// onBothDatabasesInRealTime is for a test whose point is that things happen in the middle of the index's work.
+func onBothDatabasesInRealTime(t *testing.T, test func(*testing.T, *fixture)) {
+	t.Parallel()
 	for _, name := range []string{"sqlite", "postgres"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			test(t, newFixture(t, name))
-		})
+		t.Run(name, func(t *testing.T) { onTheRealClock(t, name, test) })
 	}
 }
 
-func newFixture(t *testing.T, kind string) *fixture {
-	f := &fixture{t: t, source: filepath.Join(t.TempDir(), "index.db")}
+func onSQLite(t *testing.T, test func(*testing.T, *fixture)) {
+	memnet.TestOnEitherClock(t, func(t *testing.T, memory *memnet.Net) { test(t, newFixture(t, "sqlite", memory)) })
+}
+
+func onTheRealClock(t *testing.T, kind string, test func(*testing.T, *fixture)) {
+	t.Parallel()
+	test(t, newFixture(t, kind, nil))
+}
+
+func newFixture(t *testing.T, kind string, memory *memnet.Net) *fixture {
+	f := &fixture{t: t, source: filepath.Join(t.TempDir(), "index.db"), memory: memory, http: http.DefaultClient}
 	if kind == "postgres" {
 		f.postgres = pgtest.Start(t)
 		f.source = f.postgres.URL
 	}
-	f.Cluster = rpctest.Start(2, rpc.Limits{})
+	if memory != nil {
+		f.http = memory.Client()
+	}
+	f.Cluster = f.startNodes(2)
 	f.node = f.Nodes[0]
 	t.Cleanup(f.Close)
 	return f
+}
+
+func (f *fixture) startNodes(count int) *rpctest.Cluster {
+	if f.memory != nil {
+		return rpctest.StartOn(f.memory, count, rpc.Limits{})
+	}
+	return rpctest.Start(count, rpc.Limits{})
+}
+
+func (f *fixture) listen() net.Listener {
+	if f.memory != nil {
+		return f.memory.Listener()
+	}
+	return must(net.Listen("tcp", "127.0.0.1:0"))
 }
 
 // sql opens the database as an operator would.
@@ -122,11 +156,14 @@ type service struct {
 
 // start starts an index that follows the first node. Its segments are tiny, so that every test crosses some.
 func (f *fixture) start(changes ...func(*index.Config)) *service {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	listener := f.listen()
 	config := index.Config{
 		Nodes: client.Config{URLs: []string{f.node.URL}}, Database: database.Config{Source: f.source, SegmentRows: 20},
 		Listener: listener, Token: token, Log: slog.New(slog.NewTextHandler(f.t.Output(), nil)),
 		Guard: webhook.Guard{Allowed: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}}, Backoff: slices.Repeat([]time.Duration{20 * time.Millisecond}, 100_000),
+	}
+	if f.memory != nil {
+		config.Nodes.DialContext, config.WebhookDialer = f.memory.DialContext, f.memory.Dialer
 	}
 	for _, change := range changes {
 		change(&config)
@@ -152,11 +189,15 @@ func following(nodes ...*rpctest.Node) func(*index.Config) {
 	}
 }
 
+func (s *service) client(bearer string) *client.Index {
+	return &client.Index{URL: s.url, Token: bearer, HTTP: s.f.http}
+}
+
 // call returns the answer, or the error that the index sent.
 func call[T any](s *service, method, path, body, bearer string) (answer T, failure *api.IndexError) {
 	request := must(http.NewRequest(method, s.url+path, strings.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+bearer)
-	response := must(http.DefaultClient.Do(request))
+	response := must(s.f.http.Do(request))
 	defer response.Body.Close()
 	text := must(io.ReadAll(response.Body))
 	var refusal api.IndexFailure

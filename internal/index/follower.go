@@ -111,7 +111,11 @@ func (f *follower) prepare(ctx context.Context) error {
 	if err := f.db.CheckScope(ctx, f.scope); err != nil {
 		return fmt.Errorf("database: %w", err)
 	}
-	f.freshness.update(func() { f.freshness.ready = true })
+	conflict, err := f.db.Conflict(ctx)
+	if err != nil {
+		return fmt.Errorf("database: %w", err)
+	}
+	f.freshness.update(func() { f.freshness.ready, f.freshness.conflict = true, conflict })
 	return nil
 }
 
@@ -132,7 +136,7 @@ func (f *follower) follow(ctx context.Context, nodes *client.Client) error {
 	group.Go(func() error { return f.write(ctx, writer, events) })
 	group.Go(func() error {
 		for event, err := range nodes.Follow(ctx, f.subscription(progress.Cursor)) {
-			if errors.Is(err, client.ErrReset) {
+			if err := errors.Join(err, f.noteConflict(ctx, &event, err)); errors.Is(err, client.ErrReset) {
 				return fmt.Errorf("no node in reach has the history that the index needs next: %w", err)
 			} else if err != nil {
 				return err
@@ -147,6 +151,23 @@ func (f *follower) follow(ctx context.Context, nodes *client.Client) error {
 		return client.ErrClosed
 	})
 	return group.Wait()
+}
+
+// noteConflict takes what the subscription has yielded. A conflict lasts until a current node locks
+// more on top of what the index holds, as when a second restart has gone back to that side.
+func (f *follower) noteConflict(ctx context.Context, event *api.Event, err error) error {
+	found := errors.Is(err, client.ErrConflict)
+	if over := event.Type == api.EventLocked && !event.Stale && f.Health().Conflict; !found && !over {
+		return nil
+	}
+	f.freshness.update(func() { f.freshness.conflict = true }) // also if the database fails
+	ctx, cancel := context.WithTimeout(ctx, databasePatience)
+	defer cancel()
+	if err := f.db.SetConflict(ctx, found); err != nil {
+		return fmt.Errorf("database: %w", err)
+	}
+	f.freshness.update(func() { f.freshness.conflict = found })
+	return nil
 }
 
 // subscription asks for at least the receipts in scope. A node's own shares go by payee alone and

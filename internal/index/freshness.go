@@ -49,6 +49,8 @@ type freshness struct {
 	chainLocked *uint64
 	// ready says that the database has this program's schema and this index's scope.
 	ready bool
+	// conflict says that the nodes' chain contradicts what the database holds as locked.
+	conflict bool
 	// problem is why the index stopped following. doubt is set while its node is stale, and revocations is the
 	// count that the database will have once it has applied those that the node has announced.
 	problem     string
@@ -75,7 +77,10 @@ func (f *freshness) healthAt(now time.Time) httpapi.Health {
 		health.BehindMS = new(behind.Milliseconds())
 		health.Stale = behind > staleAfter || f.problem != "" || f.doubt || f.progress.Revocations < f.revocations
 	}
-	if health.Stale && f.problem == "" {
+	if f.conflict {
+		health.Conflict, health.Stale, health.Problem = true, true, cmp.Or(f.problem, client.ErrConflict.Error())
+	}
+	if health.Stale && health.Problem == "" {
 		health.Problem = f.blameNodes()
 	}
 	return health

@@ -48,6 +48,8 @@ type Config struct {
 	Explorer fs.FS
 
 	Guard webhook.Guard
+	// WebhookDialer, if not nil, replaces the operating system's network for webhooks.
+	WebhookDialer webhook.Dialer
 	// Backoff replaces webhook.DefaultBackoff, unless it is nil.
 	Backoff []time.Duration
 	// KeepMessages is how long after its payment a webhook can be replayed. Zero is for ever.
@@ -75,8 +77,8 @@ func Run(ctx context.Context, config Config) error {
 	fresh := new(freshness)
 	metrics := newMetrics(fresh)
 	webhooks := webhook.NewDispatcher(webhook.Config{
-		DB: db, Guard: config.Guard, Backoff: config.Backoff, Log: config.Log, Metrics: metrics,
-		Current: func() bool { return !fresh.Health().Stale },
+		DB: db, Guard: config.Guard, Dialer: config.WebhookDialer, Backoff: config.Backoff, Log: config.Log, Metrics: metrics,
+		Current: func() bool { return !fresh.Health().Stale }, Conflict: func() bool { return fresh.Health().Conflict },
 	})
 	follow := &follower{config: config, db: db, scope: scope, freshness: fresh, webhooks: webhooks}
 	handler := httpapi.New(httpapi.Config{

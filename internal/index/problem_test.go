@@ -25,30 +25,31 @@ func TestAnIndexSaysWhyItCannotFollow(t *testing.T) {
 		"its node is stale":      {func(f *fixture, _ string) { f.node.SetHealth(true, true) }, "the node is not current"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f, file := newFixture(t, "sqlite"), filepath.Join(t.TempDir(), "access.toml")
-			writeAccess(t, file, access.Entry{Name: "hunter2"})
-			f.Access = rpc.Access{List: must(access.Open(file))}
-			f.node = f.Serve(f.NewNode(replica.Options{}), rpc.Limits{})
-			f.node.Finalize(f.Purchase(0, 1, 1))
-			log, host := must(os.Create(file+".log")), strings.TrimPrefix(f.node.URL, "http://")
-			t.Cleanup(func() { _ = log.Close() })
-			s := f.start(func(c *index.Config) {
-				c.Nodes.URLs, c.Log = []string{"http://x:hunter2@" + host}, slog.New(slog.NewTextHandler(log, nil))
-			}).catchUp()
+			onSQLite(t, func(t *testing.T, f *fixture) {
+				file := filepath.Join(t.TempDir(), "access.toml")
+				writeAccess(t, file, access.Entry{Name: "hunter2"})
+				f.Access = rpc.Access{List: must(access.Open(file))}
+				f.node = f.Serve(f.NewNode(replica.Options{}), rpc.Limits{})
+				f.node.Finalize(f.Purchase(0, 1, 1))
+				log, host := must(os.Create(file+".log")), strings.TrimPrefix(f.node.URL, "http://")
+				t.Cleanup(func() { _ = log.Close() })
+				s := f.start(func(c *index.Config) {
+					c.Nodes.URLs, c.Log = []string{"http://x:hunter2@" + host}, slog.New(slog.NewTextHandler(log, nil))
+				}).catchUp()
 
-			fault.strike(f, file)
-			status := s.awaitStatus("its status has the reason", func(status api.IndexStatus) bool { return strings.Contains(status.Problem, fault.want) })
-			var logged string
-			eventually(t, "its log has the reason", func() bool {
-				logged = string(must(os.ReadFile(log.Name())))
-				return strings.Contains(logged, fault.want)
-			})
-			for _, text := range []string{status.Problem, logged} {
-				if !strings.Contains(text, host) || strings.Contains(text, "archive") || strings.Contains(text, "hunter2") {
-					t.Errorf("it must name the node, and neither advise an archive nor show the token: %s", text)
+				fault.strike(f, file)
+				status := s.awaitStatus("its status has the reason", func(status api.IndexStatus) bool { return strings.Contains(status.Problem, fault.want) })
+				var logged string
+				eventually(t, "its log has the reason", func() bool {
+					logged = string(must(os.ReadFile(log.Name())))
+					return strings.Contains(logged, fault.want)
+				})
+				for _, text := range []string{status.Problem, logged} {
+					if !strings.Contains(text, host) || strings.Contains(text, "archive") || strings.Contains(text, "hunter2") {
+						t.Errorf("it must name the node, and neither advise an archive nor show the token: %s", text)
+					}
 				}
-			}
+			})
 		})
 	}
 }

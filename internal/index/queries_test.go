@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -291,7 +290,7 @@ func (s *service) expectBalance(account chain.Address) {
 			sum -= p.Amount
 		}
 	}
-	conn := must(client.Dial(s.f.t.Context(), s.f.node.URL))
+	conn := must(client.DialWith(s.f.t.Context(), s.f.node.URL, client.Config{DialContext: s.f.DialContext}))
 	defer conn.Close()
 	var onChain api.Balance
 	if err := conn.Call(s.f.t.Context(), api.MethodBalance, api.BalanceParams{Account: account}, &onChain); err != nil || sum != onChain.Balance {
@@ -300,13 +299,14 @@ func (s *service) expectBalance(account chain.Address) {
 }
 
 func TestTheExplorerIsServed(t *testing.T) {
-	t.Parallel()
-	s := newFixture(t, "sqlite").start(func(c *index.Config) { c.Explorer = fstest.MapFS{"index.html": {Data: []byte("the page")}} })
-	response := must(http.Get(s.url + "/"))
-	defer response.Body.Close()
-	if page := must(io.ReadAll(response.Body)); string(page) != "the page" || !strings.Contains(response.Header.Get("Content-Security-Policy"), "default-src 'self'") {
-		t.Errorf("got %q with %v", page, response.Header)
-	}
+	onSQLite(t, func(t *testing.T, f *fixture) {
+		s := f.start(func(c *index.Config) { c.Explorer = fstest.MapFS{"index.html": {Data: []byte("the page")}} })
+		response := must(f.http.Get(s.url + "/"))
+		defer response.Body.Close()
+		if page := must(io.ReadAll(response.Body)); string(page) != "the page" || !strings.Contains(response.Header.Get("Content-Security-Policy"), "default-src 'self'") {
+			t.Errorf("got %q with %v", page, response.Header)
+		}
+	})
 }
 
 func TestIssuedAndRedeemedMoneyAddsUp(t *testing.T) {

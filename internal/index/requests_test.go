@@ -6,7 +6,6 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/client"
 	"kestrel/internal/index"
 	"kestrel/internal/lab/chaintest"
 )
@@ -41,7 +40,7 @@ func (s *service) expectState(request chain.Request, level chain.Level, want str
 	s.f.t.Helper()
 	var err error
 	eventually(s.f.t, "the index is current", func() bool {
-		status, err = (&client.Index{URL: s.catchUp().url}).RequestStatus(s.f.t.Context(), request, level)
+		status, err = s.catchUp().client("").RequestStatus(s.f.t.Context(), request, level)
 		return reasonOf(err) != api.IndexBehind
 	})
 	if err != nil || status.State != want {
@@ -103,31 +102,31 @@ func TestAnIndexThatCannotKnowDoesNotSayUnpaid(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := newFixture(t, "sqlite")
-			f.node.Finalize()
-			request := f.request(1)
-			f.node.Finalize(request.Purchase(f.Address(1)))
-			s := f.start(func(c *index.Config) {
-				if test.config != nil {
-					test.config(f, c)
-				}
-			})
-			f.Slot = request.Expiry.LastSlot()
-			eventually(t, "the index has a final block past the expiry", func() bool {
+			onSQLite(t, func(t *testing.T, f *fixture) {
 				f.node.Finalize()
-				status, _ := try[api.IndexStatus](s, "/v1/status")
-				return status.AsOf.FinalTime >= api.TimeOf(request.Expiry.LastSlot())
-			})
-			if s.catchUp(); test.spoil != nil {
-				test.spoil(s, &request)
-			}
-			eventually(t, "the index refuses with "+test.want, func() bool {
-				status, err := (&client.Index{URL: s.url}).RequestStatus(t.Context(), request, chain.Locked)
-				if err == nil {
-					t.Fatalf("it said %q", status.State)
+				request := f.request(1)
+				f.node.Finalize(request.Purchase(f.Address(1)))
+				s := f.start(func(c *index.Config) {
+					if test.config != nil {
+						test.config(f, c)
+					}
+				})
+				f.Slot = request.Expiry.LastSlot()
+				eventually(t, "the index has a final block past the expiry", func() bool {
+					f.node.Finalize()
+					status, _ := try[api.IndexStatus](s, "/v1/status")
+					return status.AsOf.FinalTime >= api.TimeOf(request.Expiry.LastSlot())
+				})
+				if s.catchUp(); test.spoil != nil {
+					test.spoil(s, &request)
 				}
-				return reasonOf(err) == test.want
+				eventually(t, "the index refuses with "+test.want, func() bool {
+					status, err := s.client("").RequestStatus(t.Context(), request, chain.Locked)
+					if err == nil {
+						t.Fatalf("it said %q", status.State)
+					}
+					return reasonOf(err) == test.want
+				})
 			})
 		})
 	}

@@ -15,7 +15,6 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/client"
 	"kestrel/internal/access"
 	"kestrel/internal/index"
 	"kestrel/internal/index/httpapi"
@@ -40,7 +39,7 @@ func (s *service) raw(call, bearer string) (status int, text string) {
 	if bearer != "" {
 		request.Header.Set("Authorization", "Bearer "+bearer)
 	}
-	response := must(http.DefaultClient.Do(request))
+	response := must(s.f.http.Do(request))
 	defer response.Body.Close()
 	return response.StatusCode, string(must(io.ReadAll(response.Body)))
 }
@@ -58,7 +57,7 @@ func TestEveryRouteWithAnotherShopsToken(t *testing.T) {
 			c.Scope.Accounts = []chain.Address{f.Address(shop), f.Address(rival)}
 		}).catchUp()
 		newHook := func(account int, bearer string) string {
-			return must((&client.Index{URL: s.url, Token: bearer}).CreateWebhook(t.Context(), api.WebhookEndpoint{URL: "http://127.0.0.1:1/hook", Account: f.Address(account)})).ID
+			return must(s.client(bearer).CreateWebhook(t.Context(), api.WebhookEndpoint{URL: "http://127.0.0.1:1/hook", Account: f.Address(account)})).ID
 		}
 		hook, spare, rivalsHook := newHook(shop, "shop"), []string{newHook(shop, "shop"), newHook(shop, token)}, newHook(rival, "rival")
 		request := chain.Request{ChainID: f.Genesis.Network.ID, Payee: f.Address(shop), Amount: 777_123, Reference: "a secret order", Expiry: f.Purchase(0, 1, 1).Expiry, Salt: chain.Salt{1}}
@@ -134,7 +133,7 @@ func TestEveryRouteWithAnotherShopsToken(t *testing.T) {
 			}
 		}
 
-		rivals := &client.Index{URL: s.url, Token: "rival"}
+		rivals := s.client("rival")
 		if status := must(rivals.Status(t.Context())); !status.Limited || status.Payments != 0 || !slices.Equal(status.Scope.Accounts, []chain.Address{f.Address(rival)}) {
 			t.Errorf("the rival's status is %+v", status)
 		}
@@ -159,16 +158,16 @@ func TestEveryRouteWithAnotherShopsToken(t *testing.T) {
 }
 
 func TestABalanceComesFromACurrentNode(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, "sqlite")
-	f.node.Finalize(f.Purchase(0, 1, 250))
-	s := f.start().catchUp()
-	want, _ := f.node.Balance(f.Address(1), chain.Locked)
-	if got := get[api.Balance](s, "/v1/accounts/%v/balance", f.Address(1)); got.Balance != want || got.Level != chain.Locked {
-		t.Errorf("got %+v, not %v", got, want)
-	}
-	f.node.SetHealth(true, true)
-	if got, failure := try[api.Balance](s, "/v1/accounts/"+f.Address(1).String()+"/balance"); failure == nil || failure.Reason != api.IndexBehind {
-		t.Errorf("with a stale node: %+v, %v", got, failure)
-	}
+	onSQLite(t, func(t *testing.T, f *fixture) {
+		f.node.Finalize(f.Purchase(0, 1, 250))
+		s := f.start().catchUp()
+		want, _ := f.node.Balance(f.Address(1), chain.Locked)
+		if got := get[api.Balance](s, "/v1/accounts/%v/balance", f.Address(1)); got.Balance != want || got.Level != chain.Locked {
+			t.Errorf("got %+v, not %v", got, want)
+		}
+		f.node.SetHealth(true, true)
+		if got, failure := try[api.Balance](s, "/v1/accounts/"+f.Address(1).String()+"/balance"); failure == nil || failure.Reason != api.IndexBehind {
+			t.Errorf("with a stale node: %+v, %v", got, failure)
+		}
+	})
 }

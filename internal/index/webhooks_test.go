@@ -39,10 +39,11 @@ type request struct {
 	status   int
 }
 
-func newReceiver(t *testing.T) *receiver {
-	r := &receiver{t: t, status: http.StatusOK}
-	server := httptest.NewServer(r)
-	t.Cleanup(server.Close)
+func (f *fixture) newReceiver() *receiver {
+	r := &receiver{t: f.t, status: http.StatusOK}
+	server := &httptest.Server{Listener: f.listen(), Config: &http.Server{Handler: r}}
+	server.Start()
+	f.t.Cleanup(server.Close)
 	r.url = server.URL
 	return r
 }
@@ -159,7 +160,7 @@ func TestEachEndpointIsToldAtItsLevel(t *testing.T) {
 		f.node.Finalize(f.Purchase(0, 1, 1)) // before the endpoints, so not announced
 		s, shops := f.start().catchUp(), map[chain.Level]*receiver{}
 		for level := chain.Provisional; level <= chain.Final; level++ {
-			shops[level] = newReceiver(t)
+			shops[level] = f.newReceiver()
 			s.addEndpoint(shops[level], f.Address(1), level)
 		}
 		sale := f.Purchase(0, 1, 2)
@@ -183,7 +184,7 @@ func TestEachEndpointIsToldAtItsLevel(t *testing.T) {
 
 func TestOnlyAProvisionalEndpointHearsOfARevocation(t *testing.T) {
 	onBothDatabases(t, func(t *testing.T, f *fixture) {
-		s, eager, careful := f.start().catchUp(), newReceiver(t), newReceiver(t)
+		s, eager, careful := f.start().catchUp(), f.newReceiver(), f.newReceiver()
 		s.addEndpoint(eager, f.Address(1), chain.Provisional)
 		s.addEndpoint(careful, f.Address(1), chain.Locked)
 		sale := f.Purchase(0, 1, 2)
@@ -211,7 +212,7 @@ func TestOnlyAProvisionalEndpointHearsOfARevocation(t *testing.T) {
 
 func TestARevokedPaymentIsNotRetriedAndItsReturnWaitsForTheRevocation(t *testing.T) {
 	onBothDatabases(t, func(t *testing.T, f *fixture) {
-		s, shop := f.start().catchUp(), newReceiver(t)
+		s, shop := f.start().catchUp(), f.newReceiver()
 		s.addEndpoint(shop, f.Address(1), chain.Provisional)
 		shop.answer(http.StatusInternalServerError)
 		sale := f.Purchase(0, 1, 2)
@@ -232,7 +233,7 @@ func TestARevokedPaymentIsNotRetriedAndItsReturnWaitsForTheRevocation(t *testing
 func TestFailedWebhooksBackOffGiveUpAndCanBeReplayed(t *testing.T) {
 	onBothDatabases(t, func(t *testing.T, f *fixture) {
 		backoff := []time.Duration{100 * time.Millisecond, 400 * time.Millisecond}
-		s, shop := f.start(func(c *index.Config) { c.Backoff = backoff }).catchUp(), newReceiver(t)
+		s, shop := f.start(func(c *index.Config) { c.Backoff = backoff }).catchUp(), f.newReceiver()
 		s.addEndpoint(shop, f.Address(1), chain.Final)
 		f.node.Finalize(f.Purchase(0, 1, 1))
 		s.drain(shop)
@@ -263,7 +264,7 @@ func TestFailedWebhooksBackOffGiveUpAndCanBeReplayed(t *testing.T) {
 
 func TestWebhooksSurviveRestartsWithTheirIDs(t *testing.T) {
 	onBothDatabases(t, func(t *testing.T, f *fixture) {
-		s, shop := f.start().catchUp(), newReceiver(t)
+		s, shop := f.start().catchUp(), f.newReceiver()
 		s.addEndpoint(shop, f.Address(1), chain.Locked)
 		shop.answer(0)
 		f.node.Finalize(f.Purchase(0, 1, 1))
@@ -280,7 +281,7 @@ func TestWebhooksSurviveRestartsWithTheirIDs(t *testing.T) {
 
 func TestAnEndpointThatHangsDelaysNoOther(t *testing.T) {
 	onBothDatabases(t, func(t *testing.T, f *fixture) {
-		s, stuck, healthy := f.start().catchUp(), newReceiver(t), newReceiver(t)
+		s, stuck, healthy := f.start().catchUp(), f.newReceiver(), f.newReceiver()
 		s.addEndpoint(stuck, f.Address(1), chain.Final)
 		s.addEndpoint(healthy, f.Address(1), chain.Final)
 		stuck.answer(0)
@@ -300,7 +301,7 @@ func TestAnEndpointThatHangsDelaysNoOther(t *testing.T) {
 
 func TestPrivateAddressesAreRefusedUnlessAllowed(t *testing.T) {
 	onBothDatabases(t, func(t *testing.T, f *fixture) {
-		s, shop := f.start().catchUp(), newReceiver(t)
+		s, shop := f.start().catchUp(), f.newReceiver()
 		s.addEndpoint(shop, f.Address(1), chain.Final)
 		_ = s.stop()
 
@@ -322,7 +323,7 @@ func TestPrivateAddressesAreRefusedUnlessAllowed(t *testing.T) {
 
 func TestEndpointsAreListedAndRemovedAndOldMessagesForgotten(t *testing.T) {
 	onBothDatabases(t, func(t *testing.T, f *fixture) {
-		s, kept, removed := f.start(func(c *index.Config) { c.KeepMessages = time.Hour }).catchUp(), newReceiver(t), newReceiver(t)
+		s, kept, removed := f.start(func(c *index.Config) { c.KeepMessages = time.Hour }).catchUp(), f.newReceiver(), f.newReceiver()
 		s.addEndpoint(kept, f.Address(1), chain.Final)
 		s.addEndpoint(removed, f.Address(1), chain.Final)
 		f.node.Finalize(f.Purchase(0, 1, 1))
@@ -354,21 +355,21 @@ func TestEndpointsAreListedAndRemovedAndOldMessagesForgotten(t *testing.T) {
 
 // Without knowing where the chain is, the index would announce its whole past to the new endpoint.
 func TestAnEndpointCannotBeAddedBeforeTheIndexHasSeenTheChain(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, "sqlite")
-	f.node.Stop()
-	s := f.start()
-	s.awaitStatus("the database is open", func(api.IndexStatus) bool { return true })
-	_, failure := call[any](s, http.MethodPost, "/v1/webhooks", fmt.Sprintf(`{"url": "http://127.0.0.1:1", "account": "%v"}`, f.Address(1)), token)
-	if failure == nil || failure.Reason != api.IndexBehind {
-		t.Errorf("got %v", failure)
-	}
+	onSQLite(t, func(t *testing.T, f *fixture) {
+		f.node.Stop()
+		s := f.start()
+		s.awaitStatus("the database is open", func(api.IndexStatus) bool { return true })
+		_, failure := call[any](s, http.MethodPost, "/v1/webhooks", fmt.Sprintf(`{"url": "http://127.0.0.1:1", "account": "%v"}`, f.Address(1)), token)
+		if failure == nil || failure.Reason != api.IndexBehind {
+			t.Errorf("got %v", failure)
+		}
+	})
 }
 
 // Such an index forgets the partial blocks around the revocation, so their times cannot be used to find it.
 func TestAnIndexOfOneAccountReplaysARevocation(t *testing.T) {
 	onBothDatabases(t, func(t *testing.T, f *fixture) {
-		s, shop := f.start(func(c *index.Config) { c.Scope.Accounts = []chain.Address{f.Address(1)} }).catchUp(), newReceiver(t)
+		s, shop := f.start(func(c *index.Config) { c.Scope.Accounts = []chain.Address{f.Address(1)} }).catchUp(), f.newReceiver()
 		s.addEndpoint(shop, f.Address(1), chain.Provisional)
 		f.node.Propose(f.Purchase(0, 1, 1))
 		s.drain(shop)
@@ -384,32 +385,32 @@ func TestAnIndexOfOneAccountReplaysARevocation(t *testing.T) {
 
 // The handler here ignores the type, reads whatever it finds in data, and skips an id that it has seen.
 func TestARevocationDoesNotLookLikeAPayment(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, "sqlite")
-	s, shop := f.start().catchUp(), newReceiver(t)
-	s.addEndpoint(shop, f.Address(1), chain.Provisional)
-	sale := f.Purchase(0, 1, 2)
-	for range 2 {
-		f.node.Propose(sale)
-		s.drain(shop)
-		f.node.Fork(0)
-		f.node.Propose()
-		s.drain(shop)
-	}
-	seen := map[any]bool{f.ID(sale).String(): true}
-	for _, message := range shop.messages() {
-		var body struct {
-			Data map[string]any `json:"data"`
+	onSQLite(t, func(t *testing.T, f *fixture) {
+		s, shop := f.start().catchUp(), f.newReceiver()
+		s.addEndpoint(shop, f.Address(1), chain.Provisional)
+		sale := f.Purchase(0, 1, 2)
+		for range 2 {
+			f.node.Propose(sale)
+			s.drain(shop)
+			f.node.Fork(0)
+			f.node.Propose()
+			s.drain(shop)
 		}
-		if must(0, json.Unmarshal([]byte(message.body), &body)); message.Type != api.WebhookRevoked {
-			continue
+		seen := map[any]bool{f.ID(sale).String(): true}
+		for _, message := range shop.messages() {
+			var body struct {
+				Data map[string]any `json:"data"`
+			}
+			if must(0, json.Unmarshal([]byte(message.body), &body)); message.Type != api.WebhookRevoked {
+				continue
+			}
+			if len(body.Data) != 2 || body.Data["payment_id"] != f.ID(sale).String() || seen[body.Data["id"]] {
+				t.Errorf("a revocation should have a new id, the payment's id and nothing else, but has %v", body.Data)
+			}
+			seen[body.Data["id"]] = true
 		}
-		if len(body.Data) != 2 || body.Data["payment_id"] != f.ID(sale).String() || seen[body.Data["id"]] {
-			t.Errorf("a revocation should have a new id, the payment's id and nothing else, but has %v", body.Data)
+		if len(seen) != 3 {
+			t.Errorf("%d revocations were news, not 2", len(seen)-1)
 		}
-		seen[body.Data["id"]] = true
-	}
-	if len(seen) != 3 {
-		t.Errorf("%d revocations were news, not 2", len(seen)-1)
-	}
+	})
 }

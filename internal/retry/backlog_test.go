@@ -124,3 +124,26 @@ func TestWhileTheChainIsOverloadedAPaymentWaitsAtItsBackedUpNode(t *testing.T) {
 		t.Fatal("a second after the last refusal it still waits")
 	}
 }
+
+// Behind a thin link the far nodes are backed up, and the near ones have room, but once said that they were cut off.
+func TestAPaymentThatFindsNoRoomTriesEveryNodeThatIsNotShut(t *testing.T) {
+	a := NewAdvisor(4, 0)
+	for _, near := range []int{0, 3} {
+		refused := Course{advisor: a, Node: near}
+		refused.Recover(api.Refusef(api.CodeCutOff, ""), 0, 0)
+	}
+	course, tried := a.BeginPayment(0), map[int]bool{}
+	for range 2 * 4 {
+		course.NoRoom(BackedUp, time.Second, 0)
+		tried[course.Node] = true
+	}
+	if len(tried) != 4 {
+		t.Errorf("in two rounds it tries only %v", tried)
+	}
+	a.Suspect(0, time.Second)
+	for range 4 {
+		if course.NoRoom(BackedUp, time.Second, 0); course.Node == 0 {
+			t.Error("it tries a node that has just been silent")
+		}
+	}
+}

@@ -16,30 +16,53 @@ const (
 	// mostCandidates is how many other nodes are asked at each look.
 	mostCandidates = 3
 	// homeInterval is how often a subscriber that has moved asks whether its nearest node is well again.
-	homeInterval = 5 * time.Second
+	homeInterval = 2 * time.Second
+
+	// lagLimit is how many partial blocks a subscriber may fall behind at another node before it prefers a nearest one that is stale.
+	lagLimit = 5
+	// It then stays there for longestStay at most, and only while that shows a partial block every stayPatience.
+	longestStay  = 15 * time.Second
+	stayPatience = 3 * time.Second
 )
 
-// A Lookout watches one subscription at one node. When that falls silent, the subscriber asks other
+// A Lookout watches one subscription. When its node falls silent, the subscriber asks other
 // nodes for their status, and moves if one is ahead. So it stays put while the whole chain is silent.
+//
+// A subscriber whose link cannot carry its events from afar returns to its nearest node, even if that is stale.
+// That node needs far fewer bytes for a partial block, and can catch up only if its subscribers leave the link to it.
 type Lookout struct {
 	node, nodes int
 	// head is the latest partial block that the node is known to have, and heardAt when it last showed one.
 	head                    uint64
 	heardAt, lookAt, homeAt time.Duration
+	// pacedUntil is the start of the visit, plus the time that the chain took to make the partial blocks shown since.
+	pacedUntil time.Duration
+	// furthest is the highest seq that any node has shown, even if it was revoked later: a stale node may still hold that branch.
+	furthest uint64
+	// stayUntil ends a stay at the nearest node while that is stale.
+	stayUntil time.Duration
 }
 
-// NewLookout starts to watch a subscription that has just been opened, at a node that had reached the seq head.
-func NewLookout(node, nodes int, head uint64, now time.Duration) *Lookout {
-	return &Lookout{node: node, nodes: nodes, head: head, heardAt: now, lookAt: now + firstLook, homeAt: now + homeInterval}
+// NewLookout returns the lookout of a subscriber with so many nodes.
+func NewLookout(nodes int) *Lookout { return &Lookout{nodes: nodes} }
+
+// Opened begins a visit to a node that had reached the seq head.
+func (l *Lookout) Opened(node int, head uint64, now time.Duration) {
+	l.node, l.head, l.heardAt, l.pacedUntil = node, head, now, now
+	l.lookAt, l.homeAt = now+firstLook, now+homeInterval
 }
 
 // Heard takes note of an event.
 func (l *Lookout) Heard(event *api.Event, now time.Duration) {
-	switch event.Type {
+	if !event.Stale {
+		l.stayUntil = 0
+	}
+	switch seq := event.Position.Seq; event.Type {
 	case api.EventPartial:
-		l.head = max(l.head, event.Position.Seq)
+		l.head, l.furthest = max(l.head, seq), max(l.furthest, seq)
+		l.pacedUntil += chain.PartialInterval
 	case api.EventRevoked, api.EventReset:
-		l.head = event.Position.Seq
+		l.head = seq
 	default:
 		return
 	}
@@ -70,14 +93,31 @@ func (l *Lookout) Look(now time.Duration) (nodes []int) {
 	return nodes
 }
 
-// Prefers reports whether to move to a node that has answered as of a position.
+// Prefers reports whether to move to a node that has answered as of a position. If so, the subscriber must move.
 func (l *Lookout) Prefers(node int, asOf api.AsOf, now time.Duration) bool {
 	switch {
-	case asOf.Stale:
+	case l.Stays(now):
 		return false
+	case asOf.Stale:
+		if node != 0 || !l.losesGround(asOf.Seq, now) {
+			return false
+		}
+		l.stayUntil = now + longestStay
+		return true
 	case now-l.heardAt >= firstLook:
 		return asOf.Seq >= l.head+lead
 	default:
 		return node == 0 && asOf.Seq >= l.head
 	}
+}
+
+// losesGround reports whether the subscriber is well behind, is not catching up, and has been overtaken by its nearest node, which is at the seq home.
+// The last tells a thin link from a nearest node that is cut off, and so has nothing more to show.
+func (l *Lookout) losesGround(home uint64, now time.Duration) bool {
+	return l.furthest > 0 && max(home, l.head) >= l.furthest+lagLimit && l.pacedUntil < now && home > l.furthest
+}
+
+// Stays reports whether the subscriber keeps to its node although that is stale, because it lost ground elsewhere.
+func (l *Lookout) Stays(now time.Duration) bool {
+	return l.node == 0 && now < l.stayUntil && now-l.heardAt < stayPatience
 }

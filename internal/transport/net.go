@@ -8,13 +8,13 @@ import (
 	"net"
 	"net/netip"
 	"strconv"
+	"syscall"
 
 	"kestrel/internal/transport/datagram"
-	"kestrel/internal/transport/direct"
 )
 
 // A DialFunc opens a TCP connection, as a net.Dialer's DialContext does.
-type DialFunc = direct.DialFunc
+type DialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
 // A Net is how a node reaches other nodes. OS is the real one. A test gives
 // its nodes a network in memory, and a devnet one that emulates distance and faults.
@@ -52,11 +52,7 @@ type OS struct{ Nameless }
 
 // Listen implements Net.
 func (OS) Listen(address string) (net.Listener, error) {
-	listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	return direct.Listener(listener), nil
+	return new(net.ListenConfig).Listen(context.Background(), "tcp", address)
 }
 
 // ListenUDP implements Net.
@@ -65,7 +61,13 @@ func (OS) ListenUDP(address netip.AddrPort, validators int) (datagram.Socket, er
 }
 
 // Dialer implements Net.
-func (OS) Dialer(allow func(address string) error) DialFunc { return direct.Dialer(allow) }
+func (OS) Dialer(allow func(address string) error) DialFunc {
+	dialer := new(net.Dialer)
+	if allow != nil {
+		dialer.Control = func(_, address string, _ syscall.RawConn) error { return allow(address) }
+	}
+	return dialer.DialContext
+}
 
 // Nameless is the part of a Net that treats all nodes alike.
 type Nameless struct{}

@@ -44,3 +44,10 @@ func (v *View) Block(ctx context.Context, number int64, level chain.Level) (Bloc
 	}
 	return block, err
 }
+
+// Holds reports whether a partial block is on the index's chain.
+func (v *View) Holds(ctx context.Context, partial chain.Position) (bool, error) {
+	var count int
+	err := v.tx.QueryRowContext(ctx, "SELECT COUNT(*) FROM partials WHERE seq = $1 AND hash = $2", partial.Seq, partial.Hash[:]).Scan(&count)
+	return count > 0 || partial.Seq == 0 && v.Head.Seq == 0, err
+}

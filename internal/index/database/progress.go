@@ -56,3 +56,21 @@ func (p *Progress) save(ctx context.Context, tx transaction) error {
 		p.Locked, p.Final, int64(p.FinalTime), int64(p.Since), p.Payments, p.Revocations, p.messages)
 	return err
 }
+
+// Conflict reports whether the nodes' chain was found to contradict the rows.
+func (db *DB) Conflict(ctx context.Context) (conflict bool, err error) {
+	err = db.reads.QueryRowContext(ctx, "SELECT conflict FROM progress").Scan(&conflict)
+	return conflict, err
+}
+
+// SetConflict saves that, so that the index still knows it after a start with no node in reach.
+func (db *DB) SetConflict(ctx context.Context, conflict bool) error {
+	value := 0
+	if conflict {
+		value = 1
+	}
+	return db.update(ctx, func(tx transaction) error {
+		_, err := tx.ExecContext(ctx, "UPDATE progress SET conflict = $1", value)
+		return err
+	})
+}

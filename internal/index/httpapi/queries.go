@@ -38,6 +38,7 @@ type snapshot struct {
 	visible  database.Span
 	asOf     api.IndexAsOf
 	problem  string
+	conflict bool
 	currency string
 }
 
@@ -103,7 +104,7 @@ func shownLevel(health Health, asked chain.Level) chain.Level {
 
 func newSnapshot(v *database.View, health Health, asked chain.Level) *snapshot {
 	level := shownLevel(health, asked)
-	return &snapshot{View: v, level: level, visible: v.AtLevel(level), problem: health.Problem, currency: health.Currency, asOf: api.IndexAsOf{
+	return &snapshot{View: v, level: level, visible: v.AtLevel(level), problem: health.Problem, conflict: health.Conflict, currency: health.Currency, asOf: api.IndexAsOf{
 		Position: v.Head, Time: v.Time, Locked: v.Locked, Final: v.Final, FinalTime: v.FinalTime, Since: v.Since,
 		BehindMS: health.BehindMS, Stale: health.Stale,
 	}}
@@ -171,7 +172,7 @@ func (c *Config) checkChainID(ctx context.Context, id chain.Hash) error {
 
 func (q *queries) status(*params) query {
 	return func(ctx context.Context, s *snapshot) (any, error) {
-		status := api.IndexStatus{ChainID: s.ChainID, Currency: s.currency, Problem: s.problem, AsOf: s.asOf}
+		status := api.IndexStatus{ChainID: s.ChainID, Currency: s.currency, Problem: s.problem, Conflict: s.conflict, AsOf: s.asOf}
 		if g := grantOf(ctx); g.all {
 			status.Scope, status.Payments = q.Described, s.Progress.Payments
 		} else {
@@ -198,13 +199,25 @@ func (q *queries) balance(r *http.Request) (any, error) {
 	if !q.balances.Allow() {
 		return nil, failure(api.IndexUnavailable, "the index asks its nodes for at most %d balances a second", balancesPerSecond)
 	}
-	ctx, cancel := context.WithTimeout(ctx, notBeforePatience)
+	asking, cancel := context.WithTimeout(ctx, notBeforePatience)
 	defer cancel()
-	balance, err := q.Follower.Balance(ctx, account, level)
+	balance, err := q.Follower.Balance(asking, account, level)
 	if err != nil {
 		return nil, failure(api.IndexBehind, "no current node told the index the balance. %s", grantOf(ctx).problem(q.Follower.Health()))
 	}
-	return balance, nil
+	return balance, q.checkHolds(ctx, balance.AsOf.Position)
+}
+
+// checkHolds refuses a node's answer unless it is about the index's own chain. A node on a fork also calls itself current.
+func (q *queries) checkHolds(ctx context.Context, partial chain.Position) error {
+	health := q.await(ctx, chain.Provisional, partial.Seq)
+	return q.DB.View(ctx, func(v *database.View) error {
+		holds, err := v.Holds(ctx, partial)
+		if err == nil && !holds {
+			return failure(api.IndexBehind, "a node gave the balance as of a partial block that the index does not hold. %s", grantOf(ctx).problem(health))
+		}
+		return err
+	})
 }
 
 func (q *queries) payments(p *params) query {

@@ -36,6 +36,7 @@ type Health struct {
 	// The rest are as in api.IndexAsOf and api.IndexStatus.
 	BehindMS *int64
 	Stale    bool
+	Conflict bool
 	Problem  string
 	Currency string
 }
@@ -69,9 +70,30 @@ const requestTimeout = 10 * time.Second
 func New(config Config) http.Handler {
 	mux := http.NewServeMux()
 	for pattern, route := range routes(config) {
+		if route.who&anyone == 0 && !slices.Contains(openInConflict, pattern) {
+			route.handler = config.unlessConflict(route.handler)
+		}
 		mux.Handle(pattern, config.gate(route))
 	}
 	return mux
+}
+
+// openInConflict are the routes that an operator needs, and that say nothing about money.
+var openInConflict = []string{"GET /v1/status", "GET /metrics", "GET /v1/webhooks", "DELETE /v1/webhooks/{id}"}
+
+// unlessConflict refuses every request while the index knows that its final payments may have been undone.
+// A flag in the answer would not do, since 'paid' from an index that is merely stale is still true.
+func (c *Config) unlessConflict(next http.Handler) http.HandlerFunc {
+	refuse := respond(nil, 0, func(*http.Request) (any, error) {
+		return nil, failure(api.IndexConflict, "the index holds a branch of the chain that the nodes have abandoned. Ask a current node, or an index with a new database")
+	})
+	return func(w http.ResponseWriter, r *http.Request) {
+		if c.Follower.Health().Conflict {
+			refuse(w, r)
+		} else {
+			next.ServeHTTP(w, r)
+		}
+	}
 }
 
 // Patterns lists the routes, so that a test can be sure to try each.
@@ -170,7 +192,7 @@ func badParameter(name, format string, args ...any) error {
 
 var statuses = map[string]int{
 	api.IndexInvalid: http.StatusBadRequest, api.IndexUnauthorized: http.StatusUnauthorized, api.IndexForbidden: http.StatusForbidden,
-	api.IndexNotFound: http.StatusNotFound, api.IndexNotHeld: http.StatusNotFound, api.IndexWrongChain: http.StatusConflict,
+	api.IndexNotFound: http.StatusNotFound, api.IndexNotHeld: http.StatusNotFound, api.IndexWrongChain: http.StatusConflict, api.IndexConflict: http.StatusConflict,
 	api.IndexBehind: http.StatusServiceUnavailable, api.IndexUnavailable: http.StatusServiceUnavailable,
 }
 

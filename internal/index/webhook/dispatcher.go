@@ -32,12 +32,16 @@ var DefaultBackoff = []time.Duration{
 type Config struct {
 	DB    *database.DB
 	Guard Guard
+	// Dialer, if not nil, replaces the operating system's network.
+	Dialer Dialer
 	// Backoff is the pause after each failed attempt. A message has failed for good when there is none left.
 	Backoff []time.Duration
 	// Current reports whether the index can vouch for its provisional payments.
 	Current func() bool
-	Log     *slog.Logger
-	Metrics prometheus.Registerer
+	// Conflict, unless it is nil, reports whether even its final payments may have been undone. Nothing is sent meanwhile.
+	Conflict func() bool
+	Log      *slog.Logger
+	Metrics  prometheus.Registerer
 }
 
 // A Dispatcher keeps a courier running for each endpoint. It is safe for concurrent use.
@@ -55,6 +59,9 @@ type Dispatcher struct {
 
 // NewDispatcher returns one that sends nothing until Run.
 func NewDispatcher(config Config) *Dispatcher {
+	if config.Dialer == nil {
+		config.Dialer = osDialer
+	}
 	d := &Dispatcher{config: config, changed: make(chan struct{}, 1), couriers: map[string]*courier{}}
 	d.progress.Store(new(database.Progress))
 	d.attempts = promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
@@ -107,7 +114,7 @@ func (d *Dispatcher) matchEndpoints(ctx context.Context) error {
 
 func (d *Dispatcher) start(ctx context.Context, endpoint database.Endpoint) *courier {
 	c := &courier{
-		Dispatcher: d, sender: newSender(endpoint, d.config.Guard), alarm: make(chan struct{}, 1),
+		Dispatcher: d, sender: newSender(endpoint, d.config.Dialer(d.config.Guard.allow)), alarm: make(chan struct{}, 1),
 		busy: map[chain.ID]bool{}, results: make(chan database.Attempt, mostInFlight),
 	}
 	c.owed.Store(d.progress.Load().Head.Seq)
@@ -159,6 +166,8 @@ func (d *Dispatcher) outlook(level chain.Level) outlook {
 	}
 	return outlook{level, d.progress.Load().Revocations}
 }
+
+func (d *Dispatcher) inConflict() bool { return d.config.Conflict != nil && d.config.Conflict() }
 
 // CheckURL says why an endpoint may not have this URL.
 func (d *Dispatcher) CheckURL(ctx context.Context, url string) error {

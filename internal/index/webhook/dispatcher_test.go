@@ -22,6 +22,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/index/database"
+	"kestrel/internal/lab/memnet"
 )
 
 var shop = chain.Address{1}
@@ -43,7 +44,15 @@ type rig struct {
 	bodies []string
 }
 
-func newRig(t *testing.T) *rig {
+func withRig(t *testing.T, test func(*testing.T, *rig)) {
+	memnet.TestOnEitherClock(t, func(t *testing.T, memory *memnet.Net) { test(t, newRig(t, memory)) })
+}
+
+func newRig(t *testing.T, memory *memnet.Net) *rig {
+	serve, dialer := httptest.NewServer, Dialer(nil)
+	if memory != nil {
+		serve, dialer = memory.Server, memory.Dialer
+	}
 	r := &rig{t: t, db: must(database.Open(database.Config{Source: filepath.Join(t.TempDir(), "index.db")}))}
 	t.Cleanup(func() { r.db.Close() })
 	must(0, r.db.Migrate(t.Context()))
@@ -51,7 +60,7 @@ func newRig(t *testing.T) *rig {
 	r.answer = make(chan struct{})
 	var opened context.Context
 	opened, r.open = context.WithCancel(t.Context())
-	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+	server := serve(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body)
 		r.mu.Lock()
 		r.bodies = append(r.bodies, string(body))
@@ -69,7 +78,7 @@ func newRig(t *testing.T) *rig {
 	r.current.Store(true)
 	r.Dispatcher = NewDispatcher(Config{
 		DB: r.db, Guard: Guard{Allowed: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}}, Backoff: DefaultBackoff,
-		Current: r.current.Load, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+		Dialer: dialer, Current: r.current.Load, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	var running sync.WaitGroup
 	running.Go(func() { r.Run(t.Context()) })
@@ -121,28 +130,30 @@ func sales(seq uint64, count int) api.Event {
 }
 
 func TestMessagesWaitForTheirLevelAndProvisionalOnesForACurrentIndex(t *testing.T) {
-	r := newRig(t)
-	r.open()
-	r.current.Store(false)
-	provisional, locked, final := r.add(chain.Provisional, 1), r.add(chain.Locked, 1), r.add(chain.Final, 1)
-	r.apply(sales(1, 1), sales(2, 1), sales(3, 1), sales(4, 1), event(api.EventFinal, 2), event(api.EventLocked, 3))
-	r.await(final, 1, 2)
-	r.await(locked, 2, 1)
-	r.await(provisional, 2, 1)
-	r.current.Store(true)
-	r.await(provisional, 3, 0)
+	withRig(t, func(t *testing.T, r *rig) {
+		r.open()
+		r.current.Store(false)
+		provisional, locked, final := r.add(chain.Provisional, 1), r.add(chain.Locked, 1), r.add(chain.Final, 1)
+		r.apply(sales(1, 1), sales(2, 1), sales(3, 1), sales(4, 1), event(api.EventFinal, 2), event(api.EventLocked, 3))
+		r.await(final, 1, 2)
+		r.await(locked, 2, 1)
+		r.await(provisional, 2, 1)
+		r.current.Store(true)
+		r.await(provisional, 3, 0)
+	})
 }
 
 func TestPaymentsThatAreRevokedWhileTheyQueueAreNotAnnounced(t *testing.T) {
-	r := newRig(t)
-	endpoint := r.add(chain.Provisional, 0)
-	r.apply(sales(1, 300))
-	r.until(func() bool { return r.announced.Load() >= mostInFlight })
-	r.apply(event(api.EventRevoked, 0))
-	r.open()
-	if r.await(endpoint, 300, 0); r.announced.Load() >= 300 {
-		t.Error("all the revoked payments were announced")
-	}
+	withRig(t, func(t *testing.T, r *rig) {
+		endpoint := r.add(chain.Provisional, 0)
+		r.apply(sales(1, 300))
+		r.until(func() bool { return r.announced.Load() >= mostInFlight })
+		r.apply(event(api.EventRevoked, 0))
+		r.open()
+		if r.await(endpoint, 300, 0); r.announced.Load() >= 300 {
+			t.Error("all the revoked payments were announced")
+		}
+	})
 }
 
 // placeOf answers the held requests one at a time, and returns how many it took until a request had the text.
@@ -173,61 +184,66 @@ func sale(seq uint64, amount chain.Amount) api.Event {
 }
 
 func TestASaleOvertakesAFloodOfTinyPaymentsAndNoneIsLost(t *testing.T) {
-	const flood = fetchSize + 500
-	r := newRig(t)
-	endpoint := r.add(chain.Final, 0)
-	r.apply(sales(1, flood), event(api.EventFinal, 1))
-	r.until(func() bool { return r.announced.Load() >= mostInFlight })
-	r.apply(sale(2, 3_500_000), event(api.EventFinal, 2))
-	r.placeOf(`"3500000"`)
-	r.open()
-	r.await(endpoint, flood+1, 0)
+	withRig(t, func(t *testing.T, r *rig) {
+		const flood = fetchSize + 500
+		endpoint := r.add(chain.Final, 0)
+		r.apply(sales(1, flood), event(api.EventFinal, 1))
+		r.until(func() bool { return r.announced.Load() >= mostInFlight })
+		r.apply(sale(2, 3_500_000), event(api.EventFinal, 2))
+		r.placeOf(`"3500000"`)
+		r.open()
+		r.await(endpoint, flood+1, 0)
+	})
 }
 
 func TestTheRetryOfASaleOvertakesAFloodToo(t *testing.T) {
-	r := newRig(t)
-	endpoint := r.add(chain.Final, 0)
-	r.apply(sale(1, 3_500_000), sales(2, 500))
-	must(0, r.db.RecordAttempts(t.Context(), endpoint, []database.Attempt{{Sequence: 1, State: api.MessagePending, Due: 1}}))
-	r.apply(event(api.EventFinal, 2))
-	r.placeOf(`"3500000"`)
-	r.open()
+	withRig(t, func(t *testing.T, r *rig) {
+		endpoint := r.add(chain.Final, 0)
+		r.apply(sale(1, 3_500_000), sales(2, 500))
+		must(0, r.db.RecordAttempts(t.Context(), endpoint, []database.Attempt{{Sequence: 1, State: api.MessagePending, Due: 1}}))
+		r.apply(event(api.EventFinal, 2))
+		r.placeOf(`"3500000"`)
+		r.open()
+	})
 }
 
 // A rollback is announced before anything that may contradict it, however small the revoked payment was.
 func TestARevocationOvertakesEverySale(t *testing.T) {
-	r := newRig(t)
-	r.add(chain.Provisional, 0)
-	large := sales(1, 500)
-	for i := range large.Receipts {
-		large.Receipts[i].Amount = math.MaxUint64
-	}
-	r.apply(large, sales(2, 1), event(api.EventRevoked, 1))
-	r.placeOf(api.WebhookRevoked)
-	r.open()
+	withRig(t, func(t *testing.T, r *rig) {
+		r.add(chain.Provisional, 0)
+		large := sales(1, 500)
+		for i := range large.Receipts {
+			large.Receipts[i].Amount = math.MaxUint64
+		}
+		r.apply(large, sales(2, 1), event(api.EventRevoked, 1))
+		r.placeOf(api.WebhookRevoked)
+		r.open()
+	})
 }
 
 func TestAReplayIsNotLostToAnAttemptThatIsInFlight(t *testing.T) {
-	r := newRig(t)
-	endpoint := r.add(chain.Provisional, 0)
-	r.apply(sales(1, 1))
-	r.until(func() bool { return r.announced.Load() > 0 })
-	must(r.Replay(t.Context(), endpoint, api.WebhookReplay{From: new(api.Timestamp)}))
-	r.open()
-	if r.await(endpoint, 1, 0); r.announced.Load() < 2 {
-		t.Error("the message was sent only once")
-	}
+	withRig(t, func(t *testing.T, r *rig) {
+		endpoint := r.add(chain.Provisional, 0)
+		r.apply(sales(1, 1))
+		r.until(func() bool { return r.announced.Load() > 0 })
+		must(r.Replay(t.Context(), endpoint, api.WebhookReplay{From: new(api.Timestamp)}))
+		r.open()
+		if r.await(endpoint, 1, 0); r.announced.Load() < 2 {
+			t.Error("the message was sent only once")
+		}
+	})
 }
 
 // The second writer would otherwise delete the payment that replaced the revoked one, and announce that.
 func TestAWriterThatWasOvertakenRevokesNothing(t *testing.T) {
-	r := newRig(t)
-	r.apply(sales(1, 1))
-	late := must(r.db.NewWriter(t.Context(), chain.Hash{1}, database.Scope{}))
-	r.apply(event(api.EventRevoked, 0), sales(1, 2), event(api.EventFinal, 1))
-	if _, err := late.Apply(t.Context(), []api.Event{event(api.EventRevoked, 0)}); !errors.Is(err, database.ErrOvertaken) {
-		t.Errorf("got %v", err)
-	}
+	withRig(t, func(t *testing.T, r *rig) {
+		r.apply(sales(1, 1))
+		late := must(r.db.NewWriter(t.Context(), chain.Hash{1}, database.Scope{}))
+		r.apply(event(api.EventRevoked, 0), sales(1, 2), event(api.EventFinal, 1))
+		if _, err := late.Apply(t.Context(), []api.Event{event(api.EventRevoked, 0)}); !errors.Is(err, database.ErrOvertaken) {
+			t.Errorf("got %v", err)
+		}
+	})
 }
 
 func must[T any](value T, err error) T {

@@ -58,13 +58,20 @@ func (g Guard) CheckURL(ctx context.Context, text string) error {
 	return err
 }
 
-// dialer checks the very address that it is about to connect to.
-func (g Guard) dialer() *net.Dialer {
-	return &net.Dialer{Control: func(_, address string, _ syscall.RawConn) error {
-		parsed, err := netip.ParseAddrPort(address)
-		if err != nil {
-			return err
-		}
-		return g.check(parsed.Addr())
-	}}
+// allow checks the very address that a Dialer is about to connect to.
+func (g Guard) allow(address string) error {
+	parsed, err := netip.ParseAddrPort(address)
+	if err != nil {
+		return err
+	}
+	return g.check(parsed.Addr())
+}
+
+// A Dialer returns a way to open TCP connections, which first asks allow about the IP address and port that a name resolved to.
+type Dialer func(allow func(address string) error) dialFunc
+
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+func osDialer(allow func(address string) error) dialFunc {
+	return (&net.Dialer{Control: func(_, address string, _ syscall.RawConn) error { return allow(address) }}).DialContext
 }

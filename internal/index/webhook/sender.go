@@ -23,11 +23,11 @@ type sender struct {
 // requestTimeout is how long an endpoint has to answer.
 const requestTimeout = 15 * time.Second
 
-func newSender(endpoint database.Endpoint, guard Guard) *sender {
+func newSender(endpoint database.Endpoint, dial dialFunc) *sender {
 	return &sender{endpoint, &http.Client{
 		Timeout: requestTimeout,
 		// There is no proxy, because the guard would see the proxy's address and not the endpoint's.
-		Transport:     &http.Transport{DialContext: guard.dialer().DialContext, MaxIdleConnsPerHost: mostInFlight, IdleConnTimeout: time.Minute},
+		Transport:     &http.Transport{DialContext: dial, MaxIdleConnsPerHost: mostInFlight, IdleConnTimeout: time.Minute},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
 }

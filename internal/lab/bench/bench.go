@@ -11,13 +11,16 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/lab/check"
 	"kestrel/internal/lab/devnet"
+	"kestrel/internal/lab/geo"
 	"kestrel/internal/lab/load"
+	"kestrel/internal/lab/scenario"
 	"kestrel/internal/wait"
 )
 
@@ -26,7 +29,7 @@ const drainPatience = 30 * time.Second
 
 // Config describes a run.
 type Config struct {
-	Scenario Scenario
+	Scenario scenario.Scenario
 	Seed     uint64
 	// EthShare is the share of purchases that are sent as Ethereum transfers.
 	EthShare float64
@@ -36,7 +39,6 @@ type Config struct {
 	JSONSends       bool
 	// RandomFaults adds faults drawn from the seed.
 	RandomFaults bool
-	Regions      bool
 	// Dir keeps the network's logs and disks, and History the history. Otherwise both are temporary.
 	Dir, History string
 	// Program is the kestrel executable; by default, this one.
@@ -53,6 +55,7 @@ type run struct {
 	schedule   load.Schedule
 	network    *devnet.Network
 	load       *load.Load
+	start      time.Time // of the load
 	injections []injection
 	// ethereumAccounts is how many accounts pay the transfers.
 	ethereumAccounts int
@@ -90,17 +93,20 @@ func (r *run) shape() devnet.Config {
 	s := r.Scenario
 	return devnet.Config{
 		Validators: s.Validators, Readers: s.Readers, Accounts: s.Accounts, LaterAccounts: s.LaterAccounts, Balance: chain.Amount(s.Balance),
-		EthereumAccounts: r.ethereumAccounts, Regions: r.Regions, Dir: r.Dir, Program: r.Program,
+		EthereumAccounts: r.ethereumAccounts, Map: s.Map, Dir: r.Dir, Program: r.Program,
 	}
 }
 
 // plan fixes the load and the faults.
 func (r *run) plan() (err error) {
+	if r.Scenario.Map == nil && slices.ContainsFunc(r.Scenario.Faults, func(f scenario.Fault) bool { return f.Do == scenario.Squeeze }) {
+		r.Scenario.Map = geo.Regions().WithoutDistances() // Nodes and clients must be somewhere, to be behind a link.
+	}
 	shape := r.shape()
 	if err := errors.Join(shape.Check(), r.Scenario.Check()); err != nil {
 		return err
 	}
-	if r.schedule, err = r.Scenario.Schedule(r.Seed); err != nil {
+	if r.schedule, err = load.ScheduleOf(&r.Scenario, r.Seed); err != nil {
 		return err
 	}
 	if !(r.EthShare >= 0 && r.EthShare <= 1) {
@@ -108,7 +114,7 @@ func (r *run) plan() (err error) {
 	}
 	r.schedule, r.ethereumAccounts = r.schedule.WithTransfers(r.EthShare, shape.Balance)
 	if r.RandomFaults {
-		r.Scenario.Faults = append(RandomFaults(r.Seed, &r.Scenario, r.schedule.Duration), r.Scenario.Faults...)
+		r.Scenario.Faults = append(scenario.RandomFaults(r.Seed, &r.Scenario, r.schedule.Duration), r.Scenario.Faults...)
 	}
 	for i, turn := range takeTurns(r.Scenario.Faults) {
 		r.injections = append(r.injections, injection{Fault: r.Scenario.Faults[i], turn: turn})
@@ -165,15 +171,16 @@ func (r *run) measure(ctx context.Context, history io.Writer) (_ *Report, err er
 		return nil, fmt.Errorf("copying disks to rewind to: %w", err)
 	}
 	r.load, err = load.Prepare(ctx, load.Config{
-		Network: r.network.Genesis.Network, Validators: endpoints(r.network.Validators), Readers: endpoints(r.network.Readers),
-		LaterAccounts: r.Scenario.LaterAccounts,
-		Schedule:      r.schedule, Balance: chain.Amount(r.Scenario.Balance), Clients: r.Clients, GoClientPercent: r.GoClientPercent, JSONSends: r.JSONSends, History: history, Progress: r.Progress,
+		Network: r.network.Genesis.Network, Validators: Endpoints(r.network.Validators), Readers: Endpoints(r.network.Readers),
+		LaterAccounts: r.Scenario.LaterAccounts, Map: r.Scenario.Map, FarDialer: r.network.ClientDialer,
+		Schedule: r.schedule, Balance: chain.Amount(r.Scenario.Balance), Clients: r.Clients, GoClientPercent: r.GoClientPercent, JSONSends: r.JSONSends, History: history, Progress: r.Progress,
 	})
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, r.load.Close()) }()
 
+	r.start = r.load.Start()
 	usage, err := r.offer(ctx)
 	if err != nil {
 		return nil, err
@@ -198,7 +205,7 @@ func (r *run) measure(ctx context.Context, history io.Writer) (_ *Report, err er
 }
 
 // offer runs the load and the faults until all has come to rest, and returns what each node spent on the load.
-func (r *run) offer(ctx context.Context) (usage map[*devnet.Node]devnet.Usage, err error) {
+func (r *run) offer(ctx context.Context) (usage map[string]devnet.Usage, err error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	recovery, endRecovery := context.WithCancel(ctx)
@@ -215,7 +222,7 @@ func (r *run) offer(ctx context.Context) (usage map[*devnet.Node]devnet.Usage, e
 			}
 		})
 	}
-	active.Go(func() { usage = r.meter(ctx) })
+	active.Go(func() { usage = Meter(ctx, r.network.Nodes(), r.start, r.schedule.Duration) })
 	r.load.Offer(ctx)
 	active.Wait()
 
@@ -226,27 +233,28 @@ func (r *run) offer(ctx context.Context) (usage map[*devnet.Node]devnet.Usage, e
 	return usage, context.Cause(ctx)
 }
 
-// meter returns the CPU time that each node used while the schedule ran, and its peak memory until the end of it.
-func (r *run) meter(ctx context.Context) map[*devnet.Node]devnet.Usage {
-	usage := make(map[*devnet.Node]devnet.Usage)
-	wait.Until(ctx, r.load.Start())
-	for _, node := range r.network.Nodes() {
-		usage[node] = node.Usage()
+// Meter returns, by name, the CPU time that each node used during a span of time, and its peak memory until the end of that.
+func Meter(ctx context.Context, nodes []*devnet.Node, start time.Time, duration time.Duration) map[string]devnet.Usage {
+	usage := make(map[string]devnet.Usage)
+	wait.Until(ctx, start)
+	for _, node := range nodes {
+		usage[node.Name] = node.Usage()
 	}
-	wait.Until(ctx, r.load.Start().Add(r.schedule.Duration))
-	for node, before := range usage {
+	wait.Until(ctx, start.Add(duration))
+	for _, node := range nodes {
 		after := node.Usage()
-		after.CPU -= before.CPU
-		usage[node] = after
+		after.CPU -= usage[node.Name].CPU
+		usage[node.Name] = after
 	}
 	return usage
 }
 
 func (r *run) say(at time.Time, format string, args ...any) {
-	fmt.Fprintf(r.Progress, "%5.1fs  %s\n", at.Sub(r.load.Start()).Seconds(), fmt.Sprintf(format, args...))
+	fmt.Fprintf(r.Progress, "%5.1fs  %s\n", at.Sub(r.start).Seconds(), fmt.Sprintf(format, args...))
 }
 
-func endpoints(nodes []*devnet.Node) []load.Endpoint {
+// Endpoints returns the nodes as a load knows them.
+func Endpoints(nodes []*devnet.Node) []load.Endpoint {
 	list := make([]load.Endpoint, len(nodes))
 	for i, node := range nodes {
 		list[i] = load.Endpoint{Name: node.Name, URL: node.URL, Region: node.Region}

@@ -12,16 +12,17 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/lab/devnet"
 	"kestrel/internal/lab/history"
+	"kestrel/internal/lab/scenario"
 	"kestrel/internal/wait"
 )
 
 // An injection is a fault as it happened.
 type injection struct {
-	Fault
+	scenario.Fault
 	turn  *turn
 	nodes []*devnet.Node
 	// cue is the partial block that set it off, if one did.
-	cue *chain.Header
+	cue *chain.Position
 	// until is zero if it was never undone, and recovered if its nodes were not all seen ready again.
 	from, until, recovered time.Time
 }
@@ -30,13 +31,15 @@ type injection struct {
 func (r *run) rewound() (nodes []*devnet.Node) {
 	wanted := make(map[*devnet.Node]bool)
 	for _, fault := range r.Scenario.Faults {
-		if target, _ := fault.Target.parse(); fault.Do == Rewind {
-			if target.moving() {
-				target = span{group: groupValidators, last: len(r.network.Validators) - 1}
-			}
-			for _, node := range target.nodes(r.network, nil) {
-				wanted[node] = true
-			}
+		if fault.Do != scenario.Rewind {
+			continue
+		}
+		candidates := r.network.Validators
+		if !fault.Target.Moving() {
+			candidates = r.targets(&fault, nil)
+		}
+		for _, node := range candidates {
+			wanted[node] = true
 		}
 	}
 	return slices.DeleteFunc(r.network.Nodes(), func(node *devnet.Node) bool { return !wanted[node] })
@@ -52,7 +55,7 @@ func (r *run) inject(ctx context.Context, in *injection) error {
 		followers = r.network.Followers(asking)
 		cancel()
 	}
-	apply, undo := in.steps(r.network)
+	apply, undo := steps(&in.Fault, r.network)
 	err := in.turn.begin(ctx, func() error {
 		if err := r.aim(ctx, in, at, followers); err != nil {
 			return err
@@ -64,7 +67,7 @@ func (r *run) inject(ctx context.Context, in *injection) error {
 		return err
 	}
 	r.say(in.from, "%s %s", in.Do, describe(in.nodes))
-	if in.endsByItself() {
+	if in.EndsByItself() {
 		in.until = time.Now()
 	}
 	if in.For == nil {
@@ -84,26 +87,24 @@ func (r *run) inject(ctx context.Context, in *injection) error {
 }
 
 // aim waits for the fault's time, and its cue if it has one, and then finds its nodes.
-func (r *run) aim(ctx context.Context, in *injection, at time.Time, followers map[*devnet.Node][]*devnet.Node) error {
-	target, err := in.Target.parse()
-	if err != nil {
-		return err
-	}
-	if in.cued() {
+func (r *run) aim(ctx context.Context, in *injection, at time.Time, followers map[*devnet.Node][]*devnet.Node) (err error) {
+	var header *chain.Header
+	if in.Cued() {
 		if len(in.turn.beginAfter) > 0 {
 			// The time for listening ahead was spent waiting for other faults to end.
 			at = time.Now().Add(devnet.CueLead)
 		}
-		if in.cue, err = r.network.AwaitCue(ctx, at, in.AfterPartial); err != nil {
+		if header, err = r.network.AwaitCue(ctx, at, in.AfterPartial); err != nil {
 			return err
 		}
+		in.cue = new(header.Position())
 	} else if !wait.Until(ctx, at) {
 		return context.Cause(ctx)
 	}
-	for _, node := range target.nodes(r.network, in.cue) {
+	for _, node := range r.targets(&in.Fault, header) {
 		in.nodes = append(append(in.nodes, node), followers[node]...)
 	}
-	if (in.Do == Kill || in.Do == Pause) && !slices.ContainsFunc(in.nodes, (*devnet.Node).Running) {
+	if (in.Do == scenario.Kill || in.Do == scenario.Pause) && !slices.ContainsFunc(in.nodes, (*devnet.Node).Running) {
 		return errors.New("its targets are already dead")
 	}
 	return nil
@@ -122,9 +123,14 @@ func (in *injection) awaitRecovery(ctx context.Context) {
 }
 
 func (in *injection) record() *history.Fault {
-	fault := &history.Fault{Do: string(in.Do), Nodes: devnet.Names(in.nodes), From: in.from, Until: in.until}
-	if in.Do == Clock {
+	fault := &history.Fault{Do: string(in.Do), Nodes: devnet.Names(in.nodes), From: in.from, Until: in.until, Mbit: in.Mbit}
+	if site, ok := in.Target.Site(); ok {
+		fault.Site = uint32(site)
+	}
+	if in.Do == scenario.Clock {
 		fault.Offset = in.By
+	} else {
+		fault.By = in.By
 	}
 	return fault
 }

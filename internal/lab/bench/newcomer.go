@@ -9,6 +9,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/devnet"
+	"kestrel/internal/lab/scenario"
 )
 
 // A ProvenReceipt is the latest payment of a run, as a client proved it that knew only the chain id.
@@ -21,7 +22,7 @@ type ProvenReceipt struct {
 }
 
 func (r *run) changesValidators() bool {
-	return slices.ContainsFunc(r.Scenario.Faults, func(f Fault) bool { return f.Do == Rekey || f.Do == Replace })
+	return slices.ContainsFunc(r.Scenario.Faults, func(f scenario.Fault) bool { return f.Do == scenario.Rekey || f.Do == scenario.Replace })
 }
 
 // proveAsNewcomer has a new client follow every change of validators from the genesis, and verify a receipt with the result.

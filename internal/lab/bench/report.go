@@ -11,6 +11,7 @@ import (
 	"kestrel/internal/lab/check"
 	"kestrel/internal/lab/devnet"
 	"kestrel/internal/lab/load"
+	"kestrel/internal/lab/scenario"
 )
 
 // A Report is what a run measured and what its check found.
@@ -23,8 +24,8 @@ type Report struct {
 
 	Setting Setting `json:"setting"`
 	Seed    uint64  `json:"seed"`
-	// Startup runs from the command to the load.
-	Startup load.Millis   `json:"startup_ms"`
+	// Startup runs from the command to the load. A run on separate hosts has none.
+	Startup load.Millis   `json:"startup_ms,omitzero"`
 	Faults  []FaultReport `json:"faults"`
 	Check   *check.Report `json:"check"`
 	// Proven is set if the run changed the validators.
@@ -42,7 +43,7 @@ type ByRole struct {
 // A FaultReport is what one fault cost. Its silence, waits and revocations are
 // those from its start until a second after its end, or for a lasting one until the end of the run.
 type FaultReport struct {
-	Fault
+	scenario.Fault
 	Nodes []string `json:"nodes"`
 	// Began counts from the start of the load, and Cue is the partial block that it waited for.
 	Began load.Millis     `json:"began_ms"`
@@ -72,10 +73,10 @@ func (r *Report) Err() error {
 	return nil
 }
 
-func (r *run) report(results *load.Results, usage map[*devnet.Node]devnet.Usage) *Report {
+func (r *run) report(results *load.Results, usage map[string]devnet.Usage) *Report {
 	var targeted []string
 	for i := range r.injections {
-		if in := &r.injections[i]; in.Do != Clock { // A wrong clock excuses no silence.
+		if in := &r.injections[i]; in.Do != scenario.Clock { // A wrong clock excuses no silence.
 			targeted = append(targeted, devnet.Names(in.nodes)...)
 		}
 	}
@@ -85,7 +86,7 @@ func (r *run) report(results *load.Results, usage map[*devnet.Node]devnet.Usage)
 	report.CPU.Validator, report.Memory.Validator = cost(r.network.Validators, usage, payments)
 	report.CPU.Reader, report.Memory.Reader = cost(r.network.Readers, usage, payments)
 	for i := range r.injections {
-		report.Faults[i] = r.injections[i].report(r.load.Start(), results, targeted)
+		report.Faults[i] = r.injections[i].report(r.start, results, targeted)
 	}
 	if want := r.Scenario.Expect.Revoked; want != nil && *want != (report.Revoked > 0) {
 		report.Unmet = append(report.Unmet, fmt.Sprintf("the scenario expects revoked to be %t, but %d purchases were", *want, report.Revoked))
@@ -94,20 +95,17 @@ func (r *run) report(results *load.Results, usage map[*devnet.Node]devnet.Usage)
 }
 
 // cost returns the nodes' mean CPU time for a payment in microseconds, and their largest memory in MiB.
-func cost(nodes []*devnet.Node, usage map[*devnet.Node]devnet.Usage, payments int) (cpu, memory float64) {
+func cost(nodes []*devnet.Node, usage map[string]devnet.Usage, payments int) (cpu, memory float64) {
 	for _, node := range nodes {
-		cpu += float64(usage[node].CPU.Microseconds()) / float64(len(nodes)*max(payments, 1))
-		memory = max(memory, float64(usage[node].PeakMemory)/(1<<20))
+		cpu += float64(usage[node.Name].CPU.Microseconds()) / float64(len(nodes)*max(payments, 1))
+		memory = max(memory, float64(usage[node.Name].PeakMemory)/(1<<20))
 	}
 	return math.Round(cpu*10) / 10, math.Round(memory)
 }
 
 func (in *injection) report(start time.Time, results *load.Results, targeted []string) FaultReport {
 	from, until := in.from.Sub(start), time.Duration(math.MaxInt64)
-	report := FaultReport{Fault: in.Fault, Nodes: devnet.Names(in.nodes), Began: load.InMillis(from)}
-	if in.cue != nil {
-		report.Cue = new(in.cue.Position())
-	}
+	report := FaultReport{Fault: in.Fault, Nodes: devnet.Names(in.nodes), Began: load.InMillis(from), Cue: in.cue}
 	if !in.until.IsZero() {
 		undone := in.until.Sub(start)
 		until = undone + time.Second
@@ -128,10 +126,16 @@ func (in *injection) report(start time.Time, results *load.Results, targeted []s
 
 func (r *Report) String() string {
 	var text strings.Builder
+	for _, unmet := range r.Unmet {
+		fmt.Fprintf(&text, "FAILED: %s\n\n", unmet)
+	}
 	fmt.Fprint(&text, r.Summary)
 	fmt.Fprintf(&text, "a validator: %.1f µs of CPU a payment, at most %.0f MiB\n", r.CPU.Validator, r.Memory.Validator)
 	fmt.Fprintf(&text, "a read node: %.1f µs of CPU a payment, at most %.0f MiB\n", r.CPU.Reader, r.Memory.Reader)
-	fmt.Fprintf(&text, "seed %d; %.1f s from the command to the load\n", r.Seed, float64(r.Startup)/1000)
+	if fmt.Fprintf(&text, "seed %d", r.Seed); r.Startup > 0 {
+		fmt.Fprintf(&text, "; %.1f s from the command to the load", float64(r.Startup)/1000)
+	}
+	fmt.Fprintln(&text)
 	for _, f := range r.Faults {
 		fmt.Fprintf(&text, "\n%s %s at %.1f s\n    silence %s; caught in it, p99: provisional %s, final %s; %d revoked, worth %s\n",
 			f.Do, f.Target, float64(f.Began)/1000, f.Silence, f.CaughtProvisional.P99, f.CaughtFinal.P99, f.Revoked, f.RevokedValue)
@@ -142,6 +146,8 @@ func (r *Report) String() string {
 	if p := r.Proven; p != nil {
 		fmt.Fprintf(&text, "\na client that knew only the chain id proved a receipt of block %d, in epoch %d, which has %d keys of the genesis\n", p.Block, p.Epoch, p.GenesisKeys)
 	}
-	fmt.Fprintf(&text, "\n%s\n", r.Check)
+	if r.Check != nil {
+		fmt.Fprintf(&text, "\n%s\n", r.Check)
+	}
 	return text.String()
 }

@@ -7,6 +7,8 @@ import (
 	"runtime"
 	"strconv"
 	"time"
+
+	"kestrel/internal/lab/geo"
 )
 
 // A Setting is what someone needs to judge a run's figures, or to repeat it.
@@ -18,19 +20,21 @@ type Setting struct {
 	Readers       int       `json:"readers"`
 	Accounts      int       `json:"accounts"`
 	LaterAccounts int       `json:"later_accounts,omitempty"`
-	Regions       bool      `json:"regions"`
+	// Regions says that the run had a map, and Map is that.
+	Regions bool     `json:"regions"`
+	Map     *geo.Map `json:"map,omitempty"`
 }
 
 func (r *run) setting() Setting {
 	return Setting{
-		Command: r.Command, Machine: machine(), Began: r.load.Start().UTC().Truncate(time.Second),
-		Validators: r.Scenario.Validators, Readers: r.Scenario.Readers, Accounts: r.Scenario.Accounts, Regions: r.Regions,
-		LaterAccounts: r.Scenario.LaterAccounts,
+		Command: r.Command, Machine: Machine(), Began: r.start.UTC().Truncate(time.Second),
+		Validators: r.Scenario.Validators, Readers: r.Scenario.Readers, Accounts: r.Scenario.Accounts,
+		LaterAccounts: r.Scenario.LaterAccounts, Regions: r.Scenario.Map != nil, Map: r.Scenario.Map,
 	}
 }
 
-// machine describes this one. The processor's name and the memory are only known on Linux.
-func machine() string {
+// Machine describes this one. The processor's name and the memory are only known on Linux.
+func Machine() string {
 	text := fmt.Sprintf("%d cores", runtime.NumCPU())
 	if model := field("/proc/cpuinfo", `model name\s*: (.+)`); model != "" {
 		text += " of " + model

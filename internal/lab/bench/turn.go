@@ -1,6 +1,10 @@
 package bench
 
-import "context"
+import (
+	"context"
+
+	"kestrel/internal/lab/scenario"
+)
 
 // A turn orders one fault against the others where the scenario gives them the same instant.
 // Each fault runs on its own goroutine, so without turns their timers would race. There are two rules:
@@ -16,7 +20,7 @@ type turn struct {
 }
 
 // takeTurns returns a turn for each fault.
-func takeTurns(faults []Fault) []*turn {
+func takeTurns(faults []scenario.Fault) []*turn {
 	turns := make([]*turn, len(faults))
 	for i := range turns {
 		turns[i] = &turn{begun: make(chan struct{}), ended: make(chan struct{})}
@@ -24,7 +28,7 @@ func takeTurns(faults []Fault) []*turn {
 	for i, fault := range faults {
 		for j, other := range faults {
 			switch own := turns[i]; {
-			case other.At == fault.At && !other.cued():
+			case other.At == fault.At && !other.Cued():
 				own.endAfter = append(own.endAfter, turns[j].begun)
 			case other.At < fault.At && other.For != nil && other.At+*other.For == fault.At:
 				own.beginAfter = append(own.beginAfter, turns[j].ended)

@@ -7,12 +7,14 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"kestrel/internal/lab/scenario"
 )
 
 // playTurns runs faults on a fake clock, and returns the order in which their beginnings (+) and ends (-)
 // were done. A step takes as long as slow says, and otherwise no time.
 func playTurns(t *testing.T, faults string, slow map[string]time.Duration) (order []string) {
-	s, err := parseScenario([]byte(scenarioStart+faults+"]}"), Scenario{})
+	s, err := scenario.Parse([]byte(`{"validators": 4, "readers": 2, "rate": 10, "duration": "1s", "faults": [`+faults+"]}"), scenario.Scenario{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -65,10 +65,17 @@ func (n *Node) EnterEpoch() { n.Term = n.Network().Epoch.FirstRound().Term(n.Net
 // Submitter is the key that the tests' restarts name.
 var Submitter = chain.NewKey(sha256.Sum256([]byte("submitter")))
 
-// RestartProof returns the operators' order to begin an epoch after a certified header, with the consent of all its validators.
+// RestartProof returns a forced restart after a certified header, with the consent of all its validators.
 func (n *Network) RestartProof(after *chain.Anchor, epoch chain.Epoch, edits ...chain.Edit) *chain.EpochProof {
-	restart := &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: epoch, Protocol: chain.FirstProtocol, Edits: edits}, After: after.Headers[0].Position(), Submitter: Submitter.Public()}
+	restart := &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: epoch, Protocol: chain.FirstProtocol, Edits: edits}, After: after.Headers[0].Position(), Submitter: Submitter.Public(), AcceptLoss: true}
 	return n.consent(chain.RestartProof(n.Act(0, restart), nil, *after))
+}
+
+// OrdinaryRestartProof is the same for a restart that accepts no loss, as validators that have forgotten what followed would sign it.
+func (n *Network) OrdinaryRestartProof(after *chain.Anchor, epoch chain.Epoch, edits ...chain.Edit) *chain.EpochProof {
+	restart := *n.RestartProof(after, epoch, edits...).Act.Change.(*chain.Restart)
+	restart.AcceptLoss = false
+	return n.consent(chain.RestartProof(n.Act(0, &restart), nil, *after))
 }
 
 // consent signs for every seat of a restart's committee, whatever its validator has locked.

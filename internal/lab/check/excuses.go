@@ -18,6 +18,8 @@ const (
 	harmRefusal
 	// harmNoReply is a send whose reply never came.
 	harmNoReply
+	// harmNoFarReply is the same for a client at another site than its node.
+	harmNoFarReply
 	// harmDisorder is a revocation, a reset, or a transfer out of turn.
 	harmDisorder
 )
@@ -32,7 +34,11 @@ const (
 func isReader(node string) bool { return strings.HasPrefix(node, "r") }
 
 // weakensLinks reports whether the fault only makes links between nodes thin or lossy.
-func weakensLinks(f *history.Fault) bool { return f.Do == history.DoThrottle || f.Do == history.DoLoss }
+func weakensLinks(f *history.Fault) bool { return thinsLinks(f) || f.Do == history.DoLoss }
+
+func thinsLinks(f *history.Fault) bool {
+	return f.Do == history.DoThrottle || f.Do == history.DoSqueeze
+}
 
 // takesOut reports whether the fault's validators cannot be counted on for a majority.
 func takesOut(f *history.Fault) bool {
@@ -55,23 +61,58 @@ func (c *checker) excuses(f *history.Fault, kind harm, at time.Time) bool {
 	switch {
 	case f.Do == history.DoRekey || !covers(f, at, foresight, c.limits.Recovery):
 		return false
-	case f.Do == history.DoLoss:
+	case f.Do == history.DoLoss || f.Do == history.DoSlow:
 		return kind == harmRefusal
-	case f.Do == history.DoThrottle && kind == harmDrop:
-		return at.Sub(f.From).Abs() <= shrinkReach
-	case f.Do == history.DoThrottle:
-		return kind != harmNoReply
+	case !thinsLinks(f):
+		return true
+	case kind == harmDrop:
+		return at.Sub(f.From).Abs() <= shrinkReach && c.shrinks(f)
+	case kind == harmNoFarReply: // The client may give up a connection that crosses the link.
+		return f.Do == history.DoSqueeze && covers(f, at, foresight, 0)
 	}
-	return true
+	return kind != harmNoReply
 }
 
-// earliestWritten returns when something that arrived from a node at this time may have been written.
-// A node that vanishes delivers, as it reappears, all that it wrote meanwhile.
-func (c *checker) earliestWritten(node string, arrived time.Time) time.Time {
+// shrinks reports whether a throttle or a squeeze is a fall in capacity. It is not if its links were known to be as thin until it began.
+func (c *checker) shrinks(f *history.Fault) bool {
+	return !slices.ContainsFunc(c.faults, func(earlier *history.Fault) bool {
+		return earlier.Do == f.Do && slices.Equal(earlier.Nodes, f.Nodes) &&
+			earlier.Mbit > 0 && earlier.Mbit <= f.Mbit && covers(earlier, f.From, 0, shrinkReach)
+	})
+}
+
+// crosses reports whether the fault squeezes a link between the client and the node.
+func crosses(f *history.Fault, e history.Exchange) bool {
+	return f.Do == history.DoSqueeze && e.Far && (e.ClientSite == f.Site || slices.Contains(f.Nodes, e.Node))
+}
+
+// heldUp reports whether a fault lay between the client and the node during an exchange.
+func (c *checker) heldUp(e history.Exchange) bool {
+	return slices.ContainsFunc(c.faults, func(f *history.Fault) bool {
+		between := crosses(f, e) || f.Do == history.DoSlow && slices.Contains(f.Nodes, e.Node)
+		return between && covers(f, e.Asked, e.Answered.Sub(e.Asked), 0)
+	})
+}
+
+// earliestWritten returns when something that arrived on a stream at this time may have been written.
+func (c *checker) earliestWritten(s *stream, arrived time.Time) time.Time {
+	sent := arrived
 	for _, f := range c.faults {
-		if f.Do == history.DoVanish && covers(f, arrived, 0, c.limits.Stale) && slices.Contains(f.Nodes, node) {
-			return c.earliestWritten(node, f.From)
+		if by := time.Duration(f.By); f.Do == history.DoSlow && slices.Contains(f.Nodes, s.node) && covers(f, arrived, 0, by) {
+			sent = sent.Add(-by)
 		}
 	}
-	return arrived
+	return c.backlogBegan(s, sent)
+}
+
+// backlogBegan goes back to the start of any fault that piles up a stream's data. A node that vanishes delivers,
+// as it reappears, all that it wrote meanwhile. A squeezed link can keep a client at another site waiting as long.
+func (c *checker) backlogBegan(s *stream, at time.Time) time.Time {
+	for _, f := range c.faults {
+		pilesUp := f.Do == history.DoVanish && slices.Contains(f.Nodes, s.node) || crosses(f, s.opened)
+		if pilesUp && covers(f, at, 0, c.limits.Stale) {
+			return c.backlogBegan(s, f.From)
+		}
+	}
+	return at
 }

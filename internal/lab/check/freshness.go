@@ -59,7 +59,7 @@ func (h *host) checkCurrent(e history.Exchange, seq uint64) {
 const lateHeartbeats = 3
 
 func (h *host) checkHeartbeat(s *stream, e *history.Event) {
-	m, passed := h.finals.passed(e.Position.Seq, h.earliestWritten(s.node, e.At).Add(-h.limits.Stale))
+	m, passed := h.finals.passed(e.Position.Seq, h.earliestWritten(s, e.At).Add(-h.limits.Stale))
 	if !passed || e.Stale {
 		s.lateHeartbeats = 0
 	} else if s.lateHeartbeats++; s.lateHeartbeats >= lateHeartbeats {

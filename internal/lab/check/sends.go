@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	"kestrel/api"
@@ -41,7 +42,7 @@ func (h *host) send(s *history.Send) {
 		h.flag(s, sent)
 	}
 	if s.Error != nil || s.Reply != nil && s.Reply.State == api.StateAccepted {
-		h.upsets.timeReply(s.Exchange)
+		h.timeReply(s.Exchange)
 	}
 	switch {
 	case s.Error != nil:
@@ -49,7 +50,11 @@ func (h *host) send(s *history.Send) {
 	case s.Reply != nil:
 		h.reply(s.Exchange, s.ID, lastSlot, s.Reply)
 	default:
-		h.upset(harmNoReply, s.Asked, s.Node, HonestRefusals, "a send got no reply, without a fault", "%v at %s", s.ID, s.Node)
+		kind := harmNoReply
+		if slices.ContainsFunc(h.faults, func(f *history.Fault) bool { return crosses(f, s.Exchange) && covers(f, s.Asked, foresight, 0) }) {
+			kind = harmNoFarReply
+		}
+		h.upset(kind, s.Asked, s.Node, HonestRefusals, "a send got no reply, without a fault", "%v at %s", s.ID, s.Node)
 	}
 }
 

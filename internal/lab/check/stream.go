@@ -14,6 +14,7 @@ import (
 type stream struct {
 	subscriber uint32
 	node       string
+	opened     history.Exchange
 	filter     filter
 	fromSeq    uint64
 	// shown starts with the last final position and ends with the head. It is empty before the first event.
@@ -50,7 +51,7 @@ func (h *host) subscribed(r *history.Subscribed) error {
 		s = &stream{subscriber: r.Subscriber, fromSeq: r.Params.FromSeq}
 		h.streams[r.Subscriber] = s
 	}
-	s.node, s.filter, s.lateHeartbeats = r.Node, h.newFilter(&r.Params), 0
+	s.node, s.opened, s.filter, s.lateHeartbeats = r.Node, r.Exchange, h.newFilter(&r.Params), 0
 	h.checkAsOf(r.Exchange, r.Result.AsOf, chain.Provisional)
 	return nil
 }

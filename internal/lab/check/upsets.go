@@ -15,7 +15,7 @@ import (
 // and that shows only once all is read, so upsets are kept by the second till then.
 type upset struct {
 	count int
-	// onWeakLinks says that a throttle or a loss was in force. Those can stall the chain themselves,
+	// onWeakLinks says that a throttle, a squeeze or a loss was in force. Those can stall the chain themselves,
 	// so a stalled chain is then no sign of a starved machine.
 	onWeakLinks bool
 	evidence    string
@@ -61,9 +61,10 @@ func (c *checker) upset(kind harm, at time.Time, node string, promise Promise, r
 	u.onWeakLinks = u.onWeakLinks || onWeakLinks
 }
 
-func (u *upsets) timeReply(e history.Exchange) {
-	if e.Answered.Sub(e.Asked) > slowReply {
-		u.slowReplies.mark(e.Asked, e.Answered)
+// timeReply notes a slow reply as a stall, unless a fault on its way explains it.
+func (c *checker) timeReply(e history.Exchange) {
+	if e.Answered.Sub(e.Asked) > slowReply && !c.heldUp(e) {
+		c.upsets.slowReplies.mark(e.Asked, e.Answered)
 	}
 }
 

@@ -23,7 +23,8 @@ const (
 // first to show a partial block does so tens of milliseconds before a far read node.
 type cue struct {
 	notBefore time.Time
-	part      uint8 // or any that leaves the block open
+	part      uint8      // or any that leaves the block open
+	slot      chain.Slot // or any
 	strike    chan *chain.Header
 
 	mu     sync.Mutex
@@ -36,14 +37,7 @@ func (n *Network) AwaitCue(ctx context.Context, notBefore time.Time, part int) (
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c := &cue{notBefore: notBefore, part: uint8(part), strike: make(chan *chain.Header, 1)}
-	for _, validator := range n.Validators {
-		go func() {
-			for ctx.Err() == nil {
-				c.listen(ctx, validator.URL)
-				wait.For(ctx, cueRetry)
-			}
-		}()
-	}
+	c.listenAt(ctx, n.Validators)
 	select {
 	case header := <-c.strike:
 		return header, nil
@@ -51,6 +45,18 @@ func (n *Network) AwaitCue(ctx context.Context, notBefore time.Time, part int) (
 		return nil, errors.New("no proposer streamed the partial block that it waits for")
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
+	}
+}
+
+// listenAt listens in the background until the context ends.
+func (c *cue) listenAt(ctx context.Context, nodes []*Node) {
+	for _, node := range nodes {
+		go func() {
+			for ctx.Err() == nil {
+				c.listen(ctx, node.URL)
+				wait.For(ctx, cueRetry)
+			}
+		}()
 	}
 }
 
@@ -87,7 +93,7 @@ func (c *cue) hear(event api.Event, chainAhead time.Duration) {
 	}
 	c.newest = *header
 	live := !event.Stale && header.Slot+1 >= chain.SlotAt(now.Add(chainAhead)) && !now.Before(c.notBefore)
-	if live && (header.Part == c.part || c.part == 0 && !header.Closes) {
+	if live && (c.slot == 0 || header.Slot == c.slot) && (header.Part == c.part || c.part == 0 && !header.Closes) {
 		select {
 		case c.strike <- header:
 		default:

@@ -6,6 +6,7 @@
 package devnet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,10 +19,11 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/lab/geo"
 	"kestrel/internal/lab/netem"
 	"kestrel/internal/lab/ports"
 	"kestrel/internal/node/validator"
-	"kestrel/internal/protocol/membership"
+	"kestrel/internal/protocol/chaintime"
 	"kestrel/internal/state/genesis"
 )
 
@@ -44,8 +46,8 @@ type Config struct {
 	// Reserve and FreeAccountsPerDay go into a new genesis.
 	Reserve            chain.Amount
 	FreeAccountsPerDay uint32
-	// Regions spreads the nodes over five regions and delays the traffic between them.
-	Regions bool
+	// Map spreads the nodes over its sites, and delays the traffic between them. Without it there are no distances.
+	Map *geo.Map
 	// Dir is kept, and a network started in it again carries on from its disks.
 	// Without it, the network lives in a temporary folder.
 	Dir string
@@ -53,6 +55,8 @@ type Config struct {
 	FirstPort int
 	// Program is the kestrel executable; by default, this one.
 	Program string
+	// Share, if set, leaves most of the nodes to other hosts.
+	Share *Share
 }
 
 // Check reports whether a network can have this shape.
@@ -67,8 +71,10 @@ func (c *Config) Check() error {
 	case c.LaterAccounts < 0 || c.LaterAccounts > 0 && (c.Balance == 0 || uint64(c.LaterAccounts) > math.MaxUint64/uint64(c.Balance)):
 		return fmt.Errorf("%d later accounts cannot be opened with %v each", c.LaterAccounts, c.Balance)
 	}
-	return nil
+	return c.sites().CheckValidators(c.Validators)
 }
+
+func (c *Config) sites() *geo.Map { return cmp.Or(c.Map, geo.OneSite()) }
 
 // A Network is a running devnet. Its methods may be called from any goroutine.
 type Network struct {
@@ -118,7 +124,7 @@ func (n *Network) start(ctx context.Context) (err error) {
 	if n.Genesis, err = n.folder.prepare(ctx, n.config); err != nil {
 		return err
 	}
-	if n.control, err = netem.Create(n.folder.emulation(), n.config.Validators, n.config.Readers, n.config.Regions); err != nil {
+	if n.control, err = netem.Create(n.folder.emulation(), n.config.Validators, n.config.Readers, n.config.emulatedMap()); err != nil {
 		return err
 	}
 	if err := n.layOut(); err != nil {
@@ -131,7 +137,7 @@ func (n *Network) start(ctx context.Context) (err error) {
 	}
 	// Read nodes start second, so that they can choose among seeds that are all up.
 	for _, nodes := range [][]*Node{n.Validators, n.Readers} {
-		if err := each(nodes, (*Node).start); err != nil {
+		if err := each(n.OnlyHere(nodes), (*Node).start); err != nil {
 			return err
 		}
 		if err := n.AwaitReady(ctx, nodes...); err != nil {
@@ -147,7 +153,7 @@ func (n *Network) prepareDisks(ctx context.Context) (err error) {
 		err = n.inventPast(ctx)
 		debug.FreeOSMemory() // It has held two whole ledgers.
 	} else {
-		err = each(n.Validators, func(v *Node) error { return validator.InitDisk(v.data, n.Genesis.Network.ID) })
+		err = each(n.OnlyHere(n.Validators), func(v *Node) error { return validator.InitDisk(v.data, n.Genesis.Network.ID) })
 	}
 	if err != nil {
 		return fmt.Errorf("preparing the first start: %w", err)
@@ -195,17 +201,17 @@ func (n *Network) shutDown() error {
 // layOut gives every node its ports and its command line.
 func (n *Network) layOut() error {
 	validators, readers := n.config.Validators, n.config.Readers
-	addresses, err := n.ports.Addresses(2*validators + readers)
+	addresses, err := n.addresses()
 	if err != nil {
 		return err
 	}
-	public, peers := addresses[:validators+readers], addresses[validators+readers:]
+	public, peers := addresses.Public, addresses.Peers
 	for i := range validators {
 		node := n.newNode(api.RoleValidator, i, public[i])
 		node.runtimeDir = n.Path("run/" + node.Name)
 		node.arguments = append(node.arguments,
-			"--key", n.folder.validatorKey(i), "--join", "--runtime-dir", node.runtimeDir, "--peer-listen", peers[i], "--peers", commas(peers),
-			"--max-clock-jump", membership.NoJumpLimit.String()) // a devnet may lie idle for weeks
+			"--key", n.folder.validatorKey(i), "--join", "--runtime-dir", node.runtimeDir, "--peer-listen", listenOn(peers[i]), "--peers", commas(peers),
+			"--max-clock-jump", chaintime.NoJumpLimit.String()) // a devnet may lie idle for weeks
 		n.Validators = append(n.Validators, node)
 	}
 	for i := range readers {
@@ -217,22 +223,19 @@ func (n *Network) layOut() error {
 }
 
 func (n *Network) newNode(role api.Role, index int, address string) *Node {
-	name := netem.Validator(index)
+	name, siteOf := netem.Validator(index), n.config.sites().ValidatorSite
 	if role == api.RoleReader {
-		name = netem.Reader(index)
+		name, siteOf = netem.Reader(index), n.config.sites().ReaderSite
 	}
 	node := &Node{
-		Name: name, Role: role, Index: index, URL: "http://" + address,
-		program: n.config.Program, environment: environment(role, n.config), exits: n.exits,
+		Name: name, Role: role, Index: index, Region: siteOf(index), URL: "http://" + address,
+		program: n.config.Program, environment: environment(role, n.config), exits: n.exits, exactTimers: n.config.Share != nil,
 		data: n.Path("data/" + name),
 		log:  n.Path("logs/" + name + ".log"),
 	}
-	if n.config.Regions {
-		node.Region = index % netem.Regions
-	}
-	node.arguments = []string{
-		string(role), "--genesis", n.folder.genesis(), "--data", node.data, "--listen", address,
-		"--emulate", n.folder.emulation(), "--emulate-as", name,
+	node.arguments = []string{string(role), "--genesis", n.folder.genesis(), "--data", node.data, "--listen", listenOn(address)}
+	if n.Emulates() {
+		node.arguments = append(node.arguments, "--emulate", n.folder.emulation(), "--emulate-as", name)
 	}
 	return node
 }

@@ -9,10 +9,11 @@ import (
 	"time"
 
 	"kestrel/api"
+	"kestrel/internal/lab/geo"
 )
 
 func TestSeedsAreNearAndSpreadEvenly(t *testing.T) {
-	for _, config := range []Config{{Validators: 40, Readers: 200, Regions: true}, {Validators: 4, Readers: 20}} {
+	for _, config := range []Config{{Validators: 40, Readers: 200, Map: geo.Regions()}, {Validators: 4, Readers: 20}} {
 		n := &Network{config: config, folder: &folder{}}
 		for i := range config.Validators {
 			n.Validators = append(n.Validators, n.newNode(api.RoleValidator, i, ""))
@@ -22,7 +23,7 @@ func TestSeedsAreNearAndSpreadEvenly(t *testing.T) {
 			reader := n.newNode(api.RoleReader, i, "")
 			seeds := n.seeds(reader)
 			far := slices.DeleteFunc(slices.Clone(seeds), func(seed *Node) bool { return seed.Region == reader.Region })
-			if len(seeds) < 3 || len(seeds) > 5 || config.Regions && len(far) != 1 {
+			if len(seeds) < 3 || len(seeds) > 5 || config.Map != nil && len(far) != 1 {
 				t.Errorf("%s has the seeds %v", reader.Name, Names(seeds))
 			}
 			firstChoices[seeds[0]]++
@@ -33,6 +34,26 @@ func TestSeedsAreNearAndSpreadEvenly(t *testing.T) {
 				t.Errorf("%s is the first seed of %d read nodes, not 5", validator.Name, firstChoices[validator])
 			}
 		}
+	}
+}
+
+func TestOnAMapReadNodesSeedFromTheirOwnSite(t *testing.T) {
+	places, err := geo.Read("../../../maps/north-america.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	n := &Network{config: Config{Map: places}, folder: &folder{}}
+	for i := range places.Validators {
+		n.Validators = append(n.Validators, n.newNode(api.RoleValidator, i, ""))
+	}
+	for i := range 20 {
+		reader := n.newNode(api.RoleReader, i, "")
+		seeds := n.seeds(reader)
+		elsewhere := slices.IndexFunc(seeds, func(seed *Node) bool { return seed.Region != reader.Region })
+		if reader.Region != []int{0, 2, 3, 5, 6}[i%5] || elsewhere != len(seeds)-1 {
+			t.Errorf("%s is at site %d, and has the seeds %v", reader.Name, reader.Region, Names(seeds))
+		}
+		n.Readers = append(n.Readers, reader)
 	}
 }
 

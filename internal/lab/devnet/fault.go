@@ -6,6 +6,8 @@ import (
 	"os"
 	"syscall"
 	"time"
+
+	"kestrel/internal/transport"
 )
 
 // Kill ends the nodes with SIGKILL, and returns when they are gone.
@@ -106,6 +108,24 @@ func (n *Network) Throttle(megabits float64, nodes ...*Node) error {
 // Unthrottle undoes a Throttle to the same rate.
 func (n *Network) Unthrottle(megabits float64, nodes ...*Node) error {
 	return n.control.Unthrottle(Names(nodes), megabits)
+}
+
+// Squeeze makes all traffic between a site and the others share one link of so many megabits a second, each way.
+func (n *Network) Squeeze(megabits float64, site int) error { return n.control.Squeeze(site, megabits) }
+
+// Unsqueeze undoes a Squeeze to the same rate.
+func (n *Network) Unsqueeze(megabits float64, site int) error {
+	return n.control.Unsqueeze(site, megabits)
+}
+
+// Slow is like Delay, and also holds back what the nodes send to their clients.
+func (n *Network) Slow(by time.Duration, nodes ...*Node) error {
+	return n.control.Slow(Names(nodes), by)
+}
+
+// ClientDialer returns how a client at one site connects to a node at another, across the emulated network.
+func (n *Network) ClientDialer(clientSite, nodeSite int) transport.DialFunc {
+	return n.control.ClientDialer(transport.OS{}.Dialer(nil), clientSite, nodeSite)
 }
 
 // AddLoss loses a share of the packets that the nodes send to other nodes.

@@ -24,9 +24,10 @@ var errRetired = errors.New("the network has stopped")
 // A Node is one validator or read node, through all of its restarts.
 type Node struct {
 	// Name is "v3" or "r17".
-	Name   string
-	Role   api.Role
-	Index  int
+	Name  string
+	Role  api.Role
+	Index int
+	// Region is its site on the map.
 	Region int
 	URL    string
 
@@ -36,6 +37,7 @@ type Node struct {
 	data, log   string
 	runtimeDir  string // stands for the host's memory; only a validator has one
 	exits       chan<- *Exit
+	exactTimers bool // as on a real host; a whole devnet trades them for processor time
 
 	mu      sync.Mutex
 	process *process // nil while the node is killed
@@ -138,7 +140,9 @@ func (n *Node) launch() error {
 // when the thread that started a child ends, so that thread has to outlive the child.
 func (n *Node) supervise(p *process, started chan<- error) {
 	runtime.LockOSThread() // never unlocked: no other goroutine may inherit its slack
-	slackenTimers()
+	if !n.exactTimers {
+		slackenTimers()
+	}
 	err := p.command.Start()
 	started <- err
 	if err != nil {

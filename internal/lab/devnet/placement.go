@@ -1,7 +1,6 @@
 package devnet
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"runtime"
@@ -9,32 +8,23 @@ import (
 	"strings"
 
 	"kestrel/api"
-	"kestrel/internal/lab/netem"
+	"kestrel/internal/lab/geo"
 )
 
 // seeds returns whom a read node first asks for the stream: three of the nearest
 // validators, an earlier read node of its region, and a validator elsewhere in case
 // the region is lost. Successive read nodes start at successive validators.
 func (n *Network) seeds(reader *Node) []*Node {
-	regions := 1
-	if n.config.Regions {
-		regions = netem.Regions
-	}
+	regions := len(n.config.sites().ClientSites())
 	rank := reader.Index / regions
-	distance := func(node *Node) int64 { return int64(netem.RoundTrip(reader.Region, node.Region)) }
-	validators := slices.Clone(n.Validators)
-	slices.SortStableFunc(validators, func(a, b *Node) int { return cmp.Compare(distance(a), distance(b)) })
-	nearest := 1
-	for nearest < len(validators) && distance(validators[nearest]) == distance(validators[0]) {
-		nearest++
-	}
+	rings := geo.Rings(n.config.sites(), reader.Region, n.Validators, func(v *Node) int { return v.Region })
 
-	seeds := inTurn(validators[:nearest], rank, 3)
+	seeds := inTurn(rings[0], rank, 3)
 	if rank > 0 {
-		seeds = append(seeds, n.Readers[(rank-1)/2*regions+reader.Region])
+		seeds = append(seeds, n.Readers[(rank-1)/2*regions+reader.Index%regions])
 	}
-	far := validators[nearest:]
-	far = far[:min(len(far), max(nearest, 2))]
+	far := slices.Concat(rings[1:]...)
+	far = far[:min(len(far), max(len(rings[0]), 2))]
 	return append(seeds, inTurn(far, rank, max(4-len(seeds), 1))...)
 }
 
@@ -53,11 +43,14 @@ func environment(role api.Role, config Config) []string {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return os.Environ()
 	}
-	cores := runtime.GOMAXPROCS(0)
-	share := max(2*cores/config.Validators, 4)
+	cores, validators, readers := runtime.GOMAXPROCS(0), config.Validators, config.Readers
+	if config.Share != nil {
+		validators, readers = config.Share.count()
+	}
+	share := max(2*cores/max(validators, 1), 4)
 	if role == api.RoleReader {
 		// With one thread, a read node's goroutines hand work to each other without waking anything.
-		share = max(cores/(config.Readers+1), 1)
+		share = max(cores/(readers+1), 1)
 	}
 	return append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", min(share, cores)))
 }

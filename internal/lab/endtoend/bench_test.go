@@ -22,8 +22,12 @@ type report struct {
 	Provisional struct{ P50, Max *float64 } `json:"provisional_ms"`
 	Verdict     struct{ Max *float64 }      `json:"verdict_ms"`
 	Seconds     []struct{ Offered, Finalized int }
-	Proven      *struct{ Epoch int }
-	Faults      []struct {
+	Sites       []struct {
+		Site        int
+		Provisional struct{ P50 *float64 } `json:"provisional_ms"`
+	}
+	Proven *struct{ Epoch int }
+	Faults []struct {
 		Nodes    []string
 		Cue      *struct{ Part int }
 		Recovery *float64 `json:"recovery_ms"`
@@ -58,6 +62,9 @@ func TestAPlainRun(t *testing.T) {
 			output := run(t, append(strings.Fields("bench --rate 100 --duration 3s --seed 1 --json "+network), "--history", history)...)
 			if r := soundReport(t, output); r.Offered != 300 || r.Declined == 0 || r.Provisional.P50 == nil {
 				t.Errorf("got %s", output)
+			}
+			if sites := lastLine[report](t, output).Sites; len(sites) != map[string]int{"regions": 5}[name] {
+				t.Errorf("the sites are %+v", sites)
 			}
 			fields := lastLine[map[string]any](t, output)
 			for _, field := range strings.Fields(`offered accepted refused paid declined dropped unanswered revoked sent_twice violations
@@ -130,6 +137,8 @@ func TestEachKindOfFault(t *testing.T) {
 		{"vanish", "readers:1", "", 1},
 		{"throttle", "validators:0-4", `, "mbit": 5`, 5},
 		{"throttle", "readers:0", `, "mbit": 0.05`, 1},
+		{"squeeze", "region:1", `, "mbit": 1`, 2},
+		{"slow", "readers:0", `, "by": "400ms"`, 1},
 		{"loss", "validators:0-4", `, "percent": 1`, 5},
 		{"reboot", "region:3", "", 1},
 		{"reboot", "readers:0", "", 1},
@@ -157,6 +166,8 @@ func TestFaultsOfTheNetworkReachTheShops(t *testing.T) {
 		`"do": "mute", "target": "validators:0-4"`,
 		`"do": "vanish", "target": "readers:0-1"`,
 		`"do": "throttle", "target": "readers:0-1", "mbit": 0.01`,
+		`"do": "squeeze", "target": "region:1", "mbit": 0.01`,
+		`"do": "slow", "target": "readers:0-1", "by": "2500ms"`,
 	} {
 		t.Run(fault, func(t *testing.T) {
 			takeTurn(t)

@@ -89,7 +89,10 @@ func restartAfterTheft(t *testing.T, book *runbook, validators []*host, reader *
 		t.Errorf("the signer was shown %q", shown)
 	}
 	book.follow("Submit a restart", reader)
+	validators[3].run(`sed -i 's/^peer-listen.*/peer-listen = "v3.example.com:7500"/' /etc/kestrel/validator.toml`) // it had moved
 	book.follow("Start the rebuilt validators", validators[2:]...)
+	book.follow("Add the removed validator again", reader)
+	approve(book, validators[:3]...)
 	book.follow("Wait for the network", reader)
 	if status := reader.run(book.steps[variables] + `until kestrel status --node "$SELF"; do sleep 0.2; done`); !strings.Contains(status, "the operators restarted the chain in epoch 13") {
 		t.Errorf("the read node's status is %q", status)

@@ -81,6 +81,8 @@ func (c *codec) partial(p *Partial) {
 
 func (c *codec) exchange(e *Exchange) {
 	text(c, &e.Node)
+	c.flag(&e.Far)
+	number(c, &e.ClientSite)
 	c.time(&e.Asked)
 	c.time(&e.Answered)
 }

@@ -16,7 +16,7 @@ import (
 
 func samples() []Record {
 	at := time.UnixMicro(1_800_000_000_000_001)
-	exchange, utc := Exchange{"v3", at, at.Add(time.Millisecond)}, Exchange{"r1", at.UTC(), at.UTC()}
+	exchange, utc := Exchange{"v3", true, 2, at, at.Add(time.Millisecond)}, Exchange{"r1", false, 0, at.UTC(), at.UTC()}
 	position := chain.Position{Seq: 7, Block: 2, Part: 2, Hash: chain.Hash{9}}
 	header := chain.Header{Seq: 7, Part: 2, Hash: chain.Hash{9}}
 	certificate := &chain.Certificate{Ballot: chain.Ballot{Seq: 7}, Votes: []chain.Vote{{Voter: 1}}}

@@ -61,6 +61,10 @@ type Run struct {
 // An Exchange is one request and its reply.
 type Exchange struct {
 	Node string `json:"node"`
+	// Far says that the client was at another site than the node, so its traffic shared any squeezed link between them.
+	Far bool `json:"far,omitzero"`
+	// ClientSite goes with Far.
+	ClientSite uint32 `json:"client_site,omitzero"`
 	// Asked is no later than the request left, and Answered no earlier than the reply came.
 	Asked    time.Time `json:"asked"`
 	Answered time.Time `json:"answered"`
@@ -111,7 +115,7 @@ type Subscribed struct {
 
 // A Fault is something that was done to nodes on purpose.
 type Fault struct {
-	// Do is as in a scenario: kill, reboot, wipe, rewind, pause, isolate, mute, vanish, delay, throttle, loss, clock, rekey or replace.
+	// Do is as in a scenario: kill, reboot, wipe, rewind, pause, isolate, mute, vanish, delay, throttle, squeeze, slow, loss, clock, rekey or replace.
 	Do string `json:"do"`
 	// Nodes are the targets, with "proposer" and the like resolved.
 	Nodes []string `json:"nodes"`
@@ -120,6 +124,11 @@ type Fault struct {
 	Until time.Time `json:"until,omitzero"`
 	// Offset goes with DoClock, and with nothing else.
 	Offset Offset `json:"offset,omitzero"`
+	// By is what a delay or a slow node adds, and Mbit what a throttle or a squeeze leaves. They may be unknown.
+	By   Offset  `json:"by,omitzero"`
+	Mbit float64 `json:"mbit,omitzero"`
+	// Site is that of a squeeze.
+	Site uint32 `json:"site,omitzero"`
 }
 
 // The faults that the checker tells apart from the rest.
@@ -127,6 +136,8 @@ const (
 	DoClock    = "clock"
 	DoDelay    = "delay"
 	DoThrottle = "throttle"
+	DoSqueeze  = "squeeze"
+	DoSlow     = "slow"
 	DoLoss     = "loss"
 	DoRekey    = "rekey"
 	DoReplace  = "replace"

@@ -16,7 +16,7 @@ import (
 // A file is the magic line and then records: a kind, a four-byte length and
 // that many bytes. The last, of kindEnd, holds the CRC-32C of the records before it.
 const (
-	magic      = "kestrel history 2\n"
+	magic      = "kestrel history 4\n"
 	prefixSize = 1 + 4
 	maxRecord  = 32 << 20
 	bufferSize = 1 << 20

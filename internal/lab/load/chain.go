@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -25,6 +26,11 @@ const (
 
 // RecordChain adds the opening accounts and the whole final chain to the history. Past is nil without later accounts.
 func (l *Load) RecordChain(ctx context.Context, opening []byte, past *devnet.Past) error {
+	return l.recordChain(ctx, opening, past, func(_ uint64, err error) error { return err })
+}
+
+// recordChain tells tried of each block in turn, with the reason if it could not be had, and stops if that returns an error.
+func (l *Load) recordChain(ctx context.Context, opening []byte, past *devnet.Past, tried func(block uint64, err error) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	archives := reach(ctx, l.config.Validators)
@@ -48,8 +54,9 @@ func (l *Load) RecordChain(ctx context.Context, opening []byte, past *devnet.Pas
 	}
 
 	type fetched struct {
-		block *api.Block
-		err   error
+		number uint64
+		block  *api.Block
+		err    error
 	}
 	window := make(chan chan fetched, fetchWindow)
 	go func() {
@@ -63,18 +70,50 @@ func (l *Load) RecordChain(ctx context.Context, opening []byte, past *devnet.Pas
 			}
 			go func() {
 				block, err := fetchBlock(ctx, archives, number)
-				result <- fetched{block, err}
+				result <- fetched{number, block, err}
 			}()
 		}
 	}()
 	for result := range window {
 		next := <-result
-		if next.err != nil {
-			return next.err
+		if next.err == nil {
+			l.history.WriteBlock(next.block)
 		}
-		l.history.WriteBlock(next.block)
+		if err := tried(next.number, next.err); err != nil {
+			return err
+		}
 	}
 	return ctx.Err()
+}
+
+// SaveChain writes a history that has nothing but the opening accounts and final blocks, for a host that sent no load.
+// It leaves out the blocks that the validators say they lack, as one does that has just caught up.
+// It returns the numbers of those that it wrote, in order, also if an error ended it early.
+func SaveChain(ctx context.Context, out io.Writer, network *chain.Network, opening []byte, from ...Endpoint) (blocks []uint64, err error) {
+	l := &Load{config: Config{Validators: from}, history: history.NewWriter(out, history.Run{Genesis: network.Genesis, Start: time.Now()})}
+	err = l.recordChain(ctx, opening, nil, func(block uint64, err error) error {
+		if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodePruned {
+			return nil
+		}
+		if err == nil {
+			blocks = append(blocks, block)
+		}
+		return err
+	})
+	if failure := l.history.Close(); failure != nil {
+		return nil, errors.Join(err, failure)
+	}
+	return blocks, err
+}
+
+// LatestFinal returns the last final block of any of the validators that answer.
+func LatestFinal(ctx context.Context, validators ...Endpoint) (block uint64) {
+	archives := reach(ctx, validators)
+	_, block = askTips(ctx, archives)
+	for _, a := range archives {
+		a.conn.Close()
+	}
+	return block
 }
 
 // recordEpochs asks the validator that has the latest final block.
@@ -123,22 +162,28 @@ func reach(ctx context.Context, validators []Endpoint) []*archive {
 func lastBlock(ctx context.Context, archives []*archive) (last uint64) {
 	var wanted uint64
 	await(ctx, finalPatience, func() bool {
-		var head uint64
-		for _, a := range archives {
-			asking, cancel := context.WithTimeout(ctx, dialPatience)
-			var status api.Status
-			if a.conn.Call(asking, api.MethodStatus, nil, &status) == nil {
-				a.final = status.Final.Block
-				head, last = max(head, status.AsOf.Block), max(last, status.Final.Block)
-			}
-			cancel()
-		}
+		head, final := askTips(ctx, archives)
+		last = max(last, final)
 		if wanted == 0 {
 			wanted = head + 1
 		}
 		return last >= wanted
 	})
 	return last
+}
+
+// askTips returns the furthest head and final block of the archives.
+func askTips(ctx context.Context, archives []*archive) (head, final uint64) {
+	for _, a := range archives {
+		asking, cancel := context.WithTimeout(ctx, dialPatience)
+		var status api.Status
+		if a.conn.Call(asking, api.MethodStatus, nil, &status) == nil {
+			a.final = status.Final.Block
+			head, final = max(head, status.AsOf.Block), max(final, status.Final.Block)
+		}
+		cancel()
+	}
+	return head, final
 }
 
 // fetchBlock asks each validator in turn, since one that has loaded a snapshot lacks the blocks before it.

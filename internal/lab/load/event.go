@@ -40,7 +40,7 @@ func (r *Results) Events(query SpanQuery, excused []string) (summaries []EventSu
 		if i+1 < len(times) {
 			until = (times[i+1] - chain.SlotDuration).Truncate(time.Second)
 		}
-		summaries = append(summaries, r.event(at, Span{max(at-chain.SlotDuration, 0).Truncate(time.Second), until}, excused))
+		summaries = append(summaries, r.event(at, Span{From: max(at-chain.SlotDuration, 0).Truncate(time.Second), Until: until}, excused))
 	}
 	return summaries
 }

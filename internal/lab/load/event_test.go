@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"kestrel/chain"
+
+	"kestrel/internal/lab/scenario"
 )
 
 func TestEachEventIsChargedWithItsOwnSeconds(t *testing.T) {
@@ -32,7 +34,7 @@ func TestEachEventIsChargedWithItsOwnSeconds(t *testing.T) {
 }
 
 func TestASurgeChangesTheRateOnlyInItsSpan(t *testing.T) {
-	surges := make([]Surge, 2)
+	surges := make([]scenario.Surge, 2)
 	for i, text := range []string{"1s-3s=10000", "4s-5s=500"} {
 		if err := surges[i].UnmarshalText([]byte(text)); err != nil {
 			t.Fatal(err)
@@ -49,7 +51,7 @@ func TestASurgeChangesTheRateOnlyInItsSpan(t *testing.T) {
 			t.Errorf("second %d has %v purchases, want about %v", i, counts[i], want)
 		}
 	}
-	if CheckSurges(surges, 5*time.Second) != nil || CheckSurges(surges, 4*time.Second) == nil || CheckSurges([]Surge{surges[1], surges[0]}, time.Minute) == nil {
+	if scenario.CheckSurges(surges, 5*time.Second) != nil || scenario.CheckSurges(surges, 4*time.Second) == nil || scenario.CheckSurges([]scenario.Surge{surges[1], surges[0]}, time.Minute) == nil {
 		t.Error("surges must be in order and within the load")
 	}
 }

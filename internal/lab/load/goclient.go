@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"net"
+	"net/url"
 	"sync"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"kestrel/client"
 	"kestrel/internal/clienttrace"
 	"kestrel/internal/lab/history"
+	"kestrel/internal/transport"
 )
 
 // goClients are the real Go clients that pay a share of the purchases, in place of the shipped wallets' copy of their rules.
@@ -32,11 +35,11 @@ func (l *Load) connectGoClients(ctx context.Context) error {
 	errs := make([]error, len(l.validators))
 	var all sync.WaitGroup
 	for i, home := range l.validators {
-		config := client.Config{ChainID: l.network.ID, TLS: home.TLS, Token: home.Token}
+		config := client.Config{ChainID: l.network.ID, TLS: home.TLS, Token: home.Token, DialContext: dialerFor(l.wallets[i].nodes)}
 		for _, n := range l.wallets[i].nodes {
 			config.URLs = append(config.URLs, n.URL)
 		}
-		if l.markets[home.Region].homes > 0 {
+		if l.markets[home.clientSite].homes > 0 {
 			all.Go(func() { l.goClients.byHome[i], errs[i] = client.Connect(ctx, config) })
 		}
 	}
@@ -45,6 +48,18 @@ func (l *Load) connectGoClients(ctx context.Context) error {
 		return fmt.Errorf("connecting the Go clients: %w", err)
 	}
 	return nil
+}
+
+// dialerFor returns a way to connect to each of the nodes as the load itself does.
+func dialerFor(nodes []*node) transport.DialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		for _, n := range nodes {
+			if place, err := url.Parse(n.URL); n.dialer != nil && err == nil && place.Host == address {
+				return n.dialer(ctx, network, address)
+			}
+		}
+		return transport.OS{}.Dialer(nil)(ctx, network, address)
+	}
 }
 
 // close returns once every send is in the history. No client may be paying any more.
@@ -105,7 +120,7 @@ func (l *Load) watchQuestion(p *purchase, n *node, question api.PaymentParams) f
 	asked := time.Now()
 	return func(answer *api.Payment, err error) {
 		if err == nil {
-			l.recordAnswer(history.Exchange{Node: n.Name, Asked: asked, Answered: time.Now()}, question, answer)
+			l.recordAnswer(n.exchange(asked, time.Now()), question, answer)
 			l.change(p, func(now time.Duration) { p.learn(answer, question.LastSlot, now, &l.tally) })
 		}
 	}

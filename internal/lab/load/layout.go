@@ -4,7 +4,8 @@ import (
 	"slices"
 
 	"kestrel/api"
-	"kestrel/internal/lab/netem"
+	"kestrel/chain"
+	"kestrel/internal/lab/geo"
 )
 
 const (
@@ -14,7 +15,7 @@ const (
 	mostConns    = 16
 )
 
-// A market is where the wallets of one region have their shops.
+// A market is where the wallets of one site have their shops.
 type market struct {
 	// homes is how many read nodes share the region's payees. Their shops start at l.shops[first].
 	homes, first int
@@ -25,34 +26,70 @@ func (l *Load) layOut() {
 	config := l.config
 	rate := float64(l.survey.rows/config.Parts) / config.Schedule.Duration.Seconds()
 	l.validators = newNodes(config.Validators, min(1+int(rate)/len(config.Validators)/sendsPerConn, mostConns))
-	for _, validator := range l.validators {
-		l.lanesFrom = append(l.lanesFrom, byDistance(validator.Region, l.validators))
-		if config.Clients == Shipped {
-			l.wallets = append(l.wallets, newShippedClient(validator, l.lanesFrom[validator.index]))
-		}
-	}
 	sources := newNodes(config.Readers, 1)
 	if len(sources) == 0 {
 		sources = newNodes(config.Validators, 1)
 	}
 	if config.Region != nil {
-		sources = within(*config.Region, sources)
+		sources = within(l.byDistance(*config.Region, sources))
 	}
 	for _, source := range sources {
 		l.witnesses = append(l.witnesses, l.newWitness(source))
 	}
-	for region := range netem.Regions {
-		used := slices.ContainsFunc(config.Validators, func(v Endpoint) bool { return v.Region == region })
-		if used && (config.Region == nil || *config.Region == region) {
-			l.markets[region] = l.openMarket(byDistance(region, sources))
+	l.nodes = slices.Concat(l.validators, sources)
+	for _, n := range l.nodes {
+		if config.Region != nil { // This host is at that site.
+			n.elsewhere, n.fromSite = *config.Region != n.Region, *config.Region
 		}
 	}
-	l.nodes = slices.Concat(l.validators, sources)
+
+	for _, validator := range l.validators {
+		validator.clientSite = l.sites.Clients[validator.Region]
+	}
+	l.markets = make([]market, len(l.sites.Sites))
+	for site := range l.markets {
+		used := slices.ContainsFunc(l.validators, func(v *node) bool { return v.clientSite == site })
+		if used && (config.Region == nil || *config.Region == site) {
+			l.addFarNodes(site)
+			l.markets[site] = l.openMarket(l.byDistance(site, sources))
+		}
+	}
+	for _, validator := range l.validators {
+		l.lanesFrom = append(l.lanesFrom, l.byDistance(validator.clientSite, l.validators))
+		if config.Clients == Shipped {
+			l.wallets = append(l.wallets, newShippedClient(validator.from(validator.clientSite), l.lanesFrom[validator.index]))
+		}
+	}
 }
 
-// within keeps the nodes nearest to a region, and one of each farther ring to fall back on.
-func within(region int, nodes []*node) []*node {
-	rings := byDistance(region, nodes)
+// addFarNodes gives the clients at a site their own connections to the nodes elsewhere, if the distance is to be emulated.
+func (l *Load) addFarNodes(site int) {
+	for _, n := range l.nodes {
+		if n.Region != site && l.config.FarDialer != nil {
+			l.farNodes = append(l.farNodes, n.addFar(site, l.config.FarDialer(site, n.Region)))
+		}
+	}
+}
+
+// byDistance returns nodes as the clients at a site reach them, in rings of equal distance, the nearest first.
+func (l *Load) byDistance(site int, nodes []*node) [][]*node {
+	reached := make([]*node, len(nodes))
+	for i, n := range nodes {
+		reached[i] = n.from(site)
+	}
+	return geo.Rings(l.sites, site, reached, func(n *node) int { return n.Region })
+}
+
+// siteOf returns where a purchase's wallet and shop are. They stay there, whichever nodes they turn to.
+func (l *Load) siteOf(order *Order) int { return l.validators[order.Entry].clientSite }
+
+// validatorFor returns a lane's validator as a purchase's wallet reaches it.
+func (l *Load) validatorFor(p *purchase, lane chain.Validator) *node {
+	return l.validators[lane].from(l.siteOf(&p.Order))
+}
+
+// within keeps the nearest ring of nodes, and one of each farther ring to fall back on.
+func within(rings [][]*node) []*node {
 	kept := rings[0]
 	for _, ring := range rings[1:] {
 		kept = append(kept, ring[0])
@@ -61,7 +98,7 @@ func within(region int, nodes []*node) []*node {
 }
 
 // openMarket gives each of the nearest nodes a shop. The payees are split first among
-// those nodes and then among the hosts, so each receipt comes once for each region,
+// those nodes and then among the hosts, so each receipt comes once for each site,
 // however many read nodes and hosts there are.
 func (l *Load) openMarket(sources [][]*node) market {
 	m := market{homes: len(sources[0]), first: len(l.shops)}
@@ -74,7 +111,7 @@ func (l *Load) openMarket(sources [][]*node) market {
 
 // shopOf returns the index of a purchase's shop, if the purchase is this host's.
 func (l *Load) shopOf(order *Order) (shop int, ours bool) {
-	m := l.markets[l.validators[order.Entry].Region]
+	m := l.markets[l.siteOf(order)]
 	if m.homes == 0 {
 		return 0, false
 	}

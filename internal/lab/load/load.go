@@ -8,6 +8,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,8 +21,9 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/lab/geo"
 	"kestrel/internal/lab/history"
-	"kestrel/internal/lab/netem"
+	"kestrel/internal/transport"
 	"kestrel/internal/wait"
 )
 
@@ -40,6 +42,10 @@ type Config struct {
 	// Validators are in the genesis's order. Without Readers, shops follow the validators.
 	Validators, Readers []Endpoint
 	Schedule            Schedule
+	// Map says how far apart the nodes' regions are, and where each one's clients are. With it, the results have the waits at each site.
+	Map *geo.Map
+	// FarDialer, if set, emulates the way from the clients at one site to a node at another.
+	FarDialer func(clientSite, nodeSite int) transport.DialFunc
 	// Balance is each account's opening balance.
 	Balance chain.Amount
 	// LaterAccounts is how many funded accounts there are beside those of the genesis.
@@ -51,7 +57,7 @@ type Config struct {
 	// JSONSends makes the wallets send in JSON even to nodes that take the compact encoding.
 	JSONSends bool
 
-	// This host sends part Part of Parts, and with Region only of that region's wallets.
+	// This host sends part Part of Parts, and with Region only of the wallets at that site.
 	Part, Parts int
 	Region      *int
 	// Start is when the schedule begins, the same on every host. Without it, it begins as soon as it can.
@@ -66,6 +72,7 @@ type Config struct {
 type Load struct {
 	config  Config
 	network *chain.Network
+	sites   *geo.Map
 	survey  survey
 	keys    keyring
 	history *history.Writer
@@ -75,15 +82,16 @@ type Load struct {
 	// chainAhead is how far chain time was ahead of this host's clock when the load was prepared.
 	chainAhead time.Duration
 
-	validators  []*node
-	nodes       []*node
-	lanesFrom   [][][]*node      // for each validator, the others by distance
-	wallets     []*shippedClient // for each validator, if the clients are Shipped
-	goClients   goClients
-	markets     [netem.Regions]market
-	shops       []*shop
-	witnesses   []*witness
-	subscribers []*subscriber
+	validators []*node
+	// nodes holds each as seen from its own site, where its witness is and its health is probed. farNodes holds them as seen from the others.
+	nodes, farNodes []*node
+	lanesFrom       [][][]*node      // for each validator, all of them by distance from its wallets
+	wallets         []*shippedClient // for each validator, if the clients are Shipped
+	goClients       goClients
+	markets         []market // by site
+	shops           []*shop
+	witnesses       []*witness
+	subscribers     []*subscriber
 
 	book    *book
 	tally   tally
@@ -122,15 +130,18 @@ func describe(ctx context.Context, validator Endpoint) (*chain.Network, error) {
 	return chain.NewNetwork(answer.Genesis)
 }
 
+func (c *Config) sites() *geo.Map { return cmp.Or(c.Map, geo.OneSite()) }
+
 func (c *Config) check() error {
-	outside := func(e Endpoint) bool { return e.Region < 0 || e.Region >= netem.Regions }
+	sites := len(c.sites().Sites)
+	outside := func(e Endpoint) bool { return e.Region < 0 || e.Region >= sites }
 	switch {
 	case len(c.Validators) != c.Network.Size():
 		return fmt.Errorf("the network has %d validators, but %d are listed", c.Network.Size(), len(c.Validators))
 	case c.Part < 0 || c.Part >= c.Parts:
 		return fmt.Errorf("there is no part %d of %d: they count from 0", c.Part, c.Parts)
 	case slices.ContainsFunc(slices.Concat(c.Validators, c.Readers), outside), c.Region != nil && outside(Endpoint{Region: *c.Region}):
-		return fmt.Errorf("regions are 0 to %d", netem.Regions-1)
+		return fmt.Errorf("regions are 0 to %d", sites-1)
 	case c.GoClientPercent < 0 || c.GoClientPercent > 100 || c.GoClientPercent > 0 && c.Clients != Shipped:
 		return errors.New("the Go client's share is from 0 to 100 percent, and only for shipped clients")
 	case c.Schedule.Duration <= 0:
@@ -149,17 +160,19 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 	chainAhead := measureChainAhead(ctx, &config)
 	run := history.Run{Host: host, Genesis: config.Network.Genesis, Start: time.Now(), ChainAhead: history.Offset(chainAhead)}
 	l := &Load{
-		config: config, network: config.Network, chainAhead: chainAhead, created: time.Now(), book: newBook(), keys: make(keyring, keptKeys),
+		config: config, network: config.Network, sites: config.sites(), chainAhead: chainAhead, created: time.Now(), book: newBook(), keys: make(keyring, keptKeys),
 		survey:  config.Schedule.survey(Shape{Accounts: config.FundedAccounts(), Balance: config.Balance}),
 		history: history.NewWriter(config.History, run),
 		tally:   tally{results: NewResults()}, talkers: newCrew(ctx), connections: newCrew(ctx),
 	}
 	l.start.Store(new(time.Now().Add(24 * time.Hour)))
 	l.layOut()
-	for _, n := range l.nodes {
+	for _, n := range slices.Concat(l.nodes, l.farNodes) {
 		for i := range n.conns {
 			l.connections.run(func(ctx context.Context) { n.connect(ctx, &n.conns[i], config.JSONSends) })
 		}
+	}
+	for _, n := range l.nodes {
 		l.talkers.run(func(ctx context.Context) { l.examine(ctx, n) })
 	}
 	for _, w := range l.witnesses {
@@ -190,7 +203,7 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 }
 
 func (l *Load) attached() bool {
-	return !slices.ContainsFunc(l.nodes, func(n *node) bool { return !n.connected() || !n.usable() }) &&
+	return !slices.ContainsFunc(slices.Concat(l.nodes, l.farNodes), func(n *node) bool { return !n.connected() || !n.usable() }) &&
 		!slices.ContainsFunc(l.subscribers, func(s *subscriber) bool { return !s.began.Load() })
 }
 
@@ -237,6 +250,9 @@ func (l *Load) Stop(ctx context.Context) *Results {
 
 	results := NewResults()
 	l.tally.update(results.Merge)
+	if l.config.Map != nil {
+		results.SiteNames = l.config.Map.Sites
+	}
 	results.Duration = l.config.Schedule.Duration
 	for _, w := range l.witnesses {
 		w.noteGap(max(end, w.lastPartial))

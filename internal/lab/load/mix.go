@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/scenario"
 )
 
 // The built-in mix, as shares of all purchases.
@@ -29,7 +30,7 @@ const (
 )
 
 // Mix returns the built-in schedule for a seed: rate × duration purchases at random times, and more or fewer in any surges.
-func Mix(seed uint64, rate float64, duration time.Duration, shape Shape, surges ...Surge) Schedule {
+func Mix(seed uint64, rate float64, duration time.Duration, shape Shape, surges ...scenario.Surge) Schedule {
 	pace := pace{rate, surges}
 	count := int(math.Round(rate * pace.evenLength(duration).Seconds()))
 	return Schedule{Duration: duration, Rows: func(yield func(Row) bool) {

@@ -1,20 +1,18 @@
 package load
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"kestrel/api"
 	"kestrel/client"
 	"kestrel/internal/lab/history"
-	"kestrel/internal/lab/netem"
 	"kestrel/internal/retry"
+	"kestrel/internal/transport"
 	"kestrel/internal/wait"
 )
 
@@ -30,8 +28,9 @@ var errDown = errors.New("not connected")
 // An Endpoint is a node's place.
 type Endpoint struct {
 	// Name is "v3" or "r17".
-	Name   string
-	URL    string
+	Name string
+	URL  string
+	// Region is its site on the map.
 	Region int
 	// TLS and Token are as in [client.Config].
 	TLS   *tls.Config
@@ -42,21 +41,37 @@ func (e *Endpoint) dial(ctx context.Context) (*client.Conn, error) {
 	return client.DialWithToken(ctx, e.URL, e.TLS, e.Token)
 }
 
-// A node is the load's connections to one node, and its opinion of that node's health.
+// A node is the connections to one node from the clients at one site, and the load's opinion of that node's health.
 type node struct {
 	Endpoint
+	*health
 	index int
-	conns []atomic.Pointer[client.Conn]
+	// clientSite is, for a validator, where its wallets and shops are.
+	clientSite int
 
+	conns []atomic.Pointer[client.Conn]
+	// elsewhere says that they lead to another site than the clients' own.
+	elsewhere bool
+	fromSite  int
+	// heardAt is when it last answered about a payment or showed an event.
+	heardAt atomic.Pointer[time.Time]
+
+	// far holds the same node as the clients at other sites reach it, by site, if their distance is emulated.
+	far []*node
+	// Those have near, which is the node as seen from its own site, and dialer.
+	near   *node
+	dialer transport.DialFunc
+}
+
+// health is what the load thinks of a node. The clients at all sites share it.
+type health struct {
 	// troubled is set when a validator fails a wallet, until it reports that it is well.
 	troubled atomic.Bool
 	// stale is what its latest status said.
 	stale atomic.Bool
 	// overloadedAt is when it last refused a payment as overloaded.
 	overloadedAt atomic.Pointer[time.Time]
-	// heardAt is when it last answered about a payment or showed an event.
-	heardAt   atomic.Pointer[time.Time]
-	questions atomic.Int32
+	questions    atomic.Int32
 	// The node's stream has been current from currentSince, and was last so at currentAt. Nil means that it is not.
 	currentSince, currentAt atomic.Pointer[time.Time]
 }
@@ -64,20 +79,50 @@ type node struct {
 func newNodes(endpoints []Endpoint, conns int) []*node {
 	nodes := make([]*node, len(endpoints))
 	for i, endpoint := range endpoints {
-		nodes[i] = &node{Endpoint: endpoint, index: i, conns: make([]atomic.Pointer[client.Conn], conns)}
+		nodes[i] = &node{Endpoint: endpoint, health: new(health), index: i, conns: make([]atomic.Pointer[client.Conn], conns)}
 	}
 	return nodes
 }
 
+// from returns the node as the clients at a site reach it.
+func (n *node) from(site int) *node {
+	if site < len(n.far) && n.far[site] != nil {
+		return n.far[site]
+	}
+	return n
+}
+
+// addFar gives the clients at another site connections of their own.
+func (n *node) addFar(site int, dialer transport.DialFunc) *node {
+	far := &node{
+		Endpoint: n.Endpoint, health: n.health, index: n.index, clientSite: n.clientSite,
+		conns: make([]atomic.Pointer[client.Conn], len(n.conns)), elsewhere: true, fromSite: site, near: n, dialer: dialer,
+	}
+	*element(&n.far, site) = far
+	return far
+}
+
+// exchange returns the record of a request that left at this time.
+func (n *node) exchange(asked, answered time.Time) history.Exchange {
+	return history.Exchange{Node: n.Name, Far: n.elsewhere, ClientSite: uint32(n.fromSite), Asked: asked, Answered: answered}
+}
+
+func (n *node) config() client.Config {
+	return client.Config{TLS: n.TLS, Token: n.Token, DialContext: n.dialer}
+}
+
 // connect keeps one of the node's connections open until the context ends.
 func (n *node) connect(ctx context.Context, slot *atomic.Pointer[client.Conn], jsonSends bool) {
-	dial := client.DialWithToken
+	dial := client.DialWith
 	if jsonSends {
 		dial = client.DialJSON
 	}
 	for again := true; again; again = wait.For(ctx, retryInterval) {
+		if n.near != nil && !n.near.connected() {
+			continue // It is enough that one site keeps trying a node that is down.
+		}
 		dialing, cancel := context.WithTimeout(ctx, dialPatience)
-		conn, err := dial(dialing, n.URL, n.TLS, n.Token)
+		conn, err := dial(dialing, n.URL, n.config())
 		cancel()
 		if err != nil {
 			continue
@@ -94,8 +139,13 @@ func (n *node) connect(ctx context.Context, slot *atomic.Pointer[client.Conn], j
 	}
 }
 
-// hangUp closes all of the node's connections, which connect then replaces.
+// hangUp closes all of the node's connections, from every site, which connect then replaces.
 func (n *node) hangUp() {
+	for _, far := range n.far {
+		if far != nil {
+			far.hangUp()
+		}
+	}
 	for i := range n.conns {
 		if conn := n.conns[i].Load(); conn != nil {
 			conn.Close()
@@ -113,7 +163,7 @@ func (n *node) conn(choice uint64) *client.Conn {
 }
 
 func (n *node) call(ctx context.Context, method string, params, result any) (history.Exchange, error) {
-	exchange, err := history.Exchange{Node: n.Name, Asked: time.Now()}, errDown
+	exchange, err := n.exchange(time.Now(), time.Time{}), errDown
 	if conn := n.conn(0); conn != nil {
 		err = conn.Call(ctx, method, params, result)
 	}
@@ -143,7 +193,7 @@ func (n *node) timed(reply func(history.Exchange, *api.Payment, error)) func(*ap
 	return func(answer *api.Payment, err error) {
 		answered := time.Now()
 		n.heardAt.Store(&answered)
-		reply(history.Exchange{Node: n.Name, Asked: asked, Answered: answered}, answer, err)
+		reply(n.exchange(asked, answered), answer, err)
 	}
 }
 
@@ -195,19 +245,6 @@ func (n *node) noteCurrent(now time.Time) {
 		n.currentSince.Store(&now)
 	}
 	n.currentAt.Store(&now)
-}
-
-// byDistance groups nodes into rings of equal distance from a region, the nearest first.
-func byDistance(region int, nodes []*node) (rings [][]*node) {
-	distance := func(n *node) time.Duration { return netem.RoundTrip(region, n.Region) }
-	sorted := slices.SortedStableFunc(slices.Values(nodes), func(a, b *node) int { return cmp.Compare(distance(a), distance(b)) })
-	for i, n := range sorted {
-		if i == 0 || distance(n) != distance(sorted[i-1]) {
-			rings = append(rings, nil)
-		}
-		rings[len(rings)-1] = append(rings[len(rings)-1], n)
-	}
-	return rings
 }
 
 // choose returns any good node of the nearest ring that has one, or nil.

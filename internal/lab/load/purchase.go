@@ -85,6 +85,9 @@ func (s *send) open() bool { return s.state <= sendAccepted }
 // closed reports whether nothing can change what became of the purchase.
 func (p *purchase) closed() bool { return p.outcome.Settles() || p.expired }
 
+// heldBack reports whether a shipped wallet has found no way to send it. At the expiry it asks the nodes, as the Go client does.
+func (p *purchase) heldBack() bool { return p.pursuit != nil && len(p.sends) == 0 }
+
 // addSend notes a send that the wallet itself has decided on.
 func (p *purchase) addSend(s *send) {
 	p.sentTwice = p.sentTwice || len(p.sends) > 0 && p.sends[len(p.sends)-1].lane != s.lane
@@ -142,7 +145,7 @@ func (p *purchase) learn(answer *api.Payment, lastSlot chain.Slot, now time.Dura
 
 // ending says how the purchase has ended. With giveUp, it has.
 func (p *purchase) ending(giveUp bool) ending {
-	unresolved := !p.expired && (p.moving || p.paying || slices.ContainsFunc(p.sends, (*send).open))
+	unresolved := !p.expired && (p.moving || p.paying || p.heldBack() || slices.ContainsFunc(p.sends, (*send).open))
 	switch {
 	case !giveUp && p.rowsSent < p.Rows:
 		return notEnded

@@ -132,3 +132,16 @@ func TestHowAPurchaseEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestAShippedWalletAsksAboutAPurchaseThatItCouldNeverSend(t *testing.T) {
+	const expiry = 10 * time.Second
+	till := newTill(1)
+	p := till.purchase
+	p.rowsSent, p.pursuit = 1, new(pursuit)
+	if _, due := till.nextVerdict(p, expiry); due != expiry || p.ending(false) != notEnded || p.ending(true) != endedUnanswered {
+		t.Errorf("it asks after %v, and without an answer ends as %v", due, p.ending(false))
+	}
+	if p.learn(&api.Payment{State: api.StateExpired}, 0, expiry, &till.tally); p.ending(false) != endedDropped {
+		t.Errorf("once a node says that it expired, it ends as %v", p.ending(false))
+	}
+}

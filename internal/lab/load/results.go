@@ -21,6 +21,10 @@ type Results struct {
 	Lag     Waits    `json:"lag"`
 	Seconds []Second `json:"seconds"`
 
+	// BySite holds the provisional waits again, by where the wallet and shop were. SiteNames is empty without a map.
+	BySite    []Waits  `json:"by_site"`
+	SiteNames []string `json:"site_names,omitempty"`
+
 	// FirstFinal and LastFinal are when the first and the last purchase became final.
 	FirstFinal time.Duration `json:"first_final"`
 	LastFinal  time.Duration `json:"last_final"`
@@ -135,6 +139,12 @@ func (r *Results) Merge(other *Results) {
 	r.Lag.Merge(&other.Lag)
 	for i := range other.Seconds {
 		element(&r.Seconds, i).merge(&other.Seconds[i])
+	}
+	for site := range other.BySite {
+		element(&r.BySite, site).Merge(&other.BySite[site])
+	}
+	if r.SiteNames == nil {
+		r.SiteNames = other.SiteNames
 	}
 	for reason, count := range other.Refusals {
 		r.Refusals[reason] += count

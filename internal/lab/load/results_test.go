@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/geo"
 )
 
 func TestQuantilesMatchASortedList(t *testing.T) {
@@ -56,11 +57,13 @@ func TestResultsOfSeveralHostsAddUpToThoseOfOne(t *testing.T) {
 		}
 		for _, tally := range []*tally{&whole, &hosts[i%2]} {
 			tally.sent(&row, at)
-			tally.ended(p, how)
+			tally.ended(p, how, i%5)
 		}
 	}
-	merged := NewResults()
+	merged, names := NewResults(), geo.Regions().Sites
+	whole.results.SiteNames = names
 	for i := range hosts {
+		hosts[i].results.SiteNames = names
 		var read Results
 		text, err := json.Marshal(hosts[i].results)
 		if err != nil || json.Unmarshal(text, &read) != nil {
@@ -68,7 +71,7 @@ func TestResultsOfSeveralHostsAddUpToThoseOfOne(t *testing.T) {
 		}
 		merged.Merge(&read)
 	}
-	if got, want := merged.Summary(nil), whole.results.Summary(nil); !reflect.DeepEqual(got, want) || got.Refused != 5 {
+	if got, want := merged.Summary(nil), whole.results.Summary(nil); !reflect.DeepEqual(got, want) || got.Refused != 5 || len(got.Sites) != 5 || got.Sites[0].Provisional.Max != Forever || got.Sites[1].Provisional.Max == Forever {
 		t.Errorf("got\n%v\nwant\n%v", got, want)
 	}
 }
@@ -97,7 +100,7 @@ func TestTheLongestFinalGapGoesByTheFirstHostToHear(t *testing.T) {
 
 func TestADropCountsInTheSecondOfItsFirstSend(t *testing.T) {
 	host, merged := tally{results: NewResults()}, NewResults()
-	host.ended(&purchase{Order: Order{First: 2500 * time.Millisecond}}, endedDropped)
+	host.ended(&purchase{Order: Order{First: 2500 * time.Millisecond}}, endedDropped, 0)
 	merged.Merge(host.results)
 	if seconds := merged.Summary(nil).Seconds; len(seconds) != 3 || seconds[2].Dropped != 1 {
 		t.Errorf("got %+v", seconds)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel/api"
+	"kestrel/client"
 	"kestrel/internal/retry"
 	"kestrel/internal/wait"
 )
@@ -16,10 +17,11 @@ type shippedShop struct {
 	*shop
 	client *shippedClient
 
-	mu     sync.Mutex
-	course retry.Course
-	// These describe the present visit to a node. The lookout is nil until the first event.
+	mu      sync.Mutex
+	course  retry.Course
 	lookout *retry.Lookout
+	// These describe the present visit to a node, which counts as opened from the first event.
+	opened  bool
 	heardAt time.Duration
 	leave   context.CancelFunc
 	// moved says that the visit ends because another node is better, and not in a failure.
@@ -28,6 +30,7 @@ type shippedShop struct {
 
 func newShippedShop(plain *shop) *shippedShop {
 	s := &shippedShop{shop: plain, client: newShippedClient(plain.home, plain.sources)}
+	s.lookout = retry.NewLookout(len(s.client.nodes))
 	handle := s.subscriber.handle
 	s.subscriber.handle = func(event *api.Event, arrived time.Time) {
 		handle(event, arrived)
@@ -57,7 +60,7 @@ func (s *shippedShop) now() time.Duration { return time.Since(s.load.created) }
 func (s *shippedShop) visit(ctx context.Context) {
 	ctx, leave := context.WithCancel(ctx)
 	s.mu.Lock()
-	s.lookout, s.heardAt, s.leave, s.moved = nil, s.now(), leave, false
+	s.opened, s.heardAt, s.leave, s.moved = false, s.now(), leave, false
 	source := s.client.nodes[s.course.Node]
 	s.mu.Unlock()
 	var watching sync.WaitGroup
@@ -68,7 +71,12 @@ func (s *shippedShop) visit(ctx context.Context) {
 			}
 		}
 	})
-	s.subscriber.follow(ctx, source)
+	// As in the shipped clients, the connection ends with the visit. On a shared one, megabytes
+	// of events that the node had already written would still cross the link after the shop had left.
+	if conn, err := client.DialWith(ctx, source.URL, source.config()); err == nil {
+		s.subscriber.followOn(ctx, source, conn)
+		conn.Close()
+	}
 	leave()
 	watching.Wait()
 }
@@ -76,11 +84,12 @@ func (s *shippedShop) visit(ctx context.Context) {
 func (s *shippedShop) heard(event *api.Event) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.heardAt = s.now(); s.lookout == nil {
-		s.lookout = retry.NewLookout(s.course.Node, len(s.client.nodes), s.subscriber.openedAt, s.heardAt)
+	if s.heardAt = s.now(); !s.opened {
+		s.opened = true
+		s.lookout.Opened(s.course.Node, s.subscriber.openedAt, s.heardAt)
 	}
 	s.lookout.Heard(event, s.heardAt)
-	if s.course.LeavesStale(event) {
+	if s.course.LeavesStale(event) && !s.lookout.Stays(s.heardAt) {
 		s.leave()
 	} else if !event.Stale {
 		s.course.Failures = 0
@@ -93,7 +102,7 @@ func (s *shippedShop) look() []int {
 	defer s.mu.Unlock()
 	if now := s.now(); now-s.heardAt > retry.DefaultPatience {
 		s.leave()
-	} else if s.lookout != nil {
+	} else if s.opened {
 		return s.lookout.Look(now)
 	}
 	return nil

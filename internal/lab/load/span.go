@@ -9,27 +9,11 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/scenario"
 )
 
-// A Span is some whole seconds of a run, counted from its start. Until is not part of it.
-type Span struct{ From, Until time.Duration }
-
-// UnmarshalText reads a span such as 25m-30m.
-func (s *Span) UnmarshalText(text []byte) (err error) {
-	from, until, _ := strings.Cut(string(text), "-")
-	if s.From, err = time.ParseDuration(from); err == nil {
-		s.Until, err = time.ParseDuration(until)
-	}
-	if err != nil || s.Until <= s.From || s.From%time.Second != 0 || s.Until%time.Second != 0 {
-		return fmt.Errorf("a span is whole seconds, like 10s-12s, not %q", text)
-	}
-	return nil
-}
-
-// MarshalText is the inverse of UnmarshalText.
-func (s Span) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
-
-func (s Span) String() string { return s.From.String() + "-" + s.Until.String() }
+// A Span is some whole seconds of a run.
+type Span = scenario.Span
 
 // A SpanQuery says which parts of a run to sum up on their own.
 type SpanQuery struct {

@@ -42,7 +42,7 @@ func TestSpansOfSeveralHosts(t *testing.T) {
 			case endedDropped:
 				p.judge(sendDropped, at+wait, host, func(*send) bool { return true })
 			}
-			host.ended(p, how)
+			host.ended(p, how, 0)
 		}
 	}
 	add(990, 0, 0, 100*ms, endedPaid)
@@ -60,7 +60,7 @@ func TestSpansOfSeveralHosts(t *testing.T) {
 		}
 		merged.Merge(&read)
 	}
-	spans := merged.Spans(SpanQuery{Spans: []Span{{0, 2 * time.Second}, {2 * time.Second, 4 * time.Second}}, ExceptLanes: []int{1}}, nil)
+	spans := merged.Spans(SpanQuery{Spans: []Span{{Until: 2 * time.Second}, {From: 2 * time.Second, Until: 4 * time.Second}}, ExceptLanes: []int{1}}, nil)
 	if s := spans[0]; s.Provisional.P99.String() != "100 ms" || s.WorstSecond != 700 || s.OtherLanes.Max != 100 ||
 		s.SlowestVerdict != 700 || s.FinalizedPerSecond != 500 || s.Refused+s.Dropped+s.DroppedSends != 0 {
 		t.Errorf("the first span is wrong:\n%s", spanTable(spans))

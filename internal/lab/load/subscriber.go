@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel/api"
+	"kestrel/client"
 	"kestrel/internal/lab/history"
 )
 
@@ -38,15 +39,18 @@ func (l *Load) newSubscriber(params api.SubscribeParams, handle func(*api.Event,
 
 // follow subscribes at a node, and handles its events until the subscription or the context ends.
 func (s *subscriber) follow(ctx context.Context, n *node) {
-	conn := n.conn(0)
-	if conn == nil {
-		return
+	if conn := n.conn(0); conn != nil {
+		s.followOn(ctx, n, conn)
 	}
+}
+
+// followOn is follow on a given connection to the node.
+func (s *subscriber) followOn(ctx context.Context, n *node, conn *client.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// The lock holds back the first events until the subscription is on record.
 	s.mu.Lock()
-	record := history.Subscribed{Exchange: history.Exchange{Node: n.Name, Asked: time.Now()}, Subscriber: s.number, Params: s.params}
+	record := history.Subscribed{Exchange: n.exchange(time.Now(), time.Time{}), Subscriber: s.number, Params: s.params}
 	result, err := conn.Subscribe(ctx, s.params, func(event api.Event) {
 		arrived := time.Now()
 		s.mu.Lock()

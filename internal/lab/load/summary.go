@@ -24,8 +24,16 @@ type Summary struct {
 	Lag      Percentiles     `json:"send_lag_ms"`
 	Refusals map[string]int  `json:"refusals"`
 	Seconds  []SecondSummary `json:"seconds"`
+	Sites    []SiteSummary   `json:"sites,omitempty"`
 	Spans    []SpanSummary   `json:"spans,omitempty"`
 	Events   []EventSummary  `json:"events,omitempty"`
+}
+
+// A SiteSummary sums up the purchases whose wallets and shops were at one site.
+type SiteSummary struct {
+	Site        int         `json:"site"`
+	Name        string      `json:"name"`
+	Provisional Percentiles `json:"provisional_ms"`
 }
 
 // A SecondSummary sums up a Second.
@@ -58,6 +66,11 @@ func (r *Results) Summary(excused []string) Summary {
 	for i := range all.ByLane {
 		s.WorstValidator = max(s.WorstValidator, all.ByLane[i].Quantile(0.99))
 	}
+	for site, name := range r.SiteNames {
+		if site < len(r.BySite) && !r.BySite[site].empty() {
+			s.Sites = append(s.Sites, SiteSummary{Site: site, Name: name, Provisional: r.BySite[site].Percentiles()})
+		}
+	}
 	for i := range r.Seconds {
 		second := &r.Seconds[i]
 		s.Seconds[i] = SecondSummary{
@@ -82,6 +95,9 @@ func (s Summary) String() string {
 		fmt.Fprintf(&text, "%-22s%10s%10s%10s\n", name, p.P50, p.P99, p.Max)
 	}
 	row("send to provisional", s.Provisional)
+	for _, site := range s.Sites {
+		row(fmt.Sprintf("  at %.16s", site.Name), site.Provisional)
+	}
 	row("send to locked", s.Locked)
 	row("send to final", s.Final)
 	row("acceptance to verdict", s.Verdict)

@@ -54,7 +54,7 @@ func (t *tally) final(block uint64, now time.Duration) {
 }
 
 // ended counts a purchase's ending, and its waits if it was funded.
-func (t *tally) ended(p *purchase, how ending) {
+func (t *tally) ended(p *purchase, how ending, site int) {
 	t.update(func(r *Results) {
 		switch how {
 		case endedPaid:
@@ -86,6 +86,7 @@ func (t *tally) ended(p *purchase, how ending) {
 			provisional, second := p.wait(chain.Provisional), r.second(p.First)
 			element(&second.ByLane, int(p.Entry)).Add(provisional)
 			second.Provisional.Add(provisional)
+			element(&r.BySite, site).Add(provisional)
 			r.Locked.Add(p.wait(chain.Locked))
 			second.Final.Add(p.wait(chain.Final))
 		}

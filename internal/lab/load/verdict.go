@@ -53,6 +53,9 @@ func (l *Load) inquire(p *purchase, now, expiry time.Duration) func() {
 // nextVerdict returns when the next verdict on a purchase is due, and the last slot to ask about.
 // A send without an acceptance has none, and only the expiry rules it out.
 func (l *Load) nextVerdict(p *purchase, expiry time.Duration) (lastSlot chain.Slot, due time.Duration) {
+	if p.heldBack() {
+		return 0, expiry
+	}
 	due = expiry + abandonAfter
 	for _, s := range p.sends {
 		if s.state == sendAccepted && (lastSlot == 0 || s.lastSlot < lastSlot) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"net"
 	"net/netip"
-	"slices"
 	"syscall"
 	"time"
 
@@ -38,14 +37,11 @@ func (n *Net) ListenUDP(address netip.AddrPort, _ int) (datagram.Socket, error) 
 	return s, nil
 }
 
-func (s *socket) Write(burst datagram.Burst) {
+func (s *socket) Write(_ int, address netip.AddrPort, data []byte) {
 	s.net.mu.Lock()
 	defer s.net.mu.Unlock()
-	to := s.net.sockets[burst.To]
-	for data := range slices.Chunk(burst.Data, burst.Size) {
-		if to != nil && len(to.arrived) < cap(to.arrived) {
-			to.arrived <- packet{piece{bytes.Clone(data), time.Now().Add(Latency)}, s.at}
-		}
+	if to := s.net.sockets[address]; to != nil && len(to.arrived) < cap(to.arrived) {
+		to.arrived <- packet{piece{bytes.Clone(data), time.Now().Add(Latency)}, s.at}
 	}
 }
 

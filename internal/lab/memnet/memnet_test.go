@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"golang.org/x/net/nettest"
-
-	"kestrel/internal/transport/datagram"
 )
 
 func must[T any](value T, err error) T {
@@ -77,11 +75,12 @@ func TestAPortHasOneListenerAndRefusesWithout(t *testing.T) {
 	})
 }
 
-func TestABurstArrivesAsItsPackets(t *testing.T) {
+func TestPacketsArriveInOrderAfterTheLatency(t *testing.T) {
 	Test(t, func(t *testing.T) {
 		n, from, to := New(), netip.MustParseAddrPort("127.0.0.1:1"), netip.MustParseAddrPort("127.0.0.1:2")
 		sender, receiver, sent := must(n.ListenUDP(from, 2)), must(n.ListenUDP(to, 2)), time.Now()
-		sender.Write(datagram.Burst{To: to, Data: []byte("onetwo"), Size: 3})
+		sender.Write(0, to, []byte("one"))
+		sender.Write(0, to, []byte("two"))
 		time.AfterFunc(time.Second, receiver.Close)
 		got := ""
 		receiver.Serve(func(data []byte, source netip.AddrPort) {

@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,6 +31,21 @@ func Test(t *testing.T, test func(t *testing.T)) {
 func Run(t *testing.T, name string, test func(t *testing.T)) {
 	t.Helper()
 	t.Run(name, func(t *testing.T) { Test(t, test) })
+}
+
+// RealClock names the environment variable that moves the tests under TestOnEitherClock to the real clock. scripts/test sets it.
+const RealClock = "KESTREL_TEST_REAL_CLOCK"
+
+// TestOnEitherClock is Test with a new network. If RealClock is set, it runs the test on the real clock instead, and
+// gives it nil for a network. Work takes no time on the virtual clock, so only the real one interrupts it with timers.
+func TestOnEitherClock(t *testing.T, test func(*testing.T, *Net)) {
+	t.Helper()
+	if os.Getenv(RealClock) == "" {
+		Test(t, func(t *testing.T) { test(t, New()) })
+		return
+	}
+	t.Parallel()
+	test(t, nil)
 }
 
 // Listener listens on a new port.

@@ -1,13 +1,15 @@
 package netem
 
 import (
-	"encoding/binary"
+	"cmp"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"time"
+
+	"kestrel/internal/lab/geo"
+	"kestrel/internal/lab/scenario"
 )
 
 // A Control changes an emulated network while its nodes run. It is safe for concurrent use.
@@ -16,30 +18,18 @@ type Control struct {
 
 	mutex      sync.Mutex
 	isolations [64][]*row // by bit of row.side
-	// The throttles and losses that are in force on each node.
-	megabits, lossPercents map[*row][]float64
+	// The limits that are in force on each link, and the losses on each node.
+	megabits     map[*link][]float64
+	lossPercents map[*row][]float64
 }
 
-// Create writes the file of a healthy network. Without regions it has no delays.
-func Create(path string, validators, readers int, regions bool) (*Control, error) {
-	data := binary.NativeEndian.AppendUint64([]byte(magic), uint64(validators))
-	data = append(data, make([]byte, (validators+readers)*rowSize)...)
-	if err := os.WriteFile(path, data, 0o600); err != nil {
-		return nil, fmt.Errorf("creating the emulated network: %w", err)
-	}
-	table, err := mapTable(path)
+// Create writes the file of a healthy network. Without a map it has no delays.
+func Create(path string, validators, readers int, m *geo.Map) (*Control, error) {
+	table, err := createTable(path, validators, readers, cmp.Or(m, geo.OneSite()))
 	if err != nil {
 		return nil, err
 	}
-	for _, rows := range [][]row{table.validators, table.readers} {
-		for i := range rows {
-			rows[i].region = noRegion
-			if regions {
-				rows[i].region = int64(i % Regions)
-			}
-		}
-	}
-	return &Control{table: table, megabits: map[*row][]float64{}, lossPercents: map[*row][]float64{}}, nil
+	return &Control{table: table, megabits: map[*link][]float64{}, lossPercents: map[*row][]float64{}}, nil
 }
 
 // Isolate lets the named nodes reach each other, but no other node.
@@ -78,6 +68,11 @@ func (c *Control) Delay(names []string, by time.Duration) error {
 	return c.each(names, func(r *row) { r.delay.Add(int64(by)) })
 }
 
+// Slow is like Delay, and also holds back what the named nodes send to their clients.
+func (c *Control) Slow(names []string, by time.Duration) error {
+	return c.each(names, func(r *row) { r.slow.Add(int64(by)) })
+}
+
 // ShiftClock moves the named nodes' wall clocks forward, or back if by is negative. Shifts
 // add up as delays do. The offset is kept in the file, so it outlives a node's process.
 func (c *Control) ShiftClock(names []string, by time.Duration) error {
@@ -104,51 +99,61 @@ func (c *Control) Reappear(names []string) error {
 	return c.each(names, func(r *row) { r.vanishes.Store(max(r.vanishes.Load()-1, 0)) })
 }
 
-// CheckThrottle reports whether a link can be limited to so many megabits a second.
-func CheckThrottle(megabits float64) error {
-	if !(megabits >= 0.001 && megabits <= 100_000) {
-		return fmt.Errorf("a link carries from 0.001 to 100000 Mbit/s, not %v", megabits)
-	}
-	return nil
-}
-
 // Throttle limits what each named node sends to other nodes, and what it
 // receives from them, to so many megabits a second. Of several limits the lowest holds.
 func (c *Control) Throttle(names []string, megabits float64) error {
-	if err := CheckThrottle(megabits); err != nil {
+	if err := scenario.CheckMegabits(megabits); err != nil {
 		return err
 	}
-	return c.each(names, func(r *row) { c.setThrottles(r, append(c.megabits[r], megabits)) })
+	return c.each(names, func(r *row) { c.limit(&r.link, megabits) })
 }
 
 // Unthrottle undoes a Throttle to the same rate.
 func (c *Control) Unthrottle(names []string, megabits float64) error {
-	return c.each(names, func(r *row) { c.setThrottles(r, withoutOne(c.megabits[r], megabits)) })
+	return c.each(names, func(r *row) { c.unlimit(&r.link, megabits) })
 }
 
-func (c *Control) setThrottles(r *row, megabits []float64) {
+// Squeeze makes all traffic between a site and the others, that of clients too, share
+// one link of so many megabits a second in each direction. Of several limits the lowest holds.
+func (c *Control) Squeeze(site int, megabits float64) error {
+	if err := scenario.CheckMegabits(megabits); err != nil {
+		return err
+	}
+	return c.changeSite(site, func(l *link) { c.limit(l, megabits) })
+}
+
+// Unsqueeze undoes a Squeeze to the same rate.
+func (c *Control) Unsqueeze(site int, megabits float64) error {
+	return c.changeSite(site, func(l *link) { c.unlimit(l, megabits) })
+}
+
+func (c *Control) changeSite(site int, apply func(*link)) error {
+	if site < 0 || site >= len(c.table.sites) {
+		return fmt.Errorf("the emulated network has no site %d", site)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	apply(&c.table.sites[site].link)
+	return nil
+}
+
+func (c *Control) limit(l *link, megabits float64) { c.setLimits(l, append(c.megabits[l], megabits)) }
+func (c *Control) unlimit(l *link, megabits float64) {
+	c.setLimits(l, withoutOne(c.megabits[l], megabits))
+}
+
+func (c *Control) setLimits(l *link, megabits []float64) {
 	var bits int64
-	if c.megabits[r] = megabits; len(megabits) > 0 {
+	if c.megabits[l] = megabits; len(megabits) > 0 {
 		bits = int64(slices.Min(megabits) * 1e6)
 	}
-	r.out.bitsPerSecond.Store(bits)
-	r.in.bitsPerSecond.Store(bits)
-}
-
-// maxLossPercent keeps a stream from repeating one packet for ever.
-const maxLossPercent = 99
-
-// CheckLoss reports whether a link can lose so many percent of its packets.
-func CheckLoss(percent float64) error {
-	if !(percent > 0 && percent <= maxLossPercent) {
-		return fmt.Errorf("a link loses more than 0 and at most %d percent, not %v", maxLossPercent, percent)
-	}
-	return nil
+	l.out.setRate(time.Now(), bits)
+	l.in.setRate(time.Now(), bits)
 }
 
 // AddLoss loses a share of the packets that the named nodes send to other nodes. Shares add up.
 func (c *Control) AddLoss(names []string, percent float64) error {
-	if err := CheckLoss(percent); err != nil {
+	if err := scenario.CheckLoss(percent); err != nil {
 		return err
 	}
 	return c.each(names, func(r *row) { c.setLosses(r, append(c.lossPercents[r], percent)) })
@@ -165,7 +170,7 @@ func (c *Control) setLosses(r *row, percents []float64) {
 	for _, percent := range percents {
 		sum += percent
 	}
-	r.loss.Store(int64(min(sum, maxLossPercent) / 100 * lossScale))
+	r.loss.Store(int64(min(sum, scenario.MaxLossPercent) / 100 * lossScale))
 }
 
 func withoutOne(values []float64, value float64) []float64 {

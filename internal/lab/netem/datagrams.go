@@ -38,15 +38,11 @@ type emulated struct {
 	timer *time.Timer // set for the first of held
 }
 
-func (e *emulated) Write(burst datagram.Burst) {
-	e.buffer = e.buffer[:0]
-	for packet := range slices.Chunk(burst.Data, burst.Size) {
-		if due, ok := e.schedule(burst.Peer, len(packet)); ok {
-			e.buffer = append(binary.BigEndian.AppendUint64(e.buffer, uint64(due.UnixNano())), packet...)
-		}
+func (e *emulated) Write(peer int, to netip.AddrPort, packet []byte) {
+	if due, ok := e.schedule(peer, len(packet)); ok {
+		e.buffer = append(binary.BigEndian.AppendUint64(e.buffer[:0], uint64(due.UnixNano())), packet...)
+		e.Socket.Write(peer, to, e.buffer)
 	}
-	burst.Data, burst.Size, burst.Offload = e.buffer, dueSize+burst.Size, true // the losses are already chosen
-	e.Socket.Write(burst)
 }
 
 func (e *emulated) Serve(handle func([]byte, netip.AddrPort)) {

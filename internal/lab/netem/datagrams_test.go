@@ -22,7 +22,9 @@ func TestAnEmulatedSocketDelaysAndDropsEachPacket(t *testing.T) {
 	t.Cleanup(socket.Close)
 	arrivals := make(chan string, 100)
 	go socket.Serve(func(data []byte, _ netip.AddrPort) { arrivals <- string(data) })
-	socket.Write(datagram.Burst{To: address, Data: []byte("slowlostfast"), Size: 4})
+	for _, packet := range []string{"slow", "lost", "fast"} {
+		socket.Write(0, address, []byte(packet))
+	}
 	for seen := map[string]bool{}; !seen["slow"] || !seen["fast"]; {
 		got := <-arrivals
 		if seen[got] = true; got == "lost" || got == "slow" && time.Since(started) < 200*time.Millisecond {

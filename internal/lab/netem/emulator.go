@@ -62,8 +62,9 @@ func (e *Emulator) Handshake(ctx context.Context, remote string, roundTrips int)
 	if err != nil {
 		return err
 	}
-	there := route{e.self, other}
-	if !wait.For(ctx, time.Duration(roundTrips)*there.roundTrip()) ||
+	there := e.table.route(e.self, other)
+	// A slow node's answer to the dial has been held back already, by its Listener.
+	if !wait.For(ctx, time.Duration(roundTrips)*there.roundTrip()-other.slowness()) ||
 		!awaitTrue(ctx, func() bool { return there.open() && there.reverse().open() }) {
 		return ctx.Err()
 	}
@@ -85,7 +86,7 @@ func (e *Emulator) Datagram(remote string, size int) (due time.Time, ok bool) {
 		return time.Time{}, false
 	}
 	now := time.Now()
-	takes, ok := route{e.self, other}.sendDatagram(now, size)
+	takes, ok := e.table.route(e.self, other).sendDatagram(now, size)
 	return now.Add(takes), ok
 }
 
@@ -100,7 +101,7 @@ func (e *Emulator) Wrap(stream io.ReadWriteCloser, remote string) (io.ReadWriteC
 	if err != nil {
 		return nil, err
 	}
-	return newDistant(stream, route{e.self, other}), nil
+	return newDistant(stream, e.table.route(e.self, other)), nil
 }
 
 // awaitTrue waits for a fault to end. It reports false if the context ended first.

@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrel/internal/lab/geo"
 	"kestrel/internal/transport"
 )
 
@@ -26,7 +27,7 @@ type testNetwork struct {
 
 func inNetwork(t *testing.T, test func(n *testNetwork)) {
 	path := filepath.Join(t.TempDir(), "network")
-	control := must(Create(path, 5, 0, true))
+	control := must(Create(path, 5, 0, geo.Regions()))
 	synctest.Test(t, func(t *testing.T) { test(&testNetwork{control, t, path}) })
 }
 
@@ -78,8 +79,9 @@ func (m *meter) Write(data []byte) (int, error) {
 }
 
 // busyStream sends as fast as it may, and counts what arrives.
-func (n *testNetwork) busyStream(from, to string) *meter {
-	sender, receiver := n.stream(from, to)
+func (n *testNetwork) busyStream(from, to string) *meter { return busy(n.stream(from, to)) }
+
+func busy(sender io.Writer, receiver io.Reader) *meter {
 	arrived := new(meter)
 	go func() {
 		for err := error(nil); err == nil; {
@@ -246,7 +248,7 @@ func TestMuteCutsOneWayAndVanishBoth(t *testing.T) {
 
 func TestAVanishedNodeTellsItsClientsNothing(t *testing.T) {
 	path, v0 := filepath.Join(t.TempDir(), "network"), []string{"v0"}
-	control := must(Create(path, 1, 0, false))
+	control := must(Create(path, 1, 0, nil))
 	listener := must(Open(transport.OS{}, path, "v0")).Listener(must(net.Listen("tcp", "127.0.0.1:0")))
 	defer listener.Close()
 	dial := func() net.Conn {

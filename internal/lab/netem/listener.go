@@ -9,8 +9,8 @@ import (
 )
 
 // Listener returns a listener that falls silent, with all its connections, while this node
-// has vanished. It is for the port that clients use, which no other fault touches.
-// The kernel still completes TCP's handshake, but nothing is read, written or closed.
+// has vanished. The kernel still completes TCP's handshake, but nothing is read, written or closed.
+// While the node is slow, what it writes is held back. The listener is for the port that clients use.
 func (e *Emulator) Listener(inner net.Listener) net.Listener {
 	return &vanishingListener{Listener: inner, presence: newPresence(e.self)}
 }
@@ -45,7 +45,7 @@ func (l *vanishingListener) Accept() (net.Conn, error) {
 	if !l.await() {
 		return nil, errors.Join(net.ErrClosed, conn.Close())
 	}
-	return &vanishingConn{Conn: conn, presence: newPresence(l.node)}, nil
+	return newSlowConn(&vanishingConn{Conn: conn, presence: newPresence(l.node)}, l.node), nil
 }
 
 func (l *vanishingListener) Close() error {

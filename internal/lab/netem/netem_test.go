@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrel/internal/lab/geo"
 	"kestrel/internal/transport"
 )
 
@@ -22,8 +23,8 @@ func check(err error) {
 	}
 }
 
-// crossing returns how long a byte takes from v0 to r4, while meanwhile runs.
-func crossing(path string, meanwhile func()) time.Duration {
+// timeCrossing returns how long a byte takes from v0 to r4, while meanwhile runs.
+func timeCrossing(path string, meanwhile func()) time.Duration {
 	near, far := net.Pipe()
 	sender, receiver := must(must(Open(transport.OS{}, path, "v0")).Wrap(near, "r4")), must(must(Open(transport.OS{}, path, "r4")).Wrap(far, "v0"))
 	start := time.Now()
@@ -38,10 +39,10 @@ func crossing(path string, meanwhile func()) time.Duration {
 
 func TestDistanceAndOverlappingFaults(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "network")
-	control := must(Create(path, 2, 5, true))
+	control := must(Create(path, 2, 5, geo.Regions()))
 	synctest.Test(t, func(t *testing.T) {
 		expect := func(what string, want time.Duration, meanwhile func()) {
-			if got := crossing(path, meanwhile); got < want || got > want+healPoll {
+			if got := timeCrossing(path, meanwhile); got < want || got > want+healPoll {
 				t.Errorf("%s: took %s, want %s", what, got, want)
 			}
 		}
@@ -66,7 +67,7 @@ func TestDistanceAndOverlappingFaults(t *testing.T) {
 
 func TestClockShiftsAddUpAndHoldForNodesThatJoinLater(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "network")
-	control := must(Create(path, 2, 5, true))
+	control := must(Create(path, 2, 5, geo.Regions()))
 	synctest.Test(t, func(t *testing.T) {
 		running := must(Open(transport.OS{}, path, "v0"))
 		check(control.ShiftClock([]string{"v0", "r4"}, 2*time.Minute))
@@ -78,7 +79,7 @@ func TestClockShiftsAddUpAndHoldForNodesThatJoinLater(t *testing.T) {
 				t.Errorf("the clock of %q is off by %s, want %s", node.Name(), got, want)
 			}
 		}
-		if got := crossing(path, func() {}); got != 40*time.Millisecond {
+		if got := timeCrossing(path, func() {}); got != 40*time.Millisecond {
 			t.Errorf("wrong clocks changed the delay to %s", got)
 		}
 	})
@@ -86,7 +87,7 @@ func TestClockShiftsAddUpAndHoldForNodesThatJoinLater(t *testing.T) {
 
 func TestUnknownNodesAreErrors(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "network")
-	must(Create(path, 2, 1, false))
+	must(Create(path, 2, 1, nil))
 	for _, name := range []string{"", "v", "v2", "r1", "r-1", "x0"} {
 		if _, err := Open(transport.OS{}, path, name); err == nil {
 			t.Errorf("%q joined", name)
@@ -96,7 +97,7 @@ func TestUnknownNodesAreErrors(t *testing.T) {
 
 func TestDatagramsAreDelayedByDistanceAndLostAcrossACut(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "network")
-	control := must(Create(path, 2, 5, true))
+	control := must(Create(path, 2, 5, geo.Regions()))
 	synctest.Test(t, func(t *testing.T) {
 		sender := must(Open(transport.OS{}, path, "v0"))
 		check(control.Delay([]string{"v0"}, 80*time.Millisecond))

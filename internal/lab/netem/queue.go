@@ -1,22 +1,52 @@
 package netem
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
+
+	"kestrel/internal/wait"
 )
 
-// queueLimit is how much traffic a throttled link queues.
+// queueLimit is how much traffic a thin link queues.
 const queueLimit = 100 * time.Millisecond
 
-// A queue is one direction of a node's link, which all its streams and datagrams share in
+// A link joins a node to the other nodes, or a site to the other sites.
+type link struct{ out, in queue }
+
+// A queue is one direction of a link, which all its streams and datagrams share in
 // order of arrival. It holds no data, only the time at which it will be empty. It lies in the
 // shared file and takes no lock, so a node that is killed or paused cannot block the others.
 type queue struct {
-	// bitsPerSecond is zero unless the node is throttled.
+	// bitsPerSecond is zero unless the link is throttled or squeezed.
 	bitsPerSecond atomic.Int64
 	all           backlog
 	// datagrams is what the queue would hold if datagrams had half of the link to themselves.
 	datagrams backlog
+}
+
+func (q *queue) limited() bool { return q.bitsPerSecond.Load() != 0 }
+
+// setRate changes the limit. The senders that were waiting for room lose their places: see awaitRoom.
+func (q *queue) setRate(now time.Time, bitsPerSecond int64) {
+	if bitsPerSecond == q.bitsPerSecond.Load() {
+		return
+	}
+	for _, b := range []*backlog{&q.all, &q.datagrams} {
+		b.emptyAt.Store(min(b.emptyAt.Load(), now.Add(queueLimit).UnixNano()))
+	}
+	q.bitsPerSecond.Store(bitsPerSecond)
+}
+
+// awaitRoom keeps a packet of a stream with its sender until its turn to enter a full queue. It reports false if the
+// context ends, or if the rate changes meanwhile: then the packet must be queued anew, or it would wait for a link that is gone.
+func awaitRoom(ctx context.Context, turn time.Time, rateChanged func() bool) bool {
+	for left := time.Until(turn); left > 0; left = time.Until(turn) {
+		if !wait.For(ctx, min(left, queueLimit/2)) || rateChanged() {
+			return false
+		}
+	}
+	return true
 }
 
 // cost returns how long so many bytes occupy the link.

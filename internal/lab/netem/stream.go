@@ -7,8 +7,6 @@ import (
 	"io"
 	"net"
 	"time"
-
-	"kestrel/internal/wait"
 )
 
 const (
@@ -43,41 +41,46 @@ func newDistant(stream io.ReadWriteCloser, out route) *distant {
 }
 
 func (d *distant) Write(data []byte) (int, error) {
-	for written := 0; written < len(data); {
-		taken, resume := d.stampPieces(data[written:min(written+maxWrite, len(data))], written == 0)
-		if _, err := d.stream.Write(d.scratch); err != nil {
-			awaitTrue(d.closed, d.in.open) // the news of a close cannot cross a cut
-			return written, err
+	now, overhead, written := time.Now(), recordHeader, 0
+	for taken := 0; taken < len(data); {
+		piece, limits := data[taken:min(taken+maxWrite, len(data))], d.out.limits()
+		if d.out.impaired() {
+			piece = piece[:min(len(piece), maxSegment)]
 		}
-		written += taken
-		if !resume.IsZero() && !wait.Until(d.closed, resume) {
-			return written, net.ErrClosed
+		takes, blocks := d.out.sendSegment(now, len(piece)+overhead)
+		due := now.Add(takes)
+		if blocks > 0 || len(d.scratch) >= maxWrite {
+			if err := d.flush(); err != nil {
+				return written, err
+			}
+			written = taken
+			admitted := awaitRoom(d.closed, now.Add(blocks), func() bool { return d.out.limits() != limits })
+			if now = time.Now(); d.closed.Err() != nil {
+				return written, net.ErrClosed
+			} else if !admitted {
+				continue
+			}
 		}
+		d.scratch = binary.BigEndian.AppendUint64(d.scratch, uint64(due.UnixNano()))
+		d.scratch = append(binary.BigEndian.AppendUint32(d.scratch, uint32(len(piece))), piece...)
+		taken, overhead = taken+len(piece), 0
+	}
+	if err := d.flush(); err != nil {
+		return written, err
 	}
 	return len(data), nil
 }
 
-// stampPieces fills scratch with as much of the data as the link takes now. If
-// the link is then full, it also returns when the sender may carry on.
-func (d *distant) stampPieces(data []byte, startsWrite bool) (taken int, resume time.Time) {
-	now, pieceSize, overhead := time.Now(), maxWrite, 0
-	if d.out.impaired() {
-		pieceSize = maxSegment
+// flush writes the pieces that have been stamped.
+func (d *distant) flush() error {
+	if len(d.scratch) == 0 {
+		return nil
 	}
-	if startsWrite {
-		overhead = recordHeader
+	_, err := d.stream.Write(d.scratch)
+	if d.scratch = d.scratch[:0]; err != nil {
+		awaitTrue(d.closed, d.in.open) // the news of a close cannot cross a cut
 	}
-	d.scratch = d.scratch[:0]
-	for ; taken < len(data); overhead = 0 {
-		piece := data[taken:min(taken+pieceSize, len(data))]
-		takes, blocks := d.out.sendSegment(now, len(piece)+overhead)
-		d.scratch = binary.BigEndian.AppendUint64(d.scratch, uint64(now.Add(takes).UnixNano()))
-		d.scratch = append(binary.BigEndian.AppendUint32(d.scratch, uint32(len(piece))), piece...)
-		if taken += len(piece); blocks > 0 {
-			return taken, now.Add(blocks)
-		}
-	}
-	return taken, time.Time{}
+	return err
 }
 
 func (d *distant) Read(data []byte) (int, error) {

@@ -13,6 +13,7 @@ import (
 	"kestrel/internal/lab/bench"
 	"kestrel/internal/lab/check"
 	"kestrel/internal/lab/load"
+	"kestrel/internal/lab/scenario"
 )
 
 // printed returns the --json line of a run of three seconds, with a fault in whose second the p99 is infinite.
@@ -21,8 +22,8 @@ func printed(t testing.TB, rate int) string {
 		Check:   &check.Report{},
 		Setting: bench.Setting{Command: "kestrel bench <script>", Machine: "an abacus", Validators: 5, Readers: 2},
 		Faults: []bench.FaultReport{
-			{Fault: bench.Fault{Do: bench.Kill, Target: "proposer", For: new(bench.Duration(time.Second))}, Began: 1200, Recovery: new(load.Forever)},
-			{Fault: bench.Fault{Do: bench.Pause, Target: "validators:3"}, Began: 2500},
+			{Fault: scenario.Fault{Do: scenario.Kill, Target: "proposer", For: new(scenario.Duration(time.Second))}, Began: 1200, Recovery: new(load.Forever)},
+			{Fault: scenario.Fault{Do: scenario.Pause, Target: "validators:3"}, Began: 2500},
 		},
 	}
 	report.Offered, report.Provisional, report.Final = 3*rate, load.Percentiles{P50: 80, P99: 217}, load.Percentiles{P99: load.Forever}

@@ -51,6 +51,8 @@ type Node struct {
 	URL string
 	// Stop ends its server, and returns once it has ended.
 	Stop func()
+	// Consent, if set, answers for the validator when it is asked to consent to a restart.
+	Consent func(replica.ConsentRequest) (api.Consent, error)
 
 	cluster *Cluster
 
@@ -97,8 +99,11 @@ func (c *Cluster) Serve(prepared *chaintest.Node, limits rpc.Limits) *Node {
 		health: rpc.Health{CaughtUp: true, Lane: chain.Validator(len(c.Nodes) % Lanes)},
 	}
 	config := rpc.Config{Role: api.RoleReader, Genesis: c.Genesis, Replica: n.Reader, Node: n, Limits: limits, Access: c.Access}
-	config.Consent = func(_ context.Context, restart *chain.EpochProof, dryRun bool) (api.Consent, error) {
-		return prepared.Consent(restart, []chain.PrivateKey{c.KeyOf(n.Network().Key(n.health.Lane)), c.ValidatorKeys[n.health.Lane]}, dryRun)
+	config.Consent = func(_ context.Context, restart replica.ConsentRequest) (api.Consent, error) {
+		if n.Consent != nil {
+			return n.Consent(restart)
+		}
+		return prepared.Consent(restart, []chain.PrivateKey{c.KeyOf(n.Network().Key(n.health.Lane)), c.ValidatorKeys[n.health.Lane]}, replica.Standing{Sure: true, Round: chain.Round(n.health.Lane)})
 	}
 	c.running.Go(func() {
 		defer close(stopped)

@@ -1,19 +1,27 @@
 package sim
 
-import (
-	"container/heap"
-	"time"
-)
+import "time"
 
-func (w *world) after(wait time.Duration, do func()) {
-	w.agenda.added++
-	heap.Push(&w.agenda, &event{w.now + max(wait, 0), w.agenda.added, do})
-}
+func (w *world) after(wait time.Duration, do func()) { w.agenda.add(w.now+max(wait, 0), do) }
 
 func (w *world) every(least, most time.Duration, do func()) {
 	var again func()
 	again = func() { do(); w.after(w.between(least, most), again) }
 	w.after(w.between(least, most), again)
+}
+
+// runNext runs the earliest event.
+func (w *world) runNext() {
+	next := w.agenda.take()
+	w.now = next.at
+	next.do()
+}
+
+func (w *world) runUntil(end time.Duration) {
+	for len(w.agenda.events) > 0 && w.agenda.events[0].at <= end {
+		w.runNext()
+	}
+	w.now = end
 }
 
 type event struct {
@@ -22,23 +30,47 @@ type event struct {
 	do    func()
 }
 
-// An agenda is a heap of events. Those at one instant keep the order in which they were added.
+func (e *event) before(other *event) bool {
+	return e.at < other.at || e.at == other.at && e.order < other.order
+}
+
+// An agenda is a 4-ary heap of events. Those at one instant keep the order in which they were added.
+//
+// A run at full load has an event for each packet. With container/heap each would be allocated, and each comparison would miss the cache.
 type agenda struct {
-	events []*event
+	events []event
 	added  uint64
 }
 
-func (a *agenda) Len() int      { return len(a.events) }
-func (a *agenda) Swap(i, j int) { a.events[i], a.events[j] = a.events[j], a.events[i] }
-func (a *agenda) Push(e any)    { a.events = append(a.events, e.(*event)) }
+const heapArity = 4
 
-func (a *agenda) Less(i, j int) bool {
-	x, y := a.events[i], a.events[j]
-	return x.at < y.at || x.at == y.at && x.order < y.order
+func (a *agenda) add(at time.Duration, do func()) {
+	a.added++
+	added, i := event{at, a.added, do}, len(a.events)
+	a.events = append(a.events, added)
+	for parent := (i - 1) / heapArity; i > 0 && added.before(&a.events[parent]); parent = (i - 1) / heapArity {
+		a.events[i], i = a.events[parent], parent
+	}
+	a.events[i] = added
 }
 
-func (a *agenda) Pop() any {
-	last := a.events[len(a.events)-1]
-	a.events = a.events[:len(a.events)-1]
-	return last
+func (a *agenda) take() event {
+	size := len(a.events) - 1
+	first, last, i := a.events[0], a.events[size], 0
+	for heapArity*i+1 < size {
+		least := heapArity*i + 1
+		for child := least + 1; child <= heapArity*(i+1) && child < size; child++ {
+			if a.events[child].before(&a.events[least]) {
+				least = child
+			}
+		}
+		if last.before(&a.events[least]) {
+			break
+		}
+		a.events[i], i = a.events[least], least
+	}
+	a.events[i] = last
+	a.events[size] = event{}
+	a.events = a.events[:size]
+	return first
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"kestrel/chain"
-	"kestrel/internal/protocol/consensus"
+	"kestrel/internal/protocol/chainlog"
 	"kestrel/internal/state/store"
 )
 
@@ -52,7 +52,7 @@ func (w *world) mayLose(m memory, from chain.Epoch, victims ...*validator) bool 
 	for _, v := range victims {
 		losses[v.index] = loss{m, from}
 	}
-	return !w.restarts.unsettled() && w.operators.tolerates(losses, w.operators.underWay)
+	return !w.restarts.needDisks() && w.operators.tolerates(losses, w.operators.underWay)
 }
 
 // A loss is what one validator's disk has forgotten. An old disk is from an epoch.
@@ -112,7 +112,7 @@ func (v *validator) isFounder() bool { return v.holds(v.w.operators.committees[0
 // prepare is an operator's permitting the first start, on a machine that is down.
 func (v *validator) prepare() {
 	v.w.say("%s is prepared for a first start", v.name)
-	v.survives(consensus.PermitFirstStart(store.New(v.disk)))
+	v.survives(chainlog.PermitFirstStart(store.New(v.disk)))
 }
 
 // wipeFounders empties the disks of all validators of the genesis at once, if they are a minority by now.
@@ -171,8 +171,9 @@ func (v *validator) setAside() {
 }
 
 // assist does what the runbook asks of operators when every validator is up, and too few have disks that ever
-// rejoined. If the chain never began, they prepare the lost disks again. If it has, they vouch for those that were never lost,
-// or for all in a restart's epoch that has locked nothing, since no disk is lost while a restart is under way.
+// rejoined. If the validators know of no chain, and indeed nothing was ever locked, they prepare the empty disks again. If they know of one,
+// they vouch for those that were never lost, or for all in a restart's epoch that has locked nothing, since no disk is lost while a restart is under way.
+// They vouch for nothing before the first proposal, or validators that wrongly say that a chain exists would go unnoticed.
 // Founders who have lost nothing get no help. Nor does a change that a lane has checked, unless a disk was lost.
 func (w *world) assist() {
 	if c := w.operators.underWay; c != nil && c.checked && w.reached[Amnesia] == 0 {
@@ -180,17 +181,23 @@ func (w *world) assist() {
 	}
 	members := w.members()
 	lost := func(v *validator) bool { return v.memory != intact }
-	if w.count(func(v *validator) bool { return v.isMember() && !v.disk.virgin }) > w.minority() || w.committee().epoch == 0 && !slices.ContainsFunc(members, lost) {
+	c := w.committee()
+	if c != w.record.tip().committee && w.operators.changing() && !slices.ContainsFunc(w.validators, func(v *validator) bool { return v.process != nil && v.replica.Network().Epoch >= c.epoch }) {
+		c = w.record.tip().committee
+		members = slices.DeleteFunc(slices.Clone(w.validators), func(v *validator) bool { return !v.holds(c.keys[v.index]) })
+	}
+	if w.count(func(v *validator) bool { return slices.Contains(members, v) && !v.disk.virgin }) > c.minority() || w.committee().epoch == 0 && !slices.ContainsFunc(members, lost) {
 		return
 	}
 	for _, v := range members {
 		switch p := v.process; {
 		case p == nil || p.steady() < helpAfter || p.view.Wait.Missing == 0:
-		case len(w.record.proposals) == 0 && lost(v):
-			v.stop(0, true)
-			v.replaceDisk(newDisk(w), wiped)
-			v.prepare()
-			v.start()
+		case p.view.Wait.NoChain:
+			if w.record.tip().Seq == 0 && slices.Contains(p.view.Wait.Empty, v.index) {
+				v.stop(0, true)
+				v.prepare()
+				v.start()
+			}
 		case len(w.record.proposals) > 0 && (!lost(v) || w.committee().epoch > w.record.tip().committee.epoch && w.committee().epoch == w.record.restartedIn):
 			w.say("the operator of %s vouches for its disk", v.name)
 			w.reached[Vouched]++

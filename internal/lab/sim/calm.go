@@ -18,9 +18,10 @@ const helpAfter = 2 * time.Second
 type calm struct {
 	survivors []*validator
 	// goal is a final partial block past every acceptance, which every node and subscriber must reach.
-	goal      *partial
-	recovery  time.Duration
-	converged bool
+	goal     *partial
+	recovery time.Duration
+	// over says that all is well again, or that the time for that is up.
+	over bool
 }
 
 func (w *world) heal() {
@@ -67,8 +68,9 @@ func (w *world) checkConvergence() {
 		c.recovery = final.lockedAt - w.healAt
 	}
 	lacking := w.lacking()
-	if c.converged = lacking == ""; !c.converged && w.now-w.healAt > convergeLimit {
-		w.fail("%v after the last fault, %s", convergeLimit, lacking)
+	if c.over = lacking == ""; !c.over && w.now-w.healAt > convergeLimit {
+		w.miss(NoRecovery, "%v after the last fault, %s", convergeLimit, lacking)
+		c.over = true
 	}
 }
 

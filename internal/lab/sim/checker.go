@@ -22,9 +22,7 @@ type checker struct {
 }
 
 type check struct {
-	sub *chain.SubBlock // nil for a payment
-	// asked says that the core has asked for it.
-	asked bool
+	sub   *chain.SubBlock // nil for a payment
 	since time.Duration
 	done  func()
 }
@@ -38,25 +36,12 @@ func (c *checker) checkPayment(done func()) {
 	c.work()
 }
 
-// checkSubBlock checks a sub-block that has arrived. Its owner's signature alone takes no time to speak of.
-func (c *checker) checkSubBlock(sub *chain.SubBlock, payers bool, done func()) {
-	if w := c.p.w; !payers {
-		w.after(w.between(0, 5*ms), done)
-	} else {
-		c.queue(check{sub: sub, since: w.now, done: done})
-	}
-}
-
-func (c *checker) checkPayers(sub *chain.SubBlock, done func()) {
-	c.queue(check{sub: sub, asked: true, since: c.p.w.now, done: done})
-}
-
-func (c *checker) queue(job check) {
+func (c *checker) checkSubBlock(sub *chain.SubBlock, done func()) {
 	if w := c.p.w; c.perSignature == 0 {
-		w.after(w.between(0, 5*ms), job.done)
+		w.after(w.between(0, 5*ms), done)
 		return
 	}
-	c.subBlocks = append(c.subBlocks, job)
+	c.subBlocks = append(c.subBlocks, check{sub: sub, since: c.p.w.now, done: done})
 	c.work()
 }
 
@@ -74,7 +59,7 @@ func (c *checker) work() {
 }
 
 func (c *checker) take() (next check) {
-	i := slices.IndexFunc(c.subBlocks, func(waiting check) bool { return waiting.asked || c.urgent(waiting.sub) })
+	i := slices.IndexFunc(c.subBlocks, func(waiting check) bool { return c.urgent(waiting.sub) })
 	if len(c.payments) > 0 && (i < 0 || c.payments[0].since < c.subBlocks[i].since) {
 		next, c.payments = c.payments[0], c.payments[1:]
 		return next

@@ -11,7 +11,7 @@ import (
 // crowdTick is how often the crowd sends.
 const crowdTick = 2 * ms
 
-// The crowd sends a scenario's load. Signing thousands of payments a second would be most of a run's cost,
+// The crowd sends a loaded weather's load. Signing thousands of payments a second would be most of a run's cost,
 // so its payers sign nothing and own nothing. Their payments are declined, but until then are treated
 // like any other, and the model checks each one's place and receipt. The wallets send real ones beside them.
 type crowd struct {
@@ -30,6 +30,18 @@ const (
 	customers
 )
 
+// startCrowd sets a loaded weather going.
+func (w *world) startCrowd() {
+	wires := w.network.transport.wires
+	for _, p := range w.scenario.phases {
+		w.after(p.start, func() {
+			w.say("PHASE: %s, %.0f payments a second", p.name, p.total())
+			wires.sizeLinks(p.shrunk)
+		})
+	}
+	w.every(crowdTick, crowdTick, (&crowd{w: w}).act)
+}
+
 func (c *crowd) act() {
 	w, s := c.w, c.w.scenario
 	if w.now >= w.healAt {
@@ -37,7 +49,7 @@ func (c *crowd) act() {
 	}
 	demand := s.demandAt(w.now)
 	for range c.arrivals(demand.spread) {
-		c.send(c.anyLane(), false)
+		c.send(chain.Validator(w.IntN(w.size)), false)
 	}
 	for range c.arrivals(demand.hotShoppers) {
 		c.send(s.hot, false)
@@ -45,15 +57,6 @@ func (c *crowd) act() {
 	for range c.arrivals(demand.bulkPayer) {
 		c.send(s.hot, true)
 	}
-}
-
-func (c *crowd) anyLane() chain.Validator {
-	weights := c.w.scenario.laneWeights
-	if weights == nil {
-		return chain.Validator(c.w.IntN(c.w.size))
-	}
-	lane, _ := slices.BinarySearch(weights, c.w.Float64()*weights[len(weights)-1])
-	return chain.Validator(lane)
 }
 
 // arrivals returns how many payments come in one tick, if they come at random at this rate.
@@ -79,7 +82,7 @@ func (c *crowd) send(lane chain.Validator, bulk bool) {
 	binary.BigEndian.PutUint64(payment.Salt[:], c.sent)
 	payment.ID = payment.Purchase.ID(payment.Chain)
 	owner := w.validators[lane].process
-	owner.door.enter(payment, func(acceptance api.Acceptance, refusal *api.Error) {
+	owner.submit(payment, func(acceptance api.Acceptance, refusal *api.Error) {
 		if w.service.answered(owner, who, refusal); refusal == nil {
 			b := w.wallets.subBlockOf(owner, acceptance)
 			b.sends = append(b.sends, &send{*payment, b})

@@ -8,6 +8,8 @@ import (
 // dice are the one source of a run's chance.
 type dice struct{ *rand.Rand }
 
+func newDice(seed uint64) dice { return dice{rand.New(rand.NewPCG(seed, 0))} }
+
 func (d dice) chance(p float64) bool { return d.Float64() < p }
 
 func (d dice) between(least, most time.Duration) time.Duration {

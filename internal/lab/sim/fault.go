@@ -133,7 +133,7 @@ func (w *world) leave(v *validator, lasts time.Duration) {
 	if p := v.process; p != nil && w.now+2*time.Second < w.healAt {
 		w.say("FAULT: %s is asked to stop, for %v", v.name, lasts)
 		v.downtime = lasts
-		p.post(func() { p.door.stopping = true; p.core.Leave() })
+		p.post(func() { p.door.Close(); p.core.Leave() })
 		w.after(2*time.Second, func() {
 			if !p.dead {
 				w.crash(v, lasts)

@@ -17,7 +17,7 @@ func (p plan) withForgers(d dice) plan {
 	return p
 }
 
-// fortyWithForgers is the case that promise 11 names. It has no faults but the lies and the deaths, so that the validators do share their checks.
+// fortyWithForgers is the case that promise 11 names. It has no faults but the lies and the deaths.
 func fortyWithForgers(d dice) plan {
 	return plan{
 		weather: stormy, size: 40, healAt: warmUp + 2500*ms, latency: pick(d, 10*ms, 40*ms), syncTime: 2 * ms, sendGap: 40 * ms, checkpointEvery: 60,
@@ -26,7 +26,7 @@ func fortyWithForgers(d dice) plan {
 }
 
 // startForgers has some validators accept payments that nobody signed, and call every signature good. They run the
-// shipped core, so they propose, attest and vote for each other's forgeries. When the storm ends they restart as honest ones.
+// shipped core, so they propose and vote for each other's forgeries. When the storm ends they restart as honest ones.
 func (w *world) startForgers() {
 	chosen := w.group(pick(w.dice, w.validators...), w.forgers+w.doomed)
 	forgers, doomed := chosen[:w.forgers], chosen[w.forgers:]
@@ -76,17 +76,16 @@ func (w *world) holdsForgery(sub *chain.SubBlock) bool {
 	return len(w.forgeries) > 0 && slices.ContainsFunc(sub.Payments, func(p chain.Payment) bool { return w.forgeries[p.Signature] })
 }
 
-// checkShowsNoForgery holds an honest validator to what it promises while only one validator lies.
 func (p *process) checkShowsNoForgery() {
-	if p.shown.forged && !p.forges && p.w.forgers == 1 {
-		p.w.fail("%s shows %v, whose chain has a payment that one validator alone has forged", p.name, p.shown)
+	if p.shown.forged && !p.forges {
+		p.w.fail("%s shows %v, whose chain has a forged payment", p.name, p.shown)
 	}
 }
 
 // checkBlame holds a validator to shunning only those who have lied.
 func (p *process) checkBlame(view consensus.View) {
 	for _, v := range p.w.validators {
-		if view.Shunned[v.index] && !v.hasForged {
+		if view.Banned[v.index] && !v.hasForged {
 			p.w.fail("%s shuns honest %s", p.name, v.name)
 		}
 	}

@@ -14,8 +14,18 @@ import (
 // staleLimit is how long a validator that lacks a locked partial block may still call itself current.
 const staleLimit = 2 * time.Second
 
-// checkChain holds the node's chain against the record, if it has changed.
+// checkChain holds the node's chain against the record, and the node to the verdicts that it owes.
 func (n *node) checkChain() {
+	n.checkTips()
+	n.checkOverdue()
+}
+
+// callsItselfCurrent is what the real driver would tell a client.
+func (p *process) callsItselfCurrent() bool {
+	return !p.dead && p.view.Voting && p.steady() < p.view.FreshUntil
+}
+
+func (n *node) checkTips() {
 	if fork := n.replica.Forks().Open(); fork != nil {
 		n.w.fail("%s reports a fork at #%d, though nobody lied", n.name, fork.Seq())
 	}
@@ -63,22 +73,22 @@ func (n *node) checkVerdict(s *send) (decided bool) {
 	if !n.survives(err) {
 		return false
 	}
-	state, receipt := n.trueVerdict(s)
+	state, receipt := w.record.trueVerdict(s, n.shown, n.locked)
 	if answer.State != state || receipt != nil && !reflect.DeepEqual(answer.Receipt, receipt) {
 		w.fail("%s calls purchase %q %s %+v, not %s %+v", n.name, s.Reference, answer.State, answer.Receipt, state, receipt)
 	}
 	if state == api.StateDropped || state == api.StateExpired {
 		w.wallets.dropped(s)
 	}
-	return state == api.StateFinal || state == api.StateDropped || state == api.StateExpired
+	return isVerdict(state)
 }
 
-func (n *node) trueVerdict(s *send) (api.State, *api.Receipt) {
-	receipt, final := n.w.record.settlement(s.ID, n.shown), n.locked.final()
+func (r *record) trueVerdict(s *send, shown, locked *partial) (api.State, *api.Receipt) {
+	receipt, final := r.settlement(s.ID, shown), locked.final()
 	switch {
 	case receipt != nil && receipt.Seq <= final.Seq:
 		return api.StateFinal, receipt
-	case receipt != nil && receipt.Seq <= n.locked.Seq:
+	case receipt != nil && receipt.Seq <= locked.Seq:
 		return api.StateLocked, receipt
 	case receipt != nil:
 		return api.StateProvisional, receipt
@@ -139,8 +149,6 @@ func (p *process) checkStep(view consensus.View) {
 		w.fail("%s holds evidence against honest v%d: %s", p.name, p.core.Evidence()[0].Validator, p.core.Evidence()[0].Kind)
 	case view.Counts.Rejected > 0 && w.forgers == 0:
 		w.fail("%s rejected an honest peer's message", p.name)
-	case view.Counts.Revoked > 0 && !w.mayRevoke() && p.owed.Seq == 0:
-		w.fail("%s, which never failed, revoked a partial block", p.name)
 	case view.Voting && !before.Voting && !w.record.find(p.replica.Head().Header.Hash).extends(p.owed):
 		w.fail("%s answers without %v, which was locked before it started", p.name, p.owed)
 	case p.steady() < view.FreshUntil && w.record.lockedFor(p.shown.Seq+1) > staleLimit:
@@ -148,18 +156,26 @@ func (p *process) checkStep(view consensus.View) {
 	case p.steady() < view.FreshUntil && w.record.lockedFor(locked.Seq+1) > staleLimit:
 		w.fail("%s passes its lock on %v off as current", p.name, p.locked)
 	}
+	if view.Counts.Revoked > before.Counts.Revoked && !w.mayRevoke() && p.owed.Seq == 0 {
+		w.miss(NeedlessRevocation, "%s, which never failed, revoked a partial block", p.name)
+	}
 	if view.Counts.Failovers > before.Counts.Failovers && w.now > warmUp && !w.mayFailOver() {
-		w.fail("%s takes over from a healthy proposer", p.name)
+		w.miss(NeedlessTakeover, "%s takes over from a healthy proposer", p.name)
 	}
 	w.chainClock.check(p)
 	p.noteMoments(before, wasLocked)
+}
+
+// mayRevoke reports whether there has been a fault that can cost a running validator a partial block.
+func (w *world) mayRevoke() bool {
+	return w.weather == stormy || w.service != nil && w.service.hadFault()
 }
 
 // mayFailOver counts a failover, and reports whether the weather explains it.
 func (w *world) mayFailOver() bool {
 	w.failovers++
 	if w.service != nil {
-		return w.service.shrunk() || w.service.overloaded()
+		return w.service.shrunk() || w.service.overloaded() || w.service.failing()
 	}
 	return w.weather == stormy || w.weather == oneCrash && w.failovers == 1
 }

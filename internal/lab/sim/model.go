@@ -41,7 +41,7 @@ func (r *record) checkEpoch(p *partial) {
 // execute runs a partial block on the model, from what the wallets sent, and
 // checks that its header commits to the same receipts.
 func (r *record) execute(p *partial, subs []*chain.SubBlock) {
-	var receipts []chain.Receipt
+	receipts := make([]chain.Receipt, 0, p.Count)
 	for _, sub := range subs {
 		for _, s := range r.include(p, sub).sends {
 			receipt := chain.Receipt{ID: s.ID, Purchase: s.Purchase, Lane: sub.Lane, Transfer: s.Transfer, Act: s.Act}

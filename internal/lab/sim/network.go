@@ -10,6 +10,8 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/protocol/consensus"
 	"kestrel/internal/protocol/lane"
+	"kestrel/internal/protocol/mempool"
+	"kestrel/internal/protocol/wire"
 )
 
 // sendBuffer is how long a message can still be lost with its sender.
@@ -22,15 +24,10 @@ type network struct {
 	// checked keeps the signed messages, so that each is verified once and not at every validator.
 	checked map[string]parcel
 	batch   chain.Batch
-	// jitter is the most that any message is delayed at random, beyond an eighth of its latency.
-	jitter time.Duration
-	// heartbeatLoss is the chance that a message without parity is lost, and orderedBulk keeps history in order, as TCP does.
-	heartbeatLoss float64
-	orderedBulk   bool
-	// transport takes the place of the links in a loaded weather.
+	// transport takes the place of the links in a run that has limits.
 	transport *transport
 	// sent counts all messages, by class.
-	sent [consensus.Bulk + 1]struct{ messages, bytes int }
+	sent [wire.Bulk + 1]struct{ messages, bytes int }
 }
 
 // A link is one direction between two validators. Each of its faults lasts until a time.
@@ -38,6 +35,8 @@ type link struct {
 	latency, lastArrival time.Duration
 	// A cut link loses all that arrives, and a held one delivers it when the fault ends, as TCP would.
 	cutUntil, heldUntil, lossyUntil, slowUntil time.Duration
+	// A starved link carries only heartbeats.
+	starvedUntil time.Duration
 }
 
 // A parcel is a checked message, or a checked sub-block.
@@ -66,12 +65,12 @@ func newNetwork(w *world) network {
 	return n
 }
 
-func (n *network) send(from *process, to chain.Validator, class consensus.Class, data []byte) {
+func (n *network) send(from *process, to chain.Validator, class wire.Class, data []byte) {
 	n.dispatch(from, to, class, data, n.open(from, data))
 }
 
 // dispatch sends a message that has been opened.
-func (n *network) dispatch(from *process, to chain.Validator, class consensus.Class, data []byte, parcel parcel) {
+func (n *network) dispatch(from *process, to chain.Validator, class wire.Class, data []byte, parcel parcel) {
 	w := n.w
 	if parcel.data == nil {
 		return
@@ -84,7 +83,7 @@ func (n *network) dispatch(from *process, to chain.Validator, class consensus.Cl
 		n.sendOverLink(from, to, class, parcel)
 		return
 	}
-	n.transport.carry(from.index, to, class, len(data), func() {
+	n.transport.carry(from.index, to, class, data, func() {
 		if addressee := w.validators[to].process; addressee != nil {
 			addressee.receive(from.index, parcel)
 		}
@@ -92,10 +91,13 @@ func (n *network) dispatch(from *process, to chain.Validator, class consensus.Cl
 }
 
 // sendOverLink has no limit on bandwidth. It loses, repeats and reorders whole messages, of whatever class.
-func (n *network) sendOverLink(from *process, to chain.Validator, class consensus.Class, parcel parcel) {
+func (n *network) sendOverLink(from *process, to chain.Validator, class wire.Class, parcel parcel) {
 	w, l := n.w, &n.links[from.index][to]
+	if class != wire.Heartbeat && w.now < l.starvedUntil {
+		return
+	}
 	var queued time.Duration
-	if class == consensus.Bulk && !n.orderedBulk {
+	if class == wire.Bulk {
 		queued = w.between(ms, 30*ms)
 	}
 	unruly := w.unruly
@@ -104,10 +106,10 @@ func (n *network) sendOverLink(from *process, to chain.Validator, class consensu
 	} else if w.now < l.lossyUntil {
 		unruly = 0.3
 	}
-	if w.chance(unruly) || class == consensus.Heartbeat && n.heartbeatLoss > 0 && w.chance(n.heartbeatLoss) {
+	if w.chance(unruly) {
 		return
 	}
-	arrival := w.now + queued + l.latency + w.between(0, l.latency/8+n.jitter)
+	arrival := w.now + queued + l.latency + w.between(0, l.latency/8)
 	if w.now < l.slowUntil {
 		arrival += w.between(50*ms, 300*ms)
 	}
@@ -133,7 +135,7 @@ func (n *network) carry(from *process, to chain.Validator, p parcel, arrival tim
 			n.carry(from, to, p, l.heldUntil)
 		case w.now < l.cutUntil || addressee == nil:
 		case from.dead && from.diedAt-sentAt < sendBuffer && w.chance(0.5):
-		case w.spares > 0 && !n.admits(from, addressee, p):
+		case w.changesValidators() && !n.admits(from, addressee, p):
 		default:
 			addressee.receive(from.index, p)
 		}
@@ -146,7 +148,7 @@ func (n *network) open(from *process, data []byte) parcel {
 		return p
 	}
 	w := n.w
-	if inner := consensus.Relayed(data); inner != nil {
+	if inner := mempool.Relayed(data); inner != nil {
 		p := n.open(from, inner)
 		p.relayed = data
 		return p
@@ -189,6 +191,10 @@ func (n *network) verify(from *process, sub *chain.SubBlock) lane.Verified {
 
 // hangUp tells the peers of a dead process that its links have closed, after all that it had sent.
 func (n *network) hangUp(from *process) {
+	if t := n.transport; t != nil {
+		t.kill(t.hosts[from.index])
+		return
+	}
 	for to, v := range n.w.validators {
 		if peer, l := v.process, &n.links[from.index][to]; peer != nil {
 			n.w.after(max(l.latency, l.lastArrival-n.w.now), func() {

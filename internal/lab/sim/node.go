@@ -16,6 +16,10 @@ type node struct {
 	replica *replica.Writer // nil while the node is down
 	// serving says that the node answers clients.
 	serving bool
+	// current says whether the node would tell a client that it is current. If it is nil, the node never does.
+	current func() bool
+	// verdictsChecked counts the accepted sub-blocks whose verdicts it has been held to.
+	verdictsChecked int
 
 	changed       <-chan struct{}
 	shown, locked *partial
@@ -30,7 +34,7 @@ func (n *node) open(lazyRoots bool) bool {
 	opened, err := replica.Open(w.genesis, n.store, replica.Options{
 		CheckpointEvery: w.checkpointEvery, CheckpointPhase: w.Uint64N(w.checkpointEvery), Retain: w.retain, LazyRoots: lazyRoots,
 	})
-	n.replica, n.changed, n.locked = opened, nil, w.record.origin()
+	n.replica, n.changed, n.locked, n.verdictsChecked = opened, nil, w.record.origin(), 0
 	return n.survives(err)
 }
 

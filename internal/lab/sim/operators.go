@@ -101,6 +101,9 @@ func (o *operators) start() {
 	w.after(pick(w.dice, 500*ms, warmUp), func() { w.every(100*ms, w.changeGap, o.draft) })
 	w.every(resubmitAfter, resubmitAfter, o.pursue)
 	w.every(resubmitAfter, resubmitAfter, w.restarts.pursue)
+	if w.probesRestarts {
+		w.every(20*ms, 200*ms, w.probeRestart)
+	}
 	w.every(300*ms, 1500*ms, w.network.exchangeNews)
 	for _, v := range w.validators {
 		w.every(100*ms, time.Second, v.setAside)

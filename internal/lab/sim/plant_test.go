@@ -27,17 +27,14 @@ type plant struct {
 }
 
 var plants = []plant{
-	{"the result of a preview is taken for any partial block on its parent", "rejected an honest|not the model's", []edit{
-		{"internal/protocol/consensus/preview.go", "e.slot != header.Slot || !slices.Equal(e.subs, subs)", "!slices.Equal(subs, subs)"},
-	}},
 	{"a vote before sync", "before it is synced", []edit{
-		{"internal/protocol/consensus/disk.go", "switch waiting := c.disk.waiting; {", "for _, ballot := range c.disk.ballots { c.vote(ballot) }; switch waiting := c.disk.waiting; {"},
+		{"internal/protocol/chainlog/disk.go", "\tswitch {\n\tcase changed:", "\tl.votes.durable = append(l.votes.durable, d.ballots...)\n\tl.CastVotes()\n\tswitch {\n\tcase changed:"},
 	}},
 	{"a quorum of half", "no majority has signed|both .* are locked", []edit{
 		{"chain/committee.go", "return c.members/2 + 1", "return (c.members + 1) / 2"},
 	}},
 	{"votes summed across terms", "no majority has signed|both .* are locked", []edit{
-		{"internal/protocol/consensus/vote.go", "votes[i].Ballot == ballot", "votes[i].Hash == ballot.Hash"},
+		{"internal/protocol/chainlog/vote.go", "votes[i].Ballot == ballot", "votes[i].Hash == ballot.Hash"},
 		{"chain/certificate.go", "b.Append(fields[:0]))", "b.Append(fields[:0])[8:])"},
 	}},
 	{"a transfer that ignores its nonce", "are not the model's", []edit{
@@ -50,45 +47,49 @@ var plants = []plant{
 		{"internal/state/replica/feed.go", "return v.revocation(c, fork), nil", "return r.next(v, v.revocation(c, fork).Cursor)"},
 	}},
 	{"no fence on rejoining", forgot, []edit{
-		{"internal/protocol/consensus/rejoin.go", "witnesses.round + 2", "min(witnesses.round, 0) + 1"},
+		{"internal/protocol/election/rejoin.go", "witnesses.round + 2", "min(witnesses.round, 0) + 1"},
 	}},
 	{"a fence one round too low", forgot, []edit{
-		{"internal/protocol/consensus/rejoin.go", "witnesses.round + 2", "witnesses.round + 1"},
+		{"internal/protocol/election/rejoin.go", "witnesses.round + 2", "witnesses.round + 1"},
 	}},
 	{"support for a short log", forgot, []edit{
-		{"internal/protocol/consensus/rejoin.go", "if r.trust >= diskProven {", "if true {"},
+		{"internal/protocol/election/rejoin.go", "if e.log.Trust >= chainlog.DiskProven {", "if true {"},
 	}},
 	{"old disks taken on trust", forgot, []edit{
-		{"internal/protocol/consensus/rejoin.go", "max(unproven-minority", "max(unproven"},
+		{"internal/protocol/election/rejoin.go", "max(unproven-minority", "max(unproven"},
 	}},
 	{"only an eighth of the disks may be old", forgot, []edit{
-		{"internal/protocol/consensus/rejoin.go", "max(unproven-minority", "max(unproven-(network.Size()+7)/8"},
+		{"internal/protocol/election/rejoin.go", "max(unproven-minority", "max(unproven-(network.Size()+7)/8"},
 	}},
 	{"a marker that vouches for an older disk", forgot, []edit{
-		{"internal/protocol/consensus/rejoin.go", " && m.Ticket >= other.Ticket", ""},
+		{"internal/protocol/chainlog/open.go", " && m.Ticket >= other.Ticket", ""},
 	}},
 	{"chain time that follows the wall clocks", "chain time", []edit{
-		{"internal/protocol/membership/clock.go", "clamp(toWalls, -drift.of(elapsed), drift.of(elapsed))", "toWalls + drift.of(0)"},
+		{"internal/protocol/chaintime/clock.go", "clamp(toWalls, -drift.of(elapsed), drift.of(elapsed))", "toWalls + drift.of(0)"},
 	}},
 	{"a restart that takes the time from the wall clocks", "chain time", []edit{
-		{"internal/protocol/membership/clock.go", "if r.Running && r.Chain <= horizon {", "if false {"},
-		{"internal/protocol/consensus/rejoin.go", "knowsTime := !c.clock.Guessing() || c.log.Leading()", "knowsTime := true"},
+		{"internal/protocol/chaintime/clock.go", "if r.Running && r.Chain <= horizon {", "if false {"},
+		{"internal/protocol/election/rejoin.go", " || e.Clock.Guessing()", ""},
+	}},
+}
+
+// epochEndPlants show only if a crash makes a validator forget an epoch that it has spoken in, which is too rare in other storms.
+var epochEndPlants = []plant{
+	{"rejoining that ends although the next epoch may have begun", forgot, []edit{
+		{"internal/protocol/election/rejoin.go", "return e.log.EpochIsOver() && !e.mayJoin(e.log.Head().Term.Round())", "return false"},
 	}},
 }
 
 // epochPlants are bugs in the change of epoch.
 var epochPlants = []plant{
-	{"rejoining that ends although the next epoch may have begun", forgot, []edit{
-		{"internal/protocol/consensus/rejoin.go", "if c.epochIsOver() && !c.rejoin.mayJoin(c.head().Term.Round()) {", "if false {"},
-	}},
 	{"a proposer that streams beyond its epoch", "is not of epoch", []edit{
-		{"internal/protocol/consensus/propose.go", " && !c.epochIsOver()", ""},
+		{"internal/protocol/chainlog/log.go", " && !l.EpochIsOver()", ""},
 	}},
 	{"a majority of the previous committee", "no majority has signed|both .* are locked", []edit{
 		{"chain/committee.go", "\t\tc.members++\n\t}\n", "\t\tc.members++\n\t}\n\tif previous != nil {\n\t\tc.members = previous.members\n\t}\n"},
 	}},
 	{"a lane that keeps its retired key", "no payment gets through|bad signature", []edit{
-		{"internal/protocol/consensus/epoch.go", "c.own.lane != nil && key.Public() != c.Key.Public()", "false"},
+		{"internal/protocol/consensus/epoch.go", "key.Public() != c.Key.Public()", "false"},
 	}},
 }
 
@@ -102,12 +103,12 @@ var readinessPlants = []plant{
 // growthPlants show once the founders have become a minority. All were real bugs, and so was that of restartPlants.
 var growthPlants = []plant{
 	{"empty disks that go on if everyone answers", forgot, []edit{
-		{"internal/protocol/consensus/rejoin.go", "return max(minority+1-remember-unproven, 0)", "return 0"},
+		{"internal/protocol/election/rejoin.go", "return max(minority+1-remember-unproven, 0)", "return 0"},
 	}},
 	{"a say in an epoch for founders who come from another chain", "which is not in the chain|" + forgot, []edit{
-		{"internal/protocol/consensus/epoch.go", " || !c.rejoin.confirmed", ""},
-		{"internal/protocol/consensus/follow.go", "c.hasBase() && c.rejoin.mayJoin", "c.rejoin.mayJoin"},
-		{"internal/protocol/consensus/status.go", "if !c.hasBase() {", "if false {"},
+		{"internal/protocol/election/rejoin.go", " || !e.log.Confirmed", ""},
+		{"internal/protocol/election/messages.go", "e.log.HasBase() && e.mayJoin", "e.mayJoin"},
+		{"internal/protocol/election/election.go", "if !e.log.HasBase() {", "if false {"},
 	}},
 	{"an abandoned checkpoint that is taken for damage", "is damaged", []edit{
 		{"internal/state/replica/load.go", "if errors.Is(err, chain.ErrEpoch) {", "if errors.Is(err, chain.ErrEpoch) && false {"},
@@ -125,6 +126,35 @@ var restartPlants = []plant{
 	}},
 }
 
+// ordinaryRestartPlants need rarer runs.
+var ordinaryRestartPlants = []plant{
+	{"an ordinary restart that keeps no majority", "would undo", []edit{
+		{"chain/committee.go", "kept < previous.Quorum() &&", "kept < 0 &&"},
+	}},
+	{"an ordinary restart on the word of a disk that may be old", "would undo", []edit{
+		{"internal/protocol/consensus/epoch.go", "c.seat.held && c.log.Trust >= chainlog.DiskProven", "c.seat.held"},
+	}},
+	{"an ordinary restart that drops what its validators voted for", "would undo", []edit{
+		{"internal/state/replica/restart.go", "case head.Header.Hash != base.Hash:", "case r.Locked().Header.Hash != base.Hash:"},
+	}},
+	{"an ordinary restart after the end of an epoch", "would undo", []edit{
+		{"internal/state/replica/restart.go", "case base.Term.Epoch() < r.Network().Epoch || r.Locked().EndsEpoch():", "case false:"},
+	}},
+	{"consents to two ordinary restarts", "two ordinary restarts", []edit{
+		{"internal/state/replica/restart.go", "case stopped && r.stoppedFor()", "case false && r.stoppedFor()"},
+	}},
+	{"a witness that has stopped", "would undo", []edit{
+		{"internal/protocol/consensus/status.go", "; !c.election.Stopped {", "; true {"},
+		{"internal/protocol/election/peers.go", " && !p.Stopped", ""},
+	}},
+	{"a consent from a later round", "would undo", []edit{
+		{"internal/state/replica/restart.go", "own.Round > request.Round:", "false:"},
+	}},
+	{"a consent that is repeated from an old disk", "would undo", []edit{
+		{"internal/state/replica/restart.go", "own.Sure = r.epochs.sureOfConsent.Load()", "own.Sure = true"},
+	}},
+}
+
 // moneyPlants are bugs in issuing and redeeming.
 var moneyPlants = []plant{
 	{"an issue that executes again with another id", "are not the model's", []edit{
@@ -138,33 +168,16 @@ var moneyPlants = []plant{
 	}},
 }
 
-// forgerPlants are bugs in sharing the checks of payers' signatures.
+// forgerPlants are bugs in dealing with forged payments.
 var forgerPlants = []plant{
-	{"one checker too few", "is locked, with a forged", []edit{
-		{"internal/protocol/attest/share.go", "(members + 2) / 3", "(members - 1) / 3"},
+	{"a forged sub-block that is pooled like any other", "has a forged payment", []edit{
+		{"internal/protocol/lane/pool.go", "v.forged = true", "v.forged = false"},
 	}},
-	{"a vote that stops waiting when the next partial block comes", "is locked, with a forged", []edit{
-		{"internal/protocol/attest/book.go", "len(p.open) > 0 {", "len(p.open) > 0 && p == b.tail[len(b.tail)-1] && len(b.tail) == 1 {"},
+	{"a follower that takes the proposer's word", "has a forged payment", []edit{
+		{"internal/protocol/chainlog/log.go", "if l.Pool.Forged(sub) {", "if false {"},
 	}},
-	{"a proposer that counts twice for its own lane", "one validator alone", []edit{
-		{"internal/protocol/consensus/signatures.go", "sub).Len() < 2", "sub).Len() < 1"},
-		{"internal/protocol/consensus/signatures.go", "if v != proposer && v != next {", "if v != c.Self {"},
-	}},
-	{"a proposer that takes the owner's word", "one validator alone", []edit{
-		{"internal/protocol/consensus/preview.go", "selection.Good = c.checks.Require", ""},
-		{"internal/protocol/consensus/signatures.go", "proposer == c.Self || next == c.Self || ", ""},
-	}},
-	{"a vote for what nobody has attested in time", "is locked, with a forged", []edit{
-		{"internal/protocol/attest/book.go", "if open.checkers.Len() >= p.needed {", "if open.checkers.Len() >= p.needed || now >= p.sharedAt+p.patience {"},
-	}},
-}
-
-// fortyPlants show only when many of forty validators are dead.
-var fortyPlants = []plant{
-	{"with too few alive to share the checks, nobody makes them", "is locked, with a forged", []edit{
-		{"internal/protocol/attest/policy.go", "if c.Alive < 2*Needed(c.Members) {", "if false {"},
-		{"internal/protocol/attest/policy.go", "if c.Failover {", "if false {"},
-		{"internal/protocol/consensus/signatures.go", "	c.checks.Extend(c.Network, whole, able,", "	if c.roster.Alive == c.Network.Quorum() { whole = &chain.Whole{Partial: whole.Partial} }\n	c.checks.Extend(c.Network, whole, able,"},
+	{"a disk whose unlocked partial blocks are taken on trust", "has a forged payment", []edit{
+		{"internal/protocol/chainlog/open.go", "seq > locked.Seq && forged(sub)", "seq > locked.Seq && false"},
 	}},
 }
 
@@ -175,10 +188,10 @@ const lost = "was dropped|had no verdict|without a fault|revoked"
 var loadPlants = map[Weather][]plant{
 	checkOverload: {
 		{"a limiter that never limits", lost, []edit{
-			{"internal/protocol/admission/limiter.go", "	if limit == 0 || math.IsInf(limit, 1) {\n		return true", "	if math.IsInf(limit, 1) || true {\n		return true"},
+			{"internal/protocol/admission/limiter.go", "	if limit == 0 || math.IsInf(limit, 1) {\n		return !l.share.shut", "	if math.IsInf(limit, 1) || true {\n		return true"},
 		}},
 		{"a limiter that never reopens", "within capacity.*usual load again", []edit{
-			{"internal/protocol/admission/limiter.go", "	if now < l.refusingUntil && (", "	if !l.share.chainShort && l.crowdedUntil > 0 { l.share.limit = leastLimit }\n	if now < l.refusingUntil && ("},
+			{"internal/protocol/admission/limiter.go", "	if l.wasOpen && !laneOpen {", "	if !l.share.chainShort && l.crowdedUntil > 0 { l.share.limit = leastLimit }\n	if l.wasOpen && !laneOpen {"},
 		}},
 		{"a limiter that falls back to its floor", "were carried", []edit{
 			{"internal/protocol/admission/share.go", "s.wanted), room), leastLimit)", "s.wanted), leastOffer), leastLimit)"},
@@ -189,25 +202,37 @@ var loadPlants = map[Weather][]plant{
 	},
 	diskOverload: {
 		{"a monitor that ignores the disk's speed", lost, []edit{
-			{"internal/protocol/consensus/load.go", "max(loop.Time(unexecuted), unwritten)", "max(loop.Time(unexecuted), 0*unwritten)"},
+			{"internal/protocol/health/monitor.go", " unwritten-chain.PartialInterval", " 0*unwritten"},
 		}},
 	},
 	hotLane: {
 		{"a bulk payer that does not give way", "shoppers got only", []edit{
 			{"internal/protocol/admission/payers.go", "return sent > bulkLeast &&", "return false && sent > bulkLeast &&"},
 		}},
+	},
+	hotLaneOnDisks: {
 		{"lanes that are all cut by the same share", "quiet lanes got only", []edit{
 			{"internal/protocol/admission/share.go", "fairLevel(append(slices.Clip(load.Demands), s.wanted), room)", "s.wanted*room/total"},
 		}},
 	},
 	lossyLinks: {
-		{"lost sub-blocks that are never asked for", lost + "|within capacity|healthy proposer", []edit{
+		// Either alone makes up for random loss.
+		{"lost sub-blocks that are neither sent again nor asked for", lost + "|within capacity|healthy proposer", []edit{
+			{"internal/transport/datagram/flow.go", "if m := p.message; m.spare > 0 {", "if m := p.message; true {"},
 			{"internal/protocol/spread/repair.go", "if len(needs) == 0 || len(sources) == 0 {", "if true {"},
 		}},
 	},
 	uplinkOverload: {
+		{"late sub-blocks that are never asked for", lost, []edit{
+			{"internal/protocol/spread/repair.go", "if len(needs) == 0 || len(sources) == 0 {", "if true {"},
+		}},
 		{"a monitor that ignores how late its own lane is", lost, []edit{
-			{"internal/protocol/admission/monitor.go", "Flow{m.delivered.rate(now, window), own.LaneDelay}", "Flow{Lateness: 0 * window}"},
+			{"internal/protocol/health/lateness.go", "Flow{m.delivered.rate(now, window), own.LaneDelay}", "Flow{Lateness: 0 * window}"},
+		}},
+	},
+	thinLinks: {
+		{"a validator that calls itself current for a second too long", "calls itself current", []edit{
+			{"internal/protocol/consensus/view.go", "final+finalFreshFor)", "final+finalFreshFor) + time.Second"},
 		}},
 	},
 	relayedLane: {
@@ -216,7 +241,7 @@ var loadPlants = map[Weather][]plant{
 			{"internal/protocol/spread/routes.go", "if needed || budget.OnePerRegion &&", "if needed || false &&"},
 		}},
 		{"a limiter that takes any delay for overload", "within capacity", []edit{
-			{"internal/protocol/admission/estimate.go", "= 60 * time.Millisecond, 90 *", "= 11 * time.Millisecond, 12 *"},
+			{"internal/protocol/health/lateness.go", "= 60 * time.Millisecond, 90 *", "= 11 * time.Millisecond, 12 *"},
 		}},
 	},
 }
@@ -229,6 +254,7 @@ func TestPlantedBugsAreFound(t *testing.T) {
 func TestPlantedBugsInTheChangeOfEpochAreFound(t *testing.T) {
 	t.Parallel()
 	findPlants(t, stormyChanges, 3000, epochPlants)
+	findPlants(t, stormyEpochEnds, 500, epochEndPlants)
 	findPlants(t, stormyCheckedChanges, 1000, readinessPlants)
 }
 
@@ -236,6 +262,7 @@ func TestPlantedBugsInGrowthAndRestartsAreFound(t *testing.T) {
 	t.Parallel()
 	findPlants(t, stormyGrowth, 500, growthPlants)
 	findPlants(t, stormyRestarts, 200, restartPlants)
+	findPlants(t, stormyRestarts, 3000, ordinaryRestartPlants)
 }
 
 func TestPlantedBugsInMoneyAreFound(t *testing.T) {
@@ -243,10 +270,9 @@ func TestPlantedBugsInMoneyAreFound(t *testing.T) {
 	findPlants(t, stormyMoney, 200, moneyPlants)
 }
 
-func TestPlantedBugsInSharedChecksAreFound(t *testing.T) {
+func TestPlantedBugsAboutForgeriesAreFound(t *testing.T) {
 	t.Parallel()
 	findPlants(t, stormyForgers, 500, forgerPlants)
-	findPlants(t, fortyForgers, 60, fortyPlants)
 }
 
 func TestPlantedBugsAreFoundUnderLoad(t *testing.T) {
@@ -261,7 +287,7 @@ const root = "../../.."
 
 // This takes no time, and runs with -short too. So whoever moves planted code hears of it before any hunt begins.
 func TestEveryPlantStillApplies(t *testing.T) {
-	for _, plant := range slices.Concat(append(slices.Collect(maps.Values(loadPlants)), plants, epochPlants, readinessPlants, growthPlants, restartPlants, moneyPlants, forgerPlants, fortyPlants)...) {
+	for _, plant := range slices.Concat(append(slices.Collect(maps.Values(loadPlants)), plants, epochPlants, epochEndPlants, readinessPlants, growthPlants, restartPlants, ordinaryRestartPlants, moneyPlants, forgerPlants)...) {
 		if _, err := applyEdits(plant.edits); err != nil {
 			t.Errorf("%s: %v", plant.name, err)
 		}

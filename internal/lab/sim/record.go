@@ -24,6 +24,7 @@ type record struct {
 	outage bool
 	// restartedIn is the epoch of the latest restart by the operators, or 0.
 	restartedIn chain.Epoch
+	rows        sharedRows
 }
 
 type settlement struct {
@@ -107,7 +108,7 @@ func newRecord(w *world) record {
 	}
 	return record{
 		w: w, partials: map[chain.Hash]*partial{origin.Hash: origin}, locked: []*partial{origin},
-		voters: map[chain.Ballot]map[chain.Validator]bool{}, settlements: map[chain.ID][]settlement{},
+		voters: map[chain.Ballot]map[chain.Validator]bool{}, settlements: map[chain.ID][]settlement{}, rows: sharedRows{},
 	}
 }
 
@@ -212,7 +213,7 @@ func (r *record) vote(voter *process, ballot chain.Ballot) {
 
 func (r *record) lock(p *partial, in chain.Term) {
 	w := r.w
-	if in.Epoch() < r.restartedIn { // the last votes of an epoch that the operators have ended
+	if w.restarts.checkLock(p); in.Epoch() < r.restartedIn { // the last votes of an epoch that the operators have ended
 		for ; !r.isLocked(p); p = p.parent {
 			p.outside, p.undone = true, true
 		}
@@ -232,7 +233,7 @@ func (r *record) lock(p *partial, in chain.Term) {
 		r.checkKept(p, proposal)
 	}
 	w.operators.locked(p)
-	w.wallets.locked(p)
+	w.judgeLock(p)
 	if w.service != nil {
 		w.service.locked(p)
 	}

@@ -3,9 +3,11 @@ package sim
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/state/replica"
 )
 
 // A restart is an act that begins an epoch without a block, from its draft on. It has no deadline, so it may be submitted at any time.
@@ -15,9 +17,12 @@ type restart struct {
 	// earlier are the proofs that lead to its base's epoch.
 	earlier []*chain.EpochProof
 	proof   *chain.EpochProof
+	// forced says that it accepts a loss. removed are validators that it leaves out although they may be running.
+	forced  bool
+	removed []*validator
 }
 
-// proven reports whether its submitters have collected enough consents: that of every validator, since these restarts change no key.
+// proven reports whether its submitters have collected enough consents: that of every validator that it keeps, since these restarts add no key.
 func (r *restart) proven() bool { return len(r.proof.Consents) == r.next.size() }
 
 // restarts are all that the operators have signed.
@@ -28,6 +33,10 @@ type restarts struct {
 	lost []*validator
 	// asked is the highest epoch that any validator may have consented to.
 	asked chain.Epoch
+	// forced is the highest of those that was a forced restart's.
+	forced chain.Epoch
+	// empty are the disks whose validators have refused to consent because they were empty.
+	empty []*disk
 	// nextTry is when the operators follow a restart that got stuck with another.
 	nextTry time.Duration
 }
@@ -35,10 +44,21 @@ type restarts struct {
 // unsettled reports whether validators may be stopped by their consent. The operators then owe them a restart that works.
 func (rs *restarts) unsettled() bool { return rs.asked > rs.w.record.tip().committee.epoch }
 
+// needDisks reports whether a lost disk would be beyond the promise. While only ordinary restarts wait to begin, it is not.
+func (rs *restarts) needDisks() bool {
+	return rs.forced > rs.w.record.tip().committee.epoch || rs.unsettled() && rs.w.operators.underWay != nil
+}
+
 // signRestart is a fault: the operators draft a restart, whether or not the chain is stalled.
 // They submit it at once, much later, or never. Anybody may submit it again after that.
 func (w *world) signRestart(_ *validator, _ time.Duration) {
-	r := w.restarts.draft(w.group(pick(w.dice, w.validators...), pick(w.dice, 1, w.size, w.size)))
+	var removed []*validator
+	forced := w.chance(0.5)
+	if members := w.members(); !forced && len(members) > 0 { // there are none while every new key is late
+		removed = w.group(pick(w.dice, members...), w.size)
+		removed = slices.DeleteFunc(removed, func(v *validator) bool { return !v.isMember() })[:min(w.IntN(w.minority()+1), len(members))]
+	}
+	r := w.restarts.draft(w.group(pick(w.dice, w.validators...), pick(w.dice, 1, w.size, w.size)), forced, removed)
 	if r == nil {
 		return
 	}
@@ -61,6 +81,60 @@ func (w *world) stall(first *validator, lasts time.Duration) {
 	}
 }
 
+// starve lets only heartbeats reach these validators. They follow the rounds and are witnesses, but get no partial blocks.
+func (w *world) starve(victims []*validator, lasts time.Duration) {
+	w.say("FAULT: only heartbeats reach %v for %v", victims, lasts)
+	w.eachLink(func(_, to *validator) bool { return slices.Contains(victims, to) }, func(l *link) { l.starvedUntil = w.now + lasts })
+}
+
+// starveMajority is the worst case for the end of an epoch, if the next committee can do without these validators.
+func (w *world) starveMajority(first *validator, lasts time.Duration) {
+	old := w.record.tip().committee
+	victims := slices.DeleteFunc(w.group(first, w.size), func(v *validator) bool { return !old.has(v.index) || v.index == w.record.tip().Next })
+	w.starve(victims[:min(old.majority(), len(victims))], lasts)
+}
+
+// ambushRestart is the worst case for an ordinary restart. It keeps a bare majority, which is starved, and removes the rest, who run on.
+// One that it keeps consents first and loses its disk, while the others' requests may be on their way. Later it may get a copy with its consent.
+func (w *world) ambushRestart(first *validator, _ time.Duration) {
+	const lasts = 5 * time.Second
+	rs := &w.restarts
+	members := slices.DeleteFunc(w.group(first, w.size), func(v *validator) bool { return !v.isMember() })
+	if w.now+lasts > w.healAt || len(members) < 3 || w.operators.underWay != nil || rs.unsettled() || w.now < rs.nextTry {
+		return
+	}
+	leaves := w.minority() + pick(w.dice, 0, 0, 0, 0, 1) // one too many must be refused
+	removed, kept := members[:leaves], members[leaves:]
+	w.starve(kept, lasts)
+	rs.nextTry = w.now + lasts
+	w.after(500*ms, func() {
+		r, victim, late := rs.draft(kept, false, removed), kept[0], pick(w.dice, 0, 0, lasts-time.Second)
+		if r == nil {
+			return
+		}
+		rs.attempt(r, kept, func(v *validator) time.Duration { return map[bool]time.Duration{false: late}[v == victim] })
+		w.after(200*ms, func() {
+			if w.chance(0.3) {
+				if second := rs.draft(kept, false, removed[1:]); second != nil {
+					rs.submit(second, w.validators)
+				}
+				return
+			}
+			withConsent := victim.disk.backUp()
+			w.starve([]*validator{victim}, 0)
+			w.forget(victim, 10*ms)
+			w.after(lasts-1500*ms, func() {
+				if late > 0 && w.chance(0.5) && !withConsent.secondStart && w.mayLose(rewound, withConsent.epoch, victim) {
+					w.reboot(victim, 10*ms)
+					victim.replaceDisk(withConsent, rewound)
+					w.partition(removed, 500*ms)
+					w.after(450*ms, func() { rs.submit(r, kept) })
+				}
+			})
+		})
+	})
+}
+
 // loseMajority takes a majority of the machines away. If one of the rest has the
 // latest lock, they are lost for good, and the operators restart the chain without them.
 func (w *world) loseMajority(first *validator, _ time.Duration) {
@@ -78,11 +152,12 @@ func (w *world) loseMajority(first *validator, _ time.Duration) {
 			return v.process != nil && v.replica.LatestLock() != nil && v.replica.Tips().Locked.Hash == w.record.tip().Hash
 		})
 		if holder < 0 || o.underWay != nil || w.record.tip().committee != during || w.committee() != during || rs.unsettled() ||
-			slices.ContainsFunc(w.validators, func(v *validator) bool { return v.memory != intact }) {
+			slices.ContainsFunc(w.validators, func(v *validator) bool { return v.memory != intact }) ||
+			slices.ContainsFunc(rest, func(v *validator) bool { return v.disk.virgin }) {
 			return
 		}
 		rs.lost = lost
-		r := rs.draft(rest[holder : holder+1])
+		r := rs.draft(rest[holder:holder+1], true, nil)
 		if r == nil {
 			rs.lost = nil
 			return
@@ -90,7 +165,7 @@ func (w *world) loseMajority(first *validator, _ time.Duration) {
 		for _, v := range lost {
 			v.replaceMachine(o.newKey())
 		}
-		rs.asked, rs.nextTry = r.next.epoch, w.now+resubmitAfter
+		rs.asked, rs.forced, rs.nextTry = r.next.epoch, r.next.epoch, w.now+resubmitAfter
 		rs.submit(r, rest)
 		for _, v := range rest[:pick(w.dice, 0, len(rest))] {
 			w.after(5*ms, func() { w.kill(v, w.between(0, 300*ms)) })
@@ -99,11 +174,11 @@ func (w *world) loseMajority(first *validator, _ time.Duration) {
 }
 
 // draft signs a restart from the latest lock of the machines in reach. It returns nil if they have none that will do.
-func (rs *restarts) draft(reach []*validator) *restart {
+func (rs *restarts) draft(reach []*validator, forced bool, removed []*validator) *restart {
 	w := rs.w
 	var holder *validator
 	for _, v := range reach {
-		if v.process != nil && !v.locked.outside && v.replica.LatestLock() != nil && (holder == nil || v.locked.Seq > holder.locked.Seq) {
+		if v.process != nil && !slices.Contains(removed, v) && !v.locked.outside && v.replica.LatestLock() != nil && (holder == nil || v.locked.Seq > holder.locked.Seq) {
 			holder = v
 		}
 	}
@@ -114,14 +189,14 @@ func (rs *restarts) draft(reach []*validator) *restart {
 	if err != nil {
 		return nil
 	}
-	r := &restart{change: w.operators.newChange(), base: w.record.find(lock.Headers[0].Hash)}
+	r := &restart{change: w.operators.newChange(), base: w.record.find(lock.Headers[0].Hash), forced: forced, removed: removed}
 	r.next.epoch = max(r.next.epoch, rs.asked+1)
-	decision := &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: r.next.epoch, Protocol: chain.FirstProtocol}, After: lock.Headers[0].Position(), Submitter: operatorKey.Public()}
-	for _, v := range rs.lost {
+	decision := &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: r.next.epoch, Protocol: chain.FirstProtocol}, After: lock.Headers[0].Position(), Submitter: operatorKey.Public(), AcceptLoss: forced}
+	for _, v := range slices.Concat(rs.lost, removed) {
 		r.next.keys[v.index] = chain.PublicKey{}
 	}
 	for v, key := range r.base.committee.keys {
-		if key != r.next.keys[v] && !slices.Contains(rs.lost, w.validators[v]) {
+		if key != r.next.keys[v] && (r.next.has(chain.Validator(v)) || !slices.Equal(r.base.committee.keys, w.record.tip().committee.keys)) {
 			return nil // it would undo a change of the validators, whose machines are gone
 		} else if key != r.next.keys[v] {
 			decision.Edits = append(decision.Edits, chain.Edit{Kind: chain.RemoveValidator, Validator: chain.Validator(v)})
@@ -146,37 +221,128 @@ func (rs *restarts) submit(r *restart, to []*validator) {
 	if w.record.tip() != r.base {
 		w.reached[LateRestart]++
 	}
+	if !r.forced {
+		rs.attempt(r, to, func(*validator) time.Duration { return pick(w.dice, 0, 0, w.between(0, 300*ms)) })
+		return
+	}
 	for _, v := range to {
-		if p := v.process; p != nil && r.next.has(v.index) {
-			p.post(func() { rs.ask(p, r) })
+		rs.request(v, r, 0, &r.proof.Consents)
+	}
+}
+
+// attempt submits an ordinary restart as the command does: only if all that it keeps would consent are any asked to, and only consents
+// of the same attempt count. Those requests may be delayed, and reach only some.
+func (rs *restarts) attempt(r *restart, to []*validator, delay func(*validator) time.Duration) {
+	rs.poll(r.proof, r.base, r.next.size(), func(round chain.Round) {
+		consents := new([]chain.Vote)
+		for _, v := range to {
+			rs.w.after(delay(v), func() { rs.request(v, r, round, consents) })
+		}
+	})
+}
+
+// poll makes a dry run of an ordinary restart, and calls agreed once enough validators would consent. No majority may, if more is locked.
+func (rs *restarts) poll(proof *chain.EpochProof, base *partial, enough int, agreed func(highest chain.Round)) {
+	w, tip := rs.w, rs.w.record.tip()
+	willing, round := 0, chain.Round(0)
+	for _, v := range w.validators {
+		if p := v.process; p != nil && !p.disk.secondStart {
+			p.post(func() {
+				consent, err := p.consent(replica.ConsentRequest{EpochProof: proof, DryRun: true}, base)
+				if err != nil {
+					return
+				}
+				if willing, round = willing+1, max(round, consent.Round); willing == base.committee.majority() && tip != base && !base.outside && !tip.outside {
+					w.fail("a majority would consent to an ordinary restart after %v, which would undo %v", base, tip)
+				}
+				if willing == enough {
+					agreed(round)
+				}
+			})
 		}
 	}
 }
 
-func (rs *restarts) ask(p *process, r *restart) {
+// probeRestart asks whether the validators would consent to an ordinary restart after the lock of one of them. That changes nothing, so it can be done at any time.
+func (w *world) probeRestart() {
+	v := pick(w.dice, w.validators...)
+	if v.process == nil || v.locked.outside || v.locked == w.record.tip() || v.replica.LatestLock() == nil {
+		return
+	}
+	lock := v.replica.LatestLock()
+	act := &chain.Act{Chain: w.genesis.Network.ID, Change: &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: chain.MaxEpoch, Protocol: chain.FirstProtocol}, After: lock.Headers[0].Position()}}
+	act.Approve(operatorKey)
+	w.restarts.poll(chain.RestartProof(act, nil, *lock), w.record.find(lock.Headers[0].Hash), 0, nil)
+}
+
+func (rs *restarts) request(v *validator, r *restart, round chain.Round, consents *[]chain.Vote) {
+	if p := v.process; p != nil && r.next.has(v.index) {
+		p.post(func() { rs.ask(p, r, round, consents) })
+	}
+}
+
+func (rs *restarts) ask(p *process, r *restart, round chain.Round, consents *[]chain.Vote) {
 	w, unsigned := rs.w, *r.proof
 	if unsigned.Consents = nil; !rs.mayUse(r) || w.now >= w.healAt && rs.asked == 0 { // the calm begins no new trouble
 		return
 	}
-	unsigned.Submit(operatorKey)
-	consent, err := p.core.Consent(&unsigned, false)
+	unsigned.Request(operatorKey, round)
+	consent, err := p.consent(replica.ConsentRequest{EpochProof: &unsigned, Round: round}, r.base)
+	if r.forced && p.replica.Consented() == r.next.epoch {
+		rs.forced = max(rs.forced, r.next.epoch)
+	}
 	if epoch := p.replica.Consented(); epoch > rs.asked { // it may have stopped, even if its disk failed before it could answer
 		if !rs.unsettled() {
-			rs.nextTry = w.now + pick(w.dice, resubmitAfter, w.between(resubmitAfter, 4*time.Second))
+			rs.nextTry = max(rs.nextTry, w.now+pick(w.dice, resubmitAfter, w.between(resubmitAfter, 4*time.Second)))
 		}
 		rs.asked = epoch
 	}
 	if err != nil {
 		w.say("%s refuses the restart of epoch %d: %v", p.name, r.next.epoch, err)
+		if strings.Contains(err.Error(), "disk was empty") && !slices.Contains(rs.empty, p.disk) {
+			rs.empty = append(rs.empty, p.disk)
+		}
 		return
 	}
 	w.say("%s consents to the restart of epoch %d", p.name, r.next.epoch)
-	at, again := slices.BinarySearchFunc(r.proof.Consents, p.index, func(vote chain.Vote, v chain.Validator) int { return cmp.Compare(vote.Voter, v) })
+	rs.collect(p, r, chain.Vote{Voter: p.index, Signature: *consent.Signature}, consents)
+}
+
+// collect adds a consent to the others. That to an ordinary restart leaves its validator only once all is synced, as in the real driver.
+func (rs *restarts) collect(p *process, r *restart, consent chain.Vote, consents *[]chain.Vote) {
+	w := rs.w
+	if _, unsynced := p.core.Unsynced(); unsynced && !r.forced {
+		w.after(ms, func() { p.post(func() { rs.collect(p, r, consent, consents) }) })
+		return
+	}
+	at, again := slices.BinarySearchFunc(*consents, p.index, func(vote chain.Vote, v chain.Validator) int { return cmp.Compare(vote.Voter, v) })
 	if again || r.proven() {
 		return
 	}
-	if r.proof.Consents = slices.Insert(r.proof.Consents, at, chain.Vote{Voter: p.index, Signature: *consent.Signature}); r.proven() {
-		w.after(min(pick(w.dice, 0, 0, 0, w.between(0, 3*time.Second)), w.healAt-w.now), func() { rs.use(r) })
+	if *consents = slices.Insert(*consents, at, consent); len(*consents) < r.next.size() {
+		return
+	}
+	wait := pick(w.dice, 0, 0, 0, w.between(0, 3*time.Second))
+	if !r.forced {
+		if slices.ContainsFunc(rs.drafted, func(other *restart) bool {
+			return !other.forced && other.proven() && other.base.committee == r.base.committee
+		}) {
+			w.fail("two ordinary restarts of epoch %d have their consents, and each would undo the other", r.base.committee.epoch)
+		}
+		w.reached[OrdinaryRestart]++
+		wait = pick(w.dice, wait, max(rs.nextTry-w.now-ms, 0))
+	}
+	r.proof.Consents = *consents
+	rs.checkLock(w.record.tip())
+	w.after(min(wait, w.healAt-w.now), func() { rs.use(r) })
+}
+
+// checkLock is told of every partial block that a majority has signed. No ordinary restart that has its consents may undo one.
+func (rs *restarts) checkLock(p *partial) {
+	for _, r := range rs.drafted {
+		if !r.forced && r.proven() && p.Seq > r.base.Seq && p.committee == r.base.successors() {
+			rs.w.fail("an ordinary restart after %v has its consents, and would undo %v", r.base, p)
+		}
 	}
 }
 
@@ -188,7 +354,7 @@ func (rs *restarts) mayUse(r *restart) bool {
 		return false
 	}
 	wanted := slices.Clone(w.committee().keys)
-	for _, v := range rs.lost {
+	for _, v := range slices.Concat(rs.lost, r.removed) {
 		wanted[v.index] = chain.PublicKey{}
 	}
 	return r.next.epoch <= w.committee().epoch || !r.base.outside && slices.Equal(r.next.keys, wanted)
@@ -218,11 +384,12 @@ func (rs *restarts) use(r *restart) {
 	}
 }
 
-// pursue follows a restart that has stopped some validators, and has not taken effect, with another.
+// pursue follows a restart that has stopped some validators, and has not taken effect, with a forced one. That removes those whose disks are empty.
 func (rs *restarts) pursue() {
 	w := rs.w
 	if rs.asked > w.committee().epoch && (w.now >= rs.nextTry || w.now >= w.healAt) {
-		if r := rs.draft(w.validators); r != nil {
+		empty := slices.DeleteFunc(w.members(), func(v *validator) bool { return !v.disk.virgin || !slices.Contains(rs.empty, v.disk) })
+		if r := rs.draft(w.validators, true, empty); r != nil {
 			rs.submit(r, w.validators)
 		}
 	}

@@ -1,208 +1,245 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/geo"
+	"kestrel/internal/lab/load"
+	"kestrel/internal/lab/scenario"
 )
 
-// A scenario is the script of a loaded weather: what the machines and links can carry, and what the crowd sends when.
-//
-// Everything is scaled down, to a chain that carries one or two thousand payments a second.
-// That is cheap to simulate, and still well above the rate that admission never refuses.
-type scenario struct {
-	// limits are the payments a second that each resource can carry.
-	limits limits
-	// queue is how long a packet may wait for a link before it is dropped.
-	queue time.Duration
-	// loss is the chance that a packet is lost, whatever the queues.
-	loss       float64
-	udpBlocked bool
-	// sites is how many clusters the validators sit in, or 0 if they are scattered.
-	sites int
-	// evenSites puts equally many validators in each, as far as that is possible.
-	evenSites bool
-	// hot is the lane that gets a phase's extra payments, and thin are the validators whose links shrink.
-	hot  chain.Validator
-	thin []chain.Validator
-	// uplinksOnly says that thin validators can still receive as much as before.
-	uplinksOnly bool
-	// betweenSites says that it is the links between the sites that shrink, and not the validators' own.
-	betweenSites bool
-	// atPeak puts the validators in the five regions, and laneWeights are then the running totals of their lanes' shares.
-	atPeak      bool
-	laneWeights []float64
-	phases      []phase
-}
-
-type limits struct{ checks, execution, disks, links, siteLinks float64 }
-
-// A phase is a stretch of a scenario with one load and one condition.
-type phase struct {
-	name         string
-	start, lasts time.Duration
-	demand
-	// gradual makes the demand rise from that of the phase before, instead of jumping.
-	gradual bool
-	// shrunk is how many payments a second the thin validators' links carry, or 0 if they are as usual.
-	shrunk float64
-	// capacity is what the chain can carry, if that is less than the demand, and otherwise 0.
-	capacity float64
-	// share is the part of that capacity which must be finalized.
-	share float64
-}
-
-// A demand is in payments a second.
-type demand struct {
-	// spread is what shoppers send through all lanes alike.
-	spread float64
-	// hotShoppers and bulkPayer are sent through the hot lane as well.
-	hotShoppers, bulkPayer float64
-}
-
-func (d demand) total() float64 { return d.spread + d.hotShoppers + d.bulkPayer }
-
-func (p *phase) end() time.Duration { return p.start + p.lasts }
-
+// These are the costs of four-core hosts. docs/simulator.md says where each comes from.
 const (
-	// usualLoad is the share of the capacity that counts as well within it.
-	usualLoad = 0.4
-	// ample is how many times the capacity a resource carries if it is not the bottleneck.
-	ample = 10
-	// Under overload these shares of the capacity must be finalized. A full link wastes more, on what it drops.
-	machineShare, linkShare = 0.8, 0.5
+	// HostCapacity is how many payments a second a validator's processors can check.
+	HostCapacity = 90_000
+	// hostExecution and hostDisk are how many a second its loop can execute, and its disk can write.
+	hostExecution, hostDisk = 800_000, 1_000_000
+	hostSync                = 2 * ms
+	// hostUplink is in megabits a second. What a host receives has no limit until a fault sets one.
+	hostUplink = 500
+	// hostExit is how long Linux takes to free the 400 MiB of a killed node. Only then does it close the node's sockets.
+	hostExit = 85 * ms
+	// linkQueue is how much traffic a link holds.
+	linkQueue = 100 * ms
+	// About ten times a second a host waits for a processor, for up to longestStall.
+	longestStall = 6 * ms
+	// For each payment, a validator takes encodeCost to pass a partial block on, a read node
+	// decodeCost before it does the same, and either then showCost until its shops are sent the receipts.
+	encodeCost, decodeCost, showCost = 400 * time.Nanosecond, 900 * time.Nanosecond, 1400 * time.Nanosecond
 )
 
-// drawLoadedPlan draws the plan of a loaded weather.
-func drawLoadedPlan(d dice, weather Weather) plan {
-	if slices.Contains(peakWeathers, weather) {
-		return drawPeakPlan(d, weather)
-	}
-	p := plan{
-		weather: weather, size: pick(d, 4, 5, 5, 6, 7, 8, 9), readerCount: pick(d, 0, 0, 1), latency: pick(d, 10*ms, 25*ms, 40*ms),
-		syncTime: pick(d, ms, 4*ms, 10*ms), skew: pick(d, 0, 5*ms, 20*ms), sendGap: 100 * ms, checkpointEvery: 60,
-	}
-	if weather == relayedLane || weather == largeHotLane || d.chance(0.05) {
-		p.size = 12 + d.IntN(9)
-	}
-	capacity := pick(d, 1200.0, 1600, 2400)
-	s := &scenario{
-		limits: limits{ample * capacity, ample * capacity, ample * capacity, ample * capacity, ample * capacity},
-		queue:  pick(d, 100*ms, 100*ms, 100*ms, time.Second), udpBlocked: d.chance(0.2),
-		sites: pick(d, 0, 2, 3, 5), hot: chain.Validator(d.IntN(p.size)),
-	}
-	s.script(d, weather, p.size, capacity)
-	p.scenario, p.healAt = s, s.phases[len(s.phases)-1].end()
-	return p
+// settleTree is how long after the validators' warm-up the read nodes have to find their places.
+const settleTree = 2 * time.Second
+
+// A Scenario is one of the files that a benchmark runs, to be run in the simulator instead: with its load and faults, on
+// processors and links that have limits, with read nodes, and with wallets and shops that behave as the shipped clients do.
+type Scenario struct {
+	scenario.Scenario
+	// DrawMap replaces the Map by an uneven one that is drawn from the seed.
+	DrawMap bool
+	// Capacity replaces HostCapacity, unless it is 0. A low one overloads the validators with a load that is cheap to simulate.
+	Capacity float64
 }
 
-func (s *scenario) script(d dice, weather Weather, size int, capacity float64) {
-	usual := demand{spread: usualLoad * capacity}
-	s.add(phase{name: "warm-up", lasts: warmUp})
-	s.add(phase{name: "usual load", lasts: 2 * time.Second, demand: usual})
-	switch weather {
-	case lossyLinks:
-		s.loss, s.limits.checks, s.limits.links = pick(d, 0.001, 0.01, 0.01), capacity, 1.5*capacity
-		s.add(phase{name: "more usual load", lasts: 5 * time.Second, demand: usual})
-		return
-	case relayedLane:
-		// The hot lane's link has room for ten copies of it, which is too few without relays. Parity needs more.
-		hot := demand{spread: 200, hotShoppers: 600}
-		if s.loss, s.limits.links = pick(d, 0, 0, 0.001, 0.01), 10*hot.hotShoppers; s.loss > 0 {
-			s.limits.links *= 1.7
+// A scenarioRun is the part of a world that only a Scenario has.
+type scenarioRun struct {
+	Scenario
+	w     *world
+	wires *wires
+	// servers are the validators and then the read nodes, so each has its host's id.
+	servers []*server
+	clients *clients
+	// The load runs from start until end.
+	start, end time.Duration
+	// inForce are the faults that have struck, and have not been undone.
+	inForce []*injection
+	finals  finals
+}
+
+// Run runs one seed. It writes the story to transcript, unless that is nil. An error says that the scenario cannot be simulated.
+func (s Scenario) Run(seed uint64, transcript io.Writer) (Report, error) {
+	r, schedule, err := s.prepare(seed, transcript)
+	if err != nil {
+		return Report{}, err
+	}
+	var report Report
+	result := r.w.play(seed, func() {
+		r.play(schedule)
+		report = r.report()
+	})
+	report.Result = result
+	return report, nil
+}
+
+func (s Scenario) prepare(seed uint64, transcript io.Writer) (*scenarioRun, load.Schedule, error) {
+	d := newDice(seed)
+	if s.DrawMap {
+		s.Map = drawContinent(d, s.Validators)
+	}
+	if s.Validators < 1 || s.Validators > chain.MaxValidators {
+		return nil, load.Schedule{}, fmt.Errorf("a network has 1 to %d validators, not %d", chain.MaxValidators, s.Validators)
+	}
+	if err := s.Check(); err != nil {
+		return nil, load.Schedule{}, err
+	}
+	if i := slices.IndexFunc(s.Faults, func(f scenario.Fault) bool { return f.EndsByItself() }); i >= 0 {
+		return nil, load.Schedule{}, fmt.Errorf("the simulator cannot %s in a scenario: the weather %s changes the validators", s.Faults[i].Do, stormyChanges)
+	}
+	schedule, err := load.ScheduleOf(&s.Scenario, seed)
+	if err != nil {
+		return nil, schedule, err
+	}
+	// The load begins anywhere in a rotation, so that a fault meets other proposers in each seed.
+	r := &scenarioRun{Scenario: s, start: warmUp + settleTree + d.between(0, time.Duration(s.Validators)*chain.SlotDuration)}
+	r.end = r.start + schedule.Duration
+	script := &script{
+		limits: limits{checks: cmp.Or(s.Capacity, HostCapacity), execution: hostExecution, disks: hostDisk},
+		queue:  linkQueue, exit: hostExit, places: cmp.Or(s.Map, regionsWithoutDistances()),
+	}
+	script.phases = r.phases(script.limits.checks)
+	r.w = newPlannedWorld(d, plan{
+		weather: fromScenario, size: s.Validators, healAt: r.end, syncTime: hostSync, skew: 5 * ms, sendGap: 100 * ms, checkpointEvery: 600, scenario: script,
+	}, false, transcript)
+	r.wires = r.w.network.transport.wires
+	r.layOut()
+	return r, schedule, nil
+}
+
+// regionsWithoutDistances is for a scenario without a map, whose faults may still name the five regions.
+func regionsWithoutDistances() *geo.Map {
+	m := geo.Regions()
+	for _, row := range m.RoundTripsMS {
+		clear(row)
+	}
+	return m
+}
+
+// layOut gives every node and client its host.
+func (r *scenarioRun) layOut() {
+	w := r.w
+	for i := range r.Readers {
+		r.wires.addHost(r.wires.places.ReaderSite(i)).isReader = true
+	}
+	for _, h := range r.wires.hosts {
+		r.servers = append(r.servers, &server{host: h, run: r, head: w.record.origin(), locked: w.record.origin()})
+		w.every(longestStall, 200*ms-longestStall, func() { h.stalledUntil = w.now + w.between(0, longestStall) })
+	}
+	for i, v := range w.validators {
+		r.servers[i].validator, v.server = v, r.servers[i]
+	}
+	w.verdicts.readNodes = r.servers[w.size:]
+	r.chooseSeeds()
+	r.applyLinkFaults()
+	r.clients = newClients(w, r)
+	r.clients.layOut()
+}
+
+// chooseSeeds gives each read node three of the nearest validators, an earlier read node of its site, and a validator elsewhere, as a devnet does.
+func (r *scenarioRun) chooseSeeds() {
+	earlier := map[int][]*server{}
+	for _, s := range r.servers[r.w.size:] {
+		rings, rank := r.byDistance(s.site, r.servers[:r.w.size]), len(earlier[s.site])
+		for i := range 3 {
+			s.seeds = append(s.seeds, rings[0][(rank+i)%len(rings[0])].url())
 		}
-		s.add(phase{name: "a hot lane", lasts: 2 * time.Second, demand: hot, gradual: true})
-		s.add(phase{name: "still a hot lane", lasts: 3 * time.Second, demand: hot})
-		return
-	case checkOverload:
-		s.limits.checks = capacity
-		s.overload(d, capacity, machineShare)
-	case loopOverload:
-		s.limits.execution = capacity
-		s.overload(d, capacity, machineShare)
-	case loopOverloadWithSlack:
-		// At a handover the proposers and the others execute one after another, so this asks less than loopOverload does.
-		s.limits.execution = capacity / 0.5
-		s.overload(d, capacity, machineShare)
-	case diskOverload:
-		s.limits.disks = capacity
-		s.overload(d, capacity, machineShare)
-	case linkOverload:
-		s.limits.links = capacity
-		s.overload(d, capacity, linkShare)
-	case siteOverload, regionOverload:
-		s.limits.siteLinks, s.sites, s.evenSites = capacity, pick(d, 3, 5), weather == regionOverload
-		s.overload(d, capacity, linkShare)
-	case hotLane, largeHotLane:
-		s.limits.checks = capacity
-		flood := demand{spread: usual.spread, hotShoppers: capacity / 5, bulkPayer: pick(d, 1.0, 3) * capacity}
-		s.add(phase{name: "a bulk payer", lasts: 5 * time.Second, demand: flood, capacity: capacity, share: machineShare})
-	case uplinkOverload:
-		// One lane outgrows its own link, whose deep queue drops nothing. Only acknowledgements can tell its owner.
-		s.limits.links, s.queue, s.udpBlocked = 2*capacity, 5*time.Second, false
-		hot := demand{spread: usual.spread, hotShoppers: 2 * s.limits.links / float64(size)}
-		most := usual.spread + hot.hotShoppers/4
-		s.add(phase{name: "a lane grows", lasts: 3 * time.Second, demand: hot, gradual: true, capacity: most})
-		s.add(phase{name: "a lane beyond its link", lasts: 3 * time.Second, demand: hot, capacity: most, share: 0.8})
-	case shrunkLinks, shrunkShortQueues:
-		if weather == shrunkShortQueues {
-			s.queue = 50 * ms // too short for lateness alone to show that a link is full
+		if rank > 0 {
+			s.seeds = append(s.seeds, earlier[s.site][(rank-1)/2].url())
 		}
-		s.thin, s.limits.links = someValidators(d, size, size), 2*capacity
-		s.phases[1].demand, usual = demand{spread: capacity}, demand{spread: capacity}
-		left := max(capacity*pick(d, 0.3, 0.6), 700)
-		s.add(phase{name: "all links shrink", lasts: 5 * time.Second, demand: usual, shrunk: left, capacity: left, share: linkShare})
-	case thinLinks, busyThinLinks, thinUplinks:
-		if s.thin = someValidators(d, size, 1+d.IntN(size/4)); weather != thinLinks {
-			usual = demand{spread: capacity}
+		if len(rings) > 1 {
+			s.seeds = append(s.seeds, rings[1][rank%len(rings[1])].url())
 		}
-		s.phases[1].demand, s.uplinksOnly = usual, weather == thinUplinks
-		s.add(phase{name: "a few links shrink", lasts: 5 * time.Second, demand: usual, shrunk: usual.spread * pick(d, 0.2, 0.5)})
+		earlier[s.site] = append(earlier[s.site], s)
 	}
-	s.add(phase{name: "usual load again", lasts: recoveryLimit + 2*time.Second, demand: usual})
 }
 
-func (s *scenario) overload(d dice, capacity, share float64) {
-	flood := demand{spread: pick(d, 1.5, 2, 4) * capacity}
-	if d.chance(0.5) {
-		s.add(phase{name: "rising load", lasts: 3 * time.Second, demand: flood, gradual: true, capacity: capacity})
+func (r *scenarioRun) underLoad() bool { return r.w.now > r.start && r.w.now <= r.end }
+
+// play runs the load, and goes on until every purchase is paid or has expired, and every acceptance has had time for its verdict.
+func (r *scenarioRun) play(schedule load.Schedule) {
+	w, c := r.w, r.clients
+	w.begin()
+	for _, s := range r.servers[w.size:] {
+		w.after(w.between(warmUp/2, warmUp), s.startFollower)
 	}
-	s.add(phase{name: "overload", lasts: 4 * time.Second, demand: flood, capacity: capacity, share: share})
-}
-
-func (s *scenario) add(p phase) {
-	if len(s.phases) > 0 {
-		p.start = s.phases[len(s.phases)-1].end()
+	for _, s := range c.shops {
+		w.after(warmUp+settleTree/2, s.subscribe)
 	}
-	s.phases = append(s.phases, p)
-}
-
-func someValidators(d dice, size, count int) (chosen []chain.Validator) {
-	for _, v := range d.Perm(size)[:count] {
-		chosen = append(chosen, chain.Validator(v))
+	w.runUntil(r.start)
+	w.say("PHASE: the load begins")
+	r.scheduleFaults()
+	w.every(chain.PartialInterval, chain.PartialInterval, func() { w.service.noteWaiting(len(c.waiting)) })
+	c.play(schedule.Rows)
+	w.runUntil(r.end)
+	for len(c.waiting) > 0 {
+		w.runUntil(w.now + chain.PartialInterval)
 	}
-	return chosen
+	w.runUntil(w.now + verdictLimit + chain.SlotDuration)
+	w.judgeEnd()
+	w.service.review()
 }
 
-// phaseAt returns the index of the phase at a time. The last one goes on to the end of the run.
-func (s *scenario) phaseAt(at time.Duration) int {
-	return slices.IndexFunc(s.phases, func(p phase) bool { return at < p.end() || p.start == s.phases[len(s.phases)-1].start })
-}
-
-func (s *scenario) demandAt(at time.Duration) demand {
-	i := s.phaseAt(at)
-	p := &s.phases[i]
-	if !p.gradual {
-		return p.demand
+// phases tells the judge what is offered at each time, and what the processors and any thin links can carry.
+func (r *scenarioRun) phases(processors float64) []phase {
+	lasts := r.end - r.start
+	changes := []time.Duration{0, lasts}
+	for _, surge := range r.Surges {
+		changes = append(changes, surge.Span.From, surge.Span.Until)
 	}
-	before, part := s.phases[i-1].demand, float64(at-p.start)/float64(p.lasts)
-	mix := func(from, to float64) float64 { return from + (to-from)*part }
-	return demand{mix(before.spread, p.spread), mix(before.hotShoppers, p.hotShoppers), mix(before.bulkPayer, p.bulkPayer)}
+	for _, f := range r.Faults {
+		if f.Mbit != 0 {
+			changes = append(changes, min(time.Duration(f.At), lasts), min(time.Duration(f.At)+durationOf(&f), lasts))
+		}
+	}
+	changes = slices.Compact(slices.Sorted(slices.Values(changes)))
+	phases := []phase{{name: "warm-up", lasts: r.start}}
+	for i, at := range changes[:len(changes)-1] {
+		p := phase{name: fmt.Sprint("from ", at), start: r.start + at, lasts: changes[i+1] - at, demand: demand{spread: r.Rate}}
+		for _, surge := range r.Surges {
+			if surge.Span.From <= at && at < surge.Span.Until {
+				p.spread = surge.Rate
+			}
+		}
+		if p.spread > processors {
+			p.capacity, p.share = processors, machineShare
+		}
+		r.shrink(&p, at)
+		phases = append(phases, p)
+	}
+	return phases
 }
 
-func (s *scenario) String() string {
-	return fmt.Sprintf("limits %+v, queues of %v, packet loss %v, UDP blocked %v, %d sites, hot lane v%d, thin %v",
-		s.limits, s.queue, s.loss, s.udpBlocked, s.sites, s.hot, s.thin)
+// shrink notes in a phase which links are too thin for its load. If those of more than a quarter of the validators are, the chain may refuse.
+func (r *scenarioRun) shrink(p *phase, at time.Duration) {
+	thin := 0
+	for _, f := range r.Faults {
+		if since := at - time.Duration(f.At); since >= 0 && since < durationOf(&f) && r.tooThin(&f, p.spread) {
+			if validators, _ := r.Targets(&f, 0, 0); len(validators) > 0 {
+				thin, p.shrunk = thin+len(validators), min(cmp.Or(p.shrunk, p.spread), r.carries(&f))
+			}
+		}
+	}
+	if thin > r.Validators/4 {
+		p.capacity, p.share = min(cmp.Or(p.capacity, p.shrunk), p.shrunk), linkShare
+	}
 }
+
+// carries returns how many payments a second fit through the link that a throttle or a squeeze leaves,
+// if each passes once, beside what the validators on its two sides say to each other in any case.
+func (r *scenarioRun) carries(f *scenario.Fault) float64 {
+	behind := 1
+	if validators, _ := r.Targets(f, 0, 0); f.Do == scenario.Squeeze {
+		behind = len(validators)
+	}
+	return max((bytesPerSecond(f.Mbit)-float64(behind*(r.Validators-behind)*pairBytes))/paymentBytes, 1)
+}
+
+func (r *scenarioRun) tooThin(f *scenario.Fault, rate float64) bool {
+	return f.Mbit != 0 && rate > nearlyFull*r.carries(f)
+}
+
+func bytesPerSecond(megabits float64) float64 { return megabits * 1e6 / 8 }

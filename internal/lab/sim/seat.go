@@ -189,5 +189,5 @@ func (n *network) isOpen(from, to *validator) bool {
 // changesSeat reports whether a process has just been added, or is being removed, so that its lane may be closed.
 func (p *process) changesSeat() bool {
 	c := p.w.operators.underWay
-	return p.w.spares > 0 && (p.w.now-p.bootedAt < warmUp || !p.isMember() || c != nil && slices.Contains(c.leaving, p.validator))
+	return p.w.changesValidators() && (p.w.now-p.bootedAt < warmUp || !p.isMember() || c != nil && slices.Contains(c.leaving, p.validator))
 }

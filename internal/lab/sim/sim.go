@@ -12,10 +12,8 @@ package sim
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"io"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -58,10 +56,11 @@ const (
 	SecondChain   Moment = "second chain of founders who were prepared again"
 	Vouched       Moment = "disk that its operator had to vouch for"
 
-	Restart       Moment = "restart by the operators"
-	LateRestart   Moment = "restart submitted after the chain had moved on"
-	SecondRestart Moment = "restart that follows another"
-	Undone        Moment = "lock undone by a restart"
+	Restart         Moment = "restart by the operators"
+	LateRestart     Moment = "restart submitted after the chain had moved on"
+	SecondRestart   Moment = "restart that follows another"
+	OrdinaryRestart Moment = "ordinary restart with all its consents"
+	Undone          Moment = "lock undone by a restart"
 
 	Issue      Moment = "issue of money"
 	Redemption Moment = "redemption"
@@ -72,15 +71,19 @@ const (
 	Relayed        Moment = "relayed sub-block"
 	Refusal        Moment = "refusal under load"
 	FullQueue      Moment = "packet dropped by a full link"
+	RandomLoss     Moment = "packet lost at random"
 	Retransmission Moment = "retransmission"
 )
 
 // A Result is the outcome of one run.
 type Result struct {
 	Seed uint64
-	// Violation is the first broken promise, or nil.
+	// Violation has a line for the first miss of each kind, in order of time. A test fails unless it is nil.
 	Violation error
-	Reached   map[Moment]int
+	// Misses counts the broken promises of each kind, in payments where the promise is about payments.
+	Misses  map[Miss]int
+	Figures map[Figure]float64
+	Reached map[Moment]int
 	// Simulated is the run's length, and Recovery the part from the last fault until a new block was final.
 	Simulated, Recovery time.Duration
 	// Trace is a checksum of every message and its time.
@@ -88,22 +91,9 @@ type Result struct {
 }
 
 // Run runs one seed. It writes the story to transcript, unless that is nil.
-func Run(seed uint64, weather Weather, transcript io.Writer) (result Result) {
+func Run(seed uint64, weather Weather, transcript io.Writer) Result {
 	w := newWorld(seed, weather, transcript)
-	defer func() {
-		result = Result{Seed: seed, Reached: w.reached, Simulated: w.now, Recovery: w.calm.recovery, Trace: w.trace}
-		switch cause := recover().(type) {
-		case nil:
-			return
-		case violation:
-			result.Violation = fmt.Errorf("seed %d at %v: %s", seed, w.now.Round(time.Millisecond), cause)
-		default:
-			result.Violation = fmt.Errorf("seed %d at %v: a node panicked: %v", seed, w.now.Round(time.Millisecond), cause)
-			w.say("%s", debug.Stack())
-		}
-	}()
-	w.run()
-	return result
+	return w.play(seed, w.run)
 }
 
 // A Summary adds up many runs.

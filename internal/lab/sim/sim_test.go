@@ -51,6 +51,30 @@ func sweepChanges(t *testing.T, weather Weather) {
 	}
 }
 
+func TestPromisesHoldThroughCrashesAsAnEpochBegins(t *testing.T) {
+	seeds := uint64(200)
+	if testing.Short() || raceDetector {
+		seeds = 5
+	}
+	for _, failure := range Sweep(t.Context(), stormyEpochEnds, 1, seeds, 10).Failures {
+		t.Errorf("%v\nreplay it: go run ./cmd/kestrel sim --verbose --weather %s --first %d", failure.Violation, stormyEpochEnds, failure.Seed)
+	}
+}
+
+func TestNoOrdinaryRestartUndoesALock(t *testing.T) {
+	seeds, wanted := uint64(250), 10
+	if testing.Short() || raceDetector {
+		seeds, wanted = 5, 0
+	}
+	summary := Sweep(t.Context(), stormyRestarts, 1, seeds, 10)
+	for _, failure := range summary.Failures {
+		t.Errorf("%v\nreplay it: go run ./cmd/kestrel sim --verbose --weather %s --first %d", failure.Violation, stormyRestarts, failure.Seed)
+	}
+	if runs := summary.Reached[OrdinaryRestart]; runs < wanted {
+		t.Errorf("only %d runs reached %q", runs, OrdinaryRestart)
+	}
+}
+
 func TestTheTotalHoldsWhileMoneyIsIssued(t *testing.T) {
 	seeds := uint64(150)
 	if testing.Short() || raceDetector {
@@ -103,7 +127,11 @@ func TestPromisesHoldUnderLoad(t *testing.T) {
 	}
 	reached := map[Moment]int{}
 	for _, weather := range loadedWeathers {
-		summary := Sweep(t.Context(), weather, 1, seeds, 3)
+		count := seeds
+		if weather == lossyLinks && seeds > 1 {
+			count *= 3 // TCP has much to repair only in the fifth of them that block UDP
+		}
+		summary := Sweep(t.Context(), weather, 1, count, 3)
 		for _, failure := range summary.Failures {
 			t.Errorf("%v\nreplay it: go run ./cmd/kestrel sim --verbose --weather %s --first %d", failure.Violation, weather, failure.Seed)
 		}
@@ -114,6 +142,20 @@ func TestPromisesHoldUnderLoad(t *testing.T) {
 	for _, moment := range []Moment{Relayed, Refusal, Retransmission} {
 		if seeds > 1 && reached[moment] < 10 {
 			t.Errorf("only %d runs reached %q", reached[moment], moment)
+		}
+	}
+}
+
+// Only here do the lanes' fair shares bind. Some seeds still carry too little, which must not hide any other miss.
+func TestLanesGetFairSharesOfTheDisks(t *testing.T) {
+	if testing.Short() || raceDetector {
+		t.Skip("it simulates many networks")
+	}
+	t.Parallel()
+	for seed := uint64(1); seed <= 20; seed++ {
+		result := Run(seed, hotLaneOnDisks, nil)
+		if delete(result.Misses, TooLittle); len(result.Misses) > 0 {
+			t.Error(result.Violation)
 		}
 	}
 }

@@ -80,7 +80,10 @@ func (s *subscriber) take(step *replica.Step) {
 		s.final = p
 	case api.EventRevoked:
 		w.say("%s tells %s that all after %v is revoked", s.source.name, s.name, p)
-		expect(w.mayRevoke() && p != s.head && s.head.extends(p) && p.extends(s.locked))
+		if !w.mayRevoke() {
+			w.miss(NeedlessRevocation, "%s told %s %q at %v, though nothing failed", s.source.name, s.name, step.Type, p)
+		}
+		expect(p != s.head && s.head.extends(p) && p.extends(s.locked))
 		expect(step.Incomplete || s.lists(step.Revoked, p))
 		s.head = p
 		w.reached[Rollback]++

@@ -4,85 +4,219 @@ import (
 	"time"
 
 	"kestrel/chain"
-	"kestrel/internal/protocol/consensus"
+	"kestrel/internal/protocol/wire"
+	"kestrel/internal/transport/datagram"
+	"kestrel/internal/transport/peer"
 )
 
-// These follow packages peer and datagram.
 const (
-	// nearRoundTrip is the distance below which Push goes by stream.
-	nearRoundTrip = 8 * ms
-	// pushPatience is how long Push may wait for a stream before it is dropped.
-	pushPatience = time.Second
-	// targetLoss is the share of messages that parity may fail to save.
-	targetLoss = 1.0 / 5000
-	// lossNews is how long after its first lost packet a sender knows that it needs parity.
-	lossNews = 300 * ms
-	// leastSeenLoss is the loss that a sender measures where only mistakes cause it.
-	leastSeenLoss = 0.001
+	// As in package peer, a link is given up after linkSilence, and bulk messages wait for one for bulkPatience.
+	linkSilence, bulkPatience = 1500 * ms, time.Second
+	// udpOverhead is what UDP, IP and Ethernet add to a datagram.
+	udpOverhead = 42
 )
 
-// A transport carries messages over the wires as the real one does: each class by datagram or by stream.
+// A transport carries the validators' messages over the wires. The choice between UDP and TCP, the
+// congestion windows, the measuring of delay and loss, and the parity are those that ship. The dialling is a model of package peer's.
 type transport struct {
 	*wires
-	// streams are by sender, then addressee.
-	streams [][]streamPair
-	// scarce says, by sender, that sub-blocks get no parity.
-	scarce []bool
+	// paths are by sender, then addressee.
+	paths [][]*path
+	// pooledLoss is, by sender, the loss that all its paths share.
+	pooledLoss []float64
 	// recentBytes counts the messages of each class, for the transcript.
-	recentBytes [consensus.Bulk + 1]int
+	recentBytes [wire.Bulk + 1]int
 }
 
-type streamPair struct{ live, bulk *stream }
+// A pairing is what two validators share.
+type pairing struct {
+	live, bulk *connection
+	// session numbers their keys for datagrams, which each live connection renews. They have some while keyed is set.
+	session int
+	keyed   bool
+}
 
+// A path is one validator's end of a pairing.
+type path struct {
+	*pairing
+	t        *transport
+	from, to chain.Validator
+	back     *path
+	meter    datagram.Meter
+	// held are the bulk messages that wait for a connection.
+	held []streamMessage
+	// silent says that the core has been told that nothing arrives any more.
+	silent bool
+}
+
+// newTransport gives each validator the host of its own index.
 func newTransport(w *world) *transport {
-	t := &transport{wires: newWires(w), streams: make([][]streamPair, w.size), scarce: make([]bool, w.size)}
-	for from := range chain.Validator(w.size) {
-		for to := range chain.Validator(w.size) {
-			t.streams[from] = append(t.streams[from], streamPair{newStream(t.wires, from, to), newStream(t.wires, from, to)})
+	s := w.scenario
+	t := &transport{wires: newWires(w, s.places), pooledLoss: make([]float64, w.size)}
+	for v := range w.size {
+		t.addHost(s.places.ValidatorSite(v)).loss = s.loss
+		t.paths = append(t.paths, make([]*path, w.size))
+	}
+	for b := range chain.Validator(w.size) {
+		for a := range b {
+			t.pair(a, b)
 		}
+		w.every(datagram.ReviewInterval, datagram.ReviewInterval+ms, func() { t.review(b) })
 	}
 	return t
 }
 
-// carry calls deliver when a message of this size has arrived whole, unless it is lost.
-func (t *transport) carry(from, to chain.Validator, class consensus.Class, size int, deliver func()) {
-	t.recentBytes[class] += size
-	streams, near := t.streams[from][to], 2*t.latency[from][to] < nearRoundTrip
-	switch blocked := t.w.scenario.udpBlocked; {
-	case class == consensus.Bulk:
-		streams.bulk.send(size, deliver)
-	case class == consensus.Push && (near || blocked):
-		streams.live.sendSpare(size, deliver)
-	case class == consensus.Reliable || blocked:
-		streams.live.send(size, deliver)
-	default:
-		t.sendDatagrams(from, to, size, class == consensus.Urgent || class == consensus.Push && !t.scarce[from], deliver)
+func (t *transport) pair(a, b chain.Validator) {
+	both := new(pairing)
+	there, back := &path{pairing: both, t: t, from: a, to: b}, &path{pairing: both, t: t, from: b, to: a}
+	there.back, back.back, t.paths[a][b], t.paths[b][a] = back, there, there, back
+	opened := func() {
+		both.session, both.keyed = both.session+1, true
+		there.begin()
+		back.begin()
 	}
-}
-
-// sendDatagrams cuts a message into equal shards. With parity it arrives once any that many of its packets have.
-func (t *transport) sendDatagrams(from, to chain.Validator, size int, protect bool, deliver func()) {
-	shards := (size + packetPayload - 1) / packetPayload
-	packets, missing := shards, shards
-	if lost := t.firstLoss[from]; protect && lost != 0 && t.w.now > lost+lossNews {
-		packets += parityFor(shards, max(t.w.scenario.loss, leastSeenLoss))
-	}
-	arrive := func() {
-		if missing--; missing == 0 {
-			deliver()
+	ended := func(closed bool) {
+		// A connection that only fell silent says nothing about the datagrams.
+		if closed || there.status().State == datagram.Unproven {
+			both.keyed = false
+			there.reportDown()
+			back.reportDown()
 		}
 	}
-	for range packets {
-		t.send(from, to, size/shards, arrive)
+	t.keepDialling(&both.live, t.hosts[a], t.hosts[b], linkSilence, opened, ended)
+	t.keepDialling(&both.bulk, t.hosts[a], t.hosts[b], linkSilence, func() { there.sendHeld(); back.sendHeld() }, func(bool) {})
+}
+
+// clock is the time for the meters. Theirs counts from the zero time, which must be near, or the difference would not fit in a Duration.
+func (t *transport) clock() time.Time { return time.Time{}.Add(t.w.now) }
+
+// boot is for a validator's new process, which has measured nothing yet.
+func (t *transport) boot(v chain.Validator) {
+	t.hosts[v].boot()
+	t.pooledLoss[v] = 0
+	for _, p := range t.paths[v] {
+		if p != nil {
+			p.meter, p.held, p.keyed = datagram.Meter{}, nil, false
+		}
 	}
 }
 
-// parityFor returns how many more packets bring the chance of losing a message down to targetLoss.
-func parityFor(shards int, loss float64) (parity int) {
-	// The chance is about that of losing exactly one packet more than the parity.
-	for chance := float64(shards) * loss; chance > targetLoss && parity < 2+shards/4; {
-		parity++
-		chance *= float64(shards+parity) / float64(parity+1) * loss
+// review probes a validator's idle paths, pools their loss, and reports a peer that is silent on both TCP and UDP.
+func (t *transport) review(v chain.Validator) {
+	if h := t.hosts[v]; h.life == 0 || h.paused() {
+		return
 	}
-	return parity
+	var pool datagram.LossPool
+	for _, p := range t.paths[v] {
+		if p == nil || !p.keyed {
+			continue
+		}
+		if p.meter.Review(t.clock(), &pool) {
+			p.probe()
+		}
+		silent := !p.live.isOpen() && p.status().State == datagram.Silent
+		if silent && !p.silent {
+			p.reportDown()
+		}
+		p.silent = silent
+	}
+	t.pooledLoss[v] = pool.Loss()
+}
+
+// carry calls deliver when the message has arrived whole. It may be lost, or arrive twice.
+func (t *transport) carry(from, to chain.Validator, class wire.Class, data []byte, deliver func()) {
+	t.recentBytes[class] += len(data)
+	p := t.paths[from][to]
+	route := peerClasses[class].Route(len(data), p.live.isOpen(), p.status().State)
+	if route.UDP {
+		message := peerClasses[class].Datagram(data)
+		message.Context = &assembly{deliver: deliver}
+		p.sendDatagrams(&message)
+	}
+	if route.Live {
+		p.live.send(t.hosts[from], len(data), deliver)
+	}
+	if route.Bulk {
+		p.held = append(p.held, streamMessage{len(data), t.w.now, deliver})
+		p.sendHeld()
+	}
+}
+
+var peerClasses = [...]peer.Class{
+	wire.Heartbeat: peer.Heartbeat, wire.Urgent: peer.Urgent, wire.Push: peer.Push, wire.Repair: peer.Repair,
+	wire.Reliable: peer.Reliable, wire.Bulk: peer.Bulk,
+}
+
+func (p *path) begin() {
+	p.meter.Restart()
+	p.probe()
+}
+
+func (p *path) status() datagram.Status {
+	if !p.keyed {
+		return datagram.Status{}
+	}
+	return p.meter.StatusAt(p.t.clock())
+}
+
+func (p *path) reportDown() {
+	if process := p.t.w.validators[p.from].process; process != nil {
+		process.post(func() { process.core.Disconnected(p.to) })
+	}
+}
+
+func (p *path) sendHeld() {
+	if !p.bulk.isOpen() {
+		return
+	}
+	for _, m := range p.held {
+		if p.t.w.now-m.queuedAt < bulkPatience {
+			p.bulk.send(p.t.hosts[p.from], m.size, m.deliver)
+		}
+	}
+	p.held = nil
+}
+
+func (p *path) probe() { p.sendDatagrams(new(datagram.Message)) }
+
+// An assembly is a message that has arrived once enough different shards of it have.
+type assembly struct {
+	shards  [2]uint64
+	count   int
+	deliver func()
+}
+
+func (a *assembly) add(index, needed int) {
+	if word, bit := &a.shards[index/64], uint64(1)<<(index%64); *word&bit == 0 {
+		if *word, a.count = *word|bit, a.count+1; a.count == needed {
+			a.deliver()
+		}
+	}
+}
+
+// sendDatagrams gives the meter a message, unless that is nil, and sends the packets that it lets go.
+func (p *path) sendDatagrams(message *datagram.Message) {
+	t, from, to := p.t, p.t.hosts[p.from], p.t.hosts[p.to]
+	if !p.keyed || from.life == 0 || t.w.scenario.udpBlocked {
+		return
+	}
+	session, packets := p.session, p.meter.Send(nil, t.clock(), message, t.pooledLoss[p.from])
+	for i := range packets {
+		packet := &packets[i]
+		var arrive func()
+		arrive = func() {
+			switch {
+			case to.paused(): // it waits in the socket
+				to.do(arrive)
+			case p.keyed && to.life != 0:
+				if p.session == session && p.back.meter.Arrived(t.clock(), packet) {
+					p.back.sendDatagrams(nil)
+				}
+				if a, ok := packet.Message.Context.(*assembly); ok {
+					a.add(packet.Shard())
+				}
+			}
+		}
+		t.send(from, to, packet.Size+udpOverhead-packetOverhead, arrive)
+	}
 }

@@ -10,12 +10,8 @@ import (
 	"kestrel/chain"
 )
 
-const (
-	// verdictLimit is the promised wait from an acceptance until its verdict exists.
-	verdictLimit = 3 * chain.SlotDuration
-	// warmUp is how long a new network has to open all its lanes.
-	warmUp = 2 * time.Second
-)
+// warmUp is how long a new network has to open all its lanes.
+const warmUp = 2 * time.Second
 
 // wallets are all the payers. They remember every acceptance.
 type wallets struct {
@@ -53,6 +49,7 @@ type subBlock struct {
 	sends      []*send
 	// Once in the locked chain or reported dropped, it may never be the other.
 	locked, dropped bool
+	verdict
 }
 
 // act sends a new purchase, races one through two lanes, or sends an old one again.
@@ -100,7 +97,7 @@ func (ws *wallets) submit(payment chain.Payment) {
 	if owner == nil || owner.disk.onSecondChain(owner.view.Term) || owner.locked.outside {
 		return
 	}
-	owner.door.enter(&payment, func(acceptance api.Acceptance, refusal *api.Error) {
+	owner.submit(&payment, func(acceptance api.Acceptance, refusal *api.Error) {
 		switch {
 		case refusal == nil:
 			ws.accepted(owner, payment, acceptance)
@@ -109,7 +106,7 @@ func (ws *wallets) submit(payment chain.Payment) {
 		case w.service != nil:
 			w.service.answered(owner, shopper, refusal)
 		case w.weather == fair && w.now > warmUp:
-			w.fail("%s refused a valid payment without a fault: %v", owner.name, refusal)
+			w.miss(NeedlessRefusal, "%s refused a valid payment without a fault: %v", owner.name, refusal)
 		}
 	})
 }
@@ -129,6 +126,7 @@ func (ws *wallets) subBlockOf(owner *process, acceptance api.Acceptance) *subBlo
 	if b == nil {
 		b = &subBlock{laneMark: key, owner: owner, acceptedAt: w.now, lastSlot: acceptance.LastSlot}
 		ws.subBlocks[key], ws.undecided = b, append(ws.undecided, b)
+		w.awaitVerdict(b)
 	}
 	if b.owner != owner || b.lastSlot != acceptance.LastSlot {
 		w.fail("%s has used mark %v twice", owner.name, acceptance.Mark)
@@ -152,27 +150,4 @@ func (ws *wallets) dropped(s *send) {
 		s.subBlock.dropped = true
 		ws.w.reached[Drop]++
 	}
-}
-
-// locked checks the promises about acceptances against the next locked partial block.
-func (ws *wallets) locked(p *partial) {
-	w := ws.w
-	for _, b := range p.subBlocks {
-		if b.locked = true; b.dropped {
-			w.fail("%v holds sub-block %v of v%d, which was reported dropped", p, b.mark, b.lane)
-		}
-	}
-	if !p.Closes {
-		return
-	}
-	ws.undecided = slices.DeleteFunc(ws.undecided, func(b *subBlock) bool {
-		switch {
-		case w.weather == stormy:
-		case w.now-b.acceptedAt > verdictLimit:
-			w.fail("sub-block %v of v%d had no verdict for %v", b.mark, b.lane, w.now-b.acceptedAt)
-		case !b.locked && p.Slot >= b.lastSlot && !b.owner.dead && (w.service == nil || !w.service.mayDrop(b)):
-			w.fail("sub-block %v of v%d, which never failed, was dropped after it was accepted at %v", b.mark, b.lane, b.acceptedAt.Round(ms))
-		}
-		return b.locked || p.Slot >= b.lastSlot
-	})
 }

@@ -25,6 +25,8 @@ const (
 	stormyCheckedChanges Weather = "storm-checked-changes"
 	// This storm has nothing but the worst case for rejoining, on old disks. Several of those at once are too rare in other storms.
 	stormyBackups Weather = "storm-backups"
+	// Here one or three validators with slow disks get new keys, and crash just as the epoch begins, so that they may forget it. It runs only if asked for.
+	stormyEpochEnds Weather = "storm-epoch-ends"
 	// Here a genesis of one, two or three validators grows until they are a minority, and then all of them lose their disks.
 	stormyGrowth Weather = "storm-growth"
 	// This short storm strikes while the network starts for the first time.
@@ -39,7 +41,7 @@ const (
 	fortyForgers Weather = "forty-forgers"
 )
 
-// In these weathers no process fails, but a crowd sends payments and every resource has a limit. See scenario.go.
+// In these weathers no process fails, but a crowd sends payments and every resource has a limit. See script.go.
 const (
 	lossyLinks            Weather = "lossy"
 	relayedLane           Weather = "relays"
@@ -52,6 +54,7 @@ const (
 	regionOverload        Weather = "overload-regions"
 	uplinkOverload        Weather = "overload-uplink"
 	hotLane               Weather = "hot-lane"
+	hotLaneOnDisks        Weather = "hot-lane-disks"
 	shrunkLinks           Weather = "shrink"
 	shrunkShortQueues     Weather = "shrink-short-queues"
 	thinLinks             Weather = "thin"
@@ -60,14 +63,8 @@ const (
 	largeHotLane          Weather = "hot-lane-large"
 )
 
-// These are loaded weathers at full size. See peak.go.
-const (
-	peakOnTightLinks  Weather = "peak-tight"
-	peakShrink        Weather = "peak-shrink"
-	peakRegionsShrink Weather = "peak-shrink-regions"
-	peakThin          Weather = "peak-thin"
-	peakOverload      Weather = "peak-overload"
-)
+// fromScenario is the weather of a run that a Scenario describes. It cannot be asked for by name.
+const fromScenario Weather = "scenario"
 
 // loadedShare is the share of seeds that get a loaded weather. Each costs as much as ten or twenty storms.
 const loadedShare = 0.02
@@ -79,21 +76,19 @@ const changesShare, backupsShare = 0.25, 0.08
 const beginningsShare = 0.24
 
 var (
-	lightWeathers = []Weather{fair, oneCrash, stormy, fairChanges, stormyChanges, stormyCheckedChanges, stormyBackups, stormyGrowth, stormyFirstStart, stormyRestarts, stormyMoney, stormyForgers, fortyForgers}
+	lightWeathers = []Weather{fair, oneCrash, stormy, fairChanges, stormyChanges, stormyCheckedChanges, stormyBackups, stormyEpochEnds, stormyGrowth, stormyFirstStart, stormyRestarts, stormyMoney, stormyForgers, fortyForgers}
 	// loadedWeathers are those that a seed may choose.
 	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload, diskOverload, uplinkOverload, hotLane}
 	// In unmetWeathers some seeds still break a promise, so they run only if asked for. journal/simulated-load.md says why.
 	unmetWeathers = []Weather{
 		loopOverload, loopOverloadWithSlack, linkOverload, siteOverload, regionOverload, shrunkLinks, shrunkShortQueues,
-		thinLinks, busyThinLinks, thinUplinks, largeHotLane,
+		thinLinks, busyThinLinks, thinUplinks, largeHotLane, hotLaneOnDisks,
 	}
-	// peakWeathers are too slow to be drawn.
-	peakWeathers = []Weather{peakOnTightLinks, peakShrink, peakRegionsShrink, peakThin, peakOverload}
 )
 
 // Weathers returns all that can be chosen.
 func Weathers() []Weather {
-	return slices.Concat(lightWeathers, loadedWeathers, unmetWeathers, peakWeathers)
+	return slices.Concat(lightWeathers, loadedWeathers, unmetWeathers)
 }
 
 // UnmarshalText implements encoding.TextUnmarshaler.

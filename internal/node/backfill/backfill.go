@@ -53,6 +53,8 @@ type Mesh interface {
 	Live(peer chain.Validator) bool
 	// Distance returns the round trip to it.
 	Distance(peer chain.Validator) time.Duration
+	// Queueing reports whether its live messages have just had to wait on their way here.
+	Queueing(peer chain.Validator) bool
 }
 
 // Config is what a Backfill is made from. A validator has a Mesh, and an archive has Seeds instead.

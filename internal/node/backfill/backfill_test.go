@@ -261,6 +261,7 @@ func (h *host) Distance(peer chain.Validator) time.Duration {
 }
 
 func (h *host) Live(peer chain.Validator) bool { return peer != h.self }
+func (h *host) Queueing(chain.Validator) bool  { return false }
 func (h *host) Idle() bool                     { return !h.busy.Load() }
 
 // A region has peers at 1 ms for each index. Only those from 3 on have anything to give.
@@ -270,6 +271,8 @@ type region struct {
 }
 
 func (r *region) Live(peer chain.Validator) bool { return peer != 0 }
+
+func (r *region) Queueing(chain.Validator) bool { return false }
 
 func (r *region) Distance(peer chain.Validator) time.Duration {
 	return time.Duration(peer) * time.Millisecond

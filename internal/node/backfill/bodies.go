@@ -3,12 +3,16 @@ package backfill
 import (
 	"context"
 
+	"kestrel/chain"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/wait"
 )
 
 // leastTries is how many useless answers in a row end a pass, where there are fewer sources than that.
 const leastTries = 8
+
+// burstPayments bounds what a validator asks for at once, because live sub-blocks wait behind the answer. So many take about 300 KB, or 40 ms at 60 Mbit/s.
+const burstPayments = 2000
 
 // fetchBodies gets the sub-blocks of the final partial blocks that the node has only in brief, from the newest down.
 // It returns when it has passed the oldest, or when every source in turn has had nothing, so that the gaps get their turn.
@@ -18,15 +22,12 @@ func (b *Backfill) fetchBodies(ctx context.Context, pace *pacer) {
 		if wanted == nil {
 			return
 		}
-		w := &want{seq: wanted.Seq, lowest: wanted.Seq, detail: withBodies}
-		for w.seq-w.lowest < maxPieces && b.Replica.LacksBodies(w.lowest-1) != nil {
-			w.lowest--
-		}
+		w := b.wantBodies(wanted)
 		pace.rest(0)
 		source, answer := b.sources.ask(ctx, w)
-		// A validator counts the wait for the answer as work, so that it takes at most a fifth of any link on the way.
-		// An archive cannot afford that: it has to keep up with the chain.
-		if b.Mesh == nil {
+		// If live messages had to queue, a validator counts the wait for the answer as work, and so takes at most a fifth of that link.
+		// Otherwise the wait was for round trips, and a rest would only shrink TCP's window again. An archive has to keep up with the chain.
+		if !b.peers.queueing() {
 			pace.start()
 		}
 		pieces, err := decodeAnswer(b.Replica, answer, wanted.Seq, wanted.Hash)
@@ -48,6 +49,21 @@ func (b *Backfill) fetchBodies(ctx context.Context, pace *pacer) {
 		failures, top = 0, wanted.Seq-filled
 		pace.rest(len(answer))
 	}
+}
+
+// wantBodies asks for the sub-blocks of a partial block, and of as many before it as one answer should bring.
+func (b *Backfill) wantBodies(newest *chain.Header) *want {
+	w := &want{seq: newest.Seq, lowest: newest.Seq, detail: withBodies}
+	for payments := newest.Count; w.seq-w.lowest < maxPieces; w.lowest-- {
+		older := b.Replica.LacksBodies(w.lowest - 1)
+		if older == nil {
+			break
+		}
+		if payments += older.Count; payments > burstPayments && b.Mesh != nil {
+			break
+		}
+	}
+	return w
 }
 
 // fillBodies returns how many of the first pieces have their sub-blocks.

@@ -141,7 +141,7 @@ type Role struct {
 	// SubBlocks, NextNonce and Consent are optional, as in rpc.Config.
 	SubBlocks func(context.Context, api.BlockParams) (api.Block, error)
 	NextNonce func(context.Context, chain.Address) uint64
-	Consent   func(context.Context, *chain.EpochProof, bool) (api.Consent, error)
+	Consent   func(context.Context, replica.ConsentRequest) (api.Consent, error)
 }
 
 // Serve serves the API until the context ends.

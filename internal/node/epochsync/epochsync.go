@@ -24,6 +24,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/catchup"
+	"kestrel/internal/protocol/chainlog"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 )
@@ -41,8 +42,10 @@ const (
 type Chain interface {
 	// Stranded reports whether the validator has a seat, stands still, and has no peer that could bring it on.
 	Stranded() bool
+	// TurnedAway says that a caller who claimed to know of later epochs was not heard, for want of room.
+	TurnedAway()
 	// TakeHistory makes a certified run the validator's locked chain, or says why not.
-	TakeHistory(run []catchup.Fetched, certificate *chain.Certificate) error
+	TakeHistory(run []chainlog.Fetched, certificate *chain.Certificate) error
 }
 
 // A Desk is one node's end of its calls. It implements peer.Desk.
@@ -157,6 +160,7 @@ func (d *Desk) makeRoom(conn net.Conn) (leave func()) {
 		}
 		ended := slices.MaxFunc(d.strangers, func(a, b net.Conn) int { return calls[hostOf(a)] - calls[hostOf(b)] })
 		_ = ended.SetDeadline(time.Now())
+		d.chain.TurnedAway()
 		d.strangers = slices.DeleteFunc(d.strangers, func(c net.Conn) bool { return c == ended })
 	}
 	return func() {
@@ -182,6 +186,7 @@ func (d *Desk) learn(from net.Conn, known bool) error {
 	if !known { // Checks cannot be cut short, so calls must not queue for them.
 		defer d.checking.Add(-1)
 		if d.checking.Add(1) > maxStrangers {
+			d.chain.TurnedAway()
 			return errors.New("too many strangers' proofs are being checked")
 		}
 	}

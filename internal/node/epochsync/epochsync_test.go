@@ -9,6 +9,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/protocol/catchup"
+	"kestrel/internal/protocol/chainlog"
 	"kestrel/internal/state/replica"
 )
 
@@ -20,7 +21,9 @@ type taker struct {
 
 func (t *taker) Stranded() bool { return t.stranded }
 
-func (t *taker) TakeHistory(run []catchup.Fetched, certificate *chain.Certificate) error {
+func (*taker) TurnedAway() {}
+
+func (t *taker) TakeHistory(run []chainlog.Fetched, certificate *chain.Certificate) error {
 	if run[0].Seq == t.upTo+1 {
 		t.upTo = certificate.Seq
 	}

@@ -13,8 +13,12 @@ func TestOnlyTheWorkHasTheLowerPriority(t *testing.T) {
 	}
 	before := priority()
 	for range 100 {
-		var during int
-		Run(func() { during = priority() })
+		lowered := make(chan int)
+		go func() {
+			Lower()
+			lowered <- priority()
+		}()
+		during := <-lowered
 		if after := priority(); during != max(before-10, 1) || after != before {
 			t.Fatalf("the priority was %d, then %d, then %d", before, during, after)
 		}

@@ -26,8 +26,8 @@ import (
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 	"kestrel/internal/transport"
-	"kestrel/internal/transport/direct"
 	"kestrel/internal/transport/socket"
+	"kestrel/internal/transport/stripe"
 	"kestrel/internal/wait"
 )
 
@@ -65,7 +65,7 @@ type Follower struct {
 	config  FollowerConfig
 	server  *Server
 	dialler dialler
-	// outOfOrder is direct.OutOfOrder, except in tests.
+	// outOfOrder is stripe.OutOfOrder, except in tests.
 	outOfOrder func(net.Conn) uint32
 	events     chan event
 	calls      chan func()
@@ -80,7 +80,6 @@ type Follower struct {
 	upstream atomic.Pointer[uplink]
 	caughtUp atomic.Bool
 	saving   atomic.Bool
-	yielding yielding
 	contacts *contacts
 
 	// The rest belongs to the goroutine of Run.
@@ -104,7 +103,7 @@ func NewFollower(config FollowerConfig) *Follower {
 			credentials: socket.Credentials{TLS: config.TLS, Token: config.Token}, seeds: config.Seeds, trusted: config.Trusted,
 		},
 		contacts:   newContacts(config.Seeds),
-		outOfOrder: direct.OutOfOrder,
+		outOfOrder: stripe.OutOfOrder,
 		events:     make(chan event, eventQueue),
 		calls:      make(chan func()),
 		learning:   semaphore.NewWeighted(1),
@@ -191,7 +190,7 @@ func (f *Follower) Run(ctx context.Context) error {
 	for f.config.Store.Err() == nil {
 		select {
 		case event := <-f.events:
-			work(event.history, func() { f.handle(event) })
+			f.handle(event)
 		case call := <-f.calls:
 			call()
 		case <-timer.C:

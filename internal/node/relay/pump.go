@@ -24,10 +24,8 @@ const (
 	catchUpBurst = 1 << 20
 	// An old partial block is read, decoded and encoded again, so it uses up more of the allowance than its size.
 	backfillWeight = 4
-	// Whatever is more than promptWindow behind the head gives way to the link's other traffic. It still
-	// gets a message through every slowestPace, so that the follower gains on the chain.
-	promptWindow = 3
-	slowestPace  = chain.PartialInterval / 2
+	// A snapshot gives way to the link's other traffic, but still gets a chunk through this often.
+	slowestChunks = 50 * time.Millisecond
 )
 
 // A pump sends one session its stream and its statuses. It pulls the replica's
@@ -148,8 +146,8 @@ func (p *pump) sendPartial(ctx context.Context, frame *chain.Frame) error {
 		return nil
 	}
 	encode := func() []byte { return p.server.config.Replica.AppendFrame([]byte{kindFrame}, frame) }
-	if header.Seq+promptWindow < head {
-		p.giveWay()
+	if header.Seq+tree.PromptWindow < head {
+		p.giveWay(tree.SlowestPace)
 	}
 	if header.Seq+liveWindow > head {
 		message := p.server.frames.message(header, encode)
@@ -190,7 +188,7 @@ func (p *pump) sendSnapshot(ctx context.Context) error {
 			return errors.New("the snapshot was replaced while it was being sent")
 		}
 		data := read[:min(len(read), chunkSize)]
-		p.giveWay()
+		p.giveWay(slowestChunks)
 		message := (&chunk{at: at, data: data}).encode()
 		p.sendUrgent(message)
 		if err := p.sent("snapshot", message); err != nil {
@@ -202,8 +200,8 @@ func (p *pump) sendSnapshot(ctx context.Context) error {
 }
 
 // giveWay comes before each message to a follower that is catching up.
-func (p *pump) giveWay() {
-	p.link.AwaitSpare(slowestPace)
+func (p *pump) giveWay(longest time.Duration) {
+	p.link.AwaitSpare(longest)
 	runtime.Gosched() // on one thread, the live stream would otherwise wait for a whole time slice
 	p.tell()
 }

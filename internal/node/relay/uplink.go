@@ -13,7 +13,6 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/node/priority"
 	"kestrel/internal/node/transit"
 	"kestrel/internal/protocol/fork"
 	"kestrel/internal/protocol/tree"
@@ -63,18 +62,6 @@ func newUplink(id tree.Link, url string, cancel context.CancelFunc) *uplink {
 type event struct {
 	from    *uplink
 	message any
-	// history means that the link is bringing old partial blocks.
-	history bool
-}
-
-// work runs at a lower priority if it is on history. Read nodes that catch up would otherwise
-// take every processor of a shared machine from the nodes that are current.
-func work(history bool, do func()) {
-	if history {
-		priority.Run(do)
-	} else {
-		do()
-	}
 }
 
 type (
@@ -95,8 +82,6 @@ type downstream struct {
 
 	// The rest belongs to take.
 	lastHeader chain.Header
-	head       uint64 // in the last status
-	history    bool   // the last partial block was far below that, and the work on it should give way
 	losses     lossWatch
 	striped    bool
 }
@@ -124,12 +109,8 @@ func (u *uplink) run(ctx context.Context, f *Follower) {
 }
 
 func (d *downstream) post(ctx context.Context, message any) {
-	d.postEvent(ctx, event{from: d.uplink, message: message})
-}
-
-func (d *downstream) postEvent(ctx context.Context, e event) {
 	select {
-	case d.follower.events <- e:
+	case d.follower.events <- event{from: d.uplink, message: message}:
 	case <-ctx.Done():
 	}
 }
@@ -143,7 +124,7 @@ func (d *downstream) take(ctx context.Context, data []byte) (err error) {
 	case kindEpochs:
 		err = d.takeEpochs(ctx, data)
 	default:
-		err = d.takeMessage(ctx, data, false)
+		err = d.takeMessage(ctx, data)
 	}
 	if data[0] == kindAnswer {
 		return err
@@ -172,7 +153,7 @@ func (d *downstream) takeStream(ctx context.Context, data []byte) error {
 	if !wanted {
 		return nil // An honest node may have sent it before it heard from us.
 	}
-	return d.takeMessage(ctx, data, d.history && data[0] != kindChunk)
+	return d.takeMessage(ctx, data)
 }
 
 // takeEpochs waits for its turn among the links, because false proofs can decode into thirty times their size.
@@ -181,14 +162,12 @@ func (d *downstream) takeEpochs(ctx context.Context, data []byte) error {
 		return err
 	}
 	defer d.follower.learning.Release(1)
-	return d.takeMessage(ctx, data, false)
+	return d.takeMessage(ctx, data)
 }
 
-func (d *downstream) takeMessage(ctx context.Context, data []byte, history bool) error {
-	var message any
-	var err error
+func (d *downstream) takeMessage(ctx context.Context, data []byte) error {
 	r := d.follower.config.Replica.Reader
-	work(history, func() { message, err = decodeDownward(data, r) })
+	message, err := decodeDownward(data, r)
 	if err != nil {
 		return rejected{err}
 	}
@@ -204,18 +183,15 @@ func (d *downstream) takeMessage(ctx context.Context, data []byte, history bool)
 			d.sendFork(reply)
 		}
 		return reject(err)
-	case frame:
-		d.history = d.follower.yielding.note(d.follower.server.now(), message.Header.Seq+liveWindow < d.head)
-		d.watchForLoss(ctx)
-	case *chunk:
+	case frame, *chunk:
 		d.watchForLoss(ctx)
 	case *status:
 		if message.sameHead {
 			message.header, message.Head = d.lastHeader, tipOf(&d.lastHeader)
 		}
-		d.lastHeader, d.head = message.header, message.header.Seq
+		d.lastHeader = message.header
 	}
-	d.postEvent(ctx, event{from: d.uplink, message: message, history: history})
+	d.post(ctx, message)
 	return nil
 }
 

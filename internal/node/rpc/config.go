@@ -76,7 +76,7 @@ type Config struct {
 	// NextNonce returns the nonce that follows an account's transfers in the node's own lane.
 	NextNonce func(context.Context, chain.Address) uint64
 	// Consent is a validator's, as in replica.Writer.
-	Consent func(ctx context.Context, restart *chain.EpochProof, dryRun bool) (api.Consent, error)
+	Consent func(ctx context.Context, restart replica.ConsentRequest) (api.Consent, error)
 }
 
 // The API's timing.

@@ -17,6 +17,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/rpc"
 )
@@ -189,8 +190,12 @@ func TestANodesAnswersMatchItsDescription(t *testing.T) {
 		d.node.ChangeValidators(d.Rekey(0))
 		answered(api.MethodAct, api.ActParams{Subject: "validators"})
 		restart := d.RestartProof(d.node.LatestLock(), 2)
-		answered(api.MethodConsent, api.ConsentParams{Proof: restart.Append(nil)})
+		request := *restart
+		request.Request(chaintest.Submitter, 0)
+		answered(api.MethodConsent, api.ConsentParams{Proof: request.Append(nil), DryRun: true})
+		answered(api.MethodConsent, api.ConsentParams{Proof: request.Append(nil)})
 		answered(api.MethodEpochs, api.EpochsParams{})
+		answered(api.MethodWithdraw, api.WithdrawParams{Act: restart.Act.Append(nil), Signature: chaintest.Submitter.Sign(chain.WithdrawalDigest(restart.Act.Digest()))})
 		answered(api.MethodRestart, api.RestartParams{Proofs: chain.EpochProofs{restart}.Append(nil)})
 		answered(api.MethodEpochs, api.EpochsParams{})
 		answered(api.MethodStatus, struct{}{})

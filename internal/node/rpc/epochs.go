@@ -5,6 +5,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/state/replica"
 )
 
 func (c *call) epochs(p *api.EpochsParams) *api.Error {
@@ -18,8 +19,8 @@ func (c *call) epochs(p *api.EpochsParams) *api.Error {
 		ending = change.NewEpoch.Append(nil)
 	}
 	return c.reply(api.Epochs{
-		Ending: ending,
-		Lock:   lock, Succession: append([]*chain.Act{}, c.server.Replica.Succession()...),
+		Ending: ending, Unlocked: c.server.Replica.Unlocked(),
+		Lock: lock, Succession: append([]*chain.Act{}, c.server.Replica.Succession()...),
 		RestartEpoch: c.server.Replica.RestartEpoch(), Epoch: network.Epoch, Protocol: network.Protocol, Validators: network.Seats,
 		Proofs: append([]*chain.EpochProof{}, network.ProofsAfter(p.After)...), AsOf: c.server.asOf(&c.health),
 	})
@@ -38,7 +39,7 @@ func (c *call) consent(p *api.ConsentParams) *api.Error {
 		return api.Errorf(api.CodeFalseEpoch, "%v", err)
 	}
 	return c.detach(defaultWait, func(ctx context.Context) *api.Error {
-		consent, err := c.server.Consent(ctx, proof, p.DryRun)
+		consent, err := c.server.Consent(ctx, replica.ConsentRequest{EpochProof: proof, DryRun: p.DryRun, Round: p.Round})
 		if err != nil {
 			return api.Errorf(api.CodeActNotAllowed, "%v", err)
 		}
@@ -47,12 +48,30 @@ func (c *call) consent(p *api.ConsentParams) *api.Error {
 	})
 }
 
+// withdraw needs none, because it carries the submitter's signature.
+func (c *call) withdraw(p *api.WithdrawParams) *api.Error {
+	var acts []*chain.Act
+	for _, encoded := range append([]chain.Bytes{p.Act}, p.Appointments...) {
+		act, err := chain.Decode[chain.Act](encoded)
+		if err != nil {
+			return api.Errorf(api.CodeActNotAllowed, "%v", err)
+		}
+		acts = append(acts, act)
+	}
+	if err := c.server.Replica.Withdraw(acts[0], p.Signature, acts[1:]...); err != nil {
+		return api.Errorf(api.CodeActNotAllowed, "%v", err)
+	}
+	return c.reply(api.Withdrawn{StoppedFor: c.server.Replica.Consented(), AsOf: c.server.asOf(&c.health)})
+}
+
 // restart needs none either.
 func (c *call) restart(p *api.RestartParams) *api.Error {
+	c.server.restarting.Lock()
 	proofs, err := chain.Decode[chain.EpochProofs](p.Proofs)
 	if err == nil {
 		err = c.server.Replica.Learn(*proofs...)
 	}
+	c.server.restarting.Unlock()
 	if err != nil {
 		return api.Errorf(api.CodeFalseEpoch, "%v", err)
 	}

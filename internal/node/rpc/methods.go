@@ -35,6 +35,7 @@ var methods = map[string]method{
 	api.MethodAct:         {serve: named((*call).act), cost: historyCost + proofCost},
 	api.MethodEpochs:      {serve: named((*call).epochs), cost: 50, early: true},
 	api.MethodConsent:     {serve: named((*call).consent), cost: 500, early: true},
+	api.MethodWithdraw:    {serve: named((*call).withdraw), cost: 500, early: true},
 	api.MethodRestart:     {serve: named((*call).restart), cost: 500, early: true},
 	api.MethodSubscribe:   {serve: named((*call).subscribe), cost: 20},
 	api.MethodUnsubscribe: {serve: named((*call).unsubscribe)},

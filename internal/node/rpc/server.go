@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -36,6 +37,8 @@ type server struct {
 	// detached has a token for each call that has a goroutine of its own.
 	detached chan struct{}
 	running  tasks
+	// restarting is held to read and verify the proofs of a restart. Anyone may send those, and must not get every core for it.
+	restarting sync.Mutex
 }
 
 // Serve serves the API until the context ends. It closes the listener, and no

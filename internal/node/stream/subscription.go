@@ -69,7 +69,9 @@ func (s *Subscription) pull(ctx context.Context) (more bool) {
 	for range stepsPerTurn {
 		step, ok := hub.config.Replica.Next(s.cursor)
 		if !ok {
-			return false
+			if step, ok = hub.config.Replica.Undone(s.cursor); !ok {
+				return false
+			}
 		}
 		n := s.told.then(&step, hub.stale())
 		s.tell(n, s.scan(n.frames))

@@ -3,6 +3,7 @@ package validator
 import (
 	"context"
 	"errors"
+	"math"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/verify"
+	"kestrel/internal/protocol/admission"
 )
 
 func TestActsOnARunningChain(t *testing.T) {
@@ -93,7 +95,7 @@ func TestAnActWaitsForItsCheckAsAllItsSignatures(t *testing.T) {
 	n, d := chaintest.NewNetwork(1, chain.MaxOperators, 0), newDoor(&node{steady: newSteadyClock(osClock{})})
 	payment, refused := n.Wrap(n.Act(0, &chain.SetReserve{}, n.AccountKeys...)), 0
 	for range maxAtDoor/chain.MaxOperators + 1 {
-		d.proceed(caller{payment, func(api.Acceptance, *api.Error) { refused++ }}, nil)
+		d.Enter(admission.Caller{Payment: payment, Reply: func(api.Acceptance, *api.Error) { refused++ }}, math.MaxInt64, 0)
 	}
 	if refused != 1 {
 		t.Errorf("%d acts were refused, want the one beyond %d signatures", refused, maxAtDoor)

@@ -5,30 +5,37 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/node/backfill"
-	"kestrel/internal/protocol/consensus"
+	"kestrel/internal/protocol/wire"
 	"kestrel/internal/state/replica"
 )
-
-// idleBacklog is the longest that work may wait at the validators while old history is being moved.
-const idleBacklog = 50 * time.Millisecond
 
 func (n *node) newBackfill() *backfill.Backfill {
 	return backfill.New(backfill.Config{Store: n.store, Replica: n.replica, Host: n, Mesh: n, Log: n.Log})
 }
 
 // SendBulk implements backfill.Mesh.
-func (n *node) SendBulk(to chain.Validator, message []byte) { n.Send(to, consensus.Bulk, message) }
+func (n *node) SendBulk(to chain.Validator, message []byte) { n.Send(to, wire.Bulk, message) }
 
 // Live implements backfill.Mesh.
 func (n *node) Live(peer chain.Validator) bool { return n.currentView().Live[peer] }
 
+// Queueing implements backfill.Mesh.
+func (n *node) Queueing(peer chain.Validator) bool { return n.currentView().Queueing[peer] }
+
 // Distance implements backfill.Mesh.
-func (n *node) Distance(peer chain.Validator) time.Duration { return n.mesh.Stats(peer).MinRoundTrip }
+func (n *node) Distance(peer chain.Validator) time.Duration {
+	for _, p := range n.peers.latest().peers {
+		if p.Validator == peer {
+			return p.RoundTrip
+		}
+	}
+	return 0
+}
 
 // Idle implements backfill.Host.
 func (n *node) Idle() bool {
 	view := n.currentView()
-	return n.steady() < view.FreshUntil && max(view.Load.Backlog, view.Load.Received.Lateness) < idleBacklog
+	return n.steady() < view.FreshUntil && view.Idle
 }
 
 // Mend implements backfill.Host. The rows go to the disk with the core's next commit.

@@ -10,7 +10,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/node/priority"
-	"kestrel/internal/protocol/admission"
+	"kestrel/internal/protocol/health"
 )
 
 const (
@@ -27,22 +27,19 @@ const (
 // A batcher gathers work until it is worth a batch of signature checks, and
 // runs the batches on all processors but one, which is left to the loop.
 type batcher[T any] struct {
-	workers               int
-	leastShare, fullBatch int
-	limit                 int          // signatures that may wait
-	linger                atomic.Int64 // how long the first of a batch waits for company
-	check                 func(*chain.Batch, []T)
+	workers int
+	limit   int          // signatures that may wait
+	linger  atomic.Int64 // how long the first of a batch waits for company
+	check   func(*chain.Batch, []T)
 	// urgent, if set, picks the items that may pass the others while there is no linger.
-	urgent func(T) bool
-	// prompt keeps all work at the normal priority.
-	prompt  atomic.Bool
+	urgent  func(T) bool
 	wake    chan struct{}
 	started time.Time
 
 	mu         sync.Mutex
 	queue      []waiting[T]
 	signatures int
-	pace       admission.Meter
+	pace       health.Meter
 	running    []stint
 }
 
@@ -58,23 +55,15 @@ type job[T any] struct {
 	stint
 }
 
-// A worker does one job at a time. It has two goroutines, since a thread cannot raise its priority again.
-type worker[T any] struct{ jobs, promptJobs chan job[T] }
-
-func (w *worker[T]) give(next job[T], prompt bool) {
-	if prompt {
-		w.promptJobs <- next
-	} else {
-		w.jobs <- next
-	}
-}
+// A worker takes one job at a time.
+type worker[T any] chan job[T]
 
 // A stint is when a batch was taken, and when the oldest work then waiting had arrived.
 type stint struct{ takenAt, since time.Time }
 
 func newBatcher[T any](limit int, linger time.Duration, check func(*chain.Batch, []T)) *batcher[T] {
-	b := &batcher[T]{workers: max(runtime.GOMAXPROCS(0)-1, 1), leastShare: leastShare, fullBatch: fullBatch, limit: limit, check: check, wake: make(chan struct{}, 1), started: time.Now()}
-	b.pace = admission.Meter{Memory: paceMemory, Sample: 2 * fullBatch}
+	b := &batcher[T]{workers: max(runtime.GOMAXPROCS(0)-1, 1), limit: limit, check: check, wake: make(chan struct{}, 1), started: time.Now()}
+	b.pace = health.Meter{Memory: paceMemory, Sample: 2 * fullBatch}
 	b.linger.Store(int64(linger))
 	return b
 }
@@ -91,16 +80,6 @@ func (b *batcher[T]) add(item T, signatures int) bool {
 		nudge(b.wake)
 	}
 	return true
-}
-
-// addAll queues items at once. The caller keeps to the limit.
-func (b *batcher[T]) addAll(items []T, signatures func(T) int) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for _, item := range items {
-		b.queue, b.signatures = append(b.queue, waiting[T]{item, signatures(item), time.Now()}), b.signatures+signatures(item)
-	}
-	nudge(b.wake)
 }
 
 func (b *batcher[T]) setLinger(linger time.Duration) {
@@ -135,7 +114,7 @@ func (b *batcher[T]) backlog() time.Duration {
 
 // soberPace also counts the time spent on unfinished batches, while more work waits than the
 // pace was measured on. When a flood begins, the few batches that have finished are the lucky ones.
-func (b *batcher[T]) soberPace() admission.Meter {
+func (b *batcher[T]) soberPace() health.Meter {
 	pace := b.pace
 	if float64(b.signatures) > pace.Basis() {
 		for _, running := range b.running {
@@ -146,7 +125,7 @@ func (b *batcher[T]) soberPace() admission.Meter {
 }
 
 // charge tells a meter of one worker's stint so far.
-func (b *batcher[T]) charge(pace *admission.Meter, s stint, signatures int) {
+func (b *batcher[T]) charge(pace *health.Meter, s stint, signatures int) {
 	pace.Add(time.Since(b.started), time.Since(s.takenAt)/time.Duration(b.workers), signatures)
 }
 
@@ -158,16 +137,15 @@ func (b *batcher[T]) charge(pace *admission.Meter, s stint, signatures int) {
 func (b *batcher[T]) run(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	finished := make(chan *worker[T], b.workers)
-	start := func(lowly bool) *worker[T] {
-		w := &worker[T]{jobs: make(chan job[T], 1), promptJobs: make(chan job[T], 1)}
-		workers.Go(func() { b.work(ctx, lowly, w.jobs, func() { finished <- w }) })
-		workers.Go(func() { b.work(ctx, false, w.promptJobs, func() { finished <- w }) })
+	finished := make(chan worker[T], b.workers)
+	start := func(lowly bool) worker[T] {
+		w := make(worker[T], 1)
+		workers.Go(func() { b.work(ctx, lowly, w, func() { finished <- w }) })
 		return w
 	}
 	// A worker that has finished is used before one that has slept, whose caches are cold.
-	var idle []*worker[T]
-	var express *worker[T]
+	var idle []worker[T]
+	var express worker[T]
 	others := b.workers
 	if b.urgent != nil && b.workers > 1 {
 		express, others = start(false), others-1
@@ -181,11 +159,11 @@ func (b *batcher[T]) run(ctx context.Context) {
 		next, forExpress, wait := b.take(len(idle), expressIdle)
 		switch {
 		case forExpress:
-			express.jobs <- next
+			express <- next
 			expressIdle = false
 			continue
 		case next.items != nil:
-			idle[len(idle)-1].give(next, b.prompt.Load())
+			idle[len(idle)-1] <- next
 			idle = idle[:len(idle)-1]
 			continue
 		}
@@ -244,7 +222,7 @@ func (b *batcher[T]) take(idle int, express bool) (next job[T], forExpress bool,
 		return next, false, wait
 	}
 	if linger == 0 { // someone waits for the answer
-		share = min(max(b.signatures/(idle+1), b.leastShare), b.fullBatch)
+		share = min(max(b.signatures/(idle+1), leastShare), fullBatch)
 	}
 	next.since, next.takenAt = b.queue[0].since, time.Now()
 	if b.urgent != nil && linger == 0 {

@@ -21,7 +21,7 @@ const (
 	maxUnverified = 4 * chain.MaxPartialPayments
 )
 
-// bodies checks other lanes' sub-blocks on their way to the core: the owners' signatures, and the payers' if the core is sure to want that.
+// bodies checks other lanes' sub-blocks on their way to the core.
 type bodies struct {
 	*batcher[body]
 	node *node
@@ -29,9 +29,8 @@ type bodies struct {
 	awaited      *chain.Partial
 	awaitedMarks atomic.Pointer[[chain.MaxValidators]chain.Mark]
 
-	mu       sync.Mutex
-	queued   map[laneMark]int
-	payments int // in those
+	mu     sync.Mutex
+	queued map[laneMark]int
 	// seen holds the last slots of the sub-blocks that are queued or pooled, so that a second copy costs no check.
 	seen   map[signedID]chain.Slot
 	lapsed chain.Slot
@@ -73,27 +72,23 @@ func (b *bodies) isAwaited(sub body) bool {
 }
 
 func (b *bodies) add(sub body) {
-	view, signatures := b.node.currentView(), 1
-	if sub.LastSlot < view.Lapsed {
+	if sub.LastSlot < b.node.currentView().Lapsed {
 		return // it would count towards the pace without being checked
 	}
-	if !view.Deferred.Has(sub.Lane) {
-		signatures += len(sub.Payments)
-	}
-	if b.enqueue(sub.SubBlock) && !b.batcher.add(sub, signatures) {
+	if b.enqueue(sub.SubBlock) && !b.batcher.add(sub, 1+len(sub.Payments)) {
 		b.dequeue(sub.SubBlock, false)
 	}
 }
 
-// enqueue notes that a sub-block waits for its check, unless it is a second copy or there is no room.
+// enqueue notes that a sub-block waits for its check, unless it is a second copy.
 func (b *bodies) enqueue(sub *chain.SubBlock) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	key := signedID{sub.ID, sub.Signature}
-	if _, seen := b.seen[key]; seen || b.payments+len(sub.Payments) > maxUnverified {
+	if _, seen := b.seen[key]; seen {
 		return false
 	}
-	b.seen[key], b.payments = sub.LastSlot, b.payments+len(sub.Payments)
+	b.seen[key] = sub.LastSlot
 	b.queued[laneMark{sub.Lane, sub.Mark}]++
 	return true
 }
@@ -105,7 +100,6 @@ func (b *bodies) dequeue(sub *chain.SubBlock, pooled bool) {
 	if !pooled {
 		delete(b.seen, signedID{sub.ID, sub.Signature})
 	}
-	b.payments -= len(sub.Payments)
 	key := laneMark{sub.Lane, sub.Mark}
 	if b.queued[key]--; b.queued[key] == 0 {
 		delete(b.queued, key)
@@ -118,6 +112,9 @@ func (b *bodies) holds(lane chain.Validator, mark chain.Mark) bool {
 	defer b.mu.Unlock()
 	return b.queued[laneMark{lane, mark}] > 0
 }
+
+// Forged implements consensus.Host.
+func (*node) Forged(sub *chain.SubBlock) bool { return lane.HoldsForgery(sub) }
 
 // follow learns what the core waits for. Meanwhile it gives up large batches for quick answers.
 func (b *bodies) follow(view *consensus.View) {
@@ -132,7 +129,6 @@ func (b *bodies) follow(view *consensus.View) {
 		maps.DeleteFunc(b.seen, func(_ signedID, lastSlot chain.Slot) bool { return lastSlot < view.Lapsed })
 		b.mu.Unlock()
 	}
-	b.prompt.Store(view.Sharing) // then only a proposer has much to check, and everyone waits for it
 	if view.Hurry {
 		b.setLinger(0)
 	} else {
@@ -153,8 +149,7 @@ func latestMarks(partial *chain.Partial) *[chain.MaxValidators]chain.Mark {
 
 func (b *bodies) verify(batch *chain.Batch, arrived []body) {
 	// A healed link delivers seconds of sub-blocks that the chain has long since passed.
-	view := b.node.currentView()
-	lapsed := view.Lapsed
+	lapsed := b.node.currentView().Lapsed
 	arrived = slices.DeleteFunc(arrived, func(sub body) bool {
 		if sub.LastSlot < lapsed {
 			b.dequeue(sub.SubBlock, false)
@@ -166,12 +161,11 @@ func (b *bodies) verify(batch *chain.Batch, arrived []body) {
 		subs[i] = arrived[i].SubBlock
 	}
 	network := b.node.replica.Network()
-	good, bad := lane.Verify(network, batch, subs, view.Deferred.Has)
+	good, bad := lane.VerifySubBlocks(network, batch, subs)
 	for i := range good {
 		good[i] = good[i].Prepare(b.node.replica)
 	}
-	// A relay checks the owner's signature, but not the payers'. So only a sub-block without that is its sender's fault.
-	forged, unsigned := lane.VerifyOwners(network, batch, bad)
+	forged, unsigned := lane.VerifyOwners(network, bad)
 	for _, sub := range unsigned {
 		culprit := arrived[slices.Index(subs, sub)].from
 		b.node.post(func() {

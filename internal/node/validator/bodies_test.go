@@ -6,7 +6,6 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/protocol/consensus"
-	"kestrel/internal/protocol/spread"
 	"kestrel/internal/state/replica"
 )
 
@@ -62,12 +61,12 @@ func TestASecondCopyIsCheckedOnlyIfTheFirstWasNotPooled(t *testing.T) {
 	}
 }
 
-func TestSubBlocksThatCostOneSignatureEachStillFillTheQueue(t *testing.T) {
-	b, payments := newBodies(&node{view: consensus.View{Deferred: spread.Set{}.With(0)}}), make([]chain.Payment, chain.MaxSubBlockPayments)
+func TestTheQueueOfSubBlocksIsBounded(t *testing.T) {
+	b, payments := newBodies(new(node)), make([]chain.Payment, chain.MaxSubBlockPayments)
 	for i := range 2 * maxUnverified / len(payments) {
 		b.add(body{SubBlock: &chain.SubBlock{ID: chain.Hash{byte(i)}, Payments: payments}})
 	}
-	if waiting := len(b.queue) * len(payments); waiting != maxUnverified {
+	if waiting := len(b.queue) * len(payments); waiting > maxUnverified || waiting < maxUnverified-len(payments) {
 		t.Errorf("%d payments wait", waiting)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrel/internal/protocol/chainlog"
 	"kestrel/internal/protocol/consensus"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/wait"
@@ -34,7 +35,7 @@ func (d *disk) request(core *consensus.Core) {
 func (d *disk) syncLoop(ctx context.Context) error {
 	refresh := time.NewTicker(time.Second)
 	defer refresh.Stop()
-	var synced consensus.Ticket
+	var synced chainlog.Ticket
 	for {
 		select {
 		case <-ctx.Done():
@@ -42,7 +43,7 @@ func (d *disk) syncLoop(ctx context.Context) error {
 		case <-d.wanted:
 		case <-refresh.C:
 		}
-		ticket := consensus.Ticket(d.ticket.Load())
+		ticket := chainlog.Ticket(d.ticket.Load())
 		if ticket != synced {
 			if err := d.node.syncs.time(d.node.store.Sync); err != nil {
 				return fmt.Errorf("stopping, because a sync failed: %w", err)

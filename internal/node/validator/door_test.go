@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"math"
 	"testing"
 	"time"
 
@@ -35,40 +35,22 @@ func TestAReplayDoesNotCountAgainstItsPayer(t *testing.T) {
 		go func() { ended <- errors.Join(n.serve(ctx), n.daemon.Close()) }()
 		defer func() { cancel(); must(0, <-ended) }()
 
-		var first, replay laneAnswer
+		var first, replay admission.Answer
 		alone.eventually(func() error {
 			payment, done := alone.sign(alone.purchase(), 0), make(chan struct{})
-			n.events <- func() { first, replay = admit(n.core, payment), admit(n.core, payment); close(done) }
-			if <-done; first.refusal != nil {
-				return fmt.Errorf("refused: %w", first.refusal)
+			n.events <- func() {
+				first, replay = admission.Offer(n.core, payment), admission.Offer(n.core, payment)
+				close(done)
+			}
+			if <-done; first.Refusal != nil {
+				return fmt.Errorf("refused: %w", first.Refusal)
 			}
 			return nil
 		})
-		if !first.placed || replay.placed || replay.refusal != nil || replay.acceptance != first.acceptance {
+		if !first.Placed || replay.Placed || replay.Refusal != nil || replay.Acceptance != first.Acceptance {
 			t.Errorf("the payment got %+v, and its replay %+v", first, replay)
 		}
 	})
-}
-
-// Each payment that passes the limiter takes some of the lane's room. One that then takes no place must give it back.
-func TestOnlyPaymentsThatTakeAPlaceUseUpTheLanesRoom(t *testing.T) {
-	for name, a := range map[string]laneAnswer{
-		"forged": {refusal: api.Refusef(api.CodeBadSignature, "no")}, "replayed": {}, "placed": {placed: true},
-	} {
-		d := newDoor(&node{steady: newSteadyClock(osClock{})})
-		d.limiter.Observe(time.Second, admission.Load{Backlog: time.Second, Demands: slices.Repeat([]float64{5000}, 39)}, true)
-		const sent = 1000
-		passed := 0
-		for range sent { // all at one instant, so that no room is added meanwhile
-			if refusal, hold := d.limiter.Decide(2*time.Second, admission.Request{LaneOpen: true}); refusal == nil && !hold {
-				passed++
-				d.answer(caller{new(chain.Payment), func(api.Acceptance, *api.Error) {}}, a)
-			}
-		}
-		if closed := passed < sent; closed != a.placed {
-			t.Errorf("%d of %d %s payments passed the limiter", passed, sent, name)
-		}
-	}
 }
 
 func TestAValidatorStaysUntilItHasAnsweredThoseInsideItsDoor(t *testing.T) {
@@ -86,8 +68,8 @@ func TestAValidatorStaysUntilItHasAnsweredThoseInsideItsDoor(t *testing.T) {
 
 		answered := make(chan struct{}, 1)
 		n.door.setLinger(leaveLimit / 2) // as if the checks lagged
-		n.door.inside.Add(1)
-		n.door.proceed(caller{others.sign(others.purchase(), 0), func(api.Acceptance, *api.Error) { answered <- struct{}{} }}, nil)
+		caller := admission.Caller{Payment: others.sign(others.purchase(), 0), Reply: func(api.Acceptance, *api.Error) { answered <- struct{}{} }}
+		n.door.Enter(caller, math.MaxInt64, 0)
 		stop()
 		must(0, <-ended)
 		if len(answered) == 0 {
@@ -113,12 +95,12 @@ func (d *door) knock() (refusal *api.Error) {
 func TestTheDoorRefusesOnceItsViewHasRunOut(t *testing.T) {
 	now := time.Minute - 1
 	d := stoppedDoor(&now, time.Minute)
-	if refusal := d.knock(); refusal != nil || d.inside.Load() != 1 {
-		t.Errorf("just in time, the refusal is %v and %d are inside", refusal, d.inside.Load())
+	if refusal := d.knock(); refusal != nil || d.Inside() != 1 {
+		t.Errorf("just in time, the refusal is %v and %d are inside", refusal, d.Inside())
 	}
 	now++
-	if refusal := d.knock(); refusal == nil || refusal.Code != api.CodeCutOff || d.inside.Load() != 1 {
-		t.Errorf("too late, the refusal is %v and %d are inside", refusal, d.inside.Load())
+	if refusal := d.knock(); refusal == nil || refusal.Code != api.CodeCutOff || d.Inside() != 1 {
+		t.Errorf("too late, the refusal is %v and %d are inside", refusal, d.Inside())
 	}
 }
 
@@ -142,7 +124,7 @@ func TestTheDoorLetsInNoMoreOfARushAfterAHaltThanItCanCheckInTime(t *testing.T) 
 	}
 	d.node.view.AcceptUntil = now + time.Second
 	refused := rush()
-	if inside := d.inside.Load(); inside < checksPerSecond/10 || inside > checksPerSecond/3 || refused[api.CodeCutOff] > 0 {
+	if inside := d.Inside(); inside < checksPerSecond/10 || inside > checksPerSecond/3 || refused[api.CodeCutOff] > 0 {
 		t.Errorf("after the halt %d are inside, and the refusals are %v", inside, refused)
 	}
 }

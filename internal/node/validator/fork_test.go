@@ -144,7 +144,12 @@ func TestARestartByTheOperatorsEndsAFork(t *testing.T) {
 		operators := must(client.Connect(t.Context(), client.Config{DialContext: n.net.Dialer(nil), URLs: []string{n.members[ahead].url, n.members[1-ahead].url, n.members[2].url}}))
 		defer operators.Close()
 		base := must(operators.RestartBase(t.Context()))
-		act := n.Act(0, &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: chain.FirstProtocol}, After: base.Position(), Submitter: chaintest.Submitter.Public()})
+		restart := chain.Restart{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: chain.FirstProtocol}, After: base.Position(), Submitter: chaintest.Submitter.Public()}
+		if _, err := operators.ProveRestart(t.Context(), n.Act(0, new(restart)), chaintest.Submitter); err == nil || !strings.Contains(err.Error(), "halted on a fork") {
+			t.Fatalf("an ordinary restart gives %v", err)
+		}
+		restart.AcceptLoss = true
+		act := n.Act(0, &restart)
 		if took, err := operators.DeliverRestart(t.Context(), must(operators.ProveRestart(t.Context(), act, chaintest.Submitter))); len(took) != 3 {
 			t.Fatalf("the restart was taken by %v: %v", took, err)
 		}

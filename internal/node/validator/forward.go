@@ -17,12 +17,12 @@ import (
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/node/transit"
 	"kestrel/internal/protocol/admission"
-	"kestrel/internal/protocol/consensus"
+	"kestrel/internal/protocol/wire"
 	"kestrel/internal/wait"
 )
 
 const (
-	kindForward = consensus.FirstFreeKind + iota
+	kindForward = wire.FirstFreeKind + iota
 	kindForwardReply
 
 	maxForwarded   = 1 << 16
@@ -33,7 +33,7 @@ const (
 
 // A forwardHost is the validator, as its forwarder sees it.
 type forwardHost interface {
-	Send(to chain.Validator, class consensus.Class, message []byte)
+	Send(to chain.Validator, class wire.Class, message []byte)
 	// hears reports whether a validator is in touch.
 	hears(chain.Validator) bool
 	// mayTake reports whether a payment is well formed, and for our lane.
@@ -104,7 +104,7 @@ func (f *forwarder) send(payment *chain.Payment, reply func(api.Acceptance, *api
 // request sends one copy. The caller holds the owner's mutex.
 func (f *forwarder) request(id uint64, payment *chain.Payment) {
 	request := transit.Request{Boot: f.boot, ID: id, Connection: f.owners[payment.Lane].connections}
-	f.host.Send(payment.Lane, consensus.Reliable, payment.Append(forwardHeader(kindForward, request)))
+	f.host.Send(payment.Lane, wire.Reliable, payment.Append(forwardHeader(kindForward, request)))
 }
 
 // reconnected repeats the open requests to a validator. They keep their order, which a payer's transfers need.
@@ -134,7 +134,7 @@ func (f *forwarder) receive(from chain.Validator, data []byte) error {
 	decide := func(reply transit.Reply) { f.host.Submit(payment, reply) }
 	f.senders[from].Once(request, decide, func(latest transit.Request, acceptance api.Acceptance, refusal *api.Error) {
 		if answer, err := json.Marshal(forwardReply{acceptance, refusal}); err == nil {
-			f.host.Send(from, consensus.Reliable, append(forwardHeader(kindForwardReply, latest), answer...))
+			f.host.Send(from, wire.Reliable, append(forwardHeader(kindForwardReply, latest), answer...))
 		}
 	})
 	return nil

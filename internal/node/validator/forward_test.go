@@ -14,7 +14,7 @@ import (
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/transit"
 	"kestrel/internal/protocol/admission"
-	"kestrel/internal/protocol/consensus"
+	"kestrel/internal/protocol/wire"
 )
 
 func forwardMessage(kind byte, id uint64, body []byte) []byte {
@@ -57,7 +57,7 @@ func newPost(self chain.Validator) *post {
 	return p
 }
 
-func (p *post) Send(_ chain.Validator, _ consensus.Class, message []byte) {
+func (p *post) Send(_ chain.Validator, _ wire.Class, message []byte) {
 	p.sent = append(p.sent, message)
 }
 func (*post) hears(chain.Validator) bool  { return true }

@@ -5,14 +5,12 @@ import (
 	"time"
 
 	"kestrel/chain"
-	"kestrel/internal/protocol/admission"
+	"kestrel/internal/protocol/health"
 )
 
 const (
 	// maxEvents bounds the events that wait for the loop. Beyond it, their senders wait.
 	maxEvents = 4096
-	// observeInterval is how often the limiter learns of the chain's load.
-	observeInterval = 20 * time.Millisecond
 	// leaveLimit is how long a stopping validator waits to hand over its turn.
 	leaveLimit = 2 * time.Second
 )
@@ -30,16 +28,15 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var leaveBy <-chan time.Time
-	var observedAt time.Duration
-	pace := admission.Meter{Memory: chain.SlotDuration, Sample: chain.MaxPartialPayments / 4}
-	for !n.core.Left() || n.door.inside.Load() > 0 {
+	pace := health.Meter{Memory: chain.SlotDuration, Sample: chain.MaxPartialPayments / 4}
+	for !n.core.Left() || n.door.Inside() > 0 {
 		first := func() {}
 		select {
 		case first = <-n.events:
 		case <-timer.C:
 		case <-stop:
 			n.Log.Info("stopping: handing over the proposer's turn")
-			n.door.closed.Store(true)
+			n.door.Close()
 			n.core.Leave()
 			stop, leaveBy = nil, time.After(leaveLimit)
 		case <-leaveBy:
@@ -49,17 +46,13 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 		}
 		began, executed := n.steady(), n.currentView().Counts.Work
 		n.handle(first)
-		if now := n.steady(); now-observedAt >= observeInterval {
-			n.door.observe(n.core, max(n.bodies.backlog(), n.payers.backlog()), &pace)
-			observedAt = now
-		}
+		n.door.observe(&pace)
 		n.chores.assign(n.core.Replica.Chore())
 		wake := n.core.Advance()
 		if err := n.store.Err(); err != nil {
 			return fmt.Errorf("stopping, because the disk failed: %w", err)
 		}
 		disk.request(n.core)
-		n.payers.flush()
 		n.publish()
 		disk.save(n.core.Replica.Checkpoint())
 		now := n.steady()
@@ -73,6 +66,7 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 // time, or a core that has been busy would take its peers for silent.
 func (n *node) handle(first func()) {
 	n.core.SetTime(n.now())
+	n.core.AwaitCalls(time.Duration(n.calledBy.Load()))
 	waiting := len(n.events)
 	first()
 	for range waiting {
@@ -86,7 +80,6 @@ func (n *node) publish() {
 	n.view, n.evidence = view, n.core.Evidence()
 	n.mu.Unlock()
 	n.bodies.follow(&view)
-	n.payers.prompt.Store(view.Sharing && view.Hurry)
 	n.chores.urgent.Store(view.AwaitsRoot)
 }
 

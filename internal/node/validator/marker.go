@@ -12,10 +12,11 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/chainlog"
 	"kestrel/internal/protocol/consensus"
 )
 
-// A markerFile keeps a consensus.SyncMarker, and the chain's time, for the next process on this host.
+// A markerFile keeps a chainlog.SyncMarker, and the chain's time, for the next process on this host.
 // It lives in the runtime folder, which is in the host's memory, so no backup can bring an old one back.
 //
 // The file is one record of fixed size and a checksum. The checksum also covers the host's
@@ -26,7 +27,7 @@ type markerFile struct {
 }
 
 type markerRecord struct {
-	consensus.SyncMarker
+	chainlog.SyncMarker
 	// Uptime is the host's when the record was written, and ChainTime the chain's, or 0 if that was not known.
 	Uptime, ChainTime time.Duration
 }
@@ -98,11 +99,11 @@ func (n *node) openMarker() *consensus.Predecessor {
 }
 
 // saveMarker records that the disk is synced up to the ticket. Until it has returned, nothing that the ticket covers may be sent.
-func (n *node) saveMarker(ticket consensus.Ticket) error {
+func (n *node) saveMarker(ticket chainlog.Ticket) error {
 	if n.marker == nil {
 		return nil
 	}
-	record := markerRecord{SyncMarker: consensus.SyncMarker{Boot: n.boot, Ticket: ticket}, Uptime: n.Clock.Uptime()}
+	record := markerRecord{SyncMarker: chainlog.SyncMarker{Boot: n.boot, Ticket: ticket}, Uptime: n.Clock.Uptime()}
 	if view := n.currentView(); view.ClockRunning {
 		record.ChainTime = n.steady() + view.ChainOffset
 	}

@@ -3,6 +3,7 @@ package validator
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -11,7 +12,9 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/protocol/chainlog"
 	"kestrel/internal/protocol/consensus"
 	"kestrel/internal/state/store"
 )
@@ -23,7 +26,7 @@ func TestAMarkerCountsOnlyIfItIsWholeRecentAndFromThisBoot(t *testing.T) {
 	if marker.read(uptime(), uptime()) != nil {
 		t.Error("an empty file counts")
 	}
-	record := markerRecord{SyncMarker: consensus.SyncMarker{Boot: 3, Ticket: 4}, Uptime: uptime() - time.Second, ChainTime: time.Hour}
+	record := markerRecord{SyncMarker: chainlog.SyncMarker{Boot: 3, Ticket: 4}, Uptime: uptime() - time.Second, ChainTime: time.Hour}
 	if err := marker.write(record); err != nil {
 		t.Fatal(err)
 	}
@@ -116,6 +119,31 @@ func TestRestartsOfABareMajority(t *testing.T) {
 		}
 		n.start(2)
 		n.expectPaid(2, 9)
+	})
+}
+
+func TestAValidatorSaysWhoHasStoppedForARestartAndTakesItsOperatorsWord(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 2)
+		n.pay(0, 0)
+		n.stop(1)
+		n.eventually(func() error {
+			var epochs api.Epochs
+			if err := n.members[0].Call(t.Context(), api.MethodEpochs, api.EpochsParams{}, &epochs); err != nil {
+				return err
+			}
+			request := n.RestartProof(epochs.Lock, 8)
+			request.Request(chaintest.Submitter, 0)
+			return n.members[0].Call(t.Context(), api.MethodConsent, api.ConsentParams{Proof: request.Append(nil)}, new(api.Consent))
+		})
+		if err := os.RemoveAll(n.members[1].runtimeDir); err != nil {
+			t.Fatal(err)
+		}
+		n.start(1)
+		n.expectPage(n.members[1].url+"/readyz", http.StatusServiceUnavailable, "validators [0] have stopped for a restart")
+		if err := TrustDisk(t.Context(), n.members[1].dir); err != nil {
+			t.Error(err)
+		}
 	})
 }
 

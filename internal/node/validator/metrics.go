@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kestrel/internal/protocol/consensus"
+	"kestrel/internal/protocol/env"
 )
 
 // register exposes what only a validator knows. The API server adds what every node does.
@@ -13,7 +14,7 @@ func (n *node) register(registry *prometheus.Registry) {
 		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "kestrel", Name: name, Help: help},
 			func() float64 { return value(n.currentView()) }))
 	}
-	counter := func(name, help string, value func(consensus.Counts) uint64) {
+	counter := func(name, help string, value func(env.Counts) uint64) {
 		registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Namespace: "kestrel", Name: name, Help: help},
 			func() float64 { return float64(value(n.currentView().Counts)) }))
 	}
@@ -38,21 +39,19 @@ func (n *node) register(registry *prometheus.Registry) {
 	gauge("lane_delay_seconds", "How late this lane's own sub-blocks reach them.",
 		func(v consensus.View) float64 { return v.Load.Sent.Lateness.Seconds() })
 	gauge("lane_limit", "Payments a second that this lane admits under overload, or 0 without a limit.",
-		func(consensus.View) float64 { return n.door.limit() })
+		func(consensus.View) float64 { return n.door.Limit() })
 	gauge("evidence", "Proofs held that a validator signed two conflicting things.",
 		func(consensus.View) float64 { return float64(len(n.Evidence())) })
 	counter("proposed_partials_total", "Partial blocks that this validator proposed.",
-		func(c consensus.Counts) uint64 { return c.Proposed })
+		func(c env.Counts) uint64 { return c.Proposed })
 	counter("failovers_total", "Times that this validator campaigned to replace a lost proposer.",
-		func(c consensus.Counts) uint64 { return c.Failovers })
+		func(c env.Counts) uint64 { return c.Failovers })
 	counter("revoked_partials_total", "Partial blocks removed from this validator's log.",
-		func(c consensus.Counts) uint64 { return c.Revoked })
+		func(c env.Counts) uint64 { return c.Revoked })
 	counter("fetched_partials_total", "Partial blocks taken on a certificate while catching up.",
-		func(c consensus.Counts) uint64 { return c.Fetched })
+		func(c env.Counts) uint64 { return c.Fetched })
 	counter("repairs_total", "Requests for a sub-block that had not arrived.",
-		func(c consensus.Counts) uint64 { return c.Repairs })
-	counter("checks_taken_over_total", "Sub-blocks whose payers this validator checked because too few others had in time.",
-		func(c consensus.Counts) uint64 { return c.Takeovers })
+		func(c env.Counts) uint64 { return c.Repairs })
 	counter("rejected_messages_total", "Messages from peers that no honest validator sends.",
-		func(c consensus.Counts) uint64 { return c.Rejected })
+		func(c env.Counts) uint64 { return c.Rejected })
 }

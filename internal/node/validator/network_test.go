@@ -18,7 +18,7 @@ import (
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/ports"
 	"kestrel/internal/node/daemon"
-	"kestrel/internal/protocol/consensus"
+	"kestrel/internal/protocol/chainlog"
 	"kestrel/internal/transport"
 )
 
@@ -89,7 +89,7 @@ func startNetwork(t *testing.T, on transport.Net, peers []string, dir string, ad
 		}
 	})
 	for v := range size {
-		if err := InitDisk(n.members[v].dir, n.Genesis.Network.ID); err != nil && !errors.Is(err, consensus.ErrDiskUsed) {
+		if err := InitDisk(n.members[v].dir, n.Genesis.Network.ID); err != nil && !errors.Is(err, chainlog.ErrDiskUsed) {
 			t.Fatal(err)
 		}
 		n.start(v)

@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/chainlog"
 	"kestrel/internal/protocol/consensus"
+	"kestrel/internal/protocol/election"
 	"kestrel/internal/state/store"
 	"kestrel/internal/wait"
 )
@@ -55,16 +57,16 @@ func TrustDisk(ctx context.Context, data string) error {
 		"That takes a majority in touch, a chain that has begun, and a disk that is in doubt; 'kestrel status' says what the validator waits for", data)
 }
 
-// InitDisk prepares a data folder for a network's first start. It refuses one that has been used, with consensus.ErrDiskUsed.
+// InitDisk prepares a data folder for a network's first start. It refuses one that has been used, with chainlog.ErrDiskUsed.
 func InitDisk(data string, chainID chain.Hash) error {
 	if store.HasSetAside(data) {
-		return consensus.ErrDiskUsed
+		return chainlog.ErrDiskUsed
 	}
 	s, err := store.Open(data, chainID)
 	if err != nil {
 		return err
 	}
-	return errors.Join(consensus.PermitFirstStart(s), s.Close())
+	return errors.Join(chainlog.PermitFirstStart(s), s.Close())
 }
 
 // RetireDisk marks a stopped validator's data folder as no longer current, before its key moves to another host.
@@ -86,18 +88,22 @@ func removeIfPresent(path string) error {
 
 // serveOperator logs what needs an operator's attention, and takes the order to trust the disk.
 func (n *node) serveOperator(ctx context.Context) {
-	waitWarning, forkWarning, skewWarning := reminder{after: firstWarning}, reminder{}, reminder{}
+	waitWarning, callWarning, forkWarning, skewWarning := reminder{after: firstWarning}, reminder{after: firstWarning}, reminder{}, reminder{}
 	for wait.For(ctx, operatorPoll) {
 		view, now := n.currentView(), n.steady()
 		if waitWarning.due(now, view.Wait.Missing > 0) {
 			n.Log.Warn(describeWait(view.Wait, n.replica.Network()))
 		}
+		if callWarning.due(now, !view.Voting && n.awaitsCalls()) {
+			n.Log.Warn("more unknown callers claim a later epoch than can be heard, and this validator may be waiting for them. If they are strangers, shut them out at the firewall")
+		}
 		if forkWarning.due(now, len(view.AcrossFork) > 0) {
 			n.Log.Warn(describeSettledFork(view.AcrossFork))
 		}
-		trustHelps := slices.Contains(view.Wait.Unsure, n.self) && !view.Wait.LacksMajority(n.replica.Network()) && !view.Wait.NoChain
-		if trustHelps && os.Rename(filepath.Join(n.Data, trustFile), filepath.Join(n.Data, trustedFile)) == nil {
+		trustHelps := slices.Contains(view.Wait.Unsure, n.self) && (len(view.Wait.Stopped) > 0 || !view.Wait.LacksMajority(n.replica.Network())) && !view.Wait.NoChain
+		if (trustHelps || n.replica.Consented() != 0) && os.Rename(filepath.Join(n.Data, trustFile), filepath.Join(n.Data, trustedFile)) == nil {
 			n.Log.Warn("trusting this disk on the operator's word; if it is old or empty, final payments may be undone")
+			n.replica.TrustConsent()
 			n.post(n.core.TrustDisk)
 		}
 		n.logLoad(ctx, &view)
@@ -119,7 +125,7 @@ func (n *node) logLoad(ctx context.Context, view *consensus.View) {
 			}
 		}
 		n.Log.Debug("load", "delay_ms", view.Load.Backlog.Milliseconds(), "lateness_ms", view.Load.Received.Lateness.Milliseconds(), "lane_delay_ms", view.Load.Sent.Lateness.Milliseconds(),
-			"throughput", int(view.Load.Throughput), "limit", int(n.door.limit()), "repairs", view.Counts.Repairs,
+			"throughput", int(view.Load.Throughput), "limit", int(n.door.Limit()), "repairs", view.Counts.Repairs,
 			"queue_ms", view.Queue.Milliseconds(), "fetched", view.Counts.Fetched, "peers", view.Peers, "round", view.Term.Round(), "shown", tips.Shown.Seq, "locked", tips.Locked.Seq,
 			"sent_bytes", sent, "received_bytes", received)
 	}
@@ -134,9 +140,14 @@ func (n *node) clockError(view consensus.View) time.Duration {
 }
 
 // describeWait says whom the validator waits for, and how to override that if it can be.
-func describeWait(w consensus.Wait, network *chain.Network) string {
+func describeWait(w election.Wait, network *chain.Network) string {
 	if w.NoChain {
 		return describeFirstStart(w)
+	}
+	if len(w.Stopped) > 0 {
+		return fmt.Sprintf("validators [%s] have stopped for a restart of the chain, and vouch for nobody, so this one cannot rejoin without more of validators [%s]. "+
+			"If its disk was never restored or replaced, run 'kestrel disk trust'. If the chain then stands still, submit that restart again, or else cancel it",
+			listValidators(w.Stopped), listValidators(w.Absent))
 	}
 	if w.LacksMajority(network) {
 		return fmt.Sprintf("a majority is missing: in touch with only %d of %d validators, and the chain needs %d. Bring back validators [%s]",
@@ -159,7 +170,7 @@ func describeWait(w consensus.Wait, network *chain.Network) string {
 }
 
 // describeFirstStart is for a validator that cannot tell a new network from one whose other validators are out of reach.
-func describeFirstStart(w consensus.Wait) string {
+func describeFirstStart(w election.Wait) string {
 	text := "nobody in touch knows of any block."
 	if len(w.Absent) > 0 {
 		text += fmt.Sprintf(" Waiting for validators [%s] of the genesis.", listValidators(w.Absent))

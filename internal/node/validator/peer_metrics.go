@@ -6,7 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"kestrel/internal/protocol/membership"
+	"kestrel/internal/protocol/health"
 	"kestrel/internal/transport/peer"
 )
 
@@ -17,10 +17,10 @@ var (
 	peerLosses       = peerMetric("losses_total", "Times that this validator has lost touch with another.")
 	peerReach        = peerMetric("reach_seconds", "How long a validator says that it takes to sync its disk and hear back from a majority.")
 	peerBacklog      = peerMetric("backlog_seconds", "How long a validator says that its waiting work will take.")
-	peerRoundTrip    = peerMetric("round_trip_seconds", "The recent round trip to a validator, queues included.")
-	peerMinRoundTrip = peerMetric("min_round_trip_seconds", "The round trip to a validator without any queue.")
+	peerRoundTrip    = peerMetric("round_trip_seconds", "The quickest round trip of heartbeats to a validator in about the last second.")
+	peerMinRoundTrip = peerMetric("min_round_trip_seconds", "The quickest round trip of heartbeats to a validator in the last 10 to 20 minutes.")
 	peerLoss         = peerMetric("loss_ratio", "The share of the datagrams to a validator that were lost lately.")
-	peerQueued       = peerMetric("queued_bytes", "Bytes that wait for the live TCP connection to a validator.")
+	peerQueued       = peerMetric("queued_bytes", "Bytes that wait for the congestion window or the live TCP connection to a validator.")
 	peerDatagrams    = peerMetric("datagrams", "1 if UDP gets through to a validator and back, or else 0.")
 	peerSent         = peerMetric("sent_bytes_total", "Bytes sent to a validator.", "transport")
 	peerReceived     = peerMetric("received_bytes_total", "Bytes received from a validator.", "transport")
@@ -66,11 +66,11 @@ func (m peerMetrics) collect(out chan<- prometheus.Metric, p *peerSample) {
 	if !p.Live {
 		return
 	}
-	emit(gauge, peerRoundTrip, stats.RoundTrip.Seconds())
-	emit(gauge, peerMinRoundTrip, stats.MinRoundTrip.Seconds())
+	emit(gauge, peerRoundTrip, p.RoundTrip.Seconds())
+	emit(gauge, peerMinRoundTrip, p.usualRoundTrip.Seconds())
 	emit(gauge, peerLoss, stats.Loss)
 	emit(gauge, peerBacklog, p.Backlog.Seconds())
-	if p.Reach != membership.Unreachable {
+	if p.Reach != health.Unreachable {
 		emit(gauge, peerReach, p.Reach.Seconds())
 	}
 }

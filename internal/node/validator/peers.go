@@ -13,7 +13,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/node/monitor"
 	"kestrel/internal/protocol/consensus"
-	"kestrel/internal/protocol/membership"
+	"kestrel/internal/protocol/health"
 	"kestrel/internal/transport/peer"
 )
 
@@ -95,7 +95,7 @@ type peerReport struct {
 
 // slow judges a validator that is in touch with a majority.
 func (r *peerReport) slow(reach, backlog time.Duration) bool {
-	return reach != membership.Unreachable && (reach > r.usual+slowMargin || max(reach, backlog) > slowLimit)
+	return reach != health.Unreachable && (reach > r.usual+slowMargin || max(reach, backlog) > slowLimit)
 }
 
 // inTouch counts the validators that hear this one and are heard by it, and itself.
@@ -136,7 +136,7 @@ func (r *peerReport) summarize() {
 
 func (r *peerReport) classify(p *peerSample) peerState {
 	switch {
-	case !p.Live && p.Silence < membership.SilenceLimit:
+	case !p.Live && p.Silence < health.SilenceLimit:
 		return peerDeaf
 	case !p.Live && errors.Is(p.unreached, syscall.ECONNREFUSED):
 		return peerDown
@@ -144,7 +144,7 @@ func (r *peerReport) classify(p *peerSample) peerState {
 		return peerFrozen
 	case !p.Live:
 		return peerSilent
-	case p.Reach == membership.Unreachable && r.own != membership.Unreachable:
+	case p.Reach == health.Unreachable && r.own != health.Unreachable:
 		return peerIsolated
 	case !p.Voting:
 		return peerNotVoting
@@ -227,7 +227,7 @@ func (w *peerWatch) observe(now time.Time, r *peerReport) {
 		h := &w.histories[p.Validator]
 		if p.Live {
 			p.usualRoundTrip = h.usualRoundTrip(now, p.RoundTrip)
-		} else if h.losses > 0 && !h.live && now.Sub(h.changedAt) > membership.EchoLimit {
+		} else if h.losses > 0 && !h.live && now.Sub(h.changedAt) > health.EchoLimit {
 			h.outageAt = now
 		}
 		if now.Sub(h.outageAt) < lossMemory {

@@ -13,7 +13,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/node/monitor"
 	"kestrel/internal/protocol/consensus"
-	"kestrel/internal/protocol/membership"
+	"kestrel/internal/protocol/health"
 	"kestrel/internal/transport/peer"
 )
 
@@ -38,7 +38,8 @@ func (w *watched) pass(lasting time.Duration, fault func(*peerSample)) []string 
 	for range lasting / monitor.Interval {
 		report := &peerReport{own: usual, quorum: 21}
 		for v := range chain.Validator(39) {
-			p := peerSample{PeerView: consensus.PeerView{Validator: v, Live: true, Voting: true, RoundTrip: usual, Reach: usual}, address: fmt.Sprintf("v%d:7500", v), linked: true}
+			measured := health.PeerView{Live: true, RoundTrip: usual, Reach: usual}
+			p := peerSample{PeerView: consensus.PeerView{PeerView: measured, Validator: v, Voting: true}, address: fmt.Sprintf("v%d:7500", v), linked: true}
 			fault(&p)
 			report.peers = append(report.peers, p)
 		}
@@ -62,7 +63,7 @@ func TestEachFaultOfAPeerIsNamedOnceAndSoIsItsEnd(t *testing.T) {
 		{peerFrozen, func(p *peerSample) { p.Live, p.Silence = false, time.Minute }},
 		{peerSilent, func(p *peerSample) { lose(p, syscall.EHOSTUNREACH) }},
 		{peerDeaf, func(p *peerSample) { p.Live = false }},
-		{peerIsolated, func(p *peerSample) { p.Reach = membership.Unreachable }},
+		{peerIsolated, func(p *peerSample) { p.Reach = health.Unreachable }},
 		{peerNotVoting, func(p *peerSample) { p.Voting = false }},
 		{peerLossy, func(p *peerSample) { p.loss = 0.3 }},
 		{peerSlow, func(p *peerSample) { p.RoundTrip += 80 * time.Millisecond }},

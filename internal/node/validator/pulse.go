@@ -5,12 +5,12 @@ import (
 	"time"
 
 	"kestrel/internal/protocol/consensus"
-	"kestrel/internal/protocol/membership"
+	"kestrel/internal/protocol/health"
 )
 
 // pulse shows the other validators that this process is running, while they depend on it.
 func (n *node) pulse(ctx context.Context) {
-	ticker := time.NewTicker(membership.PulseInterval)
+	ticker := time.NewTicker(health.PulseInterval)
 	defer ticker.Stop()
 	for {
 		select {

@@ -11,6 +11,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/lab/geo"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/netem"
 )
@@ -20,7 +21,7 @@ func TestAChangeOfKeyLosesNoForwardedSend(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		const lane = 1 // One of the others dials it, and it dials the other.
 		regions := filepath.Join(t.TempDir(), "regions")
-		must(netem.Create(regions, 3, 0, true))
+		must(netem.Create(regions, 3, 0, geo.Regions()))
 		var nextKey atomic.Pointer[chain.PrivateKey]
 		n := newNetworkIn(t, t.TempDir(), 3, func(v int, config *Config) {
 			config.Net = must(netem.Open(config.Net, regions, netem.Validator(v)))

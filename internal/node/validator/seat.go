@@ -10,7 +10,8 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/node/epochsync"
-	"kestrel/internal/protocol/catchup"
+	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/state/replica"
 	"kestrel/internal/transport/peer"
 	"kestrel/internal/wait"
 )
@@ -196,31 +197,66 @@ func (k *keyring) describeNoSeat(network *chain.Network, ending *chain.SetValida
 // callTime is how long a validator that has started allows for the others to reach it. They try at least once a second.
 const callTime = 2 * time.Second
 
+func (n *node) awaitsCalls() bool { return n.steady() < time.Duration(n.calledBy.Load()) }
+
+// TurnedAway implements epochsync.Chain. The caller may have been a validator, so if callTime has not passed, it begins again.
+func (n *node) TurnedAway() {
+	if n.awaitsCalls() {
+		n.calledBy.Store(int64(n.steady() + callTime))
+	}
+}
+
 // consent answers a request to consent to a restart. A validator that waits for a seat can, since the restart may give it one.
-func (n *node) consent(ctx context.Context, restart *chain.EpochProof, dryRun bool) (api.Consent, error) {
-	if !wait.For(ctx, n.calledBy-n.steady()) { // if its disk is old, it hears of the running chain meanwhile
-		return api.Consent{}, ctx.Err()
+func (n *node) consent(ctx context.Context, restart replica.ConsentRequest) (api.Consent, error) {
+	for n.awaitsCalls() { // if its disk is old, it hears of the running chain meanwhile
+		if !wait.For(ctx, operatorPoll) {
+			return api.Consent{}, ctx.Err()
+		}
 	}
 	var consent api.Consent
 	decided := make(chan error, 1)
 	n.post(func() {
 		var err error
 		if n.core != nil {
-			consent, err = n.core.Consent(restart, dryRun)
+			consent, err = n.core.Consent(restart)
 		} else {
-			consent, err = n.daemon.Replica.Consent(restart, n.keys.keys, dryRun)
+			consent, err = n.daemon.Replica.Consent(restart, n.keys.keys, replica.Standing{})
 		}
-		if err == nil && !dryRun {
+		if err == nil && !restart.DryRun {
 			n.Log.Warn("consented to a restart of the chain, and stopped until it begins", "epoch", n.replica.Consented(), "act", restart.Act.Digest())
 		}
 		decided <- err
 	})
 	select {
 	case err := <-decided:
+		if err == nil && !restart.Act.Change.(*chain.Restart).AcceptLoss {
+			err = n.awaitMarker(ctx)
+		}
 		return consent, err
 	case <-ctx.Done():
 		return api.Consent{}, ctx.Err()
 	}
+}
+
+// awaitMarker waits until the sync marker covers all that the core has committed. Until then, an older copy of the disk would pass for current.
+func (n *node) awaitMarker(ctx context.Context) error {
+	for unsynced := make(chan bool, 1); wait.For(ctx, time.Millisecond); {
+		n.post(func() {
+			waiting := n.core != nil
+			if waiting {
+				_, waiting = n.core.Unsynced()
+			}
+			unsynced <- waiting
+		})
+		select {
+		case waiting := <-unsynced:
+			if !waiting {
+				return nil
+			}
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
 }
 
 func (n *node) newDesk() *epochsync.Desk { return epochsync.New(n.replica, n.store, n, n.Log) }
@@ -229,7 +265,7 @@ func (n *node) newDesk() *epochsync.Desk { return epochsync.New(n.replica, n.sto
 func (n *node) Stranded() bool { return n.currentView().Stranded }
 
 // TakeHistory implements epochsync.Chain.
-func (n *node) TakeHistory(run []catchup.Fetched, certificate *chain.Certificate) error {
+func (n *node) TakeHistory(run []chainlog.Fetched, certificate *chain.Certificate) error {
 	taken := make(chan error, 1)
 	n.post(func() { taken <- n.core.TakeHistory(run, certificate) })
 	select {

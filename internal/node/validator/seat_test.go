@@ -1,9 +1,14 @@
 package validator
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
+	"log/slog"
+	"net"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -162,4 +167,45 @@ func TestAValidatorWhoseDiskEndsWithItsNewKeyAsksForTheOldOne(t *testing.T) {
 	if n.findSeat() || !strings.Contains(n.Health().Reason, "the old key of validator 2 was retired too early") {
 		t.Errorf("it says %q", n.Health().Reason)
 	}
+}
+
+// An idler claims a later epoch in every call, and then sends nothing.
+type idler struct{ chain chain.Hash }
+
+func (idler) Urgent() bool { return true }
+
+func (i idler) Exchange(ctx context.Context, conn net.Conn, _ chain.PublicKey, _ bool) error {
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	greeting := slices.Concat(i.chain[:], []byte{0, 0, 0, 9}, make([]byte, 52))
+	_, err := io.Copy(io.Discard, io.MultiReader(io.TeeReader(bytes.NewReader(greeting), conn), conn))
+	return err
+}
+
+// Among the calls that it has no room for may be those of the validators who have outgrown it.
+func TestAFounderDoesNotResumeWhileItTurnsCallersAway(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 1)
+		n.pay(0, 0)
+		n.stop(0)
+		n.members[0].runtimeDir = t.TempDir()
+		n.start(0)
+		var strangers []*peer.Mesh
+		for range 8 {
+			strangers = append(strangers, must(peer.Start(peer.Config{
+				Network: n.Genesis.Network, Self: chain.MaxValidators, Key: n.NewValidatorKey(), Listen: "127.0.0.1:0", Addresses: n.peers,
+				Desk: idler{n.Genesis.Network.ID}, Net: n.net, Log: slog.New(slog.DiscardHandler),
+			})))
+		}
+		time.Sleep(3 * callTime)
+		var status api.Status
+		if err := n.members[0].Call(t.Context(), api.MethodStatus, nil, &status); err != nil || status.Voting {
+			t.Errorf("it votes: %v", err)
+		}
+		for _, stranger := range strangers {
+			stranger.Close()
+		}
+		n.pay(0, 0)
+		n.stop(0) // before the folders of this test are removed
+	})
 }

@@ -23,8 +23,10 @@ import (
 	"kestrel/internal/node/relay"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/protocol/admission"
+	"kestrel/internal/protocol/chaintime"
 	"kestrel/internal/protocol/consensus"
-	"kestrel/internal/protocol/membership"
+	"kestrel/internal/protocol/mempool"
+	"kestrel/internal/protocol/wire"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 	"kestrel/internal/suspend"
@@ -44,8 +46,8 @@ type Config struct {
 	// of the genesis listens, in its order. An address on the chain takes precedence.
 	PeerListen string
 	Peers      []string
-	// ClockDrift and MaxClockJump are optional, as in membership.ClockConfig.
-	ClockDrift   membership.PPM
+	// ClockDrift and MaxClockJump are optional, as in chaintime.Config.
+	ClockDrift   chaintime.PPM
 	MaxClockJump time.Duration
 	// RuntimeDir is a folder in the host's memory: it outlives the process, but not a reboot,
 	// and is in no backup. It is empty if the validator has none.
@@ -83,7 +85,8 @@ type node struct {
 	boot      uint64
 	startedAt time.Duration
 	// calledBy is callTime after the disk was loaded, by the steady clock. Nobody can call while it loads.
-	calledBy time.Duration
+	// TurnedAway puts it off.
+	calledBy atomic.Int64
 	// steady returns the time since the process began.
 	steady  func() time.Duration
 	daemon  *daemon.Daemon
@@ -100,7 +103,6 @@ type node struct {
 	marker *markerFile
 
 	bodies   *bodies
-	payers   *payers
 	chores   *chores
 	door     *door
 	forward  *forwarder
@@ -134,7 +136,7 @@ func Run(ctx context.Context, config Config) error {
 	if _, err := daemon.Open(config.Settings, options, n.load); err != nil {
 		return err
 	}
-	if config.ClockDrift > membership.DefaultDrift {
+	if config.ClockDrift > chaintime.DefaultDrift {
 		n.Log.Warn("clock-drift is raised, which lets wrong clocks move chain time faster; remove the setting once chain time is right")
 	}
 	return errors.Join(n.serve(ctx), n.daemon.Close())
@@ -150,7 +152,7 @@ func checkpointPhase(genesis *chain.Network, key chain.PublicKey) uint64 {
 
 func (n *node) load(d *daemon.Daemon) error {
 	n.daemon, n.store, n.replica = d, d.Store, d.Replica.Reader
-	n.calledBy = n.steady() + callTime
+	n.calledBy.Store(int64(n.steady() + callTime))
 	if !n.findSeat() {
 		return nil
 	}
@@ -159,13 +161,12 @@ func (n *node) load(d *daemon.Daemon) error {
 
 // makeCore also syncs the store.
 func (n *node) makeCore() (err error) {
-	n.payers = newPayers(n)
 	var boot [8]byte
 	rand.Read(boot[:])
 	n.boot = binary.BigEndian.Uint64(boot[:])
 	n.core, err = consensus.New(consensus.Config{
 		Self: n.self, Key: n.Key, SpareKeys: n.keys.keys[1:], Boot: n.boot, Predecessor: n.openMarker(),
-		CalledBy: n.calledBy, ClockDrift: n.ClockDrift, MaxClockJump: n.MaxClockJump, Store: n.store, Replica: n.daemon.Replica, Host: n, Log: n.Log,
+		ClockDrift: n.ClockDrift, MaxClockJump: n.MaxClockJump, Store: n.store, Replica: n.daemon.Replica, Host: n, Log: n.Log,
 		Beside: func(call func()) { go call() },
 	}, n.now())
 	if err != nil {
@@ -237,7 +238,6 @@ func (n *node) run(ctx, stop context.Context, group *errgroup.Group) (err error)
 	n.running.Store(true)
 
 	group.Go(func() error { n.bodies.run(ctx); return nil })
-	group.Go(func() error { n.payers.run(ctx); return nil })
 	group.Go(func() error { n.chores.run(ctx); return nil })
 	group.Go(func() error { n.door.run(ctx); return nil })
 	group.Go(func() error { n.pulse(ctx); return nil })
@@ -252,9 +252,9 @@ func (n *node) run(ctx, stop context.Context, group *errgroup.Group) (err error)
 	return n.loop(stop.Done(), disk)
 }
 
-func (n *node) now() consensus.Time {
+func (n *node) now() chaintime.Time {
 	// Sub stops at the limits of a Duration, where UnixNano would wrap round.
-	return consensus.Time{Steady: n.steady(), Wall: n.Now().Sub(time.Unix(0, 0))}
+	return chaintime.Time{Steady: n.steady(), Wall: n.Now().Sub(time.Unix(0, 0))}
 }
 
 // newSteadyClock returns a clock that runs on while the host is suspended, so that to the core a suspension is a pause like any other.
@@ -264,12 +264,12 @@ func newSteadyClock(host HostClock) func() time.Duration {
 }
 
 var peerClasses = [...]peer.Class{
-	consensus.Heartbeat: peer.Heartbeat, consensus.Urgent: peer.Urgent, consensus.Push: peer.Push,
-	consensus.Reliable: peer.Reliable, consensus.Bulk: peer.Bulk,
+	wire.Heartbeat: peer.Heartbeat, wire.Urgent: peer.Urgent, wire.Push: peer.Push, wire.Repair: peer.Repair,
+	wire.Reliable: peer.Reliable, wire.Bulk: peer.Bulk,
 }
 
 // Send implements consensus.Host.
-func (n *node) Send(to chain.Validator, class consensus.Class, message []byte) {
+func (n *node) Send(to chain.Validator, class wire.Class, message []byte) {
 	n.mesh.Send(to, peerClasses[class], message)
 }
 
@@ -280,11 +280,11 @@ func (n *node) Verifying(lane chain.Validator, mark chain.Mark) bool {
 
 // receive runs on a peer's own goroutine, so decoding is spread over the processors.
 func (n *node) receive(from chain.Validator, data []byte) {
-	if n.currentView().Shunned[from] {
+	if n.currentView().Banned[from] {
 		return
 	}
 	arrived := n.steady()
-	if len(data) > 0 && data[0] >= consensus.FirstFreeKind {
+	if len(data) > 0 && data[0] >= wire.FirstFreeKind {
 		take := n.forward.receive
 		if backfill.Owns(data) {
 			take = n.backfill.Receive
@@ -297,7 +297,7 @@ func (n *node) receive(from chain.Validator, data []byte) {
 	var message consensus.Message
 	var sub *chain.SubBlock
 	network := n.replica.Network()
-	data, err := consensus.Relay(network, n.self, from, data, n)
+	data, err := mempool.Relay(network, n.self, from, data, n)
 	if err == nil {
 		message, sub, err = consensus.Decode(network, from, data)
 	}

@@ -3,15 +3,11 @@ package admission
 import (
 	"math"
 	"time"
+
+	"kestrel/internal/protocol/health"
 )
 
 const (
-	// TargetDelay is the backlog at which machines are run while they limit the chain. Below it they limit nothing.
-	TargetDelay = 150 * time.Millisecond
-	// BusyLink is the lateness at which links are run while they limit the chain. Below FullLink they limit only how fast the load grows.
-	BusyLink, FullLink = 60 * time.Millisecond, 90 * time.Millisecond
-	// jitter is lateness that says nothing about a link, since a busy host adds as much.
-	jitter = 10 * time.Millisecond
 	// newsTime is about how long it takes to hear of a delay at another validator.
 	newsTime = 150 * time.Millisecond
 	// growth is how fast a capacity is raised while there is no delay at all, as a continuous rate a second.
@@ -35,7 +31,7 @@ type reading struct {
 // alarm returns the delay at which the brake begins to act.
 func (r *reading) alarm() time.Duration {
 	if r.isLink {
-		return r.target + FullLink - BusyLink
+		return r.target + health.FullLink - health.BusyLink
 	}
 	return r.target
 }
@@ -48,8 +44,8 @@ func (r *reading) alarm() time.Duration {
 // payments a second arrive 20 ms late, 10,000 would be about 60 ms late. That holds until the link is full, at about twice that rate.
 func (r *reading) impliedCapacity() float64 {
 	switch {
-	case r.isLink && r.delay > jitter:
-		return (r.carried + r.least) * max(float64(r.target-jitter)/float64(r.delay-jitter), 0.5)
+	case r.isLink && r.delay > health.Jitter:
+		return (r.carried + r.least) * max(float64(r.target-health.Jitter)/float64(r.delay-health.Jitter), 0.5)
 	case r.isLink || r.delay <= r.target:
 		return math.Inf(1)
 	}
@@ -75,11 +71,11 @@ func (e *estimate) update(elapsed time.Duration, r reading, cautious bool) float
 	if e.capacity == 0 {
 		e.capacity, e.room = math.Inf(1), math.Inf(1)
 	}
-	e.admitted = approach(e.admitted, min(r.demand, e.room), elapsed, (r.delay+newsTime)/2)
+	e.admitted = health.Approach(e.admitted, min(r.demand, e.room), elapsed, (r.delay+newsTime)/2)
 	if r.delay > r.alarm() {
 		e.wary = memory / 2
 	} else {
-		e.usual, e.wary = approach(e.usual, r.carried, elapsed, memory), max(e.wary-elapsed, 0)
+		e.usual, e.wary = health.Approach(e.usual, r.carried, elapsed, memory), max(e.wary-elapsed, 0)
 	}
 	e.usual = max(e.usual, r.carried)
 	e.capacity = max(e.learn(elapsed, &r, cautious), r.least)
@@ -100,7 +96,7 @@ func (e *estimate) learn(elapsed time.Duration, r *reading, cautious bool) float
 	case r.delay > r.target:
 		// A delay is evidence only as far as our own load can have caused it. While we brake, little is carried for that reason alone.
 		capacity := min(e.capacity, headroom*e.usual+r.least)
-		return approach(capacity, implied, time.Duration(float64(elapsed)*min(e.admitted/capacity, 1)), throughputWindow)
+		return health.Approach(capacity, implied, time.Duration(float64(elapsed)*min(e.admitted/capacity, 1)), health.ThroughputWindow)
 	case r.demand > e.room:
 		// An idle resource proves little. It may be idle only because another one is braking.
 		if implied = min(implied, growth*(r.carried+leastOffer)); e.wary > 0 {
@@ -109,7 +105,7 @@ func (e *estimate) learn(elapsed time.Duration, r *reading, cautious bool) float
 		// News of an excess takes a while, so the nearer the delay is to the alarm, the more slowly the capacity rises.
 		rate := growth * math.Pow(1-float64(r.delay)/float64(r.alarm()), 3)
 		base := max(e.capacity, r.carried)
-		return max(e.capacity, min(base+max(base, leastOffer)*math.Expm1(rate*min(elapsed, smoothing).Seconds()), implied))
+		return max(e.capacity, min(base+max(base, leastOffer)*math.Expm1(rate*min(elapsed, health.Smoothing).Seconds()), implied))
 	}
 	return e.capacity
 }
@@ -125,9 +121,4 @@ func (e *estimate) brake(r *reading) float64 {
 	// that correction the limit swings between shut and far too wide. Nothing is admitted at four times the alarm.
 	expected := r.delay.Seconds() + (r.delay+newsTime).Seconds()*(e.admitted/e.capacity-1)
 	return min((4-expected/alarm)/3, 1.1)
-}
-
-// approach moves an average towards a value, forgetting the past over the given time.
-func approach(average, value float64, elapsed, over time.Duration) float64 {
-	return value + (average-value)*math.Exp(-elapsed.Seconds()/over.Seconds())
 }

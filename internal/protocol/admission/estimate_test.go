@@ -3,6 +3,8 @@ package admission
 import (
 	"testing"
 	"time"
+
+	"kestrel/internal/protocol/health"
 )
 
 // hold gives an estimate the same reading for a while, with a cautious caller, and returns the last room.
@@ -14,7 +16,7 @@ func hold(e *estimate, lasts time.Duration, r reading) (room float64) {
 }
 
 func link(carried float64, lateness time.Duration) reading {
-	return reading{delay: lateness, target: BusyLink, carried: carried, demand: 25_000, least: leastOffer, isLink: true}
+	return reading{delay: lateness, target: health.BusyLink, carried: carried, demand: 25_000, least: leastOffer, isLink: true}
 }
 
 // When a flood has been braked, the links are idle. An estimate without memory took that for room, and flooded them again.
@@ -61,7 +63,7 @@ func TestASmallCapacityRisesQuicklyOnlyIfTheLinkShowsNoQueue(t *testing.T) {
 
 func TestASmallLimitRisesQuicklyOnlyIfTheLinkShowsNoQueue(t *testing.T) {
 	roomAfter := func(lateness time.Duration) float64 {
-		r := reading{delay: lateness, target: BusyLink, carried: leastLimit, demand: 1000, least: leastLimit, isLink: true}
+		r := reading{delay: lateness, target: health.BusyLink, carried: leastLimit, demand: 1000, least: leastLimit, isLink: true}
 		return hold(&estimate{capacity: leastLimit}, 300*ms, r)
 	}
 	if idle, busy := roomAfter(ms), roomAfter(40*ms); idle < 100 || busy > 20 {

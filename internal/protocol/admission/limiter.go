@@ -2,7 +2,7 @@
 //
 // An accepted payment must be in a block within about a second, so a validator has to refuse what the
 // chain cannot carry. Nobody configures a capacity, and nothing here knows what the bottleneck is.
-// A Monitor measures how late the work is. From that a Limiter finds the rate that can be
+// Package health measures how late the work is. From that a Limiter finds the rate that can be
 // carried, shares it fairly among the lanes and their payers, and refuses the rest.
 //
 // The package is pure, and the simulator runs it. docs/network.md explains it with an example.
@@ -14,11 +14,10 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/protocol/health"
 )
 
 const (
-	// smoothing is the time over which rates are averaged, and also how much of its limit a lane may spend at once.
-	smoothing = 100 * time.Millisecond
 	// memory is how long a shortage of room is remembered.
 	memory = time.Second
 	// leastBurst is how many payments even the most limited lane can take at once.
@@ -41,9 +40,9 @@ type Limiter struct {
 	filledAt time.Duration
 	held     []heldPayment
 
-	// Each of these is a little after something last happened: a payment was refused for want of room, that was
-	// because of the links, the load was seen to be the cause of a shortage, and the lane was closed.
-	refusingUntil, linksBindUntil, crowdedUntil, reopeningUntil time.Duration
+	// Each of these is a little after something last happened: a payment was refused for want of room,
+	// the load was seen to be the cause of a shortage, and the lane was closed.
+	refusingUntil, crowdedUntil, reopeningUntil time.Duration
 
 	// A validator that was briefly short of processor time takes its peers for silent until their next statuses.
 	// So payments are held until graceUntil, a little after the lane closed. wasOpen is as of the last observation.
@@ -148,9 +147,9 @@ func Overloaded(wait time.Duration) *api.Error {
 func (l *Limiter) take(now time.Duration, bulk bool) bool {
 	limit := l.share.limit
 	if limit == 0 || math.IsInf(limit, 1) {
-		return true
+		return !l.share.shut
 	}
-	depth := max(limit*smoothing.Seconds(), leastBurst)
+	depth := max(limit*health.Smoothing.Seconds(), leastBurst)
 	if now >= l.refusingUntil {
 		depth = max(depth/4, leastBurst) // a burst can wait, and must not pass a limit that has just fallen
 	}
@@ -176,14 +175,14 @@ func (l *Limiter) Settle(payer chain.Address, placed bool) {
 
 // Observe adjusts the limit to the load. Call it many times in each smoothing period.
 // It returns the calls that resume held payments, which the caller makes in order.
-func (l *Limiter) Observe(now time.Duration, load Load, laneOpen bool) (resumes []func()) {
+func (l *Limiter) Observe(now time.Duration, load health.Load, laneOpen bool) (resumes []func()) {
 	elapsed := now - l.observedAt
 	if elapsed <= 0 {
 		return nil
 	}
 	l.payers.age(elapsed)
 	if laneOpen {
-		l.demand = max(approach(l.demand, float64(l.asked)/elapsed.Seconds(), elapsed, smoothing), 0)
+		l.demand = max(health.Approach(l.demand, float64(l.asked)/elapsed.Seconds(), elapsed, health.Smoothing), 0)
 		l.share = l.resources.findShare(elapsed, &load, l.demand, now < max(l.refusingUntil, l.reopeningUntil))
 	} else {
 		// The lane's wallets will be back, so it keeps its demand and its share. If closed lanes
@@ -192,11 +191,8 @@ func (l *Limiter) Observe(now time.Duration, load Load, laneOpen bool) (resumes 
 		l.reopeningUntil = now + memory
 	}
 	// The others' shortage is ours too, unless we have trouble that they have not.
-	if laneOpen && l.share.crowded || load.OthersFull && (load.hasBusyLinks() || load.Sent.Lateness <= FullLink) {
+	if laneOpen && l.share.crowded || load.OthersFull && (load.HasBusyLinks() || load.Sent.Lateness <= health.FullLink) {
 		l.crowdedUntil = now + memory
-	}
-	if now < l.refusingUntil && (l.share.linksShort || l.share.wanted < l.demand) {
-		l.linksBindUntil = now + memory
 	}
 	if l.wasOpen && !laneOpen {
 		l.graceUntil = now + newsTime
@@ -208,17 +204,14 @@ func (l *Limiter) Observe(now time.Duration, load Load, laneOpen bool) (resumes 
 }
 
 // State returns what to tell the other validators about the lane.
-func (l *Limiter) State() LaneState {
-	return LaneState{Demand: l.share.wanted, Admitting: min(l.share.wanted, l.share.limit), Full: l.lacksRoom() && l.observedAt < l.crowdedUntil}
+func (l *Limiter) State() health.LaneState {
+	return health.LaneState{Demand: l.share.wanted, Admitting: min(l.share.wanted, l.share.limit), Full: l.lacksRoom() && l.observedAt < l.crowdedUntil}
 }
 
 func (l *Limiter) lacksRoom() bool { return len(l.held) > 0 || l.observedAt < l.refusingUntil }
 
 // LinksShort reports whether the lanes ask for more than the links have room for.
 func (l *Limiter) LinksShort() bool { return l.share.linksShort }
-
-// LinksBind reports whether payments are being refused because of the links, ours or everyone's.
-func (l *Limiter) LinksBind() bool { return l.observedAt < l.linksBindUntil }
 
 // Limit returns the lane's limit in payments a second, or 0 if there is room to spare.
 func (l *Limiter) Limit() float64 {

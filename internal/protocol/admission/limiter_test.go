@@ -7,12 +7,15 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/protocol/health"
 )
 
 const (
 	capacity = 10_000 // payments a second
 	lanes    = 8
 	ms       = time.Millisecond
+	// maxReported is the highest rate that a health.Report can carry.
+	maxReported = 1 << 24
 )
 
 // A flow offers payments to one lane at a steady rate.
@@ -35,6 +38,20 @@ type queue struct {
 	knowsLength      bool
 	waiting          []queued
 	done             counter
+}
+
+// longestWindow is the time over which a validator averages what its own lane has delivered.
+const longestWindow = 2 * health.ThroughputWindow
+
+// A counter gives the rate at which its total has risen lately. It must be asked every millisecond.
+type counter struct {
+	total int
+	past  []int
+}
+
+func (c *counter) rate(window time.Duration) float64 {
+	c.past = append(c.past, c.total)
+	return float64(c.total-c.past[max(len(c.past)-1-int(window/ms), 0)]) / window.Seconds()
 }
 
 type queued struct {
@@ -65,7 +82,7 @@ type model struct {
 	limiters     [lanes]Limiter
 	shared, link queue
 	// news has an entry for each millisecond by which the limiters hear of the load late, as they do from their peers' statuses.
-	news   []Load
+	news   []health.Load
 	now    time.Duration
 	payers uint16
 	// closed says that the chain has halted, so that no lane is open.
@@ -79,7 +96,7 @@ type model struct {
 }
 
 func newModel() *model {
-	return &model{shared: queue{capacity: capacity}, link: queue{capacity: 1e9}, news: make([]Load, 120)}
+	return &model{shared: queue{capacity: capacity}, link: queue{capacity: 1e9}, news: make([]health.Load, 120)}
 }
 
 func (m *model) run(d time.Duration, flows ...*flow) {
@@ -107,19 +124,20 @@ func (m *model) observe() {
 	for i := 0; i < lanes && m.now%(20*ms) == 0 && heard.Demands != nil; i++ {
 		load := *heard
 		if load.Demands = slices.Delete(slices.Clone(load.Demands), i, i+1); i != 0 {
-			load.Sent = Flow{}
+			load.Sent = health.Flow{}
 		}
 		if m.isNetwork {
-			load.Sent = Flow{load.Received.Rate / lanes, load.Received.Lateness}
+			load.Excused = min(load.Received.Lateness/2, 80*ms) // the heartbeats are half as late
+			load.Sent = health.Flow{Rate: load.Received.Rate / lanes, Lateness: load.Received.Lateness - load.Excused}
 		}
 		for _, resume := range m.limiters[i].Observe(m.now, load, !m.closed) {
 			resume()
 		}
 	}
-	*heard = Load{Backlog: m.shared.delay(m.now), Throughput: m.shared.done.rate(m.now, throughputWindow), Sent: Flow{m.link.done.rate(m.now, sampleLife), m.link.delay(m.now)}}
+	*heard = health.Load{Backlog: m.shared.delay(m.now), Throughput: m.shared.done.rate(health.ThroughputWindow), Sent: health.Flow{Rate: m.link.done.rate(longestWindow), Lateness: m.link.delay(m.now)}}
 	if m.isNetwork {
 		heard.SharedLateness = heard.Backlog + time.Duration(float64(chain.PartialInterval)*heard.Throughput/m.shared.capacity)
-		heard.Backlog, heard.Received = 0, Flow{heard.Throughput, heard.SharedLateness}
+		heard.Backlog, heard.Received = 0, health.Flow{Rate: heard.Throughput, Lateness: heard.SharedLateness}
 	}
 	for i := range m.limiters {
 		heard.Demands = append(heard.Demands, m.limiters[i].State().Demand)
@@ -180,7 +198,7 @@ func (m *model) settle(t *testing.T, flows ...*flow) {
 	t.Helper()
 	m.run(3*time.Second, flows...)
 	m.run(10*time.Second, flows...)
-	if m.carried < 0.95 || m.longest > 2*TargetDelay {
+	if m.carried < 0.95 || m.longest > 2*health.TargetDelay {
 		t.Errorf("the chain carries %.2f of its capacity, with a delay of up to %v", m.carried, m.longest)
 	}
 }
@@ -199,7 +217,7 @@ func TestOverloadSettlesAtCapacityAndRefusalsEndWithIt(t *testing.T) {
 		knowsLength bool
 	}{{1.2, 120, false}, {2, 120, false}, {4, 60, false}, {4, 200, false}, {4, 60, true}, {10, 120, true}} {
 		m, flood, calm := newModel(), even(test.load), even(0.7)
-		m.news, m.shared.knowsLength = make([]Load, test.newsMS), test.knowsLength
+		m.news, m.shared.knowsLength = make([]health.Load, test.newsMS), test.knowsLength
 		m.settle(t, flood...)
 		if flood[1].refusals[api.CodeCutOff] > 0 {
 			t.Errorf("an overload was called a cut: %v", flood[1].refusals)
@@ -238,7 +256,7 @@ func TestALaneBehindAThinLinkSendsItsExcessElsewhereAndSlowsNoOther(t *testing.T
 	m.run(10*time.Second, flows...)
 	expectServed(t, 1, flows[1:]...)
 	expectServed(t, 0.3, flows[0])
-	if flows[0].refusals[api.CodeOverloaded] > 0 || m.longest > 2*TargetDelay {
+	if flows[0].refusals[api.CodeOverloaded] > 0 || m.longest > 2*health.TargetDelay {
 		t.Errorf("the refusals are %v, and the delay up to %v", flows[0].refusals, m.longest)
 	}
 }
@@ -279,26 +297,26 @@ func TestLightTrafficIsNotRefusedWhateverTheDelay(t *testing.T) {
 
 func TestOneValidatorCannotLimitAnotherByClaimingADemand(t *testing.T) {
 	var l Limiter
-	if l.Observe(time.Second, Load{Throughput: capacity, Demands: []float64{4500, 4500, maxReported}}, true); l.Limit() != 0 {
+	if l.Observe(time.Second, health.Load{Throughput: capacity, Demands: []float64{4500, 4500, maxReported}}, true); l.Limit() != 0 {
 		t.Errorf("the limit is %v", l.Limit())
 	}
 }
 
 func TestWhichRefusalAClosedLaneGives(t *testing.T) {
-	overload := Load{Backlog: time.Second, Throughput: capacity, Demands: []float64{4 * capacity}}
+	overload := health.Load{Backlog: time.Second, Throughput: capacity, Demands: []float64{4 * capacity}}
 	for name, test := range map[string]struct {
-		load      Load
+		load      health.Load
 		closedFor time.Duration
 		request   Request
 		want      api.Code
 	}{
-		"the chain has room":                {Load{}, 100 * ms, Request{}, api.CodeCutOff},
-		"a delay without much demand":       {Load{Backlog: time.Second, Demands: []float64{100}}, 100 * ms, Request{}, api.CodeCutOff},
+		"the chain has room":                {health.Load{}, 100 * ms, Request{}, api.CodeCutOff},
+		"a delay without much demand":       {health.Load{Backlog: time.Second, Demands: []float64{100}}, 100 * ms, Request{}, api.CodeCutOff},
 		"overload has closed it just now":   {overload, 100 * ms, Request{}, api.CodeOverloaded},
 		"it stays closed, under overload":   {overload, 2 * time.Second, Request{}, api.CodeCutOff},
-		"it stays closed, as others refuse": {Load{OthersFull: true}, 2 * time.Second, Request{}, api.CodeOverloaded},
+		"it stays closed, as others refuse": {health.Load{OthersFull: true}, 2 * time.Second, Request{}, api.CodeOverloaded},
 		"it is stopping, under overload":    {overload, 0, Request{LaneOpen: true, Stopping: true}, api.CodeCutOff},
-		"it is open, but its checks queue":  {Load{}, 0, Request{LaneOpen: true, CheckWait: time.Second}, api.CodeOverloaded},
+		"it is open, but its checks queue":  {health.Load{}, 0, Request{LaneOpen: true, CheckWait: time.Second}, api.CodeOverloaded},
 	} {
 		var l Limiter
 		l.Observe(time.Minute, test.load, true)
@@ -312,7 +330,7 @@ func TestWhichRefusalAClosedLaneGives(t *testing.T) {
 func TestALaneThatClosesForAMomentHoldsPaymentsAndRefusesNone(t *testing.T) {
 	var l Limiter
 	request, resumed := Request{Patient: true}, 0
-	l.Observe(time.Second, Load{}, true)
+	l.Observe(time.Second, health.Load{}, true)
 	for _, now := range []time.Duration{1400 * ms, 1500 * ms} {
 		if refusal, hold := l.Decide(now, request); refusal != nil || !hold {
 			t.Fatalf("at %v: %v", now, refusal)
@@ -322,14 +340,14 @@ func TestALaneThatClosesForAMomentHoldsPaymentsAndRefusesNone(t *testing.T) {
 				t.Error(refusal)
 			}
 		})
-		if resumes := l.Observe(now, Load{}, false); resumes != nil {
+		if resumes := l.Observe(now, health.Load{}, false); resumes != nil {
 			t.Fatalf("at %v it lets payments into a closed lane", now)
 		}
 	}
-	for _, resume := range l.Observe(1520*ms, Load{}, true) {
+	for _, resume := range l.Observe(1520*ms, health.Load{}, true) {
 		resume()
 	}
-	l.Observe(2*time.Second, Load{}, false)
+	l.Observe(2*time.Second, health.Load{}, false)
 	if refusal, _ := l.Decide(2*time.Second+newsTime, request); resumed != 2 || refusal == nil || refusal.Code != api.CodeCutOff {
 		t.Errorf("%d went on, and a lane that stays closed answers %v", resumed, refusal)
 	}
@@ -341,7 +359,7 @@ func TestWhatIsSentToAClosedLaneIsNoDemand(t *testing.T) {
 	for range 50_000 {
 		_, _ = l.Decide(time.Second, Request{})
 	}
-	if l.Observe(time.Second, Load{}, false); l.State().Demand != 0 {
+	if l.Observe(time.Second, health.Load{}, false); l.State().Demand != 0 {
 		t.Errorf("its demand is %v", l.State().Demand)
 	}
 }
@@ -440,10 +458,10 @@ func TestAFalseAlarmHoldsPaymentsAndRefusesNone(t *testing.T) {
 // The others are told that the lane is full only if they are late too.
 func testFalseAlarm(t *testing.T, shared time.Duration) {
 	var l Limiter
-	alarm, admitted := Load{Received: Flow{1000, time.Second}, SharedLateness: shared}, 0
+	alarm, admitted := health.Load{Received: health.Flow{Rate: 1000, Lateness: time.Second}, SharedLateness: shared}, 0
 	for now := ms; now < maxHold+100*ms; now += ms {
 		if now > maxHold-50*ms {
-			alarm = Load{}
+			alarm = health.Load{}
 		}
 		for _, resume := range l.Observe(now, alarm, true) {
 			resume()
@@ -482,7 +500,7 @@ func TestASuddenRushDoesNotFloodTheLinks(t *testing.T) {
 	m, calm, rush := newModel(), even(0.4), even(10)
 	m.isNetwork = true
 	m.run(3*time.Second, calm...)
-	if m.run(3*time.Second, rush...); m.longest > TargetDelay || m.carried < 0.5 {
+	if m.run(3*time.Second, rush...); m.longest > health.TargetDelay || m.carried < 0.5 {
 		t.Errorf("the links carry %.2f of their capacity, with a delay of up to %v", m.carried, m.longest)
 	}
 }
@@ -491,14 +509,14 @@ func TestASuddenRushDoesNotFloodTheLinks(t *testing.T) {
 func TestALaneWhoseTroubleIsItsOwnSendsWalletsElsewhere(t *testing.T) {
 	demands := slices.Repeat([]float64{100}, 39)
 	for name, test := range map[string]struct {
-		load Load
+		load health.Load
 		want api.Code
 	}{
-		"nobody hears it":                     {Load{Sent: Flow{0, 500 * ms}}, api.CodeCutOff},
-		"nobody hears a third of the lanes":   {Load{Sent: Flow{0, 500 * ms}, OthersFull: true}, api.CodeCutOff},
-		"it has been away":                    {Load{Sent: Flow{500, 200 * ms}, Recovering: true}, api.CodeCutOff},
-		"it carries more than any other lane": {Load{Sent: Flow{500, 200 * ms}}, api.CodeOverloaded},
-		"all links are full":                  {Load{Sent: Flow{0, 500 * ms}, SharedLateness: 500 * ms}, api.CodeOverloaded},
+		"nobody hears it":                     {health.Load{Sent: health.Flow{Rate: 0, Lateness: 500 * ms}}, api.CodeCutOff},
+		"nobody hears a third of the lanes":   {health.Load{Sent: health.Flow{Rate: 0, Lateness: 500 * ms}, OthersFull: true}, api.CodeCutOff},
+		"it has been away":                    {health.Load{Sent: health.Flow{Rate: 500, Lateness: 200 * ms}, Recovering: true}, api.CodeCutOff},
+		"it carries more than any other lane": {health.Load{Sent: health.Flow{Rate: 500, Lateness: 200 * ms}}, api.CodeOverloaded},
+		"all links are full":                  {health.Load{Sent: health.Flow{Rate: 0, Lateness: 500 * ms}, SharedLateness: 500 * ms}, api.CodeOverloaded},
 	} {
 		var l Limiter
 		var last *api.Error
@@ -513,6 +531,27 @@ func TestALaneWhoseTroubleIsItsOwnSendsWalletsElsewhere(t *testing.T) {
 		}
 		if last == nil || last.Code != test.want || l.State().Full != (test.want == api.CodeOverloaded) {
 			t.Errorf("%s: it answers %v, and tells the others %+v", name, last, l.State())
+		}
+	}
+}
+
+func TestADelayThatMayBeALongerRouteLimitsOnlyALaneThatIsAlreadyRefusing(t *testing.T) {
+	load := health.Load{Sent: health.Flow{Rate: 500}, Excused: 80 * ms}
+	for cautious, limited := range map[bool]bool{false: false, true: true} {
+		var r resources
+		if s := r.findShare(20*ms, &load, 5000, cautious); s.limit < 5000 != limited {
+			t.Errorf("with cautious %v, the limit is %v", cautious, s.limit)
+		}
+	}
+}
+
+func TestALaneWhoseSubBlocksAreNotAcknowledgedAdmitsNothingWhateverItsLimit(t *testing.T) {
+	var l Limiter
+	for step, unconfirmed := range []time.Duration{0, longestUnconfirmed + ms, 0} {
+		now := time.Duration(1+step) * 20 * ms
+		l.Observe(now, health.Load{Unconfirmed: unconfirmed}, true)
+		if refusal, hold := l.Decide(now, Request{LaneOpen: true}); refusal != nil || hold != (unconfirmed > 0) {
+			t.Errorf("after %v without an acknowledgement, it answers %v and holds: %v", unconfirmed, refusal, hold)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/health"
 )
 
 // A payer with more than bulkShare of the lane's recent payments, and more than bulkLeast of them, is a bulk payer.
@@ -31,7 +32,7 @@ func (p *payers) isBulk(payer chain.Address) bool {
 }
 
 func (p *payers) age(elapsed time.Duration) {
-	kept := float32(approach(1, 0, elapsed, smoothing))
+	kept := float32(health.Approach(1, 0, elapsed, health.Smoothing))
 	for i := range p.counts {
 		p.counts[i] *= kept
 	}

@@ -4,15 +4,20 @@ import (
 	"slices"
 	"time"
 
-	"kestrel/chain"
+	"kestrel/internal/protocol/health"
 )
 
 const (
 	// The chain is always offered leastOffer payments a second, and each lane leastLimit.
 	// So few are not what causes a delay, and refusing them would not cure it.
 	leastOffer, leastLimit = 200, 5
-	// ownSlack is how much later than the whole chain's our own lane may be, since its lateness is no average over many lanes.
-	// Until it refuses, a hot lane gets twice as much, because its sub-blocks are large.
+	// A lane admits nothing while one of its sub-blocks has gone longestUnconfirmed without a majority's acknowledgement. That is over
+	// two heartbeats, and with the round trip still under the half second after a failure in which a payment may be lost.
+	longestUnconfirmed = 270 * time.Millisecond
+	// rushShare is above 1 so that one lane can still outgrow the others.
+	rushShare = 2
+	// ownSlack is how much later a hot lane may be until it refuses, because its sub-blocks are large. A lane that
+	// refuses while all links are busy gets it too, so that the estimate for all links is what limits it, and says so.
 	ownSlack = 50 * time.Millisecond
 )
 
@@ -36,44 +41,60 @@ type share struct {
 // about the same level up to which each lane may admit. The third is the lane's own link, for when only its sub-blocks are late.
 type resources struct {
 	machines, links, ownLink estimate
+	// usualLateness is that of all lanes. It follows a fall at once, and a rise only slowly.
+	usualLateness time.Duration
 }
 
 // findShare updates the estimates with the load, and returns the share of a lane that is asked for so many payments a second.
-func (r *resources) findShare(elapsed time.Duration, load *Load, demand float64, cautious bool) share {
+func (r *resources) findShare(elapsed time.Duration, load *health.Load, demand float64, cautious bool) share {
 	var others float64
 	for _, theirs := range load.Demands {
 		others += theirs
 	}
 	hot := isHot(load, demand, others/float64(max(len(load.Demands), 1)))
 	ownLimit := r.ownLimit(elapsed, load, demand, hot, cautious)
-	s := share{limit: ownLimit, wanted: min(demand, ownLimit), shut: load.Sent.Lateness > chain.SlotDuration-chain.PartialInterval}
+	s := share{limit: ownLimit, wanted: min(demand, ownLimit), shut: load.Unconfirmed > longestUnconfirmed}
 	total := others + s.wanted
 	machines := r.machines.update(elapsed, reading{
-		delay: load.Backlog, target: TargetDelay, carried: load.Throughput, demand: total, least: leastOffer,
+		delay: load.Backlog, target: health.TargetDelay, carried: load.Throughput, demand: total, least: leastOffer,
 	}, cautious)
 	links := r.links.update(elapsed, reading{
-		delay: load.Received.Lateness, target: BusyLink, carried: load.Received.Rate, demand: total, least: leastOffer, isLink: true,
+		delay: load.Received.Lateness, target: health.BusyLink, carried: load.Received.Rate, demand: total, least: leastOffer, isLink: true,
 	}, cautious)
 	if room := min(machines, links); total > room {
 		s.chainShort, s.linksShort = true, links < machines
 		s.limit = min(ownLimit, max(fairLevel(append(slices.Clip(load.Demands), s.wanted), room), leastLimit))
 	}
-	s.crowded = total > machines || load.hasBusyLinks() && (total > links || demand > ownLimit) || hot && demand > ownLimit
+	s.limit = min(s.limit, r.rushLimit(elapsed, load))
+	ownShort := demand > ownLimit || s.shut
+	s.crowded = total > machines || load.HasBusyLinks() && (total > links || ownShort) || hot && ownShort
 	return s
 }
 
-func (r *resources) ownLimit(elapsed time.Duration, load *Load, demand float64, hot, cautious bool) float64 {
-	target := BusyLink + ownSlack
-	if hot && !cautious {
-		target += ownSlack
-	} else if !hot && cautious && !load.hasBusyLinks() {
-		target = FullLink // once an ordinary lane refuses alone, its wallets are better off elsewhere than on a link that is nearly full
+// rushLimit bounds how far a lane may grow at once. Each lane goes by the others' old demands, so in a sudden rush all would take the
+// same spare room. So a lane gets at most rushShare times its part of what the links' usual lateness says that they can carry.
+// If 10,000 payments a second usually arrive 30 ms late, that is 25,000, and each of ten equal lanes may grow from 1,000 to 5,000.
+func (r *resources) rushLimit(elapsed time.Duration, load *health.Load) float64 {
+	lateness := load.Received.Lateness
+	r.usualLateness = min(lateness, time.Duration(health.Approach(float64(r.usualLateness), float64(lateness), elapsed, memory)))
+	usual := reading{delay: r.usualLateness, target: health.BusyLink, carried: load.Received.Rate, least: leastOffer, isLink: true}
+	part := max(load.Sent.Rate/max(load.Received.Rate, 1), 1/float64(1+len(load.Demands)))
+	return rushShare * part * usual.impliedCapacity()
+}
+
+func (r *resources) ownLimit(elapsed time.Duration, load *health.Load, demand float64, hot, cautious bool) float64 {
+	delay, target := load.Sent.Lateness, health.BusyLink
+	if cautious {
+		delay += load.Excused // a lane that has had to refuse gets no benefit of the doubt
 	}
-	if load.SharedLateness > FullLink {
+	if hot && !cautious || cautious && load.HasBusyLinks() {
+		target += ownSlack
+	}
+	if load.SharedLateness > health.FullLink {
 		r.ownLink.pause() // every lane is late, which says nothing about our own link
 	}
 	return r.ownLink.update(elapsed, reading{
-		delay: max(load.Sent.Lateness, load.Received.Lateness), target: target, carried: load.Sent.Rate, demand: demand, least: leastLimit, isLink: true,
+		delay: delay, target: target, carried: load.Sent.Rate, demand: demand, least: leastLimit, isLink: true,
 	}, cautious)
 }
 
@@ -84,8 +105,8 @@ func (r *resources) pause() {
 }
 
 // isHot reports whether a lane is asked for far more than the average, and delivers more too, from a validator that is well.
-func isHot(load *Load, demand, average float64) bool {
-	return demand > max(2*average, leastOffer) && load.Sent.Rate > average && !load.Cut && !load.Recovering && load.Received.Lateness < FullLink
+func isHot(load *health.Load, demand, average float64) bool {
+	return demand > max(2*average, leastOffer) && load.Sent.Rate > average && !load.Cut && !load.Recovering && load.Received.Lateness < health.FullLink
 }
 
 // fairLevel returns the limit under which the lanes together admit the room. Quiet lanes

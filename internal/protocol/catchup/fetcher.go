@@ -7,13 +7,15 @@ import (
 	"time"
 
 	"kestrel/chain"
-	"kestrel/internal/protocol/membership"
+	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/protocol/env"
+	"kestrel/internal/protocol/health"
 	"kestrel/internal/state/replica"
 )
 
 const (
 	// RaftReach is how many partial blocks a validator may be behind for Raft to bring them. Beyond that it is far behind.
-	RaftReach = 16
+	RaftReach = 2 * env.MaxUnlocked
 	// AnswerTimeout is how long a request waits before another peer is asked. It grows to
 	// longestTimeout while we stay behind, because the slow link may be our own.
 	AnswerTimeout, longestTimeout = time.Second, 30 * time.Second
@@ -21,8 +23,12 @@ const (
 	retryInterval = 100 * time.Millisecond
 	// drySpell is how long we wait for a source that has no more than we have. It may be catching up itself.
 	drySpell = 300 * time.Millisecond
+	// From the second source in a row that has not answered, the next is asked only after a drySpell, which doubles so many times.
+	mostDoublings = 3
 	// leastPace is how many times faster than the chain a source must bring us on.
 	leastPace = 2
+	// leastRise is how much a slower source's mean pace must rise in each second for it to count as speeding up.
+	leastRise = 0.1
 	// maxUncertified bounds the partial blocks held while waiting for their certificate.
 	maxUncertified = 2 * MaxRun
 	// complaintInterval is the least time between two log lines about snapshots that we cannot load.
@@ -41,7 +47,7 @@ type Chain interface {
 	// RaftTimeout returns how long Raft should be given to bring what a peer has locked, if that is within its reach.
 	RaftTimeout() time.Duration
 	// Apply checks a run of partial blocks that ends at the certificate, and makes it the locked chain.
-	Apply(run []Fetched, certificate *chain.Certificate) error
+	Apply(run []chainlog.Fetched, certificate *chain.Certificate) error
 	// Download returns the snapshot that is on its way.
 	Download() Download
 	// Restore jumps to that snapshot once it is complete. Its errors are those of replica.Writer.Restore.
@@ -58,22 +64,16 @@ type Download interface {
 	Discard()
 }
 
-// A Fetched partial block comes either with its sub-blocks, or in brief with its Frame.
-type Fetched struct {
-	*chain.Whole
-	Frame replica.Decoded
-}
-
 // A Fetcher fetches what is already locked. It trusts no peer: history counts
 // only with a certificate, and a snapshot only with a certified state root
 // and a proof that it descends from our own last lock.
 type Fetcher struct {
-	chain  Chain
-	roster *membership.Roster
-	send   Send
-	log    *slog.Logger
-	// offers are what each peer has last said that it could give.
-	offers []offer
+	chain Chain
+	peers *health.Monitor
+	send  Send
+	log   *slog.Logger
+	// offers are the seqs that the peers have last said are locked.
+	offers []uint64
 
 	// goal is a seq that a peer had locked at goalAt.
 	goal   uint64
@@ -98,8 +98,13 @@ type Fetcher struct {
 	// patience is how long a request waits even for a source that seems dead. It is 0 unless an overdue answer has come after all.
 	patience time.Duration
 
+	// unanswered counts the sources that we have asked since any last answered.
+	unanswered int
+
 	// answers wait their turn. A whole window in one step would keep us silent until our peers took us for dead.
 	answers []*History
+	// early holds answers that have overtaken one before them. Their source may have filled its window, and would then not repeat them.
+	early []*History
 	// complainAt is when we may next log that we refused a snapshot.
 	complainAt time.Duration
 }
@@ -114,34 +119,32 @@ type attempt struct {
 	// We have had this source since a time at which we had locked the seq from.
 	since time.Duration
 	from  uint64
+	// pace is how many times faster than the chain it had brought us on since then, as of pacedAt.
+	pace    float64
+	pacedAt time.Duration
 
-	uncertified []Fetched
+	uncertified []chainlog.Fetched
 	// loading says that the source has begun to send a snapshot.
 	loading bool
 }
 
-type offer struct {
-	locked  uint64
-	backlog time.Duration
-}
-
 // NewFetcher returns a fetcher that knows of nobody ahead yet.
-func NewFetcher(own Chain, roster *membership.Roster, send Send, log *slog.Logger) *Fetcher {
+func NewFetcher(own Chain, peers *health.Monitor, send Send, log *slog.Logger) *Fetcher {
 	return &Fetcher{
-		chain: own, roster: roster, send: send, log: log,
-		offers: make([]offer, len(roster.Peers)), failedAt: map[chain.Validator]time.Duration{},
+		chain: own, peers: peers, send: send, log: log,
+		offers: make([]uint64, len(peers.Peers)), failedAt: map[chain.Validator]time.Duration{},
 		overdue: map[chain.Validator]attempt{},
 	}
 }
 
 // HearStatus notes the seq that a peer has locked, and how much work it has waiting.
-func (f *Fetcher) HearStatus(from chain.Validator, locked uint64, backlog time.Duration) {
-	f.offers[from] = offer{locked, backlog}
+func (f *Fetcher) HearStatus(from chain.Validator, locked uint64) {
+	f.offers[from] = locked
 }
 
 // LockedByVotes notes that the validator has locked a partial block without our help.
 func (f *Fetcher) LockedByVotes(now time.Duration) {
-	f.levelAt, f.strandedAt, f.patience = now, 0, 0
+	f.levelAt, f.strandedAt, f.patience, f.unanswered = now, 0, 0, 0
 	clear(f.overdue)
 }
 
@@ -150,8 +153,8 @@ func (f *Fetcher) Busy() bool { return f.asking || f.farBehind }
 
 // Furthest returns the highest seq that any live peer says that it has locked.
 func (f *Fetcher) Furthest() (seq uint64) {
-	for v := range f.roster.Living() {
-		seq = max(seq, f.offers[v].locked)
+	for v := range f.peers.Living() {
+		seq = max(seq, f.offers[v])
 	}
 	return seq
 }
@@ -176,34 +179,60 @@ func (f *Fetcher) Step(now time.Duration) {
 	if f.goal <= f.chain.Locked() || raftMay && waited < f.chain.RaftTimeout() {
 		return
 	}
+	// Each source that we leave may have a large answer on its way. On a full link they all seem deaf or dead by turns, so we back off.
+	if f.unanswered > 1 && now-f.askedAt < drySpell<<min(f.unanswered-2, mostDoublings) {
+		return
+	}
 	if source, ok := f.chooseSource(now); ok {
-		f.source, f.since, f.from = source, now, f.chain.Locked()
+		f.unanswered++
+		f.source = source
+		f.beginSpell(now)
 		f.ask(now, Request{Seq: f.from + 1, Snapshot: f.chain.Download().Resume()})
 	}
 }
 
 // watchSource stays with a source while it serves us well: each new one begins with a cold connection.
 func (f *Fetcher) watchSource(now time.Duration) {
-	if f.roster.Congested() { // Then a slow pace is not the source's fault, and another would use the same links.
-		f.since, f.from = now, f.chain.Locked()
+	if f.peers.Queueing() { // Then a slow pace is not the source's fault, and another would use the same links.
+		f.beginSpell(now)
 	}
-	source, waited, spell := &f.roster.Peers[f.source], now-f.askedAt, now-f.since
+	source, waited, spell := &f.peers.Peers[f.source], now-f.askedAt, now-f.since
 	gained := time.Duration(f.chain.Locked()-f.from) * chain.PartialInterval
 	timeout := min(max(f.since-f.levelAt, AnswerTimeout, f.patience), longestTimeout)
-	switch gone := f.roster.Gone(f.source, now); {
+	// One that has plenty to give is judged soon, between two answers, when leaving it throws nothing away.
+	stuck := waited == 0 && len(f.uncertified) == 0 && f.offers[f.source] > f.chain.Locked()+RaftReach && f.staysSlow(now, gained)
+	switch gone := f.peers.Gone(f.source, now); {
 	// Its answers can fill our link so that its statuses are lost. Asking another would only fill it more.
-	case waited > timeout || gone && waited >= f.patience && (now-source.HeardAt > membership.EchoLimit || !f.roster.Congested()):
+	case waited > timeout || gone && waited >= f.patience && (now-source.HeardAt > health.EchoLimit || !f.peers.Queueing()):
 		if gone {
 			f.overdue[f.source] = f.attempt
 		}
 		f.turnToNeighbours(now)
 	case source.Deaf && f.chain.Locked() == f.from && f.hasHearingSource():
 		f.giveUpSource(now)
-	case !f.loading && spell > 2*timeout && gained < leastPace*spell:
+	case !f.loading && (stuck || spell > 2*timeout) && gained < leastPace*spell:
 		f.turnToNeighbours(now)
-	case waited > drySpell && f.offers[f.source].locked <= f.chain.Locked():
+	case waited > drySpell && f.offers[f.source] <= f.chain.Locked(), !f.loading && len(f.answers) == 0 && f.overtaken(now):
 		f.endRequest()
 	}
+}
+
+// beginSpell starts to measure the source's pace anew.
+func (f *Fetcher) beginSpell(now time.Duration) {
+	f.since, f.from, f.pace, f.pacedAt = now, f.chain.Locked(), 0, now
+}
+
+// staysSlow measures the source's pace once a second, and reports whether that has stopped rising.
+//
+// A TCP connection that has lost packets regains its speed over seconds, and only while it is used. After a thin spell
+// the other sources' connections have lost packets too, so to leave one that is speeding up is to start again from the bottom.
+func (f *Fetcher) staysSlow(now, gained time.Duration) bool {
+	if now-f.pacedAt < AnswerTimeout {
+		return false
+	}
+	before, spell := f.pace, now-f.since
+	f.pace, f.pacedAt = gained.Seconds()/spell.Seconds(), now
+	return spell >= 2*AnswerTimeout && f.pace < before+leastRise
 }
 
 func (f *Fetcher) ask(now time.Duration, want Request) {
@@ -221,7 +250,7 @@ func (f *Fetcher) endRequest() {
 	if f.asking {
 		f.send(f.source, new(Request))
 	}
-	f.asking, f.answers, f.uncertified, f.loading = false, nil, nil, false
+	f.asking, f.answers, f.early, f.uncertified, f.loading = false, nil, nil, nil, false
 }
 
 // heeds notes an answer, and reports whether its sender is our source.
@@ -241,6 +270,7 @@ func (f *Fetcher) heeds(now time.Duration, from chain.Validator) bool {
 		return false
 	}
 	clear(f.overdue)
+	f.unanswered = 0
 	return true
 }
 
@@ -259,16 +289,15 @@ func (f *Fetcher) TakeAnswer(now time.Duration) (wake time.Duration) {
 	h := f.answers[0]
 	f.answers = slices.Delete(f.answers, 0, 1)
 	f.readAnswer(now, h)
+	f.recallEarly()
 	return now
 }
 
 func (f *Fetcher) readAnswer(now time.Duration, h *History) {
 	// An answer may begin with what we have, if an earlier feed of the same source was still arriving when this one began.
 	if n := len(h.Wholes); n > 0 && (h.Wholes[0].Seq > f.next || h.Wholes[n-1].Seq < f.next || f.loading) {
-		if h.Wholes[0].Seq > f.next && !f.loading && !f.rewound {
-			// An answer was lost or overtaken, and the feed runs on without it. This does not renew our timeout.
-			f.rewound = true
-			f.send(f.source, &Request{Seq: f.next, Locked: f.chain.Locked()})
+		if h.Wholes[0].Seq > f.next && !f.loading {
+			f.awaitGap(h)
 		}
 		return // an answer to another question would let its sender stay our source for ever
 	}
@@ -287,11 +316,32 @@ func (f *Fetcher) readAnswer(now time.Duration, h *History) {
 	}
 }
 
+// awaitGap keeps an answer that has come before its turn, and asks once for the one that was lost or overtaken.
+// This does not renew our timeout.
+func (f *Fetcher) awaitGap(early *History) {
+	if len(f.early) < WindowAnswers {
+		f.early = append(f.early, early)
+	}
+	if !f.rewound {
+		f.rewound = true
+		f.send(f.source, &Request{Seq: f.next, Locked: f.chain.Locked()})
+	}
+}
+
+// recallEarly puts an early answer first in the queue once its turn has come, and forgets those that bring nothing new.
+func (f *Fetcher) recallEarly() {
+	f.early = slices.DeleteFunc(f.early, func(h *History) bool { return h.Wholes[len(h.Wholes)-1].Seq < f.next })
+	if i := slices.IndexFunc(f.early, func(h *History) bool { return h.Wholes[0].Seq <= f.next }); i >= 0 {
+		f.answers = slices.Insert(f.answers, 0, f.early[i])
+		f.early = slices.Delete(f.early, i, i+1)
+	}
+}
+
 // takeHistory applies the run that a certificate has completed. If there is more, it keeps the feed going.
 func (f *Fetcher) takeHistory(now time.Duration, certificate *chain.Certificate) {
 	run, head := f.uncertified, f.chain.Head()
 	f.strandedAt = now
-	more := (certificate.Seq > head || f.farBehind) && max(f.offers[f.source].locked, f.goal) > certificate.Seq
+	more := (certificate.Seq > head || f.farBehind) && max(f.offers[f.source], f.goal) > certificate.Seq
 	if f.uncertified = nil; more {
 		f.ask(now, Request{Seq: certificate.Seq + 1, Onward: true})
 	} else {

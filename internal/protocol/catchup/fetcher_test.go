@@ -8,16 +8,20 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
-	"kestrel/internal/protocol/membership"
+	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/protocol/env"
+	"kestrel/internal/protocol/health"
 	"kestrel/internal/state/replica"
 )
 
 // A stage is validator 0 of six in virtual time, with a record of what it sends. Peer v is 10·v ms away.
 type stage struct {
-	t      *testing.T
-	now    time.Duration
-	roster *membership.Roster
-	sent   []sent
+	t       *testing.T
+	now     time.Duration
+	monitor *health.Monitor
+	// reports are what the peers say of their load.
+	reports [6]health.Report
+	sent    []sent
 }
 
 type sent struct {
@@ -26,7 +30,7 @@ type sent struct {
 }
 
 func newStage(t *testing.T) *stage {
-	s := &stage{t: t, now: time.Minute, roster: membership.NewRoster(chaintest.NewNetwork(6, 1, 0).Genesis.Network, 0, 1)}
+	s := &stage{t: t, now: time.Minute, monitor: health.NewMonitor(&env.Env{Network: chaintest.NewNetwork(6, 1, 0).Genesis.Network, Boot: 1})}
 	s.pass(0)
 	return s
 }
@@ -34,11 +38,16 @@ func newStage(t *testing.T) *stage {
 // pass moves time on, and delivers a heartbeat from every peer.
 func (s *stage) pass(d time.Duration) {
 	s.now += d
-	for v := chain.Validator(1); int(v) < len(s.roster.Peers); v++ {
+	for v := chain.Validator(1); int(v) < len(s.monitor.Peers); v++ {
 		way := time.Duration(v) * 5 * time.Millisecond
-		s.roster.Hear(v, membership.Heartbeat{SentAt: s.now - way}, membership.Echo{Boot: 1, SentAt: s.now - 2*way}, s.now)
+		s.hear(v, s.now-way, health.Echo{Boot: 1, SentAt: s.now - 2*way})
 	}
-	s.roster.Review(s.now, 0)
+	s.monitor.Review(s.now)
+}
+
+func (s *stage) hear(from chain.Validator, sentAt time.Duration, echo health.Echo) {
+	status := health.Status{Heartbeat: health.Heartbeat{SentAt: sentAt}, Load: s.reports[from]}
+	s.monitor.Hear(from, &status, &health.Ack{Echo: echo}, health.Progress{}, s.now)
 }
 
 func (s *stage) send(to chain.Validator, m Message) []byte {
@@ -61,7 +70,7 @@ type fetching struct {
 // newFetching returns a validator that has locked seq 100, and whose peers have locked the given one.
 func newFetching(t *testing.T, theirs uint64) *fetching {
 	f := &fetching{stage: newStage(t), locked: 100, download: wholeDownload{}}
-	f.Fetcher = NewFetcher(f, f.stage.roster, f.stage.send, slog.New(slog.DiscardHandler))
+	f.Fetcher = NewFetcher(f, f.monitor, f.stage.send, slog.New(slog.DiscardHandler))
 	f.LockedByVotes(f.now)
 	f.offer(theirs)
 	return f
@@ -83,7 +92,7 @@ func (wholeDownload) Position() (chain.Position, bool)         { return chain.Po
 func (wholeDownload) Discard()                                 {}
 func (wholeDownload) Complete() bool                           { return true }
 
-func (f *fetching) Apply(_ []Fetched, certificate *chain.Certificate) error {
+func (f *fetching) Apply(_ []chainlog.Fetched, certificate *chain.Certificate) error {
 	if f.refusal == nil {
 		f.locked = certificate.Seq
 	}
@@ -91,8 +100,8 @@ func (f *fetching) Apply(_ []Fetched, certificate *chain.Certificate) error {
 }
 
 func (f *fetching) offer(locked uint64) {
-	for v := range f.stage.roster.Living() {
-		f.HearStatus(v, locked, 0)
+	for v := range f.monitor.Living() {
+		f.HearStatus(v, locked)
 	}
 }
 
@@ -147,16 +156,16 @@ func TestRaftIsNotWaitedForBeyondItsReach(t *testing.T) {
 
 func TestTheSourceIsTheNearestThatIsAheadAndNotBusy(t *testing.T) {
 	f := newFetching(t, 200)
-	f.HearStatus(1, 100, 0)
-	f.HearStatus(2, 200, time.Second)
+	f.HearStatus(1, 100)
+	f.reports[2].Backlog = time.Second
 	f.expectRequest(0, 3, 101)
 }
 
 // behindWithNeighbours returns a validator whose peers 1 to 4 have locked no more than it has. Only 1 and 2 are less than half as far as 5.
 func behindWithNeighbours(t *testing.T, self chain.Validator) *fetching {
 	f := newFetching(t, 100)
-	f.stage.roster.Self = self
-	f.HearStatus(5, 300, 0)
+	f.monitor.Self = self
+	f.HearStatus(5, 300)
 	return f
 }
 
@@ -165,11 +174,11 @@ func TestOnlyTheFirstOfSomeNeighboursFetchesFromAfar(t *testing.T) {
 
 	f := behindWithNeighbours(t, 9)
 	f.expectSilence(0)
-	f.HearStatus(2, 101, 0)
+	f.HearStatus(2, 101)
 	f.expectRequest(drySpell, 2, 101)
 	f.HearHistory(f.now, 2, new(History)) // It feeds enough others, who will soon have something to give.
 	f.expectSilence(0)
-	f.HearStatus(1, 101, 0)
+	f.HearStatus(1, 101)
 	f.expectRequest(0, 1, 101)
 }
 
@@ -214,7 +223,7 @@ func TestAnAnswerThatOverlapsWhatWeHaveIsTaken(t *testing.T) {
 func TestAFeedFromANeighbourStaysOpenOnceWeLearnHowFarBehindWeBothAre(t *testing.T) {
 	f := newFetching(t, 104)
 	f.expectRequest(0, 1, 101)
-	f.HearStatus(5, 300, 0)
+	f.HearStatus(5, 300)
 	f.expectSilence(0)
 	f.answer(1, 101, 104)
 	if to, want := f.after(0); to != 1 || !want.Onward {
@@ -244,6 +253,31 @@ func TestAFeedThatWasRewoundGoesOnAndCanBeRewoundAgain(t *testing.T) {
 		f.answer(1, first, first+9) // An answer that comes twice leaves no gap.
 		f.expectSilence(0)
 	}
+}
+
+// The last answer of a full window has none after it to show that it is missing. Its source waits for our word, and we once waited for the timeout.
+func TestAnAnswerThatOvertakesAnotherAfterARewindIsKept(t *testing.T) {
+	f := newFetching(t, 200)
+	f.expectRequest(0, 1, 101)
+	f.answer(1, 111, 120)
+	f.expectRequest(0, 1, 101) // The source goes back, and its two answers change places again.
+	f.answer(1, 111, 120)
+	f.expectSilence(0)
+	f.answer(1, 101, 110)
+	f.expectRequest(0, 1, 111)
+	f.expectRequest(0, 1, 121)
+}
+
+func TestEarlyAnswersAreForgottenWithTheirSource(t *testing.T) {
+	f := newFetching(t, 200)
+	f.expectRequest(0, 1, 101)
+	f.answer(1, 111, 120)
+	f.expectRequest(0, 1, 101)
+	f.expectSilence(AnswerTimeout + time.Millisecond)
+	f.expectRequest(0, 2, 101)
+	f.answer(2, 101, 110)
+	f.expectRequest(0, 2, 111)
+	f.expectSilence(0)
 }
 
 func TestRewindingAFeedGivesItsSourceNoMoreTime(t *testing.T) {
@@ -289,8 +323,8 @@ func TestASourceThatDoesNotHearUsIsLeftAndNotAskedWhileOthersDo(t *testing.T) {
 	f.expectRequest(0, 1, 101)
 	deafen := func(peers ...chain.Validator) {
 		for _, v := range peers {
-			echo := membership.Echo{Boot: 1, SentAt: f.now - membership.SilenceLimit, Held: membership.SilenceLimit}
-			f.stage.roster.Hear(v, membership.Heartbeat{SentAt: f.now}, echo, f.now)
+			echo := health.Echo{Boot: 1, SentAt: f.now - health.SilenceLimit, Held: health.SilenceLimit}
+			f.stage.hear(v, f.now, echo)
 		}
 		f.Step(f.now)
 		f.Step(f.now)
@@ -305,10 +339,10 @@ func TestASourceThatDoesNotHearUsIsLeftAndNotAskedWhileOthersDo(t *testing.T) {
 
 // fallSilent lets time pass in which one peer is not heard, and takes the steps in which it could be replaced.
 func (f *fetching) fallSilent(v chain.Validator, d time.Duration) {
-	peer := f.stage.roster.Peers[v]
+	peer := f.monitor.Peers[v]
 	f.pass(d)
-	f.stage.roster.Peers[v] = peer
-	f.stage.roster.Review(f.now, 0)
+	f.monitor.Peers[v] = peer
+	f.monitor.Review(f.now)
 	f.Step(f.now)
 	f.Step(f.now)
 }
@@ -317,7 +351,7 @@ func (f *fetching) fallSilent(v chain.Validator, d time.Duration) {
 func leftForDead(t *testing.T) *fetching {
 	f := newFetching(t, 200)
 	f.expectRequest(0, 1, 101)
-	f.fallSilent(1, membership.SilenceLimit)
+	f.fallSilent(1, health.SilenceLimit)
 	f.expectRequest(100*time.Millisecond, 2, 101)
 	return f
 }
@@ -339,7 +373,7 @@ func TestQuickAnswersEndThePatienceWithASilentSource(t *testing.T) {
 	f.expectRequest(0, 1, 111)
 	f.answer(1, 111, 120)
 	f.expectRequest(0, 1, 121)
-	f.fallSilent(1, membership.SilenceLimit)
+	f.fallSilent(1, health.SilenceLimit)
 	f.expectRequest(0, 2, 121)
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/chainlog"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 )
@@ -138,10 +139,10 @@ func (s *Source) certificateOf(seq uint64) *chain.Certificate {
 }
 
 // An Assembler joins consecutive runs until one brings a certificate. The zero value is ready for use.
-type Assembler struct{ uncertified []Fetched }
+type Assembler struct{ uncertified []chainlog.Fetched }
 
 // Add takes a run that has passed Check and DecodeReceipts. It returns all that the run's certificate covers, or nil if it has none.
-func (a *Assembler) Add(h *History) (certified []Fetched, err error) {
+func (a *Assembler) Add(h *History) (certified []chainlog.Fetched, err error) {
 	if a.uncertified = append(a.uncertified, h.fetched()...); len(h.Wholes) == 0 || len(a.uncertified) > maxUncertified {
 		return nil, errors.New("the history comes without a certificate")
 	}
@@ -151,8 +152,8 @@ func (a *Assembler) Add(h *History) (certified []Fetched, err error) {
 	return certified, nil
 }
 
-func (m *History) fetched() []Fetched {
-	run := make([]Fetched, len(m.Wholes))
+func (m *History) fetched() []chainlog.Fetched {
+	run := make([]chainlog.Fetched, len(m.Wholes))
 	for i := range m.Wholes {
 		if run[i].Whole = &m.Wholes[i]; m.Receipts != nil {
 			run[i].Frame = m.Frames[i]

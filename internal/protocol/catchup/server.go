@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"kestrel/chain"
-	"kestrel/internal/protocol/membership"
+	"kestrel/internal/protocol/health"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 )
@@ -20,6 +20,8 @@ const (
 	leastWindow, windowBytes, WindowAnswers = 16 << 10, 8 << 20, 16
 	// An answer that takes slowAnswer longer than the round trip to be acknowledged has waited in a queue.
 	slowAnswer = 200 * time.Millisecond
+	// fullLinkRest is well within the second for which an asker waits.
+	fullLinkRest = 400 * time.Millisecond
 	// A validator feeds FanOut peers at once. It turns others away, but none for longer than AnswerTimeout.
 	FanOut = 2
 	// DefaultBriefFrom is how many payments a peer must lack to be sent them in brief. Their sub-blocks would take about 800 KB.
@@ -35,7 +37,7 @@ type Server struct {
 
 	*Source
 	replica   *replica.Writer
-	roster    *membership.Roster
+	peers     *health.Monitor
 	send      Send
 	feeds     []feed
 	briefFrom uint64
@@ -43,24 +45,28 @@ type Server struct {
 
 // NewServer returns a server of what the replica and its store hold. It only reads them.
 // A peer that lacks briefFrom payments gets them in brief. Zero means the default.
-func NewServer(r *replica.Writer, s *store.Store, roster *membership.Roster, send Send, briefFrom uint64) *Server {
+func NewServer(r *replica.Writer, s *store.Store, peers *health.Monitor, send Send, briefFrom uint64) *Server {
 	return &Server{
 		Source: &Source{replica: r.Reader, store: s, Last: func() uint64 { return r.Locked().Header.Seq }},
-		Beside: func(call func()) { call() }, replica: r, roster: roster, send: send,
-		feeds: make([]feed, len(roster.Peers)), briefFrom: cmp.Or(briefFrom, DefaultBriefFrom),
+		Beside: func(call func()) { call() }, replica: r, peers: peers, send: send,
+		feeds: make([]feed, len(peers.Peers)), briefFrom: cmp.Or(briefFrom, DefaultBriefFrom),
 	}
 }
 
-// Hear takes a peer's request, for Step to answer. askerLateness is how late the peer says that
-// sub-blocks reach it. running says that we are keeping up with a chain that runs, whose messages history must not delay.
-func (s *Server) Hear(now time.Duration, from chain.Validator, want *Request, askerLateness time.Duration, running bool) {
-	asker, gain := &s.roster.Peers[from], 3
-	if running && max(s.roster.SendQueue, asker.SendQueue, askerLateness/2) > membership.CongestedQueue {
+// Hear takes a peer's request, for Step to answer.
+// running says that we are keeping up with a chain that runs, whose messages history must not delay.
+func (s *Server) Hear(now time.Duration, from chain.Validator, want *Request, running bool) {
+	f, gain, full := &s.feeds[from], 3, running && s.peers.HasStandingQueue(from)
+	if full || running && s.peers.QueueingTo(from) {
 		gain = 0
 	} else if running {
 		gain = 1
 	}
-	s.feeds[from].hear(now, want, asker.Distance(), gain)
+	f.hear(now, want, s.peers.Peers[from].Distance(), gain)
+	// Even one answer in each round trip is twice the chain's pace. A peer that is nearly level is soon done, and need not wait.
+	if f.restUntil = 0; full && want.Onward && f.window == leastWindow && want.Seq+RaftReach < s.locked() {
+		f.restUntil = now + fullLinkRest
+	}
 }
 
 // A feed is the history that we are sending to one peer.
@@ -79,6 +85,8 @@ type feed struct {
 	// A chain that stands still may be waiting for this very history, and then only slow answers hold the window back.
 	window   int
 	halvedAt time.Duration
+	// restUntil holds the next answer back, if the link is still full when the window can shrink no further.
+	restUntil time.Duration
 	// brief says that the peer has been far enough behind to be sent receipts in place of sub-blocks.
 	brief bool
 	// turnedAwayAt is when we first had no room to send the peer the history up to denied.
@@ -101,6 +109,7 @@ func (f *feed) hear(now time.Duration, want *Request, distance time.Duration, ga
 	case want.Seq == 0:
 		f.wants, f.next = nil, 0
 	case want.Onward && f.next != 0:
+		f.next = max(f.next, want.Seq) // An earlier feed has brought it more. It would not acknowledge a repeat, and the window would stay shut.
 		for ; len(f.unheard) > 0 && f.unheard[0].last < want.Seq; f.unheard = f.unheard[1:] {
 			if answer := f.unheard[0]; gain > 0 && now-answer.at <= distance+slowAnswer {
 				f.window = min(f.window+gain*answer.size, windowBytes)
@@ -127,8 +136,8 @@ func (f *feed) hasRoom() bool {
 func (s *Server) Step(now time.Duration) (wake time.Duration) {
 	wake = never
 	for v := range s.feeds {
-		f, asker := &s.feeds[v], &s.roster.Peers[v]
-		if f.wants == nil && (!f.open(now) || !f.hasRoom() || f.next > s.locked()) {
+		f, asker := &s.feeds[v], &s.peers.Peers[v]
+		if f.wants == nil && (!f.open(now) || now < f.restUntil || !f.hasRoom() || f.next > s.locked()) {
 			continue
 		}
 		if asker.PaidUpAt <= now {
@@ -142,7 +151,7 @@ func (s *Server) Step(now time.Duration) (wake time.Duration) {
 func (s *Server) locked() uint64 { return s.replica.Locked().Header.Seq }
 
 func (s *Server) serve(now time.Duration, to chain.Validator) {
-	f, asker := &s.feeds[to], &s.roster.Peers[to]
+	f, asker := &s.feeds[to], &s.peers.Peers[to]
 	want := f.wants
 	switch f.wants = nil; {
 	case want == nil:
@@ -160,7 +169,7 @@ func (s *Server) serve(now time.Duration, to chain.Validator) {
 // source all advance in step, so that none ever has anything to give another.
 func (s *Server) turnsAway(now time.Duration, asker *feed, from uint64) bool {
 	open := 0
-	for v := range s.roster.Living() {
+	for v := range s.peers.Living() {
 		if s.feeds[v].open(now) {
 			open++
 		}

@@ -20,7 +20,7 @@ type serving struct {
 func newServing(t *testing.T, blocks int) *serving {
 	network := chaintest.NewNetwork(6, 2, 3_600_000_000)
 	s := &serving{stage: newStage(t), node: network.NewNode(replica.Options{}), source: network.NewNode(replica.Options{})}
-	s.server = NewServer(s.node.Writer, s.node.Store, s.roster, s.send, 0)
+	s.server = NewServer(s.node.Writer, s.node.Store, s.monitor, s.send, 0)
 	s.grow(blocks)
 	return s
 }
@@ -49,11 +49,11 @@ func (s *serving) served() map[chain.Validator]int {
 
 func TestAnOpenFeedPassesOnNewLocksUntilItIsEnded(t *testing.T) {
 	s := newServing(t, 5)
-	s.server.Hear(s.now, 1, &Request{Seq: 3}, 0, true)
+	s.server.Hear(s.now, 1, &Request{Seq: 3}, true)
 	first := s.served()[1]
 	s.grow(2)
 	second := s.served()[1]
-	s.server.Hear(s.now, 1, new(Request), 0, true)
+	s.server.Hear(s.now, 1, new(Request), true)
 	s.grow(1)
 	if third := s.served()[1]; first != 3 || second != 2 || third != 0 {
 		t.Errorf("it sent %d, %d and %d partial blocks, want 3, 2 and 0", first, second, third)
@@ -62,11 +62,11 @@ func TestAnOpenFeedPassesOnNewLocksUntilItIsEnded(t *testing.T) {
 
 func TestAnOpenFeedGoesBackOnlyForARequestThatIsNotOnward(t *testing.T) {
 	s := newServing(t, 5)
-	s.server.Hear(s.now, 1, &Request{Seq: 1}, 0, true)
+	s.server.Hear(s.now, 1, &Request{Seq: 1}, true)
 	s.served()
-	s.server.Hear(s.now, 1, &Request{Seq: 3, Onward: true}, 0, true)
+	s.server.Hear(s.now, 1, &Request{Seq: 3, Onward: true}, true)
 	onward := s.served()[1]
-	s.server.Hear(s.now, 1, &Request{Seq: 3}, 0, true)
+	s.server.Hear(s.now, 1, &Request{Seq: 3}, true)
 	if rewound := s.served()[1]; onward != 0 || rewound != 3 {
 		t.Errorf("it sent %d and %d partial blocks again, want 0 and 3", onward, rewound)
 	}
@@ -76,7 +76,7 @@ func TestAFullServerTurnsAnAskerAwayButNotForEver(t *testing.T) {
 	s, late := newServing(t, 5), chain.Validator(FanOut+1)
 	askAll := func() (count int, answered bool) {
 		for v := chain.Validator(1); v <= late; v++ {
-			s.server.Hear(s.now, v, &Request{Seq: 1, Onward: v != late}, 0, true)
+			s.server.Hear(s.now, v, &Request{Seq: 1, Onward: v != late}, true)
 		}
 		count, answered = s.served()[late]
 		return count, answered
@@ -93,12 +93,13 @@ func TestAFullServerTurnsAnAskerAwayButNotForEver(t *testing.T) {
 func TestQueuesShrinkTheWindowOnlyWhileTheChainRuns(t *testing.T) {
 	for _, running := range []bool{true, false} {
 		s := newServing(t, 1)
-		s.server.Hear(s.now, 1, &Request{Seq: 1}, 0, running)
+		s.server.Hear(s.now, 1, &Request{Seq: 1}, running)
 		exchange := func(lateness time.Duration) (window int) {
+			s.reports[1].Lateness = lateness
 			for range 10 {
 				s.served()
 				s.grow(1)
-				s.server.Hear(s.now, 1, &Request{Seq: s.server.locked(), Onward: true}, lateness, running)
+				s.server.Hear(s.now, 1, &Request{Seq: s.server.locked(), Onward: true}, running)
 			}
 			return s.server.feeds[1].window
 		}
@@ -140,15 +141,26 @@ func TestARunThatBeginsBetweenCertificatesEndsAtTheFirst(t *testing.T) {
 func TestPromptAnswersWidenTheWindowToItsBoundAndNoFurther(t *testing.T) {
 	for _, running := range []bool{true, false} {
 		s := newServing(t, 1)
-		s.server.Hear(s.now, 1, &Request{Seq: 1}, 0, running)
+		s.server.Hear(s.now, 1, &Request{Seq: 1}, running)
 		s.served()
 		f := &s.server.feeds[1]
 		for range 10 { // In each round trip a whole window is sent and heard.
 			f.unheard = []sentAnswer{{last: 1, size: f.window, at: s.now}}
-			s.server.Hear(s.now, 1, &Request{Seq: 2, Onward: true}, 0, running)
+			s.server.Hear(s.now, 1, &Request{Seq: 2, Onward: true}, running)
 		}
 		if f.window != windowBytes {
 			t.Errorf("running is %v: the window grew to %d", running, f.window)
 		}
+	}
+}
+
+func TestAFeedSkipsWhatAnEarlierOneHasBrought(t *testing.T) {
+	s := newServing(t, 5)
+	s.server.Hear(s.now, 1, &Request{Seq: 1}, true)
+	s.served()
+	s.grow(5)
+	s.server.Hear(s.now, 1, &Request{Seq: 9, Onward: true}, true)
+	if sent := s.served()[1]; sent != 2 {
+		t.Errorf("it sent %d partial blocks to a peer that lacks 2", sent)
 	}
 }

@@ -29,7 +29,7 @@ func newLoading(t *testing.T) (l *loading, size int) {
 	}
 	l = &loading{fetching: newFetching(t, 2000), node: network.NewNode(replica.Options{}), served: map[chain.Validator]int{}}
 	l.locked, l.download = 0, l.node.Download()
-	l.server = NewServer(source.Writer, source.Store, l.stage.roster, l.stage.send, 0)
+	l.server = NewServer(source.Writer, source.Store, l.monitor, l.stage.send, 0)
 	_, whole, _ := source.Snapshot()
 	return l, int(whole)
 }
@@ -40,7 +40,7 @@ func (l *loading) exchange(edit func(from chain.Validator, chunk *SnapshotChunk)
 	if want.Seq == 0 {
 		return nil
 	}
-	l.server.Hear(l.now, to, &want, 0, true)
+	l.server.Hear(l.now, to, &want, true)
 	l.server.Step(l.now)
 	chunk := l.sent[0].message.(*SnapshotChunk)
 	l.sent = nil

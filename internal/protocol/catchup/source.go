@@ -6,32 +6,36 @@ import (
 	"time"
 
 	"kestrel/chain"
-	"kestrel/internal/protocol/membership"
+	"kestrel/internal/protocol/health"
 )
 
 // neighbourMargin keeps the peers of one site, whose round trips differ only by chance, from counting as nearer than each other.
 const neighbourMargin = 5 * time.Millisecond
 
+// longestWait bounds the time that being long behind adds to the wait for a neighbour.
+const longestWait = 3 * time.Second
+
 // chooseSource returns whom to ask, or false if it is better to wait.
 //
 // Neighbours tend to fall behind together, and share the links that lead to everyone else. So one of them
 // fetches across the distance, and the others take it from that one and from each other, as it arrives.
-// The one is whoever has the most, or of those the first. The others wait for it only as long as it should need.
+// The one is whoever has the most, or of those the first. The others wait for it only as long as it should need:
+// a few round trips, and longer the longer they have been behind, because then the link is probably thin.
 func (f *Fetcher) chooseSource(now time.Duration) (source chain.Validator, ok bool) {
 	locked := f.chain.Locked()
-	if source, ok = f.nearestSource(now); !ok || f.offers[source].locked < locked+chain.PartialsPerBlock {
-		return source, ok
+	if source, ok = f.nearestSource(now); !ok {
+		return 0, false
 	}
 	f.strandedAt = cmp.Or(f.strandedAt, now)
-	patient := now-f.strandedAt < drySpell+4*f.roster.Peers[source].RoundTrip()
+	patient := now-f.strandedAt < drySpell+4*f.peers.Peers[source].RoundTrip()+min(f.strandedAt-f.levelAt, longestWait)
 	nearest := never
-	for v, p := range f.neighbours(source) {
-		switch theirs, distance := f.offers[v].locked, p.RoundTrip()+f.offers[v].backlog; {
+	for v := range f.neighbours(source) {
+		switch theirs, distance := f.offers[v], f.peers.ServiceTime(v); {
 		case theirs > locked && !f.failedLately(v, now):
 			if distance < nearest {
 				source, nearest = v, distance
 			}
-		case patient && (theirs > locked || theirs == locked && v < f.roster.Self):
+		case patient && (theirs > locked || theirs == locked && v < f.peers.Self):
 			ok = false
 		}
 	}
@@ -39,14 +43,25 @@ func (f *Fetcher) chooseSource(now time.Duration) (source chain.Validator, ok bo
 }
 
 // neighbours yields the peers that hear us, and are less than half as far away as the given one.
-func (f *Fetcher) neighbours(far chain.Validator) iter.Seq2[chain.Validator, *membership.Peer] {
-	return func(yield func(chain.Validator, *membership.Peer) bool) {
-		for v, p := range f.roster.Living() {
-			if !p.Deaf && 2*p.Distance()+neighbourMargin < f.roster.Peers[far].Distance() && !yield(v, p) {
+func (f *Fetcher) neighbours(far chain.Validator) iter.Seq2[chain.Validator, *health.Peer] {
+	return func(yield func(chain.Validator, *health.Peer) bool) {
+		for v, p := range f.peers.Living() {
+			if !p.Deaf && 2*p.Distance()+neighbourMargin < f.peers.Peers[far].Distance() && !yield(v, p) {
 				return
 			}
 		}
 	}
+}
+
+// overtaken reports whether a neighbour has what our source has yet to bring us across the distance.
+// Whoever has the most is never overtaken, so of several who fetch from afar just one goes on.
+func (f *Fetcher) overtaken(now time.Duration) bool {
+	for v := range f.neighbours(f.source) {
+		if f.offers[v] > f.chain.Locked() && !f.failedLately(v, now) {
+			return true
+		}
+	}
+	return false
 }
 
 // turnToNeighbours gives up a source that was too slow. The way there may be to blame, so those nearer get another chance.
@@ -66,19 +81,19 @@ func (f *Fetcher) failedLately(v chain.Validator, now time.Duration) bool {
 // fell behind, comes last. But it may be the only one, and the chain may be waiting for us.
 func (f *Fetcher) nearestSource(now time.Duration) (source chain.Validator, ok bool) {
 	nearest := never
-	for v, p := range f.roster.Living() {
+	for v, p := range f.peers.Living() {
 		failedAt, failed := f.failedAt[v]
-		since, distance := now-failedAt, p.RoundTrip()+f.offers[v].backlog
-		if f.offers[v].locked < f.chain.Locked()+chain.PartialsPerBlock {
+		since, distance := now-failedAt, f.peers.ServiceTime(v)
+		if f.offers[v] < f.chain.Locked()+chain.PartialsPerBlock {
 			distance += chain.PartialInterval // it has little to give, and is probably behind too
 		}
 		if p.Deaf {
 			distance += AnswerTimeout
 		}
 		if f.failedLately(v, now) {
-			distance = membership.Unreachable - since
+			distance = health.Unreachable - since
 		}
-		if f.offers[v].locked > f.chain.Locked() && distance < nearest && (!failed || since > retryInterval) {
+		if f.offers[v] > f.chain.Locked() && distance < nearest && (!failed || since > retryInterval) {
 			source, nearest, ok = v, distance, true
 		}
 	}
@@ -87,8 +102,8 @@ func (f *Fetcher) nearestSource(now time.Duration) (source chain.Validator, ok b
 
 // hasHearingSource reports whether any peer that is ahead hears us. If none does, the fault is with our own link.
 func (f *Fetcher) hasHearingSource() bool {
-	for v, p := range f.roster.Living() {
-		if !p.Deaf && f.offers[v].locked > f.chain.Locked() {
+	for v, p := range f.peers.Living() {
+		if !p.Deaf && f.offers[v] > f.chain.Locked() {
 			return true
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"kestrel/chain"
-	"kestrel/internal/protocol/membership"
+	"kestrel/internal/protocol/health"
 	"kestrel/internal/state/ancestry"
 	"kestrel/internal/state/replica"
 )
@@ -42,7 +42,7 @@ func (m *Tiles) Read(d *chain.Decoder) {
 // It does not wait for the chain to run, because the chain may be waiting for that very peer.
 type TileExchange struct {
 	replica *replica.Writer
-	roster  *membership.Roster
+	peers   *health.Detector
 	send    Send
 
 	asked chain.Validator
@@ -50,8 +50,8 @@ type TileExchange struct {
 }
 
 // NewTileExchange returns an exchange for the replica's ancestry.
-func NewTileExchange(r *replica.Writer, roster *membership.Roster, send Send) *TileExchange {
-	return &TileExchange{replica: r, roster: roster, send: send, asked: roster.Self}
+func NewTileExchange(r *replica.Writer, peers *health.Detector, send Send) *TileExchange {
+	return &TileExchange{replica: r, peers: peers, send: send, asked: peers.Self}
 }
 
 // Ask requests the next missing tiles when it is due. It takes the live peers in turn.
@@ -60,8 +60,8 @@ func (x *TileExchange) Ask(now time.Duration) {
 		return
 	}
 	id, missing := x.replica.AncestryLog().Want()
-	for i := 0; missing && i < len(x.roster.Peers); i++ {
-		if x.asked = chain.Validator((int(x.asked) + 1) % len(x.roster.Peers)); x.roster.Peers[x.asked].Live {
+	for i := 0; missing && i < len(x.peers.Peers); i++ {
+		if x.asked = chain.Validator((int(x.asked) + 1) % len(x.peers.Peers)); x.peers.Peers[x.asked].Live {
 			x.send(x.asked, &TileRequest{TileID: id})
 			x.askAt = now + AnswerTimeout
 			return
@@ -71,7 +71,7 @@ func (x *TileExchange) Ask(now time.Duration) {
 
 // Serve answers a request, if the asker has credit.
 func (x *TileExchange) Serve(now time.Duration, to chain.Validator, want *TileRequest) {
-	asker := &x.roster.Peers[to]
+	asker := &x.peers.Peers[to]
 	if asker.Overdrawn(now) {
 		return
 	}

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"kestrel/chain"
-	"kestrel/internal/protocol/membership"
+	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/protocol/health"
+	"kestrel/internal/protocol/mempool"
 	"kestrel/internal/protocol/raftlog"
 )
 
@@ -20,14 +22,14 @@ func TestAPartialBlockThatNamesNoLaneStopsNobody(t *testing.T) {
 		whole.Refs = []chain.Ref{{Lane: 100, Mark: chain.Mark{Epoch: 1, Number: 1}}}
 		entry := l.entry(whole)
 		if inLists {
-			entry.Data = encodeEntry(&chain.Partial{Header: whole.Header})
+			entry.Data = chainlog.EncodeEntry(&chain.Partial{Header: whole.Header})
 		}
 		l.tellAppend(l.honest, raftlog.Place{Term: whole.Term, Index: whole.Index - 1}, entry)
 		if inLists {
-			l.tell(l.honest, (&lists{Partial: whole.Partial}).encode())
+			l.tell(l.honest, (&chainlog.Lists{Partial: whole.Partial}).Encode())
 		}
 		c.run(5 * tick)
-		c.expect(l.honest[0].shuns(l.Self), "the liar is not shunned")
+		c.expect(l.honest[0].Banned(l.Self), "the liar is not banned")
 		c.expectProgress(l.honest...)
 	}
 }
@@ -43,9 +45,9 @@ func TestARetiredKeyCannotFrameItsSuccessor(t *testing.T) {
 		c.run(after)
 		sub := l.subBlock(func(s *chain.SubBlock) { s.Lane, s.Payments[0].Signature = framed.Self, chain.Signature{} })
 		sub.Sign(retired)
-		l.tell([]*node{witness}, encodeSubBlock(sub))
+		l.tell([]*node{witness}, mempool.EncodeSubBlock(sub))
 		c.run(2 * tick)
-		c.expect(!witness.shuns(framed.Self), "after %v, the seat's new key is shunned for what the old one signed", after)
+		c.expect(!witness.Banned(framed.Self), "after %v, the seat's new key is banned for what the old one signed", after)
 	}
 }
 
@@ -61,7 +63,7 @@ func TestARetiredKeyCannotMakeItsLaneLookLate(t *testing.T) {
 	sub.Sign(retired)
 	l.tell([]*node{witness}, encodeStamped(sub, time.Microsecond))
 	c.run(2 * tick)
-	late := witness.loads.Lateness(c.now, framed.Self)
+	late := witness.health.Ack(framed.Self, chain.Mark{}).Lateness
 	c.expect(late == 0, "the lane seems %v late", late)
 }
 
@@ -78,10 +80,12 @@ func TestRequestsThatWaitBuyLimitedWork(t *testing.T) {
 		}
 		return false
 	}
-	l.tell(l.honest[:1], (&wantBodies{refs: slices.Repeat([]chain.Ref{{Lane: sub.Lane, Mark: sub.Mark}}, maxDeferred), patient: true}).encode())
-	l.tell(l.honest[:1], encodeSubBlock(sub))
+	want := (&mempool.WantBodies{Refs: slices.Repeat([]chain.Ref{{Lane: sub.Lane, Mark: sub.Mark}}, maxDeferred)}).Encode()
+	want[patientByte] = 1
+	l.tell(l.honest[:1], want)
+	l.tell(l.honest[:1], mempool.EncodeSubBlock(sub))
 	c.step()
-	limit := int(membership.ServedBurst*membership.ServedPerSecond/time.Second) + len(encodeSubBlock(sub))
+	limit := int(health.ServedBurst*health.ServedPerSecond/time.Second) + len(mempool.EncodeSubBlock(sub))
 	c.expect(served > 0 && served <= limit, "served %d bytes, with a limit of %d", served, limit)
 }
 
@@ -96,7 +100,7 @@ func TestARelaySendsEachValidatorOneCopy(t *testing.T) {
 		}
 		return false
 	}
-	l.tell([]*node{relay}, encodeRelayed(slices.Repeat([]chain.Validator{target.Self}, 7), encodeSubBlock(l.subBlock(nil))))
+	l.tell([]*node{relay}, mempool.EncodeRelayed(slices.Repeat([]chain.Validator{target.Self}, 7), mempool.EncodeSubBlock(l.subBlock(nil))))
 	c.step()
 	c.expect(copies <= 1, "it sent %d copies", copies)
 }
@@ -105,7 +109,7 @@ func TestARequestForEntriesFromAnAbsurdIndexStopsNobody(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
 	l := c.corruptFollower()
-	l.tell(l.honest, (&wantEntries{locked: math.MaxUint64}).encode())
+	l.tell(l.honest, (&chainlog.WantEntries{Locked: math.MaxUint64}).Encode())
 	c.expectProgress()
 }
 
@@ -119,7 +123,7 @@ func TestARetiredKeyCannotFrameARelay(t *testing.T) {
 	c.run(5 * time.Second)
 	sub := l.subBlock(func(s *chain.SubBlock) { s.Payments[0].Signature[0]++ })
 	sub.Sign(retired)
-	l.tell([]*node{relay}, encodeRelayed([]chain.Validator{witness.Self}, encodeSubBlock(sub)))
+	l.tell([]*node{relay}, mempool.EncodeRelayed([]chain.Validator{witness.Self}, mempool.EncodeSubBlock(sub)))
 	c.run(5 * tick)
-	c.expect(relay.shuns(l.Self) && !witness.shuns(relay.Self), "the wrong one is shunned")
+	c.expect(relay.Banned(l.Self) && !witness.Banned(relay.Self), "the wrong one is banned")
 }

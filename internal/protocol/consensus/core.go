@@ -1,5 +1,10 @@
-// Package consensus is a validator's mind: it assembles partial blocks, rotates
-// the proposer, votes, and finds its way back after a restart.
+// Package consensus is a validator's core. It calls the parts in order, and routes the messages to them:
+//
+//	chainlog  the chain: follow, vote, lock, revoke; sync, then send
+//	election  who proposes: handovers, failovers, rejoining
+//	mempool   our lane, the pool, relays, repair, and what a proposer may name
+//	health    who is live, and how loaded the validators and their links are
+//	catchup   history, for those that are far behind
 //
 // A Core is one serial state machine. It has no sockets, files, clocks,
 // goroutines or randomness, so the simulator runs the very code that ships.
@@ -10,18 +15,21 @@
 package consensus
 
 import (
-	"cmp"
+	"errors"
 	"log/slog"
-	"math"
 	"time"
 
 	"kestrel/chain"
-	"kestrel/internal/protocol/admission"
-	"kestrel/internal/protocol/attest"
 	"kestrel/internal/protocol/catchup"
+	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/protocol/chaintime"
+	"kestrel/internal/protocol/election"
+	"kestrel/internal/protocol/env"
+	"kestrel/internal/protocol/fork"
+	"kestrel/internal/protocol/health"
 	"kestrel/internal/protocol/lane"
-	"kestrel/internal/protocol/membership"
-	"kestrel/internal/protocol/raftlog"
+	"kestrel/internal/protocol/mempool"
+	"kestrel/internal/protocol/wire"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 )
@@ -36,17 +44,11 @@ type Config struct {
 	Boot uint64
 	// Predecessor is nil unless the previous process on this host ended only seconds ago.
 	Predecessor *Predecessor
-	// ClockDrift and MaxClockJump are optional, as in membership.ClockConfig.
-	ClockDrift   membership.PPM
+	// ClockDrift and MaxClockJump are optional, as in chaintime.Config.
+	ClockDrift   chaintime.PPM
 	MaxClockJump time.Duration
-	// CalledBy is the steady time by which any validator of a later epoch that is in reach will have told this process of it.
-	CalledBy time.Duration
 	// BriefFrom is optional, as in catchup.NewServer.
 	BriefFrom uint64
-	// ShareFrom is as in attest.Policy. At 0 no checks are shared, which is how validators run: journal/shared-checks.md says why.
-	ShareFrom int
-	// PreviewFrom, if not 0, replaces defaultPreviewFrom.
-	PreviewFrom time.Duration
 	// Beside, if not nil, makes a call on another goroutine, so that serving a snapshot delays no vote. Host.Send must allow that.
 	Beside func(call func())
 
@@ -56,225 +58,270 @@ type Config struct {
 	Log     *slog.Logger
 }
 
-// A Host carries a Core's messages. It may lose, repeat and reorder them. No method may block.
+// A Host carries a Core's messages, and checks signatures for it.
 type Host interface {
-	Send(to chain.Validator, class Class, message []byte)
+	wire.Sender
 	// Verifying reports whether the sub-block has arrived and waits for its signature check.
 	Verifying(lane chain.Validator, mark chain.Mark) bool
-	// Check starts checking the payers' signatures in a sub-block, and later calls Core.Checked. It reports false if it has no room now.
-	Check(sub *chain.SubBlock) bool
-	// CheckTime returns how long the checks of so many payers would take, if nothing else used the processors.
-	CheckTime(payments int) time.Duration
+	// Forged checks the payers' signatures in a sub-block at once. Only a core that is starting asks that, about its own disk.
+	Forged(sub *chain.SubBlock) bool
 }
 
-// A Class says what a message needs from the network.
-type Class uint8
+// MarkerLifetime is how long a chainlog.SyncMarker counts after it was last written. A validator that moves to
+// another host and later back finds a marker and a disk that agree, and are both old. A process that
+// hung for longer before it was restarted is unproven too, since it may have been replaced elsewhere meanwhile.
+const MarkerLifetime = 15 * time.Second
 
-// The classes. Package peer says how it carries each.
+// A Predecessor is what the previous process on this host left behind, if it was written within MarkerLifetime.
+type Predecessor struct {
+	chainlog.SyncMarker
+	// ChainTime is the present time by its clock, or zero if that was not running.
+	ChainTime time.Time
+}
+
 const (
-	// Heartbeat is for a small message that a later one supersedes.
-	Heartbeat Class = iota
-	// Urgent is for a small message that the chain is waiting for.
-	Urgent
-	// Push is for sub-blocks that nobody has asked for.
-	Push
-	// Reliable is for a message that should survive packet loss, even if that delays it.
-	Reliable
-	// Bulk is for catching up, and must not hold up the others.
-	Bulk
+	// pollInterval is the longest that a core goes without looking at its timeouts.
+	pollInterval = 10 * time.Millisecond
+	// banFor is how long we ignore a peer that has lied. Not for ever, because
+	// the cause may be a fault that passes, and the majority may need that peer.
+	banFor = 2 * time.Second
 )
-
-// Time is one reading of a validator's two clocks.
-type Time = membership.Time
-
-// pollInterval is the longest that a core goes without looking at its timeouts.
-const pollInterval = 10 * time.Millisecond
 
 // A Core is one validator's part in consensus.
 type Core struct {
-	Config
-	// Network is the replica's, as of the start of the step.
-	Network *chain.Network
-	now     Time
+	*env.Env
+	Replica *replica.Writer
+	config  Config
+	time    chaintime.Time
 	seat    seat
 
-	// The log, the partials and the replica are three views of one chain, and
-	// change together. partials[0] is locked; the rest are the provisional tail.
-	log      *raftlog.Log
-	partials []*chain.Partial
-	lockedAt time.Duration
-
-	pool     *lane.Pool
-	own      ownLane
-	exchange *exchange
-	roster   *roster
-	clock    *membership.Clock
-	inbox    inbox
-	checks   *attest.Book
-	sharing  sharing
-	previews previews
-	tally    tally
-	disk     disk
-	turn     turn
-	repeats  repeats
-	rejoin   rejoin
+	log      *chainlog.Log
+	follower *chainlog.Follower
+	election *election.Election
+	mempool  *mempool.Mempool
+	health   *health.Monitor
 	fetcher  *catchup.Fetcher
 	server   *catchup.Server
 	tiles    *catchup.TileExchange
-	gossip   gossip
-	loads    loads
-	evidence evidence
 	forks    forkWatch
-	counts   Counts
+
+	readIndex readIndex
+
+	// heard has each peer's latest status, and told is the state in our own, which we sent at toldAt.
+	heard       []status
+	told        election.State
+	toldAt      time.Duration
+	bannedUntil [chain.MaxValidators]time.Duration
+	leavingAt   time.Duration
 }
 
 // New returns a core that carries on from what the store and the replica hold.
-func New(config Config, now Time) (*Core, error) {
+func New(config Config, now chaintime.Time) (_ *Core, err error) {
 	network := config.Replica.Network()
-	c := &Core{
-		Config: config, Network: network, now: now,
-		seat:   seat{keys: append([]chain.PrivateKey{config.Key}, config.SpareKeys...)},
-		pool:   lane.NewPool(network.Size()),
-		roster: newRoster(network, config.Self, config.Boot),
-		checks: attest.NewBook(config.Self, config.Host.Check),
-		tally:  make(tally, network.Size()),
-		disk:   disk{pace: newDiskPace()},
-		rejoin: rejoin{bootedAt: now.Steady},
-		turn:   turn{progressAt: now.Steady},
-		forks:  forkWatch{replica: config.Replica.Reader, host: config.Host},
+	c := &Core{Replica: config.Replica, config: config, time: now, seat: seat{keys: append([]chain.PrivateKey{config.Key}, config.SpareKeys...)}}
+	c.Env = &env.Env{
+		Sender: config.Host, Self: config.Self, Key: config.Key, Boot: config.Boot, Network: network, Now: now.Steady, Logger: config.Log,
+		Clock: chaintime.New(chaintime.Config{Quorum: network.Quorum(), Minority: network.Minority(), Drift: config.ClockDrift, MaxJump: config.MaxClockJump, MinJump: verdictsDue}, now),
+		Ban:   c.Reject, Banned: func(v chain.Validator) bool { return c.Now < c.bannedUntil[v] },
 	}
-	c.sharing.ShareFrom = cmp.Or(config.ShareFrom, math.MaxInt32)
-	c.pool.Coming = config.Host.Verifying
-	c.connectToRoster()
-	c.loads = loads{Monitor: admission.NewMonitor(network.Size(), network.Quorum()), measuredAt: now.Steady}
-	c.clock = membership.NewClock(membership.ClockConfig{Quorum: network.Quorum(), Drift: config.ClockDrift, MaxJump: config.MaxClockJump}, now)
-	if p := config.Predecessor; p != nil && !p.ChainTime.IsZero() {
-		c.clock.Resume(now, p.ChainTime)
+	var marker *chainlog.SyncMarker
+	if p := config.Predecessor; p != nil {
+		if marker = &p.SyncMarker; !p.ChainTime.IsZero() {
+			c.Clock.Resume(now, p.ChainTime)
+		}
 	}
-	if err := c.load(); err != nil {
+	pool := lane.NewPool(network.Size())
+	pool.Coming = config.Host.Verifying
+	if c.log, err = chainlog.Open(c.Env, chainlog.Config{Store: config.Store, Replica: c.Replica, Pool: pool, Observer: logObserver{c}}, marker, config.Host.Forged); err != nil {
 		return nil, err
 	}
+	c.follower, c.health = chainlog.NewFollower(c.log), health.NewMonitor(c.Env)
+	c.election, c.mempool = election.New(c.log, c.follower, c.health.Detector), mempool.New(c.log, c.follower, c.health)
+	c.forks = forkWatch{Env: c.Env, replica: c.Replica.Reader}
+	c.fitCatchUp()
 	c.takeSeat()
 	c.reviewPeers()
 	return c, nil
 }
 
-// connectToRoster makes the parts that keep something for each peer, but nothing that would be missed when the number of seats changes.
-func (c *Core) connectToRoster() {
-	c.exchange = newExchange(c.Host, c.pool, c.roster)
-	c.fetcher = catchup.NewFetcher(fetchTarget{c}, c.roster.Roster, c.sendCatchUp, c.Log)
-	c.server = catchup.NewServer(c.Replica, c.Store, c.roster.Roster, c.sendCatchUp, c.BriefFrom)
-	if c.Beside != nil {
-		c.server.Beside = c.Beside
+// logObserver is the chainlog.Observer of a core.
+type logObserver struct{ core *Core }
+
+func (o logObserver) Reset() { o.core.election.NoteProgress(o.core.log.Raft.Last()) }
+
+func (o logObserver) Locked(byVotes bool) {
+	if o.core.election.NoteLock(byVotes); byVotes {
+		o.core.fetcher.LockedByVotes(o.core.Now)
 	}
-	c.tiles = catchup.NewTileExchange(c.Replica, c.roster.Roster, c.sendCatchUp)
 }
 
 // SetTime tells the core the time. The driver calls it before each batch of other calls.
-func (c *Core) SetTime(now Time) { c.now = now }
+func (c *Core) SetTime(now chaintime.Time) { c.time, c.Now = now, now.Steady }
+
+// AwaitCalls tells the core the steady time by which any validator of a later epoch that is in reach will have told
+// this process of it. The driver calls it before the first Advance, and may put that time off later.
+func (c *Core) AwaitCalls(until time.Duration) { c.election.AwaitCalls(until) }
 
 // Receive handles a peer's message, which arrived at the given steady time.
 func (c *Core) Receive(from chain.Validator, message Message, arrived time.Duration) {
-	if c.followEpoch(); !c.hears(from) || c.shuns(from) || c.forks.halted() || c.seat.stopped && !servesCatchUp(message) {
+	if c.followEpoch(); !c.hears(from) || c.Banned(from) || c.log.Halted() || c.election.Stopped && !c.hearsWhileStopped(message) {
 		return
 	}
 	switch m := message.(type) {
 	case *status:
 		c.onStatus(from, m, arrived)
 	case *pulse:
-		c.roster.HearPulse(from, arrived)
-	case *raftMessage:
-		c.roster.HearOther(from, arrived)
-		c.onRaft(from, m)
-	case *attestation:
-		c.onAttestation(from, m)
-	case *preview:
-		c.previews.heard[from] = m
-	case *stamp:
-		c.onStamp(from, m, arrived)
-	case *wantBodies:
-		c.exchange.serve(c.now.Steady, from, m)
-	case *distances:
-		c.exchange.router.Learn(from, m.Distances)
-	case *wantEntries:
-		c.onWantEntries(from, m)
-	case *wantLists:
-		c.onWantLists(from, m)
-	case *lists:
-		c.onLists(m)
+		c.health.HearPulse(from, arrived)
+	case *chainlog.RaftMessage:
+		if c.health.HearOther(from, arrived); c.election.HearRaft(from, m) {
+			c.mempool.WakeRepair()
+		}
+	case *chainlog.WantEntries:
+		c.election.HearWantEntries(from, m)
+	case *chainlog.WantLists:
+		if lists := c.log.Lists(m.Seq); lists != nil {
+			c.answer(from, lists.Encode)
+		}
+	case *chainlog.Lists:
+		if c.follower.HearLists(m) {
+			c.mempool.WakeRepair()
+		}
+	case *mempool.Stamp:
+		c.mempool.HearStamp(from, m, arrived)
+	case *mempool.WantBodies:
+		c.mempool.Serve(from, m)
+	case *mempool.Distances:
+		c.mempool.HearDistances(from, m)
 	case *catchUpMessage:
-		c.roster.HearOther(from, arrived)
+		c.health.HearOther(from, arrived)
 		c.onCatchUp(from, m)
 	case *wantEpochs:
-		c.onWantEpochs(from, m)
-	case *epochs:
-		c.onEpochs(from, m)
-	case *forkMessage:
-		if err := c.forks.hear(c.now.Steady, from, &c.roster.peers[from].Credit, m); err != nil {
+		if m.known < c.Network.Epoch {
+			c.answer(from, func() []byte { return c.Network.ProofsAfter(m.known).Append([]byte{wire.KindEpochs}) })
+		}
+	case *chain.EpochProofs:
+		if err := c.Replica.Learn(*m...); err != nil && c.log.Store.Err() == nil {
 			c.Reject(from, err)
 		}
+	case *fork.Message:
+		if err := c.forks.hear(from, &c.health.Peers[from].Credit, m); err != nil {
+			c.Reject(from, err)
+		}
+	}
+}
+
+// answer sends what a peer has asked for, if its credit allows.
+func (c *Core) answer(to chain.Validator, encode func() []byte) {
+	if asker := &c.health.Peers[to]; !asker.Overdrawn(c.Now) {
+		c.Send(to, wire.Reliable, asker.Charge(c.Now, encode()))
+	}
+}
+
+// Reject notes that a peer sent what no honest validator does, and bans it for a while.
+// So lies are not worth repeating, and a lying proposer is replaced like a dead one.
+// A message of another epoch than ours is no lie.
+func (c *Core) Reject(from chain.Validator, err error) {
+	if !c.hears(from) || errors.Is(err, chain.ErrEpoch) {
+		return
+	}
+	c.bannedUntil[from] = c.Now + banFor
+	c.health.Disconnect(from)
+	c.Counts.Rejected++
+	if c.Counts.Rejected&(c.Counts.Rejected-1) == 0 { // a flood must not fill the log
+		c.Logger.Warn("rejected a peer's message", "peer", from, "error", err, "total", c.Counts.Rejected)
 	}
 }
 
 // Disconnected says that a peer's link has closed. It only makes a failover faster.
 func (c *Core) Disconnected(peer chain.Validator) {
 	if c.hears(peer) {
-		c.roster.Disconnect(peer)
+		c.health.Disconnect(peer)
 	}
 }
 
 // hears reports whether both we and the peer are in the committee.
 func (c *Core) hears(peer chain.Validator) bool {
-	return (c.seat.held || c.seat.stopped) && c.Network.Has(peer)
+	return (c.seat.held || c.election.Stopped) && c.Network.Has(peer)
 }
 
 // Advance does all that is due, and commits its writes to the store as one batch.
 // The driver calls it after each batch of other calls, and by the steady time that it returns.
 func (c *Core) Advance() (wake time.Duration) {
 	if c.followEpoch(); !c.seat.held {
-		if c.commit(); !c.seat.stopped || c.forks.halted() {
-			return c.now.Steady + membership.HeartbeatInterval
+		if c.commit(); !c.election.Stopped || c.log.Halted() {
+			return c.Now + health.HeartbeatInterval
 		}
 		c.review()
+		c.fetchWhileStopped()
 		c.tellPeers()
-		return min(c.now.Steady+pollInterval, c.server.Step(c.now.Steady))
+		return min(c.Now+pollInterval, c.server.Step(c.Now))
 	}
 	c.review()
-	if next := c.forks.announce(c.now.Steady, c.roster); c.forks.halted() {
+	if next := c.forks.announce(c.health.Detector); c.log.Halted() {
 		return next
 	}
-	wake = c.cutLane() // before any execution, which would delay the sub-blocks and falsify their stamps
-	wake = min(wake, c.fetcher.TakeAnswer(c.now.Steady))
-	c.findFence()
-	c.drainInbox()
-	c.rotate()
-	c.checkAhead()
-	c.repeatRequests()
+	wake = c.mempool.Cut() // before any execution, which would delay the sub-blocks and falsify their stamps
+	wake = min(wake, c.fetcher.TakeAnswer(c.Now))
+	c.election.Step()
 	c.askForEpochs()
-	wake = min(wake, c.now.Steady+pollInterval, c.propose(), c.repairSubBlocks())
-	c.stepChecks()
-	c.executePreview()
-	c.fetcher.Step(c.now.Steady)
-	c.tiles.Ask(c.now.Steady)
-	wake = min(wake, c.server.Step(c.now.Steady))
+	wake = min(wake, c.Now+pollInterval, c.propose(), c.mempool.Repair(c.fetcher.Furthest(), c.fetcher.Busy()))
+	c.log.CastVotes()
+	c.fetcher.Step(c.Now)
+	c.tiles.Ask(c.Now)
+	wake = min(wake, c.server.Step(c.Now))
 	c.commit()
+	c.readIndex.update(c.log)
 	c.tellPeers()
 	if c.Replica.Network() != c.Network {
-		return c.now.Steady
+		return c.Now
 	}
 	return wake
 }
 
-func (c *Core) head() *chain.Partial   { return c.partials[len(c.partials)-1] }
-func (c *Core) locked() *chain.Partial { return c.partials[0] }
+func (c *Core) commit() {
+	if c.election.FinishRejoining() {
+		c.mempool.OpenLane(c.log.Raft.Last().Term.Round()) // which is above every round of our earlier runs
+	}
+	c.log.Commit()
+}
 
-// chainTime returns the time that the validators agree on.
-func (c *Core) chainTime() time.Time { return c.clock.At(c.now.Steady) }
+func (c *Core) review() {
+	if c.health.ReviewDue(c.Now) {
+		c.reviewPeers()
+		c.mempool.TellDistances()
+	}
+}
 
-// steadyAt converts chain time to our steady clock.
-func (c *Core) steadyAt(t time.Time) time.Duration { return c.clock.SteadyAt(t) }
+func (c *Core) reviewPeers() {
+	c.health.Review(c.Now)
+	c.election.Review()
+	// The chain is resuming if it stands still, and has made no progress with us since our start.
+	lockedAt, _ := c.log.LockTimes()
+	resuming := !c.election.CaughtUp() && (lockedAt == 0 || c.Now-lockedAt > chainlog.LockFreshFor)
+	c.Clock.Update(c.time, c.log.TimeFloor(), c.health.ClockReadings(), resuming)
+}
 
-// timeFloor returns the earliest chain time at which a validator would accept our head.
-func (c *Core) timeFloor() time.Duration {
-	return time.Duration(max(c.head().Slot, maxSlotLead)-maxSlotLead) * chain.SlotDuration
+// Unsynced returns the latest ticket, and whether anything waits for it. If so,
+// the driver syncs the store, saves a chainlog.SyncMarker, and then calls Synced with that ticket.
+func (c *Core) Unsynced() (chainlog.Ticket, bool) {
+	ticket, wanted, _ := c.log.Unsynced()
+	return ticket, wanted
+}
+
+// Synced releases what waited for the ticket and those before it.
+func (c *Core) Synced(ticket chainlog.Ticket) { c.health.Synced(c.log.Synced(ticket)) }
+
+// TrustDisk takes an operator's word that the disk has forgotten nothing. If it has, final blocks may be undone.
+func (c *Core) TrustDisk() { c.election.TrustDisk() }
+
+// Leave starts a graceful stop: the lane closes, and we ask for no more turns.
+func (c *Core) Leave() { c.election.Leaving, c.leavingAt = true, c.Now }
+
+// Left reports whether the validator can now stop without anyone waiting for it.
+func (c *Core) Left() bool {
+	if !c.election.Leaving || !c.seat.held {
+		return c.election.Leaving
+	}
+	proposer, _ := c.election.Proposer()
+	return c.Now-c.leavingAt > 2*chain.PartialInterval && proposer != c.Self && c.log.Raft.Term().Proposer() != c.Self && c.mempool.Settled()
 }

@@ -7,7 +7,9 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/catchup"
-	"kestrel/internal/protocol/membership"
+	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/protocol/health"
+	"kestrel/internal/protocol/mempool"
 	"kestrel/internal/protocol/raftlog"
 	"kestrel/internal/state/store"
 )
@@ -21,10 +23,10 @@ func TestFalseAcknowledgementsLockNothing(t *testing.T) {
 	c.isolate(proposer)
 	locked := proposer.locked().Seq
 	c.until("the proposer has cut more", func() bool { return proposer.head().Seq > locked })
-	last := proposer.log.Last()
+	last := proposer.log.Raft.Last()
 	for _, index := range []uint64{last.Index, last.Index + 1, 1<<62 - 1, 0} {
 		for _, refused := range []bool{false, true} {
-			l.tell([]*node{proposer}, encodeRaft(&raftlog.Message{
+			l.tell([]*node{proposer}, chainlog.EncodeRaft(&raftlog.Message{
 				Kind: raftlog.KindAppendReply, Term: last.Term, Place: raftlog.Place{Term: last.Term, Index: index}, Refused: refused, Hint: index,
 			}))
 		}
@@ -38,10 +40,12 @@ func TestFalseAcknowledgementsLockNothing(t *testing.T) {
 
 func TestForgedVotesLockNothing(t *testing.T) {
 	t.Parallel()
-	for name, forge := range map[string]func(l *liar, proposers signedBallot) signedBallot{
-		"unsigned":       func(_ *liar, v signedBallot) signedBallot { return signedBallot{Ballot: v.Ballot} },
-		"another's vote": func(_ *liar, v signedBallot) signedBallot { return v },
-		"another term":   func(l *liar, v signedBallot) signedBallot { v.Term++; return l.signed(v.Ballot) },
+	for name, forge := range map[string]func(l *liar, proposers chainlog.SignedBallot) chainlog.SignedBallot{
+		"unsigned": func(_ *liar, v chainlog.SignedBallot) chainlog.SignedBallot {
+			return chainlog.SignedBallot{Ballot: v.Ballot}
+		},
+		"another's vote": func(_ *liar, v chainlog.SignedBallot) chainlog.SignedBallot { return v },
+		"another term":   func(l *liar, v chainlog.SignedBallot) chainlog.SignedBallot { v.Term++; return l.signed(v.Ballot) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 3)
@@ -51,7 +55,7 @@ func TestForgedVotesLockNothing(t *testing.T) {
 			locked := proposer.locked().Seq
 			c.until("the proposer has voted alone", func() bool { return len(proposer.ownVotes()) == 2 })
 			vote := forge(l, proposer.ownVotes()[1])
-			l.tellStatus([]*node{proposer}, func(s *status) { s.votes = []signedBallot{vote} })
+			l.tellStatus([]*node{proposer}, func(s *status) { s.votes = []chainlog.SignedBallot{vote} })
 			c.run(5 * tick)
 			c.expect(proposer.locked().Seq == locked, "the vote counted")
 			c.lose = nil
@@ -61,23 +65,28 @@ func TestForgedVotesLockNothing(t *testing.T) {
 }
 
 var absurdStatuses = map[string]func(*status){
-	"the last term":     func(s *status) { s.term = chain.MaxTerm },
-	"a far round":       func(s *status) { s.term = (s.term.Round() + 1000).Term(0); s.last.Term = s.term },
-	"a log after terms": func(s *status) { s.last.Term = chain.MaxTerm },
+	"the last term": func(s *status) { s.state.Term = chain.MaxTerm },
+	"a far round": func(s *status) {
+		s.state.Term = (s.state.Term.Round() + 1000).Term(0)
+		s.state.Last.Term = s.state.Term
+	},
+	"a log after terms": func(s *status) { s.state.Last.Term = chain.MaxTerm },
 	"all is locked":     func(s *status) { s.locked = 1<<64 - 1 },
-	"a far mark":        func(s *status) { s.lane.mark = chain.Mark{Epoch: 1<<64 - 1, Number: 1<<64 - 1} },
-	"the longest log":   func(s *status) { s.last = raftlog.Place{Term: s.term, Index: 1<<62 - 1} },
-	"a far fence":       func(s *status) { s.fence = 1<<64 - 1 },
-	"a fast clock":      func(s *status) { s.Clock.Wall = 1<<62 - 1 },
-	"a far chain time":  func(s *status) { s.Clock.Chain = 1<<62 - 1 },
-	"no chain time":     func(s *status) { s.Clock.Chain = 0 },
-	"a far floor":       func(s *status) { s.Clock.Floor = 1<<62 - 1 },
-	"a stopped clock":   func(s *status) { s.Clock.Wall = 0 },
-	"always stalled":    func(s *status) { s.stalled = true },
-	"no capacity":       func(s *status) { s.load.Throughput = 0 },
-	"a long backlog":    func(s *status) { s.load.Backlog, s.Reach = 1<<62-1, 1<<62-1 },
-	"a late lane":       func(s *status) { s.load.LaneDelay = time.Hour },
-	"full links":        func(s *status) { s.load.Lateness, s.load.Full, s.echo.lateness = time.Hour, true, time.Hour },
+	"a far mark":        func(s *status) { s.lane.Mark = chain.Mark{Epoch: 1<<64 - 1, Number: 1<<64 - 1} },
+	"the longest log":   func(s *status) { s.state.Last = raftlog.Place{Term: s.state.Term, Index: 1<<62 - 1} },
+	"a far fence":       func(s *status) { s.state.Fence = 1<<64 - 1 },
+	"a fast clock":      func(s *status) { s.health.Clock.Wall = 1<<62 - 1 },
+	"a far chain time":  func(s *status) { s.health.Clock.Chain = 1<<62 - 1 },
+	"no chain time":     func(s *status) { s.health.Clock.Chain = 0 },
+	"a far floor":       func(s *status) { s.health.Clock.Floor = 1<<62 - 1 },
+	"a stopped clock":   func(s *status) { s.health.Clock.Wall = 0 },
+	"always stalled":    func(s *status) { s.state.Stalled = true },
+	"no capacity":       func(s *status) { s.health.Load.Throughput = 0 },
+	"a long backlog":    func(s *status) { s.health.Load.Backlog, s.health.Reach = 1<<62-1, 1<<62-1 },
+	"a late lane":       func(s *status) { s.health.Load.LaneDelay = time.Hour },
+	"full links": func(s *status) {
+		s.health.Load.Lateness, s.health.Load.Full, s.ack.Lateness = time.Hour, true, time.Hour
+	},
 }
 
 // A restart needs witnesses, and that of a proposer needs a failover too. Both go by statuses.
@@ -89,7 +98,7 @@ func TestAbsurdStatusesStopNeitherFailoverNorRejoining(t *testing.T) {
 			c := newCluster(t, 5)
 			l := c.corruptFollower()
 			l.muteStatuses()
-			lie := func() { l.tellStatus(l.honest, func(s *status) { s.fit = false; edit(s) }) }
+			lie := func() { l.tellStatus(l.honest, func(s *status) { s.state.Fit = false; edit(s) }) }
 			lie()
 			c.step()
 			restarted, goal := c.restart(c.nodes[l.head().Proposer()]), l.head().Block+3
@@ -114,12 +123,12 @@ func TestALiarCannotWalkValidatorsApart(t *testing.T) {
 	l.dead = true
 	for i, victim := range l.honest {
 		for step := range 100 * i {
-			l.tellStatus([]*node{victim}, func(s *status) { s.term = (s.term.Round() + chain.Round(1+step)).Start() })
+			l.tellStatus([]*node{victim}, func(s *status) { s.state.Term = (s.state.Term.Round() + chain.Round(1+step)).Start() })
 		}
 	}
 	c.step()
 	for _, n := range l.honest {
-		lead := n.log.Term().Round() - l.log.Term().Round()
+		lead := n.log.Raft.Term().Round() - l.log.Raft.Term().Round()
 		c.expect(lead <= maxRoundLead, "validator %d went %d rounds ahead", n.Self, lead)
 	}
 	c.expectProgress()
@@ -135,9 +144,9 @@ func TestAMajorityReachesAValidatorThatALiarLedFarAhead(t *testing.T) {
 	whole := l.draft()
 	whole.Term, whole.Index = (whole.Term.Round() + maxRoundLead).Term(l.Self), whole.Index+1
 	whole.Closes, whole.Next = true, victim.Self
-	l.tellAppend(l.honest[:1], victim.log.Last(), raftlog.Entry{Term: whole.Term}, l.entry(whole))
+	l.tellAppend(l.honest[:1], victim.log.Raft.Last(), raftlog.Entry{Term: whole.Term}, l.entry(whole))
 	c.step()
-	c.expect(!l.honest[1].plausible(victim.log.Term()), "the victim is within reach")
+	c.expect(!l.honest[1].hearsCandidate(victim.log.Raft.Term().Round(), victim), "the victim is within reach")
 	c.expectProgress()
 }
 
@@ -146,7 +155,7 @@ func TestSmallRequestsBuyLimitedWork(t *testing.T) {
 	c := newCluster(t, 4)
 	l := c.corruptFollower()
 	sub := l.subBlock(func(s *chain.SubBlock) { s.Payments = slices.Repeat(s.Payments, 128) })
-	l.tell(l.honest, encodeSubBlock(sub))
+	l.tell(l.honest, mempool.EncodeSubBlock(sub))
 	c.until("it is locked", func() bool { return l.honest[0].locked().Marks[l.Self] == sub.Mark })
 	served := 0
 	c.lose = func(p packet) bool {
@@ -159,12 +168,12 @@ func TestSmallRequestsBuyLimitedWork(t *testing.T) {
 	const flood = 10 * tick
 	for range flood / tick {
 		for range 20 {
-			l.tell(l.honest[:1], (&wantBodies{refs: slices.Repeat([]chain.Ref{sub.Ref()}, 10)}).encode())
+			l.tell(l.honest[:1], (&mempool.WantBodies{Refs: slices.Repeat([]chain.Ref{sub.Ref()}, 10)}).Encode())
 			l.tell(l.honest[:1], encodeCatchUp(&catchup.Request{Seq: 1}))
 		}
 		c.step()
 	}
-	limit := int((flood+membership.ServedBurst)*membership.ServedPerSecond/time.Second) + catchup.ChunkSize
+	limit := int((flood+health.ServedBurst)*health.ServedPerSecond/time.Second) + catchup.ChunkSize
 	c.expect(served > 0 && served < limit, "served %d bytes, with a limit of %d", served, limit)
 }
 
@@ -197,7 +206,7 @@ func (l *liar) catchUpThrough(answer func(*catchup.Request) []byte) *node {
 var falseHistories = map[string]func(*liar, *catchup.History){
 	"no certificate": func(_ *liar, h *catchup.History) { h.Certificate = nil },
 	"only its own vote": func(l *liar, h *catchup.History) {
-		h.Certificate.Votes = slices.Repeat([]chain.Vote{{Voter: l.Self, Signature: l.signed(h.Certificate.Ballot).signature}}, 3)
+		h.Certificate.Votes = slices.Repeat([]chain.Vote{{Voter: l.Self, Signature: l.signed(h.Certificate.Ballot).Signature}}, 3)
 	},
 	"a partial block left out": func(_ *liar, h *catchup.History) { h.Wholes = slices.Delete(h.Wholes, 1, 2) },
 	"a partial block of its own": func(l *liar, h *catchup.History) {
@@ -246,7 +255,7 @@ func TestFalseHistoryIsPassedOver(t *testing.T) {
 			})
 			// These lead to the true chain, so only the rejection shows that they were checked.
 			if name == "only its own vote" || name == "a forged sub-block" {
-				c.expect(victim.counts.Rejected > 0, "the forgery was taken")
+				c.expect(victim.Counts.Rejected > 0, "the forgery was taken")
 			}
 		})
 	}
@@ -276,7 +285,7 @@ func TestOnlyATrueSnapshotIsLoaded(t *testing.T) {
 				edit(chunk)
 				return encodeCatchUp(chunk)
 			})
-			loaded, rejected := victim.counts.Restored > 0, victim.counts.Rejected > 0
+			loaded, rejected := victim.Counts.Restored > 0, victim.Counts.Rejected > 0
 			c.expect(loaded == (name == "true") && rejected != loaded, "loaded: %v, rejected: %v", loaded, rejected)
 		})
 	}

@@ -120,11 +120,11 @@ func TestAFenceHoldsOnlyInItsOwnEpoch(t *testing.T) {
 	c.proposerAfter(1)
 	c.expect(c.propose(c.nodes[0], 1, c.rekey(c.nodes[0])) == nil, "the act was refused")
 	n := c.restart(c.others(c.proposerAfter(2))[1])
-	c.until("it has a fence", func() bool { return n.rejoin.fence != 0 })
+	c.until("it has a fence", func() bool { return n.fence() != 0 })
 	c.expect(n.Network.Epoch == 0, "the epoch ended too soon for this test")
 	c.expectProgress()
 	c.until("it votes in the new epoch", func() bool { return n.View().Voting && n.Network.Epoch == 1 })
-	c.expect(n.rejoin.fence > n.Network.Epoch.FirstRound(), "it took part from round %d on, though an earlier run may have", n.rejoin.fence)
+	c.expect(n.fence() > n.Network.Epoch.FirstRound(), "it took part from round %d on, though an earlier run may have", n.fence())
 }
 
 func TestAKeyThatIsInstalledLateMakesItsValidatorRejoin(t *testing.T) {
@@ -135,7 +135,7 @@ func TestAKeyThatIsInstalledLateMakesItsValidatorRejoin(t *testing.T) {
 	c.untilEpoch(1)
 	c.expectProgress(c.others(late)...)
 	late.AddKey(c.KeyOf(edit.Key))
-	c.expect(late.View().Seated && !late.rejoin.done(), "it trusts its disk, though the key may have run elsewhere")
+	c.expect(late.View().Seated && !late.election.Rejoined(), "it trusts its disk, though the key may have run elsewhere")
 	c.expectProgress()
 }
 
@@ -153,7 +153,7 @@ func TestAProposerCannotStreamBeyondTheEndOfItsEpoch(t *testing.T) {
 	l := &liar{node: n, c: c, honest: c.others(n)}
 	l.stream(l.honest, l.draft())
 	for _, honest := range l.honest {
-		c.expect(honest.epochIsOver() && honest.counts.Rejected == 1, "validator %d took a partial block after the end", honest.Self)
+		c.expect(honest.epochIsOver() && honest.Counts.Rejected == 1, "validator %d took a partial block after the end", honest.Self)
 	}
 }
 
@@ -173,7 +173,7 @@ func TestARestartGoesOnWithAMinorityAndStopsThoseBeyondIt(t *testing.T) {
 		c.check(n.Replica.Learn(restart))
 	}
 	c.step()
-	c.expect(!kept[0].rejoin.done(), "a validator trusts its disk across a restart")
+	c.expect(!kept[0].election.Rejoined(), "a validator trusts its disk across a restart")
 	c.expect(!beyond.View().Seated && errors.Is(beyond.Replica.Obstacle(), replica.ErrAbandoned), "a validator that has locked more takes part")
 
 	emptied := c.start(beyond.Self, new(store.Memory))
@@ -197,5 +197,25 @@ func TestAProtocolIsSwitchedOnOnlyAfterMostHaveUpgraded(t *testing.T) {
 	c.run(time.Second)
 	c.expect(!c.nodes[3].View().Seated, "the old build takes part")
 	c.restartProcess(c.nodes[3])
+	c.expectProgress()
+}
+
+// Nobody needs such a vote, since the epoch's proof settles all that came before it. And it may be for a chain that the validator has left.
+func TestStatusesRepeatNoVoteOfAnEarlierEpoch(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.lose = func(p packet) bool {
+		if sender := c.nodes[p.from]; p.data[0] == kindStatus {
+			message, _, err := Decode(sender.Network, p.from, p.data)
+			c.check(err)
+			ballots, _ := Inspect(message)
+			for _, b := range ballots {
+				c.expect(b.Term.Epoch() == sender.Network.Epoch, "validator %d repeats a vote of epoch %d in epoch %d", p.from, b.Term.Epoch(), sender.Network.Epoch)
+			}
+		}
+		return false
+	}
+	c.expect(c.propose(c.nodes[0], 1, chain.Edit{Kind: chain.MoveValidator, Validator: 1, Address: "h:1"}) == nil, "the act was refused")
+	c.until("the epoch has begun", func() bool { return c.nodes[0].Network.Epoch == 1 })
 	c.expectProgress()
 }

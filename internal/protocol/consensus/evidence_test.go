@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/protocol/mempool"
 	"kestrel/internal/protocol/raftlog"
 )
 
@@ -22,10 +24,10 @@ func signs(network *chain.Network, v chain.Validator, kind string, data []byte) 
 		sub.Read(d)
 		place, ok = sub.Mark, sub.Lane == v && network.Validators[v].Verify(sub.ID, sub.Signature)
 	case "vote":
-		var vote signedBallot
+		var vote chainlog.SignedBallot
 		vote.Read(d)
-		d.Fill(vote.signature[:])
-		place, ok = chain.Ballot{Term: vote.Term, Seq: vote.Seq}, network.Validators[v].Verify(vote.Digest(network.ID), vote.signature)
+		d.Fill(vote.Signature[:])
+		place, ok = chain.Ballot{Term: vote.Term, Seq: vote.Seq}, network.Validators[v].Verify(vote.Digest(network.ID), vote.Signature)
 	}
 	return place, ok && d.Finish() == nil
 }
@@ -55,12 +57,12 @@ func TestConflictingSignaturesAreKeptAcrossARestart(t *testing.T) {
 		},
 		"sub_block": func(l *liar) {
 			for range 3 {
-				l.tell(l.honest, encodeSubBlock(l.subBlock(func(s *chain.SubBlock) { s.Mark.Number = 1 })))
+				l.tell(l.honest, mempool.EncodeSubBlock(l.subBlock(func(s *chain.SubBlock) { s.Mark.Number = 1 })))
 			}
 		},
 		"vote": func(l *liar) {
-			vote := l.signed(chain.Ballot{Term: l.log.Term(), Seq: l.head().Seq, Hash: chain.Hash{1}})
-			l.tellStatus(l.honest, func(s *status) { s.votes = []signedBallot{vote} })
+			vote := l.signed(chain.Ballot{Term: l.log.Raft.Term(), Seq: l.head().Seq, Hash: chain.Hash{1}})
+			l.tellStatus(l.honest, func(s *status) { s.votes = []chainlog.SignedBallot{vote} })
 		},
 	} {
 		t.Run(kind, func(t *testing.T) {
@@ -80,10 +82,10 @@ func TestAnUnsignedVoteIsNoEvidence(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
 	l := c.corruptFollower()
-	vote := signedBallot{Ballot: chain.Ballot{Term: l.log.Term(), Seq: l.head().Seq, Hash: chain.Hash{1}}}
-	l.tellStatus(l.honest, func(s *status) { s.votes = []signedBallot{vote} })
+	vote := chainlog.SignedBallot{Ballot: chain.Ballot{Term: l.log.Raft.Term(), Seq: l.head().Seq, Hash: chain.Hash{1}}}
+	l.tellStatus(l.honest, func(s *status) { s.votes = []chainlog.SignedBallot{vote} })
 	c.run(5 * tick)
-	c.expect(l.honest[0].counts.Rejected == 1 && len(l.honest[0].Evidence()) == 0, "the vote was ignored, or kept")
+	c.expect(l.honest[0].Counts.Rejected == 1 && len(l.honest[0].Evidence()) == 0, "the vote was ignored, or kept")
 }
 
 func TestTheChainOutlivesAProposerThatToldEachValidatorAnotherStory(t *testing.T) {
@@ -104,7 +106,7 @@ func TestALeaderCannotMakeAnHonestValidatorVoteTwice(t *testing.T) {
 	c := newCluster(t, 5)
 	l := c.corruptProposer(2)
 	l.dead = true
-	victim, locked := l.honest[:1], l.log.Last()
+	victim, locked := l.honest[:1], l.log.Raft.Last()
 	first := l.draft()
 	l.stream(victim, first)
 	later := (locked.Term.Round() + 1).Term(l.Self)

@@ -87,9 +87,9 @@ func TestRoundsThatAValidatorMissedDoNotLengthenItsTimeout(t *testing.T) {
 	away := c.nodes[0]
 	c.isolate(away)
 	c.run(3 * time.Second)
-	round := away.log.Term().Round()
+	round := away.log.Raft.Term().Round()
 	c.lose = func(p packet) bool { return p.to == away.Self && p.data[0] != kindStatus }
-	c.until("it joins a later round", func() bool { return away.log.Term().Round() > round+1 })
+	c.until("it joins a later round", func() bool { return away.log.Raft.Term().Round() > round+1 })
 	c.within(progressTimeout+5*tick, "it notices that it gets nothing", away.stalled)
 }
 
@@ -114,7 +114,7 @@ func TestAProposerWhosePartialBlocksArriveIsNotTakenForDead(t *testing.T) {
 	c := newCluster(t, 5)
 	c.until("a block closes", func() bool { return c.nodes[0].head().Closes })
 	proposer, before := c.nodes[c.nodes[0].head().Next], c.total(failovers)
-	c.until("it leads", proposer.log.Leading)
+	c.until("it leads", proposer.log.Raft.Leading)
 	c.run(chain.PartialInterval)
 	c.lose = func(p packet) bool { return p.from == proposer.Self && p.data[0] != kindRaft }
 	c.run(4 * chain.PartialInterval)
@@ -129,7 +129,7 @@ func TestAMajorityClimbsToAFarRoundWithoutTimeouts(t *testing.T) {
 	c := newCluster(t, 5)
 	c.lose = func(p packet) bool { return (p.from < 3) != (p.to < 3) || p.data[0] == kindRaft }
 	c.run(time.Minute)
-	c.expect(!c.nodes[3].plausible(c.nodes[0].log.Term()), "the round is within reach")
+	c.expect(!c.nodes[3].hearsCandidate(c.nodes[0].log.Raft.Term().Round(), c.nodes[0]), "the round is within reach")
 
 	c.nodes[1].dead, c.nodes[2].dead, c.lose = true, true, nil
 	healed, block := c.now, c.nodes[0].head().Block

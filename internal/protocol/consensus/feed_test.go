@@ -8,6 +8,9 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/catchup"
+	"kestrel/internal/protocol/env"
+	"kestrel/internal/protocol/mempool"
+	"kestrel/internal/protocol/wire"
 	"kestrel/internal/state/replica"
 )
 
@@ -166,7 +169,7 @@ func TestARunThatTakesLongToReachItsCertificateArrives(t *testing.T) {
 		if want != nil && want.Seq > 0 { // as if each partial block filled an answer
 			wholes, _ := source.readHistory(want.Seq, catchup.ChunkSize)
 			var certificate *chain.Certificate
-			if want.Seq%maxUnlocked == 0 || want.Seq == goal {
+			if want.Seq%env.MaxUnlocked == 0 || want.Seq == goal {
 				certificate = c.Certify(c.header(source, want.Seq))
 			}
 			c.wire = append(c.wire, packet{source.Self, away.Self, encodeHistory(wholes[:1], certificate), c.now + catchup.AnswerTimeout/2})
@@ -190,8 +193,8 @@ func TestLiarsWhoHoldEveryFeedKeepNobodyOut(t *testing.T) {
 	c.until("it has the history", func() bool {
 		for _, liar := range liars {
 			if c.now%(catchup.AnswerTimeout/4) == 0 {
-				for v := range liar.roster.others() {
-					liar.Send(v, Heartbeat, encodeCatchUp(&catchup.Request{Seq: liar.locked().Seq, Onward: true}))
+				for v := range liar.health.Others() {
+					liar.Send(v, wire.Heartbeat, encodeCatchUp(&catchup.Request{Seq: liar.locked().Seq, Onward: true}))
 				}
 			}
 		}
@@ -226,7 +229,7 @@ func TestABegunSnapshotDoesNotExcuseSlowHistory(t *testing.T) {
 		wholes, _ := l.readHistory(want.Seq, catchup.ChunkSize)
 		answer := encodeHistory(wholes[:1], c.Certify(c.header(l.node, want.Seq)))
 		c.wire = append(c.wire, packet{l.Self, l.honest[0].Self, answer, c.now + catchup.AnswerTimeout/2})
-		return (&wantBodies{}).encode()
+		return (&mempool.WantBodies{}).Encode()
 	})
 }
 
@@ -237,13 +240,13 @@ func TestAWindowOfHistoryIsTakenOneAnswerAtAStep(t *testing.T) {
 	c.isolate(away)
 	c.run(40 * time.Second)
 	c.lose = nil
-	c.until("the feed has begun", func() bool { return away.counts.Fetched > 0 })
+	c.until("the feed has begun", func() bool { return away.Counts.Fetched > 0 })
 	away.paused = true
 	c.run(20 * tick)
 	away.paused = false
 	for goal := c.nodes[1].locked().Seq; away.locked().Seq < goal; {
-		before := away.counts.Fetched
+		before := away.Counts.Fetched
 		c.step()
-		c.expect(away.counts.Fetched-before <= catchup.MaxRun, "%d partial blocks in one step", away.counts.Fetched-before)
+		c.expect(away.Counts.Fetched-before <= catchup.MaxRun, "%d partial blocks in one step", away.Counts.Fetched-before)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/protocol/chainlog"
 	"kestrel/internal/protocol/raftlog"
 	"kestrel/internal/state/store"
 )
@@ -33,7 +34,7 @@ func (c *cluster) expectNoChain(nodes ...*node) {
 	c.t.Helper()
 	c.run(5 * time.Second)
 	for _, n := range nodes {
-		c.expect(n.log.Last().Term.Round() == 0 && !n.rejoin.done(), "validator %d has begun a chain", n.Self)
+		c.expect(n.log.Raft.Last().Term.Round() == 0 && !n.election.Rejoined(), "validator %d has begun a chain", n.Self)
 	}
 }
 
@@ -53,14 +54,14 @@ func TestAChainBeginsOnlyWhenEveryFounderHasPermission(t *testing.T) {
 			c.expect(wait.Missing > 0 && wait.NoChain && slices.Equal(wait.Empty, []chain.Validator{last}), "of %d, validator %d waits for %+v", size, n.Self, wait)
 		}
 
-		c.check(PermitFirstStart(forgotten.Store))
+		c.check(chainlog.PermitFirstStart(forgotten.Store))
 		prepared := c.restart(forgotten)
 		prepared.paused = true
 		c.expectNoChain(c.nodes...)
 		prepared.paused = false
 		c.expectProgress()
 		for _, n := range c.nodes {
-			c.expect(errors.Is(PermitFirstStart(n.Store), ErrDiskUsed), "a disk that has been used was prepared again")
+			c.expect(errors.Is(chainlog.PermitFirstStart(n.Store), chainlog.ErrDiskUsed), "a disk that has been used was prepared again")
 		}
 	}
 }
@@ -104,11 +105,11 @@ func TestAFounderPreparedAgainHasNoProvenDisk(t *testing.T) {
 		return p.from == leader.Self && (p.to == other.Self || !p.isRaft(raftlog.KindAppend))
 	}
 	holder.diskHangs = true
-	c.until("one follower has an entry", func() bool { return holder.log.Last().Term.Round() > 0 })
+	c.until("one follower has an entry", func() bool { return holder.log.Raft.Last().Term.Round() > 0 })
 
 	again := c.start(leader.Self, c.preparedDisk())
 	c.lose, c.wire = nil, nil
-	c.until("it has used its permission", func() bool { return again.rejoin.trust > diskNew })
+	c.until("it has used its permission", func() bool { return again.log.Trust > chainlog.DiskNew })
 	holder.paused = true
 	c.run(5 * time.Second)
 	c.expect(other.locked().Seq == 0, "two founders went on without the one that holds the first entries")
@@ -128,9 +129,9 @@ func TestOperatorsCanEndAWaitBeforeTheFirstLock(t *testing.T) {
 	c.lose = func(p packet) bool {
 		return p.to == late.Self && p.from == 1 && c.now > tick || p.isRaft(raftlog.KindAppend)
 	}
-	c.until("there is a leader", func() bool { return c.nodes[0].log.Leading() || c.nodes[1].log.Leading() })
+	c.until("there is a leader", func() bool { return c.nodes[0].log.Raft.Leading() || c.nodes[1].log.Raft.Leading() })
 	lost := c.nodes[0]
-	if lost.log.Leading() {
+	if lost.log.Raft.Leading() {
 		lost = c.nodes[1]
 	}
 	c.start(lost.Self, new(store.Memory))
@@ -181,7 +182,7 @@ func TestFoundersThatForgetUndoNothing(t *testing.T) {
 	t.Parallel()
 	prepared := func(c *cluster, _ *store.Memory) *store.Memory { return c.preparedDisk() }
 	backup := func(_ *cluster, backup *store.Memory) *store.Memory { return backup }
-	rejoined := func(n *node) bool { return n.rejoin.done() }
+	rejoined := func(n *node) bool { return n.election.Rejoined() }
 	voting := func(n *node) bool { return n.View().Voting }
 	for name, test := range map[string]struct {
 		disk func(*cluster, *store.Memory) *store.Memory
@@ -238,8 +239,8 @@ func TestFoundersThatForgetUndoNothing(t *testing.T) {
 				c.run(5 * time.Second)
 				c.lose = nil
 				for _, n := range unaware {
-					for v, p := range n.roster.peers[:size] {
-						c.expect(p.trust < diskProven, "founder %d would count as a witness that remembers", v)
+					for v, p := range n.heard[:size] {
+						c.expect(p.state.Trust < chainlog.DiskProven, "founder %d would count as a witness that remembers", v)
 					}
 					c.expect(n.locked().Seq < knower.locked().Seq, "validator %d went on without the only one that remembers", n.Self)
 				}
@@ -267,11 +268,11 @@ func TestHoldingTheBaseCarriesNothingIntoAnEpoch(t *testing.T) {
 	c.allowForks, c.wire = true, nil
 	forgetful := c.start(0, c.preparedDisk())
 	c.start(1, c.preparedDisk())
-	c.until("validator 0 has rejoined", forgetful.rejoin.done)
+	c.until("validator 0 has rejoined", forgetful.election.Rejoined)
 	c.start(1, atBase)
 	c.wire, c.lose = nil, func(p packet) bool { return p.data[0] == kindEpochs }
 	c.until("it is in epoch 1", func() bool { return forgetful.Network.Epoch == 1 })
-	c.expect(forgetful.rejoin.trust < diskProven, "it is a sure witness of epoch 1")
+	c.expect(forgetful.log.Trust < chainlog.DiskProven, "it is a sure witness of epoch 1")
 }
 
 func TestALoneFounderOnABackupWaitsForACallBeforeItGoesOn(t *testing.T) {
@@ -279,10 +280,10 @@ func TestALoneFounderOnABackupWaitsForACallBeforeItGoesOn(t *testing.T) {
 	backup := c.nodes[0].memory.Clone()
 	c.grow(3)
 	founder := c.start(0, backup)
-	founder.CalledBy = c.now + 2*time.Second
+	founder.AwaitCalls(c.now + 2*time.Second)
 	c.isolate(founder)
 	c.run(1900 * time.Millisecond)
-	c.expect(!founder.rejoin.done(), "it carries on epoch 0")
+	c.expect(!founder.election.Rejoined(), "it carries on epoch 0")
 	c.check(founder.Replica.Learn(c.nodes[1].Network.ProofsAfter(0)...))
 	c.lose = nil
 	c.expectProgress()

@@ -4,26 +4,22 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/env"
 	"kestrel/internal/protocol/fork"
-	"kestrel/internal/protocol/membership"
+	"kestrel/internal/protocol/health"
+	"kestrel/internal/protocol/wire"
 	"kestrel/internal/state/replica"
 )
 
 // announceInterval is how often a validator tells every other what it has locked, or the evidence that halted it.
 const announceInterval = time.Second
 
-// forkMessage carries a message of package fork.
-type forkMessage struct {
-	unchecked
-	fork.Message
-}
-
-func encodeFork(m *fork.Message) []byte { return m.Append([]byte{kindFork}) }
+func encodeFork(m *fork.Message) []byte { return m.Append([]byte{wire.KindFork}) }
 
 // A forkWatch compares this validator's locked chain with those of the others.
 type forkWatch struct {
+	*env.Env
 	replica *replica.Reader
-	host    Host
 
 	announceAt time.Duration
 	// What the last announcement was made for: so many live validators, and whether we had halted.
@@ -35,9 +31,9 @@ type forkWatch struct {
 }
 
 // across returns the peers that have lately proven a lock which contradicts ours, without halting us.
-func (w *forkWatch) across(now time.Duration) (peers []chain.Validator) {
+func (w *forkWatch) across() (peers []chain.Validator) {
 	for v, until := range &w.acrossUntil {
-		if now < until {
+		if w.Now < until {
 			peers = append(peers, chain.Validator(v))
 		}
 	}
@@ -49,16 +45,16 @@ func (w *forkWatch) halted() bool { return w.replica.Forks().Open() != nil }
 
 // announce tells all peers when it is due, and at once when one has come back or we have halted.
 // It returns when to call again.
-func (w *forkWatch) announce(now time.Duration, r *roster) (wake time.Duration) {
+func (w *forkWatch) announce(r *health.Detector) (wake time.Duration) {
 	halted := w.halted()
-	if now >= w.announceAt || r.Alive > w.alive || halted != w.wasHalted {
-		w.announceAt = now + announceInterval
-		message, class := encodeFork(fork.Announce(w.replica)), Heartbeat
+	if w.Now >= w.announceAt || r.Alive > w.alive || halted != w.wasHalted {
+		w.announceAt = w.Now + announceInterval
+		message, class := encodeFork(fork.Announce(w.replica)), wire.Heartbeat
 		if halted {
-			class = Reliable
+			class = wire.Reliable
 		}
-		for v := range r.others() {
-			w.host.Send(v, class, message)
+		for v := range r.Others() {
+			w.Send(v, class, message)
 		}
 	}
 	w.alive, w.wasHalted = r.Alive, halted
@@ -66,25 +62,16 @@ func (w *forkWatch) announce(now time.Duration, r *roster) (wake time.Duration) 
 }
 
 // hear handles a peer's message, and fails if the peer lied.
-func (w *forkWatch) hear(now time.Duration, from chain.Validator, sender *membership.Credit, m *forkMessage) error {
-	if sender.Overdrawn(now) {
+func (w *forkWatch) hear(from chain.Validator, sender *health.Credit, m *fork.Message) error {
+	if sender.Overdrawn(w.Now) {
 		return nil // it will be announced again
 	}
-	reply, err := fork.Receive(w.replica, &m.Message)
+	reply, err := fork.Receive(w.replica, m)
 	if err == nil && !w.halted() && m.Contradicts(w.replica) {
-		w.acrossUntil[from] = now + 3*announceInterval
+		w.acrossUntil[from] = w.Now + 3*announceInterval
 	}
 	if reply != nil {
-		w.host.Send(from, Reliable, sender.Charge(now, encodeFork(reply)))
+		w.Send(from, wire.Reliable, sender.Charge(w.Now, encodeFork(reply)))
 	}
 	return err
-}
-
-// checkVotes looks for a majority on a ballot that contradicts our locked chain.
-func (w *forkWatch) checkVotes(votes tally, quorum int, ballot chain.Ballot) {
-	var room [chain.MaxValidators]chain.Vote
-	if agreeing := votes.count(ballot, room[:0]); len(agreeing) >= quorum && w.replica.Forks().Contradicts(ballot.Seq, ballot.Hash) {
-		certificate := &chain.Certificate{Ballot: ballot, Votes: append([]chain.Vote{}, agreeing...)}
-		_ = w.replica.Forks().CheckAnchor(chain.Anchor{Certificate: certificate}) // with a false vote, it proves nothing
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/chainlog"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 )
@@ -74,7 +75,7 @@ func TestBothSidesOfAForkHaltWhenTheyMeet(t *testing.T) {
 func (c *cluster) expectHalted(nodes ...*node) {
 	c.t.Helper()
 	for _, n := range nodes {
-		c.expect(n.counts.Restored == 0, "validator %d loaded the other side's snapshot", n.Self)
+		c.expect(n.Counts.Restored == 0, "validator %d loaded the other side's snapshot", n.Self)
 		evidence := n.Replica.Forks().Open()
 		c.expect(evidence != nil, "validator %d has not noticed the fork", n.Self)
 		c.check(evidence.Verify(c.Genesis.Network))
@@ -115,7 +116,7 @@ func TestEveryRouteRevealsAConflictingCertificate(t *testing.T) {
 		theirs := right.nodes[3].Replica.Certificate(right.nodes[3].locked().Seq)
 		for _, vote := range theirs.Votes {
 			c.expect(!c.nodes[0].forks.halted(), "less than a majority halted a validator")
-			c.nodes[0].onVote(vote.Voter, signedBallot{theirs.Ballot, vote.Signature})
+			c.nodes[0].log.HearVote(vote.Voter, chainlog.SignedBallot{Ballot: theirs.Ballot, Signature: vote.Signature})
 		}
 		c.expectHalted(c.nodes[0])
 	})
@@ -151,7 +152,7 @@ func TestALiarCannotFakeAFork(t *testing.T) {
 	l := c.corruptFollower()
 	own, _ := l.Replica.Forks().Prove(l.locked().Seq - 1)
 	ballot := chain.Ballot{Term: l.locked().Term, Seq: own.Seq, Hash: chain.Hash{1}}
-	vote := chain.Vote{Voter: l.Self, Signature: l.signed(ballot).signature}
+	vote := chain.Vote{Voter: l.Self, Signature: l.signed(ballot).Signature}
 	proofs := []chain.LockProof{{Ancestor: own.Ancestor, Anchor: own.Anchor}}
 	proofs[0].Hash = ballot.Hash
 	for _, votes := range [][]chain.Vote{{vote}, {vote, vote, vote}, own.Certificate.Votes} {
@@ -162,10 +163,10 @@ func TestALiarCannotFakeAFork(t *testing.T) {
 	const kindProof, kindEvidence = 2, 3
 	for _, proof := range proofs {
 		for _, lie := range [][]byte{proof.Append([]byte{kindFork, kindProof}), (&chain.Fork{First: *own, Second: proof}).Append([]byte{kindFork, kindEvidence})} {
-			rejected := l.honest[0].counts.Rejected
+			rejected := l.honest[0].Counts.Rejected
 			l.tell(l.honest[:1], lie)
-			c.run(shunFor + time.Second) // the cluster fails the test if anyone halts
-			c.expect(l.honest[0].counts.Rejected == rejected+1, "the lie went unnoticed")
+			c.run(banFor + time.Second) // the cluster fails the test if anyone halts
+			c.expect(l.honest[0].Counts.Rejected == rejected+1, "the lie went unnoticed")
 		}
 	}
 	c.expectProgress()
@@ -180,7 +181,7 @@ func replaceDisksBehind(c *cluster) (absent *node) {
 		n := c.start(v+1, new(store.Memory))
 		c.expectProgress()
 		c.run(time.Second)
-		c.expect(n.counts.Restored == 1, "validator %d loaded no snapshot", n.Self)
+		c.expect(n.Counts.Restored == 1, "validator %d loaded no snapshot", n.Self)
 	}
 	return absent
 }
@@ -190,7 +191,7 @@ func TestValidatorsThatStartedFromSnapshotsBringOnOneThatStoppedBefore(t *testin
 	c := newCluster(t, 5)
 	absent := c.restart(replaceDisksBehind(c))
 	c.expectProgress()
-	c.expect(absent.counts.Restored == 1, "it loaded %d snapshots", absent.counts.Restored)
+	c.expect(absent.Counts.Restored == 1, "it loaded %d snapshots", absent.Counts.Restored)
 }
 
 func TestASnapshotThatNobodyCanProveIsNotLoaded(t *testing.T) {
@@ -199,8 +200,8 @@ func TestASnapshotThatNobodyCanProveIsNotLoaded(t *testing.T) {
 	c.lose = func(p packet) bool { return p.data[0] == kindTiles }
 	absent := c.restart(replaceDisksBehind(c))
 	var log strings.Builder
-	*absent.Log = *slog.New(slog.NewTextHandler(&log, nil))
+	*absent.Logger = *slog.New(slog.NewTextHandler(&log, nil))
 	c.run(5 * time.Second)
-	c.expect(absent.counts.Restored == 0 && !absent.View().Voting && c.total(rejections) == 0, "it loaded the snapshot, or blamed a peer")
+	c.expect(absent.Counts.Restored == 0 && !absent.View().Voting && c.total(rejections) == 0, "it loaded the snapshot, or blamed a peer")
 	c.expect(strings.Count(log.String(), replica.ErrUnprovenSnapshot.Error()) == 1, "its log is:\n%s", &log)
 }

@@ -1,22 +1,47 @@
 package consensus
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/protocol/admission"
-	"kestrel/internal/protocol/membership"
-	"kestrel/internal/protocol/spread"
+	"kestrel/internal/protocol/health"
+	"kestrel/internal/protocol/lane"
+	"kestrel/internal/protocol/mempool"
+	"kestrel/internal/protocol/wire"
 )
 
-// fillLinks makes every validator take the links for full.
+// fillLinks makes every validator take the links for full from now on.
 func (c *cluster) fillLinks() {
-	for _, n := range c.nodes {
-		n.loads.fullUntil, n.loads.shortUntil = never, never
+	c.t.Helper()
+	c.settleLoad()
+	c.fullLinks = true
+	c.until("all take the links for full", func() bool {
+		return !slices.ContainsFunc(c.nodes, func(n *node) bool { return !n.health.Congested() })
+	})
+}
+
+// measureFullLinks tells a core that every lane is arriving late, and that the lanes ask for more than the links can carry.
+// The lateness is below health.FullLink, so it is not enough by itself to make a lane count as late.
+func (n *node) measureFullLinks() {
+	for v := range n.health.Others() {
+		n.health.Arrived(v, v, n.Now-tick-70*time.Millisecond, n.Now)
 	}
+	n.measure(health.Work{LinksShort: true})
+}
+
+// holdingsOf returns the holdings of a validator that has each lane up to a number, and beyond that those whose bits are set.
+func (c *cluster) holdingsOf(numbers []uint16, beyond uint64) mempool.Holdings {
+	data := []byte{byte(len(numbers))}
+	for _, number := range numbers {
+		data = wire.AppendVarints(binary.BigEndian.AppendUint16(data, number), beyond)
+	}
+	holdings, err := chain.Decode[mempool.Holdings](data)
+	c.check(err)
+	return *holdings
 }
 
 // payToProposerAlone has a lane send a payment whose sub-block reaches only the proposer, until c.lose changes.
@@ -53,7 +78,6 @@ func TestOnlyOnFullLinksDoesAProposerWaitForAcknowledgements(t *testing.T) {
 func TestHowManyMustHoldASubBlockOnFullLinks(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 8) // five are a majority, and six must keep up
-	c.settleLoad()
 	c.fillLinks()
 	n := c.nodes[0]
 	for name, test := range map[string]struct {
@@ -71,27 +95,24 @@ func TestHowManyMustHoldASubBlockOnFullLinks(t *testing.T) {
 		"the low bits wrap after it":              {6, 1<<20 - 1, false, 0, false},
 		"the low bits wrap before it, for others": {5, 1 << 20, false, 0, true},
 	} {
-		sub := &chain.SubBlock{Lane: 3, Mark: chain.Mark{Number: test.number}, Payments: make([]chain.Payment, test.payments)}
-		for v, p := range n.roster.others() {
-			p.echo.allReceived = make([]holding, len(c.nodes))
-			if p.echo.allReceived[sub.Lane].number = uint16(test.number - 1); int(v) < test.holders {
-				p.echo.allReceived[sub.Lane].number = uint16(test.number + uint64(v%2)) // some have the next one too
+		// The sub-block is the next of its lane, and alone in a new mempool.
+		sub := &chain.SubBlock{Lane: 3, Mark: chain.Mark{Number: test.number}, LastSlot: c.slot(), Payments: make([]chain.Payment, test.payments)}
+		n.log.Pool, n.head().Marks[sub.Lane] = lane.NewPool(len(c.nodes)), chain.Mark{Number: test.number - 1}
+		n.log.Pool.Add(lane.Recalled(sub), c.now)
+		pool := mempool.New(n.log, n.follower, n.health)
+		for v := range n.health.Others() {
+			numbers := make([]uint16, len(c.nodes))
+			if numbers[sub.Lane] = uint16(test.number - 1); int(v) < test.holders {
+				numbers[sub.Lane] = uint16(test.number + uint64(v%2)) // some have the next one too
 			}
+			pool.Hear(v, mempool.LaneEnd{}, c.holdingsOf(numbers, 0))
 		}
-		if got := n.selection(new(chain.Header)).Withhold(sub, test.lastChance); got != test.withheld {
+		header := &chain.Header{Slot: sub.LastSlot - 1}
+		if test.lastChance {
+			header.Slot, header.Closes = sub.LastSlot, true
+		}
+		if got := !slices.Contains(pool.Select(header), sub); got != test.withheld {
 			t.Errorf("%s: withheld is %v", name, got)
-		}
-	}
-}
-
-// Each of two sub-blocks is at a majority, but only a minority has both, so a partial block with both could not be locked.
-func TestAPartialBlockMustBeWholeAtOneMajority(t *testing.T) {
-	t.Parallel()
-	first, second := spread.Set{}.With(0).With(1).With(2), spread.Set{}.With(0).With(3).With(4)
-	for spare, fits := range map[int]bool{9: false, 10: true} {
-		lacking := make(shortfalls, 5)
-		if !lacking.add(first, 10, spare, 3) || lacking.add(second, 10, spare, 3) != fits || !fits && !lacking.add(first, 10, spare, 3) {
-			t.Errorf("with %d payments to spare, the validators lack %v", spare, lacking)
 		}
 	}
 }
@@ -111,80 +132,34 @@ func TestOnFullLinksEveryoneIsToldWhatHasArrivedAfterAGap(t *testing.T) {
 	c.run(chain.PartialInterval)
 	c.lose = func(p packet) bool { return p.data[0] == kindWantBodies }
 	_, next := c.pay(owner)
-	told := &asker.roster.peers[holder.Self].echo
-	c.until("it is told of the second", func() bool { return told.has(chain.Ref{Lane: owner.Self, Mark: next.Mark}) })
-	c.expect(!told.has(chain.Ref{Lane: owner.Self, Mark: lost.Mark}), "it is told of the lost one too")
-}
-
-func TestAValidatorThatFallsBehindReportsABacklog(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 5)
-	c.run(time.Second)
-	n := c.nodes[0]
-	for ahead, want := range []time.Duration{0, 0, 0, 3 * chain.PartialInterval, 3 * chain.PartialInterval} {
-		for v, p := range n.roster.others() {
-			if p.locked = n.locked().Seq; int(v) <= ahead {
-				p.locked += maxUnlocked + 3
-			}
-		}
-		c.expect(n.lag() == want, "with %d peers ahead, its lag is %v", ahead, n.lag())
-	}
+	second := c.holdingsOf([]uint16{uint16(lost.Mark.Number - 1)}, 1<<(next.Mark.Number-lost.Mark.Number))[0]
+	c.until("it is told of the second, and not of the lost one", func() bool {
+		told := asker.heard[holder.Self].holdings
+		return told != nil && told[owner.Self] == second
+	})
+	c.expect(holder.head().Next != asker.Self, "it was told only as the next proposer")
 }
 
 func TestOnlyProposersAreToldHowFarEveryLaneHasArrived(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5)
-	want := make([]holding, len(c.nodes))
+	numbers := make([]uint16, len(c.nodes))
 	for _, n := range c.nodes {
 		for range n.Self + 1 {
 			_, acceptance := c.pay(n)
-			want[n.Self].number = uint16(acceptance.Mark.Number)
+			numbers[n.Self] = uint16(acceptance.Mark.Number)
 			c.run(chain.PartialInterval)
 		}
 	}
 	c.run(time.Second)
-	proposer := c.proposerAfter(3)
+	proposer, want := c.proposerAfter(3), c.holdingsOf(numbers, 0)
 	for _, n := range c.nodes {
-		for v, p := range n.roster.others() {
-			if got := p.echo.allReceived; n == proposer || n.Self == proposer.head().Next {
+		for v := range n.health.Others() {
+			if got := n.heard[v].holdings; n == proposer || n.Self == proposer.head().Next {
 				c.expect(slices.Equal(got, want), "validator %d told the proposer %d of %v, want %v", v, n.Self, got, want)
 			} else {
 				c.expect(got == nil, "validator %d told the follower %d of %v", v, n.Self, got)
 			}
-		}
-	}
-}
-
-func TestWhoCanRelay(t *testing.T) {
-	t.Parallel()
-	const slow = 3 * membership.SlowMargin
-	for name, test := range map[string]struct {
-		change            func(n *node, p *peer)
-		usually, whenFull bool
-	}{
-		"a peer that keeps up":     {func(*node, *peer) {}, true, true},
-		"its messages queue":       {func(_ *node, p *peer) { p.Queue = slow }, false, false},
-		"sub-blocks reach it late": {func(_ *node, p *peer) { p.load.Lateness = slow }, false, false},
-		"all messages queue":       {func(n *node, p *peer) { n.roster.Queue, p.Queue = slow, slow }, true, true},
-		"it has a backlog":         {func(_ *node, p *peer) { p.load.Backlog = slow }, false, false},
-		"all have a backlog":       {func(n *node, p *peer) { n.loads.chain.Backlog, p.load.Backlog = slow, slow }, true, true},
-		"our lane is late there": {func(n *node, _ *peer) {
-			n.loads.Sent(&chain.SubBlock{Mark: chain.Mark{Number: 1}}, n.chainTime().Add(-slow))
-		}, false, true},
-		"its own lane is late":       {func(_ *node, p *peer) { p.load.LaneDelay = slow }, false, false},
-		"it has not locked for long": {func(_ *node, p *peer) { p.locked -= maxUnlocked + 1 }, true, false},
-	} {
-		c := newCluster(t, 3)
-		c.run(time.Second)
-		c.proposerAfter(1)
-		n, p := c.nodes[0], &c.nodes[0].roster.peers[1]
-		p.locked = n.locked().Seq
-		test.change(n, p)
-		n.loads.Hear(1, p.load, admission.Acknowledgement{Due: n.chainTime()})
-		usually := n.canRelay(1)
-		c.fillLinks()
-		if whenFull := n.canRelay(1); usually != test.usually || whenFull != test.whenFull {
-			t.Errorf("%s: usually %v, and on full links %v", name, usually, whenFull)
 		}
 	}
 }
@@ -198,13 +173,13 @@ func TestOnFullLinksABlockStaysOpenForSubBlocksThatAreDueButNotForEver(t *testin
 		c.lose = func(p packet) bool { return p.data[0] == kindSubBlock }
 		id, acceptance := c.pay(owner)
 		end := (acceptance.LastSlot + 1).Start()
-		c.until("its last slot is well over", func() bool { return owner.chainTime().After(end.Add(longestWait / 3)) })
+		c.until("its last slot is well over", func() bool { return owner.ChainTime().After(end.Add(longestWait / 3)) })
 		want := api.StateDropped
 		if arrives {
 			c.lose, want = nil, api.StateFinal
 		}
 		c.until("the block is final", func() bool { return owner.Replica.Tips().Final.Slot >= acceptance.LastSlot })
-		c.expect(owner.chainTime().Before(end.Add(chain.SlotDuration)), "the verdict was late")
+		c.expect(owner.ChainTime().Before(end.Add(chain.SlotDuration)), "the verdict was late")
 		c.expectVerdict(c.nodes, id, acceptance, want)
 	}
 }

@@ -3,6 +3,7 @@ package consensus
 import (
 	"bytes"
 	"maps"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +12,11 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/catchup"
+	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/protocol/health"
+	"kestrel/internal/protocol/mempool"
 	"kestrel/internal/protocol/raftlog"
+	"kestrel/internal/protocol/wire"
 	"kestrel/internal/state/ancestry"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
@@ -35,7 +40,7 @@ func FuzzDecode(f *testing.F) {
 	for _, p := range seeds {
 		f.Add(uint8(p.from), p.data)
 	}
-	f.Add(uint8(0), (&wantBodies{refs: []chain.Ref{{Lane: 100}}}).encode())
+	f.Add(uint8(0), (&mempool.WantBodies{Refs: []chain.Ref{{Lane: 100}}}).Encode())
 	f.Add(uint8(0), encodeCatchUp(&catchup.SnapshotChunk{Data: []byte{1}}))
 
 	f.Fuzz(func(t *testing.T, sender uint8, data []byte) {
@@ -45,20 +50,34 @@ func FuzzDecode(f *testing.F) {
 			t.Fatalf("decoded %v and %v, with the error %v", message, sub, err)
 		}
 		var sentAt time.Duration
-		if s, ok := message.(*stamp); ok {
-			sentAt = s.sentAt
+		if _, ok := message.(*mempool.Stamp); ok {
+			sentAt = wire.ReadMicros(chain.NewDecoder(data[1:]))
 		}
 		if sub != nil && !bytes.Equal(encodeStamped(sub, sentAt), data) {
 			t.Fatal("a sub-block has two encodings")
 		}
 		c.t, c.wire = t, nil
-		to := (from + 1) % 3
-		n := c.start(to, c.nodes[to].memory.Clone())
-		c.nodes[to] = &node{memory: n.memory.Clone()}
-		n.rejoin.fence = 1 // or it would ignore most of what it gets
+		n := c.twinOf(c.nodes[(from+1)%3])
 		n.receive(from, data)
 		n.Advance()
 	})
+}
+
+// twinOf returns a new core, outside the cluster, with a validator's term and locked chain. Its witnesses tell it that no round has
+// passed. On a copy of the disk its fence would lie above the present round, and it would ignore most of what it gets.
+func (c *cluster) twinOf(original *node) *node {
+	n := c.start(original.Self, new(store.Memory))
+	c.nodes[n.Self] = original
+	for _, witness := range c.others(n) {
+		s := status{health: health.Status{Heartbeat: health.Heartbeat{Boot: witness.Boot, SentAt: c.now}}}
+		s.state.Trust, s.ack.Echo = chainlog.DiskRejoined, health.Echo{Boot: n.Boot, SentAt: c.now}
+		n.receive(witness.Self, s.encode(s.encodeShared()))
+	}
+	n.Advance()
+	c.giveHistory(n, original.Replica.Reader, original.Store)
+	n.log.Raft.Raise(original.log.Raft.Term())
+	c.expect(n.fence() == 2 && n.locked().Hash == original.locked().Hash, "the twin is not ready: %v", n)
+	return n
 }
 
 // TestHostileMessages has one validator send well-formed nonsense, close enough to the
@@ -84,12 +103,13 @@ func hostileMessages(t *rapid.T) {
 	names := append(slices.Sorted(maps.Keys(actions)), "append", "append", "append")
 	for range rapid.IntRange(1, 30).Draw(t, "actions") {
 		victim := h.honest[rapid.IntRange(0, 2).Draw(t, "victim")]
-		victim.roster.peers[h.Self].shunnedUntil = 0 // or the first lie would hide all the others
+		victim.bannedUntil[h.Self] = 0 // or the first lie would hide all the others
 		actions[rapid.SampledFrom(names).Draw(t, "action")](victim)
 		c.step()
-		c.expect(len(victim.inbox) <= 3*maxParked && len(victim.tally[h.Self]) <= votesKept, "a queue has outgrown its limit")
-		for _, partial := range victim.partials {
-			c.expect(victim.log.Has(raftlog.PlaceOf(&partial.Header)), "partial block %d is not in the log", partial.Seq)
+		pending, votes := victim.queueLengths(h.Self)
+		c.expect(pending <= 3*maxPending && votes <= chainlog.VotesKept, "a queue has outgrown its limit")
+		for _, partial := range victim.partials() {
+			c.expect(victim.log.Raft.Has(raftlog.PlaceOf(&partial.Header)), "partial block %d is not in the log", partial.Seq)
 		}
 	}
 	c.expectProgress()
@@ -97,6 +117,14 @@ func hostileMessages(t *rapid.T) {
 	for _, n := range h.honest {
 		c.restart(n)
 	}
+}
+
+// queueLengths returns how many messages are pending, and how many of a validator's votes are kept.
+// Both are only memory, which no behaviour shows, so it reads them by reflection.
+func (n *node) queueLengths(voter chain.Validator) (pending, votes int) {
+	inbox := reflect.ValueOf(n.follower).Elem().FieldByName("inbox")
+	latest := reflect.ValueOf(n.log).Elem().FieldByName("votes").FieldByName("latest")
+	return inbox.Len(), latest.Index(int(voter)).Len()
 }
 
 type hostile struct {
@@ -110,7 +138,7 @@ func (h hostile) near(truth uint64, label string) uint64 {
 }
 
 func (h hostile) term(victim *node) chain.Term {
-	return chain.Round(h.near(uint64(victim.log.Term().Round()), "round")).Term(h.Self)
+	return chain.Round(h.near(uint64(victim.log.Raft.Term().Round()), "round")).Term(h.Self)
 }
 
 func (h hostile) place(truth raftlog.Place) raftlog.Place {
@@ -119,11 +147,11 @@ func (h hostile) place(truth raftlog.Place) raftlog.Place {
 
 // append continues the victim's chain from any of its partial blocks.
 func (h hostile) append(victim *node) {
-	parent := *victim.partials[rapid.IntRange(0, len(victim.partials)-1).Draw(h.t, "parent")]
+	parent := *victim.partials()[rapid.IntRange(0, len(victim.partials())-1).Draw(h.t, "parent")]
 	ancestors := victim.ancestorsOf(parent.Seq)
 	m := raftlog.Message{Term: h.term(victim), Place: raftlog.PlaceOf(&parent.Header)}
 	if rapid.Bool().Draw(h.t, "elsewhere") {
-		m.Place = h.place(victim.log.Last())
+		m.Place = h.place(victim.log.Raft.Last())
 	}
 	previous := m.Place.Term
 	for i := range rapid.IntRange(1, 4).Draw(h.t, "entries") {
@@ -142,14 +170,14 @@ func (h hostile) append(victim *node) {
 		m.Entries = append(m.Entries, h.entry(whole))
 		parent = whole.Partial
 	}
-	h.tell([]*node{victim}, encodeRaft(&m))
+	h.tell([]*node{victim}, chainlog.EncodeRaft(&m))
 }
 
 // ancestorsOf returns the accumulator over the partial blocks before one that is locked or in the tail.
 func (n *node) ancestorsOf(seq uint64) chain.Accumulator {
 	edge, _ := n.Replica.Ancestry().EdgeAt(n.locked().Seq)
 	ancestors := edge.Accumulator()
-	for _, partial := range n.partials[:seq-n.locked().Seq] {
+	for _, partial := range n.partials()[:seq-n.locked().Seq] {
 		ancestors = ancestors.With(partial.Hash)
 	}
 	return ancestors
@@ -157,29 +185,30 @@ func (n *node) ancestorsOf(seq uint64) chain.Accumulator {
 
 func (h hostile) reply(victim *node) {
 	m := raftlog.Message{
-		Kind: raftlog.Kind(rapid.IntRange(1, 3).Draw(h.t, "kind")), Term: victim.log.Term(), Place: h.place(victim.log.Last()),
+		Kind: raftlog.Kind(rapid.IntRange(1, 3).Draw(h.t, "kind")), Term: victim.log.Raft.Term(), Place: h.place(victim.log.Raft.Last()),
 		Refused: rapid.Bool().Draw(h.t, "refused"), Hint: h.near(victim.locked().Index, "hint"),
 	}
 	if m.Kind == raftlog.KindVoteRequest {
 		m.Term = h.term(victim)
 	}
-	h.tell([]*node{victim}, encodeRaft(&m))
+	h.tell([]*node{victim}, chainlog.EncodeRaft(&m))
 }
 
 // status votes only for what is locked or does not exist. A liar that both
 // usurps a term and votes in it can fork the chain: see docs/threat-model.md.
 func (h hostile) status(victim *node) {
 	h.tellStatus([]*node{victim}, func(s *status) {
-		s.term, s.last = h.term(victim).Round().Start(), h.place(victim.log.Last())
-		s.locked, s.fence = h.near(victim.locked().Seq, "locked"), chain.Round(h.near(2, "fence"))
-		s.stalled, s.fit = rapid.Bool().Draw(h.t, "stalled"), rapid.Bool().Draw(h.t, "fit")
-		s.lane = laneEnd{chain.Mark{Epoch: 1, Number: h.near(h.number, "mark")}, chain.SlotAt(h.chainTime()), 1}
-		s.votes = []signedBallot{h.signed(chain.Ballot{Term: s.last.Term, Seq: s.locked, Hash: victim.locked().Hash})}
+		s.state.Term, s.state.Last = h.term(victim).Round().Start(), h.place(victim.log.Raft.Last())
+		s.locked, s.state.Fence = h.near(victim.locked().Seq, "locked"), chain.Round(h.near(2, "fence"))
+		s.state.Stalled, s.state.Fit = rapid.Bool().Draw(h.t, "stalled"), rapid.Bool().Draw(h.t, "fit")
+		end := wire.AppendMark(nil, chain.Mark{Epoch: 1, Number: h.near(h.number, "mark")})
+		s.lane.Read(chain.NewDecoder(wire.AppendVarints(end, uint64(h.Slot()), 1)))
+		s.votes = []chainlog.SignedBallot{h.signed(chain.Ballot{Term: s.state.Last.Term, Seq: s.locked, Hash: victim.locked().Hash})}
 	})
 }
 
 func (h hostile) body(victim *node) {
-	h.tell([]*node{victim}, encodeSubBlock(h.subBlock(func(s *chain.SubBlock) {
+	h.tell([]*node{victim}, mempool.EncodeSubBlock(h.subBlock(func(s *chain.SubBlock) {
 		s.Mark.Number, s.LastSlot = h.near(s.Mark.Number, "number"), chain.Slot(h.near(uint64(s.LastSlot), "last slot"))
 	})))
 }
@@ -191,7 +220,7 @@ func (h hostile) request(victim *node) {
 	messages := [][]byte{
 		encodeCatchUp(&catchup.Request{Seq: seq, Snapshot: at}),
 		encodeCatchUp(&catchup.Request{Seq: seq, Snapshot: at, Onward: true}),
-		(&wantBodies{refs: []chain.Ref{{Lane: chain.Validator(seq % 128), Mark: chain.Mark{Epoch: 1, Number: offset}}}}).encode(),
+		(&mempool.WantBodies{Refs: []chain.Ref{{Lane: chain.Validator(seq % 128), Mark: chain.Mark{Epoch: 1, Number: offset}}}}).Encode(),
 		encodeCatchUp(&catchup.SnapshotChunk{At: at, Data: []byte{1}}),
 		encodeHistory(victim.readHistory(seq, catchup.ChunkSize)),
 		encodeCatchUp(&catchup.Request{Seq: seq, Snapshot: at, Locked: h.near(victim.locked().Seq, "locked")}),

@@ -6,6 +6,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/protocol/env"
 	"kestrel/internal/state/store"
 )
 
@@ -64,7 +65,7 @@ func TestALaneThatReturnsIsNotKeptWaitingForWhatItDropped(t *testing.T) {
 	c.expectProgress()
 	c.expectVerdict(c.nodes, lost, lostAcceptance, api.StateDropped)
 
-	proposer, repairs := c.proposerAfter(1), func(c Counts) uint64 { return c.Repairs }
+	proposer, repairs := c.proposerAfter(1), func(c env.Counts) uint64 { return c.Repairs }
 	before := c.total(repairs)
 	id, acceptance := c.pay(owner)
 	c.within(2*chain.PartialInterval, "the payment is in a partial block", func() bool { return proposer.head().Marks[owner.Self] == acceptance.Mark })
@@ -98,7 +99,7 @@ func TestAProposerAsksForALostSubBlock(t *testing.T) {
 	owner := c.nodes[(c.proposerAfter(1).Self+4)%5]
 	c.lose = func(p packet) bool { return p.data[0] == kindSubBlock }
 	lost, acceptance := c.pay(owner)
-	c.until("it is cut", func() bool { return owner.own.sent.mark == acceptance.Mark })
+	c.until("it is cut", func() bool { return owner.mempool.LaneEnd().Mark == acceptance.Mark })
 	c.lose = nil
 	next, nextAcceptance := c.pay(owner)
 

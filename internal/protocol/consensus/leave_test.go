@@ -6,6 +6,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/protocol/chainlog"
 )
 
 // bystander returns a validator that neither proposes now nor is about to.
@@ -72,7 +73,7 @@ func TestALeavingProposerStaysUntilItsSuccessorHasTakenOver(t *testing.T) {
 	leaver := c.proposerAfter(1)
 	leaver.Leave()
 	c.until("it has left", leaver.Left)
-	c.expect(leaver.log.Term().Proposer() != leaver.Self, "it left while the latest term was still its own")
+	c.expect(leaver.log.Raft.Term().Proposer() != leaver.Self, "it left while the latest term was still its own")
 }
 
 // Advance normally starts a validator's turn as soon as it has read that it was named.
@@ -85,7 +86,7 @@ func TestALeavingValidatorHasNotLeftOnceItIsNamed(t *testing.T) {
 	c.run(chain.PartialInterval / 2)
 	c.lose = func(p packet) bool { return p.from == leaver.Self && p.data[0] == kindStatus }
 	leaver.Leave()
-	leaver.turn.leavingAt -= 2 * chain.PartialInterval // had it really been silent so long, it would not be named
+	leaver.leavingAt -= 2 * chain.PartialInterval // had it really been silent so long, it would not be named
 	c.until("the block is closed", func() bool { return proposer.head().Closes })
 	c.expect(leaver.Left(), "it could not leave even before it was named, so this test shows nothing")
 	for _, p := range c.wire {
@@ -93,7 +94,9 @@ func TestALeavingValidatorHasNotLeftOnceItIsNamed(t *testing.T) {
 			leaver.receive(p.from, p.data)
 		}
 	}
-	leaver.drainInbox()
+	leaver.follower.Drain(func(p *chainlog.Pending, _ bool) error {
+		return leaver.follower.Follow(p, func() bool { return false })
+	})
 	c.expect(leaver.head().Closes && leaver.head().Next == leaver.Self, "it was not named, so this test shows nothing")
 	c.expect(!leaver.Left(), "it left, though the others wait for its turn")
 }

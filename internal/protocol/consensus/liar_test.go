@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"kestrel/chain"
-	"kestrel/internal/protocol/membership"
+	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/protocol/health"
+	"kestrel/internal/protocol/mempool"
 	"kestrel/internal/protocol/raftlog"
 	"kestrel/internal/state/store"
 )
@@ -74,17 +76,17 @@ func (l *liar) commitTo(whole *chain.Whole, receipts []chain.Receipt) {
 func (l *liar) entry(whole *chain.Whole) raftlog.Entry {
 	whole.Contents = whole.ContentsHash()
 	whole.Sign(l.Network.ID, l.Key)
-	return raftlog.Entry{Term: whole.Term, Data: encodeEntry(&whole.Partial)}
+	return raftlog.Entry{Term: whole.Term, Data: chainlog.EncodeEntry(&whole.Partial)}
 }
 
 func (l *liar) tellAppend(to []*node, after raftlog.Place, entries ...raftlog.Entry) {
-	l.tell(to, encodeRaft(&raftlog.Message{Term: entries[len(entries)-1].Term, Place: after, Entries: entries}))
+	l.tell(to, chainlog.EncodeRaft(&raftlog.Message{Term: entries[len(entries)-1].Term, Place: after, Entries: entries}))
 }
 
 // stream sends a partial block and its bodies, and waits until they have had their effect.
 func (l *liar) stream(to []*node, whole *chain.Whole) {
 	for _, sub := range whole.SubBlocks {
-		l.tell(to, encodeSubBlock(sub))
+		l.tell(to, mempool.EncodeSubBlock(sub))
 	}
 	l.tellAppend(to, raftlog.Place{Term: whole.Term, Index: whole.Index - 1}, l.entry(whole))
 	l.c.run(5 * tick)
@@ -93,9 +95,11 @@ func (l *liar) stream(to []*node, whole *chain.Whole) {
 // tellStatus sends a true status after an edit.
 func (l *liar) tellStatus(to []*node, edit func(*status)) {
 	for _, n := range to {
-		s := &status{Heartbeat: membership.Heartbeat{Boot: l.Boot, SentAt: l.c.now, Clock: l.clock.Report(l.c.time(), 0)}, stance: l.stance(), locked: l.locked().Seq}
+		s := &status{state: l.election.State(), locked: l.locked().Seq}
+		s.health.Heartbeat = health.Heartbeat{Boot: l.Boot, SentAt: l.c.now, Clock: l.Clock.Report(l.c.time(), 0)}
+		s.ack.Echo = l.health.Ack(n.Self, chain.Mark{}).Echo
 		edit(s)
-		l.tell([]*node{n}, echo{Echo: l.roster.peers[n.Self].EchoAt(l.c.now)}.append(s.encode()))
+		l.tell([]*node{n}, s.encode(s.encodeShared()))
 	}
 }
 
@@ -104,8 +108,8 @@ func (l *liar) muteStatuses() {
 	l.c.lose = func(p packet) bool { return p.from == l.Self && p.data[0] == kindStatus }
 }
 
-func (l *liar) signed(ballot chain.Ballot) signedBallot {
-	return signedBallot{ballot, l.Key.Sign(ballot.Digest(l.Network.ID))}
+func (l *liar) signed(ballot chain.Ballot) chainlog.SignedBallot {
+	return chainlog.SignedBallot{Ballot: ballot, Signature: l.Key.Sign(ballot.Digest(l.Network.ID))}
 }
 
 // If this fails, the tests of false partial blocks prove nothing.
@@ -238,12 +242,12 @@ func TestASlotFromTheFutureIsNeverShown(t *testing.T) {
 	for lead, want := range map[chain.Slot]bool{0: true, 20: false, 1 << 62: false} {
 		c := newCluster(t, 4)
 		next := c.nodes[c.proposerAfter(4).head().Next]
-		c.until("the successor is followed", func() bool { return next.log.Leading() })
+		c.until("the successor is followed", func() bool { return next.log.Raft.Leading() })
 		c.run(10 * tick)
 		c.lose = func(p packet) bool { return p.from == next.Self && p.isRaft(raftlog.KindAppend) }
 		l := &liar{node: next, c: c, honest: c.others(next)}
 		whole := l.draft()
-		whole.Term, whole.Index, whole.Slot = l.log.Term(), l.log.Last().Index+1, whole.Slot+lead
+		whole.Term, whole.Index, whole.Slot = l.log.Raft.Term(), l.log.Raft.Last().Index+1, whole.Slot+lead
 		l.stream(l.honest, whole)
 		c.expectProgress(l.honest...)
 		c.expect(c.header(l.honest[0], whole.Seq).Hash == whole.Hash == want, "a lead of %d slots: taken is not %v", lead, want)
@@ -268,7 +272,7 @@ func TestAnAppendCannotSmuggleEntriesBeforeOneThatIsHeld(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
 	l := c.corruptProposer(2)
-	victim, term := l.honest[0], l.log.Term()
+	victim, term := l.honest[0], l.log.Raft.Term()
 	place := raftlog.Place{Term: term, Index: l.head().Index}
 	first := l.draft()
 	l.stream(l.honest[:1], first)
@@ -278,7 +282,7 @@ func TestAnAppendCannotSmuggleEntriesBeforeOneThatIsHeld(t *testing.T) {
 
 	l.tellAppend(l.honest[:1], place, raftlog.Entry{Term: term + 1}, raftlog.Entry{Term: later})
 	c.run(2 * tick)
-	c.expect(victim.head().Hash == first.Hash && victim.log.Has(raftlog.PlaceOf(&first.Header)), "the log and the chain differ")
+	c.expect(victim.head().Hash == first.Hash && victim.log.Raft.Has(raftlog.PlaceOf(&first.Header)), "the log and the chain differ")
 	c.restart(victim)
 	c.expectProgress(c.others(l.node)...)
 }
@@ -290,11 +294,11 @@ func TestALongRunOfEmptyTermsDoesNotStopTheChain(t *testing.T) {
 	victim := l.honest[0]
 	entries := make([]raftlog.Entry, 64)
 	for i := range entries {
-		entries[i].Term = (victim.log.Term().Round() + 2).Term(l.Self) - chain.Term(63-i)
+		entries[i].Term = (victim.log.Raft.Term().Round() + 2).Term(l.Self) - chain.Term(63-i)
 	}
-	l.tellAppend(l.honest[:1], victim.log.Last(), entries...)
+	l.tellAppend(l.honest[:1], victim.log.Raft.Last(), entries...)
 	c.run(2 * tick)
-	c.expect(len(victim.log.Tail()) == 64, "the victim holds %d entries", len(victim.log.Tail()))
+	c.expect(len(victim.log.Raft.Tail()) == 64, "the victim holds %d entries", len(victim.log.Raft.Tail()))
 	l.dead = true
 	c.expectProgress()
 	c.expect(c.total(rejections) == 0, "an honest validator's message was rejected")

@@ -8,13 +8,20 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/protocol/admission"
-	"kestrel/internal/protocol/membership"
+	"kestrel/internal/protocol/env"
+	"kestrel/internal/protocol/health"
 	"kestrel/internal/protocol/raftlog"
 )
 
 // report tells a core how long its signature checks wait, and returns the chain's delay.
 func (n *node) report(backlog time.Duration) time.Duration {
-	return n.MeasureLoad(backlog, &admission.Meter{Sample: 1}, new(admission.Limiter)).Backlog
+	return n.MeasureLoad(backlog, &health.Meter{Sample: 1}, new(admission.Limiter)).Backlog
+}
+
+// measure is like report, for what a core would hear from a limiter that has been under load.
+func (n *node) measure(w health.Work) {
+	w.Loop, w.Locked, w.CaughtUp, w.Fresh = &health.Meter{Sample: 1}, n.locked().Seq, n.election.CaughtUp(), !n.log.LockIsStale()
+	n.health.Measure(w)
 }
 
 func report(backlog time.Duration, nodes ...*node) {
@@ -36,7 +43,7 @@ func TestTheChainHasABacklogOnlyIfItNeedsThoseWhoHaveOne(t *testing.T) {
 		c := newCluster(t, 8)
 		c.settleLoad()
 		report(time.Second, c.nodes[:busy]...)
-		c.run(membership.HeartbeatInterval / 4) // news of a backlog does not wait for the next status
+		c.run(health.HeartbeatInterval / 4) // news of a backlog does not wait for the next status
 		shared := c.nodes[7].report(0)
 		c.expect(shared == want, "with %d of 8 busy, the delay is %v", busy, shared)
 	}
@@ -65,7 +72,7 @@ func TestValidatorsThatReturnFromAPartitionCauseNoOverload(t *testing.T) {
 	report(0, c.nodes...)
 	c.isolate(away...)
 	c.run(500 * time.Millisecond)
-	for end := c.now + 3*time.Second; c.now < end || away[0].locked().Seq+2*maxUnlocked < stayed.locked().Seq; c.step() {
+	for end := c.now + 3*time.Second; c.now < end || away[0].locked().Seq+2*env.MaxUnlocked < stayed.locked().Seq; c.step() {
 		if c.now >= end {
 			c.lose = func(p packet) bool { return p.data[0] != kindStatus }
 		}
@@ -79,7 +86,7 @@ func TestValidatorsThatReturnFromAPartitionCauseNoOverload(t *testing.T) {
 	}
 }
 
-// Without its delay a proposer would drop the payment, and without their leeway the others would replace it.
+// Without its delay a proposer would drop the payment, and if it took all of that at once the others would replace it.
 func TestABacklogOfSignatureChecksDelaysPaymentsAndLosesNone(t *testing.T) {
 	t.Parallel()
 	const backlog = 700 * time.Millisecond
@@ -107,7 +114,7 @@ func TestABacklogOfSignatureChecksDelaysPaymentsAndLosesNone(t *testing.T) {
 func TestPaymentsThatWaitForASlowLoopAreABacklog(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5)
-	slow := &admission.Meter{Memory: time.Second, Sample: 1}
+	slow := &health.Meter{Memory: time.Second, Sample: 1}
 	slow.Add(0, 900*time.Millisecond, 1)
 	owner := c.others(c.proposerAfter(1))[0]
 	c.lose = func(p packet) bool { return p.isRaft(raftlog.KindAppend) }
@@ -148,7 +155,7 @@ func TestASubBlockWhoseCheckIsOvertakenIsNotSkipped(t *testing.T) {
 	}
 	var held []packet
 	c.lose = func(p packet) bool {
-		if p.data[0] == kindSubBlock && owner.own.sent.mark == acceptance.Mark {
+		if p.data[0] == kindSubBlock && owner.mempool.LaneEnd().Mark == acceptance.Mark {
 			held = append(held, p)
 			return true
 		}

@@ -6,6 +6,8 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/protocol/health"
+	"kestrel/internal/protocol/mempool"
 	"kestrel/internal/protocol/raftlog"
 )
 
@@ -51,7 +53,7 @@ func TestNoProgressDependsOnOneDelivery(t *testing.T) {
 func busyOwner(c *cluster) *node {
 	c.run(2 * distanceInterval)
 	owner := c.nodes[(int(c.proposerAfter(1).Self)+len(c.nodes)-1)%len(c.nodes)]
-	owner.loads.own.Admitting = 10_000
+	owner.measure(health.Work{Lane: health.LaneState{Admitting: 10_000}})
 	return owner
 }
 
@@ -102,9 +104,9 @@ func TestARelayIsNotBlamedForItsOwnersLies(t *testing.T) {
 		c := newCluster(t, 4)
 		l := c.corruptFollower()
 		relay, target := l.honest[1], l.honest[2]
-		l.tell([]*node{relay}, encodeRelayed([]chain.Validator{target.Self}, encodeSubBlock(forge(l))))
+		l.tell([]*node{relay}, mempool.EncodeRelayed([]chain.Validator{target.Self}, mempool.EncodeSubBlock(forge(l))))
 		c.run(5 * tick)
-		c.expect(relay.shuns(l.Self) && !target.shuns(relay.Self), "%s: the wrong one is shunned", name)
+		c.expect(relay.Banned(l.Self) && !target.Banned(relay.Self), "%s: the wrong one is banned", name)
 	}
 }
 
@@ -115,8 +117,8 @@ func TestAnOwnerWhoSignsTwoSubBlocksWithOneMarkStopsNobody(t *testing.T) {
 	proposer := c.nodes[l.head().Proposer()]
 	first := l.subBlock(func(s *chain.SubBlock) { s.Mark.Epoch = 1 << 20 })
 	second := l.subBlock(func(s *chain.SubBlock) { s.Mark = first.Mark })
-	l.tell([]*node{proposer}, encodeSubBlock(first))
-	l.tell(c.others(proposer), encodeSubBlock(second))
+	l.tell([]*node{proposer}, mempool.EncodeSubBlock(first))
+	l.tell(c.others(proposer), mempool.EncodeSubBlock(second))
 
 	c.expectVerdict(c.nodes, first.Payments[0].ID, api.Acceptance{LastSlot: first.LastSlot}, api.StateFinal)
 	c.expect(c.total(failovers) == before && c.total(rejections) == 0, "the proposer was blamed")

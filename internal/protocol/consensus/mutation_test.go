@@ -30,7 +30,7 @@ func mutatedMessages(t *testing.T, seed uint64) {
 	}
 	for end := c.now + 5*time.Second; c.now < end; c.step() {
 		for _, n := range c.running() {
-			n.roster.peers[liar].shunnedUntil = 0 // or the first lie would hide all the others
+			n.bannedUntil[liar] = 0 // or the first lie would hide all the others
 			n.report(0)
 		}
 		switch n, chance := c.nodes[random.IntN(5)], random.IntN(1500); {

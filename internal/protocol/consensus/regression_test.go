@@ -6,7 +6,11 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/protocol/env"
+	"kestrel/internal/protocol/mempool"
 	"kestrel/internal/protocol/raftlog"
+	"kestrel/internal/protocol/wire"
 )
 
 // Each of these stages the cause of a failure that a sweep of the simulator once found. See journal/recorded-cases.md.
@@ -18,7 +22,7 @@ func TestAFollowerThatIsFarBehindRefusesAnAppendAtOnce(t *testing.T) {
 	c := newCluster(t, 5)
 	follower := c.nodes[0]
 	c.lose = func(p packet) bool { return p.to == follower.Self && p.data[0] != kindStatus }
-	c.run(3 * maxUnlocked * chain.PartialInterval)
+	c.run(3 * env.MaxUnlocked * chain.PartialInterval)
 	var leader *node
 	c.until("a block is under way", func() bool {
 		leader = c.nodes[c.nodes[1].head().Proposer()]
@@ -30,8 +34,8 @@ func TestAFollowerThatIsFarBehindRefusesAnAppendAtOnce(t *testing.T) {
 		return p.to == follower.Self && p.data[0] != kindStatus
 	}
 	head := leader.head()
-	entries := []raftlog.Entry{{Term: head.Term, Data: encodeEntry(head)}}
-	follower.receive(leader.Self, encodeRaft(&raftlog.Message{Term: head.Term, Place: raftlog.Place{Term: head.Term, Index: head.Index - 1}, Entries: entries}))
+	entries := []raftlog.Entry{{Term: head.Term, Data: chainlog.EncodeEntry(head)}}
+	follower.receive(leader.Self, chainlog.EncodeRaft(&raftlog.Message{Term: head.Term, Place: raftlog.Place{Term: head.Term, Index: head.Index - 1}, Entries: entries}))
 	c.within(5*tick, "the follower refuses the append", func() bool { return refused })
 }
 
@@ -43,17 +47,17 @@ func TestACandidateStaysAsFitAsItWasUntilItsCampaignIsSynced(t *testing.T) {
 	c.proposerAfter(2).dead = true
 	var candidate *node
 	c.until("somebody campaigns", func() bool {
-		if i := slices.IndexFunc(c.running(), func(n *node) bool { return n.log.Campaigning() }); i >= 0 {
+		if i := slices.IndexFunc(c.running(), func(n *node) bool { return n.log.Raft.Campaigning() }); i >= 0 {
 			candidate = c.running()[i]
 		}
 		return candidate != nil
 	})
-	before := candidate.stance()
-	c.expect(before.fit && before.term == before.term.Round().Start(), "the story does not begin as it should: %+v", before)
+	before := candidate.election.State()
+	c.expect(before.Fit && before.Term == before.Term.Round().Start(), "the story does not begin as it should: %+v", before)
 
-	candidate.roster.Slow = true
-	candidate.rotate()
-	c.expect(candidate.stance().fit, "its fitness changed while the others were ranking it")
+	candidate.health.Slow = true
+	candidate.election.Step()
+	c.expect(candidate.election.State().Fit, "its fitness changed while the others were ranking it")
 }
 
 // The runner-up once waited a fixed 200 ms for the others to join a round. On long
@@ -71,7 +75,7 @@ func TestTheRunnerUpWaitsForTheBestCandidateHoweverFarAwayItIs(t *testing.T) {
 		proposer, before := c.nodes[c.nodes[0].head().Proposer()], c.total(failovers)
 		proposer.dead = true
 		late := c.nodes[(int(proposer.Self)+place)%len(c.nodes)]
-		c.until("it opens a round", func() bool { return late.log.Term() == late.log.Term().Round().Start() })
+		c.until("it opens a round", func() bool { return late.log.Raft.Term() == late.log.Raft.Term().Round().Start() })
 		late.diskHangs = true
 		c.run(slowSync)
 		late.diskHangs = false
@@ -88,15 +92,15 @@ func TestAProposerGetsFromOthersWhatIsQueuedOnItsLinkFromTheOwner(t *testing.T) 
 	const queue = 300 * time.Millisecond
 	for name, hide := range map[string]func(Message, packet) (data []byte){
 		"by its peers' acknowledgements": func(m Message, p packet) []byte {
-			if want, ok := m.(*wantBodies); ok && !want.patient { // a guess
+			if _, ok := m.(*mempool.WantBodies); ok && p.data[patientByte] == 0 { // a guess
 				return nil
 			}
 			return p.data
 		},
 		"by guessing": func(m Message, p packet) []byte {
 			if s, ok := m.(*status); ok {
-				s.echo.allReceived = nil
-				return s.echo.append(s.encode())
+				s.holdings = nil
+				return s.encode(s.encodeShared())
 			}
 			return p.data
 		},
@@ -115,9 +119,9 @@ func TestAProposerGetsFromOthersWhatIsQueuedOnItsLinkFromTheOwner(t *testing.T) 
 			}
 			return true
 		}
-		c.until("it is the proposer's turn", proposer.mayPropose)
+		c.until("it is the proposer's turn", proposer.log.MayPropose)
 		_, acceptance := c.pay(owner)
-		c.until("the sub-block is sent", func() bool { return owner.own.sent.mark == acceptance.Mark })
+		c.until("the sub-block is sent", func() bool { return owner.mempool.LaneEnd().Mark == acceptance.Mark })
 		c.within(queue/2, "the proposer has the sub-block "+name, func() bool { return proposer.has(acceptance) })
 	}
 }
@@ -130,9 +134,9 @@ func TestAFollowerAsksForTheSubBlocksOfALongTailThatNobodyHasLocked(t *testing.T
 	leader := c.corruptProposer(1)
 	follower, sub := leader.honest[0], leader.subBlock(nil)
 	var tail []raftlog.Entry
-	for parent := leader.head().Header; len(tail) <= maxUnlocked; {
+	for parent := leader.head().Header; len(tail) <= env.MaxUnlocked; {
 		whole := leader.draft()
-		if len(tail) == maxUnlocked {
+		if len(tail) == env.MaxUnlocked {
 			whole = leader.draft(sub)
 		}
 		whole.Seq, whole.Index, whole.Parent = parent.Seq+1, parent.Index+1, parent.Hash
@@ -141,11 +145,60 @@ func TestAFollowerAsksForTheSubBlocksOfALongTailThatNobodyHasLocked(t *testing.T
 	asked := false
 	c.lose = func(p packet) bool {
 		message, _, _ := Decode(c.Network.Network, p.from, p.data)
-		if want, ok := message.(*wantBodies); ok && p.from == follower.Self {
-			asked = asked || slices.ContainsFunc(want.refs, func(ref chain.Ref) bool { return ref.Lane == sub.Lane && ref.Mark == sub.Mark })
+		if want, ok := message.(*mempool.WantBodies); ok && p.from == follower.Self {
+			asked = asked || slices.ContainsFunc(want.Refs, func(ref chain.Ref) bool { return ref.Lane == sub.Lane && ref.Mark == sub.Mark })
 		}
 		return p.from == leader.Self && p.isRaft(raftlog.KindAppend)
 	}
-	leader.tellAppend([]*node{follower}, leader.log.Last(), tail...)
+	leader.tellAppend([]*node{follower}, leader.log.Raft.Last(), tail...)
 	c.within(chain.PartialInterval, "the follower asks for the last partial block's sub-block", func() bool { return asked })
+}
+
+// A validator that is still in an earlier epoch is no witness, however well it is linked. While it did not count as absent
+// either, the others took everyone for present, and so made nothing of their operators' word.
+func TestOperatorsCanVouchForTheirDisksBesideAPeerInAnEarlierEpoch(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	behind := c.nodes[2]
+	c.isolate(behind)
+	c.expectProgress(c.nodes[:2]...)
+	c.expect(c.propose(c.nodes[0], 1, chain.Edit{Kind: chain.MoveValidator, Validator: 1, Address: "h:1"}) == nil, "the act was refused")
+	c.until("the new epoch has a lock", func() bool { return c.nodes[0].locked().Term.Epoch() == 1 })
+	c.expectProgress(c.nodes[:2]...)
+	rebooted := []*node{c.restart(c.nodes[0]), c.restart(c.nodes[1])}
+	c.wire, c.lose = nil, func(p packet) bool { return p.to == behind.Self && p.data[0] != kindStatus }
+	c.expectHalt(rebooted...)
+	c.expect(rebooted[0].View().Live[behind.Self] && behind.Network.Epoch == 0, "the story does not begin as it should")
+
+	wait := rebooted[0].View().Wait
+	c.expect(wait.Missing > 0 && slices.Equal(wait.Absent, []chain.Validator{behind.Self}), "it waits for %+v", wait)
+	for _, n := range rebooted {
+		n.TrustDisk()
+	}
+	c.expectProgress(rebooted...)
+}
+
+// Chain time once resumed wherever the wall clocks put it, even before an acceptance. The payment's last slot
+// then lay in the future again, and validators called themselves current while it had no verdict.
+func TestAfterAColdStartACurrentValidatorHasEveryOverdueVerdict(t *testing.T) {
+	t.Parallel()
+	const outage = 5 * time.Second
+	for _, behind := range []time.Duration{time.Hour, outage, outage - time.Second} {
+		for part := uint8(1); part <= chain.PartialsPerBlock; part++ {
+			c := newCluster(t, 3)
+			c.proposerAfter(part)
+			c.lose = func(p packet) bool { return p.data[0] != kindStatus && p.data[0] != wire.KindPulse }
+			c.until("the lane is about to close", func() bool { return c.now+2*tick >= c.nodes[0].View().AcceptUntil })
+			_, acceptance := c.pay(c.nodes[0])
+
+			c.now, c.skew, c.wire, c.lose = c.now+outage, -behind, nil, nil
+			for _, n := range c.nodes {
+				c.restart(n)
+			}
+			current := func(n *node) bool { return c.now < n.View().FreshUntil }
+			c.until("a validator is current", func() bool { return slices.ContainsFunc(c.nodes, current) })
+			final := c.nodes[slices.IndexFunc(c.nodes, current)].Replica.Tips().Final
+			c.expect(final.Slot >= acceptance.LastSlot, "with clocks %v behind, its final block is %d slots short of a verdict", behind, acceptance.LastSlot-final.Slot)
+		}
+	}
 }

@@ -7,8 +7,6 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/lab/chaintest"
-	"kestrel/internal/protocol/raftlog"
 	"kestrel/internal/state/store"
 )
 
@@ -111,51 +109,6 @@ func TestOperatorsCanVouchForTheirDisks(t *testing.T) {
 	c.expectVerdict(c.running(), id, acceptance, api.StateFinal)
 }
 
-func TestARejoiningValidatorSupportsOnlyLogsThatCoverItsWitnesses(t *testing.T) {
-	t.Parallel()
-	network, r := chaintest.NewNetwork(3, 1, 0).Genesis.Network, rejoin{trust: diskEmpty}
-	testify := func(round chain.Round, lasts ...uint64) witnesses {
-		var stances []*stance
-		for _, last := range lasts {
-			stances = append(stances, &stance{promises: promises{round.Start(), raftlog.Place{Index: last}, diskRejoined}})
-		}
-		return witnesses{network: network, stances: slices.Values(stances)}
-	}
-	if r.findFence(testify(7, 5)) || !r.findFence(testify(7, 5, 6)) || r.mayJoin(8) || !r.mayJoin(9) {
-		t.Fatalf("its fence is %d, want 9 once there are two witnesses", r.fence)
-	}
-	short, long := raftlog.Place{Index: 5}, raftlog.Place{Index: 6}
-	if r.maySupport(testify(8, 5, 6), long) || r.maySupport(testify(9, 5, 6), short) || !r.maySupport(testify(9, 5, 6), long) {
-		t.Error("it should support only the longer log, and only once its witnesses have passed the fence")
-	}
-}
-
-func TestHowManyWitnessesFortyValidatorsNeed(t *testing.T) {
-	t.Parallel()
-	network := chaintest.NewNetwork(40, 1, 0).Network
-	for _, test := range []struct{ empty, unproven, proven, rejoined, missing int }{
-		{unproven: 8, rejoined: 20},
-		{proven: 20},
-		{proven: 2, rejoined: 19},
-		{unproven: 39},
-		{empty: 19, unproven: 21},
-		{empty: 20, unproven: 20},
-		{empty: 21, unproven: 19, missing: 1},
-		{empty: 40, missing: 20},
-		{unproven: 38, missing: 1},
-		{unproven: 6, rejoined: 19, missing: 1},
-		{unproven: 19, rejoined: 19, missing: 1},
-		{unproven: 21, missing: 18},
-		{empty: 30, unproven: 5, missing: 5},
-	} {
-		witnesses := testimony{count: [...]int{diskEmpty: test.empty, diskUnproven: test.unproven, diskProven: test.proven, diskRejoined: test.rejoined}}
-		witnesses.total = test.empty + test.unproven + test.proven + test.rejoined
-		if missing := witnesses.missing(network, true); missing != test.missing {
-			t.Errorf("%+v: %d are missing", test, missing)
-		}
-	}
-}
-
 // Validators 1 and 2 reboot while 3 and 4 are cut off, so the chain must wait. Later 1 and 2 fail, and the cut heals.
 func TestAMajorityResumesAtOnceAfterALongWaitForWitnesses(t *testing.T) {
 	t.Parallel()
@@ -166,9 +119,9 @@ func TestAMajorityResumesAtOnceAfterALongWaitForWitnesses(t *testing.T) {
 	c.restart(c.nodes[2])
 	c.isolate(c.nodes[3:]...)
 	c.run(5 * time.Second)
-	round := c.nodes[0].log.Term().Round()
+	round := c.nodes[0].log.Raft.Term().Round()
 	c.run(time.Minute)
-	risen := c.nodes[0].log.Term().Round() - round
+	risen := c.nodes[0].log.Raft.Term().Round() - round
 
 	c.nodes[1].dead, c.nodes[2].dead, c.lose = true, true, nil
 	healed := c.now

@@ -2,6 +2,8 @@ package consensus
 
 import (
 	"errors"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,7 +14,7 @@ import (
 	"kestrel/internal/state/store"
 )
 
-// draftRestart returns a signed restart after a validator's lock, which nobody has consented to.
+// draftRestart returns a signed, forced restart after a validator's lock, which nobody has consented to.
 func (c *cluster) draftRestart(after *node, epoch chain.Epoch, edits ...chain.Edit) *chain.EpochProof {
 	proof := c.RestartProof(after.Replica.LatestLock(), epoch, edits...)
 	proof.Consents = nil
@@ -20,10 +22,35 @@ func (c *cluster) draftRestart(after *node, epoch chain.Epoch, edits ...chain.Ed
 	return proof
 }
 
+// request returns the submitter's request for consents, as after a dry run just now.
+func (c *cluster) request(restart *chain.EpochProof) replica.ConsentRequest {
+	request := replica.ConsentRequest{EpochProof: new(*restart), Round: c.highestRound()}
+	request.Request(chaintest.Submitter, request.Round)
+	return request
+}
+
+// draftOrdinary is the same for a restart that accepts no loss.
+func (c *cluster) draftOrdinary(after *node, epoch chain.Epoch, removed ...*node) *chain.EpochProof {
+	var edits []chain.Edit
+	for _, n := range removed {
+		edits = append(edits, chain.Edit{Kind: chain.RemoveValidator, Validator: n.Self})
+	}
+	return c.editOrdinary(after, epoch, edits...)
+}
+
+func (c *cluster) editOrdinary(after *node, epoch chain.Epoch, edits ...chain.Edit) *chain.EpochProof {
+	proof := c.draftRestart(after, epoch, edits...)
+	restart := *proof.Act.Change.(*chain.Restart)
+	restart.AcceptLoss = false
+	proof.Act = c.Act(0, &restart)
+	proof.Submit(chaintest.Submitter)
+	return proof
+}
+
 // gatherConsents adds the consents of those validators that give one, and returns how many the proof then has.
 func (c *cluster) gatherConsents(restart *chain.EpochProof, nodes ...*node) int {
 	for _, n := range nodes {
-		if consent, err := n.Consent(restart, false); err == nil {
+		if consent, err := n.Consent(c.request(restart)); err == nil {
 			restart.Consents = append(restart.Consents, chain.Vote{Voter: consent.Validator, Signature: *consent.Signature})
 			restart.Submit(chaintest.Submitter)
 		} else {
@@ -31,6 +58,34 @@ func (c *cluster) gatherConsents(restart *chain.EpochProof, nodes ...*node) int 
 		}
 	}
 	return len(restart.Consents)
+}
+
+func (c *cluster) highestRound() (round chain.Round) {
+	for _, n := range c.nodes {
+		round = max(round, n.log.Raft.Term().Round())
+	}
+	return round
+}
+
+// expectRefusal asks a validator for its consent, which it must refuse for this reason.
+func (c *cluster) expectRefusal(n *node, restart *chain.EpochProof, reason string) {
+	c.t.Helper()
+	_, err := n.Consent(c.request(restart))
+	c.expect(err != nil && strings.Contains(err.Error(), reason), "validator %d answers %v, and not that %s", n.Self, err, reason)
+}
+
+// starve lets only statuses reach these validators. They follow the rounds, and get no partial blocks.
+func (c *cluster) starve(nodes ...*node) {
+	c.wire, c.lose = nil, func(p packet) bool { return p.data[0] != kindStatus && slices.Contains(nodes, c.nodes[p.to]) }
+}
+
+// starveMajority stalls a chain of five. It returns three validators that hold nothing beyond their lock, and the others.
+func (c *cluster) starveMajority() (kept, removed []*node) {
+	proposer := c.proposerAfter(2)
+	others := c.others(proposer)
+	c.starve(others[:3]...)
+	c.run(time.Second)
+	return others[:3], []*node{proposer, others[3]}
 }
 
 // stall stops the chain with every validator at the same lock, until c.lose changes.
@@ -82,6 +137,219 @@ func TestOneLaggardCannotCompleteALateRestart(t *testing.T) {
 	}
 }
 
+func TestAnOrdinaryRestartKeepsAMajority(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.stall()
+	c.expectRefusal(c.nodes[0], c.draftOrdinary(c.nodes[0], 8, c.nodes[2:]...), "no majority")
+	c.expectRefusal(c.nodes[0], c.editOrdinary(c.nodes[0], 8, c.Rekey(2), chain.Edit{Kind: chain.RemoveValidator, Validator: 3}), "no majority")
+	forced := c.draftRestart(c.nodes[0], 8, chain.Edit{Kind: chain.RemoveValidator, Validator: 2}, chain.Edit{Kind: chain.RemoveValidator, Validator: 3})
+	c.expect(c.gatherConsents(forced, c.nodes[:2]...) == 2, "too few consent once it is forced")
+}
+
+func TestAnOrdinaryRestartEndsAStall(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	kept, removed := c.starveMajority()
+	restart := c.draftOrdinary(kept[0], 8, removed...)
+	c.expect(c.gatherConsents(restart, kept...) == 3, "too few consent")
+	c.lose = nil
+	for _, n := range c.nodes {
+		c.check(n.Replica.Learn(restart))
+	}
+	c.expectProgress(kept...)
+}
+
+// Validators 2, 3 and 4 finalize blocks. Then 2 forgets them, and is back at the base with 0 and 1.
+func TestAValidatorThatMayHaveForgottenFinalBlocksDoesNotConsent(t *testing.T) {
+	t.Parallel()
+	for _, empty := range []bool{false, true} {
+		c := newCluster(t, 5)
+		c.proposerAfter(2)
+		disk := c.nodes[2].memory.Clone()
+		if empty {
+			disk = new(store.Memory)
+		}
+		restart := c.draftOrdinary(c.nodes[0], 8, c.nodes[3:]...)
+		forced := c.draftRestart(c.nodes[0], 8, restart.Act.Change.(*chain.Restart).Edits...)
+		c.isolate(c.nodes[:2]...)
+		c.expectProgress(c.nodes[2:]...)
+		c.isolate(c.nodes[3:]...)
+		forgetful := c.start(2, disk)
+		c.nodes[0].dead, c.nodes[1].dead = len(c.nodes[0].partials()) > 1, len(c.nodes[1].partials()) > 1 // so that it gets no tail
+		c.until("it is at the base", func() bool { return forgetful.locked().Hash == restart.Certificate.Hash })
+		if empty {
+			c.expectRefusal(forgetful, restart, "disk was empty")
+			c.expectRefusal(forgetful, forced, "disk was empty")
+		} else {
+			c.expectRefusal(forgetful, restart, "cannot show that its disk is current")
+		}
+	}
+}
+
+func TestAValidatorThatHasVotedBeyondTheBaseDoesNotConsent(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	proposer := c.proposerAfter(2)
+	voter, absent := c.others(proposer)[0], c.others(proposer)[1]
+	c.lose = func(p packet) bool { return p.to == absent.Self || p.to == voter.Self && p.data[0] == kindStatus }
+	c.until("only the proposer has locked the next", func() bool { return proposer.locked().Part == 3 })
+	c.expectRefusal(voter, c.draftOrdinary(voter, 8, proposer), "others may have locked what it has voted for")
+}
+
+func TestNoOrdinaryRestartFollowsTheEndOfAnEpoch(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.proposerAfter(1)
+	c.expect(c.propose(c.nodes[0], 1, c.rekey(c.nodes[0])) == nil, "the act was refused")
+	c.until("the epoch begins", func() bool { return c.nodes[1].Network.Epoch == 1 })
+	c.expectRefusal(c.nodes[1], c.draftOrdinary(c.nodes[1], 8), "another epoch has begun")
+}
+
+func TestAValidatorConsentsToOnlyOneOrdinaryRestart(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	kept, removed := c.starveMajority()
+	first := c.draftOrdinary(kept[0], 8, removed...)
+	c.expect(c.gatherConsents(first, kept[0], kept[0]) == 2, "it does not repeat its consent")
+	c.expectRefusal(kept[0], c.draftOrdinary(kept[0], 16, kept[1:]...), "has consented to another restart")
+	c.expect(c.gatherConsents(c.draftRestart(kept[0], 16), kept[0]) == 1, "no forced restart can follow")
+}
+
+func TestValidatorsThatHaveStoppedVouchForNobody(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	kept, removed := c.starveMajority()
+	restart, backup := c.draftOrdinary(kept[0], 8, removed...), kept[2].memory.Clone()
+	c.expect(c.gatherConsents(restart, kept...) == 3, "too few consent")
+	c.lose = nil
+	for _, disk := range []*store.Memory{backup, new(store.Memory)} {
+		c.start(kept[2].Self, disk)
+		c.run(5 * time.Second)
+		c.expect(removed[0].locked().Seq == restart.Certificate.Seq, "the old epoch has gone on")
+	}
+	c.isolate(removed...)
+	for _, n := range c.nodes {
+		c.check(n.Replica.Learn(restart))
+	}
+	c.expectProgress(kept[0], kept[1], c.nodes[kept[2].Self])
+}
+
+// One validator consents, loses its disk, and rejoins on the word of two whose requests are still on their way.
+func TestAConsentThatWasForgottenCannotBeCompleted(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	kept, removed := c.starveMajority()
+	restart := c.draftOrdinary(kept[0], 8, removed...)
+	late := c.request(restart)
+	c.expect(c.gatherConsents(restart, kept[2]) == 1, "it does not consent")
+	withConsent := kept[2].memory.Clone()
+	c.expectProgress(append(removed, c.start(kept[2].Self, new(store.Memory)))...)
+	c.isolate(removed...)
+	restored := c.start(kept[2].Self, withConsent)
+	c.run(time.Second)
+
+	_, err := kept[0].Consent(late)
+	c.expect(err != nil && strings.Contains(err.Error(), "later round"), "a witness answers %v", err)
+	c.expectRefusal(restored, restart, "cannot show that its disk is current")
+	restored.Replica.TrustConsent()
+	c.expect(c.gatherConsents(restart, restored) == 2, "its operator's word does not count")
+}
+
+// stopOne interrupts an ordinary restart after one validator's consent, and lets the others go on.
+func (c *cluster) stopOne() (stopped *node, restart *chain.EpochProof) {
+	stopped = c.others(c.proposerAfter(2))[0]
+	c.isolate(stopped)
+	c.wire, restart = nil, c.draftOrdinary(stopped, 8)
+	c.expect(c.gatherConsents(restart, stopped) == 1, "it does not consent")
+	c.expectProgress(c.others(stopped)...)
+	return stopped, restart
+}
+
+func TestALockBeyondTheBaseFreesAValidatorThatStoppedForAnOrdinaryRestart(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	stopped, restart := c.stopOne()
+	lost, survivor := c.others(stopped)[0], c.others(stopped)[1]
+	id, acceptance := c.pay(lost)
+	c.expectVerdict([]*node{lost}, id, acceptance, api.StateFinal)
+	lost.dead, c.lose = true, nil
+	c.run(2 * time.Second)
+	c.expect(stopped.Replica.Obstacle() == nil, "it is still stopped")
+	stopped.TrustDisk() // it rejoins as usual, and one witness is too few
+	c.expectProgress(stopped, survivor)
+	c.expectVerdict([]*node{stopped, survivor}, id, acceptance, api.StateFinal)
+	c.expectRefusal(stopped, restart, "moved on")
+}
+
+func TestALaterEpochFreesAValidatorThatStoppedForAnOrdinaryRestart(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	stopped, _ := c.stopOne()
+	running := c.others(stopped)[0]
+	c.expect(c.propose(running, 1, c.rekey(running)) == nil, "the act was refused")
+	c.until("the epoch begins", func() bool { return running.Network.Epoch == 1 })
+	c.check(stopped.Replica.Learn(running.Network.Proof))
+	c.lose = nil
+	c.expectProgress()
+}
+
+func TestNoLockFreesAValidatorThatStoppedForAForcedRestart(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	stopped, _ := c.stopOne()
+	forced := c.draftRestart(stopped, 16)
+	c.expect(c.gatherConsents(forced, stopped) == 1, "it does not consent")
+	c.lose = nil
+	c.run(3 * time.Second)
+	c.expect(errors.Is(stopped.Replica.Obstacle(), replica.ErrConsented) && stopped.locked().Hash == forced.Certificate.Hash, "it has gone on")
+}
+
+func TestAValidatorThatRebootsBeforeItsConsentCanFinishTheRestart(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	kept, removed := c.starveMajority()
+	restart := c.draftOrdinary(kept[0], 8, removed...)
+	c.expect(c.gatherConsents(restart, kept[:2]...) == 2, "too few consent")
+	rebooted := c.start(kept[2].Self, kept[2].memory)
+	c.run(3 * time.Second)
+	wait := rebooted.View().Wait
+	c.expect(wait.Missing > 0 && slices.Contains(wait.Absent, kept[0].Self) && slices.Contains(wait.Absent, kept[1].Self), "it waits for %+v", wait)
+	rebooted.TrustDisk()
+	c.expect(c.gatherConsents(restart, rebooted) == 3, "its operator's word does not count")
+}
+
+func TestAnOrdinaryRestartLeavesAMajorityAtItsAddresses(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	kept, _ := c.starveMajority()
+	var moves []chain.Edit
+	for v := range chain.Validator(3) {
+		moves = append(moves, chain.Edit{Kind: chain.MoveValidator, Validator: v, Address: "wrong:7401"})
+	}
+	c.expectRefusal(kept[0], c.editOrdinary(kept[0], 8, moves...), "addresses")
+	c.expectRefusal(kept[0], c.editOrdinary(kept[0], 8, moves[0], moves[1], c.Rekey(4)), "addresses")
+	c.expect(c.gatherConsents(c.editOrdinary(kept[0], 8, moves[:2]...), kept[0]) == 1, "it refuses to move a minority")
+}
+
+func TestTheOnlyCopyOfTheChainOnANewDiskConsentsWithANewKey(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.stall()
+	c.nodes[2].dead, c.lose = true, nil
+	last := c.start(0, new(store.Memory))
+	c.until("it has the chain", func() bool { return last.locked().Hash == c.nodes[1].locked().Hash })
+	c.nodes[1].dead = true
+	edits := []chain.Edit{{Kind: chain.RemoveValidator, Validator: 1}, {Kind: chain.RemoveValidator, Validator: 2}}
+	c.expectRefusal(last, c.draftRestart(last, 8, edits...), "disk was empty")
+	restart := c.draftRestart(last, 8, append(edits, c.rekey(last))...)
+	c.expect(c.gatherConsents(restart, last) == 1, "it does not consent with a new key")
+	c.check(last.Replica.Learn(restart))
+	c.run(time.Second)
+	last.TrustDisk()
+	c.expectProgress(last)
+}
+
 func TestAValidatorAtTheBaseRefusesWhileItHearsAMajorityBeyondIt(t *testing.T) {
 	c := newCluster(t, 3)
 	c.stall()
@@ -97,14 +365,16 @@ func TestAValidatorAtTheBaseRefusesWhileItHearsAMajorityBeyondIt(t *testing.T) {
 
 func TestAValidatorThatHasStoppedStillBringsOthersToTheBase(t *testing.T) {
 	c := newCluster(t, 3)
+	c.proposerAfter(2)
+	backup := c.nodes[1].memory.Clone()
 	c.run(3 * time.Second)
 	c.stall()
 	restart := c.draftRestart(c.nodes[0], 1, chain.Edit{Kind: chain.RemoveValidator, Validator: 2})
 	c.gatherConsents(restart, c.nodes[0])
 	c.nodes[2].dead, c.lose = true, nil
-	emptied := c.start(1, new(store.Memory))
-	c.until("it has the base", func() bool { return emptied.locked().Hash == restart.Certificate.Hash })
-	c.expect(c.gatherConsents(restart, emptied) == 2, "it does not consent")
+	restored := c.start(1, backup)
+	c.until("it has the base", func() bool { return restored.locked().Hash == restart.Certificate.Hash })
+	c.expect(c.gatherConsents(restart, restored) == 2, "it does not consent")
 }
 
 func TestConsentsStayGoodHoweverLongTheyAreKept(t *testing.T) {
@@ -131,7 +401,7 @@ func TestADryRunStopsNobody(t *testing.T) {
 	c.stall()
 	restart := c.draftRestart(c.nodes[0], 1)
 	for _, n := range c.nodes {
-		consent, err := n.Consent(restart, true)
+		consent, err := n.Consent(replica.ConsentRequest{EpochProof: restart, DryRun: true})
 		c.expect(err == nil && consent.HasBase && consent.Signature == nil, "it answers %+v, %v", consent, err)
 	}
 	c.lose = nil
@@ -207,4 +477,150 @@ func TestValidatorsCatchUpWithABaseThatOnlyALostNodeHadLocked(t *testing.T) {
 	}
 	c.lose = nil
 	c.expectProgress()
+}
+
+// stopShortOfALock has four of five validators stop for a forced restart, while they hold a later partial block that the fifth has locked.
+// It returns that restart, with its consents, and the draft of another from the later lock. The fifth is then lost.
+func (c *cluster) stopShortOfALock() (first, second *chain.EpochProof) {
+	lost := c.proposerAfter(2)
+	c.lose = func(p packet) bool { return p.data[0] == kindStatus && p.to != lost.Self }
+	c.until("one has locked more", func() bool { return lost.locked().Part == 3 })
+	remove := chain.Edit{Kind: chain.RemoveValidator, Validator: lost.Self}
+	lost.dead = true
+	first, second = c.draftRestart(c.running()[0], 8, remove), c.draftRestart(lost, 16, remove)
+	c.expect(c.gatherConsents(first, c.running()...) == 4, "too few consent")
+	c.lose = nil
+	c.run(time.Second)
+	return first, second
+}
+
+func TestASecondRestartKeepsALockThatStoppedValidatorsHold(t *testing.T) {
+	t.Parallel()
+	for _, firstArrives := range []bool{false, true} {
+		c := newCluster(t, 5)
+		first, second := c.stopShortOfALock()
+		for _, n := range c.running() {
+			consent, err := n.Consent(replica.ConsentRequest{EpochProof: second, DryRun: true})
+			c.expect(err == nil && consent.HasBase, "validator %d answers %+v, %v", n.Self, consent, err)
+		}
+		c.expect(c.gatherConsents(second, c.running()...) == 4, "too few consent")
+		for _, n := range c.running() {
+			if firstArrives {
+				c.check(n.Replica.Learn(first))
+				c.run(100 * time.Millisecond)
+			}
+			c.check(c.restart(n).Replica.Learn(second))
+		}
+		c.expectProgress()
+		hash, _ := c.running()[0].Replica.Ancestry().Hash(second.Certificate.Seq)
+		c.expect(hash == second.Certificate.Hash, "the later lock is not in the chain")
+	}
+}
+
+// Anyone can ask for a dry run. If that made stopped validators lock, the restart that they have stopped for would abandon them.
+func TestALaterLockDoesNotStrandValidatorsThatStoppedForAForcedRestart(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	first, second := c.stopShortOfALock()
+	for _, n := range c.running() {
+		_, err := n.Consent(replica.ConsentRequest{EpochProof: second, DryRun: true})
+		c.check(errors.Join(err, n.Replica.Learn(first), n.Replica.Obstacle()))
+	}
+}
+
+func (c *cluster) withdraw(restart *chain.EpochProof, n *node) {
+	c.t.Helper()
+	c.check(n.Replica.Withdraw(restart.Act, chaintest.Submitter.Sign(chain.WithdrawalDigest(restart.Act.Digest()))))
+}
+
+// One validator stops for a restart. The others finalize a block, and the only one that sees that loses its disk. No lock is left to free the first.
+func TestAWithdrawnRestartCostsNoFinalBlock(t *testing.T) {
+	t.Parallel()
+	for _, forced := range []bool{false, true} {
+		c := newCluster(t, 3)
+		proposer := c.proposerAfter(4)
+		stopped, survivor := c.others(proposer)[0], c.others(proposer)[1]
+		restart := c.draftOrdinary(stopped, 8)
+		if forced {
+			restart = c.draftRestart(stopped, 8)
+		}
+		c.expect(c.gatherConsents(restart, stopped) == 1, "it does not consent")
+		c.lose = func(p packet) bool { return p.data[0] == kindStatus && p.from == proposer.Self }
+		c.until("the block is final at one", func() bool { return proposer.locked().Part == 5 })
+		final := proposer.locked().Header
+		c.wire, c.lose = nil, nil
+		c.start(proposer.Self, new(store.Memory))
+		c.run(10 * time.Second)
+		c.expect(survivor.locked().Seq < final.Seq, "a lock is left")
+
+		c.withdraw(restart, stopped)
+		c.expectProgress()
+		hash, _ := stopped.Replica.Ancestry().Hash(final.Seq)
+		c.expect(hash == final.Hash, "the final block is lost")
+	}
+}
+
+func TestAWithdrawalFreesEveryValidatorForGood(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.stall()
+	restart := c.draftRestart(c.nodes[0], 8)
+	c.expect(c.gatherConsents(restart, c.nodes...) == 3, "too few consent")
+	c.lose = nil
+	for _, n := range c.nodes {
+		c.withdraw(restart, n)
+	}
+	c.expectProgress()
+	c.restart(c.nodes[0])
+	c.expectProgress()
+}
+
+func TestOnlyTheSubmitterWithdrawsARestartAndOnlyThatOne(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.stall()
+	n := c.nodes[0]
+	first, second := c.draftRestart(n, 8), c.draftRestart(n, 16)
+	c.expect(c.gatherConsents(first, n)+c.gatherConsents(second, n) == 2, "it does not consent")
+	n, act := c.restart(n), second.Act.Digest()
+	for _, forged := range []chain.Signature{n.Key.Sign(chain.WithdrawalDigest(act)), c.request(second).Submission, second.Submission} {
+		c.expect(errors.Is(n.Replica.Withdraw(second.Act, forged), chain.ErrUnauthorized), "it takes a false withdrawal")
+	}
+	c.withdraw(second, n)
+	n = c.restart(n)
+	c.expect(n.Replica.Consented() == 8, "it has stopped for epoch %d, though the first restart may be complete", n.Replica.Consented())
+	c.withdraw(first, n)
+	c.check(c.restart(n).Replica.Obstacle())
+}
+
+func TestARequestThatArrivesAfterItsWithdrawalStopsNobody(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.stall()
+	restart := c.draftRestart(c.nodes[0], 8)
+	c.expect(c.gatherConsents(restart, c.nodes[0]) == 1, "it does not consent")
+	for _, n := range c.nodes {
+		c.withdraw(restart, n)
+	}
+	c.restart(c.nodes[1])
+	c.run(5 * time.Second)
+	for _, n := range c.nodes {
+		_, err := n.Consent(c.request(restart))
+		c.expect(errors.Is(err, replica.ErrNoConsent) && n.Replica.Consented() == 0, "validator %d has stopped for a withdrawn restart: %v", n.Self, err)
+	}
+	c.lose = nil
+	c.expectProgress()
+}
+
+// Anyone can make up an act with a submitter's key of their own, and must not be able to fill a validator's disk with those.
+func TestAValidatorNotesNoWithdrawalOfAnActThatTheOperatorsHaveNotSigned(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.stall()
+	n, restart := c.nodes[0], c.draftRestart(c.nodes[0], 8)
+	unsigned := *restart.Act
+	unsigned.Approvals = nil
+	err := n.Replica.Withdraw(&unsigned, chaintest.Submitter.Sign(chain.WithdrawalDigest(unsigned.Digest())))
+	c.expect(errors.Is(err, chain.ErrUnauthorized), "it answers %v", err)
+	c.expect(c.gatherConsents(restart, n) == 1, "it has noted the withdrawal")
 }

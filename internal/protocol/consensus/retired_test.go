@@ -16,19 +16,23 @@ import (
 func (c *cluster) answerCalls(r *replica.Reader, s *store.Store) {
 	for _, n := range c.running() {
 		c.check(n.Replica.Learn(r.Network().ProofsAfter(0)...))
-		if n.Advance(); !n.View().Stranded {
-			continue
+		if n.Advance(); n.View().Stranded {
+			c.giveHistory(n, r, s)
 		}
-		var assembler catchup.Assembler
-		for stored := range catchup.Certified(r, s).Runs(n.locked().Seq + 1) {
-			history, err := chain.Decode[catchup.History](stored.Append(nil))
-			c.check(err)
-			c.check(history.Check(n.Network))
-			c.check(history.DecodeReceipts(n.Replica.Reader))
-			run, err := assembler.Add(history)
-			if c.check(err); run != nil {
-				c.check(n.TakeHistory(run, history.Certificate))
-			}
+	}
+}
+
+// giveHistory brings a stranded validator as far as another node's certificates reach.
+func (c *cluster) giveHistory(n *node, r *replica.Reader, s *store.Store) {
+	var assembler catchup.Assembler
+	for stored := range catchup.Certified(r, s).Runs(n.locked().Seq + 1) {
+		history, err := chain.Decode[catchup.History](stored.Append(nil))
+		c.check(err)
+		c.check(history.Check(n.Network))
+		c.check(history.DecodeReceipts(n.Replica.Reader))
+		run, err := assembler.Add(history)
+		if c.check(err); run != nil {
+			c.check(n.TakeHistory(run, history.Certificate))
 		}
 	}
 }

@@ -78,7 +78,7 @@ func TestNoCandidateIsSupportedBeforeTheSync(t *testing.T) {
 		return false
 	}
 	c.run(200 * time.Millisecond)
-	c.expect(proposer.log.Term().Proposer() == next.Self, "the successor did not ask for votes")
+	c.expect(proposer.log.Raft.Term().Proposer() == next.Self, "the successor did not ask for votes")
 }
 
 func TestTheHolderFinishesADeadProposersBlock(t *testing.T) {
@@ -100,7 +100,7 @@ func TestTheHolderFinishesADeadProposersBlock(t *testing.T) {
 		c.expect(fourth.Block == third.Block && fourth.Part == 4, "the block was not continued: %+v", fourth)
 		c.expect(fourth.Proposer() == holder.Self, "validator %d took over, not the holder", fourth.Proposer())
 	}
-	c.expect(c.total(revoked) == 0 && holder.counts.Adopted > 0, "revoked %d, adopted %d", c.total(revoked), holder.counts.Adopted)
+	c.expect(c.total(revoked) == 0 && holder.Counts.Adopted > 0, "revoked %d, adopted %d", c.total(revoked), holder.Counts.Adopted)
 	c.expectVerdict(c.running(), id, acceptance, api.StateFinal)
 }
 
@@ -155,7 +155,7 @@ func TestACutOffMinorityRevokesWhatItShowed(t *testing.T) {
 
 	c.lose = nil
 	c.expectProgress()
-	c.expect(companion.counts.Revoked > 0, "nothing was revoked")
+	c.expect(companion.Counts.Revoked > 0, "nothing was revoked")
 	c.expectVerdict(c.nodes, id, acceptance, api.StateDropped)
 }
 
@@ -245,7 +245,7 @@ func TestALoneValidatorPassesNoRoundThatItHasNotSynced(t *testing.T) {
 	lone := c.nodes[0]
 	lone.diskHangs = true
 	c.run(3 * time.Second)
-	round, synced := lone.log.Term().Round(), lone.disk.durable.term.Round()
+	round, synced := lone.log.Raft.Term().Round(), lone.log.Durable().Term.Round()
 	c.expect(round <= synced+1, "it is in round %d, and has synced round %d", round, synced)
 
 	lone.diskHangs = false
@@ -258,13 +258,13 @@ func TestADeposedProposerCutsNothingWhenThePartitionHeals(t *testing.T) {
 	proposer := c.proposerAfter(1)
 	c.isolate(proposer, c.others(proposer)[0])
 	c.run(8 * time.Second) // so long that the others' round is not plausible at first hearing
-	proposed, term := proposer.counts.Proposed, proposer.log.Term()
+	proposed, term := proposer.Counts.Proposed, proposer.log.Raft.Term()
 
 	// Only statuses get through, so the majority is live before anything deposes the proposer.
 	c.lose = func(p packet) bool { return p.to == proposer.Self && p.data[0] != kindStatus }
 	for range 1000 {
-		if c.step(); proposer.log.Term() == term {
-			c.expect(proposer.counts.Proposed == proposed, "it proposed in a term that the majority has left")
+		if c.step(); proposer.log.Raft.Term() == term {
+			c.expect(proposer.Counts.Proposed == proposed, "it proposed in a term that the majority has left")
 		}
 	}
 	c.lose = nil

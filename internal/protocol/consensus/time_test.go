@@ -8,7 +8,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/protocol/membership"
+	"kestrel/internal/protocol/health"
 	"kestrel/internal/state/store"
 )
 
@@ -68,6 +68,63 @@ func TestAColdStartDoesNotWaitForClocksThatAreBehind(t *testing.T) {
 	c.expectProgress()
 }
 
+// A cold start skips the time in which verdicts may be owed. If the outage was shorter than that, it must wait, whatever the wall clocks say.
+func TestAColdStartAfterAShortOutageDoesNotPutChainTimeAhead(t *testing.T) {
+	t.Parallel()
+	for _, skew := range []time.Duration{0, -time.Hour} {
+		c := newCluster(t, 3)
+		c.skew = skew
+		for range 3 {
+			for _, n := range c.nodes {
+				c.restart(n)
+			}
+			c.expectProgress()
+			ahead := c.nodes[0].ChainTime().Sub(firstSlot.Start()) - c.now
+			c.expect(ahead < 10*tick, "with clocks off by %v, chain time is %v ahead", skew, ahead)
+		}
+	}
+}
+
+// The first leader of a cold start gets a partial block out, and fails before anyone has heard its time.
+// The others have finished waiting by then. But theirs is now a cold start after that block, so they must wait again.
+func TestAColdStartWaitsAgainIfItFindsANewerBlock(t *testing.T) {
+	t.Parallel()
+	for _, skew := range []time.Duration{0, -time.Hour} {
+		c := newCluster(t, 3)
+		c.now += time.Minute
+		for _, n := range c.nodes {
+			c.restart(n)
+		}
+		hasTime := func(n *node) bool { return n.View().ClockRunning }
+		c.lose = func(p packet) bool { return hasTime(c.nodes[p.from]) && p.data[0] == kindStatus }
+		c.until("a leader has fixed the time", func() bool { return slices.ContainsFunc(c.nodes, hasTime) })
+		first := c.nodes[slices.IndexFunc(c.nodes, hasTime)]
+		c.until("the others hold its partial block", func() bool {
+			return !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.head().Slot+2 < c.slot() })
+		})
+		floor := c.others(first)[0].log.TimeFloor()
+
+		c.lose, c.wire, c.skew = nil, nil, skew
+		c.restart(first)
+		c.until("another has fixed the time", func() bool { return slices.ContainsFunc(c.nodes, hasTime) })
+		resumed := c.nodes[slices.IndexFunc(c.nodes, hasTime)].ChainTime()
+		ahead, owed := resumed.Sub(firstSlot.Start())-c.now, floor+verdictsDue-time.Duration(resumed.UnixNano())
+		c.expect(ahead < 10*tick, "with clocks off by %v, chain time is %v ahead", skew, ahead)
+		c.expect(owed <= 0, "with clocks off by %v, the chain resumes %v before the verdicts are due", skew, owed)
+		c.expectProgress()
+	}
+}
+
+func TestAColdStartAfterALongOutageDoesNotWait(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.now += verdictsDue
+	for _, n := range c.nodes {
+		c.restart(n)
+	}
+	c.within(time.Second, "a validator votes", func() bool { return c.nodes[0].View().Voting })
+}
+
 // The first leader of a cold start fixes chain time. Its entries can overtake the
 // status that says so, and by then the others' guesses may have changed.
 func TestAColdStartTakesTheFirstLeadersTimeEvenIfTheWallClocksJump(t *testing.T) {
@@ -82,9 +139,9 @@ func TestAColdStartTakesTheFirstLeadersTimeEvenIfTheWallClocksJump(t *testing.T)
 			hasTime := func(n *node) bool { return n.View().ClockRunning }
 			c.lose = func(p packet) bool {
 				if hasTime(c.nodes[p.from]) {
-					p.due += membership.HeartbeatInterval + 2*membership.ReviewInterval
+					p.due += health.HeartbeatInterval + 2*health.ReviewInterval
 					if p.data[0] == kindStatus {
-						p.due += membership.ReviewInterval
+						p.due += health.ReviewInterval
 					}
 				}
 				c.wire = append(c.wire, p)
@@ -94,8 +151,8 @@ func TestAColdStartTakesTheFirstLeadersTimeEvenIfTheWallClocksJump(t *testing.T)
 			c.skew = jump
 			c.until("all have a time", func() bool { return !slices.ContainsFunc(c.nodes, func(n *node) bool { return !hasTime(n) }) })
 			for _, n := range c.nodes {
-				off := n.chainTime().Sub(firstSlot.Start()) - c.now
-				c.expect(off.Abs() < membership.HeartbeatInterval, "the chain time of validator %d is off by %v", n.Self, off)
+				off := n.ChainTime().Sub(firstSlot.Start()) - c.now
+				c.expect(off.Abs() < health.HeartbeatInterval, "the chain time of validator %d is off by %v", n.Self, off)
 			}
 			c.lose = nil
 			c.expectProgress()
@@ -167,7 +224,7 @@ func TestAColdStartWithClocksThatAreWrongByCenturiesCanSettlePayments(t *testing
 				purchase := c.Purchase(0, 1, chain.Unit)
 				payment := purchase.Sign(c.Genesis.Network.ID, n.Self, 1, c.AccountKeys[0])
 				acceptance, refusal := n.Admit(&payment)
-				c.expect(refusal == nil, "at %v by chain time, a payment was refused: %v", n.chainTime().UTC(), refusal)
+				c.expect(refusal == nil, "at %v by chain time, a payment was refused: %v", n.ChainTime().UTC(), refusal)
 				c.expectVerdict(c.nodes, payment.ID, acceptance, api.StateFinal)
 			})
 		}

@@ -42,7 +42,7 @@ func TestAValidatorThatOwesAVerdictIsStale(t *testing.T) {
 		m, _, _ := Decode(n.Network, p.from, p.data)
 		s := m.(*status)
 		s.votes = nil
-		c.wire = append(c.wire, packet{p.from, p.to, s.echo.append(s.encode()), p.due})
+		c.wire = append(c.wire, packet{p.from, p.to, s.encode(s.encodeShared()), p.due})
 		return true
 	}
 	accepted := n.Replica.Tips().Final.Slot

@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"iter"
 	"slices"
 	"time"
 
@@ -88,6 +87,17 @@ func (p *Pool) Get(ref chain.Ref) *chain.SubBlock {
 	}
 	return nil
 }
+
+// MarkForged keeps a pooled sub-block out of every partial block.
+func (p *Pool) MarkForged(sub *chain.SubBlock) {
+	if v, pooled := p.byID[sub.ID]; pooled {
+		v.forged = true
+		p.byID[sub.ID] = v
+	}
+}
+
+// Forged reports whether a sub-block has been marked so.
+func (p *Pool) Forged(sub *chain.SubBlock) bool { return p.byID[sub.ID].forged }
 
 // Prepared returns what was prepared of a sub-block, or prepares it now.
 func (p *Pool) Prepared(sub *chain.SubBlock, r *replica.Reader) replica.Prepared {
@@ -198,18 +208,6 @@ func (p *Pool) Waiting(marks []chain.Mark, first, last chain.Slot) (payments int
 	return payments
 }
 
-// Pending yields a lane's sub-blocks beyond the included mark, whose last slot is not before this one.
-func (p *Pool) Pending(owner chain.Validator, included chain.Mark, slot chain.Slot) iter.Seq[*chain.SubBlock] {
-	return func(yield func(*chain.SubBlock) bool) {
-		lane := &p.lanes[owner]
-		for _, sub := range lane.subs[lane.after(included):] {
-			if sub.LastSlot >= slot && !yield(sub.SubBlock) {
-				return
-			}
-		}
-	}
-}
-
 func tooEarly(sub *chain.SubBlock, slot chain.Slot) bool { return sub.LastSlot > slot+1+earlyInclusion }
 
 // Deadline returns the earliest last slot, from first to last, of any
@@ -234,8 +232,6 @@ type Selection struct {
 	Enough int
 	// Withhold, if set, keeps a sub-block and those after it out. It is told if this is their last chance.
 	Withhold func(sub *chain.SubBlock, lastChance bool) bool
-	// Good, if set, reports whether a sub-block's payers have been checked. One that has not keeps out those after it too.
-	Good func(*chain.SubBlock) bool
 	// MayCome, if set, reports whether an owner's missing sub-blocks are worth waiting for until their last chance.
 	MayCome func(owner chain.Validator) bool
 }
@@ -297,7 +293,7 @@ func (p *Pool) ready(owner chain.Validator, mark chain.Mark, s *Selection, now t
 		if actBytes += sub.ActBytes(); actBytes > chain.MaxLaneActBytes {
 			break
 		}
-		if s.Good != nil && !s.Good(sub.SubBlock) {
+		if p.Forged(sub.SubBlock) {
 			break
 		}
 		if s.Withhold != nil && s.Withhold(sub.SubBlock, lastChance) {

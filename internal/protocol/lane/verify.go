@@ -5,41 +5,27 @@ import (
 	"kestrel/internal/state/replica"
 )
 
-// Verified is a sub-block whose owner's signature has been checked, and perhaps its payers' too.
-// Only this package makes one, so nothing unchecked can reach a Pool.
+// Verified is a sub-block whose signatures have been checked. Only this package makes one, so nothing unchecked can reach a Pool.
 type Verified struct {
 	sub      *chain.SubBlock
-	payers   bool
 	prepared replica.Prepared
+	// forged says that only the owner's signature is good.
+	forged bool
 }
 
 // Prepare does the part of the sub-block's execution that need not wait for its turn. It is safe to call from any goroutine.
 func (v Verified) Prepare(r *replica.Reader) Verified {
-	return Verified{v.sub, v.payers, r.Prepare(v.sub.Payments)}
+	return Verified{v.sub, r.Prepare(v.sub.Payments), v.forged}
 }
 
 // SubBlock returns the sub-block, which must not be changed.
 func (v Verified) SubBlock() *chain.SubBlock { return v.sub }
 
-// Payers reports whether the payers' signatures have been checked.
-func (v Verified) Payers() bool { return v.payers }
-
-// Recalled vouches for the owner of a sub-block from the validator's own disk, which was checked before it was stored.
+// Recalled vouches for a sub-block from the validator's own disk.
 func Recalled(sub *chain.SubBlock) Verified { return Verified{sub: sub} }
 
 // VerifySubBlocks checks every signature in sub-blocks of the network's lanes in one batch, and sorts the good from the bad.
 func VerifySubBlocks(network *chain.Network, batch *chain.Batch, subs []*chain.SubBlock) (good []Verified, bad []*chain.SubBlock) {
-	return Verify(network, batch, subs, func(chain.Validator) bool { return false })
-}
-
-// VerifyOwners is Verify with every lane deferred.
-func VerifyOwners(network *chain.Network, batch *chain.Batch, subs []*chain.SubBlock) (good []Verified, bad []*chain.SubBlock) {
-	return Verify(network, batch, subs, func(chain.Validator) bool { return true })
-}
-
-// Verify is like VerifySubBlocks, but leaves out the payers' signatures in the deferred lanes. It does check them under a key
-// that is no longer admitted: no honest validator passes such a sub-block on, so any fault in it is its sender's.
-func Verify(network *chain.Network, batch *chain.Batch, subs []*chain.SubBlock, deferred func(lane chain.Validator) bool) (good []Verified, bad []*chain.SubBlock) {
 	owners := make(map[*chain.SubBlock]chain.PublicKey, len(subs))
 	var owned []*chain.SubBlock
 	for _, sub := range subs {
@@ -49,17 +35,9 @@ func Verify(network *chain.Network, batch *chain.Batch, subs []*chain.SubBlock, 
 			bad = append(bad, sub)
 		}
 	}
-	payers := func(sub *chain.SubBlock) bool { return !deferred(sub.Lane) || !network.Admits(sub, network.Epoch) }
-	add := func(sub *chain.SubBlock) {
-		if payers(sub) {
-			sub.AddTo(batch, owners[sub])
-		} else {
-			batch.Add(owners[sub], sub.ID, sub.Signature)
-		}
-	}
-	sift(owned, add, batch, func(sub *chain.SubBlock, ok bool) {
+	sift(owned, func(sub *chain.SubBlock) { sub.AddTo(batch, owners[sub]) }, batch, func(sub *chain.SubBlock, ok bool) {
 		if ok {
-			good = append(good, Verified{sub: sub, payers: payers(sub)})
+			good = append(good, Verified{sub: sub})
 		} else {
 			bad = append(bad, sub)
 		}
@@ -67,16 +45,26 @@ func Verify(network *chain.Network, batch *chain.Batch, subs []*chain.SubBlock, 
 	return good, bad
 }
 
-// VerifyPayers checks the payers' signatures in sub-blocks in one batch, and reports each sub-block in order.
-func VerifyPayers(batch *chain.Batch, subs []*chain.SubBlock) []bool {
-	good := make([]bool, 0, len(subs))
-	add := func(sub *chain.SubBlock) {
-		for i := range sub.Payments {
-			sub.Payments[i].AddTo(batch)
+// VerifyOwners sorts bad sub-blocks by who is to blame. A relay checks the owner's signature and not the payers', so a forged
+// payment is the owner's fault. The rest are their senders': no honest validator passes on one that is unsigned, or under a retired key.
+func VerifyOwners(network *chain.Network, bad []*chain.SubBlock) (forged []Verified, unsigned []*chain.SubBlock) {
+	for _, sub := range bad {
+		if network.Admits(sub, network.Epoch) && network.VerifyOwner(sub) == nil {
+			forged = append(forged, Verified{sub: sub})
+		} else {
+			unsigned = append(unsigned, sub)
 		}
 	}
-	sift(subs, add, batch, func(_ *chain.SubBlock, ok bool) { good = append(good, ok) })
-	return good
+	return forged, unsigned
+}
+
+// HoldsForgery checks the payers' signatures in one sub-block.
+func HoldsForgery(sub *chain.SubBlock) bool {
+	var batch chain.Batch
+	for i := range sub.Payments {
+		sub.Payments[i].AddTo(&batch)
+	}
+	return !batch.Verify()
 }
 
 // VerifyPayments checks payers' signatures in one batch, and reports each in order.

@@ -15,8 +15,9 @@ const (
 	reorderWait = 30 * time.Millisecond
 	// answerTime is how long a peer gets to answer, beyond the round trip. It doubles with every third try.
 	answerTime = 20 * time.Millisecond
-	// longestQueue bounds how long to wait for queues. What takes longer has probably been dropped.
-	longestQueue = 150 * time.Millisecond
+	// A sub-block that is late is probably waiting for its sender's window, and a second copy would take the room that it waits for.
+	// So a pressing need waits as long as sub-blocks are late, up to pressingWait, and any other twice as long, up to longestWait.
+	pressingWait, longestWait = 150 * time.Millisecond, 400 * time.Millisecond
 	// The sub-blocks that are asked for at once are as many as would queue for repairQueue, but at least leastUnanswered.
 	repairQueue, leastUnanswered = 40 * time.Millisecond, 2
 	// nearMargin is how much farther than the nearest peer a neighbour may be.
@@ -53,6 +54,8 @@ type Need struct {
 	Late time.Duration
 	// Rank is 0 if a partial block is waiting for it. Otherwise it counts the sub-blocks that are missing in its lane, up to this one.
 	Rank int
+	// Proposing says that we may be about to put it into a partial block. That is as pressing as a Rank of 0.
+	Proposing bool
 }
 
 // A Source is a live peer that is keeping up with the chain.
@@ -70,8 +73,6 @@ type Source struct {
 type Request struct {
 	To   chain.Validator
 	Refs []chain.Ref
-	// Reliably asks for an answer that survives loss. A sub-block that is larger than a link's queue never arrives as one burst of datagrams.
-	Reliably bool
 }
 
 // A Repairer fetches the sub-blocks that were lost on the way.
@@ -124,8 +125,8 @@ func (r *Repairer) Step(now time.Duration, needs []Need, sources []Source, laten
 		}
 		if now >= state.due(need) && unanswered < window {
 			source, hops := around.source(need, state.tries)
-			state.at = now + source.RoundTrip + time.Duration(hops)*(answerTime+min(source.Queue, longestQueue))<<min(state.tries/3, 4)
-			requests = addRequest(requests, source.Validator, need.Ref, state.tries > 3 && state.tries%3 == 1)
+			state.at = now + source.RoundTrip + time.Duration(hops)*(answerTime+min(source.Queue+need.Late, longestWait))<<min(state.tries/3, 4)
+			requests = addRequest(requests, source.Validator, need.Ref)
 			state.tries++
 		}
 		if due := state.due(need); due > now {
@@ -144,9 +145,11 @@ func (s *repair) due(need Need) time.Duration {
 	case s.tries > 0:
 		return s.at
 	case need.Rank == 0:
-		return s.since + min(need.Late, longestQueue)
+		return s.since + min(need.Late, pressingWait)
+	case need.Proposing:
+		return s.since + min(need.Late, pressingWait) + reorderWait
 	}
-	return s.since + min(need.Late, longestQueue) + reorderWait
+	return s.since + min(2*need.Late, longestWait) + reorderWait
 }
 
 // surroundings are the sources, nearest first but recovering ones last, and the neighbourhood: the nearest of them and ourselves, by index.
@@ -211,10 +214,10 @@ func (s *surroundings) quickestHolder(need Need, try int) (holder Source, known 
 	return holders[try/2%len(holders)], true
 }
 
-func addRequest(requests []Request, to chain.Validator, ref chain.Ref, reliably bool) []Request {
-	i := slices.IndexFunc(requests, func(r Request) bool { return r.To == to && r.Reliably == reliably })
+func addRequest(requests []Request, to chain.Validator, ref chain.Ref) []Request {
+	i := slices.IndexFunc(requests, func(r Request) bool { return r.To == to })
 	if i < 0 {
-		return append(requests, Request{to, []chain.Ref{ref}, reliably})
+		return append(requests, Request{to, []chain.Ref{ref}})
 	}
 	requests[i].Refs = append(requests[i].Refs, ref)
 	return requests

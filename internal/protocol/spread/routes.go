@@ -20,8 +20,9 @@ const (
 	unknown      = 255
 	// detourSlack is how much longer than the best a way through a relay may be, and still take its turn.
 	detourSlack = int(10 * time.Millisecond / distanceUnit)
-	// regionWidth is the longest round trip between validators that count as being in one region.
-	regionWidth = int(4 * time.Millisecond / distanceUnit)
+	// regionWidth is the longest round trip between validators that count as being in one region. It allows for
+	// the few milliseconds that a busy link adds, since that is just when a region must not fall apart into eight addressees.
+	regionWidth = detourSlack
 	// A lane with up to quietLane payments a second costs little, however many copies it sends. Without relays, none can fail it.
 	quietLane = 100
 	// regroupInterval is the least time between two calculations of the groups.
@@ -49,7 +50,9 @@ type Role uint8
 const (
 	// Absent is a validator that is silent or far behind. It is sent nothing, and fetches history when it is back.
 	Absent Role = iota
-	// Listener is one that needs the sub-block, but may be too slow to pass it on.
+	// Laggard is one that needs the sub-block, but whose own messages are late or missing.
+	Laggard
+	// Listener is one that needs it, and may be too busy to pass it on.
 	Listener
 	// Relay is one that needs it, and can pass it on.
 	Relay
@@ -125,15 +128,15 @@ type Budget struct {
 }
 
 // BudgetFor returns a lane's budget, given its own payments a second and the other lanes'.
-// Sending to everyone costs an average lane no more than it receives. A clearly busier lane sends fewer copies.
-func BudgetFor(validators int, own, others float64, linksAreFull bool) Budget {
+// Sending to everyone costs an average lane no more than it receives. A clearly busier lane sends fewer copies. limited says that lanes are short of room, or the links congested.
+func BudgetFor(validators int, own, others float64, limited bool) Budget {
 	affordable, peers := (own+others)/float64(validators), validators-1
-	if linksAreFull {
+	if limited {
 		affordable *= 1.25 // lanes that are limited to one level differ only by chance
 	} else {
 		affordable = max(affordable, quietLane)
 	}
-	return Budget{Copies: min(int(float64(peers)*affordable/max(own, 1)), peers), OnePerRegion: (linksAreFull || own > quietLane)}
+	return Budget{Copies: min(int(float64(peers)*affordable/max(own, 1)), peers), OnePerRegion: limited || own > quietLane}
 }
 
 // Routes returns where to send the next sub-block, within the budget, or in as few copies as the groups allow.
@@ -154,19 +157,16 @@ func (r *Router) Routes(now time.Duration, roles []Role, budget Budget) (routes 
 		// If all owners went through the groups in one order, their copies would all reach the same link at once.
 		group := r.groups[(i+int(r.self)*len(r.groups)/len(roles))%len(r.groups)]
 		members := slices.DeleteFunc(slices.Clone(group), func(v chain.Validator) bool { return roles[v] == Absent || roles[v] == Proposer })
-		if slices.ContainsFunc(members, func(v chain.Validator) bool { return roles[v] == Relay }) {
+		// Even a poor relay is used. A full link makes all behind it look poor, and a copy for each would fill it eight times over.
+		if len(members) > 0 {
 			at := slices.Index(members, r.chooseRelay(members, roles))
 			routes = append(routes, Route{members[at], slices.Concat(members[at+1:], members[:at])})
-			continue
-		}
-		for _, v := range members {
-			routes = append(routes, Route{To: v})
 		}
 	}
 	return routes
 }
 
-// chooseRelay returns the member whose turn it is, among the able ones that lie on the way to the others.
+// chooseRelay returns the member whose turn it is, among the most able ones that lie on the way to the others.
 func (r *Router) chooseRelay(members []chain.Validator, roles []Role) chain.Validator {
 	var detours [MaxGroup]int
 	best := 1 << 30
@@ -175,9 +175,7 @@ func (r *Router) chooseRelay(members []chain.Validator, roles []Role) chain.Vali
 			way := r.between(int(r.self), int(relay)) + r.between(int(relay), int(member))
 			detours[i] = max(detours[i], way-r.between(int(r.self), int(member)))
 		}
-		if roles[relay] != Relay {
-			detours[i] += 4 * unknown
-		}
+		detours[i] += 4 * unknown * int(Relay-roles[relay])
 		best = min(best, detours[i])
 	}
 	candidates := make([]chain.Validator, 0, MaxGroup)
@@ -224,15 +222,15 @@ func (r *Router) findMerges() (merges []merge) {
 	}
 }
 
-// inDistantRegion reports whether a validator is far from us, and has enough close neighbours for a shared copy to be worth a relay.
-func (r *Router) inDistantRegion(v int) bool {
+// InDistantRegion reports whether a validator is far from us, and has enough close neighbours for a shared copy to be worth a relay.
+func (r *Router) InDistantRegion(v chain.Validator) bool {
 	neighbours := 0
 	for other := range r.distances {
-		if r.between(v, other) <= regionWidth {
+		if r.between(int(v), other) <= regionWidth {
 			neighbours++
 		}
 	}
-	return neighbours >= MaxGroup/2 && r.between(int(r.self), v) > detourSlack
+	return neighbours >= MaxGroup/2 && r.between(int(r.self), int(v)) > detourSlack
 }
 
 func (r *Router) groupFor(budget Budget) [][]chain.Validator {
@@ -247,7 +245,7 @@ func (r *Router) groupFor(budget Budget) [][]chain.Validator {
 		// The last few merges would save little, and join validators that are far apart.
 		left := peers - i
 		needed := left > budget.Copies && (left > (peers+4)/5 || m.width <= detourSlack)
-		if needed || budget.OnePerRegion && m.width <= regionWidth && r.inDistantRegion(m.a) {
+		if needed || budget.OnePerRegion && m.width <= regionWidth && r.InDistantRegion(chain.Validator(m.a)) {
 			groups[m.a], groups[m.b] = append(groups[m.a], groups[m.b]...), nil
 		}
 	}

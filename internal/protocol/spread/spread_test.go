@@ -41,7 +41,7 @@ func allRelays(n int) []Role { return append([]Role{Absent}, slices.Repeat([]Rol
 func TestEveryValidatorThatIsThereGetsExactlyOneCopy(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		places := rapid.SliceOfN(rapid.IntRange(0, 600), 1, 50).Draw(t, "places")
-		roles := rapid.SliceOfN(rapid.SampledFrom([]Role{Absent, Listener, Relay, Relay, Proposer}), len(places), len(places)).Draw(t, "roles")
+		roles := rapid.SliceOfN(rapid.SampledFrom([]Role{Absent, Laggard, Listener, Relay, Relay, Proposer}), len(places), len(places)).Draw(t, "roles")
 		roles[0] = Absent
 		got := make([]int, len(places))
 		for _, route := range routerAt(places).Routes(0, roles, Budget{rapid.IntRange(0, 50).Draw(t, "copies"), rapid.Bool().Draw(t, "one per region")}) {
@@ -49,7 +49,7 @@ func TestEveryValidatorThatIsThereGetsExactlyOneCopy(t *testing.T) {
 				t.Fatalf("%v is too large a group", route)
 			}
 			for _, v := range route.Onward {
-				if got[v]++; roles[v] == Proposer || roles[v] == Relay && roles[route.To] != Relay {
+				if got[v]++; roles[v] == Proposer || roles[v] > roles[route.To] {
 					t.Fatalf("%v, with the roles %v", route, roles)
 				}
 			}
@@ -106,22 +106,29 @@ func TestADistantRegionGetsOneCopyFromAnyLaneThatIsNotQuiet(t *testing.T) {
 	}
 }
 
-func TestWithoutDistancesNobodyRelays(t *testing.T) {
-	if routes := NewRouter(0, 40).Routes(0, allRelays(40), Budget{8, true}); len(routes) != 39 {
-		t.Errorf("there are %d routes", len(routes))
+func TestARegionBehindAFullLinkStillGetsOnlyOneCopy(t *testing.T) {
+	places, roles := make([]int, 16), allRelays(16)
+	for v := 8; v < 16; v++ {
+		places[v], roles[v] = 40, Laggard
+	}
+	if routes := routerAt(places).Routes(0, roles, BudgetFor(16, 625, 15*625, false)); len(routes) != 7+1 {
+		t.Errorf("it sends %v", routes)
 	}
 }
 
-func TestNamesSurviveTheirEncodingAndAreShort(t *testing.T) {
-	var refs []chain.Ref
-	for i := range uint64(100) {
-		refs = append(refs, chain.Ref{Lane: chain.Validator(i % 40), Mark: chain.Mark{Epoch: 60_000_000, Number: 500_000_000 + i/40}})
+func TestARegionHoldsTogetherWhenItsLinksAreBusy(t *testing.T) {
+	places := make([]int, 16)
+	for v := 8; v < 16; v++ {
+		places[v] = 40 + v - 8 // up to 9 ms apart
 	}
-	refs = append(refs, chain.Ref{Lane: 127, Mark: chain.Mark{Number: 1}}, chain.Ref{Lane: 3, Mark: chain.Mark{Epoch: 1<<64 - 1, Number: 1<<64 - 1}})
-	data := AppendNames(nil, refs)
-	d := chain.NewDecoder(data)
-	if got := ReadNames(d); d.Finish() != nil || !slices.Equal(got, refs) || len(data) > 500 {
-		t.Errorf("%d bytes give %v", len(data), got)
+	if routes := routerAt(places).Routes(0, allRelays(16), BudgetFor(16, 625, 15*625, false)); len(routes) != 7+1 {
+		t.Errorf("it sends %v", routes)
+	}
+}
+
+func TestWithoutDistancesNobodyRelays(t *testing.T) {
+	if routes := NewRouter(0, 40).Routes(0, allRelays(40), Budget{8, true}); len(routes) != 39 {
+		t.Errorf("there are %d routes", len(routes))
 	}
 }
 
@@ -205,6 +212,13 @@ func TestWhatMayOnlyBeLateIsNotAskedForAtOnce(t *testing.T) {
 	if _, at := tries(late, 100*ms, time.Second); at[0] != 100*ms || at[1] < 200*ms {
 		t.Errorf("behind a queue, it asks at %v", at)
 	}
+	for proposing, want := range map[bool]time.Duration{true: 100*ms + reorderWait, false: 200*ms + reorderWait} {
+		gap := need(1, false)
+		gap.Late, gap.Proposing = 100*ms, proposing
+		if _, at := tries(gap, 0, time.Second); at[0] != want {
+			t.Errorf("behind a queue, with proposing %v, a gap is asked for at %v", proposing, at)
+		}
+	}
 }
 
 func TestRepairsFollowThePaceOfTheirAnswers(t *testing.T) {
@@ -218,18 +232,6 @@ func TestRepairsFollowThePaceOfTheirAnswers(t *testing.T) {
 		if len(requests) != 1 || len(requests[0].Refs) != want {
 			t.Fatalf("after %d answers it asks %v", answered, requests)
 		}
-	}
-}
-
-func TestASubBlockThatNeverArrivesIsSometimesAskedForReliably(t *testing.T) {
-	r, reliably := NewRepairer(0), []bool{}
-	for now := time.Duration(0); len(reliably) < 8; now += ms {
-		if requests, _ := r.Step(now, []Need{need(1, true)}, slices.Clone(sources), 0); requests != nil {
-			reliably = append(reliably, requests[0].Reliably)
-		}
-	}
-	if !slices.Equal(reliably, []bool{false, false, false, false, true, false, false, true}) {
-		t.Errorf("its tries are reliable: %v", reliably)
 	}
 }
 

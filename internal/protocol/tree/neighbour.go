@@ -119,6 +119,19 @@ func (n *neighbour) delay() time.Duration {
 	return n.status.Cost + n.best().roundTrip + hopCost + max(n.late-lateNoise, 0)
 }
 
+// toll is added to the delay of a neighbour in another region. So a region's nodes share one stream across the distance, at the price of a hop.
+func (n *neighbour) toll() time.Duration {
+	if n.best().roundTrip < regionGap {
+		return 0
+	}
+	return crossingPenalty
+}
+
+// fedFromAfar reports whether the neighbour is in our region, and its stream comes from another.
+func (n *neighbour) fedFromAfar(now time.Duration) bool {
+	return n.toll() == 0 && n.distance() >= regionGap && !n.silent(now)
+}
+
 // distance estimates the round trip to the validator at the root of the neighbour's path.
 func (n *neighbour) distance() time.Duration {
 	return max(n.status.Cost-time.Duration(len(n.status.Path)-1)*hopCost, 0) + n.best().roundTrip

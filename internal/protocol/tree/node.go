@@ -125,7 +125,7 @@ func (n *Node) Heard(now time.Duration, link Link, status Status) {
 		n.sightings.record(now, from, status.Head.Seq)
 	}
 	from.remember(claim{tip: status.Head, heard: now, vouched: from.vouched})
-	n.settle(from)
+	n.settle(now, from)
 	switch {
 	case len(status.Path) > 0 && status.Path[len(status.Path)-1] == n.id:
 		n.drop(now, from, MaxAge, "it is this node")
@@ -136,7 +136,7 @@ func (n *Node) Heard(now time.Duration, link Link, status Status) {
 		n.takePath()
 	}
 	if vacancy := status.Vacancy; vacancy.URL != "" {
-		n.tryVacancy(now, vacancy.URL, vacancy.Cost+from.best().roundTrip)
+		n.tryVacancy(now, vacancy.URL, vacancy.Cost+from.best().roundTrip+from.toll())
 	}
 }
 
@@ -190,7 +190,7 @@ func (n *Node) Advanced(now time.Duration, link Link, progress Progress) {
 	}
 	n.progress = progress
 	for _, neighbour := range n.neighbours {
-		n.settle(neighbour)
+		n.settle(now, neighbour)
 	}
 	if moved {
 		n.advanced, n.due = now, n.pace.date(now, progress.Made)
@@ -299,8 +299,12 @@ func (n *Node) Referrals(now time.Duration) []string {
 }
 
 // settle counts the upstream's word only for heads that we hold.
-func (n *Node) settle(from *neighbour) {
-	if met, ok := from.settle(n.progress); ok && from == n.upstream {
+//
+// Once the word has run out, only one that is clearly in time counts. Otherwise a node whose path is
+// just too slow would be current for an instant after each partial block, and keep drawing its shops back.
+func (n *Node) settle(now time.Duration, from *neighbour) {
+	met, ok := from.settle(n.progress)
+	if ok && from == n.upstream && (now-n.vouched <= staleUnvouched || now-met.vouched <= unsoundAfter) {
 		n.vouched = met.vouched
 	}
 }

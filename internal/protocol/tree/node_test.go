@@ -141,3 +141,32 @@ func TestANodeIsStaleBeforeAVerdictIsOverdue(t *testing.T) {
 		t.Errorf("it says %q, and then %q", view.Stale(now), view.Stale(now+200*ms))
 	}
 }
+
+func TestANodeWhosePathIsJustTooSlowStaysStale(t *testing.T) {
+	const link = tree.Link(1)
+	node, now, seq := tree.NewNode(1, []string{"seed"}, tree.Progress{}), time.Second, uint64(0)
+	node.Step(now)
+	node.Connected(link)
+	currentWith := func(age time.Duration) bool {
+		now, seq = now+100*ms, seq+1
+		tip := tree.Tip{Term: 1, Seq: seq}
+		node.Advanced(now, link, tree.Progress{Head: tip, Made: now})
+		node.Heard(now, link, tree.Status{Clock: now, Echo: now, Age: age, Head: tip, Path: []tree.ID{2}})
+		node.Step(now)
+		node.Answered(now, link, true)
+		view := node.View()
+		return view.Stale(now) == ""
+	}
+	for range 5 {
+		currentWith(0)
+	}
+	for range 5 {
+		currentWith(400 * ms)
+	}
+	if currentWith(400 * ms) {
+		t.Error("it is current for 20 ms after each partial block")
+	}
+	if !currentWith(200 * ms) {
+		t.Error("it stays stale when its path has recovered")
+	}
+}

@@ -14,6 +14,10 @@ const (
 	// Heartbeat is the longest that a node goes without sending its Status. It is a little
 	// over the chain's rhythm, so that normally each one rides with a partial block.
 	Heartbeat = 130 * time.Millisecond
+	// A partial block that is more than PromptWindow behind the sender's head gives way to the link's other traffic.
+	// One still goes out every SlowestPace. The link may be full of the follower's own shops, who are served from afar
+	// until it is current again. Five times the chain's pace is still fewer bytes than the live sub-blocks.
+	PromptWindow, SlowestPace = 3, chain.PartialInterval / 5
 
 	never = -2 * MaxAge
 )

@@ -17,6 +17,8 @@ const (
 	loadingGrace = 2 * time.Second
 	// lockPatience is how long an upstream may leave us stale for want of a lock, while another neighbour is sound.
 	lockPatience = time.Second
+	// crossingPatience is how long a stream over a full link may stall, while TCP repairs its losses.
+	crossingPatience = 2 * time.Second
 	// catchingUp is the deficit, in partial blocks, above which lateness is our own doing.
 	catchingUp = 5
 
@@ -41,6 +43,7 @@ const (
 	moveWait   = 500 * time.Millisecond
 
 	// Added to a delay, to steer the choice.
+	crossingPenalty = 30 * time.Millisecond
 	reservePenalty  = 30 * time.Millisecond
 	faultPenalty    = 100 * time.Millisecond
 	snapshotPenalty = 300 * time.Millisecond
@@ -95,6 +98,9 @@ func (n *Node) chooseUpstream(now time.Duration) {
 		n.ask(now, next, true, "the last one has had its turn, and this node is still behind")
 		return
 	}
+	if n.sharesCrossing(now) {
+		return
+	}
 	if n.late(now) {
 		if best := n.bestOffer(now, true, true); best != nil {
 			n.noteForced(now)
@@ -124,6 +130,21 @@ func (n *Node) chooseUpstream(now time.Duration) {
 		return
 	}
 	n.improve(now)
+}
+
+// sharesCrossing reports whether we are behind, and fed by a near node that gets the chain from afar as we would have to.
+// The link between the regions is then what holds us back, and a second stream over it would only slow the first.
+func (n *Node) sharesCrossing(now time.Duration) bool {
+	if up := n.upstream; n.deficit() <= catchingUp || !up.fedFromAfar(now) || now-n.advanced > crossingPatience {
+		return false
+	}
+	best := n.bestOffer(now, true, true)
+	return best == nil || best.toll() > 0
+}
+
+// leadsTheWay reports whether we are behind, and the neighbour is a near node that is fed from afar and is further on.
+func (n *Node) leadsTheWay(now time.Duration, other *neighbour) bool {
+	return other.fedFromAfar(now) && other.status.Head.Seq > n.progress.Head.Seq+1 && n.deficit() > catchingUp
 }
 
 // late reports whether a neighbour has shown a signed head that the upstream should have delivered by now.
@@ -164,11 +185,9 @@ func (n *Node) deficit() (deficit uint64) {
 // improve moves to a neighbour that has been clearly nearer for a while.
 func (n *Node) improve(now time.Duration) {
 	up, w := n.upstream, &n.watch
-	best := n.bestOffer(now, false, false)
+	best := n.bestOffer(now, false, n.deficit() > catchingUp)
 	switch {
-	case best == nil || !best.sound(now) || now < w.since || n.race.second != nil || n.deficit() > catchingUp ||
-		n.forced.excess(now, freeMoves*moveCost) > 0 || n.turns.taken(best) > n.turns.taken(up) ||
-		!n.worthMoving(n.offer(now, best)):
+	case best == nil || now < w.since || n.race.second != nil || n.turns.taken(best) > n.turns.taken(up) || !n.prefers(now, best):
 		w.moveAt = 0
 	case w.moveAt == 0:
 		// The random part lets a crowd thin out one by one.
@@ -185,9 +204,24 @@ func (n *Node) improve(now time.Duration) {
 	}
 }
 
+// prefers reports whether to leave a working upstream for this neighbour. A node that is behind, or has lately had to move
+// often, stays where it is, unless the move would spare the link between regions. That link may be the very trouble.
+func (n *Node) prefers(now time.Duration, other *neighbour) bool {
+	switch spares := other.toll() < n.upstream.toll(); {
+	case n.deficit() > catchingUp:
+		// A near validator that is behind too gets its history last of all, so the stream must not wait for that.
+		stranded := n.upstream.toll() == 0 && !n.upstream.sound(now)
+		return spares && n.leadsTheWay(now, other) || (spares || stranded) && other.sound(now)
+	case spares && other.status.Cost >= n.upstream.delay(): // It could as well move to us, and both moves would make a loop.
+		return false
+	default:
+		return other.sound(now) && (spares || n.forced.excess(now, freeMoves*moveCost) == 0) && n.worthMoving(n.offer(now, other))
+	}
+}
+
 // worthMoving reports whether a path of this cost would be clearly better than the upstream's.
 func (n *Node) worthMoving(offer time.Duration) bool {
-	cost := n.upstream.delay()
+	cost := n.upstream.delay() + n.upstream.toll()
 	if n.upstream.status.Room >= Crowded {
 		cost += reservePenalty
 	}
@@ -213,17 +247,20 @@ func (n *Node) bestOffer(now time.Duration, urgent, mustBeAhead bool) (best *nei
 
 // offer returns what following the neighbour would cost.
 func (n *Node) offer(now time.Duration, other *neighbour) time.Duration {
-	cost := other.delay() + other.status.Room.penalty()
+	cost := other.delay() + other.toll()
+	switch {
+	case n.leadsTheWay(now, other):
+		cost = 0 // However stale it is, what it has need not cross the distance again.
+	case !other.sound(now):
+		cost += unsoundPenalty
+	}
 	if other.status.Oldest > n.progress.Head.Seq+1 {
 		cost += snapshotPenalty // our clients would get a reset
-	}
-	if !other.sound(now) {
-		cost += unsoundPenalty
 	}
 	if now-other.candidate.faulted < grudge {
 		cost += faultPenalty
 	}
-	return cost
+	return cost + other.status.Room.penalty()
 }
 
 func (n *Node) ask(now time.Duration, other *neighbour, urgent bool, reason string) {

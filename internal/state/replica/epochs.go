@@ -23,12 +23,14 @@ var (
 // epochs holds the committees that the node knows of. Their proofs certify
 // themselves, so it may know of epochs that its own chain has yet to reach.
 type epochs struct {
-	// mu is held to learn.
+	// mu is held to learn, and to change the consents.
 	mu     sync.Mutex
 	latest atomic.Pointer[knownEpochs]
 	// syncedLock is the seq that SyncedLock last returned.
 	syncedLock atomic.Uint64
-	consent    atomic.Pointer[consent]
+	consents   atomic.Pointer[consents]
+	// sureOfConsent says that this process gave the latest consent, or that an operator has vouched for the disk that holds it.
+	sureOfConsent atomic.Bool
 	// rival is the highest epoch of a restart that chain.Network.Rival has returned.
 	rival atomic.Uint32
 }
@@ -66,11 +68,11 @@ func (r *Reader) loadEpochs() error {
 		}
 		proofs = append(proofs, proof)
 	}
-	given, err := load[consent](r, store.Consent, 0)
+	given, err := load[consents](r, store.Consent, 0)
 	if err != nil {
 		return err
 	}
-	r.epochs.consent.Store(given)
+	r.epochs.consents.Store(cmp.Or(given, new(consents)))
 	row, err := r.store.Get(store.Rival, 0)
 	if err != nil {
 		return err
@@ -84,15 +86,30 @@ func (r *Reader) loadEpochs() error {
 // Learn verifies proofs of epochs, from anyone, and keeps those that are new.
 // They are on the disk before anything that the writer commits afterwards.
 func (r *Reader) Learn(proofs ...*chain.EpochProof) error {
+	for {
+		known := r.epochs.latest.Load()
+		locked := &r.published.Load().tip(chain.Locked).Header
+		next, err := known.network.FollowFrom(chain.Ballot{Term: locked.Term, Seq: locked.Seq, Hash: locked.Hash}, proofs...)
+		if err != nil || next == known.network {
+			if rival := known.network.Rival(proofs...); rival != nil && r.checkRestarters(rival.Proof.Succession) == nil {
+				return r.stopForRival(rival.Epoch, err)
+			}
+			return err
+		}
+		if err := r.adopt(known, next); !errors.Is(err, errSuperseded) {
+			return err
+		}
+	}
+}
+
+var errSuperseded = errors.New("the node has learned of other epochs meanwhile")
+
+// adopt replaces what is known. The consensus loop needs the same mutex, so no signature is checked under it.
+func (r *Reader) adopt(known *knownEpochs, next *chain.Network) error {
 	r.epochs.mu.Lock()
 	defer r.epochs.mu.Unlock()
-	known := r.epochs.latest.Load()
-	next, err := known.network.Follow(proofs...)
-	if err != nil || next == known.network {
-		if rival := known.network.Rival(proofs...); rival != nil && uint32(rival.Epoch) > r.epochs.rival.Load() && r.checkRestarters(rival.Proof.Succession) == nil {
-			return r.stopForRival(known, rival.Epoch)
-		}
-		return err
+	if r.epochs.latest.Load() != known {
+		return errSuperseded
 	}
 	restart := next.LastRestart()
 	restarts := restart != nil && restart.Epoch > known.network.Epoch
@@ -230,8 +247,11 @@ func (r *Reader) Obstacle() error {
 		}
 	}
 	if epoch := r.Consented(); epoch != 0 {
-		return fmt.Errorf("%w, and has stopped until epoch %d begins. If the chain is running, free it with 'kestrel act draft validators --epoch %[2]d'. "+
-			"Otherwise submit that restart again, or draft another", ErrConsented, epoch)
+		free := fmt.Sprintf("free it with 'kestrel act draft validators --epoch %d'", epoch)
+		if r.MayBeFreed() {
+			free = "it will rejoin by itself"
+		}
+		return fmt.Errorf("%w, and has stopped until epoch %d begins. If the chain is running, %s. Otherwise submit that restart again, end it with 'kestrel act cancel', or force another", ErrConsented, epoch, free)
 	}
 	return nil
 }

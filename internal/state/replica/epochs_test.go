@@ -326,7 +326,7 @@ func TestARestartCountsOnlyWithTheConsentOfItsValidators(t *testing.T) {
 			t.Errorf("%s: it does not follow the real epoch afterwards", name)
 		}
 	}
-	// Those with new keys need not consent, as long as half do.
+	// Those with new keys need not consent, as long as a majority does.
 	for rekeyed, want := range map[int]error{2: chain.ErrUnauthorized, 1: nil} {
 		restart := network.RestartProof(base, 2, []chain.Edit{network.Rekey(0), network.Rekey(1)}[:rekeyed]...)
 		restart.Consents = restart.Consents[rekeyed:]
@@ -336,18 +336,35 @@ func TestARestartCountsOnlyWithTheConsentOfItsValidators(t *testing.T) {
 	}
 }
 
+func TestHalfOfItsValidatorsCannotBeginARestart(t *testing.T) {
+	network, node := newNode(replica.Options{})
+	grow(network, node, 1)
+	added := chain.Edit{Kind: chain.AddValidator, Validator: 3, Key: network.NewValidatorKey().Public(), Address: "v3:7401"}
+	for _, prove := range []func(*chain.Anchor, chain.Epoch, ...chain.Edit) *chain.EpochProof{network.RestartProof, network.OrdinaryRestartProof} {
+		for consents, want := range map[int]error{2: chain.ErrUnauthorized, 3: nil} {
+			restart := prove(node.LatestLock(), 8, network.Rekey(2), added)
+			restart.Consents = restart.Consents[:consents]
+			restart.Submit(chaintest.Submitter)
+			_, err := node.Network().Follow(restart)
+			expectError(t, "four validators", err, want)
+		}
+	}
+}
+
 func TestOnlyItsSubmitterCanUseARestart(t *testing.T) {
 	network, node := newNode(replica.Options{})
 	grow(network, node, 1)
 	restart := network.RestartProof(node.LatestLock(), 8)
 	request := *restart
 	request.Consents = nil
-	request.Submit(network.AccountKeys[0])
-	_, err := node.Consent(&request, network.ValidatorKeys[:1], false)
+	request.Request(network.AccountKeys[0], 0)
+	_, err := node.Consent(replica.ConsentRequest{EpochProof: &request}, network.ValidatorKeys[:1], replica.Standing{})
 	expectError(t, "a stranger asks for a consent", err, chain.ErrUnauthorized)
 
 	// A stranger who overhears the submitter's request can gather the consents, but that signature does not cover them.
-	request.Submit(chaintest.Submitter)
+	request.Request(chaintest.Submitter, 0)
+	_, err = node.Consent(replica.ConsentRequest{EpochProof: &request, Round: 1000}, network.ValidatorKeys[:1], replica.Standing{})
+	expectError(t, "a stranger raises the round", err, chain.ErrUnauthorized)
 	restart.Submission = request.Submission
 	expectError(t, "a stranger completes it", node.Learn(restart), chain.ErrUnauthorized)
 	expectError(t, "the obstacle", node.Obstacle(), nil)
@@ -382,6 +399,56 @@ func TestARestartThatCannotBeFollowedStopsTheOtherBranch(t *testing.T) {
 	}
 }
 
+func TestAnOrdinaryRestartUndoesNothingThatANodeHasLocked(t *testing.T) {
+	for name, goOn := range map[string]func(*chaintest.Network, *chaintest.Node){
+		"a later lock":  func(_ *chaintest.Network, node *chaintest.Node) { node.Finalize() },
+		"a later epoch": func(n *chaintest.Network, node *chaintest.Node) { node.ChangeValidators(n.Rekey(0)) },
+		"an epoch that it has only heard of": func(n *chaintest.Network, node *chaintest.Node) {
+			ahead := n.NewNode(replica.Options{})
+			ahead.Follow(node)
+			ahead.ChangeValidators(n.Rekey(0))
+			_ = node.Learn(ahead.Network().Proof)
+		},
+		"a forced restart": func(n *chaintest.Network, node *chaintest.Node) { _ = node.Learn(n.RestartProof(node.LatestLock(), 2)) },
+	} {
+		for _, epoch := range []chain.Epoch{1, 8} {
+			network, node := newNode(replica.Options{})
+			grow(network, node, 1)
+			restart, atBase := network.OrdinaryRestartProof(node.LatestLock(), epoch), network.NewNode(replica.Options{})
+			atBase.Follow(node)
+			goOn(network, node)
+			before := node.Network()
+			_ = node.Learn(restart)
+			if node.Network() != before || node.Obstacle() != nil {
+				t.Errorf("%s: it is in epoch %d after a restart into %d, and says %v", name, node.Network().Epoch, epoch, node.Obstacle())
+			}
+			if err := atBase.Learn(restart); err != nil || atBase.Network().Epoch != epoch {
+				t.Errorf("%s: a node at the base answers %v", name, err)
+			}
+		}
+	}
+}
+
+func TestANodeKnowsOfPartialBlocksThatItHoldsAndHasNotShown(t *testing.T) {
+	network, node := newNode(replica.Options{})
+	grow(network, node, 1)
+	ahead := network.NewNode(replica.Options{})
+	ahead.Follow(node)
+	ahead.ChangeValidators(network.Rekey(0))
+	end, err := node.Verify(node.Head(), &ahead.Final().Frame)
+	if err != nil {
+		t.Fatal(err)
+	}
+	node.Adopt(end)
+	node.Store.Commit()
+	for _, when := range []string{"as it runs", "after a start"} {
+		if node.Unlocked() != 1 || node.RestartEpoch() != 2 {
+			t.Errorf("%s, it counts %d unlocked partial blocks, and lets a restart begin epoch %d", when, node.Unlocked(), node.RestartEpoch())
+		}
+		node.Restart()
+	}
+}
+
 func TestAnActThatSkipsToItsEpochOverrulesARestartForGood(t *testing.T) {
 	network, node := newNode(replica.Options{})
 	grow(network, node, 1)
@@ -397,6 +464,24 @@ func TestAnActThatSkipsToItsEpochOverrulesARestartForGood(t *testing.T) {
 			t.Errorf("a new node ends at %v in epoch %d", follower.Tips().Final, follower.Network().Epoch)
 		}
 		node.ChangeValidators(network.Rekey(0))
+	}
+}
+
+// Verifying an epoch allocates, so allocations stand for the work that a stranger can cause.
+func TestAFalseRestartCostsNoCheckOfTheKnownEpochs(t *testing.T) {
+	cost := func(epochs int) float64 {
+		network, node := newNode(replica.Options{})
+		grow(network, node, 1)
+		restart := network.RestartProof(node.LatestLock(), chain.Epoch(epochs))
+		restart.Act.Approvals = nil
+		for range epochs {
+			node.ChangeValidators(network.Rekey(0))
+		}
+		proofs := append(node.Network().ProofsAfter(0)[:epochs-1], restart)
+		return testing.AllocsPerRun(3, func() { expectError(t, "learning", errors.Join(node.Learn(proofs...), node.Obstacle()), nil) })
+	}
+	if few, many := cost(2), cost(20); many > few+20 {
+		t.Errorf("it takes %v allocations after 2 epochs, and %v after 20", few, many)
 	}
 }
 
@@ -520,4 +605,16 @@ func TestProofsOfEpochsMustRise(t *testing.T) {
 	node.ChangeValidators(network.Rekey(0))
 	proof := node.Network().ProofsAfter(0)[0]
 	expectError(t, "one proof twice", network.NewNode(replica.Options{}).Learn(proof, proof), chain.ErrProof)
+}
+
+// Validators on backups can also begin their fork with an ordinary change. Its proof is taken, but a later lock is not given up for it.
+func TestANodeStopsIfAnOrdinaryChangeLeavesOutItsLock(t *testing.T) {
+	network, node := newNode(replica.Options{})
+	fork := network.NewNode(replica.Options{})
+	fork.ChangeValidators(network.Rekey(0))
+	for node.Tips().Locked.Seq <= fork.Network().Base.Seq {
+		node.Finalize()
+	}
+	expectError(t, "learning", node.Learn(fork.Network().Proof), nil)
+	expectError(t, "the obstacle", node.Obstacle(), replica.ErrAbandoned)
 }

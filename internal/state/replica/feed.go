@@ -46,11 +46,26 @@ func (r *Reader) Next(c Cursor) (Step, bool) {
 	}
 	// Every other kind of step has compared the cursor's hashes with the chain already.
 	if (step.Type == api.EventFinal || step.Type == api.EventReset) && r.contradicts(v, c) {
-		final := &v.tip(chain.Final).Header
-		step = newStep(api.EventReset, final, cursorAfter(final))
-		step.Conflict = true
+		return v.conflict(), true
 	}
 	return *step, true
+}
+
+func (v *view) conflict() Step {
+	final := &v.tip(chain.Final).Header
+	step := newStep(api.EventReset, final, cursorAfter(final))
+	step.Conflict = true
+	return *step
+}
+
+// Undone returns the reset for a cursor that was told of a lock which a restart has undone, once this node follows that restart.
+// Next finds the same by the hashes, but only when the restarted chain has grown as long.
+func (r *Reader) Undone(c Cursor) (Step, bool) {
+	v, restart := r.published.Load(), r.Network().LastRestart()
+	if restart == nil || c.term.Epoch() >= restart.Epoch || c.locked <= restart.Base.Seq || v.tip(chain.Locked).Header.Term.Epoch() < restart.Epoch {
+		return Step{}, false
+	}
+	return v.conflict(), true
 }
 
 // contradicts reports whether the view is known to have locked another partial block than the cursor's latest locked one.

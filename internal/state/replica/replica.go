@@ -93,6 +93,8 @@ type Reader struct {
 
 	// published is the latest copy of the Writer's draft.
 	published atomic.Pointer[view]
+	// head is the Writer's Head, which that copy lacks until it is shown.
+	head atomic.Pointer[Executed]
 
 	// ledgerMu is held to change the ledger's base, and by readers to look an entry up.
 	ledgerMu sync.RWMutex
@@ -230,6 +232,7 @@ func (r *Writer) extend(executed *Executed) {
 	}
 	v := &r.draft
 	v.entries = append(v.entries, entry{Executed: executed})
+	r.head.Store(executed)
 	v.revoked = slices.DeleteFunc(v.revoked, func(old revokedFrame) bool { return old.Header.Hash == executed.Header.Hash })
 }
 
@@ -319,6 +322,7 @@ func (r *Writer) lock(c *chain.Certificate) {
 
 // publish lets readers see the draft, and wakes those that wait.
 func (r *Writer) publish() {
+	r.head.Store(r.Head())
 	v := r.draft
 	v.entries, v.revoked, v.history = slices.Clone(v.entries), slices.Clone(v.revoked), slices.Clone(v.history)
 	v.ancestry, v.changed = r.ancestry.Tree(), make(chan struct{})

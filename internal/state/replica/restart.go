@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,44 +19,167 @@ var ErrNoConsent = errors.New("this validator does not consent")
 type consent struct {
 	epoch chain.Epoch
 	act   chain.Hash
+	// withdrawn says that the restart will never be completed. The consent then binds no longer, and is never given, or given again.
+	withdrawn bool
+	// For an ordinary restart, base is the seq that it names, and during the epoch of that. For a forced one both are 0.
+	base   uint64
+	during chain.Epoch
 }
 
-func (c *consent) append(b []byte) []byte {
-	return append(be.AppendUint32(b, uint32(c.epoch)), c.act[:]...)
+// consents are those that a validator has given or must not give, the oldest first. If the latest restart is withdrawn, the one before binds it again.
+type consents []consent
+
+func (all consents) append(b []byte) []byte {
+	b = chain.AppendCount(b, len(all))
+	for _, c := range all {
+		b = chain.AppendBool(append(be.AppendUint32(b, uint32(c.epoch)), c.act[:]...), c.withdrawn)
+		b = be.AppendUint32(be.AppendUint64(b, c.base), uint32(c.during))
+	}
+	return b
 }
 
-func (c *consent) Read(d *chain.Decoder) {
-	c.epoch = chain.Epoch(d.Uint32())
-	d.Fill(c.act[:])
+func (all *consents) Read(d *chain.Decoder) {
+	*all = make(consents, d.Count(int(chain.MaxEpoch), 49))
+	for i := range *all {
+		c := &(*all)[i]
+		c.epoch = chain.Epoch(d.Uint32())
+		d.Fill(c.act[:])
+		c.withdrawn, c.base, c.during = d.Bool(), d.Uint64(), chain.Epoch(d.Uint32())
+	}
+}
+
+// binds reports whether a consent still keeps the validator stopped.
+//
+// A lock or an epoch beyond its base frees the validator from an ordinary restart. One of those whose consent
+// that needs has voted for it, and so the restart can never be completed. Nor would this node follow it.
+func (r *Reader) binds(c consent) bool {
+	latest := r.Network().Epoch
+	return !c.withdrawn && c.epoch > latest && (c.base == 0 || latest <= c.during && r.published.Load().locked <= c.base)
+}
+
+// stoppedFor returns the latest consent that binds the validator, or the zero value.
+func (r *Reader) stoppedFor() consent {
+	for _, c := range slices.Backward(*r.epochs.consents.Load()) {
+		if r.binds(c) {
+			return c
+		}
+	}
+	return consent{}
 }
 
 // Consented returns the epoch of the restart for which the validator has stopped, or 0.
-func (r *Reader) Consented() chain.Epoch {
-	if c := r.epochs.consent.Load(); c != nil && c.epoch > r.Network().Epoch {
-		return c.epoch
+func (r *Reader) Consented() chain.Epoch { return r.stoppedFor().epoch }
+
+// MayBeFreed reports whether the validator has stopped for an ordinary restart, and so should still fetch any later lock.
+func (r *Reader) MayBeFreed() bool { return r.stoppedFor().base != 0 }
+
+// saveConsent puts a consent in place of any other to its act, and forgets those that no longer matter. The caller holds epochs.mu.
+func (r *Reader) saveConsent(added consent) error {
+	all := slices.DeleteFunc(slices.Clone(*r.epochs.consents.Load()), func(c consent) bool {
+		return c.act == added.act || c.epoch <= r.Network().Epoch || !c.withdrawn && !r.binds(c)
+	})
+	all = append(all, added)
+	r.epochs.consents.Store(&all)
+	row := store.Change{Key: store.Key{Table: store.Consent}, Value: all.append(nil)}
+	return errors.Join(r.store.Write([]store.Change{row}), r.store.Sync())
+}
+
+// consentTo returns what the validator has saved about an act, or the zero value.
+func (r *Reader) consentTo(act chain.Hash) consent {
+	for _, c := range *r.epochs.consents.Load() {
+		if c.act == act {
+			return c
+		}
 	}
-	return 0
+	return consent{}
+}
+
+// Withdraw ends a restart for this validator, whether the request for its consent came earlier or is still on its way.
+// One that had stopped for it then rejoins as after any start. appointments are as in chain.Appoint.
+//
+// The validators cannot always tell by themselves that a restart will never be completed: one that has lost
+// its disk may have consented, or have voted for a block that became final. But only the submitter can complete it.
+func (r *Reader) Withdraw(act *chain.Act, withdrawal chain.Signature, appointments ...*chain.Act) error {
+	restart, ok := act.Change.(*chain.Restart)
+	digest := act.Digest()
+	if !ok || !restart.Submitter.Verify(chain.WithdrawalDigest(digest), withdrawal) {
+		return fmt.Errorf("%w: the restart is not withdrawn with the key that it names", chain.ErrUnauthorized)
+	}
+	if r.consentTo(digest).epoch == 0 {
+		if r.isPast(restart) {
+			return nil
+		}
+		// Or any stranger could fill the disk.
+		if err := r.Network().CheckApproval(act, &restart.NewEpoch, chain.Appoint(r.Succession(), appointments)); err != nil {
+			return fmt.Errorf("it is not stopped for this restart, but can refuse it later only if it is shown the signed act, and any appointments: %w", err)
+		}
+	}
+	r.epochs.mu.Lock()
+	defer r.epochs.mu.Unlock()
+	if r.binds(r.consentTo(digest)) {
+		defer r.wakeWatchers()
+		r.epochs.sureOfConsent.Store(false) // an earlier consent may be on an old copy of the disk
+	}
+	return r.saveConsent(consent{epoch: restart.Epoch, act: digest, withdrawn: true})
+}
+
+// isPast reports whether no request for a restart can be granted any more, because its epoch has begun or its operators have been replaced.
+func (r *Reader) isPast(restart *chain.Restart) bool {
+	succession := r.Succession()
+	for n := range succession {
+		if chain.SuccessionHash(succession[:n]) == restart.Succession {
+			return true
+		}
+	}
+	return restart.Epoch <= r.Network().Epoch
+}
+
+// wakeWatchers replaces the network with a copy, so that all who watch it look again. The caller holds epochs.mu.
+func (r *Reader) wakeWatchers() {
+	known := r.epochs.latest.Load()
+	r.epochs.latest.Store(&knownEpochs{new(*known.network), make(chan struct{})})
+	close(known.superseded)
 }
 
 // RestartEpoch returns the lowest epoch that a new restart may name. Two epochs must never get one number, so it is above any
 // that this validator has consented to, and any that its votes may have begun without its knowing.
 func (r *Reader) RestartEpoch() chain.Epoch {
-	taken, entries := max(r.Network().Epoch, r.Consented()), r.published.Load().entries
-	if ending := entries[len(entries)-1].Ending(); ending != nil {
+	taken := max(r.Network().Epoch, r.Consented())
+	if ending := r.head.Load().Ending(); ending != nil {
 		taken = max(taken, ending.Epoch)
 	}
 	return taken + 1
 }
 
+// A ConsentRequest is an api.ConsentParams, decoded.
+type ConsentRequest struct {
+	*chain.EpochProof
+	DryRun bool
+	Round  chain.Round
+}
+
+// A Standing is what a validator knows of its own part in consensus.
+type Standing struct {
+	// Sure says that it holds its seat, and that its log lacks nothing that it has ever helped to lock.
+	Sure bool
+	// Empty says that it has not voted since it had an empty disk, whatever it has fetched meanwhile.
+	Empty bool
+	Round chain.Round
+}
+
+// TrustConsent takes an operator's word that the disk of a validator that has stopped for a restart is not an old copy.
+func (r *Reader) TrustConsent() { r.epochs.sureOfConsent.Store(true) }
+
 // Consent signs the consent to a restart, with whichever of the keys its committee names. From then on
 // Obstacle stops the node, so the caller must have committed its writes, and must lock nothing more. A dry run changes nothing.
-func (r *Writer) Consent(proof *chain.EpochProof, keys []chain.PrivateKey, dryRun bool) (api.Consent, error) {
+func (r *Writer) Consent(request ConsentRequest, keys []chain.PrivateKey, own Standing) (api.Consent, error) {
+	proof, dryRun := request.EpochProof, request.DryRun
 	next, err := r.Network().AfterRestart(proof)
 	if err == nil {
 		err = r.checkRestarters(proof.Succession)
 	}
 	if err == nil && !dryRun { // A dry run is not signed, so whoever sees one cannot turn it into a request.
-		err = proof.CheckSubmission()
+		err = proof.CheckRequest(request.Round)
 	}
 	if err != nil {
 		return api.Consent{}, err
@@ -64,42 +188,107 @@ func (r *Writer) Consent(proof *chain.EpochProof, keys []chain.PrivateKey, dryRu
 	if i < 0 {
 		return api.Consent{}, fmt.Errorf("%w: it holds no key of the restart's validators", ErrNoConsent)
 	}
-	promise := &consent{next.Epoch, proof.Act.Digest()}
-	if err := r.objection(next, promise); err != nil {
+	promise := consent{epoch: next.Epoch, act: proof.Act.Digest()}
+	if !next.Forced() {
+		promise.base, promise.during = next.Base.Seq, next.Base.Term.Epoch()
+	}
+	if _, kept := r.Network().SeatOf(keys[i].Public()); !kept { // a new key speaks for no earlier vote, and this may be the only copy of the chain
+		own.Empty = false
+	}
+	if err = r.objection(next, promise, own); err == nil && !next.Forced() {
+		err = cmp.Or(r.riskOfLoss(request, &next.Base, promise, own), checkAddresses(r.Network(), next))
+	}
+	if err != nil {
 		return api.Consent{}, fmt.Errorf("%w: %w", ErrNoConsent, err)
 	}
-	answer := api.Consent{HasBase: r.Locked().Header.Hash == next.Base.Hash}
+	held := r.At(next.Base.Seq) // It need not be locked: whoever holds the base locks it on entering the epoch.
+	answer := api.Consent{HasBase: held != nil && held.Header.Hash == next.Base.Hash, Round: own.Round}
+	r.epochs.mu.Lock() // so that no withdrawal comes between this check and the promise
+	defer r.epochs.mu.Unlock()
+	if r.consentTo(promise.act).withdrawn {
+		return api.Consent{}, fmt.Errorf("%w: the restart has been cancelled", ErrNoConsent)
+	}
 	if answer.Validator, _ = next.SeatOf(keys[i].Public()); dryRun {
+		answer.RoundSignature = new(keys[i].Sign(proof.DryRunDigest(own.Round)))
 		return answer, nil
 	}
-	r.epochs.consent.Store(promise)
-	answer.Signature = new(keys[i].Sign(proof.ConsentDigest()))
-	row := store.Change{Key: store.Key{Table: store.Consent}, Value: promise.append(nil)}
-	if err := errors.Join(r.store.Write([]store.Change{row}), r.store.Sync()); err != nil {
+	r.TrustConsent()
+	answer.Signature, answer.RoundSignature = new(keys[i].Sign(proof.ConsentDigest())), new(keys[i].Sign(proof.RequestDigest(request.Round)))
+	if err := r.saveConsent(promise); err != nil {
 		return api.Consent{}, err
 	}
 	return answer, nil
 }
 
-// objection says why the validator does not consent, or returns nil.
+// objection says why the validator consents to no restart of this base and epoch, not even a forced one, or returns nil.
 //
 // One that has not locked the base may be behind a chain that has long moved on. So it consents
 // only if it has stopped anyway, and cannot find that out by catching up.
-func (r *Writer) objection(next *chain.Network, promise *consent) error {
-	locked, base, given := &r.Locked().Header, &next.Base, r.epochs.consent.Load()
+func (r *Writer) objection(next *chain.Network, promise consent, own Standing) error {
+	locked, base := &r.Locked().Header, &next.Base
 	switch {
 	case next.Protocol > r.Protocol():
 		return ErrOutdated
 	case locked.Seq > base.Seq && !r.forks.Contradicts(base.Seq, base.Hash):
 		return fmt.Errorf("the chain has moved on: it has locked partial block %d, and the restart goes back to %d", locked.Seq, base.Seq)
-	case promise.epoch < r.RestartEpoch() && (given == nil || *given != *promise):
+	case promise.epoch < r.RestartEpoch() && r.stoppedFor() != promise:
 		return fmt.Errorf("epoch %d may have begun in another way, so the restart must name epoch %d or later", promise.epoch, r.RestartEpoch())
+	case own.Empty:
+		return errors.New("its disk was empty, and it has not voted since. Draft the restart again, and remove this validator or give it a new key. " +
+			"That takes --accept-loss if others have stopped for this restart, or if no majority would keep its keys")
 	case locked.Hash == base.Hash, r.forks.Open() != nil, r.Obstacle() != nil:
 		return nil
 	case locked.Seq >= base.Seq:
 		return errors.New("it is on another branch than the restart names")
 	}
 	return fmt.Errorf("it has locked only partial block %d, and must first catch up with %d", locked.Seq, base.Seq)
+}
+
+// riskOfLoss says why an ordinary restart might undo a lock, as far as this validator goes, or returns nil.
+//
+// Its consents are a Raft election, held at the base. Every lock needs the vote of one of the majority that it keeps. So there is
+// none beyond the base if each of them remembers its votes and has none there, and there never will be, since each then stops.
+// One that loses its disk afterwards can rejoin only if another goes on to a later round, which the request's round rules out.
+func (r *Writer) riskOfLoss(request ConsentRequest, base *chain.Header, promise consent, own Standing) error {
+	const force = "As a last resort, draft a restart with --accept-loss"
+	head, stopped := r.Head(), r.Consented() != 0
+	if stopped {
+		own.Sure = r.epochs.sureOfConsent.Load()
+	}
+	switch {
+	case r.forks.Open() != nil:
+		return errors.New("it has halted on a fork, and choosing a side undoes the other. That takes a restart with --accept-loss")
+	case stopped && r.stoppedFor() != promise:
+		return fmt.Errorf("it has consented to another restart, of epoch %d, which may have begun elsewhere. Submit that one again, or cancel it. %s", r.Consented(), force)
+	case base.Term.Epoch() < r.Network().Epoch || r.Locked().EndsEpoch():
+		return fmt.Errorf("another epoch has begun after partial block %d, whose validators may have locked more without this one. Bring those back. %s", base.Seq, force)
+	case head.Header.Hash != base.Hash:
+		return fmt.Errorf("its log ends at partial block %d, and not at %d, and others may have locked what it has voted for. "+
+			"Let a majority finish those, with 'kestrel disk trust' if they wait, and then make an ordinary change. %s", head.Header.Seq, base.Seq, force)
+	case !own.Sure:
+		return errors.New("it cannot show that its disk is current, so it may have forgotten final blocks. " +
+			"Bring the others back, or run 'kestrel disk trust' if this disk was never restored or replaced. " + force)
+	case !request.DryRun && own.Round > request.Round:
+		return errors.New("it has gone on to a later round since the validators were first asked. Submit the restart again")
+	}
+	return nil
+}
+
+// checkAddresses refuses an ordinary restart that could not get going if its new addresses and keys, which nobody has tried, were wrong.
+func checkAddresses(now, next *chain.Network) error {
+	known := slices.DeleteFunc(next.Voters(), func(v chain.Validator) bool {
+		return now.Key(v) != next.Key(v) || now.Seats[v].Address != next.Seats[v].Address
+	})
+	if len(known) < next.Quorum() {
+		return errors.New("it leaves no majority with its present keys and addresses. Make the other changes once the chain runs")
+	}
+	return nil
+}
+
+// Unlocked returns how many partial blocks the node holds beyond its latest lock.
+func (r *Reader) Unlocked() uint64 {
+	locked := r.published.Load().locked // first, since no later head is below it
+	return r.head.Load().Header.Seq - locked
 }
 
 // LockedEnding returns the change of validators that has been locked, if its block has not.
@@ -110,11 +299,15 @@ func (r *Reader) LockedEnding() *chain.SetValidators {
 	return nil
 }
 
-// stopForRival makes Obstacle stop the node. The caller holds epochs.mu.
-func (r *Reader) stopForRival(known *knownEpochs, rival chain.Epoch) error {
+// stopForRival makes Obstacle stop the node. If it knows of such a rival already, it returns the other error.
+func (r *Reader) stopForRival(rival chain.Epoch, otherwise error) error {
+	r.epochs.mu.Lock()
+	defer r.epochs.mu.Unlock()
+	if uint32(rival) <= r.epochs.rival.Load() {
+		return otherwise
+	}
 	r.epochs.rival.Store(uint32(rival))
-	r.epochs.latest.Store(&knownEpochs{new(*known.network), make(chan struct{})}) // a copy, so that all who watch it look again
-	close(known.superseded)
+	r.wakeWatchers()
 	row := store.Change{Key: store.Key{Table: store.Rival}, Value: be.AppendUint32(nil, uint32(rival))}
 	return errors.Join(r.store.Write([]store.Change{row}), r.store.Sync())
 }

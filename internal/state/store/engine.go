@@ -41,7 +41,7 @@ const (
 	Ledgers
 	// Acts says where an act used up a version, by a hash of the subject and the version.
 	Acts
-	// Consent has one row: the latest restart of the chain that a validator has consented to.
+	// Consent has one row: the restarts of the chain that a validator has consented to, or knows to be withdrawn.
 	Consent
 	// Rival has one row: the epoch of a restart on another branch, which the node could not follow.
 	Rival

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
-	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -41,23 +40,21 @@ type fakeSocket struct{ *fakeNode }
 func (s fakeSocket) Serve(func([]byte, netip.AddrPort)) { <-s.closed }
 func (s fakeSocket) Close()                             { close(s.closed) }
 
-func (s fakeSocket) Write(burst Burst) {
+func (s fakeSocket) Write(peer int, address netip.AddrPort, packet []byte) {
 	n := s.network
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	to, from := n.nodes[burst.Peer], s.address
-	for packet := range slices.Chunk(burst.Data, burst.Size) {
-		if s.index == 0 {
-			n.packets = append(n.packets, bytes.Clone(packet))
-		}
-		extra, ok := time.Duration(0), to.address == burst.To
-		if ok && n.fate != nil {
-			extra, ok = n.fate(s.index, to.index)
-		}
-		if packet := bytes.Clone(packet); ok {
-			// Timers that are due together fire in no fixed order.
-			time.AfterFunc(oneWay+extra+time.Duration(len(n.packets)), func() { to.handle(packet, from) })
-		}
+	to, from := n.nodes[peer], s.address
+	if s.index == 0 {
+		n.packets = append(n.packets, bytes.Clone(packet))
+	}
+	extra, ok := time.Duration(0), to.address == address
+	if ok && n.fate != nil {
+		extra, ok = n.fate(s.index, to.index)
+	}
+	if packet := bytes.Clone(packet); ok {
+		// Timers that are due together fire in no fixed order.
+		time.AfterFunc(oneWay+extra+time.Duration(len(n.packets)), func() { to.handle(packet, from) })
 	}
 }
 
@@ -129,7 +126,7 @@ func (n *fakeNetwork) take(node int) (messages [][]byte) {
 func (n *fakeNetwork) traffic(span time.Duration) {
 	for range span / (20 * time.Millisecond) {
 		for peer := 1; peer < len(n.nodes); peer++ {
-			n.nodes[0].Path(peer).Send([]byte("steady"), false)
+			n.nodes[0].Path(peer).Send(Message{Data: []byte("steady")})
 		}
 		time.Sleep(20 * time.Millisecond)
 	}
@@ -140,7 +137,7 @@ func (n *fakeNetwork) sendCounting(peer int, message []byte, protect bool) (pack
 	synctest.Wait()
 	before := 0
 	n.locked(func() { before = len(n.packets) })
-	n.nodes[0].Path(peer).Send(message, protect)
+	n.nodes[0].Path(peer).Send(Message{Data: message, Protect: protect})
 	synctest.Wait()
 	n.locked(func() { packets = n.packets[before:] })
 	return packets
@@ -170,7 +167,7 @@ func TestACleanPathCarriesEverySizeWithoutParity(t *testing.T) {
 		}
 		for i, node := range n.nodes {
 			status := node.Path(1 - i).Status()
-			if status.State != Working || status.Loss != 0 || status.RoundTrip.Min().Round(time.Millisecond) != 2*oneWay {
+			if status.State != Working || status.Loss != 0 || status.RoundTrip.Round(time.Millisecond) != 2*oneWay {
 				t.Errorf("node %d reports %+v", i, status)
 			}
 		}
@@ -184,7 +181,7 @@ func TestParitySavesMessagesFromLoss(t *testing.T) {
 		n.take(1)
 		const count = 1000
 		for i := range count {
-			n.nodes[0].Path(1).Send(binary.BigEndian.AppendUint16(content(5000), uint16(i)), true)
+			n.nodes[0].Path(1).Send(Message{Data: binary.BigEndian.AppendUint16(content(5000), uint16(i)), Protect: true})
 			time.Sleep(10 * time.Millisecond)
 		}
 		got := n.take(1)
@@ -262,7 +259,7 @@ func TestASessionSurvivesAnOutageOfAnyLength(t *testing.T) {
 		n.setFate(lose(1, 1, 0))
 		for range 70 { // more packets than RTP's sequence number can count
 			for range 1000 {
-				n.nodes[0].Path(1).Send([]byte("lost"), false)
+				n.nodes[0].Path(1).Send(Message{Data: []byte("lost")})
 			}
 			time.Sleep(30 * time.Millisecond)
 		}
@@ -270,7 +267,7 @@ func TestASessionSurvivesAnOutageOfAnyLength(t *testing.T) {
 			t.Errorf("with one direction cut, the states are %v and %v", a, b)
 		}
 		n.setFate(nil)
-		n.nodes[0].Path(1).Send([]byte("healed"), false)
+		n.nodes[0].Path(1).Send(Message{Data: []byte("healed")})
 		if got := n.take(1); len(got) != 1 {
 			t.Errorf("got %q", got)
 		}
@@ -299,7 +296,7 @@ func TestForgedAndReplayedPacketsChangeNothing(t *testing.T) {
 		if _, after := victim.Path(0).Traffic(); after != before {
 			t.Error("a replay was accepted")
 		}
-		victim.Path(0).Send([]byte("reply"), false)
+		victim.Path(0).Send(Message{Data: []byte("reply")})
 		if a, b := n.take(0), n.take(1); len(a) != 1 || len(b) != 1 {
 			t.Errorf("the ends got %q and %q", a, b)
 		}
@@ -309,9 +306,9 @@ func TestForgedAndReplayedPacketsChangeNothing(t *testing.T) {
 func TestRepliesFollowAPeerWhoseAddressChanges(t *testing.T) {
 	simulate(t, 2, func(t *testing.T, n *fakeNetwork) {
 		n.locked(func() { n.nodes[0].address = port(500) })
-		n.nodes[0].Path(1).Send([]byte("moved"), false)
+		n.nodes[0].Path(1).Send(Message{Data: []byte("moved")})
 		n.take(1)
-		n.nodes[1].Path(0).Send([]byte("reply"), false)
+		n.nodes[1].Path(0).Send(Message{Data: []byte("reply")})
 		if got := n.take(0); len(got) != 1 {
 			t.Errorf("got %q", got)
 		}
@@ -337,13 +334,13 @@ func TestABlockedReceiverHoldsUpOnePeerAndBoundedMemory(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, n *fakeNetwork) {
 		blocked := make(chan struct{})
 		n.locked(func() { n.nodes[0].blocked = blocked })
-		n.nodes[1].Path(0).Send([]byte("blocks"), false)
+		n.nodes[1].Path(0).Send(Message{Data: []byte("blocks")})
 		n.take(0)
 		for range 2 * maxInbox / MaxMessage {
-			n.nodes[1].Path(0).Send(make([]byte, MaxMessage), false)
+			n.nodes[1].Path(0).Send(Message{Data: make([]byte, MaxMessage)})
 			time.Sleep(time.Millisecond)
 		}
-		n.nodes[2].Path(0).Send([]byte("passes"), false)
+		n.nodes[2].Path(0).Send(Message{Data: []byte("passes")})
 		if got := n.take(0); len(got) != 1 || string(got[0]) != "passes" {
 			t.Errorf("%d messages arrived", len(got))
 		}
@@ -355,16 +352,14 @@ func TestABlockedReceiverHoldsUpOnePeerAndBoundedMemory(t *testing.T) {
 }
 
 func TestAnyLargeEnoughSetOfShardsRebuildsTheMessage(t *testing.T) {
-	var s splitter
 	var a assembler
 	random := rand.New(rand.NewPCG(5, 6))
 	for i := range uint64(300) {
 		message := content(1 + random.IntN(MaxMessage>>(i%8)))
 		count, _ := layout(len(message))
-		s.split(message, 0)
-		shards := s.split(message, maxParity(count))
+		shards := split(message, maxParity(count))
 		for arrived, index := range random.Perm(len(shards)) {
-			got := a.add(&packet{sequence: 100*i + uint64(index), index: index, length: len(message), shard: shards[index]})
+			got := a.add(&packet{sequence: 100*i + uint64(index), offset: uint16(index), index: index, length: len(message), shard: shards[index]})
 			if complete := arrived+1 == count; complete && !bytes.Equal(got, message) || !complete && got != nil {
 				t.Fatalf("shard %d of %d gave %d bytes of %d", arrived+1, count, len(got), len(message))
 			}
@@ -395,7 +390,7 @@ func FuzzPackets(f *testing.F) {
 		var s session
 		for i, data := range [][]byte{a, b} {
 			if p, ok := parsePlain(data, 0); ok {
-				s.arrived(time.Unix(int64(i), 0), 0, &p, netip.AddrPort{})
+				s.arrived(time.Unix(int64(i), 0), 0, &p)
 				if message := s.assembler.add(&p); message != nil && len(message) != p.length {
 					t.Errorf("a message of %d bytes, announced as %d", len(message), p.length)
 				}

@@ -13,7 +13,7 @@ const (
 	MaxMessage = 1<<16 - 1
 
 	rtpSize     = 12     // RTP's header, which is authenticated but not encrypted
-	headerSize  = 14     // ours
+	headerSize  = 23     // ours
 	trailerSize = 16 + 4 // the AES-GCM tag, and the high bits of the sequence number
 	overhead    = rtpSize + headerSize + trailerSize
 	maxShard    = MaxPacket - overhead
@@ -21,8 +21,16 @@ const (
 	rtpVersion     = 0x80 // version 2, with no padding, extension or contributing sources
 	rtpPayloadType = 96   // the first that is free for private use
 
-	flagEcho     = 1 << 0
-	flagUnlinked = 1 << 1
+)
+
+// The bits of a packet's flags.
+const (
+	flagEcho = 1 << iota
+	flagUnlinked
+	flagAck
+	flagAsk
+	flagRerouted
+	flagsEnd
 )
 
 // A timestamp is a time in microseconds on its sender's steady clock. It wraps every 71 minutes.
@@ -44,8 +52,12 @@ type packet struct {
 	// unlinked says that the sender has given up the TCP connection that the session's keys came from.
 	unlinked bool
 	counts   counts
+	// ack is valid if hasAck. ask asks the other end to send its own at once.
+	ack         acknowledgement
+	hasAck, ask bool
 
-	// A message's shards have consecutive sequence numbers, so sequence minus index identifies the message.
+	// offset is how many packets ago the message began, so sequence minus offset identifies the message.
+	offset uint16
 	length int // of the whole message, or 0 in a probe
 	index  int
 	shard  []byte
@@ -57,16 +69,17 @@ func (p *packet) appendPlain(b []byte, ssrc uint32) []byte {
 	b = binary.BigEndian.AppendUint32(b, uint32(p.sent))
 	b = binary.BigEndian.AppendUint32(b, ssrc)
 	var flags byte
-	if p.hasEcho {
-		flags |= flagEcho
-	}
-	if p.unlinked {
-		flags |= flagUnlinked
+	for bit, set := range [...]bool{p.hasEcho, p.unlinked, p.hasAck, p.ask, p.ack.rerouted} {
+		if set {
+			flags |= 1 << bit
+		}
 	}
 	b = binary.BigEndian.AppendUint32(append(b, flags), uint32(p.echo))
-	for _, field := range [...]uint16{p.counts.received, p.counts.lost, p.counts.random, uint16(p.length)} {
+	for _, field := range [...]uint16{p.counts.received, p.counts.lost, p.counts.random, p.ack.highest} {
 		b = binary.BigEndian.AppendUint16(b, field)
 	}
+	b = append(binary.BigEndian.AppendUint32(b, p.ack.missing), byte(p.ack.queued/time.Millisecond))
+	b = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(b, p.offset), uint16(p.length))
 	return append(append(b, byte(p.index)), p.shard...)
 }
 
@@ -87,12 +100,21 @@ func parsePlain(data []byte, rollovers uint32) (p packet, ok bool) {
 			lost:     binary.BigEndian.Uint16(header[7:]),
 			random:   binary.BigEndian.Uint16(header[9:]),
 		},
-		length: int(binary.BigEndian.Uint16(header[11:])),
-		index:  int(header[13]),
+		hasAck: header[0]&flagAck != 0,
+		ask:    header[0]&flagAsk != 0,
+		ack: acknowledgement{
+			highest:  binary.BigEndian.Uint16(header[11:]),
+			missing:  binary.BigEndian.Uint32(header[13:]),
+			queued:   time.Duration(header[17]) * time.Millisecond,
+			rerouted: header[0]&flagRerouted != 0,
+		},
+		offset: binary.BigEndian.Uint16(header[18:]),
+		length: int(binary.BigEndian.Uint16(header[20:])),
+		index:  int(header[22]),
 		shard:  header[headerSize:],
 	}
 	shards, size := layout(p.length)
-	return p, header[0]&^(flagEcho|flagUnlinked) == 0 && len(p.shard) == size && p.index < shards+maxParity(shards)
+	return p, header[0] < flagsEnd && len(p.shard) == size && p.index < shards+maxParity(shards)
 }
 
 // peekSSRC returns the session that a datagram claims to belong to, unless it cannot be a packet of ours.

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"kestrel/internal/transport/rtt"
 )
 
 // A State says how far datagrams get through to a peer. Later states are better.
@@ -30,8 +28,8 @@ const lapse = time.Second
 // Status describes a Path at one moment.
 type Status struct {
 	State     State
-	RoundTrip rtt.Estimate
-	Loss      float64 // the share of our packets that were lost, for any reason, in the last ten seconds or so
+	RoundTrip time.Duration // without any queue
+	Loss      float64       // the share of our packets that were lost, for any reason, in the last ten seconds or so
 }
 
 // A Path is the datagram route to one peer. Its measurements outlive any one session.
@@ -43,10 +41,9 @@ type Path struct {
 	sent, received atomic.Uint64
 
 	mutex sync.Mutex
+	meter Meter
 	// The two ends do not change keys at the same moment, so the previous session can still receive.
-	current, previous *session
-	roundTrip         rtt.Estimate
-	loss              lossEstimate
+	previous *session
 }
 
 // Open starts a session with a fresh secret, which the peer must be given too. The end that knows
@@ -63,8 +60,8 @@ func (p *Path) Open(secret *[SecretSize]byte, address netip.AddrPort, onUnlinked
 		return err
 	}
 	p.mutex.Lock()
-	p.previous = p.current
-	p.current = &session{in: in, out: out, address: address, follows: !address.IsValid(), onUnlinked: onUnlinked}
+	p.previous = p.meter.current
+	p.meter.current = &session{in: in, out: out, address: address, follows: !address.IsValid(), onUnlinked: onUnlinked}
 	p.mutex.Unlock()
 	p.probe()
 	return nil
@@ -73,8 +70,8 @@ func (p *Path) Open(secret *[SecretSize]byte, address netip.AddrPort, onUnlinked
 // Unlink tells the peer, in every further packet of this session, that we have given up the connection that its secret came from.
 func (p *Path) Unlink() {
 	p.mutex.Lock()
-	if p.current != nil {
-		p.current.unlinked = true
+	if p.meter.current != nil {
+		p.meter.current.unlinked = true
 	}
 	p.mutex.Unlock()
 	p.probe()
@@ -90,29 +87,40 @@ func (p *Path) ForgetPrevious() {
 // End forgets the keys, and waits until what has arrived is delivered. Nothing more is until the next Open.
 func (p *Path) End() {
 	p.mutex.Lock()
-	p.current, p.previous = nil, nil
+	p.meter.current, p.previous = nil, nil
 	p.mutex.Unlock()
 	p.inbox.flush()
 }
 
-// Send queues a message, which must not be empty or change afterwards. It never blocks.
-// With protect, the message gets as much parity as the path's loss calls for.
-func (p *Path) Send(message []byte, protect bool) {
-	if len(message) > MaxMessage {
-		panic(fmt.Sprintf("datagram: a message of %d bytes can never be sent", len(message)))
+// Send queues a message, whose data must not be empty or change afterwards. It never blocks.
+func (p *Path) Send(message Message) {
+	if len(message.Data) > MaxMessage {
+		panic(fmt.Sprintf("datagram: a message of %d bytes can never be sent", len(message.Data)))
 	}
-	p.endpoint.sender.enqueue(outgoing{p, message, protect})
+	p.endpoint.sender.enqueue(outgoing{p, &message})
 }
 
 // probe sends a packet that holds only feedback.
-func (p *Path) probe() { p.Send(nil, false) }
+func (p *Path) probe() { p.Send(Message{}) }
 
 // Status describes the path just now.
 func (p *Path) Status() Status {
 	now := time.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return Status{State: p.current.state(now), RoundTrip: p.roundTrip, Loss: p.loss.all.value()}
+	return p.meter.StatusAt(now)
+}
+
+// Waiting returns the bytes of the messages that wait for the congestion window.
+func (p *Path) Waiting() (size int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if s := p.meter.current; s != nil {
+		for _, m := range s.flow.queue {
+			size += len(m.Data)
+		}
+	}
+	return size
 }
 
 // Traffic returns the bytes of UDP payload so far.
@@ -122,7 +130,7 @@ func (p *Path) Traffic() (sent, received uint64) { return p.sent.Load(), p.recei
 func (p *Path) handle(ssrc uint32, datagram []byte, from netip.AddrPort) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	s := p.current
+	s := p.meter.current
 	if s != nil && s.in.ssrc != ssrc {
 		s = p.previous
 	}
@@ -134,66 +142,34 @@ func (p *Path) handle(ssrc uint32, datagram []byte, from netip.AddrPort) {
 		return
 	}
 	p.received.Add(uint64(len(datagram)))
-	if s == p.current {
-		p.measure(&packet, from)
+	if s == p.meter.current {
+		newest, wake := p.meter.measure(time.Now(), &packet)
+		if newest && s.follows {
+			s.address = from
+		}
+		if wake {
+			p.endpoint.sender.enqueue(outgoing{path: p})
+		}
 	}
 	if message := s.assembler.add(&packet); message != nil {
 		p.inbox.put(message)
 	}
 }
 
-func (p *Path) measure(packet *packet, from netip.AddrPort) {
-	s, now := p.current, time.Now()
-	clock, before := p.endpoint.clock(now), s.state(now)
-	if !s.arrived(now, clock, packet, from) {
-		return
-	}
-	if packet.hasEcho && packet.index == 0 { // a message's other shards repeat its echo
-		p.roundTrip.Add(now, clock.sub(packet.echo))
-	}
-	if packet.counts != s.reported {
-		p.loss.add(now, s.reported, packet.counts)
-		s.reported = packet.counts
-	}
-	if s.state(now) > before {
-		p.probe() // so that the peer learns within one round trip that the path works
-	}
-}
-
-// A plan says how one message is to be sent.
-type plan struct {
-	cipher  *cipher
-	address netip.AddrPort
-	header  packet
-	parity  int
-	clean   bool // no loss of any kind has been seen lately
-}
-
-// plan reserves sequence numbers for a message. It fails if there is no session, or no address yet.
-func (p *Path) plan(message []byte, protect bool, pooledLoss float64) (plan, bool) {
+// take gives the meter a message, or nil, and appends the packets that may leave now, with what it takes to send them.
+// It drops the message if there is no session, or no address yet.
+func (p *Path) take(packets []Packet, message *Message, pooledLoss float64) ([]Packet, *cipher, netip.AddrPort) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	s, now := p.current, time.Now()
+	s := p.meter.current
 	if s == nil || !s.address.IsValid() {
-		return plan{}, false
+		return packets, nil, netip.AddrPort{}
 	}
-	shards, _ := layout(len(message))
-	loss, parity := max(p.loss.random(), pooledLoss), 0
-	if protect {
-		parity = parityFor(shards, loss)
-	}
-	header := s.header(now, p.endpoint.clock(now), shards+parity)
-	header.length = len(message)
-	return plan{s.out, s.address, header, parity, loss == 0 && p.loss.all.value() == 0}, true
+	return p.meter.Send(packets, time.Now(), message, pooledLoss), s.out, s.address
 }
 
-// review returns whether the path needs a probe, and its loss if the peer is reporting that.
-func (p *Path) review(now time.Time) (idle bool, loss *lossEstimate) {
+func (p *Path) review(now time.Time, pool *LossPool) (idle bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.current.state(now) == Working {
-		estimate := p.loss
-		loss = &estimate
-	}
-	return p.current != nil && now.Sub(p.current.sent) >= idleAfter, loss
+	return p.meter.Review(now, pool)
 }

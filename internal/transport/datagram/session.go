@@ -18,36 +18,52 @@ type session struct {
 	unlinked bool
 	reported counts    // the peer's last report
 	echoed   time.Time // when the peer last showed that it hears us
+	flow     flow
 
 	assembler  assembler
 	arrivals   lossCounter
+	acks       acknowledger
 	heard      time.Time // when the newest packet arrived
 	heardStamp timestamp // and its timestamp
 	owesEcho   bool
+	// owesAnswer says that the peer should not have to wait for our next heartbeat to get our feedback.
+	owesAnswer bool
 
 	onUnlinked func()
 }
 
-// header starts a message of so many packets, and returns the fields that they share.
-func (s *session) header(now time.Time, clock timestamp, packets int) packet {
-	p := packet{sequence: s.sequence, sent: clock, unlinked: s.unlinked, counts: s.arrivals.report(now)}
+// nextPacket returns the packet that carries a message's next shard, with the latest feedback.
+func (s *session) nextPacket(now time.Time, clock timestamp, m *Message) Packet {
+	if m.next == 0 {
+		m.first = s.sequence
+	}
+	p := packet{
+		sequence: s.sequence, sent: clock, unlinked: s.unlinked, counts: s.arrivals.report(now),
+		offset: uint16(s.sequence - m.first), length: len(m.Data), index: m.take(),
+	}
+	p.ack, p.hasAck = s.acks.report(now, s.arrivals.gaps), !s.heard.IsZero()
 	if s.owesEcho {
 		p.echo, p.hasEcho = s.heardStamp.add(now.Sub(s.heard)), true
 	}
-	s.sequence, s.sent, s.owesEcho = s.sequence+uint64(packets), now, false
-	return p
+	s.sequence, s.sent, s.owesEcho, s.owesAnswer = s.sequence+1, now, false, false
+	_, size := layout(p.length)
+	return Packet{Message: m, Size: overhead + size, packet: p}
 }
 
 // arrived records an authentic packet, and reports whether it is the newest. The feedback and
 // the source address of any other are out of date.
-func (s *session) arrived(now time.Time, clock timestamp, p *packet, from netip.AddrPort) (newest bool) {
-	if !s.arrivals.add(now, p.sequence, clock-p.sent) {
+func (s *session) arrived(now time.Time, clock timestamp, p *packet) (newest bool) {
+	newest = s.arrivals.add(now, p.sequence, clock-p.sent)
+	if s.acks.add(now, p, s.arrivals.delay) {
+		s.owesAnswer = true
+	}
+	if !newest {
 		return false
 	}
-	s.heard, s.heardStamp, s.owesEcho = now, p.sent, true
-	if s.follows {
-		s.address = from
+	if last := s.sequence - 1; p.hasAck {
+		s.flow.acknowledge(now, last-uint64(uint16(last)-p.ack.highest), p.ack)
 	}
+	s.heard, s.heardStamp, s.owesEcho = now, p.sent, true
 	if p.hasEcho {
 		s.echoed = now
 	}

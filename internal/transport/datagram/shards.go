@@ -15,7 +15,7 @@ const (
 	// maxShards is the number of data shards in the largest message.
 	maxShards = (MaxMessage + maxShard - 1) / maxShard
 	// assemblySlots is how many of a session's latest messages may be incomplete at once.
-	assemblySlots = 32
+	assemblySlots = 64
 )
 
 // layout returns how a message is cut: into as few equal shards as fit in packets, the last padded with zeros.
@@ -44,7 +44,7 @@ func parityFor(shards int, loss float64) int {
 }
 
 // codes holds the Reed-Solomon code for each number of data shards. Each has the most parity that is
-// allowed, of which a sender sends only what it needs, so that one encoding serves every peer.
+// allowed, of which a sender sends only what it needs, so that the receiver need not know how many were sent.
 var codes = func() (codes [maxShards + 1]func() reedsolomon.Encoder) {
 	for shards := range codes {
 		codes[shards] = sync.OnceValue(func() reedsolomon.Encoder {
@@ -60,49 +60,21 @@ var codes = func() (codes [maxShards + 1]func() reedsolomon.Encoder) {
 	return codes
 }()
 
-// A splitter cuts messages into shards. It remembers the last few, because one message usually goes to many peers.
-type splitter struct {
-	recent [8]split
-	next   int
-}
-
-type split struct {
-	message []byte
-	shards  [][]byte // the data shards, and all the parity shards once any was needed
-}
-
-// split returns a message's data shards, followed by so many parity shards. They are valid until the next call.
-func (s *splitter) split(message []byte, parity int) [][]byte {
+// split returns a message's data shards, followed by so many parity shards.
+func split(message []byte, parity int) [][]byte {
 	count, size := layout(len(message))
-	entry := s.find(message)
-	if len(entry.shards) == 0 {
-		entry.shards = slices.AppendSeq(entry.shards, slices.Chunk(message, size))
-		if last := entry.shards[count-1]; len(last) < size {
-			entry.shards[count-1] = make([]byte, size)
-			copy(entry.shards[count-1], last)
-		}
+	shards := slices.Collect(slices.Chunk(message, size))
+	if last := shards[count-1]; len(last) < size {
+		shards[count-1] = make([]byte, size)
+		copy(shards[count-1], last)
 	}
-	if len(entry.shards) < count+parity {
-		entry.shards = slices.AppendSeq(entry.shards, slices.Chunk(make([]byte, maxParity(count)*size), size))
-		if err := codes[count]().Encode(entry.shards); err != nil {
+	if parity > 0 {
+		shards = slices.AppendSeq(shards, slices.Chunk(make([]byte, maxParity(count)*size), size))
+		if err := codes[count]().Encode(shards); err != nil {
 			panic(fmt.Sprintf("datagram: encoding %d bytes: %v", len(message), err))
 		}
 	}
-	return entry.shards[:count+parity]
-}
-
-// find returns the entry for this very slice, or else an empty one in place of the oldest.
-func (s *splitter) find(message []byte) *split {
-	for i := range s.recent {
-		if entry := &s.recent[i]; len(entry.message) == len(message) && &entry.message[0] == &message[0] {
-			return entry
-		}
-	}
-	entry := &s.recent[s.next]
-	s.next = (s.next + 1) % len(s.recent)
-	clear(entry.shards)
-	entry.message, entry.shards = message, entry.shards[:0]
-	return entry
+	return shards[:count+parity]
 }
 
 // An assembler puts one session's shards together again. A new message takes the slot of the oldest.
@@ -126,7 +98,7 @@ func (a *assembler) add(p *packet) []byte {
 	if p.length == 0 {
 		return nil
 	}
-	slot := a.find(p.sequence-uint64(p.index), p.length)
+	slot := a.find(p.sequence-uint64(p.offset), p.length)
 	if slot == nil || slot.missing == 0 || len(slot.shards[p.index]) > 0 {
 		return nil
 	}

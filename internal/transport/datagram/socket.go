@@ -1,10 +1,10 @@
 package datagram
 
 import (
+	"context"
 	"errors"
 	"net"
 	"net/netip"
-	"slices"
 )
 
 // socketBuffer is what each socket asks for, each way. Linux grants at most twice its
@@ -14,19 +14,18 @@ const socketBuffer = 1 << 20
 // A portableSocket is one UDP socket, used through the net package alone.
 type portableSocket struct{ conn *net.UDPConn }
 
-func listenPortable(address netip.AddrPort) (Socket, error) {
-	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
+func listen(config net.ListenConfig, address netip.AddrPort) (portableSocket, error) {
+	opened, err := config.ListenPacket(context.Background(), "udp", address.String())
 	if err != nil {
-		return nil, err
+		return portableSocket{}, err
 	}
+	conn := opened.(*net.UDPConn)
 	_, _ = conn.SetReadBuffer(socketBuffer), conn.SetWriteBuffer(socketBuffer) // the defaults work too
 	return portableSocket{conn}, nil
 }
 
-func (s portableSocket) Write(burst Burst) {
-	for packet := range slices.Chunk(burst.Data, burst.Size) {
-		_, _ = s.conn.WriteToUDPAddrPort(packet, burst.To) // a failure shows as loss
-	}
+func (s portableSocket) Write(_ int, to netip.AddrPort, packet []byte) {
+	_, _ = s.conn.WriteToUDPAddrPort(packet, to) // a failure shows as loss
 }
 
 func (s portableSocket) Serve(handle func([]byte, netip.AddrPort)) {
@@ -48,6 +47,6 @@ func NoSocket() Socket { return &noSocket{} }
 
 type noSocket struct{}
 
-func (*noSocket) Write(Burst)                        {}
+func (*noSocket) Write(int, netip.AddrPort, []byte)  {}
 func (*noSocket) Serve(func([]byte, netip.AddrPort)) {}
 func (*noSocket) Close()                             {}

@@ -2,7 +2,12 @@
 
 package datagram
 
-import "net/netip"
+import (
+	"net"
+	"net/netip"
+)
 
 // Listen opens a UDP port.
-func Listen(address netip.AddrPort, _ int) (Socket, error) { return listenPortable(address) }
+func Listen(address netip.AddrPort, _ int) (Socket, error) {
+	return listen(net.ListenConfig{}, address)
+}

@@ -2,6 +2,7 @@ package datagram
 
 import (
 	"bytes"
+	"net"
 	"net/netip"
 	"slices"
 	"testing"
@@ -50,19 +51,23 @@ func expect(t *testing.T, arrivals chan arrival, want []byte, from netip.AddrPor
 
 func listenNative(address netip.AddrPort) (Socket, error) { return Listen(address, 4) }
 
-func TestSocketsKeepABurstsPacketsApart(t *testing.T) {
+func listenPortable(address netip.AddrPort) (Socket, error) {
+	return listen(net.ListenConfig{}, address)
+}
+
+func TestSocketsCarryTheLargestMessagesPackets(t *testing.T) {
 	for _, listen := range []func(netip.AddrPort) (Socket, error){listenNative, listenPortable} {
 		for _, host := range []string{"127.0.0.1", "0.0.0.0"} {
 			sender, from, _ := serve(t, host, listenNative)
 			receiver, to, arrivals := serve(t, host, listen)
-			for _, offload := range []bool{false, true} {
-				data := content(maxShards * MaxPacket)
-				sender.Write(Burst{Peer: 1, To: to, Data: data, Size: MaxPacket, Offload: offload})
-				for packet := range slices.Chunk(data, MaxPacket) {
-					expect(t, arrivals, packet, from)
-				}
+			data := content(maxShards * MaxPacket)
+			for packet := range slices.Chunk(data, MaxPacket) {
+				sender.Write(1, to, packet)
 			}
-			receiver.Write(Burst{To: to, Data: []byte("self"), Size: 4})
+			for packet := range slices.Chunk(data, MaxPacket) {
+				expect(t, arrivals, packet, from)
+			}
+			receiver.Write(0, to, []byte("self"))
 			expect(t, arrivals, []byte("self"), to)
 		}
 	}
@@ -72,6 +77,6 @@ func TestASocketReachesANodeThatJoinedAfterItWasOpened(t *testing.T) {
 	sender, from, _ := serve(t, "127.0.0.1", listenNative)
 	_, to, arrivals := serve(t, "127.0.0.1", listenNative)
 	data := content(100)
-	sender.Write(Burst{Peer: 9, To: to, Data: data, Size: len(data)})
+	sender.Write(9, to, data)
 	expect(t, arrivals, data, from)
 }

@@ -1,7 +1,7 @@
 // Package link carries whole messages over a byte stream between two nodes.
 //
-// It owns the framing, a bounded sending queue with two priorities whose writes are coalesced, measuring
-// the round trip, and noticing that a silent link is dead. It touches only the stream that it is given.
+// It owns the framing, a bounded sending queue whose writes are coalesced,
+// and noticing that a silent link is dead. It touches only the stream that it is given.
 package link
 
 import (
@@ -15,8 +15,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"kestrel/internal/transport/rtt"
 )
 
 // ErrSilent ends a link on which nothing arrived for Limits.Silence.
@@ -29,10 +27,6 @@ const (
 	// messageCost is charged for each queued message, so that tiny ones are bounded too.
 	messageCost = 64
 	bufferSize  = 16 << 10
-
-	// A frame is a message's size and then the message. These sizes stand for a question and its answer instead.
-	pingFrame = 1 << 40
-	pongFrame = pingFrame + 1
 )
 
 // Limits bound what a link costs. Both ends must agree on Silence.
@@ -51,11 +45,8 @@ type Link struct {
 
 	mutex  sync.Mutex
 	queue  [][]byte
-	spare  spareQueue
-	pings  pings
-	queued int           // bytes in both queues, and those being written
+	queued int           // bytes in the queue, and those being written
 	filled chan struct{} // wakes the writer
-	eased  chan struct{} // wakes AwaitRoom
 
 	wrote   atomic.Bool  // since the last beat
 	waiting atomic.Int32 // beats that the current read has waited, plus one; 0 between reads
@@ -63,7 +54,7 @@ type Link struct {
 
 // New returns a link that moves nothing until Run. Closing the stream must not block.
 func New(stream io.ReadWriteCloser, limits Limits) *Link {
-	l := &Link{stream: stream, limits: limits, filled: make(chan struct{}, 1), eased: make(chan struct{}, 1)}
+	l := &Link{stream: stream, limits: limits, filled: make(chan struct{}, 1)}
 	l.ended, l.end = context.WithCancelCause(context.Background())
 	return l
 }
@@ -80,52 +71,6 @@ func (l *Link) Send(message []byte) bool {
 	l.mutex.Unlock()
 	signal(l.filled)
 	return fits
-}
-
-// SendSpare is Send for a message that goes only when nothing given to Send waits, and is dropped
-// if that takes longer than patience. Such messages may fill only half of the queue.
-func (l *Link) SendSpare(message []byte, patience time.Duration) bool {
-	now := time.Now()
-	l.mutex.Lock()
-	l.queued -= l.spare.expire(now)
-	fits := l.queued+cost(message) <= l.limits.Queue/2 && l.ended.Err() == nil
-	if fits {
-		l.spare = append(l.spare, spareMessage{message, now.Add(patience)})
-		l.queued += cost(message)
-	}
-	l.mutex.Unlock()
-	signal(l.filled)
-	return fits
-}
-
-// Ping starts to measure the round trip, unless a measurement is under way.
-func (l *Link) Ping() {
-	l.mutex.Lock()
-	l.pings.wanted = true
-	l.mutex.Unlock()
-	signal(l.filled)
-}
-
-// RoundTrip returns what Ping has measured.
-func (l *Link) RoundTrip() rtt.Estimate {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.pings.roundTrip
-}
-
-// AwaitRoom waits until at most so many bytes are queued, and reports false if
-// the link ended first. One goroutine at a time may wait.
-func (l *Link) AwaitRoom(queued int) bool {
-	for l.ended.Err() == nil {
-		if l.Queued() <= queued {
-			return true
-		}
-		select {
-		case <-l.eased:
-		case <-l.ended.Done():
-		}
-	}
-	return false
 }
 
 // Queued returns how many bytes wait to be written.
@@ -161,13 +106,6 @@ func (l *Link) read(receive func([]byte) error) error {
 		size, err := binary.ReadUvarint(reader)
 		if err != nil {
 			return err
-		}
-		if size == pingFrame || size == pongFrame {
-			l.mutex.Lock()
-			l.pings.receive(size)
-			l.mutex.Unlock()
-			signal(l.filled)
-			continue
 		}
 		if size > uint64(l.limits.Message) {
 			return fmt.Errorf("a message of %d bytes is over the limit of %d", size, l.limits.Message)
@@ -207,10 +145,7 @@ func (l *Link) write() error {
 		}
 		l.mutex.Lock()
 		batch, l.queue = l.queue, batch[:0]
-		batch = l.takeSpare(batch)
-		frames := l.pings.appendFrames(writer.AvailableBuffer())
 		l.mutex.Unlock()
-		_, _ = writer.Write(frames)
 		taken := 0
 		for _, message := range batch {
 			taken += cost(message)
@@ -226,24 +161,7 @@ func (l *Link) write() error {
 		l.mutex.Lock()
 		l.queued -= taken
 		l.mutex.Unlock()
-		signal(l.eased)
 	}
-}
-
-// takeSpare adds about one buffer of spare messages to a batch, so that the next Send waits for no more than that.
-func (l *Link) takeSpare(batch [][]byte) [][]byte {
-	if len(l.spare) == 0 {
-		return batch
-	}
-	l.queued -= l.spare.expire(time.Now())
-	for size := 0; size < bufferSize && len(l.spare) > 0; {
-		message := l.spare.pop()
-		batch, size = append(batch, message), size+len(message)
-	}
-	if len(l.spare) > 0 {
-		signal(l.filled)
-	}
-	return batch
 }
 
 func cost(message []byte) int { return len(message) + messageCost }

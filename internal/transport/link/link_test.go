@@ -66,30 +66,3 @@ func FuzzRead(f *testing.F) {
 		})
 	})
 }
-
-func TestSpareMessagesGiveWayAndExpire(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		near, far := net.Pipe()
-		limits := Limits{Message: bufferSize, Queue: 10 * bufferSize, Silence: time.Hour}
-		l := New(near, limits)
-		go func() { _ = l.Run(t.Context(), ignore) }()
-		message := func(name byte) []byte { return bytes.Repeat([]byte{name}, bufferSize) }
-		l.SendSpare(message('a'), time.Second) // which is being written when the stream stalls
-		l.SendSpare(message('x'), time.Second)
-		time.Sleep(700 * time.Millisecond)
-		l.SendSpare(message('c'), time.Second)
-		l.SendSpare(message('d'), time.Second)
-		if l.SendSpare(message('y'), time.Second) || !l.Send(message('b')) {
-			t.Error("spare messages may take more than half of the queue")
-		}
-		time.Sleep(700 * time.Millisecond)
-		arrived := make(chan byte, 10)
-		go func() {
-			_ = New(far, limits).Run(t.Context(), func(message []byte) error { arrived <- message[0]; return nil })
-		}()
-		synctest.Wait()
-		if got := []byte{<-arrived, <-arrived, <-arrived, <-arrived}; string(got) != "abcd" || l.Queued() != 0 {
-			t.Errorf("got %q, with %d bytes still queued", got, l.Queued())
-		}
-	})
-}

@@ -1,10 +1,6 @@
 package peer
 
-import (
-	"time"
-
-	"kestrel/internal/transport/datagram"
-)
+import "kestrel/internal/transport/datagram"
 
 // A Class says what a message needs from the network. Messages of any class may be lost or
 // overtake each other, and those of the first two may arrive twice.
@@ -15,54 +11,51 @@ const (
 	Heartbeat Class = iota
 	// Urgent is for a small message that the chain is waiting for.
 	Urgent
-	// Push is for the steady flow of data that is sent without being asked for.
+	// Push is for the steady flow of data that is sent without being asked for. It is under congestion control, so the classes above never wait behind it.
 	Push
+	// Repair is for such data that the addressee has asked for. See datagram.Requested.
+	Repair
 	// Reliable is for a message that should survive packet loss, even if that delays it.
 	Reliable
-	// Bulk is for catching up. It has a connection and a queue of its own.
+	// Bulk is for catching up. It has a connection of its own.
 	Bulk
 )
 
-// nearRoundTrip is the distance below which TCP repairs a loss quickly enough for Push. It also
-// costs less processor time than datagrams, and slows down when the link is full.
-const nearRoundTrip = 8 * time.Millisecond
+// A Route is the ways that a message takes: by datagram, over the live connection, or over the bulk one.
+type Route struct{ UDP, Live, Bulk bool }
 
-// slowRoundTrip is the recent round trip from which a near peer counts as far. Its minimum takes seconds to
-// follow a longer way, and meanwhile a congestion window that was made for the short one holds sub-blocks up.
-const slowRoundTrip = 5 * nearRoundTrip
-
-// route chooses how a message of any class but Bulk travels, given whether the live TCP link is up.
-// While it is unclear which way works, small and urgent messages take both.
-func route(class Class, size int, linked bool, path datagram.Status) (udp, tcp bool) {
-	working := path.State == datagram.Working
+// Route chooses how a message travels, given whether the live connection is up. While it is unclear
+// which way works, small and urgent messages take both. Without datagrams, data keeps out of their connection.
+func (c Class) Route(size int, linked bool, path datagram.State) Route {
+	working, data := path == datagram.Working, c == Push || c == Repair
 	switch {
+	case c == Bulk:
+		return Route{Bulk: true}
 	case size > datagram.MaxMessage:
-		return false, linked
-	case class == Heartbeat:
-		return true, linked && !working
-	case class == Urgent:
-		return path.State != datagram.Unproven, linked && !working
+	case c == Heartbeat:
+		return Route{UDP: true, Live: linked && !working}
+	case c == Urgent:
+		return Route{UDP: path != datagram.Unproven, Live: linked && !working}
 	case !linked:
-		return path.State >= datagram.Hearing, false
-	case class == Push && working && (path.RoundTrip.Min() >= nearRoundTrip || path.RoundTrip.Smoothed() >= slowRoundTrip):
-		return true, false
+		return Route{UDP: path >= datagram.Hearing}
+	case data && working:
+		return Route{UDP: true}
 	}
-	return false, true
+	return Route{Live: linked && !data, Bulk: linked && data}
 }
 
-// getsParity reports whether a message that goes by datagram is protected against loss. See Mesh.SetScarce.
-func getsParity(class Class, scarce bool) bool {
-	return class == Urgent || class != Heartbeat && !scarce
+// Datagram returns a message of this class as it goes by UDP.
+func (c Class) Datagram(data []byte) datagram.Message {
+	priority := [Bulk + 1]datagram.Priority{Push: datagram.Pushed, Repair: datagram.Requested}[c]
+	return datagram.Message{Data: data, Priority: priority, Protect: c != Heartbeat}
 }
 
 // Traffic counts bytes, without the headers of TLS, TCP, UDP or IP.
 type Traffic struct{ Sent, Received uint64 }
 
-// Stats describes the path to one validator. A figure that has not been measured is zero.
+// Stats describes the path to one validator.
 type Stats struct {
-	RoundTrip    time.Duration // smoothed
-	MinRoundTrip time.Duration // the least of late, which is the distance without any queue
-	Loss         float64       // the share of our datagrams that were lost in the last ten seconds or so
-	QueuedBytes  int           // waiting for the live TCP connection
-	Datagrams    bool          // whether UDP gets through, both ways
+	Loss        float64 // the share of our datagrams that were lost in the last ten seconds or so
+	QueuedBytes int     // waiting for the congestion window, or for the live TCP connection
+	Datagrams   bool    // whether UDP gets through, both ways
 }

@@ -13,6 +13,7 @@ import (
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/epochsync"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/transport/datagram"
 )
 
 // A member is a mesh with the replica whose epochs it goes by.
@@ -69,7 +70,7 @@ func eventually(t *testing.T, what string, holds func() bool) {
 // reaches sends by both transports, and reports whether this very message arrives soon.
 func reaches(from, to *member, text string) bool {
 	from.Send(to.config.Self, Reliable, []byte(text))
-	from.remotes[to.config.Self].path.Send([]byte(text), false)
+	from.remotes[to.config.Self].path.Send(datagram.Message{Data: []byte(text)})
 	for timeout := time.After(100 * time.Millisecond); ; {
 		select {
 		case message := <-to.inbox:

@@ -80,7 +80,6 @@ type Mesh struct {
 	config    Config
 	identity  atomic.Pointer[identity]
 	datagrams *datagram.Endpoint
-	scarce    atomic.Bool
 	// remotes has one for every seat that there can be. The first tended of them have goroutines.
 	remotes []*remote
 	tended  int
@@ -136,17 +135,12 @@ func (m *Mesh) openSocket(address netip.AddrPort) datagram.Socket {
 }
 
 // Send queues a message, which must not be empty or change afterwards. It never blocks.
-// A message for many validators is encoded only once if each call is given the same slice.
 func (m *Mesh) Send(to chain.Validator, class Class, message []byte) {
 	if len(message) > MaxMessage {
 		panic(fmt.Sprintf("peer: a message of %d bytes can never be sent", len(message)))
 	}
-	m.remotes[to].send(class, message, getsParity(class, m.scarce.Load()))
+	m.remotes[to].send(class, message)
 }
-
-// SetScarce says whether bandwidth is what limits the chain. While it is, only Urgent messages get parity.
-// Some of the packets that a full queue drops look like random loss, and parity would double the traffic that filled it.
-func (m *Mesh) SetScarce(scarce bool) { m.scarce.Store(scarce) }
 
 // Stats describes the path to a validator just now.
 func (m *Mesh) Stats(to chain.Validator) Stats { return m.remotes[to].stats() }

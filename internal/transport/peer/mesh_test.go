@@ -13,10 +13,12 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/geo"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/netem"
 	"kestrel/internal/lab/ports"
 	"kestrel/internal/transport"
+	"kestrel/internal/transport/datagram"
 	"kestrel/internal/transport/link"
 )
 
@@ -142,11 +144,11 @@ func expectWholeAndInOrder(t *testing.T, lan lan) (a, b *node) {
 func TestBulkMessagesWaitBrieflyForTheirLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		near, far := net.Pipe()
-		r := new(remote)
-		r.send(Bulk, []byte("old"), false)
+		r := &remote{path: new(datagram.Path)}
+		r.send(Bulk, []byte("old"))
 		time.Sleep(2 * holdFor)
-		r.send(Bulk, []byte("first"), false)
-		r.send(Bulk, []byte("second"), false)
+		r.send(Bulk, []byte("first"))
+		r.send(Bulk, []byte("second"))
 		go r.serve(t.Context(), connection{purpose: bulk, stream: near, socket: near}, nil)
 		arrived := make(chan []byte, 3)
 		go func() {
@@ -177,7 +179,7 @@ func TestARestartedValidatorIsReportedAndRedialled(t *testing.T) {
 func TestACutIsNoticedAndHeals(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		path, direct := filepath.Join(t.TempDir(), "network"), newLAN()
-		control, err := netem.Create(path, 2, 0, true)
+		control, err := netem.Create(path, 2, 0, geo.Regions())
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// pushPatience is how long a Push message may wait for TCP. By then the chain has passed it, or asked for it.
-	pushPatience = time.Second
 	// reviewInterval is how often a peer without datagrams is looked at.
 	reviewInterval = 250 * time.Millisecond
 	// blockedAfter is how many reviews in a row must find TCP up and UDP not, before that is logged.
@@ -59,37 +57,30 @@ func (c *channel) replace(next *link.Link) (turn uint64) {
 	return turn
 }
 
-func (r *remote) send(class Class, message []byte, protect bool) {
-	if class == Bulk {
-		r.porch.pass(message, &r.bulk.current)
-		return
-	}
+func (r *remote) send(class Class, message []byte) {
 	current := r.live.current.Load()
-	udp, tcp := route(class, len(message), current != nil, r.path.Status())
-	if udp {
-		r.path.Send(message, protect)
+	route := class.Route(len(message), current != nil, r.path.Status().State)
+	if route.UDP {
+		r.path.Send(class.Datagram(message))
 	}
-	if tcp && class == Push {
-		current.SendSpare(message, pushPatience)
-	} else if tcp {
+	if route.Live {
 		current.Send(message)
+	}
+	if route.Bulk {
+		r.porch.pass(message, &r.bulk.current)
 	}
 }
 
 func (r *remote) stats() Stats {
 	path := r.path.Status()
-	stats, roundTrip := Stats{Loss: path.Loss, Datagrams: path.State == datagram.Working}, path.RoundTrip
+	stats := Stats{Loss: path.Loss, QueuedBytes: r.path.Waiting(), Datagrams: path.State == datagram.Working}
 	if current := r.live.current.Load(); current != nil {
-		stats.QueuedBytes = current.Queued()
-		if pinged := current.RoundTrip(); !stats.Datagrams && pinged.Smoothed() > 0 {
-			roundTrip = pinged
-		}
+		stats.QueuedBytes += current.Queued()
 	}
-	stats.RoundTrip, stats.MinRoundTrip = roundTrip.Smoothed(), roundTrip.Min()
 	return stats
 }
 
-// review measures the round trip over TCP while datagrams cannot, and tells the operator if that lasts.
+// review tells the operator if datagrams keep failing while TCP works.
 func (r *remote) review() {
 	current, working := r.live.current.Load(), r.path.Status().State == datagram.Working
 	if working && r.loggedBlocked {
@@ -100,7 +91,6 @@ func (r *remote) review() {
 		r.blockedReviews = 0
 		return
 	}
-	current.Ping()
 	if r.blockedReviews++; r.blockedReviews >= blockedAfter && !r.loggedBlocked {
 		r.loggedBlocked = true
 		r.config.Log.Warn("datagrams to a validator do not get through: using TCP alone", "peer", r.index)
@@ -123,7 +113,6 @@ func (r *remote) serve(ctx context.Context, conn connection, group *sync.WaitGro
 }
 
 func (r *remote) serveLive(ctx context.Context, conn connection, current *link.Link, group *sync.WaitGroup) {
-	limitUnsent(conn.socket)
 	turn := r.live.replace(current)
 	r.unreached.Store(nil)
 	r.live.serving.Lock()

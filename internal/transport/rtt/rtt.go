@@ -26,24 +26,5 @@ func (f *Floor) Add(now time.Time, delay time.Duration) (excess time.Duration) {
 	return delay - f.value
 }
 
-// An Estimate summarizes round trips. Both figures are zero before the first sample.
-type Estimate struct {
-	smoothed time.Duration
-	floor    Floor
-}
-
-// Add records one round trip.
-func (e *Estimate) Add(now time.Time, sample time.Duration) {
-	sample = max(sample, time.Microsecond)
-	if e.smoothed == 0 {
-		e.smoothed = sample
-	}
-	e.smoothed += (sample - e.smoothed) / 8 // as TCP does
-	e.floor.Add(now, sample)
-}
-
-// Smoothed returns the recent average.
-func (e Estimate) Smoothed() time.Duration { return e.smoothed }
-
-// Min returns the round trip without any queue.
-func (e Estimate) Min() time.Duration { return e.floor.value }
+// Value returns the floor, which is zero before the first delay.
+func (f *Floor) Value() time.Duration { return f.value }

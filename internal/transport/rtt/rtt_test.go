@@ -6,7 +6,7 @@ import (
 )
 
 func TestTheMinimumIgnoresAQueueButFollowsALongerRoute(t *testing.T) {
-	var e Estimate
+	var e Floor
 	now := time.Unix(1, 0)
 	hold := func(sample, span time.Duration) {
 		for end := now.Add(span); now.Before(end); now = now.Add(100 * time.Millisecond) {
@@ -15,10 +15,10 @@ func TestTheMinimumIgnoresAQueueButFollowsALongerRoute(t *testing.T) {
 	}
 	hold(2*time.Millisecond, time.Minute)
 	hold(100*time.Millisecond, 10*time.Second)
-	if e.Min() > 5*time.Millisecond || e.Smoothed() < 99*time.Millisecond {
-		t.Errorf("with a full queue, the minimum is %v and the average %v", e.Min(), e.Smoothed())
+	if e.Value() > 5*time.Millisecond {
+		t.Errorf("with a full queue, the minimum is %v", e.Value())
 	}
-	if hold(100*time.Millisecond, 10*time.Minute); e.Min() != 100*time.Millisecond {
-		t.Errorf("after ten minutes the minimum is %v", e.Min())
+	if hold(100*time.Millisecond, 10*time.Minute); e.Value() != 100*time.Millisecond {
+		t.Errorf("after ten minutes the minimum is %v", e.Value())
 	}
 }

@@ -18,8 +18,6 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
-
-	"kestrel/internal/transport/direct"
 )
 
 // Limits bound what the other end can cost us.
@@ -110,8 +108,11 @@ func (c Credentials) Authorize(header http.Header) http.Header {
 	return header
 }
 
+// A DialFunc opens a TCP connection, as a net.Dialer's DialContext does.
+type DialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
 // Dial connects to an http, https, ws or wss URL, and offers the subprotocols. The context only bounds the handshake.
-func Dial(ctx context.Context, dial direct.DialFunc, url string, credentials Credentials, limits Limits, subprotocols ...string) (*Socket, error) {
+func Dial(ctx context.Context, dial DialFunc, url string, credentials Credentials, limits Limits, subprotocols ...string) (*Socket, error) {
 	wire := &corkable{patience: limits.WritePatience}
 	once := &http.Transport{
 		TLSClientConfig: credentials.TLS,

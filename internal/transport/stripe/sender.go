@@ -32,8 +32,9 @@ type Sender struct {
 	delivered   uint64
 	undelivered []outgoing
 	bytes       int // of the undelivered
+	urgent      int // how many of them are
 	unprobed    int
-	window      window
+	window      Window
 	subflows    []*subflow
 	prober      *time.Timer
 	probePause  time.Duration
@@ -53,7 +54,7 @@ type subflow struct {
 
 // NewSender returns a Sender that keeps at most so many bytes for the Receiver.
 func NewSender(main *link.Link, maxUndelivered int) *Sender {
-	s := &Sender{main: main, maxUndelivered: maxUndelivered, acked: make(chan struct{}, 1), window: newWindow()}
+	s := &Sender{main: main, maxUndelivered: maxUndelivered, acked: make(chan struct{}, 1), window: NewWindow()}
 	s.prober = time.AfterFunc(time.Hour, s.probeAgain)
 	return s
 }
@@ -117,6 +118,9 @@ func (s *Sender) send(out outgoing) bool {
 	}
 	number := s.delivered + uint64(len(s.undelivered))
 	s.undelivered, s.bytes = append(s.undelivered, out), s.bytes+len(out.message)+messageCost
+	if !out.sent.IsZero() {
+		s.urgent++
+	}
 	if s.striping() {
 		return s.stripe(number, out.message)
 	}
@@ -137,14 +141,10 @@ func (s *Sender) send(out outgoing) bool {
 func (s *Sender) probeAgain() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.awaitsUrgent() && !s.striping() && s.probePause < maxProbePause && s.main.Send(probe) {
+	if s.urgent > 0 && !s.striping() && s.probePause < maxProbePause && s.main.Send(probe) {
 		s.probePause *= 4
 		s.prober.Reset(s.window.roundTrip + s.probePause)
 	}
-}
-
-func (s *Sender) awaitsUrgent() bool {
-	return slices.ContainsFunc(s.undelivered, func(out outgoing) bool { return !out.sent.IsZero() })
 }
 
 // stripe puts the pieces on the least busy subflows. It leaves out those that are repairing a loss, up to half of all.
@@ -196,12 +196,13 @@ func (s *Sender) takeAck(from *subflow, record []byte) error {
 	for ; s.delivered < delivered; s.delivered++ {
 		out := s.undelivered[0]
 		if !out.sent.IsZero() {
-			s.window.acknowledged(len(out.message), s.bytes, time.Since(out.sent))
+			s.window.Acknowledged(len(out.message), s.bytes, time.Since(out.sent))
+			s.urgent--
 		}
 		s.undelivered[0] = outgoing{}
 		s.undelivered, s.bytes = s.undelivered[1:], s.bytes-len(out.message)-messageCost
 	}
-	if !s.awaitsUrgent() {
+	if s.urgent == 0 {
 		s.prober.Stop()
 	}
 	select {
@@ -211,10 +212,10 @@ func (s *Sender) takeAck(from *subflow, record []byte) error {
 	return nil
 }
 
-// AwaitRoom waits until at most MaxWindow bytes are undelivered, and reports false if the
+// AwaitRoom waits until Window.HasRoom holds, and reports false if the
 // link ended first. One goroutine at a time may wait, here or in AwaitSpare.
 func (s *Sender) AwaitRoom() bool {
-	return s.await(nil, func() bool { return s.bytes <= MaxWindow })
+	return s.await(nil, func() bool { return s.window.HasRoom(s.bytes, s.urgent) })
 }
 
 // AwaitSpare waits until the path can take more without a queue building up, but no longer than the
@@ -222,7 +223,7 @@ func (s *Sender) AwaitRoom() bool {
 func (s *Sender) AwaitSpare(timeout time.Duration) {
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
-	s.await(timer.C, func() bool { return s.bytes < s.window.bytes })
+	s.await(timer.C, func() bool { return s.window.HasSpare(s.bytes) })
 }
 
 func (s *Sender) await(timeout <-chan time.Time, ready func() bool) bool {

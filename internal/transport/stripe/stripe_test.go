@@ -180,7 +180,7 @@ func TestBulkDataFillsAPathWithoutALongQueue(t *testing.T) {
 	const size, roundTrip, duration = 8 << 10, 2 * time.Millisecond, 10 * time.Second
 	type packet struct{ sent, acked time.Duration }
 	for _, bytesPerSecond := range []int{750_000, 12_000_000, 100_000_000} {
-		w, service := newWindow(), size*time.Second/time.Duration(bytesPerSecond)
+		w, service := NewWindow(), size*time.Second/time.Duration(bytesPerSecond)
 		var flight []packet
 		var now, idleAt, longestQueue time.Duration
 		delivered := 0
@@ -191,7 +191,7 @@ func TestBulkDataFillsAPathWithoutALongQueue(t *testing.T) {
 				flight = append(flight, packet{now, idleAt + roundTrip})
 			}
 			now = flight[0].acked
-			w.acknowledged(size, len(flight)*size, now-flight[0].sent)
+			w.Acknowledged(size, len(flight)*size, now-flight[0].sent)
 			flight = flight[1:]
 		}
 		if longestQueue > 3*queueTarget || float64(delivered) < 0.9*duration.Seconds()*float64(bytesPerSecond) {
@@ -222,5 +222,20 @@ func TestAReceiverThatAcknowledgesWithoutReadingHoldsBoundedMemory(t *testing.T)
 	}
 	if queued > 4*bound {
 		t.Errorf("%d bytes wait in the subflows of a link that may keep %d", queued, bound)
+	}
+}
+
+// What waits in the socket is wasted if the receiver turns to another sender, and on a thin link it soon does.
+func TestAPathThatDeliversNothingIsGivenLittle(t *testing.T) {
+	t.Parallel()
+	unread, _, _ := pipe()
+	sender := NewSender(unread, limits.Queue)
+	sender.Close() // so that AwaitRoom answers at once
+	sent := 0
+	for ; sender.AwaitRoom(); sent++ {
+		sender.SendUrgent(make([]byte, 12<<10))
+	}
+	if sent != maxUrgent {
+		t.Errorf("it took %d messages", sent)
 	}
 }

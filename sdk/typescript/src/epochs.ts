@@ -107,6 +107,7 @@ function nextCommittee(before: Network, proof: EpochProof): Committee {
   const consents = proof.consents ?? [];
   let holds: boolean;
   let submitter: Hex | undefined;
+  let forced = false;
   if (restart) {
     const after: Position = {
       seq: reader.number(8),
@@ -115,9 +116,12 @@ function nextCommittee(before: Network, proof: EpochProof): Committee {
       hash: reader.hex(32),
     };
     submitter = reader.hex(32);
+    forced = reader.number(1) === 1;
+    const kept = keys.filter((key, v) => key && key === previous.keys[v]).length;
     const bare = proof.lane === 0 && proof.expiry === 0 && proof.index === 0 && proof.path.length === 0;
     holds = verifyAnchor(before, proof).level !== "provisional" && after.hash === base.hash && epoch > previous.epoch;
-    holds &&= bare && proof.headers.length === 1 && 2 * consents.length >= Math.max(keys.filter(Boolean).length, 1);
+    holds &&= bare && proof.headers.length === 1 && 2 * consents.length > keys.filter(Boolean).length;
+    holds &&= forced || 2 * kept > previous.keys.filter(Boolean).length;
     // Each validator that keeps its key must have consented.
     holds &&= keys.every((key, v) => !key || key !== previous.keys[v] || consents.some(({ voter }) => voter === v));
   } else {
@@ -136,6 +140,7 @@ function nextCommittee(before: Network, proof: EpochProof): Committee {
     base: { seq: base.seq, block: base.block, part: base.part, hash: base.hash },
     baseSlot: base.slot,
     restart,
+    forced,
     act: proof.act.raw,
     succession,
   };
@@ -151,7 +156,8 @@ function nextCommittee(before: Network, proof: EpochProof): Committee {
 
 /**
  * Adds to a network the epochs that the proofs establish, or throws a ProofError and leaves it as it was.
- * They may repeat epochs that it has. They may replace some only if they lead to a restart that is later than all of those.
+ * They may repeat epochs that it has. They may replace some only if they lead to a forced restart that is later
+ * than all of those. Nor may an ordinary restart undo a lock that has been verified with this network.
  */
 export function followEpochs(network: Network, proofs: EpochProof[]): void {
   strictly(() => {
@@ -164,12 +170,35 @@ export function followEpochs(network: Network, proofs: EpochProof[]): void {
       next = before.followedBy(nextCommittee(before, proof));
     }
     if (next.committee.epoch <= latest.epoch) return;
-    if (!next.committees.includes(latest) && (next.lastRestart?.epoch ?? 0) <= latest.epoch) {
-      throw new ProofError(`the proofs are of another branch than epoch ${latest.epoch}`);
+    if (!next.committees.some(({ epoch, forced }) => forced && epoch > latest.epoch)) {
+      if (!next.committees.includes(latest)) {
+        throw new ProofError(`the proofs are of another branch than epoch ${latest.epoch}`);
+      }
+      const [{ restart, base }, lock] = [next.committees[network.committees.length]!, network.lock];
+      if (restart && lock && epochOf(lock.term) === latest.epoch && lock.seq >= base.seq && lock.hash !== base.hash) {
+        throw new ProofError(`the restart accepts no loss, but would undo partial block ${lock.seq}`);
+      }
     }
     if (!succeeds(next.committee.succession, latest)) {
       throw new ProofError("the restart is approved by operators who have been replaced");
     }
     network.committees = next.committees;
   });
+}
+
+/**
+ * Gives up the restart that a network ends with, if the proofs lead from its base to an epoch in which the operators
+ * have overruled it. It reports whether it did.
+ */
+export function followOverruling(network: Network, proofs: EpochProof[]): boolean {
+  const restart = network.committee;
+  if (!restart.restart) return false;
+  const theirs = network.until(network.committees.at(-2)!.epoch);
+  followEpochs(theirs, proofs);
+  const overruled = theirs.committees.some(({ epoch, restart: restarted, forced }, i, all) =>
+    restarted ? forced && epoch > restart.epoch : epoch >= restart.epoch && epoch > all[i - 1]!.epoch + 1,
+  );
+  if (!overruled || !succeeds(theirs.committee.succession, restart)) return false;
+  network.committees = theirs.committees;
+  return true;
 }

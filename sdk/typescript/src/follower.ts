@@ -1,13 +1,17 @@
-import type { AsOf, ChainEvent, NodeEvent, Status, SubscribeParams } from "./api.js";
+import type { AsOf, Block, ChainEvent, NodeEvent, Status, SubscribeParams } from "./api.js";
 import type { Connection } from "./connection.js";
 import { ConflictError, ConnectionError, ResetError, RpcError, StaleError } from "./errors.js";
 import { Lookout } from "./lookout.js";
+import { verifyAnchor } from "./network.js";
 import type { Tour } from "./tour.js";
 import { Trail } from "./trail.js";
 import { abortable } from "./wait.js";
 
 /** The time between a quiet subscription's heartbeats. */
 const QUIET_MS = 1000;
+
+/** How often a lock is verified. It takes operators far longer to sign a restart. */
+const LOCK_INTERVAL_MS = 60_000;
 
 /** Ends a visit because another node is better. */
 class Moved extends Error {
@@ -19,18 +23,23 @@ class Moved extends Error {
 /** Carries one subscription from node to node. */
 export class Follower {
   readonly #trail = new Trail();
+  readonly #lookout: Lookout;
   /** As last yielded. */
   #stale = false;
-  /** The loop is waiting for an event, so a silence is the node's doing. */
-  #waiting = false;
+  /** The loop is waiting for an event on this connection, so a silence is the node's doing. */
+  #waitingOn: Connection | undefined;
   /** A current node's chain contradicts the cursor, and none has carried on from it since. */
   #contradicted = false;
+  /** When to verify another lock. */
+  #lockDue = 0;
 
   constructor(
     private readonly tour: Tour,
     /** Its cursor is always that of the last event yielded. */
     private params: SubscribeParams,
-  ) {}
+  ) {
+    this.#lookout = new Lookout(tour.nodes.count);
+  }
 
   async *events(): AsyncGenerator<ChainEvent, never> {
     for (;;) {
@@ -56,11 +65,12 @@ export class Follower {
       const link = await abortable(dialing, signal);
       const opened = await this.tour.call<{ cursor: string; as_of?: AsOf }>(link, "kestrel_subscribe", this.params);
       if (!this.params.cursor) this.#resumeAt(opened.cursor);
-      const lookout = new Lookout(node, nodes.count, opened.as_of?.seq ?? 0, performance.now());
+      this.#lookout.opened(node, opened.as_of?.seq ?? 0, performance.now());
       for (;;) {
-        const event = this.#take(await this.#nextEvent(link.connection, lookout));
+        const event = this.#take(await this.#nextEvent(link.connection));
+        if (!event.stale) this.#refreshLock(node).catch(() => {}); // The stream does not depend on it.
         yield event;
-        lookout.heard(event, performance.now());
+        this.#lookout.heard(event, performance.now());
       }
     } finally {
       dialing.then(
@@ -71,30 +81,43 @@ export class Follower {
   }
 
   /** Waits for an event, and meanwhile asks other nodes how far they have got. A quiet subscription cannot compare. */
-  async #nextEvent(connection: Connection, lookout: Lookout): Promise<NodeEvent> {
-    const { nodes, signal } = this.tour;
+  async #nextEvent(connection: Connection): Promise<NodeEvent> {
+    const [{ nodes, signal }, lookout] = [this.tour, this.#lookout];
     if (this.params.quiet) return abortable(connection.nextEvent(nodes.patienceMs + QUIET_MS), signal);
     let timer: ReturnType<typeof setTimeout> | undefined;
     const plan = () => (timer = setTimeout(look, Math.max(lookout.nextLook - performance.now(), 0)));
     const look = () => {
       // A node that cannot answer is no better.
-      for (const node of lookout.look(performance.now())) this.#scout(node, connection, lookout).catch(() => {});
+      for (const node of lookout.look(performance.now())) this.#scout(node, connection).catch(() => {});
       plan();
     };
     plan();
-    this.#waiting = true;
+    this.#waitingOn = connection;
     try {
       return await abortable(connection.nextEvent(nodes.patienceMs), signal);
     } finally {
-      this.#waiting = false;
+      this.#waitingOn = undefined;
       clearTimeout(timer);
     }
   }
 
+  /**
+   * Verifies the node's latest final block now and then. Events have no proofs, so a client that only follows
+   * would otherwise hold nothing that disproves an ordinary restart.
+   */
+  async #refreshLock(node: number): Promise<void> {
+    if (performance.now() < this.#lockDue) return;
+    this.#lockDue = performance.now() + LOCK_INTERVAL_MS;
+    const link = await this.tour.nodes.link(node);
+    const { anchor } = await this.tour.call<Block>(link, "kestrel_block", {});
+    if (anchor) verifyAnchor(link.network, anchor);
+  }
+
   /** Closes the visit's connection if the node is better. */
-  async #scout(node: number, visit: Connection, lookout: Lookout): Promise<void> {
+  async #scout(node: number, visit: Connection): Promise<void> {
     const { as_of } = await this.tour.call<Status>(await this.tour.nodes.link(node), "kestrel_status", {});
-    if (this.#waiting && lookout.prefers(node, as_of, performance.now())) visit.close(new Moved(node));
+    if (this.#waitingOn === visit && this.#lookout.prefers(node, as_of, performance.now()))
+      visit.close(new Moved(node));
   }
 
   #take(received: NodeEvent): ChainEvent {
@@ -109,7 +132,8 @@ export class Follower {
     }
     if (received.type === "reset" && this.#contradicted) throw new ConflictError();
     // Once all nodes have been tried, a stale one's events are better than none.
-    if (received.stale && nodes.count > 1 && (received.type === "heartbeat" || laps === 0)) throw new StaleError();
+    const leavesStale = nodes.count > 1 && (received.type === "heartbeat" || laps === 0);
+    if (received.stale && leavesStale && !this.#lookout.stays(performance.now())) throw new StaleError();
     const event = this.#trail.extend(received);
     if (event.type === "reset") throw new ResetError(event);
     if (!event.stale) {

@@ -29,6 +29,8 @@ export interface IndexStatus {
   payments: number;
   /** Why the index is not following the chain, if it is not. */
   problem?: string;
+  /** Set if the nodes' chain contradicts what the index holds as final. It then answers nothing about payments. */
+  conflict?: true;
   as_of: IndexAsOf;
 }
 

@@ -1,7 +1,7 @@
 import type { Hex, Level, PaymentRequest } from "./api.js";
 import { bytes32, toHex } from "./bytes.js";
 import type { Options } from "./client.js";
-import { ConnectionError, IndexError, MalformedError, ProofError, WrongChainError } from "./errors.js";
+import { ConflictError, ConnectionError, IndexError, MalformedError, ProofError, WrongChainError } from "./errors.js";
 import type {
   DayTotals,
   Days,
@@ -28,6 +28,7 @@ const PATIENCE_MS = 15_000;
  *
  * Its answers have no proofs, so use an index that you run or trust. Each says how current it is in its `as_of`.
  * A call throws an IndexError if the index refuses it, and a ConnectionError if the index does not answer.
+ * While it knows that its chain was undone, every question about payments throws a ConflictError.
  */
 export class Index {
   readonly url: string;
@@ -177,6 +178,7 @@ export class Index {
     }
     if (response.ok) return answer;
     if (answer?.error?.reason === "wrong_chain") throw new WrongChainError(answer.error.message);
+    if (answer?.error?.reason === "conflict") throw new ConflictError();
     if (answer?.error?.reason) throw new IndexError(answer.error);
     throw new ConnectionError(`${this.url} answered ${response.status}, and not as an index does`);
   }

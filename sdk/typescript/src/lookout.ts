@@ -10,32 +10,56 @@ const FIRST_LOOK_MS = 220;
 /** How many other nodes are asked at each look. */
 const MOST_CANDIDATES = 3;
 /** How often a subscriber that has moved asks whether its nearest node is well again. */
-const HOME_INTERVAL_MS = 5000;
+const HOME_INTERVAL_MS = 2000;
+/** The time between two partial blocks. */
+const PARTIAL_MS = 100;
+/** How many partial blocks a subscriber may fall behind at another node before it prefers a nearest one that is stale. */
+const LAG_LIMIT = 5;
+/** It then stays there for this long at most, and only while that shows a partial block every STAY_PATIENCE_MS. */
+const LONGEST_STAY_MS = 15_000;
+const STAY_PATIENCE_MS = 3000;
 
 /**
- * Watches one subscription at one node. When that falls silent, the subscriber asks other nodes
- * for their status, and moves if one is ahead. So it stays put while the whole chain is silent.
+ * Watches one subscription. When its node falls silent, the subscriber asks other nodes for
+ * their status, and moves if one is ahead. So it stays put while the whole chain is silent.
+ *
+ * A subscriber whose link cannot carry its events from afar returns to its nearest node, even if that is stale.
+ * That node needs far fewer bytes for a partial block, and can catch up only if its subscribers leave the link to it.
  */
 export class Lookout {
-  #heardAt: number;
-  #lookAt: number;
-  #homeAt: number;
+  #node = 0;
+  /** The latest partial block that the node is known to have. */
+  #head = 0;
+  #heardAt = 0;
+  #lookAt = 0;
+  #homeAt = 0;
+  /** The start of the visit, plus the time that the chain took to make the partial blocks shown since. */
+  #pacedUntil = 0;
+  /** The highest seq that any node has shown, even if it was revoked later: a stale node may still hold that branch. */
+  #furthest = 0;
+  /** It ends a stay at the nearest node while that is stale. */
+  #stayUntil = 0;
 
-  constructor(
-    private readonly node: number,
-    private readonly count: number,
-    /** The latest partial block that the node is known to have. */
-    private head: number,
-    now: number,
-  ) {
-    this.#heardAt = now;
+  constructor(private readonly count: number) {}
+
+  /** Begins a visit to a node that had reached the seq `head`. */
+  opened(node: number, head: number, now: number): void {
+    [this.#node, this.#head, this.#heardAt, this.#pacedUntil] = [node, head, now, now];
     this.#lookAt = now + FIRST_LOOK_MS;
     this.#homeAt = node === 0 ? Infinity : now + HOME_INTERVAL_MS;
   }
 
-  heard({ type, position }: ChainEvent, now: number): void {
-    if (type !== "partial" && type !== "revoked") return;
-    this.head = type === "partial" ? Math.max(this.head, position.seq) : position.seq;
+  heard({ type, position, stale }: ChainEvent, now: number): void {
+    if (!stale) this.#stayUntil = 0;
+    if (type === "partial") {
+      this.#head = Math.max(this.#head, position.seq);
+      this.#furthest = Math.max(this.#furthest, position.seq);
+      this.#pacedUntil += PARTIAL_MS;
+    } else if (type === "revoked") {
+      this.#head = position.seq;
+    } else {
+      return;
+    }
     this.#heardAt = now;
     this.#lookAt = now + FIRST_LOOK_MS;
   }
@@ -50,16 +74,35 @@ export class Lookout {
     if (now >= this.#lookAt) {
       this.#lookAt = now + (now - this.#heardAt) * 0.4;
       const all = Array.from({ length: this.count }, (_, node) => node);
-      return all.filter((node) => node !== this.node).slice(0, MOST_CANDIDATES);
+      return all.filter((node) => node !== this.#node).slice(0, MOST_CANDIDATES);
     }
     if (now < this.#homeAt) return [];
     this.#homeAt = now + HOME_INTERVAL_MS;
     return [0];
   }
 
-  /** Whether to move to a node that has answered as of a position. */
+  /** Whether to move to a node that has answered as of a position. If so, the subscriber must move. */
   prefers(node: number, { seq, stale }: AsOf, now: number): boolean {
-    if (stale) return false;
-    return now - this.#heardAt >= FIRST_LOOK_MS ? seq >= this.head + LEAD : node === 0 && seq >= this.head;
+    if (this.stays(now)) return false;
+    if (stale) {
+      if (node !== 0 || !this.#losesGround(seq, now)) return false;
+      this.#stayUntil = now + LONGEST_STAY_MS;
+      return true;
+    }
+    return now - this.#heardAt >= FIRST_LOOK_MS ? seq >= this.#head + LEAD : node === 0 && seq >= this.#head;
+  }
+
+  /**
+   * Whether the subscriber is well behind, is not catching up, and has been overtaken by its nearest node, which is at
+   * the seq `home`. The last tells a thin link from a nearest node that is cut off, and so has nothing more to show.
+   */
+  #losesGround(home: number, now: number): boolean {
+    const behind = this.#furthest > 0 && Math.max(home, this.#head) >= this.#furthest + LAG_LIMIT;
+    return behind && this.#pacedUntil < now && home > this.#furthest;
+  }
+
+  /** Whether the subscriber keeps to its node although that is stale, because it lost ground elsewhere. */
+  stays(now: number): boolean {
+    return this.#node === 0 && now < this.#stayUntil && now - this.#heardAt < STAY_PATIENCE_MS;
   }
 }

@@ -17,6 +17,8 @@ export interface Committee {
   baseSlot: number;
   /** Set if the operators began the epoch without the chain's help. Whatever had followed its base was undone. */
   restart: boolean;
+  /** Set if that restart accepts a loss. */
+  forced?: boolean;
   /** The encoded act that began it, and each list of keys that had replaced the operators by then. */
   act?: Hex;
   succession: readonly string[];
@@ -36,6 +38,8 @@ export class Network {
   readonly chainId: Hex;
   /** From the genesis on. */
   committees: readonly Committee[];
+  /** The latest lock that has been verified. No ordinary restart can take the network back before it. */
+  lock?: Ballot;
 
   constructor(readonly genesis: Genesis) {
     const { validators, accounts, supply, accounts_hash } = genesis;
@@ -147,6 +151,9 @@ function verifyCertificate(network: Network, certificate: Certificate): void {
   if (!(certificate.votes.length > committee.keys.filter(Boolean).length / 2))
     throw new ProofError("the votes are no majority");
   verifyVotes(committee, voteDigest(network, certificate), certificate.votes);
+  const { term, seq, hash } = certificate;
+  const known = network.lock;
+  if (!known || (epochOf(term) - epochOf(known.term) || seq - known.seq) > 0) network.lock = { term, seq, hash };
 }
 
 /** Throws a ProofError unless distinct validators, in rising order, have signed the digest. */

@@ -2,9 +2,9 @@ import { Advisor } from "./advisor.js";
 import type { Anchor, EpochProof, Genesis, Hex, Status } from "./api.js";
 import { ChainClock, readDeviceClocks } from "./clock.js";
 import { Connection } from "./connection.js";
-import { followEpochs } from "./epochs.js";
+import { followEpochs, followOverruling } from "./epochs.js";
 import { ClosedError, ConnectionError, WrongChainError } from "./errors.js";
-import { Network, epochOf } from "./network.js";
+import { type Committee, Network, epochOf } from "./network.js";
 
 /** A connection to a node that serves our chain. */
 export interface Link {
@@ -13,6 +13,8 @@ export interface Link {
   network: Network;
   /** Set while this node is being asked for proofs of epochs. */
   askingEpochs?: Promise<void> | undefined;
+  /** The last restart that this node was asked about. */
+  compared?: Committee;
   /** As of connecting. */
   status: Status;
   /** How long that status took. */
@@ -23,6 +25,15 @@ export interface Link {
 export function epochNeededFor(answer: unknown): number {
   const { epoch, proof, anchor } = (answer ?? {}) as { epoch?: number; proof?: Anchor; anchor?: Anchor };
   return epoch ?? epochOf((proof ?? anchor)?.headers?.at(-1)?.term ?? 0);
+}
+
+/**
+ * Reports whether the latest known epoch is a restart which a node seems to have passed by. A node that was down may
+ * hold one that the operators have since overruled, and the client must not hold that against the running chain.
+ */
+function mayOverrule({ network: { committee }, status, compared }: Link, epoch: number): boolean {
+  const hasIt = status.restart?.epoch === committee.epoch;
+  return committee.restart && epoch >= committee.epoch && compared !== committee && !hasIt;
 }
 
 /** The nodes that a client knows, and its connections to them. */
@@ -125,15 +136,18 @@ export class Nodes {
   async reachEpochOf(link: Link, answer: unknown): Promise<void> {
     const needed = epochNeededFor(answer);
     // An answer that is already on its way may be too old for this epoch, so it can take two.
-    for (let tries = 0; tries < 2 && needed > link.network.committee.epoch; tries++) {
+    for (let tries = 0; tries < 2 && (needed > link.network.committee.epoch || mayOverrule(link, needed)); tries++) {
       await (link.askingEpochs ??= this.#askEpochs(link).finally(() => (link.askingEpochs = undefined)));
     }
   }
 
-  async #askEpochs({ connection, network }: Link): Promise<void> {
-    const after = network.committee.epoch;
+  async #askEpochs(link: Link): Promise<void> {
+    const { connection, network } = link;
+    const latest = network.committee;
+    const after = latest.restart ? network.committees.at(-2)!.epoch : latest.epoch;
     const { proofs } = await connection.call<{ proofs: EpochProof[] }>("kestrel_epochs", { after }, this.patienceMs);
-    followEpochs(network, proofs);
+    link.compared = latest;
+    if (!followOverruling(network, proofs)) followEpochs(network, proofs);
   }
 
   /** Sets the clock by one node. It returns false if that node is not current. */

@@ -250,7 +250,11 @@ export class Pursuit {
     if (failure instanceof ExpiredError || failure instanceof SignerError) throw failure;
     const node = this.tour.node;
     try {
-      if (failure instanceof NoRoom) return void (await this.tour.findRoom(failure.room));
+      if (failure instanceof NoRoom) {
+        // Room is of no use after the expiry. Only the nodes can say what became of the purchase, since an earlier call may have sent it.
+        this.#tooLate = this.#lifeMs < 0;
+        return void (await this.tour.findRoom(failure.room));
+      }
       if (!(failure instanceof Hedged)) await this.tour.recover(failure, this.#lifeMs);
     } catch (cause) {
       throw new UndecidedError(this.id, cause);

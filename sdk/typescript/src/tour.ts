@@ -123,7 +123,8 @@ export class Tour {
     const [{ advisor, count }, now, times] = [this.nodes, performance.now(), ++this.#backedUp];
     if (advisor.isQuiet(now)) return this.#pause(LEAST_PAUSE_MS << Math.min(times, 4));
     advisor.suspect(this.node, now, "slow");
-    this.node = advisor.best(this.node);
+    // Being backed up is the mildest failure, so the best nodes could pass this purchase back and forth until it expired.
+    this.node = times < count ? advisor.best(this.node) : advisor.nextOpen(this.node, now);
     if (times % count === 0) await this.#pause(LEAST_PAUSE_MS << Math.min(times / count, 4));
   }
 

@@ -1,8 +1,13 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Advisor } from "../src/advisor.js";
 import { Backlog } from "../src/backlog.js";
-import { Client } from "../src/index.js";
-import { accepted, serve, settled } from "./scripted.js";
+import { Client, ExpiredError, purchaseId } from "../src/index.js";
+import type { Nodes } from "../src/nodes.js";
+import { lastSlot } from "../src/purchase.js";
+import { Tour } from "../src/tour.js";
+import { accepted, as_of, connect, finalBlock, serve, settled } from "./scripted.js";
 import { payer, purchase } from "./vectors.js";
 
 // Without hedging or a timeout, only the bound on a connection's queue can get these purchases past the first node.
@@ -40,4 +45,28 @@ test("a burst waits for answers, and leaves only if none come", () => {
   assert.deepEqual([backlog.room(0), backlog.room(1000)], ["busy", "backed up"]);
   backlog.answered(511, 1000);
   assert.equal(backlog.room(1000), "free");
+});
+
+// Behind a thin link the far nodes are backed up, and the near ones have room, but once said that they were cut off.
+test("a payment that finds no room tries every node that is not shut", async () => {
+  const advisor = new Advisor(4, 0);
+  for (const near of [0, 3]) advisor.suspect(near, performance.now(), "refusing");
+  await sleep(600); // until they are no longer shut
+  const [tour, tried] = [new Tour({ advisor, count: 4 } as Nodes, undefined), new Set<number>()];
+  for (let i = 0; i < 2 * 4; i++) {
+    await tour.findRoom("backed up");
+    tried.add(tour.node);
+  }
+  assert.equal(tried.size, 4);
+});
+
+test("a purchase that never finds room ends as expired", async (t) => {
+  const last = lastSlot(purchaseId(purchase(0)));
+  const client = await connect(t, {
+    kestrel_status: () => ({ lane: 0, slot: last + 1, as_of }),
+    kestrel_payment: ({ id }) => ({ id, state: "expired", as_of }),
+    kestrel_block: () => finalBlock(last),
+  });
+  t.mock.method(Backlog.prototype, "room", () => "backed up");
+  await assert.rejects(client.pay(payer, purchase(0), { signal: AbortSignal.timeout(10_000) }), ExpiredError);
 });

@@ -58,6 +58,7 @@ function restartProof(
   { headers, certificate }: Anchor,
   operators: string[],
   consenting: number,
+  forced = false,
 ): EpochProof {
   const base = headers.at(-1)!;
   const submitter = devnet.key(0);
@@ -71,6 +72,7 @@ function restartProof(
     ...newEpoch,
     ...after,
     bytes32(submitter.publicKey),
+    u8(forced ? 1 : 0),
   );
   const keys = operators.map((name) => Key.fromSeed(readFileSync(keyFile(name), "utf8")));
   keys.sort((a, b) => (a.publicKey < b.publicKey ? -1 : 1));
@@ -104,6 +106,7 @@ test("a client follows new keys, new operators and a removal from the genesis", 
       level: "final",
     });
   const first = await pay();
+  const second = await pay();
 
   const founders = ["operator-0.key", "operator-1.key", "operator-2.key"];
   decide("rekey", founders, "validators", `--rekey=1=${newKey("validator-1.key.next")}`);
@@ -144,13 +147,32 @@ test("a client follows new keys, new operators and a removal from the genesis", 
   const unsubmitted = { ...coup, submission: unused.submission! };
   for (const proof of [unused, borrowed, unsubmitted]) assert.throws(() => followEpochs(fresh(), [proof]), ProofError);
   followEpochs(fresh(), [coup]); // That deceives only one who knows of nothing later.
-  assert.throws(() => followEpochs(network, [coup]), /operators who have been replaced/);
+  const forcedCoup = restartProof(network, first.proof, founders, 4, true);
+  assert.throws(() => followEpochs(network, [forcedCoup]), /operators who have been replaced/);
+
+  // A later epoch or lock disproves an ordinary restart, but not a forced one.
+  assert.throws(() => followEpochs(network, [coup]), /another branch/);
+  const witness = fresh();
+  verifyReceipt(witness, second, second.proof);
+  assert.throws(() => followEpochs(witness, [coup]), /accepts no loss/);
+  followEpochs(witness, [forcedCoup]);
+
+  // A client that was shown a restart into epoch 9 gives it up once an ordinary act has skipped to that number.
+  const misled = await Client.connect({ urls: devnet.validators });
+  t.after(() => misled.close());
+  misled.network.committees = misled.network.until(0).committees;
+  delete misled.network.lock;
+  followEpochs(misled.network, [coup]);
+  decide("overrule", ["successor.key"], "validators", "--epoch=9");
+  const purchase = await misled.prepare({ payer: key.address, payee: devnet.key(1).address, amount: "1" });
+  await misled.pay(key, purchase, { level: "final", signal: AbortSignal.timeout(20_000) });
+  assert.equal(misled.network.lastRestart, undefined);
 
   // With two of three lost, the last validator carries on alone.
   for (const url of devnet.validators.splice(1)) process.kill(devnet.pid(url), "SIGKILL");
   while (!(await ask<Status>("kestrel_status")).reason?.includes("in touch with only 1")) await sleep(100);
-  decide("restart", ["successor.key"], "restart", "--remove=1", "--remove=2");
+  decide("restart", ["successor.key"], "restart", "--remove=1", "--remove=2", "--accept-loss");
   await pay();
-  assert.equal(client.network.lastRestart?.epoch, 10);
+  assert.equal(client.network.lastRestart?.epoch, 17);
   assert.equal(verifyReceipt(client.network, first, first.proof), "final");
 });

@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { type ChainEvent, ConflictError, ResetError, RpcError } from "../src/index.js";
-import { type Script, connect, refusal } from "./scripted.js";
+import { Lookout } from "../src/lookout.js";
+import { type Script, as_of, connect, finalBlock, refusal } from "./scripted.js";
 
 /** Reads "partial 3 a b": the type, the seq, and the references of its receipts. The text is also its cursor. */
 function event(text: string) {
@@ -138,4 +140,57 @@ test("follow does not believe a stale node that contradicts it", async (t) => {
     feed({ start: "partial 1, final 1, reset 9 conflict stale", "final 1": "partial 2" }),
   );
   await expect(client.follow(), "partial 1, final 1, heartbeat 1 stale, partial 2");
+});
+
+test("follow returns to a stale first node that has overtaken it, and hears of a revocation there", async (t) => {
+  const first = feed({
+    start: "partial 1 a, heartbeat 1 stale",
+    "partial 2 b": "heartbeat 2 stale, revoked 1 b stale, partial 2 c stale",
+  });
+  const client = await connect(
+    t,
+    { ...first, kestrel_status: () => ({ lane: 0, slot: 1, as_of: { ...as_of, seq: 9, stale: true } }) },
+    feed({ "partial 1 a": "partial 2 b" }),
+  );
+  await expect(client.follow(), "partial 1 a, partial 2 b, heartbeat 2 stale, revoked 1 b stale, partial 2 c stale");
+});
+
+describe("a subscriber that left its first node at seq 100", () => {
+  const partial = (seq: number, stale = false) => ({ type: "partial", position: { seq }, stale }) as ChainEvent;
+  const staleAt = (seq: number) => ({ ...as_of, seq, stale: true });
+  /** In 2 s, node 1 has shown it so many more. */
+  function away(shown: number): Lookout {
+    const lookout = new Lookout(3);
+    lookout.heard(partial(100), 0);
+    lookout.opened(1, 104, 0);
+    for (let i = 0; i < shown; i++) lookout.heard(partial(101 + i), 2000);
+    return lookout;
+  }
+  test("returns while that is stale only if it loses ground", () => {
+    const returns = (shown: number, home: number) => away(shown).prefers(0, staleAt(home), 2000);
+    assert.deepEqual(
+      [returns(3, 108), returns(0, 100), returns(18, 120), returns(500, 9000)],
+      [true, false, false, false],
+    );
+  });
+  test("stays until the node has been current, shows nothing for 3 s, or 15 s have passed", () => {
+    const endOfStay = (showsUntil: number, currentAt = 0) => {
+      let [lookout, now] = [away(3), 2000];
+      lookout.prefers(0, staleAt(108), now);
+      for (lookout.opened(0, 108, now); lookout.stays(now);) {
+        if ((now += 1000) <= showsUntil) lookout.heard(partial(109, now !== currentAt), now);
+      }
+      return now;
+    };
+    assert.deepEqual([endOfStay(Infinity, 5000), endOfStay(4000), endOfStay(Infinity)], [5000, 7000, 17_000]);
+  });
+});
+
+// Events have no proofs. Without a lock, the client would follow an ordinary restart from before them.
+test("a client that only follows verifies a lock", async (t) => {
+  const block = finalBlock(7);
+  const client = await connect(t, { ...feed({ start: "partial 1 a" }), kestrel_block: () => block });
+  await expect(client.follow({}), "partial 1 a");
+  for (let tries = 0; !client.network.lock && tries < 500; tries++) await sleep(10);
+  assert.equal(client.network.lock?.hash, block.anchor.certificate!.hash);
 });

@@ -120,7 +120,8 @@ test("a failed node gets ever fewer payments, until it serves one", () => {
 });
 
 test("a subscriber that has moved returns to its nearest node once that is level", () => {
-  const lookout = new Lookout(1, 3, 0, 0);
+  const lookout = new Lookout(3);
+  lookout.opened(1, 0, 0);
   lookout.heard({ type: "partial", position: { ...as_of, seq: 50 }, cursor: "" }, 4990);
   assert.deepEqual(lookout.look(5000), [0]);
   assert.deepEqual(

@@ -1,0 +1,113 @@
+package index_test
+
+import (
+	"errors"
+	"net/http"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/lab/rpctest"
+	"kestrel/internal/node/rpc"
+	"kestrel/internal/state/replica"
+)
+
+// otherSide returns a node with a copy of the first node's chain, from where it can go its own way.
+func (f *fixture) otherSide() *rpctest.Node {
+	copied := f.NewNode(replica.Options{})
+	copied.Follow(f.node.Node)
+	return f.Serve(copied, rpc.Limits{})
+}
+
+func (s *service) expectConflict(paid chain.Purchase) {
+	s.f.t.Helper()
+	id, account := s.f.ID(paid).String(), "/v1/accounts/"+paid.Payee.String()
+	for _, path := range []string{
+		"/v1/payments", "/v1/payments/" + id, "/v1/payments/" + id + "/refunds", "/v1/search?q=" + id, "/v1/blocks/2/payments",
+		account + "/payments", account + "/balance", account + "/totals?from=2027-01-04&to=2027-01-04",
+	} {
+		if answer, failure := try[any](s, path); failure == nil || failure.Reason != api.IndexConflict {
+			s.f.t.Errorf("%s answers %v, %v", path, answer, failure)
+		}
+	}
+	if status, err := s.client(token).RequestStatus(s.f.t.Context(), chain.Request{}, chain.Final); !errors.Is(err, client.ErrConflict) {
+		s.f.t.Errorf("the client returns %+v, %v", status, err)
+	}
+}
+
+func TestAnIndexWhoseChainWasUndoneAnswersNothingAboutMoney(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		f.node.Finalize()
+		chosen, shop, paid := f.otherSide(), f.newReceiver(), f.Purchase(0, 1, 100)
+		s := f.start(following(f.node, chosen)).catchUp()
+		shop.answer(http.StatusServiceUnavailable)
+		s.addEndpoint(shop, paid.Payee, chain.Final)
+		f.node.Finalize(paid)
+		shop.await(1)
+		f.node.Stop()
+		chosen.Finalize()
+		chosen.Finalize()
+		s.awaitStatus("it knows of the conflict", func(status api.IndexStatus) bool { return status.Conflict })
+		s.expectConflict(paid)
+
+		time.Sleep(time.Second) // for what was on its way
+		before := len(shop.all())
+		if time.Sleep(2 * time.Second); len(shop.all()) != before {
+			t.Error("it still announces the payment")
+		}
+
+		chosen.Stop()
+		_ = s.stop()
+		s = f.start(following(chosen))
+		s.awaitStatus("it has started", func(api.IndexStatus) bool { return true })
+		s.expectConflict(paid)
+
+		// The operators go back to the side that it followed.
+		_ = s.stop()
+		f.node = f.Serve(f.node.Node, rpc.Limits{})
+		f.node.Finalize()
+		shop.answer(http.StatusOK)
+		s = f.start()
+		s.expectAll()
+		s.drain(shop)
+	})
+}
+
+// The restarted chain could take hours to grow as long as the one that it undid.
+func TestAnIndexLearnsAtOnceThatARestartUndidItsChain(t *testing.T) {
+	onSQLite(t, func(t *testing.T, f *fixture) {
+		f.node.Finalize()
+		chosen, paid := f.otherSide(), f.Purchase(0, 1, 100)
+		f.node.Finalize(paid)
+		for range 10 {
+			f.node.Finalize()
+		}
+		s := f.start(following(f.node, chosen)).catchUp()
+		f.node.Stop()
+		time.Sleep(3 * time.Second) // It moves to the other node, which so far is only behind.
+		if err := chosen.Learn(f.RestartProof(chosen.LatestLock(), 8)); err != nil {
+			t.Fatal(err)
+		}
+		chosen.EnterEpoch()
+		chosen.Finalize()
+		s.awaitStatus("it knows of the conflict", func(status api.IndexStatus) bool { return status.Conflict })
+		s.expectConflict(paid)
+	})
+}
+
+func TestAnIndexGivesNoBalanceFromAnotherChainThanItsOwn(t *testing.T) {
+	onSQLite(t, func(t *testing.T, f *fixture) {
+		f.node.Finalize()
+		fork := f.otherSide()
+		fork.Finalize()
+		f.node.Finalize(f.Purchase(0, 1, 100))
+		f.node.Finalize()
+		s := f.start(following(f.node, fork)).catchUp()
+		f.node.Stop()
+		if got, failure := try[api.Balance](s, "/v1/accounts/"+f.Address(1).String()+"/balance"); failure == nil || failure.Reason != api.IndexBehind {
+			t.Errorf("got %+v, %v", got, failure)
+		}
+	})
+}

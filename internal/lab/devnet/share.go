@@ -1,0 +1,121 @@
+package devnet
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/geo"
+)
+
+// A Share makes a devnet one host's part of a network that runs on several. It knows every node, and runs only some.
+// Each host has an emulated network of its own, so every host must apply each fault of that network, to all its targets.
+type Share struct {
+	Addresses Addresses
+	// Here names the nodes that this host runs.
+	Here []string
+	// RealDistances and RealFaults leave those to the network between the hosts. With both, nothing is emulated.
+	RealDistances, RealFaults bool
+}
+
+func (s *Share) count() (validators, readers int) {
+	for _, name := range s.Here {
+		if strings.HasPrefix(name, "v") {
+			validators++
+		}
+	}
+	return validators, len(s.Here) - validators
+}
+
+// Addresses are where a network's nodes are reached, each as HOST:PORT.
+type Addresses struct {
+	// Public has the validators' APIs, and then the read nodes'.
+	Public []string `json:"public"`
+	// Peers has the validators' ports for each other.
+	Peers []string `json:"peers"`
+}
+
+// Here returns the nodes that this host runs.
+func (n *Network) Here() []*Node { return n.OnlyHere(n.Nodes()) }
+
+// OnlyHere returns those of the nodes that this host runs.
+func (n *Network) OnlyHere(nodes []*Node) []*Node {
+	share := n.config.Share
+	return slices.DeleteFunc(slices.Clone(nodes), func(node *Node) bool { return share != nil && !slices.Contains(share.Here, node.Name) })
+}
+
+// Emulates reports whether the nodes are on an emulated network, and so whether its faults have any effect.
+func (n *Network) Emulates() bool {
+	share := n.config.Share
+	return share == nil || !share.RealDistances || !share.RealFaults
+}
+
+func (c *Config) emulatedMap() *geo.Map {
+	if c.Map != nil && c.Share != nil && c.Share.RealDistances {
+		return c.Map.WithoutDistances()
+	}
+	return c.Map
+}
+
+// AppliesNetworkFaults is false if those are left to the real network.
+func (n *Network) AppliesNetworkFaults() bool {
+	return n.config.Share == nil || !n.config.Share.RealFaults
+}
+
+func (n *Network) addresses() (Addresses, error) {
+	if share := n.config.Share; share != nil {
+		return share.Addresses, nil
+	}
+	public := n.config.Validators + n.config.Readers
+	all, err := n.ports.Addresses(public + n.config.Validators)
+	if err != nil {
+		return Addresses{}, err
+	}
+	return Addresses{Public: all[:public], Peers: all[public:]}, nil
+}
+
+// listenOn returns where a node listens so as to be reached at an address. That need not be one of its host's own, as behind NAT.
+func listenOn(address string) string {
+	host, port, _ := net.SplitHostPort(address)
+	if net.ParseIP(host).IsLoopback() {
+		return address
+	}
+	return net.JoinHostPort("0.0.0.0", port)
+}
+
+// AwaitPartial returns the header of the first partial block that is due at or after a time and is the given part of its
+// block, as soon as one of the nodes shows it. Part 0 stands for any but the last. Unlike AwaitCue it names
+// that partial block in advance, so separate hosts agree on it. It returns nil if the nodes do not show it in time.
+func AwaitPartial(ctx context.Context, nodes []*Node, notBefore time.Time, part int) *chain.Header {
+	wanted := firstDue(notBefore, uint8(part))
+	ctx, cancel := context.WithDeadline(ctx, wanted.Due().Add(2*chain.SlotDuration))
+	defer cancel()
+	c := &cue{part: wanted.Part, slot: wanted.Slot, strike: make(chan *chain.Header, 1)}
+	c.listenAt(ctx, nodes)
+	select {
+	case header := <-c.strike:
+		return header
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+func firstDue(notBefore time.Time, part uint8) chain.Header {
+	for slot := chain.SlotAt(notBefore) - 1; ; slot++ {
+		for p := uint8(1); p <= chain.PartialsPerBlock; p++ {
+			header := chain.Header{Slot: slot, Part: p}
+			if (p == part || part == 0 && p < chain.PartialsPerBlock) && !header.Due().Before(notBefore) {
+				return header
+			}
+		}
+	}
+}
+
+// Metrics returns the node's /metrics.
+func (n *Node) Metrics(ctx context.Context) ([]byte, error) {
+	return n.ask(ctx, http.MethodGet, "/metrics", "")
+}

@@ -1,0 +1,83 @@
+package endtoend
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// onHosts runs scripts/hosts with every host on this machine, and returns its folder and all that it printed.
+func onHosts(t *testing.T, list, scenario string, flags ...string) (folder, output string, err error) {
+	dir := t.TempDir()
+	folder = filepath.Join(dir, "run")
+	script := exec.CommandContext(t.Context(), "../../../scripts/hosts", append([]string{
+		folder, "--hosts", write(t, dir, "list", list), "--scenario", write(t, dir, "scenario.json", scenario), "--port", "0", "--seed", "1", "--patience", "5s",
+	}, flags...)...)
+	script.Env = append(command(t).Env, "KESTREL="+program, "WORK="+dir, "LEAD=10")
+	printed, err := script.CombinedOutput()
+	if left, _ := filepath.Glob(filepath.Join(dir, "kestrel-hosts-*")); len(left) > 0 {
+		t.Errorf("the hosts still have %v", left)
+	}
+	return folder, string(printed), err
+}
+
+func TestSeparateHostsAgreeOnTheirFaultsAndMakeOneCheckedReport(t *testing.T) {
+	takeTurn(t)
+	folder, output, err := onHosts(t, "localhost v0 load:0 load:1\nlocalhost v1 r0\nlocalhost v2 r1\nlocalhost load:2", `{
+		"validators": 3, "readers": 2, "rate": 100, "duration": "7s", "faults": [
+		{"at": "1s", "do": "kill", "target": "proposer", "after_partial": 3, "for": "1s"},
+		{"at": "4s", "do": "isolate", "target": "validators:2", "for": "2s"}]}`, "--regions", "--distances", "emulated")
+	if err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	text, _ := os.ReadFile(filepath.Join(folder, "report.json"))
+	r := soundReport(t, string(text))
+	if r.Offered != 700 || len(r.Faults) != 2 || len(lastLine[struct{ Events []any }](t, string(text)).Events) != 4 {
+		t.Fatalf("got %s", text)
+	}
+	kill := r.Faults[0]
+	if len(kill.Nodes) != 1 || kill.Cue.Part != 3 || kill.Recovery == nil {
+		t.Errorf("the kill: %+v", kill)
+	}
+	// The nodes' own logs show that one of them died, and no other.
+	for _, v := range []string{"0", "1", "2"} {
+		log, _ := os.ReadFile(filepath.Join(folder, "host"+v, "logs", "v"+v+".log"))
+		if starts := strings.Count(string(log), "validator started"); starts != 1+strings.Count(kill.Nodes[0], v) {
+			t.Errorf("%s was killed, and v%s started %d times:\n%s", kill.Nodes[0], v, starts, log)
+		}
+	}
+	if refusals := lastLine[struct{ Refusals map[string]int }](t, string(text)).Refusals; refusals["cut_off"] == 0 {
+		t.Errorf("the isolated validator refused nothing: %v", refusals)
+	}
+	if metrics, _ := filepath.Glob(filepath.Join(folder, "host*", "metrics", "*.gz")); len(metrics) != 5 {
+		t.Errorf("there are metrics of %v", metrics)
+	}
+}
+
+func TestARealNetworksFaultsCountOnlyWhenSomeoneSaysThatTheyHappened(t *testing.T) {
+	takeTurn(t)
+	folder, output, err := onHosts(t, "localhost\nlocalhost", `{
+		"validators": 1, "readers": 1, "rate": 100, "duration": "2s", "faults": [{"at": "1s", "do": "vanish", "target": "validators:0"}]}`,
+		"--distances", "real", "--network-faults", "real")
+	if err == nil || !strings.Contains(output, "1 faults were left to the real network") {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	_, rest, _ := strings.Cut(output, "the load starts at ")
+	start, _, _ := strings.Cut(rest, ",")
+	write(t, folder, "network-faults.json", `[{"from": `+start+`.5}]`)
+	output = run(t, "hosts", "merge", folder, "--json")
+	// Nobody did apply it, so every purchase went through.
+	r := soundReport(t, output)
+	began := lastLine[struct {
+		Faults []struct {
+			Began json.Number `json:"began_ms"`
+		}
+	}](t, output).Faults[0].Began
+	if r.Paid+r.Declined != 200 || began != "500" || !slices.Equal(r.Faults[0].Nodes, []string{"v0"}) {
+		t.Errorf("got %s", output)
+	}
+}

@@ -1,0 +1,214 @@
+package hosts
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/bench"
+	"kestrel/internal/lab/devnet"
+	"kestrel/internal/lab/load"
+	"kestrel/internal/wait"
+)
+
+// What a step leaves in its folder, beside logs/ and metrics/. The outcome is written last.
+const (
+	outcomeFile = "outcome.json.gz"
+	chainFile   = "chain.history"
+)
+
+func historyFile(load int) string { return fmt.Sprintf("load%d.history", load) }
+
+// lingering is how long nodes run on once all loads are quiet, so that the last block that a client saw can become final.
+const lingering = 3 * time.Second
+
+// An outcome is what one host measured and did.
+type outcome struct {
+	Machine string                  `json:"machine"`
+	Start   time.Time               `json:"start"`
+	Loads   []*load.Results         `json:"loads"`
+	Usage   map[string]devnet.Usage `json:"usage"`
+	// Faults has an entry for each of the scenario's.
+	Faults []bench.Applied `json:"faults"`
+	// Final is the last final block of the host's validators once the loads were quiet.
+	Final uint64 `json:"final"`
+	// Copied are the blocks in the host's copy of the chain, in order. CopyFailure says what cut that short.
+	Copied      []uint64 `json:"copied"`
+	CopyFailure string   `json:"copy_failure"`
+	// Failures are what went wrong with the run, without ending it.
+	Failures []string `json:"failures"`
+}
+
+// A Step is one host's share of a run.
+type Step struct {
+	Plan *Plan
+	// Host is its place in the plan's list, from 0.
+	Host int
+	// Start is when the load begins, the same on every host. The nodes start at once.
+	Start time.Time
+	// Dir gets the genesis and the nodes' disks, and Out the results.
+	Dir, Out string
+	// Program is the kestrel executable; by default, this one.
+	Program  string
+	Progress io.Writer
+
+	network  *devnet.Network
+	schedule load.Schedule
+
+	mu      sync.Mutex
+	outcome outcome
+}
+
+// Prepare derives the genesis and the keys, which for millions of accounts takes a while. Step does it if nobody has.
+func (p *Plan) Prepare(ctx context.Context, dir string) error {
+	_, err := devnet.Init(ctx, p.shape(dir))
+	return err
+}
+
+// Run starts the host's nodes, plays its part from the start to the end of the run, and stops them.
+// Once the load has begun, a failure does not end it: the other hosts could not know, and would measure a smaller network.
+func (s *Step) Run(ctx context.Context) (err error) {
+	if s.Host < 0 || s.Host >= len(s.Plan.Hosts) {
+		return fmt.Errorf("the plan has hosts 0 to %d, and no host %d", len(s.Plan.Hosts)-1, s.Host)
+	}
+	if s.schedule, err = load.ScheduleOf(&s.Plan.Scenario, s.Plan.Seed); err != nil {
+		return err
+	}
+	if err := errors.Join(makeEmpty(s.Out), os.Mkdir(filepath.Join(s.Out, "metrics"), 0o755)); err != nil {
+		return err
+	}
+	defer func() {
+		err = errors.Join(err, os.CopyFS(filepath.Join(s.Out, "logs"), os.DirFS(filepath.Join(s.Dir, "logs"))))
+		if err == nil {
+			err = writeJSON(filepath.Join(s.Out, outcomeFile), &s.outcome)
+		}
+	}()
+	shape := s.Plan.shape(s.Dir)
+	shape.Share, shape.Program = s.Plan.share(s.Plan.Hosts[s.Host]), s.Program
+	if s.network, err = devnet.Start(ctx, shape); err != nil {
+		return err
+	}
+	return errors.Join(s.play(ctx), ctx.Err(), s.network.Stop())
+}
+
+func (s *Step) play(ctx context.Context) error {
+	if !s.network.Fresh() {
+		return fmt.Errorf("%s holds a chain that has already run, whose payments the histories would lack", s.Dir)
+	}
+	faults, err := bench.NewShare(ctx, &s.Plan.Scenario, s.network, s.Progress)
+	if err != nil {
+		return err
+	}
+	lead := time.Until(s.Start)
+	if lead < 0 {
+		return fmt.Errorf("the network was ready %s after the start", -lead.Round(time.Millisecond))
+	}
+	fmt.Fprintf(s.Progress, "the network is ready, %s before the start\n", lead.Round(time.Second))
+	s.outcome = outcome{Machine: bench.Machine(), Start: s.Start}
+	s.Start = time.Now().Add(lead) // This has the monotonic clock, which no fault sets.
+	quiet := s.Start.Add(s.Plan.quiet(s.schedule.Duration))
+	running, stop := context.WithDeadline(ctx, quiet)
+	defer stop()
+
+	host := s.Plan.Hosts[s.Host]
+	s.outcome.Loads = make([]*load.Results, len(host.Loads))
+	var all sync.WaitGroup
+	for i, part := range host.Loads {
+		all.Go(func() { s.note(s.offer(ctx, i, part)) })
+	}
+	for _, node := range s.network.Here() {
+		all.Go(func() {
+			s.note(sampleMetrics(running, node, s.Start, filepath.Join(s.Out, "metrics", node.Name+".gz")))
+		})
+	}
+	all.Go(func() { s.outcome.Usage = bench.Meter(ctx, s.network.Here(), s.Start, s.schedule.Duration) })
+	all.Go(func() { s.outcome.Faults = faults.Apply(running, s.Start) })
+	all.Go(func() { s.watchExits(running) })
+	all.Wait()
+
+	s.outcome.Final = load.LatestFinal(ctx, s.ownOf(host.Validators)...)
+	if from := s.ownOf(s.Plan.archivists()); len(from) > 0 && ctx.Err() == nil {
+		fmt.Fprintln(s.Progress, "copying the final chain")
+		if err := s.saveChain(ctx, from); err != nil { // The other copies may make up for it.
+			fmt.Fprintln(s.Progress, "the copy is cut short:", err)
+			s.outcome.CopyFailure = err.Error()
+		}
+	}
+	if len(s.network.Here()) > 0 {
+		wait.Until(ctx, quiet.Add(lingering))
+	}
+	return nil
+}
+
+func (s *Step) note(failure error) {
+	if failure != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		fmt.Fprintln(s.Progress, failure)
+		s.outcome.Failures = append(s.outcome.Failures, failure.Error())
+	}
+}
+
+func (s *Step) watchExits(ctx context.Context) {
+	for {
+		select {
+		case exit := <-s.network.Exits():
+			s.note(exit)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// offer runs the host's i-th load.
+func (s *Step) offer(ctx context.Context, i int, part Load) (err error) {
+	file, err := os.Create(filepath.Join(s.Out, historyFile(i)))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	config := load.Config{
+		Network: s.network.Genesis.Network, Validators: bench.Endpoints(s.network.Validators), Readers: bench.Endpoints(s.network.Readers),
+		Schedule: s.schedule, Map: s.Plan.Scenario.Map, Balance: chain.Amount(s.Plan.Scenario.Balance), Clients: s.Plan.Clients,
+		Region: part.Site, Part: part.Part, Parts: part.Parts, Start: s.Start, History: file, Progress: s.Progress,
+	}
+	if s.network.Emulates() {
+		config.FarDialer = s.network.ClientDialer
+	}
+	l, err := load.Prepare(ctx, config)
+	if err != nil {
+		return err
+	}
+	l.Offer(ctx)
+	l.Drain(ctx, time.Until(s.Start.Add(s.Plan.quiet(s.schedule.Duration)-load.StopPatience)))
+	s.outcome.Loads[i] = l.Stop(ctx)
+	return l.Close()
+}
+
+// ownOf returns those of the validators that run on this host.
+func (s *Step) ownOf(validators []int) (own []load.Endpoint) {
+	for v, endpoint := range bench.Endpoints(s.network.Validators) {
+		if slices.Contains(validators, v) && slices.Contains(s.Plan.Hosts[s.Host].Validators, v) {
+			own = append(own, endpoint)
+		}
+	}
+	return own
+}
+
+// saveChain copies as much of the final chain as the validators have.
+func (s *Step) saveChain(ctx context.Context, from []load.Endpoint) error {
+	file, err := os.Create(filepath.Join(s.Out, chainFile))
+	if err != nil {
+		return err
+	}
+	genesis := s.network.Genesis
+	s.outcome.Copied, err = load.SaveChain(ctx, file, genesis.Network, genesis.Opening.Rows(), from...)
+	return errors.Join(err, file.Close())
+}

@@ -1,0 +1,113 @@
+// Package scenario reads and checks the files that describe a run: a network, its load and its faults.
+//
+// It holds only data, so a run on real processes and a simulated one can share it. It opens no socket and reads no clock.
+package scenario
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"kestrel/internal/lab/geo"
+)
+
+// A Scenario is a network, its load, and what goes wrong meanwhile.
+type Scenario struct {
+	Validators int `json:"validators"`
+	Readers    int `json:"readers"`
+	Accounts   int `json:"accounts"`
+	// LaterAccounts were opened after the genesis. Their indexes follow those of Accounts.
+	LaterAccounts int `json:"later_accounts,omitempty"`
+	// Balance is each account's opening balance, in millionths.
+	Balance uint64 `json:"balance"`
+	// Map says where everybody is. It is no part of the file, and without it there are no distances.
+	Map *geo.Map `json:"-"`
+
+	// The load is the trace in this file, or else the built-in mix.
+	Trace    string   `json:"trace,omitempty"`
+	Rate     float64  `json:"rate,omitempty"`
+	Duration Duration `json:"duration,omitempty"`
+	Surges   []Surge  `json:"surges,omitempty"`
+
+	Faults []Fault `json:"faults,omitempty"`
+	Expect Expect  `json:"expect,omitzero"`
+}
+
+// Expect is what must happen for a run to have shown anything.
+type Expect struct {
+	// Revoked, if given, says whether some shop must have a 'paid' taken back, or none may.
+	Revoked *bool `json:"revoked,omitempty"`
+}
+
+// A Duration is written as in Go: "80ms", "1m30s".
+type Duration time.Duration
+
+func (d Duration) String() string { return time.Duration(d).String() }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) error {
+	parsed, err := time.ParseDuration(string(text))
+	if err == nil && parsed < 0 {
+		err = fmt.Errorf("%s is negative", text)
+	}
+	*d = Duration(parsed)
+	return err
+}
+
+// Read reads a scenario's file. The network has the default's map, and its shape where the file is silent.
+func Read(path string, defaults Scenario) (Scenario, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return Scenario{}, err
+	}
+	s, err := Parse(text, defaults)
+	if err != nil {
+		return Scenario{}, fmt.Errorf("%s: %w", path, err)
+	}
+	if s.Trace != "" && !filepath.IsAbs(s.Trace) {
+		s.Trace = filepath.Join(filepath.Dir(path), s.Trace)
+	}
+	return s, nil
+}
+
+// Parse is like Read for a scenario in JSON.
+func Parse(text []byte, defaults Scenario) (Scenario, error) {
+	s := Scenario{Validators: defaults.Validators, Readers: defaults.Readers, Accounts: defaults.Accounts, LaterAccounts: defaults.LaterAccounts, Balance: defaults.Balance, Map: defaults.Map}
+	if err := json.Unmarshal(text, &s); err != nil {
+		return s, err
+	}
+	return s, s.Check()
+}
+
+// Check finds what would stop the scenario from running, before anything is started.
+func (s *Scenario) Check() error {
+	switch {
+	case s.Trace != "" && s.Rate != 0:
+		return errors.New("a scenario has a trace or a rate, not both")
+	case s.Trace == "" && (s.Rate <= 0 || s.Duration <= 0):
+		return errors.New("a scenario needs a trace, or a rate and a duration")
+	}
+	if err := errors.Join(s.regions().CheckValidators(s.Validators), CheckSurges(s.Surges, time.Duration(s.Duration))); err != nil {
+		return err
+	}
+	for i := range s.Faults {
+		if err := s.Faults[i].check(s); err != nil {
+			return fmt.Errorf("the fault at %s: %w", s.Faults[i].At, err)
+		}
+	}
+	return nil
+}
+
+// regions returns the map by which "region:N" is understood. A run without a map still has the built-in regions as targets.
+func (s *Scenario) regions() *geo.Map {
+	if s.Map == nil {
+		return geo.Regions()
+	}
+	return s.Map
+}

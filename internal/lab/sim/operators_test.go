@@ -1,0 +1,58 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// staged returns a storm that has no faults of its own.
+func staged(size int) *world {
+	return newPlannedWorld(newDice(1), plan{
+		weather: stormy, size: size, healAt: 3 * time.Second, latency: 40 * ms, syncTime: ms, sendGap: 100 * ms, checkpointEvery: 60,
+	}, false, nil)
+}
+
+// The first proposer loses its disk before anyone has heard from it, and so does another founder. The validators then say
+// that no chain exists, and ask for 'disk init'. The operators once went by the simulator's own record of the
+// proposal, which nobody else could know of, and vouched for a disk instead. A validator refuses that.
+func TestOperatorsPrepareTheFirstStartAgainIfNobodyRemembersItsFirstProposal(t *testing.T) {
+	t.Parallel()
+	w := staged(3)
+	struck := false
+	w.every(ms, ms, func() {
+		for _, leader := range w.validators {
+			if p := leader.process; !struck && p != nil && p.core.View().Pulsing && p.core.View().ClockRunning {
+				struck = true
+				w.cutOff(leader, time.Second)
+				w.after(300*ms, func() {
+					for _, v := range w.group(leader, 2) {
+						w.reboot(v, 10*ms)
+						v.wipe()
+					}
+				})
+			}
+		}
+	})
+	asked := false
+	w.after(w.healAt+helpAfter-ms, func() {
+		asked = len(w.record.proposals) > 0 && w.count(func(v *validator) bool { return v.process.view.Wait.NoChain }) == w.size
+	})
+	if result := w.play(1, w.run); !asked || result.Violation != nil {
+		t.Errorf("all ask for a first start after a proposal: %t; the run gives: %v", asked, result.Violation)
+	}
+}
+
+// A sole validator's key has been replaced, and its operator is late with the new one.
+func TestOperatorsCanDraftARestartWhileNoMachineHasASeat(t *testing.T) {
+	t.Parallel()
+	w := staged(1)
+	w.validators[0].keys[0] = w.operators.newKey()
+	result := w.play(1, func() {
+		for range 20 { // about half are ordinary ones, which choose whom to remove
+			w.signRestart(nil, 0)
+		}
+	})
+	if result.Violation != nil {
+		t.Error(result.Violation)
+	}
+}

@@ -1,0 +1,172 @@
+package sim
+
+import (
+	"errors"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/geo"
+	"kestrel/internal/lab/scenario"
+)
+
+// lightScenario has ten validators in the five regions and 1,000 purchases a second, where the fields do not say otherwise.
+func lightScenario(t testing.TB, fields string) Scenario {
+	t.Helper()
+	s, err := scenario.Parse([]byte(`{"rate": 1000, "duration": "4s", `+fields+`}`),
+		scenario.Scenario{Validators: 10, Readers: 5, Accounts: 100_000, Balance: 1e9, Map: geo.Regions()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return Scenario{Scenario: s}
+}
+
+// runSafely runs seed 1, and fails the test on any violation of safety.
+func runSafely(t *testing.T, s Scenario) Report {
+	t.Helper()
+	report, err := s.Run(1, nil)
+	if err != nil || report.Misses[Safety] > 0 {
+		t.Fatal(err, report.Violation)
+	}
+	return report
+}
+
+// amongForty runs one fault, two seconds into a light load. The time is simulated, so the tests' limits do not depend on the machine.
+func amongForty(t *testing.T, duration, fault string) Report {
+	t.Helper()
+	if testing.Short() || raceDetector {
+		t.Skip("it simulates 40 validators")
+	}
+	t.Parallel()
+	return runSafely(t, lightScenario(t, `"validators": 40, "duration": "`+duration+`", "faults": [{"at": "2s", "after_partial": 3, `+fault+`}]`))
+}
+
+func TestAProposerThatVanishesAmongFortyCostsOneShortFailover(t *testing.T) {
+	f := amongForty(t, "6s", `"do": "vanish", "target": "proposer"`).Figures
+	if f[Failovers] != 1 || f[LongestSilence] < float64(chain.PartialInterval*3/2/ms) || f[LongestSilence] > 330 || f[WorstSecond] > 380 {
+		t.Errorf("got %v", f)
+	}
+}
+
+func TestPaidIsSoonUnder300AgainWhenThirteenValidatorsBecomeSlower(t *testing.T) {
+	report := amongForty(t, "8s", `"do": "delay", "by": "80ms", "target": "proposer+12"`)
+	slow := func(g Group) bool { return g.P99 >= 300*ms }
+	if f := report.Figures; f[Failovers] != 0 || f[WorstSecond] > 450 || slices.ContainsFunc(report.Seconds[4:], slow) || slow(report.AfterFault) {
+		t.Errorf("got %v, and the seconds %v", f, report.Seconds)
+	}
+}
+
+// The proposer is among those who are cut off, so some of what it streamed is revoked.
+func TestPurchasesThatAreRevokedAreSentAgain(t *testing.T) {
+	if f := amongForty(t, "6s", `"do": "isolate", "target": "proposer+18", "followers": true, "for": "3s"`).Figures; f[Revoked] == 0 || f[NeverPaid] != 0 {
+		t.Errorf("got %v", f)
+	}
+}
+
+// The cut never heals, so the majority alone must get every purchase paid. With few read nodes, all their seeds may be cut off.
+func TestEveryPurchaseIsPaidWhileNineteenStayCutOff(t *testing.T) {
+	if testing.Short() || raceDetector {
+		t.Skip("it simulates 40 validators")
+	}
+	t.Parallel()
+	const cut = `{"at": "2s", "after_partial": 3, "do": "isolate", "target": "proposer+18"}`
+	if f := runSafely(t, lightScenario(t, `"validators": 40, "readers": 40, "duration": "6s", "faults": [`+cut+`]`)).Figures; f[NeverPaid] != 0 {
+		t.Errorf("got %v", f)
+	}
+}
+
+// Each fault must leave the mark that only it leaves, or a scenario that names it would pass for nothing.
+func TestEveryFaultOfAScenarioTakesEffect(t *testing.T) {
+	if testing.Short() || raceDetector {
+		t.Skip("it simulates many networks")
+	}
+	failsOver := func(r Report) bool { return r.Figures[Failovers] > 0 }
+	forgets := func(r Report) bool { return r.Reached[Amnesia] == 1 && r.Reached[CatchUp] > 0 }
+	for fault, shows := range map[string]func(Report) bool{
+		`"kill", "target": "proposer"`:       func(r Report) bool { return r.Reached[ProvenDisk] == 1 },
+		`"reboot", "target": "proposer"`:     func(r Report) bool { return r.Reached[Boot] == 11 && r.Reached[ProvenDisk] == 0 },
+		`"wipe", "target": "validators:3"`:   forgets,
+		`"rewind", "target": "validators:3"`: forgets,
+		`"pause", "target": "proposer"`:      failsOver,
+		`"mute", "target": "proposer"`:       failsOver,
+		`"isolate", "target": "proposer"`:    func(r Report) bool { return failsOver(r) && r.Figures[CutOff] > 0 },
+		`"vanish", "target": "proposer"`:     func(r Report) bool { return failsOver(r) && r.Figures[SentTwice] > 0 },
+		`"kill", "target": "readers:0-4"`:    func(r Report) bool { return r.Seconds[1].P50 > 500*ms && !failsOver(r) },
+		`"slow", "by": "150ms", "target": "readers:2"`: func(r Report) bool {
+			return r.Sites[2].P99 > 240*ms && r.Sites[0].P99 < 220*ms
+		},
+		`"delay", "by": "80ms", "target": "validators:0-9"`: func(r Report) bool { return r.Seconds[1].P50 > r.Seconds[0].P50+80*ms },
+		`"loss", "percent": 30, "target": "validators:0-9"`: func(r Report) bool { return r.Seconds[1].P99 > r.Seconds[0].P99+50*ms },
+		`"loss", "percent": 3, "target": "validators:0-9"`:  func(r Report) bool { return r.Reached[RandomLoss] > 0 && r.Reached[FullQueue] == 0 },
+		`"throttle", "mbit": 1, "target": "validators:0-9"`: func(r Report) bool { return r.Reached[FullQueue] > 0 && r.Figures[Overloaded] > 0 },
+		`"squeeze", "mbit": 0.5, "target": "region:2"`:      func(r Report) bool { return r.Reached[FullQueue] > 0 && r.Sites[2].P99 > 2*r.Sites[0].P99 },
+		`"clock", "by": "2m", "target": "validators:0-9"`:   func(r Report) bool { return r.Reached[WrongClocks] > 0 },
+	} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			r := runSafely(t, lightScenario(t, `"faults": [{"at": "1s", "after_partial": 2, "for": "2s", "do": `+fault+`}]`))
+			if !shows(r) || r.Figures[NeverPaid] != 0 {
+				t.Errorf("got %+v", r)
+			}
+		})
+	}
+	calm := runSafely(t, lightScenario(t, `"faults": []`))
+	if f := calm.Figures; calm.Violation != nil || failsOver(calm) || f[WorstSecond] > 250 || f[SentTwice]+f[CutOff]+f[Overloaded] > 0 || calm.Reached[Retransmission]+calm.Reached[RandomLoss]+calm.Reached[FullQueue] > 0 {
+		t.Errorf("without a fault, got %+v", calm)
+	}
+}
+
+func TestOneSeedOfAScenarioGivesOneRun(t *testing.T) {
+	t.Parallel()
+	s := lightScenario(t, `"validators": 5, "rate": 200, "duration": "2s", "faults": [{"at": "500ms", "do": "kill", "target": "proposer", "for": "1s"}]`)
+	s.DrawMap = true
+	quiet := runSafely(t, s)
+	if told, err := s.Run(1, new(strings.Builder)); err != nil || !reflect.DeepEqual(quiet, told) {
+		t.Errorf("got %+v, and with a transcript %+v and %v", quiet, told, err)
+	}
+	// Only the shops' packets change, and those only in their time.
+	s.Faults = append(s.Faults, scenario.Fault{At: scenario.Duration(2 * time.Second), Do: scenario.Slow, By: 1000, Target: "readers:0-4"})
+	if other := runSafely(t, s); other.Trace == quiet.Trace {
+		t.Error("the trace misses a change in the packets of read nodes")
+	}
+}
+
+func TestDrawnMapsAreValidAndUneven(t *testing.T) {
+	sizes := map[int]bool{}
+	for seed := range uint64(200) {
+		s := lightScenario(t, `"validators": 40, "faults": [{"at": "1s", "do": "squeeze", "mbit": 12, "target": "region:4"}]`)
+		s.Map = drawContinent(newDice(seed), s.Validators)
+		if err := errors.Join(s.Map.Check(), s.Check()); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		validators, _ := s.Targets(&s.Faults[0], 0, 0)
+		sizes[len(validators)] = true
+	}
+	if len(sizes) < 5 {
+		t.Errorf("site 4 had only these numbers of validators: %v", sizes)
+	}
+}
+
+func TestAScenarioThatCannotBeSimulatedIsRefused(t *testing.T) {
+	if _, err := lightScenario(t, `"faults": [{"at": "1s", "do": "rekey", "target": "validators:3"}]`).Run(1, nil); err == nil {
+		t.Error("a rekey was passed over")
+	}
+}
+
+func TestEveryBuiltInScenarioIsAKindOfRun(t *testing.T) {
+	var names []string
+	for _, kind := range Kinds() {
+		names = append(names, kind.Name)
+	}
+	for _, name := range onUnevenMaps {
+		if !slices.Contains(names, name) || !slices.Contains(names, name+"@drawn") {
+			t.Errorf("%s is not among %v", name, names)
+		}
+	}
+	if slices.Sort(names); len(slices.Compact(slices.Clone(names))) != len(names) {
+		t.Errorf("two kinds have one name: %v", names)
+	}
+}

@@ -1,0 +1,121 @@
+package admission
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/protocol/health"
+)
+
+// observeInterval is how often the limiter learns of the chain's load.
+const observeInterval = 20 * time.Millisecond
+
+// A Door takes a payment through admission: it asks the Limiter, and only then has the signature checked and the
+// payment offered to the lane. A validator and the simulator drive the same one. It is safe for concurrent use.
+type Door struct {
+	// Check queues a caller for its signature check, or reports false if there is no room. The driver then calls Answer.
+	Check func(Caller) bool
+	// Now reads the validator's steady clock.
+	Now func() time.Duration
+
+	stopping atomic.Bool
+	inside   atomic.Int64
+	// Only Observe touches this.
+	observedAt time.Duration
+
+	mu      sync.Mutex
+	limiter Limiter
+}
+
+// A Caller is a payment, and the way to answer it.
+type Caller struct {
+	Payment *chain.Payment
+	Reply   func(api.Acceptance, *api.Error)
+}
+
+// An Answer is what became of a payment that the limiter had room for.
+type Answer struct {
+	Acceptance api.Acceptance
+	Refusal    *api.Error
+	// Placed says that the payment took room in the lane. A replay gets its acceptance without.
+	Placed bool
+}
+
+// A Lane takes payments whose signatures have been checked.
+type Lane interface {
+	Admit(*chain.Payment) (api.Acceptance, *api.Error)
+	// Waiting counts the payments that it holds.
+	Waiting() int
+}
+
+// Offer gives a payment to a lane.
+func Offer(lane Lane, payment *chain.Payment) Answer {
+	before := lane.Waiting()
+	acceptance, refusal := lane.Admit(payment)
+	return Answer{acceptance, refusal, lane.Waiting() > before}
+}
+
+// Enter admits, holds or refuses a caller. The lane is open until acceptUntil, and a signature check would now wait for checkWait.
+func (d *Door) Enter(c Caller, acceptUntil, checkWait time.Duration) {
+	now := d.Now()
+	request := Request{Payer: c.Payment.Payer, LaneOpen: now < acceptUntil, Patient: true, Stopping: d.stopping.Load(), CheckWait: checkWait}
+	d.inside.Add(1)
+	d.mu.Lock()
+	refusal, hold := d.limiter.Decide(now, request)
+	if hold {
+		d.limiter.Hold(now, c.Payment.Payer, func(refusal *api.Error) { d.proceed(c, refusal) })
+	}
+	d.mu.Unlock()
+	if !hold {
+		d.proceed(c, refusal)
+	}
+}
+
+func (d *Door) proceed(c Caller, refusal *api.Error) {
+	if refusal != nil {
+		c.Reply(api.Acceptance{}, refusal)
+		d.inside.Add(-1)
+	} else if !d.Check(c) {
+		d.Answer(c, Answer{Refusal: Overloaded(chain.SlotDuration)})
+	}
+}
+
+// Answer replies to a caller that was given to Check.
+func (d *Door) Answer(c Caller, a Answer) {
+	d.mu.Lock()
+	d.limiter.Settle(c.Payment.Payer, a.Placed)
+	if a.Refusal != nil && a.Refusal.Code == api.CodeCutOff { // the lane has closed meanwhile
+		a.Refusal, _ = d.limiter.Decide(d.Now(), Request{Stopping: d.stopping.Load()})
+	}
+	d.mu.Unlock()
+	c.Reply(a.Acceptance, a.Refusal)
+	d.inside.Add(-1)
+}
+
+// Observe gives the limiter a new measure of the load, if one is due. Only the loop calls it, in every step.
+// It returns the calls that resume held payments, which the driver makes in order.
+func (d *Door) Observe(acceptUntil time.Duration, measure func(*Limiter) health.Load) (resumes []func()) {
+	if now := d.Now(); now-d.observedAt >= observeInterval {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		resumes = d.limiter.Observe(now, measure(&d.limiter), now < acceptUntil)
+		d.observedAt = now
+	}
+	return resumes
+}
+
+// Close refuses all further callers, because the validator is stopping.
+func (d *Door) Close() { d.stopping.Store(true) }
+
+// Inside counts the callers that have had no answer yet.
+func (d *Door) Inside() int { return int(d.inside.Load()) }
+
+// Limit is the limiter's.
+func (d *Door) Limit() float64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.limiter.Limit()
+}

@@ -1,0 +1,33 @@
+package admission
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/protocol/health"
+)
+
+// Each payment that passes the limiter takes some of the lane's room. One that then takes no place must give it back.
+func TestOnlyPaymentsThatTakeAPlaceUseUpTheLanesRoom(t *testing.T) {
+	for name, a := range map[string]Answer{
+		"forged": {Refusal: api.Refusef(api.CodeBadSignature, "no")}, "replayed": {}, "placed": {Placed: true},
+	} {
+		now, passed := time.Second, 0
+		d := &Door{Now: func() time.Duration { return now }}
+		d.Check = func(c Caller) bool { passed++; d.Answer(c, a); return true }
+		d.Observe(time.Hour, func(*Limiter) health.Load {
+			return health.Load{Backlog: time.Second, Demands: slices.Repeat([]float64{5000}, 39)}
+		})
+		now = 2 * time.Second
+		const sent = 1000
+		for range sent { // all at one instant, so that no room is added meanwhile
+			d.Enter(Caller{new(chain.Payment), func(api.Acceptance, *api.Error) {}}, time.Hour, 0)
+		}
+		if closed := passed < sent; closed != a.Placed {
+			t.Errorf("%d of %d %s payments passed the limiter", passed, sent, name)
+		}
+	}
+}

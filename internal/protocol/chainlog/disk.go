@@ -1,0 +1,140 @@
+package chainlog
+
+import (
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/raftlog"
+	"kestrel/internal/protocol/wire"
+	"kestrel/internal/state/store"
+)
+
+// maxHeld bounds the replies that wait for one sync, and maxUnsynced the commits
+// that may wait before we stop taking entries. Both matter only if the disk hangs.
+const maxHeld, maxUnsynced = 1024, 64
+
+// HardState is what others rely on about a validator, and so must survive a crash.
+type HardState struct {
+	Term  chain.Term
+	Last  raftlog.Place
+	Trust Trust
+}
+
+// disk enforces "sync, then send".
+type disk struct {
+	// written is what the store has been given, and durable what it has synced.
+	written, durable HardState
+	// ballots are those that the log has earned since the last commit, and messages are Raft's, other than appends.
+	ballots  []chain.Ballot
+	messages []raftlog.Outgoing
+	// dirty says that the store has writes to commit.
+	dirty bool
+
+	ticket  Ticket
+	waiting []unsynced
+}
+
+// A Ticket numbers the commits that need a sync.
+type Ticket uint64
+
+// unsynced is one commit, with all that may be said once it is durable.
+type unsynced struct {
+	ticket      Ticket
+	committedAt time.Duration
+	executed    uint64 // the payments that had been written by then
+	state       HardState
+	ballots     []chain.Ballot
+	messages    []raftlog.Outgoing
+}
+
+// Durable returns the state that has been synced, which is all that peers may be told.
+func (l *Log) Durable() HardState { return l.disk.durable }
+
+// JustElected reports whether we have become the leader since the last commit.
+func (l *Log) JustElected() bool { return l.Raft.Leading() && l.disk.written.Last.Term < l.Raft.Term() }
+
+// Touch has the next commit include writes that were made to the store or the replica directly.
+func (l *Log) Touch() { l.disk.dirty = true }
+
+// Unsynced returns the latest ticket, whether anything waits for it, and for how long the oldest such commit has.
+func (l *Log) Unsynced() (ticket Ticket, wanted bool, waited time.Duration) {
+	if len(l.disk.waiting) == 0 {
+		return l.disk.ticket, false, 0
+	}
+	return l.disk.ticket, true, l.Now - l.disk.waiting[0].committedAt
+}
+
+// Synced releases what waited for the ticket and those before it. It
+// returns how long each of those commits waited, and how many payments have been written in all.
+func (l *Log) Synced(ticket Ticket) (waited []time.Duration, payments uint64) {
+	for len(l.disk.waiting) > 0 && l.disk.waiting[0].ticket <= ticket && !l.Halted() {
+		done := l.disk.waiting[0]
+		l.disk.waiting, l.disk.durable = l.disk.waiting[1:], done.state
+		sendHeld(l, done.messages)
+		l.votes.durable = append(l.votes.durable, done.ballots...)
+		waited, payments = append(waited, l.Now-done.committedAt), done.executed
+	}
+	return waited, payments
+}
+
+func (l *Log) hardState() HardState { return HardState{l.Raft.Term(), l.Raft.Last(), l.Trust} }
+
+// Commit ends a step. Appends leave at once, since a leader's log promises
+// nothing until it votes. All else waits until the step's writes are durable.
+func (l *Log) Commit() {
+	l.sendAppends()
+	d, state := &l.disk, l.hardState()
+	changed := state != d.written || len(d.ballots) > 0
+	if changed {
+		d.ticket++
+	}
+	if changed || d.dirty {
+		l.save()
+	}
+	switch {
+	case changed:
+		d.waiting = append(d.waiting, unsynced{d.ticket, l.Now, l.Counts.Executed, state, d.ballots, d.messages})
+	case len(d.waiting) > 0:
+		if last := &d.waiting[len(d.waiting)-1]; len(last.messages) < maxHeld {
+			last.messages = append(last.messages, d.messages...)
+		}
+	default:
+		sendHeld(l, d.messages)
+	}
+	d.written, d.ballots, d.messages, d.dirty = state, nil, nil, false
+}
+
+// save commits the store's writes with its Raft row. The tail's partial blocks have rows of their own.
+func (l *Log) save() {
+	saved := savedLog{SyncMarker{l.Boot, l.disk.ticket}, l.Raft.Term(), l.Locked().Index, l.Trust, l.Confirmed, l.Raft.Tail()}
+	l.Store.Put(store.Raft, 0, saved.encode())
+	l.Store.Commit()
+}
+
+func sendHeld(sender wire.Sender, messages []raftlog.Outgoing) {
+	for i := range messages {
+		class := wire.Urgent
+		if messages[i].Kind == raftlog.KindAppendReply {
+			class = wire.Heartbeat // votes lock entries, and nothing waits for these
+		}
+		sender.Send(messages[i].To, class, EncodeRaft(&messages[i].Message))
+	}
+}
+
+// sendAppends sends the log's appends, and keeps its other messages for the commit.
+func (l *Log) sendAppends() {
+	messages := l.Raft.Drain()
+	var previous *raftlog.Message
+	var encoded []byte
+	for i := range messages {
+		m := &messages[i].Message
+		if m.Kind != raftlog.KindAppend {
+			l.disk.messages = append(l.disk.messages, messages[i])
+			continue
+		}
+		if previous == nil || previous.Term != m.Term || previous.Place != m.Place || previous.Last() != m.Last() {
+			previous, encoded = m, EncodeRaft(m)
+		}
+		l.Send(messages[i].To, wire.Urgent, encoded)
+	}
+}

@@ -1,0 +1,267 @@
+// Package chainlog is a validator's copy of the chain, and the rules that keep it safe.
+//
+// A Log builds, extends, revokes and locks partial blocks, counts votes, and holds back every promise until the disk has it.
+// A Follower checks a proposer's partial blocks before the Log sees them. Neither knows anything of load, delays or failures:
+// whatever the other parts of the core decide, they can make the chain slower but not wrong. docs/consensus.md explains the rules.
+package chainlog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/env"
+	"kestrel/internal/protocol/lane"
+	"kestrel/internal/protocol/raftlog"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
+)
+
+const (
+	// keptSlots is how long after their last slot sub-blocks stay pooled, for peers that ask.
+	keptSlots = 4
+	// MaxSlotLead is how far a block's slot may be ahead of our chain time.
+	MaxSlotLead = 2
+	// LockFreshFor is how long after it was due a locked partial block shows that the chain is running.
+	LockFreshFor = 900 * time.Millisecond
+)
+
+// An Observer is told of the changes to a Log that its callers cannot foresee.
+type Observer interface {
+	// Locked follows each new lock. byVotes says that we counted its votes ourselves.
+	Locked(byVotes bool)
+	// Reset follows when the Raft log has been replaced by one that ends at a certified partial block.
+	Reset()
+}
+
+// Config is what a Log is made from.
+type Config struct {
+	Store   *store.Store
+	Replica *replica.Writer
+	// Pool holds the sub-blocks that partial blocks name.
+	Pool     *lane.Pool
+	Observer Observer
+}
+
+// A Log keeps three views of one chain, which change together: the Raft log, the partial blocks, and the replica's state.
+type Log struct {
+	*env.Env
+	Config
+	Raft *raftlog.Log
+	// Trust and Confirmed say what the disk is known to remember. Package election decides them, and each commit saves them.
+	// Confirmed says that the validator has counted the votes for a partial block since it rejoined, and has forgotten
+	// nothing since. Any epoch that descends from that partial block began within its memory.
+	Trust     Trust
+	Confirmed bool
+	Evidence  Evidence
+
+	// partials[0] is locked, and the rest are the provisional tail.
+	partials []*chain.Partial
+	// lockedAt is when we last locked anything, and resumedAt when we did so after a halt.
+	lockedAt, resumedAt time.Duration
+	disk                disk
+	votes               votes
+}
+
+// Head returns the latest partial block.
+func (l *Log) Head() *chain.Partial { return l.partials[len(l.partials)-1] }
+
+// Locked returns the latest that a majority has voted for.
+func (l *Log) Locked() *chain.Partial { return l.partials[0] }
+
+// Holds reports whether the partial block with this seq and hash is locked or in the tail.
+func (l *Log) Holds(seq uint64, hash chain.Hash) bool {
+	partial := l.at(seq)
+	return partial != nil && partial.Hash == hash
+}
+
+// at returns the locked partial block or one of the tail, or nil.
+func (l *Log) at(seq uint64) *chain.Partial {
+	if seq < l.Locked().Seq || seq > l.Head().Seq {
+		return nil
+	}
+	return l.partials[seq-l.Locked().Seq]
+}
+
+// Halted reports whether the validator holds evidence of a fork.
+func (l *Log) Halted() bool { return l.Replica.Forks().Open() != nil }
+
+// HasBase reports whether we have locked all that came before our epoch.
+func (l *Log) HasBase() bool { return l.Locked().Seq >= l.Network.Base.Seq }
+
+// EpochIsOver reports whether the head is the last partial block of our epoch. All that remains is to lock it.
+func (l *Log) EpochIsOver() bool {
+	return l.Head().Term.Epoch() == l.Network.Epoch && l.Replica.Head().EndsEpoch()
+}
+
+// LockDate returns when the locked partial block was due. Its proposer's clock may be
+// ahead of ours, so the answer is never later than when we locked it.
+func (l *Log) LockDate() time.Duration { return min(l.Clock.SteadyAt(l.Locked().Due()), l.lockedAt) }
+
+// LockIsStale reports whether the chain stands still, as far as we can tell.
+func (l *Log) LockIsStale() bool { return l.Now >= l.LockDate()+LockFreshFor }
+
+// LockTimes returns when we last locked anything, and when we last did so after a halt. Each is 0 for never.
+func (l *Log) LockTimes() (latest, resumed time.Duration) { return l.lockedAt, l.resumedAt }
+
+// Lapsed returns a slot before which sub-blocks are of no more use.
+func (l *Log) Lapsed() chain.Slot { return max(l.Locked().Slot, keptSlots) - keptSlots }
+
+// TimeFloor returns the earliest chain time at which a validator would accept our head.
+func (l *Log) TimeFloor() time.Duration {
+	return time.Duration(max(l.Head().Slot, MaxSlotLead)-MaxSlotLead) * chain.SlotDuration
+}
+
+// MayPropose reports whether the next partial block is ours to cut.
+func (l *Log) MayPropose() bool {
+	head, term := l.Head(), l.Raft.Term()
+	// A lone validator wins without a sync, but it too must not pass a round that it could forget.
+	return l.Raft.Leading() && l.disk.durable.Term == term && (!head.Closes || head.Term < term) && head.Marks != nil && !l.EpochIsOver()
+}
+
+// Propose makes sub-blocks the next partial block, and sends it. successor is told of any change of validators that ends the epoch.
+func (l *Log) Propose(header chain.Header, subs []*chain.SubBlock, successor func(*chain.SetValidators) chain.Validator) {
+	header.Term, header.Index = l.Raft.Term(), l.Raft.Last().Index+1
+	b, err := l.build(l.tip(l.Head().Seq), header, subs)
+	if err != nil {
+		panic(fmt.Errorf("chainlog: the pool selected what no block may hold: %w", err))
+	}
+	b.whole.Next = successor(b.executed.Ending())
+	b.whole.Sign(l.Network.ID, l.Key)
+	b.executed.Header = b.whole.Header
+	l.Raft.Propose(EncodeEntry(&b.whole.Partial))
+	l.sendAppends() // before the work of storing it
+	l.extend(b)     // but not shown: see HearVote
+	l.EarnBallot(header.Term)
+	l.Counts.Proposed++
+}
+
+// A built partial block has been executed, but is not yet part of the chain.
+type built struct {
+	whole    *chain.Whole
+	executed *replica.Executed
+}
+
+// tip returns the partial block at a seq from the locked one to the head, to build on.
+func (l *Log) tip(seq uint64) built {
+	return built{&chain.Whole{Partial: *l.at(seq)}, l.Replica.At(seq)}
+}
+
+// build executes sub-blocks on a parent, and fills in all of the header that follows from them.
+// The proposer signs the result, and everyone else compares it with what was
+// signed. Being one function, building and checking cannot disagree.
+func (l *Log) build(parent built, header chain.Header, subs []*chain.SubBlock) (built, error) {
+	whole := &chain.Whole{Partial: chain.Partial{Header: header, Marks: slices.Clone(parent.whole.Marks)}, SubBlocks: subs}
+	count, actBytes, prepared := 0, [chain.MaxValidators]int{}, make([]replica.Prepared, 0, len(subs))
+	for _, sub := range subs {
+		if !l.Network.Admits(sub, header.Term.Epoch()) {
+			return built{}, fmt.Errorf("a sub-block of lane %d is signed with a retired key", sub.Lane)
+		}
+		if l.Pool.Forged(sub) {
+			return built{}, fmt.Errorf("%w in a sub-block of lane %d", chain.ErrSignature, sub.Lane)
+		}
+		if sub.Mark.Compare(whole.Marks[sub.Lane]) <= 0 {
+			return built{}, fmt.Errorf("a sub-block of lane %d is repeated or out of order", sub.Lane)
+		}
+		if sub.LastSlot < header.Slot {
+			return built{}, fmt.Errorf("a sub-block of lane %d is past its last slot", sub.Lane)
+		}
+		if actBytes[sub.Lane] += sub.ActBytes(); actBytes[sub.Lane] > chain.MaxLaneActBytes {
+			return built{}, fmt.Errorf("lane %d has too many acts", sub.Lane)
+		}
+		whole.Marks[sub.Lane] = sub.Mark
+		whole.Refs = append(whole.Refs, sub.Ref())
+		count, prepared = count+len(sub.Payments), append(prepared, l.Pool.Prepared(sub, l.Replica.Reader))
+	}
+	if count > chain.MaxPartialPayments {
+		return built{}, errors.New("too many payments")
+	}
+	executed := l.Replica.Execute(parent.executed, header.Term.Epoch(), header.Slot, whole.Unexecuted(), prepared...)
+	l.Counts.Work += uint64(count)
+	whole.Contents, whole.Count, whole.Receipts = whole.ContentsHash(), executed.Header.Count, executed.Header.Receipts
+	whole.Ancestors = executed.Header.Ancestors
+	executed.Header = whole.Header
+	return built{whole, executed}, nil
+}
+
+// extend makes a built partial block the head.
+func (l *Log) extend(b built) {
+	l.adopt(&b.whole.Partial, b.executed)
+	l.Store.Put(store.Wholes, b.whole.Seq, b.whole.Append(make([]byte, 0, 1024+200*len(b.whole.Refs)+160*int(b.whole.Count))))
+}
+
+func (l *Log) adopt(partial *chain.Partial, executed *replica.Executed) {
+	l.partials = append(l.partials, withEveryLane(partial, l.Network))
+	l.Replica.Adopt(executed)
+	l.Counts.Executed += uint64(partial.Count)
+	l.disk.dirty = true
+}
+
+// revoke drops the partial blocks after a seq, which a proposer of the term has overruled.
+func (l *Log) revoke(to uint64, term chain.Term) {
+	head := l.Head().Seq
+	if to == head {
+		return
+	}
+	l.Logger.Warn("revoking provisional partial blocks", "from", to+1, "to", head)
+	l.Counts.Revoked += head - to
+	for seq := to + 1; seq <= head; seq++ {
+		l.Store.Delete(store.Wholes, seq)
+	}
+	l.partials = l.partials[:to-l.Locked().Seq+1]
+	l.Replica.Revoke(to, term)
+	l.disk.dirty = true
+}
+
+// Lock applies a verified certificate, if it is for a partial block in the tail.
+func (l *Log) Lock(certificate *chain.Certificate) {
+	if certificate.Seq > l.Locked().Seq && l.Holds(certificate.Seq, certificate.Hash) {
+		l.lock(certificate, false)
+	}
+}
+
+func (l *Log) lock(certificate *chain.Certificate, byVotes bool) {
+	if l.LockIsStale() {
+		l.resumedAt = l.Now
+	}
+	l.partials, l.lockedAt = l.partials[certificate.Seq-l.Locked().Seq:], l.Now
+	l.Replica.Lock(certificate)
+	l.Raft.Lock(l.Locked().Index)
+	l.Pool.Forget(l.Lapsed())
+	l.disk.dirty = true
+	l.Observer.Locked(byVotes)
+}
+
+// startRaft begins a Raft log after a certified partial block.
+func (l *Log) startRaft(term chain.Term, after *chain.Partial, tail []raftlog.Entry) {
+	l.Raft = raftlog.New(l.Network.Voters(), l.Self, term, raftlog.PlaceOf(&after.Header), tail)
+	l.disk.dirty = true
+}
+
+// EnterEpoch joins the latest epoch's Raft group, which starts from the epoch's base.
+func (l *Log) EnterEpoch() {
+	for i, partial := range l.partials {
+		l.partials[i] = withEveryLane(partial, l.Network)
+	}
+	l.votes.latest = env.Resized(l.votes.latest, l.Network.Size())
+	start, tail := l.Network.Epoch.FirstRound().Start(), l.Raft.Tail()
+	if base := &l.Network.Base; l.Holds(base.Seq, base.Hash) {
+		l.Lock(l.Network.Proof.Certificate)
+		l.revoke(base.Seq, start)
+		tail = nil
+	}
+	l.startRaft(start, l.Locked(), tail)
+	l.Counts.Epochs++
+}
+
+// withEveryLane returns a copy of a partial block with a mark for each of the latest epoch's lanes.
+// That of an earlier epoch may then no longer match its header, and is only good to build on.
+func withEveryLane(partial *chain.Partial, network *chain.Network) *chain.Partial {
+	fitted := *partial
+	if fitted.Marks != nil {
+		fitted.Marks = env.Resized(fitted.Marks, network.Size())
+	}
+	return &fitted
+}

@@ -1,0 +1,183 @@
+package chainlog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/env"
+	"kestrel/internal/protocol/lane"
+	"kestrel/internal/protocol/raftlog"
+	"kestrel/internal/protocol/wire"
+	"kestrel/internal/state/store"
+)
+
+// Trust says how far a validator can rely on its disk for what it has promised.
+type Trust uint8
+
+const (
+	// DiskEmpty means that the validator started without data, and has not caught up since.
+	DiskEmpty Trust = iota
+	// DiskNew means that it is empty, but holds an operator's unused permission for the network's first start.
+	DiskNew
+	// DiskUnproven means that it started on a disk that may be an old copy, and has not caught up since.
+	DiskUnproven
+	// DiskProven means that it started on a disk that has forgotten nothing, and has not caught up since.
+	DiskProven
+	// DiskRejoined means that it has caught up since it started, and votes.
+	DiskRejoined
+)
+
+// A SyncMarker records how far a validator's process has synced its disk. The driver saves one after
+// each sync and before it calls Synced, in a place that outlives the process but is in no backup,
+// such as the host's memory. A disk that is as new as the marker has forgotten no promise.
+type SyncMarker struct {
+	Boot   uint64
+	Ticket Ticket
+}
+
+// covers reports whether a disk whose last write was m holds all that was synced at the other marker.
+func (m SyncMarker) covers(other SyncMarker) bool {
+	return m.Boot == other.Boot && m.Ticket >= other.Ticket
+}
+
+// savedLog is the store's Raft row: who wrote it, the term, and the terms of the tail.
+type savedLog struct {
+	marker    SyncMarker
+	term      chain.Term
+	locked    uint64 // index
+	trust     Trust
+	confirmed bool
+	tail      []raftlog.Entry
+}
+
+func (s *savedLog) encode() []byte {
+	b := append(wire.AppendNumbers(nil, s.marker.Boot, uint64(s.marker.Ticket), uint64(s.term), s.locked), byte(s.trust))
+	b = chain.AppendCount(chain.AppendBool(b, s.confirmed), len(s.tail))
+	for _, entry := range s.tail {
+		b = wire.AppendNumbers(b, uint64(entry.Term))
+	}
+	return b
+}
+
+func (s *savedLog) Read(d *chain.Decoder) {
+	s.marker = SyncMarker{d.Uint64(), Ticket(d.Uint64())}
+	s.term, s.locked, s.trust, s.confirmed = chain.ReadTerm(d), d.Uint64(), Trust(d.Uint8()), d.Bool()
+	s.tail = make([]raftlog.Entry, d.Count(1<<20, 8))
+	for i := range s.tail {
+		s.tail[i].Term = chain.ReadTerm(d)
+	}
+}
+
+// readLog returns the store's Raft row. Blocks without one were copied from a read node, and are like any old copy.
+func readLog(s *store.Store) (*savedLog, error) {
+	saved := new(savedLog)
+	row, err := s.Get(store.Raft, 0)
+	if row != nil {
+		saved, err = chain.Decode[savedLog](row)
+	} else if s.HasRows(store.Headers) {
+		saved.trust = DiskUnproven
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: the Raft log: %w", store.ErrCorrupt, err)
+	}
+	return saved, nil
+}
+
+// ErrDiskUsed is PermitFirstStart's refusal.
+var ErrDiskUsed = errors.New("it has been used on a chain already")
+
+// PermitFirstStart records an operator's word that the network has never run. A validator cannot
+// know that by itself, since a disk that was lost looks the same. It refuses a store that shows otherwise.
+func PermitFirstStart(s *store.Store) error {
+	saved, err := readLog(s)
+	if err != nil {
+		return err
+	}
+	if saved.trust > DiskNew || len(saved.tail) > 0 || s.HasRows(store.Headers) || s.HasRows(store.Epochs) {
+		return ErrDiskUsed
+	}
+	saved.trust = DiskNew
+	s.Put(store.Raft, 0, saved.encode())
+	s.Commit()
+	return s.Sync()
+}
+
+// Open rebuilds the log from the store, to match the replica. previous is what the last process on this host
+// left behind, or nil. forged checks the payers' signatures in a sub-block.
+func Open(e *env.Env, config Config, previous *SyncMarker, forged func(*chain.SubBlock) bool) (*Log, error) {
+	l := &Log{Env: e, Config: config, votes: votes{latest: make([][]SignedBallot, e.Network.Size())}}
+	saved, err := readLog(l.Store)
+	if err == nil {
+		err = cmp.Or(l.load(saved, forged), l.Evidence.load(l.Store))
+	}
+	if err != nil {
+		return nil, err
+	}
+	if l.Trust = min(saved.trust, DiskUnproven); previous != nil && saved.marker.covers(*previous) {
+		l.Trust, l.Confirmed = min(saved.trust, DiskProven), saved.confirmed
+	}
+	l.disk = disk{written: l.hardState(), durable: l.hardState()}
+	l.save()                 // the driver's first marker has our boot number and ticket 0
+	return l, l.Store.Sync() // after a kill, what we have just read may be only in the kernel's cache
+}
+
+func (l *Log) load(saved *savedLog, forged func(*chain.SubBlock) bool) error {
+	locked := &l.Replica.Locked().Header
+	if saved.locked != locked.Index {
+		saved.tail = nil // a snapshot was saved, and the crash came before this row was
+	}
+	var firstForged *chain.Partial
+	for seq := locked.Seq; seq <= l.Replica.Head().Header.Seq; seq++ {
+		partial, subs, err := l.loadPartial(seq)
+		if err != nil {
+			return fmt.Errorf("%w: partial block %d: %w", store.ErrCorrupt, seq, err)
+		}
+		for _, sub := range subs {
+			if seq > locked.Seq && forged(sub) { // the process that wrote it may have been dishonest
+				firstForged = cmp.Or(firstForged, partial)
+			} else if l.Network.Admits(sub, l.Network.Epoch) {
+				l.Pool.Add(lane.Recalled(sub), l.Now) // if we lead, followers may need it
+			}
+		}
+		if l.partials = append(l.partials, withEveryLane(partial, l.Network)); seq == locked.Seq {
+			continue
+		}
+		at := partial.Index - locked.Index - 1
+		if at >= uint64(len(saved.tail)) || saved.tail[at].Term != partial.Term || partial.Marks == nil {
+			return fmt.Errorf("%w: partial block %d is not in the Raft log", store.ErrCorrupt, seq)
+		}
+		saved.tail[at].Data = EncodeEntry(partial)
+	}
+	if firstForged != nil { // No honest validator votes for it or for anything after it, so none of that can ever be locked.
+		l.revoke(firstForged.Seq-1, saved.term)
+		saved.tail = saved.tail[:firstForged.Index-locked.Index-1]
+	}
+	l.startRaft(saved.term, l.Locked(), saved.tail)
+	return nil
+}
+
+// loadPartial returns one of the replica's partial blocks, and its sub-blocks if the store has them. The one
+// at which a snapshot ends comes without Marks, and nothing but certified history can follow it.
+func (l *Log) loadPartial(seq uint64) (*chain.Partial, []*chain.SubBlock, error) {
+	if seq == 0 {
+		return l.Network.Origin(), nil, nil
+	}
+	header := l.Replica.At(seq).Header
+	if partial, err := l.Replica.Bodiless(seq); partial != nil || err != nil {
+		return partial, nil, err
+	}
+	row, err := l.Store.Get(store.Wholes, seq)
+	if row == nil || err != nil {
+		return &chain.Partial{Header: header}, nil, err
+	}
+	whole, err := chain.Decode[chain.Whole](row)
+	if err == nil && whole.Hash != header.Hash {
+		err = fmt.Errorf("its body has the hash %v", whole.Hash)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return new(whole.Partial), whole.SubBlocks, nil
+}

@@ -1,0 +1,263 @@
+// Package election decides who proposes, and whose messages the log listens to: handovers, failovers, and rejoining after a start.
+//
+// The proposer changes in one of two ways. In a handover, the partial block that closes a block names a successor, who
+// campaigns on seeing it. In a failover, a majority that has stalled opens a new round in which nobody leads. That freezes
+// their logs; they report them, and whoever holds the most campaigns. So Raft itself keeps all that any live validator was shown.
+//
+// All that it knows of the network comes from the failure detector. It knows nothing of load.
+package election
+
+import (
+	"iter"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/protocol/env"
+	"kestrel/internal/protocol/health"
+	"kestrel/internal/protocol/raftlog"
+)
+
+const (
+	// progressTimeout is how long a proposer whose process is running may go without progress.
+	progressTimeout = chain.PartialInterval + 130*time.Millisecond
+	// It gets that long again for each failover since the last lock, up to maxFailures of them.
+	maxFailures = 9
+	// maxSuccessorLag is how many entries a successor's synced log may be behind when it is named.
+	maxSuccessorLag = 4
+	// triesForTheBest is how many rounds may pass without a lock before the best candidate is doubted.
+	triesForTheBest = 3
+)
+
+// An Election is one validator's part in choosing the proposers.
+type Election struct {
+	*env.Env
+	log      *chainlog.Log
+	follower *chainlog.Follower
+	detector *health.Detector
+	peers    peers
+	rejoin
+	retries
+
+	progressAt time.Duration
+	newest     raftlog.Place // the furthest that any proposer has announced
+	supported  chain.Round   // the last round in which we backed a candidate
+	// failures counts the failovers that we have taken part in since our last lock. The timeout grows with
+	// them, or a majority that needs longer than it to lock anything would depose one leader after another.
+	failures int
+	// holding is what we held as a failover's candidate, beyond some live validator's log.
+	holding uint64
+	// slow holds still while nobody leads. All must rank the candidates alike, or two would split the vote.
+	slow bool
+	// Leaving says that the validator is about to stop, and wants no more turns.
+	Leaving bool
+	// Stopped says that it has consented to a restart of the chain. It then only gives and takes certified history.
+	Stopped bool
+}
+
+// New returns the election of a validator that has just started.
+func New(log *chainlog.Log, follower *chainlog.Follower, detector *health.Detector) *Election {
+	return &Election{
+		Env: log.Env, log: log, follower: follower, detector: detector, progressAt: log.Now,
+		peers: peers{detector: detector, states: make([]State, log.Network.Size())}, rejoin: rejoin{bootedAt: log.Now},
+	}
+}
+
+// Step follows the pending messages, starts whatever change of proposer is due, and repeats overdue requests.
+func (e *Election) Step() {
+	e.findFence()
+	e.follower.Drain(e.handle)
+	e.rotate()
+	e.makeColdStart()
+	e.repeatRequests()
+}
+
+// NoteProgress is called with the end of each append, even one that we cannot take yet.
+func (e *Election) NoteProgress(p raftlog.Place) {
+	if p.Compare(e.newest) > 0 {
+		e.newest, e.progressAt = p, e.Now
+	}
+}
+
+// ProgressAt returns when the proposer last made progress, or its round began.
+func (e *Election) ProgressAt() time.Duration { return e.progressAt }
+
+// NoteLock is called after each lock.
+func (e *Election) NoteLock(byVotes bool) {
+	e.failures, e.log.Confirmed = 0, e.log.Confirmed || byVotes && e.CaughtUp()
+}
+
+// NoteLevel is called when history has brought us as far as any peer. If that lock is old, they are waiting for us to join a failover.
+func (e *Election) NoteLevel() {
+	if e.newest == e.log.Raft.Last() {
+		e.progressAt = e.log.LockDate()
+	}
+}
+
+// Proposer returns whom we expect the next partial block from, if anyone.
+func (e *Election) Proposer() (chain.Validator, bool) {
+	v := e.log.Raft.Term().Proposer()
+	if head := e.log.Head(); head.Closes && head.Term == e.log.Raft.Term() {
+		v = head.Next
+	} else if e.opensEpoch(e.log.Raft.Term()) {
+		v = e.Network.Base.Next
+	}
+	return v, e.Network.Has(v)
+}
+
+// Timeout returns how long to wait for Raft to bring the next entry, before trying something else.
+func (e *Election) Timeout() time.Duration { return progressTimeout + e.detector.Slack() }
+
+// stalled reports whether we have given up on the proposer, because it is silent or makes no progress.
+func (e *Election) stalled() bool {
+	if v, ok := e.Proposer(); ok && v != e.Self && e.suspects(v) && e.newest.Term <= e.log.Raft.Term() {
+		return true
+	}
+	waited := e.Now - e.progressAt - progressTimeout*time.Duration(e.failures)
+	return waited > e.Timeout() && (waited-e.detector.Slack() > chainlog.PendingLimit || !e.AwaitsBodies())
+}
+
+// AwaitsBodies reports whether the next thing for our log is an append from a live leader that waits for its sub-blocks.
+// Then it is we who are late, and neither another proposer nor history would bring them sooner.
+func (e *Election) AwaitsBodies() bool {
+	_, from, blocked := e.follower.Next()
+	return blocked && e.detector.Peers[from].Live
+}
+
+// suspects reports whether to count on a peer no longer. A short silence means
+// nothing just after a start, before we have learned from the pulses how late they can be.
+func (e *Election) suspects(v chain.Validator) bool {
+	return e.detector.Gone(v, e.Now) || e.detector.Silent(v, e.Now) && e.Rejoined()
+}
+
+// State returns what to tell the peers.
+func (e *Election) State() State {
+	s := State{HardState: e.log.Durable(), Fence: e.fence, Stopped: e.Stopped, Stalled: e.stalled(), Fit: e.Rejoined() && !e.Leaving && e.detector.HasMajority() && !e.slow}
+	if !e.log.HasBase() { // what we remember may be of another chain
+		s.Trust, s.Fence, s.Fit = chainlog.DiskEmpty, 0, false
+	}
+	return s
+}
+
+// Successors yields, in the order of the rotation, the validators that are live, fit and current. If the epoch is ending, they must also keep their keys.
+func (e *Election) Successors(ending *chain.SetValidators) iter.Seq[chain.Validator] {
+	return func(yield func(chain.Validator) bool) {
+		for step := 1; step < e.Network.Size(); step++ {
+			v := chain.Validator((int(e.Self) + step) % e.Network.Size())
+			switch p := &e.peers.states[v]; {
+			case ending != nil && ending.Touches(v, chain.RemoveValidator, chain.RekeyValidator):
+			case !e.detector.Peers[v].Live || e.suspects(v) || !p.Fit || p.Last.Index+maxSuccessorLag < e.log.Raft.Last().Index:
+			case !yield(v):
+				return
+			}
+		}
+	}
+}
+
+// rotate starts whatever change of proposer is due.
+//
+// It opens round r+1 only once a majority has synced round r. That keeps a
+// cut-off validator from deposing anyone, and is what makes a fence safe.
+func (e *Election) rotate() {
+	term, head := e.log.Raft.Term(), e.log.Head()
+	round := term.Round()
+	if told := e.log.Durable().Term; term != round.Start() && told != told.Round().Start() { // statuses carry the synced term
+		e.slow = e.detector.Slow
+	}
+	switch {
+	case head.Closes && head.Term == term && head.Next == e.Self && e.Rejoined() && head.Marks != nil && !e.log.EpochIsOver():
+		e.campaign(round + 1)
+	case e.opensEpoch(term) && e.Network.Base.Next == e.Self && e.Rejoined() && head.Marks != nil && e.log.HasBase():
+		e.campaign(round)
+	case e.roundHasFailed(round):
+		e.failOver(round + 1)
+	case term == round.Start() && !e.opensEpoch(term) && e.log.HasBase() && e.chosen(round):
+		e.Counts.Failovers++
+		e.Logger.Info("taking over as proposer", "round", round, "after", head.Seq)
+		e.campaign(round)
+	}
+	if e.log.JustElected() {
+		e.Counts.Adopted += e.holding
+		e.holding = 0
+		e.NoteProgress(e.log.Raft.Last())
+		e.log.EarnBallot(e.log.Raft.Term())
+	}
+}
+
+func (e *Election) campaign(round chain.Round) {
+	e.supported, e.progressAt = round, e.Now
+	e.voteAt = e.Now + min(e.detector.MajorityTime(), progressTimeout) + health.ReorderTime
+	e.log.Raft.Campaign(round)
+}
+
+// failOver opens a round in which nobody leads yet.
+func (e *Election) failOver(round chain.Round) {
+	if e.mayJoin(e.log.Raft.Term().Round()) {
+		e.failures = min(e.failures+1, maxFailures)
+	}
+	e.openRound(round)
+}
+
+func (e *Election) openRound(round chain.Round) {
+	e.progressAt, e.holding = e.Now, 0
+	e.log.Raft.Raise(round.Start())
+}
+
+// roundHasFailed reports whether a majority has reached the round and has no hope of it.
+func (e *Election) roundHasFailed(round chain.Round) bool {
+	if e.log.Durable().Term.Round() < round {
+		return false
+	}
+	poll := roundPoll{round: round}
+	// Even a peer whose term is implausible counts. A liar may have led it there, and we may need it.
+	for s := range e.states(e.peers.living()) {
+		poll.add(s)
+	}
+	// Just after a start, the voters that seem to be missing may only not have been heard yet.
+	heardAll := poll.present == e.Network.Members() || poll.present == e.detector.Alive && e.Now-e.bootedAt > 2*health.SilenceLimit
+	return poll.hopeless(e.Network.Quorum(), heardAll)
+}
+
+// JoinRound follows a peer into a later round. A handover's round is left to its
+// vote request, which waits for the closing partial block.
+func (e *Election) JoinRound(term chain.Term) {
+	round := term.Round()
+	missed := (e.stalled() || round > e.log.Raft.Term().Round()+1) && !e.follower.Busy()
+	switch {
+	case round <= e.log.Raft.Term().Round() || !e.plausible(term):
+	case term == round.Start():
+		e.failOver(round)
+	case !e.Rejoined() || missed:
+		e.openRound(round)
+	}
+}
+
+// chosen reports whether we are the one to campaign in a failover's round.
+func (e *Election) chosen(round chain.Round) bool {
+	if e.log.Durable().Term < round.Start() || !e.mayJoin(round) || !e.maySupport(e.log.Raft.Last()) || e.log.Head().Marks == nil {
+		return false
+	}
+	rank := ranking{round: round, seats: e.Network.Size(), self: e.Self, own: e.State(), shortest: e.log.Raft.Last()}
+	var wait time.Duration
+	for v, p := range e.credible() {
+		switch {
+		case p.Term > round.Start():
+			return false // someone is campaigning already
+		case p.Term == round.Start():
+			rank.add(v, p, e.detector.Peers[v].HearsMajority() && !e.suspects(v))
+		case !e.suspects(v):
+			wait = max(wait, e.detector.AnswerTime(v)) // it must hear of the round, sync it, and answer
+		}
+	}
+	e.holding = e.log.Raft.Last().Index - min(rank.shortest.Index, e.log.Raft.Last().Index)
+	return rank.isOurs(e.Network.Quorum(), max(e.log.Locked().Term.Round(), e.firstRound())) && (wait == 0 || e.Now-e.progressAt > wait)
+}
+
+// opensEpoch reports whether a term is the one in which validators enter an epoch. Its
+// round belongs to the successor that the base names, as in any handover.
+func (e *Election) opensEpoch(term chain.Term) bool {
+	return e.Network.Epoch > 0 && term == e.Network.Epoch.FirstRound().Start()
+}
+
+// firstRound returns the earliest round that can concern this process.
+func (e *Election) firstRound() chain.Round { return max(e.fence, e.Network.Epoch.FirstRound()) }

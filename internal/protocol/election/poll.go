@@ -1,0 +1,97 @@
+package election
+
+import (
+	"cmp"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/protocol/raftlog"
+)
+
+// A roundPoll sums up what the validators that have reached a round say about it.
+type roundPoll struct {
+	round            chain.Round
+	present, stalled int
+	// Of those present, needLater can take part only in a later round, and unfenced in none until more witnesses answer them.
+	voters, needLater, unfenced int
+}
+
+func (p *roundPoll) add(s *State) {
+	if s.Term.Round() < p.round || s.Term.Epoch() > p.round.Epoch() {
+		return
+	}
+	if p.present++; s.Stalled {
+		p.stalled++
+	}
+	switch {
+	case s.Fence > p.round || s.Term.Round() > p.round+maxRoundLead: // We do not jump to such a round, but may need its validator.
+		p.needLater++
+	case s.Trust == chainlog.DiskRejoined:
+		p.voters++
+	case s.Fence == 0:
+		p.unfenced++
+	}
+}
+
+// hopeless reports whether a majority has stalled, or needs validators that can take part only in a later round.
+// heardAll says that no more voters can be expected to turn up.
+//
+// While too few know their fence to hold an election, the next round would be no better. Opening one
+// after another would only take these validators far ahead of the absent ones whom they wait for.
+func (p *roundPoll) hopeless(quorum int, heardAll bool) bool {
+	if p.needLater == 0 {
+		return p.stalled >= quorum && p.present-p.unfenced >= quorum
+	}
+	return p.stalled >= quorum || p.present >= quorum && p.voters < quorum && heardAll
+}
+
+// A ranking finds one validator's place among the candidates of a failover's round.
+// Every validator makes its own, from the same states, so that only one of them campaigns.
+type ranking struct {
+	round chain.Round
+	seats int
+	self  chain.Validator
+	own   State
+
+	// peers counts the others that may vote in the round, and ahead those of them that are better candidates.
+	peers, ahead int
+	// shortest is the end of the shortest log among them.
+	shortest raftlog.Place
+}
+
+// add takes the State of a peer that has opened the round. One that is not wellLinked may vote, but is no candidate.
+func (r *ranking) add(v chain.Validator, s *State, wellLinked bool) {
+	if s.Fence == 0 || s.Fence > r.round {
+		return
+	}
+	if r.peers++; s.Last.Compare(r.shortest) < 0 {
+		r.shortest = s.Last
+	}
+	if wellLinked && r.outranksUs(v, s) {
+		r.ahead++
+	}
+}
+
+// outranksUs orders the candidates: the longest log, then the fit, then the rotation.
+// The round turns the rotation too, so that one bad candidate cannot fail for ever.
+func (r *ranking) outranksUs(v chain.Validator, s *State) bool {
+	first := int(s.Last.Term.Proposer()) + int((r.round-s.Last.Term.Round())%chain.Round(r.seats))
+	rank := func(v chain.Validator, fit bool) int {
+		place := (int(v) + r.seats - first%r.seats) % r.seats
+		if !fit {
+			place += r.seats
+		}
+		return place
+	}
+	return cmp.Or(s.Last.Compare(r.own.Last), rank(r.self, r.own.Fit)-rank(v, s.Fit)) > 0
+}
+
+// isOurs reports whether we should campaign, given the last round that went well. The best candidate may win and then reach
+// nobody, and has the longest log again afterwards. So after some tries every other round goes to the runner-up.
+func (r *ranking) isOurs(quorum int, lastGood chain.Round) bool {
+	passedOver := 0
+	if r.round >= lastGood+triesForTheBest {
+		passedOver = int(r.round % 2)
+	}
+	return r.ahead == passedOver && 1+r.peers >= quorum
+}

@@ -1,0 +1,263 @@
+package election
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/protocol/env"
+	"kestrel/internal/protocol/raftlog"
+)
+
+// stragglerGrace is how long a recovery that must rely on unproven disks waits for
+// all the other validators, in case even more than a minority of the disks are old.
+const stragglerGrace = 1500 * time.Millisecond
+
+// smallCommittee is the most validators that may well all get old disks at once, after the network has outgrown them.
+// They would be each other's witnesses within milliseconds, so they first give the later validators time to call.
+const smallCommittee = 3
+
+// rejoin makes it safe to start on any disk.
+//
+// Raft assumes that disks never forget, but an old copy of a disk looks like any other. So a
+// validator that starts asks the others, its witnesses, and finds a fence: a round later than
+// any in which an earlier run of it can have said anything. It takes no part below the fence,
+// which keeps any promise that it has forgotten. Above the fence it supports only a candidate
+// whose log covers those of its witnesses, which keeps any entry that it has forgotten. An entry
+// from a leader above the fence comes with all that was ever committed, and ends the wait.
+//
+// Rounds pass twice a second, so a healthy network is not disturbed at all.
+type rejoin struct {
+	bootedAt, calledBy time.Duration
+	fence              chain.Round // 0 until enough witnesses have answered
+}
+
+// AwaitCalls sets the steady time by which any validator of a later epoch that is in reach will have told us of it.
+func (r *rejoin) AwaitCalls(until time.Duration) { r.calledBy = until }
+
+// Rejoined reports whether the validator votes.
+func (e *Election) Rejoined() bool { return e.log.Trust == chainlog.DiskRejoined }
+
+// CaughtUp reports whether we hold a lock from after our start. Until then, our final
+// block may be older than one that an earlier run has shown: locks are not synced.
+func (e *Election) CaughtUp() bool { return e.Rejoined() && e.mayJoin(e.log.Locked().Term.Round()) }
+
+// A testimony sums up what a set of witnesses say.
+type testimony struct {
+	// count says how many of them have each kind of disk.
+	count [chainlog.DiskRejoined + 1]int
+	// round is the highest of their rounds.
+	round chain.Round
+}
+
+func (t *testimony) add(witness *State) {
+	t.count[witness.Trust]++
+	t.round = max(t.round, witness.Term.Round())
+}
+
+func (t *testimony) total() (n int) {
+	for _, count := range t.count {
+		n += count
+	}
+	return n
+}
+
+// missing returns how many more witnesses it takes, at best, before every majority
+// that there ever was includes one of them who remembers. Zero means enough.
+//
+// Every majority shares a member with any set that is larger than a minority. But a whole
+// minority of disks may be old, so unproven disks count only beyond that number.
+// With 40 validators, that makes 20 witnesses who are sure, or 39 of any but the empty kind.
+// If everyone answers, then so do all who remember, and any disk that is not empty counts.
+// Empty disks never add up to anything: they may be all that is left of a committee which has since grown.
+func (t *testimony) missing(network *chain.Network, countUnproven bool) int {
+	minority := network.Minority()
+	remember, unproven := t.count[chainlog.DiskProven]+t.count[chainlog.DiskRejoined], t.count[chainlog.DiskUnproven]
+	absent := network.Members() - t.total()
+	if absent == 0 {
+		return max(minority+1-remember-unproven, 0)
+	}
+	if countUnproven {
+		remember += max(unproven-minority, 0)
+	}
+	return min(max(minority+1-remember, 0), absent)
+}
+
+// testimony sums up the witnesses, ourselves included, that have reached a round and pass a test.
+// A live peer's state echoes our boot number, so it was made after our earlier runs had ended.
+func (e *Election) testimony(since chain.Round, counts func(*State) bool) (t testimony, missing int) {
+	for witness := range e.states(e.credible()) {
+		if witness.Term.Round() >= max(since, e.Network.Epoch.FirstRound()) && counts(witness) {
+			t.add(witness)
+		}
+	}
+	return t, t.missing(e.Network, e.Now-e.bootedAt > stragglerGrace)
+}
+
+func anyWitness(*State) bool { return true }
+
+// mayJoin reports whether we may answer a leader or a candidate of the round.
+func (r *rejoin) mayJoin(round chain.Round) bool { return r.fence != 0 && round >= r.fence }
+
+// maySupport reports whether a candidate's log covers all that we may have forgotten: that is,
+// whether it covers the logs of enough witnesses. They must have passed our fence, so that they
+// can no longer add to a majority of an older round. One witness with a longer log cannot keep us out.
+func (e *Election) maySupport(candidate raftlog.Place) bool {
+	if e.log.Trust >= chainlog.DiskProven {
+		return true
+	}
+	_, missing := e.testimony(e.fence, func(witness *State) bool { return candidate.Compare(witness.Last) >= 0 })
+	return missing == 0
+}
+
+// knowsOfChain reports whether there is any sign that the chain has begun: an entry in anyone's log, or a later epoch.
+func (e *Election) knowsOfChain() bool {
+	begun := func(s State) bool { return s.Last.Term.Round() > 0 || s.Term.Epoch() > 0 } // the origin is of round 0
+	return begun(e.State()) || slices.ContainsFunc(e.peers.states, begun) || e.Network.Epoch > 0
+}
+
+// usePermission settles what a permission for the first start is worth. If every validator of the genesis
+// has one, or has only just used it, the disk no longer counts as empty. It is not proven either: it may replace
+// one that voted for a first entry which nobody shows yet. If the chain exists, the disk is simply empty.
+func (e *Election) usePermission() {
+	founders, _ := e.testimony(0, func(s *State) bool { return s.Trust != chainlog.DiskEmpty })
+	if e.knowsOfChain() {
+		e.log.Trust = chainlog.DiskEmpty
+		e.Logger.Info("the chain has begun already, so the permission for a first start is void")
+	} else if founders.total() == e.Network.Members() {
+		e.log.Trust = chainlog.DiskUnproven
+		e.Logger.Info("every validator of the genesis is ready for the first start")
+	}
+}
+
+// findFence sets the fence, if it can. No round opens until a majority has
+// synced the one before, so none can be open that is more than one above the witnesses' highest.
+func (e *Election) findFence() {
+	if e.log.Trust < chainlog.DiskProven && e.Network.Members() <= smallCommittee && e.Now < e.calledBy {
+		return
+	}
+	if e.log.Trust == chainlog.DiskNew {
+		e.usePermission()
+	}
+	if e.fence != 0 || e.Clock.Early() { // without fences no round opens, and so nobody makes a cold start
+		return
+	}
+	if witnesses, missing := e.testimony(0, anyWitness); missing == 0 {
+		e.fence = witnesses.round + 2
+		e.Logger.Info("catching up before voting", "from_round", e.fence, "locked", e.log.Locked().Seq)
+	}
+}
+
+// awaitsNextEpoch reports whether our epoch's last block is from below the fence. The next epoch may then have begun before
+// we started, and an earlier run of us may have spoken in it. We help to lock that block, but rejoin only in the next epoch.
+func (e *Election) awaitsNextEpoch() bool {
+	return e.log.EpochIsOver() && !e.mayJoin(e.log.Head().Term.Round())
+}
+
+// makeColdStart turns our guess into the chain's time, if we lead and it is late enough.
+// Everyone else waits to hear that time, since an entry can overtake a status.
+func (e *Election) makeColdStart() {
+	if e.Clock.Guessing() && e.log.Raft.Leading() && !e.awaitsNextEpoch() && e.Clock.MayStart(e.Now, e.log.TimeFloor()) {
+		e.Clock.Start()
+	}
+}
+
+// FinishRejoining ends the wait, and reports that, once we hold an entry from above the fence, and know the chain's time.
+func (e *Election) FinishRejoining() bool {
+	round := e.log.Raft.Last().Term.Round()
+	if e.Rejoined() || !e.mayJoin(round) || e.Clock.Guessing() || e.awaitsNextEpoch() {
+		return false
+	}
+	e.log.Trust, e.News = chainlog.DiskRejoined, true // the others may be waiting for the time
+	e.Clock.Start()
+	e.Logger.Info("voting", "round", round, "head", e.log.Head().Seq)
+	return true
+}
+
+// DistrustDisk makes the validator rejoin, as if it had started on a disk that may be old.
+func (e *Election) DistrustDisk() {
+	e.log.Trust, e.log.Confirmed, e.fence = min(e.log.Trust, chainlog.DiskUnproven), false, 0
+}
+
+// EnterEpoch joins the latest epoch's Raft group.
+//
+// A validator that has rejoined stays so, and the chain does not pause: FinishRejoining has made sure that no
+// later epoch had begun when this process started. That says nothing of a restart, which needs no block.
+// And it took the word of witnesses, who may all have forgotten the same later epochs. So the chain
+// itself must bear it out: we have confirmed a partial block that the base has to descend from.
+// To hold the base is not enough, since anyone can be sent that as history.
+func (e *Election) EnterEpoch() {
+	if restart := e.Network.LastRestart(); restart != nil && restart.Epoch > e.log.Raft.Term().Epoch() || !e.log.Confirmed {
+		e.DistrustDisk()
+	}
+	if !e.Rejoined() {
+		e.fence = 0
+	}
+	e.log.EnterEpoch()
+	e.peers.states, e.progressAt, e.holding = env.Resized(e.peers.states, e.Network.Size()), e.Now, 0
+}
+
+// TrustDisk takes an operator's word that the disk has forgotten nothing. If it has, final blocks may be undone.
+func (e *Election) TrustDisk() {
+	switch {
+	case !e.knowsOfChain(): // that word could begin a second chain
+	case len(e.WaitingFor().Absent) == 0: // this is enough, and the chain then goes on from the longest log of all
+		e.log.Trust = max(e.log.Trust, chainlog.DiskUnproven)
+	default:
+		e.log.Trust = max(e.log.Trust, chainlog.DiskProven)
+	}
+}
+
+// A Wait describes what keeps a validator that has started from voting.
+type Wait struct {
+	// Missing is how many more validators must answer, at best. It is 0 if the validator waits for none.
+	Missing int
+	// Absent are the validators that are no witnesses: they are not in touch, or not in our epoch and near our round.
+	// Unsure are those, perhaps with this one, that have restarted and cannot show that their disks are current.
+	Absent, Unsure []chain.Validator
+	// Stopped are those of Absent that are in touch, but have stopped for a restart of the chain.
+	Stopped []chain.Validator
+	// Empty are those of Unsure that have no data at all, nor a permission for the first start.
+	Empty []chain.Validator
+	// NoChain says that nobody in touch knows of any block.
+	NoChain bool
+}
+
+// LacksMajority reports whether too few validators are in touch for the chain to run, whatever their disks hold.
+func (w Wait) LacksMajority(network *chain.Network) bool {
+	return network.Members()-len(w.Absent) < network.Quorum()
+}
+
+// WaitingFor returns whom we need to hear from before we may vote.
+func (e *Election) WaitingFor() (wait Wait) {
+	if e.Rejoined() || e.log.Trust == chainlog.DiskProven && e.fence != 0 {
+		return Wait{}
+	}
+	if _, wait.Missing = e.testimony(0, anyWitness); wait.Missing == 0 {
+		return Wait{}
+	}
+	wait.NoChain = !e.knowsOfChain()
+	var isWitness [chain.MaxValidators]bool
+	for v, p := range e.credible() {
+		isWitness[v] = p.Term.Epoch() == e.Network.Epoch
+	}
+	for _, v := range e.Network.Voters() {
+		trust := e.peers.states[v].Trust
+		if v == e.Self {
+			trust = e.log.Trust
+		}
+		switch {
+		case v != e.Self && !isWitness[v]:
+			if wait.Absent = append(wait.Absent, v); e.detector.Peers[v].Live && e.peers.states[v].Stopped {
+				wait.Stopped = append(wait.Stopped, v)
+			}
+		case trust == chainlog.DiskEmpty:
+			wait.Empty = append(wait.Empty, v)
+			fallthrough
+		case trust < chainlog.DiskProven:
+			wait.Unsure = append(wait.Unsure, v)
+		}
+	}
+	return wait
+}

@@ -1,0 +1,84 @@
+package election
+
+import (
+	"log/slog"
+	"testing"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/protocol/chaintime"
+	"kestrel/internal/protocol/env"
+	"kestrel/internal/protocol/health"
+	"kestrel/internal/protocol/raftlog"
+	"kestrel/internal/state/replica"
+)
+
+// onEmptyDisk returns the election of validator 0 of three, which has just started and has heard from nobody.
+func onEmptyDisk(t *testing.T) *Election {
+	t.Helper()
+	node := chaintest.NewNetwork(3, 1, 0).NewNode(replica.Options{})
+	shared := &env.Env{Network: node.Writer.Network(), Clock: chaintime.New(chaintime.Config{}, chaintime.Time{}), Logger: slog.New(slog.DiscardHandler)}
+	log, err := chainlog.Open(shared, chainlog.Config{Store: node.Store, Replica: node.Writer}, nil, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	e := New(log, chainlog.NewFollower(log), health.NewDetector(shared.Network, 0, 1))
+	return e
+}
+
+// testify has validators 1 and up say that they vote in the round, and that their logs end at these indexes.
+func (e *Election) testify(round chain.Round, lasts ...uint64) {
+	for i, last := range lasts {
+		e.detector.Peers[i+1].Live = true
+		e.peers.states[i+1].HardState = chainlog.HardState{Term: round.Start(), Last: raftlog.Place{Index: last}, Trust: chainlog.DiskRejoined}
+	}
+	e.detector.Alive = 1 + len(lasts)
+	e.Review()
+}
+
+func TestARejoiningValidatorSupportsOnlyLogsThatCoverItsWitnesses(t *testing.T) {
+	t.Parallel()
+	e := onEmptyDisk(t)
+	findsFence := func(lasts ...uint64) bool {
+		e.testify(7, lasts...)
+		e.findFence()
+		return e.fence != 0
+	}
+	if findsFence(5) || !findsFence(5, 6) || e.mayJoin(8) || !e.mayJoin(9) {
+		t.Fatalf("its fence is %d, want 9 once there are two witnesses", e.fence)
+	}
+	supports := func(round chain.Round, candidate raftlog.Place) bool {
+		e.testify(round, 5, 6)
+		return e.maySupport(candidate)
+	}
+	short, long := raftlog.Place{Index: 5}, raftlog.Place{Index: 6}
+	if supports(8, long) || supports(9, short) || !supports(9, long) {
+		t.Error("it should support only the longer log, and only once its witnesses have passed the fence")
+	}
+}
+
+func TestHowManyWitnessesFortyValidatorsNeed(t *testing.T) {
+	t.Parallel()
+	network := chaintest.NewNetwork(40, 1, 0).Network
+	for _, test := range []struct{ empty, unproven, proven, rejoined, missing int }{
+		{unproven: 8, rejoined: 20},
+		{proven: 20},
+		{proven: 2, rejoined: 19},
+		{unproven: 39},
+		{empty: 19, unproven: 21},
+		{empty: 20, unproven: 20},
+		{empty: 21, unproven: 19, missing: 1},
+		{empty: 40, missing: 20},
+		{unproven: 38, missing: 1},
+		{unproven: 6, rejoined: 19, missing: 1},
+		{unproven: 19, rejoined: 19, missing: 1},
+		{unproven: 21, missing: 18},
+		{empty: 30, unproven: 5, missing: 5},
+	} {
+		witnesses := testimony{count: [...]int{chainlog.DiskEmpty: test.empty, chainlog.DiskUnproven: test.unproven, chainlog.DiskProven: test.proven, chainlog.DiskRejoined: test.rejoined}}
+		if missing := witnesses.missing(network, true); missing != test.missing {
+			t.Errorf("%+v: %d are missing", test, missing)
+		}
+	}
+}

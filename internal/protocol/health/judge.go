@@ -1,0 +1,162 @@
+package health
+
+import (
+	"iter"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/env"
+)
+
+const (
+	// harmlessDelay is how late a sub-block may be and still get into its block without help. It has
+	// a slot to get in, less its wait to be cut, its way to the proposer, and a margin.
+	harmlessDelay = 200 * time.Millisecond
+	// Beyond maxDelay even a payment that gets in would have its verdict too late.
+	maxDelay = chain.SlotDuration
+	// A lane with more than busyLane times the average demand is spared from relaying.
+	busyLane = 2
+	// standingQueue is well below the queue that live sub-blocks may cause, so that history gives way to them.
+	standingQueue = 15 * time.Millisecond
+	// idleDelay is the most backlog or lateness at which the chain has time to spare.
+	idleDelay = 50 * time.Millisecond
+)
+
+// Congested reports whether the links are what limits the chain, or seem about to.
+func (m *Monitor) Congested() bool { return m.env.Now < m.congestedUntil }
+
+// LinksBusy reports whether the load is making sub-blocks late all over the network, which comes well before congestion.
+func (m *Monitor) LinksBusy() bool { return m.load.HasBusyLinks() }
+
+// Saturated reports whether many other lanes are short of room, for whatever reason.
+func (m *Monitor) Saturated() bool { return m.load.OthersFull }
+
+// Limited is like Saturated, but our own lane's shortage is enough, and so are congested links.
+func (m *Monitor) Limited() bool { return m.own.Full || m.Saturated() || m.Congested() }
+
+// Idle reports whether processors, disks and links all have time for work that can wait.
+func (m *Monitor) Idle() bool { return max(m.load.Backlog, m.load.Received.Lateness) < idleDelay }
+
+// Rates returns how many payments a second our lane admits, how many the others do, and how many arrive here.
+func (m *Monitor) Rates() (own, others, arriving float64) {
+	return m.own.Admitting, m.load.OthersAdmitting, m.load.Received.Rate
+}
+
+// Speed returns how many payments a second we can execute and write, or 0 if that is unknown.
+func (m *Monitor) Speed() float64 { return m.speed }
+
+// Needed returns how many validators, ourselves included, must keep up with the chain.
+func (m *Monitor) Needed() int { return max(m.flows.needed, m.quorum) }
+
+// ProposalDelay returns how far behind chain time to propose. If we were on time while sub-blocks
+// wait for their checks, we would close a block before we have those that are due in it. A backlog of
+// execution or writing is no reason to wait: that work cannot start before we propose.
+func (m *Monitor) ProposalDelay() time.Duration {
+	return min(max(m.unchecked-harmlessDelay, 0), maxDelay)
+}
+
+// Successor returns the first candidate that is no busier than most. If none seems so, the fault
+// may lie with our own link, and it returns whichever says that it is least late, or else ourselves.
+func (m *Monitor) Successor(candidates iter.Seq[chain.Validator]) chain.Validator {
+	worst := func(r *Report) time.Duration { return max(r.Lateness, r.LaneDelay, r.Backlog) }
+	best, least := m.Self, worst(&m.own)
+	for v := range candidates {
+		if m.keepsUp(v) {
+			return v
+		}
+		if delay := worst(&m.flows.peers[v].Report) + slowMargin; delay < least {
+			best, least = v, delay
+		}
+	}
+	return best
+}
+
+// Absent reports whether a peer is so long silent, or so far behind our lock, that it will need history and not our sub-blocks.
+func (m *Monitor) Absent(v chain.Validator, locked uint64) bool {
+	return m.env.Now-m.Peers[v].HeardAt > EchoLimit || m.progress[v].Locked+2*env.MaxUnlocked < locked
+}
+
+// Relays says which peers would pass a sub-block on in good time. A busy lane's own sub-blocks are enough for it to send.
+func (m *Monitor) Relays() (able [chain.MaxValidators]bool) {
+	rise := func(v chain.Validator) time.Duration { return m.Peers[v].RoundTrip() - m.Peers[v].Distance() }
+	usualRise, busy := median(m.Detector, 0, rise), busyLane*(m.own.Admitting+m.load.OthersAdmitting)/float64(len(m.Peers))
+	for v := range m.Living() {
+		p := &m.flows.peers[v]
+		able[v] = p.Admitting <= busy && !p.Recovering && rise(v) <= usualRise+slowMargin && m.keepsUp(v)
+	}
+	return able
+}
+
+// QueuedLately reports whether our sub-blocks have had to queue on their way to a peer, within about a rotation of proposers.
+func (m *Monitor) QueuedLately(v chain.Validator) bool { return m.env.Now < m.progress[v].queuedUntil }
+
+// Responsive reports whether a peer hears us, and its heartbeats come about as promptly as most validators'.
+func (m *Monitor) Responsive(v chain.Validator) bool {
+	p := &m.Peers[v]
+	return p.Live && !p.Deaf && !m.quiet(v, m.env.Now) && p.queue <= m.queue+slowMargin
+}
+
+// Lags reports whether a peer is behind the end of our log or has been away lately, and so has probably missed what we have.
+func (m *Monitor) Lags(v chain.Validator, last uint64) bool {
+	return m.flows.peers[v].Recovering || !m.hasGoodLinks(v) || m.progress[v].Last+env.MaxUnlocked < last
+}
+
+// LaneIsLate reports whether a lane's sub-blocks may reach the others well after a partial block that names them.
+func (m *Monitor) LaneIsLate(owner chain.Validator) bool {
+	reported := m.flows.peers[owner].LaneDelay
+	if owner == m.Self {
+		reported = m.own.LaneDelay
+	}
+	return m.env.Now < m.shortUntil || max(m.load.Received.Lateness, m.flows.lateness(m.env.Now, owner), reported) > FullLink
+}
+
+// RepairDelay returns how long a lane's missing sub-block may still be waiting in a queue. Asking sooner would lengthen that queue.
+func (m *Monitor) RepairDelay(owner chain.Validator) time.Duration {
+	return max(m.own.Lateness, m.flows.lateness(m.env.Now, owner))
+}
+
+// BeatTime returns how long one sub-block from each lane now takes to pass our link, which says how many repairs fit.
+// Their lateness is old news once the lanes have braked. Heartbeats show how much of the queue is left.
+func (m *Monitor) BeatTime() time.Duration { return min(m.own.Lateness, congestedLateness+2*m.queue) }
+
+// AnswerDelay returns how much longer than the distance a peer's answer is likely to take just now.
+func (m *Monitor) AnswerDelay(v chain.Validator) time.Duration {
+	return m.Peers[v].queue + m.Peers[v].sendQueue
+}
+
+// FetchDelay returns how much longer than on a calm network we may need to get a sub-block that a peer has asked us for.
+func (m *Monitor) FetchDelay() time.Duration { return 4 * m.queue }
+
+// ServiceTime returns how soon a peer would begin to send us history.
+func (m *Monitor) ServiceTime(v chain.Validator) time.Duration {
+	return m.Peers[v].RoundTrip() + m.flows.peers[v].Backlog
+}
+
+// QueueingTo reports whether there is a queue on our way to a peer.
+func (m *Monitor) QueueingTo(v chain.Validator) bool {
+	return max(m.sendQueue, m.Peers[v].sendQueue, m.flows.peers[v].Lateness/2) > congestedQueue
+}
+
+// QueueingFrom reports whether any heartbeat of about the last second has met a queue on its way from a peer. One burst is enough.
+func (m *Monitor) QueueingFrom(v chain.Validator) bool {
+	return m.env.Now < m.progress[v].queueingUntil
+}
+
+// HasStandingQueue reports whether every recent round trip to a peer has met a queue. Unlike a burst, that means a full link.
+func (m *Monitor) HasStandingQueue(v chain.Validator) bool {
+	p := &m.Peers[v]
+	return p.Measured() && p.RoundTrip()-p.Distance() > standingQueue
+}
+
+// keepsUp reports whether a peer has just been heard, and its work, its links and our lane at that peer are no later than they are elsewhere.
+func (m *Monitor) keepsUp(v chain.Validator) bool {
+	p := &m.flows.peers[v]
+	return !m.quiet(v, m.env.Now) && m.hasGoodLinks(v) && p.Backlog <= m.load.Backlog+slowMargin && p.ourDelay <= m.own.LaneDelay+2*slowMargin
+}
+
+// hasGoodLinks reports whether sub-blocks pass a peer's links, both ways, about as soon as they pass most validators'.
+// Its heartbeats show a new delay a few hundred milliseconds before its reports do.
+func (m *Monitor) hasGoodLinks(v chain.Validator) bool {
+	p, said := &m.Peers[v], &m.flows.peers[v]
+	return !p.Deaf && p.queue <= m.queue+slowMargin && max(said.LaneDelay, said.Lateness) <= m.load.SharedLateness+slowMargin
+}

@@ -1,0 +1,185 @@
+package health
+
+import (
+	"cmp"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/env"
+)
+
+const (
+	// urgentRise is a rise in our delays that peers must hear of before the next status is due.
+	urgentRise = 50 * time.Millisecond
+	// ordinarySync is how long a commit may wait for the disk before that counts as a backlog.
+	// A disk that is slow whatever the load would not be helped by refusing payments.
+	ordinarySync = 200 * time.Millisecond
+	// congestedLateness is how late sub-blocks are when the links count as congested. It is below BusyLink, at which such links are run.
+	congestedLateness = 50 * time.Millisecond
+	// longerRoute is how much of a sudden delay to our heartbeats is put down to the route. Any more is taken for a queue.
+	longerRoute = 80 * time.Millisecond
+	// busyMemory is how long a way on which our sub-blocks have queued is spared. It is busiest while a proposer is at its end.
+	busyMemory = 10 * time.Second
+	// After an absence, our lateness is put down to that for recoveryFactor times as long, and recoverySlack more.
+	recoveryFactor, recoverySlack = 3, time.Second
+)
+
+// A Monitor measures the load on the validators and their links. judge.go has what it concludes from that.
+type Monitor struct {
+	*Detector
+	env      *env.Env
+	flows    flows
+	disk     diskMeter
+	progress []peerProgress
+
+	// These are what the last call of Measure found. told is the report that our peers have.
+	own, told  Report
+	load       Load
+	measuredAt time.Duration
+	// unchecked is the part of our backlog that waits for signature checks.
+	unchecked time.Duration
+	// speed is how many payments a second we can execute and write, or 0 if that is unknown.
+	speed float64
+	// congestedUntil is a little after sub-blocks were last late all over the network,
+	// and shortUntil a little after the lanes last asked for more than the links could carry.
+	congestedUntil, shortUntil time.Duration
+	// recoveringUntil is when our latest absence no longer explains why we are late.
+	recoveringUntil time.Duration
+}
+
+// Progress says how far a validator has got: the seq of its lock, and the index at which its log ends.
+type Progress struct{ Locked, Last uint64 }
+
+type peerProgress struct {
+	Progress
+	// absentAt is when we were last out of touch. What was sent before that, either way, is late because of the outage and not the load.
+	absentAt time.Duration
+	// queuedUntil is busyMemory after it last said that our sub-blocks reach it late.
+	queuedUntil time.Duration
+	// queueingUntil is queueMemory after one of its heartbeats last waited longer than standingQueue.
+	queueingUntil time.Duration
+}
+
+// NewMonitor returns a monitor that has heard from nobody yet.
+func NewMonitor(e *env.Env) *Monitor {
+	m := &Monitor{Detector: NewDetector(e.Network, e.Self, e.Boot), env: e, disk: newDiskMeter(), measuredAt: e.Now}
+	m.Fit(e.Network.Committee)
+	return m
+}
+
+// Fit adapts the monitor to a later committee.
+func (m *Monitor) Fit(committee *chain.Committee) {
+	m.Detector.Fit(committee)
+	m.flows.fit(committee.Size(), committee.Quorum())
+	m.progress = env.Resized(m.progress, committee.Size())
+}
+
+// Work is what a validator has waiting, and how far it has got.
+type Work struct {
+	// Unchecked is how long its signature checks will take, and Unsynced how long its oldest commit has waited for the disk.
+	Unchecked, Unsynced time.Duration
+	// Unexecuted counts the payments in its pool, and Loop measures how fast it executes them.
+	Unexecuted int
+	Loop       *Meter
+	// Lane is from admission, as is LinksShort, which says that the lanes ask for more than the links have room for.
+	Lane       LaneState
+	LinksShort bool
+	// Locked is the seq of its lock. CaughtUp says that this is from after its start, and Fresh that it is recent.
+	Locked          uint64
+	CaughtUp, Fresh bool
+}
+
+// Measure takes stock, and returns the load for admission. It should be called about every 20 ms.
+func (m *Monitor) Measure(w Work) Load {
+	now := m.env.Now
+	unwritten := m.disk.backlog(now, w.Unsynced, m.env.Counts.Executed+uint64(w.Unexecuted))
+	// A beat's worth of writing is no backlog. Execution counts in full, since the proposer and the followers do it one after the other.
+	own := local{
+		Backlog: max(w.Unchecked, w.Loop.Time(w.Unexecuted), unwritten-chain.PartialInterval, w.Unsynced-ordinarySync, 0),
+		Queue:   m.queue, Speed: min(w.Loop.Rate(), m.disk.Rate()), LaneState: w.Lane, Recovering: m.recovering(&w),
+		Written: int(m.disk.written),
+	}
+	if !own.Recovering {
+		own.Backlog = max(own.Backlog, m.lag(w.Locked))
+	}
+	var live []chain.Validator
+	for v, p := range m.Others() {
+		if p.Live {
+			live = append(live, v)
+		}
+		if !p.Live || m.Absent(v, w.Locked) { // a peer that is far behind is sent nothing
+			m.progress[v].absentAt = now
+		}
+	}
+	m.own, m.load = m.flows.measure(now, m.env.Slot(), own, live)
+	m.load.Unconfirmed = m.flows.unconfirmed(now) - median(m.Detector, 0, func(v chain.Validator) time.Duration { return m.Peers[v].Distance() })
+	m.load.Excused = min(m.sendQueue, longerRoute)
+	m.unchecked, m.speed, m.measuredAt = w.Unchecked, own.Speed, now
+	if m.load.Received.Lateness > congestedLateness {
+		m.congestedUntil = now + chain.SlotDuration
+	}
+	if w.LinksShort {
+		m.shortUntil = now + 2*chain.PartialInterval
+	}
+	m.env.News = m.env.News || m.own.Backlog > m.told.Backlog+urgentRise || m.own.Lateness > TargetDelay && m.told.Lateness <= TargetDelay
+	return m.load
+}
+
+// lag returns how much further behind the others' locks we are than a proposer may be ahead of them.
+// That is a backlog too, whatever caused it. If many validators have one, the chain must wait for them.
+func (m *Monitor) lag(locked uint64) time.Duration {
+	usual := median(m.Detector, locked, func(v chain.Validator) uint64 { return m.progress[v].Locked })
+	return time.Duration(min(usual-min(usual, locked+env.MaxUnlocked), 100)) * chain.PartialInterval
+}
+
+// recovering reports whether we may be late because we were cut off, paused or down. One that has merely fallen
+// behind is not recovering: if too many do, the chain must slow down for them, or it would leave them all behind.
+func (m *Monitor) recovering(w *Work) bool {
+	now := m.env.Now
+	if away := now - m.measuredAt; away > SilenceLimit || !m.HasMajority() || !w.CaughtUp {
+		m.recoveringUntil = max(m.recoveringUntil, now+recoverySlack) + recoveryFactor*away
+	} else if w.Fresh {
+		m.recoveringUntil = min(m.recoveringUntil, now+recoverySlack)
+	}
+	return now < m.recoveringUntil
+}
+
+// Synced notes a sync of our disk: how long each of its commits had waited, and how many payments have been written in all.
+func (m *Monitor) Synced(waited []time.Duration, written uint64) {
+	for _, took := range waited {
+		m.syncTime += (took - m.syncTime) / 8
+	}
+	if len(waited) > 0 {
+		m.disk.synced(m.env.Now, waited[0], written)
+	}
+}
+
+// Sent notes that our lane has sent a sub-block, whose relays add up to so much to its way.
+func (m *Monitor) Sent(sub *chain.SubBlock, detour time.Duration) {
+	m.flows.noteSent(sub, m.env.Now+detour)
+}
+
+// Pooled counts payments of any lane that have arrived here and been checked.
+func (m *Monitor) Pooled(payments int) { m.flows.pooled.total += payments }
+
+// Arrived notes how late a sub-block was. sentAt is by its owner's clock, with any relay's detour added.
+// One that waited out an absence, ours or its owner's, says nothing about the load.
+func (m *Monitor) Arrived(lane, from chain.Validator, sentAt, arrived time.Duration) {
+	owner := &m.Peers[lane]
+	lateness := owner.lateness(sentAt, arrived)
+	if from != lane { // a relay that has become slower than the others says nothing about the lane's link, nor about ours
+		lateness = max(lateness-max(m.Peers[from].queue-m.queue, 0), 0)
+	}
+	if !m.own.Recovering && owner.Live && !m.flows.peers[lane].Recovering && arrived-lateness >= m.progress[lane].absentAt {
+		m.flows.noteArrival(arrived, lane, lateness)
+	}
+}
+
+// median returns the median of a figure of ours and of the live peers, which no minority of them can move.
+func median[T cmp.Ordered](d *Detector, own T, figure func(chain.Validator) T) T {
+	figures := append(make([]T, 0, chain.MaxValidators), own)
+	for v := range d.Living() {
+		figures = append(figures, figure(v))
+	}
+	return sortedAt(figures, len(figures)/2)
+}

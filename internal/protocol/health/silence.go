@@ -1,0 +1,100 @@
+package health
+
+import (
+	"time"
+
+	"kestrel/chain"
+)
+
+const (
+	// PulseInterval is how often a validator that the chain depends on shows that its process is running.
+	// A pulse says nothing else, so it can be sent beside the validator's work, however busy that is.
+	PulseInterval = 25 * time.Millisecond
+	// leastTolerance lets three pulses in a row be lost.
+	leastTolerance = 3 * PulseInterval
+	// ReorderTime is how far a message may arrive behind the news of it, or an answer behind the round trip, where there is no queue.
+	ReorderTime = 25 * time.Millisecond
+	// unsteadySlack is the least Slack on a network that loses or queues many heartbeats. A new proposer would do no better there.
+	unsteadySlack = chain.SlotDuration
+	quietLimit    = HeartbeatInterval + 60*time.Millisecond
+)
+
+// HearPulse records a pulse. Its lateness teaches the detector how long a healthy validator can seem to be silent.
+func (d *Detector) HearPulse(from chain.Validator, arrived time.Duration) {
+	p := &d.Peers[from]
+	if gap := arrived - p.lastSign(); p.Live && p.pulsing() && gap < SilenceLimit {
+		d.earliness.add(arrived, distanceMemory, PulseInterval-gap)
+	}
+	p.pulseAt = arrived
+}
+
+// HearOther records any other message, which shows as well as a pulse that its sender is running.
+func (d *Detector) HearOther(from chain.Validator, arrived time.Duration) {
+	d.Peers[from].otherAt = max(d.Peers[from].otherAt, arrived)
+}
+
+// Gone reports whether a peer's link has closed, it does not hear us, or nothing at all has come from it for SilenceLimit.
+// A peer whose full link drops its heartbeats ceases to be Live, but is not gone while its other messages get through.
+func (d *Detector) Gone(v chain.Validator, now time.Duration) bool {
+	p := &d.Peers[v]
+	return !p.Live && (!p.linked || now-p.lastSign() >= SilenceLimit || now-p.HeardAt >= EchoLimit)
+}
+
+// tolerance returns how late a message may be before that means anything. It is half as much again
+// as the latest pulse of the last few seconds, so it grows on a lossy network or on busy hosts.
+func (d *Detector) tolerance() time.Duration {
+	return max(-d.earliness.value()*3/2, leastTolerance) + 4*d.queue
+}
+
+// Silent reports whether a peer's next pulse or heartbeat is overdue. That is a suspicion, for which one
+// validator's word is not enough: it comes much sooner than the peer ceases to be Live, and is wrong more often.
+//
+// Time in which this process stood still does not count, since what the peer sent may be waiting in a socket.
+func (d *Detector) Silent(v chain.Validator, now time.Duration) bool {
+	p, interval := &d.Peers[v], HeartbeatInterval
+	if p.pulsing() {
+		interval = PulseInterval
+	}
+	return d.Gone(v, now) || !d.unsteady && now-d.reviewedAt <= stallTime && now-max(p.lastSign(), d.stalledAt) > interval+d.tolerance()
+}
+
+// quiet reports whether a peer's last heartbeat is so old that we had better not rely on it, although it may still count as live.
+func (d *Detector) quiet(v chain.Validator, now time.Duration) bool {
+	return now-d.Peers[v].HeardAt >= quietLimit
+}
+
+// HeardLate is like quiet, but also counts how much longer the peer's heartbeats queue than most.
+func (d *Detector) HeardLate(v chain.Validator, now time.Duration) bool {
+	return !d.Peers[v].Live || d.quiet(v, now+d.Peers[v].queue-d.queue)
+}
+
+// Slack returns how much longer than on a calm network any message may take just now.
+func (d *Detector) Slack() time.Duration {
+	if d.unsteady {
+		return max(d.tolerance()-leastTolerance, unsteadySlack)
+	}
+	return d.tolerance() - leastTolerance
+}
+
+// AnswerTime returns how long a healthy peer may take to get a message, sync its disk and answer.
+func (d *Detector) AnswerTime(v chain.Validator) time.Duration {
+	return d.Peers[v].Distance() + d.tolerance() + d.syncTime
+}
+
+// MajorityTime returns how long we take to sync our disk and hear back from a majority.
+func (d *Detector) MajorityTime() time.Duration { return d.reach }
+
+// ReorderWindow returns how far a peer's message may arrive behind the news of it, without having been lost.
+func (d *Detector) ReorderWindow(v chain.Validator) time.Duration {
+	return ReorderTime + max(d.queue, d.Peers[v].queue)
+}
+
+// RetransmitTimeout returns how long to wait for a peer's answer before asking again. For ourselves it has no distance in it.
+func (d *Detector) RetransmitTimeout(v chain.Validator) time.Duration {
+	return d.Peers[v].Distance() + 2*ReorderTime + d.queue
+}
+
+func (p *Peer) lastSign() time.Duration { return max(p.HeardAt, p.pulseAt, p.otherAt) }
+
+// pulsing reports whether pulses were still coming when we last heard from the peer.
+func (p *Peer) pulsing() bool { return p.pulseAt != 0 && p.lastSign()-p.pulseAt < 2*PulseInterval }

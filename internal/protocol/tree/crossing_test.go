@@ -1,0 +1,109 @@
+package tree_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/internal/protocol/tree"
+)
+
+func TestARegionWithoutValidatorsSharesOneStream(t *testing.T) {
+	const region = 4
+	settled(t, 40, 40, func(w *world) {
+		for _, h := range w.validators {
+			if h.region == region {
+				h.kill()
+			}
+		}
+		w.run(8 * time.Second)
+		w.requireConverged()
+		crossings := 0
+		for _, h := range w.readers {
+			if h.region == region && h.upstream().region != region {
+				crossings++
+			}
+		}
+		if crossings != 1 {
+			w.t.Errorf("%d streams lead into the region", crossings)
+		}
+	})
+}
+
+// A laggard is a node at seq 100 with two neighbours. The far one is current, at seq 300. The near one is behind too.
+type laggard struct {
+	*tree.Node
+	now            time.Duration
+	head, nearHead uint64
+	// nearCost is that of the near one's own path.
+	nearCost time.Duration
+	links    map[string]tree.Link
+	// asked lists whom it has asked for the stream.
+	asked []string
+}
+
+// run lets time pass in steps of 100 ms. In every so many of them, the upstream brings a partial block.
+func (l *laggard) run(steps, every int) {
+	for step := range steps {
+		l.now += 100 * ms
+		if step%every == 0 && l.Upstream() != 0 {
+			l.head++
+			l.Advanced(l.now, l.Upstream(), tree.Progress{Head: tree.Tip{Term: 1, Seq: l.head}, Locked: l.head})
+		}
+		far := tree.Tip{Term: 1, Seq: 300 + uint64(l.now/(100*ms))}
+		l.Heard(l.now, l.links["far"], tree.Status{Clock: l.now, Echo: l.now - 60*ms, Head: far, Path: []tree.ID{2}})
+		near := tree.Tip{Term: 1, Seq: max(l.nearHead, l.head)}
+		l.Heard(l.now, l.links["near"], tree.Status{Clock: l.now, Echo: l.now - 2*ms, Age: time.Minute, Head: near, Path: []tree.ID{3, 4}, Cost: l.nearCost})
+		actions, _ := l.Step(l.now)
+		for _, action := range actions {
+			switch action.Verb {
+			case tree.Dial:
+				l.links[action.URL] = action.Link
+				l.Connected(action.Link)
+			case tree.Follow:
+				l.asked = append(l.asked, action.URL)
+				l.Answered(l.now, action.Link, true)
+			default:
+			}
+		}
+	}
+}
+
+func newLaggard(nearCost time.Duration, seeds ...string) *laggard {
+	l := &laggard{now: time.Second, head: 100, nearCost: nearCost, links: map[string]tree.Link{}}
+	l.Node = tree.NewNode(1, seeds, tree.Progress{Head: tree.Tip{Term: 1, Seq: l.head}, Locked: l.head})
+	return l
+}
+
+func TestTheStreamDoesNotWaitForANearValidatorsHistory(t *testing.T) {
+	l := newLaggard(10*ms, "near")
+	l.nearHead = 320
+	l.run(3, 1)
+	l.Referred(l.now, []string{"far"})
+	for range 30 { // The upstream gains a little on the chain, so it is neither late nor too slow.
+		l.head++
+		l.run(1, 1)
+	}
+	if !slices.Equal(l.asked, []string{"near", "far"}) {
+		t.Errorf("it has asked %v", l.asked)
+	}
+}
+
+func TestHistoryIsTakenFromANearNodeWhileItKeepsComing(t *testing.T) {
+	l := newLaggard(68*ms, "far", "near")
+	expect := func(when string, moves int, last string) {
+		t.Helper()
+		if len(l.asked) != moves || l.asked[moves-1] != last {
+			t.Fatalf("%s, it has asked %v", when, l.asked)
+		}
+	}
+	l.run(3, 1)
+	expect("while the near one has nothing", 1, "far")
+	l.nearHead = 108
+	l.run(5, 1)
+	expect("once the near one is ahead", 2, "near")
+	l.run(50, 7)
+	expect("while that passes on a slow stream", 2, "near")
+	l.run(25, 100)
+	expect("when the stream has stopped", 3, "far")
+}

@@ -1,0 +1,106 @@
+package datagram
+
+import (
+	"time"
+
+	"kestrel/internal/transport/rtt"
+)
+
+// nearRoundTrip is the distance below which a lost packet is sent again so soon that parity is not worth its bytes.
+const nearRoundTrip = 8 * time.Millisecond
+
+// A Meter is one end of a path, without the bytes. It decides which packets leave and when, and learns from the feedback in
+// those that arrive. It has no keys, socket or clock, so the simulator runs the same one as a Path does.
+type Meter struct {
+	// started is when the clock in our packets read zero.
+	started   time.Time
+	current   *session
+	roundTrip rtt.Floor
+	loss      lossEstimate
+}
+
+// A Packet is one that may leave now. It has Size bytes of UDP payload.
+type Packet struct {
+	Message *Message
+	Size    int
+	packet
+}
+
+// Shard says which of its message's shards the packet carries, and how many different ones rebuild the message.
+func (p *Packet) Shard() (index, needed int) { return p.index, p.Message.shards }
+
+// Restart begins a session that has no keys.
+func (m *Meter) Restart() { m.current = new(session) }
+
+func (m *Meter) clock(now time.Time) timestamp { return timestamp(0).add(now.Sub(m.started)) }
+
+// StatusAt describes the path.
+func (m *Meter) StatusAt(now time.Time) Status {
+	return Status{State: m.current.state(now), RoundTrip: m.roundTrip.Value(), Loss: m.loss.all.value()}
+}
+
+// Send takes a message, unless that is nil, and appends the packets that may leave now. There must be a session.
+func (m *Meter) Send(packets []Packet, now time.Time, message *Message, pooledLoss float64) []Packet {
+	s, clock := m.current, m.clock(now)
+	if message != nil {
+		message.queuedAt = now
+		message.shards, _ = layout(len(message.Data))
+		if message.Protect && (message.Priority == Immediate || m.roundTrip.Value() >= nearRoundTrip && !s.flow.window.Congested(now)) {
+			message.parity = parityFor(message.shards, max(m.loss.random(), pooledLoss))
+		}
+		if message.Priority != Immediate {
+			s.flow.add(message)
+		}
+		for message.Priority == Immediate && message.pending(now) {
+			packets = append(packets, s.nextPacket(now, clock, message))
+		}
+	}
+	for next := s.flow.ready(now); next != nil; next = s.flow.ready(now) {
+		p := s.nextPacket(now, clock, next)
+		p.ask = s.flow.sent(now, &p)
+		packets = append(packets, p)
+	}
+	if s.owesAnswer {
+		packets = append(packets, s.nextPacket(now, clock, &Message{shards: 1}))
+	}
+	return packets
+}
+
+// Arrived takes one of the other end's packets, and reports whether Send now has something to send.
+func (m *Meter) Arrived(now time.Time, p *Packet) (wake bool) {
+	_, wake = m.measure(now, &p.packet)
+	return wake
+}
+
+// measure takes a packet of the current session.
+func (m *Meter) measure(now time.Time, packet *packet) (newest, wake bool) {
+	s := m.current
+	clock, before := m.clock(now), s.state(now)
+	if !s.arrived(now, clock, packet) {
+		return false, s.owesAnswer
+	}
+	if packet.hasEcho {
+		m.roundTrip.Add(now, clock.sub(packet.echo))
+	}
+	if packet.counts != s.reported {
+		m.loss.add(now, s.reported, packet.counts)
+		s.reported = packet.counts
+	}
+	// An answer lets the peer learn within one round trip that the path works.
+	s.owesAnswer = s.owesAnswer || s.state(now) > before
+	return true, s.owesAnswer || s.flow.ready(now) != nil
+}
+
+// Review is called every ReviewInterval. It adds the path's loss to the pool, if the peer is reporting that, and says whether the path needs a probe.
+func (m *Meter) Review(now time.Time, pool *LossPool) (idle bool) {
+	if m.current.state(now) == Working {
+		pool.short, pool.long = append(pool.short, m.loss.randomShort.value()), append(pool.long, m.loss.randomLong.value())
+	}
+	return m.current != nil && now.Sub(m.current.sent) >= idleAfter
+}
+
+// A LossPool gathers the loss rates of all of a node's paths.
+type LossPool struct{ short, long []float64 }
+
+// Loss returns the loss that the paths share.
+func (p *LossPool) Loss() float64 { return max(pooledLoss(p.short), pooledLoss(p.long)) }

@@ -1,7 +1,0 @@
-//go:build !linux
-
-package peer
-
-import "net"
-
-func limitUnsent(net.Conn) {}
