@@ -74,15 +74,17 @@ func (s *savedLog) Read(d *chain.Decoder) {
 func readLog(s *store.Store) (*savedLog, error) {
 	saved := new(savedLog)
 	row, err := s.Get(store.Raft, 0)
+	if err != nil {
+		return nil, err
+	}
 	if row != nil {
-		saved, err = chain.Decode[savedLog](row)
+		if saved, err = chain.Decode[savedLog](row); err != nil {
+			return nil, fmt.Errorf("%w: the Raft log: %w", store.ErrCorrupt, err)
+		}
 	} else if s.HasRows(store.Headers) {
 		saved.trust = DiskUnproven
 	}
-	if err != nil {
-		return nil, fmt.Errorf("%w: the Raft log: %w", store.ErrCorrupt, err)
-	}
-	return saved, nil
+	return saved, s.Err()
 }
 
 // ErrDiskUsed is PermitFirstStart's refusal.
@@ -132,7 +134,12 @@ func (l *Log) load(saved *savedLog, forged func(*chain.SubBlock) bool) error {
 	for seq := locked.Seq; seq <= l.Replica.Head().Header.Seq; seq++ {
 		partial, subs, err := l.loadPartial(seq)
 		if err != nil {
-			return fmt.Errorf("%w: partial block %d: %w", store.ErrCorrupt, seq, err)
+			return fmt.Errorf("partial block %d: %w", seq, err)
+		}
+		if seq > locked.Seq && partial.Marks == nil { // A read node has shown it. A validator stores the sub-blocks of all that it votes for.
+			l.Replica.Revoke(seq-1, saved.term)
+			saved.tail = saved.tail[:min(l.Head().Index-locked.Index, uint64(len(saved.tail)))]
+			break
 		}
 		for _, sub := range subs {
 			if seq > locked.Seq && forged(sub) { // the process that wrote it may have been dishonest
@@ -145,7 +152,7 @@ func (l *Log) load(saved *savedLog, forged func(*chain.SubBlock) bool) error {
 			continue
 		}
 		at := partial.Index - locked.Index - 1
-		if at >= uint64(len(saved.tail)) || saved.tail[at].Term != partial.Term || partial.Marks == nil {
+		if at >= uint64(len(saved.tail)) || saved.tail[at].Term != partial.Term {
 			return fmt.Errorf("%w: partial block %d is not in the Raft log", store.ErrCorrupt, seq)
 		}
 		saved.tail[at].Data = EncodeEntry(partial)
@@ -177,7 +184,7 @@ func (l *Log) loadPartial(seq uint64) (*chain.Partial, []*chain.SubBlock, error)
 		err = fmt.Errorf("its body has the hash %v", whole.Hash)
 	}
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, fmt.Errorf("%w: %w", store.ErrCorrupt, err)
 	}
 	return new(whole.Partial), whole.SubBlocks, nil
 }
