@@ -16,6 +16,13 @@ type Partial struct {
 // ContentsHash returns what Header.Contents must be.
 func (p *Partial) ContentsHash() Hash { return TagContents.Sum(p.appendContents(nil)) }
 
+// IsBlank reports whether the header is that of a partial block without sub-blocks, in which the marks of so many lanes are zero.
+// After a halt it may follow any marks: they only keep a sub-block from being included twice, and all that they covered have expired.
+// So a chain can go on from a partial block whose marks are lost, such as the last that an archive node holds.
+func (h *Header) IsBlank(lanes int) bool {
+	return h.Count == 0 && h.Contents == (&Partial{Marks: make([]Mark, lanes)}).ContentsHash()
+}
+
 // Append appends the partial block.
 func (p *Partial) Append(b []byte) []byte { return p.appendContents(p.Header.Append(b)) }
 

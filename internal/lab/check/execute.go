@@ -74,10 +74,24 @@ func (c *checker) decodeSubBlocks(p *history.Partial) []*chain.SubBlock {
 		c.marks[sub.Lane] = sub.Mark
 		subs, contents.Refs = append(subs, sub), append(contents.Refs, sub.Ref())
 	}
-	if contents.ContentsHash() != h.Contents || !slices.Equal(p.Marks, c.marks) {
+	if h.IsBlank(len(c.marks)) {
+		c.blanked = slices.Clone(c.marks)
+	}
+	if contents.ContentsHash() != h.Contents || !slices.Equal(p.Marks, c.statedMarks()) {
 		c.violate(WholeSubBlocks, "sub-blocks or marks differ from what the header commits to", "partial block %d", h.Seq)
 	}
 	return subs
+}
+
+// statedMarks returns the marks that a header must commit to: zero for a lane that has had no sub-block since a blank partial block.
+func (c *checker) statedMarks() []chain.Mark {
+	marks := slices.Clone(c.marks)
+	for lane, mark := range c.blanked {
+		if marks[lane] == mark {
+			marks[lane] = chain.Mark{}
+		}
+	}
+	return marks
 }
 
 // execute runs the payments on the model, and compares its receipts with the chain's.

@@ -14,6 +14,7 @@ type finalChain struct {
 	subBlocks []subBlock
 	included  map[laneMark]bool
 	marks     []chain.Mark // each lane's latest
+	blanked   []chain.Mark // the marks before the latest blank partial block
 	anchored  uint64       // the seq up to which the record shows finality
 
 	// Payments are numbered from 1, and kept in pages so that growth copies nothing.

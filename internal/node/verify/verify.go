@@ -321,7 +321,9 @@ func (r *replay) checkPlace(w *chain.Whole) error {
 		if err := w.Follows(&r.parent.Header); err != nil {
 			return err
 		}
-		copy(marks, r.parent.Marks)
+		if !w.IsBlank(len(marks)) {
+			copy(marks, r.parent.Marks)
+		}
 	}
 	for _, sub := range w.SubBlocks {
 		if !r.Network.Admits(sub, w.Term.Epoch()) {

@@ -58,8 +58,9 @@ type History struct {
 // A StoredHistory is a History as its sender has it, with the partial blocks still encoded.
 type StoredHistory struct {
 	// Wholes are each a chain.Whole, or if the run is in Brief, a chain.Partial and its receipts with their length.
+	// If it is also Bare, each has only a chain.Header in place of the chain.Partial.
 	Wholes      [][]byte
-	Brief       bool
+	Brief, Bare bool
 	Certificate *chain.Certificate
 }
 
@@ -70,6 +71,9 @@ func (m *StoredHistory) Append(b []byte) []byte {
 		size += len(whole)
 	}
 	b = chain.AppendBool(chain.AppendCount(slices.Grow(b, size+size/16+16), len(m.Wholes)), m.Brief)
+	if m.Brief {
+		b = chain.AppendBool(b, m.Bare)
+	}
 	for _, whole := range m.Wholes {
 		b = append(b, whole...)
 	}
@@ -82,12 +86,18 @@ func (m *StoredHistory) Append(b []byte) []byte {
 func (m *History) Read(d *chain.Decoder) {
 	m.Wholes = make([]chain.Whole, d.Count(MaxRun, chain.HeaderSize))
 	brief := d.Bool()
+	bare := brief && d.Bool()
 	for i := range m.Wholes {
-		if brief {
+		switch {
+		case bare:
+			m.Wholes[i].Header.Read(d)
+		case brief:
 			m.Wholes[i].Partial.Read(d)
-			m.Receipts = append(m.Receipts, d.Take(int(d.Uint32())))
-		} else {
+		default:
 			m.Wholes[i].Read(d)
+		}
+		if brief {
+			m.Receipts = append(m.Receipts, d.Take(int(d.Uint32())))
 		}
 	}
 	if d.Bool() {

@@ -61,14 +61,20 @@ func (s *Source) Runs(from uint64) iter.Seq[*StoredHistory] {
 	}
 }
 
-// next returns a run of about so many bytes. It is in brief if that is asked for, or if we lack the sub-blocks ourselves.
+// next returns a run of about so many bytes. It is in brief if that is asked for, or if we lack the sub-blocks
+// ourselves. It is bare if we lack even their list, as for the last that an archive node had locked.
 func (s *Source) next(from uint64, limit int, brief bool) *StoredHistory {
 	if !brief {
 		if run := s.Read(from, min(limit, ChunkSize)); len(run.Wholes) > 0 {
 			return run
 		}
 	}
-	return s.ReadBrief(from, min(limit, briefRun))
+	run := s.ReadBrief(from, min(limit, briefRun))
+	if len(run.Wholes) == 0 {
+		run = s.readRun(from, min(limit, briefRun), s.readBare)
+		run.Brief, run.Bare = true, true
+	}
+	return run
 }
 
 // Read returns a run of locked partial blocks of about so many bytes, ending at a certificate if it can.
@@ -96,11 +102,23 @@ func (s *Source) readBrief(seq uint64) []byte {
 		partial = new(chain.Partial)
 		partial.Read(chain.NewDecoder(whole)) // a whole begins with its partial block
 	}
-	receipts, err := s.replica.StoredReceipts(&partial.Header)
+	return s.withReceipts(partial.Append(nil), &partial.Header)
+}
+
+func (s *Source) readBare(seq uint64) []byte {
+	header := s.replica.LacksBodies(seq)
+	if header == nil {
+		return nil
+	}
+	return s.withReceipts(header.Append(nil), header)
+}
+
+func (s *Source) withReceipts(b []byte, header *chain.Header) []byte {
+	receipts, err := s.replica.StoredReceipts(header)
 	if err != nil {
 		return nil
 	}
-	return append(chain.AppendCount(partial.Append(nil), len(receipts)), receipts...)
+	return append(chain.AppendCount(b, len(receipts)), receipts...)
 }
 
 // readRun ends the run where read returns nil. If that is because the store has failed, the node is about to stop.

@@ -160,6 +160,12 @@ func (f *Follower) rebuild(parent built, signed *chain.Partial, subs []*chain.Su
 	if parent.executed.EndsEpoch() && signed.Term.Epoch() == parent.whole.Term.Epoch() {
 		return built{}, fmt.Errorf("partial block %d is after the end of its epoch", signed.Seq)
 	}
+	if zeroed := f.log.withZeroMarks(parent); signed.IsBlank(f.log.Network.Size()) && !slices.Equal(parent.whole.Marks, zeroed.whole.Marks) {
+		if f.log.Slot() <= parent.whole.Slot+blankAfter {
+			return built{}, ErrNotYet
+		}
+		parent = zeroed
+	}
 	b, err := f.log.build(parent, signed.Header, subs)
 	if err == nil && (b.whole.Header != signed.Header || !f.log.Network.Has(signed.Next)) {
 		err = fmt.Errorf("partial block %d is not what its sub-blocks give", signed.Seq)
@@ -171,11 +177,15 @@ func (f *Follower) rebuild(parent built, signed *chain.Partial, subs []*chain.Su
 //
 // An append names them only by lane and mark. If those that we hold under these names do not give the signed hash, then
 // an owner has signed two with one mark, or the sender lies. We then ask it for the full lists, which have the ids.
+// We ask for the parent's, if we have locked that without its marks.
 func (f *Follower) gatherBodies(p *Pending, marks []chain.Mark, partials []*chain.Partial) (bodies [][]*chain.SubBlock, ok bool) {
-	if marks == nil {
-		return nil, false
-	}
 	for _, partial := range partials {
+		if lanes := f.log.Network.Size(); partial.IsBlank(lanes) {
+			marks = make([]chain.Mark, lanes)
+		} else if marks == nil {
+			f.askForLists(p, partial.Seq-1)
+			return nil, false
+		}
 		if f.lacksBodies(partial) {
 			return nil, false
 		}
@@ -185,15 +195,19 @@ func (f *Follower) gatherBodies(p *Pending, marks []chain.Mark, partials []*chai
 			found.Refs, found.Marks[ref.Lane] = append(found.Refs, subs[i].Ref()), ref.Mark
 		}
 		if partial.Marks == nil && found.ContentsHash() != partial.Contents {
-			if f.log.Now >= p.askAt {
-				p.askAt = f.log.Now + listsInterval
-				f.log.Send(p.From, wire.Urgent, (&WantLists{Seq: partial.Seq}).Encode())
-			}
+			f.askForLists(p, partial.Seq)
 			return nil, false
 		}
 		bodies, marks = append(bodies, subs), found.Marks
 	}
 	return bodies, true
+}
+
+func (f *Follower) askForLists(p *Pending, seq uint64) {
+	if f.log.Now >= p.askAt {
+		p.askAt = f.log.Now + listsInterval
+		f.log.Send(p.From, wire.Urgent, (&WantLists{Seq: seq}).Encode())
+	}
 }
 
 func (f *Follower) lacksBodies(partial *chain.Partial) bool {

@@ -9,7 +9,7 @@ import (
 	"kestrel/internal/state/store"
 )
 
-// A Fetched partial block comes either with its sub-blocks, or in brief with its Frame.
+// A Fetched partial block comes either with its sub-blocks, or in brief with its Frame, and then perhaps without Refs and Marks.
 type Fetched struct {
 	*chain.Whole
 	Frame replica.Decoded
@@ -55,7 +55,11 @@ func (l *Log) ApplyHistory(run []Fetched, certificate *chain.Certificate) (exten
 			l.extend(built{fetched.Whole, executed[i]})
 		} else {
 			l.adopt(&fetched.Partial, executed[i])
-			l.Store.Put(store.Bodiless, fetched.Seq, fetched.Partial.Append(nil))
+			row := fetched.Header.Append(nil)
+			if fetched.Marks != nil {
+				row = fetched.Partial.Append(nil)
+			}
+			l.Store.Put(store.Bodiless, fetched.Seq, row)
 		}
 	}
 	l.Counts.Fetched += uint64(len(run))

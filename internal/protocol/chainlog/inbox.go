@@ -112,8 +112,11 @@ func (f *Follower) Reach() raftlog.Place {
 	return reach
 }
 
-// HearLists completes the pending partial blocks that have this hash, and reports whether there was any. Decoding has checked the lists against it.
+// HearLists completes the locked or pending partial blocks that have this hash, and reports whether there was any. Decoding has checked the lists against it.
 func (f *Follower) HearLists(full *Lists) (found bool) {
+	if l := f.log; l.Locked().Marks == nil && l.Locked().Hash == full.Hash {
+		l.partials[0], found = withEveryLane(&chain.Partial{Header: l.Locked().Header, Refs: full.Refs, Marks: full.Marks}, l.Network), true
+	}
 	for _, p := range f.inbox {
 		for i, partial := range p.partials {
 			if partial != nil && partial.Hash == full.Hash {
@@ -126,8 +129,12 @@ func (f *Follower) HearLists(full *Lists) (found bool) {
 
 // Lists returns the answer to a WantLists, or nil.
 func (l *Log) Lists(seq uint64) *Lists {
-	if partial := l.at(seq); partial != nil && partial.Marks != nil && seq > l.Network.Base.Seq {
-		return &Lists{*partial}
+	partial := l.at(seq)
+	if partial != nil && seq <= l.Network.Base.Seq { // Its marks have been fitted to this epoch, and no longer match its header.
+		partial, _, _ = l.loadPartial(seq)
 	}
-	return nil
+	if partial == nil || partial.Marks == nil || seq == 0 {
+		return nil
+	}
+	return &Lists{*partial}
 }

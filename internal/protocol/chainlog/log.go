@@ -24,6 +24,9 @@ const (
 	keptSlots = 4
 	// MaxSlotLead is how far a block's slot may be ahead of our chain time.
 	MaxSlotLead = 2
+	// blankAfter is how many slots after a partial block its marks are needed no more. Every sub-block that
+	// they cover is then past its last slot, even in a block that is dated back to rescue others.
+	blankAfter = 8
 	// LockFreshFor is how long after it was due a locked partial block shows that the chain is running.
 	LockFreshFor = 900 * time.Millisecond
 )
@@ -118,13 +121,22 @@ func (l *Log) TimeFloor() time.Duration {
 func (l *Log) MayPropose() bool {
 	head, term := l.Head(), l.Raft.Term()
 	// A lone validator wins without a sync, but it too must not pass a round that it could forget.
-	return l.Raft.Leading() && l.disk.durable.Term == term && (!head.Closes || head.Term < term) && head.Marks != nil && !l.EpochIsOver()
+	return l.Raft.Leading() && l.disk.durable.Term == term && (!head.Closes || head.Term < term) && l.CanExtend() && !l.EpochIsOver()
+}
+
+// CanExtend reports whether we could propose a child of the head. Without the head's marks that is a blank one, after a halt.
+func (l *Log) CanExtend() bool {
+	return l.Head().Marks != nil || l.Slot() > l.Head().Slot+blankAfter+MaxSlotLead
 }
 
 // Propose makes sub-blocks the next partial block, and sends it. successor is told of any change of validators that ends the epoch.
 func (l *Log) Propose(header chain.Header, subs []*chain.SubBlock, successor func(*chain.SetValidators) chain.Validator) {
 	header.Term, header.Index = l.Raft.Term(), l.Raft.Last().Index+1
-	b, err := l.build(l.tip(l.Head().Seq), header, subs)
+	parent := l.tip(l.Head().Seq)
+	if parent.whole.Marks == nil {
+		parent = l.withZeroMarks(parent)
+	}
+	b, err := l.build(parent, header, subs)
 	if err != nil {
 		panic(fmt.Errorf("chainlog: the pool selected what no block may hold: %w", err))
 	}
@@ -147,6 +159,12 @@ type built struct {
 // tip returns the partial block at a seq from the locked one to the head, to build on.
 func (l *Log) tip(seq uint64) built {
 	return built{&chain.Whole{Partial: *l.at(seq)}, l.Replica.At(seq)}
+}
+
+// withZeroMarks returns a parent on which to build a blank partial block.
+func (l *Log) withZeroMarks(parent built) built {
+	partial := chain.Partial{Header: parent.whole.Header, Marks: make([]chain.Mark, l.Network.Size())}
+	return built{&chain.Whole{Partial: partial}, parent.executed}
 }
 
 // build executes sub-blocks on a parent, and fills in all of the header that follows from them.

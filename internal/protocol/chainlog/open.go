@@ -166,7 +166,7 @@ func (l *Log) load(saved *savedLog, forged func(*chain.SubBlock) bool) error {
 }
 
 // loadPartial returns one of the replica's partial blocks, and its sub-blocks if the store has them. The one
-// at which a snapshot ends comes without Marks, and nothing but certified history can follow it.
+// at which a snapshot ends comes without Marks, and so does one that a read node has stored.
 func (l *Log) loadPartial(seq uint64) (*chain.Partial, []*chain.SubBlock, error) {
 	if seq == 0 {
 		return l.Network.Origin(), nil, nil

@@ -37,7 +37,10 @@ func (c *Core) propose() (wake time.Duration) {
 	if header.Closes && c.mempool.AwaitsDueSubBlocks(header.Slot) {
 		return c.Now + pollInterval
 	}
-	subs := c.mempool.Select(&header)
+	var subs []*chain.SubBlock
+	if head.Marks != nil { // or this one is blank
+		subs = c.mempool.Select(&header)
+	}
 	if block := header.StateBlock + 1; c.rootIsDue(&header) && c.Replica.RootReady(block) {
 		if root, ok := c.Replica.StateRoot(block); ok {
 			header.StateBlock, header.StateRoot = block, root
@@ -55,7 +58,11 @@ func (c *Core) nextHeader() chain.Header {
 	head, slot := c.log.Head(), chain.SlotAt(c.ChainTime().Add(-c.health.ProposalDelay()))
 	header := head.Child()
 	if head.Closes && header.Slot < slot {
-		header.Slot = c.log.Pool.Deadline(head.Marks, max(header.Slot, slot-mempool.RescueSlots), slot)
+		if earliest := max(header.Slot, slot-mempool.RescueSlots); head.Marks != nil {
+			header.Slot = c.log.Pool.Deadline(head.Marks, earliest, slot)
+		} else {
+			header.Slot = earliest
+		}
 	}
 	header.Closes = header.Part == chain.PartialsPerBlock || header.Slot < slot
 	return header

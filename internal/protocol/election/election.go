@@ -165,9 +165,9 @@ func (e *Election) rotate() {
 		e.slow = e.detector.Slow
 	}
 	switch {
-	case head.Closes && head.Term == term && head.Next == e.Self && e.Rejoined() && head.Marks != nil && !e.log.EpochIsOver():
+	case head.Closes && head.Term == term && head.Next == e.Self && e.Rejoined() && e.log.CanExtend() && !e.log.EpochIsOver():
 		e.campaign(round + 1)
-	case e.opensEpoch(term) && e.Network.Base.Next == e.Self && e.Rejoined() && head.Marks != nil && e.log.HasBase():
+	case e.opensEpoch(term) && e.Network.Base.Next == e.Self && e.Rejoined() && e.log.CanExtend() && e.log.HasBase():
 		e.campaign(round)
 	case e.roundHasFailed(round):
 		e.failOver(round + 1)
@@ -234,7 +234,7 @@ func (e *Election) JoinRound(term chain.Term) {
 
 // chosen reports whether we are the one to campaign in a failover's round.
 func (e *Election) chosen(round chain.Round) bool {
-	if e.log.Durable().Term < round.Start() || !e.mayJoin(round) || !e.maySupport(e.log.Raft.Last()) || e.log.Head().Marks == nil {
+	if e.log.Durable().Term < round.Start() || !e.mayJoin(round) || !e.maySupport(e.log.Raft.Last()) || !e.log.CanExtend() {
 		return false
 	}
 	rank := ranking{round: round, seats: e.Network.Size(), self: e.Self, own: e.State(), shortest: e.log.Raft.Last()}
