@@ -8,6 +8,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/node/transit"
 	"kestrel/internal/protocol/fork"
 	"kestrel/internal/protocol/tree"
 	"kestrel/internal/state/replica"
@@ -207,11 +208,11 @@ func readReferrals(d *chain.Decoder) referrals {
 	return urls
 }
 
-// The rare error travels as JSON, so that it reaches the wallet exactly as the lane's owner wrote it.
+// The rare error travels as JSON, so that it reaches the wallet as the lane's owner wrote it.
 func (a *answer) encode() []byte {
 	b := chain.AppendBool(binary.AppendUvarint([]byte{kindAnswer}, a.id), a.err == nil)
 	if a.err != nil {
-		text, _ := json.Marshal(a.err) // plain values cannot fail
+		text, _ := json.Marshal(transit.Fit(a.err, maxError)) // plain values cannot fail
 		return append(b, text...)
 	}
 	b = binary.AppendUvarint(append(b, byte(a.acceptance.Lane)), uint64(a.acceptance.LastSlot))

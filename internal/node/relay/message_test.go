@@ -1,7 +1,9 @@
 package relay
 
 import (
+	"math"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
@@ -80,4 +82,24 @@ func FuzzDecode(f *testing.F) {
 			}
 		}
 	})
+}
+
+// An upstream's error may grow when it is encoded again, and a client may choose the length of a lane's.
+func TestAnErrorOfAnyLengthIsPassedOnWithoutALie(t *testing.T) {
+	long := strings.Repeat("<", maxError)
+	for want, refusal := range map[api.Code]*api.Error{
+		api.CodeActNotAllowed:  api.Refusef(api.CodeActNotAllowed, "%s", long),
+		api.CodeOutcomeUnknown: {Code: api.CodeOverloaded, Data: api.Detail{Reason: long}},
+	} {
+		message, err := decodeDownward((&answer{err: refusal}).encode(), nil)
+		if err != nil || message.(*answer).err.Code != want {
+			t.Errorf("got %.100v and %v, want code %d", message, err, want)
+		}
+	}
+}
+
+func TestTheLargestPaymentFitsOnALink(t *testing.T) {
+	if size := len((&submit{id: math.MaxUint64}).encode()) + chain.MaxActPaymentSize; size > maxUpward {
+		t.Errorf("a client can make a follower send %d bytes", size)
+	}
 }

@@ -3,6 +3,7 @@ package validator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"strings"
 	"sync"
@@ -42,6 +43,13 @@ func TestActsOnARunningChain(t *testing.T) {
 		}
 		expectRefusal(n.Act(0, setCap, n.OperatorKeys[:2]...), api.CodeActUnauthorized, "2 of the 4 operators have signed it, and it needs 3")
 		expectRefusal(n.Act(0, setCap, n.OperatorKeys[0], n.OperatorKeys[1], key), api.CodeActUnauthorized, "is not an operator's")
+		// A stranger learns nothing of which validators are ready.
+		move := &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: n.Network.Network.Protocol}}
+		for v := range chain.Validator(3) {
+			move.Edits = append(move.Edits, chain.Edit{Kind: chain.MoveValidator, Validator: v, Address: fmt.Sprintf("192.0.2.%d:1", v)})
+		}
+		expectRefusal(n.Act(0, move, key), api.CodeActUnauthorized, "is not an operator's")
+		expectRefusal(n.Act(0, move), api.CodeActNotAllowed, "it would halt the chain")
 		forged := n.Act(0, setCap)
 		forged.Approvals[1].Signature[0]++
 		expectRefusal(forged, api.CodeBadSignature, "did not sign this act")

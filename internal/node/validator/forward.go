@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
-	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -29,6 +28,8 @@ const (
 	forwardTimeout = time.Second
 	// maxAnswer bounds what a lane's owner can make us pass on to a client.
 	maxAnswer = 1024
+	// maxRefusal leaves room in an answer for its header and its empty acceptance.
+	maxRefusal = maxAnswer - 128
 )
 
 // A forwardHost is the validator, as its forwarder sees it.
@@ -36,15 +37,18 @@ type forwardHost interface {
 	Send(to chain.Validator, class wire.Class, message []byte)
 	// hears reports whether a validator is in touch.
 	hears(chain.Validator) bool
-	// mayTake reports whether a payment is well formed, and for our lane.
-	mayTake(*chain.Payment) bool
+	// checkForwarded refuses a payment that is ill formed, or not for our lane.
+	checkForwarded(*chain.Payment) *api.Error
 	Submit(*chain.Payment, func(api.Acceptance, *api.Error))
 }
 
 func (n *node) hears(v chain.Validator) bool { return n.currentView().Live[v] }
 
-func (n *node) mayTake(payment *chain.Payment) bool {
-	return payment.Lane == n.self && rpc.CheckPayment(n.replica.Network(), payment) == nil
+func (n *node) checkForwarded(payment *chain.Payment) *api.Error {
+	if payment.Lane != n.self {
+		return api.Refusef(api.CodeCutOff, "lane %d is not this validator's; sign for another lane", payment.Lane)
+	}
+	return rpc.CheckPayment(n.replica.Network(), payment)
 }
 
 // A forwarder carries payments for other lanes to their owners, and the answers back.
@@ -128,12 +132,17 @@ func (f *forwarder) receive(from chain.Validator, data []byte) error {
 	case payment == nil:
 		f.takeAnswer(from, request, answer)
 		return nil
-	case !f.host.mayTake(payment):
-		return errors.New("a forwarded payment that its sender should have refused")
 	}
-	decide := func(reply transit.Reply) { f.host.Submit(payment, reply) }
+	decide := func(reply transit.Reply) {
+		// The sender has checked this too, but perhaps in another epoch. So a failure is no sign of a lie.
+		if refusal := f.host.checkForwarded(payment); refusal != nil {
+			reply(api.Acceptance{}, refusal)
+		} else {
+			f.host.Submit(payment, reply)
+		}
+	}
 	f.senders[from].Once(request, decide, func(latest transit.Request, acceptance api.Acceptance, refusal *api.Error) {
-		if answer, err := json.Marshal(forwardReply{acceptance, refusal}); err == nil {
+		if answer, err := json.Marshal(forwardReply{acceptance, transit.Fit(refusal, maxRefusal)}); err == nil {
 			f.host.Send(from, wire.Reliable, append(forwardHeader(kindForwardReply, latest), answer...))
 		}
 	})

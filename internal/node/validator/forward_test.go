@@ -3,8 +3,10 @@ package validator
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -48,6 +50,8 @@ type post struct {
 	// door holds the replies to the payments that its lane has been given, and answers what its own clients were told.
 	door    []func(api.Acceptance, *api.Error)
 	answers []string
+	// objection is what it has against every payment that is forwarded to it.
+	objection *api.Error
 }
 
 // The posts of these tests forward from validator 0 to validator 1.
@@ -60,8 +64,8 @@ func newPost(self chain.Validator) *post {
 func (p *post) Send(_ chain.Validator, _ wire.Class, message []byte) {
 	p.sent = append(p.sent, message)
 }
-func (*post) hears(chain.Validator) bool  { return true }
-func (*post) mayTake(*chain.Payment) bool { return true }
+func (*post) hears(chain.Validator) bool                 { return true }
+func (p *post) checkForwarded(*chain.Payment) *api.Error { return p.objection }
 func (p *post) Submit(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) {
 	p.door = append(p.door, reply)
 }
@@ -219,5 +223,30 @@ func TestALanesOwnerCannotEndAPurchase(t *testing.T) {
 	_, _, answer, err := decodeForward(forwardMessage(kindForwardReply, 7, []byte(`{"error":{"code":1007,"data":{"scope":"purchase"}}}`)))
 	if err != nil || answer.Error.Data.Scope != api.ScopeSend {
 		t.Errorf("the answer is %+v, %v", answer.Error, err)
+	}
+}
+
+func TestARefusalOfAnyLengthIsNoLie(t *testing.T) {
+	for _, letter := range []string{"x", "<", "é"} {
+		for length := 0; length < 8*maxAnswer; length += 1 + length/500 {
+			sender, owner := newPost(0), newPost(1)
+			owner.take(sender.pay())
+			owner.door[0](api.Acceptance{}, api.Refusef(api.CodeActNotAllowed, "%s", strings.Repeat(letter, length)))
+			// The two numbers in the header are as short as can be here.
+			if err := sender.receive(1, owner.last()); err != nil || len(owner.last())+2*binary.MaxVarintLen64 > maxAnswer {
+				t.Fatalf("a refusal of %d times %q made an answer of %d bytes: %v", length, letter, len(owner.last()), err)
+			}
+			sender.expectAnswers(t, "refused")
+		}
+	}
+}
+
+func TestValidatorsInDifferentEpochsDisagreeAboutALaneWithoutALie(t *testing.T) {
+	sender, owner := newPost(0), newPost(1)
+	owner.objection = api.Refusef(api.CodeNoSuchLane, "not yet")
+	owner.take(sender.pay())
+	sender.take(owner.last())
+	if sender.expectAnswers(t, "refused"); len(owner.door) > 0 {
+		t.Error("the lane was given the payment")
 	}
 }

@@ -94,8 +94,11 @@ func (m *Mempool) Admit(p *chain.Payment, checkAct func(*chain.Act) *api.Error) 
 	}
 	slot := m.Slot()
 	if head := m.log.Replica.Head(); p.Act != nil {
-		if refusal := checkAct(p.Act); refusal != nil {
-			return api.Acceptance{}, refusal
+		// What checkAct says of the validators is for the operators alone. The lane refuses anybody else's act.
+		if head.Governance().Authorize(p.Act) == nil {
+			if refusal := checkAct(p.Act); refusal != nil {
+				return api.Acceptance{}, refusal
+			}
 		}
 		return m.lane.AdmitAct(p, slot, head.Governance(), head.Header.Seq, m.Network.Committee)
 	}
