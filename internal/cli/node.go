@@ -32,7 +32,7 @@ type nodeFlags struct {
 	Data          string         `required:"" placeholder:"DIR" help:"Where to keep the chain."`
 	Listen        string         `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Where to serve the API and read nodes (default: ${default})."`
 	RelayTo       []netip.Prefix `placeholder:"CIDR" help:"Let only read nodes in these networks follow this node (default: any)."`
-	Trusted       []netip.Prefix `name:"trusted-networks" placeholder:"CIDR" help:"Where your validators and read nodes run. Apart from its seeds, a node dials no other address, and refers nobody to one (default: the loopback and private networks)."`
+	Trusted       []netip.Prefix `name:"trusted-networks" placeholder:"CIDR" help:"Where your validators and read nodes run. Apart from its seeds, a node dials no other address, and refers nobody to one (default: the loopback and private networks, which are not shown a read node's token)."`
 	Access        string         `placeholder:"FILE" help:"Serve only the holders of the tokens that this file lists; see 'kestrel token new'. It is read again when it changes."`
 	OpenTo        []string       `enum:"clients,followers" placeholder:"WHOM" help:"With --access, also let in clients, or followers, that have no token."`
 	Settled       uint64         `name:"forks-settled-through" placeholder:"SEQ" help:"Carry on despite forks up to this partial block, once the operators have chosen a side (see the runbook)."`

@@ -34,7 +34,7 @@ type Config struct {
 	Advertise string
 	// TLS, if not nil, replaces the default settings for upstreams with https URLs.
 	TLS *tls.Config
-	// Token is for upstreams that keep strangers out.
+	// Token is for upstreams that keep strangers out, as in relay.FollowerConfig.
 	Token string
 }
 
@@ -57,7 +57,7 @@ func Run(ctx context.Context, config Config) error {
 		Genesis: config.Genesis, Store: d.Store, Replica: d.Replica, Seeds: config.Seeds, Advertise: config.Advertise,
 		Allowed: config.RelayTo, Trusted: config.Trusted, Token: config.Token, TLS: config.TLS, Net: config.Net, Log: config.Log, Metrics: d.Metrics,
 	})
-	node := newNode(follower, d.Replica.Reader, socket.Credentials{TLS: config.TLS, Token: config.Token})
+	node := newNode(follower, d.Replica.Reader)
 	config.Log.Info("read node started", "build", version.Current().String(), "listen", config.Listener.Addr().String(), "seq", d.Replica.Head().Header.Seq)
 
 	group, ctx := errgroup.WithContext(ctx)
@@ -65,8 +65,9 @@ func Run(ctx context.Context, config Config) error {
 	role := daemon.Role{Name: api.RoleReader, Node: node, Relay: follower.Server(), SubBlocks: node.subBlocks, Explain: follower.Explain}
 	if config.Archive {
 		role.Backfill = backfill.New(backfill.Config{
-			Store: d.Store, Replica: d.Replica.Reader, Seeds: config.Seeds, Credentials: node.credentials, Net: config.Net, Log: config.Log,
-			Host: archiveHost{follower, func(mend *replica.Mend) bool { return follower.Mend(ctx, mend) }},
+			Store: d.Store, Replica: d.Replica.Reader, Seeds: config.Seeds, Net: config.Net, Log: config.Log,
+			Credentials: socket.Credentials{TLS: config.TLS, Token: config.Token},
+			Host:        archiveHost{follower, func(mend *replica.Mend) bool { return follower.Mend(ctx, mend) }},
 		})
 		group.Go(func() error { role.Backfill.Run(ctx); return nil })
 	}

@@ -18,7 +18,6 @@ import (
 	"kestrel/client"
 	"kestrel/internal/node/relay"
 	"kestrel/internal/state/replica"
-	"kestrel/internal/transport/socket"
 )
 
 // What only validators hold is asked of the upstream, which may ask its own. The questions
@@ -37,17 +36,16 @@ const (
 // A node is the read node as the API sees it.
 type node struct {
 	*relay.Follower
-	replica     *replica.Reader
-	credentials socket.Credentials
-	questions   chan struct{}
+	replica   *replica.Reader
+	questions chan struct{}
 
 	evidenceMutex sync.Mutex
 	evidence      []api.Evidence
 	evidenceAt    time.Time
 }
 
-func newNode(follower *relay.Follower, r *replica.Reader, credentials socket.Credentials) *node {
-	return &node{Follower: follower, replica: r, credentials: credentials, questions: make(chan struct{}, maxQuestions)}
+func newNode(follower *relay.Follower, r *replica.Reader) *node {
+	return &node{Follower: follower, replica: r, questions: make(chan struct{}, maxQuestions)}
 }
 
 // Evidence returns all that upstreams have shown this node and that holds. None can take any back.
@@ -161,7 +159,7 @@ func (n *node) post(ctx context.Context, upstream, method string, params any) ([
 	if err != nil {
 		return nil, err
 	}
-	n.credentials.Authorize(request.Header).Set("Content-Type", "application/json")
+	request.Header.Set("Content-Type", "application/json")
 	response, err := n.ClientFor(upstream).Do(request)
 	if err != nil {
 		return nil, err

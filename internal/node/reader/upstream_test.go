@@ -25,7 +25,6 @@ import (
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/transport"
-	"kestrel/internal/transport/socket"
 )
 
 // A root stands in for a validator that holds some evidence.
@@ -140,7 +139,7 @@ func TestNoPartOfAnUpstreamsAnswerIsUnbounded(t *testing.T) {
 		network := chaintest.NewNetwork(3, 2, 1000)
 		own, memory := network.NewNode(replica.Options{}), memnet.New()
 		follower := relay.NewFollower(relay.FollowerConfig{Genesis: network.Genesis, Store: own.Store, Replica: own.Writer, Net: memory, Log: slog.New(slog.DiscardHandler)})
-		n := newNode(follower, own.Reader, socket.Credentials{})
+		n := newNode(follower, own.Reader)
 		for want, answer := range map[string]http.HandlerFunc{
 			"too many parts": func(w http.ResponseWriter, _ *http.Request) {
 				fmt.Fprint(w, `{"params":{"event":{"receipts":[{}`+strings.Repeat(",{}", maxTokens)+`]}}}`)

@@ -51,7 +51,7 @@ type FollowerConfig struct {
 	Allowed []netip.Prefix
 	// Trusted bounds whom this node dials, and whose address it passes on.
 	Trusted Networks
-	// Token is shown to every node that it dials.
+	// Token is shown to the seeds. Other nodes see it only if Trusted is given.
 	Token string
 	// TLS replaces the default settings for https URLs.
 	TLS     *tls.Config
@@ -135,7 +135,7 @@ func NewFollower(config FollowerConfig) *Follower {
 // Server returns the Server for those who follow this read node.
 func (f *Follower) Server() *Server { return f.server }
 
-// ClientFor returns the client for a neighbour's URL. Every request needs it, since a name may resolve elsewhere the next time.
+// ClientFor returns the client for a neighbour's URL, which shows the token if it may. Every request needs it, since a name may resolve elsewhere the next time.
 func (f *Follower) ClientFor(url string) *http.Client { return f.dialler.client(url) }
 
 // Health is as in rpc.Node.

@@ -79,17 +79,37 @@ type dialler struct {
 	trusted Networks
 }
 
+// named reports whether the operator has named an address that may be dialled: as a seed, or by giving the trusted networks.
+// The default networks are everybody's, and a stranger behind a proxy seems to be inside them.
+func (d *dialler) named(address string) bool {
+	return len(d.trusted) > 0 || slices.Contains(d.seeds, address)
+}
+
+// client returns the only way to a neighbour. It adds the token, if the neighbour may see it.
 func (d *dialler) client(address string) *http.Client {
 	dial := d.net.Dialer(d.trusted.checkDial)
 	if slices.Contains(d.seeds, address) {
 		dial = d.net.Dialer(nil)
 	}
-	return &http.Client{
-		Transport: &http.Transport{
-			DialContext: dial, TLSClientConfig: d.credentials.TLS, DisableKeepAlives: true, DisableCompression: true, MaxResponseHeaderBytes: 16 << 10,
-		},
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	var way http.RoundTripper = &http.Transport{
+		DialContext: dial, TLSClientConfig: d.credentials.TLS, DisableKeepAlives: true, DisableCompression: true, MaxResponseHeaderBytes: 16 << 10,
 	}
+	if d.named(address) {
+		way = authorizing{way, d.credentials}
+	}
+	return &http.Client{Transport: way, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+}
+
+// authorizing adds a token to each request.
+type authorizing struct {
+	next        http.RoundTripper
+	credentials socket.Credentials
+}
+
+func (a authorizing) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	a.credentials.Authorize(request.Header)
+	return a.next.RoundTrip(request)
 }
 
 // A mismatch is a refusal that no retry will cure, which the operator should hear of.
@@ -111,7 +131,7 @@ func (d *dialler) connect(ctx context.Context, address string, header http.Heade
 	header.Set(headerEmulated, d.net.Name())
 	//nolint:bodyclose // The library closes it.
 	socket, response, err := websocket.Dial(ctx, address+Path, &websocket.DialOptions{
-		HTTPClient: d.client(address), HTTPHeader: d.credentials.Authorize(header), Subprotocols: []string{protocol},
+		HTTPClient: d.client(address), HTTPHeader: header, Subprotocols: []string{protocol},
 	})
 	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted || errors.Is(err, http.ErrSchemeMismatch) || errors.Is(err, errUntrusted) {
 		return nil, nil, mismatch{err}
@@ -127,6 +147,8 @@ func (d *dialler) connect(ctx context.Context, address string, header http.Heade
 	case response.StatusCode == http.StatusServiceUnavailable:
 		urls := slices.DeleteFunc(response.Header.Values(headerReferral), func(url string) bool { return CheckURL(url) != nil })
 		return nil, urls[:min(len(urls), maxReferrals)], refusal(response)
+	case response.StatusCode == http.StatusUnauthorized && d.credentials.Token != "" && !d.named(address):
+		return nil, nil, mismatch{errUnnamed}
 	default:
 		return nil, nil, mismatch{refusal(response)}
 	}

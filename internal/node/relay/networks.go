@@ -14,6 +14,9 @@ type Networks []netip.Prefix
 // errUntrusted is the error about an address that gossip gave, and that lies outside the Networks.
 var errUntrusted = errors.New("the address is not a seed, and is outside --trusted-networks")
 
+// errUnnamed is the error about a neighbour that wants the token, and was not shown it.
+var errUnnamed = errors.New("it needs a token, and ours is shown only to the seeds until --trusted-networks is set")
+
 // contain takes an IP address and a port.
 func (n Networks) contain(hostPort string) bool {
 	parsed, _ := netip.ParseAddrPort(hostPort) // No network contains what does not parse.

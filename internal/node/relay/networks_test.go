@@ -38,6 +38,36 @@ func TestANodeDialsOnlyItsSeedsAndTheTrustedNetworks(t *testing.T) {
 	opened.Close()
 }
 
+func TestTheTokenGoesOnlyToHostsThatTheOperatorNamed(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{})
+		var shown atomic.Int32
+		url, _ := r.serve(r.server(), http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			if request.Header.Get("Authorization") == "Bearer secret" {
+				shown.Add(1)
+			}
+			w.WriteHeader(http.StatusUnauthorized)
+		}))
+		for name, d := range map[string]dialler{
+			"referred": {}, "a seed": {seeds: []string{url}}, "in a named network": {trusted: Networks{netip.MustParsePrefix("127.0.0.0/8")}},
+		} {
+			d.net, d.credentials.Token = r.net, "secret"
+			_, _, err := d.dial(t.Context(), url, "link", 0)
+			_, _ = d.join(t.Context(), url, "link")
+			if response, err := d.client(url).Get(url); err == nil {
+				_ = response.Body.Close()
+			}
+			want := int32(3)
+			if name == "referred" {
+				want = 0
+			}
+			if got := shown.Swap(0); got != want || strings.Contains(err.Error(), "--trusted-networks") != (want == 0) {
+				t.Errorf("a host that is %s was shown the token %d times (%v)", name, got, err)
+			}
+		}
+	})
+}
+
 func TestAStrangersAddressIsNotPassedOn(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, replica.Options{})
