@@ -48,6 +48,10 @@ func TransferID(transaction Hash) ID {
 	return ID(transaction)
 }
 
+// Is reports whether the transfer, which may be nil, has this hash. An id leaves out four bytes
+// of the hash, so whatever is looked up by the [TransferID] of a stranger's hash must then be asked this.
+func (t *Transfer) Is(transaction Hash) bool { return t != nil && t.Hash == transaction }
+
 // Wei returns the amount with Ethereum's 18 decimals.
 func (a Amount) Wei() *big.Int {
 	wei := new(big.Int).SetUint64(uint64(a))

@@ -204,6 +204,10 @@ func TestBlocksAndSearch(t *testing.T) {
 		if got := get[api.PaymentAnswer](s, "/v1/payments/%v", hash).Payment; got.Transfer == nil || got.Transfer.Hash != hash {
 			t.Errorf("the transaction's hash gave %+v", got)
 		}
+		hash[0]++
+		if _, failure := try[api.PaymentAnswer](s, "/v1/payments/"+hash.String()); failure == nil || failure.Reason != api.IndexNotFound {
+			t.Errorf("another hash with the same id gave %v", failure)
+		}
 	})
 }
 

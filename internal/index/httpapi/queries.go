@@ -135,6 +135,9 @@ func (s *snapshot) find(ctx context.Context, id chain.ID) (api.IndexedPayment, e
 	payment, err := s.Payment(ctx, id, s.visible)
 	if errors.Is(err, database.ErrNotFound) {
 		payment, err = s.Payment(ctx, chain.TransferID(chain.Hash(id)), s.visible)
+		if err == nil && !payment.Transfer.Is(chain.Hash(id)) {
+			err = database.ErrNotFound
+		}
 	}
 	if err != nil {
 		return api.IndexedPayment{}, err

@@ -138,8 +138,27 @@ func (s *Service) await(ctx context.Context, patience time.Duration, condition f
 
 // fresh fails unless the node is current, or soon becomes so: Ethereum's answers have no way to say "stale".
 func (s *Service) fresh(ctx context.Context) error {
-	if !s.await(ctx, briefWait, func() bool { _, current := s.Health(); return current }) {
+	if !s.await(ctx, briefWait, s.current) {
 		return errStale
 	}
 	return nil
+}
+
+// search calls look, which reports whether it has found what it wants in the chain. What is there needs no current node,
+// but a "no" does. So search fails unless the node was current before its last look began.
+func (s *Service) search(ctx context.Context, look func() (found bool)) error {
+	wasCurrent := s.current()
+	if look() || wasCurrent && s.current() {
+		return nil
+	}
+	err := s.fresh(ctx)
+	if err == nil {
+		look()
+	}
+	return err
+}
+
+func (s *Service) current() bool {
+	_, current := s.Health()
+	return current
 }

@@ -7,10 +7,13 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -118,6 +121,58 @@ func TestTransfersReachTheLaneInOrderAndAgainIfDropped(t *testing.T) {
 			t.Errorf("after the first, the lane got %v", nonces)
 		}
 		expect(t, f.ask("eth_sendRawTransactionSync", f.network.Transfer(0, 3, 1, 1).Transfer.Raw, 100), `"code":4`)
+	})
+}
+
+func TestOnlyTheWholeHashNamesATransfer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture()
+		transfer := f.network.Transfer(0, 0, 1, 1)
+		other := transfer.Transfer.Hash
+		other[0]++
+		for stage, advance := range []func(){
+			func() { f.ask("eth_sendRawTransaction", transfer.Transfer.Raw) },
+			func() { f.node.ProposeTransfers(false, transfer) },
+			func() { f.node.LockAt(2) },
+		} {
+			advance()
+			expect(t, f.ask("eth_getTransactionByHash", transfer.Transfer.Hash), `"nonce"`)
+			if got := f.ask("eth_getTransactionByHash", other) + f.ask("eth_getTransactionReceipt", other); got != "nullnull" {
+				t.Errorf("at stage %d, a false hash got %.100s", stage, got)
+			}
+		}
+	})
+}
+
+func TestANodeThatCatchesUpDuringACallLooksAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture()
+		transfer, source := f.network.Transfer(0, 0, 1, 1), f.network.NewNode(replica.Options{})
+		source.Follow(f.node)
+		source.Propose()
+		header := source.ProposeTransfers(true, transfer).Header
+		source.LockAt(header.Seq)
+		hash, number := blockHash(header.Seq, header.Hash), hexutil.Uint64(header.Seq)
+
+		f.stale.Store(true)
+		var calls sync.WaitGroup
+		for method, params := range map[string][]any{
+			"eth_getTransactionByHash": {transfer.Transfer.Hash}, "eth_getTransactionReceipt": {transfer.Transfer.Hash},
+			"eth_getBlockByNumber": {number}, "eth_getBlockByHash": {hash}, "eth_getBlockReceipts": {number},
+			"eth_getBlockTransactionCountByNumber": {number}, "eth_getBlockTransactionCountByHash": {hash},
+			"eth_getTransactionByBlockNumberAndIndex": {number, "0x0"}, "eth_getTransactionByBlockHashAndIndex": {hash, "0x0"},
+			"eth_getBalance": {transfer.Payee, number}, "eth_getTransactionCount": {transfer.Payer, number}, "eth_feeHistory": {1, number},
+		} {
+			calls.Go(func() {
+				if got := f.ask(method, params...); got == "null" || strings.Contains(got, `"code"`) {
+					t.Errorf("%s answered %s", method, got)
+				}
+			})
+		}
+		synctest.Wait()
+		f.node.Follow(source)
+		f.stale.Store(false)
+		calls.Wait()
 	})
 }
 

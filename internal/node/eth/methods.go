@@ -54,8 +54,8 @@ var Methods = map[string]Method{
 
 	"eth_sendRawTransaction":     {serve: (*Service).sendRaw, Cost: lookUpCost},
 	"eth_sendRawTransactionSync": {serve: (*Service).sendRawSync, Cost: lookUpCost},
-	"eth_getTransactionByHash":   {serve: (*Service).transactionByHash, Cost: frameCost},
-	"eth_getTransactionReceipt":  {serve: (*Service).receiptByHash, Cost: frameCost},
+	"eth_getTransactionByHash":   ofTransfer((*Service).transactionByHash),
+	"eth_getTransactionReceipt":  ofTransfer((*Service).receiptByHash),
 
 	"eth_blockNumber":                         {serve: (*Service).blockNumber},
 	"eth_getBlockByNumber":                    ofBlock((*Service).describeBlock),
@@ -94,7 +94,7 @@ func (s *Service) peerCount(context.Context, arguments) (any, error) {
 }
 
 func (s *Service) syncing(context.Context, arguments) (any, error) {
-	if _, current := s.Health(); current {
+	if s.current() {
 		return false, nil
 	}
 	// How far the chain has got is just what a stale node does not know.

@@ -30,7 +30,7 @@ func turnOf(p *chain.Payment) turn { return turn{p.Payer, p.Nonce} }
 type outbox struct {
 	mu     sync.Mutex
 	byTurn map[turn]*sent
-	byID   map[chain.ID]*sent
+	byHash map[chain.Hash]*sent
 	// awaited has a channel for each turn that a call waits to see taken.
 	awaited map[turn]chan struct{}
 }
@@ -43,7 +43,7 @@ type sent struct {
 }
 
 func newOutbox() *outbox {
-	return &outbox{byTurn: map[turn]*sent{}, byID: map[chain.ID]*sent{}, awaited: map[turn]chan struct{}{}}
+	return &outbox{byTurn: map[turn]*sent{}, byHash: map[chain.Hash]*sent{}, awaited: map[turn]chan struct{}{}}
 }
 
 func (o *outbox) add(payment *chain.Payment, lastSlot chain.Slot, now time.Time) {
@@ -51,9 +51,9 @@ func (o *outbox) add(payment *chain.Payment, lastSlot chain.Slot, now time.Time)
 	defer o.mu.Unlock()
 	t, s := turnOf(payment), &sent{payment, now, lastSlot}
 	if replaced := o.byTurn[t]; replaced != nil {
-		delete(o.byID, replaced.ID)
+		delete(o.byHash, replaced.Transfer.Hash)
 	}
-	o.byTurn[t], o.byID[payment.ID] = s, s
+	o.byTurn[t], o.byHash[payment.Transfer.Hash] = s, s
 	if waiting := o.awaited[t]; waiting != nil {
 		close(waiting)
 		delete(o.awaited, t)
@@ -63,13 +63,13 @@ func (o *outbox) add(payment *chain.Payment, lastSlot chain.Slot, now time.Time)
 func (o *outbox) full() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return len(o.byID) >= mostSent
+	return len(o.byHash) >= mostSent
 }
 
-func (o *outbox) find(id chain.ID) *sent {
+func (o *outbox) find(hash chain.Hash) *sent {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.byID[id]
+	return o.byHash[hash]
 }
 
 func (o *outbox) holding(t turn) *sent {
@@ -103,7 +103,7 @@ func (o *outbox) review(final chain.Slot, finished func(*sent) bool) (dropped []
 	for t, s := range o.byTurn {
 		if finished(s) {
 			delete(o.byTurn, t)
-			delete(o.byID, s.ID)
+			delete(o.byHash, s.Transfer.Hash)
 		} else if s.lastSlot <= final {
 			s.lastSlot, dropped = final+1, append(dropped, s)
 		}

@@ -49,7 +49,7 @@ func (s *Service) sendRawSync(ctx context.Context, args arguments) (any, error) 
 	if patience == 0 {
 		patience = defaultSyncWait
 	}
-	receipt, err := s.awaitReceipt(ctx, payment.ID, patience)
+	receipt, err := s.awaitReceipt(ctx, payment.Transfer.Hash, patience)
 	if receipt == nil && err == nil {
 		message := fmt.Sprintf("The transaction was added to the transaction pool but wasn't processed in %v", patience)
 		return nil, &Error{Code: codeSyncTimeout, Message: message, Data: payment.Transfer.Hash}
@@ -114,7 +114,7 @@ func (s *Service) deliver(ctx context.Context, payment *chain.Payment) error {
 func (s *Service) giveUp(payment *chain.Payment, refusal *api.Error, doubtful bool) error {
 	switch {
 	case doubtful:
-		if receipt, _, err := s.lookUp(payment.ID); receipt != nil || err != nil {
+		if receipt, _, err := s.lookUp(payment.Transfer.Hash); receipt != nil || err != nil {
 			return err
 		}
 		message := "outcome unknown: the validator did not answer, so the transaction may execute; send the same one again"

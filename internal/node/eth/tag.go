@@ -68,12 +68,15 @@ func (s *Service) resolve(ctx context.Context, t tag) (*chain.Header, error) {
 		}
 		t.number = binary.BigEndian.Uint64(t.hash[24:])
 	}
-	// The client may have the number from a node that is a moment ahead of this one.
-	if t.number <= s.Replica.Tips().Shown.Seq+1 {
-		s.await(ctx, briefWait, func() bool { return t.number <= s.Replica.Tips().Locked.Seq })
-	}
-	if t.number > s.Replica.Tips().Locked.Seq {
-		return nil, s.fresh(ctx)
+	var locked bool
+	isLocked := func() bool { return t.number <= s.Replica.Tips().Locked.Seq }
+	err := s.search(ctx, func() bool {
+		// The client may have the number from a node that is a moment ahead of this one.
+		locked = t.number <= s.Replica.Tips().Shown.Seq+1 && s.await(ctx, briefWait, isLocked)
+		return locked
+	})
+	if !locked {
+		return nil, err
 	}
 	header, err := s.Replica.Header(t.number)
 	if err != nil || t.hash != nil && *t.hash != blockHash(header.Seq, header.Hash) {

@@ -1,6 +1,7 @@
 package eth
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -18,22 +19,25 @@ import (
 
 // lookUp returns a transfer's receipt, if it has one. As on Ethereum, a transfer
 // outside the node's history looks like one that has not executed.
-func (s *Service) lookUp(id chain.ID) (receipt *api.Receipt, locked bool, err error) {
-	answer, err := s.Replica.Payment(id, 0, false)
-	if errors.Is(err, replica.ErrPruned) {
+func (s *Service) lookUp(hash chain.Hash) (receipt *api.Receipt, locked bool, err error) {
+	answer, err := s.Replica.Payment(chain.TransferID(hash), 0, false)
+	switch {
+	case errors.Is(err, replica.ErrPruned):
 		return nil, false, nil
+	case err != nil || answer.Receipt == nil || !answer.Receipt.Transfer.Is(hash):
+		return nil, false, err
 	}
-	return answer.Receipt, answer.State.Level() >= chain.Locked, err
+	return answer.Receipt, answer.State.Level() >= chain.Locked, nil
 }
 
 // awaitReceipt waits for the locked receipt of a transfer, as long as that is known to be on its way.
-func (s *Service) awaitReceipt(ctx context.Context, id chain.ID, patience time.Duration) (any, error) {
+func (s *Service) awaitReceipt(ctx context.Context, hash chain.Hash, patience time.Duration) (any, error) {
 	var receipt *api.Receipt
 	var locked bool
 	var err error
 	s.await(ctx, patience, func() bool {
-		coming := s.outbox.find(id) != nil // first, because a transfer leaves the outbox after it is locked
-		receipt, locked, err = s.lookUp(id)
+		coming := s.outbox.find(hash) != nil // first, because a transfer leaves the outbox after it is locked
+		receipt, locked, err = s.lookUp(hash)
 		return locked || err != nil || receipt == nil && !coming
 	})
 	if !locked {
@@ -42,27 +46,29 @@ func (s *Service) awaitReceipt(ctx context.Context, id chain.ID, patience time.D
 	return s.describe(receipt, (*block).describeReceipt)
 }
 
-// receiptByHash waits a little instead of answering null, because clients poll only every few seconds.
-func (s *Service) receiptByHash(ctx context.Context, args arguments) (any, error) {
-	var hash common.Hash
-	if err := args.into(1, &hash); err != nil {
-		return nil, err
-	}
-	receipt, err := s.awaitReceipt(ctx, chain.TransferID(chain.Hash(hash)), briefWait)
-	if _, current := s.Health(); receipt == nil && err == nil && !current {
-		return nil, s.fresh(ctx)
-	}
-	return receipt, err
+// ofTransfer makes a method whose argument is a transfer's hash. Its find returns nil if the node knows of no such transfer.
+func ofTransfer(find func(*Service, context.Context, chain.Hash) (any, error)) Method {
+	return Method{Cost: frameCost, serve: func(s *Service, ctx context.Context, args arguments) (result any, err error) {
+		var hash common.Hash
+		if err := args.into(1, &hash); err != nil {
+			return nil, err
+		}
+		stale := s.search(ctx, func() bool {
+			result, err = find(s, ctx, chain.Hash(hash))
+			return result != nil || err != nil
+		})
+		return result, cmp.Or(stale, err)
+	}}
 }
 
-func (s *Service) transactionByHash(ctx context.Context, args arguments) (any, error) {
-	var hash common.Hash
-	if err := args.into(1, &hash); err != nil {
-		return nil, err
-	}
-	id := chain.TransferID(chain.Hash(hash))
-	sent := s.outbox.find(id)
-	switch receipt, locked, err := s.lookUp(id); {
+// receiptByHash waits a little instead of answering null, because clients poll only every few seconds.
+func (s *Service) receiptByHash(ctx context.Context, hash chain.Hash) (any, error) {
+	return s.awaitReceipt(ctx, hash, briefWait)
+}
+
+func (s *Service) transactionByHash(_ context.Context, hash chain.Hash) (any, error) {
+	sent := s.outbox.find(hash)
+	switch receipt, locked, err := s.lookUp(hash); {
 	case err != nil:
 		return nil, err
 	case locked:
@@ -72,7 +78,7 @@ func (s *Service) transactionByHash(ctx context.Context, args arguments) (any, e
 	case sent != nil:
 		return describePending(sent.Transfer, sent.Payer)
 	}
-	return nil, s.fresh(ctx)
+	return nil, nil
 }
 
 // describe finds a locked receipt's place among its block's transactions.

@@ -11,10 +11,12 @@ import (
 
 // A question is what a client wants to know of a purchase.
 type question struct {
-	id         chain.ID
-	lastSlot   chain.Slot
-	acceptance *api.Acceptance // if the question comes with a send
-	proof      bool
+	id chain.ID
+	// transaction is the hash that the id was made from, if the client gave one.
+	transaction chain.Hash
+	lastSlot    chain.Slot
+	acceptance  *api.Acceptance // if the question comes with a send
+	proof       bool
 	// shown is the cursor of a provisional receipt that the client holds, or else zero.
 	shown replica.Cursor
 	// level is the one to wait for, if any.
@@ -58,7 +60,7 @@ func (c *call) payment(p *api.PaymentParams) *api.Error {
 		}
 	}
 	if p.Transaction != (chain.Hash{}) {
-		q.id = chain.TransferID(p.Transaction)
+		q.id, q.transaction = chain.TransferID(p.Transaction), p.Transaction
 	}
 	if !q.id.WellFormed() {
 		// Read as an id, a hash may seem long expired, which would tell the payer to pay again.
@@ -109,6 +111,9 @@ func (c *call) lookUp(q *question, proof bool) (api.Payment, *api.Error) {
 	answer, err := c.server.Replica.PaymentSince(q.shown, q.id, q.lastSlot, proof)
 	if err != nil {
 		return answer, c.unreadable(err)
+	}
+	if q.transaction != (chain.Hash{}) && answer.Receipt != nil && !answer.Receipt.Transfer.Is(q.transaction) {
+		answer = api.Payment{ID: q.id, State: api.StatePending, AsOf: answer.AsOf} // as for any hash that was never seen
 	}
 	answer.Acceptance, answer.AsOf.Stale = q.acceptance, !c.health.current()
 	// What is provisional here may have been revoked elsewhere.
