@@ -26,9 +26,11 @@ type report struct {
 		Site        int
 		Provisional struct{ P50 *float64 } `json:"provisional_ms"`
 	}
-	Proven *struct{ Epoch int }
-	Faults []struct {
+	Proven  *struct{ Epoch int }
+	Setting struct{ Began time.Time }
+	Faults  []struct {
 		Nodes    []string
+		Began    float64 `json:"began_ms"`
 		Cue      *struct{ Part int }
 		Recovery *float64 `json:"recovery_ms"`
 	}

@@ -1,13 +1,20 @@
 package endtoend
 
 import (
+	"bytes"
 	"encoding/json"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/lab/history"
 )
 
 // onHosts runs scripts/hosts with every host on this machine, and returns its folder and all that it printed.
@@ -50,12 +57,42 @@ func TestSeparateHostsAgreeOnTheirFaultsAndMakeOneCheckedReport(t *testing.T) {
 			t.Errorf("%s was killed, and v%s started %d times:\n%s", kill.Nodes[0], v, starts, log)
 		}
 	}
-	if refusals := lastLine[struct{ Refusals map[string]int }](t, string(text)).Refusals; refusals["cut_off"] == 0 {
-		t.Errorf("the isolated validator refused nothing: %v", refusals)
+	// If validator 2 was also the one that was killed, the isolation may catch it before it has a lock from after its start.
+	// docs/api.md then has it refuse as behind. In every other case it must say that it is cut off.
+	isolated := r.Setting.Began.Add(time.Duration(r.Faults[1].Began * float64(time.Millisecond)))
+	refusals := refusalsSince(t, folder, "v2", isolated)
+	rejoining := lastVoting(t, filepath.Join(folder, "host2", "logs", "v2.log")).After(isolated.Add(-chain.SlotDuration))
+	if refusals[api.CodeCutOff] == 0 && (!rejoining || refusals[api.CodeBehind] == 0) {
+		t.Errorf("the isolated validator refused nothing, or for the wrong reason: %v", refusals)
 	}
 	if metrics, _ := filepath.Glob(filepath.Join(folder, "host*", "metrics", "*.gz")); len(metrics) != 5 {
 		t.Errorf("there are metrics of %v", metrics)
 	}
+}
+
+// refusalsSince counts the valid sends that a node refused, by their code.
+func refusalsSince(t *testing.T, folder, node string, since time.Time) map[api.Code]int {
+	counts := map[api.Code]int{}
+	for _, name := range must(filepath.Glob(filepath.Join(folder, "host*", "load*.history"))) {
+		for record, err := range history.Read(bytes.NewReader(must(os.ReadFile(name))), history.KindSend) {
+			if err != nil {
+				t.Fatal(err)
+			}
+			if send := record.(*history.Send); send.Node == node && !send.Invalid && send.Error != nil && send.Answered.After(since) {
+				counts[send.Error.Code]++
+			}
+		}
+	}
+	return counts
+}
+
+// lastVoting returns when a validator last logged that it had begun to vote.
+func lastVoting(t *testing.T, log string) time.Time {
+	lines := regexp.MustCompile(`time=(\S+) level=INFO msg=voting `).FindAllStringSubmatch(string(must(os.ReadFile(log))), -1)
+	if len(lines) == 0 {
+		t.Fatalf("%s never says that the validator votes", log)
+	}
+	return must(time.Parse(time.RFC3339, lines[len(lines)-1][1]))
 }
 
 func TestARealNetworksFaultsCountOnlyWhenSomeoneSaysThatTheyHappened(t *testing.T) {
