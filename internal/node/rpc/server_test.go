@@ -198,6 +198,27 @@ func TestStoppingEndsConnectionsAndWaits(t *testing.T) {
 	})
 }
 
+func TestAStoppingNodeAnswersTheSendsThatItHasNotYetRead(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{})
+		// The node is slow, so the later sends wait in its socket.
+		f.node.Intercept(func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+			time.Sleep(10 * time.Millisecond)
+			reply(api.Acceptance{}, api.Refusef(api.CodeCutOff, "stopping"))
+		})
+		const sends = 5
+		answers := make(chan error, sends)
+		for range sends {
+			f.conn.Go(api.MethodSend, api.SendParams{Payment: f.sign(f.Purchase(0, 1, 1)).Append(nil)}, func(_ []byte, err error) { answers <- err })
+			time.Sleep(time.Millisecond)
+		}
+		f.node.Stop()
+		for range sends {
+			wantError(t, receive(t, answers), api.CodeCutOff, api.ScopeSend)
+		}
+	})
+}
+
 func TestTheTableOfErrorsIsInStep(t *testing.T) {
 	text, err := os.ReadFile("../../../docs/api.md")
 	must(t, err)

@@ -123,6 +123,10 @@ func (s *server) converse(from *caller, with *session) {
 	defer s.ethereum.removeAll(with)
 	defer context.AfterFunc(s.stopping, func() {
 		time.AfterFunc(farewell, with.socket.Close)
+		// Calls that are on their way get their refusals. Without one, a wallet cannot know what became of its send.
+		patience, cancel := context.WithTimeout(context.Background(), farewell/2)
+		defer cancel()
+		with.socket.AwaitUnread(patience)
 		with.socket.Finish()
 	})()
 	o := &origin{caller: from, session: with, deliver: func(response []byte) {

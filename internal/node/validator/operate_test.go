@@ -69,6 +69,27 @@ func TestAStoppingValidatorAnswersThoseAtItsDoorOnTheRealClock(t *testing.T) {
 	stopWithACrowdAtTheDoor(t, newRealNetwork(t, t.TempDir(), 3))
 }
 
+func TestAStoppingValidatorRefusesWithoutHolding(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 3)
+		n.pay(1, 1)
+		n.Slot = chain.SlotAt(time.Now())
+		send := func() error {
+			return n.members[1].Call(t.Context(), api.MethodSend, api.SendParams{Payment: n.sign(n.Purchase(0, 1, 1), 1).Append(nil)}, new(api.Payment))
+		}
+		// The validator stays until this one is locked.
+		if err := send(); err != nil {
+			t.Fatal(err)
+		}
+		n.members[1].cancel()
+		time.Sleep(time.Microsecond)
+		began := time.Now()
+		if refusal, ok := errors.AsType[*api.Error](send()); !ok || refusal.Code != api.CodeCutOff || time.Since(began) > time.Millisecond {
+			t.Errorf("got %v after %v", refusal, time.Since(began))
+		}
+	})
+}
+
 func stopWithACrowdAtTheDoor(t *testing.T, n *network) {
 	for v := range 3 {
 		n.pay(v, v)
@@ -81,8 +102,7 @@ func stopWithACrowdAtTheDoor(t *testing.T, n *network) {
 	const inFlight = 64
 	outcomes := make(chan outcome, inFlight)
 	var stopping, closed atomic.Bool
-	send := func() {
-		payment := n.sign(n.Purchase(0, 1, 1), 1)
+	send := func(payment *chain.Payment) {
 		n.members[1].Go(api.MethodSend, api.SendParams{Payment: payment.Append(nil)}, func(result []byte, err error) {
 			// Noted on arrival: signing is slow, and the loop below may get here after the validator has gone.
 			if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeCutOff && stopping.Load() {
@@ -93,7 +113,7 @@ func stopWithACrowdAtTheDoor(t *testing.T, n *network) {
 	}
 	n.Slot = chain.SlotAt(time.Now().Add(chain.MaxLifetime - chain.DefaultLifetime - 5*time.Second))
 	for range inFlight {
-		send()
+		send(n.sign(n.Purchase(0, 1, 1), 1))
 	}
 	// The door stays crowded from before the stop until it has closed.
 	var accepted []chain.ID
@@ -108,8 +128,9 @@ func stopWithACrowdAtTheDoor(t *testing.T, n *network) {
 				n.members[1].cancel()
 			}
 		}
-		if !closed.Load() {
-			send()
+		// It is signed first, since nobody can answer a send that leaves after the validator has gone.
+		if next := n.sign(n.Purchase(0, 1, 1), 1); !closed.Load() {
+			send(next)
 			waiting++
 		}
 	}

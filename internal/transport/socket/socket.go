@@ -191,6 +191,12 @@ func (s *Socket) Close() {
 	})
 }
 
+// AwaitUnread waits until Read has handled all that the other end wrote before it heard from this call, or the context ends.
+// The answer to a ping cannot overtake those messages.
+func (s *Socket) AwaitUnread(ctx context.Context) {
+	_ = s.frames.Ping(ctx) // An end that has gone, or does not read, has nothing to wait for.
+}
+
 // Finish writes what is queued, says goodbye, and closes.
 func (s *Socket) Finish() {
 	s.Drain(0)
