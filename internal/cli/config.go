@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 
@@ -51,8 +52,11 @@ func readSettings(path string, flags []*kong.Flag) (values map[string]any, err e
 		if !slices.ContainsFunc(flags, func(f *kong.Flag) bool { return f.Name == name }) {
 			return nil, fmt.Errorf("there is no setting %q", name)
 		}
-		if number, ok := value.(int64); ok {
-			values[name] = fmt.Sprint(number) // or retain = 24 would pass for 24 nanoseconds
+		switch number := value.(type) { // As a number, retain = 24 or 24.0 would pass for 24 nanoseconds.
+		case int64:
+			values[name] = fmt.Sprint(number)
+		case float64:
+			values[name] = strconv.FormatFloat(number, 'f', -1, 64)
 		}
 	}
 	return values, err

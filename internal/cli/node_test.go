@@ -211,7 +211,7 @@ func TestAFlagWinsOverTheEnvironmentAndThatOverTheFile(t *testing.T) {
 	if want := "flag environment file [a b] 7 3s 9 1h0m0s\n"; got != want {
 		t.Errorf("got %q, want %q", got, want)
 	}
-	for text, want := range map[string]string{`sedes = ["a"]`: `no setting "sedes"`, "retain = 24": "missing unit"} {
+	for text, want := range map[string]string{`sedes = ["a"]`: `no setting "sedes"`, "retain = 24": "missing unit", "retain = 720.0": "missing unit"} {
 		o.write("reader.toml", text)
 		o.expect("reader", want)
 	}
