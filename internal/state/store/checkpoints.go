@@ -78,7 +78,7 @@ func (f *checkpointFolder) ReadCheckpoint(seq uint64, offset, limit int) ([]byte
 
 func (f *checkpointFolder) Checkpoints() ([]Checkpoint, error) {
 	entries, err := os.ReadDir(f.dir)
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // A backup may leave out an empty folder.
 		return nil, err
 	}
 	var list []Checkpoint

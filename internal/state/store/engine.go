@@ -35,7 +35,7 @@ const (
 	Epochs
 	// Addresses holds, for each full section of the ledger, the addresses of the accounts that were opened after the genesis.
 	Addresses
-	// volumeContents says, for each volume by number, which rows may lie in it.
+	// volumeContents says, for each volume by number, how long it is and which rows may lie in it.
 	volumeContents
 	// Ledgers holds copies of some old checkpoints, by seq and piece.
 	Ledgers
@@ -45,6 +45,16 @@ const (
 	Consent
 	// Rival has one row: the epoch of a restart on another branch, which the node could not follow.
 	Rival
+)
+
+// The tables about the folder itself.
+const (
+	// Purpose says what the node keeps.
+	Purpose Table = 253 + iota
+	// damage has one row: the keys of the rows that were found damaged, and have not been written again.
+	damage
+	// batches has one row, whose number counts the batches.
+	batches
 )
 
 // A Key names a row: by its number, or in a few tables by a name alone.

@@ -1,6 +1,10 @@
 package store
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 // A haltingFS never returns a failed write to Pebble. It calls halt instead, which does not return.
 //
@@ -39,6 +43,9 @@ func (h haltingFS) OpenDir(name string) (vfs.File, error) {
 	}
 	return haltingFile{dir, h}, nil
 }
+
+// Lock does nothing, since the data folder has a lock of its own. Pebble's would need to write even to read.
+func (haltingFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
 func (h haltingFS) Rename(old, name string) error { return h.check(h.FS.Rename(old, name)) }
 

@@ -43,7 +43,7 @@ type mover struct {
 	dir   string
 	sizes sizes
 
-	// mu makes a change to unmoved and the batch that goes with it one step.
+	// mu makes a change to unmoved and the batch that goes with it one step. It is held for every batch.
 	mu           sync.Mutex
 	unmoved      map[Key]*Change
 	unmovedBytes int
@@ -299,6 +299,8 @@ func (m *mover) remove(v *volume) error {
 	if err := m.files.Remove(m.files.PathJoin(m.dir, v.name())); err != nil {
 		return err
 	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	return m.database.Apply([]Change{{Key: v.key()}})
 }
 

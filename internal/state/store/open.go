@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -15,8 +17,9 @@ import (
 	"kestrel/internal/state/fsync"
 )
 
-// formatVersion rises with every change that an older version could misread.
-const formatVersion = 5
+// formatVersion rises with every change that an older version could misread. oldestFormat is the first that this one reads.
+// Format 6 numbers the batches, and records the volumes' sizes and the folder's purpose.
+const formatVersion, oldestFormat = 6, 5
 
 // What a data folder holds.
 const (
@@ -27,32 +30,51 @@ const (
 	asidePattern    = "damaged-*"
 )
 
-// Open opens a data folder, or makes a new one, for this process alone.
-func Open(dir string, chainID chain.Hash) (*Store, error) {
-	s, err := open(dir, chainID, vfs.Default, usualSizes)
+// Open opens a data folder, or makes a new one, for this process alone. It first opens an existing one read-only,
+// checks it, and gives it to the caller's own checks. If any of them fails, nothing in the folder has changed.
+func Open(dir string, chainID chain.Hash, checks ...func(*Store) error) (*Store, error) {
+	s, err := open(dir, chainID, vfs.Default, usualSizes, checks...)
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", dir, err)
 	}
 	return s, nil
 }
 
-// OpenReadOnly opens an existing data folder to examine it. It never changes the rows or the checkpoints, where
-// Open would delete the files that a damaged database no longer lists. Commits fail.
+// OpenReadOnly opens an existing data folder to examine it, and changes nothing. Commits fail.
 func OpenReadOnly(dir string, chainID chain.Hash) (*Store, error) {
-	if err := checkDataFolder(dir); err != nil {
+	if err := checkDataFolder(dir); err != nil && !holdsData(vfs.Default, dir) {
 		return nil, err
 	}
-	f, err := openFolder(dir, vfs.Default, usualSizes, true)
+	lock := flock.New(filepath.Join(dir, lockFile), flock.SetFlag(os.O_RDONLY))
+	if locked, err := lock.TryRLock(); err == nil && !locked {
+		return nil, fmt.Errorf("open %s: %w", dir, ErrInUse)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) { // A node would have made the file.
+		return nil, err
+	}
+	s, err := openReadOnly(dir, chainID, vfs.Default, usualSizes, lock)
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", dir, err)
+	}
+	return s, nil
+}
+
+// openReadOnly makes the checks that take no more than a moment.
+func openReadOnly(dir string, chainID chain.Hash, files vfs.FS, sizes sizes, lock io.Closer) (*Store, error) {
+	f, err := openFolder(dir, files, sizes, true, lock)
+	if err != nil {
+		return nil, err
 	}
 	s := New(readOnlyFolder{f})
 	row, err := s.Get(identity, 0)
 	if err == nil {
-		err = checkIdentity(row, chainID)
+		err = checkIdentity(row, chainID) // first, since a newer format may give the other rows another meaning
+	}
+	if err == nil {
+		s.older, err = row[0] < formatVersion, cmp.Or(f.checkBatches(), f.checkVolumes())
 	}
 	if err != nil {
-		return nil, fmt.Errorf("open %s: %w", dir, errors.Join(err, s.Close()))
+		_ = s.Close() // It has written nothing.
+		return nil, err
 	}
 	return s, nil
 }
@@ -114,26 +136,53 @@ func lockFolder(dir string) (*flock.Flock, error) {
 	return lock, nil
 }
 
-func open(dir string, chainID chain.Hash, files vfs.FS, sizes sizes) (*Store, error) {
-	if err := os.MkdirAll(filepath.Join(dir, checkpointsName), 0o755); err != nil {
+func open(dir string, chainID chain.Hash, files vfs.FS, sizes sizes, checks ...func(*Store) error) (*Store, error) {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, nameFullDisk(err)
 	}
-	f, err := openFolder(dir, files, sizes, false)
+	lock, err := lockFolder(dir)
+	if err != nil {
+		return nil, nameFullDisk(err)
+	}
+	if err = inspect(dir, chainID, files, sizes, checks); err == nil {
+		err = nameFullDisk(os.MkdirAll(filepath.Join(dir, checkpointsName), 0o755))
+	}
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	f, err := openFolder(dir, files, sizes, false, lock)
 	if err != nil {
 		return nil, err
 	}
 	s := New(newWriteBehind(f))
-	if err := errors.Join(s.claim(chainID), fsync.Folder(dir)); err != nil {
+	if err = f.checkBatches(); err == nil {
+		err = errors.Join(s.claim(chainID), fsync.Folder(dir))
+	}
+	if err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
 }
 
-func openFolder(dir string, files vfs.FS, sizes sizes, readOnly bool) (*folder, error) {
-	lock, err := lockFolder(dir)
-	if err != nil {
-		return nil, nameFullDisk(err)
+// inspect examines a folder before anything is written. Opened for writing, a
+// damaged database would delete the tables that it no longer lists, and the volumes after them.
+func inspect(dir string, chainID chain.Hash, files vfs.FS, sizes sizes, checks []func(*Store) error) error {
+	s, err := openReadOnly(dir, chainID, files, sizes, io.NopCloser(nil))
+	if errors.Is(err, ErrCorrupt) && !holdsData(files, dir) {
+		return nil // It is new.
+	} else if err != nil {
+		return err
 	}
+	for _, check := range checks {
+		if err == nil {
+			err = check(s)
+		}
+	}
+	return cmp.Or(err, s.Close())
+}
+
+// openFolder closes the lock with the folder, or if it fails.
+func openFolder(dir string, files vfs.FS, sizes sizes, readOnly bool, lock io.Closer) (*folder, error) {
 	db, err := openDatabase(filepath.Join(dir, rowsName), files, sizes.memtable, readOnly)
 	if err != nil {
 		return nil, errors.Join(nameFullDisk(err), lock.Close())
@@ -145,18 +194,33 @@ func openFolder(dir string, files vfs.FS, sizes sizes, readOnly bool) (*folder, 
 	return &folder{rows, &checkpointFolder{dir: filepath.Join(dir, checkpointsName)}, lock}, nil
 }
 
-// claim marks a new store with the format and the chain, and checks the marks of an old one.
+// claim marks a new store with the format and the chain. An older format is raised only
+// with the next Commit, so a node that cannot load the rows leaves them to the version that wrote them.
 func (s *Store) claim(chainID chain.Hash) error {
 	row, err := s.Get(identity, 0)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case row != nil:
+	}
+	// The row is not written again without need: its absence shows that the first batches were lost.
+	if s.older = len(row) > 0 && row[0] < formatVersion; row == nil || s.older {
+		s.Put(identity, 0, append([]byte{formatVersion}, chainID[:]...))
+	}
+	if row != nil {
 		return checkIdentity(row, chainID)
 	}
-	s.Put(identity, 0, append([]byte{formatVersion}, chainID[:]...))
 	s.Commit()
 	return s.Sync()
+}
+
+// WasOlder reports whether the folder had an older format when it was opened.
+func (s *Store) WasOlder() bool { return s.older }
+
+// ExplainAge turns an ErrCorrupt about the rows of such a folder into an ErrOlderFormat. They may only have had another meaning.
+func (s *Store) ExplainAge(err error) error {
+	if !s.older || !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	return fmt.Errorf("%w, or it is damaged (%s). Keep it for that version, and start this one on an empty folder", ErrOlderFormat, err.Error())
 }
 
 func checkIdentity(row []byte, chainID chain.Hash) error {
@@ -167,8 +231,8 @@ func checkIdentity(row []byte, chainID chain.Hash) error {
 		return fmt.Errorf("%w: it names no chain", ErrCorrupt)
 	case chain.Hash(row[1:]) != chainID:
 		return fmt.Errorf("%w: %s, not %s", ErrWrongChain, chain.Hash(row[1:]), chainID)
-	case row[0] < formatVersion:
-		return fmt.Errorf("the data folder has format %d, which this version cannot read; start on an empty folder", row[0])
+	case row[0] < oldestFormat:
+		return fmt.Errorf("%w: its format is %d; start on an empty folder", ErrOlderFormat, row[0])
 	}
 	return nil
 }
@@ -177,7 +241,7 @@ func checkIdentity(row []byte, chainID chain.Hash) error {
 type folder struct {
 	*mover
 	*checkpointFolder
-	lock *flock.Flock
+	lock io.Closer
 }
 
 func (f *folder) Close() error { return errors.Join(f.mover.Close(), f.lock.Close()) }

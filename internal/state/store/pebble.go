@@ -25,12 +25,18 @@ type database struct {
 	db     *pebble.DB
 	failed context.Context
 	fail   context.CancelCauseFunc
+	// stuck ends too, if one of Pebble's goroutines has been halted or has panicked. It cannot be closed then.
+	stuck context.Context
+	stick context.CancelCauseFunc
+	// batch is the number of the latest. Only one is applied at a time.
+	batch uint64
 }
 
 func openDatabase(dir string, files vfs.FS, memtableSize uint64, readOnly bool) (*database, error) {
 	d := new(database)
-	d.failed, d.fail = context.WithCancelCause(context.Background())
-	err := d.guard(func() (err error) {
+	d.stuck, d.stick = context.WithCancelCause(context.Background())
+	d.failed, d.fail = context.WithCancelCause(d.stuck)
+	err := d.guardUntil(d.stuck, func() (err error) {
 		options := d.options(files, memtableSize)
 		options.ReadOnly = readOnly
 		d.db, err = pebble.Open(dir, options)
@@ -91,20 +97,22 @@ func (d *database) backgroundError(err error) {
 
 // halt fails the database, and stops one of Pebble's goroutines for good.
 func (d *database) halt(err error) {
-	d.fail(err)
+	d.stick(err)
 	select {}
 }
 
 // guard makes a call into Pebble that may panic or never return.
-func (d *database) guard(call func() error) error {
-	if d.failed.Err() != nil {
+func (d *database) guard(call func() error) error { return d.guardUntil(d.failed, call) }
+
+func (d *database) guardUntil(givenUp context.Context, call func() error) error {
+	if givenUp.Err() != nil {
 		return context.Cause(d.failed)
 	}
 	done := make(chan error, 1)
 	go func() {
 		defer func() {
 			if value := recover(); value != nil {
-				d.fail(causeOf("%v", value))
+				d.stick(causeOf("%v", value))
 			}
 		}()
 		done <- call()
@@ -112,7 +120,7 @@ func (d *database) guard(call func() error) error {
 	select {
 	case err := <-done:
 		return err
-	case <-d.failed.Done():
+	case <-givenUp.Done():
 		return context.Cause(d.failed)
 	}
 }
@@ -148,6 +156,21 @@ func (d *database) Bounds(table Table, atMost uint64) (first, last uint64, ok bo
 	return first, last, ok, nil
 }
 
+// each visits the rows of some tables in order, as they lie in the database.
+func (d *database) each(first, last Table, visit func(Key, []byte) error) error {
+	rows, err := d.db.NewIter(&pebble.IterOptions{LowerBound: []byte{byte(first)}, UpperBound: []byte{byte(last) + 1}})
+	if err != nil {
+		return nameDamage(err)
+	}
+	for ok := rows.First(); ok && err == nil; ok = rows.Next() {
+		err = visit(decodeKey(rows.Key()), rows.Value())
+	}
+	if failure := rows.Close(); failure != nil {
+		return nameDamage(failure)
+	}
+	return err
+}
+
 func (d *database) Apply(changes []Change) error {
 	return d.guard(func() error {
 		batch := d.db.NewBatch()
@@ -155,6 +178,9 @@ func (d *database) Apply(changes []Change) error {
 			if err := change.addTo(batch); err != nil {
 				return err
 			}
+		}
+		if err := d.numberBatch(batch); err != nil {
+			return err
 		}
 		return errors.Join(batch.Commit(pebble.NoSync), batch.Close())
 	})
@@ -164,7 +190,13 @@ func (d *database) Sync() error {
 	return d.guard(func() error { return d.db.LogData(nil, pebble.Sync) })
 }
 
-func (d *database) Close() error { return d.guard(d.db.Close) }
+// Close also closes a database that is damaged, whose goroutines must not outlive the move of its files.
+func (d *database) Close() error {
+	if cause := context.Cause(d.failed); errors.Is(cause, ErrCorrupt) {
+		return errors.Join(cause, d.guardUntil(d.stuck, d.db.Close))
+	}
+	return d.guard(d.db.Close)
+}
 
 func (c Change) addTo(batch *pebble.Batch) error {
 	switch {
@@ -178,6 +210,10 @@ func (c Change) addTo(batch *pebble.Batch) error {
 
 func (k Key) encode() []byte {
 	return append(binary.BigEndian.AppendUint64([]byte{byte(k.Table)}, k.N), k.Name...)
+}
+
+func decodeKey(b []byte) Key {
+	return Key{Table: Table(b[0]), N: binary.BigEndian.Uint64(b[1:]), Name: string(b[9:])}
 }
 
 // fatalLogger keeps only what Pebble would exit with.

@@ -23,6 +23,7 @@ var (
 	ErrInUse       = errors.New("another node is using the data folder")
 	ErrWrongChain  = errors.New("the data folder belongs to another chain")
 	ErrNewerFormat = errors.New("the data folder was written by a newer version")
+	ErrOlderFormat = errors.New("the data folder was written by an older version, and this one cannot read it")
 	ErrDiskFull    = errors.New("the disk is full")
 	ErrClosed      = errors.New("the store is closed")
 	// ErrAbandoned is what a Content returns to call off its checkpoint. The store has then not failed.
@@ -36,6 +37,8 @@ type Store struct {
 	batch   []Change
 
 	timeSync func(time.Duration)
+	// older says that the folder had an older format when it was opened.
+	older bool
 
 	// pending lets Get see the batch. Without it, a row that the writer has
 	// just moved out of memory would be nowhere until the next Commit.
@@ -117,6 +120,12 @@ func (s *Store) BoundsUpTo(t Table, atMost uint64) (first, last uint64, ok bool)
 func (s *Store) HasRows(t Table) bool {
 	_, _, ok := s.Bounds(t)
 	return ok
+}
+
+// Has reports whether a row is committed, without reading its value.
+func (s *Store) Has(t Table, n uint64) bool {
+	_, last, ok := s.BoundsUpTo(t, n)
+	return ok && last == n
 }
 
 func (s *Store) committed(key Key) (value []byte, err error) {

@@ -48,9 +48,12 @@ func parseVolumeName(name string) (v *volume, ok bool) {
 
 func (v *volume) key() Key { return Key{Table: volumeContents, N: uint64(v.number)} }
 
-// contents returns the row that says which rows may lie in the volume.
+// noTable stands before the size in a volume's contents. Format 5 has none.
+const noTable Table = 0
+
+// contents returns the row that says how long the volume is, and which rows may lie in it.
 func (v *volume) contents() Change {
-	row := []byte{}
+	row := binary.BigEndian.AppendUint64([]byte{byte(noTable)}, uint64(v.size))
 	for _, table := range slices.Sorted(maps.Keys(v.last)) {
 		row = binary.BigEndian.AppendUint64(append(row, byte(table)), v.last[table])
 	}
@@ -60,8 +63,11 @@ func (v *volume) contents() Change {
 func (v *volume) readContents(row []byte) error {
 	d := chain.NewDecoder(row)
 	for d.More() {
-		table := Table(d.Uint8())
-		v.last[table] = d.Uint64()
+		if table := Table(d.Uint8()); table == noTable {
+			v.size = int64(d.Uint64())
+		} else {
+			v.last[table] = d.Uint64()
+		}
 	}
 	if err := d.Finish(); err != nil {
 		return fmt.Errorf("%w: the contents of %s: %w", ErrCorrupt, v.name(), err)

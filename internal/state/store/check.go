@@ -1,0 +1,108 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Pebble takes a bad record in its manifest for the end of that file, and replays whichever logs it finds. So damage
+// can cut batches out of the middle without any error, and a row that is missing would pass for one that was never written.
+//
+// To show that, each batch adds a row with its own number to the table of batches, and removes that of the batch before.
+// One row is left if nothing was lost, or only the latest batches. The last batch before a hole leaves a second.
+
+// numberBatch adds those two changes.
+func (d *database) numberBatch(batch *pebble.Batch) error {
+	if d.batch > 0 {
+		// This leaves no tombstone behind once it has met its row.
+		if err := batch.SingleDelete(Key{Table: batches, N: d.batch}.encode(), nil); err != nil {
+			return err
+		}
+	}
+	d.batch++
+	return batch.Set(Key{Table: batches, N: d.batch}.encode(), nil, nil)
+}
+
+// checkBatches finds the number of the latest batch, and fails if any before it was lost.
+func (d *database) checkBatches() error {
+	first, last, _, err := d.Bounds(batches, math.MaxUint64)
+	if d.batch = last; err == nil && first != last {
+		return fmt.Errorf("%w: the database has lost writes after its batch %d, with a log or a part of its manifest", ErrCorrupt, first)
+	}
+	return err
+}
+
+// checkVolumes fails if a volume that rows point into is missing, or shorter than it was.
+func (m *mover) checkVolumes() error {
+	names, err := m.files.List(m.dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	sizes := map[uint64]int64{}
+	for _, name := range names {
+		if v, ok := parseVolumeName(name); ok {
+			info, err := m.files.Stat(m.files.PathJoin(m.dir, name))
+			if err != nil {
+				return err
+			}
+			sizes[uint64(v.number)] = info.Size()
+		}
+	}
+	return m.each(volumeContents, volumeContents, func(key Key, row []byte) error {
+		v := &volume{series: "volume", number: uint32(key.N), last: map[Table]uint64{}}
+		if err := v.readContents(row); err != nil {
+			return err
+		}
+		if size, found := sizes[key.N]; found && size >= v.size {
+			return nil
+		}
+		if emptied, err := m.emptied(v); emptied || err != nil {
+			return err
+		}
+		return fmt.Errorf("%w: the file of volume %d is missing or cut short", ErrCorrupt, key.N)
+	})
+}
+
+// Scan reads every row of a data folder that no node is using, and fails with ErrCorrupt at the first that is damaged.
+// If deep is false it leaves out the values that lie in volumes, which are most of the bytes.
+func (s *Store) Scan(deep bool) error {
+	f, ok := s.engine.(readOnlyFolder)
+	if !ok {
+		return errors.New("only a folder that is open read-only can be scanned")
+	}
+	return s.use("read", func() error {
+		// This also reads what later writes have replaced, as a compaction would.
+		if err := f.guard(func() error { return f.db.CheckLevels(nil) }); err != nil {
+			return nameDamage(err)
+		}
+		return f.each(0, batches-1, func(key Key, _ []byte) (err error) {
+			if deep && seriesOf[key.Table] != "" {
+				_, err = f.Get(key)
+			}
+			return err
+		})
+	})
+}
+
+// holdsData reports whether a folder has more than a crash in its very first start can have left.
+func holdsData(files vfs.FS, dir string) bool {
+	const firstWrites = 1 << 10
+	for _, folder := range []string{rowsName, volumesName, checkpointsName} {
+		names, _ := files.List(files.PathJoin(dir, folder))
+		for _, name := range names {
+			if folder != rowsName || filepath.Ext(name) == ".sst" {
+				return true
+			}
+			if info, err := files.Stat(files.PathJoin(dir, folder, name)); filepath.Ext(name) == ".log" && (err != nil || info.Size() > firstWrites) {
+				return true
+			}
+		}
+	}
+	return false
+}
