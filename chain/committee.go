@@ -296,7 +296,8 @@ func (*SetValidators) Subject() string { return "validators" }
 func (c *SetValidators) Describe(string) string {
 	text := fmt.Sprintf("Change the validators of the running chain, and so begin epoch %d:%s", c.Epoch, c.describeEdits("Every other validator stays as it is."))
 	if c.AllowHalt {
-		text += "\n  DO THIS EVEN IF NO MAJORITY OF THE NEW VALIDATORS IS READY. The chain then halts until one is, and if newcomers and lost disks are then a majority, until operators vouch for them."
+		text += "\n  DO THIS EVEN IF NO MAJORITY OF THE NEW VALIDATORS IS READY. The chain then halts until one is, and if newcomers and lost disks are then a majority, until operators vouch for them." +
+			"\n  DO THIS EVEN IF NONE OF THEM HOLDS THE HISTORY OF THOSE THAT ARE REMOVED."
 	}
 	return text
 }

@@ -115,7 +115,7 @@ func (f *editFlags) newEpoch(number, lowest chain.Epoch, previous *chain.Committ
 type draftValidatorsCommand struct {
 	editFlags
 	Epoch     chain.Epoch `placeholder:"N" help:"The epoch to begin (default: the next). It overrules any restart up to that number, and frees the validators that have stopped for one. That takes a skip, so it is raised to at least two above the present epoch."`
-	AllowHalt bool        `help:"Make the change even if no majority of the new validators is ready, so that the chain halts until one is. Every signer is shown this."`
+	AllowHalt bool        `help:"Make the change even if no majority of the new validators is ready, so that the chain halts until one is, or none of them holds the history of those that are removed. Every signer is shown this."`
 	draftFlags
 }
 

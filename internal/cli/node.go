@@ -36,6 +36,7 @@ type nodeFlags struct {
 	Access        string         `placeholder:"FILE" help:"Serve only the holders of the tokens that this file lists; see 'kestrel token new'. It is read again when it changes."`
 	OpenTo        []string       `enum:"clients,followers" placeholder:"WHOM" help:"With --access, also let in clients, or followers, that have no token."`
 	Settled       uint64         `name:"forks-settled-through" placeholder:"SEQ" help:"Carry on despite forks up to this partial block, once the operators have chosen a side (see the runbook)."`
+	ConfirmRetain time.Duration  `placeholder:"DURATION" help:"Agree to delete all but so much history from a folder that has kept more. Without it, such a start is refused."`
 	TLSCert       string         `name:"tls-cert" placeholder:"FILE" help:"Serve over TLS, with this PEM certificate chain. SIGHUP loads it and its key again."`
 	TLSKey        string         `name:"tls-key" placeholder:"FILE" help:"The certificate's private key."`
 	LogFormat     string         `default:"text" enum:"text,json" help:"text or json."`
@@ -47,12 +48,15 @@ type nodeFlags struct {
 	kong.Plugins
 }
 
+// lastingErrors are those that starting the node again cannot cure.
+var lastingErrors = []error{daemon.ErrSettings, store.ErrWrongChain, store.ErrNewerFormat, store.ErrOlderFormat, replica.ErrPurpose, replica.ErrAbandoned}
+
 func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(context.Context, daemon.Settings) error) (err error) {
 	s := daemon.Settings{Data: f.Data, Retain: retain, ForksSettledThrough: f.Settled, RelayTo: f.RelayTo, Limits: f.Limits, Log: f.logger()}
 	if err := errors.Join(f.Limits.Check(), checkAddresses("--metrics-listen", f.MetricsListen), checkAddresses("--debug-listen", f.DebugListen)); err != nil {
 		return wrongSettings(err)
 	}
-	s.Trusted = f.Trusted
+	s.Trusted, s.ConfirmRetain = f.Trusted, f.ConfirmRetain
 	if s.Access, err = f.access(); err != nil {
 		return wrongSettings(err)
 	}
@@ -73,7 +77,7 @@ func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(con
 	group.Go(func() error { return node(ctx, s) })
 	if err := group.Wait(); err != nil {
 		s.Log.Error("stopped", "error", err)
-		if errors.Is(err, daemon.ErrSettings) || errors.Is(err, store.ErrWrongChain) || errors.Is(err, store.ErrNewerFormat) || errors.Is(err, replica.ErrAbandoned) {
+		if slices.ContainsFunc(lastingErrors, func(lasting error) bool { return errors.Is(err, lasting) }) {
 			return exitError{err, exitSettings}
 		}
 		return err

@@ -6,6 +6,7 @@
 // It walks down from the node's own certified chain by parent hashes, so it trusts
 // no peer. It owns two slow goroutines, one that asks and one that answers, which
 // stand still whenever the node is busy. The writer only has to accept each block.
+// Validators also tell each other what they hold, so that no act removes the last holder of a block.
 package backfill
 
 import (
@@ -39,7 +40,7 @@ const (
 
 // A Host is the node around a Backfill. Its methods may be called from any goroutine.
 type Host interface {
-	// Idle reports whether the node is current and has time to spare.
+	// Idle reports whether the node is current or its chain has halted, and it has time to spare.
 	Idle() bool
 	// Mend has the replica's writer apply the mend, and returns what it says, or false if it has stopped.
 	Mend(*replica.Mend) bool
@@ -91,6 +92,9 @@ type Backfill struct {
 	// requests are those of archives, of which so many are being served.
 	requests chan request
 	serving  atomic.Int32
+	// own and reports say what this validator and each other holds.
+	own     atomic.Pointer[report]
+	reports [chain.MaxValidators]atomic.Pointer[report]
 }
 
 // New returns a Backfill that has yet to Run.
@@ -115,6 +119,13 @@ func (b *Backfill) Receive(from chain.Validator, message []byte) error {
 		}
 		return nil
 	}
+	if message[0] == kindReport {
+		r, err := chain.Decode[report](message)
+		if err == nil {
+			b.reports[from].Store(r)
+		}
+		return err
+	}
 	w, err := chain.Decode[want](message)
 	if err == nil {
 		b.wants[from].Store(w)
@@ -125,16 +136,22 @@ func (b *Backfill) Receive(from chain.Validator, message []byte) error {
 
 // Run works until the context ends. A failure of the store stops the node by way of Store.Err.
 func (b *Backfill) Run(ctx context.Context) {
-	var both sync.WaitGroup
-	both.Go(func() { b.serve(ctx) })
-	both.Go(func() { b.fetch(ctx) })
-	both.Wait()
+	var all sync.WaitGroup
+	all.Go(func() { b.serve(ctx) })
+	all.Go(func() { b.fetch(ctx) })
+	if b.Mesh != nil {
+		all.Go(func() { b.tell(ctx) })
+	}
+	all.Wait()
 }
 
 func (b *Backfill) fetch(ctx context.Context) {
 	for wait.For(ctx, lookInterval) {
 		pace := newPacer(ctx, b.Host)
 		pace.tireless = b.Mesh == nil // An archive has to keep up with the chain, and has no votes to make way for.
+		for ctx.Err() == nil && b.Replica.Survey() {
+			pace.rest(0)
+		}
 		b.fetchBodies(ctx, pace)
 		if gap, _ := b.Replica.Gap(pace.rest); gap != nil {
 			b.Log.Info("fetching missing history", "blocks", b.Replica.Missing())

@@ -11,17 +11,19 @@ import (
 // The first byte of a message, in the range that consensus leaves to its driver.
 //
 //	want   = kind ‖ seq ‖ lowest seq ‖ detail
+//	report = kind ‖ final block ‖ holdings
 //	answer = kind ‖ seq ‖ a piece for each partial block from seq down
 //	piece  = (0 ‖ whole ‖ an outcome for each payment, or in brief 1 ‖ header ‖ length ‖ stored receipts)
 //	         ‖ flag ‖ certificate, if the flag is set ‖ the parent's header, if this opens any block but the first
 const (
 	kindWant = 0xc0 + iota
 	kindAnswer
+	kindReport
 )
 
 // Owns reports whether a peer's message is for Receive.
 func Owns(message []byte) bool {
-	return len(message) > 0 && (message[0] == kindWant || message[0] == kindAnswer)
+	return len(message) > 0 && message[0] >= kindWant && message[0] <= kindReport
 }
 
 // A want asks for the partial blocks from seq down to lowest.

@@ -2,8 +2,10 @@ package backfill
 
 import (
 	"context"
+	"sync"
 	"time"
 
+	"kestrel/internal/state/replica"
 	"kestrel/internal/wait"
 )
 
@@ -46,4 +48,25 @@ func (p *pacer) rest(bytes int) {
 	for !p.host.Idle() && wait.For(p.ctx, busyPause) {
 	}
 	p.start()
+}
+
+// haltAfter is how long a chain stands still before its nodes count as idle.
+const haltAfter = 2 * time.Second
+
+// A Standstill tells a Host that its chain has halted. No node is current then, but
+// none has anything else to do, and the history may be on a single disk. The zero value is ready for use.
+type Standstill struct {
+	mu    sync.Mutex
+	seq   uint64
+	since time.Time
+}
+
+// Holds reports whether the replica has locked nothing for a while, as far as the calls have seen.
+func (s *Standstill) Holds(r *replica.Reader) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if seq := r.Tips().Locked.Seq; seq != s.seq || s.since.IsZero() {
+		s.seq, s.since = seq, time.Now()
+	}
+	return time.Since(s.since) >= haltAfter
 }

@@ -32,7 +32,7 @@ import (
 // ErrSettings is wrapped by an error that only other settings can cure.
 var ErrSettings = errors.New("wrong settings")
 
-// Settings are those that every node has. Retain, RetainBodies, ForksSettledThrough, RelayTo, Trusted, Access, Limits, Net and WallClock are optional.
+// Settings are those that every node has. Retain, RetainBodies, ConfirmRetain, ForksSettledThrough, RelayTo, Trusted, Access, Limits, Net and WallClock are optional.
 type Settings struct {
 	Genesis *genesis.Genesis
 	// Data is the folder that the node keeps the chain in.
@@ -45,6 +45,8 @@ type Settings struct {
 	Retain time.Duration
 	// RetainBodies is how long signed sub-blocks are kept. Zero keeps them as long as the history.
 	RetainBodies time.Duration
+	// ConfirmRetain is the shortest retention that the operator has agreed to, for a folder that was meant to keep more.
+	ConfirmRetain time.Duration
 	// ForksSettledThrough is as in replica.Options.
 	ForksSettledThrough uint64
 	// RelayTo holds the only addresses whose read nodes may follow this node. Empty allows all.
@@ -81,7 +83,7 @@ type Daemon struct {
 // that any of them finds damaged is set aside, and the node catches up as if it had none.
 // The settings decide the options' Retain, RetainBodies, ForksSettledThrough and SideBySide.
 func Open(s Settings, options replica.Options, load func(*Daemon) error) (*Daemon, error) {
-	if shortest := min(s.Retain, s.RetainBodies); shortest < 0 {
+	if shortest := min(s.Retain, s.RetainBodies, s.ConfirmRetain); shortest < 0 {
 		return nil, fmt.Errorf("%w: cannot retain %s of history", ErrSettings, shortest)
 	}
 	options.Retain, options.RetainBodies = blocksIn(s.Retain), blocksIn(s.RetainBodies)
@@ -116,15 +118,26 @@ func sideBySide(n int, call func(i int)) {
 
 func open(s Settings, options replica.Options, load func(*Daemon) error) (d *Daemon, err error) {
 	d = &Daemon{settings: s}
-	if d.Store, err = store.Open(s.Data, s.Genesis.Network.ID); err != nil {
+	check := func(found *store.Store) error {
+		err := replica.CheckPurpose(found, options, blocksIn(s.ConfirmRetain))
+		if err == nil && found.WasOlder() { // Loading twice is the price of leaving it untouched.
+			_, err = replica.Open(s.Genesis, found, options)
+		}
+		return found.ExplainAge(err)
+	}
+	if d.Store, err = store.Open(s.Data, s.Genesis.Network.ID, check); err != nil {
 		return nil, err
 	}
 	if d.Replica, err = replica.Open(s.Genesis, d.Store, options); err == nil && load != nil {
 		err = load(d)
 	}
+	if err == nil {
+		d.Store.Commit()
+		err = d.Store.Sync()
+	}
 	if err != nil {
 		_ = d.Store.Close() // it can only repeat the error
-		return nil, err
+		return nil, d.Store.ExplainAge(err)
 	}
 	return d, nil
 }
@@ -151,8 +164,8 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 	if role.Backfill != nil {
 		mount[backfill.Path] = role.Relay.OnlyFollowers(role.Backfill)
 		d.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "kestrel_missing_blocks", Help: "At most so many old blocks are still to be fetched, after a snapshot or a long absence.",
-		}, func() float64 { return float64(d.Replica.Missing()) }))
+			Name: "kestrel_missing_blocks", Help: "At most so many old blocks are still to be fetched. It is at least 1 while the node is not current, and cannot know.",
+		}, func() float64 { return float64(missing(d.Replica.Reader, role.Node.Health())) }))
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { d.reportFork(ctx); return nil })
@@ -173,6 +186,14 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 		})
 	})
 	return group.Wait()
+}
+
+// missing never says that nothing is, unless the node knows where the chain ends.
+func missing(r *replica.Reader, health rpc.Health) uint64 {
+	if !health.CaughtUp || health.Stale {
+		return max(r.Missing(), 1)
+	}
+	return r.Missing()
 }
 
 // Close makes all that was committed durable, and releases the data folder.

@@ -2,6 +2,7 @@ package reader
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/httputil"
@@ -31,6 +32,8 @@ type archiving struct {
 	network   *chaintest.Network
 	source    *chaintest.Node
 	validator string
+	// confirmRetain is the setting of the nodes that start from now on.
+	confirmRetain time.Duration
 }
 
 type idleHost struct{}
@@ -67,6 +70,7 @@ func (a *archiving) start(data string, archive bool, seeds ...string) (url strin
 	stopped := make(chan error, 1)
 	go func() {
 		settings := daemon.Settings{Genesis: a.network.Genesis, Data: data, Net: a.net, Listener: listener, Retain: time.Second, Log: slog.New(slog.DiscardHandler)}
+		settings.ConfirmRetain = a.confirmRetain
 		stopped <- Run(ctx, Config{Settings: settings, Seeds: seeds, Archive: archive})
 	}()
 	return "http://" + listener.Addr().String(), func() error { cancel(); return <-stopped }
@@ -139,6 +143,23 @@ func TestAnOrdinaryReadNodesFolderCannotBecomeAnArchive(t *testing.T) {
 		_, stop = a.start(data, true, a.validator)
 		if err := stop(); err == nil || !strings.Contains(err.Error(), "no archive") {
 			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestAnArchivesFolderIsNotPrunedWithoutTheOperatorsWord(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		a, data := newArchiving(t), t.TempDir()
+		a.grow(20)
+		url, stop := a.start(data, true, a.validator)
+		a.await(url, true)
+		check(t, stop())
+		for _, confirmed := range []time.Duration{0, time.Hour, time.Second} {
+			a.confirmRetain = confirmed
+			_, stop = a.start(data, false, a.validator)
+			if err := stop(); errors.Is(err, replica.ErrPurpose) == (confirmed == time.Second) {
+				t.Errorf("with %v confirmed, retaining a second gave %v", confirmed, err)
+			}
 		}
 	})
 }

@@ -47,7 +47,7 @@ func Run(ctx context.Context, config Config) error {
 	// A random phase keeps the read nodes from all saving at the same moment.
 	options := replica.Options{CheckpointPhase: uint64(rand.Uint32()), LazyRoots: true, RetainHashes: retainedHashes}
 	if config.Archive {
-		config.Retain, options.WantBodies, options.KeepLedgers = 0, true, true
+		config.Retain, options.KeepBodies, options.WantBodies, options.KeepLedgers = 0, true, true, true
 	}
 	d, err := daemon.Open(config.Settings, options, nil)
 	if err != nil {
@@ -67,7 +67,7 @@ func Run(ctx context.Context, config Config) error {
 		role.Backfill = backfill.New(backfill.Config{
 			Store: d.Store, Replica: d.Replica.Reader, Seeds: config.Seeds, Net: config.Net, Log: config.Log,
 			Credentials: socket.Credentials{TLS: config.TLS, Token: config.Token},
-			Host:        archiveHost{follower, func(mend *replica.Mend) bool { return follower.Mend(ctx, mend) }},
+			Host:        &archiveHost{follower: follower, replica: d.Replica.Reader, mend: func(mend *replica.Mend) bool { return follower.Mend(ctx, mend) }},
 		})
 		group.Go(func() error { role.Backfill.Run(ctx); return nil })
 	}
@@ -77,12 +77,15 @@ func Run(ctx context.Context, config Config) error {
 
 // An archiveHost is the backfill.Host of a read node.
 type archiveHost struct {
-	follower *relay.Follower
-	mend     func(*replica.Mend) bool
+	follower   *relay.Follower
+	replica    *replica.Reader
+	mend       func(*replica.Mend) bool
+	standstill backfill.Standstill
 }
 
-func (h archiveHost) Idle() bool                   { return !h.follower.Health().Stale }
-func (h archiveHost) Mend(mend *replica.Mend) bool { return h.mend(mend) }
+func (h *archiveHost) Idle() bool { return !h.follower.Health().Stale || h.standstill.Holds(h.replica) }
+
+func (h *archiveHost) Mend(mend *replica.Mend) bool { return h.mend(mend) }
 
 func (c *Config) check() error {
 	if len(c.Seeds) == 0 {

@@ -3,6 +3,7 @@ package validator
 import (
 	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/node/backfill"
 	"kestrel/internal/protocol/wire"
@@ -11,6 +12,24 @@ import (
 
 func (n *node) newBackfill() *backfill.Backfill {
 	return backfill.New(backfill.Config{Store: n.store, Replica: n.replica, Host: n, Mesh: n, Log: n.Log})
+}
+
+// refuseRemoval refuses an act that would remove the last holder of some history. As with one that would halt the chain, execution cannot know that.
+// It runs on the loop.
+func (n *node) refuseRemoval(payment *chain.Payment) *api.Error {
+	if payment.Act == nil {
+		return nil
+	}
+	change, ok := payment.Act.Change.(*chain.SetValidators)
+	epoch, governance := n.core.Network.Epoch, n.core.Replica.Head().Governance()
+	if !ok || change.AllowHalt || change.Epoch != epoch+1 || governance.Ending(epoch) != nil {
+		return nil // Whatever else is wrong, the lane says.
+	}
+	if err := n.backfill.CheckChange(n.self, change); err != nil && governance.Authorize(payment.Act) == nil {
+		return api.Refusef(api.CodeActNotAllowed, "it could lose history: %v. Submit it again once kestrel_missing_blocks is 0 on one that stays "+
+			"and retains as much. If an archive has that history, draft it with --allow-halt", err)
+	}
+	return nil
 }
 
 // SendBulk implements backfill.Mesh.
@@ -35,7 +54,7 @@ func (n *node) Distance(peer chain.Validator) time.Duration {
 // Idle implements backfill.Host.
 func (n *node) Idle() bool {
 	view := n.currentView()
-	return n.steady() < view.FreshUntil && view.Idle
+	return (n.steady() < view.FreshUntil || n.standstill.Holds(n.replica)) && view.Idle
 }
 
 // Mend implements backfill.Host. The rows go to the disk with the core's next commit.

@@ -53,7 +53,9 @@ func (d *door) verify(batch *chain.Batch, callers []admission.Caller) {
 	answers := make([]admission.Answer, len(signed))
 	d.node.post(func() {
 		for i, c := range signed {
-			answers[i] = admission.Offer(d.node.core, c.Payment)
+			if answers[i].Refusal = d.node.refuseRemoval(c.Payment); answers[i].Refusal == nil {
+				answers[i] = admission.Offer(d.node.core, c.Payment)
+			}
 		}
 		go func() { // encoding the answers is no work for the loop
 			for i, c := range signed {

@@ -102,13 +102,14 @@ type node struct {
 	// marker is nil without a runtime folder. Once the node serves, only the sync loop touches it.
 	marker *markerFile
 
-	bodies   *bodies
-	chores   *chores
-	door     *door
-	forward  *forwarder
-	backfill *backfill.Backfill
-	peers    peerWatch
-	syncs    syncTimer
+	bodies     *bodies
+	chores     *chores
+	door       *door
+	forward    *forwarder
+	backfill   *backfill.Backfill
+	standstill backfill.Standstill
+	peers      peerWatch
+	syncs      syncTimer
 
 	mu       sync.RWMutex
 	view     consensus.View
@@ -132,7 +133,7 @@ func Run(ctx context.Context, config Config) error {
 		}
 	}()
 	// The phase has the validators save their checkpoints one at a time.
-	options := replica.Options{KeepLedgers: true, CheckpointEvery: checkpointEvery, CheckpointPhase: checkpointPhase(network, config.Key.Public())}
+	options := replica.Options{KeepBodies: true, KeepLedgers: true, CheckpointEvery: checkpointEvery, CheckpointPhase: checkpointPhase(network, config.Key.Public())}
 	if _, err := daemon.Open(config.Settings, options, n.load); err != nil {
 		return err
 	}

@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"errors"
+	"fmt"
 	"math"
 	"time"
 
@@ -70,7 +70,7 @@ func (r *Writer) checkArchive() error {
 	if whole, err := r.store.Get(store.Wholes, seq); whole != nil || err != nil {
 		return err
 	}
-	return errors.New("the data folder is that of a read node which was no archive; start an archive on an empty folder, or on a copy of a validator's")
+	return fmt.Errorf("%w: it is that of a read node which was no archive; start an archive on an empty folder, or on a copy of a validator's", ErrPurpose)
 }
 
 // KeepsBodies reports whether a block is young enough for the replica to keep its sub-blocks.
@@ -87,11 +87,14 @@ func (r *Reader) FillBodies(whole *chain.Whole) error {
 	})
 }
 
+// ArchiveLag is how long after its stream an archive may get a partial block's sub-blocks, before they count as missing.
+const ArchiveLag = 10 * time.Second
+
 // bodilessBlocks returns how many blocks lie from the first partial block without sub-blocks to the last.
 func (r *Reader) bodilessBlocks() uint64 {
 	upTo := uint64(math.MaxUint64)
 	if locked := r.Tips().Locked.Seq; r.options.WantBodies { // An archive's always come a little after its stream.
-		upTo = locked - min(locked, uint64(time.Minute/chain.PartialInterval))
+		upTo = locked - min(locked, uint64(ArchiveLag/chain.PartialInterval))
 	}
 	first, last, ok := r.store.BoundsUpTo(store.Bodiless, upTo)
 	if !ok {

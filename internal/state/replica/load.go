@@ -37,9 +37,6 @@ func (r *Writer) loadCheckpoint() error {
 	if _, last, ok := r.store.Bounds(store.Addresses); ok {
 		r.checkpoints.held.Store(uint32(last) + 1)
 	}
-	if err := r.removeUnused(); err != nil {
-		return err
-	}
 	s := r.checkpoints.latest()
 	if s == nil {
 		origin := r.options.Origin

@@ -43,7 +43,11 @@ func Open(g *genesis.Genesis, s *store.Store, o Options) (*Writer, error) {
 	if err != nil {
 		return nil, r.keepRecord(err, locked.Term)
 	}
-	if err := r.checkArchive(); err != nil {
+	// Only now that all has loaded may anything be removed.
+	if err = r.checkArchive(); err == nil {
+		err = cmp.Or(r.recordPurpose(), r.removeUnused())
+	}
+	if err != nil {
 		return nil, err
 	}
 	// The first root hashes every account. Left to Work, that would compete with the first payments.

@@ -42,6 +42,8 @@ type Options struct {
 	Retain uint64
 	// RetainBodies is the least number of final blocks whose sub-blocks are kept. 0 keeps them as long as the history.
 	RetainBodies uint64
+	// KeepBodies says that the node means to hold the sub-blocks, as validators and archives do.
+	KeepBodies bool
 	// WantBodies lists each partial block that is locked as one whose sub-blocks are yet to be fetched. It is for an archive, whose stream has only receipts.
 	WantBodies bool
 	// KeepLedgers keeps a checkpoint now and then as long as the history, so that a range of that can be executed again.

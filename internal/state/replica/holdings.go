@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"math"
+
+	"kestrel/chain"
+	"kestrel/internal/state/store"
+)
+
+// expiringBlocks is how many blocks before the end of its retention a node stops counting a block
+// as its own. So nodes with the same retention hold the same, though they prune and report at different moments.
+const expiringBlocks = 20
+
+// Holdings say which final blocks a node holds, and of which it holds the sub-blocks too.
+type Holdings struct {
+	Blocks, Bodies Reach
+	// Complete says that it lacks nothing that it means to keep.
+	Complete bool
+}
+
+// A Reach describes a history by two block numbers. Nothing is kept from before Any, and everything is held from All on.
+type Reach struct{ Any, All uint64 }
+
+// Covers reports whether all that another node keeps is held here too.
+func (h Holdings) Covers(other Holdings) bool {
+	return h.Blocks.All <= other.Blocks.Any && h.Bodies.All <= other.Bodies.Any
+}
+
+// Append appends the holdings.
+func (h Holdings) Append(b []byte) []byte {
+	for _, n := range []uint64{h.Blocks.Any, h.Blocks.All, h.Bodies.Any, h.Bodies.All} {
+		b = be.AppendUint64(b, n)
+	}
+	return chain.AppendBool(b, h.Complete)
+}
+
+// Read reads what Append wrote.
+func (h *Holdings) Read(d *chain.Decoder) {
+	h.Blocks, h.Bodies, h.Complete = Reach{d.Uint64(), d.Uint64()}, Reach{d.Uint64(), d.Uint64()}, d.Bool()
+}
+
+// Holdings reads the store, and may wait for its writes. In doubt, it makes Any lower and All higher.
+func (r *Reader) Holdings() Holdings {
+	v := r.published.Load()
+	next := v.tip(chain.Final).Header.Block + 1
+	blockOf := func(seq, inDoubt uint64) uint64 {
+		if header, err := r.header(v, seq); err == nil {
+			return header.Block
+		}
+		return inDoubt
+	}
+	keptFrom := func(retain uint64) uint64 {
+		if retain == 0 || next <= retain {
+			return 1
+		}
+		return next - retain + expiringBlocks
+	}
+	h := Holdings{Blocks: Reach{next, blockOf(v.history.latest().after, next) + 1}, Bodies: Reach{next, next}, Complete: r.Missing() == 0}
+	if first, _, ok := r.store.Bounds(store.Blocks); ok {
+		h.Blocks.Any = max(first, keptFrom(r.options.Retain))
+	}
+	if first, _, ok := r.store.Bounds(store.Wholes); ok {
+		h.Bodies = Reach{max(blockOf(first, 1), keptFrom(r.options.bodiesKept())), blockOf(first, next)}
+	}
+	h.Bodies.All = max(h.Bodies.All, h.Blocks.All, r.unsurveyedBlock()+1)
+	if last := r.LastBodiless(math.MaxUint64); last != nil {
+		h.Bodies.All = max(h.Bodies.All, last.Block+1)
+	}
+	return h
+}

@@ -1,0 +1,155 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/state/store"
+)
+
+// ErrPurpose is wrapped by an error about a folder that does not go with a node's options.
+var ErrPurpose = errors.New("the data folder was kept for another purpose")
+
+// The rows of store.Purpose.
+const (
+	purposeRow = iota
+	// unsurveyedRow holds a seq. Up to there, a partial block may lack its sub-blocks and not be listed in store.Bodiless.
+	unsurveyedRow
+)
+
+// A purpose is what the node that last ran on a folder meant to keep. Its numbers are in blocks, and 0 stands for all.
+type purpose struct {
+	retain       uint64
+	bodies       bool
+	retainBodies uint64
+}
+
+func (o *Options) purpose() purpose { return purpose{o.Retain, o.KeepBodies, o.bodiesKept()} }
+
+func (p purpose) encode() []byte {
+	return be.AppendUint64(chain.AppendBool(be.AppendUint64(nil, p.retain), p.bodies), p.retainBodies)
+}
+
+// Read reads what encode wrote.
+func (p *purpose) Read(d *chain.Decoder) {
+	p.retain, p.bodies, p.retainBodies = d.Uint64(), d.Bool(), d.Uint64()
+}
+
+// shorter compares two retentions.
+func shorter(a, b uint64) bool { return a != 0 && (b == 0 || a < b) }
+
+// CheckPurpose fails with ErrPurpose if a node with these options would delete history that a store was meant to keep. It changes nothing.
+// confirmed is the shortest retention that the operator has agreed to, in blocks, or 0.
+func CheckPurpose(s *store.Store, o Options, confirmed uint64) error {
+	r, now := &Reader{store: s}, o.purpose()
+	before, err := load[purpose](r, store.Purpose, purposeRow)
+	if err != nil || !s.HasRows(store.Headers) {
+		return cmp.Or(err, s.Err())
+	}
+	if before == nil {
+		if before = r.guessPurpose(); before.bodies && !now.bodies { // however young it is
+			before.retainBodies = 0
+		}
+	}
+	refuse := func(what string, kept, keeps uint64) error {
+		if !shorter(keeps, kept) || confirmed != 0 && !shorter(keeps, confirmed) {
+			return nil
+		}
+		return fmt.Errorf("%w: it keeps %s %s, and these settings would delete all but the last %v. Nothing was changed. "+
+			"Put the settings right (an archive needs archive = true), or if another node has that history, add confirm-retain = \"%[4]v\"",
+			ErrPurpose, what, describeRetention(kept), time.Duration(keeps)*chain.SlotDuration)
+	}
+	if before.bodies {
+		err = refuse("signed payments", before.retainBodies, now.retainBodies)
+	}
+	return cmp.Or(s.Err(), err, refuse("blocks", before.retain, now.retain))
+}
+
+func describeRetention(blocks uint64) string {
+	if blocks == 0 {
+		return "for ever"
+	}
+	return fmt.Sprintf("for %v", time.Duration(blocks)*chain.SlotDuration)
+}
+
+// guessPurpose judges a folder from before purposes were recorded by what it holds.
+func (r *Reader) guessPurpose() *purpose {
+	oldest, latest, _ := r.store.Bounds(store.Blocks)
+	// Pruning waits for checkpoints, so a node holds somewhat more than it means to.
+	const slack = 2 * (maxSkipped + 1) * 60
+	since := func(block uint64) uint64 { return max(latest-min(latest, block+slack), 1) }
+	p := &purpose{retain: since(oldest)}
+	if seq, _, ok := r.store.Bounds(store.Wholes); ok {
+		if first, _ := load[chain.Header](r, store.Headers, seq); first != nil {
+			p.bodies, p.retainBodies = true, since(first.Block)
+		}
+	}
+	return p
+}
+
+// recordPurpose notes what the node keeps. If that includes sub-blocks which the folder was not meant to hold, it starts a survey.
+func (r *Writer) recordPurpose() error {
+	before, err := load[purpose](r.Reader, store.Purpose, purposeRow)
+	now := r.options.purpose()
+	if err != nil {
+		return err
+	}
+	if now.bodies && r.draft.locked > 0 && (before == nil || !before.bodies || shorter(before.retainBodies, now.retainBodies)) {
+		r.store.Put(store.Purpose, unsurveyedRow, be.AppendUint64(nil, r.draft.locked))
+	}
+	r.store.Put(store.Purpose, purposeRow, now.encode())
+	return nil
+}
+
+// unsurveyed returns the seq at which the survey stands, or 0 if there is none.
+func (r *Reader) unsurveyed() uint64 {
+	row, _ := r.store.Get(store.Purpose, unsurveyedRow) // A failure stops the node by way of Store.Err.
+	if len(row) != 8 {
+		return 0
+	}
+	return be.Uint64(row)
+}
+
+// Survey lists a few more of the partial blocks that lack their sub-blocks unnoticed, from the newest down, and
+// reports whether it has more to do. It belongs to the goroutine that calls FillBodies.
+func (r *Reader) Survey() (more bool) {
+	const atOnce = 256
+	seq := r.unsurveyed()
+	if seq == 0 {
+		return false
+	}
+	var rows []store.Change
+	for left := atOnce; left > 0 && seq > 0; left-- {
+		_, seq, _ = r.store.BoundsUpTo(store.Headers, seq)
+		if seq == 0 {
+			break
+		}
+		if !r.store.Has(store.Wholes, seq) && !r.store.Has(store.Bodiless, seq) {
+			header, err := r.storedHeader(r.published.Load(), seq)
+			if err == nil && !r.KeepsBodies(header.Block) {
+				seq = 0
+				break
+			} else if err == nil {
+				rows = append(rows, store.Change{Key: store.Key{Table: store.Bodiless, N: seq}, Value: header.Append(nil)})
+			}
+		}
+		seq--
+	}
+	rows = append(rows, store.Change{Key: store.Key{Table: store.Purpose, N: unsurveyedRow}, Value: be.AppendUint64(nil, seq)})
+	return r.store.Write(rows) == nil && seq > 0
+}
+
+// unsurveyedBlock returns the block at which the survey stands, or 0 if there is none.
+func (r *Reader) unsurveyedBlock() uint64 {
+	seq := r.unsurveyed()
+	if seq == 0 {
+		return 0
+	}
+	if header, err := r.Header(seq); err == nil {
+		return header.Block
+	}
+	return seq // No block has a higher number than its partial blocks.
+}
