@@ -86,8 +86,8 @@ func (s *statement) arg(value any) string {
 	return fmt.Sprint("$", len(s.args))
 }
 
-func (s *statement) oneOf(column string, values []int64) (condition string) {
+func oneOf[T int64 | string](s *statement, column string, values []T) (condition string) {
 	placeholder := s.arg(nil)
-	condition, s.args[len(s.args)-1] = s.dialect.oneOf(column, placeholder, values)
+	condition, s.args[len(s.args)-1] = s.dialect.oneOf(column, placeholder, append([]T{}, values...))
 	return condition
 }

@@ -38,8 +38,8 @@ type dialect interface {
 	schema(migration string) string
 	// lockSchema makes other processes' migrations wait until the transaction ends.
 	lockSchema(ctx context.Context, tx *sql.Tx) error
-	// oneOf returns a condition that the column is among the values, and the argument for its placeholder.
-	oneOf(column, placeholder string, values []int64) (condition string, argument any)
+	// oneOf returns a condition that the column is among the values, which are a slice, and the argument for its placeholder.
+	oneOf(column, placeholder string, values any) (condition string, argument any)
 	// insert adds many rows in the fastest way.
 	insert(ctx context.Context, tx transaction, table string, columns []string, rows [][]any) error
 }

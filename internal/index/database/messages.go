@@ -91,8 +91,9 @@ func (db *DB) dueAt(ctx context.Context, s Sendable, priority, limit int) ([]Mes
 
 // An Attempt is the result of sending a message once.
 type Attempt struct {
-	Sequence uint64
-	Payment  chain.ID
+	// Message is the id of what was sent. Its place in the table would not do: a restored database gives that to another message.
+	Message string
+	Payment chain.ID
 	// WasDue is the message's Due when it was fetched.
 	WasDue api.Timestamp
 	// State is the message's new one. If that is pending, Due is when to try again.
@@ -102,18 +103,18 @@ type Attempt struct {
 }
 
 // RecordAttempts saves the results. It leaves alone a message that was cancelled or replayed meanwhile.
-func (db *DB) RecordAttempts(ctx context.Context, endpoint string, attempts []Attempt) error {
+func (db *DB) RecordAttempts(ctx context.Context, attempts []Attempt) error {
 	// Nearly always all were delivered, and one statement does for them all.
-	alike := map[Attempt][]int64{}
+	alike := map[Attempt][]string{}
 	for _, a := range attempts {
 		result := Attempt{WasDue: a.WasDue, State: a.State, Due: a.Due, Problem: a.Problem}
-		alike[result] = append(alike[result], int64(a.Sequence))
+		alike[result] = append(alike[result], a.Message)
 	}
 	return db.update(ctx, func(tx transaction) error {
-		for result, sequences := range alike {
-			s := statement{db.dialect, []any{result.State, int64(result.Due), result.Problem, endpoint, int64(result.WasDue)}}
+		for result, ids := range alike {
+			s := statement{db.dialect, []any{result.State, int64(result.Due), result.Problem, int64(result.WasDue)}}
 			text := "UPDATE messages SET state = $1, due_ms = $2, problem = $3, attempts = attempts + 1 " +
-				"WHERE endpoint = $4 AND state || '' = 'pending' AND due_ms + 0 = $5 AND " + s.oneOf("sequence", sequences)
+				"WHERE state || '' = 'pending' AND due_ms + 0 = $4 AND " + oneOf(&s, "id", ids)
 			if _, err := tx.ExecContext(ctx, text, s.args...); err != nil {
 				return err
 			}

@@ -37,7 +37,7 @@ func (o *outbox) refresh(ctx context.Context, tx transaction, version uint64) er
 	return err
 }
 
-// announce adds a message for each endpoint that a receipt concerns. count is the number of messages so far.
+// announce adds a message for each endpoint that a receipt concerns. count is the latest sequence number.
 func (o *outbox) announce(r *api.Receipt, isRefund bool, count *uint64) {
 	if r.Outcome != chain.Paid {
 		return

@@ -45,8 +45,8 @@ func (postgres) lockSchema(ctx context.Context, tx *sql.Tx) error {
 	return err
 }
 
-func (postgres) oneOf(column, placeholder string, values []int64) (string, any) {
-	return column + " = ANY(" + placeholder + ")", append([]int64{}, values...)
+func (postgres) oneOf(column, placeholder string, values any) (string, any) {
+	return column + " = ANY(" + placeholder + ")", values
 }
 
 func (postgres) insert(ctx context.Context, tx transaction, table string, columns []string, rows [][]any) error {

@@ -22,7 +22,7 @@ type Progress struct {
 	Payments, Revocations uint64
 
 	scope string
-	// version counts the Writer's transactions, and messages the webhook messages that it has made.
+	// version counts the Writer's transactions, and messages is the sequence number of the latest webhook message.
 	version, messages uint64
 }
 

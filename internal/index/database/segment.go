@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"sort"
 
 	"kestrel/chain"
@@ -42,8 +43,12 @@ func (s segment) key(hash int64) int64 { return s.number<<hashBits | hash }
 type segments []segment
 
 func loadSegments(ctx context.Context, from querier) (segments, error) {
-	return collect(ctx, from, func(s *segment) []any { return []any{&s.number, &s.firstSeq, &s.paymentsBefore, &s.totalled} },
+	all, err := collect(ctx, from, func(s *segment) []any { return []any{&s.number, &s.firstSeq, &s.paymentsBefore, &s.totalled} },
 		"SELECT number, first_seq, payments_before, totalled FROM segments ORDER BY number")
+	if err == nil && len(all) == 0 {
+		err = errors.New("the table segments is empty, as it is while a backup is being restored")
+	}
+	return all, err
 }
 
 // of returns the segment that holds a partial block.

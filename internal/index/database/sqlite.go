@@ -62,8 +62,8 @@ func (db *DB) Checkpoint(ctx context.Context) (err error) {
 // lockSchema has nothing to do, since each writing transaction locks the whole file.
 func (sqlite) lockSchema(context.Context, *sql.Tx) error { return nil }
 
-func (sqlite) oneOf(column, placeholder string, values []int64) (string, any) {
-	list, _ := json.Marshal(append([]int64{}, values...))
+func (sqlite) oneOf(column, placeholder string, values any) (string, any) {
+	list, _ := json.Marshal(values)
 	return column + " IN (SELECT value FROM json_each(" + placeholder + "))", string(list)
 }
 

@@ -47,7 +47,7 @@ func fieldsOfSubtotal(s *subtotal) []any {
 func addUp(ctx context.Context, from querier, s *statement, side Side, keys []int64, within Span) ([]subtotal, error) {
 	key := string(side) + "_key"
 	text := "SELECT " + key + ", " + string(side) + ", time_ms / 900000, is_refund, " + tallyColumns +
-		" FROM payments WHERE outcome = 'paid' AND " + s.oneOf(key, keys) +
+		" FROM payments WHERE outcome = 'paid' AND " + oneOf(s, key, keys) +
 		" AND position >= " + s.arg(int64(within.From)) + " AND position < " + s.arg(int64(within.To)) + " GROUP BY 1, 2, 3, 4"
 	return collect(ctx, from, fieldsOfSubtotal, text, s.args...)
 }
@@ -89,7 +89,7 @@ func (v *View) DailyTotals(ctx context.Context, account chain.Address, midnights
 func (v *View) subtotals(ctx context.Context, account chain.Address, side Side, span Span) ([]subtotal, error) {
 	keys, s := v.segments.keys(hashOf(&account, ""), span), &statement{dialect: v.dialect}
 	text := "SELECT account_key, account, quarter, refund, payments, amount_high, amount_low FROM totals WHERE " +
-		s.oneOf("account_key", keys) + " AND side = " + s.arg(string(side))
+		oneOf(s, "account_key", keys) + " AND side = " + s.arg(string(side))
 	saved, err := collect(ctx, v.tx, fieldsOfSubtotal, text, s.args...)
 	if err != nil {
 		return nil, err

@@ -84,7 +84,7 @@ func (v *View) History(ctx context.Context, account chain.Address, sides []Side,
 	all := []api.IndexedPayment{}
 	for _, side := range sides {
 		s, key := &statement{dialect: v.dialect}, string(side)+"_key"
-		where := s.oneOf(key, v.segments.keys(hashOf(&account, ""), page.Span)) + " AND " + string(side) + " = " + s.arg(account[:])
+		where := oneOf(s, key, v.segments.keys(hashOf(&account, ""), page.Span)) + " AND " + string(side) + " = " + s.arg(account[:])
 		found, err := v.payments(ctx, s, where, key, page)
 		if err != nil {
 			return nil, err
@@ -104,7 +104,7 @@ func (v *View) History(ctx context.Context, account chain.Address, sides []Side,
 // ByReference lists the payments to an account that carry a reference.
 func (v *View) ByReference(ctx context.Context, payee chain.Address, reference string, page Selection) ([]api.IndexedPayment, error) {
 	s := &statement{dialect: v.dialect}
-	where := s.oneOf("reference_key", v.segments.keys(hashOf(&payee, reference), page.Span)) +
+	where := oneOf(s, "reference_key", v.segments.keys(hashOf(&payee, reference), page.Span)) +
 		" AND payee = " + s.arg(payee[:]) + " AND reference = " + s.arg(reference)
 	return v.payments(ctx, s, where, "reference_key", page)
 }

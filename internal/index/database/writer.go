@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -44,6 +45,8 @@ func (db *DB) NewWriter(ctx context.Context, chainID chain.Hash, scope Scope) (*
 	if err != nil {
 		return nil, err
 	}
+	// A restored database has forgotten the sequence numbers that shops have seen. The clock has not: it runs faster than they do.
+	w.progress.messages = max(w.progress.messages, uint64(max(time.Now().UnixMicro(), 0)))
 	if w.progress.ChainID != chainID {
 		return nil, fmt.Errorf("%w: it holds chain %v, and the nodes serve %v", ErrIncompatible, w.progress.ChainID, chainID)
 	}

@@ -149,7 +149,7 @@ func (c *courier) launch(ctx context.Context) {
 
 // judge decides what follows an attempt.
 func (c *courier) judge(message *database.Message, err error) database.Attempt {
-	attempt := database.Attempt{Sequence: message.Sequence, Payment: message.Payment, WasDue: message.Due, State: api.MessageDelivered}
+	attempt := database.Attempt{Message: message.ID, Payment: message.Payment, WasDue: message.Due, State: api.MessageDelivered}
 	if err != nil {
 		quoted := fmt.Sprintf("%+.300q", err.Error()) // An endpoint can put any bytes in it.
 		attempt.State, attempt.Problem = api.MessageFailed, quoted[1:len(quoted)-1]
@@ -169,7 +169,7 @@ func (c *courier) record(ctx context.Context) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, databasePatience)
 	defer cancel()
-	if err := c.config.DB.RecordAttempts(ctx, c.sender.endpoint.ID, c.finished); err != nil {
+	if err := c.config.DB.RecordAttempts(ctx, c.finished); err != nil {
 		c.config.Log.Debug("cannot record webhook attempts", "endpoint", c.sender.endpoint.ID, "error", err)
 		return false
 	}

@@ -49,7 +49,9 @@ type Dispatcher struct {
 	config   Config
 	attempts *prometheus.CounterVec
 	progress atomic.Pointer[database.Progress]
-	running  sync.WaitGroup
+	// writers counts the calls of Resume.
+	writers atomic.Uint64
+	running sync.WaitGroup
 	// changed asks Run to read the endpoints again.
 	changed chan struct{}
 
@@ -123,9 +125,12 @@ func (d *Dispatcher) start(ctx context.Context, endpoint database.Endpoint) *cou
 	return c
 }
 
-// Resume says what the database holds when a new Writer begins. Any endpoint may have messages that the Dispatcher was not told of.
+// Resume says what the database holds when a new Writer begins. It may have been restored
+// from a backup, so nothing that was read from it counts any more: neither messages nor endpoints.
 func (d *Dispatcher) Resume(progress database.Progress) {
 	d.progress.Store(&progress)
+	d.writers.Add(1)
+	d.reload()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, c := range d.couriers {
@@ -149,22 +154,22 @@ func (d *Dispatcher) Advance(progress database.Progress, notified map[string]uin
 	}
 }
 
-// An outlook decides which messages may be sent. While it stays the same, none of those that were fetched has been revoked.
+// An outlook decides which messages may be sent. While it stays the same, none of those that were fetched has been revoked or lost.
 type outlook struct {
-	level       chain.Level
-	revocations uint64
+	level                chain.Level
+	revocations, writers uint64
 }
 
 // outlook makes an endpoint for provisional payments wait for locks while the index is not current,
 // since the chain may have revoked a payment without the index knowing.
 func (d *Dispatcher) outlook(level chain.Level) outlook {
 	if level > chain.Provisional {
-		return outlook{level: level}
+		return outlook{level: level, writers: d.writers.Load()}
 	}
 	if !d.config.Current() {
 		level = chain.Locked
 	}
-	return outlook{level, d.progress.Load().Revocations}
+	return outlook{level, d.progress.Load().Revocations, d.writers.Load()}
 }
 
 func (d *Dispatcher) inConflict() bool { return d.config.Conflict != nil && d.config.Conflict() }

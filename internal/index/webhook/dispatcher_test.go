@@ -2,7 +2,9 @@ package webhook
 
 import (
 	"context"
+	"database/sql"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"math"
@@ -17,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kestrel/api"
@@ -32,6 +35,7 @@ type rig struct {
 	*Dispatcher
 	t         *testing.T
 	db        *database.DB
+	path      string
 	writer    *database.Writer
 	url       string
 	current   atomic.Bool
@@ -53,7 +57,8 @@ func newRig(t *testing.T, memory *memnet.Net) *rig {
 	if memory != nil {
 		serve, dialer = memory.Server, memory.Dialer
 	}
-	r := &rig{t: t, db: must(database.Open(database.Config{Source: filepath.Join(t.TempDir(), "index.db")}))}
+	path := filepath.Join(t.TempDir(), "index.db")
+	r := &rig{t: t, path: path, db: must(database.Open(database.Config{Source: path}))}
 	t.Cleanup(func() { r.db.Close() })
 	must(0, r.db.Migrate(t.Context()))
 	r.writer = must(r.db.NewWriter(t.Context(), chain.Hash{1}, database.Scope{}))
@@ -200,7 +205,8 @@ func TestTheRetryOfASaleOvertakesAFloodToo(t *testing.T) {
 	withRig(t, func(t *testing.T, r *rig) {
 		endpoint := r.add(chain.Final, 0)
 		r.apply(sale(1, 3_500_000), sales(2, 500))
-		must(0, r.db.RecordAttempts(t.Context(), endpoint, []database.Attempt{{Sequence: 1, State: api.MessagePending, Due: 1}}))
+		all := must(r.db.Messages(t.Context(), endpoint, "", 1<<60, 501))
+		must(0, r.db.RecordAttempts(t.Context(), []database.Attempt{{Message: all[500].ID, State: api.MessagePending, Due: 1}}))
 		r.apply(event(api.EventFinal, 2))
 		r.placeOf(`"3500000"`)
 		r.open()
@@ -242,6 +248,101 @@ func TestAWriterThatWasOvertakenRevokesNothing(t *testing.T) {
 		r.apply(event(api.EventRevoked, 0), sales(1, 2), event(api.EventFinal, 1))
 		if _, err := late.Apply(t.Context(), []api.Event{event(api.EventRevoked, 0)}); !errors.Is(err, database.ErrOvertaken) {
 			t.Errorf("got %v", err)
+		}
+	})
+}
+
+// exec changes the database as an operator would.
+func (r *rig) exec(statements string) {
+	db := must(sql.Open("sqlite", "file:"+r.path+"?_pragma=busy_timeout(120000)"))
+	defer db.Close()
+	must(db.Exec(statements))
+}
+
+// backUp returns the way to put the database back as it is now, under the running Dispatcher.
+func (r *rig) backUp() (restore func()) {
+	var save, load string
+	for _, table := range []string{"progress", "partials", "payments", "messages", "endpoints"} {
+		save += fmt.Sprintf("CREATE TABLE old_%s AS SELECT * FROM %[1]s;", table)
+		load += fmt.Sprintf("DELETE FROM %s; INSERT INTO %[1]s SELECT * FROM old_%[1]s;", table)
+	}
+	r.exec(save)
+	return func() {
+		r.exec("BEGIN IMMEDIATE;" + load + "COMMIT")
+		r.writer = must(r.db.NewWriter(r.t.Context(), chain.Hash{1}, database.Scope{}))
+		r.Resume(r.writer.Progress())
+	}
+}
+
+func (r *rig) received() (all []api.Webhook) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	all = make([]api.Webhook, len(r.bodies))
+	for i, body := range r.bodies {
+		must(0, json.Unmarshal([]byte(body), &all[i]))
+	}
+	return all
+}
+
+func TestAfterARestoreOnlyWhatWasSentCountsAsDelivered(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		endpoint := r.add(chain.Final, 0)
+		restore := r.backUp()
+		// The revoked payments use up sequence numbers, which the second reading of the chain gives to others.
+		const early, later = mostInFlight, 3 * fetchSize
+		r.apply(sales(1, later-100), event(api.EventRevoked, 0), sales(1, early), event(api.EventFinal, 1))
+		r.until(func() bool { return r.announced.Load() >= early })
+		restore()
+		r.apply(sales(1, early), sales(2, later), event(api.EventFinal, 2))
+		r.open()
+		r.await(endpoint, early+later, 0)
+		told := map[chain.ID]bool{}
+		for _, message := range r.received() {
+			told[message.PaymentID()] = true
+		}
+		if len(told) != early+later {
+			t.Errorf("the shop was told of %d payments", len(told))
+		}
+	})
+}
+
+// A shop ignores a message whose sequence is below one that it has seen for the same payment.
+func TestAfterARestoreAPaymentThatCameAgainOutranksItsRevocation(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		r.open()
+		endpoint := r.add(chain.Provisional, 0)
+		restore := r.backUp()
+		r.apply(sales(1, 1), event(api.EventRevoked, 0))
+		r.await(endpoint, 1, 0)
+		restore()
+		r.apply(sales(1, 1), event(api.EventFinal, 1))
+		r.await(endpoint, 1, 0)
+		if got := r.received(); len(got) != 2 || got[1].Sequence <= got[0].Sequence {
+			t.Errorf("got %+v", got)
+		}
+	})
+}
+
+func TestAfterARestoreNoProvisionalPaymentIsAnnouncedFromMemory(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		endpoint := r.add(chain.Provisional, 0)
+		restore := r.backUp()
+		r.apply(sales(1, 300))
+		r.until(func() bool { return r.announced.Load() >= mostInFlight })
+		restore()
+		r.apply(sales(1, 0), sale(2, 7))
+		r.open()
+		if r.await(endpoint, 1, 0); r.announced.Load() > mostInFlight+1 {
+			t.Errorf("%d payments were announced", r.announced.Load())
+		}
+	})
+}
+
+func TestAHalfRestoredDatabaseIsAnError(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		r.exec("DELETE FROM segments")
+		if _, err := r.db.NewWriter(t.Context(), chain.Hash{1}, database.Scope{}); err == nil {
+			t.Error("a Writer began without segments")
 		}
 	})
 }
