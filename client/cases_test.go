@@ -2,9 +2,12 @@ package client_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
@@ -42,4 +45,70 @@ func TestTheRecordedCases(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTheRecordedHistories(t *testing.T) {
+	for _, h := range retrytest.Histories() {
+		memnet.Run(t, h.Name, func(t *testing.T) {
+			network := chaintest.NewNetwork(2, 2, chain.SlotAt(time.Now()))
+			proposer, nodes, purchase := network.NewNode(replica.Options{}), retrytest.StartArchives(t, network.Network.Genesis), network.Purchase(0, 1, 1)
+			proposer.Finalize(purchase)
+			network.Slot = purchase.Expiry.LastSlot()
+			proposer.Finalize()
+			var err error
+			nodes.Receipt, err = proposer.Payment(network.ID(purchase), 0, true)
+			must(t, err)
+			nodes.Block, err = proposer.Block(api.BlockParams{})
+			must(t, err)
+
+			shop, err := client.Connect(t.Context(), client.Config{URLs: nodes.URLs, DialContext: nodes.DialContext})
+			must(t, err)
+			defer shop.Close()
+			nodes.Play(t, h, func(ctx context.Context, verb string, numbers []uint64) string {
+				switch verb {
+				case "status":
+					status, _ := shop.Status(ctx)
+					return fmt.Sprint("node ", status.Lane)
+				case "wait":
+					return outcomeOf(shop.Await(ctx, network.ID(purchase), chain.Provisional))
+				case "transfer":
+					return outcomeOf(shop.Await(ctx, chain.TransferID(chain.Hash{9: 1}), chain.Provisional))
+				}
+				return followAsRecorded(ctx, shop, append(numbers, 0, 0, 0))
+			})
+		})
+	}
+}
+
+func outcomeOf(_ client.Receipt, err error) string {
+	if refusal, ok := errors.AsType[*api.Error](err); ok {
+		return refusal.Data.Reason
+	} else if errors.Is(err, client.ErrExpired) {
+		return "expired"
+	} else if err != nil {
+		return err.Error()
+	}
+	return "paid"
+}
+
+func followAsRecorded(ctx context.Context, shop *client.Client, numbers []uint64) string {
+	var params api.SubscribeParams
+	from, until, each := numbers[0], numbers[1], time.Duration(numbers[2])*time.Millisecond
+	if from != 0 {
+		params.Cursor = api.Cursor(fmt.Sprint(from))
+	}
+	for event, err := range shop.Follow(ctx, params) {
+		switch seq := event.Position.Seq; {
+		case errors.Is(err, client.ErrReset):
+			return fmt.Sprint("reset ", seq)
+		case err != nil:
+			return err.Error()
+		case event.Type == api.EventPartial && from == 0:
+			return map[bool]string{false: "old", true: "new"}[seq > retrytest.StartSeq]
+		case event.Type == api.EventPartial && seq == until:
+			return "done"
+		}
+		time.Sleep(each)
+	}
+	return "nothing"
 }

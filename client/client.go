@@ -212,8 +212,8 @@ func (c *Client) link(ctx context.Context, node int) (*link, error) {
 // call makes one call, which the node may hold for so long. It drops a connection
 // that stays silent for longer, even if the caller has given up: it may never work again.
 func (c *Client) call(ctx context.Context, l *link, held time.Duration, method string, params, result any) error {
-	silence := c.dropAfterSilence(l, held, method)
-	if err := l.call(ctx, method, params, result, func() { silence.Stop() }); err != nil {
+	answered := c.dropAfterSilence(l, held, method)
+	if err := l.call(ctx, method, params, result, answered); err != nil {
 		return err
 	}
 	return c.reachEpoch(ctx, l, epochOf(result))
@@ -222,10 +222,10 @@ func (c *Client) call(ctx context.Context, l *link, held time.Duration, method s
 // send is call for a payment. It runs queued once the connection has taken that.
 func (c *Client) send(ctx context.Context, l *link, payment *chain.Payment, queued func()) (*api.Payment, error) {
 	var answer *api.Payment
-	silence, replied := c.dropAfterSilence(l, 0, api.MethodSend), make(chan error, 1)
+	answered, replied := c.dropAfterSilence(l, 0, api.MethodSend), make(chan error, 1)
 	report := clienttrace.Send(ctx, l.node, payment)
 	l.Send(payment.ID, payment.Append(nil), func(result *api.Payment, err error) {
-		silence.Stop()
+		answered()
 		report(result, err)
 		answer = result
 		replied <- err
@@ -239,10 +239,24 @@ func (c *Client) send(ctx context.Context, l *link, payment *chain.Payment, queu
 	}
 }
 
-func (c *Client) dropAfterSilence(l *link, held time.Duration, method string) *time.Timer {
-	return time.AfterFunc(held+c.config.Patience, func() {
-		l.fail(fmt.Errorf("%w: the node did not answer %s in time", ErrClosed, method))
-	})
+// dropAfterSilence ends the connection unless answered is called in time. The time does not run out while a large message is arriving.
+func (c *Client) dropAfterSilence(l *link, held time.Duration, method string) (answered func()) {
+	var done atomic.Bool
+	var look func()
+	look = func() {
+		switch left := c.config.Patience - time.Since(l.socket.Arriving()); {
+		case done.Load():
+		case left > 0:
+			time.AfterFunc(left, look)
+		default:
+			l.fail(fmt.Errorf("%w: the node did not answer %s in time", ErrClosed, method))
+		}
+	}
+	first := time.AfterFunc(held+c.config.Patience, look)
+	return func() {
+		done.Store(true)
+		first.Stop()
+	}
 }
 
 // saw records that the client has reported a seq at a level, and returns the latest such.

@@ -30,7 +30,8 @@ var (
 
 const mostCalls = 1 << 20
 
-var connLimits = socket.Limits{Message: 256 << 20, Backlog: 32 << 20, ReadPatience: time.Minute, WritePatience: time.Minute}
+// A large message may take long on a thin link. It is for the caller to notice when its bytes stop.
+var connLimits = socket.Limits{Message: 256 << 20, Backlog: 32 << 20, ReadPatience: time.Hour, WritePatience: time.Minute}
 
 // A Conn is one WebSocket to one node. It neither retries nor fails over: Client does.
 // It is safe for concurrent use.

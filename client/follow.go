@@ -25,14 +25,16 @@ import (
 // every receipt that this loop yielded and that it takes back; it is only Incomplete
 // if it reaches back to before the loop began.
 //
-// If no node in reach has what follows the cursor, it yields an api.EventReset
-// together with [ErrReset]. A loop that has dealt with the gap may go on.
+// If every node says that it lacks what follows the cursor, it yields an api.EventReset together with [ErrReset], for the smallest gap
+// that any of them leaves. A loop that has dealt with the gap may go on. A node that is out of reach may have the events, so Follow waits for it.
+//
+// Without a Cursor or FromSeq it begins at the head of a current node, or if none is in reach, of the one that has got furthest.
 //
 // It ends with [ErrConflict] if the nodes' chain contradicts what the cursor was told is final.
 // It also ends with an error when the context does, or if the parameters are wrong.
 func (c *Client) Follow(ctx context.Context, params api.SubscribeParams) iter.Seq2[api.Event, error] {
 	return func(yield func(api.Event, error) bool) {
-		f := &follower{tour: c.tour(), params: params, yield: yield, lookout: retry.NewLookout(len(c.links))}
+		f := &follower{tour: c.tour(), params: params, yield: yield, lookout: retry.NewLookout(len(c.links)), poll: retry.NewPoll(len(c.links))}
 		for {
 			err := f.visit(ctx)
 			if errors.Is(err, errMoved) {
@@ -40,6 +42,9 @@ func (c *Client) Follow(ctx context.Context, params api.SubscribeParams) iter.Se
 			}
 			if ctx.Err() == nil && !errors.Is(err, errLoopEnded) {
 				f.report(err)
+			}
+			if !errors.Is(err, errNoSequel) && !errors.Is(err, errNothingNewer) {
+				f.poll.Failed(f.Node)
 			}
 			if errors.Is(err, ErrConflict) {
 				yield(api.Event{}, err)
@@ -71,6 +76,8 @@ var (
 	errMoved     = errors.New("another node is better")
 	errSilent    = errors.New("the node fell silent")
 	errNoSequel  = errors.New("the node cannot carry on from the cursor")
+	// errNothingNewer is ErrStale from a node that has said how far it has got.
+	errNothingNewer = fmt.Errorf("%w", ErrStale)
 )
 
 type follower struct {
@@ -80,7 +87,10 @@ type follower struct {
 	yield   func(api.Event, error) bool
 	trail   trail
 	lookout *retry.Lookout
-	stale   bool // as last yielded
+	// poll holds what the nodes have said about the cursor, and opened is how far the present one had got at the start of the visit.
+	poll   retry.Poll
+	opened api.AsOf
+	stale  bool // as last yielded
 	// contradicted says that a current node's chain contradicts the cursor, and that none has carried on from it since.
 	contradicted bool
 	// lockDue is the uptime at which to verify another lock.
@@ -98,12 +108,11 @@ func (f *follower) visit(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	events := make(chan api.Event, 16)
-	opened, err := f.subscribe(ctx, l, events)
-	if err != nil {
+	if err := f.subscribe(ctx, l, events); err != nil {
 		return err
 	}
 	f.report(nil)
-	f.lookout.Opened(f.Node, opened.AsOf.Seq, uptime())
+	f.lookout.Opened(f.Node, f.opened.Seq, uptime())
 	return f.listen(ctx, l, events)
 }
 
@@ -128,7 +137,7 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (
 	if f.params.Quiet {
 		patience += time.Second // the time between its heartbeats
 	}
-	silence, sightings := time.NewTimer(patience), make(chan sighting)
+	silence, sightings := time.NewTimer(lookout.Stretch(patience)), make(chan sighting)
 	for err == nil {
 		var look <-chan time.Time
 		if !f.params.Quiet {
@@ -139,17 +148,24 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (
 			f.refreshLock(ctx, &event)
 			err = f.take(event)
 			lookout.Heard(&event, uptime())
-			silence.Reset(patience)
+			silence.Reset(lookout.Stretch(patience))
 		case <-look:
+			f.noteBytes(l)
 			for _, node := range lookout.Look(uptime()) {
 				go f.client.scout(ctx, node, sightings)
 			}
 		case seen := <-sightings:
-			if len(events) == 0 && lookout.Prefers(seen.node, seen.asOf, uptime()) {
+			if f.noteBytes(l); len(events) == 0 && lookout.Prefers(seen.node, seen.asOf, uptime()) {
 				f.Node, err = seen.node, errMoved
 			}
 		case <-silence.C:
-			err = errSilent
+			left := lookout.Stretch(patience) - time.Since(l.socket.Arriving())
+			if silence.Reset(left); left <= 0 {
+				lookout.GaveUp()
+				err = errSilent
+			} else if !f.warn() { // The chain goes on while the event arrives.
+				err = errLoopEnded
+			}
 		case <-l.Done():
 			err = l.Err()
 		case <-ctx.Done():
@@ -157,6 +173,13 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (
 		}
 	}
 	return err
+}
+
+// noteBytes tells the lookout of an event that is slow to arrive.
+func (f *follower) noteBytes(l *link) {
+	if at := l.socket.Arriving(); !at.IsZero() {
+		f.lookout.Arriving(at.Sub(processStart))
+	}
 }
 
 // lockInterval is far less than it takes operators to sign a restart.
@@ -184,7 +207,7 @@ func (c *Client) scout(ctx context.Context, node int, sightings chan<- sighting)
 	}
 }
 
-func (f *follower) subscribe(ctx context.Context, l *link, events chan<- api.Event) (api.Subscription, error) {
+func (f *follower) subscribe(ctx context.Context, l *link, events chan<- api.Event) error {
 	opening, cancel := context.WithTimeout(ctx, f.client.config.Patience)
 	defer cancel()
 	opened, err := l.Subscribe(opening, f.params, func(event api.Event) {
@@ -193,31 +216,27 @@ func (f *follower) subscribe(ctx context.Context, l *link, events chan<- api.Eve
 		case <-ctx.Done():
 		}
 	})
-	if err == nil && f.params.Cursor == "" {
-		f.params.Cursor, f.params.FromSeq = opened.Cursor, 0
+	if f.opened = opened.AsOf; err != nil || f.params.Cursor != "" {
+		return err
 	}
-	return opened, err
+	if f.params.FromSeq == 0 && opened.AsOf.Stale && !f.poll.Stale(f.Node, opened.AsOf.Seq, uptime()) {
+		return errNothingNewer // Its head may be long past.
+	}
+	f.params.Cursor, f.params.FromSeq = opened.Cursor, 0
+	f.poll.Clear()
+	return nil
 }
 
 func (f *follower) take(event api.Event) error {
-	f.contradicted = f.contradicted || event.Conflict && !event.Stale
-	switch {
-	case event.Type == api.EventEnded && event.Error != nil:
-		return event.Error
-	case event.Conflict && event.Stale:
-		return ErrStale // It may be the node that is on the abandoned side.
-	case event.Type == api.EventReset && f.Failures < len(f.client.links)-1:
-		return errNoSequel
-	case event.Type == api.EventReset && f.contradicted:
-		return ErrConflict
-	case f.LeavesStale(&event) && !f.lookout.Stays(uptime()):
-		return ErrStale
+	if err := f.objection(&event); err != nil {
+		return err
 	}
 	if err := f.trail.extend(&event); err != nil {
 		return err
 	}
-	if !event.Stale {
-		f.Failures, f.contradicted = 0, false
+	if f.poll.Clear(); !event.Stale {
+		f.Served()
+		f.contradicted = false
 	}
 	f.params.Cursor, f.stale = event.Cursor, event.Stale
 	var gap error
@@ -228,6 +247,33 @@ func (f *follower) take(event api.Event) error {
 		return errLoopEnded
 	}
 	return nil
+}
+
+// objection returns why to leave the node instead of yielding its event, if there is a reason.
+func (f *follower) objection(event *api.Event) error {
+	f.contradicted = f.contradicted || event.Conflict && !event.Stale
+	switch now := uptime(); {
+	case event.Type == api.EventEnded && event.Error != nil:
+		return event.Error
+	case event.Conflict && event.Stale: // It may be the node that is on the abandoned side.
+		f.poll.Stale(f.Node, f.opened.Seq, now)
+		return errNothingNewer
+	case event.Type == api.EventReset:
+		// The abandoned side's nodes may never return, so the news of a fork does not wait for them.
+		if settle := f.poll.Unable(f.Node, event.Position.Seq, now); f.contradicted && f.poll.AllTried() {
+			return ErrConflict
+		} else if !settle {
+			return errNoSequel
+		}
+		return nil
+	case !f.LeavesStale(event) || f.lookout.Stays(now):
+		return nil
+	case event.Type == api.EventHeartbeat && event.Skipped == 0 && f.opened.Stale && f.opened.Seq <= event.Position.Seq:
+		f.poll.Stale(f.Node, f.opened.Seq, now)
+		return errNothingNewer
+	default:
+		return ErrStale
+	}
 }
 
 // warn tells the loop, once, that it is no longer hearing from the chain.

@@ -1,10 +1,13 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"iter"
+	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -114,6 +117,10 @@ func TestFollowOnlyAcceptsAResetIfNoNodeHasTheEvents(t *testing.T) {
 		defer f.Client.Close()
 		f.follow(api.SubscribeParams{Cursor: cursor})("partial 2")
 		full.Stop()
+		f.follow(api.SubscribeParams{Cursor: cursor})("stale")
+		f.Client, err = client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: []string{f.Serve(pruned, rpc.Limits{}).URL, f.Serve(pruned, rpc.Limits{}).URL}})
+		must(t, err)
+		defer f.Client.Close()
 		f.follow(api.SubscribeParams{Cursor: cursor})(fmt.Sprint("reset ", pruned.Tips().Oldest-1))
 	})
 }
@@ -129,12 +136,22 @@ func TestAResetListsTheReceiptsThatItLeavesInDoubt(t *testing.T) {
 		for range 20 {
 			pruned.Finalize()
 		}
+		// Once the first node has stopped, its address leads to the second.
+		var replaced atomic.Bool
+		second := strings.TrimPrefix(f.Serve(pruned, rpc.Limits{}).URL, "http://")
+		dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+			if replaced.Load() {
+				address = second
+			}
+			return f.DialContext(ctx, network, address)
+		}
 		var err error
-		f.Client, err = client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: []string{full.URL, f.Serve(pruned, rpc.Limits{}).URL}})
+		f.Client, err = client.Connect(f.ctx, client.Config{DialContext: dial, URLs: f.URLs()})
 		must(t, err)
 		defer f.Client.Close()
 		expect := f.follow(api.SubscribeParams{FromSeq: 1})
 		expect("partial 1 [1], locked 1, final 1, partial 2 [2]")
+		replaced.Store(true)
 		full.Stop()
 		equal(t, expect(fmt.Sprint("reset ", pruned.Tips().Oldest-1, " [2]")).Incomplete, false)
 		expect(fmt.Sprint("partial ", pruned.Tips().Oldest))

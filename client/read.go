@@ -16,15 +16,26 @@ const briefly = 1500 * time.Millisecond
 // ErrNoAccount means that a node knows no such account. Its balance is zero, but absence has no proof.
 var ErrNoAccount = errors.New("the account has never held money")
 
-// Status describes the node that the client is using.
+// Status describes the node that the client is using. That is a stale one only if no current one is in reach.
 func (c *Client) Status(ctx context.Context) (status api.Status, err error) {
-	err = c.read(ctx, func(l *link) error { return c.call(ctx, l, 0, api.MethodStatus, nil, &status) })
+	err = c.readFurthest(ctx, func(l *link) (api.AsOf, error) {
+		status = api.Status{}
+		err := c.call(ctx, l, 0, api.MethodStatus, nil, &status)
+		return status.AsOf, err
+	})
 	return status, err
 }
 
-// Block returns a block, or as much of it as has been streamed.
+// Block returns a block, or as much of it as has been streamed. Unless it is asked
+// for by its number and is final, it is a stale node's only if no current one is in reach.
 func (c *Client) Block(ctx context.Context, params api.BlockParams) (block api.Block, err error) {
-	err = c.read(ctx, func(l *link) error { return c.call(ctx, l, briefly, api.MethodBlock, params, &block) })
+	err = c.readFurthest(ctx, func(l *link) (api.AsOf, error) {
+		block = api.Block{}
+		if err := c.call(ctx, l, briefly, api.MethodBlock, params, &block); err != nil || params.Number != 0 && block.Level == chain.Final {
+			return api.AsOf{}, err
+		}
+		return block.AsOf, nil
+	})
 	return block, err
 }
 

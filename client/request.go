@@ -120,10 +120,30 @@ func (c *Client) AwaitRequest(ctx context.Context, request chain.Request, level 
 	return Receipt{}, ErrClosed
 }
 
-// seqBefore returns the start of a final block that is no later than the slot, or of the chain.
-func (c *Client) seqBefore(ctx context.Context, slot chain.Slot) (uint64, error) {
-	block, err := c.Block(ctx, api.BlockParams{})
+// seqBefore returns the start of a final block that is no later than the slot, or of the chain. It waits for a node that can tell.
+func (c *Client) seqBefore(ctx context.Context, slot chain.Slot) (seq uint64, err error) {
+	for t := c.tour(); ; {
+		l, err := c.link(ctx, t.Node)
+		if err == nil {
+			seq, err = c.seqBeforeAt(ctx, l, slot)
+		}
+		if err == nil {
+			return seq, nil
+		}
+		if err := t.recover(ctx, err); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// seqBeforeAt asks one node. A stale one that has not reached the slot cannot tell, since its latest block may be long past.
+func (c *Client) seqBeforeAt(ctx context.Context, l *link, slot chain.Slot) (uint64, error) {
+	var block api.Block
+	err := c.call(ctx, l, briefly, api.MethodBlock, api.BlockParams{}, &block)
 	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeNotFound {
+		if refusal.Data.AsOf != nil && refusal.Data.AsOf.Stale {
+			return 0, ErrStale
+		}
 		return 1, nil // No block is final yet.
 	}
 	if err == nil && block.Slot > slot {
@@ -132,7 +152,9 @@ func (c *Client) seqBefore(ctx context.Context, slot chain.Slot) (uint64, error)
 		if back >= block.Number {
 			return 1, nil
 		}
-		block, err = c.Block(ctx, api.BlockParams{Number: block.Number - back})
+		err = c.call(ctx, l, briefly, api.MethodBlock, api.BlockParams{Number: block.Number - back}, &block)
+	} else if err == nil && block.AsOf.Stale {
+		err = ErrStale
 	}
 	if err != nil {
 		return 0, err

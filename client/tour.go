@@ -57,10 +57,22 @@ func (t *tour) findRoom(ctx context.Context, err noRoomError) error {
 
 // read runs a query until a node answers it, or all have failed three times.
 func (c *Client) read(ctx context.Context, query func(*link) error) error {
-	for t := c.tour(); ; {
+	return c.readFurthest(ctx, func(l *link) (api.AsOf, error) { return api.AsOf{}, query(l) })
+}
+
+// readFurthest is read for a query that a stale node can answer too. If no
+// current node is in reach, the last answer is from the one that has got furthest.
+func (c *Client) readFurthest(ctx context.Context, query func(*link) (api.AsOf, error)) error {
+	for t, poll := c.tour(), retry.NewPoll(len(c.links)); ; {
+		var asOf api.AsOf
 		l, err := c.link(ctx, t.Node)
 		if err == nil {
-			err = query(l)
+			asOf, err = query(l)
+		}
+		if err != nil {
+			poll.Failed(t.Node)
+		} else if asOf.Stale && !poll.Stale(t.Node, asOf.Seq, uptime()) {
+			err = ErrStale
 		}
 		if err == nil || t.Laps() == 3 {
 			return err

@@ -2,7 +2,7 @@
 // The Go client and the load generator's shipped clients both run it, so a benchmark measures what users get.
 //
 // An [Advisor] holds what one client has learned. A [Course] applies that to one operation, and a [Lookout] to
-// one subscription. A [Backlog] watches one connection. Nodes are indexes into the client's list, the nearest first.
+// one subscription. A [Poll] keeps what each node has said. A [Backlog] watches one connection. Nodes are indexes into the client's list, the nearest first.
 // The package sends nothing and reads no clock: each "now" is the time since any fixed moment.
 package retry
 

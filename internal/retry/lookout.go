@@ -17,6 +17,8 @@ const (
 	mostCandidates = 3
 	// homeInterval is how often a subscriber that has moved asks whether its nearest node is well again.
 	homeInterval = 2 * time.Second
+	// mostDoublings lets the wait for one event grow to minutes.
+	mostDoublings = 8
 
 	// lagLimit is how many partial blocks a subscriber may fall behind at another node before it prefers a nearest one that is stale.
 	lagLimit = 5
@@ -30,6 +32,9 @@ const (
 //
 // A subscriber whose link cannot carry its events from afar returns to its nearest node, even if that is stale.
 // That node needs far fewer bytes for a partial block, and can catch up only if its subscribers leave the link to it.
+//
+// A large event can look like a silence, and the next node would begin it afresh. So its bytes count as a sign of life.
+// Where they cannot be seen, as in a browser, each visit that ends in silence doubles the waits, and each step forward halves them.
 type Lookout struct {
 	node, nodes int
 	// head is the latest partial block that the node is known to have, and heardAt when it last showed one.
@@ -41,6 +46,9 @@ type Lookout struct {
 	furthest uint64
 	// stayUntil ends a stay at the nearest node while that is stale.
 	stayUntil time.Duration
+	// doublings is how often the waits have been doubled. fruitful says that this visit has brought a step forward.
+	doublings int
+	fruitful  bool
 }
 
 // NewLookout returns the lookout of a subscriber with so many nodes.
@@ -49,13 +57,33 @@ func NewLookout(nodes int) *Lookout { return &Lookout{nodes: nodes} }
 // Opened begins a visit to a node that had reached the seq head.
 func (l *Lookout) Opened(node int, head uint64, now time.Duration) {
 	l.node, l.head, l.heardAt, l.pacedUntil = node, head, now, now
-	l.lookAt, l.homeAt = now+firstLook, now+homeInterval
+	l.lookAt, l.homeAt, l.fruitful = now+l.Stretch(firstLook), now+homeInterval, false
+}
+
+// Stretch returns how long to bear a silence that would usually be borne for so long.
+func (l *Lookout) Stretch(usual time.Duration) time.Duration { return usual << l.doublings }
+
+// GaveUp notes that the visit has ended in silence. Once is no sign of a large event.
+func (l *Lookout) GaveUp() {
+	if !l.fruitful {
+		l.doublings = min(l.doublings+1, mostDoublings)
+	}
+}
+
+// Arriving notes when bytes last came of an event that is slow to arrive.
+func (l *Lookout) Arriving(at time.Duration) {
+	if at > l.heardAt {
+		l.heardAt, l.lookAt = at, at+l.Stretch(firstLook)
+	}
 }
 
 // Heard takes note of an event.
 func (l *Lookout) Heard(event *api.Event, now time.Duration) {
 	if !event.Stale {
 		l.stayUntil = 0
+	}
+	if event.Type != api.EventHeartbeat || event.Skipped > 0 {
+		l.fruitful, l.doublings = true, max(l.doublings-1, 0)
 	}
 	switch seq := event.Position.Seq; event.Type {
 	case api.EventPartial:
@@ -66,7 +94,7 @@ func (l *Lookout) Heard(event *api.Event, now time.Duration) {
 	default:
 		return
 	}
-	l.heardAt, l.lookAt = now, now+firstLook
+	l.heardAt, l.lookAt = now, now+l.Stretch(firstLook)
 }
 
 // NextLook returns when Look will next have nodes to ask, unless an event comes first.
@@ -104,10 +132,13 @@ func (l *Lookout) Prefers(node int, asOf api.AsOf, now time.Duration) bool {
 		}
 		l.stayUntil = now + longestStay
 		return true
-	case now-l.heardAt >= firstLook:
-		return asOf.Seq >= l.head+lead
+	case now-l.heardAt < l.Stretch(firstLook):
+		return node == 0 && l.fruitful && asOf.Seq >= l.head
+	case asOf.Seq < l.head+lead:
+		return false
 	default:
-		return node == 0 && asOf.Seq >= l.head
+		l.GaveUp()
+		return true
 	}
 }
 

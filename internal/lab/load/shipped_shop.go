@@ -92,7 +92,7 @@ func (s *shippedShop) heard(event *api.Event) {
 	if s.course.LeavesStale(event) && !s.lookout.Stays(s.heardAt) {
 		s.leave()
 	} else if !event.Stale {
-		s.course.Failures = 0
+		s.course.Served()
 	}
 }
 

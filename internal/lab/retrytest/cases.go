@@ -1,5 +1,5 @@
 // Package retrytest holds the recorded cases that every copy of the client's rules for
-// retrying must pass, and plays them. The head of cases.txt explains how to read and write one.
+// retrying must pass, and plays them. The heads of cases.txt and histories.txt explain how to read and write one.
 package retrytest
 
 import (

@@ -90,11 +90,7 @@ func (n *Nodes) serve(node int, w http.ResponseWriter, r *http.Request) {
 			panic(err)
 		}
 		go n.answer(node, &call, func(result any, refusal *api.Error) {
-			body, err := json.Marshal(map[string]any{"id": call.ID, "result": result, "error": refusal})
-			if err != nil {
-				panic(err)
-			}
-			s.Send(nil, body)
+			send(s, map[string]any{"id": call.ID, "result": result, "error": refusal})
 		})
 	}
 	for err == nil {

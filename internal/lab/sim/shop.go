@@ -114,7 +114,7 @@ func (sub *subscription) event(kind api.EventType, at *partial, take func()) (de
 		if s.course.LeavesStale(event) && !s.lookout.Stays(w.now) {
 			s.fail()
 		} else if !event.Stale {
-			s.course.Failures = 0
+			s.course.Served()
 		}
 	}
 }

@@ -3,6 +3,7 @@ package socket
 import (
 	"bytes"
 	"net"
+	"slices"
 	"sync"
 	"time"
 )
@@ -12,12 +13,25 @@ import (
 type corkable struct {
 	net.Conn
 	patience time.Duration
+	arrival  arrival
 
 	mu   sync.Mutex
 	held *bytes.Buffer // nil unless corked
 }
 
-const mostHeld = 64 << 10
+const (
+	mostHeld = 64 << 10
+	// largestWrite is how much the other end must take in within the patience. A larger message has longer.
+	largestWrite = 256 << 10
+)
+
+func (c *corkable) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 {
+		c.arrival.note(time.Now())
+	}
+	return n, err
+}
 
 func (c *corkable) cork() {
 	c.mu.Lock()
@@ -59,9 +73,15 @@ func (c *corkable) release() (err error) {
 	return err
 }
 
-func (c *corkable) send(p []byte) (int, error) {
-	if err := c.SetWriteDeadline(time.Now().Add(c.patience)); err != nil {
-		return 0, err
+func (c *corkable) send(p []byte) (sent int, err error) {
+	for piece := range slices.Chunk(p, largestWrite) {
+		if err := c.SetWriteDeadline(time.Now().Add(c.patience)); err != nil {
+			return sent, err
+		}
+		n, err := c.Conn.Write(piece)
+		if sent += n; err != nil {
+			return sent, err
+		}
 	}
-	return c.Conn.Write(p)
+	return sent, nil
 }

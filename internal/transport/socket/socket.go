@@ -28,7 +28,7 @@ type Limits struct {
 	Backlog int
 	// Budget, if not nil, also bounds the backlogs of all the sockets that share it.
 	Budget *Budget
-	// ReadPatience is how long a message may take once it has begun, and WritePatience one write.
+	// ReadPatience is how long a message may take once it has begun, and WritePatience one write of up to 256 KiB.
 	ReadPatience, WritePatience time.Duration
 }
 
@@ -48,6 +48,7 @@ type Socket struct {
 
 func newSocket(frames *websocket.Conn, wire *corkable, limits Limits) *Socket {
 	frames.SetReadLimit(-1) // Read enforces it, and leaves the chance to say why.
+	wire.arrival.end()      // The handshake was no part of a message.
 	return &Socket{frames: frames, wire: wire, limits: limits, done: make(chan struct{})}
 }
 
@@ -175,6 +176,7 @@ func (s *Socket) Read(handle func(message []byte, binary bool)) error {
 	if err := s.wire.SetReadDeadline(time.Time{}); err != nil {
 		return err
 	}
+	s.wire.arrival.end()
 	handle(buffer.Bytes(), kind == websocket.MessageBinary && s.Binary())
 	return nil
 }

@@ -35,10 +35,8 @@ import { checkRequest, purchaseOf } from "./request.js";
 import { type Signer, addressOf } from "./signer.js";
 import { Submission, type Submitted, askGovernance } from "./submission.js";
 import { Timekeeper } from "./timekeeper.js";
-import { Tour } from "./tour.js";
+import { BRIEFLY_MS, Tour } from "./tour.js";
 
-/** How long a node may hold a query for a position or a proof. */
-const BRIEFLY_MS = 1500;
 /** How far a shop's idea of the chain's time may be ahead of a wallet's. */
 const CLOCK_TOLERANCE_MS = 10_000;
 const ACT_LIFETIME_MS = 3_600_000;
@@ -245,7 +243,7 @@ export class Client {
   ): Promise<ProvenReceipt> {
     this.#checkRequest(request);
     checkLevel(level);
-    return awaitRequest(this, { ...request }, { level, signal });
+    return awaitRequest(this, new Tour(this.#nodes, signal), { ...request }, { level, signal });
   }
 
   /**
@@ -254,7 +252,8 @@ export class Client {
    * restart, save an event's cursor together with what the event caused, and pass it in `params`.
    *
    * Events have no proofs: confirm a payment with `wait` before handing over goods. While no current node is in
-   * reach it yields a stale heartbeat. If none has what follows the cursor, it throws a ResetError.
+   * reach it yields a stale heartbeat. If every node says that it lacks what follows the cursor, it throws a ResetError.
+   * A node that is out of reach may have the events, so it waits for that one.
    * If the nodes' chain contradicts what the cursor was told is final, it throws a ConflictError.
    */
   follow(params: SubscribeParams = {}, { signal }: Options = {}): AsyncGenerator<ChainEvent, void> {
@@ -275,16 +274,25 @@ export class Client {
     return balance;
   }
 
-  /** Describes the node that the client is using. */
+  /** Describes the node that the client is using. That is a stale one only if no current one is in reach. */
   status({ signal }: Options = {}): Promise<Status> {
     const tour = new Tour(this.#nodes, signal);
-    return tour.read((link) => tour.call(link, "kestrel_status", {}));
+    return tour.read(
+      (link) => tour.call<Status>(link, "kestrel_status", {}),
+      ({ as_of }) => as_of,
+    );
   }
 
-  /** Returns a block, or as much of it as has been streamed. */
+  /**
+   * Returns a block, or as much of it as has been streamed. Unless it is asked for by its number and is final,
+   * it is a stale node's only if no current one is in reach.
+   */
   block(params: BlockParams = {}, { signal }: Options = {}): Promise<Block> {
     const tour = new Tour(this.#nodes, signal);
-    return tour.read((link) => tour.call(link, "kestrel_block", params, BRIEFLY_MS));
+    return tour.read(
+      (link) => tour.call<Block>(link, "kestrel_block", params, BRIEFLY_MS),
+      ({ level, as_of }) => (params.number && level === "final" ? undefined : as_of),
+    );
   }
 
   /** Returns the operators, the supply and the issuers at the latest final block. It is the word of one current node. */

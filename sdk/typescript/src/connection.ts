@@ -3,10 +3,19 @@ import type { ErrorObject, NodeEvent } from "./api.js";
 import { Backlog } from "./backlog.js";
 import { ConnectionError, RpcError } from "./errors.js";
 
-/** A browser cannot slow a socket down. Past this, the connection is dropped, and the cursor fetches the rest. */
+/** A browser cannot slow a socket down. Past either of these, the connection is dropped, and the cursor fetches the rest. */
 const MOST_UNREAD_EVENTS = 1024;
+const MOST_UNREAD_CHARACTERS = 8 << 20;
+/** It is longer than a message takes from its first byte to its last, unless the link holds it up. */
+const SLOW_MESSAGE_MS = 10;
 /** Long enough for the event loop to read the socket once more. */
 export const LAST_LOOK_MS = 10;
+
+/** The node fell silent. */
+export class Silence extends ConnectionError {}
+
+/** The connection was dropped because its events were not being read. That is no fault of the node's. */
+export class Overflow extends ConnectionError {}
 
 interface Message {
   id?: number | null;
@@ -25,11 +34,19 @@ export class Connection {
   /** Why the connection ended, once it has. */
   failure: Error | undefined;
   readonly backlog = new Backlog();
+  /**
+   * When bytes last came of a message that was slow to arrive. Such a message holds up all that follow it, so the node
+   * is not silent. Quick ones say nothing of why an answer is missing, and do not count. A browser shows no bytes.
+   */
+  arrivingAt = -Infinity;
 
   readonly #socket: WebSocket;
   /** Calls wait under their ids. */
   readonly #waiters = new Map<number | "open" | "event", Waiter>();
-  readonly #events: NodeEvent[] = [];
+  readonly #events: { event: NodeEvent; characters: number }[] = [];
+  #unreadCharacters = 0;
+  /** When the first bytes came after the last whole message. */
+  #messageBegan: number | undefined;
   #lastId = 0;
   /** How many calls have been answered. */
   #answered = 0;
@@ -41,6 +58,10 @@ export class Connection {
     // A browser can set no other header.
     const subprotocols = token === undefined ? [] : ["kestrel.json", `kestrel.token.${token}`];
     this.#socket = new WebSocket(url.replace(/^http/, "ws"), subprotocols);
+    // Listening earlier would start the bytes flowing before the ws package is ready for them.
+    this.#socket.once?.("upgrade", ({ socket }) =>
+      this.#socket.once("open", () => socket.prependListener("data", () => this.#noteBytes())),
+    );
     this.#socket.onopen = () => this.#waiters.get("open")?.resolve(undefined);
     this.#socket.onmessage = ({ data }) => this.#receive(data);
     // Browsers give no message.
@@ -64,8 +85,9 @@ export class Connection {
   /** What arrived before a failure is still handed out. */
   async nextEvent(patienceMs: number): Promise<NodeEvent> {
     for (;;) {
-      const event = this.#events.shift();
-      if (event) return event;
+      const unread = this.#events.shift();
+      this.#unreadCharacters -= unread?.characters ?? 0;
+      if (unread) return unread.event;
       await this.#wait("event", patienceMs);
     }
   }
@@ -87,14 +109,17 @@ export class Connection {
    * A connection that stays silent for too long is dropped: it may never work again. But if this process was busy,
    * the answer may lie unread in the socket, behind many others. So once the patience is over, the wait goes on
    * while each look at the socket brings answers, until as many have come as there were calls open at that time.
+   * Nor does the patience run out while a large message is arriving.
    */
   #wait(name: number | "open" | "event", patienceMs: number): Promise<unknown> {
     if (this.failure) return Promise.reject(this.failure);
     const lookAgain = (callsMade: number) => {
       const before = this.#answered;
       timer = setTimeout(() => {
+        const leftMs = this.arrivingAt + patienceMs - performance.now();
         if (before < this.#answered && this.#answered < callsMade) lookAgain(callsMade);
-        else this.#drop("the node fell silent");
+        else if (leftMs > 0) timer = setTimeout(() => lookAgain(callsMade), leftMs);
+        else this.close(new Silence(`${this.url}: the node fell silent`));
       }, LAST_LOOK_MS);
     };
     let timer = setTimeout(() => lookAgain(this.#lastId), patienceMs);
@@ -104,18 +129,27 @@ export class Connection {
     });
   }
 
+  #noteBytes(): void {
+    const now = performance.now();
+    if (now - (this.#messageBegan ??= now) >= SLOW_MESSAGE_MS) this.arrivingAt = now;
+  }
+
   #receive(data: unknown): void {
+    this.#messageBegan = undefined;
     if (this.failure) return;
     try {
-      this.#route(JSON.parse(data as string));
+      this.#route(JSON.parse(data as string), (data as string).length);
     } catch {
       this.#drop("the node does not speak JSON-RPC");
     }
   }
 
-  #route({ id, result, error, params }: Message): void {
+  #route({ id, result, error, params }: Message, characters: number): void {
     if (params?.event) {
-      if (this.#events.push(params.event) >= MOST_UNREAD_EVENTS) this.#drop("too many events are unread");
+      const full = this.#events.length >= MOST_UNREAD_EVENTS || this.#unreadCharacters >= MOST_UNREAD_CHARACTERS;
+      if (full) return this.close(new Overflow(`${this.url}: too many events are unread`));
+      this.#events.push({ event: params.event, characters });
+      this.#unreadCharacters += characters;
       this.#waiters.get("event")?.resolve(undefined);
     } else if (typeof id !== "number") {
       this.#drop(error?.message ?? "an answer has no id");

@@ -63,6 +63,8 @@ export class RpcError extends KestrelError {
   readonly retry: Retry;
   readonly retryAfterMs: number;
   readonly scope: Scope | undefined;
+  /** The node was not current when it answered. */
+  readonly stale: boolean;
 
   constructor({ code, message, data }: ErrorObject) {
     super(data ? `${data.reason}: ${message}` : message);
@@ -71,6 +73,7 @@ export class RpcError extends KestrelError {
     this.retry = data?.retry ?? "elsewhere";
     this.retryAfterMs = Number(data?.retry_after_ms) || 0;
     this.scope = data?.scope;
+    this.stale = data?.as_of?.stale ?? false;
   }
 }
 
@@ -163,7 +166,7 @@ export class UndecidedError extends KestrelError {
 }
 
 /**
- * No node in reach has what follows a subscription's cursor. Payments up to `position` may have been missed,
+ * Every node lacks what follows a subscription's cursor. Payments up to `position` may have been missed,
  * and a receipt that was not locked may or may not have survived: no later event speaks for it.
  */
 export class ResetError extends KestrelError {

@@ -1,11 +1,12 @@
 import type { AsOf, Block, ChainEvent, NodeEvent, Status, SubscribeParams } from "./api.js";
-import type { Connection } from "./connection.js";
-import { ConflictError, ConnectionError, ResetError, RpcError, StaleError } from "./errors.js";
+import { type Connection, Overflow, Silence } from "./connection.js";
+import { ConflictError, ResetError, RpcError, StaleError } from "./errors.js";
 import { Lookout } from "./lookout.js";
 import { verifyAnchor } from "./network.js";
+import { Poll } from "./poll.js";
 import type { Tour } from "./tour.js";
 import { Trail } from "./trail.js";
-import { abortable } from "./wait.js";
+import { abortable, settlesWithin } from "./wait.js";
 
 /** The time between a quiet subscription's heartbeats. */
 const QUIET_MS = 1000;
@@ -20,10 +21,17 @@ class Moved extends Error {
   }
 }
 
+/** Ends a visit because the node has nothing that follows the cursor, which the poll has noted. */
+class NoSequel extends Error {}
+
 /** Carries one subscription from node to node. */
 export class Follower {
   readonly #trail = new Trail();
   readonly #lookout: Lookout;
+  /** What the nodes have said about the cursor. */
+  readonly #poll: Poll;
+  /** How far the present node had got at the start of the visit. */
+  #opened = { seq: 0, stale: false };
   /** As last yielded. */
   #stale = false;
   /** The loop is waiting for an event on this connection, so a silence is the node's doing. */
@@ -39,6 +47,7 @@ export class Follower {
     private params: SubscribeParams,
   ) {
     this.#lookout = new Lookout(tour.nodes.count);
+    this.#poll = new Poll(tour.nodes.count);
   }
 
   async *events(): AsyncGenerator<ChainEvent, never> {
@@ -48,13 +57,22 @@ export class Follower {
       } catch (failure) {
         if (failure instanceof ResetError || failure instanceof ConflictError) throw failure;
         if (failure instanceof Moved) this.tour.node = failure.node;
-        else await this.tour.recover(failure);
+        else if (!(failure instanceof Overflow)) await this.#recover(failure);
       }
-      if (this.tour.laps > 0 && !this.#stale) {
-        this.#stale = true;
-        yield { type: "heartbeat", position: this.#trail.head, cursor: this.params.cursor ?? "", stale: true };
-      }
+      if (this.tour.laps > 0) yield* this.#warn();
     }
+  }
+
+  async #recover(failure: unknown): Promise<void> {
+    if (!(failure instanceof NoSequel)) this.#poll.failed(this.tour.node);
+    await this.tour.recover(failure);
+  }
+
+  /** Tells the loop, once, that it is no longer hearing from the chain. */
+  *#warn(): Generator<ChainEvent> {
+    if (this.#stale) return;
+    this.#stale = true;
+    yield { type: "heartbeat", position: this.#trail.head, cursor: this.params.cursor ?? "", stale: true };
   }
 
   /** Follows one node for as long as it serves. The connection is its own, so a slow loop holds up nothing else. */
@@ -64,10 +82,17 @@ export class Follower {
     try {
       const link = await abortable(dialing, signal);
       const opened = await this.tour.call<{ cursor: string; as_of?: AsOf }>(link, "kestrel_subscribe", this.params);
-      if (!this.params.cursor) this.#resumeAt(opened.cursor);
-      this.#lookout.opened(node, opened.as_of?.seq ?? 0, performance.now());
+      this.#opened = opened.as_of ?? { seq: 0, stale: false };
+      if (!this.params.cursor) this.#beginAt(opened.cursor);
+      this.#lookout.opened(node, this.#opened.seq, performance.now());
       for (;;) {
-        const event = this.#take(await this.#nextEvent(link.connection));
+        const next = this.#nextEvent(link.connection).catch((failure) => {
+          if (failure instanceof Silence) this.#lookout.gaveUp();
+          throw failure;
+        });
+        // The chain goes on while a large event arrives.
+        if (!(await settlesWithin(next, 2 * this.#patienceMs))) yield* this.#warn();
+        const event = this.#take(await next);
         if (!event.stale) this.#refreshLock(node).catch(() => {}); // The stream does not depend on it.
         yield event;
         this.#lookout.heard(event, performance.now());
@@ -80,13 +105,27 @@ export class Follower {
     }
   }
 
+  #beginAt(cursor: string): void {
+    const { seq, stale } = this.#opened;
+    // A stale node's head may be long past.
+    if (!this.params.from_seq && stale && !this.#poll.stale(this.tour.node, seq, performance.now()))
+      throw new NoSequel();
+    this.#resumeAt(cursor);
+  }
+
+  get #patienceMs(): number {
+    return this.tour.nodes.patienceMs + (this.params.quiet ? QUIET_MS : 0);
+  }
+
   /** Waits for an event, and meanwhile asks other nodes how far they have got. A quiet subscription cannot compare. */
   async #nextEvent(connection: Connection): Promise<NodeEvent> {
-    const [{ nodes, signal }, lookout] = [this.tour, this.#lookout];
-    if (this.params.quiet) return abortable(connection.nextEvent(nodes.patienceMs + QUIET_MS), signal);
+    const lookout = this.#lookout;
+    const next = abortable(connection.nextEvent(lookout.stretch(this.#patienceMs)), this.tour.signal);
+    if (this.params.quiet) return next;
     let timer: ReturnType<typeof setTimeout> | undefined;
     const plan = () => (timer = setTimeout(look, Math.max(lookout.nextLook - performance.now(), 0)));
     const look = () => {
+      lookout.arriving(connection.arrivingAt);
       // A node that cannot answer is no better.
       for (const node of lookout.look(performance.now())) this.#scout(node, connection).catch(() => {});
       plan();
@@ -94,7 +133,7 @@ export class Follower {
     plan();
     this.#waitingOn = connection;
     try {
-      return await abortable(connection.nextEvent(nodes.patienceMs), signal);
+      return await next;
     } finally {
       this.#waitingOn = undefined;
       clearTimeout(timer);
@@ -116,28 +155,17 @@ export class Follower {
   /** Closes the visit's connection if the node is better. */
   async #scout(node: number, visit: Connection): Promise<void> {
     const { as_of } = await this.tour.call<Status>(await this.tour.nodes.link(node), "kestrel_status", {});
-    if (this.#waitingOn === visit && this.#lookout.prefers(node, as_of, performance.now()))
-      visit.close(new Moved(node));
+    if (this.#waitingOn !== visit || visit.failure) return;
+    this.#lookout.arriving(visit.arrivingAt);
+    if (this.#lookout.prefers(node, as_of, performance.now())) visit.close(new Moved(node));
   }
 
   #take(received: NodeEvent): ChainEvent {
-    const { nodes, failures, laps } = this.tour;
-    if (received.type === "ended" && received.error) throw new RpcError(received.error);
-    if (received.conflict) {
-      if (received.stale) throw new StaleError(); // It may be the node that is on the abandoned side.
-      this.#contradicted = true;
-    }
-    if (received.type === "reset" && failures < nodes.count - 1) {
-      throw new ConnectionError("the node cannot carry on from the cursor");
-    }
-    if (received.type === "reset" && this.#contradicted) throw new ConflictError();
-    // Once all nodes have been tried, a stale one's events are better than none.
-    const leavesStale = nodes.count > 1 && (received.type === "heartbeat" || laps === 0);
-    if (received.stale && leavesStale && !this.#lookout.stays(performance.now())) throw new StaleError();
+    this.#object(received);
     const event = this.#trail.extend(received);
     if (event.type === "reset") throw new ResetError(event);
     if (!event.stale) {
-      this.tour.failures = 0;
+      this.tour.served();
       this.#contradicted = false;
     }
     this.#stale = event.stale ?? false;
@@ -145,7 +173,31 @@ export class Follower {
     return event as ChainEvent;
   }
 
+  /** Throws if there is a reason to leave the node instead of yielding its event. */
+  #object({ type, position, stale, conflict, skipped, error }: NodeEvent): void {
+    const [{ nodes, node, laps }, opened, now] = [this.tour, this.#opened, performance.now()];
+    if (type === "ended" && error) throw new RpcError(error);
+    this.#contradicted ||= Boolean(conflict && !stale);
+    if (type === "reset" && !(conflict && stale)) {
+      const settle = this.#poll.unable(node, position.seq, now);
+      // The abandoned side's nodes may never return, so the news of a fork does not wait for them.
+      if (this.#contradicted && this.#poll.allTried) throw new ConflictError();
+      if (!settle) throw new NoSequel();
+      return;
+    }
+    // Once all nodes have been tried, a stale one's events are better than none.
+    const idle = type === "heartbeat" && !skipped;
+    const leaves = stale && nodes.count > 1 && (idle || laps === 0) && !this.#lookout.stays(now);
+    // A stale node that contradicts the cursor may be the one that is on the abandoned side.
+    if ((conflict && stale) || (leaves && idle && opened.stale && opened.seq <= position.seq)) {
+      this.#poll.stale(node, opened.seq, now);
+      throw new NoSequel();
+    }
+    if (leaves) throw new StaleError();
+  }
+
   #resumeAt(cursor: string): void {
     this.params = { ...this.params, cursor, from_seq: undefined };
+    this.#poll.clear();
   }
 }

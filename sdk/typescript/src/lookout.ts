@@ -11,6 +11,8 @@ const FIRST_LOOK_MS = 220;
 const MOST_CANDIDATES = 3;
 /** How often a subscriber that has moved asks whether its nearest node is well again. */
 const HOME_INTERVAL_MS = 2000;
+/** It lets the wait for one event grow to minutes. */
+const MOST_DOUBLINGS = 8;
 /** The time between two partial blocks. */
 const PARTIAL_MS = 100;
 /** How many partial blocks a subscriber may fall behind at another node before it prefers a nearest one that is stale. */
@@ -25,6 +27,9 @@ const STAY_PATIENCE_MS = 3000;
  *
  * A subscriber whose link cannot carry its events from afar returns to its nearest node, even if that is stale.
  * That node needs far fewer bytes for a partial block, and can catch up only if its subscribers leave the link to it.
+ *
+ * A large event can look like a silence, and the next node would begin it afresh. So its bytes count as a sign of life.
+ * A browser hides them, so each visit that ends in silence also doubles the waits, and each step forward halves them.
  */
 export class Lookout {
   #node = 0;
@@ -39,18 +44,39 @@ export class Lookout {
   #furthest = 0;
   /** It ends a stay at the nearest node while that is stale. */
   #stayUntil = 0;
+  /** How often the waits have been doubled. */
+  #doublings = 0;
+  /** This visit has brought a step forward. */
+  #fruitful = false;
 
   constructor(private readonly count: number) {}
 
   /** Begins a visit to a node that had reached the seq `head`. */
   opened(node: number, head: number, now: number): void {
     [this.#node, this.#head, this.#heardAt, this.#pacedUntil] = [node, head, now, now];
-    this.#lookAt = now + FIRST_LOOK_MS;
+    this.#lookAt = now + this.stretch(FIRST_LOOK_MS);
     this.#homeAt = node === 0 ? Infinity : now + HOME_INTERVAL_MS;
+    this.#fruitful = false;
   }
 
-  heard({ type, position, stale }: ChainEvent, now: number): void {
+  /** How long to bear a silence that would usually be borne for so long. */
+  stretch(usualMs: number): number {
+    return usualMs * 2 ** this.#doublings;
+  }
+
+  /** Notes that the visit has ended in silence. Once is no sign of a large event. */
+  gaveUp(): void {
+    if (!this.#fruitful) this.#doublings = Math.min(this.#doublings + 1, MOST_DOUBLINGS);
+  }
+
+  /** Notes when bytes last came of an event that is slow to arrive. */
+  arriving(at: number): void {
+    if (at > this.#heardAt) [this.#heardAt, this.#lookAt] = [at, at + this.stretch(FIRST_LOOK_MS)];
+  }
+
+  heard({ type, position, stale, skipped }: ChainEvent, now: number): void {
     if (!stale) this.#stayUntil = 0;
+    if (type !== "heartbeat" || skipped) [this.#fruitful, this.#doublings] = [true, Math.max(this.#doublings - 1, 0)];
     if (type === "partial") {
       this.#head = Math.max(this.#head, position.seq);
       this.#furthest = Math.max(this.#furthest, position.seq);
@@ -61,7 +87,7 @@ export class Lookout {
       return;
     }
     this.#heardAt = now;
-    this.#lookAt = now + FIRST_LOOK_MS;
+    this.#lookAt = now + this.stretch(FIRST_LOOK_MS);
   }
 
   /** When `look` will next have nodes to ask, unless an event comes first. */
@@ -89,7 +115,10 @@ export class Lookout {
       this.#stayUntil = now + LONGEST_STAY_MS;
       return true;
     }
-    return now - this.#heardAt >= FIRST_LOOK_MS ? seq >= this.#head + LEAD : node === 0 && seq >= this.#head;
+    if (now - this.#heardAt < this.stretch(FIRST_LOOK_MS)) return node === 0 && this.#fruitful && seq >= this.#head;
+    if (seq < this.#head + LEAD) return false;
+    this.gaveUp();
+    return true;
   }
 
   /**

@@ -19,6 +19,7 @@ import { verifyReceipt } from "./proof.js";
 import { SLOT_MS, lastSlot, signPaymentAsync } from "./purchase.js";
 import type { Signer } from "./signer.js";
 import type { Tour } from "./tour.js";
+import { isTransferId } from "./transfer.js";
 import { abortable } from "./wait.js";
 
 /** How long a node is asked to hold a question. A paused one is only noticed afterwards. */
@@ -65,6 +66,7 @@ export class Pursuit {
     private readonly wallet?: Wallet,
   ) {
     this.#hedger = new Hedger(tour, wallet?.hedge ?? false);
+    tour.timeless = isTransferId(id);
   }
 
   /** Returns a paid receipt of the level or higher. */
@@ -134,7 +136,7 @@ export class Pursuit {
     const receipt = await this.#judge(link, answer);
     // A stale node answers at once, so asking it again would only spin.
     if (answer.as_of.stale && (!receipt || rank(receipt.level) < rank(level))) throw new StaleError();
-    this.tour.failures = 0;
+    this.tour.served();
     if (refusal && !receipt) throw refusal;
     if (this.#sent && !receipt) this.#hedger.stillPending();
     return receipt;

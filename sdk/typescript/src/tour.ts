@@ -1,8 +1,12 @@
+import type { AsOf } from "./api.js";
 import type { Room } from "./backlog.js";
-import { ClosedError, RpcError } from "./errors.js";
+import { ClosedError, RpcError, StaleError } from "./errors.js";
 import { type Link, type Nodes, epochNeededFor } from "./nodes.js";
+import { Poll } from "./poll.js";
 import { abortable, sleep } from "./wait.js";
 
+/** How long a node may hold a query for a position or a proof. */
+export const BRIEFLY_MS = 1500;
 /** The first pause after a refusal without a hint, or after every node has failed. */
 const LEAST_PAUSE_MS = 25;
 /** Pauses after refusals double up to this. A node's own hint is obeyed up to LONGEST_HINT_MS. */
@@ -18,6 +22,9 @@ export class Tour {
   failures = 0;
   /** The time spent waiting at stale nodes since the last pause. It counts towards the next. */
   waitedMs = 0;
+  /** What is awaited has no expiry, so a node that calls it pruned may yet see it. */
+  timeless = false;
+  readonly #poll: Poll;
   #refusals = 0;
   #backedUp = 0;
   #shutOut = 0;
@@ -29,6 +36,13 @@ export class Tour {
     readonly signal: AbortSignal | undefined,
   ) {
     this.node = nodes.advisor.best();
+    this.#poll = new Poll(nodes.count);
+  }
+
+  /** Notes a success. */
+  served(): void {
+    this.failures = 0;
+    this.#poll.clear();
   }
 
   /** How many times every node has failed since the last success. */
@@ -61,16 +75,15 @@ export class Tour {
     if (this.nodes.closed) throw new ClosedError();
     this.failures++;
     const refusal = failure instanceof RpcError ? failure : undefined;
-    // Waiting does not bring pruned history back, so one lap is enough.
-    if (refusal?.retry === "never" || (refusal?.reason === "pruned" && this.laps > 0)) throw failure;
     const [{ advisor, count }, now] = [this.nodes, performance.now()];
+    if (this.#isHopeless(refusal, now)) throw failure;
     if (refusal?.retry === "later") return this.#pause(this.#comeBackLater(refusal, now, lifeMs));
     let pause = 0;
     if (refusal?.reason === "cut_off") {
       pause = this.#findOpenLane(now);
     } else {
       // It visits every node in turn, so that none can hide a receipt.
-      advisor.suspect(this.node, now);
+      if (refusal?.reason !== "pruned") advisor.suspect(this.node, now);
       this.node = (this.node + 1) % count;
     }
     if (this.failures % count === 0) {
@@ -78,6 +91,19 @@ export class Tour {
       this.waitedMs = 0;
     }
     await this.#pause(pause);
+  }
+
+  /**
+   * Whether a failure ends the operation. A node speaks only for itself about its history,
+   * and so does a stale one that refuses a send, since it judges by an old state.
+   */
+  #isHopeless(refusal: RpcError | undefined, now: number): boolean {
+    const never = refusal?.retry === "never";
+    if ((never && refusal.scope && refusal.stale) || (refusal?.reason === "pruned" && !this.timeless)) {
+      return this.#poll.unable(this.node, 0, now);
+    }
+    this.#poll.failed(this.node);
+    return never;
   }
 
   /**
@@ -133,15 +159,24 @@ export class Tour {
     if (ms > 0) await sleep(ms * (1 + Math.random() / 2), this.signal);
   }
 
-  /** Runs a query until a node answers it, or all have failed three times. */
-  async read<T>(query: (link: Link) => Promise<T>): Promise<T> {
-    for (;;) {
+  /**
+   * Runs a query until a node answers it, or all have failed three times. If a stale node can answer too, `asOf` gives
+   * an answer's position. A stale one is then returned only if no node in reach is current, or has got further.
+   */
+  async read<T>(query: (link: Link) => Promise<T>, asOf?: (answer: T) => AsOf | undefined): Promise<T> {
+    for (const poll = new Poll(this.nodes.count); ;) {
+      let failure: unknown;
       try {
-        return await query(await this.link());
-      } catch (failure) {
-        if (this.laps === 3) throw failure;
-        await this.recover(failure);
+        const answer = await query(await this.link());
+        const at = asOf?.(answer);
+        if (!at?.stale || poll.stale(this.node, at.seq, performance.now())) return answer;
+        failure = new StaleError();
+      } catch (error) {
+        poll.failed(this.node);
+        failure = error;
       }
+      if (this.laps === 3) throw failure;
+      await this.recover(failure);
     }
   }
 }

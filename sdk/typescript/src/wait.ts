@@ -22,3 +22,12 @@ export async function sleep(ms: number, signal: AbortSignal | undefined): Promis
     clearTimeout(timer);
   }
 }
+
+/** Whether the promise is fulfilled or rejected within so long. */
+export function settlesWithin(promise: Promise<unknown>, ms: number): Promise<boolean> {
+  return new Promise((resolve) => {
+    const timer = setTimeout(() => resolve(false), ms);
+    const settled = () => (clearTimeout(timer), resolve(true));
+    promise.then(settled, settled);
+  });
+}

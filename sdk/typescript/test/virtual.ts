@@ -10,6 +10,7 @@ import { type WebSocket, WebSocketServer } from "ws";
 
 /** It is not zero, so that the clock also advances while two ends keep each other busy. */
 const LATENCY_MS = 0.05;
+const PACKET_BYTES = 1000;
 
 interface Timer {
   at: number;
@@ -19,6 +20,8 @@ interface Timer {
 /** Takes the place of the clocks, `setTimeout` and TCP until the test ends. */
 export class Virtual {
   now = 0;
+  /** How fast each connection carries bytes to the client. */
+  bytesPerMs = Infinity;
   readonly #timers = new Set<Timer>();
   readonly #servers: ReturnType<typeof createServer>[] = [];
 
@@ -59,13 +62,31 @@ export class Virtual {
   }
 
   #connect(port: number): Duplex {
-    const end = (other: () => Duplex) =>
-      new Duplex({
+    const end = (other: () => Duplex, bytesPerMs: () => number) => {
+      let freeAt = 0;
+      return new Duplex({
         read() {},
-        write: (chunk, _, written) => (this.after(LATENCY_MS, () => other().push(chunk)), written()),
+        write: (chunk: Buffer, _, written) => {
+          const step = bytesPerMs() === Infinity ? chunk.length : PACKET_BYTES;
+          for (let at = 0; at < chunk.length; at += step) {
+            const packet = chunk.subarray(at, at + step);
+            freeAt = Math.max(freeAt, this.now) + packet.length / bytesPerMs();
+            this.after(freeAt - this.now + LATENCY_MS, () => other().push(packet));
+          }
+          written();
+        },
+        final: (done) => (this.after(Math.max(freeAt - this.now, 0) + LATENCY_MS, () => other().push(null)), done()),
+        destroy: (error, done) => (this.after(LATENCY_MS, () => other().destroy()), done(error)),
       });
-    const near: Duplex = end(() => far);
-    const far: Duplex = end(() => near);
+    };
+    const near: Duplex = end(
+      () => far,
+      () => Infinity,
+    );
+    const far: Duplex = end(
+      () => near,
+      () => this.bytesPerMs,
+    );
     this.#servers[port - 1]!.emit("connection", far);
     return near;
   }

@@ -1,0 +1,253 @@
+package retrytest
+
+import (
+	"context"
+	_ "embed"
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/lab/memnet"
+	"kestrel/internal/transport/socket"
+)
+
+//go:embed histories.txt
+var histories string
+
+const (
+	// StartSeq is the chain's head when a history's case begins.
+	StartSeq = 2000
+	// purchaseSeq is the partial block that a node needs to answer about the purchase.
+	purchaseSeq = 100
+	thinByte    = 10 * time.Microsecond
+)
+
+// A History is one case of histories.txt. Each step is the words of its line.
+type History struct {
+	Name  string
+	steps [][]string
+}
+
+// Histories returns all the cases of histories.txt.
+func Histories() (cases []*History) {
+	for line := range strings.Lines(histories) {
+		switch words := strings.Fields(line); {
+		case len(words) == 0 || words[0] == "#":
+		case words[0] == "case":
+			cases = append(cases, &History{Name: strings.Join(words[1:], " ")})
+		default:
+			cases[len(cases)-1].steps = append(cases[len(cases)-1].steps, words)
+		}
+	}
+	return cases
+}
+
+// Archives are the nodes of a History. They run on a network in memory, under memnet.Test.
+type Archives struct {
+	URLs []string
+	// Receipt is their answer about the purchase if it is paid, and Block a final one that is past its expiry.
+	Receipt api.Payment
+	Block   api.Block
+
+	net          *memnet.Net
+	genesis      chain.Genesis
+	began        time.Time
+	thin, unpaid atomic.Bool
+	// nodes holds each node's archive, large the sizes of events by their seqs, and hidden their delays.
+	nodes         [2]atomic.Pointer[archive]
+	large, hidden sync.Map
+}
+
+// An archive holds the seqs from oldest on. It is stale if it has a last one.
+type archive struct {
+	down         bool
+	oldest, last uint64
+}
+
+// StartArchives starts the nodes, which the end of the test stops.
+func StartArchives(t *testing.T, genesis chain.Genesis) *Archives {
+	a := &Archives{net: memnet.New(), genesis: genesis, began: time.Now()}
+	for node := range a.nodes {
+		a.nodes[node].Store(&archive{oldest: 1})
+		server := a.net.Server(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { a.serve(node, w, r) }))
+		t.Cleanup(server.Close)
+		a.URLs = append(a.URLs, server.URL)
+	}
+	return a
+}
+
+// Play takes a client through a case. The function makes one of the file's calls, and returns what that gives.
+func (a *Archives) Play(t *testing.T, h *History, call func(ctx context.Context, verb string, numbers []uint64) string) {
+	t.Helper()
+	ctx, stop := context.WithCancel(t.Context())
+	defer time.Sleep(10 * time.Second) // for what the nodes have under way
+	defer stop()
+	result := make(chan string, 1)
+	for _, step := range h.steps {
+		verb, numbers := step[1], numbersIn(step[2:])
+		select {
+		case got := <-result:
+			if "gives "+got != strings.Join(step[1:], " ") {
+				t.Errorf("before the step %q it gave %q", step, got)
+			}
+			return
+		case <-time.After(time.Duration(numbersIn(step)[0]) * time.Millisecond):
+		}
+		switch verb {
+		case "node":
+			a.nodes[numbers[0]].Store(archiveOf(step[3], numbers[len(numbers)-1]))
+		case "thin":
+			a.thin.Store(true)
+		case "unpaid":
+			a.unpaid.Store(true)
+		case "large":
+			a.large.Store(numbers[0], int(numbers[1]))
+		case "hidden":
+			a.hidden.Store(numbers[0], time.Duration(numbers[1])*time.Millisecond)
+		case "gives":
+			t.Errorf("it was still waiting after the step %q", step)
+		case "waits":
+		default:
+			go func() { result <- call(ctx, verb, numbers) }()
+		}
+	}
+}
+
+func numbersIn(words []string) (numbers []uint64) {
+	for _, word := range words {
+		if n, err := strconv.ParseUint(word, 10, 64); err == nil {
+			numbers = append(numbers, n)
+		}
+	}
+	return numbers
+}
+
+func archiveOf(state string, seq uint64) *archive {
+	if state == "stale" {
+		return &archive{oldest: 1, last: seq}
+	}
+	return &archive{down: state == "down", oldest: seq}
+}
+
+// DialContext connects to the nodes.
+func (a *Archives) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := a.net.DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return thinConn{conn, &a.thin}, nil
+}
+
+type thinConn struct {
+	net.Conn
+	thin *atomic.Bool
+}
+
+func (c thinConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p[:min(len(p), 1000)])
+	if c.thin.Load() {
+		time.Sleep(time.Duration(n) * thinByte)
+	}
+	return n, err
+}
+
+func (a *Archives) asOf(node int) api.AsOf {
+	if last := a.nodes[node].Load().last; last != 0 {
+		return api.AsOf{Position: chain.Position{Seq: last}, Stale: true}
+	}
+	return api.AsOf{Position: chain.Position{Seq: StartSeq + uint64(time.Since(a.began)/chain.PartialInterval)}}
+}
+
+func (a *Archives) serve(node int, w http.ResponseWriter, r *http.Request) {
+	s, err := socket.Accept(w, r, socket.Limits{Message: 1 << 20, Backlog: 1 << 30, ReadPatience: time.Minute, WritePatience: time.Minute})
+	if err != nil {
+		return
+	}
+	defer s.Close()
+	handle := func(message []byte, _ bool) {
+		var call request
+		if err := json.Unmarshal(message, &call); err != nil {
+			panic(err)
+		}
+		if a.nodes[node].Load().down {
+			s.Close()
+			return
+		}
+		result, refusal := a.answer(node, &call)
+		send(s, map[string]any{"id": call.ID, "result": result, "error": refusal})
+		if opened, ok := result.(api.Subscription); ok {
+			go a.stream(node, s, numbersIn([]string{string(opened.Cursor)})[0])
+		}
+	}
+	for err == nil {
+		err = s.Read(handle)
+	}
+}
+
+func (a *Archives) answer(node int, call *request) (any, *api.Error) {
+	switch asOf := a.asOf(node); {
+	case call.Method == api.MethodNetwork:
+		return api.Network{Genesis: a.genesis}, nil
+	case call.Method == api.MethodStatus:
+		return api.Status{Lane: chain.Validator(node), Slot: chain.SlotAt(time.Now()), AsOf: asOf}, nil
+	case call.Method == api.MethodBlock:
+		return a.Block, nil
+	case call.Method == api.MethodSubscribe && call.Params.Cursor == "":
+		return api.Subscription{Cursor: api.Cursor(fmt.Sprint(asOf.Seq)), AsOf: asOf}, nil
+	case call.Method == api.MethodSubscribe:
+		return api.Subscription{Cursor: call.Params.Cursor, AsOf: asOf}, nil
+	case a.nodes[node].Load().oldest > purchaseSeq:
+		return nil, refusal("pruned")
+	case a.unpaid.Load():
+		return api.Payment{ID: call.Params.ID, State: api.StateExpired}, nil
+	default:
+		return a.Receipt, nil
+	}
+}
+
+// stream sends the partial blocks after a seq, or a heartbeat while there is none.
+func (a *Archives) stream(node int, s *socket.Socket, seq uint64) {
+	defer s.Close()
+	for has := a.nodes[node].Load(); !has.down; has = a.nodes[node].Load() {
+		asOf, kind, pause := a.asOf(node), api.EventPartial, time.Duration(0)
+		switch {
+		case seq+1 < has.oldest:
+			kind, seq = api.EventReset, has.oldest-1
+		case seq < asOf.Seq:
+			seq++
+		default:
+			kind, pause = api.EventHeartbeat, chain.PartialInterval
+		}
+		padding := ""
+		if size, ok := a.large.Load(seq); ok && kind == api.EventPartial {
+			padding = strings.Repeat("x", size.(int))
+		}
+		if delay, ok := a.hidden.Load(seq); ok && kind == api.EventPartial {
+			pause = delay.(time.Duration)
+		}
+		select {
+		case <-s.Done():
+			return
+		case <-time.After(pause + time.Microsecond):
+		}
+		event := api.Event{Type: kind, Position: chain.Position{Seq: seq}, Cursor: api.Cursor(fmt.Sprint(seq)), Stale: asOf.Stale}
+		send(s, map[string]any{"params": api.Notification{Event: event}, "padding": padding})
+	}
+}
+
+func send(s *socket.Socket, message map[string]any) {
+	body, err := json.Marshal(message)
+	if err != nil {
+		panic(err)
+	}
+	s.Send(nil, body)
+}

@@ -1,0 +1,132 @@
+// The recorded cases for nodes of different histories, and for thin links. The head of their file explains the steps.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import type { WebSocket } from "ws";
+import { Client, ExpiredError, ResetError, transferId } from "../src/index.js";
+import { lastSlot } from "../src/purchase.js";
+import { sleep } from "../src/wait.js";
+import { as_of, finalBlock, settled } from "./scripted.js";
+import { repository, vectors } from "./vectors.js";
+import { Virtual } from "./virtual.js";
+
+const START_SEQ = 2000;
+/** The partial block that a node needs to answer about the purchase. */
+const PURCHASE_SEQ = 100;
+const paid = settled("provisional");
+const pastExpiry = finalBlock(lastSlot(paid.id));
+
+/** It holds the seqs from `oldest` on, and is stale if it has a `last` one. */
+interface Archive {
+  down?: boolean;
+  oldest: number;
+  last?: number;
+}
+
+class Archives {
+  readonly nodes: Archive[] = [{ oldest: 1 }, { oldest: 1 }];
+  readonly urls: string[];
+  /** The sizes and the delays of events, by their seqs. */
+  readonly large = new Map<number, number>();
+  readonly hidden = new Map<number, number>();
+  unpaid = false;
+
+  constructor(private readonly clock: Virtual) {
+    this.urls = this.nodes.map((_, node) =>
+      clock.listen((socket) =>
+        socket.on("message", (text) => {
+          if (this.nodes[node]!.down) return socket.close();
+          const { id, method, params } = JSON.parse(`${text}`);
+          const answer = this.#answer(node, method, params);
+          socket.send(JSON.stringify({ id, ...answer }));
+          if (method === "kestrel_subscribe") this.#stream(node, socket, Number(answer.result.cursor));
+        }),
+      ),
+    );
+  }
+
+  #asOf(node: number) {
+    const { last } = this.nodes[node]!;
+    return { ...as_of, seq: last ?? START_SEQ + Math.floor(this.clock.now / 100), stale: last !== undefined };
+  }
+
+  #answer(node: number, method: string, params: any): { result?: any; error?: object } {
+    const as_of = this.#asOf(node);
+    if (method === "kestrel_network") return { result: vectors.genesis };
+    if (method === "kestrel_status") return { result: { lane: node, slot: 1, as_of } };
+    if (method === "kestrel_block") return { result: pastExpiry };
+    if (method === "kestrel_subscribe") return { result: { cursor: params.cursor ?? `${as_of.seq}`, as_of } };
+    if (this.nodes[node]!.oldest > PURCHASE_SEQ) {
+      return { error: { code: 1, message: "as recorded", data: { reason: "pruned", retry: "elsewhere" } } };
+    }
+    return { result: this.unpaid ? { id: params.id, state: "expired", as_of } : paid };
+  }
+
+  /** Sends the partial blocks after a seq, or a heartbeat while there is none. */
+  #stream(node: number, socket: WebSocket, after: number): void {
+    const [{ down, oldest }, { seq: head, stale }] = [this.nodes[node]!, this.#asOf(node)];
+    if (down || socket.readyState !== socket.OPEN) return socket.close();
+    const type = after + 1 < oldest ? "reset" : after < head ? "partial" : "heartbeat";
+    const seq = { reset: oldest - 1, partial: after + 1, heartbeat: after }[type];
+    const padding = "x".repeat((type === "partial" && this.large.get(seq)) || 0);
+    this.clock.after(type === "heartbeat" ? 100 : (this.hidden.get(seq) ?? 0.001), () => {
+      socket.send(JSON.stringify({ params: { event: { type, position: { seq }, cursor: `${seq}`, stale } }, padding }));
+      this.#stream(node, socket, seq);
+    });
+  }
+}
+
+/** Makes one of the file's calls, and returns what that gives. */
+async function call(client: Client, verb: string, [from, until, eachMs]: number[]): Promise<string> {
+  try {
+    if (verb === "status") return `node ${(await client.status()).lane}`;
+    if (verb === "wait" || verb === "transfer") {
+      await client.wait(verb === "wait" ? paid.id : transferId(paid.id), { level: "provisional" });
+      return "paid";
+    }
+    for await (const { type, position } of client.follow({ cursor: from?.toString() })) {
+      if (type === "partial" && verb === "begin") return position.seq > START_SEQ ? "new" : "old";
+      if (type === "partial" && position.seq === until) break;
+      if (eachMs) await sleep(eachMs, undefined);
+    }
+    return "done";
+  } catch (error) {
+    if (error instanceof ResetError) return `reset ${error.position.seq}`;
+    return error instanceof ExpiredError ? "expired" : /pruned/.test(`${error}`) ? "pruned" : `${error}`;
+  }
+}
+
+async function play(steps: string[][], clock: Virtual): Promise<void> {
+  const archives = new Archives(clock);
+  const client = await Client.connect({ urls: archives.urls });
+  let result = new Promise<string>(() => {});
+  try {
+    for (const [wait, verb, ...words] of steps) {
+      const [step, numbers] = [[verb, ...words].join(" "), words.map(Number)];
+      const got = await Promise.race([result, new Promise<void>((resolve) => clock.after(Number(wait), resolve))]);
+      if (got !== undefined) return assert.equal(`gives ${got}`, step);
+      assert.notEqual(verb, "gives", "it was still waiting");
+      const [first = 0, second = 0, seq = 0] = numbers;
+      const state = words[1] === "stale" ? { oldest: 1, last: seq } : { down: words[1] === "down", oldest: seq };
+      if (verb === "node") archives.nodes[first] = state;
+      else if (verb === "thin") clock.bytesPerMs = 100;
+      else if (verb === "unpaid") archives.unpaid = true;
+      else if (verb === "large" || verb === "hidden") archives[verb].set(first, second);
+      else if (verb !== "waits") result = call(client, verb!, numbers);
+    }
+  } finally {
+    client.close();
+  }
+}
+
+const recorded = readFileSync(`${repository}internal/lab/retrytest/histories.txt`, "utf8");
+for (const text of recorded.split(/^case /m).slice(1)) {
+  const [name, ...lines] = text.split("\n");
+  const steps = lines.filter((line) => line.startsWith(" ")).map((line) => line.trim().split(/ +/));
+  test(name!, (t) => {
+    t.mock.method(Math, "random", () => 0.5);
+    const clock = new Virtual(t);
+    return clock.until(play(steps, clock));
+  });
+}
