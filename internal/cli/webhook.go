@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"time"
 
 	"kestrel/api"
@@ -64,7 +65,7 @@ func (w *webhookListCommand) Run(ctx context.Context, out io.Writer) error {
 		endpoints, err := index.Webhooks(ctx)
 		rows := [][]any{{"ENDPOINT", "ACCOUNT", "LEVEL", "URL"}}
 		for _, endpoint := range endpoints {
-			rows = append(rows, []any{endpoint.ID, endpoint.Account, endpoint.Level, endpoint.URL})
+			rows = append(rows, []any{endpoint.ID, endpoint.Account, endpoint.Level, printable(endpoint.URL)})
 		}
 		return api.WebhookEndpoints{Endpoints: endpoints}, tabulate(rows), err
 	})
@@ -145,4 +146,10 @@ func (w *webhookVerifyCommand) Run(out io.Writer) error {
 	}
 	_, err = fmt.Fprintf(out, "Authentic: %s of %s\n", webhook.Type, about)
 	return err
+}
+
+// printable escapes whatever a terminal would act on.
+func printable(text string) string {
+	quoted := strconv.Quote(text)
+	return quoted[1 : len(quoted)-1]
 }

@@ -14,6 +14,7 @@ import (
 	"kestrel/internal/index"
 	"kestrel/internal/index/database"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/replica"
@@ -284,6 +285,22 @@ func TestWebhooksNeedTheToken(t *testing.T) {
 		}
 		if _, failure := call[any](s, http.MethodGet, "/v1/status", "", ""); failure != nil {
 			t.Errorf("a query without the token: %v", failure)
+		}
+	})
+}
+
+func TestProvisionalPaymentsAreHiddenHalfASecondAfterTheNodesFallSilent(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		doubtful := f.Purchase(0, 1, 2)
+		f.node.Propose(doubtful)
+		cord := rpctest.NewCord(t.Context(), f.memory, f.node.URL)
+		s := f.start(func(c *index.Config) { c.Nodes.URLs = []string{cord.URL} })
+		eventually(t, "the payment shows", func() bool { return s.shows(doubtful) })
+		cord.Silence()
+		time.Sleep(510 * time.Millisecond)
+		if s.shows(doubtful) || !get[api.IndexStatus](s, "/v1/status?level=provisional").AsOf.Stale || get[api.IndexStatus](s, "/v1/status").AsOf.Stale {
+			t.Error("the index must be stale for provisional payments, and only for those")
 		}
 	})
 }

@@ -164,6 +164,8 @@ func (f *fixture) start(changes ...func(*index.Config)) *service {
 	}
 	if f.memory != nil {
 		config.Nodes.DialContext, config.WebhookDialer = f.memory.DialContext, f.memory.Dialer
+	} else {
+		config.LaggingAfter = 2 * time.Second // A busy machine must not hide what a test looks for.
 	}
 	for _, change := range changes {
 		change(&config)

@@ -22,8 +22,8 @@ import (
 const (
 	// retryPause follows any failure.
 	retryPause = 500 * time.Millisecond
-	// A transaction takes the events that are waiting, until it has batchReceipts receipts or batchEvents events.
-	batchReceipts, batchEvents = 50_000, 256
+	// A transaction takes the events that are waiting, until it has batchRows rows or batchEvents events.
+	batchRows, batchEvents = 50_000, 256
 	// databasePatience is how long one transaction may take.
 	databasePatience = time.Minute
 	// mostFiltered is the longest list of accounts that a node will filter by.
@@ -49,6 +49,11 @@ func (f *follower) Health() httpapi.Health {
 		health.Currency = nodes.Network().Currency
 	}
 	return health
+}
+
+// ChainLocked implements httpapi.Follower.
+func (f *follower) ChainLocked(ctx context.Context) (uint64, error) {
+	return f.freshness.ChainLocked(ctx)
 }
 
 // Balance implements httpapi.Follower.
@@ -185,13 +190,15 @@ func (f *follower) subscription(cursor api.Cursor) api.SubscribeParams {
 
 func (f *follower) write(ctx context.Context, writer *database.Writer, events <-chan api.Event) error {
 	for {
-		batch, err := nextBatch(ctx, events)
+		batch, err := nextBatch(ctx, events, writer.Rows)
 		if err != nil {
 			return err
 		}
 		if len(batch) > 0 {
 			writing, cancel := context.WithTimeout(ctx, databasePatience)
+			done := f.freshness.writing()
 			notified, err := writer.Apply(writing, batch)
+			done()
 			if cancel(); err != nil {
 				return fmt.Errorf("database: %w", err)
 			}
@@ -203,17 +210,17 @@ func (f *follower) write(ctx context.Context, writer *database.Writer, events <-
 
 // nextBatch waits for an event, and adds those that are already waiting. So an index that keeps up
 // commits each event at once, and one that is behind commits many together. It leaves out heartbeats.
-func nextBatch(ctx context.Context, events <-chan api.Event) (batch []api.Event, err error) {
-	for receipts := 0; ; {
+func nextBatch(ctx context.Context, events <-chan api.Event, rowsOf func(*api.Event) int) (batch []api.Event, err error) {
+	for rows := 0; ; {
 		select {
 		case event := <-events:
 			if event.Type != api.EventHeartbeat {
-				batch, receipts = append(batch, event), receipts+len(event.Receipts)
+				batch, rows = append(batch, event), rows+rowsOf(&event)
 			}
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-		if len(events) == 0 || receipts >= batchReceipts || len(batch) >= batchEvents {
+		if len(events) == 0 || rows >= batchRows || len(batch) >= batchEvents {
 			return batch, nil
 		}
 	}

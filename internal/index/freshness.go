@@ -24,6 +24,10 @@ import (
 const (
 	// staleAfter is how far behind a current index may be.
 	staleAfter = 2 * time.Second
+	// laggingAfter is how far behind it may be and still show provisional payments. A node allows itself as much.
+	laggingAfter = 500 * time.Millisecond
+	// slowWrite is how long a transaction may take before the database is named as the problem.
+	slowWrite = 5 * time.Second
 	// pollInterval is how often each node is asked how far it has got.
 	pollInterval = 100 * time.Millisecond
 	// mostSightings bounds the memory of an index that is far behind.
@@ -40,13 +44,18 @@ type sighting struct {
 // any others, and neither can block times, because chain time may differ from this machine's. So it asks the nodes how far they
 // have got, and notes when the database gets that far. It is safe for concurrent use.
 type freshness struct {
+	laggingAfter time.Duration
+
 	mu       sync.Mutex
 	progress database.Progress
 	// ahead holds the sightings that the database has not reached, and reached is the time of the latest that it has.
 	ahead   []sighting
 	reached time.Time
-	// chainLocked is the latest seq that any node has locked.
-	chainLocked *uint64
+	// chainLocked is the latest seq that any node has locked, and seenAt the time of the latest sighting.
+	chainLocked uint64
+	seenAt      time.Time
+	// writingSince is zero unless the follower is waiting for the database.
+	writingSince time.Time
 	// ready says that the database has this program's schema and this index's scope.
 	ready bool
 	// conflict says that the nodes' chain contradicts what the database holds as locked.
@@ -71,14 +80,17 @@ func steadyNow() time.Time { return time.Now().Add(suspend.Total()) }
 func (f *freshness) healthAt(now time.Time) httpapi.Health {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	health := httpapi.Health{Ready: f.ready, Progress: f.progress, ChainLocked: f.chainLocked, Problem: f.problem, Stale: true}
+	health := httpapi.Health{Ready: f.ready, Progress: f.progress, Problem: f.problem, Stale: true}
 	if !f.reached.IsZero() {
 		behind := max(now.Sub(f.reached), 0)
-		health.BehindMS = new(behind.Milliseconds())
+		health.BehindMS, health.Lagging = new(behind.Milliseconds()), behind > f.laggingAfter
 		health.Stale = behind > staleAfter || f.problem != "" || f.doubt || f.progress.Revocations < f.revocations
 	}
 	if f.conflict {
 		health.Conflict, health.Stale, health.Problem = true, true, cmp.Or(f.problem, client.ErrConflict.Error())
+	}
+	if health.Stale && health.Problem == "" && !f.writingSince.IsZero() && now.Sub(f.writingSince) > slowWrite {
+		health.Problem = fmt.Sprint("database: no answer for over ", slowWrite)
 	}
 	if health.Stale && health.Problem == "" {
 		health.Problem = f.blameNodes()
@@ -154,10 +166,30 @@ func (f *freshness) see(s sighting) {
 			}
 			f.ahead = f.ahead[:mostSightings/2]
 		}
-		if f.ahead = append(f.ahead, s); f.chainLocked == nil || s.locked > *f.chainLocked {
-			f.chainLocked = &s.locked
+		f.ahead, f.chainLocked = append(f.ahead, s), max(f.chainLocked, s.locked)
+		if s.at.After(f.seenAt) {
+			f.seenAt = s.at
 		}
 	})
+}
+
+// ChainLocked waits for the answer to a question that a node is asked from now on.
+func (f *freshness) ChainLocked(ctx context.Context) (uint64, error) {
+	for asked := steadyNow(); wait.For(ctx, pollInterval/10); {
+		f.mu.Lock()
+		locked, seenAt := f.chainLocked, f.seenAt
+		f.mu.Unlock()
+		if seenAt.After(asked) {
+			return locked, nil
+		}
+	}
+	return 0, ctx.Err()
+}
+
+// writing notes that the follower waits for the database, until it calls done.
+func (f *freshness) writing() (done func()) {
+	f.update(func() { f.writingSince = steadyNow() })
+	return func() { f.update(func() { f.writingSince = time.Time{} }) }
 }
 
 // resume notes what a new Writer found. That may be less than the last one left, if the database was restored.

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -41,4 +42,16 @@ func TestFreshness(t *testing.T) {
 	expect("with the revocation applied", 2100, 1100, false)
 	f.resume(holds(20, 20, 0))
 	expect("restored from a backup", 2100, -1, true)
+}
+
+func TestADatabaseThatDoesNotAnswerIsNamed(t *testing.T) {
+	var f freshness
+	done := f.writing()
+	later := steadyNow().Add(slowWrite + time.Second)
+	if problem := f.healthAt(later).Problem; !strings.HasPrefix(problem, "database") {
+		t.Errorf("the problem is %q", problem)
+	}
+	if done(); f.healthAt(later).Problem != "" {
+		t.Error("the problem outlasts the wait")
+	}
 }

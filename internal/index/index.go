@@ -6,6 +6,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -21,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrel/api"
+	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/access"
 	"kestrel/internal/index/database"
@@ -38,6 +40,9 @@ type Config struct {
 	Scope    api.IndexScope
 	// SkipPast makes an empty database start at the latest final block, and not at the genesis.
 	SkipPast bool
+
+	// LaggingAfter replaces the default of 500 ms, after which provisional payments are hidden. Only tests on the real clock change it.
+	LaggingAfter time.Duration
 
 	Listener net.Listener
 	// Token is the operator's: its bearer may read every account, and manage every webhook.
@@ -74,11 +79,11 @@ func Run(ctx context.Context, config Config) error {
 	if config.Backoff == nil {
 		config.Backoff = webhook.DefaultBackoff
 	}
-	fresh := new(freshness)
+	fresh := &freshness{laggingAfter: cmp.Or(config.LaggingAfter, laggingAfter)}
 	metrics := newMetrics(fresh)
 	webhooks := webhook.NewDispatcher(webhook.Config{
 		DB: db, Guard: config.Guard, Dialer: config.WebhookDialer, Backoff: config.Backoff, Log: config.Log, Metrics: metrics,
-		Current: func() bool { return !fresh.Health().Stale }, Conflict: func() bool { return fresh.Health().Conflict },
+		Current: func() bool { return !fresh.Health().At(chain.Provisional).Stale }, Conflict: func() bool { return fresh.Health().Conflict },
 	})
 	follow := &follower{config: config, db: db, scope: scope, freshness: fresh, webhooks: webhooks}
 	handler := httpapi.New(httpapi.Config{
@@ -116,9 +121,12 @@ func serve(ctx context.Context, listener net.Listener, handler http.Handler) err
 	return nil
 }
 
-// tidy does the work that can wait: it saves totals, and deletes old webhook messages.
+// tidy does the work that can wait: it looks for restored endpoints, saves totals, and deletes old webhook messages.
 func tidy(ctx context.Context, config Config, db *database.DB, fresh *freshness) {
-	chores := []func(context.Context) (more bool, err error){db.SaveTotals}
+	chores := []func(context.Context) (more bool, err error){
+		func(ctx context.Context) (bool, error) { return false, db.NoticeEndpoints(ctx) },
+		db.SaveTotals,
+	}
 	if config.KeepMessages > 0 {
 		chores = append(chores, func(ctx context.Context) (bool, error) {
 			return db.ForgetMessages(ctx, fresh.Health().Progress.FinalTime-api.Timestamp(config.KeepMessages.Milliseconds()))

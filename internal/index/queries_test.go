@@ -355,3 +355,27 @@ func TestOnlyTrueRefundsAreCountedAndTagged(t *testing.T) {
 		}
 	})
 }
+
+func TestAnIndexOfOneAccountKnowsItsBlocksAndItsBalance(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		s := f.start(func(c *index.Config) { c.Scope.Accounts = []chain.Address{f.Address(1)} })
+		f.node.Propose(f.Purchase(0, 1, 1))
+		f.node.Finalize()
+		sold := f.node.Tips().Final
+		for range 150 {
+			f.node.Finalize()
+		}
+		s.catchUp()
+		blocks := get[api.BlockPage](s, "/v1/blocks").Blocks
+		if len(blocks) != 1 || blocks[0].Hash != sold.Hash || blocks[0].Parts != int(sold.Part) {
+			t.Errorf("the blocks are %+v, and the sale's ends with %+v", blocks, sold)
+		}
+		if got := get[api.Balance](s, "/v1/accounts/%v/balance?level=final", f.Address(1)); got.Balance != chaintest.Funds+1 {
+			t.Errorf("got %+v", got)
+		}
+		var rows uint64
+		if err := f.sql().QueryRow("SELECT COUNT(*) FROM partials").Scan(&rows); err != nil || rows > 102 {
+			t.Errorf("%d partial blocks are kept: %v", rows, err)
+		}
+	})
+}

@@ -17,6 +17,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/index"
+	"kestrel/internal/index/httpapi"
 	"kestrel/internal/index/webhook"
 )
 
@@ -309,7 +310,8 @@ func TestPrivateAddressesAreRefusedUnlessAllowed(t *testing.T) {
 		s = f.start(func(c *index.Config) { c.Guard, c.Backoff = webhook.Guard{}, []time.Duration{} })
 		f.node.Finalize(f.Purchase(0, 1, 1))
 		s.drain(shop)
-		if failed := s.messages(shop, api.MessageFailed); len(shop.all()) > 0 || len(failed) != 1 || !strings.Contains(failed[0].Problem, "private address") {
+		if failed := s.messages(shop, api.MessageFailed); len(shop.all()) > 0 || len(failed) != 1 || !strings.Contains(failed[0].Problem, "private address") ||
+			strings.Contains(failed[0].Problem, "127.0.0.1") {
 			t.Errorf("%d requests arrived, and these failed: %+v", len(shop.all()), failed)
 		}
 		for _, url := range []string{shop.url, "ftp://example.com", "example.com/hook"} {
@@ -411,6 +413,66 @@ func TestARevocationDoesNotLookLikeAPayment(t *testing.T) {
 		}
 		if len(seen) != 3 {
 			t.Errorf("%d revocations were news, not 2", len(seen)-1)
+		}
+	})
+}
+
+func (s *service) tryToAdd(query string, account chain.Address) *api.IndexError {
+	_, failure := call[any](s, http.MethodPost, "/v1/webhooks"+query, fmt.Sprintf(`{"url": "http://127.0.0.1:1", "account": "%v"}`, account), token)
+	return failure
+}
+
+func TestAnEndpointCannotBeAddedWhileNoNodeSaysWhereTheChainIs(t *testing.T) {
+	onSQLite(t, func(t *testing.T, f *fixture) {
+		s := f.start().catchUp()
+		f.node.Stop()
+		if failure := s.tryToAdd("", f.Address(1)); failure == nil || failure.Reason != api.IndexBehind {
+			t.Errorf("got %v", failure)
+		}
+	})
+}
+
+func TestEndpointsThatAreRestoredUnderARunningIndexMissNothing(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		f.node.Finalize(f.Purchase(0, 1, 1))
+		s, shop, db := f.start().catchUp(), f.newReceiver(), f.sql()
+		account := f.Address(1)
+		shop.endpoint = api.WebhookEndpoint{ID: "ep_restored", Level: chain.Final, Secret: "whsec_c2VjcmV0"}
+		afterSeq := f.node.Tips().Final.Seq
+		f.node.Finalize(f.Purchase(0, 1, 2), f.Purchase(1, 0, 3), f.Purchase(0, 2, 4))
+		s.catchUp()
+		must(db.Exec("INSERT INTO endpoints (id, url, account, level, secret, after_seq) VALUES ($1, $2, $3, 'final', $4, $5)",
+			shop.endpoint.ID, shop.url, account[:], shop.endpoint.Secret, afterSeq))
+		f.node.Finalize(f.Purchase(0, 1, 5))
+		eventually(t, "the endpoint is told", func() bool { f.node.Finalize(); return len(shop.all()) >= 3 })
+		shop.expectOnly(s, where(f.payments(), func(p api.IndexedPayment) bool { return p.Amount != 1 && p.Amount != 4 }))
+	})
+}
+
+func TestAnAccountHasOnlyAFewEndpoints(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		s := f.start().catchUp()
+		for range 8 {
+			s.addEndpoint(f.newReceiver(), f.Address(1), chain.Final)
+		}
+		if failure := s.tryToAdd("", f.Address(1)); failure == nil || failure.Parameter != "account" {
+			t.Errorf("got %v", failure)
+		}
+		s.addEndpoint(f.newReceiver(), f.Address(2), chain.Final)
+	})
+}
+
+func TestNoWebhookRouteActsOnAnUnknownParameter(t *testing.T) {
+	onSQLite(t, func(t *testing.T, f *fixture) {
+		s, shop := f.start().catchUp(), f.newReceiver()
+		s.addEndpoint(shop, f.Address(1), chain.Final)
+		for _, pattern := range httpapi.Patterns() {
+			if method, path, _ := strings.Cut(pattern, " "); strings.HasPrefix(path, "/v1/webhooks") {
+				_, failure := call[any](s, method, strings.Replace(path, "{id}", shop.endpoint.ID, 1)+"?only_failed=true", `{"from": 0}`, token)
+				if failure == nil || failure.Parameter != "only_failed" {
+					t.Errorf("%s: %v", pattern, failure)
+				}
+			}
 		}
 	})
 }

@@ -13,15 +13,22 @@ type Block struct {
 	Span Span
 }
 
+// inEmptyBlock is the condition that a row of partials belongs to a block without any payments in the index's scope.
+const inEmptyBlock = "(SELECT MAX(payments) FROM partials sibling WHERE sibling.block = partials.block) = 0"
+
 // Blocks lists the blocks up to a number, the newest first. Each is summarised as far as it has reached the level.
 func (v *View) Blocks(ctx context.Context, newest int64, level chain.Level, limit int) ([]Block, error) {
 	type partial struct {
 		api.IndexedBlock
 		seq uint64
 	}
+	listed := "TRUE"
+	if v.scope != (Scope{}).String() {
+		listed = "(seq + 0 > (SELECT final_seq FROM progress) OR NOT " + inEmptyBlock + ")"
+	}
 	partials, err := collect(ctx, v.tx, func(p *partial) []any {
 		return []any{&p.seq, &p.Number, &p.Parts, &p.Time, &p.Proposer, bytesInto(p.Hash[:]), &p.Payments}
-	}, `SELECT seq, block, part, time_ms, proposer, hash, payments FROM partials WHERE block <= $1 AND seq + 0 <= $2
+	}, `SELECT seq, block, part, time_ms, proposer, hash, payments FROM partials WHERE block <= $1 AND seq + 0 <= $2 AND `+listed+`
 		ORDER BY block DESC, seq DESC LIMIT $3`, newest, v.Reached(level), limit*chain.PartialsPerBlock)
 	blocks := []Block{}
 	for _, p := range partials {

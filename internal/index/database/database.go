@@ -12,6 +12,8 @@ import (
 	"errors"
 	"regexp"
 	"strings"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // Config says which database to use.
@@ -28,6 +30,9 @@ type DB struct {
 	// Queries have connections of their own, so that a crowd of slow ones cannot hold up the chain or the webhooks.
 	queries, reads, writes *sql.DB
 	segmentRows            uint64
+	// Each query takes one of the places in querying, and Checkpoint sometimes takes them all.
+	querying *semaphore.Weighted
+	log      walState
 }
 
 // A dialect holds what differs between SQLite and PostgreSQL.
@@ -62,7 +67,8 @@ var forPostgres = regexp.MustCompile(`^(postgres(ql)?://|\s*\w+\s*=)`)
 
 // Open does not connect, so it succeeds while the database is down. Call Migrate before anything else.
 func Open(config Config) (*DB, error) {
-	db := &DB{dialect: sqlite{config.Source}, segmentRows: cmp.Or(config.SegmentRows, defaultSegmentRows)}
+	db := &DB{dialect: sqlite{config.Source}, segmentRows: cmp.Or(config.SegmentRows, defaultSegmentRows), querying: semaphore.NewWeighted(allQueries)}
+	db.log.limit = mostLogPages
 	if forPostgres.MatchString(config.Source) {
 		db.dialect = postgres{config.Source}
 	} else if strings.Contains(config.Source, "://") {
@@ -127,4 +133,13 @@ func collect[T any](ctx context.Context, from querier, fields func(*T) []any, qu
 		all = append(all, one)
 	}
 	return all, rows.Err()
+}
+
+// query is collect for a caller's question, which may be slow.
+func query[T any](ctx context.Context, db *DB, fields func(*T) []any, text string, args ...any) ([]T, error) {
+	if err := db.querying.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer db.querying.Release(1)
+	return collect(ctx, db.queries, fields, text, args...)
 }

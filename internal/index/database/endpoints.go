@@ -2,6 +2,7 @@ package database
 
 import (
 	"context"
+	"fmt"
 
 	"kestrel/api"
 )
@@ -12,10 +13,14 @@ type Endpoint struct {
 	AfterSeq uint64
 }
 
+const endpointFields = "id, url, account, level, secret, after_seq"
+
+func fieldsOfEndpoint(e *Endpoint) []any {
+	return []any{&e.ID, &e.URL, bytesInto(e.Account[:]), textInto{&e.Level}, &e.Secret, &e.AfterSeq}
+}
+
 func loadEndpoints(ctx context.Context, from querier, where string, args ...any) ([]Endpoint, error) {
-	return collect(ctx, from, func(e *Endpoint) []any {
-		return []any{&e.ID, &e.URL, bytesInto(e.Account[:]), textInto{&e.Level}, &e.Secret, &e.AfterSeq}
-	}, "SELECT id, url, account, level, secret, after_seq FROM endpoints "+where+" ORDER BY id", args...)
+	return collect(ctx, from, fieldsOfEndpoint, "SELECT "+endpointFields+" FROM endpoints "+where+" ORDER BY id", args...)
 }
 
 // Endpoints returns them all.
@@ -28,27 +33,45 @@ func (db *DB) Endpoint(ctx context.Context, id string) (Endpoint, error) {
 	return first(loadEndpoints(ctx, db.reads, "WHERE id = $1", id))
 }
 
+// MostEndpoints is how many one account may have. Each multiplies the work of storing that account's payments, which all accounts wait for.
+const MostEndpoints = 8
+
+// ErrTooManyEndpoints means that an account has MostEndpoints already.
+var ErrTooManyEndpoints = fmt.Errorf("an account may have at most %d endpoints", MostEndpoints)
+
 // AddEndpoint saves an endpoint. The Writer's next transaction makes messages for it.
 func (db *DB) AddEndpoint(ctx context.Context, e Endpoint) error {
-	return db.changeEndpoints(ctx, "INSERT INTO endpoints (id, url, account, level, secret, after_seq) VALUES ($1, $2, $3, $4, $5, $6)",
-		e.ID, e.URL, e.Account[:], e.Level.String(), e.Secret, e.AfterSeq)
+	return db.changeEndpoints(ctx, func(tx transaction) error {
+		var others int
+		if err := tx.QueryRowContext(ctx, "SELECT COUNT(*) FROM endpoints WHERE account = $1", e.Account[:]).Scan(&others); err != nil {
+			return err
+		}
+		if others >= MostEndpoints {
+			return ErrTooManyEndpoints
+		}
+		_, err := tx.ExecContext(ctx, "INSERT INTO endpoints ("+endpointFields+") VALUES ($1, $2, $3, $4, $5, $6)",
+			e.ID, e.URL, e.Account[:], e.Level.String(), e.Secret, e.AfterSeq)
+		return err
+	})
 }
 
 // RemoveEndpoint forgets an endpoint. ForgetMessages deletes its messages in due course.
 func (db *DB) RemoveEndpoint(ctx context.Context, id string) error {
-	return db.changeEndpoints(ctx, "DELETE FROM endpoints WHERE id = $1", id)
+	return db.changeEndpoints(ctx, func(tx transaction) error {
+		removed, err := execCount(ctx, tx, "DELETE FROM endpoints WHERE id = $1", id)
+		if err == nil && removed == 0 {
+			return ErrNotFound
+		}
+		return err
+	})
 }
 
-func (db *DB) changeEndpoints(ctx context.Context, statement string, args ...any) error {
+func (db *DB) changeEndpoints(ctx context.Context, change func(transaction) error) error {
 	return db.update(ctx, func(tx transaction) error {
 		if _, err := tx.ExecContext(ctx, "UPDATE progress SET endpoints_version = endpoints_version + 1"); err != nil {
 			return err
 		}
-		changed, err := execCount(ctx, tx, statement, args...)
-		if err == nil && changed == 0 {
-			return ErrNotFound
-		}
-		return err
+		return change(tx)
 	})
 }
 

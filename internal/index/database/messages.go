@@ -125,38 +125,63 @@ func (db *DB) RecordAttempts(ctx context.Context, attempts []Attempt) error {
 
 // Messages lists an endpoint's messages before a sequence number, the newest first. The state may be empty, for any.
 func (db *DB) Messages(ctx context.Context, endpoint, state string, before int64, limit int) ([]api.WebhookMessage, error) {
-	return collect(ctx, db.queries, fieldsOfMessage, "SELECT "+messageFields+` FROM messages
+	return query(ctx, db, fieldsOfMessage, "SELECT "+messageFields+` FROM messages
 		WHERE endpoint = $1 AND sequence < $2 AND ($3 = '' OR state = $3) ORDER BY sequence DESC LIMIT $4`, endpoint, before, state, limit)
 }
 
+// mostChanged is how many messages one transaction may replay or forget. The Writer waits for it.
+const mostChanged = 2000
+
 // Replay makes the chosen messages pending again, with their ids unchanged, and returns their number. It leaves out cancelled ones.
+// After an error, some of them may be pending.
 func (db *DB) Replay(ctx context.Context, endpoint string, which api.WebhookReplay, now time.Time) (count uint64, err error) {
-	s := statement{dialect: db.dialect}
-	text := "UPDATE messages SET state = 'pending', attempts = 0, due_ms = " + s.arg(now.UnixMilli()) +
-		" WHERE state <> 'cancelled' AND endpoint || '' = " + s.arg(endpoint)
+	chosen := "state <> 'cancelled'"
 	if which.OnlyFailed {
-		text += " AND state = 'failed'"
+		chosen = "state = 'failed'"
 	}
+	for after := (place{sequence: -1}); ; {
+		places, err := db.toReplay(ctx, endpoint, which, chosen, after)
+		if err != nil || len(places) == 0 {
+			return count, err
+		}
+		sequences := make([]int64, len(places))
+		for i := range places {
+			sequences[i] = places[i].sequence
+		}
+		s := &statement{db.dialect, []any{now.UnixMilli(), endpoint}}
+		text := "UPDATE messages SET state = 'pending', attempts = 0, due_ms = $1 WHERE endpoint = $2 AND " + oneOf(s, "sequence", sequences) + " AND " + chosen
+		err = db.update(ctx, func(tx transaction) error {
+			changed, err := execCount(ctx, tx, text, s.args...)
+			count += changed
+			return err
+		})
+		if err != nil || len(places) < mostChanged {
+			return count, err
+		}
+		after = places[len(places)-1]
+	}
+}
+
+// A place is where a message stands in the index messages_by_endpoint.
+type place struct{ time, sequence int64 }
+
+// toReplay finds the next messages of a replay. It reads only the endpoint's own, and on a connection for queries.
+func (db *DB) toReplay(ctx context.Context, endpoint string, which api.WebhookReplay, chosen string, after place) ([]place, error) {
+	fields, from := func(p *place) []any { return []any{&p.time, &p.sequence} }, "SELECT time_ms, sequence FROM messages WHERE "+chosen
 	if which.Message != "" {
-		text += " AND id = " + s.arg(which.Message)
-	} else {
-		text += " AND time_ms >= " + s.arg(int64(*which.From))
+		return query(ctx, db, fields, from+" AND endpoint || '' = $1 AND id = $2", endpoint, which.Message)
 	}
-	err = db.update(ctx, func(tx transaction) error {
-		count, err = execCount(ctx, tx, text, s.args...)
-		return err
-	})
-	return count, err
+	return query(ctx, db, fields, from+" AND endpoint = $1 AND (time_ms, sequence) > ($2, $3) ORDER BY time_ms, sequence LIMIT $4",
+		endpoint, max(after.time, int64(*which.From)), after.sequence, mostChanged)
 }
 
 // ForgetMessages deletes some of the messages about payments before a time, and reports whether there may be more.
 // It keeps those that an endpoint is still owed.
 func (db *DB) ForgetMessages(ctx context.Context, before api.Timestamp) (more bool, err error) {
-	const most = 2000
 	err = db.update(ctx, func(tx transaction) error {
 		count, err := execCount(ctx, tx, `DELETE FROM messages WHERE id IN (SELECT id FROM messages
-			WHERE time_ms < $1 AND (state <> 'pending' OR endpoint NOT IN (SELECT id FROM endpoints)) ORDER BY time_ms LIMIT $2)`, int64(before), most)
-		more = count == most
+			WHERE time_ms < $1 AND (state <> 'pending' OR endpoint NOT IN (SELECT id FROM endpoints)) ORDER BY time_ms LIMIT $2)`, int64(before), mostChanged)
+		more = count == mostChanged
 		return err
 	})
 	return more, err

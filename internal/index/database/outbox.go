@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/go-json-experiment/json"
@@ -18,6 +19,8 @@ type outbox struct {
 	// endpoints is nil until it is loaded, and then as of endpointsVersion.
 	endpoints        map[chain.Address][]Endpoint
 	endpointsVersion uint64
+	// owing says that some endpoint may have a backlog.
+	owing bool
 
 	rows     [][]any
 	notified map[string]uint64
@@ -25,12 +28,16 @@ type outbox struct {
 
 var messageColumns = []string{"endpoint", "sequence", "id", "type", "seq", "time_ms", "payment", "body", "priority"}
 
-func (o *outbox) refresh(ctx context.Context, tx transaction, version uint64) error {
+// refresh reads the endpoints, if they have changed. head is the latest seq whose payments are stored.
+func (o *outbox) refresh(ctx context.Context, tx transaction, version, head uint64) error {
 	if o.endpoints != nil && version == o.endpointsVersion {
 		return nil
 	}
-	all, err := loadEndpoints(ctx, tx, "")
-	o.endpoints, o.endpointsVersion = map[chain.Address][]Endpoint{}, version
+	if err := meetEndpoints(ctx, tx, head); err != nil {
+		return err
+	}
+	all, err := loadEndpoints(ctx, tx, "WHERE id IN (SELECT endpoint FROM backlogs)")
+	o.endpoints, o.endpointsVersion, o.owing = map[chain.Address][]Endpoint{}, version, true
 	for _, e := range all {
 		o.endpoints[e.Account] = append(o.endpoints[e.Account], e)
 	}
@@ -42,18 +49,22 @@ func (o *outbox) announce(r *api.Receipt, isRefund bool, count *uint64) {
 	if r.Outcome != chain.Paid {
 		return
 	}
-	tell := func(account chain.Address, kind string) {
+	for _, account := range slices.Compact([]chain.Address{r.Payee, r.Payer}) {
 		for _, e := range o.endpoints[account] {
 			if r.Seq > e.AfterSeq {
-				payment := api.IndexedPayment{Receipt: *r, Level: e.Level, IsRefund: isRefund}
-				payment.Transfer = nil
-				o.add(e.ID, r.Seq, api.Webhook{Type: kind, Timestamp: r.Time.Time(), Payment: &payment}, count)
+				o.tell(&e, r, isRefund, count)
 			}
 		}
 	}
-	if tell(r.Payee, api.WebhookReceived); r.Payer != r.Payee {
-		tell(r.Payer, api.WebhookSent)
+}
+
+// tell adds the message about a paid payment from or to an endpoint's account.
+func (o *outbox) tell(e *Endpoint, r *api.Receipt, isRefund bool, count *uint64) {
+	payment, kind := api.IndexedPayment{Receipt: *r, Level: e.Level, IsRefund: isRefund}, api.WebhookSent
+	if payment.Transfer = nil; r.Payee == e.Account {
+		kind = api.WebhookReceived
 	}
+	o.add(e.ID, r.Seq, api.Webhook{Type: kind, Timestamp: r.Time.Time(), Payment: &payment}, count)
 }
 
 func (o *outbox) add(endpoint string, seq uint64, message api.Webhook, count *uint64) {

@@ -1,10 +1,13 @@
 package database
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
+	"net"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/stdlib"
@@ -19,7 +22,26 @@ var plannerSettings = map[string]string{
 	"max_parallel_workers_per_gather": "0", "plan_cache_mode": "force_custom_plan",
 }
 
+// deadAfter is how long the server's host may be silent. A host that is merely busy still acknowledges what it is sent.
+const deadAfter = 10 * time.Second
+
+var postgresDialer = &net.Dialer{
+	KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: deadAfter / 2, Interval: deadAfter / 10, Count: 5},
+	Control:         limitUnacknowledged,
+}
+
 func (p postgres) open(bool) (*sql.DB, error) {
+	config, err := p.config()
+	if err != nil {
+		return nil, err
+	}
+	pool := stdlib.OpenDB(*config)
+	pool.SetMaxOpenConns(8)
+	pool.SetMaxIdleConns(8)
+	return pool, nil
+}
+
+func (p postgres) config() (*pgx.ConnConfig, error) {
 	config, err := pgx.ParseConfig(p.url)
 	if err != nil {
 		// The parser's error quotes the text, and does not hide every spelling of a password.
@@ -30,10 +52,11 @@ func (p postgres) open(bool) (*sql.DB, error) {
 	}
 	// An index that vanishes in mid-transaction must not keep its successor waiting for the lock on progress.
 	config.RuntimeParams["idle_in_transaction_session_timeout"] = "60s"
-	pool := stdlib.OpenDB(*config)
-	pool.SetMaxOpenConns(8)
-	pool.SetMaxIdleConns(8)
-	return pool, nil
+	// Nor may a connection that has gone silent, as after a failover, keep either end waiting.
+	config.DialFunc = postgresDialer.DialContext
+	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, deadAfter)
+	config.RuntimeParams["tcp_keepalives_idle"], config.RuntimeParams["tcp_keepalives_interval"], config.RuntimeParams["tcp_keepalives_count"] = "5", "1", "5"
+	return config, nil
 }
 
 func (postgres) schema(migration string) string {

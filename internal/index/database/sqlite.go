@@ -4,16 +4,20 @@ import (
 	"context"
 	"database/sql"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	_ "modernc.org/sqlite" // SQLite translated to Go, so that building needs no C compiler
 )
 
 type sqlite struct{ path string }
+
+const busyTimeout = "busy_timeout(10000)"
 
 func (s sqlite) open(writable bool) (*sql.DB, error) {
 	path, err := filepath.Abs(s.path)
@@ -30,12 +34,12 @@ func (s sqlite) open(writable bool) (*sql.DB, error) {
 	} else if !os.IsExist(err) {
 		return nil, err
 	}
-	options, connections := url.Values{"_pragma": {"busy_timeout(10000)", "query_only(true)"}}, 8
+	options, connections := url.Values{"_pragma": {busyTimeout, "query_only(true)"}}, 8
 	if writable {
 		// The cache, of 256 MiB, holds the current segment's part of every index. Checkpoint does nearly all the copying
 		// from the log, but may never get to its end. The writer's own checkpoint then finishes that, so that the log can start again.
 		options, connections = url.Values{"_txlock": {"immediate"}, "_pragma": {
-			"busy_timeout(10000)", "journal_mode(WAL)", "synchronous(FULL)", "cache_size(-262144)", "wal_autocheckpoint(65536)",
+			busyTimeout, "journal_mode(WAL)", "synchronous(FULL)", "cache_size(-262144)", "wal_autocheckpoint(65536)",
 		}}, 1
 	}
 	pool, err := sql.Open("sqlite", (&url.URL{Scheme: "file", Path: path, RawQuery: options.Encode()}).String())
@@ -50,13 +54,67 @@ func (sqlite) schema(migration string) string {
 	return strings.NewReplacer("BYTES", "BLOB", "ROWKEY", "INTEGER PRIMARY KEY").Replace(migration)
 }
 
+const (
+	// mostLogPages is a little more than the size at which the writer's own checkpoint lets the log start again, if no reader is in the way.
+	mostLogPages = 72 << 10
+	// allQueries is more than there can be.
+	allQueries = 1 << 30
+	// restartPause follows an attempt to start the log again that a reader has foiled, such as an operator's backup.
+	restartPause = 2 * time.Second
+)
+
+// walState is what Checkpoint knows of SQLite's write-ahead log.
+type walState struct {
+	limit   int
+	retryAt time.Time
+}
+
 // Checkpoint copies what it can of SQLite's log into the database file, beside the Writer and without waiting for it.
-// Otherwise every few seconds a commit would copy the whole log, and hold up the webhooks meanwhile. It does nothing on PostgreSQL.
-func (db *DB) Checkpoint(ctx context.Context) (err error) {
-	if _, ok := db.dialect.(sqlite); ok {
-		_, err = db.reads.ExecContext(ctx, "PRAGMA wal_checkpoint(PASSIVE)")
+// Otherwise every few seconds a commit would copy the whole log, and hold up the webhooks meanwhile.
+// It is for one goroutine, and does nothing on PostgreSQL.
+func (db *DB) Checkpoint(ctx context.Context) error {
+	if _, ok := db.dialect.(sqlite); !ok {
+		return nil
+	}
+	pages, _, err := checkpoint(ctx, db.reads, "PASSIVE")
+	if err != nil || pages <= db.log.limit || time.Now().Before(db.log.retryAt) {
+		return err
+	}
+	restarted, err := db.restartLog(ctx)
+	if !restarted {
+		db.log.retryAt = time.Now().Add(restartPause)
 	}
 	return err
+}
+
+// restartLog empties the log. That needs a moment without readers, which never comes by itself while queries overlap.
+// So it holds new queries back. The Writer goes on until the running ones have ended, and waits only for the last step.
+func (db *DB) restartLog(ctx context.Context) (restarted bool, err error) {
+	if err := db.querying.Acquire(ctx, allQueries); err != nil {
+		return false, err
+	}
+	defer db.querying.Release(allQueries)
+	if _, _, err := checkpoint(ctx, db.reads, "PASSIVE"); err != nil {
+		return false, err
+	}
+	conn, err := db.writes.Conn(ctx)
+	if err != nil {
+		return false, err
+	}
+	defer conn.Close()
+	// The couriers' reads are short. A longer one is not worth the Writer's wait.
+	if _, err := conn.ExecContext(ctx, "PRAGMA busy_timeout(200)"); err != nil {
+		return false, err
+	}
+	_, busy, err := checkpoint(ctx, conn, "TRUNCATE")
+	_, unset := conn.ExecContext(context.WithoutCancel(ctx), "PRAGMA "+busyTimeout)
+	return err == nil && !busy, errors.Join(err, unset)
+}
+
+// checkpoint returns the log's size in pages, and whether someone was in the way.
+func checkpoint(ctx context.Context, on querier, mode string) (pages int, busy bool, err error) {
+	err = on.QueryRowContext(ctx, "PRAGMA wal_checkpoint("+mode+")").Scan(&busy, &pages, new(int))
+	return pages, busy, err
 }
 
 // lockSchema has nothing to do, since each writing transaction locks the whole file.

@@ -2,11 +2,15 @@ package database
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 // The tables are in the log until a checkpoint, which must work while a transaction is being written.
@@ -50,4 +54,37 @@ func TestWhatIsMeantForPostgreSQLNeverNamesAnSQLiteFile(t *testing.T) {
 			t.Errorf("%q: %s, not %s", source, got, want)
 		}
 	}
+}
+
+func TestOverlappingQueriesCannotKeepTheLogGrowing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "index.db")
+		db, err := Open(Config{Source: path})
+		check(t, err)
+		defer db.Close()
+		check(t, db.Migrate(t.Context()))
+		db.log.limit = 50
+
+		ctx, stop := context.WithCancel(t.Context())
+		var askers sync.WaitGroup
+		for range 2 {
+			askers.Go(func() {
+				for ctx.Err() == nil {
+					_ = db.View(ctx, func(*View) error { time.Sleep(100 * time.Millisecond); return nil })
+				}
+			})
+			time.Sleep(50 * time.Millisecond)
+		}
+		for range 400 {
+			time.Sleep(10 * time.Millisecond)
+			_, err := db.writes.Exec("UPDATE progress SET version = version + 1")
+			check(t, cmp.Or(err, db.Checkpoint(t.Context())))
+		}
+		log, err := os.Stat(path + "-wal")
+		stop()
+		askers.Wait()
+		if check(t, err); log.Size() > 60*4200 {
+			t.Errorf("the log has %d bytes", log.Size())
+		}
+	})
 }

@@ -21,6 +21,10 @@ type View struct {
 
 // View calls read with the latest snapshot.
 func (db *DB) View(ctx context.Context, read func(*View) error) error {
+	if err := db.querying.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer db.querying.Release(1)
 	tx, err := db.queries.BeginTx(ctx, &sql.TxOptions{Isolation: sql.LevelRepeatableRead, ReadOnly: true})
 	if err != nil {
 		return err

@@ -97,7 +97,7 @@ func (w *Writer) Apply(ctx context.Context, events []api.Event) (notified map[st
 	return w.outbox.notified, err
 }
 
-// begin locks the row of progress, and makes sure that the events follow on from it.
+// begin locks the row of progress, and makes sure that the events follow on from it. It then attends to new endpoints.
 func (w *Writer) begin(ctx context.Context, tx transaction) error {
 	var endpointsVersion uint64
 	err := tx.QueryRowContext(ctx, "UPDATE progress SET version = version + 1 WHERE version = $1 AND node_cursor = $2 RETURNING endpoints_version",
@@ -108,7 +108,19 @@ func (w *Writer) begin(ctx context.Context, tx transaction) error {
 		return err
 	}
 	w.progress.version++
-	return w.outbox.refresh(ctx, tx, endpointsVersion)
+	if err = w.outbox.refresh(ctx, tx, endpointsVersion, w.progress.Head.Seq); err == nil && w.outbox.owing {
+		w.outbox.owing, err = w.announceBacklogs(ctx, tx)
+	}
+	return err
+}
+
+// Rows returns about how many rows an event would add: its payments, and their messages.
+func (w *Writer) Rows(event *api.Event) int {
+	rows := len(event.Receipts)
+	for i := range event.Receipts {
+		rows += len(w.outbox.endpoints[event.Receipts[i].Payee]) + len(w.outbox.endpoints[event.Receipts[i].Payer])
+	}
+	return rows
 }
 
 func (w *Writer) apply(ctx context.Context, tx transaction, event *api.Event) error {
@@ -236,11 +248,17 @@ func (w *Writer) revoke(ctx context.Context, tx transaction, to chain.Position) 
 	if p.Time, err = w.timeOf(ctx, tx, to.Seq); err != nil {
 		return err
 	}
+	if err := cutBacklogs(ctx, tx, to.Seq); err != nil {
+		return err
+	}
 	return w.outbox.revoke(ctx, tx, to.Seq, &p.messages)
 }
 
-// settle notes the time of a new final block. An index of some accounts then forgets the partial
-// blocks that had nothing for it, so that a small shop's database grows only with its sales.
+// recentPartials is how many final partial blocks every index keeps, so that it can tell whether a node's answer is about its chain.
+const recentPartials = 100
+
+// settle notes the time of a new final block. An index of some accounts then forgets the
+// older blocks that had nothing for it, so that a small shop's database grows only with its sales.
 func (w *Writer) settle(ctx context.Context, tx transaction, finalBefore uint64) (err error) {
 	p := &w.progress
 	if p.Final == finalBefore {
@@ -249,7 +267,8 @@ func (w *Writer) settle(ctx context.Context, tx transaction, finalBefore uint64)
 	if p.FinalTime, err = w.timeOf(ctx, tx, p.Final); err != nil || w.scope.All() {
 		return err
 	}
-	_, err = tx.ExecContext(ctx, "DELETE FROM partials WHERE seq > $1 AND seq <= $2 AND payments = 0", finalBefore, p.Final)
+	_, err = tx.ExecContext(ctx, "DELETE FROM partials WHERE seq > $1 AND seq <= $2 AND "+inEmptyBlock,
+		int64(finalBefore)-recentPartials, int64(p.Final)-recentPartials)
 	return err
 }
 

@@ -87,7 +87,7 @@ func (q *queries) await(ctx context.Context, level chain.Level, seq uint64) Heal
 	ctx, cancel := context.WithTimeout(ctx, notBeforePatience)
 	defer cancel()
 	for {
-		health := q.Follower.Health()
+		health := q.Follower.Health().At(level)
 		if health.Progress.Reached(shownLevel(health, level)) >= seq || !wait.For(ctx, 5*time.Millisecond) {
 			return health
 		}

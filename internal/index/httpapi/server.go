@@ -31,8 +31,8 @@ type Health struct {
 	// Ready says that the database may be read.
 	Ready    bool
 	Progress database.Progress
-	// ChainLocked is the latest seq that a node is known to have locked. It is nil until a current node has answered.
-	ChainLocked *uint64
+	// Lagging says that the index is too far behind to vouch for provisional payments. That comes well before it is stale.
+	Lagging bool
 	// The rest are as in api.IndexAsOf and api.IndexStatus.
 	BehindMS *int64
 	Stale    bool
@@ -41,9 +41,17 @@ type Health struct {
 	Currency string
 }
 
+// At returns the health as it concerns a question at a level.
+func (h Health) At(level chain.Level) Health {
+	h.Stale = h.Stale || h.Lagging && level == chain.Provisional
+	return h
+}
+
 // A Follower is what fills the database.
 type Follower interface {
 	Health() Health
+	// ChainLocked waits for a current node to say how far the chain is locked now.
+	ChainLocked(context.Context) (uint64, error)
 	// Balance asks a current node, because the database has no balances.
 	Balance(context.Context, chain.Address, chain.Level) (api.Balance, error)
 }
@@ -112,7 +120,7 @@ func routes(config Config) map[string]route {
 	q, w := &queries{config, rate.NewLimiter(balancesPerSecond, balancesPerSecond)}, &webhooks{config}
 	plain := func(handle handler) http.Handler { return respond(warn, http.StatusOK, handle) }
 	ask := func(plan planner) http.Handler { return plain(q.answer(plan)) }
-	manage := func(handle handler) http.Handler { return plain(w.checked(handle)) }
+	manage := func(handle handler) http.Handler { return plain(w.checked(withoutParams(handle))) }
 	return map[string]route{
 		"GET /v1/status":                      {ask(q.status), public | tenants},
 		"GET /v1/search":                      {ask(q.search), public | tenants},
@@ -129,10 +137,10 @@ func routes(config Config) map[string]route {
 		"GET /v1/blocks/{number}/payments": {ask(q.blockPayments), public},
 		"GET /metrics":                     {promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{}), public},
 
-		"POST /v1/webhooks":              {respond(warn, http.StatusCreated, w.checked(w.add)), tenants},
+		"POST /v1/webhooks":              {respond(warn, http.StatusCreated, w.checked(withoutParams(w.add))), tenants},
 		"GET /v1/webhooks":               {manage(w.list), tenants},
 		"DELETE /v1/webhooks/{id}":       {manage(w.remove), tenants},
-		"GET /v1/webhooks/{id}/messages": {manage(w.messages), tenants},
+		"GET /v1/webhooks/{id}/messages": {plain(w.checked(w.messages)), tenants},
 		"POST /v1/webhooks/{id}/replay":  {manage(w.replay), tenants},
 
 		"GET /livez":   {plain(func(*http.Request) (any, error) { return "ok", nil }), anyone},

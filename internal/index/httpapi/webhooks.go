@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"math"
@@ -20,16 +21,20 @@ type webhooks struct{ Config }
 
 const mostBody = 8 << 10
 
-// checked runs a handler only if the database is open and has the chain that the client expects.
-func (w *webhooks) checked(handle handler) handler {
+func withoutParams(handle handler) func(*params) handler {
+	return func(*params) handler { return handle }
+}
+
+// checked runs a handler only if its plan has read all the parameters, and the database is open and has the chain that the client expects.
+func (w *webhooks) checked(plan func(*params) handler) handler {
 	return func(r *http.Request) (any, error) {
 		if health := w.Follower.Health(); !health.Ready {
 			return nil, failure(api.IndexUnavailable, "the index has not opened its database yet. %s", grantOf(r.Context()).problem(health))
 		}
 		p := newParams(r)
-		id := p.chainID()
-		if p.err != nil {
-			return nil, p.err
+		id, handle := p.chainID(), plan(p)
+		if err := p.finish(); err != nil {
+			return nil, err
 		}
 		if err := w.checkChainID(r.Context(), id); err != nil {
 			return nil, err
@@ -68,11 +73,17 @@ func (w *webhooks) add(r *http.Request) (any, error) {
 	}
 	endpoint.Level = cmp.Or(endpoint.Level, chain.Final)
 	// An index that is still filling its past must not announce that past.
-	present := w.Follower.Health().ChainLocked
-	if present == nil {
-		return nil, failure(api.IndexBehind, "the index has not heard from a current node yet, so it cannot tell new payments from old ones")
+	asking, cancel := context.WithTimeout(r.Context(), requestTimeout/2)
+	defer cancel()
+	present, err := w.Follower.ChainLocked(asking)
+	if err != nil {
+		return nil, failure(api.IndexBehind, "no current node tells the index how far the chain has got, so it cannot tell new payments from old ones")
 	}
-	return w.Webhooks.Add(r.Context(), endpoint, *present)
+	endpoint, err = w.Webhooks.Add(r.Context(), endpoint, present)
+	if errors.Is(err, database.ErrTooManyEndpoints) {
+		return nil, badParameter("account", "%v; remove one first", err)
+	}
+	return endpoint, err
 }
 
 func (w *webhooks) list(r *http.Request) (any, error) {
@@ -108,24 +119,21 @@ func (w *webhooks) remove(r *http.Request) (any, error) {
 	return struct{}{}, w.Webhooks.Remove(r.Context(), id)
 }
 
-func (w *webhooks) messages(r *http.Request) (any, error) {
-	p := newParams(r)
-	p.chainID() // It has been checked.
+func (w *webhooks) messages(p *params) handler {
 	state := p.choice("state", "", api.MessagePending, api.MessageDelivered, api.MessageFailed, api.MessageCancelled)
 	before, limit := p.page(math.MaxInt64), p.limit()
-	if err := p.finish(); err != nil {
-		return nil, err
+	return func(r *http.Request) (any, error) {
+		id, err := w.endpoint(r)
+		if err != nil {
+			return nil, err
+		}
+		found, err := w.DB.Messages(r.Context(), id, state, before, limit+1)
+		page := api.WebhookMessagePage{Messages: found}
+		if len(found) > limit {
+			page.Messages, page.Next = found[:limit], strconv.FormatUint(found[limit-1].Sequence, 10)
+		}
+		return page, err
 	}
-	id, err := w.endpoint(r)
-	if err != nil {
-		return nil, err
-	}
-	found, err := w.DB.Messages(r.Context(), id, state, before, limit+1)
-	page := api.WebhookMessagePage{Messages: found}
-	if len(found) > limit {
-		page.Messages, page.Next = found[:limit], strconv.FormatUint(found[limit-1].Sequence, 10)
-	}
-	return page, err
 }
 
 func (w *webhooks) replay(r *http.Request) (any, error) {

@@ -169,7 +169,7 @@ func (c *courier) record(ctx context.Context) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, databasePatience)
 	defer cancel()
-	if err := c.config.DB.RecordAttempts(ctx, c.finished); err != nil {
+	if err := c.Dispatcher.record(ctx, c.finished); err != nil {
 		c.config.Log.Debug("cannot record webhook attempts", "endpoint", c.sender.endpoint.ID, "error", err)
 		return false
 	}

@@ -53,7 +53,8 @@ type Dispatcher struct {
 	writers atomic.Uint64
 	running sync.WaitGroup
 	// changed asks Run to read the endpoints again.
-	changed chan struct{}
+	changed    chan struct{}
+	recordings chan recording
 
 	mu       sync.Mutex
 	couriers map[string]*courier
@@ -64,7 +65,7 @@ func NewDispatcher(config Config) *Dispatcher {
 	if config.Dialer == nil {
 		config.Dialer = osDialer
 	}
-	d := &Dispatcher{config: config, changed: make(chan struct{}, 1), couriers: map[string]*courier{}}
+	d := &Dispatcher{config: config, changed: make(chan struct{}, 1), recordings: make(chan recording), couriers: map[string]*courier{}}
 	d.progress.Store(new(database.Progress))
 	d.attempts = promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "kestrel_index_webhook_attempts_total", Help: "Attempts to deliver a webhook, by the state in which they left the message.",
@@ -75,6 +76,12 @@ func NewDispatcher(config Config) *Dispatcher {
 
 // Run delivers messages until the context ends.
 func (d *Dispatcher) Run(ctx context.Context) {
+	// The recorder outlasts the couriers, which record on their way out.
+	var recorder sync.WaitGroup
+	recording, stopRecording := context.WithCancel(context.WithoutCancel(ctx))
+	recorder.Go(func() { d.runRecorder(recording) })
+	defer recorder.Wait()
+	defer stopRecording()
 	defer d.running.Wait()
 	for ctx.Err() == nil {
 		rest := longestRest
@@ -144,6 +151,11 @@ func (d *Dispatcher) Advance(progress database.Progress, notified map[string]uin
 	d.progress.Store(&progress)
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	for id := range notified {
+		if d.couriers[id] == nil {
+			d.reload()
+		}
+	}
 	for id, c := range d.couriers {
 		seq, news := notified[id]
 		level, fetched := c.sender.endpoint.Level, c.fetched.Load()
@@ -179,7 +191,7 @@ func (d *Dispatcher) CheckURL(ctx context.Context, url string) error {
 	return d.config.Guard.CheckURL(ctx, url)
 }
 
-// Add gives an endpoint its id and its secret, and saves it. It is told of the payments after a seq that are not yet in the index.
+// Add gives an endpoint its id and its secret, and saves it. It is told of the payments after a seq.
 func (d *Dispatcher) Add(ctx context.Context, endpoint api.WebhookEndpoint, afterSeq uint64) (api.WebhookEndpoint, error) {
 	defer d.reload()
 	var key [32]byte

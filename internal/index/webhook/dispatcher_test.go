@@ -17,6 +17,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -262,7 +263,7 @@ func (r *rig) exec(statements string) {
 // backUp returns the way to put the database back as it is now, under the running Dispatcher.
 func (r *rig) backUp() (restore func()) {
 	var save, load string
-	for _, table := range []string{"progress", "partials", "payments", "messages", "endpoints"} {
+	for _, table := range []string{"progress", "partials", "payments", "messages", "endpoints", "backlogs"} {
 		save += fmt.Sprintf("CREATE TABLE old_%s AS SELECT * FROM %[1]s;", table)
 		load += fmt.Sprintf("DELETE FROM %s; INSERT INTO %[1]s SELECT * FROM old_%[1]s;", table)
 	}
@@ -344,6 +345,53 @@ func TestAHalfRestoredDatabaseIsAnError(t *testing.T) {
 		if _, err := r.db.NewWriter(t.Context(), chain.Hash{1}, database.Scope{}); err == nil {
 			t.Error("a Writer began without segments")
 		}
+	})
+}
+
+func TestAnEndpointIsToldOfWhatWasStoredBeforeItsRowArrived(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		r.open()
+		r.apply(sales(1, 5), sales(2, 2500), sales(3, 5))
+		endpoint := r.add(chain.Locked, 1)
+		// The backlog is still being announced when its end is revoked and replaced.
+		r.apply(event(api.EventLocked, 2))
+		r.apply(event(api.EventRevoked, 2), sales(3, 7))
+		r.apply(event(api.EventFinal, 3))
+		r.await(endpoint, 2507, 0)
+	})
+}
+
+func TestALongReplayGoesInBatchesAndLeavesOthersAlone(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		r.open()
+		endpoint, other := r.add(chain.Final, 0), r.add(chain.Final, 2)
+		later := sales(2, 4500)
+		for i := range later.Receipts {
+			later.Receipts[i].Time = 1000
+		}
+		r.apply(sales(1, 10), later, sales(3, 1))
+		if count := must(r.Replay(t.Context(), endpoint, api.WebhookReplay{From: new(api.Timestamp(1000))})); count != 4500 {
+			t.Errorf("%d messages were replayed", count)
+		}
+		if due := must(r.db.Messages(t.Context(), other, "", 1<<60, 1))[0].Due; due != 0 {
+			t.Errorf("another endpoint's message is due at %v", due)
+		}
+	})
+}
+
+func TestResultsThatWaitTogetherAreCommittedTogether(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		db := must(database.Open(database.Config{Source: filepath.Join(t.TempDir(), "index.db")}))
+		defer db.Close()
+		must(0, db.Migrate(t.Context()))
+		d := NewDispatcher(Config{DB: db, Metrics: prometheus.NewRegistry()})
+		var couriers sync.WaitGroup
+		for range 1000 {
+			couriers.Go(func() { must(0, d.record(t.Context(), []database.Attempt{{State: api.MessageFailed}})) })
+		}
+		synctest.Wait()
+		d.commit(t.Context(), <-d.recordings)
+		couriers.Wait()
 	})
 }
 

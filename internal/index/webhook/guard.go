@@ -2,13 +2,16 @@ package webhook
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"net/url"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
+	"unicode"
 )
 
 // A Guard keeps webhooks away from private addresses. Otherwise whoever can name an
@@ -22,13 +25,16 @@ type Guard struct {
 // Several are IPv6 networks whose addresses stand for IPv4 ones, which may be private.
 var reserved = func() (prefixes []netip.Prefix) {
 	for _, text := range []string{
-		"0.0.0.0/8", "100.64.0.0/10", "192.0.0.0/24", "198.18.0.0/15", "240.0.0.0/4",
-		"::/96", "::ffff:0:0:0/96", "64:ff9b::/96", "64:ff9b:1::/48", "2001::/32", "2002::/16", "fec0::/10",
+		"0.0.0.0/8", "100.64.0.0/10", "192.0.0.0/24", "192.0.2.0/24", "192.88.99.0/24", "198.18.0.0/15", "198.51.100.0/24", "203.0.113.0/24", "240.0.0.0/4",
+		"::/96", "::ffff:0:0:0/96", "64:ff9b::/96", "64:ff9b:1::/48", "100::/64", "2001::/23", "2001:db8::/32", "2002::/16", "3fff::/20", "5f00::/16", "fec0::/10",
 	} {
 		prefixes = append(prefixes, netip.MustParsePrefix(text))
 	}
 	return prefixes
 }()
+
+// errPrivate does not name the address. Shops read it, and must not learn where the operator's own names lead.
+var errPrivate = errors.New("the host has a private address, which the index's operator has not allowed with --webhooks-allow")
 
 func (g Guard) check(address netip.Addr) error {
 	address = address.Unmap().WithZone("")
@@ -37,7 +43,7 @@ func (g Guard) check(address netip.Addr) error {
 	if public || slices.ContainsFunc(g.Allowed, holds) {
 		return nil
 	}
-	return fmt.Errorf("%v is a private address, which the index's operator has not allowed with --webhooks-allow", address)
+	return errPrivate
 }
 
 // CheckURL tells whoever adds an endpoint at once if it cannot work. It is not the defence, since a name
@@ -46,6 +52,10 @@ func (g Guard) CheckURL(ctx context.Context, text string) error {
 	parsed, err := url.Parse(text)
 	if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Hostname() == "" {
 		return fmt.Errorf("%q is not an http or https URL", text)
+	}
+	// The operator reads the URLs in a terminal, to find those that a thief has added.
+	if strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }) {
+		return fmt.Errorf("%+q has a character that cannot be printed", text)
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()

@@ -2,6 +2,7 @@ package webhook
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -53,7 +54,9 @@ func (s *sender) send(ctx context.Context, message *database.Message) error {
 	request.Header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
 	request.Header.Set(standardwebhooks.HeaderWebhookSignature, signature)
 	response, err := s.client.Do(request)
-	if err != nil {
+	if errors.Is(err, errPrivate) {
+		return errPrivate // The dialer has added the address.
+	} else if err != nil {
 		return err
 	}
 	defer response.Body.Close()

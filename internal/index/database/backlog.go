@@ -1,0 +1,73 @@
+package database
+
+import (
+	"context"
+
+	"kestrel/chain"
+)
+
+// An endpoint is owed every payment after its AfterSeq, whenever its row arrives: by the API, or from a backup.
+// When the Writer first meets one, it notes the span of those that it has stored already. That is the
+// endpoint's backlog, whose messages it then makes a few at a time. Later payments are announced as they come.
+
+// One transaction takes at most so many payments from the backlogs of so many endpoints.
+const backlogPayments, backlogEndpoints = 1000, 50
+
+// NoticeEndpoints makes the Writer read the endpoints again, if someone has added rows behind its back.
+func (db *DB) NoticeEndpoints(ctx context.Context) error {
+	var unmet int
+	err := db.reads.QueryRowContext(ctx, "SELECT COUNT(*) FROM endpoints WHERE id NOT IN (SELECT endpoint FROM backlogs)").Scan(&unmet)
+	if err != nil || unmet == 0 {
+		return err
+	}
+	return db.changeEndpoints(ctx, func(transaction) error { return nil })
+}
+
+// meetEndpoints gives each endpoint a backlog, which ends with a seq.
+func meetEndpoints(ctx context.Context, tx transaction, head uint64) error {
+	if _, err := tx.ExecContext(ctx, "DELETE FROM backlogs WHERE endpoint NOT IN (SELECT id FROM endpoints)"); err != nil {
+		return err
+	}
+	_, err := tx.ExecContext(ctx, `INSERT INTO backlogs (endpoint, owed_from, owed_to)
+		SELECT id, (after_seq + 1) * $1, $2 FROM endpoints WHERE id NOT IN (SELECT endpoint FROM backlogs)`,
+		positionsPerPartial, int64(PositionOf(head+1, 0)))
+	return err
+}
+
+// cutBacklogs ends them all at a seq, after a revocation. What comes in place of the revoked payments is announced as it comes.
+func cutBacklogs(ctx context.Context, tx transaction, seq uint64) error {
+	_, err := tx.ExecContext(ctx, "UPDATE backlogs SET owed_to = $1 WHERE owed_to > $1", int64(PositionOf(seq+1, 0)))
+	return err
+}
+
+// announceBacklogs makes some of the messages that are owed, and reports whether there may be more.
+func (w *Writer) announceBacklogs(ctx context.Context, tx transaction) (more bool, err error) {
+	type backlog struct {
+		Endpoint
+		Span
+	}
+	owed, err := collect(ctx, tx, func(b *backlog) []any { return append(fieldsOfEndpoint(&b.Endpoint), &b.From, &b.To) },
+		"SELECT "+endpointFields+", owed_from, owed_to FROM backlogs JOIN endpoints ON id = endpoint WHERE owed_from < owed_to LIMIT $1", backlogEndpoints)
+	if err != nil {
+		return false, err
+	}
+	view, room := View{Progress: w.progress, tx: tx.Tx, dialect: w.db.dialect, segments: w.segments}, backlogPayments
+	for i := 0; i < len(owed) && room > 0; i++ {
+		endpoint := owed[i].Endpoint
+		found, err := view.History(ctx, endpoint.Account, []Side{Payee, Payer}, Selection{Span: owed[i].Span, Outcome: chain.Paid, OldestFirst: true, Limit: room})
+		if err != nil {
+			return false, err
+		}
+		for _, payment := range found {
+			w.outbox.tell(&endpoint, &payment.Receipt, payment.IsRefund, &w.progress.messages)
+		}
+		next := owed[i].To
+		if room -= len(found); room == 0 {
+			next = PositionOf(found[len(found)-1].Seq, found[len(found)-1].Index) + 1
+		}
+		if _, err := tx.ExecContext(ctx, "UPDATE backlogs SET owed_from = $1 WHERE endpoint = $2", int64(next), endpoint.ID); err != nil {
+			return false, err
+		}
+	}
+	return len(owed) > 0, nil
+}
