@@ -55,6 +55,7 @@ const (
 	CodeBehind
 	CodePruned
 	CodeNotFound
+	CodeUnsettled
 )
 
 // The client has met a limit.
@@ -120,6 +121,7 @@ var Kinds = map[Code]Kind{
 	CodeBehind:               {"behind", RetryElsewhere},
 	CodePruned:               {"pruned", RetryElsewhere},
 	CodeNotFound:             {"not_found", RetryLater},
+	CodeUnsettled:            {"unsettled", RetryLater},
 	CodeRateLimited:          {"rate_limited", RetryLater},
 	CodeTooManyConnections:   {"too_many_connections", RetryElsewhere},
 	CodeTooManySubscriptions: {"too_many_subscriptions", RetryElsewhere},
@@ -162,6 +164,11 @@ func Refusef(code Code, format string, args ...any) *Error {
 func (e *Error) After(wait time.Duration) *Error {
 	e.Data.RetryAfterMS = max(wait.Milliseconds(), 1)
 	return e
+}
+
+// Unsettled takes the place of a refusal that would hold for ever, but rests on what may yet be revoked or dropped.
+func Unsettled(message string, wait time.Duration) *Error {
+	return Refusef(CodeUnsettled, "%s", message).After(wait)
 }
 
 func (e *Error) Error() string { return e.Data.Reason + ": " + e.Message }

@@ -130,7 +130,7 @@ func (c *checker) trueOfAct(e record.Entry, a wire.Act) bool {
 	switch e.Error.Data.Reason {
 	case "act_version_used": // It is for ever, so the end of the chain must bear it out.
 		return c.governance().Next(a.Subject()) > a.Version
-	case "act_too_early", "act_not_allowed": // These speak only of the state at one node and moment.
+	case "act_too_early", "act_not_allowed", "unsettled": // These speak only of the state at one node and moment.
 		return true
 	case "act_unauthorized": // The node may not have seen the issuer's first cap yet.
 		return !c.governanceAt(c.finalBy(e.Start - staleMS)).Authorizes(a)

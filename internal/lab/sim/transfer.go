@@ -53,5 +53,5 @@ func (ws *wallets) signTransfer(key *ecdsa.PrivateKey, nonce uint64, lane chain.
 // outOfTurn reports whether a refusal is about a transfer's nonce or its payer's balance, which these wallets only guess.
 func outOfTurn(payment *chain.Payment, refusal *api.Error) bool {
 	return payment.Transfer != nil &&
-		slices.Contains([]api.Code{api.CodeNonceTooLow, api.CodeNonceTooHigh, api.CodeNonceReused, api.CodeInsufficientFunds}, refusal.Code)
+		slices.Contains([]api.Code{api.CodeNonceTooLow, api.CodeNonceTooHigh, api.CodeUnsettled, api.CodeInsufficientFunds}, refusal.Code)
 }

@@ -29,7 +29,7 @@ func (c *call) balance(p *balanceParams) *api.Error {
 	}
 	return c.notBefore(p.NotBefore, level, func() *api.Error {
 		amount, position := c.server.Replica.Balance(*p.Account, level)
-		balance := api.Balance{Account: *p.Account, Balance: amount, Level: level, AsOf: api.AsOf{Position: position, Stale: !c.health.current()}}
+		balance := api.Balance{Account: *p.Account, Balance: amount, Level: level, AsOf: c.asOf(position)}
 		if p.Proof {
 			return c.prove(balance)
 		}
@@ -54,8 +54,7 @@ func (c *call) prove(unproven api.Balance) *api.Error {
 		} else if err != nil {
 			return c.unreadable(err)
 		}
-		// The block was chosen before the wait. If the node has caught up since, that block is still an old one.
-		proven.AsOf.Stale = unproven.AsOf.Stale || !c.health.current()
+		proven.AsOf = c.asOf(proven.AsOf.Position)
 		return c.reply(proven)
 	})
 }

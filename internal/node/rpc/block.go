@@ -18,18 +18,21 @@ func (c *call) block(p *api.BlockParams) *api.Error {
 	} else if err != nil {
 		return c.unreadable(err)
 	}
-	block.AsOf.Stale = !c.health.current()
+	block.AsOf = c.asOf(block.AsOf.Position)
 	return c.reply(block)
 }
 
+// blockFromUpstream gives the block as it was before the wait for its sub-blocks.
 func (c *call) blockFromUpstream(ctx context.Context, p api.BlockParams) *api.Error {
 	block, err := c.server.SubBlocks(ctx, p)
-	c.health = c.server.Node.Health()
 	if refusal, ok := errors.AsType[*api.Error](err); ok {
 		return refusal
 	} else if err != nil {
 		return api.Errorf(api.CodeCutOff, "this node holds no sub-blocks, and could not fetch them: %v", err)
 	}
-	block.AsOf.Stale = block.AsOf.Stale || !c.health.current()
+	if n := len(block.Partials); n > 0 && c.server.revoked(block.Partials[n-1].Header.Position()) {
+		return api.Errorf(api.CodeBehind, "part of block %d was revoked while this node fetched its sub-blocks", block.Number).After(retryHint)
+	}
+	block.AsOf = c.asOf(block.AsOf.Position)
 	return c.reply(block)
 }

@@ -31,8 +31,9 @@ type call struct {
 	compact *compactSends
 	number  uint64
 	request
-	// health is the node's when the call came, or when it last woke.
+	// health is the node's at the call's last look, and waited says that the call has waited since. Only look sets health.
 	health Health
+	waited bool
 	// answered, if set, runs once the answer has been handed to the connection.
 	answered func()
 }
@@ -69,7 +70,7 @@ func (c *call) start(message []byte) { c.begin(c.request.parse(message)) }
 // begin serves the call's request, or answers with the reason why that could not be read.
 func (c *call) begin(unreadable *api.Error) {
 	inFlight := c.caller.inFlight.Add(1)
-	c.health = c.server.Node.Health()
+	c.look()
 	if unreadable != nil {
 		c.caller.source.calls.Allow()
 		c.fail(unreadable)
@@ -186,6 +187,7 @@ func (c *call) detach(patience time.Duration, work func(context.Context) *api.Er
 	if !c.takePlace(c.server.detached) {
 		return api.Errorf(api.CodeOverloaded, "too many calls are already waiting for this node").After(retryHint)
 	}
+	c.waited = true
 	c.server.running.start(func() {
 		ctx, cancel := context.WithTimeout(c.server.stopping, patience)
 		defer cancel()
@@ -203,7 +205,7 @@ func (c *call) reply(result any) *api.Error {
 	return nil
 }
 
-func (c *call) fail(err *api.Error) { c.failAt(err, c.server.asOf(&c.health)) }
+func (c *call) fail(err *api.Error) { c.failAt(err, c.asOfHead()) }
 
 func (c *call) failAt(err *api.Error, asOf api.AsOf) {
 	if c.compact == nil {
@@ -240,7 +242,7 @@ func (c *call) finish(response []byte) {
 		c.caller.answering.Lock()
 		defer c.caller.answering.Unlock()
 		if err := c.hold(len(response)); err != nil {
-			response = append(c.server.appendFailure(c.opening("error"), err, c.server.asOf(&c.health)), '}')
+			response = append(c.server.appendFailure(c.opening("error"), err, c.asOfHead()), '}')
 		}
 	}
 	if c.batch != nil {
@@ -259,8 +261,9 @@ func (c *call) finish(response []byte) {
 
 // rejection is the response to a message whose id is not known.
 func (s *server) rejection(err *api.Error) []byte {
-	health := s.Node.Health()
-	return append(s.appendFailure([]byte(`{"jsonrpc":"2.0","id":null,"error":`), err, s.asOf(&health)), '}')
+	c := &call{server: s, request: request{ID: null}}
+	c.look()
+	return append(s.appendFailure(c.opening("error"), err, c.asOfHead()), '}')
 }
 
 // appendFailure counts an error that is on its way out.

@@ -22,7 +22,7 @@ func (c *call) epochs(p *api.EpochsParams) *api.Error {
 		Ending: ending, Unlocked: c.server.Replica.Unlocked(),
 		Lock: lock, Succession: append([]*chain.Act{}, c.server.Replica.Succession()...),
 		RestartEpoch: c.server.Replica.RestartEpoch(), Epoch: network.Epoch, Protocol: network.Protocol, Validators: network.Seats,
-		Proofs: append([]*chain.EpochProof{}, network.ProofsAfter(p.After)...), AsOf: c.server.asOf(&c.health),
+		Proofs: append([]*chain.EpochProof{}, network.ProofsAfter(p.After)...), AsOf: c.asOfHead(),
 	})
 }
 
@@ -43,7 +43,7 @@ func (c *call) consent(p *api.ConsentParams) *api.Error {
 		if err != nil {
 			return api.Errorf(api.CodeActNotAllowed, "%v", err)
 		}
-		consent.AsOf = c.server.asOf(&c.health)
+		consent.AsOf = c.asOfHead()
 		return c.reply(consent)
 	})
 }
@@ -61,7 +61,7 @@ func (c *call) withdraw(p *api.WithdrawParams) *api.Error {
 	if err := c.server.Replica.Withdraw(acts[0], p.Signature, acts[1:]...); err != nil {
 		return api.Errorf(api.CodeActNotAllowed, "%v", err)
 	}
-	return c.reply(api.Withdrawn{StoppedFor: c.server.Replica.Consented(), AsOf: c.server.asOf(&c.health)})
+	return c.reply(api.Withdrawn{StoppedFor: c.server.Replica.Consented(), AsOf: c.asOfHead()})
 }
 
 // restart needs none either.

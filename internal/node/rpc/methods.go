@@ -57,7 +57,7 @@ func (c *call) discover(*struct{}) *api.Error {
 }
 
 func (c *call) network(*struct{}) *api.Error {
-	return c.reply(api.Network{ChainID: c.server.network.ID, Genesis: c.server.network.Genesis, AsOf: c.server.asOf(&c.health)})
+	return c.reply(api.Network{ChainID: c.server.network.ID, Genesis: c.server.network.Genesis, AsOf: c.asOfHead()})
 }
 
 func (c *call) status(*struct{}) *api.Error {
@@ -67,7 +67,7 @@ func (c *call) status(*struct{}) *api.Error {
 		Proposer: tips.Shown.Proposer(), NextProposer: tips.Shown.Next, Slot: tips.Shown.Slot,
 		Locked: tips.Locked.Position(), Final: tips.Final.Position(), Oldest: tips.Oldest, Fork: health.Fork, WaitingFor: health.WaitingFor,
 		Epoch: network.Epoch, Restart: lastRestart(network), Key: health.Key, NextKey: health.NextKey,
-		AsOf: api.AsOf{Position: tips.Shown.Position(), Stale: !health.current()},
+		AsOf: c.asOf(tips.Shown.Position()),
 	})
 }
 
@@ -81,7 +81,7 @@ func offeredLane(network *chain.Network, nearest chain.Validator) chain.Validato
 
 func (c *call) governance(*struct{}) *api.Error {
 	state, at := c.server.Replica.Governance(chain.Final)
-	return c.reply(api.Governance{Governance: state, AsOf: api.AsOf{Position: at, Stale: !c.health.current()}})
+	return c.reply(api.Governance{Governance: state, AsOf: c.asOf(at)})
 }
 
 func (c *call) act(p *api.ActParams) *api.Error {
@@ -93,7 +93,7 @@ func (c *call) act(p *api.ActParams) *api.Error {
 	if err != nil {
 		return c.unreadable(err)
 	}
-	answer.AsOf.Stale = !c.health.current()
+	answer.AsOf = c.asOf(answer.AsOf.Position)
 	return c.reply(&answer)
 }
 
@@ -101,7 +101,7 @@ func (c *call) evidence(*struct{}) *api.Error {
 	// A read node may have to ask its upstream.
 	return c.detach(defaultWait, func(context.Context) *api.Error {
 		return c.reply(api.EvidenceList{
-			Evidence: c.server.Node.Evidence(), Forks: c.server.Replica.Forks().Evidence(), AsOf: c.server.asOf(&c.health),
+			Evidence: c.server.Node.Evidence(), Forks: c.server.Replica.Forks().Evidence(), AsOf: c.asOfHead(),
 		})
 	})
 }
@@ -116,7 +116,8 @@ func (c *call) notBefore(seq uint64, level chain.Level, then func() *api.Error) 
 		return then()
 	}
 	return c.detach(briefWait, func(ctx context.Context) *api.Error {
-		if !c.await(ctx, reached) {
+		arrived := c.await(ctx, reached)
+		if c.look(); !arrived {
 			return api.Errorf(api.CodeBehind, "partial block %d is not %v at this node", seq, level).After(retryHint)
 		}
 		return then()
@@ -125,7 +126,6 @@ func (c *call) notBefore(seq uint64, level chain.Level, then func() *api.Error) 
 
 // await tries the condition after each change to the replica, and reports whether it came to hold.
 func (c *call) await(ctx context.Context, condition func() bool) bool {
-	defer func() { c.health = c.server.Node.Health() }()
 	for {
 		changed := c.server.Replica.Changed()
 		if condition() {

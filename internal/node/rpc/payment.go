@@ -74,12 +74,12 @@ func (c *call) payment(p *api.PaymentParams) *api.Error {
 
 // ask answers the question now, or leaves the call in the waiting room.
 func (c *call) ask(q question) *api.Error {
-	answer, settled, err := c.answer(&q, q.level == 0)
+	found, settled, err := c.answer(&q, q.level == 0)
 	if err != nil {
 		return err
 	}
 	if settled {
-		return c.reply(&answer)
+		return c.reply(&found.Payment)
 	}
 	if err := c.server.room.reserve(c); err != nil {
 		return err
@@ -97,28 +97,39 @@ func (c *call) afford(q *question) bool {
 // alive reports whether a purchase with this id could execute in the first block that is not final.
 func (s *server) alive(id chain.ID) bool { return id.Expiry().Allows(s.Replica.Tips().Final.Slot + 1) }
 
+// A finding is an answer, with what the waiting room needs to know of it.
+type finding struct {
+	api.Payment
+	// executedAt is the seq of the receipt, even if the answer withholds that. It is zero if there is none.
+	executedAt uint64
+}
+
 // answer returns what is known, and whether that is the answer to give. Only then does it pay for a proof.
-func (c *call) answer(q *question, urgent bool) (answer api.Payment, settled bool, err *api.Error) {
-	answer, err = c.lookUp(q, false)
-	if err == nil && q.proof && answer.Receipt != nil && (urgent || q.settledBy(&answer)) {
-		answer, err = c.lookUp(q, true)
+func (c *call) answer(q *question, urgent bool) (found finding, settled bool, err *api.Error) {
+	found, err = c.lookUp(q, false)
+	if err == nil && q.proof && found.Receipt != nil && (urgent || q.settledBy(&found.Payment)) {
+		found, err = c.lookUp(q, true)
 	}
-	return answer, urgent || q.settledBy(&answer), err
+	return found, urgent || q.settledBy(&found.Payment), err
 }
 
 // lookUp gives the replica's answer, less what a stale node cannot vouch for.
-func (c *call) lookUp(q *question, proof bool) (api.Payment, *api.Error) {
+func (c *call) lookUp(q *question, proof bool) (found finding, _ *api.Error) {
 	answer, err := c.server.Replica.PaymentSince(q.shown, q.id, q.lastSlot, proof)
-	if err != nil {
-		return answer, c.unreadable(err)
-	}
-	if q.transaction != (chain.Hash{}) && answer.Receipt != nil && !answer.Receipt.Transfer.Is(q.transaction) {
+	switch {
+	case err != nil:
+		return found, c.unreadable(err)
+	case answer.Receipt == nil:
+	case q.transaction != (chain.Hash{}) && !answer.Receipt.Transfer.Is(q.transaction):
 		answer = api.Payment{ID: q.id, State: api.StatePending, AsOf: answer.AsOf} // as for any hash that was never seen
+	default:
+		found.executedAt = answer.Receipt.Seq
 	}
-	answer.Acceptance, answer.AsOf.Stale = q.acceptance, !c.health.current()
+	answer.Acceptance, answer.AsOf = q.acceptance, c.asOf(answer.AsOf.Position)
 	// What is provisional here may have been revoked elsewhere.
 	if answer.AsOf.Stale && (answer.State == api.StatePending || answer.State == api.StateProvisional) {
 		answer.State, answer.Receipt, answer.Proof, answer.Cursor = api.StateUnknown, nil, nil, ""
 	}
-	return answer, nil
+	found.Payment = answer
+	return found, nil
 }

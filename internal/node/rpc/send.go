@@ -14,6 +14,18 @@ func (c *call) send(p *api.SendParams) *api.Error {
 	if !c.afford(&q) || payment.Act != nil && !c.charge(actCost) {
 		return refuse(c.rateLimited())
 	}
+	// The look-up comes first: a purchase that has executed gets its receipt, whatever has changed since.
+	known, err := c.server.Replica.Payment(payment.ID, 0, false)
+	settled := err == nil && known.State.Level() >= chain.Locked
+	if err != nil && !c.server.alive(payment.ID) {
+		return refuse(c.unreadable(err)) // A lane would call it expired, though it may have been paid.
+	}
+	// While it is alive, the lane can say what history cannot: the ledger never lets a purchase execute twice.
+	if !settled {
+		if refusal := c.checkPayment(payment); refusal != nil {
+			return c.qualify(refusal)
+		}
+	}
 	if payment.Act != nil {
 		// The lane checks this too, but does not say whose signature is bad.
 		if err := payment.Act.VerifyApprovals(); err != nil {
@@ -21,9 +33,6 @@ func (c *call) send(p *api.SendParams) *api.Error {
 			return api.Refusef(api.CodeBadSignature, "%v", err)
 		}
 	}
-	// If history cannot say, the lane still can: the ledger never lets a purchase execute twice.
-	known, err := c.server.Replica.Payment(payment.ID, 0, false)
-	settled := err == nil && known.State.Level() >= chain.Locked
 	if settled || c.caller.onProbation() {
 		if refusal := c.caller.verify(payment); refusal != nil {
 			return refusal
@@ -54,23 +63,53 @@ func (s *server) decodePayment(encoded []byte) (*chain.Payment, *api.Error) {
 	if err != nil {
 		return nil, api.Refusef(api.CodeMalformed, "the payment is %v", err)
 	}
-	if refusal := CheckPayment(s.Replica.Network(), payment); refusal != nil {
-		return nil, refusal
+	return payment, checkChain(s.network, payment)
+}
+
+// checkPayment refuses what cannot execute as the chain stands.
+func (c *call) checkPayment(payment *chain.Payment) *api.Error {
+	if refusal := CheckPayment(c.server.Replica.Network(), payment); refusal != nil {
+		return refusal
 	}
 	// The genesis's money is never redeemed, so ordinary amounts need no look at the state.
-	if payment.Amount > s.network.Supply && payment.Transfer == nil && payment.Act == nil {
-		if state, _ := s.Replica.Governance(chain.Provisional); payment.Amount > state.Ceiling() {
-			return nil, api.Refusef(api.CodeOverflow, "the amount is more than all the money that exists or may be issued")
-		}
+	if payment.Amount <= c.server.network.Supply || payment.Transfer != nil || payment.Act != nil {
+		return nil
 	}
-	return payment, nil
+	exceeds := func(level chain.Level) bool {
+		state, _ := c.server.Replica.Governance(level)
+		return payment.Amount > state.Ceiling()
+	}
+	if !exceeds(chain.Provisional) {
+		return nil
+	}
+	refusal := api.Refusef(api.CodeOverflow, "the amount is more than all the money that exists or may be issued")
+	if !exceeds(chain.Locked) {
+		return api.Unsettled(refusal.Message, retryHint)
+	}
+	return refusal
+}
+
+// qualify keeps a stale node from saying "never" where it may just have missed a receipt, an issuer or a lane.
+func (c *call) qualify(refusal *api.Error) *api.Error {
+	if code := refusal.Code; !c.health.current() && (code == api.CodeExpired || code == api.CodeOverflow || code == api.CodeNoSuchLane) {
+		return api.Refusef(api.CodeBehind, "this node is not current, so it cannot say whether this holds: %v", refusal)
+	}
+	return refusal
+}
+
+func checkChain(network *chain.Network, payment *chain.Payment) *api.Error {
+	if payment.Chain != network.ID {
+		return api.Refusef(api.CodeWrongChain, "this node serves chain %s", network.ID)
+	}
+	return nil
 }
 
 // CheckPayment refuses a payment that Node.Submit must not be given.
 func CheckPayment(network *chain.Network, payment *chain.Payment) *api.Error {
+	if refusal := checkChain(network, payment); refusal != nil {
+		return refusal
+	}
 	switch {
-	case payment.Chain != network.ID:
-		return api.Refusef(api.CodeWrongChain, "this node serves chain %s", network.ID)
 	case int(payment.Lane) < network.Size() && !network.Has(payment.Lane):
 		return api.Refusef(api.CodeCutOff, "lane %d's validator has been removed; sign for another lane", payment.Lane)
 	case !network.Has(payment.Lane):
@@ -93,7 +132,7 @@ func (c *call) submit(payment *chain.Payment, q question) *api.Error {
 		}
 	}
 	// The reply runs on the node's goroutine, which has better things to do.
-	asOf := c.server.asOf(&c.health)
+	asOf := c.asOfHead()
 	c.server.Node.Submit(payment, func(acceptance api.Acceptance, err *api.Error) {
 		switch {
 		case err != nil:
@@ -103,7 +142,7 @@ func (c *call) submit(payment *chain.Payment, q question) *api.Error {
 			if waits {
 				room.release()
 			}
-			c.failAt(err, asOf)
+			c.failAt(c.qualify(err), asOf)
 		case waits:
 			room.enter(c, q.accepted(acceptance))
 		default:

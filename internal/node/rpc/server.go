@@ -13,7 +13,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/node/stream"
 	"kestrel/internal/transport/socket"
@@ -146,10 +145,4 @@ func (s *server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
 	default:
 		_, _ = fmt.Fprintln(w, "ready")
 	}
-}
-
-// asOf names the latest partial block that clients may see.
-func (s *server) asOf(health *Health) api.AsOf {
-	tips := s.Replica.Tips()
-	return api.AsOf{Position: tips.Shown.Position(), Stale: !health.current()}
 }

@@ -41,7 +41,7 @@ func (c *call) subscribe(p *api.SubscribeParams) *api.Error {
 		}
 	}
 	id, start := s.Opened()
-	return c.reply(api.Subscription{Subscription: id, Cursor: start, AsOf: c.server.asOf(&c.health)})
+	return c.reply(api.Subscription{Subscription: id, Cursor: start, AsOf: c.asOfHead()})
 }
 
 func (c *call) unsubscribe(p *api.UnsubscribeParams) *api.Error {

@@ -208,12 +208,12 @@ func (r *waitingRoom) answerWoken() {
 	for w := range woken {
 		w.agenda.remove(w.milestone, w)
 		r.watchers.remove(w.watchFrom, w)
-		w.health = r.server.Node.Health()
+		w.look()
 		r.stale = r.stale || !w.health.current()
-		answer, settled, err := w.answer(&w.question, r.ticks(0) >= w.deadline)
+		found, settled, err := w.answer(&w.question, r.ticks(0) >= w.deadline)
 		if err == nil && !settled {
-			r.schedule(w, answer.Receipt)
-			r.watch(w, answer.Receipt, &tips)
+			r.schedule(w, found.executedAt)
+			r.watch(w, found.executedAt, &tips)
 			continue
 		}
 		r.byID.remove(w.id, w)
@@ -222,14 +222,15 @@ func (r *waitingRoom) answerWoken() {
 		if err != nil {
 			w.fail(err)
 		} else {
-			_ = w.reply(&answer)
+			_ = w.reply(&found.Payment)
 		}
 	}
 }
 
-func (r *waitingRoom) schedule(w *waiter, receipt *api.Receipt) {
+// schedule files a waiter under what comes next. A provisional receipt that a stale node withholds is next told when it is locked.
+func (r *waitingRoom) schedule(w *waiter, executedAt uint64) {
 	switch {
-	case receipt == nil:
+	case executedAt == 0:
 		last := w.id.Expiry().LastSlot()
 		if w.lastSlot != 0 {
 			last = min(last, w.lastSlot)
@@ -237,18 +238,18 @@ func (r *waitingRoom) schedule(w *waiter, receipt *api.Receipt) {
 		// Nobody waits beyond the horizon, and made-up slots must not swell the agenda.
 		horizon := r.server.Replica.Tips().Shown.Slot + chain.Slot(2*longestWait/chain.SlotDuration)
 		w.agenda, w.milestone = r.slot, uint64(min(last, horizon))
-	case w.level == chain.Locked:
-		w.agenda, w.milestone = r.locked, receipt.Seq
+	case w.level == chain.Final:
+		w.agenda, w.milestone = r.final, executedAt
 	default:
-		w.agenda, w.milestone = r.final, receipt.Seq
+		w.agenda, w.milestone = r.locked, executedAt
 	}
 	w.agenda.add(w.milestone, w)
 }
 
 // watch files a waiter among the watchers, unless the node has locked its receipt's place: then that receipt stands for good.
-func (r *waitingRoom) watch(w *waiter, receipt *api.Receipt, tips *replica.Tips) {
+func (r *waitingRoom) watch(w *waiter, executedAt uint64, tips *replica.Tips) {
 	switch {
-	case receipt != nil && receipt.Seq > r.cursor.Head():
+	case executedAt > r.cursor.Head():
 		// The replica is ahead of the feed, which will say nothing of this partial block if it is revoked first.
 		w.watchFrom = r.cursor.Locked()
 	case w.shown.Head() > tips.Locked.Seq:

@@ -15,6 +15,8 @@ const maxTransfersAhead = 256
 type Payer struct {
 	chain.Account
 	Exists bool
+	// RevocableNonces is how many of its latest nonces were used by transfers that are not locked yet.
+	RevocableNonces uint64
 	// Settled says that this very transfer has just executed. It is accepted again, in case that is revoked.
 	Settled bool
 }
@@ -45,10 +47,10 @@ func (l *Lane) AdmitTransfer(p *chain.Payment, slot chain.Slot, payer Payer) (ap
 func (l *Lane) checkTransfer(p *chain.Payment, payer *Payer) *api.Error {
 	switch next, left := l.afterWaiting(payer.Account); {
 	case payer.Settled:
-	case p.Nonce < payer.Nonce:
+	case p.Nonce < payer.Nonce-payer.RevocableNonces:
 		return api.Refusef(api.CodeNonceTooLow, "nonce too low: next nonce %d, tx nonce %d", payer.Nonce, p.Nonce)
-	case p.Nonce < next:
-		return api.Refusef(api.CodeNonceReused, "replacement transaction underpriced: no fee can replace a transfer")
+	case p.Nonce < next: // Its rival may yet be dropped or revoked.
+		return api.Unsettled("replacement transaction underpriced: no fee can replace a transfer", chain.PartialInterval)
 	case !payer.Exists || p.Amount > left:
 		return api.Refusef(api.CodeInsufficientFunds, "insufficient funds for gas * price + value: balance %d, tx cost %d, overshot %d",
 			left.Wei(), p.Amount.Wei(), new(big.Int).Sub(p.Amount.Wei(), left.Wei()))

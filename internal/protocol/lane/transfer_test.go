@@ -24,7 +24,7 @@ func TestALaneTakesTransfersOnlyInTurn(t *testing.T) {
 		{100, 6, 1, api.CodeNonceTooHigh, 0},
 		{100, 5, 6, 0, 1},
 		{100, 5, 6, 0, 1}, // A replay takes no room.
-		{100, 5, 7, api.CodeNonceReused, 1},
+		{100, 5, 7, api.CodeUnsettled, 1},
 		{100, 6, 5, api.CodeInsufficientFunds, 1},
 		{101, 6, 4, 0, 2},
 		{102, 7, 0, api.CodeNonceTooHigh, 2}, // The first has missed its last slot,

@@ -106,7 +106,12 @@ func (m *Mempool) Admit(p *chain.Payment, checkAct func(*chain.Act) *api.Error) 
 		return m.lane.Admit(p, slot)
 	}
 	account, exists, _ := m.log.Replica.Account(p.Payer, chain.Provisional)
-	return m.lane.AdmitTransfer(p, slot, lane.Payer{Account: account, Exists: exists, Settled: m.log.Replica.JustSettled(p.ID, slot+1)})
+	payer := lane.Payer{Account: account, Exists: exists, Settled: m.log.Replica.JustSettled(p.ID, slot+1)}
+	if p.Nonce < account.Nonce {
+		locked, _, _ := m.log.Replica.Account(p.Payer, chain.Locked)
+		payer.RevocableNonces = account.Nonce - locked.Nonce
+	}
+	return m.lane.AdmitTransfer(p, slot, payer)
 }
 
 // Waiting returns how many admitted payments are in no signed sub-block yet.
