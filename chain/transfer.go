@@ -142,6 +142,19 @@ func checkTransaction(chain Hash, tx *transaction, size int) error {
 	return nil
 }
 
+// maxFeeBits is the widest fee per gas that all of Ethereum's libraries can hold.
+const maxFeeBits = 128
+
+// CheckFee refuses a fee that stock clients could not decode, which would keep them from reading the whole block.
+// It is for lanes. A block that holds such a transfer is valid all the same, since no fee is ever charged.
+func (t *Transfer) CheckFee() error {
+	tx, err := decodeTransaction(t.Raw)
+	if err == nil && tx.feeCap.BitLen() > maxFeeBits { // The tip is no higher.
+		return fmt.Errorf("max fee per gas higher than 2^%d-1", maxFeeBits)
+	}
+	return err
+}
+
 func (t *Transfer) signer(chain Hash) (Address, error) {
 	tx, err := checkedTransaction(chain, t.Raw)
 	if err != nil {

@@ -74,12 +74,10 @@ func (s *Service) earlierAccount(ctx context.Context, address chain.Address, seq
 		return account, fmt.Errorf("historical state is not available: this node reads accounts up to %d blocks back", mostUndone)
 	}
 	if at.Seq > seq+chain.PartialsPerBlock {
-		select {
-		case s.undoing <- struct{}{}:
-			defer func() { <-s.undoing }()
-		case <-ctx.Done():
-			return account, ErrBusy
+		if err := s.undoing.take(ctx); err != nil {
+			return account, err
 		}
+		defer s.undoing.give()
 	}
 	for undone := at.Seq; undone > seq; undone-- {
 		frame, err := s.Replica.Frame(undone)
@@ -98,10 +96,10 @@ func undo(account *chain.Account, r *chain.Receipt) {
 	if r.Payer == account.Address && isTransaction(r) {
 		account.Nonce--
 	}
-	if r.Payer == account.Address && r.Outcome == chain.Paid {
+	if r.Payer == account.Address && r.Debits() {
 		account.Balance += r.Amount
 	}
-	if r.Payee == account.Address && r.Outcome == chain.Paid {
+	if r.Payee == account.Address && r.Credits() {
 		account.Balance -= r.Amount
 	}
 }

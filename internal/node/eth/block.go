@@ -68,12 +68,28 @@ func ofBlock(serve func(*Service, *block, arguments) (any, error)) Method {
 		if header == nil || err != nil {
 			return nil, err
 		}
-		b, err := s.load(header)
-		if err != nil {
+		return s.withBlock(ctx, s.listing, header, func(b *block) (any, error) { return serve(s, b, args) })
+	}}
+}
+
+// withBlock loads a block and encodes what describe makes of it, in its turn. Only the encoding outlives the turn.
+func (s *Service) withBlock(ctx context.Context, turns semaphore, header *chain.Header, describe func(*block) (any, error)) (any, error) {
+	if header.Count > smallBlock {
+		if err := turns.take(ctx); err != nil {
 			return nil, err
 		}
-		return serve(s, b, args)
-	}}
+		defer turns.give()
+	}
+	b, err := s.load(header)
+	if err != nil {
+		return nil, err
+	}
+	result, err := describe(b)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := json.Marshal(result)
+	return json.RawMessage(encoded), err
 }
 
 func (s *Service) blockNumber(ctx context.Context, _ arguments) (any, error) {

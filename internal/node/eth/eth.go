@@ -48,15 +48,17 @@ type Service struct {
 	outbox *outbox
 	// aliases leads from the hash that go-ethereum's client computes for a header to its block.
 	aliases *lru.Cache[common.Hash, chain.Position]
-	// undoing has a token while a call reads far back, which is too costly to do on every processor at once.
-	undoing chan struct{}
+	// These are for reading an account far back, for a whole block, and for one transfer in it.
+	// They are apart so that a flood of the first two does not keep a wallet from its receipt.
+	undoing, listing, picking semaphore
 }
 
 // New returns a service, which needs Run.
 func New(config Config) *Service {
 	return &Service{
 		Config: config, outbox: newOutbox(),
-		aliases: lru.NewCache[common.Hash, chain.Position](mostAliases), undoing: make(chan struct{}, 1),
+		aliases: lru.NewCache[common.Hash, chain.Position](mostAliases),
+		undoing: make(semaphore, 1), listing: quarterOfTheProcessors(), picking: quarterOfTheProcessors(),
 	}
 }
 

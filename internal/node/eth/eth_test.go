@@ -176,6 +176,119 @@ func TestANodeThatCatchesUpDuringACallLooksAgain(t *testing.T) {
 	})
 }
 
+func TestATransferThatWasSeenOnlyProvisionallyIsSentAgainIfRevoked(t *testing.T) {
+	for _, executesAfter := range []time.Duration{0, time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture()
+			transfer := f.network.Transfer(0, 0, 1, 1)
+			f.Submit = func(p *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+				f.submitted <- p
+				reply(api.Acceptance{}, api.Errorf(api.CodeOutcomeUnknown, "no answer"))
+			}
+			go f.Run(t.Context())
+			answer := make(chan string)
+			time.AfterFunc(time.Millisecond, func() { answer <- f.ask("eth_sendRawTransaction", transfer.Transfer.Raw) })
+			time.Sleep(executesAfter)
+			f.node.ProposeTransfers(false, transfer)
+			if got := <-answer; !strings.Contains(got, "already known") {
+				expect(t, got, `"`+transfer.Transfer.Hash.String())
+			}
+			before := len(f.submitted)
+			f.node.Fork(1)
+			for range 3 {
+				f.node.Finalize()
+			}
+			if time.Sleep(time.Second); len(f.submitted) == before {
+				t.Errorf("a transfer that executed after %v was forgotten", executesAfter)
+			}
+		})
+	}
+}
+
+// farLane puts the lane a round trip away. It takes transfers in order, and as the door may, holds one back behind the next.
+func (f *fixture) farLane(roundTrip time.Duration, late uint64) {
+	type send struct {
+		nonce uint64
+		reply func(api.Acceptance, *api.Error)
+	}
+	var mu sync.Mutex
+	var link []send
+	var next uint64
+	f.Submit = func(p *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+		mu.Lock()
+		defer mu.Unlock()
+		if link = append(link, send{p.Nonce, reply}); p.Nonce == late+1 && len(link) > 1 && next <= late {
+			slices.Reverse(link[len(link)-2:])
+		}
+		time.AfterFunc(roundTrip, func() {
+			mu.Lock()
+			defer mu.Unlock()
+			first := link[0]
+			if link = link[1:]; first.nonce > next {
+				first.reply(api.Acceptance{}, api.Refusef(api.CodeNonceTooHigh, "nonce too high"))
+				return
+			}
+			next = max(next, first.nonce+1)
+			first.reply(api.Acceptance{}, nil)
+		})
+	}
+}
+
+func TestTransfersSentAtOnceShareTheirRoundTrips(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = 80 * time.Millisecond
+		f, began := newFixture(), time.Now()
+		f.farLane(roundTrip, 50)
+		var calls sync.WaitGroup
+		for nonce := range uint64(100) {
+			transfer := f.network.Transfer(0, 99-nonce, 1, 0).Transfer
+			calls.Go(func() { expect(t, f.ask("eth_sendRawTransaction", transfer.Raw), transfer.Hash.String()) })
+			synctest.Wait()
+		}
+		if calls.Wait(); time.Since(began) > 2*roundTrip {
+			t.Errorf("they took %v", time.Since(began))
+		}
+	})
+}
+
+func TestTheZeroAddressNeverHadMoney(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture()
+		issuer, key := f.network.Address(0), f.network.AccountKeys[0]
+		f.node.FinalizeActs(f.network.Act(0, &chain.SetCap{Issuer: issuer, Cap: 1000}))
+		f.node.FinalizeActs(f.network.Act(0, &chain.Issue{Issuer: issuer, To: issuer, Amount: 500}, key))
+		f.node.FinalizeActs(f.network.Act(1, &chain.Redeem{Issuer: issuer, Amount: 100}, key))
+		for seq := range f.node.Tips().Locked.Seq {
+			expect(t, f.ask("eth_getBalance", chain.Address{}, hexutil.Uint64(seq)), `"0x0"`)
+		}
+	})
+}
+
+func TestLargeBlocksAreReadInTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture()
+		var transfers []*chain.Payment
+		for nonce := range uint64(smallBlock + 1) {
+			transfers = append(transfers, f.network.Transfer(0, nonce, 1, 0))
+		}
+		f.node.LockAt(f.node.ProposeTransfers(true, transfers...).Header.Seq)
+		hash := transfers[3].Transfer.Hash
+		occupy := func(turns semaphore) {
+			for range cap(turns) {
+				turns <- struct{}{}
+			}
+		}
+		expect(t, f.ask("eth_getBlockByNumber", "0x2", true), hash.String())
+		occupy(f.listing)
+		expect(t, f.ask("eth_getBlockByNumber", "0x2", true), "too many calls")
+		expect(t, f.ask("eth_getBlockReceipts", "0x2"), "too many calls")
+		expect(t, f.ask("eth_getBlockByNumber", "0x1", true), `"number":"0x1"`)
+		expect(t, f.ask("eth_getTransactionReceipt", hash), `"transactionIndex":"0x3"`)
+		occupy(f.picking)
+		expect(t, f.ask("eth_getTransactionReceipt", hash), "too many calls")
+	})
+}
+
 func FuzzCall(f *testing.F) {
 	names, seed := slices.Sorted(maps.Keys(Methods)), newFixture()
 	transfer := seed.network.Transfer(0, 0, 1, 1).Transfer

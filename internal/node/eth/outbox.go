@@ -26,12 +26,14 @@ type turn struct {
 
 func turnOf(p *chain.Payment) turn { return turn{p.Payer, p.Nonce} }
 
-// The outbox holds the transfers that a lane has accepted from this node, until their turn is locked.
+// The outbox holds the transfers that this node has told a client are on their way, until their turn is locked.
 type outbox struct {
 	mu     sync.Mutex
 	byTurn map[turn]*sent
 	byHash map[chain.Hash]*sent
-	// awaited has a channel for each turn that a call waits to see taken.
+	// offers counts, for each turn, the sends that are on their way to a lane and have had no answer.
+	offers map[turn]int
+	// awaited has a channel for each turn that a call waits for news of.
 	awaited map[turn]chan struct{}
 }
 
@@ -43,7 +45,7 @@ type sent struct {
 }
 
 func newOutbox() *outbox {
-	return &outbox{byTurn: map[turn]*sent{}, byHash: map[chain.Hash]*sent{}, awaited: map[turn]chan struct{}{}}
+	return &outbox{byTurn: map[turn]*sent{}, byHash: map[chain.Hash]*sent{}, offers: map[turn]int{}, awaited: map[turn]chan struct{}{}}
 }
 
 func (o *outbox) add(payment *chain.Payment, lastSlot chain.Slot, now time.Time) {
@@ -54,6 +56,21 @@ func (o *outbox) add(payment *chain.Payment, lastSlot chain.Slot, now time.Time)
 		delete(o.byHash, replaced.Transfer.Hash)
 	}
 	o.byTurn[t], o.byHash[payment.Transfer.Hash] = s, s
+	o.announce(t)
+}
+
+// countOffer takes 1 when a send has left, and -1 when it is answered, in either order.
+func (o *outbox) countOffer(t turn, change int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.offers[t] += change; o.offers[t] == 0 {
+		delete(o.offers, t)
+	} else if change > 0 {
+		o.announce(t)
+	}
+}
+
+func (o *outbox) announce(t turn) {
 	if waiting := o.awaited[t]; waiting != nil {
 		close(waiting)
 		delete(o.awaited, t)
@@ -78,17 +95,14 @@ func (o *outbox) holding(t turn) *sent {
 	return o.byTurn[t]
 }
 
-// arrival returns nil if a turn is taken, and otherwise a channel that is closed when it is worth looking again.
-func (o *outbox) arrival(t turn) <-chan struct{} {
+// underWay reports whether a turn's transfer has been accepted or is being offered. The channel is closed when it is worth looking again.
+func (o *outbox) underWay(t turn) (_ bool, news <-chan struct{}) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.byTurn[t] != nil {
-		return nil
-	}
 	if o.awaited[t] == nil {
 		o.awaited[t] = make(chan struct{})
 	}
-	return o.awaited[t]
+	return o.byTurn[t] != nil || o.offers[t] > 0, o.awaited[t]
 }
 
 // review removes the finished transfers, and returns those whose latest send cannot execute after the final slot.

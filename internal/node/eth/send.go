@@ -11,6 +11,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/protocol/lane"
 )
 
 const (
@@ -67,7 +68,10 @@ func (s *Service) send(ctx context.Context, raw []byte) (*chain.Payment, error) 
 		return nil, fmt.Errorf("nonce too low: next nonce %d, tx nonce %d", locked.Nonce, payment.Nonce)
 	}
 	switch earlier := s.outbox.holding(turnOf(payment)); {
-	case s.Replica.JustSettled(payment.ID, 0), earlier != nil && earlier.ID == payment.ID:
+	case earlier != nil && earlier.ID == payment.ID:
+		return nil, errAlreadyKnown
+	case s.Replica.JustSettled(payment.ID, 0):
+		s.adopt(payment) // Clients take this error for success.
 		return nil, errAlreadyKnown
 	case s.outbox.full():
 		return nil, &Error{Code: codeLimit, Message: "txpool is full"}
@@ -75,22 +79,31 @@ func (s *Service) send(ctx context.Context, raw []byte) (*chain.Payment, error) 
 	return payment, s.deliver(ctx, payment)
 }
 
+// adopt sees a transfer through that has executed by another way. Until it is locked, it may be revoked and need sending again.
+func (s *Service) adopt(payment *chain.Payment) {
+	s.outbox.add(payment, s.Replica.Tips().Shown.Slot+1, time.Now())
+}
+
 // deliver offers a transfer to the nearest lane when its turn has come. Clients send several at
 // once, over many connections or through many nodes, so the one before may still be on its way.
+//
+// It does not wait for the lane's answer to the one before, which would cost a round trip for each. The way to a
+// lane nearly always keeps their order. If not, the lane refuses this one, and it follows the other again: go-back-N.
 func (s *Service) deliver(ctx context.Context, payment *chain.Payment) error {
 	var reached uint64
-	var refusal *api.Error
+	refusal := api.Refusef(api.CodeNonceTooHigh, "nonce too high: the payer's earlier transfers did not execute in time")
 	doubtful, patience := false, time.NewTimer(holdFor)
 	defer patience.Stop()
 	for last := false; ; {
-		changed, before := s.Replica.Changed(), s.outbox.arrival(turn{payment.Payer, payment.Nonce - 1})
+		changed := s.Replica.Changed()
+		follows, news := s.outbox.underWay(turn{payment.Payer, payment.Nonce - 1})
 		payer, exists, _ := s.Replica.Account(payment.Payer, chain.Provisional)
 		if payer.Nonce > reached && payer.Nonce <= payment.Nonce {
 			reached = payer.Nonce
 			patience.Reset(holdFor)
 		}
 		// The last offer is made even out of turn: the lane may know better, and if not it words the refusal.
-		if last || !exists || payment.Nonce <= payer.Nonce || before == nil {
+		if last || !exists || payment.Nonce <= payer.Nonce || follows && payment.Nonce < payer.Nonce+lane.MaxTransfersAhead {
 			if refusal = s.offer(ctx, payment); refusal == nil {
 				return nil
 			}
@@ -101,11 +114,13 @@ func (s *Service) deliver(ctx context.Context, payment *chain.Payment) error {
 		}
 		select {
 		case <-changed:
-		case <-before:
+		case <-news:
 		case <-patience.C:
 			last = true
 		case <-ctx.Done():
-			last = true
+		}
+		if ctx.Err() != nil { // Nobody would hear the answer to another offer.
+			return s.giveUp(payment, refusal, doubtful)
 		}
 	}
 }
@@ -114,8 +129,9 @@ func (s *Service) deliver(ctx context.Context, payment *chain.Payment) error {
 func (s *Service) giveUp(payment *chain.Payment, refusal *api.Error, doubtful bool) error {
 	switch {
 	case doubtful:
-		if receipt, _, err := s.lookUp(payment.Transfer.Hash); receipt != nil || err != nil {
-			return err
+		if receipt, _, _ := s.lookUp(payment.Transfer.Hash); receipt != nil {
+			s.adopt(payment)
+			return nil
 		}
 		message := "outcome unknown: the validator did not answer, so the transaction may execute; send the same one again"
 		return &Error{Code: codeUnavailable, Message: message, Data: payment.Transfer.Hash}
@@ -134,8 +150,10 @@ func (s *Service) offer(ctx context.Context, payment *chain.Payment) *api.Error 
 		if refusal == nil {
 			s.outbox.add(payment, acceptance.LastSlot, time.Now())
 		}
+		s.outbox.countOffer(turnOf(payment), -1)
 		answered <- refusal
 	})
+	s.outbox.countOffer(turnOf(payment), 1)
 	select {
 	case refusal := <-answered:
 		return refusal

@@ -43,7 +43,7 @@ func (s *Service) awaitReceipt(ctx context.Context, hash chain.Hash, patience ti
 	if !locked {
 		return nil, err
 	}
-	return s.describe(receipt, (*block).describeReceipt)
+	return s.describe(ctx, receipt, (*block).describeReceipt)
 }
 
 // ofTransfer makes a method whose argument is a transfer's hash. Its find returns nil if the node knows of no such transfer.
@@ -66,13 +66,13 @@ func (s *Service) receiptByHash(ctx context.Context, hash chain.Hash) (any, erro
 	return s.awaitReceipt(ctx, hash, briefWait)
 }
 
-func (s *Service) transactionByHash(_ context.Context, hash chain.Hash) (any, error) {
+func (s *Service) transactionByHash(ctx context.Context, hash chain.Hash) (any, error) {
 	sent := s.outbox.find(hash)
 	switch receipt, locked, err := s.lookUp(hash); {
 	case err != nil:
 		return nil, err
 	case locked:
-		return s.describe(receipt, (*block).describeTransaction)
+		return s.describe(ctx, receipt, (*block).describeTransaction)
 	case receipt != nil:
 		return describePending(receipt.Transfer, receipt.Payer)
 	case sent != nil:
@@ -82,13 +82,14 @@ func (s *Service) transactionByHash(_ context.Context, hash chain.Hash) (any, er
 }
 
 // describe finds a locked receipt's place among its block's transactions.
-func (s *Service) describe(receipt *api.Receipt, as func(*block, int) (any, error)) (any, error) {
-	frame, err := s.Replica.Frame(receipt.Seq)
+func (s *Service) describe(ctx context.Context, receipt *api.Receipt, as func(*block, int) (any, error)) (any, error) {
+	header, err := s.Replica.Header(receipt.Seq)
 	if err != nil {
 		return nil, err
 	}
-	b := blockOf(frame)
-	return as(b, slices.Index(b.transactions, &frame.Receipts[receipt.Index]))
+	return s.withBlock(ctx, s.picking, header, func(b *block) (any, error) {
+		return as(b, slices.IndexFunc(b.transactions, func(r *chain.Receipt) bool { return r.ID == receipt.ID }))
+	})
 }
 
 func describePending(transfer *chain.Transfer, payer chain.Address) (object, error) {

@@ -80,6 +80,9 @@ func (c *call) finishEthereum(member string, value any) {
 
 // encodeEthereum uses the library that go-ethereum's types are written for.
 func encodeEthereum(value any) []byte {
+	if encoded, done := value.(json.RawMessage); done {
+		return encoded
+	}
 	encoded, err := json.Marshal(value)
 	if err != nil {
 		panic(fmt.Sprintf("rpc: encoding a %T: %v", value, err))
@@ -151,6 +154,9 @@ func (e *ethereum) remove(with *session, id string) (found bool) {
 		delete(e.watchers[with], id)
 		e.count--
 	}
+	if len(e.watchers[with]) == 0 {
+		delete(e.watchers, with)
+	}
 	return found
 }
 
@@ -165,10 +171,13 @@ func (e *ethereum) removeAll(with *session) {
 func (e *ethereum) announceHeads(ctx context.Context) {
 	for told := e.Replica.Tips().Locked.Seq; ; {
 		changed, tips := e.Replica.Changed(), e.Replica.Tips()
-		for seq := max(told+1, tips.Oldest); seq <= tips.Locked.Seq && e.watched(); seq++ {
-			if head, err := e.Head(seq); err == nil { // A block that is pruned already is old news.
-				e.announce(append(encodeEthereum(head), "}}"...))
+		for seq := told + 1; seq <= tips.Locked.Seq && e.watched(); seq++ {
+			head, err := e.Head(seq)
+			if err != nil { // The node has skipped it with a snapshot, or pruned it already.
+				e.dismiss()
+				break
 			}
+			e.announce(append(encodeEthereum(head), "}}"...))
 		}
 		told = tips.Locked.Seq
 		select {
@@ -185,12 +194,28 @@ func (e *ethereum) watched() bool {
 	return e.count > 0
 }
 
+// dismiss closes the connections of all watchers. Ethereum's subscriptions have no other way to tell of a gap.
+func (e *ethereum) dismiss() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for with := range e.watchers {
+		e.drop(with)
+	}
+}
+
+// drop needs the lock held. The watchers hear nothing more, though closing may take a while.
+func (e *ethereum) drop(with *session) {
+	e.count -= len(e.watchers[with])
+	delete(e.watchers, with)
+	go with.socket.Close()
+}
+
 func (e *ethereum) announce(body []byte) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for with, watchers := range e.watchers {
 		if with.socket.Full() {
-			with.socket.Close() // There is no cursor to resume from, and a silent gap would be worse.
+			e.drop(with) // There is no cursor to resume from, and a silent gap would be worse.
 			continue
 		}
 		for id, w := range watchers {

@@ -1,12 +1,15 @@
 package rpc_test
 
 import (
+	"strings"
 	"testing"
 
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/rpc"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/transport/socket"
 )
 
 func TestAHashThatSharesATransfersIDDoesNotGetItsReceipt(t *testing.T) {
@@ -22,6 +25,33 @@ func TestAHashThatSharesATransfersIDDoesNotGetItsReceipt(t *testing.T) {
 			got := f.ask(api.PaymentParams{Transaction: hash, Proof: true, Wait: wait})
 			wantState(t, got, api.StatePending)
 			equal(t, got.Receipt == nil && got.Proof == nil, true)
+		}
+	})
+}
+
+func TestNewHeadsEndsRatherThanSkipWhatASnapshotLeftOut(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{})
+		watcher, err := socket.Dial(t.Context(), f.DialContext, f.node.URL, socket.Credentials{}, socket.Limits{Message: 1 << 20, ReadPatience: eventually, WritePatience: eventually})
+		must(t, err)
+		defer watcher.Close()
+		var heard string
+		hear := func() error { return watcher.Read(func(message []byte, _ bool) { heard = string(message) }) }
+		watcher.Send(nil, []byte(`{"jsonrpc":"2.0","id":1,"method":"eth_subscribe","params":["newHeads"]}`))
+		must(t, hear())
+		f.node.Finalize()
+		must(t, hear())
+		equal(t, strings.Contains(heard, `"number":"0x1"`), true)
+
+		source := f.NewNode(replica.Options{})
+		source.Follow(f.node.Node)
+		for range 200 {
+			source.Finalize()
+		}
+		must(t, f.node.RestoreFrom(source))
+		f.node.Follow(source)
+		if hear() == nil {
+			t.Errorf("the next head is %s", heard)
 		}
 	})
 }

@@ -8,8 +8,8 @@ import (
 	"kestrel/chain"
 )
 
-// maxTransfersAhead bounds one payer's transfers that are in the lane and have not executed.
-const maxTransfersAhead = 256
+// MaxTransfersAhead bounds one payer's transfers that are in the lane and have not executed.
+const MaxTransfersAhead = 256
 
 // A Payer is what the provisional chain knows of whoever signed a transfer.
 type Payer struct {
@@ -45,6 +45,9 @@ func (l *Lane) AdmitTransfer(p *chain.Payment, slot chain.Slot, payer Payer) (ap
 }
 
 func (l *Lane) checkTransfer(p *chain.Payment, payer *Payer) *api.Error {
+	if err := p.Transfer.CheckFee(); err != nil {
+		return api.Refusef(api.CodeMalformed, "%v", err)
+	}
 	switch next, left := l.afterWaiting(payer.Account); {
 	case payer.Settled:
 	case p.Nonce < payer.Nonce-payer.RevocableNonces:
@@ -54,7 +57,7 @@ func (l *Lane) checkTransfer(p *chain.Payment, payer *Payer) *api.Error {
 	case !payer.Exists || p.Amount > left:
 		return api.Refusef(api.CodeInsufficientFunds, "insufficient funds for gas * price + value: balance %d, tx cost %d, overshot %d",
 			left.Wei(), p.Amount.Wei(), new(big.Int).Sub(p.Amount.Wei(), left.Wei()))
-	case p.Nonce > next || p.Nonce >= payer.Nonce+maxTransfersAhead:
+	case p.Nonce > next || p.Nonce >= payer.Nonce+MaxTransfersAhead:
 		return api.Refusef(api.CodeNonceTooHigh, "nonce too high: next nonce %d, tx nonce %d", next, p.Nonce).After(chain.PartialInterval)
 	}
 	return nil
