@@ -2,7 +2,7 @@
 // the receipts that pass a filter, locks, finality and revocations, in order and without gaps.
 //
 // It owns the subscriptions and the limits on them. It only reads the replica, and only
-// writes to the sockets that it is given. Package rpc tests it as clients see it.
+// writes to the sockets that it is given. Most of its tests are in package rpc, which sees it as clients do.
 package stream
 
 import (
@@ -10,7 +10,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"kestrel/chain"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/transport/socket"
 )
 
 // Config is what a Hub needs.
@@ -19,6 +21,8 @@ type Config struct {
 	// Health says whether the node is current, and how long it expects to stay so without news, if it can say.
 	Health func() (current bool, currentFor time.Duration)
 	Limits Limits
+	// Backlogs is what the subscribers' sockets share.
+	Backlogs *socket.Budget
 	// Publishing takes the seconds spent on each event, and Evictions counts the subscriptions that were too slow.
 	Publishing prometheus.Observer
 	Evictions  prometheus.Counter
@@ -34,6 +38,10 @@ const (
 	longestRest = 150 * time.Millisecond
 	// heartbeatAfter is the longest silence on a subscription.
 	heartbeatAfter = 400 * time.Millisecond
+	// mostLag is how many partial blocks a stream may be behind its node, and still count as current.
+	mostLag = chain.PartialsPerBlock
+	// A subscriber with no more than these is a shop or a till. The last quarter of the node's limits is kept for such.
+	fewSubscriptions, fewAccounts = 8, 100
 	// resumeHint is how long an evicted subscriber is asked to stay away.
 	resumeHint = 100 * time.Millisecond
 )

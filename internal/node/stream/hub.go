@@ -63,13 +63,13 @@ func (h *Hub) Run(ctx context.Context) {
 func (h *Hub) advance() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	step, ok := h.config.Replica.Next(h.cursor)
-	stale := h.stale()
-	if ok {
-		h.publish(h.told.then(&step, stale))
+	wasStale := h.stale() // Health comes first, or a node that catches up would vouch for what was read before.
+	if step, ok := h.config.Replica.Next(h.cursor); ok {
+		h.publish(h.told.then(&step, wasStale || h.staleAt(step.Cursor)))
 		h.cursor = step.Cursor
 		return true
 	}
+	stale := wasStale || h.staleAt(h.cursor)
 	if stale != h.told.event.Stale || time.Since(h.told.at) >= heartbeatAfter {
 		h.publish(h.told.repeat(api.EventHeartbeat, stale))
 	}
@@ -97,7 +97,7 @@ func (h *Hub) serve(a *audience, n *notice) {
 	var body []byte
 	for member := range a.members {
 		if member.subscriber.socket.Full() {
-			h.evict(member)
+			h.evict(member, n.event.Stale)
 			continue
 		}
 		if body == nil {
@@ -110,10 +110,10 @@ func (h *Hub) serve(a *audience, n *notice) {
 
 // evict ends a subscription whose client is not keeping up. The word goes
 // behind all that is queued for it, so its cursor is that of the event before.
-func (h *Hub) evict(s *Subscription) {
+func (h *Hub) evict(s *Subscription, stale bool) {
 	h.remove(s)
 	h.config.Evictions.Inc()
-	n := h.told.repeat(api.EventEnded, h.told.event.Stale)
+	n := h.told.repeat(api.EventEnded, stale)
 	n.event.Error = api.Errorf(api.CodeTooSlow, "this connection fell too far behind: resume from the cursor").After(resumeHint)
 	n.event.Error.Data.AsOf = &api.AsOf{Position: n.head, Stale: n.event.Stale}
 	s.tell(n, nil)
@@ -123,16 +123,21 @@ func (h *Hub) evict(s *Subscription) {
 func (h *Hub) add(s *Subscription) *api.Error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	switch limits := &h.config.Limits; {
-	case len(s.subscriber.subscriptions) >= limits.ConnectionSubscriptions:
+	limits, held := h.config.Limits, s.subscriber
+	if len(held.subscriptions) >= fewSubscriptions || held.weight+s.weight() > fewAccounts {
+		limits.Subscriptions, limits.Accounts = limits.Subscriptions-limits.Subscriptions/4, limits.Accounts-limits.Accounts/4
+	}
+	switch {
+	case len(held.subscriptions) >= limits.ConnectionSubscriptions:
 		return api.Errorf(api.CodeTooManySubscriptions, "a connection may have %d subscriptions", limits.ConnectionSubscriptions)
 	case h.subscriptions >= limits.Subscriptions:
 		return api.Errorf(api.CodeTooManySubscriptions, "this node serves %d subscriptions", limits.Subscriptions)
-	case h.weight+s.weight() > limits.Accounts:
+	case s.weight() > 0 && h.weight+s.weight() > limits.Accounts:
 		return api.Errorf(api.CodeTooManySubscriptions, "this node follows %d accounts", limits.Accounts)
 	}
 	h.subscriptions++
 	h.weight += s.weight()
+	held.weight += s.weight()
 	s.subscriber.lastID++
 	s.id = s.subscriber.lastID
 	s.subscriber.subscriptions[s.id] = s
@@ -150,6 +155,9 @@ func (h *Hub) join(s *Subscription) (retry <-chan struct{}) {
 	if s.cursor != h.cursor {
 		return h.rested
 	}
+	if !h.told.event.Stale && h.staleAt(h.cursor) { // After a pause, Run may not have had its turn yet.
+		h.publish(h.told.repeat(api.EventHeartbeat, true))
+	}
 	if stale := h.told.event.Stale; s.told.event.Stale != stale {
 		s.tell(h.told.repeat(api.EventHeartbeat, stale), nil)
 	}
@@ -163,6 +171,7 @@ func (h *Hub) remove(s *Subscription) {
 	s.removed.Store(true)
 	h.subscriptions--
 	h.weight -= s.weight()
+	s.subscriber.weight -= s.weight()
 	delete(s.subscriber.subscriptions, s.id)
 	if s.audience != nil {
 		h.directory.leave(s)
@@ -180,3 +189,11 @@ func (h *Hub) stale() bool {
 	current, _ := h.config.Health()
 	return !current
 }
+
+// behind reports whether the node has much that a cursor has yet to be told.
+func (h *Hub) behind(cursor replica.Cursor) bool {
+	return cursor.Head()+mostLag < h.config.Replica.Tips().Shown.Seq
+}
+
+// staleAt judges a live stream that has reached a cursor. A current node does not make it current: with many subscribers it can fall behind.
+func (h *Hub) staleAt(cursor replica.Cursor) bool { return h.stale() || h.behind(cursor) }

@@ -19,6 +19,8 @@ type notice struct {
 	// head is the latest partial block that stands after the event.
 	head chain.Position
 	at   time.Time
+	// backlog says that the node has much more to tell after this.
+	backlog bool
 
 	// These are made when first needed.
 	signed, simple []byte

@@ -24,13 +24,17 @@ type hush struct {
 // sift returns the notice, or the heartbeat that would follow it, or nil, and how many partial blocks were left out before.
 func (h *hush) sift(n *notice, matched bool) (_ *notice, skipped uint64) {
 	if !h.wants(&n.event, matched) {
-		if n.event.Type == api.EventPartial {
+		due := n.at.Sub(h.spokeAt) >= quietHeartbeat
+		// Within a backlog the event itself breaks the silence, since a heartbeat would say that nothing more has happened.
+		leftOut := !due || !n.backlog
+		if leftOut && n.event.Type == api.EventPartial {
 			h.skipped++
 		}
-		if n.at.Sub(h.spokeAt) < quietHeartbeat {
+		if !due {
 			return nil, 0
+		} else if leftOut {
+			n = n.heartbeat()
 		}
-		n = n.heartbeat()
 	}
 	skipped = h.skipped
 	h.skipped, h.stale, h.spokeAt = 0, n.event.Stale, n.at

@@ -16,6 +16,7 @@ type Subscriber struct {
 
 	// The hub's lock guards these.
 	subscriptions map[uint64]*Subscription
+	weight        int
 	lastID        uint64
 }
 
@@ -30,11 +31,12 @@ func (c *Subscriber) Subscribe(p *api.SubscribeParams) (*Subscription, error) {
 	if refusal != nil {
 		return nil, refusal
 	}
+	stale := c.hub.stale()
 	cursor, head, err := c.hub.startOf(p)
 	if err != nil {
 		return nil, err
 	}
-	start := startingAt(cursor, head, c.hub.stale())
+	start := startingAt(cursor, head, stale)
 	s := &Subscription{filter: filter, subscriber: c, told: start, cursor: cursor}
 	if p.Quiet {
 		s.hush = &hush{owed: cursor.Head(), stale: start.event.Stale, spokeAt: start.at}

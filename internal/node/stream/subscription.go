@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel/api"
+	"kestrel/internal/node/encode"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/transport/socket"
 )
@@ -46,9 +47,10 @@ func (s *Subscription) CatchUp(ctx context.Context) {
 		if retry == nil {
 			return
 		}
+		s.reassure()
 		select {
 		case <-retry:
-			s.reassure()
+		case <-time.After(healthPoll): // A hub that is behind does not rest, so go on without it.
 		case <-ctx.Done():
 		}
 	}
@@ -66,24 +68,40 @@ func (s *Subscription) pull(ctx context.Context) (more bool) {
 		return true
 	}
 	defer turns.give()
-	for range stepsPerTurn {
-		step, ok := hub.config.Replica.Next(s.cursor)
-		if !ok {
-			if step, ok = hub.config.Replica.Undone(s.cursor); !ok {
-				return false
-			}
-		}
-		n := s.told.then(&step, hub.stale())
-		s.tell(n, s.scan(n.frames))
-		if s.cursor = step.Cursor; s.subscriber.socket.Backlog() > socket.Allowance {
-			break
+	// The connection's other subscriptions may have filled it while this one waited.
+	for steps := 0; steps < stepsPerTurn && s.subscriber.socket.Backlog() <= socket.Allowance; steps++ {
+		if !s.step() {
+			return false
 		}
 	}
 	return true
 }
 
+// step tells the feed's next event, and reports whether there was one and the node had room for it.
+func (s *Subscription) step() bool {
+	hub := s.subscriber.hub
+	stale := hub.stale()
+	step, ok := hub.config.Replica.Next(s.cursor)
+	if !ok {
+		if step, ok = hub.config.Replica.Undone(s.cursor); !ok {
+			return false
+		}
+	}
+	// A backlog is old by nature, so being behind does not mark its events. But nothing in it may say that the stream is current.
+	behind := hub.behind(step.Cursor)
+	n := s.told.then(&step, stale || behind && s.told.event.Stale)
+	n.backlog = behind
+	matches := s.scan(n.frames)
+	if len(matches)*encode.ReceiptSize > socket.Allowance && hub.config.Backlogs.Exhausted() {
+		return false
+	}
+	s.tell(n, matches)
+	s.cursor = step.Cursor
+	return true
+}
+
 // reassure sends a heartbeat, if one is due, to a subscription that is getting nowhere: it is waiting
-// for a turn, or has seen more than this node has. Either way this node is not current for it.
+// for a turn or for room, or has seen more than this node has. Either way this node is not current for it.
 func (s *Subscription) reassure() {
 	due := time.Since(s.told.at) >= heartbeatAfter || s.subscriber.hub.stale() && !s.told.event.Stale
 	if due && !s.subscriber.socket.Full() {

@@ -1,0 +1,198 @@
+package stream
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/memnet"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/transport/socket"
+)
+
+// A rig is a hub that does not run, so that the test decides how far behind it is, and one connection to it.
+type rig struct {
+	*Hub
+	t          *testing.T
+	network    *chaintest.Network
+	node       *chaintest.Node
+	nodeStale  atomic.Bool
+	budget     socket.Budget
+	near, far  *socket.Socket
+	subscriber *Subscriber
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{t: t, network: chaintest.NewNetwork(4, 2, 1000), budget: socket.Budget{Limit: 1 << 30}}
+	r.node = r.network.NewNode(replica.Options{})
+	r.Hub = NewHub(Config{
+		Replica: r.node.Reader, Health: func() (bool, time.Duration) { return !r.nodeStale.Load(), 0 }, Backlogs: &r.budget,
+		Limits:     Limits{Subscriptions: 400, Accounts: 4000, ConnectionSubscriptions: 400},
+		Publishing: prometheus.ObserverFunc(func(float64) {}),
+	})
+	memory, accepted := memnet.New(), make(chan *socket.Socket)
+	limits := socket.Limits{Message: 1 << 24, Backlog: 1 << 24, ReadPatience: time.Minute, WritePatience: time.Minute}
+	listener, err := memory.Listen("127.0.0.1:0")
+	r.check(err)
+	web := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		opened, _ := socket.Accept(w, request, limits)
+		accepted <- opened
+	})}
+	go func() { _ = web.Serve(listener) }()
+	r.far, err = socket.Dial(t.Context(), memory.DialContext, "http://"+listener.Addr().String(), socket.Credentials{}, limits)
+	r.check(err)
+	r.near = <-accepted
+	r.subscriber = r.NewSubscriber(r.near)
+	t.Cleanup(func() { r.near.Close(); r.far.Close(); _ = web.Close() })
+	return r
+}
+
+func (r *rig) check(err error) {
+	r.t.Helper()
+	if err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func (r *rig) subscribe(params api.SubscribeParams) *Subscription {
+	s, err := r.subscriber.Subscribe(&params)
+	r.check(err)
+	return s
+}
+
+// heard returns the events that have been sent since it was last called.
+func (r *rig) heard() (events []api.Event) {
+	r.near.Send(nil, []byte("{}"))
+	for {
+		var message struct{ Params *struct{ Event api.Event } }
+		r.check(r.far.Read(func(text []byte, _ bool) { r.check(json.Unmarshal(text, &message)) }))
+		if message.Params == nil {
+			return events
+		}
+		events = append(events, message.Params.Event)
+	}
+}
+
+func (r *rig) grow(partials int) (head uint64) {
+	for range partials {
+		head = r.node.Finalize().Header.Seq
+	}
+	return head
+}
+
+// expectStaleUntilNear checks that the events reach the head, and are marked just while they are far from it.
+func (r *rig) expectStaleUntilNear(head uint64) {
+	r.t.Helper()
+	events := r.heard()
+	for _, e := range events {
+		if e.Stale != (e.Position.Seq+mostLag < head) {
+			r.t.Fatalf("with the node at %d, %s %d has stale %v", head, e.Type, e.Position.Seq, e.Stale)
+		}
+	}
+	if len(events) == 0 || events[len(events)-1].Position.Seq != head {
+		r.t.Fatalf("%d events did not reach %d", len(events), head)
+	}
+}
+
+func TestAStreamThatIsBehindItsCurrentNodeSaysSo(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.subscribe(api.SubscribeParams{}).CatchUp(t.Context())
+		head := r.grow(30)
+		for r.advance() {
+		}
+		r.expectStaleUntilNear(head)
+	})
+}
+
+func TestAStaleSubscriptionIsNotCurrentAgainUntilItHasCaughtUp(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.nodeStale.Store(true)
+		s := r.subscribe(api.SubscribeParams{})
+		head := r.grow(30)
+		r.nodeStale.Store(false)
+		s.pull(t.Context())
+		r.expectStaleUntilNear(head)
+	})
+}
+
+func TestANewSubscriptionDoesNotWaitForAHubThatIsBehind(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.grow(30)
+		go r.subscribe(api.SubscribeParams{}).CatchUp(t.Context())
+		time.Sleep(time.Millisecond)
+		head := r.grow(1)
+		time.Sleep(chain.PartialInterval)
+		r.expectStaleUntilNear(head)
+	})
+}
+
+func TestAQuietBacklogHasNoHeartbeatThatCallsItCurrent(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.grow(30)
+		s := r.subscribe(api.SubscribeParams{Quiet: true, NoReceipts: true, FromSeq: 1})
+		time.Sleep(quietHeartbeat)
+		s.pull(t.Context())
+		if first := r.heard()[0]; first.Type != api.EventPartial || first.Position.Seq != 1 || first.Skipped != 0 {
+			t.Errorf("the silence was broken by %+v", first)
+		}
+	})
+}
+
+func TestANodeThatWakesDoesNotRepeatThatItIsCurrent(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.nodeStale.Store(true)
+		r.subscribe(api.SubscribeParams{}).CatchUp(t.Context())
+		if events := r.heard(); slices.ContainsFunc(events, func(e api.Event) bool { return !e.Stale }) {
+			t.Errorf("got %+v", events)
+		}
+	})
+}
+
+func TestBacklogsKeepToTheLimitsOnUnreadData(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.node.Propose(slices.Repeat([]chain.Purchase{r.network.Purchase(0, 1, 1)}, 2000)...)
+		r.budget.Spend(1 << 31)
+		first := r.subscribe(api.SubscribeParams{FromSeq: 1})
+		if first.pull(t.Context()); len(r.heard()) > 0 {
+			t.Fatal("a large event was queued beyond the node's budget")
+		}
+		r.budget.Spend(-1 << 31)
+		for range 50 {
+			r.subscribe(api.SubscribeParams{FromSeq: 1}).pull(t.Context())
+		}
+		// The network's buffers may take a few off the node.
+		if queued := len(r.heard()); queued == 0 || queued > 10 {
+			t.Errorf("%d large events were queued for a client that did not read", queued)
+		}
+	})
+}
+
+func TestOneClientCannotTakeAllSubscriptionsOrAccounts(t *testing.T) {
+	for _, greed := range []api.SubscribeParams{{}, {Share: &api.Share{Of: 2}}} {
+		t.Run(fmt.Sprint("shares=", greed.Share != nil), func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) {
+				r := newRig(t)
+				for err := error(nil); err == nil; {
+					_, err = r.subscriber.Subscribe(&greed)
+				}
+				_, err := r.NewSubscriber(r.near).Subscribe(&api.SubscribeParams{Accounts: []chain.Address{r.network.Address(0)}})
+				r.check(err)
+			})
+		})
+	}
+}
