@@ -181,7 +181,7 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 	group.Go(func() error {
 		return rpc.Serve(ctx, s.Listener, rpc.Config{
 			Role: role.Name, Genesis: s.Genesis, Replica: d.Replica.Reader, Node: timed, Log: s.Log, Metrics: d.Metrics,
-			Limits: s.Limits, Access: s.Access, PrivateMetrics: s.MetricsListener != nil,
+			Limits: d.limits(fileLimit()), Access: s.Access, PrivateMetrics: s.MetricsListener != nil,
 			SubBlocks: role.SubBlocks, NextNonce: role.NextNonce, Consent: role.Consent, Mount: mount,
 		})
 	})
@@ -194,6 +194,15 @@ func missing(r *replica.Reader, health rpc.Health) uint64 {
 		return max(r.Missing(), 1)
 	}
 	return r.Missing()
+}
+
+// limits returns the settings' limits, lowered to fit the limit on open files.
+func (d *Daemon) limits(files uint64) rpc.Limits {
+	limits, lowered := d.settings.Limits.WithinFiles(files)
+	if lowered {
+		d.settings.Log.Warn("taking fewer connections than --limit-connections, because of the limit on open files", "connections", limits.Connections, "files", files)
+	}
+	return limits
 }
 
 // Close makes all that was committed durable, and releases the data folder.

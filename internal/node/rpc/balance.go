@@ -24,8 +24,8 @@ func (c *call) balance(p *balanceParams) *api.Error {
 	if p.Proof && level != chain.Final {
 		return api.Errorf(api.CodeInvalidParams, "only a final balance has a proof")
 	}
-	if p.Proof && !c.charge(proofCost) {
-		return c.rateLimited()
+	if p.Proof {
+		c.charge(proofCost)
 	}
 	return c.notBefore(p.NotBefore, level, func() *api.Error {
 		amount, position := c.server.Replica.Balance(*p.Account, level)

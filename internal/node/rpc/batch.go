@@ -1,9 +1,10 @@
 package rpc
 
 import (
+	"bytes"
+	"errors"
 	"sync"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"kestrel/api"
@@ -26,9 +27,9 @@ type batch struct {
 }
 
 func (s *server) handleBatch(message []byte, from *origin) {
-	var requests []jsontext.Value
 	var problem *api.Error
-	switch err := json.Unmarshal(message, &requests); {
+	requests, err := splitBatch(message, s.Limits.BatchCalls+1)
+	switch {
 	case err != nil:
 		problem = api.Errorf(api.CodeParse, "the batch is not valid JSON")
 	case len(requests) == 0:
@@ -37,6 +38,7 @@ func (s *server) handleBatch(message []byte, from *origin) {
 		problem = api.Refusef(api.CodeOversized, "a batch may have at most %d calls", s.Limits.BatchCalls)
 	}
 	if problem != nil {
+		from.caller.source.waste.spend(1 + len(requests))
 		from.deliver(s.rejection(problem))
 		return
 	}
@@ -44,6 +46,27 @@ func (s *server) handleBatch(message []byte, from *origin) {
 	for _, request := range requests {
 		(&call{origin: from, server: s, batch: b}).start(request)
 	}
+}
+
+// splitBatch returns the elements of an array, and reads no further once it has the most that are wanted.
+func splitBatch(message []byte, most int) (requests []jsontext.Value, err error) {
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(message))
+	for _, err = decoder.ReadToken(); err == nil && decoder.PeekKind() != ']'; {
+		var request jsontext.Value
+		if request, err = decoder.ReadValue(); err == nil {
+			requests = append(requests, request.Clone())
+		}
+		if len(requests) == most {
+			return requests, nil
+		}
+	}
+	if err == nil {
+		_, err = decoder.ReadToken()
+	}
+	if err == nil && len(bytes.TrimLeft(message[decoder.InputOffset():], " \t\r\n")) > 0 {
+		err = errors.New("something follows the array")
+	}
+	return requests, err
 }
 
 func errLargeBatch() *api.Error {

@@ -9,8 +9,8 @@ import (
 )
 
 func (c *call) block(p *api.BlockParams) *api.Error {
-	if (p.Receipts || p.SubBlocks) && !c.charge(bodiesCost) {
-		return c.rateLimited()
+	if p.Receipts || p.SubBlocks {
+		c.charge(bodiesCost)
 	}
 	block, err := c.server.Replica.Block(*p)
 	if errors.Is(err, replica.ErrNoBodies) && c.server.SubBlocks != nil {

@@ -18,6 +18,8 @@ import (
 type origin struct {
 	caller  *caller
 	session *session // nil over HTTP
+	// present ends when the client has gone, or the server stops.
+	present context.Context
 	// deliver is called once for each message, with nil if it needs no response. It does not block.
 	deliver func(response []byte)
 }
@@ -34,6 +36,8 @@ type call struct {
 	// health is the node's at the call's last look, and waited says that the call has waited since. Only look sets health.
 	health Health
 	waited bool
+	// paid is what it has cost its source so far.
+	paid int
 	// answered, if set, runs once the answer has been handed to the connection.
 	answered func()
 }
@@ -72,7 +76,7 @@ func (c *call) begin(unreadable *api.Error) {
 	inFlight := c.caller.inFlight.Add(1)
 	c.look()
 	if unreadable != nil {
-		c.caller.source.calls.Allow()
+		c.caller.source.waste.spend(1)
 		c.fail(unreadable)
 		return
 	}
@@ -111,11 +115,12 @@ func (r *request) parse(message []byte) *api.Error {
 }
 
 func (c *call) admit(inFlight int64) (method, *api.Error) {
-	limits := &c.server.Limits
+	limits, source := &c.server.Limits, c.caller.source
 	m, known := methods[c.Method]
 	switch {
-	case !c.charge(m.cost):
-		return m, c.rateLimited()
+	case !source.calls.take(c.cost(max(m.cost, 1))):
+		source.waste.spend(1)
+		return m, source.rateLimited()
 	case !known:
 		return m, api.Errorf(api.CodeNoMethod, "there is no method %.64q", c.Method)
 	case inFlight > int64(limits.ConnectionCalls):
@@ -131,12 +136,15 @@ func (c *call) admit(inFlight int64) (method, *api.Error) {
 	return m, nil
 }
 
-// charge counts so many calls against the source's rate, and reports whether it allows them.
-func (c *call) charge(cost int) bool {
-	return c.caller.source.calls.AllowN(time.Now(), min(max(cost, 1), c.caller.source.limits.rate))
-}
+// charge adds to the cost of a call that has been admitted. The source's later calls wait for it.
+func (c *call) charge(cost int) { c.caller.source.calls.spend(c.cost(cost)) }
 
-func (c *call) rateLimited() *api.Error { return c.caller.source.rateLimited() }
+// cost returns how much of a further cost the call has to pay. In all, that is at most a second of its source's rate.
+func (c *call) cost(further int) int {
+	further = min(further, c.caller.source.limits.rate-c.paid)
+	c.paid += further
+	return further
+}
 
 // named adapts a handler of one object of named parameters. A misspelt name is an
 // error: ignoring "wait" or "not_before" would quietly change what the answer means.

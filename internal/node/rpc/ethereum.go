@@ -63,7 +63,7 @@ func (c *call) ethereum() *api.Error {
 	}
 	c.server.running.start(func() {
 		defer func() { <-e.calls }()
-		ctx, cancel := context.WithTimeout(c.server.stopping, eth.LongestCall)
+		ctx, cancel := context.WithTimeout(c.present, eth.LongestCall)
 		defer cancel()
 		if result, err := e.Call(ctx, c.Method, c.Params); err != nil {
 			c.finishEthereum("error", err)

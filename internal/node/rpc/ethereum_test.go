@@ -9,7 +9,6 @@ import (
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/replica"
-	"kestrel/internal/transport/socket"
 )
 
 func TestAHashThatSharesATransfersIDDoesNotGetItsReceipt(t *testing.T) {
@@ -32,9 +31,7 @@ func TestAHashThatSharesATransfersIDDoesNotGetItsReceipt(t *testing.T) {
 func TestNewHeadsEndsRatherThanSkipWhatASnapshotLeftOut(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := start(t, rpc.Limits{})
-		watcher, err := socket.Dial(t.Context(), f.DialContext, f.node.URL, socket.Credentials{}, socket.Limits{Message: 1 << 20, ReadPatience: eventually, WritePatience: eventually})
-		must(t, err)
-		defer watcher.Close()
+		watcher := f.rawSocket()
 		var heard string
 		hear := func() error { return watcher.Read(func(message []byte, _ bool) { heard = string(message) }) }
 		watcher.Send(nil, []byte(`{"jsonrpc":"2.0","id":1,"method":"eth_subscribe","params":["newHeads"]}`))

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"sync"
-	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -147,7 +146,7 @@ func ChargeSend(request context.Context, payment *chain.Payment) *api.Error {
 	if payment.Act != nil {
 		cost += actCost
 	}
-	if s, ok := request.Value(sourceKey{}).(*source); ok && !s.calls.AllowN(time.Now(), min(cost, s.limits.rate)) {
+	if s, ok := request.Value(sourceKey{}).(*source); ok && !s.calls.take(min(cost, s.limits.rate)) {
 		return refuse(s.rateLimited())
 	}
 	return nil

@@ -86,7 +86,7 @@ func TestAWaitHearsOfARevocationOfWhatTheRoomsFeedNeverShowed(t *testing.T) {
 		params := api.PaymentParams{ID: network.ID(purchase), LastSlot: network.Slot + 1, Wait: chain.Final}
 		responses := make(chan string, 1)
 		s.handle(fmt.Appendf(nil, `{"jsonrpc":"2.0","id":1,"method":%q,"params":%s}`, api.MethodPayment, encode.Value(nil, params)),
-			&origin{caller: &caller{source: s.lobby.sourceOf(&net.TCPAddr{})}, deliver: func(response []byte) { responses <- string(response) }})
+			&origin{caller: &caller{source: s.lobby.sourceOf(&net.TCPAddr{})}, present: t.Context(), deliver: func(response []byte) { responses <- string(response) }})
 		s.room.seatArrivals()
 		s.room.answerWoken()
 
@@ -99,6 +99,35 @@ func TestAWaitHearsOfARevocationOfWhatTheRoomsFeedNeverShowed(t *testing.T) {
 		}
 		if response := <-responses; !strings.Contains(response, `"state":"dropped"`) {
 			t.Errorf("got %s", response)
+		}
+	})
+}
+
+func TestOneConnectionsWaitsDoNotHoldUpAnothers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := chaintest.NewNetwork(4, 2, 1000)
+		node, purchase := network.NewNode(replica.Options{}), network.Purchase(0, 1, 1)
+		s := newServer(t.Context(), Config{Genesis: network.Genesis, Replica: node.Reader, Node: currentNode{}})
+		params := api.PaymentParams{ID: network.ID(purchase), Wait: chain.Final, Proof: true}
+		request := fmt.Appendf(nil, `{"jsonrpc":"2.0","id":1,"method":%q,"params":%s}`, api.MethodPayment, encode.Value(nil, params))
+		answered := make(chan string, 5001)
+		from := func(name string) *origin {
+			return &origin{caller: &caller{source: s.lobby.sourceOf(&net.TCPAddr{})}, present: t.Context(), deliver: func([]byte) { answered <- name }}
+		}
+		greedy := from("greedy")
+		for range 5000 {
+			s.handle(request, greedy)
+		}
+		s.handle(request, from("till"))
+		node.Finalize(purchase)
+		s.room.seatArrivals()
+		s.room.answerWoken()
+		if served := len(answered); served > 1000 || <-answered != "till" && <-answered != "till" {
+			t.Errorf("one round served %d, and the till was not among the first", served)
+		}
+		go s.room.run(t.Context())
+		if synctest.Wait(); s.room.seated.Load() != 0 {
+			t.Errorf("%d calls still wait", s.room.seated.Load())
 		}
 	})
 }
@@ -132,7 +161,7 @@ func FuzzMessage(f *testing.F) {
 	f.Fuzz(func(t *testing.T, message []byte) {
 		with := s.newSession(new(socket.Socket))
 		responses := make(chan []byte, 2)
-		s.handle(message, &origin{caller: from, session: with, deliver: func(response []byte) { responses <- response }})
+		s.handle(message, &origin{caller: from, session: with, present: t.Context(), deliver: func(response []byte) { responses <- response }})
 		select {
 		case response := <-responses:
 			if response != nil && !json.Valid(response) {

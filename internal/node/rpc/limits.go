@@ -13,7 +13,7 @@ import (
 //
 // The tags describe the nodes' flags.
 type Limits struct {
-	Connections             int           `help:"Open connections (16,000)."`
+	Connections             int           `help:"Open connections (16,000, or fewer if the limit on open files needs it)."`
 	SourceConnections       int           `help:"Open connections from one source (as many as in all)."`
 	Subscriptions           int           `help:"Subscriptions over the whole node (50,000)."`
 	Accounts                int           `help:"Accounts that all subscriptions filter by (1,000,000)."`
@@ -38,6 +38,20 @@ func (l Limits) Check() error {
 		}
 	}
 	return nil
+}
+
+// reservedFiles is what a node may have open besides its clients' connections: the store's
+// files, links to validators and followers, handshakes on the peer port, and connections that are being refused.
+const reservedFiles = 2500
+
+// WithinFiles lowers the limit on connections to what a process with so many open files can spare, and reports whether it had to.
+// A node that runs out of files cannot write its disk, and stops.
+func (l Limits) WithinFiles(files uint64) (_ Limits, lowered bool) {
+	spare := max(files-min(reservedFiles, files/4*3), 1)
+	if lowered = spare < uint64(l.withDefaults().Connections); lowered {
+		l.Connections = int(spare)
+	}
+	return l, lowered
 }
 
 func (l Limits) withDefaults() Limits {

@@ -17,8 +17,10 @@ import (
 
 // A source is everybody behind one address, or everybody who shows one token.
 type source struct {
-	limits        sourceLimits
-	calls         *rate.Limiter
+	limits sourceLimits
+	// calls pays for the calls that are served. waste pays for those that are unreadable or over
+	// the rate, which cost the node something too: while it is overdrawn, nothing is read from the source.
+	calls, waste  credit
 	badSignatures *rate.Limiter
 	// offended is when it last sent a bad signature, and flooded when it was last over its rate of them.
 	offended, flooded lastSeen
@@ -26,6 +28,8 @@ type source struct {
 	// The lock of the lobby, or for a token of the guard, covers these.
 	connections int
 	left        time.Time
+	// strangers holds those of the lobby's strangers that are at this address.
+	strangers list.List
 }
 
 type sourceLimits struct {
@@ -39,12 +43,13 @@ func addressLimits(l Limits) sourceLimits {
 
 func newSource(l sourceLimits) *source {
 	return &source{
-		limits: l, calls: rate.NewLimiter(rate.Limit(l.rate), l.rate), badSignatures: rate.NewLimiter(rate.Limit(l.badSignatures), l.badSignatures),
+		limits: l, calls: credit{rate: l.rate}, waste: credit{rate: max(l.rate, leastWaste)},
+		badSignatures: rate.NewLimiter(rate.Limit(l.badSignatures), l.badSignatures),
 	}
 }
 
 func (s *source) rateLimited() *api.Error {
-	return api.Errorf(api.CodeRateLimited, "%s may make %d calls a second", s.limits.who, s.limits.rate).After(retryHint)
+	return api.Errorf(api.CodeRateLimited, "%s may make %d calls a second", s.limits.who, s.limits.rate).After(max(s.calls.wait(), retryHint))
 }
 
 // A caller is one connection, HTTP or WebSocket, or one request on it that came with a token.
@@ -59,8 +64,8 @@ type caller struct {
 	answering sync.Mutex
 	// adopted says that the connection became one of our WebSockets, whose session will see it out.
 	adopted atomic.Bool
-	// stranger is its place among the lobby's strangers, if it is one. The lobby's lock guards it.
-	stranger *list.Element
+	// These are its places among the lobby's strangers and its source's, if it is one. The lobby's lock guards them.
+	stranger, localStranger *list.Element
 	// release is set if it came with a token, and gives back the holder's place.
 	release func()
 }
@@ -80,6 +85,8 @@ type lobby struct {
 	limits Limits
 	// guarded says that the node checks tokens.
 	guarded bool
+	// mostRefused bounds the connections kept open to be told that there are too many.
+	mostRefused int
 
 	mu       sync.Mutex
 	callers  map[net.Conn]*caller
@@ -90,14 +97,17 @@ type lobby struct {
 }
 
 const (
-	// mostRefused bounds the connections kept open to be told that there are too many.
-	mostRefused = 512
+	// leastWaste is how many calls a second any source may have turned down before it is slowed.
+	leastWaste = 1000
 	// sourceMemory is how long a source's record outlives its connections.
 	sourceMemory = 10 * time.Second
 )
 
 func newLobby(limits Limits, guarded bool) *lobby {
-	return &lobby{limits: limits, guarded: guarded, callers: map[net.Conn]*caller{}, sources: map[netip.Prefix]*source{}}
+	return &lobby{
+		limits: limits, guarded: guarded, mostRefused: min(max(limits.Connections/8, 32), 512),
+		callers: map[net.Conn]*caller{}, sources: map[netip.Prefix]*source{},
+	}
 }
 
 // enter is an http.Server's ConnContext.
@@ -106,11 +116,11 @@ func (l *lobby) enter(ctx context.Context, conn net.Conn) context.Context {
 	defer l.mu.Unlock()
 	c := &caller{conn: conn, source: l.sourceOf(conn.RemoteAddr())}
 	c.probation.inherit(c.source)
-	// Otherwise idle connections could keep the holders of tokens out.
-	if l.admitted >= l.limits.Connections && l.strangers.Len() > 0 && c.source.connections < l.limits.SourceConnections {
-		oldest := l.strangers.Front().Value.(*caller)
-		l.remove(oldest)
-		go oldest.conn.Close() // Closing may write to a TLS connection, and so block.
+	// Otherwise idle connections could keep the holders of tokens out. Behind a proxy they are at the holders' own address.
+	if c.source.connections >= l.limits.SourceConnections {
+		l.closeOldest(&c.source.strangers)
+	} else if l.admitted >= l.limits.Connections {
+		l.closeOldest(&l.strangers)
 	}
 	switch {
 	case l.admitted >= l.limits.Connections:
@@ -121,13 +131,21 @@ func (l *lobby) enter(ctx context.Context, conn net.Conn) context.Context {
 		l.admitted++
 		c.source.connections++
 		if l.guarded {
-			c.stranger = l.strangers.PushBack(c)
+			c.stranger, c.localStranger = l.strangers.PushBack(c), c.source.strangers.PushBack(c)
 		}
 	}
-	if l.callers[conn] = c; len(l.callers)-l.admitted > mostRefused {
+	if l.callers[conn] = c; len(l.callers)-l.admitted > l.mostRefused {
 		_ = conn.Close()
 	}
 	return context.WithValue(ctx, callerKey{}, c)
+}
+
+func (l *lobby) closeOldest(strangers *list.List) {
+	if strangers.Len() > 0 {
+		oldest := strangers.Front().Value.(*caller)
+		l.remove(oldest)
+		go oldest.conn.Close() // Closing may write to a TLS connection, and so block.
+	}
 }
 
 func (l *lobby) sourceOf(remote net.Addr) *source {
@@ -167,7 +185,8 @@ func (l *lobby) vouchFor(c *caller) {
 func (l *lobby) forgetStranger(c *caller) {
 	if c.stranger != nil {
 		l.strangers.Remove(c.stranger)
-		c.stranger = nil
+		c.source.strangers.Remove(c.localStranger)
+		c.stranger, c.localStranger = nil, nil
 	}
 }
 
@@ -202,7 +221,7 @@ func (l *lobby) forgetSources(ctx context.Context) {
 		}
 		l.mu.Lock()
 		for prefix, s := range l.sources {
-			if s.connections == 0 && time.Since(s.left) > sourceMemory {
+			if s.connections == 0 && time.Since(s.left) > sourceMemory && s.waste.wait() <= 0 {
 				delete(l.sources, prefix)
 			}
 		}

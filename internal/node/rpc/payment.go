@@ -66,9 +66,7 @@ func (c *call) payment(p *api.PaymentParams) *api.Error {
 		// Read as an id, a hash may seem long expired, which would tell the payer to pay again.
 		return api.Errorf(api.CodeInvalidParams, "params/id: no payment has such an id. If it is the hash of an Ethereum transaction, give it as transaction")
 	}
-	if !c.afford(&q) {
-		return c.rateLimited()
-	}
+	c.chargeFor(&q)
 	return c.notBefore(p.NotBefore, chain.Provisional, func() *api.Error { return c.ask(q) })
 }
 
@@ -88,10 +86,15 @@ func (c *call) ask(q question) *api.Error {
 	return nil
 }
 
-// afford charges for a proof, and for an id or a cursor so old that it has to be looked up on the disk.
-func (c *call) afford(q *question) bool {
+// chargeFor charges for a proof, and for an id or a cursor so old that it has to be looked up on the disk.
+func (c *call) chargeFor(q *question) {
 	inMemory := c.server.alive(q.id) && (q.shown == replica.Cursor{} || q.shown.Head() > c.server.Replica.Tips().Final.Seq)
-	return (!q.proof || c.charge(proofCost)) && (inMemory || c.charge(historyCost))
+	if !inMemory {
+		c.charge(historyCost)
+	}
+	if q.proof {
+		c.charge(proofCost)
+	}
 }
 
 // alive reports whether a purchase with this id could execute in the first block that is not final.

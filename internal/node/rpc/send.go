@@ -11,8 +11,8 @@ func (c *call) send(p *api.SendParams) *api.Error {
 		return refusal
 	}
 	q := question{id: payment.ID, level: p.Wait, proof: p.Proof, timeoutMS: p.TimeoutMS}
-	if !c.afford(&q) || payment.Act != nil && !c.charge(actCost) {
-		return refuse(c.rateLimited())
+	if c.chargeFor(&q); payment.Act != nil {
+		c.charge(actCost)
 	}
 	// The look-up comes first: a purchase that has executed gets its receipt, whatever has changed since.
 	known, err := c.server.Replica.Payment(payment.ID, 0, false)

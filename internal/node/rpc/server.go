@@ -103,9 +103,10 @@ func serveUntil(ctx context.Context, listener net.Listener, web *http.Server) er
 	return nil
 }
 
-// MetricsHandler serves a registry to Prometheus.
+// MetricsHandler serves a registry to Prometheus. It gathers the page before it writes, so a client that does not read keeps nobody else from it.
 func MetricsHandler(registry *prometheus.Registry) http.Handler {
-	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8})
+	gather := promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8})
+	return http.TimeoutHandler(gather, longestWait, "gathering the metrics took too long")
 }
 
 func (s *server) routes() http.Handler {
@@ -122,8 +123,10 @@ func (s *server) routes() http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// The API trusts no cookies, so any page may call it.
 		w.Header().Set("Access-Control-Allow-Origin", "*")
+		control := http.NewResponseController(w)
+		_ = control.SetWriteDeadline(time.Now().Add(s.Limits.WritePatience))
 		if r.ContentLength != 0 {
-			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(s.Limits.ReadPatience))
+			_ = control.SetReadDeadline(time.Now().Add(s.Limits.ReadPatience))
 		}
 		if !s.running.join() {
 			http.Error(w, "the node is stopping", http.StatusServiceUnavailable)

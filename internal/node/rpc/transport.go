@@ -22,17 +22,30 @@ func (s *server) serveAPI(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Max-Age", "86400")
 		w.WriteHeader(http.StatusNoContent)
 	case from.refusal != nil:
-		w.Header().Set("Connection", "close")
-		s.respond(w, http.StatusServiceUnavailable, s.rejection(from.refusal))
+		s.serveRefusal(w, r, from.refusal)
 	case r.Method == http.MethodPost:
 		s.servePost(w, r)
 	case strings.EqualFold(r.Header.Get("Upgrade"), "websocket"):
 		s.serveSocket(w, r)
 	default:
-		w.Header().Set("Allow", "POST, OPTIONS")
-		s.respond(w, http.StatusMethodNotAllowed, s.rejection(api.Errorf(api.CodeInvalidRequest,
-			"this is a Kestrel %s: POST JSON-RPC 2.0 here, or open a WebSocket", s.Role)))
+		s.guarded(http.HandlerFunc(s.serveHint), false)(w, r)
 	}
+}
+
+// serveRefusal tells of a limit on connections, and of the chain only to those who could have come in.
+func (s *server) serveRefusal(w http.ResponseWriter, r *http.Request, refusal *api.Error) {
+	if _, stranger := s.guard.identify(r, false); stranger != nil {
+		s.turnAway(w, http.StatusServiceUnavailable, refusal)
+		return
+	}
+	w.Header().Set("Connection", "close")
+	s.respond(w, http.StatusServiceUnavailable, s.rejection(refusal))
+}
+
+func (s *server) serveHint(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Allow", "POST, OPTIONS")
+	s.respond(w, http.StatusMethodNotAllowed, s.rejection(api.Errorf(api.CodeInvalidRequest,
+		"this is a Kestrel %s: POST JSON-RPC 2.0 here, or open a WebSocket", s.Role)))
 }
 
 func (s *server) servePost(w http.ResponseWriter, r *http.Request) {
@@ -50,11 +63,15 @@ func (s *server) servePost(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	// The request is in, and its answer may rightly take longer than it could.
-	_ = http.NewResponseController(w).SetReadDeadline(time.Time{})
+	control := http.NewResponseController(w)
+	_, _ = control.SetReadDeadline(time.Time{}), control.SetWriteDeadline(time.Time{})
 	answered := make(chan []byte, 1)
-	s.handle(request, &origin{caller: from, deliver: func(response []byte) { answered <- response }})
+	if from.source.waste.await(r.Context()) {
+		s.handle(request, &origin{caller: from, present: r.Context(), deliver: func(response []byte) { answered <- response }})
+	}
 	select {
 	case <-r.Context().Done():
+		s.room.noteDeparture()
 		// There is no answer to give. An empty one would pass for a notification's.
 		panic(http.ErrAbortHandler)
 	case response := <-answered:
@@ -87,8 +104,11 @@ type session struct {
 	compact    compactSends
 }
 
-// awaitRoom keeps the node from reading more from a client that does not read its answers. It reports whether to go on.
-func (s *session) awaitRoom() bool { return !s.socket.Full() || s.socket.Drain(socket.Allowance) }
+// awaitRoom keeps the node from reading more from a WebSocket whose client does not read
+// its answers, or whose source has wasted too many calls. It reports whether to go on.
+func (o *origin) awaitRoom() bool {
+	return (!o.session.socket.Full() || o.session.socket.Drain(socket.Allowance)) && o.caller.source.waste.await(o.present)
+}
 
 func (s *server) newSession(opened *socket.Socket) *session {
 	return &session{socket: opened, subscriber: s.hub.NewSubscriber(opened), compact: compactSends{socket: opened}}
@@ -129,20 +149,30 @@ func (s *server) converse(from *caller, with *session) {
 		with.socket.AwaitUnread(patience)
 		with.socket.Finish()
 	})()
-	o := &origin{caller: from, session: with, deliver: func(response []byte) {
+	present, leave := context.WithCancel(s.stopping)
+	defer func() {
+		if leave(); from.inFlight.Load() > 0 {
+			s.room.noteDeparture()
+		}
+	}()
+	o := &origin{caller: from, session: with, present: present, deliver: func(response []byte) {
 		if response != nil {
 			with.socket.Send(nil, response)
 		}
 	}}
 	var problem *api.Error
 	handle := func(message []byte, binary bool) {
+		// The source may have wasted its credit on other connections while this one waited for a message.
+		if !from.source.waste.await(present) {
+			return
+		}
 		if !binary {
 			s.handle(message, o)
 		} else if err := s.handleCompact(message, o); err != nil {
 			problem = api.Errorf(api.CodeParse, "a binary message is %v", err)
 		}
 	}
-	for with.awaitRoom() {
+	for o.awaitRoom() {
 		err := with.socket.Read(handle)
 		if errors.Is(err, socket.ErrOversized) {
 			problem = s.oversized()

@@ -11,6 +11,12 @@ import (
 	"kestrel/internal/state/replica"
 )
 
+const (
+	// answersPerRound is how many waiters are served before the room looks at arrivals, the feed and the clock again.
+	answersPerRound = 256
+	sweepInterval   = time.Second
+)
+
 // A waiter is a call that waits for a payment.
 type waiter struct {
 	*call
@@ -21,6 +27,8 @@ type waiter struct {
 	milestone uint64
 	// watchFrom is its key among the room's watchers.
 	watchFrom uint64
+	// woken says that it is in the room's queue, and under no key but its id.
+	woken bool
 }
 
 type waiters map[*waiter]struct{}
@@ -54,6 +62,8 @@ type waitingRoom struct {
 	mu       sync.Mutex
 	arrivals []*waiter
 	arrived  chan struct{}
+	// departed says that a client has gone, and may have left waiters.
+	departed atomic.Bool
 
 	// Only run touches these.
 	opened              time.Time
@@ -67,13 +77,15 @@ type waitingRoom struct {
 	// watchers hold a receipt that may yet be revoked, perhaps on a branch that the feed never shows. They are woken
 	// at every change once the node has reached the lock that their cursor starts from, which is their key.
 	watchers agenda
-	woken    waiters
+	woken    fairQueue
+	// swept is when the room last looked for waiters whose clients have gone.
+	swept time.Time
 }
 
 func newWaitingRoom(s *server) *waitingRoom {
 	return &waitingRoom{
 		server: s, arrived: make(chan struct{}, 1), opened: time.Now(), cursor: s.Replica.Start(), byID: index[chain.ID]{},
-		locked: agenda{}, final: agenda{}, slot: agenda{}, time: agenda{}, patient: agenda{}, watchers: agenda{}, woken: waiters{},
+		locked: agenda{}, final: agenda{}, slot: agenda{}, time: agenda{}, patient: agenda{}, watchers: agenda{},
 	}
 }
 
@@ -99,6 +111,9 @@ func (r *waitingRoom) enter(c *call, q question) {
 	}
 }
 
+// noteDeparture has the room give up the waiters of clients that have gone, within a sweepInterval.
+func (r *waitingRoom) noteDeparture() { r.departed.Store(true) }
+
 // ticks returns the time so long from now, coarsely, so that deadlines share keys.
 func (r *waitingRoom) ticks(later time.Duration) uint64 {
 	return uint64((time.Since(r.opened) + later) / healthPoll)
@@ -114,18 +129,21 @@ func (r *waitingRoom) run(ctx context.Context) {
 			r.wakeUpTo(r.watchers, r.server.Replica.Tips().Shown.Seq)
 		}
 		r.wakeAffected()
-		r.answerWoken()
+		r.wakeDeserted()
 		for waiting := true; waiting; {
-			tick := clock.C
+			r.answerWoken()
+			tick, more := clock.C, (<-chan struct{})(nil)
 			if len(r.byID) == 0 {
 				tick = nil // a ticker that nobody waits for wakes nothing
+			} else if !r.woken.empty() {
+				more = closed
 			}
 			select {
 			case <-ctx.Done():
 				return
 			case <-r.arrived:
 				r.seatArrivals()
-				r.answerWoken()
+			case <-more:
 			case <-changed:
 				waiting = false
 			case <-tick:
@@ -135,6 +153,9 @@ func (r *waitingRoom) run(ctx context.Context) {
 	}
 }
 
+// closed is a channel that is always ready.
+var closed = func() chan struct{} { c := make(chan struct{}); close(c); return c }()
+
 func (r *waitingRoom) seatArrivals() {
 	r.mu.Lock()
 	arrivals := r.arrivals
@@ -142,8 +163,7 @@ func (r *waitingRoom) seatArrivals() {
 	r.mu.Unlock()
 	for _, w := range arrivals {
 		r.byID.add(w.id, w)
-		r.deadlines(w).add(w.deadline, w)
-		r.woken[w] = struct{}{}
+		r.wakeOne(w)
 	}
 }
 
@@ -195,36 +215,67 @@ func (r *waitingRoom) wakeUpTo(a agenda, reached uint64) {
 	}
 }
 
-func (r *waitingRoom) wake(some waiters) {
-	for w := range some {
-		r.woken[w] = struct{}{}
+func (r *waitingRoom) wakeDeserted() {
+	if time.Since(r.swept) < sweepInterval || !r.departed.Swap(false) {
+		return
+	}
+	r.swept = time.Now()
+	for _, some := range r.byID {
+		for w := range some {
+			if w.present.Err() != nil {
+				r.wakeOne(w)
+			}
+		}
 	}
 }
 
-func (r *waitingRoom) answerWoken() {
-	// The tips are read before the answers, so that no lock can slip in between unnoticed.
-	woken, tips := r.woken, r.server.Replica.Tips()
-	r.woken = waiters{}
-	for w := range woken {
+func (r *waitingRoom) wake(some waiters) {
+	for w := range some {
+		r.wakeOne(w)
+	}
+}
+
+func (r *waitingRoom) wakeOne(w *waiter) {
+	if !w.woken {
+		w.woken = true
 		w.agenda.remove(w.milestone, w)
 		r.watchers.remove(w.watchFrom, w)
-		w.look()
-		r.stale = r.stale || !w.health.current()
-		found, settled, err := w.answer(&w.question, r.ticks(0) >= w.deadline)
-		if err == nil && !settled {
-			r.schedule(w, found.executedAt)
-			r.watch(w, found.executedAt, &tips)
+		r.deadlines(w).remove(w.deadline, w)
+		r.woken.push(w)
+	}
+}
+
+// answerWoken serves one round of the queue.
+func (r *waitingRoom) answerWoken() {
+	// The tips are read before the answers, so that no lock can slip in between unnoticed.
+	tips := r.server.Replica.Tips()
+	for served := 0; served < answersPerRound && !r.woken.empty(); served++ {
+		w := r.woken.pop()
+		if w.woken = false; w.present.Err() != nil {
+			r.dismiss(w)
+			w.fail(api.Errorf(api.CodeCutOff, "the wait was given up, because its connection is closing"))
 			continue
 		}
-		r.byID.remove(w.id, w)
-		r.deadlines(w).remove(w.deadline, w)
-		r.release()
-		if err != nil {
+		w.look()
+		r.stale = r.stale || !w.health.current()
+		switch found, settled, err := w.answer(&w.question, r.ticks(0) >= w.deadline); {
+		case err != nil:
+			r.dismiss(w)
 			w.fail(err)
-		} else {
+		case settled:
+			r.dismiss(w)
 			_ = w.reply(&found.Payment)
+		default:
+			r.deadlines(w).add(w.deadline, w)
+			r.schedule(w, found.executedAt)
+			r.watch(w, found.executedAt, &tips)
 		}
 	}
+}
+
+func (r *waitingRoom) dismiss(w *waiter) {
+	r.byID.remove(w.id, w)
+	r.release()
 }
 
 // schedule files a waiter under what comes next. A provisional receipt that a stale node withholds is next told when it is locked.

@@ -107,7 +107,7 @@ func (r *Reader) receiptAt(v *view, at place) (*api.Receipt, error) {
 
 // proveReceipt proves a receipt at the level that it has in the view.
 func (r *Reader) proveReceipt(v *view, receipt *api.Receipt) (*chain.ReceiptProof, error) {
-	frame, err := r.frame(v, receipt.Seq)
+	header, err := r.storedHeader(v, receipt.Seq)
 	if err != nil {
 		return nil, err
 	}
@@ -121,6 +121,15 @@ func (r *Reader) proveReceipt(v *view, receipt *api.Receipt) (*chain.ReceiptProo
 	if err != nil {
 		return nil, err
 	}
-	tree, err := r.trees.get(&frame.Header, func() (*chain.Tree, error) { return new(chain.NewTree(chain.Leaves(frame.Receipts))), nil })
-	return &chain.ReceiptProof{Index: receipt.Index, Path: tree.Path(int(receipt.Index)), Anchor: anchor}, err
+	tree, err := r.trees.get(header, func() (*chain.Tree, error) {
+		frame, err := r.frame(v, receipt.Seq)
+		if err != nil {
+			return nil, err
+		}
+		return new(chain.NewTree(chain.Leaves(frame.Receipts))), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &chain.ReceiptProof{Index: receipt.Index, Path: tree.Path(int(receipt.Index)), Anchor: anchor}, nil
 }
