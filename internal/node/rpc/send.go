@@ -17,10 +17,10 @@ func (c *call) send(p *api.SendParams) *api.Error {
 	// The look-up comes first: a purchase that has executed gets its receipt, whatever has changed since.
 	known, err := c.server.Replica.Payment(payment.ID, 0, false)
 	settled := err == nil && known.State.Level() >= chain.Locked
+	// If history cannot say, the lane still can, until the purchase expires: the ledger never lets one execute twice.
 	if err != nil && !c.server.alive(payment.ID) {
-		return refuse(c.unreadable(err)) // A lane would call it expired, though it may have been paid.
+		return refuse(c.unreadable(err))
 	}
-	// While it is alive, the lane can say what history cannot: the ledger never lets a purchase execute twice.
 	if !settled {
 		if refusal := c.checkPayment(payment); refusal != nil {
 			return c.qualify(refusal)
@@ -46,7 +46,16 @@ func (c *call) send(p *api.SendParams) *api.Error {
 		refusal.Data.Scope = api.ScopePurchase
 		return refusal
 	}
-	return c.submit(payment, q)
+	return c.submit(payment, q, func(refusal *api.Error) *api.Error {
+		// A lane calls a purchase expired by its clock alone, though it may have been paid.
+		switch {
+		case refusal.Code == api.CodeExpired && err != nil:
+			return refuse(c.unreadable(err))
+		case refusal.Code == api.CodeExpired && known.Receipt != nil && c.health.current():
+			return api.Unsettled("the purchase is too old to be sent again, and its receipt is not locked yet", retryHint)
+		}
+		return c.qualify(refusal)
+	})
 }
 
 // refuse adds to an error the promise that the send will not take effect.
@@ -124,7 +133,8 @@ func CheckPayment(network *chain.Network, payment *chain.Payment) *api.Error {
 	return nil
 }
 
-func (c *call) submit(payment *chain.Payment, q question) *api.Error {
+// submit passes the payment to its lane. reword may replace the lane's refusal.
+func (c *call) submit(payment *chain.Payment, q question, reword func(*api.Error) *api.Error) *api.Error {
 	room, waits := c.server.room, q.level != 0
 	if waits {
 		if err := room.reserve(c); err != nil {
@@ -142,7 +152,7 @@ func (c *call) submit(payment *chain.Payment, q question) *api.Error {
 			if waits {
 				room.release()
 			}
-			c.failAt(c.qualify(err), asOf)
+			c.failAt(reword(err), asOf)
 		case waits:
 			room.enter(c, q.accepted(acceptance))
 		default:

@@ -88,8 +88,17 @@ func TestAPaidPurchaseIsNotRefusedAsExpired(t *testing.T) {
 		wantRetry(t, f.send(f.sign(purchase)).err, api.CodeBehind, api.RetryElsewhere)
 		f.node.SetHealth(true, false)
 
-		f.Slot -= 2
-		f.node.Finalize(purchase)
+		// The lane's clock is ahead of the chain's.
+		f.node.Intercept(func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+			reply(api.Acceptance{}, api.Refusef(api.CodeExpired, "expired"))
+		})
+		f.Slot -= 115
+		f.node.Propose(purchase)
+		wantRetry(t, f.send(f.sign(purchase)).err, api.CodeUnsettled, api.RetryLater)
+		for range 110 {
+			f.node.Finalize()
+		}
+		wantRetry(t, f.send(f.sign(purchase)).err, api.CodePruned, api.RetryElsewhere)
 		for range 400 {
 			f.node.Finalize()
 		}
