@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 
+	"kestrel/chain"
 	"kestrel/internal/node/validator"
 	"kestrel/internal/state/genesis"
 )
@@ -39,8 +40,9 @@ func (c *diskInitCommand) Run(out io.Writer) error {
 }
 
 type diskTrustCommand struct {
-	Data       string `required:"" placeholder:"DIR" help:"The running validator's data folder."`
-	AcceptRisk bool   `help:"Confirm that final payments may be undone if this disk is not current."`
+	Data       string            `required:"" placeholder:"DIR" help:"The running validator's data folder."`
+	AcceptRisk bool              `help:"Confirm that final payments may be undone if this disk is not current."`
+	Without    []chain.Validator `placeholder:"N" help:"If this disk is empty: the absent validators to go on without. Whatever only they hold is undone."`
 }
 
 const trustRisk = `A validator that restarts after its host rebooted cannot tell its own disk from an old copy. It therefore waits until ` +
@@ -53,10 +55,11 @@ func (c *diskTrustCommand) Run(ctx context.Context, out io.Writer) error {
 	if !c.AcceptRisk {
 		return exitError{fmt.Errorf("%s To go ahead, add --accept-risk", trustRisk), exitUsage}
 	}
-	if err := validator.TrustDisk(ctx, c.Data); err != nil {
+	outcome, err := validator.TrustDisk(ctx, c.Data, c.Without...)
+	if err != nil {
 		return err
 	}
-	_, err := fmt.Fprintln(out, "The validator now trusts its disk. The chain resumes once enough validators are sure of theirs.")
+	_, err = fmt.Fprintln(out, outcome)
 	return err
 }
 

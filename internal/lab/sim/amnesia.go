@@ -201,7 +201,7 @@ func (w *world) assist() {
 		case len(w.record.proposals) > 0 && (!lost(v) || w.committee().epoch > w.record.tip().committee.epoch && w.committee().epoch == w.record.restartedIn):
 			w.say("the operator of %s vouches for its disk", v.name)
 			w.reached[Vouched]++
-			p.post(p.core.TrustDisk)
+			p.post(func() { _ = p.core.TrustDisk(p.view.Wait.Absent...) }) // If it refuses, the operator tries again.
 		}
 	}
 }

@@ -53,7 +53,7 @@ var plants = []plant{
 		{"internal/protocol/election/rejoin.go", "witnesses.round + 2", "witnesses.round + 1"},
 	}},
 	{"support for a short log", forgot, []edit{
-		{"internal/protocol/election/rejoin.go", "if e.log.Trust >= chainlog.DiskProven {", "if true {"},
+		{"internal/protocol/election/rejoin.go", "\tif e.Sure() {", "\tif true {"},
 	}},
 	{"old disks taken on trust", forgot, []edit{
 		{"internal/protocol/election/rejoin.go", "max(unproven-minority", "max(unproven"},
@@ -132,7 +132,7 @@ var ordinaryRestartPlants = []plant{
 		{"chain/committee.go", "kept < previous.Quorum() &&", "kept < 0 &&"},
 	}},
 	{"an ordinary restart on the word of a disk that may be old", "would undo", []edit{
-		{"internal/protocol/consensus/epoch.go", "c.seat.held && c.log.Trust >= chainlog.DiskProven", "c.seat.held"},
+		{"internal/protocol/consensus/epoch.go", "c.seat.held && c.election.Sure()", "c.seat.held"},
 	}},
 	{"an ordinary restart that drops what its validators voted for", "would undo", []edit{
 		{"internal/state/replica/restart.go", "case head.Header.Hash != base.Hash:", "case r.Locked().Header.Hash != base.Hash:"},
@@ -144,7 +144,7 @@ var ordinaryRestartPlants = []plant{
 		{"internal/state/replica/restart.go", "case stopped && r.stoppedFor()", "case false && r.stoppedFor()"},
 	}},
 	{"a witness that has stopped", "would undo", []edit{
-		{"internal/protocol/consensus/status.go", "; !c.election.Stopped {", "; true {"},
+		{"internal/protocol/consensus/status.go", "\n\tif !c.election.Stopped {", "\n\tif true {"},
 		{"internal/protocol/election/peers.go", " && !p.Stopped", ""},
 	}},
 	{"a consent from a later round", "would undo", []edit{

@@ -118,7 +118,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	session := newSession(s, request.Header.Get(headerLink), s.advertised(request))
 	session.charge = func(p *chain.Payment) *api.Error { return rpc.ChargeSend(request.Context(), p) }
 	known, _ := strconv.ParseUint(request.Header.Get(headerEpoch), 10, 32) // Without it, the follower gets every proof.
-	session.knownEpoch = chain.Epoch(known)
+	session.knownEpoch, session.from = chain.Epoch(known), request.RemoteAddr
 	if allowed := s.allows(request.RemoteAddr); !allowed || !s.enter(session) {
 		why := "this node has no room for another link"
 		if !allowed {
@@ -138,6 +138,18 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		err = session.run(request.Context())
 	}
 	s.config.Log.Debug("a read node's link ended", "from", request.RemoteAddr, "error", err)
+}
+
+// FurthestFollower returns the address of the linked read node that has announced the latest lock, and that lock's seq. Nothing proves that.
+func (s *Server) FurthestFollower() (address string, locked uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for session := range s.sessions {
+		if seq := session.locked.Load(); seq > locked {
+			address, locked = session.from, seq
+		}
+	}
+	return address, locked
 }
 
 // passOn offers a partial block to the followers that have its parent.

@@ -32,6 +32,9 @@ type session struct {
 	link       *stripe.Sender
 	name       string
 	advertised string
+	// from is the follower's address, and locked the seq of the latest lock that it has announced.
+	from   string
+	locked atomic.Uint64
 	// The server's mutex guards these two.
 	seated   bool
 	subflows int
@@ -113,6 +116,9 @@ func (s *session) receive(data []byte) error {
 
 // compareChains also answers a lock with our own announcement: the follower may be the one that is ahead.
 func (s *session) compareChains(theirs *fork.Message) error {
+	if theirs.IsLock() {
+		s.locked.Store(theirs.LockedSeq())
+	}
 	reply, err := fork.Receive(s.server.config.Replica, theirs)
 	if reply == nil && (theirs.IsLock() || s.server.halted()) {
 		reply = fork.Announce(s.server.config.Replica)

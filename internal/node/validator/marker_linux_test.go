@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -96,7 +97,7 @@ func TestRestartsOfABareMajority(t *testing.T) {
 		if err := RetireDisk(n.members[0].dir); !errors.Is(err, store.ErrInUse) {
 			t.Errorf("retiring the disk of a running validator gave %v", err)
 		}
-		if TrustDisk(t.Context(), n.members[0].dir) == nil {
+		if _, err := TrustDisk(t.Context(), n.members[0].dir); err == nil {
 			t.Error("a validator that does not wait took the order to trust its disk")
 		}
 
@@ -111,7 +112,7 @@ func TestRestartsOfABareMajority(t *testing.T) {
 				n.expectWait(v, 2)
 			}
 			for v := range 2 {
-				if err := TrustDisk(t.Context(), n.members[v].dir); err != nil {
+				if _, err := TrustDisk(t.Context(), n.members[v].dir); err != nil {
 					t.Fatal(err)
 				}
 			}
@@ -141,7 +142,7 @@ func TestAValidatorSaysWhoHasStoppedForARestartAndTakesItsOperatorsWord(t *testi
 		}
 		n.start(1)
 		n.expectPage(n.members[1].url+"/readyz", http.StatusServiceUnavailable, "validators [0] have stopped for a restart")
-		if err := TrustDisk(t.Context(), n.members[1].dir); err != nil {
+		if _, err := TrustDisk(t.Context(), n.members[1].dir); err != nil {
 			t.Error(err)
 		}
 	})
@@ -161,7 +162,7 @@ func TestTrustingADiskIsNeitherAdvisedNorAcceptedWithoutAMajority(t *testing.T) 
 				}
 			}
 			n.start(0)
-			if TrustDisk(t.Context(), n.members[0].dir) == nil {
+			if _, err := TrustDisk(t.Context(), n.members[0].dir); err == nil {
 				t.Errorf("proven %v: the order was accepted", proven)
 			}
 			n.eventually(func() error {
@@ -181,4 +182,26 @@ func TestListsOfValidatorsAreShortened(t *testing.T) {
 	if got := listValidators([]chain.Validator{0, 1, 2, 5, 7, 8}); got != "0-2, 5, 7-8" {
 		t.Error(got)
 	}
+}
+
+func TestAnOrderWhoseCommandWasKilledIsNotObeyedLater(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 3)
+		n.pay(0, 0)
+		n.stop(2)
+		n.stop(0)
+		n.stop(1)
+		if err := os.RemoveAll(n.members[0].runtimeDir); err != nil {
+			t.Fatal(err)
+		}
+		n.start(0)
+		time.Sleep(time.Second)
+		if err := writeJSON(filepath.Join(n.members[0].dir, trustFile), trustOrder{Until: time.Now().Add(orderLifetime)}); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(orderLifetime + time.Second)
+		n.start(1)
+		time.Sleep(5 * time.Second)
+		n.expectWait(0, 2)
+	})
 }

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -22,8 +21,8 @@ import (
 // An operator's commands reach a validator as files in its data folder, so whoever may
 // change its data may give them. A validator removes all of them when it starts.
 const (
-	// trustFile asks a waiting validator to trust its disk. The validator renames it to trustedFile.
-	trustFile, trustedFile = "trust-requested", "trust-accepted"
+	// trustFile asks a waiting validator to trust its disk. It replies in answerFile.
+	trustFile, answerFile = "trust-requested", "trust-answered"
 	// retiredFile says that the validator may have run on another host since it last ran here.
 	retiredFile = "retired"
 )
@@ -35,27 +34,6 @@ const (
 	// clockWarning is how far the wall clock may be from chain time before that is logged.
 	clockWarning = time.Second
 )
-
-// TrustDisk tells the validator that is waiting on this data folder that its disk has forgotten
-// nothing. The order lasts for one start only. If the disk is old, final payments may be undone.
-func TrustDisk(ctx context.Context, data string) error {
-	request, answer := filepath.Join(data, trustFile), filepath.Join(data, trustedFile)
-	if err := errors.Join(removeIfPresent(answer), os.WriteFile(request, nil, 0o644)); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, 25*operatorPoll)
-	defer cancel()
-	for wait.For(ctx, operatorPoll/4) {
-		if os.Remove(answer) == nil {
-			return nil
-		}
-	}
-	if os.Remove(request) != nil && os.Remove(answer) == nil {
-		return nil
-	}
-	return fmt.Errorf("nothing was changed: no validator on %s is in a wait that trusting its disk can help to end. "+
-		"That takes a majority in touch, a chain that has begun, and a disk that is in doubt; 'kestrel status' says what the validator waits for", data)
-}
 
 // InitDisk prepares a data folder for a network's first start. It refuses one that has been used, with chainlog.ErrDiskUsed.
 func InitDisk(data string, chainID chain.Hash) error {
@@ -100,11 +78,8 @@ func (n *node) serveOperator(ctx context.Context) {
 		if forkWarning.due(now, len(view.AcrossFork) > 0) {
 			n.Log.Warn(describeSettledFork(view.AcrossFork))
 		}
-		trustHelps := slices.Contains(view.Wait.Unsure, n.self) && (len(view.Wait.Stopped) > 0 || !view.Wait.LacksMajority(n.replica.Network())) && !view.Wait.NoChain
-		if (trustHelps || n.replica.Consented() != 0) && os.Rename(filepath.Join(n.Data, trustFile), filepath.Join(n.Data, trustedFile)) == nil {
-			n.Log.Warn("trusting this disk on the operator's word; if it is old or empty, final payments may be undone")
-			n.replica.TrustConsent()
-			n.post(n.core.TrustDisk)
+		if err := n.takeTrustOrder(ctx); err != nil {
+			n.Log.Warn("cannot take an order to trust the disk", "error", err)
 		}
 		n.logLoad(ctx, &view)
 		if off := n.clockError(view); skewWarning.due(now, off.Abs() > clockWarning) {
@@ -149,9 +124,13 @@ func describeWait(w election.Wait, network *chain.Network) string {
 			"If its disk was never restored or replaced, run 'kestrel disk trust'. If the chain then stands still, submit that restart again, or else cancel it",
 			listValidators(w.Stopped), listValidators(w.Absent))
 	}
+	notes := ""
+	if len(w.Stuck) > 0 {
+		notes = fmt.Sprintf(". Validators [%s] are running, but their disks are stuck", listValidators(w.Stuck))
+	}
 	if w.LacksMajority(network) {
-		return fmt.Sprintf("a majority is missing: in touch with only %d of %d validators, and the chain needs %d. Bring back validators [%s]",
-			network.Members()-len(w.Absent), network.Members(), network.Quorum(), listValidators(w.Absent))
+		return fmt.Sprintf("a majority is missing: in touch with only %d of %d validators, and the chain needs %d. Bring back validators [%s]%s",
+			network.Members()-len(w.Absent), network.Members(), network.Quorum(), listValidators(w.Absent), notes)
 	}
 	if len(w.Unsure) == 0 {
 		return fmt.Sprintf("waiting to hear from at least %d more validators before voting", w.Missing)
@@ -160,13 +139,12 @@ func describeWait(w election.Wait, network *chain.Network) string {
 		return fmt.Sprintf("validators [%s] have no data, and are a majority of epoch %d, the latest that this node knows of. If the validators have been changed since, "+
 			"wait until the present ones are in reach. If not, final blocks may have been lost with those disks: see 'Most disks are lost' in the runbook", listValidators(w.Empty), network.Epoch)
 	}
-	empty := ""
 	if len(w.Empty) > 0 {
-		empty = fmt.Sprintf(". Those of validators [%s] are empty, or far behind", listValidators(w.Empty))
+		notes += fmt.Sprintf(". The disks of validators [%s] are empty, or far behind", listValidators(w.Empty))
 	}
 	return fmt.Sprintf("waiting for at least %d more of validators [%s] before voting: they may hold final blocks that nobody in touch remembers, "+
 		"since validators [%s] have restarted and cannot show that their disks are current. If the absent ones cannot be brought back, "+
-		"the operators of the restarted ones can run 'kestrel disk trust', which may undo final payments if a disk is old or empty%s", w.Missing, listValidators(w.Absent), listValidators(w.Unsure), empty)
+		"the operators of the restarted ones can run 'kestrel disk trust', which may undo final payments if a disk is old or empty%s", w.Missing, listValidators(w.Absent), listValidators(w.Unsure), notes)
 }
 
 // describeFirstStart is for a validator that cannot tell a new network from one whose other validators are out of reach.

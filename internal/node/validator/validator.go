@@ -93,6 +93,7 @@ type node struct {
 	store   *store.Store
 	replica *replica.Reader
 	mesh    *peer.Mesh
+	relays  *relay.Server
 
 	// Only the loop's goroutine touches the core, which holds the replica's Writer. Everything else sends it events.
 	core   *consensus.Core
@@ -189,13 +190,13 @@ func (n *node) serve(stop context.Context) error {
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	n.done, n.backfill = ctx.Done(), n.newBackfill()
-	relays := relay.NewServer(relay.ServerConfig{
+	n.relays = relay.NewServer(relay.ServerConfig{
 		Genesis: n.Genesis, Replica: n.replica, Health: n.Health, Submit: n.Submit, Allowed: n.RelayTo, Trusted: n.Trusted,
 		Net: n.Net, Log: n.Log, Metrics: n.daemon.Metrics,
 	})
 	group.Go(func() error {
 		return n.daemon.Serve(ctx, daemon.Role{
-			Name: api.RoleValidator, Node: n, Relay: relays, Backfill: n.backfill, NextNonce: n.nextNonce, Consent: n.consent,
+			Name: api.RoleValidator, Node: n, Relay: n.relays, Backfill: n.backfill, NextNonce: n.nextNonce, Consent: n.consent,
 			Explain: func() []any { return []any{"round", n.currentView().Term.Round()} },
 		})
 	})
@@ -328,11 +329,14 @@ func (n *node) Health() rpc.Health {
 		return rpc.Health{Stale: true, Reason: cmp.Or(seat.whyNone, "starting"), NextKey: seat.next}
 	}
 	view, network := n.currentView(), n.replica.Network()
-	health := rpc.Health{CaughtUp: view.Voting, Voting: view.Voting, Lane: n.self, Stale: n.steady() >= view.FreshUntil, Key: seat.key, NextKey: seat.next}
+	health := rpc.Health{CaughtUp: view.Voting, Voting: view.Voting && !view.DiskStuck, Lane: n.self, Key: seat.key, NextKey: seat.next}
+	health.Stale = n.steady() >= view.FreshUntil || view.DiskStuck
 	switch {
 	case !health.Stale:
 	case seat.whyNone != "":
 		health.Reason = seat.whyNone
+	case view.DiskStuck:
+		health.Reason = "this validator's disk is stuck, so it cannot vote"
 	case len(view.AcrossFork) > 0:
 		health.Reason = describeSettledFork(view.AcrossFork)
 	case view.Wait.Missing > 0:

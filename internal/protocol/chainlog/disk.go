@@ -13,6 +13,9 @@ import (
 // that may wait before we stop taking entries. Both matter only if the disk hangs.
 const maxHeld, maxUnsynced = 1024, 64
 
+// stuckAfter is how long a sync may take before the disk counts as stuck.
+const stuckAfter = time.Second
+
 // HardState is what others rely on about a validator, and so must survive a crash.
 type HardState struct {
 	Term  chain.Term
@@ -27,11 +30,14 @@ type disk struct {
 	// ballots are those that the log has earned since the last commit, and messages are Raft's, other than appends.
 	ballots  []chain.Ballot
 	messages []raftlog.Outgoing
-	// dirty says that the store has writes to commit.
-	dirty bool
+	// dirty says that the store has writes to commit, and sighted that a new sighting is among them.
+	dirty, sighted bool
 
-	ticket  Ticket
-	waiting []unsynced
+	// ticket is that of the latest commit, and synced that of the latest which is durable.
+	ticket, synced Ticket
+	// inherited is the marker that proved the disk at this start, if any did.
+	inherited SyncMarker
+	waiting   []unsynced
 }
 
 // A Ticket numbers the commits that need a sync.
@@ -45,6 +51,7 @@ type unsynced struct {
 	state       HardState
 	ballots     []chain.Ballot
 	messages    []raftlog.Outgoing
+	sighted     bool
 }
 
 // Durable returns the state that has been synced, which is all that peers may be told.
@@ -64,12 +71,19 @@ func (l *Log) Unsynced() (ticket Ticket, wanted bool, waited time.Duration) {
 	return l.disk.ticket, true, l.Now - l.disk.waiting[0].committedAt
 }
 
+// DiskIsStuck reports whether a commit has waited so long for its sync that the validator's votes are of no use.
+func (l *Log) DiskIsStuck() bool {
+	_, _, waited := l.Unsynced()
+	return waited > stuckAfter
+}
+
 // Synced releases what waited for the ticket and those before it. It
 // returns how long each of those commits waited, and how many payments have been written in all.
 func (l *Log) Synced(ticket Ticket) (waited []time.Duration, payments uint64) {
 	for len(l.disk.waiting) > 0 && l.disk.waiting[0].ticket <= ticket && !l.Halted() {
 		done := l.disk.waiting[0]
-		l.disk.waiting, l.disk.durable = l.disk.waiting[1:], done.state
+		l.disk.waiting, l.disk.durable, l.disk.synced = l.disk.waiting[1:], done.state, done.ticket
+		l.News = l.News || done.sighted // a peer waits to hear that
 		sendHeld(l, done.messages)
 		l.votes.durable = append(l.votes.durable, done.ballots...)
 		waited, payments = append(waited, l.Now-done.committedAt), done.executed
@@ -84,7 +98,7 @@ func (l *Log) hardState() HardState { return HardState{l.Raft.Term(), l.Raft.Las
 func (l *Log) Commit() {
 	l.sendAppends()
 	d, state := &l.disk, l.hardState()
-	changed := state != d.written || len(d.ballots) > 0
+	changed := state != d.written || len(d.ballots) > 0 || d.sighted
 	if changed {
 		d.ticket++
 	}
@@ -93,7 +107,7 @@ func (l *Log) Commit() {
 	}
 	switch {
 	case changed:
-		d.waiting = append(d.waiting, unsynced{d.ticket, l.Now, l.Counts.Executed, state, d.ballots, d.messages})
+		d.waiting = append(d.waiting, unsynced{d.ticket, l.Now, l.Counts.Executed, state, d.ballots, d.messages, d.sighted})
 	case len(d.waiting) > 0:
 		if last := &d.waiting[len(d.waiting)-1]; len(last.messages) < maxHeld {
 			last.messages = append(last.messages, d.messages...)
@@ -101,12 +115,15 @@ func (l *Log) Commit() {
 	default:
 		sendHeld(l, d.messages)
 	}
-	d.written, d.ballots, d.messages, d.dirty = state, nil, nil, false
+	d.written, d.ballots, d.messages, d.dirty, d.sighted = state, nil, nil, false, false
 }
 
 // save commits the store's writes with its Raft row. The tail's partial blocks have rows of their own.
 func (l *Log) save() {
-	saved := savedLog{SyncMarker{l.Boot, l.disk.ticket}, l.Raft.Term(), l.Locked().Index, l.Trust, l.Confirmed, l.Raft.Tail()}
+	saved := savedLog{
+		marker: SyncMarker{l.Boot, l.disk.ticket}, inherited: l.disk.inherited, term: l.Raft.Term(), locked: l.Locked().Index, tail: l.Raft.Tail(),
+		trust: l.Trust, confirmed: l.Confirmed, earlyKey: l.EarlyKey, incarnation: l.Incarnation, sightings: l.sightings[:l.Network.Size()],
+	}
 	l.Store.Put(store.Raft, 0, saved.encode())
 	l.Store.Commit()
 }

@@ -46,6 +46,8 @@ type Config struct {
 	// Pool holds the sub-blocks that partial blocks name.
 	Pool     *lane.Pool
 	Observer Observer
+	// ChainBegun says that the chain is known to exist, whatever the store holds. A permission for the first start is then void.
+	ChainBegun bool
 }
 
 // A Log keeps three views of one chain, which change together: the Raft log, the partial blocks, and the replica's state.
@@ -58,7 +60,11 @@ type Log struct {
 	// nothing since. Any epoch that descends from that partial block began within its memory.
 	Trust     Trust
 	Confirmed bool
-	Evidence  Evidence
+	// EarlyKey is the validator's next key, if it has held that without a break since before any epoch that it does not know of
+	// can have begun. So no other machine has used it. It and Incarnation are decided and saved like the two above.
+	EarlyKey    chain.PublicKey
+	Incarnation Incarnation
+	Evidence    Evidence
 
 	// partials[0] is locked, and the rest are the provisional tail.
 	partials []*chain.Partial
@@ -66,6 +72,7 @@ type Log struct {
 	lockedAt, resumedAt time.Duration
 	disk                disk
 	votes               votes
+	sightings           [chain.MaxValidators]sighting
 }
 
 // Head returns the latest partial block.

@@ -50,6 +50,18 @@ type savedLog struct {
 	trust     Trust
 	confirmed bool
 	tail      []raftlog.Entry
+
+	// The rows of earlier builds lack the rest.
+	inherited   SyncMarker
+	earlyKey    chain.PublicKey
+	incarnation Incarnation
+	sightings   []sighting
+}
+
+// provenBy reports whether the row is as new as the last marker. A process that was killed
+// before it wrote a marker of its own has promised nothing, so the one that proved its disk still does.
+func (s *savedLog) provenBy(last SyncMarker) bool {
+	return s.marker.covers(last) || s.inherited == last
 }
 
 func (s *savedLog) encode() []byte {
@@ -57,6 +69,11 @@ func (s *savedLog) encode() []byte {
 	b = chain.AppendCount(chain.AppendBool(b, s.confirmed), len(s.tail))
 	for _, entry := range s.tail {
 		b = wire.AppendNumbers(b, uint64(entry.Term))
+	}
+	b = append(wire.AppendNumbers(b, s.inherited.Boot, uint64(s.inherited.Ticket)), s.earlyKey[:]...)
+	b = chain.AppendCount(s.incarnation.Append(b), len(s.sightings))
+	for _, seen := range s.sightings {
+		b = seen.Append(b)
 	}
 	return b
 }
@@ -67,6 +84,16 @@ func (s *savedLog) Read(d *chain.Decoder) {
 	s.tail = make([]raftlog.Entry, d.Count(1<<20, 8))
 	for i := range s.tail {
 		s.tail[i].Term = chain.ReadTerm(d)
+	}
+	if !d.More() {
+		return
+	}
+	s.inherited = SyncMarker{d.Uint64(), Ticket(d.Uint64())}
+	d.Fill(s.earlyKey[:])
+	s.incarnation.Read(d)
+	s.sightings = make([]sighting, d.Count(chain.MaxValidators, 1))
+	for i := range s.sightings {
+		s.sightings[i].Read(d)
 	}
 }
 
@@ -117,10 +144,18 @@ func Open(e *env.Env, config Config, previous *SyncMarker, forged func(*chain.Su
 	if err != nil {
 		return nil, err
 	}
-	if l.Trust = min(saved.trust, DiskUnproven); previous != nil && saved.marker.covers(*previous) {
-		l.Trust, l.Confirmed = min(saved.trust, DiskProven), saved.confirmed
+	l.disk, l.Trust, l.Incarnation = disk{}, min(saved.trust, DiskUnproven), Incarnation{ID: max(uint32(l.Boot), 1)}
+	if previous != nil && saved.provenBy(*previous) && saved.trust >= DiskProven {
+		l.Trust, l.Confirmed, l.EarlyKey, l.disk.inherited = DiskProven, saved.confirmed, saved.earlyKey, *previous
+		l.Incarnation = saved.incarnation
 	}
-	l.disk = disk{written: l.hardState(), durable: l.hardState()}
+	if l.Trust == DiskNew && l.ChainBegun {
+		l.Trust = DiskEmpty
+	} else if l.Trust == DiskNew {
+		l.Incarnation = Incarnation{}
+	}
+	copy(l.sightings[:], saved.sightings)
+	l.disk.written, l.disk.durable = l.hardState(), l.hardState()
 	l.save()                 // the driver's first marker has our boot number and ticket 0
 	return l, l.Store.Sync() // after a kill, what we have just read may be only in the kernel's cache
 }

@@ -44,6 +44,8 @@ type Config struct {
 	Boot uint64
 	// Predecessor is nil unless the previous process on this host ended only seconds ago.
 	Predecessor *Predecessor
+	// ChainBegun is as in chainlog.Config.
+	ChainBegun bool
 	// ClockDrift and MaxClockJump are optional, as in chaintime.Config.
 	ClockDrift   chaintime.PPM
 	MaxClockJump time.Duration
@@ -118,7 +120,7 @@ type Core struct {
 // New returns a core that carries on from what the store and the replica hold.
 func New(config Config, now chaintime.Time) (_ *Core, err error) {
 	network := config.Replica.Network()
-	c := &Core{Replica: config.Replica, config: config, time: now, seat: seat{keys: append([]chain.PrivateKey{config.Key}, config.SpareKeys...)}}
+	c := &Core{Replica: config.Replica, config: config, time: now, seat: seat{keys: append([]chain.PrivateKey{config.Key}, config.SpareKeys...), addedAt: now.Steady}}
 	c.Env = &env.Env{
 		Sender: config.Host, Self: config.Self, Key: config.Key, Boot: config.Boot, Network: network, Now: now.Steady, Logger: config.Log,
 		Clock: chaintime.New(chaintime.Config{Quorum: network.Quorum(), Minority: network.Minority(), Drift: config.ClockDrift, MaxJump: config.MaxClockJump, MinJump: verdictsDue}, now),
@@ -132,7 +134,7 @@ func New(config Config, now chaintime.Time) (_ *Core, err error) {
 	}
 	pool := lane.NewPool(network.Size())
 	pool.Coming = config.Host.Verifying
-	if c.log, err = chainlog.Open(c.Env, chainlog.Config{Store: config.Store, Replica: c.Replica, Pool: pool, Observer: logObserver{c}}, marker, config.Host.Forged); err != nil {
+	if c.log, err = chainlog.Open(c.Env, chainlog.Config{Store: config.Store, Replica: c.Replica, Pool: pool, Observer: logObserver{c}, ChainBegun: config.ChainBegun}, marker, config.Host.Forged); err != nil {
 		return nil, err
 	}
 	c.follower, c.health = chainlog.NewFollower(c.log), health.NewMonitor(c.Env)
@@ -271,6 +273,7 @@ func (c *Core) Advance() (wake time.Duration) {
 	wake = min(wake, c.server.Step(c.Now))
 	c.commit()
 	c.readIndex.update(c.log)
+	c.noteEarlyKey()
 	c.tellPeers()
 	if c.Replica.Network() != c.Network {
 		return c.Now
@@ -311,8 +314,8 @@ func (c *Core) Unsynced() (chainlog.Ticket, bool) {
 // Synced releases what waited for the ticket and those before it.
 func (c *Core) Synced(ticket chainlog.Ticket) { c.health.Synced(c.log.Synced(ticket)) }
 
-// TrustDisk takes an operator's word that the disk has forgotten nothing. If it has, final blocks may be undone.
-func (c *Core) TrustDisk() { c.election.TrustDisk() }
+// TrustDisk is as in package election.
+func (c *Core) TrustDisk(without ...chain.Validator) error { return c.election.TrustDisk(without...) }
 
 // Leave starts a graceful stop: the lane closes, and we ask for no more turns.
 func (c *Core) Leave() { c.election.Leaving, c.leavingAt = true, c.Now }

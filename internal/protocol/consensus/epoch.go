@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/protocol/catchup"
 	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/protocol/health"
 	"kestrel/internal/protocol/wire"
 	"kestrel/internal/state/replica"
 )
@@ -22,6 +24,8 @@ import (
 type seat struct {
 	// keys are all that the operator has given us.
 	keys []chain.PrivateKey
+	// addedAt is when we were given the last of them.
+	addedAt time.Duration
 	// held says that one of them is the seat's, and that the replica can follow the epoch. Otherwise we do nothing.
 	held  bool
 	asker catchup.EpochAsker
@@ -45,9 +49,21 @@ func (s *seat) nextKey(inUse chain.PrivateKey) fingerprint {
 
 // AddKey gives the validator a key, which it uses whenever the committee names that for its seat.
 func (c *Core) AddKey(key chain.PrivateKey) {
-	c.seat.keys, c.News = append(c.seat.keys, key), true
+	c.seat.keys, c.seat.addedAt, c.News = append(c.seat.keys, key), c.Now, true
 	c.followEpoch()
 	c.takeSeat()
+}
+
+// noteEarlyKey records that the latest key came in time, once a majority has shown that our epoch had not ended by then.
+// Their word may be a heartbeat older than the key, which is too short a time for another machine to have used that.
+func (c *Core) noteEarlyKey() {
+	if c.readIndex.levelAt+health.SilenceLimit >= c.seat.addedAt && c.election.Rejoined() && !c.log.EpochIsOver() {
+		c.log.EarlyKey = c.seat.keys[len(c.seat.keys)-1].Public()
+	}
+}
+
+func (s *seat) find(public chain.PublicKey) int {
+	return slices.IndexFunc(s.keys, func(key chain.PrivateKey) bool { return key.Public() == public })
 }
 
 // followEpoch acts on whatever the replica has learned. It must not be called in the middle of a step.
@@ -64,8 +80,10 @@ func (c *Core) followEpoch() {
 }
 
 func (c *Core) takeSeat() {
-	i := slices.IndexFunc(c.seat.keys, func(key chain.PrivateKey) bool { return key.Public() == c.Network.Key(c.Self) })
-	obstacle := c.Replica.Obstacle()
+	if c.seat.find(c.log.EarlyKey) < 0 { // an earlier process had it
+		c.log.EarlyKey = chain.PublicKey{}
+	}
+	i, obstacle := c.seat.find(c.Network.Key(c.Self)), c.Replica.Obstacle()
 	c.election.Stopped = i >= 0 && errors.Is(obstacle, replica.ErrConsented) && c.log.Raft.Term().Epoch() == c.Network.Epoch
 	if i < 0 || obstacle != nil {
 		c.seat.held = false
@@ -115,7 +133,7 @@ func (c *Core) Consent(restart replica.ConsentRequest) (api.Consent, error) {
 	if ahead >= c.Network.Quorum() && c.hears(c.Self) && !c.log.Halted() {
 		return api.Consent{}, fmt.Errorf("%w: the chain has moved on, and a majority of the validators is in touch", replica.ErrNoConsent)
 	}
-	own := replica.Standing{Sure: c.seat.held && c.log.Trust >= chainlog.DiskProven, Empty: c.log.Trust < chainlog.DiskUnproven, Round: c.log.Raft.Term().Round()}
+	own := replica.Standing{Sure: c.seat.held && c.election.Sure(), Empty: c.log.Trust < chainlog.DiskUnproven && !c.election.Sure(), Round: c.log.Raft.Term().Round()}
 	consent, err := c.Replica.Consent(restart, c.seat.keys, own)
 	c.followEpoch()
 	c.takeSeat()
@@ -141,9 +159,9 @@ func (c *Core) refuseChange(act *chain.Act) *api.Error {
 	}
 	readiness, err := change.Readiness(c.Network.Committee, func(v chain.Validator, key chain.PublicKey) bool {
 		p := &c.heard[v]
-		runs, next := c.health.Peers[v].Live && p.state.Trust == chainlog.DiskRejoined && p.locked+catchup.RaftReach >= c.log.Locked().Seq, p.nextKey
+		runs, next := c.health.Peers[v].Live && p.state.CanVote() && p.locked+catchup.RaftReach >= c.log.Locked().Seq, p.nextKey
 		if v == c.Self {
-			runs, next = true, c.seat.nextKey(c.Key)
+			runs, next = !c.log.DiskIsStuck(), c.seat.nextKey(c.Key)
 		}
 		return runs && (key == c.Network.Key(v) || fingerprintOf(key) == next)
 	})

@@ -13,6 +13,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/protocol/catchup"
 	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/protocol/election"
 	"kestrel/internal/protocol/health"
 	"kestrel/internal/protocol/mempool"
 	"kestrel/internal/protocol/raftlog"
@@ -71,6 +72,7 @@ func (c *cluster) twinOf(original *node) *node {
 	for _, witness := range c.others(n) {
 		s := status{health: health.Status{Heartbeat: health.Heartbeat{Boot: witness.Boot, SentAt: c.now}}}
 		s.state.Trust, s.ack.Echo = chainlog.DiskRejoined, health.Echo{Boot: n.Boot, SentAt: c.now}
+		s.receipt = election.Receipt{Verdict: election.Saved, ID: n.log.Incarnation.ID}
 		n.receive(witness.Self, s.encode(s.encodeShared()))
 	}
 	n.Advance()

@@ -98,6 +98,7 @@ func (l *liar) tellStatus(to []*node, edit func(*status)) {
 		s := &status{state: l.election.State(), locked: l.locked().Seq}
 		s.health.Heartbeat = health.Heartbeat{Boot: l.Boot, SentAt: l.c.now, Clock: l.Clock.Report(l.c.time(), 0)}
 		s.ack.Echo = l.health.Ack(n.Self, chain.Mark{}).Echo
+		s.receipt = l.election.ReceiptFor(n.Self)
 		edit(s)
 		l.tell([]*node{n}, s.encode(s.encodeShared()))
 	}

@@ -28,6 +28,7 @@ type status struct {
 
 	// These differ for each addressee.
 	ack      health.Ack
+	receipt  election.Receipt
 	holdings mempool.Holdings
 }
 
@@ -41,7 +42,9 @@ func (s *status) encodeShared() []byte {
 	return slices.Clip(b)
 }
 
-func (s *status) encode(shared []byte) []byte { return s.holdings.Append(s.ack.Append(shared)) }
+func (s *status) encode(shared []byte) []byte {
+	return s.holdings.Append(s.receipt.Append(s.ack.Append(shared)))
+}
 
 func (s *status) Read(d *chain.Decoder) {
 	s.health.Read(d)
@@ -58,6 +61,7 @@ func (s *status) Read(d *chain.Decoder) {
 		d.Fill(vote.Signature[:])
 	}
 	s.ack.Read(d)
+	s.receipt.Read(d)
 	s.holdings.Read(d)
 }
 
@@ -82,7 +86,7 @@ func (c *Core) tellPeers() {
 	shared := s.encodeShared()
 	received, holdings := c.mempool.Received()
 	for v := range c.health.Others() {
-		if s.ack, s.holdings = c.health.Ack(v, received[v]), nil; c.mempool.NeedsHoldings(v) {
+		if s.ack, s.receipt, s.holdings = c.health.Ack(v, received[v]), c.election.ReceiptFor(v), nil; c.mempool.NeedsHoldings(v) {
 			s.holdings = holdings
 		}
 		c.Send(v, wire.Heartbeat, s.encode(shared))
@@ -98,13 +102,16 @@ func (c *Core) onStatus(from chain.Validator, s *status, arrived time.Duration) 
 	if c.Banned(from) || !c.health.Hear(from, &s.health, &s.ack, health.Progress{Locked: s.locked, Last: s.state.Last.Index}, arrived) {
 		return
 	}
+	if c.election.Hear(from, &s.state, s.receipt); !c.election.Rejoined() {
+		c.mempool.CloseLane()
+	}
 	c.heard[from] = *s
 	if c.health.Peers[from].Live {
 		c.readIndex.hear(from, s, arrived)
 	}
 	c.fetcher.HearStatus(from, s.locked)
 	c.mempool.Hear(from, s.lane, s.holdings)
-	if c.election.Hear(from, s.state); !c.election.Stopped { // or it would be a witness for a validator that has forgotten its own consent
+	if !c.election.Stopped { // or it would be a witness for a validator that has forgotten its own consent
 		c.election.JoinRound(s.state.Term)
 	}
 }

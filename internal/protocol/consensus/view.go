@@ -25,6 +25,8 @@ const finalFreshFor = 950 * time.Millisecond
 type View struct {
 	// Voting says that the validator has caught up since it started.
 	Voting bool
+	// DiskStuck says that it cannot vote now all the same, because its disk does not finish its syncs.
+	DiskStuck bool
 	// Seated says that the latest committee has one of the validator's keys in its seat, and builds on its chain.
 	Seated bool
 	// Stranded says that it stands still, and that no live peer has locked more. A node without a seat may have.
@@ -71,7 +73,7 @@ type View struct {
 func (c *Core) View() View {
 	proposer, known := c.election.Proposer()
 	view := View{
-		Voting: c.election.CaughtUp() && !c.log.Halted(), Seated: c.seat.held, Stranded: c.stranded(), AcrossFork: c.forks.across(),
+		Voting: c.election.CaughtUp() && !c.log.Halted(), DiskStuck: c.log.DiskIsStuck(), Seated: c.seat.held, Stranded: c.stranded(), AcrossFork: c.forks.across(),
 		ChainOffset: time.Duration(c.Clock.At(0).UnixNano()), ClockRunning: c.Clock.Running(), AcceptUntil: c.acceptUntil(),
 		// A candidate hurries too. One that is elected late cuts at once, and whatever it has left unchecked misses that partial block.
 		Hurry: c.follower.Busy() || known && proposer == c.Self,
@@ -108,7 +110,7 @@ func (c *Core) Peers() []PeerView {
 	views := make([]PeerView, len(c.heard))
 	for i := range views {
 		v := chain.Validator(i)
-		views[v] = PeerView{c.health.View(v), v, c.heard[v].state.Trust == chainlog.DiskRejoined || v == c.Self && c.election.CaughtUp()}
+		views[v] = PeerView{c.health.View(v), v, c.heard[v].state.CanVote() || v == c.Self && c.election.CaughtUp() && !c.log.DiskIsStuck()}
 	}
 	return views
 }

@@ -132,9 +132,13 @@ func (e *Election) suspects(v chain.Validator) bool {
 
 // State returns what to tell the peers.
 func (e *Election) State() State {
-	s := State{HardState: e.log.Durable(), Fence: e.fence, Stopped: e.Stopped, Stalled: e.stalled(), Fit: e.Rejoined() && !e.Leaving && e.detector.HasMajority() && !e.slow}
+	s := State{
+		HardState: e.log.Durable(), Incarnation: e.log.Incarnation, Fence: e.fence, Stopped: e.Stopped, Stalled: e.stalled(),
+		WrittenOff: e.word == writtenOff && !e.Rejoined(), DiskStuck: e.log.DiskIsStuck(),
+	}
+	s.Trust, s.Fit = e.word.raise(s.Trust), e.Rejoined() && !e.Leaving && e.detector.HasMajority() && !e.slow && !s.DiskStuck
 	if !e.log.HasBase() { // what we remember may be of another chain
-		s.Trust, s.Fence, s.Fit = chainlog.DiskEmpty, 0, false
+		s.Trust, s.Fence, s.Fit, s.WrittenOff = chainlog.DiskEmpty, 0, false, false
 	}
 	return s
 }

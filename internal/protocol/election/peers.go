@@ -18,6 +18,7 @@ const maxRoundLead = 8
 // A State is what a validator tells the others about its place in the election. It serves as Raft's pre-vote.
 type State struct {
 	chainlog.HardState
+	Incarnation chainlog.Incarnation
 	// Fence is the first round in which the sender may take part, or 0 if it does not know yet.
 	Fence chain.Round
 	// Stalled says that the sender has given up on its round's proposer.
@@ -26,7 +27,14 @@ type State struct {
 	Fit bool
 	// Stopped says that the sender has consented to a restart of the chain, and so is no witness.
 	Stopped bool
+	// WrittenOff says that the sender's disk is empty, and that its operator has given up whatever no validator holds.
+	WrittenOff bool
+	// DiskStuck says that the sender's disk does not finish its syncs.
+	DiskStuck bool
 }
+
+// CanVote reports whether a majority may count on the sender now, given that it is live.
+func (s State) CanVote() bool { return s.Trust == chainlog.DiskRejoined && !s.DiskStuck }
 
 // InFailover reports whether the sender wants a failover, or is in one.
 func (s State) InFailover() bool { return s.Stalled || s.Term == s.Term.Round().Start() }
@@ -43,13 +51,30 @@ func (s State) NewsSince(told State) bool {
 // Append appends the state.
 func (s *State) Append(b []byte) []byte {
 	b = wire.AppendVarints(b, uint64(s.Term), uint64(s.Last.Term), s.Last.Index, uint64(s.Fence))
-	return chain.AppendBool(chain.AppendBool(chain.AppendBool(append(b, byte(s.Trust)), s.Stalled), s.Fit), s.Stopped)
+	var bits byte
+	for i, flag := range s.flags() {
+		if *flag {
+			bits |= 1 << i
+		}
+	}
+	return append(s.Incarnation.Append(b), byte(s.Trust), bits)
+}
+
+// flags lists those that share a byte, from its lowest bit.
+func (s *State) flags() [5]*bool {
+	return [...]*bool{&s.Stalled, &s.Fit, &s.Stopped, &s.WrittenOff, &s.DiskStuck}
 }
 
 // Read reads what Append wrote.
 func (s *State) Read(d *chain.Decoder) {
 	s.Term, s.Last, s.Fence = wire.ReadTerm(d), raftlog.Place{Term: wire.ReadTerm(d), Index: d.Uvarint()}, chain.Round(d.Uvarint())
-	s.Trust, s.Stalled, s.Fit, s.Stopped = chainlog.Trust(d.Uint8()), d.Bool(), d.Bool(), d.Bool()
+	s.Incarnation.Read(d)
+	s.Trust = chainlog.Trust(d.Uint8())
+	bits := d.Uint8()
+	for _, flag := range s.flags() {
+		*flag, bits = bits&1 != 0, bits>>1
+	}
+	d.Require(bits == 0, "unknown flags")
 	d.Require(s.Trust <= chainlog.DiskRejoined, "unknown trust in a disk")
 	d.Require(s.Last.Term <= s.Term, "an entry from a later term")
 	d.Require(s.Last.Index < 1<<62, "index out of range")
@@ -73,14 +98,24 @@ func (p *peers) living() iter.Seq2[chain.Validator, *State] {
 	}
 }
 
-// Hear takes a peer's latest state.
-func (e *Election) Hear(from chain.Validator, s State) { e.peers.states[from] = s }
+// Hear takes a peer's latest state, in which it corrects what we know better, and its receipt.
+func (e *Election) Hear(from chain.Validator, s *State, receipt Receipt) {
+	e.noteIncarnation(from, s)
+	before := e.peers.states[from]
+	e.peers.states[from] = *s
+	e.hearReceipt(from, receipt)
+	if before.Trust == chainlog.DiskProven && s.Trust < before.Trust || before.WrittenOff && !s.WrittenOff && s.Trust < chainlog.DiskUnproven {
+		e.reviewFence()
+	}
+}
 
 // Review is called after each review of the failure detector.
 func (e *Election) Review() {
 	rounds := make([]chain.Round, 0, chain.MaxValidators)
 	for _, p := range e.peers.living() {
-		rounds = append(rounds, p.Term.Round())
+		if !p.DiskStuck { // it reports its synced round, which stands still
+			rounds = append(rounds, p.Term.Round())
+		}
 	}
 	if e.detector.HasMajority() && len(rounds) > 0 {
 		slices.Sort(rounds)

@@ -1,6 +1,8 @@
 package election
 
 import (
+	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -31,6 +33,9 @@ const smallCommittee = 3
 type rejoin struct {
 	bootedAt, calledBy time.Duration
 	fence              chain.Round // 0 until enough witnesses have answered
+	word               word
+	// knownTo says which peers have saved our incarnation, and outdated whose own has been superseded.
+	knownTo, outdated [chain.MaxValidators]bool
 }
 
 // AwaitCalls sets the steady time by which any validator of a later epoch that is in reach will have told us of it.
@@ -47,12 +52,16 @@ func (e *Election) CaughtUp() bool { return e.Rejoined() && e.mayJoin(e.log.Lock
 type testimony struct {
 	// count says how many of them have each kind of disk.
 	count [chainlog.DiskRejoined + 1]int
+	// writtenOff says how many of the empty ones an operator has written off.
+	writtenOff int
 	// round is the highest of their rounds.
 	round chain.Round
 }
 
 func (t *testimony) add(witness *State) {
-	t.count[witness.Trust]++
+	if t.count[witness.Trust]++; witness.WrittenOff && witness.Trust < chainlog.DiskUnproven {
+		t.writtenOff++
+	}
 	t.round = max(t.round, witness.Term.Round())
 }
 
@@ -71,11 +80,13 @@ func (t *testimony) total() (n int) {
 // With 40 validators, that makes 20 witnesses who are sure, or 39 of any but the empty kind.
 // If everyone answers, then so do all who remember, and any disk that is not empty counts.
 // Empty disks never add up to anything: they may be all that is left of a committee which has since grown.
+// Even one that is written off counts only if everyone answers, so the chain goes on from the longest log of all.
 func (t *testimony) missing(network *chain.Network, countUnproven bool) int {
 	minority := network.Minority()
 	remember, unproven := t.count[chainlog.DiskProven]+t.count[chainlog.DiskRejoined], t.count[chainlog.DiskUnproven]
 	absent := network.Members() - t.total()
 	if absent == 0 {
+		unproven += t.writtenOff
 		return max(minority+1-remember-unproven, 0)
 	}
 	if countUnproven {
@@ -84,15 +95,33 @@ func (t *testimony) missing(network *chain.Network, countUnproven bool) int {
 	return min(max(minority+1-remember, 0), absent)
 }
 
-// testimony sums up the witnesses, ourselves included, that have reached a round and pass a test.
+// testimony sums up those of the peers, and ourselves, that have reached a round and pass a test.
 // A live peer's state echoes our boot number, so it was made after our earlier runs had ended.
-func (e *Election) testimony(since chain.Round, counts func(*State) bool) (t testimony, missing int) {
-	for witness := range e.states(e.credible()) {
+func (e *Election) testimony(peers iter.Seq2[chain.Validator, *State], since chain.Round, counts func(*State) bool) (t testimony, missing int) {
+	for witness := range e.states(peers) {
 		if witness.Term.Round() >= max(since, e.Network.Epoch.FirstRound()) && counts(witness) {
 			t.add(witness)
 		}
 	}
 	return t, t.missing(e.Network, e.Now-e.bootedAt > stragglerGrace)
+}
+
+// witnesses yields the credible peers that have saved our incarnation, if it is not the first.
+func (e *Election) witnesses() iter.Seq2[chain.Validator, *State] {
+	return func(yield func(chain.Validator, *State) bool) {
+		for v, p := range e.credible() {
+			if (e.knownTo[v] || e.log.Incarnation.ID == 0) && !yield(v, p) {
+				return
+			}
+		}
+	}
+}
+
+// fenceTestimony sums up the witnesses that pass a test. They must also be a majority, without
+// which nothing can be locked anyway. Otherwise one of two validators would be its own witness.
+func (e *Election) fenceTestimony(counts func(*State) bool) (t testimony, missing int) {
+	t, missing = e.testimony(e.witnesses(), 0, counts)
+	return t, max(missing, e.Network.Quorum()-t.total())
 }
 
 func anyWitness(*State) bool { return true }
@@ -104,10 +133,10 @@ func (r *rejoin) mayJoin(round chain.Round) bool { return r.fence != 0 && round 
 // whether it covers the logs of enough witnesses. They must have passed our fence, so that they
 // can no longer add to a majority of an older round. One witness with a longer log cannot keep us out.
 func (e *Election) maySupport(candidate raftlog.Place) bool {
-	if e.log.Trust >= chainlog.DiskProven {
+	if e.Sure() {
 		return true
 	}
-	_, missing := e.testimony(e.fence, func(witness *State) bool { return candidate.Compare(witness.Last) >= 0 })
+	_, missing := e.testimony(e.credible(), e.fence, func(witness *State) bool { return candidate.Compare(witness.Last) >= 0 })
 	return missing == 0
 }
 
@@ -121,9 +150,10 @@ func (e *Election) knowsOfChain() bool {
 // has one, or has only just used it, the disk no longer counts as empty. It is not proven either: it may replace
 // one that voted for a first entry which nobody shows yet. If the chain exists, the disk is simply empty.
 func (e *Election) usePermission() {
-	founders, _ := e.testimony(0, func(s *State) bool { return s.Trust != chainlog.DiskEmpty })
+	founders, _ := e.testimony(e.credible(), 0, func(s *State) bool { return s.Trust != chainlog.DiskEmpty })
 	if e.knowsOfChain() {
 		e.log.Trust = chainlog.DiskEmpty
+		e.reincarnate()
 		e.Logger.Info("the chain has begun already, so the permission for a first start is void")
 	} else if founders.total() == e.Network.Members() {
 		e.log.Trust = chainlog.DiskUnproven
@@ -134,7 +164,7 @@ func (e *Election) usePermission() {
 // findFence sets the fence, if it can. No round opens until a majority has
 // synced the one before, so none can be open that is more than one above the witnesses' highest.
 func (e *Election) findFence() {
-	if e.log.Trust < chainlog.DiskProven && e.Network.Members() <= smallCommittee && e.Now < e.calledBy {
+	if !e.Sure() && e.Network.Members() <= smallCommittee && e.Now < e.calledBy {
 		return
 	}
 	if e.log.Trust == chainlog.DiskNew {
@@ -143,9 +173,16 @@ func (e *Election) findFence() {
 	if e.fence != 0 || e.Clock.Early() { // without fences no round opens, and so nobody makes a cold start
 		return
 	}
-	if witnesses, missing := e.testimony(0, anyWitness); missing == 0 {
+	if witnesses, missing := e.fenceTestimony(anyWitness); missing == 0 {
 		e.fence = witnesses.round + 2
 		e.Logger.Info("catching up before voting", "from_round", e.fence, "locked", e.log.Locked().Seq)
+	}
+}
+
+// reviewFence is called when a witness takes back its word. The fence goes with it, unless the others are enough.
+func (e *Election) reviewFence() {
+	if _, missing := e.fenceTestimony(anyWitness); missing > 0 && !e.Sure() {
+		e.fence = 0
 	}
 }
 
@@ -170,6 +207,9 @@ func (e *Election) FinishRejoining() bool {
 		return false
 	}
 	e.log.Trust, e.News = chainlog.DiskRejoined, true // the others may be waiting for the time
+	if own := &e.log.Incarnation; own.ID != 0 {
+		own.Since = cmp.Or(own.Since, round)
+	}
 	e.Clock.Start()
 	e.Logger.Info("voting", "round", round, "head", e.log.Head().Seq)
 	return true
@@ -178,6 +218,18 @@ func (e *Election) FinishRejoining() bool {
 // DistrustDisk makes the validator rejoin, as if it had started on a disk that may be old.
 func (e *Election) DistrustDisk() {
 	e.log.Trust, e.log.Confirmed, e.fence = min(e.log.Trust, chainlog.DiskUnproven), false, 0
+	e.log.EarlyKey, e.word = chain.PublicKey{}, noWord
+	e.reincarnate()
+}
+
+// keptSeat reports whether no other machine can have had our seat in the epochs after the log's.
+// Each must have left it the same key, or given it one that we held before they began.
+func (e *Election) keptSeat() bool {
+	last := e.Network.CommitteeOf(e.log.Raft.Term().Epoch())
+	return last != nil && !slices.ContainsFunc(e.Network.Committees(), func(c *chain.Committee) bool {
+		key := c.Key(e.Self)
+		return c.Epoch > last.Epoch && (!c.Has(e.Self) || key != last.Key(e.Self) && key != e.log.EarlyKey)
+	})
 }
 
 // EnterEpoch joins the latest epoch's Raft group.
@@ -187,8 +239,9 @@ func (e *Election) DistrustDisk() {
 // And it took the word of witnesses, who may all have forgotten the same later epochs. So the chain
 // itself must bear it out: we have confirmed a partial block that the base has to descend from.
 // To hold the base is not enough, since anyone can be sent that as history.
+// Last, our memory is all that the seat has said only if we have kept the seat.
 func (e *Election) EnterEpoch() {
-	if restart := e.Network.LastRestart(); restart != nil && restart.Epoch > e.log.Raft.Term().Epoch() || !e.log.Confirmed {
+	if restart := e.Network.LastRestart(); restart != nil && restart.Epoch > e.log.Raft.Term().Epoch() || !e.log.Confirmed || !e.keptSeat() {
 		e.DistrustDisk()
 	}
 	if !e.Rejoined() {
@@ -196,17 +249,6 @@ func (e *Election) EnterEpoch() {
 	}
 	e.log.EnterEpoch()
 	e.peers.states, e.progressAt, e.holding = env.Resized(e.peers.states, e.Network.Size()), e.Now, 0
-}
-
-// TrustDisk takes an operator's word that the disk has forgotten nothing. If it has, final blocks may be undone.
-func (e *Election) TrustDisk() {
-	switch {
-	case !e.knowsOfChain(): // that word could begin a second chain
-	case len(e.WaitingFor().Absent) == 0: // this is enough, and the chain then goes on from the longest log of all
-		e.log.Trust = max(e.log.Trust, chainlog.DiskUnproven)
-	default:
-		e.log.Trust = max(e.log.Trust, chainlog.DiskProven)
-	}
 }
 
 // A Wait describes what keeps a validator that has started from voting.
@@ -218,8 +260,12 @@ type Wait struct {
 	Absent, Unsure []chain.Validator
 	// Stopped are those of Absent that are in touch, but have stopped for a restart of the chain.
 	Stopped []chain.Validator
+	// Stuck are those of Absent that are in touch, but whose disks do not finish their syncs.
+	Stuck []chain.Validator
 	// Empty are those of Unsure that have no data at all, nor a permission for the first start.
 	Empty []chain.Validator
+	// Furthest is the last seq that the log of any witness may reach.
+	Furthest uint64
 	// NoChain says that nobody in touch knows of any block.
 	NoChain bool
 }
@@ -231,26 +277,31 @@ func (w Wait) LacksMajority(network *chain.Network) bool {
 
 // WaitingFor returns whom we need to hear from before we may vote.
 func (e *Election) WaitingFor() (wait Wait) {
-	if e.Rejoined() || e.log.Trust == chainlog.DiskProven && e.fence != 0 {
+	if e.Rejoined() || e.Sure() && e.fence != 0 {
 		return Wait{}
 	}
-	if _, wait.Missing = e.testimony(0, anyWitness); wait.Missing == 0 {
+	keepsUp := func(s *State) bool { return !s.DiskStuck } // or it would never pass our fence
+	if _, wait.Missing = e.fenceTestimony(keepsUp); wait.Missing == 0 {
 		return Wait{}
 	}
-	wait.NoChain = !e.knowsOfChain()
+	last := e.log.Raft.Last().Index
+	wait.NoChain, wait.Furthest = !e.knowsOfChain(), e.log.Head().Seq
 	var isWitness [chain.MaxValidators]bool
-	for v, p := range e.credible() {
-		isWitness[v] = p.Term.Epoch() == e.Network.Epoch
+	for v, p := range e.witnesses() {
+		isWitness[v] = p.Term.Epoch() == e.Network.Epoch && keepsUp(p)
+		wait.Furthest = max(wait.Furthest, e.log.Head().Seq+max(p.Last.Index, last)-last)
 	}
 	for _, v := range e.Network.Voters() {
 		trust := e.peers.states[v].Trust
 		if v == e.Self {
-			trust = e.log.Trust
+			trust = e.word.raise(e.log.Trust)
 		}
 		switch {
 		case v != e.Self && !isWitness[v]:
 			if wait.Absent = append(wait.Absent, v); e.detector.Peers[v].Live && e.peers.states[v].Stopped {
 				wait.Stopped = append(wait.Stopped, v)
+			} else if e.detector.Peers[v].Live && e.peers.states[v].DiskStuck {
+				wait.Stuck = append(wait.Stuck, v)
 			}
 		case trust == chainlog.DiskEmpty:
 			wait.Empty = append(wait.Empty, v)

@@ -30,7 +30,7 @@ func onEmptyDisk(t *testing.T) *Election {
 // testify has validators 1 and up say that they vote in the round, and that their logs end at these indexes.
 func (e *Election) testify(round chain.Round, lasts ...uint64) {
 	for i, last := range lasts {
-		e.detector.Peers[i+1].Live = true
+		e.detector.Peers[i+1].Live, e.knownTo[i+1] = true, true
 		e.peers.states[i+1].HardState = chainlog.HardState{Term: round.Start(), Last: raftlog.Place{Index: last}, Trust: chainlog.DiskRejoined}
 	}
 	e.detector.Alive = 1 + len(lasts)

@@ -59,10 +59,15 @@ func (l *Lane) Rekey(key chain.PrivateKey, epoch uint64) {
 
 // SkipDropped numbers the lane afresh if a locked partial block shows that its newest sub-block was dropped, as when the owner
 // has been cut off. The next would otherwise follow a gap that nobody can fill, and proposers would hold it until its last chance.
+// It does so too if the chain holds a later mark than the lane's own, which no proposer could then follow with ours.
 // A majority has synced the round of a lock, so any later run of the owner opens its lane above that round. No payment may be waiting.
 func (l *Lane) SkipDropped(locked *chain.Partial) {
-	dropped := l.mark.Number > 0 && l.lastSlot < locked.Slot && locked.Marks != nil && locked.Marks[l.owner].Compare(l.mark) < 0
-	if round := uint64(locked.Term.Round()); dropped && round > l.mark.Epoch {
+	if locked.Marks == nil {
+		return
+	}
+	included := locked.Marks[l.owner]
+	dropped, overtaken := l.mark.Number > 0 && l.lastSlot < locked.Slot && included.Compare(l.mark) < 0, included.Compare(l.mark) > 0
+	if round := uint64(locked.Term.Round()); (dropped || overtaken) && round > max(l.mark.Epoch, included.Epoch) {
 		l.mark = chain.Mark{Epoch: round}
 	}
 }

@@ -100,3 +100,12 @@ func TestSubBlocksKeepWhatAcceptancesPromised(t *testing.T) {
 		t.Errorf("%d sub-blocks hold %d payments, and %d wait", len(cut), next, l.Waiting())
 	}
 }
+
+func TestALaneThatTheChainHasOvertakenIsNumberedAfresh(t *testing.T) {
+	lane, _ := newLane()
+	locked := &chain.Partial{Header: chain.Header{Term: chain.Round(12).Term(0), Slot: now}, Marks: []chain.Mark{{}, {Epoch: 9, Number: 3}}}
+	lane.SkipDropped(locked)
+	if acceptance, _ := lane.Admit(payment(1, 1, 1, chain.DefaultLifetime), now); acceptance.Mark.Compare(locked.Marks[1]) <= 0 {
+		t.Errorf("its next mark is %v, which no block can take after %v", acceptance.Mark, locked.Marks[1])
+	}
+}

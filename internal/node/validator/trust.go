@@ -1,0 +1,139 @@
+package validator
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/election"
+	"kestrel/internal/state/fsync"
+	"kestrel/internal/wait"
+)
+
+// orderLifetime is how long an order to trust a disk stands. The validator may need a moment to hear from its peers.
+const orderLifetime = 5 * time.Second
+
+// A trustOrder is the contents of trustFile.
+type trustOrder struct {
+	// Until ends an order whose command was killed. It also tells this order from others.
+	Until   time.Time
+	Without []chain.Validator
+}
+
+// A trustAnswer is the contents of answerFile.
+type trustAnswer struct {
+	Until time.Time
+	// Refusal is empty if the validator has obeyed, and Outcome then says what it has done.
+	Refusal, Outcome string
+}
+
+// TrustDisk tells the validator that is waiting on this data folder to go on with its disk as it is, and returns what it has done.
+// If the disk is empty, every absent validator must be named. The order lasts for one start only, and may undo final payments.
+func TrustDisk(ctx context.Context, data string, without ...chain.Validator) (outcome string, err error) {
+	request, reply := filepath.Join(data, trustFile), filepath.Join(data, answerFile)
+	order := trustOrder{Until: time.Now().Add(orderLifetime), Without: without}
+	if err := writeJSON(request, order); err != nil {
+		return "", err
+	}
+	defer os.Remove(request)
+	defer os.Remove(reply)
+	var answer trustAnswer
+	for time.Since(order.Until) < 2*operatorPoll && wait.For(ctx, operatorPoll/4) {
+		if readJSON(reply, &answer) == nil && answer.Until.Equal(order.Until) && answer.Refusal == "" {
+			return answer.Outcome, nil
+		}
+	}
+	if ctx.Err() == nil && answer.Until.Equal(order.Until) {
+		return "", fmt.Errorf("nothing was changed: %s", answer.Refusal)
+	}
+	return "", fmt.Errorf("no validator with a seat has answered on %s. If one is running there, its log says whether it took the order, and 'kestrel status' what it waits for", data)
+}
+
+// takeTrustOrder answers the order in the data folder, if there is one. One that it refuses stays, in case things change.
+func (n *node) takeTrustOrder(ctx context.Context) error {
+	var order trustOrder
+	request := filepath.Join(n.Data, trustFile)
+	if err := readJSON(request, &order); errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil || time.Now().After(order.Until) {
+		return errors.Join(err, removeIfPresent(request))
+	}
+	decided := make(chan trustAnswer, 1)
+	n.post(func() {
+		answer := trustAnswer{Until: order.Until}
+		if outcome, err := n.trustDisk(order); err != nil {
+			answer.Refusal = err.Error()
+		} else {
+			answer.Outcome = outcome
+			n.Log.Warn("trusting this disk on the operator's word; if it is old or empty, final payments may be undone")
+		}
+		decided <- answer
+	})
+	select {
+	case answer := <-decided:
+		if answer.Refusal == "" {
+			_ = os.Remove(request) // The command does so too, and the order soon ends by itself.
+		}
+		return writeJSON(filepath.Join(n.Data, answerFile), answer)
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// trustDisk obeys an order, or says why not. It runs on the loop.
+func (n *node) trustDisk(order trustOrder) (outcome string, err error) {
+	w, network := n.core.View().Wait, n.replica.Network()
+	follower, locked := n.relays.FurthestFollower()
+	switch {
+	case time.Now().After(order.Until):
+		return "", errors.New("the validator was too slow to take the order")
+	case n.replica.Consented() != 0:
+		n.replica.TrustConsent()
+		return "The validator has stopped for a restart of the chain, and will now repeat its consent.", nil
+	case !slices.Contains(w.Unsure, n.self):
+		return "", errors.New("this validator's disk is not in doubt, or it needs no help; 'kestrel status' says what it waits for")
+	case w.NoChain || w.LacksMajority(network) && len(w.Stopped) == 0:
+		return "", errors.New(describeWait(w, network))
+	case locked > w.Furthest:
+		return "", fmt.Errorf("the read node at %s has locked partial block %d, and no validator in touch has more than %d. Going on would undo what it holds, "+
+			"and then halt the chain on a fork: see 'Most disks are lost' in the runbook", follower, locked, w.Furthest)
+	}
+	err = n.core.TrustDisk(order.Without...)
+	if absent, ok := errors.AsType[*election.AbsentError](err); ok {
+		return "", fmt.Errorf("%w. Bring them back. Only if they are gone for good, name them with --without, such as --without %d", err, absent.Absent[0])
+	}
+	if len(w.Absent) == 0 {
+		return "The validator has written its empty disk off. Once enough have, and while all are in touch, the chain goes on from the longest log that any has.", err
+	}
+	return fmt.Sprintf("The validator now trusts its disk, and no longer waits for validators [%s]. The chain resumes once enough validators are sure of theirs.", listValidators(w.Absent)), err
+}
+
+func readJSON(path string, value any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, value)
+}
+
+// writeJSON replaces a file in one step. Any user may read it, since the operator's may not be the validator's.
+func writeJSON(path string, value any) error {
+	draft, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(draft.Name())
+	if err := errors.Join(json.NewEncoder(draft).Encode(value), draft.Chmod(0o644), draft.Sync(), draft.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(draft.Name(), path); err != nil {
+		return err
+	}
+	return fsync.Folder(filepath.Dir(path))
+}

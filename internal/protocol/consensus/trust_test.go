@@ -1,0 +1,294 @@
+package consensus
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/protocol/election"
+	"kestrel/internal/state/store"
+)
+
+// payFinally pays through a validator's lane, and runs until that validator knows the payment to be final.
+func (c *cluster) payFinally(n *node) (chain.ID, api.Acceptance) {
+	c.t.Helper()
+	c.expectProgress(n)
+	id, acceptance := c.pay(n)
+	c.expectVerdict([]*node{n}, id, acceptance, api.StateFinal)
+	return id, acceptance
+}
+
+// restartWithKey starts another process with a new key, which has heard from a peer of the epoch that names it.
+func (c *cluster) restartWithKey(n *node, key chain.PrivateKey, peer *node) *node {
+	n.memory.Crash(0)
+	s := store.New(n.memory)
+	c.check(errors.Join(c.open(s).Learn(peer.Network.ProofsAfter(0)...), s.Sync()))
+	c.ValidatorKeys[n.Self] = key
+	return c.restartProcess(n)
+}
+
+func TestAnOrderToTrustADiskEndsWithItsProcess(t *testing.T) {
+	t.Parallel()
+	c := bareMajority(t)
+	for _, n := range c.running() {
+		c.restart(n)
+	}
+	c.run(3 * time.Second)
+	c.check(c.nodes[0].TrustDisk())
+	c.run(time.Second)
+	c.restartProcess(c.nodes[0])
+	c.run(time.Second)
+	for _, n := range c.nodes[1:4] {
+		c.check(n.TrustDisk())
+	}
+	c.expectHalt(c.running()...)
+}
+
+func TestAnOrderToWriteADiskOffEndsWithItsProcess(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	for v := range chain.Validator(4) {
+		c.start(v, new(store.Memory))
+	}
+	c.run(3 * time.Second)
+	c.check(c.nodes[0].TrustDisk())
+	c.run(time.Second)
+	c.restart(c.nodes[0])
+	c.run(time.Second)
+	c.check(c.nodes[1].TrustDisk())
+	c.expectHalt(c.nodes[:4]...)
+	c.check(c.nodes[0].TrustDisk())
+	c.expectProgress()
+}
+
+func TestAFenceFallsWithTheWordThatItRestedOn(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	c.nodes[3].dead, c.nodes[4].dead = true, true
+	mistaken, other := c.restart(c.nodes[0]), c.restart(c.nodes[1])
+	c.lose = func(p packet) bool { return p.data[0] == kindRaft }
+	c.run(3 * time.Second)
+	c.check(mistaken.TrustDisk())
+	c.nodes[3].dead = false
+	c.until("the other has a fence", func() bool { return other.fence() != 0 })
+	c.restartProcess(mistaken)
+	c.run(time.Second)
+	c.expect(other.fence() == 0, "it keeps the fence %d", other.fence())
+}
+
+func TestEmptyDisksGoOnWithoutASurvivorOnlyIfItIsNamed(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{3, 4} {
+		c := newCluster(t, size)
+		survivor, empty := c.nodes[0], c.nodes[1:]
+		for _, n := range empty {
+			c.start(n.Self, new(store.Memory))
+		}
+		c.run(3 * time.Second)
+		for _, n := range empty {
+			c.check(n.TrustDisk())
+		}
+		survivor.paused, c.wire = true, nil
+		c.expectHalt(empty...)
+		for _, n := range empty {
+			absent, refused := errors.AsType[*election.AbsentError](n.TrustDisk())
+			c.expect(refused && slices.Equal(absent.Absent, []chain.Validator{survivor.Self}), "the refusal is %v", absent)
+		}
+		c.expectHalt(empty...)
+
+		c.allowForks = true
+		for _, n := range empty {
+			c.check(n.TrustDisk(survivor.Self))
+		}
+		c.expectProgress(empty...)
+	}
+}
+
+// Validator 0 is cut off while a stand-in with another key has its seat. It is then given that key, and finds only the validator that is behind.
+func TestADiskThatMissedAStandInIsOld(t *testing.T) {
+	t.Parallel()
+	for name, giveKey := range map[string]func(*cluster, *node, chain.PrivateKey) *node{
+		"as its next key": func(_ *cluster, n *node, key chain.PrivateKey) *node { n.AddKey(key); return n },
+		"at a new start":  func(c *cluster, n *node, key chain.PrivateKey) *node { return c.restartWithKey(n, key, c.nodes[1]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3)
+			home, knower, behind, edit := c.nodes[0], c.nodes[1], c.nodes[2], c.Rekey(0)
+			home.dead = true
+			c.expectProgress()
+			c.expect(c.propose(knower, 1, edit) == nil, "the act was refused")
+			c.untilEpoch(1)
+			c.ValidatorKeys[0] = c.KeyOf(edit.Key)
+			memory := new(store.Memory)
+			c.check(c.open(store.New(memory)).Learn(knower.Network.ProofsAfter(0)...))
+			c.start(0, memory)
+			c.expectProgress()
+			c.isolate(behind)
+			c.run(time.Second)
+			id, acceptance := c.payFinally(knower)
+
+			c.nodes[0], home.dead, c.wire = home, false, nil
+			home.SetTime(c.time())
+			home = giveKey(c, home, c.KeyOf(edit.Key))
+			c.check(home.Replica.Learn(knower.Network.ProofsAfter(0)...))
+			home.Advance()
+			c.expect(!home.election.Sure(), "it relies on its disk")
+			c.isolate(knower)
+			c.expectHalt(home)
+			c.lose = nil
+			c.expectProgress()
+			c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
+			c.payFinally(home)
+		})
+	}
+}
+
+func TestAValidatorThatMissedItsRemovalOpensANewLane(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	away := c.nodes[2]
+	c.isolate(away)
+	c.expectProgress(c.others(away)...)
+	for i, key := range []chain.PublicKey{c.NewValidatorKey().Public(), away.Key.Public()} {
+		remove, add := chain.Edit{Kind: chain.RemoveValidator, Validator: 2}, chain.Edit{Kind: chain.AddValidator, Validator: 2, Key: key, Address: "h:1"}
+		c.expect(c.propose(c.nodes[0], 1, remove, add) == nil, "the act was refused")
+		c.until("the epoch has a lock", func() bool { return int(c.nodes[0].locked().Term.Epoch()) > i })
+		c.expectProgress(c.others(away)...)
+	}
+	c.check(away.Replica.Learn(c.nodes[0].Network.ProofsAfter(0)...))
+	c.lose = nil
+	c.expectProgress()
+	_, acceptance := c.payFinally(away)
+	c.expect(chain.Round(acceptance.Mark.Epoch).Epoch() == 2, "its mark %v may be below the stand-in's", acceptance.Mark)
+}
+
+func TestAKeyThatCameInTimeStaysSoAcrossARestartOfTheProcess(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	n := c.nodes[0]
+	edit := c.rekey(n)
+	c.expectProgress()
+	n.dead = true
+	c.expectProgress()
+	c.expect(c.propose(c.nodes[1], 1, edit) == nil, "the act was refused")
+	c.untilEpoch(1)
+	c.nodes[2].dead = true
+	c.restartWithKey(n, c.KeyOf(edit.Key), c.nodes[1])
+	c.expectProgress()
+}
+
+// Validator 0 runs on another host for a moment. Its first host then has a disk and a marker that agree, and are both old.
+func TestPeersKnowThatAnotherMachineHasHadTheSeat(t *testing.T) {
+	t.Parallel()
+	for _, later := range []bool{false, true} { // if so, the first host has rebooted once, and the witness restarts too
+		c := newCluster(t, 3)
+		if later {
+			c.restart(c.nodes[0])
+			c.expectProgress()
+		}
+		home, knower := c.nodes[0], c.nodes[1]
+		c.start(0, home.memory.Clone())
+		c.expectProgress()
+		c.isolate(c.nodes[2])
+		c.run(time.Second)
+		id, acceptance := c.payFinally(knower)
+
+		if c.restartProcess(home); later {
+			c.restartProcess(c.nodes[2])
+		}
+		c.wire = nil
+		c.isolate(knower)
+		c.expectHalt(c.nodes[0])
+		c.lose = nil
+		c.expectProgress()
+		c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
+	}
+}
+
+func TestAPeerThatMissedARebootStillBelievesTheDisk(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	c.isolate(c.nodes[4])
+	c.restart(c.nodes[0])
+	c.expectProgress(c.nodes[:4]...)
+	c.nodes[2].dead, c.nodes[3].dead, c.lose = true, true, nil
+	c.restartProcess(c.nodes[0])
+	c.expectProgress()
+}
+
+func TestOneOfTwoIsNotItsOwnWitness(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	backup := c.nodes[0].memory.Clone()
+	c.run(5 * time.Second)
+	c.restartProcess(c.nodes[0])
+	c.payFinally(c.nodes[0])
+	restored := c.start(0, backup)
+	c.isolate(restored)
+	c.run(3 * time.Second)
+	c.expect(restored.fence() == 0, "it has found the fence %d by itself", restored.fence())
+	c.lose = nil
+	c.payFinally(restored)
+}
+
+func TestAKillBeforeTheFirstMarkerLeavesTheDiskProven(t *testing.T) {
+	t.Parallel()
+	c := bareMajority(t)
+	n := c.nodes[0]
+	marker := n.asPredecessor()
+	for range 3 {
+		n.memory.Crash(0)
+		c.now += tick // for another boot number
+		c.startAfter(marker, n.Self, n.memory)
+	}
+	c.expectProgress()
+}
+
+func TestAWitnessWhoseDiskHangsIsWaitedForByName(t *testing.T) {
+	t.Parallel()
+	for _, hangsFirst := range []bool{true, false} {
+		c := newCluster(t, 3)
+		hung := c.nodes[0]
+		hung.diskHangs = hangsFirst
+		c.run(2 * time.Second)
+		rebooted := c.restart(c.nodes[1])
+		if !hangsFirst {
+			c.until("it has a fence", func() bool { return rebooted.fence() != 0 })
+			hung.diskHangs = true
+		}
+		c.run(10 * time.Second)
+		wait := rebooted.View().Wait
+		c.expect(slices.Equal(wait.Absent, []chain.Validator{0}) && slices.Equal(wait.Stuck, wait.Absent), "it waits for %+v", wait)
+		c.check(rebooted.TrustDisk())
+		c.expectProgress(c.others(hung)...)
+	}
+}
+
+func TestAValidatorWhoseDiskHangsIsNotReadyForAChange(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	hung := c.nodes[0]
+	hung.diskHangs = true
+	c.run(3 * time.Second)
+	change := &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: 1, Edits: []chain.Edit{{Kind: chain.RemoveValidator, Validator: 2}}}}
+	for _, n := range c.nodes {
+		c.expect(c.offer(n, change) != nil, "validator %d takes the act", n.Self)
+		c.expect(!n.Peers()[hung.Self].Voting, "validator %d counts on it", n.Self)
+	}
+	hung.diskHangs = false
+	c.expectProgress()
+	c.expect(c.offer(c.nodes[1], change) == nil, "the act is still refused")
+}
+
+func TestAPermissionIsVoidIfTheChainIsKnownToHaveBegun(t *testing.T) {
+	t.Parallel()
+	c := unstartedCluster(t, 1)
+	c.chainBegun = true
+	n := c.start(0, c.preparedDisk())
+	c.expectNoChain(n)
+	c.expect(n.log.Trust == chainlog.DiskEmpty, "its disk counts as %d", n.log.Trust)
+}

@@ -1,0 +1,104 @@
+package election
+
+import (
+	"encoding/binary"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/chainlog"
+)
+
+// A Receipt answers the incarnation in a peer's State.
+//
+// A disk and its marker cannot show that another machine has had the seat since. But that machine found its fence only
+// after more than a minority of its peers had saved its incarnation. So the old disk cannot find witnesses without meeting one of them.
+type Receipt struct {
+	Verdict Verdict
+	// ID names the incarnation, if there is a verdict.
+	ID uint32
+}
+
+// A Verdict is what a Receipt says.
+type Verdict uint8
+
+const (
+	noVerdict Verdict = iota
+	// Saved means that the sender's disk has the incarnation as the latest in its seat.
+	Saved
+	// Superseded means that the sender knows of a later one.
+	Superseded
+)
+
+// Append appends the receipt.
+func (r *Receipt) Append(b []byte) []byte {
+	if b = append(b, byte(r.Verdict)); r.Verdict == noVerdict { // as in almost every status
+		return b
+	}
+	return binary.BigEndian.AppendUint32(b, r.ID)
+}
+
+// Read reads what Append wrote.
+func (r *Receipt) Read(d *chain.Decoder) {
+	if *r = (Receipt{Verdict: Verdict(d.Uint8())}); r.Verdict != noVerdict {
+		r.ID = d.Uint32()
+	}
+	d.Require(r.Verdict <= Superseded, "unknown verdict on an incarnation")
+}
+
+// newborn reports whether the sender's incarnation has yet to rejoin for the first time, and so claims to remember nothing.
+func (s *State) newborn() bool {
+	return s.Incarnation.Since == 0 && (s.Incarnation.ID != 0 || s.Trust < chainlog.DiskProven)
+}
+
+// superseded reports whether a peer relies on a memory from before the latest incarnation that we know of in its seat.
+// If we never saw that one rejoin, we cannot tell which came first. We then believe only a peer that is voting already.
+func superseded(peer *State, latest chainlog.Incarnation) bool {
+	switch {
+	case peer.newborn() || latest.ID == 0 || peer.Incarnation.ID == latest.ID:
+		return false
+	case latest.Since == 0:
+		return peer.Trust != chainlog.DiskRejoined
+	}
+	return peer.Incarnation.Since < latest.Since
+}
+
+// noteIncarnation saves a peer's incarnation, or takes its disk for an old one if that has been superseded.
+// A status that is not live may be from a process that has ended, so it cannot put an earlier incarnation back.
+func (e *Election) noteIncarnation(from chain.Validator, s *State) {
+	latest, durable := e.log.Sighted(from)
+	if e.outdated[from] = superseded(s, latest); e.outdated[from] {
+		s.Trust, s.Fence, s.Fit = min(s.Trust, chainlog.DiskUnproven), 0, false
+	} else if s.Incarnation != latest && durable && (e.detector.Peers[from].Live || s.newborn()) {
+		e.log.NoteSighting(from, s.Incarnation)
+	}
+}
+
+// ReceiptFor returns what to tell a peer.
+func (e *Election) ReceiptFor(v chain.Validator) Receipt {
+	peer := &e.peers.states[v]
+	switch latest, durable := e.log.Sighted(v); {
+	case e.outdated[v]:
+		return Receipt{Superseded, peer.Incarnation.ID}
+	case durable && latest.ID != 0 && peer.Trust != chainlog.DiskRejoined:
+		return Receipt{Saved, latest.ID}
+	}
+	return Receipt{}
+}
+
+// hearReceipt takes a peer's word about our own incarnation.
+func (e *Election) hearReceipt(from chain.Validator, r Receipt) {
+	switch {
+	case r.ID != e.log.Incarnation.ID:
+	case r.Verdict == Saved:
+		e.knownTo[from] = true
+	case r.Verdict == Superseded && e.detector.Peers[from].Live:
+		e.Logger.Warn("another machine may have run this validator since this disk was last used, so it counts as an old copy", "witness", from)
+		e.DistrustDisk()
+	}
+}
+
+// reincarnate begins a new incarnation, unless the present one has only just begun.
+func (e *Election) reincarnate() {
+	if old := e.log.Incarnation; old.Since != 0 || old.ID == 0 {
+		e.log.Incarnation, e.knownTo = chainlog.Incarnation{ID: max(old.ID+uint32(e.Boot), 1)}, [chain.MaxValidators]bool{}
+	}
+}

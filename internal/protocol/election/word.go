@@ -1,0 +1,67 @@
+package election
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/chainlog"
+)
+
+// A word is what an operator has said about the disk. It is never saved, so it ends with the process.
+type word uint8
+
+const (
+	noWord word = iota
+	// writtenOff gives up what an empty disk once held, unless another validator has that too.
+	writtenOff
+	// vouchedFor says that the disk lacks nothing that matters.
+	vouchedFor
+)
+
+// raise returns how far a disk is trusted with this word, given what it has earned.
+func (w word) raise(earned chainlog.Trust) chainlog.Trust {
+	if w == vouchedFor {
+		return max(earned, chainlog.DiskProven)
+	}
+	return earned
+}
+
+// Sure reports whether the validator relies on its disk, by its own proof or by its operator's word.
+func (e *Election) Sure() bool { return e.word.raise(e.log.Trust) >= chainlog.DiskProven }
+
+// ErrNoChain and ErrDiskNotInDoubt are among TrustDisk's refusals.
+var (
+	ErrNoChain        = errors.New("nobody in touch knows of any block, so this could begin a second chain")
+	ErrDiskNotInDoubt = errors.New("the validator waits for no absent one, and its own disk is not empty")
+)
+
+// TrustDisk takes an operator's order to go on with the disk as it is. Final blocks may then be undone.
+//
+// For a disk that has data, the order says that it has forgotten nothing. An empty disk certainly has, so it is only
+// written off, and every other validator must be heard, unless the operator names it as one to go on without.
+func (e *Election) TrustDisk(without ...chain.Validator) error {
+	absent, empty := e.WaitingFor().Absent, e.log.Trust < chainlog.DiskUnproven
+	unnamed := slices.DeleteFunc(slices.Clone(absent), func(v chain.Validator) bool { return slices.Contains(without, v) })
+	switch {
+	case !e.knowsOfChain():
+		return ErrNoChain
+	case empty && len(unnamed) > 0:
+		return &AbsentError{unnamed}
+	case len(absent) > 0:
+		e.word = vouchedFor
+	case empty:
+		e.word = max(e.word, writtenOff)
+	default:
+		return ErrDiskNotInDoubt
+	}
+	return nil
+}
+
+// An AbsentError is TrustDisk's refusal to go on from an empty disk while validators that may hold more are absent.
+type AbsentError struct{ Absent []chain.Validator }
+
+func (e *AbsentError) Error() string {
+	return fmt.Sprintf("this disk is empty, and validators %d are not in touch: they may hold final blocks that the others lack", e.Absent)
+}
