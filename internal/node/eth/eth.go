@@ -84,7 +84,8 @@ const (
 // ErrBusy answers a call for which the node has no room.
 var ErrBusy = &Error{Code: codeLimit, Message: "this node is serving too many calls; try again"}
 
-var errStale = &Error{Code: codeUnavailable, Message: "this node is not current; ask another"}
+// ErrStale answers a call that needs a current node.
+var ErrStale = &Error{Code: codeUnavailable, Message: "this node is not current; ask another"}
 
 // Call serves one of Methods.
 func (s *Service) Call(ctx context.Context, method string, params []byte) (any, *Error) {
@@ -141,7 +142,7 @@ func (s *Service) await(ctx context.Context, patience time.Duration, condition f
 // fresh fails unless the node is current, or soon becomes so: Ethereum's answers have no way to say "stale".
 func (s *Service) fresh(ctx context.Context) error {
 	if !s.await(ctx, briefWait, s.current) {
-		return errStale
+		return ErrStale
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -12,6 +13,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/node/encode"
+	"kestrel/internal/node/eth"
 )
 
 // An origin is where a message came from, and where its response goes.
@@ -83,6 +85,11 @@ func (c *call) begin(unreadable *api.Error) {
 	method, err := c.admit(inFlight)
 	if err != nil && c.Method == api.MethodSend {
 		err = refuse(err)
+	}
+	if err != nil && err.Code == api.CodeBehind && strings.HasPrefix(c.Method, "eth_") {
+		c.server.countFailure(err)
+		c.finishEthereum("error", eth.ErrStale)
+		return
 	}
 	if err == nil {
 		c.server.metrics.calls[c.Method].Inc()

@@ -45,6 +45,7 @@ var methods = map[string]method{
 // What the costly options add to a call's cost.
 const (
 	historyCost = 20
+	detachCost  = 20 // so that a modest rate cannot hold all of mostDetached
 	proofCost   = 50
 	actCost     = 100 // it may have as many signatures
 	bodiesCost  = 2000
@@ -89,8 +90,12 @@ func (c *call) act(p *api.ActParams) *api.Error {
 	if p.Subject == "" {
 		return api.Errorf(api.CodeInvalidParams, "params: give a subject")
 	}
+	tips := c.server.Replica.Tips()
 	answer, err := c.server.Replica.Act(p.Subject, p.Version)
-	if err != nil {
+	if errors.Is(err, replica.ErrNotFound) { // That covers only the final blocks, and its as_of must not claim more.
+		c.failAt(c.unreadable(err), c.asOf(tips.Final.Position()))
+		return nil
+	} else if err != nil {
 		return c.unreadable(err)
 	}
 	answer.AsOf = c.asOf(answer.AsOf.Position)
@@ -115,6 +120,7 @@ func (c *call) notBefore(seq uint64, level chain.Level, then func() *api.Error) 
 	if seq == 0 || reached() {
 		return then()
 	}
+	c.charge(detachCost)
 	return c.detach(briefWait, func(ctx context.Context) *api.Error {
 		arrived := c.await(ctx, reached)
 		if c.look(); !arrived {

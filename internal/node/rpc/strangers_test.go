@@ -57,6 +57,16 @@ func TestACallThatCostsMoreThanTheRateIsServedAndDelaysTheNext(t *testing.T) {
 	})
 }
 
+func TestAModestRateCannotHoldEveryPlaceForCallsThatWaitForAPosition(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{SourceRate: 1000})
+		_, body := f.http("POST", "/", batchOf(`{"jsonrpc":"2.0","id":1,"method":"kestrel_balance","params":{"account":"`+f.Address(0).String()+`","not_before":9}}`, 1000))
+		if waited := strings.Count(body, `"behind"`); waited == 0 || waited > 50 {
+			t.Errorf("%d calls waited", waited)
+		}
+	})
+}
+
 func TestASourceThatWastesCallsIsReadMoreSlowly(t *testing.T) {
 	for name, junk := range map[string]string{
 		"unreadable": batchOf("1", 1000), "over the rate": batchOf(statusRequest, 1000), "oversized": batchOf("1", 100_000),

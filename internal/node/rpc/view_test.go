@@ -134,3 +134,15 @@ func TestAnAmountOverflowsForGoodOnlyByTheLockedCaps(t *testing.T) {
 		wantRetry(t, f.send(f.sign(unpaid)).err, api.CodeBehind, api.RetryElsewhere)
 	})
 }
+
+func TestAnActIsNotFoundAsOfTheFinalBlock(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{})
+		final := f.node.Finalize().Header.Position()
+		f.node.Propose()
+		err := f.conn.Call(t.Context(), api.MethodAct, api.ActParams{Subject: "validators"}, nil)
+		wantError(t, err, api.CodeNotFound, "")
+		refusal, _ := errors.AsType[*api.Error](err)
+		equal(t, refusal.Data.AsOf.Position, final)
+	})
+}

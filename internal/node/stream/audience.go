@@ -1,7 +1,9 @@
 package stream
 
 import (
+	"cmp"
 	"crypto/sha256"
+	"slices"
 
 	"kestrel/chain"
 )
@@ -10,9 +12,10 @@ import (
 type audience struct {
 	*filter
 	members map[*Subscription]struct{}
-	// matches belong to the notice being published. served is Hub.published once they have been sent.
-	matches []match
-	served  uint64
+	// hits belong to the notice being published, and have a list for each account with receipts. Audiences share those lists,
+	// or many filters with one busy account would multiply a partial block. served is Hub.published once they have been sent.
+	hits   [][]match
+	served uint64
 }
 
 type audiences map[*audience]struct{}
@@ -66,26 +69,48 @@ func (d *directory) leave(s *Subscription) {
 
 // match gives each audience its receipts, and returns those that got any.
 func (d *directory) match(frames []*chain.Frame) (matched []*audience) {
+	var busy []chain.Address // in the order of their first receipts
+	lists := map[chain.Address][]match{}
 	offer := func(account chain.Address, m match) {
-		for a := range d.byAccount[account] {
-			if len(a.matches) == 0 {
-				matched = append(matched, a)
-			} else if a.matches[len(a.matches)-1] == m {
-				continue // It follows both payer and payee.
-			}
-			a.matches = append(a.matches, m)
+		if d.byAccount[account] == nil {
+			return
 		}
+		if lists[account] == nil {
+			busy = append(busy, account)
+		}
+		lists[account] = append(lists[account], m)
 	}
 	for _, frame := range frames {
 		for i := 0; i < len(frame.Receipts) && len(d.byAccount) > 0; i++ {
-			offer(frame.Receipts[i].Payee, match{frame, i})
-			offer(frame.Receipts[i].Payer, match{frame, i})
+			r := &frame.Receipts[i]
+			if offer(r.Payee, match{frame, i}); r.Payer != r.Payee {
+				offer(r.Payer, match{frame, i})
+			}
+		}
+	}
+	for _, account := range busy {
+		for a := range d.byAccount[account] {
+			if a.hits = append(a.hits, lists[account]); len(a.hits) == 1 {
+				matched = append(matched, a)
+			}
 		}
 	}
 	for a := range d.scanning {
-		if a.matches = a.scan(frames); len(a.matches) > 0 {
-			matched = append(matched, a)
+		if matches := a.scan(frames); len(matches) > 0 {
+			a.hits, matched = [][]match{matches}, append(matched, a)
 		}
 	}
 	return matched
+}
+
+// matches merges the audience's hits, in the chain's order.
+func (a *audience) matches() []match {
+	if len(a.hits) == 1 {
+		return a.hits[0]
+	}
+	all := slices.Concat(a.hits...)
+	slices.SortFunc(all, func(x, y match) int {
+		return cmp.Or(cmp.Compare(x.frame.Header.Seq, y.frame.Header.Seq), x.index-y.index)
+	})
+	return slices.Compact(all) // It may follow both payer and payee.
 }

@@ -101,11 +101,11 @@ func (h *Hub) serve(a *audience, n *notice) {
 			continue
 		}
 		if body == nil {
-			body = n.body(a.signed, a.matches)
+			body = n.body(a.signed, a.matches())
 		}
-		member.send(n, body, len(a.matches) > 0)
+		member.send(n, body, len(a.hits) > 0)
 	}
-	a.matches, a.served = nil, h.published
+	a.hits, a.served = nil, h.published
 }
 
 // evict ends a subscription whose client is not keeping up. The word goes

@@ -196,3 +196,16 @@ func TestOneClientCannotTakeAllSubscriptionsOrAccounts(t *testing.T) {
 		})
 	}
 }
+
+func TestFiltersWithOneBusyAccountShareItsReceipts(t *testing.T) {
+	network, d := chaintest.NewNetwork(1, 2, 1000), newDirectory()
+	frame := network.NewNode(replica.Options{}).Propose(network.Purchase(0, 1, 1), network.Purchase(0, 1, 2)).Frame
+	for i := range byte(2) {
+		f, _ := newFilter(&api.SubscribeParams{Accounts: []chain.Address{network.Address(1), {i}}})
+		d.gather(f)
+	}
+	matched := d.match([]*chain.Frame{&frame})
+	if len(matched) != 2 || len(matched[0].matches()) != 2 || &matched[0].matches()[0] != &matched[1].matches()[0] {
+		t.Error("each filter has its own copy of the matches")
+	}
+}

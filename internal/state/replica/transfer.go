@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -29,11 +28,9 @@ func (r *Reader) searchTransfers(v *view, id chain.ID, lastSlot chain.Slot) (*ap
 	if err != nil {
 		return nil, err
 	}
-	if len(row) == placeSize {
-		receipt, err := r.receiptAt(v, readPlace(row))
-		switch {
-		case errors.Is(err, ErrNotFound): // It was settled after the view was taken.
-		case err != nil || receipt.ID == id:
+	// A row beyond the view's final block was written after the view was taken, perhaps for another branch.
+	if len(row) == placeSize && readPlace(row).seq() <= v.final {
+		if receipt, err := r.receiptAt(v, readPlace(row)); err != nil || receipt.ID == id {
 			return receipt, err
 		}
 	}

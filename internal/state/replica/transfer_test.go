@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"encoding/binary"
 	"errors"
 	"reflect"
 	"testing"
@@ -160,5 +161,16 @@ func TestALaneTakesASettledTransferAgainOnlyWhileNoNodeWouldCallItDropped(t *tes
 		if answer, _ := restored.Payment(transfer.ID, lastSlot, false); answer.State == api.StateDropped {
 			t.Fatalf("a send %d slots after it is accepted, and called dropped although it is final", lastSlot-settled.Slot)
 		}
+	}
+}
+
+// A reader that is held up after taking its view may find the row of a block that has replaced the view's provisional tail.
+func TestARowThatIsNewerThanTheViewIsNoDamage(t *testing.T) {
+	network := chaintest.NewNetwork(1, 2, 1000)
+	node, id := network.NewNode(replica.Options{}), network.Transfer(0, 0, 1, 1).ID
+	node.Propose()
+	node.Store.PutNamed(store.Transfers, id[4:], binary.BigEndian.AppendUint64(nil, 1<<16|5))
+	if answer, err := node.Payment(id, 0, false); err != nil || answer.State != api.StatePending || node.Store.Err() != nil {
+		t.Errorf("got %s, %v and %v", answer.State, err, node.Store.Err())
 	}
 }
