@@ -159,7 +159,7 @@ func (c *loadCommand) opening(network *chain.Network) ([]byte, error) {
 	if c.Genesis == "" {
 		return nil, nil
 	}
-	g, err := genesis.Load(c.Genesis)
+	g, err := genesis.LoadShared(c.Genesis)
 	if err != nil {
 		return nil, err
 	}

@@ -29,6 +29,7 @@ import (
 type nodeFlags struct {
 	Config        configFile     `placeholder:"FILE" help:"Read settings from this TOML file."`
 	Genesis       string         `required:"" placeholder:"DIR" help:"The network's genesis folder."`
+	ShareGenesis  bool           `hidden:"" help:"Map the opening accounts instead of copying them, as the nodes of a devnet do. Nothing may then write to their file."`
 	Data          string         `required:"" placeholder:"DIR" help:"Where to keep the chain."`
 	Listen        string         `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Where to serve the API and read nodes (default: ${default})."`
 	RelayTo       []netip.Prefix `placeholder:"CIDR" help:"Let only read nodes in these networks follow this node (default: any)."`
@@ -49,7 +50,7 @@ type nodeFlags struct {
 }
 
 // lastingErrors are those that starting the node again cannot cure.
-var lastingErrors = []error{daemon.ErrSettings, store.ErrWrongChain, store.ErrNewerFormat, store.ErrOlderFormat, replica.ErrPurpose, replica.ErrAbandoned}
+var lastingErrors = []error{daemon.ErrSettings, store.ErrWrongChain, store.ErrNewerFormat, store.ErrOlderFormat, replica.ErrPurpose, replica.ErrOutdated, replica.ErrAbandoned}
 
 func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(context.Context, daemon.Settings) error) (err error) {
 	s := daemon.Settings{Data: f.Data, Retain: retain, ForksSettledThrough: f.Settled, RelayTo: f.RelayTo, Limits: f.Limits, Log: f.logger()}
@@ -60,7 +61,11 @@ func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(con
 	if s.Access, err = f.access(); err != nil {
 		return wrongSettings(err)
 	}
-	if s.Genesis, err = genesis.Load(f.Genesis); err != nil {
+	load := genesis.Load
+	if f.ShareGenesis {
+		load = genesis.LoadShared
+	}
+	if s.Genesis, err = load(f.Genesis); err != nil {
 		return wrongSettings(err)
 	}
 	if f.MetricsListen != "" {

@@ -233,7 +233,7 @@ func (n *Network) newNode(role api.Role, index int, address string) *Node {
 		data: n.Path("data/" + name),
 		log:  n.Path("logs/" + name + ".log"),
 	}
-	node.arguments = []string{string(role), "--genesis", n.folder.genesis(), "--data", node.data, "--listen", listenOn(address)}
+	node.arguments = []string{string(role), "--genesis", n.folder.genesis(), "--share-genesis", "--data", node.data, "--listen", listenOn(address)}
 	if n.Emulates() {
 		node.arguments = append(node.arguments, "--emulate", n.folder.emulation(), "--emulate-as", name)
 	}

@@ -76,7 +76,7 @@ func Existing(dir string) (*genesis.Genesis, error) {
 	if _, err := os.Stat(path); dir == "" || errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	return genesis.Load(path)
+	return genesis.LoadShared(path)
 }
 
 func openFolder(path string) (f *folder, err error) {

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -96,16 +97,19 @@ func replaceFile(path string, data []byte) error {
 }
 
 // Load reads a genesis folder, and checks the accounts against genesis.json.
-// The accounts stay mapped into memory until the process ends.
-func Load(dir string) (*Genesis, error) {
-	g, err := load(dir)
-	if err != nil {
-		return nil, fmt.Errorf("genesis in %s: %w", dir, err)
-	}
-	return g, nil
-}
+// A copy of the accounts stays in memory until the process ends.
+func Load(dir string) (*Genesis, error) { return load(dir, copyFile) }
 
-func load(dir string) (*Genesis, error) {
+// LoadShared is like Load, but maps the accounts' file, so that the many nodes of a test network share its memory.
+// The process crashes if anybody writes over that file.
+func LoadShared(dir string) (*Genesis, error) { return load(dir, mapFile) }
+
+func load(dir string, contents func(*os.File, int) ([]byte, error)) (_ *Genesis, err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("genesis in %s: %w", dir, err)
+		}
+	}()
 	text, err := os.ReadFile(filepath.Join(dir, networkFile))
 	if err != nil {
 		return nil, err
@@ -114,7 +118,7 @@ func load(dir string) (*Genesis, error) {
 	if err := json.Unmarshal(text, &stated); err != nil {
 		return nil, fmt.Errorf("%s: %w", networkFile, err)
 	}
-	rows, err := mapFile(filepath.Join(dir, accountsFile))
+	rows, err := readRows(filepath.Join(dir, accountsFile), contents)
 	if err != nil {
 		return nil, err
 	}
@@ -128,7 +132,7 @@ func load(dir string) (*Genesis, error) {
 	return g, nil
 }
 
-func mapFile(path string) ([]byte, error) {
+func readRows(path string, contents func(*os.File, int) ([]byte, error)) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -138,5 +142,18 @@ func mapFile(path string) ([]byte, error) {
 	if err != nil || info.Size() == 0 {
 		return nil, err
 	}
-	return unix.Mmap(int(file.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED)
+	return contents(file, int(info.Size()))
+}
+
+func mapFile(file *os.File, size int) ([]byte, error) {
+	return unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED)
+}
+
+// copyFile keeps the bytes outside Go's heap, where they would make the collector allow that much more garbage.
+func copyFile(file *os.File, size int) ([]byte, error) {
+	data, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err == nil {
+		_, err = io.ReadFull(file, data)
+	}
+	return data, err
 }

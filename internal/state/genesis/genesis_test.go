@@ -56,3 +56,18 @@ func FuzzReadAccounts(f *testing.F) {
 		}
 	})
 }
+
+func TestALoadedGenesisDoesNotDependOnItsFile(t *testing.T) {
+	built, err := genesis.Build(chain.Genesis{Name: "test", Validators: validators}, []chain.Account{{Address: chain.Address{3}, Balance: 7}})
+	dir := t.TempDir()
+	if err != nil || built.Save(dir) != nil {
+		t.Fatal(err)
+	}
+	loaded, err := genesis.Load(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := os.WriteFile(filepath.Join(dir, "accounts.bin"), make([]byte, len(built.Opening.Rows())), 0o644); err != nil || loaded.Opening.Balance(0) != 7 {
+		t.Errorf("after the file was written over, the balance is %v: %v", loaded.Opening.Balance(0), err)
+	}
+}
