@@ -149,6 +149,7 @@ func (b *Backfill) fetch(ctx context.Context) {
 	for wait.For(ctx, lookInterval) {
 		pace := newPacer(ctx, b.Host)
 		pace.tireless = b.Mesh == nil // An archive has to keep up with the chain, and has no votes to make way for.
+		b.repair(ctx, pace)
 		for ctx.Err() == nil && b.Replica.Survey() {
 			pace.rest(0)
 		}
@@ -170,6 +171,7 @@ var errOvertaken = errors.New("the history has changed")
 func (b *Backfill) fill(ctx context.Context, gap *replica.Gap, pace *pacer) error {
 	for looked := time.Now(); ctx.Err() == nil; {
 		if time.Since(looked) > bodiesInterval {
+			b.repair(ctx, pace)
 			b.fetchBodies(ctx, pace)
 			looked = time.Now()
 		}

@@ -133,7 +133,9 @@ func open(s Settings, options replica.Options, load func(*Daemon) error) (d *Dae
 	}
 	if err == nil {
 		d.Store.Commit()
-		err = d.Store.Sync()
+		err = errors.Join(d.Store.Sync(), d.Store.Tolerate(func(err error) {
+			s.Log.Error("some stored data cannot be read, and counts as missing; check the disk", "error", err)
+		}))
 	}
 	if err != nil {
 		_ = d.Store.Close() // it can only repeat the error
@@ -211,5 +213,9 @@ func (d *Daemon) Close() error {
 	if d.Store.Err() == nil { // otherwise the writer has reported it
 		err = d.Store.Sync()
 	}
-	return errors.Join(err, d.Store.Close())
+	closing := d.Store.Close()
+	if errors.Is(errors.Join(d.Store.Err(), closing), store.ErrCorrupt) {
+		err = errors.Join(err, store.Suspect(d.settings.Data))
+	}
+	return errors.Join(err, closing)
 }

@@ -163,3 +163,16 @@ func TestAnArchivesFolderIsNotPrunedWithoutTheOperatorsWord(t *testing.T) {
 		}
 	})
 }
+
+func TestAnArchiveFetchesItsLastSubBlocksWhileTheChainIsHalted(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		a, data := newArchiving(t), t.TempDir()
+		a.grow(20)
+		_, stop := a.start(data, true, a.validator)
+		time.Sleep(time.Minute)
+		check(t, stop())
+		if _, err := verify.Folder(t.Context(), a.network.Genesis, data, verify.Range{Last: 20}); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -40,6 +40,13 @@ func (l *Loader) Add(i int, data []byte) error {
 	return nil
 }
 
+// CheckPiece is Add without a Loader.
+func (m *Manifest) CheckPiece(opening *Opening, i int, data []byte) error {
+	l := &Loader{manifest: m, buckets: make([]*second, len(m.Pieces)-m.sections)}
+	l.accounts = accounts{opening: opening, count: m.Accounts, sections: make([]section, m.sections)}
+	return l.Add(i, data)
+}
+
 // addSection has to decode a section to hash it. The work is bounded by its number of accounts, whatever the bytes are.
 func (l *Loader) addSection(i int, data []byte) error {
 	opening, d := l.accounts.opening, chain.NewDecoder(data)

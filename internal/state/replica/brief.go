@@ -73,6 +73,11 @@ func (r *Writer) checkArchive() error {
 	return fmt.Errorf("%w: it is that of a read node which was no archive; start an archive on an empty folder, or on a copy of a validator's", ErrPurpose)
 }
 
+// WasStreamed reports whether the latest partial blocks came as a read node's do, before their sub-blocks. An archive may have begun on a validator's folder.
+func (r *Reader) WasStreamed() bool {
+	return !r.store.HasRows(store.Raft) || r.LacksBodies(r.Tips().Locked.Seq) != nil
+}
+
 // KeepsBodies reports whether a block is young enough for the replica to keep its sub-blocks.
 func (r *Reader) KeepsBodies(block uint64) bool {
 	kept := r.options.bodiesKept()

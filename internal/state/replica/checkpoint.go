@@ -46,7 +46,14 @@ type checkpoints struct {
 	held atomic.Uint32
 }
 
-func (c *checkpoints) list() []*savedSnapshot { return *c.saved.Load() }
+// list leaves out those that have been found damaged.
+func (c *checkpoints) list() []*savedSnapshot {
+	saved, isSpoilt := *c.saved.Load(), func(s *savedSnapshot) bool { return s.spoilt.Load() }
+	if slices.ContainsFunc(saved, isSpoilt) {
+		return slices.DeleteFunc(slices.Clone(saved), isSpoilt)
+	}
+	return saved
+}
 
 func (c *checkpoints) latest() *savedSnapshot {
 	if saved := c.list(); len(saved) > 0 {
@@ -64,10 +71,10 @@ func (c *checkpoints) find(id uint64) *savedSnapshot {
 	return nil
 }
 
-// reliesOn reports whether a saved checkpoint shares the addresses of section i.
-func (c *checkpoints) reliesOn(i int) bool {
-	s := c.latest()
-	return s != nil && i < len(s.manifest.Pieces) && s.manifest.Pieces[i].Shared > 0
+// reliesOn reports whether a saved checkpoint shares the addresses of section i, and they can be read.
+func (r *Reader) reliesOn(i int) bool {
+	s := r.checkpoints.latest()
+	return s != nil && i < len(s.manifest.Pieces) && s.manifest.Pieces[i].Shared > 0 && !r.store.IsDamaged(store.Addresses, uint64(i))
 }
 
 // A Checkpoint is the ledger at the end of a final block, ready to be saved.
@@ -152,7 +159,7 @@ func (c *Checkpoint) save(rest func() bool) error {
 		return err
 	}
 	for i, piece := range head.manifest.Pieces {
-		if piece.Shared == 0 || r.checkpoints.reliesOn(i) {
+		if piece.Shared == 0 || r.reliesOn(i) {
 			continue
 		}
 		if !rest() {
@@ -224,7 +231,7 @@ func (r *Reader) divergedAt(closing *chain.Header) error {
 // One that a checkpoint relies on is left alone: it could differ only in a snapshot that Restore will refuse.
 func (r *Reader) saveAddresses(i int, addresses []byte) (err error) {
 	c := &r.checkpoints
-	if !c.reliesOn(i) {
+	if !r.reliesOn(i) {
 		err = r.store.Write([]store.Change{{Key: store.Key{Table: store.Addresses, N: uint64(i)}, Value: addresses}})
 	}
 	if held := c.held.Load(); uint32(i) >= held {

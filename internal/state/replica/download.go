@@ -137,7 +137,7 @@ func (d *Download) takePiece(i int, data []byte) error {
 	leftOut := len(data) < piece.Shared+piece.Own
 	if leftOut {
 		addresses, err := r.store.Get(store.Addresses, uint64(i))
-		if err != nil {
+		if err != nil && !errors.Is(err, ErrPruned) { // Addresses that cannot be read are like any that do not fit.
 			return err
 		}
 		data = slices.Concat(addresses, data)

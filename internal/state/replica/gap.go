@@ -14,14 +14,14 @@ const lifetimeSlots = chain.Slot(chain.MaxLifetime / chain.SlotDuration)
 
 // Missing returns how many blocks lie between the history that leads to the head and the
 // oldest block that the replica should hold. A jump to a snapshot leaves them behind.
-// It also counts the blocks that are still without their sub-blocks, or may be.
+// It also counts the blocks that are still without their sub-blocks, or may be, and one for each damaged row.
 func (r *Reader) Missing() uint64 {
 	v := r.published.Load()
 	top, err := r.header(v, v.history.latest().after)
 	if err != nil {
 		return 1 // It has just been pruned, or cannot be read.
 	}
-	return top.Block - min(top.Block, r.lastUnwanted()) + max(r.bodilessBlocks(), r.unsurveyedBlock())
+	return top.Block - min(top.Block, r.lastUnwanted()) + max(r.bodilessBlocks(), r.unsurveyedBlock()) + uint64(len(r.store.Damaged()))
 }
 
 // lastUnwanted returns the latest block that lies beyond the retention.

@@ -62,6 +62,9 @@ func (r *Reader) Holdings() Holdings {
 	if first, _, ok := r.store.Bounds(store.Wholes); ok {
 		h.Bodies = Reach{max(blockOf(first, 1), keptFrom(r.options.bodiesKept())), blockOf(first, next)}
 	}
+	if len(r.store.Damaged()) > 0 {
+		h.Blocks.All = next
+	}
 	h.Bodies.All = max(h.Bodies.All, h.Blocks.All, r.unsurveyedBlock()+1)
 	if last := r.LastBodiless(math.MaxUint64); last != nil {
 		h.Bodies.All = max(h.Bodies.All, last.Block+1)

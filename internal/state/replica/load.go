@@ -18,7 +18,7 @@ const (
 	indexShares = 4
 )
 
-// loadCheckpoint starts from the latest checkpoint that the rows have reached, or from the genesis.
+// loadCheckpoint starts from the latest sound checkpoint that the rows have reached, or from the genesis if there never was one.
 // A later one was saved just before a crash that lost the rows which go with it.
 func (r *Writer) loadCheckpoint() error {
 	files, err := r.store.Checkpoints()
@@ -26,39 +26,63 @@ func (r *Writer) loadCheckpoint() error {
 		return err
 	}
 	var saved []*savedSnapshot
+	var damage error
 	for _, file := range slices.DeleteFunc(files, func(c store.Checkpoint) bool { return c.Seq > r.indexed }) {
-		s, err := r.readHead(file)
-		if err != nil {
-			return err
+		if s, err := r.readHead(file); err == nil {
+			saved = append(saved, s)
+		} else {
+			damage = err
 		}
-		saved = append(saved, s)
 	}
 	r.checkpoints.saved.Store(&saved)
 	if _, last, ok := r.store.Bounds(store.Addresses); ok {
 		r.checkpoints.held.Store(uint32(last) + 1)
 	}
-	s := r.checkpoints.latest()
-	if s == nil {
-		origin := r.options.Origin
-		if origin == nil {
-			origin = r.genesis.NewLedger()
+	for _, s := range slices.Backward(saved) {
+		loaded, backlog, err := r.loadSaved(s)
+		if err == nil {
+			r.startAt(loaded, backlog, s.snapshotHead)
+			return r.store.Err()
 		}
-		r.startAt(origin, backlog{base: r.genesis.Network.Origin().Header, roots: map[uint64]chain.Hash{}}, new(snapshotHead))
-		return nil
+		damage = err
+		s.spoilt.Store(true)
 	}
-	backlog, err := s.verify(r.Network())
+	if damage != nil {
+		return r.damaged(damage) // If the store has failed first, that is the error.
+	}
+	origin := r.options.Origin
+	if origin == nil {
+		origin = r.genesis.NewLedger()
+	}
+	r.startAt(origin, backlog{base: r.genesis.Network.Origin().Header, roots: map[uint64]chain.Hash{}}, new(snapshotHead))
+	return nil
+}
+
+func (r *Reader) loadSaved(s *savedSnapshot) (*ledger.Ledger, backlog, error) {
+	certified, err := s.verify(r.Network())
 	if errors.Is(err, chain.ErrEpoch) { // a restart has undone it since, which Obstacle will report
-		backlog, err = s.backlog()
+		certified, err = s.backlog()
 	}
 	if err != nil {
-		return r.damaged(err)
+		return nil, certified, err
 	}
 	loaded, err := r.loadLedger(s.snapshotHead, r.ownParts(s))
-	if err != nil {
-		return r.damaged(err) // If the store has failed first, that is the error.
+	return loaded, certified, err
+}
+
+// CheckCheckpoints loads every checkpoint that Open might start from, and fails with store.ErrCorrupt unless all are sound. It is heavy.
+func (r *Writer) CheckCheckpoints() error {
+	files, err := r.store.Checkpoints()
+	for _, file := range files {
+		if err != nil || file.Seq > r.indexed {
+			break
+		}
+		var s *savedSnapshot
+		if s, err = r.readHead(file); err == nil {
+			_, _, err = r.loadSaved(s)
+		}
 	}
-	r.startAt(loaded, backlog, s.snapshotHead)
-	return nil
+	return r.damaged(err)
 }
 
 // readHead reads the end of a checkpoint's file.
@@ -77,7 +101,7 @@ func (r *Reader) readHead(file store.Checkpoint) (*savedSnapshot, error) {
 		err = fmt.Errorf("it is that of partial block %d", head.closing().Seq)
 	}
 	if err != nil {
-		return nil, r.damaged(fmt.Errorf("checkpoint %d: %w", file.Seq, err))
+		return nil, fmt.Errorf("checkpoint %d: %w", file.Seq, err)
 	}
 	return newSavedSnapshot(head, encoded), nil
 }

@@ -153,3 +153,10 @@ func (r *Reader) unsurveyedBlock() uint64 {
 	}
 	return seq // No block has a higher number than its partial blocks.
 }
+
+// OwesAllBodies reports whether the last node on this folder meant to hold every sub-block, and had listed all that it lacked.
+func (r *Reader) OwesAllBodies() bool {
+	row, _ := r.store.GetCommitted(store.Purpose, purposeRow)
+	p, err := chain.Decode[purpose](row)
+	return err == nil && p.bodies && p.retainBodies == 0 && r.unsurveyed() == 0
+}

@@ -25,7 +25,7 @@ import (
 
 // The reasons why a question has no answer here.
 var (
-	ErrPruned   = errors.New("outside the history that this node holds")
+	ErrPruned   = store.ErrNotHeld
 	ErrNotFound = errors.New("not found")
 	ErrNoBodies = errors.New("this node does not hold the sub-blocks")
 	ErrBusy     = errors.New("too many proofs are waiting")

@@ -3,6 +3,7 @@ package replica
 import (
 	"crypto/sha256"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"sync/atomic"
 
@@ -98,10 +99,15 @@ type savedSnapshot struct {
 	// read says that a peer has read from it since the last checkpoint, and spared how many it has outlived for that.
 	read   atomic.Bool
 	spared int
+	// spoilt says that its file was found damaged. sums has 1<<32 plus the checksum of each piece that was found sound.
+	spoilt atomic.Bool
+	sums   []atomic.Uint64
 }
 
 func newSavedSnapshot(head *snapshotHead, encoded []byte) *savedSnapshot {
-	return &savedSnapshot{snapshotHead: head, id: snapshotID(encoded), start: append(chain.AppendCount(nil, len(encoded)), encoded...)}
+	return &savedSnapshot{
+		snapshotHead: head, id: snapshotID(encoded), start: append(chain.AppendCount(nil, len(encoded)), encoded...), sums: make([]atomic.Uint64, len(head.manifest.Pieces)),
+	}
 }
 
 func snapshotID(head []byte) uint64 {
@@ -205,7 +211,7 @@ func (r *Reader) Snapshot() (seq, size uint64, ok bool) {
 }
 
 // ReadSnapshot reads at most limit bytes of a snapshot, which is then kept for a while longer.
-// It returns nil past the end, or if the snapshot is gone.
+// It returns nil past the end, or if the snapshot is gone. One that proves damaged is gone from then on.
 func (r *Reader) ReadSnapshot(at SnapshotCursor, limit int) []byte {
 	s := r.checkpoints.find(at.ID)
 	if s == nil {
@@ -217,6 +223,10 @@ func (r *Reader) ReadSnapshot(at SnapshotCursor, limit int) []byte {
 	inFile := 0
 	// A failure of the store stops the node by way of Store.Err.
 	for i, piece := range s.manifest.Pieces {
+		// A receiver that is sent a false piece asks for it from its start again, so checking it there is enough.
+		if w.skip == 0 && w.room > 0 && !r.checkPiece(s, i, inFile) {
+			return nil
+		}
 		w.take(sentSize(i, piece, at.Held)-piece.Own, func(from, n int) []byte {
 			row, _ := r.store.Get(store.Addresses, uint64(i))
 			return row[min(from, len(row)):min(from+n, len(row))]
@@ -228,6 +238,29 @@ func (r *Reader) ReadSnapshot(at SnapshotCursor, limit int) []byte {
 		inFile += piece.Own
 	}
 	return w.data
+}
+
+// checkPiece reports whether piece i, which lies at an offset in the file, is sound. After the first time that takes only a checksum.
+func (r *Reader) checkPiece(s *savedSnapshot, i, offset int) bool {
+	piece := s.manifest.Pieces[i]
+	own, damage := r.store.ReadCheckpoint(s.seq(), offset, piece.Own)
+	data, err := r.wholePiece(i, piece, func(int) ([]byte, error) { return own, nil })
+	if err != nil {
+		return false // Every checkpoint shares those addresses.
+	}
+	sum := 1<<32 | uint64(crc32.ChecksumIEEE(data))
+	if damage == nil && s.sums[i].Load() != sum {
+		damage = s.manifest.CheckPiece(r.genesis.Opening, i, data)
+	}
+	if damage != nil {
+		if r.checkpoints.find(s.id) != nil { // or it has just been replaced
+			s.spoilt.Store(true)
+			r.store.Report(fmt.Errorf("checkpoint %d is given up: %w", s.seq(), damage))
+		}
+		return false
+	}
+	s.sums[i].Store(sum)
+	return true
 }
 
 // A window cuts some bytes out of a sequence of parts, and reads only the parts that it needs.

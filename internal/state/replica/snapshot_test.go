@@ -277,3 +277,29 @@ func TestASnapshotThatIsNotAheadIsRefusedWithTheHead(t *testing.T) {
 		t.Errorf("the head gave %v", err)
 	}
 }
+
+func TestADamagedCheckpointGivesWayToTheOneBefore(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		network := chaintest.NewNetwork(3, 2, 1000)
+		source := network.NewNode(replica.Options{CheckpointEvery: 2})
+		for range 9 {
+			source.Finalize(network.Purchase(0, 1, 1))
+		}
+		source.Store.Commit()
+		source.LatestSnapshot() // It was sound when it was first served.
+		latest, size, _ := source.Snapshot()
+		data, _ := source.Store.ReadCheckpoint(latest, 0, int(size))
+		data[1] ^= 1
+		if err := source.Store.WriteCheckpoint(latest, store.Bytes(data)); err != nil {
+			t.Fatal(err)
+		}
+		if restarts {
+			source.Restart()
+		} else if _, served := source.LatestSnapshot(); served != nil {
+			t.Error("it serves a damaged snapshot")
+		}
+		if err := network.NewNode(replica.Options{}).RestoreFrom(source); err != nil {
+			t.Errorf("restarted %v: %v", restarts, err)
+		}
+	}
+}

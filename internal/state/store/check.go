@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -69,6 +72,18 @@ func (m *mover) checkVolumes() error {
 	})
 }
 
+// checkSeal fails if a folder has lost its latest batches since a clean stop. A node need not mind, since to it that is like any old copy.
+func (f *folder) checkSeal() error {
+	text, err := os.ReadFile(f.seal)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if sealed, _ := strconv.ParseUint(strings.TrimSuffix(string(text), "\n"), 10, 64); sealed > f.batch {
+		return fmt.Errorf("%w: it was closed after batch %d, and its log ends with %d", ErrCorrupt, sealed, f.batch)
+	}
+	return err
+}
+
 // Scan reads every row of a data folder that no node is using, and fails with ErrCorrupt at the first that is damaged.
 // If deep is false it leaves out the values that lie in volumes, which are most of the bytes.
 func (s *Store) Scan(deep bool) error {
@@ -77,6 +92,9 @@ func (s *Store) Scan(deep bool) error {
 		return errors.New("only a folder that is open read-only can be scanned")
 	}
 	return s.use("read", func() error {
+		if err := f.checkSeal(); err != nil {
+			return err
+		}
 		// This also reads what later writes have replaced, as a compaction would.
 		if err := f.guard(func() error { return f.db.CheckLevels(nil) }); err != nil {
 			return nameDamage(err)

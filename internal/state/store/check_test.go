@@ -8,9 +8,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrel/chain"
 )
@@ -91,5 +94,78 @@ func TestAFolderThatIsRefusedIsLeftAsItWas(t *testing.T) {
 	before := fingerprints(t, dir)
 	if _, err := Open(dir, chain.Hash{2}); !errors.Is(err, ErrWrongChain) || !maps.Equal(before, fingerprints(t, dir)) {
 		t.Errorf("got %v, or the folder has changed", err)
+	}
+}
+
+func TestNoFailedReadAtAStartPassesForDamage(t *testing.T) {
+	sound := usedFolder(t)
+	for nth, failed := int32(1), true; failed; nth++ {
+		dir := t.TempDir()
+		check(t, os.CopyFS(dir, os.DirFS(sound)))
+		var reads atomic.Int32
+		var which errorfs.Op
+		files := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind.ReadOrWrite() == errorfs.OpIsRead && reads.Add(1) == nth {
+				which = op
+				return &fs.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+			}
+			return nil
+		}))
+		s, err := open(dir, chain.Hash{1}, files, usualSizes)
+		if err == nil {
+			_ = s.Close() // The read may have failed in the background.
+		}
+		if failed = reads.Load() >= nth; errors.Is(err, ErrCorrupt) {
+			t.Errorf("when read %d failed, %+v: %v", nth, which, err)
+		}
+		s = mustOpen(t, dir, vfs.Default)
+		for _, n := range []uint64{0, 20, 40, 51} {
+			if row, err := s.Get(Receipts, n); row == nil {
+				t.Fatalf("after read %d had failed, row %d is gone: %v", nth, n, err)
+			}
+		}
+		check(t, errors.Join(s.Close(), os.RemoveAll(dir)))
+	}
+}
+
+func flipMiddle(t *testing.T, pattern string) {
+	t.Helper()
+	paths, _ := filepath.Glob(pattern)
+	data, err := os.ReadFile(paths[len(paths)-1])
+	data[len(data)/2] ^= 1
+	check(t, errors.Join(err, os.WriteFile(paths[len(paths)-1], data, 0o644)))
+}
+
+func TestDamageThatStoppedANodeIsFoundByItsNextStart(t *testing.T) {
+	dir := usedFolder(t)
+	check(t, mustOpen(t, dir, vfs.Default).Close())
+	check(t, Suspect(dir))
+	check(t, mustOpen(t, dir, vfs.Default).Close()) // A false alarm costs nothing.
+	flipMiddle(t, filepath.Join(dir, "rows", "*.sst"))
+	s := mustOpen(t, dir, vfs.Default)
+	for n := range uint64(60) {
+		_, _ = s.Get(Blocks, n)
+	}
+	if err := errors.Join(s.Err(), s.Close()); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("reading the table gave %v", err)
+	}
+	check(t, Suspect(dir))
+	if _, err := Open(dir, chain.Hash{1}); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("the next start gave %v", err)
+	}
+	_, err := SetAside(dir)
+	check(t, err)
+	expectRows(t, mustOpen(t, dir, vfs.Default), "-")
+}
+
+func TestAFolderIsExaminedWithoutWritingToIt(t *testing.T) {
+	dir := usedFolder(t)
+	check(t, errors.Join(os.RemoveAll(filepath.Join(dir, rowsName, "LOCK")), os.Remove(filepath.Join(dir, lockFile))))
+	before := fingerprints(t, dir)
+	s, err := OpenReadOnly(dir, chain.Hash{1})
+	check(t, err)
+	check(t, errors.Join(s.Scan(true), s.Close()))
+	if !maps.Equal(before, fingerprints(t, dir)) {
+		t.Error("the folder has changed")
 	}
 }

@@ -112,7 +112,7 @@ func (m *mover) Get(key Key) ([]byte, error) {
 		// The row may have been pruned meanwhile, and its volume removed.
 		before := row
 		if row, err = m.database.Get(key); bytes.Equal(row, before) {
-			return nil, failure
+			return nil, unreadable{failure}
 		}
 	}
 	return row, err

@@ -27,7 +27,9 @@ const (
 	rowsName        = "rows"
 	volumesName     = "volumes"
 	checkpointsName = "checkpoints"
-	asidePattern    = "damaged-*"
+	// sealFile has the number of the last batch, while the folder is closed after a clean stop.
+	sealFile     = "closed"
+	asidePattern = "damaged-*"
 )
 
 // Open opens a data folder, or makes a new one, for this process alone. It first opens an existing one read-only,
@@ -111,7 +113,7 @@ func SetAside(dir string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	for _, name := range []string{checkpointsName, volumesName, rowsName} {
+	for _, name := range []string{sealFile, checkpointsName, volumesName, rowsName} {
 		err := os.Rename(filepath.Join(dir, name), filepath.Join(aside, name))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return "", err
@@ -145,7 +147,8 @@ func open(dir string, chainID chain.Hash, files vfs.FS, sizes sizes, checks ...f
 		return nil, nameFullDisk(err)
 	}
 	if err = inspect(dir, chainID, files, sizes, checks); err == nil {
-		err = nameFullDisk(os.MkdirAll(filepath.Join(dir, checkpointsName), 0o755))
+		notes := errors.Join(os.RemoveAll(filepath.Join(dir, suspectFile)), os.RemoveAll(filepath.Join(dir, sealFile)))
+		err = nameFullDisk(errors.Join(notes, os.MkdirAll(filepath.Join(dir, checkpointsName), 0o755)))
 	}
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
@@ -173,6 +176,9 @@ func inspect(dir string, chainID chain.Hash, files vfs.FS, sizes sizes, checks [
 	} else if err != nil {
 		return err
 	}
+	if isSuspect(dir) {
+		err = s.Scan(false)
+	}
 	for _, check := range checks {
 		if err == nil {
 			err = check(s)
@@ -191,7 +197,7 @@ func openFolder(dir string, files vfs.FS, sizes sizes, readOnly bool, lock io.Cl
 	if err != nil {
 		return nil, errors.Join(nameFullDisk(err), db.Close(), lock.Close())
 	}
-	return &folder{rows, &checkpointFolder{dir: filepath.Join(dir, checkpointsName)}, lock}, nil
+	return &folder{rows, &checkpointFolder{dir: filepath.Join(dir, checkpointsName)}, lock, filepath.Join(dir, sealFile)}, nil
 }
 
 // claim marks a new store with the format and the chain. An older format is raised only
@@ -242,12 +248,22 @@ type folder struct {
 	*mover
 	*checkpointFolder
 	lock io.Closer
+	seal string
 }
 
-func (f *folder) Close() error { return errors.Join(f.mover.Close(), f.lock.Close()) }
+// Close seals the folder once the database has synced its log. Nothing depends on the seal but a later Scan.
+func (f *folder) Close() error {
+	err := f.mover.Close()
+	if err == nil {
+		_ = os.WriteFile(f.seal, fmt.Appendln(nil, f.batch), 0o644)
+	}
+	return errors.Join(err, f.lock.Close())
+}
 
 // A readOnlyFolder keeps the checkpoints that a replica would tidy away when it opens.
 type readOnlyFolder struct{ *folder }
+
+func (f readOnlyFolder) Close() error { return errors.Join(f.mover.Close(), f.lock.Close()) }
 
 func (readOnlyFolder) RemoveCheckpoint(uint64) error { return nil }
 

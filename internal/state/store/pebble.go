@@ -212,8 +212,11 @@ func (k Key) encode() []byte {
 	return append(binary.BigEndian.AppendUint64([]byte{byte(k.Table)}, k.N), k.Name...)
 }
 
+// keySize is that of an encoded key without a name.
+const keySize = 9
+
 func decodeKey(b []byte) Key {
-	return Key{Table: Table(b[0]), N: binary.BigEndian.Uint64(b[1:]), Name: string(b[9:])}
+	return Key{Table: Table(b[0]), N: binary.BigEndian.Uint64(b[1:]), Name: string(b[keySize:])}
 }
 
 // fatalLogger keeps only what Pebble would exit with.

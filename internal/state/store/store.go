@@ -4,7 +4,7 @@
 //
 // One goroutine, the writer, calls Put, Delete, DeleteBelow and Commit. Any
 // goroutine may call the rest. The first failure is final: after a failed write
-// or sync nobody can say what the disk holds, so the node must stop.
+// or sync nobody can say what the disk holds, so the node must stop. Only [Store.Tolerate] makes an exception.
 package store
 
 import (
@@ -38,7 +38,8 @@ type Store struct {
 
 	timeSync func(time.Duration)
 	// older says that the folder had an older format when it was opened.
-	older bool
+	older  bool
+	damage damageList
 
 	// pending lets Get see the batch. Without it, a row that the writer has
 	// just moved out of memory would be nowhere until the next Commit.
@@ -129,11 +130,18 @@ func (s *Store) Has(t Table, n uint64) bool {
 }
 
 func (s *Store) committed(key Key) (value []byte, err error) {
+	var tolerated error
 	err = s.use("read", func() error {
 		value, err = s.engine.Get(key)
+		if _, alone := errors.AsType[unreadable](err); alone && s.damage.report != nil {
+			tolerated, err = err, nil
+		}
 		return err
 	})
-	return value, err
+	if err != nil {
+		return nil, err
+	}
+	return value, s.noteRead(key, tolerated)
 }
 
 // Commit makes all changes since the last Commit one atomic batch, which is
@@ -176,10 +184,16 @@ func (s *Store) ReadCheckpoint(seq uint64, offset, limit int) (data []byte, err 
 	if offset < 0 || limit <= 0 {
 		return nil, nil
 	}
+	var tolerated error
 	err = s.use("read a checkpoint", func() error {
-		data, err = s.engine.ReadCheckpoint(seq, offset, limit)
+		if data, err = s.engine.ReadCheckpoint(seq, offset, limit); s.damage.report != nil {
+			tolerated, err = err, nil
+		}
 		return err
 	})
+	if tolerated != nil {
+		return nil, fmt.Errorf("a checkpoint that cannot be read is %w: %w", ErrNotHeld, tolerated)
+	}
 	return data, err
 }
 

@@ -1,0 +1,86 @@
+package backfill
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
+)
+
+func succeed(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// flipBits changes every seventh byte of the data that a file begins with.
+func flipBits(t *testing.T, path string, data []byte) {
+	t.Helper()
+	for at := 0; at < len(data); at += 7 {
+		data[at] ^= 1
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	succeed(t, err)
+	_, err = file.Write(data)
+	succeed(t, errors.Join(err, file.Close()))
+}
+
+func TestDamagedHistoryIsRefusedRememberedAndMended(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, dir := newWorld(0), t.TempDir()
+		start := func() {
+			w.skipper = w.NewNodeIn(dir, replica.Options{CheckpointEvery: 2})
+			succeed(t, w.skipper.Store.Tolerate(func(error) {}))
+		}
+		start()
+		w.grow(20)
+		w.follow()
+		succeed(t, w.skipper.Store.Close())
+		old, _ := filepath.Glob(filepath.Join(dir, "volumes", "*"))
+		sound := map[string][]byte{}
+		for _, volume := range old {
+			sound[volume], _ = os.ReadFile(volume)
+		}
+		start()
+		w.grow(8) // A start reads what follows the latest checkpoint.
+		w.follow()
+		for volume, data := range sound {
+			flipBits(t, volume, data)
+		}
+		w.compare(t, len(w.ids))
+		for _, table := range []store.Table{store.Headers, store.Certificates, store.Receipts, store.Wholes, store.Purchases} {
+			if first, _, _ := w.skipper.Store.Bounds(table); !errors.Is(errorOf(w.skipper.Store.Get(table, first)), replica.ErrPruned) {
+				t.Errorf("table %d is not damaged", table)
+			}
+		}
+		succeed(t, errors.Join(w.skipper.Store.Err(), w.skipper.Store.Close()))
+
+		start()
+		t.Cleanup(func() { _ = w.skipper.Store.Close() })
+		if w.skipper.Missing() == 0 {
+			t.Error("the damage is forgotten")
+		}
+		skipper, _ := w.link(t)
+		skipper.busy.Store(false)
+		for range 10 { // Some rows are found damaged only once others can be read.
+			w.compare(t, len(w.ids))
+			for seq := uint64(1); seq <= 40; seq++ {
+				_, _ = w.skipper.Frame(seq)
+				_, _ = w.skipper.Store.Get(store.Wholes, seq)
+				_ = w.skipper.Certificate(seq)
+			}
+			time.Sleep(time.Minute)
+		}
+		if w.compare(t, 0); w.skipper.Missing() != 0 {
+			t.Errorf("still damaged: %v", w.skipper.Store.Damaged())
+		}
+	})
+}
+
+func errorOf(_ []byte, err error) error { return err }

@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"kestrel/chain"
+	"kestrel/internal/state/store"
+)
+
+// A Spoilt partial block is final, and has a row that cannot be read.
+type Spoilt struct {
+	Seq  uint64
+	Hash chain.Hash
+}
+
+// Repair reads the damaged rows again, since the fault may have passed. It makes those anew that follow from others, and returns
+// the partial blocks to fetch for Rewrite, the newest first. It belongs to the goroutine that fills gaps.
+//
+// A section's addresses are written again with the next checkpoint.
+func (r *Reader) Repair() (wanted []Spoilt) {
+	for _, key := range r.store.Damaged() {
+		if _, err := r.store.Get(key.Table, key.N); err == nil {
+			continue
+		}
+		switch key.Table {
+		case store.Headers, store.Certificates, store.Wholes:
+			wanted = r.appendSpoilt(wanted, key.N)
+		case store.Receipts:
+			wanted = r.appendSpoilt(wanted, key.N/runsPerFrame)
+		case store.Purchases:
+			r.indexAgain(chain.Expiry(key.N))
+		case store.Ledgers: // Without its head that copy is not used, and an earlier one serves.
+			_ = r.store.Write([]store.Change{{Key: key}, {Key: store.Key{Table: key.Table, N: key.N | headPiece}}})
+		default:
+		}
+	}
+	slices.SortFunc(wanted, func(a, b Spoilt) int { return cmp.Compare(b.Seq, a.Seq) })
+	return slices.Compact(wanted)
+}
+
+func (r *Reader) appendSpoilt(list []Spoilt, seq uint64) []Spoilt {
+	v := r.published.Load()
+	hash, known := v.ancestry.Hash(seq)
+	if !known {
+		if child, err := r.header(v, seq+1); err == nil {
+			hash, known = child.Parent, true
+		} else if own, err := r.header(v, seq); err == nil {
+			hash, known = own.Hash, true
+		}
+	}
+	if !known || seq > v.final {
+		return list
+	}
+	return append(list, Spoilt{seq, hash})
+}
+
+// Rewrite replaces the damaged rows of a partial block, which the caller has verified.
+func (r *Reader) Rewrite(p *Piece) error {
+	var rows []store.Change
+	put := func(t store.Table, n uint64, value []byte) {
+		if r.store.IsDamaged(t, n) {
+			rows = append(rows, store.Change{Key: store.Key{Table: t, N: n}, Value: slices.Clone(value)})
+		}
+	}
+	frame := &chain.Frame{Header: p.Header, Receipts: p.Receipts}
+	r.frameRows(frame, r.resolvePast(frame), nil, put)
+	if !p.Brief {
+		put(store.Wholes, p.Seq, p.Whole.Append(nil))
+	}
+	var certificate []byte // If the source has none for this very partial block, proofs lead on to the next.
+	if p.Certificate != nil {
+		certificate = p.Certificate.Append(nil)
+	}
+	put(store.Certificates, p.Seq, certificate)
+	return r.store.Write(rows)
+}
+
+// indexAgain writes the index's row for an expiry, if the replica holds every frame that can have settled such a purchase.
+func (r *Reader) indexAgain(expiry chain.Expiry) {
+	v, last := r.published.Load(), expiry.LastSlot()
+	after, readable := v.history.latest().after, true
+	// first is the earliest partial block, from after on, that is late enough to have settled one.
+	first := after + uint64(sort.Search(int(v.final-after), func(i int) bool {
+		header, err := r.header(v, after+uint64(i))
+		readable = readable && err == nil
+		return err != nil || header.Slot+lifetimeSlots >= last
+	}))
+	if !readable || first == after && after > 0 {
+		return
+	}
+	row := []byte{}
+	for seq := max(first, 1); seq <= v.final; seq++ {
+		frame, err := r.frame(v, seq)
+		if err != nil {
+			return
+		}
+		if frame.Header.Slot > last {
+			_ = r.store.Write([]store.Change{{Key: store.Key{Table: store.Purchases, N: uint64(expiry)}, Value: row}})
+			return
+		}
+		for i := range frame.Receipts {
+			if receipt := &frame.Receipts[i]; receipt.Outcome.Settles() && receipt.Expiry == expiry {
+				row = appendIndexEntry(row, &receipt.ID, placeOf(seq, uint16(i)))
+			}
+		}
+	}
+}

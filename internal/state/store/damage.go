@@ -1,0 +1,116 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"kestrel/internal/state/fsync"
+)
+
+// A value in a volume is old history, which any client may ask for, and which other nodes hold too. So once a node runs, one that
+// cannot be read does not fail the store. Its row is listed, and counts as not held until it is read or written again.
+//
+// Damage to the database itself does fail the store. It leaves a note, so that the next start looks for it.
+
+// ErrNotHeld is wrapped by the error about such a row.
+var ErrNotHeld = errors.New("outside the history that this node holds")
+
+// maxListed bounds the list. Other rows are found again when they are next read.
+const maxListed = 4096
+
+// suspectFile is that note.
+const suspectFile = "suspect"
+
+// unreadable is an Engine's error about one row's value alone.
+type unreadable struct{ error }
+
+func (u unreadable) Unwrap() error { return u.error }
+
+type damageList struct {
+	// report is nil until Tolerate.
+	report func(error)
+	mu     sync.Mutex
+	keys   atomic.Pointer[[]Key]
+}
+
+// Tolerate makes the store go on without the values that it cannot read, and report each once. It must be called before the store is shared.
+func (s *Store) Tolerate(report func(error)) error {
+	row, err := s.Get(damage, 0)
+	var keys []Key
+	for key := range slices.Chunk(row[:len(row)/keySize*keySize], keySize) {
+		keys = append(keys, decodeKey(key))
+	}
+	s.damage.keys.Store(&keys)
+	s.damage.report = report
+	return err
+}
+
+// Report passes on damage that a caller has found, and can do without.
+func (s *Store) Report(err error) {
+	if s.damage.report != nil {
+		s.damage.report(err)
+	}
+}
+
+// Damaged returns the rows that could not be read when that was last tried. The caller must not change the slice.
+func (s *Store) Damaged() []Key {
+	if keys := s.damage.keys.Load(); keys != nil {
+		return *keys
+	}
+	return nil
+}
+
+// IsDamaged reports whether a row is among those.
+func (s *Store) IsDamaged(t Table, n uint64) bool {
+	return slices.Contains(s.Damaged(), Key{Table: t, N: n})
+}
+
+// noteRead keeps the list in step with the result of a read, and returns the error for the reader.
+func (s *Store) noteRead(key Key, failure error) error {
+	if failure != nil || slices.Contains(s.Damaged(), key) {
+		if err := s.relist(key, failure); err != nil {
+			return err
+		}
+	}
+	if failure != nil {
+		return fmt.Errorf("a row that cannot be read is %w", ErrNotHeld)
+	}
+	return nil
+}
+
+func (s *Store) relist(key Key, failure error) error {
+	s.damage.mu.Lock()
+	defer s.damage.mu.Unlock()
+	keys := slices.Clone(s.Damaged())
+	switch i := slices.Index(keys, key); {
+	case failure == nil && i >= 0:
+		keys = slices.Delete(keys, i, i+1)
+	case failure != nil && i < 0 && len(keys) < maxListed:
+		keys = append(keys, key)
+		s.damage.report(failure)
+	default:
+		return nil
+	}
+	s.damage.keys.Store(&keys)
+	row := []byte{}
+	for _, key := range keys {
+		row = append(row, key.encode()...)
+	}
+	return s.Write([]Change{{Key: Key{Table: damage}, Value: row}})
+}
+
+// Suspect notes that a node has stopped because of damage. Open then reads the whole database first.
+func Suspect(dir string) error {
+	return cmp.Or(os.WriteFile(filepath.Join(dir, suspectFile), nil, 0o644), fsync.Folder(dir))
+}
+
+func isSuspect(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, suspectFile))
+	return err == nil
+}
