@@ -233,6 +233,8 @@ type BlockParams struct {
 	Number    uint64 `json:"number,omitzero"`
 	Receipts  bool   `json:"receipts,omitzero"`
 	SubBlocks bool   `json:"sub_blocks,omitzero"`
+	// Local forbids a read node to fetch sub-blocks that it does not hold.
+	Local bool `json:"local,omitzero"`
 }
 
 // Block is a block, or as much of it as has been streamed.

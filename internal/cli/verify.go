@@ -61,6 +61,9 @@ func describeVerified(s *verify.Summary, network *chain.Network) string {
 		payments = fmt.Sprintf("%d receipts", s.Payments)
 	}
 	text := fmt.Sprintf("verified %s: %s, %d certificates, %d state roots\nthe last block's hash is %v\n", blocks, payments, s.Certificates, s.StateRoots, s.Last.Hash)
+	if s.LeftOut > 0 {
+		text += fmt.Sprintf("the %d final blocks after it were not checked: the node stopped before it had their signed payments\n", s.LeftOut)
+	}
 	if !s.Bodies {
 		text += "the payers' signatures are certified, but were not checked again\n"
 	}
@@ -92,7 +95,7 @@ func (v *verifyCommand) replay(ctx context.Context, g *genesis.Genesis) (verify.
 		return verify.Summary{}, fmt.Errorf("the node is not current: %s", status.Reason)
 	}
 	return verify.Run(ctx, g, verify.Source{
-		Network: c.Network(), Final: status.Final.Block, Block: c.Block,
+		Network: c.Network(), Final: status.Final.Block, Block: verify.Remote(c.Block, status.Final.Block),
 		Ledger: func(ctx context.Context, before uint64) (*replica.Past, error) {
 			return v.fetchLedger(ctx, g, c.Network(), before)
 		},

@@ -33,7 +33,7 @@ type archive struct {
 func newArchive(t *testing.T, options replica.Options) archive {
 	dir := t.TempDir()
 	a := archive{chaintest.NewNetwork(1, 2, 1000), filepath.Join(dir, "genesis"), filepath.Join(dir, "data")}
-	options.CheckpointEvery = 2
+	options.CheckpointEvery, options.KeepBodies = 2, true
 	node := a.NewNodeIn(a.data, options)
 	for range 8 {
 		var purchases []chain.Purchase
@@ -141,4 +141,37 @@ func TestVerifyTellsALostRowFromPrunedHistory(t *testing.T) {
 		a.edit(t, func(s *store.Store) { s.Delete(table, 2) })
 		a.expectExit(t, exitFalseChain)
 	}
+}
+
+// withoutBodies lists the sub-blocks of some partial blocks as yet to be fetched.
+func withoutBodies(seqs ...uint64) func(*store.Store) {
+	return func(s *store.Store) {
+		for _, seq := range seqs {
+			header, _ := s.Get(store.Headers, seq)
+			s.Put(store.Bodiless, seq, header)
+			s.Delete(store.Wholes, seq)
+		}
+	}
+}
+
+func TestVerifyLeavesOutOnlyAnArchivesLastMomentsAndSaysSo(t *testing.T) {
+	a := newArchive(t, replica.Options{})
+	a.edit(t, withoutBodies(5))
+	a.edit(t, func(s *store.Store) { s.Put(store.Raft, 0, []byte("a validator's")) })
+	a.expectExit(t, exitFailure)
+
+	a = newArchive(t, replica.Options{})
+	a.edit(t, withoutBodies(7, 8))
+	var out bytes.Buffer
+	succeed(t, run(t.Context(), []string{"verify", "--genesis", a.genesis, "--data", a.data}, &out))
+	if !bytes.Contains(out.Bytes(), []byte("the 2 final blocks after it were not checked")) {
+		t.Errorf("it says %s", &out)
+	}
+}
+
+func TestVerifyDoesNotCallSubBlocksDamagedThatWereDroppedOnPurpose(t *testing.T) {
+	a := newArchive(t, replica.Options{RetainBodies: 100})
+	a.edit(t, func(s *store.Store) { s.Delete(store.Wholes, 5) })
+	succeed(t, a.NewNodeIn(a.data, replica.Options{KeepBodies: true}).Store.Close())
+	a.expectExit(t, exitFailure)
 }

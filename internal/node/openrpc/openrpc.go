@@ -62,6 +62,7 @@ var parameters = map[string]string{
 	"dry_run":      "Only ask whether the validator would consent.",
 	"proofs":       "The proofs of the epochs from the genesis to the restart.",
 	"quiet":        "Leave out the events that do not concern the receipts kept.",
+	"local":        "Give only sub-blocks that this node holds itself.",
 	"receipts":     "Add each partial block's receipts.",
 	"share":        "Keep the receipts of one share of all payees.",
 	"signed":       "Add each partial block's header, and each lock's certificate.",

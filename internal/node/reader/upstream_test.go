@@ -92,6 +92,10 @@ func TestSubBlocksAndEvidenceComeThroughAReadNode(t *testing.T) {
 				conn.Call(t.Context(), api.MethodBlock, api.BlockParams{Number: whole.Block, SubBlocks: true}, &block),
 				conn.Call(t.Context(), api.MethodEvidence, nil, &list))
 		}
+		err = conn.Call(t.Context(), api.MethodBlock, api.BlockParams{Number: whole.Block, SubBlocks: true, Local: true}, nil)
+		if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code != api.CodePruned {
+			t.Errorf("asked for its own sub-blocks, it gave %v", err)
+		}
 		if got, want := block.Partials[0].SubBlocks, []chain.Bytes{whole.SubBlocks[0].Append(nil)}; !reflect.DeepEqual(got, want) {
 			t.Errorf("the sub-blocks are %x, want %x", got, want)
 		}

@@ -13,7 +13,7 @@ func (c *call) block(p *api.BlockParams) *api.Error {
 		c.charge(bodiesCost)
 	}
 	block, err := c.server.Replica.Block(*p)
-	if errors.Is(err, replica.ErrNoBodies) && c.server.SubBlocks != nil {
+	if errors.Is(err, replica.ErrNoBodies) && c.server.SubBlocks != nil && !p.Local {
 		return c.detach(defaultWait, func(ctx context.Context) *api.Error { return c.blockFromUpstream(ctx, *p) })
 	} else if err != nil {
 		return c.unreadable(err)

@@ -46,6 +46,8 @@ type Summary struct {
 	ExecutedFrom uint64 `json:"executed_from"`
 	// Bodies says that the signed sub-blocks were checked. Otherwise the payers' signatures have only a majority's word.
 	Bodies bool `json:"bodies"`
+	// LeftOut counts the final blocks after Last that were not checked, because an archive node had yet to fetch their sub-blocks.
+	LeftOut uint64 `json:"left_out"`
 	// Last closes the last block.
 	Last         chain.Position `json:"last"`
 	SubBlocks    int            `json:"sub_blocks"`

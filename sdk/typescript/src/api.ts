@@ -261,6 +261,8 @@ export interface BlockParams {
   number?: number;
   receipts?: boolean;
   sub_blocks?: boolean;
+  /** Give only sub-blocks that this node holds itself. */
+  local?: boolean;
 }
 
 export interface Block {
