@@ -10,4 +10,4 @@
 
 **Cost.** `verify --data` reads the volumes twice. With `--from` it does not check the values in volumes that the range does not use.
 
-**Test.** `TestADamagedFolderGivesNoWrongAnswer` in `internal/node/daemon` damages each file of three kinds of node, in four ways. `-damages 30` makes that over 2,500 cases.
+**Test.** `TestVerifyReadsTheIndexOfPurchases` in `internal/node/daemon`. `TestADamagedFolderGivesNoWrongAnswer` there damages each file of three kinds of node, in four ways. `-damages 30` makes that over 2,500 cases.

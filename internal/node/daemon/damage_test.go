@@ -189,3 +189,15 @@ func TestANodeThatIsNotCurrentNeverSaysThatNothingIsMissing(t *testing.T) {
 		}
 	}
 }
+
+func TestVerifyReadsTheIndexOfPurchases(t *testing.T) {
+	s := newSpecimen(t, replica.Options{KeepBodies: true})
+	for file, data := range files(t, s.dir) {
+		if at := bytes.Index(data, s.ids[0][4:12]); at >= 0 && strings.HasPrefix(file, "volumes/receipts") {
+			data[at] ^= 1
+			s.try(t, file, data)
+			return
+		}
+	}
+	t.Fatal("no volume holds the index")
+}

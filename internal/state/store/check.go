@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -123,4 +124,29 @@ func holdsData(files vfs.FS, dir string) bool {
 		}
 	}
 	return false
+}
+
+// syncAll makes a folder durable as it is. It may be a copy that is still only in the kernel's cache.
+func syncAll(files vfs.FS, dir string) error {
+	paths := []string{dir, files.PathJoin(dir, "..")}
+	for _, folder := range []string{rowsName, volumesName, checkpointsName} {
+		names, err := files.List(files.PathJoin(dir, folder))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		for _, name := range append(names, ".") {
+			paths = append(paths, files.PathJoin(dir, folder, name))
+		}
+	}
+	for _, path := range paths {
+		file, err := files.Open(path)
+		if err == nil {
+			err = errors.Join(file.Sync(), file.Close())
+		}
+		// A read-only file system has nothing to sync, and the folder above may be closed to us.
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EROFS) && !errors.Is(err, syscall.EINVAL) {
+			return err
+		}
+	}
+	return nil
 }

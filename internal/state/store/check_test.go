@@ -169,3 +169,24 @@ func TestAFolderIsExaminedWithoutWritingToIt(t *testing.T) {
 		t.Error("the folder has changed")
 	}
 }
+
+func TestACopyIsDurableOnceItHasBeenOpened(t *testing.T) {
+	dir, disk := usedFolder(t), vfs.NewCrashableMem()
+	for path := range fingerprints(t, dir) {
+		data, err := os.ReadFile(path)
+		check(t, errors.Join(err, disk.MkdirAll(filepath.Dir(path), 0o755)))
+		file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
+		check(t, err)
+		check(t, errors.Join(Bytes(data)(file), file.Close()))
+	}
+	for above := filepath.Dir(dir); above != "/"; { // Those folders were there before.
+		above = filepath.Dir(above)
+		folder, err := disk.OpenDir(above)
+		check(t, err)
+		check(t, errors.Join(folder.Sync(), folder.Close()))
+	}
+	s := mustOpen(t, dir, disk)
+	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+	check(t, s.Close())
+	expectRows(t, mustOpen(t, dir, crashed), string(make([]byte, 100)))
+}

@@ -60,7 +60,7 @@ func OpenReadOnly(dir string, chainID chain.Hash) (*Store, error) {
 	return s, nil
 }
 
-// openReadOnly makes the checks that take no more than a moment.
+// openReadOnly makes the checks that take no more than a moment. What they have passed is durable.
 func openReadOnly(dir string, chainID chain.Hash, files vfs.FS, sizes sizes, lock io.Closer) (*Store, error) {
 	f, err := openFolder(dir, files, sizes, true, lock)
 	if err != nil {
@@ -72,7 +72,7 @@ func openReadOnly(dir string, chainID chain.Hash, files vfs.FS, sizes sizes, loc
 		err = checkIdentity(row, chainID) // first, since a newer format may give the other rows another meaning
 	}
 	if err == nil {
-		s.older, err = row[0] < formatVersion, cmp.Or(f.checkBatches(), f.checkVolumes())
+		s.older, err = row[0] < formatVersion, cmp.Or(f.checkBatches(), f.checkVolumes(), nameFullDisk(syncAll(files, dir)))
 	}
 	if err != nil {
 		_ = s.Close() // It has written nothing.
