@@ -68,9 +68,9 @@ func (c *actCancelCommand) Run(ctx context.Context, out io.Writer) error {
 	text := new(strings.Builder)
 	for _, node := range told {
 		if node.StoppedFor == 0 {
-			fmt.Fprintf(text, "%s: not stopped for any restart\n", node.URL)
+			fmt.Fprintf(text, "%s: not stopped for any restart\n", nodeURL(node.URL))
 		} else {
-			fmt.Fprintf(text, "%s: still stopped for another restart, of epoch %d\n", node.URL, node.StoppedFor)
+			fmt.Fprintf(text, "%s: still stopped for another restart, of epoch %d\n", nodeURL(node.URL), node.StoppedFor)
 		}
 	}
 	_, _ = io.WriteString(out, text.String()) // The exit code speaks of the nodes.

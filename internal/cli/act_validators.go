@@ -22,6 +22,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/access"
 	"kestrel/internal/state/actfile"
 	"kestrel/internal/state/keyfile"
 )
@@ -131,7 +132,7 @@ func (c *draftValidatorsCommand) Run(ctx context.Context, out io.Writer) error {
 		return cmp.Compare(cmp.Or(b.Status, new(api.Status)).Epoch, cmp.Or(a.Status, new(api.Status)).Epoch)
 	})
 	for i, report := range reports {
-		c.Node[i] = report.URL
+		c.Node[i] = string(report.URL)
 	}
 	connected, err := c.connect(ctx)
 	if err != nil {
@@ -218,10 +219,10 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 	for _, url := range c.Node {
 		known, offered, err := c.offer(ctx, url)
 		if err != nil {
-			fmt.Fprintf(out, "%s: %v\n", url, err)
+			fmt.Fprintf(out, "%s: %v\n", nodeURL(url), access.Redact(err.Error()))
 			continue
 		}
-		fmt.Fprintf(out, "%s: epoch %d, partial block %d, %v\n", url, known.Epoch, offered.Seq, offered.Hash)
+		fmt.Fprintf(out, "%s: epoch %d, partial block %d, %v\n", nodeURL(url), known.Epoch, offered.Seq, offered.Hash)
 		if network == nil || known.Epoch > network.Epoch {
 			network = known
 		}

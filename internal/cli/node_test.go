@@ -190,6 +190,16 @@ func TestAMisplacedKeyIsNotRepeated(t *testing.T) {
 	}
 }
 
+func TestATokenInAURLIsNotRepeated(t *testing.T) {
+	o := newOperator(t)
+	const url = " http://x:kestrel_SECRET@127.0.0.1:1"
+	for _, line := range []string{"status --node", "status --json --node", "reader --genesis genesis --data r --listen 127.0.0.1:0 --seeds"} {
+		if out := o.expect(line+url, "127.0.0.1:1"); strings.Contains(out, "SECRET") {
+			t.Errorf("got %q", out)
+		}
+	}
+}
+
 func TestAFlagWinsOverTheEnvironmentAndThatOverTheFile(t *testing.T) {
 	o := newOperator(t)
 	o.write("reader.toml", `genesis = "file"

@@ -14,6 +14,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"kestrel/internal/access"
 	"kestrel/internal/version"
 )
 
@@ -92,7 +93,7 @@ func (p Program) Main() {
 	if err == nil {
 		return
 	}
-	fmt.Fprintln(os.Stderr, p.Name+":", err)
+	fmt.Fprintln(os.Stderr, p.Name+":", access.Redact(err.Error()))
 	if exit, ok := errors.AsType[exitError](err); ok {
 		os.Exit(exit.code)
 	}

@@ -14,6 +14,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/access"
 	"kestrel/internal/wait"
 )
 
@@ -28,7 +29,7 @@ func (*statusCommand) Help() string {
 
 // A nodeReport has either an Error or all the rest.
 type nodeReport struct {
-	URL     string     `json:"url"`
+	URL     nodeURL    `json:"url"`
 	Error   string     `json:"error,omitempty"`
 	ChainID chain.Hash `json:"chain_id,omitzero"`
 	*api.Status
@@ -89,14 +90,14 @@ func (f *clientFlags) askAll(ctx context.Context) []nodeReport {
 func (f *clientFlags) ask(ctx context.Context, url string) nodeReport {
 	c, err := f.dial(ctx, url)
 	if err != nil {
-		return nodeReport{URL: url, Error: err.Error()}
+		return nodeReport{URL: nodeURL(url), Error: access.Redact(err.Error())}
 	}
 	defer c.Close()
 	status, err := c.Status(ctx)
 	if err != nil {
-		return nodeReport{URL: url, Error: err.Error()}
+		return nodeReport{URL: nodeURL(url), Error: access.Redact(err.Error())}
 	}
-	return nodeReport{URL: url, ChainID: c.Network().ID, Status: &status}
+	return nodeReport{URL: nodeURL(url), ChainID: c.Network().ID, Status: &status}
 }
 
 func (r *nodeReport) row() string {
@@ -125,3 +126,11 @@ func (r *nodeReport) row() string {
 	}
 	return fmt.Sprintf("%s\t%s\t%d.%d\t%d\t%d\t%s\n", r.URL, role, r.AsOf.Block, r.AsOf.Part, r.Final.Block, r.Proposer, strings.Join(state, ", "))
 }
+
+// A nodeURL is printed without the token that it may hold.
+type nodeURL string
+
+func (u nodeURL) String() string { return access.Redact(string(u)) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (u nodeURL) MarshalText() ([]byte, error) { return []byte(u.String()), nil }

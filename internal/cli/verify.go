@@ -116,7 +116,7 @@ func (v *verifyCommand) fetchLedger(ctx context.Context, g *genesis.Genesis, net
 		if err == nil || errors.Is(err, replica.ErrFalseSnapshot) || ctx.Err() != nil {
 			return past, err
 		}
-		fmt.Fprintf(os.Stderr, "%s gives no ledger from before block %d: %v\n", url, before, err)
+		fmt.Fprintf(os.Stderr, "%s gives no ledger from before block %d: %v\n", nodeURL(url), before, err)
 	}
 	return nil, nil
 }

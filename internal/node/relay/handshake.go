@@ -16,6 +16,7 @@ import (
 	"github.com/coder/websocket"
 
 	"kestrel/chain"
+	"kestrel/internal/access"
 	"kestrel/internal/transport"
 	"kestrel/internal/transport/link"
 	"kestrel/internal/transport/socket"
@@ -61,9 +62,12 @@ var (
 // nothing that would let gossip aim our requests at other services' paths.
 func CheckURL(address string) error {
 	parsed, err := url.Parse(address)
+	if err == nil && parsed.User != nil {
+		return fmt.Errorf("the URL of %s must not hold a token: give that in a file, with --node-token", parsed.Host)
+	}
 	if err != nil || len(address) > maxURL || parsed.Host == "" || address != parsed.Scheme+"://"+parsed.Host ||
 		parsed.Scheme != "http" && parsed.Scheme != "https" {
-		return fmt.Errorf("a node's URL must be http://HOST:PORT or https://HOST:PORT, not %q", address)
+		return fmt.Errorf("a node's URL must be http://HOST:PORT or https://HOST:PORT, not %q", access.Redact(address))
 	}
 	return nil
 }
