@@ -3,9 +3,11 @@ package chain
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 )
 
 const (
@@ -50,6 +52,21 @@ type Change interface {
 	// apply changes a shallow copy of the state, so it must replace slices and never edit them.
 	// An error declines the act.
 	apply(g *Governance, at Place) error
+}
+
+// ParseSubject returns a subject as acts spell it, given an address in any of its forms. It refuses the
+// subject of a restart, which uses no version, and any text that no act can have.
+func ParseSubject(text string) (string, error) {
+	var issuer Address
+	if kind, address, ok := strings.Cut(text, " of "); ok && issuer.UnmarshalText([]byte(address)) == nil {
+		text = fmt.Sprintf("%s of %#x", kind, issuer[:])
+	}
+	for _, change := range []Change{&Issue{Issuer: issuer}, &SetCap{Issuer: issuer}, new(SetReserve), new(SetOperators), new(SetValidators)} {
+		if change.Subject() == text {
+			return text, nil
+		}
+	}
+	return "", errors.New(`a subject is "money of ADDRESS", "cap of ADDRESS", "reserve", "operators" or "validators"`)
 }
 
 // A Place is where in the chain an act executes.

@@ -200,7 +200,7 @@ func FuzzAct(f *testing.F) {
 }
 
 func TestASuccessionHoldsOnlyChangesOfTheOperators(t *testing.T) {
-	for change, valid := range map[Change]bool{&SetOperators{Operators: make([]PublicKey, 1)}: true, new(SetValidators): false} {
+	for change, valid := range map[Change]bool{&SetOperators{Operators: []PublicKey{sampleOperator.Public()}}: true, new(SetValidators): false} {
 		state := Governance{Succession: []*Act{{Change: change, Approvals: make([]Approval, 1)}}}
 		if _, err := Decode[Governance](state.Append(nil)); (err == nil) != valid {
 			t.Errorf("with a %T: %v", change, err)

@@ -186,8 +186,8 @@ func (e *Edit) applyTo(seats []Seat) ([]Seat, error) {
 		return nil, fmt.Errorf("a new validator takes a vacant number or the next one, which is %d, and not %d", len(seats), e.Validator)
 	case e.Kind != AddValidator && !filled:
 		return nil, fmt.Errorf("there is no validator %d", e.Validator)
-	case e.hasKey() && (e.Key == PublicKey{} || slices.ContainsFunc(seats, func(s Seat) bool { return s.Key == e.Key })):
-		return nil, fmt.Errorf("the key %#x is zero, or already a validator's", e.Key[:])
+	case e.hasKey() && (e.Key.Check() != nil || slices.ContainsFunc(seats, func(s Seat) bool { return s.Key == e.Key })):
+		return nil, fmt.Errorf("the key %#x is one that nobody or anybody can sign for, or is already a validator's", e.Key[:])
 	}
 	seat := &seats[e.Validator]
 	if e.Kind == RemoveValidator {

@@ -263,7 +263,7 @@ func (c *SetOperators) Append(b []byte) []byte { return appendKeys(b, c.Operator
 func (c *SetOperators) Read(d *Decoder) {
 	c.Operators = readKeys(d)
 	d.Require(len(c.Operators) > 0, "no operators")
-	d.Require(checkOperators(c.Operators) == nil, "an operator's key that is listed twice")
+	d.Require(checkOperators(c.Operators) == nil, "an operator's key that is listed twice, or that nobody or anybody can sign for")
 }
 
 func (c *SetOperators) apply(g *Governance, _ Place) error {
@@ -332,6 +332,11 @@ func checkOperators(keys []PublicKey) error {
 	sorted := slices.SortedFunc(slices.Values(keys), func(a, b PublicKey) int { return bytes.Compare(a[:], b[:]) })
 	if len(slices.Compact(sorted)) < len(keys) {
 		return errors.New("one operator's key is listed twice")
+	}
+	for _, key := range keys {
+		if err := key.Check(); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -2,7 +2,9 @@ package chain
 
 import (
 	"errors"
+	"fmt"
 
+	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
@@ -50,6 +52,16 @@ func (k PrivateKey) GoString() string { return k.String() }
 func (k PublicKey) Address() Address {
 	sum := TagAddress.Sum(k[:])
 	return Address(sum[12:])
+}
+
+// Check refuses a key that nobody can sign for, because it is no point, or that anybody can, because its order is small.
+// Signatures are verified under ZIP-215, which accepts both kinds.
+func (k PublicKey) Check() error {
+	var point curve.EdwardsPoint
+	if _, err := point.SetCompressedY((*curve.CompressedEdwardsY)(&k)); err != nil || point.IsSmallOrder() {
+		return fmt.Errorf("%#x is no usable public key: either nobody can sign for it, or anybody can", k[:])
+	}
+	return nil
 }
 
 // Verify checks one signature.

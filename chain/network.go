@@ -52,8 +52,11 @@ func NewNetwork(g Genesis) (*Network, error) {
 	first := &Committee{Protocol: FirstProtocol}
 	b := AppendCount(append(AppendCount(nil, len(g.Name)), g.Name...), len(g.Validators))
 	for i, key := range g.Validators {
-		if slices.Index(g.Validators, key) != i || key == (PublicKey{}) {
-			return nil, errors.New("the genesis lists one validator's key twice, or a key of zeros")
+		if slices.Index(g.Validators, key) != i {
+			return nil, errors.New("the genesis lists one validator's key twice")
+		}
+		if err := key.Check(); err != nil {
+			return nil, err
 		}
 		b, first.Seats = append(b, key[:]...), append(first.Seats, Seat{Key: key})
 	}

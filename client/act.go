@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -69,7 +70,8 @@ func NewAct(chainID chain.Hash, version uint64, deadline time.Time, change chain
 //
 //   - [chain.ErrActRepeated]: the act took effect before this call. It is done.
 //   - One for which [SafeToDraftAfresh] holds: the act never took effect, and never will. That is a [*DeclinedError],
-//     [chain.ErrActSuperseded] if another act used its version, or [chain.ErrActLate] if its deadline came first.
+//     an [*ActSupersededError] if another act used its version, or [chain.ErrActLate] if its deadline came first.
+//   - An [*ActSupersededError] whose other act is Alike: this act never will take effect, but what it was for may be done.
 //   - Any other: the act may have taken effect, or may yet, so submit the same one again. An *api.Error says
 //     why a lane refuses it for now, or with [api.CodePruned] that no node in reach remembers so far back.
 func (c *Client) Submit(ctx context.Context, act *chain.Act) (Receipt, error) {
@@ -89,9 +91,34 @@ func (c *Client) Submit(ctx context.Context, act *chain.Act) (Receipt, error) {
 }
 
 // SafeToDraftAfresh reports whether an error from [Client.Submit] means that the act
-// never took effect and never will, so that another may take its place.
+// never took effect and never will, and that no act like it did instead, so that another may take its place.
 func SafeToDraftAfresh(err error) bool {
-	return errors.Is(err, ErrDeclined) || errors.Is(err, chain.ErrActSuperseded) || errors.Is(err, chain.ErrActLate)
+	if superseded, ok := errors.AsType[*ActSupersededError](err); ok {
+		return !superseded.Alike
+	}
+	return errors.Is(err, ErrDeclined) || errors.Is(err, chain.ErrActLate)
+}
+
+// An ActSupersededError means that another act used this one's version. It wraps [chain.ErrActSuperseded].
+type ActSupersededError struct {
+	// By is the other act's proven receipt.
+	By Receipt
+	// Alike says that the other took effect, and made the same change, or was of the same kind and had the same reference.
+	// It may then have been this act's replacement, or the one that this replaced, and a third would move the money twice.
+	Alike bool
+}
+
+func (e *ActSupersededError) Error() string {
+	return fmt.Sprintf("%v: the other was %v, in block %d", chain.ErrActSuperseded, e.By.Act.Digest(), e.By.Block)
+}
+
+func (e *ActSupersededError) Unwrap() error { return chain.ErrActSuperseded }
+
+// alike reports whether two acts on one subject may have been drafted for one purpose.
+func alike(a, b *chain.Act) bool {
+	unsalted := func(act *chain.Act) []byte { return chain.Salted(act.Change, chain.Salt{}).Append(nil) }
+	reference := func(act *chain.Act) string { return act.Payment(0, 0).Reference }
+	return a.Kind() == b.Kind() && (bytes.Equal(unsalted(a), unsalted(b)) || reference(a) != "" && reference(a) == reference(b))
 }
 
 const (
@@ -119,7 +146,7 @@ func (s *submission) decided(err error) bool {
 		s.early++
 		return s.early == earlyTries
 	}
-	return errors.Is(err, chain.ErrActRepeated) || SafeToDraftAfresh(err)
+	return errors.Is(err, chain.ErrActRepeated) || errors.Is(err, chain.ErrActSuperseded) || SafeToDraftAfresh(err)
 }
 
 func (s *submission) attempt(ctx context.Context) (Receipt, error) {
@@ -222,7 +249,7 @@ func (s *submission) conclude(answer *api.Payment) (Receipt, error) {
 	s.client.saw(chain.Final, receipt.Seq)
 	switch {
 	case used.Digest() != s.act.Digest():
-		return Receipt{}, fmt.Errorf("%w: the other was %v, in block %d", chain.ErrActSuperseded, used.Digest(), receipt.Block)
+		return Receipt{}, &ActSupersededError{By: receipt, Alike: receipt.Outcome == chain.Paid && alike(used, s.act)}
 	case receipt.Outcome != chain.Paid:
 		return Receipt{}, &DeclinedError{Receipt: receipt}
 	case !slices.Contains(s.ids, receipt.ID):

@@ -49,10 +49,37 @@ func TestEachOfTwoEqualIssuesLearnsItsOwnFate(t *testing.T) {
 		_, err := f.Submit(f.ctx, winner)
 		equal(t, errors.Is(err, chain.ErrActRepeated) && !client.SafeToDraftAfresh(err), true)
 		_, err = f.Submit(f.ctx, loser)
-		equal(t, errors.Is(err, chain.ErrActSuperseded) && client.SafeToDraftAfresh(err), true)
+		equal(t, errors.Is(err, chain.ErrActSuperseded) && !client.SafeToDraftAfresh(err), true)
 		_, err = f.Submit(f.ctx, overCap)
 		decline, declined := errors.AsType[*client.DeclinedError](err)
 		equal(t, declined && decline.Receipt.Reason == chain.OverCap && client.SafeToDraftAfresh(err), true)
+	})
+}
+
+func TestANewDraftIsNotSafeIfTheActsReplacementTookEffect(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 1)
+		f.startIssuing()
+		f.refuseActs(api.CodeActVersionUsed)
+		issue := func(amount chain.Amount, reference string) chain.Change {
+			return &chain.Issue{Issuer: f.Address(0), To: f.Address(1), Amount: amount, Reference: reference}
+		}
+		for version, test := range []struct {
+			winner, loser chain.Change
+			safe          bool
+		}{
+			{issue(1, "wire 1"), issue(1, "wire 1"), false},
+			{issue(1, "wire 2"), issue(50, "wire 2"), false},
+			{issue(1, "wire 3"), issue(1, "wire 4"), true},
+			{issue(1, ""), issue(2, ""), true},
+			{issue(50, "declined"), issue(50, "declined"), true},
+		} {
+			f.Nodes[0].FinalizeActs(f.Act(uint64(version), chain.Salted(test.winner, chain.Salt{1}), f.AccountKeys[0]))
+			_, err := f.Submit(f.ctx, f.Act(uint64(version), test.loser, f.AccountKeys[0]))
+			if !errors.Is(err, chain.ErrActSuperseded) || client.SafeToDraftAfresh(err) != test.safe {
+				t.Errorf("%+v after %+v: %v, and safe is %v", test.loser, test.winner, err, !test.safe)
+			}
+		}
 	})
 }
 

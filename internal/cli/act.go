@@ -122,7 +122,7 @@ type actSubmitCommand struct {
 }
 
 func (*actSubmitCommand) Help() string {
-	return `Exit codes: 0 the act has taken effect, now or earlier; 3 it is refused for now, but stays valid; 4 it never took effect and never will; 5 it is not known, so submit the same file again. Only after 4 is it safe to draft another in its place.`
+	return `Exit codes: 0 the act has taken effect, now or earlier; 3 it is refused for now, but stays valid; 4 it never took effect and never will; 5 it is not known, so submit the same file again; 8 it never will take effect, but an act like it did instead, such as its replacement. Only after 4 is it safe to draft another in its place.`
 }
 
 func (s *actSubmitCommand) Run(ctx context.Context, out io.Writer) error {
@@ -142,14 +142,18 @@ func (s *actSubmitCommand) Run(ctx context.Context, out io.Writer) error {
 	}
 	receipt, err := c.Submit(ctx, file.Act)
 	refusal, refused := errors.AsType[*api.Error](err)
-	switch digest := file.Act.Digest(); {
+	superseded, hasRival := errors.AsType[*client.ActSupersededError](err)
+	switch digest, what := file.Act.Digest(), file.Act.Change.Describe(file.Network.Currency); {
 	case err == nil:
-		return show(out, s.JSON, map[string]any{"digest": digest, "repeat": false, "receipt": receipt},
-			fmt.Sprintf("the act took effect in block %d, which is final\n", receipt.Block))
+		return show(out, s.JSON, map[string]any{"digest": digest, "description": what, "repeat": false, "receipt": receipt},
+			fmt.Sprintf("the act took effect in block %d, which is final:\n%s\n", receipt.Block, what))
 	case errors.Is(err, chain.ErrActRepeated):
-		return show(out, s.JSON, map[string]any{"digest": digest, "repeat": true}, "the act had already taken effect, so nothing was done again\n")
+		return show(out, s.JSON, map[string]any{"digest": digest, "description": what, "repeat": true},
+			fmt.Sprintf("the act had already taken effect, so nothing was done again:\n%s\n", what))
+	case hasRival && superseded.By.Outcome == chain.Paid:
+		return describeRival(superseded, file.Network.Currency)
 	case client.SafeToDraftAfresh(err):
-		return exitError{fmt.Errorf("%w\nIt is safe to draft another act in its place", err), exitExpired}
+		return exitError{fmt.Errorf("%w\nIt is safe to draft another act in its place, if you have not done so already", err), exitExpired}
 	case refused && refusal.Code == api.CodePruned:
 		return exitError{fmt.Errorf("%w\nThe act may have taken effect: submit the same file to a validator or an archive that has that history", err), exitUndecided}
 	case refused && ctx.Err() == nil:
@@ -158,4 +162,13 @@ func (s *actSubmitCommand) Run(ctx context.Context, out io.Writer) error {
 		return exitError{fmt.Errorf("the act may yet take effect; submit the same file again: %w", err), exitUndecided}
 	}
 	return err
+}
+
+// describeRival says what took effect in an act's place. Only the operator knows whether the two had one purpose.
+func describeRival(e *client.ActSupersededError, currency string) error {
+	err := fmt.Errorf("%w. That one took effect:\n%s", e, e.By.Act.Change.Describe(currency))
+	if e.Alike {
+		return exitError{fmt.Errorf("%w\nIt is so like this act that one may have replaced the other. Draft no other, unless you mean to do this twice", err), exitReplaced}
+	}
+	return exitError{fmt.Errorf("%w\nUnless one of the two replaced the other, draft this act again", err), exitExpired}
 }

@@ -154,7 +154,7 @@ func TestSubmitNeverCallsARestartRefusedOnceItHasBeenSent(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if file.Act = w.Act(0, file.Act.Change); file.Save(path) != nil {
+		if file.Act = w.Act(0, file.Act.Change); errors.Join(os.Remove(path), file.Save(path)) != nil {
 			t.Fatal("the act was not saved")
 		}
 	}
@@ -204,7 +204,7 @@ func TestARestartIsEitherCancelledOrSent(t *testing.T) {
 		proof := chain.RestartProof(file.Act, nil, *node.LatestLock())
 		proof.Request(key, 0)
 		_, refusal := node.Writer.Consent(replica.ConsentRequest{EpochProof: proof}, w.ValidatorKeys, replica.Standing{})
-		if err := errors.Join(err, refusal, file.Save(path)); err != nil {
+		if err := errors.Join(err, refusal, os.Remove(path), file.Save(path)); err != nil {
 			t.Fatal(err)
 		}
 		return path, key
@@ -242,7 +242,7 @@ func TestASentRestartCannotBeCancelledWithItsKeyUnderAnotherName(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "restart.act")
 	file := w.draftForcedRestart(t, node, path)
 	key := submitterFile(path)
-	if err := errors.Join(file.Save(path), os.Symlink(key, key+".symlink"), os.Link(key, key+".link")); err != nil {
+	if err := errors.Join(os.Remove(path), file.Save(path), os.Symlink(key, key+".symlink"), os.Link(key, key+".link")); err != nil {
 		t.Fatal(err)
 	}
 	w.expectOf([]string{"act", "submit", path, "--submitter", key + ".symlink", "--node", node.URL}, 0, "have taken the restart")

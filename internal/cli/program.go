@@ -61,6 +61,7 @@ const (
 	exitUndecided  = 5
 	exitStale      = 6
 	exitFalseChain = 7
+	exitReplaced   = 8
 	// exitSettings takes the place of exitUsage for the commands that run as services. Go exits with 2
 	// after a panic, and a supervisor must tell that from a mistake which no restart cures. It is EX_CONFIG of sysexits.h.
 	exitSettings = 78

@@ -31,7 +31,7 @@ func manageMoney(t *testing.T, book *runbook, operators []*host, issuer *host) {
 	}
 	expectExit(t, book, issuer, submit+"signed-v0.example.com.act", "3", "1 of the 4 operators have signed it, and it needs 3")
 	approve(book, operators[2:]...)
-	expectExit(t, book, issuer, "cp approved.act first-cap.act; "+submit+"first-cap.act", "0", "had already taken effect")
+	expectExit(t, book, issuer, "cp approved-*.act first-cap.act; "+submit+"first-cap.act", "0", "had already taken effect")
 
 	book.follow("Issue and redeem", issuer)
 	expectExit(t, book, issuer, submit+"wire-1001.act", "0", "had already taken effect")
@@ -42,6 +42,8 @@ func manageMoney(t *testing.T, book *runbook, operators []*host, issuer *host) {
 	book.follow("A stolen issuer's key", issuer)
 	book.follow("Sign an act", operators[3])
 	expectExit(t, book, issuer, "mv signed-v3.example.com.act former.act; "+submit+"former.act", "3", "is not an operator's")
+	expectExit(t, book, issuer, "cp first-cap.act signed-late.act; { "+book.steps["Submit an act"]+"}", "1", "two different acts")
+	issuer.run("rm signed-late.act")
 	if state := approve(book, operators[:3]...); !strings.Contains(state, "4800.50 EUR, of which 1000.50") || !strings.Contains(state, "3800.00 outstanding, under a cap of 0.00") {
 		t.Errorf("the state is %s", state)
 	}

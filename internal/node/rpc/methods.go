@@ -86,12 +86,12 @@ func (c *call) governance(*struct{}) *api.Error {
 }
 
 func (c *call) act(p *api.ActParams) *api.Error {
-	// The chain has no such subject, so it would seem that the version is still unused.
-	if p.Subject == "" {
-		return api.Errorf(api.CodeInvalidParams, "params: give a subject")
+	subject, err := chain.ParseSubject(p.Subject)
+	if err != nil { // The chain has no such subject, so it would seem that the version is still unused.
+		return api.Errorf(api.CodeInvalidParams, "params: %v", err)
 	}
 	tips := c.server.Replica.Tips()
-	answer, err := c.server.Replica.Act(p.Subject, p.Version)
+	answer, err := c.server.Replica.Act(subject, p.Version)
 	if errors.Is(err, replica.ErrNotFound) { // That covers only the final blocks, and its as_of must not claim more.
 		c.failAt(c.unreadable(err), c.asOf(tips.Final.Position()))
 		return nil

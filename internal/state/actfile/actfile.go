@@ -68,8 +68,17 @@ func (f *File) Create(path string) error {
 	return err
 }
 
-// Save writes the file, or replaces it.
-func (f *File) Save(path string) error { return f.write(path, os.Rename) }
+// Save writes the file. It replaces only a copy of the same act, since any other file may be the only one of its kind.
+func (f *File) Save(path string) error {
+	err := f.write(path, os.Link)
+	if !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	if old, err := Load(path); err != nil || old.Act.Digest() != f.Act.Digest() { // Load's error could quote a key.
+		return fmt.Errorf("%s exists, and is no copy of this act, so it was left as it is", path)
+	}
+	return f.write(path, os.Rename)
+}
 
 // write syncs the file before it gets its name. An issuer that lost it in a crash would draft a second act.
 func (f *File) write(path string, name func(draft, path string) error) error {

@@ -10,7 +10,7 @@ import (
 	"kestrel/internal/state/genesis"
 )
 
-var validators = []chain.PublicKey{{1}, {2}}
+var validators = []chain.PublicKey{chain.NewKey([32]byte{1}).Public(), chain.NewKey([32]byte{2}).Public()}
 
 func TestGenesisSurvivesTheDiskAndNoticesAChange(t *testing.T) {
 	built, err := genesis.Build(chain.Genesis{Name: "test", Validators: validators}, []chain.Account{{Address: chain.Address{9}, Balance: 5}, {Address: chain.Address{3}, Balance: 7}})

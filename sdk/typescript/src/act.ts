@@ -82,6 +82,17 @@ export class MoneyAct {
     };
   }
 
+  /** Whether two acts of one issuer may have been signed for one purpose: they have one reference, or move the same money. */
+  isLike(other: MoneyAct): boolean {
+    const [ours, theirs] = [this.#money, other.#money];
+    const sameMoney = ours.payee === theirs.payee && ours.amount === theirs.amount;
+    return (
+      this.raw[CODE_AT] === other.raw[CODE_AT] &&
+      toHex(ours.reference) === toHex(theirs.reference) &&
+      (sameMoney || toHex(ours.reference) !== toHex(encodeReference("", 0)))
+    );
+  }
+
   /** Returns the id of the act when it is wrapped with this expiry. */
   id(expiry: number): Hex {
     return actId({ ...this.#money, expiry }, this.#money.reference, this.raw);

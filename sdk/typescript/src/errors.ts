@@ -212,8 +212,14 @@ export function safeToPayAfresh(error: unknown): error is DeclinedError | Expire
 export class ActSupersededError extends KestrelError {
   override name = "ActSupersededError";
 
-  /** `by` is the other act's receipt. */
-  constructor(readonly by: ProvenReceipt) {
+  /**
+   * `by` is the other act's receipt. `alike` says that it took effect, and had the same reference or moved the same money.
+   * One of the two may then have replaced the other, and a third would move the money twice.
+   */
+  constructor(
+    readonly by: ProvenReceipt,
+    readonly alike: boolean,
+  ) {
     super(
       `another act used version ${by.act?.version} in block ${by.block}, so this one never took effect and never will`,
     );
@@ -226,7 +232,8 @@ export class ActExpiredError extends KestrelError {
   override message = "the act's deadline has passed, so it never took effect and never will";
 }
 
-/** Whether an error from `submit` means that the act never took effect and never will, so that another may take its place. */
+/** Whether an error from `submit` means that the act never took effect and never will, nor one like it, so that another may take its place. */
 export function safeToSignAfresh(error: unknown): error is DeclinedError | ActSupersededError | ActExpiredError {
-  return error instanceof DeclinedError || error instanceof ActSupersededError || error instanceof ActExpiredError;
+  if (error instanceof ActSupersededError) return !error.alike;
+  return error instanceof DeclinedError || error instanceof ActExpiredError;
 }

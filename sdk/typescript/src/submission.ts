@@ -55,6 +55,7 @@ export class Submission {
         return await this.#attempt(await this.tour.link());
       } catch (failure) {
         const early = failure instanceof RpcError && failure.reason === "act_too_early";
+        if (failure instanceof ActSupersededError) throw failure;
         if (safeToSignAfresh(failure) || (early && ++this.#early === EARLY_TRIES)) throw failure;
         await this.tour.recover(failure);
       }
@@ -129,7 +130,9 @@ export class Submission {
     if (receipt.level !== "final" || used?.version !== this.act.version || used.subject !== this.act.subject) {
       throw new ProofError("it is not the final receipt for the act's version");
     }
-    if (used.digest !== this.act.digest) throw new ActSupersededError(receipt);
+    if (used.digest !== this.act.digest) {
+      throw new ActSupersededError(receipt, receipt.outcome === "paid" && used.isLike(this.act));
+    }
     if (receipt.outcome !== "paid") throw new DeclinedError(receipt);
     return this.#ids.includes(receipt.id) ? { repeat: false, receipt } : { repeat: true };
   }

@@ -64,7 +64,10 @@ test("an issuer issues once, however often it submits", patient, async (t) => {
   const tooMuch = await sign({ kind: "issue", amount: "3000001" });
   await assert.rejects(client.submit(tooMuch), /exceed the cap/);
   await client.submit(await sign({ kind: "redeem", amount: "2000000" }));
-  await assert.rejects(client.submit(tooMuch), sdk.ActSupersededError);
+  await assert.rejects(
+    client.submit(tooMuch),
+    (error) => error instanceof sdk.ActSupersededError && sdk.safeToSignAfresh(error),
+  );
   assert.deepEqual(await client.submit(issue), { repeat: true });
 
   // Two equal issues are two acts, and each learns its own fate, also after later acts.
@@ -75,7 +78,7 @@ test("an issuer issues once, however often it submits", patient, async (t) => {
       twins.map((act) =>
         client.submit(act).then(
           () => "issued",
-          (error) => sdk.safeToSignAfresh(error) && error.name,
+          (error) => error.alike && !sdk.safeToSignAfresh(error) && error.name,
         ),
       ),
     );
