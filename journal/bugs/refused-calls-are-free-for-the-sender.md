@@ -6,8 +6,8 @@
 
 **Cause.** The node read as fast as it was sent, and parsed and answered every call that it turned down. It decoded a whole batch before it counted the calls.
 
-**Fix.** Each source has a second budget, for calls that are unreadable or over its rate. While that is overdrawn, none of its requests is handled. A batch is read only up to the limit on its calls.
+**Fix.** Each source has a second budget, for calls that are unreadable or over its rate. While that is overdrawn, its batches wait, and so does every connection that has wasted a call. A first version held back all of the source, and so stopped a shopper at the same address. A batch is read only up to the limit on its calls.
 
-**Cost.** Clients that share an address with such a sender, and have no token, are slowed with it.
+**Cost.** The batches of clients that share an address with such a sender, and have no token, are slowed with it.
 
-**Test.** `TestASourceThatWastesCallsIsReadMoreSlowly` in `internal/node/rpc`.
+**Test.** `TestASourceThatWastesCallsIsReadMoreSlowly` and `TestAWastefulConnectionDoesNotSlowAnotherAtItsAddress` in `internal/node/rpc`.

@@ -38,7 +38,7 @@ func (s *server) handleBatch(message []byte, from *origin) {
 		problem = api.Refusef(api.CodeOversized, "a batch may have at most %d calls", s.Limits.BatchCalls)
 	}
 	if problem != nil {
-		from.caller.source.waste.spend(1 + len(requests))
+		from.caller.waste(1 + len(requests))
 		from.deliver(s.rejection(problem))
 		return
 	}

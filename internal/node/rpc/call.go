@@ -62,13 +62,15 @@ const (
 
 var null = jsontext.Value("null")
 
-// handle serves one message, a request or a batch. It does not keep the message.
+// handle serves one message, a request or a batch, unless its client goes while it is held back. It does not keep the message.
 func (s *server) handle(message []byte, from *origin) {
-	if jsontext.Value(message).Kind() == '[' {
+	switch batch := jsontext.Value(message).Kind() == '['; {
+	case !from.caller.pace(from.present, batch):
+	case batch:
 		s.handleBatch(message, from)
-		return
+	default:
+		(&call{origin: from, server: s}).start(message)
 	}
-	(&call{origin: from, server: s}).start(message)
 }
 
 func (c *call) start(message []byte) { c.begin(c.request.parse(message)) }
@@ -78,7 +80,7 @@ func (c *call) begin(unreadable *api.Error) {
 	inFlight := c.caller.inFlight.Add(1)
 	c.look()
 	if unreadable != nil {
-		c.caller.source.waste.spend(1)
+		c.caller.waste(1)
 		c.fail(unreadable)
 		return
 	}
@@ -126,7 +128,7 @@ func (c *call) admit(inFlight int64) (method, *api.Error) {
 	m, known := methods[c.Method]
 	switch {
 	case !source.calls.take(c.cost(max(m.cost, 1))):
-		source.waste.spend(1)
+		c.caller.waste(1)
 		return m, source.rateLimited()
 	case !known:
 		return m, api.Errorf(api.CodeNoMethod, "there is no method %.64q", c.Method)

@@ -67,3 +67,20 @@ func (c *credit) await(ctx context.Context) bool {
 	}
 	return true
 }
+
+// waste counts calls that were unreadable, or over the rate.
+func (c *caller) waste(calls int) {
+	c.wasteful.Store(true)
+	c.source.waste.spend(calls)
+}
+
+// pace holds a message back while its source has wasted too many calls, and returns false if the context ends first.
+// It spares the single calls of connections that have wasted none, which may be other clients behind the same
+// proxy. It cannot spare their batches, or each new connection could waste a thousand calls.
+func (c *caller) pace(ctx context.Context, batch bool) bool {
+	if !batch && !c.wasteful.Load() {
+		return true
+	}
+	c.wasteful.Store(false)
+	return c.source.waste.await(ctx)
+}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -122,8 +123,8 @@ func TestOneConnectionsWaitsDoNotHoldUpAnothers(t *testing.T) {
 		node.Finalize(purchase)
 		s.room.seatArrivals()
 		s.room.answerWoken()
-		if served := len(answered); served > 1000 || <-answered != "till" && <-answered != "till" {
-			t.Errorf("one round served %d, and the till was not among the first", served)
+		if served, first := len(answered), []string{<-answered, <-answered}; served > 1000 || !slices.Contains(first, "till") {
+			t.Errorf("one round served %d, and first %v", served, first)
 		}
 		go s.room.run(t.Context())
 		if synctest.Wait(); s.room.seated.Load() != 0 {

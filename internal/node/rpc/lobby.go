@@ -19,7 +19,7 @@ import (
 type source struct {
 	limits sourceLimits
 	// calls pays for the calls that are served. waste pays for those that are unreadable or over
-	// the rate, which cost the node something too: while it is overdrawn, nothing is read from the source.
+	// the rate, which cost the node something too. See caller.pace.
 	calls, waste  credit
 	badSignatures *rate.Limiter
 	// offended is when it last sent a bad signature, and flooded when it was last over its rate of them.
@@ -60,6 +60,8 @@ type caller struct {
 	refusal   *api.Error
 	inFlight  atomic.Int64
 	probation probation
+	// wasteful says that it has wasted a call since it last waited for that.
+	wasteful atomic.Bool
 	// answering makes large answers ask for room one at a time.
 	answering sync.Mutex
 	// adopted says that the connection became one of our WebSockets, whose session will see it out.

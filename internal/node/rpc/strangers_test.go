@@ -92,6 +92,20 @@ func TestASourceThatWastesCallsIsReadMoreSlowly(t *testing.T) {
 	}
 }
 
+func TestAWastefulConnectionDoesNotSlowAnotherAtItsAddress(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{SourceRate: 100})
+		raw := f.rawSocket()
+		for range 20 {
+			raw.Send(nil, []byte(batchOf("1", 1000)))
+		}
+		time.Sleep(time.Second / 2)
+		began := time.Now()
+		wantState(t, f.send(f.sign(f.Purchase(0, 1, 1))), api.StateAccepted)
+		equal(t, time.Since(began) < 10*time.Millisecond, true)
+	})
+}
+
 func TestTheWaitsOfAClientThatHasGoneAreGivenUp(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := start(t, rpc.Limits{})

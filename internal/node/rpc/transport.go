@@ -66,9 +66,7 @@ func (s *server) servePost(w http.ResponseWriter, r *http.Request) {
 	control := http.NewResponseController(w)
 	_, _ = control.SetReadDeadline(time.Time{}), control.SetWriteDeadline(time.Time{})
 	answered := make(chan []byte, 1)
-	if from.source.waste.await(r.Context()) {
-		s.handle(request, &origin{caller: from, present: r.Context(), deliver: func(response []byte) { answered <- response }})
-	}
+	s.handle(request, &origin{caller: from, present: r.Context(), deliver: func(response []byte) { answered <- response }})
 	select {
 	case <-r.Context().Done():
 		s.room.noteDeparture()
@@ -104,11 +102,8 @@ type session struct {
 	compact    compactSends
 }
 
-// awaitRoom keeps the node from reading more from a WebSocket whose client does not read
-// its answers, or whose source has wasted too many calls. It reports whether to go on.
-func (o *origin) awaitRoom() bool {
-	return (!o.session.socket.Full() || o.session.socket.Drain(socket.Allowance)) && o.caller.source.waste.await(o.present)
-}
+// awaitRoom keeps the node from reading more from a client that does not read its answers. It reports whether to go on.
+func (s *session) awaitRoom() bool { return !s.socket.Full() || s.socket.Drain(socket.Allowance) }
 
 func (s *server) newSession(opened *socket.Socket) *session {
 	return &session{socket: opened, subscriber: s.hub.NewSubscriber(opened), compact: compactSends{socket: opened}}
@@ -162,17 +157,13 @@ func (s *server) converse(from *caller, with *session) {
 	}}
 	var problem *api.Error
 	handle := func(message []byte, binary bool) {
-		// The source may have wasted its credit on other connections while this one waited for a message.
-		if !from.source.waste.await(present) {
-			return
-		}
 		if !binary {
 			s.handle(message, o)
 		} else if err := s.handleCompact(message, o); err != nil {
 			problem = api.Errorf(api.CodeParse, "a binary message is %v", err)
 		}
 	}
-	for o.awaitRoom() {
+	for with.awaitRoom() {
 		err := with.socket.Read(handle)
 		if errors.Is(err, socket.ErrOversized) {
 			problem = s.oversized()
