@@ -16,6 +16,7 @@ import (
 	"kestrel/client"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/rpc"
+	"kestrel/internal/state/ancestry"
 	"kestrel/internal/state/replica"
 )
 
@@ -237,5 +238,34 @@ func TestFollowReturnsToAStaleFirstNodeThatHasOvertakenItAndHearsOfARevocationTh
 		began := time.Now()
 		expect("revoked 1 [2], partial 2, partial 3, partial 4, partial 5, partial 6, partial 7, stale, stale")
 		equal(t, time.Since(began) < 3*time.Second, true)
+	})
+}
+
+func TestFollowReportsARestartThoughTheNodeBeganFromASnapshot(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 1)
+		abandoned, survivor := f.Nodes[0], f.NewNode(replica.Options{CheckpointEvery: 4})
+		abandoned.Finalize()
+		survivor.Follow(abandoned.Node)
+		abandoned.Finalize(f.Purchase(0, 1, 1))
+		cursor := f.follow(api.SubscribeParams{FromSeq: 2})("partial 2 [1], locked 2, final 2").Cursor
+		restart := f.RestartProof(survivor.LatestLock(), 8)
+		must(t, survivor.Learn(restart))
+		survivor.EnterEpoch()
+		for range 2 * ancestry.Width {
+			survivor.Finalize()
+			survivor.Settle()
+		}
+		emptied := f.NewNode(replica.Options{})
+		must(t, emptied.Learn(restart))
+		must(t, emptied.RestoreFrom(survivor))
+		c, err := client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: []string{f.Serve(emptied, rpc.Limits{}).URL}})
+		must(t, err)
+		defer c.Close()
+		for event, err := range c.Follow(f.ctx, api.SubscribeParams{Cursor: cursor}) {
+			if (err != nil || event.Type != api.EventHeartbeat) && !errors.Is(err, client.ErrConflict) {
+				t.Fatalf("got %q with the error %v", describe(event), err)
+			}
+		}
 	})
 }

@@ -81,9 +81,9 @@ func (s *Subscription) pull(ctx context.Context) (more bool) {
 func (s *Subscription) step() bool {
 	hub := s.subscriber.hub
 	stale := hub.stale()
-	step, ok := hub.config.Replica.Next(s.cursor)
+	step, ok := hub.config.Replica.Undone(s.cursor) // first, or a gap in the history would hide it
 	if !ok {
-		if step, ok = hub.config.Replica.Undone(s.cursor); !ok {
+		if step, ok = hub.config.Replica.Next(s.cursor); !ok {
 			return false
 		}
 	}

@@ -48,6 +48,10 @@ func (r *Reader) Next(c Cursor) (Step, bool) {
 	if (step.Type == api.EventFinal || step.Type == api.EventReset) && r.contradicts(v, c) {
 		return v.conflict(), true
 	}
+	// A final event speaks of the subscriber's own partial blocks, which are not known to be ours until we have shown as much.
+	if step.Type == api.EventFinal && c.locked > v.locked && (c.locked > v.shown || short(v.entry(c.locked).Header.Hash) != c.hash(c.locked)) {
+		return Step{}, false
+	}
 	return *step, true
 }
 
@@ -59,13 +63,16 @@ func (v *view) conflict() Step {
 }
 
 // Undone returns the reset for a cursor that was told of a lock which a restart has undone, once this node follows that restart.
-// Next finds the same by the hashes, but only when the restarted chain has grown as long.
+// Next finds the same by the hashes, but only if the node has those, and the restarted chain has grown as long.
 func (r *Reader) Undone(c Cursor) (Step, bool) {
-	v, restart := r.published.Load(), r.Network().LastRestart()
-	if restart == nil || c.term.Epoch() >= restart.Epoch || c.locked <= restart.Base.Seq || v.tip(chain.Locked).Header.Term.Epoch() < restart.Epoch {
-		return Step{}, false
+	committees, since := r.Network().Committees(), c.term.Epoch()
+	for i := len(committees) - 1; committees[i].Epoch > since; i-- {
+		v, restart := r.published.Load(), committees[i]
+		if restart.Restarted() && c.locked > restart.Base.Seq && v.tip(chain.Locked).Header.Term.Epoch() >= restart.Epoch {
+			return v.conflict(), true
+		}
 	}
-	return v.conflict(), true
+	return Step{}, false
 }
 
 // contradicts reports whether the view is known to have locked another partial block than the cursor's latest locked one.
