@@ -14,17 +14,31 @@ type Epochs struct {
 	Validators []chain.Seat   `json:"validators"`
 	// Proofs lead there from the epoch that was asked about. After a restart they start from the genesis.
 	Proofs []*chain.EpochProof `json:"proofs"`
+	// Undone lead from the genesis to the epoch of the node's own chain, if a restart has undone that.
+	Undone []*chain.EpochProof `json:"undone,omitempty"`
 	// Lock and Succession are what the proof of a restart needs beside its act: the node's latest
 	// locked header with its certificate, if it has one, and the acts that have replaced operators.
 	Lock       *chain.Anchor `json:"lock,omitempty"`
 	Succession []*chain.Act  `json:"succession"`
 	// Ending is an encoded [chain.NewEpoch], if Lock is within a block that changes the validators. A restart there must repeat its edits.
 	Ending chain.Bytes `json:"ending,omitempty"`
-	// Unlocked counts the partial blocks that the node holds beyond Lock. Others may have locked them.
-	Unlocked uint64 `json:"unlocked,omitzero"`
+	// Log is a validator's. It may go beyond Lock, and others may have locked all of it.
+	Log *LogEnd `json:"log,omitempty"`
 	// RestartEpoch is the lowest epoch that a new restart may name, as far as this node knows.
 	RestartEpoch chain.Epoch `json:"restart_epoch"`
 	AsOf         AsOf        `json:"as_of"`
+}
+
+// A LogEnd says how far a validator has voted. A restart that keeps the validator must go on from there, or from a log that is further.
+type LogEnd struct {
+	// Header is its latest partial block, and Term that of its latest entry, which is later if a proposer has taken over since.
+	Header chain.Header `json:"header"`
+	Term   chain.Term   `json:"term"`
+	// Keys are all that the validator holds.
+	Keys []chain.PublicKey `json:"keys"`
+	// Succession and Ending are as in Epochs, but as of Header.
+	Succession []*chain.Act `json:"succession"`
+	Ending     chain.Bytes  `json:"ending,omitempty"`
 }
 
 // ConsentParams asks a validator to consent to a restart. It then stops until the restart's epoch, or a later one, begins.
@@ -43,7 +57,7 @@ type Consent struct {
 	// Validator is its number in the restart's committee. Signature is left out in a dry run.
 	Validator chain.Validator  `json:"validator"`
 	Signature *chain.Signature `json:"signature,omitempty"`
-	// HasBase says that it holds the partial block which the restart names, locked or not, and is not merely behind it.
+	// HasBase says that it holds the partial block which the restart names, locked or not, and has reached the term that the restart names.
 	HasBase bool `json:"has_base"`
 	// Round is the one that it has reached.
 	Round chain.Round `json:"round"`

@@ -1,5 +1,7 @@
 package chain
 
+import "cmp"
+
 // A Ballot is what a validator votes on: in this term, its synced log ends with this partial block.
 type Ballot struct {
 	Term Term   `json:"term"`
@@ -11,6 +13,11 @@ type Ballot struct {
 func (b *Ballot) Digest(chain Hash) Hash {
 	var fields [48]byte
 	return TagVote.Sum(chain[:], b.Append(fields[:0]))
+}
+
+// Compare orders the ends of logs as an election does: by the term, and then by the length. Of a majority's logs, the greatest holds all that was ever locked.
+func (b Ballot) Compare(other Ballot) int {
+	return cmp.Or(cmp.Compare(b.Term, other.Term), cmp.Compare(b.Seq, other.Seq))
 }
 
 // Append appends the ballot.
@@ -32,10 +39,15 @@ type Vote struct {
 
 // A Certificate is a majority of votes on one identical ballot. It locks that
 // partial block and all before it, and makes final every block that they close.
+//
+// One without votes refers to a restart's proof instead, and holds only for the base of a restart that the verifier knows of.
 type Certificate struct {
 	Ballot
 	Votes []Vote `json:"votes"` // by rising voter
 }
+
+// ByRestart reports whether the certificate has no votes, and so claims that a restart has locked its partial block.
+func (c *Certificate) ByRestart() bool { return len(c.Votes) == 0 }
 
 // Append appends the certificate.
 func (c *Certificate) Append(b []byte) []byte { return appendVotes(c.Ballot.Append(b), c.Votes) }

@@ -90,6 +90,14 @@ func (c *Committee) KeysKept(next []Seat) (kept int) {
 	return kept
 }
 
+// BegunBy returns the digest of the act that began the epoch, or zero for epoch 0.
+func (c *Committee) BegunBy() Hash {
+	if c.Proof == nil {
+		return Hash{}
+	}
+	return c.Proof.Act.Digest()
+}
+
 // Restarted reports whether the operators began the epoch without the chain's help.
 func (c *Committee) Restarted() bool { return c.Proof != nil && c.Proof.isRestart() }
 
@@ -276,17 +284,25 @@ func (e *NewEpoch) Read(d *Decoder) {
 // SetValidators is the Change that ends an epoch, with the block that it executes in.
 type SetValidators struct {
 	NewEpoch
+	// Follows is the [Committee.BegunBy] of the epoch that it ends. So it is valid on one branch only, and not on one that a restart has left.
+	Follows Hash
+	// Overrules, unless it is 0, is the operators' choice of this branch over any restart on another, into that epoch or an earlier one.
+	Overrules Epoch
 	// AllowHalt has a lane take the act whatever its [Readiness]. Execution ignores it.
 	AllowHalt bool
 }
 
 // Append implements Change.
-func (c *SetValidators) Append(b []byte) []byte { return AppendBool(c.NewEpoch.Append(b), c.AllowHalt) }
+func (c *SetValidators) Append(b []byte) []byte {
+	return AppendBool(be.AppendUint32(append(c.NewEpoch.Append(b), c.Follows[:]...), uint32(c.Overrules)), c.AllowHalt)
+}
 
 // Read implements Change.
 func (c *SetValidators) Read(d *Decoder) {
 	c.NewEpoch.Read(d)
-	c.AllowHalt = d.Bool()
+	d.Fill(c.Follows[:])
+	c.Overrules, c.AllowHalt = Epoch(d.Uint32()), d.Bool()
+	d.Require(c.Overrules <= c.Epoch, "it overrules an epoch beyond its own")
 }
 
 // Subject implements Change.
@@ -295,6 +311,12 @@ func (*SetValidators) Subject() string { return "validators" }
 // Describe implements Change.
 func (c *SetValidators) Describe(string) string {
 	text := fmt.Sprintf("Change the validators of the running chain, and so begin epoch %d:%s", c.Epoch, c.describeEdits("Every other validator stays as it is."))
+	if c.Follows != (Hash{}) {
+		text += fmt.Sprintf("\n  It is valid only in the epoch that the act %v began.", c.Follows)
+	}
+	if c.Overrules != 0 {
+		text += fmt.Sprintf("\n  OVERRULE EVERY RESTART INTO EPOCH %d OR AN EARLIER ONE that this branch does not have. Nodes that follow one stop, and whatever was paid there is undone.", c.Overrules)
+	}
 	if c.AllowHalt {
 		text += "\n  DO THIS EVEN IF NO MAJORITY OF THE NEW VALIDATORS IS READY. The chain then halts until one is, and if newcomers and lost disks are then a majority, until operators vouch for them." +
 			"\n  DO THIS EVEN IF NONE OF THEM HOLDS THE HISTORY OF THOSE THAT ARE REMOVED."
@@ -304,6 +326,9 @@ func (c *SetValidators) Describe(string) string {
 
 // Seats is like [NewEpoch.Seats], with the rules that keep a running chain going.
 func (c *SetValidators) Seats(previous *Committee) ([]Seat, error) {
+	if c.Follows != previous.BegunBy() {
+		return nil, fmt.Errorf("it was drafted for another epoch or branch than epoch %d of this chain; draft it again", previous.Epoch)
+	}
 	removed := 0
 	for _, v := range previous.Voters() {
 		if c.Touches(v, RemoveValidator) {
@@ -352,14 +377,19 @@ func (g *Governance) Ending(current Epoch) *SetValidators {
 // has forked, or a majority is lost. It never enters a block, so its act's version and deadline mean nothing.
 type Restart struct {
 	NewEpoch
-	// After is the last partial block that is kept. The edits apply to the committee that certified it.
+	// After is the last partial block that is kept. The edits apply to the committee of its epoch.
 	After Position
+	// Term is the latest term of the log that ends there. A validator whose own log is further, by [Ballot.Compare], does not consent.
+	Term Term
 	// Submitter is the key without which the act cannot be used. It passes through many hands while it is signed, and has no deadline.
 	Submitter PublicKey
 	// AcceptLoss makes it a forced restart, which may undo final payments. Without it the restart is an ordinary one: it must keep
 	// a majority of that committee's keys, and their validators consent only if nothing beyond After can have been locked.
 	AcceptLoss bool
 }
+
+// Keeps returns the end of the log that the restart goes on from.
+func (c *Restart) Keeps() Ballot { return Ballot{Term: c.Term, Seq: c.After.Seq, Hash: c.After.Hash} }
 
 // Seats is like [NewEpoch.Seats], but an ordinary restart must keep a majority.
 func (c *Restart) Seats(previous *Committee) ([]Seat, error) {
@@ -375,21 +405,23 @@ func (*Restart) Subject() string { return "restart" }
 
 // Describe implements Change.
 func (c *Restart) Describe(string) string {
-	risk := "It is an ordinary restart: its validators refuse it if they may have voted beyond that partial block, and so does every node that has locked more."
+	risk := "It is an ordinary restart: it undoes nothing that was locked, and every node that has locked more refuses it."
 	if c.AcceptLoss {
 		risk = "IT IS FORCED, AND ACCEPTS A LOSS. Every payment and act after it, or on another branch, is undone, even if it was final.\n" +
+			"On its branch, that can only be what none of the validators that it keeps has voted for.\n" +
 			"The validators that it removes or gives new keys MUST NEVER RUN AGAIN with their old keys: they could finalize other payments."
 	}
-	return fmt.Sprintf("RESTART THE CHAIN after partial block %d (block %d, part %d), whose hash is %v.\n%s\n"+
-		"Only the holder of the key %#x can submit it, and only while the validators that it keeps have not gone beyond that partial block. It begins epoch %d:%s",
-		c.After.Seq, c.After.Block, c.After.Part, c.After.Hash, risk, c.Submitter[:], c.Epoch,
+	return fmt.Sprintf("RESTART THE CHAIN after partial block %d (block %d, part %d), whose hash is %v, as of term %d.\n%s\n"+
+		"Only the holder of the key %#x can submit it, and only while the validators that it keeps have not voted beyond that partial block. It begins epoch %d:%s",
+		c.After.Seq, c.After.Block, c.After.Part, c.After.Hash, c.Term, risk, c.Submitter[:], c.Epoch,
 		c.describeEdits("Every other validator is AS IT WAS AT THAT PARTIAL BLOCK. A key that was removed or replaced since then gets its seat back, unless that change is listed above."))
 }
 
 // Append implements Change.
 func (c *Restart) Append(b []byte) []byte {
 	b = be.AppendUint64(be.AppendUint64(c.NewEpoch.Append(b), c.After.Seq), c.After.Block)
-	return AppendBool(append(append(append(b, c.After.Part), c.After.Hash[:]...), c.Submitter[:]...), c.AcceptLoss)
+	b = be.AppendUint64(append(append(b, c.After.Part), c.After.Hash[:]...), uint64(c.Term))
+	return AppendBool(append(b, c.Submitter[:]...), c.AcceptLoss)
 }
 
 // Read implements Change.
@@ -397,6 +429,7 @@ func (c *Restart) Read(d *Decoder) {
 	c.NewEpoch.Read(d)
 	c.After.Seq, c.After.Block, c.After.Part = d.Uint64(), d.Uint64(), d.Uint8()
 	d.Fill(c.After.Hash[:])
+	c.Term = ReadTerm(d)
 	d.Fill(c.Submitter[:])
 	c.AcceptLoss = d.Bool()
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 )
 
@@ -43,6 +44,7 @@ var (
 //
 // The anchor's last header is the epoch's base, and is certified by that committee. For a [SetValidators], the
 // headers start at the one with the act's receipt, and end the same block. For a [Restart] there is only the base.
+// If nobody who is left has seen that locked, its certificate has no votes, and the consents take their place.
 type EpochProof struct {
 	Act *Act `json:"act"`
 	// Succession leads from the genesis to the operators who approved the act.
@@ -104,9 +106,26 @@ func (p *EpochProof) DryRunDigest(round Round) Hash {
 // WithdrawalDigest returns what a submitter signs to say that it has not sent the proof of a restart, and never will. It takes the act's digest.
 func WithdrawalDigest(act Hash) Hash { return TagSubmission.Sum(act[:]) }
 
-// RestartProof puts the act of a restart together with the certified header that it names. It has yet to be submitted.
+// RestartProof puts the act of a restart together with the header that it names. It has yet to be submitted.
 func RestartProof(act *Act, succession []*Act, base Anchor) *EpochProof {
 	return &EpochProof{Act: act, Succession: succession, ReceiptProof: ReceiptProof{Path: []Hash{}, Anchor: base}}
+}
+
+// UnlockedBase returns the anchor for a restart after a header that nobody is known to have a certificate for.
+func UnlockedBase(h Header) Anchor {
+	return Anchor{Headers: []Header{h}, Certificate: &Certificate{Ballot: h.Ballot(), Votes: []Vote{}}}
+}
+
+// VerifyBase checks that a restart could go on from the anchor: it has one header, of this network, and is either certified or an [UnlockedBase].
+func (n *Network) VerifyBase(a *Anchor) error {
+	switch {
+	case len(a.Headers) != 1 || a.Certificate == nil:
+		return fmt.Errorf("%w: a restart's base is one header with a certificate", ErrProof)
+	case a.Certificate.ByRestart() && a.Certificate.Ballot == a.Headers[0].Ballot():
+		return n.VerifyHeader(&a.Headers[0])
+	}
+	_, err := a.Verify(n)
+	return err
 }
 
 // decision returns nil unless the proof has the form of one.
@@ -227,6 +246,42 @@ func (n *Network) LastRestart() *Committee {
 		}
 	}
 	return nil
+}
+
+// LeftBehind yields each validator that a restart has removed, moved or given a new key, with the network as it was until then.
+func (n *Network) LeftBehind() iter.Seq2[*Network, Validator] {
+	return func(yield func(*Network, Validator) bool) {
+		for i, c := range n.committees {
+			if !c.Restarted() {
+				continue
+			}
+			before := n.endingWith(n.committees[:i])
+			for _, v := range before.Voters() {
+				if before.Seats[v] != c.Seats[v] && !yield(before, v) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// restartAfter returns the committee that a restart has begun after a partial block, or nil.
+func (n *Network) restartAfter(base Hash) *Committee {
+	for _, c := range n.committees {
+		if c.Restarted() && c.Base.Hash == base {
+			return c
+		}
+	}
+	return nil
+}
+
+// Rank returns a lock's place among the ends of logs. A restart's base has that of the log which the restart chose.
+func (n *Network) Rank(lock *Certificate) Ballot {
+	rank := lock.Ballot
+	if restart := n.restartAfter(lock.Hash); restart != nil {
+		rank.Term = max(rank.Term, restart.Proof.Act.Change.(*Restart).Term)
+	}
+	return rank
 }
 
 func (n *Network) find(epoch Epoch) (at int, err error) {
@@ -374,7 +429,7 @@ func (n *Network) follow(proofs []*EpochProof, pending *EpochProof) (*Network, e
 	next := n
 	for _, p := range proofs {
 		epoch := p.decision().Epoch
-		if known := next.CommitteeOf(epoch); known != nil && known.Proof != nil && known.Base.Hash == p.base().Hash && known.Proof.Act.Digest() == p.Act.Digest() {
+		if next.has(p) {
 			continue
 		}
 		var err error
@@ -395,37 +450,63 @@ func (n *Network) follow(proofs []*EpochProof, pending *EpochProof) (*Network, e
 	return next, nil
 }
 
-// Rival returns the last forced restart among the proofs, if n neither has it, nor can follow it, nor has overruled it. The operators
-// have then ended n's branch, or have begun two. The proofs must reach back to an epoch that n has.
-func (n *Network) Rival(proofs ...*EpochProof) *Committee {
+// Rival returns the epoch up to which the proofs' last choice of a branch rules out n's, or 0 if it does not. Such a choice is a forced
+// restart, or an act that overrules one. If n neither has it, nor can follow it, nor has overruled it, the operators have ended n's branch, or
+// have begun two. It also returns the succession of those operators. The proofs must reach back to an epoch that n has.
+func (n *Network) Rival(proofs ...*EpochProof) (Epoch, []*Act) {
 	for i, p := range slices.Backward(proofs) {
-		if p.decision() == nil || !p.isRestart() || !p.Act.Change.(*Restart).AcceptLoss {
+		if p.decision() == nil || p.choice() == 0 {
 			continue
 		}
-		epoch := p.decision().Epoch
-		if ours := n.CommitteeOf(epoch); epoch > n.Epoch || n.Overrules(epoch) || ours != nil && ours.Restarted() && ours.Proof.Act.Digest() == p.Act.Digest() {
-			return nil
+		ours := n.CommitteeOf(p.decision().Epoch)
+		if n.Overrules(p.choice()) || ours != nil && ours.BegunBy() == p.Act.Digest() || p.isRestart() && p.choice() > n.Epoch {
+			return 0, nil
 		}
-		// Anyone can send this, so it must not cost a check of the epochs that we have. Those after its base play no part.
-		base := p.base().Term.Epoch()
-		earlier := slices.DeleteFunc(slices.Clone(proofs[:i]), func(q *EpochProof) bool { return q.decision() == nil || q.decision().Epoch > base })
-		if theirs, err := n.Until(base).Follow(append(earlier, p)...); err == nil && theirs.Proof == p {
-			return theirs.Committee
+		if restart := n.LastRestart(); !p.isRestart() && (restart == nil || restart.Epoch > p.choice()) {
+			continue
 		}
-		return nil
+		if n.reaches(proofs[:i], p) {
+			return p.choice(), p.Succession
+		}
+		return 0, nil
 	}
-	return nil
+	return 0, nil
 }
 
-// Overrules reports whether the operators have chosen this branch over any restart into the epoch on another. They do
-// so by a later forced restart, or by an ordinary act that skips to that epoch or beyond it, as no routine one does.
-func (n *Network) Overrules(epoch Epoch) bool {
-	for i, c := range n.committees[1:] {
-		if c.Forced() && c.Epoch > epoch || !c.Restarted() && c.Epoch >= epoch && c.Epoch > n.committees[i].Epoch+1 {
-			return true
-		}
+// reaches reports whether a proof holds on a branch that parts from n's, and to which the earlier proofs lead.
+func (n *Network) reaches(earlier []*EpochProof, p *EpochProof) bool {
+	// Anyone can send this, so it must not cost a check of the epochs that we have. Those after its base play no part.
+	news := slices.DeleteFunc(slices.Clone(earlier), func(q *EpochProof) bool {
+		return q.decision() == nil || q.decision().Epoch > p.base().Term.Epoch() || n.has(q)
+	})
+	news = append(news, p)
+	shared := n.Until(news[0].base().Term.Epoch())
+	theirs, err := shared.Follow(news...)
+	return err == nil && theirs.Proof == p && !slices.Contains(theirs.committees, n.Committee)
+}
+
+// has reports whether the proof is that of one of n's epochs.
+func (n *Network) has(p *EpochProof) bool {
+	known := n.CommitteeOf(p.decision().Epoch)
+	return known != nil && known.Base.Hash == p.base().Hash && known.BegunBy() == p.Act.Digest()
+}
+
+// choice returns a forced restart's epoch, or the one that a change overrules, and otherwise 0.
+func (p *EpochProof) choice() Epoch {
+	if restart, ok := p.Act.Change.(*Restart); ok && restart.AcceptLoss {
+		return restart.Epoch
+	} else if change, ok := p.Act.Change.(*SetValidators); ok {
+		return change.Overrules
 	}
-	return false
+	return 0
+}
+
+// Overrules reports whether the operators have chosen this branch over any restart into the
+// epoch on another. They do so by a later forced restart, or by a change that says so.
+func (n *Network) Overrules(epoch Epoch) bool {
+	return slices.ContainsFunc(n.committees[1:], func(c *Committee) bool {
+		return c.Proof.choice() > epoch || !c.Restarted() && c.Proof.choice() == epoch && epoch != 0
+	})
 }
 
 // with returns the network in which the proof's epoch directly follows that of its base.
@@ -491,7 +572,7 @@ func (n *Network) CheckApproval(act *Act, decision *NewEpoch, succession []*Act)
 func (n *Network) checkBase(p *EpochProof) (seats []Seat, err error) {
 	switch change := p.Act.Change.(type) {
 	case *Restart:
-		if _, err = p.Anchor.Verify(n); err == nil && (len(p.Headers) > 1 || p.base().Position() != change.After) {
+		if err = n.VerifyBase(&p.Anchor); err == nil && p.base().Position() != change.After {
 			err = fmt.Errorf("%w: it has another header than the act names", ErrProof)
 		}
 		if err == nil {

@@ -28,6 +28,14 @@ func (p *LockProof) Verify(n *Network) error {
 	return err
 }
 
+// VerifyInEpoch is Verify for one side of a fork, which may have gone on beyond the change of validators that ended its epoch on the other.
+func (p *LockProof) VerifyInEpoch(n *Network) error {
+	if restart := n.LastRestart(); p.Certificate != nil && (restart == nil || restart.Epoch <= p.Certificate.Term.Epoch()) && n.CommitteeOf(p.Certificate.Term.Epoch()) != nil {
+		n = n.Until(p.Certificate.Term.Epoch())
+	}
+	return p.Verify(n)
+}
+
 func (p *LockProof) reached() bool {
 	if len(p.Headers) == 0 {
 		return len(p.Path) == 0 && p.Seq == p.Certificate.Seq && p.Hash == p.Certificate.Hash
@@ -74,10 +82,10 @@ func (f *Fork) Verify(n *Network) error {
 	if f.First.Seq != f.Second.Seq || f.First.Hash == f.Second.Hash {
 		return fmt.Errorf("%w: the two sides do not conflict", ErrProof)
 	}
-	if err := f.First.Verify(n); err != nil {
+	if err := f.First.VerifyInEpoch(n); err != nil {
 		return err
 	}
-	return f.Second.Verify(n)
+	return f.Second.VerifyInEpoch(n)
 }
 
 // Append appends the evidence.

@@ -65,6 +65,9 @@ func (h *Header) Position() Position {
 	return Position{Seq: h.Seq, Block: h.Block, Part: h.Part, Hash: h.Hash}
 }
 
+// Ballot returns the vote for the partial block in its own term.
+func (h *Header) Ballot() Ballot { return Ballot{Term: h.Term, Seq: h.Seq, Hash: h.Hash} }
+
 // Child returns the fields that the next header must have, and copies the rest
 // that it may keep. It leaves out Ancestors, which takes an Accumulator.
 func (h *Header) Child() Header {

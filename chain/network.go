@@ -95,7 +95,14 @@ func (n *Network) VerifyHeader(h *Header) error {
 }
 
 // VerifyCertificate checks that a majority of distinct validators of the ballot's epoch signed it, and that it lies within that epoch.
+// If it has no votes, it must name the base of a restart.
 func (n *Network) VerifyCertificate(c *Certificate) error {
+	if c.ByRestart() {
+		if restart := n.restartAfter(c.Hash); restart == nil || c.Ballot != restart.Base.Ballot() {
+			return fmt.Errorf("%w: partial block %d has no votes, and no known restart keeps it", ErrEpoch, c.Seq)
+		}
+		return nil
+	}
 	committee, err := n.CommitteeFor(c.Term, c.Seq, c.Hash)
 	if err != nil {
 		return err

@@ -79,6 +79,8 @@ type Client struct {
 	lock chain.Ballot
 	// seen holds the latest seq that the client has reported at each level.
 	seen [chain.Final + 1]uint64
+	// seenIn is the latest epoch that the client then knew of.
+	seenIn chain.Epoch
 }
 
 // A link is a connection to a node that serves our chain.
@@ -93,6 +95,8 @@ type link struct {
 	askingEpochs chan struct{}
 	// compared is the last restart that this node was asked about, because it did not have it.
 	compared atomic.Pointer[chain.Committee]
+	// epoch is the latest that the node is known to have reached.
+	epoch atomic.Uint32
 }
 
 // Connect returns a client once one of the nodes has answered.
@@ -216,7 +220,10 @@ func (c *Client) call(ctx context.Context, l *link, held time.Duration, method s
 	if err := l.call(ctx, method, params, result, answered); err != nil {
 		return err
 	}
-	return c.reachEpoch(ctx, l, epochOf(result))
+	if err := c.reachEpoch(ctx, l, epochOf(result)); err != nil {
+		return err
+	}
+	return c.markLeftBehind(ctx, l, result)
 }
 
 // send is call for a payment. It runs queued once the connection has taken that.
@@ -263,6 +270,7 @@ func (c *Client) dropAfterSilence(l *link, held time.Duration, method string) (a
 func (c *Client) saw(level chain.Level, seq uint64) uint64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.forgetUndone()
 	for lower := chain.Provisional; lower <= level; lower++ {
 		c.seen[lower] = max(c.seen[lower], seq)
 	}

@@ -35,11 +35,18 @@ func epochOf(answer any) chain.Epoch {
 	if anchor == nil || len(anchor.Headers) == 0 {
 		return 0
 	}
-	return anchor.Headers[len(anchor.Headers)-1].Term.Epoch()
+	epoch := anchor.Headers[len(anchor.Headers)-1].Term.Epoch()
+	if anchor.Certificate != nil && anchor.Certificate.ByRestart() {
+		epoch++ // or later: that of the restart
+	}
+	return epoch
 }
 
 // reachEpoch verifies a node's proofs of the epochs up to one, unless the client knows that far.
 func (c *Client) reachEpoch(ctx context.Context, l *link, epoch chain.Epoch) error {
+	if uint32(epoch) > l.epoch.Load() {
+		l.epoch.Store(uint32(epoch))
+	}
 	if epoch <= c.Network().Epoch && !l.mayOverrule(c.Network(), epoch) {
 		return nil
 	}
@@ -66,6 +73,56 @@ func (c *Client) reachEpoch(ctx context.Context, l *link, epoch chain.Epoch) err
 		}
 	}
 	return c.learn(answer.Proofs)
+}
+
+// isLeftBehind reports whether a node that is at this seq has gone on without a restart that the client has verified. It cannot know that itself.
+func (l *link) isLeftBehind(known *chain.Network, seq uint64) bool {
+	for _, c := range slices.Backward(known.Committees()) {
+		if uint32(c.Epoch) <= l.epoch.Load() {
+			break
+		}
+		if c.Restarted() && seq > c.Base.Seq {
+			return true
+		}
+	}
+	return false
+}
+
+// markLeftBehind makes the answer of such a node stale. The node may have learned of the restart since it last said, so it is asked first.
+func (c *Client) markLeftBehind(ctx context.Context, l *link, answer any) error {
+	var asOf *api.AsOf
+	switch a := answer.(type) {
+	case *api.Balance:
+		asOf = &a.AsOf
+	case *api.Governance:
+		asOf = &a.AsOf
+	case *api.Payment:
+		asOf = &a.AsOf
+	case *api.Block:
+		asOf = &a.AsOf
+	}
+	if asOf == nil || asOf.Stale || !l.isLeftBehind(c.Network(), asOf.Seq) {
+		return nil
+	}
+	err := c.call(ctx, l, 0, api.MethodStatus, nil, new(api.Status))
+	asOf.Stale = l.isLeftBehind(c.Network(), asOf.Seq)
+	return err
+}
+
+// forgetUndone lowers what the client has seen to what any new restart has kept. The caller holds c.mu.
+func (c *Client) forgetUndone() {
+	known := c.Network()
+	for _, later := range slices.Backward(known.Committees()) {
+		if later.Epoch <= c.seenIn {
+			break
+		}
+		for level := range c.seen {
+			if later.Restarted() {
+				c.seen[level] = min(c.seen[level], later.Base.Seq)
+			}
+		}
+	}
+	c.seenIn = known.Epoch
 }
 
 // mayOverrule reports whether the client's latest epoch is a restart which a node seems to have passed by. A node that

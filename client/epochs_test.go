@@ -1,8 +1,11 @@
 package client_test
 
 import (
+	"context"
 	"errors"
+	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -188,7 +191,7 @@ func TestAClientGivesUpARestartThatTheOperatorsHaveOverruled(t *testing.T) {
 				t.Fatal(err)
 			}
 			if overruled {
-				healthy.FinalizeActs(cluster.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 2, Protocol: chain.FirstProtocol}}))
+				healthy.FinalizeActs(cluster.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 2, Protocol: chain.FirstProtocol}, Overrules: 2}))
 				healthy.EnterEpoch()
 			} else { // Routine changes reach the same number.
 				healthy.ChangeValidators(cluster.Rekey(0))
@@ -331,5 +334,70 @@ func TestAConsentFromAnEarlierAttemptDoesNotCount(t *testing.T) {
 		if _, err := c.ProveRestart(t.Context(), act, chaintest.Submitter); !errors.Is(err, chain.ErrSignature) {
 			t.Errorf("the answer is %v", err)
 		}
+	})
+}
+
+// sidesOfARestart serves a node that has gone on without a restart, and one that runs it and is the shorter.
+func sidesOfARestart(t *testing.T, cluster *rpctest.Cluster) (left, restarted *rpctest.Node) {
+	old, kept := cluster.NewNode(replica.Options{}), cluster.NewNode(replica.Options{})
+	old.Finalize()
+	kept.Follow(old)
+	for range 10 {
+		old.Finalize()
+	}
+	if err := kept.Learn(cluster.RestartProof(kept.LatestLock(), 8)); err != nil {
+		t.Fatal(err)
+	}
+	kept.EnterEpoch()
+	kept.Finalize()
+	return cluster.Serve(old, rpc.Limits{}), cluster.Serve(kept, rpc.Limits{})
+}
+
+func TestAClientDoesNotBelieveTheSideThatARestartHasEnded(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+		defer cluster.Close()
+		left, restarted := sidesOfARestart(t, cluster)
+		c, err := client.Connect(t.Context(), client.Config{DialContext: cluster.DialContext, URLs: []string{restarted.URL, left.URL}})
+		must(t, err)
+		defer c.Close()
+		restarted.Stop()
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		if balance, err := c.Balance(ctx, cluster.AccountKeys[0].Public().Address(), chain.Final); err == nil {
+			t.Errorf("it gives the balance %+v", balance)
+		}
+		ctx, cancel = context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		for event, err := range c.Follow(ctx, api.SubscribeParams{FromSeq: 2}) {
+			if err == nil && !event.Stale {
+				t.Fatalf("it yields %q", describe(event))
+			}
+		}
+	})
+}
+
+func TestAClientForgetsWhatARestartHasUndone(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+		defer cluster.Close()
+		left, restarted := sidesOfARestart(t, cluster)
+		var reachable atomic.Bool
+		dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+			if strings.HasSuffix(restarted.URL, address) && !reachable.Load() {
+				return nil, errors.New("out of reach")
+			}
+			return cluster.DialContext(ctx, network, address)
+		}
+		c, err := client.Connect(t.Context(), client.Config{DialContext: dial, URLs: []string{left.URL, restarted.URL}})
+		must(t, err)
+		defer c.Close()
+		account := cluster.AccountKeys[0].Public().Address()
+		_, err = c.Balance(t.Context(), account, chain.Final)
+		must(t, err)
+		left.Stop()
+		reachable.Store(true)
+		_, err = c.Balance(t.Context(), account, chain.Final)
+		must(t, err)
 	})
 }

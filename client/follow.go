@@ -145,6 +145,9 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (
 		}
 		select {
 		case event := <-events:
+			if l.isLeftBehind(f.client.Network(), event.Position.Seq) {
+				event.Conflict, event.Stale = true, true
+			}
 			f.refreshLock(ctx, &event)
 			err = f.take(event)
 			lookout.Heard(&event, uptime())

@@ -59,9 +59,8 @@ func (c *Client) ProvenBalance(ctx context.Context, account chain.Address) (api.
 }
 
 func (c *Client) balance(ctx context.Context, params api.BalanceParams) (balance api.Balance, err error) {
-	params.NotBefore = c.saw(params.Level, 0)
 	err = c.read(ctx, func(l *link) error {
-		balance = api.Balance{}
+		balance, params.NotBefore = api.Balance{}, c.saw(params.Level, 0) // after connecting, which may tell of a restart
 		if err := c.call(ctx, l, 2*briefly, api.MethodBalance, params, &balance); err != nil {
 			return err
 		}

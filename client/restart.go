@@ -18,9 +18,14 @@ type RestartBase struct {
 	// Epoch is the lowest that the node would accept.
 	Epoch      chain.Epoch
 	succession []*chain.Act
-	// Unlocked counts the partial blocks that the node holds beyond the header.
-	Unlocked uint64
-	// Ending is set if a change of the validators has executed in the header's block, which has not closed.
+	// Network has the epochs of its branch, even if a restart has undone them.
+	Network *chain.Network
+	// Rank orders the bases that nodes offer. The act names the greatest, with its term.
+	Rank chain.Ballot
+	// Log is the end of a validator's log, which it may not have seen locked. Keys, in that, are the validator's.
+	Log  *RestartBase
+	Keys []chain.PublicKey
+	// Ending is set if a change of the validators has executed in the header's block, and its epoch has not begun.
 	// The restart must repeat its edits, or they are lost although the act has taken effect.
 	Ending *chain.NewEpoch
 }
@@ -48,15 +53,35 @@ func (c *Client) RestartBase(ctx context.Context) (*RestartBase, error) {
 		return nil, err
 	}
 	network := c.Network()
-	if _, err := epochs.Lock.Verify(network.Until(epochs.Lock.Certificate.Term.Epoch())); err != nil {
+	if len(epochs.Undone) > 0 {
+		if network, err = network.Until(0).Follow(epochs.Undone...); err != nil {
+			return nil, err
+		}
+	}
+	base, err := checkBase(network, *epochs.Lock, epochs.Succession, epochs.Ending)
+	if err != nil {
 		return nil, err
 	}
-	if _, err := network.OperatorsAfter(epochs.Succession); err != nil {
+	base.Epoch = epochs.RestartEpoch
+	if log := epochs.Log; log != nil {
+		if base.Log, err = checkBase(network, chain.UnlockedBase(log.Header), log.Succession, log.Ending); err != nil {
+			return nil, err
+		}
+		base.Log.Epoch, base.Log.Rank.Term, base.Log.Keys = base.Epoch, max(base.Log.Rank.Term, log.Term), log.Keys
+	}
+	return base, nil
+}
+
+func checkBase(network *chain.Network, anchor chain.Anchor, succession []*chain.Act, ending chain.Bytes) (base *RestartBase, err error) {
+	if err := network.Until(anchor.Certificate.Term.Epoch()).VerifyBase(&anchor); err != nil {
 		return nil, err
 	}
-	base := &RestartBase{Header: epochs.Lock.Headers[0], succession: epochs.Succession, Epoch: epochs.RestartEpoch, Unlocked: epochs.Unlocked}
-	if len(epochs.Ending) > 0 {
-		base.Ending, err = chain.Decode[chain.NewEpoch](epochs.Ending)
+	if _, err := network.OperatorsAfter(succession); err != nil {
+		return nil, err
+	}
+	base = &RestartBase{Header: anchor.Headers[0], Rank: network.Rank(anchor.Certificate), Network: network, succession: succession}
+	if len(ending) > 0 {
+		base.Ending, err = chain.Decode[chain.NewEpoch](ending)
 	}
 	return base, err
 }
@@ -166,7 +191,10 @@ func (c *Client) proveRestart(ctx context.Context, restart *restartOrder) (chain
 	if len(drafts) == 0 || errors.Is(failures, errMovedOn) {
 		return nil, fmt.Errorf("the restart is refused, and nothing was changed:\n%w", failures)
 	}
-	next := drafts[0]
+	// If any node has seen the base locked, the proof carries those votes.
+	next := slices.MaxFunc(drafts, func(a, b *chain.Network) int {
+		return cmp.Compare(len(a.Proof.Certificate.Votes), len(b.Proof.Certificate.Votes))
+	})
 	_, round, err := c.gatherConsents(ctx, next, api.ConsentParams{DryRun: true})
 	if err != nil {
 		return nil, fmt.Errorf("the restart is refused, and nothing was changed: %w", err)
@@ -182,7 +210,7 @@ func (c *Client) proveRestart(ctx context.Context, restart *restartOrder) (chain
 
 var errMovedOn = errors.New("the chain has moved on")
 
-// draftProof returns the network that the restart has led to at this node, or would lead to if the node's latest lock is the one that it names.
+// draftProof returns the network that the restart has led to at this node, or would lead to if the node's latest lock, or the end of its log, is what it names.
 func (c *Client) draftProof(ctx context.Context, l *link, restart *restartOrder) (*chain.Network, error) {
 	var epochs api.Epochs
 	if err := c.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{}, &epochs); err != nil {
@@ -205,6 +233,14 @@ func (c *Client) draftProof(ctx context.Context, l *link, restart *restartOrder)
 		if err := c.call(ctx, l, 0, api.MethodStatus, struct{}{}, &status); err != nil || status.Fork == 0 {
 			return nil, fmt.Errorf("%w: it has locked partial block %d, and the restart goes back to %d", errMovedOn, lock.Seq, after.Seq)
 		}
+	}
+	if len(epochs.Undone) > 0 {
+		if network, err = network.Until(0).Follow(epochs.Undone...); err != nil {
+			return nil, err
+		}
+	}
+	if log := epochs.Log; lock.Position() != after && log != nil && log.Header.Position() == after {
+		return network.AfterRestart(chain.RestartProof(restart.act, chain.Appoint(log.Succession, restart.appointments), chain.UnlockedBase(log.Header)))
 	}
 	if lock.Position() != after {
 		return nil, fmt.Errorf("its latest lock is partial block %d, %v, and the restart names %d", lock.Seq, lock.Hash, after.Seq)

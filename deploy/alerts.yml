@@ -30,6 +30,10 @@ groups:
         expr: max(kestrel_forked) > 0
         labels: {severity: page}
         annotations: {summary: "Two majorities locked different chains. Nodes have halted until the operators choose a side."}
+      - alert: KestrelChainForkedEarlier
+        expr: max(delta(kestrel_past_forks{job="kestrel-validator"}[1h])) > 0
+        labels: {severity: page}
+        annotations: {summary: "Two majorities locked different chains before the validators last changed. Final payments may be lost."}
       - alert: KestrelValidatorLied
         expr: max(kestrel_evidence) > 0
         labels: {severity: page}

@@ -117,6 +117,18 @@ tests:
             exp_annotations: {summary: "Two majorities locked different chains. Nodes have halted until the operators choose a side."}
       - {eval_time: 11m, alertname: KestrelChainForked}
 
+  - name: a validator is shown a fork of an earlier epoch
+    interval: 15s
+    input_series:
+      - {series: 'kestrel_past_forks{job="kestrel-validator", instance="v0"}', values: 0x20 1x20}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: KestrelChainForkedEarlier}
+      - eval_time: 5m15s
+        alertname: KestrelChainForkedEarlier
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Two majorities locked different chains before the validators last changed. Final payments may be lost."}
+
   - name: a validator that lies, and a node that sends false data
     interval: 15s
     input_series:

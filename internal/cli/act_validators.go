@@ -115,7 +115,7 @@ func (f *editFlags) newEpoch(number, lowest chain.Epoch, previous *chain.Committ
 
 type draftValidatorsCommand struct {
 	editFlags
-	Epoch     chain.Epoch `placeholder:"N" help:"The epoch to begin (default: the next). It overrules any restart up to that number, and frees the validators that have stopped for one. That takes a skip, so it is raised to at least two above the present epoch."`
+	Epoch     chain.Epoch `placeholder:"N" help:"Overrule any restart into this epoch or an earlier one, and free the validators that have stopped for one. The act begins that epoch, or the next if the chain has reached it. Every signer is shown this."`
 	AllowHalt bool        `help:"Make the change even if no majority of the new validators is ready, so that the chain halts until one is, or none of them holds the history of those that are removed. Every signer is shown this."`
 	draftFlags
 }
@@ -140,12 +140,8 @@ func (c *draftValidatorsCommand) Run(ctx context.Context, out io.Writer) error {
 	}
 	defer connected.Close()
 	committee := connected.Network().Committee
-	change := &chain.SetValidators{AllowHalt: c.AllowHalt}
-	epoch := committee.Epoch + 1
-	if c.Epoch != 0 {
-		epoch = max(c.Epoch, epoch+1)
-	}
-	if change.NewEpoch, err = c.newEpoch(epoch, committee.Epoch+1, committee); err == nil {
+	change := &chain.SetValidators{Follows: committee.BegunBy(), Overrules: c.Epoch, AllowHalt: c.AllowHalt}
+	if change.NewEpoch, err = c.newEpoch(max(c.Epoch, committee.Epoch+1), committee.Epoch+1, committee); err == nil {
 		_, err = change.Seats(committee)
 	}
 	if err == nil && len(change.Edits) == 0 && change.Protocol == committee.Protocol && c.Epoch == 0 {
@@ -228,7 +224,7 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 		}
 		offers, epoch = append(offers, offered), max(epoch, offered.Epoch)
 	}
-	base, network, err := chooseBase(network, offers)
+	bases, network, err := rankBases(network, offers)
 	if err != nil {
 		return err
 	}
@@ -236,24 +232,15 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	// A restart's edits apply to the committee of its base. So it makes the later changes again, or removed keys would return.
-	previous, repeated := network.Committee, network.EditsAfter(base.Term.Epoch())
-	if base.Ending != nil && network.Epoch == base.Term.Epoch() {
-		seats, err := base.Ending.Seats(previous)
-		if err != nil {
-			return err
-		}
-		previous, repeated = &chain.Committee{Epoch: previous.Epoch, Protocol: base.Ending.Protocol, Seats: seats}, base.Ending.Edits
-	}
-	next, err := c.newEpoch(cmp.Or(c.Epoch, epoch+restartSkips), epoch, previous)
+	base, next, err := c.chooseBase(network, bases, epoch)
 	if err != nil {
 		return exitError{err, exitUsage}
 	}
-	next.Edits, next.Succession = append(repeated, next.Edits...), base.Appoint(appointments...)
+	next.Succession = base.Appoint(appointments...)
 	var seed [32]byte
 	rand.Read(seed[:])
 	submitter := chain.NewKey(seed)
-	restart := &chain.Restart{NewEpoch: next, After: base.Position(), Submitter: submitter.Public(), AcceptLoss: c.AcceptLoss}
+	restart := &chain.Restart{NewEpoch: next, After: base.Position(), Term: base.Rank.Term, Submitter: submitter.Public(), AcceptLoss: c.AcceptLoss}
 	if _, err := restart.Seats(network.CommitteeOf(base.Term.Epoch())); err != nil {
 		return exitError{fmt.Errorf("%w. Read 'Force a restart' in the runbook before you add --accept-loss", err), exitUsage}
 	}
@@ -265,32 +252,52 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 		return errors.Join(fmt.Errorf("the submitter's key: %w", err), os.Remove(c.Out))
 	}
 	_, err = fmt.Fprintf(out, "\n%s\nWritten to %s. Next: kestrel act sign %[2]s --key FILE\n"+
-		"Keep %s to yourself: submitting the restart takes that key, and so does 'kestrel act cancel'.\n%s", file.Describe(), c.Out, submitterFile(c.Out), c.warnOfUnlocked(base, offers))
+		"Keep %s to yourself: submitting the restart takes that key, and so does 'kestrel act cancel'.\n%s", file.Describe(), c.Out, submitterFile(c.Out), warnOfDropped(base, bases[0]))
 	return err
 }
 
-// warnOfUnlocked returns a warning if any node holds partial blocks beyond the base. A node that is lost may have seen them become final.
-func (c *draftRestartCommand) warnOfUnlocked(base *client.RestartBase, offers []*client.RestartBase) string {
-	last := base.Seq
-	for _, o := range offers {
-		if o.Term.Epoch() >= base.Term.Epoch() {
-			last = max(last, o.Seq+o.Unlocked)
+// chooseBase returns the first of the bases that is a lock, or the log of a validator that the restart keeps. It also returns the epoch that follows.
+func (c *draftRestartCommand) chooseBase(network *chain.Network, bases []*client.RestartBase, lowest chain.Epoch) (base *client.RestartBase, next chain.NewEpoch, err error) {
+	for _, base = range bases {
+		if next, err = c.epochAfter(network, base, lowest); err != nil {
+			return nil, next, err
+		}
+		seats, _ := next.Seats(network.CommitteeOf(base.Term.Epoch()))
+		if base.Keys == nil || slices.ContainsFunc(seats, func(s chain.Seat) bool { return slices.Contains(base.Keys, s.Key) }) {
+			break
 		}
 	}
-	if last == base.Seq {
-		return ""
-	}
-	consequence := "A validator that holds them refuses an ordinary restart."
-	if c.AcceptLoss {
-		consequence = "This restart drops them."
-	}
-	return fmt.Sprintf("\nWARNING: these nodes hold partial blocks up to %d that they have not seen locked, and that others may have called final. %s\n"+
-		"If a majority is left, 'kestrel disk trust' and an ordinary change keep them.\n", last, consequence)
+	return base, next, nil
 }
 
-// chooseBase returns the latest of the nodes' locks. One that an earlier restart has undone counts
-// only if there is no other. It also returns the epochs as they are on that lock's branch.
-func chooseBase(network *chain.Network, offers []*client.RestartBase) (*client.RestartBase, *chain.Network, error) {
+// epochAfter returns the epoch that the flags describe. A restart's edits apply to the
+// committee of its base. So it makes the later changes again, or removed keys would return.
+func (c *draftRestartCommand) epochAfter(network *chain.Network, base *client.RestartBase, lowest chain.Epoch) (chain.NewEpoch, error) {
+	previous, repeated := network.Committee, network.EditsAfter(base.Term.Epoch())
+	if base.Ending != nil && network.Epoch == base.Term.Epoch() {
+		seats, err := base.Ending.Seats(previous)
+		if err != nil {
+			return chain.NewEpoch{}, err
+		}
+		previous, repeated = &chain.Committee{Epoch: previous.Epoch, Protocol: base.Ending.Protocol, Seats: seats}, base.Ending.Edits
+	}
+	next, err := c.newEpoch(cmp.Or(c.Epoch, lowest+restartSkips), lowest, previous)
+	next.Edits = slices.Concat(repeated, next.Edits)
+	return next, err
+}
+
+// warnOfDropped returns a warning if the furthest log is not the one that the restart keeps. A node that is lost may have seen all of it become final.
+func warnOfDropped(base, furthest *client.RestartBase) string {
+	if furthest.Hash == base.Hash {
+		return ""
+	}
+	return fmt.Sprintf("\nWARNING: a validator that this restart does not keep has voted up to partial block %d, which others may have called final. "+
+		"The restart drops what only such validators hold. To keep that, keep the validator, or have it load its new key, and draft again.\n", furthest.Seq)
+}
+
+// rankBases returns the nodes' locks and logs, the furthest first. Those that an earlier restart has undone
+// count only if no other lock is left. It also returns the epochs as they are on their branch.
+func rankBases(network *chain.Network, offers []*client.RestartBase) ([]*client.RestartBase, *chain.Network, error) {
 	if len(offers) == 0 {
 		return nil, nil, errors.New("no node has a certified partial block to restart from")
 	}
@@ -300,21 +307,30 @@ func chooseBase(network *chain.Network, offers []*client.RestartBase) (*client.R
 	if kept := slices.DeleteFunc(slices.Clone(offers), undone); len(kept) > 0 {
 		offers = kept
 	} else {
-		network = network.Until(offers[0].Term.Epoch())
+		latest := slices.MaxFunc(offers, func(a, b *client.RestartBase) int { return cmp.Compare(epochOf(a), epochOf(b)) })
+		network = latest.Network.Until(epochOf(latest))
 	}
-	base := slices.MaxFunc(offers, func(a, b *client.RestartBase) int { return cmp.Compare(a.Seq, b.Seq) })
+	bases := slices.Clone(offers)
 	for i, o := range offers {
-		if slices.ContainsFunc(offers[:i], func(other *client.RestartBase) bool { return other.Seq == o.Seq && other.Hash != o.Hash }) {
+		if network.VerifyHeader(&o.Header) != nil ||
+			slices.ContainsFunc(offers[:i], func(other *client.RestartBase) bool { return other.Seq == o.Seq && other.Hash != o.Hash }) {
 			return nil, nil, errDifferentSides
 		}
+		if o.Log != nil && network.VerifyHeader(&o.Log.Header) == nil {
+			bases = append(bases, o.Log)
+		}
 	}
-	if network.VerifyHeader(&base.Header) != nil {
-		return nil, nil, errDifferentSides
+	slices.SortStableFunc(bases, func(a, b *client.RestartBase) int { return b.Rank.Compare(a.Rank) })
+	if slices.ContainsFunc(offers, func(lock *client.RestartBase) bool { return lock.Seq > bases[0].Seq }) {
+		return nil, nil, errDifferentSides // a later term began without that lock
 	}
-	return base, network, nil
+	return bases, network, nil
 }
 
-// offer returns the certified header after which one node would let the chain restart.
+// epochOf returns the latest epoch that a node's chain is in.
+func epochOf(offer *client.RestartBase) chain.Epoch { return cmp.Or(offer.Log, offer).Term.Epoch() }
+
+// offer returns one node's latest lock, and the end of its log.
 func (c *draftRestartCommand) offer(ctx context.Context, url string) (*chain.Network, *client.RestartBase, error) {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()

@@ -99,26 +99,60 @@ func TestADraftedRestartRepeatsAChangeWhoseBlockHasNotClosed(t *testing.T) {
 	w.expectOf([]string{"act", "draft", "restart", "--epoch", "4095", "--out", path + "2", "--node", w.Nodes[len(w.Nodes)-1].URL}, exitUsage, "")
 }
 
-func TestADraftedRestartWarnsOfPartialBlocksThatItWouldDrop(t *testing.T) {
+func TestARestartKeepsWhatItsValidatorsHoldAndWarnsOfTheRest(t *testing.T) {
 	w := newWallet(t)
-	node := w.NewNode(replica.Options{})
+	node := w.Serve(w.NewNode(replica.Options{}), rpc.Limits{})
 	node.LockAt(node.Seal(false, nil).Seq)
-	draft := func(pattern string) string {
-		return w.expectOf([]string{"act", "draft", "restart", "--accept-loss", "--out", filepath.Join(t.TempDir(), "restart.act"), "--node", w.Serve(node, rpc.Limits{}).URL}, 0, pattern)
+	voted, own := node.Seal(true, nil), fmt.Sprint(node.Health().Lane)
+	w.expectOf([]string{"act", "draft", "restart", "--accept-loss", "--remove", own, "--out", filepath.Join(t.TempDir(), "restart.act"), "--node", node.URL}, 0,
+		fmt.Sprintf("after partial block %d .*WARNING.*may have called final", voted.Seq-1))
+
+	path := filepath.Join(t.TempDir(), "restart.act")
+	signed := w.draftForcedRestart(t, node, path)
+	if err := errors.Join(os.Remove(path), signed.Save(path)); err != nil {
+		t.Fatal(err)
 	}
-	if text := draft(""); strings.Contains(text, "WARNING") {
-		t.Errorf("with all locked, the draft says:\n%s", text)
+	w.expectOf([]string{"act", "submit", path, "--node", node.URL}, 0, "have taken the restart")
+	if base := node.Network().Base; base.Hash != voted.Hash {
+		t.Errorf("the chain goes on from partial block %d, and the validator had voted for %d", base.Seq, voted.Seq)
 	}
-	node.Seal(false, nil)
-	draft("WARNING.*may have called final. This restart drops them")
 }
 
-// Only an act that skips an epoch overrules a restart.
-func TestAChangeThatNamesAnEpochAlwaysSkipsOne(t *testing.T) {
+func TestARestartCanGoBackToABranchThatHadChangedItsValidators(t *testing.T) {
+	w := newWallet(t)
+	abandoned := w.NewNode(replica.Options{})
+	abandoned.Finalize()
+	mistake := w.RestartProof(abandoned.LatestLock(), 8)
+	for range 2 {
+		abandoned.ChangeValidators(w.Rekey(0))
+	}
+	final := abandoned.Finalize().Header
+	if err := abandoned.Learn(mistake); err != nil {
+		t.Fatal(err)
+	}
+	abandoned.Restart()
+	node, path := w.Serve(abandoned, rpc.Limits{}), filepath.Join(t.TempDir(), "restart.act")
+	signed := w.draftForcedRestart(t, node, path)
+	if err := errors.Join(os.Remove(path), signed.Save(path)); err != nil {
+		t.Fatal(err)
+	}
+	w.expectOf([]string{"act", "submit", path, "--node", node.URL}, 0, "have taken the restart")
+	if node.Obstacle() != nil || node.Network().Base.Hash != final.Hash {
+		t.Errorf("the chain goes on from partial block %d, and the node says %v", node.Network().Base.Seq, node.Obstacle())
+	}
+}
+
+func TestOnlyAChangeThatNamesAnEpochOverrulesARestart(t *testing.T) {
 	w := newWallet(t)
 	w.Run()
-	for named, begun := range map[string]string{"1": "2", "8": "8"} {
-		w.expectOf([]string{"act", "draft", "validators", "--epoch", named, "--out", filepath.Join(t.TempDir(), "change.act"), "--node", w.Nodes[0].URL}, 0, "begin epoch "+begun)
+	draft := func(pattern string, flags ...string) string {
+		return w.expectOf(append([]string{"act", "draft", "validators", "--out", filepath.Join(t.TempDir(), "change.act"), "--node", w.Nodes[0].URL}, flags...), 0, pattern)
+	}
+	for _, named := range []string{"1", "8"} {
+		draft("begin epoch "+named+".*OVERRULE EVERY RESTART INTO EPOCH "+named, "--epoch", named)
+	}
+	if text := draft("", "--remove", "3"); strings.Contains(text, "OVERRULE") {
+		t.Errorf("a routine change says:\n%s", text)
 	}
 }
 

@@ -36,7 +36,7 @@ type nodeFlags struct {
 	Trusted       []netip.Prefix `name:"trusted-networks" placeholder:"CIDR" help:"Where your validators and read nodes run. Apart from its seeds, a node dials no other address, and refers nobody to one (default: the loopback and private networks, which are not shown a read node's token)."`
 	Access        string         `placeholder:"FILE" help:"Serve only the holders of the tokens that this file lists; see 'kestrel token new'. It is read again when it changes."`
 	OpenTo        []string       `enum:"clients,followers" placeholder:"WHOM" help:"With --access, also let in clients, or followers, that have no token."`
-	Settled       uint64         `name:"forks-settled-through" placeholder:"SEQ" help:"Carry on despite forks up to this partial block, once the operators have chosen a side (see the runbook)."`
+	Settled       uint64         `name:"forks-settled-through" placeholder:"SEQ" help:"Carry on despite the forks that there have been up to this partial block, once the operators have chosen a side (see the runbook)."`
 	ConfirmRetain time.Duration  `placeholder:"DURATION" help:"Agree to delete all but so much history from a folder that has kept more. Without it, such a start is refused."`
 	TLSCert       string         `name:"tls-cert" placeholder:"FILE" help:"Serve over TLS, with this PEM certificate chain. SIGHUP loads it and its key again."`
 	TLSKey        string         `name:"tls-key" placeholder:"FILE" help:"The certificate's private key."`

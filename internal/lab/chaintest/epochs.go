@@ -49,7 +49,7 @@ func (n *Node) ValidatorsAct(edits ...chain.Edit) *chain.Act {
 	latest, state := n.Network(), n.Head().Governance()
 	change := &chain.SetValidators{NewEpoch: chain.NewEpoch{
 		Epoch: latest.Epoch + 1, Protocol: latest.Protocol, Succession: chain.SuccessionHash(state.Succession), Edits: edits,
-	}}
+	}, Follows: latest.BegunBy()}
 	return n.network.Act(state.Version(change.Subject()), change)
 }
 
@@ -67,7 +67,7 @@ var Submitter = chain.NewKey(sha256.Sum256([]byte("submitter")))
 
 // RestartProof returns a forced restart after a certified header, with the consent of all its validators.
 func (n *Network) RestartProof(after *chain.Anchor, epoch chain.Epoch, edits ...chain.Edit) *chain.EpochProof {
-	restart := &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: epoch, Protocol: chain.FirstProtocol, Edits: edits}, After: after.Headers[0].Position(), Submitter: Submitter.Public(), AcceptLoss: true}
+	restart := &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: epoch, Protocol: chain.FirstProtocol, Edits: edits}, After: after.Headers[0].Position(), Term: after.Certificate.Term, Submitter: Submitter.Public(), AcceptLoss: true}
 	return n.consent(chain.RestartProof(n.Act(0, restart), nil, *after))
 }
 

@@ -107,6 +107,9 @@ func (c *Cluster) Serve(prepared *chaintest.Node, limits rpc.Limits) *Node {
 		}
 		return prepared.Consent(restart, []chain.PrivateKey{c.KeyOf(n.Network().Key(n.health.Lane)), c.ValidatorKeys[n.health.Lane]}, replica.Standing{Sure: true, Round: chain.Round(n.health.Lane)})
 	}
+	config.Voter = func() ([]chain.PublicKey, chain.Term) {
+		return []chain.PublicKey{n.Network().Key(n.Health().Lane)}, 0
+	}
 	c.running.Go(func() {
 		defer close(stopped)
 		if err := rpc.Serve(ctx, listener, config); err != nil {

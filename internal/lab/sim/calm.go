@@ -48,7 +48,7 @@ func (w *world) heal() {
 	w.every(helpAfter, helpAfter, w.assist)
 }
 
-// canRecover reports whether these validators are a majority, with enough
+// canRecover reports whether these validators are a majority without their empty disks, with enough
 // among them who are sure to remember for the others to rejoin.
 func (w *world) canRecover(group []*validator) bool {
 	sure, unsure := 0, 0
@@ -59,7 +59,7 @@ func (w *world) canRecover(group []*validator) bool {
 			unsure++
 		}
 	}
-	return len(group) >= w.majority() && sure+max(unsure-w.minority(), 0) > w.minority()
+	return sure+unsure >= w.majority() && sure+max(unsure-w.minority(), 0) > w.minority()
 }
 
 func (w *world) checkConvergence() {

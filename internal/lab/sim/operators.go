@@ -21,6 +21,8 @@ type committee struct {
 	epoch chain.Epoch
 	// keys are by seat, and zero where that is vacant.
 	keys []chain.PublicKey
+	// act is the digest of the one that begins its epoch.
+	act chain.Hash
 }
 
 func (c *committee) has(v chain.Validator) bool { return c.keys[v] != chain.PublicKey{} }
@@ -41,8 +43,9 @@ func (c *committee) minority() int { return c.size() - c.majority() }
 
 // A change is one act of the operators, from its draft until its epoch has locked a partial block.
 type change struct {
-	act  *chain.Act
-	next *committee
+	act *chain.Act
+	// previous is the committee that it was drafted for.
+	previous, next *committee
 	// leaving are the machines that lose their seats. A new key is in arriving or rekeyed, until its machine has it.
 	leaving           []*validator
 	arriving, rekeyed map[*validator]chain.PrivateKey
@@ -180,11 +183,11 @@ func (o *operators) add(c *change, v *validator) chain.Edit {
 
 func (o *operators) newChange() *change {
 	present := o.w.committee()
-	return &change{next: &committee{present.epoch + 1, slices.Clone(present.keys)}, arriving: map[*validator]chain.PrivateKey{}, rekeyed: map[*validator]chain.PrivateKey{}}
+	return &change{previous: present, next: &committee{epoch: present.epoch + 1, keys: slices.Clone(present.keys)}, arriving: map[*validator]chain.PrivateKey{}, rekeyed: map[*validator]chain.PrivateKey{}}
 }
 
 func (c *change) newDecision() *chain.SetValidators {
-	return &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: c.next.epoch, Protocol: chain.FirstProtocol}}
+	return &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: c.next.epoch, Protocol: chain.FirstProtocol}, Follows: c.previous.act}
 }
 
 // edit draws what happens to one seat.
@@ -214,6 +217,7 @@ func (o *operators) sign(c *change, decision chain.Change) {
 	w := o.w
 	c.act = &chain.Act{Chain: w.genesis.Network.ID, Version: w.record.tip().changes, Deadline: chain.Never - 1, Change: decision}
 	c.act.Approve(operatorKey)
+	c.next.act = c.act.Digest()
 	w.say("OPERATORS: %s", decision.Describe(""))
 }
 

@@ -121,6 +121,10 @@ var restartPlants = []plant{
 		{"internal/state/replica/restart.go", "case locked.Seq > base.Seq && ", "case false && "},
 		{"internal/state/replica/restart.go", "case locked.Hash == base.Hash,", "case locked.Seq >= base.Seq,"},
 	}},
+	{"a restart that drops what its validators voted for", "would undo", []edit{
+		{"internal/state/replica/restart.go", "case base == head, ", "case true, "},
+		{"internal/lab/sim/restart.go", "if end.Compare(rank) > 0 && ", "if false && "},
+	}},
 	{"a consent that does not stop its validator", "came late", []edit{
 		{"internal/state/replica/epochs.go", "r.Consented(); epoch != 0 {", "r.Consented(); epoch != 0 && false {"},
 	}},
@@ -135,10 +139,10 @@ var ordinaryRestartPlants = []plant{
 		{"internal/protocol/consensus/epoch.go", "c.seat.held && c.election.Sure()", "c.seat.held"},
 	}},
 	{"an ordinary restart that drops what its validators voted for", "would undo", []edit{
-		{"internal/state/replica/restart.go", "case head.Header.Hash != base.Hash:", "case r.Locked().Header.Hash != base.Hash:"},
+		{"internal/state/replica/restart.go", "case base == head, ", "case base == head, !restart.AcceptLoss, "},
 	}},
 	{"an ordinary restart after the end of an epoch", "would undo", []edit{
-		{"internal/state/replica/restart.go", "case base.Term.Epoch() < r.Network().Epoch || r.Locked().EndsEpoch():", "case false:"},
+		{"internal/state/replica/restart.go", "case base.Term.Epoch() < r.Network().Epoch || held != nil && held.EndsEpoch():", "case held != nil && false:"},
 	}},
 	{"consents to two ordinary restarts", "two ordinary restarts", []edit{
 		{"internal/state/replica/restart.go", "case stopped && r.stoppedFor()", "case false && r.stoppedFor()"},

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/chainlog"
 	"kestrel/internal/state/replica"
 )
 
@@ -135,8 +136,8 @@ func (w *world) ambushRestart(first *validator, _ time.Duration) {
 	})
 }
 
-// loseMajority takes a majority of the machines away. If one of the rest has the
-// latest lock, they are lost for good, and the operators restart the chain without them.
+// loseMajority takes a majority of the machines away. If one of the rest holds the latest
+// lock, whether or not it knows that, they are lost for good, and the operators restart the chain without them.
 func (w *world) loseMajority(first *validator, _ time.Duration) {
 	o, rs, members := &w.operators, &w.restarts, w.members()
 	if o.underWay != nil || len(members) < 3 || !first.isMember() || w.now+2*time.Second > w.healAt {
@@ -149,7 +150,7 @@ func (w *world) loseMajority(first *validator, _ time.Duration) {
 	w.after(time.Second-ms, func() {
 		rest := slices.DeleteFunc(members, func(v *validator) bool { return slices.Contains(lost, v) })
 		holder := slices.IndexFunc(rest, func(v *validator) bool {
-			return v.process != nil && v.replica.LatestLock() != nil && v.replica.Tips().Locked.Hash == w.record.tip().Hash
+			return v.process != nil && v.replica.LatestLock() != nil && w.record.find(v.replica.Head().Header.Hash).extends(w.record.tip())
 		})
 		if holder < 0 || o.underWay != nil || w.record.tip().committee != during || w.committee() != during || rs.unsettled() ||
 			slices.ContainsFunc(w.validators, func(v *validator) bool { return v.memory != intact }) ||
@@ -157,7 +158,7 @@ func (w *world) loseMajority(first *validator, _ time.Duration) {
 			return
 		}
 		rs.lost = lost
-		r := rs.draft(rest[holder:holder+1], true, nil)
+		r := rs.draft(rest, true, nil)
 		if r == nil {
 			rs.lost = nil
 			return
@@ -173,25 +174,44 @@ func (w *world) loseMajority(first *validator, _ time.Duration) {
 	})
 }
 
-// draft signs a restart from the latest lock of the machines in reach. It returns nil if they have none that will do.
-func (rs *restarts) draft(reach []*validator, forced bool, removed []*validator) *restart {
-	w := rs.w
-	var holder *validator
+// furthest returns the greatest of the locks and logs of the machines in reach that a restart keeps, and who has it.
+func furthest(reach, removed []*validator) (holder *validator, base chain.Anchor, rank chain.Ballot) {
 	for _, v := range reach {
-		if v.process != nil && !slices.Contains(removed, v) && !v.locked.outside && v.replica.LatestLock() != nil && (holder == nil || v.locked.Seq > holder.locked.Seq) {
-			holder = v
+		if v.process == nil || slices.Contains(removed, v) || v.locked.outside || v.replica.LatestLock() == nil {
+			continue
+		}
+		lock, network := v.replica.LatestLock(), v.replica.Network()
+		if network.Rank(lock.Certificate).Compare(rank) > 0 || lock.Certificate.Hash == rank.Hash {
+			holder, base = v, *lock
+			rank = slices.MaxFunc([]chain.Ballot{rank, network.Rank(lock.Certificate)}, chain.Ballot.Compare)
+		}
+		head, _ := v.replica.LogEnd()
+		end := head.Header.Ballot()
+		end.Term = max(end.Term, chainlog.LastTerm(v.process.store))
+		if end.Compare(rank) > 0 && v.isMember() && network.VerifyHeader(&head.Header) == nil {
+			if rank = end; end.Hash == lock.Certificate.Hash {
+				holder, base = v, *lock
+			} else if holder == nil || base.Certificate.Hash != end.Hash {
+				holder, base = v, chain.UnlockedBase(head.Header)
+			}
 		}
 	}
+	return holder, base, rank
+}
+
+// draft signs a restart from the furthest log of the machines in reach. It returns nil if they have none that will do.
+func (rs *restarts) draft(reach []*validator, forced bool, removed []*validator) *restart {
+	w := rs.w
+	holder, base, rank := furthest(reach, removed)
 	if holder == nil || w.operators.changing() {
 		return nil
 	}
-	lock, err := holder.replica.SyncedLock() // as kestrel_epochs does
-	if err != nil {
+	if _, err := holder.replica.SyncedLock(); err != nil { // as kestrel_epochs does
 		return nil
 	}
-	r := &restart{change: w.operators.newChange(), base: w.record.find(lock.Headers[0].Hash), forced: forced, removed: removed}
+	r := &restart{change: w.operators.newChange(), base: w.record.find(rank.Hash), forced: forced, removed: removed}
 	r.next.epoch = max(r.next.epoch, rs.asked+1)
-	decision := &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: r.next.epoch, Protocol: chain.FirstProtocol}, After: lock.Headers[0].Position(), Submitter: operatorKey.Public(), AcceptLoss: forced}
+	decision := &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: r.next.epoch, Protocol: chain.FirstProtocol}, After: base.Headers[0].Position(), Term: rank.Term, Submitter: operatorKey.Public(), AcceptLoss: forced}
 	for _, v := range slices.Concat(rs.lost, removed) {
 		r.next.keys[v.index] = chain.PublicKey{}
 	}
@@ -206,7 +226,7 @@ func (rs *restarts) draft(reach []*validator, forced bool, removed []*validator)
 	if i := slices.IndexFunc(rs.drafted, func(same *restart) bool { return same.act.Digest() == r.act.Digest() }); i >= 0 {
 		return rs.drafted[i]
 	}
-	r.earlier, r.proof = holder.replica.Network().Until(r.base.committee.epoch).ProofsAfter(0), chain.RestartProof(r.act, nil, *lock)
+	r.earlier, r.proof = holder.replica.Network().Until(r.base.committee.epoch).ProofsAfter(0), chain.RestartProof(r.act, nil, base)
 	rs.drafted = append(rs.drafted, r)
 	return r
 }
@@ -218,7 +238,7 @@ func (rs *restarts) submit(r *restart, to []*validator) {
 		return
 	}
 	w.say("OPERATORS: the restart of epoch %d after %v is submitted to %v", r.next.epoch, r.base, to)
-	if w.record.tip() != r.base {
+	if !r.base.extends(w.record.tip()) {
 		w.reached[LateRestart]++
 	}
 	if !r.forced {
@@ -252,7 +272,7 @@ func (rs *restarts) poll(proof *chain.EpochProof, base *partial, enough int, agr
 				if err != nil {
 					return
 				}
-				if willing, round = willing+1, max(round, consent.Round); willing == base.committee.majority() && tip != base && !base.outside && !tip.outside {
+				if willing, round = willing+1, max(round, consent.Round); willing == base.committee.majority() && !base.extends(tip) && !base.outside && !tip.outside {
 					w.fail("a majority would consent to an ordinary restart after %v, which would undo %v", base, tip)
 				}
 				if willing == enough {
@@ -270,7 +290,7 @@ func (w *world) probeRestart() {
 		return
 	}
 	lock := v.replica.LatestLock()
-	act := &chain.Act{Chain: w.genesis.Network.ID, Change: &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: chain.MaxEpoch, Protocol: chain.FirstProtocol}, After: lock.Headers[0].Position()}}
+	act := &chain.Act{Chain: w.genesis.Network.ID, Change: &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: chain.MaxEpoch, Protocol: chain.FirstProtocol}, After: lock.Headers[0].Position(), Term: lock.Certificate.Term}}
 	act.Approve(operatorKey)
 	w.restarts.poll(chain.RestartProof(act, nil, *lock), w.record.find(lock.Headers[0].Hash), 0, nil)
 }
@@ -340,7 +360,7 @@ func (rs *restarts) collect(p *process, r *restart, consent chain.Vote, consents
 // checkLock is told of every partial block that a majority has signed. No ordinary restart that has its consents may undo one.
 func (rs *restarts) checkLock(p *partial) {
 	for _, r := range rs.drafted {
-		if !r.forced && r.proven() && p.Seq > r.base.Seq && p.committee == r.base.successors() {
+		if !r.forced && r.proven() && !r.base.extends(p) && p.committee == r.base.successors() {
 			rs.w.fail("an ordinary restart after %v has its consents, and would undo %v", r.base, p)
 		}
 	}
@@ -374,6 +394,7 @@ func (rs *restarts) use(r *restart) {
 		}
 		r.restart, rs.nextTry = proofs, max(rs.nextTry, w.now+resubmitAfter)
 		w.operators.begin(r.change)
+		rs.checkKept(r)
 		w.record.undoAfter(r.base, r.next.epoch)
 		w.chainClock.noteWallClocks()
 		w.operators.pursue()
@@ -381,6 +402,22 @@ func (rs *restarts) use(r *restart) {
 		w.fail("enough validators have consented to a restart of epoch %d, which has begun otherwise", r.next.epoch)
 	default:
 		pick(w.dice, w.validators...).learn(proofs)
+	}
+}
+
+// checkKept fails if a restart undoes a lock that one of its own validators has voted for, and remembers.
+func (rs *restarts) checkKept(r *restart) {
+	w := rs.w
+	for _, p := range w.record.locked {
+		if p.committee != r.base.committee || r.base.extends(p) {
+			continue
+		}
+		voters := w.record.voters[chain.Ballot{Term: p.lockedIn, Seq: p.Seq, Hash: p.Hash}]
+		for _, v := range w.validators {
+			if voters[v.index] && r.next.has(v.index) && v.memory == intact {
+				w.fail("the restart of epoch %d would undo %v, though it keeps %s, which voted for that", r.next.epoch, p, v.name)
+			}
+		}
 	}
 }
 
@@ -401,17 +438,26 @@ func (rs *restarts) pursue() {
 // undoAfter makes a restart's base the end of the chain. Read nodes that had locked more are emptied, and such subscribers begin again.
 func (r *record) undoAfter(base *partial, epoch chain.Epoch) {
 	w := r.w
-	for _, p := range r.locked[base.Seq+1:] {
+	var kept []*partial // which only the restart locks
+	shared := base
+	for ; !r.isLocked(shared); shared = shared.parent {
+		kept = append(kept, shared)
+	}
+	for _, p := range r.locked[shared.Seq+1:] {
 		p.outside, p.undone = true, true
 		for _, b := range p.subBlocks {
 			b.locked = false
 		}
 		w.reached[Undone]++
 	}
-	r.locked, r.restartedIn = r.locked[:base.Seq+1], epoch
+	r.locked, r.restartedIn = r.locked[:shared.Seq+1], epoch
+	for _, p := range slices.Backward(kept) {
+		p.lockedAt, p.lockedIn, r.locked = w.now, epoch.FirstRound().Start(), append(r.locked, p)
+		w.judgeLock(p)
+	}
 	for _, v := range w.validators {
 		if p := v.process; p != nil && p.owed.outside {
-			p.owed = base
+			p.owed = shared
 		}
 		v.serving = v.serving && !v.locked.outside
 	}

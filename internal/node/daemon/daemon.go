@@ -81,13 +81,14 @@ type Daemon struct {
 
 // Open opens the data folder, and calls load, if there is one, for the role's own rows. Data
 // that any of them finds damaged is set aside, and the node catches up as if it had none.
-// The settings decide the options' Retain, RetainBodies, ForksSettledThrough and SideBySide.
+// The settings decide the options' Retain, RetainBodies, ForksSettledThrough, Started and SideBySide.
 func Open(s Settings, options replica.Options, load func(*Daemon) error) (*Daemon, error) {
 	if shortest := min(s.Retain, s.RetainBodies, s.ConfirmRetain); shortest < 0 {
 		return nil, fmt.Errorf("%w: cannot retain %s of history", ErrSettings, shortest)
 	}
 	options.Retain, options.RetainBodies = blocksIn(s.Retain), blocksIn(s.RetainBodies)
 	options.SideBySide, options.ForksSettledThrough = sideBySide, s.ForksSettledThrough
+	options.Started = chain.SlotAt(s.Now())
 	d, err := open(s, options, load)
 	if errors.Is(err, store.ErrCorrupt) {
 		aside, failure := store.SetAside(s.Data)
@@ -153,10 +154,11 @@ type Role struct {
 	Backfill *backfill.Backfill
 	// Explain returns attributes for a line in the log that says that the node is not current.
 	Explain func() []any
-	// SubBlocks, NextNonce and Consent are optional, as in rpc.Config.
+	// SubBlocks, NextNonce, Consent and Voter are optional, as in rpc.Config.
 	SubBlocks func(context.Context, api.BlockParams) (api.Block, error)
 	NextNonce func(context.Context, chain.Address) uint64
 	Consent   func(context.Context, replica.ConsentRequest) (api.Consent, error)
+	Voter     func() ([]chain.PublicKey, chain.Term)
 }
 
 // Serve serves the API until the context ends.
@@ -171,6 +173,7 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { d.reportFork(ctx); return nil })
+	group.Go(func() error { d.reportNotedForks(ctx); return nil })
 	group.Go(func() error { d.reportEpochs(ctx); return nil })
 	progress := newProgress(s.Log, role.Explain, d.Metrics)
 	group.Go(func() error { d.reportProgress(ctx, progress, role.Node); return nil })
@@ -184,7 +187,7 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 		return rpc.Serve(ctx, s.Listener, rpc.Config{
 			Role: role.Name, Genesis: s.Genesis, Replica: d.Replica.Reader, Node: timed, Log: s.Log, Metrics: d.Metrics,
 			Limits: d.limits(fileLimit()), Access: s.Access, PrivateMetrics: s.MetricsListener != nil,
-			SubBlocks: role.SubBlocks, NextNonce: role.NextNonce, Consent: role.Consent, Mount: mount,
+			SubBlocks: role.SubBlocks, NextNonce: role.NextNonce, Consent: role.Consent, Voter: role.Voter, Mount: mount,
 		})
 	})
 	return group.Wait()

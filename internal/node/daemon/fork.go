@@ -26,3 +26,14 @@ func (d *Daemon) reportFork(ctx context.Context) {
 		d.settings.Log.Error(message, "seq", fork.Seq(), "first", fork.First.Hash, "second", fork.Second.Hash, "locked", d.Replica.Tips().Locked.Seq)
 	}
 }
+
+// reportNotedForks logs each fork that is on record and does not halt the node, until the context ends.
+func (d *Daemon) reportNotedForks(ctx context.Context) {
+	for reported := 0; wait.For(ctx, time.Second); {
+		for _, fork := range d.Replica.Forks().Noted()[reported:] {
+			d.settings.Log.Error("the chain has forked in the past, and what was final on the other side is lost; see 'A fork that halts nobody' in the runbook",
+				"seq", fork.Seq(), "first", fork.First.Hash, "second", fork.Second.Hash)
+			reported++
+		}
+	}
+}

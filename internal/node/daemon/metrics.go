@@ -31,6 +31,8 @@ func newMetrics(d *Daemon) *prometheus.Registry {
 		}
 		return 0
 	})
+	gauge("kestrel_past_forks", "Forks that the node holds evidence of, and that are too old to halt it.",
+		func() uint64 { return uint64(len(d.Replica.Forks().Noted())) })
 	gauge("kestrel_disk_free_bytes", "Room left on the data folder's disk, or 0 if it cannot be read.",
 		func() uint64 { return freeBytes(d.settings.Data) })
 	syncs := register.NewHistogram(prometheus.HistogramOpts{

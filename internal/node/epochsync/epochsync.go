@@ -5,8 +5,9 @@
 // certified history need no link, because they certify themselves. So such nodes call each other, and in each call:
 //
 //  1. Both send a greeting.
-//  2. If their restarts or epochs differ, the later one sends its proofs.
-//  3. Otherwise, if one is stranded and the other holds more of the chain, that one sends it, in runs.
+//  2. Both send their warnings: evidence of a fork, and that the chain has gone on without the other's restart.
+//  3. If their restarts differ, both send their proofs. If only their epochs do, the later one does.
+//  4. Otherwise, if one is stranded and the other holds more of the chain, that one sends it, in runs.
 package epochsync
 
 import (
@@ -75,36 +76,42 @@ type greeting struct {
 	// Restarted is the epoch of the sender's last restart of the chain, and Restart the digest of its act.
 	Restarted chain.Epoch
 	Restart   chain.Hash
+	// Pending is a restart that the sender waits to begin.
+	Pending replica.PendingRestart
 	// Holds is the last seq that the sender can give. Wants is the first that it lacks, or 0 unless it is stranded.
 	Holds, Wants uint64
-}
-
-// teaches reports whether the sender of g is the one to send its proofs. The later restart counts for more than the later epoch.
-// If two restarts have one number, the one that dialled sends, and learns the other's when it is called.
-func (g *greeting) teaches(other *greeting, dialled bool) bool {
-	if g.Restart != other.Restart {
-		return g.Restarted > other.Restarted || g.Restarted == other.Restarted && dialled
-	}
-	return g.Epoch > other.Epoch
 }
 
 func (g *greeting) needs(other *greeting) bool { return g.Wants != 0 && g.Wants <= other.Holds }
 
 // Urgent reports whether the validator cannot begin its epoch for want of the base.
 // A node that takes no part in the epoch may hold that, and still have its links.
-// It is urgent too while the validator has stopped for a restart, and hears nothing on its links.
+// It is urgent too while a restart has yet to begin, or a fork has halted the validator, which may then hear or say nothing on its links.
 func (d *Desk) Urgent() bool {
-	return d.chain.Stranded() && d.replica.Tips().Locked.Seq < d.replica.Network().Base.Seq || d.replica.Consented() != 0
+	return d.chain.Stranded() && d.replica.Tips().Locked.Seq < d.replica.Network().Base.Seq || d.replica.Pending().Seq != 0 || d.replica.Forks().Open() != nil
 }
 
 // Exchange conducts one call with the holder of a key, and closes the connection.
 func (d *Desk) Exchange(ctx context.Context, conn net.Conn, key chain.PublicKey, dialled bool) error {
+	return d.exchange(ctx, conn, key, dialled, dialled)
+}
+
+// Notify conducts a call to an address that a restart has left behind. Whoever answers there has no say on history.
+// It succeeds only if that node knew of our last restart already.
+func (d *Desk) Notify(ctx context.Context, conn net.Conn, key chain.PublicKey) error {
+	return d.exchange(ctx, conn, key, true, false)
+}
+
+var errOtherRestart = errors.New("it knew of another restart of the chain than this node, or of none")
+
+// exchange conducts a call. atSeat says that we have dialled the address of one of the latest committee's seats.
+func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey, dialled, atSeat bool) error {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	network, held := d.replica.Network(), catchup.Certified(d.replica, d.store)
-	ours, theirs := greeting{Chain: network.ID, Epoch: network.Epoch, Holds: held.Last()}, greeting{}
+	ours, theirs := greeting{Chain: network.ID, Epoch: network.Epoch, Pending: d.replica.Pending(), Holds: held.Last()}, greeting{}
 	if restart := network.LastRestart(); restart != nil {
-		ours.Restarted, ours.Restart = restart.Epoch, restart.Proof.Act.Digest()
+		ours.Restarted, ours.Restart = restart.Epoch, restart.BegunBy()
 	}
 	if d.chain.Stranded() {
 		ours.Wants = d.replica.Tips().Locked.Seq + 1
@@ -129,23 +136,135 @@ func (d *Desk) Exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 		all := network.Committees()
 		return slices.ContainsFunc(all[max(len(all)-latest, 0):], func(c *chain.Committee) bool { _, ok := c.SeatOf(key); return ok })
 	}
-	switch known := dialled || seatedIn(len(network.Committees())); {
-	case theirs.teaches(&ours, !dialled):
-		return d.learn(conn, known)
-	case ours.Restart != theirs.Restart: // we know no key that was added on another branch, so a stranger is told too
-		_, err := conn.Write(network.ProofsAfter(0).Append(nil))
+	known := dialled || seatedIn(len(network.Committees()))
+	if err := inTurn(dialled, func() error { return d.warn(conn, &theirs, known) }, func() error { return d.heed(conn, known) }); err != nil {
 		return err
+	}
+	switch {
+	case ours.Restart != theirs.Restart:
+		err := inTurn(dialled, func() error { return writeMessage(conn, d.proofsFor(&theirs, known).Append(nil)) }, func() error { return d.learn(conn, known) })
+		if err == nil && dialled && !atSeat {
+			err = errOtherRestart
+		}
+		return err
+	case theirs.Epoch > ours.Epoch:
+		return d.learn(conn, known)
 	case theirs.Epoch < ours.Epoch:
 		if known { // the proofs hold the validators' addresses
-			_, err := conn.Write(network.ProofsAfter(theirs.Epoch).Append(nil))
-			return err
+			return writeMessage(conn, network.ProofsAfter(theirs.Epoch).Append(nil))
 		}
 	case theirs.needs(&ours) && seatedIn(1): // the network may be closed, so a retired key reads nothing
 		return giveHistory(conn, held, theirs.Wants)
-	case ours.needs(&theirs) && (dialled || seatedIn(2)): // older keys are not needed, and enough of them can sign a false past
+	case ours.needs(&theirs) && (atSeat || seatedIn(2)): // older keys are not needed, and enough of them can sign a false past
 		return d.takeHistory(conn, theirs.Holds)
 	}
 	return nil
+}
+
+// inTurn has the one that dialled speak first. The other speaks even if it refuses what it has heard, since its answer may be the reason.
+func inTurn(dialled bool, speak, listen func() error) error {
+	if dialled {
+		return errors.Join(speak(), listen())
+	}
+	return errors.Join(listen(), speak())
+}
+
+// proofsFor returns what to tell a node whose last restart differs from ours.
+func (d *Desk) proofsFor(theirs *greeting, known bool) chain.EpochProofs {
+	switch network := d.replica.Network(); {
+	case d.replica.IsOutrun() || d.replica.Rival() != 0: // our restart would stop the chain that is to go on
+	case network.LastRestart() != nil, known && network.Overrules(theirs.Restarted): // we know no key that was added on another branch, so a stranger is told too
+		return network.ProofsAfter(0)
+	}
+	return nil
+}
+
+// warnings are what keeps a node from running a second chain. Either may be nil.
+type warnings struct {
+	fork         *chain.Fork
+	continuation *replica.Continuation
+}
+
+func (w *warnings) append(b []byte) []byte {
+	if b = chain.AppendBool(b, w.fork != nil); w.fork != nil {
+		b = w.fork.Append(b)
+	}
+	if b = chain.AppendBool(b, w.continuation != nil); w.continuation != nil {
+		b = w.continuation.Append(b)
+	}
+	return b
+}
+
+func (w *warnings) Read(d *chain.Decoder) {
+	if d.Bool() {
+		w.fork = new(chain.Fork)
+		w.fork.Read(d)
+	}
+	if d.Bool() {
+		w.continuation = new(replica.Continuation)
+		w.continuation.Read(d)
+	}
+}
+
+func (d *Desk) warn(conn net.Conn, theirs *greeting, known bool) error {
+	var own warnings
+	if known {
+		own = warnings{d.replica.Forks().Open(), d.replica.ContinuationOf(theirs.Pending)}
+	}
+	return writeMessage(conn, own.append(nil))
+}
+
+// heed takes the other's warnings. A stranger's are skipped, since they take time to check.
+func (d *Desk) heed(conn net.Conn, known bool) error {
+	body, err := nextMessage(conn)
+	if err != nil {
+		return err
+	}
+	if !known {
+		_, err := io.Copy(io.Discard, body)
+		return err
+	}
+	data, err := io.ReadAll(body)
+	if err != nil {
+		return err
+	}
+	theirs, err := chain.Decode[warnings](data)
+	if err == nil && theirs.continuation != nil {
+		err = d.replica.TakeContinuation(theirs.continuation)
+	}
+	if err == nil && theirs.fork != nil {
+		err = d.replica.Forks().Record(theirs.fork)
+	}
+	if errors.Is(err, chain.ErrEpoch) { // the proofs may explain it
+		return nil
+	}
+	return err
+}
+
+// writeMessage sends data after its length.
+func writeMessage(conn net.Conn, data []byte) error {
+	_, err := conn.Write(append(chain.AppendCount(nil, len(data)), data...))
+	return err
+}
+
+// nextMessage returns a reader of what one writeMessage has sent.
+func nextMessage(conn net.Conn) (io.Reader, error) {
+	var size uint32
+	if err := binary.Read(conn, binary.BigEndian, &size); err != nil {
+		return nil, err
+	}
+	if size > maxMessage {
+		return nil, fmt.Errorf("a message of %d bytes is too long", size)
+	}
+	return io.LimitReader(conn, int64(size)), nil
+}
+
+func readMessage(conn net.Conn) ([]byte, error) {
+	body, err := nextMessage(conn)
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(body)
 }
 
 // makeRoom ends a stranger's call if there are too many: the oldest from whichever host has most. To an old
@@ -179,7 +298,7 @@ func (d *Desk) learn(from net.Conn, known bool) error {
 	if !known {
 		defer d.makeRoom(from)()
 	}
-	data, err := io.ReadAll(io.LimitReader(from, maxMessage))
+	data, err := readMessage(from)
 	if err != nil {
 		return err
 	}
@@ -197,14 +316,12 @@ func (d *Desk) learn(from net.Conn, known bool) error {
 	return d.replica.Learn(*proofs...)
 }
 
-// giveHistory sends each run after its length.
 func giveHistory(conn net.Conn, held *catchup.Source, from uint64) error {
 	for run := range held.Runs(from) {
-		data := run.Append(nil)
 		if err := conn.SetDeadline(time.Now().Add(runPatience)); err != nil {
 			return err
 		}
-		if _, err := conn.Write(append(chain.AppendCount(nil, len(data)), data...)); err != nil {
+		if err := writeMessage(conn, run.Append(nil)); err != nil {
 			return err
 		}
 	}
@@ -233,14 +350,10 @@ func (d *Desk) takeHistory(conn net.Conn, last uint64) error {
 }
 
 func (d *Desk) readRun(conn net.Conn) (*catchup.History, error) {
-	var size uint32
-	if err := errors.Join(conn.SetDeadline(time.Now().Add(runPatience)), binary.Read(conn, binary.BigEndian, &size)); err != nil {
+	if err := conn.SetDeadline(time.Now().Add(runPatience)); err != nil {
 		return nil, err
 	}
-	if size > maxMessage {
-		return nil, fmt.Errorf("a run of %d bytes is too long", size)
-	}
-	data, err := io.ReadAll(io.LimitReader(conn, int64(size)))
+	data, err := readMessage(conn)
 	if err != nil {
 		return nil, err
 	}

@@ -148,6 +148,8 @@ func TestIdleStrangersDoNotKeepTheLaterValidatorsFromAnOldDisk(t *testing.T) {
 		go func() { ended <- desk.Exchange(t.Context(), callFrom{far, host}, key, false) }()
 		_ = binary.Read(conn, binary.BigEndian, new(greeting))
 		_ = binary.Write(conn, binary.BigEndian, &greeting{Chain: network.Network.ID, Epoch: 1})
+		_ = writeMessage(conn, new(warnings).append(nil))
+		_, _ = readMessage(conn)
 		return conn, ended
 	}
 	flood := func() {
@@ -159,11 +161,81 @@ func TestIdleStrangersDoNotKeepTheLaterValidatorsFromAnOldDisk(t *testing.T) {
 	flood()
 	conn, ended := greet(2)
 	proofs := present.Network().ProofsAfter(0).Append(nil)
+	proofs = append(chain.AppendCount(nil, len(proofs)), proofs...)
 	_, _ = conn.Write(proofs[:1])
 	flood()
 	_, _ = conn.Write(proofs[1:])
 	_ = conn.Close()
 	if err := <-ended; err != nil || old.Network().Epoch != 1 {
 		t.Errorf("it is in epoch %d: %v", old.Network().Epoch, err)
+	}
+}
+
+// halfSent returns a node that has taken a restart, and one that has finalized more without it.
+func halfSent(t *testing.T, network *chaintest.Network, changes int) (holder, running *chaintest.Node) {
+	holder, running = network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
+	running.Finalize()
+	holder.Follow(running)
+	if err := holder.Learn(network.RestartProof(holder.LatestLock(), 8, chain.Edit{Kind: chain.RemoveValidator, Validator: 2})); err != nil {
+		t.Fatal(err)
+	}
+	for range changes {
+		running.ChangeValidators(network.Rekey(1))
+	}
+	running.Finalize()
+	return holder, running
+}
+
+func TestARestartThatTheChainHasOutrunStopsNobodyUntilItHasBegun(t *testing.T) {
+	for changes := range 2 {
+		for _, holderDials := range []bool{false, true} {
+			network := chaintest.NewNetwork(3, 2, 1000)
+			holder, running := halfSent(t, network, changes)
+			meet := func() {
+				if holderDials {
+					call(t, holder, running, network.Network.Key(0), network.Network.Key(2), new(taker))
+				} else {
+					call(t, running, holder, network.Network.Key(2), network.Network.Key(0), new(taker))
+				}
+			}
+			meet()
+			if holder.Restart(); !holder.IsOutrun() || running.Obstacle() != nil {
+				t.Fatalf("the holder says %v, and the running chain %v", holder.Outrun(), running.Obstacle())
+			}
+			holder.EnterEpoch() // Others have begun it all the same.
+			holder.Finalize()
+			if meet(); holder.IsOutrun() || running.Obstacle() == nil {
+				t.Errorf("once it has begun, the holder says %v, and the removed validator %v", holder.Outrun(), running.Obstacle())
+			}
+		}
+	}
+}
+
+func TestTheLosingSideOfAForkDoesNotOutrunARestart(t *testing.T) {
+	network := chaintest.NewNetwork(3, 2, 1000)
+	kept, loser := network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
+	kept.Finalize(network.Purchase(0, 1, 1))
+	for range 3 {
+		loser.Finalize()
+	}
+	if err := kept.Learn(network.RestartProof(kept.LatestLock(), 8)); err != nil {
+		t.Fatal(err)
+	}
+	if call(t, loser, kept, network.Network.Key(2), network.Network.Key(0), new(taker)); kept.IsOutrun() || loser.Obstacle() == nil {
+		t.Errorf("the kept side says %v, and the other %v", kept.Outrun(), loser.Obstacle())
+	}
+}
+
+func TestTheHolderOfAnOverruledRestartLearnsThatAndPassesItToNobody(t *testing.T) {
+	network := chaintest.NewNetwork(3, 2, 1000)
+	holder, running := halfSent(t, network, 0)
+	holder.EnterEpoch()
+	holder.Finalize()
+	running.FinalizeActs(network.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 8, Protocol: 1}, Overrules: 8}))
+	call(t, running, holder, network.Network.Key(2), network.Network.Key(0), new(taker))
+	empty := network.NewNode(replica.Options{})
+	call(t, empty, holder, network.Network.Key(1), network.Network.Key(0), new(taker))
+	if holder.Obstacle() == nil || running.Obstacle() != nil || empty.Network().Epoch != 0 {
+		t.Errorf("the holder says %v, the running chain %v, and an empty disk is in epoch %d", holder.Obstacle(), running.Obstacle(), empty.Network().Epoch)
 	}
 }

@@ -242,6 +242,10 @@ func (f *Follower) perform(ctx context.Context, now time.Duration, action tree.A
 	case tree.Ping:
 		to.send(ping(now).encode())
 		to.sendFork(fork.Announce(f.config.Replica.Reader))
+		for _, noted := range f.config.Replica.Forks().Noted()[to.forksTold:] {
+			to.sendFork(fork.Evidence(noted))
+			to.forksTold++
+		}
 	case tree.Follow:
 		f.config.Log.Info("asking to follow", "url", action.URL, "reason", action.Reason)
 		f.follow(to, action.Urgent)

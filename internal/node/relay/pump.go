@@ -131,6 +131,11 @@ func (p *pump) step(ctx context.Context, step *replica.Step) error {
 	case step.Type == api.EventLocked && step.Certificate != nil && !p.spares(step.Position.Seq):
 		p.certified = step.Position.Seq
 		message := encodeCertificate(step.Certificate)
+		if step.Certificate.ByRestart() {
+			p.headerMutex.Lock()
+			p.sendEpochs()
+			p.headerMutex.Unlock()
+		}
 		p.sendUrgent(message)
 		return p.sent("certificate", message)
 	case step.Type == api.EventReset:

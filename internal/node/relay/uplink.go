@@ -40,6 +40,8 @@ type uplink struct {
 	cancel context.CancelFunc
 	// link is set before the connected event.
 	link *link.Link
+	// forksTold counts the noted forks that we have passed on. It is for the validators to say whether those are settled.
+	forksTold int
 
 	// followed says that we have asked for the stream, and still want it.
 	followed atomic.Bool
@@ -178,7 +180,11 @@ func (d *downstream) takeMessage(ctx context.Context, data []byte) error {
 	case *chain.EpochProofs:
 		return reject(r.Learn(*message...))
 	case *fork.Message:
-		reply, err := fork.Receive(r, message)
+		receive := fork.Receive
+		if d.followed.Load() {
+			receive = fork.ReceiveFromUpstream
+		}
+		reply, err := receive(r, message)
 		if reply != nil {
 			d.sendFork(reply)
 		}

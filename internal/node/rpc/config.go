@@ -57,7 +57,7 @@ type Node interface {
 	Evidence() []api.Evidence
 }
 
-// Config is what Serve needs. Log, Metrics, Limits, Access, Mount, SubBlocks, NextNonce and Consent are optional.
+// Config is what Serve needs. Log, Metrics, Limits, Access, Mount, SubBlocks, NextNonce, Consent and Voter are optional.
 type Config struct {
 	Role    api.Role
 	Genesis *genesis.Genesis
@@ -77,6 +77,8 @@ type Config struct {
 	NextNonce func(context.Context, chain.Address) uint64
 	// Consent is a validator's, as in replica.Writer.
 	Consent func(ctx context.Context, restart replica.ConsentRequest) (api.Consent, error)
+	// Voter returns a validator's keys, and the term of the last entry in its log.
+	Voter func() ([]chain.PublicKey, chain.Term)
 }
 
 // The API's timing.

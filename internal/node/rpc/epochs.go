@@ -14,16 +14,40 @@ func (c *call) epochs(p *api.EpochsParams) *api.Error {
 	if !c.health.current() {
 		lock, _ = c.server.Replica.SyncedLock() // A node whose disk has failed offers none.
 	}
-	var ending chain.Bytes
-	if change := c.server.Replica.LockedEnding(); change != nil {
-		ending = change.NewEpoch.Append(nil)
+	var undone []*chain.EpochProof
+	if own := c.server.Replica.Branch(); network.CommitteeOf(own.Epoch) == nil {
+		undone = own.ProofsAfter(0)
 	}
 	return c.reply(api.Epochs{
-		Ending: ending, Unlocked: c.server.Replica.Unlocked(),
+		Undone: undone,
+		Ending: encodeEnding(c.server.Replica.LockedEnding()), Log: c.logEnd(),
 		Lock: lock, Succession: append([]*chain.Act{}, c.server.Replica.Succession()...),
 		RestartEpoch: c.server.Replica.RestartEpoch(), Epoch: network.Epoch, Protocol: network.Protocol, Validators: network.Seats,
 		Proofs: append([]*chain.EpochProof{}, network.ProofsAfter(p.After)...), AsOf: c.asOfHead(),
 	})
+}
+
+// logEnd returns nil unless the node is a validator that holds a partial block.
+func (c *call) logEnd() *api.LogEnd {
+	if c.server.Voter == nil {
+		return nil
+	}
+	keys, term := c.server.Voter()
+	head, succession := c.server.Replica.LogEnd()
+	if head.Header.Seq == 0 {
+		return nil
+	}
+	return &api.LogEnd{
+		Header: head.Header, Term: max(term, head.Header.Term), Keys: keys,
+		Succession: append([]*chain.Act{}, succession...), Ending: encodeEnding(head.Ending()),
+	}
+}
+
+func encodeEnding(change *chain.SetValidators) chain.Bytes {
+	if change == nil {
+		return nil
+	}
+	return change.NewEpoch.Append(nil)
 }
 
 // consent needs no permission of its own, because the proof carries the operators' signatures.
@@ -33,7 +57,7 @@ func (c *call) consent(p *api.ConsentParams) *api.Error {
 	}
 	proof, err := chain.Decode[chain.EpochProof](p.Proof)
 	if err == nil { // here, so that a stranger cannot keep the validator's loop busy
-		_, err = c.server.Replica.Network().AfterRestart(proof)
+		_, err = c.server.Replica.AfterRestart(proof)
 	}
 	if err != nil {
 		return api.Errorf(api.CodeFalseEpoch, "%v", err)

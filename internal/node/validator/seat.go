@@ -54,6 +54,7 @@ func (k *keyring) seatIn(committee *chain.Committee) (seat chain.Validator, key 
 type seatReport struct {
 	// key and next are as in api.Status.
 	key, next *chain.PublicKey
+	held      []chain.PublicKey
 	// whyNone is set if the latest committee has none of them.
 	whyNone string
 }
@@ -61,6 +62,9 @@ type seatReport struct {
 // report describes the keys in the latest epoch. Its proof must be on the disk, since operators destroy the old key on this word.
 func (k *keyring) report(network *chain.Network, whyNone string) *seatReport {
 	report := &seatReport{whyNone: whyNone}
+	for _, key := range k.keys {
+		report.held = append(report.held, key.Public())
+	}
 	if _, key, ok := k.seatIn(network.Committee); ok {
 		report.key, report.whyNone = new(key.Public()), ""
 	}
@@ -197,6 +201,9 @@ func (k *keyring) describeNoSeat(network *chain.Network, ending *chain.SetValida
 // callTime is how long a validator that has started allows for the others to reach it. They try at least once a second.
 const callTime = 2 * time.Second
 
+// restartGrace is as in consensus.Config. It outlasts a call that began before the way was open, and the pause after it.
+const restartGrace = 4 * time.Second
+
 func (n *node) awaitsCalls() bool { return n.steady() < time.Duration(n.calledBy.Load()) }
 
 // TurnedAway implements epochsync.Chain. The caller may have been a validator, so if callTime has not passed, it begins again.
@@ -204,6 +211,15 @@ func (n *node) TurnedAway() {
 	if n.awaitsCalls() {
 		n.calledBy.Store(int64(n.steady() + callTime))
 	}
+}
+
+// voter implements rpc.Config.Voter. It asks the disk, since a validator without a seat has no core.
+func (n *node) voter() (keys []chain.PublicKey, last chain.Term) {
+	keys = []chain.PublicKey{n.Key.Public()}
+	if report := n.seat.Load(); report != nil {
+		keys = report.held
+	}
+	return keys, chainlog.LastTerm(n.store)
 }
 
 // consent answers a request to consent to a restart. A validator that waits for a seat can, since the restart may give it one.
@@ -220,7 +236,7 @@ func (n *node) consent(ctx context.Context, restart replica.ConsentRequest) (api
 		if n.core != nil {
 			consent, err = n.core.Consent(restart)
 		} else {
-			consent, err = n.daemon.Replica.Consent(restart, n.keys.keys, replica.Standing{})
+			consent, err = n.daemon.Replica.Consent(restart, n.keys.keys, replica.Standing{LastTerm: chainlog.LastTerm(n.store)})
 		}
 		if err == nil && !restart.DryRun {
 			n.Log.Warn("consented to a restart of the chain, and stopped until it begins", "epoch", n.replica.Consented(), "act", restart.Act.Digest())

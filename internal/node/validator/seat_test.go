@@ -172,12 +172,14 @@ func TestAValidatorWhoseDiskEndsWithItsNewKeyAsksForTheOldOne(t *testing.T) {
 // An idler claims a later epoch in every call, and then sends nothing.
 type idler struct{ chain chain.Hash }
 
+func (idler) Notify(context.Context, net.Conn, chain.PublicKey) error { return nil }
+
 func (idler) Urgent() bool { return true }
 
 func (i idler) Exchange(ctx context.Context, conn net.Conn, _ chain.PublicKey, _ bool) error {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	greeting := slices.Concat(i.chain[:], []byte{0, 0, 0, 9}, make([]byte, 52))
+	greeting := slices.Concat(i.chain[:], []byte{0, 0, 0, 9}, make([]byte, 128), []byte{0, 0, 0, 2, 0, 0})
 	_, err := io.Copy(io.Discard, io.MultiReader(io.TeeReader(bytes.NewReader(greeting), conn), conn))
 	return err
 }

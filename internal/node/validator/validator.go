@@ -169,7 +169,8 @@ func (n *node) makeCore() (err error) {
 	n.core, err = consensus.New(consensus.Config{
 		Self: n.self, Key: n.Key, SpareKeys: n.keys.keys[1:], Boot: n.boot, Predecessor: n.openMarker(),
 		ClockDrift: n.ClockDrift, MaxClockJump: n.MaxClockJump, Store: n.store, Replica: n.daemon.Replica, Host: n, Log: n.Log,
-		Beside: func(call func()) { go call() },
+		RestartGrace: restartGrace,
+		Beside:       func(call func()) { go call() },
 	}, n.now())
 	if err != nil {
 		return err
@@ -196,7 +197,7 @@ func (n *node) serve(stop context.Context) error {
 	})
 	group.Go(func() error {
 		return n.daemon.Serve(ctx, daemon.Role{
-			Name: api.RoleValidator, Node: n, Relay: n.relays, Backfill: n.backfill, NextNonce: n.nextNonce, Consent: n.consent,
+			Name: api.RoleValidator, Node: n, Relay: n.relays, Backfill: n.backfill, NextNonce: n.nextNonce, Consent: n.consent, Voter: n.voter,
 			Explain: func() []any { return []any{"round", n.currentView().Term.Round()} },
 		})
 	})
@@ -337,6 +338,8 @@ func (n *node) Health() rpc.Health {
 		health.Reason = seat.whyNone
 	case view.DiskStuck:
 		health.Reason = "this validator's disk is stuck, so it cannot vote"
+	case n.replica.IsOutrun():
+		health.Reason = fmt.Sprint(n.replica.Outrun())
 	case len(view.AcrossFork) > 0:
 		health.Reason = describeSettledFork(view.AcrossFork)
 	case view.Wait.Missing > 0:

@@ -61,8 +61,12 @@ func Replica(ctx context.Context, g *genesis.Genesis, r *replica.Reader, blocks 
 			}
 		}
 	}
+	network := r.Network()
+	if errors.Is(r.Obstacle(), replica.ErrAbandoned) { // it is the record of what was undone
+		network = r.Branch()
+	}
 	summary, err := Run(ctx, g, Source{
-		Network: r.Network(), Final: final,
+		Network: network, Final: final,
 		Block:  func(_ context.Context, params api.BlockParams) (api.Block, error) { return r.Block(params) },
 		Ledger: func(_ context.Context, before uint64) (*replica.Past, error) { return r.PastBefore(before) },
 	}, blocks)

@@ -103,6 +103,9 @@ func (c *Chooser) Certificate(certificate *chain.Certificate) error {
 		return c.replica.Forks().CheckAnchor(chain.Anchor{Certificate: certificate})
 	}
 	if err := c.replica.Network().VerifyCertificate(certificate); err != nil {
+		if certificate.ByRestart() { // An honest upstream sends the restart's proof first.
+			return fmt.Errorf("%w: the certificate for %d has no votes", chain.ErrSignature, certificate.Seq)
+		}
 		return err
 	}
 	if c.onChain(certificate.Seq, certificate.Hash) == nil && c.inRival(certificate.Hash) >= 0 {

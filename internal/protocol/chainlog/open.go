@@ -114,6 +114,14 @@ func readLog(s *store.Store) (*savedLog, error) {
 	return saved, s.Err()
 }
 
+// LastTerm returns the term of the last entry in the store's log, or 0 if that is locked or cannot be read. Any goroutine may call it.
+func LastTerm(s *store.Store) chain.Term {
+	if saved, err := readLog(s); err == nil && len(saved.tail) > 0 {
+		return saved.tail[len(saved.tail)-1].Term
+	}
+	return 0
+}
+
 // ErrDiskUsed is PermitFirstStart's refusal.
 var ErrDiskUsed = errors.New("it has been used on a chain already")
 

@@ -49,6 +49,8 @@ type Config struct {
 	// ClockDrift and MaxClockJump are optional, as in chaintime.Config.
 	ClockDrift   chaintime.PPM
 	MaxClockJump time.Duration
+	// RestartGrace is optional, as in election.Election.
+	RestartGrace time.Duration
 	// BriefFrom is optional, as in catchup.NewServer.
 	BriefFrom uint64
 	// Beside, if not nil, makes a call on another goroutine, so that serving a snapshot delays no vote. Host.Send must allow that.
@@ -139,6 +141,7 @@ func New(config Config, now chaintime.Time) (_ *Core, err error) {
 	}
 	c.follower, c.health = chainlog.NewFollower(c.log), health.NewMonitor(c.Env)
 	c.election, c.mempool = election.New(c.log, c.follower, c.health.Detector), mempool.New(c.log, c.follower, c.health)
+	c.election.RestartGrace = config.RestartGrace
 	c.forks = forkWatch{Env: c.Env, replica: c.Replica.Reader}
 	c.fitCatchUp()
 	c.takeSeat()

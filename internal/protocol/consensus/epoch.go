@@ -134,6 +134,7 @@ func (c *Core) Consent(restart replica.ConsentRequest) (api.Consent, error) {
 		return api.Consent{}, fmt.Errorf("%w: the chain has moved on, and a majority of the validators is in touch", replica.ErrNoConsent)
 	}
 	own := replica.Standing{Sure: c.seat.held && c.election.Sure(), Empty: c.log.Trust < chainlog.DiskUnproven && !c.election.Sure(), Round: c.log.Raft.Term().Round()}
+	own.LastTerm = c.log.Raft.Last().Term
 	consent, err := c.Replica.Consent(restart, c.seat.keys, own)
 	c.followEpoch()
 	c.takeSeat()

@@ -14,7 +14,7 @@ import (
 
 // propose has a validator's lane take the operators' decision on the next epoch, whether or not its validators are ready.
 func (c *cluster) propose(n *node, protocol chain.Protocol, edits ...chain.Edit) *api.Error {
-	return c.offer(n, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: n.Network.Epoch + 1, Protocol: protocol, Edits: edits}, AllowHalt: true})
+	return c.offer(n, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: n.Network.Epoch + 1, Protocol: protocol, Edits: edits}, Follows: n.Network.BegunBy(), AllowHalt: true})
 }
 
 func (c *cluster) offer(n *node, change *chain.SetValidators) *api.Error {

@@ -14,9 +14,33 @@ import (
 	"kestrel/internal/state/store"
 )
 
-// draftRestart returns a signed, forced restart after a validator's lock, which nobody has consented to.
+// draftRestart returns a signed, forced restart, which nobody has consented to. It goes
+// on from a validator's lock, or from the furthest log among those that run and are kept.
 func (c *cluster) draftRestart(after *node, epoch chain.Epoch, edits ...chain.Edit) *chain.EpochProof {
-	proof := c.RestartProof(after.Replica.LatestLock(), epoch, edits...)
+	base, rank := *after.Replica.LatestLock(), after.Replica.LatestLock().Certificate.Ballot
+	for _, n := range c.running() {
+		end := n.log.Head().Ballot()
+		end.Term = n.log.Raft.Last().Term
+		if end.Compare(rank) > 0 && !(&chain.NewEpoch{Edits: edits}).Touches(n.Self, chain.RemoveValidator) {
+			if rank = end; end.Hash != base.Certificate.Hash {
+				base = chain.UnlockedBase(n.log.Head().Header)
+			}
+		}
+	}
+	return c.draftAfter(&base, rank.Term, epoch, edits...)
+}
+
+// draftAfterLock is the same for operators who have asked only one validator for its lock.
+func (c *cluster) draftAfterLock(after *node, epoch chain.Epoch, edits ...chain.Edit) *chain.EpochProof {
+	lock := after.Replica.LatestLock()
+	return c.draftAfter(lock, lock.Certificate.Term, epoch, edits...)
+}
+
+func (c *cluster) draftAfter(base *chain.Anchor, term chain.Term, epoch chain.Epoch, edits ...chain.Edit) *chain.EpochProof {
+	proof := c.RestartProof(base, epoch, edits...)
+	restart := *proof.Act.Change.(*chain.Restart)
+	restart.Term = term
+	proof.Act = c.Act(0, &restart)
 	proof.Consents = nil
 	proof.Submit(chaintest.Submitter)
 	return proof
@@ -39,7 +63,11 @@ func (c *cluster) draftOrdinary(after *node, epoch chain.Epoch, removed ...*node
 }
 
 func (c *cluster) editOrdinary(after *node, epoch chain.Epoch, edits ...chain.Edit) *chain.EpochProof {
-	proof := c.draftRestart(after, epoch, edits...)
+	return c.ordinary(c.draftAfterLock(after, epoch, edits...))
+}
+
+// ordinary turns a draft into one that accepts no loss.
+func (c *cluster) ordinary(proof *chain.EpochProof) *chain.EpochProof {
 	restart := *proof.Act.Change.(*chain.Restart)
 	restart.AcceptLoss = false
 	proof.Act = c.Act(0, &restart)
@@ -298,7 +326,7 @@ func TestNoLockFreesAValidatorThatStoppedForAForcedRestart(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
 	stopped, _ := c.stopOne()
-	forced := c.draftRestart(stopped, 16)
+	forced := c.draftAfterLock(stopped, 16)
 	c.expect(c.gatherConsents(forced, stopped) == 1, "it does not consent")
 	c.lose = nil
 	c.run(3 * time.Second)
@@ -352,8 +380,8 @@ func TestTheOnlyCopyOfTheChainOnANewDiskConsentsWithANewKey(t *testing.T) {
 
 func TestAValidatorAtTheBaseRefusesWhileItHearsAMajorityBeyondIt(t *testing.T) {
 	c := newCluster(t, 3)
-	c.stall()
-	restart := c.draftRestart(c.nodes[0], 1, chain.Edit{Kind: chain.RemoveValidator, Validator: 1}, chain.Edit{Kind: chain.RemoveValidator, Validator: 2})
+	c.proposerAfter(2)
+	restart := c.draftAfterLock(c.nodes[0], 1, chain.Edit{Kind: chain.RemoveValidator, Validator: 1}, chain.Edit{Kind: chain.RemoveValidator, Validator: 2})
 	backup := c.nodes[0].memory.Clone()
 	c.lose = nil
 	c.expectProgress()
@@ -368,7 +396,7 @@ func TestAValidatorThatHasStoppedStillBringsOthersToTheBase(t *testing.T) {
 	c.proposerAfter(2)
 	backup := c.nodes[1].memory.Clone()
 	c.run(3 * time.Second)
-	c.stall()
+	c.proposerAfter(2)
 	restart := c.draftRestart(c.nodes[0], 1, chain.Edit{Kind: chain.RemoveValidator, Validator: 2})
 	c.gatherConsents(restart, c.nodes[0])
 	c.nodes[2].dead, c.lose = true, nil
@@ -402,7 +430,7 @@ func TestADryRunStopsNobody(t *testing.T) {
 	restart := c.draftRestart(c.nodes[0], 1)
 	for _, n := range c.nodes {
 		consent, err := n.Consent(replica.ConsentRequest{EpochProof: restart, DryRun: true})
-		c.expect(err == nil && consent.HasBase && consent.Signature == nil, "it answers %+v, %v", consent, err)
+		c.expect(err == nil && consent.HasBase == n.log.Holds(restart.Certificate.Seq, restart.Certificate.Hash) && consent.Signature == nil, "it answers %+v, %v", consent, err)
 	}
 	c.lose = nil
 	c.expectProgress()

@@ -34,6 +34,10 @@ type rejoin struct {
 	bootedAt, calledBy time.Duration
 	fence              chain.Round // 0 until enough witnesses have answered
 	word               word
+	// RestartGrace is how long a forced restart waits once it could begin, so that the validators it removed can show that they have gone on.
+	RestartGrace time.Duration
+	// shortAt is when the witnesses were last too few for a fence.
+	shortAt time.Duration
 	// knownTo says which peers have saved our incarnation, and outdated whose own has been superseded.
 	knownTo, outdated [chain.MaxValidators]bool
 }
@@ -119,8 +123,15 @@ func (e *Election) witnesses() iter.Seq2[chain.Validator, *State] {
 
 // fenceTestimony sums up the witnesses that pass a test. They must also be a majority, without
 // which nothing can be locked anyway. Otherwise one of two validators would be its own witness.
+//
+// If our disk is empty, that majority must have their disks, unless all answer. We may have forgotten
+// a restart that removed half of the validators, and must not make those a majority again.
 func (e *Election) fenceTestimony(counts func(*State) bool) (t testimony, missing int) {
 	t, missing = e.testimony(e.witnesses(), 0, counts)
+	if e.log.Trust < chainlog.DiskUnproven && !e.Sure() {
+		withDisks := t.total() - t.count[chainlog.DiskEmpty] - t.count[chainlog.DiskNew]
+		missing = max(missing, min(e.Network.Quorum()-withDisks, e.Network.Members()-t.total()))
+	}
 	return t, max(missing, e.Network.Quorum()-t.total())
 }
 
@@ -173,7 +184,9 @@ func (e *Election) findFence() {
 	if e.fence != 0 || e.Clock.Early() { // without fences no round opens, and so nobody makes a cold start
 		return
 	}
-	if witnesses, missing := e.fenceTestimony(anyWitness); missing == 0 {
+	if witnesses, missing := e.fenceTestimony(anyWitness); missing > 0 {
+		e.shortAt = e.Now
+	} else if !e.Network.Forced() || e.log.Locked().Seq > e.Network.Base.Seq || e.Now >= max(e.shortAt, e.bootedAt)+e.RestartGrace {
 		e.fence = witnesses.round + 2
 		e.Logger.Info("catching up before voting", "from_round", e.fence, "locked", e.log.Locked().Seq)
 	}
@@ -248,6 +261,7 @@ func (e *Election) EnterEpoch() {
 		e.fence = 0
 	}
 	e.log.EnterEpoch()
+	e.shortAt = e.Now
 	e.peers.states, e.progressAt, e.holding = env.Resized(e.peers.states, e.Network.Size()), e.Now, 0
 }
 

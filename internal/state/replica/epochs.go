@@ -31,8 +31,11 @@ type epochs struct {
 	consents   atomic.Pointer[consents]
 	// sureOfConsent says that this process gave the latest consent, or that an operator has vouched for the disk that holds it.
 	sureOfConsent atomic.Bool
-	// rival is the highest epoch of a restart that chain.Network.Rival has returned.
-	rival atomic.Uint32
+	// rival is the highest epoch that chain.Network.Rival has returned.
+	rival   atomic.Uint32
+	outruns atomic.Pointer[[]*outrun]
+	// undone is what the node knew before a restart undid the epoch of its own chain, or nil.
+	undone atomic.Pointer[chain.Network]
 }
 
 type knownEpochs struct {
@@ -56,18 +59,59 @@ func (r *Reader) WatchNetwork() (*chain.Network, <-chan struct{}) {
 	return known.network, known.superseded
 }
 
-func (r *Reader) loadEpochs() error {
-	var proofs chain.EpochProofs
-	for {
-		proof, err := load[chain.EpochProof](r, store.Epochs, uint64(len(proofs)))
-		if err != nil {
-			return err
-		}
-		if proof == nil {
-			break
-		}
-		proofs = append(proofs, proof)
+// Branch returns the epochs of the node's own chain, up to its head. They verify that chain even if a restart has abandoned it.
+func (r *Reader) Branch() *chain.Network {
+	epoch := r.head.Load().Header.Term.Epoch()
+	return r.networkWith(epoch).Until(epoch)
+}
+
+// networkWith returns Network, unless the epoch is one of the node's own chain that a restart has undone.
+func (r *Reader) networkWith(epoch chain.Epoch) *chain.Network {
+	network := r.Network()
+	if undone := r.epochs.undone.Load(); undone != nil && network.CommitteeOf(epoch) == nil && undone.CommitteeOf(epoch) != nil {
+		return undone
 	}
+	return network
+}
+
+func (r *Reader) committeeOf(epoch chain.Epoch) *chain.Committee {
+	return r.networkWith(epoch).CommitteeOf(epoch)
+}
+
+// loadAll returns the rows of a table that numbers them from 0.
+func loadAll[T any, P interface {
+	*T
+	Read(*chain.Decoder)
+}](r *Reader, table store.Table) (rows []*T, err error) {
+	for {
+		row, err := load[T, P](r, table, uint64(len(rows)))
+		if row == nil || err != nil {
+			return rows, err
+		}
+		rows = append(rows, row)
+	}
+}
+
+func (r *Reader) loadBranch() error {
+	proofs, err := load[chain.EpochProofs](r, store.Branch, 0)
+	if proofs == nil || err != nil {
+		return err
+	}
+	undone, err := r.genesis.Network.Follow(*proofs...)
+	r.epochs.undone.Store(undone)
+	return r.damaged(err)
+}
+
+func (r *Reader) loadEpochs() error {
+	proofs, err := loadAll[chain.EpochProof](r, store.Epochs)
+	if err != nil {
+		return err
+	}
+	outruns, err := loadAll[outrun](r, store.Outruns)
+	if err = cmp.Or(err, r.loadBranch()); err != nil {
+		return err
+	}
+	r.epochs.outruns.Store(&outruns)
 	given, err := load[consents](r, store.Consent, 0)
 	if err != nil {
 		return err
@@ -91,9 +135,12 @@ func (r *Reader) Learn(proofs ...*chain.EpochProof) error {
 		locked := &r.published.Load().tip(chain.Locked).Header
 		next, err := known.network.FollowFrom(chain.Ballot{Term: locked.Term, Seq: locked.Seq, Hash: locked.Hash}, proofs...)
 		if err != nil || next == known.network {
-			if rival := known.network.Rival(proofs...); rival != nil && r.checkRestarters(rival.Proof.Succession) == nil {
-				return r.stopForRival(rival.Epoch, err)
+			if rival, operators := known.network.Rival(proofs...); rival != 0 && r.checkRestarters(operators) == nil {
+				return r.stopForRival(rival, err)
 			}
+			return err
+		}
+		if err := r.forks.checkEpochs(known.network, next); err != nil {
 			return err
 		}
 		if err := r.adopt(known, next); !errors.Is(err, errSuperseded) {
@@ -118,7 +165,12 @@ func (r *Reader) adopt(known *knownEpochs, next *chain.Network) error {
 			return err
 		}
 	}
-	if err := r.store.Write(epochRows(known.network.Committees()[1:], next.Committees()[1:])); err != nil {
+	rows := epochRows(known.network.Committees()[1:], next.Committees()[1:])
+	if own := r.head.Load().Header.Term.Epoch(); known.network.CommitteeOf(own) != nil && next.CommitteeOf(own) == nil {
+		rows = append(rows, store.Change{Key: store.Key{Table: store.Branch}, Value: known.network.ProofsAfter(0).Append(nil)})
+		r.epochs.undone.Store(known.network)
+	}
+	if err := r.store.Write(rows); err != nil {
 		return err
 	}
 	if restarts { // its operators may stop the node next, and expect it to come back past a fork
@@ -236,8 +288,8 @@ func (r *Reader) Obstacle() error {
 	if network.Protocol > r.Protocol() {
 		return fmt.Errorf("%w: epoch %d runs version %d of the protocol, and this build implements only up to %d. Upgrade it", ErrOutdated, network.Epoch, network.Protocol, r.Protocol())
 	}
-	if rival := chain.Epoch(r.epochs.rival.Load()); rival > 0 && !network.Overrules(rival) {
-		return fmt.Errorf("%w, or the chain has forked: the operators began epoch %d by a restart on another branch, and this one has reached epoch %d without it. "+
+	if rival := r.Rival(); rival != 0 {
+		return fmt.Errorf("%w, or the chain has forked: the operators chose another branch in epoch %d, by a restart or by overruling one, and this one has reached epoch %d without that. "+
 			"Only a restart into a later epoch than both can settle that. See 'An abandoned node' in the runbook", ErrAbandoned, rival, network.Epoch)
 	}
 	if locked.Term.Epoch() != network.Epoch {
@@ -247,6 +299,9 @@ func (r *Reader) Obstacle() error {
 		}
 	}
 	if epoch := r.Consented(); epoch != 0 {
+		if outrun := r.Outrun(); outrun != nil {
+			return fmt.Errorf("%w, but %w", ErrConsented, outrun)
+		}
 		free := fmt.Sprintf("free it with 'kestrel act draft validators --epoch %d'", epoch)
 		if r.MayBeFreed() {
 			free = "it will rejoin by itself"

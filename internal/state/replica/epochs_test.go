@@ -293,11 +293,10 @@ func TestAnAbandonedNodeKeepsItsData(t *testing.T) {
 			node.Store.Commit()
 
 			reopened, err := replica.Open(network.Genesis, node.Store, replica.Options{})
-			if err == nil {
-				err = reopened.Obstacle()
-			} else if epochs == 0 {
-				t.Errorf("it cannot start, and offer its lock for another restart: %v", err)
+			if err != nil {
+				t.Fatalf("it cannot start, and offer its lock for another restart: %v", err)
 			}
+			err = reopened.Obstacle()
 			if !errors.Is(err, replica.ErrAbandoned) || errors.Is(err, store.ErrCorrupt) {
 				t.Errorf("after %d undone epochs, with a checkpoint every %d blocks: %v", epochs, checkpointEvery, err)
 			}
@@ -442,18 +441,18 @@ func TestANodeKnowsOfPartialBlocksThatItHoldsAndHasNotShown(t *testing.T) {
 	node.Adopt(end)
 	node.Store.Commit()
 	for _, when := range []string{"as it runs", "after a start"} {
-		if node.Unlocked() != 1 || node.RestartEpoch() != 2 {
-			t.Errorf("%s, it counts %d unlocked partial blocks, and lets a restart begin epoch %d", when, node.Unlocked(), node.RestartEpoch())
+		if head, _ := node.LogEnd(); head.Header.Hash != end.Header.Hash || node.RestartEpoch() != 2 {
+			t.Errorf("%s, its log ends at %d, and it lets a restart begin epoch %d", when, head.Header.Seq, node.RestartEpoch())
 		}
 		node.Restart()
 	}
 }
 
-func TestAnActThatSkipsToItsEpochOverrulesARestartForGood(t *testing.T) {
+func TestAnActThatSaysSoOverrulesARestartForGood(t *testing.T) {
 	network, node := newNode(replica.Options{})
 	grow(network, node, 1)
 	restart := network.RestartProof(node.LatestLock(), 8)
-	node.FinalizeActs(network.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 8, Protocol: 1}}))
+	node.FinalizeActs(network.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 8, Protocol: 1}, Overrules: 8}))
 	node.EnterEpoch()
 	grow(network, node, 1)
 	for range 2 {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,15 +23,17 @@ var ErrFork = errors.New("a certificate conflicts with this node's locked chain"
 // Any goroutine may use it. It records nothing that it has not verified itself,
 // so its callers may pass on whatever a stranger sends.
 //
-// Only the validators of the latest epoch can halt a node. Retired keys may have been thrown away carelessly,
-// and enough of them can sign any past. A restart of the chain settles the forks that were found before it.
+// Only the validators of the latest epoch can halt a node. Retired keys may have been thrown away carelessly, and enough
+// of them can sign any past. So a conflict in an earlier epoch is only noted: kept and reported, for people to judge.
+// A restart of the chain settles the forks that were found before it.
 type Forks struct {
 	replica *Reader
+	settled settlement
 	// mu is held to add evidence.
-	mu       sync.Mutex
-	evidence atomic.Pointer[[]chain.Fork]
-	open     atomic.Pointer[chain.Fork]
-	halted   chan struct{}
+	mu              sync.Mutex
+	evidence, noted atomic.Pointer[[]*chain.Fork]
+	open            atomic.Pointer[chain.Fork]
+	halted          chan struct{}
 }
 
 // Forks returns the replica's guard against forks.
@@ -38,29 +41,34 @@ func (r *Reader) Forks() *Forks { return &r.forks }
 
 func (f *Forks) load(r *Reader) error {
 	f.replica, f.halted = r, make(chan struct{})
-	f.evidence.Store(new([]chain.Fork))
-	for {
-		fork, err := load[chain.Fork](r, store.Forks, uint64(len(f.Evidence())))
-		if fork == nil {
-			return err
+	evidence, unread := loadAll[chain.Fork](r, store.Forks)
+	noted, err := loadAll[chain.Fork](r, store.NotedForks)
+	f.evidence.Store(&evidence)
+	f.noted.Store(&noted)
+	if err = cmp.Or(unread, err); err != nil {
+		return err
+	}
+	f.settled, err = r.loadSettlement(len(evidence))
+	for i, fork := range evidence {
+		settled := i < int(f.settled.onRecord) && fork.Seq() <= f.settled.through
+		if !settled && !f.restartedSince(&fork.Second) && f.Open() == nil {
+			f.halt(fork)
 		}
-		f.remember(fork)
 	}
+	return err
 }
 
-func (f *Forks) remember(fork *chain.Fork) {
-	f.evidence.Store(new(append(slices.Clip(f.Evidence()), *fork)))
+func (f *Forks) halt(fork *chain.Fork) {
+	f.open.Store(fork)
+	close(f.halted)
+}
+
+func (f *Forks) restartedSince(p *chain.LockProof) bool {
 	restart := f.replica.Network().LastRestart()
-	if f.isNews(fork.Seq()) && (restart == nil || fork.Second.Certificate.Term.Epoch() >= restart.Epoch) {
-		f.open.Store(fork)
-		close(f.halted)
-	}
+	return restart != nil && epochOf(p) < restart.Epoch
 }
 
-// isNews reports whether a fork at this seq would halt a node that is still running.
-func (f *Forks) isNews(seq uint64) bool {
-	return f.Open() == nil && seq > f.replica.options.ForksSettledThrough
-}
+func epochOf(p *chain.LockProof) chain.Epoch { return p.Certificate.Term.Epoch() }
 
 // lostToRestart reports whether the open fork is between our chain from before the last restart, and the chain after it.
 // That is how a node learns that it was on the losing side, if its lock is below the restart's base.
@@ -69,8 +77,21 @@ func (f *Forks) lostToRestart() bool {
 	return fork != nil && restart != nil && fork.First.Certificate.Term.Epoch() < restart.Epoch && fork.Second.Certificate.Term.Epoch() >= restart.Epoch
 }
 
-// Evidence returns every fork on record, settled or not. The caller must not change it.
-func (f *Forks) Evidence() []chain.Fork { return *f.evidence.Load() }
+// Evidence returns every fork on record, whether it is open, settled or only noted.
+func (f *Forks) Evidence() []chain.Fork {
+	var all []chain.Fork
+	for _, fork := range slices.Concat(*f.evidence.Load(), f.Noted()) {
+		if !slices.ContainsFunc(all, func(listed chain.Fork) bool {
+			return listed.First.Hash == fork.First.Hash && listed.Second.Hash == fork.Second.Hash
+		}) {
+			all = append(all, *fork)
+		}
+	}
+	return all
+}
+
+// Noted returns the forks that are on record and never halted the node, at most one for each epoch. The caller must not change them.
+func (f *Forks) Noted() []*chain.Fork { return *f.noted.Load() }
 
 // Open returns the fork that has halted the node, or nil.
 func (f *Forks) Open() *chain.Fork { return f.open.Load() }
@@ -78,22 +99,37 @@ func (f *Forks) Open() *chain.Fork { return f.open.Load() }
 // Halted returns a channel that is closed once there is an open fork.
 func (f *Forks) Halted() <-chan struct{} { return f.halted }
 
-// Record halts the node on evidence of a fork, and makes the evidence durable. It ignores
-// a settled fork, one of an earlier epoch, and any while another is open. It fails if the evidence is false.
-func (f *Forks) Record(fork *chain.Fork) error {
-	if f.isRetired(&fork.First) {
-		return nil
+// Record makes evidence of a fork durable, and halts the node on it or notes it. It ignores
+// a settled fork, and any while another is open. It fails if the evidence is false.
+func (f *Forks) Record(fork *chain.Fork) error { return f.take(fork, f.settled.born) }
+
+// RecordHalt is Record for the evidence on which a read node's own upstream has halted. However old that is, it has not been settled.
+func (f *Forks) RecordHalt(fork *chain.Fork) error { return f.take(fork, 0) }
+
+// take only notes a fork that is dated before a slot.
+func (f *Forks) take(fork *chain.Fork, since chain.Slot) error {
+	if fork.First.Certificate == nil || fork.Second.Certificate == nil {
+		return fork.Verify(f.replica.Network())
 	}
-	return f.record(fork)
+	if f.isRetired(&fork.First) {
+		return f.note(fork)
+	}
+	return f.record(fork, since)
 }
 
-func (f *Forks) isRetired(p *chain.LockProof) bool {
-	return p.Certificate != nil && p.Certificate.Term.Epoch() < f.replica.Network().Epoch
+func (f *Forks) isRetired(p *chain.LockProof) bool { return epochOf(p) < f.replica.Network().Epoch }
+
+// isNews reports whether a fork is any concern of a node that is still running.
+func (f *Forks) isNews(fork *chain.Fork) bool {
+	return f.Open() == nil && !f.settled.covers(fork.Seq(), dateOf(fork))
 }
 
-// record is Record for evidence whose first proof may be of any epoch, because it is of our own chain.
-func (f *Forks) record(fork *chain.Fork) error {
-	if !f.isNews(fork.Seq()) || f.isRetired(&fork.Second) {
+// record is take for evidence whose first proof may be of any epoch, because it is of our own chain.
+func (f *Forks) record(fork *chain.Fork, since chain.Slot) error {
+	if f.isRetired(&fork.Second) || dateOf(fork) < since {
+		return f.note(fork)
+	}
+	if !f.isNews(fork) {
 		return nil
 	}
 	if err := fork.Verify(f.replica.Network()); err != nil {
@@ -101,12 +137,58 @@ func (f *Forks) record(fork *chain.Fork) error {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.isNews(fork.Seq()) {
-		// A failure of the store stops the node by way of Store.Err.
-		row := store.Change{Key: store.Key{Table: store.Forks, N: uint64(len(f.Evidence()))}, Value: fork.Append(nil)}
-		_ = f.replica.store.Write([]store.Change{row})
-		f.remember(fork)
+	if f.isNews(fork) {
+		f.save(store.Forks, &f.evidence, fork)
+		f.halt(fork)
 		_ = f.replica.store.Sync()
+	}
+	return nil
+}
+
+// note keeps evidence that halts nobody.
+func (f *Forks) note(fork *chain.Fork) error {
+	earlier := func(fork *chain.Fork) chain.Epoch { return min(epochOf(&fork.First), epochOf(&fork.Second)) }
+	isKnown := func() bool {
+		return slices.ContainsFunc(f.Noted(), func(known *chain.Fork) bool { return earlier(known) == earlier(fork) })
+	}
+	if !f.isNews(fork) || isKnown() || f.restartedSince(&fork.First) || f.restartedSince(&fork.Second) {
+		return nil
+	}
+	if err := fork.Verify(f.replica.Network()); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !isKnown() {
+		f.save(store.NotedForks, &f.noted, fork)
+		_ = f.replica.store.Sync()
+	}
+	return nil
+}
+
+// save adds evidence to a list. A failure of the store stops the node by way of Store.Err.
+func (f *Forks) save(table store.Table, list *atomic.Pointer[[]*chain.Fork], fork *chain.Fork) {
+	before := *list.Load()
+	_ = f.replica.store.Write([]store.Change{{Key: store.Key{Table: table, N: uint64(len(before))}, Value: fork.Append(nil)}})
+	list.Store(new(append(slices.Clip(before), fork)))
+}
+
+// checkEpochs compares the locked chain with the base of the first epoch that is new to the node. An ordinary change is no choice
+// between branches, so one on another branch is evidence of a fork. If that fork is settled, the node must not follow the change.
+func (f *Forks) checkEpochs(known, next *chain.Network) error {
+	if restart := next.LastRestart(); restart != nil && restart.Epoch > known.Epoch {
+		return nil
+	}
+	first, locked := next.Committees()[len(known.Committees())], &f.replica.published.Load().tip(chain.Locked).Header
+	base := &first.Base
+	conflicts := f.Contradicts(base.Seq, base.Hash)
+	// Slots rise along a chain, so a base that is further and yet older than our lock is on another.
+	if (conflicts || base.Seq > locked.Seq && base.Slot < locked.Slot) && f.settled.covers(base.Seq, base.Slot) {
+		return fmt.Errorf("epoch %d began on the losing side of a settled fork: %w", first.Epoch, chain.ErrEpochEnded)
+	}
+	if conflicts { // The proof is true, so this can only be an ErrFork.
+		anchor := chain.Anchor{Headers: []chain.Header{*base}, Certificate: first.Proof.Certificate}
+		_ = f.Check(&chain.LockProof{Ancestor: chain.Ancestor{Seq: base.Seq, Hash: base.Hash}, Anchor: anchor})
 	}
 	return nil
 }
@@ -153,12 +235,12 @@ func (f *Forks) CheckAnchor(anchor chain.Anchor) error {
 
 // conflict records two proofs that differ at one seq. Ours is nil if the replica no longer has what it takes.
 func (f *Forks) conflict(ours, theirs *chain.LockProof) error {
-	if err := theirs.Verify(f.replica.Network()); err != nil {
+	if err := theirs.VerifyInEpoch(f.replica.Network()); err != nil {
 		return err
 	}
 	if ours != nil {
 		// This fails only if our own rows prove nothing, which is no fault of the sender's.
-		_ = f.record(&chain.Fork{First: *ours, Second: *theirs})
+		_ = f.record(&chain.Fork{First: *ours, Second: *theirs}, f.settled.born)
 	}
 	return fmt.Errorf("%w at partial block %d", ErrFork, theirs.Seq)
 }

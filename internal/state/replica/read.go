@@ -68,6 +68,14 @@ func (r *Reader) header(v *view, seq uint64) (*chain.Header, error) {
 }
 
 func (r *Reader) certificate(v *view, seq uint64) (*chain.Certificate, error) {
+	c, err := r.savedCertificate(v, seq)
+	if c != nil && c.ByRestart() && r.Network().VerifyCertificate(c) != nil {
+		return nil, nil // a later restart has replaced the one that it refers to
+	}
+	return c, err
+}
+
+func (r *Reader) savedCertificate(v *view, seq uint64) (*chain.Certificate, error) {
 	switch {
 	case seq > v.locked:
 		return nil, nil

@@ -51,8 +51,12 @@ type Options struct {
 	// RetainHashes is how many of the latest partial blocks' hashes outlast the history (default: 90 days' worth).
 	// It is how long a peer can have been away for this node to prove a snapshot to it.
 	RetainHashes uint64
-	// ForksSettledThrough is a seq. The operators have dealt with all forks up to it, so those no longer halt the node.
+	// ForksSettledThrough is a seq. The operators have dealt with the forks up to it that there were when it was set, so those no longer halt the node.
 	ForksSettledThrough uint64
+	// Started is the slot that the wall clock shows. It dates a new ForksSettledThrough, which without it covers later forks too.
+	Started chain.Slot
+	// DefersOldForks leaves it to the validators to halt on a fork that had ended before this node first started. It is for read nodes.
+	DefersOldForks bool
 	// LazyRoots computes a state root only when a proof or a checkpoint needs it.
 	LazyRoots bool
 	// Origin, if set, takes the place of the ledger of block 0. It lets the lab make a chain that begins with many later accounts.
@@ -166,7 +170,7 @@ func (r *Writer) Execute(parent *Executed, epoch chain.Epoch, slot chain.Slot, r
 	}
 	executed := &Executed{parties: all.parties, ancestors: parent.lineage()}
 	r.executing.Lock()
-	executed.layer = r.ledger.Execute(parent.layer, r.Network().CommitteeOf(epoch), slot, receipts, all.parties)
+	executed.layer = r.ledger.Execute(parent.layer, r.committeeOf(epoch), slot, receipts, all.parties)
 	r.executing.Unlock()
 	executed.Receipts, executed.Header.Ancestors = receipts, executed.ancestors.Root()
 	executed.Header.Count, executed.Header.Receipts = uint32(len(receipts)), all.receiptsRoot(receipts)
@@ -210,7 +214,7 @@ func (r *Writer) VerifyDecoded(parent *Executed, frame Decoded) (*Executed, erro
 	parties := make([]ledger.Parties, len(frame.Receipts))
 	copy(parties, frame.parties)
 	r.ledger.Complete(parties, frame.Receipts)
-	layer, err := r.ledger.Verify(parent.layer, r.Network().CommitteeOf(frame.Header.Term.Epoch()), frame.Header.Slot, frame.Receipts, parties)
+	layer, err := r.ledger.Verify(parent.layer, r.committeeOf(frame.Header.Term.Epoch()), frame.Header.Slot, frame.Receipts, parties)
 	if err != nil {
 		return nil, fmt.Errorf("partial block %d: %w", frame.Header.Seq, err)
 	}

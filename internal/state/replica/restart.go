@@ -17,13 +17,11 @@ var ErrNoConsent = errors.New("this validator does not consent")
 // A consent is a validator's promise to lock nothing more until an epoch has begun. Without
 // that promise, whoever had gathered the consents could keep them until the chain had moved on.
 type consent struct {
-	epoch chain.Epoch
-	act   chain.Hash
+	PendingRestart
+	epoch  chain.Epoch
+	forced bool
 	// withdrawn says that the restart will never be completed. The consent then binds no longer, and is never given, or given again.
 	withdrawn bool
-	// For an ordinary restart, base is the seq that it names, and during the epoch of that. For a forced one both are 0.
-	base   uint64
-	during chain.Epoch
 }
 
 // consents are those that a validator has given or must not give, the oldest first. If the latest restart is withdrawn, the one before binds it again.
@@ -32,19 +30,21 @@ type consents []consent
 func (all consents) append(b []byte) []byte {
 	b = chain.AppendCount(b, len(all))
 	for _, c := range all {
-		b = chain.AppendBool(append(be.AppendUint32(b, uint32(c.epoch)), c.act[:]...), c.withdrawn)
-		b = be.AppendUint32(be.AppendUint64(b, c.base), uint32(c.during))
+		b = chain.AppendBool(append(be.AppendUint32(b, uint32(c.epoch)), c.Act[:]...), c.withdrawn)
+		b = chain.AppendBool(append(be.AppendUint32(be.AppendUint64(b, c.Seq), uint32(c.During)), c.Hash[:]...), c.forced)
 	}
 	return b
 }
 
 func (all *consents) Read(d *chain.Decoder) {
-	*all = make(consents, d.Count(int(chain.MaxEpoch), 49))
+	*all = make(consents, d.Count(int(chain.MaxEpoch), 82))
 	for i := range *all {
 		c := &(*all)[i]
 		c.epoch = chain.Epoch(d.Uint32())
-		d.Fill(c.act[:])
-		c.withdrawn, c.base, c.during = d.Bool(), d.Uint64(), chain.Epoch(d.Uint32())
+		d.Fill(c.Act[:])
+		c.withdrawn, c.Seq, c.During = d.Bool(), d.Uint64(), chain.Epoch(d.Uint32())
+		d.Fill(c.Hash[:])
+		c.forced = d.Bool()
 	}
 }
 
@@ -54,7 +54,7 @@ func (all *consents) Read(d *chain.Decoder) {
 // that needs has voted for it, and so the restart can never be completed. Nor would this node follow it.
 func (r *Reader) binds(c consent) bool {
 	latest := r.Network().Epoch
-	return !c.withdrawn && c.epoch > latest && (c.base == 0 || latest <= c.during && r.published.Load().locked <= c.base)
+	return !c.withdrawn && c.epoch > latest && (c.forced || latest <= c.During && r.published.Load().locked <= c.Seq)
 }
 
 // stoppedFor returns the latest consent that binds the validator, or the zero value.
@@ -71,12 +71,15 @@ func (r *Reader) stoppedFor() consent {
 func (r *Reader) Consented() chain.Epoch { return r.stoppedFor().epoch }
 
 // MayBeFreed reports whether the validator has stopped for an ordinary restart, and so should still fetch any later lock.
-func (r *Reader) MayBeFreed() bool { return r.stoppedFor().base != 0 }
+func (r *Reader) MayBeFreed() bool {
+	c := r.stoppedFor()
+	return c.epoch != 0 && !c.forced
+}
 
 // saveConsent puts a consent in place of any other to its act, and forgets those that no longer matter. The caller holds epochs.mu.
 func (r *Reader) saveConsent(added consent) error {
 	all := slices.DeleteFunc(slices.Clone(*r.epochs.consents.Load()), func(c consent) bool {
-		return c.act == added.act || c.epoch <= r.Network().Epoch || !c.withdrawn && !r.binds(c)
+		return c.Act == added.Act || c.epoch <= r.Network().Epoch || !c.withdrawn && !r.binds(c)
 	})
 	all = append(all, added)
 	r.epochs.consents.Store(&all)
@@ -87,7 +90,7 @@ func (r *Reader) saveConsent(added consent) error {
 // consentTo returns what the validator has saved about an act, or the zero value.
 func (r *Reader) consentTo(act chain.Hash) consent {
 	for _, c := range *r.epochs.consents.Load() {
-		if c.act == act {
+		if c.Act == act {
 			return c
 		}
 	}
@@ -120,7 +123,7 @@ func (r *Reader) Withdraw(act *chain.Act, withdrawal chain.Signature, appointmen
 		defer r.wakeWatchers()
 		r.epochs.sureOfConsent.Store(false) // an earlier consent may be on an old copy of the disk
 	}
-	return r.saveConsent(consent{epoch: restart.Epoch, act: digest, withdrawn: true})
+	return r.saveConsent(consent{PendingRestart: PendingRestart{Act: digest}, epoch: restart.Epoch, withdrawn: true})
 }
 
 // isPast reports whether no request for a restart can be granted any more, because its epoch has begun or its operators have been replaced.
@@ -144,11 +147,22 @@ func (r *Reader) wakeWatchers() {
 // RestartEpoch returns the lowest epoch that a new restart may name. Two epochs must never get one number, so it is above any
 // that this validator has consented to, and any that its votes may have begun without its knowing.
 func (r *Reader) RestartEpoch() chain.Epoch {
-	taken := max(r.Network().Epoch, r.Consented())
+	taken := max(r.Network().Epoch, r.Consented(), r.Rival())
 	if ending := r.head.Load().Ending(); ending != nil {
 		taken = max(taken, ending.Epoch)
 	}
 	return taken + 1
+}
+
+// AfterRestart is as in chain.Network. The restart may also go back to the node's own branch, in an epoch that an earlier one has undone.
+func (r *Reader) AfterRestart(proof *chain.EpochProof) (*chain.Network, error) {
+	next, err := r.Network().AfterRestart(proof)
+	if errors.Is(err, chain.ErrEpochEnded) {
+		if back, refused := r.Branch().AfterRestart(proof); refused == nil && back.Forced() && back.Epoch > r.Network().Epoch {
+			return back, nil
+		}
+	}
+	return next, err
 }
 
 // A ConsentRequest is an api.ConsentParams, decoded.
@@ -165,6 +179,8 @@ type Standing struct {
 	// Empty says that it has not voted since it had an empty disk, whatever it has fetched meanwhile.
 	Empty bool
 	Round chain.Round
+	// LastTerm is that of the last entry in its log, which need not be a partial block.
+	LastTerm chain.Term
 }
 
 // TrustConsent takes an operator's word that the disk of a validator that has stopped for a restart is not an old copy.
@@ -174,7 +190,7 @@ func (r *Reader) TrustConsent() { r.epochs.sureOfConsent.Store(true) }
 // Obstacle stops the node, so the caller must have committed its writes, and must lock nothing more. A dry run changes nothing.
 func (r *Writer) Consent(request ConsentRequest, keys []chain.PrivateKey, own Standing) (api.Consent, error) {
 	proof, dryRun := request.EpochProof, request.DryRun
-	next, err := r.Network().AfterRestart(proof)
+	next, err := r.AfterRestart(proof)
 	if err == nil {
 		err = r.checkRestarters(proof.Succession)
 	}
@@ -188,24 +204,22 @@ func (r *Writer) Consent(request ConsentRequest, keys []chain.PrivateKey, own St
 	if i < 0 {
 		return api.Consent{}, fmt.Errorf("%w: it holds no key of the restart's validators", ErrNoConsent)
 	}
-	promise := consent{epoch: next.Epoch, act: proof.Act.Digest()}
-	if !next.Forced() {
-		promise.base, promise.during = next.Base.Seq, next.Base.Term.Epoch()
-	}
+	promise := consent{PendingRestart: pendingOf(next), epoch: next.Epoch, forced: next.Forced()}
 	if _, kept := r.Network().SeatOf(keys[i].Public()); !kept { // a new key speaks for no earlier vote, and this may be the only copy of the chain
 		own.Empty = false
 	}
-	if err = r.objection(next, promise, own); err == nil && !next.Forced() {
+	if err = cmp.Or(r.objection(next, promise, own), r.wouldDrop(proof, own)); err == nil && !next.Forced() {
 		err = cmp.Or(r.riskOfLoss(request, &next.Base, promise, own), checkAddresses(r.Network(), next))
 	}
 	if err != nil {
 		return api.Consent{}, fmt.Errorf("%w: %w", ErrNoConsent, err)
 	}
-	held := r.At(next.Base.Seq) // It need not be locked: whoever holds the base locks it on entering the epoch.
-	answer := api.Consent{HasBase: held != nil && held.Header.Hash == next.Base.Hash, Round: own.Round}
+	// The base need not be locked: whoever holds it locks it on entering the epoch. But somebody must bear out the term that the act claims for it.
+	borneOut := max(r.lastVote(own.LastTerm).Term, proof.Certificate.Term) >= proof.Act.Change.(*chain.Restart).Term
+	answer := api.Consent{HasBase: r.held(&next.Base) != nil && borneOut, Round: own.Round}
 	r.epochs.mu.Lock() // so that no withdrawal comes between this check and the promise
 	defer r.epochs.mu.Unlock()
-	if r.consentTo(promise.act).withdrawn {
+	if r.consentTo(promise.Act).withdrawn {
 		return api.Consent{}, fmt.Errorf("%w: the restart has been cancelled", ErrNoConsent)
 	}
 	if answer.Validator, _ = next.SeatOf(keys[i].Public()); dryRun {
@@ -222,8 +236,8 @@ func (r *Writer) Consent(request ConsentRequest, keys []chain.PrivateKey, own St
 
 // objection says why the validator consents to no restart of this base and epoch, not even a forced one, or returns nil.
 //
-// One that has not locked the base may be behind a chain that has long moved on. So it consents
-// only if it has stopped anyway, and cannot find that out by catching up.
+// One that has not locked the base may be behind a chain that has long moved on. So it consents only if it cannot
+// find that out by catching up: because it has stopped anyway, or because the base has no certificate to fetch it with.
 func (r *Writer) objection(next *chain.Network, promise consent, own Standing) error {
 	locked, base := &r.Locked().Header, &next.Base
 	switch {
@@ -233,6 +247,8 @@ func (r *Writer) objection(next *chain.Network, promise consent, own Standing) e
 		return fmt.Errorf("the chain has moved on: it has locked partial block %d, and the restart goes back to %d", locked.Seq, base.Seq)
 	case promise.epoch < r.RestartEpoch() && r.stoppedFor() != promise:
 		return fmt.Errorf("epoch %d may have begun in another way, so the restart must name epoch %d or later", promise.epoch, r.RestartEpoch())
+	case r.outrunOf(promise.Act) != nil:
+		return ErrOutrun
 	case own.Empty:
 		return errors.New("its disk was empty, and it has not voted since. Draft the restart again, and remove this validator or give it a new key. " +
 			"That takes --accept-loss if others have stopped for this restart, or if no majority would keep its keys")
@@ -240,18 +256,58 @@ func (r *Writer) objection(next *chain.Network, promise consent, own Standing) e
 		return nil
 	case locked.Seq >= base.Seq:
 		return errors.New("it is on another branch than the restart names")
+	case next.Proof.Certificate.ByRestart():
+		return nil
 	}
 	return fmt.Errorf("it has locked only partial block %d, and must first catch up with %d", locked.Seq, base.Seq)
+}
+
+// held returns the partial block with this header, if it is in the log and not before the final one, or else nil.
+func (r *Writer) held(h *chain.Header) *Executed {
+	if own := r.At(h.Seq); own != nil && own.Header.Hash == h.Hash {
+		return own
+	}
+	return nil
+}
+
+// lastVote returns the greatest ballot that the validator may have signed, or knows to be locked.
+func (r *Writer) lastVote(lastTerm chain.Term) chain.Ballot {
+	last := r.Head().Header.Ballot()
+	last.Term = max(last.Term, lastTerm)
+	if lock := r.LatestLock(); lock != nil && r.Network().Rank(lock.Certificate).Compare(last) > 0 {
+		return r.Network().Rank(lock.Certificate)
+	}
+	return last
+}
+
+// wouldDrop objects to a restart that leaves out something which the validator has voted for, and which others may therefore have called final.
+//
+// It is the rule of any election: a log that is at least as far as ours holds all of ours that can have been locked.
+// Only a validator whose whole branch the operators give up, after a fork or an earlier restart, lets more go.
+func (r *Writer) wouldDrop(proof *chain.EpochProof, own Standing) error {
+	restart, head, base := proof.Act.Change.(*chain.Restart), r.Head(), r.held(&proof.Headers[0])
+	switch {
+	case base != nil && !chain.Succeeds(proof.Succession, base.Governance().Succession):
+		return errors.New("the partial blocks that the restart keeps have replaced the operators who approved it. Draft it again")
+	case base == head, r.lastVote(own.LastTerm).Compare(restart.Keeps()) <= 0:
+		return nil
+	case base == nil && (r.forks.Open() != nil || errors.Is(r.Obstacle(), ErrAbandoned)):
+		return nil
+	case head == r.Locked() && !proof.Certificate.ByRestart():
+		return nil // both are locks, which objection has compared
+	}
+	return fmt.Errorf("its log ends at partial block %d, and others may have locked what it has voted for, which a restart after %d would drop. "+
+		"Draft the restart again, and name this validator with --node", head.Header.Seq, restart.After.Seq)
 }
 
 // riskOfLoss says why an ordinary restart might undo a lock, as far as this validator goes, or returns nil.
 //
 // Its consents are a Raft election, held at the base. Every lock needs the vote of one of the majority that it keeps. So there is
-// none beyond the base if each of them remembers its votes and has none there, and there never will be, since each then stops.
+// none beyond the base if each of them remembers its votes and, by wouldDrop, has none there, and there never will be, since each then stops.
 // One that loses its disk afterwards can rejoin only if another goes on to a later round, which the request's round rules out.
 func (r *Writer) riskOfLoss(request ConsentRequest, base *chain.Header, promise consent, own Standing) error {
 	const force = "As a last resort, draft a restart with --accept-loss"
-	head, stopped := r.Head(), r.Consented() != 0
+	held, stopped := r.held(base), r.Consented() != 0
 	if stopped {
 		own.Sure = r.epochs.sureOfConsent.Load()
 	}
@@ -260,11 +316,11 @@ func (r *Writer) riskOfLoss(request ConsentRequest, base *chain.Header, promise 
 		return errors.New("it has halted on a fork, and choosing a side undoes the other. That takes a restart with --accept-loss")
 	case stopped && r.stoppedFor() != promise:
 		return fmt.Errorf("it has consented to another restart, of epoch %d, which may have begun elsewhere. Submit that one again, or cancel it. %s", r.Consented(), force)
-	case base.Term.Epoch() < r.Network().Epoch || r.Locked().EndsEpoch():
-		return fmt.Errorf("another epoch has begun after partial block %d, whose validators may have locked more without this one. Bring those back. %s", base.Seq, force)
-	case head.Header.Hash != base.Hash:
-		return fmt.Errorf("its log ends at partial block %d, and not at %d, and others may have locked what it has voted for. "+
-			"Let a majority finish those, with 'kestrel disk trust' if they wait, and then make an ordinary change. %s", head.Header.Seq, base.Seq, force)
+	case base.Term.Epoch() < r.Network().Epoch || held != nil && held.EndsEpoch():
+		return fmt.Errorf("another epoch has begun, or may have, after partial block %d, whose validators may have locked more without this one. Bring those back. %s", base.Seq, force)
+	case held == nil: // or one lost disk could take the only copy
+		return fmt.Errorf("it does not hold partial block %d, which nobody has seen locked. "+
+			"Let a majority finish that, with 'kestrel disk trust' if they wait, and then make an ordinary change. %s", base.Seq, force)
 	case !own.Sure:
 		return errors.New("it cannot show that its disk is current, so it may have forgotten final blocks. " +
 			"Bring the others back, or run 'kestrel disk trust' if this disk was never restored or replaced. " + force)
@@ -285,10 +341,10 @@ func checkAddresses(now, next *chain.Network) error {
 	return nil
 }
 
-// Unlocked returns how many partial blocks the node holds beyond its latest lock.
-func (r *Reader) Unlocked() uint64 {
-	locked := r.published.Load().locked // first, since no later head is below it
-	return r.head.Load().Header.Seq - locked
+// LogEnd returns the latest partial block that the node holds, whether or not it has locked or shown it, and the operators' succession after it.
+func (r *Reader) LogEnd() (*Executed, []*chain.Act) {
+	head := r.head.Load()
+	return head, latestSuccession(r.Network(), head)
 }
 
 // LockedEnding returns the change of validators that has been locked, if its block has not.
@@ -297,6 +353,14 @@ func (r *Reader) LockedEnding() *chain.SetValidators {
 		return locked.Ending()
 	}
 	return nil
+}
+
+// Rival returns the epoch in which the operators chose another branch than the one whose epochs this node knows, or 0.
+func (r *Reader) Rival() chain.Epoch {
+	if rival := chain.Epoch(r.epochs.rival.Load()); rival != 0 && !r.Network().Overrules(rival) {
+		return rival
+	}
+	return 0
 }
 
 // stopForRival makes Obstacle stop the node. If it knows of such a rival already, it returns the other error.

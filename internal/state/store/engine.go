@@ -45,6 +45,14 @@ const (
 	Consent
 	// Rival has one row: the epoch of a restart on another branch, which the node could not follow.
 	Rival
+	// Outruns holds, by their index, the proofs that the chain went on without a restart that had yet to begin.
+	Outruns
+	// Branch has one row: the proofs of the epochs that the node's own chain is in, if a restart has undone those.
+	Branch
+	// Settlement has one row: which forks the operators have settled, and when.
+	Settlement
+	// NotedForks holds, by its index, the evidence of forks that does not halt the node.
+	NotedForks
 )
 
 // The tables about the folder itself.

@@ -18,8 +18,8 @@ import (
 )
 
 // formatVersion rises with every change that an older version could misread. oldestFormat is the first that this one reads.
-// Format 6 numbers the batches, and records the volumes' sizes and the folder's purpose.
-const formatVersion, oldestFormat = 6, 5
+// Format 6 numbers the batches, and records the volumes' sizes and the folder's purpose. In format 7 the acts that begin epochs have more fields.
+const formatVersion, oldestFormat = 7, 5
 
 // What a data folder holds.
 const (

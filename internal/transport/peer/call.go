@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"sync"
 	"time"
 
 	"kestrel/chain"
@@ -17,12 +18,16 @@ const (
 	callProtocol = "kestrel-epochs"
 	// callInterval is how often a node calls a validator that it has no link to.
 	callInterval = time.Second
+	// notifyInterval is how often it calls one that a restart has left behind, unless the desk is urgent.
+	notifyInterval = 3 * time.Second
 )
 
 // A Desk conducts calls: short connections that, unlike links, need no seat and no agreement on the committee.
 type Desk interface {
 	// Exchange talks to whoever has proved to hold the key, and closes the connection.
 	Exchange(ctx context.Context, conn net.Conn, key chain.PublicKey, dialled bool) error
+	// Notify is Exchange for a call to an address that a restart has left behind. It fails unless the node there knew of that.
+	Notify(ctx context.Context, conn net.Conn, key chain.PublicKey) error
 	// Urgent reports whether to call the validators that we have links to as well.
 	Urgent() bool
 }
@@ -36,9 +41,51 @@ func (m *Mesh) keepCalling(ctx context.Context, v chain.Validator) {
 		case <-ctx.Done():
 		}
 		if id = m.identity.Load(); id.network.Has(v) && (v != id.self || !id.seated) && (!m.Connected(v) || m.config.Desk.Urgent()) {
-			if err := m.call(ctx, id, v); !m.Connected(v) {
+			exchange := func(ctx context.Context, conn net.Conn, key chain.PublicKey) error {
+				return m.config.Desk.Exchange(ctx, conn, key, true)
+			}
+			if err := m.call(ctx, id, v, m.Address(id.network, v), exchange); !m.Connected(v) {
 				m.remotes[v].unreached.Store(&err)
 			}
+		}
+	}
+}
+
+// notifyLeftBehind calls every address that a restart has taken out of the committee, until the node
+// there knows of the restart. Those nodes may be a majority that runs on, and may know none of our addresses.
+func (m *Mesh) notifyLeftBehind(ctx context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for ctx.Err() == nil {
+		id, called := m.identity.Load(), map[string]bool{}
+		for _, v := range id.network.Voters() {
+			called[m.Address(id.network, v)] = true
+		}
+		for before, v := range id.network.LeftBehind() {
+			if address := m.Address(before, v); !called[address] && id.seated {
+				called[address] = true
+				calls.Go(func() { m.keepNotifying(ctx, id, v, address) })
+			}
+		}
+		select {
+		case <-id.replaced:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (m *Mesh) keepNotifying(ctx context.Context, id *identity, v chain.Validator, address string) {
+	for m.call(ctx, id, v, address, m.config.Desk.Notify) != nil {
+		pause := notifyInterval
+		if m.config.Desk.Urgent() {
+			pause = callInterval
+		}
+		select {
+		case <-time.After(pause):
+		case <-id.replaced:
+			return
+		case <-ctx.Done():
+			return
 		}
 	}
 }
@@ -51,13 +98,13 @@ func (m *Mesh) Unreached(v chain.Validator) error {
 	return *cmp.Or(m.remotes[v].unreached.Load(), new(error))
 }
 
-func (m *Mesh) call(ctx context.Context, id *identity, to chain.Validator) error {
+func (m *Mesh) call(ctx context.Context, id *identity, to chain.Validator, address string, talk func(context.Context, net.Conn, chain.PublicKey) error) error {
 	dialling, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	if err := id.net.Handshake(dialling, transport.ValidatorName(int(to)), dialRoundTrips); err != nil {
 		return err
 	}
-	conn, err := id.net.Dialer(nil)(dialling, "tcp", m.Address(id.network, to))
+	conn, err := id.net.Dialer(nil)(dialling, "tcp", address)
 	if err != nil {
 		return err
 	}
@@ -71,5 +118,5 @@ func (m *Mesh) call(ctx context.Context, id *identity, to chain.Validator) error
 		return err
 	}
 	key, _ := keyOf(secure.ConnectionState())
-	return m.config.Desk.Exchange(ctx, secure, key, true)
+	return talk(ctx, secure, key)
 }

@@ -2,9 +2,11 @@ package peer
 
 import (
 	"crypto/tls"
+	"encoding/binary"
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -167,7 +169,7 @@ func TestAKeyThatHasHadASeatSendsProofsOnOneConnectionAtATime(t *testing.T) {
 		near, far := net.Pipe()
 		t.Cleanup(func() { _ = near.Close() })
 		go func() { _ = desk.Exchange(t.Context(), tls.Server(far, id.tls), network.Network.Key(0), false) }()
-		conn, greeting := tls.Client(near, id.tls), append(chain.AppendCount(network.Network.ID[:], 1), make([]byte, 4+len(chain.Hash{})+16)...)
+		conn, greeting := tls.Client(near, id.tls), append(chain.AppendCount(network.Network.ID[:], 1), make([]byte, 4+len(chain.Hash{})+binary.Size(replica.PendingRestart{})+16)...)
 		if _, err := io.ReadFull(conn, make([]byte, len(greeting))); err != nil {
 			t.Fatal(err)
 		}
@@ -179,4 +181,26 @@ func TestAKeyThatHasHadASeatSendsProofsOnOneConnectionAtATime(t *testing.T) {
 	if first, second := isRead(), isRead(); !first || second {
 		t.Errorf("the first connection is read: %v; the second: %v", first, second)
 	}
+}
+
+func TestAValidatorThatARestartRemovedIsCalledUntilItKnows(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		network, lan := chaintest.NewNetwork(2, 1, 1000), newLAN()
+		kept := startMember(t, network, 0, lan)
+		kept.chain.Finalize()
+		if err := kept.chain.Learn(network.RestartProof(kept.chain.LatestLock(), 8, chain.Edit{Kind: chain.RemoveValidator, Validator: 1})); err != nil {
+			t.Fatal(err)
+		}
+		kept.update(t)
+		time.Sleep(time.Minute)
+		// It returns, and knows no address of the other side.
+		removed := startMember(t, network, 1, lan.withAddress(0, "127.0.0.1:9"))
+		eventually(t, "it knows of the restart", func() bool { return removed.chain.Network().Restarted() })
+	})
+}
+
+func (l lan) withAddress(v chain.Validator, address string) lan {
+	l.addresses = slices.Clone(l.addresses)
+	l.addresses[v] = address
+	return l
 }

@@ -114,6 +114,9 @@ func Start(config Config) (*Mesh, error) {
 	}
 	m.adopt(identity)
 	m.group.Go(func() { m.accept(ctx, listener) })
+	if config.Desk != nil {
+		m.group.Go(func() { m.notifyLeftBehind(ctx) })
+	}
 	m.group.Go(func() {
 		for wait.For(ctx, reviewInterval) {
 			for _, r := range m.remotes[:m.identity.Load().network.Size()] {

@@ -94,6 +94,7 @@ export class Client {
   readonly #timekeeper: Timekeeper;
   /** The latest seq that the client has reported at each level. */
   readonly #seen: Record<Level, number> = { provisional: 0, locked: 0, final: 0 };
+  #seenIn = 0;
 
   private constructor(nodes: Nodes, { network }: Link, hedge: boolean) {
     this.#hedge = hedge;
@@ -298,7 +299,7 @@ export class Client {
   /** Returns the operators, the supply and the issuers at the latest final block. It is the word of one current node. */
   governance({ signal }: Options = {}): Promise<Governance> {
     const tour = new Tour(this.#nodes, signal);
-    return tour.read((link) => askGovernance(tour, link, this.#seen.final));
+    return tour.read((link) => askGovernance(tour, link, this.#latestSeen("final")));
   }
 
   /**
@@ -351,9 +352,10 @@ export class Client {
   }
 
   async #balance(account: string, level: Level, proof: boolean, signal: AbortSignal | undefined): Promise<Balance> {
-    const params = { account: parseAddress(account), level, proof, not_before: this.#seen[level] };
+    const address = parseAddress(account);
     const tour = new Tour(this.#nodes, signal);
     const balance = await tour.read(async (link) => {
+      const params = { account: address, level, proof, not_before: this.#latestSeen(level) };
       const answer = await tour.call<Balance>(link, "kestrel_balance", params, 2 * BRIEFLY_MS);
       if (answer.as_of.stale || answer.as_of.seq < params.not_before) throw new StaleError();
       if (proof && (answer.proof || answer.balance !== "0")) checkBalance(this.network, account, answer);
@@ -363,7 +365,18 @@ export class Client {
     return balance;
   }
 
+  /** Returns the latest seq that the client has reported at a level, and that no restart has undone since. */
+  #latestSeen(level: Level): number {
+    for (const { epoch, restart, base } of this.network.committees) {
+      if (!restart || epoch <= this.#seenIn) continue;
+      for (const each of LEVELS) this.#seen[each] = Math.min(this.#seen[each], base.seq);
+    }
+    this.#seenIn = this.network.committee.epoch;
+    return this.#seen[level];
+  }
+
   #saw(level: Level, seq: number): void {
+    this.#latestSeen(level);
     for (const lower of LEVELS.slice(0, rank(level) + 1)) this.#seen[lower] = Math.max(this.#seen[lower], seq);
   }
 }

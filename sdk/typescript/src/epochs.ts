@@ -107,7 +107,7 @@ function nextCommittee(before: Network, proof: EpochProof): Committee {
   const consents = proof.consents ?? [];
   let holds: boolean;
   let submitter: Hex | undefined;
-  let forced = false;
+  let [forced, overrules] = [false, 0];
   if (restart) {
     const after: Position = {
       seq: reader.number(8),
@@ -115,21 +115,28 @@ function nextCommittee(before: Network, proof: EpochProof): Committee {
       part: reader.number(1),
       hash: reader.hex(32),
     };
+    reader.hex(8); // The term was for those who consent to check.
     submitter = reader.hex(32);
     forced = reader.number(1) === 1;
     const kept = keys.filter((key, v) => key && key === previous.keys[v]).length;
     const bare = proof.lane === 0 && proof.expiry === 0 && proof.index === 0 && proof.path.length === 0;
-    holds = verifyAnchor(before, proof).level !== "provisional" && after.hash === base.hash && epoch > previous.epoch;
+    // If nobody had seen the base locked, the consents take the place of its votes.
+    const { headers, certificate } = proof;
+    verifyAnchor(before, certificate?.votes.length === 0 ? { headers } : proof);
+    holds = certificate?.hash === base.hash && after.hash === base.hash && epoch > previous.epoch;
     holds &&= bare && proof.headers.length === 1 && 2 * consents.length > keys.filter(Boolean).length;
     holds &&= forced || 2 * kept > previous.keys.filter(Boolean).length;
     // Each validator that keeps its key must have consented.
     holds &&= keys.every((key, v) => !key || key !== previous.keys[v] || consents.some(({ voter }) => voter === v));
   } else {
+    const follows = reader.hex(32);
+    overrules = reader.number(4);
     reader.number(1); // Whether it allows a halt was for the lane to check.
     const receipt: Execution = plainActReceipt(proof.act, proof.lane, proof.expiry);
     const endsBlock = base.closes && base.block === proof.headers[0]!.block;
     holds = reader.code === Code.validators && verifyReceipt(before, receipt, proof) === "final";
     holds &&= endsBlock && epoch > previous.epoch && consents.length === 0 && !proof.submission;
+    holds &&= follows === (previous.digest ?? toHex(new Uint8Array(32)));
   }
   const digest = reader.approvedBy(before, operators);
   if (!holds || !succeeds(succession, previous)) throw new ProofError(`epoch ${epoch} did not begin so`);
@@ -141,7 +148,9 @@ function nextCommittee(before: Network, proof: EpochProof): Committee {
     baseSlot: base.slot,
     restart,
     forced,
+    overrules,
     act: proof.act.raw,
+    digest,
     succession,
   };
   verifyVotes(committee, hash(Tag.consent, fromHex(digest)), consents);
@@ -195,8 +204,8 @@ export function followOverruling(network: Network, proofs: EpochProof[]): boolea
   if (!restart.restart) return false;
   const theirs = network.until(network.committees.at(-2)!.epoch);
   followEpochs(theirs, proofs);
-  const overruled = theirs.committees.some(({ epoch, restart: restarted, forced }, i, all) =>
-    restarted ? forced && epoch > restart.epoch : epoch >= restart.epoch && epoch > all[i - 1]!.epoch + 1,
+  const overruled = theirs.committees.some(
+    ({ epoch, forced, overrules = 0 }) => (forced && epoch > restart.epoch) || overrules >= restart.epoch,
   );
   if (!overruled || !succeeds(theirs.committee.succession, restart)) return false;
   network.committees = theirs.committees;

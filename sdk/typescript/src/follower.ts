@@ -3,6 +3,7 @@ import { type Connection, Overflow, Silence } from "./connection.js";
 import { ConflictError, ResetError, RpcError, StaleError } from "./errors.js";
 import { Lookout } from "./lookout.js";
 import { verifyAnchor } from "./network.js";
+import { isLeftBehind } from "./nodes.js";
 import { Poll } from "./poll.js";
 import type { Tour } from "./tour.js";
 import { Trail } from "./trail.js";
@@ -92,7 +93,9 @@ export class Follower {
         });
         // The chain goes on while a large event arrives.
         if (!(await settlesWithin(next, 2 * this.#patienceMs))) yield* this.#warn();
-        const event = this.#take(await next);
+        const received = await next;
+        const undone = isLeftBehind(link, received.position?.seq ?? 0);
+        const event = this.#take(undone ? { ...received, conflict: true, stale: true } : received);
         if (!event.stale) this.#refreshLock(node).catch(() => {}); // The stream does not depend on it.
         yield event;
         this.#lookout.heard(event, performance.now());

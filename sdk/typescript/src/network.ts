@@ -19,8 +19,11 @@ export interface Committee {
   restart: boolean;
   /** Set if that restart accepts a loss. */
   forced?: boolean;
-  /** The encoded act that began it, and each list of keys that had replaced the operators by then. */
+  /** The epoch up to which its act overrules restarts on other branches, or 0. */
+  overrules?: number;
+  /** The encoded act that began it, its digest, and each list of keys that had replaced the operators by then. */
   act?: Hex;
+  digest?: Hex;
   succession: readonly string[];
 }
 
@@ -148,6 +151,11 @@ export function signed(key: Hex, digest: Uint8Array, signature: Hex): boolean {
 
 function verifyCertificate(network: Network, certificate: Certificate): void {
   const committee = network.committeeFor(certificate);
+  if (certificate.votes.length === 0) {
+    // It refers to the proof of a restart, whose base nobody had seen locked.
+    const next = network.committees[network.committees.indexOf(committee) + 1];
+    if (next?.restart && next.base.hash === certificate.hash && next.base.seq === certificate.seq) return;
+  }
   if (!(certificate.votes.length > committee.keys.filter(Boolean).length / 2))
     throw new ProofError("the votes are no majority");
   verifyVotes(committee, voteDigest(network, certificate), certificate.votes);

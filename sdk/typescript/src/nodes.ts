@@ -15,6 +15,8 @@ export interface Link {
   askingEpochs?: Promise<void> | undefined;
   /** The last restart that this node was asked about. */
   compared?: Committee;
+  /** The latest epoch that the node is known to have reached. */
+  epoch?: number;
   /** As of connecting. */
   status: Status;
   /** How long that status took. */
@@ -24,7 +26,14 @@ export interface Link {
 /** Returns the latest epoch that an answer speaks of: that of a status, a proof or an anchor. */
 export function epochNeededFor(answer: unknown): number {
   const { epoch, proof, anchor } = (answer ?? {}) as { epoch?: number; proof?: Anchor; anchor?: Anchor };
-  return epoch ?? epochOf((proof ?? anchor)?.headers?.at(-1)?.term ?? 0);
+  const { headers, certificate } = proof ?? anchor ?? {};
+  // A certificate without votes refers to a restart that followed.
+  return epoch ?? epochOf(headers?.at(-1)?.term ?? 0) + (certificate?.votes?.length === 0 ? 1 : 0);
+}
+
+/** Reports whether a node that is at this seq has gone on without a restart that the client has verified. */
+export function isLeftBehind({ network, epoch = 0 }: Link, seq: number): boolean {
+  return network.committees.some((later) => later.restart && later.epoch > epoch && seq > later.base.seq);
 }
 
 /**
@@ -135,6 +144,7 @@ export class Nodes {
   /** Verifies the node's proofs of the epochs that its answer speaks of, unless they are known. */
   async reachEpochOf(link: Link, answer: unknown): Promise<void> {
     const needed = epochNeededFor(answer);
+    link.epoch = Math.max(link.epoch ?? 0, needed);
     // An answer that is already on its way may be too old for this epoch, so it can take two.
     for (let tries = 0; tries < 2 && (needed > link.network.committee.epoch || mayOverrule(link, needed)); tries++) {
       await (link.askingEpochs ??= this.#askEpochs(link).finally(() => (link.askingEpochs = undefined)));

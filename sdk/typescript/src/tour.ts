@@ -1,7 +1,7 @@
 import type { AsOf } from "./api.js";
 import type { Room } from "./backlog.js";
 import { ClosedError, RpcError, StaleError } from "./errors.js";
-import { type Link, type Nodes, epochNeededFor } from "./nodes.js";
+import { type Link, type Nodes, epochNeededFor, isLeftBehind } from "./nodes.js";
 import { Poll } from "./poll.js";
 import { abortable, sleep } from "./wait.js";
 
@@ -62,6 +62,13 @@ export class Tour {
     const answer = await abortable(calling, this.signal);
     if (epochNeededFor(answer) > link.network.committee.epoch) {
       await abortable(this.nodes.reachEpochOf(link, answer), this.signal);
+    }
+    const asOf = (answer as { as_of?: AsOf } | undefined)?.as_of;
+    if (asOf && !asOf.stale && isLeftBehind(link, asOf.seq)) {
+      // The node may have learned of the restart since it last said.
+      const status = await abortable(link.connection.call("kestrel_status", {}, this.nodes.patienceMs), this.signal);
+      await abortable(this.nodes.reachEpochOf(link, status), this.signal);
+      asOf.stale = isLeftBehind(link, asOf.seq);
     }
     return answer;
   }

@@ -62,7 +62,7 @@ function restartProof(
 ): EpochProof {
   const base = headers.at(-1)!;
   const submitter = devnet.key(0);
-  const after = [u64(base.seq), u64(base.block), u8(base.part), bytes32(base.hash)];
+  const after = [u64(base.seq), u64(base.block), u8(base.part), bytes32(base.hash), u64(base.term)];
   const newEpoch = [u32(9), u32(1), new Uint8Array(32), u32(0)];
   const unsigned = concat(
     bytes32(network.chainId),
@@ -157,7 +157,7 @@ test("a client follows new keys, new operators and a removal from the genesis", 
   assert.throws(() => followEpochs(witness, [coup]), /accepts no loss/);
   followEpochs(witness, [forcedCoup]);
 
-  // A client that was shown a restart into epoch 9 gives it up once an ordinary act has skipped to that number.
+  // A client that was shown a restart into epoch 9 gives it up once an ordinary act has overruled it.
   const misled = await Client.connect({ urls: devnet.validators });
   t.after(() => misled.close());
   misled.network.committees = misled.network.until(0).committees;

@@ -1,9 +1,10 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { type ChainEvent, ConflictError, ResetError, RpcError } from "../src/index.js";
+import { type ChainEvent, ConflictError, ResetError, RpcError, followEpochs } from "../src/index.js";
 import { Lookout } from "../src/lookout.js";
 import { type Script, as_of, connect, finalBlock, refusal } from "./scripted.js";
+import { vectors } from "./vectors.js";
 
 /** Reads "partial 3 a b": the type, the seq, and the references of its receipts. The text is also its cursor. */
 function event(text: string) {
@@ -193,4 +194,10 @@ test("a client that only follows verifies a lock", async (t) => {
   await expect(client.follow({}), "partial 1 a");
   for (let tries = 0; !client.network.lock && tries < 500; tries++) await sleep(10);
   assert.equal(client.network.lock?.hash, block.anchor.certificate!.hash);
+});
+
+test("follow yields nothing from a node that has gone on without a restart that the client has verified", async (t) => {
+  const client = await connect(t, feed({ start: "partial 2, final 2" }));
+  followEpochs(client.network, [vectors.epochs.restart.proof]);
+  await expect(client.follow(), "heartbeat stale");
 });

@@ -4,7 +4,7 @@ import { test } from "node:test";
 import { inspect, isDeepStrictEqual } from "node:util";
 import { bytes32, fromHex, toHex } from "../src/bytes.js";
 import * as sdk from "../src/index.js";
-import { headerHash, proposalDigest, voteDigest } from "../src/network.js";
+import { headerHash, proposalDigest, verifyAnchor, voteDigest } from "../src/network.js";
 import { climb, pageLeaf, receiptLeaf } from "../src/proof.js";
 import { network, payer, purchase, vectors } from "./vectors.js";
 
@@ -175,4 +175,16 @@ test("amounts never round", () => {
   for (const wrong of ["", ".5", "-1", "1e3", "1,50", "0.0000001", "18446744073709.551616"]) {
     assert.throws(() => sdk.parseAmount(wrong), sdk.MalformedError, wrong);
   }
+});
+
+test("a certificate without votes holds only for the base of a known restart", () => {
+  const { proof } = vectors.epochs.restart;
+  const anchor = { headers: proof.headers, certificate: { ...proof.certificate, votes: [] } };
+  const [restarted, changed] = [new sdk.Network(network.genesis), new sdk.Network(network.genesis)];
+  assert.throws(() => verifyAnchor(restarted, anchor), sdk.ProofError);
+  sdk.followEpochs(restarted, [{ ...proof, ...anchor }]);
+  assert.equal(verifyAnchor(restarted, anchor).level, "final");
+  assert.throws(() => sdk.followEpochs(changed, [{ ...vectors.epochs.change.proof, ...anchor }]), sdk.ProofError);
+  sdk.followEpochs(changed, [vectors.epochs.change.proof]);
+  assert.throws(() => verifyAnchor(changed, anchor), sdk.ProofError);
 });

@@ -1,0 +1,140 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"kestrel/chain"
+	"kestrel/internal/state/store"
+)
+
+// ErrOutrun means that the chain went on from a restart's base before the restart could begin.
+var ErrOutrun = errors.New("the chain has moved on since the restart was submitted")
+
+// A Continuation proves that a majority has locked more on top of a restart's base, without that restart.
+//
+// Validators consent to a restart because the chain stands still. But the proof may reach them much later, and those whom
+// it removes may have finalized payments meanwhile. So a validator that is shown this does not help the restart to begin.
+// Once the restart has locked a block of its own it stands, or stolen keys could stop it at any time.
+type Continuation struct {
+	// Epochs are those that have followed the base's on that branch.
+	Epochs chain.EpochProofs
+	// Lock leads from the base to a later certificate.
+	Lock chain.LockProof
+}
+
+// Append appends the continuation.
+func (c *Continuation) Append(b []byte) []byte { return c.Lock.Append(c.Epochs.Append(b)) }
+
+// Read reads what Append wrote. It checks no signature.
+func (c *Continuation) Read(d *chain.Decoder) {
+	c.Epochs.Read(d)
+	c.Lock.Read(d)
+}
+
+// An outrun is a continuation that has been verified, with the restart that it holds back. It does
+// not hold back a later restart from the same base, which operators sign if those blocks are lost for good.
+type outrun struct {
+	act chain.Hash
+	Continuation
+}
+
+func (o *outrun) Read(d *chain.Decoder) {
+	d.Fill(o.act[:])
+	o.Continuation.Read(d)
+}
+
+// A PendingRestart is one that has locked nothing yet, as far as a node knows. The zero value stands for none.
+type PendingRestart struct {
+	Act chain.Hash
+	// Seq and Hash name its base, and During is the epoch of that.
+	Seq    uint64
+	Hash   chain.Hash
+	During chain.Epoch
+}
+
+// Pending returns the restart that the validator has stopped for, or else the one that began its latest epoch, if it has locked nothing since.
+func (r *Reader) Pending() PendingRestart {
+	if c := r.stoppedFor(); c.epoch != 0 {
+		return c.PendingRestart
+	}
+	if n := r.Network(); n.Restarted() && r.published.Load().locked <= n.Base.Seq {
+		return pendingOf(n)
+	}
+	return PendingRestart{}
+}
+
+func pendingOf(restarted *chain.Network) PendingRestart {
+	base := &restarted.Base
+	return PendingRestart{Act: restarted.BegunBy(), Seq: base.Seq, Hash: base.Hash, During: base.Term.Epoch()}
+}
+
+// ContinuationOf returns proof that the chain has gone on without a restart, or nil if the node has none.
+func (r *Reader) ContinuationOf(restart PendingRestart) *Continuation {
+	if known := r.outrunOf(restart.Act); known != nil {
+		return known
+	}
+	own := r.Branch()
+	if restart.Seq == 0 || r.published.Load().locked <= restart.Seq || hasAct(own, restart.Act) {
+		return nil
+	}
+	lock, ok := r.forks.Prove(restart.Seq)
+	if !ok || lock.Hash != restart.Hash || lock.Certificate.Seq <= restart.Seq {
+		return nil
+	}
+	return &Continuation{Epochs: own.Until(lock.Certificate.Term.Epoch()).ProofsAfter(restart.During), Lock: *lock}
+}
+
+func hasAct(n *chain.Network, act chain.Hash) bool {
+	return slices.ContainsFunc(n.Committees(), func(c *chain.Committee) bool { return c.BegunBy() == act })
+}
+
+func (r *Reader) outrunOf(act chain.Hash) *Continuation {
+	for _, o := range *r.epochs.outruns.Load() {
+		if o.act == act {
+			return &o.Continuation
+		}
+	}
+	return nil
+}
+
+// TakeContinuation verifies one, from anyone, and saves it if it is of the pending restart.
+func (r *Reader) TakeContinuation(c *Continuation) error {
+	restart := r.Pending()
+	if restart.Seq == 0 || c.Lock.Seq != restart.Seq || c.Lock.Hash != restart.Hash || r.outrunOf(restart.Act) != nil {
+		return nil
+	}
+	theirs, err := r.Network().Until(restart.During).Follow(c.Epochs...)
+	if err == nil {
+		err = c.Lock.Verify(theirs)
+	}
+	if err != nil || c.Lock.Certificate.Seq <= restart.Seq || hasAct(theirs, restart.Act) {
+		return err
+	}
+	r.epochs.mu.Lock()
+	defer r.epochs.mu.Unlock()
+	if r.outrunOf(restart.Act) != nil {
+		return nil
+	}
+	all := *r.epochs.outruns.Load()
+	r.epochs.outruns.Store(new(append(slices.Clip(all), &outrun{restart.Act, *c})))
+	row := store.Change{Key: store.Key{Table: store.Outruns, N: uint64(len(all))}, Value: c.Append(restart.Act[:])}
+	return errors.Join(r.store.Write([]store.Change{row}), r.store.Sync())
+}
+
+// IsOutrun reports whether the node has been shown a continuation of the pending restart.
+func (r *Reader) IsOutrun() bool {
+	return len(*r.epochs.outruns.Load()) > 0 && r.outrunOf(r.Pending().Act) != nil
+}
+
+// Outrun returns an ErrOutrun that tells the operator what to do, if IsOutrun holds.
+func (r *Reader) Outrun() error {
+	restart := r.Pending()
+	later := r.outrunOf(restart.Act)
+	if later == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: other validators have locked partial block %d, and it goes back to %d. So this validator will not begin it. "+
+		"See 'A restart that came too late' in the runbook", ErrOutrun, later.Lock.Certificate.Seq, restart.Seq)
+}

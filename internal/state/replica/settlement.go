@@ -1,0 +1,67 @@
+package replica
+
+import (
+	"cmp"
+	"math"
+
+	"kestrel/chain"
+	"kestrel/internal/state/store"
+)
+
+// settlementLead is how many slots a partial block may be dated after the wall clock at which it was made.
+const settlementLead = 4
+
+// A settlement says which forks the operators have dealt with: those up to a seq that
+// had happened by the time they said so. A fork that happens later is new, whatever its seq.
+type settlement struct {
+	// through is Options.ForksSettledThrough. at is when the node first started with that value, and onRecord how many forks it then knew of.
+	through  uint64
+	at       chain.Slot
+	onRecord uint32
+	// born is when the node first started on this folder, if it has Options.DefersOldForks.
+	born chain.Slot
+}
+
+func (s *settlement) append(b []byte) []byte {
+	return be.AppendUint64(be.AppendUint32(be.AppendUint64(be.AppendUint64(b, s.through), uint64(s.at)), s.onRecord), uint64(s.born))
+}
+
+func (s *settlement) Read(d *chain.Decoder) {
+	s.through, s.at, s.onRecord, s.born = d.Uint64(), chain.Slot(d.Uint64()), d.Uint32(), chain.Slot(d.Uint64())
+}
+
+// loadSettlement brings the saved settlement up to date with the options. The writer's next commit saves it.
+func (r *Reader) loadSettlement(onRecord int) (settlement, error) {
+	row, err := load[settlement](r, store.Settlement, 0)
+	saved := *cmp.Or(row, new(settlement))
+	now := saved
+	if through := r.options.ForksSettledThrough; through != saved.through {
+		now.through, now.at, now.onRecord = through, math.MaxUint64, uint32(onRecord)
+		if r.options.Started != 0 {
+			now.at = r.options.Started + settlementLead
+		}
+	}
+	if !r.options.DefersOldForks {
+		now.born = 0
+	} else if row == nil {
+		now.born = r.options.Started
+	}
+	if err == nil && now != saved {
+		r.store.Put(store.Settlement, 0, now.append(nil))
+	}
+	return now, err
+}
+
+// covers reports whether a conflict is settled, given its seq and the date of the side that ended first.
+func (s *settlement) covers(seq uint64, date chain.Slot) bool {
+	return seq <= s.through && date <= s.at
+}
+
+// dateOf returns the last slot at which the evidence shows both sides alive. That is 0 if it has a bare certificate.
+// Nodes that compare their chains prove their latest headers, so a fork whose sides both run is soon seen as recent.
+func dateOf(fork *chain.Fork) chain.Slot {
+	if len(fork.First.Headers) == 0 || len(fork.Second.Headers) == 0 {
+		return 0
+	}
+	return min(fork.First.Headers[0].Slot, fork.Second.Headers[0].Slot)
+}

@@ -1,0 +1,15 @@
+# A fork went unnoticed on the side that had changed its validators
+
+**Found by** the project's own reviews, and shown on real processes by `epochs/known-fork-unnoticed-after-change`.
+
+**How it showed.** One side of a fork replaced a key before the sides met. It stayed current and kept no evidence, while a final payment of the other side was gone.
+
+**Cause.** Evidence of an earlier epoch was dropped, since retired keys can forge it. And the other side took the epoch's proof for the operators' choice, without comparing its base.
+
+**Fix.** A node compares the base of each ordinary epoch with its locked chain, and a conflict is a fork. A halted validator sends the evidence in its calls too, which need no link. Evidence of an earlier epoch is verified, kept, logged and counted in `kestrel_past_forks`, which has an alert.
+
+It still does not halt the later side. That would let discarded keys stop the chain at will, and the earlier side has stopped anyway.
+
+**Cost.** At most one more piece of evidence on the disk for each epoch.
+
+**Test.** `TestBothSidesKeepEvidenceOfAForkThoughOneHasChangedItsValidators`.
