@@ -51,9 +51,9 @@ func (f *follower) Health() httpapi.Health {
 	return health
 }
 
-// ChainLocked implements httpapi.Follower.
-func (f *follower) ChainLocked(ctx context.Context) (uint64, error) {
-	return f.freshness.ChainLocked(ctx)
+// Present implements httpapi.Follower.
+func (f *follower) Present(ctx context.Context) (database.Moment, error) {
+	return f.freshness.Present(ctx)
 }
 
 // Balance implements httpapi.Follower.

@@ -51,9 +51,9 @@ type freshness struct {
 	// ahead holds the sightings that the database has not reached, and reached is the time of the latest that it has.
 	ahead   []sighting
 	reached time.Time
-	// chainLocked is the latest seq that any node has locked, and seenAt the time of the latest sighting.
-	chainLocked uint64
-	seenAt      time.Time
+	// present is from the latest question that a current node has answered, which was asked at presentAt.
+	present   database.Moment
+	presentAt time.Time
 	// writingSince is zero unless the follower is waiting for the database.
 	writingSince time.Time
 	// ready says that the database has this program's schema and this index's scope.
@@ -166,24 +166,29 @@ func (f *freshness) see(s sighting) {
 			}
 			f.ahead = f.ahead[:mostSightings/2]
 		}
-		f.ahead, f.chainLocked = append(f.ahead, s), max(f.chainLocked, s.locked)
-		if s.at.After(f.seenAt) {
-			f.seenAt = s.at
+		f.ahead = append(f.ahead, s)
+	})
+}
+
+func (f *freshness) notePresent(asked time.Time, status *api.Status) {
+	f.update(func() {
+		if asked.After(f.presentAt) {
+			f.present, f.presentAt = database.Moment{Locked: status.Locked.Seq, Time: api.TimeOf(status.Slot)}, asked
 		}
 	})
 }
 
-// ChainLocked waits for the answer to a question that a node is asked from now on.
-func (f *freshness) ChainLocked(ctx context.Context) (uint64, error) {
+// Present waits for the answer to a question that a node is asked from now on.
+func (f *freshness) Present(ctx context.Context) (database.Moment, error) {
 	for asked := steadyNow(); wait.For(ctx, pollInterval/10); {
 		f.mu.Lock()
-		locked, seenAt := f.chainLocked, f.seenAt
+		present, at := f.present, f.presentAt
 		f.mu.Unlock()
-		if seenAt.After(asked) {
-			return locked, nil
+		if at.After(asked) {
+			return present, nil
 		}
 	}
-	return 0, ctx.Err()
+	return database.Moment{}, ctx.Err()
 }
 
 // writing notes that the follower waits for the database, until it calls done.
@@ -252,6 +257,7 @@ func (f *freshness) watch(ctx context.Context, config client.Config) {
 				err = fmt.Errorf("%s: %w", config.URLs[0], client.ErrStale)
 			} else if err == nil {
 				f.see(sighting{asked, status.AsOf.Seq, status.Locked.Seq})
+				f.notePresent(asked, &status)
 			}
 			f.update(func() { f.unheard = err })
 		}

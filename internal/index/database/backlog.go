@@ -6,7 +6,7 @@ import (
 	"kestrel/chain"
 )
 
-// An endpoint is owed every payment after its AfterSeq, whenever its row arrives: by the API, or from a backup.
+// An endpoint is owed every payment after it was added, whenever its row arrives: by the API, or from a backup.
 // When the Writer first meets one, it notes the span of those that it has stored already. That is the
 // endpoint's backlog, whose messages it then makes a few at a time. Later payments are announced as they come.
 
@@ -23,13 +23,16 @@ func (db *DB) NoticeEndpoints(ctx context.Context) error {
 	return db.changeEndpoints(ctx, func(transaction) error { return nil })
 }
 
-// meetEndpoints gives each endpoint a backlog, which ends with a seq.
+// meetEndpoints gives each endpoint a backlog, which begins where Moment.precedes says and ends with a seq.
 func meetEndpoints(ctx context.Context, tx transaction, head uint64) error {
 	if _, err := tx.ExecContext(ctx, "DELETE FROM backlogs WHERE endpoint NOT IN (SELECT id FROM endpoints)"); err != nil {
 		return err
 	}
 	_, err := tx.ExecContext(ctx, `INSERT INTO backlogs (endpoint, owed_from, owed_to)
-		SELECT id, (after_seq + 1) * $1, $2 FROM endpoints WHERE id NOT IN (SELECT endpoint FROM backlogs)`,
+		SELECT id, $1 * COALESCE(
+			(SELECT seq FROM (SELECT seq FROM partials WHERE time_ms > after_ms ORDER BY time_ms, seq LIMIT 1) later WHERE seq <= after_seq),
+			after_seq + 1), $2
+		FROM endpoints WHERE id NOT IN (SELECT endpoint FROM backlogs)`,
 		positionsPerPartial, int64(PositionOf(head+1, 0)))
 	return err
 }

@@ -7,16 +7,24 @@ import (
 	"kestrel/api"
 )
 
-// An Endpoint gets webhooks about the payments in the partial blocks after AfterSeq.
+// An Endpoint gets webhooks about the payments that come after the moment when it was added.
 type Endpoint struct {
 	api.WebhookEndpoint
-	AfterSeq uint64
+	Added Moment
 }
 
-const endpointFields = "id, url, account, level, secret, after_seq"
+// A Moment is the chain's latest locked seq, and its time. A forced restart can use that seq again, but only at a later time.
+type Moment struct {
+	Locked uint64
+	Time   api.Timestamp
+}
+
+func (m Moment) precedes(r *api.Receipt) bool { return r.Seq > m.Locked || r.Time > m.Time }
+
+const endpointFields = "id, url, account, level, secret, after_seq, after_ms"
 
 func fieldsOfEndpoint(e *Endpoint) []any {
-	return []any{&e.ID, &e.URL, bytesInto(e.Account[:]), textInto{&e.Level}, &e.Secret, &e.AfterSeq}
+	return []any{&e.ID, &e.URL, bytesInto(e.Account[:]), textInto{&e.Level}, &e.Secret, &e.Added.Locked, &e.Added.Time}
 }
 
 func loadEndpoints(ctx context.Context, from querier, where string, args ...any) ([]Endpoint, error) {
@@ -49,8 +57,8 @@ func (db *DB) AddEndpoint(ctx context.Context, e Endpoint) error {
 		if others >= MostEndpoints {
 			return ErrTooManyEndpoints
 		}
-		_, err := tx.ExecContext(ctx, "INSERT INTO endpoints ("+endpointFields+") VALUES ($1, $2, $3, $4, $5, $6)",
-			e.ID, e.URL, e.Account[:], e.Level.String(), e.Secret, e.AfterSeq)
+		_, err := tx.ExecContext(ctx, "INSERT INTO endpoints ("+endpointFields+") VALUES ($1, $2, $3, $4, $5, $6, $7)",
+			e.ID, e.URL, e.Account[:], e.Level.String(), e.Secret, e.Added.Locked, int64(e.Added.Time))
 		return err
 	})
 }

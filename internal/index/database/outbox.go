@@ -51,7 +51,7 @@ func (o *outbox) announce(r *api.Receipt, isRefund bool, count *uint64) {
 	}
 	for _, account := range slices.Compact([]chain.Address{r.Payee, r.Payer}) {
 		for _, e := range o.endpoints[account] {
-			if r.Seq > e.AfterSeq {
+			if e.Added.precedes(r) {
 				o.tell(&e, r, isRefund, count)
 			}
 		}

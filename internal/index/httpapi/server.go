@@ -50,8 +50,8 @@ func (h Health) At(level chain.Level) Health {
 // A Follower is what fills the database.
 type Follower interface {
 	Health() Health
-	// ChainLocked waits for a current node to say how far the chain is locked now.
-	ChainLocked(context.Context) (uint64, error)
+	// Present waits for a current node to say how far the chain has got now.
+	Present(context.Context) (database.Moment, error)
 	// Balance asks a current node, because the database has no balances.
 	Balance(context.Context, chain.Address, chain.Level) (api.Balance, error)
 }

@@ -75,7 +75,7 @@ func (w *webhooks) add(r *http.Request) (any, error) {
 	// An index that is still filling its past must not announce that past.
 	asking, cancel := context.WithTimeout(r.Context(), requestTimeout/2)
 	defer cancel()
-	present, err := w.Follower.ChainLocked(asking)
+	present, err := w.Follower.Present(asking)
 	if err != nil {
 		return nil, failure(api.IndexBehind, "no current node tells the index how far the chain has got, so it cannot tell new payments from old ones")
 	}

@@ -191,13 +191,13 @@ func (d *Dispatcher) CheckURL(ctx context.Context, url string) error {
 	return d.config.Guard.CheckURL(ctx, url)
 }
 
-// Add gives an endpoint its id and its secret, and saves it. It is told of the payments after a seq.
-func (d *Dispatcher) Add(ctx context.Context, endpoint api.WebhookEndpoint, afterSeq uint64) (api.WebhookEndpoint, error) {
+// Add gives an endpoint its id and its secret, and saves it. It is told of the payments after the present moment.
+func (d *Dispatcher) Add(ctx context.Context, endpoint api.WebhookEndpoint, present database.Moment) (api.WebhookEndpoint, error) {
 	defer d.reload()
 	var key [32]byte
 	_, _ = rand.Read(key[:]) // It never fails.
 	endpoint.ID, endpoint.Secret = "ep_"+strings.ToLower(rand.Text()), "whsec_"+base64.StdEncoding.EncodeToString(key[:])
-	return endpoint, d.config.DB.AddEndpoint(ctx, database.Endpoint{WebhookEndpoint: endpoint, AfterSeq: afterSeq})
+	return endpoint, d.config.DB.AddEndpoint(ctx, database.Endpoint{WebhookEndpoint: endpoint, Added: present})
 }
 
 // Remove forgets an endpoint, and stops sending to it.

@@ -93,7 +93,7 @@ func newRig(t *testing.T, memory *memnet.Net) *rig {
 }
 
 func (r *rig) add(level chain.Level, afterSeq uint64) string {
-	return must(r.Add(r.t.Context(), api.WebhookEndpoint{URL: r.url, Account: shop, Level: level}, afterSeq)).ID
+	return must(r.Add(r.t.Context(), api.WebhookEndpoint{URL: r.url, Account: shop, Level: level}, database.Moment{Locked: afterSeq, Time: math.MaxInt64})).ID
 }
 
 func (r *rig) apply(events ...api.Event) {
@@ -392,6 +392,21 @@ func TestResultsThatWaitTogetherAreCommittedTogether(t *testing.T) {
 		synctest.Wait()
 		d.commit(t.Context(), <-d.recordings)
 		couriers.Wait()
+	})
+}
+
+func TestAnEndpointThatWasAddedOnAnUndoneBranchHearsOfTheNewOne(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		r.open()
+		at := func(slot chain.Slot, e api.Event) api.Event {
+			e.Header.Slot, e.Receipts[0].Time = slot, api.TimeOf(slot)
+			return e
+		}
+		r.apply(at(10, sales(1, 1)), at(20, sales(2, 1)))
+		undone := database.Moment{Locked: 100, Time: api.TimeOf(15)}
+		endpoint := must(r.Add(t.Context(), api.WebhookEndpoint{URL: r.url, Account: shop, Level: chain.Final}, undone)).ID
+		r.apply(at(21, sales(3, 1)), event(api.EventFinal, 3))
+		r.await(endpoint, 2, 0)
 	})
 }
 

@@ -1,8 +1,7 @@
 ALTER TABLE progress ADD COLUMN endpoints_version BIGINT NOT NULL DEFAULT 0;
 ALTER TABLE progress ADD COLUMN messages BIGINT NOT NULL DEFAULT 0;
 
--- A backup of this table may have been loaded already.
-CREATE TABLE IF NOT EXISTS endpoints (
+CREATE TABLE endpoints (
     id        TEXT   PRIMARY KEY,
     url       TEXT   NOT NULL,
     account   BYTES  NOT NULL,
