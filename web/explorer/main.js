@@ -59,6 +59,9 @@ async function showStatus() {
     [text, tone] = ["No access", "warn"];
   } else if (!status) {
     [text, tone, alarm] = ["Disconnected", "bad", "The index does not answer. What you see may be out of date. Trying again…"];
+  } else if (status.conflict) {
+    [text, tone, alarm] = ["In doubt", "bad", "The chain has abandoned what this index holds. Even its final payments may have been undone."];
+    shown.live = true; // A final payment's view would otherwise stay.
   } else if (status.as_of.stale) {
     const reached = status.as_of.final_time ? ` It has the payments up to ${formatTime(status.as_of.final_time)}.` : "";
     [text, tone, alarm] = ["Behind", "warn", `The index is behind the chain.${reached}`];

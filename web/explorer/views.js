@@ -20,7 +20,8 @@ const routes = [
 
 // viewOf returns a function that loads what a URL's fragment names.
 export function viewOf(fragment) {
-  const [path, query] = fragment.slice(1).split("?");
+  // A request's URI has a query of its own, and a link may give it as it is.
+  const [path, query] = fragment.slice(1).replace(/(?<=^\/(request|search)\/)kestrel:.*/, encodeURIComponent).split("?");
   const [pattern, view] = routes.find(([one]) => one.test(path)) ?? [];
   if (!view) return async () => notice("No such page", "Check the link, or search for what you want.");
   return async () => view(Object.fromEntries(new URLSearchParams(query)), pattern.exec(path)[1]);
@@ -165,6 +166,8 @@ export function failure({ reason, message }) {
       return notice("Not in this index", `It cannot know: ${message}.`);
     case "wrong_chain":
       return notice("Another chain", `This index cannot know: ${message}.`);
+    case "conflict":
+      return { ...notice("In doubt", "This index holds a branch of the chain that was abandoned. Ask another index, or a current node."), live: true };
     case "unreachable": case "unavailable": case "behind":
       return { ...notice("No answer", "The index cannot answer just now. This page keeps trying."), live: true, outage: true };
     default:

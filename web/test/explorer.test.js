@@ -87,6 +87,8 @@ test("search says whether a request is paid", async () => {
     await shows("main", answer);
   }
   assert.equal(page.url(), `${devnet.index}/#/payment/${sale.id}`);
+  await page.goto(`${devnet.index}/#/request/${uri({ expiry: sale.expiry + 3600 })}`);
+  await shows("main", "Not paid yet");
 });
 
 test("a payment that only claims to be a refund is not tagged as one", async () => {
@@ -201,6 +203,18 @@ test("every view fits a phone", async () => {
     await page.waitForFunction((start) => document.title.startsWith(start), title);
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 320, path);
   }
+});
+
+test("it stops vouching for a final payment when the index's chain is undone", async () => {
+  await page.goto(`${devnet.index}/#/payment/${refund.id}`);
+  await shows("main .badge", "final");
+  await page.route(/v1\/payments/, (route) => route.fulfill({ status: 409, json: { error: { reason: "conflict", message: "undone" } } }));
+  await page.route(/v1\/status/, (route) => route.fulfill({ json: { conflict: true, scope: {}, as_of: { stale: true, final_time: sale.time } } }));
+  await shows("[role=alert]", "may have been undone");
+  await shows("main", "In doubt");
+  await page.unroute(/v1\/payments/);
+  await page.unroute(/v1\/status/);
+  await shows("main .badge", "final");
 });
 
 test("it says when the index is behind, and when it is gone", async () => {
