@@ -6,11 +6,13 @@ groups:
     rules:
       # This looks for a sign of life, a block higher than any seen a minute ago, and fires without one.
       # A rule that looked for a sign of a halt would go quiet when the last validator's series vanished.
+      # A forced restart can put the blocks' numbers back, so a validator that is current is a sign of life too.
       - alert: KestrelChainHalted
         expr: |
           absent(
             max(kestrel_final_block{job="kestrel-validator"})
             > (max(max_over_time(kestrel_final_block{job="kestrel-validator"}[1h] offset 1m)) or vector(0))
+            or kestrel_rpc_ready{job="kestrel-validator"} == 1
           )
         for: 30s
         labels: {severity: page}

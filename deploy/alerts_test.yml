@@ -47,6 +47,17 @@ tests:
       - {eval_time: 14m, alertname: KestrelChainHalted, exp_alerts: *halted}
       - {eval_time: 15m30s, alertname: KestrelChainHalted}
 
+  - name: a chain that was restarted from an earlier block is not halted, until it is
+    interval: 15s
+    input_series:
+      - {series: 'kestrel_final_block{job="kestrel-validator", instance="lost"}', values: 5000+30x10 stale}
+      - {series: 'kestrel_final_block{job="kestrel-validator", instance="v0"}', values: 100x19 130+30x19 700x20}
+      - {series: 'kestrel_rpc_ready{job="kestrel-validator", instance="v0"}', values: 0x19 1x19 0x20}
+    alert_rule_test:
+      - {eval_time: 4m30s, alertname: KestrelChainHalted, exp_alerts: *halted}
+      - {eval_time: 8m, alertname: KestrelChainHalted}
+      - {eval_time: 11m, alertname: KestrelChainHalted, exp_alerts: *halted}
+
   - name: one of four down pages, but a brief restart does not
     interval: 15s
     input_series:
