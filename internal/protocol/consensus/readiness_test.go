@@ -92,5 +92,10 @@ func TestAChangeThatHasExecutedIsNotRefusedAsUnready(t *testing.T) {
 	again := c.Wrap(act)
 	again.Lane, again.ID[31] = n.Self, ^again.ID[31]
 	_, refusal := n.Admit(again)
+	c.expect(refusal != nil && refusal.Code == api.CodeUnsettled, "before the lock, the answer is %v", refusal)
+	executed := n.Replica.Head().Header.Seq
+	c.until("it is locked", func() bool { return n.Replica.Tips().Locked.Seq >= executed })
+	n.Disconnected(1)
+	_, refusal = n.Admit(again)
 	c.expect(refusal != nil && refusal.Code == api.CodeActVersionUsed, "the answer is %v", refusal)
 }

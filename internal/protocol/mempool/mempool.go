@@ -100,7 +100,9 @@ func (m *Mempool) Admit(p *chain.Payment, checkAct func(*chain.Act) *api.Error) 
 				return api.Acceptance{}, refusal
 			}
 		}
-		return m.lane.AdmitAct(p, slot, head.Governance(), head.Header.Seq, m.Network.Committee)
+		acceptance, refusal := m.lane.AdmitAct(p, slot, head.Governance(), head.Header.Seq, m.Network.Committee)
+		locked, at := m.log.Replica.Governance(chain.Locked)
+		return acceptance, lane.Reconsider(refusal, p, slot, locked, at.Seq, m.Network.Committee)
 	}
 	if p.Transfer == nil {
 		return m.lane.Admit(p, slot)
