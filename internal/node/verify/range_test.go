@@ -152,3 +152,17 @@ func TestASourceCannotSwapTheFirstBlockOfARange(t *testing.T) {
 		}
 	}
 }
+
+func TestAGapBeforeARangeOnlyKeepsItFromBeingExecuted(t *testing.T) {
+	network, node := growLong(replica.Options{}, nil)
+	source := sourceOf(node)
+	source.Block = func(_ context.Context, params api.BlockParams) (api.Block, error) {
+		if params.Number == 5 {
+			return api.Block{}, replica.ErrPruned
+		}
+		return node.Block(params)
+	}
+	if s, err := Run(t.Context(), network.Genesis, source, Range{First: 10, Last: 12}); err != nil || s.ExecutedFrom != 0 || s.Last.Block != 12 {
+		t.Errorf("got %+v and %v", s, err)
+	}
+}

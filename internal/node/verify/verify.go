@@ -117,11 +117,6 @@ func (r *replay) reach(ctx context.Context, g *genesis.Genesis, first uint64) (e
 	if past != nil {
 		from = past.Closing.Block + 1
 	}
-	if from < first {
-		if _, err := r.Block(ctx, api.BlockParams{Number: from}); isPruned(err) {
-			return nil
-		}
-	}
 	if past == nil {
 		r.ledger, r.parent, r.roots = g.NewLedger(), g.Network.Origin(), map[uint64]chain.Hash{}
 	} else {
@@ -130,7 +125,9 @@ func (r *replay) reach(ctx context.Context, g *genesis.Genesis, first uint64) (e
 	if r.summary = (Summary{First: from, ExecutedFrom: from}); from == first {
 		return nil
 	}
-	if err := r.run(ctx, first-1); err != nil {
+	if err := r.run(ctx, first-1); isPruned(err) {
+		*r = replay{Source: r.Source}
+	} else if err != nil {
 		return fmt.Errorf("executing the receipts from block %d up to the range: %w", from, err)
 	}
 	return nil

@@ -190,3 +190,17 @@ func TestACopyIsDurableOnceItHasBeenOpened(t *testing.T) {
 	check(t, s.Close())
 	expectRows(t, mustOpen(t, dir, crashed), string(make([]byte, 100)))
 }
+
+func TestAStartOnAFullDiskLeavesNoTableBehind(t *testing.T) {
+	dir := usedFolder(t)
+	before, _ := filepath.Glob(filepath.Join(dir, rowsName, "*.sst"))
+	_, err := open(dir, chain.Hash{1}, errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if filepath.Ext(op.Path) == ".sst" && op.Kind == errorfs.OpFileWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	})), usualSizes)
+	if after, _ := filepath.Glob(filepath.Join(dir, rowsName, "*.sst")); !errors.Is(err, ErrDiskFull) || !slices.Equal(before, after) {
+		t.Errorf("got %v, and the tables went from %v to %v", err, before, after)
+	}
+}

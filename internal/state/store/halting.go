@@ -2,6 +2,7 @@ package store
 
 import (
 	"io"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -23,16 +24,14 @@ func (h haltingFS) check(err error) error {
 	return nil
 }
 
-func (h haltingFS) wrap(file vfs.File, err error) (vfs.File, error) {
-	return haltingFile{file, h}, h.check(err)
-}
-
 func (h haltingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return h.wrap(h.FS.Create(name, category))
+	file, err := h.FS.Create(name, category)
+	return haltingFile{file, h, name}, h.check(err)
 }
 
 func (h haltingFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return h.wrap(h.FS.ReuseForWrite(old, name, category))
+	file, err := h.FS.ReuseForWrite(old, name, category)
+	return haltingFile{file, h, name}, h.check(err)
 }
 
 // OpenDir returns its own error, which only says that a folder is missing. Syncing the folder is a write.
@@ -41,7 +40,7 @@ func (h haltingFS) OpenDir(name string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return haltingFile{dir, h}, nil
+	return haltingFile{dir, h, name}, nil
 }
 
 // Lock does nothing, since the data folder has a lock of its own. Pebble's would need to write even to read.
@@ -52,12 +51,21 @@ func (h haltingFS) Rename(old, name string) error { return h.check(h.FS.Rename(o
 type haltingFile struct {
 	vfs.File
 	files haltingFS
+	name  string
+}
+
+// check removes a table that could not be finished, which no manifest lists yet. Otherwise each start on a full disk would leave another.
+func (f haltingFile) check(err error) error {
+	if err != nil && filepath.Ext(f.name) == ".sst" {
+		_ = f.files.Remove(f.name)
+	}
+	return f.files.check(err)
 }
 
 func (f haltingFile) Write(data []byte) (int, error) {
 	n, err := f.File.Write(data)
-	return n, f.files.check(err)
+	return n, f.check(err)
 }
 
-func (f haltingFile) Sync() error     { return f.files.check(f.File.Sync()) }
-func (f haltingFile) SyncData() error { return f.files.check(f.File.SyncData()) }
+func (f haltingFile) Sync() error     { return f.check(f.File.Sync()) }
+func (f haltingFile) SyncData() error { return f.check(f.File.SyncData()) }
