@@ -24,6 +24,7 @@ type model struct {
 	used       wire.Replay
 	roots      map[uint64]wire.Bytes // by block; with many accounts, only some
 	marks      []wire.Mark
+	blanked    []wire.Mark                      // the marks before the latest blank partial block
 	slots      map[wire.Acceptance]uint64       // where each sub-block landed
 	inclusions map[wire.Bytes][]wire.Acceptance // the sub-blocks that hold each payment
 	voidActs   map[wire.Bytes]int               // how many of an act's inclusions had no effect
@@ -150,7 +151,16 @@ func (c *checker) extend(line int, partial wire.Partial) {
 	if !c.authentic(subBlocks) {
 		c.wrong("4 payers signed what executes", line, "seq %d", h.Seq)
 	}
-	if wire.Contents(subBlocks, c.marks) != h.Contents {
+	if len(subBlocks) == 0 && wire.Contents(nil, make([]wire.Mark, len(c.marks))) == h.Contents {
+		c.blanked = slices.Clone(c.marks)
+	}
+	stated := slices.Clone(c.marks)
+	for lane, mark := range c.blanked {
+		if stated[lane] == mark {
+			stated[lane] = wire.Mark{}
+		}
+	}
+	if wire.Contents(subBlocks, stated) != h.Contents {
 		c.wrong("2 headers commit to their sub-blocks", line, "seq %d", h.Seq)
 	}
 	if wire.ReceiptsRoot(receipts) != h.Receipts || uint64(len(receipts)) != h.Count {
