@@ -34,6 +34,8 @@ type archiving struct {
 	validator string
 	// confirmRetain is the setting of the nodes that start from now on.
 	confirmRetain time.Duration
+	// retainAll makes them keep all receipts, and not only a second's.
+	retainAll bool
 }
 
 type idleHost struct{}
@@ -70,7 +72,9 @@ func (a *archiving) start(data string, archive bool, seeds ...string) (url strin
 	stopped := make(chan error, 1)
 	go func() {
 		settings := daemon.Settings{Genesis: a.network.Genesis, Data: data, Net: a.net, Listener: listener, Retain: time.Second, Log: slog.New(slog.DiscardHandler)}
-		settings.ConfirmRetain = a.confirmRetain
+		if settings.ConfirmRetain = a.confirmRetain; a.retainAll {
+			settings.Retain = 0
+		}
 		stopped <- Run(ctx, Config{Settings: settings, Seeds: seeds, Archive: archive})
 	}()
 	return "http://" + listener.Addr().String(), func() error { cancel(); return <-stopped }
@@ -173,6 +177,19 @@ func TestAnArchiveFetchesItsLastSubBlocksWhileTheChainIsHalted(t *testing.T) {
 		check(t, stop())
 		if _, err := verify.Folder(t.Context(), a.network.Genesis, data, verify.Range{Last: 20}); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestAnArchiveMakesUpForARunWithoutItsSetting(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		a, data := newArchiving(t), t.TempDir()
+		a.retainAll = true
+		for _, archive := range []bool{true, false, true} {
+			a.grow(10)
+			url, stop := a.start(data, archive, a.validator)
+			a.await(url, archive)
+			check(t, stop())
 		}
 	})
 }

@@ -61,14 +61,14 @@ func (r *Reader) LastBodiless(atMost uint64) *chain.Header {
 	return nil
 }
 
-// checkArchive refuses to go on as an archive from partial blocks whose sub-blocks nobody has noted as missing.
+// checkArchive refuses to go on as an archive from a folder that has never held sub-blocks. What any other lacks is found by a survey.
 func (r *Writer) checkArchive() error {
 	seq := r.draft.locked
 	if !r.options.WantBodies || seq == r.draft.history.latest().after || r.LacksBodies(seq) != nil {
 		return nil
 	}
-	if whole, err := r.store.Get(store.Wholes, seq); whole != nil || err != nil {
-		return err
+	if r.store.HasRows(store.Wholes) || r.store.Err() != nil {
+		return r.store.Err()
 	}
 	return fmt.Errorf("%w: it is that of a read node which was no archive; start an archive on an empty folder, or on a copy of a validator's", ErrPurpose)
 }
