@@ -86,6 +86,7 @@ type Backfill struct {
 	Config
 	sources sources
 	peers   *peers
+	guests  guests
 	// wants holds what each peer last asked for, or nil, and wanted wakes the server.
 	wants  []atomic.Pointer[want]
 	wanted chan struct{}
@@ -104,7 +105,8 @@ func New(config Config) *Backfill {
 		wants: make([]atomic.Pointer[want], chain.MaxValidators), wanted: make(chan struct{}, 1), requests: make(chan request),
 	}
 	b.peers.asked.Store(rand.Uint32N(uint32(b.peers.count())))
-	if b.sources = b.peers; config.Mesh == nil {
+	b.guests.peers = b.peers
+	if b.sources = &b.guests; config.Mesh == nil {
 		b.sources = newSeeds(transport.OrOS(config.Net), config.Seeds, config.Credentials)
 	}
 	return b

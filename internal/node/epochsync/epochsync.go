@@ -8,6 +8,7 @@
 //  2. Both send their warnings: evidence of a fork, and that the chain has gone on without the other's restart.
 //  3. If their restarts differ, both send their proofs. If only their epochs do, the later one does.
 //  4. Otherwise, if one is stranded and the other holds more of the chain, that one sends it, in runs.
+//  5. Otherwise, if the caller has lost its seat, the other may ask it for older blocks that it lacks.
 package epochsync
 
 import (
@@ -49,8 +50,17 @@ type Chain interface {
 	TakeHistory(run []chainlog.Fetched, certificate *chain.Certificate) error
 }
 
+// OldHistory is a validator's backfill. Borrow asks for what it lacks, and Lend answers that.
+type OldHistory interface {
+	Borrow(ctx context.Context, conn net.Conn)
+	Lend(conn net.Conn)
+}
+
 // A Desk is one node's end of its calls. It implements peer.Desk.
 type Desk struct {
+	// OldHistory may be nil. It must be set before the first call.
+	OldHistory OldHistory
+
 	replica *replica.Reader
 	store   *store.Store
 	chain   Chain
@@ -157,6 +167,11 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 		return giveHistory(conn, held, theirs.Wants)
 	case ours.needs(&theirs) && (atSeat || seatedIn(2)): // older keys are not needed, and enough of them can sign a false past
 		return d.takeHistory(conn, theirs.Holds)
+	case d.OldHistory == nil:
+	case dialled && seatedIn(1):
+		d.OldHistory.Lend(conn)
+	case !dialled && known && !seatedIn(1):
+		d.OldHistory.Borrow(ctx, conn)
 	}
 	return nil
 }

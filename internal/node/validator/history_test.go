@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/memnet"
@@ -19,20 +20,45 @@ func TestNoActRemovesTheLastHolderOfABlock(t *testing.T) {
 		})
 		n.pay(0, 0)
 		time.Sleep(70 * time.Second) // Pruning waits for a checkpoint.
-		operator := must(client.Connect(t.Context(), client.Config{DialContext: n.net.Dialer(nil), URLs: []string{n.members[2].url}, Patience: patience}))
-		defer operator.Close()
-		remove := func(v chain.Validator) error {
-			n.Slot = chain.SlotAt(time.Now())
-			_, err := operator.Submit(t.Context(), n.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{
-				Epoch: 1, Protocol: chain.FirstProtocol, Succession: chain.SuccessionHash(nil), Edits: []chain.Edit{{Kind: chain.RemoveValidator, Validator: v}},
-			}}))
-			return err
-		}
-		if err := remove(0); err == nil || !strings.Contains(err.Error(), "could lose history") {
+		if err := n.remove(0, false); err == nil || !strings.Contains(err.Error(), "could lose history") {
 			t.Fatalf("removing the only validator with the first blocks gave %v", err)
 		}
-		if err := remove(1); err != nil {
+		if err := n.remove(1, false); err != nil {
 			t.Errorf("removing another gave %v", err)
 		}
 	})
+}
+
+func TestARemovedValidatorHandsOverTheHistoryThatOnlyItHolds(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		retain := 5 * time.Second
+		n := newNetworkIn(t, t.TempDir(), 3, func(v int, config *Config) {
+			if v != 0 {
+				config.Retain = retain
+			}
+		})
+		n.pay(0, 0)
+		time.Sleep(70 * time.Second)
+		if err := n.remove(0, true); err != nil {
+			t.Fatal(err)
+		}
+		retain = 0
+		n.stop(1)
+		n.start(1)
+		n.eventually(func() error {
+			return n.members[1].Call(t.Context(), api.MethodBlock, api.BlockParams{Number: 1, SubBlocks: true}, nil)
+		})
+	})
+}
+
+// remove submits an act that removes a validator.
+func (n *network) remove(v chain.Validator, allowHalt bool) error {
+	ctx := n.t.Context()
+	operator := must(client.Connect(ctx, client.Config{DialContext: n.net.Dialer(nil), URLs: []string{n.members[2].url}, Patience: patience}))
+	defer operator.Close()
+	n.Slot = chain.SlotAt(time.Now())
+	_, err := operator.Submit(ctx, n.Act(0, &chain.SetValidators{AllowHalt: allowHalt, NewEpoch: chain.NewEpoch{
+		Epoch: 1, Protocol: chain.FirstProtocol, Succession: chain.SuccessionHash(nil), Edits: []chain.Edit{{Kind: chain.RemoveValidator, Validator: v}},
+	}}))
+	return err
 }

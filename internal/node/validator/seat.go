@@ -275,7 +275,11 @@ func (n *node) awaitMarker(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (n *node) newDesk() *epochsync.Desk { return epochsync.New(n.replica, n.store, n, n.Log) }
+func (n *node) newDesk() *epochsync.Desk {
+	desk := epochsync.New(n.replica, n.store, n, n.Log)
+	desk.OldHistory = n.backfill
+	return desk
+}
 
 // Stranded implements epochsync.Chain.
 func (n *node) Stranded() bool { return n.currentView().Stranded }

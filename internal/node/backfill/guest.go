@@ -1,0 +1,103 @@
+package backfill
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"kestrel/chain"
+)
+
+// A validator that has been removed has no links, but it keeps calling the others. If it was removed by a restart
+// or in spite of CheckChange, it may be the last holder of some blocks. So during its call it is a guest among the sources.
+
+const (
+	// guestPatience is how long a guest is kept waiting for a question, and longestVisit how long it is kept in all. Its next call may bring other news.
+	guestPatience, longestVisit = 2 * lookInterval, transferPatience
+)
+
+type guest struct {
+	conn net.Conn
+	// asked is nudged at each question, and dismissed once an answer was of no use.
+	asked, dismissed chan struct{}
+}
+
+// Borrow lets the Backfill ask for history on a call, and returns when it has no more use for that.
+func (b *Backfill) Borrow(ctx context.Context, conn net.Conn) {
+	g := &guest{conn: conn, asked: make(chan struct{}, 1), dismissed: make(chan struct{}, 1)}
+	if own := b.own.Load(); own == nil || own.Complete || !b.guests.present.CompareAndSwap(nil, g) {
+		return
+	}
+	defer b.guests.present.Store(nil)
+	ctx, cancel := context.WithTimeout(ctx, longestVisit)
+	defer cancel()
+	for patience := guestPatience; ; patience = answerPatience + longestRest {
+		select {
+		case <-g.asked:
+			continue
+		case <-g.dismissed:
+		case <-time.After(patience):
+		case <-ctx.Done():
+		}
+		return
+	}
+}
+
+// Lend answers the questions of the other end's Borrow, until that hangs up.
+func (b *Backfill) Lend(conn net.Conn) {
+	for conn.SetDeadline(time.Now().Add(longestVisit)) == nil {
+		question, err := readSized(conn, maxWantSize)
+		w, malformed := chain.Decode[want](question)
+		if err != nil || malformed != nil || writeSized(conn, b.answer(w)) != nil {
+			return
+		}
+	}
+}
+
+// guests are a validator's sources. It turns to a guest when a peer has been of no use, and stays with that for as long as it is of any.
+type guests struct {
+	*peers
+	present atomic.Pointer[guest]
+	// chosen is nil while the peers are asked.
+	chosen *guest
+}
+
+func (s *guests) ask(ctx context.Context, w *want) (source any, answer []byte) {
+	g := s.chosen
+	if g == nil {
+		return s.peers.ask(ctx, w)
+	}
+	offer(g.asked, struct{}{})
+	if errors.Join(g.conn.SetDeadline(time.Now().Add(answerPatience)), writeSized(g.conn, w.encode())) == nil {
+		answer, _ = readSized(g.conn, maxAnswerSize)
+	}
+	return g.conn.RemoteAddr(), answer
+}
+
+func (s *guests) passOver() {
+	if s.chosen != nil {
+		offer(s.chosen.dismissed, struct{}{})
+		s.chosen = nil
+		return
+	}
+	s.peers.passOver()
+	s.chosen = s.present.Load()
+}
+
+func writeSized(conn net.Conn, message []byte) error {
+	_, err := conn.Write(append(chain.AppendCount(nil, len(message)), message...))
+	return err
+}
+
+// readSized returns at most limit bytes of a message. A longer one spoils what follows.
+func readSized(conn net.Conn, limit int64) ([]byte, error) {
+	var size uint32
+	if err := binary.Read(conn, binary.BigEndian, &size); err != nil {
+		return nil, err
+	}
+	return io.ReadAll(io.LimitReader(conn, min(int64(size), limit)))
+}
