@@ -121,8 +121,8 @@ func open(s Settings, options replica.Options, load func(*Daemon) error) (d *Dae
 	d = &Daemon{settings: s}
 	check := func(found *store.Store) error {
 		err := replica.CheckPurpose(found, options, blocksIn(s.ConfirmRetain))
-		if err == nil && found.WasOlder() { // Loading twice is the price of leaving it untouched.
-			_, err = replica.Open(s.Genesis, found, options)
+		if err == nil && found.WasOlder() {
+			err = replica.CheckOlder(s.Genesis, found, options)
 		}
 		return found.ExplainAge(err)
 	}

@@ -25,7 +25,13 @@ func Folder(ctx context.Context, g *genesis.Genesis, dir string, blocks Range) (
 	if err := s.Scan(blocks.First <= 1); err != nil {
 		return Summary{}, err
 	}
-	r, err := replica.Open(g, s, replica.Options{LazyRoots: true, SideBySide: sideBySide})
+	options := replica.Options{LazyRoots: true, SideBySide: sideBySide}
+	if s.WasOlder() {
+		if err := replica.CheckOlder(g, s, options); err != nil {
+			return Summary{}, s.ExplainAge(err)
+		}
+	}
+	r, err := replica.Open(g, s, options)
 	if err == nil {
 		err = r.CheckCheckpoints()
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"kestrel/chain"
 	"kestrel/internal/state/ancestry"
@@ -56,6 +57,20 @@ func Open(g *genesis.Genesis, s *store.Store, o Options) (*Writer, error) {
 	}
 	r.saveProgress() // the replay may have put one from halfway
 	return r, nil
+}
+
+// CheckOlder loads a read-only store of an older format, so that it is left untouched if this version cannot go on from it.
+// The acts that begin epochs have changed since, and with them all that is saved about restarts and forks.
+func CheckOlder(g *genesis.Genesis, s *store.Store, o Options) error {
+	changed := fmt.Errorf("%w: its chain has had a change of validators, a restart or a fork. Nothing in it was changed", store.ErrOlderFormat)
+	if slices.ContainsFunc([]store.Table{store.Epochs, store.Consent, store.Rival, store.Forks}, s.HasRows) {
+		return changed
+	}
+	r, err := Open(g, s, o)
+	if err == nil && r.Head().Governance().Version(new(chain.SetValidators).Subject()) > 0 { // Even a declined act has a receipt.
+		return changed
+	}
+	return err
 }
 
 // hashesKept returns how many hashes of partial blocks are kept, or 0 for all.

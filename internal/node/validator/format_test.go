@@ -1,0 +1,109 @@
+package validator
+
+import (
+	"archive/zip"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/memnet"
+	"kestrel/internal/state/store"
+)
+
+var saveFolder = flag.String("save-folder", "", "where to save a validator's folder, as a new one for testdata/folders")
+
+// A stored folder is a sole validator's, after a payment, a checkpoint, and from format 7 on a change of its address.
+const storedFolderAge = 40 * time.Second
+
+// If this fails, something on the disk has changed its meaning. Raise the store's formatVersion, read the
+// old folders or refuse them, and add a new one with: go test -run TestSaveAFolder -save-folder testdata/folders/N.zip
+func TestTheFoldersOfEarlierBuildsAreRead(t *testing.T) {
+	folders, _ := filepath.Glob("testdata/folders/*.zip")
+	for i, stored := range folders {
+		t.Run(filepath.Base(stored), func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) { startOnStoredFolder(t, stored, i == len(folders)-1) })
+		})
+	}
+}
+
+func startOnStoredFolder(t *testing.T, stored string, latest bool) {
+	t.Helper()
+	dir := unpack(t, stored)
+	s := must(store.OpenReadOnly(filepath.Join(dir, "0"), chaintest.NewNetwork(1, 2, 0).Network.ID))
+	if err := s.Close(); err != nil || latest && s.WasOlder() {
+		t.Fatalf("no stored folder has the present format: %v", err)
+	}
+	time.Sleep(2 * storedFolderAge)
+	n := newNetworkIn(t, dir, 1)
+	n.nonce = 100
+	n.expectPaid(0, 1)
+	n.pay(0, 0)
+	if err := n.members[0].Call(t.Context(), api.MethodBlock, api.BlockParams{Number: 1, Receipts: true, SubBlocks: true}, nil); err != nil {
+		t.Error(err)
+	}
+}
+
+// unpack returns a folder in which the stored one is that of validator 0.
+func unpack(t *testing.T, stored string) string {
+	t.Helper()
+	dir, zipped := t.TempDir(), must(zip.OpenReader(stored))
+	if err := errors.Join(os.CopyFS(filepath.Join(dir, "0"), zipped), zipped.Close()); err != nil {
+		t.Fatal(err)
+	}
+	return dir
+}
+
+func TestAnOlderFolderWhoseRowsDoNotDecodeIsRefusedAndKept(t *testing.T) {
+	for _, table := range []store.Table{store.Epochs, store.Raft} {
+		t.Run(fmt.Sprint(table), func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) {
+				memory, dir := memnet.New(), filepath.Join(unpack(t, "testdata/folders/5.zip"), "0")
+				n := &network{Network: chaintest.NewNetwork(1, 2, 0), t: t, net: memory, peers: memory.Addresses(1), members: []*member{{dir: dir}}}
+				s := must(store.Open(dir, n.Genesis.Network.ID))
+				_, last, _ := s.Bounds(table)
+				if err := errors.Join(s.Write([]store.Change{{Key: store.Key{Table: table, N: last}, Value: []byte("other")}}), s.Close()); err != nil {
+					t.Fatal(err)
+				}
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				if err := Run(ctx, n.config(0)); !errors.Is(err, store.ErrOlderFormat) || store.HasSetAside(dir) {
+					t.Errorf("got %v, or the folder was set aside", err)
+				}
+			})
+		})
+	}
+}
+
+func TestSaveAFolder(t *testing.T) {
+	if *saveFolder == "" {
+		t.Skip("only with -save-folder")
+	}
+	memnet.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 1)
+		n.pay(0, 0)
+		operator := must(client.Connect(t.Context(), client.Config{DialContext: n.net.Dialer(nil), URLs: []string{n.members[0].url}, Patience: patience}))
+		defer operator.Close()
+		n.Slot = chain.SlotAt(time.Now())
+		must(operator.Submit(t.Context(), n.Act(0, &chain.SetValidators{AllowHalt: true, NewEpoch: chain.NewEpoch{
+			Epoch: 1, Protocol: chain.FirstProtocol, Succession: chain.SuccessionHash(nil), Edits: []chain.Edit{{Kind: chain.MoveValidator, Address: "127.0.0.1:7500"}},
+		}})))
+		time.Sleep(storedFolderAge)
+		n.stop(0)
+		n.start(0) // This moves the log into a table.
+		n.stop(0)
+		file := must(os.Create(*saveFolder))
+		zipped := zip.NewWriter(file)
+		if err := errors.Join(zipped.AddFS(os.DirFS(n.members[0].dir)), zipped.Close(), file.Close()); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
