@@ -118,11 +118,13 @@ var growthPlants = []plant{
 // restartPlants are bugs in restarts by the operators.
 var restartPlants = []plant{
 	{"a restart that counts although the chain has moved on", "came late", []edit{
-		{"internal/state/replica/restart.go", "case locked.Seq > base.Seq && ", "case false && "},
+		{"internal/state/replica/restart.go", "case locked.Seq > base.Seq && ", "case !next.Forced() && locked.Seq > base.Seq && "},
 		{"internal/state/replica/restart.go", "case locked.Hash == base.Hash,", "case locked.Seq >= base.Seq,"},
+		{"internal/state/replica/restart.go", "case base == head, ", "case base == head, restart.AcceptLoss, "},
+		{"internal/lab/sim/restart.go", "		rs.checkKept(r)\n", ""},
 	}},
-	{"a restart that drops what its validators voted for", "would undo", []edit{
-		{"internal/state/replica/restart.go", "case base == head, ", "case true, "},
+	{"a restart that drops what its validators voted for", "which voted for that", []edit{
+		{"internal/state/replica/restart.go", "case base == head, ", "case base == head, restart.AcceptLoss, "},
 		{"internal/lab/sim/restart.go", "if end.Compare(rank) > 0 && ", "if false && "},
 	}},
 	{"a consent that does not stop its validator", "came late", []edit{
