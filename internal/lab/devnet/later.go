@@ -124,7 +124,7 @@ func plant(g *genesis.Genesis, dir string, source *replica.Reader, next *chain.W
 		return err
 	}
 	defer func() { err = errors.Join(err, disk.Close()) }()
-	w, err := replica.Open(g, disk, replica.Options{LazyRoots: true})
+	w, err := replica.Open(g, disk, replica.Options{LazyRoots: true, Retain: 1}) // so that a node with any retention may start on it
 	if err != nil {
 		return err
 	}
