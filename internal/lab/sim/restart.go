@@ -358,9 +358,10 @@ func (rs *restarts) collect(p *process, r *restart, consent chain.Vote, consents
 }
 
 // checkLock is told of every partial block that a majority has signed. No ordinary restart that has its consents may undo one.
+// Nor may it undo the base of an earlier restart, but a later one has put an end to it.
 func (rs *restarts) checkLock(p *partial) {
 	for _, r := range rs.drafted {
-		if !r.forced && r.proven() && !r.base.extends(p) && p.committee == r.base.successors() {
+		if !r.forced && r.proven() && !r.base.extends(p) && p.committee == r.base.successors() && p.lockedIn.Epoch() <= r.next.epoch {
 			rs.w.fail("an ordinary restart after %v has its consents, and would undo %v", r.base, p)
 		}
 	}

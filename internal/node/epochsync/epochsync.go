@@ -96,9 +96,9 @@ func (g *greeting) needs(other *greeting) bool { return g.Wants != 0 && g.Wants 
 
 // Urgent reports whether the validator cannot begin its epoch for want of the base.
 // A node that takes no part in the epoch may hold that, and still have its links.
-// It is urgent too while a restart has yet to begin, or a fork has halted the validator, which may then hear or say nothing on its links.
+// It is urgent too while a restart has yet to begin, or a fork has stopped the validator, which may then hear or say nothing on its links.
 func (d *Desk) Urgent() bool {
-	return d.chain.Stranded() && d.replica.Tips().Locked.Seq < d.replica.Network().Base.Seq || d.replica.Pending().Seq != 0 || d.replica.Forks().Open() != nil
+	return d.chain.Stranded() && d.replica.Tips().Locked.Seq < d.replica.Network().Base.Seq || d.replica.Pending().Seq != 0 || d.replica.Forks().Stopping() != nil
 }
 
 // Exchange conducts one call with the holder of a key, and closes the connection.
@@ -224,7 +224,11 @@ func (w *warnings) Read(d *chain.Decoder) {
 func (d *Desk) warn(conn net.Conn, theirs *greeting, known bool) error {
 	var own warnings
 	if known {
-		own = warnings{d.replica.Forks().Open(), d.replica.ContinuationOf(theirs.Pending)}
+		own.continuation = d.replica.ContinuationOf(theirs.Pending)
+	}
+	// A node that is behind must first learn of our epochs, or evidence that they have retired would halt it.
+	if known && theirs.Epoch >= d.replica.Network().Epoch {
+		own.fork = d.replica.Forks().Stopping()
 	}
 	return writeMessage(conn, own.append(nil))
 }

@@ -239,3 +239,18 @@ func TestTheHolderOfAnOverruledRestartLearnsThatAndPassesItToNobody(t *testing.T
 		t.Errorf("the holder says %v, the running chain %v, and an empty disk is in epoch %d", holder.Obstacle(), running.Obstacle(), empty.Network().Epoch)
 	}
 }
+
+func TestTheLosingSideTellsOfAnEarlierEpochsForkAndHaltsNoEmptyDisk(t *testing.T) {
+	network := chaintest.NewNetwork(3, 2, 1000)
+	loser, winner, empty := network.NewNode(replica.Options{}), network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
+	for range 3 {
+		loser.Finalize()
+	}
+	winner.ChangeValidators(network.Rekey(0))
+	for _, other := range []*chaintest.Node{winner, winner, empty, empty} {
+		call(t, loser, other, network.Network.Key(1), network.Network.Key(2), new(taker))
+	}
+	if len(winner.Forks().Noted()) != 1 || winner.Forks().Open() != nil || empty.Forks().Open() != nil || loser.Obstacle() == nil {
+		t.Errorf("the winner has noted %v, the empty disk has halted on %v, and the loser says %v", winner.Forks().Noted(), empty.Forks().Open(), loser.Obstacle())
+	}
+}

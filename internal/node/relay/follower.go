@@ -243,8 +243,9 @@ func (f *Follower) perform(ctx context.Context, now time.Duration, action tree.A
 		to.send(ping(now).encode())
 		to.sendFork(fork.Announce(f.config.Replica.Reader))
 		for _, noted := range f.config.Replica.Forks().Noted()[to.forksTold:] {
-			to.sendFork(fork.Evidence(noted))
-			to.forksTold++
+			if to.forksTold++; noted.First.Certificate.Term.Epoch() == f.config.Replica.Network().Epoch {
+				to.sendFork(fork.Evidence(noted))
+			}
 		}
 	case tree.Follow:
 		f.config.Log.Info("asking to follow", "url", action.URL, "reason", action.Reason)

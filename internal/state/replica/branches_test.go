@@ -104,7 +104,7 @@ func TestBothSidesKeepEvidenceOfAForkThoughOneHasChangedItsValidators(t *testing
 	network, unchanged, changed := forked(replica.Options{}, 5, 1)
 	changed.ChangeValidators(network.Rekey(0))
 	expectError(t, "the proof", unchanged.Learn(changed.Network().Proof), nil)
-	evidence := unchanged.Forks().Open()
+	evidence := unchanged.Forks().Stopping()
 	if evidence == nil {
 		t.Fatal("the side without the change knows of no fork")
 	}

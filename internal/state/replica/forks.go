@@ -93,6 +93,14 @@ func (f *Forks) Evidence() []chain.Fork {
 // Noted returns the forks that are on record and never halted the node, at most one for each epoch. The caller must not change them.
 func (f *Forks) Noted() []*chain.Fork { return *f.noted.Load() }
 
+// Stopping returns the fork that has halted the node, or else the last that it noted if it is abandoned, or nil. The other side must hear of that.
+func (f *Forks) Stopping() *chain.Fork {
+	if noted := f.Noted(); f.Open() == nil && len(noted) > 0 && errors.Is(f.replica.Obstacle(), ErrAbandoned) {
+		return noted[len(noted)-1]
+	}
+	return f.Open()
+}
+
 // Open returns the fork that has halted the node, or nil.
 func (f *Forks) Open() *chain.Fork { return f.open.Load() }
 
@@ -186,9 +194,13 @@ func (f *Forks) checkEpochs(known, next *chain.Network) error {
 	if (conflicts || base.Seq > locked.Seq && base.Slot < locked.Slot) && f.settled.covers(base.Seq, base.Slot) {
 		return fmt.Errorf("epoch %d began on the losing side of a settled fork: %w", first.Epoch, chain.ErrEpochEnded)
 	}
-	if conflicts { // The proof is true, so this can only be an ErrFork.
+	if !conflicts {
+		return nil
+	}
+	if ours, ok := f.Prove(base.Seq); ok { // It need not halt the node, which the epoch abandons.
 		anchor := chain.Anchor{Headers: []chain.Header{*base}, Certificate: first.Proof.Certificate}
-		_ = f.Check(&chain.LockProof{Ancestor: chain.Ancestor{Seq: base.Seq, Hash: base.Hash}, Anchor: anchor})
+		// This fails only if our own rows prove nothing.
+		_ = f.note(&chain.Fork{First: *ours, Second: chain.LockProof{Ancestor: chain.Ancestor{Seq: base.Seq, Hash: base.Hash}, Anchor: anchor}})
 	}
 	return nil
 }
