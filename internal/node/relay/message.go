@@ -134,6 +134,8 @@ func decodeUpward(data []byte) (message any, err error) {
 		if f.cursor, err = replica.ParseCursor(string(d.Rest())); err != nil {
 			return nil, err
 		}
+		// Those steps send nothing, so the follower would not pay for them by reading.
+		d.Require(!f.cursor.FinalIsFarBehind(), "a cursor that would walk the history")
 		message = f
 	case kindUnfollow:
 		message = unfollow{}

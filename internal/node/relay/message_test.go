@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"encoding/base64"
+	"encoding/binary"
 	"math"
 	"reflect"
 	"strings"
@@ -101,5 +103,19 @@ func TestAnErrorOfAnyLengthIsPassedOnWithoutALie(t *testing.T) {
 func TestTheLargestPaymentFitsOnALink(t *testing.T) {
 	if size := len((&submit{id: math.MaxUint64}).encode()) + chain.MaxActPaymentSize; size > maxUpward {
 		t.Errorf("a client can make a follower send %d bytes", size)
+	}
+}
+
+func TestAFollowersCursorCannotWalkTheHistory(t *testing.T) {
+	for locked, taken := range map[uint64]bool{chain.PartialsPerBlock: true, 1_000_000: false} {
+		// After its version come the final seq, the distance from there to the lock, the term, and the lock's short hash.
+		encoded := append(binary.AppendUvarint([]byte{1, 0}, locked), make([]byte, 1+8)...)
+		cursor, err := replica.ParseCursor(base64.RawURLEncoding.EncodeToString(encoded))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := decodeUpward((&follow{cursor: cursor}).encode()); (err == nil) != taken {
+			t.Errorf("a cursor with %d partial blocks between final and locked: %v", locked, err)
+		}
 	}
 }

@@ -135,7 +135,11 @@ func (c *call) unwatchHeads() *api.Error {
 func (e *ethereum) add(with *session, limit int) (id string, w *watcher) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.count >= mostHeadWatchers || len(e.watchers[with]) >= limit {
+	places := mostHeadWatchers
+	if len(e.watchers[with]) >= fewCalls { // as in call.quota
+		places -= places / 4
+	}
+	if e.count >= places || len(e.watchers[with]) >= limit {
 		return "", nil
 	}
 	if e.watchers[with] == nil {

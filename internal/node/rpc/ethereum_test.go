@@ -9,6 +9,7 @@ import (
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/transport/socket"
 )
 
 func TestAHashThatSharesATransfersIDDoesNotGetItsReceipt(t *testing.T) {
@@ -50,5 +51,19 @@ func TestNewHeadsEndsRatherThanSkipWhatASnapshotLeftOut(t *testing.T) {
 		if hear() == nil {
 			t.Errorf("the next head is %s", heard)
 		}
+	})
+}
+
+func TestOneClientCannotTakeEverySubscriptionToNewHeads(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{ConnectionSubscriptions: 20_000})
+		watch := func(on *socket.Socket, count int) (refused bool) {
+			on.Send(nil, []byte(batchOf(`{"jsonrpc":"2.0","id":1,"method":"eth_subscribe","params":["newHeads"]}`, count)))
+			must(t, on.Read(func(message []byte, _ bool) { refused = strings.Contains(string(message), "too_many_subscriptions") }))
+			return refused
+		}
+		for greedy := f.rawSocket(); !watch(greedy, 1000); {
+		}
+		equal(t, watch(f.rawSocket(), 1), false)
 	})
 }

@@ -78,6 +78,9 @@ func (c Cursor) Precedes(h *chain.Header) bool {
 // Locked returns the seq of the latest partial block told to be locked.
 func (c Cursor) Locked() uint64 { return c.locked }
 
+// FinalIsFarBehind reports whether the cursor is owed the final events of many locked blocks. No replica's End is.
+func (c Cursor) FinalIsFarBehind() bool { return c.locked-c.final > maxTail }
+
 // hash returns the short hash of a partial block from locked to Head.
 func (c Cursor) hash(seq uint64) string { return c.hashes[(seq-c.locked)*shortSize:][:shortSize] }
 
