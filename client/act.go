@@ -68,7 +68,7 @@ func NewAct(chainID chain.Hash, version uint64, deadline time.Time, change chain
 // Submit sends a signed act until it is final, and returns its proven receipt. It is safe to call again at any later time.
 // The error says what to do:
 //
-//   - [chain.ErrActRepeated]: the act took effect before this call. It is done.
+//   - [chain.ErrActRepeated]: the act has taken effect, but not through a send that this call saw accepted. It is done.
 //   - One for which [SafeToDraftAfresh] holds: the act never took effect, and never will. That is a [*DeclinedError],
 //     an [*ActSupersededError] if another act used its version, or [chain.ErrActLate] if its deadline came first.
 //   - An [*ActSupersededError] whose other act is Alike: this act never will take effect, but what it was for may be done.
@@ -134,11 +134,16 @@ type submission struct {
 	act *chain.Act
 	// expiry is that of the act's wrapping. It is renewed only when it runs out, so that the id stays the same.
 	expiry chain.Expiry
-	// ids are those of all the wrappings that have been sent.
-	ids             []chain.ID
+	// accepted are the sends that lanes have accepted from this call. Another call may have had the same wrapping, but not in the same lane.
+	accepted        []acceptedSend
 	attempts, early int
 	// suspected says that one node has reported the version unused after the deadline.
 	suspected bool
+}
+
+type acceptedSend struct {
+	id   chain.ID
+	lane chain.Validator
 }
 
 func (s *submission) decided(err error) bool {
@@ -161,6 +166,9 @@ func (s *submission) attempt(ctx context.Context) (Receipt, error) {
 	var answer api.Payment
 	send := api.SendParams{Payment: payment.Append(nil), Wait: chain.Final, TimeoutMS: int(holdActFor.Milliseconds()), Proof: true}
 	err = s.client.call(ctx, l, holdActFor, api.MethodSend, send, &answer)
+	if answer.Acceptance != nil {
+		s.accepted = append(s.accepted, acceptedSend{payment.ID, payment.Lane})
+	}
 	refusal, refused := errors.AsType[*api.Error](err)
 	switch {
 	case refused && refusal.Code == api.CodeActVersionUsed:
@@ -174,9 +182,7 @@ func (s *submission) attempt(ctx context.Context) (Receipt, error) {
 		return Receipt{}, err
 	case answer.State != api.StateFinal:
 		return Receipt{}, fmt.Errorf("the act is %s", answer.State)
-	case answer.Acceptance == nil && s.attempts == 1:
-		// Another call wrapped the act in the same second, and the receipt is that one's.
-		s.ids = nil
+	case answer.Acceptance == nil: // the receipt of an earlier send, which may be void
 		return s.fate(ctx, l)
 	}
 	return s.conclude(&answer)
@@ -189,7 +195,6 @@ func (s *submission) wrap(ctx context.Context, l *link) (*chain.Payment, error) 
 	}
 	if s.expiry.Time().Sub(now) < time.Second {
 		s.expiry = chain.ExpiryAt(now.Add(chain.MaxLifetime / 2))
-		s.ids = append(s.ids, s.act.Payment(0, s.expiry).ID)
 	}
 	// Any node forwards to any lane, so even a client with one URL can leave a bad lane.
 	lane := s.client.laneFrom(l.status.Lane, s.attempts/len(s.client.links))
@@ -252,7 +257,7 @@ func (s *submission) conclude(answer *api.Payment) (Receipt, error) {
 		return Receipt{}, &ActSupersededError{By: receipt, Alike: receipt.Outcome == chain.Paid && alike(used, s.act)}
 	case receipt.Outcome != chain.Paid:
 		return Receipt{}, &DeclinedError{Receipt: receipt}
-	case !slices.Contains(s.ids, receipt.ID):
+	case !slices.Contains(s.accepted, acceptedSend{receipt.ID, receipt.Lane}):
 		return Receipt{}, chain.ErrActRepeated
 	}
 	return receipt, nil

@@ -105,3 +105,24 @@ func TestAnActIsLateOnlyOnceAFinalBlockIsPastItsDeadline(t *testing.T) {
 		equal(t, errors.Is(err, chain.ErrActLate) && client.SafeToDraftAfresh(err), true)
 	})
 }
+
+// Two calls in one second wrap an act alike, so the receipt has the id of both.
+func TestOnlyTheCallWhoseLaneExecutedAnActClaimsIt(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 1)
+		sign, node := f.startIssuing(), f.Nodes[0]
+		for _, ownLane := range []bool{true, false} {
+			act, lastSlot, sent, done := sign(), f.Slot+2, make(chan chain.Payment, 1), make(chan error)
+			node.Intercept(func(p *chain.Payment, r reply) { r(api.Acceptance{Lane: p.Lane, LastSlot: lastSlot}, nil); sent <- *p })
+			go func() { _, err := f.Submit(f.ctx, act); done <- err }()
+			executed := <-sent
+			if !ownLane {
+				executed.Lane ^= 1
+			}
+			node.LockAt(node.ProposeTransfers(true, &executed).Header.Seq)
+			if err := <-done; (err == nil) != ownLane || errors.Is(err, chain.ErrActRepeated) == ownLane {
+				t.Errorf("in its own lane, %v: %v", ownLane, err)
+			}
+		}
+	})
+}

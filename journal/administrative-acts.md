@@ -46,7 +46,7 @@ Its median was 5.57 µs of processor time a payment before (5.19 to 5.64), and 5
 
 **What went wrong.** Submitting one act twice within a second gave both calls the same id, so both reported that they had made it take effect. The money moved once,
 but a program could have booked it twice. The runbook's test found that. A call whose first send finds the receipt already there now reports a repeat.
-Two calls that truly overlap can still both get the receipt.
+Two calls that truly overlapped could still both get the receipt, until [a later fix](bugs/known-two-submits-both-took-effect.md).
 
 The list of acts that replaced the operators was first compared by its length alone. But former operators can sign a rival list of the same length, which ends with keys of their own,
 and then restart the chain. Reading the code as an attacker found that. A list must now begin with the very operators that the verifier knows. [A second review](attacking-epochs.md) found more in the same place.

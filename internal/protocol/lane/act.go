@@ -10,32 +10,30 @@ import (
 
 // An actSend is an act that the lane has accepted.
 type actSend struct {
-	send
-	version uint64
-	size    int
+	lastSlot chain.Slot
+	version  uint64
+	size     int
 }
 
 // AdmitAct is Admit for a payment that carries an act. It accepts only one that would take effect in the
 // partial block after head, whose state is given. Anyone who sees an act can wrap it in many
-// ways, so the lane holds one at a time for each subject.
+// ways, so the lane holds one at a time for each subject. It does not even repeat an acceptance,
+// so of two callers who send the same wrapping, only one can take the receipt for its own.
 func (l *Lane) AdmitAct(p *chain.Payment, slot chain.Slot, state *chain.Governance, head uint64, committee *chain.Committee) (api.Acceptance, *api.Error) {
 	if refusal := checkExpiry(p, slot); refusal != nil {
 		return api.Acceptance{}, refusal
 	}
 	subject, size := p.Act.Change.Subject(), p.Act.Size()
-	maps.DeleteFunc(l.acts, func(_ string, a actSend) bool { return a.acceptance.LastSlot < slot })
+	maps.DeleteFunc(l.acts, func(_ string, a actSend) bool { return a.lastSlot < slot })
 	earlier, waiting := l.acts[subject]
-	if waiting && earlier.purchase == p.ID {
-		return earlier.acceptance, nil
-	}
 	if _, _, err := state.Execute(p.Act, chain.Place{Seq: head + 1, Slot: slot, Committee: committee}); err != nil {
 		return api.Acceptance{}, refuseAct(err)
 	}
 	if waiting && earlier.version == p.Act.Version || l.actBytes()-earlier.size+size > chain.MaxLaneActBytes {
-		return api.Acceptance{}, api.Refusef(api.CodeOverloaded, "the lane is busy with another act").After(chain.SlotDuration)
+		return api.Acceptance{}, api.Refusef(api.CodeOverloaded, "the lane is busy with another send of an act").After(chain.SlotDuration)
 	}
 	acceptance := l.place(p, slot)
-	l.acts[subject] = actSend{send{p.ID, acceptance}, p.Act.Version, size}
+	l.acts[subject] = actSend{acceptance.LastSlot, p.Act.Version, size}
 	return acceptance, nil
 }
 

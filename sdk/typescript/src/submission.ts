@@ -23,7 +23,7 @@ const WRAPPING_LIFETIME_MS = 30_000;
 /** Gives the act a moment in case the one before it is still on its way. */
 const EARLY_TRIES = 3;
 
-/** How a submitted act took effect: in this call, or before it. */
+/** How a submitted act took effect: through a send that this call saw accepted, or otherwise. */
 export type Submitted = { repeat: false; receipt: ProvenReceipt } | { repeat: true };
 
 /** Asks one node for the governance state at its latest final block, which must have reached a seq. */
@@ -37,7 +37,8 @@ export async function askGovernance(tour: Tour, link: Link, seq: number): Promis
 export class Submission {
   /** That of the act's wrapping. It is renewed only when it runs out, so that the id stays the same. */
   #expiry = 0;
-  readonly #ids: Hex[] = [];
+  /** The sends that lanes have accepted from this call. Another call may have had the same wrapping, but not in the same lane. */
+  readonly #accepted: { id: Hex; lane: number }[] = [];
   #attempts = 0;
   #early = 0;
   /** One node has reported the version unused after the deadline. */
@@ -64,10 +65,7 @@ export class Submission {
 
   async #attempt(link: Link): Promise<Submitted> {
     const now = await this.chainTime();
-    if (this.#expiry * 1000 - now < 1000) {
-      this.#expiry = Math.ceil((now + WRAPPING_LIFETIME_MS) / 1000);
-      this.#ids.push(this.act.id(this.#expiry));
-    }
+    if (this.#expiry * 1000 - now < 1000) this.#expiry = Math.ceil((now + WRAPPING_LIFETIME_MS) / 1000);
     // Any node forwards to any lane, so even a client with one URL can leave a bad lane.
     const lane = link.network.laneFrom(link.status.lane, Math.floor(this.#attempts++ / this.tour.nodes.count));
     const params = { payment: this.act.wrap(lane, this.#expiry), wait: "final", timeout_ms: HOLD_MS, proof: true };
@@ -81,11 +79,9 @@ export class Submission {
       this.#expiry = 0;
       throw new KestrelError("the lane's clock is ahead of the chain's");
     }
+    if (answer.acceptance) this.#accepted.push({ id: this.act.id(this.#expiry), lane });
     if (answer.state !== "final") throw new KestrelError(`the act is ${answer.state}`);
-    if (!answer.acceptance && this.#attempts === 1) {
-      this.#ids.length = 0; // Another call wrapped the act in the same second, and the receipt is that one's.
-      return this.#fate(link);
-    }
+    if (!answer.acceptance) return this.#fate(link); // The receipt is that of an earlier send, and may be void.
     return this.#conclude(link, answer);
   }
 
@@ -134,6 +130,7 @@ export class Submission {
       throw new ActSupersededError(receipt, receipt.outcome === "paid" && used.isLike(this.act));
     }
     if (receipt.outcome !== "paid") throw new DeclinedError(receipt);
-    return this.#ids.includes(receipt.id) ? { repeat: false, receipt } : { repeat: true };
+    const ours = this.#accepted.some(({ id, lane }) => id === receipt.id && lane === receipt.lane);
+    return ours ? { repeat: false, receipt } : { repeat: true };
   }
 }
