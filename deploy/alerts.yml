@@ -27,7 +27,7 @@ groups:
           )
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "Under 70% of the validators are in touch, or one more failure would halt the chain."}
+        annotations: {summary: "Under 70% of the validators are in touch and can vote, or one more failure would halt the chain."}
       - alert: KestrelChainForked
         expr: max(kestrel_forked) > 0
         labels: {severity: page}

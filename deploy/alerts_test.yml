@@ -29,7 +29,7 @@ tests:
         alertname: KestrelMajorityAtRisk
         exp_alerts: &atRisk
           - exp_labels: {severity: page}
-            exp_annotations: {summary: "Under 70% of the validators are in touch, or one more failure would halt the chain."}
+            exp_annotations: {summary: "Under 70% of the validators are in touch and can vote, or one more failure would halt the chain."}
 
   - name: a Prometheus that scrapes no validator pages
     interval: 15s

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"path/filepath"
 	"time"
 
 	"kestrel/chain"
@@ -24,6 +25,7 @@ type validatorCommand struct {
 	Retain       time.Duration `default:"0" help:"How much history to keep; 0 keeps all."`
 	RetainBodies time.Duration `default:"0" help:"How long to keep the signed payments, which are three quarters of the history; 0 keeps them as long as their receipts."`
 	RuntimeDir   string        `placeholder:"DIR" help:"A folder in the host's memory, which outlives the process but not a reboot. It lets a restart prove that its disk is current, and must be in no backup (default on Linux: /dev/shm/kestrel-UID)."`
+	RecordDir    string        `placeholder:"DIR" help:"Where to record the latest epoch, so that an old or empty disk cannot carry on an earlier one. It must outlive the data folder, and never be restored with it (default: the key's folder)."`
 	ClockDrift   uint32        `placeholder:"PPM" help:"How fast chain time may drift towards the wall clocks, in parts per million, up to 50000. The chain uses the highest that a majority sets. Raise it only to mend a wrong chain time (default: 500)."`
 	MaxClockJump time.Duration `placeholder:"DURATION" help:"How far beyond its last block the chain may resume, when all validators have stopped and only the wall clocks can tell the time (default: 24h)."`
 	nodeFlags
@@ -51,7 +53,7 @@ func (c *validatorCommand) Run(ctx context.Context) error {
 		s.RetainBodies = c.RetainBodies
 		return validator.Run(ctx, validator.Config{
 			Settings: s, Key: key, Join: c.Join, NextKey: nextKey(keyfile.Next(c.Key), s.Log), PeerListen: c.PeerListen, Peers: c.Peers, RuntimeDir: cmp.Or(c.RuntimeDir, validator.DefaultRuntimeDir()),
-			ClockDrift: chaintime.PPM(c.ClockDrift), MaxClockJump: c.MaxClockJump,
+			RecordPrefix: filepath.Join(cmp.Or(c.RecordDir, filepath.Dir(c.Key)), filepath.Base(c.Key)), ClockDrift: chaintime.PPM(c.ClockDrift), MaxClockJump: c.MaxClockJump,
 		})
 	})
 }

@@ -167,9 +167,10 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 	mount := map[string]http.Handler{relay.Path: role.Relay}
 	if role.Backfill != nil {
 		mount[backfill.Path] = role.Relay.OnlyFollowers(role.Backfill)
+		blocks := fromDisk(func() uint64 { return missing(d.Replica.Reader, role.Node.Health()) }, func(last uint64) uint64 { return max(last, 1) })
 		d.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "kestrel_missing_blocks", Help: "At most so many old blocks are still to be fetched. It is at least 1 while the node is not current, and cannot know.",
-		}, func() float64 { return float64(missing(d.Replica.Reader, role.Node.Health())) }))
+		}, func() float64 { return float64(blocks()) }))
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { d.reportFork(ctx); return nil })

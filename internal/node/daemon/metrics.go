@@ -1,11 +1,13 @@
 package daemon
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/sys/unix"
 
 	"kestrel/internal/version"
@@ -34,13 +36,31 @@ func newMetrics(d *Daemon) *prometheus.Registry {
 	gauge("kestrel_past_forks", "Forks that the node holds evidence of, and that are too old to halt it.",
 		func() uint64 { return uint64(len(d.Replica.Forks().Noted())) })
 	gauge("kestrel_disk_free_bytes", "Room left on the data folder's disk, or 0 if it cannot be read.",
-		func() uint64 { return freeBytes(d.settings.Data) })
+		fromDisk(func() uint64 { return freeBytes(d.settings.Data) }, func(last uint64) uint64 { return last }))
 	syncs := register.NewHistogram(prometheus.HistogramOpts{
 		Name: "kestrel_disk_sync_seconds", Help: "Time to sync the store. A validator's vote waits for it.",
 		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 13),
 	})
 	d.Store.TimeSyncs(func(took time.Duration) { syncs.Observe(took.Seconds()) })
 	return registry
+}
+
+// diskPatience is how long a scrape waits for a value that comes from the disk.
+const diskPatience = time.Second
+
+// fromDisk keeps a hung disk from holding up the metrics that would tell of it. If read does not
+// return in time, the value is made from the last that it gave. Only one read at a time is under way.
+func fromDisk(read func() uint64, otherwise func(last uint64) uint64) func() uint64 {
+	var reading singleflight.Group
+	var last atomic.Uint64
+	return func() uint64 {
+		select {
+		case <-reading.DoChan("", func() (any, error) { last.Store(read()); return nil, nil }):
+			return last.Load()
+		case <-time.After(diskPatience):
+			return otherwise(last.Load())
+		}
+	}
 }
 
 func freeBytes(dir string) uint64 {

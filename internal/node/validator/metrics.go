@@ -18,8 +18,8 @@ func (n *node) register(registry *prometheus.Registry) {
 		registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Namespace: "kestrel", Name: name, Help: help},
 			func() float64 { return float64(value(n.currentView().Counts)) }))
 	}
-	gauge("live_peers", "Other validators that are in touch, both ways.",
-		func(v consensus.View) float64 { return float64(v.Peers) })
+	gauge("live_peers", "Other validators that are in touch, both ways, and can vote now. It is 0 while this one cannot.",
+		func(v consensus.View) float64 { return float64(n.peers.latest().fellowVoters(v)) })
 	gauge("validator", "This validator's number, by which the others' logs and metrics name it.",
 		func(consensus.View) float64 { return float64(n.self) })
 	gauge("disk_latest_sync_seconds", "How long the latest sync took, or has taken so far. It is 0 if there has been none for a second.",

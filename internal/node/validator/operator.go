@@ -70,7 +70,7 @@ func (n *node) serveOperator(ctx context.Context) {
 	for wait.For(ctx, operatorPoll) {
 		view, now := n.currentView(), n.steady()
 		if waitWarning.due(now, view.Wait.Missing > 0) {
-			n.Log.Warn(describeWait(view.Wait, n.replica.Network()))
+			n.Log.Warn(n.describeWait(view.Wait, n.replica.Network()))
 		}
 		if callWarning.due(now, !view.Voting && n.awaitsCalls()) {
 			n.Log.Warn("more unknown callers claim a later epoch than can be heard, and this validator may be waiting for them. If they are strangers, shut them out at the firewall")
@@ -115,7 +115,11 @@ func (n *node) clockError(view consensus.View) time.Duration {
 }
 
 // describeWait says whom the validator waits for, and how to override that if it can be.
-func describeWait(w election.Wait, network *chain.Network) string {
+func (n *node) describeWait(w election.Wait, network *chain.Network) string {
+	if w.NoChain && n.record != nil {
+		return fmt.Sprintf("nobody in touch knows of any block, but the chain has begun, as %s records. "+
+			"Wait until its validators are in reach, or see 'Most disks are lost' in the runbook", n.recordPath())
+	}
 	if w.NoChain {
 		return describeFirstStart(w)
 	}

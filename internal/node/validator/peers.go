@@ -88,6 +88,7 @@ type peerReport struct {
 	// own is this validator's reach, and usual the median of those in touch.
 	own, usual time.Duration
 	quorum     int
+	sampledAt  time.Time
 	// faults lists the peers that are not healthy, such as " (down: 0-2; slow: 7)". overdue says why the chain would
 	// stand still although a majority is in touch. Both are made in advance, since every call to a stale node needs one.
 	faults, overdue string
@@ -100,6 +101,19 @@ func (r *peerReport) slow(reach, backlog time.Duration) bool {
 
 // inTouch counts the validators that hear this one and are heard by it, and itself.
 func (r *peerReport) inTouch() int { return r.count(func(p *peerSample) bool { return p.Live }) }
+
+// voters counts those of them that can vote now, and itself.
+func (r *peerReport) voters() int {
+	return r.count(func(p *peerSample) bool { return p.Live && p.Voting })
+}
+
+// fellowVoters counts the others that can vote together with this validator. If its loop is stuck, the report grows old, and there are none.
+func (r *peerReport) fellowVoters(own consensus.View) int {
+	if !own.Seated || !own.Voting || own.DiskStuck || time.Since(r.sampledAt) > 2*stuckAfter {
+		return 0
+	}
+	return r.voters() - 1
+}
 
 // count counts the peers of a kind, and this validator.
 func (r *peerReport) count(is func(*peerSample) bool) int {
@@ -129,7 +143,7 @@ func (r *peerReport) summarize() {
 		r.faults = " (" + strings.Join(groups, "; ") + ")"
 	}
 	r.overdue = overdue + r.faults
-	if voting := r.count(func(p *peerSample) bool { return p.Live && p.Voting }); voting < r.quorum && r.inTouch() >= r.quorum {
+	if voting := r.voters(); voting < r.quorum && r.inTouch() >= r.quorum {
 		r.overdue = fmt.Sprintf("a majority is in touch, but only %d of them can vote, and the chain needs %d", voting, r.quorum) + r.faults
 	}
 }
@@ -298,7 +312,7 @@ func millis(d time.Duration) time.Duration { return d.Round(time.Millisecond) }
 // samplePeers adds what the mesh knows to what the core has said of every seat.
 func (n *node) samplePeers(views []consensus.PeerView) *peerReport {
 	network := n.replica.Network()
-	r := &peerReport{own: views[n.self].Reach, quorum: network.Quorum()}
+	r := &peerReport{own: views[n.self].Reach, quorum: network.Quorum(), sampledAt: time.Now()}
 	for _, view := range views {
 		// A validator that has lost its seat has no links, and no peers to judge.
 		if v := view.Validator; v != n.self && network.Has(v) && n.seat.Load().whyNone == "" {

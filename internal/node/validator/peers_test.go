@@ -142,3 +142,15 @@ func TestASyncIsSeenToBeSlowBeforeItEnds(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyValidatorsThatCanVoteCountTowardsAMajority(t *testing.T) {
+	voter, stuck := consensus.PeerView{PeerView: health.PeerView{Live: true}, Voting: true}, consensus.PeerView{PeerView: health.PeerView{Live: true}}
+	report := peerReport{peers: []peerSample{{PeerView: voter}, {PeerView: stuck}}, sampledAt: time.Now().Add(time.Hour)}
+	own := consensus.View{Seated: true, Voting: true, Peers: 2}
+	if got := report.fellowVoters(own); got != 1 {
+		t.Errorf("it counts %d others", got)
+	}
+	if own.DiskStuck = true; report.fellowVoters(own) != 0 {
+		t.Error("one that cannot vote itself counts others")
+	}
+}

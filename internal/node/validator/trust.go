@@ -99,7 +99,7 @@ func (n *node) trustDisk(order trustOrder) (outcome string, err error) {
 	case !slices.Contains(w.Unsure, n.self):
 		return "", errors.New("this validator's disk is not in doubt, or it needs no help; 'kestrel status' says what it waits for")
 	case w.NoChain || w.LacksMajority(network) && len(w.Stopped) == 0:
-		return "", errors.New(describeWait(w, network))
+		return "", errors.New(n.describeWait(w, network))
 	case locked > w.Furthest:
 		return "", fmt.Errorf("the read node at %s has locked partial block %d, and no validator in touch has more than %d. Going on would undo what it holds, "+
 			"and then halt the chain on a fork: see 'Most disks are lost' in the runbook", follower, locked, w.Furthest)

@@ -52,6 +52,8 @@ type Config struct {
 	// RuntimeDir is a folder in the host's memory: it outlives the process, but not a reboot,
 	// and is in no backup. It is empty if the validator has none.
 	RuntimeDir string
+	// RecordPrefix begins the name of the file in which the validator records the latest epoch. It is outside the data folder, or empty for none.
+	RecordPrefix string
 	// Clock is the operating system's if it is nil.
 	Clock HostClock
 }
@@ -100,6 +102,8 @@ type node struct {
 	events chan func()
 	done   <-chan struct{}
 
+	// record is as it was at the start, or nil if there was none.
+	record *record
 	// marker is nil without a runtime folder. Once the node serves, only the sync loop touches it.
 	marker *markerFile
 
@@ -128,6 +132,9 @@ func Run(ctx context.Context, config Config) error {
 	config.Clock = cmp.Or[HostClock](config.Clock, osClock{})
 	n := &node{Config: config, steady: newSteadyClock(config.Clock), startedAt: config.Clock.Uptime(), events: make(chan func(), maxEvents)}
 	n.keys.keys, n.keys.load = []chain.PrivateKey{config.Key}, config.NextKey
+	if err := n.loadRecord(); err != nil {
+		return err
+	}
 	defer func() {
 		if n.marker != nil {
 			n.marker.file.Close()
@@ -167,7 +174,7 @@ func (n *node) makeCore() (err error) {
 	rand.Read(boot[:])
 	n.boot = binary.BigEndian.Uint64(boot[:])
 	n.core, err = consensus.New(consensus.Config{
-		Self: n.self, Key: n.Key, SpareKeys: n.keys.keys[1:], Boot: n.boot, Predecessor: n.openMarker(),
+		Self: n.self, Key: n.Key, SpareKeys: n.keys.keys[1:], Boot: n.boot, Predecessor: n.openMarker(), ChainBegun: n.record != nil,
 		ClockDrift: n.ClockDrift, MaxClockJump: n.MaxClockJump, Store: n.store, Replica: n.daemon.Replica, Host: n, Log: n.Log,
 		RestartGrace: restartGrace,
 		Beside:       func(call func()) { go call() },
@@ -247,6 +254,7 @@ func (n *node) run(ctx, stop context.Context, group *errgroup.Group) (err error)
 	group.Go(func() error { n.forward.run(ctx); return nil })
 	group.Go(func() error { n.backfill.Run(ctx); return nil })
 	group.Go(func() error { n.serveOperator(ctx); return nil })
+	group.Go(func() error { n.keepRecord(ctx); return nil })
 	group.Go(func() error { n.watch(ctx); return nil })
 	group.Go(func() error { return n.followSeat(ctx, network) })
 	disk := newDisk(n)
@@ -343,7 +351,7 @@ func (n *node) Health() rpc.Health {
 	case len(view.AcrossFork) > 0:
 		health.Reason = describeSettledFork(view.AcrossFork)
 	case view.Wait.Missing > 0:
-		health.Reason = describeWait(view.Wait, network)
+		health.Reason = n.describeWait(view.Wait, network)
 		for _, v := range view.Wait.Absent {
 			health.WaitingFor = append(health.WaitingFor, int(v))
 		}

@@ -1,0 +1,67 @@
+package validator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"kestrel/chain"
+	"kestrel/internal/wait"
+)
+
+// A record says how far the validator has seen the chain come. It is kept apart from the data folder, so
+// it outlives a lost disk, and no backup of that brings an older one back. If it exists, the chain has begun.
+//
+// Without it, founders on old or newly prepared disks cannot know that the validators have changed, and may carry on an epoch that has ended.
+type record struct {
+	// Epoch is the latest in which it has locked a partial block.
+	Epoch chain.Epoch `json:"epoch"`
+}
+
+// recordPath is the same for all of a validator's keys, as long as they share a file.
+func (n *node) recordPath() string {
+	return fmt.Sprintf("%s.%x.seen", n.RecordPrefix, n.Genesis.Network.ID[:8])
+}
+
+// loadRecord sets n.record, if there is one.
+func (n *node) loadRecord() error {
+	if n.RecordPrefix == "" {
+		return nil
+	}
+	var saved record
+	switch err := readJSON(n.recordPath(), &saved); {
+	case err == nil:
+		n.record = &saved
+	case !errors.Is(err, os.ErrNotExist):
+		return fmt.Errorf("cannot read %s, the record of the latest epoch: %w", n.recordPath(), err)
+	}
+	return nil
+}
+
+// describeLostEpoch says why the validator must not take its seat in this network, or is empty if it may.
+func (n *node) describeLostEpoch(network *chain.Network) string {
+	if n.record == nil || n.record.Epoch <= network.Epoch {
+		return ""
+	}
+	return fmt.Sprintf("this validator has been in epoch %d, but its disk knows only of epoch %d, so it waits until a validator of a later one is in reach. "+
+		"Only if that epoch is lost or given up everywhere, remove %s and start it again", n.record.Epoch, network.Epoch, n.recordPath())
+}
+
+// keepRecord keeps the record up to date, until the context ends. It is never ahead of the disk, or a loss of power could leave nobody who knows of its epoch.
+func (n *node) keepRecord(ctx context.Context) {
+	saved, warning := n.record, reminder{}
+	for n.RecordPrefix != "" && wait.For(ctx, operatorPoll) {
+		locked := n.replica.Tips().Locked
+		latest := &record{locked.Term.Epoch()}
+		if locked.Seq == 0 || saved != nil && latest.Epoch <= saved.Epoch || !warning.due(n.steady(), true) || n.store.Sync() != nil {
+			continue
+		}
+		if err := errors.Join(os.MkdirAll(filepath.Dir(n.RecordPrefix), 0o700), writeJSON(n.recordPath(), latest)); err != nil {
+			n.Log.Warn("cannot record the latest epoch, so on an old disk this validator may help to carry on one that has ended; set record-dir to a folder that it can write", "error", err)
+		} else {
+			saved, warning = latest, reminder{}
+		}
+	}
+}

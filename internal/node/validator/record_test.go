@@ -1,0 +1,118 @@
+package validator
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/lab/memnet"
+)
+
+func newRecordingNetwork(t *testing.T, size int) *network {
+	keys := t.TempDir()
+	return newNetworkIn(t, t.TempDir(), size, func(_ int, config *Config) { config.RecordPrefix = filepath.Join(keys, filepath.Base(config.Data)) })
+}
+
+func (n *network) check(err error) {
+	n.t.Helper()
+	if err != nil {
+		n.t.Fatal(err)
+	}
+}
+
+// loseDisk is for a validator that has stopped.
+func (n *network) loseDisk(v int) {
+	n.t.Helper()
+	n.check(os.RemoveAll(n.members[v].dir))
+	n.check(os.RemoveAll(n.members[v].runtimeDir))
+}
+
+// Validator 0 gets a backup from epoch 0, and validator 2 has been away since then. Together they were a majority.
+func TestABackupFromAnEarlierEpochIsNoWitnessThere(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n, backup := newRecordingNetwork(t, 3), filepath.Join(t.TempDir(), "backup")
+		n.pay(0, 0)
+		n.stop(0)
+		n.check(os.CopyFS(backup, os.DirFS(n.members[0].dir)))
+		n.start(0)
+		n.pay(0, 0)
+		n.stop(2)
+		n.changeValidators(0, chain.Edit{Kind: chain.MoveValidator, Validator: 1, Address: n.peers[1]})
+		n.pay(0, 0)
+		time.Sleep(time.Second)
+		n.stop(0)
+		n.stop(1)
+		n.loseDisk(0)
+		n.check(os.Rename(backup, n.members[0].dir))
+		n.start(0)
+		n.start(2)
+		time.Sleep(5 * time.Second)
+		n.expectReason(0, "has been in epoch 1")
+		n.expectReason(2, "a majority is missing")
+		n.start(1)
+		n.expectPaid(0, 3)
+		n.pay(0, 0)
+	})
+}
+
+func TestAFounderThatIsPreparedAgainBeginsNoSecondChain(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newRecordingNetwork(t, 1)
+		n.pay(0, 0)
+		time.Sleep(time.Second)
+		n.stop(0)
+		n.loseDisk(0)
+		n.check(InitDisk(n.members[0].dir, n.Genesis.Network.ID))
+		n.start(0)
+		time.Sleep(10 * time.Second)
+		n.expectReason(0, "the chain has begun")
+	})
+}
+
+func TestADiskIsNotTrustedWhileAReadNodeHoldsMoreThanAnyValidator(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 3)
+		n.pay(1, 1)
+		n.stop(1)
+		reader, stopReader := n.startReader()
+		time.Sleep(3 * time.Second)
+		n.pay(0, 0)
+		n.expectPage(reader+"/readyz", http.StatusOK, "ready")
+		address := strings.TrimPrefix(n.members[0].url, "http://")
+		n.adjust = append(n.adjust, func(v int, config *Config) {
+			if v == 0 { // where the read node looks for it
+				n.check(config.Listener.Close())
+				config.Listener = must(n.net.Listen(address))
+			}
+		})
+		for _, v := range []int{0, 2} {
+			n.stop(v)
+			n.loseDisk(v)
+		}
+		for v := range 3 {
+			n.start(v)
+		}
+		time.Sleep(10 * time.Second)
+		if _, err := TrustDisk(t.Context(), n.members[0].dir); err == nil || !strings.Contains(err.Error(), "the read node at") {
+			t.Fatalf("the order was answered with %v", err)
+		}
+		stopReader()
+		must(TrustDisk(t.Context(), n.members[0].dir))
+		n.expectStatus(0, "votes", func(s api.Status) bool { return s.Voting })
+	})
+}
+
+func TestAValidatorWithoutASeatCountsNoPeers(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 3)
+		n.expectPage(n.members[2].url+"/metrics", http.StatusOK, "\nkestrel_live_peers 2\n")
+		n.changeValidators(0, chain.Edit{Kind: chain.RemoveValidator, Validator: 2})
+		n.expectPage(n.members[2].url+"/metrics", http.StatusOK, "\nkestrel_live_peers 0\n")
+		n.expectPage(n.members[0].url+"/metrics", http.StatusOK, "\nkestrel_live_peers 1\n")
+	})
+}
