@@ -147,7 +147,7 @@ func (n *node) describeWait(w election.Wait, network *chain.Network) string {
 		notes += fmt.Sprintf(". The disks of validators [%s] are empty, or far behind", listValidators(w.Empty))
 	}
 	return fmt.Sprintf("waiting for at least %d more of validators [%s] before voting: they may hold final blocks that nobody in touch remembers, "+
-		"since validators [%s] have restarted and cannot show that their disks are current. If the absent ones cannot be brought back, "+
+		"since validators [%s] have restarted, or been without their keys, and cannot show that their disks are current. If the absent ones cannot be brought back, "+
 		"the operators of the restarted ones can run 'kestrel disk trust', which may undo final payments if a disk is old or empty%s", w.Missing, listValidators(w.Absent), listValidators(w.Unsure), notes)
 }
 
