@@ -37,7 +37,7 @@ func TestTheChainResumesFromAnArchiveNodesFolder(t *testing.T) {
 		c.start(2, new(store.Memory))
 		c.until("all hold what the archive did", func() bool { return c.nodes[1].locked().Seq == last && c.nodes[2].locked().Seq == last })
 		for _, n := range c.nodes {
-			n.TrustDisk()
+			_ = n.TrustDisk() // It refuses where it is not needed.
 		}
 		c.until("the chain has resumed", func() bool {
 			return c.nodes[1].log.Trust == chainlog.DiskRejoined && c.nodes[1].locked().Seq > last+2*chain.PartialsPerBlock

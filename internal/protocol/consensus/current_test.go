@@ -22,7 +22,7 @@ func (c *cluster) leaveAClockBehind(skew time.Duration) (behind *node, rest []*n
 	}
 	c.run(5 * time.Second)
 	for _, n := range rest {
-		n.TrustDisk()
+		_ = n.TrustDisk() // It refuses where it is not needed.
 	}
 	c.expectProgress(rest...)
 	return behind, rest

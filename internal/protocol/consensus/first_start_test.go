@@ -47,7 +47,7 @@ func TestAChainBeginsOnlyWhenEveryFounderHasPermission(t *testing.T) {
 			c.start(v, c.preparedDisk())
 		}
 		forgotten := c.start(last, new(store.Memory))
-		forgotten.TrustDisk()
+		c.expect(forgotten.TrustDisk() != nil, "the order was taken")
 		c.expectNoChain(c.nodes...)
 		for _, n := range c.nodes {
 			wait := n.View().Wait
@@ -140,7 +140,7 @@ func TestOperatorsCanEndAWaitBeforeTheFirstLock(t *testing.T) {
 	wait := late.View().Wait
 	c.expect(late.locked().Seq == 0 && wait.Missing > 0 && !wait.NoChain, "it waits for %+v", wait)
 
-	late.TrustDisk()
+	c.check(late.TrustDisk())
 	c.expectProgress()
 }
 
@@ -172,7 +172,7 @@ func TestAMajorityOfEmptyDisksNeverGoesOnByItself(t *testing.T) {
 	c.expect(wait.Missing == 1 && !wait.NoChain && slices.Equal(wait.Empty, []chain.Validator{0, 1}), "it waits for %+v", wait)
 
 	c.allowForks = true // the operator accepts the loss of what only those disks held
-	c.nodes[0].TrustDisk()
+	c.check(c.nodes[0].TrustDisk())
 	c.expectProgress()
 }
 

@@ -173,7 +173,7 @@ func TestOperatorsCanVouchForTheirDisksBesideAPeerInAnEarlierEpoch(t *testing.T)
 	wait := rebooted[0].View().Wait
 	c.expect(wait.Missing > 0 && slices.Equal(wait.Absent, []chain.Validator{behind.Self}), "it waits for %+v", wait)
 	for _, n := range rebooted {
-		n.TrustDisk()
+		c.check(n.TrustDisk())
 	}
 	c.expectProgress(rebooted...)
 }

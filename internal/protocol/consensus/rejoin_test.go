@@ -101,10 +101,10 @@ func TestOperatorsCanVouchForTheirDisks(t *testing.T) {
 		c.restart(n)
 	}
 	for _, n := range c.nodes[:3] {
-		n.TrustDisk()
+		c.check(n.TrustDisk())
 	}
 	c.expectHalt(c.running()...)
-	c.nodes[3].TrustDisk()
+	c.check(c.nodes[3].TrustDisk())
 	c.expectProgress()
 	c.expectVerdict(c.running(), id, acceptance, api.StateFinal)
 }

@@ -304,7 +304,7 @@ func TestALockBeyondTheBaseFreesAValidatorThatStoppedForAnOrdinaryRestart(t *tes
 	lost.dead, c.lose = true, nil
 	c.run(2 * time.Second)
 	c.expect(stopped.Replica.Obstacle() == nil, "it is still stopped")
-	stopped.TrustDisk() // it rejoins as usual, and one witness is too few
+	c.check(stopped.TrustDisk()) // it rejoins as usual, and one witness is too few
 	c.expectProgress(stopped, survivor)
 	c.expectVerdict([]*node{stopped, survivor}, id, acceptance, api.StateFinal)
 	c.expectRefusal(stopped, restart, "moved on")
@@ -343,7 +343,7 @@ func TestAValidatorThatRebootsBeforeItsConsentCanFinishTheRestart(t *testing.T) 
 	c.run(3 * time.Second)
 	wait := rebooted.View().Wait
 	c.expect(wait.Missing > 0 && slices.Contains(wait.Absent, kept[0].Self) && slices.Contains(wait.Absent, kept[1].Self), "it waits for %+v", wait)
-	rebooted.TrustDisk()
+	c.check(rebooted.TrustDisk())
 	c.expect(c.gatherConsents(restart, rebooted) == 3, "its operator's word does not count")
 }
 
@@ -374,7 +374,7 @@ func TestTheOnlyCopyOfTheChainOnANewDiskConsentsWithANewKey(t *testing.T) {
 	c.expect(c.gatherConsents(restart, last) == 1, "it does not consent with a new key")
 	c.check(last.Replica.Learn(restart))
 	c.run(time.Second)
-	last.TrustDisk()
+	c.check(last.TrustDisk())
 	c.expectProgress(last)
 }
 
