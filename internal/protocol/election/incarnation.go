@@ -46,7 +46,7 @@ func (r *Receipt) Read(d *chain.Decoder) {
 
 // newborn reports whether the sender's incarnation has yet to rejoin for the first time, and so claims to remember nothing.
 func (s *State) newborn() bool {
-	return s.Incarnation.Since == 0 && (s.Incarnation.ID != 0 || s.Trust < chainlog.DiskProven)
+	return s.Incarnation.Since == 0 && (s.Incarnation.ID != 0 || s.Trust < chainlog.DiskProven && s.Term.Epoch() == 0)
 }
 
 // superseded reports whether a peer relies on a memory from before the latest incarnation that we know of in its seat.
