@@ -191,6 +191,8 @@ type IndexError struct {
 	Message string `json:"message"`
 	// Parameter names the one that is at fault, if one is.
 	Parameter string `json:"parameter,omitempty"`
+	// AsOf is that of the IndexFailure. The client fills it in.
+	AsOf *IndexAsOf `json:"-"`
 }
 
 func (e *IndexError) Error() string { return e.Reason + ": " + e.Message }

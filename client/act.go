@@ -179,6 +179,7 @@ func (s *submission) attempt(ctx context.Context) (Receipt, error) {
 		s.expiry = 0
 		return Receipt{}, errLaneClock
 	case err != nil:
+		s.client.doubtLane(l)
 		return Receipt{}, err
 	case answer.State != api.StateFinal:
 		return Receipt{}, fmt.Errorf("the act is %s", answer.State)
@@ -197,7 +198,7 @@ func (s *submission) wrap(ctx context.Context, l *link) (*chain.Payment, error) 
 		s.expiry = chain.ExpiryAt(now.Add(chain.MaxLifetime / 2))
 	}
 	// Any node forwards to any lane, so even a client with one URL can leave a bad lane.
-	lane := s.client.laneFrom(l.status.Lane, s.attempts/len(s.client.links))
+	lane := s.client.laneOf(l, s.attempts/len(s.client.links))
 	s.attempts++
 	return s.act.Payment(lane, s.expiry), nil
 }

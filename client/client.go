@@ -49,7 +49,7 @@ type Config struct {
 	// Patience is how long a node may keep silent before the client gives up its connection. The default is 1.5 s.
 	Patience time.Duration
 	// OnFollow, if not nil, is told when [Client.Follow] has subscribed at a node, with a nil error, and why it left
-	// or could not reach one. Follow itself only says that it is stale, so this is what a program can log.
+	// or could not reach one. Follow itself only says that it is stale, so this is what a program can log. The URL has no token.
 	OnFollow func(url string, err error)
 	// NoHedging makes Pay and Track send a purchase again only after a failure, and never because a node is slow.
 	NoHedging bool
@@ -69,12 +69,15 @@ type Client struct {
 	latest  atomic.Pointer[chain.Network]
 	advisor *retry.Advisor
 	clock   *chainClock
-	// askingTime is held by the one caller that is asking the nodes for the time.
-	askingTime chan struct{}
+	// open ends with Close. What callers share, such as a dial, runs under it, so that no caller can cut it short.
+	open  context.Context
+	close context.CancelFunc
 
-	mu     sync.Mutex
-	links  []*link // by URL; nil until used
-	closed bool
+	mu    sync.Mutex
+	links []*link // by URL; nil until used
+	// dials holds those that are under way, by URL, and askingTime the question for the time, if there is one.
+	dials      []*errand
+	askingTime *errand
 	// lock is the latest that the client has verified.
 	lock chain.Ballot
 	// seen holds the latest seq that the client has reported at each level.
@@ -89,7 +92,10 @@ type link struct {
 	node    int // its place among the URLs
 	network *chain.Network
 	status  api.Status // as of connecting
-	// roundTrip is how long that status took.
+	// lane is the one that the node named in its latest status, and laneDue the uptime before which a failure need not ask for another.
+	lane    atomic.Uint32
+	laneDue atomic.Int64
+	// roundTrip is how long the first status took.
 	roundTrip time.Duration
 	// askingEpochs is held by the one caller that is asking this node for proofs of epochs.
 	askingEpochs chan struct{}
@@ -108,8 +114,13 @@ func connect(ctx context.Context, config Config, clock *chainClock) (*Client, er
 	if len(config.URLs) == 0 {
 		return nil, errors.New("a client needs the URL of at least one node")
 	}
+	for _, url := range config.URLs {
+		if err := checkURL(url); err != nil {
+			return nil, err
+		}
+	}
 	config.Patience = cmp.Or(config.Patience, retry.DefaultPatience)
-	c := &Client{config: config, clock: clock, askingTime: make(chan struct{}, 1), links: make([]*link, len(config.URLs))}
+	c := &Client{config: config, clock: clock, links: make([]*link, len(config.URLs)), dials: make([]*errand, len(config.URLs))}
 	var failures []error
 	for node := range config.URLs {
 		l, err := c.dial(ctx, node)
@@ -119,6 +130,7 @@ func connect(ctx context.Context, config Config, clock *chainClock) (*Client, er
 			continue
 		}
 		c.links[node], c.network, c.config.ChainID = l, l.network, l.network.ID
+		c.open, c.close = context.WithCancel(context.WithoutCancel(ctx))
 		c.advisor = retry.NewAdvisor(len(config.URLs), l.roundTrip)
 		for failed := range node {
 			c.advisor.Suspect(failed, uptime())
@@ -128,17 +140,16 @@ func connect(ctx context.Context, config Config, clock *chainClock) (*Client, er
 	return nil, errors.Join(failures...)
 }
 
-func (c *Client) isClosed() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.closed
-}
+func (c *Client) isClosed() bool { return c.open.Err() != nil }
+
+// name returns a node's URL without its token.
+func (c *Client) name(node int) string { return redact(c.config.URLs[node]) }
 
 // Close ends the client's connections. Each Follow has one of its own, which ends with its loop.
 func (c *Client) Close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.closed = true
+	c.close()
 	for _, l := range c.links {
 		if l != nil {
 			l.Close()
@@ -161,7 +172,7 @@ func (c *Client) dial(ctx context.Context, node int) (*link, error) {
 	}
 	if err != nil {
 		conn.Close()
-		return nil, fmt.Errorf("%s: %w", c.config.URLs[node], err)
+		return nil, fmt.Errorf("%s: %w", c.name(node), err)
 	}
 	return l, nil
 }
@@ -182,35 +193,76 @@ func (l *link) identify(ctx context.Context, want chain.Hash, clock *chainClock)
 	asked, began := clock.read(), uptime()
 	if err = l.Call(ctx, api.MethodStatus, nil, &l.status); err == nil {
 		l.roundTrip = uptime() - began
+		l.lane.Store(uint32(l.status.Lane))
 		clock.set(&l.status, asked)
 	}
 	return err
 }
 
+// An errand is work that several callers may wait for, and that goes on without them.
+type errand struct {
+	// began is an uptime.
+	began time.Duration
+	done  chan struct{}
+	err   error
+}
+
+// share starts an errand, unless its place holds one that is under way. The caller holds the lock.
+func (c *Client) share(place **errand, work func(context.Context) error) *errand {
+	if *place == nil {
+		e := &errand{began: uptime(), done: make(chan struct{})}
+		*place = e
+		go func() {
+			defer close(e.done)
+			e.err = work(c.open)
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			if *place = nil; c.isClosed() {
+				e.err = ErrClosed
+			}
+		}()
+	}
+	return *place
+}
+
+func (e *errand) wait(ctx context.Context) error {
+	select {
+	case <-e.done:
+		return e.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 // link returns the shared connection to a node, and makes it if need be.
 func (c *Client) link(ctx context.Context, node int) (*link, error) {
 	c.mu.Lock()
-	l := c.links[node]
-	c.mu.Unlock()
-	if l != nil && l.Err() == nil {
+	if l := c.links[node]; l != nil && l.Err() == nil {
+		c.mu.Unlock()
 		return l, nil
 	}
-	fresh, err := c.dial(ctx, node)
-	if err != nil {
-		c.advisor.Suspect(node, uptime()) // here, because the caller may have run out of time, and so might every later one
+	dial := c.share(&c.dials[node], func(ctx context.Context) error { return c.relink(ctx, node) })
+	c.mu.Unlock()
+	if err := dial.wait(ctx); err != nil {
 		return nil, err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.links[node] == l && !c.closed {
-		c.links[node] = fresh
-		return fresh, nil
-	}
-	fresh.Close()
-	if c.closed {
-		return nil, ErrClosed
-	}
 	return c.links[node], nil
+}
+
+func (c *Client) relink(ctx context.Context, node int) error {
+	fresh, err := c.dial(ctx, node)
+	if err != nil {
+		c.advisor.Suspect(node, uptime()) // here, because every caller may have given up before the dial did
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.links[node] = fresh; c.isClosed() {
+		fresh.Close()
+	}
+	return nil
 }
 
 // call makes one call, which the node may hold for so long. It drops a connection
@@ -220,6 +272,9 @@ func (c *Client) call(ctx context.Context, l *link, held time.Duration, method s
 	if err := l.call(ctx, method, params, result, answered); err != nil {
 		return err
 	}
+	if status, ok := result.(*api.Status); ok {
+		l.lane.Store(uint32(status.Lane))
+	}
 	if err := c.reachEpoch(ctx, l, epochOf(result)); err != nil {
 		return err
 	}
@@ -228,6 +283,9 @@ func (c *Client) call(ctx context.Context, l *link, held time.Duration, method s
 
 // send is call for a payment. It runs queued once the connection has taken that.
 func (c *Client) send(ctx context.Context, l *link, payment *chain.Payment, queued func()) (*api.Payment, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
 	var answer *api.Payment
 	answered, replied := c.dropAfterSilence(l, 0, api.MethodSend), make(chan error, 1)
 	report := clienttrace.Send(ctx, l.node, payment)

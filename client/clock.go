@@ -9,6 +9,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/retry"
 )
 
 // ErrNoTime means that no current node has told the client the chain's time yet, so it cannot set an expiry.
@@ -19,7 +20,7 @@ const freshFor = 2 * time.Second
 
 // Time returns the chain's time, by which purchases expire. It may be minutes away from any wall clock.
 //
-// It asks a current node, unless one has answered in the last two seconds. If there is none in reach,
+// It asks a current node, unless one has answered in the last two seconds. If none answers promptly,
 // it counts on from the last answer on the monotonic clock. If there has never been an answer, it
 // keeps asking until the context ends, and then returns [ErrNoTime].
 func (c *Client) Time(ctx context.Context) (time.Time, error) {
@@ -34,18 +35,23 @@ func (c *Client) Time(ctx context.Context) (time.Time, error) {
 	}
 }
 
-// refreshTime lets one caller ask at a time, so that a crowd of callers shares one answer.
+// refreshTime lets a crowd of callers share one answer. While the clock can be counted on
+// from, they wait only as long as an answer usually takes, and the question goes on without them.
 func (c *Client) refreshTime(ctx context.Context) error {
-	select {
-	case c.askingTime <- struct{}{}:
-		defer func() { <-c.askingTime }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 	if c.clock.fresh() {
 		return nil
 	}
-	return c.read(ctx, func(l *link) error { return c.askTime(ctx, l) })
+	c.mu.Lock()
+	asking := c.share(&c.askingTime, func(ctx context.Context) error {
+		return c.read(ctx, func(l *link) error { return c.askTime(ctx, l) })
+	})
+	c.mu.Unlock()
+	if c.clock.steady() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, asking.began+c.advisor.UsualLimit(retry.Acceptance)-uptime())
+		defer cancel()
+	}
+	return asking.wait(ctx)
 }
 
 // askTime sets the clock by one node, or fails with ErrStale if that node is not current.
@@ -114,4 +120,12 @@ func (c *chainClock) fresh() bool {
 	defer c.mu.Unlock()
 	now := c.read()
 	return !c.told.IsZero() && now.monotonic-c.asked.monotonic < freshFor && now.wall.Sub(c.asked.wall).Abs() < freshFor
+}
+
+// steady reports whether the time is known, and the device's clocks have kept step since, as they do unless it sleeps.
+func (c *chainClock) steady() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := c.read()
+	return !c.told.IsZero() && (now.wall.Sub(c.asked.wall)-(now.monotonic-c.asked.monotonic)).Abs() < freshFor
 }

@@ -6,8 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/url"
+	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -78,8 +79,8 @@ func DialJSON(ctx context.Context, url string, config Config) (*Conn, error) {
 }
 
 func dial(ctx context.Context, url string, config Config, subprotocols ...string) (*Conn, error) {
-	if !strings.Contains(url, "://") {
-		return nil, fmt.Errorf("a node's URL starts with http:// or https://, as in http://%s", url)
+	if err := checkURL(url); err != nil {
+		return nil, err
 	}
 	if config.DialContext == nil {
 		config.DialContext = new(net.Dialer).DialContext
@@ -91,7 +92,7 @@ func dial(ctx context.Context, url string, config Config, subprotocols ...string
 		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("connecting to %s: %w", url, err)
+		return nil, fmt.Errorf("connecting to %s: %w", redact(url), err)
 	}
 	c := &Conn{
 		socket: s, done: make(chan struct{}),
@@ -99,6 +100,14 @@ func dial(ctx context.Context, url string, config Config, subprotocols ...string
 	}
 	go c.read()
 	return c, nil
+}
+
+// checkURL refuses what cannot be a node's URL. The parser's own error would quote the token.
+func checkURL(address string) error {
+	if parsed, err := url.Parse(address); err != nil || parsed.Host == "" || !slices.Contains([]string{"http", "https", "ws", "wss"}, parsed.Scheme) {
+		return fmt.Errorf("a node's URL starts with http:// or https://, as in http://127.0.0.1:7400, and cannot be %q", redact(address))
+	}
+	return nil
 }
 
 // Go starts a call without waiting. It calls reply exactly once, with the result's
@@ -140,13 +149,17 @@ func (c *Conn) checkRoom() error {
 	return c.err
 }
 
-// Call makes a call and decodes its result into result, unless that is nil.
+// Call makes a call and decodes its result into result, unless that is nil. It sends nothing if the context has ended.
 func (c *Conn) Call(ctx context.Context, method string, params, result any) error {
 	return c.call(ctx, method, params, result, func() {})
 }
 
 // call is Call, and runs ended on the reply or the end of the connection, even if the context ended first.
 func (c *Conn) call(ctx context.Context, method string, params, result any, ended func()) error {
+	if err := ctx.Err(); err != nil {
+		ended()
+		return err
+	}
 	var answer []byte
 	replied := make(chan error, 1)
 	c.Go(method, params, func(result []byte, err error) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -176,6 +177,21 @@ func (c *Client) latestLock() chain.Ballot {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.lock
+}
+
+// laneInterval is the least time between two questions to a node for its lane.
+const laneInterval = 500 * time.Millisecond
+
+// doubtLane asks a node in the background which lane it offers now, and so also learns of new validators.
+func (c *Client) doubtLane(l *link) {
+	if due := l.laneDue.Load(); int64(uptime()) >= due && l.laneDue.CompareAndSwap(due, int64(uptime()+laneInterval)) {
+		go c.askTime(c.open, l) //nolint:errcheck // The next failure asks again.
+	}
+}
+
+// laneOf returns the lane that lies so many validators after the one that a node offers.
+func (c *Client) laneOf(l *link, steps int) chain.Validator {
+	return c.laneFrom(chain.Validator(l.lane.Load()), steps)
 }
 
 // laneFrom returns the lane that lies so many validators after one, which may have been removed.

@@ -120,8 +120,8 @@ func (f *follower) report(err error) {
 	if errors.Is(err, errNoSequel) {
 		err = ErrReset
 	}
-	if config := &f.client.config; config.OnFollow != nil {
-		config.OnFollow(config.URLs[f.Node], err)
+	if onFollow := f.client.config.OnFollow; onFollow != nil {
+		onFollow(f.client.name(f.Node), err)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -107,10 +108,17 @@ func (x *Index) History(ctx context.Context, account chain.Address, query Histor
 }
 
 // AllHistory yields the payments of every page of [Index.History] in turn. It ends after an error.
+//
+// The list is complete as far as the index that gave the first page had got; NotBefore demands a place for that.
+// If a later page comes from one that has less, such as another behind the same proxy, that is an error.
 func (x *Index) AllHistory(ctx context.Context, account chain.Address, query HistoryQuery) iter.Seq2[api.IndexedPayment, error] {
 	return func(yield func(api.IndexedPayment, error) bool) {
+		var first *api.IndexAsOf
 		for query, more := query, true; more; {
 			page, err := x.History(ctx, account, query)
+			if first = cmp.Or(first, &page.AsOf); err == nil && page.AsOf.Since > first.Since {
+				err = &api.IndexError{Reason: api.IndexNotHeld, Message: "a page came from an index that begins later than that of the first"}
+			}
 			if err != nil {
 				yield(api.IndexedPayment{}, err)
 				return
@@ -120,7 +128,11 @@ func (x *Index) AllHistory(ctx context.Context, account chain.Address, query His
 					return
 				}
 			}
-			query.Page, more = page.Next, page.Next != ""
+			reached := first.Locked
+			if query.Level == chain.Final {
+				reached = first.Final
+			}
+			query.Page, query.NotBefore, more = page.Next, max(query.NotBefore, reached), page.Next != ""
 		}
 	}
 }
@@ -173,20 +185,23 @@ func ask[Answer any](ctx context.Context, x *Index, method, path string, body an
 		return answer, err
 	}
 	response, err := cmp.Or(x.HTTP, http.DefaultClient).Do(request)
+	if failure, ok := errors.AsType[*url.Error](err); ok {
+		failure.URL = redact(failure.URL)
+	}
 	if err != nil {
 		return answer, err
 	}
 	defer response.Body.Close()
 	text, err := io.ReadAll(io.LimitReader(response.Body, largestIndexAnswer))
 	if err != nil {
-		return answer, fmt.Errorf("reading the answer of %s: %w", x.URL, err)
+		return answer, fmt.Errorf("reading the answer of %s: %w", redact(x.URL), err)
 	}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		var failure api.IndexFailure
 		if Decode(text, &failure) != nil || failure.Error == nil {
-			return answer, fmt.Errorf("%s answered %s, and not as an index does", x.URL, response.Status)
+			return answer, fmt.Errorf("%s answered %s, and not as an index does", redact(x.URL), response.Status)
 		}
-		switch failure.Error.Reason {
+		switch failure.Error.AsOf = failure.AsOf; failure.Error.Reason {
 		case api.IndexWrongChain:
 			return answer, fmt.Errorf("%w: %w", ErrWrongChain, failure.Error)
 		case api.IndexConflict:
@@ -195,7 +210,7 @@ func ask[Answer any](ctx context.Context, x *Index, method, path string, body an
 		return answer, failure.Error
 	}
 	if err := Decode(text, &answer); err != nil {
-		return answer, fmt.Errorf("reading the answer of %s: %w", x.URL, err)
+		return answer, fmt.Errorf("reading the answer of %s: %w", redact(x.URL), err)
 	}
 	return answer, nil
 }
@@ -209,7 +224,7 @@ func (x *Index) newRequest(ctx context.Context, method, path string, body any) (
 	}
 	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(x.URL, "/")+path, &text)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("an index's URL cannot be %q", redact(x.URL)) // The parser's own error would quote the token.
 	}
 	if x.ChainID != (chain.Hash{}) {
 		query := request.URL.Query()

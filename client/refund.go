@@ -10,6 +10,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/retry"
 	"kestrel/internal/wait"
 )
 
@@ -54,13 +55,13 @@ const (
 //
 // It is safe to call again after any error, however late, and from several processes at once. A payment
 // gets one refund for each reference, and its refunds never add up to more than its amount.
-// A repeated call returns the first one's receipt, without a Proof if it was found in the index.
+// A repeated call returns the first one's receipt. That lacks a Proof, and is the index's word, only if the nodes in reach have pruned it.
 //
 // The clients keep that limit, and the ledger does not: whoever has the key can pay any amount and call it a refund.
 // The index must be one that you trust. While it is behind the chain, Refund waits for it.
 // docs/refunds.md explains how it works.
 //
-// The error is one of the three refusals above, one of [Client.Pay]'s, or the index's.
+// The error is one of the three refusals above, one of [Client.Pay]'s, or the index's. An index that cannot know of the payment gives [api.IndexNotHeld].
 func (c *Client) Refund(ctx context.Context, key Signer, index *Index, refund Refund, level chain.Level) (Receipt, error) {
 	if err := cmp.Or(refund.check(), checkLevel(level)); err != nil {
 		return Receipt{}, err
@@ -76,7 +77,7 @@ func (c *Client) Refund(ctx context.Context, key Signer, index *Index, refund Re
 	}
 	for err == nil {
 		var receipt Receipt
-		if receipt, err = r.attempt(ctx); !errors.Is(err, ErrExpired) {
+		if receipt, err = r.attempt(ctx); !errors.Is(err, ErrExpired) && notFound(err) == nil { // Another index may have answered.
 			return receipt, err
 		}
 		err = r.pause(ctx)
@@ -116,16 +117,38 @@ func (r *refunder) awaitOriginal(ctx context.Context) error {
 			r.original = found.Payment.Receipt.Receipt
 			return r.checkOriginal(found.Payment.IsRefund)
 		}
-		if failure, ok := errors.AsType[*api.IndexError](err); !ok || failure.Reason != api.IndexNotFound {
+		// Only the answer itself says how far it holds: the status may be another index's, behind the same proxy.
+		asOf := notFound(err)
+		if asOf == nil {
 			return err
 		}
-		if status.AsOf.FinalTime.Time().After(r.began.Add(chain.SlotDuration)) {
-			return fmt.Errorf("%w: the index does not hold %s", ErrNotRefundable, r.refund.Payment)
+		if asOf.FinalTime.Time().After(r.began.Add(chain.SlotDuration)) {
+			return cmp.Or(r.checkHeld(ctx, &status, asOf), fmt.Errorf("%w: the index does not hold %s", ErrNotRefundable, r.refund.Payment))
 		}
 		if err := r.pause(ctx); err != nil {
 			return err
 		}
 	}
+}
+
+// notFound returns as of when an index lacks a payment, or nil for any other error.
+func notFound(err error) *api.IndexAsOf {
+	if failure, ok := errors.AsType[*api.IndexError](err); ok && failure.Reason == api.IndexNotFound {
+		return cmp.Or(failure.AsOf, new(api.IndexAsOf))
+	}
+	return nil
+}
+
+// checkHeld fails if the index would lack the payment even if it had been made.
+func (r *refunder) checkHeld(ctx context.Context, status *api.IndexStatus, asOf *api.IndexAsOf) error {
+	if expiry := r.refund.Payment.Expiry(); asOf.Since != 0 && (expiry == chain.Never || asOf.Since > api.TimeOf(expiry.FirstSlot())) {
+		return &api.IndexError{Reason: api.IndexNotHeld, Message: fmt.Sprintf("the payment may have been made before %s, where this index begins", asOf.Since.Time().Format(time.RFC3339))}
+	}
+	if !status.Limited && status.Scope.Share == nil && len(status.Scope.Accounts) == 0 {
+		return nil
+	}
+	_, err := r.index.History(ctx, r.key.Public().Address(), HistoryQuery{Query: Query{Limit: 1}}) // It refuses an account that it does not show.
+	return err
 }
 
 func (r *refunder) checkOriginal(isRefund bool) error {
@@ -204,13 +227,19 @@ func (r *refunder) settledRefunds(ctx context.Context) (settled refunds, finalTi
 
 // repeat answers a call whose refund has been made already. If that was for all the rest, nothing can be left.
 func (r *refunder) repeat(ctx context.Context, earlier Receipt, left chain.Amount) (Receipt, error) {
-	switch {
-	case r.refund.All && left > 0, !r.refund.All && r.refund.Amount != earlier.Amount:
+	if r.refund.All && left > 0 || !r.refund.All && r.refund.Amount != earlier.Amount {
 		return Receipt{}, fmt.Errorf("%w: %q gave back %v", ErrReferenceUsed, earlier.Reference, earlier.Amount)
-	case earlier.Level < r.level:
-		return r.client.Await(ctx, earlier.ID, r.level)
 	}
-	return earlier, nil
+	confirming := &pursuit{tour: r.client.tour(), id: earlier.ID}
+	confirming.OnPruned = retry.AskThoseInReach
+	proven, err := confirming.reach(ctx, r.level)
+	switch refusal, ok := errors.AsType[*api.Error](err); {
+	case ok && refusal.Code == api.CodePruned && earlier.Level >= r.level:
+		return earlier, nil
+	case SafeToPayAfresh(err), err == nil && proven.Purchase != earlier.Purchase:
+		return Receipt{}, fmt.Errorf("%w: the index lists the refund %s otherwise than the chain does", chain.ErrProof, earlier.ID)
+	}
+	return proven, err
 }
 
 func (r *refunder) amount(settled refunds) (chain.Amount, error) {

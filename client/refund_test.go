@@ -51,10 +51,12 @@ type shop struct {
 	lagging   bool
 	// onQuery is called after the index has answered for a payment's refunds.
 	onQuery func()
+	// alter changes each answer before it is given.
+	alter func(answer any) any
 }
 
 func openShop(t *testing.T) *shop {
-	s := &shop{fixture: start(t, 1), onQuery: func() {}}
+	s := &shop{fixture: start(t, 1), onQuery: func() {}, alter: func(answer any) any { return answer }}
 	s.Slot += 60 - s.Slot%60 // the start of a window
 	sale := s.Purchase(0, 1, 10)
 	s.sale = s.ID(sale)
@@ -66,6 +68,10 @@ func openShop(t *testing.T) *shop {
 	mux.HandleFunc("/v1/status", s.serveIndex)
 	mux.HandleFunc("/v1/payments/{id}", s.serveIndex)
 	mux.HandleFunc("/v1/payments/{id}/refunds", s.serveIndex)
+	mux.HandleFunc("/v1/accounts/", func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusNotFound)
+		_ = json.MarshalWrite(w, api.IndexFailure{Error: &api.IndexError{Reason: api.IndexNotHeld}})
+	})
 	server := s.net.Server(mux)
 	t.Cleanup(server.Close)
 	s.index = &client.Index{URL: server.URL, HTTP: s.net.Client()}
@@ -114,7 +120,7 @@ func (s *shop) serveIndex(w http.ResponseWriter, r *http.Request) {
 		answer = api.IndexStatus{ChainID: s.Genesis.Network.ID, AsOf: asOf}
 	case i < 0:
 		w.WriteHeader(http.StatusNotFound)
-		answer = api.IndexFailure{Error: &api.IndexError{Reason: api.IndexNotFound}}
+		answer = api.IndexFailure{Error: &api.IndexError{Reason: api.IndexNotFound}, AsOf: &asOf}
 		defer onQuery()
 	case r.Pattern == "/v1/payments/{id}":
 		answer = api.PaymentAnswer{Payment: held[i], AsOf: asOf}
@@ -128,7 +134,7 @@ func (s *shop) serveIndex(w http.ResponseWriter, r *http.Request) {
 		answer = api.RefundPage{PaymentPage: page, Payment: original}
 		defer onQuery()
 	}
-	if err := json.MarshalWrite(w, answer); err != nil {
+	if err := json.MarshalWrite(w, s.alter(answer)); err != nil {
 		s.t.Log(err)
 	}
 }
@@ -381,4 +387,80 @@ func TestARefundOfNothingDoesNotGiveBackEverything(t *testing.T) {
 		}
 		s.expectRefunded(0)
 	})
+}
+
+func TestAWaitDoesNotShowARefundWhoseTermsMayStillChange(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 1)
+		shown := f.prepare(100, 50*time.Second)
+		shown.Refunds, shown.Salt = f.prepare(8, 0).ID(), chain.Salt{}
+		rival := shown.Purchase
+		rival.Amount = 1
+		f.Nodes[0].Propose(shown.Purchase)
+		time.AfterFunc(time.Second, func() {
+			f.Nodes[0].Fork(0)
+			f.Nodes[0].Finalize(rival)
+		})
+		receipt, err := f.Await(f.ctx, shown.ID(), chain.Provisional)
+		must(t, err)
+		equal(t, receipt.Amount, 1)
+	})
+}
+
+func TestARepeatedRefundIsProven(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		s := openShop(t)
+		s.expect(1, "first", nil)
+		equal(t, s.expect(1, "first", nil).Proof != nil, true)
+		s.alter = func(answer any) any {
+			if page, ok := answer.(api.RefundPage); ok {
+				page.Payments[0].Amount, page.Payments[0].Reference = 7, "second"
+			}
+			return answer
+		}
+		s.expect(7, "second", chain.ErrProof)
+	})
+}
+
+func TestARefundIsNotRefusedOnTheStatusOfAnotherIndex(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		s := openShop(t)
+		s.lag(true)
+		sale := s.Purchase(0, 1, 5)
+		s.sale = s.ID(sale)
+		s.finalize(sale)
+		s.alter = func(answer any) any {
+			if status, ok := answer.(api.IndexStatus); ok {
+				status.AsOf.FinalTime += 3_600_000
+				return status
+			}
+			return answer
+		}
+		s.afterQueries(3, func() { s.lag(false) })
+		s.expect(1, "cake", nil)
+	})
+}
+
+func TestAnIndexThatCannotKnowOfAPaymentDoesNotRefuseItsRefund(t *testing.T) {
+	for _, lacks := range []string{"the past", "the account"} {
+		memnet.Run(t, lacks, func(t *testing.T) {
+			s := openShop(t)
+			s.sale = s.ID(s.Purchase(0, 1, 5))
+			s.alter = func(answer any) any {
+				if failure, ok := answer.(api.IndexFailure); ok {
+					if failure.AsOf.FinalTime += 3_600_000; lacks == "the past" {
+						failure.AsOf.Since = failure.AsOf.FinalTime
+					}
+				} else if status, ok := answer.(api.IndexStatus); ok {
+					if status.AsOf.FinalTime += 3_600_000; lacks == "the account" {
+						status.Scope.Accounts = []chain.Address{s.Address(5)}
+					}
+					return status
+				}
+				return answer
+			}
+			_, err := s.refund(1, "cake")
+			equal(t, reasonOf(err), api.IndexNotHeld)
+		})
+	}
 }

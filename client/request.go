@@ -73,13 +73,17 @@ func (c *Client) checkRequest(request chain.Request) error {
 	if request.ChainID != c.network.ID {
 		return fmt.Errorf("%w: the request is for %s", ErrWrongChain, request.ChainID)
 	}
-	if request.Amount == 0 {
-		return errors.New("the amount must be above zero")
-	}
 	if request.Salt.Reserved() {
 		return errors.New("a request's salt must not begin with four zero bytes")
 	}
-	return cmp.Or(chain.CheckPayee(request.Payee, request.Amount), chain.CheckReference(request.Reference))
+	return checkTerms(request.Payee, request.Amount, request.Reference)
+}
+
+func checkTerms(payee chain.Address, amount chain.Amount, reference string) error {
+	if amount == 0 {
+		return errors.New("the amount must be above zero")
+	}
+	return cmp.Or(chain.CheckPayee(payee, amount), chain.CheckReference(reference))
 }
 
 // ErrRequestExpired means that nobody paid a request and nobody can any more, so the shop may make

@@ -107,7 +107,7 @@ func (c *Client) ProveRestart(ctx context.Context, act *chain.Act, submitter cha
 // From this call on the restart cannot be taken back, even if every node fails: one may have saved it first. So note that down beforehand.
 func (c *Client) DeliverRestart(ctx context.Context, proofs chain.EpochProofs) (took []string, err error) {
 	return askAll(ctx, c, func(node int, l *link) (string, error) {
-		return c.config.URLs[node], c.giveRestart(ctx, l, proofs)
+		return c.name(node), c.giveRestart(ctx, l, proofs)
 	})
 }
 
@@ -141,7 +141,7 @@ func (c *Client) WithdrawRestart(ctx context.Context, act *chain.Act, withdrawal
 		params.Appointments = append(params.Appointments, appointment.Append(nil))
 	}
 	return askAll(ctx, c, func(node int, l *link) (Withdrawn, error) {
-		answer := Withdrawn{URL: c.config.URLs[node]}
+		answer := Withdrawn{URL: c.name(node)}
 		err := c.call(ctx, l, briefly, api.MethodWithdraw, params, &answer.Withdrawn)
 		return answer, err
 	})
@@ -151,14 +151,14 @@ func (c *Client) WithdrawRestart(ctx context.Context, act *chain.Act, withdrawal
 func askAll[T any](ctx context.Context, c *Client, ask func(node int, l *link) (T, error)) (answers []T, err error) {
 	results, failures := make([]T, len(c.config.URLs)), make([]error, len(c.config.URLs))
 	var all sync.WaitGroup
-	for node, url := range c.config.URLs {
+	for node := range c.config.URLs {
 		all.Go(func() {
 			l, err := c.link(ctx, node)
 			if err == nil {
 				results[node], err = ask(node, l)
 			}
 			if err != nil {
-				failures[node] = fmt.Errorf("%s: %w", url, err)
+				failures[node] = fmt.Errorf("%s: %w", c.name(node), err)
 			}
 		})
 	}

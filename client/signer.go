@@ -54,6 +54,9 @@ func (s standardSigner) SignDigest(digest chain.Hash) (signature chain.Signature
 
 // sign makes a payment of the purchase for one lane. The signer must be the purchase's payer.
 func sign(ctx context.Context, signer Signer, purchase Purchase, lane chain.Validator, nonce uint64) (chain.Payment, error) {
+	if err := ctx.Err(); err != nil {
+		return chain.Payment{}, err // Nobody is asked to consent to what has been cancelled.
+	}
 	if key, local := signer.(chain.PrivateKey); local {
 		return purchase.Sign(purchase.ChainID, lane, nonce, key), nil // It cannot block or fail.
 	}

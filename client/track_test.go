@@ -123,11 +123,10 @@ func TestTrackDoesNotTakeANodeThatIsBehindForARevocation(t *testing.T) {
 		expect := f.trackFromFirstNode(purchase)
 		f.Nodes[0].Stop()
 		f.Nodes[0].Finalize()
-		// The client sends again once node 1 has called the purchase pending. Only then does that node catch up.
-		f.Nodes[1].Intercept(func(_ *chain.Payment, r reply) {
-			f.Nodes[1].Follow(f.Nodes[0].Node)
-			r(api.Acceptance{LastSlot: purchase.Expiry.LastSlot()}, nil)
-		})
+		time.Sleep(time.Second) // for a hedge that is under way
+		// Node 1 calls the purchase pending until it catches up. A resend would hold up the news while its signer waits.
+		f.Nodes[1].Intercept(func(*chain.Payment, reply) { f.t.Error("a purchase that is on show was sent again") })
+		time.AfterFunc(2*time.Second, func() { f.Nodes[1].Follow(f.Nodes[0].Node) })
 		expect("final 1")
 	})
 }

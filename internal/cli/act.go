@@ -126,6 +126,7 @@ func (*actSubmitCommand) Help() string {
 }
 
 func (s *actSubmitCommand) Run(ctx context.Context, out io.Writer) error {
+	outliveOutput()
 	file, err := actfile.Load(s.File)
 	if err != nil {
 		return err

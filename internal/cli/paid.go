@@ -27,6 +27,7 @@ Exit codes: 0 paid; 4 expired unpaid, after which the order may get a new reques
 }
 
 func (p *paidCommand) Run(ctx context.Context, out io.Writer) error {
+	outliveOutput()
 	index, err := p.openIndex(p.ChainID, &p.caFlags)
 	if err != nil {
 		return err

@@ -9,11 +9,11 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"time"
 
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/state/fsync"
 	"kestrel/internal/state/keyfile"
 )
 
@@ -62,6 +62,7 @@ type payReport struct {
 }
 
 func (p *payCommand) Run(ctx context.Context, out io.Writer) error {
+	outliveOutput()
 	key, err := keyfile.Load(p.Key)
 	if err != nil {
 		return err
@@ -97,7 +98,7 @@ func (r *payReport) conclude(err error) error {
 		r.Outcome = "paid"
 		return nil
 	case declined:
-		r.Outcome, r.Reason = "declined", decline.Receipt.Reason
+		r.Outcome, r.Reason, r.Receipt = "declined", decline.Receipt.Reason, &decline.Receipt
 		return exitError{err, exitDeclined}
 	case errors.Is(err, client.ErrExpired), errors.Is(err, client.ErrRequestExpired):
 		r.Outcome = "expired"
@@ -184,16 +185,9 @@ func (p *payCommand) loadPurchase(c *client.Client, payer chain.Address) (client
 
 // savePurchase never replaces a file, and has the new one on disk before the money can move.
 func savePurchase(path string, purchase client.Purchase) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	text, err := json.Marshal(purchase)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(json.NewEncoder(file).Encode(purchase), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	folder, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
+	return fsync.Create(path, append(text, '\n'))
 }

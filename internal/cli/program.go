@@ -10,7 +10,9 @@ import (
 	"os"
 	"os/signal"
 	"slices"
+	"strings"
 	"syscall"
+	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 
@@ -120,7 +122,7 @@ func (p Program) run(ctx context.Context, args []string, stdout io.Writer) error
 	} else if args[0] == "help" {
 		args = slices.Concat(args[1:], []string{"--help"})
 	}
-	command, err := parser.Parse(args)
+	command, err := parse(parser, args)
 	if err != nil {
 		err = fmt.Errorf("%w (see --help)", err)
 		if slices.ContainsFunc(parser.Model.Children, func(c *kong.Node) bool { return c.Name == args[0] && isService(c) }) {
@@ -136,3 +138,19 @@ func (p Program) run(ctx context.Context, args []string, stdout io.Writer) error
 	}
 	return command.Run()
 }
+
+// parse first refuses text that is not UTF-8. The parser would replace its bytes, and so make two references or two files' names one.
+func parse(parser *kong.Kong, args []string) (*kong.Context, error) {
+	if i := slices.IndexFunc(args, func(arg string) bool { return !utf8.ValidString(arg) }); i >= 0 {
+		return nil, fmt.Errorf("argument %d is not UTF-8", i+1)
+	}
+	for _, variable := range os.Environ() {
+		if name, value, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "KESTREL_") && !utf8.ValidString(value) {
+			return nil, fmt.Errorf("%s is not UTF-8", name)
+		}
+	}
+	return parser.Parse(args)
+}
+
+// outliveOutput is for a command whose exit code speaks of money. A closed pipe then fails its writes, and does not end it.
+func outliveOutput() { signal.Ignore(syscall.SIGPIPE) }

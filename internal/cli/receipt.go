@@ -47,6 +47,7 @@ Exit codes: 0 paid; 3 declined and 4 expired, after which it is safe to pay afre
 }
 
 func (r *receiptCommand) Run(ctx context.Context, out io.Writer) error {
+	outliveOutput()
 	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
 	r.ChainID = cmp.Or(r.ChainID, r.Subject.request.ChainID)

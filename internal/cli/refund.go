@@ -44,6 +44,7 @@ func (r *refundCommand) Validate() error {
 }
 
 func (r *refundCommand) Run(ctx context.Context, out io.Writer) error {
+	outliveOutput()
 	key, err := keyfile.Load(r.Key)
 	if err != nil {
 		return err

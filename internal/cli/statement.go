@@ -24,7 +24,7 @@ type statementCommand struct {
 	indexFlags
 	FromBlock *uint64       `placeholder:"N" help:"Read a node's blocks in place of an index, from this one on."`
 	ToBlock   uint64        `placeholder:"N" help:"The last of those blocks (default: the latest final one)."`
-	Timeout   time.Duration `default:"30s" help:"How long to wait for an index that is behind the chain."`
+	Timeout   time.Duration `default:"30s" help:"How long to wait for an index that is behind the chain, or for a node that has fallen silent."`
 	clientFlags
 }
 
@@ -61,39 +61,61 @@ func (s *statementCommand) fromIndex(ctx context.Context, table *csv.Writer) err
 	if err != nil {
 		return err
 	}
-	if err := s.awaitCover(ctx, index, days); err != nil {
+	final, err := s.awaitCover(ctx, index, days)
+	if err != nil {
 		return err
 	}
 	_ = table.Write(statementColumns) // Error reports it.
-	query := client.HistoryQuery{Query: client.Query{Level: chain.Final, Limit: 1000}, From: days.start, To: days.end, OldestFirst: true}
-	for payment, err := range index.AllHistory(ctx, chain.Address(s.Account), query) {
-		if err == nil {
-			err = table.Write(s.row(&payment.Receipt, payment.IsRefund))
-		}
-		if err != nil {
+	query := client.HistoryQuery{Query: client.Query{Level: chain.Final, NotBefore: final, Limit: 1000}, From: days.start, To: days.end, OldestFirst: true}
+	for more := true; more; {
+		page, err := s.awaitPage(ctx, index, query)
+		if err := cmp.Or(err, days.checkHeld(page.AsOf)); err != nil {
 			return err
 		}
+		for i := range page.Payments {
+			_ = table.Write(s.row(&page.Payments[i].Receipt, page.Payments[i].IsRefund))
+		}
+		query.Page, more = page.Next, page.Next != "" && table.Error() == nil
 	}
 	table.Flush()
 	return table.Error()
 }
 
-// awaitCover returns once the index has all the payments of the period or, if that is not over, is current.
+// awaitPage asks again while the index is behind. Each answer may come from another one, or from a database that has been restored.
+func (s *statementCommand) awaitPage(ctx context.Context, index *client.Index, query client.HistoryQuery) (api.PaymentPage, error) {
+	for deadline := time.Now().Add(s.Timeout); ; {
+		page, err := index.History(ctx, chain.Address(s.Account), query)
+		if failure, ok := errors.AsType[*api.IndexError](err); !ok || failure.Reason != api.IndexBehind {
+			return page, err
+		}
+		if time.Now().After(deadline) || !wait.For(ctx, 200*time.Millisecond) {
+			return page, exitError{fmt.Errorf("the statement is incomplete: %w", err), exitStale}
+		}
+	}
+}
+
+// checkHeld refuses an index that began after the period did.
+func (p period) checkHeld(asOf api.IndexAsOf) error {
+	if asOf.Since != 0 && p.start.Before(asOf.Since.Time()) {
+		return fmt.Errorf("the statement would be incomplete: the index holds nothing before %s", asOf.Since.Time().Format(time.RFC3339))
+	}
+	return nil
+}
+
+// awaitCover returns the latest final seq once the index has all the payments of the period or, if that is not over, is current.
 // Even a current index is a second or two behind, which matters to a job that asks for yesterday at midnight.
-func (s *statementCommand) awaitCover(ctx context.Context, index *client.Index, days period) error {
+func (s *statementCommand) awaitCover(ctx context.Context, index *client.Index, days period) (final uint64, err error) {
 	open := days.end.IsZero() || time.Now().Before(days.end)
 	for deadline := time.Now().Add(s.Timeout); ; {
 		status, err := index.Status(ctx)
 		switch asOf := status.AsOf; {
-		case err != nil:
-			return err
-		case asOf.Since != 0 && days.start.Before(asOf.Since.Time()):
-			return fmt.Errorf("the statement would be incomplete: the index holds nothing before %s", asOf.Since.Time().Format(time.RFC3339))
+		case err != nil || days.checkHeld(asOf) != nil:
+			return 0, cmp.Or(err, days.checkHeld(asOf))
 		case open && !asOf.Stale, !days.end.IsZero() && !asOf.FinalTime.Time().Before(days.end):
-			return nil
+			return asOf.Final, nil
 		case time.Now().After(deadline) || !wait.For(ctx, 200*time.Millisecond):
 			err := fmt.Errorf("the statement would be incomplete: the index is behind the chain, at %s", asOf.FinalTime.Time().Format(time.RFC3339))
-			return exitError{err, exitStale}
+			return 0, exitError{err, exitStale}
 		}
 	}
 }
@@ -112,12 +134,20 @@ func (s *statementCommand) fromNode(ctx context.Context, table *csv.Writer) erro
 	params := api.SubscribeParams{FromSeq: first, Accounts: []chain.Address{chain.Address(s.Account)}}
 	var unfinished [][]string // rows of the block being read
 	earlier := map[chain.ID]*chain.Receipt{}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stalled := exitError{errors.New("the statement is incomplete: no current node is in reach"), exitStale}
+	patience := time.AfterFunc(s.Timeout, func() { cancel(stalled) })
+	defer patience.Stop()
 	for event, err := range c.Follow(ctx, params) {
-		switch {
+		if event.Type == api.EventHeartbeat {
+			continue
+		}
+		switch patience.Stop(); {
 		case err != nil:
-			return err
-		case event.Type == api.EventRevoked || event.Type == api.EventHeartbeat && event.Stale:
-			return exitError{errors.New("the statement is incomplete: no current node is in reach"), exitStale}
+			return cmp.Or(context.Cause(ctx), err)
+		case event.Type == api.EventRevoked:
+			return stalled
 		case event.Type == api.EventPartial && event.Position.Block <= last:
 			unfinished = append(unfinished, s.rows(&event, earlier)...)
 		case event.Type == api.EventFinal:
@@ -126,6 +156,7 @@ func (s *statementCommand) fromNode(ctx context.Context, table *csv.Writer) erro
 			}
 			unfinished = nil
 		}
+		patience.Reset(s.Timeout)
 	}
 	return table.Error()
 }

@@ -3,8 +3,12 @@ package cli
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -242,4 +246,47 @@ func TestBashCompletesCommandsAndFlags(t *testing.T) {
 			t.Errorf("%q completes to %q (%v), want %q", typed, got, err, want)
 		}
 	}
+}
+
+func TestTextThatIsNotUTF8IsRefusedAndNeverAltered(t *testing.T) {
+	w := newWallet(t)
+	w.Run()
+	w.expectOf(append(w.args("pay --key KEY --to SHOP --amount 1"), "--reference", "caf\xe9"), exitUsage, `^$`)
+}
+
+// The test's own program stands for kestrel, because only a real standard output brings the signal.
+func TestPayOutlivesAClosedPipe(t *testing.T) {
+	if args := os.Getenv("PAY_ARGUMENTS"); args != "" {
+		os.Args = strings.Fields("kestrel " + args)
+		Program{Name: "kestrel", Commands: &commands{}}.Main()
+		return
+	}
+	w := newWallet(t)
+	w.Run()
+	reader, writer, err := os.Pipe()
+	if err != nil || reader.Close() != nil {
+		t.Fatal(err)
+	}
+	defer writer.Close()
+	pay := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestPayOutlivesAClosedPipe$")
+	pay.Env, pay.Stdout = append(os.Environ(), "PAY_ARGUMENTS="+strings.Join(w.args("pay --key KEY --to SHOP --amount 1"), " ")), writer
+	if err := pay.Run(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAStatementIsNotCutShortByAnIndexThatIsBehind(t *testing.T) {
+	w := newWallet(t)
+	proxy := httptest.NewServer(http.HandlerFunc(func(to http.ResponseWriter, r *http.Request) {
+		var answer any = api.PaymentPage{AsOf: api.IndexAsOf{Final: 3, Stale: true}}
+		if r.URL.Path == "/v1/status" {
+			answer = api.IndexStatus{AsOf: api.IndexAsOf{Final: 9}}
+		} else if r.FormValue("not_before") == "9" {
+			to.WriteHeader(http.StatusServiceUnavailable)
+			answer = api.IndexFailure{Error: &api.IndexError{Reason: api.IndexBehind}}
+		}
+		_ = json.NewEncoder(to).Encode(answer)
+	}))
+	defer proxy.Close()
+	w.expect("statement SHOP --timeout 1ms --index "+proxy.URL, exitStale, `^$`)
 }

@@ -174,6 +174,13 @@ func (a *Advisor) hedgeTarget(except int, now time.Duration) int {
 	return untried
 }
 
+// UsualLimit returns the wait for a stage beyond which it is unusually slow.
+func (a *Advisor) UsualLimit(stage Stage) time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.usualLimit(stage)
+}
+
 func (a *Advisor) usualLimit(stage Stage) time.Duration {
 	switch stage {
 	case Connection:

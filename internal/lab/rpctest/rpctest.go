@@ -213,6 +213,13 @@ func (n *Node) SetHealth(caughtUp, stale bool) {
 	n.health.CaughtUp, n.health.Stale = caughtUp, stale
 }
 
+// SetLane changes the lane that the node gives as its nearest.
+func (n *Node) SetLane(lane chain.Validator) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.health.Lane = lane
+}
+
 // SetKeys makes the node report that it votes with one key, and has loaded another unless that is nil.
 func (n *Node) SetKeys(key chain.PublicKey, next *chain.PublicKey) {
 	n.mu.Lock()

@@ -22,12 +22,7 @@ func Save(path string, key chain.PrivateKey) error {
 
 // SaveToken is Save for a secret that is a line of text.
 func SaveToken(path, token string) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteString(token + "\n")
-	return errors.Join(err, file.Sync(), file.Close(), fsync.Folder(filepath.Dir(path)))
+	return fsync.Create(path, []byte(token+"\n"))
 }
 
 // CheckPrivate refuses a key file that is open to other users.

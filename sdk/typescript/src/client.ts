@@ -28,7 +28,7 @@ import { parseAddress } from "./money.js";
 import type { Network } from "./network.js";
 import { type Link, Nodes } from "./nodes.js";
 import { verifyBalance } from "./proof.js";
-import { LONGEST_LIFETIME_MS, checkPayer, purchaseId, randomSalt } from "./purchase.js";
+import { LONGEST_LIFETIME_MS, checkPayee, checkPayer, encodeTerms, purchaseId, randomSalt } from "./purchase.js";
 import { Pursuit } from "./pursuit.js";
 import { type Refund, Refunder } from "./refund.js";
 import { checkRequest, purchaseOf } from "./request.js";
@@ -36,6 +36,7 @@ import { type Signer, addressOf } from "./signer.js";
 import { Submission, type Submitted, askGovernance } from "./submission.js";
 import { Timekeeper } from "./timekeeper.js";
 import { BRIEFLY_MS, Tour } from "./tour.js";
+import { checkNodeUrl } from "./url.js";
 
 /** How far a shop's idea of the chain's time may be ahead of a wallet's. */
 const CLOCK_TOLERANCE_MS = 10_000;
@@ -109,6 +110,7 @@ export class Client {
    */
   static async connect({ urls, chainId, token, patienceMs = 1500, hedge = true }: Config): Promise<Client> {
     if (urls.length === 0) throw new MalformedError("a client needs the URL of at least one node");
+    urls.forEach(checkNodeUrl);
     if (token !== undefined && !/^\w+$/.test(token))
       throw new MalformedError("a token is one word, with no line break");
     const pinned = chainId === undefined ? undefined : toHex(bytes32(chainId));
@@ -127,7 +129,7 @@ export class Client {
   /**
    * Returns the chain's time, by which purchases expire, in milliseconds since 1970. It may be minutes from any wall clock.
    *
-   * It asks a current node, unless one has answered in the last two seconds. If there is none in reach, it
+   * It asks a current node, unless one has answered in the last two seconds. If none answers promptly, it
    * counts on from the last answer. If there has never been an answer, it keeps asking until the signal aborts,
    * and then throws a NoTimeError.
    */
@@ -215,7 +217,7 @@ export class Client {
    *
    * It is safe to call again after any error, however late, and from several processes at once. A payment gets one
    * refund for each reference, and its refunds never add up to more than its amount. A repeated call returns the
-   * first one's receipt.
+   * first one's receipt. That lacks a proof, and is the index's word, only if the nodes in reach have pruned it.
    *
    * The clients keep that limit, and the ledger does not: whoever has the key can pay any amount and call it a refund.
    * The index must be one that you trust. While it is behind the chain, this waits for it until the signal aborts.
@@ -223,10 +225,19 @@ export class Client {
    * It throws a RefundError, one of the errors of `pay`, or one of the index's.
    */
   async refund(key: Signer, index: Index, refund: Refund, options: LevelOptions = {}): Promise<IndexedPayment> {
-    return new Refunder(this, key, index, refund, options).run();
+    const confirm = (id: Hex, level: Level) => {
+      const tour = new Tour(this.#nodes, options.signal);
+      tour.onPruned = "ask those in reach";
+      return this.#reach(new Pursuit(tour, id), level);
+    };
+    const chain = { network: this.network, time: this.time.bind(this), pay: this.pay.bind(this), confirm };
+    return new Refunder(chain, key, index, refund, options).run();
   }
 
-  /** Waits for somebody else's purchase to be paid at the level or higher. It throws as `pay` does. */
+  /**
+   * Waits for somebody else's purchase to be paid at the level or higher. It throws as `pay` does.
+   * A refund is only returned once it is locked: until then its id does not fix its amount or its reference.
+   */
   async wait(id: Hex, { level = "final", signal }: LevelOptions = {}): Promise<ProvenReceipt> {
     return this.#reach(new Pursuit(new Tour(this.#nodes, signal), toHex(bytes32(id))), level);
   }
@@ -322,9 +333,8 @@ export class Client {
   async submit(signed: Act, { signal }: Options = {}): Promise<Submitted> {
     const act = new MoneyAct(signed);
     if (act.chainId !== this.network.chainId) throw new WrongChainError(`the act is for chain ${act.chainId}`);
-    const submitted = await new Submission(new Tour(this.#nodes, signal), act, () => this.time({ signal })).run();
-    if (!submitted.repeat) this.#saw("final", submitted.receipt.seq);
-    return submitted;
+    const submission = new Submission(new Tour(this.#nodes, signal), act, () => this.time({ signal }));
+    return submission.run().finally(() => this.#saw("final", submission.settledAt));
   }
 
   #checkRequest(request: PaymentRequest): void {
@@ -339,6 +349,9 @@ export class Client {
       throw new WrongChainError(`the purchase is for chain ${purchase.chain_id}`);
     }
     checkPayer(purchase, key);
+    encodeTerms(purchase); // A refund's id does not cover all of them.
+    checkPayee(purchase.payee);
+    if (BigInt(purchase.amount) === 0n) throw new MalformedError("an amount must be above zero");
     // A copy, because a change between two sends would make a second purchase.
     const wallet = { key, purchase: { ...purchase }, hedge: this.#hedge };
     return new Pursuit(new Tour(this.#nodes, signal), purchaseId(purchase), wallet);

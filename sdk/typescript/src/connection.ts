@@ -2,6 +2,7 @@ import WebSocket from "#websocket";
 import type { ErrorObject, NodeEvent } from "./api.js";
 import { Backlog } from "./backlog.js";
 import { ConnectionError, RpcError } from "./errors.js";
+import { redact } from "./url.js";
 
 /** A browser cannot slow a socket down. Past either of these, the connection is dropped, and the cursor fetches the rest. */
 const MOST_UNREAD_EVENTS = 1024;
@@ -31,6 +32,8 @@ interface Waiter {
 
 /** One WebSocket to one node, with any number of calls and at most one subscription. */
 export class Connection {
+  /** It has no token. */
+  readonly url: string;
   /** Why the connection ended, once it has. */
   failure: Error | undefined;
   readonly backlog = new Backlog();
@@ -51,10 +54,8 @@ export class Connection {
   /** How many calls have been answered. */
   #answered = 0;
 
-  constructor(
-    readonly url: string,
-    token?: string,
-  ) {
+  constructor(url: string, token?: string) {
+    this.url = redact(url);
     // A browser can set no other header.
     const subprotocols = token === undefined ? [] : ["kestrel.json", `kestrel.token.${token}`];
     this.#socket = new WebSocket(url.replace(/^http/, "ws"), subprotocols);

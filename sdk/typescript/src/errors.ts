@@ -1,4 +1,5 @@
 import type { ErrorObject, Hex, NodeEvent, Position, ProvenReceipt, Reason, Receipt, Retry, Scope } from "./api.js";
+import type { IndexAsOf } from "./index-api.js";
 import { REASONS } from "./reason.js";
 
 /** The base of every error that this library makes. */
@@ -84,7 +85,11 @@ export class IndexError extends KestrelError {
   /** The parameter that is at fault, if one is. */
   readonly parameter: string | undefined;
 
-  constructor({ reason, message, parameter }: { reason: string; message: string; parameter?: string }) {
+  constructor(
+    { reason, message, parameter }: { reason: string; message: string; parameter?: string },
+    /** With "not_found", which is only true as of then. */
+    readonly asOf?: IndexAsOf,
+  ) {
     super(`${reason}: ${message}`);
     this.reason = reason;
     this.parameter = parameter;
@@ -119,12 +124,17 @@ export class DeclinedError extends KestrelError {
   }
 }
 
+const explain = (refusal?: RpcError) => (refusal ? `; it was refused: ${refusal.message}` : "");
+
 /** The purchase's time ran out before it executed. This is final. */
 export class ExpiredError extends KestrelError {
   override name = "ExpiredError";
 
-  constructor(readonly id: Hex) {
-    super(`purchase ${id} expired without executing`);
+  constructor(
+    readonly id: Hex,
+    refusal?: RpcError,
+  ) {
+    super(`purchase ${id} expired without executing${explain(refusal)}`, refusal && { cause: refusal });
   }
 }
 
@@ -160,8 +170,9 @@ export class UndecidedError extends KestrelError {
   constructor(
     readonly id: Hex,
     cause: unknown,
+    refusal?: RpcError,
   ) {
-    super(`purchase ${id} is undecided: ${cause}`, { cause });
+    super(`purchase ${id} is undecided: ${cause}${explain(refusal)}`, { cause });
   }
 }
 

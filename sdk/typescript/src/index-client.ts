@@ -19,6 +19,7 @@ import type {
 } from "./index-api.js";
 import { parseAddress } from "./money.js";
 import { formatRequest, paysRequest } from "./request.js";
+import { redact } from "./url.js";
 
 /** This is longer than an index waits for its database, so that its own error arrives first. */
 const PATIENCE_MS = 15_000;
@@ -42,8 +43,9 @@ export class Index {
    */
   constructor({ url, chainId, token }: { url: string; chainId?: string; token?: string }) {
     this.#chainId = chainId === undefined ? undefined : toHex(bytes32(chainId));
-    this.url = url.replace(/\/$/, "");
-    this.#token = token?.trim();
+    this.url = redact(url).replace(/\/$/, "");
+    // fetch refuses a URL with a password, and quotes it.
+    this.#token = token?.trim() ?? /^[^/]*\/\/[^/:]*:([^/]*)@/.exec(url)?.[1];
   }
 
   /** Returns the index's chain, the accounts that it holds, and how current it is. */
@@ -87,15 +89,25 @@ export class Index {
     return this.#get(`accounts/${parseAddress(account)}/payments`, query, options);
   }
 
-  /** Yields the payments of every page of `history` in turn. */
+  /**
+   * Yields the payments of every page of `history` in turn. The list is complete as far as the index that gave the first
+   * page had got; `not_before` demands a place for that. If a later page comes from one that has less, such as another
+   * behind the same proxy, it throws.
+   */
   async *allHistory(
     account: string,
     query: HistoryQuery = {},
     options?: Options,
   ): AsyncGenerator<IndexedPayment, void> {
-    let { page } = query;
+    let { page, not_before } = query;
+    let first: IndexAsOf | undefined;
     do {
-      const { payments, next } = await this.history(account, { ...query, page }, options);
+      const { payments, next, as_of } = await this.history(account, { ...query, page, not_before }, options);
+      if ((as_of.since ?? 0) > ((first ??= as_of).since ?? 0)) {
+        const message = "a page came from an index that begins later than that of the first";
+        throw new IndexError({ reason: "not_held", message });
+      }
+      not_before = Math.max(not_before ?? 0, query.level === "final" ? first.final : first.locked);
       yield* payments;
       page = next;
     } while (page);
@@ -179,7 +191,7 @@ export class Index {
     if (response.ok) return answer;
     if (answer?.error?.reason === "wrong_chain") throw new WrongChainError(answer.error.message);
     if (answer?.error?.reason === "conflict") throw new ConflictError();
-    if (answer?.error?.reason) throw new IndexError(answer.error);
+    if (answer?.error?.reason) throw new IndexError(answer.error, answer.as_of);
     throw new ConnectionError(`${this.url} answered ${response.status}, and not as an index does`);
   }
 }

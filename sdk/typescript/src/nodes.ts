@@ -6,6 +6,9 @@ import { followEpochs, followOverruling } from "./epochs.js";
 import { ClosedError, ConnectionError, WrongChainError } from "./errors.js";
 import { type Committee, Network, epochOf } from "./network.js";
 
+/** The least time between two questions to a node for its lane. */
+const LANE_INTERVAL_MS = 500;
+
 /** A connection to a node that serves our chain. */
 export interface Link {
   connection: Connection;
@@ -19,7 +22,10 @@ export interface Link {
   epoch?: number;
   /** As of connecting. */
   status: Status;
-  /** How long that status took. */
+  /** The one that the node named in its latest status, and the time before which a failure need not ask for another. */
+  lane: number;
+  laneDue: number;
+  /** How long the first status took. */
   roundTripMs: number;
 }
 
@@ -132,7 +138,7 @@ export class Nodes {
       if (this.#network?.chainId === network.chainId) network = this.#network;
       this.#network = network;
       this.clock.set(status, asked);
-      const link = { connection, network, status, roundTripMs };
+      const link = { connection, network, status, lane: status.lane, laneDue: 0, roundTripMs };
       await this.reachEpochOf(link, status);
       return link;
     } catch (failure) {
@@ -160,10 +166,21 @@ export class Nodes {
     if (!followOverruling(network, proofs)) followEpochs(network, proofs);
   }
 
-  /** Sets the clock by one node. It returns false if that node is not current. */
-  async askTime({ connection }: Link): Promise<boolean> {
+  /** Sets the clock by one node, and takes its lane and its epoch. It returns false if that node is not current. */
+  async askTime(link: Link): Promise<boolean> {
     const asked = readDeviceClocks();
-    return this.clock.set(await connection.call<Status>("kestrel_status", {}, this.patienceMs), asked);
+    const status = await link.connection.call<Status>("kestrel_status", {}, this.patienceMs);
+    const current = this.clock.set(status, asked);
+    link.lane = status.lane;
+    await this.reachEpochOf(link, status);
+    return current;
+  }
+
+  /** Asks a node in the background which lane it offers now, and so also learns of new validators. */
+  doubtLane(link: Link): void {
+    if (performance.now() < link.laneDue) return;
+    link.laneDue = performance.now() + LANE_INTERVAL_MS;
+    this.askTime(link).catch(() => {}); // The next failure asks again.
   }
 
   close(): void {

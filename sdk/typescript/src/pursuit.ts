@@ -53,6 +53,8 @@ export class Pursuit {
   #tooLate = false;
   /** A node has called the purchase expired, and none has contradicted it yet. */
   #suspected = false;
+  /** Why nothing more can be sent, if a node has refused the purchase for good. */
+  #refusal: RpcError | undefined;
   /** The sends that failed through no fault of the purchase. */
   #detours = 0;
   /** The lane of the latest send, and the last one that was given up. */
@@ -66,7 +68,7 @@ export class Pursuit {
     private readonly wallet?: Wallet,
   ) {
     this.#hedger = new Hedger(tour, wallet?.hedge ?? false);
-    tour.timeless = isTransferId(id);
+    if (isTransferId(id)) tour.onPruned = "keep asking";
   }
 
   /** Returns a paid receipt of the level or higher. */
@@ -98,6 +100,8 @@ export class Pursuit {
       } else if (step?.outcome === "declined") {
         if (step.level === "final") throw new DeclinedError(step);
         level = "final"; // Until then a revocation could turn it into a payment.
+      } else if (step?.level === "provisional" && step.refunds !== undefined && !this.wallet) {
+        if (level === "provisional") level = "locked"; // Until then its payer could give the id other terms.
       } else if (step && rank(step.level) >= rank(level)) {
         return step;
       }
@@ -114,11 +118,11 @@ export class Pursuit {
   async #step(level: Level): Promise<ProvenReceipt | Revocation | undefined> {
     if (this.#tooLate) this.#hedger.stop();
     const link = await this.#hedger.wait("connection", this.tour.link());
-    let refusal: RpcError | undefined;
-    if (this.wallet && !this.#sent && !this.#executed && !this.#tooLate) {
+    let refusal: unknown;
+    // While a receipt is on show, a slow signer must not hold up the news of its revocation.
+    if (this.wallet && !this.#sent && !this.#executed && !this.#shown && !this.#tooLate) {
       await this.#send(link, this.wallet).catch((failure) => {
-        // If a hedge is refused, the send before it may still be on its way, so ask before backing off.
-        if (this.#hedger.hedges === 0 || !saysLater(failure)) throw failure;
+        if (!this.#asksDespite(failure)) throw failure;
         refusal = failure;
       });
     }
@@ -140,6 +144,15 @@ export class Pursuit {
     if (refusal && !receipt) throw refusal;
     if (this.#sent && !receipt) this.#hedger.stillPending();
     return receipt;
+  }
+
+  /**
+   * Whether to ask about the purchase before backing off from a send that failed. If a hedge is refused, the send
+   * before it may still be on its way. And once the time is up, there may be a verdict.
+   */
+  #asksDespite(failure: unknown): boolean {
+    const refused = failure instanceof RpcError || failure instanceof StaleError;
+    return (this.#hedger.hedges > 0 && saysLater(failure)) || (refused && this.#lifeMs < 0);
   }
 
   async #ask(link: Link, wait: Level): Promise<Payment> {
@@ -166,8 +179,9 @@ export class Pursuit {
     const room = backlog.room(performance.now());
     if (room !== "free") throw new NoRoom(room);
     // Any node forwards to any lane, so even a client with one URL can leave a bad lane.
-    let lane = link.network.laneFrom(link.status.lane, Math.floor(this.#detours / this.tour.nodes.count));
+    let lane = link.network.laneFrom(link.lane, Math.floor(this.#detours / this.tour.nodes.count));
     if (lane === this.#leftLane) lane = link.network.laneFrom(lane, 1); // Two read nodes may have the same nearest lane.
+    this.tour.signal?.throwIfAborted(); // Nobody is asked to consent to what has been cancelled.
     let payment: Hex | undefined;
     backlog.reserved++;
     try {
@@ -186,18 +200,32 @@ export class Pursuit {
       this.#sent = (await this.#hedger.wait("acceptance", sending)).acceptance;
       if (this.#sent) this.#hedger.accepted();
     } catch (failure) {
-      const reason = failure instanceof RpcError ? failure.reason : undefined;
-      if (reason === "expiry_too_far") {
-        // Our time may be ahead, which would spoil the next purchases too. If this fails, the next refusal asks again.
-        await abortable(this.tour.nodes.askTime(link), this.tour.signal).catch(() => {});
-      }
-      if (reason !== "expired") throw failure;
-      // Ask for the time afresh, because ours is behind if the device has slept unnoticed.
-      await abortable(this.tour.nodes.askTime(link), this.tour.signal);
-      const now = this.tour.nodes.clock.now() ?? Infinity;
-      if (purchase.expiry * 1000 - now > 1000) throw new KestrelError("the lane's clock is ahead of the chain's");
-      this.#tooLate = true; // An earlier send may have got in. Finality will tell.
+      if (!saysLater(failure) && !this.tour.signal?.aborted) this.tour.nodes.doubtLane(link);
+      if (!(failure instanceof RpcError)) throw failure;
+      await this.#weigh(link, failure, purchase);
     }
+  }
+
+  /** Throws what is left of a send's refusal. None ends the pursuit, since an earlier send may have got in. */
+  async #weigh(link: Link, refusal: RpcError, { expiry }: Purchase): Promise<void> {
+    const { nodes, signal } = this.tour;
+    if (refusal.reason === "expiry_too_far") {
+      // Our time may be ahead, which would spoil the next purchases too. If this fails, the next refusal asks again.
+      await abortable(nodes.askTime(link), signal).catch(() => {});
+    }
+    if (refusal.reason === "expired") {
+      // Ask for the time afresh, because ours is behind if the device has slept unnoticed.
+      await abortable(nodes.askTime(link), signal);
+      const now = nodes.clock.now() ?? Infinity;
+      if (expiry * 1000 - now > 1000) throw new KestrelError("the lane's clock is ahead of the chain's");
+    } else if (refusal.retry !== "never") {
+      throw refusal;
+    } else if (refusal.stale || refusal.reason === "no_such_lane") {
+      throw new StaleError(); // It judges by an old state: we sign only for lanes that are proven.
+    } else {
+      this.#refusal = refusal;
+    }
+    this.#tooLate = true; // Finality will tell.
   }
 
   async #judge(link: Link, answer: Payment): Promise<ProvenReceipt | undefined> {
@@ -242,7 +270,7 @@ export class Pursuit {
     if (level !== "final" || header.slot < lastSlot(this.id)) {
       return new ProofError("no final block is past the purchase's expiry");
     }
-    if (this.#suspected) return new ExpiredError(this.id);
+    if (this.#suspected) return new ExpiredError(this.id, this.#refusal);
     this.#suspected = this.#tooLate = true;
     return new KestrelError("one node says that the purchase expired");
   }
@@ -259,7 +287,7 @@ export class Pursuit {
       }
       if (!(failure instanceof Hedged)) await this.tour.recover(failure, this.#lifeMs);
     } catch (cause) {
-      throw new UndecidedError(this.id, cause);
+      throw new UndecidedError(this.id, cause, this.#refusal);
     }
     if (!saysLater(failure)) this.#hedger.resent = true;
     // A node that puts off a question says nothing against a send that was accepted.

@@ -1,6 +1,6 @@
 // Refunds that are safe to repeat, and stay within their payment. docs/refunds.md explains how.
 
-import type { Amount, Hex, Level, Purchase } from "./api.js";
+import type { Amount, Hex, Level, ProvenReceipt, Purchase } from "./api.js";
 import { millionths, toHex, u64 } from "./bytes.js";
 import type { Client, LevelOptions } from "./client.js";
 import {
@@ -10,14 +10,17 @@ import {
   MalformedError,
   ProofError,
   RefundError,
+  RpcError,
   SupersededError,
+  UndecidedError,
   WrongChainError,
+  safeToPayAfresh,
 } from "./errors.js";
-import type { IndexedPayment } from "./index-api.js";
+import type { IndexStatus, IndexedPayment } from "./index-api.js";
 import type { Index } from "./index-client.js";
 import { checkLevel, rank } from "./level.js";
 import { formatAmount } from "./money.js";
-import { SLOT_MS, isPurchaseId, purchaseId } from "./purchase.js";
+import { LONGEST_LIFETIME_MS, SLOT_MS, encodeReference, isPurchaseId, lastSlot, purchaseId } from "./purchase.js";
 import { type Signer, addressOf } from "./signer.js";
 import { isTransferId, transferId } from "./transfer.js";
 import { sleep } from "./wait.js";
@@ -38,6 +41,9 @@ export type Refund =
   | { payment: Hex; amount: Amount | bigint; all?: undefined; reference: string }
   | { payment: Hex; all: true; amount?: undefined; reference?: string };
 
+/** What a refunder needs of a client. `confirm` is `wait`, but gives up once the nodes in reach have pruned the payment. */
+type Chain = Pick<Client, "network" | "time" | "pay"> & { confirm(id: Hex, level: Level): Promise<ProvenReceipt> };
+
 /** One payment's refunds by their ids. All are locked or final, and paid or declined. */
 type Settled = Map<Hex, IndexedPayment>;
 
@@ -56,9 +62,9 @@ export class Refunder {
   readonly #options: LevelOptions & { level: Level };
 
   constructor(
-    private readonly client: Pick<Client, "network" | "time" | "pay" | "wait">,
+    private readonly client: Chain,
     private readonly key: Signer,
-    private readonly index: Pick<Index, "status" | "payment" | "refunds">,
+    private readonly index: Pick<Index, "status" | "payment" | "refunds" | "history">,
     { payment, amount, all, reference, ...unknown }: Refund,
     { level = "final", signal }: LevelOptions,
   ) {
@@ -77,7 +83,8 @@ export class Refunder {
         throw new MalformedError("a refund with an amount needs a reference, which tells a retry from a second refund");
     }
     this.#payment = isPurchaseId(payment) ? payment : transferId(payment);
-    this.#reference = reference || "refund";
+    this.#reference = reference === undefined || reference === "" ? "refund" : reference;
+    encodeReference(this.#reference, 0);
     this.#options = { level, signal };
   }
 
@@ -89,7 +96,8 @@ export class Refunder {
       try {
         return await this.#attempt(original, began);
       } catch (error) {
-        if (!(error instanceof ExpiredError)) throw error;
+        // Another index may have answered, which lacks the payment so far.
+        if (!(error instanceof ExpiredError || isNotFound(error))) throw error;
       }
     }
   }
@@ -97,17 +105,30 @@ export class Refunder {
   /** Finds the payment, which may be so new that the index does not have it yet. */
   async #awaitOriginal(began: number): Promise<IndexedPayment> {
     for (; ; await sleep(INDEX_POLL_MS, this.#options.signal)) {
-      const { chain_id, as_of } = await this.index.status(this.#options);
+      const status = await this.index.status(this.#options);
+      const { chain_id } = status;
       if (chain_id !== this.client.network.chainId) throw new WrongChainError(`the index follows chain ${chain_id}`);
       try {
         return (await this.index.payment(this.#payment, { level: "locked" }, this.#options)).payment;
       } catch (error) {
-        if (!(error instanceof IndexError && error.reason === "not_found")) throw error;
-      }
-      if ((as_of.final_time ?? 0) > began + SLOT_MS) {
+        if (!isNotFound(error)) throw error;
+        // Only the answer itself says how far it holds: the status may be another index's, behind the same proxy.
+        if ((error.asOf?.final_time ?? 0) <= began + SLOT_MS) continue;
+        await this.#checkHeld(status, error.asOf?.since);
         throw new RefundError("not_refundable", `the index does not hold ${this.#payment}`);
       }
     }
+  }
+
+  /** Throws if the index would lack the payment even if it had been made. */
+  async #checkHeld({ limited, scope }: IndexStatus, since: number | undefined): Promise<void> {
+    if (since && (isTransferId(this.#payment) || since > lastSlot(this.#payment) * SLOT_MS - LONGEST_LIFETIME_MS)) {
+      const message = `the payment may have been made before ${new Date(since).toISOString()}, where this index begins`;
+      throw new IndexError({ reason: "not_held", message });
+    }
+    // It refuses an account that it does not show.
+    if (limited || scope.share || scope.accounts?.length)
+      await this.index.history(addressOf(this.key.publicKey), { limit: 1 }, this.#options);
   }
 
   #checkOriginal(original: IndexedPayment): void {
@@ -183,7 +204,17 @@ export class Refunder {
         `the refund "${earlier.reference}" gave back ${formatAmount(earlier.amount)}`,
       );
     }
-    return rank(earlier.level) < rank(this.#options.level) ? this.client.wait(earlier.id, this.#options) : earlier;
+    try {
+      const proven = await this.client.confirm(earlier.id, this.#options.level);
+      const terms = ["amount", "reference", "payer", "payee", "refunds"] as const;
+      if (terms.every((term) => proven[term] === earlier[term])) return { ...earlier, ...proven };
+    } catch (error) {
+      const pruned =
+        error instanceof UndecidedError && error.cause instanceof RpcError && error.cause.reason === "pruned";
+      if (pruned && rank(earlier.level) >= rank(this.#options.level)) return earlier;
+      if (!safeToPayAfresh(error)) throw error;
+    }
+    throw new ProofError(`the index lists the refund ${earlier.id} otherwise than the chain does`);
   }
 
   #amountWithin(left: bigint, original: IndexedPayment): Amount {
@@ -195,4 +226,8 @@ export class Refunder {
     }
     return `${this.#amount ?? left}`;
   }
+}
+
+function isNotFound(error: unknown): error is IndexError {
+  return error instanceof IndexError && error.reason === "not_found";
 }

@@ -35,6 +35,8 @@ export async function askGovernance(tour: Tour, link: Link, seq: number): Promis
 }
 
 export class Submission {
+  /** The seq at which the act's version was used, once that is proven. */
+  settledAt = 0;
   /** That of the act's wrapping. It is renewed only when it runs out, so that the id stays the same. */
   #expiry = 0;
   /** The sends that lanes have accepted from this call. Another call may have had the same wrapping, but not in the same lane. */
@@ -67,7 +69,7 @@ export class Submission {
     const now = await this.chainTime();
     if (this.#expiry * 1000 - now < 1000) this.#expiry = Math.ceil((now + WRAPPING_LIFETIME_MS) / 1000);
     // Any node forwards to any lane, so even a client with one URL can leave a bad lane.
-    const lane = link.network.laneFrom(link.status.lane, Math.floor(this.#attempts++ / this.tour.nodes.count));
+    const lane = link.network.laneFrom(link.lane, Math.floor(this.#attempts++ / this.tour.nodes.count));
     const params = { payment: this.act.wrap(lane, this.#expiry), wait: "final", timeout_ms: HOLD_MS, proof: true };
     let answer: Payment;
     try {
@@ -75,6 +77,7 @@ export class Submission {
     } catch (failure) {
       if (failure instanceof RpcError && failure.reason === "act_version_used") return this.#fate(link);
       if (failure instanceof RpcError && failure.reason === "act_too_late") return this.#doubtLateness(link);
+      this.tour.nodes.doubtLane(link);
       if (!(failure instanceof RpcError && failure.reason === "expired")) throw failure;
       this.#expiry = 0;
       throw new KestrelError("the lane's clock is ahead of the chain's");
@@ -126,6 +129,7 @@ export class Submission {
     if (receipt.level !== "final" || used?.version !== this.act.version || used.subject !== this.act.subject) {
       throw new ProofError("it is not the final receipt for the act's version");
     }
+    this.settledAt = receipt.seq;
     if (used.digest !== this.act.digest) {
       throw new ActSupersededError(receipt, receipt.outcome === "paid" && used.isLike(this.act));
     }

@@ -1,6 +1,6 @@
 import { ClosedError, NoTimeError } from "./errors.js";
 import type { Nodes } from "./nodes.js";
-import { abortable, sleep } from "./wait.js";
+import { abortable, settlesWithin, sleep } from "./wait.js";
 
 /** How old a node's answer may be while the time is in use, and how old before an idle client asks again. */
 const FRESH_MS = 2000;
@@ -12,6 +12,7 @@ const RETRY_MS = 1000;
 /** Keeps the nodes' ChainClock set. `Client.prepare` cannot wait for a node, so this also asks in the background. */
 export class Timekeeper {
   #asking: Promise<boolean> | undefined;
+  #askedAt = 0;
   #timer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(private readonly nodes: Nodes) {}
@@ -48,7 +49,7 @@ export class Timekeeper {
       for (; !this.nodes.closed; await sleep(LOOK_MS, signal)) {
         // Twice, because the first answer may be to a question from before the device slept.
         for (let tries = 0; tries < 2 && !this.nodes.clock.isFresh(FRESH_MS); tries++) {
-          if (!(await abortable(this.#refresh(), signal))) break;
+          if (!(await abortable(this.#refreshPromptly(), signal))) break;
         }
         if (this.nodes.clock.now() !== undefined) break;
       }
@@ -74,6 +75,13 @@ export class Timekeeper {
     return now;
   }
 
+  /** While the clock can be counted on from, it waits only as long as an answer usually takes. The question goes on without it. */
+  async #refreshPromptly(): Promise<boolean> {
+    const [asking, { clock, advisor }] = [this.#refresh(), this.nodes];
+    const leftMs = this.#askedAt + advisor.usualLimit("acceptance") - performance.now();
+    return (!clock.isFresh(Infinity) || (await settlesWithin(asking, Math.max(leftMs, 0)))) && asking;
+  }
+
   /** Callers that come while the nodes are being asked share the answer. */
   #refresh(): Promise<boolean> {
     return (this.#asking ??= this.#askEachNode().finally(() => (this.#asking = undefined)));
@@ -81,6 +89,7 @@ export class Timekeeper {
 
   async #askEachNode(): Promise<boolean> {
     const { nodes } = this;
+    this.#askedAt = performance.now();
     for (let tried = 0, first = nodes.advisor.best(); tried < nodes.count; tried++) {
       const asking = nodes.link((first + tried) % nodes.count).then((link) => nodes.askTime(link));
       if (await asking.catch(() => false)) return true;

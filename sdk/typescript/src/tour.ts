@@ -1,4 +1,4 @@
-import type { AsOf } from "./api.js";
+import type { AsOf, Status } from "./api.js";
 import type { Room } from "./backlog.js";
 import { ClosedError, RpcError, StaleError } from "./errors.js";
 import { type Link, type Nodes, epochNeededFor, isLeftBehind } from "./nodes.js";
@@ -22,8 +22,11 @@ export class Tour {
   failures = 0;
   /** The time spent waiting at stale nodes since the last pause. It counts towards the next. */
   waitedMs = 0;
-  /** What is awaited has no expiry, so a node that calls it pruned may yet see it. */
-  timeless = false;
+  /**
+   * When that answer ends the operation: once every node has given it; without waiting for those out of reach, for a caller
+   * who has another source; or never, for a payment without an expiry, which a node that calls it pruned may yet see.
+   */
+  onPruned: "ask all" | "ask those in reach" | "keep asking" = "ask all";
   readonly #poll: Poll;
   #refusals = 0;
   #backedUp = 0;
@@ -60,6 +63,7 @@ export class Tour {
     this.signal?.throwIfAborted();
     const calling = link.connection.call<T>(method, params, heldMs + this.nodes.patienceMs);
     const answer = await abortable(calling, this.signal);
+    if (method === "kestrel_status") link.lane = (answer as Status).lane;
     if (epochNeededFor(answer) > link.network.committee.epoch) {
       await abortable(this.nodes.reachEpochOf(link, answer), this.signal);
     }
@@ -106,8 +110,11 @@ export class Tour {
    */
   #isHopeless(refusal: RpcError | undefined, now: number): boolean {
     const never = refusal?.retry === "never";
-    if ((never && refusal.scope && refusal.stale) || (refusal?.reason === "pruned" && !this.timeless)) {
-      return this.#poll.unable(this.node, 0, now);
+    if (
+      (never && refusal.scope && refusal.stale) ||
+      (refusal?.reason === "pruned" && this.onPruned !== "keep asking")
+    ) {
+      return this.#poll.unable(this.node, 0, now) || (this.onPruned === "ask those in reach" && this.#poll.allTried);
     }
     this.#poll.failed(this.node);
     return never;

@@ -20,6 +20,7 @@ const RETRY: Record<string, string> = {
   rate_limited: "later",
   cut_off: "elsewhere",
   bad_signature: "never",
+  no_such_lane: "never",
 };
 
 interface Case {

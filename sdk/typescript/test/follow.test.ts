@@ -1,10 +1,12 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { Connection } from "../src/connection.js";
 import { type ChainEvent, ConflictError, ResetError, RpcError, followEpochs } from "../src/index.js";
 import { Lookout } from "../src/lookout.js";
 import { type Script, as_of, connect, finalBlock, refusal } from "./scripted.js";
 import { vectors } from "./vectors.js";
+import { Virtual } from "./virtual.js";
 
 /** Reads "partial 3 a b": the type, the seq, and the references of its receipts. The text is also its cursor. */
 function event(text: string) {
@@ -200,4 +202,22 @@ test("follow yields nothing from a node that has gone on without a restart that 
   const client = await connect(t, feed({ start: "partial 2, final 2" }));
   followEpochs(client.network, [vectors.epochs.restart.proof]);
   await expect(client.follow(), "heartbeat stale");
+});
+
+test("a loop that stalls holds only a few megabytes of events", async (t) => {
+  const clock = new Virtual(t);
+  const padding = "x".repeat(1 << 20);
+  let sent = 0;
+  const url = clock.listen((socket) => {
+    const next = () => {
+      if (socket.readyState !== socket.OPEN) return;
+      socket.send(JSON.stringify({ params: { event: { ...event(`partial ${++sent}`), padding } } }));
+      clock.after(10, next);
+    };
+    socket.on("message", () => socket.send(JSON.stringify({ id: 1, result: {} }), next));
+  });
+  const connection = new Connection(url);
+  await clock.until(connection.opened(1000).then(() => connection.call("kestrel_subscribe", {}, 1000)));
+  await clock.until(new Promise<void>((resolve) => clock.after(500, resolve)));
+  assert.ok(connection.failure && sent < 12, `${sent} were sent`);
 });

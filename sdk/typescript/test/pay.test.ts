@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
+import { inspect } from "node:util";
 import * as sdk from "../src/index.js";
 import {
   type Script,
@@ -249,4 +250,54 @@ test("a balance comes from a current node with a true proof", async (t) => {
   const nodes = [{ balance: "7500001" }, { proof: undefined }, { as_of: { ...truth.as_of, stale: true } }, {}];
   const client = await connect(t, ...nodes.map((change) => ({ kestrel_balance: () => ({ ...truth, ...change }) })));
   assert.deepEqual(await client.provenBalance(payer.address), truth);
+});
+
+const soon = () => ({ signal: AbortSignal.timeout(20_000) });
+
+test("a purchase that is always refused ends as expired", async (t) => {
+  for (const kestrel_send of [refusal("overflow", "never"), refusal("cut_off", "elsewhere")]) {
+    const client = await connect(t, {
+      kestrel_status: () => ({ lane: 0, slot: lastSlot + 2, as_of }),
+      kestrel_send,
+      kestrel_payment: () => says("expired"),
+      kestrel_block: () => finalBlock(lastSlot),
+    });
+    await assert.rejects(client.pay(payer, purchase(0), soon()), sdk.ExpiredError);
+  }
+});
+
+test("after a refusal the client takes the lane and the epoch that its node has now", async (t) => {
+  const lanes: number[] = [];
+  let [status, askedForEpochs] = [{ lane: 0, epoch: 0, slot: 1, as_of }, false];
+  const node = honest(lanes, settled("final"));
+  const client = await connectWithoutHedging(t, {
+    ...node,
+    kestrel_status: () => status,
+    kestrel_epochs: () => ((askedForEpochs = true), { proofs: [] }),
+    kestrel_send: (...call) => {
+      const answer = node.kestrel_send!(...call);
+      return lanes.at(-1) === 2 && askedForEpochs ? answer : refusal("cut_off", "elsewhere")(...call);
+    },
+  });
+  status = { ...status, lane: 2, epoch: 1 };
+  await client.pay(payer, purchase(0), soon());
+  lanes.length = 0;
+  await client.pay(payer, purchase(0), soon());
+  assert.deepEqual(lanes, [2]);
+});
+
+test("track sends nothing while a receipt is on show", async (t) => {
+  const lanes: number[] = [];
+  const answers = [settled("provisional"), null, says("pending"), says("pending"), settled("final")];
+  const client = await connectWithoutHedging(t, honest(lanes, ...answers));
+  for await (const _ of client.track(payer, purchase(0), soon()));
+  assert.deepEqual(lanes, [0]);
+});
+
+test("no error shows the token in a URL", async () => {
+  for (const url of ["http://x:SECRET@127.0.0.1:1", "x:SECRET@127.0.0.1:1", "http://x:SECRET@127.0.0.1:port"]) {
+    for (const failing of [() => sdk.Client.connect({ urls: [url] }), () => new sdk.Index({ url }).status()]) {
+      await assert.rejects(failing, (error) => !inspect(error, { depth: 9 }).includes("SECRET"));
+    }
+  }
 });

@@ -16,6 +16,10 @@ class Shop {
   /** What the index holds while it lags. */
   frozen: { count: number; time: number } | undefined;
   onQuery = () => {};
+  /** What the index says of itself, and what its status adds to that. */
+  scope = {};
+  since: number | undefined;
+  status = {};
   /** While it is set, every new purchase is declined. */
   broke = false;
   sale = this.execute({ payer: customer.address, payee: this.key.address, amount: "10" }).id;
@@ -60,9 +64,11 @@ class Shop {
   }
 
   async ask(what: object): Promise<sdk.IndexedPayment> {
-    const client = { network, time: async () => this.now, pay: this.#pay, wait: () => assert.fail("all is final") };
+    const client = { network, time: async () => this.now, pay: this.#pay, confirm: (id: sdk.Hex) => this.confirm(id) };
     return new Refunder(client, this.key, this.#index as any, { payment: this.sale, ...what } as sdk.Refund, {}).run();
   }
+
+  confirm = async (id: sdk.Hex) => ({ ...this.ledger.find((one) => one.id === id), proof: {} }) as sdk.ProvenReceipt;
 
   readonly #pay = async (_: sdk.Signer, purchase: sdk.Purchase) => {
     if (this.now >= purchase.expiry * 1000) throw new sdk.ExpiredError(sdk.purchaseId(purchase));
@@ -76,7 +82,7 @@ class Shop {
   #view() {
     const view = {
       held: this.ledger.slice(0, this.frozen?.count),
-      as_of: { final_time: this.frozen?.time ?? this.now },
+      as_of: { final_time: this.frozen?.time ?? this.now, since: this.since },
     };
     this.onQuery();
     return view;
@@ -84,12 +90,18 @@ class Shop {
 
   /** It gives one refund to a page. */
   readonly #index = {
-    status: async () => ({ chain_id: network.chainId, as_of: this.#view().as_of }),
+    status: async () => ({
+      chain_id: network.chainId,
+      scope: this.scope,
+      as_of: { ...this.#view().as_of, ...this.status },
+    }),
     payment: async (id: sdk.Hex) => {
-      const payment = this.#view().held.find((one) => one.id === id);
-      if (!payment) throw new sdk.IndexError({ reason: "not_found", message: "" });
+      const { held, as_of } = this.#view();
+      const payment = held.find((one) => one.id === id);
+      if (!payment) throw new sdk.IndexError({ reason: "not_found", message: "" }, as_of as sdk.IndexAsOf);
       return { payment };
     },
+    history: () => Promise.reject(new sdk.IndexError({ reason: "not_held", message: "" })),
     refunds: async (id: sdk.Hex, { page = "" }) => {
       const { held, as_of } = this.#view();
       const rest = held.filter(({ refunds }) => refunds === id).slice(page.length);
@@ -198,4 +210,40 @@ test("everything is given back only to a caller who asks for that", async () => 
     await assert.rejects(shop.ask(unclear), sdk.MalformedError, Object.keys(unclear).join());
   }
   assert.equal(shop.refunded, 0);
+});
+
+test("a reference that cannot be sent is refused at once", async () => {
+  const shop = new Shop();
+  shop.onQuery = () => assert.fail("the index was asked");
+  for (const reference of ["x".repeat(65), "two\nlines", 17, 0]) {
+    await assert.rejects(shop.ask({ all: true, reference }), sdk.MalformedError);
+  }
+});
+
+test("a repeated refund is proven, and is the index's word only if the nodes have pruned it", async () => {
+  const shop = new Shop();
+  const first = await shop.refund(1n, "first");
+  assert.ok("proof" in (await shop.refund(1n, "first")));
+  shop.confirm = async () => ({ ...first, amount: "2" }) as unknown as sdk.ProvenReceipt;
+  await assert.rejects(shop.refund(1n, "first"), sdk.ProofError);
+  const pruned = new sdk.RpcError({ code: 1, message: "", data: { reason: "pruned", retry: "elsewhere" } });
+  shop.confirm = (id) => Promise.reject(new sdk.UndecidedError(id, pruned));
+  assert.deepEqual(await shop.refund(1n, "first"), first);
+});
+
+test("a refund is not refused on the status of another index", async () => {
+  const shop = new Shop();
+  shop.lag();
+  shop.sale = shop.execute({ payer: customer.address, payee: shop.key.address, amount: "5" }).id;
+  shop.status = { final_time: shop.now + DAY_MS };
+  shop.afterQueries(5, () => (shop.frozen = undefined));
+  assert.equal((await shop.refund(1n, "cake")).amount, "1");
+});
+
+test("an index that cannot know of a payment does not refuse its refund", async () => {
+  for (const lack of [{ since: DAY_MS }, { scope: { accounts: [customer.address] } }]) {
+    const shop = Object.assign(new Shop(), lack);
+    shop.frozen = { count: 0, time: shop.now + DAY_MS };
+    await assert.rejects(shop.refund(1n, "cake"), { name: "IndexError", reason: "not_held" });
+  }
 });

@@ -1,0 +1,12 @@
+import { MalformedError } from "./errors.js";
+
+/** Returns a URL without the token that it may carry, for errors and logs. The URL need not be valid. */
+export const redact = (url: string): string => url.replace(/^([^/]*\/\/)?[^/]*@/, "$1");
+
+/** Refuses what cannot be a node's URL. The platform's own error would quote the token. */
+export function checkNodeUrl(url: string): void {
+  try {
+    if (/^(http|ws)s?:$/.test(new URL(url).protocol)) return;
+  } catch {}
+  throw new MalformedError(`a node's URL is http://HOST:PORT or https://HOST:PORT, and not ${redact(`${url}`)}`);
+}

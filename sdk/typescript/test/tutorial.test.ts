@@ -1,0 +1,52 @@
+// The tutorial's shop, as it is printed there, on a make-believe disk that fails.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { repository } from "./vectors.js";
+
+const source = /^```js\n(.*?)^```$/ms.exec(readFileSync(`${repository}docs/tutorial.md`, "utf8"))![1]!;
+const AsyncFunction = (async () => {}).constructor as FunctionConstructor;
+
+/** Starts the shop on these files, and returns its routes. `write` may throw. */
+function open(files: Map<string, string>, said: string[], write: () => void) {
+  const event = { type: "payment.received", data: { id: "0x01" } };
+  const world = {
+    process: { env: { KESTREL_NODE: "" } },
+    console: { log: (line: string) => said.push(line) },
+    existsSync: (name: string) => files.has(name),
+    readFileSync: (name: string) => files.get(name),
+    writeFileSync: (name: string, text: string) => (write(), files.set(name, text)),
+    renameSync: (from: string, to: string) => files.set(to, files.get(from)!),
+    createServer: () => ({ listen() {} }),
+    Key: { fromSeed: () => ({}) },
+    Client: { connect: () => ({ time: () => 0, newRequest: () => ({ expiry: 1 }) }) },
+    Index: class {
+      createWebhook = () => ({ secret: "secret" });
+    },
+    verifyWebhook: () => event,
+    paysRequest: () => true,
+    ...Object.fromEntries(["buffer", "formatAmount", "formatRequest", "parseAmount"].map((name) => [name, String])),
+  };
+  const body = `${source.replace(/^import .*$/gm, "")}; return routes;`;
+  return new AsyncFunction(...Object.keys(world), body)(...Object.values(world));
+}
+
+for (const restarts of [false, true]) {
+  test(`the tutorial's shop hands an order over once, whichever write fails${restarts ? ", across a restart" : ""}`, async () => {
+    for (const failing of [1, 2]) {
+      const [files, said] = [new Map<string, string>(), [] as string[]];
+      let writesLeft = Infinity;
+      const write = () => assert.notEqual(--writesLeft, 0, "the disk is full");
+      let shop = await open(files, said, write);
+      await shop["/order"]({ name: "order-17", price: "1" });
+      writesLeft = failing;
+      await shop["/webhook"]({}, {}).catch(() => {});
+      writesLeft = Infinity;
+      if (restarts) shop = await open(files, said, write);
+      await shop["/webhook"]({}, {});
+      assert.equal(said.filter((line) => line === "Handing over order-17").length, 1);
+      assert.equal(JSON.parse(files.get("book.json")!).orders[0].payment, "0x01");
+    }
+  });
+}
