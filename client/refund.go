@@ -170,6 +170,9 @@ func (r *refunder) checkOriginal(isRefund bool) error {
 }
 
 func (r *refunder) pause(ctx context.Context) error {
+	if r.client.isClosed() {
+		return ErrClosed
+	}
 	if !wait.For(ctx, indexPoll) {
 		return fmt.Errorf("waiting for the index to catch up with the chain: %w", ctx.Err())
 	}

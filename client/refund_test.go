@@ -464,3 +464,12 @@ func TestAnIndexThatCannotKnowOfAPaymentDoesNotRefuseItsRefund(t *testing.T) {
 		})
 	}
 }
+
+func TestARefundThatWaitsForItsIndexEndsWithTheClient(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		s := openShop(t)
+		time.AfterFunc(time.Second, s.Client.Close)
+		_, err := s.Refund(s.ctx, s.AccountKeys[1], s.index, client.Refund{Payment: s.ID(s.Purchase(0, 1, 5)), All: true}, chain.Final)
+		equal(t, errors.Is(err, client.ErrClosed), true)
+	})
+}

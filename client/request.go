@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"kestrel/api"
@@ -105,16 +106,29 @@ func (c *Client) AwaitRequest(ctx context.Context, request chain.Request, level 
 		return Receipt{}, err
 	}
 	slots := map[uint64]chain.Slot{} // of the blocks that are not final yet
+	var told []api.Receipt           // those that pay the request, and have not been revoked
 	for event, err := range c.Follow(ctx, api.SubscribeParams{FromSeq: first, Accounts: []chain.Address{request.Payee}, Signed: true}) {
-		switch {
+		switch seq, before := event.Position.Seq, len(told); {
 		case err != nil:
 			return Receipt{}, err
 		case event.Type == api.EventPartial && event.Header != nil:
 			slots[event.Position.Block] = event.Header.Slot
-			if receipt, found, err := c.awaitAny(ctx, request, event.Receipts, level); found || err != nil {
-				return receipt, err
+			told = append(told, slices.DeleteFunc(event.Receipts, func(r api.Receipt) bool { return !request.PaidBy(&r.Receipt) })...)
+			if before == 0 && len(told) > 0 {
+				if receipt, err := c.glance(ctx, told[0].ID, level); err == nil {
+					return receipt, nil
+				}
 			}
-		case event.Type == api.EventFinal:
+		case event.Type == api.EventRevoked:
+			told = slices.DeleteFunc(told, func(r api.Receipt) bool { return r.Seq > seq })
+		case event.Type == api.EventLocked || event.Type == api.EventFinal:
+			for ; len(told) > 0 && told[0].Seq <= seq; told = told[1:] {
+				if receipt, err := c.Await(ctx, told[0].ID, level); !SafeToPayAfresh(err) {
+					return receipt, err
+				}
+			}
+		}
+		if event.Type == api.EventFinal {
 			if slots[event.Position.Block] >= request.Expiry.LastSlot() {
 				return Receipt{}, ErrRequestExpired
 			}
@@ -122,6 +136,15 @@ func (c *Client) AwaitRequest(ctx context.Context, request chain.Request, level 
 		}
 	}
 	return Receipt{}, ErrClosed
+}
+
+const glanceFor = time.Second
+
+// glance is Await for a payment that may be revoked. That would stay pending until its expiry, while another payer's may stand.
+func (c *Client) glance(ctx context.Context, id chain.ID, level chain.Level) (Receipt, error) {
+	ctx, cancel := context.WithTimeout(ctx, glanceFor)
+	defer cancel()
+	return c.Await(ctx, id, level)
 }
 
 // seqBefore returns the start of a final block that is no later than the slot, or of the chain. It waits for a node that can tell.
@@ -151,15 +174,36 @@ func (c *Client) seqBeforeAt(ctx context.Context, l *link, slot chain.Slot) (uin
 		return 1, nil // No block is final yet.
 	}
 	if err == nil && block.Slot > slot {
-		// A slot has at most one block, so going back so many blocks goes back at least so many slots.
-		back := uint64(block.Slot - slot)
-		if back >= block.Number {
-			return 1, nil
-		}
-		err = c.call(ctx, l, briefly, api.MethodBlock, api.BlockParams{Number: block.Number - back}, &block)
+		return c.searchBack(ctx, l, &block, slot)
 	} else if err == nil && block.AsOf.Stale {
 		err = ErrStale
 	}
+	return firstSeq(&block, err)
+}
+
+// searchBack looks for a block that is no later than the slot, before one that is. A slot has at most one block, so going back so many
+// blocks goes back at least so many slots. After a halt that is too far, and if the node has pruned that block, a bisection finds a later one.
+func (c *Client) searchBack(ctx context.Context, l *link, late *api.Block, slot chain.Slot) (uint64, error) {
+	var pruned error
+	number := late.Number - min(uint64(late.Slot-slot), late.Number-1)
+	for low, high := number, late.Number; ; number = (low + high) / 2 {
+		var block api.Block
+		err := c.call(ctx, l, briefly, api.MethodBlock, api.BlockParams{Number: number}, &block)
+		switch refusal, ok := errors.AsType[*api.Error](err); {
+		case ok && refusal.Code == api.CodePruned:
+			low, pruned = number, err
+		case err != nil || pruned == nil || block.Slot <= slot:
+			return firstSeq(&block, err)
+		default:
+			high = number
+		}
+		if high-low <= 1 {
+			return 0, pruned
+		}
+	}
+}
+
+func firstSeq(block *api.Block, err error) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
@@ -167,18 +211,4 @@ func (c *Client) seqBeforeAt(ctx context.Context, l *link, slot chain.Slot) (uin
 		return 0, errors.New("the node gave an empty block")
 	}
 	return block.Partials[0].Header.Seq, nil
-}
-
-// awaitAny returns the first of the receipts that pays the request and is proven to reach the level.
-func (c *Client) awaitAny(ctx context.Context, request chain.Request, told []api.Receipt, level chain.Level) (receipt Receipt, found bool, err error) {
-	for i := range told {
-		if !request.PaidBy(&told[i].Receipt) {
-			continue
-		}
-		// A payment that was revoked may end declined or expired, and another payer's may still stand.
-		if receipt, err = c.Await(ctx, told[i].ID, level); !SafeToPayAfresh(err) {
-			return receipt, err == nil, err
-		}
-	}
-	return Receipt{}, false, nil
 }

@@ -14,6 +14,8 @@ import (
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/node/rpc"
+	"kestrel/internal/state/replica"
 )
 
 // startWithABlock returns one node that stands still, after the block that gives its chain a time.
@@ -155,5 +157,37 @@ func TestAnIndexCannotPassAnotherPaymentOffAsARequests(t *testing.T) {
 			}
 			server.Close()
 		}
+	})
+}
+
+func TestAfterAHaltARequestIsFoundAtANodeThatHoldsItsMinute(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startWithABlock(t)
+		node, request := f.NewNode(replica.Options{Retain: 150, CheckpointEvery: 2}), f.request(1)
+		request.Expiry += 200
+		for ; f.Slot <= request.Expiry.FirstSlot(); f.Slot++ {
+			node.Finalize()
+		}
+		node.Finalize(request.Purchase(f.Address(0)))
+		f.Slot += 200
+		node.Finalize()
+		f.reconnect(client.Config{URLs: []string{f.Serve(node, rpc.Limits{}).URL}})
+		_, err := f.AwaitRequest(f.ctx, request, chain.Final)
+		must(t, err)
+	})
+}
+
+func TestARevokedPaymentDoesNotHideAnotherPayersFromARequest(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startWithABlock(t)
+		node, request := f.Nodes[0], f.request(1)
+		seq := node.Propose(request.Purchase(f.Address(0))).Header.Seq
+		time.AfterFunc(200*time.Millisecond, func() {
+			node.Fork(seq - 1)
+			node.Finalize(request.Purchase(f.Address(1)))
+		})
+		receipt, err := f.AwaitRequest(f.ctx, request, chain.Final)
+		must(t, err)
+		equal(t, receipt.Payer, f.Address(1))
 	})
 }

@@ -1,11 +1,15 @@
 // Finding out whether anybody paid a request. The shop does not know the payer, so it has no id to ask for.
 
-import type { Block, PaymentRequest, ProvenReceipt } from "./api.js";
+import type { Block, Hex, PaymentRequest, ProvenReceipt, Receipt } from "./api.js";
 import type { Client, LevelOptions } from "./client.js";
 import { ClosedError, ConnectionError, RequestExpiredError, RpcError, StaleError, safeToPayAfresh } from "./errors.js";
+import type { Link } from "./nodes.js";
 import { LONGEST_LIFETIME_MS, SLOT_MS } from "./purchase.js";
 import { paysRequest } from "./request.js";
 import { BRIEFLY_MS, type Tour } from "./tour.js";
+import { within } from "./wait.js";
+
+const GLANCE_MS = 1000;
 
 type Reader = Pick<Client, "follow" | "wait">;
 
@@ -20,23 +24,43 @@ export async function awaitRequest(
   const from_seq = await seqBefore(tour, lastSlot - LONGEST_LIFETIME_MS / SLOT_MS);
   /** The slots of the blocks that are not final yet. */
   const slots = new Map<number, number>();
+  /** The receipts that pay the request, and have not been revoked. */
+  let told: Receipt[] = [];
   for await (const event of client.follow({ from_seq, accounts: [request.payee], signed: true }, options)) {
+    const [{ seq }, before] = [event.position, told.length];
     if (event.type === "partial" && event.header) {
       slots.set(event.position.block, event.header.slot);
-      for (const { id } of event.receipts?.filter((receipt) => paysRequest(receipt, request)) ?? []) {
+      told.push(...(event.receipts?.filter((receipt) => paysRequest(receipt, request)) ?? []));
+      const receipt = before === 0 && told[0] && (await glance(client, told[0].id, options));
+      if (receipt) return receipt;
+    } else if (event.type === "revoked") {
+      told = told.filter((receipt) => receipt.seq <= seq);
+    } else if (event.type === "locked" || event.type === "final") {
+      for (; told[0] && told[0].seq <= seq; told.shift()) {
         try {
-          return await client.wait(id, options);
+          return await client.wait(told[0].id, options);
         } catch (error) {
-          // A payment that was revoked may end declined or expired, and another payer's may still stand.
           if (!safeToPayAfresh(error)) throw error;
         }
       }
-    } else if (event.type === "final") {
+    }
+    if (event.type === "final") {
       if ((slots.get(event.position.block) ?? 0) >= lastSlot) throw new RequestExpiredError();
       slots.delete(event.position.block);
     }
   }
   throw new ClosedError();
+}
+
+/** Is `wait` for a payment that may be revoked. That would stay pending until its expiry, while another payer's may stand. */
+async function glance(client: Reader, id: Hex, { level, signal }: LevelOptions): Promise<ProvenReceipt | undefined> {
+  const stop = new AbortController();
+  const timer = setTimeout(() => stop.abort(), GLANCE_MS);
+  const receipt = await within(signal, stop, () => client.wait(id, { level, signal: stop.signal })).catch(
+    () => undefined,
+  );
+  clearTimeout(timer);
+  return receipt;
 }
 
 /** Returns the start of a final block that is no later than the slot, or of the chain. It waits for a node that can tell. */
@@ -58,14 +82,29 @@ async function askSeqBefore(tour: Tour, slot: number): Promise<number> {
     if (error.stale) throw new StaleError();
   });
   if (!block) return 1; // No block is final yet.
-  if (block.slot > slot) {
-    // A slot has at most one block, so going back so many blocks goes back at least so many slots.
-    const number = block.number - (block.slot - slot);
-    if (number < 1) return 1;
-    block = await tour.call<Block>(link, "kestrel_block", { number }, BRIEFLY_MS);
-  } else if (block.as_of?.stale) {
-    throw new StaleError();
-  }
+  if (block.slot > slot) block = await searchBack(tour, link, block, slot);
+  else if (block.as_of?.stale) throw new StaleError();
   if (!block.partials[0]) throw new ConnectionError("the node gave an empty block");
   return block.partials[0].header.seq;
+}
+
+/**
+ * Looks for a block that is no later than the slot, before one that is. A slot has at most one block, so going back so
+ * many blocks goes back at least so many slots. After a halt that is too far, and if the node has pruned that block,
+ * a bisection finds a later one.
+ */
+async function searchBack(tour: Tour, link: Link, late: Block, slot: number): Promise<Block> {
+  let pruned: RpcError | undefined;
+  let number = Math.max(late.number - (late.slot - slot), 1);
+  for (let [low, high] = [number, late.number]; ; number = Math.floor((low + high) / 2)) {
+    try {
+      const block = await tour.call<Block>(link, "kestrel_block", { number }, BRIEFLY_MS);
+      if (!pruned || block.slot <= slot) return block;
+      high = number;
+    } catch (error) {
+      if (!(error instanceof RpcError && error.reason === "pruned")) throw error;
+      [low, pruned] = [number, error];
+    }
+    if (high - low <= 1) throw pruned;
+  }
 }

@@ -19,7 +19,7 @@ import type {
 } from "./api.js";
 import { awaitRequest } from "./awaiting.js";
 import { bytes32, toHex } from "./bytes.js";
-import { MalformedError, NoAccountError, ProofError, StaleError, WrongChainError } from "./errors.js";
+import { ClosedError, MalformedError, NoAccountError, ProofError, StaleError, WrongChainError } from "./errors.js";
 import { Follower } from "./follower.js";
 import type { IndexedPayment } from "./index-api.js";
 import type { Index } from "./index-client.js";
@@ -37,6 +37,7 @@ import { Submission, type Submitted, askGovernance } from "./submission.js";
 import { Timekeeper } from "./timekeeper.js";
 import { BRIEFLY_MS, Tour } from "./tour.js";
 import { checkNodeUrl } from "./url.js";
+import { within } from "./wait.js";
 
 /** How far a shop's idea of the chain's time may be ahead of a wallet's. */
 const CLOCK_TOLERANCE_MS = 10_000;
@@ -97,6 +98,9 @@ export class Client {
   readonly #seen: Record<Level, number> = { provisional: 0, locked: 0, final: 0 };
   #seenIn = 0;
 
+  /** Each stops a refund that is under way, which may be waiting for its index and for no node. */
+  readonly #refunds = new Set<AbortController>();
+
   private constructor(nodes: Nodes, { network }: Link, hedge: boolean) {
     this.#hedge = hedge;
     this.#nodes = nodes;
@@ -124,6 +128,7 @@ export class Client {
   close(): void {
     this.#nodes.close();
     this.#timekeeper.stop();
+    for (const refund of this.#refunds) refund.abort(new ClosedError());
   }
 
   /**
@@ -225,13 +230,17 @@ export class Client {
    * It throws a RefundError, one of the errors of `pay`, or one of the index's.
    */
   async refund(key: Signer, index: Index, refund: Refund, options: LevelOptions = {}): Promise<IndexedPayment> {
+    const stop = new AbortController();
+    if (this.#nodes.closed) throw new ClosedError();
     const confirm = (id: Hex, level: Level) => {
-      const tour = new Tour(this.#nodes, options.signal);
+      const tour = new Tour(this.#nodes, stop.signal);
       tour.onPruned = "ask those in reach";
       return this.#reach(new Pursuit(tour, id), level);
     };
     const chain = { network: this.network, time: this.time.bind(this), pay: this.pay.bind(this), confirm };
-    return new Refunder(chain, key, index, refund, options).run();
+    const refunder = new Refunder(chain, key, index, refund, { ...options, signal: stop.signal });
+    this.#refunds.add(stop);
+    return within(options.signal, stop, () => refunder.run()).finally(() => this.#refunds.delete(stop));
   }
 
   /**

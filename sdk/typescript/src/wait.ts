@@ -31,3 +31,19 @@ export function settlesWithin(promise: Promise<unknown>, ms: number): Promise<bo
     promise.then(settled, settled);
   });
 }
+
+/** Passes a signal's abort on to a controller for as long as some work lasts. */
+export async function within<T>(
+  signal: AbortSignal | undefined,
+  inner: AbortController,
+  work: () => Promise<T>,
+): Promise<T> {
+  const abort = () => inner.abort(signal?.reason);
+  if (signal?.aborted) abort();
+  signal?.addEventListener("abort", abort);
+  try {
+    return await work();
+  } finally {
+    signal?.removeEventListener("abort", abort);
+  }
+}

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import * as sdk from "../src/index.js";
 import { Refunder } from "../src/refund.js";
+import { connect } from "./scripted.js";
 import { network, payer as customer } from "./vectors.js";
 
 const DAY_MS = 86_400_000;
@@ -246,4 +247,14 @@ test("an index that cannot know of a payment does not refuse its refund", async 
     shop.frozen = { count: 0, time: shop.now + DAY_MS };
     await assert.rejects(shop.refund(1n, "cake"), { name: "IndexError", reason: "not_held" });
   }
+});
+
+test("a refund that waits for its index ends with the client", async (t) => {
+  const client = await connect(t, {});
+  const index = {
+    status: async () => ({ chain_id: network.chainId }),
+    payment: () => (client.close(), Promise.reject(new sdk.IndexError({ reason: "not_found", message: "" }))),
+  } as unknown as sdk.Index;
+  const [{ key, sale }, signal] = [new Shop(), AbortSignal.timeout(10_000)];
+  await assert.rejects(client.refund(key, index, { payment: sale, all: true }, { signal }), sdk.ClosedError);
 });

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { signMoney } from "../src/act.js";
 import * as sdk from "../src/index.js";
-import { type Script, as_of, connect, finalBlock, settled } from "./scripted.js";
+import { type Script, as_of, connect, finalBlock, refusal, settled } from "./scripted.js";
 import { payer, vectors } from "./vectors.js";
 
 const valid: { request: sdk.PaymentRequest; uri: string; id: string }[] = vectors.requests.valid;
@@ -108,4 +108,34 @@ test("a payment that was shown and then came to nothing does not pay a request",
     (await connect(t, script)).waitForRequest(request, { signal: AbortSignal.timeout(30_000) }),
     sdk.RequestExpiredError,
   );
+});
+
+test("after a halt a request is found at a node that holds its minute", async (t) => {
+  const chain = chainUpTo(lastSlot + 10, lastSlot);
+  const client = await connect(t, {
+    ...chain,
+    kestrel_block: (params, node) => {
+      if (params.number < 170) return refusal("pruned", "elsewhere")(params, node);
+      const block = chain.kestrel_block!(params, node) as { slot: number };
+      return { ...block, slot: block.slot > lastSlot ? block.slot + 100 : block.slot };
+    },
+  });
+  assert.equal((await client.waitForRequest(request, { signal: AbortSignal.timeout(30_000) })).id, valid[0]!.id);
+});
+
+test("a revoked payment does not hide another payer's", async (t) => {
+  const [paid, tapped] = [settled("final"), { ...settled("final").receipt, payer: request.payee }];
+  tapped.id = sdk.purchaseId({ ...tapped, chain_id: request.chain_id });
+  const client = await connect(t, {
+    ...chainUpTo(lastSlot),
+    kestrel_subscribe: (_, node) => {
+      const partial = { type: "partial", position: { seq: 1 }, cursor: "c", header: { slot: 1 } };
+      node.notify({ ...partial, receipts: [tapped] });
+      node.notify({ type: "revoked", position: { seq: 0 }, cursor: "c" });
+      node.notify({ ...partial, receipts: [paid.receipt] });
+      return { cursor: "c" };
+    },
+    kestrel_payment: ({ id }) => (id === paid.id ? paid : { id, state: "pending", as_of }),
+  });
+  assert.equal((await client.waitForRequest(request, { signal: AbortSignal.timeout(20_000) })).id, paid.id);
 });
