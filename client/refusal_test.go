@@ -140,7 +140,8 @@ func TestNoErrorShowsTheTokenInAURL(t *testing.T) {
 		config := client.Config{URLs: []string{strings.Replace(f.Nodes[0].URL, "//", "//x:SECRET@", 1)}}
 		config.OnFollow = func(url string, err error) { said = append(said, url, err) }
 		f.reconnect(config)
-		for range f.Follow(f.ctx, api.SubscribeParams{}) {
+		for _, err := range f.Follow(f.ctx, api.SubscribeParams{}) {
+			must(t, err)
 			break
 		}
 		if text := fmt.Sprintln(said...); strings.Contains(text, "SECRET") {

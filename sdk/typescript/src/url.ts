@@ -5,8 +5,7 @@ export const redact = (url: string): string => url.replace(/^([^/]*\/\/)?[^/]*@/
 
 /** Refuses what cannot be a node's URL. The platform's own error would quote the token. */
 export function checkNodeUrl(url: string): void {
-  try {
-    if (/^(http|ws)s?:$/.test(new URL(url).protocol)) return;
-  } catch {}
+  const parts = /^(?:http|ws)s?:\/\/(?:[^/]*@)?(?:\[[\da-f:.]+\]|[^\s/:@?#]+)(?::(\d+))?(?:[/?]|$)/i.exec(url);
+  if (parts && Number(parts[1] ?? 0) <= 65535) return;
   throw new MalformedError(`a node's URL is http://HOST:PORT or https://HOST:PORT, and not ${redact(`${url}`)}`);
 }
