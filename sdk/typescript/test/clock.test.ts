@@ -124,14 +124,15 @@ testBothModes("a purchase that expired during an unnoticed sleep ends, and sets 
 
 test("a refusal as too far off sets the clock", async (t) => {
   const clocks = stopClocks(t);
-  const refusals = [refusal("expiry_too_far", "later", 1), refusal("malformed", "never")];
+  const secondSend = new AbortController();
+  const refusals = [refusal("expiry_too_far", "later", 1), () => secondSend.abort()];
   const client = await connectWithoutHedging(t, {
     ...clocks.node,
     kestrel_send: (...call) => refusals.shift()!(...call),
   });
   const early = client.prepare(purchase(0));
   clocks.move({ chain: -HOUR });
-  await assert.rejects(client.pay(payer, early), sdk.UndecidedError);
+  await assert.rejects(client.pay(payer, early, { signal: secondSend.signal }), sdk.UndecidedError);
   assert.ok(clocks.hasFullLifetime(client));
 });
 
