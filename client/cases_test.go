@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,6 +70,12 @@ func TestTheRecordedHistories(t *testing.T) {
 				case "status":
 					status, _ := shop.Status(ctx)
 					return fmt.Sprint("node ", status.Lane)
+				case "worry":
+					for event, err := range shop.Follow(ctx, api.SubscribeParams{Cursor: api.Cursor(fmt.Sprint(numbers[0]))}) {
+						if event.Stale || err != nil {
+							return fmt.Sprint(cmp.Or[any](err, "stale"))
+						}
+					}
 				case "wait":
 					return outcomeOf(shop.Await(ctx, network.ID(purchase), chain.Provisional))
 				case "transfer":

@@ -148,12 +148,15 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (
 			if l.isLeftBehind(f.client.Network(), event.Position.Seq) {
 				event.Conflict, event.Stale = true, true
 			}
+			f.noteBytes(l)
 			f.refreshLock(ctx, &event)
 			err = f.take(event)
 			lookout.Heard(&event, uptime())
+			if err == nil {
+				err = f.afterEvent()
+			}
 			silence.Reset(lookout.Stretch(patience))
 		case <-look:
-			f.noteBytes(l)
 			for _, node := range lookout.Look(uptime()) {
 				go f.client.scout(ctx, node, sightings)
 			}
@@ -176,6 +179,18 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (
 		}
 	}
 	return err
+}
+
+// afterEvent acts on what the lookout saw while an event was arriving.
+func (f *follower) afterEvent() error {
+	if f.lookout.Lags() && !f.warn() {
+		return errLoopEnded
+	}
+	if node, leaves := f.lookout.Leaves(uptime()); leaves {
+		f.Node = node
+		return errMoved
+	}
+	return nil
 }
 
 // noteBytes tells the lookout of an event that is slow to arrive.

@@ -17,6 +17,12 @@ const (
 	mostCandidates = 3
 	// homeInterval is how often a subscriber that has moved asks whether its nearest node is well again.
 	homeInterval = 2 * time.Second
+	// After leaving a node whose events were slow to arrive, a subscriber rests from such moves: for
+	// firstRest, and then twice as long each time. The thin part of the way may be its own, which no move cures.
+	firstRest   = 2 * time.Second
+	longestRest = 32 * time.Second
+	// worryingLag is how many partial blocks slow events may put it behind before its loop is told.
+	worryingLag = 20
 	// mostDoublings lets the wait for one event grow to minutes.
 	mostDoublings = 8
 
@@ -33,7 +39,7 @@ const (
 // A subscriber whose link cannot carry its events from afar returns to its nearest node, even if that is stale.
 // That node needs far fewer bytes for a partial block, and can catch up only if its subscribers leave the link to it.
 //
-// A large event can look like a silence, and the next node would begin it afresh. So its bytes count as a sign of life.
+// A large event can look like a silence, and the next node would begin it afresh. So while its bytes arrive, a move waits for its end.
 // Where they cannot be seen, as in a browser, each visit that ends in silence doubles the waits, and each step forward halves them.
 type Lookout struct {
 	node, nodes int
@@ -49,6 +55,13 @@ type Lookout struct {
 	// doublings is how often the waits have been doubled. fruitful says that this visit has brought a step forward.
 	doublings int
 	fruitful  bool
+	// arrivingAt is when bytes last came of an event that is slow to arrive.
+	arrivingAt time.Duration
+	// better is the node to move to after that event, if leaving is set. lags says that another node is far ahead.
+	better        int
+	leaving, lags bool
+	// The latest rest lasts so long, and ends at restUntil.
+	rest, restUntil time.Duration
 }
 
 // NewLookout returns the lookout of a subscriber with so many nodes.
@@ -58,6 +71,7 @@ func NewLookout(nodes int) *Lookout { return &Lookout{nodes: nodes} }
 func (l *Lookout) Opened(node int, head uint64, now time.Duration) {
 	l.node, l.head, l.heardAt, l.pacedUntil = node, head, now, now
 	l.lookAt, l.homeAt, l.fruitful = now+l.Stretch(firstLook), now+homeInterval, false
+	l.leaving, l.lags = false, false
 }
 
 // Stretch returns how long to bear a silence that would usually be borne for so long.
@@ -71,10 +85,24 @@ func (l *Lookout) GaveUp() {
 }
 
 // Arriving notes when bytes last came of an event that is slow to arrive.
-func (l *Lookout) Arriving(at time.Duration) {
-	if at > l.heardAt {
-		l.heardAt, l.lookAt = at, at+l.Stretch(firstLook)
+func (l *Lookout) Arriving(at time.Duration) { l.arrivingAt = at }
+
+// Lags reports, once, that another node was seen far ahead while a slow event was arriving.
+func (l *Lookout) Lags() (lags bool) {
+	lags, l.lags = l.lags, false
+	return lags
+}
+
+// Leaves reports whether a move has been waiting for the event that has just come. If so, the subscriber must move.
+func (l *Lookout) Leaves(now time.Duration) (node int, leaves bool) {
+	if l.leaving {
+		if now > l.restUntil+longestRest {
+			l.rest = 0
+		}
+		l.rest = min(max(2*l.rest, firstRest), longestRest)
+		l.restUntil = now + l.rest
 	}
+	return l.better, l.leaving
 }
 
 // Heard takes note of an event.
@@ -133,8 +161,11 @@ func (l *Lookout) Prefers(node int, asOf api.AsOf, now time.Duration) bool {
 		l.stayUntil = now + longestStay
 		return true
 	case now-l.heardAt < l.Stretch(firstLook):
-		return node == 0 && l.fruitful && asOf.Seq >= l.head
+		return node == 0 && l.fruitful && now >= l.restUntil && asOf.Seq >= l.head
 	case asOf.Seq < l.head+lead:
+		return false
+	case l.arrivingAt > l.heardAt && now-l.arrivingAt < l.Stretch(firstLook):
+		l.better, l.leaving, l.lags = node, now >= l.restUntil, l.furthest > 0 && asOf.Seq >= l.furthest+worryingLag
 		return false
 	default:
 		l.GaveUp()
@@ -150,5 +181,5 @@ func (l *Lookout) losesGround(home uint64, now time.Duration) bool {
 
 // Stays reports whether the subscriber keeps to its node although that is stale, because it lost ground elsewhere.
 func (l *Lookout) Stays(now time.Duration) bool {
-	return l.node == 0 && now < l.stayUntil && now-l.heardAt < stayPatience
+	return l.node == 0 && now < l.stayUntil && now-max(l.heardAt, l.arrivingAt) < stayPatience
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -58,10 +59,11 @@ type Archives struct {
 	Receipt api.Payment
 	Block   api.Block
 
-	net          *memnet.Net
-	genesis      chain.Genesis
-	began        time.Time
-	thin, unpaid atomic.Bool
+	net     *memnet.Net
+	genesis chain.Genesis
+	began   time.Time
+	thin    [2]atomic.Bool
+	unpaid  atomic.Bool
 	// nodes holds each node's archive, large the sizes of events by their seqs, and hidden their delays.
 	nodes         [2]atomic.Pointer[archive]
 	large, hidden sync.Map
@@ -106,7 +108,9 @@ func (a *Archives) Play(t *testing.T, h *History, call func(ctx context.Context,
 		case "node":
 			a.nodes[numbers[0]].Store(archiveOf(step[3], numbers[len(numbers)-1]))
 		case "thin":
-			a.thin.Store(true)
+			for node := range a.thin {
+				a.thin[node].Store(len(numbers) == 0 || numbers[0] == uint64(node))
+			}
 		case "unpaid":
 			a.unpaid.Store(true)
 		case "large":
@@ -144,7 +148,7 @@ func (a *Archives) DialContext(ctx context.Context, network, address string) (ne
 	if err != nil {
 		return nil, err
 	}
-	return thinConn{conn, &a.thin}, nil
+	return thinConn{conn, &a.thin[slices.Index(a.URLs, "http://"+address)]}, nil
 }
 
 type thinConn struct {
@@ -228,8 +232,10 @@ func (a *Archives) stream(node int, s *socket.Socket, seq uint64) {
 			kind, pause = api.EventHeartbeat, chain.PartialInterval
 		}
 		padding := ""
-		if size, ok := a.large.Load(seq); ok && kind == api.EventPartial {
-			padding = strings.Repeat("x", size.(int))
+		for _, which := range []uint64{0, seq} {
+			if size, ok := a.large.Load(which); ok && kind == api.EventPartial {
+				padding = strings.Repeat("x", size.(int))
+			}
 		}
 		if delay, ok := a.hidden.Load(seq); ok && kind == api.EventPartial {
 			pause = delay.(time.Duration)
@@ -237,7 +243,7 @@ func (a *Archives) stream(node int, s *socket.Socket, seq uint64) {
 		select {
 		case <-s.Done():
 			return
-		case <-time.After(pause + time.Microsecond):
+		case <-time.After(pause + time.Millisecond/4):
 		}
 		event := api.Event{Type: kind, Position: chain.Position{Seq: seq}, Cursor: api.Cursor(fmt.Sprint(seq)), Stale: asOf.Stale}
 		send(s, map[string]any{"params": api.Notification{Event: event}, "padding": padding})

@@ -94,11 +94,15 @@ export class Follower {
         // The chain goes on while a large event arrives.
         if (!(await settlesWithin(next, 2 * this.#patienceMs))) yield* this.#warn();
         const received = await next;
+        this.#lookout.arriving(link.connection.arrivingAt);
         const undone = isLeftBehind(link, received.position?.seq ?? 0);
         const event = this.#take(undone ? { ...received, conflict: true, stale: true } : received);
         if (!event.stale) this.#refreshLock(node).catch(() => {}); // The stream does not depend on it.
         yield event;
         this.#lookout.heard(event, performance.now());
+        if (this.#lookout.lags()) yield* this.#warn();
+        const better = this.#lookout.leaves(performance.now());
+        if (better !== undefined) throw new Moved(better);
       }
     } finally {
       dialing.then(
@@ -128,7 +132,6 @@ export class Follower {
     let timer: ReturnType<typeof setTimeout> | undefined;
     const plan = () => (timer = setTimeout(look, Math.max(lookout.nextLook - performance.now(), 0)));
     const look = () => {
-      lookout.arriving(connection.arrivingAt);
       // A node that cannot answer is no better.
       for (const node of lookout.look(performance.now())) this.#scout(node, connection).catch(() => {});
       plan();

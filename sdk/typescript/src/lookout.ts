@@ -11,6 +11,14 @@ const FIRST_LOOK_MS = 220;
 const MOST_CANDIDATES = 3;
 /** How often a subscriber that has moved asks whether its nearest node is well again. */
 const HOME_INTERVAL_MS = 2000;
+/**
+ * After leaving a node whose events were slow to arrive, a subscriber rests from such moves: this long at first, and
+ * then twice as long each time. The thin part of the way may be its own, which no move cures.
+ */
+const FIRST_REST_MS = 2000;
+const LONGEST_REST_MS = 32_000;
+/** How many partial blocks slow events may put it behind before its loop is told. */
+const WORRYING_LAG = 20;
 /** It lets the wait for one event grow to minutes. */
 const MOST_DOUBLINGS = 8;
 /** The time between two partial blocks. */
@@ -28,7 +36,7 @@ const STAY_PATIENCE_MS = 3000;
  * A subscriber whose link cannot carry its events from afar returns to its nearest node, even if that is stale.
  * That node needs far fewer bytes for a partial block, and can catch up only if its subscribers leave the link to it.
  *
- * A large event can look like a silence, and the next node would begin it afresh. So its bytes count as a sign of life.
+ * A large event can look like a silence, and the next node would begin it afresh. So while its bytes arrive, a move waits for its end.
  * A browser hides them, so each visit that ends in silence also doubles the waits, and each step forward halves them.
  */
 export class Lookout {
@@ -48,6 +56,13 @@ export class Lookout {
   #doublings = 0;
   /** This visit has brought a step forward. */
   #fruitful = false;
+  /** When bytes last came of an event that is slow to arrive, and the node to move to after that event, if any. */
+  #arrivingAt = -Infinity;
+  #better: number | undefined;
+  #lags = false;
+  /** How long the latest rest lasts, and when it ends. */
+  #restMs = 0;
+  #restUntil = 0;
 
   constructor(private readonly count: number) {}
 
@@ -56,7 +71,7 @@ export class Lookout {
     [this.#node, this.#head, this.#heardAt, this.#pacedUntil] = [node, head, now, now];
     this.#lookAt = now + this.stretch(FIRST_LOOK_MS);
     this.#homeAt = node === 0 ? Infinity : now + HOME_INTERVAL_MS;
-    this.#fruitful = false;
+    [this.#fruitful, this.#better, this.#lags] = [false, undefined, false];
   }
 
   /** How long to bear a silence that would usually be borne for so long. */
@@ -71,7 +86,23 @@ export class Lookout {
 
   /** Notes when bytes last came of an event that is slow to arrive. */
   arriving(at: number): void {
-    if (at > this.#heardAt) [this.#heardAt, this.#lookAt] = [at, at + this.stretch(FIRST_LOOK_MS)];
+    this.#arrivingAt = at;
+  }
+
+  /** Says, once, that another node was seen far ahead while a slow event was arriving. */
+  lags(): boolean {
+    const lags = this.#lags;
+    this.#lags = false;
+    return lags;
+  }
+
+  /** Returns the node of a move that has been waiting for the event that has just come. The subscriber must then move. */
+  leaves(now: number): number | undefined {
+    if (this.#better === undefined) return undefined;
+    if (now > this.#restUntil + LONGEST_REST_MS) this.#restMs = 0;
+    this.#restMs = Math.min(Math.max(2 * this.#restMs, FIRST_REST_MS), LONGEST_REST_MS);
+    this.#restUntil = now + this.#restMs;
+    return this.#better;
   }
 
   heard({ type, position, stale, skipped }: ChainEvent, now: number): void {
@@ -115,8 +146,14 @@ export class Lookout {
       this.#stayUntil = now + LONGEST_STAY_MS;
       return true;
     }
-    if (now - this.#heardAt < this.stretch(FIRST_LOOK_MS)) return node === 0 && this.#fruitful && seq >= this.#head;
+    const [silenceMs, rested] = [this.stretch(FIRST_LOOK_MS), now >= this.#restUntil];
+    if (now - this.#heardAt < silenceMs) return node === 0 && this.#fruitful && rested && seq >= this.#head;
     if (seq < this.#head + LEAD) return false;
+    if (this.#arrivingAt > this.#heardAt && now - this.#arrivingAt < silenceMs) {
+      this.#better = rested ? node : undefined;
+      this.#lags = this.#furthest > 0 && seq >= this.#furthest + WORRYING_LAG;
+      return false;
+    }
     this.gaveUp();
     return true;
   }
@@ -132,6 +169,8 @@ export class Lookout {
 
   /** Whether the subscriber keeps to its node although that is stale, because it lost ground elsewhere. */
   stays(now: number): boolean {
-    return this.#node === 0 && now < this.#stayUntil && now - this.#heardAt < STAY_PATIENCE_MS;
+    return (
+      this.#node === 0 && now < this.#stayUntil && now - Math.max(this.#heardAt, this.#arrivingAt) < STAY_PATIENCE_MS
+    );
   }
 }

@@ -69,8 +69,8 @@ class Archives {
     if (down || socket.readyState !== socket.OPEN) return socket.close();
     const type = after + 1 < oldest ? "reset" : after < head ? "partial" : "heartbeat";
     const seq = { reset: oldest - 1, partial: after + 1, heartbeat: after }[type];
-    const padding = "x".repeat((type === "partial" && this.large.get(seq)) || 0);
-    this.clock.after(type === "heartbeat" ? 100 : (this.hidden.get(seq) ?? 0.001), () => {
+    const padding = "x".repeat((type === "partial" && (this.large.get(seq) ?? this.large.get(0))) || 0);
+    this.clock.after(type === "heartbeat" ? 100 : (this.hidden.get(seq) ?? 0.25), () => {
       socket.send(JSON.stringify({ params: { event: { type, position: { seq }, cursor: `${seq}`, stale } }, padding }));
       this.#stream(node, socket, seq);
     });
@@ -85,7 +85,8 @@ async function call(client: Client, verb: string, [from, until, eachMs]: number[
       await client.wait(verb === "wait" ? paid.id : transferId(paid.id), { level: "provisional" });
       return "paid";
     }
-    for await (const { type, position } of client.follow({ cursor: from?.toString() })) {
+    for await (const { type, position, stale } of client.follow({ cursor: from?.toString() })) {
+      if (stale && verb === "worry") return "stale";
       if (type === "partial" && verb === "begin") return position.seq > START_SEQ ? "new" : "old";
       if (type === "partial" && position.seq === until) break;
       if (eachMs) await sleep(eachMs, undefined);
@@ -110,7 +111,7 @@ async function play(steps: string[][], clock: Virtual): Promise<void> {
       const [first = 0, second = 0, seq = 0] = numbers;
       const state = words[1] === "stale" ? { oldest: 1, last: seq } : { down: words[1] === "down", oldest: seq };
       if (verb === "node") archives.nodes[first] = state;
-      else if (verb === "thin") clock.bytesPerMs = 100;
+      else if (verb === "thin") for (const node of words.length ? numbers : [0, 1]) clock.bytesPerMs[node] = 100;
       else if (verb === "unpaid") archives.unpaid = true;
       else if (verb === "large" || verb === "hidden") archives[verb].set(first, second);
       else if (verb !== "waits") result = call(client, verb!, numbers);

@@ -20,8 +20,8 @@ interface Timer {
 /** Takes the place of the clocks, `setTimeout` and TCP until the test ends. */
 export class Virtual {
   now = 0;
-  /** How fast each connection carries bytes to the client. */
-  bytesPerMs = Infinity;
+  /** How fast each connection to a server carries bytes to the client, in the order of `listen`. */
+  readonly bytesPerMs: number[] = [];
   readonly #timers = new Set<Timer>();
   readonly #servers: ReturnType<typeof createServer>[] = [];
 
@@ -63,19 +63,19 @@ export class Virtual {
 
   #connect(port: number): Duplex {
     const end = (other: () => Duplex, bytesPerMs: () => number) => {
-      let freeAt = 0;
+      const carry = (bytes: Buffer, written: () => void): void => {
+        if (bytesPerMs() === Infinity) return (this.after(LATENCY_MS, () => other().push(bytes)), written());
+        if (bytes.length === 0 || other().destroyed) return written();
+        const packet = bytes.subarray(0, PACKET_BYTES);
+        this.after(
+          packet.length / bytesPerMs(),
+          () => (other().push(packet), carry(bytes.subarray(PACKET_BYTES), written)),
+        );
+      };
       return new Duplex({
         read() {},
-        write: (chunk: Buffer, _, written) => {
-          const step = bytesPerMs() === Infinity ? chunk.length : PACKET_BYTES;
-          for (let at = 0; at < chunk.length; at += step) {
-            const packet = chunk.subarray(at, at + step);
-            freeAt = Math.max(freeAt, this.now) + packet.length / bytesPerMs();
-            this.after(freeAt - this.now + LATENCY_MS, () => other().push(packet));
-          }
-          written();
-        },
-        final: (done) => (this.after(Math.max(freeAt - this.now, 0) + LATENCY_MS, () => other().push(null)), done()),
+        write: (chunk, _, written) => carry(chunk, written),
+        final: (done) => (this.after(LATENCY_MS, () => other().push(null)), done()),
         destroy: (error, done) => (this.after(LATENCY_MS, () => other().destroy()), done(error)),
       });
     };
@@ -85,7 +85,7 @@ export class Virtual {
     );
     const far: Duplex = end(
       () => near,
-      () => this.bytesPerMs,
+      () => this.bytesPerMs[port - 1] ?? Infinity,
     );
     this.#servers[port - 1]!.emit("connection", far);
     return near;
