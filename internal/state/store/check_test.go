@@ -204,3 +204,24 @@ func TestAStartOnAFullDiskLeavesNoTableBehind(t *testing.T) {
 		t.Errorf("got %v, and the tables went from %v to %v", err, before, after)
 	}
 }
+
+func TestACrashWhileAVolumeIsRemovedIsNoDamageLater(t *testing.T) {
+	dir, disk := t.TempDir(), vfs.NewCrashableMem()
+	var crashed atomic.Pointer[vfs.MemFS]
+	s := openTiny(t, dir, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRemove && filepath.Base(filepath.Dir(op.Path)) == volumesName && crashed.Load() == nil {
+			clone := disk.CrashClone(vfs.CrashCloneCfg{})
+			crashed.Store(clone)
+			return clone.Remove(op.Path)
+		}
+		return nil
+	})))
+	for n := range uint64(6) {
+		check(t, errors.Join(s.Write([]Change{{Key: Key{Table: Wholes, N: n}, Value: make([]byte, 5000)}}), s.Sync()))
+		awaitMoves(s)
+	}
+	check(t, errors.Join(s.Write([]Change{{Key: Key{Table: Wholes, N: 5}, Below: true}}), s.Close()))
+	s = openTiny(t, dir, crashed.Load())
+	check(t, errors.Join(s.Write([]Change{{Key: Key{Table: Wholes}, Value: []byte("fetched again")}}), s.Close()))
+	check(t, openTiny(t, dir, crashed.Load()).Close())
+}

@@ -60,7 +60,11 @@ func openMover(db *database, files vfs.FS, dir string, sizes sizes, readOnly boo
 	if readOnly {
 		return m, nil
 	}
-	if err := m.findVolumes(); err != nil {
+	// No batch may be written before the number of the last is known.
+	if err := cmp.Or(m.checkBatches(), m.findVolumes()); err != nil {
+		return nil, err
+	}
+	if err := m.forgetRemoved(); err != nil {
 		return nil, err
 	}
 	m.pruned, m.wake, m.done = true, make(chan struct{}, 1), make(chan struct{})
@@ -291,17 +295,33 @@ func (m *mover) emptied(v *volume) (bool, error) {
 	return true, nil
 }
 
+// remove deletes the volume's row first. A file without one is removed by the next run, but a row without a file is damage.
 func (m *mover) remove(v *volume) error {
-	// Until the deletions are durable, a crash could bring pointers into the volume back.
-	if err := m.Sync(); err != nil {
-		return err
-	}
-	if err := m.files.Remove(m.files.PathJoin(m.dir, v.name())); err != nil {
-		return err
-	}
 	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.database.Apply([]Change{{Key: v.key()}})
+	err := m.database.Apply([]Change{{Key: v.key()}})
+	m.mu.Unlock()
+	if err == nil {
+		err = m.Sync() // Until the deletions are durable, a crash could bring pointers into the volume back.
+	}
+	if err != nil {
+		return err
+	}
+	return m.files.Remove(m.files.PathJoin(m.dir, v.name()))
+}
+
+// forgetRemoved deletes the rows of volumes that have no file, which a crash of an earlier version can have left. checkVolumes has found them empty.
+func (m *mover) forgetRemoved() error {
+	var stale []Change
+	err := m.each(volumeContents, volumeContents, func(key Key, _ []byte) error {
+		if !slices.ContainsFunc(m.volumes, func(v *volume) bool { return v.key() == key }) {
+			stale = append(stale, Change{Key: key})
+		}
+		return nil
+	})
+	if err != nil || stale == nil {
+		return err
+	}
+	return m.database.Apply(stale)
 }
 
 func (m *mover) syncFolder(dir string) error {

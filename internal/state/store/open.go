@@ -158,10 +158,7 @@ func open(dir string, chainID chain.Hash, files vfs.FS, sizes sizes, checks ...f
 		return nil, err
 	}
 	s := New(newWriteBehind(f))
-	if err = f.checkBatches(); err == nil {
-		err = errors.Join(s.claim(chainID), fsync.Folder(dir))
-	}
-	if err != nil {
+	if err := errors.Join(s.claim(chainID), fsync.Folder(dir)); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
