@@ -6,6 +6,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/state/store"
 )
 
 // A Step is one event of the feed. Nothing that it points to may be changed.
@@ -37,7 +38,9 @@ func newStep(kind api.EventType, header *chain.Header, next Cursor) *Step {
 func (r *Reader) Next(c Cursor) (Step, bool) {
 	v := r.published.Load()
 	step, err := r.next(v, c)
-	if errors.Is(err, ErrPruned) {
+	if errors.Is(err, store.ErrUnreadable) {
+		step = r.skipDamage(v, c)
+	} else if errors.Is(err, ErrPruned) {
 		step = r.reset(c)
 	}
 	// Any other error is a failure of the store, which stops the node by way of Store.Err.

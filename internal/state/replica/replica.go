@@ -109,6 +109,7 @@ type Reader struct {
 	forks       Forks
 	epochs      epochs
 	proofs      proofQueue
+	mending     mending
 	checkpoints checkpoints
 	frames      recall[chain.Frame]
 	trees       recall[chain.Tree]

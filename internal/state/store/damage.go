@@ -18,8 +18,11 @@ import (
 //
 // Damage to the database itself does fail the store. It leaves a note, so that the next start looks for it.
 
-// ErrNotHeld is wrapped by the error about such a row.
-var ErrNotHeld = errors.New("outside the history that this node holds")
+// ErrUnreadable is the error about such a row. To most callers it is like any ErrNotHeld.
+var (
+	ErrNotHeld    = errors.New("outside the history that this node holds")
+	ErrUnreadable = fmt.Errorf("a row that cannot be read is %w", ErrNotHeld)
+)
 
 // maxListed bounds the list. Other rows are found again when they are next read.
 const maxListed = 4096
@@ -79,7 +82,7 @@ func (s *Store) noteRead(key Key, failure error) error {
 		}
 	}
 	if failure != nil {
-		return fmt.Errorf("a row that cannot be read is %w", ErrNotHeld)
+		return ErrUnreadable
 	}
 	return nil
 }

@@ -1,0 +1,56 @@
+package replica_test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"kestrel/api"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
+)
+
+func TestADamagedRowCostsASubscriberOneBlockAtMost(t *testing.T) {
+	for _, mends := range []bool{false, true} {
+		network, dir, options := chaintest.NewNetwork(1, 2, 1000), t.TempDir(), replica.Options{CheckpointEvery: 2, KeepBodies: mends}
+		node := network.NewNodeIn(dir, options)
+		grow := func(blocks int) {
+			for range blocks {
+				node.Finalize(network.Purchase(0, 1, 1))
+			}
+		}
+		grow(40)
+		header, _ := node.Store.Get(store.Headers, 5)
+		err := node.Store.Close()
+		volumes, _ := filepath.Glob(filepath.Join(dir, "volumes", "receipts-*"))
+		data, _ := os.ReadFile(volumes[0])
+		data[bytes.Index(data, header)] ^= 1
+		err = errors.Join(err, os.WriteFile(volumes[0], data, 0o644))
+		node = network.NewNodeIn(dir, options)
+		if err := errors.Join(err, node.Store.Tolerate(func(error) {})); err != nil {
+			t.Fatal(err)
+		}
+		cursor, _ := node.CursorAt(1)
+		partials, resets := 0, 0
+		follow := func() {
+			for step, ok := node.Next(cursor); ok; step, ok = node.Next(cursor) {
+				if cursor = step.Cursor; step.Type == api.EventPartial {
+					partials++
+				} else if step.Type == api.EventReset {
+					resets++
+				}
+			}
+		}
+		if follow(); mends && (resets > 0 || partials != 3) {
+			t.Errorf("it did not wait for the row to be mended: %d partial blocks and %d resets", partials, resets)
+		}
+		grow(70)
+		if follow(); resets != 1 || partials != int(node.Head().Header.Seq)-3 { // It began after the first, and skips the fifth and sixth.
+			t.Errorf("mending %v: %d partial blocks of %d, and %d resets", mends, partials, node.Head().Header.Seq, resets)
+		}
+		_ = node.Store.Close()
+	}
+}
