@@ -45,7 +45,7 @@ func (b *Backfill) tell(ctx context.Context) {
 	for more := true; more; more = wait.For(ctx, tellPoll) {
 		before := b.own.Load()
 		own := before
-		if own == nil || !own.Complete || time.Since(own.heardAt) >= tellInterval {
+		if own == nil || time.Since(own.heardAt) >= tellInterval || !own.Complete && b.Replica.Missing() == 0 {
 			own = &report{final: b.Replica.Tips().Final.Block, Holdings: b.Replica.Holdings(), heardAt: time.Now()}
 			b.own.Store(own)
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/state/store"
 )
 
@@ -63,5 +64,28 @@ func TestAValidatorMayLeaveOnlyOnceAnotherHoldsItsHistory(t *testing.T) {
 				t.Errorf("only %d blocks have their sub-blocks", count)
 			}
 		})
+	}
+}
+
+// A chain that has resumed from an archive node's folder lacks the same few sub-blocks on every validator, for good.
+func TestAHoleThatBothHaveDoesNotKeepAValidatorFromLeaving(t *testing.T) {
+	w := newWorld(0)
+	w.grow(10)
+	w.follow()
+	lose := func(node *chaintest.Node, seq uint64) {
+		header, _ := node.Header(seq)
+		succeed(t, node.Store.Write([]store.Change{
+			{Key: store.Key{Table: store.Wholes, N: seq}}, {Key: store.Key{Table: store.Bodiless, N: seq}, Value: header.Append(nil)},
+		}))
+	}
+	for _, seq := range []uint64{7, 12} {
+		lose(w.source, seq)
+		lose(w.skipper, seq)
+	}
+	if !w.skipper.Holdings().Covers(w.source.Holdings()) {
+		t.Error("it does not cover a node that holds the same")
+	}
+	if lose(w.skipper, 9); w.skipper.Holdings().Covers(w.source.Holdings()) {
+		t.Error("it covers a node that holds more")
 	}
 }

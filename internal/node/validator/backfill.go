@@ -22,7 +22,7 @@ func (n *node) refuseRemoval(payment *chain.Payment) *api.Error {
 	}
 	change, ok := payment.Act.Change.(*chain.SetValidators)
 	epoch, governance := n.core.Network.Epoch, n.core.Replica.Head().Governance()
-	if !ok || change.AllowHalt || change.Epoch != epoch+1 || governance.Ending(epoch) != nil {
+	if !ok || change.AllowHalt || change.Epoch <= epoch || governance.Ending(epoch) != nil {
 		return nil // Whatever else is wrong, the lane says.
 	}
 	if err := n.backfill.CheckChange(n.self, change); err != nil && governance.Authorize(payment.Act) == nil {

@@ -20,10 +20,12 @@ func TestNoActRemovesTheLastHolderOfABlock(t *testing.T) {
 		})
 		n.pay(0, 0)
 		time.Sleep(70 * time.Second) // Pruning waits for a checkpoint.
-		if err := n.remove(0, false); err == nil || !strings.Contains(err.Error(), "could lose history") {
-			t.Fatalf("removing the only validator with the first blocks gave %v", err)
+		for _, epoch := range []chain.Epoch{1, 8} {
+			if err := n.remove(0, epoch, false); err == nil || !strings.Contains(err.Error(), "could lose history") {
+				t.Fatalf("removing the only validator with the first blocks in epoch %d gave %v", epoch, err)
+			}
 		}
-		if err := n.remove(1, false); err != nil {
+		if err := n.remove(1, 1, false); err != nil {
 			t.Errorf("removing another gave %v", err)
 		}
 	})
@@ -39,7 +41,7 @@ func TestARemovedValidatorHandsOverTheHistoryThatOnlyItHolds(t *testing.T) {
 		})
 		n.pay(0, 0)
 		time.Sleep(70 * time.Second)
-		if err := n.remove(0, true); err != nil {
+		if err := n.remove(0, 1, true); err != nil {
 			t.Fatal(err)
 		}
 		retain = 0
@@ -52,13 +54,13 @@ func TestARemovedValidatorHandsOverTheHistoryThatOnlyItHolds(t *testing.T) {
 }
 
 // remove submits an act that removes a validator.
-func (n *network) remove(v chain.Validator, allowHalt bool) error {
+func (n *network) remove(v chain.Validator, epoch chain.Epoch, allowHalt bool) error {
 	ctx := n.t.Context()
 	operator := must(client.Connect(ctx, client.Config{DialContext: n.net.Dialer(nil), URLs: []string{n.members[2].url}, Patience: patience}))
 	defer operator.Close()
 	n.Slot = chain.SlotAt(time.Now())
 	_, err := operator.Submit(ctx, n.Act(0, &chain.SetValidators{AllowHalt: allowHalt, NewEpoch: chain.NewEpoch{
-		Epoch: 1, Protocol: chain.FirstProtocol, Succession: chain.SuccessionHash(nil), Edits: []chain.Edit{{Kind: chain.RemoveValidator, Validator: v}},
+		Epoch: epoch, Protocol: chain.FirstProtocol, Succession: chain.SuccessionHash(nil), Edits: []chain.Edit{{Kind: chain.RemoveValidator, Validator: v}},
 	}}))
 	return err
 }

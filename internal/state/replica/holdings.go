@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"crypto/sha256"
 	"math"
 
 	"kestrel/chain"
@@ -14,6 +15,9 @@ const expiringBlocks = 20
 // Holdings say which final blocks a node holds, and of which it holds the sub-blocks too.
 type Holdings struct {
 	Blocks, Bodies Reach
+	// Holes is a hash of the few partial blocks that lack their sub-blocks, or 0. Apart from those, all are held from block ButHoles on.
+	// After a chain has resumed from an archive node's folder, every node has the same holes for good.
+	Holes, ButHoles uint64
 	// Complete says that it lacks nothing that it means to keep.
 	Complete bool
 }
@@ -23,12 +27,15 @@ type Reach struct{ Any, All uint64 }
 
 // Covers reports whether all that another node keeps is held here too.
 func (h Holdings) Covers(other Holdings) bool {
+	if h.Holes != 0 && h.Holes == other.Holes {
+		h.Bodies.All = h.ButHoles
+	}
 	return h.Blocks.All <= other.Blocks.Any && h.Bodies.All <= other.Bodies.Any
 }
 
 // Append appends the holdings.
 func (h Holdings) Append(b []byte) []byte {
-	for _, n := range []uint64{h.Blocks.Any, h.Blocks.All, h.Bodies.Any, h.Bodies.All} {
+	for _, n := range []uint64{h.Blocks.Any, h.Blocks.All, h.Bodies.Any, h.Bodies.All, h.Holes, h.ButHoles} {
 		b = be.AppendUint64(b, n)
 	}
 	return chain.AppendBool(b, h.Complete)
@@ -36,7 +43,8 @@ func (h Holdings) Append(b []byte) []byte {
 
 // Read reads what Append wrote.
 func (h *Holdings) Read(d *chain.Decoder) {
-	h.Blocks, h.Bodies, h.Complete = Reach{d.Uint64(), d.Uint64()}, Reach{d.Uint64(), d.Uint64()}, d.Bool()
+	h.Blocks, h.Bodies = Reach{d.Uint64(), d.Uint64()}, Reach{d.Uint64(), d.Uint64()}
+	h.Holes, h.ButHoles, h.Complete = d.Uint64(), d.Uint64(), d.Bool()
 }
 
 // Holdings reads the store, and may wait for its writes. In doubt, it makes Any lower and All higher.
@@ -67,7 +75,20 @@ func (r *Reader) Holdings() Holdings {
 	}
 	h.Bodies.All = max(h.Bodies.All, h.Blocks.All, r.unsurveyedBlock()+1)
 	if last := r.LastBodiless(math.MaxUint64); last != nil {
-		h.Bodies.All = max(h.Bodies.All, last.Block+1)
+		h.Holes, h.ButHoles, h.Bodies.All = r.hashHoles(last.Seq), h.Bodies.All, max(h.Bodies.All, last.Block+1)
 	}
 	return h
+}
+
+// hashHoles returns a hash of the seqs in store.Bodiless, given the last, or 0 if there are many.
+func (r *Reader) hashHoles(last uint64) uint64 {
+	const few = 256
+	var seqs []byte
+	for more := true; more; _, last, more = r.store.BoundsUpTo(store.Bodiless, last-1) {
+		if seqs = be.AppendUint64(seqs, last); len(seqs) > 8*few {
+			return 0
+		}
+	}
+	sum := sha256.Sum256(seqs)
+	return be.Uint64(sum[:]) | 1
 }
