@@ -5,6 +5,8 @@ import "kestrel/chain"
 // EpochsParams asks for the epochs that have followed one.
 type EpochsParams struct {
 	After chain.Epoch `json:"after,omitzero"`
+	// Kept, if it is not 0, asks for proof that the next forced restart has kept the partial block with this seq.
+	Kept uint64 `json:"kept,omitzero"`
 }
 
 // Epochs describes the latest epoch that a node knows of. Only Proofs can be verified: see [chain.Network.Follow].
@@ -14,6 +16,8 @@ type Epochs struct {
 	Validators []chain.Seat   `json:"validators"`
 	// Proofs lead there from the epoch that was asked about. After a restart they start from the genesis.
 	Proofs []*chain.EpochProof `json:"proofs"`
+	// Kept leads to the Ancestors of that restart's base. It is left out if the node lacks the hashes.
+	Kept *chain.Ancestor `json:"kept,omitempty"`
 	// Undone lead from the genesis to the epoch of the node's own chain, if a restart has undone that.
 	Undone []*chain.EpochProof `json:"undone,omitempty"`
 	// Lock and Succession are what the proof of a restart needs beside its act: the node's latest

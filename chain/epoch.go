@@ -265,6 +265,19 @@ func (n *Network) LeftBehind() iter.Seq2[*Network, Validator] {
 	}
 }
 
+// ForcedAfter returns the first committee that a forced restart has begun after a later partial block than this seq, or nil.
+//
+// That restart may have chosen between the sides of a fork, and the certificates of both stay valid below its base.
+// So only an [Ancestor] of that base shows that a partial block was kept.
+func (n *Network) ForcedAfter(seq uint64) *Committee {
+	for _, c := range n.committees {
+		if c.Forced() && c.Base.Seq > seq {
+			return c
+		}
+	}
+	return nil
+}
+
 // restartAfter returns the committee that a restart has begun after a partial block, or nil.
 func (n *Network) restartAfter(base Hash) *Committee {
 	for _, c := range n.committees {
@@ -385,7 +398,7 @@ func (n *Network) Follow(proofs ...*EpochProof) (*Network, error) {
 // had forgotten those, and have begun a fork. So only a forced restart makes anyone give up what they know.
 func (n *Network) FollowFrom(lock Ballot, proofs ...*EpochProof) (*Network, error) {
 	next, err := n.follow(proofs, nil)
-	if err != nil || next == n || next.forcedAfter(n.Epoch) {
+	if err != nil || next == n || next.forcedSince(n.Epoch) {
 		return next, err
 	}
 	at := len(n.committees)
@@ -398,7 +411,7 @@ func (n *Network) FollowFrom(lock Ballot, proofs ...*EpochProof) (*Network, erro
 	return next, nil
 }
 
-func (n *Network) forcedAfter(epoch Epoch) bool {
+func (n *Network) forcedSince(epoch Epoch) bool {
 	return slices.ContainsFunc(n.committees, func(c *Committee) bool { return c.Epoch > epoch && c.Forced() })
 }
 

@@ -278,6 +278,9 @@ func (c *Client) call(ctx context.Context, l *link, held time.Duration, method s
 	if err := c.reachEpoch(ctx, l, epochOf(result)); err != nil {
 		return err
 	}
+	if err := c.checkKept(ctx, l, result); err != nil {
+		return err
+	}
 	return c.markLeftBehind(ctx, l, result)
 }
 

@@ -76,6 +76,32 @@ func (c *Client) reachEpoch(ctx context.Context, l *link, epoch chain.Epoch) err
 	return c.learn(answer.Proofs)
 }
 
+// checkKept has the node show that a proof from before a forced restart is of the branch which that kept.
+func (c *Client) checkKept(ctx context.Context, l *link, answer any) error {
+	var headers []chain.Header
+	if a, ok := answer.(*api.Payment); ok && a.Proof != nil {
+		headers = a.Proof.Headers
+	} else if a, ok := answer.(*api.Balance); ok && a.Proof != nil {
+		headers = a.Proof.Headers
+	}
+	if len(headers) == 0 {
+		return nil
+	}
+	proven := &headers[0]
+	restart := c.Network().ForcedAfter(proven.Seq)
+	if restart == nil {
+		return nil
+	}
+	var epochs api.Epochs
+	if err := c.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch, Kept: proven.Seq}, &epochs); err != nil {
+		return err
+	}
+	if kept := epochs.Kept; kept == nil || kept.Seq != proven.Seq || kept.Hash != proven.Hash || !kept.Of(&restart.Base) {
+		return fmt.Errorf("%w: the node does not show that the restart in epoch %d kept partial block %d", chain.ErrProof, restart.Epoch, proven.Seq)
+	}
+	return nil
+}
+
 // isLeftBehind reports whether a node that is at this seq has gone on without a restart that the client has verified. It cannot know that itself.
 func (l *link) isLeftBehind(known *chain.Network, seq uint64) bool {
 	for _, c := range slices.Backward(known.Committees()) {

@@ -16,6 +16,7 @@ import (
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
+	"kestrel/internal/state/ancestry"
 	"kestrel/internal/state/replica"
 )
 
@@ -399,5 +400,31 @@ func TestAClientForgetsWhatARestartHasUndone(t *testing.T) {
 		reachable.Store(true)
 		_, err = c.Balance(t.Context(), account, chain.Final)
 		must(t, err)
+	})
+}
+
+// A fork's losing side has true certificates below the base of the restart that settled it.
+func TestAClientTakesAnEarlierReceiptOnlyIfAForcedRestartKeptIt(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		for _, losing := range []bool{false, true} {
+			cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+			defer cluster.Close()
+			chosen, other := cluster.NewNode(replica.Options{}), cluster.NewNode(replica.Options{})
+			served, purchase := map[bool]*chaintest.Node{false: chosen, true: other}[losing], cluster.Purchase(0, 1, 5)
+			served.Finalize(purchase)
+			for range 2 * ancestry.Width {
+				chosen.Finalize()
+				chosen.Settle()
+			}
+			must(t, served.Learn(cluster.RestartProof(chosen.LatestLock(), 8)))
+			c, err := client.Connect(t.Context(), client.Config{DialContext: cluster.DialContext, URLs: []string{cluster.Serve(served, rpc.Limits{}).URL}})
+			must(t, err)
+			defer c.Close()
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			if _, err := c.Await(ctx, cluster.ID(purchase), chain.Final); (err != nil) != losing {
+				t.Errorf("on the losing side: %v, and the receipt gives %v", losing, err)
+			}
+		}
 	})
 }

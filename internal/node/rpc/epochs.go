@@ -18,8 +18,12 @@ func (c *call) epochs(p *api.EpochsParams) *api.Error {
 	if own := c.server.Replica.Branch(); network.CommitteeOf(own.Epoch) == nil {
 		undone = own.ProofsAfter(0)
 	}
+	var kept *chain.Ancestor
+	if restart := network.ForcedAfter(p.Kept); p.Kept != 0 && restart != nil {
+		kept, _ = c.server.Replica.Ancestry().Prove(p.Kept, restart.Base.Seq)
+	}
 	return c.reply(api.Epochs{
-		Undone: undone,
+		Kept: kept, Undone: undone,
 		Ending: encodeEnding(c.server.Replica.LockedEnding()), Log: c.logEnd(),
 		Lock: lock, Succession: append([]*chain.Act{}, c.server.Replica.Succession()...),
 		RestartEpoch: c.server.Replica.RestartEpoch(), Epoch: network.Epoch, Protocol: network.Protocol, Validators: network.Seats,

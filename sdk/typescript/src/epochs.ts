@@ -146,6 +146,7 @@ function nextCommittee(before: Network, proof: EpochProof): Committee {
     keys,
     base: { seq: base.seq, block: base.block, part: base.part, hash: base.hash },
     baseSlot: base.slot,
+    baseAncestors: base.ancestors,
     restart,
     forced,
     overrules,

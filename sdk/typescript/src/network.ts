@@ -15,6 +15,8 @@ export interface Committee {
   /** The last partial block before the epoch, and its slot. */
   base: Position;
   baseSlot: number;
+  /** The root of the hashes before the base. */
+  baseAncestors?: Hex;
   /** Set if the operators began the epoch without the chain's help. Whatever had followed its base was undone. */
   restart: boolean;
   /** Set if that restart accepts a loss. */

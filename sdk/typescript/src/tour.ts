@@ -1,8 +1,10 @@
-import type { AsOf, Status } from "./api.js";
+import type { Anchor, AsOf, Header, Hex, Status } from "./api.js";
 import type { Room } from "./backlog.js";
-import { ClosedError, RpcError, StaleError } from "./errors.js";
+import { bytes32 } from "./bytes.js";
+import { ClosedError, ProofError, RpcError, StaleError } from "./errors.js";
 import { type Link, type Nodes, epochNeededFor, isLeftBehind } from "./nodes.js";
 import { Poll } from "./poll.js";
+import { climb } from "./proof.js";
 import { abortable, sleep } from "./wait.js";
 
 /** How long a node may hold a query for a position or a proof. */
@@ -67,6 +69,7 @@ export class Tour {
     if (epochNeededFor(answer) > link.network.committee.epoch) {
       await abortable(this.nodes.reachEpochOf(link, answer), this.signal);
     }
+    await this.#checkKept(link, (answer as { proof?: Anchor } | undefined)?.proof?.headers?.[0]);
     const asOf = (answer as { as_of?: AsOf } | undefined)?.as_of;
     if (asOf && !asOf.stale && isLeftBehind(link, asOf.seq)) {
       // The node may have learned of the restart since it last said.
@@ -75,6 +78,21 @@ export class Tour {
       asOf.stale = isLeftBehind(link, asOf.seq);
     }
     return answer;
+  }
+
+  /**
+   * Has the node show that a proven header from before a forced restart is of the branch which that kept.
+   * The restart may have settled a fork, and the certificates of both sides stay valid below its base.
+   */
+  async #checkKept(link: Link, proven: Header | undefined): Promise<void> {
+    const restart = proven && link.network.committees.find(({ forced, base }) => forced && base.seq > proven.seq);
+    if (!restart) return;
+    const params = { after: restart.epoch, kept: proven.seq };
+    const calling = link.connection.call<{ kept?: { path: Hex[] } }>("kestrel_epochs", params, this.nodes.patienceMs);
+    const { kept } = await abortable(calling, this.signal);
+    if (!kept || climb(bytes32(proven.hash), proven.seq, restart.base.seq, kept.path) !== restart.baseAncestors) {
+      throw new ProofError(`the node does not show that the restart kept partial block ${proven.seq}`);
+    }
   }
 
   /**

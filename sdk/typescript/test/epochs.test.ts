@@ -173,6 +173,11 @@ test("a client follows new keys, new operators and a removal from the genesis", 
   while (!(await ask<Status>("kestrel_status")).reason?.includes("in touch with only 1")) await sleep(100);
   decide("restart", ["successor.key"], "restart", "--remove=1", "--remove=2", "--accept-loss");
   await pay();
+
+  // An earlier receipt now takes a path to the restart's base, which may have chosen between the sides of a fork.
+  assert.equal((await client.wait(first.id, { level: "final" })).id, first.id);
+  client.network.lastRestart!.baseAncestors = network.chainId;
+  await assert.rejects(client.wait(first.id, { level: "final", signal: AbortSignal.timeout(2000) }));
   assert.equal(client.network.lastRestart?.epoch, 17);
   assert.equal(verifyReceipt(client.network, first, first.proof), "final");
 });
