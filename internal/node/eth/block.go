@@ -72,9 +72,9 @@ func ofBlock(serve func(*Service, *block, arguments) (any, error)) Method {
 	}}
 }
 
-// withBlock loads a block and encodes what describe makes of it, in its turn. Only the encoding outlives the turn.
+// withBlock loads a block and encodes what describe makes of it, in its turn if there are turns. Only the encoding outlives the turn.
 func (s *Service) withBlock(ctx context.Context, turns semaphore, header *chain.Header, describe func(*block) (any, error)) (any, error) {
-	if header.Count > smallBlock {
+	if header.Count > smallBlock && turns != nil {
 		if err := turns.take(ctx); err != nil {
 			return nil, err
 		}

@@ -285,7 +285,18 @@ func TestLargeBlocksAreReadInTurn(t *testing.T) {
 		expect(t, f.ask("eth_getBlockByNumber", "0x1", true), `"number":"0x1"`)
 		expect(t, f.ask("eth_getTransactionReceipt", hash), `"transactionIndex":"0x3"`)
 		occupy(f.picking)
+		expect(t, f.ask("eth_getTransactionReceipt", hash), `"transactionIndex":"0x3"`)
+		f.node.Finalize()
 		expect(t, f.ask("eth_getTransactionReceipt", hash), "too many calls")
+
+		// A transfer that has executed is not answered as if it had been turned down.
+		last := f.network.Transfer(0, smallBlock+1, 1, 0)
+		f.Submit = func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+			f.node.ProposeTransfers(true, append(transfers, last)...)
+			f.node.Finalize()
+			reply(api.Acceptance{}, nil)
+		}
+		expect(t, f.ask("eth_sendRawTransactionSync", last.Transfer.Raw), `"data":"`+last.Transfer.Hash.String())
 	})
 }
 

@@ -50,12 +50,13 @@ func (s *Service) sendRawSync(ctx context.Context, args arguments) (any, error) 
 	if patience == 0 {
 		patience = defaultSyncWait
 	}
+	// The transfer is on its way or done. Any other error than this one, with its hash, would pass for a refusal.
 	receipt, err := s.awaitReceipt(ctx, payment.Transfer.Hash, patience)
-	if receipt == nil && err == nil {
+	if receipt == nil || err != nil {
 		message := fmt.Sprintf("The transaction was added to the transaction pool but wasn't processed in %v", patience)
 		return nil, &Error{Code: codeSyncTimeout, Message: message, Data: payment.Transfer.Hash}
 	}
-	return receipt, err
+	return receipt, nil
 }
 
 // send returns once a lane has accepted the transaction.

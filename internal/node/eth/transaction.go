@@ -87,7 +87,11 @@ func (s *Service) describe(ctx context.Context, receipt *api.Receipt, as func(*b
 	if err != nil {
 		return nil, err
 	}
-	return s.withBlock(ctx, s.picking, header, func(b *block) (any, error) {
+	turns := s.picking
+	if header.Block >= s.Replica.Tips().Final.Block { // It is in memory, and a wallet is probably waiting for it.
+		turns = nil
+	}
+	return s.withBlock(ctx, turns, header, func(b *block) (any, error) {
 		return as(b, slices.IndexFunc(b.transactions, func(r *chain.Receipt) bool { return r.ID == receipt.ID }))
 	})
 }

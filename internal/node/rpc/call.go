@@ -62,10 +62,12 @@ const (
 
 var null = jsontext.Value("null")
 
-// handle serves one message, a request or a batch, unless its client goes while it is held back. It does not keep the message.
+// handle serves one message, a request or a batch. It does not keep the message.
 func (s *server) handle(message []byte, from *origin) {
+	from.caller.slowDown(from.present)
 	switch batch := jsontext.Value(message).Kind() == '['; {
-	case !from.caller.pace(from.present, batch):
+	case !from.caller.afford(from.present, len(message), batch):
+		from.deliver(s.rejection(refuse(from.caller.source.rateLimited())))
 	case batch:
 		s.handleBatch(message, from)
 	default:

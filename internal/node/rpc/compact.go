@@ -24,7 +24,7 @@ var compactID = jsontext.Value("0")
 func (s *server) handleCompact(message []byte, from *origin) error {
 	return from.session.compact.reader.Read(message, func(number uint64, payment []byte) bool {
 		// One message can hold a million tiny sends, so the answers must not pile up until its end.
-		if !from.session.awaitRoom() || !from.caller.pace(from.present, false) {
+		if from.caller.slowDown(from.present); !from.session.awaitRoom() {
 			return false
 		}
 		c := &call{origin: from, server: s, compact: &from.session.compact, number: number}

@@ -8,7 +8,14 @@ import (
 	"kestrel/internal/wait"
 )
 
-// A credit is a token bucket that may be overdrawn. It gains its rate each second, and saves up at most a second's worth.
+const (
+	// longestHold is how long a message may wait for its source's credit. It outlasts any overdraft that nobody adds to.
+	longestHold = 2 * time.Second
+	// smallMessage is the size up to which the cost of a call covers the parsing.
+	smallMessage = 2 << 10
+)
+
+// A credit is a token bucket that may be overdrawn. It gains its rate each second, and can save up or owe at most a second's worth.
 //
 // A call's cost is known only step by step, and can be more than a modest rate. So any call may begin
 // while something is left, and it is the later calls that wait for what it has overdrawn.
@@ -52,16 +59,20 @@ func (c *credit) spendAt(now time.Time, cost int) {
 		c.spentUntil = full
 	}
 	c.spentUntil = c.spentUntil.Add(c.worth(cost))
+	if most := now.Add(time.Second); c.spentUntil.After(most) {
+		c.spentUntil = most
+	}
 }
 
 func (c *credit) worth(cost int) time.Duration {
 	return time.Duration(cost) * time.Second / time.Duration(c.rate)
 }
 
-// await returns once a unit is there, or false if the context ends first.
-func (c *credit) await(ctx context.Context) bool {
-	for delay := c.wait(); delay > 0; delay = c.wait() {
-		if !wait.For(ctx, delay) {
+// await is take for those who can wait, for up to longestHold.
+func (c *credit) await(ctx context.Context, cost int) bool {
+	for began := time.Now(); !c.take(cost); {
+		left := longestHold - time.Since(began)
+		if left <= 0 || !wait.For(ctx, min(max(c.wait(), time.Millisecond), left)) {
 			return false
 		}
 	}
@@ -70,17 +81,21 @@ func (c *credit) await(ctx context.Context) bool {
 
 // waste counts calls that were unreadable, or over the rate.
 func (c *caller) waste(calls int) {
-	c.wasteful.Store(true)
+	c.itsConnection().wasteful.Store(true)
 	c.source.waste.spend(calls)
 }
 
-// pace holds a message back while its source has wasted too many calls, and returns false if the context ends first.
-// It spares the single calls of connections that have wasted none, which may be other clients behind the same
-// proxy. It cannot spare their batches, or each new connection could waste a thousand calls.
-func (c *caller) pace(ctx context.Context, batch bool) bool {
-	if !batch && !c.wasteful.Load() {
-		return true
+// slowDown holds back a connection that has wasted a call, while its source has wasted too many.
+// It spares the others, which may be other clients behind the same proxy.
+func (c *caller) slowDown(ctx context.Context) {
+	if wasteful := &c.itsConnection().wasteful; wasteful.Load() {
+		wasteful.Store(false)
+		c.source.waste.await(ctx, 0)
 	}
-	c.wasteful.Store(false)
-	return c.source.waste.await(ctx)
+}
+
+// afford waits until the source can pay for parsing a message, and reports whether it came to that. A batch needs a source
+// that has not wasted too many calls, or each new connection could waste a thousand.
+func (c *caller) afford(ctx context.Context, size int, batch bool) bool {
+	return (!batch || c.source.waste.await(ctx, 0)) && (size <= smallMessage || c.source.kibibytes.await(ctx, size>>10))
 }

@@ -67,3 +67,17 @@ func TestOneClientCannotTakeEverySubscriptionToNewHeads(t *testing.T) {
 		equal(t, watch(f.rawSocket(), 1), false)
 	})
 }
+
+func TestANodeWithoutTheWholeHistoryPassesATransferOn(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{})
+		f.node = f.Serve(f.NewNode(replica.Options{Retain: 2}), rpc.Limits{})
+		f.conn = f.dial(f.node)
+		for range 400 {
+			f.node.Finalize()
+		}
+		transfer := f.Transfer(0, 0, 1, 1)
+		wantError(t, f.ask(api.PaymentParams{ID: transfer.ID}).err, api.CodePruned, "")
+		wantState(t, f.send(transfer), api.StateAccepted)
+	})
+}

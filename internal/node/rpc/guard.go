@@ -67,7 +67,7 @@ func (g *guard) admit(holder *access.Holder, connection *caller) (*caller, *api.
 		return nil, api.Errorf(api.CodeTooManyConnections, "%s may have %d connections", s.limits.who, s.limits.connections)
 	}
 	s.connections++
-	c := &caller{conn: connection.conn, source: s}
+	c := &caller{conn: connection.conn, connection: connection, source: s}
 	c.probation.inherit(s)
 	keep := context.AfterFunc(holder.Valid, func() { _ = c.conn.Close() })
 	c.release = func() {

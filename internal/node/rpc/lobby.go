@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"net"
@@ -19,9 +20,9 @@ import (
 type source struct {
 	limits sourceLimits
 	// calls pays for the calls that are served. waste pays for those that are unreadable or over
-	// the rate, which cost the node something too. See caller.pace.
-	calls, waste  credit
-	badSignatures *rate.Limiter
+	// the rate, which cost the node something too. kibibytes pays for parsing large messages.
+	calls, waste, kibibytes credit
+	badSignatures           *rate.Limiter
 	// offended is when it last sent a bad signature, and flooded when it was last over its rate of them.
 	offended, flooded lastSeen
 
@@ -43,7 +44,7 @@ func addressLimits(l Limits) sourceLimits {
 
 func newSource(l sourceLimits) *source {
 	return &source{
-		limits: l, calls: credit{rate: l.rate}, waste: credit{rate: max(l.rate, leastWaste)},
+		limits: l, calls: credit{rate: l.rate}, waste: credit{rate: max(l.rate, leastWaste)}, kibibytes: credit{rate: max(l.rate, leastKibibytes)},
 		badSignatures: rate.NewLimiter(rate.Limit(l.badSignatures), l.badSignatures),
 	}
 }
@@ -60,7 +61,9 @@ type caller struct {
 	refusal   *api.Error
 	inFlight  atomic.Int64
 	probation probation
-	// wasteful says that it has wasted a call since it last waited for that.
+	// connection is the caller of the connection, if this one is a request with a token.
+	connection *caller
+	// wasteful says that a connection has wasted a call since it last waited for that.
 	wasteful atomic.Bool
 	// answering makes large answers ask for room one at a time.
 	answering sync.Mutex
@@ -71,6 +74,8 @@ type caller struct {
 	// release is set if it came with a token, and gives back the holder's place.
 	release func()
 }
+
+func (c *caller) itsConnection() *caller { return cmp.Or(c.connection, c) }
 
 func (c *caller) finish() {
 	if c.release != nil {
@@ -101,6 +106,8 @@ type lobby struct {
 const (
 	// leastWaste is how many calls a second any source may have turned down before it is slowed.
 	leastWaste = 1000
+	// leastKibibytes is how much of large messages any source may send in a second.
+	leastKibibytes = 1024
 	// sourceMemory is how long a source's record outlives its connections.
 	sourceMemory = 10 * time.Second
 )
@@ -223,7 +230,7 @@ func (l *lobby) forgetSources(ctx context.Context) {
 		}
 		l.mu.Lock()
 		for prefix, s := range l.sources {
-			if s.connections == 0 && time.Since(s.left) > sourceMemory && s.waste.wait() <= 0 {
+			if s.connections == 0 && time.Since(s.left) > sourceMemory {
 				delete(l.sources, prefix)
 			}
 		}

@@ -18,7 +18,8 @@ func (c *call) send(p *api.SendParams) *api.Error {
 	known, err := c.server.Replica.Payment(payment.ID, 0, false)
 	settled := err == nil && known.State.Level() >= chain.Locked
 	// If history cannot say, the lane still can, until the purchase expires: the ledger never lets one execute twice.
-	if err != nil && !c.server.alive(payment.ID) {
+	// A transfer never expires, and its nonce decides.
+	if err != nil && payment.Transfer == nil && !c.server.alive(payment.ID) {
 		return refuse(c.unreadable(err))
 	}
 	if !settled {

@@ -106,6 +106,46 @@ func TestAWastefulConnectionDoesNotSlowAnotherAtItsAddress(t *testing.T) {
 	})
 }
 
+func TestWastedCallsHoldABatchUpOnlyBriefly(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		g := startGuarded(t, rpc.Access{}, rpc.Limits{}, access.Entry{Name: "shop", Rate: 10})
+		g.node.URL = strings.Replace(g.node.URL, "//", "//x:kestrel_shop@", 1)
+		for range 6000 { // Each is on a new connection, and so is not slowed.
+			g.http("POST", "/", statusRequest)
+		}
+		began := time.Now()
+		_, body := g.http("POST", "/", batchOf(statusRequest, 2))
+		if took := time.Since(began); took > 2*time.Second || summarize(t, body) != "1=ok 1=ok" {
+			t.Errorf("after %v the batch got %s", took, body)
+		}
+	})
+}
+
+func TestLargeRequestsArePaidForByTheirSize(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{SourceRate: 2000})
+		large, served := statusRequest+strings.Repeat(" ", 500<<10), make(chan bool, 40)
+		for range cap(served) {
+			raw := f.rawSocket()
+			raw.Send(nil, []byte(large))
+			go func() {
+				_ = raw.Read(func(answer []byte, _ bool) { served <- !strings.Contains(string(answer), "rate_limited") })
+			}()
+		}
+		wantState(t, f.send(f.sign(f.Purchase(0, 1, 1))), api.StateAccepted)
+		count := 0
+		for range cap(served) {
+			if receive(t, served) {
+				count++
+			}
+		}
+		// That is four a second, for the second that was saved up and the two that they may wait.
+		if count < 12 || count > 14 {
+			t.Errorf("%d were served", count)
+		}
+	})
+}
+
 func TestTheWaitsOfAClientThatHasGoneAreGivenUp(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := start(t, rpc.Limits{})
