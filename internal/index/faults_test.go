@@ -304,3 +304,35 @@ func TestProvisionalPaymentsAreHiddenHalfASecondAfterTheNodesFallSilent(t *testi
 		}
 	})
 }
+
+func TestABackupFromAnOlderSchemaIsUpgradedUnderARunningIndex(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		f.node.Finalize()
+		s := f.start().catchUp()
+		// A restore puts back the older dump's tables, and leaves the later one.
+		must(f.sql().Exec("DROP INDEX messages_by_endpoint; DELETE FROM migrations WHERE number > 3; UPDATE progress SET version = 0"))
+		f.node.Finalize(f.Purchase(0, 1, 1))
+		s.expectAll()
+		var version int
+		if err := f.sql().QueryRow("SELECT MAX(number) FROM migrations").Scan(&version); err != nil || version < 4 {
+			t.Errorf("the schema has version %d: %v", version, err)
+		}
+	})
+}
+
+// Backups of the table must load whichever version wrote them, and also before the index has made its schema.
+func TestTheFirstShapeOfTheEndpointsLoadsInEitherOrder(t *testing.T) {
+	onSQLite(t, func(t *testing.T, f *fixture) {
+		db, account := f.sql(), f.Address(1)
+		load := func(id string) {
+			must(db.Exec("INSERT INTO endpoints VALUES ($1, 'https://shop.example', $2, 'final', 'whsec_', 0)", id, account[:]))
+		}
+		must(db.Exec("CREATE TABLE endpoints (id TEXT PRIMARY KEY, url TEXT, account BLOB, level TEXT, secret TEXT, after_seq BIGINT)"))
+		load("ep_before")
+		s := f.start().catchUp()
+		load("ep_after")
+		if got := get[api.WebhookEndpoints](s, "/v1/webhooks").Endpoints; len(got) != 2 {
+			t.Errorf("got %+v", got)
+		}
+	})
+}

@@ -128,6 +128,9 @@ func (f *follower) prepare(ctx context.Context) error {
 func (f *follower) follow(ctx context.Context, nodes *client.Client) error {
 	opening, cancel := context.WithTimeout(ctx, databasePatience)
 	defer cancel()
+	if err := f.db.Upgrade(opening); err != nil {
+		return fmt.Errorf("database: %w", err)
+	}
 	writer, err := f.db.NewWriter(opening, nodes.Network().ID, f.scope)
 	if err != nil {
 		return fmt.Errorf("database: %w", err)

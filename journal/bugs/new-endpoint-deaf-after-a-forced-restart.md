@@ -8,6 +8,6 @@
 
 **Fix.** The present is what a current node says when the endpoint is added. The endpoint also keeps the chain's time, which does not go back, so one that was added on the undone branch hears of the new one too.
 
-**Cost.** A new column, `after_ms`.
+**Cost.** A new column in `backlogs`. A backup of `endpoints` lacks it, so after a forced restart that undid blocks, add the endpoints of a new database again, as the runbook says.
 
 **Test.** `TestAnEndpointThatWasAddedOnAnUndoneBranchHearsOfTheNewOne`.

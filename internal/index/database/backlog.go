@@ -15,9 +15,9 @@ const backlogPayments, backlogEndpoints = 1000, 50
 
 // NoticeEndpoints makes the Writer read the endpoints again, if someone has added rows behind its back.
 func (db *DB) NoticeEndpoints(ctx context.Context) error {
-	var unmet int
-	err := db.reads.QueryRowContext(ctx, "SELECT COUNT(*) FROM endpoints WHERE id NOT IN (SELECT endpoint FROM backlogs)").Scan(&unmet)
-	if err != nil || unmet == 0 {
+	var all, met int64
+	err := db.reads.QueryRowContext(ctx, "SELECT COUNT(*), COUNT(owed_to) FROM "+endpointTables).Scan(&all, &met)
+	if err != nil || all == met && all == db.knownEndpoints.Load() {
 		return err
 	}
 	return db.changeEndpoints(ctx, func(transaction) error { return nil })
@@ -25,15 +25,20 @@ func (db *DB) NoticeEndpoints(ctx context.Context) error {
 
 // meetEndpoints gives each endpoint a backlog, which begins where Moment.precedes says and ends with a seq.
 func meetEndpoints(ctx context.Context, tx transaction, head uint64) error {
-	if _, err := tx.ExecContext(ctx, "DELETE FROM backlogs WHERE endpoint NOT IN (SELECT id FROM endpoints)"); err != nil {
-		return err
+	for _, match := range []string{
+		"DELETE FROM backlogs WHERE endpoint NOT IN (SELECT id FROM endpoints)",
+		"INSERT INTO backlogs (endpoint) SELECT id FROM endpoints WHERE id NOT IN (SELECT endpoint FROM backlogs)",
+	} {
+		if _, err := tx.ExecContext(ctx, match); err != nil {
+			return err
+		}
 	}
-	_, err := tx.ExecContext(ctx, `INSERT INTO backlogs (endpoint, owed_from, owed_to)
-		SELECT id, $1 * COALESCE(
-			(SELECT seq FROM (SELECT seq FROM partials WHERE time_ms > after_ms ORDER BY time_ms, seq LIMIT 1) later WHERE seq <= after_seq),
-			after_seq + 1), $2
-		FROM endpoints WHERE id NOT IN (SELECT endpoint FROM backlogs)`,
-		positionsPerPartial, int64(PositionOf(head+1, 0)))
+	_, err := tx.ExecContext(ctx, `UPDATE backlogs SET owed_to = $1, owed_from = $2 * (
+			SELECT COALESCE(
+				(SELECT seq FROM (SELECT seq FROM partials WHERE time_ms > after_ms ORDER BY time_ms, seq LIMIT 1) later WHERE seq <= after_seq),
+				after_seq + 1)
+			FROM endpoints WHERE id = endpoint)
+		WHERE owed_to IS NULL`, int64(PositionOf(head+1, 0)), positionsPerPartial)
 	return err
 }
 

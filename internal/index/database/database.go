@@ -12,6 +12,7 @@ import (
 	"errors"
 	"regexp"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -33,6 +34,8 @@ type DB struct {
 	// Each query takes one of the places in querying, and Checkpoint sometimes takes them all.
 	querying *semaphore.Weighted
 	log      walState
+	// knownEndpoints is how many the latest Writer has read.
+	knownEndpoints atomic.Int64
 }
 
 // A dialect holds what differs between SQLite and PostgreSQL.

@@ -21,14 +21,18 @@ type Moment struct {
 
 func (m Moment) precedes(r *api.Receipt) bool { return r.Seq > m.Locked || r.Time > m.Time }
 
-const endpointFields = "id, url, account, level, secret, after_seq, after_ms"
+// An endpoint that came from a backup has no time, and goes by its seq alone.
+const (
+	endpointFields = "id, url, account, level, secret, after_seq, COALESCE(after_ms, 9000000000000000000)"
+	endpointTables = "endpoints LEFT JOIN backlogs ON endpoint = id"
+)
 
 func fieldsOfEndpoint(e *Endpoint) []any {
 	return []any{&e.ID, &e.URL, bytesInto(e.Account[:]), textInto{&e.Level}, &e.Secret, &e.Added.Locked, &e.Added.Time}
 }
 
 func loadEndpoints(ctx context.Context, from querier, where string, args ...any) ([]Endpoint, error) {
-	return collect(ctx, from, fieldsOfEndpoint, "SELECT "+endpointFields+" FROM endpoints "+where+" ORDER BY id", args...)
+	return collect(ctx, from, fieldsOfEndpoint, "SELECT "+endpointFields+" FROM "+endpointTables+" "+where+" ORDER BY id", args...)
 }
 
 // Endpoints returns them all.
@@ -57,8 +61,11 @@ func (db *DB) AddEndpoint(ctx context.Context, e Endpoint) error {
 		if others >= MostEndpoints {
 			return ErrTooManyEndpoints
 		}
-		_, err := tx.ExecContext(ctx, "INSERT INTO endpoints ("+endpointFields+") VALUES ($1, $2, $3, $4, $5, $6, $7)",
-			e.ID, e.URL, e.Account[:], e.Level.String(), e.Secret, e.Added.Locked, int64(e.Added.Time))
+		if _, err := tx.ExecContext(ctx, "INSERT INTO backlogs (endpoint, after_ms) VALUES ($1, $2)", e.ID, int64(e.Added.Time)); err != nil {
+			return err
+		}
+		_, err := tx.ExecContext(ctx, "INSERT INTO endpoints (id, url, account, level, secret, after_seq) VALUES ($1, $2, $3, $4, $5, $6)",
+			e.ID, e.URL, e.Account[:], e.Level.String(), e.Secret, e.Added.Locked)
 		return err
 	})
 }

@@ -21,6 +21,15 @@ func (db *DB) Migrate(ctx context.Context) error {
 	return db.migrate(ctx, names)
 }
 
+// Upgrade is Migrate for a database that may just have been restored from an older version's backup.
+// It leaves an empty one alone, because the restore that is about to fill it would fail on our tables.
+func (db *DB) Upgrade(ctx context.Context) error {
+	if err := db.reads.QueryRowContext(ctx, "SELECT number FROM migrations LIMIT 1").Scan(new(int)); err != nil {
+		return fmt.Errorf("it has lost its schema; restore it, or start the index again to fill it anew: %w", err)
+	}
+	return db.Migrate(ctx)
+}
+
 func (db *DB) migrate(ctx context.Context, names []string) error {
 	return db.update(ctx, func(tx transaction) error {
 		if err := db.lockSchema(ctx, tx.Tx); err != nil {

@@ -45,7 +45,7 @@ func TestEveryTableAndColumnIsDocumented(t *testing.T) {
 	for _, name := range names {
 		text, err := migrations.ReadFile(name)
 		check(t, err)
-		for _, match := range regexp.MustCompile(`(?m)(?:^    |CREATE TABLE |CREATE INDEX |ADD COLUMN )([a-z_]+)`).FindAllSubmatch(text, -1) {
+		for _, match := range regexp.MustCompile(`(?m)(?:^    |CREATE TABLE (?:IF NOT EXISTS )?|CREATE INDEX |ADD COLUMN )([a-z_]+)`).FindAllSubmatch(text, -1) {
 			if !strings.Contains(string(page), "`"+string(match[1])+"`") {
 				t.Errorf("docs/index-schema.md does not mention %s", match[1])
 			}

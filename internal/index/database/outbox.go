@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"sync/atomic"
 
 	"github.com/go-json-experiment/json"
 
@@ -19,6 +20,8 @@ type outbox struct {
 	// endpoints is nil until it is loaded, and then as of endpointsVersion.
 	endpoints        map[chain.Address][]Endpoint
 	endpointsVersion uint64
+	// known is where the outbox tells NoticeEndpoints how many it has.
+	known *atomic.Int64
 	// owing says that some endpoint may have a backlog.
 	owing bool
 
@@ -36,8 +39,9 @@ func (o *outbox) refresh(ctx context.Context, tx transaction, version, head uint
 	if err := meetEndpoints(ctx, tx, head); err != nil {
 		return err
 	}
-	all, err := loadEndpoints(ctx, tx, "WHERE id IN (SELECT endpoint FROM backlogs)")
+	all, err := loadEndpoints(ctx, tx, "WHERE owed_to IS NOT NULL")
 	o.endpoints, o.endpointsVersion, o.owing = map[chain.Address][]Endpoint{}, version, true
+	o.known.Store(int64(len(all)))
 	for _, e := range all {
 		o.endpoints[e.Account] = append(o.endpoints[e.Account], e)
 	}

@@ -160,7 +160,8 @@ func (d *Dispatcher) Advance(progress database.Progress, notified map[string]uin
 		seq, news := notified[id]
 		level, fetched := c.sender.endpoint.Level, c.fetched.Load()
 		c.owed.Store(max(c.owed.Load(), seq))
-		if news && level == chain.Provisional || fetched < min(c.owed.Load(), progress.Reached(level)) {
+		// A message from a backlog is about a payment that had reached the level long before.
+		if news && seq <= progress.Reached(level) || fetched < min(c.owed.Load(), progress.Reached(level)) {
 			c.wake()
 		}
 	}

@@ -410,6 +410,20 @@ func TestAnEndpointThatWasAddedOnAnUndoneBranchHearsOfTheNewOne(t *testing.T) {
 	})
 }
 
+func TestAMessageFromABacklogIsSentAtOnce(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		r.open()
+		r.apply(sales(1, 1), event(api.EventFinal, 1))
+		endpoint := r.add(chain.Final, 0)
+		time.Sleep(time.Second) // Its courier finds nothing, and rests.
+		began := time.Now()
+		r.apply(sales(2, 0))
+		if r.await(endpoint, 1, 0); time.Since(began) > longestRest/2 {
+			t.Errorf("it took %v", time.Since(began))
+		}
+	})
+}
+
 func must[T any](value T, err error) T {
 	if err != nil {
 		panic(err)

@@ -1,7 +1,8 @@
 ALTER TABLE progress ADD COLUMN endpoints_version BIGINT NOT NULL DEFAULT 0;
 ALTER TABLE progress ADD COLUMN messages BIGINT NOT NULL DEFAULT 0;
 
-CREATE TABLE endpoints (
+-- A backup of this table may have been loaded already. For the same reason its columns must never change.
+CREATE TABLE IF NOT EXISTS endpoints (
     id        TEXT   PRIMARY KEY,
     url       TEXT   NOT NULL,
     account   BYTES  NOT NULL,

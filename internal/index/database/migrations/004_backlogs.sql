@@ -1,9 +1,10 @@
-ALTER TABLE endpoints ADD COLUMN after_ms BIGINT NOT NULL DEFAULT 9000000000000000000;
-
+-- Restoring an older dump leaves a later table in place, with rows from another state.
+DROP TABLE IF EXISTS backlogs;
 CREATE TABLE backlogs (
-    endpoint  TEXT   PRIMARY KEY,
-    owed_from BIGINT NOT NULL,
-    owed_to   BIGINT NOT NULL
+    endpoint  TEXT PRIMARY KEY,
+    after_ms  BIGINT,
+    owed_from BIGINT,
+    owed_to   BIGINT
 );
 INSERT INTO backlogs (endpoint, owed_from, owed_to) SELECT id, 0, 0 FROM endpoints;
 
