@@ -112,5 +112,5 @@ So timing a lane against its heartbeats is the change to look at again first. It
 - **With 1% loss on links of 100 Mbit/s, regions still fall apart at times,** when their round trips pass 10 ms. The p99 was at most 309 ms for the first 11 s, and then up to 584. Regions should go by a longer memory of distance.
 - **The drops that remain in the simulator.** We traced a few, of two kinds. In a sudden rush, up to ten times the usual load is admitted for the 150 ms before anything shows. And a sub-block that a majority has can still miss the proposer, whose own path is the slow one.
 - **Four of 800 runs did not recover within 12 s,** against one before. The one that we looked at was a validator that fetched history very slowly on idle links. That was before [the cure for such a source](a-region-comes-back.md).
-- **A path that drops only large datagrams** counts as working, and no longer has repairs over TCP to fall back on. New keys discard the sub-blocks that wait, which are then repaired.
+- **A path that drops only large datagrams** counted as working, which [halted the chain](bugs/small-mtu-now-halts-chain.md) until probes were added. New keys discard the sub-blocks that wait, which are then repaired.
 - **A budget of payments in flight** for the whole chain, which the first review proposed, has not been tried on this transport.

@@ -28,6 +28,9 @@ type acknowledgement struct {
 	rerouted bool
 }
 
+// lacks reports whether the packet so many before the highest is missing. One that is too old for it to say shares the fate of the oldest that is not.
+func (a acknowledgement) lacks(before uint64) bool { return a.missing>>min(before, 31)&1 != 0 }
+
 func (a acknowledgement) overflowing() bool { return bits.OnesCount32(a.missing) >= overflowLosses }
 
 // An acknowledger works out the acknowledgement of a session's packets.

@@ -21,6 +21,7 @@ type fakeNetwork struct {
 	// fate decides what happens to each packet. It may be nil.
 	fate    func(from, to int) (extra time.Duration, ok bool)
 	packets [][]byte // sent by node 0
+	written int      // by any node
 }
 
 type fakeNode struct {
@@ -45,7 +46,7 @@ func (s fakeSocket) Write(peer int, address netip.AddrPort, packet []byte) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	to, from := n.nodes[peer], s.address
-	if s.index == 0 {
+	if n.written++; s.index == 0 {
 		n.packets = append(n.packets, bytes.Clone(packet))
 	}
 	extra, ok := time.Duration(0), to.address == address
@@ -54,7 +55,7 @@ func (s fakeSocket) Write(peer int, address netip.AddrPort, packet []byte) {
 	}
 	if packet := bytes.Clone(packet); ok {
 		// Timers that are due together fire in no fixed order.
-		time.AfterFunc(oneWay+extra+time.Duration(len(n.packets)), func() { to.handle(packet, from) })
+		time.AfterFunc(oneWay+extra+time.Duration(n.written), func() { to.handle(packet, from) })
 	}
 }
 

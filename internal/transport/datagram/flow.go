@@ -50,11 +50,8 @@ type Message struct {
 }
 
 func (m *Message) shard(index int) []byte {
-	if m.cut == nil && len(m.Data) > 0 {
-		m.cut = split(m.Data, m.parity)
-	}
 	if m.cut == nil {
-		return nil
+		m.cut = split(m.Data, m.parity)
 	}
 	return m.cut[index]
 }
@@ -158,7 +155,7 @@ func (f *flow) sent(now time.Time, p *Packet) (ask bool) {
 	return ask
 }
 
-// acknowledge takes the peer's word on all packets up to the highest that it has. One that is too old for it to say shares the fate of the oldest that is not.
+// acknowledge takes the peer's word on all packets up to the highest that it has.
 func (f *flow) acknowledge(now time.Time, highest uint64, a acknowledgement) {
 	if a.rerouted {
 		f.window.Restore()
@@ -167,7 +164,7 @@ func (f *flow) acknowledge(now time.Time, highest uint64, a acknowledgement) {
 	for ; covered < len(f.flying) && f.flying[covered].sequence <= highest; covered++ {
 		p := f.flying[covered]
 		p.InFlight, f.inFlight = max(p.InFlight, f.inFlight), f.inFlight-p.Size
-		if a.missing>>min(highest-p.sequence, 31)&1 == 0 {
+		if !a.lacks(highest - p.sequence) {
 			f.window.Delivered(now, p.Packet, feedback)
 			continue
 		}

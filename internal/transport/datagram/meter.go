@@ -42,6 +42,10 @@ func (m *Meter) StatusAt(now time.Time) Status {
 // Send takes a message, unless that is nil, and appends the packets that may leave now. There must be a session.
 func (m *Meter) Send(packets []Packet, now time.Time, message *Message, pooledLoss float64) []Packet {
 	s, clock := m.current, m.clock(now)
+	if s.prober.due(now) && s.state(now) >= Faulty {
+		// A small packet follows, so that the peer sees the gap at once.
+		packets, s.owesAnswer = append(packets, s.fullProbe(now, clock)), true
+	}
 	if message != nil {
 		message.queuedAt = now
 		message.shards, _ = layout(len(message.Data))
@@ -84,6 +88,7 @@ func (m *Meter) measure(now time.Time, packet *packet) (newest, wake bool) {
 	}
 	if packet.counts != s.reported {
 		m.loss.add(now, s.reported, packet.counts)
+		s.prober.passed = s.prober.passed && packet.counts.lost == s.reported.lost
 		s.reported = packet.counts
 	}
 	// An answer lets the peer learn within one round trip that the path works.

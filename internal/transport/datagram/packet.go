@@ -114,7 +114,8 @@ func parsePlain(data []byte, rollovers uint32) (p packet, ok bool) {
 		shard:  header[headerSize:],
 	}
 	shards, size := layout(p.length)
-	return p, header[0] < flagsEnd && len(p.shard) == size && p.index < shards+maxParity(shards)
+	padded := p.length == 0 && len(p.shard) == maxShard
+	return p, header[0] < flagsEnd && (len(p.shard) == size || padded) && p.index < shards+maxParity(shards)
 }
 
 // peekSSRC returns the session that a datagram claims to belong to, unless it cannot be a packet of ours.

@@ -18,6 +18,8 @@ const (
 	Silent
 	// Hearing means that the peer's datagrams arrive, with no sign that ours do.
 	Hearing
+	// Faulty means that some get through both ways, but most of our full-sized ones do not.
+	Faulty
 	// Working means that datagrams get through both ways.
 	Working
 )

@@ -69,7 +69,9 @@ func (s *sender) send(o outgoing) {
 	packets, cipher, address := o.path.take(s.packets[:0], o.message, s.pooledLoss)
 	for i := range packets {
 		p := &packets[i]
-		p.shard = p.Message.shard(p.index)
+		if p.length > 0 {
+			p.shard = p.Message.shard(p.index)
+		}
 		var err error
 		if s.buffer, err = cipher.seal(s.buffer[:0], &p.packet); err != nil {
 			break // the keys have protected 2^48 packets, and may protect no more

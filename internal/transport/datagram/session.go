@@ -19,6 +19,7 @@ type session struct {
 	reported counts    // the peer's last report
 	echoed   time.Time // when the peer last showed that it hears us
 	flow     flow
+	prober   prober
 
 	assembler  assembler
 	arrivals   lossCounter
@@ -50,6 +51,16 @@ func (s *session) nextPacket(now time.Time, clock timestamp, m *Message) Packet 
 	return Packet{Message: m, Size: overhead + size, packet: p}
 }
 
+// fullProbe returns a packet without a message, padded to the largest size.
+func (s *session) fullProbe(now time.Time, clock timestamp) Packet {
+	p := s.nextPacket(now, clock, &Message{shards: 1})
+	p.Size, p.shard = MaxPacket, padding[:]
+	s.prober.sent(p.sequence)
+	return p
+}
+
+var padding [maxShard]byte
+
 // arrived records an authentic packet, and reports whether it is the newest. The feedback and
 // the source address of any other are out of date.
 func (s *session) arrived(now time.Time, clock timestamp, p *packet) (newest bool) {
@@ -61,7 +72,9 @@ func (s *session) arrived(now time.Time, clock timestamp, p *packet) (newest boo
 		return false
 	}
 	if last := s.sequence - 1; p.hasAck {
-		s.flow.acknowledge(now, last-uint64(uint16(last)-p.ack.highest), p.ack)
+		highest := last - uint64(uint16(last)-p.ack.highest)
+		s.flow.acknowledge(now, highest, p.ack)
+		s.prober.acknowledge(now, highest, p.ack)
 	}
 	s.heard, s.heardStamp, s.owesEcho = now, p.sent, true
 	if p.hasEcho {
@@ -82,6 +95,8 @@ func (s *session) state(now time.Time) State {
 		return Silent
 	case now.Sub(s.echoed) >= lapse:
 		return Hearing
+	case s.prober.faulty:
+		return Faulty
 	}
 	return Working
 }

@@ -93,7 +93,7 @@ func (r *remote) review() {
 	}
 	if r.blockedReviews++; r.blockedReviews >= blockedAfter && !r.loggedBlocked {
 		r.loggedBlocked = true
-		r.config.Log.Warn("datagrams to a validator do not get through: using TCP alone", "peer", r.index)
+		r.config.Log.Warn("datagrams to a validator do not get through: using TCP alone", "peer", r.index, "only_some", r.path.Status().State == datagram.Faulty)
 	}
 }
 

@@ -1,0 +1,13 @@
+# Losing most datagrams stopped the chain, although TCP was perfect
+
+**Found by** an independent test of hostile input (`input/heavy-udp-loss-halts-chain`).
+
+**How it showed.** With 80% of datagrams lost, 8 of 20 blocks became final. With all of them lost, every one did.
+
+**Cause.** One packet a second was enough for a path to count as working, and heartbeats and votes then went by datagram alone.
+
+**Fix.** The [probes that find a small MTU](small-mtu-now-halts-chain.md) find this too. The measured loss was not used, because it is also high just after a partition, when TCP is the slower way.
+
+**Cost.** None beyond the probes'. It takes three lost probes to find the fault, and their acknowledgements are being lost too, so its first seconds are still slow.
+
+**Test.** `TestAPathThatLosesLargeOrMostDatagramsTakesTCPUntilItIsMended`.
