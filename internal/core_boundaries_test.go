@@ -95,7 +95,7 @@ func holdsFunction(field *ast.Field) bool {
 }
 
 // delays are the measurements that package health exports, for its messages, for admission and for the metrics.
-var delays = []string{"Backlog", "Lateness", "SharedLateness", "LaneDelay", "Unconfirmed", "Excused", "Queued", "Held"}
+var delays = []string{"Backlog", "Lateness", "SharedLateness", "LaneDelay", "Unconfirmed", "Queued", "Held"}
 
 func TestOnlyHealthReadsDelays(t *testing.T) {
 	for _, f := range sources(t, strings.TrimSuffix(protocol, "/")) {

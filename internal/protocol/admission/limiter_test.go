@@ -127,8 +127,7 @@ func (m *model) observe() {
 			load.Sent = health.Flow{}
 		}
 		if m.isNetwork {
-			load.Excused = min(load.Received.Lateness/2, 80*ms) // the heartbeats are half as late
-			load.Sent = health.Flow{Rate: load.Received.Rate / lanes, Lateness: load.Received.Lateness - load.Excused}
+			load.Sent = health.Flow{Rate: load.Received.Rate / lanes, Lateness: load.Received.Lateness}
 		}
 		for _, resume := range m.limiters[i].Observe(m.now, load, !m.closed) {
 			resume()
@@ -531,16 +530,6 @@ func TestALaneWhoseTroubleIsItsOwnSendsWalletsElsewhere(t *testing.T) {
 		}
 		if last == nil || last.Code != test.want || l.State().Full != (test.want == api.CodeOverloaded) {
 			t.Errorf("%s: it answers %v, and tells the others %+v", name, last, l.State())
-		}
-	}
-}
-
-func TestADelayThatMayBeALongerRouteLimitsOnlyALaneThatIsAlreadyRefusing(t *testing.T) {
-	load := health.Load{Sent: health.Flow{Rate: 500}, Excused: 80 * ms}
-	for cautious, limited := range map[bool]bool{false: false, true: true} {
-		var r resources
-		if s := r.findShare(20*ms, &load, 5000, cautious); s.limit < 5000 != limited {
-			t.Errorf("with cautious %v, the limit is %v", cautious, s.limit)
 		}
 	}
 }

@@ -83,10 +83,7 @@ func (r *resources) rushLimit(elapsed time.Duration, load *health.Load) float64 
 }
 
 func (r *resources) ownLimit(elapsed time.Duration, load *health.Load, demand float64, hot, cautious bool) float64 {
-	delay, target := load.Sent.Lateness, health.BusyLink
-	if cautious {
-		delay += load.Excused // a lane that has had to refuse gets no benefit of the doubt
-	}
+	target := health.BusyLink
 	if hot && !cautious || cautious && load.HasBusyLinks() {
 		target += ownSlack
 	}
@@ -94,7 +91,7 @@ func (r *resources) ownLimit(elapsed time.Duration, load *health.Load, demand fl
 		r.ownLink.pause() // every lane is late, which says nothing about our own link
 	}
 	return r.ownLink.update(elapsed, reading{
-		delay: delay, target: target, carried: load.Sent.Rate, demand: demand, least: leastLimit, isLink: true,
+		delay: load.Sent.Lateness, target: target, carried: load.Sent.Rate, demand: demand, least: leastLimit, isLink: true,
 	}, cautious)
 }
 

@@ -39,8 +39,6 @@ type Load struct {
 	// Unconfirmed is how long our oldest sub-block that no majority has acknowledged has waited for that, beyond the usual round trip.
 	// It goes by our own clock, so it grows even when no news gets through.
 	Unconfirmed time.Duration
-	// Excused is what Sent leaves out of its lateness, because our heartbeats are as late, and the route may have become longer.
-	Excused time.Duration
 	// Cut says that our lane is late because it does not reach some validators at all. Where it arrives, it has met no queue.
 	Cut bool
 	// Demands are those of the other live lanes, and OthersAdmitting is how many payments a second these admit in all.

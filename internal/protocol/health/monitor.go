@@ -16,8 +16,6 @@ const (
 	ordinarySync = 200 * time.Millisecond
 	// congestedLateness is how late sub-blocks are when the links count as congested. It is below BusyLink, at which such links are run.
 	congestedLateness = 50 * time.Millisecond
-	// longerRoute is how much of a sudden delay to our heartbeats is put down to the route. Any more is taken for a queue.
-	longerRoute = 80 * time.Millisecond
 	// busyMemory is how long a way on which our sub-blocks have queued is spared. It is busiest while a proposer is at its end.
 	busyMemory = 10 * time.Second
 	// After an absence, our lateness is put down to that for recoveryFactor times as long, and recoverySlack more.
@@ -113,7 +111,6 @@ func (m *Monitor) Measure(w Work) Load {
 	}
 	m.own, m.load = m.flows.measure(now, m.env.Slot(), own, live)
 	m.load.Unconfirmed = m.flows.unconfirmed(now) - median(m.Detector, 0, func(v chain.Validator) time.Duration { return m.Peers[v].Distance() })
-	m.load.Excused = min(m.sendQueue, longerRoute)
 	m.unchecked, m.speed, m.measuredAt = w.Unchecked, own.Speed, now
 	if m.load.Received.Lateness > congestedLateness {
 		m.congestedUntil = now + chain.SlotDuration

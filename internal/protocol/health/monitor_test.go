@@ -87,11 +87,11 @@ func TestAWayOnWhichSubBlocksHaveQueuedIsRemembered(t *testing.T) {
 	}
 }
 
-func TestALaneIsLateOnlyByWhatALongerRouteCannotExplain(t *testing.T) {
+func TestALaneIsLateAlsoIfItsHeartbeatsAre(t *testing.T) {
 	for name, test := range map[string]struct{ heartbeats, subBlocks, want time.Duration }{
-		"a longer route":                {70 * ms, 70 * ms, 0},
-		"sub-blocks wait at the sender": {40 * ms, 150 * ms, 110 * ms},
-		"a deep queue":                  {300 * ms, 300 * ms, 300*ms - longerRoute},
+		"a link that has just filled":   {70 * ms, 70 * ms, 70 * ms},
+		"sub-blocks wait at the sender": {40 * ms, 150 * ms, 150 * ms},
+		"a deep queue":                  {300 * ms, 300 * ms, 300 * ms},
 	} {
 		m := calmMonitor(2)
 		hearAck(m, 1, Ack{Echo: Echo{Queued: test.heartbeats}, Lateness: test.subBlocks})

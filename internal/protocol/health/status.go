@@ -48,11 +48,9 @@ func (m *Monitor) Hear(from chain.Validator, s *Status, ack *Ack, progress Progr
 	if m.Peers[from].queue > standingQueue {
 		p.queueingUntil = arrived + queueMemory
 	}
-	// On a full link our sub-blocks wait for the congestion window, and so fall behind our heartbeats. On a longer route both are
-	// equally late. So the lane is timed against the heartbeat that the peer echoes, unless that was itself later than a route explains.
-	shared := min(ack.Queued, longerRoute)
-	due := ack.SentAt + ack.Held + ack.Queued - shared
-	m.flows.hear(from, s.Load, acknowledgement{Received: ack.Received, Lateness: max(ack.Lateness-shared, 0), Due: due, InTouchSince: due + p.absentAt - arrived})
+	// A delay that our heartbeats share counts too. It may be a longer route, but a link that has just filled looks the same.
+	due := ack.SentAt + ack.Held + ack.Queued
+	m.flows.hear(from, s.Load, acknowledgement{Received: ack.Received, Lateness: ack.Lateness, Due: due, InTouchSince: due + p.absentAt - arrived})
 	return true
 }
 
