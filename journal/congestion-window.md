@@ -23,7 +23,7 @@ Two draws of one program differ by about 10 in the first column, and by 5 to 10 
 | no benefit of the doubt for a lane that refuses; wider regions; [the changes to catching up](a-region-comes-back.md) (4042185) | 95 | 9 | 20 (2,346) | 57 | 75 |
 | the review's mends, below (53da8c9) | 87 | 8 | 19 (2,124) | 51 | 75 |
 
-**Timing a lane against its heartbeats costs drops,** and the two rules after it win back only part of them. We kept it for what these weathers cannot show: at full load, 13 validators that became 80 ms slower
+**Timing a lane against its heartbeats costs drops** (it has [since been removed](bugs/full-link-taken-for-longer-route.md)), and the two rules after it win back only part of them. We kept it for what these weathers cannot show: at full load, 13 validators that became 80 ms slower
 caused 653 to 2,257 needless refusals in each of three seeds, and now cause none in those. On the uneven maps a few remain.
 
 Sharing the proposers' copy does nothing in small networks, which have no regions. At full load, with 25 Mbit/s between each pair of regions and a region that has 44% of the purchases, it took the refusals from 8,933 to none, and the worst second's p99 from 2,170 ms to 266.

@@ -168,7 +168,7 @@ func TestACleanPathCarriesEverySizeWithoutParity(t *testing.T) {
 		}
 		for i, node := range n.nodes {
 			status := node.Path(1 - i).Status()
-			if status.State != Working || status.Loss != 0 || status.RoundTrip.Round(time.Millisecond) != 2*oneWay {
+			if status.State < Quiet || status.Loss != 0 || status.RoundTrip.Round(time.Millisecond) != 2*oneWay {
 				t.Errorf("node %d reports %+v", i, status)
 			}
 		}

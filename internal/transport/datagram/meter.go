@@ -36,7 +36,11 @@ func (m *Meter) clock(now time.Time) timestamp { return timestamp(0).add(now.Sub
 
 // StatusAt describes the path.
 func (m *Meter) StatusAt(now time.Time) Status {
-	return Status{State: m.current.state(now), RoundTrip: m.roundTrip.Value(), Loss: m.loss.all.value()}
+	state := m.current.state(now)
+	if state == Working && now.Sub(m.current.echoed) > quietAfter {
+		state = Quiet
+	}
+	return Status{State: state, RoundTrip: m.roundTrip.Value(), Loss: m.loss.all.value()}
 }
 
 // Send takes a message, unless that is nil, and appends the packets that may leave now. There must be a session.

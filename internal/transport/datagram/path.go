@@ -20,12 +20,17 @@ const (
 	Hearing
 	// Faulty means that some get through both ways, but most of our full-sized ones do not.
 	Faulty
+	// Quiet means that they got through both ways a moment ago, but the peer's next sign of that is overdue.
+	Quiet
 	// Working means that datagrams get through both ways.
 	Working
 )
 
 // lapse is how long a sign of life counts. Even an idle peer sends several probes in this time.
 const lapse = time.Second
+
+// quietAfter is a little more than the time between heartbeats, and well short of the silence that makes a validator a suspect.
+const quietAfter = 160 * time.Millisecond
 
 // Status describes a Path at one moment.
 type Status struct {

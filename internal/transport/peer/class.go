@@ -26,6 +26,7 @@ type Route struct{ UDP, Live, Bulk bool }
 
 // Route chooses how a message travels, given whether the live connection is up. While it is unclear
 // which way works, small and urgent messages take both. Without datagrams, data keeps out of their connection.
+// A quiet path is usually a silent peer's, which would not read a flood either. If it is alive, it asks for what it lacks.
 func (c Class) Route(size int, linked bool, path datagram.State) Route {
 	working, data := path == datagram.Working, c == Push || c == Repair
 	switch {
@@ -38,7 +39,7 @@ func (c Class) Route(size int, linked bool, path datagram.State) Route {
 		return Route{UDP: path != datagram.Unproven, Live: linked && !working}
 	case !linked:
 		return Route{UDP: path >= datagram.Hearing}
-	case data && working:
+	case data && working, c == Push && path == datagram.Quiet:
 		return Route{UDP: true}
 	}
 	return Route{Live: linked && !data, Bulk: linked && data}

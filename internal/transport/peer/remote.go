@@ -73,7 +73,7 @@ func (r *remote) send(class Class, message []byte) {
 
 func (r *remote) stats() Stats {
 	path := r.path.Status()
-	stats := Stats{Loss: path.Loss, QueuedBytes: r.path.Waiting(), Datagrams: path.State == datagram.Working}
+	stats := Stats{Loss: path.Loss, QueuedBytes: r.path.Waiting(), Datagrams: path.State >= datagram.Quiet}
 	if current := r.live.current.Load(); current != nil {
 		stats.QueuedBytes += current.Queued()
 	}
@@ -82,7 +82,7 @@ func (r *remote) stats() Stats {
 
 // review tells the operator if datagrams keep failing while TCP works.
 func (r *remote) review() {
-	current, working := r.live.current.Load(), r.path.Status().State == datagram.Working
+	current, working := r.live.current.Load(), r.path.Status().State >= datagram.Quiet
 	if working && r.loggedBlocked {
 		r.loggedBlocked = false
 		r.config.Log.Info("datagrams to a validator get through again", "peer", r.index)
