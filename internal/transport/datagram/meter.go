@@ -37,7 +37,7 @@ func (m *Meter) clock(now time.Time) timestamp { return timestamp(0).add(now.Sub
 // StatusAt describes the path.
 func (m *Meter) StatusAt(now time.Time) Status {
 	state := m.current.state(now)
-	if state == Working && now.Sub(m.current.echoed) > quietAfter {
+	if state == Working && (now.Sub(m.current.heard) > packetOverdue || now.Sub(m.current.echoed) > echoOverdue) {
 		state = Quiet
 	}
 	return Status{State: state, RoundTrip: m.roundTrip.Value(), Loss: m.loss.all.value()}

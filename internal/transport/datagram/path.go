@@ -29,8 +29,9 @@ const (
 // lapse is how long a sign of life counts. Even an idle peer sends several probes in this time.
 const lapse = time.Second
 
-// quietAfter is a little more than the time between heartbeats, and well short of the silence that makes a validator a suspect.
-const quietAfter = 160 * time.Millisecond
+// On a healthy path a packet comes with every heartbeat, and an echo with every second one at least. These are a little longer
+// than that, and still short of the silence that makes a validator a suspect.
+const packetOverdue, echoOverdue = 160 * time.Millisecond, 280 * time.Millisecond
 
 // Status describes a Path at one moment.
 type Status struct {
