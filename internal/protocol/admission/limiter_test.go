@@ -534,6 +534,14 @@ func TestALaneWhoseTroubleIsItsOwnSendsWalletsElsewhere(t *testing.T) {
 	}
 }
 
+func TestAHotLaneIsLimitedBeforeItsLinkIsFull(t *testing.T) {
+	load := health.Load{Sent: health.Flow{Rate: 1500, Lateness: 130 * ms}, Demands: []float64{100, 100}}
+	var r resources
+	if s := r.findShare(20*ms, &load, 1600, false); s.limit >= 1600 {
+		t.Errorf("the limit is %v", s.limit)
+	}
+}
+
 func TestALaneWhoseSubBlocksAreNotAcknowledgedAdmitsNothingWhateverItsLimit(t *testing.T) {
 	var l Limiter
 	for step, unconfirmed := range []time.Duration{0, longestUnconfirmed + ms, 0} {

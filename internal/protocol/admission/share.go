@@ -16,9 +16,10 @@ const (
 	longestUnconfirmed = 270 * time.Millisecond
 	// rushShare is above 1 so that one lane can still outgrow the others.
 	rushShare = 2
-	// ownSlack is how much later a hot lane may be until it refuses, because its sub-blocks are large. A lane that
-	// refuses while all links are busy gets it too, so that the estimate for all links is what limits it, and says so.
-	ownSlack = 50 * time.Millisecond
+	// hotSlack is how much later a hot lane may be until it refuses, because its sub-blocks are large. With more, its link has no room for repairs.
+	hotSlack = 25 * time.Millisecond
+	// busySlack is the same for a lane that refuses while all links are busy, so that the estimate for all links is what limits it, and says so.
+	busySlack = 50 * time.Millisecond
 )
 
 // A share is what one lane may admit, and why. Its rates are in payments a second.
@@ -84,8 +85,10 @@ func (r *resources) rushLimit(elapsed time.Duration, load *health.Load) float64 
 
 func (r *resources) ownLimit(elapsed time.Duration, load *health.Load, demand float64, hot, cautious bool) float64 {
 	target := health.BusyLink
-	if hot && !cautious || cautious && load.HasBusyLinks() {
-		target += ownSlack
+	if hot && !cautious {
+		target += hotSlack
+	} else if cautious && load.HasBusyLinks() {
+		target += busySlack
 	}
 	if load.SharedLateness > health.FullLink {
 		r.ownLink.pause() // every lane is late, which says nothing about our own link
