@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -84,3 +85,39 @@ func TestDamagedHistoryIsRefusedRememberedAndMended(t *testing.T) {
 }
 
 func errorOf(_ []byte, err error) error { return err }
+
+// unevenSources are two, of which the first has dropped its sub-blocks. Each pass begins with that one.
+type unevenSources struct {
+	*world
+	passed int
+}
+
+func (*unevenSources) count() int  { return 2 }
+func (s *unevenSources) passOver() { s.passed++ }
+
+func (s *unevenSources) ask(_ context.Context, w *want) (any, []byte) {
+	s.detail = []detail{inBrief, withBodiesIfHeld}[s.passed%2]
+	return s.passed, s.answer(w.seq)
+}
+
+func TestADamagedRowIsAskedOfTheNextSourceIfOneLacksIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, dir, options := newWorld(0), t.TempDir(), replica.Options{CheckpointEvery: 2}
+		w.skipper = w.NewNodeIn(dir, options)
+		w.grow(10)
+		w.follow()
+		succeed(t, w.skipper.Store.Close())
+		volumes, _ := filepath.Glob(filepath.Join(dir, "volumes", "bodies-*"))
+		flipBits(t, volumes[0], make([]byte, 8))
+		w.skipper = w.NewNodeIn(dir, options)
+		defer w.skipper.Store.Close()
+		succeed(t, w.skipper.Store.Tolerate(func(error) {}))
+		if errorOf(w.skipper.Store.Get(store.Wholes, 1)) == nil {
+			t.Fatal("nothing is damaged")
+		}
+		b := New(Config{Store: w.skipper.Store, Replica: w.skipper.Reader, Host: &host{Node: w.skipper}})
+		b.sources = &unevenSources{world: w}
+		b.repair(t.Context(), newPacer(t.Context(), b.Host))
+		succeed(t, errorOf(w.skipper.Store.Get(store.Wholes, 1)))
+	})
+}

@@ -74,6 +74,9 @@ func (s *Source) next(from uint64, limit int, brief bool) *StoredHistory {
 		run = s.readRun(from, min(limit, briefRun), s.readBare)
 		run.Brief, run.Bare = true, true
 	}
+	if len(run.Wholes) == 0 && brief && len(s.store.Damaged()) > 0 { // Only the receipts may be damaged.
+		return s.next(from, limit, false)
+	}
 	return run
 }
 
@@ -107,6 +110,9 @@ func (s *Source) readBrief(seq uint64) []byte {
 
 func (s *Source) readBare(seq uint64) []byte {
 	header := s.replica.LacksBodies(seq)
+	if s.store.IsDamaged(store.Wholes, seq) {
+		header, _ = s.replica.Header(seq)
+	}
 	if header == nil {
 		return nil
 	}
