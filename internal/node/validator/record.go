@@ -18,6 +18,8 @@ import (
 type record struct {
 	// Epoch is the latest in which it has locked a partial block.
 	Epoch chain.Epoch `json:"epoch"`
+	// Settled is the setting ForksSettledThrough at that time. Settling a later fork may give the epoch up, with the losing side.
+	Settled uint64 `json:"forks_settled_through"`
 }
 
 // recordPath is the same for all of a validator's keys, as long as they share a file.
@@ -33,7 +35,9 @@ func (n *node) loadRecord() error {
 	var saved record
 	switch err := readJSON(n.recordPath(), &saved); {
 	case err == nil:
-		n.record = &saved
+		if n.record = &saved; n.ForksSettledThrough != 0 && n.ForksSettledThrough != saved.Settled {
+			saved.Epoch = 0
+		}
 	case !errors.Is(err, os.ErrNotExist):
 		return fmt.Errorf("cannot read %s, the record of the latest epoch: %w", n.recordPath(), err)
 	}
@@ -54,8 +58,11 @@ func (n *node) keepRecord(ctx context.Context) {
 	saved, warning := n.record, reminder{}
 	for n.RecordPrefix != "" && wait.For(ctx, operatorPoll) {
 		locked := n.replica.Tips().Locked
-		latest := &record{locked.Term.Epoch()}
-		if locked.Seq == 0 || saved != nil && latest.Epoch <= saved.Epoch || !warning.due(n.steady(), true) || n.store.Sync() != nil {
+		latest := &record{locked.Term.Epoch(), n.ForksSettledThrough}
+		if saved != nil {
+			latest.Epoch = max(latest.Epoch, saved.Epoch)
+		}
+		if locked.Seq == 0 || saved != nil && *latest == *saved || !warning.due(n.steady(), true) || n.store.Sync() != nil {
 			continue
 		}
 		if err := errors.Join(os.MkdirAll(filepath.Dir(n.RecordPrefix), 0o700), writeJSON(n.recordPath(), latest)); err != nil {

@@ -116,3 +116,20 @@ func TestAValidatorWithoutASeatCountsNoPeers(t *testing.T) {
 		n.expectPage(n.members[0].url+"/metrics", http.StatusOK, "\nkestrel_live_peers 1\n")
 	})
 }
+
+func TestSettlingAForkMayGiveARecordedEpochUp(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newRecordingNetwork(t, 3)
+		n.pay(0, 0)
+		time.Sleep(time.Second)
+		n.stop(0)
+		n.loseDisk(0)
+		config := n.config(0)
+		n.adjust[0](0, &config)
+		n.check(config.Listener.Close())
+		n.check(writeJSON((&node{Config: config}).recordPath(), record{Epoch: 1})) // as on the losing side
+		n.forksSettled = 1000
+		n.start(0)
+		n.pay(0, 0)
+	})
+}
