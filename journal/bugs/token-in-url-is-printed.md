@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestATokenInAURLIsNotRepeated` in `internal/cli`.
+
+A later test found the token still printed for a URL without its scheme. `TestNoSpellingOfAURLShowsItsToken` holds that too.

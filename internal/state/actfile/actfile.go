@@ -61,23 +61,43 @@ func parse(text []byte) (*File, error) {
 
 // Create writes a new file. It fails if there is one.
 func (f *File) Create(path string) error {
-	err := f.write(path, os.Link)
+	err := f.write(path, nameNew)
 	if errors.Is(err, os.ErrExist) {
 		return fmt.Errorf("%s exists. If it is an earlier attempt at this act, sign and submit that file", path)
 	}
 	return err
 }
 
-// Save writes the file. It replaces only a copy of the same act, since any other file may be the only one of its kind.
+// Save writes the file. It replaces only a copy of the same act, whose signatures it keeps, since any other file may be the only one of its kind.
 func (f *File) Save(path string) error {
-	err := f.write(path, os.Link)
+	err := f.write(path, nameNew)
 	if !errors.Is(err, os.ErrExist) {
 		return err
 	}
-	if old, err := Load(path); err != nil || old.Act.Digest() != f.Act.Digest() { // Load's error could quote a key.
-		return fmt.Errorf("%s exists, and is no copy of this act, so it was left as it is", path)
+	other := fmt.Errorf("%s exists, and is no copy of this act, so it was left as it is", path)
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() { // Reading a pipe or a terminal would wait.
+		return other
+	}
+	if old, err := Load(path); err != nil || f.Act.Combine(old.Act) != nil { // Load's error could quote a key.
+		return other
 	}
 	return f.write(path, os.Rename)
+}
+
+// link is os.Link, except in a test.
+var link = os.Link
+
+// nameNew gives a draft a name that no file has yet.
+func nameNew(draft, path string) error {
+	if err := link(draft, path); err == nil || errors.Is(err, os.ErrExist) {
+		return err
+	}
+	// Acts travel on FAT, which has no links. There the name is taken first, and then replaced.
+	taken, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL, 0o644)
+	if err != nil {
+		return err
+	}
+	return errors.Join(taken.Close(), os.Rename(draft, path))
 }
 
 // write syncs the file before it gets its name. An issuer that lost it in a crash would draft a second act.
