@@ -381,6 +381,9 @@ type Restart struct {
 	After Position
 	// Term is the latest term of the log that ends there. A validator whose own log is further, by [Ballot.Compare], does not consent.
 	Term Term
+	// Certified is the latest partial block up to After that is known to have a majority's votes. A majority may yet replace what follows it
+	// without any fork, so a chain that goes on from here has outrun the restart. The zero value stands for After.
+	Certified Ballot
 	// Submitter is the key without which the act cannot be used. It passes through many hands while it is signed, and has no deadline.
 	Submitter PublicKey
 	// AcceptLoss makes it a forced restart, which may undo final payments. Without it the restart is an ordinary one: it must keep
@@ -421,7 +424,7 @@ func (c *Restart) Describe(string) string {
 func (c *Restart) Append(b []byte) []byte {
 	b = be.AppendUint64(be.AppendUint64(c.NewEpoch.Append(b), c.After.Seq), c.After.Block)
 	b = be.AppendUint64(append(append(b, c.After.Part), c.After.Hash[:]...), uint64(c.Term))
-	return AppendBool(append(b, c.Submitter[:]...), c.AcceptLoss)
+	return AppendBool(append(c.Certified.Append(b), c.Submitter[:]...), c.AcceptLoss)
 }
 
 // Read implements Change.
@@ -430,6 +433,7 @@ func (c *Restart) Read(d *Decoder) {
 	c.After.Seq, c.After.Block, c.After.Part = d.Uint64(), d.Uint64(), d.Uint8()
 	d.Fill(c.After.Hash[:])
 	c.Term = ReadTerm(d)
+	c.Certified.Read(d)
 	d.Fill(c.Submitter[:])
 	c.AcceptLoss = d.Bool()
 }

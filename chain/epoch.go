@@ -297,6 +297,14 @@ func (n *Network) Rank(lock *Certificate) Ballot {
 	return rank
 }
 
+// Certified returns the ballot of a lock, or that which its restart names as [Restart.Certified] if it has no votes.
+func (n *Network) Certified(lock *Certificate) Ballot {
+	if restart := n.restartAfter(lock.Hash); restart != nil && lock.ByRestart() {
+		return cmp.Or(restart.Proof.Act.Change.(*Restart).Certified, lock.Ballot)
+	}
+	return lock.Ballot
+}
+
 func (n *Network) find(epoch Epoch) (at int, err error) {
 	at, found := slices.BinarySearchFunc(n.committees, epoch, func(c *Committee, e Epoch) int { return cmp.Compare(c.Epoch, e) })
 	switch {

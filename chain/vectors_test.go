@@ -90,7 +90,7 @@ func (s *sample) epochVectors() object {
 	anchor := Anchor{Headers: []Header{base}, Certificate: s.certificate(base)}
 	sampleSubmitter := NewKey(seed(0xb3))
 	restart := approved(&Restart{
-		NewEpoch{Epoch: 2, Protocol: FirstProtocol, Succession: SuccessionHash(succession), Edits: []Edit{{Kind: RemoveValidator, Validator: 3}}}, base.Position(), base.Term, sampleSubmitter.Public(), false,
+		NewEpoch{Epoch: 2, Protocol: FirstProtocol, Succession: SuccessionHash(succession), Edits: []Edit{{Kind: RemoveValidator, Validator: 3}}}, base.Position(), base.Term, Ballot{Term: 1, Seq: 2, Hash: Hash{3}}, sampleSubmitter.Public(), false,
 	}, successor)
 
 	restarted := RestartProof(restart, succession, anchor)

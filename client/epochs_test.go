@@ -428,3 +428,35 @@ func TestAClientTakesAnEarlierReceiptOnlyIfAForcedRestartKeptIt(t *testing.T) {
 		}
 	})
 }
+
+func TestARestartThatTheChainHasOutrunMisleadsNoClientAndIsNotSubmittedAgainUntilItHasBegun(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+		t.Cleanup(cluster.Close)
+		running, holder := cluster.NewNode(replica.Options{}), cluster.NewNode(replica.Options{})
+		running.Finalize()
+		holder.Follow(running)
+		restart := cluster.RestartProof(holder.LatestLock(), 8)
+		must(t, holder.Learn(restart))
+		running.Finalize()
+		must(t, holder.TakeContinuation(running.ContinuationOf(holder.Pending())))
+		cluster.Serve(holder, rpc.Limits{})
+		cluster.Serve(running, rpc.Limits{})
+		c, err := client.Connect(t.Context(), client.Config{DialContext: cluster.DialContext, URLs: cluster.URLs()})
+		must(t, err)
+		t.Cleanup(c.Close)
+		if _, err := c.Balance(t.Context(), cluster.AccountKeys[0].Public().Address(), chain.Final); err != nil || c.Network().Restarted() {
+			t.Errorf("a balance gives %v, in epoch %d", err, c.Network().Epoch)
+		}
+		if !c.RestartHasBegun(t.Context(), restart.Act) {
+			t.Error("the restart could be cancelled")
+		}
+		if _, err := c.ProveRestart(t.Context(), restart.Act, chaintest.Submitter); err == nil {
+			t.Error("it would be given to the chain that has gone on")
+		}
+		holder.EnterEpoch()
+		holder.Finalize()
+		_, err = c.ProveRestart(t.Context(), restart.Act, chaintest.Submitter)
+		must(t, err)
+	})
+}

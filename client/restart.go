@@ -22,6 +22,8 @@ type RestartBase struct {
 	Network *chain.Network
 	// Rank orders the bases that nodes offer. The act names the greatest, with its term.
 	Rank chain.Ballot
+	// Certified is the node's latest lock that has votes, for [chain.Restart].
+	Certified chain.Ballot
 	// Log is the end of a validator's log, which it may not have seen locked. Keys, in that, are the validator's.
 	Log  *RestartBase
 	Keys []chain.PublicKey
@@ -52,6 +54,9 @@ func (c *Client) RestartBase(ctx context.Context) (*RestartBase, error) {
 	if err = c.reachEpoch(ctx, l, epochs.Epoch); err != nil {
 		return nil, err
 	}
+	if err = c.learn(epochs.HeldBack); err != nil {
+		return nil, err
+	}
 	network := c.Network()
 	if len(epochs.Undone) > 0 {
 		if network, err = network.Until(0).Follow(epochs.Undone...); err != nil {
@@ -62,7 +67,7 @@ func (c *Client) RestartBase(ctx context.Context) (*RestartBase, error) {
 	if err != nil {
 		return nil, err
 	}
-	base.Epoch = epochs.RestartEpoch
+	base.Epoch, base.Certified = epochs.RestartEpoch, network.Certified(epochs.Lock.Certificate)
 	if log := epochs.Log; log != nil {
 		if base.Log, err = checkBase(network, chain.UnlockedBase(log.Header), log.Succession, log.Ending); err != nil {
 			return nil, err
@@ -114,14 +119,22 @@ func (c *Client) DeliverRestart(ctx context.Context, proofs chain.EpochProofs) (
 // RestartHasBegun reports whether any node in reach knows of the epoch that a restart has begun.
 func (c *Client) RestartHasBegun(ctx context.Context, act *chain.Act) bool {
 	begun, _ := askAll(ctx, c, func(_ int, l *link) (bool, error) {
-		var epochs api.Epochs
-		if err := c.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{}, &epochs); err != nil {
+		epochs, err := c.allEpochs(ctx, l)
+		if err != nil {
 			return false, err
 		}
 		network, err := l.network.Follow(epochs.Proofs...)
 		return err == nil && slices.ContainsFunc(network.ProofsAfter(0), func(p *chain.EpochProof) bool { return p.Act.Digest() == act.Digest() }), err
 	})
 	return slices.Contains(begun, true)
+}
+
+// allEpochs asks a node for the proofs of all the epochs that it knows of, with any restart that it holds back.
+func (c *Client) allEpochs(ctx context.Context, l *link) (epochs api.Epochs, err error) {
+	if err = c.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{}, &epochs); len(epochs.HeldBack) > 0 {
+		epochs.Proofs = epochs.HeldBack
+	}
+	return epochs, err
 }
 
 // Withdrawn is one node's answer to a withdrawal.
@@ -183,6 +196,9 @@ type restartOrder struct {
 func (c *Client) proveRestart(ctx context.Context, restart *restartOrder) (chain.EpochProofs, error) {
 	drafts, failures := askAll(ctx, c, func(_ int, l *link) (*chain.Network, error) { return c.draftProof(ctx, l, restart) })
 	if i := slices.IndexFunc(drafts, func(n *chain.Network) bool { return len(n.Proof.Consents) > 0 }); i >= 0 {
+		if errors.Is(failures, errMovedOn) && !c.hasLockSince(ctx, drafts[i]) {
+			return nil, fmt.Errorf("the restart has locked nothing yet, and would stop nodes that have gone on without it:\n%w", failures)
+		}
 		return drafts[i].ProofsAfter(0), nil
 	}
 	if known := c.Network(); known.Epoch >= restart.Epoch {
@@ -208,12 +224,28 @@ func (c *Client) proveRestart(ctx context.Context, restart *restartOrder) (chain
 	return next.ProofsAfter(0), nil
 }
 
+// hasLockSince reports whether any node has locked a partial block since a restart, which then stands.
+func (c *Client) hasLockSince(ctx context.Context, restarted *chain.Network) bool {
+	locked, _ := askAll(ctx, c, func(_ int, l *link) (bool, error) {
+		epochs, err := c.allEpochs(ctx, l)
+		if err != nil || epochs.Lock == nil {
+			return false, err
+		}
+		theirs, err := restarted.Follow(epochs.Proofs...)
+		if err == nil {
+			_, err = epochs.Lock.Verify(theirs)
+		}
+		return err == nil && epochs.Lock.Certificate != nil && epochs.Lock.Certificate.Term.Epoch() >= restarted.Epoch, err
+	})
+	return slices.Contains(locked, true)
+}
+
 var errMovedOn = errors.New("the chain has moved on")
 
 // draftProof returns the network that the restart has led to at this node, or would lead to if the node's latest lock, or the end of its log, is what it names.
 func (c *Client) draftProof(ctx context.Context, l *link, restart *restartOrder) (*chain.Network, error) {
-	var epochs api.Epochs
-	if err := c.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{}, &epochs); err != nil {
+	epochs, err := c.allEpochs(ctx, l)
+	if err != nil {
 		return nil, err
 	}
 	network, err := l.network.Follow(epochs.Proofs...)
@@ -296,7 +328,7 @@ func (c *Client) giveRestart(ctx context.Context, l *link, proofs chain.EpochPro
 	for count := 1; ; count = min(2*count, len(proofs)) {
 		err := c.call(ctx, l, briefly, api.MethodRestart, api.RestartParams{Proofs: proofs[len(proofs)-count:].Append(nil)}, &answer)
 		if err == nil {
-			if err = c.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{}, &answer); err != nil || slices.ContainsFunc(answer.Proofs, isOurs) {
+			if answer, err = c.allEpochs(ctx, l); err != nil || slices.ContainsFunc(answer.Proofs, isOurs) {
 				return err
 			}
 			err = fmt.Errorf("it has reached epoch %d on another branch; see 'An abandoned node' in the runbook", answer.Epoch)

@@ -241,6 +241,11 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 	rand.Read(seed[:])
 	submitter := chain.NewKey(seed)
 	restart := &chain.Restart{NewEpoch: next, After: base.Position(), Term: base.Rank.Term, Submitter: submitter.Public(), AcceptLoss: c.AcceptLoss}
+	for _, b := range bases {
+		if b.Certified.Seq > restart.Certified.Seq {
+			restart.Certified = b.Certified
+		}
+	}
 	if _, err := restart.Seats(network.CommitteeOf(base.Term.Epoch())); err != nil {
 		return exitError{fmt.Errorf("%w. Read 'Force a restart' in the runbook before you add --accept-loss", err), exitUsage}
 	}

@@ -116,6 +116,17 @@ func TestARestartKeepsWhatItsValidatorsHoldAndWarnsOfTheRest(t *testing.T) {
 	if base := node.Network().Base; base.Hash != voted.Hash {
 		t.Errorf("the chain goes on from partial block %d, and the validator had voted for %d", base.Seq, voted.Seq)
 	}
+	// A second restart finds that base still without votes.
+	w.expectOf([]string{"act", "draft", "restart", "--accept-loss", "--out", path + "2", "--node", node.URL}, 0, "")
+	again, err := actfile.Load(path + "2")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, file := range []*actfile.File{signed, again} {
+		if certified := file.Act.Change.(*chain.Restart).Certified; certified.Hash != voted.Parent {
+			t.Errorf("the act calls partial block %d certified", certified.Seq)
+		}
+	}
 }
 
 func TestARestartCanGoBackToABranchThatHadChangedItsValidators(t *testing.T) {

@@ -147,12 +147,18 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 		return slices.ContainsFunc(all[max(len(all)-latest, 0):], func(c *chain.Committee) bool { _, ok := c.SeatOf(key); return ok })
 	}
 	known := dialled || seatedIn(len(network.Committees()))
-	if err := inTurn(dialled, func() error { return d.warn(conn, &theirs, known) }, func() error { return d.heed(conn, known) }); err != nil {
+	// The holder of a restart may have a key that only the restart names, so a stranger is told too. It has named a hash of our chain.
+	outrun := d.replica.ContinuationOf(theirs.Pending)
+	if err := inTurn(dialled, func() error { return d.warn(conn, &theirs, outrun, known) }, func() error { return d.heed(conn, known) }); err != nil {
 		return err
 	}
 	switch {
 	case ours.Restart != theirs.Restart:
-		err := inTurn(dialled, func() error { return writeMessage(conn, d.proofsFor(&theirs, known).Append(nil)) }, func() error { return d.learn(conn, known) })
+		listen := func() error { return d.learn(conn, known) }
+		if outrun != nil && theirs.Pending.Act == theirs.Restart { // it may have skipped our warning
+			listen = func() error { return skipMessage(conn) }
+		}
+		err := inTurn(dialled, func() error { return writeMessage(conn, d.proofsFor(&theirs, known).Append(nil)) }, listen)
 		if err == nil && dialled && !atSeat {
 			err = errOtherRestart
 		}
@@ -221,11 +227,8 @@ func (w *warnings) Read(d *chain.Decoder) {
 	}
 }
 
-func (d *Desk) warn(conn net.Conn, theirs *greeting, known bool) error {
-	var own warnings
-	if known {
-		own.continuation = d.replica.ContinuationOf(theirs.Pending)
-	}
+func (d *Desk) warn(conn net.Conn, theirs *greeting, outrun *replica.Continuation, known bool) error {
+	own := warnings{continuation: outrun}
 	// A node that is behind must first learn of our epochs, or evidence that they have retired would halt it.
 	if known && theirs.Epoch >= d.replica.Network().Epoch {
 		own.fork = d.replica.Forks().Stopping()
@@ -235,15 +238,10 @@ func (d *Desk) warn(conn net.Conn, theirs *greeting, known bool) error {
 
 // heed takes the other's warnings. A stranger's are skipped, since they take time to check.
 func (d *Desk) heed(conn net.Conn, known bool) error {
-	body, err := nextMessage(conn)
-	if err != nil {
-		return err
-	}
 	if !known {
-		_, err := io.Copy(io.Discard, body)
-		return err
+		return skipMessage(conn)
 	}
-	data, err := io.ReadAll(body)
+	data, err := readMessage(conn)
 	if err != nil {
 		return err
 	}
@@ -276,6 +274,14 @@ func nextMessage(conn net.Conn) (io.Reader, error) {
 		return nil, fmt.Errorf("a message of %d bytes is too long", size)
 	}
 	return io.LimitReader(conn, int64(size)), nil
+}
+
+func skipMessage(conn net.Conn) error {
+	body, err := nextMessage(conn)
+	if err == nil {
+		_, err = io.Copy(io.Discard, body)
+	}
+	return err
 }
 
 func readMessage(conn net.Conn) ([]byte, error) {

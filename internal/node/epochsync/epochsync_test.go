@@ -123,6 +123,8 @@ func TestAValidatorThatWasAddedOnAnUndoneBranchHearsOfTheRestart(t *testing.T) {
 	if err := kept.Learn(network.RestartProof(kept.LatestLock(), 8)); err != nil {
 		t.Fatal(err)
 	}
+	kept.EnterEpoch()
+	kept.Finalize()
 	if call(t, undone, kept, newcomer, network.Network.Key(0), new(taker)); undone.Obstacle() == nil {
 		t.Errorf("it carries on in epoch %d", undone.Network().Epoch)
 	}
@@ -207,6 +209,23 @@ func TestARestartThatTheChainHasOutrunStopsNobodyUntilItHasBegun(t *testing.T) {
 			if meet(); holder.IsOutrun() || running.Obstacle() == nil {
 				t.Errorf("once it has begun, the holder says %v, and the removed validator %v", holder.Outrun(), running.Obstacle())
 			}
+		}
+	}
+}
+
+// The restart gives its holder a key that the running chain has never heard of.
+func TestAStrangersRestartThatTheChainHasOutrunStopsNobody(t *testing.T) {
+	for _, holderDials := range []bool{false, true} {
+		network := chaintest.NewNetwork(3, 2, 1000)
+		holder, running := halfSent(t, network, 0)
+		stranger := network.NewValidatorKey().Public()
+		if holderDials {
+			call(t, holder, running, stranger, network.Network.Key(2), new(taker))
+		} else { // and then it is the caller whom the holder does not know
+			call(t, running, holder, stranger, network.Network.Key(0), new(taker))
+		}
+		if holder.IsOutrun() != holderDials || running.Obstacle() != nil {
+			t.Errorf("the holder says %v, and the running chain %v", holder.Outrun(), running.Obstacle())
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/coder/websocket"
 
@@ -159,4 +160,22 @@ func (r *rig) withoutReferrals(to string) string {
 		})
 	}))
 	return url
+}
+
+func TestAReaderHearsOfARestartOnlyOnceThatHasBegun(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{})
+		r.source.Finalize()
+		ahead := r.branchOff(2)
+		if err := r.source.Learn(r.network.RestartProof(r.source.LatestLock(), 8)); err != nil {
+			t.Fatal(err)
+		}
+		r.readerOn(ahead, r.validator().url)
+		if time.Sleep(10 * time.Second); ahead.Obstacle() != nil {
+			t.Fatal(ahead.Obstacle())
+		}
+		r.source.EnterEpoch()
+		r.source.Finalize()
+		r.await("it is abandoned", false, func() bool { return ahead.Obstacle() != nil })
+	})
 }

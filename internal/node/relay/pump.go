@@ -88,6 +88,9 @@ func (p *pump) drain(ctx context.Context) error {
 		if !ok {
 			return p.sendAhead()
 		}
+		if c := step.Certificate; c != nil && c.ByRestart() && p.server.config.Replica.Begun().VerifyCertificate(c) != nil {
+			return nil // The follower hears of the restart once that has begun.
+		}
 		*p.cursor = step.Cursor
 		if err := p.step(ctx, &step); err != nil {
 			return err

@@ -196,7 +196,11 @@ func (s *session) sendFrame(header *chain.Header, message []byte) {
 
 // sendEpochs comes before every header, which the follower could not verify without them. The caller holds headerMutex.
 func (s *session) sendEpochs() {
-	if network := s.server.config.Replica.Network(); network.Epoch > s.knownEpoch {
+	network := s.server.config.Replica.Network()
+	if s.lastHeader.Term.Epoch() < network.Epoch {
+		network = s.server.config.Replica.Begun()
+	}
+	if network.Epoch > s.knownEpoch {
 		s.sendUrgent(network.ProofsAfter(s.knownEpoch).Append([]byte{kindEpochs}))
 		s.knownEpoch = network.Epoch
 	}

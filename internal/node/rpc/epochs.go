@@ -22,12 +22,16 @@ func (c *call) epochs(p *api.EpochsParams) *api.Error {
 	if restart := network.ForcedAfter(p.Kept); p.Kept != 0 && restart != nil {
 		kept, _ = c.server.Replica.Ancestry().Prove(p.Kept, restart.Base.Seq)
 	}
+	proofs, heldBack := network.ProofsAfter(p.After), chain.EpochProofs(nil)
+	if c.server.Replica.IsOutrun() { // a client that knew of that restart would shun the chain that has gone on
+		proofs, heldBack = c.server.Replica.Begun().ProofsAfter(p.After), network.ProofsAfter(0)
+	}
 	return c.reply(api.Epochs{
-		Kept: kept, Undone: undone,
+		Kept: kept, Undone: undone, HeldBack: heldBack,
 		Ending: encodeEnding(c.server.Replica.LockedEnding()), Log: c.logEnd(),
 		Lock: lock, Succession: append([]*chain.Act{}, c.server.Replica.Succession()...),
 		RestartEpoch: c.server.Replica.RestartEpoch(), Epoch: network.Epoch, Protocol: network.Protocol, Validators: network.Seats,
-		Proofs: append([]*chain.EpochProof{}, network.ProofsAfter(p.After)...), AsOf: c.asOfHead(),
+		Proofs: append([]*chain.EpochProof{}, proofs...), AsOf: c.asOfHead(),
 	})
 }
 

@@ -27,7 +27,12 @@ func (c *cluster) draftRestart(after *node, epoch chain.Epoch, edits ...chain.Ed
 			}
 		}
 	}
-	return c.draftAfter(&base, rank.Term, epoch, edits...)
+	proof := c.draftAfter(&base, rank.Term, epoch, edits...)
+	restart := *proof.Act.Change.(*chain.Restart)
+	restart.Certified = after.Network.Certified(after.Replica.LatestLock().Certificate)
+	proof.Act = c.Act(0, &restart)
+	proof.Submit(chaintest.Submitter)
+	return proof
 }
 
 // draftAfterLock is the same for operators who have asked only one validator for its lock.

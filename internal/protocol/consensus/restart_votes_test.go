@@ -94,6 +94,30 @@ func TestARestartDoesNotBeginOnceAValidatorHasSeenTheChainGoOn(t *testing.T) {
 	}
 }
 
+// The proposer is cut off, and goes on for a few partial blocks, which the majority replaces.
+func TestAChainThatHasReplacedARestartsUnlockedBaseOutrunsIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	kept := c.proposerAfter(1)
+	removed := c.others(kept)
+	c.lose = func(p packet) bool { return p.from == kept.Self && p.data[0] != kindStatus }
+	c.until("it has a tail of its own", func() bool { return kept.log.Head().Seq >= kept.locked().Seq+2 })
+	c.isolate(kept)
+	restart := c.draftRestart(kept, 8, removal(removed[0].Self), removal(removed[1].Self), removal(removed[2].Self), removal(removed[3].Self))
+	c.expect(c.gatherConsents(restart, kept) == 1, "it does not consent")
+	c.expectProgress(removed...)
+
+	continuation := removed[0].Replica.ContinuationOf(kept.Replica.Pending())
+	if continuation == nil {
+		t.Fatal("the majority takes itself for the losing side of a fork")
+	}
+	c.check(kept.Replica.TakeContinuation(continuation))
+	kept, c.allowForks = c.restart(kept), true // It locks the base on entering the epoch, and must then go no further.
+	c.deliver(restart, kept)
+	c.run(15 * time.Second)
+	c.expect(kept.log.Head().Term.Epoch() == 0, "it has begun the restart")
+}
+
 func TestAnEmptyDiskDoesNotMakeAMajorityOfTheValidatorsThatARestartRemoved(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)

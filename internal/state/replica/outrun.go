@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,7 +13,7 @@ import (
 // ErrOutrun means that the chain went on from a restart's base before the restart could begin.
 var ErrOutrun = errors.New("the chain has moved on since the restart was submitted")
 
-// A Continuation proves that a majority has locked more on top of a restart's base, without that restart.
+// A Continuation proves that a majority has locked something which a restart leaves out, and that this is no fork.
 //
 // Validators consent to a restart because the chain stands still. But the proof may reach them much later, and those whom
 // it removes may have finalized payments meanwhile. So a validator that is shown this does not help the restart to begin.
@@ -20,7 +21,7 @@ var ErrOutrun = errors.New("the chain has moved on since the restart was submitt
 type Continuation struct {
 	// Epochs are those that have followed the base's on that branch.
 	Epochs chain.EpochProofs
-	// Lock leads from the base to a later certificate.
+	// Lock leads from the restart's last certified partial block to a later certificate.
 	Lock chain.LockProof
 }
 
@@ -48,10 +49,17 @@ func (o *outrun) Read(d *chain.Decoder) {
 // A PendingRestart is one that has locked nothing yet, as far as a node knows. The zero value stands for none.
 type PendingRestart struct {
 	Act chain.Hash
-	// Seq and Hash name its base, and During is the epoch of that.
-	Seq    uint64
-	Hash   chain.Hash
-	During chain.Epoch
+	// Ballot is the end of the log that it keeps, and Certified is as in chain.Restart. During is the epoch of its base.
+	chain.Ballot
+	Certified chain.Ballot
+	During    chain.Epoch
+}
+
+// isOutrunBy reports whether a proof, if it is true, is a continuation's. A later term may have replaced the end of the log that the restart keeps.
+func (p *PendingRestart) isOutrunBy(lock *chain.LockProof) bool {
+	later := lock.Certificate
+	return p.Seq != 0 && lock.Seq == p.Certified.Seq && lock.Hash == p.Certified.Hash &&
+		(later.Seq > p.Seq || later.Seq > lock.Seq && later.Term > p.Term && later.Hash != p.Hash)
 }
 
 // Pending returns the restart that the validator has stopped for, or else the one that began its latest epoch, if it has locked nothing since.
@@ -66,8 +74,18 @@ func (r *Reader) Pending() PendingRestart {
 }
 
 func pendingOf(restarted *chain.Network) PendingRestart {
-	base := &restarted.Base
-	return PendingRestart{Act: restarted.BegunBy(), Seq: base.Seq, Hash: base.Hash, During: base.Term.Epoch()}
+	act := restarted.Proof.Act.Change.(*chain.Restart)
+	return PendingRestart{Act: restarted.BegunBy(), Ballot: act.Keeps(), Certified: cmp.Or(act.Certified, act.Keeps()), During: restarted.Base.Term.Epoch()}
+}
+
+// Begun returns Network, but without a last restart of whose epoch the node holds no partial block yet. That one may still be outrun,
+// and would abandon the nodes of the chain that has gone on. So those who need not help it to begin are told only this much.
+func (r *Reader) Begun() *chain.Network {
+	n := r.Network()
+	if n.Restarted() && r.published.Load().locked <= n.Base.Seq && r.head.Load().Header.Term.Epoch() < n.Epoch {
+		return n.Until(n.Base.Term.Epoch())
+	}
+	return n
 }
 
 // ContinuationOf returns proof that the chain has gone on without a restart, or nil if the node has none.
@@ -76,11 +94,11 @@ func (r *Reader) ContinuationOf(restart PendingRestart) *Continuation {
 		return known
 	}
 	own := r.Branch()
-	if restart.Seq == 0 || r.published.Load().locked <= restart.Seq || hasAct(own, restart.Act) {
+	if restart.Seq == 0 || r.published.Load().locked <= restart.Certified.Seq || hasAct(own, restart.Act) {
 		return nil
 	}
-	lock, ok := r.forks.Prove(restart.Seq)
-	if !ok || lock.Hash != restart.Hash || lock.Certificate.Seq <= restart.Seq {
+	lock, ok := r.forks.Prove(restart.Certified.Seq)
+	if !ok || !restart.isOutrunBy(lock) {
 		return nil
 	}
 	return &Continuation{Epochs: own.Until(lock.Certificate.Term.Epoch()).ProofsAfter(restart.During), Lock: *lock}
@@ -102,14 +120,14 @@ func (r *Reader) outrunOf(act chain.Hash) *Continuation {
 // TakeContinuation verifies one, from anyone, and saves it if it is of the pending restart.
 func (r *Reader) TakeContinuation(c *Continuation) error {
 	restart := r.Pending()
-	if restart.Seq == 0 || c.Lock.Seq != restart.Seq || c.Lock.Hash != restart.Hash || r.outrunOf(restart.Act) != nil {
+	if !restart.isOutrunBy(&c.Lock) || r.outrunOf(restart.Act) != nil {
 		return nil
 	}
 	theirs, err := r.Network().Until(restart.During).Follow(c.Epochs...)
 	if err == nil {
 		err = c.Lock.Verify(theirs)
 	}
-	if err != nil || c.Lock.Certificate.Seq <= restart.Seq || hasAct(theirs, restart.Act) {
+	if err != nil || hasAct(theirs, restart.Act) {
 		return err
 	}
 	r.epochs.mu.Lock()

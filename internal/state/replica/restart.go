@@ -31,19 +31,20 @@ func (all consents) append(b []byte) []byte {
 	b = chain.AppendCount(b, len(all))
 	for _, c := range all {
 		b = chain.AppendBool(append(be.AppendUint32(b, uint32(c.epoch)), c.Act[:]...), c.withdrawn)
-		b = chain.AppendBool(append(be.AppendUint32(be.AppendUint64(b, c.Seq), uint32(c.During)), c.Hash[:]...), c.forced)
+		b = chain.AppendBool(c.Certified.Append(c.Ballot.Append(be.AppendUint32(b, uint32(c.During)))), c.forced)
 	}
 	return b
 }
 
 func (all *consents) Read(d *chain.Decoder) {
-	*all = make(consents, d.Count(int(chain.MaxEpoch), 82))
+	*all = make(consents, d.Count(int(chain.MaxEpoch), 138))
 	for i := range *all {
 		c := &(*all)[i]
 		c.epoch = chain.Epoch(d.Uint32())
 		d.Fill(c.Act[:])
-		c.withdrawn, c.Seq, c.During = d.Bool(), d.Uint64(), chain.Epoch(d.Uint32())
-		d.Fill(c.Hash[:])
+		c.withdrawn, c.During = d.Bool(), chain.Epoch(d.Uint32())
+		c.Ballot.Read(d)
+		c.Certified.Read(d)
 		c.forced = d.Bool()
 	}
 }

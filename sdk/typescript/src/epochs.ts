@@ -115,7 +115,7 @@ function nextCommittee(before: Network, proof: EpochProof): Committee {
       part: reader.number(1),
       hash: reader.hex(32),
     };
-    reader.hex(8); // The term was for those who consent to check.
+    reader.hex(8 + 48); // The term and the last certified ballot concern only validators.
     submitter = reader.hex(32);
     forced = reader.number(1) === 1;
     const kept = keys.filter((key, v) => key && key === previous.keys[v]).length;

@@ -71,6 +71,7 @@ function restartProof(
     u8(7),
     ...newEpoch,
     ...after,
+    new Uint8Array(48),
     bytes32(submitter.publicKey),
     u8(forced ? 1 : 0),
   );
