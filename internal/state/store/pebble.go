@@ -1,11 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -28,6 +30,8 @@ type database struct {
 	// stuck ends too, if one of Pebble's goroutines has been halted or has panicked. It cannot be closed then.
 	stuck context.Context
 	stick context.CancelCauseFunc
+	// calls is held for reading by each guarded call, which may go on after its caller has given up.
+	calls sync.RWMutex
 	// batch is the number of the latest. Only one is applied at a time.
 	batch uint64
 }
@@ -102,11 +106,23 @@ func (d *database) halt(err error) {
 }
 
 // guard makes a call into Pebble that may panic or never return.
-func (d *database) guard(call func() error) error { return d.guardUntil(d.failed, call) }
+func (d *database) guard(call func() error) error {
+	return d.guardUntil(d.failed, func() error {
+		d.calls.RLock()
+		defer d.calls.RUnlock()
+		if d.failed.Err() != nil {
+			return d.failure()
+		}
+		return call()
+	})
+}
+
+// failure returns why the database has failed. The context stuck ends a moment before failed does.
+func (d *database) failure() error { return cmp.Or(context.Cause(d.failed), context.Cause(d.stuck)) }
 
 func (d *database) guardUntil(givenUp context.Context, call func() error) error {
 	if givenUp.Err() != nil {
-		return context.Cause(d.failed)
+		return d.failure()
 	}
 	done := make(chan error, 1)
 	go func() {
@@ -121,7 +137,7 @@ func (d *database) guardUntil(givenUp context.Context, call func() error) error 
 	case err := <-done:
 		return err
 	case <-givenUp.Done():
-		return context.Cause(d.failed)
+		return d.failure()
 	}
 }
 
@@ -193,7 +209,11 @@ func (d *database) Sync() error {
 // Close also closes a database that is damaged, whose goroutines must not outlive the move of its files.
 func (d *database) Close() error {
 	if cause := context.Cause(d.failed); errors.Is(cause, ErrCorrupt) {
-		return errors.Join(cause, d.guardUntil(d.stuck, d.db.Close))
+		return errors.Join(cause, d.guardUntil(d.stuck, func() error {
+			d.calls.Lock()
+			defer d.calls.Unlock()
+			return d.db.Close()
+		}))
 	}
 	return d.guard(d.db.Close)
 }
