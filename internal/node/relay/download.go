@@ -26,15 +26,20 @@ type download struct {
 }
 
 // A snapshot gets downloadGrace, and then must come at downloadRate bytes a second or more.
+// Where no seed does better, leastDownloadRate is enough.
 const (
-	downloadGrace = 2 * time.Second
-	downloadRate  = 256 << 10
+	downloadGrace     = 2 * time.Second
+	downloadRate      = 256 << 10
+	leastDownloadRate = 16 << 10
 )
 
 // excuses reports whether the download is a reason for our head to stand still. An upstream's
 // second is none: every block has a true snapshot, so it could send one after another for ever.
-func (d *download) excuses(now time.Duration) bool {
-	return !d.loaded && (now-d.started-downloadGrace).Seconds()*downloadRate <= float64(d.certified)
+func (d *download) excuses(now time.Duration) bool { return d.keeps(now, downloadRate) }
+
+// keeps reports whether it is the upstream's first, and has come at so many bytes a second.
+func (d *download) keeps(now time.Duration, rate float64) bool {
+	return !d.loaded && (now-d.started-downloadGrace).Seconds()*rate <= float64(d.certified)
 }
 
 // load takes a chunk of a snapshot. An upstream may begin only once, or it could keep us loading for ever.
@@ -57,6 +62,8 @@ func (f *Follower) load(from *uplink, piece *chunk) error {
 	}
 	if f.download.excuses(now) {
 		f.node.Loading(now)
+	} else if f.download.keeps(now, leastDownloadRate) {
+		f.node.LoadingSlowly(now)
 	}
 	// The stream has ended, so our lock stays where it is until the snapshot is loaded.
 	locked := f.progress().Locked

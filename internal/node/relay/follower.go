@@ -81,6 +81,8 @@ type Follower struct {
 	caughtUp atomic.Bool
 	saving   atomic.Bool
 	contacts *contacts
+	// unstripedUntil is the time.Duration before which no link opens subflows.
+	unstripedUntil atomic.Int64
 
 	// The rest belongs to the goroutine of Run.
 	node      *tree.Node

@@ -1,6 +1,9 @@
 package relay
 
-import "time"
+import (
+	"errors"
+	"time"
+)
 
 // Each sign of loss counts for signMemory, and signLimit of them at once make a link lossy.
 // So a link is lossy if over one partial block in a hundred is hit, which is when the p99 suffers.
@@ -25,4 +28,40 @@ func (w *lossWatch) lossy(now time.Duration, outOfOrder uint32) bool {
 	}
 	w.outOfOrder, w.forgotten = outOfOrder, max(w.forgotten, now)+signMemory
 	return w.forgotten-now > (signLimit-1)*signMemory
+}
+
+// A stream is stuck if it is over keepingUp partial blocks behind its sender's head, and has gained
+// less than leastGain in each of stuckPeriods periods in a row. One such period may only be a pause.
+const (
+	keepingUp, leastGain = 5, 2
+	gainPeriod           = 2 * time.Second
+	stuckPeriods         = 2
+)
+
+// stripingRest is how long a node does without subflows once they have failed it, unless one connection fails it too.
+const stripingRest = 10 * time.Minute
+
+var errStripingFailed = errors.New("the striped stream does not catch up, so the link may be too thin for its parity")
+
+// A gainWatch tells whether a stream is stuck behind the chain. A full link drops packets
+// just as a lossy one does, and only the outcome shows whether parity helps or fills it further.
+type gainWatch struct {
+	// head is the seq in the sender's last status.
+	head uint64
+	// behind is by how much the stream lagged when this period began.
+	behind  uint64
+	began   time.Duration
+	periods int
+}
+
+// stuck takes the seq of a partial block that has arrived.
+func (w *gainWatch) stuck(now time.Duration, seq uint64) bool {
+	if now-w.began >= gainPeriod {
+		behind := w.head - min(seq, w.head)
+		if w.periods++; min(behind, w.behind) <= keepingUp || behind+leastGain <= w.behind {
+			w.periods = 0
+		}
+		w.behind, w.began = behind, now
+	}
+	return w.periods >= stuckPeriods
 }

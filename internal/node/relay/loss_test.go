@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"kestrel/chain"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/state/replica"
@@ -28,6 +30,64 @@ func TestOnlyFrequentLossMakesALinkLossy(t *testing.T) {
 			t.Errorf("with a loss in one of %d partial blocks, lossy is %v", every, lossy)
 		}
 	}
+}
+
+func TestAStreamIsStuckOnlyIfItStaysBehindAndGainsNothing(t *testing.T) {
+	for name, test := range map[string]struct {
+		behind func(step uint64) uint64
+		stuck  bool
+	}{
+		"current":     {func(uint64) uint64 { return 1 }, false},
+		"catching up": {func(step uint64) uint64 { return 100 - step/2 }, false},
+		"paused once": {func(step uint64) uint64 { return (300 - step) * min(step/50, 1) }, false},
+		"level":       {func(uint64) uint64 { return 100 }, true},
+		"losing":      {func(step uint64) uint64 { return step }, true},
+	} {
+		var watch gainWatch
+		stuck := false
+		for step := range uint64(200) {
+			watch.head = 1000 + step
+			stuck = watch.stuck(time.Duration(step)*chain.PartialInterval, watch.head-test.behind(step)) || stuck
+		}
+		if stuck != test.stuck {
+			t.Errorf("%s: stuck is %v", name, stuck)
+		}
+	}
+}
+
+// thin is one of the connections that share a link of a fixed rate.
+type thin struct {
+	net.Conn
+	link *rate.Limiter
+}
+
+func (c thin) Read(data []byte) (int, error) {
+	size, err := io.LimitReader(c.Conn, 1500).Read(data)
+	time.Sleep(c.link.ReserveN(time.Now(), size).Delay())
+	return size, err
+}
+
+func TestAReaderGivesUpStripingWhereTheLinkHasNoRoomForParity(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{})
+		r.purchases = 100
+		var outOfOrder atomic.Uint32
+		r.outOfOrder = func(net.Conn) uint32 { return outOfOrder.Add(1) }
+		target, _ := url.Parse(r.validator().url)
+		proxy, link := httputil.NewSingleHostReverseProxy(target), rate.NewLimiter(60_000, 1500)
+		proxy.Transport = &http.Transport{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := r.net.DialContext(ctx, network, address)
+			return thin{conn, link}, err
+		}}
+		address, _ := r.serve(r.server(), proxy)
+		reader := r.reader(address)
+		for seq := uint64(30); seq <= 240; seq += 30 {
+			r.await("three more seconds of the chain", true, func() bool { return r.source.Tips().Shown.Seq > seq })
+		}
+		if health := reader.Health(); health.Stale || count(reader.stripings) != 1 {
+			t.Errorf("after %v stripings its health is %+v", count(reader.stripings), health)
+		}
+	})
 }
 
 // narrowProxy is an HTTP proxy that carries about 30 KB a second on each connection, as TCP does with

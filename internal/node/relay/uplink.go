@@ -85,6 +85,7 @@ type downstream struct {
 	// The rest belongs to take.
 	lastHeader chain.Header
 	losses     lossWatch
+	gains      gainWatch
 	striped    bool
 }
 
@@ -189,13 +190,18 @@ func (d *downstream) takeMessage(ctx context.Context, data []byte) error {
 			d.sendFork(reply)
 		}
 		return reject(err)
-	case frame, *chunk:
+	case frame:
+		if err := d.watchForGain(); err != nil {
+			return err
+		}
+		d.watchForLoss(ctx)
+	case *chunk:
 		d.watchForLoss(ctx)
 	case *status:
 		if message.sameHead {
 			message.header, message.Head = d.lastHeader, tipOf(&d.lastHeader)
 		}
-		d.lastHeader = message.header
+		d.lastHeader, d.gains.head = message.header, message.Head.Seq
 	}
 	d.post(ctx, message)
 	return nil
@@ -208,13 +214,29 @@ func reject(err error) error {
 	return rejected{err}
 }
 
+// watchForGain gives up whichever way of streaming does not catch up, with subflows or without. Only ending the link ends them.
+func (d *downstream) watchForGain() error {
+	f, now := d.follower, d.follower.server.now()
+	switch {
+	case !d.gains.stuck(now, d.lastHeader.Seq):
+	case d.striped:
+		f.unstripedUntil.Store(int64(now + stripingRest))
+		f.config.Log.Info("striping does not help; going back to one connection", "url", d.url)
+		return errStripingFailed
+	default:
+		f.unstripedUntil.Store(0)
+	}
+	return nil
+}
+
 // watchForLoss opens subflows once the link proves lossy. It carries on with however many
 // it gets: a proxy may allow few connections, or spread them over several nodes.
 func (d *downstream) watchForLoss(ctx context.Context) {
-	if d.striped || !d.losses.lossy(d.follower.server.now(), d.follower.outOfOrder(d.socket)) {
+	now := d.follower.server.now()
+	if d.striped || int64(now) < d.follower.unstripedUntil.Load() || !d.losses.lossy(now, d.follower.outOfOrder(d.socket)) {
 		return
 	}
-	d.striped = true
+	d.striped, d.gains = true, gainWatch{head: d.gains.head}
 	d.follower.config.Log.Info("the link to the upstream loses packets; striping the stream over more connections", "url", d.url)
 	d.follower.stripings.Inc()
 	for range stripe.Subflows {

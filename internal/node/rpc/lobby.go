@@ -121,6 +121,7 @@ func newLobby(limits Limits, guarded bool) *lobby {
 
 // enter is an http.Server's ConnContext.
 func (l *lobby) enter(ctx context.Context, conn net.Conn) context.Context {
+	limitUnacknowledged(conn, l.limits.WritePatience)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	c := &caller{conn: conn, source: l.sourceOf(conn.RemoteAddr())}

@@ -28,16 +28,25 @@ type candidate struct {
 	faulted  time.Duration // when it last failed us as the upstream
 	tried    time.Duration
 	resting  time.Duration // until
+	shunned  time.Duration // until, because it has led to this very node
 }
 
 // A book holds the seeds for good, and a bounded number of addresses from gossip.
 type book struct {
 	candidates []*candidate
 	random     *rand.Rand
+	// needy says that the node has no upstream, or has long been stale.
+	needy bool
+}
+
+// free reports whether a candidate may be dialled now. A seed that has led to this
+// node may be a balancer or a name with several addresses, so in need it is tried again.
+func (b *book) free(now time.Duration, c *candidate) bool {
+	return !c.linked && now >= c.resting && (now >= c.shunned || c.seed && b.needy)
 }
 
 func newCandidate(url string, seed bool) *candidate {
-	return &candidate{url: url, seed: seed, cost: unknownCost, tried: never, resting: never, referred: never, faulted: never}
+	return &candidate{url: url, seed: seed, cost: unknownCost, tried: never, resting: never, shunned: never, referred: never, faulted: never}
 }
 
 // learn returns the address's candidate, or nil if there is no room for it.
@@ -74,7 +83,7 @@ func (b *book) sample(count int) (urls []string) {
 func (b *book) pick(now, patience time.Duration, nearest bool) (best *candidate) {
 	var lowest time.Duration
 	for _, c := range b.candidates {
-		if c.linked || now < c.resting {
+		if !b.free(now, c) {
 			continue
 		}
 		// The random part keeps the orphans of one node from all dialling the same other.
@@ -97,7 +106,7 @@ func (b *book) pick(now, patience time.Duration, nearest bool) (best *candidate)
 // pickSeed returns the seed that was tried longest ago, of those that can be dialled now, or nil.
 func (b *book) pickSeed(now time.Duration) (best *candidate) {
 	for _, c := range b.candidates {
-		if c.seed && !c.linked && now >= c.resting && (best == nil || c.tried < best.tried) {
+		if c.seed && b.free(now, c) && (best == nil || c.tried < best.tried) {
 			best = c
 		}
 	}

@@ -88,7 +88,8 @@ func NewNode(id ID, seeds []string, progress Progress) *Node {
 	random := rand.New(rand.NewPCG(uint64(id), 0))
 	n := &Node{
 		id: id, random: random, book: book{random: random}, progress: progress,
-		path: []ID{id}, vouched: never, advanced: never, due: never, stepped: never, turns: turns{spent: map[string]time.Duration{}},
+		path: []ID{id}, vouched: never, advanced: never, due: never, stepped: never,
+		turns: turns{spent: map[string]time.Duration{}, slow: map[string]bool{}},
 	}
 	for _, url := range slices.Compact(slices.Sorted(slices.Values(seeds))) {
 		n.book.candidates = append(n.book.candidates, newCandidate(url, true))
@@ -128,7 +129,8 @@ func (n *Node) Heard(now time.Duration, link Link, status Status) {
 	n.settle(now, from)
 	switch {
 	case len(status.Path) > 0 && status.Path[len(status.Path)-1] == n.id:
-		n.drop(now, from, MaxAge, "it is this node")
+		n.drop(now, from, longestRest, "it is this node")
+		from.candidate.shunned = now + MaxAge
 	case from != n.upstream:
 	case from.leadsThrough(n.id):
 		n.drop(now, from, faultRest, "a loop")
@@ -230,6 +232,7 @@ func (n *Node) Step(now time.Duration) (actions []Action, again time.Duration) {
 	}
 	n.chargeTurns(now)
 	n.stepped = now
+	n.book.needy = n.upstream == nil || n.turns.overdue(now)
 	if now >= n.calmUntil {
 		n.judgeRace(now)
 		n.chooseUpstream(now)

@@ -170,3 +170,20 @@ func TestANodeWhosePathIsJustTooSlowStaysStale(t *testing.T) {
 		t.Error("it stays stale when its path has recovered")
 	}
 }
+
+// The seed may be a balancer, whose next connection leads to another node.
+func TestASeedThatLedToTheNodeItselfIsTriedAgain(t *testing.T) {
+	const self = tree.ID(1)
+	node, dials := tree.NewNode(self, []string{"balancer"}, tree.Progress{}), 0
+	for now := time.Second; now < 4*time.Second; now += 10 * ms {
+		if actions, _ := node.Step(now); len(actions) > 0 && actions[0].Verb == tree.Dial {
+			link := actions[0].Link
+			node.Connected(link)
+			node.Heard(now, link, tree.Status{Clock: now, Echo: now, Path: []tree.ID{self}})
+			dials++
+		}
+	}
+	if dials < 2 || dials > 4 {
+		t.Errorf("it dialled its only seed %d times in 3 s", dials)
+	}
+}

@@ -151,7 +151,7 @@ func (n *Node) tryVacancy(now time.Duration, url string, cost time.Duration) {
 	if n.upstream == nil || !n.worthMoving(cost) || n.dials.excess(now, freeDials*dialCost/2) > 0 || len(n.neighbours) >= maxNeighbours/2 {
 		return
 	}
-	if c := n.book.learn(now, url); c != nil && !c.linked && now >= c.resting && now-c.tried > tempos[content].patience {
+	if c := n.book.learn(now, url); c != nil && n.book.free(now, c) && now-c.tried > tempos[content].patience {
 		n.dial(now, c)
 	}
 }

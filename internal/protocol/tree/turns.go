@@ -14,6 +14,8 @@ type turns struct {
 	currentAt time.Duration
 	// spent is how much of the time since then has gone to each seed, and under "" to all others.
 	spent map[string]time.Duration
+	// slow holds the sources whose snapshots have come too slowly since then.
+	slow map[string]bool
 }
 
 func sourceOf(other *neighbour) string {
@@ -33,6 +35,7 @@ func (n *Node) chargeTurns(now time.Duration) {
 	if view := n.View(); n.stepped == never || view.Stale(now) == "" {
 		n.turns.currentAt = now
 		clear(n.turns.spent)
+		clear(n.turns.slow)
 		return
 	}
 	for _, other := range []*neighbour{n.upstream, n.asked} {
@@ -48,4 +51,19 @@ func (n *Node) nextInTurn(now time.Duration) *neighbour {
 		return best
 	}
 	return nil
+}
+
+// LoadingSlowly reports that a snapshot is arriving at less than a fair rate. That counts as Loading once every
+// seed that could serve us has been as slow. It is then our own link that is thin, and a move would only begin afresh.
+func (n *Node) LoadingSlowly(now time.Duration) {
+	if n.upstream == nil {
+		return
+	}
+	n.turns.slow[sourceOf(n.upstream)] = true
+	for _, other := range n.neighbours {
+		if other.candidate.seed && !n.turns.slow[sourceOf(other)] && other.ahead() && other.status.Room.admits(true) {
+			return
+		}
+	}
+	n.Loading(now)
 }

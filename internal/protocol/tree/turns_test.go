@@ -133,3 +133,41 @@ func TestASnapshotExcusesAStandstillOnlyIfTheNodeIsFarBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowSnapshotDoesNotKeepANodeFromASeedThatMayBeQuicker(t *testing.T) {
+	s := siege{tip: 1_000_000, serve: func(s *siege, _ tree.Link) { s.node.LoadingSlowly(s.now) }}
+	if took := s.run("liar"); took > 5*time.Second {
+		t.Errorf("it turned to the honest seed after %v", took)
+	}
+}
+
+func TestANodeStaysWithASlowSnapshotOnceEverySeedHasBeenAsSlow(t *testing.T) {
+	s := siege{node: tree.NewNode(1, []string{"a", "b"}, tree.Progress{}), tip: 1_000_000, urls: map[tree.Link]string{}}
+	var moved time.Duration
+	for s.now = time.Second; s.now < time.Minute; s.now += siegeStep {
+		for _, link := range slices.Sorted(maps.Keys(s.urls)) {
+			s.tell(link, ms)
+		}
+		if s.now < moved+2*time.Second { // as in the driver, no rate is asked for at first
+			s.node.Loading(s.now)
+		} else {
+			s.node.LoadingSlowly(s.now)
+		}
+		actions, _ := s.node.Step(s.now)
+		for _, action := range slices.Clone(actions) {
+			switch action.Verb {
+			case tree.Dial:
+				s.urls[action.Link] = action.URL
+				s.node.Connected(action.Link)
+			case tree.Follow:
+				moved = s.now
+				s.grant(action.Link, true)
+			case tree.Close:
+				delete(s.urls, action.Link)
+			}
+		}
+	}
+	if moved == 0 || moved > 25*time.Second {
+		t.Errorf("it last began afresh at %v", moved)
+	}
+}

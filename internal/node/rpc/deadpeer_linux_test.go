@@ -1,0 +1,32 @@
+package rpc
+
+import (
+	"net"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestAConnectionWhoseClientHasVanishedEndsAfterTheWritePatience(t *testing.T) {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	limits, got := Limits{}.withDefaults(), 0
+	newLobby(limits, false).enter(t.Context(), conn)
+	raw, err := conn.(*net.TCPConn).SyscallConn()
+	if err == nil {
+		err = raw.Control(func(descriptor uintptr) {
+			got, _ = unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)
+		})
+	}
+	if err != nil || int64(got) != limits.WritePatience.Milliseconds() {
+		t.Errorf("the kernel waits for %d ms (%v)", got, err)
+	}
+}
