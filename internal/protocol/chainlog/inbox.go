@@ -98,6 +98,18 @@ func (f *Follower) Next() (partial *chain.Partial, from chain.Validator, blocked
 	return nil, 0, false
 }
 
+// Starved reports whether the next partial block waits for a sub-block of its sender's own lane, which has not even arrived, and since when.
+func (f *Follower) Starved() (since time.Duration, starved bool) {
+	partial, from, blocked := f.Next()
+	absent := func(ref chain.Ref) bool {
+		return ref.Lane == from && f.log.Pool.Get(ref) == nil && !f.log.Pool.Coming(ref.Lane, ref.Mark)
+	}
+	if !blocked || !slices.ContainsFunc(partial.Refs, absent) {
+		return 0, false
+	}
+	return f.inbox[slices.IndexFunc(f.inbox, func(p Pending) bool { return slices.Contains(p.partials, partial) })].Since, true
+}
+
 // Reach returns where the log would end if it took all the appends that join it without a gap.
 func (f *Follower) Reach() raftlog.Place {
 	log := f.log.Raft

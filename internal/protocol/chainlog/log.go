@@ -87,6 +87,16 @@ func (l *Log) Holds(seq uint64, hash chain.Hash) bool {
 	return partial != nil && partial.Hash == hash
 }
 
+// NamesOwnLaneAfter reports whether the first provisional partial block after a place has a sub-block of our own lane.
+func (l *Log) NamesOwnLaneAfter(place raftlog.Place) bool {
+	for _, partial := range l.partials[1:] {
+		if raftlog.PlaceOf(&partial.Header).Compare(place) > 0 {
+			return slices.ContainsFunc(partial.Refs, func(ref chain.Ref) bool { return ref.Lane == l.Self })
+		}
+	}
+	return false
+}
+
 // at returns the locked partial block or one of the tail, or nil.
 func (l *Log) at(seq uint64) *chain.Partial {
 	if seq < l.Locked().Seq || seq > l.Head().Seq {

@@ -27,6 +27,8 @@ const (
 	maxSuccessorLag = 4
 	// triesForTheBest is how many rounds may pass without a lock before the best candidate is doubted.
 	triesForTheBest = 3
+	// chokedRest is how long a validator goes without a turn, once it was deposed because its sub-blocks reached nobody.
+	chokedRest = 30 * time.Second
 )
 
 // An Election is one validator's part in choosing the proposers.
@@ -49,6 +51,8 @@ type Election struct {
 	holding uint64
 	// slow holds still while nobody leads. All must rank the candidates alike, or two would split the vote.
 	slow bool
+	// chokedUntil is chokedRest after that last happened to us.
+	chokedUntil time.Duration
 	// Leaving says that the validator is about to stop, and wants no more turns.
 	Leaving bool
 	// Stopped says that it has consented to a restart of the chain. It then only gives and takes certified history.
@@ -106,14 +110,21 @@ func (e *Election) Proposer() (chain.Validator, bool) {
 }
 
 // Timeout returns how long to wait for Raft to bring the next entry, before trying something else.
-func (e *Election) Timeout() time.Duration { return progressTimeout + e.detector.Slack() }
+func (e *Election) Timeout() time.Duration {
+	return progressTimeout + e.detector.Slack() + e.detector.DiskSlack()
+}
 
 // stalled reports whether we have given up on the proposer, because it is silent or makes no progress.
 func (e *Election) stalled() bool {
 	if v, ok := e.Proposer(); ok && v != e.Self && e.suspects(v) && e.newest.Term <= e.log.Raft.Term() {
 		return true
 	}
-	waited := e.Now - e.progressAt - progressTimeout*time.Duration(e.failures)
+	grace := progressTimeout * time.Duration(e.failures)
+	// Its later appends are no progress. If only we lack its sub-blocks, no majority agrees with us.
+	if since, starved := e.follower.Starved(); starved && e.Now-since-grace > e.Timeout() {
+		return true
+	}
+	waited := e.Now - e.progressAt - grace
 	return waited > e.Timeout() && (waited-e.detector.Slack() > chainlog.PendingLimit || !e.AwaitsBodies())
 }
 
@@ -134,9 +145,9 @@ func (e *Election) suspects(v chain.Validator) bool {
 func (e *Election) State() State {
 	s := State{
 		HardState: e.log.Durable(), Incarnation: e.log.Incarnation, Fence: e.fence, Stopped: e.Stopped, Stalled: e.stalled(),
-		WrittenOff: e.word == writtenOff && !e.Rejoined(), DiskStuck: e.log.DiskIsStuck(),
+		WrittenOff: e.word == writtenOff && !e.Rejoined(), DiskStuck: e.log.DiskIsStuck(), Choked: e.Now < e.chokedUntil,
 	}
-	s.Trust, s.Fit = e.word.raise(s.Trust), e.Rejoined() && !e.Leaving && e.detector.HasMajority() && !e.slow && !s.DiskStuck
+	s.Trust, s.Fit = e.word.raise(s.Trust), e.Rejoined() && !e.Leaving && e.detector.HasMajority() && !e.slow && !s.DiskStuck && !s.Choked
 	if !e.log.HasBase() { // what we remember may be of another chain
 		s.Trust, s.Fence, s.Fit, s.WrittenOff = chainlog.DiskEmpty, 0, false, false
 	}
@@ -203,8 +214,23 @@ func (e *Election) failOver(round chain.Round) {
 }
 
 func (e *Election) openRound(round chain.Round) {
+	if e.isChoked() {
+		e.chokedUntil = e.Now + chokedRest
+		e.Logger.Warn("giving up proposing for a while: our sub-blocks reach no other validator", "for", chokedRest)
+	}
 	e.progressAt, e.holding = e.Now, 0
 	e.log.Raft.Raise(round.Start())
+}
+
+// isChoked reports whether we lead and are in touch, but no peer gets past a partial block that names a sub-block of our own lane.
+func (e *Election) isChoked() bool {
+	var furthest raftlog.Place
+	for _, p := range e.peers.living() {
+		if p.Last.Compare(furthest) > 0 {
+			furthest = p.Last
+		}
+	}
+	return e.log.Raft.Leading() && e.detector.HasMajority() && e.log.NamesOwnLaneAfter(furthest)
 }
 
 // roundHasFailed reports whether a majority has reached the round and has no hope of it.
@@ -249,7 +275,7 @@ func (e *Election) chosen(round chain.Round) bool {
 			return false // someone is campaigning already
 		case p.Term == round.Start():
 			rank.add(v, p, e.detector.Peers[v].HearsMajority() && !e.suspects(v))
-		case !e.suspects(v):
+		case !e.suspects(v) && !p.DiskStuck:
 			wait = max(wait, e.detector.AnswerTime(v)) // it must hear of the round, sync it, and answer
 		}
 	}

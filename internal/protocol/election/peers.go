@@ -31,6 +31,8 @@ type State struct {
 	WrittenOff bool
 	// DiskStuck says that the sender's disk does not finish its syncs.
 	DiskStuck bool
+	// Choked says that the sender was lately deposed because its sub-blocks reached nobody.
+	Choked bool
 }
 
 // CanVote reports whether a majority may count on the sender now, given that it is live.
@@ -61,8 +63,8 @@ func (s *State) Append(b []byte) []byte {
 }
 
 // flags lists those that share a byte, from its lowest bit.
-func (s *State) flags() [5]*bool {
-	return [...]*bool{&s.Stalled, &s.Fit, &s.Stopped, &s.WrittenOff, &s.DiskStuck}
+func (s *State) flags() [6]*bool {
+	return [...]*bool{&s.Stalled, &s.Fit, &s.Stopped, &s.WrittenOff, &s.DiskStuck, &s.Choked}
 }
 
 // Read reads what Append wrote.

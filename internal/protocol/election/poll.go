@@ -55,6 +55,8 @@ type ranking struct {
 
 	// peers counts the others that may vote in the round, and ahead those of them that are better candidates.
 	peers, ahead int
+	// chokedAhead counts those of the better candidates that owe their place to entries which nobody else can complete.
+	chokedAhead int
 	// shortest is the end of the shortest log among them.
 	shortest raftlog.Place
 }
@@ -68,8 +70,15 @@ func (r *ranking) add(v chain.Validator, s *State, wellLinked bool) {
 		r.shortest = s.Last
 	}
 	if wellLinked && r.outranksUs(v, s) {
-		r.ahead++
+		if r.ahead++; s.endsChoked(v) {
+			r.chokedAhead++
+		}
 	}
+}
+
+// endsChoked reports whether the sender is choked, and its log ends in an entry of its own.
+func (s *State) endsChoked(sender chain.Validator) bool {
+	return s.Choked && s.Last.Term.Proposer() == sender
 }
 
 // outranksUs orders the candidates: the longest log, then the fit, then the rotation.
@@ -88,10 +97,13 @@ func (r *ranking) outranksUs(v chain.Validator, s *State) bool {
 
 // isOurs reports whether we should campaign, given the last round that went well. The best candidate may win and then reach
 // nobody, and has the longest log again afterwards. So after some tries every other round goes to the runner-up.
+// One that says itself that it is choked is passed over at once, if the others are a majority without it.
 func (r *ranking) isOurs(quorum int, lastGood chain.Round) bool {
 	passedOver := 0
 	if r.round >= lastGood+triesForTheBest {
 		passedOver = int(r.round % 2)
+	} else if r.peers >= quorum {
+		return r.ahead == r.chokedAhead && !r.own.endsChoked(r.self)
 	}
 	return r.ahead == passedOver && 1+r.peers >= quorum
 }

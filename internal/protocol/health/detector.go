@@ -71,6 +71,8 @@ type Detector struct {
 	reach time.Duration
 	// syncTime is a running average of how long our disk takes to sync.
 	syncTime time.Duration
+	// majoritySync is about the same for the quickest majority: its reach, less our round trip to a majority.
+	majoritySync time.Duration
 	// queue is how long a typical peer's messages are waiting in queues on their way here.
 	// sendQueue is the same for our messages to them.
 	queue, sendQueue time.Duration
@@ -206,6 +208,9 @@ func (d *Detector) Review(now time.Duration) {
 	}
 	reaches = append(reaches, d.reach)
 	d.Slow = d.reach > sortedAt(reaches, len(reaches)/2)+slowMargin
+	if d.majoritySync = 0; d.HasMajority() && reaches[d.quorum-1] < Unreachable {
+		d.majoritySync = min(reaches[d.quorum-1]-roundTrips[d.quorum-1], stalledSync)
+	}
 }
 
 // sortedAt sorts the values and returns the one at index n.

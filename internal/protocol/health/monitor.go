@@ -14,6 +14,8 @@ const (
 	// ordinarySync is how long a commit may wait for the disk before that counts as a backlog.
 	// A disk that is slow whatever the load would not be helped by refusing payments.
 	ordinarySync = 200 * time.Millisecond
+	// A longer sync than stalledSync was an outage. It counts as one sync of that length, however many commits waited for it.
+	stalledSync = time.Second
 	// congestedLateness is how late sub-blocks are when the links count as congested. It is below BusyLink, at which such links are run.
 	congestedLateness = 50 * time.Millisecond
 	// busyMemory is how long a way on which our sub-blocks have queued is spared. It is busiest while a proposer is at its end.
@@ -144,7 +146,9 @@ func (m *Monitor) recovering(w *Work) bool {
 // Synced notes a sync of our disk: how long each of its commits had waited, and how many payments have been written in all.
 func (m *Monitor) Synced(waited []time.Duration, written uint64) {
 	for _, took := range waited {
-		m.syncTime += (took - m.syncTime) / 8
+		if m.syncTime += (min(took, stalledSync) - m.syncTime) / 8; took > stalledSync {
+			break
+		}
 	}
 	if len(waited) > 0 {
 		m.disk.synced(m.env.Now, waited[0], written)

@@ -17,6 +17,8 @@ const (
 	// unsteadySlack is the least Slack on a network that loses or queues many heartbeats. A new proposer would do no better there.
 	unsteadySlack = chain.SlotDuration
 	quietLimit    = HeartbeatInterval + 60*time.Millisecond
+	// quickSync is the longest sync for which the usual timeouts have room.
+	quickSync = 100 * time.Millisecond
 )
 
 // HearPulse records a pulse. Its lateness teaches the detector how long a healthy validator can seem to be silent.
@@ -75,6 +77,10 @@ func (d *Detector) Slack() time.Duration {
 	}
 	return d.tolerance() - leastTolerance
 }
+
+// DiskSlack returns how much longer than with quick disks a change of proposer may take. It needs the successor's
+// sync and then the voters', and each may first wait for one that is under way.
+func (d *Detector) DiskSlack() time.Duration { return 4 * max(d.majoritySync-quickSync, 0) }
 
 // AnswerTime returns how long a healthy peer may take to get a message, sync its disk and answer.
 func (d *Detector) AnswerTime(v chain.Validator) time.Duration {

@@ -1,0 +1,14 @@
+# With slow syncs, healthy proposers were deposed without end
+
+**Found by** an independent test of disk faults: `disks/slow-syncs-depose-proposers`.
+
+**How it showed.** With syncs of 250 ms there were 30 failovers in 20 s, accepted purchases were dropped, and verdicts were late.
+
+**Cause.** A handover needs the successor's sync and then the voters', and the timeout for progress had no room for them.
+
+**Fix.** The timeout grows by four times as much as the majority's syncs take beyond 100 ms. That ends the failovers.
+It does not make a handover quicker: at 250 ms one still outlasts a slot, so verdicts can be late. A cure would let a proposer keep its term from block to block.
+
+**Cost.** Availability: on slow disks a proposer that is stuck but running is noticed later, by at most 3.6 s. A dead or silent one is noticed as before.
+
+**Test.** `TestSlowSyncsDeposeNobody` in `internal/protocol/consensus`.
