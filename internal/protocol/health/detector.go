@@ -31,6 +31,8 @@ const (
 	slowMargin = 40 * time.Millisecond
 	// congestedQueue is the time in queues from which the network counts as congested.
 	congestedQueue = 25 * time.Millisecond
+	// A longer sync than stalledSync was an outage. It counts as one sync of that length, however many commits waited for it.
+	stalledSync = time.Second
 	// Unreachable is the reach of a validator that hears no majority.
 	Unreachable = time.Hour
 

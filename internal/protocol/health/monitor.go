@@ -14,8 +14,6 @@ const (
 	// ordinarySync is how long a commit may wait for the disk before that counts as a backlog.
 	// A disk that is slow whatever the load would not be helped by refusing payments.
 	ordinarySync = 200 * time.Millisecond
-	// A longer sync than stalledSync was an outage. It counts as one sync of that length, however many commits waited for it.
-	stalledSync = time.Second
 	// congestedLateness is how late sub-blocks are when the links count as congested. It is below BusyLink, at which such links are run.
 	congestedLateness = 50 * time.Millisecond
 	// busyMemory is how long a way on which our sub-blocks have queued is spared. It is busiest while a proposer is at its end.
