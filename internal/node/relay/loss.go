@@ -19,6 +19,23 @@ type lossWatch struct {
 	outOfOrder uint32
 	// forgotten is when all signs will have been forgotten.
 	forgotten time.Duration
+	// excusedUntil is when the present spell of catching up ceases to explain losses, or zero.
+	excusedUntil time.Duration
+}
+
+// catchUpExcuse is for how long losses are put down to catching up, which fills any link.
+const catchUpExcuse = time.Minute
+
+// excuse comes before lossy, and has it overlook the losses of a node that is catching up.
+func (w *lossWatch) excuse(now time.Duration, outOfOrder uint32, catchingUp bool) {
+	if !catchingUp {
+		w.excusedUntil = 0
+	} else if w.excusedUntil == 0 {
+		w.excusedUntil = now + catchUpExcuse
+	}
+	if now < w.excusedUntil {
+		w.outOfOrder = outOfOrder
+	}
 }
 
 // lossy takes the kernel's count, and reports whether it has risen once too often.
@@ -52,6 +69,11 @@ type gainWatch struct {
 	behind  uint64
 	began   time.Duration
 	periods int
+}
+
+// catchingUp reports whether the partial block is well behind the sender's head, in a stream that is not stuck.
+func (w *gainWatch) catchingUp(seq uint64) bool {
+	return seq+keepingUp < w.head && w.periods < stuckPeriods
 }
 
 // stuck takes the seq of a partial block that has arrived.

@@ -32,6 +32,16 @@ func TestOnlyFrequentLossMakesALinkLossy(t *testing.T) {
 	}
 }
 
+func TestLossesWhileCatchingUpCountOnlyAfterAMinute(t *testing.T) {
+	var watch lossWatch
+	for i := range uint32(610) {
+		now := time.Duration(i) * chain.PartialInterval
+		if watch.excuse(now, i, true); watch.lossy(now, i) != (i >= 602) {
+			t.Fatalf("wrong at %v", now)
+		}
+	}
+}
+
 func TestAStreamIsStuckOnlyIfItStaysBehindAndGainsNothing(t *testing.T) {
 	for name, test := range map[string]struct {
 		behind func(step uint64) uint64
@@ -81,7 +91,7 @@ func TestAReaderGivesUpStripingWhereTheLinkHasNoRoomForParity(t *testing.T) {
 		}}
 		address, _ := r.serve(r.server(), proxy)
 		reader := r.reader(address)
-		for seq := uint64(30); seq <= 240; seq += 30 {
+		for seq := uint64(30); seq <= 480; seq += 30 {
 			r.await("three more seconds of the chain", true, func() bool { return r.source.Tips().Shown.Seq > seq })
 		}
 		if health := reader.Health(); health.Stale || count(reader.stripings) != 1 {

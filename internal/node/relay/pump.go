@@ -39,6 +39,8 @@ type pump struct {
 	certified uint64
 	// ahead is the hash of a partial block that was sent before the feed had it.
 	ahead chain.Hash
+	// snapshot is the seq of the last one that was sent.
+	snapshot uint64
 
 	told   chain.Hash // a validator's head in the last status
 	toldAt time.Time
@@ -119,7 +121,9 @@ func (p *pump) takeOrder(ctx context.Context) error {
 		return nil
 	}
 	r := p.server.config.Replica
-	if offer, ok := r.OfferSnapshot(order.locked, order.snapshot); ok && r.BeatsHistory(offer, order.locked, snapshotGain) {
+	// On a thin link there may be a newer snapshot whenever one has arrived, so what follows one is history.
+	loaded := p.snapshot != 0 && order.locked == p.snapshot
+	if offer, ok := r.OfferSnapshot(order.locked, order.snapshot); ok && !loaded && r.BeatsHistory(offer, order.locked, snapshotGain) {
 		return p.sendSnapshot(ctx)
 	}
 	p.cursor = new(order.cursor)
@@ -183,6 +187,7 @@ func (p *pump) sendSnapshot(ctx context.Context) error {
 	if !ok {
 		return errors.New("neither history nor a snapshot reaches the follower")
 	}
+	p.snapshot = offer.Seq
 	var read []byte
 	for at, end := offer.From, offer.From.Offset+offer.Left; at.Offset < end && p.order.Load() == p.serving; {
 		if len(read) == 0 {

@@ -194,9 +194,9 @@ func (d *downstream) takeMessage(ctx context.Context, data []byte) error {
 		if err := d.watchForGain(); err != nil {
 			return err
 		}
-		d.watchForLoss(ctx)
+		d.watchForLoss(ctx, d.gains.catchingUp(d.lastHeader.Seq))
 	case *chunk:
-		d.watchForLoss(ctx)
+		d.watchForLoss(ctx, true)
 	case *status:
 		if message.sameHead {
 			message.header, message.Head = d.lastHeader, tipOf(&d.lastHeader)
@@ -231,9 +231,13 @@ func (d *downstream) watchForGain() error {
 
 // watchForLoss opens subflows once the link proves lossy. It carries on with however many
 // it gets: a proxy may allow few connections, or spread them over several nodes.
-func (d *downstream) watchForLoss(ctx context.Context) {
+func (d *downstream) watchForLoss(ctx context.Context, catchingUp bool) {
 	now := d.follower.server.now()
-	if d.striped || int64(now) < d.follower.unstripedUntil.Load() || !d.losses.lossy(now, d.follower.outOfOrder(d.socket)) {
+	if d.striped || int64(now) < d.follower.unstripedUntil.Load() {
+		return
+	}
+	outOfOrder := d.follower.outOfOrder(d.socket)
+	if d.losses.excuse(now, outOfOrder, catchingUp); !d.losses.lossy(now, outOfOrder) {
 		return
 	}
 	d.striped, d.gains = true, gainWatch{head: d.gains.head}
