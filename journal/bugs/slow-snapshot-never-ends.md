@@ -11,4 +11,5 @@ An upstream follows a snapshot with history, although it may have a newer snapsh
 
 **Cost.** Each seed is still tried first. A hostile upstream can hold a node at the lower rate if no honest seed is linked, or if the honest seeds' snapshots were slow too.
 
-**Test.** `TestANodeStaysWithASlowSnapshotOnceEverySeedHasBeenAsSlow` and `TestASlowSnapshotDoesNotKeepANodeFromASeedThatMayBeQuicker` in `internal/protocol/tree`.
+**Test.** `TestANodeStaysWithASlowSnapshotOnceEverySeedHasBeenAsSlow` and `TestASlowSnapshotDoesNotKeepANodeFromASeedThatMayBeQuicker` in `internal/protocol/tree`, and
+`TestHistoryFollowsASnapshotEvenIfThereIsANewerOne` in `internal/node/relay`.

@@ -173,3 +173,21 @@ func TestOnlyAFollowerGetsSubflowsAndOnlySoMany(t *testing.T) {
 		r.await("the subflows end", false, func() bool { return open.Load() == 0 })
 	})
 }
+
+func TestHistoryFollowsASnapshotEvenIfThereIsANewerOne(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{CheckpointEvery: 4})
+		r.growBy(2 * snapshotGain)
+		first, _, _ := r.source.Snapshot()
+		v := r.validator()
+		reader := r.reader(r.narrowProxy(v.url))
+		for count(v.sent.WithLabelValues("snapshot")) == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		r.growBy(2 * snapshotGain)
+		r.await("it has gone on", false, func() bool { return reader.node.Tips().Locked.Seq > first })
+		if oldest := reader.node.Tips().Oldest; oldest > first+1 {
+			t.Errorf("after the snapshot at %d, its history begins at %d", first, oldest)
+		}
+	})
+}
