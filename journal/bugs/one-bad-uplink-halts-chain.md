@@ -8,6 +8,8 @@
 
 **Fix.** A follower has stalled once an append has waited for the usual timeout for a sub-block of the proposer's own lane, whatever appends follow. A proposer that is deposed while no peer
 gets past such a partial block says that it is *choked*. It is then no candidate on the strength of its own entries, if the others are a majority, and has no turn for 30 s.
+That cures the first script. The second still shows: the choked proposer's late pulses raise the others' tolerance by about 200 ms, which a failover waits out more than once,
+and a choked proposer may name itself as its successor, or win a tie.
 
 **Cost.** Protocol: a status has one more flag, which older builds refuse. A validator that stays broken may cost one failover in each 30 s.
 
