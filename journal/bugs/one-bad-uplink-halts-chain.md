@@ -7,11 +7,11 @@
 **Cause.** It named sub-blocks that only it held. The followers took themselves to be late, and waited a second. It then had the longest log, so it won the next rounds. Nothing remembered that afterwards.
 
 **Fix.** A follower has stalled once an append has waited for the usual timeout for a sub-block of the proposer's own lane, whatever appends follow. A proposer that is deposed while no peer
-gets past such a partial block says that it is *choked*. It is then no candidate on the strength of its own entries, if the others are a majority, and has no turn for 30 s.
-That cures the first script. The second still shows: the choked proposer's late pulses raise the others' tolerance by about 200 ms, which a failover waits out more than once,
-and a choked proposer may name itself as its successor, or win a tie.
+gets past such a partial block says that it is *choked*. It is then no candidate on the strength of its own entries, if the others are a majority, and has no turn for 10 s.
+Late pulses from a peer that alone has a queue on its link no longer raise the tolerance for silence.
+That cures the first script. The second still shows: no verdict was late in one run, but 5 of its 18 faults stopped finality for 1.2 to 1.4 s. A choked proposer may still win a tie.
 
-**Cost.** Protocol: a status has one more flag, which older builds refuse. A validator that stays broken may cost one failover in each 30 s.
+**Cost.** Protocol: a status has one more flag, which older builds refuse. A validator that stays broken may cost one failover in each 10 s.
 
 **Test.** `TestAProposerWhoseSubBlocksReachNobodyIsReplacedAndPassedOver` in `internal/protocol/consensus`, where three validators stood for 4.1 s before the fix.
-`TestAChokedProposerThatTheMajorityNeedsIsElectedAgain` guards the exception.
+`TestAChokedProposerThatTheMajorityNeedsIsElectedAgain` guards the exception, and `TestOnePeersChokedLinkDoesNotRaiseTheTolerance` is in `internal/protocol/health`.

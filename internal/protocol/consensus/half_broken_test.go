@@ -25,7 +25,7 @@ func TestAProposerWhoseSubBlocksReachNobodyIsReplacedAndPassedOver(t *testing.T)
 		c.until("it has named its sub-block", func() bool { return len(choked.head().Refs) > 0 })
 		took := c.untilLockedBeyond(witness)
 		c.expect(took < 600*time.Millisecond && c.total(failovers) == before+1, "%d validators stood for %v, with %d failovers", size, took, c.total(failovers)-before)
-		c.expect(!slices.Contains(c.proposersOf(30), choked.Self), "it had another turn at once")
+		c.expect(!slices.Contains(c.proposersOf(15), choked.Self), "it had another turn at once")
 		c.lose = nil
 		c.expect(slices.Contains(c.proposersOf(50), choked.Self), "it never had another turn")
 	}

@@ -28,7 +28,7 @@ const (
 	// triesForTheBest is how many rounds may pass without a lock before the best candidate is doubted.
 	triesForTheBest = 3
 	// chokedRest is how long a validator goes without a turn, once it was deposed because its sub-blocks reached nobody.
-	chokedRest = 30 * time.Second
+	chokedRest = 10 * time.Second
 )
 
 // An Election is one validator's part in choosing the proposers.

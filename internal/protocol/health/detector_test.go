@@ -220,3 +220,20 @@ func TestAShortSilenceMeansNothingWhileManyPeersLoseHeartbeats(t *testing.T) {
 		}
 	}
 }
+
+func TestOnePeersChokedLinkDoesNotRaiseTheTolerance(t *testing.T) {
+	l := newListener()
+	beat := func(queue time.Duration) {
+		for v := range chain.Validator(3) {
+			l.hear(v+1, time.Millisecond, 0, 0)
+		}
+		l.hear(4, time.Millisecond, queue, 0)
+	}
+	l.run(time.Second, func() { beat(0) })
+	l.now += 200 * time.Millisecond
+	beat(150 * time.Millisecond)
+	l.HearPulse(4, l.now)
+	if l.HearPulse(4, l.now+200*time.Millisecond); l.Slack() > 0 {
+		t.Errorf("the slack is %v", l.Slack())
+	}
+}

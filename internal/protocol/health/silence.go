@@ -21,10 +21,11 @@ const (
 	quickSync = 100 * time.Millisecond
 )
 
-// HearPulse records a pulse. Its lateness teaches the detector how long a healthy validator can seem to be silent.
+// HearPulse records a pulse. Its lateness teaches the detector how long a healthy validator can seem to be silent,
+// unless the sender alone has a queue on its link.
 func (d *Detector) HearPulse(from chain.Validator, arrived time.Duration) {
 	p := &d.Peers[from]
-	if gap := arrived - p.lastSign(); p.Live && p.pulsing() && gap < SilenceLimit {
+	if gap := arrived - p.lastSign(); p.Live && p.pulsing() && gap < SilenceLimit && p.queue <= d.queue+slowMargin {
 		d.earliness.add(arrived, distanceMemory, PulseInterval-gap)
 	}
 	p.pulseAt = arrived
