@@ -114,26 +114,26 @@ func (r *Reader) indexAgain(expiry chain.Expiry) {
 // mendPatience is for how many blocks subscribers wait for a damaged row, on a node that fetches those again.
 const mendPatience = 60
 
-// mending says at which final block the number of damaged rows was last seen to change.
+// mending says at which final block the list of damaged rows was last seen to change.
 type mending struct {
 	mu      sync.Mutex
-	damaged int
+	changes int64
 	since   uint64
 }
 
 // goesOn reports whether that was recent.
-func (m *mending) goesOn(damaged int, final uint64) bool {
+func (m *mending) goesOn(changes int64, final uint64) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if damaged != m.damaged {
-		m.damaged, m.since = damaged, final
+	if changes != m.changes {
+		m.changes, m.since = changes, final
 	}
 	return final < m.since+mendPatience
 }
 
 // skipDamage returns nil while a cursor's next event may yet be mended. After that it resets the cursor to the next end of a block that can be read.
 func (r *Reader) skipDamage(v *view, c Cursor) *Step {
-	if r.options.KeepBodies && r.mending.goesOn(len(r.store.Damaged()), v.tip(chain.Final).Header.Block) {
+	if r.options.KeepBodies && r.mending.goesOn(r.store.DamageChanges(), v.tip(chain.Final).Header.Block) {
 		return nil
 	}
 	for seq := c.Head() + 1; seq <= v.final; seq++ {

@@ -54,3 +54,45 @@ func TestADamagedRowCostsASubscriberOneBlockAtMost(t *testing.T) {
 		_ = node.Store.Close()
 	}
 }
+
+func TestSubscribersWaitForEachDamagedRow(t *testing.T) {
+	network, dir, options := chaintest.NewNetwork(1, 2, 1000), t.TempDir(), replica.Options{CheckpointEvery: 2, KeepBodies: true}
+	node := network.NewNodeIn(dir, options)
+	grow := func(blocks int) {
+		for range blocks {
+			node.Finalize(network.Purchase(0, 1, 1))
+		}
+	}
+	grow(40)
+	spoilt, headers := []uint64{5, 15}, map[uint64][]byte{}
+	for _, seq := range spoilt {
+		headers[seq], _ = node.Store.Get(store.Headers, seq)
+	}
+	err := node.Store.Close()
+	volumes, _ := filepath.Glob(filepath.Join(dir, "volumes", "receipts-*"))
+	data, _ := os.ReadFile(volumes[0])
+	for _, header := range headers {
+		data[bytes.Index(data, header)] ^= 1
+	}
+	err = errors.Join(err, os.WriteFile(volumes[0], data, 0o644))
+	node = network.NewNodeIn(dir, options)
+	defer func() { _ = node.Store.Close() }()
+	if err := errors.Join(err, node.Store.Tolerate(func(error) {})); err != nil {
+		t.Fatal(err)
+	}
+	cursor, _ := node.CursorAt(1)
+	for _, seq := range spoilt {
+		for step, ok := node.Next(cursor); ok; step, ok = node.Next(cursor) {
+			if cursor = step.Cursor; step.Type == api.EventReset {
+				t.Fatalf("it did not wait for partial block %d", seq)
+			}
+		}
+		if !node.Store.IsDamaged(store.Headers, seq) {
+			t.Fatalf("it did not stop at partial block %d", seq)
+		}
+		if err := node.Store.Write([]store.Change{{Key: store.Key{Table: store.Headers, N: seq}, Value: headers[seq]}}); err != nil {
+			t.Fatal(err)
+		}
+		grow(70)
+	}
+}

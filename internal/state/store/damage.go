@@ -40,6 +40,8 @@ type damageList struct {
 	report func(error)
 	mu     sync.Mutex
 	keys   atomic.Pointer[[]Key]
+	// changes counts the times that a row has joined or left the list.
+	changes atomic.Int64
 }
 
 // Tolerate makes the store go on without the values that it cannot read, and report each once. It must be called before the store is shared.
@@ -50,6 +52,7 @@ func (s *Store) Tolerate(report func(error)) error {
 		keys = append(keys, decodeKey(key))
 	}
 	s.damage.keys.Store(&keys)
+	s.damage.changes.Store(int64(len(keys)))
 	s.damage.report = report
 	return err
 }
@@ -68,6 +71,9 @@ func (s *Store) Damaged() []Key {
 	}
 	return nil
 }
+
+// DamageChanges returns a number that rises whenever a row joins or leaves those.
+func (s *Store) DamageChanges() int64 { return s.damage.changes.Load() }
 
 // IsDamaged reports whether a row is among those.
 func (s *Store) IsDamaged(t Table, n uint64) bool {
@@ -101,6 +107,7 @@ func (s *Store) relist(key Key, failure error) error {
 		return nil
 	}
 	s.damage.keys.Store(&keys)
+	s.damage.changes.Add(1)
 	row := []byte{}
 	for _, key := range keys {
 		row = append(row, key.encode()...)
