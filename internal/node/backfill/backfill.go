@@ -87,6 +87,8 @@ type Backfill struct {
 	sources sources
 	peers   *peers
 	guests  guests
+	// combed is the seq at which fetchBodies goes on with its second walk, or 0 for the newest.
+	combed uint64
 	// wants holds what each peer last asked for, or nil, and wanted wakes the server.
 	wants  []atomic.Pointer[want]
 	wanted chan struct{}

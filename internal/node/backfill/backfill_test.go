@@ -302,14 +302,50 @@ func TestItWaitsWhileBusyAndGetsPastALiar(t *testing.T) {
 			w.grow(3 * maxPieces / 2)
 			w.follow()
 			for seq := uint64(3); seq < 3*maxPieces; seq++ {
-				if row, _ := w.skipper.Store.Get(store.Wholes, seq); seq%50 < 40 {
-					whole, _ := chain.Decode[chain.Whole](row)
-					w.skipper.Store.Put(store.Bodiless, seq, whole.Partial.Append(nil))
-					w.skipper.Store.Delete(store.Wholes, seq)
+				if seq%50 < 40 {
+					dropBodies(w.skipper, seq)
 				}
 			}
-			w.skipper.Store.Commit()
 		})
+	})
+}
+
+func dropBodies(node *chaintest.Node, seq uint64) {
+	row, _ := node.Store.Get(store.Wholes, seq)
+	whole, _ := chain.Decode[chain.Whole](row)
+	node.Store.Put(store.Bodiless, seq, whole.Partial.Append(nil))
+	node.Store.Delete(store.Wholes, seq)
+	node.Store.Commit()
+}
+
+func TestWhatLiesUnderAHoleIsFetched(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(0)
+		w.grow(40)
+		w.follow()
+		inHole := func(seq uint64) bool { return seq == 5 || seq > 40 && seq <= 70 }
+		for seq := uint64(1); seq <= 70; seq++ {
+			if dropBodies(w.skipper, seq); inHole(seq) {
+				dropBodies(w.source, seq)
+			}
+		}
+		var peers [3]*Backfill
+		for v, node := range []*chaintest.Node{w.source, w.skipper, w.source} {
+			h := &host{Node: node, self: chain.Validator(v), peers: &peers}
+			peers[v] = New(Config{Store: h.Store, Replica: h.Reader, Host: h, Mesh: h, Log: slog.New(slog.DiscardHandler)})
+		}
+		ctx, stop := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer stop()
+		var running sync.WaitGroup
+		running.Go(func() { peers[0].serve(ctx) })
+		running.Go(func() { peers[2].serve(ctx) })
+		peers[1].fetch(ctx)
+		running.Wait()
+		for seq := uint64(1); seq <= 70; seq++ {
+			if lacks := w.skipper.LacksBodies(seq) != nil; lacks != inHole(seq) {
+				t.Errorf("partial block %d lacks its sub-blocks: %v", seq, lacks)
+			}
+		}
 	})
 }
 

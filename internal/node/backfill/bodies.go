@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"cmp"
 	"context"
 
 	"kestrel/chain"
@@ -15,12 +16,22 @@ const leastTries = 8
 const burstPayments = 2000
 
 // fetchBodies gets the sub-blocks of the final partial blocks that the node has only in brief, from the newest down.
-// It returns when it has passed the oldest, or when every source in turn has had nothing, so that the gaps get their turn.
+//
+// A source may itself be waiting for the newest, as another archive is, and some nobody has. So a first walk leaps over what
+// it does not get. Its leaps are the same each time, so a second walk leaves nothing out, and goes on where it last stopped.
 func (b *Backfill) fetchBodies(ctx context.Context, pace *pacer) {
-	for failures, top := 0, b.Replica.Tips().Final.Seq; failures < max(b.sources.count(), leastTries) && ctx.Err() == nil; {
+	final := b.Replica.Tips().Final.Seq
+	b.walkBodies(ctx, pace, final, func(failures int) uint64 { return 8 << min(failures, leastTries) })
+	b.combed = b.walkBodies(ctx, pace, cmp.Or(b.combed, final), func(int) uint64 { return 1 })
+}
+
+// walkBodies fetches from top down, and steps past a failure by a stride. It returns 0 when it has passed the oldest.
+// When every source in turn has had nothing it returns how far it got, so that the gaps get their turn.
+func (b *Backfill) walkBodies(ctx context.Context, pace *pacer, top uint64, stride func(failures int) uint64) (next uint64) {
+	for failures := 0; failures < max(b.sources.count(), leastTries) && ctx.Err() == nil; {
 		wanted := b.Replica.LastBodiless(top)
 		if wanted == nil {
-			return
+			return 0
 		}
 		w := b.wantBodies(wanted)
 		pace.rest(0)
@@ -36,11 +47,10 @@ func (b *Backfill) fetchBodies(ctx context.Context, pace *pacer) {
 		}
 		filled, err := b.fillBodies(pieces)
 		if err != nil {
-			return
+			return 0
 		}
 		if filled == 0 {
-			// The source may itself be waiting for the newest, as another archive is. What is skipped is left to the next pass.
-			failures, top = failures+1, wanted.Seq-min(wanted.Seq, 8<<min(failures, leastTries))
+			failures, top = failures+1, wanted.Seq-min(wanted.Seq, stride(failures))
 			b.sources.passOver()
 			wait.For(ctx, retryPause)
 			pace.start()
@@ -49,6 +59,7 @@ func (b *Backfill) fetchBodies(ctx context.Context, pace *pacer) {
 		failures, top = 0, wanted.Seq-filled
 		pace.rest(len(answer))
 	}
+	return top
 }
 
 // wantBodies asks for the sub-blocks of a partial block, and of as many before it as one answer should bring.
