@@ -2,6 +2,7 @@ package verify
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -18,6 +19,7 @@ const paymentsAtOnce = 10_000
 
 // Remote returns a Source.Block that asks nodes whose chain is final up to a block. It takes only the sub-blocks that they hold themselves.
 func Remote(ask func(context.Context, api.BlockParams) (api.Block, error), final uint64) func(context.Context, api.BlockParams) (api.Block, error) {
+	ask = withinRate(ask)
 	room, caughtUp := semaphore.NewWeighted(paymentsAtOnce), time.Now().Add(replica.ArchiveLag)
 	return func(ctx context.Context, params api.BlockParams) (api.Block, error) {
 		outline, err := ask(ctx, api.BlockParams{Number: params.Number})
@@ -36,6 +38,18 @@ func Remote(ask func(context.Context, api.BlockParams) (api.Block, error), final
 			// An archive gets the latest sub-blocks a little after their block.
 			block, err := ask(ctx, params)
 			if !isPruned(err) || params.Number+archiveLag < final || time.Now().After(caughtUp) || !wait.For(ctx, chain.SlotDuration) {
+				return block, err
+			}
+		}
+	}
+}
+
+// withinRate makes a call wait its turn for as long as a node limits our rate. The calls for the blocks ahead use up any modest one.
+func withinRate(ask func(context.Context, api.BlockParams) (api.Block, error)) func(context.Context, api.BlockParams) (api.Block, error) {
+	return func(ctx context.Context, params api.BlockParams) (api.Block, error) {
+		for {
+			block, err := ask(ctx, params)
+			if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code != api.CodeRateLimited || !wait.For(ctx, chain.SlotDuration) {
 				return block, err
 			}
 		}

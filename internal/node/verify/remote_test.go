@@ -32,3 +32,18 @@ func TestNodesAreAskedForTheirOwnSubBlocksAndOneFullBlockAtATime(t *testing.T) {
 		calls.Wait()
 	})
 }
+
+func TestARateLimitIsWaitedOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		calls := 0
+		block := Remote(func(context.Context, api.BlockParams) (api.Block, error) {
+			if calls++; calls%20 != 0 {
+				return api.Block{}, api.Errorf(api.CodeRateLimited, "too many")
+			}
+			return api.Block{}, nil
+		}, 1)
+		if _, err := block(t.Context(), api.BlockParams{Number: 1, SubBlocks: true}); err != nil {
+			t.Error(err)
+		}
+	})
+}
