@@ -23,6 +23,14 @@ func (h *Header) IsBlank(lanes int) bool {
 	return h.Count == 0 && h.Contents == (&Partial{Marks: make([]Mark, lanes)}).ContentsHash()
 }
 
+// EarliestAfterBlank returns the least slot that a block can begin with, once a blank child has zeroed this partial block's marks.
+// Validators vote for that child only more than eight slots later, and a proposer may date its block back by up to three.
+// If this partial block does not close its block, the child does, and so has the same slot.
+func (h *Header) EarliestAfterBlank() Slot {
+	const halt, datedBack = 8, 3
+	return h.Slot + halt + 1 - datedBack
+}
+
 // Append appends the partial block.
 func (p *Partial) Append(b []byte) []byte { return p.appendContents(p.Header.Append(b)) }
 

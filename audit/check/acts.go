@@ -130,12 +130,26 @@ func (c *checker) trueOfAct(e record.Entry, a wire.Act) bool {
 	switch e.Error.Data.Reason {
 	case "act_version_used": // It is for ever, so the end of the chain must bear it out.
 		return c.governance().Next(a.Subject()) > a.Version
-	case "act_too_early", "act_not_allowed", "unsettled": // These speak only of the state at one node and moment.
+	case "act_too_early", "act_not_allowed": // These speak only of the state at one node and moment.
 		return true
+	case "unsettled":
+		return c.hasRival(e, a)
 	case "act_unauthorized": // The node may not have seen the issuer's first cap yet.
 		return !c.governanceAt(c.finalBy(e.Start - staleMS)).Authorizes(a)
 	}
 	return false
+}
+
+// hasRival says whether a send that may have executed before the answer could stand in the act's way. That is one
+// which uses its version, as the act itself does in another wrapping, or which changes the validators that it would change.
+func (c *checker) hasRival(e record.Entry, a wire.Act) bool {
+	return slices.ContainsFunc(c.entries, func(other record.Entry) bool {
+		if other.Kind != "send" || other.Invalid || other.Start > e.End || other.Error != nil && other.Error.Data.Scope != "" {
+			return false
+		}
+		rival := wire.Decode(other.Params.Payment).Decision
+		return rival != nil && rival.Subject() == a.Subject() && (rival.Version == a.Version || a.Kind == wire.Validators && rival.Version+1 == a.Version)
+	})
 }
 
 // finalBy is the latest seq whose slot had ended by then.

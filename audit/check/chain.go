@@ -25,6 +25,7 @@ type model struct {
 	roots      map[uint64]wire.Bytes // by block; with many accounts, only some
 	marks      []wire.Mark
 	blanked    []wire.Mark                      // the marks before the latest blank partial block
+	resumesAt  uint64                           // the least slot of a block that begins with or after it
 	slots      map[wire.Acceptance]uint64       // where each sub-block landed
 	inclusions map[wire.Bytes][]wire.Acceptance // the sub-blocks that hold each payment
 	voidActs   map[wire.Bytes]int               // how many of an act's inclusions had no effect
@@ -151,16 +152,8 @@ func (c *checker) extend(line int, partial wire.Partial) {
 	if !c.authentic(subBlocks) {
 		c.wrong("4 payers signed what executes", line, "seq %d", h.Seq)
 	}
-	if len(subBlocks) == 0 && wire.Contents(nil, make([]wire.Mark, len(c.marks))) == h.Contents {
-		c.blanked = slices.Clone(c.marks)
-	}
-	stated := slices.Clone(c.marks)
-	for lane, mark := range c.blanked {
-		if stated[lane] == mark {
-			stated[lane] = wire.Mark{}
-		}
-	}
-	if wire.Contents(subBlocks, stated) != h.Contents {
+	c.blanks(line, h)
+	if wire.Contents(subBlocks, c.statedMarks()) != h.Contents {
 		c.wrong("2 headers commit to their sub-blocks", line, "seq %d", h.Seq)
 	}
 	if wire.ReceiptsRoot(receipts) != h.Receipts || uint64(len(receipts)) != h.Count {
@@ -168,6 +161,29 @@ func (c *checker) extend(line int, partial wire.Partial) {
 	}
 	c.headers, c.receipts = append(c.headers, h), append(c.receipts, receipts)
 	c.Counts["final partial blocks"]++
+}
+
+// blanks checks that marks are zeroed only after a halt. Validators vote for that more than eight slots after the
+// parent's, and a block may be dated back by up to three. A blank partial block that closes its parent's block has that slot.
+func (c *checker) blanks(line int, h wire.Header) {
+	const halt, datedBack = 8, 3
+	if zero := make([]wire.Mark, len(c.marks)); wire.Contents(nil, zero) == h.Contents && !slices.Equal(c.statedMarks(), zero) {
+		c.blanked, c.resumesAt = slices.Clone(c.marks), c.headers[len(c.headers)-1].Slot+halt+1-datedBack
+	}
+	if h.Slot < c.resumesAt && (h.Part == 1 || !h.Closes) {
+		c.wrong("2 marks are zeroed only after a halt", line, "seq %d", h.Seq)
+	}
+}
+
+// statedMarks is what a header must commit to: zero for a lane that has had no sub-block since a blank partial block.
+func (m *model) statedMarks() []wire.Mark {
+	stated := slices.Clone(m.marks)
+	for lane, mark := range m.blanked {
+		if stated[lane] == mark {
+			stated[lane] = wire.Mark{}
+		}
+	}
+	return stated
 }
 
 // authentic verifies every payer's signature, on all processors.

@@ -94,3 +94,22 @@ func TestWrongClocksDoNotExcuseAnEarlyExpiry(t *testing.T) {
 		}
 	}
 }
+
+func TestUnsettledNeedsARivalAct(t *testing.T) {
+	send := func(version uint64, start int64) record.Entry {
+		act := wire.Act{Kind: wire.Reserve, Version: version, Deadline: origin/1000 + 60, Salt: "8 bytes."}
+		e := refused("unsettled", start, start+10, 10_000)
+		e.Params.Payment = wire.Wrap(act.Sign(wire.Bytes(make([]byte, 32)), wire.TestKey("operator")), 0, origin/1000+10)
+		return e
+	}
+	unanswered := func(version uint64, start int64) []record.Entry {
+		e := send(version, start)
+		e.Error = nil
+		return []record.Entry{e}
+	}
+	const invalid = "9 a valid payment is not called invalid"
+	expectBroken(t, checker{entries: unanswered(1, 0)}, send(1, 100), "")
+	expectBroken(t, checker{}, send(1, 100), invalid)
+	expectBroken(t, checker{entries: unanswered(0, 0)}, send(1, 100), invalid)
+	expectBroken(t, checker{entries: unanswered(1, 200)}, send(1, 100), invalid)
+}

@@ -75,7 +75,13 @@ func (c *checker) decodeSubBlocks(p *history.Partial) []*chain.SubBlock {
 		subs, contents.Refs = append(subs, sub), append(contents.Refs, sub.Ref())
 	}
 	if h.IsBlank(len(c.marks)) {
+		if slices.ContainsFunc(c.statedMarks(), func(m chain.Mark) bool { return m != chain.Mark{} }) {
+			c.resumesAt = c.tip().EarliestAfterBlank()
+		}
 		c.blanked = slices.Clone(c.marks)
+	}
+	if h.Slot < c.resumesAt && (h.Part == 1 || !h.Closes) {
+		c.violate(WholeSubBlocks, "marks were zeroed without a halt", "partial block %d has slot %d", h.Seq, h.Slot)
 	}
 	if contents.ContentsHash() != h.Contents || !slices.Equal(p.Marks, c.statedMarks()) {
 		c.violate(WholeSubBlocks, "sub-blocks or marks differ from what the header commits to", "partial block %d", h.Seq)

@@ -15,6 +15,7 @@ type finalChain struct {
 	included  map[laneMark]bool
 	marks     []chain.Mark // each lane's latest
 	blanked   []chain.Mark // the marks before the latest blank partial block
+	resumesAt chain.Slot   // the least slot of a block that begins with or after it
 	anchored  uint64       // the seq up to which the record shows finality
 
 	// Payments are numbered from 1, and kept in pages so that growth copies nothing.

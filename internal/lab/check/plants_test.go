@@ -62,6 +62,14 @@ var chainPlants = []plant{
 	{name: "false marks", promise: WholeSubBlocks, rule: "sub-blocks or marks differ from what the header commits to", inRecords: func(r *run) {
 		r.partial(33).Marks = r.partial(32).Marks
 	}},
+	{name: "blank without a halt", promise: WholeSubBlocks, rule: "marks were zeroed without a halt", inChain: func(r *run) {
+		r.beforeExecuting = func(w *chain.Whole) {
+			if w.Seq == 33 {
+				w.SubBlocks = nil
+				clear(w.Marks)
+			}
+		}
+	}},
 	{name: "split sub-block", promise: WholeSubBlocks, rule: "a sub-block is not what its acceptance named", inRecords: func(r *run) {
 		send := r.lose(32)
 		send.Reply.Acceptance = r.send(32, ordinary).Reply.Acceptance

@@ -230,6 +230,8 @@ type replay struct {
 	// parent is nil before a first block whose parent is unknown. Its Marks are nil if only they are.
 	parent  *chain.Partial
 	summary Summary
+	// resumesAt is the least slot of a block that begins with or after the latest blank partial block.
+	resumesAt chain.Slot
 
 	// The rest is unset without the ledger from before the first block.
 	ledger *ledger.Ledger
@@ -322,6 +324,11 @@ func (r *replay) checkPlace(w *chain.Whole) error {
 		}
 		if !w.IsBlank(len(marks)) {
 			copy(marks, r.parent.Marks)
+		} else if slices.ContainsFunc(r.parent.Marks, func(m chain.Mark) bool { return m != chain.Mark{} }) {
+			r.resumesAt = r.parent.EarliestAfterBlank()
+		}
+		if w.Slot < r.resumesAt && (w.Part == 1 || !w.Closes) {
+			return fmt.Errorf("partial block %d has marks that were zeroed without a halt", w.Seq)
 		}
 	}
 	for _, sub := range w.SubBlocks {

@@ -141,3 +141,20 @@ func TestAMissingFolderIsNotAnEmptyChain(t *testing.T) {
 		t.Error("it verified")
 	}
 }
+
+func TestMarksAreZeroedOnlyAfterAHalt(t *testing.T) {
+	for _, parentCloses := range []bool{false, true} {
+		for pause, sound := range map[chain.Slot]bool{0: false, 3: false, 9: true} {
+			network := chaintest.NewNetwork(3, 2, 1000)
+			node := network.NewNode(replica.Options{})
+			node.LockAt(node.Seal(parentCloses, nil, network.Signed(network.Purchase(0, 1, 1))...).Seq)
+			network.Slot += pause
+			node.LockAt(node.Seal(true, func(w *chain.Whole) { clear(w.Marks) }).Seq)
+			node.LockAt(node.Seal(true, nil).Seq)
+			_, err := Replica(t.Context(), network.Genesis, node.Reader, Range{})
+			if sound != (err == nil) || !sound && !strings.Contains(err.Error(), "without a halt") {
+				t.Errorf("%d slots after a parent that closes (%v): %v", pause, parentCloses, err)
+			}
+		}
+	}
+}
