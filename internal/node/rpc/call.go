@@ -129,7 +129,7 @@ func (c *call) admit(inFlight int64) (method, *api.Error) {
 	limits, source := &c.server.Limits, c.caller.source
 	m, known := methods[c.Method]
 	switch {
-	case !source.calls.take(c.cost(max(m.cost, 1))):
+	case !source.admit(c.cost(m.costAt(source.limits.rate)), c.isSend()):
 		c.caller.waste(1)
 		return m, source.rateLimited()
 	case !known:
@@ -148,7 +148,16 @@ func (c *call) admit(inFlight int64) (method, *api.Error) {
 }
 
 // charge adds to the cost of a call that has been admitted. The source's later calls wait for it.
-func (c *call) charge(cost int) { c.caller.source.calls.spend(c.cost(cost)) }
+func (c *call) charge(cost int) {
+	cost = c.cost(cost)
+	if c.caller.source.calls.spend(cost); c.isSend() {
+		c.caller.source.sends.spend(cost)
+	}
+}
+
+func (c *call) isSend() bool {
+	return c.Method == api.MethodSend || strings.HasPrefix(c.Method, "eth_sendRawTransaction")
+}
 
 // cost returns how much of a further cost the call has to pay. In all, that is at most a second of its source's rate.
 func (c *call) cost(further int) int {

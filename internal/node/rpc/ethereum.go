@@ -35,7 +35,7 @@ type watcher struct{ live bool }
 
 func init() {
 	for name, m := range eth.Methods {
-		methods[name] = method{serve: (*call).ethereum, cost: m.Cost, early: m.Early}
+		methods[name] = method{serve: (*call).ethereum, cost: m.Cost, early: m.Early, ethereum: true}
 	}
 	methods["eth_subscribe"] = method{serve: (*call).watchHeads, cost: 20}
 	methods["eth_unsubscribe"] = method{serve: (*call).unwatchHeads}

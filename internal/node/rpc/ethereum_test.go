@@ -81,3 +81,13 @@ func TestANodeWithoutTheWholeHistoryPassesATransferOn(t *testing.T) {
 		wantState(t, f.send(transfer), api.StateAccepted)
 	})
 }
+
+func TestEthersGetsItsFeesAtAModestRate(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{SourceRate: 200})
+		f.node.Finalize()
+		_, body := f.http("POST", "/", `[{"jsonrpc":"2.0","id":1,"method":"eth_getBlockByNumber","params":["latest",false]},
+			{"jsonrpc":"2.0","id":2,"method":"eth_gasPrice"},{"jsonrpc":"2.0","id":3,"method":"eth_maxPriorityFeePerGas"}]`)
+		equal(t, strings.Count(body, `"result"`), 3)
+	})
+}

@@ -146,7 +146,7 @@ func ChargeSend(request context.Context, payment *chain.Payment) *api.Error {
 	if payment.Act != nil {
 		cost += actCost
 	}
-	if s, ok := request.Value(sourceKey{}).(*source); ok && !s.calls.take(min(cost, s.limits.rate)) {
+	if s, ok := request.Value(sourceKey{}).(*source); ok && !s.admit(min(cost, s.limits.rate), true) {
 		return refuse(s.rateLimited())
 	}
 	return nil

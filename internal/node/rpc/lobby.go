@@ -22,7 +22,9 @@ type source struct {
 	// calls pays for the calls that are served. waste pays for those that are unreadable or over
 	// the rate, which cost the node something too. kibibytes pays for parsing large messages.
 	calls, waste, kibibytes credit
-	badSignatures           *rate.Limiter
+	// sends counts the calls that send a payment once more. Those wait only for one another: a purchase expires, and a question does not.
+	sends         credit
+	badSignatures *rate.Limiter
 	// offended is when it last sent a bad signature, and flooded when it was last over its rate of them.
 	offended, flooded lastSeen
 
@@ -44,9 +46,22 @@ func addressLimits(l Limits) sourceLimits {
 
 func newSource(l sourceLimits) *source {
 	return &source{
-		limits: l, calls: credit{rate: l.rate}, waste: credit{rate: max(l.rate, leastWaste)}, kibibytes: credit{rate: max(l.rate, leastKibibytes)},
+		limits: l, calls: credit{rate: l.rate}, sends: credit{rate: l.rate},
+		waste: credit{rate: max(l.rate, leastWaste)}, kibibytes: credit{rate: max(l.rate, leastKibibytes)},
 		badSignatures: rate.NewLimiter(rate.Limit(l.badSignatures), l.badSignatures),
 	}
+}
+
+// admit spends a call's cost, if the source's rate lets it begin.
+func (s *source) admit(cost int, send bool) bool {
+	if !send {
+		return s.calls.take(cost)
+	}
+	admitted := s.sends.take(cost)
+	if admitted {
+		s.calls.spend(cost)
+	}
+	return admitted
 }
 
 func (s *source) rateLimited() *api.Error {

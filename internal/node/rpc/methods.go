@@ -21,6 +21,17 @@ type method struct {
 	early bool
 	// forensic says that it is also answered while a fork halts the node, or its branch is abandoned: the operators need to see what is undone.
 	forensic bool
+	// ethereum says that its callers are Ethereum's libraries, which make several calls in a row and give up at the first refusal.
+	ethereum bool
+}
+
+// costAt returns what a call costs at first, at a source's rate.
+func (m method) costAt(rate int) int {
+	const inARow = 4
+	if m.ethereum {
+		return max(min(m.cost, rate/inARow), 1)
+	}
+	return max(m.cost, 1)
 }
 
 var methods = map[string]method{

@@ -57,6 +57,20 @@ func TestACallThatCostsMoreThanTheRateIsServedAndDelaysTheNext(t *testing.T) {
 	})
 }
 
+func TestSendsWaitOnlyForOtherSends(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{SourceRate: 5})
+		f.node.Finalize()
+		must(t, f.conn.Call(t.Context(), api.MethodStatus, nil, nil))
+		must(t, f.conn.Call(t.Context(), api.MethodBlock, api.BlockParams{}, nil))
+		wantState(t, f.send(f.sign(f.Purchase(0, 1, 1))), api.StateAccepted)
+		_, body := f.http("POST", "/", batchOf(`{"jsonrpc":"2.0","id":1,"method":"kestrel_send","params":{"payment":"0x00"}}`, 20))
+		if served := 20 - strings.Count(body, "rate_limited"); served < 4 || served > 5 {
+			t.Errorf("%d more sends were served", served)
+		}
+	})
+}
+
 func TestAModestRateCannotHoldEveryPlaceForCallsThatWaitForAPosition(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := start(t, rpc.Limits{SourceRate: 1000})
