@@ -170,7 +170,7 @@ func (l *Lab) call(node int, method string, params wire.Params) wire.Result {
 func (f fault) rekey(ctx context.Context, seats []int, meanwhile func()) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	act := wire.Act{Kind: wire.Validators, Version: f.epoch, Epoch: f.epoch + 1, Deadline: uint64(time.Now().Unix()) + 3600, Keys: map[int]wire.Bytes{}}
+	act := wire.Act{Kind: wire.Validators, Version: f.epoch, Epoch: f.epoch + 1, Deadline: uint64(time.Now().Unix()) + 3600, Keys: map[int]wire.Bytes{}, Follows: f.epochAct}
 	for _, i := range seats {
 		key := wire.TestKey(fmt.Sprint("audit validator ", i, " from epoch ", act.Epoch))
 		act.Keys[i] = key.Public()
@@ -189,6 +189,7 @@ func (f fault) rekey(ctx context.Context, seats []int, meanwhile func()) {
 			return
 		}
 		if chain := f.call(door, "network", wire.Params{}).ChainID; chain != "" {
+			f.epochAct = act.DigestOn(chain)
 			signed := act.Sign(chain, record.Operators()[1:]...)
 			f.call(door, "send", wire.Params{Payment: wire.Wrap(signed, door, uint64(time.Now().Unix())+10)})
 		}

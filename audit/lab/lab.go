@@ -36,6 +36,7 @@ type Lab struct {
 	Options
 	Surge      atomic.Int64 // for the recorder: see record.Config
 	epoch      uint64
+	epochAct   wire.Bytes // the digest of the act that began it
 	URLs       []string
 	binary     string
 	dir        string

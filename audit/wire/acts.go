@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"maps"
 	"slices"
@@ -40,6 +41,7 @@ type Act struct {
 	FreePerDay        uint64 // of a reserve
 	Epoch             uint64
 	Keys              map[int]Bytes // the seats that get new keys
+	Follows           Bytes         // the digest of the act that began the present epoch, unless that is epoch 0
 
 	// Decoding fills in these.
 	Digest  Bytes
@@ -74,17 +76,23 @@ func (a Act) change() Bytes {
 	for _, seat := range slices.Sorted(maps.Keys(a.Keys)) {
 		change += u8(changeKey) + u8(seat) + a.Keys[seat]
 	}
-	return change + u8(0) // it allows no halt
+	return change + cmp.Or(a.Follows, zeros(32)) + u32(0) + u8(0) // it overrules no restart, and allows no halt
 }
+
+func (a Act) unsigned(chain Bytes) Bytes {
+	return chain + u64(a.Version) + u32(a.Deadline) + u8(a.Kind) + a.change()
+}
+
+// DigestOn returns what its signers sign.
+func (a Act) DigestOn(chain Bytes) Bytes { return hash(tagAct, a.unsigned(chain)) }
 
 // Sign encodes the act with the keys' signatures.
 func (a Act) Sign(chain Bytes, keys ...Key) Bytes {
-	unsigned := chain + u64(a.Version) + u32(a.Deadline) + u8(a.Kind) + a.change()
 	var signatures []Bytes
 	for _, key := range keys {
-		signatures = append(signatures, key.Public()+Bytes(ed25519.Sign(key.private, []byte(hash(tagAct, unsigned)))))
+		signatures = append(signatures, key.Public()+Bytes(ed25519.Sign(key.private, []byte(a.DigestOn(chain)))))
 	}
-	act := unsigned + u32(uint64(len(keys)))
+	act := a.unsigned(chain) + u32(uint64(len(keys)))
 	for _, signature := range slices.Sorted(slices.Values(signatures)) {
 		act += signature
 	}
@@ -120,7 +128,8 @@ func (d *decoder) act(chain Bytes) Act {
 			seat := int(d.number(1))
 			a.Keys[seat] = d.take(32)
 		}
-		d.take(1)
+		a.Follows = d.take(32)
+		d.take(4 + 1)
 	default:
 		d.failed = true
 	}
