@@ -23,6 +23,9 @@ const (
 	longestRest = 32 * time.Second
 	// worryingLag is how many partial blocks slow events may put it behind before its loop is told.
 	worryingLag = 20
+	// slipLimit is how much time a run of late events may lose before other nodes are asked. Their answers count for slowSpell.
+	slipLimit = time.Second
+	slowSpell = 3 * time.Second
 	// mostDoublings lets the wait for one event grow to minutes.
 	mostDoublings = 8
 
@@ -48,6 +51,8 @@ type Lookout struct {
 	heardAt, lookAt, homeAt time.Duration
 	// pacedUntil is the start of the visit, plus the time that the chain took to make the partial blocks shown since.
 	pacedUntil time.Duration
+	// slip is the time that late events have lost since it last caused a look, and slowUntil ends the spell that began then.
+	slip, slowUntil time.Duration
 	// furthest is the highest seq that any node has shown, even if it was revoked later: a stale node may still hold that branch.
 	furthest uint64
 	// stayUntil ends a stay at the nearest node while that is stale.
@@ -71,7 +76,7 @@ func NewLookout(nodes int) *Lookout { return &Lookout{nodes: nodes} }
 func (l *Lookout) Opened(node int, head uint64, now time.Duration) {
 	l.node, l.head, l.heardAt, l.pacedUntil = node, head, now, now
 	l.lookAt, l.homeAt, l.fruitful = now+l.Stretch(firstLook), now+homeInterval, false
-	l.leaving, l.lags = false, false
+	l.leaving, l.lags, l.slip, l.slowUntil = false, false, 0, 0
 }
 
 // Stretch returns how long to bear a silence that would usually be borne for so long.
@@ -87,7 +92,7 @@ func (l *Lookout) GaveUp() {
 // Arriving notes when bytes last came of an event that is slow to arrive.
 func (l *Lookout) Arriving(at time.Duration) { l.arrivingAt = at }
 
-// Lags reports, once, that another node was seen far ahead while a slow event was arriving.
+// Lags reports, once, that another node was seen far ahead while events were slow.
 func (l *Lookout) Lags() (lags bool) {
 	lags, l.lags = l.lags, false
 	return lags
@@ -117,12 +122,17 @@ func (l *Lookout) Heard(event *api.Event, now time.Duration) {
 	case api.EventPartial:
 		l.head, l.furthest = max(l.head, seq), max(l.furthest, seq)
 		l.pacedUntil += chain.PartialInterval
+		// A longer gap is a silence, which causes its own look, or a pause of the loop, which is not the node's doing.
+		l.slip = max(l.slip+min(now-l.heardAt, firstLook)-chain.PartialInterval, 0)
 	case api.EventRevoked, api.EventReset:
 		l.head = seq
 	default:
 		return
 	}
 	l.heardAt, l.lookAt = now, now+l.Stretch(firstLook)
+	if l.slip >= slipLimit {
+		l.lookAt = now
+	}
 }
 
 // NextLook returns when Look will next have nodes to ask, unless an event comes first.
@@ -137,7 +147,10 @@ func (l *Lookout) NextLook() time.Duration {
 func (l *Lookout) Look(now time.Duration) (nodes []int) {
 	switch {
 	case now >= l.lookAt:
-		l.lookAt = now + (now-l.heardAt)*2/5
+		if l.slip >= slipLimit {
+			l.slip, l.slowUntil = 0, now+slowSpell
+		}
+		l.lookAt = max(now+(now-l.heardAt)*2/5, l.heardAt+l.Stretch(firstLook))
 		for node := 0; node < l.nodes && len(nodes) < mostCandidates; node++ {
 			if node != l.node {
 				nodes = append(nodes, node)
@@ -161,16 +174,25 @@ func (l *Lookout) Prefers(node int, asOf api.AsOf, now time.Duration) bool {
 		l.stayUntil = now + longestStay
 		return true
 	case now-l.heardAt < l.Stretch(firstLook):
+		if now < l.slowUntil && asOf.Seq >= l.furthest+lagLimit {
+			l.outpacedBy(node, asOf.Seq, now)
+			return false
+		}
 		return node == 0 && l.fruitful && now >= l.restUntil && asOf.Seq >= l.head
 	case asOf.Seq < l.head+lead:
 		return false
 	case l.arrivingAt > l.heardAt && now-l.arrivingAt < l.Stretch(firstLook):
-		l.better, l.leaving, l.lags = node, now >= l.restUntil, l.furthest > 0 && asOf.Seq >= l.furthest+worryingLag
+		l.outpacedBy(node, asOf.Seq, now)
 		return false
 	default:
 		l.GaveUp()
 		return true
 	}
+}
+
+// outpacedBy plans a move, after the next event, to a node that slow events have let get ahead to this seq.
+func (l *Lookout) outpacedBy(node int, seq uint64, now time.Duration) {
+	l.better, l.leaving, l.lags = node, now >= l.restUntil, l.furthest > 0 && seq >= l.furthest+worryingLag
 }
 
 // losesGround reports whether the subscriber is well behind, is not catching up, and has been overtaken by its nearest node, which is at the seq home.

@@ -11,4 +11,4 @@ If slow events put it 20 partial blocks behind another node, its loop gets a sta
 
 **Cost.** On a link that is too thin for any node, it reconnects now and then to no gain.
 
-**Test.** The last three cases in [`histories.txt`](../../internal/lab/retrytest/histories.txt).
+**Test.** The three cases on slow events in [`histories.txt`](../../internal/lab/retrytest/histories.txt).

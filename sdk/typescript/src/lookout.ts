@@ -19,6 +19,9 @@ const FIRST_REST_MS = 2000;
 const LONGEST_REST_MS = 32_000;
 /** How many partial blocks slow events may put it behind before its loop is told. */
 const WORRYING_LAG = 20;
+/** How much time a run of late events may lose before other nodes are asked, and for how long their answers count. */
+const SLIP_LIMIT_MS = 1000;
+const SLOW_SPELL_MS = 3000;
 /** It lets the wait for one event grow to minutes. */
 const MOST_DOUBLINGS = 8;
 /** The time between two partial blocks. */
@@ -48,6 +51,9 @@ export class Lookout {
   #homeAt = 0;
   /** The start of the visit, plus the time that the chain took to make the partial blocks shown since. */
   #pacedUntil = 0;
+  /** The time that late events have lost since it last caused a look, and the end of the spell that began then. */
+  #slipMs = 0;
+  #slowUntil = 0;
   /** The highest seq that any node has shown, even if it was revoked later: a stale node may still hold that branch. */
   #furthest = 0;
   /** It ends a stay at the nearest node while that is stale. */
@@ -72,6 +78,7 @@ export class Lookout {
     this.#lookAt = now + this.stretch(FIRST_LOOK_MS);
     this.#homeAt = node === 0 ? Infinity : now + HOME_INTERVAL_MS;
     [this.#fruitful, this.#better, this.#lags] = [false, undefined, false];
+    [this.#slipMs, this.#slowUntil] = [0, 0];
   }
 
   /** How long to bear a silence that would usually be borne for so long. */
@@ -89,7 +96,7 @@ export class Lookout {
     this.#arrivingAt = at;
   }
 
-  /** Says, once, that another node was seen far ahead while a slow event was arriving. */
+  /** Says, once, that another node was seen far ahead while events were slow. */
   lags(): boolean {
     const lags = this.#lags;
     this.#lags = false;
@@ -112,13 +119,15 @@ export class Lookout {
       this.#head = Math.max(this.#head, position.seq);
       this.#furthest = Math.max(this.#furthest, position.seq);
       this.#pacedUntil += PARTIAL_MS;
+      // A longer gap is a silence, which causes its own look, or a pause of the loop, which is not the node's doing.
+      this.#slipMs = Math.max(this.#slipMs + Math.min(now - this.#heardAt, FIRST_LOOK_MS) - PARTIAL_MS, 0);
     } else if (type === "revoked") {
       this.#head = position.seq;
     } else {
       return;
     }
     this.#heardAt = now;
-    this.#lookAt = now + this.stretch(FIRST_LOOK_MS);
+    this.#lookAt = this.#slipMs >= SLIP_LIMIT_MS ? now : now + this.stretch(FIRST_LOOK_MS);
   }
 
   /** When `look` will next have nodes to ask, unless an event comes first. */
@@ -129,7 +138,8 @@ export class Lookout {
   /** Returns the nodes to ask for their status now. It asks ever less often as a silence lasts. */
   look(now: number): number[] {
     if (now >= this.#lookAt) {
-      this.#lookAt = now + (now - this.#heardAt) * 0.4;
+      if (this.#slipMs >= SLIP_LIMIT_MS) [this.#slipMs, this.#slowUntil] = [0, now + SLOW_SPELL_MS];
+      this.#lookAt = Math.max(now + (now - this.#heardAt) * 0.4, this.#heardAt + this.stretch(FIRST_LOOK_MS));
       const all = Array.from({ length: this.count }, (_, node) => node);
       return all.filter((node) => node !== this.#node).slice(0, MOST_CANDIDATES);
     }
@@ -147,15 +157,24 @@ export class Lookout {
       return true;
     }
     const [silenceMs, rested] = [this.stretch(FIRST_LOOK_MS), now >= this.#restUntil];
-    if (now - this.#heardAt < silenceMs) return node === 0 && this.#fruitful && rested && seq >= this.#head;
+    if (now - this.#heardAt < silenceMs) {
+      const outpaced = now < this.#slowUntil && seq >= this.#furthest + LAG_LIMIT;
+      if (outpaced) this.#outpacedBy(node, seq, now);
+      return !outpaced && node === 0 && this.#fruitful && rested && seq >= this.#head;
+    }
     if (seq < this.#head + LEAD) return false;
     if (this.#arrivingAt > this.#heardAt && now - this.#arrivingAt < silenceMs) {
-      this.#better = rested ? node : undefined;
-      this.#lags = this.#furthest > 0 && seq >= this.#furthest + WORRYING_LAG;
+      this.#outpacedBy(node, seq, now);
       return false;
     }
     this.gaveUp();
     return true;
+  }
+
+  /** Plans a move, after the next event, to a node that slow events have let get ahead to this seq. */
+  #outpacedBy(node: number, seq: number, now: number): void {
+    this.#better = now >= this.#restUntil ? node : undefined;
+    this.#lags = this.#furthest > 0 && seq >= this.#furthest + WORRYING_LAG;
   }
 
   /**
