@@ -1,8 +1,8 @@
 import WebSocket from "#websocket";
 import type { ErrorObject, NodeEvent } from "./api.js";
 import { Backlog } from "./backlog.js";
-import { ConnectionError, RpcError } from "./errors.js";
-import { redact } from "./url.js";
+import { ConnectionError, MalformedError, RpcError } from "./errors.js";
+import { malformedUrl, redact } from "./url.js";
 
 /** A browser cannot slow a socket down. Past either of these, the connection is dropped, and the cursor fetches the rest. */
 const MOST_UNREAD_EVENTS = 1024;
@@ -58,7 +58,14 @@ export class Connection {
     this.url = redact(url);
     // A browser can set no other header.
     const subprotocols = token === undefined ? [] : ["kestrel.json", `kestrel.token.${token}`];
-    this.#socket = new WebSocket(url.replace(/^http/, "ws"), subprotocols);
+    try {
+      this.#socket = new WebSocket(url.replace(/^http/, "ws"), subprotocols);
+    } catch {
+      // The platform's own error would quote the token.
+      throw token === undefined
+        ? malformedUrl(url)
+        : new MalformedError(`${this.url}: the URL or the token is malformed`);
+    }
     // Listening earlier would start the bytes flowing before the ws package is ready for them.
     this.#socket.once?.("upgrade", ({ socket }) =>
       this.#socket.once("open", () => socket.prependListener("data", () => this.#noteBytes())),

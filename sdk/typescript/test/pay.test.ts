@@ -295,7 +295,14 @@ test("track sends nothing while a receipt is on show", async (t) => {
 });
 
 test("no error shows the token in a URL", async () => {
-  for (const url of ["http://x:SECRET@127.0.0.1:1", "x:SECRET@127.0.0.1:1", "http://x:SECRET@127.0.0.1:port"]) {
+  const hosts = [
+    "127.0.0.1:1",
+    "127.0.0.1:port",
+    "127.0.0.256:1",
+    "<host>:1",
+    "127.0.0.1:1,http://x:SECRET@127.0.0.1:2",
+  ];
+  for (const url of ["x:SECRET@127.0.0.1:1", ...hosts.map((host) => `http://x:SECRET@${host}`)]) {
     for (const failing of [() => sdk.Client.connect({ urls: [url] }), () => new sdk.Index({ url }).status()]) {
       await assert.rejects(failing, (error) => !inspect(error, { depth: 9 }).includes("SECRET"));
     }
