@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -76,7 +77,7 @@ func (c *Client) reachEpoch(ctx context.Context, l *link, epoch chain.Epoch) err
 	return c.learn(answer.Proofs)
 }
 
-// checkKept has the node show that a proof from before a forced restart is of the branch which that kept.
+// checkKept has the node, or else any other, show that a proof from before a forced restart is of the branch which that kept.
 func (c *Client) checkKept(ctx context.Context, l *link, answer any) error {
 	var headers []chain.Header
 	if a, ok := answer.(*api.Payment); ok && a.Proof != nil {
@@ -92,6 +93,17 @@ func (c *Client) checkKept(ctx context.Context, l *link, answer any) error {
 	if restart == nil {
 		return nil
 	}
+	err := c.askKept(ctx, l, proven, restart)
+	for node := 0; errors.Is(err, chain.ErrProof) && node < len(c.links) && ctx.Err() == nil; node++ {
+		if other, failure := c.link(ctx, node); failure == nil && other != l && c.askKept(ctx, other, proven, restart) == nil {
+			return nil
+		}
+	}
+	return err
+}
+
+// askKept verifies a node's path from a header to a restart's base.
+func (c *Client) askKept(ctx context.Context, l *link, proven *chain.Header, restart *chain.Committee) error {
 	var epochs api.Epochs
 	if err := c.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch, Kept: proven.Seq}, &epochs); err != nil {
 		return err

@@ -460,3 +460,29 @@ func TestARestartThatTheChainHasOutrunMisleadsNoClientAndIsNotSubmittedAgainUnti
 		must(t, err)
 	})
 }
+
+// One node has the receipt but lacks the later hashes, and the other has pruned the receipt.
+func TestAClientTakesThePathToARestartFromAnyNode(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+		defer cluster.Close()
+		holder, purchase := cluster.NewNode(replica.Options{}), cluster.Purchase(0, 1, 5)
+		pruner := cluster.NewNode(replica.Options{Retain: 1})
+		pruner.Finalize(purchase)
+		holder.Follow(pruner)
+		for range 2 * ancestry.Width {
+			pruner.Finalize()
+			pruner.Settle()
+		}
+		proof := cluster.RestartProof(pruner.LatestLock(), 8)
+		must(t, errors.Join(holder.Learn(proof), pruner.Learn(proof)))
+		urls := []string{cluster.Serve(holder, rpc.Limits{}).URL, cluster.Serve(pruner, rpc.Limits{}).URL}
+		c, err := client.Connect(t.Context(), client.Config{DialContext: cluster.DialContext, URLs: urls})
+		must(t, err)
+		defer c.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		_, err = c.Await(ctx, cluster.ID(purchase), chain.Final)
+		must(t, err)
+	})
+}

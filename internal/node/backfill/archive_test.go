@@ -2,6 +2,7 @@ package backfill
 
 import (
 	"bytes"
+	"context"
 	"net/http"
 	"runtime"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/state/ancestry"
 	"kestrel/internal/transport"
 	"kestrel/internal/transport/socket"
 )
@@ -83,4 +85,23 @@ func TestTheReceiptsOfPartialBlocksThatWereNotAskedForAreNotDecoded(t *testing.T
 			t.Errorf("%s: %d bytes took %d of memory, and gave %v", name, len(answer), taken, err)
 		}
 	}
+}
+
+type spareHost struct{ Host }
+
+func (spareHost) Idle() bool { return true }
+
+func TestAnArchiveCanProveTheAncestorsThatASnapshotSkipped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(0)
+		w.skip(t, ancestry.Width)
+		w.add(t, w.gap(t), 4*ancestry.Width)
+		ctx, cancel := context.WithTimeout(t.Context(), 3*lookInterval)
+		defer cancel()
+		New(Config{Store: w.skipper.Store, Replica: w.skipper.Reader, Host: spareHost{}, Seeds: []string{"unused"}}).Run(ctx)
+		final := &w.skipper.Final().Header
+		if proof, ok := w.skipper.Ancestry().Prove(9, final.Seq); !ok || !proof.Of(final) {
+			t.Errorf("the proof is %+v", proof)
+		}
+	})
 }

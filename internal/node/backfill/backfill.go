@@ -158,6 +158,9 @@ func (b *Backfill) fetch(ctx context.Context) {
 			pace.rest(0)
 		}
 		b.fetchBodies(ctx, pace)
+		if b.Mesh == nil { // A validator fetches tiles from the others.
+			b.rebuildAncestry(ctx, pace)
+		}
 		if gap, _ := b.Replica.Gap(pace.rest); gap != nil {
 			b.Log.Info("fetching missing history", "blocks", b.Replica.Missing())
 			if err := b.fill(ctx, gap, pace); err == nil {
@@ -166,6 +169,23 @@ func (b *Backfill) fetch(ctx context.Context) {
 				b.Log.Error("the missing history does not lead to the older history, so it stays missing", "error", err)
 				return
 			}
+		}
+	}
+}
+
+// rebuildAncestry makes the tiles that a snapshot skipped from the headers that have come since.
+// Without them an archive could not show that a forced restart has kept its old receipts.
+func (b *Backfill) rebuildAncestry(ctx context.Context, pace *pacer) {
+	hashAt := func(seq uint64) (chain.Hash, bool) {
+		header, err := b.Replica.Header(seq)
+		if err != nil {
+			return chain.Hash{}, false
+		}
+		return header.Hash, true
+	}
+	for began := time.Now(); ctx.Err() == nil && time.Since(began) < bodiesInterval; pace.rest(0) {
+		if !b.Replica.Ancestry().Rebuild(b.Replica.Tips().Final.Seq, hashAt) {
+			return
 		}
 	}
 }

@@ -139,3 +139,18 @@ func BenchmarkProve(b *testing.B) {
 		b.ReportMetric(float64(len(proof.Append(nil))), "bytes/proof")
 	}
 }
+
+func TestWhatSnapshotsSkippedIsRebuiltFromTheHistory(t *testing.T) {
+	source, l := grown(t, length, 0).Tree(), grown(t, Width+9, 0)
+	jump(t, l, source, 5*Width+1)
+	jump(t, l, source, length)
+	tree := l.Tree()
+	for _, lacking := range []uint64{3*Width + 1, Width * Width, length} {
+		for tree.Rebuild(length, func(seq uint64) (chain.Hash, bool) { return leaf(seq), seq != lacking }) {
+		}
+		if _, known := tree.Hash(lacking); known {
+			t.Fatalf("the hash at %d was made up", lacking)
+		}
+	}
+	expectProofs(t, tree, 0)
+}

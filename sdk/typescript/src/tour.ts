@@ -81,18 +81,33 @@ export class Tour {
   }
 
   /**
-   * Has the node show that a proven header from before a forced restart is of the branch which that kept.
+   * Has the node, or else any other, show that a proven header from before a forced restart is of the branch which that kept.
    * The restart may have settled a fork, and the certificates of both sides stay valid below its base.
    */
   async #checkKept(link: Link, proven: Header | undefined): Promise<void> {
     const restart = proven && link.network.committees.find(({ forced, base }) => forced && base.seq > proven.seq);
     if (!restart) return;
     const params = { after: restart.epoch, kept: proven.seq };
-    const calling = link.connection.call<{ kept?: { path: Hex[] } }>("kestrel_epochs", params, this.nodes.patienceMs);
-    const { kept } = await abortable(calling, this.signal);
-    if (!kept || climb(bytes32(proven.hash), proven.seq, restart.base.seq, kept.path) !== restart.baseAncestors) {
-      throw new ProofError(`the node does not show that the restart kept partial block ${proven.seq}`);
+    const shows = async ({ connection }: Link): Promise<boolean> => {
+      const { kept } = await connection.call<{ kept?: { path: Hex[] } }>(
+        "kestrel_epochs",
+        params,
+        this.nodes.patienceMs,
+      );
+      return !!kept && climb(bytes32(proven.hash), proven.seq, restart.base.seq, kept.path) === restart.baseAncestors;
+    };
+    if (await abortable(shows(link), this.signal)) return;
+    for (let node = 0; node < this.nodes.count; node++) {
+      const asking = this.nodes.link(node).then((other) => other !== link && shows(other));
+      if (
+        await abortable(
+          asking.catch(() => false),
+          this.signal,
+        )
+      )
+        return;
     }
+    throw new ProofError(`the node does not show that the restart kept partial block ${proven.seq}`);
   }
 
   /**
