@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -31,11 +32,12 @@ type seat struct {
 	asker catchup.EpochAsker
 }
 
-// A fingerprint is the start of a key, and never 0. It is enough to catch a mistake, and keeps statuses short.
+// A fingerprint is the start of a key's hash, and never 0. It is enough to catch a mistake, and keeps statuses short.
 type fingerprint uint32
 
 func fingerprintOf(key chain.PublicKey) fingerprint {
-	return fingerprint(binary.BigEndian.Uint32(key[:])) | 1
+	sum := sha256.Sum256(key[:])
+	return fingerprint(binary.BigEndian.Uint32(sum[:])) | 1
 }
 
 // nextKey returns the fingerprint of the key that we were given last, or 0 if that is the one in use.

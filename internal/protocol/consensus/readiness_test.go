@@ -99,3 +99,13 @@ func TestAChangeThatHasExecutedIsNotRefusedAsUnready(t *testing.T) {
 	_, refusal = n.Admit(again)
 	c.expect(refusal != nil && refusal.Code == api.CodeActVersionUsed, "the answer is %v", refusal)
 }
+
+func TestAKeyThatIsMistypedAnywhereHasAnotherFingerprint(t *testing.T) {
+	key := chain.NewKey([32]byte{1}).Public()
+	for i := range key {
+		mistyped := key
+		if mistyped[i] ^= 1; fingerprintOf(mistyped) == fingerprintOf(key) {
+			t.Errorf("a mistake in byte %d goes unnoticed", i)
+		}
+	}
+}
