@@ -175,6 +175,23 @@ func TestACleanPathCarriesEverySizeWithoutParity(t *testing.T) {
 	})
 }
 
+func TestAPathThatCarriesOnlyHeartbeatsIsNeverQuiet(t *testing.T) {
+	simulate(t, 2, func(t *testing.T, n *fakeNetwork) {
+		// The two ends beat at slightly different paces, so that every order of their packets occurs.
+		for tick := range 3000 {
+			for i, pace := range []int{12, 11} {
+				if tick%pace == 0 {
+					n.nodes[i].Path(1 - i).Send(Message{Data: []byte("beat")})
+				}
+				if state := n.nodes[i].Path(1 - i).Status().State; state != Working {
+					t.Fatalf("after %d ticks, node %d reports the state %d", tick, i, state)
+				}
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+	})
+}
+
 func TestParitySavesMessagesFromLoss(t *testing.T) {
 	simulate(t, 2, func(t *testing.T, n *fakeNetwork) {
 		n.setFate(lose(0.02, 1, 0))

@@ -3,7 +3,7 @@ package peer
 import "kestrel/internal/transport/datagram"
 
 // A Class says what a message needs from the network. Messages of any class may be lost or
-// overtake each other, and those of the first two may arrive twice.
+// overtake each other, and all but the last two may arrive twice.
 type Class uint8
 
 const (
@@ -39,6 +39,8 @@ func (c Class) Route(size int, linked bool, path datagram.State) Route {
 		return Route{UDP: path != datagram.Unproven, Live: linked && !working}
 	case !linked:
 		return Route{UDP: path >= datagram.Hearing}
+	case data && path == datagram.Faulty: // What spoils the datagrams may spoil TCP too, and the smaller ones may still pass.
+		return Route{UDP: true, Bulk: true}
 	case data && working, c == Push && path == datagram.Quiet:
 		return Route{UDP: true}
 	}
