@@ -3,6 +3,7 @@
 One file for each key decision: the problem, the options and their numbers, the choice, and what failed.
 Figures here are from the day of the decision, often on a busy machine, and paths may have moved since. Current figures are in
 [docs/performance.md](../docs/performance.md). [The first working version](first-working.md) is what later ones are measured against.
+Bugs have [a journal of their own](bugs/README.md).
 
 | | decision |
 |---|---|

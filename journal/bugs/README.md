@@ -1,0 +1,205 @@
+# Bugs
+
+One file for each bug that has been fixed: who found it, how it showed, its cause, the fix, what that cost, and its test. An entry says so if a part is still open.
+Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/README.md). What is open is in the [known issues](../../docs/known-issues.md), and decisions of design are [one folder up](../README.md).
+
+## Final payments, restarts and forks
+
+- [After a restart, subscribers and the index were told that undone payments were final](abandoned-rows-become-final.md)
+- [Clients that had verified a restart went on following the side that it ended](clients-follow-the-side-they-know-is-undone.md)
+- ["Most disks are lost" gave up blocks that a read node held, and ended in a fork](disk-trust-then-fork-halt.md)
+- [A validator that got its seat back from a stand-in relied on its old disk, and kept a dead lane](failback-trusts-old-disk.md)
+- [A new fork below the settled seq halted nobody](known-fork-below-settled-seq.md)
+- [A fork went unnoticed on the side that had changed its validators](known-fork-unnoticed-after-change.md)
+- [Founders who were all prepared again ran a second chain](known-founders-prepared-again.md)
+- [A restart that had reached one node undid the running chain when that node returned](known-half-sent-restart.md)
+- [A move to another host and back within 15 s proved an old disk](known-moved-and-back.md)
+- [A mistaken restart could not be taken back if the abandoned branch had changed its validators](known-no-way-back.md)
+- [Two lost disks of seven let the founders carry on an old epoch](known-old-disks-grown-network.md)
+- [The evidence of a settled fork halted a new read node](known-old-evidence-halts.md)
+- [After a restart, a kept validator with an empty disk carried on the old chain with the removed ones](known-restart-rejoins-removed.md)
+- [The validators that a restart had removed ran on, and the two sides never met](known-restart-sides-never-meet.md)
+- [A late restart from an unlocked base undid the running chain](late-restart-from-unlocked-base-undoes-final.md)
+- [A restart that was held back abandoned the running chain's read nodes](late-restart-strands-read-nodes.md)
+- [A late restart that gave its holder a new key stopped the healthy majority](late-restart-with-new-key-stops-the-chain.md)
+- [The losing side's proof of an epoch stopped a settled chain](losing-side-proof-halts-settled-chain.md)
+- [Overruling did nothing if the restart had named the next epoch](overrule-without-skip-halts-chain.md)
+- [A restart that had been overruled still began when a validator lost its disk](overruled-restart-captures-empty-disk.md)
+- [Submitting a late restart again stopped the healthy majority](repeated-submit-of-a-late-restart-stops-the-chain.md)
+- [A restart undid final payments that the validators it kept had voted for](restart-after-power-loss-undoes-final.md)
+- [Any routine act could be replayed to the removed validators, who then ignored the restart](routine-act-overrules-restart.md)
+- [A refused restart was reported as sent](stale-sent-file.md)
+- [`disk trust` made empty disks proven if the survivor was silent just then](trust-ignores-silent-survivor.md)
+- [An order to trust a disk outlived the restart that should end it](trust-outlives-restart.md)
+- [In a committee of two, an old disk was its own witness](two-validators-old-disk-votes-early.md)
+- [After a restart had settled a fork, the losing side's proofs still verified](undone-proof-below-the-base-verifies.md)
+
+## Storage
+
+- [The output of `act sign` or `act combine` could overwrite a key](act-out-overwrites-a-key.md)
+- [An archive that had fetched nothing reported no missing blocks](archive-complete-while-empty.md)
+- [A node on another's folder lacked signed payments for good, and reported none missing](archive-copy-lacks-bodies.md)
+- [One start of an archive without its setting deleted the history](archive-flag-slip-deletes-history.md)
+- [During a halt an archive never got its last signed payments](archive-never-gets-last-minute.md)
+- [The chain could not be resumed from an archive node's folder](archive-node-cannot-resume-chain.md)
+- [A validator called an archive node's sound folder damaged](archive-node-copy-called-damaged.md)
+- [Sub-blocks just under a hole in the history were never fetched](backfill-never-fetches-what-lies-under-a-hole.md)
+- [A copied folder was used before it was on the disk](copied-folder-is-lost-at-power-loss.md)
+- [One damaged signed payment kept a laggard out, and so halted a majority](damaged-body-keeps-a-laggard-out.md)
+- [A node served its damaged checkpoint again and again](damaged-checkpoint-halts-pruning-chain.md)
+- [A node exited after it had set a damaged table aside](damaged-table-fails-start.md)
+- [Damage in old history stopped a node at every read, for ever](flipped-bit-crash-loop.md)
+- [Copying the same genesis over the installed one crashed a node](genesis-recopy-crash.md)
+- [A damaged manifest or a lost log made a node call final payments expired](manifest-bit-false-expired.md)
+- [An archive kept asking the seed that lacked a damaged row](mend-never-asks-a-second-node.md)
+- [No validator could be removed after the chain had resumed from an archive](no-removal-after-resuming-from-an-archive.md)
+- [One damaged row made a subscription skip all the history after it](one-damaged-row-skips-all-later-payments.md)
+- [An act that skipped epochs removed the last holder of the history unchecked](overruling-act-skips-history-check.md)
+- [One failed read at a start set sound data aside](read-error-taken-for-damage.md)
+- [Replacing the validators by the runbook lost the old final blocks](removed-validators-take-history.md)
+- [`retain = 720.0` meant 720 nanoseconds](retain-decimal-is-nanoseconds.md)
+- [Subscribers waited only for a node's first damaged row](second-damaged-row-is-not-waited-for.md)
+- [A kill during pruning made a sound folder look damaged later](stale-volume-row-sets-a-folder-aside.md)
+- [A start deleted files from a damaged folder before it set that aside](start-deletes-before-setting-aside.md)
+- [A call that the store had given up could pass for a success, or outlive the database](store-gives-up-a-call-unsafely.md)
+- [An upgrade or a rollback called sound folders damaged](upgrade-calls-sound-folders-damaged.md)
+- [`verify` called a sound folder damaged after its retention was raised](verify-calls-pruned-damaged.md)
+- [`verify --node` gave up at a node with the shipped rate limit](verify-gives-up-at-the-shipped-rate-limit.md)
+- [`verify --node` vouched for signed payments that the node did not hold](verify-node-passes-without-bodies.md)
+- [`verify --node` timed out on a busy chain](verify-node-times-out.md)
+- [`verify` passed a damaged archive](verify-passes-damaged-archive.md)
+- [`verify` could not open a read-only snapshot](verify-read-only-snapshot.md)
+- [`verify` left out the last minute in silence](verify-skips-last-minute.md)
+
+## Strangers
+
+- [A few subscriptions made a node hold gigabytes](catch-up-subscriptions-ignore-backlog-limits.md)
+- [The clients printed a token that was given in a URL](clients-print-the-token-in-a-url.md)
+- [A closed node told strangers its role and its head](closed-node-tells-strangers-its-head.md)
+- [An endpoint's URL could put terminal commands before the operator](endpoint-url-hides-from-list.md)
+- [Calls for one Ethereum block took memory without bound](eth-block-calls-exhaust-memory.md)
+- [One transfer with a huge fee made its block unreadable to stock clients](eth-huge-fee-poisons-block.md)
+- [Idle connections made validators exit for want of files](idle-connections-kill-node-by-file-limit.md)
+- [A stranger behind a proxy was sent a read node's token](known-stranger-gets-a-read-nodes-token.md)
+- [A request of 1 MiB cost one call](large-requests-cost-one-call.md)
+- [After one burst over its rate, a source's batches hung for minutes](one-burst-freezes-a-token-for-minutes.md)
+- [One client took all the accounts that a node would follow](one-client-takes-all-followed-accounts.md)
+- [One shop's token could stop the index for all](one-shop-stops-the-index.md)
+- [One connection made every wait at a node hang](proof-waiters-freeze-all-waits.md)
+- [Calls that were refused cost their sender nothing](refused-calls-are-free-for-the-sender.md)
+- [A payer's text became a formula in a statement](statement-formula-after-a-semicolon.md)
+- [Idle strangers behind a proxy kept the holders of tokens out](strangers-behind-a-proxy-shut-out-tokens.md)
+- [A token in a node's URL was printed by the commands and in a read node's log](token-in-url-is-printed.md)
+- [Eight connections that did not read blocked the metrics](unread-metrics-block-scrapes.md)
+- [An unsigned act from anybody made the validators ban each other](unsigned-act-halts-chain.md)
+- [The webhooks' guard told shops internal addresses, and missed reserved networks](webhook-guard-tells-internal-addresses.md)
+- [The key of zeros could be an operator's, and anybody could sign for it](zero-key-is-everybodys.md)
+
+## Answers and commands
+
+- [`kestrel_act` denied an executed issue if the address had its checksum](act-not-found-for-checksummed-issuer.md)
+- [An act could not be saved on a medium without hard links](act-sign-fails-on-a-usb-stick.md)
+- [The checkers accepted zeroed marks anywhere, and any `unsettled` for an act](checkers-accepted-too-much.md)
+- [At a modest rate a costly call was refused for ever](costly-calls-always-rate-limited.md)
+- [Transfers that were sent at once went one round trip at a time](eth-burst-one-round-trip-each.md)
+- [A node returned the hash of a transfer, and then forgot the transfer](eth-hash-for-forgotten-transfer.md)
+- [`newHeads` skipped blocks in silence](eth-newheads-silent-gap.md)
+- [A node that had just caught up answered `null` for final transfers and blocks](eth-null-after-catching-up.md)
+- [A hash with four bytes changed got a real transfer's receipt](eth-receipt-for-false-hash.md)
+- [The zero address had a balance at old blocks](eth-zero-address-balance.md)
+- [At a rate of 500 or less, ethers could never send](ethers-can-never-send-at-a-modest-rate.md)
+- [`eth_sendRawTransactionSync` said "try again" of a transfer that had executed](executed-transfer-answered-as-busy.md)
+- [A test of separate hosts failed now and then, although the node was right](isolated-validator-said-behind.md)
+- [Two submissions of one act both claimed to have made it take effect](known-two-submits-both-took-effect.md)
+- [A stream that ran 20 s behind its node was not marked stale](lagging-stream-called-current.md)
+- [Six smaller faults in what a node answers, found by reading](leads-in-the-api.md)
+- [A lane said "never" because of a partial block that was then revoked](never-retry-on-provisional-state.md)
+- [A read node passed an old or revoked block off as current](old-block-says-current.md)
+- [A node that lacked the history refused a paid purchase as expired](paid-purchase-refused-as-expired.md)
+- [A node without the whole history refused every transfer that came by `kestrel_send`](pruned-node-refuses-every-transfer.md)
+- [`act submit` called a new draft safe after the issue's replacement had taken effect](replaced-issue-is-issued-twice.md)
+- [A paid purchase that was sent again was refused instead of getting its receipt](resent-paid-purchase-is-refused.md)
+- [A stopping node closed connections on sends that it had not read](stopping-node-drops-unread-sends.md)
+- [The runbook's steps reported the previous act's success](submit-reports-previous-act.md)
+- [A wait at a stale node slept through its lock](wait-misses-lock-on-stale-node.md)
+- [A node that woke from a pause told new subscribers that its old head was current](woken-node-says-current.md)
+
+## Clients, the index and webhooks
+
+- [After a forced restart, an archive could not prove its earlier receipts](archive-receipts-unprovable-after-a-forced-restart.md)
+- [A backup from before an upgrade stopped the index](backup-from-before-an-upgrade-stops-the-index.md)
+- [After a forced restart, running clients got no balance until the chain was as long as before](balances-fail-after-a-forced-restart.md)
+- [Dead endpoints stalled the index, and other shops' webhooks](dead-endpoints-stall-index.md)
+- [The explorer vouched for payments that had been undone](explorer-calls-a-conflict-behind.md)
+- [The explorer's link to a request failed](explorer-request-link-fails.md)
+- [One large event stopped a subscriber for good](follow-hops-for-ever-at-a-large-event.md)
+- [Go's hedges cancelled their own connection to the only live node](go-hedges-cancel-their-own-dials.md)
+- [Go's Pay charged a customer who had cancelled](go-pay-sends-after-its-context-ended.md)
+- [A frozen node held every new purchase for 1.5 s](go-taps-wait-for-a-frozen-node.md)
+- [The index panicked while a dump was being restored under it](index-panics-during-a-restore.md)
+- [The index showed a revoked payment as current for a second](known-index-shows-a-revoked-payment.md)
+- [An id that was shown paid came back with another amount](known-refund-id-changes-its-amount.md)
+- [A repeated refund was the index's word, and a balance could leave it out](known-repeated-refund-is-not-checked.md)
+- [After a forced restart, a new endpoint got no webhooks](new-endpoint-deaf-after-a-forced-restart.md)
+- [A new endpoint was told of earlier payments](new-endpoint-hears-earlier-payments.md)
+- [An unpaid purchase stayed undecided beside a node with a short history](no-verdict-beside-a-pruned-node.md)
+- [An older backup of the endpoints could not be loaded](older-backup-of-endpoints-cannot-be-loaded.md)
+- [kestrel pay died of a closed pipe after paying](pay-dies-of-a-closed-pipe.md)
+- [A purchase's file could be seen half made](purchase-file-is-seen-half-made.md)
+- [Overlapping queries made SQLite's log grow until the disk was full](queries-fill-the-disk.md)
+- [A refund was refused for good where the index merely could not know](refund-refused-behind-two-indexes.md)
+- [A refund said "Refunded" and moved nothing, if its reference was not UTF-8](refund-with-non-utf8-reference-moves-nothing.md)
+- [One shop's replay stalled the index](replay-stalls-index.md)
+- [After a halt, a paid request was called pruned at a node that held its minute](request-wait-overshoots-after-a-halt.md)
+- [A subscription skipped payments that a node in reach still had](reset-though-a-node-has-the-history.md)
+- [After a restore, webhooks that were never sent were marked delivered](restore-marks-unsent-delivered.md)
+- [Endpoints that were restored from a backup never got a webhook](restored-endpoints-get-nothing.md)
+- [The messages of an endpoint's backlog waited for a minute](restored-endpoints-wait-a-minute.md)
+- [After one revoked tap, a till ignored another payer's final payment](revoked-payer-blinds-a-request-wait.md)
+- [An index of some accounts refused every final balance](scoped-index-refuses-balances.md)
+- [An index of some accounts gave wrong hashes for blocks](scoped-index-wrong-block-hash.md)
+- [The SDK's unread events exhausted its heap](sdk-backlog-exhausts-the-heap.md)
+- [Clients went on signing for dead or removed lanes](sdk-misses-new-validators.md)
+- [The SDK printed the token of a mistyped URL](sdk-prints-the-token-of-a-mistyped-url.md)
+- [A refund went on after its client was closed](sdk-refund-outlives-close.md)
+- [The SDK's refund never returned if its reference was too long](sdk-refund-with-long-reference-hangs.md)
+- [Silent connections to PostgreSQL stopped the index for minutes](silent-connections-stop-index.md)
+- [The index never read a stale archive that had its history](stale-archive-never-read.md)
+- [A stale first node decided where a wait or a new subscription began](stale-first-node-sets-the-start.md)
+- [One refusal left a purchase undecided](stale-node-ends-a-payment-with-no-such-lane.md)
+- [A statement left out final payments, and exited with 0](statement-silently-short.md)
+- [A subscriber stayed with a node whose link was too slow](subscriber-stays-behind-a-congested-node.md)
+- [A subscriber stayed with a node whose events were all a little late](subscriber-stays-behind-a-mildly-congested-node.md)
+- [Track showed a revoked payment as paid for as long as its signer took](track-is-deaf-while-it-resends.md)
+- [The tutorial's shop lost an order if one save failed](tutorial-shop-never-hands-over.md)
+- [A wait for an Ethereum transfer failed at once at a node that had pruned](wait-for-a-transfer-gives-up-at-a-read-node.md)
+- [The webhook routes ignored unknown parameters, and acted](webhook-routes-ignore-parameters.md)
+- [An index that knew of a fork still called undone payments paid](webhooks-for-undone-payments.md)
+
+## Halts
+
+- [A client's dead connection kept its token out for a quarter of an hour](half-open-connection-locks-token-out.md)
+- [After a forced restart, the alert for a halt paged for a healthy chain](halt-alert-fires-after-forced-restart.md)
+- [Losing most datagrams stopped the chain, although TCP was perfect](heavy-udp-loss-halts-chain.md)
+- [A validator whose disk hung counted as ready for a change](hung-disk-counts-as-ready.md)
+- [A hung disk hung the metrics, so its alert could not fire](hung-disk-hides-metrics.md)
+- [One hung disk and one reboot halted the chain, with a false diagnosis](hung-witness-blocks-trust.md)
+- [A kill during a start's first sync made a current disk unproven](kill-in-first-sync-loses-proof.md)
+- [The alert for a majority at risk counted validators that could not vote](majority-at-risk-silent.md)
+- [A mistyped key passed the check against a halt](mistyped-key-passes-readiness.md)
+- [A faulty path left UDP for a TCP connection that was worse](mtu-black-hole-now-halts-a-quiet-chain.md)
+- [A proposer whose sub-blocks reached nobody halted the others, again and again](one-bad-uplink-halts-chain.md)
+- [The first start failed on a host that was prepared as the runbook says](runbook-user-cannot-prepare-the-folder.md)
+- [A read node gave up its seed for an hour, if one dial led to itself](seed-that-led-to-itself.md)
+- [A read node on a thin link began its snapshot afresh for ever](slow-snapshot-never-ends.md)
+- [A path that dropped large datagrams halted the chain](small-mtu-now-halts-chain.md)
+- [After a stall of the disks, candidates took the stall for their usual sync time](stall-remembered-delays-election.md)
+- [A read node striped against its own congestion, and fell behind for good](striping-chokes-a-thin-link.md)
+- [Blocking UDP on a running chain dropped accepted payments](udp-block-drops-accepted.md)
+
+## Load
+
+- [A link that had just filled was taken for a longer route, and accepted payments were lost](full-link-taken-for-longer-route.md)
+- [A hot lane ran its own link so full that it dropped payments](hot-lane-fills-its-own-link.md)
+- [Questions with proofs used up a token's rate, and its purchases expired unsent](proofs-starve-sends.md)
+- [With slow syncs, healthy proposers were deposed without end](slow-syncs-depose-proposers.md)
