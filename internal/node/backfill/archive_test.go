@@ -3,6 +3,8 @@ package backfill
 import (
 	"bytes"
 	"context"
+	"io"
+	"log/slog"
 	"net/http"
 	"runtime"
 	"strings"
@@ -11,6 +13,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/state/ancestry"
 	"kestrel/internal/transport"
 	"kestrel/internal/transport/socket"
@@ -87,7 +90,7 @@ func TestTheReceiptsOfPartialBlocksThatWereNotAskedForAreNotDecoded(t *testing.T
 	}
 }
 
-type spareHost struct{ Host }
+type spareHost struct{ *chaintest.Node }
 
 func (spareHost) Idle() bool { return true }
 
@@ -95,10 +98,16 @@ func TestAnArchiveCanProveTheAncestorsThatASnapshotSkipped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(0)
 		w.skip(t, ancestry.Width)
-		w.add(t, w.gap(t), 4*ancestry.Width)
-		ctx, cancel := context.WithTimeout(t.Context(), 3*lookInterval)
+		source := New(Config{Store: w.source.Store, Replica: w.source.Reader})
+		archive := New(Config{Store: w.skipper.Store, Replica: w.skipper.Reader, Host: spareHost{w.skipper}, Seeds: []string{"http://seed"}, Log: slog.New(slog.DiscardHandler)})
+		archive.sources.(*seeds).client.Transport = roundTripper(func(r *http.Request) (*http.Response, error) {
+			question, _ := io.ReadAll(r.Body)
+			wanted, err := chain.Decode[want](question)
+			return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(source.answer(wanted)))}, err
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 10*lookInterval)
 		defer cancel()
-		New(Config{Store: w.skipper.Store, Replica: w.skipper.Reader, Host: spareHost{}, Seeds: []string{"unused"}}).Run(ctx)
+		archive.Run(ctx)
 		final := &w.skipper.Final().Header
 		if proof, ok := w.skipper.Ancestry().Prove(9, final.Seq); !ok || !proof.Of(final) {
 			t.Errorf("the proof is %+v", proof)
