@@ -6,7 +6,7 @@
 //
 //  1. Both send a greeting.
 //  2. Both send their warnings: evidence of a fork, and that the chain has gone on without the other's restart.
-//  3. If their restarts differ, both send their proofs. If only their epochs do, the later one does.
+//  3. If their restarts differ, or their bases of one epoch, both send their proofs. If only their epochs do, the later one does.
 //  4. Otherwise, if one is stranded and the other holds more of the chain, that one sends it, in runs.
 //  5. Otherwise, if the caller has lost its seat, the other may ask it for older blocks that it lacks.
 package epochsync
@@ -83,6 +83,8 @@ func New(r *replica.Reader, s *store.Store, own Chain, log *slog.Logger) *Desk {
 type greeting struct {
 	Chain chain.Hash
 	Epoch chain.Epoch
+	// Base is the hash of that epoch's base. Each side of a fork may have begun an epoch with the same number.
+	Base chain.Hash
 	// Restarted is the epoch of the sender's last restart of the chain, and Restart the digest of its act.
 	Restarted chain.Epoch
 	Restart   chain.Hash
@@ -119,7 +121,7 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	network, held := d.replica.Network(), catchup.Certified(d.replica, d.store)
-	ours, theirs := greeting{Chain: network.ID, Epoch: network.Epoch, Pending: d.replica.Pending(), Holds: held.Last()}, greeting{}
+	ours, theirs := greeting{Chain: network.ID, Epoch: network.Epoch, Base: network.Base.Hash, Pending: d.replica.Pending(), Holds: held.Last()}, greeting{}
 	if restart := network.LastRestart(); restart != nil {
 		ours.Restarted, ours.Restart = restart.Epoch, restart.BegunBy()
 	}
@@ -152,6 +154,12 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 	if err := inTurn(dialled, func() error { return d.warn(conn, &theirs, outrun, known) }, func() error { return d.heed(conn, known) }); err != nil {
 		return err
 	}
+	tell := func() error {
+		if !known { // the proofs hold the validators' addresses
+			return nil
+		}
+		return writeMessage(conn, proofsLackedBy(&theirs, network).Append(nil))
+	}
 	switch {
 	case ours.Restart != theirs.Restart:
 		listen := func() error { return d.learn(conn, known) }
@@ -166,9 +174,9 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 	case theirs.Epoch > ours.Epoch:
 		return d.learn(conn, known)
 	case theirs.Epoch < ours.Epoch:
-		if known { // the proofs hold the validators' addresses
-			return writeMessage(conn, network.ProofsAfter(theirs.Epoch).Append(nil))
-		}
+		return tell()
+	case theirs.Base != ours.Base:
+		return inTurn(dialled, tell, func() error { return d.learn(conn, known) })
 	case theirs.needs(&ours) && seatedIn(1): // the network may be closed, so a retired key reads nothing
 		return giveHistory(conn, held, theirs.Wants)
 	case ours.needs(&theirs) && (atSeat || seatedIn(2)): // older keys are not needed, and enough of them can sign a false past
@@ -188,6 +196,14 @@ func inTurn(dialled bool, speak, listen func() error) error {
 		return errors.Join(speak(), listen())
 	}
 	return errors.Join(listen(), speak())
+}
+
+// proofsLackedBy returns all the proofs if the other's latest epoch is none of ours, so that it finds where the branches part.
+func proofsLackedBy(theirs *greeting, network *chain.Network) chain.EpochProofs {
+	if same := network.CommitteeOf(theirs.Epoch); same == nil || same.Base.Hash != theirs.Base {
+		return network.ProofsAfter(0)
+	}
+	return network.ProofsAfter(theirs.Epoch)
 }
 
 // proofsFor returns what to tell a node whose last restart differs from ours.

@@ -273,3 +273,20 @@ func TestTheLosingSideTellsOfAnEarlierEpochsForkAndHaltsNoEmptyDisk(t *testing.T
 		t.Errorf("the winner has noted %v, the empty disk has halted on %v, and the loser says %v", winner.Forks().Noted(), empty.Forks().Open(), loser.Obstacle())
 	}
 }
+
+func TestAForkIsNoticedThoughBothSidesHaveChangedTheirValidators(t *testing.T) {
+	for changes := 1; changes <= 2; changes++ {
+		network := chaintest.NewNetwork(3, 2, 1000)
+		one, other := network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
+		one.ChangeValidators(network.Rekey(0))
+		for range changes {
+			other.ChangeValidators(network.Rekey(1))
+		}
+		one.Finalize()
+		other.Finalize()
+		call(t, one, other, one.Network().Key(2), other.Network().Key(2), new(taker))
+		if len(one.Forks().Noted()) != 1 || changes == 1 && len(other.Forks().Noted()) != 1 {
+			t.Errorf("after %d changes they have noted %v and %v", changes, one.Forks().Noted(), other.Forks().Noted())
+		}
+	}
+}

@@ -138,6 +138,7 @@ func (r *Reader) Learn(proofs ...*chain.EpochProof) error {
 			if rival, operators := known.network.Rival(proofs...); rival != 0 && r.checkRestarters(operators) == nil {
 				return r.stopForRival(rival, err)
 			}
+			r.forks.checkOtherEnding(known.network, proofs)
 			return err
 		}
 		if err := r.forks.checkEpochs(known.network, next); err != nil {

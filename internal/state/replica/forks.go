@@ -194,15 +194,34 @@ func (f *Forks) checkEpochs(known, next *chain.Network) error {
 	if (conflicts || base.Seq > locked.Seq && base.Slot < locked.Slot) && f.settled.covers(base.Seq, base.Slot) {
 		return fmt.Errorf("epoch %d began on the losing side of a settled fork: %w", first.Epoch, chain.ErrEpochEnded)
 	}
-	if !conflicts {
-		return nil
-	}
-	if ours, ok := f.Prove(base.Seq); ok { // It need not halt the node, which the epoch abandons.
-		anchor := chain.Anchor{Headers: []chain.Header{*base}, Certificate: first.Proof.Certificate}
-		// This fails only if our own rows prove nothing.
-		_ = f.note(&chain.Fork{First: *ours, Second: chain.LockProof{Ancestor: chain.Ancestor{Seq: base.Seq, Hash: base.Hash}, Anchor: anchor}})
+	if conflicts { // It need not halt the node, which the epoch abandons.
+		f.noteBase(base, first.Proof.Certificate)
 	}
 	return nil
+}
+
+// checkOtherEnding takes proofs that the node could not follow, and that nobody has verified. If the first that parts
+// from its chain ends an epoch which it has ended too, both sides of a fork have changed their validators.
+func (f *Forks) checkOtherEnding(known *chain.Network, proofs []*chain.EpochProof) {
+	for _, p := range proofs {
+		if p == nil || p.Certificate == nil || len(p.Headers) == 0 {
+			return
+		}
+		if base := &p.Headers[len(p.Headers)-1]; f.Contradicts(base.Seq, base.Hash) {
+			if base.Term.Epoch() < known.Epoch && !p.Certificate.ByRestart() {
+				f.noteBase(base, p.Certificate)
+			}
+			return
+		}
+	}
+}
+
+// noteBase keeps the evidence of an epoch's base that contradicts the locked chain, if that is true and our own rows prove ours.
+func (f *Forks) noteBase(base *chain.Header, certificate *chain.Certificate) {
+	if ours, ok := f.Prove(base.Seq); ok {
+		anchor := chain.Anchor{Headers: []chain.Header{*base}, Certificate: certificate}
+		_ = f.note(&chain.Fork{First: *ours, Second: chain.LockProof{Ancestor: chain.Ancestor{Seq: base.Seq, Hash: base.Hash}, Anchor: anchor}})
+	}
 }
 
 // Contradicts reports whether the replica knows that it has locked another partial block at this seq.
