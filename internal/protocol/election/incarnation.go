@@ -67,9 +67,17 @@ func (e *Election) noteIncarnation(from chain.Validator, s *State) {
 	latest, durable := e.log.Sighted(from)
 	if e.outdated[from] = superseded(s, latest); e.outdated[from] {
 		s.Trust, s.Fence, s.Fit = min(s.Trust, chainlog.DiskUnproven), 0, false
-	} else if s.Incarnation != latest && durable && (e.detector.Peers[from].Live || s.newborn()) {
+	} else if s.Incarnation != latest && durable && (e.detector.Peers[from].Live || s.newborn() && !e.hasReplaced(from, s.Incarnation)) {
+		if s.Incarnation.ID != latest.ID {
+			e.replaced[from] = latest.ID
+		}
 		e.log.NoteSighting(from, s.Incarnation)
 	}
+}
+
+// hasReplaced reports whether an incarnation is the one that we had saved for a peer before its latest.
+func (e *Election) hasReplaced(v chain.Validator, i chainlog.Incarnation) bool {
+	return i.ID != 0 && i.ID == e.replaced[v]
 }
 
 // ReceiptFor returns what to tell a peer.

@@ -17,3 +17,18 @@ func TestAFoundersFirstIncarnationIsNotTakenForNewWhileItFetchesABase(t *testing
 		t.Error("only the one that is prepared for a first start claims no memory")
 	}
 }
+
+func TestALateStatusOfAnEndedProcessDoesNotSupersedeItsSuccessor(t *testing.T) {
+	t.Parallel()
+	e, present := onEmptyDisk(t), chainlog.Incarnation{ID: 2, Since: 30}
+	for _, heard := range []chainlog.Incarnation{{ID: 1}, {ID: 2}, present, {ID: 1}} {
+		e.detector.Peers[1].Live = heard == present
+		e.noteIncarnation(1, &State{Incarnation: heard})
+		e.log.Commit()
+		ticket, _, _ := e.log.Unsynced()
+		e.log.Synced(ticket)
+	}
+	if latest, _ := e.log.Sighted(1); latest != present {
+		t.Errorf("it takes %+v for the latest", latest)
+	}
+}

@@ -40,6 +40,8 @@ type rejoin struct {
 	shortAt time.Duration
 	// knownTo says which peers have saved our incarnation, and outdated whose own has been superseded.
 	knownTo, outdated [chain.MaxValidators]bool
+	// replaced has the id of each peer's incarnation before the latest, whose statuses may still be on their way.
+	replaced [chain.MaxValidators]uint32
 }
 
 // AwaitCalls sets the steady time by which any validator of a later epoch that is in reach will have told us of it.
