@@ -134,11 +134,15 @@ func (l *Log) TimeFloor() time.Duration {
 	return time.Duration(max(l.Head().Slot, MaxSlotLead)-MaxSlotLead) * chain.SlotDuration
 }
 
-// MayPropose reports whether the next partial block is ours to cut.
+// MayPropose reports whether the next partial block is ours to cut, in the block that our term began or took over.
 func (l *Log) MayPropose() bool {
-	head, term := l.Head(), l.Raft.Term()
+	return l.Leads() && (!l.Head().Closes || l.Head().Term < l.Raft.Term())
+}
+
+// Leads reports whether we could add a partial block to the log in the present term.
+func (l *Log) Leads() bool {
 	// A lone validator wins without a sync, but it too must not pass a round that it could forget.
-	return l.Raft.Leading() && l.disk.durable.Term == term && (!head.Closes || head.Term < term) && l.CanExtend() && !l.EpochIsOver()
+	return l.Raft.Leading() && l.disk.durable.Term == l.Raft.Term() && l.CanExtend() && !l.EpochIsOver()
 }
 
 // CanExtend reports whether we could propose a child of the head. Without the head's marks that is a blank one, after a halt.

@@ -1,10 +1,12 @@
 package consensus
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/protocol/wire"
 )
@@ -73,4 +75,45 @@ func TestSlowSyncsDeposeNobody(t *testing.T) {
 		c.run(40 * chain.SlotDuration)
 		c.expect(c.total(failovers) == before, "with syncs of %v there were %d failovers", syncTime, c.total(failovers)-before)
 	}
+}
+
+func slowDisks(t *testing.T, syncTime time.Duration) *cluster {
+	c := newCluster(t, 3)
+	for _, n := range c.nodes {
+		n.syncTime = syncTime
+	}
+	c.run(10 * time.Second) // in which they learn how slow the disks are
+	return c
+}
+
+func TestVerdictsComeInTimeOnSlowDisks(t *testing.T) {
+	t.Parallel()
+	for syncTime := 100 * time.Millisecond; syncTime <= 350*time.Millisecond; syncTime += 50 * time.Millisecond {
+		c := slowDisks(t, syncTime)
+		for i := range 30 {
+			c.run(time.Duration(i) * 17 * time.Millisecond)
+			n := c.nodes[i%len(c.nodes)]
+			id, acceptance := c.pay(n)
+			c.within(3*chain.SlotDuration, fmt.Sprint("it is final, with syncs of ", syncTime), func() bool {
+				payment, err := n.Replica.Payment(id, acceptance.LastSlot, false)
+				return err == nil && payment.State == api.StateFinal
+			})
+		}
+	}
+}
+
+func TestAProposerThatStaysMakesWayForARejoinAndOnceTheDisksAreQuick(t *testing.T) {
+	t.Parallel()
+	c := slowDisks(t, 250*time.Millisecond)
+	turns := func() int { return len(slices.Compact(c.proposersOf(6))) }
+	c.expect(turns() == 1, "the proposer changes on slow disks")
+	before := c.total(failovers)
+	c.restart(c.others(c.nodes[c.nodes[0].head().Proposer()])[0]).syncTime = 250 * time.Millisecond
+	c.expectProgress()
+	c.expect(c.total(failovers) <= before, "the rejoin took a failover")
+	for _, n := range c.nodes {
+		n.syncTime = 0
+	}
+	c.run(3 * time.Second)
+	c.expect(turns() == 6, "the proposer stays on quick disks")
 }

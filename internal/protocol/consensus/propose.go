@@ -21,7 +21,7 @@ const (
 // propose cuts a partial block if one is due, and returns when to look again. It cuts only
 // one, so that a proposer who has fallen behind hears the votes and its peers in between.
 func (c *Core) propose() (wake time.Duration) {
-	if !c.log.MayPropose() || c.Clock.Guessing() || !c.election.HasMajorityUpTo(c.log.Raft.Term().Round()) || c.log.Head().Seq >= c.log.Locked().Seq+env.MaxUnlocked {
+	if !c.log.MayPropose() && !c.election.KeepsTerm() || c.Clock.Guessing() || !c.election.HasMajorityUpTo(c.log.Raft.Term().Round()) || c.log.Head().Seq >= c.log.Locked().Seq+env.MaxUnlocked {
 		return env.Never
 	}
 	head, header := c.log.Head(), c.nextHeader()
@@ -47,6 +47,9 @@ func (c *Core) propose() (wake time.Duration) {
 		}
 	}
 	c.log.Propose(header, subs, func(ending *chain.SetValidators) chain.Validator {
+		if ending == nil && c.election.ShouldStay() {
+			return c.Self
+		}
 		return c.health.Successor(c.election.Successors(ending))
 	})
 	c.election.NoteProgress(c.log.Raft.Last())

@@ -169,6 +169,26 @@ func (e *Election) Successors(ending *chain.SetValidators) iter.Seq[chain.Valida
 	}
 }
 
+// ShouldStay reports whether a proposer had better name itself as its successor, and keep its term. On slow disks
+// a handover takes so long that verdicts would be late. But a validator that has started rejoins only as rounds pass.
+func (e *Election) ShouldStay() bool {
+	if !e.detector.SyncsAreSlow() {
+		return false
+	}
+	for _, p := range e.peers.living() {
+		if p.Trust != chainlog.DiskRejoined {
+			return false
+		}
+	}
+	own := e.State()
+	return own.CanVote() && !own.Choked && !e.Leaving
+}
+
+// KeepsTerm reports whether we have done so, and the next block is ours without an election.
+func (e *Election) KeepsTerm() bool {
+	return e.log.Head().Next == e.Self && e.log.Leads() && e.ShouldStay()
+}
+
 // rotate starts whatever change of proposer is due.
 //
 // It opens round r+1 only once a majority has synced round r. That keeps a
@@ -180,7 +200,7 @@ func (e *Election) rotate() {
 		e.slow = e.detector.Slow
 	}
 	switch {
-	case head.Closes && head.Term == term && head.Next == e.Self && e.Rejoined() && e.log.CanExtend() && !e.log.EpochIsOver():
+	case head.Closes && head.Term == term && head.Next == e.Self && e.Rejoined() && e.log.CanExtend() && !e.log.EpochIsOver() && !e.KeepsTerm():
 		e.campaign(round + 1)
 	case e.opensEpoch(term) && e.Network.Base.Next == e.Self && e.Rejoined() && e.log.CanExtend() && e.log.HasBase():
 		e.campaign(round)

@@ -83,6 +83,9 @@ func (d *Detector) Slack() time.Duration {
 // sync and then the voters', and each may first wait for one that is under way.
 func (d *Detector) DiskSlack() time.Duration { return 4 * max(d.majoritySync-quickSync, 0) }
 
+// SyncsAreSlow reports whether the syncs of a change of proposer would take about a slot.
+func (d *Detector) SyncsAreSlow() bool { return d.majoritySync > 2*quickSync }
+
 // AnswerTime returns how long a healthy peer may take to get a message, sync its disk and answer.
 func (d *Detector) AnswerTime(v chain.Validator) time.Duration {
 	return d.Peers[v].Distance() + d.tolerance() + d.syncTime
