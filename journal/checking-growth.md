@@ -8,8 +8,8 @@ partitions, empty and old disks, and loss of power. The median machine was 14 to
 
 | finding | state |
 |---|---|
-| With slow disks on three of seven validators, the healthy four refused 179,785 sends as `overloaded`, and 7,320 of about 26,000 purchases expired. With the same three cut off, none was refused so. Seen once. | **Open.** It breaks promise 9. Admission overlooks only a quarter of the validators, where the chain can do without almost half. |
-| Three founders that were wrongly prepared again, and then reconnected, had the same effect until they were stopped. They report a backlog of 10 s. Seen twice. | **Open,** probably for the same reason. The runbook says so. |
+| With slow disks on three of seven validators, the healthy four refused 179,785 sends as `overloaded`, and 7,320 of about 26,000 purchases expired. With the same three cut off, none was refused so. Seen once. | [Mended](bugs/known-slow-minority.md). Admission overlooked only a quarter of the validators, where the chain can do without almost half. |
+| Three founders that were wrongly prepared again, and then reconnected, had the same effect until they were stopped. They report a backlog of 10 s. Seen twice. | Probably for the same reason. We did not try it again. |
 | Growing from one validator to two halted the chain for 3 s, and dropped up to 691 accepted sends. | The newcomer waited two seconds for calls, although it had been listening all along. That wait is gone, but we did not measure again. The chain still pauses until the newcomer has caught up. |
 | A founder was wiped 2.9 s after a third validator was added, and the chain waited for an operator. | As [designed](first-start.md#the-exception-had-to-go-altogether). |
 | `act draft validators` believed a node that was behind. | Mended. |

@@ -190,11 +190,15 @@ var forgerPlants = []plant{
 // lost matches the ways in which accepting too much shows.
 const lost = "was dropped|had no verdict|without a fault|revoked"
 
+// noWindow removes a second defence, which would make up for some of the bugs below.
+var noWindow = edit{"internal/protocol/admission/window.go", "return leastWindow + w.proven", "return 1<<30 + w.proven"}
+
 // loadPlants are bugs that show only in a loaded weather.
 var loadPlants = map[Weather][]plant{
 	checkOverload: {
 		{"a limiter that never limits", lost, []edit{
 			{"internal/protocol/admission/limiter.go", "	if limit == 0 || math.IsInf(limit, 1) {\n		return !l.share.shut", "	if math.IsInf(limit, 1) || true {\n		return true"},
+			noWindow,
 		}},
 		{"a limiter that never reopens", "within capacity.*usual load again", []edit{
 			{"internal/protocol/admission/limiter.go", "	if l.wasOpen && !laneOpen {", "	if !l.share.chainShort && l.crowdedUntil > 0 { l.share.limit = leastLimit }\n	if l.wasOpen && !laneOpen {"},
@@ -234,6 +238,7 @@ var loadPlants = map[Weather][]plant{
 		}},
 		{"a monitor that ignores how late its own lane is", lost, []edit{
 			{"internal/protocol/health/lateness.go", "Flow{m.delivered.rate(now, window), own.LaneDelay}", "Flow{Lateness: 0 * window}"},
+			noWindow,
 		}},
 	},
 	thinLinks: {

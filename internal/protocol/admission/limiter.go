@@ -3,7 +3,8 @@
 // An accepted payment must be in a block within about a second, so a validator has to refuse what the
 // chain cannot carry. Nobody configures a capacity, and nothing here knows what the bottleneck is.
 // Package health measures how late the work is. From that a Limiter finds the rate that can be
-// carried, shares it fairly among the lanes and their payers, and refuses the rest.
+// carried, shares it fairly among the lanes and their payers, and refuses the rest. A window bounds what
+// it accepts before any lateness can show.
 //
 // The package is pure, and the simulator runs it. docs/network.md explains it with an example.
 package admission
@@ -22,18 +23,21 @@ const (
 	memory = time.Second
 	// leastBurst is how many payments even the most limited lane can take at once.
 	leastBurst = 10
-	// maxHold is the longest that a payment waits for room, or for its signature check.
+	// maxHold is the longest that a payment waits for its signature check, or for a lane that is out of touch.
 	maxHold = 250 * time.Millisecond
+	// roomHold is the longest that it waits for room in one that is not. A window opens, and a false alarm passes, in a few round trips.
+	roomHold = 2 * maxHold
 )
 
-// A Limiter admits payments to one lane, up to its share of the room. The zero value has no limit.
+// A Limiter admits payments to one lane, up to its share of the room. The zero value has no limit but its window.
 //
 // A limit has to act on the first sign of trouble, and many such signs are false alarms. So payments that exceed it are first
-// held, neither accepted nor refused. Only when one has waited for maxHold does the limiter start to refuse, and then at once.
+// held, neither accepted nor refused. Only when one has waited too long does the limiter start to refuse, and then at once.
 type Limiter struct {
 	resources resources
 	// share is as of the last observation at which the lane was open.
 	share  share
+	window window
 	payers payers
 
 	tokens   float64
@@ -121,7 +125,7 @@ func (l *Limiter) release(now time.Duration) (calls []func()) {
 	for len(l.held) > 0 {
 		var refusal *api.Error
 		if first := l.held[0]; !l.take(now, false) {
-			if now-first.since < maxHold && now >= l.refusingUntil {
+			if now-first.since < l.patience() && now >= l.refusingUntil {
 				return calls
 			}
 			refusal, l.refusingUntil = l.refusal(now, false), now+memory
@@ -133,6 +137,17 @@ func (l *Limiter) release(now time.Duration) (calls []func()) {
 	return calls
 }
 
+// patience returns how long a payment may be held.
+func (l *Limiter) patience() time.Duration {
+	if l.inTouch() {
+		return roomHold
+	}
+	return maxHold
+}
+
+// inTouch reports whether the lane is open, and its sub-blocks are being acknowledged.
+func (l *Limiter) inTouch() bool { return l.wasOpen && !l.share.shut }
+
 // CutOff returns the refusal that sends a wallet to another lane.
 func CutOff() *api.Error {
 	return api.Refusef(api.CodeCutOff, "this validator cannot get payments into the chain just now; sign for another lane")
@@ -143,8 +158,17 @@ func Overloaded(wait time.Duration) *api.Error {
 	return api.Refusef(api.CodeOverloaded, "the chain has no room for this payment now").After(wait)
 }
 
-// take takes a token, if there is one. A bulk payer cannot take the last half of them.
+// take takes room for a payment, if both the window and the limit have some.
 func (l *Limiter) take(now time.Duration, bulk bool) bool {
+	if room := l.window.room(); room <= 0 || bulk && room <= shoppersPart || !l.takeToken(now, bulk) {
+		return false
+	}
+	l.window.checking++
+	return true
+}
+
+// takeToken takes a token, if there is one. A bulk payer cannot take the last half of them.
+func (l *Limiter) takeToken(now time.Duration, bulk bool) bool {
 	limit := l.share.limit
 	if limit == 0 || math.IsInf(limit, 1) {
 		return !l.share.shut
@@ -165,7 +189,7 @@ func (l *Limiter) take(now time.Duration, bulk bool) bool {
 // Settle says whether a payment that was given room took a place in the lane. Only such a payment counts,
 // so forged and replayed ones can neither use up the room nor make a shopper look like a bulk payer.
 func (l *Limiter) Settle(payer chain.Address, placed bool) {
-	if !placed {
+	if l.window.settle(placed); !placed {
 		l.tokens++
 		l.asked--
 		return
@@ -181,9 +205,11 @@ func (l *Limiter) Observe(now time.Duration, load health.Load, laneOpen bool) (r
 		return nil
 	}
 	l.payers.age(elapsed)
+	outgrown := l.inTouch() && l.window.room() <= 0 // which only the load can bring about
+	l.window.observe(&load)
 	if laneOpen {
 		l.demand = max(health.Approach(l.demand, float64(l.asked)/elapsed.Seconds(), elapsed, health.Smoothing), 0)
-		l.share = l.resources.findShare(elapsed, &load, l.demand, now < max(l.refusingUntil, l.reopeningUntil))
+		l.share = l.resources.findShare(elapsed, &load, l.demand, l.cautious(now))
 	} else {
 		// The lane's wallets will be back, so it keeps its demand and its share. If closed lanes
 		// reported no demand, each would take the whole room for its own when they all reopen.
@@ -191,7 +217,7 @@ func (l *Limiter) Observe(now time.Duration, load health.Load, laneOpen bool) (r
 		l.reopeningUntil = now + memory
 	}
 	// The others' shortage is ours too, unless we have trouble that they have not.
-	if laneOpen && l.share.crowded || load.OthersFull && (load.HasBusyLinks() || load.Sent.Lateness <= health.FullLink) {
+	if laneOpen && (l.share.crowded || outgrown) || load.OthersFull && (load.HasBusyLinks() || load.Sent.Lateness <= health.FullLink) {
 		l.crowdedUntil = now + memory
 	}
 	if l.wasOpen && !laneOpen {
@@ -201,6 +227,11 @@ func (l *Limiter) Observe(now time.Duration, load health.Load, laneOpen bool) (r
 		return nil
 	}
 	return l.release(now)
+}
+
+// cautious reports whether so many payments are waiting outside that a limit which was simply lifted would let in a flood.
+func (l *Limiter) cautious(now time.Duration) bool {
+	return now < max(l.refusingUntil, l.reopeningUntil) || len(l.held) > 0 && now-l.held[0].since > maxHold
 }
 
 // State returns what to tell the other validators about the lane.

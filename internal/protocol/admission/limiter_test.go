@@ -85,6 +85,9 @@ type model struct {
 	news   []health.Load
 	now    time.Duration
 	payers uint16
+	// accepted and delivered count each lane's payments as they enter, and as they leave the shared queue.
+	accepted  [lanes]int
+	delivered [lanes]counter
 	// closed says that the chain has halted, so that no lane is open.
 	closed bool
 	// isNetwork says that the shared queue stands for the links. Those delay a beat's burst in proportion to their use, even without a queue.
@@ -113,7 +116,10 @@ func (m *model) run(d time.Duration, flows ...*flow) {
 		for range m.link.work() {
 			m.shared.waiting = append(m.shared.waiting, queued{0, m.now})
 		}
-		m.carried += float64(len(m.shared.work())) / max(m.shared.capacity, 1) / d.Seconds()
+		for _, done := range m.shared.work() {
+			m.delivered[done.lane].total++
+			m.carried += 1 / max(m.shared.capacity, 1) / d.Seconds()
+		}
 		m.observe()
 		m.longest = max(m.longest, m.shared.delay(m.now), m.link.delay(m.now))
 	}
@@ -121,11 +127,17 @@ func (m *model) run(d time.Duration, flows ...*flow) {
 
 func (m *model) observe() {
 	heard := &m.news[int(m.now/ms)%len(m.news)]
-	for i := 0; i < lanes && m.now%(20*ms) == 0 && heard.Demands != nil; i++ {
-		load := *heard
+	for i := range lanes {
+		delivered := &m.delivered[i]
+		if delivered.past = append(delivered.past, delivered.total); m.now%(20*ms) != 0 || heard.Demands == nil {
+			continue
+		}
+		load, acked := *heard, delivered.past[:len(delivered.past)-len(m.news)]
+		load.InFlight, load.RoundTrip = m.accepted[i]-acked[len(acked)-1], time.Duration(len(m.news))*ms
 		if load.Demands = slices.Delete(slices.Clone(load.Demands), i, i+1); i != 0 {
 			load.Sent = health.Flow{}
 		}
+		load.Sent.Rate = float64(acked[len(acked)-1]-acked[max(len(acked)-1-int(longestWindow/ms), 0)]) / longestWindow.Seconds()
 		if m.isNetwork {
 			load.Sent = health.Flow{Rate: load.Received.Rate / lanes, Lateness: load.Received.Lateness}
 		}
@@ -133,7 +145,7 @@ func (m *model) observe() {
 			resume()
 		}
 	}
-	*heard = health.Load{Backlog: m.shared.delay(m.now), Throughput: m.shared.done.rate(health.ThroughputWindow), Sent: health.Flow{Rate: m.link.done.rate(longestWindow), Lateness: m.link.delay(m.now)}}
+	*heard = health.Load{Backlog: m.shared.delay(m.now), Throughput: m.shared.done.rate(health.ThroughputWindow), Sent: health.Flow{Lateness: m.link.delay(m.now)}}
 	if m.isNetwork {
 		heard.SharedLateness = heard.Backlog + time.Duration(float64(chain.PartialInterval)*heard.Throughput/m.shared.capacity)
 		heard.Backlog, heard.Received = 0, health.Flow{Rate: heard.Throughput, Lateness: heard.SharedLateness}
@@ -168,6 +180,7 @@ func (m *model) answer(f *flow, payer chain.Address, refusal *api.Error) {
 		return
 	}
 	f.accepted++
+	m.accepted[f.lane]++
 	if f.lane == 0 {
 		m.link.waiting = append(m.link.waiting, queued{0, m.now})
 	} else {
@@ -204,7 +217,9 @@ func (m *model) settle(t *testing.T, flows ...*flow) {
 
 func TestNothingIsRefusedWithinCapacity(t *testing.T) {
 	for _, flows := range [][]*flow{even(0.99), {{rate: 0.99 * capacity, bulk: true}}} {
-		newModel().run(5*time.Second, flows...)
+		m := newModel()
+		m.run(5*time.Second, flows...)
+		m.run(100 * ms) // for those that are still held, since the window had to open first
 		expectServed(t, 1, flows...)
 	}
 }
@@ -469,6 +484,7 @@ func testFalseAlarm(t *testing.T, shared time.Duration) {
 			if admitted++; refusal != nil {
 				t.Fatalf("at %v: %v", now, refusal)
 			}
+			l.Settle(chain.Address{}, true)
 		}
 		if refusal, hold := l.Decide(now, Request{LaneOpen: true}); hold {
 			l.Hold(now, chain.Address{}, count)

@@ -11,6 +11,7 @@ import (
 	"kestrel/internal/protocol/env"
 	"kestrel/internal/protocol/health"
 	"kestrel/internal/protocol/raftlog"
+	"kestrel/internal/protocol/wire"
 )
 
 // report tells a core how long its signature checks wait, and returns the chain's delay.
@@ -39,7 +40,7 @@ func (c *cluster) settleLoad() {
 
 func TestTheChainHasABacklogOnlyIfItNeedsThoseWhoHaveOne(t *testing.T) {
 	t.Parallel()
-	for busy, want := range []time.Duration{0, 0, 0, time.Second} {
+	for busy, want := range []time.Duration{0, 0, 0, 0, time.Second} {
 		c := newCluster(t, 8)
 		c.settleLoad()
 		report(time.Second, c.nodes[:busy]...)
@@ -84,6 +85,32 @@ func TestValidatorsThatReturnFromAPartitionCauseNoOverload(t *testing.T) {
 			c.expect(backlog == 0, "what piled up meanwhile counts as a backlog of %v", backlog)
 		}
 	}
+}
+
+func TestNothingIsAcceptedWhileTheMajorityNeedsValidatorsThatAreFarBehind(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	away, dying, stayed := c.nodes[:2], c.nodes[2:4], c.nodes[4]
+	c.isolate(away...)
+	c.run(5 * time.Second)
+	c.lose = func(p packet) bool { return p.data[0] == wire.KindHistory || p.data[0] == wire.KindSnapshotChunk }
+	c.until("they are in touch again", func() bool { return stayed.health.Alive == 5 })
+	c.pay(stayed)
+	for _, n := range dying {
+		n.dead = true
+	}
+	c.run(2 * tick) // in which their last messages arrive
+	for _, n := range dying {
+		stayed.Disconnected(n.Self)
+	}
+	c.step()
+	payment := c.payment(stayed.Self)
+	_, refusal := stayed.Admit(&payment)
+	c.expect(refusal != nil && refusal.Code == api.CodeCutOff, "it answers %v", refusal)
+
+	c.lose = nil
+	c.expectProgress()
+	c.pay(stayed)
 }
 
 // Without its delay a proposer would drop the payment, and if it took all of that at once the others would replace it.

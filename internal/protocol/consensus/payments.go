@@ -22,7 +22,7 @@ const acceptFor = 900 * time.Millisecond
 const verdictsDue = (chainlog.MaxSlotLead+1)*chain.SlotDuration + acceptFor + 3*chain.SlotDuration
 
 func (c *Core) acceptUntil() time.Duration {
-	if !c.election.Rejoined() || c.election.Leaving || c.log.Halted() || !c.health.HasMajority() || c.losesSeat() {
+	if !c.election.Rejoined() || c.election.Leaving || c.log.Halted() || c.health.NeedsLaggards(c.log.Locked().Seq) || c.losesSeat() {
 		return 0
 	}
 	return c.lockDate() + acceptFor
@@ -67,7 +67,8 @@ func (c *Core) AddForged(v lane.Verified) (pooled bool) {
 func (c *Core) MeasureLoad(unchecked time.Duration, loop *health.Meter, limiter *admission.Limiter) health.Load {
 	_, _, unsynced := c.log.Unsynced()
 	return c.health.Measure(health.Work{
-		Unchecked: unchecked, Unsynced: unsynced, Unexecuted: c.mempool.Unexecuted(), Loop: loop, Lane: limiter.State(), LinksShort: limiter.LinksShort(),
+		Unchecked: unchecked, Unsynced: unsynced, Unexecuted: c.mempool.Unexecuted(), Loop: loop,
+		Unsent: c.mempool.Waiting(), Lane: limiter.State(), LinksShort: limiter.LinksShort(),
 		Locked: c.log.Locked().Seq, CaughtUp: c.election.CaughtUp(), Fresh: c.Now < c.log.LockDate()+freshFor,
 	})
 }

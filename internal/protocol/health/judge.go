@@ -76,6 +76,17 @@ func (m *Monitor) Absent(v chain.Validator, locked uint64) bool {
 	return m.env.Now-m.Peers[v].HeardAt > EchoLimit || m.progress[v].Locked+2*env.MaxUnlocked < locked
 }
 
+// NeedsLaggards reports whether no majority is left without the absent. Nothing can then be locked until they have caught up.
+func (m *Monitor) NeedsLaggards(locked uint64) bool {
+	present := 1
+	for v := range m.Living() {
+		if !m.Absent(v, locked) {
+			present++
+		}
+	}
+	return present < m.quorum
+}
+
 // Relays says which peers would pass a sub-block on in good time. A busy lane's own sub-blocks are enough for it to send.
 func (m *Monitor) Relays() (able [chain.MaxValidators]bool) {
 	rise := func(v chain.Validator) time.Duration { return m.Peers[v].RoundTrip() - m.Peers[v].Distance() }

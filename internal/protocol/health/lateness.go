@@ -22,6 +22,8 @@ const (
 	ThroughputWindow = 2 * chain.PartialInterval
 	// sampleLife is how long after a lane's last sub-block its lateness still counts.
 	sampleLife = 2 * ThroughputWindow
+	// slowerFactor is how many times the majority's backlog another validator's may be, for the chain still to slow down for it.
+	slowerFactor = 2
 )
 
 // Load is what admission needs to know about the chain.
@@ -39,6 +41,9 @@ type Load struct {
 	// Unconfirmed is how long our oldest sub-block that no majority has acknowledged has waited for that, beyond the usual round trip.
 	// It goes by our own clock, so it grows even when no news gets through.
 	Unconfirmed time.Duration
+	// InFlight counts the payments that our lane has accepted, and that most validators have not acknowledged. RoundTrip is the usual one.
+	InFlight  int
+	RoundTrip time.Duration
 	// Cut says that our lane is late because it does not reach some validators at all. Where it arrives, it has met no queue.
 	Cut bool
 	// Demands are those of the other live lanes, and OthersAdmitting is how many payments a second these admit in all.
@@ -204,7 +209,7 @@ func (m *flows) measure(now time.Duration, slot chain.Slot, local local, live []
 	judges, rank := m.linkJudges(all)
 	own.LaneDelay = nth(judges, rank, func(p *peerLoad) time.Duration { return p.ourDelay })
 	load.Cut = own.LaneDelay > FullLink && nth(judges, rank, func(p *peerLoad) time.Duration { return p.ourLateness }) <= Jitter
-	load.Backlog = nth(all, m.needed-1, func(p *peerLoad) time.Duration { return p.Backlog })
+	load.Backlog = m.sharedBacklog(all)
 	load.Throughput = nth(all, len(all)/2, func(p *peerLoad) float64 { return p.Throughput })
 	load.SharedLateness = nth(judges, rank, func(p *peerLoad) time.Duration { return p.Lateness })
 	load.Received = Flow{min(arriving, local.Speed, load.Throughput), max(own.Lateness, load.SharedLateness)}
@@ -224,6 +229,14 @@ func (m *flows) countDelivered(peers []peerLoad) {
 			m.delivered.total, sub.undelivered = m.delivered.total+sub.undelivered, 0
 		}
 	}
+}
+
+// undelivered counts the payments of our other sub-blocks.
+func (m *flows) undelivered() (payments int) {
+	for _, sub := range m.sent {
+		payments += sub.undelivered
+	}
+	return payments
 }
 
 // unconfirmed returns the age of our oldest sub-block that no majority has acknowledged, or 0.
@@ -257,6 +270,13 @@ func (m *flows) countNeeded(live []peerLoad) int {
 		}
 	}
 	return max(m.quorum, settled*3/4)
+}
+
+// sharedBacklog returns the backlog that the needed validators stay within, as far as the quickest majority shares it.
+// A minority that is much slower than the rest is left behind: refusals might not even help it, and the chain can do without it.
+func (m *flows) sharedBacklog(live []peerLoad) time.Duration {
+	backlog := func(p *peerLoad) time.Duration { return p.Backlog }
+	return min(nth(live, m.needed-1, backlog), slowerFactor*nth(live, m.quorum-1, backlog))
 }
 
 // linkJudges returns the validators whose word on the links counts, and the rank among them that decides. One that

@@ -37,21 +37,53 @@ func measure(m *flows, live, odd int, report Report, received uint64) (Report, L
 }
 
 func TestTheChainWaitsForThreeQuartersOfTheLive(t *testing.T) {
+	const usual = 600 * ms
 	busy, returning := Report{Backlog: time.Second}, Report{Backlog: time.Second, Recovering: true}
 	for name, test := range map[string]struct {
 		live, odd int
 		report    Report
 		want      time.Duration
 	}{
-		"a quarter lags":                       {40, 10, busy, 0},
+		"a quarter lags":                       {40, 10, busy, usual},
 		"more than a quarter lags":             {40, 11, busy, time.Second},
-		"nineteen are catching up":             {40, 19, returning, 0},
+		"nineteen are catching up":             {40, 19, returning, usual},
 		"the majority needs one of those":      {40, 20, returning, time.Second},
 		"a bare majority needs every member":   {21, 1, busy, time.Second},
 		"without a majority, load is no cause": {20, 19, busy, 0},
 	} {
-		if _, load := measure(flowsOf(), test.live, test.odd, test.report, 10); load.Backlog != test.want {
-			t.Errorf("%s: the delay is %v", name, load.Backlog)
+		if backlog := backlogBeside(test.live, test.odd, test.report, usual); backlog != test.want {
+			t.Errorf("%s: the delay is %v", name, backlog)
+		}
+	}
+}
+
+// backlogBeside returns the chain's backlog when the first so many peers report one thing, and the other live validators the usual backlog.
+func backlogBeside(live, odd int, report Report, usual time.Duration) time.Duration {
+	m, peers := flowsOf(), make([]chain.Validator, live-1)
+	for i := range peers {
+		if peers[i] = chain.Validator(i + 1); i >= odd {
+			report = Report{Backlog: usual}
+		}
+		m.hear(peers[i], report, acknowledgement{Received: mark(10), Due: noon})
+	}
+	_, load := m.measure(time.Second, 7, local{Backlog: usual}, peers)
+	return load.Backlog
+}
+
+func TestTheChainDoesNotWaitForAMinorityThatIsMuchSlower(t *testing.T) {
+	for slow, want := range map[int]time.Duration{19: 20 * ms, 20: time.Second} {
+		if backlog := backlogBeside(40, slow, Report{Backlog: time.Second}, 10*ms); backlog != want {
+			t.Errorf("with %d of 40 slow, the delay is %v", slow, backlog)
+		}
+	}
+}
+
+func TestPaymentsAreInFlightUntilMostValidatorsHaveThem(t *testing.T) {
+	for behind, want := range map[int]int{19: 0, 20: 10} {
+		m := flowsOf()
+		m.sent[8].undelivered, m.sent[9].undelivered = 3, 10
+		if measure(m, 40, behind, Report{}, 9); m.undelivered() != want {
+			t.Errorf("with %d peers behind, %d are in flight", behind, m.undelivered())
 		}
 	}
 }

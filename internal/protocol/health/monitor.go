@@ -79,6 +79,8 @@ type Work struct {
 	// Unexecuted counts the payments in its pool, and Loop measures how fast it executes them.
 	Unexecuted int
 	Loop       *Meter
+	// Unsent counts those that wait in its lane for their sub-block.
+	Unsent int
 	// Lane is from admission, as is LinksShort, which says that the lanes ask for more than the links have room for.
 	Lane       LaneState
 	LinksShort bool
@@ -110,7 +112,8 @@ func (m *Monitor) Measure(w Work) Load {
 		}
 	}
 	m.own, m.load = m.flows.measure(now, m.env.Slot(), own, live)
-	m.load.Unconfirmed = m.flows.unconfirmed(now) - median(m.Detector, 0, func(v chain.Validator) time.Duration { return m.Peers[v].Distance() })
+	m.load.RoundTrip = median(m.Detector, 0, func(v chain.Validator) time.Duration { return m.Peers[v].Distance() })
+	m.load.Unconfirmed, m.load.InFlight = m.flows.unconfirmed(now)-m.load.RoundTrip, w.Unsent+m.flows.undelivered()
 	m.unchecked, m.speed, m.measuredAt = w.Unchecked, own.Speed, now
 	if m.load.Received.Lateness > congestedLateness {
 		m.congestedUntil = now + chain.SlotDuration

@@ -1,0 +1,95 @@
+package admission
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/protocol/health"
+)
+
+// A path is a lane whose link shows no delay until it is too late: all that it learns is what has been acknowledged.
+type path struct {
+	Limiter
+	// perPayment is how long the link takes for one, and roundTrip how much later that is acknowledged.
+	perPayment, roundTrip time.Duration
+
+	now, freeAt time.Duration
+	// acks has the time at which each accepted payment is acknowledged.
+	acks []time.Duration
+	// longest is how long any has taken to pass the link.
+	longest  time.Duration
+	refusals map[api.Code]int
+}
+
+// run offers so many payments in each millisecond.
+func (p *path) run(d time.Duration, offered int) {
+	for end := p.now + d; p.now < end; p.now += ms {
+		if p.now%observeInterval == 0 {
+			acked, _ := slices.BinarySearch(p.acks, p.now)
+			earlier, _ := slices.BinarySearch(p.acks, p.now-longestWindow)
+			sent := health.Flow{Rate: float64(acked-earlier) / longestWindow.Seconds()}
+			for _, resume := range p.Observe(p.now, health.Load{Sent: sent, InFlight: len(p.acks) - acked, RoundTrip: p.roundTrip}, true) {
+				resume()
+			}
+		}
+		for range offered {
+			if refusal, hold := p.Decide(p.now, Request{LaneOpen: true}); hold {
+				p.Hold(p.now, chain.Address{}, p.answer)
+			} else {
+				p.answer(refusal)
+			}
+		}
+	}
+}
+
+func (p *path) answer(refusal *api.Error) {
+	if refusal != nil {
+		p.refusals[refusal.Code]++
+		return
+	}
+	p.Settle(chain.Address{}, true)
+	p.freeAt = max(p.freeAt, p.now) + p.perPayment
+	p.acks, p.longest = append(p.acks, p.freeAt+p.roundTrip), max(p.longest, p.freeAt-p.now)
+}
+
+func idlePath(perSecond int, roundTrip time.Duration) *path {
+	p := &path{perPayment: time.Second / time.Duration(perSecond), roundTrip: roundTrip, refusals: map[api.Code]int{}}
+	p.run(time.Second, 0)
+	return p
+}
+
+func TestABurstIsAcceptedOnlyAsFarAsItCanReachItsBlock(t *testing.T) {
+	for _, perSecond := range []int{1000, 3000, 5000} {
+		p := idlePath(perSecond, 20*ms)
+		p.run(10*ms, 450)
+		p.run(2*time.Second, 0)
+		if p.longest > chain.SlotDuration+ms || len(p.acks) < perSecond/2 || len(p.acks)+p.refusals[api.CodeOverloaded] != 4500 {
+			t.Errorf("at %d a second, it accepted %d, of which one took %v, and refused %v", perSecond, len(p.acks), p.longest, p.refusals)
+		}
+	}
+}
+
+func TestTheWindowOpensBeforeASuddenLoadWithinCapacityIsRefused(t *testing.T) {
+	for perMillisecond, roundTrip := range map[int]time.Duration{25: 80 * ms, 6: 120 * ms, 1: 300 * ms} {
+		p := idlePath(50_000, roundTrip)
+		if p.run(3*time.Second, perMillisecond); len(p.acks) != 3000*perMillisecond {
+			t.Errorf("of %d,000 a second with a round trip of %v, it refused %v and holds %d", perMillisecond, roundTrip, p.refusals, len(p.held))
+		}
+	}
+}
+
+func TestABulkPayerLeavesPartOfTheWindowToShoppers(t *testing.T) {
+	p := idlePath(1200, 20*ms)
+	p.run(time.Second, 10)
+	for range 100 {
+		p.run(ms, 10)
+		refusal, hold := p.Decide(p.now, Request{Payer: chain.Address{1}, LaneOpen: true})
+		if refusal != nil || hold {
+			t.Fatalf("at %v a shopper is refused: %v", p.now, refusal)
+		}
+		p.Settle(chain.Address{1}, false)
+	}
+}
