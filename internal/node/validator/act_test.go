@@ -100,7 +100,8 @@ func TestActsOnARunningChain(t *testing.T) {
 
 // Anyone can sign an act with a hundred keys of their own.
 func TestAnActWaitsForItsCheckAsAllItsSignatures(t *testing.T) {
-	n, d := chaintest.NewNetwork(1, chain.MaxOperators, 0), newDoor(&node{steady: newSteadyClock(osClock{})})
+	n, d := chaintest.NewNetwork(1, chain.MaxOperators, 0), stoppedDoor(new(time.Minute), 0)
+	d.widenWindow()
 	payment, refused := n.Wrap(n.Act(0, &chain.SetReserve{}, n.AccountKeys...)), 0
 	for range maxAtDoor/chain.MaxOperators + 1 {
 		d.Enter(admission.Caller{Payment: payment, Reply: func(api.Acceptance, *api.Error) { refused++ }}, math.MaxInt64, 0)

@@ -14,6 +14,7 @@ import (
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/protocol/admission"
+	"kestrel/internal/protocol/health"
 	"kestrel/internal/state/replica"
 )
 
@@ -85,6 +86,11 @@ func stoppedDoor(now *time.Duration, acceptUntil time.Duration) *door {
 	return newDoor(n)
 }
 
+// widenWindow tells the door that its lane has delivered so much that only the queue of signature checks can restrain it.
+func (d *door) widenWindow() {
+	d.Observe(0, func(*admission.Limiter) health.Load { return health.Load{Sent: health.Flow{Rate: 1e6}} })
+}
+
 // knock offers a payment, and returns its refusal, or nil if it was let in.
 func (d *door) knock() (refusal *api.Error) {
 	d.enter(new(chain.Payment), func(_ api.Acceptance, r *api.Error) { refusal = r })
@@ -109,6 +115,7 @@ func TestTheDoorLetsInNoMoreOfARushAfterAHaltThanItCanCheckInTime(t *testing.T) 
 	const checksPerSecond = 10_000
 	now := time.Minute
 	d := stoppedDoor(&now, 0)
+	d.widenWindow()
 	d.pace.Add(0, 500*time.Millisecond, checksPerSecond/2)
 	rush := func() (refused map[api.Code]int) {
 		refused = map[api.Code]int{}
