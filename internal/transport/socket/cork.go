@@ -43,7 +43,7 @@ func (c *corkable) uncork() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	err := c.release()
-	buffers.Put(c.held)
+	giveBack(c.held)
 	c.held = nil
 	return err
 }

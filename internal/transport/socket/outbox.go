@@ -173,7 +173,7 @@ func (s *Socket) retire(burst []message) (busy bool) {
 
 func (s *Socket) write(burst []message) (err error) {
 	whole := borrow()
-	defer buffers.Put(whole)
+	defer giveBack(whole)
 	s.wire.cork()
 	for i := 0; i < len(burst) && err == nil; i++ {
 		whole.Reset()

@@ -155,19 +155,31 @@ func borrow() *bytes.Buffer {
 	return buffer
 }
 
+// giveBack drops a large buffer. Its next borrower might hold it for long, with only a few bytes in it.
+func giveBack(buffer *bytes.Buffer) {
+	if buffer.Cap() <= 2*mostHeld {
+		buffers.Put(buffer)
+	}
+}
+
 // Read waits for the next message and passes it to handle, which must not keep it.
 // Unless the socket is Binary, every message counts as text.
 func (s *Socket) Read(handle func(message []byte, binary bool)) error {
+	return s.ReadThrough(func(message io.Reader) io.Reader { return message }, handle)
+}
+
+// ReadThrough is Read for a caller who may hold up or end the reading of a message.
+func (s *Socket) ReadThrough(gate func(message io.Reader) io.Reader, handle func(message []byte, binary bool)) error {
 	kind, message, err := s.frames.Reader(context.Background())
 	if err != nil {
 		return err
 	}
 	buffer := borrow()
-	defer buffers.Put(buffer)
+	defer giveBack(buffer)
 	if err := s.wire.SetReadDeadline(time.Now().Add(s.limits.ReadPatience)); err != nil {
 		return err
 	}
-	if _, err := buffer.ReadFrom(io.LimitReader(message, int64(s.limits.Message)+1)); err != nil {
+	if _, err := buffer.ReadFrom(io.LimitReader(gate(message), int64(s.limits.Message)+1)); err != nil {
 		return err
 	}
 	if buffer.Len() > s.limits.Message {
