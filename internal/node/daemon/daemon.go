@@ -80,7 +80,7 @@ type Daemon struct {
 }
 
 // Open opens the data folder, and calls load, if there is one, for the role's own rows. Data
-// that any of them finds damaged is set aside, and the node catches up as if it had none.
+// that any of them finds damaged, or that came from the losing side of a fork, is set aside, and the node catches up as if it had none.
 // The settings decide the options' Retain, RetainBodies, ForksSettledThrough, Started and SideBySide.
 func Open(s Settings, options replica.Options, load func(*Daemon) error) (*Daemon, error) {
 	if shortest := min(s.Retain, s.RetainBodies, s.ConfirmRetain); shortest < 0 {
@@ -90,7 +90,7 @@ func Open(s Settings, options replica.Options, load func(*Daemon) error) (*Daemo
 	options.SideBySide, options.ForksSettledThrough = sideBySide, s.ForksSettledThrough
 	options.Started = chain.SlotAt(s.Now())
 	d, err := open(s, options, load)
-	if errors.Is(err, store.ErrCorrupt) {
+	if errors.Is(err, store.ErrCorrupt) || errors.Is(err, replica.ErrLosingSide) {
 		aside, failure := store.SetAside(s.Data)
 		if failure != nil {
 			return nil, fmt.Errorf("%w; setting it aside failed: %w", err, failure)

@@ -5,7 +5,7 @@
 // certified history need no link, because they certify themselves. So such nodes call each other, and in each call:
 //
 //  1. Both send a greeting.
-//  2. Both send their warnings: evidence of a fork, and that the chain has gone on without the other's restart.
+//  2. Both send their warnings: evidence of a fork, their side of one, and that a restart has begun or the chain has gone on without it.
 //  3. If their restarts differ, or their bases of one epoch, both send their proofs. If only their epochs do, the later one does.
 //  4. Otherwise, if one is stranded and the other holds more of the chain, that one sends it, in runs.
 //  5. Otherwise, if the caller has lost its seat, the other may ask it for older blocks that it lacks.
@@ -92,6 +92,14 @@ type greeting struct {
 	Pending replica.PendingRestart
 	// Holds is the last seq that the sender can give. Wants is the first that it lacks, or 0 unless it is stranded.
 	Holds, Wants uint64
+	// Unsure says that the sender's chain may be the losing side of a settled fork.
+	Unsure bool
+}
+
+// within reports whether the sender's latest epoch is one of the network's.
+func (g *greeting) within(network *chain.Network) bool {
+	same := network.CommitteeOf(g.Epoch)
+	return same != nil && same.Base.Hash == g.Base
 }
 
 func (g *greeting) needs(other *greeting) bool { return g.Wants != 0 && g.Wants <= other.Holds }
@@ -99,8 +107,10 @@ func (g *greeting) needs(other *greeting) bool { return g.Wants != 0 && g.Wants 
 // Urgent reports whether the validator cannot begin its epoch for want of the base.
 // A node that takes no part in the epoch may hold that, and still have its links.
 // It is urgent too while a restart has yet to begin, or a fork has stopped the validator, which may then hear or say nothing on its links.
+// And so it is until the validator knows that it has fetched the chosen side of a settled fork.
 func (d *Desk) Urgent() bool {
-	return d.chain.Stranded() && d.replica.Tips().Locked.Seq < d.replica.Network().Base.Seq || d.replica.Pending().Seq != 0 || d.replica.Forks().Stopping() != nil
+	return d.chain.Stranded() && d.replica.Tips().Locked.Seq < d.replica.Network().Base.Seq || d.replica.Pending().Seq != 0 ||
+		d.replica.Forks().Stopping() != nil || d.replica.Forks().UnsureOfSide()
 }
 
 // Exchange conducts one call with the holder of a key, and closes the connection.
@@ -125,7 +135,7 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 	if restart := network.LastRestart(); restart != nil {
 		ours.Restarted, ours.Restart = restart.Epoch, restart.BegunBy()
 	}
-	if d.chain.Stranded() {
+	if ours.Unsure = d.replica.Forks().UnsureOfSide(); d.chain.Stranded() {
 		ours.Wants = d.replica.Tips().Locked.Seq + 1
 	}
 	if err := errors.Join(conn.SetDeadline(time.Now().Add(callPatience)), binary.Write(conn, binary.BigEndian, &ours)); err != nil {
@@ -151,7 +161,15 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 	known := dialled || seatedIn(len(network.Committees()))
 	// The holder of a restart may have a key that only the restart names, so a stranger is told too. It has named a hash of our chain.
 	outrun := d.replica.ContinuationOf(theirs.Pending)
-	if err := inTurn(dialled, func() error { return d.warn(conn, &theirs, outrun, known) }, func() error { return d.heed(conn, known) }); err != nil {
+	var warned warnings
+	heed := func() error {
+		// The other side of a fork may have only keys that we do not know.
+		if !known && (theirs.within(network) || network.Epoch == 0 && !ours.Unsure) {
+			return skipMessage(conn)
+		}
+		return d.hear(conn, known, func(data []byte) error { return d.heed(data, known, &warned) })
+	}
+	if err := inTurn(dialled, func() error { return d.warn(conn, &theirs, outrun, known) }, heed); err != nil {
 		return err
 	}
 	tell := func() error {
@@ -167,6 +185,9 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 			listen = func() error { return skipMessage(conn) }
 		}
 		err := inTurn(dialled, func() error { return writeMessage(conn, d.proofsFor(&theirs, known).Append(nil)) }, listen)
+		if err == nil && warned.beginning != nil { // only now can it be verified
+			err = d.replica.TakeBeginning(warned.beginning)
+		}
 		if err == nil && dialled && !atSeat {
 			err = errOtherRestart
 		}
@@ -200,7 +221,7 @@ func inTurn(dialled bool, speak, listen func() error) error {
 
 // proofsLackedBy returns all the proofs if the other's latest epoch is none of ours, so that it finds where the branches part.
 func proofsLackedBy(theirs *greeting, network *chain.Network) chain.EpochProofs {
-	if same := network.CommitteeOf(theirs.Epoch); same == nil || same.Base.Hash != theirs.Base {
+	if !theirs.within(network) {
 		return network.ProofsAfter(0)
 	}
 	return network.ProofsAfter(theirs.Epoch)
@@ -214,64 +235,6 @@ func (d *Desk) proofsFor(theirs *greeting, known bool) chain.EpochProofs {
 		return network.ProofsAfter(0)
 	}
 	return nil
-}
-
-// warnings are what keeps a node from running a second chain. Either may be nil.
-type warnings struct {
-	fork         *chain.Fork
-	continuation *replica.Continuation
-}
-
-func (w *warnings) append(b []byte) []byte {
-	if b = chain.AppendBool(b, w.fork != nil); w.fork != nil {
-		b = w.fork.Append(b)
-	}
-	if b = chain.AppendBool(b, w.continuation != nil); w.continuation != nil {
-		b = w.continuation.Append(b)
-	}
-	return b
-}
-
-func (w *warnings) Read(d *chain.Decoder) {
-	if d.Bool() {
-		w.fork = new(chain.Fork)
-		w.fork.Read(d)
-	}
-	if d.Bool() {
-		w.continuation = new(replica.Continuation)
-		w.continuation.Read(d)
-	}
-}
-
-func (d *Desk) warn(conn net.Conn, theirs *greeting, outrun *replica.Continuation, known bool) error {
-	own := warnings{continuation: outrun}
-	// A node that is behind must first learn of our epochs, or evidence that they have retired would halt it.
-	if known && theirs.Epoch >= d.replica.Network().Epoch {
-		own.fork = d.replica.Forks().Stopping()
-	}
-	return writeMessage(conn, own.append(nil))
-}
-
-// heed takes the other's warnings. A stranger's are skipped, since they take time to check.
-func (d *Desk) heed(conn net.Conn, known bool) error {
-	if !known {
-		return skipMessage(conn)
-	}
-	data, err := readMessage(conn)
-	if err != nil {
-		return err
-	}
-	theirs, err := chain.Decode[warnings](data)
-	if err == nil && theirs.continuation != nil {
-		err = d.replica.TakeContinuation(theirs.continuation)
-	}
-	if err == nil && theirs.fork != nil {
-		err = d.replica.Forks().Record(theirs.fork)
-	}
-	if errors.Is(err, chain.ErrEpoch) { // the proofs may explain it
-		return nil
-	}
-	return err
 }
 
 // writeMessage sends data after its length.
@@ -336,6 +299,17 @@ func hostOf(conn net.Conn) string {
 }
 
 func (d *Desk) learn(from net.Conn, known bool) error {
+	return d.hear(from, known, func(data []byte) error {
+		proofs, err := chain.Decode[chain.EpochProofs](data)
+		if err != nil {
+			return err
+		}
+		return d.replica.Learn(*proofs...)
+	})
+}
+
+// hear reads a message and has it checked, within the limits on strangers.
+func (d *Desk) hear(from net.Conn, known bool, check func(data []byte) error) error {
 	if !known {
 		defer d.makeRoom(from)()
 	}
@@ -350,11 +324,7 @@ func (d *Desk) learn(from net.Conn, known bool) error {
 			return errors.New("too many strangers' proofs are being checked")
 		}
 	}
-	proofs, err := chain.Decode[chain.EpochProofs](data)
-	if err != nil {
-		return err
-	}
-	return d.replica.Learn(*proofs...)
+	return check(data)
 }
 
 func giveHistory(conn net.Conn, held *catchup.Source, from uint64) error {

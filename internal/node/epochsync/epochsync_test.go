@@ -2,6 +2,7 @@ package epochsync
 
 import (
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"net"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"kestrel/internal/protocol/catchup"
 	"kestrel/internal/protocol/chainlog"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
 )
 
 // A taker notes how far the history that it is given goes.
@@ -274,19 +276,118 @@ func TestTheLosingSideTellsOfAnEarlierEpochsForkAndHaltsNoEmptyDisk(t *testing.T
 	}
 }
 
-func TestAForkIsNoticedThoughBothSidesHaveChangedTheirValidators(t *testing.T) {
+func TestAForkHaltsBothSidesThoughBothHaveChangedTheirValidators(t *testing.T) {
 	for changes := 1; changes <= 2; changes++ {
-		network := chaintest.NewNetwork(3, 2, 1000)
-		one, other := network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
-		one.ChangeValidators(network.Rekey(0))
-		for range changes {
-			other.ChangeValidators(network.Rekey(1))
+		for _, stranger := range []bool{false, true} {
+			network := chaintest.NewNetwork(3, 2, 1000)
+			one, other, ally := network.NewNode(replica.Options{}), network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
+			one.ChangeValidators(network.Rekey(0))
+			for range changes {
+				other.ChangeValidators(network.Rekey(1))
+			}
+			one.Finalize()
+			other.Finalize()
+			ally.Follow(one)
+			oneKey, otherKey := one.Network().Key(2), other.Network().Key(2)
+			if stranger {
+				oneKey, otherKey = one.Network().Key(0), other.Network().Key(1)
+				call(t, other, one, otherKey, oneKey, new(taker))
+			}
+			call(t, one, other, oneKey, otherKey, new(taker))
+			call(t, one, ally, oneKey, ally.Network().Key(1), new(taker))
+			for name, node := range map[string]*chaintest.Node{"one side": one, "the other": other, "a validator that met only its own side": ally} {
+				if node.Restart(); node.Forks().Open() == nil || node.Forks().Open().Verify(node.Network()) != nil {
+					t.Errorf("after %d changes, %s has halted on %v", changes, name, node.Forks().Open())
+				}
+			}
 		}
-		one.Finalize()
-		other.Finalize()
-		call(t, one, other, one.Network().Key(2), other.Network().Key(2), new(taker))
-		if len(one.Forks().Noted()) != 1 || changes == 1 && len(other.Forks().Noted()) != 1 {
-			t.Errorf("after %d changes they have noted %v and %v", changes, one.Forks().Noted(), other.Forks().Noted())
+	}
+}
+
+// The thief has the two keys that the chain has retired, and an act that the operators signed and never submitted.
+func TestASideThatOnlyRetiredKeysHaveSignedIsNotedAndHaltsNobody(t *testing.T) {
+	network := chaintest.NewNetwork(3, 2, 1000)
+	honest, forged := network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
+	honest.ChangeValidators(network.Rekey(0), network.Rekey(1))
+	forged.ChangeValidators(network.Rekey(2))
+	honest.Finalize()
+	forged.Finalize()
+	call(t, forged, honest, network.Network.Key(0), network.Network.Key(2), new(taker))
+	if len(honest.Forks().Noted()) != 1 || honest.Forks().Open() != nil {
+		t.Errorf("it has noted %v, and halted on %v", honest.Forks().Noted(), honest.Forks().Open())
+	}
+}
+
+func TestAnAbandonedNodeDoesNotCallARestartLateThatHasBegun(t *testing.T) {
+	network := chaintest.NewNetwork(3, 2, 1000)
+	holder, removed := halfSent(t, network, 0)
+	emptied, misled := network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
+	for _, node := range []*chaintest.Node{emptied, misled} {
+		if err := node.Learn(holder.Network().ProofsAfter(0)...); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if call(t, misled, removed, network.Network.Key(1), network.Network.Key(2), new(taker)); !misled.IsOutrun() {
+		t.Fatal("the chain has not outrun the restart")
+	}
+	holder.EnterEpoch()
+	holder.Finalize()
+	call(t, holder, removed, network.Network.Key(0), network.Network.Key(2), new(taker))
+	removed.Restart()
+	for name, node := range map[string]*chaintest.Node{"emptied": emptied, "misled": misled} {
+		if call(t, node, removed, network.Network.Key(1), network.Network.Key(2), new(taker)); node.IsOutrun() {
+			t.Errorf("the %s validator says that %v", name, node.Outrun())
+		}
+	}
+}
+
+func TestOnlyAnEmptiedNodeGivesUpTheLosingSideOfASettledFork(t *testing.T) {
+	const through = 4
+	for name, c := range map[string]struct {
+		winnerChanges, loserChanges, fetches bool
+	}{
+		"its epoch":                         {loserChanges: true},
+		"its epoch, against another":        {winnerChanges: true, loserChanges: true},
+		"its blocks":                        {fetches: true},
+		"its blocks, against a later epoch": {winnerChanges: true, fetches: true},
+	} {
+		network, settled := chaintest.NewNetwork(3, 2, 1000), replica.Options{ForksSettledThrough: through}
+		winner, loser := network.NewNode(settled), network.NewNode(replica.Options{})
+		winner.Finalize(network.Purchase(0, 1, 1))
+		if loser.Finalize(); c.loserChanges {
+			loser.ChangeValidators(network.Rekey(1))
+		}
+		if c.winnerChanges {
+			winner.ChangeValidators(network.Rekey(2))
+		}
+		misled, sound := network.NewNode(settled), network.NewNode(settled)
+		if c.fetches {
+			misled.Follow(loser)
+		} else if err := misled.Learn(loser.Network().ProofsAfter(0)...); err != nil {
+			t.Fatal(err)
+		}
+		sound.Follow(winner)
+		loser.Settle()
+		loser.Options = settled
+		loser.Restart()
+		meet := func(node *chaintest.Node) error {
+			node.Settle()
+			call(t, winner, node, network.Network.Key(0), network.Network.Key(0), new(taker))
+			return node.Store.Err()
+		}
+		if err := meet(misled); err != nil {
+			t.Errorf("%s: it was given up for a side that may have lost: %v", name, err)
+		}
+		for range through {
+			winner.Finalize()
+		}
+		if err := errors.Join(meet(sound), meet(loser)); err != nil {
+			t.Errorf("%s: a node on the chosen side, or one with its own record, stops with: %v", name, err)
+		}
+		stopped := meet(misled)
+		_, opened := replica.Open(network.Genesis, store.New(misled.Disk), settled)
+		if !errors.Is(stopped, replica.ErrLosingSide) || !errors.Is(opened, replica.ErrLosingSide) {
+			t.Errorf("%s: the node stops with %v, and opens with %v", name, stopped, opened)
 		}
 	}
 }

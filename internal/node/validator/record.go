@@ -62,6 +62,9 @@ func (n *node) keepRecord(ctx context.Context) {
 		if saved != nil {
 			latest.Epoch = max(latest.Epoch, saved.Epoch)
 		}
+		if locked.Seq <= n.ForksSettledThrough && !n.currentView().Voting { // it may have fetched the losing side
+			continue
+		}
 		if locked.Seq == 0 || saved != nil && *latest == *saved || !warning.due(n.steady(), true) || n.store.Sync() != nil {
 			continue
 		}

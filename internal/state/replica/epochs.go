@@ -34,6 +34,8 @@ type epochs struct {
 	// rival is the highest epoch that chain.Network.Rival has returned.
 	rival   atomic.Uint32
 	outruns atomic.Pointer[[]*outrun]
+	// beginning is the latest certificate that TakeBeginning has saved, or nil.
+	beginning atomic.Pointer[chain.Certificate]
 	// undone is what the node knew before a restart undid the epoch of its own chain, or nil.
 	undone atomic.Pointer[chain.Network]
 }
@@ -108,9 +110,11 @@ func (r *Reader) loadEpochs() error {
 		return err
 	}
 	outruns, err := loadAll[outrun](r, store.Outruns)
-	if err = cmp.Or(err, r.loadBranch()); err != nil {
+	beginning, unread := load[chain.Certificate](r, store.Beginning, 0)
+	if err = cmp.Or(err, unread, r.loadBranch()); err != nil {
 		return err
 	}
+	r.epochs.beginning.Store(beginning)
 	r.epochs.outruns.Store(&outruns)
 	given, err := load[consents](r, store.Consent, 0)
 	if err != nil {

@@ -25,6 +25,7 @@ var ErrFork = errors.New("a certificate conflicts with this node's locked chain"
 //
 // Only the validators of the latest epoch can halt a node. Retired keys may have been thrown away carelessly, and enough
 // of them can sign any past. So a conflict in an earlier epoch is only noted: kept and reported, for people to judge.
+// Compare halts the node on one all the same, if a key that is not retired has voted on the other side since.
 // A restart of the chain settles the forks that were found before it.
 type Forks struct {
 	replica *Reader
@@ -33,6 +34,7 @@ type Forks struct {
 	mu              sync.Mutex
 	evidence, noted atomic.Pointer[[]*chain.Fork]
 	open            atomic.Pointer[chain.Fork]
+	otherSide       atomic.Pointer[Side]
 	halted          chan struct{}
 }
 
@@ -137,6 +139,11 @@ func (f *Forks) record(fork *chain.Fork, since chain.Slot) error {
 	if f.isRetired(&fork.Second) || dateOf(fork) < since {
 		return f.note(fork)
 	}
+	return f.haltOn(fork)
+}
+
+// haltOn keeps evidence and halts the node, unless that is settled or the node has halted.
+func (f *Forks) haltOn(fork *chain.Fork) error {
 	if !f.isNews(fork) {
 		return nil
 	}
@@ -218,10 +225,19 @@ func (f *Forks) checkOtherEnding(known *chain.Network, proofs []*chain.EpochProo
 
 // noteBase keeps the evidence of an epoch's base that contradicts the locked chain, if that is true and our own rows prove ours.
 func (f *Forks) noteBase(base *chain.Header, certificate *chain.Certificate) {
-	if ours, ok := f.Prove(base.Seq); ok {
-		anchor := chain.Anchor{Headers: []chain.Header{*base}, Certificate: certificate}
-		_ = f.note(&chain.Fork{First: *ours, Second: chain.LockProof{Ancestor: chain.Ancestor{Seq: base.Seq, Hash: base.Hash}, Anchor: anchor}})
+	if fork := f.forkAt(base, certificate); fork != nil {
+		_ = f.note(fork)
 	}
+}
+
+// forkAt returns that evidence, which has yet to be verified, or nil.
+func (f *Forks) forkAt(base *chain.Header, certificate *chain.Certificate) *chain.Fork {
+	ours, ok := f.Prove(base.Seq)
+	if !ok || ours.Hash == base.Hash {
+		return nil
+	}
+	anchor := chain.Anchor{Headers: []chain.Header{*base}, Certificate: certificate}
+	return &chain.Fork{First: *ours, Second: chain.LockProof{Ancestor: chain.Ancestor{Seq: base.Seq, Hash: base.Hash}, Anchor: anchor}}
 }
 
 // Contradicts reports whether the replica knows that it has locked another partial block at this seq.

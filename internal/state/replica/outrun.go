@@ -18,21 +18,9 @@ var ErrOutrun = errors.New("the chain has moved on since the restart was submitt
 // Validators consent to a restart because the chain stands still. But the proof may reach them much later, and those whom
 // it removes may have finalized payments meanwhile. So a validator that is shown this does not help the restart to begin.
 // Once the restart has locked a block of its own it stands, or stolen keys could stop it at any time.
-type Continuation struct {
-	// Epochs are those that have followed the base's on that branch.
-	Epochs chain.EpochProofs
-	// Lock leads from the restart's last certified partial block to a later certificate.
-	Lock chain.LockProof
-}
-
-// Append appends the continuation.
-func (c *Continuation) Append(b []byte) []byte { return c.Lock.Append(c.Epochs.Append(b)) }
-
-// Read reads what Append wrote. It checks no signature.
-func (c *Continuation) Read(d *chain.Decoder) {
-	c.Epochs.Read(d)
-	c.Lock.Read(d)
-}
+//
+// Its Epochs are only those that have followed the base's, and its Lock leads from the restart's last certified partial block to a later certificate.
+type Continuation = Side
 
 // An outrun is a continuation that has been verified, with the restart that it holds back. It does
 // not hold back a later restart from the same base, which operators sign if those blocks are lost for good.
@@ -62,15 +50,39 @@ func (p *PendingRestart) isOutrunBy(lock *chain.LockProof) bool {
 		(later.Seq > p.Seq || later.Seq > lock.Seq && later.Term > p.Term && later.Hash != p.Hash)
 }
 
-// Pending returns the restart that the validator has stopped for, or else the one that began its latest epoch, if it has locked nothing since.
+// Pending returns the restart that the validator has stopped for, or else the one that began its latest epoch, unless it knows that to have begun.
 func (r *Reader) Pending() PendingRestart {
 	if c := r.stoppedFor(); c.epoch != 0 {
 		return c.PendingRestart
 	}
-	if n := r.Network(); n.Restarted() && r.published.Load().locked <= n.Base.Seq {
+	if n := r.Network(); n.Restarted() && r.published.Load().locked <= n.Base.Seq && r.Beginning() == nil {
 		return pendingOf(n)
 	}
 	return PendingRestart{}
+}
+
+// Beginning returns a certificate which shows that the last restart has begun, and so stands, or nil if the node has none.
+func (r *Reader) Beginning() *chain.Certificate {
+	restart := r.Network().LastRestart()
+	for _, c := range []*chain.Certificate{r.epochs.beginning.Load(), r.published.Load().lockAnchor.Certificate} {
+		if restart != nil && c != nil && !c.ByRestart() && c.Term.Epoch() >= restart.Epoch {
+			return c
+		}
+	}
+	return nil
+}
+
+// TakeBeginning verifies such a certificate, from anyone, and saves it. An abandoned node can never lock it, and would go on calling the restart late.
+func (r *Reader) TakeBeginning(c *chain.Certificate) error {
+	network := r.Network()
+	if restart := network.LastRestart(); restart == nil || c.ByRestart() || c.Term.Epoch() < restart.Epoch || r.Beginning() != nil {
+		return nil
+	}
+	if err := network.VerifyCertificate(c); err != nil {
+		return err
+	}
+	r.epochs.beginning.Store(c)
+	return errors.Join(r.store.Write([]store.Change{{Key: store.Key{Table: store.Beginning}, Value: c.Append(nil)}}), r.store.Sync())
 }
 
 func pendingOf(restarted *chain.Network) PendingRestart {
@@ -90,6 +102,9 @@ func (r *Reader) Begun() *chain.Network {
 
 // ContinuationOf returns proof that the chain has gone on without a restart, or nil if the node has none.
 func (r *Reader) ContinuationOf(restart PendingRestart) *Continuation {
+	if hasAct(r.Network(), restart.Act) && r.Beginning() != nil {
+		return nil
+	}
 	if known := r.outrunOf(restart.Act); known != nil {
 		return known
 	}

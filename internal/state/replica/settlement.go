@@ -20,23 +20,33 @@ type settlement struct {
 	onRecord uint32
 	// born is when the node first started on this folder, if it has Options.DefersOldForks.
 	born chain.Slot
+	// emptied says that the folder held no chain at that start, and lost that it has been filled from the losing side since.
+	emptied, lost bool
 }
 
 func (s *settlement) append(b []byte) []byte {
-	return be.AppendUint64(be.AppendUint32(be.AppendUint64(be.AppendUint64(b, s.through), uint64(s.at)), s.onRecord), uint64(s.born))
+	b = be.AppendUint64(be.AppendUint32(be.AppendUint64(be.AppendUint64(b, s.through), uint64(s.at)), s.onRecord), uint64(s.born))
+	return chain.AppendBool(chain.AppendBool(b, s.emptied), s.lost)
 }
 
 func (s *settlement) Read(d *chain.Decoder) {
 	s.through, s.at, s.onRecord, s.born = d.Uint64(), chain.Slot(d.Uint64()), d.Uint32(), chain.Slot(d.Uint64())
+	if d.More() { // the rows of earlier builds lack these
+		s.emptied, s.lost = d.Bool(), d.Bool()
+	}
 }
 
 // loadSettlement brings the saved settlement up to date with the options. The writer's next commit saves it.
 func (r *Reader) loadSettlement(onRecord int) (settlement, error) {
 	row, err := load[settlement](r, store.Settlement, 0)
 	saved := *cmp.Or(row, new(settlement))
+	if saved.lost {
+		return saved, ErrLosingSide
+	}
 	now := saved
 	if through := r.options.ForksSettledThrough; through != saved.through {
 		now.through, now.at, now.onRecord = through, math.MaxUint64, uint32(onRecord)
+		now.emptied = through != 0 && !r.store.HasRows(store.Headers) && !r.store.HasRows(store.Epochs)
 		if r.options.Started != 0 {
 			now.at = r.options.Started + settlementLead
 		}

@@ -53,6 +53,8 @@ const (
 	Settlement
 	// NotedForks holds, by its index, the evidence of forks that does not halt the node.
 	NotedForks
+	// Beginning has one row: a certificate from after the last restart, on a node that has locked nothing since.
+	Beginning
 )
 
 // The tables about the folder itself.

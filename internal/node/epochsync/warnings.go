@@ -1,0 +1,90 @@
+package epochsync
+
+import (
+	"errors"
+	"net"
+
+	"kestrel/chain"
+	"kestrel/internal/state/replica"
+)
+
+// warnings are what keeps a node from running a second chain. Any may be nil.
+type warnings struct {
+	fork         *chain.Fork
+	side         *replica.Side
+	continuation *replica.Continuation
+	beginning    *chain.Certificate
+}
+
+type part[T any] interface {
+	*T
+	Append([]byte) []byte
+	Read(*chain.Decoder)
+}
+
+func appendOptional[T any, P part[T]](b []byte, p P) []byte {
+	if b = chain.AppendBool(b, p != nil); p == nil {
+		return b
+	}
+	return p.Append(b)
+}
+
+func readOptional[T any, P part[T]](d *chain.Decoder) (p P) {
+	if d.Bool() {
+		p = new(T)
+		p.Read(d)
+	}
+	return p
+}
+
+func (w *warnings) append(b []byte) []byte {
+	return appendOptional(appendOptional(appendOptional(appendOptional(b, w.fork), w.side), w.continuation), w.beginning)
+}
+
+func (w *warnings) Read(d *chain.Decoder) {
+	w.fork, w.side = readOptional[chain.Fork](d), readOptional[replica.Side](d)
+	w.continuation, w.beginning = readOptional[replica.Continuation](d), readOptional[chain.Certificate](d)
+}
+
+func (d *Desk) warn(conn net.Conn, theirs *greeting, outrun *replica.Continuation, known bool) error {
+	own, network, forks := warnings{continuation: outrun}, d.replica.Network(), d.replica.Forks()
+	if !known {
+		return writeMessage(conn, own.append(nil))
+	}
+	// A node that is behind must first learn of our epochs, or evidence that they have retired would halt it.
+	if theirs.Epoch >= network.Epoch {
+		own.fork = forks.Stopping()
+	}
+	if own.side, own.beginning = forks.OtherSide(), d.replica.Beginning(); theirs.Unsure || !theirs.within(network) {
+		own.side = forks.OwnSide(theirs.Holds)
+	}
+	return writeMessage(conn, own.append(nil))
+}
+
+// heed decodes the other's warnings, and takes them. Of a stranger's it takes only the side, since they take time to check.
+func (d *Desk) heed(data []byte, known bool, theirs *warnings) error {
+	decoder := chain.NewDecoder(data)
+	theirs.Read(decoder)
+	err := decoder.Finish()
+	if err == nil && theirs.side != nil {
+		err = unlessEarly(d.replica.Forks().Compare(theirs.side))
+	}
+	if err == nil && known && theirs.beginning != nil {
+		err = unlessEarly(d.replica.TakeBeginning(theirs.beginning))
+	}
+	if err == nil && known && theirs.continuation != nil {
+		err = d.replica.TakeContinuation(theirs.continuation)
+	}
+	if err == nil && known && theirs.fork != nil {
+		err = d.replica.Forks().Record(theirs.fork)
+	}
+	return unlessEarly(err)
+}
+
+// unlessEarly drops an error that the proofs, which come later in the call, may explain.
+func unlessEarly(err error) error {
+	if errors.Is(err, chain.ErrEpoch) {
+		return nil
+	}
+	return err
+}

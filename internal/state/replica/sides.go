@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"kestrel/chain"
+	"kestrel/internal/state/store"
+)
+
+// ErrLosingSide means that a folder which was empty when a fork was settled has been filled from the side that lost.
+// It holds nothing of its own, so the node stops, and its next start sets the data aside.
+var ErrLosingSide = errors.New("this node has fetched the losing side of a settled fork, and must start again with an empty store")
+
+// A Side proves a node's chain to one that may be in other epochs, and so could not verify a lock alone.
+type Side struct {
+	// Epochs lead from the genesis to that of the lock.
+	Epochs chain.EpochProofs
+	Lock   chain.LockProof
+}
+
+// Append appends the side.
+func (s *Side) Append(b []byte) []byte { return s.Lock.Append(s.Epochs.Append(b)) }
+
+// Read reads what Append wrote. It checks no signature.
+func (s *Side) Read(d *chain.Decoder) {
+	s.Epochs.Read(d)
+	s.Lock.Read(d)
+}
+
+// OwnSide returns proof of the latest lock for a node that has locked up to a seq, or nil if there is none.
+func (f *Forks) OwnSide(seq uint64) *Side {
+	locked := f.replica.published.Load().locked
+	lock, ok := f.Prove(min(seq, locked))
+	if !ok {
+		lock, ok = f.Prove(locked)
+	}
+	if !ok || lock.Certificate == nil {
+		return nil
+	}
+	return &Side{Epochs: f.replica.Branch().Until(lock.Certificate.Term.Epoch()).ProofsAfter(0), Lock: *lock}
+}
+
+// OtherSide returns the side that has halted this process, or nil. The evidence alone would halt no other node.
+func (f *Forks) OtherSide() *Side { return f.otherSide.Load() }
+
+// UnsureOfSide reports whether all that the node holds may have come from the losing side of the settled fork.
+// Below the settled seq both sides have true certificates and true epochs, and only the chosen one goes beyond it.
+func (f *Forks) UnsureOfSide() bool {
+	locked := &f.replica.published.Load().tip(chain.Locked).Header
+	return f.settled.emptied && f.settled.covers(locked.Seq, locked.Slot) && f.replica.Network().Base.Seq <= f.settled.through
+}
+
+// Compare verifies another node's side, if that could matter, and stops the node if it is on the losing side of a fork or on one of two.
+// Sides that differ by a restart are left to Learn, since the operators have chosen between those.
+func (f *Forks) Compare(side *Side) error {
+	ours, lock := f.replica.Network(), &side.Lock
+	shared := sharedEpochs(ours, side.Epochs)
+	weLeft, conflicts := shared.Epoch < ours.Epoch, f.Contradicts(lock.Seq, lock.Hash)
+	lost := f.UnsureOfSide() && lock.Certificate.Seq > f.settled.through && (weLeft || conflicts)
+	bothLeft := weLeft && conflicts && lock.Certificate.Term.Epoch() > shared.Epoch
+	if !lost && !bothLeft || f.Open() != nil || ours.LastRestart() != shared.LastRestart() {
+		return nil
+	}
+	theirs, err := shared.Follow(side.Epochs...)
+	if err == nil {
+		err = lock.Verify(theirs)
+	}
+	switch {
+	case err != nil || theirs.LastRestart() != shared.LastRestart():
+		return err
+	case lost:
+		return f.giveUpSide()
+	case slices.ContainsFunc(lock.Certificate.Votes, func(v chain.Vote) bool {
+		return !hasRetired(ours, theirs.CommitteeOf(lock.Certificate.Term.Epoch()).Key(v.Voter))
+	}):
+		return f.haltFor(side, theirs.Committees()[len(shared.Committees())])
+	}
+	return nil // retired keys could have signed all of it
+}
+
+// sharedEpochs returns our network up to the last epoch that the proofs, which nobody has verified, have in common with it.
+func sharedEpochs(ours *chain.Network, proofs chain.EpochProofs) *chain.Network {
+	all := ours.Committees()
+	for i, c := range all[1:] {
+		if i >= len(proofs) || len(proofs[i].Headers) == 0 || proofs[i].Headers[len(proofs[i].Headers)-1].Hash != c.Base.Hash || proofs[i].Act.Digest() != c.BegunBy() {
+			return ours.Until(all[i].Epoch)
+		}
+	}
+	return ours
+}
+
+func hasRetired(n *chain.Network, key chain.PublicKey) bool {
+	seats := func(c *chain.Committee) bool { _, ok := c.SeatOf(key); return ok }
+	return !seats(n.Committee) && slices.ContainsFunc(n.Committees(), seats)
+}
+
+// haltFor halts the node on the base of the other side's first epoch, which any node of ours can verify.
+func (f *Forks) haltFor(side *Side, first *chain.Committee) error {
+	fork := f.forkAt(&first.Base, first.Proof.Certificate)
+	if fork == nil || !f.isNews(fork) {
+		return nil
+	}
+	f.otherSide.Store(side)
+	return f.haltOn(fork)
+}
+
+func (f *Forks) giveUpSide() error {
+	lost, s := f.settled, f.replica.store
+	lost.lost = true
+	if err := errors.Join(s.Write([]store.Change{{Key: store.Key{Table: store.Settlement}, Value: lost.append(nil)}}), s.Sync()); err != nil {
+		return err
+	}
+	return s.Fail(ErrLosingSide)
+}
