@@ -49,7 +49,9 @@ const trustRisk = `A validator that restarts after its host rebooted cannot tell
 	`it has heard from enough validators to be sure of every final block. Trusting the disk ends that wait. If the disk was restored from a backup, ` +
 	`was replaced, or lost synced writes, final payments may be undone and the chain may fork. Bringing the absent validators back has no such risk.`
 
-func (*diskTrustCommand) Help() string { return trustRisk + " The order applies to this start only." }
+func (*diskTrustCommand) Help() string {
+	return trustRisk + " The order applies to this start only. If validators are absent, the command first waits until this one has run for 15 s."
+}
 
 func (c *diskTrustCommand) Run(ctx context.Context, out io.Writer) error {
 	if !c.AcceptRisk {

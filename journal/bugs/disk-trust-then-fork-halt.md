@@ -6,9 +6,14 @@
 
 **Cause.** Only the validators' logs were compared. Nothing told the operators that a running node held what they were giving up.
 
-**Fix.** Only a part, so the bug is still open. Read nodes announce their locks already. `disk trust` is now refused, with the node's address, while one that is linked to the validator has locked more than any validator in touch holds. The runbook has the operators compare the rest.
-A validator still cannot fetch those blocks from a read node by itself, and one that is down or linked elsewhere is not seen. So the script still shows the fork by chance: it did in one run of two, in which the order was taken.
+**Fix.** A validator that waits asks each follower that announces a later lock for its certificate, and then for the blocks, which certify themselves. The other validators fetch them from it, so the chain goes on from all that any read node in reach holds.
+It takes blocks only while a majority is in touch and no validator has more, only from the last two epochs, and not from below a settled fork. If the read node has pruned the blocks in between, `disk trust` is refused on that validator, with the node's address.
 
-**Cost.** An announcement is not signed, so a stranger who may follow the validator can hold the order up, until `relay-to` shuts it out.
+A first fix only refused, and on the follower's unsigned word. It missed read nodes that were linked to another validator, and let any stranger hold the order up. Now a claim counts only with its certificate.
 
-**Test.** `TestADiskIsNotTrustedWhileAReadNodeHoldsMoreThanAnyValidator` in `internal/node/validator`.
+One case cannot be fixed: `epochs/known-trust-while-a-read-node-is-down`. In one history the lost validators locked nothing more. In another they did, and the only copy is on a read node that is down.
+The validators have the same disks and hear the same messages in both, and in the first the order must work.
+
+**Cost.** Two messages in the relay's protocol. Blocks from a read node lack their signed payments. A read node hands back about 1 MB a second.
+
+**Test.** `TestValidatorsTakeBackTheFinalBlocksThatOnlyAReadNodeHolds` and `TestADiskIsNotTrustedWhileAReadNodeHoldsMoreThanAnyValidator` in `internal/node/validator`, and `TestAFollowersLockCountsOnlyOnceItIsProven` in `internal/node/relay`.

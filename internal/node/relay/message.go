@@ -36,6 +36,9 @@ const (
 	kindAncestor
 	// Downwards.
 	kindEpochs
+	// Downwards, and its answer.
+	kindWantBack
+	kindPiece
 )
 
 const (
@@ -122,7 +125,7 @@ func readFork(d *chain.Decoder) *fork.Message {
 	return m
 }
 
-// decodeUpward returns a ping, *follow, unfollow, *submit, *fork.Message or wantAncestor.
+// decodeUpward returns a ping, *follow, unfollow, *submit, *fork.Message, wantAncestor or piece.
 func decodeUpward(data []byte) (message any, err error) {
 	d := chain.NewDecoder(data)
 	switch d.Uint8() {
@@ -147,6 +150,8 @@ func decodeUpward(data []byte) (message any, err error) {
 		message = readFork(d)
 	case kindWantAncestor:
 		message = readWantAncestor(d)
+	case kindPiece:
+		message = piece{last: d.Bool(), data: d.Rest()}
 	default:
 		d.Require(false, "unknown kind of message")
 	}
@@ -236,7 +241,7 @@ func readAnswer(d *chain.Decoder) *answer {
 }
 
 // decodeDownward returns a *status, grant, frame, *chain.Certificate, *chunk, referrals, *answer,
-// *fork.Message, *ancestorAnswer or *chain.EpochProofs.
+// *fork.Message, *ancestorAnswer, *chain.EpochProofs or wantBack.
 func decodeDownward(data []byte, r *replica.Reader) (message any, err error) {
 	d := chain.NewDecoder(data)
 	switch d.Uint8() {
@@ -272,6 +277,8 @@ func decodeDownward(data []byte, r *replica.Reader) (message any, err error) {
 		proofs := new(chain.EpochProofs)
 		proofs.Read(d)
 		message = proofs
+	case kindWantBack:
+		message = wantBack{epoch: chain.Epoch(d.Uint32()), from: d.Uvarint()}
 	default:
 		d.Require(false, "unknown kind of message")
 	}

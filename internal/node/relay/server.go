@@ -31,13 +31,15 @@ const (
 	readerCatchUp    = 64 << 20
 )
 
-// ServerConfig is what a Server needs. Allowed, Trusted, Net and Metrics are optional.
+// ServerConfig is what a Server needs. Recipient, Allowed, Trusted, Net and Metrics are optional.
 type ServerConfig struct {
 	Genesis *genesis.Genesis
 	Replica *replica.Reader
 	// Health and Submit are those of the validator's rpc.Node.
 	Health func() rpc.Health
 	Submit func(payment *chain.Payment, reply func(api.Acceptance, *api.Error))
+	// Recipient is a validator's. It is handed the locked blocks that only followers hold.
+	Recipient Recipient
 	// Allowed, unless it is empty, holds the only addresses that may link. Others are referred onwards.
 	Allowed []netip.Prefix
 	// Trusted holds the callers whose advertised addresses are passed on.
@@ -140,12 +142,12 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	s.config.Log.Debug("a read node's link ended", "from", request.RemoteAddr, "error", err)
 }
 
-// FurthestFollower returns the address of the linked read node that has announced the latest lock, and that lock's seq. Nothing proves that.
+// FurthestFollower returns the address of the linked read node that has proven the latest lock to a waiting validator, and that lock's seq.
 func (s *Server) FurthestFollower() (address string, locked uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for session := range s.sessions {
-		if seq := session.locked.Load(); seq > locked {
+		if seq := session.handback.proven.Load(); seq > locked {
 			address, locked = session.from, seq
 		}
 	}

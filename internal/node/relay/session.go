@@ -32,9 +32,9 @@ type session struct {
 	link       *stripe.Sender
 	name       string
 	advertised string
-	// from is the follower's address, and locked the seq of the latest lock that it has announced.
-	from   string
-	locked atomic.Uint64
+	// from is the follower's address.
+	from     string
+	handback handback
 	// The server's mutex guards these two.
 	seated   bool
 	subflows int
@@ -82,9 +82,12 @@ func (s *session) receive(data []byte) error {
 	if err != nil {
 		return err
 	}
-	if request, ok := message.(*submit); ok {
+	switch request := message.(type) {
+	case *submit:
 		s.submit(request)
 		return nil
+	case piece:
+		return s.takePiece(request)
 	}
 	if !s.requests.Allow() {
 		return errors.New("too many requests")
@@ -117,7 +120,7 @@ func (s *session) receive(data []byte) error {
 // compareChains also answers a lock with our own announcement: the follower may be the one that is ahead.
 func (s *session) compareChains(theirs *fork.Message) error {
 	if theirs.IsLock() {
-		s.locked.Store(theirs.LockedSeq())
+		s.askBack(theirs.LockedSeq())
 	}
 	reply, err := fork.Receive(s.server.config.Replica, theirs)
 	if reply == nil && (theirs.IsLock() || s.server.halted()) {

@@ -129,11 +129,16 @@ func (d *downstream) take(ctx context.Context, data []byte) (err error) {
 	default:
 		err = d.takeMessage(ctx, data)
 	}
-	if data[0] == kindAnswer {
+	if data[0] == kindAnswer || err != nil {
 		return err
 	}
 	// Paying afterwards lets the proofs of a long history of epochs through at once.
-	for units := 1 + len(data)/chatterUnit; units > 0 && err == nil; units -= chatterBurst {
+	return d.pay(ctx, len(data))
+}
+
+// pay waits until the neighbour's allowance covers so many bytes of chatter.
+func (d *downstream) pay(ctx context.Context, size int) (err error) {
+	for units := 1 + size/chatterUnit; units > 0 && err == nil; units -= chatterBurst {
 		err = d.chatter.WaitN(ctx, min(units, chatterBurst))
 	}
 	return err
@@ -178,6 +183,8 @@ func (d *downstream) takeMessage(ctx context.Context, data []byte) error {
 	case *answer:
 		d.pending.Answer(message.id, message.acceptance, message.err)
 		return nil
+	case wantBack:
+		return d.pay(ctx, d.handBack(message))
 	case *chain.EpochProofs:
 		return reject(r.Learn(*message...))
 	case *fork.Message:

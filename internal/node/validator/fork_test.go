@@ -22,11 +22,14 @@ import (
 )
 
 // startReader returns the URL of a new read node that follows validator 0. Stopping it returns its log.
-func (n *network) startReader() (url string, stop func() string) {
+func (n *network) startReader(adjust ...func(*reader.Config)) (url string, stop func() string) {
 	var log strings.Builder
 	config := reader.Config{Seeds: []string{n.members[0].url}, Settings: daemon.Settings{
 		Genesis: n.Genesis, Data: n.t.TempDir(), Net: n.net, Listener: n.listen(), Log: slog.New(slog.NewTextHandler(&log, nil)),
 	}}
+	for _, change := range adjust {
+		change(&config)
+	}
 	ctx, cancel := context.WithCancel(n.t.Context())
 	var running sync.WaitGroup
 	running.Go(func() {

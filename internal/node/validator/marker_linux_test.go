@@ -205,3 +205,30 @@ func TestAnOrderWhoseCommandWasKilledIsNotObeyedLater(t *testing.T) {
 		n.expectWait(0, 2)
 	})
 }
+
+// Validator 0 moves to another host, where it needs its operator's word. Validator 2 never hears of that.
+func TestAStandInThatIsTrustedOutwaitsTheMarkerOfTheFirstHost(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 3)
+		n.pay(0, 0)
+		n.stop(0)
+		n.stop(2)
+		m, copied := n.members[0], filepath.Join(t.TempDir(), "copy")
+		n.check(os.CopyFS(copied, os.DirFS(m.dir)))
+		dir, runtimeDir := m.dir, m.runtimeDir
+		m.dir, m.runtimeDir = copied, t.TempDir()
+		n.start(0)
+		n.expectWait(0, 2)
+		must(TrustDisk(t.Context(), m.dir))
+		n.pay(0, 0)
+		n.stop(0)
+		n.stop(1)
+		m.dir, m.runtimeDir = dir, runtimeDir
+		n.start(0)
+		n.start(2)
+		time.Sleep(5 * time.Second)
+		n.expectWait(0, 1)
+		n.start(1)
+		n.expectPaid(0, 2)
+	})
+}

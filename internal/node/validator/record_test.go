@@ -11,6 +11,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/node/reader"
 )
 
 func newRecordingNetwork(t *testing.T, size int) *network {
@@ -74,30 +75,58 @@ func TestAFounderThatIsPreparedAgainBeginsNoSecondChain(t *testing.T) {
 	})
 }
 
+func (n *network) recordPath(v int) string {
+	config := n.config(v)
+	n.adjust[0](v, &config)
+	n.check(config.Listener.Close())
+	return (&node{Config: config}).recordPath()
+}
+
+// loseAllButAReadNode leaves two final purchases, of which the second is on a read node alone. That follows validator 0.
+func (n *network) loseAllButAReadNode(retain time.Duration) (stopReader func() string) {
+	n.pay(1, 1)
+	time.Sleep(time.Second)
+	n.stop(1)
+	reader, stopReader := n.startReader(func(config *reader.Config) { config.Retain = retain })
+	time.Sleep(3*time.Second + 100*retain)
+	n.pay(0, 0)
+	time.Sleep(time.Second)
+	n.expectPage(reader+"/readyz", http.StatusOK, "ready")
+	address := strings.TrimPrefix(n.members[0].url, "http://")
+	n.adjust = append(n.adjust, func(v int, config *Config) {
+		if v == 0 { // where the read node looks for it
+			n.check(config.Listener.Close())
+			config.Listener = must(n.net.Listen(address))
+		}
+	})
+	for _, v := range []int{0, 2} {
+		n.stop(v)
+		n.loseDisk(v)
+	}
+	for v := range 3 {
+		n.start(v)
+	}
+	time.Sleep(10 * time.Second)
+	return stopReader
+}
+
+func TestValidatorsTakeBackTheFinalBlocksThatOnlyAReadNodeHolds(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 3)
+		n.loseAllButAReadNode(0)
+		must(TrustDisk(t.Context(), n.members[2].dir))
+		n.pay(2, 2)
+		for v := range 3 {
+			n.expectPaid(v, 3)
+		}
+	})
+}
+
+// The read node has pruned the blocks that would join its chain to the validators'.
 func TestADiskIsNotTrustedWhileAReadNodeHoldsMoreThanAnyValidator(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		n := newNetwork(t, 3)
-		n.pay(1, 1)
-		n.stop(1)
-		reader, stopReader := n.startReader()
-		time.Sleep(3 * time.Second)
-		n.pay(0, 0)
-		n.expectPage(reader+"/readyz", http.StatusOK, "ready")
-		address := strings.TrimPrefix(n.members[0].url, "http://")
-		n.adjust = append(n.adjust, func(v int, config *Config) {
-			if v == 0 { // where the read node looks for it
-				n.check(config.Listener.Close())
-				config.Listener = must(n.net.Listen(address))
-			}
-		})
-		for _, v := range []int{0, 2} {
-			n.stop(v)
-			n.loseDisk(v)
-		}
-		for v := range 3 {
-			n.start(v)
-		}
-		time.Sleep(10 * time.Second)
+		stopReader := n.loseAllButAReadNode(time.Second)
 		if _, err := TrustDisk(t.Context(), n.members[0].dir); err == nil || !strings.Contains(err.Error(), "the read node at") {
 			t.Fatalf("the order was answered with %v", err)
 		}
@@ -124,10 +153,7 @@ func TestSettlingAForkMayGiveARecordedEpochUp(t *testing.T) {
 		time.Sleep(time.Second)
 		n.stop(0)
 		n.loseDisk(0)
-		config := n.config(0)
-		n.adjust[0](0, &config)
-		n.check(config.Listener.Close())
-		n.check(writeJSON((&node{Config: config}).recordPath(), record{Epoch: 1})) // as on the losing side
+		n.check(writeJSON(n.recordPath(0), record{Epoch: 1})) // as on the losing side
 		n.forksSettled = 1000
 		n.start(0)
 		n.pay(0, 0)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/consensus"
 	"kestrel/internal/protocol/election"
 	"kestrel/internal/state/fsync"
 	"kestrel/internal/wait"
@@ -31,10 +32,17 @@ type trustAnswer struct {
 	Until time.Time
 	// Refusal is empty if the validator has obeyed, and Outcome then says what it has done.
 	Refusal, Outcome string
+	// Early says that the refusal is errTooEarly, and so will pass.
+	Early bool
 }
+
+// errTooEarly keeps a validator that goes on without others from voting while another host may hold a valid marker for its seat.
+// Too few peers then learn of its incarnation for that host to be sure of meeting one.
+var errTooEarly = errors.New("the validator has only just started")
 
 // TrustDisk tells the validator that is waiting on this data folder to go on with its disk as it is, and returns what it has done.
 // If the disk is empty, every absent validator must be named. The order lasts for one start only, and may undo final payments.
+// If any are absent, it takes effect only once the validator has run for consensus.MarkerLifetime, and the call waits for that.
 func TrustDisk(ctx context.Context, data string, without ...chain.Validator) (outcome string, err error) {
 	request, reply := filepath.Join(data, trustFile), filepath.Join(data, answerFile)
 	order := trustOrder{Until: time.Now().Add(orderLifetime), Without: without}
@@ -45,8 +53,15 @@ func TrustDisk(ctx context.Context, data string, without ...chain.Validator) (ou
 	defer os.Remove(reply)
 	var answer trustAnswer
 	for time.Since(order.Until) < 2*operatorPoll && wait.For(ctx, operatorPoll/4) {
-		if readJSON(reply, &answer) == nil && answer.Until.Equal(order.Until) && answer.Refusal == "" {
+		switch {
+		case readJSON(reply, &answer) != nil || !answer.Until.Equal(order.Until):
+		case answer.Refusal == "":
 			return answer.Outcome, nil
+		case answer.Early && time.Until(order.Until) < orderLifetime/2:
+			order.Until = time.Now().Add(orderLifetime)
+			if err := writeJSON(request, order); err != nil {
+				return "", err
+			}
 		}
 	}
 	if ctx.Err() == nil && answer.Until.Equal(order.Until) {
@@ -68,7 +83,7 @@ func (n *node) takeTrustOrder(ctx context.Context) error {
 	n.post(func() {
 		answer := trustAnswer{Until: order.Until}
 		if outcome, err := n.trustDisk(order); err != nil {
-			answer.Refusal = err.Error()
+			answer.Refusal, answer.Early = err.Error(), errors.Is(err, errTooEarly)
 		} else {
 			answer.Outcome = outcome
 			n.Log.Warn("trusting this disk on the operator's word; if it is old or empty, final payments may be undone")
@@ -90,6 +105,7 @@ func (n *node) takeTrustOrder(ctx context.Context) error {
 func (n *node) trustDisk(order trustOrder) (outcome string, err error) {
 	w, network := n.core.View().Wait, n.replica.Network()
 	follower, locked := n.relays.FurthestFollower()
+	beyond, _ := n.Awaits()
 	switch {
 	case time.Now().After(order.Until):
 		return "", errors.New("the validator was too slow to take the order")
@@ -100,9 +116,11 @@ func (n *node) trustDisk(order trustOrder) (outcome string, err error) {
 		return "", errors.New("this validator's disk is not in doubt, or it needs no help; 'kestrel status' says what it waits for")
 	case w.NoChain || w.LacksMajority(network) && len(w.Stopped) == 0:
 		return "", errors.New(n.describeWait(w, network))
-	case locked > w.Furthest:
-		return "", fmt.Errorf("the read node at %s has locked partial block %d, and no validator in touch has more than %d. Going on would undo what it holds, "+
-			"and then halt the chain on a fork: see 'Most disks are lost' in the runbook", follower, locked, w.Furthest)
+	case locked > beyond:
+		return "", fmt.Errorf("the read node at %s has locked partial block %d, and this validator has been able to fetch only up to %d. Going on would undo what it holds, "+
+			"and then halt the chain on a fork: see 'Most disks are lost' in the runbook", follower, locked, n.replica.Tips().Locked.Seq)
+	case len(w.Absent) > 0 && n.Clock.Uptime()-n.startedAt <= consensus.MarkerLifetime:
+		return "", errTooEarly
 	}
 	err = n.core.TrustDisk(order.Without...)
 	if absent, ok := errors.AsType[*election.AbsentError](err); ok {
@@ -112,6 +130,17 @@ func (n *node) trustDisk(order trustOrder) (outcome string, err error) {
 		return "The validator has written its empty disk off. Once enough have, and while all are in touch, the chain goes on from the longest log that any has.", err
 	}
 	return fmt.Sprintf("The validator now trusts its disk, and no longer waits for validators [%s]. The chain resumes once enough validators are sure of theirs.", listValidators(w.Absent)), err
+}
+
+// Awaits implements relay.Recipient. A lock up to the settled seq may be of the losing side.
+func (n *node) Awaits() (beyond uint64, waiting bool) {
+	return max(n.replica.Tips().Locked.Seq, n.ForksSettledThrough), n.currentView().Wait.Missing > 0
+}
+
+// TakesHistory implements relay.Recipient.
+func (n *node) TakesHistory() bool {
+	view := n.currentView()
+	return view.Stranded && view.Wait.Missing > 0 && !view.Wait.LacksMajority(n.replica.Network())
 }
 
 func readJSON(path string, value any) error {

@@ -199,7 +199,7 @@ func (n *node) serve(stop context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	n.done, n.backfill = ctx.Done(), n.newBackfill()
 	n.relays = relay.NewServer(relay.ServerConfig{
-		Genesis: n.Genesis, Replica: n.replica, Health: n.Health, Submit: n.Submit, Allowed: n.RelayTo, Trusted: n.Trusted,
+		Genesis: n.Genesis, Replica: n.replica, Health: n.Health, Submit: n.Submit, Recipient: n, Allowed: n.RelayTo, Trusted: n.Trusted,
 		Net: n.Net, Log: n.Log, Metrics: n.daemon.Metrics,
 	})
 	group.Go(func() error {

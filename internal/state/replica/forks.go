@@ -285,6 +285,9 @@ func (f *Forks) conflict(ours, theirs *chain.LockProof) error {
 	if err := theirs.VerifyInEpoch(f.replica.Network()); err != nil {
 		return err
 	}
+	if f.UnsureOfSide() && theirs.Certificate.Seq > f.settled.through {
+		return f.giveUpSide()
+	}
 	if ours != nil {
 		// This fails only if our own rows prove nothing, which is no fault of the sender's.
 		_ = f.record(&chain.Fork{First: *ours, Second: *theirs}, f.settled.born)

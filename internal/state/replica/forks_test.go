@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/state/ancestry"
 	"kestrel/internal/state/replica"
 )
@@ -70,5 +71,19 @@ func TestAPartialBlockWithFalseAncestorsIsRefused(t *testing.T) {
 	frame.Header.Ancestors[0]++
 	if _, err := node.Verify(node.Head(), &frame); err == nil {
 		t.Fatal("it was accepted")
+	}
+}
+
+func TestAnEmptiedReadNodeGivesUpTheLosingSideOnceTheOtherHasPassedTheSettledSeq(t *testing.T) {
+	network := chaintest.NewNetwork(3, 2, 1000)
+	winner, loser, misled := network.NewNode(replica.Options{}), network.NewNode(replica.Options{}), network.NewNode(replica.Options{ForksSettledThrough: 2})
+	loser.Finalize(network.Purchase(0, 1, 1))
+	misled.Follow(loser)
+	for seq := 1; seq <= 3; seq++ {
+		winner.Finalize()
+		proof, _ := winner.Forks().Prove(1)
+		if err := misled.Forks().Check(proof); errors.Is(err, replica.ErrLosingSide) != (seq > 2) {
+			t.Errorf("a lock at %d gives %v", seq, err)
+		}
 	}
 }

@@ -1,0 +1,188 @@
+package relay
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/catchup"
+	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/state/replica"
+)
+
+// When most validators have lost their disks, a read node may hold the only copy of the last final blocks.
+// So a validator that is waiting asks each follower that claims a later lock to prove it, and then to hand the blocks back.
+
+const (
+	// maxProof bounds the answer of a follower that has proven nothing yet, and maxHandback any other.
+	maxProof, maxHandback = 1 << 20, 4 << 20
+	// pieceSize is how much of an answer one message carries.
+	pieceSize = maxUpward / 2
+	// runSize is about how many bytes of history one answer has.
+	runSize = 256 << 10
+)
+
+// A Recipient is a validator's chain, as far as followers may add to it. Any goroutine may call its methods.
+type Recipient interface {
+	// Awaits reports whether the validator waits for others before it votes, and beyond which seq a lock would be news to it.
+	Awaits() (beyond uint64, waiting bool)
+	// TakesHistory reports whether no validator can bring it on, although a majority is in touch.
+	TakesHistory() bool
+	TakeHistory(run []chainlog.Fetched, certificate *chain.Certificate) error
+}
+
+// wantBack asks a follower for the epochs after one and its latest certificate, and for its history from a seq unless that is 0.
+type wantBack struct {
+	epoch chain.Epoch
+	from  uint64
+}
+
+func (w wantBack) encode() []byte {
+	return binary.AppendUvarint(binary.BigEndian.AppendUint32([]byte{kindWantBack}, uint32(w.epoch)), w.from)
+}
+
+// A piece is part of the answer.
+type piece struct {
+	last bool
+	data []byte
+}
+
+func (p piece) encode() []byte { return append(chain.AppendBool([]byte{kindPiece}, p.last), p.data...) }
+
+// handBack answers a validator, and returns how many bytes that took.
+func (d *downstream) handBack(want wantBack) int {
+	r := d.follower.config.Replica.Reader
+	lock, run := cmp.Or(r.LatestLock(), &chain.Anchor{Certificate: new(chain.Certificate)}), new(catchup.StoredHistory)
+	if want.from != 0 {
+		run = lockedRun(r, want.from)
+	}
+	answer := run.Append(lock.Certificate.Append(r.Begun().ProofsAfter(want.epoch).Append(nil)))
+	for part := range slices.Chunk(answer, pieceSize) {
+		d.send(piece{data: part}.encode())
+	}
+	d.send(piece{last: true}.encode())
+	return len(answer)
+}
+
+// lockedRun returns some locked headers with their receipts, which is all that a read node keeps. It ends at a certificate if it can.
+func lockedRun(r *replica.Reader, from uint64) *catchup.StoredHistory {
+	run, certified := &catchup.StoredHistory{Brief: true, Bare: true}, 0
+	for seq, size := from, 0; seq <= r.Tips().Locked.Seq && len(run.Wholes) < catchup.MaxRun && size < runSize; seq++ {
+		header, err := r.Header(seq)
+		if err != nil {
+			break
+		}
+		receipts, err := r.StoredReceipts(header)
+		if err != nil {
+			break
+		}
+		run.Wholes, size = append(run.Wholes, append(chain.AppendCount(header.Append(nil), len(receipts)), receipts...)), size+len(receipts)
+		if found := r.Certificate(seq); found != nil && found.Seq == seq {
+			run.Certificate, certified = found, len(run.Wholes)
+		}
+	}
+	if run.Certificate != nil {
+		run.Wholes = run.Wholes[:certified]
+	}
+	return run
+}
+
+// A handback is the validator's end. But for proven, it belongs to the goroutine that reads the link.
+type handback struct {
+	// proven is the seq of the latest certificate that the follower has shown.
+	proven atomic.Uint64
+	// room is how many more bytes the answer may have, or 0 if none is awaited.
+	room   int
+	answer []byte
+	// next is the seq after the runs that wait in the assembler for a certificate, or 0.
+	next      uint64
+	assembler catchup.Assembler
+}
+
+// askBack asks about a lock that the follower claims, if the validator wants it.
+func (s *session) askBack(claimed uint64) {
+	h, recipient, r := &s.handback, s.server.config.Recipient, s.server.config.Replica
+	if recipient == nil || h.room != 0 {
+		return
+	}
+	beyond, waiting := recipient.Awaits()
+	switch want := (wantBack{epoch: r.Network().Epoch}); {
+	case !waiting || claimed <= beyond:
+	case h.proven.Load() <= beyond:
+		h.room = maxProof
+		s.send(want.encode())
+	case recipient.TakesHistory():
+		h.room, want.from = maxHandback, cmp.Or(h.next, r.Tips().Locked.Seq+1)
+		s.send(want.encode())
+	}
+}
+
+// takePiece fails if the follower lied.
+func (s *session) takePiece(p piece) error {
+	h := &s.handback
+	if h.room -= len(p.data) + 1; h.room <= 0 {
+		return errors.New("more history than was asked for")
+	}
+	if h.answer = append(h.answer, p.data...); !p.last {
+		return nil
+	}
+	answer := h.answer
+	h.room, h.answer = 0, nil
+	more, err := s.takeBack(answer)
+	if more {
+		s.askBack(h.proven.Load())
+	} else {
+		h.next, h.assembler = 0, catchup.Assembler{}
+	}
+	if errors.Is(err, chain.ErrEpoch) { // it is on a branch that a restart has undone
+		return nil
+	}
+	return err
+}
+
+// takeBack reports whether the answer has brought the validator on.
+func (s *session) takeBack(answer []byte) (more bool, err error) {
+	var proofs chain.EpochProofs
+	var certificate chain.Certificate
+	var history catchup.History
+	h, r, d := &s.handback, s.server.config.Replica, chain.NewDecoder(answer)
+	proofs.Read(d)
+	certificate.Read(d)
+	history.Read(d)
+	if err = d.Finish(); err == nil {
+		err = r.Learn(proofs...)
+	}
+	if err == nil {
+		err = r.Network().VerifyCertificate(&certificate)
+	}
+	if err != nil {
+		return false, err
+	}
+	more = h.proven.Swap(certificate.Seq) < certificate.Seq
+	if len(history.Wholes) == 0 || !isRecent(r.Network(), history.Wholes[0].Term.Epoch()) || !s.server.config.Recipient.TakesHistory() {
+		return more, nil
+	}
+	if err = history.Check(r.Network()); err == nil {
+		err = history.DecodeReceipts(r)
+	}
+	if err != nil {
+		return false, err
+	}
+	run, err := h.assembler.Add(&history)
+	if err != nil || run == nil {
+		h.next = history.Wholes[len(history.Wholes)-1].Seq + 1
+		return err == nil, err
+	}
+	before := r.Tips().Locked.Seq
+	h.next = 0
+	// A refusal is no lie: another node may have been quicker.
+	return s.server.config.Recipient.TakeHistory(run, history.Certificate) == nil && history.Certificate.Seq > before, nil
+}
+
+// isRecent reports whether an epoch is one of the last two. Enough older keys could sign a false past.
+func isRecent(network *chain.Network, epoch chain.Epoch) bool {
+	return epoch == network.Epoch || epoch == network.Base.Term.Epoch()
+}
