@@ -62,7 +62,7 @@ func TestAFollowersLockCountsOnlyOnceItIsProven(t *testing.T) {
 				t.Errorf("after %s, the lock counts as %d, and the link has ended: %v", name, proven, len(ended) > 0)
 			}
 			cancel()
-			<-ended
+			t.Log(<-ended)
 		}
 	})
 }
