@@ -14,8 +14,8 @@ import (
 	"kestrel/audit/wire"
 )
 
-// TestAudit records a small real network under faults. The record must hold no wrong answer; how long
-// anything took is not asserted. Then each planted lie, alone in a copy of that record, must be caught.
+// TestAudit records a small real network under faults. The record must hold no wrong answer. What was late is
+// only logged, since the test shares its machine. Then each planted lie, alone in a copy of that record, must be caught.
 func TestAudit(t *testing.T) {
 	recordAndLie(t, lies, experiment{
 		dir: t.TempDir(), validators: 3, readers: 2, load: record.Config{Rate: 50, Seed: 1},
@@ -70,6 +70,8 @@ func recordAndLie(t *testing.T, lies []lie, e experiment) {
 	}
 	if report := check.Check(load(), record.Opening(), e.calm, check.Crowd{}); len(report.Wrong) > 0 {
 		t.Fatal(report)
+	} else if len(report.Late) > 0 {
+		t.Logf("tolerated on a shared machine:\n%s", report)
 	}
 	for _, lie := range lies {
 		t.Run(lie.rule, func(t *testing.T) {

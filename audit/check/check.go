@@ -110,6 +110,30 @@ func (c *checker) calm(at int64) bool {
 	})
 }
 
+// feltAt says whether a payment of that time can have met the fault, or its aftermath.
+func feltAt(f record.Entry, at int64) bool { return f.Start <= at+verdictMS && at < f.End+recoveryMS }
+
+// touches says whether the fault struck any of these nodes.
+func touches(f record.Entry, nodes []string) bool {
+	return len(f.Touched) == 0 || slices.ContainsFunc(nodes, func(node string) bool { return slices.Contains(f.Touched, node) })
+}
+
+// connected says whether these nodes were with a connected majority for a payment of that time.
+// A record without faults does not say what happened after its calm.
+func (c *checker) connected(at int64, nodes ...string) bool {
+	return len(c.faults) > 0 && !slices.ContainsFunc(c.faults, func(f record.Entry) bool {
+		return feltAt(f, at) && (!f.Majority || touches(f, nodes))
+	})
+}
+
+// spared says whether a payment of that time, through these nodes, was beyond the reach of every fault.
+// A fault strikes the proposer first, so its beginning reaches everyone.
+func (c *checker) spared(at int64, nodes ...string) bool {
+	return c.calm(at) || c.connected(at, nodes...) && !slices.ContainsFunc(c.faults, func(f record.Entry) bool {
+		return feltAt(f, at) && at < f.Start+verdictMS
+	})
+}
+
 // overloaded says whether the lab was making an overload then, or had ended one less than a verdict's time before.
 func (c *checker) overloaded(at int64) bool {
 	return slices.ContainsFunc(c.faults, func(f record.Entry) bool { return f.Overload && f.Start <= at && at < f.End+verdictMS })

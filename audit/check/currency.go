@@ -12,8 +12,10 @@ import (
 const (
 	// staleMS is twice the longest that docs/read-nodes.md lets a node go without a new head.
 	staleMS = 1000
-	// haltMS is how long a connected majority may go without a final block. No page gives a figure.
-	haltMS = 2500
+	// haltMS is how long a connected majority may go without a final block: any longer, and a verdict is late.
+	haltMS = verdictMS
+	// resumeMS is the same for a majority that has only just returned.
+	resumeMS = 2500
 )
 
 // sightings holds, by seq, when any client first heard of that partial block or a later one.
@@ -101,12 +103,17 @@ func (c *checker) progress(final sightings) {
 		}
 		from, length := c.longestWithMajority(at, until)
 		c.Counts[longest] = max(c.Counts[longest], int(length))
-		if length >= haltMS {
+		if length >= resumeMS || c.haltsWithoutExcuse(at, until) {
 			const rule = "1 a connected majority keeps finalizing"
 			c.Late[rule] = append(c.Late[rule], fmt.Sprintf("(%s): nothing final after %d for %d ms", c.context(from), seq, length))
 		}
 		at = until
 	}
+}
+
+// haltsWithoutExcuse says whether a period without a final block was too long, although no majority was lost in it.
+func (c *checker) haltsWithoutExcuse(from, until int64) bool {
+	return until-from > haltMS && !slices.ContainsFunc(c.faults, func(f record.Entry) bool { return !f.Majority && f.Start < until && from < f.End })
 }
 
 // longestWithMajority returns the longest part of a period that no fault without a majority touches.

@@ -92,3 +92,43 @@ func TestARetiredKeySignsOnlyForItsOwnEpochAndAMomentMore(t *testing.T) {
 		}
 	}
 }
+
+func TestAHaltOfTwoSecondsIsFoundUnlessAMajorityHasJustReturned(t *testing.T) {
+	for majority, halt := range map[bool]bool{true: true, false: false} {
+		c := checker{Report: newReport(), faults: []record.Entry{{Start: 900, End: 1100, Majority: majority}}, load: record.Entry{End: 4000}}
+		if c.progress(sightings{math.MaxInt64, 1000, 3000, 3500}); halt != (len(c.Late) > 0) {
+			t.Errorf("after a fault that left a majority (%v): %v", majority, c.Late)
+		}
+	}
+}
+
+// The fault lasts for the first 5 s, and the sends are for lane 0.
+func TestAFaultExcusesOnlyItsOwnNodesAndMoments(t *testing.T) {
+	const refusal, verdict = "9 within capacity nothing valid is refused", "8 the verdict takes at most 1.5 s while a majority is connected"
+	under := func(majority bool, touched ...string) checker {
+		fault := record.Entry{Start: origin, End: origin + 5000, Majority: majority, Touched: touched}
+		return checker{faults: []record.Entry{fault}, load: record.Entry{Validators: []string{"lane"}}}
+	}
+	cutOff := func(at int64) record.Entry {
+		e := refused("cut_off", at, at, 20_000)
+		e.Node = "door"
+		return e
+	}
+	expectBroken(t, under(true, "other"), cutOff(3000), refusal)
+	expectBroken(t, under(true, "other"), cutOff(1000), "")
+	expectBroken(t, under(true, "door"), cutOff(3000), "")
+	expectBroken(t, under(true, "lane"), cutOff(8000), "")
+	expectBroken(t, under(true, "lane"), cutOff(9000), refusal)
+	expectBroken(t, under(true), cutOff(3000), "")
+	expectBroken(t, under(false, "other"), cutOff(3000), "")
+
+	send := refused("", 100, 110, 10_000)
+	send.Error, send.Result = nil, &wire.Result{Acceptance: &wire.Acceptance{}}
+	told := func(c checker) checker {
+		c.entries = []record.Entry{{Kind: "payment", Node: "first"}, {Kind: "payment", Node: "second", End: origin + 1700, Result: &wire.Result{State: "dropped"}}}
+		return c
+	}
+	expectBroken(t, told(under(true, "lane")), send, verdict)
+	expectBroken(t, told(under(true, "first")), send, "")
+	expectBroken(t, told(under(false, "other")), send, "")
+}

@@ -11,6 +11,8 @@ import (
 const (
 	slotMS    = 500
 	verdictMS = 3 * slotMS
+	// recoveryMS is what a node has after a fault: 1.5 s to rejoin, and the 2 s in which all must be well again.
+	recoveryMS = 3500
 )
 
 // sends follows each send from the door to its verdict.
@@ -18,7 +20,7 @@ func (c *checker) sends() {
 	c.offered = c.demand()
 	questions := map[string][]int{}
 	for line, e := range c.entries {
-		if e.Kind == "payment" && e.Result != nil {
+		if e.Kind == "payment" {
 			questions[e.Client] = append(questions[e.Client], line)
 		}
 	}
@@ -66,7 +68,7 @@ func (c *checker) refusal(line int, e record.Entry) {
 	case reason == "expired" && e.End+verdictMS >= int64(p.Expiry)*1000:
 	case !slices.Contains([]string{"overloaded", "cut_off", "outcome_unknown", "behind", "pruned"}, reason):
 		c.wrong("9 a valid payment is not called invalid", line, "%s: %s", reason, e.Error.Message)
-	case c.calm(e.End):
+	case c.spared(e.End, e.Node, c.nodeOf(p.Lane)):
 		c.late("9 within capacity nothing valid is refused", line, "%s: %s", reason, e.Error.Message)
 	case reason == "overloaded" && e.End-e.Start > slotMS:
 		c.late("9 an overloaded validator refuses at once", line, "after %d ms", e.End-e.Start)
@@ -79,6 +81,14 @@ func (c *checker) refusal(line int, e record.Entry) {
 	}
 }
 
+// nodeOf returns the validator of a lane, if the record says which node that is.
+func (c *checker) nodeOf(lane int) string {
+	if lane < len(c.load.Validators) {
+		return c.load.Validators[lane]
+	}
+	return ""
+}
+
 // acceptance reports whether the send was never called dropped.
 func (c *checker) acceptance(line int, e record.Entry, questions []int) bool {
 	accepted := *e.Result.Acceptance
@@ -86,7 +96,7 @@ func (c *checker) acceptance(line int, e record.Entry, questions []int) bool {
 	if included && !slices.Contains(c.inclusions[e.Params.Payment], accepted) {
 		c.wrong("2 a sub-block holds all that it accepted", line, "%+v lacks the payment", accepted)
 	}
-	if c.calm(e.End) {
+	if c.spared(e.End, e.Node, c.nodeOf(accepted.Lane)) {
 		c.Counts["accepted without faults"]++
 		if now := uint64(e.End / slotMS); !included || slot > now+1 {
 			c.late("5 a payment is in the very next block", line, "accepted in slot %d, included in %d", now, slot)
@@ -99,16 +109,23 @@ func (c *checker) acceptance(line int, e record.Entry, questions []int) bool {
 		}
 	}
 	decided, dropped := false, false
+	var asked []string
 	for _, at := range questions {
 		q := c.entries[at]
+		if asked = append(asked, q.Node); q.Result == nil {
+			continue
+		}
 		switch q.Result.State {
 		case "final", "expired", "dropped":
 			decided, dropped = true, dropped || q.Result.State != "final"
-			if q.End-e.End > verdictMS && c.calm(e.End) {
-				c.late("8 the verdict takes at most 1.5 s without faults", at, "%d ms", q.End-e.End)
-			}
-			if q.End-e.End > verdictMS && c.overloaded(e.End) {
-				c.late("8 the verdict takes at most 1.5 s under overload", at, "%d ms", q.End-e.End)
+			switch wait := q.End - e.End; {
+			case wait <= verdictMS:
+			case c.calm(e.End):
+				c.late("8 the verdict takes at most 1.5 s without faults", at, "%d ms", wait)
+			case c.overloaded(e.End):
+				c.late("8 the verdict takes at most 1.5 s under overload", at, "%d ms", wait)
+			case c.connected(e.End, asked...):
+				c.late("8 the verdict takes at most 1.5 s while a majority is connected", at, "%d ms", wait)
 			}
 		default:
 			if q.Params.Wait == "final" && !q.Result.AsOf.Stale && (q.End-q.Start >= q.Params.TimeoutMS || q.Start-e.End > verdictMS) {
@@ -117,7 +134,7 @@ func (c *checker) acceptance(line int, e record.Entry, questions []int) bool {
 		}
 	}
 	if !decided {
-		c.wrong("8 every acceptance gets a verdict", line, "none in %d answers", len(questions))
+		c.wrong("8 every acceptance gets a verdict", line, "none in %d questions", len(questions))
 	}
 	return !dropped
 }

@@ -151,7 +151,7 @@ func (c *checker) revoke(line int, s *stream, e *wire.Event) {
 	if at.Seq > s.head || s.contradicts(at.Seq, at.Hash) {
 		c.wrong(announced, line, "revoked to %+v, which does not stand", at)
 	}
-	if entry.End < c.calmEnd || c.calm(entry.End) {
+	if entry.End < c.calmEnd || c.spared(entry.End, entry.Node) {
 		c.late("7 without faults nothing is revoked", line, "from %d to %d", s.head, at.Seq)
 	}
 	if entry.Node != s.node {

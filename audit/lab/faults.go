@@ -67,12 +67,32 @@ func (l *Lab) proposer() int {
 	return max(0, answer.Result.Proposer)
 }
 
+// victims returns the nodes of a fault that strikes once and leaves the rest alone, and nil for any other.
+func (f fault) victims(minority, some, someReaders []int) []int {
+	switch f.name {
+	case "kill", "partition":
+		return slices.Concat(minority, someReaders)
+	case "wipe", "rewind", "pause", "damage", "crash-loop":
+		return slices.Concat(some, someReaders)
+	case "mute", "deafen":
+		return some
+	case "bridge", "thin-minority":
+		return minority
+	case "readers":
+		return f.all()[f.validators:]
+	}
+	return nil
+}
+
 func (f fault) apply(ctx context.Context) (entry record.Entry) {
 	minority := f.order[:(f.validators-1)/2]
 	some := minority[:1+f.dice.IntN(len(minority))]
 	readers := f.all()[f.validators:]
 	someReaders := readers[:len(readers)/2]
 	entry = record.Entry{Kind: record.Fault, Start: record.Now(), Majority: true, Note: fmt.Sprint(f.name, " ", f.order, " ", len(some))}
+	for _, i := range f.victims(minority, some, someReaders) {
+		entry.Touched = append(entry.Touched, f.URLs[i])
+	}
 	defer func() { entry.End, entry.Note = record.Now(), entry.Note+loadAverage(); f.log.Add(entry) }()
 	switch f.name {
 	case "copy-disks":

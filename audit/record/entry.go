@@ -44,6 +44,10 @@ type Entry struct {
 	Majority bool `json:"majority,omitzero"` // a fault that leaves a running, connected majority
 	Harmless bool `json:"harmless,omitzero"` // a fault that is promised to cost nothing, and is judged as if there were none
 	Overload bool `json:"overload,omitzero"` // a fault that leaves too few processors or too little bandwidth for the traffic
+	// Validators are the nodes of a load's lanes.
+	Validators []string `json:"validators,omitzero"`
+	// Touched are the nodes that a fault struck. Without any, it may have struck all.
+	Touched []string `json:"touched,omitzero"`
 
 	// These describe a fault of wrong clocks for whoever reads the record. They excuse nothing.
 	Clocks   []int `json:"clocks,omitzero"`    // the validators, by place in the genesis, whose clocks were wrong for the whole of a fault

@@ -70,7 +70,7 @@ func Run(ctx context.Context, config Config, log *Log, during func() error) erro
 	start := Now()
 	err := during()
 	stopShopping()
-	log.Add(Entry{Kind: Load, Start: start, End: Now()})
+	log.Add(Entry{Kind: Load, Start: start, End: Now(), Validators: config.Validators})
 	shoppers.Wait()
 	stopWatching()
 	watchers.Wait()

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"kestrel/internal/lab/bench"
-	"kestrel/internal/lab/check"
 	"kestrel/internal/lab/load"
 	"kestrel/internal/lab/report"
 	"kestrel/internal/lab/scenario"
@@ -32,7 +31,7 @@ type benchCommand struct {
 	Scenario        string         `type:"existingfile" help:"Take the network, the load and the faults from this file."`
 	Seed            *uint64        `help:"The seed of the mix and of random faults (default: a new one)."`
 	RandomFaults    bool           `help:"Add faults drawn from the seed."`
-	Strict          bool           `help:"The machine has room for the load: let no stall or overload excuse a drop, refusal or revocation."`
+	Rigour          rigourFlags    `embed:""`
 	History         string         `type:"path" help:"Keep the history in this file."`
 	HTML            string         `type:"path" placeholder:"FILE" help:"Also write the report as one web page, with a plot."`
 	Spans           load.SpanQuery `embed:""`
@@ -50,7 +49,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 			LaterAccounts: shape.LaterAccounts, Map: shape.Map, Rate: c.Rate, Duration: scenario.Duration(c.Duration),
 		},
 		Seed: seedOrNew(c.Seed), EthShare: c.EthShare, RandomFaults: c.RandomFaults, Dir: shape.Dir,
-		History: c.History, Clients: c.Clients, GoClientPercent: c.GoClientPercent, JSONSends: c.JSONSends, Spans: c.Spans, Limits: check.Limits{Strict: c.Strict}, Progress: os.Stderr,
+		History: c.History, Clients: c.Clients, GoClientPercent: c.GoClientPercent, JSONSends: c.JSONSends, Spans: c.Spans, Limits: c.Rigour.limits(), Progress: os.Stderr,
 		Command: "kestrel " + strings.Join(os.Args[1:], " "),
 	}
 	if c.Scenario != "" {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"kestrel/chain"
-	"kestrel/internal/lab/check"
 	"kestrel/internal/lab/hosts"
 	"kestrel/internal/lab/load"
 	"kestrel/internal/lab/scenario"
@@ -105,13 +104,13 @@ func (c *hostsStepCommand) Run(ctx context.Context) error {
 type hostsMergeCommand struct {
 	Folder string `arg:"" type:"existingdir" help:"The run's folder, with each host's results in hostN. It gets report.json."`
 
-	Strict bool           `help:"The hosts had room for the load: let no stall or overload excuse a drop, refusal or revocation."`
+	Rigour rigourFlags    `embed:""`
 	Spans  load.SpanQuery `embed:""`
 	JSON   bool           `help:"End with the report as one line of JSON."`
 }
 
 func (c *hostsMergeCommand) Run(ctx context.Context) error {
-	report, err := hosts.Merge(ctx, c.Folder, c.Spans, check.Limits{Strict: c.Strict})
+	report, err := hosts.Merge(ctx, c.Folder, c.Spans, c.Rigour.limits())
 	if err != nil {
 		return err
 	}

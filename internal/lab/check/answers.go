@@ -24,9 +24,18 @@ func (h *host) checkPosition(node string, at time.Time, p chain.Position, level 
 	case level >= chain.Locked:
 		h.violate(Durable, "something locked or final is not in the chain", evidence, node, p.Seq, p.Hash, level, h.tip().Seq)
 	case p.Seq <= h.tip().Seq:
-		h.upset(harmDisorder, at, "", AnnouncedRollback, "provisional state was undone, without a fault", evidence, node, p.Seq, p.Hash, level, h.tip().Seq)
+		h.upset(h.undoing(p, at), AnnouncedRollback, "provisional state was undone, without a fault", evidence, node, p.Seq, p.Hash, level, h.tip().Seq)
 	}
 	return false
+}
+
+// undoing is the harm of losing what was provisional at a position, which the chain must reach. A client may hear of that much later.
+func (c *checker) undoing(p chain.Position, at time.Time) harm {
+	h := harmAt(harmDisorder, at)
+	if p.Seq > 1 && p.Seq <= c.tip().Seq {
+		h.began = c.clock.startOf(c.partials[p.Seq-1].header.Slot + 1)
+	}
+	return h
 }
 
 // checkAsOf checks the position that an answer reflects, and reports whether the chain has it.
@@ -90,7 +99,7 @@ func (h *host) reply(e history.Exchange, id chain.ID, lastSlot chain.Slot, r *hi
 		h.compareReceipt(e.Node, r.Receipt, Durable)
 	case api.StateFinal:
 		if p := h.compareReceipt(e.Node, r.Receipt, Durable); p != nil {
-			p.told.keepEarlier(h.momentOf(e.Answered))
+			p.tell(h.momentOf(e.Answered), h.hindered(e, e.Answered))
 			if r.Receipt.Seq > known.Seq {
 				h.violate(Durable, "an open block was called final", "%s on %v as of partial block %d", e.Node, id, r.AsOf.Seq)
 			}

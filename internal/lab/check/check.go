@@ -12,33 +12,6 @@ import (
 	"kestrel/internal/lab/history"
 )
 
-// Limits govern the rules that speak of time. The zero value is generous
-// enough for a slow, shared machine.
-type Limits struct {
-	// Halt is how long a majority may be up without finalizing. The default is 30 s.
-	Halt time.Duration
-	// Stale is how long after a block was final a node may still pass off an
-	// earlier state as current. The default is 5 s.
-	Stale time.Duration
-	// Recovery is how long after its end a fault still excuses drops, refusals
-	// and revocations. The default is 30 s.
-	Recovery time.Duration
-	// Verdict, if set, is how long an acceptance may wait for its verdict.
-	Verdict time.Duration
-	// Strict says that the machines had room for the load. Then only a fault excuses
-	// anything. Otherwise a stall that shows in the history does too, and so does overload.
-	Strict bool
-	// Faults are those that the histories could not record, because others caused them.
-	Faults []history.Fault
-}
-
-func (l Limits) withDefaults() Limits {
-	l.Halt = cmp.Or(l.Halt, 30*time.Second)
-	l.Stale = cmp.Or(l.Stale, 5*time.Second)
-	l.Recovery = cmp.Or(l.Recovery, 30*time.Second)
-	return l
-}
-
 // ErrIncomplete is wrapped by every error about histories that lack what a check needs.
 var ErrIncomplete = errors.New("incomplete history")
 
@@ -77,14 +50,16 @@ func Files(ctx context.Context, paths []string, limits Limits) (*Report, error) 
 	c.checkTotal()
 	c.checkProgress()
 	c.checkUpsets()
-	return &Report{Violations: c.violations(), Figures: c.figures}, nil
+	return &Report{Violations: c.violations(), Tolerated: c.tolerated.violations(), Figures: c.figures}, nil
 }
 
 // A checker holds what the histories of one run have shown so far.
 type checker struct {
 	findings
-	limits  Limits
-	figures Figures
+	tolerated       findings
+	limits          Limits
+	promised, outer bounds
+	figures         Figures
 
 	network *chain.Network
 	start   time.Time
@@ -108,7 +83,9 @@ type checker struct {
 
 func newChecker(limits Limits) *checker {
 	return &checker{
-		limits:     limits.withDefaults(),
+		limits:     limits,
+		promised:   limits.over(promisedBounds),
+		outer:      limits.over(outerBounds),
 		money:      newMoneyTally(),
 		settled:    replayMemory{},
 		workers:    newWorkers(),

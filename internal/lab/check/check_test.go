@@ -42,11 +42,6 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 			revocation := r.detour(32)
 			revocation.Receipts, revocation.Incomplete = nil, true
 		},
-		"a drop while the machine stalls": func(r *run) {
-			send := r.lose(32)
-			send.Answered = send.Asked.Add(time.Second)
-			r.reportDropped(send, 45)
-		},
 		"a refusal of bytes that another send got accepted": func(r *run) {
 			again := *r.send(33, ordinary)
 			again.Reply, again.Error = nil, api.Refusef(api.CodeOverloaded, "full").After(time.Second)
@@ -103,9 +98,13 @@ func TestEachPlantedViolationIsCaught(t *testing.T) {
 			if r.play(); p.inRecords != nil {
 				p.inRecords(r)
 			}
-			report := r.check(t, p.limits)
-			if !slices.ContainsFunc(report.Violations, func(v Violation) bool { return v.Promise == p.promise && v.Rule == p.rule }) {
-				t.Fatalf("want %v: %s\ngot %v", p.promise, p.rule, report)
+			shared := p.limits
+			shared.SharedMachine = true
+			report := r.check(t, shared)
+			for _, report := range []*Report{report, r.check(t, p.limits)} {
+				if !slices.ContainsFunc(report.Violations, func(v Violation) bool { return v.Promise == p.promise && v.Rule == p.rule }) {
+					t.Fatalf("want %v: %s\ngot %v", p.promise, p.rule, report)
+				}
 			}
 			for _, v := range report.Violations {
 				if v.Promise != p.promise && v.Promise != p.also {

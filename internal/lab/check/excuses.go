@@ -8,20 +8,37 @@ import (
 	"kestrel/internal/lab/history"
 )
 
-// A harm is a kind of upset. Faults that leave every node running and in reach excuse only some kinds.
-type harm uint8
+// A harm is one case of an upset.
+type harm struct {
+	kind harmKind
+	// at is when it showed, and began when the payment or the partial block that suffered it came about.
+	at, began time.Time
+	// node is where it showed, and lane the validator that the payment was for. Either is empty if it is of no account.
+	node, lane string
+}
+
+func harmAt(kind harmKind, at time.Time) harm { return harm{kind: kind, at: at, began: at} }
+
+func harmTo(s *history.Send, kind harmKind, at time.Time) harm {
+	return harm{kind: kind, at: at, began: at, node: s.Node, lane: validatorName(s.Lane)}
+}
+
+// Faults that leave every node running and in reach excuse only some kinds of harm.
+type harmKind uint8
 
 const (
 	// harmDrop is an accepted payment that was dropped. Its time is that of the acceptance.
-	harmDrop harm = iota
+	harmDrop harmKind = iota
 	// harmRefusal is a valid payment that was turned away.
 	harmRefusal
 	// harmNoReply is a send whose reply never came.
 	harmNoReply
 	// harmNoFarReply is the same for a client at another site than its node.
 	harmNoFarReply
-	// harmDisorder is a revocation, a reset, or a transfer out of turn.
+	// harmDisorder is a revocation or a reset.
 	harmDisorder
+	// harmOvertaking is a transfer out of turn.
+	harmOvertaking
 )
 
 const (
@@ -45,9 +62,9 @@ func takesOut(f *history.Fault) bool {
 	return f.Do != history.DoDelay && f.Do != history.DoRekey && !weakensLinks(f)
 }
 
-// touches reports whether the fault can be felt at a node. One on read nodes
+// mayTouch reports whether the fault could ever be felt at a node. One on read nodes
 // alone is felt only at read nodes, any of which may have followed one of them.
-func touches(f *history.Fault, node string) bool {
+func mayTouch(f *history.Fault, node string) bool {
 	return isReader(node) || slices.ContainsFunc(f.Nodes, func(n string) bool { return !isReader(n) })
 }
 
@@ -56,10 +73,10 @@ func covers(f *history.Fault, at time.Time, before, after time.Duration) bool {
 	return at.After(f.From.Add(-before)) && (f.Until.IsZero() || at.Before(f.Until.Add(after)))
 }
 
-// excuses reports whether the fault allows a harm at this time.
-func (c *checker) excuses(f *history.Fault, kind harm, at time.Time) bool {
+// mayExcuse reports whether the fault is of a kind that can cause a harm, and within the outer bounds of its time.
+func (c *checker) mayExcuse(f *history.Fault, kind harmKind, at time.Time) bool {
 	switch {
-	case f.Do == history.DoRekey || !covers(f, at, foresight, c.limits.Recovery):
+	case f.Do == history.DoRekey || !covers(f, at, foresight, c.outer.recovery):
 		return false
 	case f.Do == history.DoLoss || f.Do == history.DoSlow:
 		return kind == harmRefusal
@@ -110,7 +127,7 @@ func (c *checker) earliestWritten(s *stream, arrived time.Time) time.Time {
 func (c *checker) backlogBegan(s *stream, at time.Time) time.Time {
 	for _, f := range c.faults {
 		pilesUp := f.Do == history.DoVanish && slices.Contains(f.Nodes, s.node) || crosses(f, s.opened)
-		if pilesUp && covers(f, at, 0, c.limits.Stale) {
+		if pilesUp && covers(f, at, 0, c.outer.stale) {
 			return c.backlogBegan(s, f.From)
 		}
 	}

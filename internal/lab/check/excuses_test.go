@@ -9,6 +9,7 @@ import (
 	"kestrel/internal/lab/history"
 )
 
+// Not even a shared machine is forgiven more than this.
 func TestWhatEachFaultOfTheNetworkExcuses(t *testing.T) {
 	dropAt := func(seq uint64) func(*run) { return func(r *run) { r.reportDropped(r.lose(seq), seq+10) } }
 	// Each fault begins at partial block 50, which is 5 s into the run, and never ends.
@@ -49,13 +50,20 @@ func TestWhatEachFaultOfTheNetworkExcuses(t *testing.T) {
 				r := newRun().play()
 				r.add(&history.Fault{Do: do, Nodes: []string{"v0", "v1", "v2"}, From: timeOf(50)})
 				c.plant(r)
-				report := r.check(t, Limits{})
+				report := r.check(t, Limits{SharedMachine: true})
 				if want := strings.Contains(c.excusedBy, do); want != (len(report.Violations) == 0) {
 					t.Errorf("want it excused: %t, got %v", want, report)
 				}
 			})
 		}
 	}
+}
+
+// sharedChecker has read nothing, and is for a shared machine.
+func sharedChecker() *checker {
+	c := newChecker(Limits{SharedMachine: true})
+	c.network = newRun().network
+	return c
 }
 
 func TestALinkThatWidensExcusesNoDrop(t *testing.T) {
@@ -71,10 +79,10 @@ func TestALinkThatWidensExcusesNoDrop(t *testing.T) {
 			"another link was the thinner": {history.Fault{Nodes: []string{"v1"}, Until: timeOf(50), Mbit: 12}, true},
 			"nobody knows what it was":     {history.Fault{Nodes: []string{"v0"}, Until: timeOf(50)}, true},
 		} {
-			checker := newChecker(Limits{})
+			checker := sharedChecker()
 			c.earlier.Do, c.earlier.From = do, timeOf(10)
 			checker.faults = []*history.Fault{&c.earlier, {Do: do, Nodes: []string{"v0"}, From: timeOf(50), Mbit: 100}}
-			checker.upset(harmDrop, timeOf(52), "", Included, "dropped", "a payment")
+			checker.upset(harmAt(harmDrop, timeOf(52)), Included, "dropped", "a payment")
 			if checker.checkUpsets(); c.excused != (len(checker.violations()) == 0) {
 				t.Errorf("%s, %s: got %v", do, name, checker.violations())
 			}
@@ -84,7 +92,7 @@ func TestALinkThatWidensExcusesNoDrop(t *testing.T) {
 
 func TestASlowReadNodeExcusesOnlyRefusalsAtReadNodes(t *testing.T) {
 	for name, c := range map[string]struct {
-		kind    harm
+		kind    harmKind
 		node    string
 		excused bool
 	}{
@@ -95,10 +103,10 @@ func TestASlowReadNodeExcusesOnlyRefusalsAtReadNodes(t *testing.T) {
 		"a drop":                   {harmDrop, "", false},
 		"a lost reply":             {harmNoReply, "r1", false},
 	} {
-		checker := newChecker(Limits{})
+		checker := sharedChecker()
 		checker.faults = []*history.Fault{{Do: history.DoSlow, Nodes: []string{"r0"}, From: timeOf(50), By: history.Offset(time.Second)}}
 		checker.timeReply(history.Exchange{Node: "r0", Asked: timeOf(60), Answered: timeOf(70)}) // That is no stall.
-		checker.upset(c.kind, timeOf(62), c.node, Included, "upset", "something")
+		checker.upset(harm{kind: c.kind, at: timeOf(62), began: timeOf(62), node: c.node}, Included, "upset", "something")
 		if checker.checkUpsets(); c.excused != (len(checker.violations()) == 0) {
 			t.Errorf("%s: got %v", name, checker.violations())
 		}
@@ -122,7 +130,7 @@ func TestHeartbeatsAreJudgedWithoutTheirTimeOnTheWay(t *testing.T) {
 		r.records[len(r.records)-lateHeartbeats-1].(*history.Subscribed).Far = c.far
 		c.fault.From = timeOf(6)
 		r.add(&c.fault)
-		if report := r.check(t, Limits{}); c.excused != (len(report.Violations) == 0) {
+		if report := r.check(t, Limits{SharedMachine: true}); c.excused != (len(report.Violations) == 0) {
 			t.Errorf("%s: %v", name, report)
 		}
 	}
@@ -133,7 +141,7 @@ func TestHeartbeatsThatAVanishedNodeDeliversLateAreJudgedAsOfThen(t *testing.T) 
 		r := newRun().play()
 		r.stall(false)
 		r.fault("vanish", from, 85, "r8")
-		if report := r.check(t, Limits{}); wantViolation != (len(report.Violations) > 0) {
+		if report := r.check(t, Limits{SharedMachine: true}); wantViolation != (len(report.Violations) > 0) {
 			t.Errorf("vanished from partial block %d: %v", from, report)
 		}
 	}
@@ -142,10 +150,10 @@ func TestHeartbeatsThatAVanishedNodeDeliversLateAreJudgedAsOfThen(t *testing.T) 
 func TestAStalledChainExcusesNoDropWhileLinksAreWeak(t *testing.T) {
 	for _, do := range []string{history.DoThrottle, history.DoSqueeze, history.DoLoss} {
 		for seq, wantViolation := range map[uint64]bool{80: true, 200: false} {
-			c := newChecker(Limits{})
+			c := sharedChecker()
 			c.faults = []*history.Fault{{Do: do, Nodes: []string{"v0"}, From: timeOf(50), Until: timeOf(100)}}
 			c.upsets.chainStalls.mark(timeOf(seq), timeOf(seq+5))
-			c.upset(harmDrop, timeOf(seq), "", Included, "dropped", "a payment")
+			c.upset(harmAt(harmDrop, timeOf(seq)), Included, "dropped", "a payment")
 			if c.checkUpsets(); wantViolation != (len(c.violations()) > 0) {
 				t.Errorf("%s, and a drop at partial block %d: got %v", do, seq, c.violations())
 			}

@@ -48,8 +48,8 @@ func (h *host) checkCurrent(e history.Exchange, seq uint64) {
 	if m, passed := h.finalsByNode[e.Node].passed(seq, e.Asked); passed {
 		h.violate(h.freshnessPromise(e.Node, e.Asked), "a node went back on what it had called final",
 			"%s answered as of partial block %d, %v after it had shown %d", e.Node, seq, e.Asked.Sub(m.at), m.seq)
-	} else if m, passed := h.finals.passed(seq, e.Asked.Add(-h.limits.Stale)); passed {
-		h.violate(h.freshnessPromise(e.Node, e.Asked), "an old answer was not marked stale",
+	} else if m, passed := h.finals.passed(seq, e.Asked.Add(-h.promised.stale)); passed {
+		h.blame(e.Asked.Sub(m.at) <= h.outer.stale).violate(h.freshnessPromise(e.Node, e.Asked), "an old answer was not marked stale",
 			"%s answered as of partial block %d, %v after %d was final", e.Node, seq, e.Asked.Sub(m.at), m.seq)
 	}
 }
@@ -59,11 +59,17 @@ func (h *host) checkCurrent(e history.Exchange, seq uint64) {
 const lateHeartbeats = 3
 
 func (h *host) checkHeartbeat(s *stream, e *history.Event) {
-	m, passed := h.finals.passed(e.Position.Seq, h.earliestWritten(s, e.At).Add(-h.limits.Stale))
+	written := h.earliestWritten(s, e.At)
+	m, passed := h.finals.passed(e.Position.Seq, written.Add(-h.promised.stale))
 	if !passed || e.Stale {
-		s.lateHeartbeats = 0
-	} else if s.lateHeartbeats++; s.lateHeartbeats >= lateHeartbeats {
-		h.violate(h.freshnessPromise(s.node, e.At), "a stalled stream was not marked stale",
+		s.lateHeartbeats, s.veryLateHeartbeats = 0, 0
+		return
+	}
+	if s.veryLateHeartbeats++; written.Sub(m.at) <= h.outer.stale {
+		s.veryLateHeartbeats = 0
+	}
+	if s.lateHeartbeats++; s.lateHeartbeats >= lateHeartbeats {
+		h.blame(s.veryLateHeartbeats < lateHeartbeats).violate(h.freshnessPromise(s.node, e.At), "a stalled stream was not marked stale",
 			"%v stood at partial block %d, %v after %d was final", s, e.Position.Seq, e.At.Sub(m.at), m.seq)
 	}
 }

@@ -24,31 +24,20 @@ func (c *checker) checkProgress() {
 
 // checkHalt judges the slots strictly between two others, which have no block.
 func (c *checker) checkHalt(after, before chain.Slot) {
-	var halt, longest time.Duration
-	end := min(before, c.clock.slotAt(c.lastSend))
-	for slot := after + 1; slot < end; slot++ {
-		if halt += chain.SlotDuration; !c.majorityUp(c.clock.startOf(slot)) {
+	longest := c.longestHalt(after, before, c.majorityUp)
+	c.figures.LongestHaltMS = max(c.figures.LongestHaltMS, longest.Milliseconds())
+	if longest > c.outer.halt || c.longestHalt(after, before, c.majorityReady) > c.promised.halt {
+		c.blame(longest <= c.outer.halt).violate(Durable, "a running majority stopped finalizing", "for %v between slots %d and %d", longest, after, before)
+	}
+}
+
+func (c *checker) longestHalt(after, before chain.Slot, hasMajority func(time.Time) bool) (longest time.Duration) {
+	var halt time.Duration
+	for slot := after + 1; slot < min(before, c.clock.slotAt(c.lastSend)); slot++ {
+		if halt += chain.SlotDuration; !hasMajority(c.clock.startOf(slot)) {
 			halt = 0
 		}
 		longest = max(longest, halt)
 	}
-	c.figures.LongestHaltMS = max(c.figures.LongestHaltMS, longest.Milliseconds())
-	if longest > c.limits.Halt {
-		c.violate(Durable, "a running majority stopped finalizing", "for %v between slots %d and %d", longest, after, before)
-	}
-}
-
-func (c *checker) majorityUp(at time.Time) bool {
-	down := map[string]bool{}
-	for _, f := range c.faults {
-		if !takesOut(f) || at.Before(f.From) || !f.Until.IsZero() && at.After(f.Until) {
-			continue
-		}
-		for _, node := range f.Nodes {
-			if !isReader(node) {
-				down[node] = true
-			}
-		}
-	}
-	return c.network.Members()-len(down) >= c.network.Quorum()
+	return longest
 }

@@ -56,7 +56,9 @@ func (v Violation) String() string {
 // A Report is what a check found.
 type Report struct {
 	Violations []Violation `json:"violations"`
-	Figures    Figures     `json:"figures"`
+	// Tolerated are the broken promises that a shared machine may explain. There are none unless Limits says that it was one.
+	Tolerated []Violation `json:"tolerated,omitempty"`
+	Figures   Figures     `json:"figures"`
 }
 
 // Figures say how much was checked, and measure what depends on the machine's speed.
@@ -73,7 +75,7 @@ type Figures struct {
 	// Dropped counts acceptances that the chain does not hold, and Revocations the events of that type.
 	Dropped     int `json:"dropped"`
 	Revocations int `json:"revocations"`
-	// Excused counts drops, refusals and revocations that no fault explains, but a stall or overload does.
+	// Excused counts the refusals as overloaded, which only a load within capacity rules out.
 	Excused          int   `json:"excused"`
 	SlowestVerdictMS int64 `json:"slowest_verdict_ms"`
 	// LongestHaltMS is the longest run of slots without a block while a majority was up.
@@ -82,13 +84,16 @@ type Figures struct {
 
 func (f Figures) String() string {
 	return fmt.Sprintf("checked %d blocks, %d state roots, %d payments, %d sends, %d events, %d answers, %d balances and %d tips, under %d faults\n"+
-		"%d dropped, %d revocations, %d upsets excused by a stall or overload; slowest verdict %d ms, longest halt %d ms",
+		"%d dropped, %d revocations, %d refusals excused as overload; slowest verdict %d ms, longest halt %d ms",
 		f.Blocks, f.StateRoots, f.Payments, f.Sends, f.Events, f.Answers, f.Balances, f.Tips, f.Faults,
 		f.Dropped, f.Revocations, f.Excused, f.SlowestVerdictMS, f.LongestHaltMS)
 }
 
 func (r *Report) String() string {
 	lines := []string{r.Figures.String()}
+	for _, v := range r.Tolerated {
+		lines = append(lines, "tolerated on a shared machine: "+v.String())
+	}
 	for _, v := range r.Violations {
 		lines = append(lines, v.String())
 	}

@@ -19,6 +19,8 @@ const (
 	allowed
 	refused
 	acceptedElsewhere
+	// toldPastFault means that a fault stood between the first verdict and its client.
+	toldPastFault
 )
 
 // clockSlack is how far a node's idea of the time may be from a client's.
@@ -54,7 +56,7 @@ func (h *host) send(s *history.Send) {
 		if slices.ContainsFunc(h.faults, func(f *history.Fault) bool { return crosses(f, s.Exchange) && covers(f, s.Asked, foresight, 0) }) {
 			kind = harmNoFarReply
 		}
-		h.upset(kind, s.Asked, s.Node, HonestRefusals, "a send got no reply, without a fault", "%v at %s", s.ID, s.Node)
+		h.upset(harmTo(s, kind, s.Asked), HonestRefusals, "a send got no reply, without a fault", "%v at %s", s.ID, s.Node)
 	}
 }
 
@@ -86,7 +88,9 @@ func (c *checker) acceptance(s *history.Send, a *api.Acceptance) {
 			"%s accepted %v into lane %d's %v with last slot %d", s.Node, s.ID, a.Lane, a.Mark, a.LastSlot)
 	default:
 		c.figures.Dropped++
-		c.upset(harmDrop, s.Answered, "", Included, "an accepted payment was dropped, without a fault",
+		drop := harmAt(harmDrop, s.Answered)
+		drop.lane = validatorName(a.Lane)
+		c.upset(drop, Included, "an accepted payment was dropped, without a fault",
 			"%v in lane %d's %v with last slot %d", s.ID, a.Lane, a.Mark, a.LastSlot)
 	}
 	c.awaitVerdict(s, kept)
@@ -111,13 +115,13 @@ func (h *host) refusal(s *history.Send, e *api.Error) {
 		h.figures.Excused++
 	case e.Code == api.CodeExpiryTooFar && expiry.Sub(s.Asked) > chain.MaxLifetime-clockSlack:
 	case e.Code == api.CodeExpired && expiry.Sub(s.Answered) < clockSlack:
-		if s.Asked.Sub(expiry) > h.limits.Stale && h.settlement(s.ID) != nil {
-			h.upset(harmRefusal, s.Asked, s.Node, Verdicts, "a settled purchase, sent again, did not get its receipt", evidence, s.Node, s.ID, e)
+		if s.Asked.Sub(expiry) > h.outer.stale && h.settlement(s.ID) != nil {
+			h.upset(harmTo(s, harmRefusal, s.Asked), Verdicts, "a settled purchase, sent again, did not get its receipt", evidence, s.Node, s.ID, e)
 		}
 	case kind.Retry == api.RetryNever || e.Code == api.CodeExpiryTooFar:
 		h.violate(HonestRefusals, "a valid payment was refused as invalid", evidence, s.Node, s.ID, e)
 	default:
-		h.upset(harmRefusal, s.Answered, s.Node, HonestRefusals, "a valid payment was turned away, without a fault", evidence, s.Node, s.ID, e)
+		h.upset(harmTo(s, harmRefusal, s.Answered), HonestRefusals, "a valid payment was turned away, without a fault", evidence, s.Node, s.ID, e)
 	}
 }
 
@@ -149,6 +153,6 @@ type early struct {
 // checkOrder finds the transfers that a lane let overtake. Only the loss of an earlier one excuses that.
 func (c *checker) checkOrder() {
 	for _, e := range c.early {
-		c.upset(harmDisorder, c.clock.startOf(e.slot), "", Included, "a transfer came before its turn, without a fault", "%v in slot %d", e.id, e.slot)
+		c.upset(harmAt(harmOvertaking, c.clock.startOf(e.slot)), Included, "a transfer came before its turn, without a fault", "%v in slot %d", e.id, e.slot)
 	}
 }

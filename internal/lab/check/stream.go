@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -18,9 +19,11 @@ type stream struct {
 	filter     filter
 	fromSeq    uint64
 	// shown starts with the last final position and ends with the head. It is empty before the first event.
-	shown          []shown
-	locked         uint64
-	lateHeartbeats int
+	shown                              []shown
+	locked                             uint64
+	lateHeartbeats, veryLateHeartbeats int
+	// fled is when it last left a node that a fault had struck.
+	fled time.Time
 }
 
 type shown struct {
@@ -51,7 +54,11 @@ func (h *host) subscribed(r *history.Subscribed) error {
 		s = &stream{subscriber: r.Subscriber, fromSeq: r.Params.FromSeq}
 		h.streams[r.Subscriber] = s
 	}
-	s.node, s.opened, s.filter, s.lateHeartbeats = r.Node, r.Exchange, h.newFilter(&r.Params), 0
+	if h.hindered(s.opened, r.Asked) {
+		s.fled = r.Answered
+	}
+	s.node, s.opened, s.filter = r.Node, r.Exchange, h.newFilter(&r.Params)
+	s.lateHeartbeats, s.veryLateHeartbeats = 0, 0
 	h.checkAsOf(r.Exchange, r.Result.AsOf, chain.Provisional)
 	return nil
 }
@@ -63,7 +70,7 @@ func (h *host) event(e *history.Event) error {
 	}
 	h.figures.Events++
 	if e.Type != api.EventHeartbeat {
-		s.lateHeartbeats = 0
+		s.lateHeartbeats, s.veryLateHeartbeats = 0, 0
 	}
 	switch {
 	case e.Type == api.EventEnded:
@@ -165,11 +172,11 @@ func (h *host) final(s *stream, e *history.Event) {
 	if e.Position.Block > s.shown[1].Block {
 		h.violate(HonestStream, "a stream has a gap", "%v was never told that block %d is final", s, s.shown[1].Block)
 	}
-	at := h.momentOf(e.At)
+	at, hindered := h.momentOf(e.At), h.hindered(s.opened, e.At) || e.At.Sub(s.fled) < inFlight
 	for _, part := range s.shown[1 : i+1] {
 		for _, r := range part.receipts {
 			if p := h.paymentAt(r.Seq, r.Index); p != nil && p.is(r.ID) {
-				p.told.keepEarlier(at)
+				p.tell(at, hindered)
 			}
 		}
 	}
@@ -179,7 +186,7 @@ func (h *host) final(s *stream, e *history.Event) {
 func (h *host) revoked(s *stream, e *history.Event) {
 	const evidence = "%v was sent back to partial block %d, from %d with %d locked"
 	h.figures.Revocations++
-	h.upset(harmDisorder, e.At, "", AnnouncedRollback, "something was revoked, without a fault", evidence, s, e.Position.Seq, s.head().Seq, s.locked)
+	h.upset(h.undoing(e.Position, e.At), AnnouncedRollback, "something was revoked, without a fault", evidence, s, e.Position.Seq, s.head().Seq, s.locked)
 	if e.Position.Seq < s.locked {
 		h.violate(AnnouncedRollback, "something locked was revoked", evidence, s, e.Position.Seq, s.head().Seq, s.locked)
 	}
@@ -205,7 +212,9 @@ func (h *host) revoked(s *stream, e *history.Event) {
 
 // reset is a gap too, but an announced one. It leaves all that was not final in doubt.
 func (h *host) reset(s *stream, e *history.Event) {
-	h.upset(harmDisorder, e.At, s.node, HonestStream, "a stream was reset, without a fault", "%v to partial block %d", s, e.Position.Seq)
+	reset := harmAt(harmDisorder, e.At)
+	reset.node = s.node
+	h.upset(reset, HonestStream, "a stream was reset, without a fault", "%v to partial block %d", s, e.Position.Seq)
 	h.checkPosition(s.node, e.At, e.Position, chain.Final)
 	if len(s.shown) > 0 && e.Position.Seq < s.locked {
 		h.violate(AnnouncedRollback, "something locked was revoked", "%v was reset to partial block %d with %d locked", s, e.Position.Seq, s.locked)

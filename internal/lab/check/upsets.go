@@ -10,9 +10,8 @@ import (
 	"kestrel/internal/lab/history"
 )
 
-// An upset is what the promises allow only when something has failed: a drop,
-// a revocation, a send turned away. A machine that stalls is such a failure too,
-// and that shows only once all is read, so upsets are kept by the second till then.
+// An upset is what the promises allow only when something has failed: a drop, a revocation, a send turned away.
+// A shared machine that stalls can cause one too, and that shows only once all is read, so upsets are kept by the second till then.
 type upset struct {
 	count int
 	// onWeakLinks says that a throttle, a squeeze or a loss was in force. Those can stall the chain themselves,
@@ -25,6 +24,8 @@ type upsetKey struct {
 	second  int64
 	promise Promise
 	rule    string
+	// nearFault says that some fault did not reach them, but might have on a starved machine.
+	nearFault bool
 }
 
 type upsets struct {
@@ -36,23 +37,25 @@ type upsets struct {
 const (
 	// slowReply is a stall: a node that is running accepts or refuses within a round trip.
 	slowReply = 400 * time.Millisecond
-	// stallReach is how many seconds either side of itself a stall excuses.
+	// stallReach is how many seconds either side of itself a stall of a shared machine can explain.
 	stallReach = 2
 )
 
 // upset notes an upset unless a fault excuses it.
-func (c *checker) upset(kind harm, at time.Time, node string, promise Promise, rule, format string, args ...any) {
-	onWeakLinks := false
+func (c *checker) upset(h harm, promise Promise, rule, format string, args ...any) {
+	onWeakLinks, nearFault := false, false
 	for _, f := range c.faults {
-		if !touches(f, node) {
+		if !mayTouch(f, h.node) {
 			continue
 		}
-		if c.excuses(f, kind, at) {
-			return
+		if c.mayExcuse(f, h.kind, h.at) {
+			if nearFault = true; c.reaches(f, h) {
+				return
+			}
 		}
-		onWeakLinks = onWeakLinks || weakensLinks(f) && covers(f, at, foresight, stallReach*time.Second)
+		onWeakLinks = onWeakLinks || weakensLinks(f) && covers(f, h.at, foresight, stallReach*time.Second)
 	}
-	key := upsetKey{at.Unix(), promise, rule}
+	key := upsetKey{h.at.Unix(), promise, rule, nearFault}
 	if c.upsets.bySecond[key] == nil {
 		c.upsets.bySecond[key] = &upset{evidence: fmt.Sprintf(format, args...)}
 	}
@@ -81,10 +84,7 @@ func (c *checker) checkUpsets() {
 	for _, key := range keys {
 		u := c.upsets.bySecond[key]
 		stalled := c.upsets.slowReplies[key.second] || c.upsets.chainStalls[key.second] && !u.onWeakLinks
-		if stalled && !c.limits.Strict {
-			c.figures.Excused += u.count
-		} else {
-			c.violateTimes(u.count, key.promise, key.rule, "%s, %d s into the run", u.evidence, key.second-c.start.Unix())
-		}
+		blamed := c.blame(key.nearFault || stalled && !c.limits.Strict)
+		blamed.violateTimes(u.count, key.promise, key.rule, "%s, %d s into the run", u.evidence, key.second-c.start.Unix())
 	}
 }

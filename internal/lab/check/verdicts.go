@@ -15,6 +15,10 @@ func (c *checker) momentOf(t time.Time) moment {
 	return moment(max(1, (t.Sub(c.start) + 24*time.Hour).Milliseconds()))
 }
 
+func (c *checker) timeOf(m moment) time.Time {
+	return c.start.Add(time.Duration(m)*time.Millisecond - 24*time.Hour)
+}
+
 func (m *moment) keepEarlier(other moment) {
 	if *m == 0 || other != 0 && other < *m {
 		*m = other
@@ -32,6 +36,9 @@ type acceptance struct {
 	id       chain.ID
 	lastSlot chain.Slot
 	at       moment
+	// asked is the send. Its wallet waits at the same node for the verdict.
+	asked history.Exchange
+	lane  chain.Validator
 }
 
 // A no told a client that its sends with last slots up to this one had failed.
@@ -50,7 +57,17 @@ func (c *checker) awaitVerdict(s *history.Send, kept bool) {
 		p.accepted.keepEarlier(at)
 		return
 	}
-	c.verdicts.awaited = append(c.verdicts.awaited, acceptance{s.ID, s.Reply.Acceptance.LastSlot, at})
+	c.verdicts.awaited = append(c.verdicts.awaited, acceptance{s.ID, s.Reply.Acceptance.LastSlot, at, s.Exchange, s.Lane})
+}
+
+// tell notes a verdict on the payment, and whether a fault stood between the node and the client that heard it.
+func (p *payment) tell(at moment, hindered bool) {
+	if p.told != 0 && p.told <= at {
+		return
+	}
+	if p.told, p.sends = at, p.sends&^toldPastFault; hindered {
+		p.sends |= toldPastFault
+	}
 }
 
 func (c *checker) toldNo(id chain.ID, lastSlot chain.Slot, at time.Time) {
@@ -60,13 +77,15 @@ func (c *checker) toldNo(id chain.ID, lastSlot chain.Slot, at time.Time) {
 func (c *checker) checkVerdicts() {
 	for seq := range uint64(len(c.partials)) {
 		for i, p := range c.paymentsIn(seq) {
-			if rule := c.timeVerdict(p.accepted, p.told); rule != "" {
-				c.violate(Verdicts, rule, "payment %d of partial block %d", i, seq)
+			if rule, blamed := c.timeVerdict(p.accepted, p.told, p.sends&toldPastFault != 0); rule != "" {
+				blamed.violate(Verdicts, rule, "payment %d of partial block %d", i, seq)
 			}
 		}
 	}
 	for _, a := range c.verdicts.awaited {
 		var told moment
+		due := c.timeOf(a.at).Add(c.promised.verdict)
+		hindered := c.hindered(a.asked, due) || c.hindered(history.Exchange{Node: validatorName(a.lane)}, due)
 		if p := c.settlement(a.id); p != nil {
 			told = p.told
 		}
@@ -75,24 +94,29 @@ func (c *checker) checkVerdicts() {
 				told.keepEarlier(no.at)
 			}
 		}
-		if rule := c.timeVerdict(a.at, told); rule != "" {
-			c.violate(Verdicts, rule, "%v with last slot %d", a.id, a.lastSlot)
+		if rule, blamed := c.timeVerdict(a.at, told, hindered); rule != "" {
+			blamed.violate(Verdicts, rule, "%v with last slot %d", a.id, a.lastSlot)
 		}
 	}
 }
 
-// timeVerdict returns the rule that the wait broke, if any.
-func (c *checker) timeVerdict(accepted, told moment) (rule string) {
+// timeVerdict returns the rule that the wait broke, if any, and where to note that.
+func (c *checker) timeVerdict(accepted, told moment, hindered bool) (rule string, blamed *findings) {
 	if accepted == 0 {
-		return ""
+		return "", nil
 	}
 	if told == 0 {
-		return "an acceptance got no verdict"
+		return "an acceptance got no verdict", &c.findings
 	}
-	wait := int64(told) - int64(accepted)
-	c.figures.SlowestVerdictMS = max(c.figures.SlowestVerdictMS, wait)
-	if c.limits.Verdict > 0 && wait > c.limits.Verdict.Milliseconds() {
-		return "a verdict came late"
+	wait := c.timeOf(told).Sub(c.timeOf(accepted))
+	c.figures.SlowestVerdictMS = max(c.figures.SlowestVerdictMS, wait.Milliseconds())
+	if wait > c.outer.verdict || wait > c.promised.verdict && !hindered && c.majorityLasted(c.timeOf(accepted)) {
+		return "a verdict came late", c.blame(wait <= c.outer.verdict)
 	}
-	return ""
+	return "", nil
+}
+
+// majorityLasted reports whether a majority was ready from an acceptance until its verdict was due.
+func (c *checker) majorityLasted(accepted time.Time) bool {
+	return c.majorityReady(accepted) && c.majorityUp(accepted.Add(c.promised.verdict))
 }

@@ -57,9 +57,10 @@ func takeTurn(t *testing.T) {
 }
 
 // command returns a run of the program whose temporary files are the test's.
+// The tests run beside each other, so a check only reports what a starved machine could explain.
 func command(t *testing.T, arguments ...string) *exec.Cmd {
 	c := exec.CommandContext(t.Context(), program, arguments...)
-	c.Env = append(os.Environ(), "TMPDIR="+t.TempDir(), "GORACE=halt_on_error=1 atexit_sleep_ms=0")
+	c.Env = append(os.Environ(), "TMPDIR="+t.TempDir(), "GORACE=halt_on_error=1 atexit_sleep_ms=0", "KESTREL_SHARED_MACHINE=true")
 	c.Stderr = t.Output()
 	return c
 }

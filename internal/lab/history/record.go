@@ -144,6 +144,11 @@ const (
 	DoVanish   = "vanish"
 )
 
+// StartsProcesses reports whether the fault ends with its nodes' being started.
+func (f *Fault) StartsProcesses() bool {
+	return f.Do == "kill" || f.Do == "reboot" || f.Do == "wipe" || f.Do == "rewind" || f.Do == DoReplace
+}
+
 // An Offset is how far a clock is ahead. As text it is "4s" or "-1h".
 type Offset time.Duration
 
