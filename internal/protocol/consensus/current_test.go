@@ -1,12 +1,14 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/protocol/election"
 )
 
 // leaveAClockBehind cuts the last validator off, and has the others make a cold start with clocks that are ahead. It returns both sides.
@@ -22,7 +24,8 @@ func (c *cluster) leaveAClockBehind(skew time.Duration) (behind *node, rest []*n
 	}
 	c.run(5 * time.Second)
 	for _, n := range rest {
-		_ = n.TrustDisk() // It refuses where it is not needed.
+		err := n.TrustDisk()
+		c.expect(err == nil || errors.Is(err, election.ErrDiskNotInDoubt), "validator %d refuses its operator's word: %v", n.Self, err)
 	}
 	c.expectProgress(rest...)
 	return behind, rest

@@ -433,10 +433,13 @@ func TestADryRunStopsNobody(t *testing.T) {
 	c := newCluster(t, 3)
 	c.stall()
 	restart := c.draftRestart(c.nodes[0], 1)
+	offered := false
 	for _, n := range c.nodes {
 		consent, err := n.Consent(replica.ConsentRequest{EpochProof: restart, DryRun: true})
 		c.expect(err == nil && consent.HasBase == n.log.Holds(restart.Certificate.Seq, restart.Certificate.Hash) && consent.Signature == nil, "it answers %+v, %v", consent, err)
+		offered = offered || consent.HasBase
 	}
+	c.expect(offered, "nobody offers the base")
 	c.lose = nil
 	c.expectProgress()
 }
