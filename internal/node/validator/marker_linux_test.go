@@ -133,7 +133,11 @@ func TestAValidatorSaysWhoHasStoppedForARestartAndTakesItsOperatorsWord(t *testi
 			if err := n.members[0].Call(t.Context(), api.MethodEpochs, api.EpochsParams{}, &epochs); err != nil {
 				return err
 			}
-			request := n.RestartProof(epochs.Lock, 8)
+			base := *epochs.Lock
+			if end := epochs.Log.Header; end.Hash != base.Certificate.Hash { // It may have proposed more as the other one stopped.
+				base = chain.UnlockedBase(end)
+			}
+			request := n.RestartProof(&base, 8)
 			request.Request(chaintest.Submitter, 0)
 			return n.members[0].Call(t.Context(), api.MethodConsent, api.ConsentParams{Proof: request.Append(nil)}, new(api.Consent))
 		})
