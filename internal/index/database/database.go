@@ -46,6 +46,10 @@ type dialect interface {
 	schema(migration string) string
 	// lockSchema makes other processes' migrations wait until the transaction ends.
 	lockSchema(ctx context.Context, tx *sql.Tx) error
+	// lockTables keeps a restore from taking any table until the transaction ends. It fails with errRestoring if one has begun.
+	lockTables(ctx context.Context, tx *sql.Tx) error
+	// lacksTable reports whether a query failed because the database answered that it has no such table.
+	lacksTable(err error) bool
 	// oneOf returns a condition that the column is among the values, which are a slice, and the argument for its placeholder.
 	oneOf(column, placeholder string, values any) (condition string, argument any)
 	// insert adds many rows in the fastest way.
@@ -64,6 +68,8 @@ var ErrIncompatible = errors.New("the database does not suit this index")
 
 // ErrNotFound means that the database has no such payment, block or endpoint.
 var ErrNotFound = errors.New("not found")
+
+var errRestoring = errors.New("a restore holds some of the tables")
 
 // forPostgres matches the start of PostgreSQL's two forms of connection string. Neither may become a file's name, since it may hold a password.
 var forPostgres = regexp.MustCompile(`^(postgres(ql)?://|\s*\w+\s*=)`)
@@ -96,14 +102,40 @@ func (db *DB) Close() (err error) {
 	return err
 }
 
+// A beginner is a pool or one of its connections.
+type beginner interface {
+	BeginTx(ctx context.Context, options *sql.TxOptions) (*sql.Tx, error)
+}
+
+// begin returns a transaction that holds all the tables. It waits for a restore without holding any, so that the two cannot deadlock.
+func (db *DB) begin(ctx context.Context, on beginner, options *sql.TxOptions) (*sql.Tx, error) {
+	for {
+		tx, err := on.BeginTx(ctx, options)
+		if err != nil {
+			return nil, err
+		}
+		if err = db.lockTables(ctx, tx); err == nil {
+			return tx, nil
+		}
+		if _ = tx.Rollback(); !errors.Is(err, errRestoring) {
+			return nil, err
+		}
+	}
+}
+
 // update runs the function in a transaction, which it commits unless there is an error.
 func (db *DB) update(ctx context.Context, change func(transaction) error) error {
+	return db.transact(ctx, func(conn *sql.Conn) (*sql.Tx, error) { return db.begin(ctx, conn, nil) }, change)
+}
+
+// transact is update with any way to begin.
+func (db *DB) transact(ctx context.Context, begin func(*sql.Conn) (*sql.Tx, error), change func(transaction) error) error {
 	conn, err := db.writes.Conn(ctx)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	tx, err := conn.BeginTx(ctx, nil)
+	tx, err := begin(conn)
 	if err != nil {
 		return err
 	}

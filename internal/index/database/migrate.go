@@ -2,7 +2,9 @@ package database
 
 import (
 	"context"
+	"database/sql"
 	"embed"
+	"errors"
 	"fmt"
 	"io/fs"
 )
@@ -24,14 +26,18 @@ func (db *DB) Migrate(ctx context.Context) error {
 // Upgrade is Migrate for a database that may just have been restored from an older version's backup.
 // It leaves an empty one alone, because the restore that is about to fill it would fail on our tables.
 func (db *DB) Upgrade(ctx context.Context) error {
-	if err := db.reads.QueryRowContext(ctx, "SELECT number FROM migrations LIMIT 1").Scan(new(int)); err != nil {
+	err := db.reads.QueryRowContext(ctx, "SELECT number FROM migrations LIMIT 1").Scan(new(int))
+	if errors.Is(err, sql.ErrNoRows) || err != nil && db.lacksTable(err) {
 		return fmt.Errorf("it has lost its schema; restore it, or start the index again to fill it anew: %w", err)
+	} else if err != nil {
+		return err
 	}
 	return db.Migrate(ctx)
 }
 
 func (db *DB) migrate(ctx context.Context, names []string) error {
-	return db.update(ctx, func(tx transaction) error {
+	begin := func(conn *sql.Conn) (*sql.Tx, error) { return conn.BeginTx(ctx, nil) } // The tables need not exist yet.
+	return db.transact(ctx, begin, func(tx transaction) error {
 		if err := db.lockSchema(ctx, tx.Tx); err != nil {
 			return err
 		}

@@ -37,6 +37,26 @@ func TestAnOldSchemaIsUpgradedAndKeepsItsRows(t *testing.T) {
 	}
 }
 
+func TestOnlyADatabaseThatAnswersIsSaidToHaveLostItsSchema(t *testing.T) {
+	for name, source := range map[string]func(*testing.T) string{
+		"sqlite":   func(t *testing.T) string { return filepath.Join(t.TempDir(), "index.db") },
+		"postgres": func(t *testing.T) string { return pgtest.Start(t).URL },
+	} {
+		t.Run(name, func(t *testing.T) {
+			db, err := Open(Config{Source: source(t)})
+			check(t, err)
+			if err := db.Upgrade(t.Context()); err == nil || !strings.Contains(err.Error(), "lost its schema") {
+				t.Errorf("an empty database gave %v", err)
+			}
+			check(t, db.Migrate(t.Context()))
+			check(t, db.Close())
+			if err := db.Upgrade(t.Context()); err == nil || strings.Contains(err.Error(), "restore") {
+				t.Errorf("a database out of reach gave %v", err)
+			}
+		})
+	}
+}
+
 func TestEveryTableAndColumnIsDocumented(t *testing.T) {
 	page, err := os.ReadFile("../../../docs/index-schema.md")
 	check(t, err)

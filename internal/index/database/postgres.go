@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/stdlib"
 )
 
@@ -66,6 +67,27 @@ func (postgres) schema(migration string) string {
 func (postgres) lockSchema(ctx context.Context, tx *sql.Tx) error {
 	_, err := tx.ExecContext(ctx, "SELECT pg_advisory_xact_lock(hashtext('kestrel index migrations'))")
 	return err
+}
+
+// tables lists all but that of the migrations.
+const tables = "progress, partials, segments, payments, totals, endpoints, messages, backlogs"
+
+// lockTables gives up long before the second after which PostgreSQL looks for a deadlock, and might end the restore.
+func (postgres) lockTables(ctx context.Context, tx *sql.Tx) error {
+	_, err := tx.ExecContext(ctx, "SET LOCAL lock_timeout = '100ms'; LOCK "+tables+" IN ACCESS SHARE MODE; SET LOCAL lock_timeout TO DEFAULT")
+	if hasCode(err, lockNotAvailable) {
+		return errRestoring
+	}
+	return err
+}
+
+func (postgres) lacksTable(err error) bool { return hasCode(err, undefinedTable) }
+
+const lockNotAvailable, undefinedTable = "55P03", "42P01"
+
+func hasCode(err error, code string) bool {
+	refusal, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && refusal.Code == code
 }
 
 func (postgres) oneOf(column, placeholder string, values any) (string, any) {

@@ -120,6 +120,12 @@ func checkpoint(ctx context.Context, on querier, mode string) (pages int, busy b
 // lockSchema has nothing to do, since each writing transaction locks the whole file.
 func (sqlite) lockSchema(context.Context, *sql.Tx) error { return nil }
 
+// lockTables has nothing to do either.
+func (sqlite) lockTables(context.Context, *sql.Tx) error { return nil }
+
+// lacksTable has to read the text, since SQLite has one code for every mistake in a query.
+func (sqlite) lacksTable(err error) bool { return strings.Contains(err.Error(), "no such table") }
+
 func (sqlite) oneOf(column, placeholder string, values any) (string, any) {
 	list, _ := json.Marshal(values)
 	return column + " IN (SELECT value FROM json_each(" + placeholder + "))", string(list)

@@ -25,7 +25,7 @@ func (db *DB) View(ctx context.Context, read func(*View) error) error {
 		return err
 	}
 	defer db.querying.Release(1)
-	tx, err := db.queries.BeginTx(ctx, &sql.TxOptions{Isolation: sql.LevelRepeatableRead, ReadOnly: true})
+	tx, err := db.begin(ctx, db.queries, &sql.TxOptions{Isolation: sql.LevelRepeatableRead, ReadOnly: true})
 	if err != nil {
 		return err
 	}
