@@ -76,11 +76,13 @@ function list(title, page, rows, ...body) {
 }
 
 async function block({ page }, key) {
-  const [{ block: found }, held] = await Promise.all([ask(`blocks/${key}`), ask(`blocks/${key}/payments`, { page, limit: pageSize })]);
+  // The block comes first: only a list that is read after it became final is sure to be whole.
+  const { block: found } = await ask(`blocks/${key}`);
+  const held = await ask(`blocks/${key}/payments`, { page, limit: pageSize });
   const { number } = found;
   const neighbours = [...(number > 1 ? [link("block", number - 1, "← Previous")] : []), link("block", number + 1, "Next →")];
   return {
-    title: `Block ${count(number)}`, live: unsettled([found]),
+    title: `Block ${count(number)}`, live: unsettled([found, ...held.payments]),
     content: [
       headline(`Block ${count(number)}`, badge(found.level), element("nav", { className: "pager", ariaLabel: "Blocks" }, ...neighbours)),
       element("section", { className: "card" }, facts({

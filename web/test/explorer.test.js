@@ -192,6 +192,22 @@ test("a provisional payment that is revoked leaves the page", async () => {
   await shows("main", "can never be revoked");
 });
 
+test("a block's page does not stop at a list from before the block was final", async () => {
+  const [block, list] = [new RegExp(`v1/blocks/${sale.block}\\?`), new RegExp(`v1/blocks/${sale.block}/payments`)];
+  let final = false;
+  await page.route(list, (route) => (final ? route.continue() : route.fulfill({ json: { payments: [] } })));
+  await page.route(block, async (route) => {
+    const response = await route.fetch();
+    final = true;
+    await route.fulfill({ response });
+  });
+  await page.goto(`${devnet.index}/#/block/${sale.block}`);
+  await shows("h1", `Block ${sale.block}`);
+  assert.doesNotMatch(await page.textContent("main"), /holds no payments/);
+  await page.unroute(list);
+  await page.unroute(block);
+});
+
 test("every view fits a phone", async () => {
   await page.setViewportSize({ width: 320, height: 640 });
   const views = {
