@@ -18,7 +18,7 @@ type Epochs struct {
 	Proofs []*chain.EpochProof `json:"proofs"`
 	// HeldBack lead from the genesis to a restart that the chain has outrun, which Proofs then leave out. Only those who restart the chain need them.
 	HeldBack []*chain.EpochProof `json:"held_back,omitempty"`
-	// Kept leads to the Ancestors of that restart's base. It is left out if the node lacks the hashes.
+	// Kept leads to the Ancestors of that restart's base. It is left out if the node lacks the hashes, and no upstream supplies it.
 	Kept *chain.Ancestor `json:"kept,omitempty"`
 	// Undone lead from the genesis to the epoch of the node's own chain, if a restart has undone that.
 	Undone []*chain.EpochProof `json:"undone,omitempty"`

@@ -37,7 +37,7 @@ type Entry struct {
 	Hash chain.Hash `toml:"sha256"`
 	// Follower lets the holder follow the node as a read node, as well as call it.
 	Follower bool `toml:"follower,omitempty"`
-	// Rate bounds its calls a second, with the payments that it passes on as a follower.
+	// Rate bounds its calls a second, and apart from those its sends, with the payments that it passes on as a follower.
 	Rate int `toml:"rate,omitempty"`
 	// Connections bounds its WebSockets, its links as a follower, and its HTTP requests in progress.
 	Connections int `toml:"connections,omitempty"`

@@ -8,6 +8,6 @@
 
 **Fix.** An archive makes the missing tiles from its headers, also one that exists already. Both clients take the path from any of their nodes, since it proves itself.
 
-**Cost.** An archive reads its tiles once, and keeps one more row. It makes them from the oldest on, so history that nobody can supply holds up the later ones.
+**Cost.** An archive reads its tiles once, and keeps one more row. History that nobody could supply held up the later tiles, until [a second fix](archive-without-the-genesis-proves-nothing-after-a-forced-restart.md).
 
 **Test.** `TestAnArchiveCanProveTheAncestorsThatASnapshotSkipped`, `TestWhatSnapshotsSkippedIsRebuiltFromTheHistory` and `TestAClientTakesThePathToARestartFromAnyNode`.

@@ -8,6 +8,6 @@
 
 **Fix.** Sends have a credit of their own, at the same rate, and only that can refuse them. They still count against the common one, so it is the questions that wait.
 
-**Cost.** A source can burst by one more second's worth. One that sends at its full rate has its other calls refused meanwhile.
+**Cost.** A source can burst by one more second's worth. One that sends at its full rate had its other calls refused meanwhile, until [the two credits were parted](sends-starve-questions.md).
 
 **Test.** `TestSendsWaitOnlyForOtherSends` in internal/node/rpc.

@@ -114,3 +114,31 @@ func TestAnArchiveCanProveTheAncestorsThatASnapshotSkipped(t *testing.T) {
 		}
 	})
 }
+
+func TestAnArchiveThatCannotGetTheFirstBlocksProvesTheLaterOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(0)
+		w.skip(t, 3*ancestry.Width/2)
+		source := New(Config{Store: w.source.Store, Replica: w.source.Reader})
+		archive := New(Config{Store: w.skipper.Store, Replica: w.skipper.Reader, Host: spareHost{w.skipper}, Seeds: []string{"http://seed"}, Log: slog.New(slog.DiscardHandler)})
+		archive.sources.(*seeds).client.Transport = roundTripper(func(r *http.Request) (*http.Response, error) {
+			question, _ := io.ReadAll(r.Body)
+			wanted, err := chain.Decode[want](question)
+			if err != nil || wanted.seq <= 100 {
+				return nil, io.EOF
+			}
+			wanted.lowest = max(wanted.lowest, 100)
+			return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(source.answer(wanted)))}, nil
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 10*lookInterval)
+		defer cancel()
+		archive.Run(ctx)
+		if _, err := w.skipper.Header(9); err == nil {
+			t.Fatal("the archive has the first blocks")
+		}
+		final := &w.skipper.Final().Header
+		if proof, ok := w.skipper.Ancestry().Prove(ancestry.Width+9, final.Seq); !ok || !proof.Of(final) {
+			t.Errorf("the proof is %+v", proof)
+		}
+	})
+}

@@ -89,6 +89,9 @@ type Backfill struct {
 	guests  guests
 	// combed is the seq at which fetchBodies goes on with its second walk, or 0 for the newest.
 	combed uint64
+	// swept is the tile at which rebuildAncestry goes on, and gained says that headers have come since it began its sweep.
+	swept  uint64
+	gained bool
 	// wants holds what each peer last asked for, or nil, and wanted wakes the server.
 	wants  []atomic.Pointer[want]
 	wanted chan struct{}
@@ -158,9 +161,7 @@ func (b *Backfill) fetch(ctx context.Context) {
 			pace.rest(0)
 		}
 		b.fetchBodies(ctx, pace)
-		if b.Mesh == nil { // A validator fetches tiles from the others.
-			b.rebuildAncestry(ctx, pace)
-		}
+		b.rebuildAncestry(ctx, pace)
 		if gap, _ := b.Replica.Gap(pace.rest); gap != nil {
 			b.Log.Info("fetching missing history", "blocks", b.Replica.Missing())
 			if err := b.fill(ctx, gap, pace); err == nil {
@@ -176,6 +177,9 @@ func (b *Backfill) fetch(ctx context.Context) {
 // rebuildAncestry makes the tiles that a snapshot skipped from the headers that have come since.
 // Without them an archive could not show that a forced restart has kept its old receipts.
 func (b *Backfill) rebuildAncestry(ctx context.Context, pace *pacer) {
+	if b.Mesh != nil {
+		return // A validator fetches tiles from the others.
+	}
 	hashAt := func(seq uint64) (chain.Hash, bool) {
 		header, err := b.Replica.Header(seq)
 		if err != nil {
@@ -184,7 +188,12 @@ func (b *Backfill) rebuildAncestry(ctx context.Context, pace *pacer) {
 		return header.Hash, true
 	}
 	for began := time.Now(); ctx.Err() == nil && time.Since(began) < bodiesInterval; pace.rest(0) {
-		if !b.Replica.Ancestry().Rebuild(b.Replica.Tips().Final.Seq, hashAt) {
+		switch next := b.Replica.Ancestry().Rebuild(b.swept, b.Replica.Tips().Final.Seq, hashAt); {
+		case next != b.swept:
+			b.swept = next
+		case b.gained:
+			b.swept, b.gained = 0, false
+		default:
 			return
 		}
 	}
@@ -219,6 +228,7 @@ func (b *Backfill) fill(ctx context.Context, gap *replica.Gap, pace *pacer) erro
 		}
 		if len(pieces) == 0 {
 			b.sources.passOver()
+			b.rebuildAncestry(ctx, pace) // The rest of the gap may never come.
 			wait.For(ctx, retryPause)
 			pace.start()
 		} else if err := b.add(gap, pieces); err != nil {
@@ -240,6 +250,7 @@ func (b *Backfill) add(gap *replica.Gap, pieces []*replica.Piece) error {
 		if mend != nil && !b.Host.Mend(mend) {
 			return errOvertaken
 		}
+		b.gained = true
 	}
 	return nil
 }

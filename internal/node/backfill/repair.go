@@ -37,5 +37,6 @@ func (b *Backfill) fetchAgain(ctx context.Context, pace *pacer, spoilt replica.S
 	if len(pieces) == 0 || b.Replica.Rewrite(pieces[0]) != nil {
 		return false
 	}
+	b.gained = true
 	return !pieces[0].Brief || !b.Store.IsDamaged(store.Wholes, spoilt.Seq)
 }

@@ -154,8 +154,9 @@ type Role struct {
 	Backfill *backfill.Backfill
 	// Explain returns attributes for a line in the log that says that the node is not current.
 	Explain func() []any
-	// SubBlocks, NextNonce, Consent and Voter are optional, as in rpc.Config.
+	// SubBlocks, Kept, NextNonce, Consent and Voter are optional, as in rpc.Config.
 	SubBlocks func(context.Context, api.BlockParams) (api.Block, error)
+	Kept      func(ctx context.Context, seq uint64, base *chain.Header) *chain.Ancestor
 	NextNonce func(context.Context, chain.Address) uint64
 	Consent   func(context.Context, replica.ConsentRequest) (api.Consent, error)
 	Voter     func() ([]chain.PublicKey, chain.Term)
@@ -188,7 +189,7 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 		return rpc.Serve(ctx, s.Listener, rpc.Config{
 			Role: role.Name, Genesis: s.Genesis, Replica: d.Replica.Reader, Node: timed, Log: s.Log, Metrics: d.Metrics,
 			Limits: d.limits(fileLimit()), Access: s.Access, PrivateMetrics: s.MetricsListener != nil,
-			SubBlocks: role.SubBlocks, NextNonce: role.NextNonce, Consent: role.Consent, Voter: role.Voter, Mount: mount,
+			SubBlocks: role.SubBlocks, Kept: role.Kept, NextNonce: role.NextNonce, Consent: role.Consent, Voter: role.Voter, Mount: mount,
 		})
 	})
 	return group.Wait()

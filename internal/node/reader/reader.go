@@ -63,7 +63,7 @@ func Run(ctx context.Context, config Config) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return follower.Run(ctx) })
-	role := daemon.Role{Name: api.RoleReader, Node: node, Relay: follower.Server(), SubBlocks: node.subBlocks, Explain: follower.Explain}
+	role := daemon.Role{Name: api.RoleReader, Node: node, Relay: follower.Server(), SubBlocks: node.subBlocks, Kept: node.kept, Explain: follower.Explain}
 	if config.Archive {
 		role.Backfill = backfill.New(backfill.Config{
 			Store: d.Store, Replica: d.Replica.Reader, Seeds: config.Seeds, Net: config.Net, Log: config.Log,

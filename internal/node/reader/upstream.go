@@ -113,6 +113,18 @@ func commitsTo(network *chain.Network, header *chain.Header, theirs *api.Partial
 	return partial.ContentsHash() == header.Contents
 }
 
+// kept returns the upstream's path from a partial block to a restart's base, if that leads there.
+func (n *node) kept(ctx context.Context, seq uint64, base *chain.Header) *chain.Ancestor {
+	var theirs struct {
+		Kept *chain.Ancestor `json:"kept"`
+	}
+	err := n.ask(ctx, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch, Kept: seq}, &theirs)
+	if err != nil || theirs.Kept == nil || theirs.Kept.Seq != seq || !theirs.Kept.Of(base) {
+		return nil
+	}
+	return theirs.Kept
+}
+
 func (n *node) ask(ctx context.Context, method string, params, result any) *api.Error {
 	select {
 	case n.questions <- struct{}{}:

@@ -23,6 +23,7 @@ import (
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/relay"
 	"kestrel/internal/node/rpc"
+	"kestrel/internal/state/ancestry"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/transport"
 )
@@ -101,6 +102,43 @@ func TestSubBlocksAndEvidenceComeThroughAReadNode(t *testing.T) {
 		}
 		if !reflect.DeepEqual(list.Evidence, []api.Evidence{genuine}) {
 			t.Errorf("the evidence is %+v", list.Evidence)
+		}
+	})
+}
+
+func TestAReadNodeThatSkippedTheHashesGetsThePathToARestartFromItsUpstream(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		network, log, memory := chaintest.NewNetwork(3, 2, 1000), slog.New(slog.DiscardHandler), memnet.New()
+		source := network.NewNode(replica.Options{CheckpointEvery: 8, Retain: 16})
+		for range 2 * ancestry.Width {
+			source.Finalize()
+			source.Settle()
+		}
+		base := source.LatestLock()
+		check(t, source.Learn(network.RestartProof(base, 8)))
+		source.EnterEpoch()
+		upstream := serve(t, memory, func(ctx context.Context, listener net.Listener) error {
+			relays := relay.NewServer(relay.ServerConfig{Genesis: network.Genesis, Replica: source.Reader, Health: root{}.Health, Log: log})
+			return rpc.Serve(ctx, listener, rpc.Config{Genesis: network.Genesis, Replica: source.Reader, Node: root{}, Mount: map[string]http.Handler{relay.Path: relays}})
+		})
+		settings := daemon.Settings{Genesis: network.Genesis, Net: memory, Data: t.TempDir(), Log: log}
+		conn, err := client.DialWith(t.Context(), serve(t, memory, func(ctx context.Context, listener net.Listener) error {
+			settings.Listener = listener
+			return Run(ctx, Config{Settings: settings, Seeds: []string{upstream}})
+		}), client.Config{DialContext: memory.DialContext})
+		check(t, err)
+		defer conn.Close()
+
+		var epochs api.Epochs
+		for deadline := time.Now().Add(10 * time.Second); epochs.Kept == nil; time.Sleep(chain.PartialInterval) {
+			if time.Now().After(deadline) {
+				t.Fatal("the read node gives no path")
+			}
+			source.Finalize()
+			check(t, conn.Call(t.Context(), api.MethodEpochs, api.EpochsParams{Kept: 9}, &epochs))
+		}
+		if epochs.Kept.Seq != 9 || !epochs.Kept.Of(&base.Headers[0]) {
+			t.Errorf("the path is %+v", epochs.Kept)
 		}
 	})
 }

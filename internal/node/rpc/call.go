@@ -67,7 +67,7 @@ func (s *server) handle(message []byte, from *origin) {
 	from.caller.slowDown(from.present)
 	switch batch := jsontext.Value(message).Kind() == '['; {
 	case !from.caller.afford(from.present, len(message), batch):
-		from.deliver(s.rejection(refuse(from.caller.source.rateLimited())))
+		from.deliver(s.rejection(refuse(from.caller.source.rateLimited(&from.caller.source.kibibytes))))
 	case batch:
 		s.handleBatch(message, from)
 	default:
@@ -129,9 +129,9 @@ func (c *call) admit(inFlight int64) (method, *api.Error) {
 	limits, source := &c.server.Limits, c.caller.source
 	m, known := methods[c.Method]
 	switch {
-	case !source.admit(c.cost(m.costAt(source.limits.rate)), c.isSend()):
+	case !c.credit().take(c.cost(m.costAt(source.limits.rate))):
 		c.caller.waste(1)
-		return m, source.rateLimited()
+		return m, source.rateLimited(c.credit())
 	case !known:
 		return m, api.Errorf(api.CodeNoMethod, "there is no method %.64q", c.Method)
 	case inFlight > int64(limits.ConnectionCalls):
@@ -148,15 +148,14 @@ func (c *call) admit(inFlight int64) (method, *api.Error) {
 }
 
 // charge adds to the cost of a call that has been admitted. The source's later calls wait for it.
-func (c *call) charge(cost int) {
-	cost = c.cost(cost)
-	if c.caller.source.calls.spend(cost); c.isSend() {
-		c.caller.source.sends.spend(cost)
-	}
-}
+func (c *call) charge(cost int) { c.credit().spend(c.cost(cost)) }
 
-func (c *call) isSend() bool {
-	return c.Method == api.MethodSend || strings.HasPrefix(c.Method, "eth_sendRawTransaction")
+// credit returns the one that pays for the call.
+func (c *call) credit() *credit {
+	if c.Method == api.MethodSend || strings.HasPrefix(c.Method, "eth_sendRawTransaction") {
+		return &c.caller.source.sends
+	}
+	return &c.caller.source.questions
 }
 
 // cost returns how much of a further cost the call has to pay. In all, that is at most a second of its source's rate.

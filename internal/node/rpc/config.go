@@ -57,7 +57,7 @@ type Node interface {
 	Evidence() []api.Evidence
 }
 
-// Config is what Serve needs. Log, Metrics, Limits, Access, Mount, SubBlocks, NextNonce, Consent and Voter are optional.
+// Config is what Serve needs. Log, Metrics, Limits, Access, Mount, SubBlocks, Kept, NextNonce, Consent and Voter are optional.
 type Config struct {
 	Role    api.Role
 	Genesis *genesis.Genesis
@@ -73,6 +73,8 @@ type Config struct {
 	Mount map[string]http.Handler
 	// SubBlocks fetches a block whose sub-blocks the replica does not hold.
 	SubBlocks func(context.Context, api.BlockParams) (api.Block, error)
+	// Kept fetches the path from a partial block to a restart's base, if the replica lacks the hashes. It may return nil.
+	Kept func(ctx context.Context, seq uint64, base *chain.Header) *chain.Ancestor
 	// NextNonce returns the nonce that follows an account's transfers in the node's own lane.
 	NextNonce func(context.Context, chain.Address) uint64
 	// Consent is a validator's, as in replica.Writer.
@@ -89,6 +91,8 @@ const (
 	longestWait = 30 * time.Second
 	// briefWait is for what a healthy node has within a block or two: a position, or a certified root.
 	briefWait = 1500 * time.Millisecond
+	// keptWait is for a path from the upstream. It is less than the silence after which a client gives its connection up.
+	keptWait = time.Second
 	// retryHint goes with errors that have no better idea of when they will pass.
 	retryHint = 100 * time.Millisecond
 )

@@ -9,6 +9,22 @@ import (
 )
 
 func (c *call) epochs(p *api.EpochsParams) *api.Error {
+	restart := c.server.Replica.Network().ForcedAfter(p.Kept)
+	if p.Kept == 0 || restart == nil {
+		return c.replyEpochs(p, nil)
+	}
+	kept, ok := c.server.Replica.Ancestry().Prove(p.Kept, restart.Base.Seq)
+	if ok || c.server.Kept == nil {
+		return c.replyEpochs(p, kept)
+	}
+	return c.detach(keptWait, func(ctx context.Context) *api.Error {
+		kept := c.server.Kept(ctx, p.Kept, &restart.Base)
+		c.look()
+		return c.replyEpochs(p, kept)
+	})
+}
+
+func (c *call) replyEpochs(p *api.EpochsParams, kept *chain.Ancestor) *api.Error {
 	network, lock := c.server.Replica.Network(), c.server.Replica.LatestLock()
 	// Clients of a running chain should not wait for the disk, which soon has this lock anyway.
 	if !c.health.current() {
@@ -17,10 +33,6 @@ func (c *call) epochs(p *api.EpochsParams) *api.Error {
 	var undone []*chain.EpochProof
 	if own := c.server.Replica.Branch(); network.CommitteeOf(own.Epoch) == nil {
 		undone = own.ProofsAfter(0)
-	}
-	var kept *chain.Ancestor
-	if restart := network.ForcedAfter(p.Kept); p.Kept != 0 && restart != nil {
-		kept, _ = c.server.Replica.Ancestry().Prove(p.Kept, restart.Base.Seq)
 	}
 	proofs, heldBack := network.ProofsAfter(p.After), chain.EpochProofs(nil)
 	if c.server.Replica.IsOutrun() { // a client that knew of that restart would shun the chain that has gone on

@@ -146,8 +146,8 @@ func ChargeSend(request context.Context, payment *chain.Payment) *api.Error {
 	if payment.Act != nil {
 		cost += actCost
 	}
-	if s, ok := request.Value(sourceKey{}).(*source); ok && !s.admit(min(cost, s.limits.rate), true) {
-		return refuse(s.rateLimited())
+	if s, ok := request.Value(sourceKey{}).(*source); ok && !s.sends.take(min(cost, s.limits.rate)) {
+		return refuse(s.rateLimited(&s.sends))
 	}
 	return nil
 }

@@ -19,12 +19,12 @@ import (
 // A source is everybody behind one address, or everybody who shows one token.
 type source struct {
 	limits sourceLimits
-	// calls pays for the calls that are served. waste pays for those that are unreadable or over
-	// the rate, which cost the node something too. kibibytes pays for parsing large messages.
-	calls, waste, kibibytes credit
-	// sends counts the calls that send a payment once more. Those wait only for one another: a purchase expires, and a question does not.
-	sends         credit
-	badSignatures *rate.Limiter
+	// sends pays for the calls that send a payment, and questions for all others. Each has the whole rate, because
+	// either would starve the other of a shared one, and a wallet needs both to make a payment.
+	sends, questions credit
+	// waste pays for the calls that are unreadable or over the rate, which cost the node something too. kibibytes pays for parsing large messages.
+	waste, kibibytes credit
+	badSignatures    *rate.Limiter
 	// offended is when it last sent a bad signature, and flooded when it was last over its rate of them.
 	offended, flooded lastSeen
 
@@ -46,26 +46,15 @@ func addressLimits(l Limits) sourceLimits {
 
 func newSource(l sourceLimits) *source {
 	return &source{
-		limits: l, calls: credit{rate: l.rate}, sends: credit{rate: l.rate},
+		limits: l, questions: credit{rate: l.rate}, sends: credit{rate: l.rate},
 		waste: credit{rate: max(l.rate, leastWaste)}, kibibytes: credit{rate: max(l.rate, leastKibibytes)},
 		badSignatures: rate.NewLimiter(rate.Limit(l.badSignatures), l.badSignatures),
 	}
 }
 
-// admit spends a call's cost, if the source's rate lets it begin.
-func (s *source) admit(cost int, send bool) bool {
-	if !send {
-		return s.calls.take(cost)
-	}
-	admitted := s.sends.take(cost)
-	if admitted {
-		s.calls.spend(cost)
-	}
-	return admitted
-}
-
-func (s *source) rateLimited() *api.Error {
-	return api.Errorf(api.CodeRateLimited, "%s may make %d calls a second", s.limits.who, s.limits.rate).After(max(s.calls.wait(), retryHint))
+// rateLimited says when the credit that has run out will let a call in again.
+func (s *source) rateLimited(spent *credit) *api.Error {
+	return api.Errorf(api.CodeRateLimited, "%s may make %d calls a second", s.limits.who, s.limits.rate).After(max(spent.wait(), retryHint))
 }
 
 // A caller is one connection, HTTP or WebSocket, or one request on it that came with a token.

@@ -47,12 +47,19 @@ func TestACallThatCostsMoreThanTheRateIsServedAndDelaysTheNext(t *testing.T) {
 			api.MethodSend:    api.SendParams{Payment: f.sign(paid).Append(nil), Proof: true},
 			api.MethodBalance: api.BalanceParams{Account: chain.Address{1}, Proof: true},
 		} {
+			// A call delays only those of its own kind.
+			cheap, scope := func() error { return f.conn.Call(t.Context(), api.MethodStatus, nil, nil) }, api.Scope("")
+			if method == api.MethodSend {
+				cheap, scope = func() error {
+					return f.conn.Call(t.Context(), method, api.SendParams{Payment: f.sign(paid).Append(nil)}, nil)
+				}, api.ScopeSend
+			}
 			time.Sleep(2 * time.Second)
-			must(t, f.conn.Call(t.Context(), api.MethodStatus, nil, nil))
+			must(t, cheap())
 			must(t, f.conn.Call(t.Context(), method, params, nil))
-			wantError(t, f.conn.Call(t.Context(), api.MethodStatus, nil, nil), api.CodeRateLimited, "")
+			wantError(t, cheap(), api.CodeRateLimited, scope)
 			time.Sleep(100 * time.Millisecond)
-			must(t, f.conn.Call(t.Context(), api.MethodStatus, nil, nil))
+			must(t, cheap())
 		}
 	})
 }
@@ -67,6 +74,18 @@ func TestSendsWaitOnlyForOtherSends(t *testing.T) {
 		_, body := f.http("POST", "/", batchOf(`{"jsonrpc":"2.0","id":1,"method":"kestrel_send","params":{"payment":"0x00"}}`, 20))
 		if served := 20 - strings.Count(body, "rate_limited"); served < 4 || served > 5 {
 			t.Errorf("%d more sends were served", served)
+		}
+	})
+}
+
+func TestSendsAtTheWholeRateHoldUpNoQuestion(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{SourceRate: 10})
+		f.node.Finalize()
+		for range 10 {
+			f.http("POST", "/", batchOf(`{"jsonrpc":"2.0","id":1,"method":"kestrel_send","params":{"payment":"0x00"}}`, 13))
+			must(t, f.conn.Call(t.Context(), api.MethodStatus, nil, nil))
+			time.Sleep(time.Second)
 		}
 	})
 }

@@ -145,12 +145,27 @@ func TestWhatSnapshotsSkippedIsRebuiltFromTheHistory(t *testing.T) {
 	jump(t, l, source, 5*Width+1)
 	jump(t, l, source, length)
 	tree := l.Tree()
-	for _, lacking := range []uint64{3*Width + 1, Width * Width, length} {
-		for tree.Rebuild(length, func(seq uint64) (chain.Hash, bool) { return leaf(seq), seq != lacking }) {
-		}
-		if _, known := tree.Hash(lacking); known {
-			t.Fatalf("the hash at %d was made up", lacking)
+	for lacking := []uint64{3*Width + 1, Width * Width, length}; len(lacking) > 0; lacking = lacking[1:] {
+		rebuild(tree, func(seq uint64) bool { return !slices.Contains(lacking, seq) })
+		for _, seq := range lacking {
+			if _, known := tree.Hash(seq); known {
+				t.Fatalf("the hash at %d was made up", seq)
+			}
 		}
 	}
 	expectProofs(t, tree, 0)
+}
+
+func TestHistoryThatNobodyHasDoesNotHoldUpLaterTiles(t *testing.T) {
+	source, l := grown(t, length, 0).Tree(), grown(t, 0, 0)
+	jump(t, l, source, length)
+	rebuild(l.Tree(), func(seq uint64) bool { return seq > 3*Width })
+	expectProofs(t, l.Tree(), Width*Width)
+}
+
+// rebuild goes through all the tiles once.
+func rebuild(tree Tree, held func(seq uint64) bool) {
+	for from, next := uint64(1<<63), uint64(0); next != from; {
+		from, next = next, tree.Rebuild(next, length, func(seq uint64) (chain.Hash, bool) { return leaf(seq), held(seq) })
+	}
 }

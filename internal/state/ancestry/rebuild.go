@@ -14,19 +14,24 @@ const (
 	rebuildStep = 16
 )
 
-// Rebuild makes a few missing tiles from the node's own history, the oldest first, and reports whether it got any further.
-// It uses only the partial blocks before a seq, and waits at the first whose hash is not to be had.
+// Rebuild makes a few missing tiles from the node's own history, from an index of tier 0 on, and returns the index to go on at.
+// It uses only the partial blocks before a seq, and passes over a tile for which some hash is not to be had.
 // It belongs to one goroutine, which need not be the store's writer, of a node that prunes nothing.
-func (t *Tree) Rebuild(before uint64, hashAt func(seq uint64) (chain.Hash, bool)) bool {
-	var from uint64
+func (t *Tree) Rebuild(from, before uint64, hashAt func(seq uint64) (chain.Hash, bool)) (next uint64) {
+	var noted uint64
 	if row, _ := t.store.Get(store.Ancestry, wholeKey); len(row) == 8 {
-		from = binary.BigEndian.Uint64(row)
+		noted = binary.BigEndian.Uint64(row)
 	}
-	next, end := from, min(min(before, t.edge.size)/Width, from+rebuildStep)
-	for next < end && t.rebuild(TileID{Index: next}, hashAt) {
-		next++
+	whole, next := noted, max(from, noted)
+	for end := min(min(before, t.edge.size)/Width, next+rebuildStep); next < end; next++ {
+		if t.rebuild(TileID{Index: next}, hashAt) && whole == next {
+			whole++
+		}
 	}
-	return next > from && t.write(wholeKey, binary.BigEndian.AppendUint64(nil, next))
+	if whole > noted {
+		t.write(wholeKey, binary.BigEndian.AppendUint64(nil, whole))
+	}
+	return next
 }
 
 // rebuild makes a full tile if it is missing, and then the one above it, if this is the last that that lists.
