@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -85,6 +86,25 @@ func TestTheRecordedHistories(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTheRecordedURLsShowNoToken(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		network := memnet.New()
+		try := func(url, token string) {
+			_, ofNode := client.Connect(t.Context(), client.Config{URLs: []string{url}, Token: token, DialContext: network.DialContext})
+			_, ofIndex := (&client.Index{URL: url, Token: token, HTTP: network.Client()}).Status(t.Context())
+			for _, err := range []error{ofNode, ofIndex} {
+				if err == nil || strings.Contains(strings.ToLower(err.Error()), "secret") {
+					t.Errorf("%q gave %v", url, err)
+				}
+			}
+		}
+		for _, url := range retrytest.URLs() {
+			try(url, "")
+		}
+		try("http://127.0.0.1:1", "SECRET\n# for the till")
+	})
 }
 
 func outcomeOf(_ client.Receipt, err error) string {

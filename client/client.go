@@ -30,6 +30,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/clienttrace"
+	"kestrel/internal/redact"
 	"kestrel/internal/retry"
 )
 
@@ -143,7 +144,7 @@ func connect(ctx context.Context, config Config, clock *chainClock) (*Client, er
 func (c *Client) isClosed() bool { return c.open.Err() != nil }
 
 // name returns a node's URL without its token.
-func (c *Client) name(node int) string { return redact(c.config.URLs[node]) }
+func (c *Client) name(node int) string { return redact.URL(c.config.URLs[node]) }
 
 // Close ends the client's connections. Each Follow has one of its own, which ends with its loop.
 func (c *Client) Close() {

@@ -17,6 +17,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/api/compact"
+	"kestrel/internal/redact"
 	"kestrel/internal/retry"
 	"kestrel/internal/transport/socket"
 )
@@ -92,7 +93,7 @@ func dial(ctx context.Context, url string, config Config, subprotocols ...string
 		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("connecting to %s: %w", redact(url), err)
+		return nil, fmt.Errorf("connecting to %s: %w", redact.URL(url), err)
 	}
 	c := &Conn{
 		socket: s, done: make(chan struct{}),
@@ -104,8 +105,8 @@ func dial(ctx context.Context, url string, config Config, subprotocols ...string
 
 // checkURL refuses what cannot be a node's URL. The parser's own error would quote the token.
 func checkURL(address string) error {
-	if parsed, err := url.Parse(address); err != nil || parsed.Host == "" || !slices.Contains([]string{"http", "https", "ws", "wss"}, parsed.Scheme) {
-		return fmt.Errorf("a node's URL starts with http:// or https://, as in http://127.0.0.1:7400, and cannot be %q", redact(address))
+	if parsed, err := url.Parse(address); err != nil || !redact.Usable(address) || !slices.Contains([]string{"http", "https", "ws", "wss"}, parsed.Scheme) {
+		return fmt.Errorf("a node's URL starts with http:// or https://, as in http://127.0.0.1:7400, and cannot be %q", redact.URL(address))
 	}
 	return nil
 }

@@ -18,6 +18,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/redact"
 )
 
 // An Index asks a 'kestrel index' service about past payments, and manages its webhooks. It is safe for concurrent use.
@@ -186,7 +187,7 @@ func ask[Answer any](ctx context.Context, x *Index, method, path string, body an
 	}
 	response, err := cmp.Or(x.HTTP, http.DefaultClient).Do(request)
 	if failure, ok := errors.AsType[*url.Error](err); ok {
-		failure.URL = redact(failure.URL)
+		failure.URL = redact.URL(failure.URL)
 	}
 	if err != nil {
 		return answer, err
@@ -194,12 +195,12 @@ func ask[Answer any](ctx context.Context, x *Index, method, path string, body an
 	defer response.Body.Close()
 	text, err := io.ReadAll(io.LimitReader(response.Body, largestIndexAnswer))
 	if err != nil {
-		return answer, fmt.Errorf("reading the answer of %s: %w", redact(x.URL), err)
+		return answer, fmt.Errorf("reading the answer of %s: %w", redact.URL(x.URL), err)
 	}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		var failure api.IndexFailure
 		if Decode(text, &failure) != nil || failure.Error == nil {
-			return answer, fmt.Errorf("%s answered %s, and not as an index does", redact(x.URL), response.Status)
+			return answer, fmt.Errorf("%s answered %s, and not as an index does", redact.URL(x.URL), response.Status)
 		}
 		switch failure.Error.AsOf = failure.AsOf; failure.Error.Reason {
 		case api.IndexWrongChain:
@@ -210,7 +211,7 @@ func ask[Answer any](ctx context.Context, x *Index, method, path string, body an
 		return answer, failure.Error
 	}
 	if err := Decode(text, &answer); err != nil {
-		return answer, fmt.Errorf("reading the answer of %s: %w", redact(x.URL), err)
+		return answer, fmt.Errorf("reading the answer of %s: %w", redact.URL(x.URL), err)
 	}
 	return answer, nil
 }
@@ -223,8 +224,8 @@ func (x *Index) newRequest(ctx context.Context, method, path string, body any) (
 		}
 	}
 	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(x.URL, "/")+path, &text)
-	if err != nil {
-		return nil, fmt.Errorf("an index's URL cannot be %q", redact(x.URL)) // The parser's own error would quote the token.
+	if err != nil || !redact.Usable(x.URL) {
+		return nil, fmt.Errorf("an index's URL cannot be %q", redact.URL(x.URL)) // The parser's own error would quote the token.
 	}
 	if x.ChainID != (chain.Hash{}) {
 		query := request.URL.Query()

@@ -39,13 +39,3 @@ func TestAMistakeInTheFileKeepsTheEarlierTokens(t *testing.T) {
 		}
 	}
 }
-
-func TestNoSpellingOfAURLShowsItsToken(t *testing.T) {
-	for text, want := range map[string]string{
-		"http://x:TOKEN@host:1": "http://host:1", "ws://TOKEN@host": "ws://host", `dial "x:TOKEN@host": no`: `dial "host": no`, "unit kestrel@validator": "unit kestrel@validator",
-	} {
-		if got := Redact(text); got != want {
-			t.Errorf("%q became %q", text, got)
-		}
-	}
-}

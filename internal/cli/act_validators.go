@@ -22,7 +22,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
-	"kestrel/internal/access"
+	"kestrel/internal/redact"
 	"kestrel/internal/state/actfile"
 	"kestrel/internal/state/keyfile"
 )
@@ -215,7 +215,7 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 	for _, url := range c.Node {
 		known, offered, err := c.offer(ctx, url)
 		if err != nil {
-			fmt.Fprintf(out, "%s: %v\n", nodeURL(url), access.Redact(err.Error()))
+			fmt.Fprintf(out, "%s: %v\n", nodeURL(url), redact.Text(err.Error()))
 			continue
 		}
 		fmt.Fprintf(out, "%s: epoch %d, partial block %d, %v\n", nodeURL(url), known.Epoch, offered.Seq, offered.Hash)

@@ -16,7 +16,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"kestrel/internal/access"
+	"kestrel/internal/redact"
 	"kestrel/internal/version"
 )
 
@@ -96,7 +96,7 @@ func (p Program) Main() {
 	if err == nil {
 		return
 	}
-	fmt.Fprintln(os.Stderr, p.Name+":", access.Redact(err.Error()))
+	fmt.Fprintln(os.Stderr, p.Name+":", redact.Text(err.Error()))
 	if exit, ok := errors.AsType[exitError](err); ok {
 		os.Exit(exit.code)
 	}

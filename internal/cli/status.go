@@ -14,7 +14,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/access"
+	"kestrel/internal/redact"
 	"kestrel/internal/wait"
 )
 
@@ -90,12 +90,12 @@ func (f *clientFlags) askAll(ctx context.Context) []nodeReport {
 func (f *clientFlags) ask(ctx context.Context, url string) nodeReport {
 	c, err := f.dial(ctx, url)
 	if err != nil {
-		return nodeReport{URL: nodeURL(url), Error: access.Redact(err.Error())}
+		return nodeReport{URL: nodeURL(url), Error: redact.Text(err.Error())}
 	}
 	defer c.Close()
 	status, err := c.Status(ctx)
 	if err != nil {
-		return nodeReport{URL: nodeURL(url), Error: access.Redact(err.Error())}
+		return nodeReport{URL: nodeURL(url), Error: redact.Text(err.Error())}
 	}
 	return nodeReport{URL: nodeURL(url), ChainID: c.Network().ID, Status: &status}
 }
@@ -130,7 +130,7 @@ func (r *nodeReport) row() string {
 // A nodeURL is printed without the token that it may hold.
 type nodeURL string
 
-func (u nodeURL) String() string { return access.Redact(string(u)) }
+func (u nodeURL) String() string { return redact.URL(string(u)) }
 
 // MarshalText implements encoding.TextMarshaler.
 func (u nodeURL) MarshalText() ([]byte, error) { return []byte(u.String()), nil }

@@ -7,16 +7,18 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"kestrel/api"
 	"kestrel/client"
 	"kestrel/internal/index/database"
 	"kestrel/internal/index/httpapi"
+	"kestrel/internal/redact"
 	"kestrel/internal/suspend"
 	"kestrel/internal/wait"
 )
@@ -30,6 +32,8 @@ const (
 	slowWrite = 5 * time.Second
 	// pollInterval is how often each node is asked how far it has got.
 	pollInterval = 100 * time.Millisecond
+	// mostQuestions bounds those that wait for one node. An answer that takes longer than so many intervals shows no index to be current at every level.
+	mostQuestions = int(laggingAfter / pollInterval)
 	// mostSightings bounds the memory of an index that is far behind.
 	mostSightings = 4096
 )
@@ -118,11 +122,9 @@ func (f *freshness) blameNodes() string {
 	return "no node can be followed: " + strings.Join(reasons, "; ")
 }
 
-var passwordInURL = regexp.MustCompile(`//[^/@\s]*@`)
-
 // describe adds to an error what an operator can do about it, and removes any token that a node's URL carries.
 func describe(err error) string {
-	text := passwordInURL.ReplaceAllString(err.Error(), "//")
+	text := redact.Text(err.Error())
 	switch refusal, refused := errors.AsType[*api.Error](err); {
 	case refused && refusal.Code == api.CodeUnauthorized:
 		return text + " (give the index a token with --node-token)"
@@ -250,17 +252,25 @@ func (f *freshness) watch(ctx context.Context, config client.Config) {
 			f.update(func() { f.unheard = err })
 			continue
 		}
+		// A sighting dates from its question, so waiting for one answer before the next question would add a round trip to the lag.
+		var questions errgroup.Group
+		questions.SetLimit(mostQuestions)
 		for ; ctx.Err() == nil; wait.For(ctx, pollInterval) {
-			asked := steadyNow()
-			status, err := node.Status(ctx)
-			if err == nil && status.AsOf.Stale {
-				err = fmt.Errorf("%s: %w", config.URLs[0], client.ErrStale)
-			} else if err == nil {
-				f.see(sighting{asked, status.AsOf.Seq, status.Locked.Seq})
-				f.notePresent(asked, &status)
-			}
-			f.update(func() { f.unheard = err })
+			questions.TryGo(func() error { f.ask(ctx, node, config.URLs[0]); return nil })
 		}
+		_ = questions.Wait()
 		node.Close()
 	}
+}
+
+func (f *freshness) ask(ctx context.Context, node *client.Client, url string) {
+	asked := steadyNow()
+	status, err := node.Status(ctx)
+	if err == nil && status.AsOf.Stale {
+		err = fmt.Errorf("%s: %w", redact.URL(url), client.ErrStale)
+	} else if err == nil {
+		f.see(sighting{asked, status.AsOf.Seq, status.Locked.Seq})
+		f.notePresent(asked, &status)
+	}
+	f.update(func() { f.unheard = err })
 }

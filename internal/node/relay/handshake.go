@@ -16,7 +16,7 @@ import (
 	"github.com/coder/websocket"
 
 	"kestrel/chain"
-	"kestrel/internal/access"
+	"kestrel/internal/redact"
 	"kestrel/internal/transport"
 	"kestrel/internal/transport/link"
 	"kestrel/internal/transport/socket"
@@ -63,11 +63,11 @@ var (
 func CheckURL(address string) error {
 	parsed, err := url.Parse(address)
 	if err == nil && parsed.User != nil {
-		return fmt.Errorf("the URL of %s must not hold a token: give that in a file, with --node-token", parsed.Host)
+		return fmt.Errorf("the URL of %s must not hold a token: give that in a file, with --node-token", redact.URL(address))
 	}
-	if err != nil || len(address) > maxURL || parsed.Host == "" || address != parsed.Scheme+"://"+parsed.Host ||
+	if err != nil || len(address) > maxURL || !redact.Usable(address) || address != parsed.Scheme+"://"+parsed.Host ||
 		parsed.Scheme != "http" && parsed.Scheme != "https" {
-		return fmt.Errorf("a node's URL must be http://HOST:PORT or https://HOST:PORT, not %q", access.Redact(address))
+		return fmt.Errorf("a node's URL must be http://HOST:PORT or https://HOST:PORT, not %q", redact.URL(address))
 	}
 	return nil
 }

@@ -19,7 +19,7 @@ import type {
 } from "./index-api.js";
 import { parseAddress } from "./money.js";
 import { formatRequest, paysRequest } from "./request.js";
-import { redact } from "./url.js";
+import { redact, splitUrl } from "./url.js";
 
 /** This is longer than an index waits for its database, so that its own error arrives first. */
 const PATIENCE_MS = 15_000;
@@ -32,7 +32,10 @@ const PATIENCE_MS = 15_000;
  * While it knows that its chain was undone, every question about payments throws a ConflictError.
  */
 export class Index {
+  /** It has no token. */
   readonly url: string;
+  /** It is not set if the URL is malformed. */
+  readonly #base: string | undefined;
   readonly #chainId: Hex | undefined;
   readonly #token: string | undefined;
 
@@ -44,8 +47,13 @@ export class Index {
   constructor({ url, chainId, token }: { url: string; chainId?: string; token?: string }) {
     this.#chainId = chainId === undefined ? undefined : toHex(bytes32(chainId));
     this.url = redact(url).replace(/\/$/, "");
-    // fetch refuses a URL with a password, and quotes it.
-    this.#token = token?.trim() ?? /^[^/]*\/\/[^/:]*:([^/]*)@/.exec(url)?.[1];
+    // fetch refuses a URL with a password, and quotes it. A page may name its own index by a path.
+    const parts = splitUrl(url);
+    this.#base = (parts?.bare ?? (/^(?:[./]|$)/.test(url) && redact(url) === url ? url : undefined))?.replace(
+      /\/$/,
+      "",
+    );
+    this.#token = token?.trim() ?? parts?.password;
   }
 
   /** Returns the index's chain, the accounts that it holds, and how current it is. */
@@ -164,6 +172,9 @@ export class Index {
   }
 
   async #ask<T>(method: string, path: string, body: object | undefined, { signal }: Options = {}): Promise<T> {
+    // The errors of fetch would quote either.
+    if (this.#base === undefined) throw new MalformedError(`an index's URL cannot be ${this.url}`);
+    if (/[^ -~]/.test(this.#token ?? "")) throw new MalformedError("a token is one line of ASCII");
     const headers: Record<string, string> = body ? { "Content-Type": "application/json" } : {};
     if (this.#token) headers.Authorization = `Bearer ${this.#token}`;
     if (this.#chainId) path += `${path.includes("?") ? "&" : "?"}chain_id=${this.#chainId}`;
@@ -174,7 +185,7 @@ export class Index {
     let response, answer;
     try {
       signal?.throwIfAborted();
-      response = await fetch(`${this.url}/v1/${path}`, {
+      response = await fetch(`${this.#base}/v1/${path}`, {
         method,
         headers,
         body: JSON.stringify(body),
