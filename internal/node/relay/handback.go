@@ -10,7 +10,6 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/protocol/catchup"
 	"kestrel/internal/protocol/chainlog"
-	"kestrel/internal/state/replica"
 )
 
 // When most validators have lost their disks, a read node may hold the only copy of the last final blocks.
@@ -21,8 +20,6 @@ const (
 	maxProof, maxHandback = 1 << 20, 4 << 20
 	// pieceSize is how much of an answer one message carries.
 	pieceSize = maxUpward / 2
-	// runSize is about how many bytes of history one answer has.
-	runSize = 256 << 10
 )
 
 // A Recipient is a validator's chain, as far as followers may add to it. Any goroutine may call its methods.
@@ -57,7 +54,7 @@ func (d *downstream) handBack(want wantBack) int {
 	r := d.follower.config.Replica.Reader
 	lock, run := cmp.Or(r.LatestLock(), &chain.Anchor{Certificate: new(chain.Certificate)}), new(catchup.StoredHistory)
 	if want.from != 0 {
-		run = lockedRun(r, want.from)
+		run = catchup.Certified(r, d.follower.config.Store).ReadReceipts(want.from)
 	}
 	answer := run.Append(lock.Certificate.Append(r.Begun().ProofsAfter(want.epoch).Append(nil)))
 	for part := range slices.Chunk(answer, pieceSize) {
@@ -65,29 +62,6 @@ func (d *downstream) handBack(want wantBack) int {
 	}
 	d.send(piece{last: true}.encode())
 	return len(answer)
-}
-
-// lockedRun returns some locked headers with their receipts, which is all that a read node keeps. It ends at a certificate if it can.
-func lockedRun(r *replica.Reader, from uint64) *catchup.StoredHistory {
-	run, certified := &catchup.StoredHistory{Brief: true, Bare: true}, 0
-	for seq, size := from, 0; seq <= r.Tips().Locked.Seq && len(run.Wholes) < catchup.MaxRun && size < runSize; seq++ {
-		header, err := r.Header(seq)
-		if err != nil {
-			break
-		}
-		receipts, err := r.StoredReceipts(header)
-		if err != nil {
-			break
-		}
-		run.Wholes, size = append(run.Wholes, append(chain.AppendCount(header.Append(nil), len(receipts)), receipts...)), size+len(receipts)
-		if found := r.Certificate(seq); found != nil && found.Seq == seq {
-			run.Certificate, certified = found, len(run.Wholes)
-		}
-	}
-	if run.Certificate != nil {
-		run.Wholes = run.Wholes[:certified]
-	}
-	return run
 }
 
 // A handback is the validator's end. But for proven, it belongs to the goroutine that reads the link.

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -139,9 +140,12 @@ func (n *node) describeWait(w election.Wait, network *chain.Network) string {
 	if len(w.Unsure) == 0 {
 		return fmt.Sprintf("waiting to hear from at least %d more validators before voting", w.Missing)
 	}
+	if n.lacksRecord() && slices.Contains(w.Empty, n.self) {
+		notes += fmt.Sprintf(". Whatever this disk holds, it counts as empty without the record %s", n.recordPath())
+	}
 	if len(w.Absent) == 0 {
 		return fmt.Sprintf("validators [%s] have no data, and are a majority of epoch %d, the latest that this node knows of. If the validators have been changed since, "+
-			"wait until the present ones are in reach. If not, final blocks may have been lost with those disks: see 'Most disks are lost' in the runbook", listValidators(w.Empty), network.Epoch)
+			"wait until the present ones are in reach. If not, final blocks may have been lost with those disks: see 'Most disks are lost' in the runbook%s", listValidators(w.Empty), network.Epoch, notes)
 	}
 	if len(w.Empty) > 0 {
 		notes += fmt.Sprintf(". The disks of validators [%s] are empty, or far behind", listValidators(w.Empty))

@@ -6,15 +6,20 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/wait"
 )
 
+// firstRecordPoll is short, because a validator that votes and has no record yet would count as empty after a reboot.
+const firstRecordPoll = 10 * time.Millisecond
+
 // A record says how far the validator has seen the chain come. It is kept apart from the data folder, so
 // it outlives a lost disk, and no backup of that brings an older one back. If it exists, the chain has begun.
 //
 // Without it, founders on old or newly prepared disks cannot know that the validators have changed, and may carry on an epoch that has ended.
+// So a disk that comes without one counts as empty, and the first is written only once the validator votes.
 type record struct {
 	// Epoch is the latest in which it has locked a partial block.
 	Epoch chain.Epoch `json:"epoch"`
@@ -44,32 +49,36 @@ func (n *node) loadRecord() error {
 	return nil
 }
 
+// lacksRecord reports whether the process has started without the record that it would keep.
+func (n *node) lacksRecord() bool { return n.RecordPrefix != "" && n.record == nil }
+
 // describeLostEpoch says why the validator must not take its seat in this network, or is empty if it may.
 func (n *node) describeLostEpoch(network *chain.Network) string {
 	if n.record == nil || n.record.Epoch <= network.Epoch {
 		return ""
 	}
 	return fmt.Sprintf("this validator has been in epoch %d, but its disk knows only of epoch %d, so it waits until a validator of a later one is in reach. "+
-		"Only if that epoch is lost or given up everywhere, remove %s and start it again", n.record.Epoch, network.Epoch, n.recordPath())
+		"Only if that epoch is lost or given up everywhere, remove %s and start it again: its disk then counts as empty", n.record.Epoch, network.Epoch, n.recordPath())
 }
 
 // keepRecord keeps the record up to date, until the context ends. It is never ahead of the disk, or a loss of power could leave nobody who knows of its epoch.
 func (n *node) keepRecord(ctx context.Context) {
 	saved, warning := n.record, reminder{}
-	for n.RecordPrefix != "" && wait.For(ctx, operatorPoll) {
-		locked := n.replica.Tips().Locked
+	for poll := firstRecordPoll; n.RecordPrefix != "" && wait.For(ctx, poll); {
+		voting, locked := n.currentView().Voting, n.replica.Tips().Locked
 		latest := &record{locked.Term.Epoch(), n.ForksSettledThrough}
 		if saved != nil {
 			latest.Epoch = max(latest.Epoch, saved.Epoch)
 		}
-		if locked.Seq <= n.ForksSettledThrough && !n.currentView().Voting { // it may have fetched the losing side
+		// What the validator has only fetched may be of an epoch that has ended, or of the losing side of a fork.
+		if !voting && (saved == nil || locked.Seq <= n.ForksSettledThrough) {
 			continue
 		}
-		if locked.Seq == 0 || saved != nil && *latest == *saved || !warning.due(n.steady(), true) || n.store.Sync() != nil {
+		if poll = operatorPoll; locked.Seq == 0 || saved != nil && *latest == *saved || !warning.due(n.steady(), true) || n.store.Sync() != nil {
 			continue
 		}
 		if err := errors.Join(os.MkdirAll(filepath.Dir(n.RecordPrefix), 0o700), writeJSON(n.recordPath(), latest)); err != nil {
-			n.Log.Warn("cannot record the latest epoch, so on an old disk this validator may help to carry on one that has ended; set record-dir to a folder that it can write", "error", err)
+			n.Log.Warn("cannot record the latest epoch, so after a reboot this validator's disk will count as empty; set record-dir to a folder that it can write", "error", err)
 		} else {
 			saved, warning = latest, reminder{}
 		}

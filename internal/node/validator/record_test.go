@@ -75,6 +75,33 @@ func TestAFounderThatIsPreparedAgainBeginsNoSecondChain(t *testing.T) {
 	})
 }
 
+// The hosts of validators 0 and 1 are rebuilt from their keys and backups. Validator 2 has been away since then.
+func TestADiskWithoutItsRecordCountsAsEmpty(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newRecordingNetwork(t, 3)
+		n.pay(0, 0)
+		time.Sleep(time.Second)
+		for range 2 { // A validator that has only waited must leave no record for a second attempt.
+			for v := range 2 {
+				n.stop(v)
+				n.check(os.RemoveAll(n.members[v].runtimeDir))
+				_ = os.Remove(n.recordPath(v))
+			}
+			n.start(0)
+			n.start(1)
+			time.Sleep(10 * time.Second)
+			n.expectReason(0, "counts as empty without the record")
+			if _, err := os.Stat(n.recordPath(0)); err == nil {
+				t.Fatal("it has written a record")
+			}
+		}
+		must(TrustDisk(t.Context(), n.members[0].dir))
+		n.pay(0, 0)
+		time.Sleep(time.Second)
+		must(os.Stat(n.recordPath(0)))
+	})
+}
+
 func (n *network) recordPath(v int) string {
 	config := n.config(v)
 	n.adjust[0](v, &config)

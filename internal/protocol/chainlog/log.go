@@ -48,6 +48,9 @@ type Config struct {
 	Observer Observer
 	// ChainBegun says that the chain is known to exist, whatever the store holds. A permission for the first start is then void.
 	ChainBegun bool
+	// Unrecorded says that the host lacks the record which it would have if this disk had voted there. So the disk may be
+	// a backup from an epoch that has ended, in which old disks are not sure to be a minority. Unless it is proven, it counts as empty.
+	Unrecorded bool
 }
 
 // A Log keeps three views of one chain, which change together: the Raft log, the partial blocks, and the replica's state.

@@ -156,6 +156,8 @@ func Open(e *env.Env, config Config, previous *SyncMarker, forged func(*chain.Su
 	if previous != nil && saved.provenBy(*previous) && saved.trust >= DiskProven {
 		l.Trust, l.Confirmed, l.EarlyKey, l.disk.inherited = DiskProven, saved.confirmed, saved.earlyKey, *previous
 		l.Incarnation = saved.incarnation
+	} else if l.Unrecorded && l.Head().Seq > 0 {
+		l.Trust = DiskEmpty
 	}
 	if l.Trust == DiskNew && l.ChainBegun {
 		l.Trust = DiskEmpty

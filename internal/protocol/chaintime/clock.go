@@ -198,6 +198,12 @@ func (c *Clock) Update(now Time, floor time.Duration, peers []Reading, resuming 
 	}
 	if len(all) < c.Quorum {
 		c.aloneAt = now.Steady
+	} else {
+		believed := c.majorityHorizon(floor, all)
+		horizon = min(horizon, believed)
+		if now.Steady+c.offset > believed { // no majority would vote at this time, so the chain needs a cold start
+			c.running, c.borrowedAt = false, 0
+		}
 	}
 	if c.least = clamp(c.least, floor-now.Steady, floor+c.MinJump-now.Steady); !resuming && (c.running || c.backed) {
 		c.least = floor - now.Steady // or it would hold up a drift backwards, and keep a liar's floor
@@ -208,6 +214,17 @@ func (c *Clock) Update(now Time, floor time.Duration, peers []Reading, resuming 
 		c.follow(now.Steady-c.updatedAt, all)
 	}
 	c.offset, c.updatedAt = max(c.offset, c.least), now.Steady
+}
+
+// majorityHorizon returns the latest time that a majority would believe.
+func (c *Clock) majorityHorizon(floor time.Duration, all []Reading) time.Duration {
+	known, _ := majorityRange(column(all, func(r *Reading) time.Duration {
+		if r.Running {
+			return max(r.Wall, r.Chain)
+		}
+		return r.Wall
+	}), c.Quorum)
+	return max(known, floor) + c.MaxJump
 }
 
 // estimate finds the chain's time after a start.

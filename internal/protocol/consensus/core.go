@@ -44,8 +44,8 @@ type Config struct {
 	Boot uint64
 	// Predecessor is nil unless the previous process on this host ended only seconds ago.
 	Predecessor *Predecessor
-	// ChainBegun is as in chainlog.Config.
-	ChainBegun bool
+	// ChainBegun and Unrecorded are as in chainlog.Config.
+	ChainBegun, Unrecorded bool
 	// ClockDrift and MaxClockJump are optional, as in chaintime.Config.
 	ClockDrift   chaintime.PPM
 	MaxClockJump time.Duration
@@ -136,7 +136,8 @@ func New(config Config, now chaintime.Time) (_ *Core, err error) {
 	}
 	pool := lane.NewPool(network.Size())
 	pool.Coming = config.Host.Verifying
-	if c.log, err = chainlog.Open(c.Env, chainlog.Config{Store: config.Store, Replica: c.Replica, Pool: pool, Observer: logObserver{c}, ChainBegun: config.ChainBegun}, marker, config.Host.Forged); err != nil {
+	logConfig := chainlog.Config{Store: config.Store, Replica: c.Replica, Pool: pool, Observer: logObserver{c}, ChainBegun: config.ChainBegun, Unrecorded: config.Unrecorded}
+	if c.log, err = chainlog.Open(c.Env, logConfig, marker, config.Host.Forged); err != nil {
 		return nil, err
 	}
 	c.follower, c.health = chainlog.NewFollower(c.log), health.NewMonitor(c.Env)
@@ -201,11 +202,11 @@ func (c *Core) Receive(from chain.Validator, message Message, arrived time.Durat
 		c.health.HearOther(from, arrived)
 		c.onCatchUp(from, m)
 	case *wantEpochs:
-		if m.known < c.Network.Epoch {
+		if m.known < c.Network.Epoch && !c.Replica.IsOutrun() {
 			c.answer(from, func() []byte { return c.Network.ProofsAfter(m.known).Append([]byte{wire.KindEpochs}) })
 		}
 	case *chain.EpochProofs:
-		if err := c.Replica.Learn(*m...); err != nil && c.log.Store.Err() == nil {
+		if err := c.Replica.LearnFromPeer(c.heard[from].locked, *m); err != nil && c.log.Store.Err() == nil {
 			c.Reject(from, err)
 		}
 	case *fork.Message:
@@ -305,6 +306,10 @@ func (c *Core) reviewPeers() {
 	lockedAt, _ := c.log.LockTimes()
 	resuming := !c.election.CaughtUp() && (lockedAt == 0 || c.Now-lockedAt > chainlog.LockFreshFor)
 	c.Clock.Update(c.time, c.log.TimeFloor(), c.health.ClockReadings(), resuming)
+	if c.Clock.Guessing() && c.election.Rejoined() { // it has given its time up, and must hear the first leader's
+		c.election.Rejoin()
+		c.mempool.CloseLane()
+	}
 }
 
 // Unsynced returns the latest ticket, and whether anything waits for it. If so,

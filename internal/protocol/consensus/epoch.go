@@ -27,6 +27,9 @@ type seat struct {
 	keys []chain.PrivateKey
 	// addedAt is when we were given the last of them.
 	addedAt time.Duration
+	// openAt is when a majority last showed that our epoch had not ended. keyDueBy is when
+	// the key must come that a later epoch has given the seat, for our disk to stay proven, or 0.
+	openAt, keyDueBy time.Duration
 	// held says that one of them is the seat's, and that the replica can follow the epoch. Otherwise we do nothing.
 	held  bool
 	asker catchup.EpochAsker
@@ -52,14 +55,19 @@ func (s *seat) nextKey(inUse chain.PrivateKey) fingerprint {
 // AddKey gives the validator a key, which it uses whenever the committee names that for its seat.
 func (c *Core) AddKey(key chain.PrivateKey) {
 	c.seat.keys, c.seat.addedAt, c.News = append(c.seat.keys, key), c.Now, true
-	c.followEpoch()
+	if c.followEpoch(); c.Now < c.seat.keyDueBy {
+		c.log.EarlyKey = key.Public()
+	}
 	c.takeSeat()
 }
 
 // noteEarlyKey records that the latest key came in time, once a majority has shown that our epoch had not ended by then.
 // Their word may be a heartbeat older than the key, which is too short a time for another machine to have used that.
 func (c *Core) noteEarlyKey() {
-	if c.readIndex.levelAt+health.SilenceLimit >= c.seat.addedAt && c.election.Rejoined() && !c.log.EpochIsOver() {
+	if !c.election.Rejoined() || c.log.EpochIsOver() {
+		return
+	}
+	if c.seat.openAt = c.readIndex.levelAt; c.seat.openAt+health.SilenceLimit >= c.seat.addedAt {
 		c.log.EarlyKey = c.seat.keys[len(c.seat.keys)-1].Public()
 	}
 }
@@ -87,10 +95,8 @@ func (c *Core) takeSeat() {
 	}
 	i, obstacle := c.seat.find(c.Network.Key(c.Self)), c.Replica.Obstacle()
 	c.election.Stopped = i >= 0 && errors.Is(obstacle, replica.ErrConsented) && c.log.Raft.Term().Epoch() == c.Network.Epoch
-	if i < 0 || obstacle != nil {
-		c.seat.held = false
-		c.election.DistrustDisk() // another machine may now speak for the seat, with a key that is later moved here
-		c.mempool.CloseLane()
+	if c.seat.keyDueBy = 0; i < 0 || obstacle != nil {
+		c.leaveSeat(obstacle == nil && c.Network.Has(c.Self))
 		return
 	}
 	key := c.seat.keys[i]
@@ -101,6 +107,19 @@ func (c *Core) takeSeat() {
 	if c.log.Raft.Term().Epoch() < c.Network.Epoch {
 		c.enterEpoch()
 	}
+}
+
+// leaveSeat allows for another machine that now speaks for the seat, with a key that is later moved here.
+// If all that we lack is the key, that is no different from a stop of the process, and is forgiven for as long.
+func (c *Core) leaveSeat(lacksKey bool) {
+	if lacksKey && c.seat.held && c.election.Rejoined() {
+		c.seat.keyDueBy = c.seat.openAt + MarkerLifetime
+		c.election.Rejoin()
+	} else {
+		c.election.DistrustDisk()
+	}
+	c.seat.held = false
+	c.mempool.CloseLane()
 }
 
 // enterEpoch fits every part to the latest committee.

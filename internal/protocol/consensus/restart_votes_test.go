@@ -134,3 +134,20 @@ func TestAnEmptyDiskDoesNotMakeAMajorityOfTheValidatorsThatARestartRemoved(t *te
 	c.run(10 * time.Second)
 	c.expect(removed[0].locked().Seq <= restart.Certificate.Seq, "the old epoch has gone on")
 }
+
+func TestARestartThatTheChainHasOutrunDoesNotSpreadOverALink(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	kept, running := c.nodes[:2], c.nodes[2:]
+	c.proposerAfter(2)
+	c.lose, c.wire = func(packet) bool { return true }, nil
+	restart := c.draftRestart(kept[0], 8, c.Rekey(2), removal(3), removal(4))
+	c.expect(c.gatherConsents(restart, kept...) == 2, "too few consent")
+	c.isolate(kept...)
+	c.expectProgress(running...)
+	c.deliver(restart, kept[1])
+	c.lose = nil
+	c.run(5 * time.Second)
+	c.expect(running[0].Network.Epoch == 0, "validator 2 has taken the restart")
+	c.expectProgress(running...)
+}

@@ -230,3 +230,29 @@ func TestAColdStartWithClocksThatAreWrongByCenturiesCanSettlePayments(t *testing
 		}
 	}
 }
+
+func TestSurvivorsGiveUpATimeThatNoMajorityWouldBelieve(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{3, 5} {
+		c := newCluster(t, size)
+		c.maxClockJump = 5 * time.Second
+		for _, n := range c.nodes {
+			c.restartProcess(n)
+		}
+		c.expectProgress()
+		rebooted := c.nodes[size/2:]
+		for _, n := range rebooted {
+			n.dead = true
+		}
+		c.run(12 * time.Second)
+		c.skew = -time.Hour
+		for _, n := range rebooted {
+			c.restart(n)
+		}
+		c.run(5 * time.Second)
+		c.expectProgress()
+		for _, n := range c.nodes {
+			c.expect(n.ChainTime().Sub(c.nodes[0].ChainTime()).Abs() < 50*time.Millisecond, "validator %d has another time", n.Self)
+		}
+	}
+}

@@ -292,3 +292,112 @@ func TestAPermissionIsVoidIfTheChainIsKnownToHaveBegun(t *testing.T) {
 	c.expectNoChain(n)
 	c.expect(n.log.Trust == chainlog.DiskEmpty, "its disk counts as %d", n.log.Trust)
 }
+
+// Validator 3 is a witness to a stand-in, and then loses its disk. With validator 4, which never met the stand-in, it would vouch for the first host.
+func TestAWitnessThatLosesItsDiskIsToldOfTheStandInAgain(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	home := c.nodes[0]
+	hideFrom := func(first chain.Validator) {
+		c.lose = func(p packet) bool { return p.from == 0 && p.to >= first || p.to == 0 && p.from >= first }
+	}
+	hideFrom(4)
+	standIn := c.start(0, home.memory.Clone())
+	c.until("the stand-in votes", standIn.election.Rejoined)
+	hideFrom(3)
+	c.wire = nil
+	c.until("the witness votes again", c.start(3, new(store.Memory)).election.Rejoined)
+	c.isolate(c.nodes[3], c.nodes[4])
+	c.run(2 * time.Second)
+	id, acceptance := c.payFinally(c.nodes[1])
+
+	c.restartProcess(home)
+	c.wire = nil
+	c.isolate(c.nodes[1], c.nodes[2])
+	c.expectHalt(c.nodes[0])
+	c.lose = nil
+	c.expectProgress()
+	c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
+}
+
+func TestAKeyThatComesLateIsForgivenForAsLongAsAStop(t *testing.T) {
+	t.Parallel()
+	for _, late := range []time.Duration{MarkerLifetime - 2*time.Second, MarkerLifetime} {
+		c := newCluster(t, 3)
+		n, edit := c.nodes[2], c.Rekey(2)
+		c.expect(c.propose(c.nodes[0], 1, edit) == nil, "the act was refused")
+		c.untilEpoch(1)
+		c.run(late)
+		c.nodes[1].dead = true
+		if n.AddKey(c.KeyOf(edit.Key)); late < MarkerLifetime {
+			c.expectProgress()
+			c.payFinally(n)
+		} else {
+			c.expectHalt(n)
+		}
+	}
+}
+
+func TestAKeyThatComesLateFromAStandInLeavesTheDiskOld(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	home, knower, edit := c.nodes[0], c.nodes[1], c.Rekey(0)
+	c.expect(c.propose(knower, 1, edit) == nil, "the act was refused")
+	c.untilEpoch(1)
+	c.run(100 * time.Millisecond)
+	c.ValidatorKeys[0] = c.KeyOf(edit.Key)
+	memory := new(store.Memory)
+	c.check(c.open(store.New(memory)).Learn(knower.Network.ProofsAfter(0)...))
+	c.start(0, memory)
+	c.expectProgress()
+	c.isolate(c.nodes[2])
+	c.run(time.Second)
+	id, acceptance := c.payFinally(knower)
+
+	c.nodes[0], c.wire = home, nil
+	home.SetTime(c.time())
+	home.AddKey(c.KeyOf(edit.Key))
+	c.expect(home.election.Sure(), "the key came too late for this test")
+	c.isolate(knower)
+	c.expectHalt(home)
+	c.lose = nil
+	c.expectProgress()
+	c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
+}
+
+// Four validators become seven. Then all but two have empty disks.
+func TestNewcomersCountAsLostDisksOnlyIfTheyMayHaveVoted(t *testing.T) {
+	t.Parallel()
+	for _, voted := range []bool{false, true} {
+		c := newCluster(t, 4)
+		var edits []chain.Edit
+		for v := chain.Validator(4); v < 7; v++ {
+			key := c.NewValidatorKey()
+			edits, c.ValidatorKeys = append(edits, chain.Edit{Kind: chain.AddValidator, Validator: v, Key: key.Public(), Address: "h:1"}), append(c.ValidatorKeys[:v:v], key)
+		}
+		c.expect(c.propose(c.nodes[0], 1, edits...) == nil, "the act was refused")
+		c.lose = func(p packet) bool { return p.to >= 4 }
+		c.untilEpoch(1)
+		id, acceptance := c.payFinally(c.nodes[2])
+		startEmpty := func(from chain.Validator) {
+			for v := from; v < 7; v++ {
+				memory := new(store.Memory)
+				c.check(c.open(store.New(memory)).Learn(c.nodes[0].Network.ProofsAfter(0)...))
+				c.start(v, memory)
+			}
+		}
+		if c.nodes, c.lose = append(c.nodes, nil, nil, nil), nil; voted {
+			startEmpty(4)
+			c.until("a newcomer has a fence", func() bool { return c.nodes[4].fence() != 0 })
+			c.isolate(c.nodes[0], c.nodes[1]) // so they never see it vote
+			c.run(5 * time.Second)
+			c.lose = nil
+		}
+		if startEmpty(2); voted {
+			c.expectHalt(c.nodes[2:]...)
+		} else {
+			c.expectProgress()
+			c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/protocol/health"
 )
 
 // A Receipt answers the incarnation in a peer's State.
@@ -15,6 +16,8 @@ type Receipt struct {
 	Verdict Verdict
 	// ID names the incarnation, if there is a verdict.
 	ID uint32
+	// Sightings go with Saved to an incarnation that has yet to rejoin, whose own disk may have forgotten them. They are the sender's, by seat.
+	Sightings []chainlog.Incarnation
 }
 
 // A Verdict is what a Receipt says.
@@ -33,13 +36,20 @@ func (r *Receipt) Append(b []byte) []byte {
 	if b = append(b, byte(r.Verdict)); r.Verdict == noVerdict { // as in almost every status
 		return b
 	}
-	return binary.BigEndian.AppendUint32(b, r.ID)
+	b = append(binary.BigEndian.AppendUint32(b, r.ID), byte(len(r.Sightings)))
+	for _, seen := range r.Sightings {
+		b = seen.Append(b)
+	}
+	return b
 }
 
 // Read reads what Append wrote.
 func (r *Receipt) Read(d *chain.Decoder) {
 	if *r = (Receipt{Verdict: Verdict(d.Uint8())}); r.Verdict != noVerdict {
-		r.ID = d.Uint32()
+		r.ID, r.Sightings = d.Uint32(), make([]chainlog.Incarnation, d.Uint8())
+	}
+	for i := range r.Sightings {
+		r.Sightings[i].Read(d)
 	}
 	d.Require(r.Verdict <= Superseded, "unknown verdict on an incarnation")
 }
@@ -76,8 +86,8 @@ func (e *Election) noteIncarnation(from chain.Validator, s *State) {
 }
 
 // hasReplaced reports whether an incarnation is the one that we had saved for a peer before its latest.
-func (e *Election) hasReplaced(v chain.Validator, i chainlog.Incarnation) bool {
-	return i.ID != 0 && i.ID == e.replaced[v]
+func (r *rejoin) hasReplaced(v chain.Validator, i chainlog.Incarnation) bool {
+	return i.ID != 0 && i.ID == r.replaced[v]
 }
 
 // ReceiptFor returns what to tell a peer.
@@ -85,11 +95,33 @@ func (e *Election) ReceiptFor(v chain.Validator) Receipt {
 	peer := &e.peers.states[v]
 	switch latest, durable := e.log.Sighted(v); {
 	case e.outdated[v]:
-		return Receipt{Superseded, peer.Incarnation.ID}
+		return Receipt{Verdict: Superseded, ID: peer.Incarnation.ID}
 	case durable && latest.ID != 0 && peer.Trust != chainlog.DiskRejoined:
-		return Receipt{Saved, latest.ID}
+		receipt := Receipt{Verdict: Saved, ID: latest.ID}
+		for seat := 0; peer.newborn() && seat < e.Network.Size(); seat++ {
+			seen, _ := e.log.Sighted(chain.Validator(seat))
+			receipt.Sightings = append(receipt.Sightings, seen)
+		}
+		return receipt
 	}
 	return Receipt{}
+}
+
+// takeSightings saves what a witness knows of the seats that we do not hear ourselves. We may have been among those
+// who saved an incarnation there, and the number of its witnesses must not shrink with each lost disk.
+// One that nobody saw rejoin is taken for the latest, which at worst makes a sound disk count as unproven.
+func takeSightings(log *chainlog.Log, detector *health.Detector, theirs []chainlog.Incarnation) {
+	for seat, seen := range theirs[:min(len(theirs), log.Network.Size())] {
+		v := chain.Validator(seat)
+		own, _ := log.Sighted(v)
+		later := seen.Since > own.Since
+		if seen.ID != own.ID && own.ID != 0 && (seen.Since == 0 || own.Since == 0) {
+			later = own.Since != 0
+		}
+		if seen.ID != 0 && (later || own.ID == 0) && v != log.Self && !detector.Peers[v].Live {
+			log.NoteSighting(v, seen)
+		}
+	}
 }
 
 // hearReceipt takes a peer's word about our own incarnation.
@@ -97,6 +129,9 @@ func (e *Election) hearReceipt(from chain.Validator, r Receipt) {
 	switch {
 	case r.ID != e.log.Incarnation.ID:
 	case r.Verdict == Saved:
+		if !e.knownTo[from] {
+			takeSightings(e.log, e.detector, r.Sightings)
+		}
 		e.knownTo[from] = true
 	case r.Verdict == Superseded && e.detector.Peers[from].Live:
 		e.Logger.Warn("another machine may have run this validator since this disk was last used, so it counts as an old copy", "witness", from)

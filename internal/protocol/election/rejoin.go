@@ -60,6 +60,8 @@ type testimony struct {
 	count [chainlog.DiskRejoined + 1]int
 	// writtenOff says how many of the empty ones an operator has written off.
 	writtenOff int
+	// watchers says how many are Watching.
+	watchers int
 	// round is the highest of their rounds.
 	round chain.Round
 }
@@ -67,6 +69,9 @@ type testimony struct {
 func (t *testimony) add(witness *State) {
 	if t.count[witness.Trust]++; witness.WrittenOff && witness.Trust < chainlog.DiskUnproven {
 		t.writtenOff++
+	}
+	if witness.Watching && witness.Trust >= chainlog.DiskProven {
+		t.watchers++
 	}
 	t.round = max(t.round, witness.Term.Round())
 }
@@ -91,6 +96,9 @@ func (t *testimony) missing(network *chain.Network, countUnproven bool) int {
 	minority := network.Minority()
 	remember, unproven := t.count[chainlog.DiskProven]+t.count[chainlog.DiskRejoined], t.count[chainlog.DiskUnproven]
 	absent := network.Members() - t.total()
+	if absent == 0 && t.newcomersNeverVoted(network) {
+		return 0
+	}
 	if absent == 0 {
 		unproven += t.writtenOff
 		return max(minority+1-remember-unproven, 0)
@@ -233,17 +241,22 @@ func (e *Election) FinishRejoining() bool {
 // DistrustDisk makes the validator rejoin, as if it had started on a disk that may be old.
 func (e *Election) DistrustDisk() {
 	e.log.Trust, e.log.Confirmed, e.fence = min(e.log.Trust, chainlog.DiskUnproven), false, 0
-	e.log.EarlyKey, e.word = chain.PublicKey{}, noWord
+	e.log.EarlyKey, e.word, e.newcomers = chain.PublicKey{}, noWord, newcomers{}
 	e.reincarnate()
+}
+
+// Rejoin makes a validator that votes find a new fence, as if its process had just started on a proven disk.
+func (e *Election) Rejoin() {
+	e.log.Trust, e.fence, e.knownTo = min(e.log.Trust, chainlog.DiskProven), 0, [chain.MaxValidators]bool{}
 }
 
 // keptSeat reports whether no other machine can have had our seat in the epochs after the log's.
 // Each must have left it the same key, or given it one that we held before they began.
-func (e *Election) keptSeat() bool {
-	last := e.Network.CommitteeOf(e.log.Raft.Term().Epoch())
-	return last != nil && !slices.ContainsFunc(e.Network.Committees(), func(c *chain.Committee) bool {
-		key := c.Key(e.Self)
-		return c.Epoch > last.Epoch && (!c.Has(e.Self) || key != last.Key(e.Self) && key != e.log.EarlyKey)
+func keptSeat(log *chainlog.Log) bool {
+	last := log.Network.CommitteeOf(log.Raft.Term().Epoch())
+	return last != nil && !slices.ContainsFunc(log.Network.Committees(), func(c *chain.Committee) bool {
+		key := c.Key(log.Self)
+		return c.Epoch > last.Epoch && (!c.Has(log.Self) || key != last.Key(log.Self) && key != log.EarlyKey)
 	})
 }
 
@@ -256,13 +269,14 @@ func (e *Election) keptSeat() bool {
 // To hold the base is not enough, since anyone can be sent that as history.
 // Last, our memory is all that the seat has said only if we have kept the seat.
 func (e *Election) EnterEpoch() {
-	if restart := e.Network.LastRestart(); restart != nil && restart.Epoch > e.log.Raft.Term().Epoch() || !e.log.Confirmed || !e.keptSeat() {
+	if restart := e.Network.LastRestart(); restart != nil && restart.Epoch > e.log.Raft.Term().Epoch() || !e.log.Confirmed || !keptSeat(e.log) {
 		e.DistrustDisk()
 	}
 	if !e.Rejoined() {
 		e.fence = 0
 	}
 	e.log.EnterEpoch()
+	e.newcomers.watch(e.Network, e.Self, e.log.Trust)
 	e.shortAt = e.Now
 	e.peers.states, e.progressAt, e.holding = env.Resized(e.peers.states, e.Network.Size()), e.Now, 0
 }
@@ -280,8 +294,6 @@ type Wait struct {
 	Stuck []chain.Validator
 	// Empty are those of Unsure that have no data at all, nor a permission for the first start.
 	Empty []chain.Validator
-	// Furthest is the last seq that the log of any witness may reach.
-	Furthest uint64
 	// NoChain says that nobody in touch knows of any block.
 	NoChain bool
 }
@@ -300,12 +312,10 @@ func (e *Election) WaitingFor() (wait Wait) {
 	if _, wait.Missing = e.fenceTestimony(keepsUp); wait.Missing == 0 {
 		return Wait{}
 	}
-	last := e.log.Raft.Last().Index
-	wait.NoChain, wait.Furthest = !e.knowsOfChain(), e.log.Head().Seq
+	wait.NoChain = !e.knowsOfChain()
 	var isWitness [chain.MaxValidators]bool
 	for v, p := range e.witnesses() {
 		isWitness[v] = p.Term.Epoch() == e.Network.Epoch && keepsUp(p)
-		wait.Furthest = max(wait.Furthest, e.log.Head().Seq+max(p.Last.Index, last)-last)
 	}
 	for _, v := range e.Network.Voters() {
 		trust := e.peers.states[v].Trust

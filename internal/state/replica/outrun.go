@@ -119,6 +119,19 @@ func (r *Reader) ContinuationOf(restart PendingRestart) *Continuation {
 	return &Continuation{Epochs: own.Until(lock.Certificate.Term.Epoch()).ProofsAfter(restart.During), Lock: *lock}
 }
 
+// LearnFromPeer is Learn for the proofs of a validator that has locked up to a seq.
+// It ignores a restart that has locked nothing there, and that this node's chain has gone on without.
+func (r *Reader) LearnFromPeer(locked uint64, proofs chain.EpochProofs) error {
+	if last := len(proofs) - 1; last >= 0 {
+		if restart, ok := proofs[last].Act.Change.(*chain.Restart); ok && locked <= restart.After.Seq {
+			if next, err := r.Network().Follow(proofs...); err == nil && next.Restarted() && r.ContinuationOf(pendingOf(next)) != nil {
+				return nil
+			}
+		}
+	}
+	return r.Learn(proofs...)
+}
+
 func hasAct(n *chain.Network, act chain.Hash) bool {
 	return slices.ContainsFunc(n.Committees(), func(c *chain.Committee) bool { return c.BegunBy() == act })
 }
