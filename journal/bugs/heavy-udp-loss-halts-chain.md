@@ -6,7 +6,7 @@
 
 **Cause.** One packet a second was enough for a path to count as working, and heartbeats and votes then went by datagram alone.
 
-**Fix.** The [probes that find a small MTU](small-mtu-now-halts-chain.md) find random loss too, though [not yet a limit on the rate](../../docs/known-issues.md#halts). The measured loss was not used, because it is also high just after a partition, when TCP is the slower way.
+**Fix.** The [probes that find a small MTU](small-mtu-now-halts-chain.md) find random loss too, though [not a limit on the rate](rationed-udp-still-halts-chain.md). The measured loss was not used, because it is also high just after a partition, when TCP is the slower way.
 
 **Cost.** None beyond the probes'. It takes three lost probes to find the fault, and their acknowledgements are being lost too, so its first seconds are still slow.
 

@@ -11,6 +11,8 @@ import (
 const (
 	// overflowLosses is how many of the last 32 packets must be missing to show a full queue. At 10% random loss, under 4% of such runs lack as many.
 	overflowLosses = 7
+	// maxOutages is how many runs of missing packets among those may be outages that have ended.
+	maxOutages = 2
 	// reorderMemory is how long a path is taken to reorder packets, after one was overtaken.
 	reorderMemory = 10 * time.Second
 	// maxQueued is the longest queueing delay that a packet can report.
@@ -32,6 +34,11 @@ type acknowledgement struct {
 func (a acknowledgement) lacks(before uint64) bool { return a.missing>>min(before, 31)&1 != 0 }
 
 func (a acknowledgement) overflowing() bool { return bits.OnesCount32(a.missing) >= overflowLosses }
+
+// keepsLosing reports whether as many are missing, and in so many separate runs that it was no outage.
+func (a acknowledgement) keepsLosing() bool {
+	return a.overflowing() && bits.OnesCount32(a.missing&^(a.missing>>1)) > maxOutages
+}
 
 // An acknowledger works out the acknowledgement of a session's packets.
 //

@@ -18,7 +18,7 @@ const (
 	Silent
 	// Hearing means that the peer's datagrams arrive, with no sign that ours do.
 	Hearing
-	// Faulty means that some get through both ways, but most of our full-sized ones do not.
+	// Faulty means that some get through both ways, but too many of ours do not, and no queue explains that.
 	Faulty
 	// Quiet means that they got through both ways a moment ago, but the peer's next sign of that is overdue.
 	Quiet

@@ -7,12 +7,15 @@ const (
 	faultyDoubt, mostDoubt = 3, 6
 	// These follow a probe: while the verdict is open, on a path that keeps losing them, and on one that has passed.
 	probePause, faultyPause, passedPause = 50 * time.Millisecond, 500 * time.Millisecond, 2 * time.Second
+	// queueMemory is how long losses are blamed on a queue that has been seen. It may have drained before they are reported.
+	queueMemory = time.Second
 )
 
 // A prober finds out whether full-sized packets get through, as in the black-hole detection of RFC 8899. Small ones prove
 // too little: they also pass a tunnel with a low MTU, and some pass a firewall that rations UDP.
 //
 // It probes when a session begins, and after any loss. Only one probe is out at a time, so an outage costs just one.
+// A probe can be lucky, as when it takes the token that the next packet needed, so heavy loss of the other packets overrules it.
 type prober struct {
 	// passed says that no packet has been lost since the path last passed.
 	passed, faulty bool
@@ -21,6 +24,8 @@ type prober struct {
 	out      bool
 	sequence uint64
 	nextAt   time.Time
+	// queuedAt is when the peer last reported a long queue.
+	queuedAt time.Time
 }
 
 func (p *prober) due(now time.Time) bool { return !p.passed && !p.out && !now.Before(p.nextAt) }
@@ -29,6 +34,12 @@ func (p *prober) sent(sequence uint64) { p.out, p.sequence = true, sequence }
 
 // acknowledge takes the peer's word on all packets up to the highest that it has.
 func (p *prober) acknowledge(now time.Time, highest uint64, a acknowledgement) {
+	if a.queued >= congestedDelay {
+		p.queuedAt = now
+	}
+	if a.keepsLosing() && now.Sub(p.queuedAt) >= queueMemory {
+		*p = prober{faulty: true, doubt: mostDoubt, nextAt: now.Add(faultyPause)}
+	}
 	if !p.out || highest < p.sequence {
 		return
 	}
@@ -45,6 +56,6 @@ func (p *prober) acknowledge(now time.Time, highest uint64, a acknowledgement) {
 	case p.doubt > 1:
 		p.doubt--
 	default:
-		*p = prober{passed: true, nextAt: now.Add(passedPause)}
+		*p = prober{passed: true, nextAt: now.Add(passedPause), queuedAt: p.queuedAt}
 	}
 }
