@@ -73,7 +73,7 @@ func (c *actSignCommand) Run(out io.Writer) error {
 		return errors.New("nothing was signed")
 	}
 	file.Act.Approve(key)
-	return saveSigned(out, file, cmp.Or(c.Out, c.File))
+	return saveSigned(out, file, file.Save, cmp.Or(c.Out, c.File))
 }
 
 func confirm(out io.Writer, question string) bool {
@@ -82,8 +82,8 @@ func confirm(out io.Writer, question string) bool {
 	return strings.TrimSpace(answer) == "yes"
 }
 
-func saveSigned(out io.Writer, file *actfile.File, path string) error {
-	if err := file.Save(path); err != nil {
+func saveSigned(out io.Writer, file *actfile.File, save func(path string) error, path string) error {
+	if err := save(path); err != nil {
 		return err
 	}
 	_, err := fmt.Fprintf(out, "signatures in %s: %d\n", path, len(file.Act.Approvals))
@@ -92,7 +92,7 @@ func saveSigned(out io.Writer, file *actfile.File, path string) error {
 
 type actCombineCommand struct {
 	Files []string `arg:"" help:"Copies of one act, each with some signatures."`
-	Out   string   `required:"" placeholder:"FILE" help:"Where to write the act with all of them."`
+	Out   string   `required:"" placeholder:"FILE" help:"Where to write the act with all of them, and no others."`
 }
 
 func (c *actCombineCommand) Run(out io.Writer) error {
@@ -109,7 +109,7 @@ func (c *actCombineCommand) Run(out io.Writer) error {
 			return fmt.Errorf("%s and %s: %w", c.Files[0], path, err)
 		}
 	}
-	return saveSigned(out, combined, c.Out)
+	return saveSigned(out, combined, combined.Replace, c.Out)
 }
 
 type actSubmitCommand struct {

@@ -69,7 +69,17 @@ func (f *File) Create(path string) error {
 }
 
 // Save writes the file. It replaces only a copy of the same act, whose signatures it keeps, since any other file may be the only one of its kind.
-func (f *File) Save(path string) error {
+func (f *File) Save(path string) error { return f.save(path, f.Act) }
+
+// Replace is like Save, but leaves only the signatures that f has, so that a wrong one can be dropped.
+func (f *File) Replace(path string) error {
+	discarded := *f.Act
+	discarded.Approvals = nil
+	return f.save(path, &discarded)
+}
+
+// save adds the signatures of a file that it replaces to heir.
+func (f *File) save(path string, heir *chain.Act) error {
 	err := f.write(path, nameNew)
 	if !errors.Is(err, os.ErrExist) {
 		return err
@@ -78,7 +88,7 @@ func (f *File) Save(path string) error {
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() { // Reading a pipe or a terminal would wait.
 		return other
 	}
-	if old, err := Load(path); err != nil || f.Act.Combine(old.Act) != nil { // Load's error could quote a key.
+	if old, err := Load(path); err != nil || heir.Combine(old.Act) != nil { // Load's error could quote a key.
 		return other
 	}
 	return f.write(path, os.Rename)

@@ -31,5 +31,11 @@ func TestSavingKeepsOtherFilesAndSignaturesWithOrWithoutLinks(t *testing.T) {
 		if saved, err := Load(path); err != nil || len(saved.Act.Approvals) != 2 {
 			t.Errorf("%s: got %+v and %v", name, saved, err)
 		}
+		if signed(2, 1).Replace(path) == nil || signed(1, 3).Replace(path) != nil {
+			t.Errorf("%s: only a copy of the same act should replace it", name)
+		}
+		if saved, err := Load(path); err != nil || len(saved.Act.Approvals) != 1 {
+			t.Errorf("%s: after a replacement, got %+v and %v", name, saved, err)
+		}
 	}
 }
