@@ -122,7 +122,10 @@ func closeOnceLost(ctx context.Context, socket *websocket.Conn, n *node) {
 		before := n.link.Load()
 		if answersPing(ctx, socket) {
 			calls = before
-		} else if calls == nil || calls != n.link.Load() {
+			continue
+		}
+		// The link's own ping may have left a pingInterval later than ours. Another ping would take ten times as long.
+		if sleep(ctx, 2*pingInterval); calls == nil || calls != n.link.Load() {
 			_ = socket.CloseNow()
 			return
 		}
