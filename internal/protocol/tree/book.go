@@ -103,10 +103,10 @@ func (b *book) pick(now, patience time.Duration, nearest bool) (best *candidate)
 	return best
 }
 
-// pickSeed returns the seed that was tried longest ago, of those that can be dialled now, or nil.
-func (b *book) pickSeed(now time.Duration) (best *candidate) {
+// pickSeed returns the seed that was tried longest ago, of those that can be dialled now and are not excepted, or nil.
+func (b *book) pickSeed(now time.Duration, except map[string]bool) (best *candidate) {
 	for _, c := range b.candidates {
-		if c.seed && b.free(now, c) && (best == nil || c.tried < best.tried) {
+		if c.seed && !except[c.url] && b.free(now, c) && (best == nil || c.tried < best.tried) {
 			best = c
 		}
 	}

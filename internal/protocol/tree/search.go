@@ -95,6 +95,8 @@ func (n *Node) need(now time.Duration) need {
 		return starved
 	case now > n.watch.since && (n.due != never && now-n.due > staleIdle || n.turns.overdue(now)):
 		return starved // whatever the neighbours claim
+	case n.quickerSeed(now) != nil:
+		return starved
 	case served && n.search.displaced(now, n.upstream.delay()):
 		return displaced
 	case usable < standbys:
@@ -135,7 +137,10 @@ func (n *Node) explore(now time.Duration) {
 		// The nearest candidates sit at the top of the tree, and may have failed together.
 		c := n.book.pick(now, tempo.patience, i == 0 && (need != regional || s.rounds%2 == 1))
 		if i == 0 && n.turns.overdue(now) && n.random.IntN(2) == 0 {
-			c = cmp.Or(n.book.pickSeed(now), c) // Liars may have filled the book.
+			c = cmp.Or(n.book.pickSeed(now, nil), c) // Liars may have filled the book.
+		}
+		if i == 0 {
+			c = cmp.Or(n.quickerSeed(now), c)
 		}
 		if c != nil {
 			n.dial(now, c)

@@ -67,3 +67,11 @@ func (n *Node) LoadingSlowly(now time.Duration) {
 	}
 	n.Loading(now)
 }
+
+// quickerSeed returns a seed to dial that has not been slow, if the node is overdue and its upstream's snapshot is slow. Otherwise it returns nil.
+func (n *Node) quickerSeed(now time.Duration) *candidate {
+	if !n.turns.overdue(now) || n.upstream == nil || !n.turns.slow[sourceOf(n.upstream)] {
+		return nil
+	}
+	return n.book.pickSeed(now, n.turns.slow)
+}

@@ -19,6 +19,8 @@ type siege struct {
 	urls      map[tree.Link]string
 	// gossip makes the liars name a new address with every partial block.
 	gossip bool
+	// downFor is how much longer than a second the honest seed is down.
+	downFor time.Duration
 	// answer is a liar's to a Follow, and serve what it does every step while it is followed. Either may be nil.
 	answer, serve func(s *siege, link tree.Link)
 	// asked holds when each link was last sent a Follow, until it has answered.
@@ -75,7 +77,7 @@ func (s *siege) run(seeds ...string) time.Duration {
 		actions, _ := s.node.Step(s.now)
 		for _, action := range slices.Clone(actions) {
 			switch {
-			case action.Verb == tree.Dial && action.URL == honestSeed && s.now < start+time.Second:
+			case action.Verb == tree.Dial && action.URL == honestSeed && s.now < start+time.Second+s.downFor:
 				s.node.Closed(s.now, action.Link)
 			case action.Verb == tree.Dial:
 				s.urls[action.Link] = action.URL
@@ -169,5 +171,14 @@ func TestANodeStaysWithASlowSnapshotOnceEverySeedHasBeenAsSlow(t *testing.T) {
 	}
 	if moved == 0 || moved > 25*time.Second {
 		t.Errorf("it last began afresh at %v", moved)
+	}
+}
+
+func TestASlowSnapshotDoesNotKeepANodeFromASeedThatItHasNoLinkTo(t *testing.T) {
+	for downFor := 10 * time.Second; downFor < 40*time.Second; downFor += 5 * time.Second {
+		s := siege{tip: 1_000_000, gossip: true, downFor: downFor, serve: func(s *siege, _ tree.Link) { s.node.LoadingSlowly(s.now) }}
+		if took := s.run("liar"); took > downFor+15*time.Second { // The liars' addresses may still be owed a turn.
+			t.Errorf("it turned to a seed that was down for %v after %v", downFor, took)
+		}
 	}
 }
