@@ -150,6 +150,9 @@ func (f *Follower) Health() rpc.Health {
 	}
 }
 
+// KeepsUp reports whether the node is current, or would be but for its distance.
+func (f *Follower) KeepsUp() bool { return f.server.outlook.Load().KeepsUp(f.server.now()) }
+
 // Submit is as in rpc.Node. It passes the payment up the tree.
 func (f *Follower) Submit(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
 	if upstream := f.upstream.Load(); upstream != nil {
@@ -272,7 +275,7 @@ func (f *Follower) follow(to *uplink, urgent bool) {
 func (f *Follower) publish(now time.Duration) {
 	next := &outlook{View: f.node.View(), head: f.config.Replica.Head().Header, neighbours: f.node.Referrals(now)}
 	f.server.publish(next)
-	if !f.caughtUp.Load() && next.Stale(now) == "" {
+	if !f.caughtUp.Load() && next.KeepsUp(now) {
 		f.caughtUp.Store(true)
 		f.config.Log.Info("caught up", "seq", next.head.Seq, "upstream", next.Upstream)
 	}

@@ -22,7 +22,7 @@ import (
 
 // Health is what a node thinks of itself.
 type Health struct {
-	// CaughtUp says that the node has been current at least once since it started.
+	// CaughtUp says that the node has been current at least once since it started, or as nearly so as its distance allows.
 	// Until then it answers only api.MethodNetwork and api.MethodStatus.
 	CaughtUp bool
 	// Stale says that the chain may have moved on without the node, and Reason why.

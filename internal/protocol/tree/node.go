@@ -69,6 +69,7 @@ type Node struct {
 	formerLane chain.Validator
 
 	vouched       time.Duration // when a current validator last had nothing that we lack
+	probation     time.Duration // until when that word is too unsteady to count
 	advanced      time.Duration // when our head last moved
 	due           time.Duration // when it should have
 	locked        time.Duration // until when our lock was recent
@@ -158,18 +159,18 @@ func (n *Node) Answered(now time.Duration, link Link, granted bool) {
 		n.race = race{second: from, ends: now + raceLength}
 	} else {
 		n.unfollow(now, n.upstream)
-		n.takeUpstream(from)
+		n.takeUpstream(now, from)
 	}
 	n.search.renew(now)
 	// The first partial block takes a few round trips, while TCP's window grows.
 	n.watch = watch{since: now + 2*n.watch.roundTrip}
 }
 
-func (n *Node) takeUpstream(other *neighbour) {
+func (n *Node) takeUpstream(now time.Duration, other *neighbour) {
 	n.upstream = other
 	n.takePath()
 	if !other.ahead() {
-		n.vouched = max(n.vouched, other.vouched)
+		n.vouch(now, max(n.vouched, other.vouched))
 	}
 }
 
@@ -185,7 +186,7 @@ func (n *Node) unfollow(now time.Duration, other *neighbour) {
 func (n *Node) Advanced(now time.Duration, link Link, progress Progress) {
 	moved := progress.Head != n.progress.Head
 	if second := n.race.second; moved && second != nil && second.link == link {
-		n.swap()
+		n.swap(now)
 	}
 	if progress.Unlocked <= staleUnlocked || n.progress.Unlocked <= staleUnlocked {
 		n.locked = now
@@ -259,11 +260,12 @@ func (n *Node) Step(now time.Duration) (actions []Action, again time.Duration) {
 // View returns the node's place in the tree.
 func (n *Node) View() View {
 	view := View{
-		Path: n.path, Lane: n.formerLane, vouched: n.vouched, behind: never,
+		Path: n.path, Lane: n.formerLane, vouched: n.vouched, probation: n.probation, behind: never,
 		due: n.due, unlocked: n.progress.Unlocked, unfinal: n.progress.Unfinal,
 	}
 	if up := n.upstream; up != nil {
 		view.Upstream, view.Lane, view.Cost = up.candidate.url, up.status.Lane, up.delay()
+		view.distance = up.distance()
 	}
 	for _, neighbour := range n.neighbours {
 		if neighbour.status.Room == Open && neighbour.sound(n.stepped) && (view.Vacancy.URL == "" || neighbour.delay() < view.Vacancy.Cost) {
@@ -302,14 +304,23 @@ func (n *Node) Referrals(now time.Duration) []string {
 }
 
 // settle counts the upstream's word only for heads that we hold.
-//
-// Once the word has run out, only one that is clearly in time counts. Otherwise a node whose path is
-// just too slow would be current for an instant after each partial block, and keep drawing its shops back.
 func (n *Node) settle(now time.Duration, from *neighbour) {
-	met, ok := from.settle(n.progress)
-	if ok && from == n.upstream && (now-n.vouched <= staleUnvouched || now-met.vouched <= unsoundAfter) {
-		n.vouched = met.vouched
+	if met, ok := from.settle(n.progress); ok && from == n.upstream {
+		n.vouch(now, met.vouched)
 	}
+}
+
+// vouch takes the word that a current validator had nothing beyond our head at a time.
+//
+// Once the word has run out, it counts again when it is clearly in time, or has been unbroken for a while. Otherwise a node
+// whose path is just too slow would be current for an instant after each partial block, and keep drawing its shops back.
+func (n *Node) vouch(now, at time.Duration) {
+	if now-at <= unsoundAfter {
+		n.probation = 0
+	} else if now-n.vouched > staleUnvouched {
+		n.probation = now + steadyAfter
+	}
+	n.vouched = at
 }
 
 // takePath replaces the path and never edits it, because views share it.

@@ -187,3 +187,27 @@ func TestASeedThatLedToTheNodeItselfIsTriedAgain(t *testing.T) {
 		t.Errorf("it dialled its only seed %d times in 3 s", dials)
 	}
 }
+
+func TestAFarNodeIsCurrentIfItCanKnowAndKeepsUpEitherWay(t *testing.T) {
+	const link = tree.Link(1)
+	for roundTrip, canKnow := range map[time.Duration]bool{305 * ms: true, 330 * ms: false, 800 * ms: false} {
+		node, now := tree.NewNode(1, []string{"seed"}, tree.Progress{}), time.Second
+		node.Step(now)
+		node.Connected(link)
+		for seq := uint64(1); seq <= 30; seq++ {
+			now += 100 * ms
+			tip := tree.Tip{Term: 1, Seq: seq}
+			node.Heard(now, link, tree.Status{Clock: now, Echo: now - roundTrip, Head: tip, Path: []tree.ID{2}})
+			node.Step(now)
+			node.Answered(now, link, true)
+			node.Advanced(now, link, tree.Progress{Head: tip, Made: now})
+			view := node.View()
+			if current := view.Stale(now) == ""; current && !canKnow || seq > 15 && (current != canKnow || !view.KeepsUp(now)) {
+				t.Fatalf("%v away, at partial block %d, it says %q, and keeping up is %v", roundTrip, seq, view.Stale(now), view.KeepsUp(now))
+			}
+			if view.Stale(now+421*ms-roundTrip) == "" || view.KeepsUp(now+421*ms) {
+				t.Fatalf("%v away, its word lasts too long", roundTrip)
+			}
+		}
+	}
+}

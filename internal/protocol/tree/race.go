@@ -21,15 +21,15 @@ func (n *Node) judgeRace(now time.Duration) {
 	case second.silent(now) || second.status.Head.Seq+1 < n.progress.Head.Seq:
 		second.candidate.faulted = now
 	case second.delay() < n.upstream.delay() && !second.leadsThrough(n.id):
-		n.swap() // both keep up, so who was first last time says little
+		n.swap(now) // both keep up, so who was first last time says little
 	}
 	n.endRace(now)
 }
 
-func (n *Node) swap() {
+func (n *Node) swap(now time.Duration) {
 	second := n.race.second
 	n.race.second = n.upstream
-	n.takeUpstream(second)
+	n.takeUpstream(now, second)
 }
 
 func (n *Node) endRace(now time.Duration) {

@@ -30,6 +30,12 @@ const (
 	staleIdle      = 500 * time.Millisecond // since the last partial block was due
 )
 
+// farthest is the longest round trip over which a heartbeat comes before the last one's word has run out.
+const farthest = staleUnvouched - Heartbeat
+
+// steadyAfter is how long word that is only just in time must keep coming, before it makes a stale node current.
+const steadyAfter = time.Second
+
 // It is also stale from staleUnlocked after its locked partial block was due. After an outage new
 // partial blocks come before any lock, and it may have missed the last one before the outage.
 const staleUnlocked = 800 * time.Millisecond
@@ -96,17 +102,22 @@ type View struct {
 	Cost     time.Duration
 	Vacancy  Vacancy
 
-	vouched, behind, due, unlocked, unfinal time.Duration
+	vouched, probation, behind, due, unlocked, unfinal time.Duration
+	// distance is the round trip to the validator at the root.
+	distance time.Duration
 }
 
 // Stale says why the node cannot be taken for current, or nothing if it can.
 func (v *View) Stale(now time.Duration) (reason string) {
+	unvouched := now-v.vouched > staleUnvouched || now < v.probation
 	switch {
-	case now-v.vouched > staleUnvouched && v.Upstream == "":
+	case unvouched && v.Upstream == "":
 		return "no upstream"
 	case v.behind != never && now-v.behind > staleBehind:
 		return "behind the chain"
-	case now-v.vouched > staleUnvouched:
+	case unvouched && v.distance > farthest:
+		return "too far from the validators to know that it is current"
+	case unvouched:
 		return "no recent word from a current validator"
 	case now-v.due > staleIdle:
 		return "no new partial block"
@@ -118,8 +129,21 @@ func (v *View) Stale(now time.Duration) (reason string) {
 	return ""
 }
 
+// KeepsUp reports whether the node is current, or would be but for its distance. Word from afar
+// must be taken to be a whole round trip old, so such a node may never be able to know.
+func (v *View) KeepsUp(now time.Duration) bool {
+	near := *v
+	if v.distance > farthest {
+		near.vouched, near.probation = v.vouched+min(v.distance, maxRoundTrip), 0
+	}
+	return near.Stale(now) == ""
+}
+
 // CurrentFor returns how long it is until the node is stale, if it hears nothing more.
 func (v *View) CurrentFor(now time.Duration) time.Duration {
+	if now < v.probation {
+		return 0
+	}
 	until := min(v.vouched+staleUnvouched, v.due+staleIdle, v.due-v.unlocked+staleUnlocked, v.due-v.unfinal+staleUnfinal)
 	if v.behind != never {
 		until = min(until, v.behind+staleBehind)
