@@ -46,7 +46,11 @@ func (s *Service) awaitReceipt(ctx context.Context, hash chain.Hash, patience ti
 	return s.describe(ctx, receipt, (*block).describeReceipt)
 }
 
+// A pending object describes a transfer that is not locked.
+type pending object
+
 // ofTransfer makes a method whose argument is a transfer's hash. Its find returns nil if the node knows of no such transfer.
+// Like that, "pending" is the answer of a current node only.
 func ofTransfer(find func(*Service, context.Context, chain.Hash) (any, error)) Method {
 	return Method{Cost: frameCost, serve: func(s *Service, ctx context.Context, args arguments) (result any, err error) {
 		var hash common.Hash
@@ -55,7 +59,8 @@ func ofTransfer(find func(*Service, context.Context, chain.Hash) (any, error)) M
 		}
 		stale := s.search(ctx, func() bool {
 			result, err = find(s, ctx, chain.Hash(hash))
-			return result != nil || err != nil
+			_, isPending := result.(pending)
+			return result != nil && !isPending || err != nil
 		})
 		return result, cmp.Or(stale, err)
 	}}
@@ -96,7 +101,7 @@ func (s *Service) describe(ctx context.Context, receipt *api.Receipt, as func(*b
 	})
 }
 
-func describePending(transfer *chain.Transfer, payer chain.Address) (object, error) {
+func describePending(transfer *chain.Transfer, payer chain.Address) (pending, error) {
 	tx, err := ethtx.Of(transfer)
 	if err != nil {
 		return nil, err

@@ -12,3 +12,6 @@ func KestrelMethods() []string {
 }
 
 var OfferedLane = offeredLane
+
+// AllMethods returns the names of all the methods that are served.
+func AllMethods() []string { return slices.Sorted(maps.Keys(methods)) }

@@ -1,11 +1,8 @@
 package rpc
 
 import (
-	"errors"
-
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/state/replica"
 )
 
 // An answer's data, its as_of and its stale must come from one view. So a call first looks at the node's health, then reads
@@ -32,11 +29,8 @@ func (c *call) asOfHead() api.AsOf {
 	return c.asOf(tips.Shown.Position())
 }
 
-// revoked reports whether a position that this node has shown has left its chain.
+// revoked reports whether a position that this node has shown may have left its chain. After a snapshot it cannot tell.
 func (s *server) revoked(at chain.Position) bool {
 	header, err := s.Replica.Header(at.Seq)
-	if err != nil {
-		return !errors.Is(err, replica.ErrPruned)
-	}
-	return header.Hash != at.Hash
+	return err != nil || header.Hash != at.Hash
 }
