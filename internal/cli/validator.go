@@ -15,6 +15,7 @@ import (
 	"kestrel/internal/node/validator"
 	"kestrel/internal/protocol/chaintime"
 	"kestrel/internal/state/keyfile"
+	"kestrel/internal/transport/socket"
 )
 
 type validatorCommand struct {
@@ -24,10 +25,12 @@ type validatorCommand struct {
 	Join         bool          `help:"The operators are about to add this validator. Without a seat it then reports 'waiting to be added', and not a wrong key. It waits either way."`
 	Retain       time.Duration `default:"0" help:"How much history to keep; 0 keeps all."`
 	RetainBodies time.Duration `default:"0" help:"How long to keep the signed payments, which are three quarters of the history; 0 keeps them as long as their receipts."`
+	Archives     []string      `placeholder:"URL" help:"Archive nodes to ask for history that the other validators lack."`
 	RuntimeDir   string        `placeholder:"DIR" help:"A folder in the host's memory, which outlives the process but not a reboot. It lets a restart prove that its disk is current, and must be in no backup (default on Linux: /dev/shm/kestrel-UID)."`
 	RecordDir    string        `placeholder:"DIR" help:"Where to record the latest epoch, so that an old or empty disk cannot carry on an earlier one. It must outlive the data folder, and never be restored with it (default: the key's folder)."`
 	ClockDrift   uint32        `placeholder:"PPM" help:"How fast chain time may drift towards the wall clocks, in parts per million, up to 50000. The chain uses the highest that a majority sets. Raise it only to mend a wrong chain time (default: 500)."`
 	MaxClockJump time.Duration `placeholder:"DURATION" help:"How far beyond its last block the chain may resume, when all validators have stopped and only the wall clocks can tell the time (default: 24h)."`
+	trustFlags
 	nodeFlags
 }
 
@@ -49,13 +52,28 @@ func (c *validatorCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return wrongSettings(err)
 	}
+	credentials, err := c.credentials()
+	if err != nil {
+		return wrongSettings(err)
+	}
 	return c.run(ctx, c.Retain, func(ctx context.Context, s daemon.Settings) error {
 		s.RetainBodies = c.RetainBodies
 		return validator.Run(ctx, validator.Config{
 			Settings: s, Key: key, Join: c.Join, NextKey: nextKey(keyfile.Next(c.Key), s.Log), PeerListen: c.PeerListen, Peers: c.Peers, RuntimeDir: cmp.Or(c.RuntimeDir, validator.DefaultRuntimeDir()),
 			RecordPrefix: filepath.Join(cmp.Or(c.RecordDir, filepath.Dir(c.Key)), filepath.Base(c.Key)), ClockDrift: chaintime.PPM(c.ClockDrift), MaxClockJump: c.MaxClockJump,
+			Archives: c.Archives, ArchiveCredentials: credentials,
 		})
 	})
+}
+
+// credentials returns those for the archives. Without any, a file that the environment names for other commands must not stop the validator.
+func (c *validatorCommand) credentials() (socket.Credentials, error) {
+	if len(c.Archives) == 0 {
+		return socket.Credentials{}, nil
+	}
+	trust, untrusted := c.trust()
+	token, err := c.token()
+	return socket.Credentials{TLS: trust, Token: token}, errors.Join(untrusted, err)
 }
 
 // nextKey returns a validator.Config.NextKey that reads a file. It logs each new reason why a file that exists is of no use.

@@ -32,8 +32,11 @@ type request struct {
 	answer chan []byte
 }
 
-// parse returns the function that reads the answer to a want or a wantLedger.
+// parse returns the function that reads the answer to a want, a wantLedger, or the first byte of a report.
 func (b *Backfill) parse(body []byte) (read func() []byte, err error) {
+	if bytes.Equal(body, []byte{kindReport}) {
+		return func() []byte { return b.newReport().encode() }, nil
+	}
 	if len(body) > 0 && body[0] == kindWantLedger {
 		w, err := chain.Decode[wantLedger](body)
 		return func() []byte { return b.answerLedger(w) }, err
@@ -67,7 +70,7 @@ func (b *Backfill) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// seeds are an archive's sources.
+// seeds are a read node's sources, and a validator's last resort.
 type seeds struct {
 	urls        []string
 	credentials socket.Credentials
@@ -94,8 +97,12 @@ func (s *seeds) count() int { return len(s.urls) }
 
 // ask takes the seeds in turn. Each rests after an answer, so together they give more than one would.
 func (s *seeds) ask(ctx context.Context, w *want) (source any, answer []byte) {
-	url := s.choose(time.Now())
-	answer, err := s.post(ctx, url, w.encode())
+	return s.askNext(ctx, w.encode())
+}
+
+func (s *seeds) askNext(ctx context.Context, question []byte) (url string, answer []byte) {
+	url = s.choose(time.Now())
+	answer, err := s.post(ctx, url, question)
 	// However true its answers are, a seed that sends them slowly gets no more than its share of our time.
 	s.shunned[s.asked] = time.Now().Add(time.Duration(len(s.urls)) * time.Since(s.askedAt))
 	if err != nil {

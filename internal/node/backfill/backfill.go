@@ -58,7 +58,7 @@ type Mesh interface {
 	Queueing(peer chain.Validator) bool
 }
 
-// Config is what a Backfill is made from. A validator has a Mesh, and an archive has Seeds instead.
+// Config is what a Backfill is made from. A validator has a Mesh and perhaps Seeds, and a read node only Seeds.
 type Config struct {
 	Store   *store.Store
 	Replica *replica.Reader
@@ -67,6 +67,8 @@ type Config struct {
 	// Seeds are URLs of nodes that serve Path, and Credentials are for them.
 	Seeds       []string
 	Credentials socket.Credentials
+	// OnlyRepairs is for a read node that is no archive. It fetches nothing but what it held, and can no longer read.
+	OnlyRepairs bool
 	// Net reaches the seeds. It is the operating system's if it is nil.
 	Net transport.Net
 	Log *slog.Logger
@@ -110,9 +112,9 @@ func New(config Config) *Backfill {
 		wants: make([]atomic.Pointer[want], chain.MaxValidators), wanted: make(chan struct{}, 1), requests: make(chan request),
 	}
 	b.peers.asked.Store(rand.Uint32N(uint32(b.peers.count())))
-	b.guests.peers = b.peers
+	b.guests.peers, b.guests.archives = b.peers, newSeeds(transport.OrOS(config.Net), config.Seeds, config.Credentials)
 	if b.sources = &b.guests; config.Mesh == nil {
-		b.sources = newSeeds(transport.OrOS(config.Net), config.Seeds, config.Credentials)
+		b.sources = b.guests.archives
 	}
 	return b
 }
@@ -150,18 +152,24 @@ func (b *Backfill) Run(ctx context.Context) {
 		all.Go(func() { b.tell(ctx) })
 	}
 	all.Wait()
+	b.guests.archives.client.CloseIdleConnections()
 }
 
 func (b *Backfill) fetch(ctx context.Context) {
 	for wait.For(ctx, lookInterval) {
 		pace := newPacer(ctx, b.Host)
 		pace.tireless = b.Mesh == nil // An archive has to keep up with the chain, and has no votes to make way for.
-		b.repair(ctx, pace)
+		if b.repair(ctx, pace); b.OnlyRepairs {
+			continue
+		}
 		for ctx.Err() == nil && b.Replica.Survey() {
 			pace.rest(0)
 		}
 		b.fetchBodies(ctx, pace)
 		b.rebuildAncestry(ctx, pace)
+		if b.Mesh == nil {
+			b.askWhatIsLost(ctx, b.guests.archives)
+		}
 		if gap, _ := b.Replica.Gap(pace.rest); gap != nil {
 			b.Log.Info("fetching missing history", "blocks", b.Replica.Missing())
 			if err := b.fill(ctx, gap, pace); err == nil {

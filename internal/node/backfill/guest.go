@@ -29,7 +29,7 @@ type guest struct {
 // Borrow lets the Backfill ask for history on a call, and returns when it has no more use for that.
 func (b *Backfill) Borrow(ctx context.Context, conn net.Conn) {
 	g := &guest{conn: conn, asked: make(chan struct{}, 1), dismissed: make(chan struct{}, 1)}
-	if own := b.own.Load(); own == nil || own.Complete || !b.guests.present.CompareAndSwap(nil, g) {
+	if own := b.own.Load(); own == nil || own.Complete && own.Holes == 0 || !b.guests.present.CompareAndSwap(nil, g) {
 		return
 	}
 	defer b.guests.present.Store(nil)
@@ -58,17 +58,30 @@ func (b *Backfill) Lend(conn net.Conn) {
 	}
 }
 
-// guests are a validator's sources. It turns to a guest when a peer has been of no use, and stays with that for as long as it is of any.
+// guests are a validator's sources. When a peer has been of no use it turns to a guest, or else
+// to an archive, and stays with that for as long as it is of any.
 type guests struct {
 	*peers
 	present atomic.Pointer[guest]
 	// chosen is nil while the peers are asked.
 	chosen *guest
+	// archives may have no URLs. atArchives says that they are asked.
+	archives   *seeds
+	atArchives bool
+}
+
+func (s *guests) count() int {
+	if n := s.archives.count(); n > 0 { // They take every other turn.
+		return 2 * max(n, s.peers.count())
+	}
+	return s.peers.count()
 }
 
 func (s *guests) ask(ctx context.Context, w *want) (source any, answer []byte) {
 	g := s.chosen
-	if g == nil {
+	if s.atArchives {
+		return s.archives.ask(ctx, w)
+	} else if g == nil {
 		return s.peers.ask(ctx, w)
 	}
 	offer(g.asked, struct{}{})
@@ -79,13 +92,19 @@ func (s *guests) ask(ctx context.Context, w *want) (source any, answer []byte) {
 }
 
 func (s *guests) passOver() {
-	if s.chosen != nil {
+	switch {
+	case s.atArchives:
+		s.archives.passOver()
+		s.atArchives = false
+		return
+	case s.chosen != nil:
 		offer(s.chosen.dismissed, struct{}{})
 		s.chosen = nil
-		return
+	default:
+		s.peers.passOver()
+		s.chosen = s.present.Load()
 	}
-	s.peers.passOver()
-	s.chosen = s.present.Load()
+	s.atArchives = s.chosen == nil && s.archives.count() > 0
 }
 
 func writeSized(conn net.Conn, message []byte) error {

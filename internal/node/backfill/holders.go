@@ -1,9 +1,11 @@
 package backfill
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -45,8 +47,11 @@ func (b *Backfill) tell(ctx context.Context) {
 	for more := true; more; more = wait.For(ctx, tellPoll) {
 		before := b.own.Load()
 		own := before
+		if before != nil && before.Holes != 0 {
+			b.giveUpCommonHoles()
+		}
 		if own == nil || time.Since(own.heardAt) >= tellInterval || !own.Complete && b.Replica.Missing() == 0 {
-			own = &report{final: b.Replica.Tips().Final.Block, Holdings: b.Replica.Holdings(), heardAt: time.Now()}
+			own = b.newReport()
 			b.own.Store(own)
 		}
 		news := before == nil || own.Complete != before.Complete
@@ -61,33 +66,65 @@ func (b *Backfill) tell(ctx context.Context) {
 	}
 }
 
+// giveUpCommonHoles stops counting as missing the sub-blocks that every validator lacks, as after resuming from an archive. They are still asked for.
+func (b *Backfill) giveUpCommonHoles() {
+	holes, voters, alike := b.Replica.HolesUpTo(math.MaxUint64), b.Replica.Network().Voters(), 1 // We have no report from ourselves.
+	if holes == b.Replica.Lost() {
+		return
+	}
+	for _, v := range voters {
+		if r := b.reports[v].Load(); r.counts() {
+			if b.Replica.GiveUp(r.Lost); r.Holes == holes.Hash {
+				alike++
+			}
+		}
+	}
+	if alike >= len(voters) {
+		b.Replica.GiveUp(holes)
+	}
+}
+
+// askWhatIsLost is how an archive learns of those.
+func (b *Backfill) askWhatIsLost(ctx context.Context, from *seeds) {
+	if b.Replica.HolesUpTo(math.MaxUint64) == (replica.Holes{}) || b.Replica.Missing() == 0 {
+		return
+	}
+	_, answer := from.askNext(ctx, []byte{kindReport})
+	if r, err := chain.Decode[report](answer); err == nil {
+		b.Replica.GiveUp(r.Lost)
+	}
+}
+
+func (b *Backfill) newReport() *report {
+	return &report{final: b.Replica.Tips().Final.Block, Holdings: b.Replica.Holdings(), heardAt: time.Now()}
+}
+
+func (r *report) counts() bool { return r != nil && time.Since(r.heardAt) <= reportLifetime }
+
 // CheckChange fails if a change removes a validator whose history none of those that stay is known to hold.
-// One that is silent may hold anything, so then one that stays must lack nothing. It does not block.
+// One that is silent may hold all that it last meant to keep, or if it was never heard, everything. So then one that stays
+// must keep as much, and lack nothing. It does not block.
 func (b *Backfill) CheckChange(self chain.Validator, change *chain.SetValidators) error {
 	reportOf := func(v chain.Validator) *report {
-		r := b.reports[v].Load()
 		if v == self {
-			r = b.own.Load()
+			return b.own.Load()
 		}
-		if r == nil || time.Since(r.heardAt) > reportLifetime {
-			return nil
-		}
-		return r
+		return b.reports[v].Load()
 	}
 	var leaving []chain.Validator
 	var staying []*report
 	for _, v := range b.Replica.Network().Voters() {
 		if change.Touches(v, chain.RemoveValidator) {
 			leaving = append(leaving, v)
-		} else if r := reportOf(v); r != nil && r.final+levelBlocks >= b.Replica.Tips().Final.Block && r.final > 0 {
+		} else if r := reportOf(v); r.counts() && r.final+levelBlocks >= b.Replica.Tips().Final.Block && r.final > 0 {
 			staying = append(staying, r)
 		}
 	}
 	for _, v := range leaving {
-		switch theirs := reportOf(v); {
-		case theirs == nil && !slices.ContainsFunc(staying, func(r *report) bool { return r.Complete }):
-			return fmt.Errorf("validator %d is silent, and may hold blocks that all who stay still lack", v)
-		case theirs != nil && !slices.ContainsFunc(staying, func(r *report) bool { return r.Covers(theirs.Holdings) }):
+		switch theirs := cmp.Or(reportOf(v), new(report)); {
+		case !theirs.counts() && !slices.ContainsFunc(staying, func(r *report) bool { return r.Complete && r.Outlasts(theirs.Holdings) }):
+			return fmt.Errorf("validator %d is silent, and may hold blocks that all who stay still lack, or do not retain", v)
+		case theirs.counts() && !slices.ContainsFunc(staying, func(r *report) bool { return r.Covers(theirs.Holdings) }):
 			return fmt.Errorf("validator %d keeps blocks from %d on and signed payments from block %d on, and none who stays is known to hold them all",
 				v, theirs.Blocks.Any, theirs.Bodies.Any)
 		}

@@ -1,7 +1,10 @@
 package backfill
 
 import (
+	"context"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -9,6 +12,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 )
 
@@ -72,20 +76,114 @@ func TestAHoleThatBothHaveDoesNotKeepAValidatorFromLeaving(t *testing.T) {
 	w := newWorld(0)
 	w.grow(10)
 	w.follow()
-	lose := func(node *chaintest.Node, seq uint64) {
-		header, _ := node.Header(seq)
-		succeed(t, node.Store.Write([]store.Change{
-			{Key: store.Key{Table: store.Wholes, N: seq}}, {Key: store.Key{Table: store.Bodiless, N: seq}, Value: header.Append(nil)},
-		}))
-	}
 	for _, seq := range []uint64{7, 12} {
-		lose(w.source, seq)
-		lose(w.skipper, seq)
+		lose(t, w.source, seq)
+		lose(t, w.skipper, seq)
 	}
 	if !w.skipper.Holdings().Covers(w.source.Holdings()) {
 		t.Error("it does not cover a node that holds the same")
 	}
-	if lose(w.skipper, 9); w.skipper.Holdings().Covers(w.source.Holdings()) {
+	if lose(t, w.skipper, 9); w.skipper.Holdings().Covers(w.source.Holdings()) {
 		t.Error("it covers a node that holds more")
 	}
+}
+
+func lose(t *testing.T, node *chaintest.Node, seq uint64) {
+	t.Helper()
+	header, _ := node.Header(seq)
+	succeed(t, node.Store.Write([]store.Change{
+		{Key: store.Key{Table: store.Wholes, N: seq}}, {Key: store.Key{Table: store.Bodiless, N: seq}, Value: header.Append(nil)},
+	}))
+}
+
+func TestASilentValidatorMayLeaveOnlyIfAnotherRetainsAsMuch(t *testing.T) {
+	for _, c := range []struct {
+		theirs  *replica.Holdings // as last heard
+		retain  uint64
+		allowed bool
+	}{
+		{nil, 0, true}, {nil, 50, false},
+		{&replica.Holdings{}, 50, false},
+		{&replica.Holdings{Retain: 50, RetainBodies: 50}, 50, true},
+		{&replica.Holdings{Retain: 60, RetainBodies: 10}, 50, false},
+	} {
+		w := newWorld(c.retain)
+		w.grow(2)
+		w.follow()
+		b := New(Config{Store: w.skipper.Store, Replica: w.skipper.Reader})
+		if c.theirs != nil {
+			b.reports[0].Store(&report{Holdings: *c.theirs})
+		}
+		own := b.newReport()
+		own.heardAt = own.heardAt.Add(time.Hour) // however slowly the test runs
+		b.own.Store(own)
+		err := b.CheckChange(1, &chain.SetValidators{NewEpoch: chain.NewEpoch{Edits: []chain.Edit{{Kind: chain.RemoveValidator, Validator: 0}}}})
+		if (err == nil) != c.allowed {
+			t.Errorf("retaining %d, against %+v, it says %v", c.retain, c.theirs, err)
+		}
+	}
+}
+
+// reach makes another Backfill the one behind all of b's seeds.
+func reach(b, seed *Backfill) {
+	b.guests.archives.client.Transport = roundTripper(func(r *http.Request) (*http.Response, error) {
+		response := httptest.NewRecorder()
+		seed.ServeHTTP(response, r)
+		return response.Result(), nil
+	})
+}
+
+func TestWhatEveryValidatorLacksIsLostUntilAnArchiveHasIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, peers, log := newWorld(0), new([3]*Backfill), slog.New(slog.DiscardHandler)
+		w.grow(10)
+		start := func(b *Backfill) {
+			var running sync.WaitGroup
+			running.Go(func() { b.Run(t.Context()) })
+			t.Cleanup(running.Wait)
+		}
+		holed := func() *chaintest.Node {
+			node := w.NewNode(replica.Options{})
+			node.FollowSealed(w.source)
+			node.Store.Commit()
+			lose(t, node, 7)
+			lose(t, node, 12)
+			return node
+		}
+		expect := func(b *Backfill, missing, lost uint64, when string) {
+			t.Helper()
+			time.Sleep(time.Minute)
+			if m, l := b.Replica.Missing(), b.Replica.LostBlocks(); m != missing || l != lost {
+				t.Fatalf("%s, %d blocks are missing and %d lost", when, m, l)
+			}
+		}
+		full := New(Config{Store: w.source.Store, Replica: w.source.Reader, Host: spareHost{w.source}})
+		for v := range chain.Validator(3) {
+			h := &host{Node: holed(), self: v, peers: peers}
+			peers[v] = New(Config{Store: h.Store, Replica: h.Reader, Host: h, Mesh: truthful{h}, Seeds: []string{"http://archive"}, Log: log})
+			reach(peers[v], full)
+		}
+		start(peers[0])
+		start(peers[1])
+		expect(peers[0], 3, 0, "while one validator is silent")
+		start(peers[2])
+		expect(peers[0], 0, 3, "once all have the same holes")
+
+		node := holed()
+		archive := New(Config{Store: node.Store, Replica: node.Reader, Host: spareHost{node}, Seeds: []string{"http://validator"}, Log: log})
+		reach(archive, peers[0])
+		start(archive)
+		expect(archive, 0, 3, "at an archive")
+
+		serving, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		full.serve(serving)
+		expect(peers[0], 0, 0, "once an archive that has them answers")
+	})
+}
+
+type truthful struct{ *host }
+
+func (h truthful) SendBulk(to chain.Validator, message []byte) {
+	_ = h.peers[to].Receive(h.self, message)
 }

@@ -28,7 +28,11 @@ func (b *Backfill) repair(ctx context.Context, pace *pacer) {
 // fetchAgain asks one source, and reports whether that had all that is damaged.
 func (b *Backfill) fetchAgain(ctx context.Context, pace *pacer, spoilt replica.Spoilt) bool {
 	pace.rest(0)
-	source, answer := b.sources.ask(ctx, &want{seq: spoilt.Seq, lowest: spoilt.Seq, detail: withBodiesIfHeld})
+	w := &want{seq: spoilt.Seq, lowest: spoilt.Seq, detail: withBodiesIfHeld}
+	if b.OnlyRepairs {
+		w.detail = inBrief
+	}
+	source, answer := b.sources.ask(ctx, w)
 	pace.start()
 	pieces, err := decodeAnswer(b.Replica, answer, spoilt.Seq, spoilt.Hash)
 	if err != nil {

@@ -101,6 +101,9 @@ func Open(s Settings, options replica.Options, load func(*Daemon) error) (*Daemo
 	if err != nil {
 		return nil, err
 	}
+	if err := d.Store.LostEnd(); err != nil {
+		s.Log.Error("the data folder has lost its latest writes, and counts as an older copy; check the disk, and do not resume a chain from it", "error", err)
+	}
 	d.Metrics = newMetrics(d)
 	return d, nil
 }
@@ -150,7 +153,7 @@ type Role struct {
 	Name  api.Role
 	Node  rpc.Node
 	Relay *relay.Server
-	// Backfill is nil unless the node has sub-blocks. It serves the archives that may follow the node.
+	// Backfill serves history to those that may follow the node.
 	Backfill *backfill.Backfill
 	// Explain returns attributes for a line in the log that says that the node is not current.
 	Explain func() []any
@@ -165,13 +168,16 @@ type Role struct {
 // Serve serves the API until the context ends.
 func (d *Daemon) Serve(ctx context.Context, role Role) error {
 	s, timed := &d.settings, newStopwatch(role.Node, d.Replica.Reader, d.Metrics)
-	mount := map[string]http.Handler{relay.Path: role.Relay}
-	if role.Backfill != nil {
-		mount[backfill.Path] = role.Relay.OnlyFollowers(role.Backfill)
+	mount := map[string]http.Handler{relay.Path: role.Relay, backfill.Path: role.Relay.OnlyFollowers(role.Backfill)}
+	if !role.Backfill.OnlyRepairs {
 		blocks := fromDisk(func() uint64 { return missing(d.Replica.Reader, role.Node.Health()) }, func(last uint64) uint64 { return max(last, 1) })
 		d.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "kestrel_missing_blocks", Help: "At most so many old blocks are still to be fetched. It is at least 1 while the node is not current, and cannot know.",
 		}, func() float64 { return float64(blocks()) }))
+		lost := fromDisk(d.Replica.LostBlocks, func(last uint64) uint64 { return last })
+		d.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "kestrel_lost_blocks", Help: "At most so many blocks lack signed payments that no validator has. They do not count as missing.",
+		}, func() float64 { return float64(lost()) }))
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { d.reportFork(ctx); return nil })

@@ -94,8 +94,12 @@ func (s *specimen) try(t *testing.T, file string, contents []byte) {
 	if unverified != nil && !errors.Is(unverified, store.ErrCorrupt) {
 		t.Errorf("verify does not call it damage: %v", unverified)
 	}
-	d, err := Open(Settings{Genesis: s.Genesis, Data: dir, Log: slog.New(slog.DiscardHandler)}, s.options, nil)
+	var log bytes.Buffer
+	d, err := Open(Settings{Genesis: s.Genesis, Data: dir, Log: slog.New(slog.NewTextHandler(&log, nil))}, s.options, nil)
 	check(t, err)
+	if final := d.Replica.Tips().Final.Block; final < s.truth.Final().Header.Block && log.Len() == 0 {
+		t.Errorf("the node has only %d blocks, and does not say why", final)
+	}
 	defer d.Close()
 	if aside, _ := filepath.Glob(filepath.Join(dir, "damaged-*")); len(aside) > 0 {
 		if unverified == nil {
@@ -105,6 +109,33 @@ func (s *specimen) try(t *testing.T, file string, contents []byte) {
 	} else if refusal := s.compare(t, d.Replica.Reader); unverified == nil && (refusal != nil || summary.Last.Block != s.truth.Final().Header.Block) {
 		t.Errorf("verify passes %d blocks, but the node has %d and refuses with %v", summary.Last.Block, d.Replica.Tips().Final.Block, refusal)
 	}
+}
+
+// tryUnreadable starts a node on a copy in which one byte of a file cannot be read, and again once it can.
+func (s *specimen) tryUnreadable(t *testing.T, file string, at int) {
+	t.Helper()
+	dir := t.TempDir()
+	check(t, os.CopyFS(dir, os.DirFS(s.dir)))
+	badSpots.Store(filepath.Join(dir, file), int64(at))
+	_, unverified := verify.Folder(t.Context(), s.Genesis, dir, verify.Range{SkipBodies: !s.options.KeepBodies})
+	if errors.Is(unverified, store.ErrCorrupt) {
+		t.Errorf("verify calls it damage: %v", unverified)
+	}
+	run := func() error {
+		d, err := Open(Settings{Genesis: s.Genesis, Data: dir, Log: slog.New(slog.DiscardHandler)}, s.options, nil)
+		if err != nil {
+			return err
+		}
+		if store.HasSetAside(dir) || d.Replica.Tips().Final.Block != s.truth.Final().Header.Block {
+			t.Errorf("it has only %d blocks left", d.Replica.Tips().Final.Block)
+		}
+		return errors.Join(s.compare(t, d.Replica.Reader), d.Close())
+	}
+	if refusal := run(); refusal != nil && unverified == nil {
+		t.Errorf("verify passes, but the node refuses with %v", refusal)
+	}
+	badSpots.Delete(filepath.Join(dir, file))
+	check(t, run())
 }
 
 // expectKept allows the database to have moved its rows to other files, if it was sound and the damage lay elsewhere.
@@ -173,6 +204,10 @@ func TestADamagedFolderGivesNoWrongAnswer(t *testing.T) {
 			random := rand.New(rand.NewPCG(1, uint64(len(sound))))
 			for range min(*damages, len(sound)) {
 				at := random.IntN(len(sound))
+				t.Run(fmt.Sprintf("%s, %s, a failed read at %d", role, filepath.Base(file), at), func(t *testing.T) {
+					t.Parallel()
+					s.tryUnreadable(t, file, at)
+				})
 				for name, harm := range harms {
 					run(fmt.Sprintf("%s at %d", name, at), harm(bytes.Clone(sound), at))
 				}

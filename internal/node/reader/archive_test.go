@@ -1,12 +1,15 @@
 package reader
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/httputil"
 	neturl "net/url"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -191,5 +194,29 @@ func TestAnArchiveMakesUpForARunWithoutItsSetting(t *testing.T) {
 			a.await(url, archive)
 			check(t, stop())
 		}
+	})
+}
+
+func TestAPlainReadNodeMendsADamagedRowFromAnother(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		a, data := newArchiving(t), t.TempDir()
+		a.retainAll = true
+		a.grow(3)
+		seed, stopSeed := a.start(t.TempDir(), false, a.validator)
+		url, stop := a.start(data, false, seed)
+		for range 30 { // so that a start does not read the first blocks
+			a.grow(10)
+			a.await(url, false)
+		}
+		check(t, stop())
+		header, _ := a.source.Header(2)
+		volumes, _ := filepath.Glob(filepath.Join(data, "volumes", "receipts-*"))
+		rows, err := os.ReadFile(volumes[0])
+		check(t, err)
+		rows[bytes.Index(rows, header.Append(nil))] ^= 1
+		check(t, os.WriteFile(volumes[0], rows, 0o644))
+		url, stop = a.start(data, false, seed)
+		a.await(url, false)
+		check(t, errors.Join(stop(), stopSeed()))
 	})
 }

@@ -64,29 +64,27 @@ func Run(ctx context.Context, config Config) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return follower.Run(ctx) })
 	role := daemon.Role{Name: api.RoleReader, Node: node, Relay: follower.Server(), SubBlocks: node.subBlocks, Kept: node.kept, Explain: follower.Explain}
-	if config.Archive {
-		role.Backfill = backfill.New(backfill.Config{
-			Store: d.Store, Replica: d.Replica.Reader, Seeds: config.Seeds, Net: config.Net, Log: config.Log,
-			Credentials: socket.Credentials{TLS: config.TLS, Token: config.Token},
-			Host:        &archiveHost{follower: follower, replica: d.Replica.Reader, mend: func(mend *replica.Mend) bool { return follower.Mend(ctx, mend) }},
-		})
-		group.Go(func() error { role.Backfill.Run(ctx); return nil })
-	}
+	role.Backfill = backfill.New(backfill.Config{
+		Store: d.Store, Replica: d.Replica.Reader, Seeds: config.Seeds, OnlyRepairs: !config.Archive, Net: config.Net, Log: config.Log,
+		Credentials: socket.Credentials{TLS: config.TLS, Token: config.Token},
+		Host:        &backfillHost{follower: follower, replica: d.Replica.Reader, mend: func(mend *replica.Mend) bool { return follower.Mend(ctx, mend) }},
+	})
+	group.Go(func() error { role.Backfill.Run(ctx); return nil })
 	group.Go(func() error { return d.Serve(ctx, role) })
 	return errors.Join(group.Wait(), d.Close())
 }
 
-// An archiveHost is the backfill.Host of a read node.
-type archiveHost struct {
+// A backfillHost is the backfill.Host of a read node.
+type backfillHost struct {
 	follower   *relay.Follower
 	replica    *replica.Reader
 	mend       func(*replica.Mend) bool
 	standstill backfill.Standstill
 }
 
-func (h *archiveHost) Idle() bool { return !h.follower.Health().Stale || h.standstill.Holds(h.replica) }
+func (h *backfillHost) Idle() bool { return h.follower.KeepsUp() || h.standstill.Holds(h.replica) }
 
-func (h *archiveHost) Mend(mend *replica.Mend) bool { return h.mend(mend) }
+func (h *backfillHost) Mend(mend *replica.Mend) bool { return h.mend(mend) }
 
 func (c *Config) check() error {
 	if len(c.Seeds) == 0 {

@@ -11,7 +11,9 @@ import (
 )
 
 func (n *node) newBackfill() *backfill.Backfill {
-	return backfill.New(backfill.Config{Store: n.store, Replica: n.replica, Host: n, Mesh: n, Log: n.Log})
+	return backfill.New(backfill.Config{
+		Store: n.store, Replica: n.replica, Host: n, Mesh: n, Seeds: n.Archives, Credentials: n.ArchiveCredentials, Net: n.Net, Log: n.Log,
+	})
 }
 
 // refuseRemoval refuses an act that would remove the last holder of some history. As with one that would halt the chain, execution cannot know that.

@@ -21,7 +21,7 @@ import (
 
 var saveFolder = flag.String("save-folder", "", "where to save a validator's folder, as a new one for testdata/folders")
 
-// A stored folder is a sole validator's, after a payment, a checkpoint, and from format 7 on a change of its address.
+// A stored folder is a sole validator's, after a payment, a checkpoint, from format 7 on a change of its address, and from format 8 on a restart.
 const storedFolderAge = 40 * time.Second
 
 // If this fails, something on the disk has changed its meaning. Raise the store's formatVersion, read the
@@ -97,6 +97,12 @@ func TestSaveAFolder(t *testing.T) {
 			Epoch: 1, Protocol: chain.FirstProtocol, Succession: chain.SuccessionHash(nil), Edits: []chain.Edit{{Kind: chain.MoveValidator, Address: "127.0.0.1:7500"}},
 		}})))
 		time.Sleep(storedFolderAge)
+		base := must(operator.RestartBase(t.Context()))
+		must(operator.DeliverRestart(t.Context(), must(operator.ProveRestart(t.Context(), n.Act(0, &chain.Restart{
+			NewEpoch: chain.NewEpoch{Epoch: 9, Protocol: chain.FirstProtocol, Succession: base.Appoint()}, After: base.Position(), Term: base.Rank.Term,
+			Certified: base.Certified, Submitter: chaintest.Submitter.Public(), AcceptLoss: true,
+		}), chaintest.Submitter))))
+		time.Sleep(5 * time.Second)
 		n.stop(0)
 		n.start(0) // This moves the log into a table.
 		n.stop(0)

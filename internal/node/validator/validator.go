@@ -31,6 +31,7 @@ import (
 	"kestrel/internal/state/store"
 	"kestrel/internal/suspend"
 	"kestrel/internal/transport/peer"
+	"kestrel/internal/transport/socket"
 	"kestrel/internal/version"
 )
 
@@ -46,6 +47,9 @@ type Config struct {
 	// of the genesis listens, in its order. An address on the chain takes precedence.
 	PeerListen string
 	Peers      []string
+	// Archives are the URLs of archive nodes, which are asked for history that the other validators lack. They are optional.
+	Archives           []string
+	ArchiveCredentials socket.Credentials
 	// ClockDrift and MaxClockJump are optional, as in chaintime.Config.
 	ClockDrift   chaintime.PPM
 	MaxClockJump time.Duration
@@ -128,6 +132,11 @@ func Run(ctx context.Context, config Config) error {
 	network := config.Genesis.Network
 	if len(config.Peers) != network.Size() {
 		return fmt.Errorf("%w: the genesis has %d validators, but %d peer addresses are given", daemon.ErrSettings, network.Size(), len(config.Peers))
+	}
+	for _, url := range config.Archives {
+		if err := relay.CheckURL(url); err != nil {
+			return fmt.Errorf("%w: %w", daemon.ErrSettings, err)
+		}
 	}
 	config.Clock = cmp.Or[HostClock](config.Clock, osClock{})
 	n := &node{Config: config, steady: newSteadyClock(config.Clock), startedAt: config.Clock.Uptime(), events: make(chan func(), maxEvents)}

@@ -95,17 +95,22 @@ func (r *Reader) FillBodies(whole *chain.Whole) error {
 // ArchiveLag is how long after its stream an archive may get a partial block's sub-blocks, before they count as missing.
 const ArchiveLag = 10 * time.Second
 
-// bodilessBlocks returns how many blocks lie from the first partial block without sub-blocks to the last.
+// bodilessBlocks returns how many blocks lie from the first partial block without sub-blocks to the last, apart from those that are lost.
 func (r *Reader) bodilessBlocks() uint64 {
 	upTo := uint64(math.MaxUint64)
 	if locked := r.Tips().Locked.Seq; r.options.WantBodies { // An archive's always come a little after its stream.
 		upTo = locked - min(locked, uint64(ArchiveLag/chain.PartialInterval))
 	}
+	return r.bodilessBetween(r.Lost().Through, upTo)
+}
+
+// bodilessBetween returns at most how many blocks have a row in store.Bodiless after one seq, which has one or is 0, and up to another.
+func (r *Reader) bodilessBetween(after, upTo uint64) uint64 {
 	first, last, ok := r.store.BoundsUpTo(store.Bodiless, upTo)
-	if !ok {
+	if !ok || last <= after {
 		return 0
 	}
-	oldest, newest := r.LacksBodies(first), r.LacksBodies(last)
+	oldest, newest := r.LacksBodies(max(first, after)), r.LacksBodies(last)
 	if oldest == nil || newest == nil {
 		return 1 // one has just been filled
 	}

@@ -111,7 +111,7 @@ func (r *Reader) indexAgain(expiry chain.Expiry) {
 	}
 }
 
-// mendPatience is for how many blocks subscribers wait for a damaged row, on a node that fetches those again.
+// mendPatience is for how many blocks subscribers wait for a damaged row to be fetched again.
 const mendPatience = 60
 
 // mending says at which final block the list of damaged rows was last seen to change.
@@ -133,7 +133,7 @@ func (m *mending) goesOn(changes int64, final uint64) bool {
 
 // skipDamage returns nil while a cursor's next event may yet be mended. After that it resets the cursor to the next end of a block that can be read.
 func (r *Reader) skipDamage(v *view, c Cursor) *Step {
-	if r.options.KeepBodies && r.mending.goesOn(r.store.DamageChanges(), v.tip(chain.Final).Header.Block) {
+	if r.mending.goesOn(r.store.DamageChanges(), v.tip(chain.Final).Header.Block) {
 		return nil
 	}
 	for seq := c.Head() + 1; seq <= v.final; seq++ {

@@ -14,8 +14,8 @@ import (
 )
 
 func TestADamagedRowCostsASubscriberOneBlockAtMost(t *testing.T) {
-	for _, mends := range []bool{false, true} {
-		network, dir, options := chaintest.NewNetwork(1, 2, 1000), t.TempDir(), replica.Options{CheckpointEvery: 2, KeepBodies: mends}
+	for _, keepsBodies := range []bool{false, true} {
+		network, dir, options := chaintest.NewNetwork(1, 2, 1000), t.TempDir(), replica.Options{CheckpointEvery: 2, KeepBodies: keepsBodies}
 		node := network.NewNodeIn(dir, options)
 		grow := func(blocks int) {
 			for range blocks {
@@ -44,12 +44,12 @@ func TestADamagedRowCostsASubscriberOneBlockAtMost(t *testing.T) {
 				}
 			}
 		}
-		if follow(); mends && (resets > 0 || partials != 3) {
+		if follow(); resets > 0 || partials != 3 {
 			t.Errorf("it did not wait for the row to be mended: %d partial blocks and %d resets", partials, resets)
 		}
 		grow(70)
 		if follow(); resets != 1 || partials != int(node.Head().Header.Seq)-3 { // It began after the first, and skips the fifth and sixth.
-			t.Errorf("mending %v: %d partial blocks of %d, and %d resets", mends, partials, node.Head().Header.Seq, resets)
+			t.Errorf("keeping sub-blocks %v: %d partial blocks of %d, and %d resets", keepsBodies, partials, node.Head().Header.Seq, resets)
 		}
 		_ = node.Store.Close()
 	}

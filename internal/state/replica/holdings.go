@@ -20,6 +20,18 @@ type Holdings struct {
 	Holes, ButHoles uint64
 	// Complete says that it lacks nothing that it means to keep.
 	Complete bool
+	// Retain and RetainBodies say for how many blocks it means to keep each, or 0 for ever.
+	Retain, RetainBodies uint64
+	// Lost names the holes that it no longer counts as missing.
+	Lost Holes
+}
+
+// Holes name the few partial blocks up to a seq that lack their sub-blocks, by a hash of their seqs. The zero value names none.
+type Holes struct{ Through, Hash uint64 }
+
+// Outlasts reports whether the node means to keep everything for as long as another does.
+func (h Holdings) Outlasts(other Holdings) bool {
+	return !shorter(h.Retain, other.Retain) && !shorter(h.RetainBodies, other.RetainBodies)
 }
 
 // A Reach describes a history by two block numbers. Nothing is kept from before Any, and everything is held from All on.
@@ -35,7 +47,7 @@ func (h Holdings) Covers(other Holdings) bool {
 
 // Append appends the holdings.
 func (h Holdings) Append(b []byte) []byte {
-	for _, n := range []uint64{h.Blocks.Any, h.Blocks.All, h.Bodies.Any, h.Bodies.All, h.Holes, h.ButHoles} {
+	for _, n := range []uint64{h.Blocks.Any, h.Blocks.All, h.Bodies.Any, h.Bodies.All, h.Holes, h.ButHoles, h.Retain, h.RetainBodies, h.Lost.Through, h.Lost.Hash} {
 		b = be.AppendUint64(b, n)
 	}
 	return chain.AppendBool(b, h.Complete)
@@ -44,7 +56,8 @@ func (h Holdings) Append(b []byte) []byte {
 // Read reads what Append wrote.
 func (h *Holdings) Read(d *chain.Decoder) {
 	h.Blocks, h.Bodies = Reach{d.Uint64(), d.Uint64()}, Reach{d.Uint64(), d.Uint64()}
-	h.Holes, h.ButHoles, h.Complete = d.Uint64(), d.Uint64(), d.Bool()
+	h.Holes, h.ButHoles, h.Retain, h.RetainBodies = d.Uint64(), d.Uint64(), d.Uint64(), d.Uint64()
+	h.Lost, h.Complete = Holes{d.Uint64(), d.Uint64()}, d.Bool()
 }
 
 // Holdings reads the store, and may wait for its writes. In doubt, it makes Any lower and All higher.
@@ -64,6 +77,7 @@ func (r *Reader) Holdings() Holdings {
 		return next - retain + expiringBlocks
 	}
 	h := Holdings{Blocks: Reach{next, blockOf(v.history.latest().after, next) + 1}, Bodies: Reach{next, next}, Complete: r.Missing() == 0}
+	h.Retain, h.RetainBodies, h.Lost = r.options.Retain, r.options.bodiesKept(), r.Lost()
 	if first, _, ok := r.store.Bounds(store.Blocks); ok {
 		h.Blocks.Any = max(first, keptFrom(r.options.Retain))
 	}
@@ -75,20 +89,41 @@ func (r *Reader) Holdings() Holdings {
 	}
 	h.Bodies.All = max(h.Bodies.All, h.Blocks.All, r.unsurveyedBlock()+1)
 	if last := r.LastBodiless(math.MaxUint64); last != nil {
-		h.Holes, h.ButHoles, h.Bodies.All = r.hashHoles(last.Seq), h.Bodies.All, max(h.Bodies.All, last.Block+1)
+		h.Holes, h.ButHoles, h.Bodies.All = r.HolesUpTo(last.Seq).Hash, h.Bodies.All, max(h.Bodies.All, last.Block+1)
 	}
 	return h
 }
 
-// hashHoles returns a hash of the seqs in store.Bodiless, given the last, or 0 if there are many.
-func (r *Reader) hashHoles(last uint64) uint64 {
+// HolesUpTo names the rows of store.Bodiless up to a seq, unless there are many.
+func (r *Reader) HolesUpTo(atMost uint64) Holes {
 	const few = 256
 	var seqs []byte
-	for more := true; more; _, last, more = r.store.BoundsUpTo(store.Bodiless, last-1) {
-		if seqs = be.AppendUint64(seqs, last); len(seqs) > 8*few {
-			return 0
+	for _, seq, more := r.store.BoundsUpTo(store.Bodiless, atMost); more; _, seq, more = r.store.BoundsUpTo(store.Bodiless, seq-1) {
+		if seqs = be.AppendUint64(seqs, seq); len(seqs) > 8*few {
+			return Holes{}
 		}
 	}
+	if seqs == nil {
+		return Holes{}
+	}
 	sum := sha256.Sum256(seqs)
-	return be.Uint64(sum[:]) | 1
+	return Holes{be.Uint64(seqs), be.Uint64(sum[:]) | 1}
 }
+
+// GiveUp notes that every validator has these holes. If the replica has just the same, they count as lost, and no longer as missing.
+func (r *Reader) GiveUp(holes Holes) {
+	if holes != (Holes{}) && r.HolesUpTo(holes.Through) == holes {
+		r.lost.Store(&holes)
+	}
+}
+
+// Lost returns the holes that were given up, unless any of them has been filled or pruned since.
+func (r *Reader) Lost() Holes {
+	if lost := r.lost.Load(); lost != nil && r.HolesUpTo(lost.Through) == *lost {
+		return *lost
+	}
+	return Holes{}
+}
+
+// LostBlocks returns how many blocks lie from the first of those holes to the last.
+func (r *Reader) LostBlocks() uint64 { return r.bodilessBetween(0, r.Lost().Through) }

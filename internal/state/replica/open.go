@@ -60,8 +60,12 @@ func Open(g *genesis.Genesis, s *store.Store, o Options) (*Writer, error) {
 }
 
 // CheckOlder loads a read-only store of an older format, so that it is left untouched if this version cannot go on from it.
-// The acts that begin epochs have changed since, and with them all that is saved about restarts and forks.
+// Format 7 changed the acts that begin epochs, and with them all that is saved about restarts and forks. What format 8 changed does not decode.
 func CheckOlder(g *genesis.Genesis, s *store.Store, o Options) error {
+	if !s.WasBefore(7) {
+		_, err := Open(g, s, o)
+		return err
+	}
 	changed := fmt.Errorf("%w: its chain has had a change of validators, a restart or a fork. Nothing in it was changed", store.ErrOlderFormat)
 	if slices.ContainsFunc([]store.Table{store.Epochs, store.Consent, store.Rival, store.Forks}, s.HasRows) {
 		return changed

@@ -73,7 +73,7 @@ func (m *mover) checkVolumes() error {
 	})
 }
 
-// checkSeal fails if a folder has lost its latest batches since a clean stop. A node need not mind, since to it that is like any old copy.
+// checkSeal fails if a folder has lost its latest batches since a clean stop.
 func (f *folder) checkSeal() error {
 	text, err := os.ReadFile(f.seal)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -60,7 +60,7 @@ func (f *checkpointFolder) WriteCheckpoint(seq uint64, content Content) error {
 }
 
 func (f *checkpointFolder) ReadCheckpoint(seq uint64, offset, limit int) ([]byte, error) {
-	file, err := os.Open(f.path(seq))
+	file, err := vfs.Default.Open(f.path(seq))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {

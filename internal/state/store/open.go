@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,7 +20,8 @@ import (
 
 // formatVersion rises with every change that an older version could misread. oldestFormat is the first that this one reads.
 // Format 6 numbers the batches, and records the volumes' sizes and the folder's purpose. In format 7 the acts that begin epochs have more fields.
-const formatVersion, oldestFormat = 7, 5
+// In format 8 a restart's act and a consent have more again, and there are more tables.
+const formatVersion, oldestFormat = 8, 5
 
 // What a data folder holds.
 const (
@@ -72,7 +74,7 @@ func openReadOnly(dir string, chainID chain.Hash, files vfs.FS, sizes sizes, loc
 		err = checkIdentity(row, chainID) // first, since a newer format may give the other rows another meaning
 	}
 	if err == nil {
-		s.older, err = row[0] < formatVersion, cmp.Or(f.checkBatches(), f.checkVolumes(), nameFullDisk(syncAll(files, dir)))
+		s.format, err = row[0], cmp.Or(f.checkBatches(), f.checkVolumes(), nameFullDisk(syncAll(files, dir)))
 	}
 	if err != nil {
 		_ = s.Close() // It has written nothing.
@@ -146,7 +148,9 @@ func open(dir string, chainID chain.Hash, files vfs.FS, sizes sizes, checks ...f
 	if err != nil {
 		return nil, nameFullDisk(err)
 	}
-	if err = inspect(dir, chainID, files, sizes, checks); err == nil {
+	var lostEnd error
+	readSeal := func(s *Store) error { lostEnd = s.engine.(readOnlyFolder).checkSeal(); return nil }
+	if err = inspect(dir, chainID, files, sizes, append(slices.Clip(checks), readSeal)); err == nil {
 		notes := errors.Join(os.RemoveAll(filepath.Join(dir, suspectFile)), os.RemoveAll(filepath.Join(dir, sealFile)))
 		err = nameFullDisk(errors.Join(notes, os.MkdirAll(filepath.Join(dir, checkpointsName), 0o755)))
 	}
@@ -158,6 +162,7 @@ func open(dir string, chainID chain.Hash, files vfs.FS, sizes sizes, checks ...f
 		return nil, err
 	}
 	s := New(newWriteBehind(f))
+	s.lostEnd = lostEnd
 	if err := errors.Join(s.claim(chainID), fsync.Folder(dir)); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
@@ -205,7 +210,10 @@ func (s *Store) claim(chainID chain.Hash) error {
 		return err
 	}
 	// The row is not written again without need: its absence shows that the first batches were lost.
-	if s.older = len(row) > 0 && row[0] < formatVersion; row == nil || s.older {
+	if len(row) > 0 {
+		s.format = row[0]
+	}
+	if row == nil || s.WasOlder() {
 		s.Put(identity, 0, append([]byte{formatVersion}, chainID[:]...))
 	}
 	if row != nil {
@@ -215,12 +223,18 @@ func (s *Store) claim(chainID chain.Hash) error {
 	return s.Sync()
 }
 
+// LostEnd says how the folder had lost its latest writes since a clean stop, or returns nil. What is left is sound, like any older copy.
+func (s *Store) LostEnd() error { return s.lostEnd }
+
 // WasOlder reports whether the folder had an older format when it was opened.
-func (s *Store) WasOlder() bool { return s.older }
+func (s *Store) WasOlder() bool { return s.WasBefore(formatVersion) }
+
+// WasBefore reports whether the folder's format was below this one when it was opened.
+func (s *Store) WasBefore(format byte) bool { return s.format != 0 && s.format < format }
 
 // ExplainAge turns an ErrCorrupt about the rows of such a folder into an ErrOlderFormat. They may only have had another meaning.
 func (s *Store) ExplainAge(err error) error {
-	if !s.older || !errors.Is(err, ErrCorrupt) {
+	if !s.WasOlder() || !errors.Is(err, ErrCorrupt) {
 		return err
 	}
 	return fmt.Errorf("%w, or it is damaged (%s). Keep it for that version, and start this one on an empty folder", ErrOlderFormat, err.Error())
@@ -248,7 +262,7 @@ type folder struct {
 	seal string
 }
 
-// Close seals the folder once the database has synced its log. Nothing depends on the seal but a later Scan.
+// Close seals the folder once the database has synced its log. Nothing depends on the seal but a later Scan, and LostEnd.
 func (f *folder) Close() error {
 	err := f.mover.Close()
 	if err == nil {

@@ -37,9 +37,10 @@ type Store struct {
 	batch   []Change
 
 	timeSync func(time.Duration)
-	// older says that the folder had an older format when it was opened.
-	older  bool
-	damage damageList
+	// format is the folder's when it was opened, or 0 if it was new.
+	format  byte
+	lostEnd error
+	damage  damageList
 
 	// pending lets Get see the batch. Without it, a row that the writer has
 	// just moved out of memory would be nowhere until the next Commit.
