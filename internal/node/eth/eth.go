@@ -11,6 +11,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -28,6 +29,8 @@ const (
 	LongestCall = 30 * time.Second
 	// mostAliases is about an hour of blocks.
 	mostAliases = 1 << 15
+	// No method reads more than mostArguments.
+	mostArguments = 4
 )
 
 // Config describes the node behind a Service.
@@ -89,11 +92,11 @@ var ErrStale = &Error{Code: codeUnavailable, Message: "this node is not current;
 
 // Call serves one of Methods.
 func (s *Service) Call(ctx context.Context, method string, params []byte) (any, *Error) {
-	var args arguments
+	var args [mostArguments]json.RawMessage // Any more are ignored, and take no memory.
 	if len(params) > 0 && json.Unmarshal(params, &args) != nil {
 		return nil, &Error{Code: codeInvalidParams, Message: "non-array args"}
 	}
-	result, err := Methods[method].serve(s, ctx, args)
+	result, err := Methods[method].serve(s, ctx, slices.DeleteFunc(args[:], func(arg json.RawMessage) bool { return arg == nil }))
 	if known, ok := errors.AsType[*Error](err); ok || err == nil {
 		return result, known
 	}

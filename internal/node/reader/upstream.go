@@ -52,7 +52,8 @@ func newNode(follower *relay.Follower, r *replica.Reader) *node {
 func (n *node) Evidence() []api.Evidence {
 	n.evidenceMutex.Lock()
 	defer n.evidenceMutex.Unlock()
-	if time.Since(n.evidenceAt) > evidenceMaxAge {
+	if time.Since(n.evidenceAt) > evidenceMaxAge && n.takePlace() == nil {
+		defer n.givePlace()
 		var list api.EvidenceList
 		if n.ask(context.Background(), api.MethodEvidence, nil, &list) == nil {
 			n.evidence = gather(n.replica.Network(), n.evidence, list.Evidence)
@@ -78,6 +79,10 @@ func gather(network *chain.Network, held, offered []api.Evidence) []api.Evidence
 
 // subBlocks answers from our own chain, and takes from upstream only the bodies that its headers commit to.
 func (n *node) subBlocks(ctx context.Context, params api.BlockParams) (api.Block, error) {
+	if err := n.takePlace(); err != nil { // first, so that only a few hold a block
+		return api.Block{}, err
+	}
+	defer n.givePlace()
 	params.SubBlocks = false
 	block, err := n.replica.Block(params)
 	if err != nil || block.Number == 0 {
@@ -115,6 +120,10 @@ func commitsTo(network *chain.Network, header *chain.Header, theirs *api.Partial
 
 // kept returns the upstream's path from a partial block to a restart's base, if that leads there.
 func (n *node) kept(ctx context.Context, seq uint64, base *chain.Header) *chain.Ancestor {
+	if n.takePlace() != nil {
+		return nil
+	}
+	defer n.givePlace()
 	var theirs struct {
 		Kept *chain.Ancestor `json:"kept"`
 	}
@@ -125,13 +134,19 @@ func (n *node) kept(ctx context.Context, seq uint64, base *chain.Header) *chain.
 	return theirs.Kept
 }
 
-func (n *node) ask(ctx context.Context, method string, params, result any) *api.Error {
+func (n *node) takePlace() *api.Error {
 	select {
 	case n.questions <- struct{}{}:
-		defer func() { <-n.questions }()
+		return nil
 	default:
 		return api.Errorf(api.CodeOverloaded, "too many questions are waiting for the upstream").After(chain.PartialInterval)
 	}
+}
+
+func (n *node) givePlace() { <-n.questions }
+
+// ask needs a place.
+func (n *node) ask(ctx context.Context, method string, params, result any) *api.Error {
 	upstream := n.Health().Upstream
 	if upstream == "" {
 		return api.Errorf(api.CodeCutOff, "this read node has no upstream")

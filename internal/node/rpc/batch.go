@@ -36,6 +36,8 @@ func (s *server) handleBatch(message []byte, from *origin) {
 		problem = api.Errorf(api.CodeInvalidRequest, "the batch is empty")
 	case len(requests) > s.Limits.BatchCalls:
 		problem = api.Refusef(api.CodeOversized, "a batch may have at most %d calls", s.Limits.BatchCalls)
+	case s.backlogs.Exhausted() && (len(requests)*smallAnswer > socket.Allowance || from.caller.inFlight.Load() > 0):
+		problem = refuse(errUnread()) // Its answers would be held, however small each is.
 	}
 	if problem != nil {
 		from.caller.waste(1 + len(requests))

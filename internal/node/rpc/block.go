@@ -11,6 +11,12 @@ import (
 func (c *call) block(p *api.BlockParams) *api.Error {
 	if p.Receipts || p.SubBlocks {
 		c.charge(bodiesCost)
+		turn := share{c.caller.source.blocks, c.server.blocks}
+		if !turn.take(c.present, longestHold) {
+			return api.Errorf(api.CodeOverloaded, "too many blocks are being read").After(retryHint)
+		}
+		defer turn.give()
+		c.look()
 	}
 	block, err := c.server.Replica.Block(*p)
 	if errors.Is(err, replica.ErrNoBodies) && c.server.SubBlocks != nil && !p.Local {

@@ -22,6 +22,8 @@ type origin struct {
 	session *session // nil over HTTP
 	// present ends when the client has gone, or the server stops.
 	present context.Context
+	// intake has read the message.
+	intake intake
 	// deliver is called once for each message, with nil if it needs no response. It does not block.
 	deliver func(response []byte)
 }
@@ -65,14 +67,26 @@ var null = jsontext.Value("null")
 // handle serves one message, a request or a batch. It does not keep the message.
 func (s *server) handle(message []byte, from *origin) {
 	from.caller.slowDown(from.present)
-	switch batch := jsontext.Value(message).Kind() == '['; {
-	case !from.caller.afford(from.present, len(message), batch):
-		from.deliver(s.rejection(refuse(from.caller.source.rateLimited(&from.caller.source.kibibytes))))
-	case batch:
+	source, batch := from.caller.source, jsontext.Value(message).Kind() == '['
+	if batch || len(message) > smallMessage {
+		if !from.awaitTurn(len(message), batch) {
+			from.deliver(s.rejection(refuse(source.rateLimited(&source.kibibytes))))
+			return
+		}
+		defer source.serving.give()
+	}
+	if batch {
 		s.handleBatch(message, from)
-	default:
+	} else {
 		(&call{origin: from, server: s}).start(message)
 	}
+}
+
+// awaitTurn holds a batch or a large message, for longestHold in all, until its source can pay for it and has a place to serve it.
+func (o *origin) awaitTurn(size int, batch bool) bool {
+	ctx, cancel := context.WithTimeout(o.present, longestHold-o.intake.held)
+	defer cancel()
+	return o.caller.afford(ctx, size, batch) && o.caller.source.serving.take(ctx, longestHold)
 }
 
 func (c *call) start(message []byte) { c.begin(c.request.parse(message)) }

@@ -21,6 +21,8 @@ const (
 // while something is left, and it is the later calls that wait for what it has overdrawn.
 type credit struct {
 	rate int
+	// line has one place, so that only the first of those who await the credit keeps looking at it.
+	line places
 
 	mu sync.Mutex
 	// spentUntil is the time up to which the rate has been used. It is in the future while the credit is overdrawn.
@@ -70,7 +72,15 @@ func (c *credit) worth(cost int) time.Duration {
 
 // await is take for those who can wait, for up to longestHold.
 func (c *credit) await(ctx context.Context, cost int) bool {
-	for began := time.Now(); !c.take(cost); {
+	if c.take(cost) {
+		return true
+	}
+	began := time.Now()
+	if !c.line.take(ctx, longestHold) {
+		return false
+	}
+	defer c.line.give()
+	for !c.take(cost) {
 		left := longestHold - time.Since(began)
 		if left <= 0 || !wait.For(ctx, min(max(c.wait(), time.Millisecond), left)) {
 			return false

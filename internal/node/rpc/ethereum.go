@@ -63,6 +63,9 @@ func (c *call) ethereum() *api.Error {
 	}
 	c.server.running.start(func() {
 		defer func() { <-e.calls }()
+		if len(e.calls) > fewConnections {
+			c.caller.source.giveWay()
+		}
 		ctx, cancel := context.WithTimeout(c.present, eth.LongestCall)
 		defer cancel()
 		if result, err := e.Call(ctx, c.Method, c.Params); err != nil {

@@ -25,7 +25,7 @@ type guard struct {
 	limits Limits
 
 	mu sync.Mutex
-	// sources also has its connections guarded by mu.
+	// sources also has its connections changed only under mu.
 	sources map[*access.Holder]*source
 }
 
@@ -63,10 +63,10 @@ func (g *guard) admit(holder *access.Holder, connection *caller) (*caller, *api.
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	s := g.sourceOf(holder)
-	if s.connections >= s.limits.connections {
+	if int(s.connections.Load()) >= s.limits.connections {
 		return nil, api.Errorf(api.CodeTooManyConnections, "%s may have %d connections", s.limits.who, s.limits.connections)
 	}
-	s.connections++
+	s.connections.Add(1)
 	c := &caller{conn: connection.conn, connection: connection, source: s}
 	c.probation.inherit(s)
 	keep := context.AfterFunc(holder.Valid, func() { _ = c.conn.Close() })
@@ -74,7 +74,7 @@ func (g *guard) admit(holder *access.Holder, connection *caller) (*caller, *api.
 		keep()
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		s.connections--
+		s.connections.Add(-1)
 	}
 	return c, nil
 }

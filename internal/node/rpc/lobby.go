@@ -27,9 +27,11 @@ type source struct {
 	badSignatures    *rate.Limiter
 	// offended is when it last sent a bad signature, and flooded when it was last over its rate of them.
 	offended, flooded lastSeen
+	// These bound what it does at once: see places.go. serving is for batches and large messages.
+	yielding, serving, largeRequests, blocks places
 
-	// The lock of the lobby, or for a token of the guard, covers these.
-	connections int
+	// Only the holder of the lobby's lock, or for a token of the guard's, changes these.
+	connections atomic.Int64
 	left        time.Time
 	// strangers holds those of the lobby's strangers that are at this address.
 	strangers list.List
@@ -47,7 +49,9 @@ func addressLimits(l Limits) sourceLimits {
 func newSource(l sourceLimits) *source {
 	return &source{
 		limits: l, questions: credit{rate: l.rate}, sends: credit{rate: l.rate},
-		waste: credit{rate: max(l.rate, leastWaste)}, kibibytes: credit{rate: max(l.rate, leastKibibytes)},
+		waste:     credit{rate: max(l.rate, leastWaste), line: make(places, 1)},
+		kibibytes: credit{rate: max(l.rate, leastKibibytes), line: make(places, 1)},
+		yielding:  make(places, fewConnections), serving: halfOfTheProcessors(), largeRequests: make(places, mostLargeRequestsOfOne), blocks: halfOfTheProcessors(),
 		badSignatures: rate.NewLimiter(rate.Limit(l.badSignatures), l.badSignatures),
 	}
 }
@@ -131,7 +135,7 @@ func (l *lobby) enter(ctx context.Context, conn net.Conn) context.Context {
 	c := &caller{conn: conn, source: l.sourceOf(conn.RemoteAddr())}
 	c.probation.inherit(c.source)
 	// Otherwise idle connections could keep the holders of tokens out. Behind a proxy they are at the holders' own address.
-	if c.source.connections >= l.limits.SourceConnections {
+	if int(c.source.connections.Load()) >= l.limits.SourceConnections {
 		l.closeOldest(&c.source.strangers)
 	} else if l.admitted >= l.limits.Connections {
 		l.closeOldest(&l.strangers)
@@ -139,11 +143,11 @@ func (l *lobby) enter(ctx context.Context, conn net.Conn) context.Context {
 	switch {
 	case l.admitted >= l.limits.Connections:
 		c.refusal = api.Errorf(api.CodeTooManyConnections, "this node takes %d connections", l.limits.Connections)
-	case c.source.connections >= l.limits.SourceConnections:
+	case int(c.source.connections.Load()) >= l.limits.SourceConnections:
 		c.refusal = api.Errorf(api.CodeTooManyConnections, "this node takes %d connections from one address", l.limits.SourceConnections)
 	default:
 		l.admitted++
-		c.source.connections++
+		c.source.connections.Add(1)
 		if l.guarded {
 			c.stranger, c.localStranger = l.strangers.PushBack(c), c.source.strangers.PushBack(c)
 		}
@@ -214,7 +218,7 @@ func (l *lobby) remove(c *caller) {
 	l.forgetStranger(c)
 	if l.callers[c.conn] == c && c.refusal == nil {
 		l.admitted--
-		c.source.connections--
+		c.source.connections.Add(-1)
 	}
 	c.source.left = time.Now()
 	delete(l.callers, c.conn)
@@ -235,7 +239,7 @@ func (l *lobby) forgetSources(ctx context.Context) {
 		}
 		l.mu.Lock()
 		for prefix, s := range l.sources {
-			if s.connections == 0 && time.Since(s.left) > sourceMemory {
+			if int(s.connections.Load()) == 0 && time.Since(s.left) > sourceMemory {
 				delete(l.sources, prefix)
 			}
 		}

@@ -13,16 +13,19 @@ const (
 )
 
 // quota returns how many of some places, which all clients use, may be taken if the call is to
-// have one. The last quarter is kept from busy connections, so that no one of them can shut the rest out.
+// have one. The last quarter is kept from busy connections, and the last eighth from crowds, so that no one client can shut the rest out.
 func (c *call) quota(places int) int {
-	if c.caller.inFlight.Load() > fewCalls {
+	switch {
+	case c.caller.inFlight.Load() > fewCalls:
 		return places - places/4
+	case c.caller.source.isCrowd():
+		return places - places/8
 	}
 	return places
 }
 
 // takePlace puts a token in the channel, if the call's quota allows.
-func (c *call) takePlace(places chan<- struct{}) bool {
+func (c *call) takePlace(places places) bool {
 	if len(places) >= c.quota(cap(places)) {
 		return false
 	}
@@ -44,7 +47,11 @@ func (c *call) hold(size int) *api.Error {
 		size += c.batch.size()
 	}
 	if c.session != nil && c.session.socket.Full() || size > socket.Allowance && c.server.backlogs.Exhausted() {
-		return api.Errorf(api.CodeOverloaded, "too many answers are waiting to be read").After(retryHint)
+		return errUnread()
 	}
 	return nil
+}
+
+func errUnread() *api.Error {
+	return api.Errorf(api.CodeOverloaded, "too many answers are waiting to be read").After(retryHint)
 }

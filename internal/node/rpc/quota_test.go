@@ -120,3 +120,63 @@ func TestUnreadAnswersOverHTTPShareTheBudget(t *testing.T) {
 		until(t, "the budget is given back", func() bool { return !refused() })
 	})
 }
+
+func TestOnlyAFewOfASourcesLargeRequestsAreReadAtOnce(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{})
+		var unfinished []net.Conn
+		for range 32 {
+			unfinished = append(unfinished, f.rawConn("POST / HTTP/1.1\r\nHost: node\r\nContent-Length: 900000\r\n\r\n"+strings.Repeat(" ", 100_000)))
+		}
+		time.Sleep(time.Second)
+		large, began, socket := statusRequest+strings.Repeat(" ", 200_000), time.Now(), f.rawSocket()
+		wantState(t, f.send(f.sign(f.Purchase(0, 1, 1))), api.StateAccepted)
+		equal(t, time.Since(began) < 10*time.Millisecond, true)
+		time.AfterFunc(time.Second, func() { _ = unfinished[0].Close() })
+		socket.Send(nil, []byte(large))
+		must(t, socket.Read(func(answer []byte, _ bool) { equal(t, strings.Contains(string(answer), `"result"`), true) }))
+		equal(t, time.Since(began) >= time.Second, true)
+		for range 3 { // Each gives the one place back.
+			_, body := f.http("POST", "/", large)
+			equal(t, strings.Contains(body, `"result"`) && time.Since(began) < 2*time.Second, true)
+		}
+	})
+}
+
+func TestOneAddressCannotHoldEveryConnection(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{Connections: 8})
+		for range 5 {
+			f.dial(f.node)
+		}
+		_, body := f.http("POST", "/", statusRequest)
+		equal(t, strings.Contains(body, "6 connections from one address"), true)
+	})
+}
+
+func TestACrowdOfQuietConnectionsCannotTakeEverySeat(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{Waits: 48})
+		unsent := api.PaymentParams{ID: f.ID(f.Purchase(0, 1, 2)), Wait: chain.Final, TimeoutMS: 30_000}
+		for range 42 {
+			f.conn = f.dial(f.node)
+			f.begin(api.MethodPayment, unsent)
+		}
+		wantError(t, f.ask(unsent).err, api.CodeRateLimited, "")
+	})
+}
+
+func TestSmallAnswersDoNotPileUpInBatchesThatNobodyReads(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{TotalBacklogBytes: 15 << 20})
+		large := batchOf(`{"jsonrpc":"2.0","id":1,"method":"rpc.discover"}`, 1000)
+		for range 2 {
+			f.rawConn(fmt.Sprintf("POST / HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n%s", len(large), large))
+			time.Sleep(time.Second)
+		}
+		_, body := f.http("POST", "/", batchOf(statusRequest, 1000))
+		equal(t, summarize(t, body), "null=overloaded")
+		_, body = f.http("POST", "/", batchOf(statusRequest, 3))
+		equal(t, strings.Count(body, `"result"`), 3)
+	})
+}

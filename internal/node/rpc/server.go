@@ -36,6 +36,8 @@ type server struct {
 	// detached has a token for each call that has a goroutine of its own.
 	detached chan struct{}
 	running  tasks
+	// These are the node's side of a share.
+	largeRequests, blocks places
 	// restarting is held to read and verify the proofs of a restart. Anyone may send those, and must not get every core for it.
 	restarting sync.Mutex
 }
@@ -76,6 +78,7 @@ func newServer(ctx context.Context, c Config) *server {
 		c.Metrics = prometheus.NewRegistry()
 	}
 	s := &server{Config: c, stopping: ctx, network: c.Genesis.Network, detached: make(chan struct{}, mostDetached)}
+	s.largeRequests, s.blocks = make(places, mostLargeRequests), halfOfTheProcessors()
 	s.backlogs.Limit = int64(c.Limits.TotalBacklogBytes)
 	s.lobby, s.room, s.ethereum = newLobby(c.Limits, c.Access.List != nil), newWaitingRoom(s), newEthereum(s)
 	s.guard = newGuard(c.Access, c.Limits)
@@ -121,6 +124,9 @@ func (s *server) routes() http.Handler {
 		mux.Handle(path, s.guarded(handler, true))
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if source := callerOf(r).source; source.isCrowd() {
+			source.giveWay()
+		}
 		// The API trusts no cookies, so any page may call it.
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 		control := http.NewResponseController(w)

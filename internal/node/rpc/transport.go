@@ -54,9 +54,16 @@ func (s *server) servePost(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer from.finish()
-	request, err := io.ReadAll(http.MaxBytesReader(w, r.Body, int64(s.Limits.RequestBytes)))
+	answered := make(chan []byte, 1)
+	o := &origin{caller: from, present: r.Context(), intake: s.newIntake(r.Context(), from), deliver: func(response []byte) { answered <- response }}
+	in := &o.intake
+	defer in.close()
+	request, err := io.ReadAll(in.of(http.MaxBytesReader(w, r.Body, int64(s.Limits.RequestBytes))))
 	if _, oversized := errors.AsType[*http.MaxBytesError](err); oversized {
 		s.respond(w, http.StatusRequestEntityTooLarge, s.rejection(s.oversized()))
+		return
+	} else if errors.Is(err, errNoPlace) {
+		s.respond(w, http.StatusServiceUnavailable, s.rejection(noPlace()))
 		return
 	} else if err != nil {
 		s.respond(w, http.StatusRequestTimeout, s.rejection(api.Errorf(api.CodeInvalidRequest, "the request did not arrive in time")))
@@ -65,8 +72,8 @@ func (s *server) servePost(w http.ResponseWriter, r *http.Request) {
 	// The request is in, and its answer may rightly take longer than it could.
 	control := http.NewResponseController(w)
 	_, _ = control.SetReadDeadline(time.Time{}), control.SetWriteDeadline(time.Time{})
-	answered := make(chan []byte, 1)
-	s.handle(request, &origin{caller: from, present: r.Context(), deliver: func(response []byte) { answered <- response }})
+	s.handle(request, o)
+	in.close()
 	select {
 	case <-r.Context().Done():
 		s.room.noteDeparture()
@@ -93,6 +100,10 @@ func (s *server) respond(w http.ResponseWriter, status int, response []byte) {
 
 func (s *server) oversized() *api.Error {
 	return api.Refusef(api.CodeOversized, "a request must be at most %d bytes", s.Limits.RequestBytes)
+}
+
+func noPlace() *api.Error {
+	return refuse(api.Errorf(api.CodeOverloaded, "%v", errNoPlace).After(retryHint))
 }
 
 // A session is one WebSocket connection.
@@ -150,23 +161,28 @@ func (s *server) converse(from *caller, with *session) {
 			s.room.noteDeparture()
 		}
 	}()
-	o := &origin{caller: from, session: with, present: present, deliver: func(response []byte) {
+	o := &origin{caller: from, session: with, present: present, intake: s.newIntake(present, from), deliver: func(response []byte) {
 		if response != nil {
 			with.socket.Send(nil, response)
 		}
 	}}
 	var problem *api.Error
 	handle := func(message []byte, binary bool) {
+		if from.source.isCrowd() {
+			from.source.giveWay()
+		}
 		if !binary {
 			s.handle(message, o)
 		} else if err := s.handleCompact(message, o); err != nil {
 			problem = api.Errorf(api.CodeParse, "a binary message is %v", err)
 		}
 	}
-	for with.awaitRoom() {
-		err := with.socket.Read(handle)
-		if errors.Is(err, socket.ErrOversized) {
+	for in := &o.intake; with.awaitRoom(); {
+		err := with.socket.ReadThrough(in.of, handle)
+		if in.close(); errors.Is(err, socket.ErrOversized) {
 			problem = s.oversized()
+		} else if errors.Is(err, errNoPlace) {
+			problem = noPlace()
 		}
 		if problem != nil {
 			with.socket.Send(nil, s.rejection(problem))
