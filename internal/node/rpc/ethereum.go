@@ -115,7 +115,7 @@ func (c *call) watchHeads() *api.Error {
 		return api.Errorf(api.CodeNoMethod, "no %.32q subscription in eth namespace", kind)
 	}
 	e := c.server.ethereum
-	id, w := e.add(c.session, c.server.Limits.ConnectionSubscriptions)
+	id, w := e.add(c.session, c.server.Limits.ConnectionSubscriptions, c.caller.source.isCrowd())
 	if w == nil {
 		return api.Errorf(api.CodeTooManySubscriptions, "this node or this connection has too many subscriptions")
 	}
@@ -135,12 +135,14 @@ func (c *call) unwatchHeads() *api.Error {
 	return c.reply(c.server.ethereum.remove(c.session, id))
 }
 
-func (e *ethereum) add(with *session, limit int) (id string, w *watcher) {
+func (e *ethereum) add(with *session, limit int, inCrowd bool) (id string, w *watcher) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	places := mostHeadWatchers
 	if len(e.watchers[with]) >= fewCalls { // as in call.quota
 		places -= places / 4
+	} else if inCrowd {
+		places -= places / 8
 	}
 	if e.count >= places || len(e.watchers[with]) >= limit {
 		return "", nil

@@ -38,7 +38,7 @@ type question struct {
 func questionsAbout(f *fixture, paid, revoked chain.Purchase, transfer *chain.Payment, at *chain.Header, restart *chain.EpochProof) []question {
 	id, hash, number := f.ID(paid), transfer.Transfer.Hash, fmt.Sprintf("%#x", at.Seq)
 	blockHash := fmt.Sprintf("%#x%016x", at.Hash[:24], at.Seq)
-	raw := chain.Bytes(transfer.Transfer.Raw)
+	raw := transfer.Transfer.Raw
 	questions := []question{
 		{api.MethodDiscover, struct{}{}},
 		{api.MethodConsent, api.ConsentParams{Proof: restart.Append(nil), DryRun: true}},

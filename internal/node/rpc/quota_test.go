@@ -156,12 +156,14 @@ func TestOneAddressCannotHoldEveryConnection(t *testing.T) {
 
 func TestACrowdOfQuietConnectionsCannotTakeEverySeat(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		f := start(t, rpc.Limits{Waits: 48})
+		f := start(t, rpc.Limits{Waits: 48, Subscriptions: 48})
 		unsent := api.PaymentParams{ID: f.ID(f.Purchase(0, 1, 2)), Wait: chain.Final, TimeoutMS: 30_000}
 		for range 42 {
 			f.conn = f.dial(f.node)
 			f.begin(api.MethodPayment, unsent)
+			f.subscribe(f.conn, api.SubscribeParams{})
 		}
+		wantError(t, f.conn.Call(t.Context(), api.MethodSubscribe, api.SubscribeParams{}, nil), api.CodeTooManySubscriptions, "")
 		wantError(t, f.ask(unsent).err, api.CodeRateLimited, "")
 	})
 }

@@ -25,6 +25,7 @@ func (c *call) subscribe(p *api.SubscribeParams) *api.Error {
 	if c.session == nil || len(c.ID) == 0 {
 		return api.Errorf(api.CodeInvalidRequest, "a subscription needs a WebSocket, and a request with an id")
 	}
+	c.session.subscriber.InCrowd = c.caller.source.isCrowd()
 	s, err := c.session.subscriber.Subscribe(p)
 	if refusal, ok := errors.AsType[*api.Error](err); ok {
 		return refusal

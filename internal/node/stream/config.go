@@ -40,7 +40,7 @@ const (
 	heartbeatAfter = 400 * time.Millisecond
 	// mostLag is how many partial blocks a stream may be behind its node, and still count as current.
 	mostLag = chain.PartialsPerBlock
-	// A subscriber with no more than these is a shop or a till. The last quarter of the node's limits is kept for such.
+	// A subscriber with no more than these is a shop or a till. The last quarter of the node's limits is kept for such, and the last eighth for those that are in no crowd.
 	fewSubscriptions, fewAccounts = 8, 100
 	// resumeHint is how long an evicted subscriber is asked to stay away.
 	resumeHint = 100 * time.Millisecond

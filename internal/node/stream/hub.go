@@ -126,6 +126,8 @@ func (h *Hub) add(s *Subscription) *api.Error {
 	limits, held := h.config.Limits, s.subscriber
 	if len(held.subscriptions) >= fewSubscriptions || held.weight+s.weight() > fewAccounts {
 		limits.Subscriptions, limits.Accounts = limits.Subscriptions-limits.Subscriptions/4, limits.Accounts-limits.Accounts/4
+	} else if held.InCrowd {
+		limits.Subscriptions, limits.Accounts = limits.Subscriptions-limits.Subscriptions/8, limits.Accounts-limits.Accounts/8
 	}
 	switch {
 	case len(held.subscriptions) >= limits.ConnectionSubscriptions:

@@ -11,6 +11,9 @@ import (
 
 // A Subscriber is one connection's subscriptions.
 type Subscriber struct {
+	// InCrowd says that its source has many connections. Set it before Subscribe, on the same goroutine.
+	InCrowd bool
+
 	hub    *Hub
 	socket *socket.Socket
 
