@@ -54,6 +54,8 @@ type Service struct {
 	// These are for reading an account far back, for a whole block, and for one transfer in it.
 	// They are apart so that a flood of the first two does not keep a wallet from its receipt.
 	undoing, listing, picking semaphore
+	// recovering is for finding a transfer's signer. That is done in C, where each call may get a thread of its own.
+	recovering semaphore
 }
 
 // New returns a service, which needs Run.
@@ -61,7 +63,7 @@ func New(config Config) *Service {
 	return &Service{
 		Config: config, outbox: newOutbox(),
 		aliases: lru.NewCache[common.Hash, chain.Position](mostAliases),
-		undoing: make(semaphore, 1), listing: quarterOfTheProcessors(), picking: quarterOfTheProcessors(),
+		undoing: make(semaphore, 1), listing: quarterOfTheProcessors(), picking: quarterOfTheProcessors(), recovering: quarterOfTheProcessors(),
 	}
 }
 

@@ -61,7 +61,11 @@ func (s *Service) sendRawSync(ctx context.Context, args arguments) (any, error) 
 
 // send returns once a lane has accepted the transaction.
 func (s *Service) send(ctx context.Context, raw []byte) (*chain.Payment, error) {
+	if err := s.recovering.take(ctx); err != nil {
+		return nil, err
+	}
 	payment, err := chain.NewTransfer(s.Network.ID, 0, raw)
+	s.recovering.give()
 	if err != nil {
 		return nil, err
 	}

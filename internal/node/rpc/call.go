@@ -152,6 +152,8 @@ func (c *call) admit(inFlight int64) (method, *api.Error) {
 		return m, api.Errorf(api.CodeRateLimited, "a connection may have %d calls in flight", limits.ConnectionCalls).After(retryHint)
 	case c.batch != nil && c.batch.full():
 		return m, errLargeBatch()
+	case c.batch != nil && c.present.Err() != nil && !c.isSend(): // The rest of it could take many seconds.
+		return m, api.Errorf(api.CodeCutOff, "the batch was given up, because its connection is closing")
 	case m.forensic && c.health.abandoned:
 	case c.health.Fork != 0 && !m.early && !m.forensic:
 		return m, api.Errorf(api.CodeBehind, "this node is %s", c.health.Reason).After(retryHint)
@@ -164,9 +166,13 @@ func (c *call) admit(inFlight int64) (method, *api.Error) {
 // charge adds to the cost of a call that has been admitted. The source's later calls wait for it.
 func (c *call) charge(cost int) { c.credit().spend(c.cost(cost)) }
 
+func (c *call) isSend() bool {
+	return c.Method == api.MethodSend || strings.HasPrefix(c.Method, "eth_sendRawTransaction")
+}
+
 // credit returns the one that pays for the call.
 func (c *call) credit() *credit {
-	if c.Method == api.MethodSend || strings.HasPrefix(c.Method, "eth_sendRawTransaction") {
+	if c.isSend() {
 		return &c.caller.source.sends
 	}
 	return &c.caller.source.questions

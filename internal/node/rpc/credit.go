@@ -95,6 +95,10 @@ func (c *caller) waste(calls int) {
 	c.source.waste.spend(calls)
 }
 
+// wasteCheck counts a transfer that was refused. Its signature was dear to check, and took no room that would mark its payer as a bulk one.
+// So a source may have as many of them as of bad signatures.
+func (c *caller) wasteCheck() { c.waste(max(c.source.waste.rate/c.source.limits.badSignatures, 1)) }
+
 // slowDown holds back a connection that has wasted a call, while its source has wasted too many.
 // It spares the others, which may be other clients behind the same proxy.
 func (c *caller) slowDown(ctx context.Context) {

@@ -69,6 +69,9 @@ func (c *call) ethereum() *api.Error {
 		ctx, cancel := context.WithTimeout(c.present, eth.LongestCall)
 		defer cancel()
 		if result, err := e.Call(ctx, c.Method, c.Params); err != nil {
+			if c.isSend() {
+				c.caller.wasteCheck()
+			}
 			c.finishEthereum("error", err)
 		} else {
 			c.finishEthereum("result", result)

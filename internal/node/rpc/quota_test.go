@@ -182,3 +182,34 @@ func TestSmallAnswersDoNotPileUpInBatchesThatNobodyReads(t *testing.T) {
 		equal(t, strings.Count(body, `"result"`), 3)
 	})
 }
+
+func TestAStoppingNodeGivesUpTheRestOfABatch(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{})
+		f.node.Intercept(func(p *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+			go f.node.Stop()
+			time.Sleep(10 * time.Millisecond)
+			f.Accept(p, reply)
+		})
+		socket := f.rawSocket()
+		socket.Send(nil, fmt.Appendf(nil, `[{"jsonrpc":"2.0","id":0,"method":"kestrel_send","params":{"payment":"%#x"}},%s]`, f.sign(f.Purchase(0, 1, 1)).Append(nil), statusRequest))
+		must(t, socket.Read(func(answer []byte, _ bool) { equal(t, summarize(t, string(answer)), "0=ok 1=cut_off") }))
+	})
+}
+
+func TestAConnectionWhoseTransfersAreRefusedIsReadMoreSlowly(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{BadSignatureRate: 5})
+		f.node.Intercept(func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+			reply(api.Acceptance{}, api.Refusef(api.CodeMalformed, "no"))
+		})
+		transfer := f.Transfer(0, 0, 1, 1)
+		for method, params := range map[string]any{api.MethodSend: api.SendParams{Payment: transfer.Append(nil)}, "eth_sendRawTransaction": []any{transfer.Transfer.Raw}} {
+			began := time.Now()
+			for range 20 {
+				equal(t, f.conn.Call(t.Context(), method, params, nil) != nil, true)
+			}
+			equal(t, time.Since(began) > 2*time.Second, true)
+		}
+	})
+}

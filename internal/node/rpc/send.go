@@ -149,6 +149,8 @@ func (c *call) submit(payment *chain.Payment, q question, reword func(*api.Error
 		case err != nil:
 			if err.Code == api.CodeBadSignature {
 				c.caller.offend()
+			} else if payment.Transfer != nil {
+				c.caller.wasteCheck()
 			}
 			if waits {
 				room.release()

@@ -167,12 +167,15 @@ func costliestCalls() map[string][]costly {
 		},
 	}
 	key, to20 := get(crypto.GenerateKey()), common.Address(payee())
-	for _, name := range []string{"eth_sendRawTransaction", "eth_sendRawTransactionSync"} {
-		calls["ethereum-sends"] = append(calls["ethereum-sends"], costly{name, func() string {
-			terms := &types.DynamicFeeTx{Nonce: uint64(rand.IntN(100)), To: &to20, Gas: chain.TransferGas}
-			return fmt.Sprintf(`["0x%x"]`, get(types.MustSignNewTx(key, ethtx.Signer(network.ChainID), terms).MarshalBinary()))
-		}})
+	transfer := func() []byte {
+		terms := &types.DynamicFeeTx{Nonce: uint64(rand.IntN(100)), To: &to20, Gas: chain.TransferGas}
+		return get(types.MustSignNewTx(key, ethtx.Signer(network.ChainID), terms).MarshalBinary())
 	}
+	raw := func() string { return fmt.Sprintf(`["0x%x"]`, transfer()) }
+	calls["ethereum-sends"] = []costly{{"eth_sendRawTransaction", raw}, {"eth_sendRawTransactionSync", raw}}
+	calls["transfers"] = []costly{{api.MethodSend, func() string {
+		return fmt.Sprintf(`{"payment":"0x%x"}`, get(chain.NewTransfer(network.ChainID, status.Lane, transfer())).Append(nil))
+	}}}
 	for name := range eth.Methods {
 		c, group := with(name, `[%s0]`, strings.Repeat("0,", 16_000)), "ethereum-parameters"
 		calls[group] = append(calls[group], c)
