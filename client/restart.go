@@ -30,6 +30,8 @@ type RestartBase struct {
 	// Ending is set if a change of the validators has executed in the header's block, and its epoch has not begun.
 	// The restart must repeat its edits, or they are lost although the act has taken effect.
 	Ending *chain.NewEpoch
+	// HeldBack says that the node's last restart never began, because others had gone on. It has undone nothing of theirs.
+	HeldBack bool
 }
 
 // Appoint returns the hash of the succession, for [chain.NewEpoch]. The appointments are the signed acts that have replaced the operators,
@@ -67,7 +69,7 @@ func (c *Client) RestartBase(ctx context.Context) (*RestartBase, error) {
 	if err != nil {
 		return nil, err
 	}
-	base.Epoch, base.Certified = epochs.RestartEpoch, network.Certified(epochs.Lock.Certificate)
+	base.Epoch, base.Certified, base.HeldBack = epochs.RestartEpoch, network.Certified(epochs.Lock.Certificate), len(epochs.HeldBack) > 0
 	if log := epochs.Log; log != nil {
 		if base.Log, err = checkBase(network, chain.UnlockedBase(log.Header), log.Succession, log.Ending); err != nil {
 			return nil, err
@@ -105,15 +107,52 @@ func (c *Client) ProveRestart(ctx context.Context, act *chain.Act, submitter cha
 	if submitter.Public() != restart.Submitter {
 		return nil, errors.New("the restart names another submitter's key")
 	}
-	return c.proveRestart(ctx, &restartOrder{act, restart, submitter, appointments})
+	return c.proveRestart(ctx, &restartOrder{act, restart, &submitter, appointments})
 }
 
-// DeliverRestart gives the proofs to every node. It returns the URLs of those that took them and will pass them on, and why the others did not.
+// FindRestart returns the proofs for DeliverRestart if one of the nodes has them already, which takes no key.
+func (c *Client) FindRestart(ctx context.Context, act *chain.Act) (chain.EpochProofs, error) {
+	restart, ok := act.Change.(*chain.Restart)
+	if !ok {
+		return nil, fmt.Errorf("the act is of the kind %q, and not a restart", act.Kind())
+	}
+	return c.proveRestart(ctx, &restartOrder{act: act, Restart: restart})
+}
+
+// DeliverRestart gives the proofs to the nodes. It returns the URLs of those that took them and will pass them on, and why the others did not.
 // From this call on the restart cannot be taken back, even if every node fails: one may have saved it first. So note that down beforehand.
+//
+// A read node passes nothing on to validators, and would never hear that the chain has outrun the restart. So until
+// the restart has locked a block, it is not counted, and is left to hear from its upstream unless it has halted on a fork.
 func (c *Client) DeliverRestart(ctx context.Context, proofs chain.EpochProofs) (took []string, err error) {
-	return askAll(ctx, c, func(node int, l *link) (string, error) {
-		return c.name(node), c.giveRestart(ctx, l, proofs)
+	stands := sync.OnceValue(func() bool {
+		restarted, err := c.Network().Until(0).Follow(proofs...)
+		return err == nil && c.hasLockSince(ctx, restarted)
 	})
+	took, err = askAll(ctx, c, func(node int, l *link) (string, error) {
+		switch {
+		case !c.onlyReads(ctx, l) || stands():
+			return c.name(node), c.giveRestart(ctx, l, proofs)
+		case c.hasForked(ctx, l):
+			return "", c.giveRestart(ctx, l, proofs)
+		}
+		return "", nil
+	})
+	if took = slices.DeleteFunc(took, func(name string) bool { return name == "" }); len(took) == 0 && err == nil {
+		err = errors.New("only read nodes were named, and they cannot begin a restart")
+	}
+	return took, err
+}
+
+// onlyReads reports whether a node has no part in the vote.
+func (c *Client) onlyReads(ctx context.Context, l *link) bool {
+	var epochs api.Epochs
+	return l.status.Role == api.RoleReader && (c.call(ctx, l, briefly, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch}, &epochs) != nil || epochs.Log == nil)
+}
+
+func (c *Client) hasForked(ctx context.Context, l *link) bool {
+	var status api.Status
+	return c.call(ctx, l, briefly, api.MethodStatus, struct{}{}, &status) == nil && status.Fork != 0
 }
 
 // RestartHasBegun reports whether any node in reach knows of the epoch that a restart has begun.
@@ -188,7 +227,8 @@ func askAll[T any](ctx context.Context, c *Client, ask func(node int, l *link) (
 type restartOrder struct {
 	act *chain.Act
 	*chain.Restart
-	key          chain.PrivateKey
+	// key is nil if the restart is only to be found.
+	key          *chain.PrivateKey
 	appointments []*chain.Act
 }
 
@@ -200,6 +240,9 @@ func (c *Client) proveRestart(ctx context.Context, restart *restartOrder) (chain
 			return nil, fmt.Errorf("the restart has locked nothing yet, and would stop nodes that have gone on without it:\n%w", failures)
 		}
 		return drafts[i].ProofsAfter(0), nil
+	}
+	if restart.key == nil {
+		return nil, errors.Join(errors.New("none of the nodes has the restart"), failures)
 	}
 	if known := c.Network(); known.Epoch >= restart.Epoch {
 		return nil, fmt.Errorf("the restart is refused, and nothing was changed: it would begin epoch %d, but the chain has reached epoch %d", restart.Epoch, known.Epoch)
@@ -216,11 +259,11 @@ func (c *Client) proveRestart(ctx context.Context, restart *restartOrder) (chain
 		return nil, fmt.Errorf("the restart is refused, and nothing was changed: %w", err)
 	}
 	proof := next.Proof
-	proof.Request(restart.key, round)
+	proof.Request(*restart.key, round)
 	if proof.Consents, _, failures = c.gatherConsents(ctx, next, api.ConsentParams{Round: round}); failures != nil {
 		return nil, fmt.Errorf("some validators may have stopped for the restart, so submit it again, or else cancel it: %w", failures)
 	}
-	proof.Submit(restart.key)
+	proof.Submit(*restart.key)
 	return next.ProofsAfter(0), nil
 }
 

@@ -257,7 +257,7 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 		return errors.Join(fmt.Errorf("the submitter's key: %w", err), os.Remove(c.Out))
 	}
 	_, err = fmt.Fprintf(out, "\n%s\nWritten to %s. Next: kestrel act sign %[2]s --key FILE\n"+
-		"Keep %s to yourself: submitting the restart takes that key, and so does 'kestrel act cancel'.\n%s", file.Describe(), c.Out, submitterFile(c.Out), warnOfDropped(base, bases[0]))
+		"Keep %s to yourself: submitting the restart takes that key, and so does 'kestrel act cancel'.\n%s", file.Describe(), c.Out, submitterFile(c.Out), warnOfDropped(base, bases[0])+warnOfHeldBack(base, offers))
 	return err
 }
 
@@ -300,14 +300,30 @@ func warnOfDropped(base, furthest *client.RestartBase) string {
 		"The restart drops what only such validators hold. To keep that, keep the validator, or have it load its new key, and draft again.\n", furthest.Seq)
 }
 
+// warnOfHeldBack returns a warning if an earlier restart was held back by a chain that had gone on.
+func warnOfHeldBack(base *client.RestartBase, offers []*client.RestartBase) string {
+	switch i := slices.IndexFunc(offers, isHeldBack); {
+	case i < 0:
+		return ""
+	case base.Seq <= offers[i].Seq:
+		return "\nWARNING: an earlier restart was held back, because other validators had finalized more. None of them has answered, so this one undoes all of that.\n"
+	}
+	return "\nWARNING: an earlier restart was held back, and this one goes on from the validators that held it back. " +
+		"Those that had taken the earlier one may be unable to follow: remove them, or be ready to give them empty disks.\n"
+}
+
 // rankBases returns the nodes' locks and logs, the furthest first. Those that an earlier restart has undone
-// count only if no other lock is left. It also returns the epochs as they are on their branch.
+// count only if no other lock is left, or if they have held that restart back. It also returns the epochs as they are on their branch.
 func rankBases(network *chain.Network, offers []*client.RestartBase) ([]*client.RestartBase, *chain.Network, error) {
 	if len(offers) == 0 {
 		return nil, nil, errors.New("no node has a certified partial block to restart from")
 	}
 	undone := func(o *client.RestartBase) bool {
 		return network.LastRestart() != nil && o.Term.Epoch() < network.LastRestart().Epoch && network.VerifyHeader(&o.Header) != nil
+	}
+	begun := func(o *client.RestartBase) bool { return o.Term.Epoch() >= network.LastRestart().Epoch }
+	if slices.ContainsFunc(offers, isHeldBack) && slices.ContainsFunc(offers, undone) && !slices.ContainsFunc(offers, begun) {
+		offers = slices.DeleteFunc(slices.Clone(offers), func(o *client.RestartBase) bool { return !undone(o) })
 	}
 	if kept := slices.DeleteFunc(slices.Clone(offers), undone); len(kept) > 0 {
 		offers = kept
@@ -332,6 +348,8 @@ func rankBases(network *chain.Network, offers []*client.RestartBase) ([]*client.
 	return bases, network, nil
 }
 
+func isHeldBack(offer *client.RestartBase) bool { return offer.HeldBack }
+
 // epochOf returns the latest epoch that a node's chain is in.
 func epochOf(offer *client.RestartBase) chain.Epoch { return cmp.Or(offer.Log, offer).Term.Epoch() }
 
@@ -351,6 +369,12 @@ func (c *draftRestartCommand) offer(ctx context.Context, url string) (*chain.Net
 func (s *actSubmitCommand) submitRestart(ctx context.Context, out io.Writer, c *client.Client, act *chain.Act) error {
 	keyFile := cmp.Or(s.Submitter, submitterFile(s.File))
 	submitter, err := loadSubmitter(keyFile, act)
+	if err != nil {
+		if proofs, unknown := c.FindRestart(ctx, act); unknown == nil { // it has been sent, so no key is needed
+			took, err := c.DeliverRestart(ctx, proofs)
+			return s.reportRestart(out, act, took, err)
+		}
+	}
 	if err != nil || submitter.Withdrawal != nil {
 		return cmp.Or[error](err, errCancelled)
 	}
@@ -371,6 +395,11 @@ func (s *actSubmitCommand) submitRestart(ctx context.Context, out io.Writer, c *
 		}
 		took, err = c.DeliverRestart(ctx, proofs)
 	}
+	return s.reportRestart(out, act, took, err)
+}
+
+// reportRestart says which nodes took a restart that has been sent, and why the others did not.
+func (s *actSubmitCommand) reportRestart(out io.Writer, act *chain.Act, took []string, err error) error {
 	if len(took) == 0 {
 		return exitError{fmt.Errorf("THE RESTART HAS BEEN SENT, now or earlier, and may have begun on a node that is down. It can no longer be cancelled. "+
 			"If the chain stands still, submit it again, or force another. If it runs, overrule it at once with 'kestrel act draft validators --epoch %d'. This attempt ended with:\n%w",

@@ -299,3 +299,47 @@ func TestASentRestartCannotBeCancelledWithItsKeyUnderAnotherName(t *testing.T) {
 		w.expectOf([]string{"act", "cancel", path, "--submitter", key + name, "--node", unaware.URL}, exitDeclined, "")
 	}
 }
+
+func TestADraftGoesOnFromTheLockThatHeldARestartBack(t *testing.T) {
+	w := newWallet(t)
+	holder, ahead := w.NewNode(replica.Options{}), w.NewNode(replica.Options{})
+	ahead.Finalize()
+	holder.Follow(ahead)
+	final := ahead.Finalize().Header
+	if err := errors.Join(holder.Learn(w.RestartProof(holder.LatestLock(), 8)), holder.TakeContinuation(ahead.ContinuationOf(holder.Pending()))); err != nil {
+		t.Fatal(err)
+	}
+	draft := func(nodes, pattern string) {
+		t.Helper()
+		w.expectOf([]string{"act", "draft", "restart", "--accept-loss", "--out", filepath.Join(t.TempDir(), "restart.act"), "--node", nodes}, 0, pattern)
+	}
+	held := w.Serve(holder, rpc.Limits{}).URL
+	draft(held, "WARNING.*undoes all of that")
+	draft(held+","+w.Serve(ahead, rpc.Limits{}).URL, fmt.Sprintf("RESTART THE CHAIN after partial block %d\\b.*epoch 16.*WARNING.*held it back", final.Seq))
+}
+
+func TestAReadNodeIsGivenARestartOnlyOnceThatStandsAndThenWithoutTheKey(t *testing.T) {
+	w := newWallet(t)
+	node, follower, path := w.NewNode(replica.Options{}), w.NewNode(replica.Options{}), filepath.Join(t.TempDir(), "restart.act")
+	node.Finalize()
+	follower.Follow(node)
+	validator := w.Serve(node, rpc.Limits{})
+	w.WithoutVotes = true
+	reader := w.Serve(follower, rpc.Limits{})
+	signed := w.draftForcedRestart(t, validator, path)
+	if err := errors.Join(os.Remove(path), signed.Save(path)); err != nil {
+		t.Fatal(err)
+	}
+	submit := []string{"act", "submit", path, "--node", validator.URL + "," + reader.URL}
+	if text := w.expectOf(submit, 0, "have taken the restart"); strings.Contains(text, reader.URL) || follower.Network().Epoch != 0 {
+		t.Errorf("the read node is in epoch %d, and the command says:\n%s", follower.Network().Epoch, text)
+	}
+	node.EnterEpoch()
+	node.Finalize()
+	if err := os.Remove(submitterFile(path)); err != nil {
+		t.Fatal(err)
+	}
+	if w.expectOf(submit, 0, "have taken the restart"); follower.Network().Epoch == 0 {
+		t.Error("the read node does not know of the restart")
+	}
+}

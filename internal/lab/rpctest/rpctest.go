@@ -28,7 +28,9 @@ const (
 // the test to write, until Run.
 type Cluster struct {
 	*chaintest.Network
-	Nodes []*Node
+	// WithoutVotes makes the nodes that are served from now on take no part in a restart, as read nodes do.
+	WithoutVotes bool
+	Nodes        []*Node
 	// Ahead is how far Run keeps chain time ahead of the wall clock. Set it before Run.
 	Ahead time.Duration
 	// Access applies to the nodes that are added from now on.
@@ -109,6 +111,9 @@ func (c *Cluster) Serve(prepared *chaintest.Node, limits rpc.Limits) *Node {
 	}
 	config.Voter = func() ([]chain.PublicKey, chain.Term) {
 		return []chain.PublicKey{n.Network().Key(n.Health().Lane)}, 0
+	}
+	if c.WithoutVotes {
+		config.Consent, config.Voter = nil, nil
 	}
 	c.running.Go(func() {
 		defer close(stopped)
