@@ -25,6 +25,12 @@ type download struct {
 	proof    *chain.Ancestor
 }
 
+// A snapshotTimer knows when the latest snapshot began to arrive, and how long one took since the node was last current.
+type snapshotTimer struct{ began, took time.Duration }
+
+// cost returns twice as many partial blocks as are made while a snapshot loads. One that saves no more would leave the node as far behind, whoever sent it.
+func (t *snapshotTimer) cost() uint64 { return uint64(2 * t.took / chain.PartialInterval) }
+
 // A snapshot gets downloadGrace, and then must come at downloadRate bytes a second or more.
 // Where no seed does better, leastDownloadRate is enough.
 const (
@@ -52,6 +58,9 @@ func (f *Follower) load(from *uplink, piece *chunk) error {
 		f.download = download{from: from.id, started: now, loaded: f.download.loaded}
 	case first || piece.at != next:
 		return errOutOfTurn
+	}
+	if piece.at.Offset == 0 {
+		f.snapshots.began = now
 	}
 	if err := snapshot.Add(piece.at, piece.data); err != nil {
 		return err
@@ -96,6 +105,7 @@ func (f *Follower) restore(from *uplink) error {
 		return err
 	}
 	f.config.Log.Info("loaded a snapshot", "seq", f.progress().Locked, "bytes", d.bytes, "from", from.url)
+	f.snapshots.took = f.server.now() - f.snapshots.began
 	if !d.loaded {
 		f.node.Loading(f.server.now())
 	}

@@ -89,6 +89,7 @@ type Follower struct {
 	chooser   *branch.Chooser
 	uplinks   map[tree.Link]*uplink
 	download  download
+	snapshots snapshotTimer
 	verified  chain.Header // the last one from a status, which several neighbours will send
 	swept     time.Duration
 	committed time.Duration
@@ -268,6 +269,7 @@ func (f *Follower) perform(ctx context.Context, now time.Duration, action tree.A
 
 func (f *Follower) follow(to *uplink, urgent bool) {
 	order := &follow{urgent: urgent, locked: f.progress().Locked, snapshot: f.config.Replica.Download().Resume(), cursor: f.chooser.Cursor()}
+	order.snapshotCost = f.snapshots.cost()
 	to.followed.Store(true)
 	to.send(order.encode())
 }
@@ -275,6 +277,9 @@ func (f *Follower) follow(to *uplink, urgent bool) {
 func (f *Follower) publish(now time.Duration) {
 	next := &outlook{View: f.node.View(), head: f.config.Replica.Head().Header, neighbours: f.node.Referrals(now)}
 	f.server.publish(next)
+	if f.snapshots.took != 0 && next.KeepsUp(now) {
+		f.snapshots.took = 0
+	}
 	if !f.caughtUp.Load() && next.KeepsUp(now) {
 		f.caughtUp.Store(true)
 		f.config.Log.Info("caught up", "seq", next.head.Seq, "upstream", next.Upstream)

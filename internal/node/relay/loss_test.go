@@ -191,3 +191,23 @@ func TestHistoryFollowsASnapshotEvenIfThereIsANewerOne(t *testing.T) {
 		}
 	})
 }
+
+func TestASlowSnapshotIsNotFollowedByAnotherFromTheNextUpstream(t *testing.T) {
+	for took, wantsHistory := range map[time.Duration]bool{time.Second: false, 45 * time.Second: true} {
+		memnet.Run(t, took.String(), func(t *testing.T) {
+			r := newRig(t, replica.Options{CheckpointEvery: 4})
+			r.growBy(2 * snapshotGain)
+			next, loaded := r.validator(), make(chan struct{})
+			url, _ := r.serve(r.server(), http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+				<-loaded
+				next.ServeHTTP(w, request)
+			}))
+			reader := r.reader(url)
+			reader.calls <- func() { reader.snapshots.took = took; close(loaded) }
+			r.awaitCurrent(reader)
+			if oldest := reader.node.Tips().Oldest; (oldest <= 1) != wantsHistory {
+				t.Errorf("after a snapshot that took %v, its history begins at %d", took, oldest)
+			}
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"math"
 	"time"
 
 	"kestrel/api"
@@ -58,10 +59,12 @@ type ping time.Duration
 // A follow asks for the stream. Locked lets the server judge whether a snapshot is quicker,
 // and snapshot says how much of one the follower has already.
 type follow struct {
-	urgent   bool
-	locked   uint64
-	snapshot replica.SnapshotCursor
-	cursor   replica.Cursor
+	urgent bool
+	locked uint64
+	// snapshotCost is how many more partial blocks a snapshot must save than usual, because the follower's last one was slow.
+	snapshotCost uint64
+	snapshot     replica.SnapshotCursor
+	cursor       replica.Cursor
 }
 
 type unfollow struct{}
@@ -107,6 +110,7 @@ func (p ping) encode() []byte { return appendTime([]byte{kindPing}, time.Duratio
 
 func (f *follow) encode() []byte {
 	b := binary.AppendUvarint(chain.AppendBool([]byte{kindFollow}, f.urgent), f.locked)
+	b = binary.AppendUvarint(b, f.snapshotCost)
 	return append(f.snapshot.Append(b), f.cursor.String()...)
 }
 
@@ -132,7 +136,7 @@ func decodeUpward(data []byte) (message any, err error) {
 	case kindPing:
 		message = ping(readTime(d))
 	case kindFollow:
-		f := &follow{urgent: d.Bool(), locked: d.Uvarint()}
+		f := &follow{urgent: d.Bool(), locked: d.Uvarint(), snapshotCost: min(d.Uvarint(), math.MaxUint32)}
 		f.snapshot.Read(d)
 		if f.cursor, err = replica.ParseCursor(string(d.Rest())); err != nil {
 			return nil, err

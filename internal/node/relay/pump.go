@@ -123,7 +123,7 @@ func (p *pump) takeOrder(ctx context.Context) error {
 	r := p.server.config.Replica
 	// On a thin link there may be a newer snapshot whenever one has arrived, so what follows one is history.
 	loaded := p.snapshot != 0 && order.locked == p.snapshot
-	if offer, ok := r.OfferSnapshot(order.locked, order.snapshot); ok && !loaded && r.BeatsHistory(offer, order.locked, snapshotGain) {
+	if offer, ok := r.OfferSnapshot(order.locked, order.snapshot); ok && !loaded && r.BeatsHistory(offer, order.locked, snapshotGain+order.snapshotCost) {
 		return p.sendSnapshot(ctx)
 	}
 	p.cursor = new(order.cursor)

